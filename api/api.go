@@ -1,0 +1,59 @@
+// Package api is the contract between a client and a replica: the operations, their limits and
+// their errors, and how they travel over HTTP. Clients and servers both import it.
+package api
+
+import (
+	"context"
+
+	"keyferry.example/keyferry/kt"
+)
+
+// Op names an operation. Over HTTP it is a POST to /v1/ followed by the name.
+type Op string
+
+// The operations. Bodies are the draft's structures, or extensions defined in package kt.
+const (
+	OpSearch         Op = "search"
+	OpUpdate         Op = "update"
+	OpOwnerInit      Op = "owner-init"
+	OpOwnerMonitor   Op = "owner-monitor"
+	OpContactMonitor Op = "contact-monitor"
+	OpDistinguished  Op = "distinguished"
+	OpHead           Op = "head"        // updates a view, and nothing else
+	OpConsistency    Op = "consistency" // links a bare signed head to the latest one
+	OpBatch          Op = "batch"       // many read-only operations, all answered at one head
+)
+
+// Limits on what one request may hold.
+const (
+	MaxLabel        = 255
+	MaxValue        = 64 << 10 // of a user's bytes, without the envelope
+	MaxUpdateValues = 8
+	MaxBatch        = 1000
+	MaxRequest      = 1 << 20
+)
+
+// Request is one call to a replica.
+type Request struct {
+	Op    Op
+	Body  []byte
+	Token string
+	// MinSize makes the replica wait for a head of at least this size, or refuse.
+	MinSize kt.Size
+	// Closing asks a sealed log to treat its whole final frontier as distinguished.
+	Closing bool
+}
+
+// Reply is a replica's answer. Nothing in it is to be believed before Body is verified.
+type Reply struct {
+	Body []byte
+	// Absent says that Body answers a search with a proof of absence.
+	Absent bool
+	// Sealed says that the head is the log's final one.
+	Sealed bool
+}
+
+// Transport carries one request to one replica. A refusal comes back as an *Error.
+type Transport interface {
+	RoundTrip(ctx context.Context, url string, request *Request) (*Reply, error)
+}

@@ -1,0 +1,40 @@
+// Package host is everything that server logic asks of its machine: time, tasks and a disk.
+// The simulator supplies its own, and so runs the production logic from a seed.
+//
+// Code that takes a Host blocks only inside Host.Wait or a network call, never while it holds a
+// mutex. It starts no goroutine or timer of its own, draws randomness only from crypto/rand, and
+// lets no map's order show.
+package host
+
+import (
+	"context"
+	"errors"
+	"time"
+)
+
+// Forever is a limit on waiting that never passes.
+const Forever time.Duration = -1
+
+// ErrTimeout reports that a wait reached its limit.
+var ErrTimeout = errors.New("timed out")
+
+// Host supplies time and tasks.
+type Host interface {
+	// Now reads the wall clock, which may be wrong and may jump.
+	Now() time.Time
+	// Uptime reads a clock that never jumps and keeps running through a suspend.
+	Uptime() time.Duration
+	// Go starts a task.
+	Go(task func())
+	// Wait returns nil once done is closed, ErrTimeout after limit, or the context's error.
+	// Nothing is ever sent on done. A nil done is never closed.
+	Wait(ctx context.Context, done <-chan struct{}, limit time.Duration) error
+}
+
+// Sleep waits for d. It fails only if ctx ends first.
+func Sleep(ctx context.Context, h Host, d time.Duration) error {
+	if err := h.Wait(ctx, nil, max(d, 0)); !errors.Is(err, ErrTimeout) {
+		return err
+	}
+	return nil
+}

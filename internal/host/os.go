@@ -1,0 +1,140 @@
+package host
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// OS is the real machine.
+type OS struct{}
+
+// Now implements Host.
+func (OS) Now() time.Time { return time.Now().Round(0) }
+
+// Uptime implements Host.
+func (OS) Uptime() time.Duration {
+	var now unix.Timespec
+	if err := unix.ClockGettime(suspendAwareClock, &now); err != nil {
+		panic(err) // only an unknown clock fails
+	}
+	return time.Duration(now.Nano())
+}
+
+// Go implements Host.
+func (OS) Go(task func()) { go task() }
+
+// Wait implements Host.
+func (OS) Wait(ctx context.Context, done <-chan struct{}, limit time.Duration) error {
+	select {
+	case <-done:
+		return nil
+	default:
+	}
+	var expired <-chan time.Time
+	if limit != Forever {
+		timer := time.NewTimer(limit)
+		defer timer.Stop()
+		expired = timer.C
+	}
+	select {
+	case <-done:
+		return nil
+	case <-expired:
+		return ErrTimeout
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// Dir is the Disk in an existing folder of the real file system.
+type Dir string
+
+func (d Dir) path(name string) string { return filepath.Join(string(d), name) }
+
+func (d Dir) open(name string, flags int) (File, error) {
+	f, err := os.OpenFile(d.path(name), os.O_RDWR|flags, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	return &osFile{File: f}, nil
+}
+
+// Open implements Disk.
+func (d Dir) Open(name string) (File, error) { return d.open(name, 0) }
+
+// Create implements Disk. It unlinks the old file, whose readers must not see it shrink.
+func (d Dir) Create(name string) (File, error) {
+	if err := d.Remove(name); err != nil && !errors.Is(err, os.ErrNotExist) {
+		return nil, err
+	}
+	return d.open(name, os.O_CREATE|os.O_EXCL)
+}
+
+// Rename implements Disk.
+func (d Dir) Rename(from, to string) error { return os.Rename(d.path(from), d.path(to)) }
+
+// Remove implements Disk.
+func (d Dir) Remove(name string) error { return os.Remove(d.path(name)) }
+
+// List implements Disk.
+func (d Dir) List() ([]string, error) {
+	entries, err := os.ReadDir(string(d))
+	var names []string
+	for _, entry := range entries {
+		if entry.Type().IsRegular() {
+			names = append(names, entry.Name())
+		}
+	}
+	return names, err
+}
+
+// Sync implements Disk.
+func (d Dir) Sync() error {
+	f, err := os.Open(string(d))
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Sync(), f.Close())
+}
+
+type osFile struct {
+	*os.File
+	mu    sync.Mutex
+	views [][]byte
+}
+
+func (f *osFile) Size() (int64, error) {
+	info, err := f.Stat()
+	if err != nil {
+		return 0, err
+	}
+	return info.Size(), nil
+}
+
+func (f *osFile) Map(length int) ([]byte, error) {
+	view, err := unix.Mmap(int(f.Fd()), 0, length, unix.PROT_READ, unix.MAP_SHARED)
+	if err != nil {
+		return nil, &os.PathError{Op: "mmap", Path: f.Name(), Err: err}
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.views = append(f.views, view)
+	return view, nil
+}
+
+func (f *osFile) Close() error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	err := f.File.Close()
+	for _, view := range f.views {
+		err = errors.Join(err, unix.Munmap(view))
+	}
+	f.views = nil
+	return err
+}

@@ -1,0 +1,86 @@
+package layout
+
+import (
+	"slices"
+	"sort"
+
+	"keyferry.example/keyferry/internal/epoch"
+)
+
+func find[T any](items []*T, match func(*T) bool) *T {
+	if i := slices.IndexFunc(items, match); i >= 0 {
+		return items[i]
+	}
+	return nil
+}
+
+// Log returns the log with that name, or nil.
+func (c *Cluster) Log(name string) *Log {
+	return find(c.Logs, func(l *Log) bool { return l.Name == name })
+}
+
+// Successor returns the log that follows the named one, or nil.
+func (c *Cluster) Successor(name string) *Log {
+	return find(c.Logs, func(l *Log) bool { return l.Predecessor == name })
+}
+
+// Nodes returns every node.
+func (c *Cluster) Nodes() []*Node {
+	var nodes []*Node
+	for _, l := range c.Logs {
+		nodes = slices.Concat(nodes, l.Sequencers, l.Replicas(), l.Movers, l.Witnesses)
+	}
+	if c.Registrar != nil {
+		nodes = append(nodes, c.Registrar)
+	}
+	return nodes
+}
+
+// Node returns the node with that name, or nil.
+func (c *Cluster) Node(name string) *Node {
+	return find(c.Nodes(), func(n *Node) bool { return n.Name == name })
+}
+
+// Replicas returns the replicas of every cell.
+func (l *Log) Replicas() []*Node {
+	var nodes []*Node
+	for _, cell := range l.Cells {
+		nodes = append(nodes, cell.Replicas...)
+	}
+	return nodes
+}
+
+// Cell returns the cell with that name, or nil.
+func (l *Log) Cell(name string) *Cell {
+	return find(l.Cells, func(c *Cell) bool { return c.Name == name })
+}
+
+// CellOf returns the cell of the named replica, or nil.
+func (l *Log) CellOf(replica string) *Cell {
+	return find(l.Cells, func(c *Cell) bool { return slices.Contains(Names(c.Replicas), replica) })
+}
+
+// VotingCells returns the cells that follow no other.
+func (l *Log) VotingCells() []*Cell {
+	return slices.DeleteFunc(slices.Clone(l.Cells), func(c *Cell) bool { return c.Upstream != "" })
+}
+
+// Holder returns the replica that holds a partition.
+func (c *Cell) Holder(p epoch.Partition) *Node {
+	return c.Replicas[sort.Search(len(c.Replicas), func(i int) bool { return p < c.Replicas[i].Partitions.End })]
+}
+
+// Holders returns the replicas that hold any part of a range that is not empty.
+func (c *Cell) Holders(r epoch.Range) []*Node {
+	first := slices.Index(c.Replicas, c.Holder(r.First))
+	return c.Replicas[first : slices.Index(c.Replicas, c.Holder(r.End-1))+1]
+}
+
+// Names returns the names of the nodes.
+func Names(nodes []*Node) []string {
+	names := make([]string, len(nodes))
+	for i, n := range nodes {
+		names[i] = n.Name
+	}
+	return names
+}

@@ -1,0 +1,80 @@
+// Package layout describes a deployment: its logs, their nodes, and what each node holds.
+// A layout is never changed in place; a node is handed a new one.
+package layout
+
+import (
+	"time"
+
+	"keyferry.example/keyferry/internal/epoch"
+)
+
+// Role is the job of a node, or of a person with a credential.
+type Role string
+
+// The roles.
+const (
+	Sequencer Role = "sequencer"
+	Replica   Role = "replica"
+	Mover     Role = "mover"
+	Witness   Role = "witness"
+	Registrar Role = "registrar"
+	Operator  Role = "operator"
+)
+
+// Identity is what a certificate says of its holder.
+type Identity struct {
+	Name string `json:"name"`
+	Role Role   `json:"role"`
+	Log  string `json:"log,omitempty"`
+}
+
+// Node is one process.
+type Node struct {
+	Identity
+	Address string `json:"address"`           // host:port for other nodes and operators
+	Public  string `json:"public,omitempty"`  // host:port for phones: replicas and the registrar
+	Metrics string `json:"metrics,omitempty"` // host:port for metrics and health checks
+	// Partitions is what a replica holds.
+	Partitions epoch.Range `json:"partitions,omitzero"`
+}
+
+// URL returns where phones reach the node.
+func (n *Node) URL() string { return "https://" + n.Public }
+
+// Cell is the replicas that together hold one whole copy of a log.
+type Cell struct {
+	Name string `json:"name"`
+	// Upstream is the cell that this one follows. A cell with none pulls from the sequencers
+	// and reports its roots to them.
+	Upstream string `json:"upstream,omitempty"`
+	// Replicas are in order of partition, with no gap and no overlap.
+	Replicas []*Node `json:"replicas"`
+}
+
+// Log is one transparency log.
+type Log struct {
+	Name        string `json:"name"`
+	Predecessor string `json:"predecessor,omitempty"`
+	// Configuration is the log's public configuration in the draft's encoding.
+	Configuration []byte     `json:"configuration"`
+	PartitionBits epoch.Bits `json:"partition_bits"`
+
+	Period    time.Duration `json:"period"`     // between epochs
+	IdleLease time.Duration `json:"idle_lease"` // while no move is declared
+	MoveLease time.Duration `json:"move_lease"` // during a move
+
+	// Sequencers keep their order for life: a sequencer's Raft identity is its index plus one.
+	Sequencers []*Node `json:"sequencers"`
+	Cells      []*Cell `json:"cells"`
+	Movers     []*Node `json:"movers,omitempty"` // move this log's labels to its successor
+	Witnesses  []*Node `json:"witnesses,omitempty"`
+}
+
+// Cluster is a whole deployment.
+type Cluster struct {
+	Logs      []*Log `json:"logs"` // oldest first
+	Registrar *Node  `json:"registrar,omitempty"`
+}
+
+// Source returns the layout now in force.
+type Source func() *Cluster

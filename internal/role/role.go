@@ -1,0 +1,27 @@
+// Package role holds what every kind of node is started with.
+package role
+
+import (
+	"log/slog"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/rpc"
+)
+
+// Env is a node's surroundings, real or simulated.
+type Env struct {
+	Self    layout.Identity
+	Host    host.Host
+	Disk    host.Disk
+	Net     rpc.Network
+	Mux     *rpc.Mux
+	Layout  layout.Source
+	Logger  *slog.Logger
+	Metrics prometheus.Registerer // may be nil
+}
+
+// Log returns the present layout of the node's own log.
+func (e *Env) Log() *layout.Log { return e.Layout().Log(e.Self.Log) }

@@ -1,0 +1,42 @@
+package rpc
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"keyferry.example/keyferry/api"
+)
+
+// Rotation remembers which of several interchangeable nodes answered last, or was named leader.
+// Its zero value is ready for use.
+type Rotation struct{ current atomic.Int64 }
+
+// CallAny makes the call on one node after another, starting with the one that r remembers,
+// until one answers or refuses for good. It makes as many attempts as there are nodes, and one more.
+func (m Method[Q, A]) CallAny(ctx context.Context, net Network, r *Rotation, nodes []string, q *Q, limit time.Duration) (*A, error) {
+	if len(nodes) == 0 {
+		return nil, api.Errorf(api.Unavailable, "no node answers %s", m.Name)
+	}
+	for attempt := 0; ; attempt++ {
+		seen := r.current.Load()
+		at := int(seen) % len(nodes)
+		a, err := m.Call(ctx, net, nodes[at], q, limit)
+		if err == nil || ctx.Err() != nil {
+			return a, err
+		}
+		refusal := api.AsError(err)
+		if !refusal.Code.Temporary() || refusal.Code == api.Halted || refusal.Code == api.Overloaded {
+			return nil, err
+		}
+		next := slices.Index(nodes, refusal.Leader)
+		if next < 0 || next == at {
+			next = at + 1
+		}
+		r.current.CompareAndSwap(seen, int64(next))
+		if attempt == len(nodes) {
+			return nil, err
+		}
+	}
+}

@@ -1,0 +1,106 @@
+// Package rpc carries calls between nodes, and from an operator to a node.
+package rpc
+
+import (
+	"context"
+	"encoding/json"
+	"slices"
+	"sync"
+	"time"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/wire"
+)
+
+// Network reaches other nodes by name. A call may be lost before or after it takes effect.
+// A handler's error arrives as the *api.Error that api.AsError makes of it.
+// The network does not keep request, and the caller owns the answer.
+type Network interface {
+	Call(ctx context.Context, node, method string, request []byte, limit time.Duration) ([]byte, error)
+}
+
+// Method is a call with request Q and answer A.
+// Each is sent in its wire format if it has one, and as JSON otherwise.
+type Method[Q, A any] struct {
+	Name string
+	// Callers are the roles that may make the call. An operator always may.
+	Callers []layout.Role
+	// Foreign admits those roles from other logs too.
+	Foreign bool
+}
+
+// None is the request or answer that says nothing.
+type None struct{}
+
+// Code implements wire.Message.
+func (*None) Code(*wire.Codec) {}
+
+// Call makes the call and waits at most limit for its answer.
+func (m Method[Q, A]) Call(ctx context.Context, net Network, node string, q *Q, limit time.Duration) (*A, error) {
+	request, err := encode(q)
+	if err != nil {
+		return nil, err
+	}
+	answer, err := net.Call(ctx, node, m.Name, request, limit)
+	if err != nil {
+		return nil, err
+	}
+	return decode[A](answer)
+}
+
+// Handle makes mux answer the call with serve, which may keep the request.
+func (m Method[Q, A]) Handle(mux *Mux, serve func(context.Context, *Q) (*A, error)) {
+	mux.routes.Store(m.Name, route{m.Callers, m.Foreign, func(ctx context.Context, request []byte) ([]byte, error) {
+		q, err := decode[Q](request)
+		if err != nil {
+			return nil, api.Errorf(api.Invalid, "%s: %v", m.Name, err)
+		}
+		a, err := serve(ctx, q)
+		if err != nil {
+			return nil, err
+		}
+		return encode(a)
+	}})
+}
+
+func encode(v any) ([]byte, error) {
+	if m, ok := v.(wire.Message); ok {
+		return wire.Append(nil, m), nil
+	}
+	return json.Marshal(v)
+}
+
+func decode[T any](in []byte) (*T, error) {
+	v := new(T)
+	if m, ok := any(v).(wire.Message); ok {
+		return v, wire.Parse(in, m)
+	}
+	return v, json.Unmarshal(in, v)
+}
+
+// Mux holds the calls that one node answers.
+type Mux struct {
+	Log    string // the log that the node belongs to
+	routes sync.Map
+}
+
+type route struct {
+	callers []layout.Role
+	foreign bool
+	serve   func(context.Context, []byte) ([]byte, error)
+}
+
+// Serve answers one call from an authenticated caller. It takes ownership of request.
+func (mux *Mux) Serve(ctx context.Context, caller layout.Identity, method string, request []byte) ([]byte, error) {
+	found, _ := mux.routes.Load(method)
+	r, ok := found.(route)
+	if !ok {
+		return nil, api.Errorf(api.Unavailable, "this node does not answer %s", method)
+	}
+	admitted := slices.Contains(r.callers, caller.Role) && (r.foreign || caller.Log == mux.Log)
+	if !admitted && caller.Role != layout.Operator {
+		return nil, api.Errorf(api.Forbidden, "%s may not call %s", caller.Name, method)
+	}
+	return r.serve(ctx, request)
+}

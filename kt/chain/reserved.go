@@ -1,0 +1,92 @@
+package chain
+
+import (
+	"bytes"
+	"errors"
+
+	"golang.org/x/crypto/cryptobyte"
+
+	"keyferry.example/keyferry/kt"
+)
+
+// reservedPrefix starts with a byte that is not valid UTF-8, so no text label collides with it.
+const reservedPrefix = "\xffkeyferry/"
+
+// Topic names what a reserved label says about a log. A reserved label has exactly one version.
+type Topic string
+
+// The topics, each with the log that first holds it and the record inside.
+const (
+	TopicSuccessor Topic = "successor" // in the log itself: a Successor
+	TopicSealed    Topic = "sealed"    // in the log's final entry: the successor's configuration hash
+	TopicFinal     Topic = "final"     // in the successor: the log's final head, see EncodeFinal
+	TopicEnrolment Topic = "enrolment" // in the newest log: the frozen list of cohorts
+	TopicReceipt   Topic = "receipt"   // in the newest log: the retirement receipt
+)
+
+// Topics lists every topic.
+var Topics = []Topic{TopicSuccessor, TopicSealed, TopicFinal, TopicEnrolment, TopicReceipt}
+
+// Label returns the reserved label for this topic about the log with the given configuration hash.
+func (t Topic) Label(log kt.Hash) []byte {
+	return append([]byte(reservedPrefix+string(t)+"/"), log[:]...)
+}
+
+// IsReserved reports whether only the operator may write a label.
+func IsReserved(label []byte) bool { return bytes.HasPrefix(label, []byte(reservedPrefix)) }
+
+// ErrRecord reports a malformed record under a reserved label.
+var ErrRecord = errors.New("malformed reserved record")
+
+// Successor introduces the next log.
+type Successor struct {
+	Configuration []byte   // in the draft's encoding
+	URLs          []string // where it answered when it was introduced
+}
+
+// Encode returns the record's bytes. It fails if a field is longer than 65,535.
+func (s Successor) Encode() ([]byte, error) {
+	var b cryptobyte.Builder
+	b.AddUint16LengthPrefixed(func(b *cryptobyte.Builder) { b.AddBytes(s.Configuration) })
+	for _, url := range s.URLs {
+		b.AddUint16LengthPrefixed(func(b *cryptobyte.Builder) { b.AddBytes([]byte(url)) })
+	}
+	return b.Bytes()
+}
+
+// ParseSuccessor is the inverse of Successor.Encode.
+func ParseSuccessor(record []byte) (Successor, error) {
+	in := cryptobyte.String(record)
+	var field cryptobyte.String
+	if !in.ReadUint16LengthPrefixed(&field) {
+		return Successor{}, ErrRecord
+	}
+	s := Successor{Configuration: field}
+	for !in.Empty() {
+		if !in.ReadUint16LengthPrefixed(&field) {
+			return Successor{}, ErrRecord
+		}
+		s.URLs = append(s.URLs, string(field))
+	}
+	return s, nil
+}
+
+// EncodeFinal returns the record of a sealed log's final head.
+func EncodeFinal(head kt.SignedRoot) []byte {
+	var b cryptobyte.Builder
+	b.AddUint64(uint64(head.Size))
+	b.AddBytes(head.Root[:])
+	b.AddBytes(head.Signature)
+	return b.BytesOrPanic()
+}
+
+// ParseFinal is the inverse of EncodeFinal. It does not check the signature.
+func ParseFinal(record []byte) (kt.SignedRoot, error) {
+	in := cryptobyte.String(record)
+	var head kt.SignedRoot
+	if !in.ReadUint64((*uint64)(&head.Size)) || !in.CopyBytes(head.Root[:]) || in.Empty() {
+		return kt.SignedRoot{}, ErrRecord
+	}
+	head.Signature = in
+	return head, nil
+}
