@@ -1,0 +1,114 @@
+// Package history is the record of what clients sent and got, as JSON Lines.
+// It holds all that a checker needs, so the checker shares no state with the servers.
+package history
+
+import (
+	"bufio"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"sync"
+
+	"keyferry.example/keyferry/kt"
+)
+
+// Op is what a client did. A sync is recorded as one lookup for each of its labels.
+type Op string
+
+// The operations.
+const (
+	Lookup Op = "lookup"
+	Update Op = "update"
+)
+
+// Outcome is how an operation ended.
+type Outcome string
+
+// The outcomes.
+const (
+	OK      Outcome = "ok"
+	Absent  Outcome = "absent"  // proven to have no value
+	Refused Outcome = "refused" // it had no effect
+	Unknown Outcome = "unknown" // an update that may or may not take effect
+	Invalid Outcome = "invalid" // the answer failed verification
+)
+
+// Record is one update, or one label looked up.
+type Record struct {
+	Op     Op     `json:"op"`
+	Client string `json:"client"`
+	Label  string `json:"label"`
+	// Start and End are seconds since the run began. They are negative for the loaded past.
+	Start   float64 `json:"start"`
+	End     float64 `json:"end"`
+	Outcome Outcome `json:"outcome"`
+	// Fixed marks a lookup that asked for Version rather than for the greatest one.
+	Fixed bool `json:"fixed,omitempty"`
+	// Value is the user's bytes: those sent by an update, whatever its outcome, or those found.
+	Value []byte `json:"value"`
+
+	// The rest describe the verified answer, and are zero without one.
+	Log       string       `json:"log"`
+	Version   kt.Version   `json:"version"`
+	TreeSize  kt.Size      `json:"tree_size"`
+	Root      string       `json:"root"` // hexadecimal
+	Timestamp kt.Timestamp `json:"timestamp_ms"`
+	Signature []byte       `json:"signature,omitempty"` // the log's, over TreeSize and Root
+}
+
+// Writer writes records. It is safe for concurrent use, and a nil Writer discards them.
+type Writer struct {
+	mu  sync.Mutex
+	out *bufio.Writer
+	err error
+}
+
+// NewWriter returns a Writer that buffers its output until Flush.
+func NewWriter(out io.Writer) *Writer { return &Writer{out: bufio.NewWriterSize(out, 1<<20)} }
+
+// Add writes one record. Flush reports any failure.
+func (w *Writer) Add(r *Record) {
+	if w == nil {
+		return
+	}
+	line, err := json.Marshal(r)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if err == nil {
+		_, err = w.out.Write(append(line, '\n'))
+	}
+	w.err = cmp.Or(w.err, err)
+}
+
+// Flush writes what is buffered, and returns the first failure so far.
+func (w *Writer) Flush() error {
+	if w == nil {
+		return nil
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return cmp.Or(w.err, w.out.Flush())
+}
+
+// Read yields the records in the order written, which is about the order of their ends.
+// It stops after the first error.
+func Read(in io.Reader) iter.Seq2[*Record, error] {
+	return func(yield func(*Record, error) bool) {
+		decoder := json.NewDecoder(in)
+		for n := 1; ; n++ {
+			r := new(Record)
+			switch err := decoder.Decode(r); {
+			case errors.Is(err, io.EOF):
+				return
+			case err != nil:
+				yield(nil, fmt.Errorf("history record %d: %w", n, err))
+				return
+			case !yield(r, nil):
+				return
+			}
+		}
+	}
+}
