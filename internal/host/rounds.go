@@ -1,0 +1,62 @@
+package host
+
+import (
+	"context"
+	"sync"
+	"time"
+)
+
+// Rounds lets many tasks share one slow call. Those who arrive while a round is under way are
+// served together by the next, so a task's round always starts after it joined.
+type Rounds[In, Out any] struct {
+	host Host
+	run  func([]In) (Out, error)
+
+	mu      sync.Mutex
+	next    *round[In, Out]
+	running bool
+}
+
+type round[In, Out any] struct {
+	in   []In
+	out  Out
+	err  error
+	done chan struct{}
+}
+
+// NewRounds returns rounds that are each served by one call of run.
+func NewRounds[In, Out any](h Host, run func([]In) (Out, error)) *Rounds[In, Out] {
+	return &Rounds[In, Out]{host: h, run: run}
+}
+
+// Join adds in to the next round, and returns that round's result and the index of in within it.
+func (r *Rounds[In, Out]) Join(ctx context.Context, in In, limit time.Duration) (out Out, index int, err error) {
+	r.mu.Lock()
+	if r.next == nil {
+		r.next = &round[In, Out]{done: make(chan struct{})}
+	}
+	mine, idle := r.next, !r.running
+	index, mine.in, r.running = len(mine.in), append(mine.in, in), true
+	r.mu.Unlock()
+	if idle {
+		r.host.Go(r.drain)
+	}
+	if err := r.host.Wait(ctx, mine.done, limit); err != nil {
+		return out, 0, err
+	}
+	return mine.out, index, mine.err
+}
+
+func (r *Rounds[In, Out]) drain() {
+	for {
+		r.mu.Lock()
+		current := r.next
+		r.next, r.running = nil, current != nil
+		r.mu.Unlock()
+		if current == nil {
+			return
+		}
+		current.out, current.err = r.run(current.in)
+		close(current.done)
+	}
+}
