@@ -1,0 +1,126 @@
+package api
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"golang.org/x/crypto/cryptobyte"
+)
+
+// batchOps lists what a batch may hold. An operation's number on the wire is its index plus one.
+var batchOps = []Op{OpSearch, OpOwnerInit, OpOwnerMonitor, OpContactMonitor, OpDistinguished, OpHead, OpConsistency}
+
+// The flags of a request in a batch, and of a result. A refusal has no other flag.
+const (
+	flagClosing = 1
+
+	flagAbsent  = 1
+	flagSealed  = 2
+	flagRefused = 4
+)
+
+var (
+	errMalformedBatch   = Errorf(Invalid, "malformed batch")
+	errMalformedResults = Errorf(Invalid, "malformed answer to a batch")
+)
+
+// EncodeBatch returns the body of an OpBatch request, from each request's Op, Body and Closing.
+// ParseBatch refuses the result if it holds an update, a batch, or more than MaxBatch requests.
+func EncodeBatch(requests []Request) []byte {
+	var out []byte
+	for _, r := range requests {
+		out = append(out, byte(slices.Index(batchOps, r.Op)+1), flagIf(r.Closing, flagClosing))
+		out = appendBody(out, r.Body)
+	}
+	return out
+}
+
+// ParseBatch decodes the body of an OpBatch request. The requests share memory with it.
+func ParseBatch(body []byte) ([]Request, error) {
+	if len(body) == 0 {
+		return nil, Errorf(Invalid, "a batch needs at least one request")
+	}
+	var requests []Request
+	for in := cryptobyte.String(body); !in.Empty(); {
+		var (
+			op, flags uint8
+			item      []byte
+		)
+		switch {
+		case len(requests) == MaxBatch:
+			return nil, Errorf(TooLarge, "a batch holds at most %d requests", MaxBatch)
+		case !in.ReadUint8(&op) || !in.ReadUint8(&flags) || flags > flagClosing || !readBody(&in, &item):
+			return nil, errMalformedBatch
+		case op == 0 || int(op) > len(batchOps):
+			return nil, Errorf(Invalid, "a batch holds only read operations, and no batch")
+		}
+		requests = append(requests, Request{Op: batchOps[op-1], Body: item, Closing: flags == flagClosing})
+	}
+	return requests, nil
+}
+
+// BatchResult answers one request in a batch, with a reply or else a refusal.
+type BatchResult struct {
+	Reply
+	Err *Error
+}
+
+// AppendBatchResult appends one result to the answer to a batch, which is its results in order.
+func AppendBatchResult(out []byte, result BatchResult) []byte {
+	if e := result.Err; e != nil {
+		out = appendBody(appendBody(append(out, flagRefused), []byte(e.Code)), []byte(e.Message))
+		return binary.BigEndian.AppendUint64(out, uint64(max(e.RetryAfter, 0)))
+	}
+	return appendBody(append(out, flagIf(result.Absent, flagAbsent)|flagIf(result.Sealed, flagSealed)), result.Body)
+}
+
+// ParseBatchResults decodes the answer to a batch. The replies share memory with it.
+// The caller must check that there is one result for each request.
+func ParseBatchResults(body []byte) ([]BatchResult, error) {
+	var results []BatchResult
+	for in := cryptobyte.String(body); !in.Empty(); {
+		var result BatchResult
+		if len(results) == MaxBatch || !result.read(&in) {
+			return nil, errMalformedResults
+		}
+		results = append(results, result)
+	}
+	return results, nil
+}
+
+func (r *BatchResult) read(in *cryptobyte.String) bool {
+	var flags uint8
+	if !in.ReadUint8(&flags) || flags > flagRefused {
+		return false
+	}
+	if flags != flagRefused {
+		r.Absent, r.Sealed = flags&flagAbsent != 0, flags&flagSealed != 0
+		return readBody(in, &r.Body)
+	}
+	var (
+		code, message []byte
+		wait          uint64
+	)
+	ok := readBody(in, &code) && readBody(in, &message) && in.ReadUint64(&wait)
+	r.Err = &Error{Code: Code(code), Message: string(message), RetryAfter: time.Duration(wait)}
+	return ok && r.Err.RetryAfter >= 0
+}
+
+func flagIf(set bool, flag byte) byte {
+	if set {
+		return flag
+	}
+	return 0
+}
+
+func appendBody(out, body []byte) []byte {
+	return append(binary.BigEndian.AppendUint32(out, uint32(len(body))), body...)
+}
+
+func readBody(in *cryptobyte.String, body *[]byte) bool {
+	var size uint32
+	ok := in.ReadUint32(&size) && in.ReadBytes(body, int(size))
+	*body = slices.Clip(*body)
+	return ok
+}

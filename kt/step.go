@@ -1,0 +1,68 @@
+package kt
+
+import (
+	"math"
+
+	"keyferry.example/keyferry/kt/vrf"
+)
+
+// VRFKey turns versions of labels, which must be at most 255 bytes long, into search keys.
+// It is safe for concurrent use.
+type VRFKey struct{ key vrf.PrivateKey }
+
+// NewVRFKey derives a key of a valid suite from any seed.
+func NewVRFKey(suite Suite, seed [32]byte) *VRFKey { return &VRFKey{suites[suite].newVRF(seed)} }
+
+// Public returns the key as a Configuration holds it.
+func (k *VRFKey) Public() []byte { return k.key.Public() }
+
+// Key returns a search key without its proof, for about half the work.
+func (k *VRFKey) Key(label []byte, version Version) SearchKey {
+	return SearchKey(k.key.Output(vrfInput(label, version)))
+}
+
+// Step returns a search key with its proof.
+func (k *VRFKey) Step(label []byte, version Version) Step {
+	return k.Steps(label, []Version{version})[0]
+}
+
+// Steps returns the Step for each of the versions.
+func (k *VRFKey) Steps(label []byte, versions []Version) []Step {
+	inputs := make([][]byte, len(versions))
+	for i, version := range versions {
+		inputs[i] = vrfInput(label, version)
+	}
+	steps := make([]Step, len(versions))
+	for i, e := range k.key.Prove(inputs...) {
+		steps[i] = Step{versions[i], SearchKey(e.Output), e.Proof}
+	}
+	return steps
+}
+
+// VRFVerifier checks one log's VRF proofs. It is safe for concurrent use, and worth keeping,
+// since it precomputes multiples of the log's key.
+type VRFVerifier struct{ key vrf.PublicKey }
+
+// NewVRFVerifier returns the verifier for a log.
+func NewVRFVerifier(config *Configuration) (*VRFVerifier, error) {
+	return parseKey(config.Suite, "VRF", func(p *primitives) (*VRFVerifier, error) {
+		key, err := p.parseVRF(config.VRFKey)
+		return &VRFVerifier{key}, err
+	})
+}
+
+// Verify returns the search key that proof establishes for one version of a label.
+func (v *VRFVerifier) Verify(label []byte, version Version, proof []byte) (SearchKey, error) {
+	if len(label) > math.MaxUint8 {
+		return SearchKey{}, ErrMalformed
+	}
+	output, err := v.key.Verify(vrfInput(label, version), proof)
+	if err != nil {
+		return SearchKey{}, badProof("wrong VRF proof")
+	}
+	return SearchKey(output), nil
+}
+
+func vrfInput(label []byte, version Version) []byte {
+	return appendLabelVersion(make([]byte, 0, 1+len(label)+4), label, version)
+}
