@@ -1,0 +1,186 @@
+package rpc
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+	"time"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/pki"
+	"keyferry.example/keyferry/internal/tlsconn"
+)
+
+const (
+	dialLimit   = 3 * time.Second
+	redialPause = 50 * time.Millisecond
+	// interest is how long after the last call a node that is down is still redialled.
+	interest = time.Second
+)
+
+// Client is the Network of real sockets. It keeps one connection for each node and method,
+// so a bulk transfer never delays a heartbeat.
+type Client struct {
+	credentials func() *pki.Credentials
+	address     func(node string) string
+	links       sync.Map // of *link, by destination
+	ctx         context.Context
+	cancel      context.CancelFunc
+}
+
+type destination struct{ node, method string }
+
+// NewClient returns a client that consults both functions each time it dials.
+// The address of an unknown node is empty.
+func NewClient(credentials func() *pki.Credentials, address func(node string) string) *Client {
+	ctx, cancel := context.WithCancel(context.Background())
+	return &Client{credentials: credentials, address: address, ctx: ctx, cancel: cancel}
+}
+
+// Close ends every connection, and so every call.
+func (c *Client) Close() { c.cancel() }
+
+// waiter is what a call needs in order to wait. Its channel is empty between calls.
+type waiter struct {
+	answer chan frame
+	timer  *time.Timer
+}
+
+var waiters = sync.Pool{New: func() any { return &waiter{make(chan frame, 1), time.NewTimer(time.Hour)} }}
+
+// Call implements Network.
+func (c *Client) Call(ctx context.Context, node, method string, request []byte, limit time.Duration) ([]byte, error) {
+	if len(request) > MaxFrame {
+		return nil, api.Errorf(api.TooLarge, "a request to %s exceeds %d bytes", method, MaxFrame)
+	}
+	w := waiters.Get().(*waiter)
+	defer waiters.Put(w)
+	defer w.timer.Stop()
+	if w.timer.Stop(); limit != host.Forever {
+		w.timer.Reset(limit)
+	}
+	answer, err := c.link(destination{node, method}).call(ctx, w, request)
+	if _, refused := errors.AsType[*api.Error](err); err != nil && !refused {
+		err = fmt.Errorf("%s on %s: %w", method, node, err)
+	}
+	return answer, err
+}
+
+func (c *Client) link(to destination) *link {
+	l, known := c.links.Load(to)
+	if !known {
+		l, _ = c.links.LoadOrStore(to, &link{client: c, to: to})
+	}
+	return l.(*link)
+}
+
+func (c *Client) dial(to destination) (*session, error) {
+	address := c.address(to.node)
+	if address == "" {
+		return nil, errors.New("no such node")
+	}
+	ctx, cancel := context.WithTimeout(c.ctx, dialLimit)
+	defer cancel()
+	raw, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, describe(err)
+	}
+	config := c.credentials().Dialling(to.node)
+	config.NextProtos = []string{protocolName}
+	conn := tlsconn.Client(raw, config)
+	if err := conn.HandshakeContext(ctx); err != nil {
+		conn.Abort()
+		return nil, describe(err)
+	}
+	s := &session{stream: newStream(conn), calls: map[uint32]chan<- frame{}}
+	s.send(frame{kind: kindHello, payload: []byte(to.method)})
+	return s, nil
+}
+
+// describe keeps only an error's text, so that the dialler's deadline cannot pass for a caller's.
+func describe(err error) error { return errors.New(err.Error()) }
+
+// link is the state of one destination. It is connected, known to be down, or neither.
+// Only in the last case does a call wait for a dial.
+type link struct {
+	client *Client
+	to     destination
+
+	mu       sync.Mutex
+	session  *session
+	down     error
+	wanted   time.Time     // when a call last found it down
+	dialling chan struct{} // closed when the first dial ends; nil while keep is not running
+}
+
+func (l *link) call(ctx context.Context, w *waiter, request []byte) ([]byte, error) {
+	for ctx.Err() == nil {
+		s, dialling, down := l.state()
+		if s != nil {
+			return s.call(ctx, w, request)
+		}
+		if down != nil {
+			return nil, down
+		}
+		select {
+		case <-dialling:
+		case <-w.timer.C:
+			return nil, host.ErrTimeout
+		case <-ctx.Done():
+		}
+	}
+	return nil, ctx.Err()
+}
+
+func (l *link) state() (s *session, dialling <-chan struct{}, down error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.session == nil {
+		l.wanted = time.Now()
+	}
+	if l.dialling == nil {
+		l.dialling = make(chan struct{})
+		go l.keep(sync.OnceFunc(func() { close(l.dialling) }))
+	}
+	return l.session, l.dialling, l.down
+}
+
+// keep connects the link, and does so again after each failure for as long as calls want it.
+func (l *link) keep(dialled func()) {
+	for {
+		s, err := l.client.dial(l.to)
+		l.set(s, err)
+		dialled()
+		if err == nil {
+			stop := context.AfterFunc(l.client.ctx, func() { s.close(net.ErrClosed) })
+			err = s.run()
+			stop()
+			l.set(nil, err)
+		}
+		time.Sleep(redialPause)
+		if l.forget(errors.Is(err, errSilent)) {
+			return
+		}
+	}
+}
+
+func (l *link) set(s *session, down error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.session, l.down = s, down
+}
+
+// forget drops a verdict that no call has asked for lately, so that a stale one fails no call.
+// A node that fell silent owed answers, which counts as being asked.
+func (l *link) forget(silent bool) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.client.ctx.Err() == nil && (silent || time.Since(l.wanted) < interest) {
+		return false
+	}
+	l.down, l.dialling = nil, nil
+	return true
+}

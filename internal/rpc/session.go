@@ -1,0 +1,124 @@
+package rpc
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"sync"
+	"sync/atomic"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/host"
+)
+
+// maxBacklog bounds what a client queues for a peer that reads slowly.
+const maxBacklog = 64 << 20
+
+var errSilent = errors.New("the node has gone silent")
+
+// session is the client's end of a connection.
+type session struct {
+	*stream
+	owed atomic.Int64 // answers, including those to calls that were given up
+
+	callsMu  sync.Mutex
+	lastCall uint32
+	calls    map[uint32]chan<- frame // nil once the session has ended
+}
+
+// run delivers answers until the connection fails, then fails the calls that remain.
+func (s *session) run() error {
+	silence := 0
+	go s.everyBeat(func() {
+		if silence++; s.heard.Swap(false) || s.owed.Load() == 0 {
+			silence = 0
+		} else if silence >= silentBeats {
+			s.close(errSilent)
+		}
+	})
+	s.close(s.deliver())
+	s.callsMu.Lock()
+	defer s.callsMu.Unlock()
+	for _, answer := range s.calls {
+		answer <- frame{}
+	}
+	s.calls = nil
+	return s.cause
+}
+
+func (s *session) deliver() error {
+	for {
+		f, err := readFrame(s.in, MaxFrame)
+		switch {
+		case err != nil:
+			return err
+		case f.kind == kindHeartbeat:
+			continue
+		case f.kind != kindAnswer && f.kind != kindRefusal:
+			return errFrame
+		}
+		s.owed.Add(-1)
+		if answer := s.claim(f.call); answer != nil {
+			answer <- f
+		}
+	}
+}
+
+// claim takes a call out of the table. Only whoever gets its channel may send on it.
+func (s *session) claim(call uint32) chan<- frame {
+	s.callsMu.Lock()
+	defer s.callsMu.Unlock()
+	answer := s.calls[call]
+	delete(s.calls, call)
+	return answer
+}
+
+func (s *session) enter(answer chan<- frame) (call uint32, open bool) {
+	s.callsMu.Lock()
+	defer s.callsMu.Unlock()
+	if s.calls == nil {
+		return 0, false
+	}
+	s.lastCall++
+	s.calls[s.lastCall] = answer
+	return s.lastCall, true
+}
+
+func (s *session) call(ctx context.Context, w *waiter, request []byte) ([]byte, error) {
+	if s.backlog() > maxBacklog {
+		return nil, api.Errorf(api.Overloaded, "too much is queued for the node")
+	}
+	call, open := s.enter(w.answer)
+	if !open {
+		return nil, s.cause
+	}
+	s.owed.Add(1)
+	s.send(frame{kindRequest, call, request})
+	err := host.ErrTimeout
+	select {
+	case f := <-w.answer:
+		return s.open(f)
+	case <-w.timer.C:
+	case <-ctx.Done():
+		err = ctx.Err()
+	}
+	if s.claim(call) == nil { // the answer is on its way, and must not reach the waiter's next user
+		return s.open(<-w.answer)
+	}
+	return nil, err
+}
+
+func (s *session) open(f frame) ([]byte, error) {
+	switch f.kind {
+	case kindAnswer:
+		return f.payload, nil
+	case kindRefusal:
+		refusal := new(api.Error)
+		if err := json.Unmarshal(f.payload, refusal); err != nil {
+			return nil, errFrame
+		}
+		return nil, refusal
+	default:
+		return nil, s.cause
+	}
+}
