@@ -1,0 +1,72 @@
+// Package token mints and checks the JSON Web Tokens that phones present.
+package token
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/hex"
+	"time"
+
+	"github.com/golang-jwt/jwt/v5"
+)
+
+// The scopes. An owner may also look up.
+const (
+	scopeLookup = "lookup"
+	scopeOwner  = "owner"
+)
+
+type claims struct {
+	jwt.RegisteredClaims
+	Scope string     `json:"scope"`           // separated by spaces, as in OAuth
+	Label *Base64URL `json:"label,omitempty"` // that an owner may write; the empty label is one
+	Rate  float64    `json:"rate,omitempty"`  // requests a second, in place of the policy's
+}
+
+// Policy says which tokens a node accepts.
+type Policy struct {
+	Keys     KeySet  `json:"keys"`
+	Issuer   string  `json:"issuer,omitempty"` // any, if empty
+	Audience string  `json:"audience"`
+	Rate     float64 `json:"rate"` // requests a second, for one token at one replica
+}
+
+// Minter signs tokens, as an account service would.
+type Minter struct {
+	private ed25519.PrivateKey
+	public  Key
+	policy  Policy
+}
+
+// NewMinter returns a minter whose tokens suit the policy, once that lists its key.
+func NewMinter(seed [32]byte, policy Policy) *Minter {
+	private := ed25519.NewKeyFromSeed(seed[:])
+	x := Base64URL(private.Public().(ed25519.PublicKey))
+	id := sha256.Sum256(x)
+	return &Minter{private, Key{ID: hex.EncodeToString(id[:4]), Type: "OKP", Curve: "Ed25519", X: x}, policy}
+}
+
+// Key returns the public key that checks the minter's tokens.
+func (m *Minter) Key() Key { return m.public }
+
+// Lookup returns a token for lookups. A rate of zero leaves the policy's in force.
+func (m *Minter) Lookup(life time.Duration, rate float64) string {
+	return m.mint(claims{Scope: scopeLookup, Rate: rate}, life)
+}
+
+// Owner returns a token that may also update and monitor one label.
+func (m *Minter) Owner(label []byte, life time.Duration) string {
+	return m.mint(claims{Scope: scopeOwner, Label: new(Base64URL(label))}, life)
+}
+
+func (m *Minter) mint(c claims, life time.Duration) string {
+	c.Issuer, c.Audience = m.policy.Issuer, jwt.ClaimStrings{m.policy.Audience}
+	c.ExpiresAt = jwt.NewNumericDate(time.Now().Add(life))
+	t := jwt.NewWithClaims(jwt.SigningMethodEdDSA, c)
+	t.Header["kid"] = m.public.ID
+	signed, err := t.SignedString(m.private)
+	if err != nil {
+		panic(err) // only a key of the wrong type, or a rate that is not finite, fails
+	}
+	return signed
+}
