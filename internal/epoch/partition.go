@@ -14,6 +14,9 @@ import (
 // prefix-tree leaves whose search key, start with its bits.
 type Partition uint16
 
+// Range returns the range that has only this partition.
+func (p Partition) Range() Range { return Range{p, p + 1} }
+
 // Bits is how many leading bits choose a partition, at most MaxBits. It is fixed for a log's life.
 type Bits uint8
 

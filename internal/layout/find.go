@@ -66,14 +66,15 @@ func (l *Log) VotingCells() []*Cell {
 }
 
 // Holder returns the replica that holds a partition.
-func (c *Cell) Holder(p epoch.Partition) *Node {
-	return c.Replicas[sort.Search(len(c.Replicas), func(i int) bool { return p < c.Replicas[i].Partitions.End })]
-}
+func (c *Cell) Holder(p epoch.Partition) *Node { return c.Replicas[c.index(p)] }
 
 // Holders returns the replicas that hold any part of a range that is not empty.
 func (c *Cell) Holders(r epoch.Range) []*Node {
-	first := slices.Index(c.Replicas, c.Holder(r.First))
-	return c.Replicas[first : slices.Index(c.Replicas, c.Holder(r.End-1))+1]
+	return c.Replicas[c.index(r.First) : c.index(r.End-1)+1]
+}
+
+func (c *Cell) index(p epoch.Partition) int {
+	return sort.Search(len(c.Replicas), func(i int) bool { return p < c.Replicas[i].Partitions.End })
 }
 
 // Names returns the names of the nodes.

@@ -173,6 +173,7 @@ type ReplicaState struct {
 	Sealed    bool          `json:"sealed"`
 	Marks     epoch.Marks   `json:"marks"`
 	Census    epoch.Census  `json:"census"`
+	MoveRate  float64       `json:"move_rate"` // tombstones a second, lately
 	DiskBytes int64         `json:"disk_bytes"`
 	Rebuilds  uint64        `json:"rebuilds"` // after damage or a root mismatch, since it started
 }

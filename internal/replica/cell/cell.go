@@ -1,0 +1,113 @@
+package cell
+
+import (
+	"context"
+	"time"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/epoch"
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/role"
+	"keyferry.example/keyferry/internal/rpc"
+	"keyferry.example/keyferry/kt"
+)
+
+// Holdings is the part of the prefix tree on a replica's own disk.
+type Holdings interface {
+	Paths(key *kt.SearchKey, entries []kt.Position, paths []kt.Path) error
+	Roots(entry kt.Position, r epoch.Range) ([]epoch.Root, error)
+}
+
+// Local returns a replica's holdings once they include a range and are confirmed up to a size.
+type Local func(ctx context.Context, r epoch.Range, size kt.Size) (Holdings, error)
+
+// Cell is one replica's access to the rest of its log.
+type Cell struct {
+	*Locator
+	env      *role.Env
+	local    Local
+	suspects rpc.Suspects
+	tops     topCache
+}
+
+// New returns a replica's Cell, and starts answering its mates.
+func New(env *role.Env, locator *Locator, local Local) *Cell {
+	c := &Cell{Locator: locator, env: env, local: local, suspects: rpc.Suspects{Host: env.Host}}
+	pathsCall.Handle(env.Mux, c.servePaths)
+	rootsCall.Handle(env.Mux, c.serveRoots)
+	return c
+}
+
+// suspicion is how long a replica that failed is passed over.
+const suspicion = time.Second
+
+// Patience is the limit for each attempt at a call that any cell could answer.
+type Patience []time.Duration
+
+// Try calls attempt with one cell after another, the replica's own first, until it succeeds or is
+// refused for good. It passes over cells whose holders of r lately failed, unless all did.
+func (c *Cell) Try(ctx context.Context, r epoch.Range, patience Patience, attempt func(*layout.Cell, time.Duration) error) (err error) {
+	cells := c.Place().Cells
+	next := 0
+	for _, limit := range patience {
+		chosen := c.choose(cells, next, r)
+		if err = attempt(cells[chosen], limit); err == nil || ctx.Err() != nil || !api.AsError(err).Code.Temporary() {
+			break
+		}
+		next = chosen + 1
+	}
+	return err
+}
+
+func (c *Cell) choose(cells []*layout.Cell, from int, r epoch.Range) int {
+	for i := range cells {
+		if at := (from + i) % len(cells); !c.suspect(cells[at], r) {
+			return at
+		}
+	}
+	return from % len(cells)
+}
+
+func (c *Cell) suspect(cell *layout.Cell, r epoch.Range) bool {
+	for _, holder := range cell.Holders(r) {
+		if c.suspects.Has(holder.Name) {
+			return true
+		}
+	}
+	return false
+}
+
+// Call calls another replica, and has Try avoid it for a while if it cannot answer.
+func Call[Q, A any](ctx context.Context, c *Cell, m rpc.Method[Q, A], node *layout.Node, q *Q, limit time.Duration) (*A, error) {
+	a, err := m.Call(ctx, c.env.Net, node.Name, q, limit)
+	if ctx.Err() == nil && (api.Is(err, api.Unavailable) || api.Is(err, api.Behind)) {
+		c.suspects.Add(node.Name, suspicion)
+	}
+	return a, err
+}
+
+// Group is the things, by index, that one replica holds.
+type Group struct {
+	Holder  *layout.Node
+	Range   epoch.Range // the smallest that has all of their partitions
+	Members []int
+}
+
+// Split sorts things into groups by the replica of a cell that holds each one's partition.
+func Split(cell *layout.Cell, things []int, partition func(int) epoch.Partition) []Group {
+	var groups []Group
+	for _, thing := range things {
+		p := partition(thing)
+		i := 0
+		for i < len(groups) && !groups[i].Holder.Partitions.Contains(p) {
+			i++
+		}
+		if i == len(groups) {
+			groups = append(groups, Group{Holder: cell.Holder(p), Range: p.Range()})
+		}
+		g := &groups[i]
+		g.Range = epoch.Range{First: min(g.Range.First, p), End: max(g.Range.End, p+1)}
+		g.Members = append(g.Members, thing)
+	}
+	return groups
+}

@@ -1,0 +1,65 @@
+// Package cell lets a replica read the whole prefix tree although it holds only a part.
+// It asks its cell-mates, and borrows from another cell when one is slow or down.
+package cell
+
+import (
+	"slices"
+	"sync/atomic"
+
+	"keyferry.example/keyferry/internal/epoch"
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/role"
+)
+
+// Place is where a replica stands in one layout.
+type Place struct {
+	Cluster *layout.Cluster
+	Log     *layout.Log
+	Self    *layout.Node
+	// Cells has the replica's own cell first, and then the others in the order in which it
+	// borrows from them. Each cell starts with its neighbour, which spreads the borrowing.
+	Cells []*layout.Cell
+}
+
+// Own returns the replica's cell.
+func (p *Place) Own() *layout.Cell { return p.Cells[0] }
+
+// Holds reports whether a partition is the replica's.
+func (p *Place) Holds(partition epoch.Partition) bool { return p.Self.Partitions.Contains(partition) }
+
+// Votes reports whether the replica's cell pulls from the sequencers and reports to them.
+func (p *Place) Votes() bool { return p.Own().Upstream == "" }
+
+// Locator finds a replica's Place in the layout now in force.
+type Locator struct {
+	env  *role.Env
+	last atomic.Pointer[Place]
+}
+
+// Locate returns a Locator, or nil if the layout has no such replica.
+func Locate(env *role.Env) *Locator {
+	l := &Locator{env: env}
+	if l.Place() == nil {
+		return nil
+	}
+	return l
+}
+
+// Place returns the replica's place. One that was removed from the layout keeps its last.
+func (l *Locator) Place() *Place {
+	cluster, last := l.env.Layout(), l.last.Load()
+	if last != nil && last.Cluster == cluster {
+		return last
+	}
+	log := cluster.Log(l.env.Self.Log)
+	if log == nil {
+		return last
+	}
+	own := slices.Index(log.Cells, log.CellOf(l.env.Self.Name))
+	if own < 0 {
+		return last
+	}
+	place := &Place{cluster, log, cluster.Node(l.env.Self.Name), slices.Concat(log.Cells[own:], log.Cells[:own])}
+	l.last.Store(place)
+	return place
+}

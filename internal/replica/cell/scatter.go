@@ -1,0 +1,45 @@
+package cell
+
+import (
+	"context"
+	"time"
+
+	"keyferry.example/keyferry/internal/epoch"
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/layout"
+)
+
+// Scatter is a job in pieces, each of which needs a holder of one partition.
+type Scatter struct {
+	Pieces    []int
+	Partition func(piece int) epoch.Partition
+	Patience  Patience
+	// Do has one replica, which may be the caller, do some of the pieces.
+	// It is called concurrently, and again for pieces that failed.
+	Do func(g Group, limit time.Duration) error
+}
+
+// Scatter runs a job on all of its holders at once.
+func (c *Cell) Scatter(ctx context.Context, s Scatter) error {
+	groups := Split(c.Place().Own(), s.Pieces, s.Partition)
+	return host.Each(c.env.Host, len(groups), len(groups), func(i int) error {
+		g := groups[i]
+		return c.Try(ctx, g.Range, s.Patience, func(cell *layout.Cell, limit time.Duration) error {
+			if cell.Holder(g.Range.First) == g.Holder {
+				return s.Do(g, limit)
+			}
+			// Another cell may be cut differently.
+			parts := Split(cell, g.Members, s.Partition)
+			return host.Each(c.env.Host, len(parts), len(parts), func(j int) error { return s.Do(parts[j], limit) })
+		})
+	})
+}
+
+// Count returns the numbers below n, for a Scatter of n pieces.
+func Count(n int) []int {
+	pieces := make([]int, n)
+	for i := range pieces {
+		pieces[i] = i
+	}
+	return pieces
+}
