@@ -1,0 +1,103 @@
+package measure
+
+import (
+	"encoding/json"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"testing"
+	"time"
+)
+
+var start = time.Unix(1_800_000_000, 0)
+
+func recorder(shard, shards int, length time.Duration) *Recorder {
+	r := NewRecorder(Setup{Drill: "steady", Shards: shards}, shard)
+	r.Start = start
+	r.Note(func(run *Run) { run.Length = length })
+	return r
+}
+
+func sample(kind Kind, at, wait time.Duration) *Sample {
+	scheduled := start.Add(at)
+	return &Sample{Kind: kind, Scheduled: scheduled, Sent: scheduled, Ended: scheduled.Add(wait), Timeout: 5 * time.Second}
+}
+
+func TestQuantilesAreCloseAndNeverLow(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	var h Histogram
+	waits := make([]time.Duration, 10_000)
+	for i := range waits {
+		waits[i] = time.Millisecond + time.Duration(random.ExpFloat64()*float64(20*time.Millisecond))
+		h.Add(waits[i])
+	}
+	slices.Sort(waits)
+	for quantile, index := range map[float64]int{0.5: 4999, 0.99: 9899, 1: 9999} {
+		exact := waits[index].Seconds() * 1000
+		if got := h.Millis(quantile); got < exact || got > 1.02*exact {
+			t.Errorf("quantile %v = %v ms, exactly %v", quantile, got, exact)
+		}
+	}
+}
+
+func TestAQuickRefusalCountsAsATimeOut(t *testing.T) {
+	r := recorder(0, 1, time.Second)
+	refused := sample(Lookup, 0, time.Millisecond)
+	refused.Missed = "overloaded"
+	r.Add(refused)
+	if got := r.Report(); got.Missed != 1 || got.LookupP99 < 5000 || got.LookupRate != 0 {
+		t.Errorf("report: %+v", got.Summary)
+	}
+}
+
+func TestShardsMergeIntoTheReportOfOneGenerator(t *testing.T) {
+	random := rand.New(rand.NewPCG(2, 2))
+	whole := recorder(0, 1, 20*time.Second)
+	shards := []*Recorder{recorder(0, 2, 20*time.Second), recorder(1, 2, 20*time.Second)}
+	for i := range 5000 {
+		s := sample(Kind(random.IntN(int(kinds))), time.Duration(i)*4*time.Millisecond, time.Duration(random.IntN(1e8)))
+		whole.Add(s)
+		shards[random.IntN(2)].Add(s)
+	}
+	var runs [2]*Run
+	for i, shard := range shards {
+		var decoded Report
+		if file, err := json.Marshal(shard.Report()); err != nil || json.Unmarshal(file, &decoded) != nil {
+			t.Fatal("the report does not survive JSON", err)
+		}
+		runs[i] = decoded.Raw
+	}
+	if err := runs[0].Merge(runs[1]); err != nil {
+		t.Fatal(err)
+	}
+	got, want := runs[0].Report(), whole.Report()
+	if got.Summary != want.Summary || !reflect.DeepEqual(got.Timeline, want.Timeline) {
+		t.Errorf("merged %+v\nwhole  %+v", got.Summary, want.Summary)
+	}
+	if runs[0].Merge(runs[1]) == nil {
+		t.Error("a shard was merged twice")
+	}
+}
+
+func TestFaultsAreReportedApart(t *testing.T) {
+	r := recorder(0, 1, 30*time.Second)
+	fault := Fault{Span: Span{10 * time.Second, 15 * time.Second}, What: "kill old-leader", Leader: "old"}
+	r.Note(func(run *Run) { run.Faults = append(run.Faults, fault) })
+	for at := time.Duration(0); at < 30*time.Second; at += 100 * time.Millisecond {
+		wait := time.Millisecond
+		if at >= fault.From && at < 12500*time.Millisecond {
+			wait = 12500*time.Millisecond - at
+		}
+		update := sample(Update, at, wait)
+		update.SavedIn = "old"
+		r.Add(update)
+		r.Add(sample(Lookup, at, wait))
+	}
+	got := r.Report()
+	if got.WriteGap != 2.5 || got.Calm.LookupP99 > 2 || got.InFaults.LookupP99 < 2500 || got.InFaults.Seconds != 5 {
+		t.Errorf("gap %v s\ncalm   %+v\nfaults %+v", got.WriteGap, got.Calm, got.InFaults)
+	}
+	if got.WorstWindowP99 < 2400 {
+		t.Errorf("worst window: %v ms", got.WorstWindowP99)
+	}
+}

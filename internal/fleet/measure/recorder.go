@@ -1,0 +1,116 @@
+package measure
+
+import (
+	"fmt"
+	"sync"
+	"time"
+)
+
+// maxCauses bounds the distinct causes of misses that a generator keeps.
+const maxCauses = 40
+
+// Recorder collects one generator's Run. It is safe for concurrent use.
+type Recorder struct {
+	// Start is the run's time zero. It is set before the first operation is scheduled.
+	Start time.Time
+
+	mu  sync.Mutex
+	run Run
+}
+
+// NewRecorder returns an empty recorder for one shard.
+func NewRecorder(setup Setup, shard int) *Recorder {
+	return &Recorder{Start: time.Now(), run: Run{Setup: setup, Merged: []int{shard}}}
+}
+
+// Sample is one finished operation.
+type Sample struct {
+	Kind      Kind
+	Scheduled time.Time
+	Sent      time.Time // zero if it was dropped
+	Ended     time.Time
+	Timeout   time.Duration
+	Missed    string    // the cause, if there was no verified answer
+	Bytes     uint64    // of the replies' bodies
+	Head      time.Time // the timestamp of the answer's head, if it has one
+	SavedIn   string    // the log that saved an update
+}
+
+// Add records an operation under the second in which it was scheduled.
+func (r *Recorder) Add(s *Sample) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	second := r.at(s.Scheduled)
+	second.Ops[s.Kind].add(s)
+	if s.Kind == UpdateMidMove {
+		second.Ops[Update].add(s)
+	}
+	if s.Sent.IsZero() {
+		second.Dropped++
+	} else {
+		second.Lag.Add(s.Sent.Sub(s.Scheduled))
+	}
+	if !s.Head.IsZero() {
+		second.HeadAge.Add(s.Ended.Sub(s.Head))
+	}
+	if s.SavedIn != "" {
+		ended := s.Ended.Sub(r.Start)
+		r.at(s.Ended).save(s.SavedIn, Span{ended, ended})
+	}
+	if s.Missed != "" {
+		r.explain(s.Missed)
+	}
+}
+
+func (t *Tally) add(s *Sample) {
+	wait := s.Ended.Sub(s.Scheduled)
+	if s.Missed != "" {
+		t.Missed++
+		wait = max(wait, s.Timeout)
+	}
+	t.Waits.Add(wait)
+	t.Bytes += s.Bytes
+}
+
+func (r *Recorder) explain(cause string) {
+	if r.run.Misses[cause] == 0 && len(r.run.Misses) >= maxCauses {
+		cause = "other"
+	}
+	r.run.miss(cause, 1)
+}
+
+func (r *Recorder) at(t time.Time) *Second {
+	return r.run.second(int(max(t.Sub(r.Start), 0) / time.Second))
+}
+
+// Violate records a broken promise.
+func (r *Recorder) Violate(format string, args ...any) {
+	r.Note(func(run *Run) {
+		run.Violations++
+		run.describe(fmt.Sprintf("at %.1f s: ", time.Since(r.Start).Seconds()) + fmt.Sprintf(format, args...))
+	})
+}
+
+// Moved records the move's progress as of now.
+func (r *Recorder) Moved(labels uint64) {
+	r.Note(func(*Run) { r.at(time.Now()).Moved = labels })
+}
+
+// Note lets f read or change the run while nothing else does.
+func (r *Recorder) Note(f func(*Run)) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	f(&r.run)
+}
+
+// Point summarises one second so far.
+func (r *Recorder) Point(second int) (p Point) {
+	r.Note(func(run *Run) { p = run.point(second) })
+	return p
+}
+
+// Report summarises the run. Nothing may be recorded afterwards.
+func (r *Recorder) Report() (report *Report) {
+	r.Note(func(run *Run) { report = run.Report() })
+	return report
+}

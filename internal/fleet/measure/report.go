@@ -1,0 +1,186 @@
+package measure
+
+import (
+	"math"
+	"time"
+)
+
+// window is the length, in seconds, of the stretches that must each meet a limit on waits.
+const window = 10
+
+// Report is the result of a run. Its top level covers the whole run, faults included.
+type Report struct {
+	Setup
+	ShardsMerged  int      `json:"shards_merged"`
+	Violations    uint64   `json:"violations"`
+	Examples      []string `json:"violation_examples,omitempty"`
+	LabelsChecked uint64   `json:"labels_checked"`
+	Summary
+	WorstWindowP99 float64           `json:"worst_10s_lookup_p99_ms"`
+	MissCauses     map[string]uint64 `json:"miss_causes,omitempty"`
+
+	ServerCPU      float64 `json:"server_cpu_s"`
+	ServerCores    float64 `json:"server_cores"`
+	GeneratorCores float64 `json:"generator_cores"`
+	DiskBytes      int64   `json:"disk_bytes"`
+
+	Move       float64 `json:"move_s,omitempty"`
+	WaveProof  float64 `json:"wave_proof_s,omitempty"`
+	WaveClosed float64 `json:"wave_closed_s,omitempty"`
+	WriteGap   float64 `json:"write_gap_s,omitempty"`
+
+	Calm        *Summary      `json:"calm,omitempty"`
+	InFaults    *Summary      `json:"during_faults,omitempty"`
+	ReplicaLost *Summary      `json:"replica_lost,omitempty"`
+	Faults      []FaultReport `json:"faults,omitempty"`
+
+	Timeline []Point `json:"timeline"`
+	// Raw is what merging needs. Only the report of a sharded run has it.
+	Raw *Run `json:"raw,omitempty"`
+}
+
+// Summary describes some seconds of a run. The counts of operations include the missed ones.
+type Summary struct {
+	Seconds        float64 `json:"seconds"`
+	Missed         uint64  `json:"missed"`
+	Lookups        uint64  `json:"lookups"`
+	LookupsMissed  uint64  `json:"lookups_missed"`
+	LookupRate     float64 `json:"lookups_per_s"`
+	LookupP50      float64 `json:"lookup_p50_ms"`
+	LookupP99      float64 `json:"lookup_p99_ms"`
+	BytesPerLookup float64 `json:"bytes_per_lookup"`
+	HeadAgeP99     float64 `json:"head_age_p99_ms"`
+	Updates        uint64  `json:"updates"`
+	UpdatesMissed  uint64  `json:"updates_missed"`
+	UpdateP50      float64 `json:"update_p50_ms"`
+	UpdateP99      float64 `json:"update_p99_ms"`
+	MidMove        uint64  `json:"updates_mid_move"`
+	MidMoveP99     float64 `json:"update_mid_move_p99_ms"`
+	Syncs          uint64  `json:"syncs"`
+	SyncP99        float64 `json:"sync_p99_ms"`
+	Monitors       uint64  `json:"monitors,omitempty"`
+	MonitorP99     float64 `json:"monitor_p99_ms,omitempty"`
+	LagP99         float64 `json:"generator_lag_p99_ms"`
+	Dropped        uint64  `json:"generator_dropped"`
+}
+
+// FaultReport describes one fault's period.
+type FaultReport struct {
+	What     string  `json:"what"`
+	At       float64 `json:"at_s"`
+	WriteGap float64 `json:"write_gap_s,omitempty"`
+	Summary
+}
+
+// Point is one second of the timeline.
+type Point struct {
+	Second     int     `json:"t"`
+	Lookups    uint64  `json:"lookups"`
+	LookupP50  float64 `json:"lookup_p50_ms"`
+	LookupP99  float64 `json:"lookup_p99_ms"`
+	Updates    uint64  `json:"updates"`
+	UpdateP99  float64 `json:"update_p99_ms"`
+	Missed     uint64  `json:"missed"`
+	HeadAgeP99 float64 `json:"head_age_p99_ms"`
+	LagP99     float64 `json:"generator_lag_p99_ms"`
+	Moved      uint64  `json:"moved"`
+	Fault      bool    `json:"fault,omitempty"`
+}
+
+// Report summarises the run.
+func (r *Run) Report() *Report {
+	report := &Report{
+		Setup: r.Setup, ShardsMerged: len(r.Merged),
+		Violations: r.Violations, Examples: r.Examples, LabelsChecked: r.Checked,
+		Summary: *r.summary(all), WorstWindowP99: r.worstWindow(), MissCauses: r.Misses,
+		ServerCPU:      seconds(r.ServerCPU),
+		ServerCores:    ratio(r.ServerCPU.Seconds(), r.Length.Seconds()),
+		GeneratorCores: ratio(r.GeneratorCPU.Seconds(), r.Length.Seconds()),
+		DiskBytes:      r.DiskBytes,
+		Move:           seconds(r.Move), WaveProof: seconds(r.WaveProof), WaveClosed: seconds(r.WaveClosed),
+	}
+	for i := range r.Seconds {
+		report.Timeline = append(report.Timeline, r.point(i))
+	}
+	if len(r.Faults) > 0 {
+		r.reportFaults(report)
+	}
+	if r.Shards > 1 {
+		report.Raw = r
+	}
+	return report
+}
+
+func (r *Run) reportFaults(report *Report) {
+	faulty := r.during(anyFault)
+	report.InFaults = r.summary(faulty)
+	report.Calm = r.summary(func(i int) bool { return !faulty(i) })
+	if lost := r.summary(r.during(func(f Fault) bool { return f.Replica })); lost.Seconds > 0 {
+		report.ReplicaLost = lost
+	}
+	for _, f := range r.Faults {
+		gap := seconds(r.writeGap(f))
+		report.WriteGap = max(report.WriteGap, gap)
+		report.Faults = append(report.Faults, FaultReport{f.What, seconds(f.From), gap, *r.summary(f.covers)})
+	}
+}
+
+func anyFault(Fault) bool { return true }
+
+func (r *Run) summary(keep func(int) bool) *Summary {
+	var length time.Duration
+	s := sum(r.Seconds, func(i int) bool {
+		if !keep(i) {
+			return false
+		}
+		length += min(max(r.Length-time.Duration(i)*time.Second, 0), time.Second)
+		return true
+	})
+	lookups, updates, midMove := &s.Ops[Lookup], &s.Ops[Update], &s.Ops[UpdateMidMove]
+	answered := float64(lookups.Waits.Count() - lookups.Missed)
+	return &Summary{
+		Seconds: seconds(length), Missed: s.missed(),
+		Lookups: lookups.Waits.Count(), LookupsMissed: lookups.Missed, LookupRate: ratio(answered, length.Seconds()),
+		LookupP50: lookups.Waits.Millis(0.5), LookupP99: lookups.Waits.Millis(0.99),
+		BytesPerLookup: ratio(float64(lookups.Bytes), answered), HeadAgeP99: s.HeadAge.Millis(0.99),
+		Updates: updates.Waits.Count(), UpdatesMissed: updates.Missed,
+		UpdateP50: updates.Waits.Millis(0.5), UpdateP99: updates.Waits.Millis(0.99),
+		MidMove: midMove.Waits.Count(), MidMoveP99: midMove.Waits.Millis(0.99),
+		Syncs: s.Ops[Sync].Waits.Count(), SyncP99: s.Ops[Sync].Waits.Millis(0.99),
+		Monitors: s.Ops[Monitor].Waits.Count(), MonitorP99: s.Ops[Monitor].Waits.Millis(0.99),
+		LagP99: s.Lag.Millis(0.99), Dropped: s.Dropped,
+	}
+}
+
+func (r *Run) point(i int) Point {
+	s := r.second(i)
+	lookups, updates := s.Ops[Lookup].Waits, s.Ops[Update].Waits
+	return Point{
+		Second: i, Lookups: lookups.Count(), LookupP50: lookups.Millis(0.5), LookupP99: lookups.Millis(0.99),
+		Updates: updates.Count(), UpdateP99: updates.Millis(0.99), Missed: s.missed(),
+		HeadAgeP99: s.HeadAge.Millis(0.99), LagP99: s.Lag.Millis(0.99),
+		Moved: s.Moved, Fault: r.during(anyFault)(i),
+	}
+}
+
+// worstWindow returns the highest lookup p99 of any ten seconds in a row.
+func (r *Run) worstWindow() (worst float64) {
+	for first := range max(len(r.Seconds)-window, 0) + 1 {
+		var waits Histogram
+		for _, s := range r.Seconds[first:min(first+window, len(r.Seconds))] {
+			waits.Merge(s.Ops[Lookup].Waits)
+		}
+		worst = max(worst, waits.Millis(0.99))
+	}
+	return worst
+}
+
+func seconds(d time.Duration) float64 { return float64(d.Milliseconds()) / 1000 }
+
+// ratio returns a/b to two decimals, or zero if b is.
+func ratio(a, b float64) float64 {
+	if b == 0 {
+		return 0
+	}
+	return math.Round(100*a/b) / 100
+}

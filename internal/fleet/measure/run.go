@@ -1,0 +1,137 @@
+package measure
+
+import (
+	"cmp"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+)
+
+// maxExamples bounds the violations that are described. All of them are counted.
+const maxExamples = 20
+
+// Setup is what the generators of one run have in common.
+type Setup struct {
+	Drill  string  `json:"drill"`
+	Scale  float64 `json:"scale,omitempty"`
+	Seed   uint64  `json:"seed"`
+	Shards int     `json:"shards"`
+}
+
+// Fault is a stretch of a run in which something was broken on purpose, or was recovering.
+type Fault struct {
+	Span
+	What string `json:"what"`
+	// Leader is the log whose leader was lost, if one was.
+	Leader string `json:"leader,omitempty"`
+	// Replica says that one replica was lost, and nothing else.
+	Replica bool `json:"replica,omitempty"`
+}
+
+// Run is all that one or more generators recorded.
+type Run struct {
+	Setup
+	Merged  []int     `json:"merged"` // the shards that it includes
+	Seconds []*Second `json:"seconds"`
+	// Length is how long operations were being scheduled.
+	Length time.Duration `json:"length"`
+	Faults []Fault       `json:"faults,omitempty"`
+
+	Violations uint64            `json:"violations"`
+	Examples   []string          `json:"examples,omitempty"`
+	Misses     map[string]uint64 `json:"misses,omitempty"` // by cause
+	Checked    uint64            `json:"checked"`          // labels, in the final check
+
+	GeneratorCPU time.Duration `json:"generator_cpu"`
+	// The rest describe the cluster, so every generator that knows one knows the same.
+	ServerCPU  time.Duration `json:"server_cpu"`
+	DiskBytes  int64         `json:"disk_bytes"`
+	Move       time.Duration `json:"move,omitempty"`
+	WaveProof  time.Duration `json:"wave_proof,omitempty"`
+	WaveClosed time.Duration `json:"wave_closed,omitempty"`
+}
+
+// Merge adds what other generators recorded in the same run.
+func (r *Run) Merge(other *Run) error {
+	if r.Setup != other.Setup {
+		return errors.New("the reports are of different runs")
+	}
+	if slices.ContainsFunc(other.Merged, func(shard int) bool { return slices.Contains(r.Merged, shard) }) {
+		return errors.New("a shard is in more than one report")
+	}
+	r.Merged = append(r.Merged, other.Merged...)
+	for i, s := range other.Seconds {
+		r.second(i).merge(s)
+	}
+	r.Faults = append(r.Faults, other.Faults...)
+	r.Violations += other.Violations
+	r.describe(other.Examples...)
+	for cause, n := range other.Misses {
+		r.miss(cause, n)
+	}
+	r.Checked += other.Checked
+	r.GeneratorCPU += other.GeneratorCPU
+	r.Length = max(r.Length, other.Length)
+	r.ServerCPU = max(r.ServerCPU, other.ServerCPU)
+	r.DiskBytes = max(r.DiskBytes, other.DiskBytes)
+	r.Move = max(r.Move, other.Move)
+	r.WaveProof = max(r.WaveProof, other.WaveProof)
+	r.WaveClosed = max(r.WaveClosed, other.WaveClosed)
+	return nil
+}
+
+func (r *Run) second(i int) *Second {
+	for len(r.Seconds) <= i {
+		r.Seconds = append(r.Seconds, new(Second))
+	}
+	return r.Seconds[i]
+}
+
+func (r *Run) describe(examples ...string) {
+	r.Examples = append(r.Examples, examples[:min(len(examples), maxExamples-len(r.Examples))]...)
+}
+
+func (r *Run) miss(cause string, n uint64) {
+	if r.Misses == nil {
+		r.Misses = map[string]uint64{}
+	}
+	r.Misses[cause] += n
+}
+
+// causes returns the causes of misses, the commonest first.
+func causes(misses map[string]uint64) []string {
+	return slices.SortedFunc(maps.Keys(misses), func(a, b string) int {
+		return cmp.Or(cmp.Compare(misses[b], misses[a]), cmp.Compare(a, b))
+	})
+}
+
+// covers reports whether any of second i falls in the span.
+func (s Span) covers(i int) bool {
+	start := time.Duration(i) * time.Second
+	return start < s.To && s.From < start+time.Second
+}
+
+// during returns a test for the seconds that fall in a fault that matches.
+func (r *Run) during(match func(Fault) bool) func(int) bool {
+	return func(i int) bool {
+		return slices.ContainsFunc(r.Faults, func(f Fault) bool { return match(f) && f.covers(i) })
+	}
+}
+
+// writeGap returns the longest time, from a leader's loss on, in which its log saved no update.
+// It is zero for a log that took no updates before the loss, or none after it.
+func (r *Run) writeGap(f Fault) (longest time.Duration) {
+	last := time.Duration(-1)
+	for _, s := range r.Seconds {
+		saves, ok := s.Saves[f.Leader]
+		if !ok {
+			continue
+		}
+		if last >= 0 && last < f.To {
+			longest = max(longest, saves.From-max(last, f.From))
+		}
+		last = saves.To
+	}
+	return longest
+}

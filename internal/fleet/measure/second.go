@@ -1,0 +1,87 @@
+package measure
+
+import "time"
+
+// Kind is a class of operation whose waits are kept apart.
+type Kind int
+
+// The kinds.
+const (
+	Lookup Kind = iota
+	Sync
+	Update
+	UpdateMidMove // an update that met its label on the way between logs; also counted as an Update
+	Monitor
+	kinds
+)
+
+// Tally is the operations of one kind.
+type Tally struct {
+	// Waits run from the scheduled send to the verified answer. A miss is in it too, as a
+	// wait of at least the time-out, so refusing quickly never improves a percentile.
+	Waits  Histogram `json:"waits,omitempty"`
+	Missed uint64    `json:"missed,omitempty"`
+	Bytes  uint64    `json:"bytes,omitempty"` // of the replies' bodies
+}
+
+// Span is a stretch of a run.
+type Span struct {
+	From time.Duration `json:"from"`
+	To   time.Duration `json:"to"`
+}
+
+// Second is the operations that were scheduled in one second of a run, or the sum of several.
+type Second struct {
+	Ops     [kinds]Tally `json:"ops"`
+	HeadAge Histogram    `json:"head_age,omitempty"`
+	// Lag runs from an operation's scheduled send to its real one. It is the generator's fault.
+	Lag Histogram `json:"lag,omitempty"`
+	// Dropped counts misses that were never sent, because too much was in flight.
+	Dropped uint64 `json:"dropped,omitempty"`
+	// Saves has, by log, the first and last moment in this second at which an update was saved.
+	Saves map[string]Span `json:"saves,omitempty"`
+	// Moved is how many labels had left the old log.
+	Moved uint64 `json:"moved,omitempty"`
+}
+
+func (s *Second) merge(other *Second) {
+	for kind := range s.Ops {
+		s.Ops[kind].Waits.Merge(other.Ops[kind].Waits)
+		s.Ops[kind].Missed += other.Ops[kind].Missed
+		s.Ops[kind].Bytes += other.Ops[kind].Bytes
+	}
+	s.HeadAge.Merge(other.HeadAge)
+	s.Lag.Merge(other.Lag)
+	s.Dropped += other.Dropped
+	s.Moved = max(s.Moved, other.Moved)
+	for log, span := range other.Saves {
+		s.save(log, span)
+	}
+}
+
+func (s *Second) save(log string, span Span) {
+	if s.Saves == nil {
+		s.Saves = map[string]Span{}
+	}
+	if known, ok := s.Saves[log]; ok {
+		span = Span{min(known.From, span.From), max(known.To, span.To)}
+	}
+	s.Saves[log] = span
+}
+
+func (s *Second) missed() uint64 {
+	return s.Ops[Lookup].Missed + s.Ops[Sync].Missed + s.Ops[Update].Missed + s.Ops[Monitor].Missed
+}
+
+// sum adds up the seconds that keep accepts.
+func sum(seconds []*Second, keep func(i int) bool) *Second {
+	total := new(Second)
+	for i, s := range seconds {
+		if keep(i) {
+			total.merge(s)
+		}
+	}
+	return total
+}
+
+func all(int) bool { return true }
