@@ -1,0 +1,199 @@
+package kt
+
+// The requests of section 13, and of our extensions.
+//
+// Last is the size of the user's view, or zero if it has none. Encode panics if a label, a map or a
+// list of values has more than 255 elements. A parsed request shares memory with its bytes.
+
+// SearchRequest asks for one version of a label, or for its greatest.
+type SearchRequest struct {
+	Last    Size
+	Label   []byte
+	Version Optional[Version]
+}
+
+// Encode returns the request's bytes.
+func (q SearchRequest) Encode() []byte {
+	return appendOptional(encodeSubject(q.Last, q.Label), q.Version)
+}
+
+// ParseSearchRequest is the inverse of Encode.
+func ParseSearchRequest(in []byte) (SearchRequest, error) {
+	r := reader{rest: in}
+	q := SearchRequest{readLast(&r), readOpaque[uint8](&r), readOptional[Version](&r)}
+	return q, r.end()
+}
+
+// MapEntry says that a version of a label is in the prefix tree of a log entry.
+type MapEntry struct {
+	Position Position
+	Version  Version
+}
+
+// ContactMonitorRequest asks for proof that versions which a user was shown are still in the log.
+type ContactMonitorRequest struct {
+	Last    Size
+	Label   []byte
+	Entries []MapEntry
+}
+
+// Encode returns the request's bytes.
+func (q ContactMonitorRequest) Encode() []byte {
+	return appendMap(encodeSubject(q.Last, q.Label), q.Entries)
+}
+
+// ParseContactMonitorRequest is the inverse of Encode.
+func ParseContactMonitorRequest(in []byte) (ContactMonitorRequest, error) {
+	r := reader{rest: in}
+	q := ContactMonitorRequest{readLast(&r), readOpaque[uint8](&r), readMap(&r)}
+	return q, r.end()
+}
+
+// OwnerInitRequest asks for a label's state at a distinguished entry or, without one, before entry 0.
+type OwnerInitRequest struct {
+	Last  Size
+	Label []byte
+	Start Optional[Position]
+}
+
+// Encode returns the request's bytes.
+func (q OwnerInitRequest) Encode() []byte {
+	return appendOptional(encodeSubject(q.Last, q.Label), q.Start)
+}
+
+// ParseOwnerInitRequest is the inverse of Encode.
+func ParseOwnerInitRequest(in []byte) (OwnerInitRequest, error) {
+	r := reader{rest: in}
+	q := OwnerInitRequest{readLast(&r), readOpaque[uint8](&r), readOptional[Position](&r)}
+	return q, r.end()
+}
+
+// OwnerMonitorRequest asks for proof that the distinguished entries after Start hold no version
+// that the owner does not know.
+type OwnerMonitorRequest struct {
+	Last     Size
+	Label    []byte
+	Entries  []MapEntry
+	Start    Optional[Position]
+	Greatest Optional[Version]
+}
+
+// Encode returns the request's bytes.
+func (q OwnerMonitorRequest) Encode() []byte {
+	return appendOptional(appendOptional(appendMap(encodeSubject(q.Last, q.Label), q.Entries), q.Start), q.Greatest)
+}
+
+// ParseOwnerMonitorRequest is the inverse of Encode.
+func ParseOwnerMonitorRequest(in []byte) (OwnerMonitorRequest, error) {
+	r := reader{rest: in}
+	q := OwnerMonitorRequest{
+		readLast(&r), readOpaque[uint8](&r), readMap(&r), readOptional[Position](&r), readOptional[Version](&r),
+	}
+	return q, r.end()
+}
+
+// UpdateRequest adds values after a label's greatest version. If the label already has later
+// versions, or there are no values, it asks for the next of those instead.
+type UpdateRequest struct {
+	Last     Size
+	Label    []byte
+	Greatest Optional[Version]
+	Values   [][]byte
+}
+
+// Next returns the first version that the request would add, or asks about.
+func (q UpdateRequest) Next() uint64 { return countThrough(q.Greatest) }
+
+// Encode returns the request's bytes.
+func (q UpdateRequest) Encode() []byte {
+	return appendVector[uint8](appendOptional(encodeSubject(q.Last, q.Label), q.Greatest), q.Values, appendOpaque[uint32])
+}
+
+// ParseUpdateRequest is the inverse of Encode.
+func ParseUpdateRequest(in []byte) (UpdateRequest, error) {
+	r := reader{rest: in}
+	q := UpdateRequest{
+		readLast(&r), readOpaque[uint8](&r), readOptional[Version](&r), readVector[uint8](&r, nil, readOpaque[uint32]),
+	}
+	return q, r.end()
+}
+
+// DistinguishedRequest asks for the recent distinguished entries to the right of Stop.
+type DistinguishedRequest struct {
+	Last Size
+	Stop Optional[Position]
+}
+
+// Encode returns the request's bytes.
+func (q DistinguishedRequest) Encode() []byte { return appendOptional(appendLast(nil, q.Last), q.Stop) }
+
+// ParseDistinguishedRequest is the inverse of Encode.
+func ParseDistinguishedRequest(in []byte) (DistinguishedRequest, error) {
+	r := reader{rest: in}
+	q := DistinguishedRequest{readLast(&r), readOptional[Position](&r)}
+	return q, r.end()
+}
+
+// HeadRequest asks for nothing but a newer view. It is an extension.
+type HeadRequest struct{ Last Size }
+
+// Encode returns the request's bytes.
+func (q HeadRequest) Encode() []byte { return appendLast(nil, q.Last) }
+
+// ParseHeadRequest is the inverse of Encode.
+func ParseHeadRequest(in []byte) (HeadRequest, error) {
+	r := reader{rest: in}
+	q := HeadRequest{readLast(&r)}
+	return q, r.end()
+}
+
+// ConsistencyRequest asks for proof that the log extends the one it was at Size, for a user that
+// kept only a signed root. It is an extension.
+type ConsistencyRequest struct{ Size Size }
+
+// Encode returns the request's bytes.
+func (q ConsistencyRequest) Encode() []byte { return appendNumber(nil, q.Size) }
+
+// ParseConsistencyRequest is the inverse of Encode.
+func ParseConsistencyRequest(in []byte) (ConsistencyRequest, error) {
+	r := reader{rest: in}
+	q := ConsistencyRequest{readNumber[Size](&r)}
+	r.require(q.Size > 0)
+	return q, r.end()
+}
+
+// encodeSubject starts a request that is about one label.
+func encodeSubject(last Size, label []byte) []byte {
+	return appendOpaque[uint8](appendLast(make([]byte, 0, 32+len(label)), last), label)
+}
+
+func appendLast(out []byte, last Size) []byte {
+	return appendOptional(out, Optional[Size]{last, last > 0})
+}
+
+// readLast refuses an advertised size of zero, since no head has that size.
+func readLast(r *reader) Size {
+	last := readOptional[Size](r)
+	r.require(last.Set == (last.Value > 0))
+	return last.Value
+}
+
+func appendMapEntry(out []byte, e MapEntry) []byte {
+	return appendNumber(appendNumber(out, e.Position), e.Version)
+}
+func readMapEntry(r *reader) MapEntry {
+	return MapEntry{readNumber[Position](r), readNumber[Version](r)}
+}
+
+func appendMap(out []byte, entries []MapEntry) []byte {
+	return appendVector[uint8](out, entries, appendMapEntry)
+}
+func readMap(r *reader) []MapEntry { return readVector[uint8](r, nil, readMapEntry) }
+
+// countThrough returns how many versions a label has, given its greatest.
+func countThrough(greatest Optional[Version]) uint64 {
+	if !greatest.Set {
+		return 0
+	}
+	return uint64(greatest.Value) + 1
+}

@@ -1,0 +1,119 @@
+package kt
+
+import "slices"
+
+// monitorContact moves each entry of a monitoring map up its direct path, and returns those that
+// have yet to meet a distinguished entry (section 8.2). Entries at or after ownedFrom leave their
+// distinguished entry to owner monitoring.
+func (w *walk) monitorContact(entries []MapEntry, ownedFrom Optional[Position]) (remaining []MapEntry) {
+	shown := make(map[Position]Version, len(entries))
+	for _, entry := range entries {
+		shown[entry.Position] = entry.Version
+	}
+	for _, entry := range slices.Backward(entries) {
+		owned := ownedFrom.Set && entry.Position >= ownedFrom.Value
+		if moved, ok := w.climb(entry, owned, shown); ok {
+			remaining = append(remaining, moved)
+		}
+	}
+	slices.Reverse(remaining)
+	return remaining
+}
+
+// climb follows one map entry to the frontier. It reports false if monitoring ends on the way.
+// shown holds the version that each entry is known to have, from the map or from this response.
+func (w *walk) climb(entry MapEntry, owned bool, shown map[Position]Version) (MapEntry, bool) {
+	cutoff := w.cutoff(entry.Position)
+	for entry.Position.span() <= cutoff {
+		next, ok := w.size.rightAncestor(entry.Position)
+		if !ok {
+			return entry, true
+		}
+		if owned && next.span() > cutoff {
+			break
+		}
+		if other, ok := shown[next]; ok {
+			if other <= entry.Version {
+				w.proof.fail("the monitoring map's versions do not rise with its positions")
+			}
+			break
+		}
+		w.monitoringLadder(next, entry.Version)
+		entry.Position, shown[next] = next, entry.Version
+	}
+	return entry, false
+}
+
+// monitoringLadder shows that an entry's greatest version is at least the target (section 8.1).
+func (w *walk) monitoringLadder(p Position, target Version) {
+	var buf [maxLadder]Version
+	for _, v := range AppendLadder(buf[:0], target) {
+		if v <= target {
+			w.expectIncluded(p, v)
+		}
+	}
+	w.proof.endProof()
+}
+
+// initEntries returns the entries that owner initialisation inspects, from right to left.
+func initEntries(start Optional[Position]) (entries []Position) {
+	for p, ok := start.Value, start.Set; ok; p, ok = p.leftAncestor() {
+		entries = append(entries, p)
+	}
+	return entries
+}
+
+// initOwner shows the label's greatest version in each of initEntries (section 8.3, first algorithm).
+// The label is absent from the entries that greatest does not reach.
+func (w *walk) initOwner(start Optional[Position], greatest []Version) {
+	if start.Set && (start.Value > w.size.Last() || !w.distinguished(start.Value)) {
+		w.proof.fail("the starting position is not a distinguished entry")
+		return
+	}
+	for i, p := range initEntries(start) {
+		var expected Optional[Version]
+		if i < len(greatest) {
+			expected = Some(greatest[i])
+		}
+		w.forget()
+		w.expectGreatest(p, expected)
+	}
+}
+
+// ownerProgress is how far owner monitoring has come.
+type ownerProgress struct {
+	verified Optional[Position] // the rightmost distinguished entry checked
+	stopped  bool               // a distinguished entry to its right is left unchecked
+}
+
+// monitorOwner runs the contact algorithm and then the owner's, as section 13.4 combines them.
+func (w *walk) monitorOwner(request *OwnerMonitorRequest, label history) ([]MapEntry, ownerProgress) {
+	remaining := w.monitorContact(request.Entries, Some(request.Start.Value))
+	progress := ownerProgress{verified: request.Start}
+	w.checkDistinguished(w.size.root(), label, &progress)
+	return remaining, progress
+}
+
+// checkDistinguished shows that the distinguished entries under p hold no unexpected version,
+// from left to right (section 8.3, second algorithm).
+func (w *walk) checkDistinguished(p Position, label history, progress *ownerProgress) {
+	if !w.spansWindow(p) {
+		return
+	}
+	if !progress.verified.Set || p > progress.verified.Value {
+		if left, ok := p.left(); ok {
+			w.proof.timestamp(p)
+			w.checkDistinguished(left, label, progress)
+		}
+		if progress.stopped = progress.stopped || w.proof.stop(p); progress.stopped {
+			return
+		}
+		w.forget()
+		w.expectGreatest(p, label.greatestAt(p))
+		progress.verified = Some(p)
+	}
+	if right, ok := w.size.right(p); ok {
+		w.proof.timestamp(p)
+		w.checkDistinguished(right, label, progress)
+	}
+}

@@ -1,0 +1,54 @@
+package kt
+
+// insertion describes the versions that one entry added to a label.
+type insertion struct {
+	MapEntry                      // the entry, and the greatest version that it added
+	previous   Optional[Version]  // the greatest version before it
+	previousAt Optional[Position] // the entry that added previous; may be unset left of a distinguished entry
+}
+
+// update shows that an entry added exactly the claimed versions (section 9.1). It reports whether
+// the entry is distinguished, which leaves the ladder for the new greatest version to owner monitoring.
+func (w *walk) update(in insertion, label history) (distinguished bool) {
+	if in.Position > 0 {
+		w.checkPreviousTree(in, label)
+	}
+	if distinguished = w.distinguished(in.Position); !distinguished {
+		// The two ladders agree up to their first step above the previous version,
+		// so the inclusions remembered by step carry over.
+		w.expectGreatest(in.Position, Some(in.Version))
+	}
+	for v := successor(in.previous); v < in.Version; v++ {
+		if !inLadder(v, in.Version) {
+			w.expectIncluded(in.Position, v)
+		}
+	}
+	w.proof.endProof()
+	return distinguished
+}
+
+// checkPreviousTree shows that the new versions were not in the log just before the entry that
+// claims to add them. Distinguished entries are left to owner monitoring.
+func (w *walk) checkPreviousTree(in insertion, label history) {
+	previousTree := Size(in.Position)
+	cutoff := w.cutoff(previousTree.Last())
+	for p, ok := previousTree.root(), true; ok; p, ok = previousTree.right(p) {
+		switch {
+		case p.span() > cutoff:
+		case in.previousAt.Set && p <= in.previousAt.Value:
+			w.assumeLadder(p, in.previous.Value, label.greatestAt(p))
+		default:
+			w.expectGreatest(p, in.previous)
+		}
+	}
+}
+
+// assumeLadder remembers the inclusions that a search ladder from p would have shown.
+func (w *walk) assumeLadder(p Position, target Version, greatest Optional[Version]) {
+	var buf [maxLadder]Version
+	for i, v := range AppendLadder(buf[:0], target) {
+		if greatest.Set && v <= greatest.Value {
+			w.includedBy[i] = p.Size()
+		}
+	}
+}
