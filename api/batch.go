@@ -9,7 +9,8 @@ import (
 )
 
 // batchOps lists what a batch may hold. An operation's number on the wire is its index plus one.
-var batchOps = []Op{OpSearch, OpOwnerInit, OpOwnerMonitor, OpContactMonitor, OpDistinguished, OpHead, OpConsistency}
+// An update in a batch has no values: it only asks what is new.
+var batchOps = []Op{OpSearch, OpOwnerInit, OpOwnerMonitor, OpContactMonitor, OpDistinguished, OpHead, OpConsistency, OpUpdate}
 
 // The flags of a request in a batch, and of a result. A refusal has no other flag.
 const (
@@ -26,7 +27,7 @@ var (
 )
 
 // EncodeBatch returns the body of an OpBatch request, from each request's Op, Body and Closing.
-// ParseBatch refuses the result if it holds an update, a batch, or more than MaxBatch requests.
+// ParseBatch refuses the result if it holds a batch, or more than MaxBatch requests.
 func EncodeBatch(requests []Request) []byte {
 	var out []byte
 	for _, r := range requests {
@@ -53,7 +54,7 @@ func ParseBatch(body []byte) ([]Request, error) {
 		case !in.ReadUint8(&op) || !in.ReadUint8(&flags) || flags > flagClosing || !readBody(&in, &item):
 			return nil, errMalformedBatch
 		case op == 0 || int(op) > len(batchOps):
-			return nil, Errorf(Invalid, "a batch holds only read operations, and no batch")
+			return nil, Errorf(Invalid, "a batch holds an unknown operation, or another batch")
 		}
 		requests = append(requests, Request{Op: batchOps[op-1], Body: item, Closing: flags == flagClosing})
 	}

@@ -36,6 +36,8 @@ type Question struct {
 	Request api.Request
 	// At, unless its size is zero, is the head to answer at. It may be any past one.
 	At kt.TreeHead
+	// Current refuses a search at At for a label that has since been tombstoned.
+	Current bool
 	// Here forbids passing the request on.
 	Here bool
 }
@@ -48,6 +50,7 @@ func (q *Question) Code(c *wire.Codec) {
 	c.Bool(&q.Request.Closing)
 	wire.Uint(c, &q.At.Size)
 	c.Bytes(&q.At.Signature)
+	c.Bool(&q.Current)
 	c.Bool(&q.Here)
 }
 

@@ -1,0 +1,74 @@
+// Package write does the cryptography of a change to a label, so that neither the sequencers nor
+// the replicas that apply it have any to do.
+package write
+
+import (
+	"crypto/rand"
+	"slices"
+
+	"keyferry.example/keyferry/internal/epoch"
+	"keyferry.example/keyferry/kt"
+)
+
+// Preparer holds one log's secrets for making writes. It is safe for concurrent use.
+type Preparer struct {
+	VRF       *kt.VRFKey
+	Placement epoch.PlacementKey
+}
+
+// Draft is a change to a label.
+type Draft struct {
+	Kind   epoch.Kind
+	Label  []byte
+	First  kt.Version // the number of versions that the label has
+	Values []epoch.OpenedValue
+}
+
+// Stored returns a VRF evaluation that a label's record already holds.
+type Stored func(kt.Version) (kt.Step, bool)
+
+// Open gives each stored value a random opening.
+func Open(values ...[]byte) []epoch.OpenedValue {
+	opened := make([]epoch.OpenedValue, len(values))
+	for i, value := range values {
+		opened[i].Value = value
+		rand.Read(opened[i].Opening[:])
+	}
+	return opened
+}
+
+// Prepare returns the write that makes a change, complete but for Checked. It evaluates the VRF
+// for the new versions and for the ladder that will prove the last of them to be the greatest,
+// so that looking the label up takes no curve arithmetic.
+func (p *Preparer) Prepare(d Draft, stored Stored) epoch.Write {
+	w := epoch.Write{Hash: p.Placement.Hash(d.Label), Kind: d.Kind, First: d.First, Values: d.Values, Label: d.Label}
+	if len(d.Values) == 0 {
+		return w
+	}
+	if missing := missingSteps(d, stored); len(missing) > 0 {
+		w.Steps = p.VRF.Steps(d.Label, missing)
+	}
+	w.Leaves = make([]kt.Leaf, len(d.Values))
+	for i, v := range d.Values {
+		version := d.First + kt.Version(i)
+		step, ok := stored(version)
+		if !ok {
+			step = w.Steps[slices.IndexFunc(w.Steps, func(s kt.Step) bool { return s.Version == version })]
+		}
+		w.Leaves[i] = kt.Leaf{Key: step.Key, Commitment: kt.Commit(v.Opening, d.Label, version, v.Value)}
+	}
+	return w
+}
+
+func missingSteps(d Draft, stored Stored) []kt.Version {
+	greatest := d.First + kt.Version(len(d.Values)-1)
+	versions := kt.AppendLadder(nil, greatest)
+	for v := d.First; v < greatest; v++ {
+		versions = append(versions, v)
+	}
+	slices.Sort(versions)
+	return slices.DeleteFunc(slices.Compact(versions), func(v kt.Version) bool {
+		_, ok := stored(v)
+		return ok
+	})
+}
