@@ -3,9 +3,11 @@
 package layout
 
 import (
+	"crypto/sha256"
 	"time"
 
 	"keyferry.example/keyferry/internal/epoch"
+	"keyferry.example/keyferry/kt"
 )
 
 // Role is the job of a node, or of a person with a credential.
@@ -69,6 +71,9 @@ type Log struct {
 	Movers     []*Node `json:"movers,omitempty"` // move this log's labels to its successor
 	Witnesses  []*Node `json:"witnesses,omitempty"`
 }
+
+// ID returns the hash of the log's configuration, which names it in other logs.
+func (l *Log) ID() kt.Hash { return sha256.Sum256(l.Configuration) }
 
 // Cluster is a whole deployment.
 type Cluster struct {

@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"math/bits"
+
 	"keyferry.example/keyferry/internal/epoch"
 	"keyferry.example/keyferry/internal/rpc"
 	"keyferry.example/keyferry/internal/wire"
@@ -64,6 +66,7 @@ func (i *Inclusion) Code(c *wire.Codec) {
 	wire.Slice(c, &i.Before, func(h *kt.Hash, c *wire.Codec) { c.Fixed(h[:]) })
 	wire.Uint(c, &i.Timestamp)
 	c.Bytes(&i.Proof)
+	c.Require(i.Head.Size > 0 && len(i.Before) == bits.OnesCount64(uint64(i.Head.Size-1)))
 }
 
 // Labels is a list of labels.

@@ -22,6 +22,9 @@ var (
 		Name: "put", Foreign: true,
 		Callers: []layout.Role{layout.Replica, layout.Mover, layout.Registrar},
 	}
+	// ReadRecord returns the record under one reserved label, without its envelope or a proof,
+	// from a head that was the latest during the call. It fails with api.NotFound if there is none.
+	ReadRecord = rpc.Method[Labels, Item]{Name: "read-record", Foreign: true, Callers: []layout.Role{layout.Replica, layout.Registrar}}
 	// RootAt returns the log tree's root at a size that the replica has reached.
 	RootAt = rpc.Method[kt.Size, kt.Hash]{Name: "root-at"}
 	// ReplicaStatus is answered at any time, even before the replica serves.

@@ -1,0 +1,58 @@
+// Package move takes every label from one log to the next. The sequencers of the old log raise
+// the fence; movers copy and tombstone what lies below it; an Operator starts, paces and ends it.
+package move
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/rpc"
+)
+
+const (
+	// readLimit bounds a call that waits for no epoch, and writeLimit one that waits for a few.
+	readLimit  = 2 * time.Second
+	writeLimit = 15 * time.Second
+	// pause is the wait before a failed step is taken again.
+	pause = 200 * time.Millisecond
+)
+
+// pair is a log and its successor.
+type pair struct{ from, to *layout.Log }
+
+func findLog(cluster *layout.Cluster, name string) (*layout.Log, error) {
+	if log := cluster.Log(name); log != nil {
+		return log, nil
+	}
+	return nil, api.Errorf(api.Invalid, "the cluster has no log named %q", name)
+}
+
+func findPair(cluster *layout.Cluster, name string) (pair, error) {
+	from, err := findLog(cluster, name)
+	if err != nil {
+		return pair{}, err
+	}
+	if to := cluster.Successor(name); to != nil {
+		return pair{from, to}, nil
+	}
+	return pair{}, api.Errorf(api.Invalid, "no log follows %q: add one to the cluster file first", name)
+}
+
+// voters returns the replicas of the voting cells, which are the first to have each head,
+// starting with the turn-th.
+func voters(log *layout.Log, turn int) []string {
+	var names []string
+	for _, cell := range log.VotingCells() {
+		names = append(names, layout.Names(cell.Replicas)...)
+	}
+	turn %= len(names)
+	return slices.Concat(names[turn:], names[:turn])
+}
+
+// toAny makes a call on the first of the nodes that answers.
+func toAny[Q, A any](ctx context.Context, net rpc.Network, m rpc.Method[Q, A], nodes []string, q *Q, limit time.Duration) (*A, error) {
+	return m.CallAny(ctx, net, new(rpc.Rotation), nodes, q, limit)
+}

@@ -1,0 +1,103 @@
+package move
+
+import (
+	"context"
+	"slices"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/protocol"
+)
+
+// Put makes the operator's writes to one log.
+func (o Operator) Put(ctx context.Context, name string, intent protocol.Intent, items []protocol.Item) (*protocol.PutResults, error) {
+	log, err := findLog(o.Layout(), name)
+	if err != nil {
+		return nil, err
+	}
+	return insist(ctx, o, func() (*protocol.PutResults, error) {
+		turn := int(o.Host.Uptime().Microseconds()) // spreads a stream of calls over the replicas
+		return toAny(ctx, o.Net, protocol.Put, voters(log, turn), &protocol.Puts{Intent: intent, Items: items}, writeLimit)
+	})
+}
+
+// Read returns the record under a reserved label, or api.NotFound.
+func (o Operator) Read(ctx context.Context, name string, label []byte) ([]byte, error) {
+	log, err := findLog(o.Layout(), name)
+	if err != nil {
+		return nil, err
+	}
+	item, err := insist(ctx, o, func() (*protocol.Item, error) {
+		return toAny(ctx, o.Net, protocol.ReadRecord, voters(log, 0), &protocol.Labels{Each: [][]byte{label}}, readLimit)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return item.Value, nil
+}
+
+var errRecorded = api.Errorf(api.Invalid, "the log already holds a different record")
+
+func (o Operator) record(ctx context.Context, log *layout.Log, intent protocol.Intent, items ...protocol.Item) error {
+	results, err := o.Put(ctx, log.Name, intent, items)
+	if err != nil {
+		return err
+	}
+	for _, result := range results.Each {
+		if result.Outcome == protocol.Differs {
+			return errRecorded
+		} else if result.Outcome == protocol.Refused {
+			return api.Errorf(api.Unfinished, "log %q does not take that record now", log.Name)
+		}
+	}
+	return nil
+}
+
+// Import creates each label in the log where it lives. A label that exists is compared with its
+// first version there.
+func (o Operator) Import(ctx context.Context, items []protocol.Item) ([]protocol.Outcome, error) {
+	outcomes := slices.Repeat([]protocol.Outcome{protocol.Refused}, len(items))
+	for _, log := range o.standing() {
+		var (
+			indexes []int
+			rest    []protocol.Item
+		)
+		for i, outcome := range outcomes {
+			if outcome == protocol.Refused {
+				indexes, rest = append(indexes, i), append(rest, items[i])
+			}
+		}
+		if len(rest) == 0 {
+			break
+		}
+		results, err := o.Put(ctx, log.Name, protocol.Create, rest)
+		if err != nil {
+			return nil, err
+		}
+		for j, i := range indexes {
+			outcomes[i] = results.Each[j].Outcome
+		}
+	}
+	return outcomes, nil
+}
+
+// Erase destroys a label's values and openings in every log. It returns the names of the sealed
+// logs that have the label, since nothing in them can change.
+func (o Operator) Erase(ctx context.Context, label []byte) (sealed []string, err error) {
+	// Oldest first: once a log has erased the value, no mover can carry it to the next.
+	for _, log := range o.standing() {
+		results, err := o.Put(ctx, log.Name, protocol.Erase, []protocol.Item{{Label: label}})
+		if err != nil {
+			return nil, err
+		}
+		if results.Each[0].Outcome == protocol.Refused {
+			sealed = append(sealed, log.Name)
+		}
+	}
+	return sealed, nil
+}
+
+// standing returns the logs that still have replicas, oldest first.
+func (o Operator) standing() []*layout.Log {
+	return slices.DeleteFunc(slices.Clone(o.Layout().Logs), func(l *layout.Log) bool { return len(l.Cells) == 0 })
+}

@@ -1,0 +1,145 @@
+package move
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"keyferry.example/keyferry/internal/epoch"
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/protocol"
+	"keyferry.example/keyferry/internal/role"
+	"keyferry.example/keyferry/internal/rpc"
+)
+
+const (
+	// pollsPerEpoch is how often a mover looks for a new fence.
+	pollsPerEpoch = 8
+	pollLimit     = 500 * time.Millisecond
+	// maxPasses is how many passes may be under way in a lane. One takes about three epochs.
+	maxPasses = 8
+	// stallEpochs is how long a lane may stand still before the next mover steps in.
+	stallEpochs = 6
+)
+
+// mover keeps nothing on disk. What is left to do is whatever lies below the fence without a
+// tombstone, and every step is safe to repeat, so movers may die or overlap at any point.
+type mover struct {
+	*role.Env
+	leader rpc.Rotation
+	turn   atomic.Int64 // spreads calls over replicas
+	lanes  []*lane
+
+	moved, retries prometheus.Counter
+}
+
+// lane is one mover's share of the partitions, as this mover sees it.
+type lane struct {
+	partitions epoch.Range
+	distance   int // how many movers come before this one in taking it on
+	working    bool
+
+	started epoch.Rank    // passes have been started for all ranks below
+	passes  []*pass       // under way, in order of rank
+	done    epoch.Rank    // all ranks below have their tombstones
+	doneAt  time.Duration // the uptime at which done last rose, or was level with the fence
+}
+
+// RunMover moves the labels of its log whenever a move is under way, until ctx ends.
+func RunMover(ctx context.Context, env *role.Env) error {
+	counter := func(name, help string) prometheus.Counter {
+		return promauto.With(env.Metrics).NewCounter(prometheus.CounterOpts{Name: name, Help: help})
+	}
+	m := &mover{
+		Env:     env,
+		moved:   counter("keyferry_mover_labels_total", "Labels that this mover copied and tombstoned."),
+		retries: counter("keyferry_mover_retries_total", "Steps of the move that failed and were taken again."),
+	}
+	for {
+		log := env.Log()
+		if log == nil {
+			return nil
+		}
+		m.divide(log)
+		if err := m.poll(ctx, log); err != nil {
+			env.Logger.Debug("no word from the sequencers", "error", err)
+		}
+		if host.Sleep(ctx, env.Host, log.Period/pollsPerEpoch) != nil {
+			return nil
+		}
+	}
+}
+
+// divide gives each of the log's movers a lane.
+func (m *mover) divide(log *layout.Log) {
+	all := log.PartitionBits.All()
+	n := min(len(log.Movers), all.Len())
+	if len(m.lanes) == n {
+		return
+	}
+	own := max(slices.Index(layout.Names(log.Movers), m.Self.Name), 0)
+	m.lanes = make([]*lane, n)
+	for i := range m.lanes {
+		m.lanes[i] = &lane{partitions: all.Cut(i, n), distance: (own + n - i) % n, doneAt: m.Host.Uptime()}
+	}
+}
+
+// poll reports on the lanes that this mover works in, and starts passes up to the fence.
+func (m *mover) poll(ctx context.Context, log *layout.Log) error {
+	var state *protocol.Move
+	for _, l := range m.lanes {
+		if l.collect(m.Host.Uptime()); l.distance > 0 && !l.working {
+			continue
+		}
+		var err error
+		if state, err = protocol.Sweep.CallAny(ctx, m.Net, &m.leader, layout.Names(log.Sequencers), l.report(), pollLimit); err != nil {
+			return err
+		}
+	}
+	for _, l := range m.lanes {
+		if state != nil && l.follow(state, m.Host.Uptime(), log.Period) {
+			l.passes = append(l.passes, m.startPass(ctx, l.partitions, l.started, state))
+			l.started = state.Marks.Fenced
+		}
+	}
+	return nil
+}
+
+// collect counts the passes that have finished, up to the first that has not.
+func (l *lane) collect(now time.Duration) {
+	for ; len(l.passes) > 0 && l.passes[0].finished.Load(); l.passes = l.passes[1:] {
+		if to := l.passes[0].scan.To; to > l.done {
+			l.done, l.doneAt = to, now
+		}
+	}
+}
+
+func (l *lane) report() *protocol.Swept {
+	swept := &protocol.Swept{Rank: l.done}
+	for p := l.partitions.First; p < l.partitions.End; p++ {
+		swept.Partitions = append(swept.Partitions, p)
+	}
+	return swept
+}
+
+// follow takes in the state of the move, and reports whether to start a pass. Another mover's
+// lane is taken on when it stalls, and given back as soon as someone else advances it.
+func (l *lane) follow(state *protocol.Move, now, period time.Duration) bool {
+	swept := state.Marks.Swept
+	if len(state.Swept) >= int(l.partitions.End) {
+		swept = max(swept, slices.Min(state.Swept[l.partitions.First:l.partitions.End]))
+	}
+	if swept > l.done {
+		l.done, l.doneAt, l.working = swept, now, false
+	} else if l.done >= state.Marks.Fenced {
+		l.doneAt = now
+	}
+	l.started = max(l.started, l.done)
+	l.working = l.working || now-l.doneAt >= time.Duration(l.distance*stallEpochs)*period
+	return l.working && l.started < state.Marks.Fenced && len(l.passes) < maxPasses
+}

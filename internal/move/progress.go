@@ -1,0 +1,90 @@
+package move
+
+import (
+	"context"
+	"time"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/epoch"
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/protocol"
+	"keyferry.example/keyferry/internal/rpc"
+	"keyferry.example/keyferry/kt"
+)
+
+// Progress is how far a move has come.
+type Progress struct {
+	Declared bool `json:"declared"`
+	Paused   bool `json:"paused"`
+	// Resting says that no label is frozen, and that none will be until the plan changes.
+	Resting bool `json:"resting"`
+	Done    bool `json:"done"` // every label has its tombstone
+	Sealed  bool `json:"sealed"`
+
+	Moved  uint64  `json:"moved"`
+	Total  uint64  `json:"total"`
+	Fenced float64 `json:"fenced_percent"`
+	Until  float64 `json:"until_percent"`
+
+	Rate  float64       `json:"rate"`    // labels a second, lately
+	Limit uint64        `json:"limit"`   // on that rate
+	Left  time.Duration `json:"left_ns"` // an estimate, or zero if there is none
+}
+
+// Progress reports on the move out of the named log.
+func (o Operator) Progress(ctx context.Context, name string) (Progress, error) {
+	log, err := findLog(o.Layout(), name)
+	if err != nil {
+		return Progress{}, err
+	}
+	replica, err := o.replicaState(ctx, log)
+	if err != nil {
+		return Progress{}, err
+	}
+	if replica.Sealed { // its sequencers may be gone
+		return Describe(&protocol.Move{Plan: protocol.Plan{Until: epoch.EndRank}, Marks: replica.Marks, Census: replica.Census}, replica), nil
+	}
+	state, err := o.moveState(ctx, log)
+	if err != nil {
+		return Progress{}, err
+	}
+	return Describe(state, replica), nil
+}
+
+// Describe returns the progress that the leader's and any replica's states show.
+func Describe(state *protocol.Move, replica *protocol.ReplicaState) Progress {
+	plan, marks, census := state.Plan, state.Marks, state.Census
+	p := Progress{
+		Declared: replica.Sealed || plan.Successor != kt.Hash{},
+		Paused:   plan.Paused,
+		Done:     marks.Fenced == epoch.EndRank && census.Live == 0,
+		Sealed:   replica.Sealed,
+		Moved:    census.Labels - census.Live,
+		Total:    census.Labels,
+		Fenced:   percent(marks.Fenced),
+		Until:    percent(plan.Until),
+		Limit:    plan.Rate,
+	}
+	p.Resting = p.Done || marks.Swept == marks.Fenced && marks.Fenced < epoch.EndRank && (plan.Paused || marks.Fenced >= plan.Until)
+	if !p.Resting && replica.MoveRate >= 1 {
+		p.Rate = replica.MoveRate
+		remaining := max(float64(p.Total)*p.Until/100-float64(p.Moved), 0)
+		p.Left = time.Duration(remaining / p.Rate * float64(time.Second))
+	}
+	return p
+}
+
+func percent(r epoch.Rank) float64 { return 100 * float64(r) / float64(epoch.EndRank) }
+
+// replicaState returns the state of a replica that is serving.
+func (o Operator) replicaState(ctx context.Context, log *layout.Log) (*protocol.ReplicaState, error) {
+	return insist(ctx, o, func() (*protocol.ReplicaState, error) {
+		for _, replica := range voters(log, 0) {
+			state, err := protocol.ReplicaStatus.Call(ctx, o.Net, replica, &rpc.None{}, pollLimit)
+			if err == nil && state.Phase == protocol.Serving {
+				return state, nil
+			}
+		}
+		return nil, api.Errorf(api.Unavailable, "no replica of log %q is serving", log.Name)
+	})
+}
