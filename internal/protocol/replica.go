@@ -25,14 +25,26 @@ var (
 	// ReadRecord returns the record under one reserved label, without its envelope or a proof,
 	// from a head that was the latest during the call. It fails with api.NotFound if there is none.
 	ReadRecord = rpc.Method[Labels, Item]{Name: "read-record", Foreign: true, Callers: []layout.Role{layout.Replica, layout.Registrar}}
-	// RootAt returns the log tree's root at a size that the replica has reached.
-	RootAt = rpc.Method[kt.Size, kt.Hash]{Name: "root-at"}
+	// RootAt describes the head at a size that the replica has reached.
+	RootAt = rpc.Method[kt.Size, PastHead]{Name: "root-at"}
 	// ReplicaStatus is answered at any time, even before the replica serves.
 	ReplicaStatus = rpc.Method[rpc.None, ReplicaState]{
 		Name: "replica-status", Foreign: true,
 		Callers: []layout.Role{layout.Replica, layout.Mover, layout.Witness, layout.Registrar},
 	}
 )
+
+// PastHead is the log tree's root at some size, and the timestamp of its last entry.
+type PastHead struct {
+	Root      kt.Hash
+	Timestamp kt.Timestamp
+}
+
+// Code implements wire.Message.
+func (h *PastHead) Code(c *wire.Codec) {
+	c.Fixed(h.Root[:])
+	wire.Uint(c, &h.Timestamp)
+}
 
 // Question is a client's request on its way between nodes.
 type Question struct {
