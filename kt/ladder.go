@@ -31,6 +31,17 @@ func AppendLadder(dst []Version, greatest Version) []Version {
 	return dst
 }
 
+// appendMonitoringLadder appends the steps of a ladder that are no greater than its target (section 8.1).
+func appendMonitoringLadder(dst []Version, target Version) []Version {
+	var buf [maxLadder]Version
+	for _, v := range AppendLadder(buf[:0], target) {
+		if v <= target {
+			dst = append(dst, v)
+		}
+	}
+	return dst
+}
+
 func inLadder(v, greatest Version) bool {
 	var buf [maxLadder]Version
 	return slices.Contains(AppendLadder(buf[:0], greatest), v)
@@ -46,18 +57,39 @@ func appendInitVersions(dst, greatest []Version) []Version {
 	return slices.Compact(dst)
 }
 
+// AppendNewSteps appends, in ascending order, the versions for which a log should evaluate the VRF
+// when a label that has some versions gains more. No version comes up twice in a label's life.
+// A log that keeps them all does no curve arithmetic for greatest-version searches, updates or
+// monitoring.
+func AppendNewSteps(dst []Version, had, adding int) []Version {
+	if had == 0 {
+		dst = append(dst, 0)
+	}
+	return appendUpdateVersions(dst, greatestOf(had), Version(had+adding-1))
+}
+
 // appendUpdateVersions appends the versions whose search keys an UpdateResponse gives.
 // All are greater than previous: a ladder shares its lesser steps with the ladders of the versions
 // in between.
 func appendUpdateVersions(dst []Version, previous Optional[Version], greatest Version) []Version {
+	start := len(dst)
 	dst = AppendLadder(dst, greatest)
 	for v := successor(previous); v < greatest; v++ {
 		dst = append(dst, v)
 	}
-	slices.Sort(dst)
-	return slices.DeleteFunc(slices.Compact(dst), func(v Version) bool {
+	slices.Sort(dst[start:])
+	added := slices.DeleteFunc(slices.Compact(dst[start:]), func(v Version) bool {
 		return v == 0 || previous.Set && inLadder(v, previous.Value)
 	})
+	return dst[:start+len(added)]
+}
+
+// greatestOf returns the greatest version of a label that has count of them.
+func greatestOf(count int) Optional[Version] {
+	if count == 0 {
+		return Optional[Version]{}
+	}
+	return Some(Version(count - 1))
 }
 
 // successor returns the version that follows a label's greatest.

@@ -1,5 +1,7 @@
 package kt
 
+import "time"
+
 // transcript is a CombinedTreeProof in the making, or being read (appendix C). The algorithms are
 // written once against it: a prover records what they ask for, and a verifier supplies it.
 //
@@ -25,10 +27,24 @@ type walk struct {
 	timeline
 	proof transcript
 
-	// What the response has shown for each step of the search ladder, so that it is not shown twice.
-	// Zero means nothing.
-	includedBy [maxLadder]Size     // the smallest log known to hold the version
-	missingAt  [maxLadder]Position // the rightmost entry known to lack it
+	seen      []sighting // by step of the search ladder
+	shown     []MapEntry // from the monitoring map, or from a monitoring ladder in this response
+	remaining []MapEntry // room for monitorContact's result
+}
+
+// sighting is what a response has shown about one version, so that it is not shown twice.
+// Zero means nothing.
+type sighting struct {
+	version    Version
+	includedBy Size     // the smallest log known to hold the version
+	missingAt  Position // the rightmost entry known to lack it
+}
+
+// begin readies the walk for one response, and runs the view update that starts them all.
+func (w *walk) begin(proof transcript, last, size Size, window time.Duration, closing bool) {
+	*w = walk{newTimeline(proof, size, window), proof, w.seen[:0], w.shown[:0], w.remaining[:0]}
+	w.closing = closing
+	w.updateView(last)
 }
 
 // updateView brings a user from its last size, which may be zero, to the current one (section 4.2).
@@ -71,25 +87,31 @@ func (w *walk) searchLadder(p Position, target Version) verdict {
 }
 
 func (w *walk) step(i int, p Position, v Version) (included bool) {
-	switch {
-	case w.includedBy[i] != 0 && w.includedBy[i].Last() < p:
+	switch seen := w.sighting(i, v); {
+	case seen.includedBy != 0 && seen.includedBy.Last() < p:
 		return true
-	case w.missingAt[i] > p:
+	case seen.missingAt > p:
 		return false
 	case w.proof.lookup(p, v):
-		w.includedBy[i] = p.Size()
+		seen.includedBy = p.Size()
 		return true
 	default:
-		w.missingAt[i] = p
+		seen.missingAt = p
 		return false
 	}
 }
 
-// forget makes the next search ladder omit nothing.
-func (w *walk) forget() {
-	clear(w.includedBy[:])
-	clear(w.missingAt[:])
+// sighting returns what is known of v, which is step i of a ladder. A version is at the same step
+// of every ladder that has it, and two ladders that part never meet again.
+func (w *walk) sighting(i int, v Version) *sighting {
+	if i == len(w.seen) || w.seen[i].version != v {
+		w.seen = append(w.seen[:i], sighting{version: v})
+	}
+	return &w.seen[i]
 }
+
+// forget makes the next search ladder omit nothing.
+func (w *walk) forget() { w.seen = w.seen[:0] }
 
 // expectGreatest requires an entry's greatest version to be the given one, or the label absent.
 func (w *walk) expectGreatest(p Position, greatest Optional[Version]) {

@@ -6,23 +6,20 @@ import "slices"
 // have yet to meet a distinguished entry (section 8.2). Entries at or after ownedFrom leave their
 // distinguished entry to owner monitoring.
 func (w *walk) monitorContact(entries []MapEntry, ownedFrom Optional[Position]) (remaining []MapEntry) {
-	shown := make(map[Position]Version, len(entries))
-	for _, entry := range entries {
-		shown[entry.Position] = entry.Version
-	}
+	w.shown, remaining = append(w.shown, entries...), w.remaining
 	for _, entry := range slices.Backward(entries) {
 		owned := ownedFrom.Set && entry.Position >= ownedFrom.Value
-		if moved, ok := w.climb(entry, owned, shown); ok {
+		if moved, ok := w.climb(entry, owned); ok {
 			remaining = append(remaining, moved)
 		}
 	}
 	slices.Reverse(remaining)
+	w.remaining = remaining
 	return remaining
 }
 
 // climb follows one map entry to the frontier. It reports false if monitoring ends on the way.
-// shown holds the version that each entry is known to have, from the map or from this response.
-func (w *walk) climb(entry MapEntry, owned bool, shown map[Position]Version) (MapEntry, bool) {
+func (w *walk) climb(entry MapEntry, owned bool) (MapEntry, bool) {
 	cutoff := w.cutoff(entry.Position)
 	for entry.Position.span() <= cutoff {
 		next, ok := w.size.rightAncestor(entry.Position)
@@ -32,14 +29,15 @@ func (w *walk) climb(entry MapEntry, owned bool, shown map[Position]Version) (Ma
 		if owned && next.span() > cutoff {
 			break
 		}
-		if other, ok := shown[next]; ok {
-			if other <= entry.Version {
+		if i := slices.IndexFunc(w.shown, func(e MapEntry) bool { return e.Position == next }); i >= 0 {
+			if w.shown[i].Version <= entry.Version {
 				w.proof.fail("the monitoring map's versions do not rise with its positions")
 			}
 			break
 		}
 		w.monitoringLadder(next, entry.Version)
-		entry.Position, shown[next] = next, entry.Version
+		entry.Position = next
+		w.shown = append(w.shown, entry)
 	}
 	return entry, false
 }
@@ -47,36 +45,29 @@ func (w *walk) climb(entry MapEntry, owned bool, shown map[Position]Version) (Ma
 // monitoringLadder shows that an entry's greatest version is at least the target (section 8.1).
 func (w *walk) monitoringLadder(p Position, target Version) {
 	var buf [maxLadder]Version
-	for _, v := range AppendLadder(buf[:0], target) {
-		if v <= target {
-			w.expectIncluded(p, v)
-		}
+	for _, v := range appendMonitoringLadder(buf[:0], target) {
+		w.expectIncluded(p, v)
 	}
 	w.proof.endProof()
 }
 
-// initEntries returns the entries that owner initialisation inspects, from right to left.
-func initEntries(start Optional[Position]) (entries []Position) {
-	for p, ok := start.Value, start.Set; ok; p, ok = p.leftAncestor() {
-		entries = append(entries, p)
-	}
-	return entries
-}
-
-// initOwner shows the label's greatest version in each of initEntries (section 8.3, first algorithm).
-// The label is absent from the entries that greatest does not reach.
+// initOwner shows the label's greatest version in the starting entry and in each of its ancestors
+// to the left (section 8.3, first algorithm). It is absent from those that greatest does not reach.
 func (w *walk) initOwner(start Optional[Position], greatest []Version) {
 	if start.Set && (start.Value > w.size.Last() || !w.distinguished(start.Value)) {
 		w.proof.fail("the starting position is not a distinguished entry")
 		return
 	}
-	for i, p := range initEntries(start) {
+	for p, ok := start.Value, start.Set; ok; p, ok = p.leftAncestor() {
 		var expected Optional[Version]
-		if i < len(greatest) {
-			expected = Some(greatest[i])
+		if len(greatest) > 0 {
+			expected, greatest = Some(greatest[0]), greatest[1:]
 		}
 		w.forget()
 		w.expectGreatest(p, expected)
+	}
+	if len(greatest) > 0 {
+		w.proof.fail("there are more greatest versions than entries to inspect")
 	}
 }
 
@@ -87,9 +78,9 @@ type ownerProgress struct {
 }
 
 // monitorOwner runs the contact algorithm and then the owner's, as section 13.4 combines them.
-func (w *walk) monitorOwner(request *OwnerMonitorRequest, label history) ([]MapEntry, ownerProgress) {
-	remaining := w.monitorContact(request.Entries, Some(request.Start.Value))
-	progress := ownerProgress{verified: request.Start}
+func (w *walk) monitorOwner(entries []MapEntry, start Optional[Position], label history) ([]MapEntry, ownerProgress) {
+	remaining := w.monitorContact(entries, Some(start.Value))
+	progress := ownerProgress{verified: start}
 	w.checkDistinguished(w.size.root(), label, &progress)
 	return remaining, progress
 }

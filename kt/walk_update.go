@@ -7,6 +7,8 @@ type insertion struct {
 	previousAt Optional[Position] // the entry that added previous; may be unset left of a distinguished entry
 }
 
+func (in insertion) count() int { return int(in.Version-successor(in.previous)) + 1 }
+
 // update shows that an entry added exactly the claimed versions (section 9.1). It reports whether
 // the entry is distinguished, which leaves the ladder for the new greatest version to owner monitoring.
 func (w *walk) update(in insertion, label history) (distinguished bool) {
@@ -14,8 +16,6 @@ func (w *walk) update(in insertion, label history) (distinguished bool) {
 		w.checkPreviousTree(in, label)
 	}
 	if distinguished = w.distinguished(in.Position); !distinguished {
-		// The two ladders agree up to their first step above the previous version,
-		// so the inclusions remembered by step carry over.
 		w.expectGreatest(in.Position, Some(in.Version))
 	}
 	for v := successor(in.previous); v < in.Version; v++ {
@@ -47,8 +47,8 @@ func (w *walk) checkPreviousTree(in insertion, label history) {
 func (w *walk) assumeLadder(p Position, target Version, greatest Optional[Version]) {
 	var buf [maxLadder]Version
 	for i, v := range AppendLadder(buf[:0], target) {
-		if greatest.Set && v <= greatest.Value {
-			w.includedBy[i] = p.Size()
+		if seen := w.sighting(i, v); greatest.Set && v <= greatest.Value {
+			seen.includedBy = p.Size()
 		}
 	}
 }

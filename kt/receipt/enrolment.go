@@ -2,7 +2,6 @@ package receipt
 
 import (
 	"crypto/ed25519"
-	"crypto/sha256"
 	"fmt"
 	"strings"
 	"unicode"
@@ -30,18 +29,8 @@ const (
 type Cohort struct {
 	Name    string
 	Devices uint32
-	// Roster is the root of the tree over RosterLeaf of each key, in ascending order of key.
+	// Roster is the root of the tree whose leaves are Leaf of each key, in ascending order.
 	Roster kt.Hash
-}
-
-// RosterLeaf returns a device's leaf in the tree of a roster.
-func RosterLeaf(key DeviceKey) kt.Hash { return sha256.Sum256(key[:]) }
-
-// StatementLeaf returns a device's leaf in the tree of a finished cohort's statements.
-func StatementLeaf(key DeviceKey, signature Signature) kt.Hash {
-	var row [len(key) + len(signature)]byte
-	copy(row[copy(row[:], key[:]):], signature[:])
-	return sha256.Sum256(row[:])
 }
 
 // CheckName says what, if anything, is wrong with a cohort's name.

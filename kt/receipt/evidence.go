@@ -3,6 +3,7 @@ package receipt
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -12,6 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/tile"
 )
 
@@ -22,10 +24,16 @@ const CohortMagic = "KFCO\x01"
 // CohortFile returns the name of the file for the cohort at an index of the receipt.
 func CohortFile(index int) string { return fmt.Sprintf("cohort-%03d", index) }
 
+// The sizes of a row without and with a signature.
 const (
-	keySize     = len(DeviceKey{})
-	rowsAtATime = 4096
+	KeyRow    = len(DeviceKey{})
+	SignedRow = KeyRow + len(Signature{})
 )
+
+// Leaf returns the value of a row in a cohort's tree of keys, or in its tree of statements.
+func Leaf(row []byte) kt.Hash { return sha256.Sum256(row) }
+
+const rowsAtATime = 4096
 
 // VerifyEvidence checks every roster and every statement in the cohorts' files against r, on all
 // cores and in a few megabytes. It tells progress, unless that is nil, how many rows it has read.
@@ -79,9 +87,9 @@ func (a *audit) finished() bool { return a.outcome.Exception == nil }
 
 func (a *audit) rowSize() int {
 	if a.finished() {
-		return keySize + len(Signature{})
+		return SignedRow
 	}
-	return keySize
+	return KeyRow
 }
 
 func (a *audit) run(ctx context.Context, file io.Reader, advance func(rows int)) error {
@@ -123,9 +131,9 @@ func (a *audit) add(batch []byte) error {
 			return invalid("row %d repeats a device, or is out of order", a.rows)
 		}
 		a.last = key
-		a.roster.Append(RosterLeaf(key))
+		a.roster.Append(Leaf(key[:]))
 		if a.finished() {
-			a.statements.Append(StatementLeaf(key, Signature(row[keySize:])))
+			a.statements.Append(Leaf(row))
 		}
 	}
 	return nil
@@ -133,7 +141,7 @@ func (a *audit) add(batch []byte) error {
 
 func (a *audit) checkSignatures(batch []byte, rowsBefore int64) error {
 	for row := range slices.Chunk(batch, a.rowSize()) {
-		if rowsBefore++; !a.receipt.statement(DeviceKey(row), Signature(row[keySize:])).Genuine() {
+		if rowsBefore++; !a.receipt.statement(DeviceKey(row), Signature(row[KeyRow:])).Genuine() {
 			return invalid("row %d is not its device's statement about the final head", rowsBefore)
 		}
 	}

@@ -20,7 +20,7 @@ const (
 type Outcome struct {
 	// Exception is nil if every device in the cohort made its statement.
 	Exception *Exception
-	// Statements is then the root of the tree over StatementLeaf of each, in the roster's order.
+	// Statements is then the root of the tree over Leaf of each key with its signature.
 	Statements kt.Hash
 }
 

@@ -76,13 +76,13 @@ func (r *Receipt) Standing(device DeviceKey, answer []byte) ([]Standing, error) 
 
 func (r *Receipt) check(device DeviceKey, m *membership) (Standing, error) {
 	i := slices.IndexFunc(r.Cohorts, func(c Cohort) bool { return c.Name == m.cohort })
-	if i < 0 || !m.leadsTo(r.Cohorts[i].Roster, r.Cohorts[i], RosterLeaf(device), m.inRoster) {
+	if i < 0 || !m.leadsTo(r.Cohorts[i].Roster, r.Cohorts[i], Leaf(device[:]), m.inRoster) {
 		return Standing{}, invalid("the receipt does not have this device in cohort %q", m.cohort)
 	}
 	if exception := r.Outcomes[i].Exception; exception != nil {
 		return Standing{r.Log, m.cohort, exception.Reason}, nil
 	}
-	counted := m.leadsTo(r.Outcomes[i].Statements, r.Cohorts[i], StatementLeaf(device, m.signature), m.inStatements)
+	counted := m.leadsTo(r.Outcomes[i].Statements, r.Cohorts[i], Leaf(slices.Concat(device[:], m.signature[:])), m.inStatements)
 	if !counted || !r.statement(device, m.signature).Genuine() {
 		return Standing{}, invalid("the receipt has cohort %q as finished, but no statement by this device is shown", m.cohort)
 	}

@@ -1,0 +1,140 @@
+package kt
+
+import (
+	"cmp"
+	"math/bits"
+	"slices"
+)
+
+// Contact is the versions of one label that a user was shown, and must monitor until they meet a
+// distinguished entry (section 8.2). It is immutable. A nil Contact has nothing to monitor.
+type Contact struct {
+	label   []byte
+	entries monitorMap
+	keys    keyring
+}
+
+// newContact keeps only the keys that monitoring the entries needs.
+func newContact(label []byte, entries monitorMap, keys keyring) *Contact {
+	if len(entries) == 0 {
+		return nil
+	}
+	return &Contact{label, entries, keys.only(entries.appendVersions(make([]Version, 0, maxLadder)))}
+}
+
+// Label returns the label, which must not be modified.
+func (c *Contact) Label() []byte { return c.label }
+
+// Entries returns the monitoring map, in ascending order.
+func (c *Contact) Entries() []MapEntry { return slices.Clone(c.entries) }
+
+// Merge returns the Contact that monitors all that c and other do. Either may be nil, and both must
+// be for one label in one log. It returns ErrProof if the log has told them contradictory things.
+func (c *Contact) Merge(other *Contact) (*Contact, error) {
+	if c == nil || other == nil {
+		return cmp.Or(c, other), nil
+	}
+	keys := slices.Clone(c.keys)
+	for _, known := range other.keys {
+		if !keys.add(known) {
+			return nil, badProof("the log has shown two values for one version")
+		}
+	}
+	entries, err := mergeMaps(c.entries, other.entries)
+	if err != nil {
+		return nil, err
+	}
+	return newContact(c.label, entries, keys), nil
+}
+
+// Request returns the request for the next page of monitoring.
+func (c *Contact) Request(view *View) ContactMonitorRequest {
+	page, _ := c.entries.page(view.Size())
+	return ContactMonitorRequest{view.Size(), c.label, page}
+}
+
+// Encode returns the contact as bytes to store.
+func (c *Contact) Encode() []byte {
+	return appendKeyring(appendRising(appendOpaque[uint8]([]byte(contactMagic), c.label), c.entries), c.keys)
+}
+
+// ParseContact is the inverse of Encode.
+func ParseContact(in []byte) (*Contact, error) {
+	r := stateReader(in, contactMagic)
+	c := &Contact{slices.Clone(readOpaque[uint8](r)), readRising(r), readKeyring(r)}
+	r.require(len(c.entries) > 0)
+	if err := r.end(); err != nil {
+		return nil, err
+	}
+	return c, nil
+}
+
+// monitorMap is a monitoring map. It rises strictly in both position and version.
+type monitorMap []MapEntry
+
+// mergeMaps drops each entry that another will pass with a version at least as great. In an honest
+// log what is left then rises.
+func mergeMaps(a, b monitorMap) (monitorMap, error) {
+	all := slices.Concat(a, b)
+	slices.SortFunc(all, func(x, y MapEntry) int {
+		return cmp.Or(cmp.Compare(x.Position, y.Position), cmp.Compare(y.Version, x.Version))
+	})
+	merged := all[:0]
+	for _, entry := range all {
+		if n := len(merged); n == 0 || merged[n-1].Version < entry.Version {
+			merged = append(merged, entry)
+		} else if !entry.Position.covers(merged[n-1].Position) {
+			return nil, badProof("a version that was in the log is missing from a later entry")
+		}
+	}
+	return merged, nil
+}
+
+// pageAncestors bounds the entries off the frontier that one request makes the log climb through.
+// It leaves room, under maxVector, for the view update and the owner's descent in any log of fewer
+// than 2^48 entries.
+const pageAncestors = 100
+
+// page splits the map into the entries for one request and the rest. Entries on the frontier of the
+// user's view cost nothing more, since the view update follows the same path.
+func (m monitorMap) page(view Size) (page, rest monitorMap) {
+	ancestors, previous := 0, Position(view)
+	for _, entry := range m {
+		if view == 0 || !view.onFrontier(entry.Position) {
+			ancestors, previous = ancestors+bits.Len64(uint64(entry.Position^previous)), entry.Position
+			if ancestors > pageAncestors {
+				rest = append(rest, entry)
+				continue
+			}
+		}
+		page = append(page, entry)
+	}
+	return page, rest
+}
+
+// appendVersions appends the versions in the entries' monitoring ladders.
+func (m monitorMap) appendVersions(dst []Version) []Version {
+	for _, entry := range m {
+		dst = appendMonitoringLadder(dst, entry.Version)
+	}
+	return dst
+}
+
+func appendRising(out []byte, entries []MapEntry) []byte {
+	return appendVector[uint32](out, entries, appendMapEntry)
+}
+
+func readRising(r *reader) []MapEntry {
+	entries := readVector[uint32](r, nil, readMapEntry)
+	r.require(rises(entries))
+	return entries
+}
+
+func rises(entries []MapEntry) bool {
+	for i := 1; i < len(entries); i++ {
+		if entries[i].Position <= entries[i-1].Position || entries[i].Version <= entries[i-1].Version {
+			return false
+		}
+	}
+	return true
+}

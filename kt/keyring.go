@@ -1,0 +1,75 @@
+package kt
+
+import (
+	"cmp"
+	"slices"
+)
+
+// keyring holds what a user knows about some versions of one label, in ascending order of version.
+type keyring []knownVersion
+
+type knownVersion struct {
+	version   Version
+	leaf      Leaf
+	committed bool // the leaf has its commitment, and not only its key
+}
+
+func (k keyring) find(v Version) (int, bool) {
+	return slices.BinarySearchFunc(k, v, func(known knownVersion, v Version) int { return cmp.Compare(known.version, v) })
+}
+
+// add records a version. It reports false if that contradicts what was known.
+func (k *keyring) add(known knownVersion) bool {
+	i, ok := k.find(known.version)
+	if !ok {
+		*k = slices.Insert(*k, i, known)
+		return true
+	}
+	old := &(*k)[i]
+	if old.leaf.Key != known.leaf.Key || old.committed && known.committed && old.leaf != known.leaf {
+		return false
+	}
+	if known.committed {
+		*old = known
+	}
+	return true
+}
+
+// commit records the commitment of a version whose key is known.
+func (k keyring) commit(v Version, commitment Hash) {
+	if i, ok := k.find(v); ok {
+		k[i].leaf.Commitment, k[i].committed = commitment, true
+	}
+}
+
+// only returns a copy that has none but the given versions. It sorts them.
+func (k keyring) only(versions []Version) keyring {
+	slices.Sort(versions)
+	return slices.DeleteFunc(slices.Clone(k), func(known knownVersion) bool {
+		_, wanted := slices.BinarySearch(versions, known.version)
+		return !wanted
+	})
+}
+
+func appendKeyring(out []byte, k keyring) []byte {
+	return appendVector[uint32](out, k, func(out []byte, known knownVersion) []byte {
+		if out = appendHash(appendNumber(out, known.version), Hash(known.leaf.Key)); !known.committed {
+			return append(out, 0)
+		}
+		return appendHash(append(out, 1), known.leaf.Commitment)
+	})
+}
+
+func readKeyring(r *reader) keyring {
+	k := readVector[uint32](r, nil, func(r *reader) knownVersion {
+		known := knownVersion{version: readNumber[Version](r), leaf: Leaf{Key: SearchKey(readHash(r))}}
+		if known.committed = r.flag(); known.committed {
+			known.leaf.Commitment = readHash(r)
+		}
+		return known
+	})
+	for i := 1; i < len(k); i++ {
+		r.require(k[i-1].version < k[i].version)
+	}
+	return k
+}

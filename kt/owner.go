@@ -1,0 +1,115 @@
+package kt
+
+import (
+	"slices"
+	"sort"
+)
+
+// Owner is what one device knows of a label that it owns in one log (sections 8.3 and 9).
+// It is immutable.
+type Owner struct {
+	label    []byte
+	verified Optional[Position]
+	// history holds the greatest version as of each entry that added some. Those that monitoring has
+	// passed are folded into one, at verified.
+	history []MapEntry
+	entries monitorMap
+	keys    keyring
+}
+
+// trimmed drops the keys that no later response needs. It is the last step in making an Owner.
+func (o Owner) trimmed() *Owner {
+	needed := o.entries.appendVersions([]Version{0})
+	for _, entry := range o.history {
+		needed = AppendLadder(needed, entry.Version)
+	}
+	o.keys = o.keys.only(needed)
+	return &o
+}
+
+// Label returns the label, which must not be modified.
+func (o *Owner) Label() []byte { return o.label }
+
+// Greatest returns the greatest version that the owner knows.
+func (o *Owner) Greatest() Optional[Version] { return o.greatestAt(^Position(0)) }
+
+// Commitment returns the commitment to the Greatest version, or zeros if there is none.
+func (o *Owner) Commitment() Hash {
+	if i, ok := o.keys.find(o.Greatest().Value); ok {
+		return o.keys[i].leaf.Commitment
+	}
+	return Hash{}
+}
+
+// Verified returns the rightmost distinguished entry that the owner has checked.
+func (o *Owner) Verified() Optional[Position] { return o.verified }
+
+// UpdateRequest returns the request that adds values or, with none, asks for the next versions
+// that another device added.
+func (o *Owner) UpdateRequest(view *View, values [][]byte) UpdateRequest {
+	return UpdateRequest{view.Size(), o.label, o.Greatest(), values}
+}
+
+// MonitorRequest returns the request for the next page of monitoring.
+func (o *Owner) MonitorRequest(view *View) OwnerMonitorRequest {
+	page, _ := o.entries.page(view.Size())
+	return OwnerMonitorRequest{view.Size(), o.label, page, o.verified, o.Greatest()}
+}
+
+// through returns how many entries of the history are at or before p.
+func (o *Owner) through(p Position) int {
+	return sort.Search(len(o.history), func(i int) bool { return o.history[i].Position > p })
+}
+
+func (o *Owner) greatestAt(p Position) Optional[Version] {
+	if n := o.through(p); n > 0 {
+		return Some(o.history[n-1].Version)
+	}
+	return Optional[Version]{}
+}
+
+// fold forgets where the versions up to the verified entry were added.
+func (o *Owner) fold() {
+	if n := o.through(o.verified.Value); o.verified.Set && n > 0 {
+		o.history = slices.Concat([]MapEntry{{o.verified.Value, o.history[n-1].Version}}, o.history[n:])
+	}
+}
+
+// insertionAt describes count new versions at an entry. It reports false if they cannot be there.
+func (o *Owner) insertionAt(p Position, count int) (in insertion, ok bool) {
+	in.previous = o.Greatest()
+	if in.previous.Set {
+		in.previousAt = Some(o.history[len(o.history)-1].Position)
+	}
+	greatest := countThrough(in.previous) + uint64(count) - 1
+	in.MapEntry = MapEntry{p, Version(greatest)}
+	after := func(q Optional[Position]) bool { return !q.Set || p > q.Value }
+	return in, count > 0 && uint64(in.Version) == greatest && after(in.previousAt) && after(o.verified)
+}
+
+// extended returns the owner once it knows of an insertion. If that is to be watched, it replaces the
+// map entries that it will pass, which are all those at or to its right.
+func (o Owner) extended(added MapEntry, watch bool, keys keyring) *Owner {
+	o.history, o.keys = append(slices.Clip(o.history), added), keys
+	if watch {
+		kept := slices.DeleteFunc(slices.Clone(o.entries), func(e MapEntry) bool { return e.Position >= added.Position })
+		o.entries = append(kept, added)
+	}
+	return o.trimmed()
+}
+
+// Encode returns the owner as bytes to store.
+func (o *Owner) Encode() []byte {
+	out := appendOptional(appendOpaque[uint8]([]byte(ownerMagic), o.label), o.verified)
+	return appendKeyring(appendRising(appendRising(out, o.history), o.entries), o.keys)
+}
+
+// ParseOwner is the inverse of Encode.
+func ParseOwner(in []byte) (*Owner, error) {
+	r := stateReader(in, ownerMagic)
+	o := &Owner{slices.Clone(readOpaque[uint8](r)), readOptional[Position](r), readRising(r), readRising(r), readKeyring(r)}
+	if err := r.end(); err != nil {
+		return nil, err
+	}
+	return o, nil
+}

@@ -1,0 +1,167 @@
+package kt_test
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"keyferry.example/keyferry/kt"
+	"keyferry.example/keyferry/kt/kttest"
+)
+
+// story is a seeded history of one label, with several devices that own it and several contacts.
+type story struct {
+	*testing.T
+	*rand.Rand
+	log              *kttest.Log
+	owners, contacts []*user
+}
+
+func tell(t *testing.T, seeds uint64, plot func(*story)) {
+	base := newLog()
+	for seed := range seeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			s := &story{T: t, Rand: rand.New(rand.NewPCG(seed, 0)), log: base.Fork()}
+			if s.IntN(4) == 0 {
+				s.log.Put(alice, s.values()...)
+			}
+			s.log.Commit(0)
+			for range 2 {
+				s.owners, s.contacts = append(s.owners, newOwner(t, s.log)), append(s.contacts, newUser(s.log))
+			}
+			plot(s)
+		})
+	}
+}
+
+func (s *story) values() (values [][]byte) {
+	for range []int{1, 1, 1, 2, 5}[s.IntN(5)] {
+		values = append(values, fmt.Append(nil, s.Uint64()))
+	}
+	return values
+}
+
+// wait adds entries: at once, in a burst, or far apart.
+func (s *story) wait() {
+	s.log.Put(fmt.Append(nil, s.IntN(4)), nil)
+	s.log.Advance(1+s.IntN(6), []time.Duration{0, 100 * time.Millisecond, time.Second, window / 2, window}[s.IntN(5)])
+}
+
+// live plays honest events, and fails on any alarm or wrong answer.
+func (s *story) live(events int) {
+	for range events {
+		owner, contact := s.owners[s.IntN(len(s.owners))], s.contacts[s.IntN(len(s.contacts))]
+		switch s.IntN(8) {
+		case 0, 1:
+			s.wait()
+		case 2, 3:
+			_, err := owner.update(s.values())
+			check(s, err)
+		case 4:
+			check(s, owner.monitor())
+		case 5:
+			check(s, contact.watch())
+		case 6:
+			s.search(contact, kt.Optional[kt.Version]{})
+		case 7:
+			s.search(contact, kt.Some(kt.Version(s.IntN(max(s.log.Count(alice), 1)))))
+		}
+	}
+}
+
+func (s *story) search(u *user, version kt.Optional[kt.Version]) {
+	found, err := u.search(version)
+	check(s, err)
+	count := s.log.Count(alice)
+	if !version.Set {
+		version.Value = kt.Version(count - 1)
+	}
+	if found.Absent != (count == 0) || count > 0 && (found.Version != version.Value || !bytes.Equal(found.Value, s.log.Value(alice, version.Value))) {
+		s.Fatalf("found %+v in a label of %d versions", found, count)
+	}
+}
+
+// join adds a device that owns the label from the latest distinguished entry.
+func (s *story) join() *user {
+	u := newUser(s.log)
+	s.search(u, kt.Optional[kt.Version]{})
+	check(s, u.own(u.RightmostDistinguished(u.view)))
+	s.owners = append(s.owners, u)
+	return u
+}
+
+func TestHonestLogRaisesNoAlarm(t *testing.T) {
+	tell(t, 150, func(s *story) {
+		s.live(s.IntN(40))
+		late := s.join()
+		s.live(s.IntN(40))
+		for _, u := range slices.Concat(s.owners, s.contacts) {
+			u.seal()
+			if check(s, u.watch()); u.contact != nil {
+				s.Fatalf("closing left %v to monitor", u.contact.Entries())
+			}
+		}
+		for _, u := range s.owners {
+			check(s, u.monitor())
+			if u.owner.Verified() != kt.Some(s.log.Size().Last()) || len(u.owner.MonitorRequest(u.view).Entries) > 0 {
+				s.Fatalf("closing stopped at %v of %d", u.owner.Verified(), s.log.Size())
+			}
+			first := s.log.Count(alice) - len(u.learnt)
+			for i, value := range u.learnt {
+				if u != late && first != 0 || !bytes.Equal(value, s.log.Value(alice, kt.Version(first+i))) {
+					s.Fatalf("an owner learnt %q", u.learnt)
+				}
+			}
+		}
+	})
+}
+
+// The log shows a forged version to one contact, hides it again, and carries on or seals. It then
+// answers each user from whichever records suit it. The owner must hear of the forgery, or one of the
+// two must be refused.
+func TestForgedVersionIsAlwaysCaught(t *testing.T) {
+	outcomes := map[string]int{}
+	tell(t, 400, func(s *story) {
+		s.live(s.IntN(20))
+		owner, victim, honest := s.owners[0], s.contacts[0], s.log.Count(alice)
+		s.log.Put(alice, []byte("forged"))
+		s.log.Advance(1+s.IntN(3), time.Second)
+		s.search(victim, kt.Optional[kt.Version]{})
+		s.log.Advance(s.IntN(4), time.Second)
+		forged := s.log.Size()
+		if s.log.Remove(alice, honest); s.IntN(2) == 0 {
+			s.log.Put(alice, []byte("swapped"))
+		}
+		if s.log.Advance(1+s.IntN(6), time.Second); s.IntN(2) == 0 {
+			owner.seal()
+			victim.seal()
+		} else {
+			s.log.Advance(2*int(s.log.Size()), window)
+		}
+		switch {
+		case !fooled(victim, forged, func(u *user) bool { return u.watch() == nil && u.contact == nil }):
+			outcomes["contact"]++
+		case !fooled(owner, forged, func(u *user) bool {
+			return u.monitor() == nil && !slices.ContainsFunc(u.learnt, func(v []byte) bool { return string(v) == "forged" })
+		}):
+			outcomes["owner"]++
+		default:
+			s.Fatal("neither the contact nor the owner noticed")
+		}
+	})
+	if outcomes["contact"] == 0 || outcomes["owner"] == 0 {
+		t.Fatalf("the stories are too alike: %v", outcomes)
+	}
+}
+
+// fooled reports whether a user is content with the answers from either version of the records.
+func fooled(u *user, forged kt.Size, content func(*user) bool) bool {
+	return slices.ContainsFunc([]kt.Size{0, forged}, func(records kt.Size) bool {
+		trial := *u
+		trial.records, trial.learnt = records, slices.Clip(u.learnt)
+		return content(&trial)
+	})
+}

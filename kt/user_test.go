@@ -1,0 +1,177 @@
+package kt_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"keyferry.example/keyferry/kt"
+	"keyferry.example/keyferry/kt/kttest"
+)
+
+// window is short, so that logs of a few dozen entries have several distinguished ones.
+const window = 10 * time.Second
+
+var (
+	alice = []byte("alice")
+	memo  = kt.NewMemo(1 << 14)
+
+	errWithheld = errors.New("the log shows neither the next distinguished entry nor a new version")
+)
+
+func newLog() *kttest.Log { return kttest.New(kt.Ed25519, 1, window) }
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func check(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func list(values ...string) (out [][]byte) {
+	for _, v := range values {
+		out = append(out, []byte(v))
+	}
+	return out
+}
+
+// user is the least client: it watches or owns one label, and stores its state after every step.
+type user struct {
+	*kt.Verifier
+	log     *kttest.Log
+	records kt.Size // see kttest.Log.AnswerAs
+	final   *kt.SignedRoot
+
+	view    *kt.View
+	contact *kt.Contact
+	owner   *kt.Owner
+	learnt  [][]byte // the values that the owner was told of
+}
+
+func newUser(log *kttest.Log) *user {
+	return &user{Verifier: must(kt.NewVerifier(log.Config, memo)), log: log}
+}
+
+func (u *user) basis() kt.Basis {
+	return kt.Basis{View: u.view, Now: u.log.Now(), Final: u.final, Closing: u.final != nil}
+}
+
+func (u *user) ask(op string, q interface{ Encode() []byte }) ([]byte, bool, error) {
+	return u.log.AnswerAs(u.records, op, q.Encode(), u.final != nil)
+}
+
+func (u *user) keep(view *kt.View, contact *kt.Contact, owner *kt.Owner) {
+	u.view, u.contact = must(kt.ParseView(view.Encode())), nil
+	if contact != nil {
+		u.contact = must(kt.ParseContact(contact.Encode()))
+	}
+	if owner != nil {
+		u.owner = must(kt.ParseOwner(owner.Encode()))
+	}
+}
+
+func (u *user) search(version kt.Optional[kt.Version]) (*kt.Found, error) {
+	q := kt.SearchRequest{Last: u.view.Size(), Label: alice, Version: version}
+	response, absent, err := u.ask("search", q)
+	if err != nil {
+		return nil, err
+	}
+	found, err := u.Search(u.basis(), q, response, absent)
+	if err != nil {
+		return nil, err
+	}
+	contact, err := u.contact.Merge(found.Watch)
+	if err == nil {
+		u.keep(found.View, contact, nil)
+	}
+	return found, err
+}
+
+func (u *user) lookUp() (*kt.Found, error) { return u.search(kt.Optional[kt.Version]{}) }
+
+func (u *user) watch() error {
+	for complete := false; u.contact != nil && !complete; {
+		response, _, err := u.ask("contact-monitor", u.contact.Request(u.view))
+		if err != nil {
+			return err
+		}
+		page, err := u.ContactMonitor(u.basis(), u.contact, response)
+		if err != nil {
+			return err
+		}
+		u.keep(page.View, page.Contact, nil)
+		complete = page.Complete
+	}
+	return nil
+}
+
+func (u *user) own(start kt.Optional[kt.Position]) error {
+	q := kt.OwnerInitRequest{Last: u.view.Size(), Label: alice, Start: start}
+	response, _, err := u.ask("owner-init", q)
+	if err != nil {
+		return err
+	}
+	view, owner, err := u.OwnerInit(u.basis(), q, response)
+	if err == nil {
+		u.keep(view, u.contact, owner)
+	}
+	return err
+}
+
+func newOwner(t testing.TB, log *kttest.Log) *user {
+	u := newUser(log)
+	check(t, u.own(kt.Optional[kt.Position]{}))
+	return u
+}
+
+func (u *user) update(values [][]byte) (*kt.Updated, error) {
+	response, _, err := u.ask("update", u.owner.UpdateRequest(u.view, values))
+	if err != nil {
+		return nil, err
+	}
+	updated, err := u.Update(u.basis(), u.owner, values, response)
+	if err == nil {
+		u.keep(updated.View, u.contact, updated.Owner)
+		u.learnt = append(u.learnt, updated.Values...)
+	}
+	return updated, err
+}
+
+func (u *user) monitorPage() (*kt.Monitored, error) {
+	response, _, err := u.ask("owner-monitor", u.owner.MonitorRequest(u.view))
+	if err != nil {
+		return nil, err
+	}
+	page, err := u.OwnerMonitor(u.basis(), u.owner, response)
+	if err == nil {
+		u.keep(page.View, u.contact, page.Owner)
+	}
+	return page, err
+}
+
+// monitor checks every distinguished entry, learning of new versions only as it must.
+func (u *user) monitor() error {
+	for {
+		page, err := u.monitorPage()
+		if err != nil || page.Complete {
+			return err
+		}
+		if page.Stalled {
+			if _, err = u.update(nil); errors.Is(err, kt.ErrNotFound) {
+				return errWithheld
+			} else if err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// seal makes the user close the history from now on.
+func (u *user) seal() { u.final = new(u.log.Head()) }

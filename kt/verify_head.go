@@ -1,0 +1,80 @@
+package kt
+
+import (
+	"errors"
+	"slices"
+)
+
+// Head checks the answer to a HeadRequest.
+func (v *Verifier) Head(b Basis, response []byte) (*View, error) {
+	x := v.open(b, response)
+	defer x.release()
+	if err := x.start(false); err != nil {
+		return nil, err
+	}
+	return x.finish()
+}
+
+// Consistency checks the answer to ConsistencyRequest{earlier.Size}, and returns a view of a log that
+// extends the earlier head. It ignores b.View, and returns ErrInvalidRequest if the log did not
+// sign that head. With a *ForkError, the head and the response are evidence that anyone can check.
+func (v *Verifier) Consistency(b Basis, earlier SignedRoot, response []byte) (*View, error) {
+	if earlier.Size == 0 || len(earlier.Signature) != signatureSize || v.verifyHead(earlier) != nil {
+		return nil, badRequest("the earlier head is not signed by this log")
+	}
+	b.View = nil
+	x := v.open(b, response)
+	defer x.release()
+	x.subtrees = LogFrontier{earlier.Size, readVector[uint8](&x.in, nil, readHash)}
+	if err := x.start(false); err != nil {
+		return nil, err
+	}
+	root := x.subtrees.Root()
+	view, err := x.finish()
+	if root != earlier.Root && (err == nil || errors.Is(err, ErrStale) || errors.Is(err, ErrAhead)) {
+		return nil, &ForkError{earlier.Size, root}
+	}
+	return view, err
+}
+
+// DistinguishedHead is the log as it was when a distinguished entry was its last.
+// Users that have different roots for one position have been shown a fork (section 10.2).
+type DistinguishedHead struct {
+	Position  Position
+	Timestamp Timestamp
+	Root      Hash
+}
+
+// Distinguished checks a DistinguishedResponse. The heads are in ascending order.
+func (v *Verifier) Distinguished(b Basis, q DistinguishedRequest, response []byte) (*View, []DistinguishedHead, error) {
+	x := v.open(b, response)
+	defer x.release()
+	if err := x.start(false); err != nil {
+		return nil, nil, err
+	}
+	var sizes []Size
+	for _, p := range slices.Backward(x.recentHeads(nil, x.size.root(), q.Stop)) {
+		sizes = append(sizes, p.Size())
+	}
+	view, err := x.finish()
+	if err != nil {
+		return nil, nil, err
+	}
+	roots, err := EarlierLogRoots(x.inclusion, LogClaim{x.subtrees, x.size, x.leaves}, sizes)
+	if err != nil {
+		return nil, nil, err
+	}
+	heads := make([]DistinguishedHead, len(sizes))
+	for i, size := range sizes {
+		heads[i] = DistinguishedHead{size.Last(), x.timestamp(size.Last()), roots[i]}
+	}
+	return view, heads, nil
+}
+
+// RightmostDistinguished returns the latest entry from which a user with this view can own a label.
+func (v *Verifier) RightmostDistinguished(view *View) Optional[Position] {
+	var retained consumer
+	retained.reset(view)
+	t := newTimeline(&retained, view.Size(), v.config.Window)
+	return t.rightmostDistinguished()
+}

@@ -1,0 +1,64 @@
+package kt
+
+import "slices"
+
+// Updated is a verified answer to an update: the versions that one entry added to the label.
+type Updated struct {
+	View     *View
+	Owner    *Owner
+	Position Position
+	// Values holds version First and those after it. It shares memory with the response, or with the
+	// request. The value of a version that the log says was erased is nil, and no other is.
+	First  Version
+	Values [][]byte
+	// Own says that the values are the request's. Otherwise those were disregarded.
+	Own bool
+	// Proven is false if the entry is distinguished. The draft then leaves the proof that it holds the
+	// values to owner monitoring, so they are only claims until Owner.Verified reaches Position.
+	Proven bool
+}
+
+// Update checks the answer to owner.UpdateRequest(b.View, values).
+func (v *Verifier) Update(b Basis, owner *Owner, values [][]byte, response []byte) (*Updated, error) {
+	x := v.open(b, response)
+	defer x.release()
+	u := &Updated{Position: readNumber[Position](&x.in), First: successor(owner.Greatest())}
+	u.Values = readVector[uint8](&x.in, nil, readOpaque[uint32])
+	openings := readVector[uint8](&x.in, nil, readOpening)
+	x.readSteps(int(readNumber[uint8](&x.in)))
+	if err := x.start(false); err != nil {
+		return nil, err
+	}
+	if u.Own = len(u.Values) == 0; u.Own {
+		u.Values = slices.Clone(values)
+	}
+	in, ok := owner.insertionAt(u.Position, len(u.Values))
+	if !ok || u.Position > x.size.Last() || len(openings) != len(u.Values) {
+		return nil, badProof("the new versions cannot be where the log says, or lack their openings")
+	}
+	x.keys = append(x.keys, owner.keys...)
+	x.learnSteps(owner.label, appendUpdateVersions(nil, in.previous, in.Version), func(Version) bool { return false })
+	for i, opening := range openings {
+		x.keys.commit(u.First+Version(i), u.open(i, opening, owner.label))
+	}
+	u.Proven = !x.update(in, owner)
+	var err error
+	if u.View, err = x.finish(); err != nil {
+		return nil, err
+	}
+	u.Owner = owner.extended(in.MapEntry, u.Proven, x.keys)
+	return u, nil
+}
+
+// open returns the commitment to one of the values, and leaves that value nil exactly if it was erased.
+func (u *Updated) open(i int, opening Opening, label []byte) Hash {
+	value := u.Values[i]
+	if !u.Own && opening == (Opening{}) && len(value) == hashSize {
+		u.Values[i] = nil
+		return Hash(value)
+	}
+	if value == nil {
+		u.Values[i] = []byte{}
+	}
+	return Commit(opening, label, u.First+Version(i), value)
+}
