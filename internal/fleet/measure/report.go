@@ -29,6 +29,7 @@ type Report struct {
 	WaveClosed float64 `json:"wave_closed_s,omitempty"`
 	WriteGap   float64 `json:"write_gap_s,omitempty"`
 
+	Wave        *WaveReport   `json:"wave,omitempty"`
 	Calm        *Summary      `json:"calm,omitempty"`
 	InFaults    *Summary      `json:"during_faults,omitempty"`
 	ReplicaLost *Summary      `json:"replica_lost,omitempty"`
@@ -98,6 +99,7 @@ func (r *Run) Report() *Report {
 		GeneratorCores: ratio(r.GeneratorCPU.Seconds(), r.Length.Seconds()),
 		DiskBytes:      r.DiskBytes,
 		Move:           seconds(r.Move), WaveProof: seconds(r.WaveProof), WaveClosed: seconds(r.WaveClosed),
+		Wave: r.Wave.report(),
 	}
 	for i := range r.Seconds {
 		report.Timeline = append(report.Timeline, r.point(i))

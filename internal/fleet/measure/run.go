@@ -42,6 +42,7 @@ type Run struct {
 	Examples   []string          `json:"examples,omitempty"`
 	Misses     map[string]uint64 `json:"misses,omitempty"` // by cause
 	Checked    uint64            `json:"checked"`          // labels, in the final check
+	Wave       Wave              `json:"wave,omitzero"`
 
 	GeneratorCPU time.Duration `json:"generator_cpu"`
 	// The rest describe the cluster, so every generator that knows one knows the same.
@@ -71,6 +72,7 @@ func (r *Run) Merge(other *Run) error {
 		r.miss(cause, n)
 	}
 	r.Checked += other.Checked
+	r.Wave.merge(&other.Wave)
 	r.GeneratorCPU += other.GeneratorCPU
 	r.Length = max(r.Length, other.Length)
 	r.ServerCPU = max(r.ServerCPU, other.ServerCPU)

@@ -36,6 +36,9 @@ func (r *Report) String() string {
 	if r.WaveClosed > 0 {
 		line("wave", "proven in %.1f s, closed in %.1f s", r.WaveProof, r.WaveClosed)
 	}
+	if r.Wave != nil {
+		line("sleepers", "%v", r.Wave)
+	}
 	for _, f := range r.Faults {
 		line("fault", "%s at %.0f s: write gap %.1f s, lookup p99 %.1f ms, missed %d lookups and %d updates",
 			f.What, f.At, f.WriteGap, f.LookupP99, f.LookupsMissed, f.UpdatesMissed)

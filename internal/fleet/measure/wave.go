@@ -1,0 +1,74 @@
+package measure
+
+import (
+	"fmt"
+	"time"
+)
+
+// Wave is what became of the sleepers.
+type Wave struct {
+	Sleepers uint64 `json:"sleepers"`
+	Closed   uint64 `json:"closed"`
+	// Prepared is how long it took to give them their state.
+	Prepared time.Duration `json:"prepared"`
+	Changes  uint64        `json:"changes"` // versions that they learned of
+	Bytes    uint64        `json:"bytes"`
+	Heavy    uint64        `json:"heavy"` // sleepers that were sent more than sleeperBudget
+	// Sizes counts the sleepers by their bytes, each byte standing for a microsecond.
+	Sizes Histogram `json:"sizes"`
+}
+
+// sleeperBudget is the most bytes that catching up should cost a phone.
+const sleeperBudget = 500_000
+
+// Close counts a sleeper that has closed the old log's history.
+func (w *Wave) Close(bytes uint64, changes int) {
+	w.Closed++
+	w.Changes += uint64(changes)
+	w.Bytes += bytes
+	w.Sizes.Add(time.Duration(bytes) * time.Microsecond)
+	if bytes > sleeperBudget {
+		w.Heavy++
+	}
+}
+
+func (w *Wave) merge(other *Wave) {
+	w.Sleepers += other.Sleepers
+	w.Closed += other.Closed
+	w.Prepared = max(w.Prepared, other.Prepared)
+	w.Changes += other.Changes
+	w.Bytes += other.Bytes
+	w.Heavy += other.Heavy
+	w.Sizes.Merge(other.Sizes)
+}
+
+// WaveReport describes a wave. Its bytes are those of the replies' bodies.
+type WaveReport struct {
+	Sleepers          uint64  `json:"sleepers"`
+	Closed            uint64  `json:"closed"`
+	Prepared          float64 `json:"prepared_s"`
+	ChangesPerSleeper float64 `json:"changes_per_sleeper"`
+	BytesPerSleeper   float64 `json:"bytes_per_sleeper"`
+	P50               float64 `json:"p50_kb"`
+	P99               float64 `json:"p99_kb"`
+	Max               float64 `json:"max_kb"`
+	Heavy             uint64  `json:"over_500_kb"`
+}
+
+// report returns nil if there was no wave.
+func (w *Wave) report() *WaveReport {
+	if w.Sleepers == 0 {
+		return nil
+	}
+	return &WaveReport{
+		Sleepers: w.Sleepers, Closed: w.Closed, Prepared: seconds(w.Prepared), Heavy: w.Heavy,
+		ChangesPerSleeper: ratio(float64(w.Changes), float64(w.Closed)),
+		BytesPerSleeper:   ratio(float64(w.Bytes), float64(w.Closed)),
+		P50:               w.Sizes.Millis(0.5), P99: w.Sizes.Millis(0.99), Max: w.Sizes.Millis(1),
+	}
+}
+
+func (w *WaveReport) String() string {
+	return fmt.Sprintf("%d of %d closed, %.0f kB each (p50 %.0f, p99 %.0f, most %.0f; %d over 500)",
+		w.Closed, w.Sleepers, w.BytesPerSleeper/1000, w.P50, w.P99, w.Max, w.Heavy)
+}
