@@ -35,7 +35,8 @@ type Report struct {
 	ReplicaLost *Summary      `json:"replica_lost,omitempty"`
 	Faults      []FaultReport `json:"faults,omitempty"`
 
-	Timeline []Point `json:"timeline"`
+	Nodes    map[string]Node `json:"nodes,omitempty"`
+	Timeline []Point         `json:"timeline"`
 	// Raw is what merging needs. Only the report of a sharded run has it.
 	Raw *Run `json:"raw,omitempty"`
 }
@@ -94,8 +95,7 @@ func (r *Run) Report() *Report {
 		Setup: r.Setup, ShardsMerged: len(r.Merged),
 		Violations: r.Violations, Examples: r.Examples, LabelsChecked: r.Checked,
 		Summary: *r.summary(all), WorstWindowP99: r.worstWindow(), MissCauses: r.Misses,
-		ServerCPU:      seconds(r.ServerCPU),
-		ServerCores:    ratio(r.ServerCPU.Seconds(), r.Length.Seconds()),
+		Nodes: r.Nodes, ServerCPU: ratio(r.serverCPU(), 1), ServerCores: ratio(r.serverCPU(), r.Length.Seconds()),
 		GeneratorCores: ratio(r.GeneratorCPU.Seconds(), r.Length.Seconds()),
 		DiskBytes:      r.DiskBytes,
 		Move:           seconds(r.Move), WaveProof: seconds(r.WaveProof), WaveClosed: seconds(r.WaveClosed),
@@ -111,6 +111,13 @@ func (r *Run) Report() *Report {
 		report.Raw = r
 	}
 	return report
+}
+
+func (r *Run) serverCPU() (total float64) {
+	for _, node := range r.Nodes {
+		total += node.CPU
+	}
+	return total
 }
 
 func (r *Run) reportFaults(report *Report) {

@@ -17,6 +17,8 @@ type Setup struct {
 	Scale  float64 `json:"scale,omitempty"`
 	Seed   uint64  `json:"seed"`
 	Shards int     `json:"shards"`
+	// Routed says that requests went straight to the replicas that hold their labels.
+	Routed bool `json:"routed"`
 }
 
 // Fault is a stretch of a run in which something was broken on purpose, or was recovering.
@@ -27,6 +29,13 @@ type Fault struct {
 	Leader string `json:"leader,omitempty"`
 	// Replica says that one replica was lost, and nothing else.
 	Replica bool `json:"replica,omitempty"`
+}
+
+// Node is what one server used while operations were being scheduled.
+type Node struct {
+	CPU     float64 `json:"cpu_s"`
+	PeakRSS int64   `json:"peak_rss"`
+	Down    bool    `json:"down,omitempty"` // at the end
 }
 
 // Run is all that one or more generators recorded.
@@ -46,11 +55,11 @@ type Run struct {
 
 	GeneratorCPU time.Duration `json:"generator_cpu"`
 	// The rest describe the cluster, so every generator that knows one knows the same.
-	ServerCPU  time.Duration `json:"server_cpu"`
-	DiskBytes  int64         `json:"disk_bytes"`
-	Move       time.Duration `json:"move,omitempty"`
-	WaveProof  time.Duration `json:"wave_proof,omitempty"`
-	WaveClosed time.Duration `json:"wave_closed,omitempty"`
+	Nodes      map[string]Node `json:"nodes,omitempty"`
+	DiskBytes  int64           `json:"disk_bytes"`
+	Move       time.Duration   `json:"move,omitempty"`
+	WaveProof  time.Duration   `json:"wave_proof,omitempty"`
+	WaveClosed time.Duration   `json:"wave_closed,omitempty"`
 }
 
 // Merge adds what other generators recorded in the same run.
@@ -75,7 +84,9 @@ func (r *Run) Merge(other *Run) error {
 	r.Wave.merge(&other.Wave)
 	r.GeneratorCPU += other.GeneratorCPU
 	r.Length = max(r.Length, other.Length)
-	r.ServerCPU = max(r.ServerCPU, other.ServerCPU)
+	if r.Nodes == nil {
+		r.Nodes = other.Nodes
+	}
 	r.DiskBytes = max(r.DiskBytes, other.DiskBytes)
 	r.Move = max(r.Move, other.Move)
 	r.WaveProof = max(r.WaveProof, other.WaveProof)

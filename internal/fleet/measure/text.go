@@ -2,6 +2,8 @@ package measure
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 )
 
@@ -29,6 +31,11 @@ func (r *Report) String() string {
 		line("", "%d: %s", r.MissCauses[cause], cause)
 	}
 	line("servers", "%.2f cores for %.1f s, %d MB on disk", r.ServerCores, r.Seconds, r.DiskBytes/1e6)
+	for _, name := range slices.Sorted(maps.Keys(r.Nodes)) {
+		if r.Nodes[name].Down {
+			line("", "%s was down at the end", name)
+		}
+	}
 	line("generator", "%.2f cores, lag p99 %.2f ms, %d dropped", r.GeneratorCores, r.LagP99, r.Dropped)
 	if r.Move > 0 {
 		line("move", "%.1f s", r.Move)

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"math"
+	"strconv"
 
 	"keyferry.example/keyferry/kt"
 )
@@ -40,6 +41,12 @@ func (p Population) Label(a Account) []byte {
 	binary.BigEndian.PutUint64(raw[:], p.draw(a, aboutLabel, 0))
 	binary.BigEndian.PutUint64(raw[8:], uint64(a))
 	return hex.AppendEncode(make([]byte, 0, 2*len(raw)), raw[:])
+}
+
+// AccountOf returns the account of a label that Label made.
+func AccountOf(label []byte) Account {
+	a, _ := strconv.ParseUint(string(label[len(label)/2:]), 16, 64)
+	return Account(a)
 }
 
 // Versions returns how many versions an account has in the past. The count follows a Lomax
