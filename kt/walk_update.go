@@ -32,18 +32,18 @@ func (w *walk) update(in insertion, label history) (distinguished bool) {
 func (w *walk) checkPreviousTree(in insertion, label history) {
 	previousTree := Size(in.Position)
 	cutoff := w.cutoff(previousTree.Last())
-	for p, ok := previousTree.root(), true; ok; p, ok = previousTree.right(p) {
-		switch {
-		case p.span() > cutoff:
-		case in.previousAt.Set && p <= in.previousAt.Value:
+	for p, ok := previousTree.root(), cutoff > 0; ok; p, ok = previousTree.right(p) {
+		if p.span() > cutoff || in.previousAt.Set && p <= in.previousAt.Value {
 			w.assumeLadder(p, in.previous.Value, label.greatestAt(p))
-		default:
+		} else {
 			w.expectGreatest(p, in.previous)
 		}
 	}
 }
 
-// assumeLadder remembers the inclusions that a search ladder from p would have shown.
+// assumeLadder remembers the inclusions that a search ladder from p would have shown. An owner that
+// has forgotten what p held may name too few, but it knows the rightmost distinguished entry, which
+// comes later and holds them all.
 func (w *walk) assumeLadder(p Position, target Version, greatest Optional[Version]) {
 	var buf [maxLadder]Version
 	for i, v := range AppendLadder(buf[:0], target) {
