@@ -68,13 +68,12 @@ type RosterPart struct {
 
 // Code implements wire.Message.
 func (p *RosterPart) Code(c *wire.Codec) {
-	const keySize = len(receipt.DeviceKey{})
 	c.Fixed(p.Log[:])
 	wire.String(c, &p.Name)
 	wire.String(c, &p.Attempt)
 	wire.Uint(c, &p.Parts)
 	c.Bytes(&p.Keys)
-	c.Require(len(p.Keys)%keySize == 0 && len(p.Keys) <= MaxPartKeys*keySize)
+	c.Require(len(p.Keys)%receipt.KeyRow == 0 && len(p.Keys) <= MaxPartKeys*receipt.KeyRow)
 }
 
 // Waiver is an exception for a cohort, with the key that signed it.

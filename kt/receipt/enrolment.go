@@ -88,6 +88,14 @@ type Enrolment struct {
 	Cohorts  []Cohort // at least one, in ascending order of name
 }
 
+// Devices returns the sum of the cohorts' sizes.
+func (e *Enrolment) Devices() (total uint64) {
+	for _, c := range e.Cohorts {
+		total += uint64(c.Devices)
+	}
+	return total
+}
+
 // Encode returns the record that goes under chain.TopicEnrolment.
 func (e *Enrolment) Encode() []byte {
 	b := cryptobyte.NewBuilder([]byte(enrolmentMagic))

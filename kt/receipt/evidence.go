@@ -38,14 +38,11 @@ const rowsAtATime = 4096
 // VerifyEvidence checks every roster and every statement in the cohorts' files against r, on all
 // cores and in a few megabytes. It tells progress, unless that is nil, how many rows it has read.
 func (r *Receipt) VerifyEvidence(files fs.FS, progress func(done, total uint64)) error {
-	var done, total uint64
-	for _, c := range r.Cohorts {
-		total += uint64(c.Devices)
-	}
+	var done uint64
 	for i, c := range r.Cohorts {
 		err := r.verifyCohort(files, i, func(rows int) {
 			if done += uint64(rows); progress != nil {
-				progress(done, total)
+				progress(done, r.Devices())
 			}
 		})
 		if err != nil {

@@ -1,0 +1,158 @@
+package retire
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/protocol"
+	"keyferry.example/keyferry/internal/rpc"
+	"keyferry.example/keyferry/kt"
+	"keyferry.example/keyferry/kt/chain"
+	"keyferry.example/keyferry/kt/receipt"
+)
+
+// dossier is what the newest log says about a retiring one.
+type dossier struct {
+	Operator
+	log *layout.Log
+	// home takes the records: it is the first later log that is not sealed.
+	home    *layout.Log
+	records map[chain.Topic][]byte
+}
+
+func (o Operator) logs() move.Operator {
+	return move.Operator{Host: o.Host, Net: o.Net, Layout: o.Layout}
+}
+
+func (o Operator) open(ctx context.Context, name string) (d *dossier, err error) {
+	d = &dossier{Operator: o, records: make(map[chain.Topic][]byte)}
+	if d.log, err = o.findLog(name); err != nil {
+		return nil, err
+	}
+	if d.home, err = o.findHome(ctx, d.log); err != nil {
+		return nil, err
+	}
+	// In this order, a record that is seen implies those read after it.
+	for _, topic := range []chain.Topic{chain.TopicReceipt, chain.TopicEnrolment, chain.TopicFinal} {
+		if d.records[topic], err = o.read(ctx, d.home, topic, d.log); err != nil {
+			return nil, err
+		}
+	}
+	return d, nil
+}
+
+// findHome looks from the newest log backwards, since those between may have retired too.
+func (o Operator) findHome(ctx context.Context, log *layout.Log) (*layout.Log, error) {
+	cluster := o.Layout()
+	for _, later := range slices.Backward(cluster.Logs) {
+		if later.Name == log.Name {
+			break
+		} else if later.Predecessor == log.Name {
+			return later, nil
+		}
+		if final, err := o.read(ctx, later, chain.TopicFinal, cluster.Log(later.Predecessor)); final != nil || err != nil {
+			return later, err
+		}
+	}
+	return nil, api.Errorf(api.Invalid, "no log follows %q, so it cannot retire: add one to the cluster file first", log.Name)
+}
+
+// read returns a record, or nil if there is none.
+func (o Operator) read(ctx context.Context, in *layout.Log, topic chain.Topic, about *layout.Log) ([]byte, error) {
+	record, err := o.logs().Read(ctx, in.Name, topic.Label(about.ID()))
+	if api.Is(err, api.NotFound) {
+		return nil, nil
+	}
+	return record, err
+}
+
+func (d *dossier) has(topic chain.Topic) bool { return d.records[topic] != nil }
+
+// record puts a record in the home log, where it can never change.
+func (d *dossier) record(ctx context.Context, topic chain.Topic, record []byte) error {
+	results, err := d.logs().Put(ctx, d.home.Name, protocol.Record, []protocol.Item{protocol.RecordItem(topic, d.log.ID(), record)})
+	switch {
+	case err != nil:
+		return err
+	case results.Each[0].Outcome == protocol.Differs:
+		return api.Errorf(api.Invalid, "log %q already holds a different %s record. If the registrar lost its disk, enrol the same rosters again", d.home.Name, topic)
+	case results.Each[0].Outcome == protocol.Refused:
+		return api.Errorf(api.Unfinished, "log %q takes no more records: finish sealing it first", d.home.Name)
+	}
+	d.records[topic] = record
+	return nil
+}
+
+// accept decodes a receipt, and checks it against the frozen list and the final head.
+func (d *dossier) accept(record []byte) (*receipt.Receipt, error) {
+	r, err := receipt.Parse(record)
+	if err != nil {
+		return nil, err
+	}
+	final, err := chain.ParseFinal(d.records[chain.TopicFinal])
+	if err != nil {
+		return nil, err
+	}
+	return r, r.Settles(d.records[chain.TopicEnrolment], final)
+}
+
+// askReplicas makes a call on any replica of a log.
+func askReplicas[Q, A any](ctx context.Context, o Operator, log *layout.Log, m rpc.Method[Q, A], q *Q) (*A, error) {
+	a, err := m.CallAny(ctx, o.Net, new(rpc.Rotation), layout.Names(log.Replicas()), q, callLimit)
+	if err != nil {
+		return nil, fmt.Errorf("log %q: %w", log.Name, err)
+	}
+	return a, nil
+}
+
+// prove returns a log's responses to the Request of some topics, all at one head. It waits for a
+// replica that has every one of the records.
+func (o Operator) prove(ctx context.Context, in, about *layout.Log, topics ...chain.Topic) (responses [][]byte, err error) {
+	var searches []api.Request
+	for _, topic := range topics {
+		searches = append(searches, api.Request{Op: api.OpSearch, Body: topic.Request(about.ID()).Encode()})
+	}
+	question := protocol.Question{Request: api.Request{Op: api.OpBatch, Body: api.EncodeBatch(searches)}}
+	for deadline := o.Host.Uptime() + callLimit; ; {
+		responses, err = o.tryToProve(ctx, in, &question, len(topics))
+		if err == nil || !api.AsError(err).Code.Temporary() || o.Host.Uptime() > deadline || host.Sleep(ctx, o.Host, in.Period/4) != nil {
+			return responses, err
+		}
+	}
+}
+
+func (o Operator) tryToProve(ctx context.Context, in *layout.Log, question *protocol.Question, count int) (responses [][]byte, err error) {
+	answer, err := askReplicas(ctx, o, in, protocol.Ask, question)
+	if err != nil {
+		return nil, err
+	}
+	results, err := api.ParseBatchResults(answer.Body)
+	for _, result := range results {
+		if result.Err != nil {
+			return nil, result.Err
+		} else if !result.Absent {
+			responses = append(responses, result.Body)
+		}
+	}
+	if err == nil && len(responses) != count {
+		return nil, api.Errorf(api.Behind, "log %q does not show its records yet", in.Name)
+	}
+	return responses, err
+}
+
+// configs returns the configuration of every log.
+func (o Operator) configs() (configs []*kt.Configuration, err error) {
+	for _, log := range o.Layout().Logs {
+		config, err := kt.ParseConfiguration(log.Configuration)
+		if err != nil {
+			return nil, err
+		}
+		configs = append(configs, config)
+	}
+	return configs, nil
+}

@@ -1,0 +1,87 @@
+package retire
+
+import (
+	"context"
+	"fmt"
+	"path"
+
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/protocol"
+	"keyferry.example/keyferry/kt"
+	"keyferry.example/keyferry/kt/archive"
+	"keyferry.example/keyferry/kt/chain"
+)
+
+// syncers is how many files are written at once, so that their syncs overlap.
+const syncers = 32
+
+// Retire exports a log's archive to a folder, unless its receipt is missing or does not account for
+// the frozen list of cohorts. It changes nothing in the cluster: afterwards the log's nodes may be stopped.
+func (o Operator) Retire(ctx context.Context, log, dir string) error {
+	d, err := o.open(ctx, log)
+	if err != nil {
+		return err
+	}
+	if !d.has(chain.TopicReceipt) {
+		status, err := d.status(ctx)
+		if err != nil {
+			return fmt.Errorf("%s; and the registrar cannot say what it waits for: %w", noReceipt, err)
+		}
+		return refusal(status.Blockers)
+	}
+	if _, err := d.proofs(ctx); err != nil {
+		return fmt.Errorf("the recorded receipt: %w", err)
+	}
+	return d.export(ctx, folder(dir))
+}
+
+func (d *dossier) export(ctx context.Context, out folder) error {
+	w, err := d.newWriter(ctx)
+	if err != nil {
+		return err
+	}
+	for done := kt.Size(0); done < w.Size(); {
+		span := protocol.Span{First: kt.Position(done), End: min(done+protocol.MaxLeaves, w.Size())}
+		leaves, err := askReplicas(ctx, d.Operator, d.log, protocol.Leaves, &span)
+		if err != nil {
+			return err
+		}
+		if err := d.store(out, w.Add(*leaves)...); err != nil {
+			return err
+		}
+		done = span.End
+		d.report("exporting the log tree", uint64(done), uint64(w.Size()))
+	}
+	tiles, index, err := w.Finish()
+	if err != nil {
+		return err
+	}
+	if err := d.store(out, tiles...); err != nil {
+		return err
+	}
+	// A crash before this leaves tiles with no index, which no phone reads.
+	return d.store(out, index)
+}
+
+func (d *dossier) newWriter(ctx context.Context) (*archive.Writer, error) {
+	config, err := kt.ParseConfiguration(d.log.Configuration)
+	if err != nil {
+		return nil, err
+	}
+	proofs, err := d.prove(ctx, d.log, d.log, chain.TopicSealed, chain.TopicSuccessor)
+	if err != nil {
+		return nil, err
+	}
+	return archive.NewWriter(config, archive.Index{Sealed: proofs[0], Successor: proofs[1]})
+}
+
+// store returns once the files, and the folders that lead to them, are on disk.
+func (o Operator) store(out folder, files ...archive.File) error {
+	err := host.Each(o.Host, len(files), syncers, func(i int) error { return out.put(files[i].Name, files[i].Content) })
+	for i := 0; i < len(files) && err == nil; i++ {
+		if dir := path.Dir(files[i].Name); i == 0 || dir != path.Dir(files[i-1].Name) {
+			err = out.sync(dir)
+		}
+	}
+	return err
+}

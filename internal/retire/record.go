@@ -1,0 +1,113 @@
+package retire
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"os"
+
+	"keyferry.example/keyferry/internal/protocol"
+	"keyferry.example/keyferry/kt/chain"
+	"keyferry.example/keyferry/kt/receipt"
+)
+
+// Record writes the evidence for a log's receipt to a folder, checks all of it, records the receipt
+// in the newest log, and adds the proofs of that. If a receipt is recorded already, it writes the
+// folder for that one.
+func (o Operator) Record(ctx context.Context, log, dir string) (*receipt.Receipt, error) {
+	d, err := o.open(ctx, log)
+	if err != nil {
+		return nil, err
+	}
+	r, err := d.receipt(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if err := d.writeEvidence(ctx, r, folder(dir)); err != nil {
+		return nil, err
+	}
+	// A record cannot be taken back, so it waits for the same check that outsiders will make.
+	if err := r.VerifyEvidence(os.DirFS(dir), func(done, total uint64) { o.report("checking statements", done, total) }); err != nil {
+		return nil, fmt.Errorf("the registrar's evidence: %w", err)
+	}
+	if err := d.record(ctx, chain.TopicReceipt, r.Encode()); err != nil {
+		return nil, err
+	}
+	return r, d.writeProofs(ctx, folder(dir))
+}
+
+// receipt returns the receipt that is recorded, or else the registrar's draft.
+func (d *dossier) receipt(ctx context.Context) (*receipt.Receipt, error) {
+	if d.has(chain.TopicReceipt) {
+		return d.accept(d.records[chain.TopicReceipt])
+	}
+	status, err := d.status(ctx)
+	if err != nil {
+		return nil, err
+	} else if blockers := status.beforeReceipt(); len(blockers) > 0 {
+		return nil, refusal(blockers)
+	}
+	draft, err := callRegistrar(ctx, d.Operator, protocol.Draft, new(d.log.ID()), workLimit)
+	if err != nil {
+		return nil, err
+	}
+	return d.accept(*draft)
+}
+
+func (d *dossier) writeEvidence(ctx context.Context, r *receipt.Receipt, out folder) error {
+	var done uint64
+	for i, c := range r.Cohorts {
+		rows := protocol.Rows{CohortID: protocol.CohortID{Log: r.Log, Name: c.Name}, Signatures: r.Outcomes[i].Exception == nil}
+		err := out.write(receipt.CohortFile(i), func(file io.Writer) error {
+			_, err := io.WriteString(file, receipt.CohortMagic)
+			for first := uint64(0); first < uint64(c.Devices) && err == nil; first += evidenceRows {
+				rows.First = uint32(first)
+				err = d.copyRows(ctx, &rows, file)
+				d.report("fetching evidence", done+min(first+evidenceRows, uint64(c.Devices)), r.Devices())
+			}
+			return err
+		})
+		if done += uint64(c.Devices); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (d *dossier) copyRows(ctx context.Context, rows *protocol.Rows, file io.Writer) error {
+	blob, err := callRegistrar(ctx, d.Operator, protocol.Evidence, rows, workLimit)
+	if err == nil {
+		_, err = file.Write(*blob)
+	}
+	return err
+}
+
+func (d *dossier) writeProofs(ctx context.Context, out folder) error {
+	proofs, err := d.proofs(ctx)
+	if err != nil {
+		return fmt.Errorf("the receipt is recorded, but run this again to fetch the proof of that: %w", err)
+	}
+	return cmp.Or(out.put(receipt.ReceiptFile, d.records[chain.TopicReceipt]), out.put(receipt.ProofsFile, proofs), out.sync("."))
+}
+
+// proofs returns the verified contents of receipt.ProofsFile.
+func (d *dossier) proofs(ctx context.Context) ([]byte, error) {
+	records, err := d.prove(ctx, d.home, d.log, chain.TopicFinal, chain.TopicEnrolment, chain.TopicReceipt)
+	if err != nil {
+		return nil, err
+	}
+	proofs := receipt.Proofs{Final: records[0], Enrolment: records[1], Receipt: records[2]}
+	for log := d.log; log.Name != d.home.Name; log = d.Layout().Successor(log.Name) {
+		seal, err := d.prove(ctx, log, log, chain.TopicSealed)
+		if err != nil {
+			return nil, err
+		}
+		proofs.Seals = append(proofs.Seals, seal...)
+	}
+	configs, err := d.configs()
+	if err == nil {
+		_, err = receipt.VerifyRecorded(d.records[chain.TopicReceipt], proofs.Encode(), configs)
+	}
+	return proofs.Encode(), err
+}

@@ -1,0 +1,149 @@
+// Package retire decides when a sealed log may go. A Registrar keeps the cohorts and counts their
+// devices' statements. An Operator enrols them, records the receipt and exports the log's archive.
+//
+// The registrar is trusted only to make progress: the frozen list and the receipt live in a log,
+// and the Operator checks every statement before it records anything.
+package retire
+
+import (
+	"context"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/protocol"
+	"keyferry.example/keyferry/internal/role"
+	"keyferry.example/keyferry/internal/rpc"
+	"keyferry.example/keyferry/kt"
+)
+
+const (
+	// maxInFlight bounds the phones' requests under way: about half a second of one core's work.
+	maxInFlight = 8192
+	// maxWaiting bounds the operators' calls that wait for their turn.
+	maxWaiting = 256
+	retryAfter = time.Second
+)
+
+// Registrar is the node that keeps cohorts and statements, for every log of a cluster.
+type Registrar struct {
+	env      *role.Env
+	manifest atomic.Pointer[manifest]
+	outcomes *prometheus.CounterVec
+
+	phones   *host.Slots
+	finals   sync.Map // from a log's hash to its *finalHead
+	finished host.Signal
+	tallying *host.Slots // one
+
+	desk    *host.Slots // one, for whoever changes the manifest or the uploads
+	uploads map[protocol.CohortID]*upload
+}
+
+// NewRegistrar reads and checks all of env.Disk, and makes env.Mux answer an operator's calls.
+func NewRegistrar(env *role.Env) (*Registrar, error) {
+	m, err := loadManifest(env.Disk)
+	if err != nil {
+		return nil, err
+	}
+	r := &Registrar{
+		env:      env,
+		phones:   host.NewSlots(env.Host, maxInFlight, 0),
+		tallying: host.NewSlots(env.Host, 1, maxWaiting),
+		desk:     host.NewSlots(env.Host, 1, maxWaiting),
+		uploads:  make(map[protocol.CohortID]*upload),
+	}
+	r.manifest.Store(m)
+	if err := host.Each(env.Host, len(m.Entries), min(runtime.GOMAXPROCS(0), 4), func(i int) error { return r.open(&m.Entries[i]) }); err != nil {
+		r.close()
+		return nil, err
+	}
+	r.publishMetrics()
+	r.handle(env.Mux)
+	return r, nil
+}
+
+func (r *Registrar) open(e *entry) (err error) {
+	if e.open, err = openCohort(r.env.Host, r.env.Disk, e.Files); err != nil {
+		return err
+	}
+	if e.open.roster.rows != e.Cohort.Devices || e.open.roster.root != e.Cohort.Roster {
+		return damaged(e.Files.roster())
+	}
+	return nil
+}
+
+func (r *Registrar) handle(mux *rpc.Mux) {
+	protocol.Upload.Handle(mux, atDesk(r, r.upload))
+	protocol.Enrol.Handle(mux, atDesk(r, r.enrol))
+	protocol.Except.Handle(mux, atDesk(r, r.except))
+	protocol.Freeze.Handle(mux, atDesk(r, r.freeze))
+	protocol.Draft.Handle(mux, r.draft)
+	protocol.Evidence.Handle(mux, r.evidence)
+	protocol.Cohorts.Handle(mux, func(_ context.Context, log *kt.Hash) (*protocol.Roll, error) {
+		return r.manifest.Load().roll(*log), nil
+	})
+}
+
+// Run tallies each cohort when it finishes, until ctx ends. Then it closes the files.
+func (r *Registrar) Run(ctx context.Context) error {
+	defer r.close()
+	for ctx.Err() == nil {
+		next, pause := r.finished.Next(), host.Forever
+		if err := r.tally(ctx); err != nil && ctx.Err() == nil {
+			r.env.Logger.Error("could not put a cohort's statements in order", "error", err)
+			pause = 10 * time.Second
+		}
+		_ = r.env.Host.Wait(ctx, next, pause) // any reason to wake is a reason to look again
+	}
+	return nil
+}
+
+// tally makes the tally of every finished cohort that has none.
+func (r *Registrar) tally(ctx context.Context) error {
+	if err := r.tallying.Take(ctx, host.Forever); err != nil {
+		return err
+	}
+	defer r.tallying.Release()
+	for _, e := range r.manifest.Load().Entries {
+		if err := e.open.makeTally(r.env.Disk, e.Files); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *Registrar) close() {
+	for _, e := range r.manifest.Load().Entries {
+		if e.open != nil {
+			e.open.close()
+		}
+	}
+}
+
+func (r *Registrar) publishMetrics() {
+	r.outcomes = prometheus.NewCounterVec(prometheus.CounterOpts{
+		Name: "keyferry_registrar_statements_total", Help: "Closing statements received, by outcome.",
+	}, []string{"outcome"})
+	for _, outcome := range []string{outcomeCounted, outcomeForged, outcomeUnenrolled, outcomeOtherHead} {
+		r.outcomes.WithLabelValues(outcome)
+	}
+	if r.env.Metrics != nil {
+		r.env.Metrics.MustRegister(r.outcomes, prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "keyferry_registrar_awaited_devices", Help: "Devices without a statement, in cohorts without an exception.",
+		}, r.awaited))
+	}
+}
+
+func (r *Registrar) awaited() (devices float64) {
+	for _, e := range r.manifest.Load().Entries {
+		if c := e.progress(); !c.Settled() {
+			devices += float64(c.Devices - c.Closed)
+		}
+	}
+	return devices
+}

@@ -1,0 +1,165 @@
+// Package archive reads and writes what remains of a retired log: static files from which a late
+// phone proves its head against the final one, and finds the successor. Nothing in them is trusted.
+// The package opens no file or connection itself. The format is specified in docs/retirement.md.
+package archive
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+
+	"golang.org/x/crypto/cryptobyte"
+
+	"keyferry.example/keyferry/kt"
+	"keyferry.example/keyferry/kt/chain"
+	"keyferry.example/keyferry/kt/tile"
+)
+
+// MaxFile bounds the size of every file in an archive.
+const MaxFile = 1 << 20
+
+const indexMagic = "KFAR\x01"
+
+var (
+	// ErrDamaged reports files that are not the log's archive. It says nothing of the log.
+	ErrDamaged = errors.New("the archive is damaged")
+	// ErrFork reports a head that is not in the history which ends with the final head.
+	ErrFork = fmt.Errorf("%w: the log's final head does not extend this one", kt.ErrProof)
+)
+
+// Fetch returns a file of an archive, given its slash-separated name.
+// Names start with the log's hash, so one place can hold the archives of many logs.
+type Fetch func(ctx context.Context, name string) ([]byte, error)
+
+// FS returns the Fetch that reads from a folder.
+func FS(files fs.FS) Fetch {
+	return func(_ context.Context, name string) ([]byte, error) { return fs.ReadFile(files, name) }
+}
+
+// IndexName returns the name of the file that holds a log's Index.
+func IndexName(log kt.Hash) string { return fmt.Sprintf("%x/index", log) }
+
+// TileName returns the name of the file that holds a tile's hashes, end to end.
+func TileName(log kt.Hash, p tile.Place) string {
+	return fmt.Sprintf("%x/tile/%d/%03d/%03d", log, p.Level, p.Index/1000, p.Index%1000)
+}
+
+// Index is the log's responses to the Request of two topics, at its final head.
+type Index struct{ Sealed, Successor []byte }
+
+// Encode returns the contents of the index's file.
+func (x Index) Encode() []byte {
+	b := cryptobyte.NewBuilder([]byte(indexMagic))
+	for _, response := range [][]byte{x.Sealed, x.Successor} {
+		b.AddUint24LengthPrefixed(func(b *cryptobyte.Builder) { b.AddBytes(response) })
+	}
+	return b.BytesOrPanic()
+}
+
+func parseIndex(encoded []byte) (x Index, err error) {
+	var magic []byte
+	in := cryptobyte.String(encoded)
+	if !in.ReadBytes(&magic, len(indexMagic)) || string(magic) != indexMagic ||
+		!in.ReadUint24LengthPrefixed((*cryptobyte.String)(&x.Sealed)) ||
+		!in.ReadUint24LengthPrefixed((*cryptobyte.String)(&x.Successor)) || !in.Empty() {
+		return Index{}, errors.New("malformed index")
+	}
+	return x, nil
+}
+
+// Archive is a retired log whose seal has been verified.
+type Archive struct {
+	Final     kt.SignedRoot
+	Successor chain.Successor
+
+	log   kt.Hash
+	fetch Fetch
+}
+
+// Open fetches and verifies the index of a log's archive.
+func Open(ctx context.Context, fetch Fetch, config *kt.Configuration) (*Archive, error) {
+	verifier, err := kt.NewVerifier(config, nil)
+	if err != nil {
+		return nil, err
+	}
+	a := &Archive{log: config.Hash(), fetch: fetch}
+	index, err := fetch(ctx, IndexName(a.log))
+	if err != nil {
+		return nil, err
+	}
+	if err := a.readIndex(verifier, index); err != nil {
+		// The cause is not wrapped, since a file server's kt.ErrProof is no fault of the log.
+		return nil, fmt.Errorf("%w: %s", ErrDamaged, err.Error())
+	}
+	return a, nil
+}
+
+func (a *Archive) readIndex(v *kt.Verifier, encoded []byte) error {
+	index, err := parseIndex(encoded)
+	if err != nil {
+		return err
+	}
+	final, successor, err := chain.ReadKeptSeal(v, index.Sealed)
+	if err != nil {
+		return err
+	}
+	record, head, err := chain.TopicSuccessor.ReadKept(v, a.log, index.Successor)
+	if err != nil {
+		return err
+	} else if head.Root != final.Root {
+		return errors.New("the successor is not proved at the final head")
+	}
+	if a.Successor, err = chain.ParseSuccessor(record); err == nil && sha256.Sum256(a.Successor.Configuration) != successor {
+		return errors.New("the seal names another successor than the log introduced")
+	}
+	a.Final = final
+	return err
+}
+
+// Prove checks that the log had the given root at the given size, on its way to the final head.
+// ErrFork convicts the log only if it signed that root, which the caller must know.
+func (a *Archive) Prove(ctx context.Context, size kt.Size, root kt.Hash) error {
+	if size > a.Final.Size {
+		return ErrFork
+	}
+	earlier, err := a.RootAt(ctx, size)
+	if err == nil && earlier != root {
+		return ErrFork
+	}
+	return err
+}
+
+// RootAt returns the root that the final head proves the log to have had at an earlier size.
+// It fetches at most two tiles of each level.
+func (a *Archive) RootAt(ctx context.Context, size kt.Size) (kt.Hash, error) {
+	if size > a.Final.Size {
+		return kt.Hash{}, fmt.Errorf("the log ends at size %d", a.Final.Size)
+	}
+	tiles := tile.NewReader(a.Final.Size, func(p tile.Place) ([]kt.Hash, error) { return a.tile(ctx, p) })
+	earlier := kt.ReadLogFrontier(tiles, size)
+	proof, _, _ := kt.ReadInclusionProof(kt.ProveLog(nil, tiles, size, a.Final.Size, nil))
+	if err := tiles.Err(); err != nil {
+		return kt.Hash{}, err
+	}
+	if final, err := kt.CheckLog(proof, kt.LogClaim{Retained: earlier, Size: a.Final.Size}); err != nil || final.Root() != a.Final.Root {
+		return kt.Hash{}, fmt.Errorf("%w: its tiles do not lead to the final root", ErrDamaged)
+	}
+	return earlier.Root(), nil
+}
+
+func (a *Archive) tile(ctx context.Context, p tile.Place) (hashes []kt.Hash, err error) {
+	content, err := a.fetch(ctx, TileName(a.log, p))
+	if err != nil {
+		return nil, err
+	}
+	if len(content) != p.Len(a.Final.Size)*sha256.Size {
+		return nil, fmt.Errorf("%w: %s has the wrong length", ErrDamaged, TileName(a.log, p))
+	}
+	for hash := range slices.Chunk(content, sha256.Size) {
+		hashes = append(hashes, kt.Hash(hash))
+	}
+	return hashes, nil
+}
