@@ -1,0 +1,94 @@
+package client
+
+import (
+	"bytes"
+	"fmt"
+	"time"
+
+	"keyferry.example/keyferry/kt"
+	"keyferry.example/keyferry/kt/chain"
+)
+
+// Log names one log in a directory's chain.
+type Log struct {
+	Index int     // zero for the first log
+	ID    kt.Hash // the hash of its configuration
+}
+
+func (l Log) String() string { return fmt.Sprintf("log %d (%x)", l.Index, l.ID[:4]) }
+
+// Head is a signed tree head that is consistent with every other that the client has accepted.
+type Head struct {
+	Log Log
+	kt.SignedRoot
+	// Timestamp is that of the last entry. It is zero for a head taken from an archive.
+	Timestamp kt.Timestamp
+	// Sealed says that this is the log's final head.
+	Sealed bool
+}
+
+// Time returns the head's timestamp.
+func (h Head) Time() time.Time { return time.UnixMilli(int64(h.Timestamp)) }
+
+// Answer is a verified statement about a label, as of a head.
+type Answer struct {
+	Head
+	Label []byte
+	// Found says that Value holds a user's value. If Found, Erased and Moved are all false,
+	// the label is proven absent.
+	Found   bool
+	Version kt.Version // in Head.Log; a label starts again from zero in each log
+	Value   []byte
+	// Erased says that Version marks the erasure of the account.
+	Erased bool
+	// Moved says that Version is a tombstone. Only LookupVersion returns one.
+	Moved bool
+}
+
+// mark orders a label's versions across logs.
+type mark struct {
+	log      int
+	versions uint64 // how many the label has in that log
+}
+
+func (m mark) after(other mark) bool {
+	return m.log > other.log || m.log == other.log && m.versions > other.versions
+}
+
+func (a Answer) mark() mark {
+	if a.Found || a.Erased || a.Moved {
+		return mark{a.Log.Index, uint64(a.Version) + 1}
+	}
+	return mark{log: a.Log.Index}
+}
+
+// versionsIn returns how many versions a greatest-version search showed.
+func versionsIn(found *kt.Found) uint64 {
+	if found.Absent {
+		return 0
+	}
+	return uint64(found.Version) + 1
+}
+
+// open opens the envelope of a stored value. Records belong under reserved labels, and only there.
+func (l Log) open(label, stored []byte) (chain.Value, error) {
+	value, err := chain.ParseValue(stored)
+	if err != nil || (value.Kind == chain.KindRecord) != chain.IsReserved(label) {
+		return value, l.lied(LieMalformed, label, "a stored value is not of a kind that its label can hold")
+	}
+	value.Bytes = bytes.Clone(value.Bytes) // or it would keep a whole reply alive
+	return value, nil
+}
+
+// answer turns a verified search into an answer. The tombstone is set if the answer says Moved.
+func (r *round) answer(label []byte, found *kt.Found) (Answer, chain.Tombstone, error) {
+	answer := Answer{Head: r.log.headAt(found.View, r.basis.Final), Label: label}
+	if found.Absent {
+		return answer, chain.Tombstone{}, nil
+	}
+	value, err := r.log.open(label, found.Value)
+	answer.Version, answer.Value = found.Version, value.Bytes
+	answer.Erased, answer.Moved = value.Kind == chain.KindErased, value.Kind == chain.KindTombstone
+	answer.Found = !answer.Erased && !answer.Moved
+	return answer, value.Tombstone, err
+}

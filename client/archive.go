@@ -1,0 +1,94 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/kt"
+	"keyferry.example/keyferry/kt/archive"
+)
+
+var errRetired = api.Errorf(api.Retired, "the log is retired, and its archive holds no labels")
+
+// consultArchive is given the error that ended some work. If that says that the log is gone, and its
+// archive agrees, the client goes on without the log and the result is errRetired.
+func (c *Client) consultArchive(ctx context.Context, log int, cause error) error {
+	refused, ok := errors.AsType[*RefusedError](cause)
+	silent := ok && refused.Log.Index == log && api.Is(refused.Err, api.Unavailable)
+	if c.options.Archive == nil || errors.Is(cause, errRetired) || !silent && !api.Is(cause, api.Retired) {
+		return cause
+	}
+	l, _ := c.snapshot(log)
+	files, err := archive.Open(ctx, c.options.Archive, l.config)
+	if err != nil {
+		return cause
+	}
+	if own := l.head(); own.Size > 0 {
+		if err := l.proveWith(ctx, files, own.SignedRoot); err != nil {
+			return err
+		}
+	}
+	if err := c.retire(log, files); err != nil {
+		return err
+	}
+	if err := c.flush(ctx); err != nil {
+		return err
+	}
+	return errRetired
+}
+
+func (c *Client) proveFromArchive(ctx context.Context, log *endpoint, head kt.SignedRoot) error {
+	if c.options.Archive == nil {
+		return errRetired
+	}
+	files, err := archive.Open(ctx, c.options.Archive, log.config)
+	if err != nil {
+		return &RefusedError{Log: log.Log, RetryAfter: time.Minute, Err: err}
+	}
+	if l, _ := c.snapshot(log.Index); pointOf(files.Final) != pointOf(*l.final) {
+		return l.lied(LieFinalHead, nil, "its archive has another final head than before")
+	}
+	return log.proveWith(ctx, files, head)
+}
+
+func (e *endpoint) proveWith(ctx context.Context, files *archive.Archive, head kt.SignedRoot) error {
+	switch err := files.Prove(ctx, head.Size, head.Root); {
+	case errors.Is(err, archive.ErrFork):
+		return e.lied(LieFork, nil, "its archive does not extend a head that it signed")
+	case err != nil:
+		return &RefusedError{Log: e.Log, RetryAfter: time.Minute, Err: err}
+	}
+	return nil
+}
+
+// retire takes a log's seal and successor from its archive, and gives up monitoring it.
+func (c *Client) retire(log int, files *archive.Archive) error {
+	record, err := files.Successor.Encode()
+	if err != nil {
+		return err
+	}
+	next, err := c.introduced(log+1, record)
+	if err != nil {
+		return err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	l, final := c.logs[log], files.Final
+	if err := applyAll([]change{c.sealing(l, &final, next.ID), c.introducing(l, next)}); err != nil {
+		return err
+	}
+	if l.retired = true; l.history == HistoryOpen {
+		l.history = HistoryUnverified
+	}
+	c.forgetContacts(l)
+	for _, label := range slices.Sorted(maps.Keys(c.accounts)) {
+		if a := c.accounts[label]; a.track(log) != nil {
+			c.setAccount(a.without(log))
+		}
+	}
+	return nil
+}

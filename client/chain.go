@@ -1,0 +1,268 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/kt"
+	"keyferry.example/keyferry/kt/chain"
+)
+
+// How a client gets from one log to the next. Three reserved labels link them: the old log names
+// its successor, then declares itself sealed, and the successor records its final head.
+
+// survey asks a log whether it is sealed and whom it has named, unless the seal is already proven.
+func (c *Client) survey(ctx context.Context, log int, e effort) error {
+	done := false
+	return ignoreRetired(c.work(ctx, log, e, func(r *round) error {
+		if done || r.basis.Final != nil {
+			return nil
+		}
+		if r.askSeal(); len(c.logs) == log+1 {
+			r.askRecord(chain.TopicSuccessor.Label(r.log.ID), func() {})
+		}
+		r.stageIfWhole(func() { done = true })
+		return nil
+	}))
+}
+
+// expectSeal proves the seal that a reply announces, since only then is an old head acceptable.
+func (r *round) expectSeal(ctx context.Context, results []api.BatchResult) error {
+	announced := slices.ContainsFunc(results, func(result api.BatchResult) bool { return result.Sealed })
+	if !announced || r.basis.Final != nil || r.asksSeal || r.basis.AnyAge {
+		return nil
+	}
+	err := r.c.survey(ctx, r.log.Index, effortLookup)
+	l, _ := r.c.snapshot(r.log.Index)
+	r.basis.Final = l.final
+	return err
+}
+
+// askSeal searches for the seal, unless it is already proven. It must be the round's first
+// question: the answers after it may then be at the final head, however old that is.
+func (r *round) askSeal() {
+	if r.basis.Final != nil {
+		return
+	}
+	label := chain.TopicSealed.Label(r.log.ID)
+	q := r.search(label, greatest, func(*kt.Found) error { return nil })
+	checkAbsence := q.check
+	r.asksSeal, q.check = true, func(reply *api.Reply) (*kt.View, error) {
+		if reply.Absent {
+			return checkAbsence(reply)
+		}
+		found, err := r.log.verifier.Final(r.basis, label, reply.Body)
+		if err != nil {
+			return nil, err
+		}
+		return found.View, r.learnSeal(label, found)
+	}
+}
+
+func (r *round) learnSeal(label []byte, found *kt.Found) error {
+	value, err := r.log.open(label, found.Value)
+	if err != nil || len(value.Bytes) != len(kt.Hash{}) {
+		return r.log.lied(LieMalformed, label, "the seal does not name a successor")
+	}
+	final := found.View.Head()
+	r.basis.Final = &final
+	r.changes = append(r.changes, r.c.sealing(r.log, &final, kt.Hash(value.Bytes)))
+	return nil
+}
+
+func (c *Client) sealing(l *logState, final *kt.SignedRoot, heir kt.Hash) change {
+	return change{
+		allow: func() error {
+			if l.view.Size() > final.Size || l.final != nil && pointOf(*l.final) != pointOf(*final) {
+				return l.lied(LieFinalHead, nil, "it signed a head after its final one")
+			}
+			if len(c.logs) > l.Index+1 {
+				return l.requireHeir(heir, c.logs[l.Index+1].ID)
+			}
+			return nil
+		},
+		apply: func() {
+			l.final, l.heir = final, heir
+			c.touchLog(l)
+		},
+	}
+}
+
+// requireHeir compares the successor that a seal or a tombstone names with the one introduced.
+func (l Log) requireHeir(named, introduced kt.Hash) error {
+	if named != introduced && named != (kt.Hash{}) {
+		return l.lied(LieSuccessor, nil, "it has named two different logs")
+	}
+	return nil
+}
+
+// askRecord searches for a reserved label that links two logs, and acts on it if it is there.
+func (r *round) askRecord(label []byte, answered func()) {
+	r.search(label, greatest, func(found *kt.Found) error {
+		if r.stage(answered); found.Absent {
+			return nil
+		}
+		return r.learnRecord(label, found.Version, found.Value)
+	})
+}
+
+// learnRecord acts on a log's successor, or on its predecessor's final head.
+func (r *round) learnRecord(label []byte, version kt.Version, stored []byte) error {
+	lie, learn := LieFinalHead, r.learnFinal
+	if bytes.Equal(label, chain.TopicSuccessor.Label(r.log.ID)) {
+		lie, learn = LieSuccessor, r.learnSuccessor
+	}
+	if version > 0 {
+		return r.log.lied(lie, label, "a reserved label has a second version")
+	}
+	value, err := r.log.open(label, stored)
+	if err != nil {
+		return err
+	}
+	if err := learn(value.Bytes); err != nil {
+		return r.log.lied(LieMalformed, label, err.Error())
+	}
+	return nil
+}
+
+func (r *round) learnSuccessor(record []byte) error {
+	next, err := r.c.introduced(r.log.Index+1, record)
+	if err == nil {
+		r.changes = append(r.changes, r.c.introducing(r.log, next))
+	}
+	return err
+}
+
+func (c *Client) introducing(l *logState, next *endpoint) change {
+	return change{
+		allow: func() error {
+			if len(c.logs) > next.Index {
+				return l.requireHeir(next.ID, c.logs[next.Index].ID)
+			}
+			if slices.ContainsFunc(c.logs, func(earlier *logState) bool { return earlier.ID == next.ID }) {
+				return l.lied(LieSuccessor, nil, "it names itself or an earlier log")
+			}
+			return l.requireHeir(l.heir, next.ID)
+		},
+		apply: func() {
+			if len(c.logs) == next.Index {
+				c.logs = append(c.logs, &logState{endpoint: next})
+				c.touchLog(c.logs[next.Index])
+			}
+		},
+	}
+}
+
+// learnFinal compares the recorded final head with the one that this client was shown. A client that
+// has yet to see the seal leaves that to confirm.
+func (r *round) learnFinal(record []byte) error {
+	recorded, err := chain.ParseFinal(record)
+	if err != nil {
+		return err
+	}
+	previous := func() *logState { return r.c.logs[r.log.Index-1] }
+	r.changes = append(r.changes, change{
+		allow: func() error { return previous().requireFinal(recorded) },
+		apply: func() {
+			if l := previous(); l.final != nil && !l.confirmed {
+				l.confirmed = true
+				r.c.touchLog(l)
+			}
+		},
+	})
+	return nil
+}
+
+func (l *logState) requireFinal(recorded kt.SignedRoot) error {
+	own := l.head()
+	if own.Size < recorded.Size && !own.Sealed || pointOf(own.SignedRoot) == pointOf(recorded) {
+		return nil
+	}
+	lie := l.lied(LieFinalHead, nil, "its successor records another final head than this device was shown")
+	if own.Size == recorded.Size && l.config.VerifyHead(recorded) == nil {
+		lie.Evidence = l.forked(own.Size, exhibit{head: own.SignedRoot}, exhibit{head: recorded}).Evidence
+	}
+	return lie
+}
+
+// successor makes sure that the client knows the log after one that has spoken of it.
+func (c *Client) successor(ctx context.Context, log int) error {
+	answered := false
+	return c.work(ctx, log, effortLookup, func(r *round) error {
+		switch {
+		case len(c.logs) > log+1:
+		case answered:
+			return r.log.lied(LieSuccessor, nil, "it sends users on to a log that it has not introduced")
+		default:
+			r.askRecord(chain.TopicSuccessor.Label(r.log.ID), func() { answered = true })
+		}
+		return nil
+	})
+}
+
+// confirm looks in a sealed log's successor for the record of its final head.
+func (c *Client) confirm(ctx context.Context, log int) error {
+	if err := ignoreRetired(c.successor(ctx, log)); err != nil {
+		return err
+	}
+	answered := false
+	return ignoreRetired(c.work(ctx, log+1, effortLookup, func(r *round) error {
+		if l := c.logs[log]; !l.confirmed && !answered {
+			r.askRecord(chain.TopicFinal.Label(l.ID), func() { answered = true })
+		}
+		return nil
+	}))
+}
+
+// passed reports whether a log no longer needs asking where a label lives.
+//
+// The seal alone is not enough, because a lagging replica of the next log could deny a label whose
+// copy it has yet to receive. The record of the final head comes after every copy, so a client
+// that has seen it accepts no such replica. Until then, tombstones say how new a head must be.
+func (c *Client) passed(ctx context.Context, log int) (bool, error) {
+	l, _ := c.snapshot(log)
+	if l.final == nil || l.confirmed {
+		return l.confirmed, nil
+	}
+	err := c.confirm(ctx, log)
+	l, _ = c.snapshot(log)
+	return l.confirmed || l.retired, err
+}
+
+// reach follows the chain until the client knows the log with this index.
+func (c *Client) reach(ctx context.Context, log int) error {
+	for i := 0; ; i++ {
+		if _, known := c.snapshot(log); known {
+			return nil
+		}
+		if _, known := c.snapshot(i); !known || i >= log {
+			return ErrNoLog
+		}
+		if err := c.survey(ctx, i, effortLookup); err != nil {
+			return err
+		}
+		if l, _ := c.snapshot(i); l.final != nil {
+			if err := c.successor(ctx, i); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// Record returns what the directory has recorded about a log, such as its retirement receipt.
+// It reads the first log that is not sealed, since records are copied forward.
+func (c *Client) Record(ctx context.Context, topic chain.Topic, about kt.Hash) (Answer, error) {
+	q := &query{label: topic.Label(about)}
+	c.resolve(ctx, effortLookup, []*query{q})
+	return q.Answer, q.Err
+}
+
+func ignoreRetired(err error) error {
+	if errors.Is(err, errRetired) {
+		return nil
+	}
+	return err
+}

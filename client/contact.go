@@ -1,0 +1,112 @@
+package client
+
+import (
+	"maps"
+	"slices"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/kt"
+	"keyferry.example/keyferry/kt/chain"
+)
+
+// contactPage is how many contacts one round of monitoring asks about.
+const contactPage = 100
+
+// contact is what a client keeps of a label that it has looked up in one log.
+type contact struct {
+	watch     *kt.Contact // versions that the owner may not have had to see yet
+	versions  uint64      // how many the label is known to have
+	tombstone chain.Tombstone
+}
+
+func (c contact) moved() bool { return c.tombstone != chain.Tombstone{} }
+
+func (c contact) merge(other contact) (_ contact, err error) {
+	if c.versions = max(c.versions, other.versions); !c.moved() {
+		c.tombstone = other.tombstone
+	}
+	c.watch, err = c.watch.Merge(other.watch)
+	return c, err
+}
+
+// noteContact adds what a search showed to whatever is known by the time the round commits.
+func (r *round) noteContact(label []byte, shown contact) {
+	if r.c.options.SkipContacts {
+		shown.watch, shown.versions = nil, 0
+	}
+	if r.c.options.SkipTombstones {
+		shown.tombstone = chain.Tombstone{}
+	}
+	if shown == (contact{}) {
+		return
+	}
+	var merged contact
+	r.changes = append(r.changes, change{
+		allow: func() (err error) {
+			if merged, err = r.log.contacts[string(label)].merge(shown); err != nil {
+				return r.log.lied(LieRewritten, label, err.Error())
+			}
+			return nil
+		},
+		apply: func() {
+			if r.log.history == HistoryOpen {
+				r.c.setContact(r.log, string(label), merged)
+			}
+		},
+	})
+}
+
+func (c *Client) setContact(l *logState, label string, known contact) {
+	if known == (contact{}) {
+		delete(l.contacts, label)
+	} else {
+		put(&l.contacts, label, known)
+	}
+	c.touch(func() string { return contactKey(l.Index, label) })
+}
+
+func (c *Client) forgetContacts(l *logState) {
+	for label := range l.contacts {
+		c.setContact(l, label, contact{})
+	}
+	l.contacts = nil
+}
+
+// watched returns the contacts that have something to monitor, in order.
+func (l *logState) watched() []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(l.contacts)), func(label string) bool {
+		return l.contacts[label].watch == nil
+	})
+}
+
+// contactsErrand monitors every contact in a log once or, in a sealed log, until none is left.
+type contactsErrand struct{ done map[string]bool }
+
+func (e *contactsErrand) plan(r *round) {
+	asked := 0
+	for _, label := range r.log.watched() {
+		if asked < contactPage && (!e.done[label] || r.basis.Final != nil) {
+			e.ask(r, label, r.log.contacts[label].watch)
+			asked++
+		}
+	}
+}
+
+func (e *contactsErrand) ask(r *round, label string, watch *kt.Contact) {
+	request := api.Request{Op: api.OpContactMonitor, Body: watch.Request(r.basis.View).Encode(), Closing: r.basis.Closing}
+	r.ask(question{request: request, label: watch.Label(), check: func(reply *api.Reply) (*kt.View, error) {
+		page, err := r.log.verifier.ContactMonitor(r.basis, watch, reply.Body)
+		if err != nil {
+			return nil, err
+		}
+		r.stage(func() {
+			// A lookup may have added to the contact meanwhile. It is then asked about again.
+			if known := r.log.contacts[label]; known.watch == watch {
+				known.watch = page.Contact
+				r.c.setContact(r.log, label, known)
+				put(&e.done, label, page.Complete)
+			}
+		})
+		return page.View, nil
+	}})
+}

@@ -1,0 +1,163 @@
+package client
+
+import (
+	"slices"
+
+	"keyferry.example/keyferry/kt"
+	"keyferry.example/keyferry/kt/chain"
+)
+
+// draft is an account as one round is changing it. It holds the rules for what each version means.
+//
+// A version that is proven but should not exist is an alarm, and not a failed check: the device
+// takes note of it and goes on, since the owner has to be able to write over it.
+type draft struct {
+	*account
+	r       *round
+	base    *account // the account that it was copied from; nil for a new one
+	changes []Change
+}
+
+// edit returns a draft that replaces the account when the round commits, and then calls committed.
+// Neither happens if another round got there first, or if the log would not start a new ownership.
+func (r *round) edit(a *account, committed func()) *draft {
+	d := &draft{account: a.clone(), r: r, base: r.c.accounts[string(a.label)]}
+	r.stage(func() {
+		t := d.here()
+		if r.c.accounts[string(a.label)] != d.base || d.base == nil && t != nil && t.owner == nil {
+			return
+		}
+		r.c.setAccount(d.account)
+		for _, change := range d.changes {
+			r.c.notify(change)
+		}
+		committed()
+	})
+	return d
+}
+
+// here returns the track for the round's log.
+func (d *draft) here() *track { return d.track(d.r.log.Index) }
+
+func (d *draft) report(change Change) {
+	if change.Log, change.Label = d.r.log.Log, d.label; d.settled || change.Lie != "" {
+		d.changes = append(d.changes, change)
+	}
+}
+
+// learn takes the versions that one entry added.
+func (d *draft) learn(u *kt.Updated) error {
+	t := d.here()
+	if t.owner = u.Owner; !u.Proven {
+		t.unproven = u.Position.Size()
+	}
+	late := t.copy == copyDue && u.Position >= kt.Position(t.arrival.CopiedBy)
+	for i, stored := range u.Values {
+		if err := d.take(u.First+kt.Version(i), stored); err != nil {
+			return err
+		}
+	}
+	if late {
+		d.report(Change{Lie: LieCopy}) // so phones that followed the tombstone were told it is absent
+	}
+	return nil
+}
+
+// take takes the next version. stored is nil if the log says that it was erased.
+func (d *draft) take(version kt.Version, stored []byte) error {
+	if d.reserved() {
+		return d.r.learnRecord(d.label, version, stored)
+	}
+	value := chain.Value{Kind: chain.KindErased}
+	if stored != nil {
+		var err error
+		if value, err = d.r.log.open(d.label, stored); err != nil {
+			return err
+		}
+	}
+	change := Change{Version: version, Value: value.Bytes, Erased: value.Kind == chain.KindErased}
+	switch {
+	case !d.livesIn(d.r.log.Index):
+		change.Lie = LieAfterTombstone
+		d.report(change)
+	case value.Kind == chain.KindTombstone:
+		d.takeTombstone(version, value.Tombstone)
+	default:
+		d.takeValue(change, stored)
+	}
+	return nil
+}
+
+func (d *draft) takeTombstone(version kt.Version, tombstone chain.Tombstone) {
+	lost := d.content == contentValue && (tombstone.CopiedBy == 0 || d.here().copy == copyDue)
+	if lost && d.settled {
+		d.report(Change{Version: version, Lie: LieCopy})
+	}
+	switch {
+	case !d.settled:
+		d.leave(tombstone, copyNone)
+	case tombstone.CopiedBy == 0:
+		d.content, d.value = contentNone, kt.Hash{}
+		d.leave(tombstone, copyNone)
+	default:
+		d.leave(tombstone, copyDue)
+	}
+}
+
+func (d *draft) takeValue(change Change, stored []byte) {
+	t, value := d.here(), digest(stored)
+	at := mark{t.log, uint64(change.Version) + 1}
+	switch {
+	case stored != nil && slices.Contains(d.pending, value):
+		d.landed, d.landedAt = value, at
+	case stored != nil && t.copy != copyNone && value == d.value:
+	default:
+		// If either side has been erased there is nothing to compare, and the user is left to judge.
+		if t.copy == copyDue && d.content != contentUnknown && !change.Erased {
+			change.Lie = LieCopy
+		}
+		d.report(change)
+		d.foreign = at
+	}
+	t.copy, d.pending, d.value = copyNone, nil, value
+	switch {
+	case stored == nil:
+		d.content = contentUnknown
+	case change.Erased:
+		d.content = contentErased
+	default:
+		d.content = contentValue
+	}
+}
+
+// agree takes a search that shows as many versions as the device knows of.
+func (d *draft) agree(found *kt.Found, sealed bool) error {
+	t := d.here()
+	if !found.Absent && found.Commitment != t.owner.Commitment() {
+		return d.r.log.lied(LieRewritten, d.label, "it shows others another value than it showed the owner")
+	}
+	switch {
+	case !d.livesIn(t.log):
+		return nil
+	case found.Absent:
+		if t.copy == copyDue {
+			d.report(Change{Lie: LieCopy})
+		}
+		if t.copy != copyPossible {
+			t.copy, d.content, d.value = copyNone, contentNone, kt.Hash{}
+		}
+	case !d.settled: // ownership may have begun after this version
+		if err := d.take(found.Version, found.Value); err != nil || !d.livesIn(t.log) {
+			return err
+		}
+	}
+	if !sealed {
+		d.settled = true
+		return nil
+	}
+	if !found.Absent && d.content == contentValue {
+		d.report(Change{Version: found.Version, Lie: LieNoTombstone})
+	}
+	d.leave(chain.Tombstone{}, copyPossible)
+	return nil
+}

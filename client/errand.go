@@ -1,0 +1,241 @@
+package client
+
+import (
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/kt"
+)
+
+// A log tells an owner of one entry's versions at a time. To save round trips, a round asks what
+// follows the next few versions too, before it knows that they exist.
+const (
+	guessAhead = 4
+	mostAhead  = 64
+)
+
+// errand brings one owned label up to date in one log. It keeps only what one call has learned.
+// All lasting progress is in the account, so any call can take over from one that died.
+type errand struct {
+	label   []byte
+	create  bool // start owning the label, if the device does not
+	monitor bool // also check every distinguished entry, and close a sealed log
+
+	refreshed bool      // the view is recent enough to start an ownership from
+	found     *kt.Found // the latest search, unless the device has since learned of more versions
+	answer    Answer    // found, as an answer
+	current   bool      // the device knows of every version
+	monitored bool
+	stalls    int // rounds in a row in which the log held something back
+}
+
+// visit is an errand during one round.
+type visit struct {
+	errand
+	*draft
+	learned   bool // some version was new
+	exhausted bool // the log said that there are no more
+	stalled   bool
+	closed    bool // monitoring reached the end of a sealed log
+}
+
+func (e *errand) plan(r *round) error {
+	a := r.c.accounts[string(e.label)]
+	if a == nil && e.create {
+		a = &account{label: append([]byte{}, e.label...), tracks: []track{{log: r.log.Index}}}
+	}
+	if a == nil || a.track(r.log.Index) == nil {
+		return nil
+	}
+	t := a.track(r.log.Index)
+	if r.log.requireHeir(t.arrival.Successor, r.log.ID) != nil {
+		return r.c.logs[t.log-1].lied(LieSuccessor, e.label, "a tombstone names another log than the one introduced")
+	}
+	e.doubtSearch(r, a)
+	learn := !e.current && (e.monitor || a.livesIn(t.log))
+	monitor := !t.proven() || e.monitor && (!e.monitored || r.basis.Closing)
+	if learn || monitor {
+		e.ask(r, a, learn, monitor)
+	}
+	return nil
+}
+
+// doubtSearch forgets a search from before the seal, since only one at the final head can show that
+// a label was left without a tombstone.
+func (e *errand) doubtSearch(r *round, a *account) {
+	if r.basis.Final != nil && a.livesIn(r.log.Index) && (e.current || !e.answer.Sealed) {
+		e.found, e.current = nil, false
+	}
+}
+
+func (e *errand) ask(r *round, a *account, learn, monitor bool) {
+	t := a.track(r.log.Index)
+	r.minSize = max(r.minSize, t.arrival.CopiedBy)
+	start, known := e.start(r, a)
+	if !known {
+		r.askHead()
+		r.stageIfWhole(func() { e.refreshed = true })
+		return
+	}
+	if !a.reserved() && !r.claim(a.label) {
+		return
+	}
+	v := &visit{errand: *e}
+	v.draft = r.edit(a, func() { *e = v.errand })
+	if learn && e.found == nil && a.livesIn(t.log) {
+		v.askSearch()
+	}
+	if t.owner == nil {
+		v.askInit(start)
+	} else if monitor {
+		v.askMonitor(t.owner)
+	}
+	// A new owner of a user's label does not know what to ask for until it has been initialised.
+	if learn && (t.owner != nil || !start.Set || a.reserved()) {
+		v.askVersions(t.versions(), e.ahead(a, t))
+	}
+	r.reviews = append(r.reviews, v.review)
+}
+
+// start returns where a new ownership begins. It reports false if that needs a newer view.
+func (e *errand) start(r *round, a *account) (start kt.Optional[kt.Position], known bool) {
+	t, view := a.track(r.log.Index), r.basis.View
+	switch {
+	case t.owner != nil, t.fromZero, a.reserved() && r.c.livedBefore(t.log):
+		return start, true
+	case view == nil:
+		return start, false
+	case a.reserved():
+		return r.log.since, true
+	}
+	age := r.c.options.Runtime.Now().Sub(r.log.head().Time())
+	return r.log.verifier.RightmostDistinguished(view), e.refreshed || r.basis.Final != nil || age < r.log.config.Window
+}
+
+// livedBefore reports whether the device was in use before this log took over.
+func (c *Client) livedBefore(log int) bool {
+	return log > 0 && (c.logs[log-1].lived || c.livedBefore(log-1))
+}
+
+// ahead returns how many updates to ask for.
+func (e *errand) ahead(a *account, t *track) uint64 {
+	switch {
+	case e.found != nil:
+		return min(max(versionsIn(e.found), t.versions())-t.versions()+1, mostAhead)
+	case a.livesIn(t.log):
+		return guessAhead
+	}
+	return 2 // a record or an intruder, and whether anything follows
+}
+
+func (v *visit) askSearch() {
+	r, known := v.r, v.here().versions()
+	r.search(v.account.label, greatest, func(found *kt.Found) (err error) {
+		if versionsIn(found) < known {
+			return r.log.lied(LieRewritten, v.account.label, "its greatest version is lower than the owner's")
+		}
+		v.found = found
+		v.answer, _, err = r.answer(v.account.label, found)
+		return err
+	})
+}
+
+func (v *visit) askInit(start kt.Optional[kt.Position]) {
+	r := v.r
+	request := kt.OwnerInitRequest{Last: r.last(), Label: v.account.label, Start: start}
+	r.ask(question{
+		request: api.Request{Op: api.OpOwnerInit, Body: request.Encode()}, label: request.Label,
+		check: func(reply *api.Reply) (view *kt.View, err error) {
+			view, v.here().owner, err = r.log.verifier.OwnerInit(r.basis, request, reply.Body)
+			return view, err
+		},
+	})
+}
+
+func (v *visit) askMonitor(owner *kt.Owner) {
+	r := v.r
+	request := api.Request{Op: api.OpOwnerMonitor, Body: owner.MonitorRequest(r.basis.View).Encode(), Closing: r.basis.Closing}
+	r.ask(question{request: request, label: owner.Label(), check: func(reply *api.Reply) (*kt.View, error) {
+		page, err := r.log.verifier.OwnerMonitor(r.basis, owner, reply.Body)
+		if err != nil {
+			return nil, err
+		}
+		t := v.here()
+		if t.owner = page.Owner; t.owner.Verified().Set && t.owner.Verified().Value.Size() >= t.unproven {
+			t.unproven = 0
+		}
+		v.monitored, v.stalled = page.Complete, page.Stalled
+		v.closed = page.Complete && request.Closing
+		return page.View, nil
+	}})
+}
+
+// askVersions asks what follows each of some numbers of versions. Only the answers that turn out to
+// follow on from what the device knows are checked: the others are about the middle of an entry.
+func (v *visit) askVersions(known, ahead uint64) {
+	r := v.r
+	for versions := known; versions < known+ahead; versions++ {
+		request := kt.UpdateRequest{Last: r.last(), Label: v.account.label}
+		if versions > 0 {
+			request.Greatest = kt.Some(kt.Version(versions - 1))
+		}
+		follows := func() bool { return v.here().owner != nil && v.here().versions() == versions }
+		r.ask(question{
+			request: api.Request{Op: api.OpUpdate, Body: request.Encode()}, label: request.Label,
+			check: func(reply *api.Reply) (*kt.View, error) {
+				if !follows() {
+					return nil, nil
+				}
+				v.learned = true
+				return v.checkUpdate(nil, reply)
+			},
+			refused: func(refusal *api.Error) error {
+				if follows() && refusal.Code != api.NotFound {
+					return refusal
+				}
+				v.exhausted = v.exhausted || follows()
+				return nil
+			},
+		})
+	}
+}
+
+// review decides, once every answer is checked, what is left to do.
+func (v *visit) review() error {
+	t := v.here()
+	if t.owner == nil {
+		return nil
+	}
+	withheld := v.exhausted && (v.stalled || v.found != nil && versionsIn(v.found) > t.versions())
+	if v.stalls++; !withheld || v.learned {
+		v.stalls = 0
+	}
+	// One round could be a race between a refusal and a newer head. The next asks at that head.
+	if v.stalls == 2 {
+		return v.r.log.lied(LieHiddenVersion, v.account.label, "it has an entry that it will not explain to the owner")
+	}
+	if err := v.conclude(t); err != nil {
+		return err
+	}
+	if log := v.r.log.Index; !v.livesIn(log) && (v.closed && !v.learned || !v.settled && !v.reserved() && v.answer.Sealed) {
+		v.drop(log)
+	}
+	return nil
+}
+
+func (v *visit) conclude(t *track) error {
+	if v.learned && v.r.basis.Final != nil {
+		v.monitored = false
+	}
+	if v.found != nil && versionsIn(v.found) < t.versions() {
+		v.found = nil
+	}
+	switch {
+	case v.stalled && !v.learned:
+		v.current = false
+	case v.found != nil && versionsIn(v.found) == t.versions():
+		v.current = true
+		return v.agree(v.found, v.answer.Sealed)
+	default:
+		v.current = v.exhausted && v.found == nil && !v.livesIn(t.log)
+	}
+	return nil
+}

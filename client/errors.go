@@ -1,0 +1,82 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"time"
+)
+
+var (
+	// ErrOutcomeUnknown reports an update that may or may not have been saved. Repeating it with
+	// the same value is safe. After any other error from Update, that call saved nothing.
+	ErrOutcomeUnknown = errors.New("the update may or may not be saved; repeat it to find out")
+	// ErrErased reports a version whose value the operator has erased.
+	ErrErased = errors.New("the value was erased")
+	// ErrNoVersion reports that the log denies having a version. The log does not prove this.
+	ErrNoVersion = errors.New("the log has no such version")
+	// ErrNoLog reports a log index past the end of the chain.
+	ErrNoLog = errors.New("the chain has no such log")
+	// ErrNotSigned reports a head or a testimony, given by the caller, that the log did not sign.
+	ErrNotSigned = errors.New("not signed by this log")
+	// ErrState reports stored state that is damaged, too new, or for another directory.
+	ErrState = errors.New("unusable client state")
+)
+
+// RefusedError reports that a log cannot answer for now. It is not an alarm.
+type RefusedError struct {
+	Log        Log
+	RetryAfter time.Duration // the least time worth waiting
+	Err        error         // the last failure
+}
+
+func (e *RefusedError) Error() string {
+	return fmt.Sprintf("%v cannot answer now, try again in %v: %v", e.Log, e.RetryAfter, e.Err)
+}
+
+func (e *RefusedError) Unwrap() error { return e.Err }
+
+// ConflictError reports an update that was not saved because another device wrote first.
+// The client has caught up, so a further Update replaces Winner.
+type ConflictError struct {
+	Winner Answer
+}
+
+func (e *ConflictError) Error() string {
+	return fmt.Sprintf("another device saved version %d first; merge with it and update again", e.Winner.Version)
+}
+
+// Lie names a way in which a log can misbehave.
+type Lie string
+
+// The lies that a client detects.
+const (
+	LieProof          Lie = "an answer that does not verify"
+	LieFork           Lie = "two heads that are not consistent"
+	LieHiddenVersion  Lie = "a version kept from its owner"
+	LieRewritten      Lie = "a version that changed or vanished"
+	LieCopy           Lie = "a copy that is not the old value"
+	LieNoTombstone    Lie = "a value left without a tombstone in a sealed log"
+	LieAfterTombstone Lie = "a version after a tombstone"
+	LieSuccessor      Lie = "no single successor"
+	LieFinalHead      Lie = "no single final head"
+	LieMalformed      Lie = "a malformed value or record"
+)
+
+// MisbehaviorError reports that a log broke the protocol. Trying again will not help.
+type MisbehaviorError struct {
+	Log    Log
+	Lie    Lie
+	Detail string
+	// Label is the label concerned, if there is one. Error leaves it out.
+	Label []byte
+	// Evidence is set if anyone can check the lie with CheckEvidence. It holds no label.
+	Evidence []byte
+}
+
+func (e *MisbehaviorError) Error() string {
+	return fmt.Sprintf("%v misbehaved: %s: %s", e.Log, e.Lie, e.Detail)
+}
+
+func (l Log) lied(lie Lie, label []byte, detail string) *MisbehaviorError {
+	return &MisbehaviorError{Log: l, Lie: lie, Label: label, Detail: detail}
+}

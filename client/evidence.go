@@ -1,0 +1,109 @@
+package client
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/wire"
+	"keyferry.example/keyferry/kt"
+)
+
+const evidenceMagic = "keyferry fork 1\n"
+
+// ErrEvidence reports bytes that do not prove a fork.
+var ErrEvidence = errors.New("not evidence of a fork")
+
+// Fork is what evidence proves: a log has signed for two different roots at one size.
+type Fork struct {
+	// Configuration is that of the log. Anyone can make a log and fork it, so compare it with
+	// the one that you trust.
+	Configuration kt.Configuration
+	Size          kt.Size
+	Roots         [2]kt.Hash
+}
+
+// CheckEvidence checks the Evidence of a [MisbehaviorError]. It needs no network, clock or state.
+func CheckEvidence(encoded []byte) (Fork, error) {
+	var e evidence
+	if body, ok := bytes.CutPrefix(encoded, []byte(evidenceMagic)); !ok || wire.Parse(body, &e) != nil {
+		return Fork{}, fmt.Errorf("%w: it is damaged, or another kind of file", ErrEvidence)
+	}
+	fork, err := e.check()
+	if err != nil {
+		return Fork{}, fmt.Errorf("%w: %w", ErrEvidence, err)
+	}
+	return fork, nil
+}
+
+type evidence struct {
+	configuration []byte
+	size          kt.Size
+	exhibits      [2]exhibit
+}
+
+// exhibit commits a log to a root at some size. It is a head of that size, or a response to a client
+// with no view, whose own head covers the root. A consistency proof follows the head it refutes.
+type exhibit struct {
+	head     kt.SignedRoot
+	op       api.Op // empty for a head
+	response []byte
+}
+
+func (e *endpoint) forked(size kt.Size, a, b exhibit) *MisbehaviorError {
+	lie := e.lied(LieFork, nil, fmt.Sprintf("it has two roots at size %d", size))
+	lie.Evidence = wire.Append([]byte(evidenceMagic), &evidence{e.config.Encode(), size, [2]exhibit{a, b}})
+	return lie
+}
+
+func (e *evidence) check() (Fork, error) {
+	config, err := kt.ParseConfiguration(e.configuration)
+	if err != nil {
+		return Fork{}, err
+	}
+	verifier, err := kt.NewVerifier(config, nil)
+	fork := Fork{Configuration: *config, Size: e.size}
+	for i := 0; i < len(e.exhibits) && err == nil; i++ {
+		fork.Roots[i], err = e.root(verifier, e.exhibits[i])
+	}
+	if err == nil && fork.Roots[0] == fork.Roots[1] {
+		err = errors.New("the two roots are the same")
+	}
+	return fork, err
+}
+
+func (e *evidence) root(verifier *kt.Verifier, x exhibit) (kt.Hash, error) {
+	switch size := e.size; x.op {
+	case "":
+		if x.head.Size == size {
+			return x.head.Root, verifier.Config().VerifyHead(x.head)
+		}
+	case api.OpConsistency:
+		_, err := verifier.Consistency(kt.Basis{AnyAge: true}, e.exhibits[0].head, x.response)
+		if fork, ok := errors.AsType[*kt.ForkError](err); ok && fork.Size == size {
+			return fork.Root, nil
+		}
+	case api.OpDistinguished:
+		testified, err := readTestimony(verifier, x.response)
+		if root, ok := testified.rootAt(size); ok || err != nil {
+			return root, err
+		}
+	default:
+	}
+	return kt.Hash{}, errors.New("an exhibit says nothing of that size")
+}
+
+func (e *evidence) Code(c *wire.Codec) {
+	c.Bytes(&e.configuration)
+	wire.Uint(c, &e.size)
+	c.Require(e.size > 0)
+	for i := range e.exhibits {
+		x := &e.exhibits[i]
+		if wire.String(c, &x.op); x.op != "" {
+			c.Bytes(&x.response)
+		} else {
+			codeHead(c, &x.head)
+		}
+	}
+}

@@ -1,0 +1,149 @@
+package client
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/kt/chain"
+)
+
+// Monitor catches the device up with every log, however long it has slept. It learns what other
+// devices did with its labels, checks that no log has shown anyone else something different,
+// follows its labels through any moves, and closes the logs that are sealed. Call it about once
+// a monitoring window, and whenever the app wakes.
+//
+// Progress is saved after each round trip, so after any failure the next call goes on from there.
+// The report is valid even with an error. An alarm in it is also returned as the error, until
+// it is acknowledged.
+func (c *Client) Monitor(ctx context.Context) (Report, error) {
+	var (
+		owned []Answer
+		err   error
+	)
+	// A log that fails must not keep the device from watching the later ones.
+	for log := 0; log < len(c.Logs()) && ctx.Err() == nil; log++ {
+		answers, failure := c.monitorLog(ctx, log)
+		owned, err = append(owned, answers...), worse(err, failure)
+	}
+	if err = worse(err, ctx.Err()); err == nil {
+		err = c.closeLogs(ctx)
+	}
+	report, alarm := c.report(owned)
+	return report, worse(alarm, err)
+}
+
+// monitorLog returns the current values of the owned labels that live in the log.
+func (c *Client) monitorLog(ctx context.Context, log int) ([]Answer, error) {
+	if l, _ := c.snapshot(log); l.history != HistoryOpen {
+		return nil, nil
+	}
+	p := &patrol{errands: map[string]*errand{}}
+	if err := ignoreRetired(c.work(ctx, log, effortCatchUp, p.plan)); err != nil {
+		return nil, err
+	}
+	answers, sendsOn := p.outcome(c, log)
+	if sendsOn {
+		return answers, c.successor(ctx, log)
+	}
+	return answers, nil
+}
+
+// patrol is all the monitoring of one log. Its errands share round trips.
+type patrol struct {
+	surveyed bool
+	errands  map[string]*errand // by label
+	contacts contactsErrand
+}
+
+func (p *patrol) plan(r *round) error {
+	if r.log.history != HistoryOpen {
+		return nil
+	}
+	r.basis.Closing = r.basis.Final != nil
+	if !p.surveyed {
+		r.askSeal()
+		r.stage(func() { p.surveyed = true })
+	}
+	for _, label := range r.c.monitoredLabels(r.log) {
+		if p.errands[label] == nil {
+			p.errands[label] = &errand{label: []byte(label), monitor: true, create: chain.IsReserved([]byte(label))}
+		}
+		if err := p.errands[label].plan(r); err != nil {
+			return err
+		}
+	}
+	// Had the log been sealed meanwhile, monitoring contacts before knowing it would be done twice.
+	if p.surveyed || r.basis.Closing {
+		p.contacts.plan(r)
+	}
+	return nil
+}
+
+// monitoredLabels returns the device's own labels and the log's links to its neighbours, in order.
+func (c *Client) monitoredLabels(l *logState) []string {
+	labels := append(slices.Collect(maps.Keys(c.accounts)), string(chain.TopicSuccessor.Label(l.ID)))
+	if l.Index > 0 {
+		labels = append(labels, string(chain.TopicFinal.Label(c.logs[l.Index-1].ID)))
+	}
+	slices.Sort(labels)
+	return slices.Compact(labels)
+}
+
+// outcome returns the values found, and whether the log has pointed to a next one.
+func (p *patrol) outcome(c *Client, log int) (answers []Answer, sendsOn bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	sendsOn = c.logs[log].final != nil
+	for _, label := range slices.Sorted(maps.Keys(p.errands)) {
+		if a, e := c.accounts[label], p.errands[label]; a != nil {
+			if sendsOn = sendsOn || a.track(log+1) != nil && !a.reserved(); a.livesIn(log) && e.current {
+				answers = append(answers, e.answer)
+			}
+		}
+	}
+	return answers, sendsOn
+}
+
+// closeLogs marks as closed each sealed log that has nothing left to check.
+func (c *Client) closeLogs(ctx context.Context) error {
+	for log := range c.Logs() {
+		if l, _ := c.snapshot(log); l.final == nil || l.history != HistoryOpen {
+			continue
+		}
+		if err := c.confirm(ctx, log); err != nil {
+			return err
+		}
+		if err := c.closeLog(log); err != nil {
+			return err
+		}
+	}
+	return c.flush(ctx)
+}
+
+func (c *Client) closeLog(log int) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	l := c.logs[log]
+	unfinished := func(why string) error {
+		return &RefusedError{Log: l.Log, RetryAfter: time.Second, Err: api.Errorf(api.Unfinished, "%s", why)}
+	}
+	tracked := slices.ContainsFunc(slices.Collect(maps.Values(c.accounts)), func(a *account) bool { return a.track(log) != nil })
+	switch {
+	case l.history != HistoryOpen:
+		return nil
+	case tracked || len(l.watched()) > 0:
+		return unfinished("it was sealed or used while it was being monitored")
+	case !l.confirmed && c.logs[log+1].retired:
+		l.history = HistoryUnverified
+	case !l.confirmed:
+		return unfinished("its successor has yet to record its final head")
+	default:
+		l.history = HistoryClosed
+	}
+	c.forgetContacts(l)
+	c.touchLog(l)
+	return nil
+}

@@ -1,0 +1,68 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/kt"
+	"keyferry.example/keyferry/kt/archive"
+)
+
+// Options configures a Client. Only Configuration, URLs and Transport are required.
+type Options struct {
+	// Configuration is that of the directory's first log. It is all that the client trusts.
+	Configuration kt.Configuration
+	// URLs are replicas of the first log. Each later log's come with its introduction.
+	URLs []string
+	// Locate overrides a log's URLs, unless it returns none. It is asked on every request.
+	Locate func(Log) []string
+	// Route names replicas to try first for a label, for callers that know the placement.
+	Route func(log Log, label []byte) []string
+	// Transport carries requests. It must time them out itself: the client stops waiting for
+	// a slow request, but does not cancel it.
+	Transport api.Transport
+	// Tokens returns the owner's token for a label, or a lookup token if label is nil.
+	// It is asked on every request, so it should cache.
+	Tokens func(ctx context.Context, label []byte) (string, error)
+	// Storage keeps the state. If it is nil, the state lasts as long as the Client.
+	Storage Storage
+	// Archive reads the static files of retired logs. It may be nil.
+	Archive archive.Fetch
+	// Registrar is the URL that takes a device's statement that it has closed a log.
+	Registrar string
+	// Runtime defaults to the system's clock and to goroutines.
+	Runtime Runtime
+	// Memo remembers VRF and signature checks, and may be shared between clients.
+	Memo *kt.Memo
+
+	// ReadPatience, WritePatience and MonitorPatience bound how long one request of a lookup,
+	// an update and a catch-up is retried. They default to 750 ms, 15 s and 2 minutes.
+	ReadPatience, WritePatience, MonitorPatience time.Duration
+
+	// SkipContacts stops lookups from being monitored afterwards, so the state does not grow
+	// with them. A log can then show this client a version that it hides from the owner.
+	// It is for load generators, not for phones.
+	SkipContacts bool
+	// SkipTombstones stops the client from remembering which labels have moved, so each lookup
+	// asks the old log again until it is sealed. It too is for load generators.
+	SkipTombstones bool
+}
+
+func (o Options) withDefaults() (Options, error) {
+	if o.Transport == nil {
+		return o, errors.New("client: Options.Transport is required")
+	}
+	if len(o.URLs) == 0 && o.Locate == nil {
+		return o, errors.New("client: Options.URLs must name a replica of the first log")
+	}
+	if o.Runtime == nil {
+		o.Runtime = systemRuntime{time.Now()}
+	}
+	o.ReadPatience = cmp.Or(o.ReadPatience, 750*time.Millisecond)
+	o.WritePatience = cmp.Or(o.WritePatience, 15*time.Second)
+	o.MonitorPatience = cmp.Or(o.MonitorPatience, 2*time.Minute)
+	return o, nil
+}

@@ -1,0 +1,146 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+)
+
+// A record's key starts with its kind. They are loaded in this order.
+const (
+	kindFormat  = "0" // stateFormat, and the first log's ID
+	kindLog     = "1" // then the index
+	kindContact = "2" // then the log's index and the label
+	kindAccount = "3" // then the label
+	kindNotice  = "4" // then the serial
+
+	stateFormat = "keyferry client 1\n"
+	numberSize  = 8
+)
+
+var errNotSaved = errors.New("saving the client's state")
+
+func number(n uint64) string                  { return string(binary.BigEndian.AppendUint64(nil, n)) }
+func logKey(log int) string                   { return kindLog + number(uint64(log)) }
+func contactKey(log int, label string) string { return kindContact + number(uint64(log)) + label }
+func accountKey(label []byte) string          { return kindAccount + string(label) }
+func noticeKey(serial uint64) string          { return kindNotice + number(serial) }
+
+// splitKey returns the parts of a key, whichever of them its kind has.
+func splitKey(key string) (kind string, n uint64, label string) {
+	kind, label = key[:min(len(key), 1)], key[min(len(key), 1):]
+	if kind == kindFormat || kind == kindAccount {
+		return kind, 0, label
+	}
+	if len(label) < numberSize {
+		return "", 0, ""
+	}
+	return kind, binary.BigEndian.Uint64([]byte(label[:numberSize])), label[numberSize:]
+}
+
+// touch notes that a record has changed. Without storage it does not even make the key.
+func (c *Client) touch(key func() string) {
+	if c.storage != nil {
+		put(&c.dirty, key(), struct{}{})
+	}
+}
+
+func (c *Client) touchLog(l *logState) { c.touch(func() string { return logKey(l.Index) }) }
+
+// flush returns once storage holds every change made before the call. One task saves at a time, and
+// saves the others' changes too. A round's changes are made under one hold of the mutex, so a crash
+// never splits them.
+func (c *Client) flush(ctx context.Context) error {
+	if c.storage == nil {
+		return nil
+	}
+	leave, err := c.enter(ctx, kindFormat)
+	if err != nil {
+		return fmt.Errorf("%w: %w", errNotSaved, err)
+	}
+	defer leave()
+	c.mu.Lock()
+	changes := c.records(slices.Sorted(maps.Keys(c.dirty)))
+	clear(c.dirty)
+	c.mu.Unlock()
+	if len(changes) == 0 {
+		return nil
+	}
+	if err := c.storage.Save(changes); err != nil {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		for _, change := range changes {
+			c.dirty[change.Key] = struct{}{}
+		}
+		return fmt.Errorf("%w: %w", errNotSaved, err)
+	}
+	return nil
+}
+
+func (c *Client) records(keys []string) []Record {
+	records := make([]Record, len(keys))
+	for i, key := range keys {
+		records[i] = Record{key, c.encode(key)}
+	}
+	return records
+}
+
+// Export returns the whole state, for Restore. It holds labels and values.
+func (c *Client) Export() []byte {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	keys := []string{kindFormat}
+	for _, l := range c.logs {
+		keys = append(keys, logKey(l.Index))
+		for label := range l.contacts {
+			keys = append(keys, contactKey(l.Index, label))
+		}
+	}
+	for _, a := range c.accounts {
+		keys = append(keys, accountKey(a.label))
+	}
+	for _, n := range c.notices {
+		keys = append(keys, noticeKey(n.serial))
+	}
+	slices.Sort(keys)
+	return appendRecords(nil, c.records(keys))
+}
+
+// Restore returns a device with an exported state, or a new device if state is empty. Like a clone,
+// it shares c's options and keeps its state in memory.
+func (c *Client) Restore(state []byte) (*Client, error) {
+	records, err := parseRecords(bytes.Clone(state))
+	if err != nil {
+		return nil, err
+	}
+	restored := c.newClient(nil)
+	if err := restored.load(records); err != nil {
+		return nil, err
+	}
+	return restored, nil
+}
+
+func (c *Client) load(records []Record) error {
+	if len(records) == 0 {
+		c.touch(func() string { return kindFormat })
+		return nil
+	}
+	records = slices.SortedFunc(slices.Values(records), func(a, b Record) int { return strings.Compare(a.Key, b.Key) })
+	switch format := records[0]; {
+	case format.Key != kindFormat || !bytes.HasPrefix(format.Value, []byte(stateFormat)):
+		return fmt.Errorf("%w: it is damaged, or from a later version", ErrState)
+	case !bytes.Equal(format.Value, c.encode(kindFormat)):
+		return fmt.Errorf("%w: it is for a directory whose first log has another configuration", ErrState)
+	}
+	for i, record := range records[1:] {
+		if record.Key == records[i].Key || !c.decode(record) {
+			return fmt.Errorf("%w: record %d is damaged", ErrState, i+1)
+		}
+	}
+	return nil
+}

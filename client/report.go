@@ -1,0 +1,126 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+
+	"keyferry.example/keyferry/kt"
+)
+
+// Report is what Monitor found.
+type Report struct {
+	Logs []LogReport
+	// Owned holds the current value of each owned label.
+	Owned []Answer
+	// Changes holds, oldest first, every change that has not been acknowledged.
+	Changes []Change
+
+	through uint64 // the serial of the last change
+}
+
+// Closed reports whether the device has closed the history of the log with this index.
+func (r Report) Closed(log int) bool {
+	return log >= 0 && log < len(r.Logs) && r.Logs[log].History == HistoryClosed
+}
+
+// LogReport is where a device stands with one log.
+type LogReport struct {
+	Head
+	History History
+}
+
+// History says how much of a log's history a device has checked.
+type History uint8
+
+const (
+	// HistoryOpen says that the log is in use, or that the device has yet to finish with it.
+	HistoryOpen History = iota
+	// HistoryClosed says that the log is sealed, that the device has monitored it to its final
+	// head, and that its successor records the same head.
+	HistoryClosed
+	// HistoryUnverified says that the log was retired first. The device's head is proven consistent
+	// with the final one, but what the log showed others while the device slept is not checked.
+	HistoryUnverified
+)
+
+func (h History) String() string { return [...]string{"open", "closed", "history unverified"}[h] }
+
+// Change is a version of an owned label that this device did not write. The log cannot prove who
+// did, so only the user can tell another of their devices from a forgery.
+type Change struct {
+	Log     Log
+	Label   []byte
+	Version kt.Version
+	Value   []byte
+	// Erased says that the version marks an erasure, or that its value was erased before this
+	// device saw it.
+	Erased bool
+	// Lie is set if the change is one that no honest log makes, whoever asks. It is an alarm.
+	Lie Lie
+}
+
+func (c Change) alarm() error {
+	return c.Log.lied(c.Lie, c.Label, fmt.Sprintf("at version %d of an owned label", c.Version))
+}
+
+// notice is a change that waits to be acknowledged.
+type notice struct {
+	serial uint64
+	Change
+}
+
+func (c *Client) notify(change Change) {
+	c.lastNotice++
+	c.notices = append(c.notices, notice{c.lastNotice, change})
+	c.touch(func() string { return noticeKey(c.lastNotice) })
+}
+
+// alarmFor returns the first alarm about a label that has not been acknowledged.
+func (c *Client) alarmFor(label []byte) error {
+	for _, n := range c.notices {
+		if n.Lie != "" && bytes.Equal(n.Label, label) {
+			return n.alarm()
+		}
+	}
+	return nil
+}
+
+// Logs returns where the device stands with each log that it knows. It makes no request.
+func (c *Client) Logs() []LogReport {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	logs := make([]LogReport, len(c.logs))
+	for i, l := range c.logs {
+		logs[i] = LogReport{l.head(), l.history}
+	}
+	return logs
+}
+
+// report also returns the first alarm, if there is one.
+func (c *Client) report(owned []Answer) (report Report, alarm error) {
+	report = Report{Logs: c.Logs(), Owned: owned}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, n := range c.notices {
+		if report.Changes, report.through = append(report.Changes, n.Change), n.serial; n.Lie != "" && alarm == nil {
+			alarm = n.alarm()
+		}
+	}
+	return report, alarm
+}
+
+// Acknowledge says that the user has been told of a report's changes, so they are not reported
+// again. It also lifts their alarms, which until then stop updates to the label.
+func (c *Client) Acknowledge(ctx context.Context, report Report) error {
+	c.mu.Lock()
+	c.notices = slices.DeleteFunc(c.notices, func(n notice) bool {
+		if n.serial <= report.through {
+			c.touch(func() string { return noticeKey(n.serial) })
+		}
+		return n.serial <= report.through
+	})
+	c.mu.Unlock()
+	return c.flush(ctx)
+}

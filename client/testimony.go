@@ -1,0 +1,154 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/wire"
+	"keyferry.example/keyferry/kt"
+)
+
+const testimonyMagic = "keyferry testimony 1\n"
+
+// testimony is what one phone tells another: for each log in its chain, the recent distinguished
+// heads as the log signed them.
+type testimony []deposition
+
+type deposition struct {
+	log kt.Hash
+	// response is a DistinguishedResponse to a client with no view. It is empty for a log that
+	// the phone no longer asks.
+	response []byte
+	// head is the phone's own. Its size is zero if it has none.
+	head kt.SignedRoot
+}
+
+// Testify returns a few kilobytes that describe the logs as this device sees them, for another
+// device's Compare. They hold no label. Send them by a channel that the operator cannot alter.
+func (c *Client) Testify(ctx context.Context) ([]byte, error) {
+	t, err := c.testify(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return wire.Append([]byte(testimonyMagic), &t), nil
+}
+
+func (c *Client) testify(ctx context.Context) (t testimony, err error) {
+	for log := 0; log < len(c.Logs()); log++ {
+		var response []byte
+		err := c.work(ctx, log, effortBatch, func(r *round) error {
+			if response == nil && r.log.history == HistoryOpen {
+				r.askDistinguished(&response)
+			}
+			return nil
+		})
+		if ignoreRetired(err) != nil {
+			return nil, err
+		}
+		l, _ := c.snapshot(log)
+		t = append(t, deposition{l.ID, response, l.head().SignedRoot})
+	}
+	return t, nil
+}
+
+// askDistinguished asks as a client with no view, so that anyone can check the response. A second
+// question ties it to this client's view.
+func (r *round) askDistinguished(response *[]byte) {
+	r.askHead()
+	r.ask(question{
+		request: api.Request{Op: api.OpDistinguished, Body: kt.DistinguishedRequest{}.Encode()},
+		check: func(reply *api.Reply) (*kt.View, error) {
+			testified, err := readTestimony(r.log.verifier, reply.Body)
+			r.stageIfWhole(func() { *response = reply.Body })
+			return testified.view, err
+		},
+	})
+}
+
+// Compare checks that another device's testimony is consistent with this device's view of every log
+// that both know. A fork is a [*MisbehaviorError] with Evidence. A device that is on the shorter
+// branch of a fork may only be refused, so both should compare.
+func (c *Client) Compare(ctx context.Context, encoded []byte) error {
+	var theirs testimony
+	if body, ok := bytes.CutPrefix(encoded, []byte(testimonyMagic)); !ok || wire.Parse(body, &theirs) != nil {
+		return fmt.Errorf("%w: the testimony is damaged", ErrNotSigned)
+	}
+	ours, err := c.testify(ctx)
+	for log := 0; log < min(len(ours), len(theirs)) && err == nil; log++ {
+		err = c.compareLog(ctx, log, ours[log], theirs[log])
+	}
+	return err
+}
+
+func (c *Client) compareLog(ctx context.Context, log int, ours, theirs deposition) error {
+	l, _ := c.snapshot(log)
+	if ours.log != theirs.log {
+		// The other phone's word is no proof. Had the earlier log really named two successors,
+		// its heads would have differed, or monitoring would show it.
+		return fmt.Errorf("%w: the other device follows another log than %v", ErrNotSigned, l.Log)
+	}
+	if len(ours.response) > 0 && len(theirs.response) > 0 {
+		if err := l.compareDistinguished(ours.response, theirs.response); err != nil {
+			return err
+		}
+	}
+	if theirs.head.Size == 0 || pointOf(theirs.head) == pointOf(ours.head) {
+		return nil
+	}
+	// Distinguished heads are a window apart, and a fork may be younger than the last of them.
+	_, err := c.ProveHead(ctx, log, theirs.head)
+	return err
+}
+
+// compareDistinguished needs no help from the log.
+func (e *endpoint) compareDistinguished(ourResponse, theirResponse []byte) error {
+	ours, ourErr := readTestimony(e.verifier, ourResponse)
+	theirs, theirErr := readTestimony(e.verifier, theirResponse)
+	if err := errors.Join(ourErr, theirErr); err != nil {
+		return fmt.Errorf("%w: %v: %w", ErrNotSigned, e.Log, err)
+	}
+	for _, head := range ours.heads {
+		if root, ok := theirs.rootAt(head.Position.Size()); ok && root != head.Root {
+			return e.forked(head.Position.Size(),
+				exhibit{op: api.OpDistinguished, response: ourResponse}, exhibit{op: api.OpDistinguished, response: theirResponse})
+		}
+	}
+	return nil
+}
+
+// testified is a verified DistinguishedResponse.
+type testified struct {
+	view  *kt.View
+	heads []kt.DistinguishedHead
+}
+
+func readTestimony(verifier *kt.Verifier, response []byte) (t testified, err error) {
+	t.view, t.heads, err = verifier.Distinguished(kt.Basis{AnyAge: true}, kt.DistinguishedRequest{}, response)
+	return t, err
+}
+
+func (t testified) rootAt(size kt.Size) (kt.Hash, bool) {
+	for _, head := range t.heads {
+		if head.Position.Size() == size {
+			return head.Root, true
+		}
+	}
+	return kt.Hash{}, false
+}
+
+func (t *testimony) Code(c *wire.Codec) {
+	wire.Slice(c, (*[]deposition)(t), func(d *deposition, c *wire.Codec) {
+		c.Fixed(d.log[:])
+		c.Bytes(&d.response)
+		codeHead(c, &d.head)
+	})
+}
+
+func codeHead(c *wire.Codec, head *kt.SignedRoot) {
+	wire.Uint(c, &head.Size)
+	c.Fixed(head.Root[:])
+	c.Bytes(&head.Signature)
+}

@@ -1,0 +1,205 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/kt"
+	"keyferry.example/keyferry/kt/chain"
+)
+
+// mostPending bounds the unanswered values that a device can still recognise as its own.
+const mostPending = 16
+
+// Update saves a new value for a label, which it first owns if it does not yet. It returns once the
+// client holds a signed head that includes the value.
+//
+// It returns a [*ConflictError] if another device has written since this one last caught up. If the
+// error is [ErrOutcomeUnknown], call it again with the same value, even after a restart: the value
+// is then saved once, whichever of the two calls got through.
+func (c *Client) Update(ctx context.Context, label, value []byte) (Answer, error) {
+	return c.write(ctx, &writer{label: label, value: value})
+}
+
+// Replace is Update for a value that was derived from an earlier answer. It returns a
+// [*ConflictError] if another device has written since that answer, even if this one has heard of it.
+func (c *Client) Replace(ctx context.Context, previous Answer, value []byte) (Answer, error) {
+	return c.write(ctx, &writer{label: previous.Label, value: value, since: previous.mark(), anchored: true})
+}
+
+// writer is one call to Update.
+type writer struct {
+	*Client
+	label, value []byte
+	stored       []byte
+	digest       kt.Hash
+	since        mark // a foreign version after this is a conflict
+	anchored     bool // since is set
+	sent         bool // the log may have applied the value
+}
+
+func (c *Client) write(ctx context.Context, w *writer) (Answer, error) {
+	if err := checkLabel(w.label); err != nil {
+		return Answer{}, err
+	}
+	if len(w.value) > api.MaxValue {
+		return Answer{}, api.Errorf(api.TooLarge, "a value has at most %d bytes, and this one has %d", api.MaxValue, len(w.value))
+	}
+	leave, err := c.enter(ctx, accountKey(w.label))
+	if err != nil {
+		return Answer{}, err
+	}
+	defer leave()
+	w.Client, w.stored = c, chain.Value{Kind: chain.KindUser, Bytes: w.value}.Encode()
+	w.digest = digest(w.stored)
+	answer, err := w.run(ctx)
+	if err != nil && w.sent && !errors.As(err, new(*ConflictError)) {
+		err = fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
+	}
+	return answer, err
+}
+
+// writeStep is what an update has to do next.
+type writeStep int
+
+const (
+	stepCatchUp writeStep = iota
+	stepSend
+	stepSaved
+	stepConflict
+)
+
+func (w *writer) run(ctx context.Context) (Answer, error) {
+	deliveries := map[int]*delivery{}
+	for {
+		step, answer, err := w.next()
+		switch {
+		case err != nil:
+		case step == stepCatchUp:
+			_, err = w.catchUp(ctx, w.label)
+		case step == stepSend:
+			log := answer.Log.Index
+			if l, _ := w.snapshot(log); deliveries[log] == nil {
+				deliveries[log] = w.newDelivery(l.endpoint, effortUpdate, w.label)
+			}
+			err = w.send(ctx, deliveries[log])
+		case step == stepConflict:
+			if answer, err = w.catchUp(ctx, w.label); err == nil {
+				err = &ConflictError{Winner: answer}
+			}
+		default:
+			return answer, w.reportSaved(ctx)
+		}
+		if err != nil {
+			return Answer{}, err
+		}
+	}
+}
+
+// next returns the next step. For stepSend the answer names the log, and for stepSaved it is whole.
+func (w *writer) next() (writeStep, Answer, error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	a := w.accounts[string(w.label)]
+	if a != nil && a.settled && !w.anchored {
+		w.since, w.anchored = a.foreign, true
+	}
+	switch alarm := w.alarmFor(w.label); {
+	case a == nil || !w.writable(a):
+		return stepCatchUp, Answer{}, alarm
+	case a.landed == w.digest:
+		head, version := w.logs[a.landedAt.log].head(), kt.Version(a.landedAt.versions-1)
+		return stepSaved, Answer{Head: head, Label: w.label, Found: true, Version: version, Value: w.value}, nil
+	case a.foreign.after(w.since):
+		return stepConflict, Answer{}, alarm
+	default:
+		return stepSend, Answer{Head: Head{Log: w.logs[a.home().log].Log}}, alarm
+	}
+}
+
+// reportSaved makes the next Update with this value a new one, and no longer a repeat.
+func (w *writer) reportSaved(ctx context.Context) error {
+	w.amend(func(a *account) { a.landed = kt.Hash{} })
+	if err := w.flush(ctx); err != nil {
+		w.amend(func(a *account) { a.landed = w.digest })
+		return err
+	}
+	return nil
+}
+
+func (w *writer) amend(edit func(*account)) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if a := w.accounts[string(w.label)]; a != nil {
+		a = a.clone()
+		edit(a)
+		w.setAccount(a)
+	}
+}
+
+// send offers the value to one log, to follow the latest version that the device knows. Whatever
+// the answer shows is in the account afterwards.
+func (w *writer) send(ctx context.Context, d *delivery) error {
+	r, err := w.plan(d.log.Index, w.ask)
+	if err != nil || len(r.questions) == 0 {
+		return ignoreRetired(err)
+	}
+	// The value is saved as pending before it is sent, so it is recognised after a crash from here on.
+	if err := w.flush(ctx); err != nil {
+		return err
+	}
+	err = r.run(ctx, d)
+	w.sent = w.sent || d.replied || d.doubtful
+	if err == nil && r.deferred != nil {
+		err = d.retry(ctx, r.deferred)
+	}
+	if api.Is(err, api.Moved) || api.Is(err, api.NotMoved) {
+		return w.redirect(ctx, d, api.AsError(err))
+	}
+	if err != nil {
+		return ignoreRetired(w.consultArchive(ctx, d.log.Index, err))
+	}
+	return nil
+}
+
+func (w *writer) ask(r *round) error {
+	a := w.accounts[string(w.label)]
+	if a == nil || !w.writable(a) || !a.livesIn(r.log.Index) || a.landed == w.digest || a.foreign.after(w.since) {
+		return nil // a concurrent call has changed the account, so think again
+	}
+	a = a.clone()
+	if a.landed = (kt.Hash{}); !slices.Contains(a.pending, w.digest) {
+		a.pending = append(a.pending[max(len(a.pending)+1-mostPending, 0):], w.digest)
+	}
+	w.setAccount(a)
+	r.claim(a.label)
+	r.minSize = a.home().arrival.CopiedBy
+	d, values := r.edit(a, func() {}), [][]byte{w.stored}
+	r.ask(question{
+		request: api.Request{Op: api.OpUpdate, Body: a.home().owner.UpdateRequest(r.basis.View, values).Encode()},
+		label:   a.label,
+		check:   func(reply *api.Reply) (*kt.View, error) { return d.checkUpdate(values, reply) },
+	})
+	return nil
+}
+
+func (d *draft) checkUpdate(values [][]byte, reply *api.Reply) (*kt.View, error) {
+	updated, err := d.r.log.verifier.Update(d.r.basis, d.here().owner, values, reply.Body)
+	if err != nil {
+		return nil, err
+	}
+	return updated.View, d.learn(updated)
+}
+
+// redirect handles a log that says the label lives in another. That is unproven, so the device
+// looks for itself, and if it finds nothing new the logs get time to agree.
+func (w *writer) redirect(ctx context.Context, d *delivery, refusal *api.Error) error {
+	answer, err := w.catchUp(ctx, w.label)
+	if err != nil || answer.Log != d.log.Log {
+		return err
+	}
+	return d.retry(ctx, refusal)
+}
