@@ -80,7 +80,7 @@ func (d *dossier) record(ctx context.Context, topic chain.Topic, record []byte) 
 	case err != nil:
 		return err
 	case results.Each[0].Outcome == protocol.Differs:
-		return api.Errorf(api.Invalid, "log %q already holds a different %s record. If the registrar lost its disk, enrol the same rosters again", d.home.Name, topic)
+		return api.Errorf(api.Invalid, "log %q already holds a different %s record, which cannot change", d.home.Name, topic)
 	case results.Each[0].Outcome == protocol.Refused:
 		return api.Errorf(api.Unfinished, "log %q takes no more records: finish sealing it first", d.home.Name)
 	}

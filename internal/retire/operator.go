@@ -133,6 +133,11 @@ func (o Operator) Freeze(ctx context.Context, log string) error {
 	if err != nil {
 		return err
 	}
+	if status, err := d.status(ctx); err != nil {
+		return err
+	} else if len(status.lost) > 0 {
+		return refusal(status.lost)
+	}
 	list, err := callRegistrar(ctx, o, protocol.Freeze, &protocol.Freezing{Log: d.log.ID(), Operator: o.publicKey()}, workLimit)
 	if err != nil {
 		return err

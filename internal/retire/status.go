@@ -1,13 +1,16 @@
 package retire
 
 import (
+	"bytes"
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/protocol"
 	"keyferry.example/keyferry/kt/chain"
+	"keyferry.example/keyferry/kt/receipt"
 )
 
 // What can stand in the way of retirement, besides a cohort.
@@ -29,6 +32,8 @@ type Status struct {
 	Recorded bool `json:"receipt_recorded"`
 	// Blockers says in words what remains to be done. With none, the log may retire.
 	Blockers []string `json:"blockers"`
+
+	lost []string
 }
 
 // Status reports on the named log's retirement.
@@ -49,10 +54,27 @@ func (d *dossier) status(ctx context.Context) (*Status, error) {
 		Log: d.log.Name, Cohorts: roll.Cohorts, Blockers: []string{},
 		Sealed: d.has(chain.TopicFinal), Frozen: d.has(chain.TopicEnrolment), Recorded: d.has(chain.TopicReceipt),
 	}
-	if !s.Recorded {
+	if s.lost, err = d.lost(roll); !s.Recorded {
 		s.Blockers = append(s.beforeReceipt(), noReceipt)
 	}
-	return s, nil
+	return s, err
+}
+
+// lost names the cohorts of the recorded list that the registrar lacks, as it may after losing its disk.
+func (d *dossier) lost(roll *protocol.Roll) (blockers []string, err error) {
+	if !d.has(chain.TopicEnrolment) {
+		return nil, nil
+	}
+	frozen, err := receipt.ParseEnrolment(d.records[chain.TopicEnrolment])
+	if err != nil {
+		return nil, err
+	}
+	for _, c := range frozen.Cohorts {
+		if !slices.ContainsFunc(roll.Cohorts, func(held protocol.Cohort) bool { return held.Name == c.Name && bytes.Equal(held.Roster, c.Roster[:]) }) {
+			blockers = append(blockers, fmt.Sprintf("cohort %q is on the frozen list, but the registrar lacks its roster: enrol it again", c.Name))
+		}
+	}
+	return blockers, nil
 }
 
 // beforeReceipt lists what must happen before a receipt can be recorded.
@@ -66,7 +88,7 @@ func (s *Status) beforeReceipt() (blockers []string) {
 	if !s.Frozen {
 		blockers = append(blockers, notFrozen)
 	}
-	return append(blockers, unsettled(s.Cohorts)...)
+	return slices.Concat(blockers, s.lost, unsettled(s.Cohorts))
 }
 
 func unsettled(cohorts []protocol.Cohort) (blockers []string) {

@@ -1,0 +1,73 @@
+package retire_test
+
+import (
+	"encoding/base64"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"golang.org/x/text/encoding/unicode"
+
+	"keyferry.example/keyferry/internal/protocol"
+	"keyferry.example/keyferry/internal/retire"
+	"keyferry.example/keyferry/internal/wire"
+	"keyferry.example/keyferry/kt/receipt"
+)
+
+func readRoster(text string) (keys []receipt.DeviceKey, err error) {
+	for key, err := range retire.ReadRoster(strings.NewReader(text)) {
+		if err != nil {
+			return nil, err
+		}
+		keys = append(keys, key)
+	}
+	return keys, nil
+}
+
+func TestRostersAsPeopleSaveThem(t *testing.T) {
+	keys := roster("phones", 2)
+	plain := fmt.Sprintf("%v\n%v\n", keys[0], keys[1])
+	wide, _ := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(plain)
+	for _, text := range []string{
+		plain, wide, "\ufeff" + plain, strings.TrimSpace(plain), strings.ReplaceAll(plain, "\n", " \r\n\r\n\t"),
+		fmt.Sprintf("# exported today\n%x # Ada's\n%X", keys[0][:], keys[1][:]),
+		base64.RawURLEncoding.EncodeToString(keys[0][:]) + "\n" + base64.URLEncoding.EncodeToString(keys[1][:]),
+	} {
+		if got, err := readRoster(text); err != nil || !slices.Equal(got, keys) {
+			t.Errorf("%q: %v, %v", text, got, err)
+		}
+	}
+}
+
+func TestBadLineIsNamed(t *testing.T) {
+	key := roster("phones", 1)[0].String()
+	for line, want := range map[string]string{
+		"device_key":                  "line 3: expected one",
+		key[4:]:                       "line 3: expected one",
+		key + "," + key:               "line 3: expected one",
+		receipt.DeviceKey{}.String():  "line 3: these 32 bytes are not",
+		receipt.DeviceKey{2}.String(): "line 3: these 32 bytes are not",
+		strings.Repeat(key, 2000):     "line 3: too long",
+	} {
+		if _, err := readRoster(key + "\n\n" + line + "\n" + key); err == nil || !strings.HasPrefix(err.Error(), want) {
+			t.Errorf("%.50q: %v", line, err)
+		}
+	}
+}
+
+func FuzzRoster(f *testing.F) {
+	key := roster("phones", 1)[0]
+	f.Add(fmt.Sprintf("\ufeff%v\r\n# note\n%x", key, key[:]))
+	f.Add(string(wire.Append(nil, &protocol.RosterPart{Keys: key[:]})))
+	f.Fuzz(func(t *testing.T, text string) {
+		keys, _ := readRoster(text)
+		if slices.ContainsFunc(keys, func(k receipt.DeviceKey) bool { return !k.Usable() }) {
+			t.Fatal("accepted a key that is not usable")
+		}
+		var part protocol.RosterPart
+		if wire.Parse([]byte(text), &part) == nil && len(part.Keys)%receipt.KeyRow != 0 {
+			t.Fatal("accepted part of a key")
+		}
+	})
+}
