@@ -6,11 +6,13 @@ import (
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
+	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"encoding/pem"
 	"errors"
+	"fmt"
 	"net"
 	"net/url"
 	"time"
@@ -31,15 +33,25 @@ const (
 // Authority signs the certificates of one deployment.
 type Authority struct{ pair tls.Certificate }
 
-// NewAuthority returns a new authority's certificate and private key, as PEM.
-func NewAuthority() ([]byte, error) {
-	return issue(&x509.Certificate{
-		Subject:               pkix.Name{CommonName: "Keyferry authority " + rand.Text()[:8]},
+// NewAuthority returns an authority's certificate and private key, as PEM.
+// Authorities made from one seed accept each other's signatures.
+func NewAuthority(seed [32]byte) ([]byte, error) {
+	key, err := ecdsa.ParseRawPrivateKey(elliptic.P256(), seed[:])
+	if err != nil { // one seed in 2^32 is not a scalar
+		return NewAuthority(sha256.Sum256(seed[:]))
+	}
+	public, err := key.PublicKey.Bytes()
+	if err != nil {
+		return nil, err
+	}
+	template := &x509.Certificate{
+		Subject:               pkix.Name{CommonName: fmt.Sprintf("Keyferry authority %x", public[1:5])},
 		KeyUsage:              x509.KeyUsageCertSign,
 		IsCA:                  true,
 		BasicConstraintsValid: true,
 		MaxPathLenZero:        true,
-	}, authorityLife, nil)
+	}
+	return certify(template, key, authorityLife, &tls.Certificate{Leaf: template, PrivateKey: key})
 }
 
 // ParseAuthority reads what NewAuthority returned.
@@ -69,21 +81,23 @@ func (a *Authority) Issue(id layout.Identity, publicHost string) ([]byte, error)
 	} else if publicHost != "" {
 		template.DNSNames = append(template.DNSNames, publicHost)
 	}
-	return issue(template, leafLife, &a.pair)
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	if err != nil {
+		return nil, err
+	}
+	return certify(template, key, leafLife, &a.pair)
+}
+
+// Issued reports whether pair is a valid result of Issue with these arguments.
+func (a *Authority) Issued(pair []byte, id layout.Identity, publicHost string) bool {
+	held, err := ParseCredentials(pair, a.Certificate())
+	return err == nil && held.Identity == id && (publicHost == "" || held.Certificate.Leaf.VerifyHostname(publicHost) == nil)
 }
 
 // serverName is the name under which one node verifies another, whatever its address.
 func serverName(node string) string { return node + ".keyferry.invalid" }
 
-// issue makes a key and has signer certify it. A nil signer makes it self-signed.
-func issue(template *x509.Certificate, life time.Duration, signer *tls.Certificate) ([]byte, error) {
-	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
-	if err != nil {
-		return nil, err
-	}
-	if signer == nil {
-		signer = &tls.Certificate{Leaf: template, PrivateKey: key}
-	}
+func certify(template *x509.Certificate, key *ecdsa.PrivateKey, life time.Duration, signer *tls.Certificate) ([]byte, error) {
 	template.NotBefore, template.NotAfter = time.Now().Add(-backdating), time.Now().Add(life)
 	certificate, err := x509.CreateCertificate(rand.Reader, template, signer.Leaf, key.Public(), signer.PrivateKey)
 	if err != nil {

@@ -24,6 +24,9 @@ const (
 // Client is the Network of real sockets. It keeps one connection for each node and method,
 // so a bulk transfer never delays a heartbeat.
 type Client struct {
+	// Dial opens a socket. It may be replaced before the first call.
+	Dial func(ctx context.Context, network, address string) (net.Conn, error)
+
 	credentials func() *pki.Credentials
 	address     func(node string) string
 	links       sync.Map // of *link, by destination
@@ -37,7 +40,7 @@ type destination struct{ node, method string }
 // The address of an unknown node is empty.
 func NewClient(credentials func() *pki.Credentials, address func(node string) string) *Client {
 	ctx, cancel := context.WithCancel(context.Background())
-	return &Client{credentials: credentials, address: address, ctx: ctx, cancel: cancel}
+	return &Client{Dial: new(net.Dialer).DialContext, credentials: credentials, address: address, ctx: ctx, cancel: cancel}
 }
 
 // Close ends every connection, and so every call.
@@ -64,10 +67,20 @@ func (c *Client) Call(ctx context.Context, node, method string, request []byte, 
 	}
 	answer, err := c.link(destination{node, method}).call(ctx, w, request)
 	if _, refused := errors.AsType[*api.Error](err); err != nil && !refused {
-		err = fmt.Errorf("%s on %s: %w", method, node, err)
+		err = &UnansweredError{node, method, err}
 	}
 	return answer, err
 }
+
+// UnansweredError reports a call that got neither an answer nor a refusal.
+type UnansweredError struct {
+	Node, Method string
+	Err          error
+}
+
+func (e *UnansweredError) Error() string { return fmt.Sprintf("%s on %s: %v", e.Method, e.Node, e.Err) }
+
+func (e *UnansweredError) Unwrap() error { return e.Err }
 
 func (c *Client) link(to destination) *link {
 	l, known := c.links.Load(to)
@@ -84,7 +97,7 @@ func (c *Client) dial(to destination) (*session, error) {
 	}
 	ctx, cancel := context.WithTimeout(c.ctx, dialLimit)
 	defer cancel()
-	raw, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	raw, err := c.Dial(ctx, "tcp", address)
 	if err != nil {
 		return nil, describe(err)
 	}

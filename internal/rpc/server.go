@@ -25,10 +25,10 @@ const (
 
 // Server answers calls over mutual TLS. Its functions are consulted afresh for each use.
 type Server struct {
-	Mux         func() *Mux
+	Mux         *Mux
 	Credentials func() *pki.Credentials
-	// Layout lists the nodes that may call. One that leaves it loses its connections.
-	Layout layout.Source
+	// Node finds a node in the layout. One that is not there may not call, whatever its certificate.
+	Node   func(name string) *layout.Node
 	Logger *slog.Logger
 
 	draining atomic.Bool
@@ -109,17 +109,13 @@ func (c *conversation) reassure() {
 }
 
 func (c *conversation) receive(ctx context.Context) error {
-	var checked *layout.Cluster
 	for {
 		f, err := readFrame(c.in, MaxFrame)
 		if err != nil || f.kind != kindRequest {
 			return errors.Join(errFrame, err)
 		}
-		if now := c.server.Layout(); now != checked && c.caller.Role != layout.Operator {
-			if n := now.Node(c.caller.Name); n == nil || n.Identity != c.caller {
-				return fmt.Errorf("%s is %w", c.caller.Name, errStranger)
-			}
-			checked = now
+		if n := c.server.Node(c.caller.Name); c.caller.Role != layout.Operator && (n == nil || n.Identity != c.caller) {
+			return fmt.Errorf("%s is %w", c.caller.Name, errStranger)
 		}
 		c.dispatch(ctx, f)
 	}
@@ -144,7 +140,7 @@ func (c *conversation) dispatch(ctx context.Context, f frame) {
 // serve answers one call, and then others if few workers are idle.
 func (c *conversation) serve(ctx context.Context, f frame) {
 	for more := true; more; {
-		answer, err := c.server.Mux().Serve(ctx, c.caller, c.method, f.payload)
+		answer, err := c.server.Mux.Serve(ctx, c.caller, c.method, f.payload)
 		c.answer(f.call, answer, err)
 		if more = c.idle.Add(1) <= maxIdleWorkers; more {
 			f, more = <-c.work

@@ -1,0 +1,217 @@
+package gateway
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"io"
+	"math"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/valyala/fasthttp"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/token"
+	"keyferry.example/keyferry/kt"
+)
+
+const (
+	keptBuffer = 256 << 10
+	// maxSkipped is how much of a refused body is read. Closing a connection with bytes unread
+	// can destroy the refusal before the client sees it.
+	maxSkipped = 4 * api.MaxRequest
+)
+
+var (
+	errPath     = api.Errorf(api.NotFound, "no such operation: POST to %sOPERATION", api.PathPrefix)
+	errMethod   = api.Errorf(api.Invalid, "every operation is a POST")
+	errNoToken  = api.Errorf(api.Unauthenticated, "this operation needs the header Authorization: Bearer TOKEN")
+	errTooLarge = api.Errorf(api.TooLarge, "a request holds at most %d bytes", api.MaxRequest)
+	errMinSize  = api.Errorf(api.Invalid, "%s must be a decimal number", api.HeaderMinSize)
+	errBody     = api.Errorf(api.Invalid, "the request's body is cut short")
+)
+
+// exchange is the memory of one request, from its admission until its reply has been written.
+type exchange struct {
+	request      api.Request
+	out, compact []byte
+	admission    *admission
+	weight       int64
+}
+
+var exchanges = sync.Pool{New: func() any { return new(exchange) }}
+
+type exchangeKey struct{}
+
+// Close is called by fasthttp, once it has no more use for the reply.
+func (x *exchange) Close() error {
+	x.admission.leave(x.weight)
+	*x = exchange{request: api.Request{Body: kept(x.request.Body)}, out: kept(x.out), compact: kept(x.compact)}
+	exchanges.Put(x)
+	return nil
+}
+
+func kept(buffer []byte) []byte {
+	if cap(buffer) > keptBuffer {
+		return nil
+	}
+	return buffer[:0]
+}
+
+func (g *Gateway) handle(c *fasthttp.RequestCtx) {
+	switch r := g.routes[string(c.Request.Header.RequestURI())]; {
+	case r == nil:
+		g.refuse(c, "", errPath)
+	case !c.IsPost():
+		g.refuse(c, r.op, errMethod)
+	default:
+		if err := g.answer(c, r); err != nil {
+			g.refuse(c, r.op, api.AsError(err))
+		}
+	}
+}
+
+func (g *Gateway) answer(c *fasthttp.RequestCtx, r *route) error {
+	x, err := g.admit(c, r.op)
+	if err != nil {
+		return err
+	}
+	pass, err := g.authenticate(c, r.op)
+	if err != nil {
+		return err
+	}
+	if err := x.read(c); err != nil {
+		return err
+	}
+	if err := x.charge(pass, c.Time()); err != nil {
+		return err
+	}
+	reply, err := g.config.Backend(g.ctx, &x.request, pass, x.out)
+	if err != nil {
+		return err
+	}
+	r.count(x.write(c, reply), time.Since(c.Time()))
+	return nil
+}
+
+// admit takes no more than a glance at the request, so that a refusal is cheap.
+func (g *Gateway) admit(c *fasthttp.RequestCtx, op api.Op) (*exchange, error) {
+	length := c.Request.Header.ContentLength()
+	if length > api.MaxRequest {
+		return nil, errTooLarge
+	}
+	if length < 0 { // not declared
+		length = api.MaxRequest
+	}
+	closing := string(c.Request.Header.Peek(api.HeaderClosing)) == api.HeaderTrue
+	weight, class := weigh(op, length), classify(op, closing)
+	if !g.admission.enter(weight, class) {
+		return nil, class.refusal()
+	}
+	x := exchanges.Get().(*exchange)
+	x.admission, x.weight, x.request.Op, x.request.Closing = &g.admission, weight, op, closing
+	c.SetUserValue(exchangeKey{}, x)
+	return x, nil
+}
+
+func (g *Gateway) authenticate(c *fasthttp.RequestCtx, op api.Op) (*token.Pass, error) {
+	if op.Public() {
+		return nil, nil
+	}
+	scheme, credential, _ := bytes.Cut(c.Request.Header.Peek(fasthttp.HeaderAuthorization), []byte(" "))
+	if !bytes.EqualFold(scheme, []byte("Bearer")) || len(credential) == 0 {
+		return nil, errNoToken
+	}
+	return g.config.Verifier().Verify(credential, c.Time())
+}
+
+func (x *exchange) read(c *fasthttp.RequestCtx) (err error) {
+	if header := c.Request.Header.Peek(api.HeaderMinSize); len(header) > 0 {
+		size, err := fasthttp.ParseUint(header)
+		if err != nil {
+			return errMinSize
+		}
+		x.request.MinSize = kt.Size(size)
+	}
+	switch body, length := c.RequestBodyStream(), c.Request.Header.ContentLength(); {
+	case body == nil:
+	case length >= 0:
+		x.request.Body = slices.Grow(x.request.Body, length)[:length]
+		_, err = io.ReadFull(body, x.request.Body)
+	default:
+		if x.request.Body, err = io.ReadAll(io.LimitReader(body, api.MaxRequest+1)); len(x.request.Body) > api.MaxRequest {
+			c.SetConnectionClose()
+			return errTooLarge
+		}
+	}
+	if err != nil {
+		c.SetConnectionClose()
+		return errBody
+	}
+	return c.Request.CloseBodyStream()
+}
+
+// charge counts the request against its token's rate, and a batch once for each item.
+func (x *exchange) charge(pass *token.Pass, now time.Time) error {
+	if pass == nil {
+		return nil
+	}
+	if x.request.Op != api.OpBatch {
+		return pass.Spend(now, 1)
+	}
+	items, err := api.ParseBatch(x.request.Body)
+	if err != nil {
+		return err
+	}
+	return pass.Spend(now, len(items))
+}
+
+// write returns the length of the body that it sends.
+func (x *exchange) write(c *fasthttp.RequestCtx, reply api.Reply) int {
+	header, body := &c.Response.Header, reply.Body
+	x.out = body
+	if c.Request.Header.HasAcceptEncoding(api.CompactEncoding) {
+		x.compact = api.AppendCompact(x.compact, body)
+		body = x.compact
+		header.SetContentEncoding(api.CompactEncoding)
+	}
+	if reply.Absent {
+		header.Set(api.HeaderAbsent, api.HeaderTrue)
+	}
+	if reply.Sealed {
+		header.Set(api.HeaderSealed, api.HeaderTrue)
+	}
+	header.SetContentType(api.ContentType)
+	c.Response.SetBodyRaw(body)
+	return len(body)
+}
+
+func (g *Gateway) refuse(c *fasthttp.RequestCtx, op api.Op, refusal *api.Error) {
+	g.metrics.refused.WithLabelValues(string(op), string(refusal.Code)).Inc()
+	if body := c.RequestBodyStream(); body != nil {
+		if _, err := io.CopyN(io.Discard, body, maxSkipped); !errors.Is(err, io.EOF) {
+			c.SetConnectionClose()
+		}
+	}
+	if refusal.RetryAfter > 0 {
+		c.Response.Header.Set(fasthttp.HeaderRetryAfter, strconv.Itoa(int(math.Ceil(refusal.RetryAfter.Seconds()))))
+	}
+	if refusal.Code == api.Unauthenticated {
+		c.Response.Header.Set(fasthttp.HeaderWWWAuthenticate, "Bearer")
+	}
+	c.SetStatusCode(refusal.Code.Status())
+	c.SetContentType("application/json")
+	_ = json.NewEncoder(c).Encode(refusal) // plain fields always encode
+}
+
+// handleUnreadable answers bytes that are not an HTTP request.
+func (g *Gateway) handleUnreadable(c *fasthttp.RequestCtx, err error) {
+	refusal := api.Errorf(api.Invalid, "this is not a complete HTTP/1.1 request")
+	if _, long := errors.AsType[*fasthttp.ErrSmallBuffer](err); long {
+		refusal = api.Errorf(api.TooLarge, "a request's headers hold at most %d bytes", maxHeader)
+	}
+	g.refuse(c, "", refusal)
+}

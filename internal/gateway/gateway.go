@@ -1,0 +1,126 @@
+// Package gateway is the HTTPS server that phones talk to. It checks tokens and sizes, refuses
+// what is beyond its capacity, and hands the rest to a backend.
+package gateway
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/valyala/fasthttp"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/tlsconn"
+	"keyferry.example/keyferry/internal/token"
+)
+
+// Backend answers a request by appending to out, and keeps neither.
+// The pass is nil for an operation that needs no token.
+type Backend func(ctx context.Context, request *api.Request, pass *token.Pass, out []byte) (api.Reply, error)
+
+// Config configures a Gateway. Its functions are consulted afresh for each use.
+type Config struct {
+	Ops         []api.Op
+	Backend     Backend
+	Verifier    func() *token.Verifier
+	Certificate func() *tls.Certificate
+	// Memory bounds what connections and requests in progress take.
+	Memory  int64
+	Metrics prometheus.Registerer // may be nil
+}
+
+const (
+	// connectionCost is the memory of an idle connection: its stack and its TLS buffers.
+	connectionCost = 32 << 10
+	maxHeader      = 8 << 10
+	// transferLimit bounds a handshake, and the reading of a request or writing of a reply.
+	transferLimit = 30 * time.Second
+	idleLimit     = 5 * time.Minute
+)
+
+// Gateway serves phones on one listener.
+type Gateway struct {
+	config    Config
+	routes    map[string]*route // by path
+	admission admission
+	metrics   *metrics
+	server    *fasthttp.Server
+	ctx       context.Context // of the backend's calls
+}
+
+type route struct {
+	op api.Op
+	opMetrics
+}
+
+// New returns a gateway that is not serving yet.
+func New(c Config) *Gateway {
+	g := &Gateway{config: c, routes: map[string]*route{}, admission: admission{capacity: c.Memory / 2}}
+	for _, op := range c.Ops {
+		g.routes[api.PathPrefix+string(op)] = &route{op: op}
+	}
+	g.server = &fasthttp.Server{
+		Handler: g.handle, ErrorHandler: g.handleUnreadable, Logger: quiet{},
+		Concurrency:    int(c.Memory / 2 / connectionCost),
+		ReadBufferSize: maxHeader, WriteBufferSize: 64 << 10,
+		ReadTimeout: transferLimit, WriteTimeout: transferLimit, IdleTimeout: idleLimit,
+		// A body is read only once its request is admitted, and an idle connection holds no buffer.
+		StreamRequestBody: true, ReduceMemoryUsage: true, DisablePreParseMultipartForm: true,
+		NoDefaultServerHeader: true, NoDefaultDate: true, SecureErrorLogMessage: true, CloseOnShutdown: true,
+	}
+	g.metrics = newMetrics(g)
+	return g
+}
+
+// Serve answers requests until Drain is called. Requests in progress are abandoned if ctx ends.
+func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
+	g.ctx = ctx
+	stop, err := g.admission.watchQueue()
+	if err != nil {
+		return err
+	}
+	defer stop()
+	context.AfterFunc(ctx, func() { listener.Close() })
+	return g.server.Serve(tlsListener{listener, &tls.Config{
+		MinVersion:                  tls.VersionTLS13,
+		NextProtos:                  []string{"http/1.1"},
+		DynamicRecordSizingDisabled: true, // a proof is of no use until all of it has arrived
+		GetCertificate:              func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return g.config.Certificate(), nil },
+	}})
+}
+
+// Drain closes the listener, then each connection once its request is answered.
+// It returns when none is left, or ctx ends.
+func (g *Gateway) Drain(ctx context.Context) error {
+	if err := g.server.ShutdownWithContext(ctx); !errors.Is(err, net.ErrClosed) {
+		return err
+	}
+	return nil
+}
+
+type tlsListener struct {
+	net.Listener
+	config *tls.Config
+}
+
+// Accept outlasts a lack of file descriptors, which would otherwise end the server.
+func (l tlsListener) Accept() (net.Conn, error) {
+	for {
+		raw, err := l.Listener.Accept()
+		if err == nil {
+			return tlsconn.Server(raw, l.config), nil
+		}
+		if errors.Is(err, net.ErrClosed) {
+			return nil, err
+		}
+		time.Sleep(50 * time.Millisecond)
+	}
+}
+
+// quiet drops fasthttp's messages about connections: any stranger can cause them.
+type quiet struct{}
+
+func (quiet) Printf(string, ...any) {}

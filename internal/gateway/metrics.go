@@ -1,0 +1,46 @@
+package gateway
+
+import (
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+// The names of the metrics that count requests, each with the label "op".
+const (
+	AnswerSeconds = "keyferry_http_answer_seconds"
+	Refusals      = "keyferry_http_refusals_total"
+	SentBytes     = "keyferry_http_sent_bytes_total"
+)
+
+var waitBounds = []float64{.0001, .00025, .0005, .001, .0025, .005, .01, .025, .05, .1, .25, .5, 1, 2.5, 6}
+
+type metrics struct{ refused *prometheus.CounterVec }
+
+// opMetrics are found once, so that counting an answer needs no lookup.
+type opMetrics struct {
+	seconds prometheus.Observer
+	bytes   prometheus.Counter
+}
+
+func (m opMetrics) count(bytes int, took time.Duration) {
+	m.bytes.Add(float64(bytes))
+	m.seconds.Observe(took.Seconds())
+}
+
+func newMetrics(g *Gateway) *metrics {
+	with := promauto.With(g.config.Metrics)
+	seconds := with.NewHistogramVec(prometheus.HistogramOpts{Name: AnswerSeconds, Help: "Time taken to answer a request.", Buckets: waitBounds}, []string{"op"})
+	bytes := with.NewCounterVec(prometheus.CounterOpts{Name: SentBytes, Help: "Bytes in the bodies of answers."}, []string{"op"})
+	for _, r := range g.routes {
+		r.opMetrics = opMetrics{seconds.WithLabelValues(string(r.op)), bytes.WithLabelValues(string(r.op))}
+	}
+	gauge := func(name, help string, value func() int64) {
+		with.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(value()) })
+	}
+	gauge("keyferry_http_connections", "Open connections.", func() int64 { return int64(g.server.GetOpenConnectionsCount()) })
+	gauge("keyferry_http_held_bytes", "Estimated memory of the requests in progress.", g.admission.held.Load)
+	gauge("keyferry_http_pressure", "Zero unless requests are being shed for lack of processors.", g.admission.pressure.Load)
+	return &metrics{with.NewCounterVec(prometheus.CounterOpts{Name: Refusals, Help: "Requests refused."}, []string{"op", "code"})}
+}
