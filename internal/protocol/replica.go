@@ -15,7 +15,7 @@ var (
 	// Ask answers a client's request with no token check.
 	Ask = rpc.Method[Question, Answer]{
 		Name: "ask", Foreign: true,
-		Callers: []layout.Role{layout.Replica, layout.Mover, layout.Witness, layout.Registrar},
+		Callers: []layout.Role{layout.Replica, layout.Sequencer, layout.Mover, layout.Witness, layout.Registrar},
 	}
 	// Put makes the operator's writes, and returns once a signed head shows the outcome of each.
 	Put = rpc.Method[Puts, PutResults]{

@@ -1,0 +1,43 @@
+package consensus
+
+import (
+	"context"
+	"sync"
+
+	"keyferry.example/keyferry/internal/host"
+)
+
+// queue passes items, in order, to one task that takes all that have gathered.
+// Raft's own flow control bounds it.
+type queue[T any] struct {
+	mu     sync.Mutex
+	items  []T
+	pushed host.Signal
+}
+
+func (q *queue[T]) push(items ...T) {
+	q.mu.Lock()
+	q.items = append(q.items, items...)
+	q.mu.Unlock()
+	q.pushed.Fire()
+}
+
+// serve calls handle with each batch of items, until it fails or ctx ends.
+func (q *queue[T]) serve(ctx context.Context, h host.Host, handle func([]T) error) error {
+	for ctx.Err() == nil {
+		var batch []T
+		err := q.pushed.Until(ctx, h, host.Forever, func() bool {
+			q.mu.Lock()
+			defer q.mu.Unlock()
+			batch, q.items = q.items, nil
+			return len(batch) > 0
+		})
+		if err == nil {
+			err = handle(batch)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
+}

@@ -1,0 +1,136 @@
+package consensus
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/sequencer/wal"
+)
+
+// A node cannot tell that its disk is old. So after every start it asks enough peers to meet
+// every majority that it was part of, and takes their highest term and their best log.
+//
+// That covers what was decided. It does not cover a peer that stayed silent, and that may still
+// be counting a vote or an acknowledgement which this node has forgotten. So unless every peer
+// answers, the others are first made to leave all such terms behind.
+
+const (
+	// termLeap outruns any term that a silent peer can have reached without the others hearing.
+	termLeap   = 1000
+	retryPause = 100 * time.Millisecond
+	fetchLimit = 10 * time.Second
+)
+
+var errTooFew = errors.New("too few sequencers with a log have answered")
+
+// standing is a peer's answer to a survey.
+type standing struct {
+	*peer
+	position
+}
+
+func (n *Node[Result]) recover(ctx context.Context) error {
+	for attempt := 1; ; attempt++ {
+		log, term, err := n.consultPeers(ctx)
+		if err == nil {
+			return n.adopt(log, term)
+		}
+		if attempt%50 == 0 {
+			n.env.Logger.Warn("still recovering", "cause", err)
+		}
+		if err := host.Sleep(ctx, n.env.Host, retryPause); err != nil {
+			return err
+		}
+	}
+}
+
+// consultPeers returns a log and a term that honour every promise that this node has ever made.
+func (n *Node[Result]) consultPeers(ctx context.Context) (*wal.Log, uint64, error) {
+	standings, err := n.surveyPeers(ctx, n.peers, 0)
+	if err == nil && len(standings) < len(n.peers) {
+		var reachable []*peer
+		for _, s := range standings {
+			reachable = append(reachable, s.peer)
+		}
+		standings, err = n.surveyPeers(ctx, reachable, n.highestTerm(standings)+termLeap)
+	}
+	if err != nil {
+		return nil, 0, err
+	}
+	log := n.found
+	if len(standings) > 0 {
+		best := slices.MaxFunc(standings, func(a, b standing) int { return a.last.Compare(b.last) })
+		log, err = n.fetchLog(ctx, best)
+	}
+	return log, n.highestTerm(standings), err
+}
+
+func (n *Node[Result]) highestTerm(standings []standing) uint64 {
+	term := n.saved.Load()
+	for _, s := range standings {
+		term = max(term, s.term)
+	}
+	return term
+}
+
+// surveyPeers needs three answers in a group of five, and two in a group of three.
+// A peer that knows it has lost its log does not answer.
+func (n *Node[Result]) surveyPeers(ctx context.Context, peers []*peer, floor uint64) ([]standing, error) {
+	standings := make([]standing, len(peers))
+	cause := host.Each(n.env.Host, len(peers), len(peers), func(i int) error {
+		answer, err := survey.Call(ctx, n.env.Net, peers[i].name, &question{floor}, callLimit)
+		if err == nil {
+			standings[i] = standing{peers[i], *answer}
+		}
+		return err
+	})
+	standings = slices.DeleteFunc(standings, func(s standing) bool { return s.peer == nil })
+	if needed := min(n.size-1, n.size-n.size/2); len(standings) < needed {
+		return nil, fmt.Errorf("%w (%d of the %d needed): %w", errTooFew, len(standings), needed, cause)
+	}
+	return standings, nil
+}
+
+// fetchLog returns the node's own log if it is as good as the peer's was, and otherwise the peer's.
+func (n *Node[Result]) fetchLog(ctx context.Context, from standing) (*wal.Log, error) {
+	log := &wal.Log{}
+	if n.found != nil {
+		log = &wal.Log{Snapshot: n.found.Snapshot, Entries: slices.Clone(n.found.Entries)}
+	}
+	for log.Last().Compare(from.last) < 0 {
+		page, err := fetch.Call(ctx, n.env.Net, from.name, new(log.Last()), fetchLimit)
+		switch {
+		case err != nil:
+			return nil, err
+		case page.Snapshot.ID != log.Last():
+			log = page
+		case len(page.Entries) == 0:
+			return nil, fmt.Errorf("the log of %s has been cut back since it answered", from.name)
+		default:
+			log.Entries = append(log.Entries, page.Entries...)
+		}
+	}
+	return log, nil
+}
+
+// adopt writes the log afresh, even if it is the one that was read, and starts Raft.
+// A crash in between leaves the old log, and the node recovers again.
+func (n *Node[Result]) adopt(log *wal.Log, term uint64) (err error) {
+	if err := n.machine.Restore(log.Snapshot.Data); err != nil {
+		return err
+	}
+	if err := n.saveTerm(term); err != nil {
+		return err
+	}
+	if err := n.wal.Replace(log); err != nil {
+		return err
+	}
+	n.found = nil
+	n.drive(func() { err = n.start(log) })
+	n.env.Logger.Info("recovered", "term", term, "index", log.Last().Index)
+	return err
+}

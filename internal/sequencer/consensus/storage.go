@@ -1,0 +1,158 @@
+package consensus
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/sequencer/wal"
+)
+
+// write is work for the disk: one of Raft's messages, or a marker to close once all before it is done.
+type write struct {
+	message *pb.Message
+	done    chan struct{}
+}
+
+func (n *Node[Result]) keepWriting(ctx context.Context) error {
+	return n.writes.serve(ctx, n.env.Host, func(batch []write) error {
+		n.writing.Store(new(n.env.Host.Uptime()))
+		defer n.writing.Store(nil)
+		if err := n.save(batch); err != nil {
+			return err
+		}
+		return n.acknowledge(batch)
+	})
+}
+
+// save makes a batch durable, in the usual case with one sync.
+func (n *Node[Result]) save(batch []write) error {
+	var entries []wal.Entry
+	for _, w := range batch {
+		if err := n.saveTerm(w.message.GetTerm()); err != nil {
+			return err
+		}
+		if snapshot := w.message.GetSnapshot(); snapshot != nil {
+			entries = nil
+			if err := n.wal.Replace(&wal.Log{Snapshot: fromSnapshot(snapshot)}); err != nil {
+				return err
+			}
+		}
+		entries = appendFromRaft(entries, w.message.GetEntries())
+	}
+	return n.wal.Append(entries)
+}
+
+// saveTerm raises the term on disk.
+func (n *Node[Result]) saveTerm(term uint64) error {
+	n.savingTerm.Lock()
+	defer n.savingTerm.Unlock()
+	if term <= n.saved.Load() {
+		return nil
+	}
+	if err := n.wal.SetTerm(term); err != nil {
+		return err
+	}
+	n.saved.Store(term)
+	return nil
+}
+
+// acknowledge tells Raft and the peers what is now on disk.
+func (n *Node[Result]) acknowledge(batch []write) error {
+	var responses []*pb.Message
+	for _, w := range batch {
+		if w.done != nil {
+			close(w.done)
+		} else if err := n.store(w.message); err != nil {
+			return err
+		}
+		responses = append(responses, w.message.GetResponses()...)
+	}
+	n.respond(responses)
+	return nil
+}
+
+func (n *Node[Result]) store(m *pb.Message) error {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if snapshot := m.GetSnapshot(); snapshot != nil {
+		if err := n.storage.ApplySnapshot(snapshot); err != nil {
+			return err
+		}
+		n.commits.push(commit{snapshot: new(fromSnapshot(snapshot))})
+	}
+	return n.storage.Append(m.GetEntries())
+}
+
+// flush returns once everything that Raft holds now is on disk.
+func (n *Node[Result]) flush(ctx context.Context) error {
+	done := make(chan struct{})
+	n.writes.push(write{done: done})
+	return n.env.Host.Wait(ctx, done, host.Forever)
+}
+
+// stallLimit is how long a leader's disk may take over one write.
+const stallLimit = 1500 * time.Millisecond
+
+// yieldIfStalled hands the lead to the best follower. A leader whose disk hangs applies nothing,
+// yet its heartbeats would keep it in office. The caller holds mu.
+func (n *Node[Result]) yieldIfStalled() {
+	since := n.writing.Load()
+	if n.reign == nil || since == nil || n.env.Host.Uptime()-*since < stallLimit {
+		return
+	}
+	progress := n.raft.Status().Progress
+	for _, p := range n.peers {
+		if progress[p.id].Match > progress[n.id].Match {
+			n.raft.TransferLeader(p.id)
+			return
+		}
+	}
+}
+
+// Trim drops the log up to an applied entry, given the machine's state just after that entry.
+func (n *Node[Result]) Trim(snapshot wal.Entry) error {
+	if err := n.wal.Trim(snapshot); err != nil {
+		return err
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	_, err := n.storage.CreateSnapshot(snapshot.Index, nil, snapshot.Data)
+	if errors.Is(err, raft.ErrSnapOutOfDate) {
+		return nil // the leader has sent a later one
+	} else if err != nil {
+		return err
+	}
+	return n.storage.Compact(snapshot.Index)
+}
+
+func (n *Node[Result]) newStorage(log *wal.Log) (*raft.MemoryStorage, error) {
+	members := &pb.ConfState{}
+	for i := range n.size {
+		members.Voters = append(members.Voters, uint64(i+1))
+	}
+	entries := make([]*pb.Entry, len(log.Entries))
+	for i, e := range log.Entries {
+		entries[i] = &pb.Entry{Term: new(e.Term), Index: new(e.Index), Data: e.Data}
+	}
+	storage := raft.NewMemoryStorage()
+	err := storage.ApplySnapshot(&pb.Snapshot{Data: log.Snapshot.Data, Metadata: &pb.SnapshotMetadata{
+		Term: new(log.Snapshot.Term), Index: new(log.Snapshot.Index), ConfState: members,
+	}})
+	return storage, errors.Join(err, storage.Append(entries))
+}
+
+func fromSnapshot(s *pb.Snapshot) wal.Entry {
+	return wal.Entry{ID: wal.ID{Term: s.GetMetadata().GetTerm(), Index: s.GetMetadata().GetIndex()}, Data: s.GetData()}
+}
+
+func appendFromRaft(out []wal.Entry, entries []*pb.Entry) []wal.Entry {
+	for _, e := range entries {
+		out = append(out, wal.Entry{ID: wal.ID{Term: e.GetTerm(), Index: e.GetIndex()}, Data: e.GetData()})
+	}
+	return out
+}

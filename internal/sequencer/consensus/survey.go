@@ -1,0 +1,94 @@
+package consensus
+
+import (
+	"context"
+	"errors"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/rpc"
+	"keyferry.example/keyferry/internal/sequencer/wal"
+	"keyferry.example/keyferry/internal/wire"
+)
+
+// The calls of a node that is recovering. A peer answers them from its disk, even while it is
+// recovering too, so that a whole group can start together.
+var (
+	survey = rpc.Method[question, position]{Name: "raft-survey", Callers: sequencers}
+	// fetch returns a page of the entries after the given one, under an empty snapshot with that
+	// ID. A peer that lacks that entry answers with its snapshot and the page after it.
+	fetch = rpc.Method[wal.ID, wal.Log]{Name: "raft-fetch", Callers: sequencers}
+)
+
+const pageBytes = 8 << 20
+
+// question asks a peer to raise its term to floor, if it is lower, before it answers.
+type question struct{ floor uint64 }
+
+func (q *question) Code(c *wire.Codec) { wire.Uint(c, &q.floor) }
+
+type position struct {
+	term uint64
+	last wal.ID
+}
+
+func (p *position) Code(c *wire.Codec) {
+	wire.Uint(c, &p.term)
+	p.last.Code(c)
+}
+
+func (n *Node[Result]) answerSurvey(ctx context.Context, q *question) (*position, error) {
+	running, err := n.raiseTerm(q.floor)
+	if running {
+		// A leader sends entries before they are on its own disk, and the caller may have had them.
+		err = n.flush(ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	index, _ := n.storage.LastIndex() // never fails in memory
+	term, err := n.storage.Term(index)
+	return &position{n.saved.Load(), wal.ID{Term: term, Index: index}}, err
+}
+
+func (n *Node[Result]) raiseTerm(floor uint64) (running bool, err error) {
+	n.drive(func() {
+		switch running = n.raft != nil; {
+		case n.storage == nil:
+			err = n.noLog()
+		case !running:
+			err = n.saveTerm(floor)
+		case floor > n.raft.BasicStatus().GetTerm():
+			// Raft has no call for this, but takes the term of any message from a later one.
+			_ = n.raft.Step(&pb.Message{Type: pb.MsgAppResp.Enum(), From: new(n.id), Term: new(floor)})
+		}
+	})
+	return running, err
+}
+
+func (n *Node[Result]) noLog() error {
+	return api.Errorf(api.Unavailable, "%s has no log either", n.env.Self.Name)
+}
+
+func (n *Node[Result]) answerFetch(_ context.Context, after *wal.ID) (*wal.Log, error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.storage == nil {
+		return nil, n.noLog()
+	}
+	page := &wal.Log{Snapshot: wal.Entry{ID: *after}}
+	last, err := n.storage.LastIndex()
+	if term, missing := n.storage.Term(min(after.Index, last+1)); missing != nil || term != after.Term {
+		snapshot, _ := n.storage.Snapshot() // never fails in memory
+		page.Snapshot = fromSnapshot(snapshot)
+	}
+	if page.Snapshot.Index == last {
+		return page, err
+	}
+	entries, unread := n.storage.Entries(page.Snapshot.Index+1, last+1, pageBytes)
+	page.Entries = appendFromRaft(nil, entries)
+	return page, errors.Join(err, unread)
+}

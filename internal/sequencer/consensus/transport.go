@@ -1,0 +1,141 @@
+package consensus
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/rpc"
+	"keyferry.example/keyferry/internal/wire"
+)
+
+var sequencers = []layout.Role{layout.Sequencer}
+
+// Each method has a connection of its own, so heartbeats and votes never queue behind entries.
+var (
+	control   = rpc.Method[envelope, rpc.None]{Name: "raft-control", Callers: sequencers}
+	replicate = rpc.Method[envelope, rpc.None]{Name: "raft-replicate", Callers: sequencers}
+)
+
+const (
+	callLimit = 500 * time.Millisecond
+	// timePerByte stretches the limit of a large call, for a link as slow as 4 MB/s.
+	timePerByte = 250 * time.Nanosecond
+	// clockMemory is how long a peer's reading of its clock is used.
+	clockMemory = 2 * time.Second
+)
+
+type peer struct {
+	id      uint64
+	name    string
+	entries queue[*pb.Message]
+
+	// Its wall clock read clock when this node's uptime was heard. The node's mutex guards both.
+	clock time.Time
+	heard time.Duration
+}
+
+// envelope is Raft's messages from one node to another, and the time by the sender's wall clock.
+type envelope struct {
+	unixMilli int64
+	messages  [][]byte
+}
+
+func (e *envelope) Code(c *wire.Codec) {
+	wire.Uint(c, &e.unixMilli)
+	wire.Slice(c, &e.messages, func(m *[]byte, c *wire.Codec) { c.Bytes(m) })
+}
+
+func carriesEntries(m *pb.Message) bool { return m.GetType() == pb.MsgApp || m.GetType() == pb.MsgSnap }
+
+// send starts the messages that are for peers on their way. Entries go in order, one call at a
+// time. The rest go at once, so that one lost call holds up no other.
+func (n *Node[Result]) send(messages []*pb.Message) {
+	for _, p := range n.peers {
+		var urgent []*pb.Message
+		for _, m := range messages {
+			if m.GetTo() == p.id && carriesEntries(m) {
+				p.entries.push(m)
+			} else if m.GetTo() == p.id {
+				urgent = append(urgent, m)
+			}
+		}
+		if len(urgent) > 0 {
+			n.env.Host.Go(func() { _ = n.deliver(context.Background(), control, p, urgent) }) // Raft repeats what is lost
+		}
+	}
+}
+
+func (n *Node[Result]) keepReplicating(ctx context.Context, p *peer) error {
+	return p.entries.serve(ctx, n.env.Host, func(messages []*pb.Message) error {
+		err := n.deliver(ctx, replicate, p, messages)
+		snapshot := slices.ContainsFunc(messages, func(m *pb.Message) bool { return m.GetType() == pb.MsgSnap })
+		n.drive(func() {
+			if err != nil {
+				n.raft.ReportUnreachable(p.id)
+			}
+			if snapshot && err != nil {
+				n.raft.ReportSnapshot(p.id, raft.SnapshotFailure)
+			} else if snapshot {
+				n.raft.ReportSnapshot(p.id, raft.SnapshotFinish)
+			}
+		})
+		return nil
+	})
+}
+
+func (n *Node[Result]) deliver(ctx context.Context, method rpc.Method[envelope, rpc.None], p *peer, messages []*pb.Message) error {
+	e, limit := envelope{unixMilli: max(n.env.Host.Now().UnixMilli(), 0)}, callLimit
+	for _, m := range messages {
+		encoded, err := proto.Marshal(m)
+		if err != nil {
+			return err
+		}
+		e.messages, limit = append(e.messages, encoded), limit+time.Duration(len(encoded))*timePerByte
+	}
+	_, err := method.Call(ctx, n.env.Net, p.name, &e, limit)
+	return err
+}
+
+func (n *Node[Result]) receive(_ context.Context, e *envelope) (_ *rpc.None, err error) {
+	messages := make([]*pb.Message, len(e.messages))
+	for i, encoded := range e.messages {
+		m := &pb.Message{}
+		if proto.Unmarshal(encoded, m) != nil || m.GetTo() != n.id || n.peer(m.GetFrom()) == nil {
+			return nil, api.Errorf(api.Invalid, "not a Raft message for %s: do the sequencers' layouts agree?", n.env.Self.Name)
+		}
+		messages[i] = m
+	}
+	n.drive(func() {
+		if n.raft == nil || n.stopped {
+			err = api.Errorf(api.Unavailable, "%s is recovering or stopping", n.env.Self.Name)
+			return
+		}
+		for _, m := range messages {
+			from := n.peer(m.GetFrom())
+			from.clock, from.heard = time.UnixMilli(e.unixMilli), n.env.Host.Uptime()
+			_ = n.raft.Step(m) // a message that Raft refuses is as good as lost
+		}
+	})
+	return &rpc.None{}, err
+}
+
+// Clocks returns the time by this node's wall clock, and by that of each peer heard from lately.
+// Delay on the way can only make a peer's seem earlier than it is.
+func (n *Node[Result]) Clocks() []time.Time {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	clocks := []time.Time{n.env.Host.Now()}
+	for _, p := range n.peers {
+		if age := n.env.Host.Uptime() - p.heard; !p.clock.IsZero() && age < clockMemory {
+			clocks = append(clocks, p.clock.Add(age))
+		}
+	}
+	return clocks
+}

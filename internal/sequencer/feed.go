@@ -1,0 +1,135 @@
+package sequencer
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/epoch"
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/protocol"
+	"keyferry.example/keyferry/internal/sequencer/state"
+	"keyferry.example/keyferry/internal/sequencer/wal"
+	"keyferry.example/keyferry/kt"
+)
+
+const (
+	// A trim keeps this much for the cells that are a little behind. It is due at twice as much.
+	keptEpochs = 8
+	keptBytes  = 72 << 20
+	// pageBytes ends the answer to a Pull, which always has room for one epoch.
+	pageBytes = 4 << 20
+)
+
+// feed is the epochs and heads that the untrimmed Raft log holds, ready for replicas to pull.
+type feed struct {
+	grown host.Signal
+
+	mu    sync.Mutex
+	start epoch.Cursor // what precedes the lists
+	ended []ended
+	heads []*epoch.Head
+}
+
+type ended struct {
+	*epoch.Epoch
+	bytes int
+	after *checkpoint
+}
+
+// checkpoint is the state just after an epoch ended. Once that epoch has its head, a majority of
+// the voting cells hold it and all before it on disk, and the Raft log can be trimmed to here.
+type checkpoint struct {
+	at    wal.ID
+	state state.Snapshot
+}
+
+func (f *feed) change(do func()) {
+	f.mu.Lock()
+	do()
+	f.mu.Unlock()
+	f.grown.Fire()
+}
+
+func (f *feed) reset(start epoch.Cursor) {
+	f.change(func() { f.start, f.ended, f.heads = start, nil, nil })
+}
+
+func (f *feed) addEpoch(e *epoch.Epoch, bytes int, after *checkpoint) {
+	f.change(func() { f.ended = append(f.ended, ended{e, bytes, after}) })
+}
+
+func (f *feed) addHead(head *epoch.Head) { f.change(func() { f.heads = append(f.heads, head) }) }
+
+// trim drops the start of the feed if that is due, and returns the checkpoint where it now begins.
+func (f *feed) trim() *checkpoint {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if len(f.ended) < 2*keptEpochs && weigh(f.ended) < 2*keptBytes {
+		return nil
+	}
+	var cut *checkpoint
+	for len(f.ended) > keptEpochs || weigh(f.ended) > keptBytes {
+		if f.start.Epochs >= f.start.Heads+kt.Size(len(f.heads)) {
+			break // the first epoch awaits its head
+		}
+		cut = f.ended[0].after
+		next := cut.state.Cursor()
+		f.ended = slices.Delete(f.ended, 0, 1)
+		f.start, f.heads = next, slices.Delete(f.heads, 0, int(next.Heads-f.start.Heads))
+	}
+	return cut
+}
+
+func weigh(epochs []ended) (bytes int) {
+	for _, e := range epochs {
+		bytes += e.bytes
+	}
+	return bytes
+}
+
+func (f *feed) bytes() int {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return weigh(f.ended)
+}
+
+// read returns a page of what follows a cursor, for some of a log's partitions.
+func (f *feed) read(after epoch.Cursor, r epoch.Range) (*epoch.Feed, error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if after.Epochs < f.start.Epochs || after.Heads < f.start.Heads {
+		return nil, api.Errorf(api.NotFound, "the sequencers have trimmed what precedes epoch %d", f.start.Epochs)
+	}
+	page, bytes := &epoch.Feed{}, 0
+	for _, e := range from(f.ended, after.Epochs-f.start.Epochs) {
+		if bytes += e.bytes * r.Len() / e.Range.Len(); bytes > pageBytes && len(page.Epochs) > 0 {
+			break
+		}
+		page.Epochs = append(page.Epochs, e.Within(r))
+	}
+	for _, head := range from(f.heads, after.Heads-f.start.Heads) {
+		if head.Size() <= after.Epochs+kt.Size(len(page.Epochs)) {
+			page.Heads = append(page.Heads, *head)
+		}
+	}
+	return page, nil
+}
+
+func from[T any](list []T, skip kt.Size) []T { return list[min(skip, kt.Size(len(list))):] }
+
+func (s *sequencer) pull(ctx context.Context, q *protocol.PullRequest) (page *epoch.Feed, err error) {
+	if q.After.Epochs-q.After.Heads > 1 || !s.env.Log().PartitionBits.All().Covers(q.Range) {
+		return nil, api.Errorf(api.Invalid, "the log has no such cursor or partitions")
+	}
+	if s.node.Status().Recovering {
+		return nil, api.Errorf(api.Unavailable, "%s is recovering", s.env.Self.Name)
+	}
+	feed := &s.machine.feed
+	_ = feed.grown.Until(ctx, s.env.Host, protocol.PullWait, func() bool { // if nothing comes, the page is empty
+		page, err = feed.read(q.After, q.Range)
+		return err != nil || len(page.Epochs)+len(page.Heads) > 0
+	})
+	return page, err
+}

@@ -1,0 +1,100 @@
+package sequencer
+
+import (
+	"context"
+	"sync"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/protocol"
+	"keyferry.example/keyferry/internal/sequencer/state"
+)
+
+// At most two epochs cannot be trimmed, the open one and the one that awaits its head.
+// So a bound on an epoch is also a bound on the Raft log, however long the cells stall.
+const (
+	maxBulkBytes = 48 << 20
+	minBulkBytes = 4 << 20
+	// userBytes is the room in each epoch beyond its bulk writes, kept for small batches.
+	userBytes = 16 << 20
+	// bulkWrites is the size from which a batch is taken for a mover's or an import's.
+	bulkWrites = 64
+)
+
+// intake decides whether the open epoch has room. It lowers the share of bulk writes while the
+// cells need more than a period for an epoch, so that heads stay on time when movers push too hard.
+type intake struct {
+	mu       sync.Mutex
+	proposed int // bytes on their way through Raft
+	withheld int // of maxBulkBytes
+	pending  int // bytes in the epoch that awaits its head
+}
+
+// reserve reports whether a batch fits. If so, the caller must release it once it is applied.
+func (in *intake) reserve(open, bytes int, bulk bool) bool {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	limit := maxBulkBytes + userBytes
+	if bulk {
+		limit = maxBulkBytes - in.withheld
+	}
+	if open+in.proposed+bytes > limit {
+		return false
+	}
+	in.proposed += bytes
+	return true
+}
+
+func (in *intake) release(bytes int) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.proposed -= bytes
+}
+
+func (in *intake) ended(bytes int) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.pending = bytes
+}
+
+func (in *intake) headed(late bool) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	share := maxBulkBytes - in.withheld
+	if !late {
+		share += share / 8
+	} else if in.pending > minBulkBytes { // a small epoch was late for some other reason
+		share = min(share, in.pending*3/4)
+	}
+	in.withheld = maxBulkBytes - min(max(share, minBulkBytes), maxBulkBytes)
+}
+
+// typicalWrite is a generous guess at the size of an encoded write.
+const typicalWrite = 512
+
+func (l *leader) submit(ctx context.Context, writes *protocol.Writes) (*protocol.Verdicts, error) {
+	if err := l.serving(); err != nil {
+		return nil, err
+	}
+	command := state.AppendCommand(make([]byte, 0, min(len(*writes)*typicalWrite, protocol.MaxSubmit)), &state.Submit{Writes: *writes})
+	if len(command) > protocol.MaxSubmit+submitOverhead {
+		return nil, api.Errorf(api.TooLarge, "a batch of writes exceeds %d bytes", protocol.MaxSubmit)
+	}
+	now := l.machine.view()
+	if now.Last().Final {
+		return now.AfterSeal(len(*writes)), nil // a sealed log is never trimmed, so it must not grow
+	}
+	if !l.intake.reserve(now.openBytes, len(command), len(*writes) >= bulkWrites) {
+		l.metrics.shed.Add(float64(len(*writes)))
+		return nil, &api.Error{Code: api.Overloaded, Message: "the open epoch is full", RetryAfter: l.env.Log().Period / 4}
+	}
+	defer l.intake.release(len(command))
+	// The bytes stay reserved until Raft is done with them, even if the caller has gone.
+	outcome, err := l.proposeEncoded(context.WithoutCancel(ctx), command)
+	if err == nil {
+		l.metrics.count(outcome.Verdicts)
+	}
+	return outcome.Verdicts, err
+}
+
+// submitOverhead is the room for the command's kind and the count of its writes.
+const submitOverhead = 8

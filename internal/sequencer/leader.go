@@ -1,0 +1,110 @@
+package sequencer
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/sequencer/consensus"
+	"keyferry.example/keyferry/internal/sequencer/state"
+)
+
+const retryPause = 50 * time.Millisecond
+
+// leader is a sequencer during one term in which it leads.
+// What it knows beyond the replicated state, the next leader learns afresh.
+type leader struct {
+	*sequencer
+	reign   *consensus.Reign[state.Outcome]
+	cleared atomic.Bool // by the witnesses
+	intake  intake
+	tally   tally
+
+	// Only the task that leads uses the rest.
+	warnOnce sync.Once
+	pacer    pacer
+	due      time.Duration // the uptime at which the open epoch is to end
+	ended    time.Duration // the uptime at which this leader last ended one, or took office
+}
+
+// lead turns out epochs and their heads until ctx ends, or the log is sealed or halted.
+func (s *sequencer) lead(ctx context.Context, reign *consensus.Reign[state.Outcome]) {
+	now := s.env.Host.Uptime()
+	l := &leader{sequencer: s, reign: reign, due: now, ended: now}
+	l.pacer.note(now, &s.machine.view().Snapshot)
+	s.leading.Store(l)
+	defer s.leading.Store(nil)
+	for ctx.Err() == nil {
+		if err := l.step(ctx); err != nil {
+			s.env.Logger.Debug("no progress", "cause", err)
+			_ = host.Sleep(ctx, s.env.Host, retryPause) // the loop sees ctx end
+		}
+	}
+}
+
+func (l *leader) step(ctx context.Context) error {
+	switch now := l.machine.view(); {
+	case now.halted != "", now.Sealed() && l.cleared.Load():
+		return l.env.Host.Wait(ctx, nil, host.Forever)
+	case !l.cleared.Load():
+		return l.consultWitnesses(ctx)
+	case now.Pending != nil:
+		return l.commitRoots(ctx, now)
+	default:
+		return l.endEpoch(ctx)
+	}
+}
+
+// propose commits a command. After an error other than the command's refusal, it may yet be committed.
+func (l *leader) propose(ctx context.Context, command state.Command) (state.Outcome, error) {
+	return l.proposeEncoded(ctx, state.AppendCommand(nil, command))
+}
+
+func (l *leader) proposeEncoded(ctx context.Context, command []byte) (state.Outcome, error) {
+	outcome, err := l.reign.Propose(ctx, command)
+	if err != nil {
+		return outcome, err
+	}
+	return outcome, outcome.Refusal
+}
+
+func (l *leader) endEpoch(ctx context.Context) error {
+	h := l.env.Host
+	if err := host.Sleep(ctx, h, l.due-h.Uptime()); err != nil {
+		return err
+	}
+	log, now, uptime := l.env.Log(), l.machine.view(), h.Uptime()
+	expected := time.UnixMilli(int64(now.Last().Timestamp)).Add(uptime - l.ended)
+	timestamp, err := agreedTime(l.node.Clocks(), len(log.Sequencers), expected)
+	if err != nil {
+		return err
+	}
+	end := &state.End{Position: now.Open(), Timestamp: timestamp, Leases: state.Leases{Idle: log.IdleLease, Move: log.MoveLease}}
+	end.Announced, end.Fenced = l.pacer.next(uptime, &now.Snapshot, log.Period, uptime-l.ended)
+	if _, err := l.propose(ctx, end); err != nil {
+		return err
+	}
+	// Epochs keep to a fixed beat, and a late one does not bring on a burst.
+	l.due, l.ended = max(l.due+log.Period, uptime+log.Period/2), uptime
+	l.pacer.note(h.Uptime(), &l.machine.view().Snapshot)
+	l.intake.ended(now.openBytes)
+	return nil
+}
+
+func (l *leader) commitRoots(ctx context.Context, now *view) error {
+	roots := &state.Roots{Chain: now.Pending.Chain()}
+	agreed := func() bool { roots.States = l.tally.agreed(roots.Chain, l.env.Log()); return roots.States != nil }
+	// The limit lets a halt, or a change in which cells vote, be noticed.
+	if err := l.tally.cast.Until(ctx, l.env.Host, time.Second, agreed); err != nil {
+		return err
+	}
+	if _, err := l.propose(ctx, roots); err != nil {
+		return err
+	}
+	took := l.env.Host.Uptime() - l.ended
+	l.metrics.headWait.Observe(took.Seconds())
+	l.intake.headed(took > l.env.Log().Period)
+	return nil
+}

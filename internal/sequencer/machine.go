@@ -1,0 +1,93 @@
+package sequencer
+
+import (
+	"fmt"
+	"sync/atomic"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/role"
+	"keyferry.example/keyferry/internal/sequencer/consensus"
+	"keyferry.example/keyferry/internal/sequencer/state"
+	"keyferry.example/keyferry/internal/wire"
+	"keyferry.example/keyferry/kt"
+)
+
+// machine applies committed commands to the state, and signs and publishes what comes of them.
+// It is the only user of the signing key.
+type machine struct {
+	env    *role.Env
+	config *kt.Configuration
+	signer Signer
+	state  *state.State // used only by the task that applies
+	feed   feed
+	latest atomic.Pointer[view]
+}
+
+// view is the state after some command, without the open epoch's writes.
+type view struct {
+	state.Snapshot
+	halted    string
+	openBytes int // of Raft entries since the last epoch ended
+	// warm says that a leader has ended an epoch since this node started. That leader had heard
+	// from the witnesses, or was warm itself.
+	warm bool
+}
+
+// refusal returns the answer of a halted log, or nil.
+func (v *view) refusal() error {
+	if v.halted == "" {
+		return nil
+	}
+	return api.Errorf(api.Halted, "%s", v.halted)
+}
+
+func newMachine(env *role.Env, config *kt.Configuration, signer Signer) *machine {
+	m := &machine{env: env, config: config, signer: signer}
+	m.latest.Store(&view{})
+	return m
+}
+
+func (m *machine) view() *view { return m.latest.Load() }
+
+// Restore implements consensus.Machine.
+func (m *machine) Restore(encoded []byte) error {
+	var snapshot state.Snapshot
+	if err := wire.Parse(encoded, &snapshot); err != nil {
+		return fmt.Errorf("the Raft snapshot: %w", err)
+	}
+	if log := m.env.Log(); snapshot.Log != log.ID() || snapshot.Bits != log.PartitionBits {
+		return fmt.Errorf("the folder holds a log with another configuration or other partition bits than %s has", log.Name)
+	}
+	m.state = state.Restore(&snapshot)
+	m.latest.Store(&view{Snapshot: snapshot, warm: m.view().warm})
+	m.feed.reset(snapshot.Cursor())
+	return nil
+}
+
+// Apply implements consensus.Machine.
+func (m *machine) Apply(at consensus.Entry, encoded []byte) (state.Outcome, error) {
+	command, err := state.ParseCommand(encoded)
+	if err != nil {
+		return state.Outcome{}, err
+	}
+	outcome, before := m.state.Apply(command), m.view()
+	after := &view{m.state.Snapshot, m.state.Halted, before.openBytes + len(encoded), before.warm}
+	if after.halted != before.halted {
+		m.env.Logger.Error("the log has halted for good", "reason", after.halted)
+	}
+	// The view goes out before the feed, so that no replica knows more than a lease would tell it.
+	switch {
+	case outcome.Epoch != nil:
+		after.openBytes, after.warm = 0, before.warm || at.Fresh
+		m.latest.Store(after)
+		m.feed.addEpoch(outcome.Epoch, before.openBytes, &checkpoint{at.ID, after.Snapshot})
+	case outcome.Head != nil:
+		head := outcome.Head
+		head.Signature = m.signer.Sign(m.config, head.Size(), head.Root).Signature
+		m.latest.Store(after)
+		m.feed.addHead(head)
+	default:
+		m.latest.Store(after)
+	}
+	return outcome, nil
+}

@@ -1,0 +1,54 @@
+package sequencer
+
+import (
+	"context"
+
+	"keyferry.example/keyferry/internal/protocol"
+	"keyferry.example/keyferry/internal/rpc"
+	"keyferry.example/keyferry/internal/sequencer/state"
+)
+
+func (l *leader) steer(ctx context.Context, plan *protocol.Plan) (*rpc.None, error) {
+	_, err := l.propose(ctx, (*state.Steer)(plan))
+	return &rpc.None{}, err
+}
+
+// sweep is called many times a second, and adds to the Raft log only when there is news.
+// Otherwise it still makes sure of leading, so that an operator is never shown an old plan.
+func (l *leader) sweep(ctx context.Context, swept *protocol.Swept) (*protocol.Move, error) {
+	now, err := l.current(ctx)
+	if err != nil {
+		return nil, err
+	}
+	command := (*state.Sweep)(swept)
+	changes, err := command.Check(&now.Snapshot)
+	if changes {
+		_, err = l.propose(ctx, command)
+	}
+	return new(l.machine.view().Move()), err
+}
+
+func (l *leader) lease(ctx context.Context, _ *rpc.None) (*protocol.Promise, error) {
+	if err := l.serving(); err != nil {
+		return nil, err
+	}
+	now, err := l.current(ctx)
+	if err != nil {
+		return nil, err
+	}
+	// A longer lease in the layout counts once it is committed, and so known to every later leader.
+	duration := min(l.env.Log().IdleLease, now.Leases.Idle)
+	if now.Declared() {
+		duration = min(l.env.Log().MoveLease, now.Leases.Move)
+	}
+	return &protocol.Promise{Size: now.Frontier.Size, Announced: now.Last().Marks.Announced, Duration: duration}, nil
+}
+
+// current returns the state of a log that has not halted, as of some instant during the call.
+func (l *leader) current(ctx context.Context) (*view, error) {
+	if err := l.reign.Barrier(ctx); err != nil {
+		return nil, err
+	}
+	now := l.machine.view()
+	return now, now.refusal()
+}

@@ -1,0 +1,125 @@
+// Package sequencer orders a log's writes into epochs and signs its heads.
+//
+// Nothing is signed that is not already committed, and a head is a pure function of what is
+// committed, so a deposed or paused leader can only sign the same bytes again. Package state holds
+// that function, package consensus replicates its commands, and this package proposes them.
+package sequencer
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"sync/atomic"
+
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/protocol"
+	"keyferry.example/keyferry/internal/role"
+	"keyferry.example/keyferry/internal/rpc"
+	"keyferry.example/keyferry/internal/sequencer/consensus"
+	"keyferry.example/keyferry/internal/sequencer/state"
+	"keyferry.example/keyferry/internal/sequencer/wal"
+	"keyferry.example/keyferry/internal/wire"
+	"keyferry.example/keyferry/internal/witness"
+	"keyferry.example/keyferry/kt"
+)
+
+// Signer holds a log's signing key. The same arguments must always give the same signature.
+type Signer interface {
+	Public() []byte
+	Sign(config *kt.Configuration, size kt.Size, root kt.Hash) kt.SignedRoot
+}
+
+type sequencer struct {
+	env     *role.Env
+	config  *kt.Configuration
+	machine *machine
+	node    *consensus.Node[state.Outcome]
+	auditor *witness.Auditor
+	metrics metrics
+	leading atomic.Pointer[leader] // nil unless this sequencer leads
+}
+
+// Run is one sequencer of the node's log, until ctx ends or the disk fails.
+// If the folder is empty or damaged, it takes the log from the other sequencers.
+func Run(ctx context.Context, env *role.Env, signer Signer) error {
+	s, err := open(env, signer)
+	if err != nil {
+		return err
+	}
+	s.observe()
+	s.handle()
+	replicate := func(ctx context.Context) error { return s.node.Run(ctx, s.lead) }
+	if err := host.All(ctx, env.Host, replicate, s.keepTrimming); ctx.Err() == nil {
+		return err
+	}
+	return nil
+}
+
+func open(env *role.Env, signer Signer) (*sequencer, error) {
+	config, err := kt.ParseConfiguration(env.Log().Configuration)
+	if err != nil {
+		return nil, err
+	}
+	if !bytes.Equal(signer.Public(), config.SignatureKey) {
+		return nil, fmt.Errorf("the signing key is not that of log %s", env.Self.Log)
+	}
+	s := &sequencer{env: env, config: config, machine: newMachine(env, config, signer)}
+	if s.auditor, err = witness.NewAuditor(env, config); err != nil {
+		return nil, err
+	}
+	s.node, err = consensus.Open(env, s.machine)
+	return s, err
+}
+
+func (s *sequencer) handle() {
+	protocol.Pull.Handle(s.env.Mux, s.pull)
+	protocol.SequencerStatus.Handle(s.env.Mux, func(context.Context, *rpc.None) (*protocol.SequencerState, error) {
+		return s.status(), nil
+	})
+	whileLeading(s, protocol.Submit, (*leader).submit)
+	whileLeading(s, protocol.Vote, (*leader).vote)
+	whileLeading(s, protocol.Report, (*leader).report)
+	whileLeading(s, protocol.Steer, (*leader).steer)
+	whileLeading(s, protocol.Sweep, (*leader).sweep)
+	whileLeading(s, protocol.Lease, (*leader).lease)
+}
+
+func whileLeading[Q, A any](s *sequencer, m rpc.Method[Q, A], serve func(*leader, context.Context, *Q) (*A, error)) {
+	m.Handle(s.env.Mux, func(ctx context.Context, q *Q) (*A, error) {
+		l := s.leading.Load()
+		if l == nil {
+			return nil, s.node.NotLeader()
+		}
+		return serve(l, ctx, q)
+	})
+}
+
+func (s *sequencer) status() *protocol.SequencerState {
+	raft, now := s.node.Status(), s.machine.view()
+	status := &protocol.SequencerState{
+		Leader: raft.Leader, Term: raft.Term, Recovering: raft.Recovering,
+		Halted: now.halted, Sealed: now.Sealed(), Move: now.Move(),
+	}
+	if now.Head != nil {
+		status.Head, status.Timestamp = now.Head.Signed(), now.Head.Timestamp
+	}
+	for _, cell := range s.env.Log().VotingCells() {
+		status.Voters = append(status.Voters, cell.Name)
+	}
+	return status
+}
+
+// keepTrimming drops the part of the Raft log that the voting cells hold, and with it any values
+// that have been erased since.
+func (s *sequencer) keepTrimming(ctx context.Context) error {
+	for {
+		var cut *checkpoint
+		due := func() bool { cut = s.machine.feed.trim(); return cut != nil }
+		if err := s.machine.feed.grown.Until(ctx, s.env.Host, host.Forever, due); err != nil {
+			return err
+		}
+		if err := s.node.Trim(wal.Entry{ID: cut.at, Data: wire.Append(nil, &cut.state)}); err != nil {
+			return fmt.Errorf("trimming the Raft log: %w", err)
+		}
+	}
+}

@@ -1,0 +1,99 @@
+package state
+
+import (
+	"slices"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/epoch"
+	"keyferry.example/keyferry/internal/wire"
+	"keyferry.example/keyferry/kt"
+)
+
+// End ends the open epoch. Its marks and timestamp are requests, which the state's rules bound.
+type End struct {
+	Position          kt.Position
+	Timestamp         kt.Timestamp
+	Announced, Fenced epoch.Rank
+	Leases            Leases // those that the leader wishes to grant
+}
+
+// Code implements wire.Message.
+func (m *End) Code(c *wire.Codec) {
+	wire.Uint(c, &m.Position)
+	wire.Uint(c, &m.Timestamp)
+	wire.Uint(c, &m.Announced)
+	wire.Uint(c, &m.Fenced)
+	m.Leases.Code(c)
+}
+
+func (m *End) apply(s *State) Outcome {
+	if m.Position != s.Open() || s.Pending != nil || s.Sealed() {
+		return refuse(api.Invalid, "epoch %d cannot end now", m.Position)
+	}
+	ended := &epoch.Epoch{Range: s.Bits.All(), Slices: s.open.slices, Header: epoch.Header{
+		Position:  m.Position,
+		Timestamp: max(m.Timestamp, s.Last().Timestamp),
+		Writes:    kt.Hash(s.open.digest.Sum(nil)),
+		Marks:     s.nextMarks(m),
+		Final:     s.open.final,
+	}}
+	if s.Head != nil {
+		ended.Previous = s.Head.Chain()
+	}
+	s.Leases = Leases{max(s.Leases.Idle, m.Leases.Idle), max(s.Leases.Move, m.Leases.Move)}
+	s.slideWindow()
+	s.Pending = new(ended.Header)
+	s.openNext()
+	return Outcome{Epoch: ended}
+}
+
+// nextMarks holds the marks to the plan as it is now, which the leader may not have seen.
+func (s *State) nextMarks(m *End) epoch.Marks {
+	marks := s.Last().Marks
+	marks.Successor, marks.Swept = s.Plan.Successor, slices.Min(s.Swept)
+	if s.Declared() && !s.Plan.Paused {
+		marks.Fenced = max(marks.Fenced, min(m.Fenced, marks.Announced, s.Plan.Until))
+		marks.Announced = max(marks.Announced, min(m.Announced, s.Plan.Until))
+	}
+	if s.open.final {
+		marks.Swept = epoch.EndRank
+	}
+	return marks
+}
+
+// Roots gives the pending epoch its head, from the states that the voting cells agreed on.
+type Roots struct {
+	Chain  kt.Hash
+	States []epoch.State
+}
+
+// Code implements wire.Message.
+func (m *Roots) Code(c *wire.Codec) {
+	c.Fixed(m.Chain[:])
+	wire.Slice(c, &m.States, (*epoch.State).Code)
+}
+
+func (m *Roots) apply(s *State) Outcome {
+	if s.Pending == nil || m.Chain != s.Pending.Chain() || len(m.States) != s.Bits.All().Len() {
+		return refuse(api.Invalid, "those roots are not of the epoch that awaits its head")
+	}
+	head := &epoch.Head{Header: *s.Pending, States: m.States}
+	s.Frontier.Append(kt.LogEntry{Timestamp: head.Timestamp, PrefixRoot: head.Top().Root()})
+	head.Root = s.Frontier.Root()
+	s.Head, s.Pending, s.roots = head, nil, shift(s.roots, head.Root, rememberedRoots)
+	return Outcome{Head: head}
+}
+
+// Halt stops the log for good.
+type Halt struct{ Reason string }
+
+// Code implements wire.Message.
+func (m *Halt) Code(c *wire.Codec) {
+	wire.String(c, &m.Reason)
+	c.Require(m.Reason != "")
+}
+
+func (m *Halt) apply(s *State) Outcome {
+	s.Halted = m.Reason
+	return Outcome{}
+}

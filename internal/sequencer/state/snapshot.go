@@ -1,0 +1,62 @@
+package state
+
+import (
+	"math/bits"
+
+	"keyferry.example/keyferry/internal/epoch"
+	"keyferry.example/keyferry/internal/wire"
+	"keyferry.example/keyferry/kt"
+)
+
+// Code implements wire.Message.
+func (s *Snapshot) Code(c *wire.Codec) {
+	codeHash(&s.Log, c)
+	wire.Uint(c, &s.Bits)
+	codeOptional(c, &s.Head, (*epoch.Head).Code)
+	codeOptional(c, &s.Pending, (*epoch.Header).Code)
+	wire.Uint(c, &s.Frontier.Size)
+	wire.Slice(c, &s.Frontier.Heads, codeHash)
+	(*Steer)(&s.Plan).Code(c)
+	wire.Slice(c, &s.Swept, func(r *epoch.Rank, c *wire.Codec) { wire.Uint(c, r) })
+	s.Leases.Code(c)
+	wire.Slice(c, &s.roots, codeHash)
+	wire.Slice(c, &s.written, func(labels *[]epoch.LabelHash, c *wire.Codec) {
+		wire.Slice(c, labels, func(label *epoch.LabelHash, c *wire.Codec) { c.Fixed(label[:]) })
+	})
+	c.Require(!c.Reading() || s.Coherent())
+}
+
+// Coherent reports whether the snapshot's parts describe one log.
+func (s *Snapshot) Coherent() bool {
+	size, partitions := s.Frontier.Size, s.Bits.All().Len()
+	switch {
+	case s.Bits > epoch.MaxBits, len(s.Swept) != partitions,
+		len(s.Frontier.Heads) != bits.OnesCount64(uint64(size)),
+		len(s.written) > window, kt.Position(len(s.written)) > s.Open(),
+		s.Pending != nil && s.Pending.Position != kt.Position(size):
+		return false
+	case s.Head == nil:
+		return size == 0
+	default:
+		return s.Head.Size() == size && s.Head.Root == s.Frontier.Root() && len(s.Head.States) == partitions
+	}
+}
+
+// Code implements wire.Message.
+func (l *Leases) Code(c *wire.Codec) {
+	wire.Uint(c, &l.Idle)
+	wire.Uint(c, &l.Move)
+}
+
+func codeHash(h *kt.Hash, c *wire.Codec) { c.Fixed(h[:]) }
+
+func codeOptional[T any](c *wire.Codec, v **T, code func(*T, *wire.Codec)) {
+	present := *v != nil
+	if c.Bool(&present); !present {
+		return
+	}
+	if c.Reading() {
+		*v = new(T)
+	}
+	code(*v, c)
+}

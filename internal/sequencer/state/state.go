@@ -1,0 +1,141 @@
+// Package state is what the sequencers replicate: which writes are admitted, the epochs that they
+// form, the heads that commit to them, and the marks of a move. It reads no clock and does no I/O,
+// so every sequencer that applies the same commands computes the same heads.
+package state
+
+import (
+	"crypto/sha256"
+	"hash"
+	"slices"
+	"time"
+
+	"keyferry.example/keyferry/internal/epoch"
+	"keyferry.example/keyferry/internal/protocol"
+	"keyferry.example/keyferry/kt"
+)
+
+const (
+	// window is how many ended epochs a write's check may be behind the open one.
+	window = 16
+	// rememberedRoots is how many of the latest sizes Judge can rule on.
+	rememberedRoots = 64
+)
+
+// Snapshot is the state at an instant when the open epoch is empty.
+// Nothing that it refers to is changed in place, so a copy stays as it was.
+type Snapshot struct {
+	Log  kt.Hash // of the configuration
+	Bits epoch.Bits
+
+	Head     *epoch.Head   // the latest, or nil
+	Pending  *epoch.Header // of the epoch that has ended and awaits its head, or nil
+	Frontier kt.LogFrontier
+
+	Plan   protocol.Plan
+	Swept  []epoch.Rank // by partition
+	Leases Leases       // the longest that any leader may have granted
+
+	roots   []kt.Hash           // of the latest sizes, the last being Frontier's
+	written [][]epoch.LabelHash // by the latest ended epochs, oldest first
+}
+
+// Leases are the durations of a lease before and after a move is declared.
+type Leases struct{ Idle, Move time.Duration }
+
+// State is a log's replicated state. It changes only through Apply.
+type State struct {
+	Snapshot
+	// Halted is why the log has stopped for good, or empty.
+	Halted string
+
+	open      openEpoch
+	lastWrite map[epoch.LabelHash]kt.Position // for the labels in written and in the open epoch
+}
+
+// openEpoch collects the writes admitted since the last epoch ended.
+type openEpoch struct {
+	slices  []epoch.Slice
+	written []epoch.LabelHash
+	digest  hash.Hash
+	final   bool
+}
+
+// Genesis returns the state of a log that continues from head, which is nil for an empty one.
+func Genesis(log kt.Hash, bits epoch.Bits, head *epoch.Head, frontier kt.LogFrontier) *Snapshot {
+	s := &Snapshot{Log: log, Bits: bits, Head: head, Frontier: frontier, Swept: make([]epoch.Rank, bits.All().Len())}
+	if head != nil {
+		s.roots = []kt.Hash{head.Root}
+	}
+	return s
+}
+
+// Restore returns the state that a snapshot was taken of.
+func Restore(snapshot *Snapshot) *State {
+	s := &State{Snapshot: *snapshot, lastWrite: map[epoch.LabelHash]kt.Position{}}
+	for i, labels := range s.written {
+		for _, label := range labels {
+			s.lastWrite[label] = s.windowStart() + kt.Position(i)
+		}
+	}
+	s.openNext()
+	return s
+}
+
+func (s *State) openNext() {
+	s.open = openEpoch{slices: make([]epoch.Slice, s.Bits.All().Len()), digest: sha256.New()}
+}
+
+// Last returns the header of the last epoch that ended, which is all zero if none has.
+func (s *Snapshot) Last() *epoch.Header {
+	switch {
+	case s.Pending != nil:
+		return s.Pending
+	case s.Head != nil:
+		return &s.Head.Header
+	default:
+		return &epoch.Header{}
+	}
+}
+
+// Cursor returns the end of the feed.
+func (s *Snapshot) Cursor() epoch.Cursor {
+	if s.Pending != nil {
+		return epoch.Cursor{Epochs: s.Frontier.Size + 1, Heads: s.Frontier.Size}
+	}
+	return epoch.Cursor{Epochs: s.Frontier.Size, Heads: s.Frontier.Size}
+}
+
+// Open returns the position of the epoch that admits writes.
+func (s *Snapshot) Open() kt.Position { return kt.Position(s.Cursor().Epochs) }
+
+// Sealed reports whether the log has its final head.
+func (s *Snapshot) Sealed() bool { return s.Head != nil && s.Head.Final }
+
+// Declared reports whether a move has been declared.
+func (s *Snapshot) Declared() bool { return s.Plan.Successor != kt.Hash{} }
+
+// Move returns the state of the move as of the latest head.
+func (s *Snapshot) Move() protocol.Move {
+	move := protocol.Move{Plan: s.Plan, Size: s.Frontier.Size, Swept: s.Swept}
+	if s.Head != nil {
+		move.Marks, move.Census = s.Head.Marks, s.Head.Census()
+	}
+	return move
+}
+
+// Judge reports whether the log lacks or contradicts a head. It cannot rule on an old one.
+func (s *Snapshot) Judge(head kt.SignedRoot) (foreign, ruled bool) {
+	if head.Size > s.Frontier.Size {
+		return true, true
+	}
+	age := uint64(s.Frontier.Size - head.Size)
+	if age >= uint64(len(s.roots)) {
+		return false, false
+	}
+	return s.roots[len(s.roots)-1-int(age)] != head.Root, true
+}
+
+// shift returns a copy of the last limit elements of list followed by next.
+func shift[T any](list []T, next T, limit int) []T {
+	return append(slices.Clip(list[max(len(list)+1-limit, 0):]), next)
+}

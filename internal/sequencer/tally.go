@@ -1,0 +1,94 @@
+package sequencer
+
+import (
+	"context"
+	"sync"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/epoch"
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/protocol"
+	"keyferry.example/keyferry/internal/rpc"
+	"keyferry.example/keyferry/kt"
+)
+
+// tally holds the cells' votes on the epoch that awaits its head.
+type tally struct {
+	cast host.Signal
+
+	mu       sync.Mutex
+	position kt.Position
+	chain    kt.Hash
+	cells    map[string][]*epoch.State // by partition; nil where the cell has not voted
+}
+
+// add records a ballot on the epoch at a position. A cell's later vote replaces its earlier one.
+func (t *tally) add(position kt.Position, b *protocol.Ballot, partitions int) {
+	defer t.cast.Fire()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if position < t.position {
+		return
+	}
+	if t.chain != b.Chain {
+		t.position, t.chain, t.cells = position, b.Chain, map[string][]*epoch.State{}
+	}
+	if t.cells[b.Cell] == nil {
+		t.cells[b.Cell] = make([]*epoch.State, partitions)
+	}
+	for i := range b.States {
+		t.cells[b.Cell][int(b.Range.First)+i] = &b.States[i]
+	}
+}
+
+// agreed returns every partition's state, or nil unless a majority of the voting cells agree on each.
+func (t *tally) agreed(chain kt.Hash, log *layout.Log) []epoch.State {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	var votes [][]*epoch.State
+	voters := log.VotingCells()
+	for _, cell := range voters {
+		if cast := t.cells[cell.Name]; cast != nil && t.chain == chain {
+			votes = append(votes, cast)
+		}
+	}
+	var states []epoch.State
+	for p := range log.PartitionBits.All().End {
+		state := majority(votes, p, len(voters))
+		if state == nil {
+			return nil
+		}
+		states = append(states, *state)
+	}
+	return states
+}
+
+func majority(votes [][]*epoch.State, p epoch.Partition, voters int) *epoch.State {
+	for i, cell := range votes {
+		count := 0
+		for _, other := range votes[i:] {
+			if cell[p] != nil && other[p] != nil && *cell[p] == *other[p] {
+				count++
+			}
+		}
+		if 2*count > voters {
+			return cell[p]
+		}
+	}
+	return nil
+}
+
+func (l *leader) vote(ctx context.Context, b *protocol.Ballot) (*rpc.None, error) {
+	log := l.env.Log()
+	if cell := log.Cell(b.Cell); cell == nil || cell.Upstream != "" || !log.PartitionBits.All().Covers(b.Range) {
+		return nil, api.Errorf(api.Invalid, "cell %q has no vote on those partitions in this sequencer's layout", b.Cell)
+	}
+	// A follower may have applied the epoch, and served it, a moment before the leader.
+	var now *view
+	known := func() bool { now = l.machine.view(); return now.Last().Chain() == b.Chain }
+	if l.machine.feed.grown.Until(ctx, l.env.Host, retryPause, known) == nil && now.Pending != nil {
+		l.tally.add(now.Pending.Position, b, log.PartitionBits.All().Len())
+	}
+	return &rpc.None{}, now.refusal()
+}

@@ -1,0 +1,73 @@
+package witness
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/protocol"
+	"keyferry.example/keyferry/internal/role"
+	"keyferry.example/keyferry/internal/rpc"
+	"keyferry.example/keyferry/kt"
+)
+
+const callLimit = 500 * time.Millisecond
+
+// Auditor checks signed heads against what a log's replicas show, asking each of them in turn.
+// It believes nothing that they say without a signature and a proof.
+type Auditor struct {
+	env      *role.Env
+	verifier *kt.Verifier
+	turn     atomic.Uint64
+}
+
+// NewAuditor returns an auditor of the node's own log.
+func NewAuditor(env *role.Env, config *kt.Configuration) (*Auditor, error) {
+	verifier, err := kt.NewVerifier(config, nil)
+	return &Auditor{env: env, verifier: verifier}, err
+}
+
+// Follow returns one replica's latest head if that extends held, or else held and the evidence
+// of a fork. If the size of held is zero, any signed head will do.
+func (a *Auditor) Follow(ctx context.Context, held kt.SignedRoot) (protocol.WitnessState, error) {
+	replicas := a.env.Log().Replicas()
+	replica := replicas[a.turn.Add(1)%uint64(len(replicas))].Name
+	if held.Size == 0 {
+		return a.firstHead(ctx, replica)
+	}
+	request := api.Request{Op: api.OpConsistency, Body: kt.ConsistencyRequest{Size: held.Size}.Encode()}
+	answer, err := protocol.Ask.Call(ctx, a.env.Net, replica, &protocol.Question{Request: request}, callLimit)
+	if err != nil {
+		return protocol.WitnessState{}, err
+	}
+	view, err := a.check(held, answer.Body)
+	switch {
+	case errors.Is(err, kt.ErrFork):
+		return protocol.WitnessState{Head: held, Fork: answer.Body}, nil
+	case err != nil:
+		return protocol.WitnessState{}, fmt.Errorf("the answer of %s: %w", replica, err)
+	default:
+		return protocol.WitnessState{Head: view.Head()}, nil
+	}
+}
+
+func (a *Auditor) firstHead(ctx context.Context, replica string) (protocol.WitnessState, error) {
+	state, err := protocol.ReplicaStatus.Call(ctx, a.env.Net, replica, &rpc.None{}, callLimit)
+	if err != nil || state.Head.Size == 0 {
+		return protocol.WitnessState{}, err
+	}
+	return protocol.WitnessState{Head: state.Head}, a.verifier.Config().VerifyHead(state.Head)
+}
+
+// Forked reports whether state proves that the log has signed two heads that do not agree.
+func (a *Auditor) Forked(state *protocol.WitnessState) bool {
+	_, err := a.check(state.Head, state.Fork)
+	return errors.Is(err, kt.ErrFork)
+}
+
+func (a *Auditor) check(held kt.SignedRoot, proof []byte) (*kt.View, error) {
+	return a.verifier.Consistency(kt.Basis{AnyAge: true}, held, proof)
+}
