@@ -110,6 +110,17 @@ func (c Cohort) Finished() bool { return c.Closed == c.Devices }
 // Settled reports whether retirement need not wait for the cohort.
 func (c Cohort) Settled() bool { return c.Finished() || c.Exception != "" }
 
+// State says in words where the cohort stands.
+func (c Cohort) State() string {
+	switch {
+	case c.Finished():
+		return "finished"
+	case c.Exception != "":
+		return "excepted: " + c.Exception
+	}
+	return "waiting"
+}
+
 // Rows selects a cohort's rows from First on.
 type Rows struct {
 	CohortID

@@ -145,9 +145,8 @@ func (o Operator) tryToProve(ctx context.Context, in *layout.Log, question *prot
 	return responses, err
 }
 
-// configs returns the configuration of every log.
-func (o Operator) configs() (configs []*kt.Configuration, err error) {
-	for _, log := range o.Layout().Logs {
+func configurations(cluster *layout.Cluster) (configs []*kt.Configuration, err error) {
+	for _, log := range cluster.Logs {
 		config, err := kt.ParseConfiguration(log.Configuration)
 		if err != nil {
 			return nil, err

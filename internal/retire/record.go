@@ -105,7 +105,7 @@ func (d *dossier) proofs(ctx context.Context) ([]byte, error) {
 		}
 		proofs.Seals = append(proofs.Seals, seal...)
 	}
-	configs, err := d.configs()
+	configs, err := configurations(d.Layout())
 	if err == nil {
 		_, err = receipt.VerifyRecorded(d.records[chain.TopicReceipt], proofs.Encode(), configs)
 	}

@@ -1,0 +1,106 @@
+package client
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"slices"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/kt/chain"
+	"keyferry.example/keyferry/kt/receipt"
+)
+
+// ErrNoReceipt reports that no log of the chain has a recorded receipt yet.
+var ErrNoReceipt = errors.New("no retirement receipt is recorded yet")
+
+// Attest tells the registrar of each log whose history this device has closed, so that the log's
+// retirement need not wait for it, and returns how many statements count. Call it after a Monitor
+// that closes a log, until it succeeds. Repeating it is harmless.
+//
+// The key is the one that the device is enrolled with. For a log in whose cohorts it is not,
+// the error has the code api.Forbidden.
+func (c *Client) Attest(ctx context.Context, key ed25519.PrivateKey) (counted int, err error) {
+	for _, l := range c.Logs() {
+		if l.History != HistoryClosed {
+			continue
+		}
+		if _, refusal := c.askRegistrar(ctx, l.Log, api.OpStatement, receipt.Sign(key, l.Log.ID, l.SignedRoot).Encode()); refusal == nil {
+			counted++
+		} else if err == nil || api.Is(err, api.Forbidden) { // one that is worth repeating matters more
+			err = refusal
+		}
+	}
+	return counted, err
+}
+
+// Standing returns how each recorded receipt counted a device. The receipts are read from the
+// directory, and the registrar's answer is checked against them. No standings mean that the device
+// was not shown to be in any cohort. A false answer is a receipt.ErrInvalid.
+func (c *Client) Standing(ctx context.Context, device receipt.DeviceKey) (standings []receipt.Standing, err error) {
+	err = ErrNoReceipt
+	for i := 0; i < len(c.Logs()); i++ { // reading a record may find later logs
+		r, readErr := c.receipt(ctx, i)
+		if readErr != nil {
+			return nil, readErr
+		} else if r == nil {
+			continue
+		}
+		var more []receipt.Standing
+		if more, err = c.standingIn(ctx, c.Logs()[i].Log, r, device); err != nil {
+			return nil, err
+		}
+		standings = append(standings, more...)
+	}
+	return standings, err
+}
+
+// receipt returns a log's verified receipt, or nil if it has none.
+func (c *Client) receipt(ctx context.Context, log int) (*receipt.Receipt, error) {
+	id := c.Logs()[log].Log.ID
+	recorded, err := c.Record(ctx, chain.TopicReceipt, id)
+	if err != nil || !recorded.Found {
+		return nil, err
+	}
+	frozen, err := c.Record(ctx, chain.TopicEnrolment, id)
+	if err != nil {
+		return nil, err
+	}
+	r, err := receipt.Parse(recorded.Value)
+	if err == nil && r.Log != id {
+		err = errors.New("it is about another log")
+	} else if err == nil {
+		err = r.Settles(frozen.Value, c.Logs()[log].SignedRoot)
+	}
+	if err != nil {
+		return nil, recorded.Log.lied(LieMalformed, nil, fmt.Sprint("a retirement receipt: ", err))
+	}
+	return r, nil
+}
+
+func (c *Client) standingIn(ctx context.Context, log Log, r *receipt.Receipt, device receipt.DeviceKey) ([]receipt.Standing, error) {
+	answer, err := c.askRegistrar(ctx, log, api.OpStanding, receipt.Inquiry{Log: log.ID, Device: device}.Encode())
+	if err != nil {
+		return nil, err
+	}
+	return r.Standing(device, answer)
+}
+
+// askRegistrar is as patient as catching up is, and backs off in the same way.
+func (c *Client) askRegistrar(ctx context.Context, about Log, op api.Op, body []byte) ([]byte, error) {
+	if c.options.Registrar == "" {
+		return nil, errors.New("client: Options.Registrar is not set")
+	}
+	token, err := c.token(ctx, nil)
+	if err != nil {
+		return nil, err
+	}
+	d := c.newDelivery(&endpoint{Log: about}, effortCatchUp, nil)
+	d.replicas = slices.Values([]string{c.options.Registrar})
+	reply, err := d.send(ctx, &api.Request{Op: op, Body: body, Token: token})
+	if err != nil {
+		return nil, fmt.Errorf("the registrar: %w", err)
+	}
+	return reply.Body, nil
+}

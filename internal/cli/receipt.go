@@ -1,0 +1,131 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"keyferry.example/keyferry/internal/deploy"
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/protocol"
+	"keyferry.example/keyferry/kt"
+	"keyferry.example/keyferry/kt/receipt"
+)
+
+func (a *app) receiptDir(log string) string { return filepath.Join(a.dir, "receipts", log) }
+
+func (a *app) receiptCommand() *cobra.Command {
+	record := a.retiring(&cobra.Command{
+		Use: "record --dir D", Short: "Check every statement, record the receipt in the new log, and write its evidence", Args: cobra.NoArgs,
+		Long: `Check every statement, record the receipt in the new log, and write it to a folder with its evidence.
+
+It is refused while a cohort is neither finished nor excepted. A log has one receipt, so running
+this again only writes the folder anew.`,
+	}, a.record)
+	record.Flags().String("out", "", "the `folder` for the receipt and its evidence (default D/receipts/LOG)")
+	cmd := &cobra.Command{Use: "receipt", Short: "Record or verify the receipt that lets the old log retire"}
+	cmd.AddCommand(record, a.verifyCommand())
+	return cmd
+}
+
+func (a *app) record(ctx context.Context, r retirement) error {
+	out := cmp.Or(r.flag("out"), a.receiptDir(r.log))
+	recorded, err := r.Record(ctx, r.log, out)
+	if r.done(); err != nil {
+		return err
+	}
+	j, text := describeReceipt(recorded, out)
+	return a.print(j, "%sThe receipt is recorded. Anyone can verify it with the folder %s.", text, out)
+}
+
+type receiptJSON struct {
+	Folder   string            `json:"folder"`
+	Log      string            `json:"log_hash"`
+	TreeSize kt.Size           `json:"tree_size"` // of the final head
+	Root     string            `json:"root"`
+	Cohorts  []protocol.Cohort `json:"cohorts"` // an excepted one proves no statement
+	Verified bool              `json:"verified"`
+}
+
+func describeReceipt(r *receipt.Receipt, folder string) (receiptJSON, string) {
+	j := receiptJSON{Folder: folder, Log: fmt.Sprintf("%x", r.Log), TreeSize: r.Final.Size, Root: fmt.Sprintf("%x", r.Final.Root), Verified: true}
+	for i, c := range r.Cohorts {
+		listed := protocol.Cohort{Name: c.Name, Devices: c.Devices, Closed: c.Devices, Roster: c.Roster[:]}
+		if exception := r.Outcomes[i].Exception; exception != nil {
+			listed.Closed, listed.Exception = 0, exception.Reason
+		}
+		j.Cohorts = append(j.Cohorts, listed)
+	}
+	text := new(strings.Builder)
+	fmt.Fprintf(text, "Log %s\nended at size %d with root %s.\n\n", j.Log, j.TreeSize, j.Root)
+	writeCohorts(text, j.Cohorts)
+	return j, text.String()
+}
+
+func (a *app) verifyCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "verify {--dir D [FOLDER] | --public FILE FOLDER}", Short: "Verify a receipt offline", Args: cobra.MaximumNArgs(1),
+		Long: `Verify, with no network, that a log was sealed, that its successor recorded this receipt and the
+same frozen list of cohorts, and every roster, statement and exception.
+
+Only the logs' configurations are trusted. They come from ` + deploy.PublicFile + `, the file that a messenger
+builds into its app. A receipt that does not verify gives exit code 4.`,
+	}
+	cmd.Flags().StringVar(&a.dir, "dir", "", "the operator's `folder`; FOLDER then defaults to D/receipts/LOG")
+	log := cmd.Flags().String("log", "", "that LOG (default the one before the newest)")
+	path := cmd.Flags().String("public", "", "the `file` with the logs' configurations (default D/"+deploy.PublicFile+")")
+	cmd.RunE = func(_ *cobra.Command, args []string) error {
+		if a.dir == "" && (*path == "" || len(args) == 0) {
+			return usagef("give either --dir, or --public and the receipt's folder")
+		}
+		public, err := deploy.ReadPublic(cmp.Or(*path, filepath.Join(a.dir, deploy.PublicFile)))
+		if err != nil {
+			return err
+		}
+		var configs []*kt.Configuration
+		for _, l := range public.Logs {
+			config, err := kt.ParseConfiguration(l.Configuration)
+			if err != nil {
+				return fmt.Errorf("the configuration of log %q: %w", l.Name, err)
+			}
+			configs = append(configs, config)
+		}
+		if len(configs) < 2 {
+			return errors.New("a receipt needs the configurations of the retiring log and of its successor")
+		}
+		return a.verify(cmp.Or(strings.Join(args, ""), a.receiptDir(cmp.Or(*log, public.Logs[len(configs)-2].Name))), configs)
+	}
+	return cmd
+}
+
+func (a *app) verify(folder string, configs []*kt.Configuration) error {
+	m := a.progress("checking statements")
+	recorded, err := receipt.Verify(os.DirFS(folder), configs, m.Set)
+	switch m.Done(); {
+	case errors.Is(err, receipt.ErrInvalid):
+		return misbehaviour{fmt.Errorf("%s: %w", folder, err)}
+	case errors.Is(err, fs.ErrNotExist):
+		return fmt.Errorf("%s is not a whole folder from `keyferry receipt record`: %w", folder, err)
+	case err != nil:
+		return fmt.Errorf("%s: %w", folder, err)
+	}
+	j, text := describeReceipt(recorded.Receipt, folder)
+	return a.print(j, "%sThe receipt verifies. It is recorded in log %x at size %d.", text, recorded.In, recorded.Head.Size)
+}
+
+// logNamed returns the name of the log with the given hash, or else the hash.
+func logNamed(cluster *layout.Cluster, id kt.Hash) string {
+	for _, log := range cluster.Logs {
+		if log.ID() == id {
+			return log.Name
+		}
+	}
+	return fmt.Sprintf("%x", id)
+}

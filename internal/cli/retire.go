@@ -1,0 +1,85 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"keyferry.example/keyferry/internal/deploy"
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/retire"
+)
+
+// retirement is what a command about a log's retirement works with.
+type retirement struct {
+	retire.Operator
+	*steps
+	cmd  *cobra.Command
+	log  string
+	args []string
+}
+
+func (r retirement) flag(name string) string { return r.cmd.Flag(name).Value.String() }
+
+// retiring completes a command about the log that --log names.
+func (a *app) retiring(cmd *cobra.Command, run func(context.Context, retirement) error) *cobra.Command {
+	name := cmd.Flags().String("log", "", "the log that is to retire (default the one before the newest)")
+	cmd.RunE = a.withFolder(func(ctx context.Context, f *deploy.Folder, args []string) error {
+		log, err := moving(f, *name)
+		if err != nil {
+			return err
+		}
+		key, err := f.OperatorKey()
+		if err != nil {
+			return err
+		}
+		shown := &steps{app: a}
+		defer shown.done()
+		o := retire.Operator{Host: host.OS{}, Net: f.Net(), Layout: f.Layout, Key: key, Progress: shown.set}
+		return run(ctx, retirement{o, shown, cmd, log.Name, args})
+	})
+	return a.dirFlag(cmd)
+}
+
+// steps shows the progress of one step after another.
+type steps struct {
+	app   *app
+	meter *meter
+}
+
+func (s *steps) set(step string, done, total uint64) {
+	if s.meter == nil || s.meter.title != step {
+		s.done()
+		s.meter = s.app.progress(step)
+	}
+	s.meter.Set(done, total)
+}
+
+func (s *steps) done() {
+	if s.meter != nil {
+		s.meter.Done()
+	}
+}
+
+func (a *app) retireCommand() *cobra.Command {
+	cmd := a.retiring(&cobra.Command{
+		Use: "retire --dir D", Short: "Check the receipt, and export the old log's static archive", Args: cobra.NoArgs,
+		Long: `Check the recorded receipt against the frozen list of cohorts, and export the old log's archive.
+
+Without a receipt it is refused, and names each cohort that is neither finished nor excepted.
+It stops no node and deletes nothing. Publish the archive on any file server, then stop the
+log's nodes: a phone that returns later proves its head from the archive and finds the new log.`,
+	}, func(ctx context.Context, r retirement) error {
+		out := cmp.Or(r.flag("out"), filepath.Join(a.dir, archiveDir))
+		err := r.Retire(ctx, r.log, out)
+		if r.done(); err != nil {
+			return err
+		}
+		return a.print(map[string]any{"log": r.log, "retired": true, "archive": out},
+			"The %s log is retired, and its archive is in %s.\nPublish that folder, and then stop the log's nodes. Nothing was deleted.", r.log, out)
+	})
+	cmd.Flags().String("out", "", "the `folder` for the archive (default D/"+archiveDir+")")
+	return cmd
+}
