@@ -11,6 +11,8 @@ const window = 10
 // Report is the result of a run. Its top level covers the whole run, faults included.
 type Report struct {
 	Setup
+	// Error says why the run ended early, if it did.
+	Error         string   `json:"error,omitempty"`
 	ShardsMerged  int      `json:"shards_merged"`
 	Violations    uint64   `json:"violations"`
 	Examples      []string `json:"violation_examples,omitempty"`

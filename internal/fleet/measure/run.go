@@ -102,7 +102,7 @@ func (r *Run) second(i int) *Second {
 }
 
 func (r *Run) describe(examples ...string) {
-	r.Examples = append(r.Examples, examples[:min(len(examples), maxExamples-len(r.Examples))]...)
+	r.Examples = append(r.Examples, examples[:min(len(examples), max(maxExamples-len(r.Examples), 0))]...)
 }
 
 func (r *Run) miss(cause string, n uint64) {

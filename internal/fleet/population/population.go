@@ -5,6 +5,7 @@ package population
 import (
 	"encoding/binary"
 	"encoding/hex"
+	"errors"
 	"math"
 	"strconv"
 
@@ -33,6 +34,14 @@ type Population struct {
 // New returns the population at a fraction of the customer's size. It has at least one account.
 func New(seed uint64, scale float64) Population {
 	return Population{Seed: seed, Accounts: max(1, Account(math.Round(scale*FullAccounts)))}
+}
+
+// CheckScale refuses a scale that New cannot take.
+func CheckScale(scale float64) error {
+	if !(0 < scale && scale <= 100) {
+		return errors.New("the scale must be above 0 and at most 100")
+	}
+	return nil
 }
 
 // Label returns an account's label: 32 hexadecimal digits, as an account's UUID would be.

@@ -1,0 +1,105 @@
+package load
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"keyferry.example/keyferry/client"
+	"keyferry.example/keyferry/internal/epoch"
+	"keyferry.example/keyferry/internal/fleet/measure"
+	"keyferry.example/keyferry/internal/fleet/phone"
+	"keyferry.example/keyferry/internal/fleet/population"
+)
+
+// Config describes one shard of the load.
+type Config struct {
+	Mix
+	Shard
+	People   population.Population
+	Seed     uint64 // of the schedule
+	Observer *phone.Observer
+	// Template is the client that every phone starts as a clone of.
+	Template *client.Client
+	// Rank and Marks say where a label stands in the move.
+	Rank  func(label []byte) epoch.Rank
+	Marks func() epoch.Marks
+}
+
+// Load is one shard's traffic.
+type Load struct {
+	Config
+	readers []phone.Phone
+	popular population.Zipf
+	writers
+	lastSaved atomic.Uint64 // an account
+}
+
+// readerRest is the average time between one phone's lookups. It is many epochs, so that nearly
+// every answer must prove a newer head than the phone holds.
+const readerRest = 10 * time.Second
+
+// New prepares the phones.
+func New(c Config) *Load {
+	l := &Load{Config: c, popular: population.NewZipf(c.People.Accounts, c.Skew)}
+	l.readers = make([]phone.Phone, min(int(l.share(c.Lookups)*readerRest.Seconds()), 50_000)+1)
+	for i := range l.readers {
+		l.readers[i] = phone.Phone{Name: fmt.Sprintf("r%d.%d", c.Index, i), Client: c.Template.Clone()}
+	}
+	l.prepareWriters()
+	c.Observer.Ledger.Prior = l.prior
+	return l
+}
+
+func (l *Load) share(rate float64) float64 { return rate / float64(l.Count) }
+
+// Run schedules operations from the recorder's start until stop ends, then waits for those in
+// flight. Only ctx interrupts them.
+func (l *Load) Run(ctx, stop context.Context) {
+	var streams sync.WaitGroup
+	start := func(kind measure.Kind, rate float64, inFlight int, draw func(context.Context, *rand.Rand) job) {
+		s := stream{
+			rate: l.share(rate), inFlight: inFlight,
+			draw: func(r *rand.Rand) job { return draw(ctx, r) },
+			drop: func(scheduled time.Time) { l.Observer.Drop(kind, scheduled) },
+		}
+		random := rand.New(rand.NewPCG(l.Seed, uint64(l.Index)<<8|uint64(kind)))
+		streams.Go(func() { s.run(stop, l.Observer.Record.Start, random) })
+	}
+	start(measure.Lookup, l.Lookups, 2048, l.lookup)
+	start(measure.Sync, l.Syncs, 32, l.sync)
+	start(measure.Update, l.Updates, 32_768, l.update)
+	streams.Wait()
+}
+
+func (l *Load) reader(r *rand.Rand) phone.Phone { return l.readers[r.IntN(len(l.readers))] }
+
+func (l *Load) lookup(ctx context.Context, r *rand.Rand) job {
+	p, account := l.reader(r), l.popular.At(r.Float64())
+	if u := r.Float64(); u < absentShare {
+		account = stranger(r)
+	} else if u < absentShare+freshShare {
+		account = population.Account(l.lastSaved.Load())
+	}
+	return func(scheduled time.Time) { l.Observer.Lookup(ctx, p, l.People.Label(account), scheduled) }
+}
+
+func (l *Load) sync(ctx context.Context, r *rand.Rand) job {
+	p, labels := l.reader(r), make([][]byte, syncLabels)
+	for i := range labels {
+		account := stranger(r)
+		if r.Float64() >= syncAbsentShare {
+			account = population.Account(r.Uint64N(uint64(l.People.Accounts)))
+		}
+		labels[i] = l.People.Label(account)
+	}
+	return func(scheduled time.Time) { l.Observer.Sync(ctx, p, labels, scheduled) }
+}
+
+// strangers is the first of the accounts that nobody ever signs up for.
+const strangers population.Account = 1 << 63
+
+func stranger(r *rand.Rand) population.Account { return strangers | population.Account(r.Uint64()) }

@@ -1,0 +1,119 @@
+package load
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sort"
+	"sync"
+	"time"
+
+	"keyferry.example/keyferry/internal/epoch"
+	"keyferry.example/keyferry/internal/fleet/phone"
+	"keyferry.example/keyferry/internal/fleet/population"
+)
+
+// writers is the state of the updates. But for busy, only their stream touches it while it runs.
+type writers struct {
+	// own is how many of the shard's accounts there were at the start, and next the number of the
+	// next one to sign up.
+	own, next population.Account
+	active    population.Zipf
+	byRank    []ranked // with Mix.Aim
+	written   map[population.Account]bool
+	// busy has the accounts with an update in flight. A label takes one update an epoch,
+	// which a Zipf law alone would ask of the busiest many times over.
+	busy sync.Map
+	// recent keeps some devices, so that the busier accounts' come back to what the others did.
+	recent  [1 << 12]device
+	devices int
+}
+
+type ranked struct {
+	rank    epoch.Rank
+	account population.Account
+}
+
+type device struct {
+	phone.Phone
+	id population.Account // devicesPerAccount times the account, plus its own number
+}
+
+func (l *Load) prepareWriters() {
+	l.own = l.below(l.People.Accounts)
+	l.next, l.active, l.written = l.own, population.NewZipf(l.own, l.Skew), map[population.Account]bool{}
+	if !l.Aim {
+		return
+	}
+	for n := range l.own {
+		l.byRank = append(l.byRank, ranked{l.Rank(l.People.Label(l.nth(n))), l.nth(n)})
+	}
+	slices.SortFunc(l.byRank, func(a, b ranked) int { return cmp.Compare(a.rank, b.rank) })
+}
+
+func (l *Load) update(ctx context.Context, r *rand.Rand) job {
+	account, first := l.claim(r), r.IntN(devicesPerAccount)
+	l.written[account] = true
+	phones := []phone.Phone{l.device(r, account, first)}
+	if r.Float64() < raceShare {
+		phones = append(phones, l.device(r, account, (first+1)%devicesPerAccount))
+	}
+	return func(scheduled time.Time) {
+		save := func(i int) {
+			value := l.People.Value(account, population.SerialAt(scheduled)+population.Serial(i))
+			l.Observer.Update(ctx, phones[i], l.People.Label(account), value, scheduled)
+		}
+		l.busy.Store(account, true)
+		defer l.busy.Delete(account)
+		var rival sync.WaitGroup
+		if len(phones) > 1 {
+			rival.Go(func() { save(1) })
+		}
+		save(0)
+		rival.Wait()
+		l.lastSaved.Store(uint64(account))
+	}
+}
+
+// claim chooses the account to update. If it draws only busy ones, a new account signs up.
+func (l *Load) claim(r *rand.Rand) population.Account {
+	if l.own > 0 && r.Float64() >= signUpShare {
+		for range 16 {
+			account := l.existing(r)
+			if _, busy := l.busy.Load(account); !busy {
+				return account
+			}
+		}
+	}
+	l.next++
+	return l.nth(l.next - 1)
+}
+
+// aimAhead is how many seconds' updates the labels beyond the fence can take, one each.
+const aimAhead = 3
+
+func (l *Load) existing(r *rand.Rand) population.Account {
+	if !l.Aim {
+		return l.nth(l.active.At(r.Float64()))
+	}
+	index := func(mark epoch.Rank) int {
+		return sort.Search(len(l.byRank), func(i int) bool { return l.byRank[i].rank >= mark })
+	}
+	marks, ahead := l.Marks(), int(aimAhead*l.share(l.Updates))+1
+	to := min(index(marks.Fenced)+ahead, len(l.byRank))
+	from := max(min(index(marks.Swept), to-ahead), 0)
+	return l.byRank[from+r.IntN(to-from)].account
+}
+
+// device returns one of an account's devices: as it was left, or else newly set up.
+func (l *Load) device(r *rand.Rand, account population.Account, number int) phone.Phone {
+	id := account/population.Account(l.Count)*devicesPerAccount + population.Account(number)
+	d := &l.recent[id%population.Account(len(l.recent))]
+	if d.Client == nil || d.id != id {
+		l.devices++
+		*d = device{phone.Phone{Name: fmt.Sprintf("w%d.%d", l.Index, l.devices), Client: l.reader(r).Clone()}, id}
+	}
+	return d.Phone
+}
