@@ -45,7 +45,7 @@ func (p *Preparer) Prepare(d Draft, stored Stored) epoch.Write {
 	if len(d.Values) == 0 {
 		return w
 	}
-	if missing := missingSteps(d, stored); len(missing) > 0 {
+	if missing := kt.AppendNewSteps(nil, int(d.First), len(d.Values)); len(missing) > 0 {
 		w.Steps = p.VRF.Steps(d.Label, missing)
 	}
 	w.Leaves = make([]kt.Leaf, len(d.Values))
@@ -58,17 +58,4 @@ func (p *Preparer) Prepare(d Draft, stored Stored) epoch.Write {
 		w.Leaves[i] = kt.Leaf{Key: step.Key, Commitment: kt.Commit(v.Opening, d.Label, version, v.Value)}
 	}
 	return w
-}
-
-func missingSteps(d Draft, stored Stored) []kt.Version {
-	greatest := d.First + kt.Version(len(d.Values)-1)
-	versions := kt.AppendLadder(nil, greatest)
-	for v := d.First; v < greatest; v++ {
-		versions = append(versions, v)
-	}
-	slices.Sort(versions)
-	return slices.DeleteFunc(slices.Compact(versions), func(v kt.Version) bool {
-		_, ok := stored(v)
-		return ok
-	})
 }

@@ -77,8 +77,14 @@ func (c *Cell) suspect(cell *layout.Cell, r epoch.Range) bool {
 	return false
 }
 
-// Call calls another replica, and has Try avoid it for a while if it cannot answer.
-func Call[Q, A any](ctx context.Context, c *Cell, m rpc.Method[Q, A], node *layout.Node, q *Q, limit time.Duration) (*A, error) {
+// Ask makes a call on a replica, and has Try avoid that replica for a while if it cannot answer.
+// If the replica is this one, serve answers directly.
+func Ask[Q, A any](ctx context.Context, c *Cell, m rpc.Method[Q, A], serve func(context.Context, *Q) (*A, error),
+	node *layout.Node, q *Q, limit time.Duration,
+) (*A, error) {
+	if node.Name == c.env.Self.Name {
+		return serve(ctx, q)
+	}
 	a, err := m.Call(ctx, c.env.Net, node.Name, q, limit)
 	if ctx.Err() == nil && (api.Is(err, api.Unavailable) || api.Is(err, api.Behind)) {
 		c.suspects.Add(node.Name, suspicion)

@@ -90,12 +90,9 @@ func (r *Reader) fetch(bits epoch.Bits) error {
 		Partition: func(i int) epoch.Partition { return bits.OfKey(&r.searches[i].key) },
 		Patience:  readPatience,
 		Do: func(g Group, limit time.Duration) error {
-			request := make(pathsRequest, len(g.Members))
-			for i, member := range g.Members {
-				request[i] = r.searches[member]
-			}
+			request := pathsRequest(Pick(g, r.searches))
 			limit += time.Duration(len(request)) * perSearch
-			answer, err := ask(r.ctx, r.cell, pathsCall, r.cell.servePaths, g.Holder, &request, limit)
+			answer, err := Ask(r.ctx, r.cell, pathsCall, r.cell.servePaths, g.Holder, &request, limit)
 			if err != nil {
 				return err
 			}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/epoch"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
@@ -42,4 +43,24 @@ func Count(n int) []int {
 		pieces[i] = i
 	}
 	return pieces
+}
+
+// Pick returns a group's pieces.
+func Pick[T any](g Group, all []T) []T {
+	picked := make([]T, len(g.Members))
+	for i, member := range g.Members {
+		picked[i] = all[member]
+	}
+	return picked
+}
+
+// Spread puts the answers for a group's pieces in their places among all the answers.
+func Spread[T any](g Group, answers, all []T) error {
+	if len(answers) != len(g.Members) {
+		return api.Errorf(api.Unavailable, "%s gave %d answers, not %d", g.Holder.Name, len(answers), len(g.Members))
+	}
+	for i, member := range g.Members {
+		all[member] = answers[i]
+	}
+	return nil
 }

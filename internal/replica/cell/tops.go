@@ -60,23 +60,13 @@ func (c *Cell) gatherRoots(ctx context.Context, entry kt.Position) ([]epoch.Root
 		Partition: func(p int) epoch.Partition { return epoch.Partition(p) },
 		Patience:  readPatience,
 		Do: func(g Group, limit time.Duration) error {
-			part, err := ask(ctx, c, rootsCall, c.serveRoots, g.Holder, &rootsRequest{entry, g.Range}, limit)
+			part, err := Ask(ctx, c, rootsCall, c.serveRoots, g.Holder, &rootsRequest{entry, g.Range}, limit)
 			if err == nil {
 				copy(roots[g.Range.First:g.Range.End], *part)
 			}
 			return err
 		},
 	})
-}
-
-// ask is Call, unless the node is this one.
-func ask[Q, A any](ctx context.Context, c *Cell, m rpc.Method[Q, A], serve func(context.Context, *Q) (*A, error),
-	node *layout.Node, q *Q, limit time.Duration,
-) (*A, error) {
-	if node.Name == c.env.Self.Name {
-		return serve(ctx, q)
-	}
-	return Call(ctx, c, m, node, q, limit)
 }
 
 var rootsCall = rpc.Method[rootsRequest, rootsAnswer]{Name: "roots", Callers: []layout.Role{layout.Replica}}

@@ -1,0 +1,152 @@
+package replica
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/epoch"
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/protocol"
+	"keyferry.example/keyferry/internal/replica/cell"
+	"keyferry.example/keyferry/internal/replica/follow"
+	"keyferry.example/keyferry/kt"
+)
+
+const (
+	// batchTasks is how many of a batch's queries a replica works on at once, so that their
+	// waits for mates overlap.
+	batchTasks = 8
+	// batchBytes bounds what one replica adds to a batch's answer. It refuses the rest for now.
+	batchBytes = 8 << 20
+)
+
+var batchPatience = cell.Patience{600 * time.Millisecond, 2 * time.Second, 4 * time.Second}
+
+// batch is many queries that are all answered at one head.
+type batch struct {
+	*Replica
+	view    *follow.View
+	pin     protocol.Question // names the head
+	queries []query
+	results []api.BatchResult
+	bytes   atomic.Int64
+}
+
+func (r *Replica) answerBatch(ctx context.Context, question *protocol.Question, grant *Grant, out []byte) (api.Reply, error) {
+	b := &batch{Replica: r, pin: *question}
+	valid, err := b.parseAll(&question.Request, grant)
+	if err != nil {
+		return api.Reply{}, err
+	}
+	if err := b.chooseHead(ctx, valid); err != nil {
+		return api.Reply{}, err
+	}
+	if question.Here {
+		b.answerHere(ctx, valid)
+	} else if err := b.scatter(ctx, valid); err != nil {
+		return api.Reply{}, err
+	}
+	for _, result := range b.results {
+		out = api.AppendBatchResult(out, result)
+	}
+	return api.Reply{Body: out, Sealed: b.view.SealedAt(b.pin.At.Size)}, nil
+}
+
+// parseAll returns the indexes of the queries that may be answered, and refuses the others.
+func (b *batch) parseAll(whole *api.Request, grant *Grant) (valid []int, err error) {
+	requests, err := api.ParseBatch(whole.Body)
+	if err != nil {
+		return nil, err
+	}
+	b.queries, b.results = make([]query, len(requests)), make([]api.BatchResult, len(requests))
+	for i := range requests {
+		requests[i].Closing = requests[i].Closing || whole.Closing
+		switch err := b.parse(&b.queries[i], &requests[i], grant); {
+		case err != nil:
+			b.results[i].Err = api.AsError(err)
+		case b.queries[i].writes():
+			b.results[i].Err = api.Errorf(api.Invalid, "an update in a batch cannot have values")
+		default:
+			valid = append(valid, i)
+		}
+	}
+	return valid, nil
+}
+
+func (b *batch) chooseHead(ctx context.Context, valid []int) (err error) {
+	least := max(b.pin.At.Size, b.pin.Request.MinSize)
+	for _, i := range valid {
+		least = max(least, b.queries[i].least)
+	}
+	if b.view, err = b.follower.Await(ctx, least, lagLimit); err == nil && b.pin.At.Size == 0 {
+		b.pin.At, b.pin.Current = kt.TreeHead{Size: b.view.Size(), Signature: b.view.Head.Signature}, true
+	}
+	return err
+}
+
+// scatter sends each holder its queries in one call.
+func (b *batch) scatter(ctx context.Context, valid []int) error {
+	if slices.ContainsFunc(valid, func(i int) bool { return b.queries[i].monitors() }) {
+		if err := b.admitBackground(ctx); err != nil {
+			return err
+		}
+		defer b.background.Release()
+	}
+	return b.cell.Scatter(ctx, cell.Scatter{
+		Pieces: valid, Partition: b.partition, Patience: batchPatience,
+		Do: func(g cell.Group, limit time.Duration) error {
+			if g.Holder.Name == b.env.Self.Name {
+				b.answerHere(ctx, g.Members)
+				return nil
+			}
+			return b.delegate(ctx, g, limit)
+		},
+	})
+}
+
+func (b *batch) partition(i int) epoch.Partition {
+	if q := &b.queries[i]; q.labelled {
+		return b.bits.OfLabel(q.hash)
+	}
+	return b.view.Held.First
+}
+
+func (b *batch) answerHere(ctx context.Context, members []int) {
+	_ = host.Each(b.env.Host, len(members), batchTasks, func(i int) error { // each result holds its own error
+		b.results[members[i]] = b.answerOne(ctx, &b.queries[members[i]])
+		return nil
+	})
+}
+
+func (b *batch) answerOne(ctx context.Context, q *query) api.BatchResult {
+	if b.bytes.Load() > batchBytes || ctx.Err() != nil {
+		return api.BatchResult{Err: api.Errorf(api.Overloaded, "the batch's answer is full: ask for the rest again")}
+	}
+	reply, err := b.readAt(ctx, q, b.view, &b.pin, nil)
+	if err != nil {
+		return api.BatchResult{Err: api.AsError(err)}
+	}
+	b.bytes.Add(int64(len(reply.Body)))
+	return api.BatchResult{Reply: reply}
+}
+
+func (b *batch) delegate(ctx context.Context, g cell.Group, limit time.Duration) error {
+	requests := make([]api.Request, len(g.Members))
+	for i, member := range g.Members {
+		requests[i] = *b.queries[member].Request
+	}
+	question := b.pin
+	question.Request, question.Here = api.Request{Op: api.OpBatch, Body: api.EncodeBatch(requests)}, true
+	answer, err := cell.Ask(ctx, b.cell, protocol.Ask, b.serveAsk, g.Holder, &question, limit)
+	if err != nil {
+		return err
+	}
+	results, err := api.ParseBatchResults(answer.Body)
+	if err != nil {
+		return err
+	}
+	return cell.Spread(g, results, b.results)
+}

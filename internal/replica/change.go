@@ -1,0 +1,152 @@
+package replica
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/epoch"
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/replica/follow"
+	"keyferry.example/keyferry/internal/store"
+	"keyferry.example/keyferry/internal/write"
+	"keyferry.example/keyferry/kt"
+	"keyferry.example/keyferry/kt/chain"
+)
+
+// Every write goes round one loop: look at the label in a signed head, decide, submit, and wait
+// for the head that shows what came of it. A verdict is never trusted in place of that head, so
+// a lost answer, a repeated submission and a lost race all end the same way.
+
+const (
+	// writeLimit outlasts an election, and a label's time between the fence and its tombstone.
+	writeLimit = 8 * time.Second
+	resubmit   = 100 * time.Millisecond
+
+	// bulkChunk is how many of the operator's writes are prepared in one turn.
+	bulkChunk    = 16
+	maxBulkQueue = 1 << 12
+)
+
+// change is one label's way round the loop.
+type change struct {
+	label []byte
+	hash  epoch.LabelHash
+	// rule returns what to write, or nil to wait for the next head, until it calls settle.
+	rule func(*standing) *write.Draft
+
+	settled  bool
+	cleared  bool // the label is known to have left the previous log, or need not have
+	notMoved bool // it was stopped because the label has not
+	// prepared is kept from round to round, so that its random openings identify it.
+	prepared *epoch.Write
+	due      bool // prepared is to be submitted in this round
+}
+
+// standing is a label as one head shows it.
+type standing struct {
+	store.Record
+	*change
+	head   *epoch.Head
+	frozen bool // below the fence
+}
+
+func (s *standing) settle() *write.Draft {
+	s.settled = true
+	return nil
+}
+
+// draft returns the write that adds values to the label.
+func (s *standing) draft(kind epoch.Kind, values ...[]byte) *write.Draft {
+	return &write.Draft{Kind: kind, Label: s.label, First: kt.Version(s.Count()), Values: write.Open(values...)}
+}
+
+// add returns what brings a user's values a step closer to being saved. Below the fence they
+// belong in the next log, so a label with a value waits for a mover to tombstone it, and one
+// without gets a tombstone with nothing to copy.
+func (s *standing) add(values ...[]byte) *write.Draft {
+	switch {
+	case !s.frozen:
+		return s.draft(epoch.Value, values...)
+	case s.Count() == 0:
+		tombstone := chain.Value{Kind: chain.KindTombstone, Tombstone: chain.Tombstone{Successor: s.head.Marks.Successor}}
+		return s.draft(epoch.Tombstone, tombstone.Encode())
+	default:
+		return nil
+	}
+}
+
+// drive takes changes round the loop, from a view of at least the given size, until all are
+// settled. It returns the last view. After an error, any of them may yet take effect.
+func (r *Replica) drive(ctx context.Context, changes []*change, size kt.Size) (*follow.View, error) {
+	deadline, pending := r.env.Host.Uptime()+writeLimit, slices.Clone(changes)
+	for {
+		v, err := r.awaitOrFinal(ctx, size, deadline)
+		if err == nil {
+			err = r.decideAll(ctx, v, pending)
+		}
+		if err == nil {
+			err = r.gate(ctx, pending)
+		}
+		if err != nil {
+			return nil, err
+		}
+		if pending = slices.DeleteFunc(pending, func(c *change) bool { return c.settled }); len(pending) == 0 {
+			return v, nil
+		}
+		if size, err = r.submit(ctx, v, pending); err != nil {
+			if r.env.Host.Uptime() > deadline || api.Is(err, api.Halted) || host.Sleep(ctx, r.env.Host, resubmit) != nil {
+				return nil, err
+			}
+		}
+	}
+}
+
+// awaitOrFinal returns a view of the given size, or of the final head if the log ends sooner.
+func (r *Replica) awaitOrFinal(ctx context.Context, size kt.Size, deadline time.Duration) (*follow.View, error) {
+	v, err := r.follower.Await(ctx, size, max(deadline-r.env.Host.Uptime(), 0))
+	if err != nil {
+		if last, _ := r.follower.Await(ctx, 0, 0); last != nil && last.Head.Final {
+			return last, nil
+		}
+	}
+	return v, err
+}
+
+// decideAll takes turns with other bulk work, which leaves half of the cores to lookups.
+func (r *Replica) decideAll(ctx context.Context, v *follow.View, changes []*change) error {
+	if len(changes) == 1 {
+		return r.decide(v, changes[0])
+	}
+	chunks := slices.Collect(slices.Chunk(changes, bulkChunk))
+	return host.Each(r.env.Host, len(chunks), r.workers, func(i int) error {
+		if err := r.bulk.Take(ctx, writeLimit); err != nil {
+			return api.Errorf(api.Overloaded, "too many writes at once")
+		}
+		defer r.bulk.Release()
+		for _, c := range chunks[i] {
+			if err := r.decide(v, c); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// decide applies a change's rule to the label as v shows it, and prepares the write if there is one.
+func (r *Replica) decide(v *follow.View, c *change) error {
+	s := standing{change: c, head: v.Head, frozen: r.bits.Rank(c.hash) < v.Head.Marks.Fenced}
+	if err := loadLabel(v, r.bits, c.hash, v.Size(), &s.Record); err != nil {
+		return err
+	}
+	defer s.Release()
+	draft := c.rule(&s)
+	if c.due = draft != nil; c.due {
+		if c.prepared == nil || c.prepared.Kind != draft.Kind || c.prepared.First != draft.First {
+			c.prepared = new(r.preparer.Prepare(*draft, s.StoredStep))
+		}
+		c.prepared.Checked = v.Size()
+	}
+	return v.Store.Err()
+}

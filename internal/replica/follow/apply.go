@@ -1,0 +1,104 @@
+package follow
+
+import (
+	"errors"
+	"fmt"
+
+	"keyferry.example/keyferry/internal/epoch"
+	"keyferry.example/keyferry/internal/protocol"
+	"keyferry.example/keyferry/internal/store"
+)
+
+var errBadFeed = errors.New("bad feed")
+
+// absorb applies as much of a feed as continues the store, an epoch and then its head.
+func (l *life) absorb(feed *epoch.Feed) error {
+	before := l.store.Cursor()
+	var err error
+	for more := true; more && err == nil; {
+		more, err = l.step(feed)
+	}
+	if l.store.Cursor() != before && (err == nil || errors.Is(err, errBadFeed) || errors.Is(err, store.ErrForked)) {
+		err = errors.Join(err, l.commit())
+	}
+	return err
+}
+
+func (l *life) step(feed *epoch.Feed) (more bool, err error) {
+	cursor := l.store.Cursor()
+	if cursor.Epochs > cursor.Heads {
+		if len(feed.Heads) == 0 {
+			return false, nil
+		}
+		head := &feed.Heads[0]
+		feed.Heads = feed.Heads[1:]
+		return true, l.confirm(head, cursor)
+	}
+	if len(feed.Epochs) == 0 {
+		return false, nil
+	}
+	next := &feed.Epochs[0]
+	feed.Epochs = feed.Epochs[1:]
+	if next.Position.Size() != cursor.Epochs+1 || next.Range != l.held {
+		return false, fmt.Errorf("%w: epoch %d was not asked for", errBadFeed, next.Position)
+	}
+	return true, l.store.Apply(next)
+}
+
+func (l *life) confirm(head *epoch.Head, cursor epoch.Cursor) error {
+	if head.Size() != cursor.Epochs || len(head.States) != l.Place().Log.PartitionBits.All().Len() {
+		return fmt.Errorf("%w: head %d was not asked for", errBadFeed, head.Size())
+	}
+	if err := l.options.Configuration.VerifyHead(head.Signed()); err != nil {
+		return fmt.Errorf("%w: %w", errBadFeed, err)
+	}
+	// A head that does not extend the signed one held here is a fork. The store is then
+	// evidence, and must not be rebuilt as it would be after a mere ErrDiverged.
+	if held := l.store.Head(); held != nil && head.Previous != held.Chain() {
+		return store.ErrForked
+	}
+	own := *head // so that the store does not keep the whole feed alive
+	own.Signature = append([]byte(nil), head.Signature...)
+	if err := l.store.Confirm(&own); err != nil {
+		return err
+	}
+	l.options.Confirmed(&own)
+	return nil
+}
+
+// commit makes the store durable, and only then lets its state be seen or voted on.
+// A crash before the sync loses nothing that anyone has counted on.
+func (l *life) commit() error {
+	if err := l.store.Sync(); err != nil {
+		return err
+	}
+	cursor, chain, bytes := l.store.Cursor(), l.store.Chain(), l.store.DiskBytes()
+	var ballot *protocol.Ballot
+	if cursor.Epochs > cursor.Heads {
+		ballot = &protocol.Ballot{Chain: chain, Range: l.held, States: l.store.States()}
+	}
+	v := l.advance()
+	l.update(func(s *protocol.ReplicaState) {
+		s.Cursor, s.Chain, s.DiskBytes, l.ballot = cursor, chain, bytes, ballot
+		if v != nil {
+			describe(s, v.Head)
+		}
+		if s.Phase == protocol.Serving {
+			l.view.Store(v)
+		}
+	})
+	return nil
+}
+
+// rateMemory is roughly how many seconds the move's rate is averaged over.
+const rateMemory = 10.0
+
+func describe(s *protocol.ReplicaState, head *epoch.Head) {
+	census := head.Census()
+	if s.Timestamp != 0 && head.Timestamp > s.Timestamp {
+		seconds := float64(head.Timestamp-s.Timestamp) / 1000
+		moved := float64(census.Labels-census.Live) - float64(s.Census.Labels-s.Census.Live)
+		s.MoveRate = (s.MoveRate*rateMemory + moved) / (rateMemory + seconds)
+	}
+	s.Head, s.Timestamp, s.Sealed, s.Marks, s.Census = head.Signed(), head.Timestamp, head.Final, head.Marks, census
+}

@@ -1,0 +1,157 @@
+// Package follow keeps a replica's store in step with its log. It pulls the feed, applies it,
+// votes on the result, and rebuilds the store from another cell when it is lost or wrong.
+package follow
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"keyferry.example/keyferry/internal/epoch"
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/protocol"
+	"keyferry.example/keyferry/internal/replica/cell"
+	"keyferry.example/keyferry/internal/role"
+	"keyferry.example/keyferry/internal/rpc"
+	"keyferry.example/keyferry/internal/store"
+	"keyferry.example/keyferry/kt"
+)
+
+// pause is the wait before a failed call is made again.
+const pause = 100 * time.Millisecond
+
+// Options are what a Follower needs beyond its surroundings.
+type Options struct {
+	Configuration *kt.Configuration
+	Budget        int64
+	Workers       int
+	// Confirmed is shown each head that the store agrees with, before any reader sees it.
+	Confirmed func(*epoch.Head)
+}
+
+// Follower is the only writer of a replica's store.
+type Follower struct {
+	*cell.Locator
+	env     *role.Env
+	options Options
+	leader  rpc.Rotation
+	leases  leases
+
+	open    atomic.Pointer[store.Store] // nil while it is being opened or rebuilt
+	view    atomic.Pointer[View]        // nil until the replica has caught up
+	changed host.Signal                 // fires when anything above or below changes
+
+	mu     sync.Mutex
+	state  protocol.ReplicaState
+	ballot *protocol.Ballot // for the epoch on disk that awaits its head
+}
+
+// New returns a Follower, and starts answering the replicas that follow this one.
+func New(env *role.Env, locator *cell.Locator, options Options) *Follower {
+	f := &Follower{Locator: locator, env: env, options: options}
+	f.state.Phase = protocol.Opening
+	f.leases.rounds = host.NewRounds(env.Host, f.renewLease)
+	protocol.ReplicaStatus.Handle(env.Mux, func(context.Context, *rpc.None) (*protocol.ReplicaState, error) {
+		return new(f.State()), nil
+	})
+	protocol.Pull.Handle(env.Mux, f.relayFeed)
+	protocol.Lease.Handle(env.Mux, f.relayLease)
+	store.ServeClones(env.Mux, f.open.Load)
+	return f
+}
+
+// Run follows the log until ctx ends or the disk fails.
+func (f *Follower) Run(ctx context.Context) error {
+	for {
+		err := f.live(ctx)
+		switch {
+		case ctx.Err() != nil:
+			return nil
+		case errors.Is(err, store.ErrDamaged), errors.Is(err, store.ErrDiverged),
+			errors.Is(err, errLeftBehind), errors.Is(err, errRecut):
+			f.env.Logger.Warn("rebuilding from another cell", "cause", err)
+			if err := f.rebuild(ctx); err != nil && ctx.Err() == nil {
+				return err
+			}
+		default:
+			return err
+		}
+	}
+}
+
+func (f *Follower) storeConfig() store.Config {
+	place := f.Place()
+	return store.Config{
+		Bits: place.Log.PartitionBits, Range: place.Self.Partitions,
+		Budget: f.options.Budget, Workers: f.options.Workers,
+	}
+}
+
+// live opens the store and works with it until it can go no further.
+func (f *Follower) live(ctx context.Context) (err error) {
+	f.update(func(s *protocol.ReplicaState) { s.Phase = protocol.Opening })
+	config := f.storeConfig()
+	st, err := store.Open(f.env.Host, f.env.Disk, config)
+	if err != nil {
+		return err
+	}
+	defer func() {
+		f.view.Store(nil)
+		f.open.Store(nil)
+		f.update(func(s *protocol.ReplicaState) { s.Phase, s.Voting, f.ballot = protocol.Opening, false, nil })
+		err = errors.Join(err, st.Close())
+	}()
+	l := &life{Follower: f, store: st, held: config.Range}
+	if err := l.start(); err != nil {
+		return err
+	}
+	return host.All(ctx, f.env.Host, st.Run, l.pullFeed, l.vote, l.catchUp, l.report)
+}
+
+// life is a Follower's time with one open store.
+type life struct {
+	*Follower
+	store *store.Store
+	held  epoch.Range
+
+	latest atomic.Pointer[View] // published as Follower.view once serving
+}
+
+func (l *life) start() error {
+	if head := l.store.Head(); head != nil {
+		if err := l.options.Configuration.VerifyHead(head.Signed()); err != nil {
+			return fmt.Errorf("the data folder holds another log: %w", err)
+		}
+		l.options.Confirmed(head)
+	}
+	l.open.Store(l.store)
+	l.update(func(s *protocol.ReplicaState) { s.Phase = protocol.CatchingUp })
+	return l.commit()
+}
+
+// State returns the replica's view of itself.
+func (f *Follower) State() protocol.ReplicaState {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.state
+}
+
+func (f *Follower) update(change func(*protocol.ReplicaState)) {
+	f.mu.Lock()
+	change(&f.state)
+	f.mu.Unlock()
+	f.changed.Fire()
+}
+
+func (f *Follower) until(ctx context.Context, limit time.Duration, ready func() bool) error {
+	return f.changed.Until(ctx, f.env.Host, limit, ready)
+}
+
+// ToLeader makes a call that only the leading sequencer answers.
+func ToLeader[Q, A any](ctx context.Context, f *Follower, m rpc.Method[Q, A], q *Q, limit time.Duration) (*A, error) {
+	return m.CallAny(ctx, f.env.Net, &f.leader, layout.Names(f.Place().Log.Sequencers), q, limit)
+}

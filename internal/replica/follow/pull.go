@@ -1,0 +1,172 @@
+package follow
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/epoch"
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/protocol"
+	"keyferry.example/keyferry/internal/store"
+)
+
+var (
+	errLeftBehind = errors.New("no source still has the epochs that come next")
+	errRecut      = errors.New("the layout gives this replica other partitions")
+)
+
+// The limit on a pull starts low, so that a dead source costs little, and doubles each time
+// that every source has failed, so that a large epoch gets through a slow network.
+const (
+	minPullLimit = protocol.PullWait + 600*time.Millisecond
+	maxPullLimit = 32 * time.Second
+)
+
+// pullFeed keeps the store at the end of the feed.
+func (l *life) pullFeed(ctx context.Context) error {
+	p := puller{life: l, limit: minPullLimit, progressed: l.env.Host.Uptime()}
+	for ctx.Err() == nil {
+		if l.Place().Self.Partitions != l.held {
+			return errRecut
+		}
+		if l.State().Sealed {
+			_ = host.Sleep(ctx, l.env.Host, time.Second) // the loop sees ctx end
+		} else if err := p.pullOnce(ctx); errors.Is(err, store.ErrForked) {
+			return l.stayForked(ctx)
+		} else if err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+// puller chooses where the feed comes from. It stays with a source that brings progress,
+// and returns to its first choice now and then.
+type puller struct {
+	*life
+	choice     int
+	chosen     time.Duration // the uptime of that choice
+	progressed time.Duration // the uptime of the last progress
+	limit      time.Duration
+	fruitless  int  // pulls since the last progress
+	trimmed    bool // whether a cell said since then that it had dropped what comes next
+}
+
+// detour is how long a replica stays away from its first choice of source.
+const detour = 5 * time.Second
+
+func (p *puller) pullOnce(ctx context.Context) error {
+	sources, now := p.sources(), p.env.Host.Uptime()
+	if p.fruitless == 0 && now-p.chosen > detour && !sources[p.choice%len(sources)].preferred {
+		p.choice = 0
+	}
+	from, before := sources[p.choice%len(sources)], p.store.Cursor()
+	feed, err := p.pull(ctx, from, before)
+	if err == nil {
+		if err = p.absorb(feed); err != nil && !errors.Is(err, errBadFeed) {
+			return err
+		}
+	}
+	now = p.env.Host.Uptime()
+	if p.store.Cursor() != before {
+		p.progressed, p.limit, p.fruitless, p.trimmed = now, minPullLimit, 0, false
+		return nil
+	}
+	if err == nil && now-p.progressed < p.Place().Log.Period*3/2 {
+		return nil
+	}
+	p.choice, p.chosen, p.fruitless = p.choice+1, now, p.fruitless+1
+	p.trimmed = p.trimmed || from.cell != nil && api.Is(err, api.NotFound)
+	if p.fruitless%len(sources) != 0 {
+		return nil
+	}
+	if p.trimmed {
+		return errLeftBehind
+	}
+	p.limit = min(2*p.limit, maxPullLimit)
+	return host.Sleep(ctx, p.env.Host, pause)
+}
+
+// source is a sequencer or a cell.
+type source struct {
+	sequencer *layout.Node
+	cell      *layout.Cell
+	preferred bool
+}
+
+// sources lists the replica's upstream first, and then the voting cells, which keep a longer feed
+// than the sequencers and outlive them once the log is sealed.
+func (l *life) sources() []source {
+	place := l.Place()
+	var sources []source
+	if place.Votes() {
+		// Replicas start at different sequencers, which shares out the sending.
+		sequencers, own := place.Log.Sequencers, slices.Index(place.Log.Replicas(), place.Self)
+		for i := range sequencers {
+			sources = append(sources, source{sequencer: sequencers[(own+i)%len(sequencers)], preferred: true})
+		}
+	} else {
+		sources = append(sources, source{cell: place.Log.Cell(place.Own().Upstream), preferred: true})
+	}
+	for _, other := range place.Cells[1:] {
+		if other.Upstream == "" && other != sources[0].cell {
+			sources = append(sources, source{cell: other})
+		}
+	}
+	return sources
+}
+
+func (p *puller) pull(ctx context.Context, from source, after epoch.Cursor) (*epoch.Feed, error) {
+	if from.sequencer != nil {
+		return protocol.Pull.Call(ctx, p.env.Net, from.sequencer.Name, &protocol.PullRequest{After: after, Range: p.held}, p.limit)
+	}
+	holders := from.cell.Holders(p.held)
+	feeds := make([]*epoch.Feed, len(holders))
+	err := host.Each(p.env.Host, len(holders), len(holders), func(i int) (err error) {
+		request := protocol.PullRequest{After: after, Range: holders[i].Partitions.Overlap(p.held)}
+		feeds[i], err = protocol.Pull.Call(ctx, p.env.Net, holders[i].Name, &request, p.limit)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return join(feeds), nil
+}
+
+// join makes one feed of the feeds of adjacent ranges, as far as they all go and agree.
+func join(feeds []*epoch.Feed) *epoch.Feed {
+	whole := feeds[0]
+	for _, part := range feeds[1:] {
+		n := 0
+		for ; n < min(len(whole.Epochs), len(part.Epochs)) && whole.Epochs[n].Header == part.Epochs[n].Header; n++ {
+			e := &whole.Epochs[n]
+			e.Range.End, e.Slices = part.Epochs[n].Range.End, append(e.Slices, part.Epochs[n].Slices...)
+		}
+		whole.Epochs = whole.Epochs[:n]
+	}
+	return whole
+}
+
+// relayFeed answers a Pull from this replica's journal.
+func (f *Follower) relayFeed(ctx context.Context, q *protocol.PullRequest) (*epoch.Feed, error) {
+	waited := f.until(ctx, protocol.PullWait, func() bool {
+		have := f.State().Cursor
+		return have.Epochs > q.After.Epochs || have.Heads > q.After.Heads
+	})
+	st := f.open.Load()
+	if st == nil || f.State().Phase == protocol.Forked || !f.Place().Self.Partitions.Covers(q.Range) {
+		return nil, api.Errorf(api.Unavailable, "this replica has no feed for those partitions")
+	}
+	if waited != nil {
+		return &epoch.Feed{}, nil
+	}
+	feed, err := st.ReadFeed(q.After, q.Range)
+	if errors.Is(err, store.ErrTrimmed) {
+		return nil, api.Errorf(api.NotFound, "epoch %d is no longer in this replica's journal", q.After.Epochs)
+	}
+	return &feed, err
+}

@@ -1,0 +1,150 @@
+package follow
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/protocol"
+	"keyferry.example/keyferry/internal/rpc"
+	"keyferry.example/keyferry/internal/store"
+	"keyferry.example/keyferry/kt"
+)
+
+// A replica cannot tell that its disk is old. So after every start it asks its peers, the
+// holders of its partitions in other cells, how far the log has come.
+
+// survey is what the peers in one cell said. A peer that did not answer is missing.
+type survey struct {
+	cell   *layout.Cell
+	peers  []*layout.Node
+	states []*protocol.ReplicaState
+}
+
+// all reports whether every peer in the cell answered, and in a way that passes the test.
+func (s *survey) all(test func(*protocol.ReplicaState) bool) bool {
+	return !slices.ContainsFunc(s.states, func(state *protocol.ReplicaState) bool { return state == nil || !test(state) })
+}
+
+// surveyPeers asks the other voting cells, and the upstream one if there is such.
+func (f *Follower) surveyPeers(ctx context.Context) []survey {
+	place := f.Place()
+	var surveys []survey
+	for _, other := range place.Cells[1:] {
+		if other.Upstream == "" || other.Name == place.Own().Upstream {
+			peers := other.Holders(place.Self.Partitions)
+			surveys = append(surveys, survey{other, peers, make([]*protocol.ReplicaState, len(peers))})
+		}
+	}
+	_ = host.Each(f.env.Host, len(surveys), len(surveys), func(i int) error { // a silent peer stays nil
+		s := &surveys[i]
+		return host.Each(f.env.Host, len(s.peers), len(s.peers), func(j int) (err error) {
+			s.states[j], err = protocol.ReplicaStatus.Call(ctx, f.env.Net, s.peers[j].Name, &rpc.None{}, callLimit)
+			return err
+		})
+	})
+	return surveys
+}
+
+// earnVote returns once the replica holds whatever it may have voted for before it started.
+// Each signed head had a majority of cells, so it hears from enough of them to meet every one.
+// Without this, an old disk could help sequencers restored from a backup to sign a second head.
+func (l *life) earnVote(ctx context.Context) error {
+	for {
+		cells := len(l.Place().Log.VotingCells())
+		needed := min(cells-1, cells-cells/2)
+		surveys := l.surveyPeers(ctx)
+		if l.until(ctx, pause, func() bool { return l.cellsReached(surveys) >= needed }) == nil {
+			return nil
+		}
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+	}
+}
+
+// cellsReached counts the cells whose peers hold no epoch that this replica lacks.
+func (l *life) cellsReached(surveys []survey) (count int) {
+	own := l.State()
+	for _, s := range surveys {
+		if s.all(func(peer *protocol.ReplicaState) bool {
+			return peer.Phase != protocol.Opening && (peer.Cursor.Epochs <= own.Cursor.Heads || peer.Chain == own.Chain)
+		}) {
+			count++
+		}
+	}
+	return count
+}
+
+// catchUp starts the replica serving once it has reached the latest head that the sequencers
+// or any peer knew of after it started. Then it keeps the lease fresh.
+func (l *life) catchUp(ctx context.Context) error {
+	for !l.State().Sealed {
+		if size, err := l.latestKnown(ctx); err == nil {
+			err = l.until(ctx, time.Second, func() bool { return l.State().Cursor.Heads >= max(size, 1) })
+			if err == nil {
+				break
+			}
+		}
+		if err := host.Sleep(ctx, l.env.Host, pause); err != nil {
+			return err
+		}
+	}
+	l.update(func(s *protocol.ReplicaState) {
+		if s.Phase == protocol.CatchingUp {
+			s.Phase = protocol.Serving
+			l.view.Store(l.latest.Load())
+		}
+	})
+	l.env.Logger.Info("caught up", "size", l.State().Head.Size)
+	return l.keepLease(ctx)
+}
+
+func (l *life) latestKnown(ctx context.Context) (kt.Size, error) {
+	promise, err := l.ReadIndex(ctx)
+	if err != nil {
+		return 0, err
+	}
+	size := promise.Size
+	for _, s := range l.surveyPeers(ctx) {
+		for _, peer := range s.states {
+			if peer != nil {
+				size = max(size, peer.Cursor.Heads)
+			}
+		}
+	}
+	return size, nil
+}
+
+// rebuild replaces the store with a copy from another cell. It destroys nothing until such a
+// cell is there, so that one bad day cannot wipe every copy.
+func (f *Follower) rebuild(ctx context.Context) error {
+	f.update(func(s *protocol.ReplicaState) {
+		*s = protocol.ReplicaState{Phase: protocol.Copying, Rebuilds: s.Rebuilds + 1}
+	})
+	for attempt := 0; ; attempt++ {
+		if donors := f.donors(ctx); len(donors) > 0 {
+			if err := store.Wipe(f.env.Disk); err != nil {
+				return err
+			}
+			err := store.Clone(ctx, f.env.Host, f.env.Net, f.env.Disk, f.storeConfig(), donors[attempt%len(donors)].peers)
+			if err == nil {
+				return nil
+			}
+			f.env.Logger.Warn("copying failed", "error", err)
+		}
+		if err := host.Sleep(ctx, f.env.Host, 5*pause); err != nil {
+			return err
+		}
+	}
+}
+
+func (f *Follower) donors(ctx context.Context) []survey {
+	return slices.DeleteFunc(f.surveyPeers(ctx), func(s survey) bool {
+		return !s.all(func(peer *protocol.ReplicaState) bool {
+			return peer.Cursor.Heads > 0 && (peer.Phase == protocol.Serving || peer.Phase == protocol.CatchingUp)
+		})
+	})
+}

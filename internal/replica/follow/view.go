@@ -1,0 +1,73 @@
+package follow
+
+import (
+	"context"
+	"time"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/epoch"
+	"keyferry.example/keyferry/internal/store"
+	"keyferry.example/keyferry/kt"
+)
+
+// View is a store as of a signed head that it has confirmed.
+type View struct {
+	Store *store.Store
+	Held  epoch.Range
+	Head  *epoch.Head
+
+	since    time.Duration // the uptime at which the head arrived
+	previous *View         // has no previous of its own
+}
+
+// Size returns the size of the view's head.
+func (v *View) Size() kt.Size { return v.Head.Size() }
+
+// SealedAt reports whether the head of a size that v has reached is the log's last.
+func (v *View) SealedAt(size kt.Size) bool { return v.Head.Final && size == v.Size() }
+
+// Await returns the latest view once it has the given size. It refuses at once while the
+// replica is catching up, and after limit otherwise.
+func (f *Follower) Await(ctx context.Context, size kt.Size, limit time.Duration) (*View, error) {
+	v := f.view.Load()
+	if v != nil && v.Size() < size {
+		_ = f.until(ctx, limit, func() bool { // v says how the wait ended
+			v = f.view.Load()
+			return v == nil || v.Size() >= size || v.Head.Final
+		})
+	}
+	switch {
+	case v == nil:
+		return nil, api.Errorf(api.Unavailable, "this replica is catching up")
+	case v.Size() < size:
+		return nil, api.Errorf(api.Behind, "this replica has reached size %d, not %d", v.Size(), size)
+	}
+	return v, nil
+}
+
+// spread is how long a new head may take to reach a replica's mates.
+const spread = 150 * time.Millisecond
+
+// Settled returns the view before v if that is large enough and v is so new that a proof at it
+// might have to wait for a mate. Otherwise it returns v.
+func (f *Follower) Settled(v *View, size kt.Size) *View {
+	whole := v.Held.Len() == len(v.Head.States)
+	if !whole && v.previous != nil && v.previous.Size() >= size && f.env.Host.Uptime()-v.since < spread {
+		return v.previous
+	}
+	return v
+}
+
+// advance returns the view of the store's latest head, which is nil if it has none.
+func (l *life) advance() *View {
+	head, before := l.store.Head(), l.latest.Load()
+	if head == nil || before != nil && before.Size() == head.Size() {
+		return before
+	}
+	v := &View{Store: l.store, Held: l.held, Head: head, since: l.env.Host.Uptime()}
+	if before != nil && before.Size()+1 == v.Size() {
+		v.previous = &View{Store: l.store, Held: l.held, Head: before.Head}
+	}
+	l.latest.Store(v)
+	return v
+}

@@ -1,0 +1,78 @@
+package follow
+
+import (
+	"context"
+	"time"
+
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/protocol"
+)
+
+const (
+	callLimit = 500 * time.Millisecond
+	// revote is how soon a ballot is sent again, in case the leader that had it is gone.
+	revote = 200 * time.Millisecond
+)
+
+// vote reports the state after each epoch, once the replica has earned its vote back.
+func (l *life) vote(ctx context.Context) error {
+	if err := l.until(ctx, host.Forever, func() bool { return l.pendingBallot() != nil }); err != nil {
+		return err
+	}
+	if err := l.earnVote(ctx); err != nil {
+		return err
+	}
+	l.update(func(s *protocol.ReplicaState) { s.Voting = true })
+	for {
+		var pending *protocol.Ballot
+		if err := l.until(ctx, host.Forever, func() bool { pending = l.pendingBallot(); return pending != nil }); err != nil {
+			return err
+		}
+		ballot := *pending
+		ballot.Cell = l.Place().Own().Name
+		if _, err := ToLeader(ctx, l.Follower, protocol.Vote, &ballot, callLimit); err != nil {
+			l.env.Logger.Debug("vote not delivered", "error", err)
+		}
+		_ = l.until(ctx, revote, func() bool { return l.pendingBallot() != pending }) // either way, look again
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+	}
+}
+
+func (l *life) pendingBallot() *protocol.Ballot {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.state.Phase == protocol.Forked || !l.Place().Votes() {
+		return nil
+	}
+	return l.ballot
+}
+
+// report shows the sequencers this replica's head whenever the log stands still. If they were
+// restored from a backup and lack it, that halts the log.
+func (l *life) report(ctx context.Context) error {
+	for {
+		before := l.State()
+		if err := host.Sleep(ctx, l.env.Host, 2*l.Place().Log.Period); err != nil {
+			return err
+		}
+		now := l.State()
+		if now.Head.Size == 0 || now.Sealed || now.Head.Size != before.Head.Size {
+			continue
+		}
+		if _, err := ToLeader(ctx, l.Follower, protocol.Report, &now.Head, callLimit); err != nil {
+			l.env.Logger.Debug("head not reported", "error", err)
+		}
+	}
+}
+
+// stayForked stops serving and keeps the store as it is, for an operator to look at.
+func (l *life) stayForked(ctx context.Context) error {
+	l.env.Logger.Error("the feed does not extend the signed head that this replica holds", "size", l.State().Head.Size)
+	l.update(func(s *protocol.ReplicaState) {
+		s.Phase, s.Voting = protocol.Forked, false
+		l.view.Store(nil)
+	})
+	return l.env.Host.Wait(ctx, nil, host.Forever)
+}

@@ -1,0 +1,54 @@
+package replica
+
+import (
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/epoch"
+	"keyferry.example/keyferry/internal/replica/follow"
+	"keyferry.example/keyferry/internal/store"
+	"keyferry.example/keyferry/kt"
+	"keyferry.example/keyferry/kt/chain"
+)
+
+// loadLabel reads a label's record as of a size that v has reached. The caller must release it.
+func loadLabel(v *follow.View, bits epoch.Bits, hash epoch.LabelHash, size kt.Size, record *store.Record) error {
+	if !v.Held.Contains(bits.OfLabel(hash)) {
+		return errNotHeld
+	}
+	return v.Store.Label(hash, size, record)
+}
+
+// hasLeft reports whether, at a size that v has reached, a label lives in the next log.
+func hasLeft(v *follow.View, bits epoch.Bits, hash epoch.LabelHash, size kt.Size) (bool, error) {
+	var record store.Record
+	if err := loadLabel(v, bits, hash, size, &record); err != nil {
+		return false, err
+	}
+	defer record.Release()
+	return record.Buried() || v.SealedAt(size), v.Store.Err()
+}
+
+func checkLabel(label []byte, reserved bool) error {
+	switch {
+	case len(label) > api.MaxLabel:
+		return api.Errorf(api.TooLarge, "a label has at most %d bytes", api.MaxLabel)
+	case chain.IsReserved(label) && !reserved:
+		return api.Errorf(api.Forbidden, "that label is reserved for the log's own records")
+	case !chain.IsReserved(label) && reserved:
+		return api.Errorf(api.Invalid, "a record needs a reserved label")
+	}
+	return nil
+}
+
+// checkValue checks that a stored value is an envelope of one of the given kinds.
+func checkValue(stored []byte, kinds ...chain.Kind) error {
+	value, err := chain.ParseValue(stored)
+	if len(value.Bytes) > api.MaxValue {
+		return api.Errorf(api.TooLarge, "a value has at most %d bytes", api.MaxValue)
+	}
+	for _, kind := range kinds {
+		if err == nil && value.Kind == kind {
+			return nil
+		}
+	}
+	return api.Errorf(api.Invalid, "the value must be an envelope whose first byte is %d", kinds[0])
+}

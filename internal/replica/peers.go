@@ -1,0 +1,101 @@
+package replica
+
+import (
+	"bytes"
+	"context"
+	"time"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/epoch"
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/protocol"
+	"keyferry.example/keyferry/internal/replica/cell"
+	"keyferry.example/keyferry/internal/replica/follow"
+	"keyferry.example/keyferry/internal/store"
+	"keyferry.example/keyferry/kt/chain"
+)
+
+// What the operator and the next log's replicas ask about labels. These answers have no proofs.
+
+// serveLeft implements protocol.Left.
+func (r *Replica) serveLeft(ctx context.Context, labels *protocol.Labels) (*protocol.Flags, error) {
+	left := make(protocol.Flags, len(labels.Each))
+	if labels.Here {
+		return &left, r.confirm(ctx, func(v *follow.View) (all bool, err error) {
+			all = true
+			for i := 0; i < len(left) && err == nil; i++ {
+				left[i], err = hasLeft(v, r.bits, r.preparer.Placement.Hash(labels.Each[i]), v.Size())
+				all = all && left[i]
+			}
+			return all, err
+		})
+	}
+	return &left, r.cell.Scatter(ctx, cell.Scatter{
+		Pieces: cell.Count(len(left)), Patience: lookupPatience,
+		Partition: func(i int) epoch.Partition { return r.partitionOf(labels.Each[i]) },
+		Do: func(g cell.Group, limit time.Duration) error {
+			part := protocol.Labels{Each: cell.Pick(g, labels.Each), Here: true}
+			flags, err := cell.Ask(ctx, r.cell, protocol.Left, r.serveLeft, g.Holder, &part, limit)
+			if err != nil {
+				return err
+			}
+			return cell.Spread(g, *flags, left)
+		},
+	})
+}
+
+// confirm looks for something that stays true once it is. Any head can show that it is,
+// but only the latest can show that it is not yet.
+func (r *Replica) confirm(ctx context.Context, look func(*follow.View) (bool, error)) error {
+	v, err := r.follower.Await(ctx, 0, 0)
+	if err != nil {
+		return err
+	}
+	if found, err := look(v); found || err != nil {
+		return err
+	}
+	if v, err = r.freshest(ctx); err == nil {
+		_, err = look(v)
+	}
+	return err
+}
+
+// serveReadRecord implements protocol.ReadRecord.
+func (r *Replica) serveReadRecord(ctx context.Context, labels *protocol.Labels) (item *protocol.Item, err error) {
+	if len(labels.Each) != 1 || checkLabel(labels.Each[0], true) != nil {
+		return nil, api.Errorf(api.Invalid, "name one reserved label")
+	}
+	if labels.Here {
+		return r.readRecordHere(ctx, labels.Each[0])
+	}
+	partition, here := r.partitionOf(labels.Each[0]), protocol.Labels{Each: labels.Each, Here: true}
+	err = r.cell.Try(ctx, partition.Range(), lookupPatience, func(c *layout.Cell, limit time.Duration) (err error) {
+		item, err = cell.Ask(ctx, r.cell, protocol.ReadRecord, r.serveReadRecord, c.Holder(partition), &here, limit)
+		return err
+	})
+	return item, err
+}
+
+func (r *Replica) readRecordHere(ctx context.Context, label []byte) (*protocol.Item, error) {
+	var stored []byte
+	err := r.confirm(ctx, func(v *follow.View) (bool, error) {
+		var record store.Record
+		if err := loadLabel(v, r.bits, r.preparer.Placement.Hash(label), v.Size(), &record); err != nil {
+			return false, err
+		}
+		defer record.Release()
+		if record.Count() > 0 {
+			_, value, _ := record.Value(0)
+			stored = bytes.Clone(value)
+		}
+		return stored != nil, v.Store.Err()
+	})
+	if err != nil {
+		return nil, err
+	}
+	if stored == nil {
+		return nil, api.Errorf(api.NotFound, "the log has no such record")
+	}
+	value, err := chain.ParseValue(stored)
+	return &protocol.Item{Label: label, Value: value.Bytes}, err
+}

@@ -1,0 +1,86 @@
+package replica
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/epoch"
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/protocol"
+	"keyferry.example/keyferry/kt/chain"
+)
+
+// The old log alone says where a label lives. So until it is sealed, a label's first write in
+// this log, other than its copy, needs the old log's word that the label has left.
+
+const (
+	leftLimit = 1500 * time.Millisecond
+	sealPoll  = 2 * time.Second
+)
+
+// gated reports whether a change needs that word. A label with two versions has had it.
+func (c *change) gated() bool {
+	w := c.prepared
+	return c.due && !c.cleared && w.First <= 1 && len(w.Values) > 0 && (w.Kind == epoch.Value || w.Kind == epoch.Erase)
+}
+
+// gate stops the changes to labels that still live in the previous log.
+func (r *Replica) gate(ctx context.Context, changes []*change) error {
+	if r.cell.Place().Log.Predecessor == "" || r.predecessorSealed.Load() {
+		return nil
+	}
+	changes = slices.DeleteFunc(slices.Clone(changes), func(c *change) bool { return !c.gated() })
+	if len(changes) == 0 {
+		return nil
+	}
+	var labels protocol.Labels
+	for _, c := range changes {
+		labels.Each = append(labels.Each, c.label)
+	}
+	left, err := protocol.Left.CallAny(ctx, r.env.Net, &r.predecessor, r.predecessorReplicas(), &labels, leftLimit)
+	if err != nil || len(*left) != len(changes) {
+		return api.Errorf(api.Unavailable, "the previous log did not say where the label lives")
+	}
+	for i, c := range changes {
+		c.cleared = (*left)[i]
+		c.settled, c.notMoved = !c.cleared, !c.cleared
+	}
+	return nil
+}
+
+// predecessorReplicas starts at a different one for each replica of this log.
+func (r *Replica) predecessorReplicas() []string {
+	place := r.cell.Place()
+	before := place.Cluster.Log(place.Log.Predecessor)
+	if before == nil || len(before.Cells) == 0 {
+		return nil
+	}
+	names := layout.Names(before.Replicas())
+	first := max(slices.Index(place.Log.Replicas(), place.Self), 0) % len(names)
+	return slices.Concat(names[first:], names[:first])
+}
+
+// watchPredecessor opens the gate for good once this log records the previous one's final head.
+func (r *Replica) watchPredecessor(ctx context.Context) error {
+	for wait := resubmit; ; {
+		place := r.cell.Place()
+		before := place.Cluster.Log(place.Log.Predecessor)
+		if before == nil {
+			return nil
+		}
+		_, err := r.serveReadRecord(ctx, &protocol.Labels{Each: [][]byte{chain.TopicFinal.Label(before.ID())}})
+		if err == nil {
+			r.predecessorSealed.Store(true)
+			return nil
+		}
+		if api.Is(err, api.NotFound) {
+			wait = sealPoll
+		}
+		if err := host.Sleep(ctx, r.env.Host, wait); err != nil {
+			return err
+		}
+	}
+}

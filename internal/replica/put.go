@@ -1,0 +1,187 @@
+package replica
+
+import (
+	"bytes"
+	"context"
+	"sync"
+	"time"
+
+	"keyferry.example/keyferry/internal/epoch"
+	"keyferry.example/keyferry/internal/protocol"
+	"keyferry.example/keyferry/internal/replica/cell"
+	"keyferry.example/keyferry/internal/write"
+	"keyferry.example/keyferry/kt"
+	"keyferry.example/keyferry/kt/chain"
+)
+
+var putPatience = cell.Patience{writeLimit + time.Second}
+
+// servePut hands each item to a replica that holds its label.
+func (r *Replica) servePut(ctx context.Context, puts *protocol.Puts) (*protocol.PutResults, error) {
+	for i := range puts.Items {
+		if err := checkItem(puts.Intent, &puts.Items[i]); err != nil {
+			return nil, err
+		}
+	}
+	if puts.Here {
+		return r.putHere(ctx, puts)
+	}
+	var mu sync.Mutex
+	all := &protocol.PutResults{Each: make([]protocol.PutResult, len(puts.Items))}
+	return all, r.cell.Scatter(ctx, cell.Scatter{
+		Pieces: cell.Count(len(puts.Items)), Patience: putPatience,
+		Partition: func(i int) epoch.Partition { return r.partitionOf(puts.Items[i].Label) },
+		Do: func(g cell.Group, limit time.Duration) error {
+			part := protocol.Puts{Intent: puts.Intent, Items: cell.Pick(g, puts.Items), Here: true}
+			results, err := cell.Ask(ctx, r.cell, protocol.Put, r.putHere, g.Holder, &part, limit)
+			if err != nil {
+				return err
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			all.Size = max(all.Size, results.Size)
+			return cell.Spread(g, results.Each, all.Each)
+		},
+	})
+}
+
+func (r *Replica) partitionOf(label []byte) epoch.Partition {
+	return r.bits.OfLabel(r.preparer.Placement.Hash(label))
+}
+
+func checkItem(intent protocol.Intent, item *protocol.Item) error {
+	if err := checkLabel(item.Label, intent == protocol.Record || intent == protocol.Seal); err != nil {
+		return err
+	}
+	switch intent {
+	case protocol.Create:
+		return checkValue(item.Value, chain.KindUser)
+	case protocol.Copy:
+		return checkValue(item.Value, chain.KindUser, chain.KindErased)
+	case protocol.Bury:
+		return checkValue(item.Value, chain.KindTombstone)
+	case protocol.Erase:
+		return nil
+	default:
+		return checkValue(item.Value, chain.KindRecord)
+	}
+}
+
+func (r *Replica) putHere(ctx context.Context, puts *protocol.Puts) (*protocol.PutResults, error) {
+	var least kt.Size
+	if puts.Intent == protocol.Erase || puts.Intent == protocol.Seal { // an old head could settle these wrongly
+		v, err := r.freshest(ctx)
+		if err != nil {
+			return nil, err
+		}
+		least = v.Size()
+	}
+	results, changes := make([]protocol.PutResult, len(puts.Items)), make([]*change, len(puts.Items))
+	for i, item := range puts.Items {
+		p := put{puts.Intent, item.Value, &results[i]}
+		changes[i] = &change{label: item.Label, hash: r.preparer.Placement.Hash(item.Label), rule: p.rule, cleared: p.intent == protocol.Copy}
+	}
+	v, err := r.drive(ctx, changes, least)
+	if err != nil {
+		return nil, err
+	}
+	for i, c := range changes {
+		// What an unmoved label has here was copied after the previous log erased it.
+		if c.notMoved && puts.Intent != protocol.Erase {
+			results[i].Outcome = protocol.Refused
+		}
+	}
+	return &protocol.PutResults{Size: v.Size(), Each: results}, nil
+}
+
+// put is one of the operator's writes.
+type put struct {
+	intent protocol.Intent
+	value  []byte
+	result *protocol.PutResult
+}
+
+func (p put) rule(s *standing) *write.Draft {
+	switch p.intent {
+	case protocol.Bury:
+		return p.bury(s)
+	case protocol.Erase:
+		return p.erase(s)
+	default:
+		return p.create(s)
+	}
+}
+
+func (p put) end(s *standing, outcome protocol.Outcome) *write.Draft {
+	p.result.Outcome = outcome
+	return s.settle()
+}
+
+// create writes version 0 if the label is absent, and compares it otherwise.
+func (p put) create(s *standing) *write.Draft {
+	switch {
+	case s.Count() > 0:
+		return p.compare(s)
+	case s.head.Final, p.intent == protocol.Seal && (s.head.Marks.Fenced < epoch.EndRank || s.head.Census().Live > 0):
+		return p.end(s, protocol.Refused)
+	case p.intent == protocol.Seal:
+		return s.draft(epoch.Seal, p.value)
+	case p.intent == protocol.Record:
+		return s.draft(epoch.Reserved, p.value)
+	default:
+		return s.add(p.value)
+	}
+}
+
+func (p put) compare(s *standing) *write.Draft {
+	opening, value, _ := s.Value(0)
+	switch {
+	case s.Count() == 1 && s.Buried(): // it never had a value in this log
+		return p.end(s, protocol.Refused)
+	case !bytes.Equal(value, p.value):
+		return p.end(s, protocol.Differs)
+	case p.intent == protocol.Copy:
+		step, _ := s.StoredStep(0)
+		p.result.Opening, p.result.Leaf = opening, kt.Leaf{Key: step.Key, Commitment: s.Commitment(0)}
+	}
+	return p.end(s, protocol.Saved)
+}
+
+func (p put) bury(s *standing) *write.Draft {
+	switch {
+	case s.Buried():
+		return p.end(s, protocol.Saved)
+	case !s.frozen || s.Count() == 0:
+		return p.end(s, protocol.Refused)
+	default:
+		return s.draft(epoch.Tombstone, p.value)
+	}
+}
+
+// erase leaves a label with one value that can be opened: its tombstone, or a mark of erasure.
+func (p put) erase(s *standing) *write.Draft {
+	if s.Count() == 0 {
+		return p.end(s, protocol.Saved)
+	}
+	last := kt.Version(s.Count() - 1)
+	marker := chain.Value{Kind: chain.KindErased}.Encode()
+	_, value, _ := s.Value(last)
+	closed := s.Buried() || bytes.Equal(value, marker)
+	switch {
+	case closed && (last == 0 || !s.opens(last-1)):
+		return p.end(s, protocol.Saved)
+	case s.head.Final:
+		return p.end(s, protocol.Refused)
+	case closed:
+		return &write.Draft{Kind: epoch.Erase, Label: s.label, First: last}
+	case s.frozen: // a mover needs the value, and its copy is erased in turn
+		return nil
+	default:
+		return s.draft(epoch.Erase, marker)
+	}
+}
+
+func (s *standing) opens(v kt.Version) bool {
+	_, _, ok := s.Value(v)
+	return ok
+}

@@ -1,0 +1,152 @@
+// Package replica answers clients from one range of a log's partitions.
+//
+// Package follow keeps the store up to date, and package cell reaches the partitions held
+// elsewhere. This package turns requests into proofs, and into writes for the sequencers.
+// A request about a label is served by a replica that holds the label's record.
+package replica
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/epoch"
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/protocol"
+	"keyferry.example/keyferry/internal/replica/cell"
+	"keyferry.example/keyferry/internal/replica/follow"
+	"keyferry.example/keyferry/internal/role"
+	"keyferry.example/keyferry/internal/rpc"
+	"keyferry.example/keyferry/internal/write"
+	"keyferry.example/keyferry/kt"
+)
+
+// lagLimit is how long a request waits for a head that its sender has already seen.
+const lagLimit = 300 * time.Millisecond
+
+// Options are a replica's secrets and resources.
+type Options struct {
+	VRFSeed   [32]byte
+	Placement epoch.PlacementKey
+	Budget    int64 // bytes of memory for the store
+	Workers   int   // cores
+}
+
+// Replica is one running replica. Its methods are safe for concurrent use.
+type Replica struct {
+	env      *role.Env
+	config   *kt.Configuration
+	bits     epoch.Bits
+	workers  int
+	follower *follow.Follower
+	cell     *cell.Cell
+	preparer write.Preparer
+
+	updates    *host.Rounds[epoch.Write, kt.Size]
+	bulk       *host.Slots // for the cryptography of the operator's writes
+	background *host.Slots // for monitoring
+
+	predecessor       rpc.Rotation
+	predecessorSealed atomic.Bool
+}
+
+// New returns a replica and registers its calls. They are refused until Run has caught up.
+func New(env *role.Env, options Options) (*Replica, error) {
+	locator := cell.Locate(env)
+	if locator == nil {
+		return nil, fmt.Errorf("the layout has no replica named %q", env.Self.Name)
+	}
+	log := locator.Place().Log
+	config, err := kt.ParseConfiguration(log.Configuration)
+	if err != nil {
+		return nil, err
+	}
+	r := &Replica{env: env, config: config, bits: log.PartitionBits, workers: max(options.Workers, 1)}
+	r.preparer = write.Preparer{VRF: kt.NewVRFKey(config.Suite, options.VRFSeed), Placement: options.Placement}
+	if !bytes.Equal(r.preparer.VRF.Public(), config.VRFKey) {
+		return nil, fmt.Errorf("this VRF key does not belong to log %q", log.Name)
+	}
+	r.cell = cell.New(env, locator, r.holdings)
+	r.follower = follow.New(env, locator, follow.Options{
+		Configuration: config, Budget: options.Budget, Workers: r.workers, Confirmed: r.cell.Remember,
+	})
+	r.updates = host.NewRounds(env.Host, r.submitRound)
+	r.bulk = host.NewSlots(env.Host, (r.workers+1)/2, maxBulkQueue)
+	r.background = host.NewSlots(env.Host, backgroundPerWorker*r.workers, backgroundQueuePerWorker*r.workers)
+	r.handle(env.Mux)
+	r.measure(env.Metrics)
+	return r, nil
+}
+
+func (r *Replica) handle(mux *rpc.Mux) {
+	protocol.Ask.Handle(mux, r.serveAsk)
+	protocol.RootAt.Handle(mux, r.serveRootAt)
+	protocol.Put.Handle(mux, r.servePut)
+	protocol.ReadRecord.Handle(mux, r.serveReadRecord)
+	protocol.Frozen.Handle(mux, r.serveFrozen)
+	protocol.Include.Handle(mux, r.serveInclude)
+	protocol.Left.Handle(mux, r.serveLeft)
+}
+
+// Run follows the log until ctx ends or the disk fails.
+func (r *Replica) Run(ctx context.Context) error {
+	err := host.All(ctx, r.env.Host, r.follower.Run, r.watchPredecessor)
+	if ctx.Err() != nil {
+		return nil
+	}
+	return err
+}
+
+// State returns the replica's view of itself.
+func (r *Replica) State() protocol.ReplicaState { return r.follower.State() }
+
+// Ready reports whether the replica has caught up and answers clients.
+func (r *Replica) Ready() bool { return r.State().Phase == protocol.Serving }
+
+var errNotHeld = api.Errorf(api.Unavailable, "this replica does not hold that partition")
+
+// holding returns a view of at least the given size that includes a range of partitions.
+func (r *Replica) holding(ctx context.Context, partitions epoch.Range, size kt.Size) (*follow.View, error) {
+	v, err := r.follower.Await(ctx, size, lagLimit)
+	if err == nil && !v.Held.Covers(partitions) {
+		return nil, errNotHeld
+	}
+	return v, err
+}
+
+// holdings implements cell.Local.
+func (r *Replica) holdings(ctx context.Context, partitions epoch.Range, size kt.Size) (cell.Holdings, error) {
+	v, err := r.holding(ctx, partitions, size)
+	if err != nil {
+		return nil, err
+	}
+	return v.Store, nil
+}
+
+// freshest returns a view of a head that was the log's latest at some instant during the call.
+func (r *Replica) freshest(ctx context.Context) (*follow.View, error) {
+	v, err := r.follower.Await(ctx, 0, 0)
+	if err != nil || v.Head.Final {
+		return v, err
+	}
+	promise, err := r.follower.ReadIndex(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return r.follower.Await(ctx, promise.Size, lagLimit)
+}
+
+func (r *Replica) serveRootAt(ctx context.Context, size *kt.Size) (*protocol.PastHead, error) {
+	if *size == 0 {
+		return nil, api.Errorf(api.Invalid, "no head has size 0")
+	}
+	v, err := r.follower.Await(ctx, *size, lagLimit)
+	if err != nil {
+		return nil, err
+	}
+	log := v.Store.Log()
+	return &protocol.PastHead{Root: kt.LogRoot(log, *size), Timestamp: log.Entry(size.Last()).Timestamp}, v.Store.Err()
+}

@@ -1,0 +1,69 @@
+package replica
+
+import (
+	"context"
+	"time"
+
+	"keyferry.example/keyferry/internal/epoch"
+	"keyferry.example/keyferry/internal/protocol"
+	"keyferry.example/keyferry/internal/replica/follow"
+	"keyferry.example/keyferry/internal/wire"
+	"keyferry.example/keyferry/kt"
+)
+
+// The limits on one attempt to reach the leader. Users' updates soon try elsewhere.
+const (
+	updateSubmitLimit = 600 * time.Millisecond
+	bulkSubmitLimit   = 2 * time.Second
+)
+
+// submit sends the writes that are due, and returns the size at which to look again.
+func (r *Replica) submit(ctx context.Context, v *follow.View, changes []*change) (kt.Size, error) {
+	var writes []epoch.Write
+	for _, c := range changes {
+		if c.due {
+			writes = append(writes, *c.prepared)
+		}
+	}
+	switch len(writes) {
+	case 0:
+		return v.Size() + 1, nil
+	case 1: // shares a call with the other updates of the moment
+		size, _, err := r.updates.Join(ctx, writes[0], writeLimit)
+		return size, err
+	default:
+		return r.submitAll(ctx, writes, bulkSubmitLimit)
+	}
+}
+
+// submitRound outlives any one update's context, since they share it. Its limits end it.
+func (r *Replica) submitRound(writes []epoch.Write) (kt.Size, error) {
+	return r.submitAll(context.Background(), writes, updateSubmitLimit)
+}
+
+// submitAll returns the size of the first head that shows the fate of every write.
+func (r *Replica) submitAll(ctx context.Context, writes protocol.Writes, limit time.Duration) (size kt.Size, err error) {
+	for len(writes) > 0 {
+		chunk := writes[:fitting(writes)]
+		verdicts, err := follow.ToLeader(ctx, r.follower, protocol.Submit, &chunk, limit)
+		if err != nil {
+			return 0, err
+		}
+		size, writes = max(size, verdicts.Position.Size()), writes[len(chunk):]
+	}
+	return size, nil
+}
+
+// fitting returns how many of the writes go in the next call, at least one.
+func fitting(writes []epoch.Write) int {
+	const countBytes = 8
+	var scratch []byte
+	total := countBytes
+	for i := range writes {
+		scratch = wire.Append(scratch[:0], &writes[i])
+		if total += len(scratch); total > protocol.MaxSubmit && i > 0 {
+			return i
+		}
+	}
+	return len(writes)
+}
