@@ -89,6 +89,7 @@ func (r *Replica) handle(mux *rpc.Mux) {
 	protocol.Frozen.Handle(mux, r.serveFrozen)
 	protocol.Include.Handle(mux, r.serveInclude)
 	protocol.Left.Handle(mux, r.serveLeft)
+	protocol.Leaves.Handle(mux, r.serveLeaves)
 }
 
 // Run follows the log until ctx ends or the disk fails.

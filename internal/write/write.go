@@ -51,9 +51,9 @@ func (p *Preparer) Prepare(d Draft, stored Stored) epoch.Write {
 	w.Leaves = make([]kt.Leaf, len(d.Values))
 	for i, v := range d.Values {
 		version := d.First + kt.Version(i)
-		step, ok := stored(version)
-		if !ok {
-			step = w.Steps[slices.IndexFunc(w.Steps, func(s kt.Step) bool { return s.Version == version })]
+		step, _ := stored(version) // an earlier ladder needed it, unless this write brings it
+		if at := slices.IndexFunc(w.Steps, func(s kt.Step) bool { return s.Version == version }); at >= 0 {
+			step = w.Steps[at]
 		}
 		w.Leaves[i] = kt.Leaf{Key: step.Key, Commitment: kt.Commit(v.Opening, d.Label, version, v.Value)}
 	}
