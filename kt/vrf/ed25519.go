@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"filippo.io/edwards25519"
+	"filippo.io/edwards25519/field"
 )
 
 const (
@@ -13,7 +14,11 @@ const (
 	edPointSize = 32
 )
 
-var edIdentity = edwards25519.NewIdentityPoint()
+var (
+	edIdentity = edwards25519.NewIdentityPoint()
+	edHalf     = new(edwards25519.Scalar).Invert(edScalar([]byte{2}))
+	edAllOnes  = must(new(edwards25519.Scalar).SetUniformBytes(allOnes(64)))
+)
 
 type edPrivate struct {
 	x        edwards25519.Scalar
@@ -37,19 +42,41 @@ func (k *edPrivate) Output(input []byte) Output {
 	return edOutput(p.MultByCofactor(p.ScalarMult(&k.x, p)).Bytes())
 }
 
+// Prove takes two field inversions, however many inputs there are.
 func (k *edPrivate) Prove(inputs ...[]byte) []Evaluation {
-	out := make([]Evaluation, len(inputs))
+	bases := make([]edwards25519.Point, len(inputs))
 	for i, input := range inputs {
-		h := edHashToCurve(k.public, input)
-		hBytes := h.Bytes()
-		nonce := k.nonce(hBytes)
-		var gamma, u, v edwards25519.Point
-		gammaBytes := gamma.ScalarMult(&k.x, h).Bytes()
-		c := edChallenge(k.public, hBytes, gammaBytes, u.ScalarBaseMult(nonce).Bytes(), v.ScalarMult(nonce, h).Bytes())
-		s := new(edwards25519.Scalar).MultiplyAdd(edChallengeScalar(c[:]), &k.x, nonce)
-		out[i] = Evaluation{edOutput(gamma.MultByCofactor(&gamma).Bytes()), slices.Concat(gammaBytes, c[:], s.Bytes())}
+		bases[i].Set(edHashToCurve(k.public, input))
+	}
+	var (
+		hs     = edEncode(bases)
+		nonces = make([]*edwards25519.Scalar, len(inputs))
+		points = make([]edwards25519.Point, 4*len(inputs))
+		byH    comb[edwards25519.Point, *edwards25519.Point]
+	)
+	for i := range inputs {
+		gamma, u, v, cleared := &points[4*i], &points[4*i+1], &points[4*i+2], &points[4*i+3]
+		nonces[i] = k.nonce(hs[i][:])
+		byH.init(&bases[i])
+		byH.multiply(gamma, edSigns(&k.x))
+		byH.multiply(v, edSigns(nonces[i]))
+		u.ScalarBaseMult(nonces[i])
+		cleared.MultByCofactor(gamma)
+	}
+	out, encoded := make([]Evaluation, len(inputs)), edEncode(points)
+	for i := range out {
+		gamma, u, v, cleared := encoded[4*i][:], encoded[4*i+1][:], encoded[4*i+2][:], encoded[4*i+3][:]
+		c := edChallenge(k.public, hs[i][:], gamma, u, v)
+		s := new(edwards25519.Scalar).MultiplyAdd(edScalar(c[:]), &k.x, nonces[i])
+		out[i] = Evaluation{edOutput(cleared), slices.Concat(gamma, c[:], s.Bytes())}
 	}
 	return out
+}
+
+// edSigns recodes a scalar for a comb whose base has prime order.
+func edSigns(s *edwards25519.Scalar) []byte {
+	signs := new(edwards25519.Scalar).Add(s, edAllOnes)
+	return signs.Multiply(signs, edHalf).Bytes()
 }
 
 func (k *edPrivate) nonce(h []byte) *edwards25519.Scalar {
@@ -59,17 +86,17 @@ func (k *edPrivate) nonce(h []byte) *edwards25519.Scalar {
 
 type edPublic struct {
 	encoded []byte
-	y       edwards25519.Point
+	negated *keyTable[edwards25519.Point, *edwards25519.Point]
 }
 
 // ParseEd25519 decodes a public key. It rejects points of small order, under which an input
 // could have several outputs.
 func ParseEd25519(public []byte) (PublicKey, error) {
-	k := &edPublic{encoded: bytes.Clone(public)}
-	if !edDecode(&k.y, public) || new(edwards25519.Point).MultByCofactor(&k.y).Equal(edIdentity) == 1 {
+	var y edwards25519.Point
+	if !edDecode(&y, public) || new(edwards25519.Point).MultByCofactor(&y).Equal(edIdentity) == 1 {
 		return nil, ErrKey
 	}
-	return k, nil
+	return &edPublic{bytes.Clone(public), newKeyTable(y.Negate(&y))}, nil
 }
 
 func (k *edPublic) Verify(input, proof []byte) (Output, error) {
@@ -77,23 +104,54 @@ func (k *edPublic) Verify(input, proof []byte) (Output, error) {
 		return Output{}, ErrProof
 	}
 	gammaBytes, cBytes, sBytes := splitProof(proof)
-	var gamma, u, v edwards25519.Point
+	var gamma edwards25519.Point
 	s, err := new(edwards25519.Scalar).SetCanonicalBytes(sBytes)
 	if err != nil || !edDecode(&gamma, gammaBytes) {
 		return Output{}, ErrProof
 	}
-	h, c := edHashToCurve(k.encoded, input), edChallengeScalar(cBytes)
-	u.VarTimeDoubleScalarBaseMult(c, u.Negate(&k.y), s)
-	v.VarTimeMultiScalarMult([]*edwards25519.Scalar{s, c}, []*edwards25519.Point{h, v.Negate(&gamma)})
-	if edChallenge(k.encoded, h.Bytes(), gammaBytes, u.Bytes(), v.Bytes()) != [challengeSize]byte(cBytes) {
+	points := []edwards25519.Point{*edHashToCurve(k.encoded, input), {}, {}, {}}
+	h, u, v, cleared := &points[0], &points[1], &points[2], &points[3]
+	cleared.MultByCofactor(&gamma)
+	k.negated.addMultiple(u.ScalarBaseMult(s), cBytes)
+	v.VarTimeMultiScalarMult([]*edwards25519.Scalar{s, edScalar(cBytes)}, []*edwards25519.Point{h, gamma.Negate(&gamma)})
+	encoded := edEncode(points)
+	if edChallenge(k.encoded, encoded[0][:], gammaBytes, encoded[1][:], encoded[2][:]) != [challengeSize]byte(cBytes) {
 		return Output{}, ErrProof
 	}
-	return edOutput(gamma.MultByCofactor(&gamma).Bytes()), nil
+	return edOutput(encoded[3][:]), nil
 }
 
+// edDecode accepts only canonical encodings. A decoded point has Z = 1, so it is encoded again
+// without an inversion.
 func edDecode(p *edwards25519.Point, encoded []byte) bool {
-	_, err := p.SetBytes(encoded)
-	return err == nil && bytes.Equal(p.Bytes(), encoded)
+	if _, err := p.SetBytes(encoded); err != nil {
+		return false
+	}
+	x, y, _, _ := p.ExtendedCoordinates()
+	return edEncodeAffine(x, y) == [edPointSize]byte(encoded)
+}
+
+// edEncode encodes points with one inversion for all (Montgomery's trick).
+func edEncode(points []edwards25519.Point) [][edPointSize]byte {
+	before, product := make([]field.Element, len(points)), new(field.Element).One()
+	for i := range points {
+		_, _, z, _ := points[i].ExtendedCoordinates()
+		product.Multiply(before[i].Set(product), z)
+	}
+	out, inverse := make([][edPointSize]byte, len(points)), product.Invert(product)
+	for i := len(points) - 1; i >= 0; i-- {
+		x, y, z, _ := points[i].ExtendedCoordinates()
+		zInverse := before[i].Multiply(&before[i], inverse)
+		out[i] = edEncodeAffine(x.Multiply(x, zInverse), y.Multiply(y, zInverse))
+		inverse.Multiply(inverse, z)
+	}
+	return out
+}
+
+func edEncodeAffine(x, y *field.Element) [edPointSize]byte {
+	out := [edPointSize]byte(y.Bytes())
+	out[edPointSize-1] |= byte(x.IsNegative() << 7)
+	return out
 }
 
 func edHashToCurve(public, input []byte) *edwards25519.Point {
@@ -110,7 +168,8 @@ func edChallenge(points ...[]byte) [challengeSize]byte {
 	return [challengeSize]byte(digest[:])
 }
 
-func edChallengeScalar(c []byte) *edwards25519.Scalar {
+// edScalar widens a short little-endian number.
+func edScalar(c []byte) *edwards25519.Scalar {
 	var wide [scalarSize]byte
 	copy(wide[:], c)
 	return must(new(edwards25519.Scalar).SetCanonicalBytes(wide[:]))
