@@ -1,0 +1,114 @@
+package past
+
+import (
+	"crypto/rand"
+
+	"keyferry.example/keyferry/internal/epoch"
+	"keyferry.example/keyferry/internal/rpc"
+	"keyferry.example/keyferry/internal/wire"
+	"keyferry.example/keyferry/kt"
+)
+
+// The calls of a build. They need the operator's credential, and each is safe to repeat.
+var (
+	// The foreman answers these.
+	claimCall    = rpc.Method[claim, assignment]{Name: "past-claim"}
+	voteCall     = rpc.Method[vote, rpc.None]{Name: "past-vote"}
+	genesisCall  = rpc.Method[rpc.None, genesis]{Name: "past-genesis"}
+	finishedCall = rpc.Method[string, rpc.None]{Name: "past-finished"}
+	abortCall    = rpc.Method[string, rpc.None]{Name: "past-abort"}
+
+	// Every replica's machine answers these.
+	deliverCall = rpc.Method[parcel, rpc.None]{Name: "past-deliver"}
+	changesCall = rpc.Method[changesRequest, rootChanges]{Name: "past-changes"}
+	appendCall  = rpc.Method[entryRun, rpc.None]{Name: "past-append"}
+)
+
+type stage uint8
+
+const (
+	provingLabels stage = iota
+	buildingTrees
+	hashingEntries
+	finishing
+	stageCount
+)
+
+func (s stage) String() string {
+	return [...]string{"proving labels", "building trees", "hashing entries", "finishing"}[s]
+}
+
+type workerID string
+
+func newWorkerID() workerID { return workerID(rand.Text()) }
+
+// claim asks for a job. It is answered with none only once the stage is over.
+type claim struct {
+	Fingerprint kt.Hash
+	Worker      workerID
+	Stage       stage
+	Finished    assignment // the worker's last job
+}
+
+type assignment struct {
+	Given bool
+	Job   int
+}
+
+// vote is one cell's result for one partition.
+type vote struct {
+	Cell      string
+	Partition epoch.Partition
+	State     epoch.State
+}
+
+// genesis is what the sequencers start from.
+type genesis struct {
+	Head     epoch.Head
+	Frontier kt.LogFrontier
+}
+
+// parcel is what one job of labels adds to a range of partitions.
+type parcel struct {
+	Job    int
+	Range  epoch.Range
+	Pieces [][]byte // one for each partition: see appendFragment
+}
+
+func (p *parcel) Code(c *wire.Codec) {
+	wire.Uint(c, &p.Job)
+	p.Range.Code(c)
+	wire.Slice(c, &p.Pieces, func(piece *[]byte, c *wire.Codec) { c.Bytes(piece) })
+	c.Require(len(p.Pieces) == p.Range.Len())
+}
+
+// changesRequest asks for some partitions' roots at entry From, and their changes before entry To.
+type changesRequest struct {
+	Range    epoch.Range
+	From, To kt.Position
+}
+
+type rootChanges []rootChange
+
+func (r *rootChanges) Code(c *wire.Codec) {
+	wire.Slice(c, (*[]rootChange)(r), func(change *rootChange, c *wire.Codec) {
+		wire.Uint(c, &change.Position)
+		wire.Uint(c, &change.Partition)
+		wire.Uint(c, &change.Population)
+		c.Fixed(change.Hash[:])
+	})
+}
+
+// entryRun is the prefix roots of one job's entries. An entry that it omits changed nothing.
+type entryRun struct {
+	Job   int
+	Roots []prefixRoot
+}
+
+func (r *entryRun) Code(c *wire.Codec) {
+	wire.Uint(c, &r.Job)
+	wire.Slice(c, &r.Roots, func(root *prefixRoot, c *wire.Codec) {
+		wire.Uint(c, &root.Position)
+		c.Fixed(root.Hash[:])
+	})
+}

@@ -1,0 +1,45 @@
+package past
+
+import (
+	"context"
+	"slices"
+
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/kt"
+)
+
+// runLength is how many entries one job hashes.
+func (b *build) runLength() kt.Size {
+	const fewestJobs, mostEntries = 128, 1 << 16
+	return min(1+b.Timeline.Size()/fewestJobs, mostEntries)
+}
+
+func (b *build) entryJobs() int { return int((b.Timeline.Size()-1)/b.runLength()) + 1 }
+
+// entriesOf returns a job's first entry, and the one after its last.
+func (b *build) entriesOf(job int) (from, to kt.Position) {
+	first := kt.Size(job) * b.runLength()
+	return kt.Position(first), kt.Position(min(first+b.runLength(), b.Timeline.Size()))
+}
+
+// hashEntries works out one job's prefix roots, and sends them to every replica.
+// The cells take turns to supply the partitions' roots.
+func (b *build) hashEntries(ctx context.Context, job int) error {
+	from, to := b.entriesOf(job)
+	sources := b.log.Cells[job%len(b.log.Cells)].Replicas
+	changes := make([]rootChanges, len(sources))
+	if err := host.Each(host.OS{}, len(sources), len(sources), func(i int) error {
+		part, err := call(ctx, b.net, changesCall, sources[i], &changesRequest{sources[i].Partitions, from, to})
+		if err == nil {
+			changes[i] = *part
+		}
+		return err
+	}); err != nil {
+		return err
+	}
+	run, replicas := &entryRun{job, replayTop(b.log.PartitionBits, slices.Concat(changes...))}, b.log.Replicas()
+	return host.Each(host.OS{}, len(replicas), len(replicas), func(i int) error {
+		_, err := call(ctx, b.net, appendCall, replicas[i], run)
+		return err
+	})
+}

@@ -1,0 +1,206 @@
+package past
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/epoch"
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/rpc"
+	"keyferry.example/keyferry/kt"
+)
+
+const (
+	// stallLimit is how long the build may finish nothing before a machine is taken to be lost.
+	stallLimit     = 5 * time.Minute
+	progressPeriod = 5 * time.Second
+)
+
+// foreman deals out a build's jobs and keeps its stages apart. It runs beside the first replica.
+// Machines differ in speed, so each takes the next job when it is free. Every call to the foreman
+// may be repeated.
+type foreman struct {
+	fingerprint kt.Hash
+	fail        context.CancelCauseFunc
+	changed     host.Signal
+
+	mu       sync.Mutex
+	stages   [stageCount]tally
+	held     map[workerID]int // the job that each worker has yet to finish
+	states   []epoch.State    // by partition
+	voters   []string         // the first cell to report each partition
+	reported map[report]bool
+	genesis  *genesis
+	failure  error
+}
+
+// tally counts the jobs of one stage.
+type tally struct{ total, dealt, done int }
+
+// report is something that counts once, however often it is said.
+type report struct {
+	by        string
+	partition epoch.Partition
+}
+
+func newForeman(ctx context.Context, b *build, fail context.CancelCauseFunc, mux *rpc.Mux) *foreman {
+	partitions := b.log.PartitionBits.All().Len()
+	f := &foreman{
+		fingerprint: b.fingerprint(), fail: fail, held: map[workerID]int{}, reported: map[report]bool{},
+		states: make([]epoch.State, partitions), voters: make([]string, partitions),
+	}
+	f.stages[provingLabels].total = b.labelJobs()
+	f.stages[buildingTrees].total = partitions * len(b.log.Cells)
+	f.stages[hashingEntries].total = b.entryJobs()
+	f.stages[finishing].total = len(b.log.Replicas()) + len(b.log.Sequencers)
+	context.AfterFunc(ctx, func() { f.update(func() { f.failure = context.Cause(ctx) }) })
+	claimCall.Handle(mux, f.claim)
+	voteCall.Handle(mux, f.vote)
+	genesisCall.Handle(mux, f.awaitGenesis)
+	finishedCall.Handle(mux, f.finished)
+	abortCall.Handle(mux, f.abort)
+	return f
+}
+
+func (f *foreman) update(change func()) {
+	f.mu.Lock()
+	defer f.changed.Fire()
+	defer f.mu.Unlock()
+	change()
+}
+
+// await returns once ready, which runs under the lock, reports true. If the build fails first,
+// every machine that is waiting learns why.
+func (f *foreman) await(ctx context.Context, ready func() bool) (failure error) {
+	err := f.changed.Until(ctx, host.OS{}, host.Forever, func() bool {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		if f.failure != nil {
+			failure = api.Errorf(api.Invalid, "%v", f.failure)
+		}
+		return failure != nil || ready()
+	})
+	return cmp.Or(err, failure)
+}
+
+// current returns the first stage that is not over.
+func (f *foreman) current() (s stage) {
+	for s < stageCount && f.stages[s].done == f.stages[s].total {
+		s++
+	}
+	return s
+}
+
+func (f *foreman) claim(ctx context.Context, q *claim) (*assignment, error) {
+	if q.Fingerprint != f.fingerprint {
+		return nil, api.Errorf(api.Invalid, "the machines were given different pasts or layouts: give each the same options")
+	}
+	if q.Stage != provingLabels && q.Stage != hashingEntries {
+		return nil, api.Errorf(api.Invalid, "stage %d has no jobs to deal", q.Stage)
+	}
+	t, a := &f.stages[q.Stage], new(assignment)
+	f.update(func() {
+		if job, busy := f.held[q.Worker]; busy && q.Finished == (assignment{true, job}) {
+			delete(f.held, q.Worker)
+			t.done++
+		}
+	})
+	return a, f.await(ctx, func() bool {
+		if f.current() != q.Stage {
+			return f.current() > q.Stage
+		}
+		if a.Job, a.Given = f.held[q.Worker]; !a.Given && t.dealt < t.total {
+			*a, f.held[q.Worker] = assignment{true, t.dealt}, t.dealt
+			t.dealt++
+		}
+		return a.Given
+	})
+}
+
+// count adds a report to a stage, unless it is a repeat.
+func (f *foreman) count(s stage, r report) {
+	if !f.reported[r] {
+		f.reported[r] = true
+		f.stages[s].done++
+	}
+}
+
+// vote takes one cell's result for a partition. No disk has had time to fail, so all must agree.
+func (f *foreman) vote(_ context.Context, v *vote) (_ *rpc.None, err error) {
+	f.update(func() {
+		switch p := v.Partition; {
+		case int(p) >= len(f.states):
+			err = api.Errorf(api.Invalid, "no partition %d", p)
+		case f.voters[p] != "" && f.states[p] != v.State:
+			err = api.Errorf(api.Invalid, "cells %s and %s disagree on partition %d", f.voters[p], v.Cell, p)
+		default:
+			f.voters[p], f.states[p] = v.Cell, v.State
+			f.count(buildingTrees, report{"cell " + v.Cell, p})
+		}
+	})
+	return &rpc.None{}, err
+}
+
+// publish makes the last head from the agreed states, once every entry is in place.
+func (f *foreman) publish(ctx context.Context, sign func([]epoch.State) *genesis) error {
+	if err := f.await(ctx, func() bool { return f.current() >= finishing }); err != nil {
+		return err
+	}
+	g := sign(f.states)
+	f.update(func() { f.genesis = g })
+	return nil
+}
+
+func (f *foreman) awaitGenesis(ctx context.Context, _ *rpc.None) (g *genesis, err error) {
+	err = f.await(ctx, func() bool { g = f.genesis; return g != nil })
+	return g, err
+}
+
+func (f *foreman) finished(_ context.Context, node *string) (*rpc.None, error) {
+	f.update(func() { f.count(finishing, report{by: "node " + *node}) })
+	return &rpc.None{}, nil
+}
+
+func (f *foreman) abort(_ context.Context, reason *string) (*rpc.None, error) {
+	f.fail(fmt.Errorf("another machine failed: %q", *reason))
+	return &rpc.None{}, nil
+}
+
+// oversee reports progress until the build is over. It fails if the build stalls.
+func (f *foreman) oversee(ctx context.Context, progress io.Writer) error {
+	began := time.Now()
+	for s := range stageCount {
+		start := time.Now()
+		if err := f.watch(ctx, s, progress); err != nil {
+			return err
+		}
+		fmt.Fprintf(progress, "past: %s took %.1f s (%.1f s in all)\n", s, time.Since(start).Seconds(), time.Since(began).Seconds())
+	}
+	return nil
+}
+
+func (f *foreman) watch(ctx context.Context, s stage, progress io.Writer) error {
+	var now, before tally
+	over := func() bool {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		now = f.stages[s]
+		return f.current() > s
+	}
+	for moved := time.Now(); time.Since(moved) < stallLimit; before = now {
+		if err := f.changed.Until(ctx, host.OS{}, progressPeriod, over); !errors.Is(err, host.ErrTimeout) {
+			return err
+		}
+		fmt.Fprintf(progress, "past: %s, %d%%\n", s, 100*now.done/now.total)
+		if now.done > before.done {
+			moved = time.Now()
+		}
+	}
+	return fmt.Errorf("%s stopped at %d of %d jobs: is the build running for every replica and sequencer?", s, now.done, now.total)
+}
