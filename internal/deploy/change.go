@@ -1,0 +1,88 @@
+package deploy
+
+import (
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+
+	"keyferry.example/keyferry/internal/layout"
+)
+
+// checkChange finds what a running deployment could not safely be changed to.
+// Before is nil for a new one.
+func (r *review) checkChange(s *secrets, before, after *layout.Cluster) {
+	if before == nil {
+		before = new(layout.Cluster)
+	}
+	for i, l := range before.Logs {
+		if !r.require(i < len(after.Logs) && after.Logs[i].Name == l.Name, logPlace(i),
+			"log %q must stay as log number %d: phones follow the logs in order, so a new one goes last", l.Name, i+1) {
+			return
+		}
+		if !r.spec.Logs[i].Sealed {
+			changed := changedVoters(l, after.Logs[i])
+			r.require(len(changed) <= 1, logPlace(i), "this changes the voting cells %s of log %q at once: change one, let it catch up, then change the next",
+				strings.Join(changed, ", "), l.Name)
+		}
+	}
+	for i, l := range r.spec.Logs {
+		r.require(!l.Sealed || i < len(before.Logs), logPlace(i).in("sealed"), "a new log cannot be sealed")
+		r.checkFixed(logPlace(i), s.Logs[l.Name].Fixed, l.withDefaults())
+	}
+	r.checkIdentities(before, after)
+}
+
+// fixedSettings returns what never changes in a log's life, by its key in the cluster file.
+// The first four define the log's signatures, and shortening a lease would break a promise in force.
+func fixedSettings(l *LogSpec) map[string]string {
+	names := make([]string, len(l.Sequencers))
+	for i, n := range l.Sequencers {
+		names[i] = n.Name
+	}
+	return map[string]string{
+		"suite": l.Suite.String(), "window": l.Window.String(), "max_ahead": l.MaxAhead.String(), "max_behind": l.MaxBehind.String(),
+		"idle_lease": l.IdleLease.String(), "move_lease": l.MoveLease.String(),
+		"partition_bits": strconv.Itoa(int(l.PartitionBits)), "sequencers": strings.Join(names, ", "),
+	}
+}
+
+func (r *review) checkFixed(at place, fixed map[string]string, l *LogSpec) {
+	now := fixedSettings(l)
+	if len(l.Sequencers) == 0 { // sealed
+		delete(now, "sequencers")
+	}
+	for _, key := range slices.Sorted(maps.Keys(now)) {
+		r.require(now[key] == fixed[key], at.in(key), "%s cannot change: log %q was created with %s", key, l.Name, fixed[key])
+	}
+}
+
+func (r *review) checkIdentities(before, after *layout.Cluster) {
+	was, is := byName(before), byName(after)
+	for _, m := range r.spec.Members() {
+		if old := was[m.Name]; old != nil {
+			r.require(old.Identity == is[m.Name].Identity, m.at.in("name"), "%q is a %s elsewhere in the running cluster: give this node a new name", m.Name, old.Role)
+		}
+	}
+}
+
+// changedVoters returns the cells that start voting, stop voting, or vote with other replicas.
+// While there is only one, the majorities before and after the change overlap.
+func changedVoters(before, after *layout.Log) []string {
+	changed := map[string]bool{}
+	for _, cell := range slices.Concat(before.VotingCells(), after.VotingCells()) {
+		was, is := before.Cell(cell.Name), after.Cell(cell.Name)
+		if was == nil || is == nil || was.Upstream != is.Upstream || !slices.Equal(layout.Names(was.Replicas), layout.Names(is.Replicas)) {
+			changed[cell.Name] = true
+		}
+	}
+	return slices.Sorted(maps.Keys(changed))
+}
+
+func byName(c *layout.Cluster) map[string]*layout.Node {
+	nodes := map[string]*layout.Node{}
+	for _, n := range c.Nodes() {
+		nodes[n.Name] = n
+	}
+	return nodes
+}

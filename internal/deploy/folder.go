@@ -1,0 +1,204 @@
+package deploy
+
+import (
+	"crypto/ed25519"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/pki"
+	"keyferry.example/keyferry/internal/rpc"
+	"keyferry.example/keyferry/internal/token"
+	"keyferry.example/keyferry/kt"
+)
+
+// Folder is an operator's folder or a node's bundle. It is safe for concurrent use.
+type Folder struct {
+	Dir string
+
+	net    *rpc.Client
+	config atomic.Pointer[config]
+
+	reloading sync.Mutex
+	stamp     string // of the files when they were last read
+}
+
+// config is one consistent reading of a folder.
+type config struct {
+	manifest
+	nodes       map[string]*layout.Node
+	first       *kt.Configuration
+	urls        [][]string // of each log's replicas
+	credentials *pki.Credentials
+	web         *tls.Certificate
+	keys        heldKeys
+	verifier    *token.Verifier
+}
+
+func errNoDeployment(dir string) error {
+	return fmt.Errorf("%s holds no deployment: make one with `keyferry up` or `keyferry init`", dir)
+}
+
+// Open reads a folder that Prepare wrote.
+func Open(dir string) (*Folder, error) {
+	if !Exists(dir) {
+		return nil, errNoDeployment(dir)
+	}
+	absolute, err := filepath.Abs(dir)
+	if err != nil {
+		return nil, err
+	}
+	f := &Folder{Dir: absolute}
+	if _, err := f.Reload(); err != nil {
+		return nil, err
+	}
+	f.net = rpc.NewClient(f.Credentials, func(name string) string {
+		if n := f.Node(name); n != nil {
+			return n.Address
+		}
+		return ""
+	})
+	return f, nil
+}
+
+// Close ends the connections of Net.
+func (f *Folder) Close() { f.net.Close() }
+
+// Reload reads the folder again if its files have changed, and reports whether they had.
+// After an error the earlier reading stays in force, and the error is not repeated.
+func (f *Folder) Reload() (bool, error) {
+	f.reloading.Lock()
+	defer f.reloading.Unlock()
+	stamp := f.readStamp()
+	if stamp == f.stamp {
+		return false, nil
+	}
+	f.stamp = stamp
+	next, err := readConfig(f.Dir)
+	if now := f.config.Load(); err == nil && now != nil {
+		err = next.mayFollow(now)
+	}
+	if err != nil {
+		return false, fmt.Errorf("%s: %w", f.Dir, err)
+	}
+	f.config.Store(next)
+	return true, nil
+}
+
+func (f *Folder) readStamp() (stamp string) {
+	for _, name := range []string{manifestFile, authoritiesFile, identityFile, keysFile, webFile} {
+		if info, err := os.Stat(filepath.Join(f.Dir, name)); err == nil {
+			stamp += fmt.Sprintln(name, info.Size(), info.ModTime().UnixNano())
+		}
+	}
+	return stamp + "."
+}
+
+func readConfig(dir string) (c *config, err error) {
+	c = new(config)
+	pair, errPair := os.ReadFile(filepath.Join(dir, identityFile))
+	authorities, errAuthorities := os.ReadFile(filepath.Join(dir, authoritiesFile))
+	err = errors.Join(errPair, errAuthorities, load(filepath.Join(dir, manifestFile), &c.manifest), load(filepath.Join(dir, keysFile), &c.keys))
+	if err != nil {
+		return nil, err
+	}
+	if err := c.index(); err != nil {
+		return nil, fmt.Errorf("%s: %w", manifestFile, err)
+	}
+	if c.credentials, err = pki.ParseCredentials(pair, authorities); err != nil {
+		return nil, fmt.Errorf("%s: %w", identityFile, err)
+	}
+	if c.web, err = readWebCertificate(dir, c.credentials); err != nil {
+		return nil, fmt.Errorf("%s: %w", webFile, err)
+	}
+	c.verifier, err = token.NewVerifier(c.tokens())
+	return c, err
+}
+
+func (c *config) index() (err error) {
+	if c.Layout == nil || len(c.Layout.Logs) == 0 {
+		return errors.New("it lists no log")
+	}
+	c.nodes = byName(c.Layout)
+	for _, l := range c.Layout.Logs {
+		c.urls = append(c.urls, urls(l))
+	}
+	c.first, err = kt.ParseConfiguration(c.Layout.Logs[0].Configuration)
+	return err
+}
+
+func readWebCertificate(dir string, own *pki.Credentials) (*tls.Certificate, error) {
+	path := filepath.Join(dir, webFile)
+	certificate, err := tls.LoadX509KeyPair(path, path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return &own.Certificate, nil
+	}
+	return &certificate, err
+}
+
+// mayFollow refuses files that were copied from the wrong place, or from the past.
+func (c *config) mayFollow(now *config) error {
+	switch {
+	case c.credentials.Identity != now.credentials.Identity || c.keys.LogKeys != now.keys.LogKeys:
+		return fmt.Errorf("these are the files of another node, not of %s", now.credentials.Identity.Name)
+	case c.first.Hash() != now.first.Hash():
+		return errors.New("these are the files of another deployment")
+	case c.Revision < now.Revision:
+		return fmt.Errorf("revision %d is older than %d, which is in force", c.Revision, now.Revision)
+	}
+	return nil
+}
+
+// Layout is a layout.Source.
+func (f *Folder) Layout() *layout.Cluster { return f.config.Load().Layout }
+
+// Node returns the node with that name, or nil.
+func (f *Folder) Node(name string) *layout.Node { return f.config.Load().nodes[name] }
+
+// Revision counts the changes to the deployment.
+func (f *Folder) Revision() uint64 { return f.config.Load().Revision }
+
+// Credentials returns those of the folder's owner.
+func (f *Folder) Credentials() *pki.Credentials { return f.config.Load().credentials }
+
+// WebCertificate returns the certificate that a node shows to phones.
+func (f *Folder) WebCertificate() *tls.Certificate { return f.config.Load().web }
+
+// Keys returns those of its log's keys that a node's role needs.
+func (f *Folder) Keys() LogKeys { return f.config.Load().keys.LogKeys }
+
+// Net reaches the nodes in the name of the folder's owner.
+func (f *Folder) Net() *rpc.Client { return f.net }
+
+// Verifier checks phones' tokens.
+func (f *Folder) Verifier() *token.Verifier { return f.config.Load().verifier }
+
+// Minter signs tokens. The nodes accept them only if this is the operator's folder.
+func (f *Folder) Minter() *token.Minter {
+	c := f.config.Load()
+	if c.keys.Token == (Secret{}) {
+		return token.NewMinter(Options{}.draw(""), c.Accounts)
+	}
+	return token.NewMinter(c.keys.Token, c.Accounts)
+}
+
+// OperatorKey returns the key that signs exceptions to a retirement.
+func (f *Folder) OperatorKey() (ed25519.PrivateKey, error) {
+	seed := f.config.Load().keys.Operator
+	if seed == (Secret{}) {
+		return nil, fmt.Errorf("%s is a node's bundle, not the operator's folder", f.Dir)
+	}
+	return ed25519.NewKeyFromSeed(seed[:]), nil
+}
+
+// Resources returns what a node may use.
+func (f *Folder) Resources(node string) Resources { return f.config.Load().Resources[node] }
+
+// Budget returns the part of a replica's memory that its store may fill.
+func (f *Folder) Budget(node string) int64 { return f.Resources(node).Memory / 2 }

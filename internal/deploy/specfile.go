@@ -1,0 +1,146 @@
+package deploy
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/pelletier/go-toml/v2"
+	"github.com/pelletier/go-toml/v2/unstable"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+)
+
+// ReadSpec reads a cluster file. Its errors, and those of Prepare, name the line at fault.
+func ReadSpec(path string) (*Spec, error) {
+	text, err := readText(path)
+	if err != nil {
+		return nil, err
+	}
+	return parseSpec(path, text)
+}
+
+// WriteSpec writes a cluster file.
+func WriteSpec(path string, spec *Spec) error {
+	text, err := toml.Marshal(spec)
+	if err != nil {
+		return err
+	}
+	return save(path, text)
+}
+
+// readText reads a file that a person saved, which may start with a byte order mark.
+func readText(path string) ([]byte, error) {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	text, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), content)
+	return text, err
+}
+
+func parseSpec(path string, text []byte) (*Spec, error) {
+	spec := &Spec{source: &source{path, text}}
+	err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(spec)
+	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
+		line, _ := unknown.Errors[0].Position()
+		key := unknown.Errors[0].Key()
+		return nil, fmt.Errorf("%s:%d: there is no setting called %q here", path, line, key[len(key)-1])
+	}
+	if malformed, ok := errors.AsType[*toml.DecodeError](err); ok {
+		line, _ := malformed.Position()
+		return nil, fmt.Errorf("%s:%d: %s", path, line, strings.TrimPrefix(malformed.Error(), "toml: "))
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	if keys := &spec.Tokens.Keys; *keys != "" && !filepath.IsAbs(*keys) {
+		*keys = filepath.Join(filepath.Dir(path), *keys)
+	}
+	return spec, nil
+}
+
+// source is the text of a cluster file.
+type source struct {
+	path string
+	text []byte
+}
+
+// locator returns a function that gives a place as path:line. For a setting that is missing,
+// that is the line of the table which lacks it.
+func (s *source) locator() func(place) string {
+	if s == nil {
+		return func(at place) string { return string(at) }
+	}
+	lines := indexLines(s.text)
+	return func(at place) string {
+		for ; at != ""; at = at[:max(strings.LastIndex(string(at), "."), 0)] {
+			if line, ok := lines[at]; ok {
+				return fmt.Sprintf("%s:%d", s.path, line)
+			}
+		}
+		return s.path
+	}
+}
+
+// lineIndex finds the line of every place in a well-formed TOML document.
+type lineIndex struct {
+	parser unstable.Parser
+	lines  map[place]int
+	tables map[place]int // the length so far of each array of tables
+}
+
+func indexLines(text []byte) map[place]int {
+	x := lineIndex{lines: map[place]int{}, tables: map[place]int{}}
+	var table place
+	for x.parser.Reset(text); x.parser.NextExpression(); {
+		if n := x.parser.Expression(); n.Kind == unstable.KeyValue {
+			x.value(table, n)
+		} else {
+			table = x.key("", n)
+		}
+	}
+	return x.lines
+}
+
+// key follows the key of a setting or a table's header, and returns where it leads.
+func (x *lineIndex) key(at place, n *unstable.Node) place {
+	for parts := n.Key(); parts.Next(); {
+		part := parts.Node()
+		at = at.in(strings.ToLower(string(part.Data)))
+		x.note(at, part)
+		if n.Kind == unstable.ArrayTable && parts.IsLast() {
+			x.tables[at]++
+		}
+		if count := x.tables[at]; count > 0 {
+			at = at.in(count - 1)
+			x.note(at, part)
+		}
+	}
+	return at
+}
+
+func (x *lineIndex) value(at place, n *unstable.Node) {
+	switch n.Kind {
+	case unstable.KeyValue:
+		x.value(x.key(at, n), n.Value())
+	case unstable.InlineTable:
+		x.note(at, n)
+		for fields := n.Children(); fields.Next(); {
+			x.value(at, fields.Node())
+		}
+	case unstable.Array:
+		for i, items := 0, n.Children(); items.Next(); i++ {
+			x.value(at.in(i), items.Node())
+		}
+	}
+}
+
+func (x *lineIndex) note(at place, n *unstable.Node) {
+	if _, seen := x.lines[at]; !seen {
+		x.lines[at] = x.parser.Shape(n.Raw).Start.Line
+	}
+}

@@ -1,0 +1,38 @@
+package deploy
+
+import (
+	"time"
+
+	"keyferry.example/keyferry/internal/rpc"
+)
+
+// Vitals is answered by every node, whatever its role and state.
+var Vitals = rpc.Method[rpc.None, Usage]{Name: "vitals"}
+
+// Usage is a node's process as it sees itself.
+type Usage struct {
+	PID      int       `json:"pid"`
+	Started  time.Time `json:"started"`
+	Ready    bool      `json:"ready"`
+	Data     string    `json:"data"`     // its folder
+	Revision uint64    `json:"revision"` // of the deployment, as it last read it
+
+	CPUSeconds float64 `json:"cpu_seconds"`
+	RSS        int64   `json:"rss"` // with the pages of mapped files; zero where the system does not tell
+	PeakRSS    int64   `json:"peak_rss"`
+	Heap       int64   `json:"heap"`
+	Goroutines int     `json:"goroutines"`
+
+	Traffic Traffic `json:"traffic"`
+}
+
+// Traffic counts phones' requests since a node started.
+type Traffic struct {
+	Answered  uint64 `json:"answered"`
+	Refused   uint64 `json:"refused"`
+	BytesSent uint64 `json:"bytes_sent"`
+	// Waits counts searches by how long they took: Waits[i] took at most WaitBounds[i] and more than
+	// the bound before it. The last count is of those that took longer still.
+	Waits      []uint64        `json:"waits,omitempty"`
+	WaitBounds []time.Duration `json:"wait_bounds,omitempty"`
+}

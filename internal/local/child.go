@@ -1,0 +1,30 @@
+package local
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"keyferry.example/keyferry/internal/node"
+)
+
+const bundleVariable = "KEYFERRY_LOCAL_BUNDLE"
+
+// RunIfNode lets a program other than keyferry start a Cluster. Call it first in main or TestMain:
+// in a process that Start made, it runs the node and exits. Only such nodes obey Cut.
+func RunIfNode() {
+	bundle := os.Getenv(bundleVariable)
+	if bundle == "" {
+		return
+	}
+	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM, os.Interrupt)
+	w := newWiring(bundle)
+	err := node.Run(ctx, bundle, node.Options{Dial: w.dial, Wrap: w.wrap})
+	if stop(); err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(1)
+	}
+	os.Exit(0)
+}

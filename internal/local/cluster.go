@@ -1,0 +1,171 @@
+// Package local runs a whole deployment on this machine, one process for each node.
+package local
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/deploy"
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/protocol"
+	"keyferry.example/keyferry/internal/rpc"
+)
+
+// specFile is the cluster file that Prepare writes. Its presence marks a deployment as local.
+const specFile = "local.toml"
+
+// Cluster is a deployment on this machine, whether or not its nodes are running.
+type Cluster struct {
+	*deploy.Folder
+	// Detach lets the nodes that are started from now on outlive this process.
+	Detach bool
+	seed   []byte
+}
+
+// Open opens a folder that Up or Prepare made.
+func Open(dir string) (*Cluster, error) {
+	folder, err := deploy.Open(dir)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := os.Stat(filepath.Join(dir, specFile)); errors.Is(err, fs.ErrNotExist) {
+		folder.Close()
+		return nil, fmt.Errorf("%s was made by `keyferry init`: start and stop its nodes on their own machines", dir)
+	}
+	return &Cluster{Folder: folder}, nil
+}
+
+// Prepare makes a deployment in a new folder, but creates no log and starts no node.
+func Prepare(dir string, shape Shape) (*Cluster, error) {
+	if deploy.Exists(dir) {
+		return nil, fmt.Errorf("%s holds a deployment already", dir)
+	}
+	return found(dir, shape, func(dir string, spec *deploy.Spec, o deploy.Options) error {
+		_, err := deploy.Prepare(dir, spec, o)
+		return err
+	})
+}
+
+func found(dir string, shape Shape, write func(string, *deploy.Spec, deploy.Options) error) (*Cluster, error) {
+	if !deploy.Exists(dir) {
+		if err := apply(dir, shape.Spec(), shape.Seed, write); err != nil {
+			return nil, err
+		}
+	}
+	c, err := Open(dir)
+	if err == nil {
+		c.Detach, c.seed = shape.Detach, shape.Seed
+	}
+	return c, err
+}
+
+func apply(dir string, spec *deploy.Spec, seed []byte, write func(string, *deploy.Spec, deploy.Options) error) error {
+	if err := fillPorts(spec); err != nil {
+		return err
+	}
+	if err := write(dir, spec, deploy.Options{Seed: seed}); err != nil {
+		return err
+	}
+	return deploy.WriteSpec(filepath.Join(dir, specFile), spec)
+}
+
+// Up starts every node that is not running, and waits until all are ready. A folder that holds no
+// deployment gets one of the given shape. If Up fails, it stops the nodes that it started.
+func Up(ctx context.Context, dir string, shape Shape) (*Cluster, error) {
+	c, err := found(dir, shape, deploy.Init)
+	if err != nil {
+		return nil, err
+	}
+	stopped := c.stopped()
+	if err = c.up(ctx, stopped); errors.Is(err, errPortTaken) { // between our look and the node's listening
+		err = c.up(ctx, stopped)
+	}
+	if err != nil {
+		c.Close()
+		return nil, err
+	}
+	return c, nil
+}
+
+func (c *Cluster) up(ctx context.Context, stopped []string) error {
+	edit := func(*deploy.Spec) {}
+	if len(stopped) == len(c.names()) {
+		edit = vacate
+	}
+	err := c.Change(edit)
+	if err == nil {
+		err = c.Start(ctx)
+	}
+	if err == nil {
+		err = c.WaitReady(ctx)
+	}
+	if err != nil {
+		return errors.Join(err, c.each(stopped, c.Kill))
+	}
+	return nil
+}
+
+// Change edits the cluster file and rewrites the bundles. Addresses left empty get free ports.
+// Running nodes follow within a second. It starts and stops none.
+func (c *Cluster) Change(edit func(*deploy.Spec)) error {
+	spec, err := deploy.ReadSpec(filepath.Join(c.Dir, specFile))
+	if err != nil {
+		return err
+	}
+	edit(spec)
+	if err := apply(c.Dir, spec, c.seed, deploy.Init); err != nil {
+		return err
+	}
+	_, err = c.Reload()
+	return err
+}
+
+// Down stops every node, those removed from the layout included, and keeps their data.
+func (c *Cluster) Down(ctx context.Context) error {
+	bundles, err := os.ReadDir(deploy.Bundle(c.Dir, ""))
+	names := make([]string, len(bundles))
+	for i, bundle := range bundles {
+		names[i] = bundle.Name()
+	}
+	return errors.Join(err, c.Stop(ctx, names...))
+}
+
+// Leader returns the sequencer that leads a log in the latest term.
+func (c *Cluster) Leader(ctx context.Context, log string) (string, error) {
+	l := c.Layout().Log(log)
+	if l == nil {
+		return "", fmt.Errorf("there is no log called %q", log)
+	}
+	states := make([]protocol.SequencerState, len(l.Sequencers)+1)
+	_ = host.Each(host.OS{}, len(l.Sequencers), len(l.Sequencers), func(i int) error { // those that answer are enough
+		name := l.Sequencers[i].Name
+		s, err := protocol.SequencerStatus.Call(ctx, c.Net(), name, &rpc.None{}, time.Second)
+		if err == nil && s.Leader == name {
+			states[i] = *s
+		}
+		return err
+	})
+	latest := slices.MaxFunc(states, func(a, b protocol.SequencerState) int { return int(a.Term - b.Term) })
+	if latest.Leader == "" {
+		return "", api.Errorf(api.Unavailable, "log %q has no leader", log)
+	}
+	return latest.Leader, nil
+}
+
+func (c *Cluster) names() []string { return layout.Names(c.Layout().Nodes()) }
+
+func (c *Cluster) stopped() []string {
+	return slices.DeleteFunc(c.names(), func(name string) bool { return c.PID(name) != 0 })
+}
+
+func (c *Cluster) each(names []string, do func(name string) error) error {
+	return host.Each(host.OS{}, len(names), 64, func(i int) error { return do(names[i]) })
+}

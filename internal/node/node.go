@@ -1,0 +1,185 @@
+// Package node runs one role as a process: its sockets, its folder, its reloading and its stopping.
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+
+	"keyferry.example/keyferry/internal/deploy"
+	"keyferry.example/keyferry/internal/gateway"
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/role"
+	"keyferry.example/keyferry/internal/rpc"
+)
+
+const (
+	reloadInterval = 500 * time.Millisecond
+	// drainLimit bounds each of the two waits of a stopping node: for phones, then for its peers.
+	drainLimit = 10 * time.Second
+)
+
+// Options are the surroundings of a node. Every field may be left out.
+type Options struct {
+	// Data replaces the bundle's data folder.
+	Data   string
+	Logger *slog.Logger
+	// Linger is how long a stopping node goes on serving after it reports that it is not ready.
+	Linger time.Duration
+	// Dial opens connections to other nodes.
+	Dial func(ctx context.Context, network, address string) (net.Conn, error)
+	// Wrap is given the listeners for other nodes and for phones.
+	Wrap func(l net.Listener, phones bool) net.Listener
+}
+
+type node struct {
+	Options
+	folder  *deploy.Folder
+	self    *layout.Node // as it was at the start
+	started time.Time
+
+	mux     *rpc.Mux
+	peers   *rpc.Server
+	gateway *gateway.Gateway // nil unless the role serves phones
+	service *service
+	// traffic has the gateway's metrics, and metrics the rest.
+	traffic, metrics *prometheus.Registry
+	stopping         atomic.Bool
+}
+
+// Run runs the node whose bundle is given. When ctx ends, it finishes what it was asked and returns nil.
+// A process runs only one node, which sets the Go runtime's limits.
+func Run(ctx context.Context, bundle string, o Options) error {
+	folder, err := deploy.Open(bundle)
+	if err != nil {
+		return err
+	}
+	defer folder.Close()
+	n, err := newNode(folder, o)
+	if err != nil {
+		return err
+	}
+	lock, err := Lock(n.Data)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	limitRuntime(folder.Resources(n.self.Name))
+	if err := n.assemble(); err != nil {
+		return err
+	}
+	return n.run(ctx)
+}
+
+func newNode(folder *deploy.Folder, o Options) (*node, error) {
+	self := folder.Node(folder.Credentials().Identity.Name)
+	if self == nil {
+		return nil, fmt.Errorf("%s is not a node's bundle: give one of the folders under nodes/", folder.Dir)
+	}
+	o.Data = cmp.Or(o.Data, deploy.Data(folder.Dir))
+	o.Logger = cmp.Or(o.Logger, slog.New(slog.NewTextHandler(os.Stderr, nil))).With("node", self.Name)
+	if o.Dial != nil {
+		folder.Net().Dial = o.Dial
+	}
+	return &node{
+		Options: o, folder: folder, self: self, started: time.Now(),
+		mux: &rpc.Mux{Log: self.Log}, traffic: prometheus.NewRegistry(), metrics: prometheus.NewRegistry(),
+	}, nil
+}
+
+func (n *node) assemble() (err error) {
+	n.service, err = newService(n.folder, &role.Env{
+		Self: n.self.Identity, Host: host.OS{}, Disk: host.Dir(n.Data), Net: n.folder.Net(), Mux: n.mux,
+		Layout: n.folder.Layout, Logger: n.Logger, Metrics: n.metrics,
+	})
+	if err != nil {
+		return err
+	}
+	n.peers = &rpc.Server{Mux: n.mux, Credentials: n.folder.Credentials, Node: n.folder.Node, Logger: n.Logger}
+	if n.service.backend != nil {
+		n.gateway = gateway.New(gateway.Config{
+			Ops: n.service.ops, Backend: n.service.backend, Verifier: n.folder.Verifier, Certificate: n.folder.WebCertificate,
+			Memory: n.folder.Resources(n.self.Name).Memory / 4, Metrics: n.traffic,
+		})
+	}
+	deploy.Vitals.Handle(n.mux, n.vitals)
+	n.registerMetrics()
+	return nil
+}
+
+// run keeps the role going under a context of its own, which outlives stop for as long as draining takes.
+func (n *node) run(stop context.Context) error {
+	alive, end := context.WithCancel(context.WithoutCancel(stop))
+	defer end()
+	tasks, ctx := errgroup.WithContext(alive)
+	if err := n.listen(ctx, tasks); err != nil {
+		return err
+	}
+	tasks.Go(func() error { return n.runRole(ctx) })
+	tasks.Go(func() error { n.reload(ctx); return nil })
+	n.Logger.Info("started", "role", n.self.Role, "log", n.self.Log, "address", n.self.Address, "revision", n.folder.Revision())
+	select {
+	case <-stop.Done():
+		n.drain(ctx)
+	case <-ctx.Done():
+	}
+	end()
+	return tasks.Wait()
+}
+
+func (n *node) runRole(ctx context.Context) error {
+	err := n.service.run(ctx)
+	if ctx.Err() != nil && errors.Is(err, context.Canceled) {
+		return nil
+	}
+	return err
+}
+
+func (n *node) ready() bool { return !n.stopping.Load() && n.service.ready() }
+
+// drain lets phones go first, since their requests may still need the node's peers.
+func (n *node) drain(ctx context.Context) {
+	n.Logger.Info("draining")
+	n.stopping.Store(true)
+	_ = host.Sleep(ctx, host.OS{}, n.Linger) // if ctx has ended, so do the waits below
+	if n.gateway != nil {
+		limited, cancel := context.WithTimeout(ctx, drainLimit)
+		defer cancel()
+		if err := n.gateway.Drain(limited); err != nil {
+			n.Logger.Warn("cutting off unfinished requests", "error", err)
+		}
+	}
+	limited, cancel := context.WithTimeout(ctx, drainLimit)
+	defer cancel()
+	n.peers.Drain(limited)
+}
+
+func (n *node) reload(ctx context.Context) {
+	for host.Sleep(ctx, host.OS{}, reloadInterval) == nil {
+		switch changed, err := n.folder.Reload(); {
+		case err != nil:
+			n.Logger.Error("keeping the earlier configuration", "error", err)
+		case changed:
+			n.adopt()
+		}
+	}
+}
+
+func (n *node) adopt() {
+	n.Logger.Info("reloaded the configuration", "revision", n.folder.Revision())
+	limitRuntime(n.folder.Resources(n.self.Name))
+	now := cmp.Or(n.folder.Node(n.self.Name), new(layout.Node))
+	if now.Address != n.self.Address || now.Public != n.self.Public || now.Metrics != n.self.Metrics {
+		n.Logger.Warn("this node's addresses have changed: restart it")
+	}
+}

@@ -1,0 +1,55 @@
+package node
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/pprof"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"golang.org/x/sys/unix"
+)
+
+// observatory serves the metrics address. Nothing there holds a label, a value or a key.
+func (n *node) observatory() http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("GET /metrics", promhttp.HandlerFor(prometheus.Gatherers{n.metrics, n.traffic}, promhttp.HandlerOpts{}))
+	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "running") })
+	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
+		if n.ready() {
+			fmt.Fprintln(w, "ready")
+		} else {
+			http.Error(w, "not ready", http.StatusServiceUnavailable)
+		}
+	})
+	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
+	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
+	return mux
+}
+
+func (n *node) registerMetrics() {
+	n.metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	gauge := func(name, help string, value func() float64) {
+		promauto.With(n.metrics).NewGaugeFunc(prometheus.GaugeOpts{
+			Namespace: "keyferry", Subsystem: "node", Name: name, Help: help,
+			ConstLabels: prometheus.Labels{"node": n.self.Name, "role": string(n.self.Role), "log": n.self.Log},
+		}, value)
+	}
+	gauge("ready", "1 if the node is ready.", func() float64 {
+		if n.ready() {
+			return 1
+		}
+		return 0
+	})
+	gauge("revision", "Revision of the deployment that the node last read.", func() float64 { return float64(n.folder.Revision()) })
+	gauge("certificate_expiry_seconds", "Unix time at which the node's certificate expires.", func() float64 {
+		return float64(n.folder.Credentials().Certificate.Leaf.NotAfter.Unix())
+	})
+	gauge("disk_free_bytes", "Free space where the data folder is, or 0 if that cannot be read.", func() float64 {
+		var disk unix.Statfs_t
+		_ = unix.Statfs(n.Data, &disk) // zero raises the same alert as a full disk
+		return float64(disk.Bavail) * float64(disk.Bsize)
+	})
+}

@@ -1,0 +1,104 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"runtime"
+	"time"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/deploy"
+	"keyferry.example/keyferry/internal/gateway"
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/protocol"
+	"keyferry.example/keyferry/internal/replica"
+	"keyferry.example/keyferry/internal/retire"
+	"keyferry.example/keyferry/internal/role"
+	"keyferry.example/keyferry/internal/rpc"
+	"keyferry.example/keyferry/internal/sequencer"
+	"keyferry.example/keyferry/internal/token"
+	"keyferry.example/keyferry/internal/witness"
+	"keyferry.example/keyferry/kt"
+)
+
+// service is what a node needs to know of its role.
+type service struct {
+	run   func(context.Context) error
+	ready func() bool
+	// A role that serves phones has these too.
+	ops     []api.Op
+	backend gateway.Backend
+}
+
+func always() bool { return true }
+
+func newService(folder *deploy.Folder, env *role.Env) (*service, error) {
+	switch env.Self.Role {
+	case layout.Sequencer:
+		return sequencerService(folder, env)
+	case layout.Replica:
+		return replicaService(folder, env)
+	case layout.Registrar:
+		return registrarService(env)
+	case layout.Mover:
+		return &service{run: func(ctx context.Context) error { return move.RunMover(ctx, env) }, ready: always}, nil
+	case layout.Witness:
+		return &service{run: func(ctx context.Context) error { return witness.Run(ctx, env) }, ready: always}, nil
+	default:
+		return nil, fmt.Errorf("this program has no role %q", env.Self.Role)
+	}
+}
+
+func sequencerService(folder *deploy.Folder, env *role.Env) (*service, error) {
+	config, err := kt.ParseConfiguration(env.Log().Configuration)
+	if err != nil {
+		return nil, err
+	}
+	signer := kt.NewSigningKey(config.Suite, folder.Keys().Signing)
+	return &service{
+		run: func(ctx context.Context) error { return sequencer.Run(ctx, env, signer) },
+		ready: func() bool {
+			s, err := protocol.SequencerStatus.Call(context.Background(), loopback{env.Mux}, env.Self.Name, &rpc.None{}, time.Second)
+			return err == nil && !s.Recovering && s.Leader != "" && s.Halted == ""
+		},
+	}, nil
+}
+
+// loopback is the network on which a node asks itself.
+type loopback struct{ mux *rpc.Mux }
+
+func (l loopback) Call(ctx context.Context, _, method string, request []byte, limit time.Duration) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	return l.mux.Serve(ctx, layout.Identity{Role: layout.Operator}, method, request)
+}
+
+func replicaService(folder *deploy.Folder, env *role.Env) (*service, error) {
+	r, err := replica.New(env, replica.Options{
+		VRFSeed: folder.Keys().VRF, Placement: folder.Keys().PlacementKey(),
+		Budget: folder.Budget(env.Self.Name), Workers: runtime.GOMAXPROCS(0),
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &service{r.Run, r.Ready, api.Ops, func(ctx context.Context, request *api.Request, pass *token.Pass, out []byte) (api.Reply, error) {
+		var grant replica.Grant
+		if pass != nil {
+			grant = replica.Grant{Label: pass.Label, Owner: pass.Owner}
+		}
+		return r.Answer(ctx, request, grant, out)
+	}}, nil
+}
+
+func registrarService(env *role.Env) (*service, error) {
+	r, err := retire.NewRegistrar(env)
+	if err != nil {
+		return nil, err
+	}
+	return &service{r.Run, always, api.RegistrarOps, func(ctx context.Context, request *api.Request, _ *token.Pass, out []byte) (api.Reply, error) {
+		reply, err := r.Answer(ctx, request)
+		reply.Body = append(out, reply.Body...)
+		return reply, err
+	}}, nil
+}

@@ -1,0 +1,67 @@
+package node
+
+import (
+	"context"
+	"os"
+	"runtime"
+	"runtime/metrics"
+	"time"
+
+	dto "github.com/prometheus/client_model/go"
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/deploy"
+	"keyferry.example/keyferry/internal/gateway"
+	"keyferry.example/keyferry/internal/rpc"
+)
+
+func (n *node) vitals(context.Context, *rpc.None) (*deploy.Usage, error) {
+	var used unix.Rusage
+	if err := unix.Getrusage(unix.RUSAGE_SELF, &used); err != nil {
+		return nil, err
+	}
+	heap := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}}
+	metrics.Read(heap)
+	u := &deploy.Usage{
+		PID: os.Getpid(), Started: n.started, Ready: n.ready(), Data: n.Data, Revision: n.folder.Revision(),
+		CPUSeconds: time.Duration(used.Utime.Nano() + used.Stime.Nano()).Seconds(),
+		Heap:       int64(heap[0].Value.Uint64()), Goroutines: runtime.NumGoroutine(),
+	}
+	if self, err := procfs.Self(); err == nil { // Linux only
+		status, _ := self.NewStatus()
+		u.RSS, u.PeakRSS = int64(status.VmRSS), int64(status.VmHWM)
+	}
+	families, err := n.traffic.Gather()
+	for _, family := range families {
+		for _, metric := range family.GetMetric() {
+			addTraffic(&u.Traffic, family.GetName(), metric)
+		}
+	}
+	return u, err
+}
+
+func addTraffic(t *deploy.Traffic, name string, metric *dto.Metric) {
+	switch name {
+	case gateway.Refusals:
+		t.Refused += uint64(metric.GetCounter().GetValue())
+	case gateway.SentBytes:
+		t.BytesSent += uint64(metric.GetCounter().GetValue())
+	case gateway.AnswerSeconds:
+		t.Answered += metric.GetHistogram().GetSampleCount()
+		if metric.GetLabel()[0].GetValue() == string(api.OpSearch) {
+			t.Waits, t.WaitBounds = waits(metric.GetHistogram())
+		}
+	}
+}
+
+func waits(h *dto.Histogram) (counts []uint64, bounds []time.Duration) {
+	var below uint64
+	for _, bucket := range h.GetBucket() {
+		counts = append(counts, bucket.GetCumulativeCount()-below)
+		bounds = append(bounds, time.Duration(bucket.GetUpperBound()*float64(time.Second)))
+		below = bucket.GetCumulativeCount()
+	}
+	return append(counts, h.GetSampleCount()-below), bounds
+}
