@@ -1,0 +1,145 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"keyferry.example/keyferry/client"
+	"keyferry.example/keyferry/internal/deploy"
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/node"
+	"keyferry.example/keyferry/internal/sequencer"
+	"keyferry.example/keyferry/internal/store"
+	"keyferry.example/keyferry/internal/witness"
+	"keyferry.example/keyferry/kt"
+)
+
+func (a *app) fsckCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "fsck --dir D [NODE...]", Short: "Check the data of stopped nodes", Args: cobra.ArbitraryArgs,
+		Long: `Read and check all the data of stopped sequencers, replicas and witnesses. Nothing is repaired.
+
+With a node's bundle as --dir, it checks that node. With the operator's folder, it checks the named
+nodes under it, or all of them. To repair a node, empty its data folder and start it: it copies
+from its peers. A witness that holds a fork gets its evidence written to the bundle.`,
+	}
+	data := cmd.Flags().String("data", "", "the data `folder` of one node, if it is not in its bundle")
+	cmd.RunE = func(_ *cobra.Command, names []string) error {
+		f, err := deploy.Open(a.dir)
+		if err != nil {
+			return err
+		}
+		defer f.Close()
+		disks, err := chooseDisks(f, names, *data)
+		if err != nil {
+			return err
+		}
+		return a.fsck(disks)
+	}
+	return a.describedDirFlag(cmd, "a node's bundle, or the operator's `folder`")
+}
+
+// checkedDisk is one node's data, and what fsck found there.
+type checkedDisk struct {
+	Name    string `json:"name"`
+	Data    string `json:"data"`
+	Sound   bool   `json:"sound"`
+	Finding string `json:"finding"`
+
+	bundle string
+	log    *layout.Log
+	check  func(*checkedDisk, *kt.Configuration) (string, error)
+}
+
+var diskChecks = map[layout.Role]func(*checkedDisk, *kt.Configuration) (string, error){
+	layout.Sequencer: (*checkedDisk).sequencer, layout.Replica: (*checkedDisk).replica, layout.Witness: (*checkedDisk).witness,
+}
+
+func chooseDisks(f *deploy.Folder, names []string, data string) (disks []*checkedDisk, err error) {
+	self := f.Credentials().Identity
+	for _, n := range f.Layout().Nodes() {
+		bundle := deploy.Bundle(f.Dir, n.Name)
+		if n.Identity == self {
+			bundle = f.Dir
+		} else if self.Role != layout.Operator {
+			continue
+		}
+		if check := diskChecks[n.Role]; check != nil && (len(names) == 0 || slices.Contains(names, n.Name)) {
+			disks = append(disks, &checkedDisk{Name: n.Name, Data: cmp.Or(data, deploy.Data(bundle)), bundle: bundle, log: f.Layout().Log(n.Log), check: check})
+		}
+	}
+	if len(disks) < max(len(names), 1) || data != "" && len(disks) > 1 {
+		return nil, usagef("name sequencers, replicas or witnesses in %s, each once, and only one with --data", f.Dir)
+	}
+	return disks, nil
+}
+
+func (a *app) fsck(disks []*checkedDisk) error {
+	var (
+		text     strings.Builder
+		failures []error
+	)
+	for _, d := range disks {
+		err := a.progress("checking " + d.Name).Wait(d.run)
+		if d.Sound = err == nil; err != nil {
+			d.Finding, failures = "FAILED", append(failures, fmt.Errorf("%s: %w", d.Name, err))
+		}
+		fmt.Fprintf(&text, "%s: %s\n", d.Name, d.Finding)
+		if err != nil {
+			d.Finding = err.Error()
+		}
+	}
+	return errors.Join(append(failures, a.print(map[string]any{"sound": failures == nil, "nodes": disks}, "%s", &text))...)
+}
+
+func (d *checkedDisk) run() error {
+	config, err := kt.ParseConfiguration(d.log.Configuration)
+	if err != nil {
+		return err
+	}
+	lock, err := node.Lock(d.Data)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	d.Finding, err = d.check(d, config)
+	return err
+}
+
+func (d *checkedDisk) sequencer(*kt.Configuration) (string, error) {
+	summary, err := sequencer.Check(host.Dir(d.Data))
+	return fmt.Sprint(summary), err
+}
+
+func (d *checkedDisk) replica(config *kt.Configuration) (string, error) {
+	r, err := store.Check(host.OS{}, host.Dir(d.Data), runtime.GOMAXPROCS(0))
+	if err != nil || r.Head == nil {
+		return "no head yet", err
+	}
+	return fmt.Sprintf("%d labels and %d versions in %d partitions match the signed head %d",
+		r.Census.Labels, r.Census.Versions, r.Range.Len(), r.Head.Size()), config.VerifyHead(r.Head.Signed())
+}
+
+func (d *checkedDisk) witness(config *kt.Configuration) (string, error) {
+	state, err := witness.Check(host.Dir(d.Data))
+	switch {
+	case err != nil || state.Head.Size == 0:
+		return "no head yet", err
+	case len(state.Fork) > 0:
+		path := filepath.Join(d.bundle, "evidence")
+		if err := os.WriteFile(path, client.RefutationEvidence(config, state.Head, state.Fork), 0o644); err != nil {
+			return "", err
+		}
+		return "", misbehaviour{fmt.Errorf("it has seen the log fork; anyone can check this with: keyferry evidence %s", path)}
+	}
+	return fmt.Sprintf("holds the signed head %d", state.Head.Size), config.VerifyHead(state.Head)
+}

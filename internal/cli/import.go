@@ -1,0 +1,76 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"keyferry.example/keyferry/internal/deploy"
+	"keyferry.example/keyferry/internal/importer"
+)
+
+func (a *app) importCommand() *cobra.Command {
+	return a.dirFlag(&cobra.Command{
+		Use: "import --dir D FILE", Short: "Load an existing directory", Args: cobra.ExactArgs(1),
+		Long: `Load JSON Lines of {"label": text, "value": base64}, from standard input if FILE is "-".
+
+The whole file is checked first, so a bad record changes nothing. Each record becomes its label's
+first version. A label that exists is never changed, so an interrupted import can be run again.`,
+		RunE: a.withFolder(func(ctx context.Context, f *deploy.Folder, args []string) error {
+			in, err := openTwice(args[0], f.Dir)
+			if err != nil {
+				return err
+			}
+			defer in.Close()
+			if err := a.importFile(ctx, f, in); err != nil {
+				return fmt.Errorf("%s: %w", args[0], err)
+			}
+			return nil
+		}),
+	})
+}
+
+func (a *app) importFile(ctx context.Context, f *deploy.Folder, in io.ReadSeeker) error {
+	var total int
+	if err := a.progress("checking").Wait(func() (err error) { total, err = importer.Check(ctx, in); return err }); err != nil {
+		return fmt.Errorf("%w\nNothing was imported", err)
+	}
+	if _, err := in.Seek(0, io.SeekStart); err != nil {
+		return err
+	}
+	m := a.progress("importing")
+	result, err := importer.Load(ctx, in, operator(f).Import, func(done int) { m.Set(uint64(done), uint64(total)) })
+	if m.Done(); err != nil {
+		return fmt.Errorf("%w\n%d of %d records are imported; running the same command again is safe", err, result.Saved, total)
+	}
+	if err := a.print(result, "Imported %d of %d records.", result.Saved, total); err != nil || result.Skipped == 0 {
+		return err
+	}
+	return fmt.Errorf("line %d: the label exists with another value, and was left alone (%d such records in all)", result.FirstSkip, result.Skipped)
+}
+
+// openTwice opens a file that can be read again. What comes from a pipe is copied to a nameless file in spool.
+func openTwice(path, spool string) (*os.File, error) {
+	in, err := os.Stdin, error(nil)
+	if path != "-" {
+		if in, err = os.Open(path); err != nil {
+			return nil, err
+		}
+	}
+	if _, err := in.Seek(0, io.SeekStart); err == nil {
+		return in, nil
+	}
+	defer in.Close()
+	copied, err := os.CreateTemp(spool, "import")
+	if err != nil {
+		return nil, err
+	}
+	errRemove := os.Remove(copied.Name())
+	_, errCopy := io.Copy(copied, in)
+	_, errSeek := copied.Seek(0, io.SeekStart)
+	return copied, errors.Join(errRemove, errCopy, errSeek)
+}

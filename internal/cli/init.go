@@ -1,0 +1,48 @@
+package cli
+
+import (
+	"github.com/spf13/cobra"
+
+	"keyferry.example/keyferry/internal/deploy"
+	"keyferry.example/keyferry/internal/layout"
+)
+
+func (a *app) initCommand() *cobra.Command {
+	return a.describedDirFlag(&cobra.Command{
+		Use: "init --dir D CLUSTER.toml", Short: "Make keys, certificates and each node's bundle from a cluster file", Args: cobra.ExactArgs(1),
+		Long: `Make keys, certificates and each node's bundle from a cluster file, and create its logs.
+
+Run it again on a changed file to add a log, or to change cells and nodes. It keeps every key, and
+refuses a change that would be unsafe. Nothing changes in the cluster until the files are copied.`,
+		RunE: func(_ *cobra.Command, args []string) error {
+			spec, err := deploy.ReadSpec(args[0])
+			if err != nil {
+				return err
+			}
+			advice := `Copy each folder under %[1]s/nodes to its machine, and run "keyferry node --dir FOLDER" there.
+Phones need %[1]s/public.json. Keep %[1]s/secrets offline until the next change.`
+			if deploy.Exists(a.dir) {
+				advice = "Copy the whole of each new node's folder under %[1]s/nodes to its machine.\n" + copyAdvice
+			}
+			return a.redeploy(advice, func() error { return deploy.Init(a.dir, spec, deploy.Options{}) })
+		},
+	}, "the operator's `folder`, to be made or brought up to date")
+}
+
+const copyAdvice = `Copy only %[1]s/nodes/NAME/config to each running node, which takes it up within a second.
+"keyferry status" shows each node's revision.`
+
+// redeploy makes a change to the operator's folder, and says what to do next.
+func (a *app) redeploy(advice string, change func() error) error {
+	if err := a.progress("writing bundles").Wait(change); err != nil {
+		return err
+	}
+	f, err := deploy.Open(a.dir)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	nodes := layout.Names(f.Layout().Nodes())
+	return a.print(map[string]any{"dir": f.Dir, "revision": f.Revision(), "nodes": nodes},
+		"Revision %[2]d has %[3]d nodes.\n"+advice, a.dir, f.Revision(), len(nodes))
+}

@@ -1,0 +1,62 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"keyferry.example/keyferry/client"
+	"keyferry.example/keyferry/kt"
+)
+
+func (a *app) lookupCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "lookup --dir D --device NAME LABEL", Short: "Look a label up and verify the answer", Args: cobra.ExactArgs(1)}
+	version := cmd.Flags().Uint32("version", 0, "a fixed version, in place of the current one")
+	logName := cmd.Flags().String("log", "", "the log that --version counts in (default the oldest)")
+	bytesOf := base64Flag(cmd)
+	return a.asPhone(cmd, func(ctx context.Context, h handset, args []string) error {
+		label, err := bytesOf(args[0])
+		if err != nil {
+			return err
+		}
+		var answer client.Answer
+		switch {
+		case cmd.Flags().Changed("version"):
+			answer, err = h.lookupVersion(ctx, *logName, label, kt.Version(*version))
+		case *logName != "":
+			err = usagef("--log goes with --version: the current value is in whichever log the label lives in")
+		default:
+			answer, err = h.Lookup(ctx, label)
+		}
+		if err != nil {
+			return err
+		}
+		return a.printAnswer(h, answer, describeAnswer(answer))
+	})
+}
+
+func (h handset) lookupVersion(ctx context.Context, logName string, label []byte, v kt.Version) (client.Answer, error) {
+	if logName == "" {
+		return h.LookupVersion(ctx, 0, label, v)
+	}
+	log, err := findLog(h.folder, logName)
+	if err != nil {
+		return client.Answer{}, err
+	}
+	return h.LookupVersion(ctx, slices.Index(h.folder.Layout().Logs, log), label, v)
+}
+
+func describeAnswer(answer client.Answer) string {
+	switch label := printable(answer.Label); {
+	case answer.Moved:
+		return fmt.Sprintf("Version %d of %s is its tombstone: it has moved to the next log.", answer.Version, label)
+	case answer.Erased:
+		return label + " was erased."
+	case !answer.Found:
+		return label + " is not in the directory."
+	default:
+		return fmt.Sprintf("%s is %s (version %d).", label, printable(answer.Value), answer.Version)
+	}
+}

@@ -1,0 +1,127 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"keyferry.example/keyferry/internal/deploy"
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/move"
+)
+
+func operator(f *deploy.Folder) move.Operator {
+	return move.Operator{Host: host.OS{}, Net: f.Net(), Layout: f.Layout}
+}
+
+func findLog(f *deploy.Folder, name string) (*layout.Log, error) {
+	if log := f.Layout().Log(name); log != nil {
+		return log, nil
+	}
+	return nil, usagef("the cluster has no log called %q", name)
+}
+
+// moving returns the named log, or by default the one before the newest.
+func moving(f *deploy.Folder, name string) (*layout.Log, error) {
+	logs := f.Layout().Logs
+	switch {
+	case name != "":
+		return findLog(f, name)
+	case len(logs) < 2:
+		return nil, fmt.Errorf("the cluster has only the log %q: add its successor to the cluster file and run init", logs[0].Name)
+	}
+	return logs[len(logs)-2], nil
+}
+
+func (a *app) migrateCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "migrate", Short: "Move every label to the new log"}
+	from := cmd.PersistentFlags().String("log", "", "the log to move out of (default the one before the newest)")
+	step := func(use, short string, run func(context.Context, move.Operator, string) error) *cobra.Command {
+		sub := &cobra.Command{Use: use + " --dir D", Short: short, Args: cobra.NoArgs}
+		sub.RunE = a.withFolder(func(ctx context.Context, f *deploy.Folder, _ []string) error {
+			log, err := moving(f, *from)
+			if err != nil {
+				return err
+			}
+			return run(ctx, operator(f), log.Name)
+		})
+		cmd.AddCommand(sub)
+		return sub
+	}
+
+	var pace move.Pace
+	start := step("start", "Start the move, or change its pace", func(ctx context.Context, o move.Operator, log string) error {
+		if pace.Rate == 0 || !(pace.Percent > 0 && pace.Percent <= 100) {
+			return usagef("--rate must be at least 1, and --percent above 0 and at most 100")
+		}
+		return a.afterStep(ctx, o, log, o.Start(ctx, log, pace))
+	})
+	start.Flags().Uint64Var(&pace.Rate, "rate", move.DefaultRate, "the most labels to move in a second")
+	start.Flags().Float64Var(&pace.Percent, "percent", 100, "stop after this share of the labels, as a trial")
+	step("pause", "Stop moving labels, leaving none frozen", func(ctx context.Context, o move.Operator, log string) error {
+		return a.afterStep(ctx, o, log, o.Pause(ctx, log))
+	})
+	step("resume", "Carry on after a pause", func(ctx context.Context, o move.Operator, log string) error {
+		return a.afterStep(ctx, o, log, o.Resume(ctx, log))
+	})
+	step("wait", "Show progress until the move has gone as far as it was told to", a.awaitMove)
+	step("seal", "End the old log for good, once every label has moved", a.seal)
+	return a.dirFlag(cmd)
+}
+
+// afterStep prints the move's state, unless the step failed.
+func (a *app) afterStep(ctx context.Context, o move.Operator, log string, err error) error {
+	if err != nil {
+		return err
+	}
+	p, err := o.Progress(ctx, log)
+	if err != nil {
+		return err
+	}
+	return a.print(p, "The move out of the %s log: %s.", log, describeMove(p))
+}
+
+func (a *app) awaitMove(ctx context.Context, o move.Operator, log string) error {
+	m := a.progress("moving")
+	defer m.Done()
+	p, err := o.Await(ctx, log, func(p move.Progress) { m.Say(describeMove(p)) })
+	if m.Done(); err != nil {
+		return err
+	}
+	return a.print(p, "The move out of the %s log: %s.", log, describeMove(p))
+}
+
+func (a *app) seal(ctx context.Context, o move.Operator, log string) error {
+	final, err := o.Seal(ctx, log)
+	if err != nil {
+		return err
+	}
+	root := fmt.Sprintf("%x", final.Root)
+	return a.print(map[string]any{"log": log, "sealed": true, "tree_size": final.Size, "root": root},
+		"The %s log is sealed. Its final head has size %d and root %s.", log, final.Size, root)
+}
+
+func describeMove(p move.Progress) string {
+	moved := fmt.Sprintf("%d of %d labels moved", p.Moved, p.Total)
+	switch {
+	case p.Sealed:
+		return moved + ", and the log is sealed"
+	case !p.Declared:
+		return "not started"
+	case p.Done:
+		return moved + ", ready to seal"
+	case p.Paused:
+		return moved + ", paused"
+	case p.Resting:
+		return fmt.Sprintf("%s, stopped at %.4g%% as asked", moved, p.Until)
+	case p.Fenced == 0:
+		return moved + ", waiting for the replicas' leases to end"
+	case p.Left == 0:
+		return moved
+	default:
+		return fmt.Sprintf("%s, %.0f a second, about %v left", moved, p.Rate, p.Left.Round(time.Second))
+	}
+}

@@ -1,0 +1,116 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"keyferry.example/keyferry/client"
+	"keyferry.example/keyferry/kt"
+)
+
+func (a *app) monitorCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "monitor --dir D --device NAME", Short: "Catch a device up on every log", Args: cobra.NoArgs,
+		Long: `Catch a device up on every log, however long it has slept.
+
+It lists, once, the versions of the device's own labels that it did not write. When it has closed
+a sealed log's history, it says so to the registrar. An alarm is repeated until it is acknowledged.`,
+	}
+	acknowledge := cmd.Flags().Bool("acknowledge", false, "lift the alarms that this run reports")
+	return a.asPhone(cmd, func(ctx context.Context, h handset, _ []string) error {
+		var report client.Report
+		failure := a.progress("monitoring").Wait(func() (err error) { report, err = h.Monitor(ctx); return err })
+		if failure != nil && !has[*client.MisbehaviorError](failure) {
+			return failure
+		}
+		r := h.summarise(report)
+		if failure == nil {
+			r.Statement, failure = a.attest(ctx, h.folder, h.Client, h.name)
+		}
+		if failure != nil {
+			r.Error = failure.Error()
+		}
+		if err := a.print(r, "%s", r); err != nil {
+			return err
+		}
+		if has[*client.MisbehaviorError](failure) && !*acknowledge {
+			return failure
+		}
+		return errors.Join(failure, h.Acknowledge(ctx, report))
+	})
+}
+
+type monitorJSON struct {
+	Logs      []watchedLog `json:"logs"`
+	Owned     []ownedValue `json:"owned"`
+	Changes   []ownedValue `json:"changes"`
+	Statement string       `json:"statement,omitempty"`
+	Error     string       `json:"error,omitempty"`
+}
+
+type watchedLog struct {
+	Log       string       `json:"log"`
+	TreeSize  kt.Size      `json:"tree_size"`
+	Timestamp kt.Timestamp `json:"timestamp_ms"`
+	Sealed    bool         `json:"sealed"`
+	History   string       `json:"history"`
+}
+
+type ownedValue struct {
+	Label   []byte     `json:"label"`
+	Log     string     `json:"log"`
+	Version kt.Version `json:"version"`
+	Value   []byte     `json:"value"`
+	Erased  bool       `json:"erased,omitempty"`
+	Alarm   client.Lie `json:"alarm,omitempty"`
+}
+
+func (h handset) summarise(report client.Report) *monitorJSON {
+	r := &monitorJSON{Owned: []ownedValue{}, Changes: []ownedValue{}}
+	for _, l := range report.Logs {
+		r.Logs = append(r.Logs, watchedLog{h.logName(l.Log), l.Size, l.Timestamp, l.Sealed, l.History.String()})
+	}
+	for _, v := range report.Owned {
+		if v.Found || v.Erased {
+			r.Owned = append(r.Owned, ownedValue{v.Label, h.logName(v.Log), v.Version, v.Value, v.Erased, ""})
+		}
+	}
+	for _, v := range report.Changes {
+		r.Changes = append(r.Changes, ownedValue{v.Label, h.logName(v.Log), v.Version, v.Value, v.Erased, v.Lie})
+	}
+	return r
+}
+
+func (r *monitorJSON) String() string {
+	var text strings.Builder
+	for _, l := range r.Logs {
+		if l.Sealed {
+			fmt.Fprintf(&text, "The %s log is sealed at head %d: %s.\n", l.Log, l.TreeSize, l.History)
+		} else {
+			fmt.Fprintf(&text, "The %s log is checked up to head %d, signed %v ago.\n", l.Log, l.TreeSize, age(l.Timestamp))
+		}
+	}
+	for _, v := range r.Changes {
+		fmt.Fprintf(&text, "Not written by this device: %v\n", v)
+	}
+	for _, v := range r.Owned {
+		fmt.Fprintf(&text, "Current: %v\n", v)
+	}
+	return text.String() + r.Statement
+}
+
+func (v ownedValue) String() string {
+	value := printable(v.Value)
+	if v.Erased {
+		value = "erased"
+	}
+	text := fmt.Sprintf("%s version %d in the %s log, %s", printable(v.Label), v.Version, v.Log, value)
+	if v.Alarm != "" {
+		text += " ALARM: " + string(v.Alarm)
+	}
+	return text
+}

@@ -1,0 +1,74 @@
+package cli
+
+import (
+	"fmt"
+	"log/slog"
+
+	"github.com/spf13/cobra"
+
+	"keyferry.example/keyferry/internal/deploy"
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/node"
+)
+
+const bundleUsage = "the node's `bundle`: one of the folders that init made under nodes/"
+
+func (a *app) nodeCommand() *cobra.Command {
+	var (
+		o     node.Options
+		level slog.Level
+	)
+	cmd := &cobra.Command{
+		Use: "node --dir BUNDLE", Short: "Run one node, in whichever role its bundle has", Args: cobra.NoArgs,
+		Long: `Run one node, in whichever role its bundle has. It logs to standard error, as JSON with --json.
+
+It takes up changes to BUNDLE/config as they are made. On SIGTERM or SIGINT it answers the requests
+that it has, and stops.`,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			o.Logger = a.logger(level)
+			if err := node.Run(cmd.Context(), a.dir, o); err != nil {
+				return err
+			}
+			return a.print(map[string]bool{"stopped": true}, "Stopped.")
+		},
+	}
+	cmd.Flags().StringVar(&o.Data, "data", "", "the data `folder`, if it is not BUNDLE/data")
+	cmd.Flags().DurationVar(&o.Linger, "linger", 0, "how long to go on serving after /readyz starts to fail, for a load balancer")
+	cmd.Flags().TextVar(&level, "log-level", slog.LevelInfo, "the least `level` to log: debug, info, warn or error")
+	return a.describedDirFlag(cmd, bundleUsage)
+}
+
+func (a *app) logger(level slog.Level) *slog.Logger {
+	o := &slog.HandlerOptions{Level: level}
+	if a.json {
+		return slog.New(slog.NewJSONHandler(a.log, o))
+	}
+	return slog.New(slog.NewTextHandler(a.log, o))
+}
+
+func (a *app) witnessCommand() *cobra.Command {
+	cmd := a.nodeCommand()
+	cmd.Use, cmd.Short = "witness --dir BUNDLE", "Run a witness, which remembers a log's heads elsewhere"
+	cmd.Long = `Run a witness: a small node, kept apart from the cluster and its backups, that follows a log's heads.
+
+It checks each head against the last, and keeps the evidence of a fork. After a cold start the
+sequencers ask it before they sign, so a cluster restored from a backup halts instead of forking.
+List it under "witnesses" in the cluster file.`
+	cmd.PreRunE = func(*cobra.Command, []string) error {
+		id, err := identify(a.dir)
+		if err == nil && id.Role != layout.Witness {
+			err = fmt.Errorf("%s is the folder of the %s %q, not of a witness", a.dir, id.Role, id.Name)
+		}
+		return err
+	}
+	return cmd
+}
+
+func identify(dir string) (layout.Identity, error) {
+	f, err := deploy.Open(dir)
+	if err != nil {
+		return layout.Identity{}, err
+	}
+	defer f.Close()
+	return f.Credentials().Identity, nil
+}

@@ -1,0 +1,102 @@
+package cli
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"keyferry.example/keyferry/kt"
+)
+
+// print writes a command's result: v with --json, and otherwise the text, as whole lines.
+func (a *app) print(v any, format string, args ...any) error {
+	a.printed = true
+	if a.json {
+		return json.NewEncoder(a.out).Encode(v)
+	}
+	_, err := fmt.Fprintln(a.out, strings.TrimRight(fmt.Sprintf(format, args...), "\n"))
+	return err
+}
+
+// printable returns a user's bytes in quotes, escaped so that they cannot steer a terminal.
+func printable(b []byte) string { return strconv.Quote(string(b)) }
+
+// age says how long ago a head was signed.
+func age(t kt.Timestamp) time.Duration {
+	return max(time.Since(time.UnixMilli(int64(t))), 0).Round(100 * time.Millisecond)
+}
+
+// meter shows progress on standard error: in place on a terminal, and otherwise a line now and then.
+type meter struct {
+	out      io.Writer
+	title    string
+	terminal bool
+	start    time.Time
+
+	mu    sync.Mutex
+	shown time.Time
+	dirty bool // the cursor is at the end of a line of ours
+}
+
+func (a *app) progress(title string) *meter {
+	m := &meter{out: a.log, title: title, start: time.Now(), shown: time.Now()}
+	if f, ok := a.log.(*os.File); ok {
+		info, err := f.Stat()
+		m.terminal = err == nil && info.Mode()&os.ModeCharDevice != 0
+	}
+	return m
+}
+
+// Set shows a count, and the time left at the average rate so far. The total may be zero if it is unknown.
+func (m *meter) Set(done, total uint64) {
+	if done == 0 || total < done {
+		m.Say(fmt.Sprint(done))
+		return
+	}
+	left := time.Duration(float64(time.Since(m.start)) * float64(total-done) / float64(done))
+	m.Say(fmt.Sprintf("%d of %d (%d%%), about %v left", done, total, 100*done/total, left.Round(time.Second)))
+}
+
+// Say shows any text.
+func (m *meter) Say(text string) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	interval, format := 5*time.Second, "%s: %s\n"
+	if m.terminal {
+		interval, format = 200*time.Millisecond, "\r%s: %s\x1b[K"
+	}
+	if time.Since(m.shown) >= interval {
+		m.shown, m.dirty = time.Now(), m.terminal
+		fmt.Fprintf(m.out, format, m.title, text)
+	}
+}
+
+// Done clears the line.
+func (m *meter) Done() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.dirty {
+		m.dirty = false
+		fmt.Fprint(m.out, "\r\x1b[K")
+	}
+}
+
+// Wait shows the time that passes while a step with no measure of its own runs.
+func (m *meter) Wait(step func() error) error {
+	defer m.Done()
+	result := make(chan error)
+	go func() { result <- step() }()
+	for {
+		select {
+		case err := <-result:
+			return err
+		case <-time.After(time.Second):
+			m.Say(time.Since(m.start).Round(time.Second).String())
+		}
+	}
+}

@@ -1,0 +1,128 @@
+// Package cli is the keyferry command line, one file for each command.
+package cli
+
+import (
+	"cmp"
+	"context"
+	"io"
+	"os"
+	"os/signal"
+	"slices"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"keyferry.example/keyferry/internal/deploy"
+)
+
+// app is one run of the program.
+type app struct {
+	dir  string
+	json bool
+
+	out, log io.Writer
+	started  bool // the command line was understood
+	printed  bool // the one JSON object has been written
+}
+
+// Main runs a command and returns its exit code.
+func Main(args []string) int {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	context.AfterFunc(ctx, stop) // a second signal ends the program at once
+	a := &app{out: os.Stdout, log: os.Stderr}
+	root := a.rootCommand()
+	root.SetArgs(args)
+	cmd, err := root.ExecuteContextC(ctx)
+	if err == nil {
+		return exitDone
+	}
+	if !a.started { // the flags may not all have been read
+		a.json, err = a.json || slices.Contains(args, "--json"), usageError{err}
+	}
+	return a.fail(cmd, err)
+}
+
+func (a *app) rootCommand() *cobra.Command {
+	root := &cobra.Command{
+		Use:   "keyferry",
+		Short: "A key transparency directory that can move to a new log",
+		Long: `Keyferry is a key transparency directory that can move to a new log.
+
+New here? Run "keyferry demo".
+
+Exit codes: 0 done, 1 error, 2 usage, 3 refused for now, 4 the log misbehaved.`,
+		SilenceErrors: true, SilenceUsage: true,
+		PersistentPreRunE: func(cmd *cobra.Command, _ []string) error {
+			err := cmd.ValidateRequiredFlags()
+			a.started = err == nil
+			return err
+		},
+	}
+	root.PersistentFlags().BoolVar(&a.json, "json", false, "print one JSON object and nothing else")
+	for _, g := range []struct {
+		title    string
+		commands []*cobra.Command
+	}{
+		{"On this machine", []*cobra.Command{a.demoCommand(), a.upCommand(), a.downCommand()}},
+		{"As a phone", []*cobra.Command{a.lookupCommand(), a.updateCommand(), a.monitorCommand(), a.headsCommand(), a.evidenceCommand()}},
+		{"As the operator", []*cobra.Command{
+			a.statusCommand(), a.importCommand(), a.migrateCommand(), a.cohortCommand(), a.receiptCommand(), a.retireCommand(),
+			a.eraseCommand(), a.tokenCommand(),
+		}},
+		{"Deploying", []*cobra.Command{a.initCommand(), a.nodeCommand(), a.witnessCommand(), a.rotateCommand(), a.fsckCommand()}},
+	} {
+		root.AddGroup(&cobra.Group{ID: g.title, Title: g.title + ":"})
+		for _, cmd := range g.commands {
+			cmd.GroupID = g.title
+			root.AddCommand(cmd)
+		}
+	}
+	requireSubcommands(root)
+	return root
+}
+
+// requireSubcommands makes a missing or mistyped subcommand a usage error. Cobra would print help and succeed.
+func requireSubcommands(cmd *cobra.Command) {
+	for _, sub := range cmd.Commands() {
+		requireSubcommands(sub)
+	}
+	if cmd.Runnable() {
+		return
+	}
+	if cmd.HasParent() {
+		cmd.Args = cobra.NoArgs
+	}
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		cmd.SetOut(cmd.ErrOrStderr())
+		return cmp.Or(cmd.Help(), usagef("choose a command"))
+	}
+}
+
+// dirFlag adds --dir to a command and all below it.
+func (a *app) dirFlag(cmd *cobra.Command) *cobra.Command {
+	return a.describedDirFlag(cmd, "the operator's `folder`, made by up or init")
+}
+
+func (a *app) describedDirFlag(cmd *cobra.Command, usage string) *cobra.Command {
+	cmd.PersistentFlags().StringVar(&a.dir, "dir", "", usage)
+	cobra.CheckErr(cmd.MarkPersistentFlagRequired("dir"))
+	return cmd
+}
+
+type runE = func(*cobra.Command, []string) error
+
+// withFolder runs a command on the operator's folder that --dir names.
+func (a *app) withFolder(run func(ctx context.Context, f *deploy.Folder, args []string) error) runE {
+	return func(cmd *cobra.Command, args []string) error {
+		f, err := deploy.Open(a.dir)
+		if err != nil {
+			return err
+		}
+		defer f.Close()
+		if _, err := f.OperatorKey(); err != nil {
+			return err
+		}
+		return run(cmd.Context(), f, args)
+	}
+}

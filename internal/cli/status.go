@@ -1,0 +1,79 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+
+	"keyferry.example/keyferry/internal/deploy"
+	"keyferry.example/keyferry/internal/local"
+	"keyferry.example/keyferry/internal/status"
+)
+
+func (a *app) statusCommand() *cobra.Command {
+	return a.dirFlag(&cobra.Command{
+		Use: "status --dir D", Short: "Show the nodes, the heads and the move's progress", Args: cobra.NoArgs,
+		RunE: a.withFolder(func(ctx context.Context, f *deploy.Folder, _ []string) error {
+			report, text := collect(ctx, f), new(strings.Builder)
+			writeNodes(text, report.Nodes)
+			for _, l := range report.Logs {
+				writeLog(text, l)
+			}
+			return a.print(report, "%s", text)
+		}),
+	})
+}
+
+// collect asks the nodes. For those on this machine that do not answer, it still finds the process and the data.
+func collect(ctx context.Context, f *deploy.Folder) *status.Report {
+	report := status.Collect(ctx, f.Net(), f.Layout())
+	if c, err := local.Open(f.Dir); err == nil {
+		defer c.Close()
+		for _, n := range report.Nodes {
+			n.PID, n.Data = cmp.Or(n.PID, c.PID(n.Name)), cmp.Or(n.Data, deploy.Data(deploy.Bundle(c.Dir, n.Name)))
+		}
+	}
+	return report
+}
+
+func writeNodes(out io.Writer, nodes []*status.Node) {
+	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	defer table.Flush()
+	fmt.Fprintln(table, "NODE\tROLE\tLOG\tSTATE\tPID\tREVISION\tADDRESS\tDATA")
+	for _, n := range nodes {
+		state, pid, revision := n.State, "-", "-"
+		if n.Leader {
+			state += ", leader"
+		}
+		if n.Lag > 1 { // one may have been signed while the nodes were being asked
+			state += fmt.Sprintf(", %d heads behind", n.Lag)
+		}
+		if n.PID != 0 {
+			pid = fmt.Sprint(n.PID)
+		}
+		if n.Usage != nil {
+			revision = fmt.Sprint(n.Usage.Revision)
+		}
+		fmt.Fprintln(table, strings.Join([]string{n.Name, string(n.Role), cmp.Or(n.Log, "-"), state, pid, revision, n.Address, cmp.Or(n.Data, "-")}, "\t"))
+	}
+}
+
+func writeLog(out io.Writer, l *status.Log) {
+	if l.TreeSize == 0 {
+		fmt.Fprintf(out, "\nLog %s: no node reports a head.\n", l.Name)
+	} else {
+		fmt.Fprintf(out, "\nLog %s: head %d, signed %v ago; %d labels, %d versions.\n  Root: %s\n",
+			l.Name, l.TreeSize, age(l.Timestamp), l.Census.Labels, l.Census.Versions, l.Root)
+	}
+	if l.Move != nil {
+		fmt.Fprintf(out, "  Move: %s.\n", describeMove(*l.Move))
+	}
+	if l.Halted != "" {
+		fmt.Fprintf(out, "  HALTED: %s\n", l.Halted)
+	}
+}

@@ -1,0 +1,83 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"keyferry.example/keyferry/internal/deploy"
+	"keyferry.example/keyferry/internal/local"
+)
+
+func (a *app) upCommand() *cobra.Command {
+	shape := local.Shape{Detach: true}
+	cmd := &cobra.Command{
+		Use: "up --dir D", Short: "Start, or restart, both logs on this machine", Args: cobra.NoArgs,
+		Long: `Start both logs on this machine, one process for each node, and return when they are ready.
+
+The first run makes keys, certificates and the cluster file D/local.toml, from the flags below.
+Later runs start whichever nodes are not running, and take up any change to that file.`,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if err := a.checkShape(cmd, shape); err != nil {
+				return err
+			}
+			return a.up(cmd.Context(), shape)
+		},
+	}
+	flags := cmd.Flags()
+	flags.IntVar(&shape.Sequencers, "sequencers", 3, "in each log")
+	flags.IntVar(&shape.Cells, "cells", 3, "voting cells in each log")
+	flags.IntVar(&shape.Followers, "followers", 0, "cells that only follow, in each log")
+	flags.IntVar(&shape.Replicas, "replicas", 1, "in each cell")
+	flags.IntVar(&shape.Witnesses, "witnesses", 0, "of each log")
+	flags.DurationVar(&shape.Period, "period", 0, "between heads (default 1s)")
+	flags.DurationVar(&shape.Window, "window", 0, "the monitoring window (default 168h)")
+	return a.describedDirFlag(cmd, "the `folder` for keys and data")
+}
+
+func (a *app) checkShape(cmd *cobra.Command, s local.Shape) error {
+	const most = 1000
+	counts := []int{s.Sequencers - 1, s.Cells - 1, s.Replicas - 1, s.Followers, s.Witnesses}
+	if slices.Min(counts) < 0 || slices.Max(counts) > most || (s.Cells+s.Followers)*s.Replicas > most || s.Period < 0 || s.Window < 0 {
+		return usagef("a log needs a sequencer and from 1 to %d replicas in all, and no number may be negative", most)
+	}
+	if deploy.Exists(a.dir) {
+		cmd.LocalNonPersistentFlags().VisitAll(func(f *pflag.Flag) {
+			if f.Changed {
+				fmt.Fprintf(a.log, "keyferry: --%s is ignored, since the cluster exists; edit its local.toml\n", f.Name)
+			}
+		})
+	}
+	return nil
+}
+
+func (a *app) up(ctx context.Context, shape local.Shape) error {
+	var c *local.Cluster
+	if err := a.progress("starting").Wait(func() (err error) { c, err = local.Up(ctx, a.dir, shape); return err }); err != nil {
+		return err
+	}
+	defer c.Close()
+	report := collect(ctx, c.Folder)
+	return a.print(report, "%d nodes are ready. Try:\n  keyferry update --dir %[2]s --device phone alice my-public-key\n  keyferry status --dir %[2]s\n  keyferry down --dir %[2]s",
+		len(report.Nodes), a.dir)
+}
+
+func (a *app) downCommand() *cobra.Command {
+	return a.dirFlag(&cobra.Command{
+		Use: "down --dir D", Short: "Stop the nodes that up started, and keep their data", Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			c, err := local.Open(a.dir)
+			if err != nil {
+				return err
+			}
+			defer c.Close()
+			if err := a.progress("stopping").Wait(func() error { return c.Down(cmd.Context()) }); err != nil {
+				return err
+			}
+			return a.print(map[string]bool{"stopped": true}, "Every node has stopped. The data stays in %s.", a.dir)
+		},
+	})
+}

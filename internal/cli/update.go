@@ -1,0 +1,39 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"keyferry.example/keyferry/api"
+)
+
+func (a *app) updateCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "update --dir D --device NAME LABEL VALUE", Short: "Save a value and verify the head that includes it", Args: cobra.ExactArgs(2),
+		Long: `Save a value and verify the head that includes it. The device owns the label from then on.
+
+If another device writes at the same moment and wins, nothing is saved and the exit code is 3.`,
+	}
+	bytesOf := base64Flag(cmd)
+	return a.asPhone(cmd, func(ctx context.Context, h handset, args []string) error {
+		label, errLabel := bytesOf(args[0])
+		value, errValue := bytesOf(args[1])
+		if err := cmp.Or(errLabel, errValue); err != nil {
+			return err
+		}
+		if len(value) > api.MaxValue { // before the device starts to own the label
+			return fmt.Errorf("the value has %d bytes, and the limit is %d", len(value), api.MaxValue)
+		}
+		if _, err := h.Own(ctx, label); err != nil { // so that only a write made just now is a conflict
+			return err
+		}
+		answer, err := h.Update(ctx, label, value)
+		if err != nil {
+			return err
+		}
+		return a.printAnswer(h, answer, fmt.Sprintf("Saved version %d of %s.", answer.Version, printable(label)))
+	})
+}
