@@ -46,13 +46,13 @@ func (f *Follower) Await(ctx context.Context, size kt.Size, limit time.Duration)
 }
 
 // spread is how long a new head may take to reach a replica's mates.
-const spread = 150 * time.Millisecond
+const spread = 60 * time.Millisecond
 
 // Settled returns the view before v if that is large enough and v is so new that a proof at it
-// might have to wait for a mate. Otherwise it returns v.
+// might have to wait for a mate. Otherwise it returns v, as it does to a client with no head yet.
 func (f *Follower) Settled(v *View, size kt.Size) *View {
 	whole := v.Held.Len() == len(v.Head.States)
-	if !whole && v.previous != nil && v.previous.Size() >= size && f.env.Host.Uptime()-v.since < spread {
+	if !whole && size > 0 && v.previous != nil && v.previous.Size() >= size && f.env.Host.Uptime()-v.since < spread {
 		return v.previous
 	}
 	return v
