@@ -1,0 +1,127 @@
+package main
+
+import (
+	"errors"
+	"math"
+	"runtime"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"keyferry.example/keyferry/internal/fleet/drill"
+	"keyferry.example/keyferry/internal/fleet/load"
+	"keyferry.example/keyferry/internal/fleet/past"
+	"keyferry.example/keyferry/internal/fleet/population"
+	"keyferry.example/keyferry/internal/fleet/spread"
+	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/kt"
+)
+
+func (a *app) drillCommands() *cobra.Command {
+	return group("drill", "Run a scenario under generated load, and check the promises",
+		a.drillCommand(drill.Steady, "The customer's load, and nothing else", defaults{calm: 30 * time.Second}),
+		a.drillCommand(drill.Move, "Move every label under load, then check each one", defaults{calm: 10 * time.Second}),
+		a.drillCommand(drill.Failover, "Lose leaders, replicas and a mover, before a move and during it", defaults{calm: 5 * time.Second, updates: 20}),
+		a.waveCommand(),
+	)
+}
+
+// defaults are those that differ between scenarios.
+type defaults struct {
+	calm    time.Duration
+	updates float64 // a second, at the least
+	heads   kt.Size // at the least
+}
+
+// drillFlags is a drill's command line.
+type drillFlags struct {
+	defaults
+	drill.Config
+	*pflag.FlagSet
+	setting *drill.Setting
+	spec    string
+}
+
+func (a *app) drillCommand(scenario *drill.Scenario, short string, d defaults) *cobra.Command {
+	cmd := &cobra.Command{Use: scenario.Name, Short: short, Args: cobra.NoArgs}
+	f := &drillFlags{defaults: d, FlagSet: cmd.Flags(), setting: a.settingFlags(cmd.Flags())}
+	f.Float64Var(&f.Scale, "scale", 0.001, "the size, as a fraction of 40 million accounts and 200,000 lookups a second")
+	f.Uint64Var(&f.Seed, "seed", 1, "the seed of the accounts, the traffic and the faults")
+	f.Uint64Var((*uint64)(&f.Heads), "heads", 0, "own cluster: heads in the old log's past (default 47.3 million times the scale)")
+	f.DurationVar(&f.Calm, "calm", d.calm, "how long the load runs with nothing else going on")
+	f.Float64Var(&f.Mix.Lookups, "lookups", 0, "lookups a second, by all shards together (default 200,000 times the scale)")
+	f.Float64Var(&f.Mix.Updates, "updates", 0, "updates a second (default 3,000 times the scale)")
+	f.Float64Var(&f.Mix.Syncs, "syncs", 0, "syncs of 500 labels a second (default 20 times the scale)")
+	f.Float64Var(&f.Mix.Skew, "skew", load.Customer(1).Skew, "the exponent of the Zipf law, below 1")
+	f.BoolVar(&f.Mix.Aim, "aim", false, "aim the updates at the labels that are being moved")
+	f.StringVar(&f.spec, "spec", "", "drive the cluster that this `file` spreads over machines; it sets the accounts and the scale")
+	shardFlags(f.FlagSet, f.setting)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if err := f.complete(); err != nil {
+			return err
+		}
+		return a.conclude(drill.Run(cmd.Context(), scenario, *f.setting, f.Config))
+	}
+	return cmd
+}
+
+// complete works out what the command line left unsaid.
+func (f *drillFlags) complete() error {
+	if err := population.CheckScale(f.Scale); err != nil {
+		return err
+	}
+	f.People = population.New(f.Seed, f.Scale)
+	fill(f, "heads", &f.Heads, max(f.heads, kt.Size(math.Ceil(f.Scale*float64(past.FullHeads)))))
+	if err := f.readSpec(); err != nil {
+		return err
+	}
+	if f.setting.Shard.Count > 1 && (f.setting.Start.IsZero() || f.setting.Dir == "") {
+		return errors.New("shards need the --dir of a running cluster, and the same --start-at")
+	}
+	mix := load.Customer(f.Scale)
+	fill(f, "lookups", &f.Mix.Lookups, mix.Lookups)
+	fill(f, "updates", &f.Mix.Updates, max(f.updates, mix.Updates))
+	fill(f, "syncs", &f.Mix.Syncs, mix.Syncs)
+	fill(f, "move-rate", &f.setting.Pace.Rate, f.moveRate())
+	fill(f, "history-share", &f.setting.HistoryShare, min(1, wholeHistoryScale/f.Scale))
+	return nil
+}
+
+// wholeHistoryScale is the largest scale at which the history covers every label by default.
+const wholeHistoryScale = 0.01
+
+func fill[T any](f *drillFlags, name string, value *T, otherwise T) {
+	if !f.Changed(name) {
+		*value = otherwise
+	}
+}
+
+func (f *drillFlags) readSpec() error {
+	if f.spec == "" {
+		return nil
+	}
+	if f.setting.Dir == "" {
+		return errors.New("--spec needs a --dir in which to keep the cluster's keys")
+	}
+	spec, err := spread.Read(f.spec)
+	if err != nil {
+		return err
+	}
+	f.Scale, f.People, f.Heads, f.PastEnd = spec.Scale, spec.People(), spec.Heads, spec.PastEnd
+	machine, err := spec.Prepare(f.setting.Dir, spread.NoMachine)
+	if err == nil {
+		machine.Close()
+	}
+	return err
+}
+
+// moveRate makes a small move last long enough to be measured, and spares a small machine.
+func (f *drillFlags) moveRate() uint64 {
+	const leastSeconds, perCore = 40, 500
+	rate := min(move.DefaultRate, 1+uint64(f.People.Accounts)/leastSeconds)
+	if f.spec == "" {
+		rate = min(rate, perCore*uint64(runtime.NumCPU()))
+	}
+	return rate
+}

@@ -1,0 +1,72 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"keyferry.example/keyferry/internal/fleet/spread"
+)
+
+func (a *app) machineCommands() *cobra.Command {
+	var (
+		path, dir string
+		index     int
+		wait      bool
+	)
+	step := func(use, short string, take func(*spread.Machine, context.Context) error) *cobra.Command {
+		return &cobra.Command{Use: use, Short: short, Args: cobra.NoArgs, RunE: func(cmd *cobra.Command, _ []string) error {
+			spec, err := spread.Read(path)
+			if err != nil {
+				return err
+			}
+			machine, err := spec.Prepare(dir, index)
+			if err != nil {
+				return err
+			}
+			defer machine.Close()
+			if err := take(machine, cmd.Context()); err != nil {
+				return err
+			}
+			return a.print(processes{machine.Processes(cmd.Context())})
+		}}
+	}
+	start := step("start", "Start those of this machine's nodes that are not running", func(m *spread.Machine, ctx context.Context) error {
+		return m.Start(ctx, wait)
+	})
+	start.Flags().BoolVar(&wait, "wait", true, "return only once they are ready")
+	machines := group("machine", "Run one machine's part of a cluster that is spread over many",
+		step("build", "Build the old log's past, on all machines at once", func(m *spread.Machine, ctx context.Context) error { return m.Build(ctx, a.log) }),
+		start,
+		step("stop", "Stop this machine's nodes, and keep their data", func(m *spread.Machine, ctx context.Context) error { return m.Stop(ctx, m.Nodes...) }),
+		step("nodes", "List this machine's nodes", func(*spread.Machine, context.Context) error { return nil }),
+	)
+	flags := machines.PersistentFlags()
+	flags.StringVar(&path, "spec", "", "the `file` that describes the cluster")
+	flags.StringVar(&dir, "dir", "", "the `folder` for this machine's keys and data")
+	flags.IntVar(&index, "index", 0, "this machine's number")
+	for _, name := range []string{"spec", "dir", "index"} {
+		cobra.CheckErr(machines.MarkPersistentFlagRequired(name))
+	}
+	return machines
+}
+
+type processes struct {
+	Nodes []spread.Process `json:"nodes"`
+}
+
+func (ps processes) String() string {
+	var b strings.Builder
+	for _, p := range ps.Nodes {
+		state := "running"
+		if p.PID == 0 {
+			state = "stopped"
+		} else if p.Leads {
+			state = "leader"
+		}
+		fmt.Fprintln(&b, p.Name, state, p.PID)
+	}
+	return b.String()
+}

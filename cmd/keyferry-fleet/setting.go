@@ -1,0 +1,65 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"runtime"
+	"strconv"
+	"time"
+
+	"github.com/spf13/pflag"
+
+	"keyferry.example/keyferry/internal/deploy"
+	"keyferry.example/keyferry/internal/fleet/drill"
+	"keyferry.example/keyferry/internal/fleet/site"
+)
+
+// settingFlags adds the flags that drills and replays share.
+func (a *app) settingFlags(flags *pflag.FlagSet) *drill.Setting {
+	s := &drill.Setting{Progress: a.log}
+	flags.StringVar(&s.Dir, "dir", "", "the `folder` of a running cluster, or a new one in which to keep the run's own")
+	flags.StringVar(&s.History, "history", "", "write what phones sent and got to this `file`")
+	flags.Float64Var(&s.HistoryShare, "history-share", 1, "the share of labels that the history covers")
+	flags.Uint64Var(&s.Pace.Rate, "move-rate", 0, "labels moved a second, at most")
+	flags.IntVar(&s.Access.MemoEntries, "memo", 1<<22, "how many VRF and signature checks the phones remember")
+	accessFlags(flags, &s.Access)
+	flags.BoolVar(&s.Access.Scatter, "scatter", false, "send each request to any replica, not to the one that holds its label")
+
+	flags.IntVar(&s.Shape.Sequencers, "sequencers", 3, "own cluster: sequencers in each log")
+	flags.IntVar(&s.Shape.Cells, "cells", 3, "own cluster: voting cells in each log")
+	flags.IntVar(&s.Shape.Followers, "followers", 0, "own cluster: further cells that follow them")
+	flags.IntVar(&s.Shape.Replicas, "replicas", 2, "own cluster: replicas in each cell")
+	flags.IntVar(&s.Shape.Movers, "movers", 1, "own cluster: movers")
+	flags.IntVar(&s.Shape.Cores, "cores", min(runtime.NumCPU(), 4), "own cluster: cores for each node")
+	flags.DurationVar(&s.Shape.Period, "period", time.Second, "own cluster: time between heads")
+	memoryFlag(flags, &s.Shape.Memory)
+	return s
+}
+
+func accessFlags(flags *pflag.FlagSet, access *site.Access) {
+	flags.BoolVar(&access.Compact, "compact", false, "ask for the compact encoding")
+	flags.BoolVar(&access.NetHTTP, "net-http", false, "use the phones' own transport, which costs the generator more")
+}
+
+func memoryFlag(flags *pflag.FlagSet, memory *int64) {
+	flags.TextVar((*deploy.Bytes)(memory), "memory", deploy.Bytes(2<<30), "own cluster: the `size` of each node's memory")
+}
+
+// shardFlags adds the flags of one generator among several.
+func shardFlags(flags *pflag.FlagSet, s *drill.Setting) {
+	flags.Func("shard", "be generator `I/N`, counted from 0; the first also acts as the operator", func(text string) error {
+		shard := &s.Shard
+		if _, err := fmt.Sscanf(text+"\n", "%d/%d\n", &shard.Index, &shard.Count); err != nil || shard.Index < 0 || shard.Index >= shard.Count {
+			return errors.New("it is I/N, with I from 0 to N-1")
+		}
+		return nil
+	})
+	flags.Func("start-at", "start the load at this `time`, in RFC 3339 or seconds since 1970", func(text string) (err error) {
+		if seconds, notNumber := strconv.ParseInt(text, 10, 64); notNumber == nil {
+			s.Start = time.Unix(seconds, 0)
+			return nil
+		}
+		s.Start, err = time.Parse(time.RFC3339, text)
+		return err
+	})
+}

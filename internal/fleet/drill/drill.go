@@ -1,0 +1,115 @@
+// Package drill runs a scenario on a cluster, under generated load, and checks the promises.
+package drill
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"keyferry.example/keyferry/client"
+	"keyferry.example/keyferry/internal/fleet/load"
+	"keyferry.example/keyferry/internal/fleet/measure"
+	"keyferry.example/keyferry/internal/fleet/past"
+	"keyferry.example/keyferry/internal/fleet/population"
+	"keyferry.example/keyferry/kt"
+)
+
+// Scenario is what happens to a cluster while the load runs.
+type Scenario struct {
+	Name string
+	// Prepare, if set, runs once the cluster is up, before time zero.
+	Prepare func(context.Context, *Drill) error
+	// Play runs from time zero. The load stops when it returns.
+	Play func(context.Context, *Drill) error
+}
+
+// Config describes a drill.
+type Config struct {
+	Scale  float64
+	Seed   uint64 // of the traffic and the faults
+	People population.Population
+	// Heads is how many the old log has signed, if the drill starts its own cluster.
+	Heads kt.Size
+	// PastEnd is the time of the last of them. If it is not set, that is now.
+	PastEnd time.Time
+	Mix     load.Mix
+	// Calm is how long the load runs before anything happens, which for some scenarios is the end.
+	Calm time.Duration
+}
+
+// Drill is a scenario under way.
+type Drill struct {
+	*Session
+	Config
+	// Past is the old log's entries from before it served.
+	Past past.Timeline
+}
+
+// Run runs a scenario, and then checks the labels. It may return both a report and an error.
+func Run(ctx context.Context, scenario *Scenario, setting Setting, c Config) (*measure.Report, error) {
+	if err := c.Mix.Check(); err != nil {
+		return nil, err
+	}
+	plan := past.Generated(c.People, c.Heads, cmp.Or(c.PastEnd, time.Now()))
+	setup := measure.Setup{Drill: scenario.Name, Scale: c.Scale, Seed: c.Seed}
+	return Conduct(ctx, setting, setup, &plan, func(s *Session) error {
+		return (&Drill{s, c, plan.Timeline}).run(ctx, scenario)
+	})
+}
+
+func (d *Drill) run(ctx context.Context, scenario *Scenario) error {
+	traffic, err := d.prepareLoad(ctx)
+	if err == nil && scenario.Prepare != nil {
+		err = scenario.Prepare(ctx, d)
+	}
+	if err != nil {
+		return err
+	}
+	drain := func() {}
+	err = d.Measure(ctx, func() error {
+		stop, cancel := context.WithCancel(ctx)
+		defer cancel()
+		drain = background(ctx, func(context.Context) { traffic.Run(ctx, stop) })
+		return scenario.Play(ctx, d)
+	})
+	if drain(); err != nil {
+		return err
+	}
+	d.Say("checking the labels")
+	return d.Phones.Audit(ctx, traffic.Template, traffic.Labels(d.moved), d.moved)
+}
+
+func (d *Drill) prepareLoad(ctx context.Context) (*load.Load, error) {
+	options := d.Site.Options()
+	options.SkipContacts, options.SkipTombstones = true, true
+	template, err := client.New(options)
+	if err != nil {
+		return nil, err
+	}
+	if err := d.checkPopulation(ctx, template); err != nil {
+		return nil, err
+	}
+	return load.New(load.Config{
+		Mix: d.Mix, Shard: d.Shard, People: d.People, Seed: d.Seed, Observer: d.Phones,
+		Template: template, Rank: d.Site.Router.Rank, Marks: d.Watch.Marks,
+	}), nil
+}
+
+// checkPopulation imports the accounts into a cluster that was not built with them.
+func (d *Drill) checkPopulation(ctx context.Context, probe *client.Client) error {
+	last, err := probe.Lookup(ctx, d.People.Label(d.People.Accounts-1))
+	for tries := 0; errors.As(err, new(*client.RefusedError)) && tries < 10; tries++ {
+		last, err = probe.Lookup(ctx, d.People.Label(d.People.Accounts-1))
+	}
+	switch {
+	case err != nil:
+		return fmt.Errorf("the cluster in %s does not answer: %w", d.Dir, err)
+	case last.Found:
+		return nil
+	case d.own || d.Shard.Count > 1:
+		return errors.New("the cluster does not hold this population: give the seed and scale that it was built with")
+	}
+	return d.importPopulation(ctx)
+}

@@ -1,0 +1,75 @@
+package drill
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"keyferry.example/keyferry/internal/fleet/fault"
+)
+
+// Steady is the load and nothing else.
+var Steady = &Scenario{Name: "steady", Play: func(ctx context.Context, d *Drill) error {
+	return d.At(ctx, d.Calm)
+}}
+
+// Move moves every label under the load.
+var Move = &Scenario{Name: "move", Play: func(ctx context.Context, d *Drill) error {
+	return inTurn(ctx, d.calm, d.Move, d.rest)
+}}
+
+// Failover breaks one node after another, before the move and during it.
+var Failover = &Scenario{Name: "failover", Play: func(ctx context.Context, d *Drill) error {
+	return inTurn(ctx,
+		d.calm,
+		d.survive(fault.Kill, "old-leader"),
+		d.survive(fault.Pause, "old-leader"),
+		d.survive(fault.Cut, "old-leader"),
+		d.survive(fault.Kill, "old-replica"),
+		d.survive(fault.Pause, "old-replica"),
+		d.survive(fault.Wipe, "old-replica"),
+		d.StartMove, d.rest,
+		d.survive(fault.Cut, "old-replica"),
+		d.survive(fault.Kill, "new-leader"),
+		d.survive(fault.Wipe, "old-leader"),
+		d.survive(fault.Kill, "old-mover"),
+		d.AwaitMove, d.rest,
+	)
+}}
+
+type step func(context.Context) error
+
+func inTurn(ctx context.Context, steps ...step) error {
+	for _, take := range steps {
+		if err := take(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (d *Drill) calm(ctx context.Context) error { return d.At(ctx, d.Calm) }
+
+func (d *Drill) rest(ctx context.Context) error { return d.Sleep(ctx, aftermath) }
+
+// faultLength is longer than writes may take to resume, so they must do so without the node.
+const faultLength = 5 * time.Second
+
+// survive injects a fault, and waits until its nodes have recovered.
+func (d *Drill) survive(kind fault.Kind, target fault.Target) step {
+	return func(ctx context.Context) error {
+		if !d.Leads() {
+			return nil
+		}
+		names, err := d.Inject(ctx, fault.Fault{Kind: kind, Target: target}, faultLength)
+		if err != nil {
+			return err
+		}
+		limited, cancel := context.WithTimeout(ctx, stallLimit)
+		defer cancel()
+		if err := d.Site.WaitReady(limited, names...); err != nil {
+			return fmt.Errorf("%v did not recover: %w", names, err)
+		}
+		return d.Sleep(ctx, aftermath+time.Second)
+	}
+}

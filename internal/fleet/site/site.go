@@ -1,0 +1,139 @@
+// Package site is a running cluster as the fleet sees it: as phones, and as its operator.
+package site
+
+import (
+	"context"
+	"errors"
+	"io"
+	"time"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/client"
+	"keyferry.example/keyferry/internal/deploy"
+	"keyferry.example/keyferry/internal/fleet/edge"
+	"keyferry.example/keyferry/internal/fleet/past"
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/local"
+	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/kt"
+)
+
+// Access says how phones reach a cluster.
+type Access struct {
+	// Scatter sends each request to any replica, as a phone on its own would.
+	Scatter bool
+	// NetHTTP uses the transport that phones use, in place of the edge's cheaper one.
+	NetHTTP bool
+	Compact bool
+	// MemoEntries is how many VRF and signature checks are remembered. Zero means none.
+	MemoEntries int
+	// This generator is number Index of Count.
+	Index, Count int
+}
+
+// Site is one cluster. Its nodes can be stopped and started only if they run on this machine.
+type Site struct {
+	*local.Cluster
+	Operator move.Operator
+	Router   *edge.Router
+
+	options client.Options
+	hangUp  func()
+}
+
+// Launch makes a cluster in dir, gives its first log a past unless plan is nil, and starts it.
+func Launch(ctx context.Context, dir string, shape local.Shape, plan *past.Plan, progress io.Writer) (*local.Cluster, error) {
+	if plan != nil {
+		prepared, err := local.Prepare(dir, shape)
+		if err != nil {
+			return nil, err
+		}
+		defer prepared.Close()
+		if err := Found(ctx, prepared.Folder, *plan, past.Options{Progress: progress}); err != nil {
+			return nil, err
+		}
+	}
+	return local.Up(ctx, dir, shape)
+}
+
+// Open returns the cluster in an operator's folder, wherever its nodes run.
+func Open(dir string) (*local.Cluster, error) {
+	folder, err := deploy.Open(dir)
+	return &local.Cluster{Folder: folder}, err
+}
+
+// Found creates the logs of a prepared deployment: the first with a past, and the others empty.
+func Found(ctx context.Context, folder *deploy.Folder, plan past.Plan, o past.Options) error {
+	_, err := past.Build(ctx, folder, plan, o)
+	for _, log := range folder.Layout().Logs[1:] {
+		err = errors.Join(err, deploy.Create(folder.Dir, log.Name))
+	}
+	return err
+}
+
+const (
+	// The edge's one lookup token stands for all its phones, for as long as a run may last.
+	tokenLife = 24 * time.Hour
+	tokenRate = 1e8
+)
+
+// New returns the site of a cluster, whose folder must hold its secrets.
+func New(cluster *local.Cluster, access Access) (*Site, error) {
+	s := &Site{
+		Cluster:  cluster,
+		Operator: move.Operator{Host: host.OS{}, Net: cluster.Net(), Layout: cluster.Layout},
+		Router:   &edge.Router{Layout: cluster.Layout, Index: access.Index, Count: max(access.Count, 1)},
+		options:  cluster.ClientOptions(),
+	}
+	for _, log := range cluster.Layout().Logs {
+		keys, err := deploy.ReadKeys(cluster.Dir, log.Name)
+		if err != nil {
+			return nil, err
+		}
+		s.Router.Keys = append(s.Router.Keys, keys.PlacementKey())
+	}
+	if !access.Scatter {
+		s.options.Route = s.Router.Route
+	}
+	if access.MemoEntries > 0 {
+		s.options.Memo = kt.NewMemo(access.MemoEntries)
+	}
+	s.connect(access)
+	return s, nil
+}
+
+func (s *Site) connect(access Access) {
+	var transport interface {
+		api.Transport
+		Close()
+	} = &edge.Transport{Roots: s.Credentials().Roots(), Compact: access.Compact}
+	if access.NetHTTP {
+		transport = api.NewHTTPTransport(api.HTTPOptions{Roots: s.Credentials().Roots(), Compact: access.Compact})
+	}
+	s.options.Transport, s.hangUp = edge.Metered{Transport: transport}, transport.Close
+
+	lookup, owner := s.Minter().Lookup(tokenLife, tokenRate), s.options.Tokens
+	s.options.Tokens = func(ctx context.Context, label []byte) (string, error) {
+		if label == nil {
+			return lookup, nil
+		}
+		return owner(ctx, label)
+	}
+}
+
+// Options returns a phone's options. All phones made from them share connections and checks.
+func (s *Site) Options() client.Options { return s.options }
+
+// Logs returns the logs' names, oldest first.
+func (s *Site) Logs() (names []string) {
+	for _, log := range s.Layout().Logs {
+		names = append(names, log.Name)
+	}
+	return names
+}
+
+// Close ends the connections, and leaves the nodes running.
+func (s *Site) Close() {
+	s.hangUp()
+	s.Cluster.Close()
+}

@@ -1,0 +1,88 @@
+package site
+
+import (
+	"context"
+	"sync"
+	"syscall"
+	"time"
+
+	"keyferry.example/keyferry/internal/deploy"
+	"keyferry.example/keyferry/internal/fleet/measure"
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/protocol"
+	"keyferry.example/keyferry/internal/rpc"
+)
+
+const askLimit = time.Second
+
+// Usage adds up what the nodes use from its first Sample on, across their restarts.
+// What a node used between the last Sample and its death is lost.
+type Usage struct {
+	Site  *Site
+	Nodes map[string]measure.Node
+
+	last map[string]*deploy.Usage
+}
+
+// Sample asks every node.
+func (u *Usage) Sample(ctx context.Context) {
+	if u.Nodes == nil {
+		u.Nodes, u.last = map[string]measure.Node{}, map[string]*deploy.Usage{}
+	}
+	for name, now := range askAll(ctx, u.Site, deploy.Vitals, u.Site.Layout().Nodes()) {
+		node := u.Nodes[name]
+		if node.Down = now == nil; !node.Down {
+			node.CPU += cpuBetween(u.last[name], now)
+			node.PeakRSS, u.last[name] = max(node.PeakRSS, now.PeakRSS), now
+		}
+		u.Nodes[name] = node
+	}
+}
+
+func cpuBetween(before, now *deploy.Usage) float64 {
+	switch {
+	case before == nil:
+		return 0
+	case before.Started.Equal(now.Started):
+		return now.CPUSeconds - before.CPUSeconds
+	}
+	return now.CPUSeconds
+}
+
+// DiskBytes returns the size of the stores of all the replicas that answer.
+func (s *Site) DiskBytes(ctx context.Context) (total int64) {
+	for _, log := range s.Layout().Logs {
+		for _, state := range askAll(ctx, s, protocol.ReplicaStatus, log.Replicas()) {
+			if state != nil {
+				total += state.DiskBytes
+			}
+		}
+	}
+	return total
+}
+
+// askAll returns each node's answer by its name, or nil for one that gave none.
+func askAll[A any](ctx context.Context, s *Site, method rpc.Method[rpc.None, A], nodes []*layout.Node) map[string]*A {
+	var (
+		mu    sync.Mutex
+		calls sync.WaitGroup
+	)
+	answers := map[string]*A{}
+	for _, node := range nodes {
+		calls.Go(func() {
+			answer, _ := method.Call(ctx, s.Net(), node.Name, &rpc.None{}, askLimit)
+			mu.Lock()
+			defer mu.Unlock()
+			answers[node.Name] = answer
+		})
+	}
+	calls.Wait()
+	return answers
+}
+
+// OwnCPU returns the processor time that this process has used.
+func OwnCPU() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // fails only for a bad argument
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
