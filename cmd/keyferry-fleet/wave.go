@@ -1,13 +1,18 @@
 package main
 
 import (
+	"fmt"
 	"runtime"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"keyferry.example/keyferry/internal/fleet/past"
 	"keyferry.example/keyferry/internal/fleet/wave"
 )
+
+// fullPastScale is the least scale at which a wave has one head a second unless told otherwise.
+const fullPastScale = 0.01
 
 func (a *app) waveCommand() *cobra.Command {
 	o := new(wave.Options)
@@ -17,5 +22,13 @@ func (a *app) waveCommand() *cobra.Command {
 	flags.UintVar(&o.Contacts, "contacts", 8, "labels that each looked up just before it slept")
 	flags.UintVar(&o.InFlight, "in-flight", 16*uint(runtime.GOMAXPROCS(0)), "sleepers that this shard serves at a time, or 0 for all; the others' waits run meanwhile")
 	flags.DurationVar(&o.Patience, "patience", 15*time.Minute, "how long a sleeper tries to close before it counts as stranded")
+	flags.Lookup("heads").Usage = "own cluster: heads in the old log's past, at 49 bytes each on every replica (default all 47.3 million from scale 0.01 up, and fewer below)"
+	cmd.PreRunE = func(*cobra.Command, []string) error {
+		scale, err := flags.GetFloat64("scale")
+		if err != nil || scale < fullPastScale || flags.Changed("heads") {
+			return err
+		}
+		return flags.Set("heads", fmt.Sprint(past.FullHeads))
+	}
 	return cmd
 }

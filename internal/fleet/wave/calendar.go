@@ -1,0 +1,79 @@
+package wave
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sort"
+	"time"
+
+	"keyferry.example/keyferry/client"
+	"keyferry.example/keyferry/internal/fleet/drill"
+	"keyferry.example/keyferry/internal/fleet/past"
+	"keyferry.example/keyferry/internal/fleet/population"
+	"keyferry.example/keyferry/kt"
+)
+
+// How long ago the sleepers were last online.
+const (
+	shortestSleep = 14 * 24 * time.Hour
+	longestSleep  = population.PastSeconds / 2 * time.Second // nine months
+)
+
+// calendar relates the old log's heads to the population's past.
+type calendar struct {
+	archive *past.Archive
+	people  population.Population
+	start   kt.Timestamp // of the past
+	// The sleepers hold heads from the earliest size to the latest.
+	earliest, latest kt.Size
+}
+
+// readCalendar asks the log itself, so it serves for a cluster that was built elsewhere too.
+func readCalendar(ctx context.Context, d *drill.Drill) (c calendar, err error) {
+	c.people = d.People
+	if c.archive, err = past.NewArchive(d.Site.Folder); err != nil {
+		return c, err
+	}
+	now, err := presentHead(ctx, d)
+	if err != nil {
+		return c, err
+	}
+	first, err := c.archive.Head(ctx, 1)
+	if err != nil {
+		return c, err
+	}
+	c.start = first.Timestamp
+	if c.earliest, err = c.archive.SizeAt(ctx, time.Now().Add(-longestSleep), now.Size); err != nil {
+		return c, err
+	}
+	if c.earliest == 0 {
+		return c, errors.New("sleepers need a log with 18 months of heads: let the drill start its own cluster, or build one with `machine build`")
+	}
+	c.latest, err = c.archive.SizeAt(ctx, time.Now().Add(-shortestSleep), now.Size)
+	return c, err
+}
+
+func presentHead(ctx context.Context, d *drill.Drill) (client.Head, error) {
+	phone, err := client.New(d.Site.Options())
+	if err != nil {
+		return client.Head{}, err
+	}
+	head, err := phone.Refresh(ctx, 0)
+	if err == nil && head.Sealed {
+		err = errors.New("the old log is sealed already, and a wave needs a cluster that has yet to move")
+	}
+	return head, err
+}
+
+// bedtime draws the head that a sleeper holds.
+func (c *calendar) bedtime(ctx context.Context, random *rand.Rand) (*past.Moment, error) {
+	return c.archive.Head(ctx, c.earliest+kt.Size(random.Uint64N(uint64(c.latest-c.earliest)+1)))
+}
+
+// versions returns how many an account had in a head of the past.
+func (c *calendar) versions(a population.Account, head kt.Timestamp) int {
+	return sort.Search(c.people.Versions(a), func(v int) bool {
+		return c.start+kt.Timestamp(1000*c.people.Second(a, kt.Version(v))) > head
+	})
+}

@@ -1,0 +1,121 @@
+package wave
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"keyferry.example/keyferry/client"
+	"keyferry.example/keyferry/internal/fleet/past"
+	"keyferry.example/keyferry/internal/fleet/population"
+	"keyferry.example/keyferry/kt"
+)
+
+// sleeper is one phone.
+type sleeper struct {
+	number  int
+	account population.Account
+	held    kt.Size    // of its last head
+	known   kt.Version // how many of its account's versions it has seen
+	state   []byte
+
+	// Once it is awake:
+	phone *client.Client // nil again if it has failed
+	bytes uint64
+}
+
+func (s *sleeper) String() string {
+	return fmt.Sprintf("sleeper %d (account %d, head %d)", s.number, s.account, s.held)
+}
+
+// sleeperStream keeps the sleepers' random draws apart from the load's.
+const sleeperStream = 1 << 63
+
+// lull gives a sleeper an account, a head, and the state of a phone that was last online then.
+func (w *wave) lull(ctx context.Context, s *sleeper) error {
+	random := rand.New(rand.NewPCG(w.Seed, sleeperStream|uint64(s.number)))
+	moment, err := w.bedtime(ctx, random)
+	if err != nil {
+		return err
+	}
+	s.held = moment.Signed.Size
+	if s.account, err = w.drawOwner(random, moment); err != nil {
+		return err
+	}
+	s.known = kt.Version(w.versions(s.account, moment.Timestamp))
+	contacts := make([][]byte, w.Contacts)
+	for i := range contacts {
+		contacts[i] = w.People.Label(w.drawAccount(random))
+	}
+	return persist(ctx, time.Now().Add(w.Patience), func() (err error) {
+		s.state, err = w.lastEvening(ctx, moment, w.People.Label(s.account), contacts)
+		return err
+	})
+}
+
+func (w *wave) drawAccount(random *rand.Rand) population.Account {
+	return population.Account(random.Uint64N(uint64(w.People.Accounts)))
+}
+
+// drawOwner picks an account that existed at a moment. It is one that only this shard writes to,
+// so the shard's ledger knows every value that it will have.
+func (w *wave) drawOwner(random *rand.Rand, moment *past.Moment) (population.Account, error) {
+	for range 1000 * w.Shard.Count {
+		if a := w.drawAccount(random); w.Shard.Owns(a) && w.versions(a, moment.Timestamp) > 0 {
+			return a, nil
+		}
+	}
+	return 0, errors.New("this shard has no account that is old enough: use a greater scale")
+}
+
+// lastEvening runs a new phone at a past head, and returns its state.
+func (w *wave) lastEvening(ctx context.Context, moment *past.Moment, own []byte, contacts [][]byte) ([]byte, error) {
+	options := w.Site.Options()
+	options.Transport, options.Runtime, options.ReadPatience = moment, moment, w.Patience
+	phone, err := client.New(options)
+	if err != nil {
+		return nil, err
+	}
+	mine, err := phone.Own(ctx, own)
+	if err != nil {
+		return nil, err
+	}
+	theirs, err := phone.Sync(ctx, contacts)
+	if err != nil {
+		return nil, err
+	}
+	for _, r := range append(theirs, client.Result{Answer: mine}) {
+		if err := w.checkPast(&r.Answer, moment); err != nil {
+			w.Record.Violate("label %q at size %d: %v", r.Label, moment.Signed.Size, err)
+		}
+	}
+	report, err := phone.Monitor(ctx)
+	if err == nil {
+		err = phone.Acknowledge(ctx, report)
+	}
+	return phone.Export(), err
+}
+
+// checkPast compares an answer with what the population had at a moment.
+func (c *calendar) checkPast(a *client.Answer, moment *past.Moment) error {
+	account := population.AccountOf(a.Label)
+	switch want := c.versions(account, moment.Timestamp); {
+	case a.Size != moment.Signed.Size || a.Root != moment.Signed.Root:
+		return fmt.Errorf("the answer is from another head, of size %d", a.Size)
+	case !a.Found && want == 0:
+		return nil
+	case !a.Found || int(a.Version) != want-1:
+		return fmt.Errorf("it had %d versions, but the answer shows found %t and version %d", want, a.Found, a.Version)
+	}
+	return c.checkValue(account, a.Version, a.Value)
+}
+
+func (c *calendar) checkValue(a population.Account, v kt.Version, value []byte) error {
+	if !bytes.Equal(value, c.people.Value(a, population.Serial(v))) {
+		return fmt.Errorf("past version %d is not what was written", v)
+	}
+	return nil
+}

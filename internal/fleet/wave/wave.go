@@ -1,0 +1,112 @@
+// Package wave is the drill in which phones that slept through a move all return at once.
+//
+// Each sleeper is a real client that was run at a past head of the old log, and kept nothing but
+// its exported state. After the seal it must prove that head against the final one, close the old
+// log's history, and find every version that its account gained meanwhile.
+package wave
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"keyferry.example/keyferry/internal/fleet/drill"
+	"keyferry.example/keyferry/internal/fleet/measure"
+)
+
+// fullSleepers is the size of the wave at scale 1.
+const fullSleepers = 2_000_000
+
+// Options describe a wave.
+type Options struct {
+	// Sleepers counts those of all shards together. Zero means the customer's number at the drill's scale.
+	Sleepers uint
+	// Contacts is how many labels each had looked up just before it slept.
+	Contacts uint
+	// InFlight is how many of one shard's sleepers are served at a time, as by an edge server with
+	// that many connections. The others' waits run meanwhile. Zero means all.
+	InFlight uint
+	// Patience is how long after its return a sleeper that has not closed counts as stranded.
+	Patience time.Duration
+}
+
+// Scenario returns the drill's steps, which can be run once. It reads the options when they run.
+func Scenario(o *Options) *drill.Scenario {
+	w := &wave{Options: o}
+	return &drill.Scenario{Name: "wave", Prepare: w.prepare, Play: w.play}
+}
+
+// wave is one shard's part of the drill.
+type wave struct {
+	*Options
+	*drill.Drill
+	calendar
+	sleepers []sleeper
+}
+
+func (w *wave) prepare(ctx context.Context, d *drill.Drill) (err error) {
+	began := time.Now()
+	w.Drill = d
+	if w.calendar, err = readCalendar(ctx, d); err != nil {
+		return err
+	}
+	all := cmp.Or(int(w.Sleepers), int(math.Ceil(d.Scale*fullSleepers)))
+	for n := d.Shard.Index; n < all; n += d.Shard.Count {
+		w.sleepers = append(w.sleepers, sleeper{number: n})
+	}
+	if err := w.each(ctx, "asleep", w.lull); err != nil {
+		return err
+	}
+	d.Record.Note(func(run *measure.Run) {
+		run.Wave.Sleepers, run.Wave.Prepared = uint64(len(w.sleepers)), time.Since(began)
+	})
+	return nil
+}
+
+func (w *wave) play(ctx context.Context, d *drill.Drill) error {
+	if err := d.At(ctx, d.Calm); err != nil {
+		return err
+	}
+	if err := d.Move(ctx); err != nil {
+		return err
+	}
+	if err := d.Seal(ctx); err != nil {
+		return err
+	}
+	return w.wake(ctx)
+}
+
+const progressPeriod = 5 * time.Second
+
+// each takes every sleeper through a step, in order, and stops at the first error.
+func (w *wave) each(ctx context.Context, state string, step func(context.Context, *sleeper) error) error {
+	var taken, done atomic.Int64
+	tasks, ctx := errgroup.WithContext(ctx)
+	for range min(cmp.Or(w.InFlight, math.MaxUint), uint(len(w.sleepers))) {
+		tasks.Go(func() error {
+			for i := taken.Add(1) - 1; i < int64(len(w.sleepers)); i = taken.Add(1) - 1 {
+				if err := step(ctx, &w.sleepers[i]); err != nil {
+					return fmt.Errorf("%v: %w", &w.sleepers[i], err)
+				}
+				done.Add(1)
+			}
+			return nil
+		})
+	}
+	ended := make(chan error)
+	go func() { ended <- tasks.Wait() }()
+	for began, tick := time.Now(), time.Tick(progressPeriod); ; {
+		select {
+		case err := <-ended:
+			w.Say("%d sleepers %s in %.1f s", done.Load(), state, time.Since(began).Seconds())
+			return err
+		case <-tick:
+			w.Say("%d of %d sleepers %s", done.Load(), len(w.sleepers), state)
+		}
+	}
+}
