@@ -14,11 +14,7 @@ const (
 	edPointSize = 32
 )
 
-var (
-	edIdentity = edwards25519.NewIdentityPoint()
-	edHalf     = new(edwards25519.Scalar).Invert(edScalar([]byte{2}))
-	edAllOnes  = must(new(edwards25519.Scalar).SetUniformBytes(allOnes(64)))
-)
+var edIdentity = edwards25519.NewIdentityPoint()
 
 type edPrivate struct {
 	x        edwards25519.Scalar
@@ -52,14 +48,14 @@ func (k *edPrivate) Prove(inputs ...[]byte) []Evaluation {
 		hs     = edEncode(bases)
 		nonces = make([]*edwards25519.Scalar, len(inputs))
 		points = make([]edwards25519.Point, 4*len(inputs))
-		byH    comb[edwards25519.Point, *edwards25519.Point]
+		byH    comb
 	)
 	for i := range inputs {
 		gamma, u, v, cleared := &points[4*i], &points[4*i+1], &points[4*i+2], &points[4*i+3]
 		nonces[i] = k.nonce(hs[i][:])
 		byH.init(&bases[i])
-		byH.multiply(gamma, edSigns(&k.x))
-		byH.multiply(v, edSigns(nonces[i]))
+		byH.multiply(gamma, &k.x)
+		byH.multiply(v, nonces[i])
 		u.ScalarBaseMult(nonces[i])
 		cleared.MultByCofactor(gamma)
 	}
@@ -71,12 +67,6 @@ func (k *edPrivate) Prove(inputs ...[]byte) []Evaluation {
 		out[i] = Evaluation{edOutput(cleared), slices.Concat(gamma, c[:], s.Bytes())}
 	}
 	return out
-}
-
-// edSigns recodes a scalar for a comb whose base has prime order.
-func edSigns(s *edwards25519.Scalar) []byte {
-	signs := new(edwards25519.Scalar).Add(s, edAllOnes)
-	return signs.Multiply(signs, edHalf).Bytes()
 }
 
 func (k *edPrivate) nonce(h []byte) *edwards25519.Scalar {

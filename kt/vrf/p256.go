@@ -5,8 +5,6 @@ import (
 	"crypto/elliptic"
 	"crypto/hmac"
 	"crypto/sha256"
-	"encoding/binary"
-	"math/big"
 	"slices"
 
 	"filippo.io/bigmod"
@@ -55,25 +53,11 @@ func (k *p256Private) prove(input []byte) Evaluation {
 	h, hBytes := p256HashToCurve(k.public, input)
 	nonce := k.nonce(hBytes)
 	nonceBytes := nonce.Bytes(p256Order)
-	var byH comb[nistec.P256Point, *nistec.P256Point]
-	u, v := p256BaseMult(nonceBytes), nistec.NewP256Point()
-	byH.init(h)
-	byH.multiply(h, p256Signs(k.x))
-	byH.multiply(v, p256Signs(nonce))
-	gamma := h.BytesCompressed()
+	gamma := p256Mult(h, k.secret[:]).BytesCompressed()
+	u, v := p256BaseMult(nonceBytes), p256Mult(h, nonceBytes)
 	c := p256Challenge(k.public, hBytes, gamma, u.BytesCompressed(), v.BytesCompressed())
 	s := must(bigmod.NewNat().SetBytes(c[:], p256Order)).Mul(k.x, p256Order).Add(nonce, p256Order)
 	return Evaluation{p256Output(gamma), slices.Concat(gamma, c[:], s.Bytes(p256Order))}
-}
-
-var (
-	p256Half    = must(bigmod.NewNat().SetBytes(new(big.Int).ModInverse(big.NewInt(2), elliptic.P256().Params().N).Bytes(), p256Order))
-	p256AllOnes = must(bigmod.NewNat().SetOverflowingBytes(allOnes(scalarSize), p256Order))
-)
-
-// p256Signs recodes a scalar for a comb.
-func p256Signs(s *bigmod.Nat) []byte {
-	return reversed(bigmod.NewNat().ExpandFor(p256Order).Add(s, p256Order).Add(p256AllOnes, p256Order).Mul(p256Half, p256Order).Bytes(p256Order))
 }
 
 // nonce runs the generator of RFC 6979, section 3.2, on the message h.
@@ -137,56 +121,6 @@ func (k *p256Public) Verify(input, proof []byte) (Output, error) {
 		return Output{}, ErrProof
 	}
 	return p256Output(gammaBytes), nil
-}
-
-// p256PublicSum returns a·p + b·q for big-endian scalars, with one run of doublings for both.
-// It is not constant-time.
-func p256PublicSum(p *nistec.P256Point, a []byte, q *nistec.P256Point, b []byte) *nistec.P256Point {
-	var (
-		odd    [2][8]nistec.P256Point // the points times 1, 3, ..., 15
-		digits = [2][257]int8{sparseDigits(a), sparseDigits(b)}
-		term   nistec.P256Point
-	)
-	for i, base := range []*nistec.P256Point{p, q} {
-		odd[i][0].Set(base)
-		term.Double(base)
-		for j := 1; j < len(odd[i]); j++ {
-			odd[i][j].Add(&odd[i][j-1], &term)
-		}
-	}
-	sum := nistec.NewP256Point()
-	for bit := len(digits[0]) - 1; bit >= 0; bit-- {
-		sum.Double(sum)
-		for i := range digits {
-			if d := digits[i][bit]; d > 0 {
-				sum.Add(sum, &odd[i][d/2])
-			} else if d < 0 {
-				sum.Add(sum, term.Negate(&odd[i][-d/2]))
-			}
-		}
-	}
-	return sum
-}
-
-// sparseDigits writes a big-endian number of up to 256 bits as a sum of digits[i]·2^i, in which each
-// digit is zero, or odd and between -15 and 15, and about one in six is not zero.
-func sparseDigits(n []byte) (digits [257]int8) {
-	var little [scalarSize + 2]byte
-	copy(little[:], reversed(n))
-	for bit, carry := 0, 0; bit < len(digits); bit++ {
-		if window := int(binary.LittleEndian.Uint16(little[bit/8:])>>(bit%8)&31) + carry; window%2 == 1 {
-			carry = window / 16
-			digits[bit] = int8(window - 32*carry)
-			bit += 4
-		}
-	}
-	return digits
-}
-
-func reversed(b []byte) []byte {
-	b = slices.Clone(b)
-	slices.Reverse(b)
-	return b
 }
 
 // p256Scalar decodes b, and reports whether it is above zero and below the group's order.
