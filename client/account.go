@@ -135,7 +135,13 @@ func (c *Client) writable(a *account) bool {
 		home.owner != nil && home.copy != copyDue && c.logs[home.log].final == nil
 }
 
+// setAccount puts an account in place, and takes it past any logs that are retired.
 func (c *Client) setAccount(a *account) {
+	for _, l := range c.logs {
+		if l.retired && a.track(l.Index) != nil {
+			a = a.without(l.Index)
+		}
+	}
 	put(&c.accounts, string(a.label), a)
 	c.touch(func() string { return accountKey(a.label) })
 }

@@ -3,8 +3,6 @@ package client
 import (
 	"context"
 	"errors"
-	"maps"
-	"slices"
 	"time"
 
 	"keyferry.example/keyferry/api"
@@ -85,10 +83,8 @@ func (c *Client) retire(log int, files *archive.Archive) error {
 		l.history = HistoryUnverified
 	}
 	c.forgetContacts(l)
-	for _, label := range slices.Sorted(maps.Keys(c.accounts)) {
-		if a := c.accounts[label]; a.track(log) != nil {
-			c.setAccount(a.without(log))
-		}
+	for _, a := range c.accounts {
+		c.setAccount(a)
 	}
 	return nil
 }

@@ -113,7 +113,7 @@ func (d *draft) takeValue(change Change, stored []byte) {
 	case stored != nil && t.copy != copyNone && value == d.value:
 	default:
 		// If either side has been erased there is nothing to compare, and the user is left to judge.
-		if t.copy == copyDue && d.content != contentUnknown && !change.Erased {
+		if t.copy == copyDue && (d.content == contentValue || d.content == contentNone) && !change.Erased {
 			change.Lie = LieCopy
 		}
 		d.report(change)

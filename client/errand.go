@@ -235,7 +235,7 @@ func (v *visit) conclude(t *track) error {
 		v.current = true
 		return v.agree(v.found, v.answer.Sealed)
 	default:
-		v.current = v.exhausted && v.found == nil && !v.livesIn(t.log)
+		v.current = !v.livesIn(t.log) && (v.current || v.exhausted && v.found == nil)
 	}
 	return nil
 }

@@ -1,0 +1,327 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"testing/fstest"
+	"time"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/kt"
+	"keyferry.example/keyferry/kt/archive"
+	"keyferry.example/keyferry/kt/chain"
+	"keyferry.example/keyferry/kt/kttest"
+)
+
+const (
+	day    = 24 * time.Hour
+	window = 7 * day
+)
+
+// directory is a chain of logs in memory, each behind three replicas, with an operator who can
+// move labels from one to the next. It is honest unless a test reaches into a log.
+type directory struct {
+	t     testing.TB
+	mu    sync.Mutex
+	logs  []*testLog
+	files fstest.MapFS // the archives
+
+	trips, bytes int
+}
+
+type testLog struct {
+	*kttest.Log
+	labels []string // users'
+	fenced bool     // an update moves its label first
+	sealed bool
+	down   bool
+}
+
+func newDirectory(t testing.TB) *directory {
+	d := &directory{t: t, files: fstest.MapFS{}}
+	d.logs = []*testLog{{Log: kttest.New(kt.P256, 0, window)}}
+	d.logs[0].Advance(5, time.Second)
+	return d
+}
+
+// fork returns a directory with the same keys and past, and a future of its own.
+func (d *directory) fork() *directory {
+	f := &directory{t: d.t, files: fstest.MapFS{}}
+	for _, l := range d.logs {
+		f.logs = append(f.logs, &testLog{l.Fork(), slices.Clone(l.labels), l.fenced, l.sealed, l.down})
+	}
+	return f
+}
+
+func urls(log int) []string {
+	return []string{fmt.Sprint(log, "/a"), fmt.Sprint(log, "/b"), fmt.Sprint(log, "/c")}
+}
+
+func user(value string) []byte { return chain.Value{Bytes: []byte(value)}.Encode() }
+
+func (d *directory) now() (latest time.Time) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, l := range d.logs {
+		if l.Now().After(latest) {
+			latest = l.Now()
+		}
+	}
+	return latest
+}
+
+// pass lets time go by, over which each live log makes some entries.
+func (d *directory) pass(span time.Duration, entries int) {
+	until := d.now().Add(span)
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, l := range d.logs {
+		if !l.sealed {
+			l.Advance(entries, until.Sub(l.Now())/time.Duration(entries))
+		}
+	}
+}
+
+// sleep lets days go by, at three entries a day.
+func (d *directory) sleep(days int) { d.pass(time.Duration(days)*day, 3*days) }
+
+func (l *testLog) put(label string, stored []byte) {
+	l.note(label)
+	l.Put([]byte(label), stored)
+	l.Commit(time.Second)
+}
+
+func (l *testLog) note(label string) {
+	if !slices.Contains(l.labels, label) {
+		l.labels = append(l.labels, label)
+	}
+}
+
+func (l *testLog) record(topic chain.Topic, about *testLog, record []byte) {
+	l.Put(topic.Label(about.Config.Hash()), chain.Value{Kind: chain.KindRecord, Bytes: record}.Encode())
+	l.Commit(time.Second)
+}
+
+// latest returns a label's last stored value, or nil.
+func (l *testLog) latest(label string) []byte {
+	if n := l.Count([]byte(label)); n > 0 {
+		return l.Value([]byte(label), kt.Version(n-1))
+	}
+	return nil
+}
+
+func (l *testLog) buried(label string) bool {
+	stored := l.latest(label)
+	return stored != nil && chain.Kind(stored[0]) == chain.KindTombstone
+}
+
+func (d *directory) home(label string) *testLog {
+	return d.logs[slices.IndexFunc(d.logs, func(l *testLog) bool { return !l.sealed && !l.buried(label) })]
+}
+
+// set writes a value as some other device would.
+func (d *directory) set(label, value string) { d.home(label).put(label, user(value)) }
+
+// erase destroys a label's values in every log that is not sealed.
+func (d *directory) erase(label string) {
+	home := d.home(label)
+	home.put(label, chain.Value{Kind: chain.KindErased}.Encode())
+	for _, l := range d.logs {
+		if n := l.Count([]byte(label)); n > 0 && !l.sealed {
+			l.Erase([]byte(label), n-1)
+			l.Commit(time.Second)
+		}
+	}
+}
+
+// addLog starts a log after the last, without introducing it.
+func (d *directory) addLog(seed byte) *testLog {
+	next := &testLog{Log: kttest.New(kt.Ed25519, seed, window)}
+	next.Commit(d.now().Sub(kttest.Start))
+	d.logs = append(d.logs, next)
+	return next
+}
+
+func introduction(next *testLog, index int) []byte {
+	record, _ := chain.Successor{Configuration: next.Config.Encode(), URLs: urls(index)}.Encode()
+	return record
+}
+
+// declare starts a move out of the last log.
+func (d *directory) declare() {
+	index := len(d.logs)
+	old := d.logs[index-1]
+	old.record(chain.TopicSuccessor, old, introduction(d.addLog(byte(index)), index))
+}
+
+// moving returns the two logs of the move that is under way.
+func (d *directory) moving() (old, next *testLog) {
+	return d.logs[len(d.logs)-2], d.logs[len(d.logs)-1]
+}
+
+// move copies a label and tombstones it, unless that is done.
+func (d *directory) move(label string) {
+	if old, _ := d.moving(); !old.buried(label) {
+		d.moveAs(label, old.latest(label))
+	}
+}
+
+// moveAs moves a label with the given copy, which is nil for none.
+func (d *directory) moveAs(label string, copied []byte) {
+	old, next := d.moving()
+	tombstone := chain.Tombstone{Successor: next.Config.Hash()}
+	if copied != nil {
+		next.put(label, copied)
+		tombstone.CopiedBy = next.Size()
+	}
+	old.put(label, chain.Value{Kind: chain.KindTombstone, Tombstone: tombstone}.Encode())
+}
+
+// finish moves every label, seals the old log and records its final head.
+func (d *directory) finish() {
+	old, _ := d.moving()
+	for _, label := range old.labels {
+		d.move(label)
+	}
+	d.seal()
+	d.recordFinal()
+}
+
+func (d *directory) seal() {
+	old, next := d.moving()
+	heir := next.Config.Hash()
+	old.record(chain.TopicSealed, old, heir[:])
+	old.sealed = true
+}
+
+func (d *directory) recordFinal() {
+	old, next := d.moving()
+	next.record(chain.TopicFinal, old, chain.EncodeFinal(old.Head()))
+}
+
+func (d *directory) migrate() {
+	d.declare()
+	d.finish()
+}
+
+// retire exports a sealed log's archive and switches the log off.
+func (d *directory) retire(log int) {
+	l := d.logs[log]
+	prove := func(topic chain.Topic) []byte {
+		response, _, _ := l.Answer("search", topic.Request(l.Config.Hash()).Encode(), false)
+		return response
+	}
+	w, err := archive.NewWriter(l.Config, archive.Index{Sealed: prove(chain.TopicSealed), Successor: prove(chain.TopicSuccessor)})
+	check(d.t, err)
+	var files []archive.File
+	source, _ := l.Readers(nil)
+	for i := range uint64(l.Size()) {
+		leaf := source.Log.Subtree(0, i)
+		files = append(files, w.Add(leaf[:])...)
+	}
+	rest, index, err := w.Finish()
+	check(d.t, err)
+	for _, f := range append(append(files, index), rest...) {
+		d.files[f.Name] = &fstest.MapFile{Data: f.Content}
+	}
+	l.down = true
+}
+
+// RoundTrip answers as a replica does.
+func (d *directory) RoundTrip(_ context.Context, url string, request *api.Request) (*api.Reply, error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	log := int(url[0] - '0')
+	if log >= len(d.logs) || d.logs[log].down {
+		return nil, errors.New("connection refused")
+	}
+	if request.MinSize > d.logs[log].Size() {
+		return nil, api.Errorf(api.Behind, "not there yet")
+	}
+	d.trips++
+	result := d.answer(log, request, request.Token)
+	if result.Err != nil {
+		return nil, result.Err
+	}
+	d.bytes += len(result.Body)
+	return &result.Reply, nil
+}
+
+func (d *directory) answer(log int, request *api.Request, token string) api.BatchResult {
+	l := d.logs[log]
+	if request.Op == api.OpBatch {
+		requests, err := api.ParseBatch(request.Body)
+		check(d.t, err)
+		var body []byte
+		for i := range requests {
+			body = api.AppendBatchResult(body, d.answer(log, &requests[i], token))
+		}
+		return api.BatchResult{Reply: api.Reply{Body: body, Sealed: l.sealed}}
+	}
+	if refusal := d.admit(log, request, token); refusal != nil {
+		return api.BatchResult{Err: refusal}
+	}
+	body, absent, err := l.Answer(string(request.Op), request.Body, request.Closing)
+	if err != nil {
+		return api.BatchResult{Err: refusalFor(err)}
+	}
+	return api.BatchResult{Reply: api.Reply{Body: body, Absent: absent, Sealed: l.sealed}}
+}
+
+func (d *directory) admit(log int, request *api.Request, token string) *api.Error {
+	if request.Closing && !d.logs[log].sealed {
+		return api.Errorf(api.Invalid, "closing a live log")
+	}
+	if request.Op != api.OpUpdate && !strings.HasPrefix(string(request.Op), "owner") {
+		return nil
+	}
+	// Every owner's request starts with an optional size and the label.
+	body := request.Body[1+8*int(request.Body[0]):]
+	if label := body[1:][:body[0]]; !chain.IsReserved(label) && token != "owner of "+string(label) {
+		return api.Errorf(api.Forbidden, "not the owner")
+	}
+	if update, err := kt.ParseUpdateRequest(request.Body); request.Op == api.OpUpdate && err == nil && len(update.Values) > 0 {
+		return d.admitWrite(log, update)
+	}
+	return nil
+}
+
+func (d *directory) admitWrite(log int, update kt.UpdateRequest) *api.Error {
+	l, label := d.logs[log], string(update.Label)
+	switch {
+	case update.Next() != uint64(l.Count(update.Label)):
+	case l.sealed || l.buried(label):
+		return api.Errorf(api.Moved, "it lives in the next log")
+	case log > 0 && !d.logs[log-1].sealed && !d.logs[log-1].buried(label):
+		return api.Errorf(api.NotMoved, "it lives in the previous log")
+	case l.fenced:
+		d.move(label)
+	default:
+		l.note(label)
+	}
+	return nil
+}
+
+func refusalFor(err error) *api.Error {
+	switch {
+	case errors.Is(err, kt.ErrNotFound):
+		return api.Errorf(api.NotFound, "%v", err)
+	case errors.Is(err, kt.ErrErased):
+		return api.Errorf(api.Erased, "%v", err)
+	case errors.Is(err, kt.ErrBehind):
+		return api.Errorf(api.Behind, "%v", err)
+	}
+	return api.Errorf(api.Invalid, "%v", err)
+}
+
+// cost returns the round trips and bytes that f takes.
+func (d *directory) cost(f func()) (trips, bytes int) {
+	d.trips, d.bytes = 0, 0
+	f()
+	return d.trips, d.bytes
+}
