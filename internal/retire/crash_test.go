@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"keyferry.example/keyferry/internal/durable"
 	"keyferry.example/keyferry/internal/protocol"
-	"keyferry.example/keyferry/internal/retire"
 	"keyferry.example/keyferry/internal/sim"
 )
 
@@ -111,7 +111,7 @@ func TestFlippedBitIsNoticedAndNeverCounts(t *testing.T) {
 			c.machine.Disk.Restore(sound)
 			c.machine.Disk.FlipBit(name, bit)
 			switch c.start(); {
-			case errors.Is(c.exit, retire.ErrDamaged):
+			case errors.Is(c.exit, durable.ErrDamaged):
 			case strings.HasSuffix(name, ".statements") && c.progress("phones").Closed == 1:
 				c.must(errors.Join(c.send(c.statement("phones", 0)), c.send(c.statement("phones", 1)), c.record()))
 			case strings.HasSuffix(name, ".tally"):

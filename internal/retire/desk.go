@@ -24,7 +24,7 @@ func atDesk[Q, A any](r *Registrar, step func(*manifest, *Q) (*A, error)) func(c
 }
 
 func (r *Registrar) commit(m *manifest) error {
-	if err := m.save(r.env.Disk); err != nil {
+	if err := manifestFile.Save(r.env.Disk, m); err != nil {
 		return err
 	}
 	r.manifest.Store(m)
@@ -144,7 +144,7 @@ func (r *Registrar) except(m *manifest, w *protocol.Waiver) (*rpc.None, error) {
 	if !w.Exception.SignedBy(w.Operator, w.Log, e.Cohort) {
 		return nil, api.Errorf(api.Invalid, "the exception is not signed for this cohort")
 	}
-	e.Waiver = w
+	e.Exception = w.Exception
 	return &rpc.None{}, r.commit(m)
 }
 
@@ -158,8 +158,8 @@ func (r *Registrar) freeze(m *manifest, f *protocol.Freezing) (*[]byte, error) {
 		m.Frozen = append(m.Frozen, *f)
 	}
 	for _, e := range m.of(f.Log) {
-		if e.Waiver != nil && e.Waiver.Operator != f.Operator {
-			e.Waiver = nil // no verifier would accept it
+		if !e.Exception.SignedBy(f.Operator, f.Log, e.Cohort) {
+			e.Exception = receipt.Exception{} // no verifier would accept it
 		}
 	}
 	enrolment := m.enrolment(f.Log)

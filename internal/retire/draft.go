@@ -39,7 +39,7 @@ func (e *entry) outcome() receipt.Outcome {
 	if tally := e.open.tally.Load(); tally != nil {
 		return receipt.Outcome{Statements: tally.root}
 	}
-	return receipt.Outcome{Exception: &e.Waiver.Exception}
+	return receipt.Outcome{Exception: &e.Exception}
 }
 
 func (r *Registrar) evidence(ctx context.Context, q *protocol.Rows) (*protocol.Blob, error) {

@@ -48,7 +48,7 @@ func newCluster(t *testing.T, seed uint64, logs ...string) *cluster {
 
 func (c *cluster) addLog(name, predecessor string) {
 	log := kttest.New(kt.Ed25519, byte(len(c.logs)), time.Hour)
-	log.Advance(300, time.Second)
+	log.Advance(10, time.Second)
 	replica := &layout.Node{Identity: layout.Identity{Name: name + "-replica", Role: layout.Replica, Log: name}}
 	c.logs[name] = log
 	c.world.Layout.Logs = append(c.world.Layout.Logs, &layout.Log{

@@ -8,11 +8,12 @@ import (
 	"hash/crc32"
 	"sync"
 
+	"keyferry.example/keyferry/internal/durable"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/kt/receipt"
 )
 
-// A journal is its magic and then records: a mark and its CRC-32. A mark is a device's index in the
+// A journal is its magic and then records: a mark and its CRC-32C. A mark is a device's index in the
 // roster and the signature from its statement, which is all that differs between statements.
 const (
 	journalMagic = "KFST\x01"
@@ -29,6 +30,8 @@ func newMark(index uint32, signature receipt.Signature) mark {
 
 func (m mark) index() uint32 { return binary.BigEndian.Uint32(m[:]) }
 
+func (m mark) checksum() uint32 { return crc32.Checksum(m[:], durable.Castagnoli) }
+
 // journal holds a cohort's statements in order of arrival.
 type journal struct {
 	file    host.File
@@ -42,7 +45,11 @@ type journal struct {
 }
 
 func createJournal(disk host.Disk, name string) error {
-	return writeWhole(disk, name, []byte(journalMagic))
+	file, err := disk.Create(name)
+	if err != nil {
+		return err
+	}
+	return errors.Join(durable.WriteAt(file, []byte(journalMagic), 0), file.Close())
 }
 
 // openJournal counts the marks in a journal.
@@ -70,7 +77,7 @@ func (j *journal) each(visit func(mark) error) error {
 	j.mu.Unlock()
 	return newRecords(j.file, int64(len(journalMagic)), count, recordSize).each(func(record []byte) error {
 		m := mark(record)
-		if crc32.ChecksumIEEE(record[:markSize]) != binary.BigEndian.Uint32(record[markSize:]) || m.index() >= j.devices {
+		if m.checksum() != binary.BigEndian.Uint32(record[markSize:]) || m.index() >= j.devices {
 			return nil
 		}
 		return visit(m)
@@ -104,7 +111,7 @@ func (j *journal) write(marks []mark) error {
 	if len(fresh) == 0 {
 		return nil
 	}
-	if err := writeSynced(j.file, fresh, end); err != nil {
+	if err := durable.WriteAt(j.file, fresh, end); err != nil {
 		// After a failed sync the cache may show records that the disk lacks.
 		return errors.Join(err, j.file.Truncate(end))
 	}
@@ -125,7 +132,7 @@ func (j *journal) encodeFresh(marks []mark) (fresh []byte, end int64) {
 	for i := range marks {
 		if index := marks[i].index(); !j.isSet(index) && !taken[index] {
 			taken[index] = true
-			fresh = binary.BigEndian.AppendUint32(append(fresh, marks[i][:]...), crc32.ChecksumIEEE(marks[i][:]))
+			fresh = binary.BigEndian.AppendUint32(append(fresh, marks[i][:]...), marks[i].checksum())
 		}
 	}
 	return fresh, int64(len(journalMagic)) + j.records*int64(recordSize)

@@ -1,49 +1,43 @@
 package retire
 
 import (
-	"bytes"
 	"crypto/rand"
-	"crypto/sha256"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
+	"io/fs"
 	"slices"
 	"strings"
 
 	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/durable"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/protocol"
+	"keyferry.example/keyferry/internal/wire"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/receipt"
 )
 
-// The manifest's file is its magic, the SHA-256 of the rest, and JSON.
-const (
-	manifestName  = "manifest"
-	manifestDraft = "manifest.new"
-	manifestMagic = "KFRG\x01"
-)
+var manifestFile = durable.File{Name: "manifest", Magic: "keyferry registrar 1\n"}
 
-// ErrDamaged reports that the registrar's folder does not hold what it wrote there.
-var ErrDamaged = errors.New("is damaged")
-
-func damaged(name string) error { return fmt.Errorf("the registrar's file %s %w", name, ErrDamaged) }
+func damaged(name string) error {
+	return fmt.Errorf("the registrar's file %s is %w", name, durable.ErrDamaged)
+}
 
 // newName returns a name that no file has had, so a failed step's files are never taken for another's.
 func newName(kind string) string { return kind + "-" + strings.ToLower(rand.Text()) }
 
 // manifest is all that operators have told the registrar. One that is in use is never changed.
 type manifest struct {
-	Entries []entry             `json:"cohorts"` // in order of name
-	Frozen  []protocol.Freezing `json:"frozen"`
+	Entries []entry // in order of name
+	Frozen  []protocol.Freezing
 }
 
 type entry struct {
-	Log    kt.Hash          `json:"log"`
-	Cohort receipt.Cohort   `json:"cohort"`
-	Files  fileSet          `json:"files"`
-	Waiver *protocol.Waiver `json:"waiver,omitempty"`
+	Log    kt.Hash
+	Cohort receipt.Cohort
+	Files  fileSet
+	// Exception has no reason unless the cohort is excepted.
+	Exception receipt.Exception
 
 	open *cohort
 }
@@ -100,42 +94,42 @@ func (m *manifest) roll(log kt.Hash) *protocol.Roll {
 }
 
 func (e *entry) progress() *protocol.Cohort {
-	c := &protocol.Cohort{Name: e.Cohort.Name, Devices: e.Cohort.Devices, Closed: e.open.journal.count(), Roster: e.Cohort.Roster[:]}
-	if e.Waiver != nil {
-		c.Exception = e.Waiver.Exception.Reason
+	return &protocol.Cohort{
+		Name: e.Cohort.Name, Devices: e.Cohort.Devices, Roster: e.Cohort.Roster[:],
+		Closed: e.open.journal.count(), Exception: e.Exception.Reason,
 	}
-	return c
 }
 
-// save replaces the manifest on disk. A crash leaves the old one or the new.
-func (m *manifest) save(disk host.Disk) error {
-	body, err := json.Marshal(m)
-	if err != nil {
-		return err
-	}
-	sum := sha256.Sum256(body)
-	if err := writeWhole(disk, manifestDraft, slices.Concat([]byte(manifestMagic), sum[:], body)); err != nil {
-		return err
-	}
-	if err := disk.Rename(manifestDraft, manifestName); err != nil {
-		return err
-	}
-	return disk.Sync()
+// Code implements wire.Message.
+func (m *manifest) Code(c *wire.Codec) {
+	wire.Slice(c, &m.Entries, (*entry).code)
+	wire.Slice(c, &m.Frozen, func(f *protocol.Freezing, c *wire.Codec) {
+		c.Fixed(f.Log[:])
+		c.Fixed(f.Operator[:])
+	})
 }
 
-// loadManifest reads the manifest, or starts an empty one in an empty folder, and removes the
+func (e *entry) code(c *wire.Codec) {
+	c.Fixed(e.Log[:])
+	wire.String(c, &e.Cohort.Name)
+	wire.Uint(c, &e.Cohort.Devices)
+	c.Fixed(e.Cohort.Roster[:])
+	wire.String(c, &e.Files)
+	wire.String(c, &e.Exception.Reason)
+	c.Fixed(e.Exception.Signature[:])
+}
+
+// loadManifest reads the manifest, or starts an empty one in a folder with no cohort, and removes the
 // files that it does not list.
 func loadManifest(disk host.Disk) (*manifest, error) {
 	names, err := disk.List()
 	if err != nil {
 		return nil, err
 	}
-	if len(names) == 0 || slices.Equal(names, []string{manifestDraft}) {
-		m := new(manifest)
-		return m, m.save(disk)
-	}
-	m, err := readManifest(disk)
-	if err != nil {
+	m := new(manifest)
+	if err := manifestFile.Load(disk, m); errors.Is(err, fs.ErrNotExist) && !slices.ContainsFunc(names, isCohortFile) {
+		return m, manifestFile.Save(disk, m)
+	} else if err != nil {
 		return nil, err
 	}
 	// A killed process may have renamed the manifest and not synced the folder.
@@ -145,26 +139,11 @@ func loadManifest(disk host.Disk) (*manifest, error) {
 	return m, m.sweep(disk, names)
 }
 
-func readManifest(disk host.Disk) (*manifest, error) {
-	file, size, err := openRecords(disk, manifestName, manifestMagic, 1)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	content, err := io.ReadAll(io.NewSectionReader(file, int64(len(manifestMagic)), size))
-	if err != nil {
-		return nil, err
-	}
-	m, split := new(manifest), min(len(content), sha256.Size)
-	if sum := sha256.Sum256(content[split:]); !bytes.Equal(sum[:], content[:split]) || json.Unmarshal(content[split:], m) != nil {
-		return nil, damaged(manifestName)
-	}
-	return m, nil
-}
+func isCohortFile(name string) bool { return strings.HasPrefix(name, "cohort-") }
 
 func (m *manifest) sweep(disk host.Disk, names []string) error {
 	for _, name := range names {
-		ours := strings.HasPrefix(name, "cohort-") || strings.HasPrefix(name, "sorting-")
+		ours := isCohortFile(name) || strings.HasPrefix(name, "sorting-")
 		listed := slices.ContainsFunc(m.Entries, func(e entry) bool { return name == e.Files.roster() || name == e.Files.journal() })
 		if ours && !listed {
 			if err := disk.Remove(name); err != nil {
@@ -173,19 +152,4 @@ func (m *manifest) sweep(disk host.Disk, names []string) error {
 		}
 	}
 	return nil
-}
-
-func writeWhole(disk host.Disk, name string, content []byte) error {
-	file, err := disk.Create(name)
-	if err != nil {
-		return err
-	}
-	return errors.Join(writeSynced(file, content, 0), file.Close())
-}
-
-func writeSynced(file host.File, content []byte, offset int64) error {
-	if _, err := file.WriteAt(content, offset); err != nil {
-		return err
-	}
-	return file.Sync()
 }

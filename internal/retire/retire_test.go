@@ -52,6 +52,7 @@ func TestRetirementWaitsForEveryCohort(t *testing.T) {
 	c.must(errors.Join(c.enrol("phones", 300), c.enrol("drawer", 2)))
 	c.refused(c.send(c.statement("phones", 0)), api.Unavailable, "final head")
 	c.refused(c.record(), api.Unfinished, "not sealed")
+	c.logs["old"].Advance(300, time.Second)
 	c.seal("old")
 	c.refused(c.record(), api.Unfinished, "not frozen")
 	c.must(c.Freeze(c.ctx, "old"))
