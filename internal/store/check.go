@@ -1,0 +1,62 @@
+package store
+
+import (
+	"errors"
+	"slices"
+
+	"keyferry.example/keyferry/internal/epoch"
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/store/checked"
+)
+
+// Report describes a store that passed its check.
+type Report struct {
+	Bits      epoch.Bits
+	Range     epoch.Range
+	Cursor    epoch.Cursor
+	Head      *epoch.Head  // the last one, or nil; its signature is the caller's to check
+	Census    epoch.Census // of the range
+	DiskBytes int64
+}
+
+// ErrNoStore reports a folder with none of a store's files.
+var ErrNoStore = errors.New("the folder holds no replica's store")
+
+// Check verifies a store that no process has open, and changes nothing. Beyond every checksum, it
+// recomputes every stored hash from the leaves, every commitment from its value, the digests from
+// the records and the log tree from its entries, and compares them with the last head.
+func Check(h host.Host, disk host.Disk, workers int) (Report, error) {
+	names, err := ownFiles(disk)
+	names = slices.DeleteFunc(names, isUnfinished)
+	switch {
+	case err != nil:
+		return Report{}, err
+	case len(names) == 0:
+		return Report{}, ErrNoStore
+	case !slices.Contains(names, manifestFile):
+		return Report{}, errUnfinished
+	}
+	m, err := readManifest(disk)
+	if err != nil {
+		return Report{}, err
+	}
+	s, err := load(h, disk, Config{Bits: m.bits, Range: m.held, Workers: workers}, names, false)
+	if err != nil {
+		return Report{}, err
+	}
+	return s.report(), errors.Join(s.verify(), s.Close())
+}
+
+func (s *Store) verify() error {
+	return host.Each(s.host, 1+len(s.partitions), s.config.Workers, func(i int) error {
+		if i == 0 {
+			return s.verifyLog(checked.Unpaced)
+		}
+		return s.partitions[i-1].content.Load().verify()
+	})
+}
+
+func (s *Store) report() Report {
+	held := epoch.Head{States: s.States()}
+	return Report{s.config.Bits, s.config.Range, s.Cursor(), s.Head(), held.Census(), s.DiskBytes()}
+}

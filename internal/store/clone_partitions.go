@@ -1,0 +1,128 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"keyferry.example/keyferry/internal/epoch"
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/store/checked"
+	"keyferry.example/keyferry/kt"
+)
+
+func (c *cloner) copyBases(ctx context.Context) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	for _, d := range c.donors {
+		// One more than the cores, so that the network is busy while they verify.
+		_ = host.Each(c.host, d.part.Len(), c.config.Workers+1, func(i int) error { // the first failure is the cause
+			if ctx.Err() == nil {
+				if err := c.copyBase(ctx, d.name, d.part.First+epoch.Partition(i)); err != nil {
+					cancel(err)
+				}
+			}
+			return nil
+		})
+	}
+	return context.Cause(ctx)
+}
+
+var errNoBase = errors.New("the partition has no base")
+
+// copyBase copies a partition's base, and verifies that it adds up to the state in its own footer.
+func (c *cloner) copyBase(ctx context.Context, donor string, p epoch.Partition) error {
+	err := errReplaced
+	for attempt := 0; attempt < cloneAttempts && errors.Is(err, errReplaced); attempt++ {
+		err = c.download(ctx, donor, p)
+	}
+	if errors.Is(err, errNoBase) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	copied, err := openContent(c.disk, c.config.Bits, p)
+	if err == nil {
+		defer copied.release()
+		err = copied.verify()
+	}
+	if err != nil {
+		return fmt.Errorf("the copy from %s: %w", donor, err)
+	}
+	return nil
+}
+
+func (c *cloner) download(ctx context.Context, donor string, p epoch.Partition) error {
+	first, err := call(ctx, c, baseCall, donor, &baseRequest{p, 0})
+	if err != nil {
+		return err
+	} else if first.length == 0 {
+		return errNoBase
+	}
+	return checked.Replace(c.disk, PartitionFile(p), func(w *checked.Writer) error {
+		for w.Add(first.data); w.Offset() < first.length && w.Err() == nil; {
+			part, err := call(ctx, c, baseCall, donor, &baseRequest{p, w.Offset()})
+			if err != nil {
+				return err
+			} else if part.size != first.size || len(part.data) == 0 {
+				return errReplaced
+			}
+			w.Add(part.data)
+		}
+		return nil
+	})
+}
+
+// bringForward applies a donor's feed to the bases copied from it, and merges them at one size.
+// Their states are running sums from verified ones, so they need no second verifying.
+func (c *cloner) bringForward(ctx context.Context, d donor, size kt.Size) error {
+	names, err := ownFiles(c.disk)
+	if err != nil {
+		return err
+	}
+	s := shelf{host: c.host, disk: c.disk, config: c.config}
+	s.config.Range = d.part
+	defer s.close()
+	if err := s.open(names); err != nil {
+		return err
+	}
+	for next := d.from; next < size; {
+		epochs, err := c.pull(ctx, d, next)
+		if err != nil {
+			return err
+		}
+		for i := 0; i < len(epochs) && next < size; i++ {
+			if e := &epochs[i]; kt.Size(e.Position) != next || e.Range != d.part {
+				return fmt.Errorf("%s sent epoch %d out of turn", d.name, e.Position)
+			}
+			if err := s.apply(&epochs[i]); err != nil {
+				return err
+			}
+			next++
+			if err := s.shrink(next, c.config.Budget); err != nil {
+				return err
+			}
+		}
+	}
+	return s.shrink(size, 0)
+}
+
+// donorLag is how long a donor may take to reach an epoch that another has.
+const donorLag = 30 * time.Second
+
+// pull returns some epochs from the given one on.
+func (c *cloner) pull(ctx context.Context, d donor, from kt.Size) ([]epoch.Epoch, error) {
+	for start := c.host.Uptime(); c.host.Uptime()-start < donorLag; {
+		feed, err := call(ctx, c, feedCall, d.name, &feedRequest{epoch.Cursor{Epochs: from, Heads: from}, d.part})
+		if err != nil {
+			return nil, err
+		} else if len(feed.Epochs) > 0 {
+			return feed.Epochs, nil
+		}
+		if err := host.Sleep(ctx, c.host, clonePause); err != nil {
+			return nil, err
+		}
+	}
+	return nil, fmt.Errorf("%s has not reached epoch %d", d.name, from)
+}

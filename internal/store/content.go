@@ -1,0 +1,115 @@
+package store
+
+import (
+	"math"
+	"sync/atomic"
+
+	"keyferry.example/keyferry/internal/epoch"
+	"keyferry.example/keyferry/internal/store/checked"
+	"keyferry.example/keyferry/internal/store/labels"
+	"keyferry.example/keyferry/internal/store/prefix"
+	"keyferry.example/keyferry/kt"
+)
+
+var policy = prefix.Default
+
+// content is one partition: a base, and the changes since.
+type content struct {
+	bits      epoch.Bits
+	partition epoch.Partition
+	base      base
+	tree      *prefix.Tree
+	labels    *labels.Table
+	users     atomic.Int64 // the last one closes the base
+
+	// The rest is the writer's.
+	root     epoch.Root
+	tally    labels.Tally
+	unmerged kt.Position // the first entry whose changes the base lacks, or allMerged
+}
+
+const allMerged = kt.Position(math.MaxUint64)
+
+func newContent(bits epoch.Bits, p epoch.Partition) *content {
+	c := &content{bits: bits, partition: p, tree: prefix.New(int(bits), policy), labels: labels.New(bits), unmerged: allMerged}
+	c.users.Store(1)
+	return c
+}
+
+func (c *content) name() string { return PartitionFile(c.partition) }
+
+func (c *content) state() epoch.State {
+	return epoch.State{Root: c.root, Digest: kt.Hash(c.tally.Digest), Census: c.tally.Census}
+}
+
+func (c *content) memory() int64 { return c.tree.Memory() + c.labels.Memory() }
+
+// retain adds a user, unless the last one has gone.
+func (c *content) retain() bool {
+	for {
+		users := c.users.Load()
+		if users == 0 || c.users.CompareAndSwap(users, users+1) {
+			return users > 0
+		}
+	}
+}
+
+func (c *content) release() {
+	if c.users.Add(-1) == 0 && c.base.file != nil {
+		c.base.file.Close() // it was only read
+	}
+}
+
+func isEmpty(s *epoch.Slice) bool { return len(s.Writes) == 0 && len(s.Leaves) == 0 }
+
+// apply makes the changes of one entry. If it fails, it may have made some of them.
+func (c *content) apply(entry kt.Position, s *epoch.Slice) (err error) {
+	defer checked.Catch(checked.Watch(), &err)
+	if err := c.admit(entry, s); err != nil {
+		return err
+	}
+	c.unmerged = min(c.unmerged, entry)
+	for i := range s.Writes {
+		if err := c.labels.Apply(entry, &s.Writes[i], &c.tally); err != nil {
+			return diverged("epoch %d, partition %d: %v", entry, c.partition, err)
+		}
+	}
+	if err := c.tree.Insert(entry, s.Leaves); err != nil {
+		return diverged("epoch %d, partition %d: %v", entry, c.partition, err)
+	}
+	for i := range s.Leaves {
+		c.tally.AddLeaf(&s.Leaves[i].Key, entry)
+	}
+	c.root = c.tree.Root(entry)
+	return nil
+}
+
+func (c *content) admit(entry kt.Position, s *epoch.Slice) error {
+	ok := true
+	for i := range s.Writes {
+		ok = ok && c.bits.OfLabel(s.Writes[i].Hash) == c.partition
+	}
+	for i := range s.Leaves {
+		ok = ok && c.bits.OfKey(&s.Leaves[i].Key) == c.partition
+	}
+	if !ok {
+		return diverged("epoch %d gives partition %d something of another's", entry, c.partition)
+	}
+	return nil
+}
+
+// verify recomputes the partition's state, and every hash that it stores, from its leaves and
+// records. No write may be under way.
+func (c *content) verify() (err error) {
+	if err := c.scrub(checked.Unpaced); err != nil {
+		return err
+	}
+	defer checked.Catch(checked.Watch(), &err)
+	var tally labels.Tally
+	c.tree.Verify(tally.AddLeaf)
+	c.labels.Verify(&tally)
+	if tally != c.tally || c.tree.Root(prefix.MaxSize.Last()) != c.root {
+		return checked.Damaged("the records and leaves of partition %d do not add up to its state", c.partition)
+	}
+	return nil
+}

@@ -1,0 +1,155 @@
+package store
+
+import (
+	"context"
+	"time"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/epoch"
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/rpc"
+	"keyferry.example/keyferry/internal/store/checked"
+	"keyferry.example/keyferry/internal/wire"
+	"keyferry.example/keyferry/kt"
+)
+
+// The calls by which one replica copies from another. Each has the donor keep its journal whole
+// for a while, so a donor holds no state for a copy beyond that one deadline.
+var (
+	replicas    = []layout.Role{layout.Replica}
+	offerCall   = rpc.Method[rpc.None, offer]{Name: "clone-offer", Callers: replicas}
+	baseCall    = rpc.Method[baseRequest, basePart]{Name: "clone-base", Callers: replicas}
+	entriesCall = rpc.Method[entriesRequest, entries]{Name: "clone-entries", Callers: replicas}
+	feedCall    = rpc.Method[feedRequest, epoch.Feed]{Name: "clone-feed", Callers: replicas}
+)
+
+const (
+	keepForClone   = 2 * time.Minute
+	partBytes      = 2 << 20
+	entriesPerCall = 1 << 15
+)
+
+// offer is what a donor holds.
+type offer struct {
+	held epoch.Range
+	head epoch.Head
+	// from is where the feed must be read from to complete any base that the donor has from now on.
+	from kt.Size
+}
+
+func (o *offer) Code(c *wire.Codec) {
+	o.held.Code(c)
+	o.head.Code(c)
+	wire.Uint(c, &o.from)
+}
+
+type baseRequest struct {
+	partition epoch.Partition
+	offset    int64
+}
+
+func (q *baseRequest) Code(c *wire.Codec) {
+	wire.Uint(c, &q.partition)
+	wire.Uint(c, &q.offset)
+}
+
+// basePart is a stretch of a base's file. Its size tells one base of a partition from the next.
+type basePart struct {
+	size   kt.Size
+	length int64
+	data   []byte
+}
+
+func (p *basePart) Code(c *wire.Codec) {
+	wire.Uint(c, &p.size)
+	wire.Uint(c, &p.length)
+	c.Bytes(&p.data)
+}
+
+type entriesRequest struct {
+	from kt.Position
+	to   kt.Size
+}
+
+func (q *entriesRequest) Code(c *wire.Codec) {
+	wire.Uint(c, &q.from)
+	wire.Uint(c, &q.to)
+	c.Require(kt.Size(q.from) <= q.to && q.to-kt.Size(q.from) <= entriesPerCall)
+}
+
+type entries []kt.LogEntry
+
+func (e *entries) Code(c *wire.Codec) {
+	wire.Slice(c, (*[]kt.LogEntry)(e), func(entry *kt.LogEntry, c *wire.Codec) {
+		wire.Uint(c, &entry.Timestamp)
+		c.Fixed(entry.PrefixRoot[:])
+	})
+}
+
+type feedRequest struct {
+	after epoch.Cursor
+	part  epoch.Range
+}
+
+func (q *feedRequest) Code(c *wire.Codec) {
+	wire.Uint(c, &q.after.Epochs)
+	wire.Uint(c, &q.after.Heads)
+	q.part.Code(c)
+}
+
+// ServeClones lets other replicas copy whichever store current returns. That may be nil.
+func ServeClones(mux *rpc.Mux, current func() *Store) {
+	donate(mux, current, offerCall, (*Store).offer)
+	donate(mux, current, baseCall, (*Store).basePart)
+	donate(mux, current, entriesCall, (*Store).entries)
+	donate(mux, current, feedCall, func(s *Store, q *feedRequest) (*epoch.Feed, error) {
+		feed, err := s.ReadFeed(q.after, q.part)
+		return &feed, err
+	})
+}
+
+func donate[Q, A any](mux *rpc.Mux, current func() *Store, m rpc.Method[Q, A], serve func(*Store, *Q) (*A, error)) {
+	m.Handle(mux, func(_ context.Context, q *Q) (*A, error) {
+		s := current()
+		if s == nil || s.Head() == nil {
+			return nil, api.Errorf(api.Unavailable, "this replica has nothing to copy")
+		}
+		s.keepUntil.Store(int64(s.host.Uptime() + keepForClone))
+		answer, err := serve(s, q)
+		if err != nil {
+			return nil, api.Errorf(api.Unavailable, "%v", err)
+		}
+		return answer, nil
+	})
+}
+
+func (s *Store) offer(*rpc.None) (o *offer, err error) {
+	err = s.exclusively(func() error {
+		head := s.Head()
+		o = &offer{s.config.Range, *head, min(kt.Size(s.firstUnmerged()), head.Size())}
+		return s.fail(s.journal.Sync())
+	})
+	return o, err
+}
+
+func (s *Store) basePart(q *baseRequest) (*basePart, error) {
+	c, err := s.acquire(q.partition, 0)
+	if err != nil {
+		return nil, err
+	}
+	defer c.release()
+	part := &basePart{size: c.base.size, length: int64(len(c.base.mapped))}
+	if q.offset >= part.length {
+		return part, nil
+	}
+	part.data = make([]byte, min(part.length-q.offset, partBytes))
+	return part, s.fail(checked.Read(c.base.file, c.name(), part.data, q.offset))
+}
+
+func (s *Store) entries(q *entriesRequest) (*entries, error) {
+	if q.to > s.Cursor().Heads {
+		return nil, api.Errorf(api.Behind, "this store has not confirmed size %d", q.to)
+	}
+	list, err := s.log.Entries(q.from, q.to)
+	return (*entries)(&list), s.fail(err)
+}

@@ -1,0 +1,109 @@
+package store
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"keyferry.example/keyferry/internal/epoch"
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/store/checked"
+	"keyferry.example/keyferry/internal/store/journal"
+	"keyferry.example/keyferry/internal/store/logfile"
+	"keyferry.example/keyferry/internal/wire"
+)
+
+// The manifest makes a folder a store. Without it the other files are an unfinished copy.
+const (
+	manifestFile                  = "store"
+	manifestFormat checked.Format = "KFSTORE\x01"
+	basePrefix                    = "partition-"
+)
+
+// LogFile is the name of the log tree's file.
+const LogFile = logfile.Name
+
+// PartitionFile returns the name of a partition's base.
+func PartitionFile(p epoch.Partition) string { return fmt.Sprintf("%s%04d", basePrefix, p) }
+
+// ownFiles lists, in order, those of a folder's files that a store may have written.
+func ownFiles(disk host.Disk) ([]string, error) {
+	names, err := disk.List()
+	return slices.DeleteFunc(names, func(name string) bool {
+		name = strings.TrimSuffix(name, checked.Unfinished)
+		return name != manifestFile && name != LogFile && !strings.HasPrefix(name, basePrefix) && !journal.IsSegment(name)
+	}), err
+}
+
+func isUnfinished(name string) bool { return strings.HasSuffix(name, checked.Unfinished) }
+
+type manifest struct {
+	bits epoch.Bits
+	held epoch.Range
+}
+
+func (m *manifest) Code(c *wire.Codec) {
+	wire.Uint(c, &m.bits)
+	m.held.Code(c)
+	c.Require(m.bits <= epoch.MaxBits && m.bits.All().Covers(m.held))
+}
+
+func writeManifest(disk host.Disk, c Config) error {
+	return checked.Replace(disk, manifestFile, func(w *checked.Writer) error {
+		w.Add(checked.Seal(wire.Append([]byte(manifestFormat), &manifest{c.Bits, c.Range}), 0, 0))
+		return nil
+	})
+}
+
+func readManifest(disk host.Disk) (m manifest, err error) {
+	file, err := disk.Open(manifestFile)
+	if err != nil {
+		return m, err
+	}
+	defer file.Close()
+	data, err := checked.ReadAll(file, manifestFile)
+	if err != nil {
+		return m, err
+	}
+	return m, parsePiece(manifestFile, manifestFormat, data, &m)
+}
+
+// parsePiece reads a checksummed message that starts with its file's format.
+func parsePiece(name string, format checked.Format, piece []byte, m wire.Message) error {
+	body, ok := checked.Verify(piece, 0)
+	if !ok {
+		return checked.Damaged("%s has a wrong checksum", name)
+	}
+	if err := format.Check(name, body); err != nil {
+		return err
+	}
+	if wire.Parse(body[len(format):], m) != nil {
+		return checked.Damaged("%s is malformed", name)
+	}
+	return nil
+}
+
+// Wipe removes a store's files, and no others. A crash leaves a folder that Open calls damaged.
+func Wipe(disk host.Disk) error {
+	names, err := ownFiles(disk)
+	if err != nil {
+		return err
+	}
+	if i := slices.Index(names, manifestFile); i >= 0 {
+		if err := remove(disk, manifestFile); err != nil {
+			return err
+		}
+		names = slices.Delete(names, i, i+1)
+	}
+	return remove(disk, names...)
+}
+
+// remove durably removes files.
+func remove(disk host.Disk, names ...string) error {
+	for _, name := range names {
+		if err := disk.Remove(name); err != nil {
+			return err
+		}
+	}
+	return disk.Sync()
+}

@@ -1,0 +1,115 @@
+package journal
+
+import (
+	"errors"
+	"time"
+
+	"keyferry.example/keyferry/internal/epoch"
+	"keyferry.example/keyferry/internal/store/checked"
+	"keyferry.example/keyferry/internal/wire"
+	"keyferry.example/keyferry/kt"
+)
+
+// Stale describes the segments that have been closed for at least the given time: the size that
+// the first of them ends at, and the bytes of all.
+func (j *Journal) Stale(age time.Duration) (firstEnd kt.Size, bytes int64) {
+	segments := j.list()
+	for i := 0; i+1 < len(segments) && j.host.Uptime()-segments[i].closed >= age; i++ {
+		firstEnd, bytes = segments[1].start, bytes+segments[i].end
+	}
+	return firstEnd, bytes
+}
+
+// DropFirst removes the first segment, which must not be the only one.
+func (j *Journal) DropFirst() error {
+	j.mu.Lock()
+	s := j.segments[0]
+	j.segments = j.segments[1:]
+	j.mu.Unlock()
+	if err := errors.Join(s.file.Close(), j.disk.Remove(s.name())); err != nil {
+		return err
+	}
+	// Otherwise a power cut could bring it back but not its successor, and leave a gap.
+	return j.disk.Sync()
+}
+
+// Erasures maps a label to the version below which its values are erased.
+type Erasures map[epoch.LabelHash]kt.Version
+
+// Blank rewrites the segments that end by the given size, without the erased values and their
+// openings. A replica that reads those epochs later comes to the same states all the same.
+func (j *Journal) Blank(erasures Erasures, end kt.Size) error {
+	for i, s := range j.list() {
+		if s.start >= end {
+			break
+		}
+		if err := j.blankSegment(i, &s, erasures); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (j *Journal) blankSegment(i int, s *segment, erasures Erasures) error {
+	bodies, err := s.reread()
+	if err != nil {
+		return err
+	}
+	changed := false
+	for k := len(bodies) - len(s.records); k < len(bodies); k += 2 {
+		var e epoch.Epoch
+		if err := s.decode(bodies[k], &e); err != nil {
+			return err
+		}
+		if erasures.blank(&e) {
+			bodies[k], changed = wire.Append(nil, &e), true
+		}
+	}
+	if !changed {
+		return nil
+	}
+	blanked, err := createSegment(j.disk, s.start, bodies)
+	if err != nil {
+		return err
+	}
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	blanked.closed, j.segments[i] = s.closed, blanked
+	return s.file.Close()
+}
+
+func (erasures Erasures) blank(e *epoch.Epoch) (changed bool) {
+	for _, slice := range e.Slices {
+		for _, w := range slice.Writes {
+			for i := range w.Values {
+				if w.First+kt.Version(i) < erasures[w.Hash] && len(w.Values[i].Value) > 0 {
+					w.Values[i], changed = epoch.OpenedValue{}, true
+				}
+			}
+		}
+	}
+	return changed
+}
+
+// Scrub verifies every segment. Unlike the rest of the upkeep, it may run in any task.
+func (j *Journal) Scrub(pace checked.Pace) error {
+	for _, s := range j.list() {
+		if _, err := s.reread(); err != nil && j.holds(&s) {
+			return err
+		}
+		if err := pace(int(s.end)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// holds reports whether a segment's file was neither dropped nor replaced.
+func (j *Journal) holds(s *segment) bool {
+	for _, held := range j.list() {
+		if held.file == s.file {
+			return true
+		}
+	}
+	return false
+}

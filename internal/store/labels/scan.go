@@ -1,0 +1,112 @@
+package labels
+
+import (
+	"slices"
+	"sort"
+
+	"keyferry.example/keyferry/internal/epoch"
+	"keyferry.example/keyferry/internal/store/checked"
+	"keyferry.example/keyferry/kt"
+	"keyferry.example/keyferry/kt/chain"
+)
+
+// label is where one label's record is: in the base, in memory, or partly in each.
+type label struct {
+	hash            *epoch.LabelHash
+	index           int
+	id              changeID
+	stored, changed bool
+}
+
+// each yields the labels with ranks in [from, to), in order of hash.
+func (t *Table) each(from, to epoch.Rank, yield func(label) bool) {
+	b, changed := &t.base, t.changedLabels(from, to)
+	firstAt := func(rank epoch.Rank) int {
+		return sort.Search(b.len(), func(i int) bool { hash, _ := b.entry(i); return b.bits.Rank(*hash) >= rank })
+	}
+	for i, end := firstAt(from), firstAt(to); i < end || len(changed) > 0; {
+		var next label
+		if i < end {
+			next.hash, _ = b.entry(i)
+		}
+		if len(changed) > 0 && (i >= end || compare(changed[0].hash, next.hash) <= 0) {
+			inBase := i < end && *changed[0].hash == *next.hash
+			next, changed = changed[0], changed[1:]
+			next.stored = inBase
+		} else {
+			next.stored = true
+		}
+		if next.stored {
+			next.index, i = i, i+1
+		}
+		if !yield(next) {
+			return
+		}
+	}
+}
+
+func (t *Table) changedLabels(from, to epoch.Rank) (changed []label) {
+	t.mu.RLock()
+	for id := range t.changes {
+		c := &t.changes[id]
+		if rank := t.base.bits.Rank(c.hash); from <= rank && rank < to {
+			changed = append(changed, label{hash: &c.hash, id: changeID(id), changed: true})
+		}
+	}
+	t.mu.RUnlock()
+	slices.SortFunc(changed, func(a, b label) int { return compare(a.hash, b.hash) })
+	return changed
+}
+
+func (t *Table) loadLabel(r *Record, l label) {
+	*r = Record{table: t}
+	if l.stored {
+		r.loadStored(l.index)
+	}
+	if l.changed {
+		t.mu.RLock()
+		defer t.mu.RUnlock()
+		r.loadChange(l.id)
+	}
+}
+
+// ScanLive shows visit, in order of rank until it returns false, the users' labels with ranks in
+// [from, to) that had a version but no tombstone at the given size. A value that was erased is nil.
+func (t *Table) ScanLive(from, to epoch.Rank, size kt.Size, visit func(label, lastValue []byte) bool) {
+	var r Record
+	t.each(from, to, func(l label) bool {
+		t.loadLabel(&r, l)
+		if r.rewind(size); r.count == 0 || r.buried || chain.IsReserved(r.label) {
+			return true
+		}
+		_, value, _ := r.Value(r.count - 1)
+		return visit(r.label, value)
+	})
+}
+
+// Verify adds every record to the tally, and checks every value against its commitment.
+// No write may be under way.
+func (t *Table) Verify(tally *Tally) {
+	var r Record
+	var previous *epoch.LabelHash
+	keys, seen := t.stepKeys(), 0
+	t.each(0, epoch.EndRank, func(l label) bool {
+		checked.Require(previous == nil || compare(previous, l.hash) < 0, "the index of labels is out of order")
+		if previous = l.hash; l.stored {
+			seen++
+		}
+		t.loadLabel(&r, l)
+		tally.replace(l.hash, r.label, summary{}, r.summary)
+		for v := range r.count {
+			tally.addVersion(l.hash, v, r.version(v))
+			opening, value, ok := r.Value(v)
+			checked.Require(v < r.erased || ok && kt.Commit(opening, r.label, v, value) == r.Commitment(v),
+				"a value does not match its commitment")
+		}
+		for _, s := range r.appendSteps(nil, keys) {
+			tally.addStep(l.hash, s)
+		}
+		return true
+	})
+	checked.Require(seen == t.base.len(), "the index of labels is out of order")
+}

@@ -1,0 +1,206 @@
+package logfile
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"io/fs"
+	"sync"
+
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/store/checked"
+	"keyferry.example/keyferry/kt"
+)
+
+// Log has one writer and any number of readers. Its latest entries are in memory until Flush.
+type Log struct {
+	disk    host.Disk
+	encoder encoder
+
+	mu      sync.RWMutex
+	file    host.File // nil until there is something to flush
+	flushed int64
+	tail    []byte // what belongs in the file from there on
+}
+
+// Open opens a log that was last flushed at the given size. It ignores whatever the file has
+// beyond that, since a crash may have torn it.
+func Open(disk host.Disk, size kt.Size) (*Log, error) {
+	if size == 0 {
+		return &Log{disk: disk, tail: header()}, nil
+	}
+	file, err := disk.Open(Name)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, checked.Damaged("%s is missing", Name)
+	} else if err != nil {
+		return nil, err
+	}
+	l := &Log{disk: disk, encoder: encoder{size: size}, file: file, flushed: length(size)}
+	err = l.checkHeader()
+	for level := 0; err == nil && size>>level > 0; level++ {
+		if size>>level&1 == 1 {
+			l.encoder.heads[level], err = l.Subtree(level, uint64(size)>>level-1)
+		}
+	}
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return l, nil
+}
+
+func (l *Log) checkHeader() error {
+	body, err := l.readItem(0, headerSize)
+	if err != nil {
+		return err
+	}
+	return format.Check(Name, body)
+}
+
+// Close closes the file. Reads of it then fail.
+func (l *Log) Close() error {
+	if l.file == nil {
+		return nil
+	}
+	return l.file.Close()
+}
+
+// Size returns the number of entries. Only the writer may call it.
+func (l *Log) Size() kt.Size { return l.encoder.size }
+
+// Root returns the root of the log tree. Only the writer may call it.
+func (l *Log) Root() kt.Hash { return l.encoder.frontier().Root() }
+
+// DiskBytes returns the length of the file.
+func (l *Log) DiskBytes() int64 {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return l.flushed
+}
+
+// Extend adds an entry if that gives the log the expected root, and reports whether it did.
+func (l *Log) Extend(entry kt.LogEntry, root kt.Hash) bool {
+	next := l.encoder
+	added := next.append(nil, entry)
+	if next.frontier().Root() != root {
+		return false
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.encoder, l.tail = next, append(l.tail, added...)
+	return true
+}
+
+// Flush makes every entry durable.
+func (l *Log) Flush() (err error) {
+	file := l.file
+	if file == nil {
+		if file, err = l.disk.Create(Name); err != nil {
+			return err
+		}
+	}
+	if _, err = file.WriteAt(l.tail, l.flushed); err == nil {
+		err = file.Sync()
+	}
+	if err == nil && l.flushed == 0 {
+		err = l.disk.Sync()
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.file = file; err == nil {
+		l.flushed, l.tail = l.flushed+int64(len(l.tail)), nil
+	}
+	return err
+}
+
+func (l *Log) read(offset int64, size int) ([]byte, error) {
+	l.mu.RLock()
+	file, flushed, tail := l.file, l.flushed, l.tail
+	l.mu.RUnlock()
+	if offset+int64(size) > flushed+int64(len(tail)) {
+		return nil, errors.New("a read beyond the end of the log")
+	}
+	buf := make([]byte, size)
+	inFile := min(max(flushed-offset, 0), int64(size))
+	copy(buf[inFile:], tail[max(offset-flushed, 0):])
+	if inFile == 0 {
+		return buf, nil
+	}
+	return buf, checked.Read(file, Name, buf[:inFile], offset)
+}
+
+func (l *Log) readItem(offset int64, size int) ([]byte, error) {
+	item, err := l.read(offset, size)
+	if err != nil {
+		return nil, err
+	}
+	return open(item, offset)
+}
+
+// Entries returns the entries from one position up to a size.
+func (l *Log) Entries(from kt.Position, to kt.Size) ([]kt.LogEntry, error) {
+	entries, _, err := l.entries(kt.Size(from), to)
+	return entries, err
+}
+
+// entries also returns the stretch of the file that they are in.
+func (l *Log) entries(from, to kt.Size) ([]kt.LogEntry, []byte, error) {
+	start := length(from)
+	raw, err := l.read(start, int(length(to)-start))
+	if err != nil {
+		return nil, nil, err
+	}
+	entries := make([]kt.LogEntry, to-from)
+	for i := range entries {
+		offset := length(from + kt.Size(i))
+		body, err := open(raw[offset-start:][:entrySize], offset)
+		if err != nil {
+			return nil, nil, err
+		}
+		entries[i] = kt.LogEntry{Timestamp: kt.Timestamp(binary.LittleEndian.Uint64(body)), PrefixRoot: kt.Hash(body[8:])}
+	}
+	return entries, raw, nil
+}
+
+// Subtree returns the head of the 2^level entries that start at index<<level.
+func (l *Log) Subtree(level int, index uint64) (head kt.Hash, err error) {
+	if level >= lowestLevel {
+		body, err := l.readItem(headOffset(level, index), headSize)
+		copy(head[:], body)
+		return head, err
+	}
+	entries, err := l.Entries(kt.Position(index<<level), kt.Size((index+1)<<level))
+	if err != nil {
+		return head, err
+	}
+	return headOf(entries, level), nil
+}
+
+func headOf(entries []kt.LogEntry, level int) kt.Hash {
+	if level == 0 {
+		return entries[0].Value()
+	}
+	left, right := headOf(entries, level-1), headOf(entries[1<<(level-1):], level-1)
+	return kt.LogParent(level-1, &left, &right)
+}
+
+// Verify recomputes the file, up to a size, from its entries, and returns the root there.
+func (l *Log) Verify(size kt.Size, pace checked.Pace) (kt.Hash, error) {
+	var e encoder
+	var expected []byte
+	err := l.checkHeader()
+	for err == nil && e.size < size {
+		entries, raw, readErr := l.entries(e.size, min(e.size+kt.Size(checked.Stretch/entrySize), size))
+		if readErr != nil {
+			return kt.Hash{}, readErr
+		}
+		expected = expected[:0]
+		for _, entry := range entries {
+			expected = e.append(expected, entry)
+		}
+		if !bytes.Equal(raw, expected) {
+			return kt.Hash{}, checked.Damaged("%s has a wrong subtree head before entry %d", Name, e.size)
+		}
+		err = pace(len(raw))
+	}
+	return e.frontier().Root(), err
+}

@@ -1,0 +1,97 @@
+package store
+
+import (
+	"context"
+	"slices"
+
+	"keyferry.example/keyferry/internal/host"
+)
+
+// request is work that must be done between a head and the next epoch.
+type request struct {
+	do   func() error
+	err  error
+	done chan struct{}
+}
+
+// whenSettled runs do, as the writer, at a moment when the last epoch has its head.
+func (s *Store) whenSettled(ctx context.Context, do func() error) error {
+	r := &request{do: do, done: make(chan struct{})}
+	err := s.exclusively(func() error {
+		if s.waiting = append(s.waiting, r); s.tip.Load().settled() {
+			s.serveWaiting()
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	if err := s.host.Wait(ctx, r.done, host.Forever); err != nil {
+		_ = s.exclusively(func() error { // a store that has failed serves no request
+			s.waiting = slices.DeleteFunc(s.waiting, func(other *request) bool { return other == r })
+			return nil
+		})
+		return err
+	}
+	return r.err
+}
+
+func (s *Store) serveWaiting() {
+	for _, r := range s.waiting {
+		if r.err = s.Err(); r.err == nil {
+			r.err = s.fail(r.do())
+		}
+		close(r.done)
+	}
+	s.waiting = nil
+}
+
+// mergeSome merges the partitions that choose returns, and reports whether there were any.
+// It calls choose as the writer, perhaps more than once.
+func (s *Store) mergeSome(ctx context.Context, choose func() []*partition) (merged bool, err error) {
+	var chosen []*partition
+	if err := s.exclusively(func() error { chosen = choose(); return nil }); err != nil || len(chosen) == 0 {
+		return false, err
+	}
+	if err := s.merging.Take(ctx, host.Forever); err != nil {
+		return false, err
+	}
+	defer s.merging.Release()
+	var started []*draft
+	// A base holds only what is confirmed and in the journal for good. So a restart can check it
+	// against a head, and never finds it ahead of the journal.
+	err = s.whenSettled(ctx, func() error {
+		chosen = choose()
+		started = drafts(chosen, s.Cursor().Heads)
+		return s.journal.Sync()
+	})
+	if err != nil {
+		return false, err
+	}
+	return true, s.fail(s.merge(chosen, started, s.exclusively))
+}
+
+// mergeAll merges until choose returns nothing.
+func (s *Store) mergeAll(ctx context.Context, choose func() []*partition) (err error) {
+	for more := true; more && err == nil; {
+		if more, err = s.mergeSome(ctx, choose); err == nil {
+			err = ctx.Err()
+		}
+	}
+	return err
+}
+
+// relieve merges until memory is within a limit.
+func (s *Store) relieve(ctx context.Context, limit int64) error {
+	return s.mergeAll(ctx, func() []*partition { return s.fullest(limit) })
+}
+
+// some returns as many of the partitions that pass a test as can be merged at once.
+func (s *shelf) some(test func(*content) bool) (chosen []*partition) {
+	for _, p := range s.partitions {
+		if len(chosen) < s.mergers() && test(p.content.Load()) {
+			chosen = append(chosen, p)
+		}
+	}
+	return chosen
+}

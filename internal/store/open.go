@@ -1,0 +1,97 @@
+package store
+
+import (
+	"errors"
+	"math"
+	"slices"
+
+	"keyferry.example/keyferry/internal/epoch"
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/store/checked"
+	"keyferry.example/keyferry/internal/store/journal"
+	"keyferry.example/keyferry/internal/store/logfile"
+)
+
+// Open opens the store in a folder, or starts an empty one if the folder has none of its files.
+// It reads the journal but not the bases, so it takes time in proportion to the budget.
+func Open(h host.Host, disk host.Disk, config Config) (*Store, error) {
+	names, err := tidy(disk)
+	if err != nil {
+		return nil, err
+	}
+	if len(names) == 0 {
+		if err := writeManifest(disk, config); err != nil {
+			return nil, err
+		}
+	} else if !slices.Contains(names, manifestFile) {
+		return nil, errUnfinished
+	}
+	m, err := readManifest(disk)
+	if err != nil {
+		return nil, err
+	}
+	if m != (manifest{config.Bits, config.Range}) {
+		return nil, diverged("the folder holds partitions %d to %d of %d, which is not this replica's share",
+			m.held.First, int(m.held.End)-1, m.bits.All().Len())
+	}
+	return load(h, disk, config, names, true)
+}
+
+var errUnfinished = checked.Damaged("the file %q is missing, as after a copy that did not finish", manifestFile)
+
+// tidy removes what a crash left half written, and lists the rest. It syncs the folder, since a
+// process that crashed may have left names that a power cut would still undo.
+func tidy(disk host.Disk) ([]string, error) {
+	names, err := ownFiles(disk)
+	if err != nil {
+		return nil, err
+	}
+	litter := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !isUnfinished(name) })
+	return slices.DeleteFunc(names, isUnfinished), remove(disk, litter...)
+}
+
+// load opens the files and replays the journal. Unless writable, it changes nothing on disk.
+func load(h host.Host, disk host.Disk, config Config, names []string, writable bool) (*Store, error) {
+	j, err := journal.Open(h, disk, names)
+	if err != nil {
+		return nil, err
+	}
+	s := &Store{
+		shelf: shelf{host: h, disk: disk, config: config.withDefaults()}, journal: j, erasing: journal.Erasures{},
+		merging: host.NewSlots(h, 1, math.MaxInt), writing: host.NewSlots(h, 1, math.MaxInt),
+	}
+	s.tip.Store(&tip{})
+	if err := s.recover(names, writable); err != nil {
+		return nil, errors.Join(err, s.Close())
+	}
+	return s, nil
+}
+
+func (s *Store) recover(names []string, writable bool) (err error) {
+	if err := s.shelf.open(names); err != nil {
+		return err
+	}
+	if s.log, err = logfile.Open(s.disk, s.journal.Rotated()); err != nil {
+		return err
+	}
+	s.reader.Log, s.reader.Failed = s.log, func(err error) { _ = s.fail(err) } // for Err to report
+	err = s.journal.Replay(writable, journal.Replayer{Epoch: s.applyEpoch, Head: func(head *epoch.Head) error {
+		if s.tip.Load().last == nil {
+			s.tip.Store(&tip{last: &head.Header})
+		}
+		if err := s.acceptHead(head); err != nil || !writable {
+			return err
+		}
+		return s.shrink(head.Size(), s.config.Budget)
+	}})
+	// What the journal holds was once accepted, so if it no longer fits, some file is not what it was.
+	if errors.Is(err, ErrForked) || errors.Is(err, ErrDiverged) {
+		return checked.Damaged("the journal does not fit the other files: %v", err)
+	} else if err != nil {
+		return err
+	}
+	if size := s.Cursor().Heads; s.newestBase() > size || size == 0 && slices.Contains(names, LogFile) {
+		return checked.Damaged("the journal ends before the other files")
+	}
+	return nil
+}

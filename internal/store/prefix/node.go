@@ -1,0 +1,177 @@
+package prefix
+
+import (
+	"encoding/binary"
+
+	"keyferry.example/keyferry/internal/store/arena"
+	"keyferry.example/keyferry/internal/store/checked"
+	"keyferry.example/keyferry/kt"
+)
+
+// A subtree of up to bucketSize leaves is stored as a bucket, and a larger one as a fork.
+// A fork holds its children's hashes, so a path reads one record for each level.
+//
+//	bucket: leaves in order of key, checksum
+//	fork:   left edge, right edge, left spans, right spans, checksum
+//	leaf:   key, commitment, stamp
+//	edge:   ref, count, first, second, number of spans
+//	span:   from, until, hash
+//
+// Numbers take four bytes, little-endian. Records in memory have no checksum.
+const (
+	bucketSize = 8
+	leafSize   = 68
+	edgeSize   = 20
+	spanSize   = 40
+)
+
+var le = binary.LittleEndian
+
+// ref locates a record: a region in the top two bits, and a place within it.
+type ref uint32
+
+type region uint8
+
+const (
+	// The few large nodes lie together, so they stay cached however large the file is.
+	// Each small subtree is contiguous, so a path touches one or two pages that might not be.
+	lower region = iota
+	upper
+	memory
+
+	regionShift = 30
+	alignment   = 4
+)
+
+func (r ref) region() region { return region(r >> regionShift) }
+func (r ref) place() int     { return int(r % (1 << regionShift)) }
+
+// nodeID is 1 for the root, and 2i and 2i+1 for the children of i. It is 0 where that overflows.
+type nodeID uint64
+
+// node is a subtree with every leaf that it has by now.
+type node struct {
+	ref           ref
+	count         uint32
+	first, second stamp  // of its two earliest leaves
+	spans         []byte // recent ones, in order; the last is current
+	leaves        []byte // set instead of ref and spans for part of a bucket
+	id            nodeID
+	depth         int
+}
+
+func (n *node) isFork() bool { return n.count > bucketSize }
+
+func spanBytes(edge []byte) int { return int(le.Uint32(edge[16:])) * spanSize }
+
+func (n *node) decode(edge, spans []byte) {
+	n.ref, n.count = ref(le.Uint32(edge)), le.Uint32(edge[4:])
+	n.first, n.second = stamp(le.Uint32(edge[8:])), stamp(le.Uint32(edge[12:]))
+	n.spans, n.leaves = spans, nil
+}
+
+func (n *node) appendEdge(out []byte) []byte {
+	out = le.AppendUint32(le.AppendUint32(out, uint32(n.ref)), n.count)
+	out = le.AppendUint32(le.AppendUint32(out, uint32(n.first)), uint32(n.second))
+	return le.AppendUint32(out, uint32(len(n.spans)/spanSize))
+}
+
+func appendFork(out []byte, children *[2]node) []byte {
+	out = children[1].appendEdge(children[0].appendEdge(out))
+	return append(append(out, children[0].spans...), children[1].spans...)
+}
+
+// record returns the bucket or fork of a node that has one.
+func (v *view) record(n *node) []byte {
+	var from []byte
+	if n.ref.region() < memory {
+		from = v.regions[n.ref.region()]
+		from = checked.Cut(from, n.ref.place()*alignment, len(from))
+	} else {
+		checked.Require(n.ref.place() < v.blocks.End(), "a node is missing")
+		from = v.blocks.From(arena.Ref(n.ref.place()))
+	}
+	size := int(n.count) * leafSize
+	if n.isFork() {
+		edges := checked.Cut(from, 0, 2*edgeSize)
+		size = len(edges) + spanBytes(edges) + spanBytes(edges[edgeSize:])
+	}
+	if n.ref.region() >= memory {
+		return from[:size]
+	}
+	return checked.Open(checked.Cut(from, 0, size+checked.Overhead), checked.Tag(n.ref))
+}
+
+// leavesOf returns the leaves of a node that is not a fork.
+func (v *view) leavesOf(n *node) []byte {
+	if n.leaves != nil || n.count == 0 {
+		return n.leaves
+	}
+	return v.record(n)
+}
+
+// split fills in the children of a node.
+func (v *view) split(n *node, children *[2]node) {
+	checked.Require(n.depth < 8*len(kt.SearchKey{}), "two leaves have one key")
+	for side := range children {
+		children[side].id, children[side].depth = 0, n.depth+1
+		if n.id != 0 && n.id < 1<<63 {
+			children[side].id = 2*n.id + nodeID(side)
+		}
+	}
+	if n.isFork() {
+		fork := v.record(n)
+		middle := 2*edgeSize + spanBytes(fork)
+		children[0].decode(fork, fork[2*edgeSize:middle])
+		children[1].decode(fork[edgeSize:], fork[middle:])
+		return
+	}
+	leaves, middle := v.leavesOf(n), 0
+	for middle < len(leaves) && keyOf(leaves[middle:]).Bit(n.depth) == 0 {
+		middle += leafSize
+	}
+	children[0].hold(leaves[:middle])
+	children[1].hold(leaves[middle:])
+}
+
+// hold makes n the node with these leaves.
+func (n *node) hold(leaves []byte) {
+	n.count, n.first, n.second, n.spans, n.leaves = uint32(len(leaves)/leafSize), never, never, nil, leaves
+	for ; len(leaves) > 0; leaves = leaves[leafSize:] {
+		added := stampOf(leaves)
+		n.first, n.second = min(n.first, added), min(n.second, max(n.first, added))
+	}
+}
+
+// join makes n the parent of two nodes.
+func (n *node) join(children *[2]node) {
+	left, right := &children[0], &children[1]
+	n.count, n.leaves = left.count+right.count, nil
+	n.first, n.second = min(left.first, right.first), min(left.second, right.second, max(left.first, right.first))
+}
+
+func keyOf(leaf []byte) *kt.SearchKey { return (*kt.SearchKey)(leaf) }
+func stampOf(leaf []byte) stamp       { return stamp(le.Uint32(leaf[64:])) }
+func leafOf(leaf []byte) kt.Leaf {
+	return kt.Leaf{Key: *keyOf(leaf), Commitment: kt.Hash(leaf[32:])}
+}
+
+func appendLeaf(out []byte, leaf *kt.Leaf, added stamp) []byte {
+	return le.AppendUint32(append(append(out, leaf.Key[:]...), leaf.Commitment[:]...), uint32(added))
+}
+
+// firstLeaf returns the earliest leaf of a node that is not empty.
+func (v *view) firstLeaf(n node) kt.Leaf {
+	for n.isFork() {
+		var children [2]node
+		v.split(&n, &children)
+		if n = children[0]; children[1].first < n.first {
+			n = children[1]
+		}
+	}
+	leaves := v.leavesOf(&n)
+	for len(leaves) > leafSize && stampOf(leaves) != n.first {
+		leaves = leaves[leafSize:]
+	}
+	return leafOf(checked.Cut(leaves, 0, leafSize))
+}

@@ -1,0 +1,99 @@
+// Package prefix stores one partition's part of the prefix tree, as it was at every log entry.
+//
+// Leaves are only ever added, so the tree at an entry is the leaves stamped with it or an earlier
+// one. Every stored hash is a cache: a span, which says from when until when a node had that hash.
+// A read that finds no span for its entry computes one from the node's children. Which spans are
+// worth keeping is decided in keep.go, and cannot change an answer.
+//
+// The tree is a mapped base, with the nodes that changed since copied to memory in the same format.
+package prefix
+
+import (
+	"maps"
+	"math"
+	"sync"
+
+	"keyferry.example/keyferry/internal/store/arena"
+	"keyferry.example/keyferry/internal/store/checked"
+	"keyferry.example/keyferry/internal/wire"
+	"keyferry.example/keyferry/kt"
+)
+
+// stamp is a position, in half the space.
+type stamp uint32
+
+const never stamp = math.MaxUint32
+
+// MaxSize is the most entries that a tree can tell apart.
+const MaxSize = kt.Size(never)
+
+// Tree has one writer and any number of readers.
+// Its methods must run under checked.Catch.
+type Tree struct {
+	mu sync.RWMutex // held by readers, so that the writer knows when it may reuse memory
+	view
+
+	arena        arena.Arena
+	historyBytes int64
+}
+
+// view is all that a reader needs.
+type view struct {
+	root    node
+	size    kt.Size // at least that of the last entry with a leaf
+	policy  Policy
+	regions [memory][]byte
+	blocks  arena.Blocks
+
+	lists, directory []byte            // the base's histories
+	histories        map[listID][]byte // what they have gained since
+}
+
+// New returns an empty tree whose root is at the given depth of the whole.
+func New(depth int, policy Policy) *Tree {
+	return &Tree{view: view{
+		root:      node{first: never, second: never, id: 1, depth: depth},
+		policy:    policy,
+		histories: map[listID][]byte{},
+	}}
+}
+
+// Layout locates a tree in its file.
+type Layout struct {
+	// Each section ends where the next starts.
+	lists, directory, lower, upper, end int64
+	root                                []byte // an edge and its spans
+}
+
+// Code implements wire.Message.
+func (l *Layout) Code(c *wire.Codec) {
+	for _, offset := range []*int64{&l.lists, &l.directory, &l.lower, &l.upper, &l.end} {
+		wire.Uint(c, offset)
+	}
+	c.Bytes(&l.root)
+}
+
+// Open returns the tree that Snapshot.Write put in a file at the given size.
+func Open(depth int, policy Policy, file []byte, l *Layout, size kt.Size) *Tree {
+	section := func(from, to int64) []byte { return checked.Cut(file, int(from), int(to)) }
+	t := New(depth, policy)
+	t.size = size
+	t.lists, t.directory = section(l.lists, l.directory), section(l.directory, l.lower)
+	t.regions[lower], t.regions[upper] = section(l.lower, l.upper), section(l.upper, l.end)
+	t.root.decode(checked.Cut(l.root, 0, edgeSize), l.root[edgeSize:])
+	return t
+}
+
+// Memory returns the bytes held for changes since the base. Only the writer may call it.
+func (t *Tree) Memory() int64 { return t.arena.Bytes() + t.historyBytes }
+
+// Snapshot is a tree that no longer changes.
+type Snapshot struct{ view }
+
+// Snapshot copies the tree's changes, so that it can be written while it goes on growing.
+// Only the writer may call it.
+func (t *Tree) Snapshot() *Snapshot {
+	s := &Snapshot{t.view}
+	s.blocks, s.histories = t.blocks.Clone(), maps.Clone(t.histories)
+	return s
+}

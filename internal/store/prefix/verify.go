@@ -1,0 +1,81 @@
+package prefix
+
+import (
+	"sort"
+
+	"keyferry.example/keyferry/internal/store/checked"
+	"keyferry.example/keyferry/kt"
+)
+
+// Verify shows visit every leaf, and checks every stored count and span against the leaves.
+func (t *Tree) Verify(visit func(key *kt.SearchKey, added kt.Position)) {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	t.replay(&t.root, visit)
+}
+
+// replay computes every span of n from its leaves alone, and checks what is stored against them.
+func (v *view) replay(n *node, visit func(*kt.SearchKey, kt.Position)) []span {
+	spans := []span{{until: n.first}}
+	computed := node{first: never, second: never}
+	switch {
+	case n.count == 1:
+		leaves := v.leavesOf(n)
+		leaf := leafOf(leaves)
+		visit(keyOf(leaves), kt.Position(n.first))
+		spans = append(spans, span{n.first, never, leaf.Value()})
+		computed.hold(leaves)
+	case n.count > 1:
+		var children [2]node
+		v.split(n, &children)
+		computed.join(&children)
+		checked.Require(computed.count == n.count, "a node miscounts its leaves")
+		spans = joinAll(v.replay(&children[0], visit), v.replay(&children[1], visit), n.second)
+	}
+	checked.Require(computed.first == n.first && computed.second == n.second, "a node misdates its leaves")
+	v.checkSpans(n, spans)
+	return spans
+}
+
+// joinAll returns all the spans of a node, given its children's and the stamp of its second leaf.
+func joinAll(left, right []span, second stamp) []span {
+	joined := make([]span, 0, len(left)+len(right))
+	for len(left) > 0 && len(right) > 0 {
+		l, r := &left[0], &right[0]
+		var s span
+		if s.join(l, r); s.from < second {
+			if s.hash = l.hash; l.hash == (kt.Hash{}) {
+				s.hash = r.hash
+			}
+		}
+		if joined = append(joined, s); l.until == s.until {
+			left = left[1:]
+		}
+		if r.until == s.until {
+			right = right[1:]
+		}
+	}
+	return joined
+}
+
+func (v *view) checkSpans(n *node, all []span) {
+	check := func(encoded []byte) {
+		var s span
+		s.decode(encoded)
+		i := sort.Search(len(all), func(i int) bool { return s.from < all[i].until })
+		checked.Require(i < len(all) && all[i] == s, "a stored hash does not match the leaves")
+	}
+	for spans := n.spans; len(spans) > 0; spans = spans[spanSize:] {
+		check(checked.Cut(spans, 0, spanSize))
+	}
+	if !n.mayHaveHistory() {
+		return
+	}
+	for _, id := range []listID{n.list(complete), n.list(checkpoints)} {
+		for _, list := range [][]byte{v.stored(id), v.histories[id]} {
+			for ; len(list) > 0; list = list[listedSize:] {
+				check(checked.Open(list[:listedSize], checked.Tag(id)))
+			}
+		}
+	}
+}

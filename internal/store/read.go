@@ -1,0 +1,99 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+
+	"keyferry.example/keyferry/internal/epoch"
+	"keyferry.example/keyferry/internal/store/checked"
+	"keyferry.example/keyferry/kt"
+)
+
+// Log returns the log tree. Check Err after using it.
+func (s *Store) Log() kt.LogReader { return &s.reader }
+
+// acquire returns a partition for reading at a size. The caller must release it.
+func (s *Store) acquire(p epoch.Partition, size kt.Size) (*content, error) {
+	switch {
+	case s.Err() != nil:
+		return nil, s.Err()
+	case !s.config.Range.Contains(p):
+		return nil, fmt.Errorf("this store does not hold partition %d", p)
+	case size > s.Cursor().Heads:
+		return nil, fmt.Errorf("this store has not confirmed size %d", size)
+	}
+	if c := s.partitions[p-s.config.Range.First].acquire(); c != nil {
+		return c, nil
+	}
+	return nil, ErrClosed
+}
+
+// read shows a partition to a reader.
+func (s *Store) read(p epoch.Partition, size kt.Size, reader func(*content)) error {
+	c, err := s.acquire(p, size)
+	if err != nil {
+		return err
+	}
+	defer c.release()
+	return s.guard(func() { reader(c) })
+}
+
+// guard runs something that reads a base, and ends the store's use if that meets damage.
+func (s *Store) guard(reader func()) (err error) {
+	defer func() { err = s.fail(err) }()
+	defer checked.Catch(checked.Watch(), &err)
+	reader()
+	return nil
+}
+
+// Paths appends to paths[i] the part of the search for key, in entries[i], that lies below the
+// root of the key's partition. The entries must ascend.
+func (s *Store) Paths(key *kt.SearchKey, entries []kt.Position, paths []kt.Path) error {
+	var last kt.Position
+	for _, entry := range entries {
+		if entry < last || entry.Size() == 0 {
+			return fmt.Errorf("entry %d is out of order", entry)
+		}
+		last = entry
+	}
+	if len(entries) == 0 {
+		return nil
+	}
+	return s.read(s.config.Bits.OfKey(key), last.Size(), func(c *content) { c.tree.Paths(key, entries, paths) })
+}
+
+// Roots returns the roots that a range of partitions had at an entry.
+func (s *Store) Roots(entry kt.Position, r epoch.Range) ([]epoch.Root, error) {
+	roots := make([]epoch.Root, 0, r.Len())
+	size := max(entry.Size(), kt.Size(entry)) // so that the greatest position does not wrap around
+	for p := r.First; p < r.End; p++ {
+		if err := s.read(p, size, func(c *content) { roots = append(roots, c.tree.Root(entry)) }); err != nil {
+			return nil, err
+		}
+	}
+	return roots, nil
+}
+
+// ScanLive shows visit, in order of rank until it returns false, a partition's users' labels with
+// ranks in [from, to) that had a version but no tombstone at the given size. The slices are valid
+// only during the visit. lastValue is nil if an erasure after that size has destroyed it.
+func (s *Store) ScanLive(p epoch.Partition, from, to epoch.Rank, size kt.Size, visit func(label, lastValue []byte) bool) error {
+	return s.read(p, size, func(c *content) { c.labels.ScanLive(from, to, size, visit) })
+}
+
+// ReadFeed returns the start of the durable feed after a cursor, for part of the store's range.
+func (s *Store) ReadFeed(after epoch.Cursor, r epoch.Range) (epoch.Feed, error) {
+	switch {
+	case s.Err() != nil:
+		return epoch.Feed{}, s.Err()
+	case !s.config.Range.Covers(r):
+		return epoch.Feed{}, fmt.Errorf("this store does not hold partitions %d to %d", r.First, int(r.End)-1)
+	case after.Epochs != after.Heads && after.Epochs != after.Heads+1:
+		return epoch.Feed{}, fmt.Errorf("%d epochs and %d heads are no place in a feed", after.Epochs, after.Heads)
+	}
+	feed, err := s.journal.Read(after, r)
+	if errors.Is(err, ErrTrimmed) {
+		return feed, err
+	}
+	return feed, s.fail(err)
+}

@@ -1,0 +1,75 @@
+package store
+
+import (
+	"keyferry.example/keyferry/internal/epoch"
+	"keyferry.example/keyferry/internal/store/labels"
+	"keyferry.example/keyferry/kt"
+)
+
+// Record is one label as of one size. Its zero value has no versions. The slices that it returns
+// must not be changed, and are valid until Release. Check the store's Err after using it.
+type Record struct {
+	store   *Store
+	content *content
+	record  labels.Record
+}
+
+// Label sets r to the record that a label had at a size, releasing whatever r held.
+// An erasure shows at every size. Unless Label fails, the caller must release r.
+func (s *Store) Label(hash epoch.LabelHash, size kt.Size, r *Record) error {
+	r.Release()
+	c, err := s.acquire(s.config.Bits.OfLabel(hash), size)
+	if err != nil {
+		return err
+	}
+	r.store, r.content = s, c
+	if err = s.guard(func() { c.labels.Find(&r.record, &hash, size) }); err != nil {
+		r.Release()
+	}
+	return err
+}
+
+// Release empties r. It may be called again.
+func (r *Record) Release() {
+	if r.content != nil {
+		r.content.release()
+		*r = Record{}
+	}
+}
+
+// Count returns how many versions exist.
+func (r *Record) Count() int { return r.record.Count() }
+
+// Buried reports whether the last version is a tombstone.
+func (r *Record) Buried() bool { return r.record.Buried() }
+
+func (r *Record) read(reader func()) {
+	if r.store != nil {
+		_ = r.store.guard(reader) // for Err to report
+	}
+}
+
+// Position returns the entry that added an existing version.
+func (r *Record) Position(v kt.Version) (entry kt.Position) {
+	r.read(func() { entry = r.record.Position(v) })
+	return entry
+}
+
+// Commitment returns the commitment to an existing version.
+func (r *Record) Commitment(v kt.Version) (commitment kt.Hash) {
+	r.read(func() { commitment = r.record.Commitment(v) })
+	return commitment
+}
+
+// Value opens an existing version. It reports false if the value was erased.
+func (r *Record) Value(v kt.Version) (opening kt.Opening, value []byte, ok bool) {
+	r.read(func() { opening, value, ok = r.record.Value(v) })
+	return opening, value, ok
+}
+
+// StoredStep returns the VRF's evaluation for a version, existing or not, if a write brought it.
+// That write may be later than the record's size.
+func (r *Record) StoredStep(v kt.Version) (step kt.Step, ok bool) {
+	r.read(func() { step, ok = r.record.Step(v) })
+	return step, ok
+}

@@ -1,0 +1,90 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"time"
+
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/store/checked"
+)
+
+// Scrubbing finds damage where nobody reads, before the other copies have had time to rot too.
+// It is slow because it passes through the system's cache.
+const (
+	scrubRate = 2 << 20 // bytes a second
+	scrubRest = 30 * time.Second
+)
+
+func (s *Store) keepScrubbing(ctx context.Context) error {
+	owed := time.Duration(0)
+	pace := func(bytes int) error {
+		if owed += time.Duration(bytes) * time.Second / scrubRate; owed < 100*time.Millisecond {
+			return nil
+		}
+		defer func() { owed = 0 }()
+		return host.Sleep(ctx, s.host, owed)
+	}
+	for {
+		if err := host.Sleep(ctx, s.host, scrubRest); err != nil {
+			return err
+		}
+		if err := s.scrub(pace); ctx.Err() != nil {
+			return ctx.Err()
+		} else if err != nil {
+			return s.fail(err)
+		}
+	}
+}
+
+// scrub verifies the checksums of every file.
+func (s *Store) scrub(pace checked.Pace) error {
+	if _, err := readManifest(s.disk); errors.Is(err, fs.ErrNotExist) {
+		return errUnfinished
+	} else if err != nil {
+		return err
+	}
+	for _, p := range s.partitions {
+		if err := p.scrub(pace); err != nil {
+			return err
+		}
+	}
+	if err := s.journal.Scrub(pace); err != nil {
+		return err
+	}
+	return s.verifyLog(pace)
+}
+
+var errReplaced = errors.New("the base was replaced")
+
+// scrub lets go of a base as soon as a merge replaces it, since it may hold erased values.
+func (p *partition) scrub(pace checked.Pace) error {
+	c := p.acquire()
+	if c == nil {
+		return ErrClosed
+	}
+	defer c.release()
+	err := c.scrub(func(bytes int) error {
+		if p.content.Load() != c {
+			return errReplaced
+		}
+		return pace(bytes)
+	})
+	if errors.Is(err, errReplaced) {
+		return nil
+	}
+	return err
+}
+
+func (s *Store) verifyLog(pace checked.Pace) error {
+	head := s.Head()
+	if head == nil {
+		return nil
+	}
+	root, err := s.log.Verify(head.Size(), pace)
+	if err == nil && root != head.Root {
+		return checked.Damaged("the entries in %s do not add up to head %d", LogFile, head.Size())
+	}
+	return err
+}

@@ -1,0 +1,160 @@
+// Package store is a replica's storage: a range of partitions, the log tree, and a journal of the
+// feed. docs/storage.md describes the files.
+//
+// A partition is an immutable mapped base plus its later changes, which are in memory and in the
+// journal. Run merges them into a new base when memory or the journal calls for it.
+//
+// One task at a time may call Apply, Confirm, Sync, States and DiskBytes. Any may read, at any
+// size that is confirmed.
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+
+	"keyferry.example/keyferry/internal/epoch"
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/store/checked"
+	"keyferry.example/keyferry/internal/store/journal"
+	"keyferry.example/keyferry/internal/store/logfile"
+	"keyferry.example/keyferry/kt"
+)
+
+var (
+	// ErrDamaged reports that a file does not hold what was written. The store must be rebuilt.
+	ErrDamaged = checked.ErrDamaged
+	// ErrDiverged reports that the store disagrees with the log or the layout. It must be rebuilt.
+	ErrDiverged = errors.New("the store has diverged")
+	// ErrForked reports an epoch that does not extend the chain held. The store is unchanged.
+	ErrForked = errors.New("the epoch does not extend the chain that the store holds")
+	// ErrTrimmed reports that the journal no longer goes back so far.
+	ErrTrimmed = journal.ErrTrimmed
+	// ErrClosed reports a use of the store after Close.
+	ErrClosed = errors.New("the store is closed")
+)
+
+func diverged(format string, args ...any) error {
+	return fmt.Errorf("%w: %s", ErrDiverged, fmt.Sprintf(format, args...))
+}
+
+// Config says what a store holds, and what it may use.
+type Config struct {
+	Bits  epoch.Bits
+	Range epoch.Range
+	// Budget is the memory, in bytes, for changes that are not yet merged. One epoch may exceed it,
+	// and a merge borrows as much as its partition holds. Zero means 256 MiB.
+	Budget int64
+	// Workers is how many cores one epoch may keep busy.
+	Workers int
+}
+
+func (c Config) withDefaults() Config {
+	if c.Budget <= 0 {
+		c.Budget = 256 << 20
+	}
+	c.Workers = max(c.Workers, 1)
+	return c
+}
+
+// Store is an open store.
+type Store struct {
+	shelf
+	journal *journal.Journal
+	log     *logfile.Log
+	reader  logfile.Reader
+
+	tip     atomic.Pointer[tip]
+	failure atomic.Pointer[error]
+	failed  host.Signal
+	// keepUntil is the uptime until which the journal is kept whole for a peer that is cloning.
+	keepUntil atomic.Int64
+
+	merging *host.Slots // taken before writing, never after
+	writing *host.Slots // guards the writer's side of all the above, and what follows
+	waiting []*request  // for the next head
+	erasing journal.Erasures
+}
+
+// tip is how far the store has come.
+type tip struct {
+	last *epoch.Header // of the last epoch, or nil
+	head *epoch.Head   // the last confirmed, or nil
+}
+
+func (t *tip) cursor() (c epoch.Cursor) {
+	if t.last != nil {
+		c.Epochs = t.last.Position.Size()
+	}
+	if t.head != nil {
+		c.Heads = t.head.Size()
+	}
+	return c
+}
+
+// settled reports whether the last epoch has its head.
+func (t *tip) settled() bool { c := t.cursor(); return c.Epochs == c.Heads }
+
+// Cursor returns the store's place in the feed.
+func (s *Store) Cursor() epoch.Cursor { return s.tip.Load().cursor() }
+
+// Head returns the last confirmed head, or nil.
+func (s *Store) Head() *epoch.Head { return s.tip.Load().head }
+
+// Chain identifies the last epoch, confirmed or not. It is zero if there is none.
+func (s *Store) Chain() kt.Hash {
+	if last := s.tip.Load().last; last != nil {
+		return last.Chain()
+	}
+	return kt.Hash{}
+}
+
+// Err returns the failure that has ended the store's use, if any has.
+//
+// Log and Record verify each piece as they read it, and return zeros for one that is damaged.
+// So whatever was made from them must be discarded unless Err returns nil afterwards.
+func (s *Store) Err() error {
+	if failure := s.failure.Load(); failure != nil {
+		return *failure
+	}
+	return nil
+}
+
+// fail ends the store's use if err is not nil, and returns err. A write or sync that failed may
+// have dropped data that a second try would not mention, so there is no second try.
+func (s *Store) fail(err error) error {
+	if err == nil {
+		return nil
+	}
+	if failure := err; s.failure.CompareAndSwap(nil, &failure) {
+		s.failed.Fire()
+	}
+	return err
+}
+
+// exclusively runs do as the only writer.
+func (s *Store) exclusively(do func() error) error {
+	if err := s.writing.Take(context.Background(), host.Forever); err != nil {
+		return err
+	}
+	defer s.writing.Release()
+	if err := s.Err(); err != nil {
+		return err
+	}
+	return do()
+}
+
+// Close releases the store, once Run and the writer have returned. Readers may still be at work:
+// a Record stays valid until it is released, and later reads fail.
+func (s *Store) Close() error {
+	if previous := s.failure.Swap(&ErrClosed); previous == &ErrClosed {
+		return nil
+	}
+	s.shelf.close()
+	err := s.journal.Close()
+	if s.log != nil {
+		err = errors.Join(err, s.log.Close())
+	}
+	return err
+}

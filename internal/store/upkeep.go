@@ -1,0 +1,109 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"keyferry.example/keyferry/internal/epoch"
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/store/journal"
+	"keyferry.example/keyferry/kt"
+)
+
+const (
+	upkeepEvery = 500 * time.Millisecond
+	// purgeEvery lets the erasures of that long share one rewriting of each file.
+	purgeEvery = 15 * time.Second
+	// feedKept is how far a replica that follows this one may fall behind, at least.
+	feedKept = 3 * time.Minute
+)
+
+// Run merges, trims the journal, purges erased values and scrubs. It returns when ctx ends, or with
+// the store's failure, which is ErrDamaged once anything has met damage.
+func (s *Store) Run(ctx context.Context) error {
+	return host.All(ctx, s.host, s.watch, s.keepUp, s.keepScrubbing)
+}
+
+func (s *Store) watch(ctx context.Context) error {
+	if err := s.failed.Until(ctx, s.host, host.Forever, func() bool { return s.Err() != nil }); err != nil {
+		return err
+	}
+	return s.Err()
+}
+
+func (s *Store) keepUp(ctx context.Context) error {
+	for purged := s.host.Uptime(); ; {
+		// The rest of the budget is for the epochs that arrive during a merge.
+		more, err := s.mergeSome(ctx, func() []*partition { return s.fullest(s.config.Budget * 3 / 4) })
+		if err == nil {
+			err = s.trim(ctx)
+		}
+		if now := s.host.Uptime(); err == nil && now-purged >= purgeEvery {
+			purged, err = now, s.purge(ctx)
+		}
+		if err == nil && !more {
+			err = host.Sleep(ctx, s.host, upkeepEvery)
+		}
+		if err != nil || ctx.Err() != nil {
+			return cmp.Or(err, ctx.Err())
+		}
+	}
+}
+
+// trim drops the segments that neither a restart nor a peer needs. To bound the disk and the time
+// that a restart takes, it merges the partitions that keep more than the budget's worth.
+func (s *Store) trim(ctx context.Context) error {
+	for s.host.Uptime() >= time.Duration(s.keepUntil.Load()) {
+		end, stale := s.journal.Stale(feedKept)
+		if stale == 0 {
+			return nil
+		}
+		needsIt := func(c *content) bool { return c.unmerged < kt.Position(end) }
+		needed := false
+		if err := s.exclusively(func() error { needed = len(s.some(needsIt)) > 0; return nil }); err != nil {
+			return err
+		}
+		if needed {
+			if stale <= s.config.Budget {
+				return nil
+			}
+			_, err := s.mergeSome(ctx, func() []*partition { return s.some(needsIt) })
+			return err
+		}
+		if err := s.journal.DropFirst(); err != nil {
+			return s.fail(err)
+		}
+	}
+	return nil
+}
+
+// purge removes erased values and their openings from the files. If it is cut short, the erasures
+// are still in the journal, and replaying that has it start again.
+func (s *Store) purge(ctx context.Context) error {
+	due := false
+	if err := s.exclusively(func() error { due = len(s.erasing) > 0; return nil }); err != nil || !due {
+		return err
+	}
+	var erasures journal.Erasures
+	var size kt.Size
+	err := s.whenSettled(ctx, func() error {
+		erasures, s.erasing, size = s.erasing, journal.Erasures{}, s.Cursor().Heads
+		return s.rotate()
+	})
+	if err != nil {
+		return err
+	}
+	touched := map[epoch.Partition]bool{}
+	for hash := range erasures {
+		touched[s.config.Bits.OfLabel(hash)] = true
+	}
+	// The bases come first, so that no restart replays an epoch that has been blanked.
+	err = s.mergeAll(ctx, func() []*partition {
+		return s.some(func(c *content) bool { return touched[c.partition] && c.unmerged < kt.Position(size) })
+	})
+	if err != nil {
+		return err
+	}
+	return s.fail(s.journal.Blank(erasures, size))
+}

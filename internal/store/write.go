@@ -1,0 +1,141 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"keyferry.example/keyferry/internal/epoch"
+	"keyferry.example/keyferry/internal/store/prefix"
+	"keyferry.example/keyferry/kt"
+)
+
+// Apply applies the next epoch, which must be for the store's range. It keeps nothing of e.
+// If merging has fallen behind, it first does enough of that to come within the budget.
+func (s *Store) Apply(e *epoch.Epoch) error {
+	if err := s.admit(e); err != nil {
+		return err
+	}
+	if err := s.relieve(context.Background(), s.config.Budget); err != nil {
+		return err
+	}
+	return s.exclusively(func() error {
+		if s.journal.TailBytes() >= s.segmentBytes() {
+			if err := s.rotate(); err != nil {
+				return s.fail(err)
+			}
+		}
+		// The journal comes second, so that it holds no epoch that would fail again on replay.
+		if err := s.applyEpoch(e); err != nil {
+			return s.fail(err)
+		}
+		return s.fail(s.journal.Append(e))
+	})
+}
+
+// admit checks that an epoch may come next.
+func (s *Store) admit(e *epoch.Epoch) error {
+	t := s.tip.Load()
+	switch {
+	case e.Range != s.config.Range || len(e.Slices) != e.Range.Len():
+		return diverged("epoch %d is for other partitions", e.Position)
+	case !t.settled():
+		return fmt.Errorf("epoch %d came before the head of the one before", e.Position)
+	case kt.Size(e.Position) != t.cursor().Epochs, t.last != nil && (t.last.Final || e.Previous != t.last.Chain()):
+		return ErrForked
+	case e.Position.Size() > prefix.MaxSize:
+		return errors.New("the log has as many entries as a store can hold: move to a new log")
+	}
+	return nil
+}
+
+func (s *Store) applyEpoch(e *epoch.Epoch) error {
+	if err := s.admit(e); err != nil {
+		return err
+	}
+	if err := s.shelf.apply(e); err != nil {
+		return err
+	}
+	for i := range e.Slices {
+		for k := range e.Slices[i].Writes {
+			if w := &e.Slices[i].Writes[k]; w.Kind == epoch.Erase {
+				s.erasing[w.Hash] = max(s.erasing[w.Hash], w.First)
+			}
+		}
+	}
+	s.tip.Store(&tip{last: new(e.Header), head: s.Head()})
+	return nil
+}
+
+// segmentBytes is the length at which a segment of the journal is closed.
+func (s *Store) segmentBytes() int64 { return min(s.config.Budget/8, 32<<20) }
+
+// rotate starts a segment of the journal. A restart takes the log tree's file on trust up to the
+// start of the last segment, so the file must be durable first.
+func (s *Store) rotate() error {
+	head := s.Head()
+	if head == nil || head.Size() == s.journal.Rotated() {
+		return nil
+	}
+	if err := s.journal.Sync(); err != nil {
+		return err
+	}
+	if err := s.log.Flush(); err != nil {
+		return err
+	}
+	return s.journal.Rotate(head)
+}
+
+// Confirm takes the head of the last epoch, and keeps it. It fails with ErrDiverged, and changes
+// nothing, unless the head agrees with the store's partitions and its log tree.
+// The caller checks the signature.
+func (s *Store) Confirm(head *epoch.Head) error {
+	return s.exclusively(func() error {
+		if err := s.acceptHead(head); err != nil {
+			return err
+		}
+		err := s.fail(s.journal.Append(head))
+		s.serveWaiting()
+		return err
+	})
+}
+
+func (s *Store) acceptHead(head *epoch.Head) error {
+	if t := s.tip.Load(); t.settled() || head.Header != *t.last {
+		return diverged("head %d is not that of the epoch held", head.Size())
+	}
+	if err := s.agree(head); err != nil {
+		return err
+	}
+	// Only a replay brings heads that the log tree has already.
+	switch size := s.log.Size(); {
+	case head.Size() > size && !s.log.Extend(kt.LogEntry{Timestamp: head.Timestamp, PrefixRoot: head.Top().Root()}, head.Root),
+		head.Size() == size && s.log.Root() != head.Root:
+		return diverged("the log tree differs from head %d", head.Size())
+	}
+	s.tip.Store(&tip{last: &head.Header, head: head})
+	return nil
+}
+
+// Sync makes every epoch and head so far durable.
+func (s *Store) Sync() error {
+	return s.exclusively(func() error { return s.fail(s.journal.Sync()) })
+}
+
+// States returns the state of each partition after the last epoch.
+func (s *Store) States() []epoch.State {
+	states := make([]epoch.State, 0, len(s.partitions))
+	for c := range s.contents {
+		states = append(states, c.state())
+	}
+	return states
+}
+
+// DiskBytes returns the length of the store's files.
+func (s *Store) DiskBytes() int64 {
+	total := s.journal.DiskBytes() + s.log.DiskBytes()
+	for c := range s.contents {
+		total += int64(len(c.base.mapped))
+	}
+	return total
+}
