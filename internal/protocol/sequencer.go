@@ -42,7 +42,9 @@ var (
 )
 
 // SequencerStatus is answered by any sequencer, from its own state.
-var SequencerStatus = rpc.Method[rpc.None, SequencerState]{Name: "sequencer-status", Callers: movers}
+var SequencerStatus = rpc.Method[rpc.None, SequencerState]{
+	Name: "sequencer-status", Callers: []layout.Role{layout.Sequencer, layout.Mover},
+}
 
 // Limits of the calls above.
 const (
@@ -161,6 +163,7 @@ type SequencerState struct {
 	Leader     string        `json:"leader"`
 	Term       uint64        `json:"term"`
 	Recovering bool          `json:"recovering"`
+	Warm       bool          `json:"warm"`             // it has seen the log end an epoch since it started
 	Halted     string        `json:"halted,omitempty"` // the reason
 	Sealed     bool          `json:"sealed"`
 	Head       kt.SignedRoot `json:"head"`

@@ -8,7 +8,9 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/protocol"
+	"keyferry.example/keyferry/internal/role"
 	"keyferry.example/keyferry/internal/rpc"
 	"keyferry.example/keyferry/internal/sequencer/state"
 	"keyferry.example/keyferry/kt"
@@ -17,8 +19,8 @@ import (
 // A signed head that the sequencers lack means that their disks have gone back, or that another
 // log has their key. Whatever they signed next could be a fork, so they stop.
 
-// witnessLimit is what a silent witness adds to a change of leader.
-const witnessLimit = 300 * time.Millisecond
+// askLimit is short, because a change of leader waits for a silent witness.
+const askLimit = 300 * time.Millisecond
 
 func (l *leader) report(ctx context.Context, head *kt.SignedRoot) (*rpc.None, error) {
 	if err := l.config.VerifyHead(*head); err != nil {
@@ -58,11 +60,7 @@ func (l *leader) halt(ctx context.Context, format string, args ...any) error {
 // restored from a backup, that takes a majority of them. Otherwise they get one chance to object.
 func (l *leader) consultWitnesses(ctx context.Context) error {
 	witnesses := l.env.Log().Witnesses
-	answers := make([]*protocol.WitnessState, len(witnesses))
-	silence := host.Each(l.env.Host, len(witnesses), len(witnesses), func(i int) (err error) {
-		answers[i], err = protocol.WitnessStatus.Call(ctx, l.env.Net, witnesses[i].Name, &rpc.None{}, witnessLimit)
-		return err
-	})
+	answers, silence := askAll(ctx, l.env, protocol.WitnessStatus, witnesses)
 	heard := 0
 	for i, seen := range answers {
 		if seen == nil {
@@ -73,12 +71,36 @@ func (l *leader) consultWitnesses(ctx context.Context) error {
 		}
 		heard++
 	}
-	if silence != nil && 2*heard <= len(witnesses) && !l.machine.view().warm {
+	if silence != nil && 2*heard <= len(witnesses) && l.cold(ctx) {
 		l.warnOnce.Do(func() { l.env.Logger.Warn("waiting for the witnesses before signing again", "cause", silence) })
 		return silence
 	}
 	l.cleared.Store(true)
 	return nil
+}
+
+// cold reports whether a majority of the sequencers may have started since the log last worked.
+func (l *leader) cold(ctx context.Context) bool {
+	states, _ := askAll(ctx, l.env, protocol.SequencerStatus, l.env.Log().Sequencers) // silence counts as cold
+	warm := 0
+	for _, state := range states {
+		if state != nil && state.Warm {
+			warm++
+		}
+	}
+	return 2*warm <= len(states)
+}
+
+// askAll returns each node's answer, or nil in its place, and the first failure.
+func askAll[A any](ctx context.Context, env *role.Env, m rpc.Method[rpc.None, A], nodes []*layout.Node) ([]*A, error) {
+	answers := make([]*A, len(nodes))
+	return answers, host.Each(env.Host, len(nodes), len(nodes), func(i int) error {
+		answer, err := m.Call(ctx, env.Net, nodes[i].Name, &rpc.None{}, askLimit)
+		if err == nil {
+			answers[i] = answer
+		}
+		return err
+	})
 }
 
 func (l *leader) hear(ctx context.Context, witness string, seen *protocol.WitnessState) error {

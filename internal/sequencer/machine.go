@@ -28,8 +28,8 @@ type view struct {
 	state.Snapshot
 	halted    string
 	openBytes int // of Raft entries since the last epoch ended
-	// warm says that a leader has ended an epoch since this node started. That leader had heard
-	// from the witnesses, or was warm itself.
+	// warm says that a leader has ended an epoch since this node started. That leader had been
+	// cleared by the witnesses, or by a majority that was warm already.
 	warm bool
 }
 

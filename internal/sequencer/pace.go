@@ -15,8 +15,9 @@ const (
 	// startLabels more. So that is about how long a label stays frozen when the movers are the limit.
 	frozenPeriods = 5
 	startLabels   = 2048
-	// passPeriods is how long a mover's pass takes. The fence spreads its advance over as long.
-	passPeriods = 3
+	// The fence takes spreadPeriods to cover that distance, so that movers get even passes.
+	// It can thus run a quarter faster than the sweep lately has.
+	spreadPeriods = 4
 	// driftShare is the part of a lease that is added to the wait for it, for clocks that run at
 	// different speeds. A sixty-fourth is thirty times the most that NTP will slew a clock.
 	driftShare = 64
@@ -74,7 +75,7 @@ func (p *pacer) next(now time.Duration, s *state.Snapshot, period, elapsed time.
 	swept := slices.Min(s.Swept)
 	gap := float64(swept-p.sweptAsOf(now-lookback)) + startLabels*ranksPerLabel
 
-	step := min(speed, gap/(passPeriods*beat).Seconds()) * min(elapsed, 2*period).Seconds()
+	step := min(speed, gap/(spreadPeriods*beat).Seconds()) * min(elapsed, 2*period).Seconds()
 	fenced = s.Last().Marks.Fenced
 	fenced = max(fenced, min(advance(fenced, step), advance(swept, gap), p.unleased(now, s)))
 	return advance(fenced, speed*(lease+2*period).Seconds()), fenced

@@ -98,7 +98,7 @@ func (s *sequencer) status() *protocol.SequencerState {
 	raft, now := s.node.Status(), s.machine.view()
 	status := &protocol.SequencerState{
 		Leader: raft.Leader, Term: raft.Term, Recovering: raft.Recovering,
-		Halted: now.halted, Sealed: now.Sealed(), Move: now.Move(),
+		Warm: now.warm, Halted: now.halted, Sealed: now.Sealed(), Move: now.Move(),
 	}
 	if now.Head != nil {
 		status.Head, status.Timestamp = now.Head.Signed(), now.Head.Timestamp

@@ -151,8 +151,9 @@ func (n *Node[Result]) start(log *wal.Log) (err error) {
 }
 
 func (n *Node[Result]) keepTime(ctx context.Context) error {
-	for {
-		if err := host.Sleep(ctx, n.env.Host, tick); err != nil {
+	// Nodes that start together tick apart, or their elections would often tie.
+	for pause := tick * time.Duration(n.id) / time.Duration(n.size); ; pause = tick {
+		if err := host.Sleep(ctx, n.env.Host, pause); err != nil {
 			return err
 		}
 		n.drive(func() {

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/host"
@@ -53,9 +54,31 @@ func (n *Node[Result]) endReign() {
 	n.reign = nil
 	n.changed.Fire()
 	r.cancel()
+	n.resign(r.term)
 	for _, serial := range slices.Sorted(maps.Keys(r.waiters)) {
 		r.settle(serial, func(w *waiter[Result]) { w.deposed = true })
 	}
+}
+
+// resign tells the followers not to wait out their patience with this leader. That matters most
+// when it can send but not hear, since its heartbeats have kept them from standing until now.
+func (n *Node[Result]) resign(term uint64) {
+	for _, p := range n.peers {
+		n.send([]*pb.Message{{Type: pb.MsgForgetLeader.Enum(), From: new(n.id), To: new(p.id), Term: new(term)}})
+	}
+}
+
+// step gives Raft a peer's message. The caller holds mu.
+func (n *Node[Result]) step(m *pb.Message) {
+	if m.GetType() == pb.MsgForgetLeader {
+		if status := n.raft.BasicStatus(); status.Lead != m.GetFrom() || status.GetTerm() != m.GetTerm() {
+			return
+		}
+		for range electionTicks - 1 { // which leaves only the random part of the timeout
+			n.raft.Tick()
+		}
+	}
+	_ = n.raft.Step(m) // a message that Raft refuses is as good as lost
 }
 
 // keepLeading calls lead once in each reign, when all that earlier leaders committed is applied.

@@ -120,7 +120,7 @@ func (n *Node[Result]) receive(_ context.Context, e *envelope) (_ *rpc.None, err
 		for _, m := range messages {
 			from := n.peer(m.GetFrom())
 			from.clock, from.heard = time.UnixMilli(e.unixMilli), n.env.Host.Uptime()
-			_ = n.raft.Step(m) // a message that Raft refuses is as good as lost
+			n.step(m)
 		}
 	})
 	return &rpc.None{}, err

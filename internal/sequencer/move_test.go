@@ -1,0 +1,129 @@
+package sequencer_test
+
+import (
+	"testing"
+	"time"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/epoch"
+	"keyferry.example/keyferry/internal/protocol"
+	"keyferry.example/keyferry/internal/rpc"
+	"keyferry.example/keyferry/kt"
+)
+
+var successor = kt.Hash{2}
+
+// populate saves some labels, and returns them.
+func (c *cluster) populate(n int) (labels protocol.Writes) {
+	for range n {
+		labels = append(labels, c.newWrite(nil))
+	}
+	_, err := call(c, protocol.Submit, &labels)
+	c.must(err)
+	c.awaitHeads(2)
+	return labels
+}
+
+func (c *cluster) steer(plan protocol.Plan) {
+	c.t.Helper()
+	plan.Successor = successor
+	_, err := call(c, protocol.Steer, &plan)
+	c.must(err)
+}
+
+// sweep is one pass of a mover that has nothing to copy.
+func (c *cluster) sweep(labels protocol.Writes) {
+	head := c.head()
+	var tombstones protocol.Writes
+	for _, w := range labels {
+		if bits.Rank(w.Hash) < head.Marks.Fenced && !c.ahead().labels[w.Hash].buried {
+			w.Kind, w.Checked = epoch.Tombstone, head.Size()
+			tombstones = append(tombstones, w)
+		}
+	}
+	if _, err := call(c, protocol.Submit, &tombstones); err == nil {
+		c.awaitHeads(1)
+		call(c, protocol.Sweep, &protocol.Swept{Partitions: []epoch.Partition{0, 1, 2, 3}, Rank: head.Marks.Fenced})
+	}
+}
+
+func TestAMoveFromDeclarationToSeal(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	labels := c.populate(200)
+	seal := func() protocol.Verdict {
+		w := c.newWrite(nil)
+		w.Kind = epoch.Seal
+		return c.submit(w).Each[0]
+	}
+	sweepTo := func(rank epoch.Rank) {
+		c.await("the sweep", time.Minute, func() bool { c.sweep(labels); return c.head().Marks.Swept == rank })
+	}
+
+	c.steer(protocol.Plan{Rate: 20, Until: epoch.EndRank / 4})
+	if _, err := call(c, protocol.Steer, &protocol.Plan{Successor: kt.Hash{3}}); !api.Is(err, api.Forbidden) {
+		t.Errorf("a second successor: %v", err)
+	}
+	sweepTo(epoch.EndRank / 4)
+	c.steer(protocol.Plan{Until: epoch.EndRank, Paused: true})
+	if c.Sleep(10 * time.Second); c.head().Marks.Announced != epoch.EndRank/4 || seal() != protocol.Premature {
+		t.Fatalf("paused at a quarter, the marks are %+v", c.head().Marks)
+	}
+
+	c.steer(protocol.Plan{Until: epoch.EndRank})
+	sweepTo(epoch.EndRank)
+	if verdict := seal(); verdict != protocol.Admitted {
+		t.Fatalf("the seal got verdict %d", verdict)
+	}
+	c.await("the final head", 5*time.Second, func() bool { return c.head().Final })
+	restart(c.sequencers...)
+	c.expectSilence()
+	if v := c.submit(c.newWrite(nil)); v.Each[0] != protocol.Sealed || v.Position != c.head().Position || !c.status(c.leader()).Sealed {
+		t.Errorf("a write to the sealed log got %+v", v)
+	}
+}
+
+func TestTheFenceBreaksNoLease(t *testing.T) {
+	type lease struct {
+		announced epoch.Rank
+		expires   time.Duration
+	}
+	seeds(t, 4, func(t *testing.T, seed uint64) {
+		c := newCluster(t, seed, groupSize(seed))
+		labels := c.populate(200)
+		var leases []lease
+		for _, m := range c.sequencers { // whoever believes that it leads
+			c.Operator.Host.Go(func() {
+				for ; ; c.Sleep(100 * time.Millisecond) {
+					asked := c.Elapsed()
+					if p, err := protocol.Lease.Call(t.Context(), c.Operator.Net, m.Name, &rpc.None{}, time.Second); err == nil {
+						leases = append(leases, lease{p.Announced, asked + p.Duration})
+					}
+				}
+			})
+		}
+		c.Operator.Host.Go(func() {
+			for ; ; c.Sleep(20 * time.Millisecond) {
+				fenced := c.ahead().last.Marks.Fenced
+				for _, l := range leases {
+					if fenced > l.announced && c.Elapsed() < l.expires {
+						t.Errorf("at %v the fence is at %d, despite %+v", c.Elapsed(), fenced, l)
+						return
+					}
+				}
+			}
+		})
+		c.Sleep(time.Second)
+		c.steer(protocol.Plan{Rate: 10, Until: epoch.EndRank})
+		c.log.IdleLease, c.log.MoveLease = time.Second, 3*time.Second // too late for those already granted
+		for round := 0; c.head().Marks.Fenced < epoch.EndRank; round++ {
+			if c.sweep(labels); round%25 == int(seed%25) {
+				losses[c.Rand.IntN(len(losses))].lose(c, c.leader())
+				c.awaitHeads(2)
+				c.mend()
+			}
+			if c.Sleep(10 * time.Millisecond); c.Elapsed() > 5*time.Minute {
+				t.Fatalf("the move is stuck at %+v", c.head().Marks)
+			}
+		}
+	})
+}
