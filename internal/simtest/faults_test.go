@@ -30,6 +30,8 @@ var faults = []fault{
 	{"cut off", func(n *nemesis, m *sim.Machine) func() { return n.cut(m, true, true) }},
 	{"mute", func(n *nemesis, m *sim.Machine) func() { return n.cut(m, true, false) }},
 	{"deaf", func(n *nemesis, m *sim.Machine) func() { return n.cut(m, false, true) }},
+	{"cut off from its kind", (*nemesis).cutFromKind},
+	{"strand a replica", (*nemesis).strand},
 	{"power cut between writes", (*nemesis).cutPowerBetweenWrites},
 	{"fault at a message", (*nemesis).strikeAtMessage},
 	{"blackout", (*nemesis).blackout},
@@ -106,6 +108,22 @@ func (n *nemesis) cut(m *sim.Machine, out, in bool) func() {
 	}
 }
 
+// cutFromKind leaves a leader, say, in touch with replicas but with no other sequencer.
+func (n *nemesis) cutFromKind(m *sim.Machine) func() {
+	n.Net.Partition([]*sim.Machine{m}, n.like(m))
+	return n.cut(m, false, false)
+}
+
+// strand cuts a replica of the old log off for longer than its lease.
+func (n *nemesis) strand(*sim.Machine) func() {
+	mend := n.cut(pick(n.cluster, n.machines(n.Layout.Logs[0].Replicas())), true, true)
+	return func() { n.Sleep(8 * time.Second); mend() }
+}
+
+func (n *nemesis) like(m *sim.Machine) []*sim.Machine {
+	return slices.DeleteFunc(n.all(), func(other *sim.Machine) bool { return other.Role != m.Role })
+}
+
 func (n *nemesis) cutPowerBetweenWrites(m *sim.Machine) func() {
 	m.Disk.Before(sim.Write|sim.Sync, n.Rand.IntN(12), m.PowerCut)
 	return func() { m.Disk.Mend(); n.revive(m) }
@@ -138,7 +156,7 @@ func (n *nemesis) strikeAtMessage(m *sim.Machine) func() {
 func (n *nemesis) blackout(m *sim.Machine) func() {
 	dark := n.all()
 	if n.Chance(0.6) {
-		dark = slices.DeleteFunc(dark, func(other *sim.Machine) bool { return other.Role != m.Role })
+		dark = n.like(m)
 	}
 	for _, m := range dark {
 		m.PowerCut()
