@@ -91,7 +91,7 @@ func (j *Journal) Replay(repair bool, r Replayer) error {
 		case i > 0 && s.first() != j.durable:
 			return checked.Damaged("the journal has a gap before %s", s.name())
 		case s == j.tail && repair:
-			err = j.repair()
+			err = j.repair(data)
 		}
 		if err != nil {
 			return err
@@ -107,8 +107,14 @@ func (j *Journal) Replay(repair bool, r Replayer) error {
 	return nil
 }
 
-func (j *Journal) repair() error {
-	if err := j.tail.file.Truncate(j.tail.end); err != nil {
+// repair writes again whatever follows the last mark. After a sync has failed, Linux may show
+// bytes that it has given up writing, and a second sync alone would not write them.
+func (j *Journal) repair(data []byte) error {
+	s := j.tail
+	if err := s.file.Truncate(s.end); err != nil {
+		return err
+	}
+	if _, err := s.file.WriteAt(data[s.marked:s.end], s.marked); err != nil {
 		return err
 	}
 	return j.syncTail()

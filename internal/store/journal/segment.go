@@ -38,6 +38,7 @@ type segment struct {
 	// records are the epochs and heads, without the head that it starts from.
 	records []extent
 	end     int64
+	marked  int64         // the end of the last mark, when it was parsed
 	closed  time.Duration // the uptime when it got a successor, or was loaded
 }
 
@@ -124,10 +125,10 @@ func (s *segment) parse(data []byte) (bodies [][]byte, err error) {
 	}
 	s.salt, s.end = bytes.Clone(header[len(format):]), int64(headerSize)
 	for body, size, ok := parseRecord(data[s.end:]); ok; body, size, ok = parseRecord(data[s.end:]) {
-		if !bytes.Equal(body, s.salt) {
-			if bodies = append(bodies, body); s.start == 0 || len(bodies) > 1 {
-				s.records = append(s.records, extent{s.end, size})
-			}
+		if bytes.Equal(body, s.salt) {
+			s.marked = s.end + int64(size)
+		} else if bodies = append(bodies, body); s.start == 0 || len(bodies) > 1 {
+			s.records = append(s.records, extent{s.end, size})
 		}
 		s.end += int64(size)
 	}

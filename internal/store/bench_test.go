@@ -1,0 +1,149 @@
+package store
+
+import (
+	"fmt"
+	"iter"
+	"runtime"
+	"testing"
+	"time"
+
+	"keyferry.example/keyferry/internal/epoch"
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/store/checked"
+	"keyferry.example/keyferry/kt"
+)
+
+// report shows the figures of something that was done once.
+func report(b *testing.B, name string, figures map[string]float64) {
+	b.Run(name, func(b *testing.B) {
+		b.ReportMetric(0, "ns/op")
+		for unit, figure := range figures {
+			b.ReportMetric(figure, unit)
+		}
+	})
+}
+
+func heap() float64 {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&stats)
+	return float64(stats.HeapAlloc)
+}
+
+// timeApply applies epochs, and returns the nanoseconds that a write took.
+func timeApply(b *testing.B, c *content, epochs iter.Seq2[kt.Position, *epoch.Slice]) float64 {
+	var spent time.Duration
+	writes := 0
+	for entry, slice := range epochs {
+		start := time.Now()
+		must(b, c.apply(entry, slice))
+		spent, writes = spent+time.Since(start), writes+len(slice.Writes)
+	}
+	return float64(spent) / float64(writes)
+}
+
+// BenchmarkOldLog builds one partition of an 18-month log, reads it, and then moves every label.
+// Keys and labels are drawn uniformly, so little of what a read needs is in the processor's cache.
+func BenchmarkOldLog(b *testing.B) {
+	w, c, versions := newWorkload(), newContent(benchBits, 0), float64(*benchVersions)
+	apply := timeApply(b, c, w.past(*benchVersions))
+	building := float64(c.memory())
+	c = merged(b, c, benchSize)
+	report(b, "build", map[string]float64{
+		"ns/write": apply, "heap-B/version": building / versions, "steps/version": float64(w.steps) / versions,
+		"disk-B/version": float64(len(c.base.mapped))/versions - benchValue,
+	})
+	s := serving(c, benchSize)
+	w.benchPaths(b, "lookup", s, func() []kt.Position { return frontier(benchSize) })
+	w.benchPaths(b, "monitor", s, nineMonths)
+	w.benchPaths(b, "any-entry", s, func() []kt.Position { return []kt.Position{kt.Position(w.pick.Uint64N(uint64(benchSize)))} })
+	b.Run("root", func(b *testing.B) {
+		for b.Loop() {
+			c.tree.Root(kt.Position(w.pick.Uint64N(uint64(benchSize))))
+		}
+	})
+	w.benchLabel(b, "label", s, func() int { return w.pick.IntN(len(w.labels)) })
+	w.benchLabel(b, fmt.Sprintf("label-of-%d", w.labels[0].count), s, func() int { return 0 })
+	w.benchMove(b, c, benchSize, len(w.labels))
+}
+
+// BenchmarkNewLog moves the labels of that partition into an empty log.
+func BenchmarkNewLog(b *testing.B) {
+	newWorkload().benchMove(b, newContent(benchBits, 0), 3000, *benchVersions/5)
+}
+
+func (w *workload) benchMove(b *testing.B, c *content, from kt.Size, labels int) {
+	w.keys = append(make([]kt.SearchKey, 0, len(w.keys)+labels), w.keys...)
+	w.labels = append(make([]benchLabel, 0, labels), w.labels...)
+	before, size := heap(), from+moveEpochs
+	apply := timeApply(b, c, w.move(from, labels))
+	report(b, "move", map[string]float64{
+		"ns/write": apply, "heap-B/write": (heap() - before) / float64(labels), "counted-B/write": float64(c.memory()) / float64(labels),
+	})
+	w.benchPaths(b, "lookup-in-move", serving(c, size), func() []kt.Position { return frontier(size - 1) })
+	w.benchLabel(b, "label-in-move", serving(c, size), func() int { return w.pick.IntN(len(w.labels)) })
+
+	start := time.Now()
+	d := c.draft(size)
+	paused := time.Since(start)
+	must(b, d.write(host.Dir(b.TempDir())))
+	took := time.Since(start)
+	c = merged(b, c, size)
+	report(b, "merge", map[string]float64{
+		"writer-waits-ms": paused.Seconds() * 1000, "MB/s": float64(len(c.base.mapped)) / 1e6 / took.Seconds(),
+		"disk-B/version": float64(len(c.base.mapped))/float64(len(w.keys)) - benchValue,
+	})
+	// What proving a tombstone or a copy reads, long after.
+	w.benchPaths(b, "update-proof", serving(c, size), func() []kt.Position { return frontier(size - kt.Size(w.pick.IntN(moveEpochs))) })
+	b.Run("verify-tree", func(b *testing.B) {
+		for b.Loop() {
+			must(b, c.scrub(checked.Unpaced))
+			c.tree.Verify(func(*kt.SearchKey, kt.Position) {})
+		}
+	})
+}
+
+func (w *workload) benchPaths(b *testing.B, name string, s *Store, choose func() []kt.Position) {
+	choices := make([][]kt.Position, 4096)
+	for i := range choices {
+		choices[i] = choose()
+	}
+	b.Run(name, func(b *testing.B) {
+		paths, read := make([]kt.Path, 64), 0
+		b.ReportAllocs()
+		for i := 0; b.Loop(); i++ {
+			entries := choices[i%len(choices)]
+			for k := range entries {
+				paths[k].Siblings = paths[k].Siblings[:0]
+			}
+			if err := s.Paths(&w.keys[i*7919%len(w.keys)], entries, paths[:len(entries)]); err != nil {
+				b.Fatal(err)
+			}
+			read += len(entries)
+		}
+		b.ReportMetric(float64(read)/float64(b.N), "entries")
+	})
+}
+
+// benchLabel reads what a lookup needs: the last value, and the ladder's steps and commitments.
+func (w *workload) benchLabel(b *testing.B, name string, s *Store, choose func() int) {
+	b.Run(name, func(b *testing.B) {
+		var r Record
+		var ladder []kt.Version
+		b.ReportAllocs()
+		for b.Loop() {
+			if err := s.Label(w.labels[choose()].hash, s.Cursor().Heads, &r); err != nil {
+				b.Fatal(err)
+			}
+			last := kt.Version(r.Count() - 1)
+			r.Value(last)
+			ladder = kt.AppendLadder(ladder[:0], last)
+			for _, v := range ladder {
+				if r.StoredStep(v); v < last {
+					r.Commitment(v)
+				}
+			}
+			r.Release()
+		}
+	})
+}

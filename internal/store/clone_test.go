@@ -1,0 +1,141 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"keyferry.example/keyferry/internal/epoch"
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/role"
+	"keyferry.example/keyferry/internal/sim"
+	"keyferry.example/keyferry/kt"
+)
+
+// startDonors starts a cell of n replicas that begin at a size, and then take an epoch a second.
+func (m *model) startDonors(t *testing.T, w *sim.World, n int, size kt.Size, budget int64) (nodes []*layout.Node) {
+	for i := range n {
+		config := Config{Bits: m.bits, Range: m.bits.All().Cut(i, n), Budget: budget}
+		nodes = append(nodes, &layout.Node{Identity: layout.Identity{Name: fmt.Sprint("donor", i), Role: layout.Replica}})
+		w.Add(nodes[i].Identity).Start(func(ctx context.Context, env *role.Env) error {
+			s, err := Open(env.Host, env.Disk, config)
+			must(t, errors.Join(err, m.feed(s, size)))
+			ServeClones(env.Mux, func() *Store { return s })
+			return host.All(ctx, env.Host, s.Run, func(ctx context.Context) error {
+				for s.Cursor().Heads < m.size() && host.Sleep(ctx, env.Host, w.Between(0, time.Second)) == nil {
+					must(t, errors.Join(m.next(s), s.Sync()))
+				}
+				return nil
+			})
+		})
+	}
+	w.Sleep(time.Second)
+	return nodes
+}
+
+func TestCloneFromARunningCellThatIsCutDifferently(t *testing.T) {
+	m := newModel(30, 3).grow(90, 8)
+	for seed := range uint64(6) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			w, disk := sim.New(t, seed), sim.NewDisk(seed)
+			donors := m.startDonors(t, w, 3, 30, 8<<10<<(2*seed))
+			w.Net.Loss, w.Net.Straggle = 0.1, 0.1
+			config := Config{Bits: m.bits, Range: epoch.Range{First: 1, End: 7}, Budget: 16 << 10, Workers: 2}
+			must(t, Clone(t.Context(), w.Operator.Host, w.Operator.Net, disk, config, donors))
+			disk.PowerCut()
+			must(t, second(Check(host.OS{}, disk, 1)))
+			s := open(t, disk, config)
+			if s.Cursor().Heads < 30 {
+				t.Fatalf("the copy is at %+v", s.Cursor())
+			}
+			must(t, m.feed(s, m.size()))
+			must(t, m.compare(t, s, 2))
+		})
+	}
+}
+
+func TestCloneSurvivesAPowerCutAnywhere(t *testing.T) {
+	m, config := shortLife()
+	w := sim.New(t, 1)
+	donors := m.startDonors(t, w, 2, m.size(), config.Budget/2)
+	for n, cut := 0, true; cut; n++ {
+		disk := sim.NewDisk(uint64(n))
+		clone := func() error { return Clone(t.Context(), w.Operator.Host, w.Operator.Net, disk, config, donors) }
+		disk.FailFrom(sim.Write|sim.Sync, n)
+		if err := clone(); (err != nil) != disk.Struck() {
+			t.Fatalf("operation %d: %v", n, err)
+		}
+		cut = disk.Struck()
+		disk.Mend()
+		disk.PowerCut()
+		if s, err := Open(new(clock), disk, config); err != nil || s.Head() == nil {
+			if err != nil {
+				want(t, err, ErrDamaged)
+			}
+			must(t, errors.Join(Wipe(disk), clone()))
+		}
+		s := open(t, disk, config)
+		if must(t, m.compare(t, s, 0)); s.Cursor().Heads != m.size() {
+			t.Fatalf("operation %d: the copy is at %+v", n, s.Cursor())
+		}
+	}
+}
+
+func TestCloneNeedsEveryPartition(t *testing.T) {
+	m, config := shortLife()
+	w := sim.New(t, 1)
+	donors := m.startDonors(t, w, 2, m.size(), 0)
+	for _, sources := range [][]*layout.Node{nil, donors[:1], donors[1:]} {
+		if Clone(t.Context(), w.Operator.Host, w.Operator.Net, sim.NewDisk(1), config, sources) == nil {
+			t.Fatalf("copied from %v", layout.Names(sources))
+		}
+	}
+}
+
+// A donor with a bug could write a wrong base with right checksums, and the head's state in its footer.
+func TestAWrongCopyWithRightChecksumsIsRefused(t *testing.T) {
+	for name, spoil := range map[string]func(s *epoch.Slice, at *kt.Position){
+		"a record missing":     func(s *epoch.Slice, _ *kt.Position) { s.Writes = nil },
+		"a step missing":       func(s *epoch.Slice, _ *kt.Position) { s.Writes[0].Steps = s.Writes[0].Steps[:1] },
+		"a proof changed":      func(s *epoch.Slice, _ *kt.Position) { s.Writes[0].Steps[0].Proof = []byte("other") },
+		"a value changed":      func(s *epoch.Slice, _ *kt.Position) { s.Writes[0].Values[0].Value = []byte("other") },
+		"a value blanked":      func(s *epoch.Slice, _ *kt.Position) { s.Writes[0].Values[0].Value = nil },
+		"an opening changed":   func(s *epoch.Slice, _ *kt.Position) { s.Writes[0].Values[0].Opening[0]++ },
+		"a tombstone invented": func(s *epoch.Slice, _ *kt.Position) { s.Writes[0].Kind = epoch.Tombstone },
+		"a leaf missing":       func(s *epoch.Slice, _ *kt.Position) { s.Leaves = nil },
+		"a leaf changed":       func(s *epoch.Slice, _ *kt.Position) { s.Leaves[0].Commitment[0]++ },
+		"a position changed":   func(_ *epoch.Slice, at *kt.Position) { *at++ },
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := newModel(31, 0).grow(8, 6)
+			m.commit(m.write(m.newLabel(), epoch.Value, 1))
+			m.commit()
+			w, config := sim.New(t, 1), m.config(0)
+			node := &layout.Node{Identity: layout.Identity{Name: "donor", Role: layout.Replica}}
+			donor, head := w.Add(node.Identity), m.heads[9]
+			m.build(t, donor.Disk, config, m.size())
+			b := NewPartitionBuilder(0, 0)
+			for _, e := range m.epochs[:9] {
+				at := e.Position
+				if at == 8 {
+					spoil(&e.Slices[0], &at)
+				}
+				must(t, second(b.Add(at, &e.Slices[0])))
+			}
+			b.content.root, b.content.tally = m.builders[0].content.root, m.builders[0].content.tally
+			must(t, errors.Join(second(b.Finish(donor.Disk, m.size())), FinishBuild(donor.Disk, config, head)))
+
+			want(t, second(Check(host.OS{}, donor.Disk, 1)), ErrDamaged)
+			donor.Start(func(ctx context.Context, env *role.Env) error {
+				s, err := Open(env.Host, env.Disk, config)
+				must(t, err)
+				ServeClones(env.Mux, func() *Store { return s })
+				return env.Host.Wait(ctx, nil, host.Forever)
+			})
+			want(t, Clone(t.Context(), w.Operator.Host, w.Operator.Net, sim.NewDisk(1), config, []*layout.Node{node}), ErrDamaged)
+		})
+	}
+}

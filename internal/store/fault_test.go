@@ -1,0 +1,257 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"keyferry.example/keyferry/internal/epoch"
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/sim"
+	"keyferry.example/keyferry/internal/store/checked"
+	"keyferry.example/keyferry/internal/store/journal"
+	"keyferry.example/keyferry/kt"
+)
+
+// shortLife returns a log that is short, but that merges, rotates, trims and erases.
+func shortLife() (*model, Config) {
+	m := newModel(20, 1).grow(3, 5)
+	m.commit(m.write(m.labels[0], epoch.Erase, 1))
+	return m.grow(3, 5), m.config(5 << 10)
+}
+
+// live takes a store as far through the model as it will go, with a restart on the way.
+// It returns how much was reported durable.
+func (m *model) live(disk host.Disk, config Config) (synced epoch.Cursor, err error) {
+	for _, size := range []kt.Size{m.size() / 2, m.size()} {
+		s, err := Open(new(clock), disk, config)
+		if err != nil {
+			return synced, err
+		}
+		for err == nil && s.Cursor().Heads < size {
+			if err = m.next(s); err == nil {
+				err = s.Sync()
+			}
+			if err == nil {
+				synced = s.Cursor()
+			}
+			if err == nil && synced.Epochs == synced.Heads {
+				err = tend(s)
+			}
+		}
+		if s.Close(); err != nil {
+			return synced, err
+		}
+	}
+	return synced, nil
+}
+
+// recovers checks that a store opens with all that was durable, and can go on to the end.
+func (m *model) recovers(t *testing.T, disk *sim.Disk, config Config, synced epoch.Cursor) {
+	t.Helper()
+	disk.Mend()
+	s := open(t, disk, config)
+	if at := s.Cursor(); at.Epochs < synced.Epochs || at.Heads < synced.Heads {
+		t.Fatalf("opened at %+v after syncing %+v", at, synced)
+	}
+	// What Open shows is voted on, so it must outlast a power cut too.
+	shown := s.Cursor()
+	disk.PowerCut()
+	if s = open(t, disk, config); s.Cursor() != shown {
+		t.Fatalf("opened at %+v after showing %+v", s.Cursor(), shown)
+	}
+	must(t, m.feed(s, m.size()))
+	must(t, errors.Join(tend(s), m.compare(t, s, 0)))
+	if m.holdsErased(disk) {
+		t.Fatal("an erased value is still on disk")
+	}
+}
+
+func TestEachOperationFails(t *testing.T) {
+	for name, fault := range map[string]struct{ before, after func(d *sim.Disk, n int) }{
+		"once":                    {func(d *sim.Disk, n int) { d.FailOnce(sim.AnyOp, n) }, func(*sim.Disk, int) {}},
+		"with the process":        {func(d *sim.Disk, n int) { d.FailFrom(sim.AnyOp, n) }, func(*sim.Disk, int) {}},
+		"with the power":          {func(d *sim.Disk, n int) { d.FailFrom(sim.Write|sim.Sync, n) }, func(d *sim.Disk, _ int) { d.PowerCut() }},
+		"and later the power too": {func(d *sim.Disk, n int) { d.FailOnce(sim.Write|sim.Sync, n) }, func(d *sim.Disk, _ int) { d.PowerCut() }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m, config := shortLife()
+			for n := 0; ; n++ {
+				disk := sim.NewDisk(uint64(n))
+				fault.before(disk, n)
+				synced, err := m.live(disk, config)
+				if !disk.Struck() {
+					must(t, err)
+					t.Logf("%d operations", n)
+					return
+				}
+				want(t, err, syscall.EIO)
+				fault.after(disk, n)
+				m.recovers(t, disk, config, synced)
+			}
+		})
+	}
+}
+
+func TestPowerCutBeforeEachOperation(t *testing.T) {
+	m, config := shortLife()
+	for n, cut := 0, true; cut; n++ {
+		disk := sim.NewDisk(uint64(n))
+		cut = false
+		disk.Before(sim.Write|sim.Sync, n, func() {
+			cut = true
+			disk.PowerCut()
+			disk.FailFrom(sim.AnyOp, 0)
+		})
+		synced, _ := m.live(disk, config)
+		m.recovers(t, disk, config, synced)
+	}
+}
+
+func TestFullDisk(t *testing.T) {
+	m, config := shortLife()
+	for room, full := 0, true; full; room += 397 {
+		disk := sim.NewDisk(uint64(room))
+		disk.Fill(room)
+		synced, err := m.live(disk, config)
+		if full = err != nil; full {
+			want(t, err, syscall.ENOSPC)
+		}
+		m.recovers(t, disk, config, synced)
+	}
+}
+
+// mature returns the files of a store with every kind of piece, and more of the model to apply.
+func mature(t testing.TB) (*model, Config, sim.Snapshot, kt.Size) {
+	m, disk := newModel(21, 0).grow(18, 3), sim.NewDisk(1)
+	for range 4 { // so that no segment of the journal is spare
+		m.commit(m.write(m.labels[0], epoch.Value, 1), m.write(m.newLabel(), epoch.Value, 1))
+	}
+	config, size := m.config(12<<10), m.size()-2
+	s := open(t, disk, config)
+	must(t, m.feed(s, size-2))
+	must(t, errors.Join(s.relieve(context.Background(), 0), s.rotate(), tend(s), m.feed(s, size-1), s.rotate(), m.feed(s, size)))
+	return m, config, disk.Snapshot(), size
+}
+
+// eachBit calls flip with bits all over a store, but for the marks that end the journal's
+// segments: a mark says only that what came before is durable, so its loss harms nothing.
+func eachBit(files sim.Snapshot, stride int, flip func(name string, bit int)) {
+	const markSize = 24
+	for _, name := range slices.Sorted(maps.Keys(files)) {
+		size := len(files[name])
+		if journal.IsSegment(name) {
+			size -= markSize
+		}
+		for bit := 0; bit < 8*size; bit += min(stride, size/8+1) {
+			flip(name, bit)
+		}
+	}
+}
+
+func TestCheckAndScrubNoticeAnyFlippedBit(t *testing.T) {
+	_, config, files, _ := mature(t)
+	disk := sim.NewDisk(1)
+	disk.Restore(files)
+	s := open(t, disk, config)
+	eachBit(files, 61, func(name string, bit int) {
+		disk.FlipBit(name, bit)
+		defer disk.FlipBit(name, bit)
+		if err := s.scrub(checked.Unpaced); !errors.Is(err, ErrDamaged) {
+			t.Fatalf("bit %d of %s: the scrub gave %v", bit, name, err)
+		}
+		if _, err := Check(host.OS{}, disk, 1); !errors.Is(err, ErrDamaged) {
+			t.Fatalf("bit %d of %s: the check gave %v", bit, name, err)
+		}
+	})
+}
+
+func TestAFlippedBitIsNeverServedOrVoted(t *testing.T) {
+	m, config, files, size := mature(t)
+	disk := sim.NewDisk(1)
+	eachBit(files, 211, func(name string, bit int) {
+		disk.Restore(files)
+		whileOpen := bit%2 == 0
+		if !whileOpen {
+			disk.FlipBit(name, bit)
+		}
+		s, err := Open(new(clock), disk, config)
+		if err == nil {
+			defer s.Close()
+			if whileOpen {
+				disk.FlipBit(name, bit)
+			}
+			if s.Cursor().Heads != size {
+				t.Fatalf("bit %d of %s: opened at %+v", bit, name, s.Cursor())
+			}
+			// A wrong answer fails compare, and a wrong state makes Confirm say ErrDiverged.
+			err = cmp.Or(m.compare(t, s, 2), m.feed(s, m.size()), s.relieve(t.Context(), 0), m.compare(t, s, 0))
+		}
+		if err != nil && !errors.Is(err, ErrDamaged) {
+			t.Fatalf("bit %d of %s: %v", bit, name, err)
+		}
+	})
+}
+
+func TestAMissingOrShortFileIsDamage(t *testing.T) {
+	_, config, files, _ := mature(t)
+	names := slices.Sorted(maps.Keys(files))
+	for i, name := range names {
+		spoiled, disk := maps.Clone(files), sim.NewDisk(1)
+		// Without the end of its journal, a store is merely one from an earlier time.
+		if isLast := journal.IsSegment(name) && !journal.IsSegment(names[i+1]); isLast {
+			continue
+		}
+		for _, spoil := range []func(){
+			func() { spoiled[name] = files[name][:len(files[name])/2] },
+			func() { spoiled[name] = nil },
+			func() { delete(spoiled, name) },
+		} {
+			spoil()
+			disk.Restore(spoiled)
+			if _, err := Open(host.OS{}, disk, config); !errors.Is(err, ErrDamaged) {
+				t.Errorf("%s with %d bytes: %v", name, len(spoiled[name]), err)
+			}
+		}
+	}
+}
+
+func TestALaterFormatIsNotDamage(t *testing.T) {
+	_, config, files, _ := mature(t)
+	body := files[manifestFile][:len(files[manifestFile])-checked.Overhead]
+	body[len(manifestFormat)-1]++
+	files[manifestFile] = checked.Seal(body, 0, 0)
+	disk := sim.NewDisk(1)
+	disk.Restore(files)
+	if _, err := Open(host.OS{}, disk, config); errors.Is(err, ErrDamaged) || !strings.Contains(fmt.Sprint(err), "format version 2") {
+		t.Fatal(err)
+	}
+}
+
+func TestRunReportsDamageThatNobodyReads(t *testing.T) {
+	_, config, files, _ := mature(t)
+	w, disk := sim.New(t, 1), sim.NewDisk(1)
+	disk.Restore(files)
+	s, err := Open(w.Operator.Host, disk, config)
+	must(t, err)
+	w.After(time.Minute, func() { disk.FlipBit(LogFile, 200) })
+	want(t, s.Run(t.Context()), ErrDamaged)
+	want(t, s.Sync(), ErrDamaged)
+}
+
+func TestAPageThatCannotBeReadIsDamage(t *testing.T) {
+	m, dir := newModel(22, 0).grow(10, 10), t.TempDir()
+	s := open(t, host.Dir(dir), m.config(1))
+	must(t, m.feed(s, 10))
+	must(t, os.Truncate(filepath.Join(dir, PartitionFile(0)), 0))
+	want(t, m.compare(t, s, 1), ErrDamaged)
+}
