@@ -1,0 +1,115 @@
+package retire
+
+import (
+	"bytes"
+	"context"
+	"crypto/ed25519"
+	"encoding/binary"
+	"flag"
+	"math/rand/v2"
+	"runtime"
+	"testing"
+
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/protocol"
+	"keyferry.example/keyferry/kt"
+	"keyferry.example/keyferry/kt/receipt"
+)
+
+var benchDevices = flag.Int("devices", 1<<20, "the size of BenchmarkCohort's roster")
+
+// phonesAtOnce is how many statements are under way in a wave.
+const phonesAtOnce = 1024
+
+func check(b *testing.B, err error) {
+	if err != nil {
+		b.Fatal(err)
+	}
+}
+
+// BenchmarkCohort takes one cohort through its life on a real disk, with made-up keys and
+// signatures. BenchmarkStatement has the cost of checking a real one. Run it with -benchtime 1x.
+func BenchmarkCohort(b *testing.B) {
+	disk, devices := host.Dir(b.TempDir()), *benchDevices
+	var c *cohort
+	stage := func(name string, count int, run func() error) {
+		b.Run(name, func(b *testing.B) {
+			check(b, run())
+			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(count), "ns/device")
+			var memory runtime.MemStats
+			runtime.GC()
+			runtime.ReadMemStats(&memory)
+			b.ReportMetric(float64(memory.HeapAlloc)/1e6, "MB-kept")
+		})
+	}
+	stage("enrol", devices, func() (err error) {
+		c, err = enrolRandom(disk, devices)
+		return err
+	})
+	stage("count", devices, func() error {
+		return host.Each(host.OS{}, phonesAtOnce, phonesAtOnce, func(phone int) (err error) {
+			for i := phone; i < devices && err == nil; i += phonesAtOnce {
+				err = c.journal.add(context.Background(), newMark(scatter(i, devices), receipt.Signature{1}))
+			}
+			return err
+		})
+	})
+	stage("restart", devices, func() (err error) {
+		c.close()
+		c, err = openCohort(host.OS{}, disk, "cohort")
+		return err
+	})
+	stage("tally", devices, func() error { return c.makeTally(disk, "cohort") })
+	const asked = 10_000
+	stage("find", asked, func() (err error) {
+		for i := 0; i < asked && err == nil; i++ {
+			_, _, err = c.roster.find(receipt.DeviceKey(receipt.Leaf(binary.AppendUvarint(nil, uint64(i)))))
+		}
+		return err
+	})
+	stage("prove", asked, func() (err error) {
+		for i := 0; i < asked && err == nil; i++ {
+			_, err = c.membership("cohort", scatter(i, devices))
+		}
+		return err
+	})
+	c.close()
+}
+
+// scatter permutes the indexes below n by multiplying with a prime that is larger than any roster here.
+func scatter(i, n int) uint32 { return uint32(uint64(i) * 2654435761 % uint64(n)) }
+
+func enrolRandom(disk host.Disk, devices int) (*cohort, error) {
+	keys, err := newSorter(disk, receipt.KeyRow)
+	if err != nil {
+		return nil, err
+	}
+	defer keys.discard()
+	random := rand.NewChaCha8([32]byte{})
+	for left := devices; left > 0; left -= protocol.MaxPartKeys {
+		part := make([]byte, min(left, protocol.MaxPartKeys)*receipt.KeyRow)
+		random.Read(part)
+		if err := keys.add(part); err != nil {
+			return nil, err
+		}
+	}
+	return createCohort(host.OS{}, disk, "cohort", keys)
+}
+
+func BenchmarkStatement(b *testing.B) {
+	s := receipt.Sign(ed25519.NewKeyFromSeed(make([]byte, 32)), kt.Hash{}, kt.SignedRoot{})
+	for b.Loop() {
+		if !s.Genuine() {
+			b.Fatal("refused")
+		}
+	}
+}
+
+func BenchmarkRosterLine(b *testing.B) {
+	line := receipt.KeyOf(ed25519.NewKeyFromSeed(make([]byte, 32))).String() + "\n"
+	text := bytes.Repeat([]byte(line), b.N)
+	b.ResetTimer()
+	for _, err := range ReadRoster(bytes.NewReader(text)) {
+		check(b, err)
+	}
+}
