@@ -27,7 +27,8 @@ func (r *Replica) serveFrozen(ctx context.Context, scan *protocol.Scan) (*protoc
 	page, size := &protocol.Page{}, 0
 	for p := scan.Range.First; p < scan.Range.End && !page.More; p++ {
 		err := v.Store.ScanLive(p, scan.From, scan.To, v.Size(), func(label, value []byte) bool {
-			if page.More = size > pageBytes || len(page.Items) == protocol.MaxPuts; !page.More {
+			// A frozen value is erased only after its tombstone, so one that is gone needs no mover.
+			if page.More = size > pageBytes || len(page.Items) == protocol.MaxPuts; !page.More && value != nil {
 				page.Items = append(page.Items, protocol.Item{Label: bytes.Clone(label), Value: bytes.Clone(value)})
 				size += len(label) + len(value)
 			}

@@ -85,6 +85,7 @@ func (o *oracle) failed(err error) {
 
 // answered checks the answer to an update, or to a lookup of the greatest version.
 func (o *oracle) answered(a client.Answer) {
+	o.Logger("oracle").Debug("answer", "label", a.Label, "log", a.Log.Index, "size", a.Size, "value", a.Value)
 	s := o.story(string(a.Label))
 	if o.signed[headID{logNames[a.Log.Index], a.Size}] != a.Root {
 		o.fail("an answer's head of size %d was never signed", a.Size)
@@ -115,7 +116,7 @@ func (o *oracle) placed(s *labelStory, a client.Answer) {
 func (o *oracle) lookedUp(began time.Duration, a client.Answer) {
 	s := o.story(string(a.Label))
 	if moved, ok := s.movedAt[a.Log.Index]; ok && began > moved {
-		o.fail("P3: %s was answered from log %d, %v after a client saw it leave", a.Label, a.Log.Index, began-moved)
+		o.fail("P3: %s was answered from head %d of log %d, %v after a client saw it leave", a.Label, a.Size, a.Log.Index, began-moved)
 	}
 	for _, b := range s.seen {
 		if b.Log == a.Log && b.Found && b.Size <= a.Size && !a.Erased && (!a.Found || a.Version < b.Version) {

@@ -91,7 +91,7 @@ func (l *life) commit() error {
 }
 
 // rateMemory is roughly how many seconds the move's rate is averaged over.
-const rateMemory = 10.0
+const rateMemory = 3.0
 
 func describe(s *protocol.ReplicaState, head *epoch.Head) {
 	census := head.Census()
