@@ -1,14 +1,12 @@
 package sequencer
 
 import (
-	"context"
 	"slices"
 	"sync"
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/epoch"
 	"keyferry.example/keyferry/internal/host"
-	"keyferry.example/keyferry/internal/protocol"
 	"keyferry.example/keyferry/internal/sequencer/state"
 	"keyferry.example/keyferry/internal/sequencer/wal"
 	"keyferry.example/keyferry/kt"
@@ -95,41 +93,28 @@ func (f *feed) bytes() int {
 	return weigh(f.ended)
 }
 
-// read returns a page of what follows a cursor, for some of a log's partitions.
-func (f *feed) read(after epoch.Cursor, r epoch.Range) (*epoch.Feed, error) {
+// read returns a page of what follows a cursor, for some of a log's partitions, and about how
+// many bytes of writes are in it.
+func (f *feed) read(after epoch.Cursor, r epoch.Range) (page *epoch.Feed, bytes int, err error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if after.Epochs < f.start.Epochs || after.Heads < f.start.Heads {
-		return nil, api.Errorf(api.NotFound, "the sequencers have trimmed what precedes epoch %d", f.start.Epochs)
+		return nil, 0, api.Errorf(api.NotFound, "the sequencers have trimmed what precedes epoch %d", f.start.Epochs)
 	}
-	page, bytes := &epoch.Feed{}, 0
+	page = &epoch.Feed{}
 	for _, e := range from(f.ended, after.Epochs-f.start.Epochs) {
-		if bytes += e.bytes * r.Len() / e.Range.Len(); bytes > pageBytes && len(page.Epochs) > 0 {
+		share := e.bytes * r.Len() / e.Range.Len()
+		if bytes > 0 && bytes+share > pageBytes {
 			break
 		}
-		page.Epochs = append(page.Epochs, e.Within(r))
+		page.Epochs, bytes = append(page.Epochs, e.Within(r)), bytes+share
 	}
 	for _, head := range from(f.heads, after.Heads-f.start.Heads) {
 		if head.Size() <= after.Epochs+kt.Size(len(page.Epochs)) {
 			page.Heads = append(page.Heads, *head)
 		}
 	}
-	return page, nil
+	return page, bytes, nil
 }
 
 func from[T any](list []T, skip kt.Size) []T { return list[min(skip, kt.Size(len(list))):] }
-
-func (s *sequencer) pull(ctx context.Context, q *protocol.PullRequest) (page *epoch.Feed, err error) {
-	if q.After.Epochs-q.After.Heads > 1 || !s.env.Log().PartitionBits.All().Covers(q.Range) {
-		return nil, api.Errorf(api.Invalid, "the log has no such cursor or partitions")
-	}
-	if s.node.Status().Recovering {
-		return nil, api.Errorf(api.Unavailable, "%s is recovering", s.env.Self.Name)
-	}
-	feed := &s.machine.feed
-	_ = feed.grown.Until(ctx, s.env.Host, protocol.PullWait, func() bool { // if nothing comes, the page is empty
-		page, err = feed.read(q.After, q.Range)
-		return err != nil || len(page.Epochs)+len(page.Heads) > 0
-	})
-	return page, err
-}

@@ -1,6 +1,7 @@
 package sequencer_test
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -123,4 +124,34 @@ func TestOnlyAHeadThatTheLogLacksHaltsIt(t *testing.T) {
 	}
 	c.awaitHalt()
 	c.expectSilence()
+}
+
+// forkReplicas makes the replicas prove consistency from a history that the sequencers never had.
+func (c *cluster) forkReplicas() {
+	impostor := newImpostor()
+	impostor.Advance(200, time.Second)
+	for _, v := range c.voters {
+		protocol.Ask.Handle(v.Env().Mux, func(_ context.Context, q *protocol.Question) (*protocol.Answer, error) {
+			body, _, err := impostor.Answer(string(q.Request.Op), q.Request.Body, false)
+			return &protocol.Answer{Body: body}, err
+		})
+	}
+}
+
+func TestAnOldHeadIsJudgedByAReplicasProof(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	c.Sleep(70 * time.Second)
+	c.forkReplicas()
+	if _, err := call(c, protocol.Report, new(c.signed[1])); !api.Is(err, api.Halted) {
+		t.Errorf("a head that the replicas' log does not extend: %v", err)
+	}
+}
+
+func TestAWitnessesEvidenceStopsTheNextLeader(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	c.addWitness()
+	c.forkReplicas()
+	c.awaitHeads(3) // the head that the witness holds is a true one, so reporting it halts nothing
+	restart(c.leader())
+	c.awaitHalt()
 }

@@ -20,14 +20,18 @@ import (
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/witness"
 	"keyferry.example/keyferry/kt"
+	"keyferry.example/keyferry/kt/kttest"
 )
 
 const bits epoch.Bits = 2
 
 var (
 	key    = kt.NewSigningKey(kt.Ed25519, [32]byte{1})
-	config = &kt.Configuration{Suite: kt.Ed25519, SignatureKey: key.Public(), VRFKey: key.Public(), Window: time.Hour}
+	config = newImpostor().Config
 )
+
+// newImpostor returns another log that signs with the same key.
+func newImpostor() *kttest.Log { return kttest.New(kt.Ed25519, 0, time.Hour) }
 
 // cluster is real sequencers and witnesses, and three voting cells of one fake replica each.
 // It fails its test if any two signatures disagree, whether or not they were released.
@@ -83,7 +87,7 @@ func prepareCluster(t *testing.T, seed uint64, sequencers int, genesis sequencer
 		c.sequencers = append(c.sequencers, m)
 	}
 	for _, n := range c.log.Replicas() {
-		v := &voter{t: t, Machine: c.Add(n.Identity), store: newStore(genesis), all: &c.voters}
+		v := &voter{t: t, Machine: c.Add(n.Identity), store: newStore(genesis), all: &c.voters, patience: 600 * time.Millisecond}
 		v.Start(v.run)
 		c.voters = append(c.voters, v)
 	}

@@ -72,7 +72,7 @@ func open(env *role.Env, signer Signer) (*sequencer, error) {
 }
 
 func (s *sequencer) handle() {
-	protocol.Pull.Handle(s.env.Mux, s.pull)
+	pullEncoded.Handle(s.env.Mux, s.pull)
 	protocol.SequencerStatus.Handle(s.env.Mux, func(context.Context, *rpc.None) (*protocol.SequencerState, error) {
 		return s.status(), nil
 	})

@@ -77,10 +77,11 @@ func (s *store) record(census *epoch.Census, w *epoch.Write) {
 type voter struct {
 	*sim.Machine
 	store
-	t     *testing.T
-	all   *[]*voter
-	mute  bool // it does not vote
-	wrong bool // it votes for roots that it did not compute
+	t        testing.TB
+	all      *[]*voter
+	patience time.Duration // with a pull
+	mute     bool          // it does not vote
+	wrong    bool          // it votes for roots that it did not compute
 }
 
 func (v *voter) run(ctx context.Context, env *role.Env) error {
@@ -95,7 +96,7 @@ func (v *voter) run(ctx context.Context, env *role.Env) error {
 	for source, fruitless := int(v.Name[0]), 0; ctx.Err() == nil; {
 		before := v.cursor
 		request := &protocol.PullRequest{After: before, Range: bits.All()}
-		feed, err := protocol.Pull.Call(ctx, env.Net, sequencers[source%len(sequencers)], request, 600*time.Millisecond)
+		feed, err := protocol.Pull.Call(ctx, env.Net, sequencers[source%len(sequencers)], request, v.patience)
 		if err == nil {
 			v.absorb(feed)
 		} else if api.Is(err, api.NotFound) {

@@ -23,7 +23,7 @@ type echo struct{}
 func (echo) Restore([]byte) error                          { return nil }
 func (echo) Apply(_ Entry, command []byte) ([]byte, error) { return command, nil }
 
-// hangingDisk is a disk whose syncs never return once hung is set.
+// hangingDisk is a disk whose syncs do not return while hung is set.
 type hangingDisk struct {
 	host.Disk
 	host host.Host
@@ -41,8 +41,8 @@ func (d hangingDisk) Create(name string) (host.File, error) {
 }
 
 func (f hangingFile) Sync() error {
-	if *f.disk.hung {
-		f.disk.host.Wait(context.Background(), nil, host.Forever)
+	for *f.disk.hung {
+		host.Sleep(context.Background(), f.disk.host, tick)
 	}
 	return f.File.Sync()
 }
@@ -78,15 +78,16 @@ func TestALeaderWhoseDiskHangsHandsOver(t *testing.T) {
 	}
 	*hung[committed[0]] = true
 	if !w.Until(3*time.Second, func() bool { return committed[len(committed)-1] != committed[0] }) {
-		t.Fatal("no other node took over")
+		t.Error("no other node took over")
 	}
-	w.Machine(committed[0]).Kill()
+	*hung[committed[0]] = false
+	w.Sleep(time.Second)
 }
 
 // FuzzCalls decodes any bytes as each message between sequencers.
 func FuzzCalls(f *testing.F) {
-	heartbeat, _ := proto.Marshal(&pb.Message{Type: pb.MsgHeartbeat.Enum()})
-	f.Add(wire.Append(nil, &envelope{1, [][]byte{heartbeat}}))
+	heartbeat, _ := proto.Marshal(&pb.Message{Responses: []*pb.Message{{Type: pb.MsgHeartbeat.Enum()}}})
+	f.Add(wire.Append(nil, &envelope{1, heartbeat}))
 	f.Add(wire.Append(nil, &position{2, wal.ID{Term: 2, Index: 9}}))
 	f.Add(wire.Append(nil, &wal.Log{Entries: []wal.Entry{{ID: wal.ID{Index: 1}, Data: []byte{1, 2}}}}))
 	f.Fuzz(func(t *testing.T, in []byte) {

@@ -44,12 +44,12 @@ type peer struct {
 // envelope is Raft's messages from one node to another, and the time by the sender's wall clock.
 type envelope struct {
 	unixMilli int64
-	messages  [][]byte
+	messages  []byte // a Raft message that has them as its Responses
 }
 
 func (e *envelope) Code(c *wire.Codec) {
 	wire.Uint(c, &e.unixMilli)
-	wire.Slice(c, &e.messages, func(m *[]byte, c *wire.Codec) { c.Bytes(m) })
+	c.Bytes(&e.messages)
 }
 
 func carriesEntries(m *pb.Message) bool { return m.GetType() == pb.MsgApp || m.GetType() == pb.MsgSnap }
@@ -91,33 +91,27 @@ func (n *Node[Result]) keepReplicating(ctx context.Context, p *peer) error {
 }
 
 func (n *Node[Result]) deliver(ctx context.Context, method rpc.Method[envelope, rpc.None], p *peer, messages []*pb.Message) error {
-	e, limit := envelope{unixMilli: max(n.env.Host.Now().UnixMilli(), 0)}, callLimit
-	for _, m := range messages {
-		encoded, err := proto.Marshal(m)
-		if err != nil {
-			return err
-		}
-		e.messages, limit = append(e.messages, encoded), limit+time.Duration(len(encoded))*timePerByte
+	encoded, err := proto.Marshal(&pb.Message{Responses: messages})
+	if err != nil {
+		return err
 	}
-	_, err := method.Call(ctx, n.env.Net, p.name, &e, limit)
+	e := &envelope{max(n.env.Host.Now().UnixMilli(), 0), encoded}
+	_, err = method.Call(ctx, n.env.Net, p.name, e, callLimit+time.Duration(len(encoded))*timePerByte)
 	return err
 }
 
 func (n *Node[Result]) receive(_ context.Context, e *envelope) (_ *rpc.None, err error) {
-	messages := make([]*pb.Message, len(e.messages))
-	for i, encoded := range e.messages {
-		m := &pb.Message{}
-		if proto.Unmarshal(encoded, m) != nil || m.GetTo() != n.id || n.peer(m.GetFrom()) == nil {
-			return nil, api.Errorf(api.Invalid, "not a Raft message for %s: do the sequencers' layouts agree?", n.env.Self.Name)
-		}
-		messages[i] = m
+	var all pb.Message
+	stray := func(m *pb.Message) bool { return m.GetTo() != n.id || n.peer(m.GetFrom()) == nil }
+	if proto.Unmarshal(e.messages, &all) != nil || slices.ContainsFunc(all.GetResponses(), stray) {
+		return nil, api.Errorf(api.Invalid, "not a Raft message for %s: do the sequencers' layouts agree?", n.env.Self.Name)
 	}
 	n.drive(func() {
 		if n.raft == nil || n.stopped {
 			err = api.Errorf(api.Unavailable, "%s is recovering or stopping", n.env.Self.Name)
 			return
 		}
-		for _, m := range messages {
+		for _, m := range all.GetResponses() {
 			from := n.peer(m.GetFrom())
 			from.clock, from.heard = time.UnixMilli(e.unixMilli), n.env.Host.Uptime()
 			n.step(m)

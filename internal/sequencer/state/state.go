@@ -81,8 +81,14 @@ func Restore(snapshot *Snapshot) *State {
 	return s
 }
 
+// openNext starts an epoch with room for a little more than the last one held.
 func (s *State) openNext() {
+	last := s.open.slices
 	s.open = openEpoch{slices: make([]epoch.Slice, s.Bits.All().Len()), digest: sha256.New()}
+	for p := range last {
+		room := len(last[p].Writes) * 9 / 8
+		s.open.slices[p] = epoch.Slice{Writes: make([]epoch.Write, 0, room), Leaves: make([]kt.Leaf, 0, room)}
+	}
 }
 
 // Last returns the header of the last epoch that ended, which is all zero if none has.
