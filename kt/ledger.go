@@ -5,12 +5,6 @@ import "slices"
 // maxVector is the most timestamps, prefix proofs, ladder steps or values that a response holds.
 const maxVector = 255
 
-// The types of FullTreeHead (section 11.4).
-const (
-	headSame    = 1
-	headUpdated = 2
-)
-
 // ledger holds the log entries that one response has touched, in ascending order of position.
 type ledger []ledgerEntry
 

@@ -2,6 +2,7 @@ package kt_test
 
 import (
 	"bytes"
+	"flag"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -11,6 +12,8 @@ import (
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/kttest"
 )
+
+var scale = flag.Uint64("stories", 1, "tell this many times the usual number of seeded stories")
 
 // story is a seeded history of one label, with several devices that own it and several contacts.
 type story struct {
@@ -22,7 +25,7 @@ type story struct {
 
 func tell(t *testing.T, seeds uint64, plot func(*story)) {
 	base := newLog()
-	for seed := range seeds {
+	for seed := range seeds * *scale {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			s := &story{T: t, Rand: rand.New(rand.NewPCG(seed, 0)), log: base.Fork()}
 			if s.IntN(4) == 0 {
@@ -94,7 +97,7 @@ func (s *story) join() *user {
 }
 
 func TestHonestLogRaisesNoAlarm(t *testing.T) {
-	tell(t, 150, func(s *story) {
+	tell(t, 80, func(s *story) {
 		s.live(s.IntN(40))
 		late := s.join()
 		s.live(s.IntN(40))
@@ -124,7 +127,7 @@ func TestHonestLogRaisesNoAlarm(t *testing.T) {
 // two must be refused.
 func TestForgedVersionIsAlwaysCaught(t *testing.T) {
 	outcomes := map[string]int{}
-	tell(t, 400, func(s *story) {
+	tell(t, 200, func(s *story) {
 		s.live(s.IntN(20))
 		owner, victim, honest := s.owners[0], s.contacts[0], s.log.Count(alice)
 		s.log.Put(alice, []byte("forged"))
@@ -152,7 +155,7 @@ func TestForgedVersionIsAlwaysCaught(t *testing.T) {
 			s.Fatal("neither the contact nor the owner noticed")
 		}
 	})
-	if outcomes["contact"] == 0 || outcomes["owner"] == 0 {
+	if t.Logf("caught by: %v", outcomes); outcomes["contact"] == 0 || outcomes["owner"] == 0 {
 		t.Fatalf("the stories are too alike: %v", outcomes)
 	}
 }

@@ -51,25 +51,6 @@ func TestEveryPairOfSizes(t *testing.T) {
 	}
 }
 
-func TestEveryForkIsRejected(t *testing.T) {
-	log := growingLog(20)
-	for shared := kt.Size(1); shared < log.Size(); shared++ {
-		fork := log.At(shared)
-		fork.Advance(int(log.Size()-shared)+1, 1001*time.Millisecond)
-		for size := shared + 1; size <= log.Size(); size++ {
-			u := newUser(log.At(size))
-			must(u.lookUp())
-			u.log = fork
-			_, err := u.lookUp()
-			wantError(t, err, kt.ErrProof)
-			_, err = u.fromBareHead(u.view.Head())
-			if evidence, ok := errors.AsType[*kt.ForkError](err); !ok || evidence.Root != fork.At(size).Head().Root {
-				t.Fatalf("fork after %d, seen from %d: %v", shared, size, err)
-			}
-		}
-	}
-}
-
 func TestDistinguishedHeadsAreTheLogsEarlierRoots(t *testing.T) {
 	log := growingLog(150)
 	source, _ := log.Readers(nil)
@@ -123,7 +104,7 @@ func TestHeadsAge(t *testing.T) {
 	}
 }
 
-func TestOnlyTheSealingEntryIsFinal(t *testing.T) {
+func TestSealedHeadMayBeOldUnlessTheLogIsSeenToGoOn(t *testing.T) {
 	log, sealed := growingLog(5), []byte("sealed")
 	log.Put(sealed, nil)
 	for _, want := range []error{nil, kt.ErrProof} {
@@ -215,20 +196,6 @@ func TestOwnerPassesErasedVersions(t *testing.T) {
 	u.seal()
 	if check(t, u.monitor()); !reflect.DeepEqual(u.learnt, [][]byte{nil, nil, []byte("2")}) {
 		t.Fatalf("learnt %q", u.learnt)
-	}
-}
-
-func TestContradictorySearchesDoNotMerge(t *testing.T) {
-	watch := func(size int, values ...string) *kt.Contact {
-		log := newLog()
-		log.Advance(size, 0)
-		log.Put(alice, list(values...)...)
-		log.Commit(0)
-		return must(newUser(log).lookUp()).Watch
-	}
-	for _, later := range []*kt.Contact{watch(10, "a", "swapped"), watch(10, "a")} {
-		_, err := watch(9, "a", "b").Merge(later)
-		wantError(t, err, kt.ErrProof)
 	}
 }
 

@@ -1,9 +1,6 @@
 package kt
 
-import (
-	"slices"
-	"time"
-)
+import "time"
 
 // Source is a log at the head that a response is to be proved against.
 type Source struct {
@@ -61,128 +58,6 @@ func (p *Prover) appendFound(out []byte, fixed Optional[Version]) ([]byte, error
 	p.steps = AppendLadder(p.steps[:0], target)
 	out = append(appendOpaque[uint32](append(out, opening[:]...), value), byte(len(p.steps)))
 	return p.appendSteps(out, func(v Version) bool { return v != target && p.recorder.exists(v) }), nil
-}
-
-// ContactMonitor answers with a ContactMonitorResponse.
-func (p *Prover) ContactMonitor(out []byte, source *Source, q ContactMonitorRequest, label LabelReader) ([]byte, error) {
-	response, err := p.start(out, source, q.Last, label, source.Closing)
-	if err != nil {
-		return out, err
-	}
-	if p.checkMap(q.Entries) {
-		p.monitorContact(q.Entries, Optional[Position]{})
-	}
-	return p.finish(out, response)
-}
-
-// checkMap reports whether a monitoring map is one that searches could have left (section 13.2).
-func (p *Prover) checkMap(entries []MapEntry) bool {
-	r := &p.recorder
-	if !rises(entries) {
-		r.fail("the monitoring map must rise in both position and version")
-	}
-	for _, e := range entries {
-		if e.Position > p.size.Last() || !r.exists(e.Version) || !e.Position.covers(r.label.Position(e.Version)) {
-			r.fail("the monitoring map has a version at an entry where no search would find it")
-		}
-	}
-	return r.err == nil
-}
-
-// OwnerInit answers with an OwnerInitResponse.
-func (p *Prover) OwnerInit(out []byte, source *Source, q OwnerInitRequest, label LabelReader) ([]byte, error) {
-	response, err := p.start(out, source, q.Last, label, false)
-	if err != nil {
-		return out, err
-	}
-	p.greatest = p.greatest[:0]
-	for at, ok := q.Start.Value, q.Start.Set && q.Start.Value <= p.size.Last(); ok; at, ok = at.leftAncestor() {
-		if v := p.recorder.greatestAt(at); v.Set {
-			p.greatest = append(p.greatest, v.Value)
-		}
-	}
-	p.initOwner(q.Start, p.greatest)
-	p.steps = appendInitVersions(p.steps[:0], p.greatest)
-	response = appendCount[uint16](appendVector[uint8](response, p.greatest, appendNumber), len(p.steps))
-	return p.finish(out, p.appendSteps(response, func(v Version) bool { return len(p.greatest) > 0 && v <= p.greatest[0] }))
-}
-
-// OwnerMonitor answers with an OwnerMonitorResponse. It stops at a full page, or short of the first
-// distinguished entry that holds a version which the owner does not know.
-func (p *Prover) OwnerMonitor(out []byte, source *Source, q OwnerMonitorRequest, label LabelReader) ([]byte, error) {
-	response, err := p.start(out, source, q.Last, label, source.Closing)
-	if err != nil {
-		return out, err
-	}
-	r, known := &p.recorder, countThrough(q.Greatest)
-	switch r.known = q.Greatest; {
-	case known > uint64(r.count):
-		r.fail("the owner knows a version that does not exist")
-	case q.Start.Set && (q.Start.Value > p.size.Last() || known < countThrough(r.greatestAt(q.Start.Value))):
-		r.fail("the owner cannot have verified its starting entry")
-	case p.checkMap(q.Entries):
-		p.monitorOwner(q.Entries, q.Start, r)
-	}
-	return p.finish(out, response)
-}
-
-// Update answers with the UpdateResponse for the entry that added version q.Next(), which the caller
-// has written first if it was to be written. own says that the versions there are q.Values.
-func (p *Prover) Update(out []byte, source *Source, q UpdateRequest, label LabelReader, own bool) ([]byte, error) {
-	response, err := p.start(out, source, q.Last, label, false)
-	if err != nil {
-		return out, err
-	}
-	in, err := p.nextInsertion(q.Greatest)
-	if err != nil {
-		return out, err
-	}
-	p.steps = appendUpdateVersions(p.steps[:0], in.previous, in.Version)
-	if max(in.count(), len(p.steps)) > maxVector {
-		return out, ErrTooLarge
-	}
-	p.update(in, &p.recorder)
-	response = p.appendValues(appendNumber(response, in.Position), in, own && len(q.Values) == in.count())
-	return p.finish(out, p.appendSteps(append(response, byte(len(p.steps))), func(Version) bool { return false }))
-}
-
-func (p *Prover) nextInsertion(previous Optional[Version]) (in insertion, err error) {
-	r := &p.recorder
-	switch next := countThrough(previous); {
-	case next > uint64(r.count):
-		return in, badRequest("the owner knows a version that does not exist")
-	case next == uint64(r.count):
-		return in, ErrNotFound
-	}
-	in.previous, in.Position = previous, r.label.Position(successor(previous))
-	in.Version = r.greatestAt(in.Position).Value
-	if previous.Set {
-		if in.previousAt = Some(r.label.Position(previous.Value)); in.previousAt.Value == in.Position {
-			return in, badRequest("the owner knows only some of the versions that one entry added")
-		}
-	}
-	return in, nil
-}
-
-// appendValues appends the values, unless they are the request's own, and then their openings.
-// An erased version is shown as its commitment with an opening of zeros. That is an extension.
-func (p *Prover) appendValues(out []byte, in insertion, own bool) []byte {
-	label, start := p.recorder.label, len(out)
-	out, p.openings = append(out, byte(in.count())), p.openings[:0]
-	for i := range Version(in.count()) {
-		opening, value, ok := label.Value(successor(in.previous) + i)
-		if ok {
-			out = appendOpaque[uint32](out, value)
-		} else {
-			out = appendHash(appendCount[uint32](out, hashSize), label.Commitment(successor(in.previous)+i))
-			opening, own = Opening{}, false
-		}
-		p.openings = append(p.openings, opening[:]...)
-	}
-	if own {
-		out = append(out[:start], 0)
-	}
-	return append(append(out, byte(in.count())), p.openings...)
 }
 
 // Distinguished answers with a DistinguishedResponse.
@@ -260,14 +135,4 @@ func (p *Prover) appendSteps(out []byte, withCommitment func(Version) bool) []by
 func (p *Prover) vrfProof(v Version) []byte {
 	i := p.recorder.version(v)
 	return p.recorder.versions[i].Proof
-}
-
-func appendTreeHead(out []byte, head TreeHead) []byte {
-	return appendOpaque[uint16](appendNumber(out, head.Size), head.Signature)
-}
-
-func readTreeHead(r *reader) TreeHead {
-	head := TreeHead{readNumber[Size](r), slices.Clone(readOpaque[uint16](r))}
-	r.require(head.Size > 0)
-	return head
 }

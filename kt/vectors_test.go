@@ -39,6 +39,8 @@ func each[A, B any](in []A, f func(A) B) (out []B) {
 	return out
 }
 
+func milliseconds(n int64) time.Duration { return time.Duration(n) * time.Millisecond }
+
 func hashes(in []hex) []Hash { return each(in, func(h hex) Hash { return Hash(h) }) }
 
 func optional[T any](p *T) Optional[T] {
@@ -149,7 +151,7 @@ func timedLog(timestamps []Timestamp) sliceLog {
 func TestVectorsDistinguished(t *testing.T) {
 	type input struct {
 		Size       Size
-		Window     time.Duration
+		Window     int64
 		Timestamps []Timestamp
 	}
 	type expect struct {
@@ -157,7 +159,7 @@ func TestVectorsDistinguished(t *testing.T) {
 		Previous  *Position `json:"previous_rightmost"`
 	}
 	vectors.Run(t, "distinguished", func(t *testing.T, in input, want expect) {
-		log, window := timedLog(in.Timestamps), in.Window*time.Millisecond
+		log, window := timedLog(in.Timestamps), milliseconds(in.Window)
 		var rightmost, previous Optional[Position]
 		for p := range Position(in.Size) {
 			if previous = rightmost; Distinguished(log, in.Size, window, p) {
@@ -348,13 +350,13 @@ func TestVectorsPrefixTree(t *testing.T) {
 // vectorConfig is a Configuration as the vectors give it.
 type vectorConfig struct {
 	Mode         int
-	SignatureKey hex           `json:"signature_public_key"`
-	VRFKey       hex           `json:"vrf_public_key"`
-	MaxAhead     time.Duration `json:"max_ahead"`
-	MaxBehind    time.Duration `json:"max_behind"`
-	Window       time.Duration `json:"reasonable_monitoring_window"`
-	ShortWindow  time.Duration `json:"monitoring_window"`
-	Lifetime     uint64        `json:"maximum_lifetime"`
+	SignatureKey hex    `json:"signature_public_key"`
+	VRFKey       hex    `json:"vrf_public_key"`
+	MaxAhead     int64  `json:"max_ahead"`
+	MaxBehind    int64  `json:"max_behind"`
+	Window       int64  `json:"reasonable_monitoring_window"`
+	ShortWindow  int64  `json:"monitoring_window"`
+	Lifetime     uint64 `json:"maximum_lifetime"`
 }
 
 func (c vectorConfig) config(t *testing.T) *Configuration {
@@ -363,8 +365,8 @@ func (c vectorConfig) config(t *testing.T) *Configuration {
 	}
 	const bound = 10_000 // what the files that give no bounds were signed with
 	return &Configuration{
-		Ed25519, c.SignatureKey, c.VRFKey, cmp.Or(c.MaxAhead, bound) * time.Millisecond,
-		cmp.Or(c.MaxBehind, bound) * time.Millisecond, (c.Window + c.ShortWindow) * time.Millisecond,
+		Ed25519, c.SignatureKey, c.VRFKey, milliseconds(cmp.Or(c.MaxAhead, bound)),
+		milliseconds(cmp.Or(c.MaxBehind, bound)), milliseconds(c.Window + c.ShortWindow),
 	}
 }
 

@@ -91,6 +91,9 @@ func (x *exchange) checkFound(found *Found, fixed Optional[Version]) error {
 
 // Final checks the answer to a greatest-version search for the label by which a log declares itself
 // sealed. The head is then the log's final one, and may be older than MaxBehind. It is an extension.
+//
+// A search cannot show that no entry came after the sealing one, so the caller must also compare
+// the head with the one that the next log records.
 func (v *Verifier) Final(b Basis, label, response []byte) (*Found, error) {
 	anyAge := b
 	anyAge.AnyAge = true
