@@ -54,9 +54,8 @@ func (a *app) importFile(ctx context.Context, f *deploy.Folder, in io.ReadSeeker
 }
 
 // openTwice opens a file that can be read again. What comes from a pipe is copied to a nameless file in spool.
-func openTwice(path, spool string) (*os.File, error) {
-	in, err := os.Stdin, error(nil)
-	if path != "-" {
+func openTwice(path, spool string) (in *os.File, err error) {
+	if in = os.Stdin; path != "-" {
 		if in, err = os.Open(path); err != nil {
 			return nil, err
 		}

@@ -34,15 +34,21 @@ Later runs start whichever nodes are not running, and take up any change to that
 	flags.IntVar(&shape.Replicas, "replicas", 1, "in each cell")
 	flags.IntVar(&shape.Witnesses, "witnesses", 0, "of each log")
 	flags.DurationVar(&shape.Period, "period", 0, "between heads (default 1s)")
+	flags.DurationVar(&shape.IdleLease, "lease", 0, "of a replica, which a move waits out before it starts (default 3s)")
 	flags.DurationVar(&shape.Window, "window", 0, "the monitoring window (default 168h)")
 	return a.describedDirFlag(cmd, "the `folder` for keys and data")
 }
 
 func (a *app) checkShape(cmd *cobra.Command, s local.Shape) error {
 	const most = 1000
-	counts := []int{s.Sequencers - 1, s.Cells - 1, s.Replicas - 1, s.Followers, s.Witnesses}
-	if slices.Min(counts) < 0 || slices.Max(counts) > most || (s.Cells+s.Followers)*s.Replicas > most || s.Period < 0 || s.Window < 0 {
-		return usagef("a log needs a sequencer and from 1 to %d replicas in all, and no number may be negative", most)
+	counts := []int{s.Cells - 1, s.Replicas - 1, s.Followers, s.Witnesses}
+	switch {
+	case !slices.Contains([]int{1, 3, 5}, s.Sequencers):
+		return usagef("--sequencers must be 1, 3 or 5")
+	case slices.Min(counts) < 0 || min(s.Period, s.IdleLease, s.Window) < 0:
+		return usagef("--cells and --replicas must be at least 1, and nothing may be negative")
+	case slices.Max(counts) > most || (s.Cells+s.Followers)*s.Replicas > most:
+		return usagef("one machine runs at most %d replicas of a log", most)
 	}
 	if deploy.Exists(a.dir) {
 		cmd.LocalNonPersistentFlags().VisitAll(func(f *pflag.Flag) {

@@ -120,7 +120,7 @@ func (s *stage) path(name string) string { return filepath.Join(s.dir, name) }
 
 // say writes one paragraph, indented and wrapped.
 func (s *stage) say(format string, args ...any) {
-	const indent, width = "  ", 96
+	const indent, width = "  ", 100
 	line := indent
 	for word := range strings.FieldsSeq(fmt.Sprintf(format, args...)) {
 		if len(line)+len(word) >= width {

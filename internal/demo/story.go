@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strings"
 	"time"
 
 	"keyferry.example/keyferry/api"
@@ -184,7 +185,9 @@ func (s *stage) refuse(ctx context.Context) error {
 		return errors.Join(err, errors.New("retiring was not refused for the tablet's sake"))
 	}
 	s.say("The operator would like to switch the old log off. Keyferry answers:")
-	s.say("> %s", api.AsError(err).Message)
+	for line := range strings.Lines(api.AsError(err).Message) {
+		s.say("> %s", line)
+	}
 	return nil
 }
 

@@ -2,6 +2,7 @@ package deploy
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -57,6 +58,9 @@ func parseSpec(path string, text []byte) (*Spec, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
+	if line := indexLines(text).bareNumber; line > 0 {
+		return nil, fmt.Errorf(`%s:%d: a number alone is ambiguous here: write it in quotes with its unit, as in "2m" or "4GiB"`, path, line)
+	}
 	if keys := &spec.Tokens.Keys; *keys != "" && !filepath.IsAbs(*keys) {
 		*keys = filepath.Join(filepath.Dir(path), *keys)
 	}
@@ -75,7 +79,7 @@ func (s *source) locator() func(place) string {
 	if s == nil {
 		return func(at place) string { return string(at) }
 	}
-	lines := indexLines(s.text)
+	lines := indexLines(s.text).lines
 	return func(at place) string {
 		for ; at != ""; at = at[:max(strings.LastIndex(string(at), "."), 0)] {
 			if line, ok := lines[at]; ok {
@@ -91,10 +95,14 @@ type lineIndex struct {
 	parser unstable.Parser
 	lines  map[place]int
 	tables map[place]int // the length so far of each array of tables
+	// bareNumber is the line of an integer that the decoder would take for nanoseconds or bytes.
+	bareNumber int
+
+	offset, breaks int // see lineOf
 }
 
-func indexLines(text []byte) map[place]int {
-	x := lineIndex{lines: map[place]int{}, tables: map[place]int{}}
+func indexLines(text []byte) *lineIndex {
+	x := &lineIndex{lines: map[place]int{}, tables: map[place]int{}}
 	var table place
 	for x.parser.Reset(text); x.parser.NextExpression(); {
 		if n := x.parser.Expression(); n.Kind == unstable.KeyValue {
@@ -103,7 +111,7 @@ func indexLines(text []byte) map[place]int {
 			table = x.key("", n)
 		}
 	}
-	return x.lines
+	return x
 }
 
 // key follows the key of a setting or a table's header, and returns where it leads.
@@ -127,6 +135,10 @@ func (x *lineIndex) value(at place, n *unstable.Node) {
 	switch n.Kind {
 	case unstable.KeyValue:
 		x.value(x.key(at, n), n.Value())
+	case unstable.Integer:
+		if key := at[strings.LastIndex(string(at), ".")+1:]; key != "partition_bits" && key != "cores" && key != "rate" {
+			x.bareNumber = cmp.Or(x.bareNumber, x.lines[at])
+		}
 	case unstable.InlineTable:
 		x.note(at, n)
 		for fields := n.Children(); fields.Next(); {
@@ -141,6 +153,14 @@ func (x *lineIndex) value(at place, n *unstable.Node) {
 
 func (x *lineIndex) note(at place, n *unstable.Node) {
 	if _, seen := x.lines[at]; !seen {
-		x.lines[at] = x.parser.Shape(n.Raw).Start.Line
+		x.lines[at] = x.lineOf(int(n.Raw.Offset))
 	}
+}
+
+// lineOf counts on from the last offset that it was given, since places are met in order.
+func (x *lineIndex) lineOf(offset int) int {
+	if offset > x.offset {
+		x.breaks, x.offset = x.breaks+bytes.Count(x.parser.Data()[x.offset:offset], []byte("\n")), offset
+	}
+	return x.breaks + 1
 }

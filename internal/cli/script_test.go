@@ -1,0 +1,74 @@
+package cli_test
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/rogpeppe/go-internal/testscript"
+
+	"keyferry.example/keyferry/internal/cli"
+	"keyferry.example/keyferry/internal/local"
+)
+
+func TestMain(m *testing.M) {
+	testscript.Main(m, map[string]func(){"keyferry": func() { os.Exit(cli.Main(os.Args[1:])) }})
+}
+
+// TestScripts runs the stories in testdata. A script's cluster goes in a folder whose name starts
+// with "cluster", and is stopped when the script ends.
+func TestScripts(t *testing.T) {
+	testscript.Run(t, testscript.Params{
+		Dir: "testdata", RequireExplicitExec: true,
+		Cmds: map[string]func(*testscript.TestScript, bool, []string){"exits": exits, "repeat": repeat},
+		Setup: func(env *testscript.Env) error {
+			env.Setenv("GORACE", "atexit_sleep_ms=0")
+			env.Defer(func() { stopClusters(t, env.WorkDir) })
+			return nil
+		},
+	})
+}
+
+func stopClusters(t *testing.T, work string) {
+	dirs, _ := filepath.Glob(filepath.Join(work, "cluster*"))
+	for _, dir := range dirs {
+		if c, err := local.Open(dir); err == nil {
+			c.Down(context.Background())
+			for _, n := range c.Layout().Nodes() {
+				if log, _ := os.ReadFile(c.LogFile(n.Name)); bytes.Contains(log, []byte("DATA RACE")) {
+					t.Errorf("%s: %s", n.Name, log)
+				}
+			}
+			c.Close()
+		}
+	}
+}
+
+// exits is "exits CODE ARGS...": it runs keyferry, and checks the exit code and what --json promises.
+func exits(ts *testscript.TestScript, _ bool, args []string) {
+	code := 0
+	if exit, ok := errors.AsType[*exec.ExitError](ts.Exec("keyferry", args[1:]...)); ok {
+		code = exit.ExitCode()
+	}
+	if strconv.Itoa(code) != args[0] {
+		ts.Fatalf("exit code %d, want %s", code, args[0])
+	}
+	if slices.Contains(args, "--json") {
+		ts.Check(json.Unmarshal([]byte(ts.ReadFile("stdout")), new(map[string]any)))
+	}
+}
+
+// repeat is "repeat VARIABLE COUNT": it sets a variable to that many bytes.
+func repeat(ts *testscript.TestScript, _ bool, args []string) {
+	n, err := strconv.Atoi(args[1])
+	ts.Check(err)
+	ts.Setenv(args[0], strings.Repeat("x", n))
+}
