@@ -76,6 +76,9 @@ func (l Log) open(label, stored []byte) (chain.Value, error) {
 	if err != nil || (value.Kind == chain.KindRecord) != chain.IsReserved(label) {
 		return value, l.lied(LieMalformed, label, "a stored value is not of a kind that its label can hold")
 	}
+	if value.Kind == chain.KindTombstone && value.Tombstone.Successor == (kt.Hash{}) {
+		return value, l.lied(LieMalformed, label, "a tombstone names no log")
+	}
 	value.Bytes = bytes.Clone(value.Bytes) // or it would keep a whole reply alive
 	return value, nil
 }

@@ -64,13 +64,20 @@ func (r *round) askSeal() {
 
 func (r *round) learnSeal(label []byte, found *kt.Found) error {
 	value, err := r.log.open(label, found.Value)
-	if err != nil || len(value.Bytes) != len(kt.Hash{}) {
+	if err != nil || len(value.Bytes) != len(kt.Hash{}) || kt.Hash(value.Bytes) == (kt.Hash{}) {
 		return r.log.lied(LieMalformed, label, "the seal does not name a successor")
 	}
 	final := found.View.Head()
 	r.basis.Final = &final
 	r.changes = append(r.changes, r.c.sealing(r.log, &final, kt.Hash(value.Bytes)))
-	return nil
+	return r.nameHeir(kt.Hash(value.Bytes))
+}
+
+// nameHeir compares a round's answers with each other. Its changes are compared only with the state.
+func (r *round) nameHeir(heir kt.Hash) error {
+	earlier := r.heir
+	r.heir = heir
+	return r.log.requireHeir(earlier, heir)
 }
 
 func (c *Client) sealing(l *logState, final *kt.SignedRoot, heir kt.Hash) change {
@@ -122,18 +129,16 @@ func (r *round) learnRecord(label []byte, version kt.Version, stored []byte) err
 	if err != nil {
 		return err
 	}
-	if err := learn(value.Bytes); err != nil {
-		return r.log.lied(LieMalformed, label, err.Error())
-	}
-	return nil
+	return learn(value.Bytes)
 }
 
 func (r *round) learnSuccessor(record []byte) error {
 	next, err := r.c.introduced(r.log.Index+1, record)
-	if err == nil {
-		r.changes = append(r.changes, r.c.introducing(r.log, next))
+	if err != nil {
+		return r.log.lied(LieMalformed, nil, "its successor: "+err.Error())
 	}
-	return err
+	r.changes = append(r.changes, r.c.introducing(r.log, next))
+	return r.nameHeir(next.ID)
 }
 
 func (c *Client) introducing(l *logState, next *endpoint) change {
@@ -161,7 +166,7 @@ func (c *Client) introducing(l *logState, next *endpoint) change {
 func (r *round) learnFinal(record []byte) error {
 	recorded, err := chain.ParseFinal(record)
 	if err != nil {
-		return err
+		return r.log.lied(LieMalformed, nil, "its predecessor's final head: "+err.Error())
 	}
 	previous := func() *logState { return r.c.logs[r.log.Index-1] }
 	r.changes = append(r.changes, change{

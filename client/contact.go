@@ -94,7 +94,7 @@ func (e *contactsErrand) plan(r *round) {
 
 func (e *contactsErrand) ask(r *round, label string, watch *kt.Contact) {
 	request := api.Request{Op: api.OpContactMonitor, Body: watch.Request(r.basis.View).Encode(), Closing: r.basis.Closing}
-	r.ask(question{request: request, label: watch.Label(), check: func(reply *api.Reply) (*kt.View, error) {
+	r.ask(question{request: request, label: watch.Label(), refused: r.disowned(watch.Label()), check: func(reply *api.Reply) (*kt.View, error) {
 		page, err := r.log.verifier.ContactMonitor(r.basis, watch, reply.Body)
 		if err != nil {
 			return nil, err

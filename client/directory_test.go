@@ -64,9 +64,13 @@ func urls(log int) []string {
 
 func user(value string) []byte { return chain.Value{Bytes: []byte(value)}.Encode() }
 
-func (d *directory) now() (latest time.Time) {
+func (d *directory) now() time.Time {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	return d.lastEntry()
+}
+
+func (d *directory) lastEntry() (latest time.Time) {
 	for _, l := range d.logs {
 		if l.Now().After(latest) {
 			latest = l.Now()
@@ -142,7 +146,7 @@ func (d *directory) erase(label string) {
 // addLog starts a log after the last, without introducing it.
 func (d *directory) addLog(seed byte) *testLog {
 	next := &testLog{Log: kttest.New(kt.Ed25519, seed, window)}
-	next.Commit(d.now().Sub(kttest.Start))
+	next.Commit(d.lastEntry().Sub(kttest.Start))
 	d.logs = append(d.logs, next)
 	return next
 }
@@ -256,7 +260,9 @@ func (d *directory) answer(log int, request *api.Request, token string) api.Batc
 	l := d.logs[log]
 	if request.Op == api.OpBatch {
 		requests, err := api.ParseBatch(request.Body)
-		check(d.t, err)
+		if err != nil {
+			return api.BatchResult{Err: api.AsError(err)}
+		}
 		var body []byte
 		for i := range requests {
 			body = api.AppendBatchResult(body, d.answer(log, &requests[i], token))

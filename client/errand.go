@@ -153,7 +153,7 @@ func (v *visit) askInit(start kt.Optional[kt.Position]) {
 func (v *visit) askMonitor(owner *kt.Owner) {
 	r := v.r
 	request := api.Request{Op: api.OpOwnerMonitor, Body: owner.MonitorRequest(r.basis.View).Encode(), Closing: r.basis.Closing}
-	r.ask(question{request: request, label: owner.Label(), check: func(reply *api.Reply) (*kt.View, error) {
+	r.ask(question{request: request, label: owner.Label(), refused: r.disowned(owner.Label()), check: func(reply *api.Reply) (*kt.View, error) {
 		page, err := r.log.verifier.OwnerMonitor(r.basis, owner, reply.Body)
 		if err != nil {
 			return nil, err
@@ -189,7 +189,7 @@ func (v *visit) askVersions(known, ahead uint64) {
 			},
 			refused: func(refusal *api.Error) error {
 				if follows() && refusal.Code != api.NotFound {
-					return refusal
+					return r.disowned(request.Label)(refusal)
 				}
 				v.exhausted = v.exhausted || follows()
 				return nil

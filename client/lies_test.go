@@ -12,8 +12,8 @@ import (
 	"keyferry.example/keyferry/kt/chain"
 )
 
-// A log that is caught can only send a proof that fails, or keep quiet about an entry.
-var caught = []client.Lie{client.LieProof, client.LieHiddenVersion}
+// A log that is caught can only send a proof that fails, keep quiet about an entry, or deny what it has shown.
+var caught = []client.Lie{client.LieProof, client.LieHiddenVersion, client.LieRewritten}
 
 // retract removes a label's last version from the entries to come.
 func (l *testLog) retract(label string) {
@@ -196,6 +196,7 @@ func TestForgedCopySwappedForTheTrueOneIsCaught(t *testing.T) {
 		d.logs[1].put("alice", user("true"))
 		d.sleep(20)
 		d.phone().expect("alice", "true", 1)
+		check(d.t, owner.Acknowledge(ctx, owner.alarmed(client.LieCopy))) // later than the tombstone promised
 		owner.alarmed(caught...)
 	})
 }
@@ -235,9 +236,13 @@ func TestTwoSuccessorsAreCaught(t *testing.T) {
 			d.logs[0].retract(string(chain.TopicSuccessor.Label(d.logs[0].Config.Hash())))
 			d.logs[0].record(chain.TopicSuccessor, d.logs[0], introduction(rival, 2))
 		},
-		"in a tombstone": func(d *directory, rival *testLog) { d.logs[0].put("alice", tombstone(rival, 1)) },
+		"in a tombstone": func(d *directory, rival *testLog) {
+			d.logs[0].put("alice", tombstone(rival, 1))
+			expectLie(d.t, second(d.phone().Lookup(ctx, []byte("alice"))), client.LieSuccessor)
+		},
 		"in the seal": func(d *directory, _ *testLog) {
 			d.logs[0].record(chain.TopicSealed, d.logs[0], bytes.Repeat([]byte{1}, 32))
+			d.logs[0].sealed = true
 		},
 	}
 	for name, tell := range lies {
@@ -249,9 +254,7 @@ func TestTwoSuccessorsAreCaught(t *testing.T) {
 				witness.own("alice")
 				witness.monitor()
 				tell(d, d.addLog(9))
-				if name != "in the seal" {
-					d.sleep(20)
-				}
+				d.sleep(20)
 				witness.alarmed(client.LieSuccessor, client.LieProof)
 				sleeper.alarmed(client.LieSuccessor, client.LieProof)
 			})

@@ -183,8 +183,6 @@ func (q *query) learn(r *round, found *kt.Found, known contact) error {
 		return r.log.lied(LieCopy, q.label, "it lacks a label that the previous log says was copied")
 	case versionsIn(found) < known.versions:
 		return r.log.lied(LieRewritten, q.label, "its greatest version is lower than one it showed before")
-	case answer.Moved && tombstone.Successor == kt.Hash{}:
-		return r.log.lied(LieMalformed, q.label, "a tombstone names no log")
 	}
 	r.noteContact(q.label, contact{found.Watch, versionsIn(found), tombstone})
 	r.stage(func() {

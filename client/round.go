@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/kt"
@@ -24,6 +25,7 @@ type round struct {
 	indivisible bool
 
 	view     *kt.View   // the head of the answers
+	heir     kt.Hash    // the successor that the answers name, if any does
 	deferred *api.Error // why some question has to be asked again
 	reviews  []func() error
 	changes  []change
@@ -223,6 +225,17 @@ func (r *round) check(q *question, result *api.BatchResult) error {
 	}
 	r.view = view
 	return err
+}
+
+// disowned handles the refusal of a request that states only what the log has proven before.
+// If that were no alarm, a log could get out of any proof by calling the request invalid.
+func (r *round) disowned(label []byte) func(*api.Error) error {
+	return func(refusal *api.Error) error {
+		if refusal.Code == api.Invalid || refusal.Code == api.NotFound || refusal.Code == api.Erased {
+			return r.log.lied(LieRewritten, label, fmt.Sprintf("it denies a version that it has shown: %q", refusal.Message))
+		}
+		return refusal
+	}
 }
 
 // blame turns a failed check into an accusation.

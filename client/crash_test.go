@@ -1,0 +1,92 @@
+package client_test
+
+import (
+	"errors"
+	"maps"
+	"testing"
+
+	"keyferry.example/keyferry/client"
+)
+
+// atEverySave runs a call on copies of a phone and its directory, with the disk failing from the
+// first save on, then from the second, and so on. Each time the phone restarts, and recovers.
+func atEverySave(t *testing.T, original *phone, call func(*phone) error, recovers func(*phone)) {
+	for failAt, crashed := 1, true; crashed; failAt++ {
+		for _, applies := range []bool{false, true} {
+			p := original.d.fork().phone()
+			p.disk = &disk{records: maps.Clone(original.disk.records), failAt: failAt, applies: applies}
+			p.restart()
+			err := call(p)
+			if crashed = p.disk.saves >= failAt; !crashed {
+				if check(t, err); failAt < 3 {
+					t.Fatalf("the call saved only %d times", p.disk.saves)
+				}
+				break
+			}
+			if !errors.Is(err, errCrashed) {
+				t.Fatalf("save %d failed, and the call returned %v", failAt, err)
+			}
+			p.disk.failAt = 0
+			p.restart()
+			recovers(p)
+		}
+	}
+}
+
+func TestCatchUpResumesAfterACrashAtEverySave(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		sleeper := d.phone()
+		sleeper.update("alice", "mine")
+		d.set("bob", "b")
+		sleeper.expect("bob", "b", 0)
+		var news []string
+		for _, step := range life(d) {
+			news = append(news, step()...)
+		}
+		atEverySave(t, sleeper,
+			func(p *phone) error { return second(p.Monitor(ctx)) },
+			func(p *phone) { expectClosed(t, p.d, p.monitor(news...)) })
+	})
+}
+
+func TestUpdateIsAppliedOnceAfterACrashAtEverySave(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		owner := d.phone()
+		owner.update("alice", "before")
+		d.declare()
+		d.logs[0].fenced = true
+		atEverySave(t, owner, func(p *phone) error {
+			_, err := p.Update(ctx, []byte("alice"), []byte("after"))
+			if written := len(p.d.written("alice")) > 1; err != nil && written && !errors.Is(err, client.ErrOutcomeUnknown) {
+				t.Errorf("the value was saved, and the error does not allow for it: %v", err)
+			}
+			return err
+		}, func(p *phone) {
+			// An app that may have crashed just as Update returned looks before it repeats the call.
+			if !p.disk.applies || string(p.own("alice").Value) != "after" {
+				p.update("alice", "after")
+			}
+			p.d.expectWritten("alice", "before", "after")
+			p.monitor()
+		})
+	})
+}
+
+func TestFailedSaveIsMadeUpForByTheNext(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		d.set("alice", "a")
+		d.declare()
+		d.move("alice")
+		p := d.phone()
+		p.disk.failAt = 1
+		if answer, err := p.Lookup(ctx, []byte("alice")); !errors.Is(err, errCrashed) || answer.Found {
+			t.Fatalf("got %+v, %v", answer, err)
+		}
+		p.disk.failAt = 0
+		p.expect("alice", "a", 1)
+		inMemory := string(p.Export())
+		if p.restart(); string(p.Export()) != inMemory {
+			t.Error("the disk lacks some of the state")
+		}
+	})
+}

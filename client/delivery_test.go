@@ -1,0 +1,180 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/client"
+)
+
+// All durations here are simulated, so they are exact.
+
+// inOrder makes a phone try replica a first.
+func inOrder(o *client.Options) {
+	o.Route = func(log client.Log, _ []byte) []string { return urls(log.Index) }
+}
+
+// requests is a log of when each replica was asked.
+type requests struct {
+	mu   sync.Mutex
+	urls []string
+	at   []time.Time
+}
+
+// over returns a network with a round trip, on which fault may answer in a replica's place.
+func (r *requests) over(trip time.Duration, fault func(url string) error) network {
+	return func(url string, _ *api.Request, deliver func() (*api.Reply, error)) (*api.Reply, error) {
+		r.mu.Lock()
+		r.urls, r.at = append(r.urls, url), append(r.at, time.Now())
+		r.mu.Unlock()
+		time.Sleep(trip)
+		if err := fault(url); err != nil {
+			return nil, err
+		}
+		return deliver()
+	}
+}
+
+func (r *requests) count() int {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return len(r.urls)
+}
+
+func healthy(string) error { return nil }
+
+func timed(f func()) time.Duration {
+	start := time.Now()
+	f()
+	return time.Since(start)
+}
+
+func TestOneBadReplicaCostsALookupLittle(t *testing.T) {
+	const trip = 3 * time.Millisecond
+	faults := map[string]func() error{
+		"dead":       func() error { return errors.New("connection refused") },
+		"paused":     func() error { time.Sleep(2 * time.Second); return errors.New("timed out") },
+		"behind":     func() error { return api.Errorf(api.Behind, "the client is ahead") },
+		"overloaded": func() error { return &api.Error{Code: api.Overloaded, RetryAfter: time.Second} },
+	}
+	for name, fault := range faults {
+		t.Run(name, func(t *testing.T) {
+			run(t, func(t *testing.T, d *directory) {
+				p := d.phone(inOrder)
+				p.network = new(requests).over(trip, func(url string) error {
+					if url == "0/a" {
+						return fault()
+					}
+					return nil
+				})
+				var waits []time.Duration
+				for range 100 {
+					waits = append(waits, timed(func() { p.expect("alice", "", 0) }))
+					time.Sleep(100 * time.Millisecond)
+				}
+				if slices.Sort(waits); waits[99] >= 100*time.Millisecond || waits[90] > 2*trip {
+					t.Errorf("the waits reach %v, and a tenth are over %v", waits[99], waits[90])
+				}
+			})
+		})
+	}
+}
+
+func TestHedgingAdaptsToASlowNetwork(t *testing.T) {
+	for _, trip := range []time.Duration{150 * time.Millisecond, 1500 * time.Millisecond} {
+		t.Run(trip.String(), func(t *testing.T) {
+			run(t, func(t *testing.T, d *directory) {
+				p, sent := d.phone(), new(requests)
+				p.network = sent.over(trip, healthy)
+				p.Lookup(ctx, []byte("alice")) // hedged, and refused if the trip is longer than the patience
+				time.Sleep(5 * time.Second)
+				first := sent.count()
+				for range 20 {
+					p.expect("alice", "", 0)
+				}
+				if later := sent.count() - first; later != 20 {
+					t.Errorf("20 lookups made %d requests", later)
+				}
+			})
+		})
+	}
+}
+
+func TestRetryAfterIsFollowedWithJitter(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		const hint = 10 * time.Second
+		var waits []time.Duration
+		for range 8 {
+			p, sent := d.phone(), new(requests)
+			p.network = sent.over(0, func(string) error {
+				if sent.count() <= 3 {
+					return &api.Error{Code: api.Overloaded, RetryAfter: hint}
+				}
+				return nil
+			})
+			p.monitor()
+			for i := range 3 {
+				waits = append(waits, sent.at[i+1].Sub(sent.at[i]))
+			}
+		}
+		if slices.Sort(waits); waits[0] < hint || waits[23] > 2*hint || waits[23]-waits[0] < hint/10 {
+			t.Errorf("it waited %v", waits)
+		}
+	})
+}
+
+func TestHintBeyondThePatienceIsPassedOn(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		p, sent := d.phone(), new(requests)
+		p.network = sent.over(0, func(string) error { return &api.Error{Code: api.RateLimited, RetryAfter: time.Minute} })
+		var err error
+		took := timed(func() { err = second(p.Lookup(ctx, []byte("alice"))) })
+		if refusal := expectRefusal(t, err); refusal.RetryAfter != time.Minute || took > 0 || sent.count() != 1 {
+			t.Errorf("%v, after %v and %d requests", refusal, took, sent.count())
+		}
+	})
+}
+
+func TestShedItemsOfABatchAreAskedAgain(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		sleeper := d.phone()
+		sleeper.update("alice", "mine")
+		var news []string
+		for _, step := range life(d) {
+			news = append(news, step()...)
+		}
+		for seed := range uint64(8) {
+			p, chance := d.phone(), rand.New(rand.NewPCG(seed, 2))
+			p.disk.records = maps.Clone(sleeper.disk.records)
+			p.restart()
+			p.network = tamper(func(_ *api.Request, result *api.BatchResult) {
+				if chance.IntN(5) == 0 {
+					result.Err = &api.Error{Code: api.Overloaded, RetryAfter: time.Millisecond}
+				}
+			})
+			expectClosed(t, d, p.monitor(news...))
+		}
+	})
+}
+
+func TestCancellingEndsTheWait(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		p := d.phone()
+		p.own("alice")
+		p.network = new(requests).over(time.Minute, healthy)
+		short, cancel := context.WithTimeout(ctx, time.Second)
+		defer cancel()
+		var err error
+		took := timed(func() { err = second(p.Update(short, []byte("alice"), []byte("a"))) })
+		if took != time.Second || !errors.Is(err, context.DeadlineExceeded) || !errors.Is(err, client.ErrOutcomeUnknown) {
+			t.Errorf("got %v after %v", err, took)
+		}
+	})
+}
