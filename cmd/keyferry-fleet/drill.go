@@ -31,7 +31,6 @@ func (a *app) drillCommands() *cobra.Command {
 type defaults struct {
 	calm    time.Duration
 	updates float64 // a second, at the least
-	heads   kt.Size // at the least
 }
 
 // drillFlags is a drill's command line.
@@ -72,7 +71,7 @@ func (f *drillFlags) complete() error {
 		return err
 	}
 	f.People = population.New(f.Seed, f.Scale)
-	fill(f, "heads", &f.Heads, max(f.heads, kt.Size(math.Ceil(f.Scale*float64(past.FullHeads)))))
+	fill(f, "heads", &f.Heads, kt.Size(math.Ceil(f.Scale*float64(past.FullHeads))))
 	if err := f.readSpec(); err != nil {
 		return err
 	}

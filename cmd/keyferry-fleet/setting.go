@@ -20,6 +20,7 @@ func (a *app) settingFlags(flags *pflag.FlagSet) *drill.Setting {
 	flags.StringVar(&s.Dir, "dir", "", "the `folder` of a running cluster, or a new one in which to keep the run's own")
 	flags.StringVar(&s.History, "history", "", "write what phones sent and got to this `file`")
 	flags.Float64Var(&s.HistoryShare, "history-share", 1, "the share of labels that the history covers")
+	flags.StringVar(&s.Profile, "profile", "", "write a CPU profile of the generator to this `file`")
 	flags.Uint64Var(&s.Pace.Rate, "move-rate", 0, "labels moved a second, at most")
 	flags.IntVar(&s.Access.MemoEntries, "memo", 1<<22, "how many VRF and signature checks the phones remember")
 	accessFlags(flags, &s.Access)

@@ -3,6 +3,8 @@ package drill
 import (
 	"context"
 	"fmt"
+	"os"
+	"runtime/pprof"
 	"time"
 
 	"keyferry.example/keyferry/internal/fleet/load"
@@ -25,11 +27,15 @@ func (s *Session) Measure(ctx context.Context, play func() error) error {
 	if err := s.awaitStart(ctx, usage); err != nil {
 		return err
 	}
+	if err := s.startProfile(); err != nil {
+		return err
+	}
 	before := site.OwnCPU()
 	stop := background(ctx, func(ctx context.Context) { s.eachSecond(ctx, usage) })
 	err := play()
 	length, used := time.Since(s.Record.Start), site.OwnCPU()-before
 	stop()
+	pprof.StopCPUProfile()
 	var disk int64
 	if s.Leads() {
 		usage.Sample(ctx)
@@ -39,6 +45,18 @@ func (s *Session) Measure(ctx context.Context, play func() error) error {
 		run.Length, run.GeneratorCPU, run.Nodes, run.DiskBytes = length, used, usage.Nodes, disk
 	})
 	return err
+}
+
+func (s *Session) startProfile() error {
+	if s.Profile == "" {
+		return nil
+	}
+	file, err := os.Create(s.Profile)
+	if err != nil {
+		return err
+	}
+	s.later(file.Close)
+	return pprof.StartCPUProfile(file)
 }
 
 func (s *Session) awaitStart(ctx context.Context, usage *site.Usage) error {

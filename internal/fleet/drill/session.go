@@ -41,7 +41,9 @@ type Setting struct {
 	// labels that it covers. Every shard picks the same labels.
 	History      string
 	HistoryShare float64
-	Progress     io.Writer
+	// Profile, if set, is the file for a CPU profile of the generator while the load runs.
+	Profile  string
+	Progress io.Writer
 }
 
 // Session is one run on one cluster: what drills and replays have in common.

@@ -93,6 +93,9 @@ func (l *Ledger) Send(label, value []byte) *Write {
 	if p.writes == nil {
 		p.writes = map[digest]writes{}
 	}
+	if !p.writes[key].mayRepeat(w) {
+		w.follows = p.writes[key].latest(func(*Write) bool { return true })
+	}
 	p.writes[key] = append(p.writes[key], w)
 	return w
 }

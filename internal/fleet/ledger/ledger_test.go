@@ -85,6 +85,11 @@ func TestOneVersionHasOneValue(t *testing.T) {
 	expect(t, l.Save(l.Send(label, []byte("rival")), answer(0, 21, 2, "rival")), "P1")
 }
 
+func TestAnEarlierVersionWithTheSameBytesIsNotASave(t *testing.T) {
+	l := story(t)
+	expect(t, l.Save(l.Send(label, []byte("one")), answer(0, 21, 1, "one")), "P1")
+}
+
 func TestFixedVersionsMayBeOldButNotWrong(t *testing.T) {
 	expect(t, story(t).Fixed(answer(0, 30, 1, "one")), "")
 	expect(t, story(t).Fixed(answer(0, 30, 1, "two")), "P1")

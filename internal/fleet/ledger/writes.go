@@ -13,6 +13,8 @@ import (
 type Write struct {
 	value digest
 	state state
+	// follows is the last of the writes that had been saved when this one was sent, if any had.
+	follows *Write
 	// Once it is saved: where, and the size of a head that includes it.
 	at   place
 	size kt.Size
@@ -40,22 +42,27 @@ func (p place) before(q place) bool {
 
 func (p place) String() string { return fmt.Sprintf("version %d in log %d", p.version, p.log) }
 
-// due reports whether an answer's head must include the write. An older head need not.
+// due reports whether an answer's head must include a saved write. An older head need not.
 func (w *Write) due(a *client.Answer) bool {
-	return w.state == saved && (w.at.log < a.Log.Index || w.at.log == a.Log.Index && w.size <= a.Size)
+	return w.at.log < a.Log.Index || w.at.log == a.Log.Index && w.size <= a.Size
 }
 
 // writes is one label's updates, in the order sent.
 type writes []*Write
 
-// latest returns the last of the writes that an answer's head must include, or nil.
-func (ws writes) latest(a *client.Answer) (latest *Write) {
+// latest returns the last of the saved writes that keep accepts, or nil.
+func (ws writes) latest(keep func(*Write) bool) (latest *Write) {
 	for _, w := range ws {
-		if w.due(a) && (latest == nil || latest.at.before(w.at)) {
+		if w.state == saved && keep(w) && (latest == nil || latest.at.before(w.at)) {
 			latest = w
 		}
 	}
 	return latest
+}
+
+// mayRepeat reports whether w may only be asking what became of an earlier write.
+func (ws writes) mayRepeat(w *Write) bool {
+	return slices.ContainsFunc(ws, func(earlier *Write) bool { return earlier.state == unsettled && earlier.value == w.value })
 }
 
 func (ws writes) after(a *client.Answer) bool {
@@ -63,7 +70,7 @@ func (ws writes) after(a *client.Answer) bool {
 }
 
 func (ws writes) current(a *client.Answer) (explained bool, err error) {
-	latest, at := ws.latest(a), placeOf(a)
+	latest, at := ws.latest(func(w *Write) bool { return w.due(a) }), placeOf(a)
 	switch {
 	case !a.Found && latest == nil:
 		return false, nil
@@ -103,8 +110,11 @@ func (ws writes) save(w *Write, a *client.Answer) error {
 		return other.state == saved && other.at == at && other.value != w.value
 	})
 	w.state, w.at, w.size = saved, at, a.Size
-	if taken || digestOf(a.Value) != w.value {
+	switch {
+	case taken || digestOf(a.Value) != w.value:
 		return fmt.Errorf("P1: two values were saved as %v", at)
+	case w.follows != nil && !w.follows.at.before(at):
+		return fmt.Errorf("P1: an update was saved as %v, though it was sent after %v had been", at, w.follows.at)
 	}
 	return nil
 }

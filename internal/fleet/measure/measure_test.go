@@ -2,6 +2,7 @@ package measure
 
 import (
 	"encoding/json"
+	"errors"
 	"math/rand/v2"
 	"reflect"
 	"slices"
@@ -76,6 +77,33 @@ func TestShardsMergeIntoTheReportOfOneGenerator(t *testing.T) {
 	}
 	if runs[0].Merge(runs[1]) == nil {
 		t.Error("a shard was merged twice")
+	}
+}
+
+func TestALogThatNobodyWritesToHasNoWriteGap(t *testing.T) {
+	r := recorder(0, 1, 30*time.Second)
+	for _, at := range []time.Duration{0, 14 * time.Second} {
+		update := sample(Update, at, time.Second)
+		update.SavedIn = "old"
+		r.Add(update)
+	}
+	fault, err := ParseFault("10:15:old-leader")
+	r.Note(func(run *Run) { run.Faults = append(run.Faults, fault) })
+	if got := r.Report().WriteGap; got != 1 || err != nil {
+		t.Errorf("gap = %v s, %v", got, err)
+	}
+}
+
+func TestAMergeNamesShardsThatFailedOrAreMissing(t *testing.T) {
+	var m Merger
+	failed := recorder(1, 3, time.Second).Report()
+	failed.Error = "disk full"
+	if err := errors.Join(m.Add(recorder(0, 3, time.Second).Report()), m.Add(failed)); err != nil {
+		t.Fatal(err)
+	}
+	report, err := m.Report(nil)
+	if want := "shard [1]: disk full\n1 of the 3 shards are missing"; report.ShardsMerged != 2 || err == nil || err.Error() != want {
+		t.Errorf("%d shards, %v", report.ShardsMerged, err)
 	}
 }
 

@@ -55,7 +55,7 @@ func (r *Recorder) Add(s *Sample) {
 	}
 	if s.SavedIn != "" {
 		ended := s.Ended.Sub(r.Start)
-		r.at(s.Ended).save(s.SavedIn, Span{ended, ended})
+		r.at(s.Ended).save(s.SavedIn, Saves{Span{ended, ended}, s.Scheduled.Sub(r.Start)})
 	}
 	if s.Missed != "" {
 		r.explain(s.Missed)

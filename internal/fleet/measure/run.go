@@ -132,19 +132,19 @@ func (r *Run) during(match func(Fault) bool) func(int) bool {
 	}
 }
 
-// writeGap returns the longest time, from a leader's loss on, in which its log saved no update.
-// It is zero for a log that took no updates before the loss, or none after it.
+// writeGap returns the longest time, from a leader's loss on, in which its log saved no update
+// though one was waiting.
 func (r *Run) writeGap(f Fault) (longest time.Duration) {
-	last := time.Duration(-1)
+	last := f.From
 	for _, s := range r.Seconds {
 		saves, ok := s.Saves[f.Leader]
 		if !ok {
 			continue
 		}
-		if last >= 0 && last < f.To {
-			longest = max(longest, saves.From-max(last, f.From))
+		if since := max(last, saves.Asked); since < f.To {
+			longest = max(longest, saves.From-since)
 		}
-		last = saves.To
+		last = max(last, saves.To)
 	}
 	return longest
 }

@@ -30,6 +30,12 @@ type Span struct {
 	To   time.Duration `json:"to"`
 }
 
+// Saves is some saved updates: the span of their ends, and when the earliest was scheduled.
+type Saves struct {
+	Span
+	Asked time.Duration `json:"asked"`
+}
+
 // Second is the operations that were scheduled in one second of a run, or the sum of several.
 type Second struct {
 	Ops     [kinds]Tally `json:"ops"`
@@ -38,8 +44,8 @@ type Second struct {
 	Lag Histogram `json:"lag,omitempty"`
 	// Dropped counts misses that were never sent, because too much was in flight.
 	Dropped uint64 `json:"dropped,omitempty"`
-	// Saves has, by log, the first and last moment in this second at which an update was saved.
-	Saves map[string]Span `json:"saves,omitempty"`
+	// Saves has, by log, the updates that were saved in this second.
+	Saves map[string]Saves `json:"saves,omitempty"`
 	// Moved is how many labels had left the old log.
 	Moved uint64 `json:"moved,omitempty"`
 }
@@ -54,19 +60,19 @@ func (s *Second) merge(other *Second) {
 	s.Lag.Merge(other.Lag)
 	s.Dropped += other.Dropped
 	s.Moved = max(s.Moved, other.Moved)
-	for log, span := range other.Saves {
-		s.save(log, span)
+	for log, saves := range other.Saves {
+		s.save(log, saves)
 	}
 }
 
-func (s *Second) save(log string, span Span) {
+func (s *Second) save(log string, saves Saves) {
 	if s.Saves == nil {
-		s.Saves = map[string]Span{}
+		s.Saves = map[string]Saves{}
 	}
 	if known, ok := s.Saves[log]; ok {
-		span = Span{min(known.From, span.From), max(known.To, span.To)}
+		saves = Saves{Span{min(known.From, saves.From), max(known.To, saves.To)}, min(known.Asked, saves.Asked)}
 	}
-	s.Saves[log] = span
+	s.Saves[log] = saves
 }
 
 func (s *Second) missed() uint64 {

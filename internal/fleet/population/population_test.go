@@ -1,6 +1,7 @@
 package population
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -30,6 +31,25 @@ func TestVersionsAreWrittenInOrderWithinThePast(t *testing.T) {
 				t.Fatalf("account %d, version %d: second %d", a, v, at)
 			}
 		}
+	}
+}
+
+func TestALabelNamesItsAccount(t *testing.T) {
+	for _, a := range []Account{0, 1, FullAccounts, 1<<64 - 1} {
+		if got := AccountOf(New(4, 1).Label(a)); got != a {
+			t.Errorf("account %d came back as %d", a, got)
+		}
+	}
+}
+
+func TestZipfWeightsFallAsAPower(t *testing.T) {
+	const draws, bound, skew = 1_000_000, 1000, 0.9
+	z, counts := NewZipf(bound, skew), make([]float64, bound)
+	for i := range draws {
+		counts[z.At(float64(i)/draws)]++
+	}
+	if got, want := counts[49]/counts[499], math.Pow(10, skew); math.Abs(got/want-1) > 0.02 || counts[bound-1] == 0 {
+		t.Errorf("the 50th is drawn %.2f times as often as the 500th, not %.2f; the last %v times", got, want, counts[bound-1])
 	}
 }
 

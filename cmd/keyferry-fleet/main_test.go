@@ -1,0 +1,81 @@
+package main
+
+import (
+	"bytes"
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"keyferry.example/keyferry/internal/fleet/history"
+	"keyferry.example/keyferry/internal/fleet/measure"
+	"keyferry.example/keyferry/internal/local"
+)
+
+func TestMain(m *testing.M) {
+	local.RunIfNode()
+	os.Exit(m.Run())
+}
+
+// fleet runs a command with --json, and decodes all that it prints as one report.
+func fleet(t *testing.T, wantCode int, line string) *measure.Report {
+	t.Helper()
+	var (
+		out    bytes.Buffer
+		report measure.Report
+	)
+	code := run(t.Context(), append(strings.Fields(line), "--json"), &out, t.Output())
+	if err := json.Unmarshal(out.Bytes(), &report); err != nil || code != wantCode {
+		t.Fatalf("%s: exit code %d, %v\n%s", line, code, err, &out)
+	}
+	return &report
+}
+
+const small = " --sequencers 1 --cells 1 --period 250ms --cores 2"
+
+func TestAMoveUnderLoadEndsWithEveryLabelChecked(t *testing.T) {
+	r := fleet(t, 0, "drill move --scale 0.000001 --lookups 5 --updates 3 --aim --calm 1s --move-rate 50"+small)
+	if r.LabelsChecked < 40 || r.Lookups == r.LookupsMissed || r.Updates == r.UpdatesMissed || r.Move == 0 || r.ServerCPU == 0 || r.BytesPerLookup == 0 {
+		t.Errorf("report:\n%v", r)
+	}
+}
+
+func TestAReplayRecordsEachCallAndThePast(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "history.jsonl")
+	r := fleet(t, 0, "replay testdata/story.jsonl --speed 2 --replicas 1 --history "+path+small)
+	text, _ := os.ReadFile(path)
+	var before, live int
+	for record, err := range history.Read(bytes.NewReader(text)) {
+		switch {
+		case err != nil:
+			t.Fatal(err)
+		case record.Start >= 0:
+			live++
+		case record.Outcome == history.OK && record.Root != "":
+			before++
+		}
+	}
+	if before != 4 || live != 7 || r.LabelsChecked != 3 || len(r.Faults) != 1 {
+		t.Errorf("%d records of the past and %d live ones\n%v", before, live, r)
+	}
+}
+
+func TestMistakesStartNothing(t *testing.T) {
+	for line, code := range map[string]int{
+		"drill":                    exitUsage,
+		"drill nap":                exitUsage,
+		"drill steady --shard 2/2": exitUsage,
+		"machine start":            exitUsage,
+		"drill steady --shard 0/2": exitError,
+		"drill steady --scale NaN": exitError,
+		"drill steady --skew 1":    exitError,
+		"bench lookup --labels 0":  exitError,
+		"replay main.go":           exitError,
+		"merge main.go":            exitError,
+	} {
+		if fleet(t, code, line).Error == "" {
+			t.Errorf("%s: no error in the output", line)
+		}
+	}
+}

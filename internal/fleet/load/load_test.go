@@ -1,0 +1,113 @@
+package load
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"keyferry.example/keyferry/client"
+	"keyferry.example/keyferry/internal/epoch"
+	"keyferry.example/keyferry/internal/fleet/measure"
+	"keyferry.example/keyferry/internal/fleet/phone"
+	"keyferry.example/keyferry/internal/fleet/population"
+	"keyferry.example/keyferry/kt"
+)
+
+func TestSlowAnswersDoNotSlowTheSchedule(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var sent, dropped, late atomic.Int64
+		slow := func(scheduled time.Time) {
+			if sent.Add(1); !scheduled.Equal(time.Now()) {
+				late.Add(1)
+			}
+			time.Sleep(time.Hour)
+		}
+		stop, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		s := stream{rate: 100, inFlight: 300, draw: func(*rand.Rand) job { return slow }, drop: func(time.Time) { dropped.Add(1) }}
+		s.run(stop, time.Now(), rand.New(rand.NewPCG(1, 1)))
+		if total := sent.Load() + dropped.Load(); sent.Load() != 300 || late.Load() != 0 || total < 900 || total > 1100 {
+			t.Errorf("%d sent, %d of them late; %d dropped", sent.Load(), late.Load(), dropped.Load())
+		}
+	})
+}
+
+func TestEveryAccountIsAuditedByItsOwnerAlone(t *testing.T) {
+	people := population.Population{Seed: 1, Accounts: 10}
+	for _, count := range []int{1, 3, 10, 16} {
+		seen := map[population.Account]bool{}
+		for index := range count {
+			l := &Load{Config: Config{Shard: Shard{index, count}, People: people}}
+			l.prepareWriters()
+			for label := range l.Labels(true) {
+				if a := population.AccountOf(label); seen[a] || !l.Owns(a) || a >= people.Accounts {
+					t.Errorf("shard %d of %d has account %d", index, count, a)
+				}
+				seen[population.AccountOf(label)] = true
+			}
+		}
+		if len(seen) != int(people.Accounts) {
+			t.Errorf("%d shards have %d accounts", count, len(seen))
+		}
+	}
+}
+
+func TestAimedUpdatesStayNearTheFence(t *testing.T) {
+	var marks epoch.Marks
+	l := &Load{Config: Config{
+		Mix: Mix{Updates: 10, Aim: true}, Shard: Shard{0, 1}, People: population.Population{Accounts: 1000},
+		Rank: func(label []byte) epoch.Rank { return epoch.Rank(999 - population.AccountOf(label)) }, Marks: func() epoch.Marks { return marks },
+	}}
+	l.prepareWriters()
+	random := rand.New(rand.NewPCG(2, 2))
+	for m, want := range map[epoch.Marks][2]epoch.Rank{
+		{}:                        {0, 30},
+		{Swept: 400, Fenced: 450}: {400, 480},
+		{Swept: epoch.EndRank, Fenced: epoch.EndRank}: {969, 999},
+	} {
+		marks = m
+		got := [2]epoch.Rank{epoch.EndRank, 0}
+		for range 5000 {
+			rank := l.Rank(l.People.Label(l.existing(random)))
+			got = [2]epoch.Rank{min(got[0], rank), max(got[1], rank)}
+		}
+		if got != want {
+			t.Errorf("marks %+v: ranks %v, want %v", m, got, want)
+		}
+	}
+}
+
+func TestAnswersAreJudgedFromTheSeed(t *testing.T) {
+	people, record := population.New(3, 0.001), measure.NewRecorder(measure.Setup{}, 0)
+	var mine population.Account
+	for people.Versions(mine) < 3 {
+		mine += 2
+	}
+	l := &Load{Config: Config{Shard: Shard{0, 2}, People: people, Observer: &phone.Observer{Record: record}}}
+	last, live := population.Serial(people.Versions(mine)-1), population.SerialAt(record.Start.Add(time.Second))
+	found := func(a population.Account, log int, v kt.Version, value []byte) *client.Answer {
+		return &client.Answer{Head: client.Head{Log: client.Log{Index: log}}, Label: people.Label(a), Found: true, Version: v, Value: value}
+	}
+	for name, c := range map[string]struct {
+		*client.Answer
+		right bool
+	}{
+		"the last past value":          {found(mine, 0, kt.Version(last), people.Value(mine, last)), true},
+		"its copy":                     {found(mine, 1, 0, people.Value(mine, last)), true},
+		"another shard's update":       {found(mine+1, 0, 9000, people.Value(mine+1, live)), true},
+		"an absent stranger":           {&client.Answer{Label: people.Label(strangers)}, true},
+		"an absent account":            {&client.Answer{Label: people.Label(mine)}, false},
+		"a stranger":                   {found(strangers+1, 0, 0, people.Value(strangers+1, live)), false},
+		"an earlier past value":        {found(mine, 0, kt.Version(last-1), people.Value(mine, last-1)), false},
+		"the right value, misplaced":   {found(mine, 0, kt.Version(last+1), people.Value(mine, last)), false},
+		"a neighbour's value":          {found(mine, 0, kt.Version(last), people.Value(mine+1, last)), false},
+		"an update that we never sent": {found(mine, 0, kt.Version(last+1), people.Value(mine, live)), false},
+	} {
+		if err := l.prior(c.Answer); (err == nil) != c.right {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
