@@ -132,9 +132,9 @@ func TestWritesResumeWithinThreeSeconds(t *testing.T) {
 func TestADeposedLeaderGrantsNoLeaseAndHaltsNothing(t *testing.T) {
 	c := newCluster(t, 1, 3)
 	old := c.leader()
+	c.Net.Isolate(old)
 	old.Pause()
 	c.awaitHeads(3)
-	c.Net.Partition([]*sim.Machine{old}, c.except(old))
 	old.Resume()
 	c.Operator.Host.Go(func() {
 		protocol.Report.Call(t.Context(), c.Operator.Net, old.Name, new(c.head().Signed()), time.Minute)

@@ -121,6 +121,9 @@ func TestTheFenceBreaksNoLease(t *testing.T) {
 				c.awaitHeads(2)
 				c.mend()
 			}
+			if c.head().Marks.Fenced > epoch.EndRank/2 { // the fence then wants ranks that were only just announced
+				call(c, protocol.Steer, &protocol.Plan{Successor: successor, Until: epoch.EndRank})
+			}
 			if c.Sleep(10 * time.Millisecond); c.Elapsed() > 5*time.Minute {
 				t.Fatalf("the move is stuck at %+v", c.head().Marks)
 			}

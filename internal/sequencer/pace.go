@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -8,16 +9,24 @@ import (
 	"keyferry.example/keyferry/internal/sequencer/state"
 )
 
+// Paces are in labels a second, and times in beats: a beat is a period, and at least a second.
 const (
-	// maxRate is the pace, in labels a second, of a plan that sets none or a greater one.
+	// maxRate is the pace of a plan that sets none, or a greater one.
 	maxRate = 100_000
-	// The fence may be ahead of the sweep by what was swept in the last frozenPeriods, and
-	// startLabels more. So that is about how long a label stays frozen when the movers are the limit.
-	frozenPeriods = 5
-	startLabels   = 2048
-	// The fence takes spreadPeriods to cover that distance, so that movers get even passes.
-	// It can thus run a quarter faster than the sweep lately has.
-	spreadPeriods = 4
+
+	// A fence that has been at rest sets off at openingRate and gains a quarter in each beat,
+	// until a mover's pass first takes more than passBeats.
+	openingRate = 4096
+	openingGain = 1.25
+	passBeats   = 3
+
+	// From then on it may be ahead of the sweep by what was swept in the last frozenBeats, and
+	// spareLabels more. So that is about how long a label stays frozen when movers are the limit.
+	// It takes spreadBeats to cover that distance, which gives the movers even passes.
+	frozenBeats = 5
+	spareLabels = 2048
+	spreadBeats = 4
+
 	// driftShare is the part of a lease that is added to the wait for it, for clocks that run at
 	// different speeds. A sixty-fourth is thirty times the most that NTP will slew a clock.
 	driftShare = 64
@@ -26,14 +35,15 @@ const (
 // pacer chooses the marks of a move. It times everything from this leader's own clock, so what an
 // earlier leader announced counts as announced when this one took office.
 type pacer struct {
-	notes    []note         // oldest first
-	declared *time.Duration // the uptime of the first note in which a move was declared
+	notes    []note        // oldest first, from when a move was declared
+	declared time.Duration // the uptime of the first note ever
+	opening  float64       // the pace while the fence is setting off, and otherwise zero
 }
 
 // note is the state of the move at an uptime. Every lease granted since has announced as much.
 type note struct {
-	at               time.Duration
-	announced, swept epoch.Rank
+	at                       time.Duration
+	announced, fenced, swept epoch.Rank
 }
 
 // note must be called on taking office and after each epoch ends, with the clock read after the
@@ -42,20 +52,21 @@ func (p *pacer) note(now time.Duration, s *state.Snapshot) {
 	if !s.Declared() {
 		return
 	}
-	if p.declared == nil {
-		p.declared = &now
+	if len(p.notes) == 0 {
+		p.declared = now
 	}
-	p.notes = append(p.notes, note{now, s.Last().Marks.Announced, slices.Min(s.Swept)})
+	marks := &s.Last().Marks
+	p.notes = append(p.notes, note{now, marks.Announced, marks.Fenced, slices.Min(s.Swept)})
 }
 
-// asOf returns the latest note that is no later than an uptime.
-func (p *pacer) asOf(uptime time.Duration) (n note, found bool) {
+// asOf returns the latest note that is no later than an uptime, or else the oldest.
+func (p *pacer) asOf(uptime time.Duration) note {
 	for _, n := range slices.Backward(p.notes) {
 		if n.at <= uptime {
-			return n, true
+			return n
 		}
 	}
-	return note{}, false
+	return p.notes[0]
 }
 
 // next returns the marks for the epoch that ends now, elapsed after the one before.
@@ -63,39 +74,66 @@ func (p *pacer) next(now time.Duration, s *state.Snapshot, period, elapsed time.
 	if len(p.notes) == 0 {
 		return 0, 0
 	}
-	// A pass is a few epochs long, but no quicker than at the usual period.
-	beat := max(period, time.Second)
-	lease, lookback := outlast(s.Leases.Move), frozenPeriods*beat-period/2
-	for len(p.notes) > 1 && p.notes[1].at <= now-max(lease, lookback) {
+	lease, move := outlast(s.Leases.Move), s.Move()
+	for len(p.notes) > 1 && p.notes[1].at <= now-lease-frozenBeats*max(period, time.Second) {
 		p.notes = p.notes[1:]
 	}
-	move := s.Move()
-	ranksPerLabel := float64(epoch.EndRank) / float64(max(move.Census.Labels, 1))
-	speed := rate(move.Plan.Rate) * ranksPerLabel
-	swept := slices.Min(s.Swept)
-	gap := float64(swept-p.sweptAsOf(now-lookback)) + startLabels*ranksPerLabel
+	t := turn{
+		now: now, period: period, elapsed: min(elapsed, 2*period),
+		fenced: s.Last().Marks.Fenced, swept: slices.Min(s.Swept),
+		rate: rate(move.Plan.Rate), ranksPerLabel: float64(epoch.EndRank) / float64(max(move.Census.Labels, 1)),
+	}
+	fenced = max(t.fenced, min(p.bearable(&t), p.unleased(now, s)))
+	return t.advance(fenced, t.rate*(lease+2*period).Seconds()), fenced
+}
 
-	step := min(speed, gap/(spreadPeriods*beat).Seconds()) * min(elapsed, 2*period).Seconds()
-	fenced = s.Last().Marks.Fenced
-	fenced = max(fenced, min(advance(fenced, step), advance(swept, gap), p.unleased(now, s)))
-	return advance(fenced, speed*(lease+2*period).Seconds()), fenced
+// turn is what one choice of marks starts from.
+type turn struct {
+	now, period, elapsed time.Duration
+	fenced, swept        epoch.Rank
+	rate, ranksPerLabel  float64
+}
+
+func (t *turn) beat() time.Duration { return max(t.period, time.Second) }
+
+// ago returns an uptime just after the epoch that ended so many beats ago.
+func (t *turn) ago(beats time.Duration) time.Duration { return t.now - beats*t.beat() + t.period/2 }
+
+func (t *turn) advance(from epoch.Rank, labels float64) epoch.Rank {
+	return epoch.Rank(min(float64(from)+labels*t.ranksPerLabel, float64(epoch.EndRank)))
+}
+
+// bearable returns how far the fence can go at the plan's rate without outrunning the movers.
+func (p *pacer) bearable(t *turn) epoch.Rank {
+	before := p.asOf(t.ago(frozenBeats))
+	switch {
+	case before.fenced == t.fenced && t.swept == t.fenced:
+		p.opening = openingRate
+	case t.swept < p.asOf(t.ago(passBeats)).fenced:
+		p.opening = 0
+	default:
+		p.opening = min(p.opening*math.Pow(openingGain, t.elapsed.Seconds()/t.beat().Seconds()), t.rate)
+	}
+	gap := float64(t.swept-before.swept)/t.ranksPerLabel + spareLabels
+	pace := min(t.rate, max(p.opening, gap/(spreadBeats*t.beat()).Seconds()))
+	reach := t.advance(t.fenced, pace*t.elapsed.Seconds())
+	if p.opening > 0 {
+		return reach
+	}
+	return min(reach, t.advance(t.swept, gap))
 }
 
 // unleased returns the rank below which no lease can still be in force.
 func (p *pacer) unleased(now time.Duration, s *state.Snapshot) epoch.Rank {
 	// Long leases end with the declaration, and a fence that has left zero has outlasted them.
-	if s.Last().Marks.Fenced == 0 && now-*p.declared < outlast(s.Leases.Idle) {
+	if s.Last().Marks.Fenced == 0 && now-p.declared < outlast(s.Leases.Idle) {
 		return 0
 	}
-	then, _ := p.asOf(now - outlast(s.Leases.Move))
-	return then.announced
-}
-
-func (p *pacer) sweptAsOf(uptime time.Duration) epoch.Rank {
-	if then, found := p.asOf(uptime); found {
-		return then.swept
+	expired := now - outlast(s.Leases.Move)
+	if then := p.asOf(expired); then.at <= expired {
+		return then.announced
 	}
-	return p.notes[0].swept
+	return 0
 }
 
 func outlast(lease time.Duration) time.Duration { return lease + lease/driftShare }
@@ -105,8 +143,4 @@ func rate(planned uint64) float64 {
 		return maxRate
 	}
 	return float64(min(planned, maxRate))
-}
-
-func advance(from epoch.Rank, by float64) epoch.Rank {
-	return epoch.Rank(min(float64(from)+by, float64(epoch.EndRank)))
 }

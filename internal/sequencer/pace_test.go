@@ -63,6 +63,7 @@ func TestThePaceOfAMove(t *testing.T) {
 		{40e6, 0, movers{3 * time.Second, 40_000}, 18 * time.Minute, 6 * time.Second},
 		{400e3, 0, movers{3 * time.Second, 5000}, 100 * time.Second, 6 * time.Second},
 		{400e3, 1000, movers{3 * time.Second, 5000}, 410 * time.Second, 3 * time.Second},
+		{100e3, 40_000, movers{3 * time.Second, 20_000}, 15 * time.Second, 6 * time.Second},
 		{10, 0, movers{3 * time.Second, 5000}, 4 * time.Second, 3 * time.Second},
 	} {
 		t.Run(fmt.Sprint(c.labels, c.rate, c.movers), func(t *testing.T) {

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"context"
+	"maps"
 	"testing"
 	"time"
 
@@ -47,19 +48,25 @@ func (f hangingFile) Sync() error {
 	return f.File.Sync()
 }
 
-func TestALeaderWhoseDiskHangsHandsOver(t *testing.T) {
-	w, log := sim.New(t, 1), &layout.Log{Name: "log"}
-	w.Layout = &layout.Cluster{Logs: []*layout.Log{log}}
-	hung, committed := map[string]*bool{}, []string{}
+// group is three nodes in term 1. Whichever leads keeps proposing its own name.
+type group struct {
+	*sim.World
+	hung      map[string]*bool
+	committed []string
+}
+
+func newGroup(t *testing.T) *group {
+	g, log := &group{World: sim.New(t, 1), hung: map[string]*bool{}}, &layout.Log{Name: "log"}
+	g.Layout = &layout.Cluster{Logs: []*layout.Log{log}}
 	for _, name := range []string{"a", "b", "c"} {
 		self := layout.Identity{Name: name, Role: layout.Sequencer, Log: "log"}
-		log.Sequencers, hung[name] = append(log.Sequencers, &layout.Node{Identity: self}), new(false)
-		m := w.Add(self)
+		log.Sequencers, g.hung[name] = append(log.Sequencers, &layout.Node{Identity: self}), new(false)
+		m := g.Add(self)
 		first := wal.NewWriter(m.Disk)
 		first.SetTerm(1)
 		first.Replace(&wal.Log{Snapshot: wal.Entry{ID: wal.ID{Term: 1, Index: 1}}})
 		m.Start(func(ctx context.Context, env *role.Env) error {
-			env.Disk = hangingDisk{env.Disk, env.Host, hung[name]}
+			env.Disk = hangingDisk{env.Disk, env.Host, g.hung[name]}
 			n, err := Open(env, echo{})
 			if err != nil {
 				return err
@@ -67,21 +74,57 @@ func TestALeaderWhoseDiskHangsHandsOver(t *testing.T) {
 			return n.Run(ctx, func(ctx context.Context, reign *Reign[[]byte]) {
 				for host.Sleep(ctx, env.Host, tick) == nil {
 					if result, err := reign.Propose(ctx, []byte(name)); err == nil {
-						committed = append(committed, string(result))
+						g.committed = append(g.committed, string(result))
 					}
 				}
 			})
 		})
 	}
-	if !w.Until(5*time.Second, func() bool { return len(committed) > 0 }) {
+	return g
+}
+
+func TestALeaderWhoseDiskHangsHandsOver(t *testing.T) {
+	g := newGroup(t)
+	if !g.Until(5*time.Second, func() bool { return len(g.committed) > 0 }) {
 		t.Fatal("nothing was committed")
 	}
-	*hung[committed[0]] = true
-	if !w.Until(3*time.Second, func() bool { return committed[len(committed)-1] != committed[0] }) {
+	*g.hung[g.committed[0]] = true
+	if !g.Until(3*time.Second, func() bool { return g.committed[len(g.committed)-1] != g.committed[0] }) {
 		t.Error("no other node took over")
 	}
-	*hung[committed[0]] = false
-	w.Sleep(time.Second)
+	*g.hung[g.committed[0]] = false
+	g.Sleep(time.Second)
+}
+
+// A node may have voted in its last term and forgotten it, so it must not vote in that term again.
+func TestANodeStartsWithItsVoteSpent(t *testing.T) {
+	g := newGroup(t)
+	granted := map[uint64]bool{}
+	g.Net.Intercept = func(m sim.Message) bool { // keeps the nodes from holding an election of their own
+		var e envelope
+		var all pb.Message
+		if m.Method != control.Name || m.Answer || m.From.Role == layout.Operator {
+			return true
+		}
+		wire.Parse(m.Body, &e)
+		proto.Unmarshal(e.messages, &all)
+		for _, vote := range all.GetResponses() {
+			if vote.GetType() == pb.MsgVoteResp {
+				granted[vote.GetTerm()] = !vote.GetReject()
+			}
+		}
+		return false
+	}
+	for _, term := range []uint64{1, 2} {
+		g.Sleep(tick)
+		request, _ := proto.Marshal(&pb.Message{Responses: []*pb.Message{{
+			Type: pb.MsgVote.Enum(), From: new(uint64(2)), To: new(uint64(1)), Term: &term, LogTerm: &term, Index: new(uint64(9)),
+		}}})
+		control.Call(t.Context(), g.Operator.Net, "a", &envelope{messages: request}, time.Second)
+	}
+	if g.Sleep(tick); !maps.Equal(granted, map[uint64]bool{1: false, 2: true}) {
+		t.Errorf("votes granted, by term: %v", granted)
+	}
 }
 
 // FuzzCalls decodes any bytes as each message between sequencers.
