@@ -23,14 +23,15 @@ const (
 	moveEpochs            = 1200
 )
 
-// workload makes up writes to partition 0, with realistic sizes but no cryptography.
+// workload makes up writes to one partition, with realistic sizes but no cryptography.
 type workload struct {
-	rand   *rand.ChaCha8
-	pick   *rand.Rand
-	labels []benchLabel
-	keys   []kt.SearchKey
-	steps  int
-	filler [benchValue]byte
+	partition byte
+	rand      *rand.ChaCha8
+	pick      *rand.Rand
+	labels    []benchLabel
+	keys      []kt.SearchKey
+	steps     int
+	filler    [benchValue]byte
 }
 
 type benchLabel struct {
@@ -44,7 +45,7 @@ func newWorkload() *workload {
 	return &workload{rand: source, pick: rand.New(source)}
 }
 
-func (w *workload) fill(b []byte) { w.rand.Read(b); b[0] = 0 }
+func (w *workload) fill(b []byte) { w.rand.Read(b); b[0] = w.partition }
 
 func (w *workload) newLabel() int {
 	w.labels = append(w.labels, benchLabel{})
@@ -99,16 +100,20 @@ func (w *workload) move(from kt.Size, labels int) iter.Seq2[kt.Position, *epoch.
 		for len(w.labels) < labels {
 			w.newLabel()
 		}
-		for e := range moveEpochs {
-			entry, s := kt.Position(from)+kt.Position(e), new(epoch.Slice)
-			for i := e * labels / moveEpochs; i < (e+1)*labels/moveEpochs; i++ {
-				w.add(s, i, entry)
-			}
-			if !yield(entry, s) {
+		for entry := kt.Position(from); entry < kt.Position(from+moveEpochs); entry++ {
+			if !yield(entry, w.moveEpoch(from, entry)) {
 				return
 			}
 		}
 	}
+}
+
+func (w *workload) moveEpoch(from kt.Size, entry kt.Position) *epoch.Slice {
+	e, s := int(kt.Size(entry)-from), new(epoch.Slice)
+	for i := e * len(w.labels) / moveEpochs; i < (e+1)*len(w.labels)/moveEpochs; i++ {
+		w.add(s, i, entry)
+	}
+	return s
 }
 
 // merged merges a partition into a file of its own, and opens that.
