@@ -38,7 +38,7 @@ var Bugs = []Bug{
 		{"internal/replica/change.go", "case !s.frozen:", "case !s.frozen || s.Count() > 0:"},
 	}},
 	{"missing-sync", []Edit{
-		{"internal/durable/durable.go", "\treturn file.Sync()\n", "\treturn nil\n"},
+		{"internal/sequencer/wal/write.go", "return durable.WriteAt(w.file, w.buf, offset)", "_ = durable.WriteAt\n_, err := w.file.WriteAt(w.buf, offset)\nreturn err"},
 		{"internal/store/write.go", "s.fail(s.journal.Sync())", "nil"},
 	}},
 	{"ignored-lease", []Edit{
