@@ -37,7 +37,7 @@ func measure(before, now *Report) sample {
 	}
 	s := sample{now.Time, make(map[string]load)}
 	for _, l := range now.Logs {
-		s.logs[l.Name] = newLoad(l, used[l.Name], now.Time.Sub(before.Time).Seconds())
+		s.logs[l.Name] = newLoad(used[l.Name], movedSince(before, l), now.Time.Sub(before.Time).Seconds())
 	}
 	return s
 }
@@ -54,16 +54,21 @@ func addGrowth(sum, before, now *deploy.Usage) {
 	}
 }
 
-func newLoad(l *Log, used *deploy.Usage, seconds float64) load {
-	result := load{
+func movedSince(before *Report, now *Log) uint64 {
+	for _, l := range before.Logs {
+		if l.Name == now.Name && l.Move != nil && now.Move != nil {
+			return max(now.Move.Moved, l.Move.Moved) - l.Move.Moved
+		}
+	}
+	return 0
+}
+
+func newLoad(used *deploy.Usage, moved uint64, seconds float64) load {
+	return load{
 		Answered: float64(used.Traffic.Answered) / seconds, Refused: float64(used.Traffic.Refused) / seconds,
-		Cores:  used.CPUSeconds / seconds,
+		Moved: float64(moved) / seconds, Cores: used.CPUSeconds / seconds,
 		Median: quantile(used.Traffic, 0.5).Seconds() * 1000, Tail: quantile(used.Traffic, 0.99).Seconds() * 1000,
 	}
-	if l.Move != nil {
-		result.Moved = l.Move.Rate
-	}
-	return result
 }
 
 // quantile interpolates within a bucket, as Prometheus does. Past the last bound it returns that bound.

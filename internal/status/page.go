@@ -29,7 +29,7 @@ const (
 var web embed.FS
 
 var pageTemplate = template.Must(template.New("page.html").Funcs(template.FuncMap{
-	"count": count, "figure": figure, "span": span, "health": health, "movedPercent": movedPercent,
+	"count": count, "figure": figure, "span": span, "health": health, "movedPercent": movedPercent, "splitCommand": splitCommand,
 }).ParseFS(web, "web/page.html"))
 
 // Page is the status page. It is drawn once for each collection, so viewers cost the cluster nothing.

@@ -3,6 +3,7 @@ package status
 import (
 	"fmt"
 	"strconv"
+	"strings"
 	"time"
 
 	"keyferry.example/keyferry/internal/layout"
@@ -147,9 +148,20 @@ func figure(x float64) string {
 // span writes a duration no more exactly than a reader cares about.
 func span(d time.Duration) string {
 	if d < 10*time.Second {
-		return d.Round(100 * time.Millisecond).String()
+		return fmt.Sprintf("%.1fs", d.Seconds())
 	}
 	return d.Round(time.Second).String()
+}
+
+// advice is a sentence that may end with a command to run.
+type advice struct{ Text, Command string }
+
+func splitCommand(sentence string) advice {
+	text, command, _ := strings.Cut(sentence, "`")
+	if command, ok := strings.CutSuffix(command, "`"); ok {
+		return advice{text, command}
+	}
+	return advice{Text: sentence}
 }
 
 // movedPercent counts a finished move of no labels as whole.
