@@ -71,9 +71,9 @@ func (a *app) enrol(ctx context.Context, r retirement) error {
 	if r.done(); err != nil {
 		return err
 	}
-	text := fmt.Sprintf("Cohort %q is enrolled with %d devices.", name, cohort.Devices)
+	text := fmt.Sprintf("Cohort %q is enrolled. Devices: %d.", name, cohort.Devices)
 	if repeats := keys - uint64(cohort.Devices); repeats > 0 {
-		text += fmt.Sprintf(" %d lines repeated a key.", repeats)
+		text += fmt.Sprintf(" Repeated keys, counted once: %d.", repeats)
 	}
 	return a.print(cohort, "%s", text)
 }

@@ -103,6 +103,9 @@ func (d *dossier) accept(record []byte) (*receipt.Receipt, error) {
 
 // askReplicas makes a call on any replica of a log.
 func askReplicas[Q, A any](ctx context.Context, o Operator, log *layout.Log, m rpc.Method[Q, A], q *Q) (*A, error) {
+	if len(log.Cells) == 0 {
+		return nil, api.Errorf(api.Retired, "log %q has no replica left in the cluster file to ask", log.Name)
+	}
 	a, err := m.CallAny(ctx, o.Net, new(rpc.Rotation), layout.Names(log.Replicas()), q, callLimit)
 	if err != nil {
 		return nil, fmt.Errorf("log %q: %w", log.Name, err)

@@ -86,7 +86,7 @@ func (d *dossier) copyRows(ctx context.Context, rows *protocol.Rows, file io.Wri
 func (d *dossier) writeProofs(ctx context.Context, out folder) error {
 	proofs, err := d.proofs(ctx)
 	if err != nil {
-		return fmt.Errorf("the receipt is recorded, but run this again to fetch the proof of that: %w", err)
+		return fmt.Errorf("the receipt is recorded, but the proof of that could not be fetched: %w", err)
 	}
 	return cmp.Or(out.put(receipt.ReceiptFile, d.records[chain.TopicReceipt]), out.put(receipt.ProofsFile, proofs), out.sync("."))
 }

@@ -1,0 +1,16 @@
+package cli_test
+
+import (
+	"github.com/rogpeppe/go-internal/testscript"
+
+	"keyferry.example/keyferry/internal/deploy"
+)
+
+// dismiss is "dismiss FILE": it marks a cluster file's first log as sealed, and removes its nodes.
+func dismiss(ts *testscript.TestScript, _ bool, args []string) {
+	spec, err := deploy.ReadSpec(ts.MkAbs(args[0]))
+	ts.Check(err)
+	first := spec.Logs[0]
+	first.Sealed, first.Sequencers, first.Cells, first.Movers = true, nil, nil, nil
+	ts.Check(deploy.WriteSpec(ts.MkAbs(args[0]), spec))
+}
