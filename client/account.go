@@ -21,6 +21,7 @@ type account struct {
 	value   kt.Hash // of the stored bytes
 
 	// settled says that the device has once caught up. Versions before that are not news.
+	// For a reserved label, it says that the device has read the record.
 	settled bool
 	// foreign is the latest version that this device did not write. A copy does not count.
 	foreign mark
@@ -86,6 +87,12 @@ func (a *account) home() *track { return &a.tracks[len(a.tracks)-1] }
 
 // livesIn reports whether a user's label has yet to leave a log, as far as the device knows.
 func (a *account) livesIn(log int) bool { return !a.reserved() && a.home().log == log }
+
+// needsSearch reports whether the device has to see a label as others do before it is up to date in a
+// log. That holds where the label lives, and for a record from before the device began to monitor it.
+func (a *account) needsSearch(t *track) bool {
+	return a.livesIn(t.log) || a.reserved() && !a.settled && t.versions() > 0
+}
 
 // leave moves the account's home to the next log.
 func (a *account) leave(tombstone chain.Tombstone, rule copyRule) {

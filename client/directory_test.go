@@ -31,7 +31,7 @@ type directory struct {
 	logs  []*testLog
 	files fstest.MapFS // the archives
 
-	trips, bytes int
+	trips, questions, bytes int
 }
 
 type testLog struct {
@@ -269,6 +269,7 @@ func (d *directory) answer(log int, request *api.Request, token string) api.Batc
 		}
 		return api.BatchResult{Reply: api.Reply{Body: body, Sealed: l.sealed}}
 	}
+	d.questions++
 	if refusal := d.admit(log, request, token); refusal != nil {
 		return api.BatchResult{Err: refusal}
 	}
@@ -327,7 +328,7 @@ func refusalFor(err error) *api.Error {
 
 // cost returns the round trips and bytes that f takes.
 func (d *directory) cost(f func()) (trips, bytes int) {
-	d.trips, d.bytes = 0, 0
+	d.trips, d.questions, d.bytes = 0, 0, 0
 	f()
 	return d.trips, d.bytes
 }

@@ -66,6 +66,7 @@ func (d *draft) learn(u *kt.Updated) error {
 // take takes the next version. stored is nil if the log says that it was erased.
 func (d *draft) take(version kt.Version, stored []byte) error {
 	if d.reserved() {
+		d.settled = true
 		return d.r.learnRecord(d.label, version, stored)
 	}
 	value := chain.Value{Kind: chain.KindErased}
@@ -137,6 +138,8 @@ func (d *draft) agree(found *kt.Found, sealed bool) error {
 		return d.r.log.lied(LieRewritten, d.label, "it shows others another value than it showed the owner")
 	}
 	switch {
+	case d.reserved() && !found.Absent:
+		return d.take(found.Version, found.Value)
 	case !d.livesIn(t.log):
 		return nil
 	case found.Absent:

@@ -50,7 +50,7 @@ func (e *errand) plan(r *round) error {
 		return r.c.logs[t.log-1].lied(LieSuccessor, e.label, "a tombstone names another log than the one introduced")
 	}
 	e.doubtSearch(r, a)
-	learn := !e.current && (e.monitor || a.livesIn(t.log))
+	learn := !e.current && (e.monitor || a.livesIn(t.log) || !t.proven())
 	monitor := !t.proven() || e.monitor && (!e.monitored || r.basis.Closing)
 	if learn || monitor {
 		e.ask(r, a, learn, monitor)
@@ -80,7 +80,7 @@ func (e *errand) ask(r *round, a *account, learn, monitor bool) {
 	}
 	v := &visit{errand: *e}
 	v.draft = r.edit(a, func() { *e = v.errand })
-	if learn && e.found == nil && a.livesIn(t.log) {
+	if learn && e.found == nil && a.needsSearch(t) {
 		v.askSearch()
 	}
 	if t.owner == nil {
@@ -215,7 +215,7 @@ func (v *visit) review() error {
 	if err := v.conclude(t); err != nil {
 		return err
 	}
-	if log := v.r.log.Index; !v.livesIn(log) && (v.closed && !v.learned || !v.settled && !v.reserved() && v.answer.Sealed) {
+	if log := v.r.log.Index; !v.livesIn(log) && (v.closed && v.current && !v.learned || !v.settled && !v.reserved() && v.answer.Sealed) {
 		v.drop(log)
 	}
 	return nil
@@ -235,7 +235,7 @@ func (v *visit) conclude(t *track) error {
 		v.current = true
 		return v.agree(v.found, v.answer.Sealed)
 	default:
-		v.current = !v.livesIn(t.log) && (v.current || v.exhausted && v.found == nil)
+		v.current = !v.needsSearch(t) && (v.current || v.exhausted && v.found == nil)
 	}
 	return nil
 }

@@ -72,6 +72,15 @@ func TestOneCallCatchesUpFromAnyStepToAnyOther(t *testing.T) {
 	})
 }
 
+func TestNewDeviceReadsRecordsFromBeforeItsTime(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		for _, step := range life(d) {
+			step()
+			expectClosed(t, d, d.phone().monitor())
+		}
+	})
+}
+
 func TestChangesAreReportedUntilAcknowledged(t *testing.T) {
 	run(t, func(t *testing.T, d *directory) {
 		p := d.phone()

@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -56,10 +55,16 @@ func (c *Client) write(ctx context.Context, w *writer) (Answer, error) {
 	w.Client, w.stored = c, chain.Value{Kind: chain.KindUser, Bytes: w.value}.Encode()
 	w.digest = digest(w.stored)
 	answer, err := w.run(ctx)
-	if err != nil && w.sent && !errors.As(err, new(*ConflictError)) {
-		err = fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
+	if err != nil && w.sent && !w.ruledOut() {
+		return Answer{}, fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
 	}
 	return answer, err
+}
+
+// ruledOut reports whether the log has shown something else in the place that the value was sent for.
+func (w *writer) ruledOut() bool {
+	a := w.account(w.label)
+	return a != nil && a.landed != w.digest && !slices.Contains(a.pending, w.digest)
 }
 
 // writeStep is what an update has to do next.
@@ -91,7 +96,9 @@ func (w *writer) run(ctx context.Context) (Answer, error) {
 				err = &ConflictError{Winner: answer}
 			}
 		default:
-			return answer, w.reportSaved(ctx)
+			if err = w.reportSaved(ctx); err == nil {
+				return answer, nil
+			}
 		}
 		if err != nil {
 			return Answer{}, err

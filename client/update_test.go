@@ -198,6 +198,19 @@ func TestPlainRefusalIsNotAnUnknownOutcome(t *testing.T) {
 	})
 }
 
+func TestTombstoneInTheReplyMeansNothingWasSaved(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		p := d.phone()
+		p.update("alice", "old")
+		d.declare()
+		d.logs[0].fenced, d.logs[1].down = true, true
+		_, err := p.Update(ctx, []byte("alice"), []byte("new"))
+		if expectRefusal(t, err); errors.Is(err, client.ErrOutcomeUnknown) {
+			t.Errorf("got %v", err)
+		}
+	})
+}
+
 func TestWrongTokenLeavesNoOwnership(t *testing.T) {
 	run(t, func(t *testing.T, d *directory) {
 		p := d.phone(func(o *client.Options) {
