@@ -104,6 +104,8 @@ func (r *Run) Report() *Report {
 		Wave: r.Wave.report(),
 	}
 	for i := range r.Seconds {
+		// A busy generator can miss a second's reading.
+		r.Seconds[i].Moved = max(r.Seconds[i].Moved, r.Seconds[max(i-1, 0)].Moved)
 		report.Timeline = append(report.Timeline, r.point(i))
 	}
 	if len(r.Faults) > 0 {
