@@ -37,7 +37,7 @@ first version. A label that exists is never changed, so an interrupted import ca
 func (a *app) importFile(ctx context.Context, f *deploy.Folder, in io.ReadSeeker) error {
 	var total int
 	if err := a.progress("checking").Wait(func() (err error) { total, err = importer.Check(ctx, in); return err }); err != nil {
-		return fmt.Errorf("%w\nNothing was imported", err)
+		return fmt.Errorf("%w (nothing was imported)", err)
 	}
 	if _, err := in.Seek(0, io.SeekStart); err != nil {
 		return err
@@ -45,7 +45,7 @@ func (a *app) importFile(ctx context.Context, f *deploy.Folder, in io.ReadSeeker
 	m := a.progress("importing")
 	result, err := importer.Load(ctx, in, operator(f).Import, func(done int) { m.Set(uint64(done), uint64(total)) })
 	if m.Done(); err != nil {
-		return fmt.Errorf("%w\n%d of %d records are imported; running the same command again is safe", err, result.Saved, total)
+		return fmt.Errorf("%w (%d of %d records are imported; running the same command again is safe)", err, result.Saved, total)
 	}
 	if err := a.print(result, "Imported %d of %d records.", result.Saved, total); err != nil || result.Skipped == 0 {
 		return err

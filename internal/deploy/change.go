@@ -1,6 +1,7 @@
 package deploy
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"strconv"
@@ -20,11 +21,8 @@ func (r *review) checkChange(s *secrets, before, after *layout.Cluster) {
 			"log %q must stay as log number %d: phones follow the logs in order, so a new one goes last", l.Name, i+1) {
 			return
 		}
-		if !r.spec.Logs[i].Sealed {
-			changed := changedVoters(l, after.Logs[i])
-			r.require(len(changed) <= 1, logPlace(i), "this changes the voting cells %s of log %q at once: change one, let it catch up, then change the next",
-				strings.Join(changed, ", "), l.Name)
-		}
+		err := checkVoters(l, after.Logs[i])
+		r.require(err == nil, logPlace(i), "%v", err)
 	}
 	for i, l := range r.spec.Logs {
 		r.require(!l.Sealed || i < len(before.Logs), logPlace(i).in("sealed"), "a new log cannot be sealed")
@@ -66,9 +64,9 @@ func (r *review) checkIdentities(before, after *layout.Cluster) {
 	}
 }
 
-// changedVoters returns the cells that start voting, stop voting, or vote with other replicas.
-// While there is only one, the majorities before and after the change overlap.
-func changedVoters(before, after *layout.Log) []string {
+// checkVoters lets only one cell start voting, stop voting, or vote with other replicas,
+// so that the majorities before and after the change overlap.
+func checkVoters(before, after *layout.Log) error {
 	changed := map[string]bool{}
 	for _, cell := range slices.Concat(before.VotingCells(), after.VotingCells()) {
 		was, is := before.Cell(cell.Name), after.Cell(cell.Name)
@@ -76,7 +74,11 @@ func changedVoters(before, after *layout.Log) []string {
 			changed[cell.Name] = true
 		}
 	}
-	return slices.Sorted(maps.Keys(changed))
+	if len(changed) <= 1 || len(after.Sequencers) == 0 { // in a sealed log nobody votes
+		return nil
+	}
+	return fmt.Errorf("this changes the voting cells %s of log %q at once: change one, let it catch up, then change the next",
+		strings.Join(slices.Sorted(maps.Keys(changed)), ", "), after.Name)
 }
 
 func byName(c *layout.Cluster) map[string]*layout.Node {

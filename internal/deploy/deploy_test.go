@@ -3,6 +3,7 @@ package deploy
 import (
 	"bytes"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"io/fs"
 	"maps"
@@ -102,6 +103,7 @@ func TestMistakesAreNamedWithTheirLine(t *testing.T) {
 		{`"1s"`, `"1ms"`, `c.toml:3: period must be at least`},
 		{`period = "1s"`, `suite = "rsa"`, `c.toml:3: kt: unknown suite`},
 		{`period = "1s"`, `partition_bits = 13`, `c.toml:3: partition_bits must be`},
+		{`period = "1s"`, `partition_bits = 0`, `c.toml:3: partition_bits must be at least 1`},
 		{`period = "1s"`, `move_lease = "1h"`, `c.toml:3: move_lease must not exceed`},
 		{`period = "1s"`, `sealed = true`, `c.toml:3: a log cannot be sealed without`},
 		{`"s:1" }`, `"s:1" }, { name = "two", address = "s:2" }`, `c.toml:4: log "old" has 2 sequencers`},
@@ -223,6 +225,29 @@ func TestReloadKeepsTheLastGoodReading(t *testing.T) {
 		if wantError(t, err, want); f.Revision() != 2 || f.Credentials().Identity.Name != "a-1" {
 			t.Errorf("%s: the reading changed", want)
 		}
+	}
+}
+
+func TestANodeRefusesTwoSafeChangesAsOne(t *testing.T) {
+	dir := deployed(t)
+	node, operator := open(t, Bundle(dir, "seq")), open(t, dir)
+	if err := errors.Join(initText(dir, Options{}, `"a-2"`, `"a-3"`), initText(dir, Options{}, `"a-2"`, `"a-3"`, `"b-1"`, `"b-2"`)); err != nil {
+		t.Fatal(err)
+	}
+	_, err := node.Reload()
+	if wantError(t, err, "voting cells a, b"); !must(operator.Reload()) {
+		t.Error("the operator's folder did not follow")
+	}
+}
+
+func TestARetiredLogNeedsNoNodes(t *testing.T) {
+	dir := deployed(t, `"b:2"`, `"b:2"`+successor)
+	wantError(t, initText(dir, Options{}, small, "[[log]]\nname = 'old'\n"+successor), "has 0 sequencers")
+	if err := initText(dir, Options{}, small, "[[log]]\nname = 'old'\nsealed = true\n"+successor); err != nil {
+		t.Fatal(err)
+	}
+	if l := open(t, dir).Layout(); len(l.Nodes()) != 2 || l.Log("new").Predecessor != "old" {
+		t.Errorf("the layout has the nodes %v", layout.Names(l.Nodes()))
 	}
 }
 

@@ -142,7 +142,7 @@ func readWebCertificate(dir string, own *pki.Credentials) (*tls.Certificate, err
 	return &certificate, err
 }
 
-// mayFollow refuses files that were copied from the wrong place, or from the past.
+// mayFollow refuses files that were copied from the wrong place or from the past, and unsafe leaps.
 func (c *config) mayFollow(now *config) error {
 	switch {
 	case c.credentials.Identity != now.credentials.Identity || c.keys.LogKeys != now.keys.LogKeys:
@@ -151,6 +151,15 @@ func (c *config) mayFollow(now *config) error {
 		return errors.New("these are the files of another deployment")
 	case c.Revision < now.Revision:
 		return fmt.Errorf("revision %d is older than %d, which is in force", c.Revision, now.Revision)
+	case c.credentials.Identity.Role == layout.Operator:
+		return nil
+	}
+	for _, before := range now.Layout.Logs { // each init may have been safe, and this node have missed one
+		if after := c.Layout.Log(before.Name); after != nil {
+			if err := checkVoters(before, after); err != nil {
+				return err
+			}
+		}
 	}
 	return nil
 }

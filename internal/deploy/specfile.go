@@ -58,8 +58,8 @@ func parseSpec(path string, text []byte) (*Spec, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	if line := indexLines(text).bareNumber; line > 0 {
-		return nil, fmt.Errorf(`%s:%d: a number alone is ambiguous here: write it in quotes with its unit, as in "2m" or "4GiB"`, path, line)
+	if err := indexLines(text).misread; err != nil {
+		return nil, fmt.Errorf("%s:%w", path, err)
 	}
 	if keys := &spec.Tokens.Keys; *keys != "" && !filepath.IsAbs(*keys) {
 		*keys = filepath.Join(filepath.Dir(path), *keys)
@@ -92,11 +92,10 @@ func (s *source) locator() func(place) string {
 
 // lineIndex finds the line of every place in a well-formed TOML document.
 type lineIndex struct {
-	parser unstable.Parser
-	lines  map[place]int
-	tables map[place]int // the length so far of each array of tables
-	// bareNumber is the line of an integer that the decoder would take for nanoseconds or bytes.
-	bareNumber int
+	parser  unstable.Parser
+	lines   map[place]int
+	tables  map[place]int // the length so far of each array of tables
+	misread error         // see integer
 
 	offset, breaks int // see lineOf
 }
@@ -136,9 +135,7 @@ func (x *lineIndex) value(at place, n *unstable.Node) {
 	case unstable.KeyValue:
 		x.value(x.key(at, n), n.Value())
 	case unstable.Integer:
-		if key := at[strings.LastIndex(string(at), ".")+1:]; key != "partition_bits" && key != "cores" && key != "rate" {
-			x.bareNumber = cmp.Or(x.bareNumber, x.lines[at])
-		}
+		x.misread = cmp.Or(x.misread, x.integer(at, string(n.Data)))
 	case unstable.InlineTable:
 		x.note(at, n)
 		for fields := n.Children(); fields.Next(); {
@@ -149,6 +146,17 @@ func (x *lineIndex) value(at place, n *unstable.Node) {
 			x.value(at.in(i), items.Node())
 		}
 	}
+}
+
+// integer refuses one that the decoder would take for nanoseconds or bytes, or for a setting left out.
+func (x *lineIndex) integer(at place, digits string) error {
+	switch key := at[strings.LastIndex(string(at), ".")+1:]; {
+	case key != "partition_bits" && key != "cores" && key != "rate":
+		return fmt.Errorf(`%d: a number alone is ambiguous here: write it in quotes with its unit, as in "2m" or "4GiB"`, x.lines[at])
+	case digits == "0":
+		return fmt.Errorf("%d: %s must be at least 1: leave it out for the default", x.lines[at], key)
+	}
+	return nil
 }
 
 func (x *lineIndex) note(at place, n *unstable.Node) {

@@ -26,13 +26,24 @@ const (
 )
 
 var (
-	errPath     = api.Errorf(api.NotFound, "no such operation: POST to %sOPERATION", api.PathPrefix)
-	errMethod   = api.Errorf(api.Invalid, "every operation is a POST")
-	errNoToken  = api.Errorf(api.Unauthenticated, "this operation needs the header Authorization: Bearer TOKEN")
-	errTooLarge = api.Errorf(api.TooLarge, "a request holds at most %d bytes", api.MaxRequest)
-	errMinSize  = api.Errorf(api.Invalid, "%s must be a decimal number", api.HeaderMinSize)
-	errBody     = api.Errorf(api.Invalid, "the request's body is cut short")
+	errPath    = api.Errorf(api.NotFound, "no such operation: POST to %sOPERATION", api.PathPrefix)
+	errMethod  = api.Errorf(api.Invalid, "every operation is a POST")
+	errNoToken = api.Errorf(api.Unauthenticated, "this operation needs the header Authorization: Bearer TOKEN")
+	errMinSize = api.Errorf(api.Invalid, "%s must be a decimal number", api.HeaderMinSize)
+	errBody    = api.Errorf(api.Invalid, "the request's body is cut short")
 )
+
+// maxBody keeps a caller with no token from holding much of the gateway's memory.
+func maxBody(op api.Op) int {
+	if op.Public() {
+		return 1 << 10
+	}
+	return api.MaxRequest
+}
+
+func tooLarge(op api.Op) error {
+	return api.Errorf(api.TooLarge, "a request for %s holds at most %d bytes", op, maxBody(op))
+}
 
 // exchange is the memory of one request, from its admission until its reply has been written.
 type exchange struct {
@@ -100,11 +111,11 @@ func (g *Gateway) answer(c *fasthttp.RequestCtx, r *route) error {
 // admit takes no more than a glance at the request, so that a refusal is cheap.
 func (g *Gateway) admit(c *fasthttp.RequestCtx, op api.Op) (*exchange, error) {
 	length := c.Request.Header.ContentLength()
-	if length > api.MaxRequest {
-		return nil, errTooLarge
+	if length > maxBody(op) {
+		return nil, tooLarge(op)
 	}
 	if length < 0 { // not declared
-		length = api.MaxRequest
+		length = maxBody(op)
 	}
 	closing := string(c.Request.Header.Peek(api.HeaderClosing)) == api.HeaderTrue
 	weight, class := weigh(op, length), classify(op, closing)
@@ -142,9 +153,10 @@ func (x *exchange) read(c *fasthttp.RequestCtx) (err error) {
 		x.request.Body = slices.Grow(x.request.Body, length)[:length]
 		_, err = io.ReadFull(body, x.request.Body)
 	default:
-		if x.request.Body, err = io.ReadAll(io.LimitReader(body, api.MaxRequest+1)); len(x.request.Body) > api.MaxRequest {
+		limit := maxBody(x.request.Op)
+		if x.request.Body, err = io.ReadAll(io.LimitReader(body, int64(limit)+1)); len(x.request.Body) > limit {
 			c.SetConnectionClose()
-			return errTooLarge
+			return tooLarge(x.request.Op)
 		}
 	}
 	if err != nil {
@@ -191,6 +203,7 @@ func (x *exchange) write(c *fasthttp.RequestCtx, reply api.Reply) int {
 
 func (g *Gateway) refuse(c *fasthttp.RequestCtx, op api.Op, refusal *api.Error) {
 	g.metrics.refused.WithLabelValues(string(op), string(refusal.Code)).Inc()
+	c.ResetUserValues() // closes the exchange, before a wait for the rest of the body
 	if body := c.RequestBodyStream(); body != nil {
 		if _, err := io.CopyN(io.Discard, body, maxSkipped); !errors.Is(err, io.EOF) {
 			c.SetConnectionClose()

@@ -122,6 +122,7 @@ func TestBadRequestsNeverReachTheBackend(t *testing.T) {
 		"expired token":   {request("POST /v1/search", bearer(r.minter.Lookup(-time.Hour, 0)), 1), api.Unauthenticated},
 		"foreign token":   {request("POST /v1/update", bearer(stranger.Lookup(time.Hour, 0)), 1), api.Unauthenticated},
 		"oversized":       {request("POST /v1/update", good, api.MaxRequest+1), api.TooLarge},
+		"oversized head":  {request("POST /v1/head", "", 2000), api.TooLarge},
 		"oversized parts": {chunked, api.TooLarge},
 		"long headers":    {request("POST /v1/search", bearer(strings.Repeat("x", maxHeader)), 0), api.TooLarge},
 		"unknown path":    {request("POST /v2/search", good, 1), api.NotFound},

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -35,6 +36,9 @@ func Check(ctx context.Context, in io.Reader) (int, error) {
 	})
 	if err != nil {
 		return 0, err
+	}
+	if len(seen) == 0 {
+		return 0, errors.New("the file holds no record")
 	}
 	slices.SortFunc(seen, func(a, b sighting) int {
 		return cmp.Or(bytes.Compare(a.label[:], b.label[:]), cmp.Compare(a.line, b.line))

@@ -38,8 +38,8 @@ func TestBadRecordsAreNamedWithTheirLine(t *testing.T) {
 	for line, want := range map[string]string{
 		good:                                     "line 1 has the same label",
 		`label,value`:                            "not one JSON object",
-		`[{"label": "a", "value": ""}]`:          "not one JSON object",
-		`{"label": "a", "value": ""},`:           "not one JSON object",
+		`[{"label": "a", "value": ""}]`:          "turns an array",
+		`{"label": "a", "value": ""},`:           "remove the comma",
 		`{"label": "a"}`:                         `"value" is missing`,
 		`{"label": "a", "value": null}`:          `"value" must be a string`,
 		`{"label": 15551234, "value": ""}`:       `"label" must be a string`,

@@ -101,7 +101,7 @@ func (r *record) parse(text []byte) (err error) {
 		return errors.New("it is not UTF-8; save the file as UTF-8")
 	}
 	if text[0] != '{' || json.Unmarshal(text, &fields) != nil {
-		return errors.New(`it is not one JSON object of the form {"label": "text", "value": "base64"}`)
+		return notARecord(text)
 	}
 	if err := cmp.Or(fields.Label.check("label"), fields.Value.check("value")); err != nil {
 		return err
@@ -116,4 +116,17 @@ func (r *record) parse(text []byte) (err error) {
 		return fmt.Errorf("the value has %d bytes, and the limit is %d", len(r.value), api.MaxValue)
 	}
 	return nil
+}
+
+func notARecord(text []byte) error {
+	var advice string
+	switch {
+	case text[0] == '[':
+		advice = "; `jq -c '.[]'` turns an array into one record a line"
+	case bytes.IndexByte(text, '\r') >= 0:
+		advice = "; lines must end in LF or CRLF, not CR alone"
+	case bytes.HasSuffix(text, []byte(",")):
+		advice = "; remove the comma at its end"
+	}
+	return fmt.Errorf(`it is not one JSON object of the form {"label": "text", "value": "base64"}%s`, advice)
 }
