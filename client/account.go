@@ -25,6 +25,8 @@ type account struct {
 	settled bool
 	// foreign is the latest version that this device did not write. A copy does not count.
 	foreign mark
+	// confirmed is the time of the last head that showed the latest version to be the latest.
+	confirmed kt.Timestamp
 	// pending has the values that this device has sent to follow the latest version, with no answer.
 	pending []kt.Hash
 	// landed is the last of those to turn up in the log, until an Update has reported it saved.

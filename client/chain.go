@@ -15,7 +15,8 @@ import (
 // its successor, then declares itself sealed, and the successor records its final head.
 
 // survey asks a log whether it is sealed and whom it has named, unless the seal is already proven.
-func (c *Client) survey(ctx context.Context, log int, e effort) error {
+// If a seal is expected, a replica that does not show it is taken to be behind.
+func (c *Client) survey(ctx context.Context, log int, e effort, expected bool) error {
 	done := false
 	return ignoreRetired(c.work(ctx, log, e, func(r *round) error {
 		if done || r.basis.Final != nil {
@@ -25,17 +26,24 @@ func (c *Client) survey(ctx context.Context, log int, e effort) error {
 			r.askRecord(chain.TopicSuccessor.Label(r.log.ID), func() {})
 		}
 		r.stageIfWhole(func() { done = true })
+		r.reviews = append(r.reviews, func() error {
+			if expected && r.basis.Final == nil {
+				return r.abandon(api.Errorf(api.Behind, "one replica says that the log is sealed, and another has no seal"))
+			}
+			return nil
+		})
 		return nil
 	}))
 }
 
-// expectSeal proves the seal that a reply announces, since only then is an old head acceptable.
+// expectSeal proves the seal that a reply announces, or fails. Only then is an old head acceptable,
+// and until then an answer at the final head would pass for a current one.
 func (r *round) expectSeal(ctx context.Context, results []api.BatchResult) error {
 	announced := slices.ContainsFunc(results, func(result api.BatchResult) bool { return result.Sealed })
 	if !announced || r.basis.Final != nil || r.asksSeal || r.basis.AnyAge {
 		return nil
 	}
-	err := r.c.survey(ctx, r.log.Index, effortLookup)
+	err := r.c.survey(ctx, r.log.Index, effortLookup, true)
 	l, _ := r.c.snapshot(r.log.Index)
 	r.basis.Final = l.final
 	return err
@@ -246,7 +254,7 @@ func (c *Client) reach(ctx context.Context, log int) error {
 		if _, known := c.snapshot(i); !known || i >= log {
 			return ErrNoLog
 		}
-		if err := c.survey(ctx, i, effortLookup); err != nil {
+		if err := c.survey(ctx, i, effortLookup, false); err != nil {
 			return err
 		}
 		if l, _ := c.snapshot(i); l.final != nil {

@@ -51,6 +51,9 @@ func (d *draft) learn(u *kt.Updated) error {
 	if t.owner = u.Owner; !u.Proven {
 		t.unproven = u.Position.Size()
 	}
+	if u.Own {
+		d.confirmed = u.View.Timestamp()
+	}
 	late := t.copy == copyDue && u.Position >= kt.Position(t.arrival.CopiedBy)
 	for i, stored := range u.Values {
 		if err := d.take(u.First+kt.Version(i), stored); err != nil {
@@ -155,7 +158,7 @@ func (d *draft) agree(found *kt.Found, sealed bool) error {
 		}
 	}
 	if !sealed {
-		d.settled = true
+		d.settled, d.confirmed = true, max(d.confirmed, found.View.Timestamp())
 		return nil
 	}
 	if !found.Absent && d.content == contentValue {

@@ -184,8 +184,7 @@ func (v *visit) askVersions(known, ahead uint64) {
 				if !follows() {
 					return nil, nil
 				}
-				v.learned = true
-				return v.checkUpdate(nil, reply)
+				return v.checkVersions(reply)
 			},
 			refused: func(refusal *api.Error) error {
 				if follows() && refusal.Code != api.NotFound {
@@ -196,6 +195,15 @@ func (v *visit) askVersions(known, ahead uint64) {
 			},
 		})
 	}
+}
+
+func (v *visit) checkVersions(reply *api.Reply) (*kt.View, error) {
+	updated, err := v.r.log.verifier.Update(v.r.basis, v.here().owner, nil, reply.Body)
+	if err != nil {
+		return nil, err
+	}
+	v.learned = true
+	return updated.View, v.learn(updated)
 }
 
 // review decides, once every answer is checked, what is left to do.

@@ -24,7 +24,7 @@ func (c *Client) Heads() []Head {
 func (c *Client) Refresh(ctx context.Context, log int) (Head, error) {
 	err := c.reach(ctx, log)
 	if err == nil {
-		err = c.survey(ctx, log, effortCatchUp)
+		err = c.survey(ctx, log, effortCatchUp, false)
 	}
 	return c.headAfter(log, err)
 }

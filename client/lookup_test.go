@@ -127,6 +127,27 @@ func TestLaggingNewReplicaCannotDenyACopy(t *testing.T) {
 	})
 }
 
+func TestAbsenceAtTheFinalHeadIsNotCurrentWhileAReplicaLacksTheSeal(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		d.declare()
+		lagging := d.fork()
+		d.finish()
+		d.set("newcomer", "n")
+		for _, current := range []string{"0/a", "0/b", "0/c"} {
+			p := d.phone(func(o *client.Options) {
+				o.Route = func(log client.Log, _ []byte) []string { return []string{current, "1/a"}[log.Index:][:1] }
+			})
+			p.network = func(url string, request *api.Request, deliver func() (*api.Reply, error)) (*api.Reply, error) {
+				if url[0] == '0' && url != current {
+					return lagging.RoundTrip(ctx, url, request)
+				}
+				return deliver()
+			}
+			p.expect("newcomer", "n", 1)
+		}
+	})
+}
+
 func TestLookupVersion(t *testing.T) {
 	run(t, func(t *testing.T, d *directory) {
 		alice := []byte("alice")

@@ -122,6 +122,7 @@ func (a *account) Code(c *wire.Codec) {
 	c.Fixed(a.value[:])
 	c.Bool(&a.settled)
 	a.foreign.Code(c)
+	wire.Uint(c, &a.confirmed)
 	wire.Slice(c, &a.pending, func(value *kt.Hash, c *wire.Codec) { c.Fixed(value[:]) })
 	c.Fixed(a.landed[:])
 	a.landedAt.Code(c)

@@ -3,6 +3,7 @@ package client_test
 import (
 	"bytes"
 	"errors"
+	"flag"
 	"fmt"
 	"os"
 	"os/exec"
@@ -109,12 +110,14 @@ func TestFileIsLockedPrivateAndBounded(t *testing.T) {
 	}
 }
 
+var cross = flag.Bool("cross", false, "also compile for phones and browsers, which first compiles their standard libraries")
+
 func TestLinksNoServerCodeAndBuildsForPhones(t *testing.T) {
 	t.Parallel()
 	for _, target := range []string{"android/arm64", "ios/arm64", "js/wasm"} {
 		goos, goarch, _ := strings.Cut(target, "/")
 		// Listing with -export compiles the package and all that it imports, and needs no linker.
-		list := exec.CommandContext(t.Context(), "go", "list", "-export", "-deps", ".")
+		list := exec.CommandContext(t.Context(), "go", "list", fmt.Sprint("-export=", *cross), "-deps", ".")
 		list.Env = append(os.Environ(), "GOOS="+goos, "GOARCH="+goarch, "CGO_ENABLED=0")
 		out, err := list.CombinedOutput()
 		if err != nil || !bytes.Contains(out, []byte("keyferry/client")) {

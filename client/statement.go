@@ -39,21 +39,25 @@ func (c *Client) Attest(ctx context.Context, key ed25519.PrivateKey) (counted in
 // directory, and the registrar's answer is checked against them. No standings mean that the device
 // was not shown to be in any cohort. A false answer is a receipt.ErrInvalid.
 func (c *Client) Standing(ctx context.Context, device receipt.DeviceKey) (standings []receipt.Standing, err error) {
-	err = ErrNoReceipt
-	for i := 0; i < len(c.Logs()); i++ { // reading a record may find later logs
-		r, readErr := c.receipt(ctx, i)
-		if readErr != nil {
-			return nil, readErr
+	receipts := 0
+	// The last log has no receipt, but asking for one is how the logs after it are found.
+	for log, known := 0, 1; log < known; log, known = log+1, len(c.Logs()) {
+		r, err := c.receipt(ctx, log)
+		if err != nil {
+			return nil, err
 		} else if r == nil {
 			continue
 		}
-		var more []receipt.Standing
-		if more, err = c.standingIn(ctx, c.Logs()[i].Log, r, device); err != nil {
+		more, err := c.standingIn(ctx, c.Logs()[log].Log, r, device)
+		if err != nil {
 			return nil, err
 		}
-		standings = append(standings, more...)
+		receipts, standings = receipts+1, append(standings, more...)
 	}
-	return standings, err
+	if receipts == 0 {
+		return nil, ErrNoReceipt
+	}
+	return standings, nil
 }
 
 // receipt returns a log's verified receipt, or nil if it has none.
@@ -64,7 +68,7 @@ func (c *Client) receipt(ctx context.Context, log int) (*receipt.Receipt, error)
 		return nil, err
 	}
 	frozen, err := c.Record(ctx, chain.TopicEnrolment, id)
-	if err != nil {
+	if err != nil || !frozen.Found { // records are not all copied forward in one entry
 		return nil, err
 	}
 	r, err := receipt.Parse(recorded.Value)

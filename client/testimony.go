@@ -37,7 +37,7 @@ func (c *Client) Testify(ctx context.Context) ([]byte, error) {
 }
 
 func (c *Client) testify(ctx context.Context) (t testimony, err error) {
-	for log := 0; log < len(c.Logs()); log++ {
+	for log := range c.Logs() {
 		var response []byte
 		err := c.work(ctx, log, effortBatch, func(r *round) error {
 			if response == nil && r.log.history == HistoryOpen {

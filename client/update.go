@@ -4,14 +4,21 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
 )
 
-// mostPending bounds the unanswered values that a device can still recognise as its own.
-const mostPending = 16
+const (
+	// mostPending bounds the unanswered values that a device can still recognise as its own.
+	mostPending = 16
+	// trustFor is how long a device writes without first asking what is new. After a lost reply, it
+	// can tell its own version only by the value. Had it written blind after a long sleep, it could
+	// take another device's equal value, long since replaced, for its own.
+	trustFor = time.Minute
+)
 
 // Update saves a new value for a label, which it first owns if it does not yet. It returns once the
 // client holds a signed head that includes the value.
@@ -37,7 +44,9 @@ type writer struct {
 	digest       kt.Hash
 	since        mark // a foreign version after this is a conflict
 	anchored     bool // since is set
-	sent         bool // the log may have applied the value
+	caughtUp     bool
+	inherited    bool // an earlier call left the value pending
+	sent         bool // the log may have applied the value, because of this call
 }
 
 func (c *Client) write(ctx context.Context, w *writer) (Answer, error) {
@@ -54,17 +63,38 @@ func (c *Client) write(ctx context.Context, w *writer) (Answer, error) {
 	defer leave()
 	w.Client, w.stored = c, chain.Value{Kind: chain.KindUser, Bytes: w.value}.Encode()
 	w.digest = digest(w.stored)
-	answer, err := w.run(ctx)
-	if err != nil && w.sent && !w.ruledOut() {
-		return Answer{}, fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
+	if a := c.account(w.label); a != nil {
+		w.inherited = slices.Contains(a.pending, w.digest)
 	}
-	return answer, err
+	answer, err := w.run(ctx)
+	if err != nil {
+		return Answer{}, w.failed(ctx, err)
+	}
+	return answer, nil
+}
+
+// failed says whether the value may have been saved despite an error.
+func (w *writer) failed(ctx context.Context, err error) error {
+	switch {
+	case w.ruledOut():
+	case w.sent:
+		return fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
+	case !w.inherited:
+		w.amend(w.withdraw)
+		return worse(err, w.flush(ctx))
+	}
+	return err
+}
+
+// withdraw stops the value from being taken for this device's if it turns up.
+func (w *writer) withdraw(a *account) {
+	a.pending = slices.DeleteFunc(a.pending, func(value kt.Hash) bool { return value == w.digest })
 }
 
 // ruledOut reports whether the log has shown something else in the place that the value was sent for.
 func (w *writer) ruledOut() bool {
 	a := w.account(w.label)
-	return a != nil && a.landed != w.digest && !slices.Contains(a.pending, w.digest)
+	return a == nil && !w.sent || a != nil && a.landed != w.digest && !slices.Contains(a.pending, w.digest)
 }
 
 // writeStep is what an update has to do next.
@@ -85,6 +115,7 @@ func (w *writer) run(ctx context.Context) (Answer, error) {
 		case err != nil:
 		case step == stepCatchUp:
 			_, err = w.catchUp(ctx, w.label)
+			w.caughtUp = true
 		case step == stepSend:
 			log := answer.Log.Index
 			if l, _ := w.snapshot(log); deliveries[log] == nil {
@@ -122,6 +153,8 @@ func (w *writer) next() (writeStep, Answer, error) {
 		return stepSaved, Answer{Head: head, Label: w.label, Found: true, Version: version, Value: w.value}, nil
 	case a.foreign.after(w.since):
 		return stepConflict, Answer{}, alarm
+	case !w.caughtUp && w.options.Runtime.Now().Sub(time.UnixMilli(int64(a.confirmed))) > trustFor:
+		return stepCatchUp, Answer{}, alarm
 	default:
 		return stepSend, Answer{Head: Head{Log: w.logs[a.home().log].Log}}, alarm
 	}
@@ -150,7 +183,7 @@ func (w *writer) amend(edit func(*account)) {
 // send offers the value to one log, to follow the latest version that the device knows. Whatever
 // the answer shows is in the account afterwards.
 func (w *writer) send(ctx context.Context, d *delivery) error {
-	r, err := w.plan(d.log.Index, w.ask)
+	r, err := w.plan(d.log.Index, func(r *round) error { return w.ask(r, d) })
 	if err != nil || len(r.questions) == 0 {
 		return ignoreRetired(err)
 	}
@@ -172,12 +205,13 @@ func (w *writer) send(ctx context.Context, d *delivery) error {
 	return nil
 }
 
-func (w *writer) ask(r *round) error {
+func (w *writer) ask(r *round, sending *delivery) error {
 	a := w.accounts[string(w.label)]
 	if a == nil || !w.writable(a) || !a.livesIn(r.log.Index) || a.landed == w.digest || a.foreign.after(w.since) {
 		return nil // a concurrent call has changed the account, so think again
 	}
 	a = a.clone()
+	repeated := slices.Contains(a.pending, w.digest) && (w.inherited || w.sent)
 	if a.landed = (kt.Hash{}); !slices.Contains(a.pending, w.digest) {
 		a.pending = append(a.pending[max(len(a.pending)+1-mostPending, 0):], w.digest)
 	}
@@ -188,17 +222,19 @@ func (w *writer) ask(r *round) error {
 	r.ask(question{
 		request: api.Request{Op: api.OpUpdate, Body: a.home().owner.UpdateRequest(r.basis.View, values).Encode()},
 		label:   a.label,
-		check:   func(reply *api.Reply) (*kt.View, error) { return d.checkUpdate(values, reply) },
+		check: func(reply *api.Reply) (*kt.View, error) {
+			updated, err := r.log.verifier.Update(r.basis, a.home().owner, values, reply.Body)
+			if err != nil {
+				return nil, err
+			}
+			// The log disregarded the only request that it got, so an equal value is another device's.
+			if !updated.Own && !repeated && !sending.doubtful {
+				w.withdraw(d.account)
+			}
+			return updated.View, d.learn(updated)
+		},
 	})
 	return nil
-}
-
-func (d *draft) checkUpdate(values [][]byte, reply *api.Reply) (*kt.View, error) {
-	updated, err := d.r.log.verifier.Update(d.r.basis, d.here().owner, values, reply.Body)
-	if err != nil {
-		return nil, err
-	}
-	return updated.View, d.learn(updated)
 }
 
 // redirect handles a log that says the label lives in another. That is unproven, so the device

@@ -180,6 +180,31 @@ func TestOwnLateUpdateIsNoConflict(t *testing.T) {
 	})
 }
 
+// A key is removed and added again, by a device that has heard of neither.
+func TestAnotherDevicesEqualValueIsNotTakenForOurs(t *testing.T) {
+	before := map[string]func(*phone){
+		"a moment later":          func(*phone) {},
+		"with a reply lost later": func(p *phone) { p.d.sleep(1); p.loseReplies(1, true) },
+	}
+	for name, prepare := range before {
+		t.Run(name, func(t *testing.T) {
+			run(t, func(t *testing.T, d *directory) {
+				p := d.phone()
+				p.update("alice", "start")
+				p.network = new(requests).over(0, func(string) error { return api.Errorf(api.Forbidden, "no") })
+				p.Update(ctx, []byte("alice"), []byte("with the key"))
+				p.network = nil
+				p.restart()
+				d.set("alice", "with the key")
+				d.set("alice", "without it")
+				prepare(p)
+				expectConflict(t, second(p.Update(ctx, []byte("alice"), []byte("with the key"))), "without it")
+				p.monitor("with the key", "without it")
+			})
+		})
+	}
+}
+
 func TestPlainRefusalIsNotAnUnknownOutcome(t *testing.T) {
 	run(t, func(t *testing.T, d *directory) {
 		p := d.phone()
