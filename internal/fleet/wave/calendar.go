@@ -66,9 +66,9 @@ func presentHead(ctx context.Context, d *drill.Drill) (client.Head, error) {
 	return head, err
 }
 
-// bedtime draws the head that a sleeper holds.
-func (c *calendar) bedtime(ctx context.Context, random *rand.Rand) (*past.Moment, error) {
-	return c.archive.Head(ctx, c.earliest+kt.Size(random.Uint64N(uint64(c.latest-c.earliest)+1)))
+// bedtime draws the size of a sleeper's head.
+func (c *calendar) bedtime(random *rand.Rand) kt.Size {
+	return c.earliest + kt.Size(random.Uint64N(uint64(c.latest-c.earliest)+1))
 }
 
 // versions returns how many an account had in a head of the past.

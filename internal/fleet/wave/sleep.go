@@ -31,17 +31,13 @@ func (s *sleeper) String() string {
 	return fmt.Sprintf("sleeper %d (account %d, head %d)", s.number, s.account, s.held)
 }
 
-// sleeperStream keeps the sleepers' random draws apart from the load's.
-const sleeperStream = 1 << 63
-
-// lull gives a sleeper an account, a head, and the state of a phone that was last online then.
+// lull gives a sleeper an account, and the state of a phone that was last online at its head.
 func (w *wave) lull(ctx context.Context, s *sleeper) error {
-	random := rand.New(rand.NewPCG(w.Seed, sleeperStream|uint64(s.number)))
-	moment, err := w.bedtime(ctx, random)
+	random := w.random(accountStream, s.number)
+	moment, err := w.archive.Head(ctx, s.held)
 	if err != nil {
 		return err
 	}
-	s.held = moment.Signed.Size
 	if s.account, err = w.drawOwner(random, moment); err != nil {
 		return err
 	}

@@ -10,6 +10,8 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"math/rand/v2"
+	"reflect"
 	"sync/atomic"
 	"time"
 
@@ -26,6 +28,9 @@ const fullSleepers = 2_000_000
 type Options struct {
 	// Sleepers counts those of all shards together. Zero means the customer's number at the drill's scale.
 	Sleepers uint
+	// PerHead is how many hold the same head. Replicas then work out its trees once for all of
+	// them, which makes them far cheaper to prepare. Zero means one.
+	PerHead uint
 	// Contacts is how many labels each had looked up just before it slept.
 	Contacts uint
 	// InFlight is how many of one shard's sleepers are served at a time, as by an edge server with
@@ -57,11 +62,14 @@ func (w *wave) prepare(ctx context.Context, d *drill.Drill) (err error) {
 	}
 	all := cmp.Or(int(w.Sleepers), int(math.Ceil(d.Scale*fullSleepers)))
 	for n := d.Shard.Index; n < all; n += d.Shard.Count {
-		w.sleepers = append(w.sleepers, sleeper{number: n})
+		group := len(w.sleepers)/int(max(w.PerHead, 1))*d.Shard.Count + d.Shard.Index
+		w.sleepers = append(w.sleepers, sleeper{number: n, held: w.bedtime(w.random(headStream, group))})
 	}
 	if err := w.each(ctx, "asleep", w.lull); err != nil {
 		return err
 	}
+	// Those with the same head must not return together, or they would warm the caches for each other.
+	w.random(orderStream, d.Shard.Index).Shuffle(len(w.sleepers), reflect.Swapper(w.sleepers))
 	d.Record.Note(func(run *measure.Run) {
 		run.Wave.Sleepers, run.Wave.Prepared = uint64(len(w.sleepers)), time.Since(began)
 	})
@@ -79,6 +87,19 @@ func (w *wave) play(ctx context.Context, d *drill.Drill) error {
 		return err
 	}
 	return w.wake(ctx)
+}
+
+// stream keeps one kind of random draw apart from the others, and from the load's.
+type stream uint64
+
+const (
+	headStream stream = (iota + 1) << 56
+	accountStream
+	orderStream
+)
+
+func (w *wave) random(s stream, n int) *rand.Rand {
+	return rand.New(rand.NewPCG(w.Seed, uint64(s)|uint64(n)))
 }
 
 const progressPeriod = 5 * time.Second
