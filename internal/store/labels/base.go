@@ -105,17 +105,19 @@ func appendEnd(out []byte, end int) []byte {
 	return append(le.AppendUint32(out, uint32(end)), byte(end>>32))
 }
 
-func (s *stored) piece(i int, tag checked.Tag) []byte {
+func (s *stored) piece(i int, tag checked.Tag, least int) []byte {
 	body := checked.Open(checked.Cut(s.pieces, s.end(i-1), s.end(i)), tag)
-	checked.Require(len(body) >= bareSize, "a label's record is cut short")
+	checked.Require(len(body) >= least, "a label's record is cut short")
 	return body
 }
 
-func (s *stored) version(v kt.Version) version { return s.piece(int(v), tag(&s.hash, versionPiece, v)) }
+func (s *stored) version(v kt.Version) []byte {
+	return s.piece(int(v), tag(&s.hash, versionPiece, v), partsAt)
+}
 
 // nthStep returns a step by its place in the record.
 func (s *stored) nthStep(i int) step {
-	return s.piece(int(s.count)+i, tag(&s.hash, stepPiece, kt.Version(i)))
+	return s.piece(int(s.count)+i, tag(&s.hash, stepPiece, kt.Version(i)), proofAt)
 }
 
 // step returns the step for a version, or nil. A version that exists has its step at its own

@@ -12,20 +12,20 @@ import (
 	"keyferry.example/keyferry/internal/epoch"
 	"keyferry.example/keyferry/internal/store/checked"
 	"keyferry.example/keyferry/kt"
-	"keyferry.example/keyferry/kt/chain"
 )
 
 // The base is its records and then its index.
 //
 //	record:      header, the end of each piece (5 bytes), versions in order, steps in order
 //	header:      label length (1), versions (4), erased (4), buried (1), steps (4), label, checksum
-//	version:     position (4), commitment, opening and value unless erased, checksum
+//	version:     position (4), committed (1), commitment if so, opening and value unless erased, checksum
 //	step:        version (4), search key, proof, checksum
 //	index entry: label hash, offset of its record (8), checksum
 const (
 	headerSize = 14
 	endSize    = 5
-	bareSize   = 4 + len(kt.Hash{}) // of an erased version, or of a step without its proof
+	partsAt    = 5                       // in a version
+	proofAt    = 4 + len(kt.SearchKey{}) // in a step
 	hashSize   = len(epoch.LabelHash{})
 	entrySize  = hashSize + 8 + checked.Overhead
 )
@@ -76,22 +76,54 @@ func (h *header) decode(b []byte) {
 	h.steps, h.label = int(le.Uint32(b[10:])), b[headerSize:]
 }
 
-// version is the body of a version piece.
-type version []byte
-
-func (v version) position() kt.Position { return kt.Position(le.Uint32(v)) }
-func (v version) commitment() kt.Hash   { return kt.Hash(v[4:]) }
-
-func (v version) open() (opening kt.Opening, value []byte, ok bool) {
-	if len(v) <= bareSize+len(opening) {
-		return opening, nil, false
-	}
-	return kt.Opening(v[bareSize:]), v[bareSize+len(opening):], true
+// version is a version piece. It has its commitment, its value, or both.
+type version struct {
+	position   kt.Position
+	committed  bool
+	commitment kt.Hash
+	opening    kt.Opening
+	value      []byte // empty only if erased, since even an empty value has its envelope
 }
 
-func appendVersion(out []byte, at kt.Position, leaf *kt.Leaf, v *epoch.OpenedValue) version {
-	out = append(le.AppendUint32(out, uint32(at)), leaf.Commitment[:]...)
-	return append(append(out, v.Opening[:]...), v.Value...)
+func decodeVersion(b []byte) (v version) {
+	v.position, v.committed, b = kt.Position(le.Uint32(b)), b[partsAt-1] == 1, b[partsAt:]
+	if v.committed {
+		b = b[copy(v.commitment[:], b):]
+	}
+	if len(b) > len(v.opening) {
+		v.opening, v.value = kt.Opening(b), b[len(v.opening):]
+	}
+	return v
+}
+
+func (v *version) appendTo(out []byte) []byte {
+	if out = append(le.AppendUint32(out, uint32(v.position)), 0); v.committed {
+		out[len(out)-1] = 1
+		out = append(out, v.commitment[:]...)
+	}
+	if len(v.value) == 0 {
+		return out
+	}
+	return append(append(out, v.opening[:]...), v.value...)
+}
+
+func (v *version) size() int {
+	size := partsAt
+	if v.committed {
+		size += len(v.commitment)
+	}
+	if len(v.value) > 0 {
+		size += len(v.opening) + len(v.value)
+	}
+	return size
+}
+
+// commit returns the commitment, kept or not.
+func (v *version) commit(label []byte, number kt.Version) kt.Hash {
+	if v.committed {
+		return v.commitment
+	}
+	return kt.Commit(v.opening, label, number, v.value)
 }
 
 // step is the body of a step piece.
@@ -100,60 +132,9 @@ type step []byte
 func (s step) version() kt.Version { return kt.Version(le.Uint32(s)) }
 
 func (s step) decode() kt.Step {
-	return kt.Step{Version: s.version(), Key: kt.SearchKey(s[4:]), Proof: s[bareSize:]}
+	return kt.Step{Version: s.version(), Key: kt.SearchKey(s[4:]), Proof: s[proofAt:]}
 }
 
 func appendStep(out []byte, s *kt.Step) step {
 	return append(append(le.AppendUint32(out, uint32(s.Version)), s.Key[:]...), s.Proof...)
-}
-
-// Tally is what cells compare about a set of records.
-//
-// Its digest leaves out values and openings, which the commitments already bind. So erasing
-// them from a journal does not change what the journal's epochs add up to.
-type Tally struct {
-	Digest checked.Digest
-	Census epoch.Census
-}
-
-const usualFact = 320
-
-func startFact(out []byte, kind pieceKind, hash *epoch.LabelHash) []byte {
-	return append(append(out, byte(kind)), hash[:]...)
-}
-
-func (t *Tally) addVersion(hash *epoch.LabelHash, number kt.Version, v version) {
-	fact := startFact(make([]byte, 0, 64), versionPiece, hash)
-	t.Digest.Add(append(le.AppendUint32(fact, uint32(number)), v[:bareSize]...))
-	t.Census.Versions++
-}
-
-func (t *Tally) addStep(hash *epoch.LabelHash, s step) {
-	t.Digest.Add(append(startFact(make([]byte, 0, usualFact), stepPiece, hash), s...))
-}
-
-// replace changes a label's summary. One with no versions stands for no record.
-func (t *Tally) replace(hash *epoch.LabelHash, label []byte, before, after summary) {
-	fact := append(startFact(make([]byte, 0, usualFact), headerPiece, hash), label...)
-	if before.count > 0 {
-		t.Digest.Remove(before.appendTo(fact))
-	}
-	t.Digest.Add(after.appendTo(fact))
-	if chain.IsReserved(label) {
-		return
-	}
-	if before.count == 0 {
-		t.Census.Labels++
-	} else if !before.buried {
-		t.Census.Live--
-	}
-	if !after.buried {
-		t.Census.Live++
-	}
-}
-
-// AddLeaf covers a prefix-tree leaf's position, which the current root does not.
-func (t *Tally) AddLeaf(key *kt.SearchKey, added kt.Position) {
-	const leafFact = byte(headerPiece) + 1
-	t.Digest.Add(le.AppendUint64(append(append(make([]byte, 0, 64), leafFact), key[:]...), uint64(added)))
 }

@@ -56,9 +56,9 @@ func (r *Record) rewind(size kt.Size) {
 
 func (r *Record) version(v kt.Version) version {
 	if v < r.stored.count {
-		return r.stored.version(v)
+		return decodeVersion(r.stored.version(v))
 	}
-	return r.table.piece(r.id.key(versionPiece, v))
+	return decodeVersion(r.table.piece(r.id.key(versionPiece, v)))
 }
 
 // Count returns the number of versions.
@@ -68,17 +68,21 @@ func (r *Record) Count() int { return int(r.count) }
 func (r *Record) Buried() bool { return r.buried }
 
 // Position returns the entry that added an existing version.
-func (r *Record) Position(v kt.Version) kt.Position { return r.version(v).position() }
+func (r *Record) Position(v kt.Version) kt.Position { return r.version(v).position }
 
 // Commitment returns the commitment to an existing version.
-func (r *Record) Commitment(v kt.Version) kt.Hash { return r.version(v).commitment() }
+func (r *Record) Commitment(v kt.Version) kt.Hash {
+	piece := r.version(v)
+	return piece.commit(r.label, v)
+}
 
 // Value opens an existing version, unless it was erased.
 func (r *Record) Value(v kt.Version) (opening kt.Opening, value []byte, ok bool) {
 	if v < r.erased {
 		return opening, nil, false
 	}
-	return r.version(v).open()
+	piece := r.version(v)
+	return piece.opening, piece.value, len(piece.value) > 0
 }
 
 // Step returns a stored VRF evaluation.

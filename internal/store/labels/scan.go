@@ -98,10 +98,7 @@ func (t *Table) Verify(tally *Tally) {
 		t.loadLabel(&r, l)
 		tally.replace(l.hash, r.label, summary{}, r.summary)
 		for v := range r.count {
-			tally.addVersion(l.hash, v, r.version(v))
-			opening, value, ok := r.Value(v)
-			checked.Require(v < r.erased || ok && kt.Commit(opening, r.label, v, value) == r.Commitment(v),
-				"a value does not match its commitment")
+			tally.addVersion(l.hash, v, r.Position(v), r.recommit(v))
 		}
 		for _, s := range r.appendSteps(nil, keys) {
 			tally.addStep(l.hash, s)
@@ -109,4 +106,13 @@ func (t *Table) Verify(tally *Tally) {
 		return true
 	})
 	checked.Require(seen == t.base.len(), "the index of labels is out of order")
+}
+
+// recommit returns a version's commitment, having checked it against the value unless that is erased.
+func (r *Record) recommit(number kt.Version) kt.Hash {
+	v := r.version(number)
+	commitment := v.commit(r.label, number)
+	opens := len(v.value) > 0 && (!v.committed || commitment == kt.Commit(v.opening, r.label, number, v.value))
+	checked.Require(opens || number < r.erased, "a value does not match its commitment")
+	return commitment
 }

@@ -107,9 +107,10 @@ func (t *Table) Apply(entry kt.Position, w *epoch.Write, tally *Tally) error {
 	}
 	for i := range w.Values {
 		number := w.First + kt.Version(i)
-		t.scratch = appendVersion(t.scratch[:0], entry, &w.Leaves[i], &w.Values[i])
+		v := version{entry, true, w.Leaves[i].Commitment, w.Values[i].Opening, w.Values[i].Value}
+		t.scratch = v.appendTo(t.scratch[:0])
 		t.addPiece(id.key(versionPiece, number))
-		tally.addVersion(&w.Hash, number, t.scratch)
+		tally.addVersion(&w.Hash, number, entry, v.commitment)
 	}
 	for i := range w.Steps {
 		key := id.key(stepPiece, w.Steps[i].Version)

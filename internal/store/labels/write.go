@@ -84,34 +84,48 @@ func (w *tableWriter) addEntry(hash *epoch.LabelHash, offset int64) {
 }
 
 func (w *tableWriter) writeRecord(hash *epoch.LabelHash, r *Record) {
-	w.versions, w.steps = w.versions[:0], r.appendSteps(w.steps[:0], w.keys)
-	for v := range r.count {
-		if w.versions = append(w.versions, r.version(v)); v < r.erased {
-			w.versions[v] = w.versions[v][:bareSize]
-		}
-	}
+	w.steps, w.versions = r.appendSteps(w.steps[:0], w.keys), r.appendKept(w.versions[:0])
 	h := header{r.summary, len(w.steps), r.label}
 	w.writePiece(h.appendTo(w.scratch[:0]), tag(hash, headerPiece, 0))
-	ends, end := appendEnds(w.scratch[:0], 0, w.versions)
-	w.scratch, _ = appendEnds(ends, end, w.steps)
-	w.out.Add(w.scratch)
+	ends, end := w.scratch[:0], 0
+	for _, v := range w.versions {
+		end += v.size() + checked.Overhead
+		ends = appendEnd(ends, end)
+	}
+	for _, s := range w.steps {
+		end += len(s) + checked.Overhead
+		ends = appendEnd(ends, end)
+	}
+	w.out.Add(ends)
 	for i, v := range w.versions {
-		w.writePiece(v, tag(hash, versionPiece, kt.Version(i)))
+		w.writePiece(v.appendTo(w.scratch[:0]), tag(hash, versionPiece, kt.Version(i)))
 	}
 	for i, s := range w.steps {
-		w.writePiece(s, tag(hash, stepPiece, kt.Version(i)))
+		w.writePiece(append(w.scratch[:0], s...), tag(hash, stepPiece, kt.Version(i)))
 	}
 }
 
-func appendEnds[Piece ~[]byte](out []byte, end int, pieces []Piece) ([]byte, int) {
-	for _, piece := range pieces {
-		end += len(piece) + checked.Overhead
-		out = appendEnd(out, end)
+// appendKept appends what the base keeps of each version. A value and its opening determine the
+// commitment, so that is kept only if they are erased or if every lookup needs it.
+func (r *Record) appendKept(kept []version) []version {
+	last := r.count - 1
+	ladder := kt.AppendLadder(make([]kt.Version, 0, 64), last)
+	for number := range r.count {
+		v := r.version(number)
+		if number < r.erased || len(v.value) == 0 || number < last && slices.Contains(ladder, number) {
+			v.commitment, v.committed = v.commit(r.label, number), true
+		} else {
+			v.committed = false
+		}
+		if number < r.erased {
+			v.value = nil
+		}
+		kept = append(kept, v)
 	}
-	return out, end
+	return kept
 }
 
 func (w *tableWriter) writePiece(body []byte, tag checked.Tag) {
-	w.scratch = checked.Seal(append(w.scratch[:0], body...), 0, tag)
+	w.scratch = checked.Seal(body, 0, tag)
 	w.out.Add(w.scratch)
 }

@@ -8,7 +8,6 @@ import (
 	"sync"
 
 	"keyferry.example/keyferry/internal/store/arena"
-	"keyferry.example/keyferry/internal/store/checked"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -48,11 +47,11 @@ func (t *Tree) publish(in *insertion) {
 	t.root, t.size, t.blocks = in.root, in.size, t.arena.Blocks
 	for i := range in.ended {
 		e := &in.ended[i]
-		list := t.histories[e.list]
-		longer := checked.Seal(e.appendTo(list), len(list), checked.Tag(e.list))
-		t.histories[e.list] = longer
-		t.historyBytes += int64(cap(longer) - cap(list))
-		if list == nil {
+		h := t.gained(e.history)
+		longer := h.with(&e.span)
+		t.histories[h.id] = longer
+		t.historyBytes += int64(cap(longer) - cap(h.data))
+		if h.data == nil {
 			t.historyBytes += mapEntryBytes
 		}
 	}
@@ -79,7 +78,7 @@ type insertion struct {
 
 type endedSpan struct {
 	span
-	list listID
+	history historyID
 }
 
 type replacedRecord struct {
@@ -121,10 +120,10 @@ func (in *insertion) endSpan(n *node, out []byte) []byte {
 	s.decode(n.spans[last:])
 	s.until = in.now
 	if in.policy.keepsAll(n) {
-		in.ended = append(in.ended, endedSpan{s, n.list(complete)})
+		in.ended = append(in.ended, endedSpan{s, n.history(complete)})
 	}
 	if in.policy.keepsCheckpoints(n) && coversCheckpoint(s.from, s.until, in.size) {
-		in.ended = append(in.ended, endedSpan{s, n.list(checkpoints)})
+		in.ended = append(in.ended, endedSpan{s, n.history(checkpoints)})
 	}
 	return s.appendTo(appendRecent(out, n.spans[:last], in.size))
 }

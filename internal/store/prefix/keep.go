@@ -15,7 +15,7 @@ type Policy struct {
 }
 
 // Default is the policy in use.
-var Default = Policy{Complete: 1<<0 | 1<<5 | 1<<10 | 1<<15, Checkpointed: 256}
+var Default = Policy{Complete: 1<<0 | 1<<4 | 1<<8 | 1<<12, Checkpointed: 256}
 
 // deepestHistory bounds the size of the directory.
 const deepestHistory = 20

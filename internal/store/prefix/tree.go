@@ -45,8 +45,8 @@ type view struct {
 	regions [memory][]byte
 	blocks  arena.Blocks
 
-	lists, directory []byte            // the base's histories
-	histories        map[listID][]byte // what they have gained since
+	lists, directory []byte               // the base's histories
+	histories        map[historyID][]byte // what they have gained since
 }
 
 // New returns an empty tree whose root is at the given depth of the whole.
@@ -54,7 +54,7 @@ func New(depth int, policy Policy) *Tree {
 	return &Tree{view: view{
 		root:      node{first: never, second: never, id: 1, depth: depth},
 		policy:    policy,
-		histories: map[listID][]byte{},
+		histories: map[historyID][]byte{},
 	}}
 }
 

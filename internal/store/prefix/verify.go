@@ -59,22 +59,23 @@ func joinAll(left, right []span, second stamp) []span {
 }
 
 func (v *view) checkSpans(n *node, all []span) {
-	check := func(encoded []byte) {
-		var s span
-		s.decode(encoded)
+	var s span
+	check := func() {
 		i := sort.Search(len(all), func(i int) bool { return s.from < all[i].until })
 		checked.Require(i < len(all) && all[i] == s, "a stored hash does not match the leaves")
 	}
 	for spans := n.spans; len(spans) > 0; spans = spans[spanSize:] {
-		check(checked.Cut(spans, 0, spanSize))
+		s.decode(checked.Cut(spans, 0, spanSize))
+		check()
 	}
 	if !n.mayHaveHistory() {
 		return
 	}
-	for _, id := range []listID{n.list(complete), n.list(checkpoints)} {
-		for _, list := range [][]byte{v.stored(id), v.histories[id]} {
-			for ; len(list) > 0; list = list[listedSize:] {
-				check(checked.Open(list[:listedSize], checked.Tag(id)))
+	for _, id := range [...]historyID{n.history(complete), n.history(checkpoints)} {
+		for _, h := range [...]history{v.stored(id), v.gained(id)} {
+			for i := range h.len() {
+				h.read(&s, i)
+				check()
 			}
 		}
 	}

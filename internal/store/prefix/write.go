@@ -26,7 +26,7 @@ func (s *Snapshot) Write(out *checked.Writer, size kt.Size) (Layout, error) {
 	l.upper = out.Offset()
 	out.Add(w.upper)
 	l.end, l.root = out.Offset(), append(w.root.appendEdge(nil), w.root.spans...)
-	if l.end-l.lower >= alignment<<regionShift {
+	if l.end-l.lists >= alignment<<regionShift {
 		return l, errTooLarge
 	}
 	return l, nil
@@ -45,28 +45,32 @@ type treeWriter struct {
 
 // writeLists writes every history, and returns their directory.
 func (w *treeWriter) writeLists() []byte {
-	end := listID(max(len(w.directory)/4-1, 0))
+	end := historyID(max(len(w.directory)/4-1, 0))
 	for id := range w.histories {
 		end = max(end, id+1)
 	}
 	start := w.out.Offset()
 	directory := make([]byte, 4, 4*end+4)
 	for id := range end {
-		w.writeList(id, w.stored(id))
-		w.writeList(id, w.histories[id])
-		directory = le.AppendUint32(directory, uint32((w.out.Offset()-start)/listedSize))
+		w.writeHistory(w.stored(id), w.gained(id))
+		directory = le.AppendUint32(directory, uint32((w.out.Offset()-start)/alignment))
 	}
 	return directory
 }
 
-func (w *treeWriter) writeList(id listID, list []byte) {
-	if id.kind() == complete {
-		w.out.Add(list)
+func (w *treeWriter) writeHistory(stored, gained history) {
+	if stored.id.isComplete() {
+		shared := min(len(stored.data), len(gained.data), stampSize)
+		w.out.Add(stored.data)
+		w.out.Add(gained.data[shared:])
 		return
 	}
-	for ; len(list) > 0; list = list[listedSize:] {
-		if coversCheckpoint(fromOf(list), untilOf(list), w.size) {
-			w.out.Add(list[:listedSize])
+	var s span
+	for _, h := range [...]history{stored, gained} {
+		for i := range h.len() {
+			if h.read(&s, i); coversCheckpoint(s.from, s.until, w.size) {
+				w.out.Add(h.raw(i))
+			}
 		}
 	}
 }
