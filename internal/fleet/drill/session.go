@@ -107,6 +107,14 @@ func (s *Session) open(ctx context.Context, plan *past.Plan) error {
 	}
 	stop := background(ctx, func(ctx context.Context) { s.Watch.Run(ctx, s.Site) })
 	s.later(func() error { stop(); return nil })
+	return s.awaitLiveHead(ctx)
+}
+
+// awaitLiveHead keeps the last head of the past, however old, out of the measurements.
+func (s *Session) awaitLiveHead(ctx context.Context) error {
+	if err := s.Watch.Until(ctx, stallLimit, site.Live); err != nil {
+		return fmt.Errorf("the cluster in %s shows no recent head: %w", s.Dir, err)
+	}
 	return nil
 }
 

@@ -28,10 +28,15 @@ func (w *Watch) Run(ctx context.Context, s *Site) {
 		if err == nil && state.Head.Size > w.State().Head.Size {
 			w.latest.Store(state)
 			w.changed.Fire()
-		} else if err != nil || time.Since(time.UnixMilli(int64(state.Timestamp))) > 3*time.Second && !state.Sealed {
+		} else if err != nil || !Live(state) {
 			i++
 		}
 	}
+}
+
+// Live reports whether a replica's head is recent, or final.
+func Live(state *protocol.ReplicaState) bool {
+	return state.Sealed || time.Since(time.UnixMilli(int64(state.Timestamp))) < 3*time.Second
 }
 
 // State returns the latest state seen, which is empty at first.
