@@ -1,0 +1,147 @@
+// Messenger is the part of a messenger that deals with keys: it publishes this device's key, looks up
+// contacts' keys, and warns when its own account's keys change. It uses only Keyferry's public packages.
+package main
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/x509"
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/client"
+	"keyferry.example/keyferry/kt"
+)
+
+var errUsage = errors.New(`usage: TOKEN=... messenger -directory public.json -home FOLDER -account NAME COMMAND
+  publish           add this device's key to the account
+  contacts NAME...  show the keys of some contacts
+  check             warn of changes to the account's keys
+TOKEN is the account's owner token, from "keyferry token --dir D NAME"`)
+
+func main() {
+	err := run(context.Background(), os.Args[1:], os.Getenv("TOKEN"), os.Stdout)
+	if err != nil {
+		fmt.Fprintln(os.Stderr, err)
+	}
+	os.Exit(exitCode(err))
+}
+
+func exitCode(err error) int {
+	switch {
+	case err == nil:
+		return 0
+	case errors.Is(err, errUsage):
+		return 2
+	case errors.As(err, new(*client.MisbehaviorError)):
+		return 4 // tell the user, and do not use the keys
+	case errors.As(err, new(*client.RefusedError)), errors.Is(err, client.ErrOutcomeUnknown):
+		return 3 // try again later
+	default:
+		return 1
+	}
+}
+
+func run(ctx context.Context, args []string, token string, out io.Writer) error {
+	flags := flag.NewFlagSet("messenger", flag.ContinueOnError)
+	flags.SetOutput(io.Discard)
+	directory, home, account := flags.String("directory", "", ""), flags.String("home", "", ""), flags.String("account", "", "")
+	if flags.Parse(args) != nil || *directory == "" || *home == "" || *account == "" || token == "" {
+		return errUsage
+	}
+	options, err := readDirectory(*directory)
+	if err != nil {
+		return fmt.Errorf("reading the directory's public file: %w", err)
+	}
+	// A real app gets short-lived tokens from its account service here.
+	options.Tokens = func(context.Context, []byte) (string, error) { return token, nil }
+	m := &messenger{account: *account, out: out}
+	state, err := m.open(*home, options)
+	if err != nil {
+		return err
+	}
+	defer state.Close()
+	switch flags.Arg(0) {
+	case "publish":
+		return m.publish(ctx)
+	case "contacts":
+		return m.lookUp(ctx, flags.Args()[1:])
+	case "check":
+		return m.check(ctx)
+	default:
+		return errUsage
+	}
+}
+
+// public is the file that "keyferry init" writes for apps. A real one would embed it.
+type public struct {
+	Logs []struct {
+		Configuration []byte
+		URLs          []string
+	}
+	Authorities string
+}
+
+func readDirectory(path string) (client.Options, error) {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return client.Options{}, err
+	}
+	var p public
+	if err := json.Unmarshal(content, &p); err != nil {
+		return client.Options{}, err
+	}
+	roots := x509.NewCertPool()
+	if len(p.Logs) == 0 || !roots.AppendCertsFromPEM([]byte(p.Authorities)) {
+		return client.Options{}, errors.New("it names no log, or no certificate authority")
+	}
+	config, err := kt.ParseConfiguration(p.Logs[0].Configuration) // the later logs are learned from this one
+	if err != nil {
+		return client.Options{}, err
+	}
+	transport := api.NewHTTPTransport(api.HTTPOptions{Roots: roots})
+	return client.Options{Configuration: *config, URLs: p.Logs[0].URLs, Transport: transport}, nil
+}
+
+// open loads the device's key and its client from a folder, making them on first use.
+func (m *messenger) open(home string, options client.Options) (*client.File, error) {
+	if err := os.MkdirAll(home, 0o700); err != nil {
+		return nil, err
+	}
+	state, err := client.OpenFile(filepath.Join(home, "directory.state"))
+	if err != nil {
+		return nil, err
+	}
+	options.Storage = state
+	if m.directory, err = client.New(options); err == nil {
+		m.key, err = loadKey(filepath.Join(home, "device.key"))
+	}
+	if err != nil {
+		return nil, errors.Join(err, state.Close())
+	}
+	return state, nil
+}
+
+func loadKey(path string) (deviceKey, error) {
+	seed, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		seed = make([]byte, ed25519.SeedSize)
+		rand.Read(seed)
+		err = os.WriteFile(path, seed, 0o600)
+	}
+	if err != nil {
+		return deviceKey{}, err
+	}
+	if len(seed) != ed25519.SeedSize {
+		return deviceKey{}, fmt.Errorf("%s is not a device key", path)
+	}
+	return deviceKey(ed25519.NewKeyFromSeed(seed)[ed25519.SeedSize:]), nil
+}

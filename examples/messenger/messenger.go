@@ -1,0 +1,103 @@
+package main
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"keyferry.example/keyferry/client"
+)
+
+// messenger is one device of one account. The account's value in the directory is the public keys
+// of its devices, end to end.
+type messenger struct {
+	directory *client.Client
+	account   string
+	key       deviceKey
+	out       io.Writer
+}
+
+type deviceKey [ed25519.PublicKeySize]byte
+
+func (k deviceKey) String() string { return fmt.Sprintf("%x", k[:8]) }
+
+// keysIn lists a value's keys. An incomplete last one is padded, so that it still gets shown.
+func keysIn(value []byte) (keys []deviceKey) {
+	for chunk := range slices.Chunk(value, len(deviceKey{})) {
+		var key deviceKey
+		copy(key[:], chunk)
+		keys = append(keys, key)
+	}
+	return keys
+}
+
+// publish adds this device's key to the account. Replace saves only on top of the value that was
+// read, so two devices that join at once both end up listed. Running it again is harmless.
+func (m *messenger) publish(ctx context.Context) error {
+	current, err := m.directory.Own(ctx, []byte(m.account))
+	for err == nil && !slices.Contains(keysIn(current.Value), m.key) {
+		current, err = m.directory.Replace(ctx, current, slices.Concat(current.Value, m.key[:]))
+		if conflict, lost := errors.AsType[*client.ConflictError](err); lost {
+			current, err = conflict.Winner, nil
+		}
+	}
+	if err == nil {
+		fmt.Fprintf(m.out, "this device is %v, one of %v\n", m.key, keysIn(current.Value))
+	}
+	return err
+}
+
+// lookUp shows the keys to encrypt to. One contact that cannot be looked up does not hide the rest.
+func (m *messenger) lookUp(ctx context.Context, contacts []string) error {
+	labels := make([][]byte, len(contacts))
+	for i, contact := range contacts {
+		labels[i] = []byte(contact)
+	}
+	results, err := m.directory.Sync(ctx, labels)
+	for _, r := range results {
+		switch {
+		case r.Err != nil:
+			fmt.Fprintf(m.out, "%q: unknown for now\n", r.Label)
+		case r.Found:
+			fmt.Fprintf(m.out, "%q: %v, as of %s\n", r.Label, keysIn(r.Value), r.Time().UTC().Format(time.RFC3339))
+		default:
+			fmt.Fprintf(m.out, "%q: has no account\n", r.Label)
+		}
+	}
+	return err
+}
+
+// check catches up, and warns of every change to the account that this device did not make.
+// An app would run it on waking, and acknowledge once the user has seen the warning.
+func (m *messenger) check(ctx context.Context) error {
+	report, err := m.directory.Monitor(ctx)
+	for _, change := range report.Changes {
+		fmt.Fprintln(m.out, "WARNING:", m.describe(change))
+	}
+	if err == nil && len(report.Changes) == 0 {
+		fmt.Fprintln(m.out, "your keys have not changed")
+	}
+	for _, log := range report.Logs {
+		if log.History == client.HistoryUnverified {
+			fmt.Fprintf(m.out, "note: %v was retired before this device had checked its history\n", log.Log)
+		}
+	}
+	return errors.Join(err, m.directory.Acknowledge(ctx, report))
+}
+
+func (m *messenger) describe(change client.Change) string {
+	switch keys := keysIn(change.Value); {
+	case change.Lie != "":
+		return fmt.Sprintf("the directory tampered with your account: %s", change.Lie)
+	case change.Erased:
+		return "your account was erased"
+	case !slices.Contains(keys, m.key):
+		return fmt.Sprintf("this device was removed from your account, which now has %v", keys)
+	default:
+		return fmt.Sprintf("your account's devices are now %v; make sure that they are all yours", keys)
+	}
+}

@@ -1,0 +1,92 @@
+package main
+
+import (
+	"bytes"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"sync"
+	"testing"
+)
+
+// deployment is a real cluster, driven as an operator would: through the keyferry command.
+type deployment struct {
+	t            *testing.T
+	program, dir string
+}
+
+func deploy(t *testing.T) *deployment {
+	d := &deployment{t: t, dir: t.TempDir()}
+	d.program = filepath.Join(d.dir, "keyferry")
+	build := exec.CommandContext(t.Context(), "go", "build", "-C", "../..", "-o", d.program, "./cmd/keyferry")
+	if out, err := build.CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, out)
+	}
+	t.Cleanup(func() { d.operate("down") })
+	d.operate("up", "--sequencers", "1", "--cells", "1", "--period", "100ms", "--lease", "500ms")
+	return d
+}
+
+func (d *deployment) operate(args ...string) string {
+	d.t.Helper()
+	var complaint bytes.Buffer
+	cmd := exec.Command(d.program, append(args, "--dir", filepath.Join(d.dir, "cluster"))...)
+	cmd.Stderr = &complaint
+	out, err := cmd.Output()
+	if err != nil {
+		d.t.Errorf("keyferry %s: %v\n%s", args[0], err, &complaint)
+	}
+	return strings.TrimSpace(string(out))
+}
+
+// expect runs the messenger on a device named "account/device", and matches what it prints.
+func (d *deployment) expect(device, command string, code int, pattern string) {
+	d.t.Helper()
+	account, _, _ := strings.Cut(device, "/")
+	args := []string{"-directory", filepath.Join(d.dir, "cluster", "public.json"), "-home", filepath.Join(d.dir, device), "-account", account}
+	var out bytes.Buffer
+	err := run(d.t.Context(), append(args, strings.Fields(command)...), d.operate("token", account), &out)
+	if exitCode(err) != code || !regexp.MustCompile(pattern).Match(out.Bytes()) {
+		d.t.Errorf("%s: %s printed %q and returned %v; want %q and exit code %d", device, command, &out, err, pattern, code)
+	}
+}
+
+func TestMessenger(t *testing.T) {
+	d := deploy(t)
+	d.expect("alice/phone", "publish", 0, `one of \[\w+\]`)
+	d.expect("alice/phone", "publish", 0, `one of \[\w+\]`)
+	d.expect("alice/phone", "check", 0, `^your keys have not changed\n$`)
+	d.expect("bob/phone", "contacts alice carol", 0, `^"alice": \[\w+\], as of .*\n"carol": has no account\n$`)
+
+	var joining sync.WaitGroup
+	for _, device := range []string{"alice/tablet", "alice/laptop"} {
+		joining.Go(func() { d.expect(device, "publish", 0, `this device is`) })
+	}
+	joining.Wait()
+	for _, step := range []string{"start", "wait", "seal"} {
+		d.operate("migrate", step)
+	}
+	d.expect("bob/phone", "contacts alice", 0, `\[\w+ \w+ \w+\]`)
+	d.expect("alice/phone", "check", 0, `^(WARNING: your account's devices are now .*\n){2}$`)
+	d.expect("alice/phone", "check", 0, `^your keys have not changed\n$`)
+
+	d.operate("update", "--device", "intruder", "alice", strings.Repeat("k", 32))
+	d.expect("alice/phone", "check", 0, `^WARNING: this device was removed from your account, which now has \[(6b){8}\]\n$`)
+
+	d.operate("down")
+	d.expect("bob/phone", "contacts alice", 3, `unknown for now`)
+	d.expect("bob/phone", "dance", 2, `^$`)
+}
+
+func TestPublicFileThatIsNotOne(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "public.json")
+	for _, content := range []string{"", "{}", "[1]"} {
+		os.WriteFile(path, []byte(content), 0o600)
+		err := run(t.Context(), []string{"-directory", path, "-home", t.TempDir(), "-account", "a", "check"}, "token", nil)
+		if exitCode(err) != 1 || !strings.Contains(err.Error(), "public file") {
+			t.Errorf("%q gave %v", content, err)
+		}
+	}
+}
