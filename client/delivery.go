@@ -148,7 +148,7 @@ func (d *delivery) refused() error {
 // launch asks one more replica, and returns the uptime at which to ask yet another.
 func (d *delivery) launch(ctx context.Context, request *api.Request, box *mailbox) time.Duration {
 	if len(d.flying) > 0 {
-		d.hedge += d.hedge / 2
+		d.hedge *= 3 // two slow replicas suggest a slow network
 		if d.effort == effortLookup {
 			d.log.health.shun(d.flying[len(d.flying)-1], d.now())
 		}

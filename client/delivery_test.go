@@ -79,8 +79,10 @@ func TestOneBadReplicaCostsALookupLittle(t *testing.T) {
 					waits = append(waits, timed(func() { p.expect("alice", "", 0) }))
 					time.Sleep(100 * time.Millisecond)
 				}
-				if slices.Sort(waits); waits[99] >= 100*time.Millisecond || waits[90] > 2*trip {
-					t.Errorf("the waits reach %v, and a tenth are over %v", waits[99], waits[90])
+				slices.Sort(waits)
+				t.Logf("the waits: median %v, 90th %v, 99th %v, longest %v", waits[49], waits[89], waits[98], waits[99])
+				if waits[99] >= 100*time.Millisecond || waits[89] > 2*trip {
+					t.Error("that is too long")
 				}
 			})
 		})
@@ -105,6 +107,41 @@ func TestHedgingAdaptsToASlowNetwork(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Each call is made on a phone that has just started, and so knows nothing of the network.
+func TestWaitsAtAMobileRoundTrip(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		const trip = 150 * time.Millisecond
+		measure := func(name string, trips int, p *phone, call func(*phone)) {
+			sent := new(requests)
+			p.network = sent.over(trip, healthy)
+			p.restart()
+			took := timed(func() { call(p) })
+			if t.Logf("%s: %v, %d requests", name, took, sent.count()); took != time.Duration(trips)*trip {
+				t.Errorf("%s should take %d round trips", name, trips)
+			}
+			time.Sleep(time.Second)
+		}
+		lookUp := func(p *phone) { check(t, second(p.Lookup(ctx, []byte("alice")))) }
+		sleeper, contact := d.phone(), d.phone()
+		sleeper.update("alice", "mine")
+		measure("lookup", 1, contact, lookUp)
+		d.sleep(135)
+		d.set("alice", "tablet")
+		d.sleep(135)
+		d.declare()
+		d.move("alice")
+		measure("first lookup that meets a tombstone", 3, contact, lookUp)
+		measure("the same label again", 1, contact, lookUp)
+		d.move("bob")
+		measure("another moved label", 2, contact, func(p *phone) { p.expect("bob", "", 1) })
+		d.finish()
+		measure("a new device's first lookup after the seal", 3, d.phone(), lookUp)
+		measure("nine months and a move", 4, sleeper, func(p *phone) { p.monitor("tablet") })
+		d.sleep(7)
+		measure("a week", 1, sleeper, func(p *phone) { p.monitor() })
+	})
 }
 
 func TestRetryAfterIsFollowedWithJitter(t *testing.T) {

@@ -130,25 +130,6 @@ func TestLongSleepIsPaged(t *testing.T) {
 	})
 }
 
-func TestRoundTripsOfACatchUp(t *testing.T) {
-	run(t, func(t *testing.T, d *directory) {
-		p := d.phone()
-		p.update("alice", "mine")
-		d.set("bob", "b")
-		p.expect("bob", "b", 0)
-		d.sleep(130)
-		d.set("alice", "tablet")
-		d.sleep(140)
-		d.migrate()
-		asleep, bytes := d.cost(func() { expectClosed(t, d, p.monitor("tablet")) })
-		d.sleep(7)
-		weekly, _ := d.cost(func() { p.monitor() })
-		if asleep > 4 || weekly > 1 || bytes > 500_000 {
-			t.Errorf("nine months took %d round trips and %d bytes, and a week %d round trips", asleep, bytes, weekly)
-		}
-	})
-}
-
 func TestContactsAreMonitoredUntilSettled(t *testing.T) {
 	run(t, func(t *testing.T, d *directory) {
 		d.pass(0, 4)

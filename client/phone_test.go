@@ -122,8 +122,8 @@ func (d *disk) Save(changes []client.Record) error {
 var ctx = context.Background()
 
 func check(t testing.TB, err error) {
-	t.Helper()
 	if err != nil {
+		t.Helper()
 		t.Fatal(err)
 	}
 }

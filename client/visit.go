@@ -1,0 +1,138 @@
+package client
+
+import (
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/kt"
+)
+
+// visit is an errand during one round.
+type visit struct {
+	errand
+	*draft
+	learned   bool // some version was new
+	exhausted bool // the log said that there are no more
+	stalled   bool
+	closed    bool // monitoring reached the end of a sealed log
+}
+
+func (v *visit) askSearch() {
+	r, known := v.r, v.here().versions()
+	r.search(v.account.label, greatest, func(found *kt.Found) (err error) {
+		if versionsIn(found) < known {
+			return r.log.lied(LieRewritten, v.account.label, "its greatest version is lower than the owner's")
+		}
+		v.found = found
+		v.answer, _, err = r.answer(v.account.label, found)
+		return err
+	})
+}
+
+func (v *visit) askInit(start kt.Optional[kt.Position]) {
+	r := v.r
+	request := kt.OwnerInitRequest{Last: r.last(), Label: v.account.label, Start: start}
+	r.ask(question{
+		request: api.Request{Op: api.OpOwnerInit, Body: request.Encode()}, label: request.Label,
+		check: func(reply *api.Reply) (view *kt.View, err error) {
+			view, v.here().owner, err = r.log.verifier.OwnerInit(r.basis, request, reply.Body)
+			return view, err
+		},
+	})
+}
+
+func (v *visit) askMonitor(owner *kt.Owner) {
+	r := v.r
+	request := api.Request{Op: api.OpOwnerMonitor, Body: owner.MonitorRequest(r.basis.View).Encode(), Closing: r.basis.Closing}
+	r.ask(question{request: request, label: owner.Label(), refused: r.disowned(owner.Label()), check: func(reply *api.Reply) (*kt.View, error) {
+		page, err := r.log.verifier.OwnerMonitor(r.basis, owner, reply.Body)
+		if err != nil {
+			return nil, err
+		}
+		t := v.here()
+		if t.owner = page.Owner; t.owner.Verified().Set && t.owner.Verified().Value.Size() >= t.unproven {
+			t.unproven = 0
+		}
+		v.monitored, v.stalled = page.Complete, page.Stalled
+		v.closed = page.Complete && request.Closing
+		return page.View, nil
+	}})
+}
+
+// askVersions asks what follows each of some numbers of versions. Only the answers that turn out to
+// follow on from what the device knows are checked: the others are about the middle of an entry.
+func (v *visit) askVersions(known, ahead uint64) {
+	r := v.r
+	for versions := known; versions < known+ahead; versions++ {
+		request := kt.UpdateRequest{Last: r.last(), Label: v.account.label}
+		if versions > 0 {
+			request.Greatest = kt.Some(kt.Version(versions - 1))
+		}
+		follows := func() bool { return v.here().owner != nil && v.here().versions() == versions }
+		r.ask(question{
+			request: api.Request{Op: api.OpUpdate, Body: request.Encode()}, label: request.Label,
+			check: func(reply *api.Reply) (*kt.View, error) {
+				if !follows() {
+					return nil, nil
+				}
+				return v.checkVersions(reply)
+			},
+			refused: func(refusal *api.Error) error {
+				if follows() && refusal.Code != api.NotFound {
+					return r.disowned(request.Label)(refusal)
+				}
+				v.exhausted = v.exhausted || follows()
+				return nil
+			},
+		})
+	}
+}
+
+func (v *visit) checkVersions(reply *api.Reply) (*kt.View, error) {
+	updated, err := v.r.log.verifier.Update(v.r.basis, v.here().owner, nil, reply.Body)
+	if err != nil {
+		return nil, err
+	}
+	v.learned = true
+	return updated.View, v.learn(updated)
+}
+
+// review decides, once every answer is checked, what is left to do.
+func (v *visit) review() error {
+	t := v.here()
+	if t.owner == nil {
+		return nil
+	}
+	withheld := v.exhausted && (v.stalled || v.found != nil && versionsIn(v.found) > t.versions())
+	if v.stalls++; !withheld || v.learned {
+		v.stalls = 0
+	}
+	// One round could be a race between a refusal and a newer head. The next asks at that head.
+	if v.stalls == 2 {
+		return v.r.log.lied(LieHiddenVersion, v.account.label, "it has an entry that it will not explain to the owner")
+	}
+	if err := v.conclude(t); err != nil {
+		return err
+	}
+	if log := v.r.log.Index; !v.livesIn(log) && (v.closed && v.current && !v.learned || !v.settled && !v.reserved() && v.answer.Sealed) {
+		v.drop(log)
+	}
+	return nil
+}
+
+func (v *visit) conclude(t *track) error {
+	if v.learned && v.r.basis.Final != nil {
+		v.monitored = false
+	}
+	if v.found != nil && versionsIn(v.found) < t.versions() {
+		v.found = nil
+	}
+	switch {
+	case v.stalled && !v.learned:
+		v.current = false
+	case v.found != nil && versionsIn(v.found) == t.versions():
+		v.current = true
+		return v.agree(v.found, v.answer.Sealed)
+	default:
+		v.current = !v.needsSearch(t) && (v.current || v.exhausted && v.found == nil)
+	}
+	return nil
+}
