@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -47,23 +46,18 @@ func (a *app) enrol(ctx context.Context, r retirement) error {
 	if err := receipt.CheckName(name); err != nil {
 		return usageError{err}
 	}
-	in, err := os.Stdin, error(nil)
-	if path != "-" {
-		if in, err = os.Open(path); err != nil {
-			return err
-		}
-		defer in.Close()
+	in, err := openInput(path)
+	if err != nil {
+		return err
 	}
+	defer in.Close()
 	var keys uint64
 	cohort, err := r.Enrol(ctx, r.log, name, func(yield func(receipt.DeviceKey, error) bool) {
 		for key, err := range retire.ReadRoster(in) {
-			if err != nil {
+			if keys++; err != nil {
 				err = fmt.Errorf("%s: %w\nNothing was enrolled", path, err)
 			}
-			if keys++; keys%1024 == 0 {
-				r.Progress("reading keys", keys, 0)
-			}
-			if !yield(key, cmp.Or(err, ctx.Err())) {
+			if !yield(key, err) {
 				return
 			}
 		}
@@ -76,6 +70,14 @@ func (a *app) enrol(ctx context.Context, r retirement) error {
 		text += fmt.Sprintf(" Repeated keys, counted once: %d.", repeats)
 	}
 	return a.print(cohort, "%s", text)
+}
+
+// openInput opens a file, or standard input for "-".
+func openInput(path string) (*os.File, error) {
+	if path == "-" {
+		return os.Stdin, nil
+	}
+	return os.Open(path)
 }
 
 func (a *app) except(ctx context.Context, r retirement) error {

@@ -117,7 +117,7 @@ func (a *app) verify(folder string, configs []*kt.Configuration) error {
 		return fmt.Errorf("%s: %w", folder, err)
 	}
 	j, text := describeReceipt(recorded.Receipt, folder)
-	return a.print(j, "%sThe receipt verifies. It is recorded in log %x at size %d.", text, recorded.In, recorded.Head.Size)
+	return a.print(j, "%sThe receipt verifies. It is recorded in log %x\nat size %d with root %x.", text, recorded.In, recorded.Head.Size, recorded.Head.Root)
 }
 
 // logNamed returns the name of the log with the given hash, or else the hash.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"path/filepath"
+	"sync"
 
 	"github.com/spf13/cobra"
 
@@ -47,19 +48,35 @@ func (a *app) retiring(cmd *cobra.Command, run func(context.Context, retirement)
 type steps struct {
 	app   *app
 	meter *meter
+	end   func() // of the step being shown, or nil
 }
 
 func (s *steps) set(step string, done, total uint64) {
-	if s.meter == nil || s.meter.title != step {
+	if s.end == nil || s.meter.title != step {
 		s.done()
 		s.meter = s.app.progress(step)
+		if s.end = s.meter.Done; done == 0 && total == 0 {
+			s.end = showTime(s.meter)
+		}
 	}
 	s.meter.Set(done, total)
 }
 
+// showTime makes a meter show the time that passes, until the function is called.
+func showTime(m *meter) (end func()) {
+	var showing sync.WaitGroup
+	ended := make(chan error)
+	showing.Go(func() { _ = m.Wait(func() error { return <-ended }) })
+	return func() {
+		close(ended)
+		showing.Wait()
+	}
+}
+
 func (s *steps) done() {
-	if s.meter != nil {
-		s.meter.Done()
+	if s.end != nil {
+		s.end()
+		s.end = nil
 	}
 }
 

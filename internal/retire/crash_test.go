@@ -1,6 +1,7 @@
 package retire_test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"strings"
@@ -23,6 +24,16 @@ func (c *cluster) steps() []step {
 	closes := func(i int) step {
 		return step{func() error { return c.send(c.statement("phones", i)) }, func() bool { return c.progress("phones").Closed > uint32(i) }}
 	}
+	var first, latest []byte
+	draft := func() error {
+		record, err := protocol.Draft.Call(c.ctx, c.Net, "registrar", &log, time.Second)
+		if err == nil {
+			if latest = *record; first == nil {
+				first = latest
+			}
+		}
+		return err
+	}
 	return []step{
 		{func() error { return c.enrol("phones", 2) }, func() bool { return c.progress("phones").Devices == 2 }},
 		closes(0),
@@ -33,68 +44,85 @@ func (c *cluster) steps() []step {
 			return err == nil && roll.Frozen
 		}},
 		closes(1),
-		{func() error {
-			_, err := protocol.Draft.Call(c.ctx, c.Net, "registrar", &log, time.Second)
-			return err
-		}, func() bool { return true }},
+		{draft, func() bool { return draft() == nil && bytes.Equal(first, latest) }},
 	}
 }
 
-// Each fault strikes before each file operation in turn. The step that met it is repeated, and the
+// fault strikes before the n-th operation of some kinds. If it is fatal the process ends too.
+type fault struct {
+	name   string
+	ops    sim.Op
+	crash  func(*sim.Machine) // nil: the operation fails
+	fatal  bool
+	rounds uint64 // each with other luck in what a power cut keeps
+}
+
+// Each fault strikes at each file operation in turn. The step that met it is repeated, and the
 // power is cut right after that, so that nothing acknowledged may rest on what the cache held.
 func TestNothingAcknowledgedIsLost(t *testing.T) {
-	for name, fault := range map[string]func(c *cluster, ops sim.Op, n int, struck *bool){
-		"power cut": func(c *cluster, ops sim.Op, n int, struck *bool) {
-			c.machine.Disk.Before(ops, n, func() { *struck = true; c.machine.PowerCut() })
-		},
-		"kill": func(c *cluster, ops sim.Op, n int, struck *bool) {
-			c.machine.Disk.Before(ops, n, func() { *struck = true; c.machine.Kill() })
-		},
-		"failure": func(c *cluster, _ sim.Op, n int, _ *bool) { c.machine.Disk.FailOnce(sim.AnyOp, n) },
+	for _, f := range []fault{
+		{"power cut", sim.Write | sim.Sync, (*sim.Machine).PowerCut, true, 1},
+		{"kill", sim.Write, (*sim.Machine).Kill, true, 1},
+		{"kill before a sync", sim.Sync, (*sim.Machine).Kill, true, 4},
+		{"failure", sim.AnyOp, nil, false, 1},
+		{"failed sync and kill", sim.Sync, nil, true, 2},
 	} {
-		for n, struck := 0, true; struck && !t.Failed(); n++ {
-			t.Run(fmt.Sprint(name, " ", n), func(t *testing.T) {
-				c := newCluster(t, uint64(n), "old", "new")
-				c.seal("old")
-				c.machine.Kill()
-				c.machine.Disk.Wipe()
+		for round := range f.rounds {
+			for n, struck := 0, true; struck && !t.Failed(); n++ {
 				struck = false
-				fault(c, sim.Write|sim.Sync, n, &struck)
-				c.start()
-				c.endure(&struck)
-				if !struck && n < 40 {
-					t.Errorf("there are only %d operations", n)
-				}
-			})
-		}
-	}
-}
-
-func (c *cluster) endure(struck *bool) {
-	steps := c.steps()
-	for i, s := range steps {
-		err := s.do()
-		if *struck = *struck || c.machine.Disk.Struck(); !*struck {
-			c.must(err)
-			continue
-		}
-		if c.machine.Disk.Mend(); !c.machine.Up() {
-			c.start()
-		}
-		if err != nil {
-			c.must(s.do())
-		}
-		c.machine.PowerCut()
-		c.start()
-		c.must(c.exit)
-		for j, done := range steps[:i+1] {
-			if !done.held() {
-				c.t.Fatalf("step %d was lost after step %d", j, i)
+				t.Run(fmt.Sprint(f.name, " ", round, " ", n), func(t *testing.T) {
+					c := newCluster(t, round<<16+uint64(n), "old", "new")
+					c.seal("old")
+					c.arm(f, n, &struck)
+					if c.endure(f, &struck); !struck && n < 10 {
+						t.Errorf("there are only %d operations", n)
+					}
+				})
 			}
 		}
 	}
+}
+
+// arm starts the registrar afresh, on an empty disk that awaits a fault.
+func (c *cluster) arm(f fault, n int, struck *bool) {
+	c.machine.Kill()
+	if c.machine.Disk.Wipe(); f.crash == nil {
+		c.machine.Disk.FailOnce(f.ops, n)
+	} else {
+		c.machine.Disk.Before(f.ops, n, func() { *struck = true; f.crash(c.machine) })
+	}
+	c.start()
+}
+
+func (c *cluster) endure(f fault, struck *bool) {
+	steps, recovered := c.steps(), false
+	for i, s := range steps {
+		err := s.do()
+		if *struck = *struck || c.machine.Disk.Struck(); !*struck || recovered {
+			c.must(err)
+			continue
+		}
+		if c.machine.Disk.Mend(); f.fatal || !c.machine.Up() {
+			c.start()
+		}
+		if recovered = true; err != nil {
+			c.must(s.do())
+		}
+		c.outlastPowerCut(steps[:i+1])
+	}
 	c.machine.Disk.Mend()
-	c.must(c.record())
+	c.outlastPowerCut(steps)
+}
+
+func (c *cluster) outlastPowerCut(acknowledged []step) {
+	c.machine.PowerCut()
+	c.start()
+	c.must(c.exit)
+	for i, s := range acknowledged {
+		if !s.held() {
+			c.t.Fatalf("step %d of %d was lost", i+1, len(acknowledged))
+		}
+	}
 }
 
 func TestFlippedBitIsNoticedAndNeverCounts(t *testing.T) {

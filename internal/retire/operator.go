@@ -29,7 +29,8 @@ type Operator struct {
 	Layout layout.Source
 	// Key signs exceptions. Only Except and Freeze need it.
 	Key ed25519.PrivateKey
-	// Progress, unless it is nil, is told how far each long step has come.
+	// Progress, unless it is nil, is told how far each long step has come. A total of zero is
+	// unknown. A step with no measure at all is reported once, with two zeros.
 	Progress func(step string, done, total uint64)
 }
 
@@ -66,6 +67,7 @@ func (o Operator) Enrol(ctx context.Context, log, cohort string, roster Roster) 
 	if err := o.upload(ctx, &sent, roster); err != nil {
 		return protocol.Cohort{}, err
 	}
+	o.report("sorting keys", 0, 0)
 	enrolled, err := callRegistrar(ctx, o, protocol.Enrol, &sent, workLimit)
 	if err != nil {
 		return protocol.Cohort{}, err
@@ -77,6 +79,7 @@ func (o Operator) upload(ctx context.Context, sent *protocol.Uploaded, roster Ro
 	var keys []byte
 	flush := func() error {
 		_, err := callRegistrar(ctx, o, protocol.Upload, &protocol.RosterPart{Uploaded: *sent, Keys: keys}, workLimit)
+		o.report("sending keys", uint64(sent.Parts)*protocol.MaxPartKeys+uint64(len(keys)/receipt.KeyRow), 0)
 		sent.Parts, keys = sent.Parts+1, keys[:0]
 		return err
 	}

@@ -48,6 +48,7 @@ func (d *dossier) receipt(ctx context.Context) (*receipt.Receipt, error) {
 	} else if blockers := status.beforeReceipt(); len(blockers) > 0 {
 		return nil, refusal(blockers)
 	}
+	d.report("sorting statements", 0, 0)
 	draft, err := callRegistrar(ctx, d.Operator, protocol.Draft, new(d.log.ID()), workLimit)
 	if err != nil {
 		return nil, err

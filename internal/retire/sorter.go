@@ -11,8 +11,8 @@ import (
 	"keyferry.example/keyferry/internal/host"
 )
 
-// readAhead is the buffer of each stream of records. Sorting 110 million takes 420 streams.
-const readAhead = 64 << 10
+// bufferSize is that of each stream of records. Sorting 110 million takes 420 streams.
+const bufferSize = 64 << 10
 
 // records reads a stretch of a file as records of one size.
 type records struct {
@@ -21,7 +21,7 @@ type records struct {
 }
 
 func newRecords(file host.File, offset, count int64, width int) *records {
-	return &records{bufio.NewReaderSize(io.NewSectionReader(file, offset, count*int64(width)), readAhead), make([]byte, width)}
+	return &records{bufio.NewReaderSize(io.NewSectionReader(file, offset, count*int64(width)), bufferSize), make([]byte, width)}
 }
 
 // next reads a record, or fails with io.EOF after the last.

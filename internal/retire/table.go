@@ -35,7 +35,7 @@ func writeTable(disk host.Disk, name string, fill func(put func(row []byte) erro
 		return err
 	}
 	defer file.Close()
-	out := bufio.NewWriterSize(io.NewOffsetWriter(file, 0), 1<<20)
+	out := bufio.NewWriterSize(io.NewOffsetWriter(file, 0), bufferSize)
 	put := func(row []byte) error {
 		_, err := out.Write(row)
 		return err
