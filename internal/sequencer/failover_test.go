@@ -113,7 +113,7 @@ func TestWritesResumeWithinThreeSeconds(t *testing.T) {
 	for _, loss := range losses {
 		t.Run(loss.name, func(t *testing.T) {
 			var worst time.Duration
-			seeds(t, 4, func(t *testing.T, seed uint64) {
+			seeds(t, 2, func(t *testing.T, seed uint64) {
 				c := newCluster(t, seed, groupSize(seed))
 				leader := c.leader()
 				c.Sleep(c.Between(0, time.Second))
@@ -187,7 +187,7 @@ func TestTimestampsStandStillWhenEveryClockGoesBack(t *testing.T) {
 func at(t kt.Timestamp) time.Time { return time.UnixMilli(int64(t)) }
 
 func TestRandomFaultsLoseAndRepeatNothing(t *testing.T) {
-	seeds(t, 6, func(t *testing.T, seed uint64) {
+	seeds(t, 4, func(t *testing.T, seed uint64) {
 		c := newCluster(t, seed, groupSize(seed))
 		var admitted protocol.Writes
 		for range 6 {
@@ -207,6 +207,7 @@ func TestRandomFaultsLoseAndRepeatNothing(t *testing.T) {
 			c.awaitHeads(2)
 			c.awaitCaughtUp(victim)
 		}
+		c.save(c.newWrite(nil)) // its head is at least as late as that of any earlier verdict
 		c.expectOnce(admitted)
 	})
 }

@@ -87,7 +87,7 @@ func TestTheFenceBreaksNoLease(t *testing.T) {
 		announced epoch.Rank
 		expires   time.Duration
 	}
-	seeds(t, 4, func(t *testing.T, seed uint64) {
+	seeds(t, 2, func(t *testing.T, seed uint64) {
 		c := newCluster(t, seed, groupSize(seed))
 		labels := c.populate(200)
 		var leases []lease

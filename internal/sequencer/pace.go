@@ -97,7 +97,9 @@ type turn struct {
 func (t *turn) beat() time.Duration { return max(t.period, time.Second) }
 
 // ago returns an uptime just after the epoch that ended so many beats ago.
-func (t *turn) ago(beats time.Duration) time.Duration { return t.now - beats*t.beat() + t.period/2 }
+func (t *turn) ago(beats int) time.Duration {
+	return t.now - time.Duration(beats)*t.beat() + t.period/2
+}
 
 func (t *turn) advance(from epoch.Rank, labels float64) epoch.Rank {
 	return epoch.Rank(min(float64(from)+labels*t.ranksPerLabel, float64(epoch.EndRank)))

@@ -22,16 +22,18 @@ func (q *queue[T]) push(items ...T) {
 	q.pushed.Fire()
 }
 
+func (q *queue[T]) take() (items []T) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	items, q.items = q.items, nil
+	return items
+}
+
 // serve calls handle with each batch of items, until it fails or ctx ends.
 func (q *queue[T]) serve(ctx context.Context, h host.Host, handle func([]T) error) error {
 	for ctx.Err() == nil {
 		var batch []T
-		err := q.pushed.Until(ctx, h, host.Forever, func() bool {
-			q.mu.Lock()
-			defer q.mu.Unlock()
-			batch, q.items = q.items, nil
-			return len(batch) > 0
-		})
+		err := q.pushed.Until(ctx, h, host.Forever, func() bool { batch = q.take(); return len(batch) > 0 })
 		if err == nil {
 			err = handle(batch)
 		}
