@@ -55,8 +55,8 @@ func testMetrics(t *testing.T, c *local.Cluster) {
 	for _, n := range c.Layout().Nodes() {
 		served += fetch(t, "http://"+n.Metrics+"/metrics")
 	}
-	for _, file := range []string{"alerts.yml", "monitoring.md"} {
-		text, err := os.ReadFile("../../docs/" + file)
+	for _, file := range []string{"deploy/alerts.yml", "docs/monitoring.md"} {
+		text, err := os.ReadFile("../../" + file)
 		names := regexp.MustCompile(`keyferry_[a-z_]*[a-z]\b`).FindAllString(string(text), -1)
 		if len(names) < 10 {
 			t.Fatalf("%s names %d metrics (%v)", file, len(names), err)

@@ -1,5 +1,5 @@
 # Example Prometheus rules. They assume the default period of one second, and a scrape job
-# named keyferry. monitoring.md says what to do about each alert.
+# named keyferry. docs/monitoring.md says what to do about each alert.
 groups:
   - name: keyferry
     rules:
