@@ -22,7 +22,10 @@ func TestTransportBlamesTheWayForAnythingButARefusal(t *testing.T) {
 			w.Header().Set("Content-Encoding", CompactEncoding)
 			io.WriteString(w, "\xff\xff\xff")
 		},
-		"silence": func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() },
+		"silence": func(_ http.ResponseWriter, r *http.Request) {
+			<-r.Context().Done()
+			panic(http.ErrAbortHandler) // returning would send an empty reply
+		},
 	} {
 		server, roots := httptest.NewTLSServer(serve), x509.NewCertPool()
 		roots.AddCert(server.Certificate())

@@ -91,7 +91,7 @@ func (s *stage) build(ctx context.Context) (err error) {
 	s.mover = move.Operator{Host: host.OS{}, Net: s.cluster.Net(), Layout: s.cluster.Layout}
 	s.retirer = retire.Operator{Host: host.OS{}, Net: s.cluster.Net(), Layout: s.cluster.Layout, Key: key}
 	o := s.cluster.ClientOptions()
-	o.Archive, o.ReadPatience = archive.FS(os.DirFS(s.path("archive"))), 10*time.Second
+	o.Archive = archive.FS(os.DirFS(s.path("archive")))
 	if s.fresh, err = client.New(o); err != nil {
 		return err
 	}

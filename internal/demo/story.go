@@ -67,17 +67,26 @@ func (s *stage) publish(ctx context.Context) error {
 		return err
 	}
 	s.say("Bob looks Alice up, gets %q, and verifies it against head %d.", found.Value, found.Size)
-	if nobody, err := s.bob.Lookup(ctx, []byte("zoe")); err != nil || nobody.Found {
+	if nobody, err := lookup(ctx, s.bob.Client, []byte("zoe")); err != nil || nobody.Found {
 		return errors.Join(err, errors.New("zoe's absence was not proven"))
 	}
 	s.say("He looks Zoe up. She has no account, and the log has to prove that too.")
 	return nil
 }
 
+// lookup outlasts refusals, as a person would on a busy machine.
+func lookup(ctx context.Context, phone *client.Client, label []byte) (client.Answer, error) {
+	for {
+		if found, err := phone.Lookup(ctx, label); !mayRetry(err) || ctx.Err() != nil {
+			return found, err
+		}
+	}
+}
+
 // bobFinds looks Alice up. His replica may be a moment behind hers, so he tries for a while.
 func (s *stage) bobFinds(ctx context.Context, key string, log int) (client.Answer, error) {
 	for start := time.Now(); ; time.Sleep(100 * time.Millisecond) {
-		found, err := s.bob.Lookup(ctx, aliceLabel)
+		found, err := lookup(ctx, s.bob.Client, aliceLabel)
 		if err != nil || string(found.Value) == key && found.Log.Index == log {
 			return found, err
 		}
@@ -249,7 +258,7 @@ func (s *stage) verifyReceipt() error {
 }
 
 func (s *stage) curtain(ctx context.Context) error {
-	if err := errors.Join(s.traffic.stop(), s.traffic.audit(ctx)); err != nil {
+	if err := errors.Join(s.traffic.stop(), s.traffic.audit(ctx, s.bob.Client)); err != nil {
 		return err
 	}
 	t := s.traffic.summary()

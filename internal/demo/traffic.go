@@ -1,6 +1,7 @@
 package demo
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -61,8 +62,12 @@ func startTraffic(ctx context.Context, fresh *client.Client) *traffic {
 	t.phones, ctx = errgroup.WithContext(ctx)
 	for range readers {
 		t.repeat(ctx, readPause, &t.lookups, func(phone *client.Client) error {
-			_, err := t.read(ctx, phone, rand.IntN(1+rand.IntN(accounts)))
-			return err
+			account := rand.IntN(1 + rand.IntN(accounts))
+			found, err := phone.Lookup(ctx, label(account))
+			if err != nil {
+				return err
+			}
+			return t.judge(account, found.Value, 0)
 		})
 	}
 	for account := range writers {
@@ -96,17 +101,16 @@ func mayRetry(err error) bool {
 	return refused || conflict || errors.Is(err, client.ErrOutcomeUnknown)
 }
 
-// read returns the serial of an account's key, which must be one that its owner sent.
-func (t *traffic) read(ctx context.Context, phone *client.Client, account int) (serial int64, err error) {
-	found, err := phone.Lookup(ctx, label(account))
-	if err != nil {
-		return 0, err
+// judge accepts only a key that the account's owner sent, with at least the given serial.
+func (t *traffic) judge(account int, value []byte, least int64) error {
+	var owner, serial int64
+	switch _, err := fmt.Sscanf(string(value), keyFormat, &serial, &owner); {
+	case err != nil || owner != int64(account) || serial > t.sent[account].Load():
+		return fmt.Errorf("user %d was given the key %q, which it never saved", account, value)
+	case serial < least:
+		return fmt.Errorf("user %d lost a saved key", account)
 	}
-	var owner int
-	if _, err := fmt.Sscanf(string(found.Value), keyFormat, &serial, &owner); err != nil || owner != account || serial > t.sent[account].Load() {
-		return 0, fmt.Errorf("user %d was given the key %q, which it never saved", account, found.Value)
-	}
-	return serial, nil
+	return nil
 }
 
 func (t *traffic) write(ctx context.Context, phone *client.Client, account int) error {
@@ -124,17 +128,15 @@ func (t *traffic) stop() error {
 }
 
 // audit checks that no account went back before its last saved key.
-func (t *traffic) audit(ctx context.Context) error {
-	phone := t.fresh.Clone()
+func (t *traffic) audit(ctx context.Context, phone *client.Client) error {
 	// Having saved something, this phone accepts no head from before it.
 	if _, err := phone.Update(ctx, []byte("auditor"), nil); err != nil {
 		return err
 	}
 	for account := range writers {
-		if serial, err := t.read(ctx, phone, account); err != nil {
+		found, err := lookup(ctx, phone, label(account))
+		if err = cmp.Or(err, t.judge(account, found.Value, t.saved[account].Load())); err != nil {
 			return err
-		} else if serial < t.saved[account].Load() {
-			return fmt.Errorf("user %d lost a saved key", account)
 		}
 	}
 	return nil

@@ -38,7 +38,7 @@ type Log struct {
 	Sealed    bool           `json:"sealed"`
 	Halted    string         `json:"halted,omitempty"` // the reason
 	Census    epoch.Census   `json:"census"`
-	Move      *move.Progress `json:"move,omitempty"` // nil without a successor, or a replica that answers
+	Move      *move.Progress `json:"move,omitempty"` // nil without a successor, or nodes that can tell
 }
 
 // Node is one process.
@@ -124,17 +124,20 @@ func summarise(of *layout.Log, nodes map[string]*Node, moves bool) *Log {
 	l := &Log{Name: of.Name}
 	plan := l.noteSequencers(of, nodes)
 	if freshest := l.noteReplicas(of, nodes); freshest != nil {
-		if l.Census = freshest.Census; moves {
+		if plan == nil { // a sealed log needs no sequencers
+			plan = &protocol.Move{Plan: protocol.Plan{Until: epoch.EndRank}, Marks: freshest.Marks, Census: freshest.Census}
+		}
+		if l.Census = freshest.Census; moves && (l.Sealed || plan.Size > 0) {
 			l.Move = new(move.Describe(plan, freshest))
 		}
 	}
 	return l
 }
 
-// noteSequencers returns the state of the move, as the sequencer that is furthest on has it.
+// noteSequencers returns the state of the move, as the sequencer that is furthest on has it, or nil.
 func (l *Log) noteSequencers(of *layout.Log, nodes map[string]*Node) *protocol.Move {
 	var leader *Node
-	plan := new(protocol.Move)
+	var plan *protocol.Move
 	for _, name := range layout.Names(of.Sequencers) {
 		s := nodes[name].Sequencer
 		if s == nil {
