@@ -1,0 +1,161 @@
+// Package check tests recorded histories against the promises, from the outside. It knows only
+// what clients sent and got, and what a log will prove to anyone. It shares no state and no
+// reasoning with the servers, or with the ledger that judges answers as they arrive.
+//
+// Its memory grows with the heads, versions and updates in a history, and not with the lookups.
+package check
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"time"
+
+	"keyferry.example/keyferry/internal/fleet/history"
+)
+
+// Coverage says which updates the histories hold. The more they hold, the more can be concluded.
+type Coverage int
+
+// The coverages.
+const (
+	// SinceStart is every update from time zero on.
+	SinceStart Coverage = iota
+	// OwnLabels is SinceStart for the labels that have any update. Others wrote to the rest.
+	OwnLabels
+	// Ever is every update that the labels ever had.
+	Ever
+)
+
+// Options describe the histories.
+type Options struct {
+	// Logs names the logs, oldest first.
+	Logs     []string
+	Coverage Coverage
+	// Tolerance is the most by which the clocks of two histories differ.
+	Tolerance time.Duration
+}
+
+// Checker takes histories through Read, then optionally Prove, and judges them in Finish.
+type Checker struct {
+	Options
+	heads  []heads // by log
+	labels map[string]*label
+	result Result
+}
+
+// New returns a checker that has read nothing.
+func New(o Options) *Checker {
+	c := &Checker{Options: o, labels: map[string]*label{}, result: Result{Broken: map[Rule]uint64{}}}
+	for range o.Logs {
+		c.heads = append(c.heads, heads{})
+	}
+	return c
+}
+
+// Read takes one history, whose name is for messages. The order of records does not matter.
+func (c *Checker) Read(name string, in io.Reader) error {
+	at := place{file: &name}
+	for r, err := range history.Read(in) {
+		if at.record++; err != nil {
+			return fmt.Errorf("%s: %w", name, err)
+		}
+		if err := c.add(r, at); err != nil {
+			return fmt.Errorf("%v: %w", at, err)
+		}
+		c.result.Records++
+	}
+	return nil
+}
+
+// place names a record.
+type place struct {
+	file   *string
+	record int
+}
+
+func (p place) String() string {
+	if p.record == 0 {
+		return *p.file
+	}
+	return fmt.Sprintf("%s:%d", *p.file, p.record)
+}
+
+func (c *Checker) add(r *history.Record, at place) error {
+	switch {
+	case r.Op != history.Lookup && r.Op != history.Update:
+		return fmt.Errorf("the op is lookup or update, not %q", r.Op)
+	case r.End < r.Start:
+		return errors.New("it ends before it starts")
+	}
+	switch r.Outcome {
+	case history.OK, history.Absent:
+		return c.addAnswer(r, at)
+	case history.Invalid:
+		c.violate(Verified, "label %q: the answer at %v failed verification", r.Label, at)
+	case history.Refused, history.Unknown:
+	default:
+		return fmt.Errorf("the outcome is ok, absent, refused, unknown or invalid, not %q", r.Outcome)
+	}
+	if r.Op == history.Update {
+		c.label(r.Label).send(r, version{}, at)
+	}
+	return nil
+}
+
+func (c *Checker) addAnswer(r *history.Record, at place) error {
+	v := version{log: slices.Index(c.Logs, r.Log)}
+	switch {
+	case v.log < 0:
+		return fmt.Errorf("the log is one of %q, not %q", c.Logs, r.Log)
+	case r.Outcome == history.OK:
+		v.count = uint64(r.Version) + 1
+	case r.Op == history.Update:
+		return errors.New("an update cannot be absent")
+	}
+	c.addHead(v.log, r, at)
+	l := c.label(r.Label)
+	if s := l.see(r, v, at); s.value != digestOf(r.Value) && v.count > 0 {
+		c.violate(OneOrder, "label %q: %s has one value at %v and another at %v", r.Label, c.name(v), s.first, at)
+	}
+	if r.Op == history.Update {
+		l.send(r, v, at)
+	}
+	return nil
+}
+
+func (c *Checker) label(name string) *label {
+	l := c.labels[name]
+	if l == nil {
+		l = &label{name: name}
+		c.labels[name] = l
+	}
+	return l
+}
+
+// Finish applies the rules. An error means that one could not be decided, and the result stands
+// for the rest.
+func (c *Checker) Finish() (*Result, error) {
+	for log := range c.heads {
+		c.finishHeads(log)
+	}
+	var undecided error
+	for _, name := range slices.Sorted(maps.Keys(c.labels)) {
+		l := c.labels[name]
+		c.checkGrowth(l)
+		c.checkLeaving(l)
+		c.checkOrigins(l)
+		undecided = errors.Join(undecided, c.checkOrder(l))
+	}
+	c.result.Labels = len(c.labels)
+	return &c.result, undecided
+}
+
+func (c *Checker) name(v version) string {
+	if v.count == 0 {
+		return fmt.Sprintf("its absence from log %s", c.Logs[v.log])
+	}
+	return fmt.Sprintf("version %d in log %s", v.count-1, c.Logs[v.log])
+}

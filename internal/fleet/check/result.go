@@ -1,0 +1,64 @@
+package check
+
+import (
+	"fmt"
+	"strings"
+)
+
+// Rule is one thing that every history must satisfy. Its name starts with the promise that it serves.
+type Rule string
+
+// The rules.
+const (
+	// Kept: what one head holds, every later head of that log holds.
+	Kept Rule = "P1/kept"
+	// Copied: a label's first version in the next log is its last value in the one before.
+	Copied Rule = "P1/copied"
+	// Sent: each version comes from one update that was not refused, and no update makes two.
+	Sent Rule = "P1/sent"
+	// OneOrder: a label's versions are in one order, and it agrees with real time.
+	OneOrder Rule = "P1/one-order"
+	// OneHead: a size has one root and one timestamp.
+	OneHead Rule = "P2/one-head"
+	// Consistent: every head is signed, and the log proves that all lead to one.
+	Consistent Rule = "P2/consistent"
+	// Verified: no answer fails the client's verification.
+	Verified Rule = "P2/verified"
+	// Left: once anyone has followed a label out of a log, that log's answer is never current.
+	Left Rule = "P3/left"
+	// Dated: every answer has a head with a timestamp, and timestamps never go back.
+	Dated Rule = "P5/dated"
+)
+
+// examplesPerRule bounds the violations that are described. All of them are counted.
+const examplesPerRule = 5
+
+// Result is what a check covered and found.
+type Result struct {
+	Records uint64 `json:"records"`
+	Labels  int    `json:"labels"`
+	Heads   int    `json:"heads"`
+	// Proven counts the heads for which the log gave a valid consistency proof.
+	Proven     int             `json:"heads_proven"`
+	Violations uint64          `json:"violations"`
+	Broken     map[Rule]uint64 `json:"broken"`
+	Examples   []string        `json:"examples,omitempty"`
+}
+
+func (c *Checker) violate(rule Rule, format string, args ...any) {
+	r := &c.result
+	r.Violations++
+	if r.Broken[rule]++; r.Broken[rule] <= examplesPerRule {
+		r.Examples = append(r.Examples, string(rule)+": "+fmt.Sprintf(format, args...))
+	}
+}
+
+// Summary is the result in one line.
+func (r *Result) Summary() string {
+	return fmt.Sprintf("%d records, %d labels, %d heads of which %d proven consistent: %d violations",
+		r.Records, r.Labels, r.Heads, r.Proven, r.Violations)
+}
+
+func (r *Result) String() string {
+	return strings.Join(append([]string{r.Summary()}, r.Examples...), "\n  ") + "\n"
+}

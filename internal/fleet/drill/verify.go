@@ -1,0 +1,54 @@
+package drill
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"time"
+
+	"keyferry.example/keyferry/internal/fleet/check"
+	"keyferry.example/keyferry/internal/fleet/measure"
+)
+
+// proofPatience is how long a log may take to prove one head, once the run is over.
+const proofPatience = time.Minute
+
+// verify runs the independent check on the finished history, and adds its violations to the run's.
+func (s *Session) verify(ctx context.Context, setup measure.Setup) error {
+	file, err := os.Open(s.History)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	checker := check.New(check.Options{Logs: s.Site.Logs(), Coverage: coverage(setup)})
+	if err := checker.Read(filepath.Base(s.History), file); err != nil {
+		return err
+	}
+	var logs []check.Public
+	for _, log := range s.Site.Layout().Logs {
+		public := check.Public{Configuration: log.Configuration}
+		for _, replica := range log.Replicas() {
+			public.URLs = append(public.URLs, replica.URL())
+		}
+		logs = append(logs, public)
+	}
+	unproven := checker.Prove(ctx, s.Site.Options().Transport, logs, proofPatience)
+	result, undecided := checker.Finish()
+	s.Say("the independent check: %s", result.Summary())
+	s.Record.Note(func(run *measure.Run) {
+		run.Violations += result.Violations
+		run.Examples = append(result.Examples, run.Examples...)
+	})
+	return errors.Join(unproven, undecided)
+}
+
+func coverage(setup measure.Setup) check.Coverage {
+	switch {
+	case setup.Drill == "replay":
+		return check.Ever
+	case setup.Shards > 1:
+		return check.OwnLabels
+	}
+	return check.SinceStart
+}
