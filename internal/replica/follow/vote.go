@@ -16,7 +16,7 @@ const (
 
 // vote reports the state after each epoch, once the replica has earned its vote back.
 func (l *life) vote(ctx context.Context) error {
-	if err := l.until(ctx, host.Forever, func() bool { return l.pendingBallot() != nil }); err != nil {
+	if _, err := l.awaitBallot(ctx); err != nil {
 		return err
 	}
 	if err := l.earnVote(ctx); err != nil {
@@ -24,8 +24,8 @@ func (l *life) vote(ctx context.Context) error {
 	}
 	l.update(func(s *protocol.ReplicaState) { s.Voting = true })
 	for {
-		var pending *protocol.Ballot
-		if err := l.until(ctx, host.Forever, func() bool { pending = l.pendingBallot(); return pending != nil }); err != nil {
+		pending, err := l.awaitBallot(ctx)
+		if err != nil {
 			return err
 		}
 		ballot := *pending
@@ -38,6 +38,15 @@ func (l *life) vote(ctx context.Context) error {
 			return ctx.Err()
 		}
 	}
+}
+
+// awaitBallot also looks now and then. Nothing signals the change of layout that gives this cell a
+// vote, and the next change of state may be the head that waits for that vote.
+func (l *life) awaitBallot(ctx context.Context) (pending *protocol.Ballot, err error) {
+	for pending == nil && ctx.Err() == nil {
+		_ = l.until(ctx, time.Second, func() bool { pending = l.pendingBallot(); return pending != nil })
+	}
+	return pending, ctx.Err()
 }
 
 func (l *life) pendingBallot() *protocol.Ballot {
