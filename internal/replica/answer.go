@@ -75,7 +75,7 @@ func (r *Replica) forward(ctx context.Context, q *query, question protocol.Quest
 	question.Here = true
 	partition := r.bits.OfLabel(q.hash)
 	err = r.cell.Try(ctx, partition.Range(), q.patience(), func(c *layout.Cell, limit time.Duration) error {
-		answer, err := cell.Ask(ctx, r.cell, protocol.Ask, r.serveAsk, c.Holder(partition), &question, limit)
+		answer, err := cell.Ask(ctx, r.cell, protocol.Ask, r.serveAsk, c.Holder(partition).Name, &question, limit)
 		if err == nil {
 			reply = api.Reply{Body: append(out, answer.Body...), Absent: answer.Absent, Sealed: answer.Sealed}
 		}

@@ -63,7 +63,7 @@ func (b *batch) parseAll(whole *api.Request, grant *Grant) (valid []int, err err
 	}
 	b.queries, b.results = make([]query, len(requests)), make([]api.BatchResult, len(requests))
 	for i := range requests {
-		requests[i].Closing = requests[i].Closing || whole.Closing
+		requests[i].Closing, b.queries[i].batched = requests[i].Closing || whole.Closing, true
 		switch err := b.parse(&b.queries[i], &requests[i], grant); {
 		case err != nil:
 			b.results[i].Err = api.AsError(err)
@@ -140,7 +140,7 @@ func (b *batch) delegate(ctx context.Context, g cell.Group, limit time.Duration)
 	}
 	question := b.pin
 	question.Request, question.Here = api.Request{Op: api.OpBatch, Body: api.EncodeBatch(requests)}, true
-	answer, err := cell.Ask(ctx, b.cell, protocol.Ask, b.serveAsk, g.Holder, &question, limit)
+	answer, err := cell.Ask(ctx, b.cell, protocol.Ask, b.serveAsk, g.Holder.Name, &question, limit)
 	if err != nil {
 		return err
 	}

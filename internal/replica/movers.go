@@ -54,7 +54,7 @@ func (r *Replica) serveInclude(ctx context.Context, keys *protocol.Keys) (*proto
 	}
 	var reader cell.Reader
 	log := v.Store.Log()
-	reader.Reset(ctx, r.cell, log, v.Store)
+	reader.Reset(ctx, r.cell, log, v.Store, cell.Bulk)
 	if err := reader.ReadPaths(queries, paths); err != nil {
 		return nil, err
 	}

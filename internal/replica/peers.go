@@ -35,7 +35,7 @@ func (r *Replica) serveLeft(ctx context.Context, labels *protocol.Labels) (*prot
 		Partition: func(i int) epoch.Partition { return r.partitionOf(labels.Each[i]) },
 		Do: func(g cell.Group, limit time.Duration) error {
 			part := protocol.Labels{Each: cell.Pick(g, labels.Each), Here: true}
-			flags, err := cell.Ask(ctx, r.cell, protocol.Left, r.serveLeft, g.Holder, &part, limit)
+			flags, err := cell.Ask(ctx, r.cell, protocol.Left, r.serveLeft, g.Holder.Name, &part, limit)
 			if err != nil {
 				return err
 			}
@@ -70,7 +70,7 @@ func (r *Replica) serveReadRecord(ctx context.Context, labels *protocol.Labels) 
 	}
 	partition, here := r.partitionOf(labels.Each[0]), protocol.Labels{Each: labels.Each, Here: true}
 	err = r.cell.Try(ctx, partition.Range(), lookupPatience, func(c *layout.Cell, limit time.Duration) (err error) {
-		item, err = cell.Ask(ctx, r.cell, protocol.ReadRecord, r.serveReadRecord, c.Holder(partition), &here, limit)
+		item, err = cell.Ask(ctx, r.cell, protocol.ReadRecord, r.serveReadRecord, c.Holder(partition).Name, &here, limit)
 		return err
 	})
 	return item, err

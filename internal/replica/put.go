@@ -33,7 +33,7 @@ func (r *Replica) servePut(ctx context.Context, puts *protocol.Puts) (*protocol.
 		Partition: func(i int) epoch.Partition { return r.partitionOf(puts.Items[i].Label) },
 		Do: func(g cell.Group, limit time.Duration) error {
 			part := protocol.Puts{Intent: puts.Intent, Items: cell.Pick(g, puts.Items), Here: true}
-			results, err := cell.Ask(ctx, r.cell, protocol.Put, r.putHere, g.Holder, &part, limit)
+			results, err := cell.Ask(ctx, r.cell, protocol.Put, r.putHere, g.Holder.Name, &part, limit)
 			if err != nil {
 				return err
 			}

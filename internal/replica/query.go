@@ -6,6 +6,7 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/epoch"
+	"keyferry.example/keyferry/internal/replica/cell"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
 )
@@ -13,7 +14,8 @@ import (
 // query is a parsed request for any operation but a batch. It shares memory with the request.
 type query struct {
 	*api.Request
-	least kt.Size // of a head that can answer it
+	least   kt.Size // of a head that can answer it
+	batched bool
 
 	labelled bool
 	label    []byte
@@ -92,6 +94,13 @@ func (q *query) asksCurrent() bool {
 
 // monitors reports whether the query is work that nobody waits for, and that may be shed.
 func (q *query) monitors() bool { return q.Op == api.OpOwnerMonitor || q.Op == api.OpContactMonitor }
+
+func (q *query) lane() cell.Lane {
+	if q.batched || q.monitors() {
+		return cell.Bulk
+	}
+	return cell.Urgent
+}
 
 // Grant is what a request's token allows beyond lookups.
 type Grant struct {

@@ -80,7 +80,7 @@ func (r *Replica) prove(ctx context.Context, q *query, v *follow.View, at kt.Tre
 	p := provings.Get().(*proving)
 	defer provings.Put(p)
 	log := v.Store.Log()
-	p.prefix.Reset(ctx, r.cell, log, v.Store)
+	p.prefix.Reset(ctx, r.cell, log, v.Store, q.lane())
 	p.source = kt.Source{Head: at, Window: r.config.Window, Log: log, Prefix: &p.prefix, Closing: q.Closing}
 	if q.labelled {
 		p.label.name, p.label.vrf = q.label, r.preparer.VRF

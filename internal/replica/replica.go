@@ -27,11 +27,14 @@ import (
 // lagLimit is how long a request waits for a head that its sender has already seen.
 const lagLimit = 300 * time.Millisecond
 
+// cacheShare is the part of the budget that goes to paths from mates.
+const cacheShare = 8
+
 // Options are a replica's secrets and resources.
 type Options struct {
 	VRFSeed   [32]byte
 	Placement epoch.PlacementKey
-	Budget    int64 // bytes of memory for the store
+	Budget    int64 // bytes of memory for the store and caches
 	Workers   int   // cores
 }
 
@@ -69,9 +72,9 @@ func New(env *role.Env, options Options) (*Replica, error) {
 	if !bytes.Equal(r.preparer.VRF.Public(), config.VRFKey) {
 		return nil, fmt.Errorf("this VRF key does not belong to log %q", log.Name)
 	}
-	r.cell = cell.New(env, locator, r.holdings)
+	r.cell = cell.New(env, locator, r.holdings, options.Budget/cacheShare)
 	r.follower = follow.New(env, locator, follow.Options{
-		Configuration: config, Budget: options.Budget, Workers: r.workers, Confirmed: r.cell.Remember,
+		Configuration: config, Budget: options.Budget - options.Budget/cacheShare, Workers: r.workers, Confirmed: r.cell.Remember,
 	})
 	r.updates = host.NewRounds(env.Host, r.submitRound)
 	r.bulk = host.NewSlots(env.Host, (r.workers+1)/2, maxBulkQueue)

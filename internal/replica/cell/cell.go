@@ -2,6 +2,7 @@ package cell
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"keyferry.example/keyferry/api"
@@ -28,11 +29,14 @@ type Cell struct {
 	local    Local
 	suspects rpc.Suspects
 	tops     topCache
+	bottoms  bottomCache
+	shuttles sync.Map // a route to its *shuttle
 }
 
-// New returns a replica's Cell, and starts answering its mates.
-func New(env *role.Env, locator *Locator, local Local) *Cell {
+// New returns a replica's Cell, and starts answering its mates. It caches about budget bytes of their answers.
+func New(env *role.Env, locator *Locator, local Local, budget int64) *Cell {
 	c := &Cell{Locator: locator, env: env, local: local, suspects: rpc.Suspects{Host: env.Host}}
+	c.bottoms = newBottomCache(budget)
 	pathsCall.Handle(env.Mux, c.servePaths)
 	rootsCall.Handle(env.Mux, c.serveRoots)
 	return c
@@ -80,16 +84,20 @@ func (c *Cell) suspect(cell *layout.Cell, r epoch.Range) bool {
 // Ask makes a call on a replica, and has Try avoid that replica for a while if it cannot answer.
 // If the replica is this one, serve answers directly.
 func Ask[Q, A any](ctx context.Context, c *Cell, m rpc.Method[Q, A], serve func(context.Context, *Q) (*A, error),
-	node *layout.Node, q *Q, limit time.Duration,
+	node string, q *Q, limit time.Duration,
 ) (*A, error) {
-	if node.Name == c.env.Self.Name {
+	if node == c.env.Self.Name {
 		return serve(ctx, q)
 	}
-	a, err := m.Call(ctx, c.env.Net, node.Name, q, limit)
-	if ctx.Err() == nil && (api.Is(err, api.Unavailable) || api.Is(err, api.Behind)) {
-		c.suspects.Add(node.Name, suspicion)
+	a, err := m.Call(ctx, c.env.Net, node, q, limit)
+	return a, c.judge(ctx, node, err)
+}
+
+func (c *Cell) judge(ctx context.Context, node string, err error) error {
+	if err != nil && ctx.Err() == nil && (api.Is(err, api.Unavailable) || api.Is(err, api.Behind)) {
+		c.suspects.Add(node, suspicion)
 	}
-	return a, err
+	return err
 }
 
 // Group is the things, by index, that one replica holds.

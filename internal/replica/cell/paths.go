@@ -11,62 +11,64 @@ import (
 	"keyferry.example/keyferry/kt"
 )
 
-var pathsCall = rpc.Method[pathsRequest, pathsAnswer]{Name: "paths", Callers: []layout.Role{layout.Replica}}
+// pathsCall takes encoded searches, and returns the encoded bottom of each.
+var pathsCall = rpc.Method[blobs, blobs]{Name: "paths", Callers: []layout.Role{layout.Replica}}
 
-type pathsRequest []search
+type blobs [][]byte
 
-func (q *pathsRequest) Code(c *wire.Codec) {
-	wire.Slice(c, (*[]search)(q), func(s *search, c *wire.Codec) {
-		c.Fixed(s.key[:])
-		wire.Slice(c, &s.entries, func(e *kt.Position, c *wire.Codec) { wire.Uint(c, e) })
-		c.Require(len(s.entries) > 0)
-	})
+func (b *blobs) Code(c *wire.Codec) {
+	wire.Slice(c, (*[][]byte)(b), func(blob *[]byte, c *wire.Codec) { c.Bytes(blob) })
 }
 
-// pathsAnswer is the bottom of each path asked for, encoded by bottoms.
-type pathsAnswer []byte
-
-func (a *pathsAnswer) Code(c *wire.Codec) { c.Bytes((*[]byte)(a)) }
-
-// extend finishes the paths of the searches, each of which starts with depth siblings.
-func (a pathsAnswer) extend(searches []search, depth int) error {
-	return wire.Parse(a, &bottoms{searches, depth})
+// search is one key's way down from its partition's root, in each of several entries.
+type search struct {
+	key     kt.SearchKey
+	entries []kt.Position
+	paths   []kt.Path
 }
 
-// bottoms is the format of paths below a depth. A key's path in one entry is sent as its
+// Code is the format of what is asked.
+func (s *search) Code(c *wire.Codec) {
+	c.Fixed(s.key[:])
+	wire.Slice(c, &s.entries, func(e *kt.Position, c *wire.Codec) { wire.Uint(c, e) })
+	c.Require(len(s.entries) > 0)
+}
+
+// bottom is the format of a search's paths below a depth. The path in one entry is sent as its
 // difference from the path in the entry before, since the lower levels seldom change.
-type bottoms struct {
-	searches []search
-	depth    int
+type bottom struct {
+	paths []kt.Path
+	depth int
 }
 
-func (b *bottoms) Code(c *wire.Codec) {
-	for _, s := range b.searches {
-		before := &kt.Path{}
-		for i := range s.paths {
-			b.codeSiblings(c, &s.paths[i].Siblings, before.Siblings)
-			codeEnd(c, &s.paths[i], before)
-			before = &s.paths[i]
-		}
+func (b *bottom) Code(c *wire.Codec) {
+	before := &kt.Path{}
+	for i := range b.paths {
+		b.codeSiblings(c, &b.paths[i].Siblings, before.Siblings[min(b.depth, len(before.Siblings)):])
+		codeEnd(c, &b.paths[i], before)
+		before = &b.paths[i]
 	}
 }
 
-func (b *bottoms) codeSiblings(c *wire.Codec, siblings *[]kt.Hash, before []kt.Hash) {
+// codeSiblings codes their count, a bit for each that differs from the one before, and then those.
+func (b *bottom) codeSiblings(c *wire.Codec, siblings *[]kt.Hash, before []kt.Hash) {
+	var changed [32]byte
 	count := uint8(len(*siblings) - b.depth)
 	if wire.Uint(c, &count); c.Reading() {
 		*siblings = append((*siblings)[:b.depth], make([]kt.Hash, count)...)
-	}
-	for d := b.depth; d < len(*siblings); d++ {
-		var expected kt.Hash
-		if d < len(before) {
-			expected = before[d]
+		copy((*siblings)[b.depth:], before)
+	} else {
+		for d, sibling := range (*siblings)[b.depth:] {
+			if d >= len(before) || sibling != before[d] {
+				changed[d/8] |= 1 << (d % 8)
+			}
 		}
-		sibling := &(*siblings)[d]
-		changed := *sibling != expected
-		if c.Bool(&changed); changed {
-			c.Fixed(sibling[:])
-		} else {
-			*sibling = expected
+	}
+	mask, own := changed[:(int(count)+7)/8], (*siblings)[b.depth:]
+	c.Fixed(mask)
+	for d := range own {
+		if mask[d/8]>>(d%8)&1 == 1 {
+			c.Fixed(own[d][:])
 		}
 	}
 }
@@ -81,14 +83,21 @@ func codeEnd(c *wire.Codec, path, before *kt.Path) {
 	}
 }
 
+// usualBottom is room for most encoded bottoms.
+const usualBottom = 1024
+
 var pathBuffers = sync.Pool{New: func() any { return new([]kt.Path) }}
 
-func (c *Cell) servePaths(ctx context.Context, q *pathsRequest) (*pathsAnswer, error) {
+func (c *Cell) servePaths(ctx context.Context, searches *blobs) (*blobs, error) {
 	bits := c.Place().Log.PartitionBits
 	buffer := pathBuffers.Get().(*[]kt.Path)
 	defer pathBuffers.Put(buffer)
-	var answer pathsAnswer
-	for _, s := range *q {
+	answers, out := make(blobs, len(*searches)), make([]byte, 0, usualBottom*len(*searches))
+	var s search
+	for i, encoded := range *searches {
+		if err := wire.Parse(encoded, &s); err != nil {
+			return nil, err
+		}
 		held, err := c.local(ctx, bits.OfKey(&s.key).Range(), s.entries[len(s.entries)-1].Size())
 		if err != nil {
 			return nil, err
@@ -97,9 +106,10 @@ func (c *Cell) servePaths(ctx context.Context, q *pathsRequest) (*pathsAnswer, e
 		if err := held.Paths(&s.key, s.entries, s.paths); err != nil {
 			return nil, err
 		}
-		answer = wire.Append(answer, &bottoms{searches: []search{s}})
+		answers[i] = wire.Append(out, &bottom{paths: s.paths})
+		out = answers[i][len(answers[i]):]
 	}
-	return &answer, nil
+	return &answers, nil
 }
 
 // emptyPaths returns n empty paths that reuse the memory in buffer.

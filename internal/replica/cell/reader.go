@@ -5,14 +5,9 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/internal/epoch"
+	"keyferry.example/keyferry/internal/wire"
 	"keyferry.example/keyferry/kt"
 )
-
-// readPatience gives up on a mate soon enough that a lookup outlasts its death by under 100 ms.
-var readPatience = Patience{60 * time.Millisecond, 250 * time.Millisecond, 600 * time.Millisecond}
-
-// perSearch is the patience added for each key, so that a long request is not taken for a failure.
-const perSearch = 100 * time.Microsecond
 
 // Reader is a kt.PrefixReader over a whole log. It serves one request at a time,
 // and keeps its buffers for the next.
@@ -21,22 +16,16 @@ type Reader struct {
 	cell *Cell
 	log  kt.LogReader
 	held Holdings
+	lane Lane
 
 	entries  []kt.Position
 	searches []search
 	remote   []int
 }
 
-// search is one key's way down from its partition's root, in each of several entries.
-type search struct {
-	key     kt.SearchKey
-	entries []kt.Position
-	paths   []kt.Path
-}
-
 // Reset prepares r for a request whose entries are all in log and held.
-func (r *Reader) Reset(ctx context.Context, c *Cell, log kt.LogReader, held Holdings) {
-	r.ctx, r.cell, r.log, r.held = ctx, c, log, held
+func (r *Reader) Reset(ctx context.Context, c *Cell, log kt.LogReader, held Holdings, lane Lane) {
+	r.ctx, r.cell, r.log, r.held, r.lane = ctx, c, log, held, lane
 }
 
 // ReadPaths implements kt.PrefixReader, with at most one call to each mate.
@@ -45,19 +34,25 @@ func (r *Reader) ReadPaths(queries []kt.PathQuery, paths []kt.Path) error {
 		return err
 	}
 	place := r.cell.Place()
+	bits := place.Log.PartitionBits
 	r.remote = r.remote[:0]
 	for i := range r.searches {
-		s := &r.searches[i]
-		if !place.Holds(place.Log.PartitionBits.OfKey(&s.key)) {
+		var err error
+		if s := &r.searches[i]; place.Holds(bits.OfKey(&s.key)) {
+			err = r.held.Paths(&s.key, s.entries, s.paths)
+		} else if known := r.cell.bottoms.find(s); known != nil {
+			err = wire.Parse(known, &bottom{s.paths, int(bits)})
+		} else {
 			r.remote = append(r.remote, i)
-		} else if err := r.held.Paths(&s.key, s.entries, s.paths); err != nil {
+		}
+		if err != nil {
 			return err
 		}
 	}
 	if len(r.remote) == 0 {
 		return nil
 	}
-	return r.fetch(place.Log.PartitionBits)
+	return r.fetch(bits)
 }
 
 // descendTops starts every path, and lists in r.searches those that go on into a partition.
@@ -88,15 +83,20 @@ func (r *Reader) fetch(bits epoch.Bits) error {
 	return r.cell.Scatter(r.ctx, Scatter{
 		Pieces:    r.remote,
 		Partition: func(i int) epoch.Partition { return bits.OfKey(&r.searches[i].key) },
-		Patience:  readPatience,
+		Patience:  patience[r.lane],
 		Do: func(g Group, limit time.Duration) error {
-			request := pathsRequest(Pick(g, r.searches))
-			limit += time.Duration(len(request)) * perSearch
-			answer, err := Ask(r.ctx, r.cell, pathsCall, r.cell.servePaths, g.Holder, &request, limit)
-			if err != nil {
-				return err
+			asked := make(blobs, len(g.Members))
+			for i, member := range g.Members {
+				asked[i] = wire.Append(make([]byte, 0, 96), &r.searches[member])
 			}
-			return answer.extend(request, int(bits))
+			answers, err := r.cell.askPaths(r.ctx, g.Holder.Name, r.lane, asked, limit)
+			for i := 0; i < len(answers) && err == nil; i++ {
+				s := &r.searches[g.Members[i]]
+				if err = wire.Parse(answers[i], &bottom{s.paths, int(bits)}); err == nil && r.lane == Urgent {
+					r.cell.bottoms.keep(s, answers[i])
+				}
+			}
+			return err
 		},
 	})
 }

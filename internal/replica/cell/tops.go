@@ -58,9 +58,9 @@ func (c *Cell) gatherRoots(ctx context.Context, entry kt.Position) ([]epoch.Root
 	return roots, c.Scatter(ctx, Scatter{
 		Pieces:    Count(len(roots)),
 		Partition: func(p int) epoch.Partition { return epoch.Partition(p) },
-		Patience:  readPatience,
+		Patience:  patience[Urgent],
 		Do: func(g Group, limit time.Duration) error {
-			part, err := Ask(ctx, c, rootsCall, c.serveRoots, g.Holder, &rootsRequest{entry, g.Range}, limit)
+			part, err := Ask(ctx, c, rootsCall, c.serveRoots, g.Holder.Name, &rootsRequest{entry, g.Range}, limit)
 			if err == nil {
 				copy(roots[g.Range.First:g.Range.End], *part)
 			}

@@ -1,0 +1,69 @@
+package cell
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/host"
+)
+
+// Between machines a message costs far more than the search that it carries. So a replica has
+// one call at a time under way to each mate, and whatever comes up meanwhile shares the next.
+
+// Lane keeps lookups from waiting behind bulk work.
+type Lane int
+
+// The lanes.
+const (
+	Urgent Lane = iota
+	Bulk
+)
+
+// patience gives up on a mate soon enough that a lookup outlasts its death by under 100 ms.
+var patience = [...]Patience{
+	Urgent: {60 * time.Millisecond, 250 * time.Millisecond, 600 * time.Millisecond},
+	Bulk:   {300 * time.Millisecond, time.Second, 2 * time.Second},
+}
+
+type route struct {
+	mate string
+	lane Lane
+}
+
+// shuttle answers each of several lists of searches with as many bottoms.
+type shuttle = host.Rounds[blobs, []blobs]
+
+// askPaths has a replica, which may be this one, answer some searches. It keeps them.
+func (c *Cell) askPaths(ctx context.Context, holder string, lane Lane, searches blobs, limit time.Duration) (blobs, error) {
+	answers, index, err := c.shuttle(route{holder, lane}).Join(ctx, searches, limit)
+	if err != nil {
+		return nil, c.judge(ctx, holder, err)
+	}
+	return answers[index], nil
+}
+
+func (c *Cell) shuttle(to route) *shuttle {
+	s, ok := c.shuttles.Load(to)
+	if !ok {
+		s, _ = c.shuttles.LoadOrStore(to, host.NewRounds(c.env.Host, func(lists []blobs) ([]blobs, error) { return c.carry(to, lists) }))
+	}
+	return s.(*shuttle)
+}
+
+// carry outlives any one request's context, since they share it. Its limit ends it.
+func (c *Cell) carry(to route, lists []blobs) ([]blobs, error) {
+	all := slices.Concat(lists...)
+	answers, err := Ask(context.Background(), c, pathsCall, c.servePaths, to.mate, &all, slices.Max(patience[to.lane]))
+	if err != nil {
+		return nil, err
+	}
+	if len(*answers) != len(all) {
+		return nil, api.Errorf(api.Unavailable, "%s gave %d paths, not %d", to.mate, len(*answers), len(all))
+	}
+	for i, list := range lists {
+		lists[i], *answers = (*answers)[:len(list)], (*answers)[len(list):]
+	}
+	return lists, nil
+}
