@@ -63,12 +63,13 @@ func openContent(disk host.Disk, bits epoch.Bits, p epoch.Partition) (*content, 
 }
 
 func (c *content) mapBase(file host.File) (err error) {
+	defer c.blame(&err)
 	defer checked.Catch(checked.Watch(), &err)
 	length, err := file.Size()
 	if err != nil {
 		return err
 	}
-	checked.Require(length > trailerSize, c.name()+" is cut short")
+	checked.Require(length > trailerSize, "its file is cut short")
 	mapped, err := file.Map(int(length))
 	if err != nil {
 		return err
@@ -82,7 +83,7 @@ func (c *content) mapBase(file host.File) (err error) {
 	if err := parsePiece(c.name(), baseFormat, piece, &f); err != nil {
 		return err
 	}
-	checked.Require(f.bits == c.bits && f.partition == c.partition, c.name()+" holds another partition")
+	checked.Require(f.bits == c.bits && f.partition == c.partition, "its file holds another partition")
 	c.base = base{file, mapped, f.size}
 	c.root, c.tally = f.state.Root, labels.Tally{Digest: checked.Digest(f.state.Digest), Census: f.state.Census}
 	c.tree, c.labels = prefix.Open(int(c.bits), policy, mapped, &f.tree, f.size), labels.Open(c.bits, mapped, &f.labels)
@@ -121,6 +122,7 @@ func (d *draft) write(disk host.Disk) error {
 		return err
 	}
 	return checked.Replace(disk, d.from.name(), func(w *checked.Writer) (err error) {
+		defer d.from.blame(&err)
 		defer checked.Catch(checked.Watch(), &err)
 		w.Add([]byte(baseFormat))
 		if d.tree, err = d.treeCopy.Write(w, d.size); err != nil {

@@ -1,6 +1,8 @@
 package store
 
 import (
+	"errors"
+	"fmt"
 	"math"
 	"sync/atomic"
 
@@ -38,6 +40,13 @@ func newContent(bits epoch.Bits, p epoch.Partition) *content {
 
 func (c *content) name() string { return PartitionFile(c.partition) }
 
+// blame names the partition in a report of damage.
+func (c *content) blame(err *error) {
+	if errors.Is(*err, ErrDamaged) {
+		*err = fmt.Errorf("partition %d: %w", c.partition, *err)
+	}
+}
+
 func (c *content) state() epoch.State {
 	return epoch.State{Root: c.root, Digest: kt.Hash(c.tally.Digest), Census: c.tally.Census}
 }
@@ -64,6 +73,7 @@ func isEmpty(s *epoch.Slice) bool { return len(s.Writes) == 0 && len(s.Leaves) =
 
 // apply makes the changes of one entry. If it fails, it may have made some of them.
 func (c *content) apply(entry kt.Position, s *epoch.Slice) (err error) {
+	defer c.blame(&err)
 	defer checked.Catch(checked.Watch(), &err)
 	if err := c.admit(entry, s); err != nil {
 		return err
@@ -104,12 +114,13 @@ func (c *content) verify() (err error) {
 	if err := c.scrub(checked.Unpaced); err != nil {
 		return err
 	}
+	defer c.blame(&err)
 	defer checked.Catch(checked.Watch(), &err)
 	var tally labels.Tally
 	c.tree.Verify(tally.AddLeaf)
 	c.labels.Verify(&tally)
 	if tally != c.tally || c.tree.Root(prefix.MaxSize.Last()) != c.root {
-		return checked.Damaged("the records and leaves of partition %d do not add up to its state", c.partition)
+		return checked.Damaged("its records and leaves do not add up to its state")
 	}
 	return nil
 }

@@ -35,12 +35,13 @@ func (s *Store) read(p epoch.Partition, size kt.Size, reader func(*content)) err
 		return err
 	}
 	defer c.release()
-	return s.guard(func() { reader(c) })
+	return s.guard(c, func() { reader(c) })
 }
 
 // guard runs something that reads a base, and ends the store's use if that meets damage.
-func (s *Store) guard(reader func()) (err error) {
+func (s *Store) guard(c *content, reader func()) (err error) {
 	defer func() { err = s.fail(err) }()
+	defer c.blame(&err)
 	defer checked.Catch(checked.Watch(), &err)
 	reader()
 	return nil

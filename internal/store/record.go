@@ -23,7 +23,7 @@ func (s *Store) Label(hash epoch.LabelHash, size kt.Size, r *Record) error {
 		return err
 	}
 	r.store, r.content = s, c
-	if err = s.guard(func() { c.labels.Find(&r.record, &hash, size) }); err != nil {
+	if err = s.guard(c, func() { c.labels.Find(&r.record, &hash, size) }); err != nil {
 		r.Release()
 	}
 	return err
@@ -45,7 +45,7 @@ func (r *Record) Buried() bool { return r.record.Buried() }
 
 func (r *Record) read(reader func()) {
 	if r.store != nil {
-		_ = r.store.guard(reader) // for Err to report
+		_ = r.store.guard(r.content, reader) // for Err to report
 	}
 }
 

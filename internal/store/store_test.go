@@ -429,3 +429,53 @@ func TestEveryLogSubtree(t *testing.T) {
 		}
 	}
 }
+
+// Long histories are searched in another way, which the model's logs are too short to reach.
+func TestRootsOfALongUnevenHistory(t *testing.T) {
+	w, b := newWorkload(), NewPartitionBuilder(benchBits, 0)
+	roots := map[kt.Position]epoch.Root{}
+	var entry kt.Position
+	for i := range 17_000 {
+		leaf := kt.Leaf{}
+		w.fill(leaf.Key[:])
+		root, err := b.Add(entry, &epoch.Slice{Leaves: []kt.Leaf{leaf}})
+		must(t, err)
+		gap := kt.Position(1 + w.pick.IntN(1+i%5000))
+		if i%50 == 0 {
+			roots[entry], roots[entry+gap-1] = root, root
+		}
+		entry += gap
+	}
+	for _, c := range []*content{b.content, merged(t, b.content, entry.Size())} {
+		for entry, root := range roots {
+			if c.tree.Root(entry) != root {
+				t.Fatalf("the root at entry %d is wrong", entry)
+			}
+		}
+	}
+}
+
+func TestLookupsAllocateNothing(t *testing.T) {
+	m := newModel(14, 0).grow(40, 10).grow(1, 0)
+	s := open(t, sim.NewDisk(1), m.config(1))
+	must(t, m.feed(s, m.size()))
+	var r Record
+	entries := frontier(m.size())
+	paths := make([]kt.Path, len(entries))
+	allocations := testing.AllocsPerRun(100, func() {
+		for i := range paths {
+			paths[i].Siblings = paths[i].Siblings[:0]
+		}
+		s.Label(m.labels[0].hash, m.size(), &r)
+		r.Value(kt.Version(r.Count() - 1))
+		r.Commitment(0)
+		r.StoredStep(1)
+		r.Release()
+		s.Paths(&m.leaves[0].Key, entries, paths)
+		s.Log().Entry(entries[0])
+		s.Log().Subtree(2, 1)
+	})
+	if must(t, s.Err()); allocations > 0 {
+		t.Fatalf("%v allocations", allocations)
+	}
+}

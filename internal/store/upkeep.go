@@ -17,6 +17,8 @@ const (
 	purgeEvery = 15 * time.Second
 	// feedKept is how far a replica that follows this one may fall behind, at least.
 	feedKept = 3 * time.Minute
+	// mostStale bounds the journal beyond that, however large the budget.
+	mostStale = 2 << 30
 )
 
 // Run merges, trims the journal, purges erased values and scrubs. It returns when ctx ends, or with
@@ -65,7 +67,7 @@ func (s *Store) trim(ctx context.Context) error {
 			return err
 		}
 		if needed {
-			if stale <= s.config.Budget {
+			if stale <= min(s.config.Budget, mostStale) {
 				return nil
 			}
 			_, err := s.mergeSome(ctx, func() []*partition { return s.some(needsIt) })

@@ -117,7 +117,7 @@ func (w *workload) moveEpoch(from kt.Size, entry kt.Position) *epoch.Slice {
 }
 
 // merged merges a partition into a file of its own, and opens that.
-func merged(b *testing.B, c *content, size kt.Size) *content {
+func merged(b testing.TB, c *content, size kt.Size) *content {
 	disk := host.Dir(b.TempDir())
 	must(b, c.draft(size).write(disk))
 	next, err := openContent(disk, benchBits, 0)

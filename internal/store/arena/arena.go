@@ -17,8 +17,14 @@ const (
 // Blocks reads strings. A copy can read those that existed when it was made, while the arena grows.
 type Blocks [][]byte
 
-// From returns a string and whatever follows it in its block.
-func (b Blocks) From(r Ref) []byte { return b[r>>slotBits][r%(1<<slotBits)*grain:] }
+// From returns a string and whatever follows it in its block, or nothing if there is no such place.
+func (b Blocks) From(r Ref) []byte {
+	if int(r>>slotBits) >= len(b) {
+		return nil
+	}
+	block := b[r>>slotBits]
+	return block[min(int(r%(1<<slotBits))*grain, len(block)):]
+}
 
 // Arena stores strings. Its zero value is empty.
 type Arena struct {
@@ -72,6 +78,3 @@ func (b Blocks) Clone() Blocks {
 	}
 	return clone
 }
-
-// End returns a number above every Ref.
-func (b Blocks) End() int { return len(b) << slotBits }

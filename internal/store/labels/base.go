@@ -2,12 +2,10 @@ package labels
 
 import (
 	"bytes"
-	"encoding/binary"
-	"math/bits"
-	"sort"
 
 	"keyferry.example/keyferry/internal/epoch"
 	"keyferry.example/keyferry/internal/store/checked"
+	"keyferry.example/keyferry/internal/store/search"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -27,14 +25,14 @@ func (b *base) entry(i int) (*epoch.LabelHash, int) {
 
 func compare(a, b *epoch.LabelHash) int { return bytes.Compare(a[:], b[:]) }
 
-// search returns the number of labels whose hash is below the given one, and whether it is next.
+// find returns the number of labels whose hash is below the given one, and whether it is next.
 // It verifies only the entries that prove its answer.
-func (b *base) search(hash *epoch.LabelHash) (i int, found bool) {
+func (b *base) find(hash *epoch.LabelHash) (i int, found bool) {
 	n := b.len()
 	if n == 0 {
 		return 0, false
 	}
-	i = b.gallop(hash, b.guess(hash))
+	i = b.locate(hash)
 	if i < n {
 		next, _ := b.entry(i)
 		if *next == *hash {
@@ -49,31 +47,12 @@ func (b *base) search(hash *epoch.LabelHash) (i int, found bool) {
 	return i, false
 }
 
-// guess interpolates. Hashes are uniform, so each round leaves the square root of the error.
-func (b *base) guess(hash *epoch.LabelHash) int {
-	expected := func(hash []byte) int {
-		i, _ := bits.Mul64(binary.BigEndian.Uint64(hash)<<b.bits, uint64(b.len()))
-		return int(i)
-	}
-	target := expected(hash[:])
-	i := target
-	for range 2 {
-		i = min(max(i+target-expected(b.index[i*entrySize:]), 0), b.len()-1)
-	}
-	return i
-}
-
-// gallop finds the first entry that is not below hash, quickly if it is near the given one.
-func (b *base) gallop(hash *epoch.LabelHash, near int) int {
-	reaches := func(i int) bool { return compare((*epoch.LabelHash)(b.index[i*entrySize:]), hash) >= 0 }
-	low, high := near, near
-	for stride := 1; low > 0 && reaches(low-1); stride *= 2 {
-		low, high = max(low-stride, 0), low-1
-	}
-	for stride := 1; high < b.len() && !reaches(high); stride *= 2 {
-		low, high = high+1, min(high+stride, b.len())
-	}
-	return low + sort.Search(high-low, func(i int) bool { return reaches(low + i) })
+// locate finds the first entry that is not below hash, without verifying any.
+func (b *base) locate(hash *epoch.LabelHash) int {
+	at := func(i int) *epoch.LabelHash { return (*epoch.LabelHash)(b.index[i*entrySize:]) }
+	rank, perRank := b.bits.Rank(*hash), float64(b.len())/float64(epoch.EndRank)
+	guess := search.Guess(b.len(), float64(rank)*perRank, perRank, uint64(rank), func(i int) uint64 { return uint64(b.bits.Rank(*at(i))) })
+	return search.Near(b.len(), guess, func(i int) bool { return compare(at(i), hash) >= 0 })
 }
 
 // stored is one record of the base. Its zero value has no versions.

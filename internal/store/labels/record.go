@@ -26,7 +26,7 @@ func (t *Table) Find(r *Record, hash *epoch.LabelHash, size kt.Size) {
 // load sets r to a label's latest record.
 func (t *Table) load(r *Record, hash *epoch.LabelHash) {
 	*r = Record{table: t}
-	if i, found := t.base.search(hash); found {
+	if i, found := t.base.find(hash); found {
 		r.loadStored(i)
 	}
 	t.mu.RLock()

@@ -4,6 +4,7 @@ import (
 	"sort"
 
 	"keyferry.example/keyferry/internal/store/checked"
+	"keyferry.example/keyferry/internal/store/search"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -76,13 +77,28 @@ func (h history) with(s *span) []byte {
 
 // find looks for the span that covers an entry. Damage may hide it, which only costs time.
 func (h history) find(s *span, entry stamp) bool {
-	count, stride := h.len(), h.id.stride()
-	i := sort.Search(count, func(i int) bool { return entry < stamp(le.Uint32(h.data[i*stride+untilAt:])) })
-	if i == count {
+	i := h.locate(entry)
+	if i == h.len() {
 		return false
 	}
 	h.read(s, i)
 	return s.covers(entry)
+}
+
+// longHistory is the number of spans from which interpolating beats bisecting.
+const longHistory = 1 << 14
+
+// locate returns the first span that ends after an entry, without verifying any.
+func (h history) locate(entry stamp) int {
+	count, stride := h.len(), h.id.stride()
+	until := func(i int) uint64 { return uint64(le.Uint32(h.data[i*stride+untilAt:])) }
+	endsAfter := func(i int) bool { return uint64(entry) < until(i) }
+	if count < longHistory {
+		return sort.Search(count, endsAfter)
+	}
+	first := float64(fromOf(h.data))
+	perEntry := float64(count) / max(float64(until(count-1))-first, 1)
+	return search.Near(count, search.Guess(count, (float64(entry)-first)*perEntry, perEntry, uint64(entry), until), endsAfter)
 }
 
 // stored returns the part of a history that is in the base. The directory has, for each ID,

@@ -73,7 +73,7 @@ type insertion struct {
 	ended    []endedSpan
 	replaced []replacedRecord
 	record   []byte
-	spans    [8*len(kt.SearchKey{}) + 1][2][]byte // by depth and side, until the parent is stored
+	spans    [keyBits + 1][2][]byte // by depth and side, until the parent is stored
 }
 
 type endedSpan struct {

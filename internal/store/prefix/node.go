@@ -25,6 +25,8 @@ const (
 	spanSize   = 40
 )
 
+const keyBits = 8 * len(kt.SearchKey{})
+
 var le = binary.LittleEndian
 
 // ref locates a record: a region in the top two bits, and a place within it.
@@ -81,23 +83,24 @@ func appendFork(out []byte, children *[2]node) []byte {
 	return append(append(out, children[0].spans...), children[1].spans...)
 }
 
+// unverified returns a record and what follows it, or nothing if there is no such place.
+func (v *view) unverified(r ref) []byte {
+	if r.region() >= memory {
+		return v.blocks.From(arena.Ref(r.place()))
+	}
+	region := v.regions[r.region()]
+	return region[min(r.place()*alignment, len(region)):]
+}
+
 // record returns the bucket or fork of a node that has one.
 func (v *view) record(n *node) []byte {
-	var from []byte
-	if n.ref.region() < memory {
-		from = v.regions[n.ref.region()]
-		from = checked.Cut(from, n.ref.place()*alignment, len(from))
-	} else {
-		checked.Require(n.ref.place() < v.blocks.End(), "a node is missing")
-		from = v.blocks.From(arena.Ref(n.ref.place()))
-	}
-	size := int(n.count) * leafSize
+	from, size := v.unverified(n.ref), int(n.count)*leafSize
 	if n.isFork() {
 		edges := checked.Cut(from, 0, 2*edgeSize)
 		size = len(edges) + spanBytes(edges) + spanBytes(edges[edgeSize:])
 	}
 	if n.ref.region() >= memory {
-		return from[:size]
+		return checked.Cut(from, 0, size)
 	}
 	return checked.Open(checked.Cut(from, 0, size+checked.Overhead), checked.Tag(n.ref))
 }
@@ -112,7 +115,7 @@ func (v *view) leavesOf(n *node) []byte {
 
 // split fills in the children of a node.
 func (v *view) split(n *node, children *[2]node) {
-	checked.Require(n.depth < 8*len(kt.SearchKey{}), "two leaves have one key")
+	checked.Require(n.depth < keyBits, "two leaves have one key")
 	for side := range children {
 		children[side].id, children[side].depth = 0, n.depth+1
 		if n.id != 0 && n.id < 1<<63 {

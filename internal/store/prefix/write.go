@@ -40,7 +40,7 @@ type treeWriter struct {
 
 	record    []byte
 	rootSpans []byte
-	spans     [8*len(kt.SearchKey{}) + 1][2][]byte // by depth and side, until the parent is written
+	spans     [keyBits + 1][2][]byte // by depth and side, until the parent is written
 }
 
 // writeLists writes every history, and returns their directory.
