@@ -46,11 +46,25 @@ type delivery struct {
 	replied  bool
 }
 
+type callKey struct{}
+
+// during marks the requests made with a context as steps of a larger call, such as the lookup of
+// a successor in the middle of an update. They get that call's patience.
+func during(ctx context.Context, call effort) context.Context {
+	return context.WithValue(ctx, callKey{}, call)
+}
+
+// newDelivery returns a delivery for a request that is a call by itself.
 func (c *Client) newDelivery(log *endpoint, e effort, label []byte) *delivery {
+	return c.deliveryDuring(context.Background(), log, e, label)
+}
+
+func (c *Client) deliveryDuring(ctx context.Context, log *endpoint, e effort, label []byte) *delivery {
 	usual, hedge := log.health.timing(e)
 	retrying := max(c.options.ReadPatience, 4*usual)
 	waiting := retrying
-	switch e {
+	call, _ := ctx.Value(callKey{}).(effort)
+	switch max(e, call) {
 	case effortBatch:
 		waiting = max(retrying, batchPatience)
 	case effortUpdate:

@@ -144,6 +144,17 @@ func TestWaitsAtAMobileRoundTrip(t *testing.T) {
 	})
 }
 
+func TestStepsOfALargerCallShareItsPatience(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		writer := d.phone()
+		writer.update("alice", "old")
+		d.declare()
+		d.logs[0].fenced = true
+		writer.network = new(requests).over(3*time.Second, healthy) // a lookup would give up
+		expectAnswer(t, writer.update("alice", "new"), "new", 1)
+	})
+}
+
 func TestRetryAfterIsFollowedWithJitter(t *testing.T) {
 	run(t, func(t *testing.T, d *directory) {
 		const hint = 10 * time.Second

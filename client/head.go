@@ -22,6 +22,7 @@ func (c *Client) Heads() []Head {
 // Refresh proves the client's head of a log consistent with the latest, which it returns.
 // For a sealed log that is the final head.
 func (c *Client) Refresh(ctx context.Context, log int) (Head, error) {
+	ctx = during(ctx, effortCatchUp)
 	err := c.reach(ctx, log)
 	if err == nil {
 		err = c.survey(ctx, log, effortCatchUp, false)
@@ -32,6 +33,7 @@ func (c *Client) Refresh(ctx context.Context, log int) (Head, error) {
 // ProveHead proves that the latest head of a log, which it returns, extends both the client's own
 // and a head that the log signed at any time in the past. If the log is retired it uses the archive.
 func (c *Client) ProveHead(ctx context.Context, log int, head kt.SignedRoot) (Head, error) {
+	ctx = during(ctx, effortCatchUp)
 	if err := c.reach(ctx, log); err != nil {
 		return Head{}, err
 	}

@@ -40,7 +40,7 @@ func (c *Client) Sync(ctx context.Context, labels [][]byte) ([]Result, error) {
 			queries[i].fail(err)
 		}
 	}
-	c.resolve(ctx, effortBatch, slices.Clone(queries))
+	c.resolve(during(ctx, effortBatch), effortBatch, slices.Clone(queries))
 	var err error
 	results := make([]Result, len(labels))
 	for i, q := range queries {

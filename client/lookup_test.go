@@ -112,6 +112,7 @@ func TestLaggingNewReplicaCannotDenyACopy(t *testing.T) {
 		for _, step := range []func(){func() { d.move("alice") }, d.seal, d.recordFinal} {
 			step()
 			p := d.phone()
+			check(t, second(p.Refresh(ctx, 0))) // so it knows of any seal before it sees the tombstone
 			p.network = func(url string, request *api.Request, deliver func() (*api.Reply, error)) (*api.Reply, error) {
 				if url[0] == '0' {
 					return deliver()

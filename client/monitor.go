@@ -23,6 +23,7 @@ func (c *Client) Monitor(ctx context.Context) (Report, error) {
 		owned []Answer
 		err   error
 	)
+	ctx = during(ctx, effortCatchUp)
 	// A log that fails must not keep the device from watching the later ones.
 	for log := 0; log < len(c.Logs()) && ctx.Err() == nil; log++ {
 		answers, failure := c.monitorLog(ctx, log)

@@ -9,7 +9,7 @@ func (c *Client) Own(ctx context.Context, label []byte) (Answer, error) {
 	if err := checkLabel(label); err != nil {
 		return Answer{}, err
 	}
-	answer, err := c.catchUp(ctx, label)
+	answer, err := c.catchUp(during(ctx, effortBatch), label)
 	if err != nil {
 		return Answer{}, err
 	}

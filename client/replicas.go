@@ -10,7 +10,8 @@ import (
 // shunFor is how long a replica that failed or dawdled is asked last.
 const shunFor = 2 * time.Second
 
-// effort classes requests by how long a healthy replica takes over them.
+// effort classes requests by how long a healthy replica takes over them. Each class has more
+// patience than the one before.
 type effort int
 
 const (

@@ -89,7 +89,7 @@ func (c *Client) work(ctx context.Context, log int, e effort, plan func(*round) 
 			return err
 		}
 		if d == nil {
-			d = c.newDelivery(r.log.endpoint, e, r.subject())
+			d = c.deliveryDuring(ctx, r.log.endpoint, e, r.subject())
 		}
 		if err = r.run(ctx, d); err == nil && r.deferred != nil {
 			err = d.retry(ctx, r.deferred)

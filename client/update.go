@@ -66,7 +66,7 @@ func (c *Client) write(ctx context.Context, w *writer) (Answer, error) {
 	if a := c.account(w.label); a != nil {
 		w.inherited = slices.Contains(a.pending, w.digest)
 	}
-	answer, err := w.run(ctx)
+	answer, err := w.run(during(ctx, effortUpdate))
 	if err != nil {
 		return Answer{}, w.failed(ctx, err)
 	}
