@@ -16,4 +16,4 @@ lint:
 SEEDS ?= 0-9999
 
 sim-long:
-	go test ./internal/simtest -run '^TestLong$$' -timeout 0 -v -seeds $(SEEDS)
+	go test ./internal/simtest -run '^TestSeeds$$' -timeout 0 -v -seeds $(SEEDS)
