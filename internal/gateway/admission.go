@@ -51,8 +51,15 @@ const (
 	maxPressure    = backgroundShed + 20
 )
 
+// searchesPerCore bounds the searches in progress. A core at full speed has about ten, most of
+// them waiting for mates. Many more would only wait until their clients had asked elsewhere.
+const searchesPerCore = 48
+
 // admission refuses requests when memory or processors are short.
 type admission struct {
+	maxSearches int64
+	searches    atomic.Int64
+
 	capacity int64
 	held     atomic.Int64
 	arrivals atomic.Uint64
@@ -71,6 +78,17 @@ func (a *admission) enter(weight int64, c class) bool {
 	}
 	return true
 }
+
+// enterSearch admits a search or not. After true the caller must call leaveSearch.
+func (a *admission) enterSearch() bool {
+	if a.searches.Add(1) > a.maxSearches {
+		a.leaveSearch()
+		return false
+	}
+	return true
+}
+
+func (a *admission) leaveSearch() { a.searches.Add(-1) }
 
 func (a *admission) leave(weight int64) { a.held.Add(-weight) }
 

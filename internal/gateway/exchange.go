@@ -100,6 +100,12 @@ func (g *Gateway) answer(c *fasthttp.RequestCtx, r *route) error {
 	if err := x.charge(pass, c.Time()); err != nil {
 		return err
 	}
+	if r.op == api.OpSearch {
+		if !g.admission.enterSearch() {
+			return foreground.refusal()
+		}
+		defer g.admission.leaveSearch()
+	}
 	reply, err := g.config.Backend(g.ctx, &x.request, pass, x.out)
 	if err != nil {
 		return err

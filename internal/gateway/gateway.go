@@ -7,6 +7,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
+	"runtime"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -59,6 +60,7 @@ type route struct {
 // New returns a gateway that is not serving yet.
 func New(c Config) *Gateway {
 	g := &Gateway{config: c, routes: map[string]*route{}, admission: admission{capacity: c.Memory / 2}}
+	g.admission.maxSearches = searchesPerCore * int64(max(runtime.GOMAXPROCS(0), 4))
 	for _, op := range c.Ops {
 		g.routes[api.PathPrefix+string(op)] = &route{op: op}
 	}

@@ -277,3 +277,20 @@ func BenchmarkLookup(b *testing.B) {
 	r.address = bare.Addr().String()
 	b.Run("net-http", run)
 }
+
+func TestSearchesInProgressAreBounded(t *testing.T) {
+	r, hold, release := heldRig(t, 2<<20)
+	update := hold(1)
+	for r.admission.enterSearch() {
+	}
+	if _, err := r.send(api.Request{Op: api.OpSearch}); !api.Is(err, api.Overloaded) {
+		t.Errorf("one search too many got %v", err)
+	}
+	must(r.send(api.Request{Op: api.OpHead}))
+	r.admission.leaveSearch()
+	for range 2 { // the first gives its place back
+		must(r.send(api.Request{Op: api.OpSearch}))
+	}
+	release()
+	must(0, <-update)
+}
