@@ -4,6 +4,8 @@ package move
 
 import (
 	"context"
+	"crypto/rand"
+	"encoding/binary"
 	"slices"
 	"time"
 
@@ -41,15 +43,18 @@ func findPair(cluster *layout.Cluster, name string) (pair, error) {
 	return pair{}, api.Errorf(api.Invalid, "no log follows %q: add one to the cluster file first", name)
 }
 
-// voters returns the replicas of the voting cells, which are the first to have each head,
-// starting with the turn-th.
-func voters(log *layout.Log, turn int) []string {
-	var names []string
-	for _, cell := range log.VotingCells() {
-		names = append(names, layout.Names(cell.Replicas)...)
-	}
-	turn %= len(names)
+// inTurn returns a log's replicas, starting with the turn-th.
+func inTurn(log *layout.Log, turn int) []string {
+	names := layout.Names(log.Replicas())
+	turn %= max(len(names), 1)
 	return slices.Concat(names[turn:], names[:turn])
+}
+
+// draw spreads calls over replicas. Counting would not, as pieces come in a fixed order of holders.
+func draw() int {
+	var b [2]byte
+	rand.Read(b[:])
+	return int(binary.BigEndian.Uint16(b[:]))
 }
 
 // toAny makes a call on the first of the nodes that answers.

@@ -3,7 +3,6 @@ package move
 import (
 	"context"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -32,7 +31,6 @@ const (
 type mover struct {
 	*role.Env
 	leader rpc.Rotation
-	turn   atomic.Int64 // spreads calls over replicas
 	lanes  []*lane
 
 	moved, retries prometheus.Counter

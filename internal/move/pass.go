@@ -53,8 +53,8 @@ func cutScan(whole protocol.Scan, log *layout.Log, labels uint64) []protocol.Sca
 
 // movePiece returns nil once every label in a scan has its tombstone. It gives up only when ctx ends.
 func (m *mover) movePiece(ctx context.Context, piece protocol.Scan) error {
-	for turn := int(m.turn.Add(1)); ; turn++ {
-		err := m.tryPiece(ctx, piece, turn)
+	for {
+		err := m.tryPiece(ctx, piece)
 		if err == nil {
 			return nil
 		}
@@ -66,18 +66,19 @@ func (m *mover) movePiece(ctx context.Context, piece protocol.Scan) error {
 	}
 }
 
-// tryPiece moves a piece with the help of the cell whose turn it is.
-func (m *mover) tryPiece(ctx context.Context, piece protocol.Scan, turn int) error {
+// tryPiece moves a piece with the help of any cell of each log. Evaluating the VRF is most of the
+// work, and falls to those cells.
+func (m *mover) tryPiece(ctx context.Context, piece protocol.Scan) error {
 	logs, err := findPair(m.Layout(), m.Self.Log)
 	if err != nil {
 		return err
 	}
-	cells := logs.from.VotingCells()
-	holders := cells[turn%len(cells)].Holders(piece.Range)
+	cells := logs.from.Cells
+	holders := cells[draw()%len(cells)].Holders(piece.Range)
 	return host.Each(m.Host, len(holders), len(holders), func(i int) error {
 		part := piece
 		part.Range = holders[i].Partitions.Overlap(piece.Range)
-		f := ferry{mover: m, pair: logs, source: holders[i].Name, targets: voters(logs.to, turn)}
+		f := ferry{mover: m, pair: logs, source: holders[i].Name, targets: inTurn(logs.to, draw())}
 		return f.drain(ctx, part)
 	})
 }
