@@ -86,7 +86,7 @@ func (c *content) mapBase(file host.File) (err error) {
 	checked.Require(f.bits == c.bits && f.partition == c.partition, "its file holds another partition")
 	c.base = base{file, mapped, f.size}
 	c.root, c.tally = f.state.Root, labels.Tally{Digest: checked.Digest(f.state.Digest), Census: f.state.Census}
-	c.tree, c.labels = prefix.Open(int(c.bits), policy, mapped, &f.tree, f.size), labels.Open(c.bits, mapped, &f.labels)
+	c.tree, c.labels = prefix.Open(int(c.bits), mapped, &f.tree, f.size), labels.Open(c.bits, mapped, &f.labels)
 	return nil
 }
 

@@ -83,8 +83,8 @@ func (c *cloner) bringForward(ctx context.Context, d donor, size kt.Size) error 
 	}
 	s := shelf{host: c.host, disk: c.disk, config: c.config}
 	s.config.Range = d.part
-	defer s.close()
-	if err := s.open(names); err != nil {
+	defer s.closeBases()
+	if err := s.openBases(names); err != nil {
 		return err
 	}
 	for next := d.from; next < size; {
@@ -96,7 +96,7 @@ func (c *cloner) bringForward(ctx context.Context, d donor, size kt.Size) error 
 			if e := &epochs[i]; kt.Size(e.Position) != next || e.Range != d.part {
 				return fmt.Errorf("%s sent epoch %d out of turn", d.name, e.Position)
 			}
-			if err := s.apply(&epochs[i]); err != nil {
+			if err := s.applySlices(&epochs[i]); err != nil {
 				return err
 			}
 			next++

@@ -13,8 +13,6 @@ import (
 	"keyferry.example/keyferry/kt"
 )
 
-var policy = prefix.Default
-
 // content is one partition: a base, and the changes since.
 type content struct {
 	bits      epoch.Bits
@@ -33,7 +31,7 @@ type content struct {
 const allMerged = kt.Position(math.MaxUint64)
 
 func newContent(bits epoch.Bits, p epoch.Partition) *content {
-	c := &content{bits: bits, partition: p, tree: prefix.New(int(bits), policy), labels: labels.New(bits), unmerged: allMerged}
+	c := &content{bits: bits, partition: p, tree: prefix.New(int(bits)), labels: labels.New(bits), unmerged: allMerged}
 	c.users.Store(1)
 	return c
 }

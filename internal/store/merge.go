@@ -85,13 +85,3 @@ func (s *Store) mergeAll(ctx context.Context, choose func() []*partition) (err e
 func (s *Store) relieve(ctx context.Context, limit int64) error {
 	return s.mergeAll(ctx, func() []*partition { return s.fullest(limit) })
 }
-
-// some returns as many of the partitions that pass a test as can be merged at once.
-func (s *shelf) some(test func(*content) bool) (chosen []*partition) {
-	for _, p := range s.partitions {
-		if len(chosen) < s.mergers() && test(p.content.Load()) {
-			chosen = append(chosen, p)
-		}
-	}
-	return chosen
-}

@@ -68,7 +68,7 @@ func load(h host.Host, disk host.Disk, config Config, names []string, writable b
 }
 
 func (s *Store) recover(names []string, writable bool) (err error) {
-	if err := s.shelf.open(names); err != nil {
+	if err := s.openBases(names); err != nil {
 		return err
 	}
 	if s.log, err = logfile.Open(s.disk, s.journal.Rotated()); err != nil {

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"slices"
 	"sync/atomic"
 
@@ -33,8 +32,8 @@ type change struct {
 	slice []byte
 }
 
-// open opens the bases among the given files. The other partitions start empty.
-func (s *shelf) open(names []string) (err error) {
+// openBases opens the bases among the given files. The other partitions start empty.
+func (s *shelf) openBases(names []string) (err error) {
 	for p := s.config.Range.First; p < s.config.Range.End; p++ {
 		c := newContent(s.config.Bits, p)
 		if _, found := slices.BinarySearch(names, c.name()); found {
@@ -49,7 +48,7 @@ func (s *shelf) open(names []string) (err error) {
 	return nil
 }
 
-func (s *shelf) close() {
+func (s *shelf) closeBases() {
 	for _, p := range s.partitions {
 		p.content.Swap(nil).release()
 	}
@@ -99,8 +98,8 @@ func (s *shelf) firstUnmerged() kt.Position {
 // changesPerWorker is about as many as repay starting a task.
 const changesPerWorker = 32
 
-// apply applies an epoch for the shelf's range to the partitions whose bases lack it.
-func (s *shelf) apply(e *epoch.Epoch) error {
+// applySlices applies an epoch for the shelf's range to the partitions whose bases lack it.
+func (s *shelf) applySlices(e *epoch.Epoch) error {
 	changes := 0
 	for i := range e.Slices {
 		changes += len(e.Slices[i].Writes) + len(e.Slices[i].Leaves)
@@ -131,78 +130,5 @@ func (s *shelf) agree(head *epoch.Head) error {
 			return diverged("partition %d differs from head %d", c.partition, head.Size())
 		}
 	}
-	return nil
-}
-
-// fullest returns the partitions to merge next so as to bring memory down to a limit.
-func (s *shelf) fullest(limit int64) (chosen []*partition) {
-	excess := s.memory() - limit
-	if excess <= 0 {
-		return nil
-	}
-	ranked := slices.SortedStableFunc(slices.Values(s.partitions), func(a, b *partition) int {
-		return cmp.Compare(b.content.Load().memory(), a.content.Load().memory())
-	})
-	for ; excess > 0 && len(chosen) < s.mergers(); ranked = ranked[1:] {
-		chosen, excess = append(chosen, ranked[0]), excess-ranked[0].content.Load().memory()
-	}
-	return chosen
-}
-
-// mergers is how many merges run at once. They leave cores free for epochs and readers.
-func (s *shelf) mergers() int { return max(s.config.Workers/2, 1) }
-
-// shrink merges, there and then, until memory is within a limit. Every partition with changes must
-// be as of the given size.
-func (s *shelf) shrink(size kt.Size, limit int64) error {
-	for s.memory() > limit {
-		chosen := s.fullest(limit)
-		if err := s.merge(chosen, drafts(chosen, size), func(install func() error) error { return install() }); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// drafts starts the merges of partitions that are as of the given size.
-func drafts(chosen []*partition, size kt.Size) []*draft {
-	started := make([]*draft, len(chosen))
-	for i, p := range chosen {
-		started[i], p.drafted, p.backlog = p.content.Load().draft(size), true, nil
-	}
-	return started
-}
-
-// merge writes each partition's draft and puts it to use. Only that last step, which it runs
-// through asWriter, keeps the writer waiting.
-func (s *shelf) merge(chosen []*partition, drafts []*draft, asWriter func(func() error) error) error {
-	return host.Each(s.host, len(chosen), s.mergers(), func(i int) error {
-		d := drafts[i]
-		if err := d.write(s.disk); err != nil {
-			return err
-		}
-		next, err := openContent(s.disk, d.bits, d.partition)
-		if err != nil {
-			return err
-		}
-		if err = asWriter(func() error { return chosen[i].install(next) }); err != nil {
-			next.release()
-		}
-		return err
-	})
-}
-
-func (p *partition) install(next *content) error {
-	for _, missed := range p.backlog {
-		var slice epoch.Slice
-		if err := wire.Parse(missed.slice, &slice); err != nil {
-			return err
-		}
-		if err := next.apply(missed.entry, &slice); err != nil {
-			return err
-		}
-	}
-	p.drafted, p.backlog = false, nil
-	p.content.Swap(next).release()
 	return nil
 }

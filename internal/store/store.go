@@ -151,7 +151,7 @@ func (s *Store) Close() error {
 	if previous := s.failure.Swap(&ErrClosed); previous == &ErrClosed {
 		return nil
 	}
-	s.shelf.close()
+	s.closeBases()
 	err := s.journal.Close()
 	if s.log != nil {
 		err = errors.Join(err, s.log.Close())

@@ -53,7 +53,7 @@ func (s *Store) applyEpoch(e *epoch.Epoch) error {
 	if err := s.admit(e); err != nil {
 		return err
 	}
-	if err := s.shelf.apply(e); err != nil {
+	if err := s.applySlices(e); err != nil {
 		return err
 	}
 	for i := range e.Slices {

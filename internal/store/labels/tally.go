@@ -9,8 +9,8 @@ import (
 
 // Tally is what cells compare about a set of records.
 //
-// Its digest leaves out values and openings, which the commitments already bind. So erasing
-// them from a journal does not change what the journal's epochs add up to.
+// Its digest has values and openings only through their commitments. So erasing them from a
+// journal does not change what the journal's epochs add up to.
 type Tally struct {
 	Digest checked.Digest
 	Census epoch.Census

@@ -119,10 +119,10 @@ func (in *insertion) endSpan(n *node, out []byte) []byte {
 	var s span
 	s.decode(n.spans[last:])
 	s.until = in.now
-	if in.policy.keepsAll(n) {
+	if n.keepsAll() {
 		in.ended = append(in.ended, endedSpan{s, n.history(complete)})
 	}
-	if in.policy.keepsCheckpoints(n) && coversCheckpoint(s.from, s.until, in.size) {
+	if n.keepsCheckpoints() && coversCheckpoint(s.from, s.until, in.size) {
 		in.ended = append(in.ended, endedSpan{s, n.history(checkpoints)})
 	}
 	return s.appendTo(appendRecent(out, n.spans[:last], in.size))

@@ -6,29 +6,32 @@ import (
 	"keyferry.example/keyferry/kt"
 )
 
-// Policy says which nodes have histories.
-type Policy struct {
-	// Complete has bit d set if the nodes d levels below the root keep every span.
-	Complete uint32
-	// Checkpointed is the number of leaves from which a node keeps its spans at checkpoints.
-	Checkpointed uint32
-}
-
-// Default is the policy in use.
-var Default = Policy{Complete: 1<<0 | 1<<4 | 1<<8 | 1<<12, Checkpointed: 256}
-
-// deepestHistory bounds the size of the directory.
-const deepestHistory = 20
+// Three kinds of span are kept, one for each kind of read. journal/storage-layout.md has the
+// measurements behind the numbers.
+//
+//   - Lookups: every node keeps its spans at the frontier, in its parent's record.
+//   - Monitoring: large nodes keep their spans at checkpoints.
+//   - Any other entry: the nodes of every fourth level keep all their spans, so a path rehashes
+//     at most 16 of them for each such level.
+const (
+	checkpointedLeaves = 256
+	completeEvery      = 4
+	// deepestComplete suits partitions of about a million leaves. Changing it or completeEvery
+	// changes the file format, since a complete history may have no gap.
+	deepestComplete = 12
+	// deepestHistory bounds the size of the directory.
+	deepestHistory = 20
+)
 
 func (n *node) level() int { return bits.Len64(uint64(n.id)) - 1 }
 
 func (n *node) mayHaveHistory() bool { return n.isFork() && n.id != 0 && n.level() <= deepestHistory }
 
-func (p Policy) keepsAll(n *node) bool { return n.mayHaveHistory() && p.Complete>>n.level()&1 == 1 }
-
-func (p Policy) keepsCheckpoints(n *node) bool {
-	return n.mayHaveHistory() && n.count >= p.Checkpointed
+func (n *node) keepsAll() bool {
+	return n.mayHaveHistory() && n.level()%completeEvery == 0 && n.level() <= deepestComplete
 }
+
+func (n *node) keepsCheckpoints() bool { return n.mayHaveHistory() && n.count >= checkpointedLeaves }
 
 // weekLevel is the lowest level of the implicit search tree whose entries are distinguished,
 // with an entry a second and a monitoring window of a week.

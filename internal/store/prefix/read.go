@@ -88,8 +88,8 @@ func (v *view) derive(s *span, n *node, entry stamp, m *memo) {
 	case entry < n.second:
 		lone := v.firstLeaf(*n)
 		*s = span{n.first, n.second, lone.Value()}
-	case v.policy.keepsCheckpoints(n) && coversCheckpoint(entry, entry+1, v.size) && v.findPast(s, n.history(checkpoints), entry):
-	case v.policy.keepsAll(n) && v.findPast(s, n.history(complete), entry):
+	case n.keepsCheckpoints() && coversCheckpoint(entry, entry+1, v.size) && v.findPast(s, n.history(checkpoints), entry):
+	case n.keepsAll() && v.findPast(s, n.history(complete), entry):
 	default:
 		var children [2]node
 		var left, right span

@@ -41,7 +41,6 @@ type Tree struct {
 type view struct {
 	root    node
 	size    kt.Size // at least that of the last entry with a leaf
-	policy  Policy
 	regions [memory][]byte
 	blocks  arena.Blocks
 
@@ -50,10 +49,9 @@ type view struct {
 }
 
 // New returns an empty tree whose root is at the given depth of the whole.
-func New(depth int, policy Policy) *Tree {
+func New(depth int) *Tree {
 	return &Tree{view: view{
 		root:      node{first: never, second: never, id: 1, depth: depth},
-		policy:    policy,
 		histories: map[historyID][]byte{},
 	}}
 }
@@ -74,9 +72,9 @@ func (l *Layout) Code(c *wire.Codec) {
 }
 
 // Open returns the tree that Snapshot.Write put in a file at the given size.
-func Open(depth int, policy Policy, file []byte, l *Layout, size kt.Size) *Tree {
+func Open(depth int, file []byte, l *Layout, size kt.Size) *Tree {
 	section := func(from, to int64) []byte { return checked.Cut(file, int(from), int(to)) }
-	t := New(depth, policy)
+	t := New(depth)
 	t.size = size
 	t.lists, t.directory = section(l.lists, l.directory), section(l.directory, l.lower)
 	t.regions[lower], t.regions[upper] = section(l.lower, l.upper), section(l.upper, l.end)
