@@ -1,0 +1,81 @@
+package ordeal
+
+import (
+	"encoding/json"
+	"flag"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"keyferry.example/keyferry/internal/fleet/measure"
+	"keyferry.example/keyferry/internal/planted"
+)
+
+var plant = flag.Bool("plant", false, "run a drill on real processes with each planted bug, and without it")
+
+const (
+	root  = "../../.."
+	small = "drill faults --json --scale 0.0001 --replicas 1 --cores 2 --at-seal kill-leaders "
+)
+
+// exposures has, for each bug, a drill that exposes it and the violation that it must report.
+// None of those comes from the fleet's ledger.
+var exposures = map[string]struct {
+	flags, symptom string
+	losingPower    bool
+}{
+	"sign-before-commit": {flags: "--faults lone-leader --period 100ms", symptom: `P2/(halted|one-head|consistent)`},
+	"skipped-fence":      {flags: "--faults pause-movers --aim --updates 100", symptom: `P1/copied`},
+	"missing-sync":       {flags: "--faults blackout", symptom: `P1/kept|P2/(one-head|consistent)`, losingPower: true},
+	"ignored-lease":      {flags: "--faults strand-replica", symptom: `P3/left`},
+}
+
+func TestPlantedBugsAreCaught(t *testing.T) {
+	for _, bug := range planted.Bugs {
+		t.Run(bug.Name, func(t *testing.T) {
+			exposure, sound := exposures[bug.Name], planted.Bug{Name: "nothing"}
+			if exposure.losingPower {
+				bug, sound = bug.LosingPower(), sound.LosingPower()
+			}
+			with, without := overlay(t, bug), overlay(t, sound)
+			if !*plant {
+				return // the edits still fit the source
+			}
+			t.Parallel()
+			report := runDrill(t, with, exposure.flags)
+			i := slices.IndexFunc(report.Examples, regexp.MustCompile(exposure.symptom).MatchString)
+			if i < 0 {
+				t.Fatalf("it was not caught:\n%v", report)
+			}
+			t.Logf("%d violations, such as %s", report.Violations, report.Examples[i])
+			if report = runDrill(t, without, exposure.flags); report.Violations > 0 || report.Error != "" {
+				t.Errorf("the same drill fails without the bug:\n%v", report)
+			}
+		})
+	}
+}
+
+func overlay(t *testing.T, bug planted.Bug) string {
+	path, err := bug.Overlay(root, t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	return path
+}
+
+func runDrill(t *testing.T, overlay, flags string) (report *measure.Report) {
+	program := filepath.Join(t.TempDir(), "keyferry-fleet")
+	if out, err := exec.Command("go", "build", "-overlay", overlay, "-o", program, root+"/cmd/keyferry-fleet").CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, out)
+	}
+	drill := exec.CommandContext(t.Context(), program, strings.Fields(small+flags)...)
+	drill.Stderr = t.Output()
+	out, _ := drill.Output() // the report says why it failed
+	if err := json.Unmarshal(out, &report); err != nil {
+		t.Fatal(err)
+	}
+	return report
+}

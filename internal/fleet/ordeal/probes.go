@@ -1,0 +1,119 @@
+package ordeal
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sort"
+	"sync"
+	"time"
+
+	"keyferry.example/keyferry/client"
+	"keyferry.example/keyferry/internal/epoch"
+	"keyferry.example/keyferry/internal/fleet/drill"
+	"keyferry.example/keyferry/internal/fleet/phone"
+	"keyferry.example/keyferry/internal/fleet/population"
+)
+
+// probes are the phones that a stale replica could fool. The load's phones hold recent heads and
+// fail over, so they would leave it. These are new, and each asks one replica of the old log alone.
+type probes struct {
+	*drill.Drill
+	roaming  *client.Client
+	stubborn []*client.Client
+	labels   [][]byte // by rank
+}
+
+const (
+	probedLabels = 4096
+	probePeriod  = 100 * time.Millisecond
+)
+
+func newProbes(d *drill.Drill) (p *probes, err error) {
+	p = &probes{Drill: d}
+	for a := range min(d.People.Accounts, probedLabels) {
+		p.labels = append(p.labels, d.People.Label(a))
+	}
+	slices.SortFunc(p.labels, func(a, b []byte) int { return cmp.Compare(d.Site.Router.Rank(a), d.Site.Router.Rank(b)) })
+	for _, replica := range d.Site.Layout().Logs[0].Replicas() {
+		stubborn, err := client.New(pinned(d.Site.Options(), replica.URL()))
+		if err != nil {
+			return nil, err
+		}
+		p.stubborn = append(p.stubborn, stubborn)
+	}
+	p.roaming, err = client.New(d.Site.Options())
+	return p, err
+}
+
+func pinned(o client.Options, url string) client.Options {
+	locate := o.Locate
+	o.Route, o.Locate = nil, func(log client.Log) []string {
+		if log.Index == 0 {
+			return []string{url}
+		}
+		return locate(log)
+	}
+	return o
+}
+
+// below returns how many of the labels have a rank below a mark.
+func (p *probes) below(mark epoch.Rank) int {
+	return sort.Search(len(p.labels), func(i int) bool { return p.Site.Router.Rank(p.labels[i]) >= mark })
+}
+
+// start looks up the labels that the sweep has just passed: first wherever they live, and then at
+// one replica. It returns a function that stops it.
+func (p *probes) start(ctx context.Context, seed uint64) (stop func()) {
+	var running sync.WaitGroup
+	going, cancel := context.WithCancel(ctx)
+	running.Go(func() {
+		for random := rand.New(rand.NewPCG(seed, 1<<61)); p.Sleep(going, probePeriod) == nil; {
+			label := p.labels[max(p.below(p.Watch.Marks().Swept)-1-random.IntN(4), 0)]
+			stubborn := p.stubborn[random.IntN(len(p.stubborn))]
+			running.Go(func() {
+				p.Phones.Lookup(ctx, phone.Phone{Name: "roaming", Client: p.roaming.Clone()}, label, time.Now())
+				p.Phones.Lookup(ctx, phone.Phone{Name: "stubborn", Client: stubborn.Clone()}, label, time.Now())
+			})
+		}
+	})
+	return func() {
+		cancel()
+		running.Wait()
+	}
+}
+
+// withoutNewLog checks that a moved label is refused, and that one which has not moved is still
+// read and updated. It has a few tries at those, since a busy machine may refuse anything once.
+func (p *probes) withoutNewLog(ctx context.Context) (err error) {
+	began := time.Now()
+	if _, err := p.roaming.Clone().Lookup(ctx, p.labels[0]); !errors.As(err, new(*client.RefusedError)) {
+		p.Record.Violate("P3/refused: with the new log unreachable, the lookup of a moved label gave %v", err)
+	}
+	p.Say("        a moved label was refused in %.2f s", time.Since(began).Seconds())
+	for range 3 {
+		if err = p.useUnmoved(ctx); err == nil {
+			return nil
+		}
+	}
+	return fmt.Errorf("a label that has not moved cannot be used: %w", err)
+}
+
+// useUnmoved updates the label that moves last, and reads it back from the old log.
+func (p *probes) useUnmoved(ctx context.Context) error {
+	label, device := p.labels[len(p.labels)-1], phone.Phone{Name: "unmoved", Client: p.roaming.Clone()}
+	value := p.People.Value(population.AccountOf(label), population.SerialAt(time.Now()))
+	before, err := device.Lookup(ctx, label)
+	if err != nil {
+		return err
+	}
+	p.Phones.Update(ctx, device, label, value, time.Now())
+	after, err := device.Lookup(ctx, label)
+	if err == nil && after.Version == before.Version {
+		return errors.New("its update was not saved")
+	}
+	return err
+}
