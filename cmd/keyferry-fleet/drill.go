@@ -54,6 +54,8 @@ func (a *app) drillCommand(scenario *drill.Scenario, short string, d defaults) *
 	f.Float64Var(&f.Mix.Syncs, "syncs", 0, "syncs of 500 labels a second (default 20 times the scale)")
 	f.Float64Var(&f.Mix.Skew, "skew", load.Customer(1).Skew, "the exponent of the Zipf law, below 1")
 	f.BoolVar(&f.Mix.Aim, "aim", false, "aim the updates at the labels that are being moved")
+	f.BoolVar(&f.Forget, "forget", false, "ask the old log first even for a label that is known to have moved")
+	f.DurationVar(&f.setting.WarmUp, "warm", 2*time.Second, "how long the load climbs from nothing before time zero (20s with --spec)")
 	f.StringVar(&f.spec, "spec", "", "drive the cluster that this `file` spreads over machines; it sets the accounts and the scale")
 	shardFlags(f.FlagSet, f.setting)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
@@ -77,6 +79,9 @@ func (f *drillFlags) complete() error {
 	}
 	if f.setting.Shard.Count > 1 && (f.setting.Start.IsZero() || f.setting.Dir == "") {
 		return errors.New("shards need the --dir of a running cluster, and the same --start-at")
+	}
+	if f.setting.WarmUp < 0 {
+		return errors.New("--warm cannot be negative")
 	}
 	mix := load.Customer(f.Scale)
 	fill(f, "lookups", &f.Mix.Lookups, mix.Lookups)
@@ -108,6 +113,8 @@ func (f *drillFlags) readSpec() error {
 		return err
 	}
 	f.Scale, f.People, f.Heads, f.PastEnd = spec.Scale, spec.People(), spec.Heads, spec.PastEnd
+	fill(f, "compact", &f.setting.Access.Compact, true)
+	fill(f, "warm", &f.setting.WarmUp, 20*time.Second)
 	machine, err := spec.Prepare(f.setting.Dir, spread.NoMachine)
 	if err == nil {
 		machine.Close()

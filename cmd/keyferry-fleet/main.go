@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"os/signal"
+	"runtime/debug"
 	"slices"
 	"syscall"
 
@@ -26,11 +27,18 @@ const (
 	exitViolated = 4
 )
 
+// gcPercent trades the generator's memory for its processor time.
+const gcPercent = 300
+
 var errViolated = errors.New("a promise was broken")
 
 func main() {
 	local.RunIfNode()
 	bench.RunIfFloor()
+	signal.Ignore(syscall.SIGHUP) // a long run outlives the shell that started it
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(gcPercent)
+	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // a second signal ends the program at once
 	os.Exit(run(ctx, os.Args[1:], os.Stdout, os.Stderr))

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/client"
+	"keyferry.example/keyferry/internal/fleet/edge"
 	"keyferry.example/keyferry/internal/fleet/load"
 	"keyferry.example/keyferry/internal/fleet/measure"
 	"keyferry.example/keyferry/internal/fleet/past"
@@ -35,6 +36,8 @@ type Config struct {
 	// PastEnd is the time of the last of them. If it is not set, that is now.
 	PastEnd time.Time
 	Mix     load.Mix
+	// Forget makes every lookup ask the old log first, even for a label that is known to have moved.
+	Forget bool
 	// Calm is how long the load runs before anything happens, which for some scenarios is the end.
 	Calm time.Duration
 }
@@ -53,7 +56,9 @@ func Run(ctx context.Context, scenario *Scenario, setting Setting, c Config) (*m
 		return nil, err
 	}
 	plan := past.Generated(c.People, c.Heads, cmp.Or(c.PastEnd, time.Now()))
-	setup := measure.Setup{Drill: scenario.Name, Scale: c.Scale, Seed: c.Seed}
+	setup := measure.Setup{Drill: scenario.Name, Scale: c.Scale, Seed: c.Seed, Remembers: !c.Forget}
+	shards := float64(max(setting.Shard.Count, 1))
+	setting.Access.Demand = edge.Demand{Lookups: c.Mix.Lookups / shards, Updates: c.Mix.Updates / shards}
 	return Conduct(ctx, setting, setup, &plan, func(s *Session) error {
 		return (&Drill{s, c, plan.Timeline}).run(ctx, scenario)
 	})
@@ -64,36 +69,38 @@ func (d *Drill) run(ctx context.Context, scenario *Scenario) error {
 	if err == nil && scenario.Prepare != nil {
 		err = scenario.Prepare(ctx, d)
 	}
+	if err == nil {
+		err = d.Begin()
+	}
 	if err != nil {
 		return err
 	}
-	drain := func() {}
-	err = d.Measure(ctx, func() error {
-		stop, cancel := context.WithCancel(ctx)
-		defer cancel()
-		drain = background(ctx, func(context.Context) { traffic.Run(ctx, stop) })
-		return scenario.Play(ctx, d)
-	})
+	drain := background(ctx, func(stop context.Context) { traffic.Run(ctx, stop, d.WarmUp) })
+	err = d.Measure(ctx, func() error { return scenario.Play(ctx, d) })
 	if drain(); err != nil {
 		return err
 	}
-	d.Say("checking the labels")
-	return d.Phones.Audit(ctx, traffic.Template, traffic.Labels(d.moved), d.moved)
+	return d.Audit(ctx, d.Phones, traffic.Forgetful, traffic.Labels(d.moved))
 }
 
 func (d *Drill) prepareLoad(ctx context.Context) (*load.Load, error) {
 	options := d.Site.Options()
 	options.SkipContacts, options.SkipTombstones = true, true
-	template, err := client.New(options)
+	forgetful, err := client.New(options)
 	if err != nil {
 		return nil, err
 	}
-	if err := d.checkPopulation(ctx, template); err != nil {
+	options.SkipTombstones = d.Forget
+	mindful, err := client.New(options)
+	if err != nil {
+		return nil, err
+	}
+	if err := d.checkPopulation(ctx, forgetful); err != nil {
 		return nil, err
 	}
 	return load.New(load.Config{
 		Mix: d.Mix, Shard: d.Shard, People: d.People, Seed: d.Seed, Observer: d.Phones,
-		Template: template, Rank: d.Site.Router.Rank, Marks: d.Watch.Marks,
+		Forgetful: forgetful, Mindful: mindful, Rank: d.Site.Router.Rank, Marks: d.Watch.Marks,
 	}), nil
 }
 

@@ -1,14 +1,18 @@
 package drill
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"iter"
 	"os"
 	"runtime/pprof"
 	"time"
 
+	"keyferry.example/keyferry/client"
 	"keyferry.example/keyferry/internal/fleet/load"
 	"keyferry.example/keyferry/internal/fleet/measure"
+	"keyferry.example/keyferry/internal/fleet/phone"
 	"keyferry.example/keyferry/internal/fleet/site"
 )
 
@@ -21,10 +25,26 @@ const (
 	nodesPerSecond = 100
 )
 
+// Begin opens the connections, and fixes time zero.
+func (s *Session) Begin() error {
+	if err := s.Site.Connect(); err != nil {
+		s.Say("not every connection could be opened: %v", err)
+	}
+	now := time.Now()
+	start := cmp.Or(s.Start, now)
+	if now.After(start) {
+		return fmt.Errorf("this shard was ready %.1f s after the start time: choose a later one", now.Sub(start).Seconds())
+	}
+	s.Say("ready, %.0f s before time zero", (start.Sub(now) + s.WarmUp).Seconds())
+	// The sum keeps a monotonic reading, so setting the clock later cannot bend a wait.
+	s.Record.Start = now.Add(start.Sub(now) + s.WarmUp)
+	return nil
+}
+
 // Measure waits for time zero, calls play, and records what the servers and the generator used.
 func (s *Session) Measure(ctx context.Context, play func() error) error {
 	usage := &site.Usage{Site: s.Site}
-	if err := s.awaitStart(ctx, usage); err != nil {
+	if err := s.At(ctx, 0); err != nil {
 		return err
 	}
 	if err := s.startProfile(); err != nil {
@@ -59,26 +79,9 @@ func (s *Session) startProfile() error {
 	return pprof.StartCPUProfile(file)
 }
 
-func (s *Session) awaitStart(ctx context.Context, usage *site.Usage) error {
-	if !s.Start.IsZero() && time.Now().After(s.Start) {
-		return fmt.Errorf("this shard was ready %.1f s after the start time: choose a later one", time.Since(s.Start).Seconds())
-	}
-	if s.Leads() {
-		if err := load.SleepUntil(ctx, s.Start.Add(-time.Second)); err != nil {
-			return err
-		}
-		usage.Sample(ctx)
-	}
-	if s.Record.Start = time.Now(); !s.Start.IsZero() {
-		// The sum keeps a monotonic reading, so setting the clock later cannot bend a wait.
-		s.Record.Start = s.Record.Start.Add(s.Start.Sub(s.Record.Start))
-	}
-	return load.SleepUntil(ctx, s.Record.Start)
-}
-
 func (s *Session) eachSecond(ctx context.Context, usage *site.Usage) {
 	samplePeriod := 1 + len(s.Site.Layout().Nodes())/nodesPerSecond
-	for t := 1; s.At(ctx, time.Duration(t)*time.Second) == nil; t++ {
+	for t := 0; s.At(ctx, time.Duration(t)*time.Second) == nil; t++ {
 		census := s.Watch.State().Census
 		s.Record.Moved(census.Labels - census.Live)
 		if t%progressPeriod == progressDelay {
@@ -88,6 +91,21 @@ func (s *Session) eachSecond(ctx context.Context, usage *site.Usage) {
 			usage.Sample(ctx)
 		}
 	}
+}
+
+// Audit makes the final check of the labels, and says how far it has come.
+func (s *Session) Audit(ctx context.Context, o *phone.Observer, template *client.Client, labels iter.Seq[[]byte]) error {
+	s.Say("checking the labels")
+	began := time.Now()
+	stop := background(ctx, func(ctx context.Context) {
+		for checked := uint64(0); s.Sleep(ctx, 2*progressPeriod*time.Second) == nil; s.Say("%d labels checked", checked) {
+			s.Record.Note(func(run *measure.Run) { checked = run.Checked })
+		}
+	})
+	defer stop()
+	err := o.Audit(ctx, template, labels, s.moved)
+	s.Record.Note(func(run *measure.Run) { run.CheckTook = time.Since(began) })
+	return err
 }
 
 // At waits until the given time into the run.

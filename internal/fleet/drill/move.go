@@ -52,9 +52,6 @@ func (s *Session) AwaitMove(ctx context.Context) error {
 	return nil
 }
 
-// Moved reports whether AwaitMove has seen the move end. Nothing may be waiting for that.
-func (s *Session) Moved() bool { return s.moved }
-
 // Seal seals the old log, if this shard leads. Every shard waits for the final head.
 func (s *Session) Seal(ctx context.Context) error {
 	var final kt.SignedRoot

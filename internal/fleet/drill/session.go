@@ -35,8 +35,9 @@ type Setting struct {
 	Access site.Access
 	Shard  load.Shard
 	Pace   move.Pace
-	// Start is time zero. If it is not set, that is when all is ready.
-	Start time.Time
+	// Start is when the load begins, or else that is when all is ready. Time zero is WarmUp later.
+	Start  time.Time
+	WarmUp time.Duration
 	// History is the file for the history, if it is to be kept, and HistoryShare the share of
 	// labels that it covers. Every shard picks the same labels.
 	History      string
@@ -65,7 +66,7 @@ type Session struct {
 // the given past. There is a report, beside the error, once the cluster has been reached.
 func Conduct(ctx context.Context, setting Setting, setup measure.Setup, plan *past.Plan, run func(*Session) error) (report *measure.Report, err error) {
 	setting.Shard.Count = max(setting.Shard.Count, 1)
-	setup.Shards, setup.Routed = setting.Shard.Count, !setting.Access.Scatter
+	setup.Shards, setup.Routed, setup.Compact = setting.Shard.Count, !setting.Access.Scatter, setting.Access.Compact
 	s := &Session{Setting: setting, Record: measure.NewRecorder(setup, setting.Shard.Index)}
 	defer func() { err = errors.Join(err, s.close()) }()
 	if err := s.open(ctx, plan); err != nil {

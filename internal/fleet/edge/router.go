@@ -27,12 +27,28 @@ func (r *Router) Route(log client.Log, label []byte) []string {
 		return nil
 	}
 	partition := l.PartitionBits.OfLabel(r.Keys[log.Index].Hash(label))
-	first := (r.Index*len(l.Cells) + rand.IntN(len(l.Cells))) / r.Count
+	first := r.cell(l, rand.IntN(len(l.Cells)))
 	urls := make([]string, min(1+fallbacks, len(l.Cells)))
 	for i := range urls {
 		urls[i] = l.Cells[(first+i)%len(l.Cells)].Holder(partition).URL()
 	}
 	return urls
+}
+
+// cell maps a number below the count of cells into this edge's stretch of them.
+func (r *Router) cell(l *layout.Log, n int) int { return (r.Index*len(l.Cells) + n) / r.Count }
+
+// Replicas returns those of a log that routes name first, and those that they only fall back on.
+func (r *Router) Replicas(l *layout.Log) (home, spare []*layout.Node) {
+	first, last := r.cell(l, 0), r.cell(l, len(l.Cells)-1)
+	for i := first; i <= last+fallbacks && i < first+len(l.Cells); i++ {
+		if replicas := l.Cells[i%len(l.Cells)].Replicas; i <= last {
+			home = append(home, replicas...)
+		} else {
+			spare = append(spare, replicas...)
+		}
+	}
+	return home, spare
 }
 
 // Rank returns a label's place in the move out of the first log.

@@ -4,15 +4,10 @@ package edge
 
 import (
 	"context"
-	"crypto/tls"
 	"crypto/x509"
 	"errors"
-	"io"
 	"strconv"
-	"strings"
 	"sync"
-	"syscall"
-	"time"
 
 	"github.com/valyala/fasthttp"
 
@@ -24,28 +19,27 @@ import (
 type Transport struct {
 	Roots   *x509.CertPool
 	Compact bool
+	// Demand is what one replica is expected to be sent.
+	Demand Demand
 
-	hosts sync.Map // *fasthttp.HostClient by URL
+	pools sync.Map // *fasthttp.HostClient by poolID
 }
 
-const (
-	lookupTimeout = 2 * time.Second
-	slowTimeout   = 20 * time.Second
-)
+// errNoConnection tells the client that nothing was sent, and not to hurry.
+var errNoConnection = &api.Error{Code: api.Overloaded, Message: "all of the edge's connections to the replica are busy", RetryAfter: lookupWait}
 
-// RoundTrip implements api.Transport.
-func (t *Transport) RoundTrip(_ context.Context, url string, request *api.Request) (*api.Reply, error) {
+// RoundTrip implements api.Transport. It feeds Meter's counter.
+func (t *Transport) RoundTrip(ctx context.Context, url string, request *api.Request) (*api.Reply, error) {
 	post, response := fasthttp.AcquireRequest(), fasthttp.AcquireResponse()
 	defer fasthttp.ReleaseRequest(post)
 	defer fasthttp.ReleaseResponse(response)
 	t.describe(post, url, request)
-	limit := slowTimeout
-	if request.Op == api.OpSearch || request.Op == api.OpHead {
-		limit = lookupTimeout
-	}
-	if err := t.host(url).DoTimeout(post, response, limit); err != nil {
+	if err := t.pool(url, laneOf(request.Op)).Do(post, response); errors.Is(err, fasthttp.ErrNoFreeConns) {
+		return nil, errNoConnection
+	} else if err != nil {
 		return nil, api.Errorf(api.Unavailable, "%s: %v", url, err)
 	}
+	count(ctx, len(response.Body()))
 	return readReply(response)
 }
 
@@ -81,31 +75,4 @@ func readReply(response *fasthttp.Response) (reply *api.Reply, err error) {
 	}
 	reply.Body = append(reply.Body, response.Body()...)
 	return reply, nil
-}
-
-func (t *Transport) host(url string) *fasthttp.HostClient {
-	host, ok := t.hosts.Load(url)
-	if !ok {
-		host, _ = t.hosts.LoadOrStore(url, &fasthttp.HostClient{
-			Addr: strings.TrimPrefix(url, "https://"), IsTLS: true,
-			TLSConfig: &tls.Config{RootCAs: t.Roots, MinVersion: tls.VersionTLS13},
-			MaxConns:  1 << 14, MaxIdleConnDuration: time.Minute, MaxResponseBodySize: api.MaxReply,
-			NoDefaultUserAgentHeader: true, DisablePathNormalizing: true, RetryIfErr: retry,
-		})
-	}
-	return host.(*fasthttp.HostClient)
-}
-
-// retry repeats a read that met a connection which its replica had closed. Whether to repeat an
-// update is for the client to decide.
-func retry(post *fasthttp.Request, _ int, err error) (resetTimeout, again bool) {
-	closed := errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE)
-	return false, closed && string(post.URI().Path()) != api.PathPrefix+string(api.OpUpdate)
-}
-
-// Close closes the connections that are idle.
-func (t *Transport) Close() {
-	for _, host := range t.hosts.Range {
-		host.(*fasthttp.HostClient).CloseIdleConnections()
-	}
 }

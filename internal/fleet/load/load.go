@@ -22,8 +22,9 @@ type Config struct {
 	People   population.Population
 	Seed     uint64 // of the schedule
 	Observer *phone.Observer
-	// Template is the client that every phone starts as a clone of.
-	Template *client.Client
+	// Every phone starts as a clone of one of these. Forgetful ones always ask the old log first,
+	// and so test that it keeps to its tombstones. Mindful may be the same client.
+	Forgetful, Mindful *client.Client
 	// Rank and Marks say where a label stands in the move.
 	Rank  func(label []byte) epoch.Rank
 	Marks func() epoch.Marks
@@ -47,7 +48,11 @@ func New(c Config) *Load {
 	l := &Load{Config: c, popular: population.NewZipf(c.People.Accounts, c.Skew)}
 	l.readers = make([]phone.Phone, min(int(l.share(c.Lookups)*readerRest.Seconds()), 50_000)+1)
 	for i := range l.readers {
-		l.readers[i] = phone.Phone{Name: fmt.Sprintf("r%d.%d", c.Index, i), Client: c.Template.Clone()}
+		template := c.Mindful
+		if i%forgetfulOneIn == 0 {
+			template = c.Forgetful
+		}
+		l.readers[i] = phone.Phone{Name: fmt.Sprintf("r%d.%d", c.Index, i), Client: template.Clone()}
 	}
 	l.prepareWriters()
 	c.Observer.Ledger.Prior = l.prior
@@ -56,9 +61,9 @@ func New(c Config) *Load {
 
 func (l *Load) share(rate float64) float64 { return rate / float64(l.Count) }
 
-// Run schedules operations from the recorder's start until stop ends, then waits for those in
+// Run schedules operations from warmUp before the recorder's start until stop ends, then waits for those in
 // flight. Only ctx interrupts them.
-func (l *Load) Run(ctx, stop context.Context) {
+func (l *Load) Run(ctx, stop context.Context, warmUp time.Duration) {
 	var streams sync.WaitGroup
 	start := func(kind measure.Kind, rate float64, inFlight int, draw func(context.Context, *rand.Rand) job) {
 		s := stream{
@@ -67,9 +72,9 @@ func (l *Load) Run(ctx, stop context.Context) {
 			drop: func(scheduled time.Time) { l.Observer.Drop(kind, scheduled) },
 		}
 		random := rand.New(rand.NewPCG(l.Seed, uint64(l.Index)<<8|uint64(kind)))
-		streams.Go(func() { s.run(stop, l.Observer.Record.Start, random) })
+		streams.Go(func() { s.run(stop, l.Observer.Record.Start, warmUp, random) })
 	}
-	start(measure.Lookup, l.Lookups, 2048, l.lookup)
+	start(measure.Lookup, l.Lookups, 2048+int(l.share(l.Lookups)/4), l.lookup)
 	start(measure.Sync, l.Syncs, 32, l.sync)
 	start(measure.Update, l.Updates, 32_768, l.update)
 	streams.Wait()

@@ -28,9 +28,26 @@ func TestSlowAnswersDoNotSlowTheSchedule(t *testing.T) {
 		stop, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 		defer cancel()
 		s := stream{rate: 100, inFlight: 300, draw: func(*rand.Rand) job { return slow }, drop: func(time.Time) { dropped.Add(1) }}
-		s.run(stop, time.Now(), rand.New(rand.NewPCG(1, 1)))
+		s.run(stop, time.Now(), 0, rand.New(rand.NewPCG(1, 1)))
 		if total := sent.Load() + dropped.Load(); sent.Load() != 300 || late.Load() != 0 || total < 900 || total > 1100 {
 			t.Errorf("%d sent, %d of them late; %d dropped", sent.Load(), late.Load(), dropped.Load())
+		}
+	})
+}
+
+func TestTheRateClimbsOverTheWarmUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var sent [3]atomic.Int64
+		began := time.Now()
+		note := func(scheduled time.Time) { sent[min(scheduled.Sub(began)/time.Second, 2)].Add(1) }
+		stop, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+		defer cancel()
+		s := stream{rate: 2000, inFlight: 100, draw: func(*rand.Rand) job { return note }, drop: note}
+		s.run(stop, began.Add(2*time.Second), 2*time.Second, rand.New(rand.NewPCG(1, 1)))
+		for i, want := range []int64{500, 1500, 2000} {
+			if got := sent[i].Load(); got < want-120 || got > want+120 {
+				t.Errorf("second %d: %d sent", i, got)
+			}
 		}
 	})
 }

@@ -30,6 +30,7 @@ const (
 	signUpShare = 0.10 // of updates
 	raceShare   = 0.02 // of updates, sent by two of the account's devices at once
 
+	forgetfulOneIn    = 20 // of the phones that look up
 	devicesPerAccount = 3
 	syncLabels        = 500
 	syncAbsentShare   = 0.9

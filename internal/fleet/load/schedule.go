@@ -21,17 +21,21 @@ type stream struct {
 	inFlight int
 }
 
-// run schedules operations from start until stop ends, then waits for those in flight.
-func (s stream) run(stop context.Context, start time.Time, random *rand.Rand) {
+// run schedules operations until stop ends, then waits for those in flight.
+// The rate climbs evenly from nothing over the warm-up, which ends at start.
+func (s stream) run(stop context.Context, start time.Time, warmUp time.Duration, random *rand.Rand) {
 	if s.rate <= 0 {
 		return
 	}
 	crew := crew{idle: make(chan func()), spare: s.inFlight}
 	defer crew.dismiss()
-	for next := start; ; {
+	for next := start.Add(-warmUp); ; {
 		next = next.Add(time.Duration(random.ExpFloat64() / s.rate * float64(time.Second)))
 		if SleepUntil(stop, next) != nil {
 			return
+		}
+		if start.Sub(next).Seconds() > random.Float64()*warmUp.Seconds() {
+			continue
 		}
 		do, scheduled := s.draw(random), next
 		if !crew.try(func() { do(scheduled) }) {

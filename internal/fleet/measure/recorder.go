@@ -40,7 +40,10 @@ type Sample struct {
 func (r *Recorder) Add(s *Sample) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	second := r.at(s.Scheduled)
+	second := &r.run.WarmUp
+	if !s.Scheduled.Before(r.Start) {
+		second = r.at(s.Scheduled)
+	}
 	second.Ops[s.Kind].add(s)
 	if s.Kind == UpdateMidMove {
 		second.Ops[Update].add(s)
@@ -57,7 +60,7 @@ func (r *Recorder) Add(s *Sample) {
 		ended := s.Ended.Sub(r.Start)
 		r.at(s.Ended).save(s.SavedIn, Saves{Span{ended, ended}, s.Scheduled.Sub(r.Start)})
 	}
-	if s.Missed != "" {
+	if s.Missed != "" && second != &r.run.WarmUp {
 		r.explain(s.Missed)
 	}
 }

@@ -17,12 +17,14 @@ type Report struct {
 	Violations    uint64   `json:"violations"`
 	Examples      []string `json:"violation_examples,omitempty"`
 	LabelsChecked uint64   `json:"labels_checked"`
+	CheckTook     float64  `json:"check_s"`
 	Summary
 	WorstWindowP99 float64           `json:"worst_10s_lookup_p99_ms"`
 	MissCauses     map[string]uint64 `json:"miss_causes,omitempty"`
 
 	ServerCPU      float64 `json:"server_cpu_s"`
 	ServerCores    float64 `json:"server_cores"`
+	MachineCores   float64 `json:"server_machine_cores"`
 	GeneratorCores float64 `json:"generator_cores"`
 	DiskBytes      int64   `json:"disk_bytes"`
 
@@ -32,6 +34,7 @@ type Report struct {
 	WriteGap   float64 `json:"write_gap_s,omitempty"`
 
 	Wave        *WaveReport   `json:"wave,omitempty"`
+	WarmUp      *Summary      `json:"warm_up,omitempty"`
 	Calm        *Summary      `json:"calm,omitempty"`
 	InFaults    *Summary      `json:"during_faults,omitempty"`
 	ReplicaLost *Summary      `json:"replica_lost,omitempty"`
@@ -98,6 +101,7 @@ func (r *Run) Report() *Report {
 		Violations: r.Violations, Examples: r.Examples, LabelsChecked: r.Checked,
 		Summary: *r.summary(all), WorstWindowP99: r.worstWindow(), MissCauses: r.Misses,
 		Nodes: r.Nodes, ServerCPU: ratio(r.serverCPU(), 1), ServerCores: ratio(r.serverCPU(), r.Length.Seconds()),
+		MachineCores: ratio(r.MachineCPU, r.Length.Seconds()), CheckTook: seconds(r.CheckTook),
 		GeneratorCores: ratio(r.GeneratorCPU.Seconds(), r.Length.Seconds()),
 		DiskBytes:      r.DiskBytes,
 		Move:           seconds(r.Move), WaveProof: seconds(r.WaveProof), WaveClosed: seconds(r.WaveClosed),
@@ -107,6 +111,9 @@ func (r *Run) Report() *Report {
 		// A busy generator can miss a second's reading.
 		r.Seconds[i].Moved = max(r.Seconds[i].Moved, r.Seconds[max(i-1, 0)].Moved)
 		report.Timeline = append(report.Timeline, r.point(i))
+	}
+	if r.WarmUp.Lag.Count() > 0 {
+		report.WarmUp = r.WarmUp.summary(0)
 	}
 	if len(r.Faults) > 0 {
 		r.reportFaults(report)
@@ -149,6 +156,10 @@ func (r *Run) summary(keep func(int) bool) *Summary {
 		length += min(max(r.Length-time.Duration(i)*time.Second, 0), time.Second)
 		return true
 	})
+	return s.summary(length)
+}
+
+func (s *Second) summary(length time.Duration) *Summary {
 	lookups, updates, midMove := &s.Ops[Lookup], &s.Ops[Update], &s.Ops[UpdateMidMove]
 	answered := float64(lookups.Waits.Count() - lookups.Missed)
 	return &Summary{

@@ -18,7 +18,10 @@ type Setup struct {
 	Seed   uint64  `json:"seed"`
 	Shards int     `json:"shards"`
 	// Routed says that requests went straight to the replicas that hold their labels.
-	Routed bool `json:"routed"`
+	Routed  bool `json:"routed"`
+	Compact bool `json:"compact"`
+	// Remembers says that most lookups skipped the old log for a label that was known to have moved.
+	Remembers bool `json:"remembers_tombstones"`
 }
 
 // Fault is a stretch of a run in which something was broken on purpose, or was recovering.
@@ -43,6 +46,8 @@ type Run struct {
 	Setup
 	Merged  []int     `json:"merged"` // the shards that it includes
 	Seconds []*Second `json:"seconds"`
+	// WarmUp is what was scheduled before time zero.
+	WarmUp Second `json:"warm_up"`
 	// Length is how long operations were being scheduled.
 	Length time.Duration `json:"length"`
 	Faults []Fault       `json:"faults,omitempty"`
@@ -53,9 +58,12 @@ type Run struct {
 	Checked    uint64            `json:"checked"`          // labels, in the final check
 	Wave       Wave              `json:"wave,omitzero"`
 
+	CheckTook time.Duration `json:"check_took"`
+
 	GeneratorCPU time.Duration `json:"generator_cpu"`
 	// The rest describe the cluster, so every generator that knows one knows the same.
 	Nodes      map[string]Node `json:"nodes,omitempty"`
+	MachineCPU float64         `json:"machine_cpu_s"` // of the servers' whole machines
 	DiskBytes  int64           `json:"disk_bytes"`
 	Move       time.Duration   `json:"move,omitempty"`
 	WaveProof  time.Duration   `json:"wave_proof,omitempty"`
@@ -74,6 +82,7 @@ func (r *Run) Merge(other *Run) error {
 	for i, s := range other.Seconds {
 		r.second(i).merge(s)
 	}
+	r.WarmUp.merge(&other.WarmUp)
 	r.Faults = append(r.Faults, other.Faults...)
 	r.Violations += other.Violations
 	r.describe(other.Examples...)
@@ -81,6 +90,8 @@ func (r *Run) Merge(other *Run) error {
 		r.miss(cause, n)
 	}
 	r.Checked += other.Checked
+	r.CheckTook = max(r.CheckTook, other.CheckTook)
+	r.MachineCPU = max(r.MachineCPU, other.MachineCPU)
 	r.Wave.merge(&other.Wave)
 	r.GeneratorCPU += other.GeneratorCPU
 	r.Length = max(r.Length, other.Length)

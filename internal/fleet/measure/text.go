@@ -13,7 +13,7 @@ func (r *Report) String() string {
 	line := func(name, format string, args ...any) {
 		fmt.Fprintf(&b, "%-11s %s\n", name, fmt.Sprintf(format, args...))
 	}
-	line("violations", "%d (%d labels in the final check)", r.Violations, r.LabelsChecked)
+	line("violations", "%d (%d labels in the final check, which took %.1f s)", r.Violations, r.LabelsChecked, r.CheckTook)
 	for _, example := range r.Examples {
 		line("", "%s", example)
 	}
@@ -30,7 +30,10 @@ func (r *Report) String() string {
 	for _, cause := range causes(r.MissCauses) {
 		line("", "%d: %s", r.MissCauses[cause], cause)
 	}
-	line("servers", "%.2f cores for %.1f s, %d MB on disk", r.ServerCores, r.Seconds, r.DiskBytes/1e6)
+	if w := r.WarmUp; w != nil {
+		line("warm-up", "%d lookups, p99 %.2f ms; %d updates; %d missed", w.Lookups, w.LookupP99, w.Updates, w.Missed)
+	}
+	line("servers", "%.2f cores for %.1f s (their machines: %.2f), %d MB on disk", r.ServerCores, r.Seconds, r.MachineCores, r.DiskBytes/1e6)
 	for _, name := range slices.Sorted(maps.Keys(r.Nodes)) {
 		if r.Nodes[name].Down {
 			line("", "%s was down at the end", name)

@@ -47,6 +47,9 @@ func Run(ctx context.Context, trace Trace, speed float64, seed uint64, setting d
 		if err := loaded.visit(ctx, p); err != nil {
 			return err
 		}
+		if err := s.Begin(); err != nil {
+			return err
+		}
 		if err := s.Measure(ctx, func() error { return p.play(ctx, live) }); err != nil {
 			return err
 		}
@@ -125,5 +128,5 @@ func (p *player) audit(ctx context.Context, trace Trace) error {
 	}
 	quiet := *p.Phones
 	quiet.History = nil
-	return quiet.Audit(ctx, p.fresh, maps.Values(written), p.Moved())
+	return p.Audit(ctx, &quiet, p.fresh, maps.Values(written))
 }

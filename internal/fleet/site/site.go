@@ -7,7 +7,6 @@ import (
 	"io"
 	"time"
 
-	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client"
 	"keyferry.example/keyferry/internal/deploy"
 	"keyferry.example/keyferry/internal/fleet/edge"
@@ -27,6 +26,8 @@ type Access struct {
 	Compact bool
 	// MemoEntries is how many VRF and signature checks are remembered. Zero means none.
 	MemoEntries int
+	// Demand is all that this generator will send. If it is zero, connections are not planned.
+	Demand edge.Demand
 	// This generator is number Index of Count.
 	Index, Count int
 }
@@ -38,6 +39,8 @@ type Site struct {
 	Router   *edge.Router
 
 	options client.Options
+	access  Access
+	edge    *edge.Transport // unless Access.NetHTTP
 	hangUp  func()
 }
 
@@ -84,6 +87,7 @@ func New(cluster *local.Cluster, access Access) (*Site, error) {
 		Operator: move.Operator{Host: host.OS{}, Net: cluster.Net(), Layout: cluster.Layout},
 		Router:   &edge.Router{Layout: cluster.Layout, Index: access.Index, Count: max(access.Count, 1)},
 		options:  cluster.ClientOptions(),
+		access:   access,
 	}
 	for _, log := range cluster.Layout().Logs {
 		keys, err := deploy.ReadKeys(cluster.Dir, log.Name)
@@ -98,20 +102,12 @@ func New(cluster *local.Cluster, access Access) (*Site, error) {
 	if access.MemoEntries > 0 {
 		s.options.Memo = kt.NewMemo(access.MemoEntries)
 	}
-	s.connect(access)
+	s.chooseTransport()
+	s.chooseTokens()
 	return s, nil
 }
 
-func (s *Site) connect(access Access) {
-	var transport interface {
-		api.Transport
-		Close()
-	} = &edge.Transport{Roots: s.Credentials().Roots(), Compact: access.Compact}
-	if access.NetHTTP {
-		transport = api.NewHTTPTransport(api.HTTPOptions{Roots: s.Credentials().Roots(), Compact: access.Compact})
-	}
-	s.options.Transport, s.hangUp = edge.Metered{Transport: transport}, transport.Close
-
+func (s *Site) chooseTokens() {
 	lookup, owner := s.Minter().Lookup(tokenLife, tokenRate), s.options.Tokens
 	s.options.Tokens = func(ctx context.Context, label []byte) (string, error) {
 		if label == nil {

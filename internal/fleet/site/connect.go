@@ -1,0 +1,52 @@
+package site
+
+import (
+	"slices"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/fleet/edge"
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/layout"
+)
+
+func (s *Site) chooseTransport() {
+	roots := s.Credentials().Roots()
+	if s.access.NetHTTP {
+		transport := api.NewHTTPTransport(api.HTTPOptions{Roots: roots, Compact: s.access.Compact})
+		s.options.Transport, s.hangUp = edge.Metered{Transport: transport}, transport.Close
+		return
+	}
+	// In time either log takes all the load, so the one with fewer replicas sets the demand.
+	fewest := len(s.Layout().Nodes())
+	for _, log := range s.Layout().Logs {
+		if home, _ := s.replicas(log); len(home) > 0 {
+			fewest = min(fewest, len(home))
+		}
+	}
+	demand := edge.Demand{Lookups: s.access.Demand.Lookups / float64(fewest), Updates: s.access.Demand.Updates / float64(fewest)}
+	s.edge = &edge.Transport{Roots: roots, Compact: s.access.Compact, Demand: demand}
+	s.options.Transport, s.hangUp = s.edge, s.edge.Close
+}
+
+// replicas returns those that this generator usually asks, and those that it falls back on.
+func (s *Site) replicas(log *layout.Log) (home, spare []*layout.Node) {
+	if s.access.Scatter {
+		return log.Replicas(), nil
+	}
+	return s.Router.Replicas(log)
+}
+
+// Connect opens the connections that the load will need. It returns the first failure, though
+// a replica that is down need not stop a run.
+func (s *Site) Connect() error {
+	if s.edge == nil {
+		return nil
+	}
+	var homes, spares []*layout.Node
+	for _, log := range s.Layout().Logs {
+		home, spare := s.replicas(log)
+		homes, spares = append(homes, home...), append(spares, spare...)
+	}
+	all := slices.Concat(homes, spares)
+	return host.Each(host.OS{}, len(all), 32, func(i int) error { return s.edge.Connect(all[i].URL(), i >= len(homes)) })
+}
