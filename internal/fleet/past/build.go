@@ -2,9 +2,10 @@
 //
 // A build has four stages, the same on one machine as on many:
 //
-//  1. Any machine proves a share of the labels, and sends each write and each leaf to the replicas
-//     that hold its partition. So the VRF, which is nearly all of the work, runs once for all cells.
-//  2. Each replica applies its partitions' epochs in order, and notes every change of their roots.
+//  1. Any machine proves a share of the labels, and sends each write and each leaf to the builder of
+//     its partition, which is one of the replicas that hold it.
+//  2. Each builder applies its partitions' epochs in order, notes every change of their roots, and
+//     sends the finished files to the other cells. So no work is done once for each cell.
 //  3. Any machine joins those changes into the prefix roots of a run of entries, and sends the run
 //     to every replica, which appends it to its log tree.
 //  4. The last head is signed. Each replica checks its files against it, and each sequencer starts
@@ -51,6 +52,7 @@ type build struct {
 	folder   *deploy.Folder
 	preparer write.Preparer
 	net      rpc.Network
+	shares   []share
 
 	replicas, sequencers []*layout.Node // on this machine
 }
@@ -87,7 +89,7 @@ func newBuild(folder *deploy.Folder, plan Plan, o Options) (*build, error) {
 	o.Workers, o.Progress = cmp.Or(max(o.Workers, 0), runtime.GOMAXPROCS(0)), cmp.Or(o.Progress, io.Discard)
 	elsewhere := func(n *layout.Node) bool { return o.Nodes != nil && !slices.Contains(o.Nodes, n.Name) }
 	return &build{
-		Plan: plan, Options: o, keys: keys, folder: folder, net: folder.Net(),
+		Plan: plan, Options: o, keys: keys, folder: folder, net: folder.Net(), shares: deal(keys.log),
 		preparer:   write.Preparer{VRF: kt.NewVRFKey(keys.config.Suite, keys.VRF), Placement: keys.PlacementKey()},
 		replicas:   slices.DeleteFunc(keys.log.Replicas(), elsewhere),
 		sequencers: slices.DeleteFunc(slices.Clone(keys.log.Sequencers), elsewhere),

@@ -13,13 +13,14 @@ import (
 var (
 	// The foreman answers these.
 	claimCall    = rpc.Method[claim, assignment]{Name: "past-claim"}
-	voteCall     = rpc.Method[vote, rpc.None]{Name: "past-vote"}
+	builtCall    = rpc.Method[built, rpc.None]{Name: "past-built"}
 	genesisCall  = rpc.Method[rpc.None, genesis]{Name: "past-genesis"}
 	finishedCall = rpc.Method[string, rpc.None]{Name: "past-finished"}
 	abortCall    = rpc.Method[string, rpc.None]{Name: "past-abort"}
 
 	// Every replica's machine answers these.
 	deliverCall = rpc.Method[parcel, rpc.None]{Name: "past-deliver"}
+	copyCall    = rpc.Method[filePart, rpc.None]{Name: "past-copy"}
 	changesCall = rpc.Method[changesRequest, rootChanges]{Name: "past-changes"}
 	appendCall  = rpc.Method[entryRun, rpc.None]{Name: "past-append"}
 )
@@ -55,9 +56,8 @@ type assignment struct {
 	Job   int
 }
 
-// vote is one cell's result for one partition.
-type vote struct {
-	Cell      string
+// built says that every cell has a partition's file.
+type built struct {
 	Partition epoch.Partition
 	State     epoch.State
 }
@@ -68,24 +68,46 @@ type genesis struct {
 	Frontier kt.LogFrontier
 }
 
-// parcel is what one job of labels adds to a range of partitions.
+// parcel is what one job of labels adds to the partitions of one builder.
 type parcel struct {
 	Job    int
-	Range  epoch.Range
-	Pieces [][]byte // one for each partition: see appendFragment
+	Pieces []piece
+}
+
+type piece struct {
+	Partition epoch.Partition
+	Fragments []byte
 }
 
 func (p *parcel) Code(c *wire.Codec) {
 	wire.Uint(c, &p.Job)
-	p.Range.Code(c)
-	wire.Slice(c, &p.Pieces, func(piece *[]byte, c *wire.Codec) { c.Bytes(piece) })
-	c.Require(len(p.Pieces) == p.Range.Len())
+	wire.Slice(c, &p.Pieces, func(piece *piece, c *wire.Codec) {
+		wire.Uint(c, &piece.Partition)
+		c.Bytes(&piece.Fragments)
+	})
+}
+
+// filePart is a stretch of a finished partition's file, for a replica that did not build it.
+type filePart struct {
+	Replica   string
+	Partition epoch.Partition
+	Offset    int64
+	Bytes     []byte
+	Last      bool
+}
+
+func (p *filePart) Code(c *wire.Codec) {
+	wire.String(c, &p.Replica)
+	wire.Uint(c, &p.Partition)
+	wire.Uint(c, &p.Offset)
+	c.Bytes(&p.Bytes)
+	c.Bool(&p.Last)
 }
 
 // changesRequest asks for some partitions' roots at entry From, and their changes before entry To.
 type changesRequest struct {
-	Range    epoch.Range
-	From, To kt.Position
+	Partitions []epoch.Partition
+	From, To   kt.Position
 }
 
 type rootChanges []rootChange

@@ -25,11 +25,12 @@ func FuzzFragments(f *testing.F) {
 }
 
 func FuzzMessages(f *testing.F) {
-	f.Add(wire.Append(nil, &parcel{3, epoch.Range{First: 1, End: 3}, [][]byte{{1}, nil}}))
+	f.Add(wire.Append(nil, &parcel{3, []piece{{1, []byte{1}}, {4, nil}}}))
+	f.Add(wire.Append(nil, &filePart{"a", 2, 1 << 30, []byte{1}, true}))
 	f.Add(wire.Append(nil, &rootChanges{{Position: 9, Partition: 2, Population: 1}}))
 	f.Add(wire.Append(nil, &entryRun{2, []prefixRoot{{Position: 300}}}))
 	f.Fuzz(func(t *testing.T, in []byte) {
-		for _, m := range []wire.Message{new(parcel), new(rootChanges), new(entryRun)} {
+		for _, m := range []wire.Message{new(parcel), new(filePart), new(rootChanges), new(entryRun)} {
 			if wire.Parse(in, m) == nil && wire.Parse(wire.Append(nil, m), m) != nil {
 				t.Errorf("a %T does not survive a round trip", m)
 			}

@@ -23,13 +23,11 @@ func (b *build) entriesOf(job int) (from, to kt.Position) {
 }
 
 // hashEntries works out one job's prefix roots, and sends them to every replica.
-// The cells take turns to supply the partitions' roots.
 func (b *build) hashEntries(ctx context.Context, job int) error {
 	from, to := b.entriesOf(job)
-	sources := b.log.Cells[job%len(b.log.Cells)].Replicas
-	changes := make([]rootChanges, len(sources))
-	if err := host.Each(host.OS{}, len(sources), len(sources), func(i int) error {
-		part, err := call(ctx, b.net, changesCall, sources[i], &changesRequest{sources[i].Partitions, from, to})
+	changes := make([]rootChanges, len(b.shares))
+	if err := host.Each(host.OS{}, len(b.shares), len(b.shares), func(i int) error {
+		part, err := call(ctx, b.net, changesCall, b.shares[i].builder, &changesRequest{b.shares[i].partitions, from, to})
 		if err == nil {
 			changes[i] = *part
 		}

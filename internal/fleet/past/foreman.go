@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 	"time"
 
@@ -34,8 +35,7 @@ type foreman struct {
 	stages   [stageCount]tally
 	held     map[workerID]int // the job that each worker has yet to finish
 	states   []epoch.State    // by partition
-	voters   []string         // the first cell to report each partition
-	reported map[report]bool
+	reported map[string]bool  // the partitions that are built, and the nodes that are finished
 	genesis  *genesis
 	failure  error
 }
@@ -43,25 +43,19 @@ type foreman struct {
 // tally counts the jobs of one stage.
 type tally struct{ total, dealt, done int }
 
-// report is something that counts once, however often it is said.
-type report struct {
-	by        string
-	partition epoch.Partition
-}
-
 func newForeman(ctx context.Context, b *build, fail context.CancelCauseFunc, mux *rpc.Mux) *foreman {
 	partitions := b.log.PartitionBits.All().Len()
 	f := &foreman{
-		fingerprint: b.fingerprint(), fail: fail, held: map[workerID]int{}, reported: map[report]bool{},
-		states: make([]epoch.State, partitions), voters: make([]string, partitions),
+		fingerprint: b.fingerprint(), fail: fail, held: map[workerID]int{}, reported: map[string]bool{},
+		states: make([]epoch.State, partitions),
 	}
 	f.stages[provingLabels].total = b.labelJobs()
-	f.stages[buildingTrees].total = partitions * len(b.log.Cells)
+	f.stages[buildingTrees].total = partitions
 	f.stages[hashingEntries].total = b.entryJobs()
 	f.stages[finishing].total = len(b.log.Replicas()) + len(b.log.Sequencers)
 	context.AfterFunc(ctx, func() { f.update(func() { f.failure = context.Cause(ctx) }) })
 	claimCall.Handle(mux, f.claim)
-	voteCall.Handle(mux, f.vote)
+	builtCall.Handle(mux, f.built)
 	genesisCall.Handle(mux, f.awaitGenesis)
 	finishedCall.Handle(mux, f.finished)
 	abortCall.Handle(mux, f.abort)
@@ -123,37 +117,31 @@ func (f *foreman) claim(ctx context.Context, q *claim) (*assignment, error) {
 	})
 }
 
-// count adds a report to a stage, unless it is a repeat.
-func (f *foreman) count(s stage, r report) {
-	if !f.reported[r] {
-		f.reported[r] = true
+// count adds something to a stage's tally, unless it has been reported before.
+func (f *foreman) count(s stage, what string) {
+	if !f.reported[what] {
+		f.reported[what] = true
 		f.stages[s].done++
 	}
 }
 
-// vote takes one cell's result for a partition. No disk has had time to fail, so all must agree.
-func (f *foreman) vote(_ context.Context, v *vote) (_ *rpc.None, err error) {
+func (f *foreman) built(_ context.Context, q *built) (*rpc.None, error) {
+	if int(q.Partition) >= len(f.states) {
+		return nil, api.Errorf(api.Invalid, "there is no partition %d", q.Partition)
+	}
 	f.update(func() {
-		switch p := v.Partition; {
-		case int(p) >= len(f.states):
-			err = api.Errorf(api.Invalid, "no partition %d", p)
-		case f.voters[p] != "" && f.states[p] != v.State:
-			err = api.Errorf(api.Invalid, "cells %s and %s disagree on partition %d", f.voters[p], v.Cell, p)
-		default:
-			f.voters[p], f.states[p] = v.Cell, v.State
-			f.count(buildingTrees, report{"cell " + v.Cell, p})
-		}
+		f.states[q.Partition] = q.State
+		f.count(buildingTrees, fmt.Sprint("partition ", q.Partition))
 	})
-	return &rpc.None{}, err
+	return &rpc.None{}, nil
 }
 
-// publish makes the last head from the agreed states, once every entry is in place.
+// publish makes the last head from the partitions' states, once every entry is in place.
 func (f *foreman) publish(ctx context.Context, sign func([]epoch.State) *genesis) error {
 	if err := f.await(ctx, func() bool { return f.current() >= finishing }); err != nil {
 		return err
 	}
-	g := sign(f.states)
-	f.update(func() { f.genesis = g })
+	f.update(func() { f.genesis = sign(slices.Clone(f.states)) })
 	return nil
 }
 
@@ -163,7 +151,7 @@ func (f *foreman) awaitGenesis(ctx context.Context, _ *rpc.None) (g *genesis, er
 }
 
 func (f *foreman) finished(_ context.Context, node *string) (*rpc.None, error) {
-	f.update(func() { f.count(finishing, report{by: "node " + *node}) })
+	f.update(func() { f.count(finishing, "node "+*node) })
 	return &rpc.None{}, nil
 }
 

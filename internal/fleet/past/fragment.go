@@ -1,7 +1,6 @@
 package past
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/binary"
 	"slices"
@@ -34,8 +33,7 @@ type placed struct {
 	body  []byte
 }
 
-// sortFragments puts fragments in the order of their entries. It breaks ties by content, since
-// every cell must apply the same slices whatever the order in which they arrived.
+// sortFragments puts fragments in the order of their entries.
 func sortFragments(in fragment) (all []placed, err error) {
 	for ; len(in) > 0; in = in[in.length():] {
 		if len(in) < fragmentHeader || len(in) < in.length() {
@@ -43,12 +41,7 @@ func sortFragments(in fragment) (all []placed, err error) {
 		}
 		all = append(all, placed{in.entry(), in[fragmentHeader:in.length()]})
 	}
-	slices.SortFunc(all, func(a, b placed) int {
-		if a.entry != b.entry {
-			return cmp.Compare(a.entry, b.entry)
-		}
-		return bytes.Compare(a.body, b.body)
-	})
+	slices.SortFunc(all, func(a, b placed) int { return cmp.Compare(a.entry, b.entry) })
 	return all, nil
 }
 

@@ -2,11 +2,8 @@ package past
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"io"
 	"maps"
-	"os"
 	"path/filepath"
 	"slices"
 
@@ -17,11 +14,11 @@ import (
 	"keyferry.example/keyferry/internal/store"
 )
 
-// holder fills the folders of one machine's replicas. What several of them hold, it builds once.
+// holder fills the folders of one machine's replicas.
 type holder struct {
 	*build
 	fail       context.CancelCauseFunc
-	partitions map[epoch.Partition]*partition
+	partitions map[epoch.Partition]*partition // that they build
 	entries    *logTree
 }
 
@@ -30,19 +27,18 @@ func newHolder(b *build, fail context.CancelCauseFunc, mux *rpc.Mux) (h *holder,
 	if len(b.replicas) == 0 {
 		return h, nil
 	}
-	first := host.Dir(b.data(b.replicas[0]))
-	for _, n := range b.replicas {
-		for p := n.Partitions.First; p < n.Partitions.End; p++ {
-			if h.partitions[p] == nil {
-				h.partitions[p] = newPartition(b, p, first)
+	for _, s := range b.shares {
+		for _, p := range s.partitions {
+			if slices.Contains(b.replicas, s.builder) {
+				h.partitions[p] = newPartition(b, p, host.Dir(b.data(s.builder)))
 			}
-			h.partitions[p].replicas = append(h.partitions[p].replicas, n)
 		}
 	}
+	copyCall.Handle(mux, h.receiveFile)
 	deliverCall.Handle(mux, h.deliver)
 	changesCall.Handle(mux, h.changes)
 	appendCall.Handle(mux, h.append)
-	h.entries, err = newLogTree(b, first)
+	h.entries, err = newLogTree(b, host.Dir(b.data(b.replicas[0])))
 	return h, err
 }
 
@@ -61,32 +57,37 @@ func (h *holder) fatal(err error) error {
 	return api.Errorf(api.Invalid, "%v", err)
 }
 
-// each visits the partitions of a range that a caller believes to be held here.
-func (h *holder) each(r epoch.Range, visit func(*partition) error) error {
-	for p := r.First; p < r.End; p++ {
-		if h.partitions[p] == nil {
-			return fmt.Errorf("partition %d is not held here", p)
-		}
-		if err := visit(h.partitions[p]); err != nil {
-			return err
-		}
+// partition returns one that a caller believes to be built here.
+func (h *holder) partition(p epoch.Partition) (*partition, error) {
+	if h.partitions[p] == nil {
+		return nil, fmt.Errorf("partition %d is not built here", p)
 	}
-	return nil
+	return h.partitions[p], nil
 }
 
 func (h *holder) deliver(_ context.Context, q *parcel) (*rpc.None, error) {
-	return &rpc.None{}, h.fatal(h.each(q.Range, func(p *partition) error {
-		return p.receive(q.Job, q.Pieces[p.number-q.Range.First])
-	}))
+	for _, piece := range q.Pieces {
+		p, err := h.partition(piece.Partition)
+		if err == nil {
+			err = p.receive(q.Job, piece.Fragments)
+		}
+		if err != nil {
+			return nil, h.fatal(err)
+		}
+	}
+	return &rpc.None{}, nil
 }
 
 func (h *holder) changes(_ context.Context, q *changesRequest) (*rootChanges, error) {
 	var changes rootChanges
-	err := h.each(q.Range, func(p *partition) error {
+	for _, number := range q.Partitions {
+		p, err := h.partition(number)
+		if err != nil {
+			return nil, h.fatal(err)
+		}
 		changes = p.appendChanges(changes, q.From, q.To)
-		return nil
-	})
-	return &changes, h.fatal(err)
+	}
+	return &changes, nil
 }
 
 func (h *holder) append(ctx context.Context, run *entryRun) (*rpc.None, error) {
@@ -96,7 +97,7 @@ func (h *holder) append(ctx context.Context, run *entryRun) (*rpc.None, error) {
 	return &rpc.None{}, h.fatal(h.entries.append(run))
 }
 
-// buildTrees builds each partition, and reports its state in the name of each cell that holds it.
+// buildTrees builds each partition, gives it to the other cells, and reports its state.
 func (h *holder) buildTrees(ctx context.Context) error {
 	numbers := slices.Sorted(maps.Keys(h.partitions))
 	return host.Each(host.OS{}, len(numbers), h.Workers, func(i int) error {
@@ -105,10 +106,11 @@ func (h *holder) buildTrees(ctx context.Context) error {
 		}
 		p := h.partitions[numbers[i]]
 		state, err := p.apply()
-		for _, n := range p.replicas {
-			if err == nil {
-				_, err = call(ctx, h.net, voteCall, h.foremanNode(), &vote{h.log.CellOf(n.Name).Name, p.number, state})
-			}
+		if err == nil {
+			err = h.distribute(ctx, p)
+		}
+		if err == nil {
+			_, err = call(ctx, h.net, builtCall, h.foremanNode(), &built{p.number, state})
 		}
 		return h.fatal(err)
 	})
@@ -138,18 +140,4 @@ func (h *holder) finish(head *epoch.Head) error {
 		}
 		return store.FinishBuild(host.Dir(h.data(n)), store.Config{Bits: h.log.PartitionBits, Range: n.Partitions}, head)
 	})
-}
-
-func copyFile(from, to string) error {
-	source, err := os.Open(from)
-	if err != nil {
-		return err
-	}
-	defer source.Close()
-	target, err := os.OpenFile(to, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	if err != nil {
-		return err
-	}
-	_, err = io.Copy(target, source)
-	return errors.Join(err, target.Sync(), target.Close())
 }

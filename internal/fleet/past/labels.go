@@ -18,7 +18,7 @@ func (b *build) labelJobs() int {
 	return min(b.Labels, max(fewestJobs, b.Labels/mostLabels))
 }
 
-// proveLabels does one job's cryptography, and delivers the result to every cell.
+// proveLabels does one job's cryptography, and delivers the result to the builders.
 // A job takes labels at a stride, which spreads a run of long histories over all jobs.
 func (b *build) proveLabels(ctx context.Context, job int) error {
 	pieces := make([][]byte, b.log.PartitionBits.All().Len())
@@ -32,10 +32,12 @@ func (b *build) proveLabels(ctx context.Context, job int) error {
 			return err
 		}
 	}
-	replicas := b.log.Replicas()
-	return host.Each(host.OS{}, len(replicas), len(replicas), func(i int) error {
-		held := replicas[i].Partitions
-		_, err := call(ctx, b.net, deliverCall, replicas[i], &parcel{job, held, pieces[held.First:held.End]})
+	return host.Each(host.OS{}, len(b.shares), len(b.shares), func(i int) error {
+		q := &parcel{Job: job}
+		for _, p := range b.shares[i].partitions {
+			q.Pieces = append(q.Pieces, piece{p, pieces[p]})
+		}
+		_, err := call(ctx, b.net, deliverCall, b.shares[i].builder, q)
 		return err
 	})
 }

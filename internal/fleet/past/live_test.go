@@ -1,7 +1,6 @@
 package past
 
 import (
-	"bytes"
 	"slices"
 	"testing"
 
@@ -85,9 +84,6 @@ func (l *liveLog) commit(entry kt.Position) {
 				slice.Leaves = append(slice.Leaves, leaf)
 			}
 		}
-	}
-	for _, slice := range e.Slices {
-		slices.SortFunc(slice.Writes, func(a, b epoch.Write) int { return bytes.Compare(a.Hash[:], b.Hash[:]) })
 	}
 	must(0, l.store.Apply(e))(l.t)
 	head := &epoch.Head{Header: e.Header, States: l.store.States()}

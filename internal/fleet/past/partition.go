@@ -5,15 +5,12 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
 	"slices"
 	"sort"
 	"sync"
 
 	"keyferry.example/keyferry/internal/epoch"
 	"keyferry.example/keyferry/internal/host"
-	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/store"
 	"keyferry.example/keyferry/kt"
 )
@@ -22,8 +19,8 @@ import (
 // keeps the changes of its root.
 type partition struct {
 	*build
-	number   epoch.Partition
-	replicas []*layout.Node // of this machine, that hold it
+	number epoch.Partition
+	folder host.Dir // the builder's
 
 	mu        sync.Mutex
 	received  []bool // by job
@@ -34,11 +31,11 @@ type partition struct {
 // changeSize is a position, a population and a hash.
 const changeSize = 8 + 1 + len(kt.Hash{})
 
-func newPartition(b *build, p epoch.Partition, scratch host.Dir) *partition {
+func newPartition(b *build, p epoch.Partition, folder host.Dir) *partition {
 	return &partition{
-		build: b, number: p, received: make([]bool, b.labelJobs()),
-		fragments: scratchFile{dir: scratch, name: fmt.Sprint("fragments-", p)},
-		changes:   scratchFile{dir: scratch, name: fmt.Sprint("changes-", p)},
+		build: b, number: p, folder: folder, received: make([]bool, b.labelJobs()),
+		fragments: scratchFile{dir: folder, name: fmt.Sprint("fragments-", p)},
+		changes:   scratchFile{dir: folder, name: fmt.Sprint("changes-", p)},
 	}
 }
 
@@ -64,7 +61,7 @@ func (p *partition) receive(job int, piece []byte) error {
 	return err
 }
 
-// apply runs the partition's epochs through the store's own code, and gives each replica the file.
+// apply runs the partition's epochs through the store's own code, and writes the file.
 func (p *partition) apply() (epoch.State, error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -76,12 +73,7 @@ func (p *partition) apply() (epoch.State, error) {
 		return epoch.State{}, fmt.Errorf("partition %d: %w", p.number, err)
 	}
 	p.fragments.close() // first, so that the disk never holds both forms
-	folder, file := p.data(p.replicas[0]), store.PartitionFile(p.number)
-	state, err := builder.Finish(host.Dir(folder), p.Timeline.Size())
-	for _, n := range p.replicas[1:] {
-		err = errors.Join(err, os.Link(filepath.Join(folder, file), filepath.Join(p.data(n), file)))
-	}
-	return state, err
+	return builder.Finish(p.folder, p.Timeline.Size())
 }
 
 func (p *partition) replay(builder *store.PartitionBuilder) error {
