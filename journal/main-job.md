@@ -36,4 +36,4 @@ two million sleeping phones take to catch up.
 ## A wrong guess
 
 We expected hashing and tree reads to dominate a lookup. On separate machines they are about a
-fifth of the replica's time. Packets, wake-ups and copying are the rest: see [topology](topology.md).
+third of the replica's own time. Packets, wake-ups and copying are the rest: see [topology](topology.md).

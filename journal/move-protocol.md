@@ -17,8 +17,7 @@ These were compared on paper, since the losers fail on a counterexample and not 
 | Lock each label in turn | A third write for every label, and locks that outlive a dead mover. |
 | **A fence that rises through the ranks** | Chosen. One number in each epoch freezes labels, so movers need no state. |
 
-We later built the second option by accident of testing: the planted bug `skipped-fence` is that
-design without its exceptions. It loses an update in 35 of 60 simulated runs.
+The fence is not a nicety. With it planted out, 35 of 60 simulated runs lose an update.
 
 ## How the seal knows that nothing is left
 
@@ -31,9 +30,9 @@ not strand a label. The same count gives progress and the rate limit for free.
 
 An update, a copy, a tombstone, a record and an erasure all go round the same loop in
 `internal/replica/change.go`: look at the label in a signed head, decide, submit, wait for the next
-head, look again. The sequencer's verdicts say only when to look. We first planned to branch on
-them (admitted, conflict, stale, fenced), with a separate path for a lost answer. But the lost
-answer's path has to handle every case anyway, so it is the only one.
+head, look again. The sequencer's verdicts say only when to look. The obvious code branches on
+them (admitted, conflict, stale, fenced), with a separate path for a lost answer. But that path has
+to handle every case anyway, so it is the only one.
 
 An update recognises its own version by its random opening. It keeps the same opening from one
 round to the next, so a submission that timed out and was admitted is still its own.
