@@ -11,8 +11,8 @@ So any generator can tell, with no memory, whether bytes were ever that account'
 value of the past is its last one. Updates are sharded by account. Each shard keeps a ledger of its
 own writes only, and for those it can also tell whether an answer is late for its head.
 
-What this gives up: a shard cannot see that another shard's label is stale. With N shards, one
-lookup in N gets the full check. The final check of every label is always made by the owner, and
+What this gives up: a shard cannot see that another shard's label is stale. So, beyond the most
+popular accounts, a shard looks up its own, which also lets its memo of VRF checks hit. The final check of every label is always made by the owner, and
 the history, sampled by label and not by time, lets a checker see all shards' calls on those labels.
 
 The value could not follow from the version, as we first meant it to. A device does not know
@@ -56,6 +56,17 @@ We had expected more than a tenth. We kept fasthttp because a tenth of the budge
 profile of a shorter run, verifying was 44% of the generator, and the VRF checks that the memo
 missed were 27%. With 40 million accounts the memo will miss far more often, so these figures are a
 floor. A cold one-version lookup takes about 420 µs to verify, and one of 16 versions 1,500 µs.
+
+At 6,000 lookups a second on 40,000 accounts, after a warm-up, a generator took 2.3 cores, or 380 µs
+a lookup with its updates and syncs. Verifying was 51% of that, the transport 27%, allocation 6% and
+growing the stacks of new goroutines 2%, so we did not pool the client's goroutines.
+
+## Connections are bounded
+
+The first transport opened a connection whenever none was free, and dropped one after a 2 s
+time-out. So slow answers brought handshakes, just when the servers could least afford them. Now
+lookups, updates and batches have separate pools, sized from the rate and opened before the clock
+starts. A request that finds none free waits, and that wait is in the figures.
 
 ## The bench verifies after the clock stops
 

@@ -54,6 +54,7 @@ func (a *app) drillCommand(scenario *drill.Scenario, short string, d defaults) *
 	f.Float64Var(&f.Mix.Syncs, "syncs", 0, "syncs of 500 labels a second (default 20 times the scale)")
 	f.Float64Var(&f.Mix.Skew, "skew", load.Customer(1).Skew, "the exponent of the Zipf law, below 1")
 	f.BoolVar(&f.Mix.Aim, "aim", false, "aim the updates at the labels that are being moved")
+	f.BoolVar(&f.Mix.Mingle, "mingle", false, "make every shard look up every account, which costs the generators more")
 	f.BoolVar(&f.Forget, "forget", false, "ask the old log first even for a label that is known to have moved")
 	f.DurationVar(&f.setting.WarmUp, "warm", 2*time.Second, "how long the load climbs from nothing before time zero (20s with --spec)")
 	f.StringVar(&f.spec, "spec", "", "drive the cluster that this `file` spreads over machines; it sets the accounts and the scale")
@@ -113,6 +114,7 @@ func (f *drillFlags) readSpec() error {
 		return err
 	}
 	f.Scale, f.People, f.Heads, f.PastEnd = spec.Scale, spec.People(), spec.Heads, spec.PastEnd
+	fill(f, "memo", &f.setting.Access.MemoEntries, 1<<23)
 	fill(f, "compact", &f.setting.Access.Compact, true)
 	fill(f, "warm", &f.setting.WarmUp, 20*time.Second)
 	machine, err := spec.Prepare(f.setting.Dir, spread.NoMachine)

@@ -83,13 +83,27 @@ func (l *Load) Run(ctx, stop context.Context, warmUp time.Duration) {
 func (l *Load) reader(r *rand.Rand) phone.Phone { return l.readers[r.IntN(len(l.readers))] }
 
 func (l *Load) lookup(ctx context.Context, r *rand.Rand) job {
-	p, account := l.reader(r), l.popular.At(r.Float64())
+	p, account := l.reader(r), l.wanted(r)
 	if u := r.Float64(); u < absentShare {
 		account = stranger(r)
 	} else if u < absentShare+freshShare {
 		account = population.Account(l.lastSaved.Load())
 	}
 	return func(scheduled time.Time) { l.Observer.Lookup(ctx, p, l.People.Label(account), scheduled) }
+}
+
+// sharedEach is how many of the most popular accounts, for each shard, all shards look up.
+const sharedEach = 100
+
+// wanted draws an account to look up. Past the most popular ones, neighbours are about equally
+// likely, so a shard may take its own neighbour instead. It then meets the same VRF proofs again
+// sooner, and knows of every update.
+func (l *Load) wanted(r *rand.Rand) population.Account {
+	account := l.popular.At(r.Float64())
+	if n := account / population.Account(l.Count); !l.Mingle && n >= sharedEach && n < l.own {
+		return l.nth(n)
+	}
+	return account
 }
 
 func (l *Load) sync(ctx context.Context, r *rand.Rand) job {

@@ -72,6 +72,30 @@ func TestEveryAccountIsAuditedByItsOwnerAlone(t *testing.T) {
 	}
 }
 
+func TestShardsTogetherLookUpAsOneGeneratorWould(t *testing.T) {
+	const shards, accounts, draws = 4, 2000, 100_000
+	people := population.Population{Accounts: accounts}
+	var apart, mingled [accounts / 500]float64
+	for index := range shards {
+		l := &Load{Config: Config{Mix: Mix{Skew: 0.9}, Shard: Shard{index, shards}, People: people}, popular: population.NewZipf(accounts, 0.9)}
+		l.prepareWriters()
+		random := rand.New(rand.NewPCG(uint64(index), 3))
+		for range draws {
+			a := l.wanted(random)
+			if a >= shards*sharedEach && !l.Owns(a) {
+				t.Fatalf("shard %d looks up account %d", index, a)
+			}
+			apart[a/500]++
+			mingled[l.popular.At(random.Float64())/500]++
+		}
+	}
+	for i := range apart {
+		if ratio := apart[i] / mingled[i]; ratio < 0.95 || ratio > 1.05 {
+			t.Errorf("draws by quarter: %v, against %v", apart, mingled)
+		}
+	}
+}
+
 func TestAimedUpdatesStayNearTheFence(t *testing.T) {
 	var marks epoch.Marks
 	l := &Load{Config: Config{

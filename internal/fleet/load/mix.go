@@ -16,6 +16,8 @@ type Mix struct {
 	Skew float64
 	// Aim sends the updates to the labels that the move is passing, or will pass first.
 	Aim bool
+	// Mingle makes every shard look up every account. Otherwise only the popular ones are shared.
+	Mingle bool
 }
 
 // Customer returns the customer's traffic at a fraction of its size.
@@ -50,7 +52,7 @@ func (m Mix) Check() error {
 	return nil
 }
 
-// Shard is one of several generators. Each looks up every account and updates only its own,
+// Shard is one of several generators. Each updates only its own accounts,
 // so they need not talk to each other.
 type Shard struct{ Index, Count int }
 
