@@ -57,6 +57,24 @@ func TestCloneFromARunningCellThatIsCutDifferently(t *testing.T) {
 	}
 }
 
+// slowNetwork takes a long time to get round to each call for a base.
+type slowNetwork struct{ *role.Env }
+
+func (n slowNetwork) Call(ctx context.Context, node, method string, request []byte, limit time.Duration) ([]byte, error) {
+	if method == baseCall.Name {
+		host.Sleep(ctx, n.Host, 2*feedKept)
+	}
+	return n.Net.Call(ctx, node, method, request, limit)
+}
+
+func TestDonorsKeepTheirJournalsForASlowClone(t *testing.T) {
+	m := newModel(32, 1).grow(60, 8)
+	w, disk := sim.New(t, 1), sim.NewDisk(1)
+	donors := m.startDonors(t, w, 2, 10, 8<<10)
+	must(t, Clone(t.Context(), w.Operator.Host, slowNetwork{w.Operator}, disk, m.config(0), donors))
+	must(t, m.compare(t, open(t, disk, m.config(0)), 2))
+}
+
 func TestCloneSurvivesAPowerCutAnywhere(t *testing.T) {
 	m, config := shortLife()
 	w := sim.New(t, 1)

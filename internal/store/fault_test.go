@@ -30,18 +30,19 @@ func shortLife() (*model, Config) {
 }
 
 // live takes a store as far through the model as it will go, with a restart on the way.
-// It returns how much was reported durable.
-func (m *model) live(disk host.Disk, config Config) (synced epoch.Cursor, err error) {
+// It syncs and tends after every so many epochs and heads, and returns how much was reported durable.
+func (m *model) live(disk host.Disk, config Config, every kt.Size) (synced epoch.Cursor, err error) {
 	for _, size := range []kt.Size{m.size() / 2, m.size()} {
 		s, err := Open(new(clock), disk, config)
 		if err != nil {
 			return synced, err
 		}
 		for err == nil && s.Cursor().Heads < size {
-			if err = m.next(s); err == nil {
-				err = s.Sync()
+			err = m.next(s)
+			if at := s.Cursor(); err != nil || (at.Epochs+at.Heads)%every != 0 {
+				continue
 			}
-			if err == nil {
+			if err = s.Sync(); err == nil {
 				synced = s.Cursor()
 			}
 			if err == nil && synced.Epochs == synced.Heads {
@@ -88,7 +89,7 @@ func TestEachOperationFails(t *testing.T) {
 			for n := 0; ; n++ {
 				disk := sim.NewDisk(uint64(n))
 				fault.before(disk, n)
-				synced, err := m.live(disk, config)
+				synced, err := m.live(disk, config, 1)
 				if !disk.Struck() {
 					must(t, err)
 					t.Logf("%d operations", n)
@@ -104,17 +105,81 @@ func TestEachOperationFails(t *testing.T) {
 
 func TestPowerCutBeforeEachOperation(t *testing.T) {
 	m, config := shortLife()
+	// With rare syncs, the store's own must do: some budgets merge first, and some rotate first.
+	for seed, budget := range []int64{1, 3 << 10, 5 << 10, 12 << 10, 32 << 10} {
+		config.Budget = budget
+		atEachOperation(uint64(seed), nil, func(disk *sim.Disk) func() {
+			synced, _ := m.live(disk, config, 2*m.size())
+			return func() { m.recovers(t, disk, config, synced) }
+		})
+	}
+}
+
+// atEachOperation runs something on a copy of some files again and again, cutting the power one
+// operation later each time, and then runs the check that it returns.
+func atEachOperation(seed uint64, files sim.Snapshot, run func(*sim.Disk) (check func())) {
 	for n, cut := 0, true; cut; n++ {
-		disk := sim.NewDisk(uint64(n))
+		disk := sim.NewDisk(seed<<32 | uint64(n))
+		disk.Restore(files)
 		cut = false
 		disk.Before(sim.Write|sim.Sync, n, func() {
 			cut = true
 			disk.PowerCut()
 			disk.FailFrom(sim.AnyOp, 0)
 		})
-		synced, _ := m.live(disk, config)
-		m.recovers(t, disk, config, synced)
+		check := run(disk)
+		disk.Mend()
+		check()
 	}
+}
+
+func TestPowerCutWhileTrimmingOrWiping(t *testing.T) {
+	m, disk := newModel(23, 0).grow(8, 2), sim.NewDisk(1)
+	config := m.config(1)
+	must(t, m.feed(open(t, disk, config), m.size()))
+	for seed := range uint64(4) {
+		atEachOperation(seed, disk.Snapshot(), func(disk *sim.Disk) func() {
+			if s, err := Open(new(clock), disk, config); err == nil {
+				tend(s)
+			}
+			return func() { m.recovers(t, disk, config, epoch.Cursor{Epochs: m.size(), Heads: m.size()}) }
+		})
+		atEachOperation(seed, disk.Snapshot(), func(disk *sim.Disk) func() {
+			wiped := Wipe(disk) == nil
+			return func() {
+				disk.PowerCut()
+				s, err := Open(new(clock), disk, config)
+				if wiped && (err != nil || s.Head() != nil) {
+					t.Fatalf("a wiped store came back: %v", err)
+				} else if err != nil {
+					want(t, err, ErrDamaged)
+				} else if size := s.Cursor().Heads; size != 0 && size != m.size() {
+					t.Fatalf("a half-wiped store opened at size %d", size)
+				}
+			}
+		})
+	}
+}
+
+func TestWhatOpenShowsIsDurable(t *testing.T) {
+	m, config := shortLife()
+	for seed := range uint64(8) {
+		disk := sim.NewDisk(seed)
+		s := open(t, disk, m.config(0))
+		must(t, errors.Join(m.feed(s, 2), m.next(s), s.Close())) // as if killed before the sync
+		m.recovers(t, disk, config, epoch.Cursor{Epochs: 3, Heads: 2})
+	}
+}
+
+func TestAMergeDoesNotHideDamage(t *testing.T) {
+	_, config, files, _ := mature(t)
+	eachBit(sim.Snapshot{PartitionFile(0): files[PartitionFile(0)]}, 499, func(name string, bit int) {
+		disk := sim.NewDisk(1)
+		disk.Restore(files)
+		s := open(t, disk, config)
+		disk.FlipBit(name, bit)
+		want(t, s.relieve(t.Context(), 0), ErrDamaged)
+	})
 }
 
 func TestFullDisk(t *testing.T) {
@@ -122,7 +187,7 @@ func TestFullDisk(t *testing.T) {
 	for room, full := 0, true; full; room += 397 {
 		disk := sim.NewDisk(uint64(room))
 		disk.Fill(room)
-		synced, err := m.live(disk, config)
+		synced, err := m.live(disk, config, 1)
 		if full = err != nil; full {
 			want(t, err, syscall.ENOSPC)
 		}

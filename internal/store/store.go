@@ -4,7 +4,7 @@
 // A partition is an immutable mapped base plus its later changes, which are in memory and in the
 // journal. Run merges them into a new base when memory or the journal calls for it.
 //
-// One task at a time may call Apply, Confirm, Sync, States and DiskBytes. Any may read, at any
+// One task at a time may call Apply, Confirm, Sync and States. Any may read, at any
 // size that is confirmed.
 package store
 
@@ -44,7 +44,7 @@ type Config struct {
 	Bits  epoch.Bits
 	Range epoch.Range
 	// Budget is the memory, in bytes, for changes that are not yet merged. One epoch may exceed it,
-	// and a merge borrows as much as its partition holds. Zero means 256 MiB.
+	// and a merge needs a few percent of its file besides. Zero means 256 MiB.
 	Budget int64
 	// Workers is how many cores one epoch may keep busy.
 	Workers int

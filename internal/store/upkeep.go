@@ -21,10 +21,10 @@ const (
 	mostStale = 2 << 30
 )
 
-// Run merges, trims the journal, purges erased values and scrubs. It returns when ctx ends, or with
-// the store's failure, which is ErrDamaged once anything has met damage.
+// Run warms the cache, merges, trims the journal, purges erased values and scrubs. It returns when
+// ctx ends, or with the store's failure, which is ErrDamaged once anything has met damage.
 func (s *Store) Run(ctx context.Context) error {
-	return host.All(ctx, s.host, s.watch, s.keepUp, s.keepScrubbing)
+	return host.All(ctx, s.host, s.watch, s.warm, s.keepUp, s.keepScrubbing)
 }
 
 func (s *Store) watch(ctx context.Context) error {

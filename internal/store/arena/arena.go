@@ -2,8 +2,6 @@
 // has no pointers to follow.
 package arena
 
-import "slices"
-
 // Ref names a string. It leaves its top two bits to the caller.
 type Ref uint32
 
@@ -68,13 +66,4 @@ func (a *Arena) Free(r Ref, size int) {
 		a.free = append(a.free, nil)
 	}
 	a.free[n] = append(a.free[n], r)
-}
-
-// Clone returns a copy that no later Free or Put disturbs.
-func (b Blocks) Clone() Blocks {
-	clone := make(Blocks, len(b))
-	for i := range b {
-		clone[i] = slices.Clone(b[i])
-	}
-	return clone
 }

@@ -65,6 +65,9 @@ func (l *Layout) Code(c *wire.Codec) {
 	wire.Uint(c, &l.end)
 }
 
+// Offsets returns where the index, which follows the records, starts and ends.
+func (l *Layout) Offsets() (index, end int64) { return l.index, l.end }
+
 // Open returns the table that Write put in a file.
 func Open(bits epoch.Bits, file []byte, l *Layout) *Table {
 	t := New(bits)

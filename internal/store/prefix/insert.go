@@ -55,6 +55,9 @@ func (t *Tree) publish(in *insertion) {
 			t.historyBytes += mapEntryBytes
 		}
 	}
+	if t.shared {
+		return
+	}
 	for _, r := range in.replaced {
 		t.arena.Free(r.ref, r.size)
 	}

@@ -35,6 +35,7 @@ type Tree struct {
 
 	arena        arena.Arena
 	historyBytes int64
+	shared       bool // with a snapshot
 }
 
 // view is all that a reader needs.
@@ -71,6 +72,9 @@ func (l *Layout) Code(c *wire.Codec) {
 	c.Bytes(&l.root)
 }
 
+// Offsets returns where the histories start, where the rest starts, and where that ends.
+func (l *Layout) Offsets() (histories, nodes, end int64) { return l.lists, l.directory, l.end }
+
 // Open returns the tree that Snapshot.Write put in a file at the given size.
 func Open(depth int, file []byte, l *Layout, size kt.Size) *Tree {
 	section := func(from, to int64) []byte { return checked.Cut(file, int(from), int(to)) }
@@ -88,10 +92,10 @@ func (t *Tree) Memory() int64 { return t.arena.Bytes() + t.historyBytes }
 // Snapshot is a tree that no longer changes.
 type Snapshot struct{ view }
 
-// Snapshot copies the tree's changes, so that it can be written while it goes on growing.
-// Only the writer may call it.
+// Snapshot lets the tree be written while it goes on growing. From then on the tree reuses no
+// memory that the snapshot may refer to, so it should soon be replaced. Only the writer may call it.
 func (t *Tree) Snapshot() *Snapshot {
 	s := &Snapshot{t.view}
-	s.blocks, s.histories = t.blocks.Clone(), maps.Clone(t.histories)
+	s.histories, t.shared = maps.Clone(t.histories), true
 	return s
 }

@@ -15,7 +15,7 @@ var errTooLarge = errors.New("a partition's prefix tree has outgrown its file fo
 
 // Write writes a new base, without the spans that are no longer worth keeping at the given size.
 func (s *Snapshot) Write(out *checked.Writer, size kt.Size) (Layout, error) {
-	w := &treeWriter{view: s.view, out: out}
+	w := &treeWriter{view: s.view, out: out, upper: make([]byte, 0, len(s.regions[upper])*5/4)}
 	w.size = size
 	l := Layout{lists: out.Offset()}
 	directory := w.writeLists()
