@@ -1,6 +1,7 @@
 package simtest
 
 import (
+	"reflect"
 	"slices"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 
 // nemesis draws faults. Any number may overlap, except that in each log only one sequencer's
 // disk and one replica's may have lost something at a time, and only one sequencer's clock be wrong.
+// Of five sequencers, two may be emptied together.
 type nemesis struct {
 	*crowd
 	taken   map[string]bool
@@ -39,6 +41,7 @@ var faults = []fault{
 	{"failing disk", (*nemesis).failDisk},
 	{"clock jump", (*nemesis).jumpClock},
 	{"old or empty disk", (*nemesis).loseDisk},
+	{"two empty disks of five", (*nemesis).loseTwoDisks},
 	{"flipped bit", (*nemesis).flipBit},
 }
 
@@ -213,13 +216,33 @@ func (n *nemesis) loseDisk(m *sim.Machine) func() {
 	} else {
 		m.Disk.Restore(n.backups[m.Name])
 	}
+	return n.recoverer(m)
+}
+
+func (n *nemesis) loseTwoDisks(*sim.Machine) func() {
+	sequencers := n.machines(pick(n.cluster, n.Layout.Logs).Sequencers)
+	if len(sequencers) < 5 || !n.take(diskOf(sequencers[0])) {
+		return harmless
+	}
+	n.Rand.Shuffle(len(sequencers), reflect.Swapper(sequencers))
+	for _, m := range sequencers[:2] {
+		m.Kill()
+		m.Disk.Wipe()
+	}
+	return n.recoverer(sequencers[:2]...)
+}
+
+// recoverer starts machines of one kind, and frees their kind's disks once they have caught up.
+func (n *nemesis) recoverer(machines ...*sim.Machine) func() {
 	return func() {
-		n.revive(m)
+		n.reviver(machines...)()
 		n.Operator.Host.Go(func() {
-			for !n.recovered(m) {
-				n.Sleep(time.Second)
+			for _, m := range machines {
+				for !n.recovered(m) {
+					n.Sleep(time.Second)
+				}
 			}
-			n.taken[diskOf(m)] = false
+			n.taken[diskOf(machines[0])] = false
 		})
 	}
 }

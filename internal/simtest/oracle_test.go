@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/client"
+	"keyferry.example/keyferry/internal/fleet/history"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/protocol"
 	"keyferry.example/keyferry/internal/rpc"
@@ -16,11 +17,15 @@ import (
 // oracle sees every signature and every answer, and holds them to the promises.
 type oracle struct {
 	*cluster
-	signed map[headID]kt.Hash
-	last   map[string]kt.Size // by log: the greatest size signed
-	final  map[string]kt.Size
-	labels map[string]*labelStory
+	signed  map[headID]kt.Hash
+	last    map[string]kt.Size // by log: the greatest size signed
+	final   map[string]kt.Size
+	labels  map[string]*labelStory
+	history []*history.Record
 }
+
+// mostAhead is how far a head's timestamp may lead the true time, whatever one clock says.
+const mostAhead = 5 * time.Second
 
 type headID struct {
 	log  string
@@ -42,7 +47,7 @@ type labelStory struct {
 }
 
 func newOracle(c *cluster) *oracle {
-	return &oracle{c, map[headID]kt.Hash{}, map[string]kt.Size{}, map[string]kt.Size{}, map[string]*labelStory{}}
+	return &oracle{c, map[headID]kt.Hash{}, map[string]kt.Size{}, map[string]kt.Size{}, map[string]*labelStory{}, nil}
 }
 
 func (o *oracle) story(label string) *labelStory {
@@ -71,6 +76,30 @@ func (k watchedKey) Sign(config *kt.Configuration, size kt.Size, root kt.Hash) k
 	return k.SigningKey.Sign(config, size, root)
 }
 
+// sealed notes a log's final size. The operator learns it some time after the log does.
+func (o *oracle) sealed(log string, final kt.Size) {
+	if o.final[log] = final; o.last[log] > final {
+		o.fail("log %s signed size %d after its seal at %d", log, o.last[log], final)
+	}
+}
+
+// checkNoHalt reports whether every log still runs. No drawn fault excuses a halt.
+func (o *oracle) checkNoHalt() (running bool) {
+	for _, log := range o.Layout.Logs {
+		state := status(o.cluster, protocol.SequencerStatus, o.leader(log.Name).Name)
+		switch {
+		case state.Halted == "":
+			continue
+		case state.Head.Size < o.last[log.Name]:
+			o.fail("P2: log %s signed size %d, but its sequencers hold only %d", log.Name, o.last[log.Name], state.Head.Size)
+		default:
+			o.fail("log %s halted: %s", log.Name, state.Halted)
+		}
+		return false
+	}
+	return true
+}
+
 // failed checks that an operation failed in a way that an honest log may cause.
 func (o *oracle) failed(err error) {
 	var (
@@ -90,7 +119,7 @@ func (o *oracle) answered(a client.Answer) {
 	if o.signed[headID{logNames[a.Log.Index], a.Size}] != a.Root {
 		o.fail("an answer's head of size %d was never signed", a.Size)
 	}
-	if ahead := time.UnixMilli(int64(a.Timestamp)).Sub(o.Now()); a.Timestamp == 0 || ahead > 5*time.Second {
+	if ahead := time.UnixMilli(int64(a.Timestamp)).Sub(o.Now()); a.Timestamp == 0 || ahead > mostAhead {
 		o.fail("P5: an answer's timestamp is %v from now", ahead)
 	}
 	if a.Found {
@@ -123,6 +152,7 @@ func (o *oracle) lookedUp(began time.Duration, a client.Answer) {
 			o.fail("P1: version %d of %s is in head %d and not in head %d", b.Version, a.Label, b.Size, a.Size)
 		}
 	}
+	o.record(history.Record{Op: history.Lookup}, began, a, nil)
 	o.answered(a)
 }
 
@@ -131,16 +161,33 @@ func (o *oracle) checkHeads() {
 	for _, log := range o.Layout.Logs {
 		size, replicas := o.last[log.Name], layout.Names(log.Replicas())
 		for _, name := range replicas {
+			var head kt.SignedRoot
 			o.eventually(time.Minute, name+" has every signed head", func() bool {
-				return status(o.cluster, protocol.ReplicaStatus, name).Head.Size >= size
+				head = status(o.cluster, protocol.ReplicaStatus, name).Head
+				return head.Size >= size
 			})
-		}
-		for ; size > 0; size-- {
-			past, err := protocol.RootAt.CallAny(ctx, o.Operator.Net, new(rpc.Rotation), replicas, &size, time.Second)
-			if o.must(err); err == nil && past.Root != o.signed[headID{log.Name, size}] {
-				o.fail("P2: the head of size %d that log %s signed is not in its history", size, log.Name)
+			if head.Root != o.signed[headID{log.Name, head.Size}] {
+				o.fail("P2: %s holds a head of size %d that was never signed", name, head.Size)
 			}
 		}
+		o.checkPast(log.Name, size, replicas)
+	}
+}
+
+// checkPast covers the heads that no client saw as well.
+func (o *oracle) checkPast(log string, size kt.Size, replicas []string) {
+	for later := kt.Timestamp(o.Now().Add(mostAhead).UnixMilli()); size > 0; size-- {
+		past, err := protocol.RootAt.CallAny(ctx, o.Operator.Net, new(rpc.Rotation), replicas, &size, time.Second)
+		if o.must(err); err != nil {
+			return
+		}
+		if past.Root != o.signed[headID{log, size}] {
+			o.fail("P2: the head of size %d that log %s signed is not in its history", size, log)
+		}
+		if past.Timestamp > later {
+			o.fail("P5: the timestamp of log %s at size %d is ahead of the next, or of the time", log, size)
+		}
+		later = past.Timestamp
 	}
 }
 
@@ -167,6 +214,7 @@ func (o *oracle) checkLabels() {
 		}
 		o.checkNothingLost(phone, label, applied, last)
 	}
+	o.checkHistory()
 }
 
 func (o *oracle) checkNothingLost(phone *client.Client, label string, applied map[string]bool, last string) {
@@ -191,6 +239,7 @@ func (o *oracle) readVersions(phone *client.Client, log int, label string) (valu
 			return values
 		}
 		o.placed(o.labels[label], a)
+		o.record(history.Record{Op: history.Lookup, Fixed: true}, o.Elapsed(), a, nil)
 		values = append(values, string(a.Value))
 	}
 }

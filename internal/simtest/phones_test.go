@@ -9,6 +9,7 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client"
+	"keyferry.example/keyferry/internal/fleet/history"
 	"keyferry.example/keyferry/internal/protocol"
 )
 
@@ -44,13 +45,18 @@ func (c *cluster) newPhone(only ...string) *client.Client {
 }
 
 // save updates a label to a value that no other update has, and tells the oracle.
+// If the outcome is unknown it may repeat the call, which must not save the value twice.
 func (c *cluster) save(phone *client.Client, label string) (client.Answer, error) {
 	story := c.oracle.story(label)
 	value := fmt.Sprintf("%s#%d", label, len(story.sent))
 	story.sent[value] = true
-	a, err := phone.Update(ctx, []byte(label), []byte(value))
+	a, err := c.update(phone, label, value)
+	doubt := errors.Is(err, client.ErrOutcomeUnknown)
+	if doubt && c.Chance(0.5) {
+		a, err = c.update(phone, label, value)
+	}
 	if err != nil {
-		story.sent[value] = errors.Is(err, client.ErrOutcomeUnknown)
+		story.sent[value] = doubt
 		c.oracle.failed(err)
 		return a, err
 	}
@@ -59,6 +65,13 @@ func (c *cluster) save(phone *client.Client, label string) (client.Answer, error
 	}
 	c.oracle.answered(a)
 	return a, nil
+}
+
+func (c *cluster) update(phone *client.Client, label, value string) (client.Answer, error) {
+	began := c.Elapsed()
+	a, err := phone.Update(ctx, []byte(label), []byte(value))
+	c.oracle.record(history.Record{Op: history.Update, Client: fmt.Sprintf("%p", phone), Label: label, Value: []byte(value)}, began, a, err)
+	return a, err
 }
 
 func (c *cluster) lookUp(phone *client.Client, label string) (client.Answer, error) {
@@ -94,6 +107,8 @@ func (c *cluster) accounts(n int) (labels []string) {
 	for i := range n {
 		label := fmt.Sprintf("user-%d", i)
 		c.oracle.story(label).sent[label] = true
+		// An import gets no head, so to the history its outcome is unknown.
+		c.oracle.record(history.Record{Op: history.Update, Label: label, Value: []byte(label)}, c.Elapsed(), client.Answer{}, client.ErrOutcomeUnknown)
 		labels, items = append(labels, label), append(items, protocol.Item{Label: []byte(label), Value: []byte("\x00" + label)})
 	}
 	_, err := c.operator.Import(ctx, items)

@@ -11,8 +11,9 @@ import (
 
 var plant = flag.Bool("plant", false, "run the seeds once with each planted bug")
 
-// Replicas refuse to vote for a second head, so a lost one mostly shows as a halt.
-var lostHead = regexp.MustCompile(`P2: log \w+ signed two roots|was signed that is not in the sequencers' log`)
+// Replicas refuse to vote for a second head, so a lost one mostly shows as a halt. What the halted
+// log says of itself does not count: the oracle must have seen a signature that the log now lacks.
+var lostHead = regexp.MustCompile(`P2: log \w+ signed (two roots|size \d+, but its sequencers hold only)`)
 
 // symptoms is how each bug must show. A stall or a panic does not count.
 var symptoms = map[string]*regexp.Regexp{

@@ -70,9 +70,16 @@ func runSeed(t *testing.T, seed uint64) (trace uint64) {
 	c.Until(c.Between(15*time.Second, 45*time.Second), func() bool { return sealed })
 	c.Sleep(c.Between(0, 3*time.Second))
 	nemesis.stop()
-	c.eventually(3*time.Minute, "the old log is sealed", func() bool { return sealed })
+	c.eventually(3*time.Minute, "the old log is sealed", func() bool {
+		if !c.oracle.checkNoHalt() {
+			t.FailNow()
+		}
+		return sealed
+	})
 	load.stop()
 	c.awaitServing()
+	_, err := c.save(c.newPhone(), "user-0") // or a cluster that refused every write would pass
+	c.must(err)
 	c.oracle.checkHeads()
 	c.Sleep(2 * time.Second)
 	c.checkClosing(phones)
@@ -86,7 +93,7 @@ func (c *cluster) migrate(log string, pace move.Pace) {
 	c.persist(func() error {
 		final, err := c.operator.Seal(ctx, log)
 		if err == nil {
-			c.oracle.final[log] = final.Size
+			c.oracle.sealed(log, final.Size)
 		}
 		return err
 	})
