@@ -73,7 +73,7 @@ func Conduct(ctx context.Context, setting Setting, setup measure.Setup, plan *pa
 		return nil, err
 	}
 	s.faults.Cluster, s.faults.Random = s.Site.Cluster, rand.New(rand.NewPCG(setup.Seed, 0))
-	err = errors.Join(run(s), s.finishHistory())
+	err = errors.Join(run(s), s.Phones.History.Flush(), s.verify(ctx, setup))
 	return s.Record.Report(), err
 }
 
@@ -140,9 +140,6 @@ func (s *Session) reach(ctx context.Context, plan *past.Plan) (err error) {
 	}
 	return err
 }
-
-// finishHistory completes the history's file.
-func (s *Session) finishHistory() error { return s.Phones.History.Flush() }
 
 // Say reports progress.
 func (s *Session) Say(format string, args ...any) { fmt.Fprintf(s.Progress, format+"\n", args...) }
