@@ -31,20 +31,37 @@ func NewRounds[In, Out any](h Host, run func([]In) (Out, error)) *Rounds[In, Out
 
 // Join adds in to the next round, and returns that round's result and the index of in within it.
 func (r *Rounds[In, Out]) Join(ctx context.Context, in In, limit time.Duration) (out Out, index int, err error) {
+	return r.Enter(in).Wait(ctx, limit)
+}
+
+// Ticket is a place in a round.
+type Ticket[In, Out any] struct {
+	host  Host
+	round *round[In, Out]
+	index int
+}
+
+// Enter is the first half of Join, so that one task can be in several rounds at once.
+func (r *Rounds[In, Out]) Enter(in In) Ticket[In, Out] {
 	r.mu.Lock()
 	if r.next == nil {
 		r.next = &round[In, Out]{done: make(chan struct{})}
 	}
-	mine, idle := r.next, !r.running
-	index, mine.in, r.running = len(mine.in), append(mine.in, in), true
+	ticket, idle := Ticket[In, Out]{r.host, r.next, len(r.next.in)}, !r.running
+	r.next.in, r.running = append(r.next.in, in), true
 	r.mu.Unlock()
 	if idle {
 		r.host.Go(r.drain)
 	}
-	if err := r.host.Wait(ctx, mine.done, limit); err != nil {
+	return ticket
+}
+
+// Wait is the second half of Join.
+func (t Ticket[In, Out]) Wait(ctx context.Context, limit time.Duration) (out Out, index int, err error) {
+	if err := t.host.Wait(ctx, t.round.done, limit); err != nil {
 		return out, 0, err
 	}
-	return mine.out, index, mine.err
+	return t.round.out, t.index, t.round.err
 }
 
 func (r *Rounds[In, Out]) drain() {

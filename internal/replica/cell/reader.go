@@ -2,9 +2,7 @@ package cell
 
 import (
 	"context"
-	"time"
 
-	"keyferry.example/keyferry/internal/epoch"
 	"keyferry.example/keyferry/internal/wire"
 	"keyferry.example/keyferry/kt"
 )
@@ -77,26 +75,4 @@ func (r *Reader) descendTops(queries []kt.PathQuery, paths []kt.Path) error {
 		}
 	}
 	return nil
-}
-
-func (r *Reader) fetch(bits epoch.Bits) error {
-	return r.cell.Scatter(r.ctx, Scatter{
-		Pieces:    r.remote,
-		Partition: func(i int) epoch.Partition { return bits.OfKey(&r.searches[i].key) },
-		Patience:  patience[r.lane],
-		Do: func(g Group, limit time.Duration) error {
-			asked := make(blobs, len(g.Members))
-			for i, member := range g.Members {
-				asked[i] = wire.Append(make([]byte, 0, 96), &r.searches[member])
-			}
-			answers, err := r.cell.askPaths(r.ctx, g.Holder.Name, r.lane, asked, limit)
-			for i := 0; i < len(answers) && err == nil; i++ {
-				s := &r.searches[g.Members[i]]
-				if err = wire.Parse(answers[i], &bottom{s.paths, int(bits)}); err == nil && r.lane == Urgent {
-					r.cell.bottoms.keep(s, answers[i])
-				}
-			}
-			return err
-		},
-	})
 }

@@ -35,15 +35,6 @@ type route struct {
 // shuttle answers each of several lists of searches with as many bottoms.
 type shuttle = host.Rounds[blobs, []blobs]
 
-// askPaths has a replica, which may be this one, answer some searches. It keeps them.
-func (c *Cell) askPaths(ctx context.Context, holder string, lane Lane, searches blobs, limit time.Duration) (blobs, error) {
-	answers, index, err := c.shuttle(route{holder, lane}).Join(ctx, searches, limit)
-	if err != nil {
-		return nil, c.judge(ctx, holder, err)
-	}
-	return answers[index], nil
-}
-
 func (c *Cell) shuttle(to route) *shuttle {
 	s, ok := c.shuttles.Load(to)
 	if !ok {

@@ -1,0 +1,68 @@
+package cell
+
+import (
+	"time"
+
+	"keyferry.example/keyferry/internal/epoch"
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/wire"
+)
+
+// errand is some of a Reader's searches, on their way to one mate.
+type errand struct {
+	Group
+	ticket host.Ticket[blobs, []blobs]
+}
+
+// fetch finishes the searches that other replicas hold. While the mates answer in time,
+// that takes no task but the caller's.
+func (r *Reader) fetch(bits epoch.Bits) error {
+	c := r.cell
+	partition := func(i int) epoch.Partition { return bits.OfKey(&r.searches[i].key) }
+	errands, failed := make([]errand, 0, 8), []int(nil)
+	for _, g := range Split(c.Place().Own(), r.remote, partition) {
+		if c.suspects.Has(g.Holder.Name) {
+			failed = append(failed, g.Members...)
+		} else {
+			errands = append(errands, r.send(g))
+		}
+	}
+	deadline := c.env.Host.Uptime() + patience[r.lane][0]
+	for _, e := range errands {
+		if r.receive(e, bits, max(deadline-c.env.Host.Uptime(), 0)) != nil {
+			failed = append(failed, e.Members...)
+		}
+	}
+	if len(failed) == 0 {
+		return nil
+	}
+	return c.Scatter(r.ctx, Scatter{
+		Pieces: failed, Partition: partition, Patience: patience[r.lane][1:],
+		Do: func(g Group, limit time.Duration) error { return r.receive(r.send(g), bits, limit) },
+	})
+}
+
+func (r *Reader) send(g Group) errand {
+	asked := make(blobs, len(g.Members))
+	for i, member := range g.Members {
+		asked[i] = wire.Append(make([]byte, 0, 96), &r.searches[member])
+	}
+	return errand{g, r.cell.shuttle(route{g.Holder.Name, r.lane}).Enter(asked)}
+}
+
+func (r *Reader) receive(e errand, bits epoch.Bits, limit time.Duration) error {
+	answers, index, err := e.ticket.Wait(r.ctx, limit)
+	if err != nil {
+		return r.cell.judge(r.ctx, e.Holder.Name, err)
+	}
+	for i, answer := range answers[index] {
+		s := &r.searches[e.Members[i]]
+		if err := wire.Parse(answer, &bottom{s.paths, int(bits)}); err != nil {
+			return err
+		}
+		if r.lane == Urgent {
+			r.cell.bottoms.keep(s, answer)
+		}
+	}
+	return nil
+}
