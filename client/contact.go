@@ -32,7 +32,10 @@ func (c contact) merge(other contact) (_ contact, err error) {
 // noteContact adds what a search showed to whatever is known by the time the round commits.
 func (r *round) noteContact(label []byte, shown contact) {
 	if r.c.options.SkipContacts {
-		shown.watch, shown.versions = nil, 0
+		if shown.moved() {
+			r.stage(func() { r.c.cacheTombstone(r.log, label, shown.tombstone) })
+		}
+		return
 	}
 	if r.c.options.SkipTombstones {
 		shown.tombstone = chain.Tombstone{}

@@ -60,7 +60,7 @@ func (c *Client) newDelivery(log *endpoint, e effort, label []byte) *delivery {
 }
 
 func (c *Client) deliveryDuring(ctx context.Context, log *endpoint, e effort, label []byte) *delivery {
-	usual, hedge := log.health.timing(e)
+	usual, hedge := log.health.begin(e)
 	retrying := max(c.options.ReadPatience, 4*usual)
 	waiting := retrying
 	call, _ := ctx.Value(callKey{}).(effort)
@@ -137,7 +137,9 @@ func (d *delivery) note(refusal *api.Error) {
 
 // nextAttempt returns the uptime at which to ask again after a refusal.
 func (d *delivery) nextAttempt() time.Duration {
-	if d.refusals < passLength && d.log.health.pick(d.replicas, d.tried, d.now()) != "" {
+	if !d.log.health.afford(d.now()) {
+		d.backoff = mostBackoff
+	} else if d.refusals < passLength && d.log.health.pick(d.replicas, d.tried, d.now()) != "" {
 		return d.now()
 	}
 	wait := jitter(max(d.hint, d.backoff))
@@ -162,9 +164,12 @@ func (d *delivery) refused() error {
 // launch asks one more replica, and returns the uptime at which to ask yet another.
 func (d *delivery) launch(ctx context.Context, request *api.Request, box *mailbox) time.Duration {
 	if len(d.flying) > 0 {
-		d.hedge *= 3 // two slow replicas suggest a slow network
 		if d.effort == effortLookup {
 			d.log.health.shun(d.flying[len(d.flying)-1], d.now())
+		}
+		d.hedge *= 3 // two slow replicas suggest a slow network
+		if !d.log.health.afford(d.now()) {
+			return d.now() + d.hedge
 		}
 	}
 	url := d.log.health.pick(d.replicas, d.tried, d.now())

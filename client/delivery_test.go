@@ -155,6 +155,43 @@ func TestStepsOfALargerCallShareItsPatience(t *testing.T) {
 	})
 }
 
+func TestTroubleOnEveryReplicaDoesNotMultiplyTheLoad(t *testing.T) {
+	for name, fault := range map[string]func(string) error{
+		"overloaded": func(string) error { return &api.Error{Code: api.Overloaded, RetryAfter: time.Second} },
+		"slow":       func(string) error { time.Sleep(2 * time.Second); return errors.New("timed out") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			run(t, func(t *testing.T, d *directory) {
+				const lookups = 3000
+				p, sent := d.phone(), new(requests)
+				p.network = sent.over(time.Millisecond, fault)
+				var all sync.WaitGroup
+				for range lookups {
+					all.Go(func() { p.Clone().Lookup(ctx, []byte("alice")) })
+					time.Sleep(time.Millisecond)
+				}
+				all.Wait()
+				if t.Logf("%d lookups made %d requests", lookups, sent.count()); sent.count() > lookups*13/10 {
+					t.Error("that is too many")
+				}
+			})
+		})
+	}
+}
+
+func TestOnlyRoutedReplicasAreAsked(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		p, sent := d.phone(func(o *client.Options) {
+			o.Route = func(client.Log, []byte) []string { return []string{"0/b"} }
+		}), new(requests)
+		p.network = sent.over(0, func(string) error { return errors.New("connection refused") })
+		expectRefusal(t, second(p.Lookup(ctx, []byte("alice"))))
+		if asked := slices.Compact(sent.urls); len(asked) != 1 || asked[0] != "0/b" {
+			t.Errorf("it asked %q", asked)
+		}
+	})
+}
+
 func TestRetryAfterIsFollowedWithJitter(t *testing.T) {
 	run(t, func(t *testing.T, d *directory) {
 		const hint = 10 * time.Second

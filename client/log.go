@@ -16,6 +16,7 @@ type endpoint struct {
 	urls         []string
 	introduction []byte // the record that its predecessor holds; empty for the first log
 	health       health
+	tombstones   tombstoneCache
 }
 
 func (f *family) newEndpoint(index int, config *kt.Configuration, urls []string) (*endpoint, error) {

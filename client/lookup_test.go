@@ -68,6 +68,24 @@ func TestLookupSkipsLogsThatALabelHasLeft(t *testing.T) {
 	})
 }
 
+func TestClonesWithoutContactsShareTombstones(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		d.set("alice", "a")
+		d.declare()
+		d.move("alice")
+		for forgetful, want := range map[bool]int{false: 1, true: 2} {
+			p := d.phone(func(o *client.Options) { o.SkipContacts, o.SkipTombstones = true, forgetful })
+			check(t, second(p.Refresh(ctx, 1)))
+			clone, before := &phone{Client: p.Clone(), t: t}, p.Export()
+			p.expect("alice", "a", 1)
+			if trips, _ := d.cost(func() { clone.expect("alice", "a", 1) }); trips != want || !bytes.Equal(p.Export(), before) {
+				t.Errorf("with SkipTombstones %v: %d round trips, or the state grew", forgetful, trips)
+			}
+			clone.expect("bob", "", 0)
+		}
+	})
+}
+
 func TestMovedLabelIsRefusedWhileTheNewLogIsUnreachable(t *testing.T) {
 	for name, outage := range map[string]func() (*api.Reply, error){
 		"refusing": func() (*api.Reply, error) { return nil, errors.New("connection refused") },

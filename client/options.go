@@ -19,7 +19,8 @@ type Options struct {
 	URLs []string
 	// Locate overrides a log's URLs, unless it returns none. It is asked on every request.
 	Locate func(Log) []string
-	// Route names replicas to try first for a label, for callers that know the placement.
+	// Route names the replicas that hold a label, for callers that know the placement. If it
+	// names any, no other is asked, since it would only pass the request on to them.
 	Route func(log Log, label []byte) []string
 	// Transport carries requests. It must time them out itself: the client stops waiting for
 	// a slow request, but does not cancel it.
@@ -44,7 +45,8 @@ type Options struct {
 
 	// SkipContacts stops lookups from being monitored afterwards, so the state does not grow
 	// with them. A log can then show this client a version that it hides from the owner.
-	// It is for load generators, not for phones.
+	// It is for load generators, not for phones. Labels that have moved are then remembered in a
+	// cache of a few million, which is shared with clones and is no part of the state.
 	SkipContacts bool
 	// SkipTombstones stops the client from remembering which labels have moved, so each lookup
 	// asks the old log again until it is sealed. It too is for load generators.

@@ -36,6 +36,30 @@ type health struct {
 	mu      sync.Mutex
 	shunned map[string]time.Duration // until this uptime
 	trips   [efforts]roundTrip
+	debt    float64       // extra requests that have not been earned back
+	repaid  time.Duration // the uptime at which debt was last brought up to date
+}
+
+// Hedges and immediate retries help when one replica is in trouble, and multiply the load when all
+// are. So they come out of a budget, whose burst covers the requests that one dying replica strands.
+const (
+	extraBurst      = 500
+	extraPerRequest = 0.1
+	extraPerSecond  = 10 // so that a phone has its budget back soon after an outage
+)
+
+// afford reports whether the budget allows one extra request, and charges for it.
+func (h *health) afford(now time.Duration) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if now > h.repaid {
+		h.debt, h.repaid = max(h.debt-extraPerSecond*(now-h.repaid).Seconds(), 0), now
+	}
+	if h.debt+1 > extraBurst {
+		return false
+	}
+	h.debt++
+	return true
 }
 
 // roundTrip is a running mean and deviation, weighted as in TCP's retransmission timer.
@@ -50,10 +74,11 @@ func (r *roundTrip) add(sample time.Duration) {
 	r.mean += (sample - r.mean) / 8
 }
 
-// timing returns the usual length of a request, and the length at which it is hedged.
-func (h *health) timing(e effort) (usual, hedge time.Duration) {
+// begin counts a request, and returns its usual length and the length at which it is hedged.
+func (h *health) begin(e effort) (usual, hedge time.Duration) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	h.debt = max(h.debt-extraPerRequest, 0)
 	trip := h.trips[e]
 	if trip.mean == 0 {
 		return 0, hedges[e].first
@@ -106,14 +131,12 @@ func (h *health) pick(candidates iter.Seq[string], excluded []string, now time.D
 // replicas lists a log's replicas in this client's order. The order is fixed, so that a phone
 // keeps one connection warm, and differs between phones, so that they spread out.
 func (c *Client) replicas(log *endpoint, label []byte) iter.Seq[string] {
-	return func(yield func(string) bool) {
-		if c.options.Route != nil && label != nil {
-			for _, url := range c.options.Route(log.Log, label) {
-				if !yield(url) {
-					return
-				}
-			}
+	if c.options.Route != nil && label != nil {
+		if holders := c.options.Route(log.Log, label); len(holders) > 0 {
+			return slices.Values(holders)
 		}
+	}
+	return func(yield func(string) bool) {
 		urls := c.locate(log)
 		for i := range urls {
 			if !yield(urls[(int(c.spread)+i)%len(urls)]) {

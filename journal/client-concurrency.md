@@ -30,13 +30,21 @@ A dead replica refuses at once. A paused one says nothing, and the target allows
 | Hedge after a fixed 25 ms | not run | 60 |
 | **Hedge after 1.5 times the mean round trip and four deviations, at least 25 ms** | median 3 ms, 99th percentile 28 ms, longest 63 ms | 20 |
 
-The first two rows are the same code with `hedges` or `health.timing` changed.
+The first two rows are the same code with `hedges` or `health.begin` changed.
 
 The 63 ms is a client's first lookup, which hedges at 60 ms because it has measured nothing. On a mobile network that lookup is
 hedged for no reason. We first lengthened each further hedge by half, and a cold lookup at 150 ms made three requests. Tripling makes it two.
 
 Only the first reply to a request is measured, or a paused replica that woke would teach the client that the network is slow. The loser of a hedge
 is not cancelled, since over HTTP/1.1 that closes its connection just when the log is busy.
+
+## When every replica is in trouble
+
+Our first policy had no limit on hedges or retries, and a cold start on separate machines collapsed: what helps against one bad
+replica triples the load when all are slow. It also sent requests to replicas that only forward them. Now `Route` is exclusive, and extra
+requests come out of a budget. `TestTroubleOnEveryReplicaDoesNotMultiplyTheLoad` makes 3,000 lookups in 3 s against three replicas that are
+all overloaded, or all silent. Without the budget (the policy of commit 34de33d) they make 9,000 requests. With it they make 3,657 and 3,825, of which 500 are the burst.
+We have not isolated how much of the collapse was the client's.
 
 ## What it costs
 
