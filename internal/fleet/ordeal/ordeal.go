@@ -164,13 +164,16 @@ func (o *ordeal) within(d time.Duration) time.Duration {
 func (o *ordeal) endure(ctx context.Context, f fault, when string) error {
 	what, t := f.name+", "+when, &trial{ordeal: o, ctx: ctx}
 	t.sleep(o.within(o.old.Period))
-	from := o.Elapsed()
+	from, busiest := o.Elapsed(), o.old.Name
+	if o.Watch.Marks().Fenced == epoch.EndRank {
+		busiest = o.new.Name // the log whose write gap is reported
+	}
 	o.Say("%4.0f s: %s", from.Seconds(), what)
 	f.run(t)
 	t.start()
 	t.step(func() error { return o.awaitRecovery(ctx) })
 	t.sleep(2 * time.Second)
-	period := measure.Fault{Span: measure.Span{From: from, To: o.Elapsed()}, What: what}
+	period := measure.Fault{Span: measure.Span{From: from, To: o.Elapsed()}, What: what, Leader: busiest}
 	o.Record.Note(func(run *measure.Run) { run.Faults = append(run.Faults, period) })
 	if t.err != nil {
 		return fmt.Errorf("%s: %w", what, t.err)
