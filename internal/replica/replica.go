@@ -87,7 +87,7 @@ func New(env *role.Env, options Options) (*Replica, error) {
 func (r *Replica) handle(mux *rpc.Mux) {
 	protocol.Ask.Handle(mux, r.serveAsk)
 	protocol.RootAt.Handle(mux, r.serveRootAt)
-	protocol.Put.Handle(mux, r.servePut)
+	protocol.Put.HandleFrom(mux, r.admitPut)
 	protocol.ReadRecord.Handle(mux, r.serveReadRecord)
 	protocol.Frozen.Handle(mux, r.serveFrozen)
 	protocol.Include.Handle(mux, r.serveInclude)

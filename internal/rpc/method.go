@@ -51,12 +51,17 @@ func (m Method[Q, A]) Call(ctx context.Context, net Network, node string, q *Q, 
 
 // Handle makes mux answer the call with serve, which may keep the request.
 func (m Method[Q, A]) Handle(mux *Mux, serve func(context.Context, *Q) (*A, error)) {
-	mux.routes.Store(m.Name, route{m.Callers, m.Foreign, func(ctx context.Context, request []byte) ([]byte, error) {
+	m.HandleFrom(mux, func(ctx context.Context, _ layout.Identity, q *Q) (*A, error) { return serve(ctx, q) })
+}
+
+// HandleFrom is Handle for a call whose answer depends on who makes it.
+func (m Method[Q, A]) HandleFrom(mux *Mux, serve func(context.Context, layout.Identity, *Q) (*A, error)) {
+	mux.routes.Store(m.Name, route{m.Callers, m.Foreign, func(ctx context.Context, caller layout.Identity, request []byte) ([]byte, error) {
 		q, err := decode[Q](request)
 		if err != nil {
 			return nil, api.Errorf(api.Invalid, "%s: %v", m.Name, err)
 		}
-		a, err := serve(ctx, q)
+		a, err := serve(ctx, caller, q)
 		if err != nil {
 			return nil, err
 		}
@@ -88,7 +93,7 @@ type Mux struct {
 type route struct {
 	callers []layout.Role
 	foreign bool
-	serve   func(context.Context, []byte) ([]byte, error)
+	serve   func(context.Context, layout.Identity, []byte) ([]byte, error)
 }
 
 // Serve answers one call from an authenticated caller. It takes ownership of request.
@@ -102,5 +107,5 @@ func (mux *Mux) Serve(ctx context.Context, caller layout.Identity, method string
 	if !admitted && caller.Role != layout.Operator {
 		return nil, api.Errorf(api.Forbidden, "%s may not call %s", caller.Name, method)
 	}
-	return r.serve(ctx, request)
+	return r.serve(ctx, caller, request)
 }

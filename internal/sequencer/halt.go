@@ -37,6 +37,13 @@ func (l *leader) report(ctx context.Context, head *kt.SignedRoot) (*rpc.None, er
 	return &rpc.None{}, nil
 }
 
+func (l *leader) reportFork(ctx context.Context, seen *protocol.WitnessState) (*rpc.None, error) {
+	if err := l.machine.view().refusal(); err != nil {
+		return nil, err
+	}
+	return &rpc.None{}, l.hear(ctx, "a witness", seen)
+}
+
 // judge halts the log if it lacks a signed head. It does not rule on one from long ago.
 func (l *leader) judge(ctx context.Context, head kt.SignedRoot) (ruled bool, err error) {
 	now, err := l.current(ctx) // a deposed leader would lack heads innocently

@@ -6,9 +6,11 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/protocol"
 	"keyferry.example/keyferry/internal/rpc"
 	"keyferry.example/keyferry/internal/sequencer"
+	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -147,11 +149,48 @@ func TestAnOldHeadIsJudgedByAReplicasProof(t *testing.T) {
 	}
 }
 
-func TestAWitnessesEvidenceStopsTheNextLeader(t *testing.T) {
+// The head that the witness holds in these two is a true one, so reporting it halts nothing.
+
+func TestAWitnessesEvidenceHaltsTheLogAtOnce(t *testing.T) {
 	c := newCluster(t, 1, 3)
 	c.addWitness()
+	before := c.size()
 	c.forkReplicas()
-	c.awaitHeads(3) // the head that the witness holds is a true one, so reporting it halts nothing
+	if c.awaitHalt(); c.size() > before+2 {
+		t.Errorf("%d more heads were signed", c.size()-before)
+	}
+}
+
+func TestAWitnessesEvidenceStopsTheNextLeader(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	c.Net.Intercept = func(m sim.Message) bool { return m.From != c.witness || m.Answer || m.To.Role != layout.Sequencer }
+	c.addWitness()
+	c.forkReplicas()
+	c.awaitHeads(3)
 	restart(c.leader())
 	c.awaitHalt()
+}
+
+func TestAReplicaVotesOnlyForItsOwnCellAndPartitions(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	a := c.voters[0]
+	c.voters[1].mute, c.voters[2].mute = true, true
+	c.Sleep(3 * time.Second)
+	vote := func(cell string) error {
+		ballot := a.ballot()
+		ballot.Cell = cell
+		_, err := protocol.Vote.Call(t.Context(), a.Env().Net, c.leader().Name, ballot, time.Second)
+		return err
+	}
+	signed := len(c.signed)
+	if err := vote("b"); !api.Is(err, api.Forbidden) {
+		t.Errorf("a vote for another cell: %v", err)
+	}
+	c.log.Cells[0].Replicas[0].Partitions.End--
+	if err := vote("a"); !api.Is(err, api.Forbidden) {
+		t.Errorf("a vote on a mate's partition: %v", err)
+	}
+	if c.Sleep(3 * time.Second); len(c.signed) != signed {
+		t.Error("one replica made a majority")
+	}
 }

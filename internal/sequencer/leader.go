@@ -33,7 +33,7 @@ type leader struct {
 func (s *sequencer) lead(ctx context.Context, reign *consensus.Reign[state.Outcome]) {
 	now := s.env.Host.Uptime()
 	l := &leader{sequencer: s, reign: reign, due: now, ended: now}
-	l.pacer.note(now, &s.machine.view().Snapshot)
+	l.noteMove()
 	s.leading.Store(l)
 	defer s.leading.Store(nil)
 	for ctx.Err() == nil {
@@ -88,9 +88,16 @@ func (l *leader) endEpoch(ctx context.Context) error {
 	}
 	// Epochs keep to a fixed beat, and a late one does not bring on a burst.
 	l.due, l.ended = max(l.due+log.Period, uptime+log.Period/2), uptime
-	l.pacer.note(h.Uptime(), &l.machine.view().Snapshot)
+	l.noteMove()
 	l.intake.ended(now.openBytes)
 	return nil
+}
+
+// noteMove reads the clock after the state. In the other order, a move declared during a pause
+// between the two would be dated before leases that it has to outlast.
+func (l *leader) noteMove() {
+	now := l.machine.view()
+	l.pacer.note(l.env.Host.Uptime(), &now.Snapshot)
 }
 
 func (l *leader) commitRoots(ctx context.Context, now *view) error {

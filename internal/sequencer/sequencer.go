@@ -76,22 +76,25 @@ func (s *sequencer) handle() {
 	protocol.SequencerStatus.Handle(s.env.Mux, func(context.Context, *rpc.None) (*protocol.SequencerState, error) {
 		return s.status(), nil
 	})
+	protocol.Vote.HandleFrom(s.env.Mux, s.admitVote)
 	whileLeading(s, protocol.Submit, (*leader).submit)
-	whileLeading(s, protocol.Vote, (*leader).vote)
 	whileLeading(s, protocol.Report, (*leader).report)
+	whileLeading(s, protocol.ReportFork, (*leader).reportFork)
 	whileLeading(s, protocol.Steer, (*leader).steer)
 	whileLeading(s, protocol.Sweep, (*leader).sweep)
 	whileLeading(s, protocol.Lease, (*leader).lease)
 }
 
 func whileLeading[Q, A any](s *sequencer, m rpc.Method[Q, A], serve func(*leader, context.Context, *Q) (*A, error)) {
-	m.Handle(s.env.Mux, func(ctx context.Context, q *Q) (*A, error) {
-		l := s.leading.Load()
-		if l == nil {
-			return nil, s.node.NotLeader()
-		}
-		return serve(l, ctx, q)
-	})
+	m.Handle(s.env.Mux, func(ctx context.Context, q *Q) (*A, error) { return asLeader(ctx, s, serve, q) })
+}
+
+func asLeader[Q, A any](ctx context.Context, s *sequencer, serve func(*leader, context.Context, *Q) (*A, error), q *Q) (*A, error) {
+	l := s.leading.Load()
+	if l == nil {
+		return nil, s.node.NotLeader()
+	}
+	return serve(l, ctx, q)
 }
 
 func (s *sequencer) status() *protocol.SequencerState {

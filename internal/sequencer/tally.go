@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"context"
+	"slices"
 	"sync"
 
 	"keyferry.example/keyferry/api"
@@ -79,16 +80,26 @@ func majority(votes [][]*epoch.State, p epoch.Partition, voters int) *epoch.Stat
 	return nil
 }
 
-func (l *leader) vote(ctx context.Context, b *protocol.Ballot) (*rpc.None, error) {
-	log := l.env.Log()
-	if cell := log.Cell(b.Cell); cell == nil || cell.Upstream != "" || !log.PartitionBits.All().Covers(b.Range) {
+// admitVote lets a replica speak only for its own cell, and on its own partitions. Otherwise one
+// replica could make a majority.
+func (s *sequencer) admitVote(ctx context.Context, caller layout.Identity, b *protocol.Ballot) (*rpc.None, error) {
+	log := s.env.Log()
+	cell := log.Cell(b.Cell)
+	if cell == nil || cell.Upstream != "" || !log.PartitionBits.All().Covers(b.Range) {
 		return nil, api.Errorf(api.Invalid, "cell %q has no vote on those partitions in this sequencer's layout", b.Cell)
 	}
+	if !slices.ContainsFunc(cell.Replicas, func(n *layout.Node) bool { return n.Identity == caller && n.Partitions.Covers(b.Range) }) {
+		return nil, api.Errorf(api.Forbidden, "%s does not hold those partitions for cell %q in this sequencer's layout", caller.Name, b.Cell)
+	}
+	return asLeader(ctx, s, (*leader).vote, b)
+}
+
+func (l *leader) vote(ctx context.Context, b *protocol.Ballot) (*rpc.None, error) {
 	// A follower may have applied the epoch, and served it, a moment before the leader.
 	var now *view
 	known := func() bool { now = l.machine.view(); return now.Last().Chain() == b.Chain }
 	if l.machine.feed.grown.Until(ctx, l.env.Host, retryPause, known) == nil && now.Pending != nil {
-		l.tally.add(now.Pending.Position, b, log.PartitionBits.All().Len())
+		l.tally.add(now.Pending.Position, b, now.Bits.All().Len())
 	}
 	return &rpc.None{}, now.refusal()
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/durable"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
@@ -82,7 +83,23 @@ func (w *witness) follow(ctx context.Context) error {
 		}
 	}
 	w.env.Logger.Error("the log has forked; the evidence is in this node's folder", "size", w.seen.Load().Head.Size)
-	return nil
+	return w.reportFork(ctx)
+}
+
+// reportFork returns once the evidence has halted the log. The witness's own head may be on the
+// sequencers' side of the fork, so showing them that is not enough.
+func (w *witness) reportFork(ctx context.Context) error {
+	var leader rpc.Rotation
+	for {
+		log := w.env.Log()
+		_, err := protocol.ReportFork.CallAny(ctx, w.env.Net, &leader, layout.Names(log.Sequencers), w.seen.Load(), 2*callLimit)
+		if api.Is(err, api.Halted) {
+			return nil
+		}
+		if err := host.Sleep(ctx, w.env.Host, log.Period/looksPerPeriod); err != nil {
+			return err
+		}
+	}
 }
 
 // report shows the sequencers the witness's head whenever it stands still, which halts the log

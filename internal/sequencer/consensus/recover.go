@@ -123,6 +123,8 @@ func (n *Node[Result]) adopt(log *wal.Log, term uint64) (err error) {
 	if err := n.machine.Restore(log.Snapshot.Data); err != nil {
 		return err
 	}
+	// The peer may have gone on to a later term between its answer and the last page of its log.
+	term = max(term, log.Last().Term)
 	if err := n.saveTerm(term); err != nil {
 		return err
 	}

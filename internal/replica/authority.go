@@ -1,0 +1,31 @@
+package replica
+
+import (
+	"context"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/protocol"
+)
+
+func (r *Replica) admitPut(ctx context.Context, caller layout.Identity, puts *protocol.Puts) (*protocol.PutResults, error) {
+	if !mayPut(caller, r.cell.Place().Log, puts) {
+		return nil, api.Errorf(api.Forbidden, "%s may not make that write to log %q", caller.Name, r.env.Self.Log)
+	}
+	return r.servePut(ctx, puts)
+}
+
+// mayPut gives each role the writes that its job needs. The log's own replicas only pass on what
+// one of them has admitted.
+func mayPut(caller layout.Identity, log *layout.Log, puts *protocol.Puts) bool {
+	switch caller.Role {
+	case layout.Replica:
+		return puts.Here && caller.Log == log.Name
+	case layout.Mover:
+		return puts.Intent == protocol.Copy && caller.Log == log.Predecessor || puts.Intent == protocol.Bury && caller.Log == log.Name
+	case layout.Registrar:
+		return puts.Intent == protocol.Record
+	default:
+		return caller.Role == layout.Operator
+	}
+}
