@@ -1,6 +1,7 @@
 package follow
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -19,7 +20,7 @@ func (l *life) absorb(feed *epoch.Feed) error {
 		more, err = l.step(feed)
 	}
 	if l.store.Cursor() != before && (err == nil || errors.Is(err, errBadFeed) || errors.Is(err, store.ErrForked)) {
-		err = errors.Join(err, l.commit())
+		return cmp.Or(l.commit(), err) // a failure of the disk must not pass for the source's
 	}
 	return err
 }

@@ -18,6 +18,7 @@ import (
 	"keyferry.example/keyferry/internal/role"
 	"keyferry.example/keyferry/internal/rpc"
 	"keyferry.example/keyferry/internal/store"
+	"keyferry.example/keyferry/internal/witness"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -40,6 +41,7 @@ type Follower struct {
 	options Options
 	leader  rpc.Rotation
 	leases  leases
+	auditor *witness.Auditor
 
 	open    atomic.Pointer[store.Store] // nil while it is being opened or rebuilt
 	view    atomic.Pointer[View]        // nil until the replica has caught up
@@ -65,12 +67,24 @@ func New(env *role.Env, locator *cell.Locator, options Options) *Follower {
 }
 
 // Run follows the log until ctx ends or the disk fails.
-func (f *Follower) Run(ctx context.Context) error {
+func (f *Follower) Run(ctx context.Context) (err error) {
+	if f.auditor, err = witness.NewAuditor(f.env, f.options.Configuration); err != nil {
+		return err
+	}
+	if err = host.All(ctx, f.env.Host, f.keepLiving, f.report); ctx.Err() != nil {
+		return nil
+	}
+	return err
+}
+
+func (f *Follower) keepLiving(ctx context.Context) error {
 	for {
 		err := f.live(ctx)
 		switch {
 		case ctx.Err() != nil:
 			return nil
+		case errors.Is(err, errRejoined):
+			f.env.Logger.Info("catching up again", "cause", err)
 		case errors.Is(err, store.ErrDamaged), errors.Is(err, store.ErrDiverged),
 			errors.Is(err, errLeftBehind), errors.Is(err, errRecut):
 			f.env.Logger.Warn("rebuilding from another cell", "cause", err)
@@ -109,7 +123,7 @@ func (f *Follower) live(ctx context.Context) (err error) {
 	if err := l.start(); err != nil {
 		return err
 	}
-	return host.All(ctx, f.env.Host, st.Run, l.pullFeed, l.vote, l.catchUp, l.report)
+	return host.All(ctx, f.env.Host, st.Run, l.pullFeed, l.vote, l.catchUp)
 }
 
 // life is a Follower's time with one open store.

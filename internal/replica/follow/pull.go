@@ -35,9 +35,7 @@ func (l *life) pullFeed(ctx context.Context) error {
 		}
 		if l.State().Sealed {
 			_ = host.Sleep(ctx, l.env.Host, time.Second) // the loop sees ctx end
-		} else if err := p.pullOnce(ctx); errors.Is(err, store.ErrForked) {
-			return l.stayForked(ctx)
-		} else if err != nil {
+		} else if err := p.pullOnce(ctx); err != nil {
 			return err
 		}
 	}
@@ -54,6 +52,7 @@ type puller struct {
 	limit      time.Duration
 	fruitless  int  // pulls since the last progress
 	trimmed    bool // whether a cell said since then that it had dropped what comes next
+	broken     bool // whether a source sent something since then that breaks the chain held here
 }
 
 // detour is how long a replica stays away from its first choice of source.
@@ -67,13 +66,18 @@ func (p *puller) pullOnce(ctx context.Context) error {
 	from, before := sources[p.choice%len(sources)], p.store.Cursor()
 	feed, err := p.pull(ctx, from, before)
 	if err == nil {
-		if err = p.absorb(feed); err != nil && !errors.Is(err, errBadFeed) {
+		if err = p.absorb(feed); errors.Is(err, store.ErrForked) {
+			p.broken = true
+		} else if err != nil && !errors.Is(err, errBadFeed) {
 			return err
 		}
 	}
 	now = p.env.Host.Uptime()
 	if p.store.Cursor() != before {
-		p.progressed, p.limit, p.fruitless, p.trimmed = now, minPullLimit, 0, false
+		p.progressed, p.limit, p.fruitless, p.trimmed, p.broken = now, minPullLimit, 0, false, false
+		if p.State().Phase == protocol.Forked {
+			return errRejoined
+		}
 		return nil
 	}
 	if err == nil && now-p.progressed < p.Place().Log.Period*3/2 {
@@ -84,8 +88,20 @@ func (p *puller) pullOnce(ctx context.Context) error {
 	if p.fruitless%len(sources) != 0 {
 		return nil
 	}
+	return p.endRound(ctx)
+}
+
+// endRound draws the conclusion when every source has been tried in vain.
+func (p *puller) endRound(ctx context.Context) error {
 	if p.trimmed {
-		return errLeftBehind
+		extended, forked := p.audit(ctx)
+		if extended {
+			return errLeftBehind
+		}
+		p.broken = p.broken || forked
+	}
+	if p.broken {
+		p.markForked()
 	}
 	p.limit = min(2*p.limit, maxPullLimit)
 	return host.Sleep(ctx, p.env.Host, pause)

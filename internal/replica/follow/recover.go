@@ -65,17 +65,23 @@ func (l *life) earnVote(ctx context.Context) error {
 	}
 }
 
-// cellsReached counts the cells whose peers hold no epoch that this replica lacks.
+// cellsReached counts the cells whose peers hold no epoch that this replica lacks. One that is
+// copying cannot say what it has voted for, and is as good as silent.
 func (l *life) cellsReached(surveys []survey) (count int) {
 	own := l.State()
 	for _, s := range surveys {
 		if s.all(func(peer *protocol.ReplicaState) bool {
-			return peer.Phase != protocol.Opening && (peer.Cursor.Epochs <= own.Cursor.Heads || peer.Chain == own.Chain)
+			return peer.Phase != protocol.Opening && peer.Phase != protocol.Copying && hasEpochsOf(&own, peer)
 		}) {
 			count++
 		}
 	}
 	return count
+}
+
+// hasEpochsOf reports whether a replica holds another's last epoch, or the head that settled it.
+func hasEpochsOf(state, other *protocol.ReplicaState) bool {
+	return other.Cursor.Epochs <= state.Cursor.Heads || other.Chain == state.Chain
 }
 
 // catchUp starts the replica serving once it has reached the latest head that the sequencers
@@ -118,22 +124,24 @@ func (l *life) latestKnown(ctx context.Context) (kt.Size, error) {
 	return size, nil
 }
 
-// rebuild replaces the store with a copy from another cell. It destroys nothing until such a
-// cell is there, so that one bad day cannot wipe every copy.
+// rebuild replaces the store with a copy from another cell. It destroys nothing until a cell has
+// all that the store had, so that one bad day cannot wipe every copy of a head or of a vote.
 func (f *Follower) rebuild(ctx context.Context) error {
-	f.update(func(s *protocol.ReplicaState) {
-		*s = protocol.ReplicaState{Phase: protocol.Copying, Rebuilds: s.Rebuilds + 1}
-	})
+	f.update(func(s *protocol.ReplicaState) { s.Phase, s.Rebuilds = protocol.Copying, s.Rebuilds+1 })
+	had := f.State()
 	for attempt := 0; ; attempt++ {
-		if donors := f.donors(ctx); len(donors) > 0 {
+		if donors := f.donors(ctx, &had); len(donors) > 0 {
 			if err := store.Wipe(f.env.Disk); err != nil {
 				return err
 			}
+			f.update(func(s *protocol.ReplicaState) { *s = protocol.ReplicaState{Phase: s.Phase, Rebuilds: s.Rebuilds} })
 			err := store.Clone(ctx, f.env.Host, f.env.Net, f.env.Disk, f.storeConfig(), donors[attempt%len(donors)].peers)
 			if err == nil {
 				return nil
 			}
 			f.env.Logger.Warn("copying failed", "error", err)
+		} else if attempt%60 == 10 {
+			f.env.Logger.Warn("waiting for another cell to reach this replica's head", "size", had.Head.Size)
 		}
 		if err := host.Sleep(ctx, f.env.Host, 5*pause); err != nil {
 			return err
@@ -141,10 +149,21 @@ func (f *Follower) rebuild(ctx context.Context) error {
 	}
 }
 
-func (f *Follower) donors(ctx context.Context) []survey {
-	return slices.DeleteFunc(f.surveyPeers(ctx), func(s survey) bool {
-		return !s.all(func(peer *protocol.ReplicaState) bool {
-			return peer.Cursor.Heads > 0 && (peer.Phase == protocol.Serving || peer.Phase == protocol.CatchingUp)
-		})
-	})
+// donors returns the cells to copy from. Those that serve come first: two replicas that have been
+// left behind could otherwise copy from each other for ever.
+func (f *Follower) donors(ctx context.Context, had *protocol.ReplicaState) []survey {
+	var serving, others []survey
+	for _, s := range f.surveyPeers(ctx) {
+		switch {
+		case !s.all(func(peer *protocol.ReplicaState) bool {
+			open := peer.Phase == protocol.Serving || peer.Phase == protocol.CatchingUp
+			return open && peer.Cursor.Heads >= max(had.Cursor.Heads, 1) && hasEpochsOf(peer, had)
+		}):
+		case s.all(func(peer *protocol.ReplicaState) bool { return peer.Phase == protocol.Serving }):
+			serving = append(serving, s)
+		default:
+			others = append(others, s)
+		}
+	}
+	return append(serving, others...)
 }

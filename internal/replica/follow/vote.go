@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/protocol"
 )
 
@@ -56,32 +55,4 @@ func (l *life) pendingBallot() *protocol.Ballot {
 		return nil
 	}
 	return l.ballot
-}
-
-// report shows the sequencers this replica's head whenever the log stands still. If they were
-// restored from a backup and lack it, that halts the log.
-func (l *life) report(ctx context.Context) error {
-	for {
-		before := l.State()
-		if err := host.Sleep(ctx, l.env.Host, 2*l.Place().Log.Period); err != nil {
-			return err
-		}
-		now := l.State()
-		if now.Head.Size == 0 || now.Sealed || now.Head.Size != before.Head.Size {
-			continue
-		}
-		if _, err := ToLeader(ctx, l.Follower, protocol.Report, &now.Head, callLimit); err != nil {
-			l.env.Logger.Debug("head not reported", "error", err)
-		}
-	}
-}
-
-// stayForked stops serving and keeps the store as it is, for an operator to look at.
-func (l *life) stayForked(ctx context.Context) error {
-	l.env.Logger.Error("the feed does not extend the signed head that this replica holds", "size", l.State().Head.Size)
-	l.update(func(s *protocol.ReplicaState) {
-		s.Phase, s.Voting = protocol.Forked, false
-		l.view.Store(nil)
-	})
-	return l.env.Host.Wait(ctx, nil, host.Forever)
 }
