@@ -35,17 +35,26 @@ type Genesis struct {
 // Init creates a log, which nothing else ever does.
 // Every sequencer of the log must be given the same genesis, once.
 func Init(disk host.Disk, g Genesis) error {
-	snapshot := state.Genesis(g.Log.ID(), g.Log.PartitionBits, g.Head, g.Frontier)
-	if !snapshot.Coherent() {
-		return errors.New("the last head of the past does not match its log tree or the log's partitions")
-	}
-	if exists, err := wal.Exists(disk); err != nil {
+	if err := refuseLog(disk); err != nil {
 		return err
-	} else if exists {
-		return ErrExists
 	}
 	// The index grows with the past, so a folder that was left without it is merely behind.
 	first := wal.ID{Term: 1, Index: 1 + uint64(g.Frontier.Size)}
+	return create(disk, first, state.Genesis(g.Log.ID(), g.Log.PartitionBits, g.Head, g.Frontier))
+}
+
+func refuseLog(disk host.Disk) error {
+	exists, err := wal.Exists(disk)
+	if exists {
+		return ErrExists
+	}
+	return err
+}
+
+func create(disk host.Disk, first wal.ID, snapshot *state.Snapshot) error {
+	if !snapshot.Coherent() {
+		return errors.New("the head to continue from does not match its log tree or the log's partitions")
+	}
 	w := wal.NewWriter(disk)
 	defer w.Close()
 	if err := w.SetTerm(first.Term); err != nil {

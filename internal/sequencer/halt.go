@@ -10,7 +10,6 @@ import (
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/protocol"
-	"keyferry.example/keyferry/internal/role"
 	"keyferry.example/keyferry/internal/rpc"
 	"keyferry.example/keyferry/internal/sequencer/state"
 	"keyferry.example/keyferry/kt"
@@ -67,7 +66,7 @@ func (l *leader) halt(ctx context.Context, format string, args ...any) error {
 // restored from a backup, that takes a majority of them. Otherwise they get one chance to object.
 func (l *leader) consultWitnesses(ctx context.Context) error {
 	witnesses := l.env.Log().Witnesses
-	answers, silence := askAll(ctx, l.env, protocol.WitnessStatus, witnesses)
+	answers, silence := askAll(ctx, l.env.Host, l.env.Net, protocol.WitnessStatus, witnesses, askLimit)
 	heard := 0
 	for i, seen := range answers {
 		if seen == nil {
@@ -88,7 +87,7 @@ func (l *leader) consultWitnesses(ctx context.Context) error {
 
 // cold reports whether a majority of the sequencers may have started since the log last worked.
 func (l *leader) cold(ctx context.Context) bool {
-	states, _ := askAll(ctx, l.env, protocol.SequencerStatus, l.env.Log().Sequencers) // silence counts as cold
+	states, _ := askAll(ctx, l.env.Host, l.env.Net, protocol.SequencerStatus, l.env.Log().Sequencers, askLimit) // silence counts as cold
 	warm := 0
 	for _, state := range states {
 		if state != nil && state.Warm {
@@ -99,14 +98,15 @@ func (l *leader) cold(ctx context.Context) bool {
 }
 
 // askAll returns each node's answer, or nil in its place, and the first failure.
-func askAll[A any](ctx context.Context, env *role.Env, m rpc.Method[rpc.None, A], nodes []*layout.Node) ([]*A, error) {
+func askAll[A any](ctx context.Context, h host.Host, net rpc.Network, m rpc.Method[rpc.None, A], nodes []*layout.Node, limit time.Duration) ([]*A, error) {
 	answers := make([]*A, len(nodes))
-	return answers, host.Each(env.Host, len(nodes), len(nodes), func(i int) error {
-		answer, err := m.Call(ctx, env.Net, nodes[i].Name, &rpc.None{}, askLimit)
-		if err == nil {
-			answers[i] = answer
+	return answers, host.Each(h, len(nodes), len(nodes), func(i int) error {
+		answer, err := m.Call(ctx, net, nodes[i].Name, &rpc.None{}, limit)
+		if err != nil {
+			return fmt.Errorf("%s: %w", nodes[i].Name, err)
 		}
-		return err
+		answers[i] = answer
+		return nil
 	})
 }
 

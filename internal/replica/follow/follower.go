@@ -62,6 +62,7 @@ func New(env *role.Env, locator *cell.Locator, options Options) *Follower {
 	})
 	protocol.Pull.Handle(env.Mux, f.relayFeed)
 	protocol.Lease.Handle(env.Mux, f.relayLease)
+	protocol.ReadTip.Handle(env.Mux, f.serveTip)
 	store.ServeClones(env.Mux, f.open.Load)
 	return f
 }

@@ -156,8 +156,7 @@ func (f *Follower) donors(ctx context.Context, had *protocol.ReplicaState) []sur
 	for _, s := range f.surveyPeers(ctx) {
 		switch {
 		case !s.all(func(peer *protocol.ReplicaState) bool {
-			open := peer.Phase == protocol.Serving || peer.Phase == protocol.CatchingUp
-			return open && peer.Cursor.Heads >= max(had.Cursor.Heads, 1) && hasEpochsOf(peer, had)
+			return following(peer) && peer.Cursor.Heads >= max(had.Cursor.Heads, 1) && hasEpochsOf(peer, had)
 		}):
 		case s.all(func(peer *protocol.ReplicaState) bool { return peer.Phase == protocol.Serving }):
 			serving = append(serving, s)

@@ -69,6 +69,20 @@ func Genesis(log kt.Hash, bits epoch.Bits, head *epoch.Head, frontier kt.LogFron
 	return s
 }
 
+// Resume returns the state of a log that continues from where its replicas end. The pace of a move
+// is not known to them, so its fence goes only as far as was announced. The leases must be the
+// longest that the log has granted.
+func Resume(log kt.Hash, bits epoch.Bits, tip *protocol.Tip, leases Leases) *Snapshot {
+	s := Genesis(log, bits, &tip.Head, tip.Frontier)
+	if len(tip.Pending) > 0 {
+		s.Pending = &tip.Pending[0]
+	}
+	marks := s.Last().Marks
+	s.Plan, s.Leases = protocol.Plan{Successor: marks.Successor, Until: marks.Announced}, leases
+	s.Swept = slices.Repeat([]epoch.Rank{marks.Swept}, len(s.Swept))
+	return s
+}
+
 // Restore returns the state that a snapshot was taken of.
 func Restore(snapshot *Snapshot) *State {
 	s := &State{Snapshot: *snapshot, lastWrite: map[epoch.LabelHash]kt.Position{}}

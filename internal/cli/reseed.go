@@ -1,0 +1,57 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"keyferry.example/keyferry/internal/deploy"
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/node"
+	"keyferry.example/keyferry/internal/sequencer"
+)
+
+func (a *app) reseedCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "reseed --dir D SEQUENCER...", Short: "Rebuild lost sequencers from the replicas", Args: cobra.MinimumNArgs(1),
+		Long: `Fill sequencers' empty data folders from their log's replicas, when no sequencer has the log any more.
+
+Stop every sequencer of the log, and leave its replicas and witnesses running. Nothing is written
+unless they all answer and agree. Reseed every sequencer before starting any: with its own bundle as
+--dir, or with the operator's folder if the bundles are under it.
+
+Never use this if the replicas were restored too. Without a witness, nothing can tell that they were.`,
+	}
+	data := cmd.Flags().String("data", "", "the data `folder` of one sequencer, if it is not in its bundle")
+	cmd.RunE = a.withFolder(func(ctx context.Context, f *deploy.Folder, names []string) error {
+		chosen, err := chooseDisks(f, names, *data)
+		if err != nil {
+			return err
+		}
+		log := f.Layout().Log(f.Node(names[0]).Log)
+		var disks []host.Disk
+		for _, d := range chosen {
+			if self := f.Node(d.Name); self.Role != layout.Sequencer || self.Log != log.Name {
+				return usagef("%s is not a sequencer of log %q", d.Name, log.Name)
+			}
+			lock, err := node.Lock(d.Data)
+			if err != nil {
+				return err
+			}
+			defer lock.Close()
+			disks = append(disks, host.Dir(d.Data))
+		}
+		head, err := sequencer.Reseed(ctx, host.OS{}, f.Net(), log, disks...)
+		if errors.Is(err, sequencer.ErrExists) {
+			return fmt.Errorf("%w: move its files aside first", err)
+		} else if err != nil {
+			return err
+		}
+		return a.print(map[string]any{"log": log.Name, "head": head},
+			"Log %s continues from head %d. Start its sequencers once all are reseeded.", log.Name, head.Size)
+	})
+	return a.describedDirFlag(cmd, "a sequencer's bundle, or the operator's `folder`")
+}

@@ -1,0 +1,153 @@
+package simtest
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/protocol"
+	"keyferry.example/keyferry/internal/sequencer"
+	"keyferry.example/keyferry/internal/sim"
+)
+
+func (c *cluster) loseSequencers(log string) {
+	for _, m := range c.machines(c.Layout.Log(log).Sequencers) {
+		m.Kill()
+		m.Disk.Wipe()
+	}
+}
+
+func (c *cluster) reseed(log string, sequencers []*sim.Machine) error {
+	var disks []host.Disk
+	for _, m := range sequencers {
+		disks = append(disks, m.Disk)
+	}
+	_, err := sequencer.Reseed(ctx, c.Operator.Host, c.Operator.Net, c.Layout.Log(log), disks...)
+	return err
+}
+
+// reseedAll keeps trying while the cells catch up with each other, and then starts the sequencers.
+func (c *cluster) reseedAll(log string) {
+	c.t.Helper()
+	c.eventually(time.Minute, "the sequencers are reseeded", func() bool {
+		return c.reseed(log, c.machines(c.Layout.Log(log).Sequencers)) == nil
+	})
+	c.reviveAll()
+}
+
+func TestReseedingSignsALostHeadAgain(t *testing.T) {
+	s := lone
+	s.witnesses = 1
+	c := start(t, 1, s)
+	c.accounts(3)
+	phone := c.newPhone()
+	_, err := c.save(phone, "writer")
+	c.must(err)
+	c.Sleep(200 * time.Millisecond)
+
+	// Once a vote is on its way nobody hears of anything more, and cell c has not had the epoch.
+	voted, signed := map[string]bool{}, c.oracle.last["old"]
+	c.Net.Intercept = func(m sim.Message) bool {
+		voted[m.From.Name] = voted[m.From.Name] || m.Method == protocol.Vote.Name
+		return m.Method != protocol.Pull.Name || !m.Answer || !voted[m.To.Name] && m.To.Name != "old-c-1"
+	}
+	c.Sleep(3 * time.Second)
+	if held := status(c, protocol.ReplicaStatus, "old-b-1").Cursor; c.oracle.last["old"] != signed+1 || held.Heads != signed {
+		t.Fatalf("the log has signed size %d, and a replica is at %v", c.oracle.last["old"], held)
+	}
+	c.loseSequencers("old")
+	if err := c.reseed("old", c.machines(c.Layout.Log("old").Sequencers)); err == nil || !strings.Contains(err.Error(), "catch up") {
+		t.Errorf("with one cell an epoch behind: %v", err)
+	}
+	c.Net.Intercept = nil
+	c.reseedAll("old")
+	_, err = c.save(phone, "writer")
+	c.must(err)
+	c.finish()
+}
+
+func TestAHaltedLogIsReseededAndOutranksAFolderLeftOver(t *testing.T) {
+	c := start(t, 2, lone)
+	sequencers := c.machines(c.Layout.Log("old").Sequencers)
+	c.goBack(sequencers)
+	c.expectHalt()
+	if err := c.reseed("old", nil); err == nil || !strings.Contains(err.Error(), "is running") {
+		t.Errorf("with the sequencers running: %v", err)
+	}
+	for _, m := range sequencers {
+		m.Kill()
+	}
+	sequencers[0].Disk.Wipe()
+	if err := c.reseed("old", sequencers); !errors.Is(err, sequencer.ErrExists) {
+		t.Errorf("with folders that are not empty: %v", err)
+	}
+	sequencers[1].Disk.Wipe()
+	c.must(c.reseed("old", sequencers[:1]))
+	c.must(c.reseed("old", sequencers[1:2]))
+	c.reviveAll()
+	c.Sleep(3 * time.Second)
+	_, err := c.save(c.newPhone(), "after the reseeding")
+	c.must(err)
+	c.finish()
+}
+
+func TestReseedingNeedsEveryReplicaAndWitnessToAgree(t *testing.T) {
+	s := lone
+	s.witnesses = 1
+	c := start(t, 3, s)
+	log := c.Layout.Log("old")
+	c.goBack(c.machines(slices.Concat(log.Sequencers, log.Replicas())))
+	c.loseSequencers("old")
+	c.Sleep(5 * time.Second)
+	for _, refusal := range []struct{ down, says string }{
+		{"", "would fork the log"}, {"old-witness-1", "every witness"}, {"old-a-2", "every replica"},
+	} {
+		if refusal.down != "" {
+			c.Machine(refusal.down).Kill()
+		}
+		if err := c.reseed("old", c.machines(log.Sequencers)); err == nil || !strings.Contains(err.Error(), refusal.says) {
+			t.Errorf("with %q down: %v", refusal.down, err)
+		}
+	}
+	if _, err := sequencer.Check(c.Machine("old-seq-1").Disk); !errors.Is(err, sequencer.ErrNoLog) {
+		t.Errorf("after the refusals, a folder gives: %v", err)
+	}
+}
+
+// Either log loses all its sequencers, at any instant of a move under traffic. It takes -seeds too.
+func TestReseedingDuringAMove(t *testing.T) {
+	var first, last uint64
+	if n, _ := fmt.Sscanf(*seeds, "%d-%d", &first, &last); n < 2 {
+		last = first
+	}
+	for seed := first; seed <= last; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			s := usual
+			s.witnesses = 1
+			c := start(t, seed, s)
+			load, phones := c.traffic(c.accounts(8))
+			c.persist(func() error { return c.operator.Start(ctx, "old", move.Pace{Rate: 1}) })
+			c.Sleep(c.Between(0, 20*time.Second))
+			if c.Chance(0.5) { // between an epoch and its head
+				voted := false
+				c.Net.Intercept = func(m sim.Message) bool { voted = voted || m.Method == protocol.Vote.Name; return true }
+				c.Until(2*time.Second, func() bool { return voted })
+			}
+			log := logNames[c.Rand.IntN(4)/3]
+			c.loseSequencers(log)
+			c.reseedAll(log)
+			c.migrate("old", move.Pace{Rate: 4})
+			load.stop()
+			c.awaitServing()
+			c.oracle.checkHeads()
+			c.Sleep(2 * time.Second)
+			c.checkClosing(phones)
+			c.oracle.checkLabels()
+		})
+	}
+}
