@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"slices"
@@ -47,6 +48,7 @@ type writer struct {
 	caughtUp     bool
 	inherited    bool // an earlier call left the value pending
 	sent         bool // the log may have applied the value, because of this call
+	echoed       bool // the log had the same value in its place, and cannot say whose it is
 }
 
 func (c *Client) write(ctx context.Context, w *writer) (Answer, error) {
@@ -76,7 +78,7 @@ func (c *Client) write(ctx context.Context, w *writer) (Answer, error) {
 // failed says whether the value may have been saved despite an error.
 func (w *writer) failed(ctx context.Context, err error) error {
 	switch {
-	case w.ruledOut():
+	case w.ruledOut() && !w.echoed:
 	case w.sent:
 		return fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
 	case !w.inherited:
@@ -123,9 +125,7 @@ func (w *writer) run(ctx context.Context) (Answer, error) {
 			}
 			err = w.send(ctx, deliveries[log])
 		case step == stepConflict:
-			if answer, err = w.catchUp(ctx, w.label); err == nil {
-				err = &ConflictError{Winner: answer}
-			}
+			return w.lost(ctx)
 		default:
 			if err = w.reportSaved(ctx); err == nil {
 				return answer, nil
@@ -134,6 +134,19 @@ func (w *writer) run(ctx context.Context) (Answer, error) {
 		if err != nil {
 			return Answer{}, err
 		}
+	}
+}
+
+// lost ends an update that found its place taken.
+func (w *writer) lost(ctx context.Context) (Answer, error) {
+	current, err := w.catchUp(ctx, w.label)
+	switch {
+	case err != nil:
+		return Answer{}, err
+	case w.echoed && current.Found && bytes.Equal(current.Value, w.value):
+		return current, nil // it is saved, whoever sent it
+	default:
+		return Answer{}, &ConflictError{Winner: current}
 	}
 }
 
@@ -227,9 +240,11 @@ func (w *writer) ask(r *round, sending *delivery) error {
 			if err != nil {
 				return nil, err
 			}
-			// The log disregarded the only request that it got, so an equal value is another device's.
+			// The log disregarded the only request that was sent, so an equal value is another
+			// device's, unless the network delivered that request twice.
 			if !updated.Own && !repeated && !sending.doubtful {
 				w.withdraw(d.account)
+				w.echoed = slices.EqualFunc(updated.Values, values, bytes.Equal)
 			}
 			return updated.View, d.learn(updated)
 		},
