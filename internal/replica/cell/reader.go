@@ -3,6 +3,7 @@ package cell
 import (
 	"context"
 
+	"keyferry.example/keyferry/internal/epoch"
 	"keyferry.example/keyferry/internal/wire"
 	"keyferry.example/keyferry/kt"
 )
@@ -17,6 +18,7 @@ type Reader struct {
 	lane Lane
 
 	entries  []kt.Position
+	tops     []*epoch.Top // of the entries
 	searches []search
 	remote   []int
 }
@@ -59,15 +61,15 @@ func (r *Reader) descendTops(queries []kt.PathQuery, paths []kt.Path) error {
 	for i := range queries {
 		r.entries = append(r.entries, queries[i].Entry)
 	}
-	from := 0 // the first query of the search being collected
+	if err := r.findTops(); err != nil {
+		return err
+	}
+	defer clear(r.tops) // so that an idle Reader keeps none alive
+	from := 0           // the first query of the search being collected
 	for i := range queries {
 		q := &queries[i]
-		top, err := r.cell.top(r.ctx, r.log, q.Entry)
-		if err != nil {
-			return err
-		}
 		// Trees only grow, so a key's paths that end in the top come before those that do not.
-		if top.Descend(&q.Key, &paths[i]) {
+		if r.tops[i].Descend(&q.Key, &paths[i]) {
 			from = i + 1
 		} else if i+1 == len(queries) || queries[i+1].Key != q.Key {
 			r.searches = append(r.searches, search{q.Key, r.entries[from : i+1], paths[from : i+1]})

@@ -2,8 +2,7 @@ package cell
 
 import (
 	"context"
-	"math/bits"
-	"sync/atomic"
+	"slices"
 	"time"
 
 	"keyferry.example/keyferry/api"
@@ -14,57 +13,80 @@ import (
 	"keyferry.example/keyferry/kt"
 )
 
-// topCache holds the tops of the entries that proofs touch most. It has one row for each level
-// of the implicit binary search tree. No two frontier entries share a level, and the
-// distinguished entries of a level are consecutive in it, so neither kind evicts its own.
-type topCache [48][64]atomic.Pointer[entryTop]
-
-type entryTop struct {
-	entry kt.Position
-	top   *epoch.Top
-}
-
-func (t *topCache) slot(entry kt.Position) *atomic.Pointer[entryTop] {
-	level := bits.TrailingZeros64(^uint64(entry))
-	row := &t[level%len(t)]
-	return &row[uint64(entry)>>(level+1)%uint64(len(row))]
-}
+// gatherLimit is the most entries whose roots one call asks for.
+const gatherLimit = 32
 
 // Remember keeps the top of a confirmed head.
-func (c *Cell) Remember(head *epoch.Head) {
-	c.tops.slot(head.Position).Store(&entryTop{head.Position, head.Top()})
-}
+func (c *Cell) Remember(head *epoch.Head) { c.tops.remember(head.Position, head.Top()) }
 
-// top returns the top of an entry's prefix tree, from the cache or else from all of the cell.
-func (c *Cell) top(ctx context.Context, log kt.LogReader, entry kt.Position) (*epoch.Top, error) {
-	slot := c.tops.slot(entry)
-	if held := slot.Load(); held != nil && held.entry == entry {
-		return held.top, nil
+// findTops sets r.tops to the top of each of r.entries, from the cache or else from all of the
+// cell. Catching up on an update needs some twenty that no other phone wants, so it asks each mate
+// for them together.
+func (r *Reader) findTops() error {
+	var missing []kt.Position
+	r.tops = r.tops[:0]
+	for _, entry := range r.entries {
+		top := r.cell.tops.get(entry)
+		if r.tops = append(r.tops, top); top == nil {
+			missing = append(missing, entry)
+		}
 	}
-	roots, err := c.gatherRoots(ctx, entry)
+	if len(missing) == 0 {
+		return nil
+	}
+	slices.Sort(missing)
+	missing = slices.Compact(missing)
+	gathered, err := r.gatherTops(missing)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	top := epoch.NewTop(roots)
-	if top.Root() != log.Entry(entry).PrefixRoot {
-		return nil, api.Errorf(api.Unavailable, "the cell's roots do not add up to entry %d", entry)
+	for i, entry := range r.entries {
+		if at, found := slices.BinarySearch(missing, entry); found {
+			r.tops[i] = gathered[at]
+		}
 	}
-	slot.Store(&entryTop{entry, top})
-	return top, nil
+	return nil
 }
 
-func (c *Cell) gatherRoots(ctx context.Context, entry kt.Position) ([]epoch.Root, error) {
-	roots := make([]epoch.Root, c.Place().Log.PartitionBits.All().Len())
-	return roots, c.Scatter(ctx, Scatter{
-		Pieces:    Count(len(roots)),
-		Partition: func(p int) epoch.Partition { return epoch.Partition(p) },
-		Patience:  patience[Urgent],
-		Do: func(g Group, limit time.Duration) error {
-			part, err := Ask(ctx, c, rootsCall, c.serveRoots, g.Holder.Name, &rootsRequest{entry, g.Range}, limit)
-			if err == nil {
-				copy(roots[g.Range.First:g.Range.End], *part)
+func (r *Reader) gatherTops(all []kt.Position) (tops []*epoch.Top, err error) {
+	for entries := range slices.Chunk(all, gatherLimit) {
+		roots, err := r.gatherRoots(entries)
+		if err != nil {
+			return nil, err
+		}
+		for i, entry := range entries {
+			top := epoch.NewTop(roots[i])
+			if top.Root() != r.log.Entry(entry).PrefixRoot {
+				return nil, api.Errorf(api.Unavailable, "the cell's roots do not add up to entry %d", entry)
 			}
-			return err
+			r.cell.tops.add(entry, top)
+			tops = append(tops, top)
+		}
+	}
+	return tops, nil
+}
+
+// gatherRoots returns, for each entry, the roots of all partitions.
+func (r *Reader) gatherRoots(entries []kt.Position) ([][]epoch.Root, error) {
+	c := r.cell
+	partitions := c.Place().Log.PartitionBits.All().Len()
+	roots := make([][]epoch.Root, len(entries))
+	for i := range roots {
+		roots[i] = make([]epoch.Root, partitions)
+	}
+	return roots, c.Scatter(r.ctx, Scatter{
+		Pieces:    Count(partitions),
+		Partition: func(p int) epoch.Partition { return epoch.Partition(p) },
+		Patience:  patience[r.lane],
+		Do: func(g Group, limit time.Duration) error {
+			parts, err := Ask(r.ctx, c, rootsCall, c.serveRoots, g.Holder.Name, &rootsRequest{entries, g.Range}, limit)
+			if err != nil {
+				return err
+			}
+			for i, part := range (*parts)[:min(len(*parts), len(roots))] { // a short answer will not add up
+				copy(roots[i][g.Range.First:g.Range.End], part)
+			}
+			return nil
 		},
 	})
 }
@@ -72,24 +94,28 @@ func (c *Cell) gatherRoots(ctx context.Context, entry kt.Position) ([]epoch.Root
 var rootsCall = rpc.Method[rootsRequest, rootsAnswer]{Name: "roots", Callers: []layout.Role{layout.Replica}}
 
 type rootsRequest struct {
-	entry      kt.Position
+	entries    []kt.Position
 	partitions epoch.Range
 }
 
 func (q *rootsRequest) Code(c *wire.Codec) {
-	wire.Uint(c, &q.entry)
+	wire.Slice(c, &q.entries, func(entry *kt.Position, c *wire.Codec) { wire.Uint(c, entry) })
 	q.partitions.Code(c)
+	c.Require(0 < len(q.entries) && len(q.entries) <= gatherLimit)
 }
 
-type rootsAnswer []epoch.Root
+// rootsAnswer has a list of roots for each entry.
+type rootsAnswer [][]epoch.Root
 
-func (a *rootsAnswer) Code(c *wire.Codec) { wire.Slice(c, (*[]epoch.Root)(a), (*epoch.Root).Code) }
+func (a *rootsAnswer) Code(c *wire.Codec) {
+	wire.Slice(c, (*[][]epoch.Root)(a), func(roots *[]epoch.Root, c *wire.Codec) { wire.Slice(c, roots, (*epoch.Root).Code) })
+}
 
 func (c *Cell) serveRoots(ctx context.Context, q *rootsRequest) (*rootsAnswer, error) {
-	held, err := c.local(ctx, q.partitions, q.entry.Size())
-	if err != nil {
-		return nil, err
+	held, err := c.local(ctx, q.partitions, slices.Max(q.entries).Size())
+	answer := make(rootsAnswer, len(q.entries))
+	for i := 0; i < len(answer) && err == nil; i++ {
+		answer[i], err = held.Roots(q.entries[i], q.partitions)
 	}
-	roots, err := held.Roots(q.entry, q.partitions)
-	return (*rootsAnswer)(&roots), err
+	return &answer, err
 }
