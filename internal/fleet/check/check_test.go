@@ -80,6 +80,7 @@ var stories = []struct {
 	{name: "an update in doubt lands unseen", story: "0 1 a put x ok old 0 1; 1 2 a put y unknown; 3 4 b put z ok old 2 4"},
 	{name: "an update in doubt is seen only as the copy", story: "0 1 a put x ok old 0 1; 1 2 a put y unknown; 3 4 b get y ok new 0 4"},
 	{name: "a repeat learns of its earlier success", story: "1 2 a put x unknown; 3 4 b put y ok old 1 4; 5 6 a put x refused; 7 8 a put x ok old 0 8"},
+	{name: "an update is confirmed by its copy", story: "1 6 a put x ok new 0 4; 2 3 b get x ok old 0 3", Options: Options{Coverage: Ever}},
 	{name: "a value returns", story: "0 1 a put x ok old 0 1; 1 2 a put y ok old 1 2; 2 3 a put x ok old 2 3"},
 	{name: "a value from before the run is sent again", story: "0 1 b get x ok old 4 1; 2 3 a put x refused; 4 5 a put x unknown"},
 	{name: "racing updates", story: "0 5 a put x ok old 1 4; 1 4 b put y ok old 0 3"},

@@ -56,9 +56,18 @@ func (c *Checker) assignSaved(l *label) {
 	for _, u := range l.sends {
 		if u.outcome == history.OK {
 			i, _ := l.find(u.saved)
+			if l.isCopy(i) {
+				i-- // the label moved before the device learned that its value was saved
+			}
 			l.sightings[i].origin, u.spent = cmp.Or(l.sightings[i].origin, u), true
 		}
 	}
+}
+
+// isCopy reports whether a sighting is a log's first version, and repeats the one before.
+func (l *label) isCopy(i int) bool {
+	s := l.sightings[i]
+	return i > 0 && s.count == 1 && l.sightings[i-1].count > 0 && l.sightings[i-1].value == s.value
 }
 
 // first returns the earliest update with a value that passes a test.

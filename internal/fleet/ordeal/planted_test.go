@@ -17,20 +17,23 @@ import (
 var plant = flag.Bool("plant", false, "run a drill on real processes with each planted bug, and without it")
 
 const (
-	root  = "../../.."
-	small = "drill faults --json --scale 0.0001 --replicas 1 --cores 2 --at-seal kill-leaders "
+	root   = "../../.."
+	small  = " --json --replicas 1 --cores 2"
+	strike = "drill faults --scale 0.0001 --at-seal kill-leaders --faults "
 )
 
 // exposures has, for each bug, a drill that exposes it and the violation that it must report.
-// None of those comes from the fleet's ledger.
+// None of those comes from the fleet's ledger. Replicas stop a log that signs too early from
+// forking, so there the drill sees it halt.
 var exposures = map[string]struct {
-	flags, symptom string
-	losingPower    bool
+	command, symptom string
+	losingPower      bool
 }{
-	"sign-before-commit": {flags: "--faults lone-leader --period 100ms", symptom: `P2/(halted|one-head|consistent)`},
-	"skipped-fence":      {flags: "--faults pause-movers --aim --updates 100", symptom: `P1/copied`},
-	"missing-sync":       {flags: "--faults blackout", symptom: `P1/kept|P2/(one-head|consistent)`, losingPower: true},
-	"ignored-lease":      {flags: "--faults strand-replica", symptom: `P3/left`},
+	"sign-before-commit": {command: strike + "lone-leader --period 100ms", symptom: `P2/(halted|one-head|consistent)`},
+	"skipped-fence":      {command: strike + "pause-movers --aim --updates 100", symptom: `P1/copied`},
+	// A replay has no witness. One would halt the log before any client saw harm.
+	"missing-sync":  {command: "replay testdata/blackout.jsonl", symptom: `P1/kept|P2/(one-head|consistent)`, losingPower: true},
+	"ignored-lease": {command: strike + "strand-replica", symptom: `P3/left`},
 }
 
 func TestPlantedBugsAreCaught(t *testing.T) {
@@ -45,13 +48,13 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 				return // the edits still fit the source
 			}
 			t.Parallel()
-			report := runDrill(t, with, exposure.flags)
+			report := runDrill(t, with, exposure.command)
 			i := slices.IndexFunc(report.Examples, regexp.MustCompile(exposure.symptom).MatchString)
 			if i < 0 {
 				t.Fatalf("it was not caught:\n%v", report)
 			}
 			t.Logf("%d violations, such as %s", report.Violations, report.Examples[i])
-			if report = runDrill(t, without, exposure.flags); report.Violations > 0 || report.Error != "" {
+			if report = runDrill(t, without, exposure.command); report.Violations > 0 || report.Error != "" {
 				t.Errorf("the same drill fails without the bug:\n%v", report)
 			}
 		})
@@ -66,12 +69,12 @@ func overlay(t *testing.T, bug planted.Bug) string {
 	return path
 }
 
-func runDrill(t *testing.T, overlay, flags string) (report *measure.Report) {
+func runDrill(t *testing.T, overlay, command string) (report *measure.Report) {
 	program := filepath.Join(t.TempDir(), "keyferry-fleet")
 	if out, err := exec.Command("go", "build", "-overlay", overlay, "-o", program, root+"/cmd/keyferry-fleet").CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, out)
 	}
-	drill := exec.CommandContext(t.Context(), program, strings.Fields(small+flags)...)
+	drill := exec.CommandContext(t.Context(), program, strings.Fields(command+small)...)
 	drill.Stderr = t.Output()
 	out, _ := drill.Output() // the report says why it failed
 	if err := json.Unmarshal(out, &report); err != nil {
