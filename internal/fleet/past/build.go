@@ -5,7 +5,7 @@
 //  1. Any machine proves a share of the labels, and sends each write and each leaf to the builder of
 //     its partition, which is one of the replicas that hold it.
 //  2. Each builder applies its partitions' epochs in order, notes every change of their roots, and
-//     sends the finished files to the other cells. So no work is done once for each cell.
+//     starts sending the finished files to the other cells. So no work is done once for each cell.
 //  3. Any machine joins those changes into the prefix roots of a run of entries, and sends the run
 //     to every replica, which appends it to its log tree.
 //  4. The last head is signed. Each replica checks its files against it, and each sequencer starts
@@ -149,10 +149,12 @@ func (b *build) takePart(ctx context.Context, h *holder) (*epoch.Head, error) {
 	if err := b.work(ctx, provingLabels, b.proveLabels); err != nil {
 		return nil, err
 	}
-	if err := h.buildTrees(ctx); err != nil {
-		return nil, err
-	}
-	if err := b.work(ctx, hashingEntries, b.hashEntries); err != nil || len(b.nodes()) == 0 {
+	toCopy := make(chan *partition, len(h.partitions))
+	err := host.All(ctx, host.OS{},
+		func(ctx context.Context) error { return h.buildTrees(ctx, toCopy) },
+		func(ctx context.Context) error { return h.copyFiles(ctx, toCopy) },
+		func(ctx context.Context) error { return b.work(ctx, hashingEntries, b.hashEntries) })
+	if err != nil || len(b.nodes()) == 0 {
 		return nil, err // the foreman does not wait for a machine with no nodes to hear the end
 	}
 	g, err := call(ctx, b.net, genesisCall, b.foremanNode(), &rpc.None{})

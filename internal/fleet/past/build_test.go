@@ -46,7 +46,7 @@ func TestMain(m *testing.M) {
 
 func smallPlan() Plan { return Generated(population.Population{Seed: 3, Accounts: 120}, 300, someEnd) }
 
-var smallShape = local.Shape{Logs: 1, Cells: 3, Replicas: 2, PartitionBits: 3}
+var smallShape = local.Shape{Logs: 1, Cells: 1, Followers: 2, Replicas: 2, PartitionBits: 3}
 
 func prepare(t *testing.T, shape local.Shape) *deploy.Folder {
 	t.Helper()

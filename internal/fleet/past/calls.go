@@ -14,6 +14,7 @@ var (
 	// The foreman answers these.
 	claimCall    = rpc.Method[claim, assignment]{Name: "past-claim"}
 	builtCall    = rpc.Method[built, rpc.None]{Name: "past-built"}
+	copiedCall   = rpc.Method[epoch.Partition, rpc.None]{Name: "past-copied"}
 	genesisCall  = rpc.Method[rpc.None, genesis]{Name: "past-genesis"}
 	finishedCall = rpc.Method[string, rpc.None]{Name: "past-finished"}
 	abortCall    = rpc.Method[string, rpc.None]{Name: "past-abort"}
@@ -31,12 +32,13 @@ const (
 	provingLabels stage = iota
 	buildingTrees
 	hashingEntries
+	copyingFiles // it starts with buildingTrees, and runs beside the stages between
 	finishing
 	stageCount
 )
 
 func (s stage) String() string {
-	return [...]string{"proving labels", "building trees", "hashing entries", "finishing"}[s]
+	return [...]string{"proving labels", "building trees", "hashing entries", "copying the last files", "finishing"}[s]
 }
 
 type workerID string
@@ -56,7 +58,7 @@ type assignment struct {
 	Job   int
 }
 
-// built says that every cell has a partition's file.
+// built says that a partition's builder has its file and the changes of its root.
 type built struct {
 	Partition epoch.Partition
 	State     epoch.State

@@ -17,11 +17,27 @@ import (
 
 const filePartSize = 2 << 20
 
+// copyFiles distributes each of this machine's partitions as it is built.
+func (h *holder) copyFiles(ctx context.Context, built <-chan *partition) error {
+	return host.Each(host.OS{}, len(h.partitions), h.Workers, func(int) error {
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case p := <-built:
+			err := h.distribute(ctx, p)
+			if err == nil {
+				_, err = call(ctx, h.net, copiedCall, h.foremanNode(), &p.number)
+			}
+			return h.fatal(err)
+		}
+	})
+}
+
 // distribute gives a partition's file to each of its holders: by a link if it is on this machine.
 func (h *holder) distribute(ctx context.Context, p *partition) error {
 	name := store.PartitionFile(p.number)
 	path := filepath.Join(string(p.folder), name)
-	return host.Each(host.OS{}, len(h.log.Cells), h.Workers+1, func(i int) error {
+	return host.Each(host.OS{}, len(h.log.Cells), fanOut, func(i int) error {
 		switch n := h.log.Cells[i].Holder(p.number); {
 		case !slices.Contains(h.replicas, n):
 			return h.sendFile(ctx, path, n, filePart{Replica: n.Name, Partition: p.number})

@@ -36,7 +36,7 @@ func (b *build) hashEntries(ctx context.Context, job int) error {
 		return err
 	}
 	run, replicas := &entryRun{job, replayTop(b.log.PartitionBits, slices.Concat(changes...))}, b.log.Replicas()
-	return host.Each(host.OS{}, len(replicas), len(replicas), func(i int) error {
+	return host.Each(host.OS{}, len(replicas), fanOut, func(i int) error {
 		_, err := call(ctx, b.net, appendCall, replicas[i], run)
 		return err
 	})

@@ -3,12 +3,9 @@ package past
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
-	"io"
 	"slices"
 	"sync"
-	"time"
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/epoch"
@@ -17,11 +14,9 @@ import (
 	"keyferry.example/keyferry/kt"
 )
 
-const (
-	// stallLimit is how long the build may finish nothing before a machine is taken to be lost.
-	stallLimit     = 5 * time.Minute
-	progressPeriod = 5 * time.Second
-)
+// runsAhead bounds the runs of entries in flight, each of which every replica must hold in memory
+// until its turn. Appending them is serial, so more would gain nothing.
+const runsAhead = 32
 
 // foreman deals out a build's jobs and keeps its stages apart. It runs beside the first replica.
 // Machines differ in speed, so each takes the next job when it is free. Every call to the foreman
@@ -35,27 +30,42 @@ type foreman struct {
 	stages   [stageCount]tally
 	held     map[workerID]int // the job that each worker has yet to finish
 	states   []epoch.State    // by partition
-	reported map[string]bool  // the partitions that are built, and the nodes that are finished
+	reported map[report]bool
 	genesis  *genesis
 	failure  error
 }
 
 // tally counts the jobs of one stage.
-type tally struct{ total, dealt, done int }
+type tally struct {
+	total, dealt, done int
+	most               int // under way at once
+}
+
+func (t *tally) mayDeal() bool { return t.dealt < t.total && t.dealt-t.done < t.most }
+
+// report is a partition or a node that has come through a stage.
+type report struct {
+	stage stage
+	what  any
+}
 
 func newForeman(ctx context.Context, b *build, fail context.CancelCauseFunc, mux *rpc.Mux) *foreman {
 	partitions := b.log.PartitionBits.All().Len()
 	f := &foreman{
-		fingerprint: b.fingerprint(), fail: fail, held: map[workerID]int{}, reported: map[string]bool{},
+		fingerprint: b.fingerprint(), fail: fail, held: map[workerID]int{}, reported: map[report]bool{},
 		states: make([]epoch.State, partitions),
 	}
-	f.stages[provingLabels].total = b.labelJobs()
-	f.stages[buildingTrees].total = partitions
-	f.stages[hashingEntries].total = b.entryJobs()
-	f.stages[finishing].total = len(b.log.Replicas()) + len(b.log.Sequencers)
+	f.stages = [...]tally{
+		provingLabels:  {total: b.labelJobs(), most: b.labelJobs()},
+		buildingTrees:  {total: partitions},
+		hashingEntries: {total: b.entryJobs(), most: runsAhead},
+		copyingFiles:   {total: partitions},
+		finishing:      {total: len(b.log.Replicas()) + len(b.log.Sequencers)},
+	}
 	context.AfterFunc(ctx, func() { f.update(func() { f.failure = context.Cause(ctx) }) })
 	claimCall.Handle(mux, f.claim)
 	builtCall.Handle(mux, f.built)
+	copiedCall.Handle(mux, f.copied)
 	genesisCall.Handle(mux, f.awaitGenesis)
 	finishedCall.Handle(mux, f.finished)
 	abortCall.Handle(mux, f.abort)
@@ -109,7 +119,7 @@ func (f *foreman) claim(ctx context.Context, q *claim) (*assignment, error) {
 		if f.current() != q.Stage {
 			return f.current() > q.Stage
 		}
-		if a.Job, a.Given = f.held[q.Worker]; !a.Given && t.dealt < t.total {
+		if a.Job, a.Given = f.held[q.Worker]; !a.Given && t.mayDeal() {
 			*a, f.held[q.Worker] = assignment{true, t.dealt}, t.dealt
 			t.dealt++
 		}
@@ -117,11 +127,11 @@ func (f *foreman) claim(ctx context.Context, q *claim) (*assignment, error) {
 	})
 }
 
-// count adds something to a stage's tally, unless it has been reported before.
-func (f *foreman) count(s stage, what string) {
-	if !f.reported[what] {
-		f.reported[what] = true
-		f.stages[s].done++
+// count adds a report to its stage's tally, unless it is a repeat.
+func (f *foreman) count(r report) {
+	if !f.reported[r] {
+		f.reported[r] = true
+		f.stages[r.stage].done++
 	}
 }
 
@@ -131,12 +141,17 @@ func (f *foreman) built(_ context.Context, q *built) (*rpc.None, error) {
 	}
 	f.update(func() {
 		f.states[q.Partition] = q.State
-		f.count(buildingTrees, fmt.Sprint("partition ", q.Partition))
+		f.count(report{buildingTrees, q.Partition})
 	})
 	return &rpc.None{}, nil
 }
 
-// publish makes the last head from the partitions' states, once every entry is in place.
+func (f *foreman) copied(_ context.Context, p *epoch.Partition) (*rpc.None, error) {
+	f.update(func() { f.count(report{copyingFiles, *p}) })
+	return &rpc.None{}, nil
+}
+
+// publish makes the last head from the partitions' states, once every file is in place.
 func (f *foreman) publish(ctx context.Context, sign func([]epoch.State) *genesis) error {
 	if err := f.await(ctx, func() bool { return f.current() >= finishing }); err != nil {
 		return err
@@ -151,44 +166,11 @@ func (f *foreman) awaitGenesis(ctx context.Context, _ *rpc.None) (g *genesis, er
 }
 
 func (f *foreman) finished(_ context.Context, node *string) (*rpc.None, error) {
-	f.update(func() { f.count(finishing, "node "+*node) })
+	f.update(func() { f.count(report{finishing, *node}) })
 	return &rpc.None{}, nil
 }
 
 func (f *foreman) abort(_ context.Context, reason *string) (*rpc.None, error) {
 	f.fail(fmt.Errorf("another machine failed: %q", *reason))
 	return &rpc.None{}, nil
-}
-
-// oversee reports progress until the build is over. It fails if the build stalls.
-func (f *foreman) oversee(ctx context.Context, progress io.Writer) error {
-	began := time.Now()
-	for s := range stageCount {
-		start := time.Now()
-		if err := f.watch(ctx, s, progress); err != nil {
-			return err
-		}
-		fmt.Fprintf(progress, "past: %s took %.1f s (%.1f s in all)\n", s, time.Since(start).Seconds(), time.Since(began).Seconds())
-	}
-	return nil
-}
-
-func (f *foreman) watch(ctx context.Context, s stage, progress io.Writer) error {
-	var now, before tally
-	over := func() bool {
-		f.mu.Lock()
-		defer f.mu.Unlock()
-		now = f.stages[s]
-		return f.current() > s
-	}
-	for moved := time.Now(); time.Since(moved) < stallLimit; before = now {
-		if err := f.changed.Until(ctx, host.OS{}, progressPeriod, over); !errors.Is(err, host.ErrTimeout) {
-			return err
-		}
-		fmt.Fprintf(progress, "past: %s, %d%%\n", s, 100*now.done/now.total)
-		if now.done > before.done {
-			moved = time.Now()
-		}
-	}
-	return fmt.Errorf("%s stopped at %d of %d jobs: is the build running for every replica and sequencer?", s, now.done, now.total)
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"path/filepath"
+	"runtime/debug"
 	"slices"
 
 	"keyferry.example/keyferry/api"
@@ -97,8 +98,10 @@ func (h *holder) append(ctx context.Context, run *entryRun) (*rpc.None, error) {
 	return &rpc.None{}, h.fatal(h.entries.append(run))
 }
 
-// buildTrees builds each partition, gives it to the other cells, and reports its state.
-func (h *holder) buildTrees(ctx context.Context) error {
+// buildTrees builds each partition, reports its state, and queues it to be copied.
+func (h *holder) buildTrees(ctx context.Context, toCopy chan<- *partition) error {
+	// A full-size partition is a gigabyte of heap, so little garbage can be afforded beside it.
+	defer debug.SetGCPercent(debug.SetGCPercent(40))
 	numbers := slices.Sorted(maps.Keys(h.partitions))
 	return host.Each(host.OS{}, len(numbers), h.Workers, func(i int) error {
 		if ctx.Err() != nil {
@@ -107,9 +110,7 @@ func (h *holder) buildTrees(ctx context.Context) error {
 		p := h.partitions[numbers[i]]
 		state, err := p.apply()
 		if err == nil {
-			err = h.distribute(ctx, p)
-		}
-		if err == nil {
+			toCopy <- p
 			_, err = call(ctx, h.net, builtCall, h.foremanNode(), &built{p.number, state})
 		}
 		return h.fatal(err)

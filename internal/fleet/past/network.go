@@ -17,7 +17,9 @@ import (
 
 const (
 	// patience is how long a machine may be out of reach, as it is until its process has started.
-	patience   = time.Minute
+	patience = time.Minute
+	// fanOut is how many replicas one job sends megabytes to at a time.
+	fanOut     = 16
 	retryPause = 100 * time.Millisecond
 	drainLimit = 2 * time.Second
 )
