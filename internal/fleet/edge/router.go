@@ -1,15 +1,17 @@
 package edge
 
 import (
+	"iter"
 	"math/rand/v2"
+	"slices"
 
 	"keyferry.example/keyferry/client"
 	"keyferry.example/keyferry/internal/epoch"
 	"keyferry.example/keyferry/internal/layout"
 )
 
-// fallbacks is how many other cells' holders a route names after the first.
-const fallbacks = 2
+// routeLength is how many cells' holders a route names, at most.
+const routeLength = 3
 
 // Router sends requests straight to the replicas that hold their labels.
 type Router struct {
@@ -27,25 +29,37 @@ func (r *Router) Route(log client.Log, label []byte) []string {
 		return nil
 	}
 	partition := l.PartitionBits.OfLabel(r.Keys[log.Index].Hash(label))
-	first := r.cell(l, rand.IntN(len(l.Cells)))
-	urls := make([]string, min(1+fallbacks, len(l.Cells)))
-	for i := range urls {
-		urls[i] = l.Cells[(first+i)%len(l.Cells)].Holder(partition).URL()
+	urls := make([]string, 0, routeLength)
+	for cell := range r.cells(l, rand.IntN(len(l.Cells))) {
+		urls = append(urls, cell.Holder(partition).URL())
 	}
 	return urls
 }
 
-// cell maps a number below the count of cells into this edge's stretch of them.
-func (r *Router) cell(l *layout.Log, n int) int { return (r.Index*len(l.Cells) + n) / r.Count }
+// cells yields one of this edge's own cells, which n chooses, and then its fallbacks.
+// Those are far from it in the layout, since neighbours tend to fail together.
+func (r *Router) cells(l *layout.Log, n int) iter.Seq[*layout.Cell] {
+	return func(yield func(*layout.Cell) bool) {
+		count := len(l.Cells)
+		first, length := (r.Index*count+n)/r.Count, min(routeLength, count)
+		for i := 0; i < length && yield(l.Cells[(first+i*count/length)%count]); i++ {
+		}
+	}
+}
 
 // Replicas returns those of a log that routes name first, and those that they only fall back on.
 func (r *Router) Replicas(l *layout.Log) (home, spare []*layout.Node) {
-	first, last := r.cell(l, 0), r.cell(l, len(l.Cells)-1)
-	for i := first; i <= last+fallbacks && i < first+len(l.Cells); i++ {
-		if replicas := l.Cells[i%len(l.Cells)].Replicas; i <= last {
-			home = append(home, replicas...)
+	isHome := map[*layout.Cell]bool{}
+	for n := range l.Cells {
+		for i, cell := range slices.Collect(r.cells(l, n)) {
+			isHome[cell] = isHome[cell] || i == 0
+		}
+	}
+	for cell, own := range isHome {
+		if own {
+			home = append(home, cell.Replicas...)
 		} else {
-			spare = append(spare, replicas...)
+			spare = append(spare, cell.Replicas...)
 		}
 	}
 	return home, spare

@@ -25,5 +25,8 @@ func TestEdgesKeepToTheirOwnCellsAndCoverThemAll(t *testing.T) {
 		if got := fmt.Sprint(first); got != want {
 			t.Errorf("edge %d goes first to %s", index, got)
 		}
+		if home, spare := r.Replicas(log); len(home) != len(first) || len(spare) == 0 {
+			t.Errorf("edge %d connects to %d replicas and %d spares", index, len(home), len(spare))
+		}
 	}
 }
