@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"context"
 	"errors"
 	"fmt"
 
@@ -26,7 +25,12 @@ unless they all answer and agree. Reseed every sequencer before starting any: wi
 Never use this if the replicas were restored too. Without a witness, nothing can tell that they were.`,
 	}
 	data := cmd.Flags().String("data", "", "the data `folder` of one sequencer, if it is not in its bundle")
-	cmd.RunE = a.withFolder(func(ctx context.Context, f *deploy.Folder, names []string) error {
+	cmd.RunE = func(cmd *cobra.Command, names []string) error {
+		f, err := deploy.Open(a.dir)
+		if err != nil {
+			return err
+		}
+		defer f.Close()
 		chosen, err := chooseDisks(f, names, *data)
 		if err != nil {
 			return err
@@ -44,7 +48,7 @@ Never use this if the replicas were restored too. Without a witness, nothing can
 			defer lock.Close()
 			disks = append(disks, host.Dir(d.Data))
 		}
-		head, err := sequencer.Reseed(ctx, host.OS{}, f.Net(), log, disks...)
+		head, err := sequencer.Reseed(cmd.Context(), host.OS{}, f.Net(), log, disks...)
 		if errors.Is(err, sequencer.ErrExists) {
 			return fmt.Errorf("%w: move its files aside first", err)
 		} else if err != nil {
@@ -52,6 +56,6 @@ Never use this if the replicas were restored too. Without a witness, nothing can
 		}
 		return a.print(map[string]any{"log": log.Name, "head": head},
 			"Log %s continues from head %d. Start its sequencers once all are reseeded.", log.Name, head.Size)
-	})
+	}
 	return a.describedDirFlag(cmd, "a sequencer's bundle, or the operator's `folder`")
 }

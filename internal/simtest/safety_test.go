@@ -142,3 +142,19 @@ func TestAReplicaLeftBehindOnAForkHaltsTheLog(t *testing.T) {
 		t.Errorf("the follower is %s at size %d, after %d rebuilds", now.Phase, now.Head.Size, now.Rebuilds)
 	}
 }
+
+// Of the two cells that voted for the later heads, one loses its disk and the other is down.
+func TestAnEmptyCellDoesNotHelpRestoredSequencers(t *testing.T) {
+	c := start(t, 1, threeWholeCells)
+	c.Machine("old-c-1").Kill()
+	restore := backUp(c.machines(c.Layout.Log("old").Sequencers))
+	c.Sleep(4 * time.Second)
+	c.Machine("old-a-1").Kill()
+	c.Machine("old-a-1").Disk.Wipe()
+	restore()
+	c.Net.Isolate(c.Machine("old-b-1"))
+	c.reviveAll()
+	c.Sleep(20 * time.Second)
+	c.Net.Heal()
+	c.expectHalt()
+}
