@@ -24,7 +24,7 @@ uniformly, and the file is in the page cache. The four reads, each for one key:
 | Any entry | One, at random |
 | Update proof | The frontier, 10.5 on average, of a random size during the move. Every sleeper needs this for its tombstone. |
 
-**The times are from a shared 32-core EPYC under a load of 30 to 85.** A node's hash took about
+**The times are from a shared 32-core EPYC under a load of 20 to 90.** A node's hash took about
 0.16 µs there, and repeated runs differed by up to 50%. Trust the bytes, and ratios above two.
 
 ## Past entries
