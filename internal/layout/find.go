@@ -42,13 +42,7 @@ func (c *Cluster) Node(name string) *Node {
 }
 
 // Replicas returns the replicas of every cell.
-func (l *Log) Replicas() []*Node {
-	var nodes []*Node
-	for _, cell := range l.Cells {
-		nodes = append(nodes, cell.Replicas...)
-	}
-	return nodes
-}
+func (l *Log) Replicas() []*Node { return ReplicasOf(l.Cells) }
 
 // Cell returns the cell with that name, or nil.
 func (l *Log) Cell(name string) *Cell {
