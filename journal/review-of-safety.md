@@ -30,8 +30,8 @@ cost an allocation on every call, or one context for each connection in two tran
 
 ## Should an empty cell count?
 
-A restarted replica votes only once it holds what enough other cells hold. A peer that is copying
-now counts as silent. A peer that came back empty or old still counts, and we kept that on purpose.
+A restarted replica votes only once it holds what enough other cells hold.
+A peer that came back empty or old still counts, and we kept that on purpose.
 
 Not counting it while it is empty gains nothing: it fills from whatever source there is, and then
 looks like any old disk. It would need a mark on disk, cleared when it has earned its own vote. But
@@ -39,8 +39,9 @@ then two lost cells of three would wait for each other for ever, although sound 
 them harmless. The rule matters only when the sequencers have gone back too, and then it bears one
 such cell. `TestAnEmptyCellDoesNotHelpRestoredSequencers` pins that, and passed from the start.
 
-The price of not counting a copying peer: with three voting cells, restarting a replica while its
-peer copies stops the heads until the copy ends.
+Our first fix for the re-cut counted a copying peer as silent. That was safe, but with three cells
+a power cut that left one replica needing a copy would have stopped the heads until the copy ended
+(`TestAReplicaEarnsItsVoteWhileItsPeerCopies`). Now a copying peer reports how far it had come.
 
 ## A way back when every sequencer is lost
 
@@ -95,5 +96,5 @@ disk. Nothing but the manual makes an operator wait between two revisions.
   follower's log panics, which is why recovery must fetch first.
 - **Heads**, against section 11.2 of the draft. Both signatures are deterministic. An ECDSA signature
   can be altered into another valid one, so heads are compared by size and root.
-- **The VRF.** We read it for canonical encodings, the range of the response, small-order keys and
-  branches on secrets. We did not have RFC 9381's text at hand; its examples pass.
+- **The VRF**, against the last draft of RFC 9381 (-15) and the RFC's examples: canonical encodings,
+  the range of the response, keys of small order, and no branch on a secret scalar.

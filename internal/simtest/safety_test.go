@@ -3,6 +3,7 @@ package simtest
 import (
 	"context"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -157,4 +158,21 @@ func TestAnEmptyCellDoesNotHelpRestoredSequencers(t *testing.T) {
 	c.Sleep(20 * time.Second)
 	c.Net.Heal()
 	c.expectHalt()
+}
+
+func TestAReplicaEarnsItsVoteWhileItsPeerCopies(t *testing.T) {
+	c := start(t, 1, threeWholeCells)
+	c.Net.Intercept = func(m sim.Message) bool { return !strings.HasPrefix(m.Method, "clone-") }
+	log := *c.Layout.Log("old")
+	log.Cells = []*layout.Cell{log.Cells[0], cutCell(&log, "b", "", 2), log.Cells[2]}
+	c.Layout = &layout.Cluster{Logs: []*layout.Log{&log}}
+	c.boot(log.Cells[1].Replicas[1])
+	c.Sleep(3 * time.Second)
+	c.Machine("old-a-1").Kill()
+	c.Machine("old-a-1").Restart()
+	signed := c.oracle.last["old"]
+	c.eventually(10*time.Second, "heads resume", func() bool { return c.oracle.last["old"] > signed+2 })
+	if phase := status(c, protocol.ReplicaStatus, "old-b-1").Phase; phase != protocol.Copying {
+		t.Errorf("the peer is %s", phase)
+	}
 }

@@ -65,13 +65,12 @@ func (l *life) earnVote(ctx context.Context) error {
 	}
 }
 
-// cellsReached counts the cells whose peers hold no epoch that this replica lacks. One that is
-// copying cannot say what it has voted for, and is as good as silent.
+// cellsReached counts the cells whose peers hold no epoch that this replica lacks.
 func (l *life) cellsReached(surveys []survey) (count int) {
 	own := l.State()
 	for _, s := range surveys {
 		if s.all(func(peer *protocol.ReplicaState) bool {
-			return peer.Phase != protocol.Opening && peer.Phase != protocol.Copying && hasEpochsOf(&own, peer)
+			return peer.Phase != protocol.Opening && hasEpochsOf(&own, peer)
 		}) {
 			count++
 		}
@@ -126,6 +125,7 @@ func (l *life) latestKnown(ctx context.Context) (kt.Size, error) {
 
 // rebuild replaces the store with a copy from another cell. It destroys nothing until a cell has
 // all that the store had, so that one bad day cannot wipe every copy of a head or of a vote.
+// Until the copy is open, the replica goes on telling its peers how far it had come.
 func (f *Follower) rebuild(ctx context.Context) error {
 	f.update(func(s *protocol.ReplicaState) { s.Phase, s.Rebuilds = protocol.Copying, s.Rebuilds+1 })
 	had := f.State()
@@ -134,7 +134,6 @@ func (f *Follower) rebuild(ctx context.Context) error {
 			if err := store.Wipe(f.env.Disk); err != nil {
 				return err
 			}
-			f.update(func(s *protocol.ReplicaState) { *s = protocol.ReplicaState{Phase: s.Phase, Rebuilds: s.Rebuilds} })
 			err := store.Clone(ctx, f.env.Host, f.env.Net, f.env.Disk, f.storeConfig(), donors[attempt%len(donors)].peers)
 			if err == nil {
 				return nil
