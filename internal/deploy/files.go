@@ -13,6 +13,7 @@ import (
 
 // The files of a deployment. Those under config/ are in every bundle too.
 const (
+	configDir       = "config"
 	manifestFile    = "config/cluster.json"
 	authoritiesFile = "config/authorities.pem"
 	identityFile    = "config/identity.pem"
@@ -64,6 +65,9 @@ func load(path string, d document) error {
 	content, err := os.ReadFile(path)
 	if err != nil {
 		return err
+	}
+	if len(content) == 0 {
+		return fmt.Errorf("%s is empty, as after a copy that was cut short: copy it again", path)
 	}
 	if err := decode(content, d); err != nil {
 		return fmt.Errorf("%s: %w", path, err)

@@ -84,6 +84,10 @@ func (f *Folder) Reload() (bool, error) {
 	if now := f.config.Load(); err == nil && now != nil {
 		err = next.mayFollow(now)
 	}
+	if err == nil && next.credentials.Identity.Role != layout.Operator {
+		// A node that has acted on a revision must not wake from a crash with the one before, or with none.
+		err = Flush(filepath.Join(f.Dir, configDir))
+	}
 	if err != nil {
 		return false, fmt.Errorf("%s: %w", f.Dir, err)
 	}
