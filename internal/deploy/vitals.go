@@ -22,6 +22,8 @@ type Usage struct {
 	PeakRSS    int64   `json:"peak_rss"`
 	Heap       int64   `json:"heap"`
 	Goroutines int     `json:"goroutines"`
+	// MachineCPUSeconds counts every process and the kernel's own work, since boot. It is zero off Linux.
+	MachineCPUSeconds float64 `json:"machine_cpu_seconds"`
 
 	Traffic Traffic `json:"traffic"`
 }

@@ -28,6 +28,7 @@ func (n *node) vitals(context.Context, *rpc.None) (*deploy.Usage, error) {
 		PID: os.Getpid(), Started: n.started, Ready: n.ready(), Data: n.Data, Revision: n.folder.Revision(),
 		CPUSeconds: time.Duration(used.Utime.Nano() + used.Stime.Nano()).Seconds(),
 		Heap:       int64(heap[0].Value.Uint64()), Goroutines: runtime.NumGoroutine(),
+		MachineCPUSeconds: machineCPUSeconds(),
 	}
 	if self, err := procfs.Self(); err == nil { // Linux only
 		status, _ := self.NewStatus()
@@ -40,6 +41,16 @@ func (n *node) vitals(context.Context, *rpc.None) (*deploy.Usage, error) {
 		}
 	}
 	return u, err
+}
+
+func machineCPUSeconds() float64 {
+	proc, err := procfs.NewDefaultFS()
+	if err != nil {
+		return 0
+	}
+	stat, _ := proc.Stat() // zero where it cannot be read
+	cpu := stat.CPUTotal
+	return cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ
 }
 
 func addTraffic(t *deploy.Traffic, name string, metric *dto.Metric) {
