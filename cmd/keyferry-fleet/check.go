@@ -87,6 +87,9 @@ func (f *checkFlags) check(ctx context.Context, paths []string) (*check.Result, 
 	defer transport.Close()
 	unproven := checker.Prove(ctx, transport, logs, f.patience)
 	result, undecided := checker.Finish()
+	if result.Heads == 0 {
+		undecided = errors.New("the histories hold no answer, so they show nothing")
+	}
 	return result, errors.Join(unproven, undecided)
 }
 

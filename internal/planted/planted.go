@@ -39,7 +39,7 @@ var Bugs = []Bug{
 	}},
 	{"missing-sync", []Edit{
 		{"internal/sequencer/wal/write.go", "return durable.WriteAt(w.file, w.buf, offset)", "_ = durable.WriteAt\n_, err := w.file.WriteAt(w.buf, offset)\nreturn err"},
-		{"internal/store/write.go", "s.fail(s.journal.Sync())", "nil"},
+		{"internal/store/journal/journal.go", "j.tail.file.Sync()", "error(nil)"},
 	}},
 	{"ignored-lease", []Edit{
 		{"internal/replica/read.go", "|| r.follower.Leased(", "|| true || r.follower.Leased("},
