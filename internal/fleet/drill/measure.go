@@ -62,7 +62,8 @@ func (s *Session) Measure(ctx context.Context, play func() error) error {
 		disk = s.Site.DiskBytes(ctx)
 	}
 	s.Record.Note(func(run *measure.Run) {
-		run.Length, run.GeneratorCPU, run.Nodes, run.DiskBytes = length, used, usage.Nodes, disk
+		run.Length, run.GeneratorCPU = length, used
+		run.Nodes, run.MachineCPU, run.DiskBytes = usage.Nodes, usage.MachineCPU(), disk
 	})
 	return err
 }

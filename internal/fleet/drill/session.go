@@ -86,13 +86,15 @@ func (s *Session) close() (err error) {
 	return err
 }
 
+const clusterFolder = "cluster"
+
 func (s *Session) open(ctx context.Context, plan *past.Plan) error {
 	scratch, err := os.MkdirTemp("", "keyferry-fleet-")
 	if err != nil {
 		return err
 	}
-	s.later(func() error { return os.RemoveAll(scratch) })
-	s.Dir, s.History = cmp.Or(s.Dir, filepath.Join(scratch, "cluster")), cmp.Or(s.History, filepath.Join(scratch, "history.jsonl"))
+	s.later(func() error { return s.tidy(scratch) })
+	s.Dir, s.History = cmp.Or(s.Dir, filepath.Join(scratch, clusterFolder)), cmp.Or(s.History, filepath.Join(scratch, "history.jsonl"))
 	file, err := os.Create(s.History)
 	if err != nil {
 		return err
@@ -109,6 +111,17 @@ func (s *Session) open(ctx context.Context, plan *past.Plan) error {
 	stop := background(ctx, func(ctx context.Context) { s.Watch.Run(ctx, s.Site) })
 	s.later(func() error { stop(); return nil })
 	return s.awaitLiveHead(ctx)
+}
+
+// tidy removes the temporary folder, but for the history of a run that broke a promise.
+func (s *Session) tidy(scratch string) error {
+	var violated bool
+	s.Record.Note(func(run *measure.Run) { violated = run.Violations > 0 })
+	if violated && filepath.Dir(s.History) == scratch {
+		s.Say("the history is kept in %s", s.History)
+		return os.RemoveAll(filepath.Join(scratch, clusterFolder))
+	}
+	return os.RemoveAll(scratch)
 }
 
 // awaitLiveHead keeps the last head of the past, however old, out of the measurements.

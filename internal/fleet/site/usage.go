@@ -2,6 +2,7 @@ package site
 
 import (
 	"context"
+	"net"
 	"sync"
 	"syscall"
 	"time"
@@ -21,29 +22,43 @@ type Usage struct {
 	Site  *Site
 	Nodes map[string]measure.Node
 
-	last map[string]*deploy.Usage
+	last    map[string]*deploy.Usage
+	machine map[string]float64 // as each node has seen it
 }
 
 // Sample asks every node.
 func (u *Usage) Sample(ctx context.Context) {
 	if u.Nodes == nil {
-		u.Nodes, u.last = map[string]measure.Node{}, map[string]*deploy.Usage{}
+		u.Nodes, u.last, u.machine = map[string]measure.Node{}, map[string]*deploy.Usage{}, map[string]float64{}
 	}
 	for name, now := range askAll(ctx, u.Site, deploy.Vitals, u.Site.Layout().Nodes()) {
 		node := u.Nodes[name]
 		if node.Down = now == nil; !node.Down {
-			node.CPU += cpuBetween(u.last[name], now)
+			if before := u.last[name]; before != nil {
+				node.CPU += cpuBetween(before, now)
+				u.machine[name] += max(now.MachineCPUSeconds-before.MachineCPUSeconds, 0) // it may have rebooted
+			}
 			node.PeakRSS, u.last[name] = max(node.PeakRSS, now.PeakRSS), now
 		}
 		u.Nodes[name] = node
 	}
 }
 
+// MachineCPU returns the seconds of processor time that the nodes' machines have used, for anything.
+func (u *Usage) MachineCPU() (total float64) {
+	byHost := map[string]float64{}
+	for name, used := range u.machine {
+		host, _, _ := net.SplitHostPort(u.Site.Node(name).Address)
+		byHost[host] = max(byHost[host], used)
+	}
+	for _, used := range byHost {
+		total += used
+	}
+	return total
+}
+
 func cpuBetween(before, now *deploy.Usage) float64 {
-	switch {
-	case before == nil:
-		return 0
-	case before.Started.Equal(now.Started):
+	if before.Started.Equal(now.Started) {
 		return now.CPUSeconds - before.CPUSeconds
 	}
 	return now.CPUSeconds
