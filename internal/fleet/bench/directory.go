@@ -10,7 +10,7 @@ import (
 
 // heads is the size of the log. A search visits the frontier from its last distinguished entry on,
 // so with a head a second and a week's window, only the low 20 bits of the size matter. Here 7 of
-// bits 6 to 19 are set, and the run passes through every value of the rest. That is the average.
+// bits 6 to 19 are set, which is the average. The rest change with each second of the run.
 const heads kt.Size = 1<<20 + 0b0101_0101_0101_0100_0000
 
 // class is a run of accounts that have the same number of versions.
