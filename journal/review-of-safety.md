@@ -51,10 +51,10 @@ If a majority voted on it, its head may have been signed, though no replica rece
 | Option | Why not, or why |
 | --- | --- |
 | Continue from the highest head | The next epoch would be a second one for that position. The cells refuse it, so the log stalls. We tried it by leaving out the pending epoch, and `TestReseedingSignsALostHeadAgain` stalled. |
-| Have the replicas drop the epoch | That turns the stall into a fork. That a cell never takes back a vote is the last guard we have. |
+| Always have the replicas drop the epoch | That turns the stall into a fork. |
 | Ask a majority of the cells | Enough if no cell has gone back. But this is run once, after a disaster, by someone who may not know what else was restored. |
 | Let sequencers do it when they find themselves empty | An empty folder must never create a log. |
-| **Every replica must agree, and the last epoch keeps its place** | Chosen. Replicas pull from each other when the sequencers are silent, so they come to agree by themselves. They vote again, and the same bytes are signed. |
+| **Every replica must agree, and the last epoch keeps its place** | Chosen. Replicas pull from each other when the sequencers are silent. They vote again, and the same bytes are signed. |
 
 What the replicas do not know is rebuilt on the safe side. The window of recent writes is empty, so
 older checks are refused as stale. The leases are the layout's, which cannot change, so the fence
@@ -63,10 +63,16 @@ waits them out. A move goes only as far as was announced.
 The new Raft log starts at a term of 2^24 for each epoch and head so far. With term 1, as after
 `init`, a halted folder that was overlooked would be the best log, and every peer would adopt it.
 
-One case stays open. If the sequencers die while they send an epoch, and some partition's part
-reached no cell, the replicas never agree. That epoch cannot have a head, so dropping it would be
-safe, but the store cannot take an epoch back. It cannot happen while one voting cell is a single
-replica that got the epoch, or if no replica got it.
+We expected the replicas always to come to agree. `TestReseedingDuringAMove` kills the sequencers
+at a random instant, or just after a vote, and in 5 of its first 300 seeds they never did.
+
+| Seeds | What had happened | Remedy |
+| --- | --- | --- |
+| 3 | Some partition's part of the last epoch had reached no cell, so nobody could complete it. | Such an epoch never had the votes for a head. The replicas drop it, by cutting it off their journals. This is the only case in which a cell takes back a vote, and any sequencer's answer cancels it. |
+| 2 | The last head had reached only the holders of other partitions, from which a replica never pulls. | A replica that has awaited a head for five periods also asks its cell-mates. |
+
+One case stays open. If the cells are cut differently, every part of an epoch may be somewhere while
+no one cell has all that some replica needs. No seed has met it.
 
 ## Erasure
 

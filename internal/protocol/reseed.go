@@ -8,8 +8,14 @@ import (
 	"keyferry.example/keyferry/kt"
 )
 
-// ReadTip returns the end of the log as a replica holds it on disk. It needs no sequencer.
-var ReadTip = rpc.Method[rpc.None, Tip]{Name: "read-tip", Callers: []layout.Role{layout.Sequencer}}
+// Calls that replicas answer while a log has no sequencers, so that new ones can continue it.
+var (
+	// ReadTip returns the end of the log as a replica holds it on disk.
+	ReadTip = rpc.Method[rpc.None, Tip]{Name: "read-tip", Callers: []layout.Role{layout.Sequencer}}
+	// Retract has a replica soon drop an epoch that awaits its head. The caller must know that some
+	// partition's part of it is in no cell, so that it has never had the votes for a head.
+	Retract = rpc.Method[epoch.Header, rpc.None]{Name: "retract", Callers: []layout.Role{layout.Sequencer}}
+)
 
 // Tip is what sequencers need to continue a log. It is the same for every partition.
 type Tip struct {

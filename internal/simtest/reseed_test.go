@@ -8,11 +8,13 @@ import (
 	"testing"
 	"time"
 
+	"keyferry.example/keyferry/internal/epoch"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/protocol"
 	"keyferry.example/keyferry/internal/sequencer"
 	"keyferry.example/keyferry/internal/sim"
+	"keyferry.example/keyferry/internal/wire"
 )
 
 func (c *cluster) loseSequencers(log string) {
@@ -34,9 +36,15 @@ func (c *cluster) reseed(log string, sequencers []*sim.Machine) error {
 // reseedAll keeps trying while the cells catch up with each other, and then starts the sequencers.
 func (c *cluster) reseedAll(log string) {
 	c.t.Helper()
-	c.eventually(time.Minute, "the sequencers are reseeded", func() bool {
-		return c.reseed(log, c.machines(c.Layout.Log(log).Sequencers)) == nil
-	})
+	for deadline := c.Elapsed() + time.Minute; ; {
+		err := c.reseed(log, c.machines(c.Layout.Log(log).Sequencers))
+		if err == nil {
+			break
+		} else if c.Elapsed() > deadline {
+			c.t.Fatalf("at %v: %v", c.Elapsed(), err)
+		}
+		c.Sleep(time.Second)
+	}
 	c.reviveAll()
 }
 
@@ -150,4 +158,45 @@ func TestReseedingDuringAMove(t *testing.T) {
 			c.oracle.checkLabels()
 		})
 	}
+}
+
+func TestAHeadThatReachedOneReplicaSpreadsWithoutSequencers(t *testing.T) {
+	c := start(t, 4, shape{logs: 1, sequencers: 3, cells: []int{2, 2, 2}, bits: 2})
+	c.Net.Intercept = func(m sim.Message) bool {
+		var feed epoch.Feed
+		return m.Method != protocol.Pull.Name || !m.Answer || m.To.Name == "old-a-2" || wire.Parse(m.Body, &feed) != nil || len(feed.Heads) == 0
+	}
+	c.Sleep(4 * time.Second)
+	c.loseSequencers("old")
+	c.Net.Intercept = nil
+	c.reseedAll("old")
+	_, err := c.save(c.newPhone(), "after the reseeding")
+	c.must(err)
+	c.finish()
+}
+
+func TestReseedingTakesBackAnEpochThatCanHaveNoHead(t *testing.T) {
+	c := start(t, 4, shape{logs: 1, sequencers: 3, cells: []int{2, 2, 2}, bits: 2})
+	load, _ := c.traffic(c.accounts(8))
+	c.Sleep(3 * time.Second)
+	c.Net.Intercept = func(m sim.Message) bool { // the second half of the partitions gets no more epochs
+		var feed epoch.Feed
+		return m.Method != protocol.Pull.Name || !m.Answer || !strings.HasSuffix(m.To.Name, "-2") ||
+			wire.Parse(m.Body, &feed) != nil || len(feed.Epochs) == 0
+	}
+	c.Sleep(4 * time.Second)
+	c.loseSequencers("old")
+	c.Net.Intercept = nil
+	c.Sleep(5 * time.Second)
+	if first, second := status(c, protocol.ReplicaStatus, "old-a-1").Cursor, status(c, protocol.ReplicaStatus, "old-a-2").Cursor; first.Epochs != second.Epochs+1 {
+		t.Fatalf("the halves are at %v and %v", first, second)
+	}
+	c.must(c.reseed("old", c.machines(c.Layout.Log("old").Sequencers)))
+	c.Machine("old-b-1").PowerCut()
+	c.reviveAll()
+	c.Sleep(10 * time.Second)
+	load.stop()
+	_, err := c.save(c.newPhone(), "after the reseeding")
+	c.must(err)
+	c.finish()
 }

@@ -43,6 +43,8 @@ type Follower struct {
 	leases  leases
 	auditor *witness.Auditor
 
+	retracted atomic.Pointer[kt.Hash] // the chain of an epoch that can have no head, or nil
+
 	open    atomic.Pointer[store.Store] // nil while it is being opened or rebuilt
 	view    atomic.Pointer[View]        // nil until the replica has caught up
 	changed host.Signal                 // fires when anything above or below changes
@@ -63,6 +65,7 @@ func New(env *role.Env, locator *cell.Locator, options Options) *Follower {
 	protocol.Pull.Handle(env.Mux, f.relayFeed)
 	protocol.Lease.Handle(env.Mux, f.relayLease)
 	protocol.ReadTip.Handle(env.Mux, f.serveTip)
+	protocol.Retract.Handle(env.Mux, f.serveRetract)
 	store.ServeClones(env.Mux, f.open.Load)
 	return f
 }
@@ -84,7 +87,7 @@ func (f *Follower) keepLiving(ctx context.Context) error {
 		switch {
 		case ctx.Err() != nil:
 			return nil
-		case errors.Is(err, errRejoined):
+		case errors.Is(err, errRejoined), errors.Is(err, errRetracted):
 			f.env.Logger.Info("catching up again", "cause", err)
 		case errors.Is(err, store.ErrDamaged), errors.Is(err, store.ErrDiverged),
 			errors.Is(err, errLeftBehind), errors.Is(err, errRecut):

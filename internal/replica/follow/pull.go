@@ -1,6 +1,7 @@
 package follow
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -33,6 +34,9 @@ func (l *life) pullFeed(ctx context.Context) error {
 		if l.Place().Self.Partitions != l.held {
 			return errRecut
 		}
+		if l.holdsRetracted() {
+			return cmp.Or(l.store.Retract(), errRetracted)
+		}
 		if l.State().Sealed {
 			_ = host.Sleep(ctx, l.env.Host, time.Second) // the loop sees ctx end
 		} else if err := p.pullOnce(ctx); err != nil {
@@ -50,6 +54,7 @@ type puller struct {
 	chosen     time.Duration // the uptime of that choice
 	progressed time.Duration // the uptime of the last progress
 	limit      time.Duration
+	mate       int  // how far along the cell the last mate asked for a head is
 	fruitless  int  // pulls since the last progress
 	trimmed    bool // whether a cell said since then that it had dropped what comes next
 	broken     bool // whether a source sent something since then that breaks the chain held here
@@ -66,6 +71,7 @@ func (p *puller) pullOnce(ctx context.Context) error {
 	from, before := sources[p.choice%len(sources)], p.store.Cursor()
 	feed, err := p.pull(ctx, from, before)
 	if err == nil {
+		p.screen(from, feed)
 		if err = p.absorb(feed); errors.Is(err, store.ErrForked) {
 			p.broken = true
 		} else if err != nil && !errors.Is(err, errBadFeed) {
@@ -102,9 +108,33 @@ func (p *puller) endRound(ctx context.Context) error {
 	}
 	if p.broken {
 		p.markForked()
+	} else if err := p.borrowHead(ctx); err != nil {
+		return err
 	}
 	p.limit = min(2*p.limit, maxPullLimit)
 	return host.Sleep(ctx, p.env.Host, pause)
+}
+
+// stalledPeriods is how long a replica awaits a head before it also asks its cell-mates.
+const stalledPeriods = 5
+
+// borrowHead asks one cell-mate for the head that this replica awaits. Sequencers that died while
+// sending it may have reached only the holders of other partitions, which are no source.
+func (p *puller) borrowHead(ctx context.Context) error {
+	place, after := p.Place(), p.store.Cursor()
+	mates := place.Own().Replicas
+	if after.Epochs == after.Heads || len(mates) == 1 || p.env.Host.Uptime()-p.progressed < stalledPeriods*place.Log.Period {
+		return nil
+	}
+	p.mate = p.mate%(len(mates)-1) + 1
+	mate := mates[(slices.Index(mates, place.Self)+p.mate)%len(mates)]
+	request := protocol.PullRequest{After: after, Range: mate.Partitions.First.Range()}
+	if feed, err := protocol.Pull.Call(ctx, p.env.Net, mate.Name, &request, minPullLimit); err == nil {
+		if err := p.absorb(&epoch.Feed{Heads: feed.Heads}); !errors.Is(err, errBadFeed) && !errors.Is(err, store.ErrForked) {
+			return err
+		}
+	}
+	return nil
 }
 
 // source is a sequencer or a cell.

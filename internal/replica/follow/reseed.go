@@ -2,6 +2,7 @@ package follow
 
 import (
 	"context"
+	"errors"
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/epoch"
@@ -9,6 +10,8 @@ import (
 	"keyferry.example/keyferry/internal/rpc"
 	"keyferry.example/keyferry/kt"
 )
+
+// What a replica does for sequencers that are rebuilt from it.
 
 // serveTip implements protocol.ReadTip.
 func (f *Follower) serveTip(context.Context, *rpc.None) (*protocol.Tip, error) {
@@ -31,4 +34,33 @@ func (f *Follower) serveTip(context.Context, *rpc.None) (*protocol.Tip, error) {
 // following reports whether a replica has a store that it has no reason to doubt.
 func following(state *protocol.ReplicaState) bool {
 	return state.Phase == protocol.Serving || state.Phase == protocol.CatchingUp
+}
+
+var errRetracted = errors.New("the last epoch was retracted")
+
+// serveRetract implements protocol.Retract. The task that pulls does the work.
+func (f *Follower) serveRetract(_ context.Context, header *epoch.Header) (*rpc.None, error) {
+	f.retracted.Store(new(header.Chain()))
+	return &rpc.None{}, nil
+}
+
+func (f *Follower) isRetracted(chain kt.Hash) bool {
+	retracted := f.retracted.Load()
+	return retracted != nil && *retracted == chain
+}
+
+// holdsRetracted reports whether the epoch that awaits its head is to be dropped.
+func (l *life) holdsRetracted() bool {
+	cursor := l.store.Cursor()
+	return cursor.Epochs > cursor.Heads && l.isRetracted(l.store.Chain())
+}
+
+// screen keeps a retracted epoch from coming back from a peer that has yet to drop it. A sequencer
+// that answers ends the retraction, which is safe only while none runs.
+func (l *life) screen(from source, feed *epoch.Feed) {
+	if from.sequencer != nil {
+		l.retracted.Store(nil)
+	} else if n := len(feed.Epochs); n > 0 && l.isRetracted(feed.Epochs[n-1].Chain()) {
+		feed.Epochs = feed.Epochs[:n-1]
+	}
 }

@@ -1,0 +1,143 @@
+package sequencer
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"keyferry.example/keyferry/internal/epoch"
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/protocol"
+	"keyferry.example/keyferry/internal/rpc"
+	"keyferry.example/keyferry/internal/wire"
+	"keyferry.example/keyferry/kt"
+)
+
+const (
+	reseedLimit = 5 * time.Second
+	reseedPause = 500 * time.Millisecond
+)
+
+// inquiry finds out where a log with no sequencers ends.
+type inquiry struct {
+	host host.Host
+	net  rpc.Network
+	log  *layout.Log
+}
+
+func (q inquiry) tip(ctx context.Context) (*protocol.Tip, error) {
+	running, _ := askAll(ctx, q.host, q.net, protocol.SequencerStatus, q.log.Sequencers, reseedLimit) // silence is the good answer
+	if i := slices.IndexFunc(running, func(s *protocol.SequencerState) bool { return s != nil }); i >= 0 {
+		return nil, fmt.Errorf("%s is running: stop every sequencer of log %q first", q.log.Sequencers[i].Name, q.log.Name)
+	}
+	tip, err := q.askReplicas(ctx)
+	if err != nil {
+		return nil, err
+	}
+	config, err := kt.ParseConfiguration(q.log.Configuration)
+	if err != nil {
+		return nil, err
+	}
+	if err := config.VerifyHead(tip.Head.Signed()); err != nil {
+		return nil, fmt.Errorf("the replicas hold another log than %q: %w", q.log.Name, err)
+	}
+	return tip, q.askWitnesses(ctx, tip.Head.Signed())
+}
+
+// askReplicas gives the cells a little time to come to the same place.
+func (q inquiry) askReplicas(ctx context.Context) (*protocol.Tip, error) {
+	replicas := q.log.Replicas()
+	if len(replicas) == 0 {
+		return nil, fmt.Errorf("log %q has no replicas", q.log.Name)
+	}
+	for deadline := q.host.Uptime() + reseedLimit; ; {
+		tip, err := q.agreedTip(ctx, replicas)
+		if err == nil || q.host.Uptime() > deadline || host.Sleep(ctx, q.host, reseedPause) != nil {
+			return tip, err
+		}
+	}
+}
+
+func (q inquiry) agreedTip(ctx context.Context, replicas []*layout.Node) (*protocol.Tip, error) {
+	tips, err := askAll(ctx, q.host, q.net, protocol.ReadTip, replicas, reseedLimit)
+	if err != nil {
+		return nil, fmt.Errorf("every replica must say where the log ends: %w", err)
+	}
+	first := wire.Append(nil, tips[0])
+	i := slices.IndexFunc(tips, func(tip *protocol.Tip) bool { return !bytes.Equal(wire.Append(nil, tip), first) })
+	if i < 0 {
+		return tips[0], nil
+	}
+	if stillborn := q.stillborn(replicas, tips); stillborn != nil {
+		// If the replicas have gone back, the epoch may have had a head after all.
+		if err := q.askWitnesses(ctx, tips[0].Head.Signed()); err != nil {
+			return nil, err
+		}
+		if err := q.retract(ctx, replicas, stillborn); err != nil {
+			return nil, err
+		}
+	}
+	return nil, fmt.Errorf("%s ends at %s, but %s at %s: let the cells catch up with each other, and try again",
+		replicas[0].Name, describe(tips[0]), replicas[i].Name, describe(tips[i]))
+}
+
+// stillborn returns an epoch that can be neither completed nor signed, because the sequencers died
+// before some partition's part of it reached any cell. It is nil if there is none.
+func (q inquiry) stillborn(replicas []*layout.Node, tips []*protocol.Tip) *epoch.Header {
+	if slices.ContainsFunc(tips, func(tip *protocol.Tip) bool { return tip.Head.Root != tips[0].Head.Root }) {
+		return nil
+	}
+	var last *epoch.Header
+	held := make([]bool, q.log.PartitionBits.All().Len())
+	for i, tip := range tips {
+		for p := replicas[i].Partitions.First; p < replicas[i].Partitions.End && len(tip.Pending) > 0; p++ {
+			held[p], last = true, &tip.Pending[0]
+		}
+	}
+	if !slices.Contains(held, false) {
+		return nil
+	}
+	return last
+}
+
+func (q inquiry) retract(ctx context.Context, replicas []*layout.Node, stillborn *epoch.Header) error {
+	return host.Each(q.host, len(replicas), len(replicas), func(i int) error {
+		if _, err := protocol.Retract.Call(ctx, q.net, replicas[i].Name, stillborn, reseedLimit); err != nil {
+			return fmt.Errorf("retracting epoch %d from %s: %w", stillborn.Position, replicas[i].Name, err)
+		}
+		return nil
+	})
+}
+
+func describe(tip *protocol.Tip) string {
+	text := fmt.Sprintf("head %d (root %.4x)", tip.Head.Size(), tip.Head.Root[:])
+	for _, pending := range tip.Pending {
+		text += fmt.Sprintf(" and a further epoch (%.4x)", pending.Chain())
+	}
+	return text
+}
+
+// errWentBack reports that the replicas lack a signed head, and so cannot continue the log either.
+var errWentBack = errors.New("the replicas have gone back, and continuing from them would fork the log")
+
+// askWitnesses lets a witness be behind, since it can follow only replicas that serve. If its head
+// is on another branch, it halts the log as soon as they do.
+func (q inquiry) askWitnesses(ctx context.Context, head kt.SignedRoot) error {
+	answers, err := askAll(ctx, q.host, q.net, protocol.WitnessStatus, q.log.Witnesses, reseedLimit)
+	if err != nil {
+		return fmt.Errorf("every witness must say what it has seen: %w", err)
+	}
+	for i, seen := range answers {
+		switch name := q.log.Witnesses[i].Name; {
+		case len(seen.Fork) > 0:
+			return fmt.Errorf("%s holds evidence that the log has forked already", name)
+		case seen.Head.Size > head.Size, seen.Head.Size == head.Size && seen.Head.Root != head.Root:
+			return fmt.Errorf("%s holds another head, of size %d: %w", name, seen.Head.Size, errWentBack)
+		}
+	}
+	return nil
+}
