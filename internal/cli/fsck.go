@@ -17,6 +17,7 @@ import (
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/node"
+	"keyferry.example/keyferry/internal/retire"
 	"keyferry.example/keyferry/internal/sequencer"
 	"keyferry.example/keyferry/internal/store"
 	"keyferry.example/keyferry/internal/witness"
@@ -26,11 +27,12 @@ import (
 func (a *app) fsckCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "fsck --dir D [NODE...]", Short: "Check the data of stopped nodes", Args: cobra.ArbitraryArgs,
-		Long: `Read and check all the data of stopped sequencers, replicas and witnesses. Nothing is repaired.
+		Long: `Read and check all the data of stopped nodes; a mover has none. Nothing is repaired.
 
 With a node's bundle as --dir, it checks that node. With the operator's folder, it checks the named
-nodes under it, or all of them. To repair a node, empty its data folder and start it: it copies
-from its peers. A witness that holds a fork gets its evidence written to the bundle.`,
+nodes under it, or all of them. To repair a sequencer or a replica, empty its data folder and start
+it: it copies from its peers. The registrar has none, so restore it from a backup.
+A witness that holds a fork gets its evidence written to the bundle.`,
 	}
 	data := cmd.Flags().String("data", "", "the data `folder` of one node, if it is not in its bundle")
 	cmd.RunE = func(_ *cobra.Command, names []string) error {
@@ -56,12 +58,13 @@ type checkedDisk struct {
 	Finding string `json:"finding"`
 
 	bundle string
-	log    *layout.Log
-	check  func(*checkedDisk, *kt.Configuration) (string, error)
+	config *kt.Configuration // of its log; nil for the registrar
+	check  func(*checkedDisk) (string, error)
 }
 
-var diskChecks = map[layout.Role]func(*checkedDisk, *kt.Configuration) (string, error){
-	layout.Sequencer: (*checkedDisk).sequencer, layout.Replica: (*checkedDisk).replica, layout.Witness: (*checkedDisk).witness,
+var diskChecks = map[layout.Role]func(*checkedDisk) (string, error){
+	layout.Sequencer: (*checkedDisk).sequencer, layout.Replica: (*checkedDisk).replica,
+	layout.Witness: (*checkedDisk).witness, layout.Registrar: (*checkedDisk).registrar,
 }
 
 func chooseDisks(f *deploy.Folder, names []string, data string) (disks []*checkedDisk, err error) {
@@ -73,12 +76,19 @@ func chooseDisks(f *deploy.Folder, names []string, data string) (disks []*checke
 		} else if self.Role != layout.Operator {
 			continue
 		}
-		if check := diskChecks[n.Role]; check != nil && (len(names) == 0 || slices.Contains(names, n.Name)) {
-			disks = append(disks, &checkedDisk{Name: n.Name, Data: cmp.Or(data, deploy.Data(bundle)), bundle: bundle, log: f.Layout().Log(n.Log), check: check})
+		d := &checkedDisk{Name: n.Name, Data: cmp.Or(data, deploy.Data(bundle)), bundle: bundle, check: diskChecks[n.Role]}
+		if d.check == nil || len(names) > 0 && !slices.Contains(names, n.Name) {
+			continue
 		}
+		if log := f.Layout().Log(n.Log); log != nil {
+			if d.config, err = kt.ParseConfiguration(log.Configuration); err != nil {
+				return nil, err
+			}
+		}
+		disks = append(disks, d)
 	}
 	if len(disks) < max(len(names), 1) || data != "" && len(disks) > 1 {
-		return nil, usagef("name sequencers, replicas or witnesses in %s, each once, and only one with --data", f.Dir)
+		return nil, usagef("name nodes in %s other than movers, which keep no data: each once, and only one with --data", f.Dir)
 	}
 	return disks, nil
 }
@@ -102,44 +112,45 @@ func (a *app) fsck(disks []*checkedDisk) error {
 }
 
 func (d *checkedDisk) run() error {
-	config, err := kt.ParseConfiguration(d.log.Configuration)
-	if err != nil {
-		return err
-	}
 	lock, err := node.Lock(d.Data)
 	if err != nil {
 		return err
 	}
 	defer lock.Close()
-	d.Finding, err = d.check(d, config)
+	d.Finding, err = d.check(d)
 	return err
 }
 
-func (d *checkedDisk) sequencer(*kt.Configuration) (string, error) {
+func (d *checkedDisk) sequencer() (string, error) {
 	summary, err := sequencer.Check(host.Dir(d.Data))
 	return fmt.Sprint(summary), err
 }
 
-func (d *checkedDisk) replica(config *kt.Configuration) (string, error) {
+func (d *checkedDisk) registrar() (string, error) {
+	summary, err := retire.Check(host.OS{}, host.Dir(d.Data))
+	return summary.String(), err
+}
+
+func (d *checkedDisk) replica() (string, error) {
 	r, err := store.Check(host.OS{}, host.Dir(d.Data), runtime.GOMAXPROCS(0))
 	if err != nil || r.Head == nil {
 		return "no head yet", err
 	}
 	return fmt.Sprintf("%d labels and %d versions in %d partitions match the signed head %d",
-		r.Census.Labels, r.Census.Versions, r.Range.Len(), r.Head.Size()), config.VerifyHead(r.Head.Signed())
+		r.Census.Labels, r.Census.Versions, r.Range.Len(), r.Head.Size()), d.config.VerifyHead(r.Head.Signed())
 }
 
-func (d *checkedDisk) witness(config *kt.Configuration) (string, error) {
+func (d *checkedDisk) witness() (string, error) {
 	state, err := witness.Check(host.Dir(d.Data))
 	switch {
 	case err != nil || state.Head.Size == 0:
 		return "no head yet", err
 	case len(state.Fork) > 0:
 		path := filepath.Join(d.bundle, "evidence")
-		if err := os.WriteFile(path, client.RefutationEvidence(config, state.Head, state.Fork), 0o644); err != nil {
+		if err := os.WriteFile(path, client.RefutationEvidence(d.config, state.Head, state.Fork), 0o644); err != nil {
 			return "", err
 		}
 		return "", misbehaviour{fmt.Errorf("it has seen the log fork; anyone can check this with: keyferry evidence %s", path)}
 	}
-	return fmt.Sprintf("holds the signed head %d", state.Head.Size), config.VerifyHead(state.Head)
+	return fmt.Sprintf("holds the signed head %d", state.Head.Size), d.config.VerifyHead(state.Head)
 }

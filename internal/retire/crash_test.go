@@ -10,6 +10,7 @@ import (
 
 	"keyferry.example/keyferry/internal/durable"
 	"keyferry.example/keyferry/internal/protocol"
+	"keyferry.example/keyferry/internal/retire"
 	"keyferry.example/keyferry/internal/sim"
 )
 
@@ -133,11 +134,18 @@ func TestFlippedBitIsNoticedAndNeverCounts(t *testing.T) {
 	}
 	c.machine.Kill()
 	sound := c.machine.Disk.Snapshot()
+	if s, err := retire.Check(c.Host, c.machine.Disk); err != nil || s != (retire.Summary{Cohorts: 2, Devices: 3, Statements: 2}) {
+		t.Fatalf("the sound folder has %v, and %v", s, err)
+	}
 	for name, content := range sound {
 		for bit := 0; bit < 8*len(content); bit += 8*5 + 1 + len(content)/4 {
 			c.machine.Kill()
 			c.machine.Disk.Restore(sound)
 			c.machine.Disk.FlipBit(name, bit)
+			// A tally is made afresh at each start, so its damage is none.
+			if _, err := retire.Check(c.Host, c.machine.Disk); errors.Is(err, durable.ErrDamaged) == strings.HasSuffix(name, ".tally") {
+				t.Fatalf("with bit %d of %s flipped, the check gave %v", bit, name, err)
+			}
 			switch c.start(); {
 			case errors.Is(c.exit, durable.ErrDamaged):
 			case strings.HasSuffix(name, ".statements") && c.progress("phones").Closed == 1:

@@ -93,6 +93,20 @@ func (m *manifest) roll(log kt.Hash) *protocol.Roll {
 	return roll
 }
 
+// load opens the cohort's files, and checks its roster against the manifest.
+func (e *entry) load(h host.Host, disk host.Disk) error {
+	c, err := openCohort(h, disk, e.Files)
+	if err != nil {
+		return err
+	}
+	if c.roster.rows != e.Cohort.Devices || c.roster.root != e.Cohort.Roster {
+		c.close()
+		return damaged(e.Files.roster())
+	}
+	e.open = c
+	return nil
+}
+
 func (e *entry) progress() *protocol.Cohort {
 	return &protocol.Cohort{
 		Name: e.Cohort.Name, Devices: e.Cohort.Devices, Roster: e.Cohort.Roster[:],
@@ -126,8 +140,8 @@ func loadManifest(disk host.Disk) (*manifest, error) {
 	if err != nil {
 		return nil, err
 	}
-	m := new(manifest)
-	if err := manifestFile.Load(disk, m); errors.Is(err, fs.ErrNotExist) && !slices.ContainsFunc(names, isCohortFile) {
+	m, err := readManifest(disk, names)
+	if errors.Is(err, errUnused) {
 		return m, manifestFile.Save(disk, m)
 	} else if err != nil {
 		return nil, err
@@ -137,6 +151,17 @@ func loadManifest(disk host.Disk) (*manifest, error) {
 		return nil, err
 	}
 	return m, m.sweep(disk, names)
+}
+
+var errUnused = errors.New("the folder has no manifest and no cohort")
+
+func readManifest(disk host.Disk, names []string) (*manifest, error) {
+	m := new(manifest)
+	err := manifestFile.Load(disk, m)
+	if errors.Is(err, fs.ErrNotExist) && !slices.ContainsFunc(names, isCohortFile) {
+		err = errUnused
+	}
+	return m, err
 }
 
 func isCohortFile(name string) bool { return strings.HasPrefix(name, "cohort-") }

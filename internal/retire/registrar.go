@@ -58,23 +58,13 @@ func NewRegistrar(env *role.Env) (*Registrar, error) {
 		uploads:  make(map[protocol.CohortID]*upload),
 	}
 	r.manifest.Store(m)
-	if err := host.Each(env.Host, len(m.Entries), min(runtime.GOMAXPROCS(0), 4), func(i int) error { return r.open(&m.Entries[i]) }); err != nil {
+	if err := host.Each(env.Host, len(m.Entries), min(runtime.GOMAXPROCS(0), 4), func(i int) error { return m.Entries[i].load(env.Host, env.Disk) }); err != nil {
 		r.close()
 		return nil, err
 	}
 	r.publishMetrics()
 	r.handle(env.Mux)
 	return r, nil
-}
-
-func (r *Registrar) open(e *entry) (err error) {
-	if e.open, err = openCohort(r.env.Host, r.env.Disk, e.Files); err != nil {
-		return err
-	}
-	if e.open.roster.rows != e.Cohort.Devices || e.open.roster.root != e.Cohort.Roster {
-		return damaged(e.Files.roster())
-	}
-	return nil
 }
 
 func (r *Registrar) handle(mux *rpc.Mux) {
