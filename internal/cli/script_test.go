@@ -31,14 +31,14 @@ func TestScripts(t *testing.T) {
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){"exits": exits, "dismiss": dismiss, "repeat": repeat},
 		Setup: func(env *testscript.Env) error {
 			env.Setenv("GORACE", "atexit_sleep_ms=0")
-			env.Defer(func() { stopClusters(t, env.WorkDir) })
+			env.Defer(func() { stopClusters(t, env.WorkDir, "cluster*") })
 			return nil
 		},
 	})
 }
 
-func stopClusters(t *testing.T, work string) {
-	dirs, _ := filepath.Glob(filepath.Join(work, "cluster*"))
+func stopClusters(t *testing.T, work, pattern string) {
+	dirs, _ := filepath.Glob(filepath.Join(work, pattern))
 	for _, dir := range dirs {
 		if c, err := local.Open(dir); err == nil {
 			c.Down(context.Background())
