@@ -25,7 +25,9 @@ the label, the others are erased and the exit code is 1.`,
 			return err
 		}
 		sealed, err := operator(f).Erase(ctx, label)
-		if err != nil {
+		if exitCode(err) == exitRefused {
+			return fmt.Errorf("%w\nThe erasure is not complete. Repeat it when every log answers; a retired log must first lose its cells in the cluster file", err)
+		} else if err != nil {
 			return err
 		}
 		if len(sealed) > 0 {

@@ -1,6 +1,10 @@
 package cli
 
 import (
+	"fmt"
+	"slices"
+	"strings"
+
 	"github.com/spf13/cobra"
 
 	"keyferry.example/keyferry/internal/deploy"
@@ -43,6 +47,15 @@ func (a *app) redeploy(advice string, change func() error) error {
 	}
 	defer f.Close()
 	nodes := layout.Names(f.Layout().Nodes())
-	return a.print(map[string]any{"dir": f.Dir, "revision": f.Revision(), "nodes": nodes},
-		"Revision %[2]d has %[3]d nodes.\n"+advice, a.dir, f.Revision(), len(nodes))
+	bundles, err := deploy.Bundles(f.Dir)
+	if err != nil {
+		return err
+	}
+	text := fmt.Sprintf("Revision %[2]d has %[3]d nodes.\n"+advice, a.dir, f.Revision(), len(nodes))
+	// They are not deleted here, because a node may be running from one, with its only data.
+	removed := slices.DeleteFunc(bundles, func(name string) bool { return f.Node(name) != nil })
+	if len(removed) > 0 {
+		text += "\nThese bundles are of removed nodes, and still hold keys. Stop the nodes and delete them: " + strings.Join(removed, ", ") + "."
+	}
+	return a.print(map[string]any{"dir": f.Dir, "revision": f.Revision(), "nodes": nodes, "removed": removed}, "%s", text)
 }

@@ -46,6 +46,9 @@ func (a *app) migrateCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			if len(log.Cells) == 0 {
+				return fmt.Errorf("log %q is retired: to move again, add another log to the cluster file and run init", log.Name)
+			}
 			return run(ctx, operator(f), log.Name)
 		})
 		cmd.AddCommand(sub)
@@ -81,7 +84,12 @@ func (a *app) afterStep(ctx context.Context, o move.Operator, log string, err er
 	if err != nil {
 		return err
 	}
-	return a.print(p, "The move out of the %s log: %s.", log, describeMove(p))
+	shown, note := p, ""
+	shown.Left = 0 // the rate so far says nothing of the new pace
+	if p.Fenced == 0 && !p.Resting {
+		note = fmt.Sprintf("\nThe leases last up to %v. Follow the move with \"keyferry migrate wait\".", o.Layout().Log(log).IdleLease)
+	}
+	return a.print(p, "The move out of the %s log: %s.%s", log, describeMove(shown), note)
 }
 
 func (a *app) awaitMove(ctx context.Context, o move.Operator, log string) error {

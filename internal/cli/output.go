@@ -40,6 +40,7 @@ type meter struct {
 
 	mu    sync.Mutex
 	shown time.Time
+	text  string
 	dirty bool // the cursor is at the end of a line of ours
 }
 
@@ -70,8 +71,11 @@ func (m *meter) Say(text string) {
 	if m.terminal {
 		interval, format = 200*time.Millisecond, "\r%s: %s\x1b[K"
 	}
+	if text == m.text {
+		interval = 30 * time.Second // still a sign of life in a log file
+	}
 	if time.Since(m.shown) >= interval {
-		m.shown, m.dirty = time.Now(), m.terminal
+		m.shown, m.text, m.dirty = time.Now(), text, m.terminal
 		fmt.Fprintf(m.out, format, m.title, text)
 	}
 }

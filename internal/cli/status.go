@@ -22,7 +22,11 @@ func (a *app) statusCommand() *cobra.Command {
 			report, text := collect(ctx, f), new(strings.Builder)
 			writeNodes(text, report.Nodes)
 			for _, l := range report.Logs {
-				writeLog(text, l)
+				if log := f.Layout().Log(l.Name); len(log.Cells) == 0 {
+					fmt.Fprintf(text, "\nLog %s: retired, with no replicas.\n", l.Name)
+				} else {
+					writeLog(text, l)
+				}
 			}
 			return a.print(report, "%s", text)
 		}),

@@ -27,6 +27,18 @@ const (
 // Bundle returns the folder that the named node runs from.
 func Bundle(dir, node string) string { return filepath.Join(dir, "nodes", node) }
 
+// Bundles returns the names of the nodes that have a bundle under dir, removed ones included.
+func Bundles(dir string) ([]string, error) {
+	entries, err := os.ReadDir(Bundle(dir, ""))
+	names := make([]string, 0, len(entries))
+	for _, entry := range entries {
+		if entry.IsDir() {
+			names = append(names, entry.Name())
+		}
+	}
+	return names, err
+}
+
 // Data returns the folder in which a bundle's node keeps its state.
 func Data(bundle string) string { return filepath.Join(bundle, "data") }
 

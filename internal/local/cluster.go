@@ -130,11 +130,7 @@ func (c *Cluster) Change(edit func(*deploy.Spec)) error {
 
 // Down stops every node, those removed from the layout included, and keeps their data.
 func (c *Cluster) Down(ctx context.Context) error {
-	bundles, err := os.ReadDir(deploy.Bundle(c.Dir, ""))
-	names := make([]string, len(bundles))
-	for i, bundle := range bundles {
-		names[i] = bundle.Name()
-	}
+	names, err := deploy.Bundles(c.Dir)
 	return errors.Join(err, c.Stop(ctx, names...))
 }
 
