@@ -56,11 +56,8 @@ func (s *Session) Measure(ctx context.Context, play func() error) error {
 	length, used := time.Since(s.Record.Start), site.OwnCPU()-before
 	stop()
 	pprof.StopCPUProfile()
-	var disk int64
-	if s.Leads() {
-		usage.Sample(ctx)
-		disk = s.Site.DiskBytes(ctx)
-	}
+	usage.Sample(ctx)
+	disk := s.Site.DiskBytes(ctx)
 	s.Record.Note(func(run *measure.Run) {
 		run.Length, run.GeneratorCPU = length, used
 		run.Nodes, run.MachineCPU, run.DiskBytes = usage.Nodes, usage.MachineCPU(), disk
@@ -81,14 +78,14 @@ func (s *Session) startProfile() error {
 }
 
 func (s *Session) eachSecond(ctx context.Context, usage *site.Usage) {
-	samplePeriod := 1 + len(s.Site.Layout().Nodes())/nodesPerSecond
+	samplePeriod := 1 + len(s.Site.Watched())/nodesPerSecond
 	for t := 0; s.At(ctx, time.Duration(t)*time.Second) == nil; t++ {
 		census := s.Watch.State().Census
 		s.Record.Moved(census.Labels - census.Live)
 		if t%progressPeriod == progressDelay {
 			s.Say("%v", s.Record.Point(t-progressDelay))
 		}
-		if s.Leads() && t%samplePeriod == 0 {
+		if t%samplePeriod == 0 {
 			usage.Sample(ctx)
 		}
 	}

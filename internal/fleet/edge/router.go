@@ -25,40 +25,51 @@ type Router struct {
 // Route is a client.Options.Route.
 func (r *Router) Route(log client.Log, label []byte) []string {
 	l := r.Layout().Logs[log.Index]
-	if len(l.Cells) == 0 {
+	cells := serving(l)
+	if len(cells) == 0 {
 		return nil
 	}
 	partition := l.PartitionBits.OfLabel(r.Keys[log.Index].Hash(label))
 	urls := make([]string, 0, routeLength)
-	for cell := range r.cells(l, rand.IntN(len(l.Cells))) {
+	for cell := range r.cells(cells, rand.IntN(len(cells))) {
 		urls = append(urls, cell.Holder(partition).URL())
 	}
 	return urls
 }
 
+// serving leaves out the leading voting cells of a log in which they are a tenth of the cells or
+// less. They would add little, and every head and lease waits for them.
+func serving(l *layout.Log) []*layout.Cell {
+	voting := slices.IndexFunc(l.Cells, func(c *layout.Cell) bool { return c.Upstream != "" })
+	if voting > 0 && 10*voting <= len(l.Cells) {
+		return l.Cells[voting:]
+	}
+	return l.Cells
+}
+
 // cells yields one of this edge's own cells, which n chooses, and then its fallbacks.
 // Those are far from it in the layout, since neighbours tend to fail together.
-func (r *Router) cells(l *layout.Log, n int) iter.Seq[*layout.Cell] {
+func (r *Router) cells(all []*layout.Cell, n int) iter.Seq[*layout.Cell] {
 	return func(yield func(*layout.Cell) bool) {
-		count := len(l.Cells)
+		count := len(all)
 		first, length := (r.Index*count+n)/r.Count, min(routeLength, count)
-		for i := 0; i < length && yield(l.Cells[(first+i*count/length)%count]); i++ {
+		for i := 0; i < length && yield(all[(first+i*count/length)%count]); i++ {
 		}
 	}
 }
 
 // Replicas returns those of a log that routes name first, and those that they only fall back on.
 func (r *Router) Replicas(l *layout.Log) (home, spare []*layout.Node) {
-	isHome := map[*layout.Cell]bool{}
-	for n := range l.Cells {
-		for i, cell := range slices.Collect(r.cells(l, n)) {
+	cells, isHome := serving(l), map[*layout.Cell]bool{}
+	for n := range cells {
+		for i, cell := range slices.Collect(r.cells(cells, n)) {
 			isHome[cell] = isHome[cell] || i == 0
 		}
 	}
-	for cell, own := range isHome {
-		if own {
+	for _, cell := range cells {
+		if own, used := isHome[cell]; own {
 			home = append(home, cell.Replicas...)
-		} else {
+		} else if used {
 			spare = append(spare, cell.Replicas...)
 		}
 	}

@@ -61,7 +61,7 @@ type Run struct {
 	CheckTook time.Duration `json:"check_took"`
 
 	GeneratorCPU time.Duration `json:"generator_cpu"`
-	// The rest describe the cluster, so every generator that knows one knows the same.
+	// Each generator records the use of its own share of the servers' machines.
 	Nodes      map[string]Node `json:"nodes,omitempty"`
 	MachineCPU float64         `json:"machine_cpu_s"` // of the servers' whole machines
 	DiskBytes  int64           `json:"disk_bytes"`
@@ -91,14 +91,15 @@ func (r *Run) Merge(other *Run) error {
 	}
 	r.Checked += other.Checked
 	r.CheckTook = max(r.CheckTook, other.CheckTook)
-	r.MachineCPU = max(r.MachineCPU, other.MachineCPU)
+	r.MachineCPU += other.MachineCPU
 	r.Wave.merge(&other.Wave)
 	r.GeneratorCPU += other.GeneratorCPU
 	r.Length = max(r.Length, other.Length)
 	if r.Nodes == nil {
-		r.Nodes = other.Nodes
+		r.Nodes = map[string]Node{}
 	}
-	r.DiskBytes = max(r.DiskBytes, other.DiskBytes)
+	maps.Copy(r.Nodes, other.Nodes)
+	r.DiskBytes += other.DiskBytes
 	r.Move = max(r.Move, other.Move)
 	r.WaveProof = max(r.WaveProof, other.WaveProof)
 	r.WaveClosed = max(r.WaveClosed, other.WaveClosed)

@@ -36,6 +36,21 @@ func (s *Site) replicas(log *layout.Log) (home, spare []*layout.Node) {
 	return s.Router.Replicas(log)
 }
 
+// Near returns all the replicas of a log that this generator talks to. If each generator used
+// them all, connections would grow with the square of the fleet.
+func (s *Site) Near(log *layout.Log) []*layout.Node {
+	home, spare := s.replicas(log)
+	return slices.Concat(home, spare)
+}
+
+// NearURLs returns where phones reach the replicas that are Near.
+func (s *Site) NearURLs(log *layout.Log) (urls []string) {
+	for _, n := range s.Near(log) {
+		urls = append(urls, n.URL())
+	}
+	return urls
+}
+
 // Connect opens the connections that the load will need. It returns the first failure, though
 // a replica that is down need not stop a run.
 func (s *Site) Connect() error {

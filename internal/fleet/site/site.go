@@ -98,6 +98,7 @@ func New(cluster *local.Cluster, access Access) (*Site, error) {
 	}
 	if !access.Scatter {
 		s.options.Route = s.Router.Route
+		s.options.Locate = func(log client.Log) []string { return s.NearURLs(s.Layout().Logs[log.Index]) }
 	}
 	if access.MemoEntries > 0 {
 		s.options.Memo = kt.NewMemo(access.MemoEntries)

@@ -3,6 +3,7 @@ package site
 import (
 	"context"
 	"net"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -26,12 +27,29 @@ type Usage struct {
 	machine map[string]float64 // as each node has seen it
 }
 
-// Sample asks every node.
+// Watched returns the nodes whose use this generator records. The generators take the machines in turn.
+func (s *Site) Watched() []*layout.Node {
+	numbers := map[string]int{}
+	return slices.DeleteFunc(s.Layout().Nodes(), func(n *layout.Node) bool {
+		host := hostOf(n)
+		if _, known := numbers[host]; !known {
+			numbers[host] = len(numbers)
+		}
+		return numbers[host]%s.Router.Count != s.Router.Index
+	})
+}
+
+func hostOf(n *layout.Node) string {
+	host, _, _ := net.SplitHostPort(n.Address) // the layout has been checked
+	return host
+}
+
+// Sample asks the watched nodes.
 func (u *Usage) Sample(ctx context.Context) {
 	if u.Nodes == nil {
 		u.Nodes, u.last, u.machine = map[string]measure.Node{}, map[string]*deploy.Usage{}, map[string]float64{}
 	}
-	for name, now := range askAll(ctx, u.Site, deploy.Vitals, u.Site.Layout().Nodes()) {
+	for name, now := range askAll(ctx, u.Site, deploy.Vitals, u.Site.Watched()) {
 		node := u.Nodes[name]
 		if node.Down = now == nil; !node.Down {
 			if before := u.last[name]; before != nil {
@@ -48,7 +66,7 @@ func (u *Usage) Sample(ctx context.Context) {
 func (u *Usage) MachineCPU() (total float64) {
 	byHost := map[string]float64{}
 	for name, used := range u.machine {
-		host, _, _ := net.SplitHostPort(u.Site.Node(name).Address)
+		host := hostOf(u.Site.Node(name))
 		byHost[host] = max(byHost[host], used)
 	}
 	for _, used := range byHost {
@@ -64,13 +82,12 @@ func cpuBetween(before, now *deploy.Usage) float64 {
 	return now.CPUSeconds
 }
 
-// DiskBytes returns the size of the stores of all the replicas that answer.
+// DiskBytes returns the size of the stores of the watched replicas that answer.
 func (s *Site) DiskBytes(ctx context.Context) (total int64) {
-	for _, log := range s.Layout().Logs {
-		for _, state := range askAll(ctx, s, protocol.ReplicaStatus, log.Replicas()) {
-			if state != nil {
-				total += state.DiskBytes
-			}
+	replicas := slices.DeleteFunc(s.Watched(), func(n *layout.Node) bool { return n.Role != layout.Replica })
+	for _, state := range askAll(ctx, s, protocol.ReplicaStatus, replicas) {
+		if state != nil {
+			total += state.DiskBytes
 		}
 	}
 	return total
