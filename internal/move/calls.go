@@ -43,9 +43,9 @@ func findPair(cluster *layout.Cluster, name string) (pair, error) {
 	return pair{}, api.Errorf(api.Invalid, "no log follows %q: add one to the cluster file first", name)
 }
 
-// inTurn returns a log's replicas, starting with the turn-th.
-func inTurn(log *layout.Log, turn int) []string {
-	names := layout.Names(log.Replicas())
+// inTurn returns the replicas of some cells, starting with the turn-th.
+func inTurn(cells []*layout.Cell, turn int) []string {
+	names := layout.Names(layout.ReplicasOf(cells))
 	turn %= max(len(names), 1)
 	return slices.Concat(names[turn:], names[:turn])
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"keyferry.example/keyferry/internal/protocol"
+	"keyferry.example/keyferry/internal/rpc"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
 )
@@ -17,6 +18,7 @@ type ferry struct {
 	pair
 	source  string
 	targets []string
+	target  rpc.Rotation // so that a dead target is waited for only once
 }
 
 // drain moves every label in a scan, a page at a time.
@@ -44,7 +46,7 @@ func (f *ferry) copy(ctx context.Context, items []protocol.Item) (chain.Tombston
 	if err != nil {
 		return chain.Tombstone{}, err
 	}
-	copies, err := toAny(ctx, f.Net, protocol.Put, f.targets, &protocol.Puts{Intent: protocol.Copy, Items: items}, writeLimit)
+	copies, err := protocol.Put.CallAny(ctx, f.Net, &f.target, f.targets, &protocol.Puts{Intent: protocol.Copy, Items: items}, writeLimit)
 	if err == nil {
 		err = allSaved(copies, len(items))
 	}
@@ -58,7 +60,7 @@ func (f *ferry) copy(ctx context.Context, items []protocol.Item) (chain.Tombston
 		leaf := kt.Leaf{Key: result.Leaf.Key, Commitment: kt.Commit(result.Opening, items[i].Label, 0, items[i].Value)}
 		lookups[i] = kt.PrefixLookup{Leaf: leaf, Included: true}
 	}
-	inclusion, err := toAny(ctx, f.Net, protocol.Include, f.targets, &keys, readLimit)
+	inclusion, err := protocol.Include.CallAny(ctx, f.Net, &f.target, f.targets, &keys, readLimit)
 	if err != nil {
 		return chain.Tombstone{}, fmt.Errorf("proving copies: %w", err)
 	}

@@ -16,7 +16,7 @@ func (o Operator) Put(ctx context.Context, name string, intent protocol.Intent, 
 		return nil, err
 	}
 	return insist(ctx, o, func() (*protocol.PutResults, error) {
-		return toAny(ctx, o.Net, protocol.Put, inTurn(log, draw()), &protocol.Puts{Intent: intent, Items: items}, writeLimit)
+		return toAny(ctx, o.Net, protocol.Put, inTurn(log.Cells, draw()), &protocol.Puts{Intent: intent, Items: items}, writeLimit)
 	})
 }
 
@@ -27,7 +27,7 @@ func (o Operator) Read(ctx context.Context, name string, label []byte) ([]byte, 
 		return nil, err
 	}
 	item, err := insist(ctx, o, func() (*protocol.Item, error) {
-		return toAny(ctx, o.Net, protocol.ReadRecord, inTurn(log, 0), &protocol.Labels{Each: [][]byte{label}}, readLimit)
+		return toAny(ctx, o.Net, protocol.ReadRecord, inTurn(log.Cells, 0), &protocol.Labels{Each: [][]byte{label}}, readLimit)
 	})
 	if err != nil {
 		return nil, err

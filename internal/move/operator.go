@@ -95,7 +95,8 @@ func (o Operator) checkReady(ctx context.Context, logs pair) error {
 // introduce publishes the successor's configuration in the old log.
 func (o Operator) introduce(ctx context.Context, logs pair) error {
 	successor := chain.Successor{Configuration: logs.to.Configuration}
-	for _, replica := range logs.to.Replicas()[:min(len(logs.to.Replicas()), maxURLs)] {
+	replicas := layout.ReplicasOf(logs.to.Sample(0, maxURLs))
+	for _, replica := range replicas[:min(len(replicas), maxURLs)] {
 		successor.URLs = append(successor.URLs, replica.URL())
 	}
 	record, err := successor.Encode()

@@ -15,6 +15,11 @@ const (
 	pieceLabels = 1024
 	// maxPieces is how many pieces of one pass are moved at once.
 	maxPieces = 64
+	// crewCells is how many cells of each log share the work. With more, the connections of the
+	// movers and of the leaders would grow with the log.
+	crewCells = 16
+	// crewAttempts is how often a piece fails before it goes to other cells.
+	crewAttempts = 8
 )
 
 // pass moves the labels that one step of the fence froze in a lane. A label needs an epoch of
@@ -53,8 +58,8 @@ func cutScan(whole protocol.Scan, log *layout.Log, labels uint64) []protocol.Sca
 
 // movePiece returns nil once every label in a scan has its tombstone. It gives up only when ctx ends.
 func (m *mover) movePiece(ctx context.Context, piece protocol.Scan) error {
-	for {
-		err := m.tryPiece(ctx, piece)
+	for attempt := 0; ; attempt++ {
+		err := m.tryPiece(ctx, piece, attempt/crewAttempts)
 		if err == nil {
 			return nil
 		}
@@ -66,19 +71,25 @@ func (m *mover) movePiece(ctx context.Context, piece protocol.Scan) error {
 	}
 }
 
-// tryPiece moves a piece with the help of any cell of each log. Evaluating the VRF is most of the
-// work, and falls to those cells.
-func (m *mover) tryPiece(ctx context.Context, piece protocol.Scan) error {
+// tryPiece moves a piece with the help of a cell from one crew of each log. Evaluating the VRF is
+// most of the work, and falls to those cells.
+func (m *mover) tryPiece(ctx context.Context, piece protocol.Scan, crew int) error {
 	logs, err := findPair(m.Layout(), m.Self.Log)
 	if err != nil {
 		return err
 	}
-	cells := logs.from.Cells
+	cells, targets := crewOf(logs.from, crew), crewOf(logs.to, crew)
 	holders := cells[draw()%len(cells)].Holders(piece.Range)
 	return host.Each(m.Host, len(holders), len(holders), func(i int) error {
 		part := piece
 		part.Range = holders[i].Partitions.Overlap(piece.Range)
-		f := ferry{mover: m, pair: logs, source: holders[i].Name, targets: inTurn(logs.to, draw())}
+		f := ferry{mover: m, pair: logs, source: holders[i].Name, targets: inTurn(targets, draw())}
 		return f.drain(ctx, part)
 	})
+}
+
+// crewOf counts back from the last cell, so that a large log's first crew has no voting cell.
+func crewOf(log *layout.Log, crew int) []*layout.Cell {
+	last := max(len(log.Cells)-1, 0)
+	return log.Sample(last-crew%(last+1), crewCells)
 }

@@ -8,7 +8,6 @@ import (
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/epoch"
 	"keyferry.example/keyferry/internal/host"
-	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/protocol"
 	"keyferry.example/keyferry/kt/chain"
 )
@@ -19,6 +18,8 @@ import (
 const (
 	leftLimit = 1500 * time.Millisecond
 	sealPoll  = 2 * time.Second
+	// leftCells is how many of the previous log's cells one replica may ask.
+	leftCells = 4
 )
 
 // gated reports whether a change needs that word. A label with two versions has had it.
@@ -51,16 +52,18 @@ func (r *Replica) gate(ctx context.Context, changes []*change) error {
 	return nil
 }
 
-// predecessorReplicas starts at a different one for each replica of this log.
+// predecessorReplicas starts at the one whose place in the previous log is most like this replica's.
 func (r *Replica) predecessorReplicas() []string {
 	place := r.cell.Place()
 	before := place.Cluster.Log(place.Log.Predecessor)
 	if before == nil || len(before.Cells) == 0 {
 		return nil
 	}
-	names := layout.Names(before.Replicas())
-	first := max(slices.Index(place.Log.Replicas(), place.Self), 0) % len(names)
-	return slices.Concat(names[first:], names[:first])
+	var names []string
+	for _, c := range before.Sample(slices.Index(place.Log.Cells, place.Own()), leftCells) {
+		names = append(names, c.Replicas[slices.Index(place.Own().Replicas, place.Self)%len(c.Replicas)].Name)
+	}
+	return names
 }
 
 // watchPredecessor opens the gate for good once this log records the previous one's final head.
