@@ -27,6 +27,7 @@ type calendar struct {
 	start   kt.Timestamp // of the past
 	// The sleepers hold heads from the earliest size to the latest.
 	earliest, latest kt.Size
+	sealed           bool // before this drill began
 }
 
 // readCalendar asks the log itself, so it serves for a cluster that was built elsewhere too.
@@ -35,7 +36,11 @@ func readCalendar(ctx context.Context, d *drill.Drill) (c calendar, err error) {
 	if c.archive, err = past.NewArchive(d.Site.Folder); err != nil {
 		return c, err
 	}
-	now, err := presentHead(ctx, d)
+	phone, err := client.New(d.Site.Options())
+	if err != nil {
+		return c, err
+	}
+	now, err := phone.Refresh(ctx, 0)
 	if err != nil {
 		return c, err
 	}
@@ -43,7 +48,7 @@ func readCalendar(ctx context.Context, d *drill.Drill) (c calendar, err error) {
 	if err != nil {
 		return c, err
 	}
-	c.start = first.Timestamp
+	c.start, c.sealed = first.Timestamp, now.Sealed
 	if c.earliest, err = c.archive.SizeAt(ctx, time.Now().Add(-longestSleep), now.Size); err != nil {
 		return c, err
 	}
@@ -52,18 +57,6 @@ func readCalendar(ctx context.Context, d *drill.Drill) (c calendar, err error) {
 	}
 	c.latest, err = c.archive.SizeAt(ctx, time.Now().Add(-shortestSleep), now.Size)
 	return c, err
-}
-
-func presentHead(ctx context.Context, d *drill.Drill) (client.Head, error) {
-	phone, err := client.New(d.Site.Options())
-	if err != nil {
-		return client.Head{}, err
-	}
-	head, err := phone.Refresh(ctx, 0)
-	if err == nil && head.Sealed {
-		err = errors.New("the old log is sealed already, and a wave needs a cluster that has yet to move")
-	}
-	return head, err
 }
 
 // bedtime draws the size of a sleeper's head.

@@ -19,6 +19,7 @@ import (
 
 	"keyferry.example/keyferry/internal/fleet/drill"
 	"keyferry.example/keyferry/internal/fleet/measure"
+	"keyferry.example/keyferry/internal/protocol"
 )
 
 // fullSleepers is the size of the wave at scale 1.
@@ -80,13 +81,21 @@ func (w *wave) play(ctx context.Context, d *drill.Drill) error {
 	if err := d.At(ctx, d.Calm); err != nil {
 		return err
 	}
-	if err := d.Move(ctx); err != nil {
-		return err
-	}
-	if err := d.Seal(ctx); err != nil {
+	if err := w.leaveOldLog(ctx); err != nil {
 		return err
 	}
 	return w.wake(ctx)
+}
+
+// leaveOldLog moves and seals, unless an earlier drill has. So one cluster can take many waves.
+func (w *wave) leaveOldLog(ctx context.Context) error {
+	if w.sealed {
+		return w.Watch.Until(ctx, w.Patience, func(s *protocol.ReplicaState) bool { return s.Sealed })
+	}
+	if err := w.Move(ctx); err != nil {
+		return err
+	}
+	return w.Seal(ctx)
 }
 
 // stream keeps one kind of random draw apart from the others, and from the load's.
