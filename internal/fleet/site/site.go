@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"time"
 
 	"keyferry.example/keyferry/client"
 	"keyferry.example/keyferry/internal/deploy"
@@ -74,12 +73,6 @@ func Found(ctx context.Context, folder *deploy.Folder, plan past.Plan, o past.Op
 	return err
 }
 
-const (
-	// The edge's one lookup token stands for all its phones, for as long as a run may last.
-	tokenLife = 24 * time.Hour
-	tokenRate = 1e8
-)
-
 // New returns the site of a cluster, whose folder must hold its secrets.
 func New(cluster *local.Cluster, access Access) (*Site, error) {
 	s := &Site{
@@ -104,18 +97,8 @@ func New(cluster *local.Cluster, access Access) (*Site, error) {
 		s.options.Memo = kt.NewMemo(access.MemoEntries)
 	}
 	s.chooseTransport()
-	s.chooseTokens()
+	s.options.Tokens = newTokens(cluster.Minter()).token
 	return s, nil
-}
-
-func (s *Site) chooseTokens() {
-	lookup, owner := s.Minter().Lookup(tokenLife, tokenRate), s.options.Tokens
-	s.options.Tokens = func(ctx context.Context, label []byte) (string, error) {
-		if label == nil {
-			return lookup, nil
-		}
-		return owner(ctx, label)
-	}
 }
 
 // Options returns a phone's options. All phones made from them share connections and checks.
