@@ -38,6 +38,9 @@ type Options struct {
 	// other machines must then build the same plan at the same time, and this one listens for them
 	// at its replicas' addresses. With an empty list, it only lends its cores.
 	Nodes []string
+	// Cells, unless it is zero, leaves all but that many cells empty, to copy from their upstreams.
+	// Every builder talks to every replica that is built.
+	Cells int
 	// Workers defaults to the number of cores. Each holds one partition in memory at a time.
 	Workers int
 	// Progress may be nil. Only the machine of the first replica reports any.
@@ -85,6 +88,10 @@ func newBuild(folder *deploy.Folder, plan Plan, o Options) (*build, error) {
 		if folder.Node(name) == nil {
 			return nil, fmt.Errorf("%s has no node called %q", folder.Dir, name)
 		}
+	}
+	if 0 < o.Cells && o.Cells < len(keys.log.Cells) {
+		keys.log = new(*keys.log)
+		keys.log.Cells = keys.log.Cells[:o.Cells]
 	}
 	o.Workers, o.Progress = cmp.Or(max(o.Workers, 0), runtime.GOMAXPROCS(0)), cmp.Or(o.Progress, io.Discard)
 	elsewhere := func(n *layout.Node) bool { return o.Nodes != nil && !slices.Contains(o.Nodes, n.Name) }

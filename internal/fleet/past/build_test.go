@@ -196,3 +196,15 @@ func TestABadPlanIsRefusedAndLeavesNothing(t *testing.T) {
 	}
 	must(Build(t.Context(), folder, one(someEnd, []byte("a"), nil), Options{}))(t)
 }
+
+func TestCellsBeyondTheLimitAreLeftEmpty(t *testing.T) {
+	folder := prepare(t, smallShape)
+	must(Build(t.Context(), folder, smallPlan(), Options{Cells: 2}))(t)
+	for i, cell := range folder.Layout().Logs[0].Cells {
+		for _, n := range cell.Replicas {
+			if files := must(disk(folder, n).List())(t); len(files) > 0 != (i < 2) {
+				t.Errorf("%s has %v", n.Name, files)
+			}
+		}
+	}
+}

@@ -9,6 +9,7 @@ import (
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/deploy"
 	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/protocol"
 	"keyferry.example/keyferry/internal/rpc"
 	"keyferry.example/keyferry/kt"
@@ -19,6 +20,9 @@ const askLimit = 20 * time.Second
 
 // Archive reaches the past heads of a running deployment's first log. It is safe for concurrent use.
 type Archive struct {
+	// Replicas are those that Head asks. At first that is all of them.
+	Replicas []*layout.Node
+
 	*keys
 	net   rpc.Network
 	names map[string]string // of the replicas, by URL
@@ -30,7 +34,7 @@ func NewArchive(folder *deploy.Folder) (*Archive, error) {
 	if err != nil {
 		return nil, err
 	}
-	a := &Archive{keys, folder.Net(), map[string]string{}}
+	a := &Archive{keys.log.Replicas(), keys, folder.Net(), map[string]string{}}
 	for _, n := range keys.log.Replicas() {
 		a.names[n.URL()] = n.Name
 	}
@@ -40,8 +44,7 @@ func NewArchive(folder *deploy.Folder) (*Archive, error) {
 // Head returns the log as it was at a size that it has reached. Signing is deterministic, so the
 // head is byte for byte the one that the log signed at that size, or would have.
 func (a *Archive) Head(ctx context.Context, size kt.Size) (*Moment, error) {
-	replicas := a.log.Replicas()
-	head, err := call(ctx, a.net, protocol.RootAt, replicas[size%kt.Size(len(replicas))], &size)
+	head, err := call(ctx, a.net, protocol.RootAt, a.Replicas[size%kt.Size(len(a.Replicas))], &size)
 	if err != nil {
 		return nil, fmt.Errorf("the head of size %d: %w", size, err)
 	}

@@ -36,6 +36,7 @@ func readCalendar(ctx context.Context, d *drill.Drill) (c calendar, err error) {
 	if c.archive, err = past.NewArchive(d.Site.Folder); err != nil {
 		return c, err
 	}
+	c.archive.Replicas = d.Site.Near(d.Site.Layout().Logs[0])
 	phone, err := client.New(d.Site.Options())
 	if err != nil {
 		return c, err
