@@ -100,7 +100,12 @@ func (r *Replica) prove(ctx context.Context, q *query, v *follow.View, at kt.Tre
 func (p *proving) run(q *query, own bool, out []byte) (body []byte, absent bool, err error) {
 	switch q.Op {
 	case api.OpSearch:
-		return p.Search(out, &p.source, q.search, &p.label)
+		body, absent, err = p.Search(out, &p.source, q.search, &p.label)
+		if errors.Is(err, kt.ErrErased) && !q.search.Version.Set {
+			// An erasure destroys the value at earlier heads too. Its own head has a version to show.
+			err = kt.ErrBehind
+		}
+		return body, absent, err
 	case api.OpUpdate:
 		body, err = p.Update(out, &p.source, q.update, &p.label, own)
 	case api.OpOwnerInit:
