@@ -12,7 +12,7 @@ import (
 
 // Calls that any replica answers, passing each label on to the replica that holds it.
 var (
-	// Ask answers a client's request with no token check.
+	// Ask answers a client's request with no token check. A replica limits what each role may ask.
 	Ask = rpc.Method[Question, Answer]{
 		Name: "ask", Foreign: true,
 		Callers: []layout.Role{layout.Replica, layout.Sequencer, layout.Mover, layout.Witness, layout.Registrar},

@@ -15,6 +15,16 @@ func (r *Replica) admitPut(ctx context.Context, caller layout.Identity, puts *pr
 	return r.servePut(ctx, puts)
 }
 
+// admitAsk keeps a certificate from standing in for every token. Only a replica has checked one, and
+// a witness, which runs elsewhere, has no business with labels at all.
+func (r *Replica) admitAsk(ctx context.Context, caller layout.Identity, question *protocol.Question) (*protocol.Answer, error) {
+	op, trusted := question.Request.Op, caller.Role == layout.Replica || caller.Role == layout.Operator
+	if op == api.OpUpdate && !trusted || op != api.OpConsistency && caller.Role == layout.Witness {
+		return nil, api.Errorf(api.Forbidden, "a %s may not ask for that", caller.Role)
+	}
+	return r.serveAsk(ctx, question)
+}
+
 // mayPut gives each role the writes that its job needs. The log's own replicas only pass on what
 // one of them has admitted.
 func mayPut(caller layout.Identity, log *layout.Log, puts *protocol.Puts) bool {

@@ -85,7 +85,7 @@ func New(env *role.Env, options Options) (*Replica, error) {
 }
 
 func (r *Replica) handle(mux *rpc.Mux) {
-	protocol.Ask.Handle(mux, r.serveAsk)
+	protocol.Ask.HandleFrom(mux, r.admitAsk)
 	protocol.RootAt.Handle(mux, r.serveRootAt)
 	protocol.Put.HandleFrom(mux, r.admitPut)
 	protocol.ReadRecord.Handle(mux, r.serveReadRecord)
