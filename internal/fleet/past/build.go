@@ -1,6 +1,6 @@
 // Package past builds the history of a log that has not served yet, and lets clients visit it.
 //
-// A build has four stages, the same on one machine as on many:
+// A build has four steps, the same on one machine as on many:
 //
 //  1. Any machine proves a share of the labels, and sends each write and each leaf to the builder of
 //     its partition, which is one of the replicas that hold it.

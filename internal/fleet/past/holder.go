@@ -101,7 +101,9 @@ func (h *holder) append(ctx context.Context, run *entryRun) (*rpc.None, error) {
 // buildTrees builds each partition, reports its state, and queues it to be copied.
 func (h *holder) buildTrees(ctx context.Context, toCopy chan<- *partition) error {
 	// A full-size partition is a gigabyte of heap, so little garbage can be afforded beside it.
+	// The last one must be collected before the old percentage applies, or it sets the next goal.
 	defer debug.SetGCPercent(debug.SetGCPercent(40))
+	defer debug.FreeOSMemory()
 	numbers := slices.Sorted(maps.Keys(h.partitions))
 	return host.Each(host.OS{}, len(numbers), h.Workers, func(i int) error {
 		if ctx.Err() != nil {
