@@ -134,6 +134,16 @@ func TestAStaleLookupIsTiedToItsHead(t *testing.T) {
 	expect(t, readAll(t, Options{}, records), OneOrder)
 }
 
+func TestManyOverlappingUpdatesAreDecided(t *testing.T) {
+	var story []string
+	for v := range 300 {
+		story = append(story, fmt.Sprintf("%d %[1]d a put x%d ok old %[2]d %d", v-400, v, v+1))
+	}
+	records := forge(strings.Join(story, ";"))
+	expect(t, readAll(t, Options{Coverage: Ever}, records))
+	expect(t, readAll(t, Options{Coverage: Ever}, records, forge("1 2 b put x7 ok old 7 400")), OneOrder)
+}
+
 func TestABadRecordIsNamed(t *testing.T) {
 	for _, story := range []string{"0 1 a get x fine", "1 0 a get x refused", "0 1 a get x ok third 0 1", "0 1 a put x absent old 0 1"} {
 		err := New(Options{Logs: logs}).Read("story", encode(t, forge("0 1 a get x refused;"+story)))

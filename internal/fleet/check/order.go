@@ -10,22 +10,27 @@ import (
 	"keyferry.example/keyferry/internal/fleet/history"
 )
 
-// orderPatience bounds the search for one label. Only a history with no valid order can need it.
+// orderPatience bounds the search for one label.
 const orderPatience = 20 * time.Second
 
-// An operation on the register names a stage: an index into the label's sightings.
+// stage is a state of the register: an index into the label's sightings, and how many reads of it
+// are still to be placed. A stage never returns, so a write that leaves a read behind leads nowhere.
+// Refusing it at once keeps the search from being exponential when many operations overlap.
+type stage struct{ index, unread int }
+
 type (
-	write int // enters the stage from the one before
-	read  int // finds the label in the stage
+	write stage // enters the stage from the one before
+	read  int   // finds the label at that index
 )
 
 var register = porcupine.Model{
-	Init: func() any { return -1 },
+	Init: func() any { return stage{index: -1} },
 	Step: func(state, input, _ any) (bool, any) {
+		now := state.(stage)
 		if w, ok := input.(write); ok {
-			return state == int(w)-1, int(w)
+			return now == stage{index: w.index - 1}, stage(w)
 		}
-		return state == int(input.(read)), state
+		return now.index == int(input.(read)), stage{now.index, now.unread - 1}
 	},
 }
 
@@ -43,19 +48,21 @@ func (c *Checker) checkOrder(l *label) error {
 		start -= c.Tolerance.Seconds()
 		ops = append(ops, porcupine.Operation{Input: input, Call: nanoseconds(start), Return: nanoseconds(max(start, end))})
 	}
+	saves := make([]int, len(l.sightings))
+	for _, u := range l.sends {
+		if u.outcome == history.OK {
+			i, _ := l.find(u.saved)
+			add(read(i), u.start, u.end) // what it saved was current at some time during the call
+			saves[i]++
+		}
+	}
 	for i, s := range l.sightings {
 		start := math.Inf(-1)
 		if s.origin != nil {
 			start = s.origin.start
 		}
-		add(write(i), start, math.Inf(1))
+		add(write{i, 1 + saves[i]}, start, math.Inf(1))
 		add(read(i), math.Inf(-1), c.heads[s.log].signedBy(s.since.value))
-	}
-	for _, u := range l.sends {
-		if u.outcome == history.OK {
-			i, _ := l.find(u.saved)
-			add(read(i), u.start, u.end) // what it saved was current at some time during the call
-		}
 	}
 	switch porcupine.CheckOperationsTimeout(register, ops, orderPatience) {
 	case porcupine.Illegal:

@@ -27,11 +27,7 @@ func (s *Session) verify(ctx context.Context, setup measure.Setup) error {
 	}
 	var logs []check.Public
 	for _, log := range s.Site.Layout().Logs {
-		public := check.Public{Configuration: log.Configuration}
-		for _, replica := range log.Replicas() {
-			public.URLs = append(public.URLs, replica.URL())
-		}
-		logs = append(logs, public)
+		logs = append(logs, check.Public{Configuration: log.Configuration, URLs: s.Site.NearURLs(log)})
 	}
 	unproven := checker.Prove(ctx, s.Site.Options().Transport, logs, proofPatience)
 	result, undecided := checker.Finish()
