@@ -1,0 +1,109 @@
+# Checking the promises from the outside
+
+The tests of each part were written with that part, and share its assumptions. So the check was
+written apart from the system, starting from a list of what it promises. All figures here are from
+one 32-core machine, shared with other work at a load of 30 to 70.
+
+## The promises, and what tests each
+
+| Promise | History rule or drill | Simulation |
+| --- | --- | --- |
+| A saved update is in every later head | `P1/kept` | the same, and every version is read at the end |
+| A refused update has no effect, and a repeated one is applied once | `P1/sent` | the same |
+| Racing devices get one order | `P1/one-order` | the same |
+| The copy is the last old value | `P1/copied` | the same |
+| One head for a size | `P2/one-head` | every signature, released or not |
+| Any two heads are consistent, and lead to the final one (P2, P4) | `P2/consistent` | every signed root is in the replicas' history |
+| No old value or absence once the label has left | `P3/left` | the same |
+| With the new log unreachable, moved labels are refused within a second and the others work | `lose-new-log`, which reports the time | asserted, with the time |
+| Answers carry timestamps, which never go back | `P5/dated` | also heads that nobody saw, under wrong clocks |
+| A node with an old or empty disk catches up first | the rules above, under `old-*` and `empty-*` | the same |
+| A restored log halts rather than forks | `restore-*` | scripted disasters |
+| A flipped bit is noticed and repaired | `flip-*` | drawn at random |
+| Writes resume within 3 s of losing a leader | reported | asserted |
+| Power loss, failing disks, clock jumps | only unsynced appends, emulated | drawn at random |
+| Retirement needs a receipt | not here: see the command line's scripts | |
+
+## Choices
+
+**Stale reads in a linearizability check.** A lookup may be stale, so its interval starts at minus
+infinity. That alone would excuse too much. Its head ties it down: it took effect before the first
+time that any client held that head or a later one. `P1/kept` is the other half, and needs no clock.
+
+**Proofs must meet.** Proving each recorded head against the latest is not enough, since each side of
+a fork could vouch for its own. The heads at which the proofs end are proven in turn, until one is left.
+
+**Summaries, not records.** For each version we keep the least and greatest size that showed it, the
+earliest end and the latest start. A million records took 11 s on one busy core.
+
+**Phones that can be fooled.** The load's phones hold recent heads and fail over, which protects them
+from a stale replica. The drill adds new phones that each ask one replica.
+
+## What it found
+
+| Finding | Found by | Outcome |
+| --- | --- | --- |
+| An update was reported as a conflict, and so as having no effect, though it was saved | The simulation, in 2 of 600 fresh seeds, both while it was repeating messages. Seed 179 of another sweep showed the same. | Fixed in 5287bc0. The next 1,100 fresh seeds passed. |
+| Two labels each had a version that no update could account for | `P1/sent`, on real processes, in an overloaded move with 3,000 updates a second. The ledger saw nothing, as nobody had read those versions. | That history was not kept. By reading, it is the same bug: of two hedged replies that arrive together, the client took the one that disowned its write. The fleet then wrote again. |
+| The fleet repeated a conflict whose outcome was unknown | Reading that fix | Fixed. |
+| Our own search for an order took minutes and 2.4 GB on a replay with 2,000 past events | Running it. We had reasoned that only a broken history could be slow. But the past's updates all overlap, and the search tried every subset of their reads. | The model now refuses a write while reads of the last version remain. The same history takes 0.15 s. |
+
+We found no fork, no lost update and no stale old value in the unmodified system. Each run below had
+all 19 faults, one more at the seal and a blackout after it, with a seed drawn for the run.
+
+| Seed | Each log | Traffic | Records | Heads proven | Violations |
+| --- | --- | --- | --- | --- | --- |
+| 21334 | 3 sequencers, 3 cells of 2 | routed | 60,261 | 378 | 0 |
+| 21335 | 5 sequencers, 3 cells of 1, epochs of 250 ms | routed | 53,548 | 1,116 | 0 |
+| 28740 | 3 sequencers, 3 cells of 2 and a follower | scattered, aimed at the move | 105,028 | 367 | 0 |
+| 20477 | 5 sequencers, 3 cells of 2 | scattered | 57,552 | 330 | 0 |
+
+In the last two, which measured it, writes resumed within 2.3 s of losing both leaders. In all four a
+moved label was refused in 0.75 or 0.76 s while the new log was unreachable. A move driven by two
+shards also passed, with their histories checked together.
+
+A fault strikes at a random point of an epoch, and the one at the seal within two epochs of the
+command. Real processes therefore sample the steps of an epoch, where the simulation aims at them.
+
+## Planted bugs
+
+| Bug | Seeds that failed, of 100 | On real processes |
+| --- | --- | --- |
+| Sign before commit | 15 | The log halted. The history was clean. |
+| Skipped fence | 68 | 355 violations, among them `P1/copied` |
+| Missing sync | 28 | 8 violations, among them `P2/consistent` |
+| Ignored lease | 6 | 19 violations, among them `P3/left` |
+
+The counts include seeds that only stalled, though at least one must show the bug's own symptom. Each
+real scenario passed without its bug.
+
+Our first scenario for the missing sync was the drill's blackout. The log halted and its replicas gave
+no proofs, so the history check could only report that it was undecided. We kept the expected symptom
+and changed the scenario to a replay, which has no witness. There the log really forks.
+
+## Was the simulation strict enough?
+
+Two things in its planted-bug test looked like loosening.
+
+*A halt counts as catching a lost head.* That is right: replicas refuse to vote for a second head, so
+a halt is how a lost one is meant to show. But the test matched the halted log's own message. Now
+the oracle must have seen a signature for a size that the sequencers lack.
+
+*The missing sync covers only the Raft entries and the journal.* That is the harder bug to see, so
+narrowing it was sound. Planted alone, the Raft log's sync failed 23 of 100 seeds, 4 with a lost head.
+The journal's alone failed 41 of 200, all as stalls. But the plant had skipped the journal's whole `Sync`,
+which also publishes records to follower cells. A fifth of the seeds failed for that reason, with no
+need of a power cut. It now skips the system call alone.
+
+| Weakness | Now |
+| --- | --- |
+| An answer was compared only with earlier ones, and updates were never ordered in real time. | Every run's history goes through package `check`. |
+| No phone repeated an update whose outcome was unknown. | Half do. |
+| Nothing checked that timestamps never go back. | Every signed head's is checked. |
+| Only one replica's roots were compared with the signatures. | Each replica's head is too. |
+| A head signed after the seal, but before the operator heard of the seal, passed. | It fails. |
+| A log that refused every user's write passed. | One must be saved once the faults stop. |
+| Five sequencers are said to bear two empty disks, and no seed tried it. | It is a drawn fault. |
+
+Still missing: a seed never restores all the sequencers, never takes back two replicas' disks of one
+log at once, and never erases a label. Scripted tests have the first and the last.
