@@ -32,20 +32,24 @@ func (r *Replica) submit(ctx context.Context, v *follow.View, changes []*change)
 		size, _, err := r.updates.Join(ctx, writes[0], writeLimit)
 		return size, err
 	default:
-		return r.submitAll(ctx, writes, bulkSubmitLimit)
+		return submitAll(writes, func(chunk *protocol.Writes) (*protocol.Verdicts, error) {
+			return follow.ToLeader(ctx, r.follower, protocol.Submit, chunk, bulkSubmitLimit)
+		})
 	}
 }
 
 // submitRound outlives any one update's context, since they share it. Its limits end it.
 func (r *Replica) submitRound(writes []epoch.Write) (kt.Size, error) {
-	return r.submitAll(context.Background(), writes, updateSubmitLimit)
+	return submitAll(writes, func(chunk *protocol.Writes) (*protocol.Verdicts, error) {
+		return r.follower.Submit(context.Background(), chunk, updateSubmitLimit)
+	})
 }
 
 // submitAll returns the size of the first head that shows the fate of every write.
-func (r *Replica) submitAll(ctx context.Context, writes protocol.Writes, limit time.Duration) (size kt.Size, err error) {
+func submitAll(writes protocol.Writes, send func(*protocol.Writes) (*protocol.Verdicts, error)) (size kt.Size, err error) {
 	for len(writes) > 0 {
 		chunk := writes[:fitting(writes)]
-		verdicts, err := follow.ToLeader(ctx, r.follower, protocol.Submit, &chunk, limit)
+		verdicts, err := send(&chunk)
 		if err != nil {
 			return 0, err
 		}

@@ -40,6 +40,7 @@ type Follower struct {
 	env     *role.Env
 	options Options
 	leader  rpc.Rotation
+	tree    tree
 	leases  leases
 	auditor *witness.Auditor
 
@@ -58,7 +59,7 @@ type Follower struct {
 func New(env *role.Env, locator *cell.Locator, options Options) *Follower {
 	f := &Follower{Locator: locator, env: env, options: options}
 	f.state.Phase = protocol.Opening
-	f.leases.rounds = host.NewRounds(env.Host, f.renewLease)
+	f.leases.rounds = host.NewRounds(env.Host, f.startRenewal)
 	protocol.ReplicaStatus.Handle(env.Mux, func(context.Context, *rpc.None) (*protocol.ReplicaState, error) {
 		return new(f.State()), nil
 	})
@@ -66,6 +67,7 @@ func New(env *role.Env, locator *cell.Locator, options Options) *Follower {
 	protocol.Lease.Handle(env.Mux, f.relayLease)
 	protocol.ReadTip.Handle(env.Mux, f.serveTip)
 	protocol.Retract.Handle(env.Mux, f.serveRetract)
+	protocol.Submit.Handle(env.Mux, f.relaySubmit)
 	store.ServeClones(env.Mux, f.open.Load)
 	return f
 }

@@ -3,6 +3,8 @@ package follow
 import (
 	"context"
 	"errors"
+	"slices"
+	"time"
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/protocol"
@@ -18,7 +20,7 @@ var errRejoined = errors.New("a source extends this replica's head after all")
 func (f *Follower) report(ctx context.Context) error {
 	for {
 		before := f.State()
-		if err := host.Sleep(ctx, f.env.Host, 2*f.Place().Log.Period); err != nil {
+		if err := host.Sleep(ctx, f.env.Host, f.reportInterval()); err != nil {
 			return err
 		}
 		now := f.State()
@@ -29,6 +31,16 @@ func (f *Follower) report(ctx context.Context) error {
 			f.env.Logger.Debug("head not reported", "error", err)
 		}
 	}
+}
+
+// reportInterval grows along the layout, since every head stands still when the leader is lost.
+func (f *Follower) reportInterval() time.Duration {
+	const promptCells = 16
+	place := f.Place()
+	if place.Votes() {
+		return 2 * place.Log.Period
+	}
+	return 2 * place.Log.Period * time.Duration(1+slices.Index(place.Log.Cells, place.Own())/promptCells)
 }
 
 // audit asks the replicas in turn for a proof about the head held here. Both results are false if

@@ -2,6 +2,8 @@ package follow
 
 import (
 	"context"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -17,12 +19,15 @@ const (
 	readIndexLimit = 700 * time.Millisecond
 	// renewals is how many times a lease is renewed in its own duration.
 	renewals = 6
+	// renewalGap is how long a renewal that is under way holds up the next.
+	renewalGap = 8 * time.Millisecond
 )
 
 // leases is the replica's knowledge of which labels cannot have been tombstoned behind its back.
 type leases struct {
-	rounds *host.Rounds[rpc.None, protocol.Promise]
-	held   atomic.Pointer[lease]
+	rounds *host.Rounds[rpc.None, *renewal]
+	adding sync.Mutex
+	held   atomic.Pointer[[]lease]
 }
 
 type lease struct {
@@ -30,22 +35,65 @@ type lease struct {
 	expires   time.Duration // an uptime
 }
 
+// add keeps the earlier leases that cover more ranks, until they end. During a move, those are
+// most of the ranks that the latest one leaves out.
+func (l *leases) add(latest lease, now time.Duration) {
+	l.adding.Lock()
+	defer l.adding.Unlock()
+	kept := append(slices.DeleteFunc(slices.Clone(l.all()), func(old lease) bool {
+		return old.expires <= now || old.announced >= latest.announced && old.expires <= latest.expires
+	}), latest)
+	l.held.Store(&kept)
+}
+
+func (l *leases) all() []lease {
+	if held := l.held.Load(); held != nil {
+		return *held
+	}
+	return nil
+}
+
 // Leased reports whether, at this instant, no label of this rank has a tombstone in any head.
 func (f *Follower) Leased(rank epoch.Rank) bool {
-	held := f.leases.held.Load()
-	return held != nil && rank >= held.announced && f.env.Host.Uptime() < held.expires
+	now := f.env.Host.Uptime()
+	return slices.ContainsFunc(f.leases.all(), func(held lease) bool { return rank >= held.announced && now < held.expires })
+}
+
+// renewal is one request for a lease, shared by all who asked since the last one was sent.
+type renewal struct {
+	done    chan struct{}
+	promise protocol.Promise
+	err     error
 }
 
 // ReadIndex returns the log's state as of some instant during the call.
 func (f *Follower) ReadIndex(ctx context.Context) (protocol.Promise, error) {
-	promise, _, err := f.leases.rounds.Join(ctx, rpc.None{}, readIndexLimit)
-	if err != nil {
-		return promise, api.Errorf(api.Unavailable, "this replica cannot tell whether it is up to date: %v", err)
+	r, _, err := f.leases.rounds.Join(ctx, rpc.None{}, readIndexLimit)
+	if err == nil {
+		err = f.env.Host.Wait(ctx, r.done, readIndexLimit)
 	}
-	return promise, nil
+	if err == nil {
+		err = r.err
+	}
+	if err != nil {
+		return protocol.Promise{}, api.Errorf(api.Unavailable, "this replica cannot tell whether it is up to date: %v", err)
+	}
+	return r.promise, nil
 }
 
-func (f *Follower) renewLease([]rpc.None) (protocol.Promise, error) {
+// startRenewal lets renewals overlap. Otherwise a call that just missed one would wait for two,
+// at every tier, and the time would double with each.
+func (f *Follower) startRenewal([]rpc.None) (*renewal, error) {
+	r := &renewal{done: make(chan struct{})}
+	f.env.Host.Go(func() {
+		r.promise, r.err = f.renewLease()
+		close(r.done)
+	})
+	_ = f.env.Host.Wait(context.Background(), r.done, renewalGap) // either way, the next may start
+	return r, nil
+}
+
+func (f *Follower) renewLease() (protocol.Promise, error) {
 	// The clock is read first: the promise runs from some instant after this one.
 	asked, size := f.env.Host.Uptime(), f.State().Cursor.Heads
 	promise, err := f.askUpstream()
@@ -55,13 +103,16 @@ func (f *Follower) renewLease([]rpc.None) (protocol.Promise, error) {
 	if promise.Size < size {
 		return protocol.Promise{}, api.Errorf(api.Halted, "the sequencers lack a head that this replica holds")
 	}
-	f.leases.held.Store(&lease{promise.Announced, asked + promise.Duration})
+	f.leases.add(lease{promise.Announced, asked + promise.Duration}, asked)
 	return *promise, nil
 }
 
 // askUpstream outlives any one caller's context, since they share it. Its limits end it.
 func (f *Follower) askUpstream() (*protocol.Promise, error) {
 	ctx, place := context.Background(), f.Place()
+	if tier, _ := f.above(); tier >= directTiers {
+		return toRelay(ctx, f, protocol.Lease, &rpc.None{})
+	}
 	if !place.Votes() {
 		relay := place.Log.Cell(place.Own().Upstream).Holder(place.Self.Partitions.First)
 		if promise, err := protocol.Lease.Call(ctx, f.env.Net, relay.Name, &rpc.None{}, callLimit/2); err == nil {

@@ -61,15 +61,21 @@ type puller struct {
 }
 
 // detour is how long a replica stays away from its first choice of source.
-const detour = 5 * time.Second
+func (p *puller) detour() time.Duration {
+	if p.Place().Votes() {
+		return 5 * time.Second
+	}
+	return standInFor
+}
 
 func (p *puller) pullOnce(ctx context.Context) error {
 	sources, now := p.sources(), p.env.Host.Uptime()
-	if p.fruitless == 0 && now-p.chosen > detour && !sources[p.choice%len(sources)].preferred {
+	if p.fruitless == 0 && now-p.chosen > p.detour() && !sources[p.choice%len(sources)].preferred {
 		p.choice = 0
 	}
 	from, before := sources[p.choice%len(sources)], p.store.Cursor()
 	feed, err := p.pull(ctx, from, before)
+	p.hear(from.cell, err)
 	if err == nil {
 		p.screen(from, feed)
 		if err = p.absorb(feed); errors.Is(err, store.ErrForked) {
@@ -86,7 +92,7 @@ func (p *puller) pullOnce(ctx context.Context) error {
 		}
 		return nil
 	}
-	if err == nil && now-p.progressed < p.Place().Log.Period*3/2 {
+	if err == nil && now-p.progressed < p.patience() {
 		return nil
 	}
 	p.choice, p.chosen, p.fruitless = p.choice+1, now, p.fruitless+1
@@ -144,8 +150,8 @@ type source struct {
 	preferred bool
 }
 
-// sources lists the replica's upstream first, and then the voting cells, which keep a longer feed
-// than the sequencers and outlive them once the log is sealed.
+// sources lists a follower's upstreams. For a voting replica it lists the sequencers and then the
+// other voting cells, which keep a longer feed and outlive them once the log is sealed.
 func (l *life) sources() []source {
 	place := l.Place()
 	var sources []source
@@ -155,13 +161,10 @@ func (l *life) sources() []source {
 		for i := range sequencers {
 			sources = append(sources, source{sequencer: sequencers[(own+i)%len(sequencers)], preferred: true})
 		}
-	} else {
-		sources = append(sources, source{cell: place.Log.Cell(place.Own().Upstream), preferred: true})
 	}
-	for _, other := range place.Cells[1:] {
-		if other.Upstream == "" && other != sources[0].cell {
-			sources = append(sources, source{cell: other})
-		}
+	_, cells := l.above()
+	for _, other := range cells {
+		sources = append(sources, source{cell: other, preferred: len(sources) == 0})
 	}
 	return sources
 }

@@ -28,20 +28,20 @@ func (s *survey) all(test func(*protocol.ReplicaState) bool) bool {
 	return !slices.ContainsFunc(s.states, func(state *protocol.ReplicaState) bool { return state == nil || !test(state) })
 }
 
-// surveyPeers asks the other voting cells, and the upstream one if there is such.
+// surveyPeers asks the cells that this one may follow. For a voting cell, those are the others.
 func (f *Follower) surveyPeers(ctx context.Context) []survey {
 	place := f.Place()
+	_, cells := f.above()
 	var surveys []survey
-	for _, other := range place.Cells[1:] {
-		if other.Upstream == "" || other.Name == place.Own().Upstream {
-			peers := other.Holders(place.Self.Partitions)
-			surveys = append(surveys, survey{other, peers, make([]*protocol.ReplicaState, len(peers))})
-		}
+	for _, other := range cells {
+		peers := other.Holders(place.Self.Partitions)
+		surveys = append(surveys, survey{other, peers, make([]*protocol.ReplicaState, len(peers))})
 	}
 	_ = host.Each(f.env.Host, len(surveys), len(surveys), func(i int) error { // a silent peer stays nil
 		s := &surveys[i]
 		return host.Each(f.env.Host, len(s.peers), len(s.peers), func(j int) (err error) {
 			s.states[j], err = protocol.ReplicaStatus.Call(ctx, f.env.Net, s.peers[j].Name, &rpc.None{}, callLimit)
+			f.hear(s.cell, err)
 			return err
 		})
 	})
@@ -130,7 +130,7 @@ func (f *Follower) rebuild(ctx context.Context) error {
 	f.update(func(s *protocol.ReplicaState) { s.Phase, s.Rebuilds = protocol.Copying, s.Rebuilds+1 })
 	had := f.State()
 	for attempt := 0; ; attempt++ {
-		if donors := f.donors(ctx, &had); len(donors) > 0 {
+		if donors := f.donors(ctx, &had, attempt < upstreamAttempts); len(donors) > 0 {
 			if err := store.Wipe(f.env.Disk); err != nil {
 				return err
 			}
@@ -148,12 +148,18 @@ func (f *Follower) rebuild(ctx context.Context) error {
 	}
 }
 
+// upstreamAttempts is about a minute, for which a follower lets its upstream finish copying.
+// Otherwise, when a whole tree starts empty, the first cell to finish would serve all its tier's followers.
+const upstreamAttempts = 120
+
 // donors returns the cells to copy from. Those that serve come first: two replicas that have been
 // left behind could otherwise copy from each other for ever.
-func (f *Follower) donors(ctx context.Context, had *protocol.ReplicaState) []survey {
+func (f *Follower) donors(ctx context.Context, had *protocol.ReplicaState, patient bool) []survey {
 	var serving, others []survey
 	for _, s := range f.surveyPeers(ctx) {
 		switch {
+		case patient && s.cell.Name == f.Place().Own().Upstream && s.all(isCopying):
+			return nil
 		case !s.all(func(peer *protocol.ReplicaState) bool {
 			return following(peer) && peer.Cursor.Heads >= max(had.Cursor.Heads, 1) && hasEpochsOf(peer, had)
 		}):
@@ -165,3 +171,5 @@ func (f *Follower) donors(ctx context.Context, had *protocol.ReplicaState) []sur
 	}
 	return append(serving, others...)
 }
+
+func isCopying(peer *protocol.ReplicaState) bool { return peer.Phase == protocol.Copying }
