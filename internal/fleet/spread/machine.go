@@ -42,11 +42,14 @@ func (s *Spec) Prepare(dir string, index int) (*Machine, error) {
 	return m, err
 }
 
-// Build creates this machine's part of both logs. Every machine that has a node of the old log
-// must do so at the same time. Any other that does lends its cores.
+// builtCells is how many cells are given the past. The rest copy it down the tree when they start.
+const builtCells = 15
+
+// Build creates this machine's part of both logs. Every machine that has a sequencer or one of the
+// old log's built cells must do so at the same time. Any other that does lends its cores.
 func (m *Machine) Build(ctx context.Context, progress io.Writer) error {
 	plan := past.Generated(m.spec.People(), m.spec.Heads, m.spec.PastEnd)
-	return site.Found(ctx, m.Folder, plan, past.Options{Nodes: m.Nodes, Progress: progress})
+	return site.Found(ctx, m.Folder, plan, past.Options{Nodes: m.Nodes, Cells: max(builtCells, m.spec.Old.Cells), Progress: progress})
 }
 
 // Start starts those of the machine's nodes that are not running, and leaves them to run on.
