@@ -52,8 +52,8 @@ const (
 )
 
 // searchesPerCore bounds the searches in progress. A core at full speed has about ten, most of
-// them waiting for mates. Many more would only wait until their clients had asked elsewhere.
-const searchesPerCore = 48
+// them waiting for mates, and the rest is room for a stall of a tenth of a second.
+const searchesPerCore = 128
 
 // admission refuses requests when memory or processors are short.
 type admission struct {

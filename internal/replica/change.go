@@ -114,7 +114,7 @@ func (r *Replica) awaitOrFinal(ctx context.Context, size kt.Size, deadline time.
 	return v, err
 }
 
-// decideAll takes turns with other bulk work, which leaves half of the cores to lookups.
+// decideAll takes turns with other bulk work, which leaves most of the cores to lookups.
 func (r *Replica) decideAll(ctx context.Context, v *follow.View, changes []*change) error {
 	if len(changes) == 1 {
 		return r.decide(v, changes[0])

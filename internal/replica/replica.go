@@ -73,11 +73,12 @@ func New(env *role.Env, options Options) (*Replica, error) {
 		return nil, fmt.Errorf("this VRF key does not belong to log %q", log.Name)
 	}
 	r.cell = cell.New(env, locator, r.holdings, options.Budget/cacheShare)
+	// An epoch's work comes all at once. It gets only some of the cores, so that lookups go on.
 	r.follower = follow.New(env, locator, follow.Options{
-		Configuration: config, Budget: options.Budget - options.Budget/cacheShare, Workers: r.workers, Confirmed: r.cell.Remember,
+		Configuration: config, Budget: options.Budget - options.Budget/cacheShare, Workers: (r.workers + 1) / 2, Confirmed: r.cell.Remember,
 	})
 	r.updates = host.NewRounds(env.Host, r.submitRound)
-	r.bulk = host.NewSlots(env.Host, (r.workers+1)/2, maxBulkQueue)
+	r.bulk = host.NewSlots(env.Host, max(r.workers/4, 1), maxBulkQueue)
 	r.background = host.NewSlots(env.Host, backgroundPerWorker*r.workers, backgroundQueuePerWorker*r.workers)
 	r.handle(env.Mux)
 	r.measure(env.Metrics)

@@ -46,7 +46,7 @@ func (f *Follower) Await(ctx context.Context, size kt.Size, limit time.Duration)
 }
 
 // spread is how long a new head may take to reach a replica's mates.
-const spread = 60 * time.Millisecond
+const spread = 200 * time.Millisecond
 
 // Settled returns the view before v if that is large enough and v is so new that a proof at it
 // might have to wait for a mate. Otherwise it returns v, as it does to a client with no head yet.
