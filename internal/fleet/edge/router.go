@@ -34,6 +34,8 @@ func (r *Router) Route(log client.Log, label []byte) []string {
 	for cell := range r.cells(cells, rand.IntN(len(cells))) {
 		urls = append(urls, cell.Holder(partition).URL())
 	}
+	// The fallbacks share a lost cell's load, which would otherwise double that of the first.
+	rand.Shuffle(len(urls)-1, func(i, j int) { urls[1+i], urls[1+j] = urls[1+j], urls[1+i] })
 	return urls
 }
 
