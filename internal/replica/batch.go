@@ -81,10 +81,29 @@ func (b *batch) chooseHead(ctx context.Context, valid []int) (err error) {
 	for _, i := range valid {
 		least = max(least, b.queries[i].least)
 	}
-	if b.view, err = b.follower.Await(ctx, least, lagLimit); err == nil && b.pin.At.Size == 0 {
-		b.pin.At, b.pin.Current = kt.TreeHead{Size: b.view.Size(), Signature: b.view.Head.Signature}, true
+	if b.view, err = b.follower.Await(ctx, least, lagLimit); err != nil || b.pin.At.Size > 0 {
+		return err
 	}
-	return err
+	// At a head that was the latest after the batch arrived, no query needs a lease or a read
+	// index of its own. Failing that, each looks after itself.
+	b.pin.Current = true
+	if slices.ContainsFunc(valid, b.unleased) {
+		if v, err := b.freshest(ctx); err == nil {
+			b.view, b.pin.Current = v, false
+		}
+	}
+	b.pin.At = kt.TreeHead{Size: b.view.Size(), Signature: b.view.Head.Signature}
+	return nil
+}
+
+// unleased reports whether a query is likely to need a read index.
+func (b *batch) unleased(i int) bool {
+	q := &b.queries[i]
+	if !q.asksCurrent() {
+		return false
+	}
+	rank := b.bits.Rank(q.hash)
+	return rank >= b.view.Head.Marks.Swept && !b.follower.Leased(rank)
 }
 
 // scatter sends each holder its queries in one call.

@@ -139,9 +139,13 @@ func (s *stream) write() {
 	}
 }
 
-// everyBeat calls tick until the stream closes.
+var firstBeat = time.Now()
+
+// everyBeat calls tick until the stream closes. All streams keep the same beat, so that an idle
+// process wakes once for them all.
 func (s *stream) everyBeat(tick func()) {
-	ticker := time.NewTicker(beat)
+	next := func() time.Duration { return beat - time.Since(firstBeat)%beat }
+	ticker := time.NewTimer(next())
 	defer ticker.Stop()
 	for {
 		select {
@@ -149,6 +153,7 @@ func (s *stream) everyBeat(tick func()) {
 			return
 		case <-ticker.C:
 			tick()
+			ticker.Reset(next())
 		}
 	}
 }
