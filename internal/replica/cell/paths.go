@@ -2,9 +2,11 @@ package cell
 
 import (
 	"context"
+	"slices"
 	"sync"
 
 	"keyferry.example/keyferry/internal/epoch"
+	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/rpc"
 	"keyferry.example/keyferry/internal/wire"
@@ -88,28 +90,40 @@ const usualBottom = 1024
 
 var pathBuffers = sync.Pool{New: func() any { return new([]kt.Path) }}
 
+// A search may wait for the disk. If a long call's searches took turns at that, the next call
+// would be longer still, so they are shared among a few tasks.
+const (
+	searchesPerTask = 6
+	tasksPerCall    = 4
+)
+
 func (c *Cell) servePaths(ctx context.Context, searches *blobs) (*blobs, error) {
+	shares := slices.Collect(slices.Chunk(*searches, searchesPerTask))
+	return searches, host.Each(c.env.Host, len(shares), tasksPerCall, func(i int) error { return c.replaceByBottoms(ctx, shares[i]) })
+}
+
+func (c *Cell) replaceByBottoms(ctx context.Context, searches blobs) error {
 	bits := c.Place().Log.PartitionBits
 	buffer := pathBuffers.Get().(*[]kt.Path)
 	defer pathBuffers.Put(buffer)
-	answers, out := make(blobs, len(*searches)), make([]byte, 0, usualBottom*len(*searches))
+	out := make([]byte, 0, usualBottom*len(searches))
 	var s search
-	for i, encoded := range *searches {
+	for i, encoded := range searches {
 		if err := wire.Parse(encoded, &s); err != nil {
-			return nil, err
+			return err
 		}
 		held, err := c.local(ctx, bits.OfKey(&s.key).Range(), s.entries[len(s.entries)-1].Size())
 		if err != nil {
-			return nil, err
+			return err
 		}
 		s.paths = emptyPaths(buffer, len(s.entries))
 		if err := held.Paths(&s.key, s.entries, s.paths); err != nil {
-			return nil, err
+			return err
 		}
-		answers[i] = wire.Append(out, &bottom{paths: s.paths})
-		out = answers[i][len(answers[i]):]
+		searches[i] = wire.Append(out, &bottom{paths: s.paths})
+		out = searches[i][len(searches[i]):]
 	}
-	return &answers, nil
+	return nil
 }
 
 // emptyPaths returns n empty paths that reuse the memory in buffer.
