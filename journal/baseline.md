@@ -41,8 +41,12 @@ In A, the lookup p99 was about 4 ms before labels began to move, and 13 to 39 ms
 it misses the target of 10 ms on one machine. The old replicas used 264 s of the CPU, the new ones
 205 s, the sequencers 89 s and the mover 4 s.
 
-B is a test of safety, and its waits are no baseline. Every miss was the generator's own refusal for
-want of a connection: its pool for searches had no room for those that an epoch's updates make at once.
+B is a test of safety, and its waits are no baseline. It kept up with no miss until labels began to
+move, and fell behind from then on. Every miss was the generator's own refusal for want of a
+connection, so we guessed that its pool for searches was too small, and made it 13 times larger
+(e551f12). Missed lookups fell to 45, but missed updates doubled to 16,766, their median wait rose to
+7.7 s, and the generator ran out of file descriptors. So the pool was only where the queue showed, and
+we put it back. We have not found whether the limit is the generator's 8 cores or the servers.
 
 ## One core
 

@@ -94,6 +94,7 @@ func (s *Session) eachSecond(ctx context.Context, usage *site.Usage) {
 // Audit makes the final check of the labels, and says how far it has come.
 func (s *Session) Audit(ctx context.Context, o *phone.Observer, template *client.Client, labels iter.Seq[[]byte]) error {
 	s.Say("checking the labels")
+	s.Site.HangUp() // a backlog of updates can leave the process with no file descriptor to spare
 	began := time.Now()
 	stop := background(ctx, func(ctx context.Context) {
 		for checked := uint64(0); s.Sleep(ctx, 2*progressPeriod*time.Second) == nil; s.Say("%d labels checked", checked) {

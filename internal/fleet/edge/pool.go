@@ -56,8 +56,8 @@ func (d Demand) connections(l lane) (usual, most int) {
 	switch {
 	case d == Demand{}:
 		return 0, unplanned
-	case l == lookupLane: // the updates that one epoch releases make their searches all at once
-		most = 16 + int(d.Lookups*lookupWait.Seconds()+d.Updates)
+	case l == lookupLane:
+		most = 16 + int((d.Lookups+d.Updates)*lookupWait.Seconds())
 		return most, most
 	case l == updateLane: // an update takes up to an epoch, and several if it meets the move
 		return 1 + int(1.5*d.Updates), 32 + int(6*d.Updates)

@@ -112,6 +112,9 @@ func (s *Site) Logs() (names []string) {
 	return names
 }
 
+// HangUp closes phones' idle connections. They are opened again as needed.
+func (s *Site) HangUp() { s.hangUp() }
+
 // Close ends the connections, and leaves the nodes running.
 func (s *Site) Close() {
 	s.hangUp()
