@@ -46,6 +46,7 @@ from a stale replica. The drill adds new phones that each ask one replica.
 | An update was reported as a conflict, and so as having no effect, though it was saved | The simulation, in 2 of 600 fresh seeds, both while it was repeating messages. Seed 179 of another sweep showed the same. | Fixed in 5287bc0. The next 1,100 fresh seeds passed. |
 | Two labels each had a version that no update could account for | `P1/sent`, on real processes, in an overloaded move with 3,000 updates a second. The ledger saw nothing, as nobody had read those versions. | That history was not kept. By reading, it is the same bug: of two hedged replies that arrive together, the client took the one that disowned its write. The fleet then wrote again. |
 | The fleet repeated a conflict whose outcome was unknown | Reading that fix | Fixed. |
+| After that fix the ledger raised a false alarm when two devices saved the same value in turn, and both were given one version | A replay that the ledger failed and this check passed | The value was current during the second call, so the answer was right. The ledger now objects only to an earlier version, or to another value. |
 | Our own search for an order took minutes and 2.4 GB on a replay with 2,000 past events | Running it. We had reasoned that only a broken history could be slow. But the past's updates all overlap, and the search tried every subset of their reads. | The model now refuses a write while reads of the last version remain. The same history takes 0.15 s. |
 
 We found no fork, no lost update and no stale old value in the unmodified system. Each run below had

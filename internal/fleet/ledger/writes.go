@@ -113,7 +113,7 @@ func (ws writes) save(w *Write, a *client.Answer) error {
 	switch {
 	case taken || digestOf(a.Value) != w.value:
 		return fmt.Errorf("P1: two values were saved as %v", at)
-	case w.follows != nil && !w.follows.at.before(at):
+	case w.follows != nil && at.before(w.follows.at):
 		return fmt.Errorf("P1: an update was saved as %v, though it was sent after %v had been", at, w.follows.at)
 	}
 	return nil
