@@ -43,9 +43,10 @@ func (o Operator) record(ctx context.Context, log *layout.Log, intent protocol.I
 		return err
 	}
 	for _, result := range results.Each {
-		if result.Outcome == protocol.Differs {
+		switch result.Outcome {
+		case protocol.Differs:
 			return errRecorded
-		} else if result.Outcome == protocol.Refused {
+		case protocol.Refused:
 			return api.Errorf(api.Unfinished, "log %q does not take that record now", log.Name)
 		}
 	}
