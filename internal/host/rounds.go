@@ -9,6 +9,10 @@ import (
 // Rounds lets many tasks share one slow call. Those who arrive while a round is under way are
 // served together by the next, so a task's round always starts after it joined.
 type Rounds[In, Out any] struct {
+	// Rest, if it is set before the first Join, says how long to wait after a round of some
+	// size and length. Resting makes rounds fewer and fuller.
+	Rest func(members int, took time.Duration) time.Duration
+
 	host Host
 	run  func([]In) (Out, error)
 
@@ -73,7 +77,16 @@ func (r *Rounds[In, Out]) drain() {
 		if current == nil {
 			return
 		}
+		began := r.host.Uptime()
 		current.out, current.err = r.run(current.in)
-		close(current.done)
+		if close(current.done); r.Rest != nil {
+			r.rest(r.Rest(len(current.in), r.host.Uptime()-began))
+		}
+	}
+}
+
+func (r *Rounds[In, Out]) rest(d time.Duration) {
+	if d > 0 {
+		_ = Sleep(context.Background(), r.host, d) // that context never ends
 	}
 }

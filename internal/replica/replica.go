@@ -78,6 +78,7 @@ func New(env *role.Env, options Options) (*Replica, error) {
 		Configuration: config, Budget: options.Budget - options.Budget/cacheShare, Workers: (r.workers + 1) / 2, Confirmed: r.cell.Remember,
 	})
 	r.updates = host.NewRounds(env.Host, r.submitRound)
+	r.updates.Rest = func(int, time.Duration) time.Duration { return log.Period / submitsPerEpoch }
 	r.bulk = host.NewSlots(env.Host, max(r.workers/4, 1), maxBulkQueue)
 	r.background = host.NewSlots(env.Host, backgroundPerWorker*r.workers, backgroundQueuePerWorker*r.workers)
 	r.handle(env.Mux)

@@ -17,6 +17,9 @@ const (
 	bulkSubmitLimit   = 2 * time.Second
 )
 
+// submitsPerEpoch bounds a replica's calls with users' updates. Each costs the leader a round of Raft.
+const submitsPerEpoch = 12
+
 // submit sends the writes that are due, and returns the size at which to look again.
 func (r *Replica) submit(ctx context.Context, v *follow.View, changes []*change) (kt.Size, error) {
 	var writes []epoch.Write

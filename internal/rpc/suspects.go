@@ -16,6 +16,9 @@ type Suspects struct {
 // Add suspects a node for d.
 func (s *Suspects) Add(node string, d time.Duration) { s.until.Store(node, s.Host.Uptime()+d) }
 
+// Remove clears a node.
+func (s *Suspects) Remove(node string) { s.until.Delete(node) }
+
 // Has reports whether a node is under suspicion.
 func (s *Suspects) Has(node string) bool {
 	until, ok := s.until.Load(node)

@@ -23,7 +23,7 @@ const (
 
 // patience gives up on a mate soon enough that a lookup outlasts its death by under 100 ms.
 var patience = [...]Patience{
-	Urgent: {60 * time.Millisecond, 250 * time.Millisecond, 600 * time.Millisecond},
+	Urgent: {75 * time.Millisecond, 250 * time.Millisecond, 600 * time.Millisecond},
 	Bulk:   {300 * time.Millisecond, time.Second, 2 * time.Second},
 }
 
@@ -38,9 +38,21 @@ type shuttle = host.Rounds[blobs, []blobs]
 func (c *Cell) shuttle(to route) *shuttle {
 	s, ok := c.shuttles.Load(to)
 	if !ok {
-		s, _ = c.shuttles.LoadOrStore(to, host.NewRounds(c.env.Host, func(lists []blobs) ([]blobs, error) { return c.carry(to, lists) }))
+		fresh := host.NewRounds(c.env.Host, func(lists []blobs) ([]blobs, error) { return c.carry(to, lists) })
+		fresh.Rest = rest
+		s, _ = c.shuttles.LoadOrStore(to, fresh)
 	}
 	return s.(*shuttle)
+}
+
+const longestRest = 6 * time.Millisecond
+
+// rest spaces out a busy shuttle's calls, in proportion to the round trip. An idle one leaves at once.
+func rest(members int, took time.Duration) time.Duration {
+	if members < 2 {
+		return 0
+	}
+	return min(2*took, longestRest)
 }
 
 // carry outlives any one request's context, since they share it. Its limit ends it.
@@ -53,6 +65,7 @@ func (c *Cell) carry(to route, lists []blobs) ([]blobs, error) {
 	if len(*answers) != len(all) {
 		return nil, api.Errorf(api.Unavailable, "%s gave %d paths, not %d", to.mate, len(*answers), len(all))
 	}
+	c.suspects.Remove(to.mate) // slow is not dead, and a detour costs the next cell as much
 	for i, list := range lists {
 		lists[i], *answers = (*answers)[:len(list)], (*answers)[len(list):]
 	}
