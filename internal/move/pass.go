@@ -11,10 +11,11 @@ import (
 )
 
 const (
-	// pieceLabels is how many labels a piece of a pass is expected to have.
-	pieceLabels = 1024
+	// pieceLabels is how many labels a piece of a pass is expected to have. A pass lasts as long as
+	// the replica that drew the most work, and small pieces even that out.
+	pieceLabels = 192
 	// maxPieces is how many pieces of one pass are moved at once.
-	maxPieces = 64
+	maxPieces = 256
 	// crewCells is how many cells of each log share the work. With more, the connections of the
 	// movers and of the leaders would grow with the log.
 	crewCells = 16
