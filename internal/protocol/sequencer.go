@@ -1,4 +1,4 @@
-// Package protocol lists the calls that nodes answer, so that no role imports another's code.
+// Package protocol lists the calls that nodes answer, so that no node's role imports another's.
 package protocol
 
 import (

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"sync/atomic"
 
+	"keyferry.example/keyferry/internal/audit"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/protocol"
 	"keyferry.example/keyferry/internal/role"
@@ -19,7 +20,6 @@ import (
 	"keyferry.example/keyferry/internal/sequencer/state"
 	"keyferry.example/keyferry/internal/sequencer/wal"
 	"keyferry.example/keyferry/internal/wire"
-	"keyferry.example/keyferry/internal/witness"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -34,7 +34,7 @@ type sequencer struct {
 	config  *kt.Configuration
 	machine *machine
 	node    *consensus.Node[state.Outcome]
-	auditor *witness.Auditor
+	auditor *audit.Auditor
 	metrics metrics
 	leading atomic.Pointer[leader] // nil unless this sequencer leads
 }
@@ -64,7 +64,7 @@ func open(env *role.Env, signer Signer) (*sequencer, error) {
 		return nil, fmt.Errorf("the signing key is not that of log %s", env.Self.Log)
 	}
 	s := &sequencer{env: env, config: config, machine: newMachine(env, config, signer)}
-	if s.auditor, err = witness.NewAuditor(env, config); err != nil {
+	if s.auditor, err = audit.New(env, config); err != nil {
 		return nil, err
 	}
 	s.node, err = consensus.Open(env, s.machine)

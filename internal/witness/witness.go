@@ -8,11 +8,13 @@ import (
 	"fmt"
 	"io/fs"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/audit"
 	"keyferry.example/keyferry/internal/durable"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
@@ -23,12 +25,14 @@ import (
 	"keyferry.example/keyferry/kt"
 )
 
+const callLimit = 500 * time.Millisecond
+
 // looksPerPeriod keeps the witness within about half an epoch of the replicas.
 const looksPerPeriod = 2
 
 type witness struct {
 	env     *role.Env
-	auditor *Auditor
+	auditor *audit.Auditor
 	seen    atomic.Pointer[protocol.WitnessState] // only ever what is on disk
 }
 
@@ -62,7 +66,7 @@ func open(env *role.Env) (*witness, error) {
 	}
 	w := &witness{env: env}
 	w.seen.Store(&seen)
-	w.auditor, err = NewAuditor(env, config)
+	w.auditor, err = audit.New(env, config)
 	return w, err
 }
 

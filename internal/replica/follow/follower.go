@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"keyferry.example/keyferry/internal/audit"
 	"keyferry.example/keyferry/internal/epoch"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
@@ -18,7 +19,6 @@ import (
 	"keyferry.example/keyferry/internal/role"
 	"keyferry.example/keyferry/internal/rpc"
 	"keyferry.example/keyferry/internal/store"
-	"keyferry.example/keyferry/internal/witness"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -42,7 +42,7 @@ type Follower struct {
 	leader  rpc.Rotation
 	tree    tree
 	leases  leases
-	auditor *witness.Auditor
+	auditor *audit.Auditor
 
 	retracted atomic.Pointer[kt.Hash] // the chain of an epoch that can have no head, or nil
 
@@ -74,7 +74,7 @@ func New(env *role.Env, locator *cell.Locator, options Options) *Follower {
 
 // Run follows the log until ctx ends or the disk fails.
 func (f *Follower) Run(ctx context.Context) (err error) {
-	if f.auditor, err = witness.NewAuditor(f.env, f.options.Configuration); err != nil {
+	if f.auditor, err = audit.New(f.env, f.options.Configuration); err != nil {
 		return err
 	}
 	if err = host.All(ctx, f.env.Host, f.keepLiving, f.report); ctx.Err() != nil {

@@ -1,4 +1,6 @@
-package witness
+// Package audit checks that a log extends a signed head. Witnesses do so all the time, and
+// sequencers and replicas when they meet a head that they cannot place.
+package audit
 
 import (
 	"context"
@@ -24,8 +26,8 @@ type Auditor struct {
 	turn     atomic.Uint64
 }
 
-// NewAuditor returns an auditor of the node's own log.
-func NewAuditor(env *role.Env, config *kt.Configuration) (*Auditor, error) {
+// New returns an auditor of the node's own log.
+func New(env *role.Env, config *kt.Configuration) (*Auditor, error) {
 	verifier, err := kt.NewVerifier(config, nil)
 	return &Auditor{env: env, verifier: verifier}, err
 }
