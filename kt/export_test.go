@@ -1,5 +1,7 @@
 package kt
 
+import "time"
+
 // SearchRegardless is Search by a log that sends its proof even though the algorithm has failed.
 func (p *Prover) SearchRegardless(source *Source, q SearchRequest, label LabelReader) ([]byte, error) {
 	out, err := p.start(nil, source, q.Last, label, false)
@@ -11,4 +13,27 @@ func (p *Prover) SearchRegardless(source *Source, q SearchRequest, label LabelRe
 	}
 	p.recorder.err = nil
 	return p.finish(nil, out)
+}
+
+// Distinguished reports whether an entry is distinguished in a log of the given size (section 6.1).
+func Distinguished(log LogReader, size Size, window time.Duration, p Position) bool {
+	t := newTimeline(logClock{log}, size, window)
+	return p.Size() <= size && t.distinguished(p)
+}
+
+type logClock struct{ LogReader }
+
+func (c logClock) timestamp(p Position) Timestamp { return c.Entry(p).Timestamp }
+
+// CheckPrefix checks that an encoded PrefixProof establishes the lookups in the tree with the given root.
+func CheckPrefix(encoded []byte, lookups []PrefixLookup, root Hash) error {
+	proof, rest, err := ReadPrefixProof(encoded)
+	if err != nil || len(rest) > 0 {
+		return ErrMalformed
+	}
+	got, err := proof.Root(lookups)
+	if err == nil && got != root {
+		return badProof("prefix proof leads to another root")
+	}
+	return err
 }

@@ -56,20 +56,10 @@ func Frontier(size Size) []Position {
 	return frontier
 }
 
-// Distinguished reports whether an entry is distinguished in a log of the given size (section 6.1).
-func Distinguished(log LogReader, size Size, window time.Duration, p Position) bool {
-	t := newTimeline(logClock{log}, size, window)
-	return p.Size() <= size && t.distinguished(p)
-}
-
 // clock gives the timestamps of log entries.
 type clock interface {
 	timestamp(p Position) Timestamp
 }
-
-type logClock struct{ LogReader }
-
-func (c logClock) timestamp(p Position) Timestamp { return c.Entry(p).Timestamp }
 
 // timeline finds the distinguished entries of a log that is not empty. The order in which it asks
 // for timestamps is part of the wire format.

@@ -73,9 +73,9 @@ func CheckLog(proof InclusionProof, claim LogClaim) (LogFrontier, error) {
 	return checkLog(proof, claim, nil)
 }
 
-// EarlierLogRoots returns the roots that the log which CheckLog finds had at earlier sizes. Each
+// earlierLogRoots returns the roots that the log which CheckLog finds had at earlier sizes. Each
 // size must end at one of the claim's leaves or retained subtrees.
-func EarlierLogRoots(proof InclusionProof, claim LogClaim, sizes []Size) ([]Hash, error) {
+func earlierLogRoots(proof InclusionProof, claim LogClaim, sizes []Size) ([]Hash, error) {
 	seen := make(map[subtree]Hash)
 	if _, err := checkLog(proof, claim, seen); err != nil {
 		return nil, err

@@ -74,19 +74,6 @@ type PrefixLookup struct {
 	Included bool
 }
 
-// CheckPrefix checks that an encoded PrefixProof establishes the lookups in the tree with the given root.
-func CheckPrefix(encoded []byte, lookups []PrefixLookup, root Hash) error {
-	proof, rest, err := ReadPrefixProof(encoded)
-	if err != nil || len(rest) > 0 {
-		return ErrMalformed
-	}
-	got, err := proof.Root(lookups)
-	if err == nil && got != root {
-		return badProof("prefix proof leads to another root")
-	}
-	return err
-}
-
 // Root returns the root of the one prefix tree in which the proof establishes the lookups,
 // which are in the order of its results.
 func (p PrefixProof) Root(lookups []PrefixLookup) (Hash, error) {

@@ -31,8 +31,8 @@ var suites = [...]*primitives{
 	Ed25519: {"ed25519", vrf.Ed25519ProofSize, vrf.NewEd25519, vrf.ParseEd25519, newEd25519Signer, parseEd25519Checker},
 }
 
-// ParseSuite returns the suite with the given name, "p256" or "ed25519".
-func ParseSuite(name string) (Suite, error) {
+// parseSuite returns the suite with the given name, "p256" or "ed25519".
+func parseSuite(name string) (Suite, error) {
 	for s, p := range suites {
 		if p != nil && p.name == name {
 			return Suite(s), nil
@@ -59,7 +59,7 @@ func (s Suite) MarshalText() ([]byte, error) { return []byte(s.String()), nil }
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (s *Suite) UnmarshalText(text []byte) (err error) {
-	*s, err = ParseSuite(string(text))
+	*s, err = parseSuite(string(text))
 	return err
 }
 

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"keyferry.example/keyferry/internal/vectors"
+	"keyferry.example/keyferry/kt/internal/vectors"
 )
 
 // The outside vectors for whole responses. They give no private key and only the parts of the trees

@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"keyferry.example/keyferry/internal/vectors"
+	"keyferry.example/keyferry/kt/internal/vectors"
 )
 
 // The outside vectors for the trees, the ladders and the cryptography.

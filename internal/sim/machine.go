@@ -44,9 +44,6 @@ func (w *World) Machine(name string) *Machine { return w.machines[name] }
 // Up reports whether the machine has a process, paused or not.
 func (m *Machine) Up() bool { return m.process != nil && !m.process.dead }
 
-// Paused reports whether the machine's process is frozen.
-func (m *Machine) Paused() bool { return m.paused }
-
 // Env returns the surroundings of the machine's latest process.
 func (m *Machine) Env() *role.Env { return m.process.env }
 
@@ -81,14 +78,6 @@ func (m *Machine) boot() *process {
 	}
 	m.process, m.dark = p, false
 	return p
-}
-
-// Stop asks the program to return, by ending its context.
-func (m *Machine) Stop() {
-	if m.Up() {
-		m.process.cancel()
-		m.process.wakeSignalled()
-	}
 }
 
 // Kill ends the process at once. What it wrote stays in the disk's cache, synced or not.

@@ -11,12 +11,10 @@ import (
 
 // Report describes a store that passed its check.
 type Report struct {
-	Bits      epoch.Bits
-	Range     epoch.Range
-	Cursor    epoch.Cursor
-	Head      *epoch.Head  // the last one, or nil; its signature is the caller's to check
-	Census    epoch.Census // of the range
-	DiskBytes int64
+	Range  epoch.Range
+	Cursor epoch.Cursor
+	Head   *epoch.Head  // the last one, or nil; its signature is the caller's to check
+	Census epoch.Census // of the range
 }
 
 // ErrNoStore reports a folder with none of a store's files.
@@ -58,5 +56,5 @@ func (s *Store) verify() error {
 
 func (s *Store) report() Report {
 	held := epoch.Head{States: s.States()}
-	return Report{s.config.Bits, s.config.Range, s.Cursor(), s.Head(), held.Census(), s.DiskBytes()}
+	return Report{s.config.Range, s.Cursor(), s.Head(), held.Census()}
 }

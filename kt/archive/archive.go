@@ -39,11 +39,11 @@ func FS(files fs.FS) Fetch {
 	return func(_ context.Context, name string) ([]byte, error) { return fs.ReadFile(files, name) }
 }
 
-// IndexName returns the name of the file that holds a log's Index.
-func IndexName(log kt.Hash) string { return fmt.Sprintf("%x/index", log) }
+// indexName returns the name of the file that holds a log's Index.
+func indexName(log kt.Hash) string { return fmt.Sprintf("%x/index", log) }
 
-// TileName returns the name of the file that holds a tile's hashes, end to end.
-func TileName(log kt.Hash, p tile.Place) string {
+// tileName returns the name of the file that holds a tile's hashes, end to end.
+func tileName(log kt.Hash, p tile.Place) string {
 	return fmt.Sprintf("%x/tile/%d/%03d/%03d", log, p.Level, p.Index/1000, p.Index%1000)
 }
 
@@ -86,7 +86,7 @@ func Open(ctx context.Context, fetch Fetch, config *kt.Configuration) (*Archive,
 		return nil, err
 	}
 	a := &Archive{log: config.Hash(), fetch: fetch}
-	index, err := fetch(ctx, IndexName(a.log))
+	index, err := fetch(ctx, indexName(a.log))
 	if err != nil {
 		return nil, err
 	}
@@ -151,12 +151,12 @@ func (a *Archive) RootAt(ctx context.Context, size kt.Size) (kt.Hash, error) {
 }
 
 func (a *Archive) tile(ctx context.Context, p tile.Place) (hashes []kt.Hash, err error) {
-	content, err := a.fetch(ctx, TileName(a.log, p))
+	content, err := a.fetch(ctx, tileName(a.log, p))
 	if err != nil {
 		return nil, err
 	}
 	if len(content) != p.Len(a.Final.Size)*sha256.Size {
-		return nil, fmt.Errorf("%w: %s has the wrong length", ErrDamaged, TileName(a.log, p))
+		return nil, fmt.Errorf("%w: %s has the wrong length", ErrDamaged, tileName(a.log, p))
 	}
 	for hash := range slices.Chunk(content, sha256.Size) {
 		hashes = append(hashes, kt.Hash(hash))

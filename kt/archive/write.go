@@ -28,7 +28,7 @@ func NewWriter(config *kt.Configuration, index Index) (*Writer, error) {
 	if err != nil {
 		return nil, err
 	}
-	w := &Writer{archive: Archive{log: config.Hash()}, index: File{IndexName(config.Hash()), index.Encode()}}
+	w := &Writer{archive: Archive{log: config.Hash()}, index: File{indexName(config.Hash()), index.Encode()}}
 	w.tree.Emit = w.collect
 	return w, w.archive.readIndex(verifier, w.index.Content)
 }
@@ -38,7 +38,7 @@ func (w *Writer) collect(p tile.Place, hashes []kt.Hash) {
 	for _, hash := range hashes {
 		content = append(content, hash[:]...)
 	}
-	w.ready = append(w.ready, File{TileName(w.archive.log, p), content})
+	w.ready = append(w.ready, File{tileName(w.archive.log, p), content})
 }
 
 // Size returns how many leaves the log has.

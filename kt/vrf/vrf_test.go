@@ -8,7 +8,7 @@ import (
 	"slices"
 	"testing"
 
-	"keyferry.example/keyferry/internal/vectors"
+	"keyferry.example/keyferry/kt/internal/vectors"
 )
 
 type suite struct {

@@ -62,8 +62,8 @@ type build struct {
 
 // Build writes a past into the data folders of the first log's replicas and sequencers, given the
 // operator's folder, and returns its last head, or nil on a machine that has none of them. It fails
-// with ErrServed if a folder is in use or not empty. After any other failure it leaves this
-// machine's folders empty again.
+// if a folder is in use or not empty. After any other failure it leaves this machine's folders
+// empty again.
 //
 // Replicas of one machine that hold the same partition share its file through a hard link, until
 // each replaces it at its first merge.

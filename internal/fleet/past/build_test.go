@@ -167,7 +167,7 @@ func TestALogThatExistsCannotBeBackDated(t *testing.T) {
 	if err := deploy.Create(folder.Dir, "old"); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := Build(t.Context(), folder, smallPlan(), Options{}); !errors.Is(err, ErrServed) {
+	if _, err := Build(t.Context(), folder, smallPlan(), Options{}); !errors.Is(err, errServed) {
 		t.Fatal(err)
 	}
 	for _, n := range folder.Layout().Logs[0].Sequencers {

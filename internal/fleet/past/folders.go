@@ -14,8 +14,8 @@ import (
 	"keyferry.example/keyferry/kt"
 )
 
-// ErrServed refuses to back-date a log.
-var ErrServed = errors.New("only a log that has never served can be given a past")
+// errServed refuses to back-date a log.
+var errServed = errors.New("only a log that has never served can be given a past")
 
 // keys are a deployment's first log and all of its secrets, which no one node holds.
 type keys struct {
@@ -48,7 +48,7 @@ func (b *build) occupy(fill func() error) error {
 	for _, n := range b.nodes() {
 		lock, err := node.Lock(b.data(n))
 		if err != nil {
-			return fmt.Errorf("%w: %w", ErrServed, err)
+			return fmt.Errorf("%w: %w", errServed, err)
 		}
 		defer lock.Close()
 		files, err := host.Dir(b.data(n)).List()
@@ -56,7 +56,7 @@ func (b *build) occupy(fill func() error) error {
 			return err
 		}
 		if len(files) > 0 {
-			return fmt.Errorf("%w: %s is not empty: use a new deployment", ErrServed, b.data(n))
+			return fmt.Errorf("%w: %s is not empty: use a new deployment", errServed, b.data(n))
 		}
 	}
 	if err := fill(); err != nil {

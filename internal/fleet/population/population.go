@@ -12,9 +12,9 @@ import (
 	"keyferry.example/keyferry/kt"
 )
 
-// The customer's directory, which is scale 1.
+// The full-size directory, which is scale 1.
 const (
-	FullAccounts = 40_000_000
+	fullAccounts = 40_000_000
 	// PastSeconds is the length of the old log's history: 18 months.
 	PastSeconds = 47_304_000
 	// MaxVersions is the most past versions that an account has.
@@ -31,9 +31,9 @@ type Population struct {
 	Accounts Account
 }
 
-// New returns the population at a fraction of the customer's size. It has at least one account.
+// New returns the population at a fraction of full size. It has at least one account.
 func New(seed uint64, scale float64) Population {
-	return Population{Seed: seed, Accounts: max(1, Account(math.Round(scale*FullAccounts)))}
+	return Population{Seed: seed, Accounts: max(1, Account(math.Round(scale*fullAccounts)))}
 }
 
 // CheckScale refuses a scale that New cannot take.

@@ -35,7 +35,7 @@ func TestVersionsAreWrittenInOrderWithinThePast(t *testing.T) {
 }
 
 func TestALabelNamesItsAccount(t *testing.T) {
-	for _, a := range []Account{0, 1, FullAccounts, 1<<64 - 1} {
+	for _, a := range []Account{0, 1, fullAccounts, 1<<64 - 1} {
 		if got := AccountOf(New(4, 1).Label(a)); got != a {
 			t.Errorf("account %d came back as %d", a, got)
 		}

@@ -27,7 +27,7 @@ func (h *Hex) UnmarshalText(text []byte) (err error) {
 func Load(t *testing.T, name string, v any) {
 	t.Helper()
 	_, source, _, _ := runtime.Caller(0)
-	folder := cmp.Or(os.Getenv("KEYFERRY_VECTORS"), filepath.Join(source, "../../../../shared/vectors"))
+	folder := cmp.Or(os.Getenv("KEYFERRY_VECTORS"), filepath.Join(source, "../../../../../shared/vectors"))
 	if _, err := os.Stat(folder); errors.Is(err, fs.ErrNotExist) {
 		t.Skipf("no vectors in %s: set KEYFERRY_VECTORS", folder)
 	}
