@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -35,18 +36,13 @@ it: it copies from its peers. The registrar has none, so restore it from a backu
 A witness that holds a fork gets its evidence written to the bundle.`,
 	}
 	data := cmd.Flags().String("data", "", "the data `folder` of one node, if it is not in its bundle")
-	cmd.RunE = func(_ *cobra.Command, names []string) error {
-		f, err := deploy.Open(a.dir)
-		if err != nil {
-			return err
-		}
-		defer f.Close()
+	cmd.RunE = a.withBundle(func(_ context.Context, f *deploy.Folder, names []string) error {
 		disks, err := chooseDisks(f, names, *data)
 		if err != nil {
 			return err
 		}
 		return a.fsck(disks)
-	}
+	})
 	return a.describedDirFlag(cmd, "a node's bundle, or the operator's `folder`")
 }
 

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 
@@ -25,37 +26,35 @@ unless they all answer and agree. Reseed every sequencer before starting any: wi
 Never use this if the replicas were restored too. Without a witness, nothing can tell that they were.`,
 	}
 	data := cmd.Flags().String("data", "", "the data `folder` of one sequencer, if it is not in its bundle")
-	cmd.RunE = func(cmd *cobra.Command, names []string) error {
-		f, err := deploy.Open(a.dir)
-		if err != nil {
-			return err
-		}
-		defer f.Close()
+	cmd.RunE = a.withBundle(func(ctx context.Context, f *deploy.Folder, names []string) error {
 		chosen, err := chooseDisks(f, names, *data)
 		if err != nil {
 			return err
 		}
-		log := f.Layout().Log(f.Node(names[0]).Log)
-		var disks []host.Disk
-		for _, d := range chosen {
-			if self := f.Node(d.Name); self.Role != layout.Sequencer || self.Log != log.Name {
-				return usagef("%s is not a sequencer of log %q", d.Name, log.Name)
-			}
-			lock, err := node.Lock(d.Data)
-			if err != nil {
-				return err
-			}
-			defer lock.Close()
-			disks = append(disks, host.Dir(d.Data))
+		return a.reseed(ctx, f, f.Layout().Log(f.Node(names[0]).Log), chosen)
+	})
+	return a.describedDirFlag(cmd, "a sequencer's bundle, or the operator's `folder`")
+}
+
+func (a *app) reseed(ctx context.Context, f *deploy.Folder, log *layout.Log, chosen []*checkedDisk) error {
+	var disks []host.Disk
+	for _, d := range chosen {
+		if self := f.Node(d.Name); self.Role != layout.Sequencer || self.Log != log.Name {
+			return usagef("%s is not a sequencer of log %q", d.Name, log.Name)
 		}
-		head, err := sequencer.Reseed(cmd.Context(), host.OS{}, f.Net(), log, disks...)
-		if errors.Is(err, sequencer.ErrExists) {
-			return fmt.Errorf("%w: move its files aside first", err)
-		} else if err != nil {
+		lock, err := node.Lock(d.Data)
+		if err != nil {
 			return err
 		}
-		return a.print(map[string]any{"log": log.Name, "head": head},
-			"Log %s continues from head %d. Start its sequencers once all are reseeded.", log.Name, head.Size)
+		defer lock.Close()
+		disks = append(disks, host.Dir(d.Data))
 	}
-	return a.describedDirFlag(cmd, "a sequencer's bundle, or the operator's `folder`")
+	head, err := sequencer.Reseed(ctx, host.OS{}, f.Net(), log, disks...)
+	if errors.Is(err, sequencer.ErrExists) {
+		return fmt.Errorf("%w: move its files aside first", err)
+	} else if err != nil {
+		return err
+	}
+	return a.print(map[string]any{"log": log.Name, "head": head},
+		"Log %s continues from head %d. Start its sequencers once all are reseeded.", log.Name, head.Size)
 }

@@ -114,15 +114,22 @@ type runE = func(*cobra.Command, []string) error
 
 // withFolder runs a command on the operator's folder that --dir names.
 func (a *app) withFolder(run func(ctx context.Context, f *deploy.Folder, args []string) error) runE {
+	return a.withBundle(func(ctx context.Context, f *deploy.Folder, args []string) error {
+		if _, err := f.OperatorKey(); err != nil {
+			return err
+		}
+		return run(ctx, f, args)
+	})
+}
+
+// withBundle is like withFolder, but accepts a node's bundle too.
+func (a *app) withBundle(run func(ctx context.Context, f *deploy.Folder, args []string) error) runE {
 	return func(cmd *cobra.Command, args []string) error {
 		f, err := deploy.Open(a.dir)
 		if err != nil {
 			return err
 		}
 		defer f.Close()
-		if _, err := f.OperatorKey(); err != nil {
-			return err
-		}
 		return run(cmd.Context(), f, args)
 	}
 }

@@ -13,6 +13,16 @@ func (r *Report) String() string {
 	line := func(name, format string, args ...any) {
 		fmt.Fprintf(&b, "%-11s %s\n", name, fmt.Sprintf(format, args...))
 	}
+	r.printVerdict(line)
+	r.printTraffic(line)
+	r.printCosts(line)
+	r.printEvents(line)
+	return b.String()
+}
+
+type printLine = func(name, format string, args ...any)
+
+func (r *Report) printVerdict(line printLine) {
 	line("violations", "%d (%d labels in the final check, which took %.1f s)", r.Violations, r.LabelsChecked, r.CheckTook)
 	for _, example := range r.Examples {
 		line("", "%s", example)
@@ -20,6 +30,9 @@ func (r *Report) String() string {
 	if r.ShardsMerged < r.Shards {
 		line("shards", "only %d of %d", r.ShardsMerged, r.Shards)
 	}
+}
+
+func (r *Report) printTraffic(line printLine) {
 	line("lookups", "%d at %.0f/s, p50 %.2f ms, p99 %.2f ms (worst 10 s: %.2f ms), %.0f bytes each",
 		r.Lookups, r.LookupRate, r.LookupP50, r.LookupP99, r.WorstWindowP99, r.BytesPerLookup)
 	line("updates", "%d, p50 %.0f ms, p99 %.0f ms; %d mid-move, p99 %.0f ms",
@@ -33,6 +46,9 @@ func (r *Report) String() string {
 	if w := r.WarmUp; w != nil {
 		line("warm-up", "%d lookups, p99 %.2f ms; %d updates; %d missed", w.Lookups, w.LookupP99, w.Updates, w.Missed)
 	}
+}
+
+func (r *Report) printCosts(line printLine) {
 	line("servers", "%.2f cores for %.1f s (their machines: %.2f), %d MB on disk", r.ServerCores, r.Seconds, r.MachineCores, r.DiskBytes/1e6)
 	for _, name := range slices.Sorted(maps.Keys(r.Nodes)) {
 		if r.Nodes[name].Down {
@@ -40,6 +56,9 @@ func (r *Report) String() string {
 		}
 	}
 	line("generator", "%.2f cores, lag p99 %.2f ms, %d dropped", r.GeneratorCores, r.LagP99, r.Dropped)
+}
+
+func (r *Report) printEvents(line printLine) {
 	if r.Move > 0 {
 		line("move", "%.1f s", r.Move)
 	}
@@ -53,7 +72,6 @@ func (r *Report) String() string {
 		line("fault", "%s at %.0f s: write gap %.1f s, lookup p99 %.1f ms, missed %d lookups and %d updates",
 			f.What, f.At, f.WriteGap, f.LookupP99, f.LookupsMissed, f.UpdatesMissed)
 	}
-	return b.String()
 }
 
 // String returns the second as one line of progress.
