@@ -12,7 +12,7 @@ asked to pause, but the machine was not ours alone. To compare a later commit, r
 
 Each log has 3 sequencers and 3 cells of 2 replicas, with at most 4 cores a node. Requests go straight
 to the label's holder, without the compact encoding. The heads are thinned with the scale
-(473,000 and 189,000), so proofs are shorter than the customer's.
+(473,000 and 189,000), so proofs are shorter than at full size.
 
     A: keyferry-fleet drill move --scale 0.01 --seed 31
     B: keyferry-fleet drill move --scale 0.004 --seed 32 --updates 3000 --aim --lookups 200

@@ -79,4 +79,4 @@ consistency, are upper bounds.
 A search visits the frontier from the last distinguished entry on, which depends on how many entries
 there are in a monitoring window and not on the log's age. The bench therefore has 16 days of
 one-second heads. A drill below scale 1 thins its heads over 18 months instead, so its lookups visit
-fewer entries than the customer's unless it is given `--heads`.
+fewer entries than at full size unless it is given `--heads`.

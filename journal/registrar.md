@@ -2,7 +2,7 @@
 
 ## The problem
 
-Retirement waits for a signed statement from every enrolled device. At the customer's size that is
+Retirement waits for a signed statement from every enrolled device. At full size that is
 3.5 GB of keys and 7 GB of signatures, on a node with 4 GiB of memory. Statements come in random
 order, in waves: 2 million sleepers in 120 s is 17,000 a second. Each must be on disk before it is
 acknowledged, because the phone may then go back in its drawer. And the receipt needs them in the

@@ -20,7 +20,7 @@ import (
 
 func (a *app) drillCommands() *cobra.Command {
 	return group("drill", "Run a scenario under generated load, and check the promises",
-		a.drillCommand(drill.Steady, "The customer's load, and nothing else", defaults{calm: 30 * time.Second}),
+		a.drillCommand(drill.Steady, "The usual load, and nothing else", defaults{calm: 30 * time.Second}),
 		a.drillCommand(drill.Move, "Move every label under load, then check each one", defaults{calm: 10 * time.Second}),
 		a.drillCommand(drill.Failover, "Lose leaders, replicas and a mover, before a move and during it", defaults{calm: 5 * time.Second, updates: 20}),
 		a.waveCommand(),
@@ -53,7 +53,7 @@ func (a *app) drillCommand(scenario *drill.Scenario, short string, d defaults) *
 	f.Float64Var(&f.Mix.Lookups, "lookups", 0, "lookups a second, by all shards together (default 200,000 times the scale)")
 	f.Float64Var(&f.Mix.Updates, "updates", 0, "updates a second (default 3,000 times the scale)")
 	f.Float64Var(&f.Mix.Syncs, "syncs", 0, "syncs of 500 labels a second (default 20 times the scale)")
-	f.Float64Var(&f.Mix.Skew, "skew", load.Customer(1).Skew, "the exponent of the Zipf law, below 1")
+	f.Float64Var(&f.Mix.Skew, "skew", load.Usual(1).Skew, "the exponent of the Zipf law, below 1")
 	f.BoolVar(&f.Mix.Aim, "aim", false, "aim the updates at the labels that are being moved")
 	f.BoolVar(&f.Mix.Mingle, "mingle", false, "make every shard look up every account, which costs the generators more")
 	f.BoolVar(&f.Forget, "forget", false, "ask the old log first even for a label that is known to have moved")
@@ -85,7 +85,7 @@ func (f *drillFlags) complete() error {
 	if f.setting.WarmUp < 0 {
 		return errors.New("--warm cannot be negative")
 	}
-	mix := load.Customer(f.Scale)
+	mix := load.Usual(f.Scale)
 	fill(f, "lookups", &f.Mix.Lookups, mix.Lookups)
 	fill(f, "updates", &f.Mix.Updates, max(f.updates, mix.Updates))
 	fill(f, "syncs", &f.Mix.Syncs, mix.Syncs)

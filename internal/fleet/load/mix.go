@@ -20,8 +20,8 @@ type Mix struct {
 	Mingle bool
 }
 
-// Customer returns the customer's traffic at a fraction of its size.
-func Customer(scale float64) Mix {
+// Usual returns the traffic of a directory at a fraction of full size.
+func Usual(scale float64) Mix {
 	return Mix{Lookups: 200_000 * scale, Updates: 3000 * scale, Syncs: 20 * scale, Skew: 0.9}
 }
 

@@ -7,7 +7,7 @@ import (
 	"keyferry.example/keyferry/internal/local"
 )
 
-// BenchmarkBuild builds a five-hundredth of the customer's past, in two large partitions.
+// BenchmarkBuild builds a five-hundredth of a full-size past, in two large partitions.
 func BenchmarkBuild(b *testing.B) {
 	plan := Generated(population.New(1, 0.002), FullHeads/500, someEnd)
 	for b.Loop() {

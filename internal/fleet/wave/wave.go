@@ -27,7 +27,7 @@ const fullSleepers = 2_000_000
 
 // Options describe a wave.
 type Options struct {
-	// Sleepers counts those of all shards together. Zero means the customer's number at the drill's scale.
+	// Sleepers counts those of all shards together. Zero means 2 million times the drill's scale.
 	Sleepers uint
 	// PerHead is how many hold the same head. Replicas then work out its trees once for all of
 	// them, which makes them far cheaper to prepare. Zero means one.
