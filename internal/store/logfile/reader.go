@@ -1,7 +1,6 @@
 package logfile
 
 import (
-	"math/bits"
 	"sync/atomic"
 
 	"keyferry.example/keyferry/kt"
@@ -18,34 +17,46 @@ type Reader struct {
 	heads   cache[kt.Hash]
 }
 
-// cache has a row for each level. Those items of a level that many proofs need are consecutive,
-// so they do not evict each other.
-type cache[T any] [33][128]atomic.Pointer[cached[T]]
+// cache holds items by their level and index. An entry's level is zero.
+type cache[T any] [1 << cacheBits]atomic.Pointer[cached[T]]
+
+const cacheBits = 14
+
+type item struct {
+	level int
+	index uint64
+}
+
+// slot mixes in every bit of the index. The entries that proofs share end in a long run of ones,
+// so the heads beside them differ only in their high bits.
+func (i item) slot() uint64 {
+	const scatter = 0x9e3779b97f4a7c15 // 2^64 divided by the golden ratio
+	mixed := (i.index<<6 | uint64(i.level)) * scatter
+	return (mixed ^ mixed>>32) * scatter >> (64 - cacheBits)
+}
 
 type cached[T any] struct {
-	index uint64
+	item
 	value T
 }
 
-func (c *cache[T]) get(level int, index uint64, failed func(error), load func() (T, error)) T {
-	row := &c[level]
-	slot := &row[index%uint64(len(row))]
-	if held := slot.Load(); held != nil && held.index == index {
+func (c *cache[T]) get(wanted item, failed func(error), load func() (T, error)) T {
+	slot := &c[wanted.slot()]
+	if held := slot.Load(); held != nil && held.item == wanted {
 		return held.value
 	}
 	value, err := load()
 	if err != nil {
 		failed(err)
 	} else {
-		slot.Store(&cached[T]{index, value})
+		slot.Store(&cached[T]{wanted, value})
 	}
 	return value
 }
 
 // Entry implements kt.LogReader.
 func (r *Reader) Entry(p kt.Position) kt.LogEntry {
-	level := bits.TrailingZeros64(^uint64(p)) // in the implicit search tree
-	return r.entries.get(level, uint64(p)>>(level+1), r.Failed, func() (kt.LogEntry, error) {
+	return r.entries.get(item{index: uint64(p)}, r.Failed, func() (kt.LogEntry, error) {
 		entries, err := r.Log.Entries(p, p.Size())
 		if err != nil {
 			return kt.LogEntry{}, err
@@ -56,5 +67,5 @@ func (r *Reader) Entry(p kt.Position) kt.LogEntry {
 
 // Subtree implements kt.LogReader.
 func (r *Reader) Subtree(level int, index uint64) kt.Hash {
-	return r.heads.get(level, index, r.Failed, func() (kt.Hash, error) { return r.Log.Subtree(level, index) })
+	return r.heads.get(item{level, index}, r.Failed, func() (kt.Hash, error) { return r.Log.Subtree(level, index) })
 }
