@@ -49,10 +49,21 @@ func (r *Replica) answerBatch(ctx context.Context, question *protocol.Question, 
 	} else if err := b.scatter(ctx, valid); err != nil {
 		return api.Reply{}, err
 	}
+	return api.Reply{Body: b.appendResults(out), Sealed: b.view.SealedAt(b.pin.At.Size)}, nil
+}
+
+// appendResults grows out only once, since it may take megabytes.
+func (b *batch) appendResults(out []byte) []byte {
+	const framing = 5
+	size := 0
+	for _, result := range b.results {
+		size += framing + len(result.Body)
+	}
+	out = slices.Grow(out, size)
 	for _, result := range b.results {
 		out = api.AppendBatchResult(out, result)
 	}
-	return api.Reply{Body: out, Sealed: b.view.SealedAt(b.pin.At.Size)}, nil
+	return out
 }
 
 // parseAll returns the indexes of the queries that may be answered, and refuses the others.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -67,6 +68,7 @@ type proving struct {
 	source kt.Source
 	prefix cell.Reader
 	label  labelReader
+	draft  []byte
 }
 
 var provings = sync.Pool{New: func() any { return new(proving) }}
@@ -90,11 +92,20 @@ func (r *Replica) prove(ctx context.Context, q *query, v *follow.View, at kt.Tre
 		defer p.label.Release()
 	}
 	var err error
-	reply.Body, reply.Absent, err = p.run(q, own, out)
+	reply.Body, reply.Absent, err = p.write(q, own, out)
 	if err = cmp.Or(v.Store.Err(), err); err != nil {
 		return api.Reply{}, refusal(err)
 	}
 	return reply, nil
+}
+
+// write spares a caller that has no buffer the growing of one, step by step.
+func (p *proving) write(q *query, own bool, out []byte) (body []byte, absent bool, err error) {
+	if cap(out) > 0 {
+		return p.run(q, own, out)
+	}
+	p.draft, absent, err = p.run(q, own, p.draft[:0])
+	return bytes.Clone(p.draft), absent, err
 }
 
 func (p *proving) run(q *query, own bool, out []byte) (body []byte, absent bool, err error) {

@@ -5,6 +5,7 @@ package wire
 import (
 	"encoding/binary"
 	"errors"
+	"slices"
 )
 
 // ErrMalformed reports bytes that no Code method would have written.
@@ -40,6 +41,13 @@ func Parse(in []byte, m Message) error {
 
 // Reading reports whether c fills fields in.
 func (c *Codec) Reading() bool { return c.reading }
+
+// Reserve makes room for n more bytes, so that writing a long message copies it only once.
+func (c *Codec) Reserve(n int) {
+	if !c.reading {
+		c.buf = slices.Grow(c.buf, n)
+	}
+}
 
 // Require fails a read unless ok.
 func (c *Codec) Require(ok bool) {

@@ -1,7 +1,9 @@
 package cell
 
 import (
+	"bytes"
 	"context"
+	"encoding/binary"
 	"slices"
 	"sync"
 
@@ -19,6 +21,11 @@ var pathsCall = rpc.Method[blobs, blobs]{Name: "paths", Callers: []layout.Role{l
 type blobs [][]byte
 
 func (b *blobs) Code(c *wire.Codec) {
+	size := binary.MaxVarintLen32
+	for _, blob := range *b {
+		size += binary.MaxVarintLen32 + len(blob)
+	}
+	c.Reserve(size)
 	wire.Slice(c, (*[][]byte)(b), func(blob *[]byte, c *wire.Codec) { c.Bytes(blob) })
 }
 
@@ -88,7 +95,15 @@ func codeEnd(c *wire.Codec, path, before *kt.Path) {
 // usualBottom is room for most encoded bottoms.
 const usualBottom = 1024
 
-var pathBuffers = sync.Pool{New: func() any { return new([]kt.Path) }}
+// workbench is the memory in which a mate's searches are answered, one after another.
+type workbench struct {
+	search
+	bottom  bottom
+	buffer  []kt.Path
+	encoded []byte
+}
+
+var workbenches = sync.Pool{New: func() any { return new(workbench) }}
 
 // A search may wait for the disk. If a long call's searches took turns at that, the next call
 // would be longer still, so they are shared among a few tasks.
@@ -104,24 +119,24 @@ func (c *Cell) servePaths(ctx context.Context, searches *blobs) (*blobs, error) 
 
 func (c *Cell) replaceByBottoms(ctx context.Context, searches blobs) error {
 	bits := c.Place().Log.PartitionBits
-	buffer := pathBuffers.Get().(*[]kt.Path)
-	defer pathBuffers.Put(buffer)
-	out := make([]byte, 0, usualBottom*len(searches))
-	var s search
+	w := workbenches.Get().(*workbench)
+	defer workbenches.Put(w)
+	s := &w.search
 	for i, encoded := range searches {
-		if err := wire.Parse(encoded, &s); err != nil {
+		if err := wire.Parse(encoded, s); err != nil {
 			return err
 		}
 		held, err := c.local(ctx, bits.OfKey(&s.key).Range(), s.entries[len(s.entries)-1].Size())
 		if err != nil {
 			return err
 		}
-		s.paths = emptyPaths(buffer, len(s.entries))
+		s.paths = emptyPaths(&w.buffer, len(s.entries))
 		if err := held.Paths(&s.key, s.entries, s.paths); err != nil {
 			return err
 		}
-		searches[i] = wire.Append(out, &bottom{paths: s.paths})
-		out = searches[i][len(searches[i]):]
+		w.bottom.paths = s.paths
+		w.encoded = wire.Append(w.encoded[:0], &w.bottom)
+		searches[i] = bytes.Clone(w.encoded)
 	}
 	return nil
 }
