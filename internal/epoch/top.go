@@ -51,13 +51,13 @@ func (t *Top) Root() kt.Hash { return t.hashes[1] }
 // Descend starts path with the search for key. It reports whether the search ended here;
 // otherwise the key's partition has at least two leaves, and must continue it.
 func (t *Top) Descend(key *kt.SearchKey, path *kt.Path) (ended bool) {
-	*path = kt.Path{Siblings: path.Siblings[:0]}
-	i := 1
-	for ; t.population[i] > 1; i += i + key.Bit(len(path.Siblings)-1) {
-		if 2*i >= len(t.hashes) {
-			return false
-		}
-		path.Siblings = append(path.Siblings, t.hashes[2*i+1-key.Bit(len(path.Siblings))])
+	i, siblings := 1, path.Siblings[:0]
+	for t.population[i] > 1 && 2*i < len(t.hashes) {
+		i += i + key.Bit(len(siblings))
+		siblings = append(siblings, t.hashes[i^1])
+	}
+	if *path = (kt.Path{Siblings: siblings}); t.population[i] > 1 {
+		return false
 	}
 	path.Leaf, path.HasLeaf = t.lone[i]
 	return true
