@@ -8,12 +8,17 @@ build:
 	go build -o bin/ ./cmd/...
 
 test:
-	for m in $(MODULES); do go -C $$m test -race -timeout 20m ./... || exit; done
+	for m in $(MODULES); do go -C $$m test -race -timeout 20m $(TESTFLAGS) ./... || exit; done
 
 lint:
-	for m in $(MODULES); do (cd $$m && go vet ./... && $(LINTER) run ./...) || exit; done
+	for m in $(MODULES); do (cd $$m && go mod tidy -diff && go vet ./... && $(LINTER) run ./...) || exit; done
 
 SEEDS ?= 0-9999
+JOBS  ?= $(shell nproc 2>/dev/null || sysctl -n hw.ncpu)
+ENDS  := $(subst -, ,$(SEEDS))
 
+# A simulated world seeds crypto/rand for its whole process, so each seed gets a process.
 sim-long:
-	go test ./internal/simtest -run '^TestSeeds$$' -timeout 0 -v -seeds $(SEEDS)
+	go test -c -o bin/simtest.test ./internal/simtest
+	seq -f %.0f $(firstword $(ENDS)) $(lastword $(ENDS)) | \
+		GOMAXPROCS=1 xargs -n 1 -P $(JOBS) bin/simtest.test -test.run '^TestSeeds$$' -test.v -seeds

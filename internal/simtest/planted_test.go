@@ -2,14 +2,16 @@ package simtest
 
 import (
 	"flag"
+	"fmt"
 	"os/exec"
+	"path/filepath"
 	"regexp"
 	"testing"
 
 	"keyferry.example/keyferry/internal/planted"
 )
 
-var plant = flag.Bool("plant", false, "run the seeds once with each planted bug")
+var plant = flag.Bool("plant", false, "run the seeds with each planted bug, until one catches it")
 
 // Replicas refuse to vote for a second head, so a lost one mostly shows as a halt. What the halted
 // log says of itself does not count: the oracle must have seen a signature that the log now lacks.
@@ -34,14 +36,25 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 				return // its edits still fit the source
 			}
 			t.Parallel()
-			out, _ := exec.Command("go", "test", "-overlay", overlay, "-run", "TestSeeds$", "-seeds", *seeds).CombinedOutput()
-			symptom := symptoms[bug.Name].Find(out)
-			if symptom == nil {
-				t.Fatalf("no seed caught it:\n%s", out)
-			}
-			t.Logf("%d seeds failed; for example, %s", len(failedSeed.FindAll(out, -1)), symptom)
+			seed, symptom := firstCatch(t, overlay, symptoms[bug.Name])
+			t.Logf("seed %d caught it: %s", seed, symptom)
 		})
 	}
 }
 
-var failedSeed = regexp.MustCompile(`--- FAIL: TestSeeds/`)
+// firstCatch builds the simulation with an overlay, and runs seeds until one shows the symptom.
+func firstCatch(t *testing.T, overlay string, symptom *regexp.Regexp) (seed uint64, shown []byte) {
+	program := filepath.Join(t.TempDir(), "simtest.test")
+	if out, err := exec.Command("go", "test", "-c", "-overlay", overlay, "-o", program).CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, out)
+	}
+	first, last := seedRange(t)
+	for seed = first; seed <= last; seed++ {
+		out, _ := exec.Command(program, "-test.run", "^TestSeeds$", "-seeds", fmt.Sprint(seed)).CombinedOutput()
+		if shown = symptom.Find(out); shown != nil {
+			return seed, shown
+		}
+	}
+	t.Fatalf("none of the seeds %s caught it", *seeds)
+	return 0, nil
+}

@@ -15,9 +15,9 @@ import (
 	"keyferry.example/keyferry/internal/sim"
 )
 
-var seeds = flag.String("seeds", "0-3", "the seed, or the first and last seeds, for TestSeeds")
+var seeds = flag.String("seeds", "0-3", "the seed, or the first and last seeds, to run")
 
-func TestSeeds(t *testing.T) {
+func seedRange(t *testing.T) (first, last uint64) {
 	from, to, isRange := strings.Cut(*seeds, "-")
 	if !isRange {
 		to = from
@@ -27,6 +27,11 @@ func TestSeeds(t *testing.T) {
 	if errFirst != nil || errLast != nil {
 		t.Fatalf("-seeds must look like 42 or 0-999, not %q", *seeds)
 	}
+	return first, last
+}
+
+func TestSeeds(t *testing.T) {
+	first, last := seedRange(t)
 	for seed := first; seed <= last; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { runSeed(t, seed) })
 	}
