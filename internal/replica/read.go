@@ -85,7 +85,7 @@ func (r *Replica) prove(ctx context.Context, q *query, v *follow.View, at kt.Tre
 	p.prefix.Reset(ctx, r.cell, log, v.Store, q.lane())
 	p.source = kt.Source{Head: at, Window: r.config.Window, Log: log, Prefix: &p.prefix, Closing: q.Closing}
 	if q.labelled {
-		p.label.name, p.label.vrf = q.label, r.preparer.VRF
+		p.label.name, p.label.steps = q.label, &r.steps
 		if err := loadLabel(v, r.bits, q.hash, at.Size, &p.label.Record); err != nil {
 			return api.Reply{}, err
 		}
@@ -159,13 +159,13 @@ func refusal(err error) error {
 // labelReader is a kt.LabelReader. It evaluates the VRF only for what the record lacks.
 type labelReader struct {
 	store.Record
-	name []byte
-	vrf  *kt.VRFKey
+	name  []byte
+	steps *stepper
 }
 
 func (l *labelReader) Step(v kt.Version) kt.Step {
 	if step, ok := l.StoredStep(v); ok {
 		return step
 	}
-	return l.vrf.Step(l.name, v)
+	return l.steps.step(l.name, v)
 }

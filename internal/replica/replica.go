@@ -47,6 +47,7 @@ type Replica struct {
 	follower *follow.Follower
 	cell     *cell.Cell
 	preparer write.Preparer
+	steps    stepper
 
 	updates    *host.Rounds[epoch.Write, kt.Size]
 	bulk       *host.Slots // for the cryptography of the operator's writes
@@ -72,6 +73,7 @@ func New(env *role.Env, options Options) (*Replica, error) {
 	if !bytes.Equal(r.preparer.VRF.Public(), config.VRFKey) {
 		return nil, fmt.Errorf("this VRF key does not belong to log %q", log.Name)
 	}
+	r.steps.vrf = r.preparer.VRF
 	r.cell = cell.New(env, locator, r.holdings, options.Budget/cacheShare)
 	// An epoch's work comes all at once. It gets only some of the cores, so that lookups go on.
 	r.follower = follow.New(env, locator, follow.Options{
