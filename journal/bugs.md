@@ -1,0 +1,56 @@
+# Bugs, and what found them
+
+These are the bugs that a commit or an entry records, the worst kinds first. Bugs that we planted, and
+designs that were only slow, are in the entries. A test written along with the code found few of the
+serious ones: those took a reading with one question in mind, the simulation, or another kind of load.
+
+| Kind | Bug | Found by | Fix, and more |
+| --- | --- | --- | --- |
+| Fork | A replica that began to rebuild hid its head and copied from any cell, so restored sequencers could sign second roots. | Reading, then a scripted simulation | 556d66d, [review](review-of-safety.md) |
+| | A replica left behind on a fork wiped the only evidence of it. | Reading, then a test | 556d66d |
+| | A witness's evidence stopped nothing until the leader changed. | Reading, then a test | 5780c4e |
+| | An acknowledgement from before a restart could still complete a Raft majority. | On paper, then a test | [Recovery](restart-recovery.md) |
+| | A recovering sequencer could fetch entries of a later term than it saved. We found no way for that to lose one. | Reading. It has no test. | [Review](review-of-safety.md) |
+| | A replica's failed sync was ignored along with a bad feed's error. | Reading. It has no test. | [Review](review-of-safety.md) |
+| Lost or repeated update | The client reported an update as saved because another device had written the same bytes months before. | Replaying a random trace | f1685e0, [fleet](fleet.md) |
+| | An update that the network delivered twice was saved, and reported as a conflict. | The simulation, seed 179 | 5287bc0 |
+| | Two of 203,000 updates were applied twice. By reading, it is the bug above. | The independent check, in an overloaded move | 5287bc0, [baseline](baseline.md) |
+| Stale answer | An absence at a sealed log's final head was returned as current, if the search for the seal met a lagging replica. | The simulation, 4 of 2,400 seeds | f1685e0, [catching up](catching-up.md) |
+| | A leader paused between reading its clock and its state would date a move before a lease that it had granted. | Reading. It has no test. | [Review](review-of-safety.md) |
+| Lie not caught | A log could escape contact monitoring by calling the request invalid. | The lying log | b8815d0 |
+| | A seal and a successor that were read in one batch were not compared with each other. | Reading, while chasing the next | b8815d0 |
+| | A device that began to own a reserved label after its record was written never read the record. | The lying log | 67f5c83 |
+| | We took a proof of `sealed` to fix the final head, but an entry can follow it unseen. | A test that we expected to fail | [Closing](closing.md#the-assumption) |
+| Wrong proof | An update remembered omitted lookups by their place in the ladder, though the two ladders part. | Reading | [One walk](one-walk.md) |
+| | An update sent lookups that the draft omits. Prover and verifier agreed, so our tests passed. | An outside vector | dbe0c58 |
+| Authority | One replica's certificate could vote for every cell. | Reading, then a test | 5780c4e |
+| | A mover, the registrar or another log's replica could erase or seal. | Reading, then a test | 5780c4e |
+| | A witness's certificate could read or write any label. | Writing the table of who is trusted for what | 2b41959, [deployment](first-deployment.md) |
+| | A caller with no token could hold the gateway's memory. | Not recorded | 75de084 |
+| Stall | After a power cut no node could start, since `cp` and `rsync` do not sync a bundle. | Cutting the power to ten machines. It has no test. | ad45578, [deployment](first-deployment.md) |
+| | The log stopped for good when a follower cell was made to vote while it held a pending epoch. | A test on real processes that failed now and then | fab7455 |
+| | One bad epoch from one source stopped a replica until it was restarted. | Reading, then a test | 556d66d |
+| | A restarted sequencer that won the election waited for a dead witness, as if the start were cold. | Its scripted test | fb7e0e9 |
+| | Our fix for the first fork stopped the heads if a replica restarted while its peer was copying. | A second look at the fix, then a test | 9db1efa |
+| | Replicas could never agree on an epoch or a head that had reached only some partitions, so the log could not be reseeded. | The simulation, 5 of 300 seeds | 015d799 |
+| | Tied elections, a deaf leader and its queued appends each made a failover take over 3 s. | The simulation, 15 of 1,200 seeds and then 1 of 1,000 | fb7e0e9, 1cec755, [signing](sign-after-commit.md) |
+| Needless refusal | A lookup just after an erasure was refused for good. | Following the manual on ten machines | 9e85134 |
+| | The reads inside an update had a lookup's 750 ms, so 37% of updates failed. | `drill move --aim` | 34de33d |
+| | Hedges and retries had no limit, and tripled the load when every replica was slow. | A cold start on separate machines | 7d8b69b, [concurrency](client-concurrency.md) |
+| | Each head set off work on every core at once, and 4% of lookups were refused. | A move under load | fe7bf7a |
+| | Each unleased label in a batch took its own read index, so 8 of 36 syncs were refused. | A move on 333 nodes | c299233, [scaling out](scaling-out.md) |
+| | Every follower turned to the sequencers and to one cell when a leader was lost. | Counting callers in a simulation of 256 cells | c95e464 |
+| | The log tree's cache put the heads that proofs need most in one slot. | Work on a lookup's cost | bb78ed7 |
+| Operator's input | `window = 604800` was read as nanoseconds, for a setting that cannot be changed. | Tests of the cluster file | eb6f4b9 |
+| | A node accepted two changes of voting cells if they reached it as one. | Not recorded | 75de084 |
+| | `init` silently kept the bundles of removed nodes, signing keys included. | Following the manual | fa285ec |
+| In the tests | The fleet's ledger passed the lost update above. | The same replay | 8ce6342 |
+| | The ledger raised a false alarm when two devices saved one value in turn. | A replay that the independent check passed | 883ab38 |
+| | The fleet sent an update again whose outcome was unknown. | Reading 5287bc0 | 7334197 |
+| | The independent check took minutes and 2.4 GB on a replay with a long past. | Running it | e83760c |
+| | The simulation's oracle had seven gaps. One would have passed a log that refused every write. | Reading it against the promises | 176052f, [check](independent-check.md#was-the-simulation-strict-enough) |
+| | The planted missing sync also hid records from followers, so seeds failed for the wrong reason. | Planting each sync alone | d58abb8 |
+| | A sequencer test reported three lost writes, because it looked before the cells had the head. | 3,000 seeds | 1cec755 |
+| | Tests passed without 3 of 9 checks in the verifier, 4 of 12 in the sequencer, 7 of 14 in the store and 2 of 6 in the registrar. Only the registrar's two are still missed. | Removing each in turn | 1a7d836, ed9e777, 1c79456, [registrar](registrar.md) |
+| | The generator signed tokens under one mutex, and sent a sixth of its updates. | A dump of its goroutines | 849fa0d |
+| | Building a full-size past would have run out of memory in two ways. | A measurement, and working through a run on 600 cores | 9dc1967, 7558baa, [the past](building-the-past.md) |
