@@ -38,6 +38,7 @@ type Case struct {
 // Cases lists them all. Those that write come last, so that they do not disturb the others.
 var Cases = []Case{
 	{"lookup", (*bench).lookups},
+	{"connection", (*bench).connects},
 	{"sync", (*bench).syncs},
 	{"monitor", (*bench).monitors},
 	{"consistency", (*bench).consistencies},

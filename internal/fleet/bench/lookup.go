@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/fleet/edge"
 	"keyferry.example/keyferry/internal/fleet/site"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/kt"
@@ -90,22 +91,21 @@ func (p *prober) round(ctx context.Context, c class, first, n int) (Cost, error)
 	search := func(i int) kt.SearchRequest {
 		return kt.SearchRequest{Last: p.view.Size(), Label: p.people.Label(c.account(first + i))}
 	}
-	send := func(url string, i int) (*api.Reply, error) {
+	send := func(ctx context.Context, url string, i int) (*api.Reply, error) {
 		return p.transport.RoundTrip(ctx, url, &api.Request{Op: api.OpSearch, Body: search(i).Encode(), Token: p.token})
 	}
-	replies, size := make([]*api.Reply, n), 0
+	replies := make([]*api.Reply, n)
+	metered, sent := edge.Meter(ctx)
 	server, err := p.serverCPU(ctx, n, connections, func(i int) (err error) {
-		replies[i], err = send(p.replica().URL(), i)
+		replies[i], err = send(metered, p.replica().URL(), i)
 		return err
 	})
 	if err != nil {
 		return Cost{}, err
 	}
-	for _, reply := range replies {
-		size += len(reply.Body)
-	}
+	size := int(sent.Load())
 	bare, errBare := p.floor.measure(size/n, func(url string) error {
-		return host.Each(host.OS{}, n, connections, func(i int) error { _, err := send(url, i); return err })
+		return host.Each(host.OS{}, n, connections, func(i int) error { _, err := send(ctx, url, i); return err })
 	})
 	before := site.OwnCPU()
 	err = host.Each(host.OS{}, n, runtime.GOMAXPROCS(0), func(i int) error { return p.verify(c, first+i, search(i), replies[i]) })
