@@ -31,10 +31,10 @@ serious ones: those took a reading with one question in mind, the simulation, or
 | | The log stopped for good when a follower cell was made to vote while it held a pending epoch. | A test on real processes that failed now and then | fab7455 |
 | | One bad epoch from one source stopped a replica until it was restarted. | Reading, then a test | 556d66d |
 | | A restarted sequencer that won the election waited for a dead witness, as if the start were cold. | Its scripted test | fb7e0e9 |
-| | Our fix for the first fork stopped the heads if a replica restarted while its peer was copying. | A second look at the fix, then a test | 9db1efa |
+| | Our fix for the first fork stopped the heads if a replica restarted while its peer was copying. | Not recorded. It has a test. | 9db1efa |
 | | Replicas could never agree on an epoch or a head that had reached only some partitions, so the log could not be reseeded. | The simulation, 5 of 300 seeds | 015d799 |
 | | Tied elections, a deaf leader and its queued appends each made a failover take over 3 s. | The simulation, 15 of 1,200 seeds and then 1 of 1,000 | fb7e0e9, 1cec755, [signing](sign-after-commit.md) |
-| Needless refusal | A lookup just after an erasure was refused for good. | Following the manual on ten machines | 9e85134 |
+| Needless refusal or work | A lookup just after an erasure was refused for good. | Following the manual on ten machines | 9e85134 |
 | | The reads inside an update had a lookup's 750 ms, so 37% of updates failed. | `drill move --aim` | 34de33d |
 | | Hedges and retries had no limit, and tripled the load when every replica was slow. | A cold start on separate machines | 7d8b69b, [concurrency](client-concurrency.md) |
 | | Each head set off work on every core at once, and 4% of lookups were refused. | A move under load | fe7bf7a |
