@@ -3,9 +3,7 @@ package deploy
 import (
 	"crypto/ed25519"
 	"crypto/tls"
-	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"sync"
@@ -15,7 +13,6 @@ import (
 	"keyferry.example/keyferry/internal/pki"
 	"keyferry.example/keyferry/internal/rpc"
 	"keyferry.example/keyferry/internal/token"
-	"keyferry.example/keyferry/kt"
 )
 
 // Folder is an operator's folder or a node's bundle. It is safe for concurrent use.
@@ -27,18 +24,6 @@ type Folder struct {
 
 	reloading sync.Mutex
 	stamp     string // of the files when they were last read
-}
-
-// config is one consistent reading of a folder.
-type config struct {
-	manifest
-	nodes       map[string]*layout.Node
-	first       *kt.Configuration
-	urls        [][]string // of each log's replicas
-	credentials *pki.Credentials
-	web         *tls.Certificate
-	keys        heldKeys
-	verifier    *token.Verifier
 }
 
 func errNoDeployment(dir string) error {
@@ -102,70 +87,6 @@ func (f *Folder) readStamp() (stamp string) {
 		}
 	}
 	return stamp + "."
-}
-
-func readConfig(dir string) (c *config, err error) {
-	c = new(config)
-	pair, errPair := os.ReadFile(filepath.Join(dir, identityFile))
-	authorities, errAuthorities := os.ReadFile(filepath.Join(dir, authoritiesFile))
-	err = errors.Join(errPair, errAuthorities, load(filepath.Join(dir, manifestFile), &c.manifest), load(filepath.Join(dir, keysFile), &c.keys))
-	if err != nil {
-		return nil, err
-	}
-	if err := c.index(); err != nil {
-		return nil, fmt.Errorf("%s: %w", manifestFile, err)
-	}
-	if c.credentials, err = pki.ParseCredentials(pair, authorities); err != nil {
-		return nil, fmt.Errorf("%s: %w", identityFile, err)
-	}
-	if c.web, err = readWebCertificate(dir, c.credentials); err != nil {
-		return nil, fmt.Errorf("%s: %w", webFile, err)
-	}
-	c.verifier, err = token.NewVerifier(c.tokens())
-	return c, err
-}
-
-func (c *config) index() (err error) {
-	if c.Layout == nil || len(c.Layout.Logs) == 0 {
-		return errors.New("it lists no log")
-	}
-	c.nodes = byName(c.Layout)
-	for _, l := range c.Layout.Logs {
-		c.urls = append(c.urls, urls(l))
-	}
-	c.first, err = kt.ParseConfiguration(c.Layout.Logs[0].Configuration)
-	return err
-}
-
-func readWebCertificate(dir string, own *pki.Credentials) (*tls.Certificate, error) {
-	path := filepath.Join(dir, webFile)
-	certificate, err := tls.LoadX509KeyPair(path, path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return &own.Certificate, nil
-	}
-	return &certificate, err
-}
-
-// mayFollow refuses files that were copied from the wrong place or from the past, and unsafe leaps.
-func (c *config) mayFollow(now *config) error {
-	switch {
-	case c.credentials.Identity != now.credentials.Identity || c.keys.LogKeys != now.keys.LogKeys:
-		return fmt.Errorf("these are the files of another node, not of %s", now.credentials.Identity.Name)
-	case c.first.Hash() != now.first.Hash():
-		return errors.New("these are the files of another deployment")
-	case c.Revision < now.Revision:
-		return fmt.Errorf("revision %d is older than %d, which is in force", c.Revision, now.Revision)
-	case c.credentials.Identity.Role == layout.Operator:
-		return nil
-	}
-	for _, before := range now.Layout.Logs { // each init may have been safe, and this node have missed one
-		if after := c.Layout.Log(before.Name); after != nil {
-			if err := checkVoters(before, after); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
 }
 
 // Layout is a layout.Source.

@@ -1,0 +1,93 @@
+package rpc
+
+import (
+	"context"
+	"errors"
+	"net"
+	"sync"
+	"time"
+
+	"keyferry.example/keyferry/internal/host"
+)
+
+// link is the state of one destination. It is connected, known to be down, or neither.
+// Only in the last case does a call wait for a dial.
+type link struct {
+	client *Client
+	to     destination
+
+	mu       sync.Mutex
+	session  *session
+	down     error
+	wanted   time.Time     // when a call last found it down
+	dialling chan struct{} // closed when the first dial ends; nil while keep is not running
+}
+
+func (l *link) call(ctx context.Context, w *waiter, request []byte) ([]byte, error) {
+	for ctx.Err() == nil {
+		s, dialling, down := l.state()
+		if s != nil {
+			return s.call(ctx, w, request)
+		}
+		if down != nil {
+			return nil, down
+		}
+		select {
+		case <-dialling:
+		case <-w.timer.C:
+			return nil, host.ErrTimeout
+		case <-ctx.Done():
+		}
+	}
+	return nil, ctx.Err()
+}
+
+func (l *link) state() (s *session, dialling <-chan struct{}, down error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.session == nil {
+		l.wanted = time.Now()
+	}
+	if l.dialling == nil {
+		l.dialling = make(chan struct{})
+		go l.keep(sync.OnceFunc(func() { close(l.dialling) }))
+	}
+	return l.session, l.dialling, l.down
+}
+
+// keep connects the link, and does so again after each failure for as long as calls want it.
+func (l *link) keep(dialled func()) {
+	for {
+		s, err := l.client.dial(l.to)
+		l.set(s, err)
+		dialled()
+		if err == nil {
+			stop := context.AfterFunc(l.client.ctx, func() { s.close(net.ErrClosed) })
+			err = s.run()
+			stop()
+			l.set(nil, err)
+		}
+		time.Sleep(redialPause)
+		if l.forget(errors.Is(err, errSilent)) {
+			return
+		}
+	}
+}
+
+func (l *link) set(s *session, down error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.session, l.down = s, down
+}
+
+// forget drops a verdict that no call has asked for lately, so that a stale one fails no call.
+// A node that fell silent owed answers, which counts as being asked.
+func (l *link) forget(silent bool) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.client.ctx.Err() == nil && (silent || time.Since(l.wanted) < interest) {
+		return false
+	}
+	l.down, l.dialling = nil, nil
+	return true
+}
