@@ -107,8 +107,8 @@ type Group struct {
 	Members []int
 }
 
-// Split sorts things into groups by the replica of a cell that holds each one's partition.
-func Split(cell *layout.Cell, things []int, partition func(int) epoch.Partition) []Group {
+// split sorts things into groups by the replica of a cell that holds each one's partition.
+func split(cell *layout.Cell, things []int, partition func(int) epoch.Partition) []Group {
 	var groups []Group
 	for _, thing := range things {
 		p := partition(thing)

@@ -20,7 +20,7 @@ func (r *Reader) fetch(bits epoch.Bits) error {
 	c := r.cell
 	partition := func(i int) epoch.Partition { return bits.OfKey(&r.searches[i].key) }
 	errands, failed := make([]errand, 0, 8), []int(nil)
-	for _, g := range Split(c.Place().Own(), r.remote, partition) {
+	for _, g := range split(c.Place().Own(), r.remote, partition) {
 		if c.suspects.Has(g.Holder.Name) {
 			failed = append(failed, g.Members...)
 		} else {

@@ -22,7 +22,7 @@ type Scatter struct {
 
 // Scatter runs a job on all of its holders at once.
 func (c *Cell) Scatter(ctx context.Context, s Scatter) error {
-	groups := Split(c.Place().Own(), s.Pieces, s.Partition)
+	groups := split(c.Place().Own(), s.Pieces, s.Partition)
 	return host.Each(c.env.Host, len(groups), len(groups), func(i int) error {
 		g := groups[i]
 		return c.Try(ctx, g.Range, s.Patience, func(cell *layout.Cell, limit time.Duration) error {
@@ -30,7 +30,7 @@ func (c *Cell) Scatter(ctx context.Context, s Scatter) error {
 				return s.Do(g, limit)
 			}
 			// Another cell may be cut differently.
-			parts := Split(cell, g.Members, s.Partition)
+			parts := split(cell, g.Members, s.Partition)
 			return host.Each(c.env.Host, len(parts), len(parts), func(j int) error { return s.Do(parts[j], limit) })
 		})
 	})

@@ -90,8 +90,8 @@ func (t *Table) Snapshot() *Table {
 	}
 }
 
-// ErrMisfit reports a write that does not continue its label's record.
-var ErrMisfit = errors.New("a write does not continue its label's record")
+// errMisfit reports a write that does not continue its label's record.
+var errMisfit = errors.New("a write does not continue its label's record")
 
 // Apply makes one write of an entry, and notes it in the tally.
 func (t *Table) Apply(entry kt.Position, w *epoch.Write, tally *Tally) error {
@@ -99,7 +99,7 @@ func (t *Table) Apply(entry kt.Position, w *epoch.Write, tally *Tally) error {
 	t.load(&r, &w.Hash)
 	after, ok := r.after(w)
 	if !ok {
-		return ErrMisfit
+		return errMisfit
 	}
 	if after == r.summary {
 		return nil

@@ -11,8 +11,8 @@ import (
 	"keyferry.example/keyferry/kt"
 )
 
-// ErrRepeatedKey reports a leaf whose key is taken.
-var ErrRepeatedKey = errors.New("two leaves have one key")
+// errRepeatedKey reports a leaf whose key is taken.
+var errRepeatedKey = errors.New("two leaves have one key")
 
 // Insert adds the leaves of an entry that is later than all before it.
 // If it fails, the tree is as it was.
@@ -35,7 +35,7 @@ func (t *Tree) Insert(entry kt.Position, leaves []kt.Leaf) error {
 		in.root.spans = in.insert(&in.root, in.leaves, nil)
 	}
 	if in.repeated {
-		return ErrRepeatedKey
+		return errRepeatedKey
 	}
 	t.publish(in)
 	return nil
