@@ -21,6 +21,11 @@ const (
 	batchTasks = 8
 	// batchBytes bounds what one replica adds to a batch's answer. It refuses the rest for now.
 	batchBytes = 8 << 20
+	// All batches together get queriesPerWorker turns for each core. A query that finds none free
+	// after batchWait is refused, well before its sender would ask another cell to do it all again.
+	queriesPerWorker = 8
+	batchWait        = 300 * time.Millisecond
+	maxQueryQueue    = 1 << 12
 )
 
 var batchPatience = cell.Patience{600 * time.Millisecond, 2 * time.Second, 4 * time.Second}
@@ -33,10 +38,11 @@ type batch struct {
 	queries []query
 	results []api.BatchResult
 	bytes   atomic.Int64
+	arrived time.Duration // an uptime
 }
 
 func (r *Replica) answerBatch(ctx context.Context, question *protocol.Question, grant *Grant, out []byte) (api.Reply, error) {
-	b := &batch{Replica: r, pin: *question}
+	b := &batch{Replica: r, pin: *question, arrived: r.env.Host.Uptime()}
 	valid, err := b.parseAll(&question.Request, grant)
 	if err != nil {
 		return api.Reply{}, err
@@ -155,6 +161,10 @@ func (b *batch) answerOne(ctx context.Context, q *query) api.BatchResult {
 	if b.bytes.Load() > batchBytes || ctx.Err() != nil {
 		return api.BatchResult{Err: api.Errorf(api.Overloaded, "the batch's answer is full: ask for the rest again")}
 	}
+	if b.turns.Take(ctx, max(b.arrived+batchWait-b.env.Host.Uptime(), 0)) != nil {
+		return api.BatchResult{Err: &api.Error{Code: api.Overloaded, Message: "too many batches at once", RetryAfter: batchWait}}
+	}
+	defer b.turns.Release()
 	reply, err := b.readAt(ctx, q, b.view, &b.pin, nil)
 	if err != nil {
 		return api.BatchResult{Err: api.AsError(err)}

@@ -52,6 +52,7 @@ type Replica struct {
 	updates    *host.Rounds[epoch.Write, kt.Size]
 	bulk       *host.Slots // for the cryptography of the operator's writes
 	background *host.Slots // for monitoring
+	turns      *host.Slots // for the queries of batches
 
 	predecessor       rpc.Rotation
 	predecessorSealed atomic.Bool
@@ -83,6 +84,7 @@ func New(env *role.Env, options Options) (*Replica, error) {
 	r.updates.Rest = func(int, time.Duration) time.Duration { return log.Period / submitsPerEpoch }
 	r.bulk = host.NewSlots(env.Host, max(r.workers/4, 1), maxBulkQueue)
 	r.background = host.NewSlots(env.Host, backgroundPerWorker*r.workers, backgroundQueuePerWorker*r.workers)
+	r.turns = host.NewSlots(env.Host, queriesPerWorker*r.workers, maxQueryQueue)
 	r.handle(env.Mux)
 	r.measure(env.Metrics)
 	return r, nil
