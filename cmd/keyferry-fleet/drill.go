@@ -79,8 +79,8 @@ func (f *drillFlags) complete() error {
 	if err := f.readSpec(); err != nil {
 		return err
 	}
-	if f.setting.Shard.Count > 1 && (f.setting.Start.IsZero() || f.setting.Dir == "") {
-		return errors.New("shards need the --dir of a running cluster, and the same --start-at")
+	if f.setting.Shard.Count > 1 && f.setting.Dir == "" {
+		return errors.New("shards need the --dir of a running cluster")
 	}
 	if f.setting.WarmUp < 0 {
 		return errors.New("--warm cannot be negative")

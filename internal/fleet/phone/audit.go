@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	auditBatch    = 250
+	auditBatch    = 100
 	auditPatience = time.Minute
 	auditPause    = 200 * time.Millisecond
 )
