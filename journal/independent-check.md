@@ -108,3 +108,72 @@ need of a power cut. It now skips the system call alone.
 
 Still missing: a seed never restores all the sequencers, never takes back two replicas' disks of one
 log at once, and never erases a label. Scripted tests have the first and the last.
+
+## The last check, on separate machines
+
+At f96ec61 we tested one claim: killing, pausing, cutting off or restarting a node may cost time, but
+never a right answer, and a node with an old or empty disk catches up before it votes or answers. We
+ran it once, with a fresh seed, and found no violation.
+
+Each log had 5 sequencers, 3 cells of 2 and a witness, for 200,000 accounts and 1.4 million past
+heads. The sequencers had five virtual machines of 1 core, the replicas six of 2 cores, and three
+shards of load three of 4 cores. Each server held one node of each log. Each shard ran this, with its
+`--spec`, `--dir`, `--shard` and `--start-at`:
+
+```sh
+keyferry-fleet drill wave --warm 5s --calm 50s --move-rate 1600 --lookups 3000 --updates 200 \
+    --syncs 1 --sleepers 1500 --seed 32537 --history history.jsonl --history-share 0.2
+keyferry-fleet check history-*.jsonl --tolerance 50ms  # afterwards, on all three
+```
+
+The move ran from 50 s to the seal at 303 s. A power loss drops unsynced writes.
+
+| Seconds | Fault | Requests missed |
+| --- | --- | --- |
+| 5 to 20 | Both leaders killed, then both paused for 5 s | 0 |
+| 24 to 42 | Two sequencers at a time cut off, then deaf, then mute, so that each was struck | 0 |
+| 48 to 77 | A sequencer's clock 2 hours back. A cell cut off for 16 s while phones still reached it, with one replica's clock 10 minutes back. | 0 |
+| 82 to 91 | A sequencer and a replica back with disks 85 s old. Then power lost on another cell's replica of the same partitions, and both leaders killed. | 154 |
+| 104 to 113 | All the new log's replicas killed | 5,376 |
+| 122 to 127 | Power lost on every sequencer and replica | 30,528 |
+| 141 to 148 | A sequencer and a replica back with empty disks, and power lost on each as it recovered | 0 |
+| 158 to 203 | A replica's machine destroyed and replaced | 0 |
+| 205 to 212 | Both leaders paused for 5 s | 91 |
+| 217 to 224 | Nothing that the sequencers sent reached the replicas | 1,483 |
+| 233, 248 | Both leaders killed, twice | 34 |
+| 261 to 266, 284 | Power lost on every sequencer and replica, then both leaders killed | 30,751 |
+| 315, 331 | Both leaders killed late in the wave, and in the final reading of the labels | 0 |
+
+Another 11 requests were missed as the sleepers returned, with no fault.
+
+| Promise | Evidence |
+| --- | --- |
+| P1, P3, P5, and one head for a size | The three histories together have 277,424 records of 70,972 labels and 520 heads, and break no rule. Of their updates 12,608 were saved, 52 refused and 28 unknown. The ledgers covered 950,625 lookups and 64,461 updates, read 206,254 labels at the end, and found nothing. |
+| P2, consistency | Each shard had the running cluster prove its 518 heads. One shard held the latest head of both logs, and the others' latest were among its own, so the proofs meet. The joint check ran without `--public`. |
+| P4, the proof to the final head | All 1,500 sleepers proved their heads within 1.1 s, and closed within 14.1 s. |
+| Old and empty disks | No rule broke during or after those faults. |
+
+The cost in time was largest after the two full power losses. In the histories, the old log saved
+nothing for 15 and 22 s, of which about 4 s passed before the restart. After the second, the old
+log's replicas took 4 to 14 s to catch up.
+
+An earlier run of the same kind, at 2b72cdc, also found no violation in 295,444 records, with 1,500
+sleepers. It had power lost on all sequencers, all replicas and all servers, three partitions, paused
+leaders, a clock jump of 3 hours, and a replica's and a sequencer's machine destroyed and replaced.
+
+Two drills ran at f96ec61 on ten cores of the shared machine:
+
+| Drill | Records | Heads proven | Violations | Time |
+| --- | --- | --- | --- | --- |
+| `drill faults --seed 61` | 104,938 | 371 | 0 | Writes resumed within 2.4 s of losing both leaders. A moved label was refused in 0.75 s without the new log. |
+| `drill failover --scale 0.001` | 66,132 | 173 | 0 | `write_gap_s` was 1.43. None of 6,426 lookups was missed while a replica was killed, paused, wiped or cut off. Four were missed when the old leader was wiped during the move. |
+
+The run on separate machines does not cover:
+
+- A fault at the seal itself. The nearest was 19 s before it. Only `drill faults` struck there.
+- Phones tied to one replica. These failed over, so a stale replica had fewer chances to fool one.
+- Votes. A history shows a node that voted too early only if a wrong answer follows.
+- Faults of the witnesses, slow, full or lying disks, lost packets, a stopped clock, or more faults
+  than the sequencers are said to bear.
+- Retirement and its receipt, erasure, follower cells, or full scale.
+- The history rules for the four fifths of labels that were not recorded. The ledgers cover those.
