@@ -29,6 +29,7 @@ const (
 	MaxLabel        = 255
 	MaxValue        = 64 << 10 // of a user's bytes, without the envelope
 	MaxUpdateValues = 8
+	MaxNonce        = 64
 	MaxBatch        = 1000
 	MaxRequest      = 1 << 20
 )
@@ -42,6 +43,9 @@ type Request struct {
 	MinSize kt.Size
 	// Closing asks a sealed log to treat its whole final frontier as distinguished.
 	Closing bool
+	// Nonce is text of at most MaxNonce bytes that no other update has. With it, a replica knows an
+	// update that the network has delivered twice, and answers that its values were saved.
+	Nonce string
 }
 
 // Reply is a replica's answer. Nothing in it is to be believed before Body is verified.

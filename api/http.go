@@ -13,6 +13,7 @@ const (
 
 	HeaderMinSize = "Keyferry-Min-Size" // Request.MinSize, in decimal
 	HeaderClosing = "Keyferry-Closing"  // Request.Closing
+	HeaderNonce   = "Keyferry-Nonce"    // Request.Nonce
 	HeaderAbsent  = "Keyferry-Absent"   // Reply.Absent
 	HeaderSealed  = "Keyferry-Sealed"   // Reply.Sealed
 	// HeaderTrue is the value of a flag that is set. Otherwise its header is left out.

@@ -103,6 +103,9 @@ func (t *HTTPTransport) describe(header http.Header, request *Request) {
 	if request.Closing {
 		header.Set(HeaderClosing, HeaderTrue)
 	}
+	if request.Nonce != "" {
+		header.Set(HeaderNonce, request.Nonce)
+	}
 	if t.options.Compact {
 		header.Set("Accept-Encoding", CompactEncoding)
 	}

@@ -8,7 +8,7 @@ import (
 
 var (
 	// ErrOutcomeUnknown reports an update that may or may not have been saved. Repeating it with
-	// the same value is safe, unless it is also a [*ConflictError]. After any other error from Update, that call saved nothing.
+	// the same value is safe. After any other error from Update, that call saved nothing.
 	ErrOutcomeUnknown = errors.New("the update may or may not be saved; repeat it to find out")
 	// ErrErased reports a version whose value the operator has erased.
 	ErrErased = errors.New("the value was erased")
@@ -36,8 +36,7 @@ func (e *RefusedError) Error() string {
 func (e *RefusedError) Unwrap() error { return e.Err }
 
 // ConflictError reports an update that was not saved because another device wrote first.
-// The client has caught up, so a further Update replaces Winner. If the version in the way had the
-// same value and has since been replaced, the error is also [ErrOutcomeUnknown].
+// The client has caught up, so a further Update replaces Winner.
 type ConflictError struct {
 	Winner Answer
 }

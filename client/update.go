@@ -1,8 +1,8 @@
 package client
 
 import (
-	"bytes"
 	"context"
+	"crypto/rand"
 	"fmt"
 	"slices"
 	"time"
@@ -43,12 +43,12 @@ type writer struct {
 	label, value []byte
 	stored       []byte
 	digest       kt.Hash
+	nonce        string
 	since        mark // a foreign version after this is a conflict
 	anchored     bool // since is set
 	caughtUp     bool
 	inherited    bool // an earlier call left the value pending
 	sent         bool // the log may have applied the value, because of this call
-	echoed       bool // the log had the same value in its place, and cannot say whose it is
 }
 
 func (c *Client) write(ctx context.Context, w *writer) (Answer, error) {
@@ -64,7 +64,7 @@ func (c *Client) write(ctx context.Context, w *writer) (Answer, error) {
 	}
 	defer leave()
 	w.Client, w.stored = c, chain.Value{Kind: chain.KindUser, Bytes: w.value}.Encode()
-	w.digest = digest(w.stored)
+	w.digest, w.nonce = digest(w.stored), rand.Text()
 	if a := c.account(w.label); a != nil {
 		w.inherited = slices.Contains(a.pending, w.digest)
 	}
@@ -78,7 +78,7 @@ func (c *Client) write(ctx context.Context, w *writer) (Answer, error) {
 // failed says whether the value may have been saved despite an error.
 func (w *writer) failed(ctx context.Context, err error) error {
 	switch {
-	case w.ruledOut() && !w.echoed:
+	case w.ruledOut():
 	case w.sent:
 		return fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
 	case !w.inherited:
@@ -125,7 +125,9 @@ func (w *writer) run(ctx context.Context) (Answer, error) {
 			}
 			err = w.send(ctx, deliveries[log])
 		case step == stepConflict:
-			return w.lost(ctx)
+			if answer, err = w.catchUp(ctx, w.label); err == nil {
+				err = &ConflictError{Winner: answer}
+			}
 		default:
 			if err = w.reportSaved(ctx); err == nil {
 				return answer, nil
@@ -134,19 +136,6 @@ func (w *writer) run(ctx context.Context) (Answer, error) {
 		if err != nil {
 			return Answer{}, err
 		}
-	}
-}
-
-// lost ends an update that found its place taken.
-func (w *writer) lost(ctx context.Context) (Answer, error) {
-	current, err := w.catchUp(ctx, w.label)
-	switch {
-	case err != nil:
-		return Answer{}, err
-	case w.echoed && current.Found && bytes.Equal(current.Value, w.value):
-		return current, nil // it is saved, whoever sent it
-	default:
-		return Answer{}, &ConflictError{Winner: current}
 	}
 }
 
@@ -233,18 +222,16 @@ func (w *writer) ask(r *round, sending *delivery) error {
 	r.minSize = a.home().arrival.CopiedBy
 	d, values := r.edit(a, func() {}), [][]byte{w.stored}
 	r.ask(question{
-		request: api.Request{Op: api.OpUpdate, Body: a.home().owner.UpdateRequest(r.basis.View, values).Encode()},
+		request: api.Request{Op: api.OpUpdate, Body: a.home().owner.UpdateRequest(r.basis.View, values).Encode(), Nonce: w.nonce},
 		label:   a.label,
 		check: func(reply *api.Reply) (*kt.View, error) {
 			updated, err := r.log.verifier.Update(r.basis, a.home().owner, values, reply.Body)
 			if err != nil {
 				return nil, err
 			}
-			// The log disregarded the only request that was sent, so an equal value is another
-			// device's, unless the network delivered that request twice.
+			// The log disregarded the only request that it got, so an equal value is another device's.
 			if !updated.Own && !repeated && !sending.doubtful {
 				w.withdraw(d.account)
-				w.echoed = slices.EqualFunc(updated.Values, values, bytes.Equal)
 			}
 			return updated.View, d.learn(updated)
 		},

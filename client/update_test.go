@@ -14,13 +14,8 @@ import (
 
 func expectConflict(t *testing.T, err error, winner string) {
 	t.Helper()
-	expectConflictInDoubt(t, err, winner, false)
-}
-
-func expectConflictInDoubt(t *testing.T, err error, winner string, doubt bool) {
-	t.Helper()
 	conflict, ok := errors.AsType[*client.ConflictError](err)
-	if !ok || string(conflict.Winner.Value) != winner || errors.Is(err, client.ErrOutcomeUnknown) != doubt {
+	if !ok || string(conflict.Winner.Value) != winner || errors.Is(err, client.ErrOutcomeUnknown) {
 		t.Fatalf("got %v, want a conflict with %q", err, winner)
 	}
 }
@@ -203,33 +198,11 @@ func TestAnotherDevicesEqualValueIsNotTakenForOurs(t *testing.T) {
 				d.set("alice", "with the key")
 				d.set("alice", "without it")
 				prepare(p)
-				// A device that sends without catching up first sees what a repeat of its own would leave.
-				err := second(p.Update(ctx, []byte("alice"), []byte("with the key")))
-				expectConflictInDoubt(t, err, "without it", name == "a moment later")
+				expectConflict(t, second(p.Update(ctx, []byte("alice"), []byte("with the key"))), "without it")
 				p.monitor("with the key", "without it")
 			})
 		})
 	}
-}
-
-func TestUpdateThatTheNetworkRepeatsIsSavedOnce(t *testing.T) {
-	run(t, func(t *testing.T, d *directory) {
-		p, meanwhile := d.phone(), func() {}
-		p.update("alice", "start")
-		p.network = func(_ string, request *api.Request, deliver func() (*api.Reply, error)) (*api.Reply, error) {
-			if request.Op == api.OpUpdate {
-				deliver()
-				meanwhile()
-			}
-			return deliver()
-		}
-		if answer := p.update("alice", "twice"); answer.Version != 1 {
-			t.Errorf("it became version %d", answer.Version)
-		}
-		meanwhile = func() { d.set("alice", "tablet") }
-		_, err := p.Update(ctx, []byte("alice"), []byte("replaced at once"))
-		expectConflictInDoubt(t, err, "tablet", true)
-	})
 }
 
 func TestPlainRefusalIsNotAnUnknownOutcome(t *testing.T) {

@@ -146,6 +146,7 @@ func (g *Gateway) authenticate(c *fasthttp.RequestCtx, op api.Op) (*token.Pass, 
 }
 
 func (x *exchange) read(c *fasthttp.RequestCtx) (err error) {
+	x.request.Nonce = string(c.Request.Header.Peek(api.HeaderNonce))
 	if header := c.Request.Header.Peek(api.HeaderMinSize); len(header) > 0 {
 		size, err := fasthttp.ParseUint(header)
 		if err != nil {

@@ -294,3 +294,14 @@ func TestSearchesInProgressAreBounded(t *testing.T) {
 	release()
 	must(0, <-update)
 }
+
+func TestNonceReachesTheBackend(t *testing.T) {
+	r := newRig(t, 1<<20, func(_ context.Context, q *api.Request, _ *token.Pass, out []byte) (api.Reply, error) {
+		return api.Reply{Body: append(out, q.Nonce...)}, nil
+	})
+	for _, nonce := range []string{"once", ""} {
+		if got := must(r.send(api.Request{Op: api.OpUpdate, Nonce: nonce})); string(got.Body) != nonce {
+			t.Errorf("%q arrived as %q", nonce, got.Body)
+		}
+	}
+}

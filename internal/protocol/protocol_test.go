@@ -32,7 +32,7 @@ var examples = []wire.Message{
 	&Labels{[][]byte{item.Label}, true},
 	&Flags{true, false},
 	&PastHead{kt.Hash{1}, 2},
-	&Question{api.Request{Op: api.OpSearch, Body: []byte{1}, MinSize: 2, Closing: true}, head, true, true},
+	&Question{api.Request{Op: api.OpSearch, Body: []byte{1}, MinSize: 2, Closing: true, Nonce: "n"}, head, true, true},
 	&Answer{[]byte{1}, true, true},
 	&Puts{Erase, []Item{item}, true},
 	&PutResults{1, []PutResult{{Differs, kt.Opening{1}, leaf}}},

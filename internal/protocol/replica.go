@@ -63,6 +63,7 @@ func (q *Question) Code(c *wire.Codec) {
 	c.Bytes(&q.Request.Body)
 	wire.Uint(c, &q.Request.MinSize)
 	c.Bool(&q.Request.Closing)
+	wire.String(c, &q.Request.Nonce)
 	wire.Uint(c, &q.At.Size)
 	c.Bytes(&q.At.Signature)
 	c.Bool(&q.Current)

@@ -39,7 +39,7 @@ type change struct {
 	settled  bool
 	cleared  bool // the label is known to have left the previous log, or need not have
 	notMoved bool // it was stopped because the label has not
-	// prepared is kept from round to round, so that its random openings identify it.
+	// prepared is kept from round to round, which saves evaluating the VRF again.
 	prepared *epoch.Write
 	due      bool // prepared is to be submitted in this round
 }
@@ -57,18 +57,18 @@ func (s *standing) settle() *write.Draft {
 	return nil
 }
 
-// draft returns the write that adds values to the label.
-func (s *standing) draft(kind epoch.Kind, values ...[]byte) *write.Draft {
-	return &write.Draft{Kind: kind, Label: s.label, First: kt.Version(s.Count()), Values: write.Open(values...)}
+// draft returns the write that adds one of the operator's values to the label.
+func (s *standing) draft(kind epoch.Kind, value []byte) *write.Draft {
+	return &write.Draft{Kind: kind, Label: s.label, First: kt.Version(s.Count()), Values: write.Open(value)}
 }
 
 // add returns what brings a user's values a step closer to being saved. Below the fence they
 // belong in the next log, so a label with a value waits for a mover to tombstone it, and one
 // without gets a tombstone with nothing to copy.
-func (s *standing) add(values ...[]byte) *write.Draft {
+func (s *standing) add(values []epoch.OpenedValue) *write.Draft {
 	switch {
 	case !s.frozen:
-		return s.draft(epoch.Value, values...)
+		return &write.Draft{Kind: epoch.Value, Label: s.label, First: kt.Version(s.Count()), Values: values}
 	case s.Count() == 0:
 		tombstone := chain.Value{Kind: chain.KindTombstone, Tombstone: chain.Tombstone{Successor: s.head.Marks.Successor}}
 		return s.draft(epoch.Tombstone, tombstone.Encode())

@@ -129,7 +129,7 @@ func (p put) create(s *standing) *write.Draft {
 	case p.intent == protocol.Record:
 		return s.draft(epoch.Reserved, p.value)
 	default:
-		return s.add(p.value)
+		return s.add(write.Open(p.value))
 	}
 }
 

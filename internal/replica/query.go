@@ -125,6 +125,9 @@ func (q *query) checkValues() error {
 	if len(q.update.Values) > api.MaxUpdateValues {
 		return api.Errorf(api.TooLarge, "an update holds at most %d values", api.MaxUpdateValues)
 	}
+	if len(q.Nonce) > api.MaxNonce {
+		return api.Errorf(api.TooLarge, "a nonce has at most %d bytes", api.MaxNonce)
+	}
 	for _, value := range q.update.Values {
 		if err := checkValue(value, chain.KindUser); err != nil {
 			return err

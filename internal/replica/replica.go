@@ -8,6 +8,8 @@ package replica
 import (
 	"bytes"
 	"context"
+	"crypto/hkdf"
+	"crypto/sha256"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -47,7 +49,9 @@ type Replica struct {
 	follower *follow.Follower
 	cell     *cell.Cell
 	preparer write.Preparer
-	steps    stepper
+
+	openingKey []byte
+	steps      stepper
 
 	updates    *host.Rounds[epoch.Write, kt.Size]
 	bulk       *host.Slots // for the cryptography of the operator's writes
@@ -75,6 +79,9 @@ func New(env *role.Env, options Options) (*Replica, error) {
 		return nil, fmt.Errorf("this VRF key does not belong to log %q", log.Name)
 	}
 	r.steps.vrf = r.preparer.VRF
+	if r.openingKey, err = hkdf.Key(sha256.New, options.VRFSeed[:], nil, "keyferry openings", sha256.Size); err != nil {
+		return nil, err
+	}
 	r.cell = cell.New(env, locator, r.holdings, options.Budget/cacheShare)
 	// An epoch's work comes all at once. It gets only some of the cores, so that lookups go on.
 	r.follower = follow.New(env, locator, follow.Options{

@@ -2,7 +2,12 @@ package replica
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"crypto/hmac"
+	"crypto/rand"
+	"crypto/sha256"
+	"fmt"
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/epoch"
@@ -13,20 +18,16 @@ import (
 // update is a user's attempt to add values after the version that it takes for the greatest.
 type update struct {
 	next   uint64
-	values [][]byte
+	values []epoch.OpenedValue
 
-	own bool  // the label's version next came from this attempt
+	own bool  // the label's version next came from this request, or from a repeat of it
 	err error // why it has no such version, and will get none
 }
 
 // update returns once a signed head shows the version that follows the client's greatest,
 // whoever wrote it. That is how the loser of a race is told, and how a retry changes nothing.
 func (r *Replica) update(ctx context.Context, q *query, out []byte) (api.Reply, error) {
-	// A write may outlive the request's memory in a shared call.
-	u := &update{next: q.update.Next()}
-	for _, value := range q.update.Values {
-		u.values = append(u.values, bytes.Clone(value))
-	}
+	u := &update{next: q.update.Next(), values: r.open(q)}
 	c := &change{label: bytes.Clone(q.label), hash: q.hash, rule: u.rule}
 	v, err := r.drive(ctx, []*change{c}, q.least)
 	switch {
@@ -44,6 +45,23 @@ func (r *Replica) update(ctx context.Context, q *query, out []byte) (api.Reply, 
 	return reply, nil
 }
 
+// open copies an update's values, since a write may outlive the request in a shared call, and draws
+// their openings. Those are a secret function of the nonce and the content, so every replica knows
+// a repeat by them. The nonce is never stored, so an erased opening cannot be drawn again.
+func (r *Replica) open(q *query) []epoch.OpenedValue {
+	nonce, content := cmp.Or(q.Nonce, rand.Text()), q.update
+	content.Last = 0 // a repeat may come with a newer view
+	mac := hmac.New(sha256.New, r.openingKey)
+	fmt.Fprintf(mac, "%d %s", len(nonce), nonce)
+	mac.Write(content.Encode())
+	opened := make([]epoch.OpenedValue, len(content.Values))
+	for i, value := range content.Values {
+		mac.Write([]byte{0})
+		opened[i] = epoch.OpenedValue{Opening: kt.Opening(mac.Sum(nil)), Value: bytes.Clone(value)}
+	}
+	return opened
+}
+
 // doubtful is the refusal that tells a client that its update may have been applied.
 func doubtful(cause error) error {
 	return api.Errorf(api.Unavailable, "the update was not confirmed: %s", api.AsError(cause).Message)
@@ -53,13 +71,13 @@ func (u *update) rule(s *standing) *write.Draft {
 	switch count := uint64(s.Count()); {
 	case count > u.next:
 		opening, _, _ := s.Value(kt.Version(u.next))
-		u.own = s.prepared != nil && s.prepared.Kind == epoch.Value && s.prepared.Values[0].Opening == opening
+		u.own = opening == u.values[0].Opening
 	case count < u.next:
 		u.err = api.Errorf(api.Invalid, "the label has no such greatest version at size %d", s.head.Size())
 	case s.Buried() || s.head.Final:
 		u.err = api.Errorf(api.Moved, "that label lives in the next log")
 	default:
-		return s.add(u.values...)
+		return s.add(u.values)
 	}
 	return s.settle()
 }

@@ -83,6 +83,7 @@ func runSeed(t *testing.T, seed uint64) (trace uint64) {
 	})
 	load.stop()
 	c.awaitServing()
+	c.oracle.checkHeads()                    // a new phone that read a stale replica would rightly be told of a conflict
 	_, err := c.save(c.newPhone(), "user-0") // or a cluster that refused every write would pass
 	c.must(err)
 	c.oracle.checkHeads()

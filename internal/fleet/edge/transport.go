@@ -58,6 +58,9 @@ func (t *Transport) describe(post *fasthttp.Request, url string, request *api.Re
 	if request.Closing {
 		header.Set(api.HeaderClosing, api.HeaderTrue)
 	}
+	if request.Nonce != "" {
+		header.Set(api.HeaderNonce, request.Nonce)
+	}
 	if t.Compact {
 		header.Set("Accept-Encoding", api.CompactEncoding)
 	}

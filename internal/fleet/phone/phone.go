@@ -77,17 +77,12 @@ func (o *Observer) Sync(ctx context.Context, p Phone, labels [][]byte, scheduled
 // conflictRetries is how often a phone overwrites what another device saved first.
 const conflictRetries = 5
 
-// lostRace reports a conflict that surely left the value unsaved, so that it may be sent again.
-func lostRace(err error) bool {
-	return is[*client.ConflictError](err) && !errors.Is(err, client.ErrOutcomeUnknown)
-}
-
 // Update saves a value.
 func (o *Observer) Update(ctx context.Context, p Phone, label, value []byte, scheduled time.Time) {
 	ctx, c := o.begin(ctx, p, measure.Update, scheduled)
 	unswept, write := o.Unswept(label), o.Ledger.Send(label, value)
 	answer, err := p.Update(ctx, label, value)
-	for i := 0; i < conflictRetries && lostRace(err); i++ {
+	for i := 0; i < conflictRetries && is[*client.ConflictError](err); i++ {
 		answer, err = p.Update(ctx, label, value)
 	}
 	c.end(err)
