@@ -14,6 +14,7 @@ serious ones: those took a reading with one question in mind, the simulation, or
 | | A replica's failed sync was ignored along with a bad feed's error. | Reading. It has no test. | [Review](review-of-safety.md) |
 | Lost or repeated update | The client reported an update as saved because another device had written the same bytes months before. | Replaying a random trace | f1685e0, [fleet](fleet.md) |
 | | An update that the network delivered twice was saved, and reported as a conflict. | The simulation, seed 179 | 5287bc0 |
+| | That fix left one case in doubt, and a retry then applied the value twice. Updates now carry a nonce. | The simulation, 1 of 100,012 seeds | b5fe9c1 |
 | | Two of 203,000 updates were applied twice. By reading, it is the bug above. | The independent check, in an overloaded move | 5287bc0, [baseline](baseline.md) |
 | Stale answer | An absence at a sealed log's final head was returned as current, if the search for the seal met a lagging replica. | The simulation, 4 of 2,400 seeds | f1685e0, [catching up](catching-up.md) |
 | | A leader paused between reading its clock and its state would date a move before a lease that it had granted. | Reading. It has no test. | [Review](review-of-safety.md) |
@@ -40,6 +41,8 @@ serious ones: those took a reading with one question in mind, the simulation, or
 | | Each head set off work on every core at once, and 4% of lookups were refused. | A move under load | fe7bf7a |
 | | Each unleased label in a batch took its own read index, so 8 of 36 syncs were refused. | A move on 333 nodes | c299233, [scaling out](scaling-out.md) |
 | | Every follower turned to the sequencers and to one cell when a leader was lost. | Counting callers in a simulation of 256 cells | c95e464 |
+| | Batches had no bound, so a flood of them was all done late and none answered. | The final check at full size | fcd2e31, [full size](full-size.md) |
+| | After the seal, every phone's first request goes to the one holder of `sealed` in its cell. | 200,000 lookups a second at full size | **Not fixed** |
 | | The log tree's cache put the heads that proofs need most in one slot. | Work on a lookup's cost | bb78ed7 |
 | Operator's input | `window = 604800` was read as nanoseconds, for a setting that cannot be changed. | Tests of the cluster file | eb6f4b9 |
 | | A node accepted two changes of voting cells if they reached it as one. | Not recorded | 75de084 |
@@ -52,5 +55,6 @@ serious ones: those took a reading with one question in mind, the simulation, or
 | | The planted missing sync also hid records from followers, so seeds failed for the wrong reason. | Planting each sync alone | d58abb8 |
 | | A sequencer test reported three lost writes, because it looked before the cells had the head. | 3,000 seeds | 1cec755 |
 | | Tests passed without 3 of 9 checks in the verifier, 4 of 12 in the sequencer, 7 of 14 in the store and 2 of 6 in the registrar. Only the registrar's two are still missed. | Removing each in turn | 1a7d836, ed9e777, 1c79456, [registrar](registrar.md) |
+| | The simulation's last update could read a replica that was still behind, and be told of a conflict. | 2 of 100,012 seeds | b5fe9c1 |
 | | The generator signed tokens under one mutex, and sent a sixth of its updates. | A dump of its goroutines | 849fa0d |
 | | Building a full-size past would have run out of memory in two ways. | A measurement, and working through a run on 600 cores | 9dc1967, 7558baa, [the past](building-the-past.md) |

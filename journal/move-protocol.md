@@ -34,13 +34,16 @@ head, look again. The sequencer's verdicts say only when to look. The obvious co
 them (admitted, conflict, stale, fenced), with a separate path for a lost answer. But that path has
 to handle every case anyway, so it is the only one.
 
-An update recognises its own version by its random opening. It keeps the same opening from one
-round to the next, so a submission that timed out and was admitted is still its own.
+An update recognises its own version by its opening. That was first drawn at random and kept from one
+round to the next. But when the network delivered a request twice, the copy that lost could not know
+its twin, and no rule in the client could tell that from another device's equal value. We tried one
+(5287bc0), and the simulation broke it in 1 of 100,012 seeds. Now the opening is a secret function of
+a nonce that the client sends, so any replica knows a repeat.
 
 ## What a mover checks
 
 It recomputes each commitment from the label, the value and the opening, and checks one prefix
-proof for about a thousand copies against a signed head. It does not check the VRF proof that ties
+proof for about two hundred copies against a signed head. It does not check the VRF proof that ties
 the key to the label. That would add 118 µs a label, or 4.7 cores at full pace, against a new log
 run by the same operator. The owner checks it, and raises the alarm if the copy is not there.
 
