@@ -177,3 +177,40 @@ The run on separate machines does not cover:
   than the sequencers are said to bear.
 - Retirement and its receipt, erasure, follower cells, or full scale.
 - The history rules for the four fifths of labels that were not recorded. The ledgers cover those.
+
+## The repeat, after the fix to batches
+
+Commit fcd2e31 made a busy replica refuse part of a batch. So we repeated the check at 7b8c7a3, once,
+with a fresh seed and a new plan of faults, and found no violation. It does not cover b5fe9c1, which
+came later and changes how a repeated update is known.
+
+The cluster and the command were as above, with `--calm 30s --move-rate 2200 --syncs 3 --seed 204981346`.
+The move ran from 30 s to the seal at 265 s.
+
+| Seconds | Fault | Requests missed |
+| --- | --- | --- |
+| 17 to 28 | Both leaders paused for 4 s, then a leader killed | 0 |
+| 34 to 50 | Two sequencers at a time cut off, then mute, then deaf | 691 |
+| 50 to 66 | A cell cut off while phones still reached it, and both leaders killed meanwhile | 77 |
+| 74 to 85 | A sequencer and a replica back with disks 60 s old. Then another cell's replica of the same partitions cut off, and both leaders killed. | 526 |
+| 94 to 100 | All the new log's replicas killed | 3,762 |
+| 112 to 117 | Power lost on every sequencer and replica. The old log saved nothing for 22 s. | 26,980 |
+| 140 to 152 | A sequencer and a replica back with empty disks. Then power lost on that replica, and both leaders paused. | 97 |
+| 161 to 167 | A sequencer's machine cut off, then destroyed for good | 0 |
+| 188 to 254 | With four sequencers left, both leaders killed four times and paused once | 1,361 |
+| 285 | Both leaders killed in the final reading of the labels | 0 |
+
+Another 6 requests were missed around the seal and the sleepers' return, with no fault.
+
+| Promise | Evidence |
+| --- | --- |
+| P1, P3, P5, and one head for a size | The three histories together have 283,305 records of 112,242 labels and 488 heads, and break no rule. Of their updates 11,140 were saved, 2 refused and 52 unknown. The ledgers covered 839,427 lookups, 57,360 updates and 800 syncs, read 205,581 labels at the end, and found nothing. |
+| P2, consistency | The shards had the running cluster prove all of their 485, 488 and 486 heads. One held every head, so the proofs meet. The joint check ran without `--public`. |
+| P4, the proof to the final head | All 1,500 sleepers proved their heads within 0.7 s, and closed within 12.8 s. |
+
+The new refusal was reached, though rarely: it was the cause of 9 missed requests. The gaps listed
+above remain, and the nearest fault was 15 s before the seal. No clock was changed in this run.
+
+On ten cores of the shared machine, `drill faults --seed 731831550` had 104,237 records, 322 heads
+proven and no violation. Writes resumed within 2.0 s of losing both leaders. The longest gap in
+writes was 10.2 s, under `strand-replica`.
