@@ -214,3 +214,5 @@ above remain, and the nearest fault was 15 s before the seal. No clock was chang
 On ten cores of the shared machine, `drill faults --seed 731831550` had 104,237 records, 322 heads
 proven and no violation. Writes resumed within 2.0 s of losing both leaders. The longest gap in
 writes was 10.2 s, under `strand-replica`.
+That fault also cost 1,436 requests. One replica cut off should not stop a log with three cells,
+and we have not found why it did. No answer was wrong.
