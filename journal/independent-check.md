@@ -215,4 +215,64 @@ On ten cores of the shared machine, `drill faults --seed 731831550` had 104,237 
 proven and no violation. Writes resumed within 2.0 s of losing both leaders. The longest gap in
 writes was 10.2 s, under `strand-replica`.
 That fault also cost 1,436 requests. One replica cut off should not stop a log with three cells,
-and we have not found why it did. No answer was wrong.
+and the likely cause is [below](#the-stall-under-strand-replica). No answer was wrong.
+
+## The repeat, after updates got a nonce
+
+We ran the check once more at b5fe9c1, with a fresh seed and a new plan of faults, and found no
+violation. The cluster and the command were as above, with
+`--calm 20s --move-rate 2000 --syncs 2 --sleepers 1000 --seed 2391858`. The move ran from 20 s to the
+seal at 249 s.
+
+| Seconds | Fault | Requests missed |
+| --- | --- | --- |
+| 3 to 34 | Both leaders killed, and later paused. Replicas paused in pairs for 3 to 5 s, three times. | 0 |
+| 37 to 57 | A sequencer and a replica back with disks 40 s old. Then both leaders and another cell's replica of the same partitions killed. Later two cells' replicas of those partitions paused. | 106 |
+| 61 to 67 | A sequencer and a replica back with empty disks. Then both leaders paused, and another cell's replica of the same partitions. | 289 |
+| 77 to 90 | A cell paused. Then one leader killed and the other paused. | 41 |
+| 91 to 94 | Every replica paused | 8,223 |
+| About 130 to 140 | A cell cut off while phones still reached it, and with it two sequencers at a time, so that each was struck. The times are read from the misses. | 2,104 |
+| 171 to 175 | Power lost on every sequencer and replica, then both leaders killed. The old log saved nothing for 11.5 s. | 14,743 |
+| 183 to 238 | Both leaders killed three times, and each cell paused for 4 s | 163 |
+
+| Promise | Evidence |
+| --- | --- |
+| P1, P3, P5, and one head for a size | The three histories together have 256,457 records of 88,359 labels and 479 heads, and break no rule. Of their updates 10,789 were saved, 1 refused and 9 unknown. The ledgers covered 767,267 lookups, 52,170 updates and 511 syncs, read 205,095 labels at the end, and found nothing. |
+| P2, consistency | The shards had the running cluster prove all of their 479, 477 and 476 heads. One held every head, so the proofs meet. The joint check ran without `--public`. |
+| P4, the proof to the final head | All 1,000 sleepers proved their heads within 0.4 s, and closed within 6.1 s. |
+
+Of the saved updates, 667 took over 3 s, and the client hedges after 2.5 s at the earliest. We did not
+count the hedges. The network repeated no request, so the bug that the nonce fixes is tested only in
+the simulation. The earlier gaps remain, and the nearest kill was 14 s before the seal.
+
+### Review of b5fe9c1
+
+This was by reading.
+
+| Change | Verdict |
+| --- | --- |
+| A seed waits for every replica before its last update | Sound. P5 allows the stale read, and the conflict saved nothing. Every assertion remains, and the replicas must now catch up before that update as well as after it. That one update no longer meets a stale replica. |
+| The test of a repeated update moved to the simulation | Stricter where it matters: it uses real replicas in two cells, and demands success where the old test took a doubtful conflict. It drops two easier cases, a repeat with no write between and a label that already has a version. |
+| Openings come from the nonce | Sound. They are a keyed hash of the nonce, label, expected version and values, so all replicas agree, and another device's equal value differs. |
+
+The nonce has limits. If a proxy repeats a request and strips the header, or the version is erased
+between the two deliveries, a saved update reads as a plain conflict. A caller that picks a guessable
+nonce lets the holder of the VRF key test guesses at an erased value. The `client` package draws its own.
+
+### The stall under `strand-replica`
+
+The likely cause is the drill's earlier bit flips. This is inferred from the timeline and the code:
+the nodes' logs were not kept, and we have not reproduced it.
+
+- A replica finds damage that nobody reads only by scrubbing, which begins 30 s after it starts. The
+  drill moves on once the node is ready, so the damage outlives its fault.
+- `flip-partition` struck `old-b-1` at 88.1 s, near the start of its first partition. Its scrub was due
+  there at about 119 s. The cut began at 115.4 s, but heads went on until about 119 s.
+- A replica that has rebuilt votes only after hearing from both other cells, and the errors show that
+  the stranded replica was in cell a. That leaves one cell to vote until the cut ends, at 127.4 s.
+- That does not explain why 85% of lookups were missed too. `flip-log-tree` had struck `old-c-1` at
+  70.2 s, and a scrub reads the log tree last. If it reached that bit at about the same time, both
+  replicas were waiting to copy from the stranded one.
+
+So two or three copies of the same partitions were probably out at once. It also means that `flip-*`
+shows that `fsck` finds the bit, but does not wait for the repair.
