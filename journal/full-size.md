@@ -65,6 +65,13 @@ has one holder in each cell, and batches bypass the cache of paths. Those holder
 lookups were missed. We have not fixed this. Any replica could answer for a sealed log's reserved labels,
 since the answer never changes, and that is the first thing to do next.
 
+## 686 machines
+
+A later run with whole copies of a small directory is in [performance](../docs/performance.md#many-machines).
+Its cost for a lookup stayed flat, but its p99 went from 30 to 300 ms while labels moved. We had expected
+50. That move took 100 s, so over a tenth of the labels were unleased at a time, and each lookup of one waits for
+a read index through up to four tiers. We did not confirm that this is the cause.
+
 ## The wave
 
 Preparing sleepers took 4,400 a second, and 200,000 closed at about 1,500 a second, so 2 million would

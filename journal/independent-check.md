@@ -276,3 +276,10 @@ the nodes' logs were not kept, and we have not reproduced it.
 
 So two or three copies of the same partitions were probably out at once. It also means that `flip-*`
 shows that `fsck` finds the bit, but does not wait for the repair.
+
+## The long simulation
+
+Seeds 1,000,000 to 1,100,011 ran at 282ef59, in 37 minutes on 22 cores. Three failed. In one an update
+was applied twice, and in two the test itself was wrong: see [the bugs](bugs.md). After the fix, seeds
+2,000,000 to 2,019,999 passed at b5fe9c1. The fix draws random numbers, so it changes what every seed
+does, and `TestUpdateThatTheNetworkRepeatsIsSavedOnce` stands in for the one that found it.

@@ -33,3 +33,13 @@ plot [0:28.2][5:10000] "move.csv" using ($1/60):5 with lines title "lookup p50",
      "" using ($1/60):6 with lines title "lookup p99", \
      "" using ($1/60):7 with lines title "update p99", \
      "" using ($1/60):($2/1e6) axes x1y2 with lines lc "black" lw 2 title "moved"
+
+set output "machines.png"
+unset arrow
+unset logscale y
+set xlabel "machines, phones included"
+set ylabel "lookups a second (thousands)"
+set y2label "lookup wait, p99 (ms)"
+set y2range [0:100]
+plot [0:750][0:500] "machines.csv" using 1:($2/1000) with linespoints pt 7 title "lookups", \
+     "" using 1:3 axes x1y2 with linespoints pt 7 title "p99"
