@@ -47,7 +47,7 @@ type base struct {
 	file   host.File
 	mapped []byte
 	size   kt.Size
-	parts  [4]stretch
+	parts  [allParts]stretch
 }
 
 // openContent opens a partition's base.
@@ -85,7 +85,7 @@ func (c *content) mapBase(file host.File) (err error) {
 		return err
 	}
 	checked.Require(f.bits == c.bits && f.partition == c.partition, "its file holds another partition")
-	c.base = base{file, mapped, f.size, f.byNeed()}
+	c.base = base{file, mapped, f.size, f.parts()}
 	c.root, c.tally = f.state.Root, labels.Tally{Digest: checked.Digest(f.state.Digest), Census: f.state.Census}
 	c.tree, c.labels = prefix.Open(int(c.bits), mapped, &f.tree, f.size), labels.Open(c.bits, mapped, &f.labels)
 	return nil

@@ -23,6 +23,15 @@ func report(b *testing.B, name string, figures map[string]float64) {
 	})
 }
 
+// reportParts shows the bytes a version, values included, of each part of a base.
+func reportParts(b *testing.B, c *content, versions float64) {
+	figures := map[string]float64{}
+	for i, name := range []string{"nodes", "index", "fronts", "histories", "pasts"} {
+		figures[name+"-B/version"] = float64(c.base.parts[i].to-c.base.parts[i].from) / versions
+	}
+	report(b, "parts", figures)
+}
+
 func heap() float64 {
 	var stats runtime.MemStats
 	runtime.GC()
@@ -53,6 +62,7 @@ func BenchmarkOldLog(b *testing.B) {
 		"ns/write": apply, "heap-B/version": building / versions, "steps/version": float64(w.steps) / versions,
 		"disk-B/version": float64(len(c.base.mapped))/versions - benchValue,
 	})
+	reportParts(b, c, versions)
 	s := serving(c, benchSize)
 	w.benchPaths(b, "lookup", s, func() []kt.Position { return frontier(benchSize) })
 	w.benchPaths(b, "monitor", s, nineMonths)
@@ -67,9 +77,11 @@ func BenchmarkOldLog(b *testing.B) {
 	w.benchMove(b, c, benchSize, len(w.labels))
 }
 
-// BenchmarkNewLog moves the labels of that partition into an empty log.
+// BenchmarkNewLog moves the labels of that partition into an empty log of the other suite.
 func BenchmarkNewLog(b *testing.B) {
-	newWorkload().benchMove(b, newContent(benchBits, 0), 3000, *benchVersions/5)
+	w := newWorkload()
+	w.suite = kt.Ed25519
+	w.benchMove(b, newContent(benchBits, 0), 3000, *benchVersions/5)
 }
 
 func (w *workload) benchMove(b *testing.B, c *content, from kt.Size, labels int) {
@@ -93,6 +105,7 @@ func (w *workload) benchMove(b *testing.B, c *content, from kt.Size, labels int)
 		"writer-waits-ms": paused.Seconds() * 1000, "MB/s": float64(len(c.base.mapped)) / 1e6 / took.Seconds(),
 		"disk-B/version": float64(len(c.base.mapped))/float64(len(w.keys)) - benchValue,
 	})
+	reportParts(b, c, float64(len(w.keys)))
 	// What proving a tombstone or a copy reads, long after.
 	w.benchPaths(b, "update-proof", serving(c, size), func() []kt.Position { return frontier(size - kt.Size(w.pick.IntN(moveEpochs))) })
 	b.Run("verify-tree", func(b *testing.B) {
@@ -125,25 +138,14 @@ func (w *workload) benchPaths(b *testing.B, name string, s *Store, choose func()
 	})
 }
 
-// benchLabel reads what a lookup needs: the last value, and the ladder's steps and commitments.
 func (w *workload) benchLabel(b *testing.B, name string, s *Store, choose func() int) {
 	b.Run(name, func(b *testing.B) {
 		var r Record
-		var ladder []kt.Version
 		b.ReportAllocs()
 		for b.Loop() {
-			if err := s.Label(w.labels[choose()].hash, s.Cursor().Heads, &r); err != nil {
+			if _, err := readForLookup(s, w.labels[choose()].hash, &r); err != nil {
 				b.Fatal(err)
 			}
-			last := kt.Version(r.Count() - 1)
-			r.Value(last)
-			ladder = kt.AppendLadder(ladder[:0], last)
-			for _, v := range ladder {
-				if r.StoredStep(v); v < last {
-					r.Commitment(v)
-				}
-			}
-			r.Release()
 		}
 	})
 }

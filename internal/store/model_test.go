@@ -11,6 +11,7 @@ import (
 	"keyferry.example/keyferry/internal/epoch"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
+	"keyferry.example/keyferry/kt/vrf"
 )
 
 // model makes up a log, and answers questions about it in the slowest and plainest way.
@@ -89,7 +90,11 @@ func (m *model) pickLabel() *modelLabel {
 func (m *model) step(l *modelLabel, v kt.Version) kt.Step {
 	key := kt.SearchKey(sha256.Sum256(fmt.Appendf(nil, "%s/%d", l.label, v)))
 	clear(key[:m.crowd])
-	return kt.Step{Version: v, Key: key, Proof: slices.Concat(key[:], key[:], key[:17])}
+	proof := slices.Concat(key[:], key[:], key[:17])
+	if output, _ := vrf.QuickOutput(proof); m.crowd == 0 && v%2 == 1 {
+		key = kt.SearchKey(output) // which the store need not keep
+	}
+	return kt.Step{Version: v, Key: key, Proof: proof}
 }
 
 // write adds versions to a label. Some of its steps repeat those that the label has.

@@ -15,7 +15,7 @@ import (
 )
 
 var (
-	benchPartitions = flag.Int("partitions", 4, "partitions that BenchmarkReplica holds")
+	benchPartitions = flag.Int("partitions", 4, "partitions that BenchmarkReplica and BenchmarkCache hold")
 	benchBudget     = flag.Int64("budget", 25, "MiB of budget for each of them")
 	benchPeriod     = flag.Duration("period", 50*time.Millisecond, "its time between epochs")
 )
@@ -54,6 +54,18 @@ type rehearsal struct {
 	head     *epoch.Head
 }
 
+// buildPast writes a partition of an 18-month log.
+func buildPast(disk host.Disk, p epoch.Partition, w *workload) (epoch.State, error) {
+	w.partition = byte(p)
+	builder := NewPartitionBuilder(benchBits, p)
+	for entry, slice := range w.past(*benchVersions) {
+		if _, err := builder.Add(entry, slice); err != nil {
+			return epoch.State{}, err
+		}
+	}
+	return builder.Finish(disk, benchSize)
+}
+
 func rehearse(b *testing.B, disk host.Disk) *rehearsal {
 	n := *benchPartitions
 	r := &rehearsal{
@@ -63,14 +75,7 @@ func rehearse(b *testing.B, disk host.Disk) *rehearsal {
 	}
 	must(b, host.Each(host.OS{}, n, 4, func(p int) (err error) {
 		r.loads[p] = newWorkload()
-		r.loads[p].partition = byte(p)
-		builder := NewPartitionBuilder(benchBits, epoch.Partition(p))
-		for entry, slice := range r.loads[p].past(*benchVersions) {
-			if _, err := builder.Add(entry, slice); err != nil {
-				return err
-			}
-		}
-		r.head.States[p], err = builder.Finish(disk, benchSize)
+		r.head.States[p], err = buildPast(disk, epoch.Partition(p), r.loads[p])
 		return err
 	}))
 	log, err := NewLogBuilder(disk)

@@ -10,20 +10,28 @@ import (
 // stretch is part of a file.
 type stretch struct{ from, to int64 }
 
-// byNeed returns the parts of a base, from those that every lookup reads to those that few do.
-func (f *footer) byNeed() [4]stretch {
-	histories, nodes, records := f.tree.Offsets()
-	index, end := f.labels.Offsets()
-	return [...]stretch{{nodes, records}, {index, end}, {records, index}, {histories, nodes}}
+// The parts of a base, from those that every lookup reads to those that none does.
+const (
+	treeNodes = iota
+	labelIndex
+	labelFronts
+	treeHistories
+	labelPasts
+	allParts
+)
+
+func (f *footer) parts() [allParts]stretch {
+	histories, nodes, treeEnd := f.tree.Offsets()
+	pasts, fronts, index, end := f.labels.Offsets()
+	return [...]stretch{{nodes, treeEnd}, {index, end}, {fronts, index}, {histories, nodes}, {pasts, fronts}}
 }
 
 // warm reads the bases once, so that after a machine has started its readers need not fetch them
 // a page at a time. It leaves the disk to others for half of the time.
 func (s *Store) warm(ctx context.Context) error {
-	buf := make([]byte, min(1+s.DiskBytes(), checked.Stretch))
-	for part := range len(base{}.parts) {
+	for part := range allParts {
 		for _, p := range s.partitions {
-			if err := s.warmPart(ctx, p, part, buf); err != nil {
+			if err := s.warmPart(ctx, p, part); err != nil {
 				return err
 			}
 		}
@@ -31,12 +39,13 @@ func (s *Store) warm(ctx context.Context) error {
 	return nil
 }
 
-func (s *Store) warmPart(ctx context.Context, p *partition, part int, buf []byte) error {
+func (s *Store) warmPart(ctx context.Context, p *partition, part int) error {
 	c := p.acquire()
 	if c == nil {
 		return ErrClosed
 	}
 	defer c.release()
+	buf := make([]byte, min(c.base.parts[part].to-c.base.parts[part].from, checked.Stretch))
 	// A base that a merge replaces needs no more, and its successor is in the cache from being written.
 	for at := c.base.parts[part]; at.from < at.to && p.content.Load() == c; at.from += int64(len(buf)) {
 		start := s.host.Uptime()

@@ -7,11 +7,13 @@ import (
 	"iter"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"keyferry.example/keyferry/internal/epoch"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/kt"
+	"keyferry.example/keyferry/kt/vrf"
 )
 
 var benchVersions = flag.Int("versions", 780_000, "versions in the partition that the benchmarks build (200 million over 256)")
@@ -25,6 +27,7 @@ const (
 
 // workload makes up writes to one partition, with realistic sizes but no cryptography.
 type workload struct {
+	suite     kt.Suite
 	partition byte
 	rand      *rand.ChaCha8
 	pick      *rand.Rand
@@ -42,7 +45,7 @@ type benchLabel struct {
 
 func newWorkload() *workload {
 	source := rand.NewChaCha8([32]byte{})
-	return &workload{rand: source, pick: rand.New(source)}
+	return &workload{suite: kt.P256, rand: source, pick: rand.New(source)}
 }
 
 func (w *workload) fill(b []byte) { w.rand.Read(b); b[0] = w.partition }
@@ -76,7 +79,10 @@ func (w *workload) add(s *epoch.Slice, i int, entry kt.Position) {
 		Leaves: []kt.Leaf{leaf}, Values: []epoch.OpenedValue{{Value: w.filler[:]}},
 	}
 	for _, v := range kt.AppendNewSteps(nil, int(l.count), 1) {
-		write.Steps = append(write.Steps, kt.Step{Version: v, Key: leaf.Key, Proof: w.filler[:kt.P256.ProofSize()]})
+		step := kt.Step{Version: v, Proof: slices.Clone(w.filler[:w.suite.ProofSize()])}
+		key, _ := vrf.QuickOutput(step.Proof)
+		step.Key = kt.SearchKey(key)
+		write.Steps = append(write.Steps, step)
 	}
 	l.count, l.written, w.steps = l.count+1, entry.Size(), w.steps+len(write.Steps)
 	s.Writes, s.Leaves, w.keys = append(s.Writes, write), append(s.Leaves, leaf), append(w.keys, leaf.Key)

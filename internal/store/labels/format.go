@@ -2,8 +2,8 @@
 // opening and value, and the VRF evaluations kept for the label.
 //
 // A mapped base holds the records in order of hash. What they gained since is in memory.
-// Each version and step is a piece with its own checksum, so reading one costs the same however
-// many the label has.
+// A record has a front, which is all that a lookup reads, and a past, which is the rest.
+// The fronts lie together, so old versions take no room in the system's cache.
 package labels
 
 import (
@@ -14,35 +14,55 @@ import (
 	"keyferry.example/keyferry/kt"
 )
 
-// The base is its records and then its index.
+// The base is its pasts, its fronts and then its index.
 //
-//	record:      header, the end of each piece (5 bytes), versions in order, steps in order
-//	header:      label length (1), versions (4), erased (4), buried (1), steps (4), label, checksum
-//	version:     position (4), committed (1), commitment if so, opening and value unless erased, checksum
-//	step:        version (4), search key, proof, checksum
-//	index entry: label hash, offset of its record (8), checksum
+//	past:        a piece and a checksum for each version but the last, then a table of how far
+//	             before the table each of them starts
+//	front:       label length (1), label, versions, twice those erased plus one if buried,
+//	             a length and a piece for each rung of the last version's ladder,
+//	             the offset of the past's table if there is one, checksum
+//	index entry: label hash, offset of its front, checksum
+//
+// Offsets and distances take five bytes, and the other numbers are varints. Reading a version
+// costs the same however many the label has.
 const (
-	headerSize = 14
-	endSize    = 5
-	partsAt    = 5                       // in a version
-	proofAt    = 4 + len(kt.SearchKey{}) // in a step
+	offsetSize = 5
 	hashSize   = len(epoch.LabelHash{})
-	entrySize  = hashSize + 8 + checked.Overhead
+	entrySize  = hashSize + offsetSize + checked.Overhead
+	mostRungs  = 64
 )
 
 var le = binary.LittleEndian
 
-type pieceKind uint8
+func offsetAt(b []byte, at int) int {
+	b = checked.Cut(b, at, at+offsetSize)
+	return int(le.Uint32(b)) | int(b[4])<<32
+}
 
-const (
-	versionPiece pieceKind = iota
-	stepPiece
-	headerPiece
-)
+func appendOffset(out []byte, offset int64) []byte {
+	return append(le.AppendUint32(out, uint32(offset)), byte(offset>>32))
+}
 
-// tag binds a piece to its label and kind, and a version to its number.
-func tag(hash *epoch.LabelHash, kind pieceKind, number kt.Version) checked.Tag {
-	return checked.Tag(le.Uint32(hash[hashSize-4:]) + uint32(number)<<2 + uint32(kind))
+// cursor reads a front from its start.
+type cursor []byte
+
+func (c *cursor) take(n int) []byte {
+	taken := checked.Cut(*c, 0, n)
+	*c = (*c)[n:]
+	return taken
+}
+
+func (c *cursor) number() int {
+	number, size := binary.Uvarint(*c)
+	checked.Require(size > 0, "a label's record is cut short")
+	*c = (*c)[size:]
+	return int(number)
+}
+
+func frontTag(hash *epoch.LabelHash) checked.Tag { return checked.Tag(le.Uint32(hash[hashSize-4:])) }
+
+func pastTag(hash *epoch.LabelHash, v kt.Version) checked.Tag {
+	return frontTag(hash) + 1 + checked.Tag(v)
 }
 
 // summary is what a label's writes change, other than by adding pieces.
@@ -53,88 +73,22 @@ type summary struct {
 }
 
 func (s summary) appendTo(out []byte) []byte {
-	out = le.AppendUint32(le.AppendUint32(out, uint32(s.count)), uint32(s.erased))
+	state := uint64(s.erased) << 1
 	if s.buried {
-		return append(out, 1)
+		state++
 	}
-	return append(out, 0)
+	return binary.AppendUvarint(binary.AppendUvarint(out, uint64(s.count)), state)
 }
 
-type header struct {
-	summary
-	steps int
-	label []byte
+func (c *cursor) summary() summary {
+	count, state := c.number(), c.number()
+	return summary{kt.Version(count), kt.Version(state >> 1), state%2 == 1}
 }
 
-func (h *header) appendTo(out []byte) []byte {
-	out = h.summary.appendTo(append(out, byte(len(h.label))))
-	return append(le.AppendUint32(out, uint32(h.steps)), h.label...)
-}
+// hasPast reports whether the label has versions before its last.
+func (s summary) hasPast() bool { return s.count > 1 }
 
-func (h *header) decode(b []byte) {
-	h.summary = summary{kt.Version(le.Uint32(b[1:])), kt.Version(le.Uint32(b[5:])), b[9] == 1}
-	h.steps, h.label = int(le.Uint32(b[10:])), b[headerSize:]
-}
-
-// version is a version piece. It has its commitment, its value, or both.
-type version struct {
-	position   kt.Position
-	committed  bool
-	commitment kt.Hash
-	opening    kt.Opening
-	value      []byte // empty only if erased, since even an empty value has its envelope
-}
-
-func decodeVersion(b []byte) (v version) {
-	v.position, v.committed, b = kt.Position(le.Uint32(b)), b[partsAt-1] == 1, b[partsAt:]
-	if v.committed {
-		b = b[copy(v.commitment[:], b):]
-	}
-	if len(b) > len(v.opening) {
-		v.opening, v.value = kt.Opening(b), b[len(v.opening):]
-	}
-	return v
-}
-
-func (v *version) appendTo(out []byte) []byte {
-	if out = append(le.AppendUint32(out, uint32(v.position)), 0); v.committed {
-		out[len(out)-1] = 1
-		out = append(out, v.commitment[:]...)
-	}
-	if len(v.value) == 0 {
-		return out
-	}
-	return append(append(out, v.opening[:]...), v.value...)
-}
-
-func (v *version) size() int {
-	size := partsAt
-	if v.committed {
-		size += len(v.commitment)
-	}
-	if len(v.value) > 0 {
-		size += len(v.opening) + len(v.value)
-	}
-	return size
-}
-
-// commit returns the commitment, kept or not.
-func (v *version) commit(label []byte, number kt.Version) kt.Hash {
-	if v.committed {
-		return v.commitment
-	}
-	return kt.Commit(v.opening, label, number, v.value)
-}
-
-// step is the body of a step piece.
-type step []byte
-
-func (s step) version() kt.Version { return kt.Version(le.Uint32(s)) }
-
-func (s step) decode() kt.Step {
-	return kt.Step{Version: s.version(), Key: kt.SearchKey(s[4:]), Proof: s[proofAt:]}
-}
-
-func appendStep(out []byte, s *kt.Step) step {
-	return append(append(le.AppendUint32(out, uint32(s.Version)), s.Key[:]...), s.Proof...)
+// ladder returns the versions whose steps a lookup sends. The label must have a version.
+func (s summary) ladder(room *[mostRungs]kt.Version) []kt.Version {
+	return kt.AppendLadder(room[:0], s.count-1)
 }

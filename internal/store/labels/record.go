@@ -4,6 +4,7 @@ import (
 	"sort"
 
 	"keyferry.example/keyferry/internal/epoch"
+	"keyferry.example/keyferry/internal/store/checked"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -43,7 +44,9 @@ func (r *Record) loadStored(i int) {
 
 func (r *Record) loadChange(id changeID) {
 	c := &r.table.changes[id]
-	r.summary, r.label, r.changed, r.id = c.summary, r.table.get(c.label), true, id
+	if r.summary, r.changed, r.id = c.summary, true, id; r.stored.count == 0 {
+		r.label = r.table.get(c.label)
+	}
 }
 
 // rewind hides the versions that came at or after a size. It does not undo an erasure.
@@ -54,11 +57,19 @@ func (r *Record) rewind(size kt.Size) {
 	}
 }
 
-func (r *Record) version(v kt.Version) version {
-	if v < r.stored.count {
-		return decodeVersion(r.stored.version(v))
+// find returns a piece of a version that has any of the wanted parts, or nil. They must all be of
+// the version's step, or none. It reads the past only for what the front lacks.
+func (r *Record) find(v kt.Version, wanted parts) piece {
+	if p := r.stored.rung(v); p.has(wanted) {
+		return p
 	}
-	return decodeVersion(r.table.piece(r.id.key(versionPiece, v)))
+	if p := r.stored.past(v); p.has(wanted) {
+		return p
+	}
+	if !r.changed {
+		return nil
+	}
+	return r.table.piece(r.id.key(v, wanted))
 }
 
 // Count returns the number of versions.
@@ -68,31 +79,33 @@ func (r *Record) Count() int { return int(r.count) }
 func (r *Record) Buried() bool { return r.buried }
 
 // Position returns the entry that added an existing version.
-func (r *Record) Position(v kt.Version) kt.Position { return r.version(v).position }
+func (r *Record) Position(v kt.Version) kt.Position {
+	position := r.find(v, positionPart).get(positionPart)
+	checked.Require(position != nil, "a version has no position")
+	return kt.Position(le.Uint32(position))
+}
 
 // Commitment returns the commitment to an existing version.
 func (r *Record) Commitment(v kt.Version) kt.Hash {
-	piece := r.version(v)
-	return piece.commit(r.label, v)
+	return r.find(v, commitmentPart|valuePart).commitment(r.label, v)
 }
 
 // Value opens an existing version, unless it was erased.
 func (r *Record) Value(v kt.Version) (opening kt.Opening, value []byte, ok bool) {
+	return r.valuePiece(v).value()
+}
+
+func (r *Record) valuePiece(v kt.Version) piece {
 	if v < r.erased {
-		return opening, nil, false
+		return nil
 	}
-	piece := r.version(v)
-	return piece.opening, piece.value, len(piece.value) > 0
+	return r.find(v, valuePart)
 }
 
 // Step returns a stored VRF evaluation.
 func (r *Record) Step(v kt.Version) (kt.Step, bool) {
-	s := r.stored.step(v)
-	if s == nil && r.changed {
-		s = r.table.piece(r.id.key(stepPiece, v))
+	if p := r.find(v, proofPart); p != nil {
+		return p.step(v), true
 	}
-	if s == nil {
-		return kt.Step{}, false
-	}
-	return s.decode(), true
+	return kt.Step{}, false
 }

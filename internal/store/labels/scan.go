@@ -89,30 +89,45 @@ func (t *Table) ScanLive(from, to epoch.Rank, size kt.Size, visit func(label, la
 func (t *Table) Verify(tally *Tally) {
 	var r Record
 	var previous *epoch.LabelHash
-	keys, seen := t.stepKeys(), 0
+	seen := 0
 	t.each(0, epoch.EndRank, func(l label) bool {
 		checked.Require(previous == nil || compare(previous, l.hash) < 0, "the index of labels is out of order")
 		if previous = l.hash; l.stored {
 			seen++
 		}
 		t.loadLabel(&r, l)
-		tally.replace(l.hash, r.label, summary{}, r.summary)
-		for v := range r.count {
-			tally.addVersion(l.hash, v, r.Position(v), r.recommit(v))
-		}
-		for _, s := range r.appendSteps(nil, keys) {
-			tally.addStep(l.hash, s)
-		}
+		r.addTo(tally, l.hash)
 		return true
 	})
 	checked.Require(seen == t.base.len(), "the index of labels is out of order")
 }
 
+// addTo adds all of a record to a tally.
+func (r *Record) addTo(tally *Tally, hash *epoch.LabelHash) {
+	addStep := func(v kt.Version) {
+		if p := r.find(v, proofPart); p != nil {
+			tally.addStep(hash, v, startPiece(make([]byte, usualFact)).withStepOf(p))
+		}
+	}
+	tally.replace(hash, r.label, summary{}, r.summary)
+	for v := range r.count {
+		tally.addVersion(hash, v, r.Position(v), r.recommit(v))
+		addStep(v)
+	}
+	for _, v := range r.ladder(new([mostRungs]kt.Version)) {
+		if v >= r.count {
+			addStep(v)
+		}
+	}
+}
+
 // recommit returns a version's commitment, having checked it against the value unless that is erased.
-func (r *Record) recommit(number kt.Version) kt.Hash {
-	v := r.version(number)
-	commitment := v.commit(r.label, number)
-	opens := len(v.value) > 0 && (!v.committed || commitment == kt.Commit(v.opening, r.label, number, v.value))
-	checked.Require(opens || number < r.erased, "a value does not match its commitment")
+func (r *Record) recommit(v kt.Version) kt.Hash {
+	p := r.find(v, commitmentPart|valuePart)
+	commitment := p.commitment(r.label, v)
+	if v >= r.erased && p.has(commitmentPart) {
+		opening, value, ok := r.Value(v)
+		checked.Require(ok && commitment == kt.Commit(opening, r.label, v, value), "a value does not match its commitment")
+	}
 	return commitment
 }

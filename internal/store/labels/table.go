@@ -26,7 +26,7 @@ type Table struct {
 	pieces  map[pieceKey]extent
 	arena   arena.Arena // never freed, so a piece stays valid after the lock is released
 
-	scratch []byte
+	scratch piece
 }
 
 type changeID uint32
@@ -35,14 +35,18 @@ type changeID uint32
 type change struct {
 	hash epoch.LabelHash
 	summary
-	label extent
+	label extent // unless the base has it
 }
 
-// pieceKey orders pieces by label, kind and version.
+// pieceKey names a piece in memory. A version has one for its step and one for its other parts,
+// since they may come in different writes.
 type pieceKey uint64
 
-func (id changeID) key(kind pieceKind, v kt.Version) pieceKey {
-	return pieceKey(id)<<33 | pieceKey(kind)<<32 | pieceKey(v)
+func (id changeID) key(v kt.Version, of parts) pieceKey {
+	if of&stepParts != 0 {
+		return pieceKey(id)<<33 | 1<<32 | pieceKey(v)
+	}
+	return pieceKey(id)<<33 | pieceKey(v)
 }
 
 type extent struct {
@@ -56,22 +60,25 @@ func New(bits epoch.Bits) *Table {
 }
 
 // Layout locates a table in its file.
-type Layout struct{ records, index, end int64 }
+type Layout struct{ pasts, fronts, index, end int64 }
 
 // Code implements wire.Message.
 func (l *Layout) Code(c *wire.Codec) {
-	wire.Uint(c, &l.records)
-	wire.Uint(c, &l.index)
-	wire.Uint(c, &l.end)
+	for _, offset := range []*int64{&l.pasts, &l.fronts, &l.index, &l.end} {
+		wire.Uint(c, offset)
+	}
 }
 
-// Offsets returns where the index, which follows the records, starts and ends.
-func (l *Layout) Offsets() (index, end int64) { return l.index, l.end }
+// Offsets returns where each section starts, and where the last ends.
+func (l *Layout) Offsets() (pasts, fronts, index, end int64) {
+	return l.pasts, l.fronts, l.index, l.end
+}
 
 // Open returns the table that Write put in a file.
 func Open(bits epoch.Bits, file []byte, l *Layout) *Table {
 	t := New(bits)
-	t.base.records = checked.Cut(file, int(l.records), int(l.index))
+	t.base.pasts = checked.Cut(file, int(l.pasts), int(l.fronts))
+	t.base.fronts = checked.Cut(file, int(l.fronts), int(l.index))
 	t.base.index = checked.Cut(file, int(l.index), int(l.end))
 	return t
 }
@@ -104,28 +111,45 @@ func (t *Table) Apply(entry kt.Position, w *epoch.Write, tally *Tally) error {
 	if after == r.summary {
 		return nil
 	}
-	id := r.id
 	if !r.changed {
-		id = changeID(len(t.changes))
+		r.id = changeID(len(t.changes))
 	}
-	for i := range w.Values {
-		number := w.First + kt.Version(i)
-		v := version{entry, true, w.Leaves[i].Commitment, w.Values[i].Opening, w.Values[i].Value}
-		t.scratch = v.appendTo(t.scratch[:0])
-		t.addPiece(id.key(versionPiece, number))
-		tally.addVersion(&w.Hash, number, entry, v.commitment)
-	}
-	for i := range w.Steps {
-		key := id.key(stepPiece, w.Steps[i].Version)
-		if _, held := t.pieces[key]; !held && r.stored.step(w.Steps[i].Version) == nil {
-			t.scratch = appendStep(t.scratch[:0], &w.Steps[i])
-			t.addPiece(key)
-			tally.addStep(&w.Hash, t.scratch)
-		}
-	}
-	t.publish(id, w, after)
+	t.addVersions(r.id, entry, w, tally)
+	t.addSteps(&r, after, w, tally)
+	t.publish(&r, w, after)
 	tally.replace(&w.Hash, w.Label, r.summary, after)
 	return nil
+}
+
+func (t *Table) addVersions(id changeID, entry kt.Position, w *epoch.Write, tally *Tally) {
+	position := le.AppendUint32(make([]byte, 0, positionSize), uint32(entry))
+	for i := range w.Values {
+		v, opened, commitment := w.First+kt.Version(i), &w.Values[i], &w.Leaves[i].Commitment
+		t.scratch = startPiece(t.scratch).with(positionPart, position).with(commitmentPart, commitment[:])
+		if len(opened.Value) > 0 { // a journal is blanked where values were erased
+			t.scratch = append(t.scratch.with(valuePart, opened.Opening[:]), opened.Value...)
+		}
+		t.addPiece(id.key(v, positionPart))
+		tally.addVersion(&w.Hash, v, entry, *commitment)
+	}
+}
+
+// addSteps keeps the new steps that the record has a place for: those of its versions and of its
+// ladder. It has a place for them ever after, since a rung stays until the versions reach it.
+func (t *Table) addSteps(r *Record, after summary, w *epoch.Write, tally *Tally) {
+	ladder := after.ladder(new([mostRungs]kt.Version))
+	for i := range w.Steps {
+		s := &w.Steps[i]
+		key := r.id.key(s.Version, stepParts)
+		if _, held := t.pieces[key]; held || r.find(s.Version, proofPart) != nil {
+			continue
+		}
+		if len(s.Proof) <= math.MaxUint8 && (s.Version < after.count || slices.Contains(ladder, s.Version)) {
+			t.scratch = startPiece(t.scratch).withStep(s)
+			t.addPiece(key)
+			tally.addStep(&w.Hash, s.Version, t.scratch)
+		}
+	}
 }
 
 // after returns the summary that a write would leave, and whether it fits the record.
@@ -149,13 +173,16 @@ func (t *Table) addPiece(key pieceKey) {
 	t.pieces[key] = t.put(t.scratch)
 }
 
-func (t *Table) publish(id changeID, w *epoch.Write, s summary) {
+func (t *Table) publish(r *Record, w *epoch.Write, s summary) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if int(id) == len(t.changes) {
-		t.ids[w.Hash], t.changes = id, append(t.changes, change{hash: w.Hash, label: t.put(w.Label)})
+	if !r.changed {
+		t.ids[w.Hash], t.changes = r.id, append(t.changes, change{hash: w.Hash})
 	}
-	t.changes[id].summary = s
+	if r.count == 0 {
+		t.changes[r.id].label = t.put(w.Label)
+	}
+	t.changes[r.id].summary = s
 }
 
 func (t *Table) put(b []byte) extent {
@@ -173,7 +200,7 @@ func (t *Table) get(e extent) []byte {
 }
 
 // piece returns a piece that is in memory, or nil.
-func (t *Table) piece(key pieceKey) []byte {
+func (t *Table) piece(key pieceKey) piece {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
 	return t.get(t.pieces[key])

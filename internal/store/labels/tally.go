@@ -16,25 +16,37 @@ type Tally struct {
 	Census epoch.Census
 }
 
+// factKind starts each fact of the digest.
+type factKind byte
+
+const (
+	versionFact factKind = iota
+	stepFact
+	summaryFact
+	leafFact
+)
+
 const usualFact = 320
 
-func startFact(out []byte, kind pieceKind, hash *epoch.LabelHash) []byte {
+func startFact(out []byte, kind factKind, hash *epoch.LabelHash) []byte {
 	return append(append(out, byte(kind)), hash[:]...)
 }
 
 func (t *Tally) addVersion(hash *epoch.LabelHash, number kt.Version, at kt.Position, commitment kt.Hash) {
-	fact := le.AppendUint32(startFact(make([]byte, 0, 64), versionPiece, hash), uint32(number))
+	fact := le.AppendUint32(startFact(make([]byte, 0, 64), versionFact, hash), uint32(number))
 	t.Digest.Add(append(le.AppendUint32(fact, uint32(at)), commitment[:]...))
 	t.Census.Versions++
 }
 
-func (t *Tally) addStep(hash *epoch.LabelHash, s step) {
-	t.Digest.Add(append(startFact(make([]byte, 0, usualFact), stepPiece, hash), s...))
+// addStep takes a piece that has a step and nothing else.
+func (t *Tally) addStep(hash *epoch.LabelHash, number kt.Version, step piece) {
+	fact := le.AppendUint32(startFact(make([]byte, 0, usualFact), stepFact, hash), uint32(number))
+	t.Digest.Add(append(fact, step...))
 }
 
 // replace changes a label's summary. One with no versions stands for no record.
 func (t *Tally) replace(hash *epoch.LabelHash, label []byte, before, after summary) {
-	fact := append(startFact(make([]byte, 0, usualFact), headerPiece, hash), label...)
+	fact := append(append(startFact(make([]byte, 0, usualFact), summaryFact, hash), byte(len(label))), label...)
 	if before.count > 0 {
 		t.Digest.Remove(before.appendTo(fact))
 	}
@@ -54,6 +66,5 @@ func (t *Tally) replace(hash *epoch.LabelHash, label []byte, before, after summa
 
 // AddLeaf covers a prefix-tree leaf's position, which the current root does not.
 func (t *Tally) AddLeaf(key *kt.SearchKey, added kt.Position) {
-	const leafFact = byte(headerPiece) + 1
-	t.Digest.Add(le.AppendUint64(append(append(make([]byte, 0, 64), leafFact), key[:]...), uint64(added)))
+	t.Digest.Add(le.AppendUint64(append(append(make([]byte, 0, 64), byte(leafFact)), key[:]...), uint64(added)))
 }

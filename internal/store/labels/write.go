@@ -1,7 +1,7 @@
 package labels
 
 import (
-	"cmp"
+	"encoding/binary"
 	"slices"
 
 	"keyferry.example/keyferry/internal/epoch"
@@ -12,120 +12,111 @@ import (
 // Write writes a new base, without the values and openings that were erased.
 // No write to the table may be under way.
 func (t *Table) Write(out *checked.Writer) Layout {
-	w := &tableWriter{out: out, keys: t.stepKeys(), index: make([]byte, 0, (t.base.len()+len(t.changes))*entrySize)}
-	l := Layout{records: out.Offset()}
-	var r Record
-	t.each(0, epoch.EndRank, func(next label) bool {
-		w.addEntry(next.hash, out.Offset()-l.records)
-		if next.changed {
-			t.loadLabel(&r, next)
-			w.writeRecord(next.hash, &r)
-		} else {
-			out.Add(t.base.raw(next.index))
-		}
-		return out.Err() == nil
-	})
-	l.index = out.Offset()
+	labels := t.base.len() + len(t.changes)
+	w := &tableWriter{table: t, out: out, tables: make([]int64, 0, labels), index: make([]byte, 0, labels*entrySize)}
+	w.layout.pasts = out.Offset()
+	w.eachRecord(w.writePast)
+	w.layout.fronts = out.Offset()
+	w.eachRecord(w.writeFront)
+	w.layout.index = out.Offset()
 	out.Add(w.index)
-	l.end = out.Offset()
-	return l
-}
-
-// raw returns all of the i-th record. A copy keeps its checksums, and so shows any damage.
-func (b *base) raw(i int) []byte {
-	_, from := b.entry(i)
-	to := len(b.records)
-	if i+1 < b.len() {
-		_, to = b.entry(i + 1)
-	}
-	return checked.Cut(b.records, from, to)
-}
-
-// stepKeys returns the keys of the steps in memory, in order.
-func (t *Table) stepKeys() []pieceKey {
-	keys := make([]pieceKey, 0, len(t.pieces))
-	for key := range t.pieces {
-		if pieceKind(key>>32&1) == stepPiece {
-			keys = append(keys, key)
-		}
-	}
-	slices.Sort(keys)
-	return keys
-}
-
-// appendSteps appends all of a record's steps in order, given its table's stepKeys.
-func (r *Record) appendSteps(steps []step, keys []pieceKey) []step {
-	for i := range r.stored.steps {
-		steps = append(steps, r.stored.nthStep(i))
-	}
-	if r.changed {
-		i, _ := slices.BinarySearch(keys, r.id.key(stepPiece, 0))
-		for ; i < len(keys) && keys[i] < (r.id+1).key(versionPiece, 0); i++ {
-			steps = append(steps, r.table.piece(keys[i]))
-		}
-		slices.SortFunc(steps, func(a, b step) int { return cmp.Compare(a.version(), b.version()) })
-	}
-	return steps
+	w.layout.end = out.Offset()
+	return w.layout
 }
 
 type tableWriter struct {
-	out   *checked.Writer
-	keys  []pieceKey
-	index []byte
+	table  *Table
+	out    *checked.Writer
+	layout Layout
+	tables []int64 // the offsets of the pasts' tables that no front has taken yet
+	index  []byte
 
-	versions []version
-	steps    []step
-	scratch  []byte
+	starts  []int64
+	piece   piece
+	scratch []byte
 }
 
-func (w *tableWriter) addEntry(hash *epoch.LabelHash, offset int64) {
-	start := len(w.index)
-	w.index = checked.Seal(le.AppendUint64(append(w.index, hash[:]...), uint64(offset)), start, checked.Tag(start/entrySize))
+func (w *tableWriter) eachRecord(write func(*epoch.LabelHash, *Record)) {
+	var r Record
+	w.table.each(0, epoch.EndRank, func(l label) bool {
+		w.table.loadLabel(&r, l)
+		write(l.hash, &r)
+		return w.out.Err() == nil
+	})
 }
 
-func (w *tableWriter) writeRecord(hash *epoch.LabelHash, r *Record) {
-	w.steps, w.versions = r.appendSteps(w.steps[:0], w.keys), r.appendKept(w.versions[:0])
-	h := header{r.summary, len(w.steps), r.label}
-	w.writePiece(h.appendTo(w.scratch[:0]), tag(hash, headerPiece, 0))
-	ends, end := w.scratch[:0], 0
-	for _, v := range w.versions {
-		end += v.size() + checked.Overhead
-		ends = appendEnd(ends, end)
+func (w *tableWriter) writePast(hash *epoch.LabelHash, r *Record) {
+	if !r.hasPast() {
+		return
 	}
-	for _, s := range w.steps {
-		end += len(s) + checked.Overhead
-		ends = appendEnd(ends, end)
+	var pieces, table []byte
+	if r.changed {
+		table = w.writePieces(hash, r)
+	} else {
+		pieces, table = r.stored.wholePast()
+		w.out.Add(pieces)
 	}
-	w.out.Add(ends)
-	for i, v := range w.versions {
-		w.writePiece(v.appendTo(w.scratch[:0]), tag(hash, versionPiece, kt.Version(i)))
-	}
-	for i, s := range w.steps {
-		w.writePiece(append(w.scratch[:0], s...), tag(hash, stepPiece, kt.Version(i)))
-	}
+	w.tables = append(w.tables, w.out.Offset()-w.layout.pasts)
+	w.out.Add(table)
 }
 
-// appendKept appends what the base keeps of each version. A value and its opening determine the
-// commitment, so that is kept only if they are erased or if every lookup needs it.
-func (r *Record) appendKept(kept []version) []version {
-	last := r.count - 1
-	ladder := kt.AppendLadder(make([]kt.Version, 0, 64), last)
-	for number := range r.count {
-		v := r.version(number)
-		if number < r.erased || len(v.value) == 0 || number < last && slices.Contains(ladder, number) {
-			v.commitment, v.committed = v.commit(r.label, number), true
-		} else {
-			v.committed = false
+// writePieces writes what the front will lack of each version but the last, and returns their table.
+func (w *tableWriter) writePieces(hash *epoch.LabelHash, r *Record) []byte {
+	ladder := r.ladder(new([mostRungs]kt.Version))
+	w.starts, w.scratch = w.starts[:0], w.scratch[:0]
+	for v := range r.count - 1 {
+		value := r.valuePiece(v).get(valuePart)
+		if w.piece = startPiece(w.piece); !slices.Contains(ladder, v) {
+			w.piece = r.describe(w.piece, v, value == nil)
 		}
-		if number < r.erased {
-			v.value = nil
-		}
-		kept = append(kept, v)
+		w.piece = checked.Seal(w.piece.with(valuePart, value), 0, pastTag(hash, v))
+		w.starts = append(w.starts, w.out.Offset())
+		w.out.Add(w.piece)
 	}
-	return kept
+	for _, start := range w.starts {
+		w.scratch = appendOffset(w.scratch, w.out.Offset()-start)
+	}
+	return w.scratch
 }
 
-func (w *tableWriter) writePiece(body []byte, tag checked.Tag) {
-	w.scratch = checked.Seal(body, 0, tag)
+func (w *tableWriter) writeFront(hash *epoch.LabelHash, r *Record) {
+	entry := len(w.index)
+	w.index = appendOffset(append(w.index, hash[:]...), w.out.Offset()-w.layout.fronts)
+	w.index = checked.Seal(w.index, entry, checked.Tag(entry/entrySize))
+	if r.changed {
+		w.scratch = w.appendFront(w.scratch[:0], r)
+	} else {
+		w.scratch = append(w.scratch[:0], r.stored.front...)
+	}
+	if r.hasPast() {
+		w.scratch, w.tables = appendOffset(w.scratch, w.tables[0]), w.tables[1:]
+	}
+	w.scratch = checked.Seal(w.scratch, 0, frontTag(hash))
 	w.out.Add(w.scratch)
+}
+
+func (w *tableWriter) appendFront(out []byte, r *Record) []byte {
+	out = r.appendTo(append(append(out, byte(len(r.label))), r.label...))
+	for _, v := range r.ladder(new([mostRungs]kt.Version)) {
+		var value []byte
+		if v == r.count-1 {
+			value = r.valuePiece(v).get(valuePart)
+		}
+		w.piece = r.describe(startPiece(w.piece), v, value == nil).with(valuePart, value)
+		out = append(binary.AppendUvarint(out, uint64(len(w.piece))), w.piece...)
+	}
+	return out
+}
+
+// describe adds to an empty piece all that there is of a version but its value, and with its
+// commitment only if asked.
+func (r *Record) describe(p piece, v kt.Version, committed bool) piece {
+	if v < r.count {
+		p = p.with(positionPart, r.find(v, positionPart).get(positionPart))
+	}
+	if v < r.count && committed {
+		commitment := r.Commitment(v)
+		p = p.with(commitmentPart, commitment[:])
+	}
+	return p.withStepOf(r.find(v, proofPart))
 }

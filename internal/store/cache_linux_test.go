@@ -1,0 +1,127 @@
+package store
+
+import (
+	"flag"
+	"os"
+	"path/filepath"
+	"runtime/debug"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"keyferry.example/keyferry/internal/epoch"
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/store/checked"
+	"keyferry.example/keyferry/kt"
+)
+
+var benchFolder = flag.String("folder", "", "where BenchmarkCache keeps its partitions from one run to the next")
+
+// BenchmarkCache counts the page faults of lookups, drawn uniformly, as a replica starts, merges
+// and scrubs. To see files that do not fit in the cache, run it on a machine with less memory.
+func BenchmarkCache(b *testing.B) {
+	folder := *benchFolder
+	if folder == "" {
+		folder = b.TempDir()
+	}
+	c := newCacheBench(b, folder)
+	c.lookUp("uncached", 200)
+	c.timed("warming", func() error { return c.store.warm(b.Context()) })
+	c.lookUp("started", 10_000)
+	c.lookUp("settling", 100_000)
+	c.lookUp("settled", 20_000)
+	for i := range c.store.partitions {
+		chosen := c.store.partitions[i : i+1]
+		c.timed("merging", func() error {
+			return c.store.merge(chosen, drafts(chosen, benchSize), func(install func() error) error { return install() })
+		})
+		c.lookUp("merged", 10_000)
+	}
+	for _, p := range c.store.partitions {
+		must(b, p.scrub(checked.Unpaced))
+		c.lookUp("scrubbed", 10_000)
+	}
+}
+
+type cacheBench struct {
+	*testing.B
+	*workload
+	store *Store
+}
+
+// newCacheBench opens partitions, with none of their pages cached. All have the same labels and
+// keys, but for the first byte.
+func newCacheBench(b *testing.B, folder string) *cacheBench {
+	c := &cacheBench{b, newWorkload(), serving(newContent(benchBits, 0), benchSize)}
+	for range c.past(*benchVersions) {
+	}
+	c.keys = nil
+	held := epoch.Range{End: epoch.Partition(*benchPartitions)}
+	c.store.shelf = shelf{host: host.OS{}, disk: host.Dir(folder), config: Config{Bits: benchBits, Range: held}}
+	var names []string
+	for p := range held.End {
+		path := filepath.Join(folder, PartitionFile(p))
+		if _, err := os.Stat(path); err != nil {
+			must(b, second(buildPast(host.Dir(folder), p, newWorkload())))
+		}
+		evict(b, path)
+		names = append(names, PartitionFile(p))
+	}
+	must(b, c.store.openBases(names))
+	b.Cleanup(c.store.closeBases)
+	debug.FreeOSMemory()
+	return c
+}
+
+func evict(t testing.TB, path string) {
+	file, err := os.Open(path)
+	must(t, err)
+	defer file.Close()
+	must(t, unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED))
+}
+
+func (c *cacheBench) timed(name string, do func() error) {
+	start := time.Now()
+	must(c, do())
+	report(c.B, name, map[string]float64{"s": time.Since(start).Seconds()})
+	debug.FreeOSMemory()
+}
+
+// faults returns how many page faults the process has had that read the disk, and how many others.
+func faults(t testing.TB) (major, minor int64) {
+	var usage unix.Rusage
+	must(t, unix.Getrusage(unix.RUSAGE_SELF, &usage))
+	return usage.Majflt, usage.Minflt
+}
+
+// lookUp reads labels, and a path for each rung of their ladders.
+func (c *cacheBench) lookUp(name string, lookups int) {
+	var r Record
+	var key kt.SearchKey
+	entries := frontier(benchSize)
+	paths := make([]kt.Path, len(entries))
+	majorBefore, minorBefore := faults(c)
+	start := time.Now()
+	for range lookups {
+		hash := c.labels[c.pick.IntN(len(c.labels))].hash
+		hash[0] = byte(c.pick.IntN(*benchPartitions))
+		rungs, err := readForLookup(c.store, hash, &r)
+		for ; err == nil && rungs > 0; rungs-- {
+			for i := range paths {
+				paths[i].Siblings = paths[i].Siblings[:0]
+			}
+			c.partition = byte(c.pick.IntN(*benchPartitions))
+			c.fill(key[:])
+			err = c.store.Paths(&key, entries, paths)
+		}
+		if err != nil {
+			c.Fatal(err)
+		}
+	}
+	took, n := time.Since(start), float64(lookups)
+	major, minor := faults(c)
+	report(c.B, name, map[string]float64{
+		"major/lookup": float64(major-majorBefore) / n, "minor/lookup": float64(minor-minorBefore) / n, "µs/lookup": took.Seconds() * 1e6 / n,
+	})
+}
