@@ -19,6 +19,7 @@ const (
 	OpOwnerMonitor   Op = "owner-monitor"
 	OpContactMonitor Op = "contact-monitor"
 	OpDistinguished  Op = "distinguished"
+	OpOwnerRecap     Op = "owner-recap" // tells an owner of its next version, with less proof than an update
 	OpHead           Op = "head"        // updates a view, and nothing else
 	OpConsistency    Op = "consistency" // links a bare signed head to the latest one
 	OpBatch          Op = "batch"       // many read-only operations, all answered at one head

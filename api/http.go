@@ -25,7 +25,7 @@ const (
 
 // Ops lists every operation of a replica.
 var Ops = []Op{
-	OpSearch, OpUpdate, OpOwnerInit, OpOwnerMonitor, OpContactMonitor,
+	OpSearch, OpUpdate, OpOwnerInit, OpOwnerMonitor, OpOwnerRecap, OpContactMonitor,
 	OpDistinguished, OpHead, OpConsistency, OpBatch,
 }
 

@@ -107,7 +107,7 @@ func TestLogThatWillNotExplainAVersionIsCaught(t *testing.T) {
 		d.set("alice", "forged")
 		d.sleep(20)
 		owner.network = tamper(func(request *api.Request, result *api.BatchResult) {
-			if request.Op == api.OpUpdate {
+			if request.Op == api.OpOwnerRecap {
 				result.Err = api.Errorf(api.NotFound, "nothing new")
 			}
 		})

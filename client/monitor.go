@@ -63,7 +63,6 @@ func (p *patrol) plan(r *round) error {
 	if r.log.history != HistoryOpen {
 		return nil
 	}
-	r.basis.Closing = r.basis.Final != nil
 	if !p.surveyed {
 		r.askSeal()
 		r.stage(func() { p.surveyed = true })

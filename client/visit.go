@@ -60,7 +60,10 @@ func (v *visit) askMonitor(owner *kt.Owner) {
 // askVersions asks what follows each of some numbers of versions. Only the answers that turn out to
 // follow on from what the device knows are checked: the others are about the middle of an entry.
 func (v *visit) askVersions(known, ahead uint64) {
-	r := v.r
+	r, op := v.r, api.OpOwnerRecap
+	if v.here().copy == copyDue {
+		op = api.OpUpdate // which proves that the copy was there by the size that its tombstone names
+	}
 	for versions := known; versions < known+ahead; versions++ {
 		request := kt.UpdateRequest{Last: r.last(), Label: v.account.label}
 		if versions > 0 {
@@ -68,12 +71,12 @@ func (v *visit) askVersions(known, ahead uint64) {
 		}
 		follows := func() bool { return v.here().owner != nil && v.here().versions() == versions }
 		r.ask(question{
-			request: api.Request{Op: api.OpUpdate, Body: request.Encode()}, label: request.Label,
+			request: api.Request{Op: op, Body: request.Encode(), Closing: r.basis.Closing}, label: request.Label,
 			check: func(reply *api.Reply) (*kt.View, error) {
 				if !follows() {
 					return nil, nil
 				}
-				return v.checkVersions(reply)
+				return v.checkVersions(op, reply)
 			},
 			refused: func(refusal *api.Error) error {
 				if follows() && refusal.Code != api.NotFound {
@@ -86,8 +89,13 @@ func (v *visit) askVersions(known, ahead uint64) {
 	}
 }
 
-func (v *visit) checkVersions(reply *api.Reply) (*kt.View, error) {
-	updated, err := v.r.log.verifier.Update(v.r.basis, v.here().owner, nil, reply.Body)
+func (v *visit) checkVersions(op api.Op, reply *api.Reply) (_ *kt.View, err error) {
+	var updated *kt.Updated
+	if verifier, owner := v.r.log.verifier, v.here().owner; op == api.OpOwnerRecap {
+		updated, err = verifier.Recap(v.r.basis, owner, reply.Body)
+	} else {
+		updated, err = verifier.Update(v.r.basis, owner, nil, reply.Body)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -17,13 +17,9 @@ func (p *Prover) SearchRegardless(source *Source, q SearchRequest, label LabelRe
 
 // Distinguished reports whether an entry is distinguished in a log of the given size (section 6.1).
 func Distinguished(log LogReader, size Size, window time.Duration, p Position) bool {
-	t := newTimeline(logClock{log}, size, window)
+	t := newTimeline(&logClock{Log: log}, size, window)
 	return p.Size() <= size && t.distinguished(p)
 }
-
-type logClock struct{ LogReader }
-
-func (c logClock) timestamp(p Position) Timestamp { return c.Entry(p).Timestamp }
 
 // CheckPrefix checks that an encoded PrefixProof establishes the lookups in the tree with the given root.
 func CheckPrefix(encoded []byte, lookups []PrefixLookup, root Hash) error {

@@ -103,6 +103,15 @@ func (t *timeline) cutoff(p Position) Position {
 
 func (t *timeline) distinguished(p Position) bool { return t.cutoff(p) == 0 }
 
+// nextDistinguished returns the first distinguished entry at or after p, which is on its direct path.
+func (t *timeline) nextDistinguished(p Position) (_ Position, ok bool) {
+	cutoff := t.cutoff(p)
+	for ok = true; ok && p.span() <= cutoff; {
+		p, ok = t.size.rightAncestor(p)
+	}
+	return p, ok
+}
+
 func (t *timeline) rightmostDistinguished() (rightmost Optional[Position]) {
 	for p, ok := t.size.root(), true; ok && t.spansWindow(p); p, ok = t.size.right(p) {
 		rightmost = Some(p)

@@ -35,6 +35,7 @@ func tell(t *testing.T, seeds uint64, plot func(*story)) {
 			for range 2 {
 				s.owners, s.contacts = append(s.owners, newOwner(t, s.log)), append(s.contacts, newUser(s.log))
 			}
+			s.owners[1].recaps = true
 			plot(s)
 		})
 	}
@@ -126,10 +127,15 @@ func TestHonestLogRaisesNoAlarm(t *testing.T) {
 // answers each user from whichever records suit it. The owner must hear of the forgery, or one of the
 // two must be refused.
 func TestForgedVersionIsAlwaysCaught(t *testing.T) {
+	t.Run("updates", func(t *testing.T) { forgeVersions(t, 0) })
+	t.Run("recaps", func(t *testing.T) { forgeVersions(t, 1) })
+}
+
+func forgeVersions(t *testing.T, device int) {
 	outcomes := map[string]int{}
 	tell(t, 200, func(s *story) {
 		s.live(s.IntN(20))
-		owner, victim, honest := s.owners[0], s.contacts[0], s.log.Count(alice)
+		owner, victim, honest := s.owners[device], s.contacts[0], s.log.Count(alice)
 		s.log.Put(alice, []byte("forged"))
 		s.log.Advance(1+s.IntN(3), time.Second)
 		s.search(victim, kt.Optional[kt.Version]{})
@@ -147,9 +153,7 @@ func TestForgedVersionIsAlwaysCaught(t *testing.T) {
 		switch {
 		case !fooled(victim, forged, func(u *user) bool { return u.watch() == nil && u.contact == nil }):
 			outcomes["contact"]++
-		case !fooled(owner, forged, func(u *user) bool {
-			return u.monitor() == nil && !slices.ContainsFunc(u.learnt, func(v []byte) bool { return string(v) == "forged" })
-		}):
+		case !fooled(owner, forged, overlooksForgery):
 			outcomes["owner"]++
 		default:
 			s.Fatal("neither the contact nor the owner noticed")
@@ -158,6 +162,40 @@ func TestForgedVersionIsAlwaysCaught(t *testing.T) {
 	if t.Logf("caught by: %v", outcomes); outcomes["contact"] == 0 || outcomes["owner"] == 0 {
 		t.Fatalf("the stories are too alike: %v", outcomes)
 	}
+}
+
+// A contact that has seen a later version stops following the forged one, so the log can swap its
+// value before any distinguished entry holds it. That is why only a lone version has a short recap.
+func TestForgedValueCannotBeLaunderedByALaterVersion(t *testing.T) {
+	passedOn := 0
+	tell(t, 200, func(s *story) {
+		s.live(s.IntN(20))
+		owner, victim, honest := s.owners[1], s.contacts[0], s.log.Count(alice)
+		s.log.Put(alice, []byte("forged"))
+		s.log.Advance(1+s.IntN(3), 0)
+		s.search(victim, kt.Optional[kt.Version]{})
+		s.log.Put(alice, []byte("cover"))
+		s.log.Advance(1+s.IntN(3), 0)
+		s.search(victim, kt.Optional[kt.Version]{})
+		s.log.Advance(s.IntN(16), 0)
+		check(s, victim.watch())
+		forged := s.log.Size()
+		s.log.Swap(alice, kt.Version(honest), []byte("swapped"))
+		s.log.Advance(s.IntN(64), 0)
+		s.log.Advance(2*int(s.log.Size()), window)
+		if fooled(victim, forged, func(u *user) bool { return u.watch() == nil && u.contact == nil }) {
+			if passedOn++; fooled(owner, forged, overlooksForgery) {
+				s.Fatal("neither the contact nor the owner noticed")
+			}
+		}
+	})
+	if passedOn == 0 {
+		t.Fatal("the contact noticed in every story")
+	}
+}
+
+func overlooksForgery(u *user) bool {
+	return u.monitor() == nil && !slices.ContainsFunc(u.learnt, func(v []byte) bool { return string(v) == "forged" })
 }
 
 // fooled reports whether a user is content with the answers from either version of the records.

@@ -3,7 +3,22 @@ package kt
 // Update answers with the UpdateResponse for the entry that added version q.Next(), which the caller
 // has written first if it was to be written. own says that the versions there are q.Values.
 func (p *Prover) Update(out []byte, source *Source, q UpdateRequest, label LabelReader, own bool) ([]byte, error) {
-	response, err := p.start(out, source, q.Last, label, false)
+	return p.answerUpdate(out, source, q, label, updateMode{own: own})
+}
+
+// Recap is Update for an owner that only asks what is new. If the next version is the only one that
+// the owner lacks in the next distinguished entry, the answer names that entry, and searches no tree.
+func (p *Prover) Recap(out []byte, source *Source, q UpdateRequest, label LabelReader) ([]byte, error) {
+	if len(q.Values) > 0 {
+		return out, badRequest("a recap cannot have values")
+	}
+	return p.answerUpdate(out, source, q, label, updateMode{recap: true})
+}
+
+type updateMode struct{ own, recap bool }
+
+func (p *Prover) answerUpdate(out []byte, source *Source, q UpdateRequest, label LabelReader, mode updateMode) ([]byte, error) {
+	response, err := p.start(out, source, q.Last, label, mode.recap && source.Closing)
 	if err != nil {
 		return out, err
 	}
@@ -11,12 +26,15 @@ func (p *Prover) Update(out []byte, source *Source, q UpdateRequest, label Label
 	if err != nil {
 		return out, err
 	}
+	if in.recap = mode.recap; in.recap && in.count() == 1 {
+		in.Position = p.standIn(in.MapEntry)
+	}
 	p.steps = appendUpdateVersions(p.steps[:0], in.previous, in.Version)
 	if max(in.count(), len(p.steps)) > maxVector {
 		return out, ErrTooLarge
 	}
 	p.update(in, &p.recorder)
-	response = p.appendValues(appendNumber(response, in.Position), in, own && len(q.Values) == in.count())
+	response = p.appendValues(appendNumber(response, in.Position), in, mode.own && len(q.Values) == in.count())
 	return p.finish(out, p.appendSteps(append(response, byte(len(p.steps))), func(Version) bool { return false }))
 }
 
@@ -37,6 +55,21 @@ func (p *Prover) nextInsertion(previous Optional[Version]) (in insertion, err er
 	}
 	return in, nil
 }
+
+// standIn returns the next distinguished entry if a version is still the greatest there, and
+// otherwise the entry that added it. Finding out must add no timestamp to the response.
+func (p *Prover) standIn(added MapEntry) Position {
+	unrecorded := p.timeline
+	unrecorded.clock = (*logClock)(p.recorder.source)
+	if next, ok := unrecorded.nextDistinguished(added.Position); ok && p.recorder.greatestAt(next).Value == added.Version {
+		return next
+	}
+	return added.Position
+}
+
+type logClock Source
+
+func (c *logClock) timestamp(p Position) Timestamp { return c.Log.Entry(p).Timestamp }
 
 // appendValues appends the values, unless they are the request's own, and then their openings.
 // An erased version is shown as its commitment with an opening of zeros. That is an extension.

@@ -8,7 +8,7 @@ type Source struct {
 	Window time.Duration // the reasonable monitoring window
 	Log    LogReader
 	Prefix PrefixReader
-	// Closing makes monitoring treat the whole frontier as distinguished. It is only for the final
+	// Closing makes monitoring and recaps treat the whole frontier as distinguished. It is only for the final
 	// head of a sealed log, and other operations ignore it.
 	Closing bool
 }

@@ -82,6 +82,8 @@ func samplesFor(u user, earlier kt.SignedRoot) (all []sample) {
 	add("update without values", u, u.owner.UpdateRequest(u.view, nil), (*dissector).update, updated(u, nil))
 	add("update that is stale", u, u.owner.UpdateRequest(u.view, list("x")), (*dissector).update, updated(u, list("x")))
 
+	add("owner-recap of several", u, u.owner.UpdateRequest(u.view, nil), (*dissector).update, recapped)
+
 	writer := u
 	writer.log = u.log.Fork()
 	must(writer.update(nil))
@@ -89,6 +91,11 @@ func samplesFor(u user, earlier kt.SignedRoot) (all []sample) {
 	closer := writer
 	writer.log = u.log.Fork()
 	add("update", writer, writer.owner.UpdateRequest(u.view, list("x", "y")), (*dissector).update, updated(writer, list("x", "y")))
+	sleeper := closer
+	sleeper.log = u.log.Fork()
+	sleeper.log.Put(alice, []byte("lone"))
+	sleeper.log.Advance(40, time.Second)
+	add("owner-recap of one", sleeper, sleeper.owner.UpdateRequest(u.view, nil), (*dissector).update, recapped)
 	closer.seal()
 	for i, u := range []user{u, closer} {
 		name := []string{"-monitor", "-monitor closing"}[i]
@@ -100,6 +107,15 @@ func samplesFor(u user, earlier kt.SignedRoot) (all []sample) {
 		})
 	}
 	return all
+}
+
+// recapped goes on to monitor, since until then a short recap is only a claim.
+func recapped(u user, response []byte) (any, error) {
+	u.recaps, u.learnt = true, nil
+	if _, err := u.learn(u.Recap(u.basis(), u.owner, response)); err != nil {
+		return nil, err
+	}
+	return u.learnt, u.monitor()
 }
 
 func both[A, B any](a A, b B, err error) (any, error) { return []any{a, b}, err }

@@ -48,6 +48,7 @@ type user struct {
 	log     *kttest.Log
 	records kt.Size // see kttest.Log.AnswerAs
 	final   *kt.SignedRoot
+	recaps  bool // monitoring learns of versions by recaps, and not by updates
 
 	view    *kt.View
 	contact *kt.Contact
@@ -136,7 +137,25 @@ func (u *user) update(values [][]byte) (*kt.Updated, error) {
 	if err != nil {
 		return nil, err
 	}
-	updated, err := u.Update(u.basis(), u.owner, values, response)
+	return u.learn(u.Update(u.basis(), u.owner, values, response))
+}
+
+func (u *user) recap() (*kt.Updated, error) {
+	response, _, err := u.ask("owner-recap", u.owner.UpdateRequest(u.view, nil))
+	if err != nil {
+		return nil, err
+	}
+	return u.learn(u.Recap(u.basis(), u.owner, response))
+}
+
+func (u *user) nextVersions() (*kt.Updated, error) {
+	if u.recaps {
+		return u.recap()
+	}
+	return u.update(nil)
+}
+
+func (u *user) learn(updated *kt.Updated, err error) (*kt.Updated, error) {
 	if err == nil {
 		u.keep(updated.View, u.contact, updated.Owner)
 		u.learnt = append(u.learnt, updated.Values...)
@@ -164,7 +183,7 @@ func (u *user) monitor() error {
 			return err
 		}
 		if page.Stalled {
-			if _, err = u.update(nil); errors.Is(err, kt.ErrNotFound) {
+			if _, err = u.nextVersions(); errors.Is(err, kt.ErrNotFound) {
 				return errWithheld
 			} else if err != nil {
 				return err

@@ -168,7 +168,7 @@ func TestVectorsDistinguished(t *testing.T) {
 		}
 		same(t, "rightmost", rightmost, optional(want.Rightmost))
 		same(t, "rightmost before the last entry", previous, optional(want.Previous))
-		if line := newTimeline(logClock{log}, in.Size, window); in.Size > 0 {
+		if line := newTimeline(&logClock{Log: log}, in.Size, window); in.Size > 0 {
 			same(t, "rightmost by the frontier", line.rightmostDistinguished(), rightmost)
 		}
 	})

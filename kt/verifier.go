@@ -38,7 +38,7 @@ type Basis struct {
 	// Final is a sealed log's proven final head. That head alone may be older than MaxBehind.
 	Final *SignedRoot
 	// Closing says that the request asked for the whole final frontier to count as distinguished.
-	// It needs Final, and only monitoring heeds it.
+	// It needs Final, and only monitoring and recaps heed it.
 	Closing bool
 }
 

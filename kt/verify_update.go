@@ -20,20 +20,31 @@ type Updated struct {
 
 // Update checks the answer to owner.UpdateRequest(b.View, values).
 func (v *Verifier) Update(b Basis, owner *Owner, values [][]byte, response []byte) (*Updated, error) {
+	return v.checkUpdate(b, owner, values, response, false)
+}
+
+// Recap checks the answer to owner.UpdateRequest(b.View, nil), sent as a recap. The result's Position
+// may be later than the entry that added the version, if it is not Proven. After a recap that was
+// Closing, the owner can learn of further versions only by those.
+func (v *Verifier) Recap(b Basis, owner *Owner, response []byte) (*Updated, error) {
+	return v.checkUpdate(b, owner, nil, response, true)
+}
+
+func (v *Verifier) checkUpdate(b Basis, owner *Owner, values [][]byte, response []byte, recap bool) (*Updated, error) {
 	x := v.open(b, response)
 	defer x.release()
 	u := &Updated{Position: readNumber[Position](&x.in), First: successor(owner.Greatest())}
 	u.Values = readVector[uint8](&x.in, nil, readOpaque[uint32])
 	openings := readVector[uint8](&x.in, nil, readOpening)
 	x.readSteps(int(readNumber[uint8](&x.in)))
-	if err := x.start(false); err != nil {
+	if err := x.start(recap && b.Closing); err != nil {
 		return nil, err
 	}
 	if u.Own = len(u.Values) == 0; u.Own {
 		u.Values = slices.Clone(values)
 	}
 	in, ok := owner.insertionAt(u.Position, len(u.Values))
-	if !ok || u.Position > x.size.Last() || len(openings) != len(u.Values) {
+	if in.recap = recap; !ok || u.Position > x.size.Last() || len(openings) != len(u.Values) {
 		return nil, badProof("the new versions cannot be where the log says, or lack their openings")
 	}
 	x.keys = append(x.keys, owner.keys...)

@@ -5,6 +5,7 @@ type insertion struct {
 	MapEntry                      // the entry, and the greatest version that it added
 	previous   Optional[Version]  // the greatest version before it
 	previousAt Optional[Position] // the entry that added previous; may be unset left of a distinguished entry
+	recap      bool               // the entry may stand for an earlier one: see lone
 }
 
 func (in insertion) count() int { return int(in.Version-successor(in.previous)) + 1 }
@@ -12,7 +13,7 @@ func (in insertion) count() int { return int(in.Version-successor(in.previous)) 
 // update shows that an entry added exactly the claimed versions (section 9.1). It reports whether
 // the entry is distinguished, which leaves the ladder for the new greatest version to owner monitoring.
 func (w *walk) update(in insertion, label history) (distinguished bool) {
-	if in.Position > 0 {
+	if in.Position > 0 && !w.lone(in) {
 		w.checkPreviousTree(in, label)
 	}
 	if distinguished = w.distinguished(in.Position); !distinguished {
@@ -25,6 +26,14 @@ func (w *walk) update(in insertion, label history) (distinguished bool) {
 	}
 	w.proof.endProof()
 	return distinguished
+}
+
+// lone reports whether a recap names one version and a distinguished entry. Where exactly that version
+// was added then needs no proof. Owner monitoring will find it the greatest in that entry, and missing
+// from the one before. So no contact who saw it can have passed on to a later version, and each must
+// show its commitment there too. This is an extension.
+func (w *walk) lone(in insertion) bool {
+	return in.recap && in.count() == 1 && w.distinguished(in.Position)
 }
 
 // checkPreviousTree shows that the new versions were not in the log just before the entry that

@@ -55,7 +55,7 @@ func (q *query) parseBody() (err error) {
 	case api.OpSearch:
 		q.search, err = kt.ParseSearchRequest(q.Body)
 		q.about(q.search.Label, q.search.Last)
-	case api.OpUpdate:
+	case api.OpUpdate, api.OpOwnerRecap:
 		q.update, err = kt.ParseUpdateRequest(q.Body)
 		q.about(q.update.Label, q.update.Last)
 	case api.OpOwnerInit:
@@ -111,7 +111,7 @@ type Grant struct {
 // authorise checks a client's grant. Another node needs none. Everyone watches over the reserved
 // labels as if they owned them.
 func (q *query) authorise(grant *Grant) error {
-	owners := q.Op == api.OpUpdate || q.Op == api.OpOwnerInit || q.Op == api.OpOwnerMonitor
+	owners := q.Op == api.OpUpdate || q.Op == api.OpOwnerInit || q.Op == api.OpOwnerMonitor || q.Op == api.OpOwnerRecap
 	switch reserved := chain.IsReserved(q.label); {
 	case reserved && q.writes():
 		return api.Errorf(api.Forbidden, "that label is reserved for the log's operator")
@@ -122,6 +122,9 @@ func (q *query) authorise(grant *Grant) error {
 }
 
 func (q *query) checkValues() error {
+	if q.Op == api.OpOwnerRecap && q.writes() {
+		return api.Errorf(api.Invalid, "a recap cannot have values")
+	}
 	if len(q.update.Values) > api.MaxUpdateValues {
 		return api.Errorf(api.TooLarge, "an update holds at most %d values", api.MaxUpdateValues)
 	}

@@ -119,6 +119,8 @@ func (p *proving) run(q *query, own bool, out []byte) (body []byte, absent bool,
 		return body, absent, err
 	case api.OpUpdate:
 		body, err = p.Update(out, &p.source, q.update, &p.label, own)
+	case api.OpOwnerRecap:
+		body, err = p.Recap(out, &p.source, q.update, &p.label)
 	case api.OpOwnerInit:
 		body, err = p.OwnerInit(out, &p.source, q.ownerInit, &p.label)
 	case api.OpOwnerMonitor:

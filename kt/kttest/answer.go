@@ -28,6 +28,10 @@ func (l *Log) AnswerAs(size kt.Size, op string, request []byte, closing bool) (r
 		response, err = serve(request, kt.ParseSearchRequest, a.search)
 	case "update":
 		response, err = serve(request, kt.ParseUpdateRequest, a.update)
+	case "owner-recap":
+		response, err = serve(request, kt.ParseUpdateRequest, func(q kt.UpdateRequest) ([]byte, error) {
+			return a.Recap(nil, a.source(), q, a.label(q.Label))
+		})
 	case "owner-init":
 		response, err = serve(request, kt.ParseOwnerInitRequest, func(q kt.OwnerInitRequest) ([]byte, error) {
 			return a.OwnerInit(nil, a.source(), q, a.label(q.Label))

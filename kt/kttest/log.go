@@ -104,6 +104,21 @@ func (l *Log) Remove(label []byte, keep int) {
 	l.changes = append(l.changes, change{string(label), versions[:keep]})
 }
 
+// Swap gives one version another value from the next entry on, as no honest log does. The label's
+// record then says that this entry added it, and the versions after it.
+func (l *Log) Swap(label []byte, v kt.Version, value []byte) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	versions := slices.Clone(l.versions(label, len(l.changes)))
+	swapped := &versions[v]
+	swapped.value, swapped.leaf.Commitment = value, kt.Commit(swapped.opening, label, v, value)
+	l.tree = l.tree.with(&swapped.leaf.Key, new(swapped.leaf), 0)
+	for i := range versions[v:] {
+		versions[int(v)+i].position = kt.Position(len(l.entries))
+	}
+	l.changes = append(l.changes, change{string(label), versions})
+}
+
 // Erase forgets the values and openings of a label's first versions, from the next entry on.
 func (l *Log) Erase(label []byte, count int) {
 	l.mu.Lock()
