@@ -5,6 +5,7 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/kt"
+	"keyferry.example/keyferry/kt/chain"
 )
 
 // round is one round trip to one log: some questions, all answered at one head and checked against
@@ -122,7 +123,10 @@ func (r *round) subject() []byte {
 	if r.owned || len(r.questions) > 1 {
 		return r.owner
 	}
-	return r.questions[0].label
+	if label := r.questions[0].label; !chain.IsReserved(label) { // which every replica answers for
+		return label
+	}
+	return nil
 }
 
 func (r *round) run(ctx context.Context, d *delivery) error {

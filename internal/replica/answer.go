@@ -40,7 +40,7 @@ func (r *Replica) answer(ctx context.Context, question *protocol.Question, grant
 		defer r.background.Release()
 	}
 	switch {
-	case q.labelled && !question.Here && !v.Held.Contains(r.bits.OfLabel(q.hash)):
+	case q.needsHolder() && !question.Here && !v.Held.Contains(r.bits.OfLabel(q.hash)):
 		return r.forward(ctx, &q, *question, out)
 	case q.writes():
 		return r.update(ctx, &q, out)

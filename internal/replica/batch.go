@@ -144,7 +144,7 @@ func (b *batch) scatter(ctx context.Context, valid []int) error {
 }
 
 func (b *batch) partition(i int) epoch.Partition {
-	if q := &b.queries[i]; q.labelled {
+	if q := &b.queries[i]; q.needsHolder() {
 		return b.bits.OfLabel(q.hash)
 	}
 	return b.view.Held.First

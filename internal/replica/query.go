@@ -84,6 +84,9 @@ func (q *query) parseBody() (err error) {
 
 func (q *query) about(label []byte, last kt.Size) { q.labelled, q.label, q.least = true, label, last }
 
+// needsHolder reports whether only a replica that holds the query's label can answer it.
+func (q *query) needsHolder() bool { return q.labelled && !chain.IsReserved(q.label) }
+
 // writes reports whether the query would add versions.
 func (q *query) writes() bool { return len(q.update.Values) > 0 }
 

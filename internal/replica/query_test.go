@@ -17,6 +17,9 @@ func TestRequestsAreCheckedBeforeAnyWork(t *testing.T) {
 		update          = func(label []byte, values ...[]byte) api.Request {
 			return api.Request{Op: api.OpUpdate, Body: kt.UpdateRequest{Label: label, Values: values}.Encode()}
 		}
+		recap = func(label []byte, values ...[]byte) api.Request {
+			return api.Request{Op: api.OpOwnerRecap, Body: update(label, values...).Body}
+		}
 		monitor = func(label []byte) api.Request {
 			return api.Request{Op: api.OpOwnerMonitor, Body: kt.OwnerMonitorRequest{Label: label}.Encode()}
 		}
@@ -26,6 +29,8 @@ func TestRequestsAreCheckedBeforeAnyWork(t *testing.T) {
 		grant   Grant
 		want    api.Code
 	}{
+		"a recap of another's label":  {recap(alice), reader, api.Forbidden},
+		"a recap with a value":        {recap(alice, user(1)), owner, api.Invalid},
 		"the largest value":           {update(alice, user(api.MaxValue)), owner, ""},
 		"a larger one":                {update(alice, user(api.MaxValue+1)), owner, api.TooLarge},
 		"too many values":             {update(alice, slices.Repeat([][]byte{user(1)}, api.MaxUpdateValues+1)...), owner, api.TooLarge},

@@ -67,7 +67,8 @@ type proving struct {
 	kt.Prover
 	source kt.Source
 	prefix cell.Reader
-	label  labelReader
+	label  kt.LabelReader
+	stored labelReader
 	draft  []byte
 }
 
@@ -84,19 +85,30 @@ func (r *Replica) prove(ctx context.Context, q *query, v *follow.View, at kt.Tre
 	log := v.Store.Log()
 	p.prefix.Reset(ctx, r.cell, log, v.Store, q.lane())
 	p.source = kt.Source{Head: at, Window: r.config.Window, Log: log, Prefix: &p.prefix, Closing: q.Closing}
-	if q.labelled {
-		p.label.name, p.label.steps = q.label, &r.steps
-		if err := loadLabel(v, r.bits, q.hash, at.Size, &p.label.Record); err != nil {
-			return api.Reply{}, err
-		}
-		defer p.label.Release()
+	err := r.openLabel(ctx, p, q, v)
+	if err != nil {
+		return api.Reply{}, err
 	}
-	var err error
+	defer p.stored.Release()
 	reply.Body, reply.Absent, err = p.write(q, own, out)
 	if err = cmp.Or(v.Store.Err(), err); err != nil {
 		return api.Reply{}, refusal(err)
 	}
 	return reply, nil
+}
+
+// openLabel sets the readers for the query's label, if it has one.
+func (r *Replica) openLabel(ctx context.Context, p *proving, q *query, v *follow.View) error {
+	if q.needsHolder() {
+		p.label, p.stored.name, p.stored.vrf = &p.stored, q.label, r.preparer.VRF
+		return loadLabel(v, r.bits, q.hash, p.source.Head.Size, &p.stored.Record)
+	}
+	if !q.labelled {
+		return nil
+	}
+	reserved, err := r.openReserved(ctx, q.label, p.source.Head.Size, &p.prefix)
+	p.label, p.source.Prefix = reserved, reserved
+	return err
 }
 
 // write spares a caller that has no buffer the growing of one, step by step.
@@ -111,22 +123,22 @@ func (p *proving) write(q *query, own bool, out []byte) (body []byte, absent boo
 func (p *proving) run(q *query, own bool, out []byte) (body []byte, absent bool, err error) {
 	switch q.Op {
 	case api.OpSearch:
-		body, absent, err = p.Search(out, &p.source, q.search, &p.label)
+		body, absent, err = p.Search(out, &p.source, q.search, p.label)
 		if errors.Is(err, kt.ErrErased) && !q.search.Version.Set {
 			// An erasure destroys the value at earlier heads too. Its own head has a version to show.
 			err = kt.ErrBehind
 		}
 		return body, absent, err
 	case api.OpUpdate:
-		body, err = p.Update(out, &p.source, q.update, &p.label, own)
+		body, err = p.Update(out, &p.source, q.update, p.label, own)
 	case api.OpOwnerRecap:
-		body, err = p.Recap(out, &p.source, q.update, &p.label)
+		body, err = p.Recap(out, &p.source, q.update, p.label)
 	case api.OpOwnerInit:
-		body, err = p.OwnerInit(out, &p.source, q.ownerInit, &p.label)
+		body, err = p.OwnerInit(out, &p.source, q.ownerInit, p.label)
 	case api.OpOwnerMonitor:
-		body, err = p.OwnerMonitor(out, &p.source, q.ownerMonitor, &p.label)
+		body, err = p.OwnerMonitor(out, &p.source, q.ownerMonitor, p.label)
 	case api.OpContactMonitor:
-		body, err = p.ContactMonitor(out, &p.source, q.contact, &p.label)
+		body, err = p.ContactMonitor(out, &p.source, q.contact, p.label)
 	case api.OpDistinguished:
 		body, err = p.Distinguished(out, &p.source, q.distinguished)
 	case api.OpConsistency:
@@ -161,13 +173,13 @@ func refusal(err error) error {
 // labelReader is a kt.LabelReader. It evaluates the VRF only for what the record lacks.
 type labelReader struct {
 	store.Record
-	name  []byte
-	steps *stepper
+	name []byte
+	vrf  *kt.VRFKey
 }
 
 func (l *labelReader) Step(v kt.Version) kt.Step {
 	if step, ok := l.StoredStep(v); ok {
 		return step
 	}
-	return l.steps.step(l.name, v)
+	return l.vrf.Step(l.name, v)
 }

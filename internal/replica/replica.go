@@ -2,7 +2,7 @@
 //
 // Package follow keeps the store up to date, and package cell reaches the partitions held
 // elsewhere. This package turns requests into proofs, and into writes for the sequencers.
-// A request about a label is served by a replica that holds the label's record.
+// A request about a user's label is served by a replica that holds the label's record.
 package replica
 
 import (
@@ -51,7 +51,7 @@ type Replica struct {
 	preparer write.Preparer
 
 	openingKey []byte
-	steps      stepper
+	reserved   reservedLabels
 
 	updates    *host.Rounds[epoch.Write, kt.Size]
 	bulk       *host.Slots // for the cryptography of the operator's writes
@@ -78,7 +78,6 @@ func New(env *role.Env, options Options) (*Replica, error) {
 	if !bytes.Equal(r.preparer.VRF.Public(), config.VRFKey) {
 		return nil, fmt.Errorf("this VRF key does not belong to log %q", log.Name)
 	}
-	r.steps.vrf = r.preparer.VRF
 	if r.openingKey, err = hkdf.Key(sha256.New, options.VRFSeed[:], nil, "keyferry openings", sha256.Size); err != nil {
 		return nil, err
 	}
@@ -99,6 +98,7 @@ func New(env *role.Env, options Options) (*Replica, error) {
 
 func (r *Replica) handle(mux *rpc.Mux) {
 	protocol.Ask.HandleFrom(mux, r.admitAsk)
+	reservedCall.Handle(mux, r.serveReserved)
 	protocol.RootAt.Handle(mux, r.serveRootAt)
 	protocol.Put.HandleFrom(mux, r.admitPut)
 	protocol.ReadRecord.Handle(mux, r.serveReadRecord)

@@ -7,6 +7,7 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/protocol"
 	"keyferry.example/keyferry/kt"
 )
@@ -37,5 +38,37 @@ func TestFloodOfBatchesIsAnsweredInPartAndInTime(t *testing.T) {
 	}
 	if slices.ContainsFunc(refused, func(r api.BatchResult) bool { return r.Err.Code != api.Overloaded || r.Err.RetryAfter == 0 }) {
 		t.Error("a refusal does not say when to come back")
+	}
+}
+
+// After a seal every phone asks for its proof at once, so that must not fall to the label's holder.
+func TestEveryReplicaProvesTheSealByItself(t *testing.T) {
+	c := start(t, 1, shape{logs: 2, sequencers: 3, movers: 1, cells: []int{4}, bits: 2})
+	c.accounts(20)
+	replicas := c.Layout.Logs[0].Replicas()
+	expectSealed := func(replica string, want bool) {
+		t.Helper()
+		head, err := c.newPhone(replica).Refresh(ctx, 0)
+		if err != nil || head.Sealed != want {
+			t.Fatalf("%s: sealed is %t, and the error %v", replica, head.Sealed, err)
+		}
+	}
+	for _, replica := range replicas {
+		expectSealed(replica.Name, false)
+	}
+	c.must(c.operator.Start(ctx, "old", move.Pace{}))
+	c.eventually(time.Minute, "all have moved", func() bool { return c.progress().Resting })
+	_, err := c.operator.Seal(ctx, "old")
+	c.must(err)
+	c.Sleep(time.Second)
+	for _, replica := range replicas {
+		expectSealed(replica.Name, true)
+	}
+	for i, machine := range c.machines(replicas) {
+		for _, other := range c.machines(replicas) {
+			other.Pause()
+		}
+		machine.Resume()
+		expectSealed(replicas[i].Name, true)
 	}
 }

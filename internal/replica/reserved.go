@@ -1,0 +1,140 @@
+package replica
+
+import (
+	"bytes"
+	"context"
+	"sync"
+	"time"
+
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/replica/cell"
+	"keyferry.example/keyferry/internal/rpc"
+	"keyferry.example/keyferry/internal/store"
+	"keyferry.example/keyferry/internal/wire"
+	"keyferry.example/keyferry/kt"
+)
+
+// Every phone asks about the same few reserved labels, and after a seal they all do so at once. So
+// any replica answers for them, from what it has learned of their holders. Users' labels are not
+// treated so: a quicker answer would tell who has lately been looked for.
+
+// Either cache starts again when it is full. Honest phones fill neither but with old frontiers.
+const (
+	mostReserved      = 16
+	mostReservedPaths = 1024
+)
+
+// reservedLabel is what a replica has learned of one. None of it can go out of date.
+type reservedLabel struct {
+	name  []byte
+	steps [2]kt.Step // the ladder of its only version
+
+	mu     sync.RWMutex
+	record reservedRecord
+	paths  map[kt.PathQuery]kt.Path
+}
+
+// reservedRecord is a reserved label in the log of some size. It has one version or none.
+type reservedRecord struct {
+	size     kt.Size
+	position kt.Position
+	opening  kt.Opening
+	value    []byte // empty if there is no version
+}
+
+func (r *reservedRecord) Code(c *wire.Codec) {
+	wire.Uint(c, &r.size)
+	wire.Uint(c, &r.position)
+	c.Fixed(r.opening[:])
+	c.Bytes(&r.value)
+}
+
+func (r *reservedRecord) covers(size kt.Size) bool { return len(r.value) > 0 || size <= r.size }
+
+type reservedLabels struct {
+	mu    sync.Mutex
+	known map[string]*reservedLabel
+}
+
+func (l *reservedLabels) find(name []byte, vrf *kt.VRFKey) *reservedLabel {
+	l.mu.Lock()
+	known := l.known[string(name)]
+	l.mu.Unlock()
+	if known != nil {
+		return known
+	}
+	known = &reservedLabel{name: bytes.Clone(name), steps: [...]kt.Step{vrf.Step(name, 0), vrf.Step(name, 1)}}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	remember(&l.known, string(name), known, mostReserved)
+	return known
+}
+
+func remember[K comparable, V any](cache *map[K]V, key K, value V, most int) {
+	if *cache == nil || len(*cache) >= most {
+		*cache = map[K]V{}
+	}
+	(*cache)[key] = value
+}
+
+// openReserved returns a reader for a reserved label at a size. It reads other paths from prefix.
+func (r *Replica) openReserved(ctx context.Context, name []byte, size kt.Size, prefix kt.PrefixReader) (*reservedReader, error) {
+	l := r.reserved.find(name, r.preparer.VRF)
+	l.mu.RLock()
+	reader := &reservedReader{l, l.record, size, r.preparer.VRF, prefix}
+	l.mu.RUnlock()
+	if reader.record.covers(size) {
+		return reader, nil
+	}
+	record, err := r.fetchReserved(ctx, &reservedQuestion{l.name, size})
+	if err != nil {
+		return nil, err
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if reader.record = *record; record.size > l.record.size {
+		l.record = *record
+	}
+	return reader, nil
+}
+
+// reservedCall returns the record at its holder's latest size, which is at least the one asked for.
+var reservedCall = rpc.Method[reservedQuestion, reservedRecord]{Name: "reserved", Callers: []layout.Role{layout.Replica}}
+
+type reservedQuestion struct {
+	name  []byte
+	least kt.Size
+}
+
+func (q *reservedQuestion) Code(c *wire.Codec) {
+	c.Bytes(&q.name)
+	wire.Uint(c, &q.least)
+	c.Require(checkLabel(q.name, true) == nil)
+}
+
+func (r *Replica) fetchReserved(ctx context.Context, q *reservedQuestion) (record *reservedRecord, err error) {
+	partition := r.partitionOf(q.name)
+	err = r.cell.Try(ctx, partition.Range(), lookupPatience, func(c *layout.Cell, limit time.Duration) (err error) {
+		record, err = cell.Ask(ctx, r.cell, reservedCall, r.serveReserved, c.Holder(partition).Name, q, limit)
+		return err
+	})
+	return record, err
+}
+
+func (r *Replica) serveReserved(ctx context.Context, q *reservedQuestion) (*reservedRecord, error) {
+	v, err := r.follower.Await(ctx, q.least, lagLimit)
+	if err != nil {
+		return nil, err
+	}
+	var stored store.Record
+	if err := loadLabel(v, r.bits, r.preparer.Placement.Hash(q.name), v.Size(), &stored); err != nil {
+		return nil, err
+	}
+	defer stored.Release()
+	record := &reservedRecord{size: v.Size()}
+	if stored.Count() > 0 {
+		opening, value, _ := stored.Value(0)
+		record.position, record.opening, record.value = stored.Position(0), opening, bytes.Clone(value)
+	}
+	return record, v.Store.Err()
+}
