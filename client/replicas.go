@@ -4,6 +4,7 @@ import (
 	"iter"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -32,86 +33,73 @@ var hedges = [efforts]struct{ first, least time.Duration }{
 }
 
 // health is what has been learned of one log's replicas. Clients made from one another share it.
+// It takes no lock: one head ends thousands of an edge server's updates at once, and a queue for a
+// lock then makes requests late, whose retries lengthen the queue.
 type health struct {
-	mu      sync.Mutex
-	shunned map[string]time.Duration // until this uptime
-	trips   [efforts]roundTrip
-	debt    float64       // extra requests that have not been earned back
-	repaid  time.Duration // the uptime at which debt was last brought up to date
+	shunned sync.Map // by URL, the uptime until which a replica is asked last
+	trips   [efforts]atomic.Pointer[roundTrip]
+	solvent atomic.Int64 // the uptime by which all extra requests will have been earned back
 }
 
 // Hedges and immediate retries help when one replica is in trouble, and multiply the load when all
 // are. So they come out of a budget, whose burst covers the requests that one dying replica strands.
 const (
-	extraBurst      = 500
-	extraPerRequest = 0.1
-	extraPerSecond  = 10 // so that a phone has its budget back soon after an outage
+	extraBurst = 500
+	// One is earned back in extraCost, so that a phone has its budget back soon after an outage,
+	// and one more for every requestsPerExtra.
+	extraCost        = 100 * time.Millisecond
+	requestsPerExtra = 10
 )
 
 // afford reports whether the budget allows one extra request, and charges for it.
 func (h *health) afford(now time.Duration) bool {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	if now > h.repaid {
-		h.debt, h.repaid = max(h.debt-extraPerSecond*(now-h.repaid).Seconds(), 0), now
+	for {
+		before := h.solvent.Load()
+		after := max(time.Duration(before), now) + extraCost
+		if after > now+extraBurst*extraCost {
+			return false
+		}
+		if h.solvent.CompareAndSwap(before, int64(after)) {
+			return true
+		}
 	}
-	if h.debt+1 > extraBurst {
-		return false
-	}
-	h.debt++
-	return true
 }
 
 // roundTrip is a running mean and deviation, weighted as in TCP's retransmission timer.
 type roundTrip struct{ mean, deviation time.Duration }
 
-func (r *roundTrip) add(sample time.Duration) {
-	if r.mean == 0 {
-		r.mean, r.deviation = sample, sample/8
-		return
+// with returns the figures after one more sample. A nil r has had none.
+func (r *roundTrip) with(sample time.Duration) *roundTrip {
+	if r == nil || r.mean == 0 {
+		return &roundTrip{sample, sample / 8}
 	}
-	r.deviation += ((sample - r.mean).Abs() - r.deviation) / 4
-	r.mean += (sample - r.mean) / 8
+	return &roundTrip{r.mean + (sample-r.mean)/8, r.deviation + ((sample-r.mean).Abs()-r.deviation)/4}
 }
 
 // begin counts a request, and returns its usual length and the length at which it is hedged.
 func (h *health) begin(e effort) (usual, hedge time.Duration) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	h.debt = max(h.debt-extraPerRequest, 0)
-	trip := h.trips[e]
-	if trip.mean == 0 {
+	if h.solvent.Load() > 0 {
+		h.solvent.Add(-int64(extraCost / requestsPerExtra))
+	}
+	trip := h.trips[e].Load()
+	if trip == nil || trip.mean == 0 {
 		return 0, hedges[e].first
 	}
 	return trip.mean, max(hedges[e].least, trip.mean*3/2+4*trip.deviation)
 }
 
+// measure may lose one of two samples that arrive together, which an average can spare.
 func (h *health) measure(e effort, sample time.Duration) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	h.trips[e].add(sample)
+	h.trips[e].Store(h.trips[e].Load().with(sample))
 }
 
-func (h *health) shun(url string, now time.Duration) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	if h.shunned == nil {
-		h.shunned = map[string]time.Duration{}
-	}
-	h.shunned[url] = now + shunFor
-}
+func (h *health) shun(url string, now time.Duration) { h.shunned.Store(url, now+shunFor) }
 
-func (h *health) forgive(url string) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	delete(h.shunned, url)
-}
+func (h *health) forgive(url string) { h.shunned.Delete(url) }
 
 func (h *health) shuns(url string, now time.Duration) bool {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	until, ok := h.shunned[url]
-	return ok && now < until
+	until, ok := h.shunned.Load(url)
+	return ok && now < until.(time.Duration)
 }
 
 // pick returns the first candidate that is not excluded, preferring one that is not shunned.
