@@ -20,7 +20,7 @@ import (
 //	format, prefix tree, label records, format, footer, the footer's checksum,
 //	the length of those last three (4 bytes), a checksum of the whole file
 const (
-	baseFormat  checked.Format = "KFPARTN\x01"
+	baseFormat  checked.Format = "KFPARTN\x02"
 	trailerSize                = 4 + checked.Overhead
 )
 

@@ -105,8 +105,8 @@ func (t *Table) Verify(tally *Tally) {
 // addTo adds all of a record to a tally.
 func (r *Record) addTo(tally *Tally, hash *epoch.LabelHash) {
 	addStep := func(v kt.Version) {
-		if p := r.find(v, proofPart); p != nil {
-			tally.addStep(hash, v, startPiece(make([]byte, usualFact)).withStepOf(p))
+		if s, ok := r.Step(v); ok {
+			tally.addStep(hash, &s)
 		}
 	}
 	tally.replace(hash, r.label, summary{}, r.summary)

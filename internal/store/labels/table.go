@@ -147,7 +147,7 @@ func (t *Table) addSteps(r *Record, after summary, w *epoch.Write, tally *Tally)
 		if len(s.Proof) <= math.MaxUint8 && (s.Version < after.count || slices.Contains(ladder, s.Version)) {
 			t.scratch = startPiece(t.scratch).withStep(s)
 			t.addPiece(key)
-			tally.addStep(&w.Hash, s.Version, t.scratch)
+			tally.addStep(&w.Hash, s)
 		}
 	}
 }

@@ -11,6 +11,9 @@ import (
 //
 // Its digest has values and openings only through their commitments. So erasing them from a
 // journal does not change what the journal's epochs add up to.
+//
+// Digests are committed with every head, so the bytes of a fact can never change, whatever a
+// base stores.
 type Tally struct {
 	Digest checked.Digest
 	Census epoch.Census
@@ -38,19 +41,26 @@ func (t *Tally) addVersion(hash *epoch.LabelHash, number kt.Version, at kt.Posit
 	t.Census.Versions++
 }
 
-// addStep takes a piece that has a step and nothing else.
-func (t *Tally) addStep(hash *epoch.LabelHash, number kt.Version, step piece) {
-	fact := le.AppendUint32(startFact(make([]byte, 0, usualFact), stepFact, hash), uint32(number))
-	t.Digest.Add(append(fact, step...))
+func (t *Tally) addStep(hash *epoch.LabelHash, s *kt.Step) {
+	fact := le.AppendUint32(startFact(make([]byte, 0, usualFact), stepFact, hash), uint32(s.Version))
+	t.Digest.Add(append(append(fact, s.Key[:]...), s.Proof...))
+}
+
+func (s summary) appendFact(out []byte) []byte {
+	out = le.AppendUint32(le.AppendUint32(out, uint32(s.count)), uint32(s.erased))
+	if s.buried {
+		return append(out, 1)
+	}
+	return append(out, 0)
 }
 
 // replace changes a label's summary. One with no versions stands for no record.
 func (t *Tally) replace(hash *epoch.LabelHash, label []byte, before, after summary) {
-	fact := append(append(startFact(make([]byte, 0, usualFact), summaryFact, hash), byte(len(label))), label...)
+	fact := append(startFact(make([]byte, 0, usualFact), summaryFact, hash), label...)
 	if before.count > 0 {
-		t.Digest.Remove(before.appendTo(fact))
+		t.Digest.Remove(before.appendFact(fact))
 	}
-	t.Digest.Add(after.appendTo(fact))
+	t.Digest.Add(after.appendFact(fact))
 	if chain.IsReserved(label) {
 		return
 	}
