@@ -5,26 +5,66 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
+	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/protocol"
-	"keyferry.example/keyferry/internal/rpc"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
 )
 
-// ferry carries labels from one replica of the old log to the new log.
+// ferry carries labels from a cell of the old log to one of the new.
 type ferry struct {
 	*mover
 	pair
-	source  string
-	targets []string
-	target  rpc.Rotation // so that a dead target is waited for only once
+	route    route
+	patience time.Duration // for each write
+}
+
+// eachHolder does a job on the part of a scan that each replica of the old log's cell holds.
+func (f *ferry) eachHolder(scan protocol.Scan, job func(source string, part protocol.Scan) error) error {
+	holders := f.route.from.Holders(scan.Range)
+	return host.Each(f.Host, len(holders), len(holders), func(i int) error {
+		part := scan
+		part.Range = holders[i].Partitions.Overlap(scan.Range)
+		return job(holders[i].Name, part)
+	})
+}
+
+// target returns any replica of the new log's cell, which passes each label on to its holder.
+func (f *ferry) target() string { return f.route.to.Replicas[draw()%len(f.route.to.Replicas)].Name }
+
+func (f *ferry) read(ctx context.Context, source string, scan *protocol.Scan) (*protocol.Page, error) {
+	page, err := protocol.Frozen.Call(ctx, f.Net, source, scan, readLimit)
+	return page, f.crews.judge(source, err)
+}
+
+// put succeeds only if every item is saved.
+func (f *ferry) put(ctx context.Context, replica string, intent protocol.Intent, items []protocol.Item) (*protocol.PutResults, error) {
+	results, err := protocol.Put.Call(ctx, f.Net, replica, &protocol.Puts{Intent: intent, Items: items}, f.patience)
+	if f.crews.judge(replica, err) != nil {
+		return nil, err
+	}
+	return results, allSaved(results, len(items))
+}
+
+// rehearse has both logs get ready for the first page of a scan, which is nearly always all of it.
+func (f *ferry) rehearse(ctx context.Context, source string, scan protocol.Scan) error {
+	page, err := f.read(ctx, source, &scan)
+	if err != nil || len(page.Items) == 0 {
+		return err
+	}
+	replicas := []string{source, f.target()}
+	return host.Each(f.Host, len(replicas), len(replicas), func(i int) error {
+		_, err := f.put(ctx, replicas[i], protocol.Rehearse, page.Items)
+		return err
+	})
 }
 
 // drain moves every label in a scan, a page at a time.
-func (f *ferry) drain(ctx context.Context, scan protocol.Scan) error {
+func (f *ferry) drain(ctx context.Context, source string, scan protocol.Scan) error {
 	for {
-		page, err := protocol.Frozen.Call(ctx, f.Net, f.source, &scan, readLimit)
+		page, err := f.read(ctx, source, &scan)
 		if err != nil || len(page.Items) == 0 {
 			return err
 		}
@@ -33,7 +73,7 @@ func (f *ferry) drain(ctx context.Context, scan protocol.Scan) error {
 			return err
 		}
 		// A crash here leaves the labels frozen and copied. The next mover finds the copies equal.
-		if scan.MinSize, err = f.bury(ctx, page.Items, tombstone); err != nil || !page.More {
+		if scan.MinSize, err = f.bury(ctx, source, page.Items, tombstone); err != nil || !page.More {
 			return err
 		}
 	}
@@ -46,10 +86,8 @@ func (f *ferry) copy(ctx context.Context, items []protocol.Item) (chain.Tombston
 	if err != nil {
 		return chain.Tombstone{}, err
 	}
-	copies, err := protocol.Put.CallAny(ctx, f.Net, &f.target, f.targets, &protocol.Puts{Intent: protocol.Copy, Items: items}, writeLimit)
-	if err == nil {
-		err = allSaved(copies, len(items))
-	}
+	target := f.target()
+	copies, err := f.put(ctx, target, protocol.Copy, items)
 	if err != nil {
 		return chain.Tombstone{}, fmt.Errorf("copying: %w", err)
 	}
@@ -60,13 +98,13 @@ func (f *ferry) copy(ctx context.Context, items []protocol.Item) (chain.Tombston
 		leaf := kt.Leaf{Key: result.Leaf.Key, Commitment: kt.Commit(result.Opening, items[i].Label, 0, items[i].Value)}
 		lookups[i] = kt.PrefixLookup{Leaf: leaf, Included: true}
 	}
-	inclusion, err := protocol.Include.CallAny(ctx, f.Net, &f.target, f.targets, &keys, readLimit)
-	if err != nil {
+	inclusion, err := protocol.Include.Call(ctx, f.Net, target, &keys, readLimit)
+	if f.crews.judge(target, err) != nil {
 		return chain.Tombstone{}, fmt.Errorf("proving copies: %w", err)
 	}
 	if err := checkInclusion(config, inclusion, lookups); err != nil {
 		f.Logger.Error("the new log's proof of some copies is wrong", "error", err)
-		return chain.Tombstone{}, err
+		return chain.Tombstone{}, f.crews.judge(target, err)
 	}
 	return chain.Tombstone{Successor: config.Hash(), CopiedBy: inclusion.Head.Size}, nil
 }
@@ -87,15 +125,12 @@ func checkInclusion(config *kt.Configuration, in *protocol.Inclusion, leaves []k
 }
 
 // bury writes the items' tombstones, and returns the size of a head that shows them.
-func (f *ferry) bury(ctx context.Context, items []protocol.Item, tombstone chain.Tombstone) (kt.Size, error) {
+func (f *ferry) bury(ctx context.Context, source string, items []protocol.Item, tombstone chain.Tombstone) (kt.Size, error) {
 	value := chain.Value{Kind: chain.KindTombstone, Tombstone: tombstone}.Encode()
 	for i := range items {
 		items[i].Value = value
 	}
-	results, err := protocol.Put.Call(ctx, f.Net, f.source, &protocol.Puts{Intent: protocol.Bury, Items: items}, writeLimit)
-	if err == nil {
-		err = allSaved(results, len(items))
-	}
+	results, err := f.put(ctx, source, protocol.Bury, items)
 	if err != nil {
 		return 0, fmt.Errorf("tombstoning: %w", err)
 	}

@@ -20,8 +20,9 @@ const (
 	// pollsPerEpoch is how often a mover looks for a new fence.
 	pollsPerEpoch = 8
 	pollLimit     = 500 * time.Millisecond
-	// maxPasses is how many passes may be under way in a lane. One takes about three epochs.
-	maxPasses = 8
+	// maxPasses is how many passes may be under way in a lane. One takes about two epochs,
+	// and one that has a slow piece must not keep the later ones from starting.
+	maxPasses = 16
 	// stallEpochs is how long a lane may stand still before the next mover steps in.
 	stallEpochs = 6
 )
@@ -32,6 +33,10 @@ type mover struct {
 	*role.Env
 	leader rpc.Rotation
 	lanes  []*lane
+	crews  crews
+
+	rehearsing        *host.Slots
+	rehearsalsStarted chan struct{} // closed once all that were asked for are under way
 
 	moved, retries prometheus.Counter
 }
@@ -42,6 +47,8 @@ type lane struct {
 	distance   int // how many movers come before this one in taking it on
 	working    bool
 
+	cut     epoch.Rank    // all ranks below have been cut into pieces
+	pieces  []*piece      // those with ranks that no pass has been started for, in order
 	started epoch.Rank    // passes have been started for all ranks below
 	passes  []*pass       // under way, in order of rank
 	done    epoch.Rank    // all ranks below have their tombstones
@@ -55,6 +62,7 @@ func RunMover(ctx context.Context, env *role.Env) error {
 	}
 	m := &mover{
 		Env:     env,
+		crews:   crews{suspects: rpc.Suspects{Host: env.Host}, busy: map[string]int{}},
 		moved:   counter("keyferry_mover_labels_total", "Labels that this mover copied and tombstoned."),
 		retries: counter("keyferry_mover_retries_total", "Steps of the move that failed and were taken again."),
 	}
@@ -81,7 +89,7 @@ func (m *mover) divide(log *layout.Log) {
 		return
 	}
 	own := max(slices.Index(layout.Names(log.Movers), m.Self.Name), 0)
-	m.lanes = make([]*lane, n)
+	m.lanes, m.rehearsing = make([]*lane, n), rehearsalSlots(m.Host, log)
 	for i := range m.lanes {
 		m.lanes[i] = &lane{partitions: all.Cut(i, n), distance: (own + n - i) % n, doneAt: m.Host.Uptime()}
 	}
@@ -101,17 +109,45 @@ func (m *mover) poll(ctx context.Context, log *layout.Log) error {
 	}
 	for _, l := range m.lanes {
 		if state != nil && l.follow(state, m.Host.Uptime(), log.Period) {
-			l.passes = append(l.passes, m.startPass(ctx, l.partitions, l.started, state))
-			l.started = state.Marks.Fenced
+			m.work(ctx, l, log, state)
 		}
 	}
 	return nil
 }
 
+// work rehearses what has been announced in the mover's own lane, and moves what is frozen in any.
+func (m *mover) work(ctx context.Context, l *lane, log *layout.Log, state *protocol.Move) {
+	l.extend(log, state, state.Marks.Fenced)
+	if l.distance == 0 && l.cut < state.Marks.Announced {
+		m.startRehearsals(ctx, l.extend(log, state, state.Marks.Announced), state)
+	}
+	if l.started < state.Marks.Fenced && len(l.passes) < maxPasses {
+		frozen := slices.DeleteFunc(slices.Clone(l.pieces), func(p *piece) bool { return p.From >= state.Marks.Fenced })
+		l.passes = append(l.passes, m.startPass(ctx, frozen, l.started, state))
+		l.skip(state.Marks.Fenced)
+	}
+}
+
+// extend cuts the lane into pieces up to a rank, and returns the new ones.
+func (l *lane) extend(log *layout.Log, state *protocol.Move, to epoch.Rank) []*piece {
+	if to <= l.cut {
+		return nil
+	}
+	added := cutScan(protocol.Scan{Range: l.partitions, From: l.cut, To: to}, log, state.Census.Labels)
+	l.cut, l.pieces = to, append(l.pieces, added...)
+	return added
+}
+
+// skip takes note that the ranks below one need no further pass.
+func (l *lane) skip(to epoch.Rank) {
+	l.started, l.cut = max(l.started, to), max(l.cut, to)
+	l.pieces = slices.DeleteFunc(l.pieces, func(p *piece) bool { return p.To <= l.started })
+}
+
 // collect counts the passes that have finished, up to the first that has not.
 func (l *lane) collect(now time.Duration) {
 	for ; len(l.passes) > 0 && l.passes[0].finished.Load(); l.passes = l.passes[1:] {
-		if to := l.passes[0].scan.To; to > l.done {
+		if to := l.passes[0].to; to > l.done {
 			l.done, l.doneAt = to, now
 		}
 	}
@@ -119,13 +155,16 @@ func (l *lane) collect(now time.Duration) {
 
 func (l *lane) report() *protocol.Swept {
 	swept := &protocol.Swept{Rank: l.done}
+	if l.distance == 0 {
+		swept.Hold = new(unready(l.pieces, l.cut))
+	}
 	for p := l.partitions.First; p < l.partitions.End; p++ {
 		swept.Partitions = append(swept.Partitions, p)
 	}
 	return swept
 }
 
-// follow takes in the state of the move, and reports whether to start a pass. Another mover's
+// follow takes in the state of the move, and reports whether to work in the lane. Another mover's
 // lane is taken on when it stalls, and given back as soon as someone else advances it.
 func (l *lane) follow(state *protocol.Move, now, period time.Duration) bool {
 	swept := state.Marks.Swept
@@ -137,7 +176,7 @@ func (l *lane) follow(state *protocol.Move, now, period time.Duration) bool {
 	} else if l.done >= state.Marks.Fenced {
 		l.doneAt = now
 	}
-	l.started = max(l.started, l.done)
+	l.skip(l.done)
 	l.working = l.working || now-l.doneAt >= time.Duration(l.distance*stallEpochs)*period
-	return l.working && l.started < state.Marks.Fenced && len(l.passes) < maxPasses
+	return l.working
 }

@@ -3,64 +3,48 @@ package move
 import (
 	"context"
 	"sync/atomic"
+	"time"
 
 	"keyferry.example/keyferry/internal/epoch"
 	"keyferry.example/keyferry/internal/host"
-	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/protocol"
 )
 
 const (
-	// pieceLabels is how many labels a piece of a pass is expected to have. A pass lasts as long as
-	// the replica that drew the most work, and small pieces even that out.
-	pieceLabels = 192
 	// maxPieces is how many pieces of one pass are moved at once.
 	maxPieces = 256
-	// crewCells is how many cells of each log share the work. With more, the connections of the
-	// movers and of the leaders would grow with the log.
-	crewCells = 16
-	// crewAttempts is how often a piece fails before it goes to other cells.
-	crewAttempts = 8
+	// A piece prefers the cells that rehearsed it for loyalAttempts, and tries a crew for crewAttempts.
+	loyalAttempts = 2
+	crewAttempts  = 8
+	// firstWriteLimit allows, beyond a period and a half, for a write to get its head.
+	firstWriteLimit = time.Second
 )
 
 // pass moves the labels that one step of the fence froze in a lane. A label needs an epoch of
 // each log, so passes overlap to keep both logs busy.
 type pass struct {
-	scan     protocol.Scan
+	to       epoch.Rank
 	finished atomic.Bool
 }
 
-func (m *mover) startPass(ctx context.Context, partitions epoch.Range, from epoch.Rank, state *protocol.Move) *pass {
-	p := &pass{scan: protocol.Scan{Range: partitions, From: from, To: state.Marks.Fenced, MinSize: state.Size}}
-	pieces := cutScan(p.scan, m.Log(), state.Census.Labels)
+// startPass moves the part of each piece that lies between a rank and the fence.
+func (m *mover) startPass(ctx context.Context, pieces []*piece, from epoch.Rank, state *protocol.Move) *pass {
+	p := &pass{to: state.Marks.Fenced}
 	m.Host.Go(func() {
-		err := host.Each(m.Host, len(pieces), maxPieces, func(i int) error { return m.movePiece(ctx, pieces[i]) })
+		err := host.Each(m.Host, len(pieces), maxPieces, func(i int) error {
+			scan := pieces[i].Scan
+			scan.From, scan.To, scan.MinSize = max(scan.From, from), min(scan.To, p.to), state.Size
+			return m.movePiece(ctx, scan, pieces[i].take())
+		})
 		p.finished.Store(err == nil)
 	})
 	return p
 }
 
-// cutScan cuts a scan by replica and by rank into pieces of about pieceLabels.
-func cutScan(whole protocol.Scan, log *layout.Log, labels uint64) []protocol.Scan {
-	var pieces []protocol.Scan
-	span := whole.To - whole.From
-	perPartition := float64(labels) * float64(span) / float64(epoch.EndRank) / float64(log.PartitionBits.All().Len())
-	for _, holder := range log.VotingCells()[0].Holders(whole.Range) {
-		piece := whole
-		piece.Range = holder.Partitions.Overlap(whole.Range)
-		n := epoch.Rank(perPartition*float64(piece.Range.Len())/pieceLabels) + 1
-		for i := range n {
-			piece.From, piece.To = whole.From+span*i/n, whole.From+span*(i+1)/n
-			pieces = append(pieces, piece)
-		}
-	}
-	return pieces
-}
-
 // movePiece returns nil once every label in a scan has its tombstone. It gives up only when ctx ends.
-func (m *mover) movePiece(ctx context.Context, piece protocol.Scan) error {
+func (m *mover) movePiece(ctx context.Context, scan protocol.Scan, way route) error {
 	for attempt := 0; ; attempt++ {
-		err := m.tryPiece(ctx, piece, attempt/crewAttempts)
+		err := m.tryPiece(ctx, scan, &way, attempt)
 		if err == nil {
 			return nil
 		}
@@ -72,25 +56,18 @@ func (m *mover) movePiece(ctx context.Context, piece protocol.Scan) error {
 	}
 }
 
-// tryPiece moves a piece with the help of a cell from one crew of each log. Evaluating the VRF is
-// most of the work, and falls to those cells.
-func (m *mover) tryPiece(ctx context.Context, piece protocol.Scan, crew int) error {
+// tryPiece soon gives up on a slow replica. That costs little: the next finds the writes that were made.
+func (m *mover) tryPiece(ctx context.Context, scan protocol.Scan, way *route, attempt int) error {
 	logs, err := findPair(m.Layout(), m.Self.Log)
 	if err != nil {
 		return err
 	}
-	cells, targets := crewOf(logs.from, crew), crewOf(logs.to, crew)
-	holders := cells[draw()%len(cells)].Holders(piece.Range)
-	return host.Each(m.Host, len(holders), len(holders), func(i int) error {
-		part := piece
-		part.Range = holders[i].Partitions.Overlap(piece.Range)
-		f := ferry{mover: m, pair: logs, source: holders[i].Name, targets: inTurn(targets, draw())}
-		return f.drain(ctx, part)
-	})
-}
-
-// crewOf counts back from the last cell, so that a large log's first crew has no voting cell.
-func crewOf(log *layout.Log, crew int) []*layout.Cell {
-	last := max(len(log.Cells)-1, 0)
-	return log.Sample(last-crew%(last+1), crewCells)
+	if attempt >= loyalAttempts {
+		*way = route{}
+	}
+	way.from = m.crews.choose(logs.from, attempt/crewAttempts, scan.Range, way.from)
+	way.to = m.crews.choose(logs.to, attempt/crewAttempts, logs.to.PartitionBits.All(), way.to)
+	limit := firstWriteLimit + max(logs.from.Period, logs.to.Period)*3/2
+	f := ferry{mover: m, pair: logs, route: *way, patience: max(limit, min(limit*time.Duration(1+attempt/2), writeLimit))}
+	return f.eachHolder(scan, func(source string, part protocol.Scan) error { return f.drain(ctx, source, part) })
 }

@@ -24,6 +24,8 @@ type Scan struct {
 	Range    epoch.Range
 	From, To epoch.Rank
 	MinSize  kt.Size // of the head to read at, which must have fenced To
+	// Ahead asks for the labels alone, of ranks that need only have been announced.
+	Ahead bool
 }
 
 // Page is the start of a scan's result, each label with its last value.

@@ -40,7 +40,7 @@ var examples = []wire.Message{
 	&Verdicts{1, []Verdict{Fenced}},
 	&Ballot{"a", kt.Hash{1}, epoch.Partition(1).Range(), []epoch.State{state}},
 	&PullRequest{epoch.Cursor{Epochs: 2, Heads: 1}, epoch.Partition(1).Range()},
-	&Promise{1, 2, 3},
+	&Promise{1, 2, 3, 4},
 	&epoch.Feed{
 		Epochs: []epoch.Epoch{{Header: header, Range: epoch.Partition(1).Range(), Slices: []epoch.Slice{{Writes: Writes{write}, Leaves: write.Leaves}}}},
 		Heads:  []epoch.Head{{Header: header, States: []epoch.State{state}, Root: kt.Hash{1}, Signature: []byte{2}}},

@@ -121,6 +121,8 @@ func (p *PullRequest) Code(c *wire.Codec) {
 type Promise struct {
 	// Size is that of the latest head that could have been signed.
 	Size kt.Size
+	// Fenced is that head's fence, so no label of that rank or above has a tombstone in it.
+	Fenced epoch.Rank
 	// No label of rank Announced or above gets a tombstone, and the log is not sealed while
 	// there is such a rank, for Duration from when the call was made.
 	Announced epoch.Rank
@@ -130,6 +132,7 @@ type Promise struct {
 // Code implements wire.Message.
 func (p *Promise) Code(c *wire.Codec) {
 	wire.Uint(c, &p.Size)
+	wire.Uint(c, &p.Fenced)
 	wire.Uint(c, &p.Announced)
 	wire.Uint(c, &p.Duration)
 }
@@ -146,6 +149,8 @@ type Plan struct {
 type Swept struct {
 	Partitions []epoch.Partition `json:"partitions"`
 	Rank       epoch.Rank        `json:"rank"`
+	// Hold, if set, asks that the fence not pass it for now.
+	Hold *epoch.Rank `json:"hold,omitempty"`
 }
 
 // Move is the state of a move.

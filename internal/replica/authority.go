@@ -32,7 +32,8 @@ func mayPut(caller layout.Identity, log *layout.Log, puts *protocol.Puts) bool {
 	case layout.Replica:
 		return puts.Here && caller.Log == log.Name
 	case layout.Mover:
-		return puts.Intent == protocol.Copy && caller.Log == log.Predecessor || puts.Intent == protocol.Bury && caller.Log == log.Name
+		from, to := caller.Log == log.Name, caller.Log == log.Predecessor
+		return puts.Intent == protocol.Copy && to || puts.Intent == protocol.Bury && from || puts.Intent == protocol.Rehearse && (from || to)
 	case layout.Registrar:
 		return puts.Intent == protocol.Record
 	default:

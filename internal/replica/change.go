@@ -121,17 +121,24 @@ func (r *Replica) decideAll(ctx context.Context, v *follow.View, changes []*chan
 	}
 	chunks := slices.Collect(slices.Chunk(changes, bulkChunk))
 	return host.Each(r.env.Host, len(chunks), r.workers, func(i int) error {
-		if err := r.bulk.Take(ctx, writeLimit); err != nil {
-			return api.Errorf(api.Overloaded, "too many writes at once")
-		}
-		defer r.bulk.Release()
-		for _, c := range chunks[i] {
-			if err := r.decide(v, c); err != nil {
-				return err
-			}
-		}
-		return nil
+		return inOneTurn(ctx, r.bulk, chunks[i], func(c *change) error { return r.decide(v, c) })
 	})
+}
+
+var errBulkBusy = api.Errorf(api.Overloaded, "too many writes at once")
+
+// inOneTurn waits for a slot, and does a job for each item.
+func inOneTurn[T any](ctx context.Context, slots *host.Slots, items []T, job func(T) error) error {
+	if slots.Take(ctx, writeLimit) != nil {
+		return errBulkBusy
+	}
+	defer slots.Release()
+	for _, item := range items {
+		if err := job(item); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // decide applies a change's rule to the label as v shows it, and prepares the write if there is one.
@@ -144,7 +151,7 @@ func (r *Replica) decide(v *follow.View, c *change) error {
 	draft := c.rule(&s)
 	if c.due = draft != nil; c.due {
 		if c.prepared == nil || c.prepared.Kind != draft.Kind || c.prepared.First != draft.First {
-			c.prepared = new(r.preparer.Prepare(*draft, s.StoredStep))
+			c.prepared = new(r.preparer.Prepare(*draft, s.StoredStep, r.rehearsals.take(c.hash)...))
 		}
 		c.prepared.Checked = v.Size()
 	}

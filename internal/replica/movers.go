@@ -3,6 +3,7 @@ package replica
 import (
 	"bytes"
 	"context"
+	"time"
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/protocol"
@@ -12,33 +13,49 @@ import (
 
 // What movers read: frozen labels from the old log, and proofs of their copies from the new one.
 
-// pageBytes is the size at which a page of frozen labels ends.
-const pageBytes = 1 << 20
+const (
+	// pageBytes is the size at which a page of frozen labels ends.
+	pageBytes = 1 << 20
+	// fenceLag is how long a scan waits for its head, which a mover learns of from the leader.
+	fenceLag = time.Second
+)
 
 // serveFrozen implements protocol.Frozen.
 func (r *Replica) serveFrozen(ctx context.Context, scan *protocol.Scan) (*protocol.Page, error) {
-	v, err := r.holding(ctx, scan.Range, scan.MinSize)
-	if err != nil {
+	v, err := r.follower.Await(ctx, scan.MinSize, fenceLag)
+	switch {
+	case err != nil:
 		return nil, err
-	}
-	if scan.To > v.Head.Marks.Fenced {
+	case !v.Held.Covers(scan.Range):
+		return nil, errNotHeld
+	case scan.To > v.Head.Marks.Announced, scan.To > v.Head.Marks.Fenced && !scan.Ahead:
 		return nil, api.Errorf(api.Behind, "the fence has not reached that rank here")
 	}
-	page, size := &protocol.Page{}, 0
-	for p := scan.Range.First; p < scan.Range.End && !page.More; p++ {
-		err := v.Store.ScanLive(p, scan.From, scan.To, v.Size(), func(label, value []byte) bool {
-			// A frozen value is erased only after its tombstone, so one that is gone needs no mover.
-			if page.More = size > pageBytes || len(page.Items) == protocol.MaxPuts; !page.More && value != nil {
-				page.Items = append(page.Items, protocol.Item{Label: bytes.Clone(label), Value: bytes.Clone(value)})
-				size += len(label) + len(value)
-			}
-			return !page.More
-		})
-		if err != nil {
-			return nil, err
-		}
+	page := pager{labelsOnly: scan.Ahead}
+	for p := scan.Range.First; p < scan.Range.End && !page.More && err == nil; p++ {
+		err = v.Store.ScanLive(p, scan.From, scan.To, v.Size(), page.add)
 	}
-	return page, nil
+	return &page.Page, err
+}
+
+type pager struct {
+	protocol.Page
+	labelsOnly bool
+	bytes      int
+}
+
+// add reports whether the page had room.
+func (p *pager) add(label, value []byte) bool {
+	// A frozen value is erased only after its tombstone, so one that is gone needs no mover.
+	if p.More = p.bytes > pageBytes || len(p.Items) == protocol.MaxPuts; p.More || value == nil {
+		return !p.More
+	}
+	if p.labelsOnly {
+		value = nil
+	}
+	p.Items = append(p.Items, protocol.Item{Label: bytes.Clone(label), Value: bytes.Clone(value)})
+	p.bytes += len(label) + len(value)
+	return true
 }
 
 // serveInclude implements protocol.Include.

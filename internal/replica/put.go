@@ -60,7 +60,7 @@ func checkItem(intent protocol.Intent, item *protocol.Item) error {
 		return checkValue(item.Value, chain.KindUser, chain.KindErased)
 	case protocol.Bury:
 		return checkValue(item.Value, chain.KindTombstone)
-	case protocol.Erase:
+	case protocol.Erase, protocol.Rehearse:
 		return nil
 	default:
 		return checkValue(item.Value, chain.KindRecord)
@@ -68,6 +68,9 @@ func checkItem(intent protocol.Intent, item *protocol.Item) error {
 }
 
 func (r *Replica) putHere(ctx context.Context, puts *protocol.Puts) (*protocol.PutResults, error) {
+	if puts.Intent == protocol.Rehearse {
+		return &protocol.PutResults{Each: make([]protocol.PutResult, len(puts.Items))}, r.rehearse(ctx, puts.Items)
+	}
 	var least kt.Size
 	if puts.Intent == protocol.Erase || puts.Intent == protocol.Seal { // an old head could settle these wrongly
 		v, err := r.freshest(ctx)

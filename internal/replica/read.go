@@ -52,7 +52,7 @@ func (r *Replica) outdated(ctx context.Context, q *query, v *follow.View, size k
 	if left, err := hasLeft(v, r.bits, q.hash, size); left || err != nil {
 		return nil, err
 	}
-	v, err := r.freshest(ctx)
+	v, err := r.freshFor(ctx, v, r.bits.Rank(q.hash))
 	if err != nil || v.Size() == size {
 		return nil, err
 	}

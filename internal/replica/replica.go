@@ -55,6 +55,8 @@ type Replica struct {
 
 	updates    *host.Rounds[epoch.Write, kt.Size]
 	bulk       *host.Slots // for the cryptography of the operator's writes
+	rehearsing *host.Slots // taken before bulk
+	rehearsals rehearsals
 	background *host.Slots // for monitoring
 	turns      *host.Slots // for the queries of batches
 
@@ -89,6 +91,8 @@ func New(env *role.Env, options Options) (*Replica, error) {
 	r.updates = host.NewRounds(env.Host, r.submitRound)
 	r.updates.Rest = func(int, time.Duration) time.Duration { return log.Period / submitsPerEpoch }
 	r.bulk = host.NewSlots(env.Host, max(r.workers/4, 1), maxBulkQueue)
+	r.rehearsing = host.NewSlots(env.Host, max(r.workers/4, 1), maxBulkQueue)
+	r.rehearsals.limit = int(options.Budget / rehearsalShare / rehearsalBytes)
 	r.background = host.NewSlots(env.Host, backgroundPerWorker*r.workers, backgroundQueuePerWorker*r.workers)
 	r.turns = host.NewSlots(env.Host, queriesPerWorker*r.workers, maxQueryQueue)
 	r.handle(env.Mux)
@@ -152,6 +156,19 @@ func (r *Replica) freshest(ctx context.Context) (*follow.View, error) {
 	promise, err := r.follower.ReadIndex(ctx)
 	if err != nil {
 		return nil, err
+	}
+	return r.follower.Await(ctx, promise.Size, lagLimit)
+}
+
+// freshFor returns v or a later view. It shows every tombstone of the given rank, and the seal, if
+// any head had them before the call. Only a frozen rank needs the latest head to have come this far.
+func (r *Replica) freshFor(ctx context.Context, v *follow.View, rank epoch.Rank) (*follow.View, error) {
+	if v.Head.Final {
+		return v, nil
+	}
+	promise, err := r.follower.ReadIndex(ctx)
+	if err != nil || rank >= promise.Fenced {
+		return v, err
 	}
 	return r.follower.Await(ctx, promise.Size, lagLimit)
 }

@@ -21,10 +21,10 @@ type leader struct {
 	cleared atomic.Bool // by the witnesses
 	intake  intake
 	tally   tally
+	holds   holds
 
 	// Only the task that leads uses the rest.
 	warnOnce sync.Once
-	pacer    pacer
 	due      time.Duration // the uptime at which the open epoch is to end
 	ended    time.Duration // the uptime at which this leader last ended one, or took office
 }
@@ -33,7 +33,7 @@ type leader struct {
 func (s *sequencer) lead(ctx context.Context, reign *consensus.Reign[state.Outcome]) {
 	now := s.env.Host.Uptime()
 	l := &leader{sequencer: s, reign: reign, due: now, ended: now}
-	l.noteMove()
+	s.machine.noteMove()
 	s.leading.Store(l)
 	defer s.leading.Store(nil)
 	for ctx.Err() == nil {
@@ -82,22 +82,14 @@ func (l *leader) endEpoch(ctx context.Context) error {
 		return err
 	}
 	end := &state.End{Position: now.Open(), Timestamp: timestamp, Leases: state.Leases{Idle: log.IdleLease, Move: log.MoveLease}}
-	end.Announced, end.Fenced = l.pacer.next(uptime, &now.Snapshot, log.Period, uptime-l.ended)
+	end.Announced, end.Fenced = l.machine.pacer.next(uptime, &now.Snapshot, log.Period, uptime-l.ended, l.holds.lowest(uptime))
 	if _, err := l.propose(ctx, end); err != nil {
 		return err
 	}
 	// Epochs keep to a fixed beat, and a late one does not bring on a burst.
 	l.due, l.ended = max(l.due+log.Period, uptime+log.Period/2), uptime
-	l.noteMove()
 	l.intake.ended(now.openBytes)
 	return nil
-}
-
-// noteMove reads the clock after the state. In the other order, a move declared during a pause
-// between the two would be dated before leases that it has to outlast.
-func (l *leader) noteMove() {
-	now := l.machine.view()
-	l.pacer.note(l.env.Host.Uptime(), &now.Snapshot)
 }
 
 func (l *leader) commitRoots(ctx context.Context, now *view) error {

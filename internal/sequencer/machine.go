@@ -20,6 +20,7 @@ type machine struct {
 	signer Signer
 	state  *state.State // used only by the task that applies
 	feed   feed
+	pacer  pacer
 	latest atomic.Pointer[view]
 }
 
@@ -48,6 +49,13 @@ func newMachine(env *role.Env, config *kt.Configuration, signer Signer) *machine
 }
 
 func (m *machine) view() *view { return m.latest.Load() }
+
+// noteMove reads the clock after the state. In the other order, a move declared during a pause
+// between the two would be dated before leases that it has to outlast.
+func (m *machine) noteMove() {
+	now := m.view()
+	m.pacer.note(m.env.Host.Uptime(), &now.Snapshot, m.env.Log().Period)
+}
 
 // Restore implements consensus.Machine.
 func (m *machine) Restore(encoded []byte) error {
@@ -81,6 +89,7 @@ func (m *machine) Apply(at consensus.Entry, encoded []byte) (state.Outcome, erro
 		after.openBytes, after.warm = 0, before.warm || at.Fresh
 		m.latest.Store(after)
 		m.feed.addEpoch(outcome.Epoch, before.openBytes, &checkpoint{at.ID, after.Snapshot})
+		m.noteMove()
 	case outcome.Head != nil:
 		head := outcome.Head
 		head.Signature = m.signer.Sign(m.config, head.Size(), head.Root).Signature

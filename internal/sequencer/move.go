@@ -22,6 +22,9 @@ func (l *leader) sweep(ctx context.Context, swept *protocol.Swept) (*protocol.Mo
 	}
 	command := (*state.Sweep)(swept)
 	changes, err := command.Check(&now.Snapshot)
+	if err == nil && swept.Hold != nil && len(swept.Partitions) > 0 {
+		l.holds.set(hold{swept.Partitions[0], *swept.Hold, l.env.Host.Uptime() + holdFor*l.env.Log().Period})
+	}
 	if changes {
 		_, err = l.propose(ctx, command)
 	}
@@ -41,7 +44,7 @@ func (l *leader) lease(ctx context.Context, _ *rpc.None) (*protocol.Promise, err
 	if now.Declared() {
 		duration = min(l.env.Log().MoveLease, now.Leases.Move)
 	}
-	return &protocol.Promise{Size: now.Frontier.Size, Announced: now.Last().Marks.Announced, Duration: duration}, nil
+	return &protocol.Promise{Size: now.Frontier.Size, Fenced: now.Move().Marks.Fenced, Announced: now.Last().Marks.Announced, Duration: duration}, nil
 }
 
 // current returns the state of a log that has not halted, as of some instant during the call.

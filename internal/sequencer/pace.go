@@ -1,8 +1,8 @@
 package sequencer
 
 import (
-	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"keyferry.example/keyferry/internal/epoch"
@@ -13,50 +13,71 @@ import (
 const (
 	// maxRate is the pace of a plan that sets none, or a greater one.
 	maxRate = 100_000
-
-	// A fence that has been at rest sets off at openingRate and gains a quarter in each beat,
-	// until a mover's pass first takes more than passBeats.
+	// openingRate is the pace at which a fence sets off from rest, and leastRate that of a fence
+	// whose movers have done nothing lately.
 	openingRate = 4096
-	openingGain = 1.25
-	passBeats   = 3
+	leastRate   = 512
 
-	// From then on it may be ahead of the sweep by what was swept in the last frozenBeats, and
-	// spareLabels more. So that is about how long a label stays frozen when movers are the limit.
-	// It takes spreadBeats to cover that distance, which gives the movers even passes.
+	// The movers are taken to manage the most that they did in spanBeats, ending in the last
+	// memoryBeats. That outlasts the loss of a leader or a mover, so the pace survives either.
+	// A shorter span would take a few passes that end together for a pace.
+	spanBeats   = 8
+	memoryBeats = 12
+	// While passes take no more than passBeats, they are taken to manage the fence's own pace.
+	passBeats = 3
+	// gain is how much faster than that the fence goes, to find out whether they can do more.
+	gain = 1.25
+
+	// No more labels are frozen than the movers manage in frozenBeats, and spareLabels more.
 	frozenBeats = 5
-	spareLabels = 2048
-	spreadBeats = 4
+	spareLabels = 1024
+
+	// headroom is the multiple of the movers' pace for which ranks are announced. The fence gets
+	// there a lease later, and will have gained by then.
+	headroom = 2
 
 	// driftShare is the part of a lease that is added to the wait for it, for clocks that run at
 	// different speeds. A sixty-fourth is thirty times the most that NTP will slew a clock.
 	driftShare = 64
 )
 
-// pacer chooses the marks of a move. It times everything from this leader's own clock, so what an
-// earlier leader announced counts as announced when this one took office.
+// pacer chooses the marks of a move. Every sequencer keeps its own notes by its own clock, so a new
+// leader goes on where the last one stopped, and trusts no other machine's time.
 type pacer struct {
+	mu       sync.Mutex
 	notes    []note        // oldest first, from when a move was declared
 	declared time.Duration // the uptime of the first note ever
-	opening  float64       // the pace while the fence is setting off, and otherwise zero
 }
 
-// note is the state of the move at an uptime. Every lease granted since has announced as much.
+// note is the state of the move by some uptime. Every lease asked for since has announced as much.
 type note struct {
 	at                       time.Duration
+	epochs                   uint64
 	announced, fenced, swept epoch.Rank
+	moved                    uint64 // labels with a tombstone
 }
 
 // note must be called on taking office and after each epoch ends, with the clock read after the
 // state was applied.
-func (p *pacer) note(now time.Duration, s *state.Snapshot) {
+func (p *pacer) note(now time.Duration, s *state.Snapshot, period time.Duration) {
 	if !s.Declared() {
 		return
 	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
 	if len(p.notes) == 0 {
 		p.declared = now
 	}
-	marks := &s.Last().Marks
-	p.notes = append(p.notes, note{now, marks.Announced, marks.Fenced, slices.Min(s.Swept)})
+	forgotten := now - outlast(s.Leases.Move) - (memoryBeats+spanBeats)*beat(period)
+	for len(p.notes) > 1 && p.notes[1].at <= forgotten {
+		p.notes = p.notes[1:]
+	}
+	p.notes = append(p.notes, noteOf(now, s))
+}
+
+func noteOf(now time.Duration, s *state.Snapshot) note {
+	marks, census := &s.Last().Marks, s.Move().Census
+	return note{now, uint64(s.Open()), marks.Announced, marks.Fenced, slices.Min(s.Swept), census.Labels - census.Live}
 }
 
 // asOf returns the latest note that is no later than an uptime, or else the oldest.
@@ -69,60 +90,68 @@ func (p *pacer) asOf(uptime time.Duration) note {
 	return p.notes[0]
 }
 
-// next returns the marks for the epoch that ends now, elapsed after the one before.
-func (p *pacer) next(now time.Duration, s *state.Snapshot, period, elapsed time.Duration) (announced, fenced epoch.Rank) {
+// next returns the marks for the epoch that ends now, elapsed after the one before. The fence
+// goes no further than limit.
+func (p *pacer) next(now time.Duration, s *state.Snapshot, period, elapsed time.Duration, limit epoch.Rank) (announced, fenced epoch.Rank) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
 	if len(p.notes) == 0 {
 		return 0, 0
 	}
-	lease, move := outlast(s.Leases.Move), s.Move()
-	for len(p.notes) > 1 && p.notes[1].at <= now-lease-frozenBeats*max(period, time.Second) {
-		p.notes = p.notes[1:]
-	}
-	t := turn{
-		now: now, period: period, elapsed: min(elapsed, 2*period),
-		fenced: s.Last().Marks.Fenced, swept: slices.Min(s.Swept),
-		rate: rate(move.Plan.Rate), ranksPerLabel: float64(epoch.EndRank) / float64(max(move.Census.Labels, 1)),
-	}
-	fenced = max(t.fenced, min(p.bearable(&t), p.unleased(now, s)))
-	return t.advance(fenced, t.rate*(lease+2*period).Seconds()), fenced
+	t := turn{p, noteOf(now, s), period, float64(epoch.EndRank) / float64(max(s.Move().Census.Labels, 1))}
+	allowed, managed := rate(s.Plan.Rate), t.managed()
+	reach := t.advance(t.fenced, min(allowed, max(gain*managed, leastRate))*min(elapsed, 2*period).Seconds())
+	bearable := t.advance(t.cleared(), managed*(frozenBeats*beat(period)).Seconds()+spareLabels)
+	fenced = max(t.fenced, min(reach, bearable, limit, p.unleased(now, s)))
+	lead := outlast(s.Leases.Move) + 2*period
+	return t.advance(fenced, min(allowed, headroom*max(managed, openingRate))*lead.Seconds()), fenced
 }
 
 // turn is what one choice of marks starts from.
 type turn struct {
-	now, period, elapsed time.Duration
-	fenced, swept        epoch.Rank
-	rate, ranksPerLabel  float64
+	past *pacer
+	note
+	period        time.Duration
+	ranksPerLabel float64
 }
 
-func (t *turn) beat() time.Duration { return max(t.period, time.Second) }
+func beat(period time.Duration) time.Duration { return max(period, time.Second) }
 
-// ago returns an uptime just after the epoch that ended so many beats ago.
-func (t *turn) ago(beats int) time.Duration {
-	return t.now - time.Duration(beats)*t.beat() + t.period/2
+// ago returns the note of the epoch that ended so many beats ago.
+func (t *turn) ago(beats int) note {
+	if beats == 0 {
+		return t.note
+	}
+	return t.past.asOf(t.at - time.Duration(beats)*beat(t.period) + t.period/2)
 }
 
 func (t *turn) advance(from epoch.Rank, labels float64) epoch.Rank {
 	return epoch.Rank(min(float64(from)+labels*t.ranksPerLabel, float64(epoch.EndRank)))
 }
 
-// bearable returns how far the fence can go at the plan's rate without outrunning the movers.
-func (p *pacer) bearable(t *turn) epoch.Rank {
-	before := p.asOf(t.ago(frozenBeats))
+// cleared returns where the sweep would be if labels had got their tombstones in order. The sweep
+// itself waits for the slowest piece of a pass, which says little about how many are frozen.
+func (t *turn) cleared() epoch.Rank { return max(t.swept, t.advance(0, float64(t.moved))) }
+
+// managed returns the pace that the movers are known to bear.
+func (t *turn) managed() (pace float64) {
 	switch {
-	case before.fenced == t.fenced && t.swept == t.fenced:
-		p.opening = openingRate
-	case t.swept < p.asOf(t.ago(passBeats)).fenced:
-		p.opening = 0
-	default:
-		p.opening = min(p.opening*math.Pow(openingGain, t.elapsed.Seconds()/t.beat().Seconds()), t.rate)
+	case t.swept == t.fenced && t.ago(frozenBeats).fenced == t.fenced:
+		pace = openingRate
+	case t.cleared() >= t.ago(passBeats).fenced:
+		pace = t.between(t.ago(2), t.ago(1), func(n note) float64 { return float64(n.fenced) / t.ranksPerLabel })
 	}
-	gap := float64(t.swept-before.swept)/t.ranksPerLabel + spareLabels
-	pace := min(t.rate, max(p.opening, gap/(spreadBeats*t.beat()).Seconds()))
-	reach := t.advance(t.fenced, pace*t.elapsed.Seconds())
-	if p.opening > 0 {
-		return reach
+	for beats := range memoryBeats {
+		pace = max(pace, t.between(t.ago(beats+spanBeats), t.ago(beats), func(n note) float64 { return float64(n.moved) }))
 	}
-	return min(reach, t.advance(t.swept, gap))
+	return pace
+}
+
+// between returns how fast a count rose. Epochs that were applied in a rush, as after a restart,
+// still count a period each.
+func (t *turn) between(from, to note, count func(note) float64) float64 {
+	took := max(to.at-from.at, time.Duration(to.epochs-from.epochs)*t.period, t.period)
+	return (count(to) - count(from)) / took.Seconds()
 }
 
 // unleased returns the rank below which no lease can still be in force.

@@ -39,15 +39,14 @@ func Open(values ...[]byte) []epoch.OpenedValue {
 
 // Prepare returns the write that makes a change, complete but for Checked. It evaluates the VRF
 // for the new versions and for the ladder that will prove the last of them to be the greatest,
-// so that looking the label up takes no curve arithmetic.
-func (p *Preparer) Prepare(d Draft, stored Stored) epoch.Write {
+// so that looking the label up takes no curve arithmetic. An earlier call of Steps may have
+// them ready.
+func (p *Preparer) Prepare(d Draft, stored Stored, ready ...kt.Step) epoch.Write {
 	w := epoch.Write{Hash: p.Placement.Hash(d.Label), Kind: d.Kind, First: d.First, Values: d.Values, Label: d.Label}
 	if len(d.Values) == 0 {
 		return w
 	}
-	if missing := kt.AppendNewSteps(nil, int(d.First), len(d.Values)); len(missing) > 0 {
-		w.Steps = p.VRF.Steps(d.Label, missing)
-	}
+	w.Steps = p.Steps(d.Label, d.First, len(d.Values), ready)
 	w.Leaves = make([]kt.Leaf, len(d.Values))
 	for i, v := range d.Values {
 		version := d.First + kt.Version(i)
@@ -58,4 +57,17 @@ func (p *Preparer) Prepare(d Draft, stored Stored) epoch.Write {
 		w.Leaves[i] = kt.Leaf{Key: step.Key, Commitment: kt.Commit(v.Opening, d.Label, version, v.Value)}
 	}
 	return w
+}
+
+// Steps returns the VRF evaluations that a label needs when it gains versions from first on.
+// It returns ready if that holds just those.
+func (p *Preparer) Steps(label []byte, first kt.Version, adding int, ready []kt.Step) []kt.Step {
+	missing := kt.AppendNewSteps(nil, int(first), adding)
+	switch {
+	case len(missing) == 0:
+		return nil
+	case slices.EqualFunc(ready, missing, func(s kt.Step, v kt.Version) bool { return s.Version == v }):
+		return ready
+	}
+	return p.VRF.Steps(label, missing)
 }

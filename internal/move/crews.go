@@ -1,0 +1,76 @@
+package move
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"keyferry.example/keyferry/internal/epoch"
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/rpc"
+)
+
+const (
+	// crewCells is how many cells of each log share the work. With more, the connections of the
+	// movers and of the leaders would grow with the log.
+	crewCells = 16
+	// suspicion is how long a replica that failed is given no work that another could take.
+	suspicion = 5 * time.Second
+)
+
+// route is the cell of each log that does the work for a piece.
+type route struct{ from, to *layout.Cell }
+
+// crews shares the work out. Evaluating the VRF is most of it, and a slow cell gets less.
+type crews struct {
+	suspects rpc.Suspects
+
+	mu   sync.Mutex
+	busy map[string]int // rehearsals under way, by the first replica that each needs
+}
+
+// crewOf counts back from the last cell, so that a large log's first crew has no voting cell.
+func crewOf(log *layout.Log, crew int) []*layout.Cell {
+	last := max(len(log.Cells)-1, 0)
+	return log.Sample(last-crew%(last+1), crewCells)
+}
+
+// choose returns the cell of a crew that should work on some partitions: one whose holders have not
+// lately failed, and of those the one that has rehearsed them, or else the least busy.
+func (c *crews) choose(log *layout.Log, crew int, partitions epoch.Range, rehearsed *layout.Cell) *layout.Cell {
+	cells := crewOf(log, crew)
+	turn := draw() % len(cells)
+	cells = slices.Concat(cells[turn:], cells[:turn])
+	sound := slices.DeleteFunc(slices.Clone(cells), func(cell *layout.Cell) bool {
+		return slices.ContainsFunc(layout.Names(cell.Holders(partitions)), c.suspects.Has)
+	})
+	if 2*len(sound) < len(cells) { // the trouble is the log's, such as a lost leader
+		sound = cells
+	}
+	if i := slices.IndexFunc(sound, func(cell *layout.Cell) bool { return rehearsed != nil && cell.Name == rehearsed.Name }); i >= 0 {
+		return sound[i]
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	load := func(cell *layout.Cell) int { return c.busy[cell.Holder(partitions.First).Name] }
+	return slices.MinFunc(sound, func(a, b *layout.Cell) int { return load(a) - load(b) })
+}
+
+// occupy counts a rehearsal against a cell until the result is called.
+func (c *crews) occupy(cell *layout.Cell, partitions epoch.Range) (vacate func()) {
+	add := func(n int) {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.busy[cell.Holder(partitions.First).Name] += n
+	}
+	add(1)
+	return func() { add(-1) }
+}
+
+// judge takes note of the result of a call, and returns it.
+func (c *crews) judge(replica string, err error) error {
+	if err != nil {
+		c.suspects.Add(replica, suspicion)
+	}
+	return err
+}

@@ -1,0 +1,124 @@
+package move
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+
+	"keyferry.example/keyferry/internal/epoch"
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/protocol"
+)
+
+const (
+	// stripeLabels is the most labels of the whole log that a piece's ranks are expected to have.
+	stripeLabels = 8192
+	// pieceLabels is how many of those the piece is expected to have.
+	pieceLabels = 384
+
+	// rehearsalAttempts is how often a rehearsal is tried. The move does not need it to succeed.
+	rehearsalAttempts = 2
+	// A mover rehearses enough pieces at once to keep each replica of the crews busy.
+	rehearsalsPerReplica = 2
+	maxRehearsals        = 64
+)
+
+// piece is some partitions' labels in a stripe of ranks. It is rehearsed between its announcement and
+// the fence, which leaves little to do while its labels are frozen.
+type piece struct {
+	protocol.Scan
+	// route is nil until the piece has been rehearsed, or no longer needs to be.
+	route atomic.Pointer[route]
+}
+
+// take returns the cells that have rehearsed the piece. Either may be nil.
+func (p *piece) take() route {
+	p.route.CompareAndSwap(nil, new(route))
+	return *p.route.Load()
+}
+
+// cutScan returns the pieces of a scan, in order of rank.
+func cutScan(whole protocol.Scan, log *layout.Log, labels uint64) (pieces []*piece) {
+	span := whole.To - whole.From
+	expected := float64(labels) * float64(span) / float64(epoch.EndRank)
+	stripes := epoch.Rank(expected/stripeLabels) + 1
+	perPartition := expected / float64(stripes) / float64(log.PartitionBits.All().Len())
+	for i := range stripes {
+		stripe := protocol.Scan{Range: whole.Range, From: whole.From + span*i/stripes, To: whole.From + span*(i+1)/stripes}
+		pieces = appendPieces(pieces, stripe, log.VotingCells()[0], perPartition)
+	}
+	return pieces
+}
+
+// appendPieces cuts a stripe by partition, since a scan of one costs much the same for any ranks.
+func appendPieces(pieces []*piece, stripe protocol.Scan, cell *layout.Cell, perPartition float64) []*piece {
+	for _, holder := range cell.Holders(stripe.Range) {
+		held := holder.Partitions.Overlap(stripe.Range)
+		n := min(int(perPartition*float64(held.Len())/pieceLabels)+1, held.Len())
+		for i := range n {
+			pieces = append(pieces, &piece{Scan: protocol.Scan{Range: held.Cut(i, n), From: stripe.From, To: stripe.To}})
+		}
+	}
+	return pieces
+}
+
+// startRehearsals takes the pieces in order, after those that were started before.
+func (m *mover) startRehearsals(ctx context.Context, pieces []*piece, state *protocol.Move) {
+	before, started, slots := m.rehearsalsStarted, make(chan struct{}), m.rehearsing
+	m.rehearsalsStarted = started
+	m.Host.Go(func() {
+		defer close(started)
+		if before != nil && m.Host.Wait(ctx, before, host.Forever) != nil {
+			return
+		}
+		for _, p := range pieces {
+			if slots.Take(ctx, host.Forever) != nil {
+				return
+			}
+			m.Host.Go(func() { defer slots.Release(); m.rehearse(ctx, p, state) })
+		}
+	})
+}
+
+// rehearsalSlots shares the crews' replicas among the movers.
+func rehearsalSlots(h host.Host, log *layout.Log) *host.Slots {
+	const logs = 2
+	replicas := logs * len(layout.ReplicasOf(crewOf(log, 0)))
+	return host.NewSlots(h, min(1+rehearsalsPerReplica*replicas/len(log.Movers), maxRehearsals), 1)
+}
+
+func (m *mover) rehearse(ctx context.Context, p *piece, state *protocol.Move) {
+	scan, way := p.Scan, new(route)
+	scan.Ahead, scan.MinSize = true, state.Size
+	for attempt := 0; attempt < rehearsalAttempts && p.route.Load() == nil; attempt++ {
+		err := m.tryRehearsal(ctx, scan, way)
+		if err == nil {
+			break
+		}
+		m.Logger.Debug("rehearsing some labels failed", "error", err)
+	}
+	p.route.CompareAndSwap(nil, way)
+}
+
+func (m *mover) tryRehearsal(ctx context.Context, scan protocol.Scan, way *route) error {
+	logs, err := findPair(m.Layout(), m.Self.Log)
+	if err != nil {
+		return err
+	}
+	all := logs.to.PartitionBits.All()
+	way.from = m.crews.choose(logs.from, 0, scan.Range, nil)
+	defer m.crews.occupy(way.from, scan.Range)()
+	way.to = m.crews.choose(logs.to, 0, all, nil)
+	defer m.crews.occupy(way.to, all)()
+	f := ferry{mover: m, pair: logs, route: *way, patience: readLimit}
+	return f.eachHolder(scan, func(source string, part protocol.Scan) error { return f.rehearse(ctx, source, part) })
+}
+
+// unready returns the first rank of the pieces that awaits its rehearsal, or else end.
+func unready(pieces []*piece, end epoch.Rank) epoch.Rank {
+	if i := slices.IndexFunc(pieces, func(p *piece) bool { return p.route.Load() == nil }); i >= 0 {
+		return pieces[i].From
+	}
+	return end
+}

@@ -1,0 +1,98 @@
+package replica
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"keyferry.example/keyferry/internal/epoch"
+	"keyferry.example/keyferry/internal/protocol"
+	"keyferry.example/keyferry/internal/replica/follow"
+	"keyferry.example/keyferry/internal/store"
+	"keyferry.example/keyferry/kt"
+)
+
+// The VRF is most of the work of moving a label, and does not depend on its value. So movers have it
+// evaluated before the fence gets there. A write that finds nothing ready evaluates it as usual.
+
+const (
+	// rehearsalShare is the part of the budget that rehearsals may fill, at rehearsalBytes a label.
+	rehearsalShare = 32
+	rehearsalBytes = 400
+	// rehearsalLife is the least time for which one is kept.
+	rehearsalLife = time.Minute
+)
+
+// rehearse implements protocol.Rehearse. It first queues among rehearsals alone, so that however
+// many there are, a write to a frozen label waits for one chunk at most.
+func (r *Replica) rehearse(ctx context.Context, items []protocol.Item) error {
+	v, err := r.follower.Await(ctx, 0, 0)
+	if err != nil {
+		return err
+	}
+	if r.rehearsing.Take(ctx, writeLimit) != nil {
+		return errBulkBusy
+	}
+	defer r.rehearsing.Release()
+	for chunk := range slices.Chunk(items, bulkChunk) {
+		if !r.rehearsals.haveRoom(r.env.Host.Uptime()) {
+			break
+		}
+		if err := inOneTurn(ctx, r.bulk, chunk, func(item protocol.Item) error { return r.rehearseLabel(v, item.Label) }); err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+func (r *Replica) rehearseLabel(v *follow.View, label []byte) error {
+	var record store.Record
+	hash := r.preparer.Placement.Hash(label)
+	if err := loadLabel(v, r.bits, hash, v.Size(), &record); err != nil {
+		return err
+	}
+	defer record.Release()
+	if steps := r.preparer.Steps(label, kt.Version(record.Count()), 1, r.rehearsals.take(hash)); len(steps) > 0 {
+		r.rehearsals.put(hash, steps)
+	}
+	return v.Store.Err()
+}
+
+// rehearsals holds VRF evaluations until a write takes them. Those that none takes, as when a mover
+// has turned to another cell, pass from recent to older and are then dropped.
+type rehearsals struct {
+	limit int // labels
+
+	mu            sync.Mutex
+	recent, older map[epoch.LabelHash][]kt.Step
+	since         time.Duration // the uptime at which recent was begun
+}
+
+// haveRoom must be called before put.
+func (r *rehearsals) haveRoom(now time.Duration) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.recent == nil || now-r.since > rehearsalLife {
+		r.recent, r.older, r.since = map[epoch.LabelHash][]kt.Step{}, r.recent, now
+	}
+	return len(r.recent)+len(r.older) < r.limit
+}
+
+func (r *rehearsals) put(hash epoch.LabelHash, steps []kt.Step) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.recent[hash] = steps
+}
+
+func (r *rehearsals) take(hash epoch.LabelHash) []kt.Step {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	steps, ok := r.recent[hash]
+	if !ok {
+		steps = r.older[hash]
+	}
+	delete(r.recent, hash)
+	delete(r.older, hash)
+	return steps
+}
