@@ -62,6 +62,7 @@ type admission struct {
 
 	capacity int64
 	held     atomic.Int64
+	unsent   func() int64 // bytes of pipelined replies
 	arrivals atomic.Uint64
 	pressure atomic.Int64
 }
@@ -72,7 +73,7 @@ func (a *admission) enter(weight int64, c class) bool {
 	if a.sheds(c) {
 		return false
 	}
-	if held := a.held.Add(weight); held > a.capacity>>c && held > weight {
+	if held := a.held.Add(weight); held+a.unsent() > a.capacity>>c && held > weight {
 		a.leave(weight)
 		return false
 	}

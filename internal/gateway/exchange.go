@@ -57,7 +57,7 @@ var exchanges = sync.Pool{New: func() any { return new(exchange) }}
 
 type exchangeKey struct{}
 
-// Close is called by fasthttp, once it has no more use for the reply.
+// Close is called once there is no more use for the reply, by fasthttp if it sent that.
 func (x *exchange) Close() error {
 	x.admission.leave(x.weight)
 	*x = exchange{request: api.Request{Body: kept(x.request.Body)}, out: kept(x.out), compact: kept(x.compact)}
@@ -128,10 +128,17 @@ func (g *Gateway) admit(c *fasthttp.RequestCtx, op api.Op) (*exchange, error) {
 	if !g.admission.enter(weight, class) {
 		return nil, class.refusal()
 	}
-	x := exchanges.Get().(*exchange)
-	x.admission, x.weight, x.request.Op, x.request.Closing = &g.admission, weight, op, closing
+	x := g.newExchange(op, weight)
+	x.request.Closing = closing
 	c.SetUserValue(exchangeKey{}, x)
 	return x, nil
+}
+
+// newExchange takes over a weight that has been admitted.
+func (g *Gateway) newExchange(op api.Op, weight int64) *exchange {
+	x := exchanges.Get().(*exchange)
+	x.admission, x.weight, x.request.Op = &g.admission, weight, op
+	return x
 }
 
 func (g *Gateway) authenticate(c *fasthttp.RequestCtx, op api.Op) (*token.Pass, error) {
@@ -208,8 +215,13 @@ func (x *exchange) write(c *fasthttp.RequestCtx, reply api.Reply) int {
 	return len(body)
 }
 
-func (g *Gateway) refuse(c *fasthttp.RequestCtx, op api.Op, refusal *api.Error) {
+func (g *Gateway) countRefusal(op api.Op, refusal *api.Error) *api.Error {
 	g.metrics.refused.WithLabelValues(string(op), string(refusal.Code)).Inc()
+	return refusal
+}
+
+func (g *Gateway) refuse(c *fasthttp.RequestCtx, op api.Op, refusal *api.Error) {
+	g.countRefusal(op, refusal)
 	c.ResetUserValues() // closes the exchange, before a wait for the rest of the body
 	if body := c.RequestBodyStream(); body != nil {
 		if _, err := io.CopyN(io.Discard, body, maxSkipped); !errors.Is(err, io.EOF) {

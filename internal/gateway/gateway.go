@@ -14,6 +14,7 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/rpc"
 	"keyferry.example/keyferry/internal/tlsconn"
 	"keyferry.example/keyferry/internal/token"
 )
@@ -49,7 +50,10 @@ type Gateway struct {
 	admission admission
 	metrics   *metrics
 	server    *fasthttp.Server
+	pipes     *rpc.Desk
 	ctx       context.Context // of the backend's calls
+	drained   context.Context // ends when the pipes have nothing left to answer
+	endPipes  context.CancelFunc
 }
 
 type route struct {
@@ -73,6 +77,7 @@ func New(c Config) *Gateway {
 		StreamRequestBody: true, ReduceMemoryUsage: true, DisablePreParseMultipartForm: true,
 		NoDefaultServerHeader: true, NoDefaultDate: true, SecureErrorLogMessage: true, CloseOnShutdown: true,
 	}
+	g.acceptPipes()
 	g.metrics = newMetrics(g)
 	return g
 }
@@ -88,7 +93,7 @@ func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
 	context.AfterFunc(ctx, func() { listener.Close() })
 	return g.server.Serve(tlsListener{listener, &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
-		NextProtos:                  []string{"http/1.1"},
+		NextProtos:                  []string{"http/1.1", api.PipelineProtocol},
 		DynamicRecordSizingDisabled: true, // a proof is of no use until all of it has arrived
 		GetCertificate:              func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return g.config.Certificate(), nil },
 	}})
@@ -97,6 +102,10 @@ func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
 // Drain closes the listener, then each connection once its request is answered.
 // It returns when none is left, or ctx ends.
 func (g *Gateway) Drain(ctx context.Context) error {
+	go func() {
+		g.pipes.Drain(ctx)
+		g.endPipes()
+	}()
 	if err := g.server.ShutdownWithContext(ctx); !errors.Is(err, net.ErrClosed) {
 		return err
 	}

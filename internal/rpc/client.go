@@ -2,10 +2,12 @@ package rpc
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"keyferry.example/keyferry/api"
@@ -27,20 +29,38 @@ type Client struct {
 	// Dial opens a socket. It may be replaced before the first call.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 
-	credentials func() *pki.Credentials
-	address     func(node string) string
-	links       sync.Map // of *link, by destination
-	ctx         context.Context
-	cancel      context.CancelFunc
+	// Gather is the longest that a call may wait for others to share its packet.
+	// It may be set before the first call.
+	Gather time.Duration
+	// MaxAnswer is the length past which an answer ends its connection. It may be lowered likewise.
+	MaxAnswer uint32
+
+	reach  Reach
+	links  sync.Map // of *link, by destination
+	ctx    context.Context
+	cancel context.CancelFunc
 }
 
 type destination struct{ node, method string }
 
-// NewClient returns a client that consults both functions each time it dials.
+// Reach returns a node's address, which is empty if there is no such node, and a new TLS
+// configuration for a connection to it, which names one protocol.
+type Reach func(node string) (address string, config *tls.Config)
+
+// NewClient returns a client for mutual TLS, which consults both functions each time it dials.
 // The address of an unknown node is empty.
 func NewClient(credentials func() *pki.Credentials, address func(node string) string) *Client {
+	return Reaching(func(node string) (string, *tls.Config) {
+		config := credentials().Dialling(node)
+		config.NextProtos = []string{protocolName}
+		return address(node), config
+	})
+}
+
+// Reaching returns a client that consults reach each time it dials.
+func Reaching(reach Reach) *Client {
 	ctx, cancel := context.WithCancel(context.Background())
-	return &Client{Dial: new(net.Dialer).DialContext, credentials: credentials, address: address, ctx: ctx, cancel: cancel}
+	return &Client{Dial: new(net.Dialer).DialContext, MaxAnswer: MaxFrame, reach: reach, ctx: ctx, cancel: cancel}
 }
 
 // Close ends every connection, and so every call.
@@ -91,7 +111,7 @@ func (c *Client) link(to destination) *link {
 }
 
 func (c *Client) dial(to destination) (*session, error) {
-	address := c.address(to.node)
+	address, config := c.reach(to.node)
 	if address == "" {
 		return nil, errors.New("no such node")
 	}
@@ -101,15 +121,13 @@ func (c *Client) dial(to destination) (*session, error) {
 	if err != nil {
 		return nil, describe(err)
 	}
-	config := c.credentials().Dialling(to.node)
-	config.NextProtos = []string{protocolName}
 	conn := tlsconn.Client(raw, config)
 	if err := conn.HandshakeContext(ctx); err != nil {
 		conn.Abort()
 		return nil, describe(err)
 	}
-	s := &session{stream: newStream(conn), calls: map[uint32]chan<- frame{}}
-	s.send(frame{kind: kindHello, payload: []byte(to.method)})
+	s := &session{stream: newStream(conn, new(atomic.Int64), 0), pace: newPace(c.Gather), maxAnswer: c.MaxAnswer, calls: map[uint32]chan<- frame{}}
+	s.send(frame{kind: kindHello, payload: []byte(to.method)}, 0)
 	return s, nil
 }
 

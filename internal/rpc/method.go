@@ -38,7 +38,7 @@ func (*None) Code(*wire.Codec) {}
 
 // Call makes the call and waits at most limit for its answer.
 func (m Method[Q, A]) Call(ctx context.Context, net Network, node string, q *Q, limit time.Duration) (*A, error) {
-	request, err := encode(q)
+	request, err := encode(nil, q)
 	if err != nil {
 		return nil, err
 	}
@@ -56,7 +56,7 @@ func (m Method[Q, A]) Handle(mux *Mux, serve func(context.Context, *Q) (*A, erro
 
 // HandleFrom is Handle for a call whose answer depends on who makes it.
 func (m Method[Q, A]) HandleFrom(mux *Mux, serve func(context.Context, layout.Identity, *Q) (*A, error)) {
-	mux.routes.Store(m.Name, route{m.Callers, m.Foreign, func(ctx context.Context, caller layout.Identity, request []byte) ([]byte, error) {
+	mux.routes.Store(m.Name, route{m.Callers, m.Foreign, func(ctx context.Context, caller layout.Identity, request, out []byte) ([]byte, error) {
 		q, err := decode[Q](request)
 		if err != nil {
 			return nil, api.Errorf(api.Invalid, "%s: %v", m.Name, err)
@@ -65,13 +65,14 @@ func (m Method[Q, A]) HandleFrom(mux *Mux, serve func(context.Context, layout.Id
 		if err != nil {
 			return nil, err
 		}
-		return encode(a)
+		return encode(out, a)
 	}})
 }
 
-func encode(v any) ([]byte, error) {
+// encode may use the memory of out, which is empty.
+func encode(out []byte, v any) ([]byte, error) {
 	if m, ok := v.(wire.Message); ok {
-		return wire.Append(nil, m), nil
+		return wire.Append(out, m), nil
 	}
 	return json.Marshal(v)
 }
@@ -93,11 +94,15 @@ type Mux struct {
 type route struct {
 	callers []layout.Role
 	foreign bool
-	serve   func(context.Context, layout.Identity, []byte) ([]byte, error)
+	serve   func(ctx context.Context, caller layout.Identity, request, out []byte) ([]byte, error)
 }
 
 // Serve answers one call from an authenticated caller. It takes ownership of request.
 func (mux *Mux) Serve(ctx context.Context, caller layout.Identity, method string, request []byte) ([]byte, error) {
+	return mux.serve(ctx, caller, method, request, nil)
+}
+
+func (mux *Mux) serve(ctx context.Context, caller layout.Identity, method string, request, out []byte) ([]byte, error) {
 	found, _ := mux.routes.Load(method)
 	r, ok := found.(route)
 	if !ok {
@@ -107,5 +112,5 @@ func (mux *Mux) Serve(ctx context.Context, caller layout.Identity, method string
 	if !admitted && caller.Role != layout.Operator {
 		return nil, api.Errorf(api.Forbidden, "%s may not call %s", caller.Name, method)
 	}
-	return r.serve(ctx, caller, request)
+	return r.serve(ctx, caller, request, out)
 }

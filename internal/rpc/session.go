@@ -19,7 +19,10 @@ var errSilent = errors.New("the node has gone silent")
 // session is the client's end of a connection.
 type session struct {
 	*stream
+	maxAnswer uint32
+
 	owed atomic.Int64 // answers, including those to calls that were given up
+	pace *pace        // nil if every call leaves at once
 
 	callsMu  sync.Mutex
 	lastCall uint32
@@ -48,7 +51,7 @@ func (s *session) run() error {
 
 func (s *session) deliver() error {
 	for {
-		f, err := readFrame(s.in, MaxFrame)
+		f, err := readFrame(s.in, s.maxAnswer)
 		switch {
 		case err != nil:
 			return err
@@ -85,7 +88,7 @@ func (s *session) enter(answer chan<- frame) (call uint32, open bool) {
 }
 
 func (s *session) call(ctx context.Context, w *waiter, request []byte) ([]byte, error) {
-	if s.backlog() > maxBacklog {
+	if s.unsent.Load() > maxBacklog {
 		return nil, api.Errorf(api.Overloaded, "too much is queued for the node")
 	}
 	call, open := s.enter(w.answer)
@@ -93,10 +96,12 @@ func (s *session) call(ctx context.Context, w *waiter, request []byte) ([]byte, 
 		return nil, s.cause
 	}
 	s.owed.Add(1)
-	s.send(frame{kindRequest, call, request})
+	leaves, hold := s.pace.book()
+	s.send(frame{kindRequest, call, request}, hold)
 	err := host.ErrTimeout
 	select {
 	case f := <-w.answer:
+		s.pace.answered(leaves)
 		return s.open(f)
 	case <-w.timer.C:
 	case <-ctx.Done():

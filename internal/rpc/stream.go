@@ -17,9 +17,9 @@ import (
 const MaxFrame = 256 << 20
 
 const (
-	// protocolName carries the version of the framing, and is agreed in the TLS handshake.
+	// protocolName carries the version of the calls between nodes, and is agreed in the TLS handshake.
+	// The framing is also that of api.PipelineProtocol, which programs outside the cluster speak.
 	protocolName = "keyferry-rpc/1"
-
 	// A server that owes an answer sends something in every beat. A client that is owed one and
 	// hears nothing for silentBeats gives the server up. Both count ticks rather than read a
 	// clock, so a process that was itself paused does not blame its peer.
@@ -71,24 +71,45 @@ func readFrame(in *bufio.Reader, limit uint32) (frame, error) {
 	return f, err
 }
 
+// buffers keeps an idle connection from holding any.
+var buffers = sync.Pool{New: func() any { return new([]byte) }}
+
+func borrow() *[]byte { return buffers.Get().(*[]byte) }
+
+func giveBack(buffer *[]byte) {
+	if cap(*buffer) <= keptBuffer {
+		*buffer = (*buffer)[:0]
+		buffers.Put(buffer)
+	}
+}
+
 // stream is one end of a connection. Sending only queues a frame, so nobody but the stream's
-// own writer ever waits for the peer, and frames queued together share a system call.
+// own writer ever waits for the peer, and frames queued together share a packet.
 type stream struct {
 	conn  *tlsconn.Conn
 	in    *bufio.Reader
 	heard atomic.Bool // set by every read; its watcher clears it
 
-	mu      sync.Mutex
-	queue   []byte
-	pending chan struct{} // holds a token while the queue awaits the writer
+	unsent     atomic.Int64  // bytes that are queued or being written
+	total      *atomic.Int64 // the same, of this stream and others
+	wrote      chan struct{} // holds a token once unsent has fallen
+	writeLimit time.Duration // zero for none
+
+	mu    sync.Mutex
+	queue *[]byte // nil while it is empty
+	ended bool    // the writer has gone
+	// Either of these sets the writer going.
+	urgent chan struct{}
+	due    *time.Timer
 
 	closing sync.Once
 	closed  chan struct{}
 	cause   error // set before closed is closed
 }
 
-func newStream(conn *tlsconn.Conn) *stream {
-	s := &stream{conn: conn, pending: make(chan struct{}, 1), closed: make(chan struct{})}
+func newStream(conn *tlsconn.Conn, total *atomic.Int64, writeLimit time.Duration) *stream {
+	s := &stream{conn: conn, total: total, writeLimit: writeLimit, due: time.NewTimer(0), closed: make(chan struct{})}
+	s.urgent, s.wrote = make(chan struct{}, 1), make(chan struct{}, 1)
 	s.in = bufio.NewReaderSize(s, 16<<10)
 	go s.write()
 	return s
@@ -101,42 +122,87 @@ func (s *stream) Read(p []byte) (int, error) {
 	return n, err
 }
 
-func (s *stream) send(f frame) {
-	s.mu.Lock()
-	first := len(s.queue) == 0
-	s.queue = f.append(s.queue)
-	s.mu.Unlock()
-	if first {
-		s.pending <- struct{}{} // never blocks: the writer took the last token before it emptied the queue
+// send queues a frame. If hold is zero the queue leaves at once. Otherwise the first frame in it
+// says how long it waits for company.
+func (s *stream) send(f frame, hold time.Duration) {
+	if s.enqueue(f, hold); hold <= 0 {
+		nudge(s.urgent)
 	}
 }
 
-func (s *stream) backlog() int {
+func nudge(token chan<- struct{}) {
+	select {
+	case token <- struct{}{}:
+	default:
+	}
+}
+
+// awaitRoom waits until no more than some bytes are unsent. Only one goroutine may call it.
+func (s *stream) awaitRoom(unsent int64) error {
+	for s.unsent.Load() > unsent {
+		nudge(s.urgent)
+		select {
+		case <-s.wrote:
+		case <-s.closed:
+			return s.cause
+		}
+	}
+	return nil
+}
+
+func (s *stream) enqueue(f frame, hold time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return len(s.queue)
+	if s.ended {
+		return
+	}
+	if s.queue == nil {
+		if s.queue = borrow(); hold > 0 {
+			s.due.Reset(hold)
+		}
+	}
+	*s.queue = f.append(*s.queue)
+	s.count(headerSize + len(f.payload))
+}
+
+func (s *stream) count(unsent int) {
+	s.unsent.Add(int64(unsent))
+	s.total.Add(int64(unsent))
 }
 
 func (s *stream) write() {
-	var batch []byte
-	for {
+	for last := false; !last; {
 		select {
 		case <-s.closed:
-			return
-		case <-s.pending:
+			last = true
+		case <-s.urgent:
+		case <-s.due.C:
 		}
 		runtime.Gosched() // lets the other runnable callers join the batch
-		s.mu.Lock()
-		batch, s.queue = s.queue, batch[:0]
-		s.mu.Unlock()
-		if _, err := s.conn.Write(batch); err != nil {
-			s.close(err)
-			return
-		}
-		if cap(batch) > keptBuffer {
-			batch = nil
+		if batch := s.take(last); batch != nil {
+			s.flush(*batch)
+			giveBack(batch)
 		}
 	}
+}
+
+func (s *stream) flush(batch []byte) {
+	if s.writeLimit > 0 {
+		_ = s.conn.SetWriteDeadline(time.Now().Add(s.writeLimit)) // if this fails, so does the write
+	}
+	if _, err := s.conn.Write(batch); err != nil {
+		s.close(err)
+	}
+	s.count(-len(batch))
+	nudge(s.wrote)
+}
+
+func (s *stream) take(last bool) (batch *[]byte) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.due.Stop()
+	batch, s.queue, s.ended = s.queue, nil, last
+	return batch
 }
 
 var firstBeat = time.Now()
