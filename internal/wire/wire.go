@@ -39,6 +39,15 @@ func Parse(in []byte, m Message) error {
 	return nil
 }
 
+// ParseStart is Parse for a message that other bytes may follow.
+func ParseStart(in []byte, m Message) error {
+	c := Codec{buf: in, reading: true}
+	if m.Code(&c); c.failed {
+		return ErrMalformed
+	}
+	return nil
+}
+
 // Reading reports whether c fills fields in.
 func (c *Codec) Reading() bool { return c.reading }
 

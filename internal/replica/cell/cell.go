@@ -29,7 +29,7 @@ type Cell struct {
 	local    Local
 	suspects rpc.Suspects
 	tops     topCache
-	bottoms  bottomCache
+	bottoms  *bottomCache
 	shuttles sync.Map // a route to its *shuttle
 }
 

@@ -45,7 +45,7 @@ func (r *Reader) fetch(bits epoch.Bits) error {
 func (r *Reader) send(g Group) errand {
 	asked := make(blobs, len(g.Members))
 	for i, member := range g.Members {
-		asked[i] = wire.Append(make([]byte, 0, 96), &r.searches[member])
+		asked[i] = wire.Append(make([]byte, 0, 96), r.searches[member].rest())
 	}
 	return errand{g, r.cell.shuttle(route{g.Holder.Name, r.lane}).Enter(asked)}
 }
@@ -57,11 +57,11 @@ func (r *Reader) receive(e errand, bits epoch.Bits, limit time.Duration) error {
 	}
 	for i, answer := range answers[index] {
 		s := &r.searches[e.Members[i]]
-		if err := wire.Parse(answer, &bottom{s.paths, int(bits)}); err != nil {
+		if err := wire.Parse(answer, &bottom{s.paths, int(bits), s.known}); err != nil {
 			return err
 		}
 		if r.lane == Urgent {
-			r.cell.bottoms.keep(s, answer)
+			r.cell.bottoms.keep(s, int(bits))
 		}
 	}
 	return nil

@@ -34,13 +34,21 @@ type search struct {
 	key     kt.SearchKey
 	entries []kt.Position
 	paths   []kt.Path
+	known   int // how many of the paths, from the first, the asker has
 }
 
 // Code is the format of what is asked.
 func (s *search) Code(c *wire.Codec) {
 	c.Fixed(s.key[:])
 	wire.Slice(c, &s.entries, func(e *kt.Position, c *wire.Codec) { wire.Uint(c, e) })
-	c.Require(len(s.entries) > 0)
+	wire.Uint(c, &s.known)
+	c.Require(s.known < len(s.entries))
+}
+
+// rest leaves out the known paths but the last, from which the others are told as differences.
+func (s *search) rest() *search {
+	from := max(s.known-1, 0)
+	return &search{s.key, s.entries[from:], s.paths[from:], s.known - from}
 }
 
 // bottom is the format of a search's paths below a depth. The path in one entry is sent as its
@@ -48,11 +56,15 @@ func (s *search) Code(c *wire.Codec) {
 type bottom struct {
 	paths []kt.Path
 	depth int
+	known int // paths that are not sent
 }
 
 func (b *bottom) Code(c *wire.Codec) {
 	before := &kt.Path{}
-	for i := range b.paths {
+	if b.known > 0 {
+		before = &b.paths[b.known-1]
+	}
+	for i := b.known; i < len(b.paths); i++ {
 		b.codeSiblings(c, &b.paths[i].Siblings, before.Siblings[min(b.depth, len(before.Siblings)):])
 		codeEnd(c, &b.paths[i], before)
 		before = &b.paths[i]
@@ -134,7 +146,7 @@ func (c *Cell) replaceByBottoms(ctx context.Context, searches blobs) error {
 		if err := held.Paths(&s.key, s.entries, s.paths); err != nil {
 			return err
 		}
-		w.bottom.paths = s.paths
+		w.bottom.paths, w.bottom.known = s.paths, s.known
 		w.encoded = wire.Append(w.encoded[:0], &w.bottom)
 		searches[i] = bytes.Clone(w.encoded)
 	}

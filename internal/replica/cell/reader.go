@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"keyferry.example/keyferry/internal/epoch"
-	"keyferry.example/keyferry/internal/wire"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -40,9 +39,7 @@ func (r *Reader) ReadPaths(queries []kt.PathQuery, paths []kt.Path) error {
 		var err error
 		if s := &r.searches[i]; place.Holds(bits.OfKey(&s.key)) {
 			err = r.held.Paths(&s.key, s.entries, s.paths)
-		} else if known := r.cell.bottoms.find(s); known != nil {
-			err = wire.Parse(known, &bottom{s.paths, int(bits)})
-		} else {
+		} else if err = r.cell.bottoms.recall(s, int(bits)); s.known < len(s.paths) {
 			r.remote = append(r.remote, i)
 		}
 		if err != nil {
@@ -72,7 +69,7 @@ func (r *Reader) descendTops(queries []kt.PathQuery, paths []kt.Path) error {
 		if r.tops[i].Descend(&q.Key, &paths[i]) {
 			from = i + 1
 		} else if i+1 == len(queries) || queries[i+1].Key != q.Key {
-			r.searches = append(r.searches, search{q.Key, r.entries[from : i+1], paths[from : i+1]})
+			r.searches = append(r.searches, search{key: q.Key, entries: r.entries[from : i+1], paths: paths[from : i+1]})
 			from = i + 1
 		}
 	}

@@ -39,20 +39,25 @@ func (c *Cell) shuttle(to route) *shuttle {
 	s, ok := c.shuttles.Load(to)
 	if !ok {
 		fresh := host.NewRounds(c.env.Host, func(lists []blobs) ([]blobs, error) { return c.carry(to, lists) })
-		fresh.Rest = rest
+		fresh.Rest = c.rest
 		s, _ = c.shuttles.LoadOrStore(to, fresh)
 	}
 	return s.(*shuttle)
 }
 
-const longestRest = 6 * time.Millisecond
+// A beat lasts beatPerMate for each mate, so a replica makes about as many calls in any cell.
+const (
+	beatPerMate = time.Millisecond
+	longestBeat = 8 * time.Millisecond
+)
 
-// rest spaces out a busy shuttle's calls, in proportion to the round trip. An idle one leaves at once.
-func rest(members int, took time.Duration) time.Duration {
-	if members < 2 {
-		return 0
-	}
-	return min(2*took, longestRest)
+// rest allows a shuttle one call in each beat. An idle one leaves at once. Busy ones all leave
+// together, so a lookup waits once however many mates it needs, and its reply has company.
+func (c *Cell) rest(_ int, took time.Duration) time.Duration {
+	mates := max(len(c.Place().Own().Replicas)-1, 1)
+	beat := min(time.Duration(mates)*beatPerMate, longestBeat)
+	left := c.env.Host.Uptime() - took
+	return beat - left%beat - took
 }
 
 // carry outlives any one request's context, since they share it. Its limit ends it.
