@@ -20,6 +20,7 @@ type consumer struct {
 
 	proofSpace []PrefixProof
 	leaves     []LogLeaf
+	parents    *parentCache // may be nil
 }
 
 // reset starts on a response to a user with the given view.
@@ -103,7 +104,7 @@ func (c *consumer) endProof() {
 	if len(c.lookups) == 0 || c.err != nil {
 		return
 	}
-	root, err := c.proofs[0].Root(c.lookups)
+	root, err := c.proofs[0].root(c.lookups, c.parents)
 	c.proofs, c.lookups = c.proofs[1:], c.lookups[:0]
 	c.note(err)
 	switch entry := c.logEntry(c.entry); {

@@ -21,7 +21,9 @@ type memoBucket [4]struct {
 
 // NewMemo returns a Memo for about the given number of entries, of 64 bytes each.
 func NewMemo(entries int) *Memo {
-	return &Memo{buckets: make([]memoBucket, 1+max(entries, 0)/len(memoBucket{}))}
+	m := &Memo{buckets: make([]memoBucket, 1+max(entries, 0)/len(memoBucket{}))}
+	clear(m.buckets) // or each page would be faulted in by a lookup, with a lock held
+	return m
 }
 
 // do returns what check returned when it last passed for this subject, or else calls it.
