@@ -96,7 +96,7 @@ func wasClosed(err error) bool {
 func (t *Transport) Connect(url string, spare bool) (err error) {
 	for l := range lanes {
 		usual, _ := t.Demand.connections(l)
-		if spare {
+		if spare || l == lookupLane && t.pipes != nil {
 			usual = min(usual, 2)
 		}
 		err = cmp.Or(err, t.open(url, t.pool(url, l), usual))
@@ -132,8 +132,15 @@ func (t *Transport) open(url string, pool *fasthttp.HostClient, n int) error {
 	return nil
 }
 
-// Close closes the connections that are idle.
+// Close ends the pipelines for good.
 func (t *Transport) Close() {
+	if t.pipes != nil {
+		t.pipes.Close()
+	}
+}
+
+// HangUp closes the HTTP connections that are idle.
+func (t *Transport) HangUp() {
 	for _, pool := range t.pools.Range {
 		pool.(*fasthttp.HostClient).CloseIdleConnections()
 	}

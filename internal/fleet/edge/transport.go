@@ -12,6 +12,7 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/pipeline"
 )
 
 // Transport is an api.Transport that costs the generator less than api.HTTPTransport does.
@@ -23,6 +24,12 @@ type Transport struct {
 	Demand Demand
 
 	pools sync.Map // *fasthttp.HostClient by poolID
+	pipes *pipeline.Transport
+}
+
+// Pipeline makes searches share one connection to each replica. Call it before any request.
+func (t *Transport) Pipeline() {
+	t.pipes = pipeline.New(pipeline.Options{Roots: t.Roots, Compact: t.Compact, Received: count})
 }
 
 // errNoConnection tells the client that nothing was sent, and not to hurry.
@@ -30,6 +37,9 @@ var errNoConnection = &api.Error{Code: api.Overloaded, Message: "all of the edge
 
 // RoundTrip implements api.Transport. It feeds Meter's counter.
 func (t *Transport) RoundTrip(ctx context.Context, url string, request *api.Request) (*api.Reply, error) {
+	if t.pipes != nil && request.Op == api.OpSearch {
+		return t.pipes.RoundTrip(ctx, url, request)
+	}
 	post, response := fasthttp.AcquireRequest(), fasthttp.AcquireResponse()
 	defer fasthttp.ReleaseRequest(post)
 	defer fasthttp.ReleaseResponse(response)

@@ -20,6 +20,8 @@ type Setup struct {
 	// Routed says that requests went straight to the replicas that hold their labels.
 	Routed  bool `json:"routed"`
 	Compact bool `json:"compact"`
+	// Pipelined says that lookups shared one connection to each replica, and its packets.
+	Pipelined bool `json:"pipelined"`
 	// Remembers says that most lookups skipped the old log for a label that was known to have moved.
 	Remembers bool `json:"remembers_tombstones"`
 }

@@ -25,7 +25,10 @@ func (s *Site) chooseTransport() {
 	}
 	demand := edge.Demand{Lookups: s.access.Demand.Lookups / float64(fewest), Updates: s.access.Demand.Updates / float64(fewest)}
 	s.edge = &edge.Transport{Roots: roots, Compact: s.access.Compact, Demand: demand}
-	s.options.Transport, s.hangUp = s.edge, s.edge.Close
+	if s.access.Pipeline {
+		s.edge.Pipeline()
+	}
+	s.options.Transport, s.hangUp = s.edge, s.edge.HangUp
 }
 
 // replicas returns those that this generator usually asks, and those that it falls back on.

@@ -23,6 +23,8 @@ type Access struct {
 	// NetHTTP uses the transport that phones use, in place of the edge's cheaper one.
 	NetHTTP bool
 	Compact bool
+	// Pipeline sends all lookups for a replica over one connection, unless NetHTTP is set.
+	Pipeline bool
 	// MemoEntries is how many VRF and signature checks are remembered. Zero means none.
 	MemoEntries int
 	// Demand is all that this generator will send. If it is zero, connections are not planned.
@@ -117,6 +119,8 @@ func (s *Site) HangUp() { s.hangUp() }
 
 // Close ends the connections, and leaves the nodes running.
 func (s *Site) Close() {
-	s.hangUp()
+	if s.hangUp(); s.edge != nil {
+		s.edge.Close()
+	}
 	s.Cluster.Close()
 }
