@@ -3,8 +3,8 @@ package main
 import (
 	"errors"
 	"fmt"
+	"os"
 	"runtime"
-	"strconv"
 	"time"
 
 	"github.com/spf13/pflag"
@@ -24,6 +24,7 @@ func (a *app) settingFlags(flags *pflag.FlagSet) *drill.Setting {
 	flags.Uint64Var(&s.Pace.Rate, "move-rate", 0, "labels moved a second, at most")
 	flags.IntVar(&s.Access.MemoEntries, "memo", 1<<22, "how many VRF and signature checks the phones remember")
 	accessFlags(flags, &s.Access)
+	flags.BoolVar(&s.Access.Pipeline, "pipeline", true, "send all lookups for a replica over one connection, on which they share packets")
 	flags.BoolVar(&s.Access.Scatter, "scatter", false, "send each request to any replica, not to the one that holds its label")
 
 	flags.IntVar(&s.Shape.Sequencers, "sequencers", 3, "own cluster: sequencers in each log")
@@ -55,12 +56,8 @@ func shardFlags(flags *pflag.FlagSet, s *drill.Setting) {
 		}
 		return nil
 	})
-	flags.Func("start-at", "start the load at this `time`, in RFC 3339 or seconds since 1970", func(text string) (err error) {
-		if seconds, notNumber := strconv.ParseInt(text, 10, 64); notNumber == nil {
-			s.Start = time.Unix(seconds, 0)
-			return nil
-		}
-		s.Start, err = time.Parse(time.RFC3339, text)
+	flags.Func("start-at", "start the load at this `time`, in RFC 3339 or seconds since 1970, or - to read it once ready", func(text string) (err error) {
+		s.Start, err = startAt(text, os.Stdin, s.Progress)
 		return err
 	})
 }

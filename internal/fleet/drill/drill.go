@@ -70,7 +70,7 @@ func (d *Drill) run(ctx context.Context, scenario *Scenario) error {
 		err = scenario.Prepare(ctx, d)
 	}
 	if err == nil {
-		err = d.Begin()
+		err = d.Begin(ctx)
 	}
 	if err != nil {
 		return err

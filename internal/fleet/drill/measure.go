@@ -26,13 +26,18 @@ const (
 )
 
 // Begin opens the connections, and fixes time zero.
-func (s *Session) Begin() error {
+func (s *Session) Begin(ctx context.Context) (err error) {
+	var start time.Time
+	if s.Start != nil {
+		if start, err = s.Start(ctx); err != nil {
+			return err
+		}
+	}
 	if err := s.Site.Connect(); err != nil {
 		s.Say("not every connection could be opened: %v", err)
 	}
 	now := time.Now()
-	start := cmp.Or(s.Start, now)
-	if now.After(start) {
+	if start = cmp.Or(start, now); now.After(start) {
 		return fmt.Errorf("this shard was ready %.1f s after the start time: choose a later one", now.Sub(start).Seconds())
 	}
 	s.Say("ready, %.0f s before time zero", (start.Sub(now) + s.WarmUp).Seconds())

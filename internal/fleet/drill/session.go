@@ -35,8 +35,8 @@ type Setting struct {
 	Access site.Access
 	Shard  load.Shard
 	Pace   move.Pace
-	// Start is when the load begins, or else that is when all is ready. Time zero is WarmUp later.
-	Start  time.Time
+	// Start, if set, is asked when the load begins, once all is ready. Time zero is WarmUp later.
+	Start  func(context.Context) (time.Time, error)
 	WarmUp time.Duration
 	// History is the file for the history, if it is to be kept, and HistoryShare the share of
 	// labels that it covers. Every shard picks the same labels.
@@ -67,6 +67,7 @@ type Session struct {
 func Conduct(ctx context.Context, setting Setting, setup measure.Setup, plan *past.Plan, run func(*Session) error) (report *measure.Report, err error) {
 	setting.Shard.Count = max(setting.Shard.Count, 1)
 	setup.Shards, setup.Routed, setup.Compact = setting.Shard.Count, !setting.Access.Scatter, setting.Access.Compact
+	setup.Pipelined = setting.Access.Pipeline && !setting.Access.NetHTTP
 	s := &Session{Setting: setting, Record: measure.NewRecorder(setup, setting.Shard.Index)}
 	defer func() { err = errors.Join(err, s.close()) }()
 	if err := s.open(ctx, plan); err != nil {

@@ -47,7 +47,7 @@ func Run(ctx context.Context, trace Trace, speed float64, seed uint64, setting d
 		if err := loaded.visit(ctx, p); err != nil {
 			return err
 		}
-		if err := s.Begin(); err != nil {
+		if err := s.Begin(ctx); err != nil {
 			return err
 		}
 		if err := s.Measure(ctx, func() error { return p.play(ctx, live) }); err != nil {
