@@ -28,7 +28,7 @@ type rig struct {
 	address     string
 	credentials *pki.Credentials
 	minter      *token.Minter
-	transport   *api.HTTPTransport
+	transport   api.Transport
 	calls       atomic.Int64
 }
 
@@ -58,8 +58,9 @@ func newRig(t testing.TB, memory int64, backend Backend) *rig {
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))
 	go r.Serve(t.Context(), listener)
 	r.address = listener.Addr().String()
-	r.transport = api.NewHTTPTransport(api.HTTPOptions{Roots: r.credentials.Roots(), Timeout: time.Minute})
-	t.Cleanup(r.transport.Close)
+	transport := api.NewHTTPTransport(api.HTTPOptions{Roots: r.credentials.Roots(), Timeout: time.Minute})
+	r.transport = transport
+	t.Cleanup(transport.Close)
 	return r
 }
 

@@ -150,10 +150,14 @@ func (s *stream) awaitRoom(unsent int64) error {
 	return nil
 }
 
+// enqueue counts a frame before it waits for the lock, or those that wait would escape every limit.
 func (s *stream) enqueue(f frame, hold time.Duration) {
+	size := headerSize + len(f.payload)
+	s.count(size)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.ended {
+		s.count(-size)
 		return
 	}
 	if s.queue == nil {
@@ -162,7 +166,6 @@ func (s *stream) enqueue(f frame, hold time.Duration) {
 		}
 	}
 	*s.queue = f.append(*s.queue)
-	s.count(headerSize + len(f.payload))
 }
 
 func (s *stream) count(unsent int) {
