@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 
@@ -42,25 +43,41 @@ func (f *footer) Code(c *wire.Codec) {
 	f.labels.Code(c)
 }
 
+func (f *footer) read(name string, mapped []byte) error {
+	end := len(mapped) - trailerSize
+	// The copy is verified once and then kept, which would not be safe with mapped bytes.
+	piece := bytes.Clone(checked.Cut(mapped, end-int(binary.LittleEndian.Uint32(mapped[end:])), end))
+	if f.labels.Outdated = bytes.HasPrefix(piece, []byte(outdatedFormat)); f.labels.Outdated {
+		return parsePiece(name, outdatedFormat, piece, f)
+	}
+	return parsePiece(name, baseFormat, piece, f)
+}
+
 // base is an open base. Its zero value stands for a partition that has none yet.
 type base struct {
 	file   host.File
 	mapped []byte
 	size   kt.Size
 	parts  [allParts]stretch
+
+	outdated bool
 }
 
 // openContent opens a partition's base.
 func openContent(disk host.Disk, bits epoch.Bits, p epoch.Partition) (*content, error) {
-	file, err := disk.Open(PartitionFile(p))
-	if err != nil {
-		return nil, err
-	}
 	c := newContent(bits, p)
-	if err := c.mapBase(file); err != nil {
-		return nil, errors.Join(err, file.Close())
+	return c, c.open(disk, c.name())
+}
+
+func (c *content) open(disk host.Disk, name string) error {
+	file, err := disk.Open(name)
+	if err != nil {
+		return err
 	}
-	return c, nil
+	if err := c.mapBase(file); err != nil {
+		return errors.Join(err, file.Close())
+	}
+	return nil
 }
 
 func (c *content) mapBase(file host.File) (err error) {
@@ -77,15 +94,12 @@ func (c *content) mapBase(file host.File) (err error) {
 	}
 	// Reading ahead of a random read would push useful pages out of the cache. This is only advice.
 	_ = unix.Madvise(mapped, unix.MADV_RANDOM)
-	end := len(mapped) - trailerSize
 	var f footer
-	// The copy is verified once and then kept, which would not be safe with mapped bytes.
-	piece := append([]byte(nil), checked.Cut(mapped, end-int(binary.LittleEndian.Uint32(mapped[end:])), end)...)
-	if err := parsePiece(c.name(), baseFormat, piece, &f); err != nil {
+	if err := f.read(c.name(), mapped); err != nil {
 		return err
 	}
 	checked.Require(f.bits == c.bits && f.partition == c.partition, "its file holds another partition")
-	c.base = base{file, mapped, f.size, f.parts()}
+	c.base = base{file, mapped, f.size, f.parts(), f.labels.Outdated}
 	c.root, c.tally = f.state.Root, labels.Tally{Digest: checked.Digest(f.state.Digest), Census: f.state.Census}
 	c.tree, c.labels = prefix.Open(int(c.bits), mapped, &f.tree, f.size), labels.Open(c.bits, mapped, &f.labels)
 	return nil
@@ -122,17 +136,22 @@ func (d *draft) write(disk host.Disk) error {
 	if err := d.from.scrub(checked.Unpaced); err != nil {
 		return err
 	}
-	return checked.Replace(disk, d.from.name(), func(w *checked.Writer) (err error) {
-		defer d.from.blame(&err)
-		defer checked.Catch(checked.Watch(), &err)
-		w.Add([]byte(baseFormat))
-		if d.tree, err = d.treeCopy.Write(w, d.size); err != nil {
-			return err
-		}
-		d.labels = d.labelsCopy.Write(w)
-		piece := checked.Seal(wire.Append([]byte(baseFormat), &d.footer), 0, 0)
-		w.Add(binary.LittleEndian.AppendUint32(piece, uint32(len(piece))))
-		w.Sum()
-		return nil
-	})
+	if d.from.base.outdated {
+		return d.upgrade(disk)
+	}
+	return checked.Replace(disk, d.from.name(), d.fill)
+}
+
+func (d *draft) fill(w *checked.Writer) (err error) {
+	defer d.from.blame(&err)
+	defer checked.Catch(checked.Watch(), &err)
+	w.Add([]byte(baseFormat))
+	if d.tree, err = d.treeCopy.Write(w, d.size); err != nil {
+		return err
+	}
+	d.labels = d.labelsCopy.Write(w)
+	piece := checked.Seal(wire.Append([]byte(baseFormat), &d.footer), 0, 0)
+	w.Add(binary.LittleEndian.AppendUint32(piece, uint32(len(piece))))
+	w.Sum()
+	return nil
 }

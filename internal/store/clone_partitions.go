@@ -65,7 +65,7 @@ func (c *cloner) download(ctx context.Context, donor string, p epoch.Partition) 
 			part, err := call(ctx, c, baseCall, donor, &baseRequest{p, w.Offset()})
 			if err != nil {
 				return err
-			} else if part.size != first.size || len(part.data) == 0 {
+			} else if part.size != first.size || part.length != first.length || len(part.data) == 0 {
 				return errReplaced
 			}
 			w.Add(part.data)

@@ -53,7 +53,7 @@ func (q *baseRequest) Code(c *wire.Codec) {
 	wire.Uint(c, &q.offset)
 }
 
-// basePart is a stretch of a base's file. Its size tells one base of a partition from the next.
+// basePart is a stretch of a base's file. Its size and length tell one base from the next.
 type basePart struct {
 	size   kt.Size
 	length int64

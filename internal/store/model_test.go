@@ -93,6 +93,8 @@ func (m *model) step(l *modelLabel, v kt.Version) kt.Step {
 	proof := slices.Concat(key[:], key[:], key[:17])
 	if output, _ := vrf.QuickOutput(proof); m.crowd == 0 && v%2 == 1 {
 		key = kt.SearchKey(output) // which the store need not keep
+	} else if v%4 == 0 {
+		proof = proof[:kt.Ed25519.ProofSize()]
 	}
 	return kt.Step{Version: v, Key: key, Proof: proof}
 }

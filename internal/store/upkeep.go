@@ -21,8 +21,8 @@ const (
 	mostStale = 2 << 30
 )
 
-// Run warms the cache, merges, trims the journal, purges erased values and scrubs. It returns when
-// ctx ends, or with the store's failure, which is ErrDamaged once anything has met damage.
+// Run warms the cache, merges, upgrades, trims the journal, purges erased values and scrubs. It
+// returns when ctx ends, or with the store's failure, which is ErrDamaged once anything has met damage.
 func (s *Store) Run(ctx context.Context) error {
 	return host.All(ctx, s.host, s.watch, s.warm, s.keepUp, s.keepScrubbing)
 }
@@ -38,6 +38,9 @@ func (s *Store) keepUp(ctx context.Context) error {
 	for purged := s.host.Uptime(); ; {
 		// The rest of the budget is for the epochs that arrive during a merge.
 		more, err := s.mergeSome(ctx, func() []*partition { return s.fullest(s.config.Budget * 3 / 4) })
+		if err == nil && !more {
+			more, err = s.upgradeOne(ctx)
+		}
 		if err == nil {
 			err = s.trim(ctx)
 		}

@@ -12,13 +12,21 @@ import (
 type base struct {
 	bits                 epoch.Bits
 	pasts, fronts, index []byte
+	outdated             bool
 }
 
-func (b *base) len() int { return len(b.index) / entrySize }
+func (b *base) stride() int {
+	if b.outdated {
+		return outdatedEntrySize
+	}
+	return entrySize
+}
+
+func (b *base) len() int { return len(b.index) / b.stride() }
 
 // entry returns the i-th label's hash and the offset of its front.
 func (b *base) entry(i int) (*epoch.LabelHash, int) {
-	e := checked.Open(b.index[i*entrySize:][:entrySize], checked.Tag(i))
+	e := checked.Open(b.index[i*b.stride():][:b.stride()], checked.Tag(i))
 	return (*epoch.LabelHash)(e), offsetAt(e, hashSize)
 }
 
@@ -48,7 +56,7 @@ func (b *base) find(hash *epoch.LabelHash) (i int, found bool) {
 
 // locate finds the first entry that is not below hash, without verifying any.
 func (b *base) locate(hash *epoch.LabelHash) int {
-	at := func(i int) *epoch.LabelHash { return (*epoch.LabelHash)(b.index[i*entrySize:]) }
+	at := func(i int) *epoch.LabelHash { return (*epoch.LabelHash)(b.index[i*b.stride():]) }
 	rank, perRank := b.bits.Rank(*hash), float64(b.len())/float64(epoch.EndRank)
 	guess := search.Guess(b.len(), float64(rank)*perRank, perRank, uint64(rank), func(i int) uint64 { return uint64(b.bits.Rank(*at(i))) })
 	return search.Near(b.len(), guess, func(i int) bool { return compare(at(i), hash) >= 0 })

@@ -17,6 +17,8 @@ type stored struct {
 	pasts []byte
 	table int // where in pasts the record's own table starts
 
+	outdated *outdatedRecord
+
 	rungs    int
 	versions [mostRungs]kt.Version
 	pieces   [mostRungs]struct{ from, to uint32 } // in front, for each rung
@@ -24,6 +26,10 @@ type stored struct {
 
 // load reads the front of the i-th record.
 func (s *stored) load(b *base, i int) {
+	if b.outdated {
+		s.loadOutdated(b, i)
+		return
+	}
 	hash, front := b.front(i)
 	rest := front
 	s.hash, s.label = *hash, rest.take(int(rest.take(1)[0]))
@@ -49,6 +55,9 @@ func (s *stored) rung(v kt.Version) piece {
 
 // past returns the piece that the past has for a version, or nil.
 func (s *stored) past(v kt.Version) piece {
+	if s.outdated != nil {
+		return s.outdated.piece(v)
+	}
 	if !s.hasPast() || v >= s.count-1 {
 		return nil
 	}

@@ -60,13 +60,21 @@ func New(bits epoch.Bits) *Table {
 }
 
 // Layout locates a table in its file.
-type Layout struct{ pasts, fronts, index, end int64 }
+type Layout struct {
+	// Outdated is for a file in the format of 0.1.0, which has no pasts. Set it before decoding.
+	Outdated                  bool
+	pasts, fronts, index, end int64
+}
 
 // Code implements wire.Message.
 func (l *Layout) Code(c *wire.Codec) {
-	for _, offset := range []*int64{&l.pasts, &l.fronts, &l.index, &l.end} {
-		wire.Uint(c, offset)
+	if wire.Uint(c, &l.pasts); l.Outdated {
+		l.fronts = l.pasts
+	} else {
+		wire.Uint(c, &l.fronts)
 	}
+	wire.Uint(c, &l.index)
+	wire.Uint(c, &l.end)
 }
 
 // Offsets returns where each section starts, and where the last ends.
@@ -77,6 +85,7 @@ func (l *Layout) Offsets() (pasts, fronts, index, end int64) {
 // Open returns the table that Write put in a file.
 func Open(bits epoch.Bits, file []byte, l *Layout) *Table {
 	t := New(bits)
+	t.base.outdated = l.Outdated
 	t.base.pasts = checked.Cut(file, int(l.pasts), int(l.fronts))
 	t.base.fronts = checked.Cut(file, int(l.fronts), int(l.index))
 	t.base.index = checked.Cut(file, int(l.index), int(l.end))

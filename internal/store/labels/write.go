@@ -45,12 +45,15 @@ func (w *tableWriter) eachRecord(write func(*epoch.LabelHash, *Record)) {
 	})
 }
 
+// rewritten reports whether a new base cannot simply copy the record.
+func (r *Record) rewritten() bool { return r.changed || r.stored.outdated != nil }
+
 func (w *tableWriter) writePast(hash *epoch.LabelHash, r *Record) {
 	if !r.hasPast() {
 		return
 	}
 	var pieces, table []byte
-	if r.changed {
+	if r.rewritten() {
 		table = w.writePieces(hash, r)
 	} else {
 		pieces, table = r.stored.wholePast()
@@ -83,7 +86,7 @@ func (w *tableWriter) writeFront(hash *epoch.LabelHash, r *Record) {
 	entry := len(w.index)
 	w.index = appendOffset(append(w.index, hash[:]...), w.out.Offset()-w.layout.fronts)
 	w.index = checked.Seal(w.index, entry, checked.Tag(entry/entrySize))
-	if r.changed {
+	if r.rewritten() {
 		w.scratch = w.appendFront(w.scratch[:0], r)
 	} else {
 		w.scratch = append(w.scratch[:0], r.stored.front...)
