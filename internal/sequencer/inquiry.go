@@ -86,7 +86,7 @@ func (q inquiry) agreedTip(ctx context.Context, replicas []*layout.Node) (*proto
 }
 
 // stillborn returns an epoch that can be neither completed nor signed, because the sequencers died
-// before some partition's part of it reached any cell. It is nil if there is none.
+// before some partition's part of it reached the disk of a voting cell. It is nil if there is none.
 func (q inquiry) stillborn(replicas []*layout.Node, tips []*protocol.Tip) *epoch.Header {
 	if slices.ContainsFunc(tips, func(tip *protocol.Tip) bool { return tip.Head.Root != tips[0].Head.Root }) {
 		return nil
@@ -95,7 +95,7 @@ func (q inquiry) stillborn(replicas []*layout.Node, tips []*protocol.Tip) *epoch
 	held := make([]bool, q.log.PartitionBits.All().Len())
 	for i, tip := range tips {
 		for p := replicas[i].Partitions.First; p < replicas[i].Partitions.End && len(tip.Pending) > 0; p++ {
-			held[p], last = true, &tip.Pending[0]
+			held[p], last = held[p] || q.log.CellOf(replicas[i].Name).Upstream == "", &tip.Pending[0]
 		}
 	}
 	if !slices.Contains(held, false) {

@@ -10,6 +10,7 @@ import (
 
 	"keyferry.example/keyferry/internal/epoch"
 	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/protocol"
 	"keyferry.example/keyferry/internal/sequencer"
@@ -196,6 +197,29 @@ func TestReseedingTakesBackAnEpochThatCanHaveNoHead(t *testing.T) {
 	c.reviveAll()
 	c.Sleep(10 * time.Second)
 	load.stop()
+	_, err := c.save(c.newPhone(), "after the reseeding")
+	c.must(err)
+	c.finish()
+}
+
+func TestReseedingTakesBackAnEpochThatOnlyAFollowerHolds(t *testing.T) {
+	c := start(t, 4, shape{logs: 1, sequencers: 3, followers: 1, cells: []int{1, 1, 1}, bits: 2})
+	voters := c.machines(layout.ReplicasOf(c.Layout.Log("old").VotingCells()))
+	cursor := func(name string) epoch.Cursor { return status(c, protocol.ReplicaStatus, name).Cursor }
+	c.Sleep(time.Second/2 - c.Now().Sub(time.UnixMilli(int64(status(c, protocol.ReplicaStatus, "old-d-1").Timestamp)))) // between epochs
+	for _, m := range voters {
+		m.Disk.Before(sim.Write, 0, func() { _ = m.Env().Host.Wait(ctx, nil, time.Hour) })
+	}
+	c.Sleep(time.Second)
+	if voter, follower := cursor("old-c-1"), cursor("old-d-1"); follower.Epochs != voter.Epochs+1 {
+		t.Fatalf("an upstream that is slow to apply an epoch is at %v, and its follower at %v", voter, follower)
+	}
+	c.loseSequencers("old")
+	for _, m := range voters {
+		m.PowerCut()
+		m.Restart()
+	}
+	c.reseedAll("old")
 	_, err := c.save(c.newPhone(), "after the reseeding")
 	c.must(err)
 	c.finish()

@@ -43,6 +43,7 @@ func (l *life) step(feed *epoch.Feed) (more bool, err error) {
 	if next.Position.Size() != cursor.Epochs+1 || next.Range != l.held {
 		return false, fmt.Errorf("%w: epoch %d was not asked for", errBadFeed, next.Position)
 	}
+	l.passOn(next)
 	return true, l.store.Apply(next)
 }
 

@@ -46,6 +46,8 @@ type Follower struct {
 
 	retracted atomic.Pointer[kt.Hash] // the chain of an epoch that can have no head, or nil
 
+	incoming atomic.Pointer[epoch.Epoch] // the last to reach the open store, which may not hold it yet
+
 	open    atomic.Pointer[store.Store] // nil while it is being opened or rebuilt
 	view    atomic.Pointer[View]        // nil until the replica has caught up
 	changed host.Signal                 // fires when anything above or below changes
@@ -122,6 +124,7 @@ func (f *Follower) live(ctx context.Context) (err error) {
 	defer func() {
 		f.view.Store(nil)
 		f.open.Store(nil)
+		f.incoming.Store(nil)
 		f.update(func(s *protocol.ReplicaState) { s.Phase, s.Voting, f.ballot = protocol.Opening, false, nil })
 		err = errors.Join(err, st.Close())
 	}()

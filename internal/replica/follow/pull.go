@@ -199,23 +199,3 @@ func join(feeds []*epoch.Feed) *epoch.Feed {
 	}
 	return whole
 }
-
-// relayFeed answers a Pull from this replica's journal.
-func (f *Follower) relayFeed(ctx context.Context, q *protocol.PullRequest) (*epoch.Feed, error) {
-	waited := f.until(ctx, protocol.PullWait, func() bool {
-		have := f.State().Cursor
-		return have.Epochs > q.After.Epochs || have.Heads > q.After.Heads
-	})
-	st := f.open.Load()
-	if st == nil || f.State().Phase == protocol.Forked || !f.Place().Self.Partitions.Covers(q.Range) {
-		return nil, api.Errorf(api.Unavailable, "this replica has no feed for those partitions")
-	}
-	if waited != nil {
-		return &epoch.Feed{}, nil
-	}
-	feed, err := st.ReadFeed(q.After, q.Range)
-	if errors.Is(err, store.ErrTrimmed) {
-		return nil, api.Errorf(api.NotFound, "epoch %d is no longer in this replica's journal", q.After.Epochs)
-	}
-	return &feed, err
-}
