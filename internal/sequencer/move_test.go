@@ -130,3 +130,37 @@ func TestTheFenceBreaksNoLease(t *testing.T) {
 		}
 	})
 }
+
+func TestTheFenceWaitsForAMoverOnlyWhileItAsks(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	c.populate(200)
+	c.steer(protocol.Plan{Until: epoch.EndRank})
+	const hold = epoch.EndRank / 3
+	holdFor := func(done func() bool) {
+		c.await("the hold", time.Minute, func() bool {
+			_, err := call(c, protocol.Sweep, &protocol.Swept{Partitions: []epoch.Partition{0}, Hold: new(hold)})
+			c.must(err)
+			return done()
+		})
+	}
+	holdFor(func() bool { return c.head().Marks.Fenced > 0 })
+	until := c.head().Size() + 5
+	if holdFor(func() bool { return c.head().Size() >= until }); c.head().Marks.Fenced != hold {
+		t.Fatalf("the fence is at %d, with a hold at %d", c.head().Marks.Fenced, hold)
+	}
+	c.await("the end of the hold", 5*time.Second, func() bool { return c.head().Marks.Fenced > hold })
+}
+
+func TestANewLeaderNeedNotWaitOutALease(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	c.populate(200)
+	c.steer(protocol.Plan{Rate: 2, Until: epoch.EndRank})
+	c.await("the fence", time.Minute, func() bool { return c.head().Marks.Fenced > 0 })
+	c.Sleep(2 * c.log.MoveLease)
+	c.leader().Kill()
+	c.awaitHeads(1)
+	before := c.head().Marks.Fenced
+	if c.awaitHeads(1); c.head().Marks.Fenced == before {
+		t.Error("the fence stood still under the new leader")
+	}
+}

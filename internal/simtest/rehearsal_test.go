@@ -1,0 +1,87 @@
+package simtest
+
+import (
+	"testing"
+	"time"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/epoch"
+	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/protocol"
+	"keyferry.example/keyferry/internal/sim"
+	"keyferry.example/keyferry/internal/wire"
+)
+
+// watchPuts shows see each item that a mover sends, and drops the call unless see returns true.
+func (c *cluster) watchPuts(see func(to *sim.Machine, intent protocol.Intent, item protocol.Item) bool) {
+	c.Net.Intercept = func(m sim.Message) bool {
+		var puts protocol.Puts
+		if m.Method != protocol.Put.Name || m.Answer || wire.Parse(m.Body, &puts) != nil || puts.Here {
+			return true
+		}
+		deliver := true
+		for _, item := range puts.Items {
+			deliver = see(m.To, puts.Intent, item) && deliver
+		}
+		return deliver
+	}
+}
+
+func TestLabelsAreMovedByTheCellsThatRehearsedThem(t *testing.T) {
+	c := start(t, 1, usual)
+	labels := c.accounts(40)
+	type work struct{ log, cell, label string }
+	rehearsed, writes := map[work]bool{}, 0
+	c.watchPuts(func(to *sim.Machine, intent protocol.Intent, item protocol.Item) bool {
+		switch w := (work{to.Log, c.Layout.Log(to.Log).CellOf(to.Name).Name, string(item.Label)}); intent {
+		case protocol.Rehearse:
+			rehearsed[w] = true
+		case protocol.Copy, protocol.Bury:
+			if writes++; !rehearsed[w] {
+				c.fail("%v was not rehearsed", w)
+			}
+		}
+		return true
+	})
+	c.must(c.operator.Start(ctx, "old", move.Pace{Rate: 5}))
+	c.eventually(time.Minute, "all have moved", func() bool { return c.progress().Done })
+	if writes != 2*len(labels) || len(rehearsed) != writes {
+		t.Errorf("%d labels took %d rehearsals and %d writes", len(labels), len(rehearsed), writes)
+	}
+	c.finish()
+}
+
+func TestAMoveNeedsNoRehearsalToSucceed(t *testing.T) {
+	c := start(t, 2, usual)
+	c.accounts(20)
+	c.watchPuts(func(_ *sim.Machine, intent protocol.Intent, _ protocol.Item) bool { return intent != protocol.Rehearse })
+	c.must(c.operator.Start(ctx, "old", move.Pace{}))
+	c.eventually(time.Minute, "all have moved", func() bool { return c.progress().Done })
+	c.finish()
+}
+
+// A replica that gets leases but no heads can answer for the labels that the fence has yet to reach.
+func TestOnlyAFrozenLabelWaitsForTheLatestHead(t *testing.T) {
+	c := start(t, 3, shape{logs: 2, sequencers: 3, movers: 1, cells: []int{1, 1, 1}, bits: 2})
+	labels := c.accounts(60)
+	c.must(c.operator.Start(ctx, "old", move.Pace{Rate: 2}))
+	c.eventually(time.Minute, "some have moved", func() bool { return c.progress().Moved > 0 })
+	c.Net.Intercept = func(m sim.Message) bool { return m.Method != protocol.Pull.Name || m.To.Name != "old-c-1" }
+	c.Sleep(5 * time.Second)
+	c.must(c.operator.Pause(ctx, "old"))
+	c.Sleep(10 * time.Second) // the leases that cover announced ranks end
+	stale, marks := status(c, protocol.ReplicaStatus, "old-c-1").Marks, status(c, protocol.ReplicaStatus, "old-a-1").Marks
+	secret, tried := c.secrets["old"], map[bool]bool{}
+	for _, label := range labels {
+		rank := c.Layout.Log("old").PartitionBits.Rank(new(epoch.PlacementKey(secret[:])).Hash([]byte(label)))
+		if frozen := rank < marks.Fenced; stale.Fenced <= rank && rank < marks.Announced {
+			_, err := c.lookUp(c.newPhone("old-c-1"), label)
+			if tried[frozen] = true; frozen && !api.Is(err, api.Behind) || !frozen && err != nil {
+				t.Errorf("rank %d, with the marks at %+v, gave %v", rank, marks, err)
+			}
+		}
+	}
+	if len(tried) != 2 {
+		t.Errorf("there were no labels on both sides of the fence: %v", tried)
+	}
+}
