@@ -1,27 +1,42 @@
 package epoch
 
-import "keyferry.example/keyferry/kt"
+import (
+	"maps"
+	"slices"
 
-// Top is one entry's prefix tree from its root down to the partitions.
+	"keyferry.example/keyferry/kt"
+)
+
+// Top is one entry's prefix tree from its root down to the partitions. The root is node 1, the
+// children of node i are 2i and 2i+1, and the partitions' nodes come last, in order.
+// After a call of Root, and until the next of Set, it is safe for concurrent use.
 type Top struct {
-	// The root is node 1, and the children of node i are 2i and 2i+1.
 	hashes     []kt.Hash
-	population []uint8
+	population []uint8 // or stale
 	lone       map[int]kt.Leaf
 }
 
-// NewTop joins the roots of all partitions, a power of two of them.
+// stale marks a node that must be joined again.
+const stale = 0xff
+
+// EmptyTop returns the top of a tree with no leaves, and a power of two of partitions.
+func EmptyTop(partitions int) *Top {
+	return &Top{make([]kt.Hash, 2*partitions), make([]uint8, 2*partitions), map[int]kt.Leaf{}}
+}
+
+// NewTop joins the roots of all partitions.
 func NewTop(roots []Root) *Top {
-	n := len(roots)
-	t := &Top{hashes: make([]kt.Hash, 2*n), population: make([]uint8, 2*n), lone: map[int]kt.Leaf{}}
+	t := EmptyTop(len(roots))
 	for p := range roots {
-		t.set(n+p, &roots[p])
+		t.Set(len(roots)+p, &roots[p])
 	}
-	for i := n - 1; i > 0; i-- {
-		joined := Join(t.node(2*i), t.node(2*i+1))
-		t.set(i, &joined)
-	}
+	t.Root()
 	return t
+}
+
+// Clone returns a copy that shares nothing.
+func (t *Top) Clone() *Top {
+	return &Top{slices.Clone(t.hashes), slices.Clone(t.population), maps.Clone(t.lone)}
 }
 
 // Join returns the parent of two subtrees. A lone leaf rises to take its parent's place.
@@ -36,20 +51,47 @@ func Join(left, right Root) Root {
 	}
 }
 
-func (t *Top) set(i int, r *Root) {
-	t.hashes[i], t.population[i] = r.Hash, r.Population
-	if r.Population == 1 {
-		t.lone[i] = r.Lone
+// Set replaces a node. Those above it are rehashed when they are next read. Those below it are
+// left as they were, so no search may descend to them.
+func (t *Top) Set(node int, r *Root) {
+	t.store(node, r)
+	for node /= 2; node > 0; node /= 2 {
+		t.population[node] = stale
 	}
 }
 
-func (t *Top) node(i int) Root { return Root{t.population[i], t.hashes[i], t.lone[i]} }
+func (t *Top) store(node int, r *Root) {
+	t.hashes[node], t.population[node] = r.Hash, r.Population
+	if r.Population == 1 {
+		t.lone[node] = r.Lone
+	}
+}
+
+// Node returns a subtree.
+func (t *Top) Node(node int) Root {
+	t.refresh(node)
+	r := Root{Population: t.population[node], Hash: t.hashes[node]}
+	if r.Population == 1 {
+		r.Lone = t.lone[node]
+	}
+	return r
+}
+
+func (t *Top) refresh(node int) {
+	if t.population[node] == stale {
+		joined := Join(t.Node(2*node), t.Node(2*node+1))
+		t.store(node, &joined)
+	}
+}
 
 // Root returns the root of the whole prefix tree.
-func (t *Top) Root() kt.Hash { return t.hashes[1] }
+func (t *Top) Root() kt.Hash {
+	t.refresh(1)
+	return t.hashes[1]
+}
 
 // Descend starts path with the search for key. It reports whether the search ended here;
-// otherwise the key's partition has at least two leaves, and must continue it.
+// otherwise the key's partition has at least two leaves, and must continue it. Root must be called first.
 func (t *Top) Descend(key *kt.SearchKey, path *kt.Path) (ended bool) {
 	i, siblings := 1, path.Siblings[:0]
 	for t.population[i] > 1 && 2*i < len(t.hashes) {
@@ -59,6 +101,8 @@ func (t *Top) Descend(key *kt.SearchKey, path *kt.Path) (ended bool) {
 	if *path = (kt.Path{Siblings: siblings}); t.population[i] > 1 {
 		return false
 	}
-	path.Leaf, path.HasLeaf = t.lone[i]
+	if path.HasLeaf = t.population[i] == 1; path.HasLeaf {
+		path.Leaf = t.lone[i]
+	}
 	return true
 }

@@ -271,13 +271,15 @@ func (m *model) compare(t testing.TB, s *Store, samples int) error {
 
 func (m *model) compareTree(t testing.TB, s *Store, p epoch.Partition, entries []kt.Position) error {
 	var trees []*modelTree
-	for _, entry := range entries {
+	roots := make([]epoch.Root, len(entries))
+	if err := s.Roots(p, entries, func(i int, root epoch.Root) {
+		copy(roots[i:], slices.Repeat([]epoch.Root{root}, len(entries)-i))
+	}); err != nil {
+		return err
+	}
+	for i, entry := range entries {
 		trees = append(trees, m.tree(p, entry))
-		roots, err := s.Roots(entry, p.Range())
-		if err != nil {
-			return err
-		}
-		if want := trees[len(trees)-1].Root; roots[0] != want || m.heads[entry].States[p].Root != want {
+		if want := trees[i].Root; roots[i] != want || m.heads[entry].States[p].Root != want {
 			t.Fatalf("partition %d has a wrong root at entry %d", p, entry)
 		}
 	}

@@ -50,6 +50,16 @@ func (s *Store) guard(c *content, reader func()) (err error) {
 // Paths appends to paths[i] the part of the search for key, in entries[i], that lies below the
 // root of the key's partition. The entries must ascend.
 func (s *Store) Paths(key *kt.SearchKey, entries []kt.Position, paths []kt.Path) error {
+	return s.readEntries(s.config.Bits.OfKey(key), entries, func(c *content) { c.tree.Paths(key, entries, paths) })
+}
+
+// Roots shows visit a partition's root at the first of some entries, which must ascend, and at
+// each of the others by which it has changed.
+func (s *Store) Roots(p epoch.Partition, entries []kt.Position, visit func(i int, root epoch.Root)) error {
+	return s.readEntries(p, entries, func(c *content) { c.tree.Roots(entries, visit) })
+}
+
+func (s *Store) readEntries(p epoch.Partition, entries []kt.Position, reader func(*content)) error {
 	var last kt.Position
 	for _, entry := range entries {
 		if entry < last || entry.Size() == 0 {
@@ -60,19 +70,7 @@ func (s *Store) Paths(key *kt.SearchKey, entries []kt.Position, paths []kt.Path)
 	if len(entries) == 0 {
 		return nil
 	}
-	return s.read(s.config.Bits.OfKey(key), last.Size(), func(c *content) { c.tree.Paths(key, entries, paths) })
-}
-
-// Roots returns the roots that a range of partitions had at an entry.
-func (s *Store) Roots(entry kt.Position, r epoch.Range) ([]epoch.Root, error) {
-	roots := make([]epoch.Root, 0, r.Len())
-	size := max(entry.Size(), kt.Size(entry)) // so that the greatest position does not wrap around
-	for p := r.First; p < r.End; p++ {
-		if err := s.read(p, size, func(c *content) { roots = append(roots, c.tree.Root(entry)) }); err != nil {
-			return nil, err
-		}
-	}
-	return roots, nil
+	return s.read(p, last.Size(), reader)
 }
 
 // ScanLive shows visit, in order of rank until it returns false, a partition's users' labels with

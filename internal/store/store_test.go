@@ -182,7 +182,7 @@ func TestReadsOutsideTheStoreFailHarmlessly(t *testing.T) {
 		s.Paths(&kt.SearchKey{}, []kt.Position{1<<64 - 1}, make([]kt.Path, 1)),
 		s.Paths(&kt.SearchKey{0xff}, []kt.Position{1}, make([]kt.Path, 1)),
 		s.Label(epoch.LabelHash{}, 4, new(Record)),
-		second(s.Roots(1<<64-1, config.Range)),
+		s.Roots(0, []kt.Position{1<<64 - 1}, nil),
 		second(s.ReadFeed(epoch.Cursor{}, m.bits.All())),
 		second(s.ReadFeed(epoch.Cursor{Heads: 1}, config.Range)),
 	} {

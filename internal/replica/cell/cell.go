@@ -16,7 +16,7 @@ import (
 // Holdings is the part of the prefix tree on a replica's own disk.
 type Holdings interface {
 	Paths(key *kt.SearchKey, entries []kt.Position, paths []kt.Path) error
-	Roots(entry kt.Position, r epoch.Range) ([]epoch.Root, error)
+	Roots(p epoch.Partition, entries []kt.Position, visit func(i int, root epoch.Root)) error
 }
 
 // Local returns a replica's holdings once they include a range and are confirmed up to a size.

@@ -23,6 +23,7 @@ func (r *Reader) fetch(bits epoch.Bits) error {
 	for _, g := range split(c.Place().Own(), r.remote, partition) {
 		if c.suspects.Has(g.Holder.Name) {
 			failed = append(failed, g.Members...)
+			r.probe(g)
 		} else {
 			errands = append(errands, r.send(g))
 		}
@@ -42,12 +43,20 @@ func (r *Reader) fetch(bits epoch.Bits) error {
 	})
 }
 
+// probe asks a suspect mate, one call at a time, and waits for no answer. A failure renews the
+// suspicion and a success ends it, so no lookup has to find out whether the mate is back.
+func (r *Reader) probe(g Group) {
+	if r.cell.shuttle(route{mate: g.Holder.Name, lane: r.lane}).Idle() {
+		r.send(g)
+	}
+}
+
 func (r *Reader) send(g Group) errand {
 	asked := make(blobs, len(g.Members))
 	for i, member := range g.Members {
 		asked[i] = wire.Append(make([]byte, 0, 96), r.searches[member].rest())
 	}
-	return errand{g, r.cell.shuttle(route{g.Holder.Name, r.lane}).Enter(asked)}
+	return errand{g, r.cell.shuttle(route{mate: g.Holder.Name, lane: r.lane}).Enter(asked)}
 }
 
 func (r *Reader) receive(e errand, bits epoch.Bits, limit time.Duration) error {

@@ -3,7 +3,6 @@ package cell
 import (
 	"context"
 
-	"keyferry.example/keyferry/internal/epoch"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -17,7 +16,7 @@ type Reader struct {
 	lane Lane
 
 	entries  []kt.Position
-	tops     []*epoch.Top // of the entries
+	ended    []bool // by query: its path ends in the top
 	searches []search
 	remote   []int
 }
@@ -58,15 +57,14 @@ func (r *Reader) descendTops(queries []kt.PathQuery, paths []kt.Path) error {
 	for i := range queries {
 		r.entries = append(r.entries, queries[i].Entry)
 	}
-	if err := r.findTops(); err != nil {
+	if err := r.startPaths(queries, paths); err != nil {
 		return err
 	}
-	defer clear(r.tops) // so that an idle Reader keeps none alive
-	from := 0           // the first query of the search being collected
+	from := 0 // the first query of the search being collected
 	for i := range queries {
 		q := &queries[i]
 		// Trees only grow, so a key's paths that end in the top come before those that do not.
-		if r.tops[i].Descend(&q.Key, &paths[i]) {
+		if r.ended[i] {
 			from = i + 1
 		} else if i+1 == len(queries) || queries[i+1].Key != q.Key {
 			r.searches = append(r.searches, search{key: q.Key, entries: r.entries[from : i+1], paths: paths[from : i+1]})

@@ -30,6 +30,7 @@ var patience = [...]Patience{
 type route struct {
 	mate string
 	lane Lane
+	tops bool // for the tops of past entries, which must not hold up paths
 }
 
 // shuttle answers each of several lists of searches with as many bottoms.
@@ -63,7 +64,11 @@ func (c *Cell) rest(_ int, took time.Duration) time.Duration {
 // carry outlives any one request's context, since they share it. Its limit ends it.
 func (c *Cell) carry(to route, lists []blobs) ([]blobs, error) {
 	all := slices.Concat(lists...)
-	answers, err := Ask(context.Background(), c, pathsCall, c.servePaths, to.mate, &all, slices.Max(patience[to.lane]))
+	call, serve := pathsCall, c.servePaths
+	if to.tops {
+		call, serve = rootsCall, c.serveRoots
+	}
+	answers, err := Ask(context.Background(), c, call, serve, to.mate, &all, slices.Max(patience[to.lane]))
 	if err != nil {
 		return nil, err
 	}

@@ -1,121 +1,148 @@
 package cell
 
 import (
-	"context"
+	"cmp"
 	"slices"
 	"time"
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/epoch"
-	"keyferry.example/keyferry/internal/layout"
-	"keyferry.example/keyferry/internal/rpc"
 	"keyferry.example/keyferry/internal/wire"
 	"keyferry.example/keyferry/kt"
 )
 
-// gatherLimit is the most entries whose roots one call asks for.
-const gatherLimit = 32
-
 // Remember keeps the top of a confirmed head.
 func (c *Cell) Remember(head *epoch.Head) { c.tops.remember(head.Position, head.Top()) }
 
-// findTops sets r.tops to the top of each of r.entries, from the cache or else from all of the
-// cell. Catching up on an update needs some twenty that no other phone wants, so it asks each mate
-// for them together.
-func (r *Reader) findTops() error {
-	var missing []kt.Position
-	r.tops = r.tops[:0]
-	for _, entry := range r.entries {
-		top := r.cell.tops.get(entry)
-		if r.tops = append(r.tops, top); top == nil {
-			missing = append(missing, entry)
+// startPaths takes every path through its entry's top, and sets r.ended.
+func (r *Reader) startPaths(queries []kt.PathQuery, paths []kt.Path) error {
+	var missing []int
+	r.ended = slices.Grow(r.ended[:0], len(queries))[:len(queries)]
+	for i := range queries {
+		if top := r.cell.tops.get(queries[i].Entry); top != nil {
+			r.ended[i] = top.Descend(&queries[i].Key, &paths[i])
+		} else {
+			missing = append(missing, i)
 		}
 	}
 	if len(missing) == 0 {
 		return nil
 	}
-	slices.Sort(missing)
-	missing = slices.Compact(missing)
-	gathered, err := r.gatherTops(missing)
-	if err != nil {
+	g := gathering{Reader: r, queries: queries, paths: paths, waiting: missing}
+	return g.run()
+}
+
+// gathering starts the paths whose tops are not cached, with the help of the whole cell.
+type gathering struct {
+	*Reader
+	queries []kt.PathQuery
+	paths   []kt.Path
+	waiting []int // indexes of queries, in order of entry
+}
+
+// run gathers in full only the tops that are worth keeping. Catching up on an update needs some
+// twenty that no other phone wants, and of those a few hashes will do.
+func (g *gathering) run() error {
+	slices.SortFunc(g.waiting, func(a, b int) int { return cmp.Compare(g.queries[a].Entry, g.queries[b].Entry) })
+	var kept, passing []kt.Position
+	for i, query := range g.waiting {
+		switch entry := g.queries[query].Entry; {
+		case i > 0 && entry == g.queries[g.waiting[i-1]].Entry:
+		case g.cell.tops.admit(entry):
+			kept = append(kept, entry)
+		default:
+			passing = append(passing, entry)
+		}
+	}
+	if err := g.gather(kept, nil); err != nil {
 		return err
 	}
-	for i, entry := range r.entries {
-		if at, found := slices.BinarySearch(missing, entry); found {
-			r.tops[i] = gathered[at]
+	return g.gather(passing, g.searched())
+}
+
+func (g *gathering) searched() []epoch.Partition {
+	bits, partitions := g.cell.Place().Log.PartitionBits, make([]epoch.Partition, len(g.waiting))
+	for i, query := range g.waiting {
+		partitions[i] = bits.OfKey(&g.queries[query].Key)
+	}
+	slices.Sort(partitions)
+	return slices.Compact(partitions)
+}
+
+func (g *gathering) gather(all []kt.Position, searched []epoch.Partition) error {
+	for entries := range slices.Chunk(all, gatherLimit) {
+		q := rootsRequest{entries, g.cell.Place().Log.PartitionBits.All(), searched}
+		shares, err := g.askCell(q)
+		if err == nil {
+			err = g.useShares(&q, shares)
+		}
+		if err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
-func (r *Reader) gatherTops(all []kt.Position) (tops []*epoch.Top, err error) {
-	for entries := range slices.Chunk(all, gatherLimit) {
-		roots, err := r.gatherRoots(entries)
-		if err != nil {
-			return nil, err
-		}
-		for i, entry := range entries {
-			top := epoch.NewTop(roots[i])
-			if top.Root() != r.log.Entry(entry).PrefixRoot {
-				return nil, api.Errorf(api.Unavailable, "the cell's roots do not add up to entry %d", entry)
-			}
-			r.cell.tops.add(entry, top)
-			tops = append(tops, top)
-		}
-	}
-	return tops, nil
-}
-
-// gatherRoots returns, for each entry, the roots of all partitions.
-func (r *Reader) gatherRoots(entries []kt.Position) ([][]epoch.Root, error) {
-	c := r.cell
-	partitions := c.Place().Log.PartitionBits.All().Len()
-	roots := make([][]epoch.Root, len(entries))
-	for i := range roots {
-		roots[i] = make([]epoch.Root, partitions)
-	}
-	return roots, c.Scatter(r.ctx, Scatter{
-		Pieces:    Count(partitions),
+// askCell returns one answer for each replica that took part.
+func (g *gathering) askCell(q rootsRequest) ([]rootsAnswer, error) {
+	shares := make([]rootsAnswer, q.partitions.Len())
+	err := g.cell.Scatter(g.ctx, Scatter{
+		Pieces:    Count(len(shares)),
 		Partition: func(p int) epoch.Partition { return epoch.Partition(p) },
-		Patience:  patience[r.lane],
-		Do: func(g Group, limit time.Duration) error {
-			parts, err := Ask(r.ctx, c, rootsCall, c.serveRoots, g.Holder.Name, &rootsRequest{entries, g.Range}, limit)
-			if err != nil {
-				return err
-			}
-			for i, part := range (*parts)[:min(len(*parts), len(roots))] { // a short answer will not add up
-				copy(roots[i][g.Range.First:g.Range.End], part)
-			}
-			return nil
+		Patience:  patience[g.lane],
+		Do: func(group Group, limit time.Duration) (err error) {
+			clear(shares[group.Range.First:group.Range.End]) // of a failed attempt, in a cell that is cut otherwise
+			shares[group.Range.First], err = g.ask(group.Holder.Name, &rootsRequest{q.entries, group.Range, q.searched}, limit)
+			return err
 		},
 	})
+	return slices.DeleteFunc(shares, func(share rootsAnswer) bool { return share == nil }), err
 }
 
-var rootsCall = rpc.Method[rootsRequest, rootsAnswer]{Name: "roots", Callers: []layout.Role{layout.Replica}}
-
-type rootsRequest struct {
-	entries    []kt.Position
-	partitions epoch.Range
-}
-
-func (q *rootsRequest) Code(c *wire.Codec) {
-	wire.Slice(c, &q.entries, func(entry *kt.Position, c *wire.Codec) { wire.Uint(c, entry) })
-	q.partitions.Code(c)
-	c.Require(0 < len(q.entries) && len(q.entries) <= gatherLimit)
-}
-
-// rootsAnswer has a list of roots for each entry.
-type rootsAnswer [][]epoch.Root
-
-func (a *rootsAnswer) Code(c *wire.Codec) {
-	wire.Slice(c, (*[][]epoch.Root)(a), func(roots *[]epoch.Root, c *wire.Codec) { wire.Slice(c, roots, (*epoch.Root).Code) })
-}
-
-func (c *Cell) serveRoots(ctx context.Context, q *rootsRequest) (*rootsAnswer, error) {
-	held, err := c.local(ctx, q.partitions, slices.Max(q.entries).Size())
-	answer := make(rootsAnswer, len(q.entries))
-	for i := 0; i < len(answer) && err == nil; i++ {
-		answer[i], err = held.Roots(q.entries[i], q.partitions)
+func (g *gathering) ask(holder string, q *rootsRequest, limit time.Duration) (share rootsAnswer, err error) {
+	c := g.cell
+	if holder == c.env.Self.Name {
+		return c.answerRoots(g.ctx, q)
 	}
-	return &answer, err
+	answers, index, err := c.shuttle(route{holder, g.lane, true}).Join(g.ctx, blobs{wire.Append(nil, q)}, limit)
+	if err != nil {
+		return nil, c.judge(g.ctx, holder, err)
+	}
+	if wire.Parse(answers[index][0], &share) != nil || !share.fits(len(q.entries), c.Place().Log.PartitionBits.All()) {
+		return nil, api.Errorf(api.Unavailable, "%s gave roots that were not asked for", holder)
+	}
+	return share, nil
+}
+
+func (a rootsAnswer) fits(entries int, all epoch.Range) bool {
+	outside := func(n topNode) bool { return n.node == 0 || n.node >= 2*all.Len() }
+	return len(a) == entries && !slices.ContainsFunc(a, func(nodes []topNode) bool { return slices.ContainsFunc(nodes, outside) })
+}
+
+func (g *gathering) useShares(q *rootsRequest, shares []rootsAnswer) error {
+	j := joiners.Get().(*joiner)
+	defer joiners.Put(j)
+	j.reset(q.partitions)
+	for i, entry := range q.entries {
+		for _, share := range shares {
+			j.apply(share[i])
+		}
+		if j.top.Root() != g.log.Entry(entry).PrefixRoot {
+			return api.Errorf(api.Unavailable, "the cell's roots do not add up to entry %d", entry)
+		}
+		if g.descend(entry, j.top); q.searched == nil {
+			g.cell.tops.add(entry, j.top.Clone())
+		}
+	}
+	return nil
+}
+
+func (g *gathering) descend(entry kt.Position, top *epoch.Top) {
+	first, _ := slices.BinarySearchFunc(g.waiting, entry, func(i int, entry kt.Position) int { return cmp.Compare(g.queries[i].Entry, entry) })
+	for _, i := range g.waiting[first:] {
+		if g.queries[i].Entry != entry {
+			return
+		}
+		g.ended[i] = top.Descend(&g.queries[i].Key, &g.paths[i])
+	}
 }

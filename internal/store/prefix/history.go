@@ -1,10 +1,7 @@
 package prefix
 
 import (
-	"sort"
-
 	"keyferry.example/keyferry/internal/store/checked"
-	"keyferry.example/keyferry/internal/store/search"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -75,32 +72,6 @@ func (h history) with(s *span) []byte {
 	return le.AppendUint32(data, uint32(s.until))
 }
 
-// find looks for the span that covers an entry. Damage may hide it, which only costs time.
-func (h history) find(s *span, entry stamp) bool {
-	i := h.locate(entry)
-	if i == h.len() {
-		return false
-	}
-	h.read(s, i)
-	return s.covers(entry)
-}
-
-// longHistory is the number of spans from which interpolating beats bisecting.
-const longHistory = 1 << 14
-
-// locate returns the first span that ends after an entry, without verifying any.
-func (h history) locate(entry stamp) int {
-	count, stride := h.len(), h.id.stride()
-	until := func(i int) uint64 { return uint64(le.Uint32(h.data[i*stride+untilAt:])) }
-	endsAfter := func(i int) bool { return uint64(entry) < until(i) }
-	if count < longHistory {
-		return sort.Search(count, endsAfter)
-	}
-	first := float64(fromOf(h.data))
-	perEntry := float64(count) / max(float64(until(count-1))-first, 1)
-	return search.Near(count, search.Guess(count, (float64(entry)-first)*perEntry, perEntry, uint64(entry), until), endsAfter)
-}
-
 // stored returns the part of a history that is in the base. The directory has, for each ID,
 // the offset of that history in units of four bytes.
 func (v *view) stored(id historyID) history {
@@ -114,10 +85,3 @@ func (v *view) stored(id historyID) history {
 
 // gained returns the part of a history that is in memory.
 func (v *view) gained(id historyID) history { return history{id, v.histories[id]} }
-
-func (v *view) findPast(s *span, id historyID, entry stamp) bool {
-	if h := v.gained(id); len(h.data) > 0 && fromOf(h.data) <= entry {
-		return h.find(s, entry)
-	}
-	return v.stored(id).find(s, entry)
-}

@@ -8,16 +8,31 @@ import (
 )
 
 // Root returns the tree's root at an entry.
-func (t *Tree) Root(entry kt.Position) epoch.Root {
+func (t *Tree) Root(entry kt.Position) (root epoch.Root) {
+	t.Roots([]kt.Position{entry}, func(_ int, r epoch.Root) { root = r })
+	return root
+}
+
+// Roots shows visit the root at the first of some entries, which must ascend, and at each
+// of the others by which it has changed.
+func (t *Tree) Roots(entries []kt.Position, visit func(i int, root epoch.Root)) {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
 	var s span
-	t.spanAt(&s, &t.root, stamp(entry), nil)
+	for i, entry := range entries {
+		if stamp(entry) >= s.until {
+			t.spanAt(&s, &t.root, stamp(entry), nil)
+			visit(i, t.rootOf(&s, stamp(entry)))
+		}
+	}
+}
+
+func (v *view) rootOf(s *span, entry stamp) epoch.Root {
 	switch {
-	case stamp(entry) < t.root.first:
+	case entry < v.root.first:
 		return epoch.Root{}
-	case stamp(entry) < t.root.second:
-		return epoch.Root{Population: 1, Hash: s.hash, Lone: t.firstLeaf(t.root)}
+	case entry < v.root.second:
+		return epoch.Root{Population: 1, Hash: s.hash, Lone: v.firstLeaf(v.root)}
 	}
 	return epoch.Root{Population: 2, Hash: s.hash}
 }
@@ -88,8 +103,8 @@ func (v *view) derive(s *span, n *node, entry stamp, m *memo) {
 	case entry < n.second:
 		lone := v.firstLeaf(*n)
 		*s = span{n.first, n.second, lone.Value()}
-	case n.keepsCheckpoints() && coversCheckpoint(entry, entry+1, v.size) && v.findPast(s, n.history(checkpoints), entry):
-	case n.keepsAll() && v.findPast(s, n.history(complete), entry):
+	case n.keepsCheckpoints() && coversCheckpoint(entry, entry+1, v.size) && v.findPast(s, n, checkpoints, entry):
+	case n.keepsAll() && v.findPast(s, n, complete, entry):
 	default:
 		var children [2]node
 		var left, right span

@@ -47,6 +47,7 @@ type view struct {
 
 	lists, directory []byte               // the base's histories
 	histories        map[historyID][]byte // what they have gained since
+	paces            *paces               // of the base's
 }
 
 // New returns an empty tree whose root is at the given depth of the whole.
@@ -54,6 +55,7 @@ func New(depth int) *Tree {
 	return &Tree{view: view{
 		root:      node{first: never, second: never, id: 1, depth: depth},
 		histories: map[historyID][]byte{},
+		paces:     new(paces),
 	}}
 }
 
