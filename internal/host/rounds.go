@@ -38,6 +38,13 @@ func (r *Rounds[In, Out]) Join(ctx context.Context, in In, limit time.Duration) 
 	return r.Enter(in).Wait(ctx, limit)
 }
 
+// Idle reports whether no round is under way, and no rest.
+func (r *Rounds[In, Out]) Idle() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return !r.running
+}
+
 // Ticket is a place in a round.
 type Ticket[In, Out any] struct {
 	host  Host
