@@ -86,8 +86,8 @@ func (c *conversation) admit(f frame, inFlight int64) error {
 }
 
 func (j job) do() {
-	scratch := borrow()
-	defer giveBack(scratch)
+	scratch := answers.borrow()
+	defer answers.giveBack(scratch)
 	answer, err := j.clerk.Answer(j.ctx, j.request.payload, *scratch)
 	if cap(answer) > cap(*scratch) {
 		*scratch = answer

@@ -72,14 +72,22 @@ func readFrame(in *bufio.Reader, limit uint32) (frame, error) {
 }
 
 // buffers keeps an idle connection from holding any.
-var buffers = sync.Pool{New: func() any { return new([]byte) }}
+type buffers struct{ pool sync.Pool }
 
-func borrow() *[]byte { return buffers.Get().(*[]byte) }
+// Queues are many times as long as answers. From one pool, every buffer would grow to a queue's length.
+var queues, answers buffers
 
-func giveBack(buffer *[]byte) {
+func (b *buffers) borrow() *[]byte {
+	if buffer, ok := b.pool.Get().(*[]byte); ok {
+		return buffer
+	}
+	return new([]byte)
+}
+
+func (b *buffers) giveBack(buffer *[]byte) {
 	if cap(*buffer) <= keptBuffer {
 		*buffer = (*buffer)[:0]
-		buffers.Put(buffer)
+		b.pool.Put(buffer)
 	}
 }
 
@@ -161,7 +169,7 @@ func (s *stream) enqueue(f frame, hold time.Duration) {
 		return
 	}
 	if s.queue == nil {
-		if s.queue = borrow(); hold > 0 {
+		if s.queue = queues.borrow(); hold > 0 {
 			s.due.Reset(hold)
 		}
 	}
@@ -184,7 +192,7 @@ func (s *stream) write() {
 		runtime.Gosched() // lets the other runnable callers join the batch
 		if batch := s.take(last); batch != nil {
 			s.flush(*batch)
-			giveBack(batch)
+			queues.giveBack(batch)
 		}
 	}
 }
