@@ -11,6 +11,8 @@ type Source struct {
 	// Closing makes monitoring and recaps treat the whole frontier as distinguished. It is only for the final
 	// head of a sealed log, and other operations ignore it.
 	Closing bool
+	// Cache, if set, spares Prefix the reads for labels that are in demand.
+	Cache *ProofCache
 }
 
 // Prover answers requests. Each method appends a response to out, or returns out as it was and an

@@ -33,6 +33,7 @@ type recorder struct {
 	paths    []Path
 	searches []KeyPath
 	leaves   []Position
+	plan     []byte
 }
 
 // plannedVersion is a version that the response mentions.
@@ -135,10 +136,10 @@ func (r *recorder) appendProof(out []byte) ([]byte, error) {
 	if max(len(r.timestamps), len(r.proofEnds)) > maxVector {
 		return nil, ErrTooLarge
 	}
-	if err := r.readPaths(); err != nil {
+	out, err := r.appendPrefixProofs(append(appendVector[uint8](out, r.timestamps, appendNumber), byte(len(r.proofEnds))))
+	if err != nil {
 		return nil, err
 	}
-	out = r.appendPrefixProofs(appendVector[uint8](out, r.timestamps, appendNumber))
 	roots := len(out)
 	out, r.leaves = append(out, 0), r.leaves[:0]
 	for i := range r.ledger {
@@ -154,8 +155,29 @@ func (r *recorder) appendProof(out []byte) ([]byte, error) {
 	return ProveLog(out, r.source.Log, r.subtrees, r.source.Head.Size, r.leaves), nil
 }
 
-func (r *recorder) appendPrefixProofs(out []byte) []byte {
-	out = append(out, byte(len(r.proofEnds)))
+func (r *recorder) appendPrefixProofs(out []byte) ([]byte, error) {
+	if len(r.lookups) == 0 {
+		return out, nil
+	}
+	slot := r.source.Cache.regular(&r.versions[0].Key)
+	if slot == nil {
+		return r.provePrefixes(out)
+	}
+	r.plan = r.appendPlan(r.plan[:0])
+	if recalled, ok := slot.recall(out, r.plan); ok {
+		return recalled, nil
+	}
+	proved, err := r.provePrefixes(out)
+	if err == nil {
+		slot.keep(r.plan, proved[len(out):])
+	}
+	return proved, err
+}
+
+func (r *recorder) provePrefixes(out []byte) ([]byte, error) {
+	if err := r.readPaths(); err != nil {
+		return nil, err
+	}
 	start := 0
 	for _, end := range r.proofEnds {
 		r.searches = r.searches[:0]
@@ -164,14 +186,11 @@ func (r *recorder) appendPrefixProofs(out []byte) []byte {
 		}
 		out, start = ProvePrefix(out, r.searches), end
 	}
-	return out
+	return out, nil
 }
 
 // readPaths makes the response's one read of the prefix trees.
 func (r *recorder) readPaths() error {
-	if len(r.lookups) == 0 {
-		return nil
-	}
 	r.planQueries()
 	r.paths = resize(r.paths, len(r.queries))
 	if err := r.source.Prefix.ReadPaths(r.queries, r.paths); err != nil {

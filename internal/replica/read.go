@@ -85,6 +85,9 @@ func (r *Replica) prove(ctx context.Context, q *query, v *follow.View, at kt.Tre
 	log := v.Store.Log()
 	p.prefix.Reset(ctx, r.cell, log, v.Store, q.lane())
 	p.source = kt.Source{Head: at, Window: r.config.Window, Log: log, Prefix: &p.prefix, Closing: q.Closing}
+	if q.lane() == cell.Urgent {
+		p.source.Cache = r.proofs
+	}
 	err := r.openLabel(ctx, p, q, v)
 	if err != nil {
 		return api.Reply{}, err

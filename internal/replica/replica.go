@@ -29,8 +29,9 @@ import (
 // lagLimit is how long a request waits for a head that its sender has already seen.
 const lagLimit = 300 * time.Millisecond
 
-// cacheShare is the part of the budget that goes to paths from mates.
-const cacheShare = 8
+// cacheShare is the part of the budget that goes to paths from mates, and proofShare the part of
+// that which goes to popular labels' proofs instead.
+const cacheShare, proofShare = 8, 4
 
 // Options are a replica's secrets and resources.
 type Options struct {
@@ -48,6 +49,7 @@ type Replica struct {
 	workers  int
 	follower *follow.Follower
 	cell     *cell.Cell
+	proofs   *kt.ProofCache
 	preparer write.Preparer
 
 	openingKey []byte
@@ -83,7 +85,8 @@ func New(env *role.Env, options Options) (*Replica, error) {
 	if r.openingKey, err = hkdf.Key(sha256.New, options.VRFSeed[:], nil, "keyferry openings", sha256.Size); err != nil {
 		return nil, err
 	}
-	r.cell = cell.New(env, locator, r.holdings, options.Budget/cacheShare)
+	caches := options.Budget / cacheShare
+	r.cell, r.proofs = cell.New(env, locator, r.holdings, caches-caches/proofShare), kt.NewProofCache(caches/proofShare)
 	// An epoch's work comes all at once. It gets only some of the cores, so that lookups go on.
 	r.follower = follow.New(env, locator, follow.Options{
 		Configuration: config, Budget: options.Budget - options.Budget/cacheShare, Workers: (r.workers + 1) / 2, Confirmed: r.cell.Remember,

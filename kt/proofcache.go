@@ -1,0 +1,88 @@
+package kt
+
+import (
+	"bytes"
+	"encoding/binary"
+	"sync"
+	"sync/atomic"
+)
+
+// ProofCache keeps the prefix proofs of the labels that are in demand. Whatever head a user holds,
+// a search at one head makes the same lookups, and the most wanted labels have the most of them.
+// It is safe for concurrent use.
+type ProofCache struct {
+	slots []proofSlot
+	// visitors has a mark of each label that was lately proved. Only one that comes back while its
+	// mark is there gets a slot, so the many that are asked for once displace nothing.
+	visitors []atomic.Uint32
+}
+
+type proofSlot struct {
+	mu           sync.Mutex
+	plan, proofs []byte
+}
+
+const (
+	proofSlotBytes  = 64 << 10
+	mostProofSlots  = 1 << 12
+	visitorsPerSlot = 16
+)
+
+// NewProofCache returns a cache that grows to about the given number of bytes at most.
+func NewProofCache(budget int64) *ProofCache {
+	slots := min(max(budget/proofSlotBytes, 1), mostProofSlots)
+	return &ProofCache{make([]proofSlot, slots), make([]atomic.Uint32, slots*visitorsPerSlot)}
+}
+
+// regular notes a visit by the label with this key, and returns its slot if it has been here lately.
+func (c *ProofCache) regular(key *SearchKey) *proofSlot {
+	if c == nil {
+		return nil
+	}
+	index, mark := binary.BigEndian.Uint32(key[8:]), binary.BigEndian.Uint32(key[12:]) // a key is random
+	if c.visitors[index%uint32(len(c.visitors))].Swap(mark) != mark {
+		return nil
+	}
+	return &c.slots[index%uint32(len(c.slots))]
+}
+
+// recall appends the proofs that were kept for this very plan, if any were.
+func (s *proofSlot) recall(out, plan []byte) ([]byte, bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !bytes.Equal(s.plan, plan) {
+		return out, false
+	}
+	return append(out, s.proofs...), true
+}
+
+func (s *proofSlot) keep(plan, proofs []byte) {
+	if len(plan)+len(proofs) > proofSlotBytes {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.plan, s.proofs = append(s.plan[:0], plan...), append(s.proofs[:0], proofs...)
+}
+
+// appendPlan appends all that the prefix proofs depend on. It names each tree by its root, so
+// what is kept can never be out of date.
+func (r *recorder) appendPlan(out []byte) []byte {
+	out = appendNumber(out, uint32(len(r.versions)))
+	for i := range r.versions {
+		out = append(out, r.versions[i].Key[:]...)
+	}
+	start := 0
+	for _, end := range r.proofEnds {
+		out = appendNumber(appendHash(out, r.entry(r.lookups[start].entry).PrefixRoot), uint32(end-start))
+		for _, l := range r.lookups[start:end] {
+			expected := uint32(l.version) << 1
+			if r.versions[l.version].in(l.entry) {
+				expected++
+			}
+			out = appendNumber(out, expected)
+		}
+		start = end
+	}
+	return out
+}
