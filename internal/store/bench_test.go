@@ -94,6 +94,7 @@ func (w *workload) benchMove(b *testing.B, c *content, from kt.Size, labels int)
 	})
 	w.benchPaths(b, "lookup-in-move", serving(c, size), func() []kt.Position { return frontier(size - 1) })
 	w.benchLabel(b, "label-in-move", serving(c, size), func() int { return w.pick.IntN(len(w.labels)) })
+	w.benchScan(b, serving(c, size))
 
 	start := time.Now()
 	d := c.draft(size)
@@ -146,6 +147,17 @@ func (w *workload) benchLabel(b *testing.B, name string, s *Store, choose func()
 			if _, err := readForLookup(s, w.labels[choose()].hash, &r); err != nil {
 				b.Fatal(err)
 			}
+		}
+	})
+}
+
+// benchScan reads about six labels, which is a partition's share of what a mover asks for.
+func (w *workload) benchScan(b *testing.B, s *Store) {
+	width := 6 * epoch.EndRank / epoch.Rank(len(w.labels))
+	b.Run("scan", func(b *testing.B) {
+		for b.Loop() {
+			from := epoch.Rank(w.pick.Uint64N(uint64(epoch.EndRank - width)))
+			must(b, s.ScanLive(0, from, from+width, s.Cursor().Heads, func(_, _ []byte) bool { return true }))
 		}
 	})
 }

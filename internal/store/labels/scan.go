@@ -46,15 +46,22 @@ func (t *Table) each(from, to epoch.Rank, yield func(label) bool) {
 }
 
 func (t *Table) changedLabels(from, to epoch.Rank) (changed []label) {
+	for band := from / bandWidth; band < bandCount && band*bandWidth < to; band++ {
+		start := len(changed)
+		changed = t.appendBand(changed, band, from, to)
+		slices.SortFunc(changed[start:], func(a, b label) int { return compare(a.hash, b.hash) })
+	}
+	return changed
+}
+
+func (t *Table) appendBand(changed []label, band, from, to epoch.Rank) []label {
 	t.mu.RLock()
-	for id := range t.changes {
-		c := &t.changes[id]
-		if rank := t.base.bits.Rank(c.hash); from <= rank && rank < to {
-			changed = append(changed, label{hash: &c.hash, id: changeID(id), changed: true})
+	defer t.mu.RUnlock()
+	for _, m := range t.bands[band] {
+		if rank := epoch.Rank(m.rank); from <= rank && rank < to {
+			changed = append(changed, label{hash: &t.changes[m.id].hash, id: m.id, changed: true})
 		}
 	}
-	t.mu.RUnlock()
-	slices.SortFunc(changed, func(a, b label) int { return compare(a.hash, b.hash) })
 	return changed
 }
 

@@ -23,6 +23,7 @@ type Table struct {
 	mu      sync.RWMutex // never held while the base is read
 	ids     map[epoch.LabelHash]changeID
 	changes []change
+	bands   [bandCount][]member // only appended to
 	pieces  map[pieceKey]extent
 	arena   arena.Arena // never freed, so a piece stays valid after the lock is released
 
@@ -36,6 +37,17 @@ type change struct {
 	hash epoch.LabelHash
 	summary
 	label extent // unless the base has it
+}
+
+// The changes are listed by band of ranks, so that a mover's scan of a few need not look at all.
+const (
+	bandCount = 256
+	bandWidth = epoch.EndRank / bandCount
+)
+
+type member struct {
+	rank uint32
+	id   changeID
 }
 
 // pieceKey names a piece in memory. A version has one for its step and one for its other parts,
@@ -94,14 +106,14 @@ func Open(bits epoch.Bits, file []byte, l *Layout) *Table {
 
 // Memory returns about the bytes held for changes since the base. Only the writer may call it.
 func (t *Table) Memory() int64 {
-	const perLabel, perPiece = 80, 28 // in maps of average fullness
+	const perLabel, perPiece = 90, 28 // in maps of average fullness
 	return t.arena.Bytes() + int64(len(t.changes)*perLabel+len(t.pieces)*perPiece)
 }
 
 // Snapshot returns a table that later writes do not change, for Write. Only the writer may call it.
 func (t *Table) Snapshot() *Table {
 	return &Table{
-		base: t.base, changes: slices.Clone(t.changes), pieces: maps.Clone(t.pieces),
+		base: t.base, changes: slices.Clone(t.changes), bands: t.bands, pieces: maps.Clone(t.pieces),
 		arena: arena.Arena{Blocks: t.arena.Blocks},
 	}
 }
@@ -186,7 +198,9 @@ func (t *Table) publish(r *Record, w *epoch.Write, s summary) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if !r.changed {
+		rank := t.base.bits.Rank(w.Hash)
 		t.ids[w.Hash], t.changes = r.id, append(t.changes, change{hash: w.Hash})
+		t.bands[rank/bandWidth] = append(t.bands[rank/bandWidth], member{uint32(rank), r.id})
 	}
 	if r.count == 0 {
 		t.changes[r.id].label = t.put(w.Label)
