@@ -96,12 +96,7 @@ func (e *contactsErrand) plan(r *round) {
 }
 
 func (e *contactsErrand) ask(r *round, label string, watch *kt.Contact) {
-	request := api.Request{Op: api.OpContactMonitor, Body: watch.Request(r.basis.View).Encode(), Closing: r.basis.Closing}
-	r.ask(question{request: request, label: watch.Label(), refused: r.disowned(watch.Label()), check: func(reply *api.Reply) (*kt.View, error) {
-		page, err := r.log.verifier.ContactMonitor(r.basis, watch, reply.Body)
-		if err != nil {
-			return nil, err
-		}
+	r.watch(watch, func(page *kt.Watched) error {
 		r.stage(func() {
 			// A lookup may have added to the contact meanwhile. It is then asked about again.
 			if known := r.log.contacts[label]; known.watch == watch {
@@ -110,6 +105,18 @@ func (e *contactsErrand) ask(r *round, label string, watch *kt.Contact) {
 				put(&e.done, label, page.Complete)
 			}
 		})
-		return page.View, nil
+		return nil
+	})
+}
+
+// watch asks for a page of contact monitoring.
+func (r *round) watch(watch *kt.Contact, use func(*kt.Watched) error) {
+	request := api.Request{Op: api.OpContactMonitor, Body: watch.Request(r.basis.View).Encode(), Closing: r.basis.Closing}
+	r.ask(question{request: request, label: watch.Label(), refused: r.disowned(watch.Label()), check: func(reply *api.Reply) (*kt.View, error) {
+		page, err := r.log.verifier.ContactMonitor(r.basis, watch, reply.Body)
+		if err != nil {
+			return nil, err
+		}
+		return page.View, use(page)
 	}})
 }

@@ -9,6 +9,9 @@ const (
 	mostAhead  = 64
 )
 
+// backlogPages lets a round monitor as many versions as it can learn of.
+const backlogPages = 12
+
 // errand brings one owned label up to date in one log. It keeps only what one call has learned.
 // All lasting progress is in the account, so any call can take over from one that died.
 type errand struct {

@@ -7,7 +7,9 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
+	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client"
 	"keyferry.example/keyferry/kt"
 )
@@ -127,6 +129,47 @@ func TestLongSleepIsPaged(t *testing.T) {
 			t.Errorf("%d round trips", trips)
 		}
 		expectClosed(t, d, report)
+	})
+}
+
+// Versions that are far apart have long paths to follow, and a response has room for few.
+func TestMonitoringKeepsUpWithManyVersions(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		p := d.phone()
+		p.update("alice", "mine")
+		var news []string
+		for i := range 150 {
+			news = append(news, fmt.Sprint(i))
+			d.pass(window/50, 100)
+			d.set("alice", news[i])
+		}
+		d.migrate()
+		var report client.Report
+		if trips, _ := d.cost(func() { report = p.monitor(news...) }); trips > 8 {
+			t.Errorf("%d round trips", trips)
+		}
+		expectClosed(t, d, report)
+	})
+}
+
+// A version that a recap tells of is only a claim, and an update must not wait for monitoring to prove it.
+func TestUpdateCatchesUpWithoutMonitoring(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		p := d.phone()
+		p.update("alice", "mine")
+		d.pass(time.Minute, 3)
+		d.set("alice", "tablet")
+		d.pass(3*window, 40)
+		p.network = func(_ string, request *api.Request, send func() (*api.Reply, error)) (*api.Reply, error) {
+			items, _ := api.ParseBatch(request.Body)
+			if slices.ContainsFunc(append(items, *request), func(r api.Request) bool { return r.Op == api.OpOwnerMonitor }) {
+				t.Error("it asked for monitoring")
+			}
+			return send()
+		}
+		answer, err := p.Own(ctx, []byte("alice"))
+		check(t, err)
+		expectAnswer(t, answer, "tablet", 0)
 	})
 }
 

@@ -55,15 +55,18 @@ func (v *visit) askMonitor(owner *kt.Owner) {
 		v.closed = page.Complete && request.Closing
 		return page.View, nil
 	}})
+	for _, page := range owner.Backlog(r.basis.View, backlogPages) {
+		r.watch(page, func(result *kt.Watched) (err error) {
+			v.here().owner, err = v.here().owner.Followed(page, result)
+			return err
+		})
+	}
 }
 
 // askVersions asks what follows each of some numbers of versions. Only the answers that turn out to
 // follow on from what the device knows are checked: the others are about the middle of an entry.
 func (v *visit) askVersions(known, ahead uint64) {
-	r, op := v.r, api.OpOwnerRecap
-	if v.here().copy == copyDue {
-		op = api.OpUpdate // which proves that the copy was there by the size that its tombstone names
-	}
+	r, op := v.r, v.versionsOp()
 	for versions := known; versions < known+ahead; versions++ {
 		request := kt.UpdateRequest{Last: r.last(), Label: v.account.label}
 		if versions > 0 {
@@ -87,6 +90,15 @@ func (v *visit) askVersions(known, ahead uint64) {
 			},
 		})
 	}
+}
+
+// versionsOp chooses a recap only where monitoring follows anyway. An update must not have to wait for
+// that, and a copy needs proof that it was there by the size that its tombstone names.
+func (v *visit) versionsOp() api.Op {
+	if (v.monitor || v.r.basis.Closing) && v.here().copy != copyDue {
+		return api.OpOwnerRecap
+	}
+	return api.OpUpdate
 }
 
 func (v *visit) checkVersions(op api.Op, reply *api.Reply) (_ *kt.View, err error) {

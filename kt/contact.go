@@ -34,17 +34,22 @@ func (c *Contact) Merge(other *Contact) (*Contact, error) {
 	if c == nil || other == nil {
 		return cmp.Or(c, other), nil
 	}
-	keys := slices.Clone(c.keys)
-	for _, known := range other.keys {
-		if !keys.add(known) {
-			return nil, badProof("the log has shown two values for one version")
-		}
-	}
-	entries, err := mergeMaps(c.entries, other.entries)
+	entries, keys, err := other.mergedWith(c.entries, c.keys)
 	if err != nil {
 		return nil, err
 	}
 	return newContact(c.label, entries, keys), nil
+}
+
+func (c *Contact) mergedWith(entries monitorMap, keys keyring) (_ monitorMap, _ keyring, err error) {
+	keys = slices.Clone(keys)
+	for _, known := range c.keys {
+		if !keys.add(known) {
+			return nil, nil, badProof("the log has shown two values for one version")
+		}
+	}
+	entries, err = mergeMaps(entries, c.entries)
+	return entries, keys, err
 }
 
 // Request returns the request for the next page of monitoring.

@@ -17,7 +17,7 @@ type Owner struct {
 	keys    keyring
 }
 
-// trimmed drops the keys that no later response needs. It is the last step in making an Owner.
+// trimmed drops the keys that no later response needs.
 func (o Owner) trimmed() *Owner {
 	needed := o.entries.appendVersions([]Version{0})
 	for _, entry := range o.history {
@@ -56,6 +56,29 @@ func (o *Owner) MonitorRequest(view *View) OwnerMonitorRequest {
 	return OwnerMonitorRequest{view.Size(), o.label, page, o.verified, o.Greatest()}
 }
 
+// Backlog returns up to some number of pages of the monitoring map, from those that MonitorRequest has
+// no room for. Each can be monitored as a contact in the same round trip, and then passed to Followed.
+func (o *Owner) Backlog(view *View, most int) (pages []*Contact) {
+	for page, rest := o.entries.page(view.Size()); len(rest) > 0 && len(pages) < most; {
+		page, rest = rest.page(view.Size())
+		pages = append(pages, newContact(o.label, page, o.keys))
+	}
+	return pages
+}
+
+// Followed returns the owner once a page of its backlog has been monitored.
+func (o Owner) Followed(page *Contact, result *Watched) (*Owner, error) {
+	others := slices.DeleteFunc(slices.Clone(o.entries), func(e MapEntry) bool { return slices.Contains(page.entries, e) })
+	if o.entries = others; result.Contact == nil {
+		return &o, nil
+	}
+	var err error
+	if o.entries, o.keys, err = result.Contact.mergedWith(others, o.keys); err != nil {
+		return nil, err
+	}
+	return &o, nil
+}
+
 // through returns how many entries of the history are at or before p.
 func (o *Owner) through(p Position) int {
 	return sort.Search(len(o.history), func(i int) bool { return o.history[i].Position > p })
@@ -88,14 +111,15 @@ func (o *Owner) insertionAt(p Position, count int) (in insertion, ok bool) {
 }
 
 // extended returns the owner once it knows of an insertion. If that is to be watched, it replaces the
-// map entries that it will pass, which are all those at or to its right.
+// map entries that it will pass, which are all those at or to its right. It leaves trimming to
+// monitoring, since an owner may learn of thousands of versions in a row.
 func (o Owner) extended(added MapEntry, watch bool, keys keyring) *Owner {
-	o.history, o.keys = append(slices.Clip(o.history), added), keys
+	o.history, o.keys = append(slices.Clip(o.history), added), slices.Clone(keys)
 	if watch {
 		kept := slices.DeleteFunc(slices.Clone(o.entries), func(e MapEntry) bool { return e.Position >= added.Position })
 		o.entries = append(kept, added)
 	}
-	return o.trimmed()
+	return &o
 }
 
 // Encode returns the owner as bytes to store.

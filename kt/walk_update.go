@@ -30,8 +30,9 @@ func (w *walk) update(in insertion, label history) (distinguished bool) {
 
 // lone reports whether a recap names one version and a distinguished entry. Where exactly that version
 // was added then needs no proof. Owner monitoring will find it the greatest in that entry, and missing
-// from the one before. So no contact who saw it can have passed on to a later version, and each must
-// show its commitment there too. This is an extension.
+// from the distinguished one before. So no contact who saw it can have passed on to a later version, and
+// each must show its commitment there too. It does not replace the version before in the owner's map, so
+// that one is followed all the way up, as it must be with no check of the previous tree. This is an extension.
 func (w *walk) lone(in insertion) bool {
 	return in.recap && in.count() == 1 && w.distinguished(in.Position)
 }
