@@ -25,6 +25,7 @@ type calendar struct {
 	archive *past.Archive
 	people  population.Population
 	start   kt.Timestamp // of the past
+	window  kt.Timestamp // the log's monitoring window
 	// The sleepers hold heads from the earliest size to the latest.
 	earliest, latest kt.Size
 	sealed           bool // before this drill began
@@ -32,7 +33,7 @@ type calendar struct {
 
 // readCalendar asks the log itself, so it serves for a cluster that was built elsewhere too.
 func readCalendar(ctx context.Context, d *drill.Drill) (c calendar, err error) {
-	c.people = d.People
+	c.people, c.window = d.People, kt.Timestamp(d.Site.Options().Configuration.Window.Milliseconds())
 	if c.archive, err = past.NewArchive(d.Site.Folder); err != nil {
 		return c, err
 	}
@@ -70,4 +71,10 @@ func (c *calendar) versions(a population.Account, head kt.Timestamp) int {
 	return sort.Search(c.people.Versions(a), func(v int) bool {
 		return c.start+kt.Timestamp(1000*c.people.Second(a, kt.Version(v))) > head
 	})
+}
+
+// changedLately reports whether an account gained a version within a window of a head. Any earlier
+// version is in the head's last distinguished entry.
+func (c *calendar) changedLately(a population.Account, head kt.Timestamp) bool {
+	return c.versions(a, head-c.window) < c.versions(a, head)
 }

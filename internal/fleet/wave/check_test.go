@@ -81,3 +81,14 @@ func TestAPastAnswerMustHaveTheVersionOfItsMoment(t *testing.T) {
 		}
 	}
 }
+
+func TestAContactIsLookedUpForAWindowAfterItChanges(t *testing.T) {
+	const week, start = 7 * 24 * 3600 * 1000, 1 << 40
+	c, a := calendar{people: people, start: start, window: week}, accountWith(1)
+	born := start + kt.Timestamp(1000*people.Second(a, 0))
+	for head, want := range map[kt.Timestamp]bool{born - 1: false, born: true, born + week - 1: true, born + week: false} {
+		if c.changedLately(a, head) != want {
+			t.Errorf("%d ms after its only version, it must be %t", head-born, want)
+		}
+	}
+}

@@ -21,6 +21,7 @@ type sleeper struct {
 	held    kt.Size    // of its last head
 	known   kt.Version // how many of its account's versions it has seen
 	state   []byte
+	evening func() (*evening, error) // shared by those with its head, until it is asleep
 
 	// Once it is awake:
 	phone *client.Client // nil again if it has failed
@@ -31,25 +32,50 @@ func (s *sleeper) String() string {
 	return fmt.Sprintf("sleeper %d (account %d, head %d)", s.number, s.account, s.held)
 }
 
+// evening is a past head, and a new phone that sees no later one.
+type evening struct {
+	*past.Moment
+	phone *client.Client
+}
+
+func (w *wave) eveningAt(ctx context.Context, size kt.Size) (e *evening, err error) {
+	e = new(evening)
+	if e.Moment, err = w.archive.Head(ctx, size); err != nil {
+		return nil, err
+	}
+	options := w.Site.Options()
+	options.Transport, options.Runtime, options.ReadPatience = e.Moment, e.Moment, w.Patience
+	e.phone, err = client.New(options)
+	return e, err
+}
+
 // lull gives a sleeper an account, and the state of a phone that was last online at its head.
 func (w *wave) lull(ctx context.Context, s *sleeper) error {
 	random := w.random(accountStream, s.number)
-	moment, err := w.archive.Head(ctx, s.held)
-	if err != nil {
+	e, err := s.evening()
+	if s.evening = nil; err != nil {
 		return err
 	}
-	if s.account, err = w.drawOwner(random, moment); err != nil {
+	if s.account, err = w.drawOwner(random, e.Moment); err != nil {
 		return err
 	}
-	s.known = kt.Version(w.versions(s.account, moment.Timestamp))
-	contacts := make([][]byte, w.Contacts)
-	for i := range contacts {
-		contacts[i] = w.People.Label(w.drawAccount(random))
-	}
+	s.known = kt.Version(w.versions(s.account, e.Timestamp))
+	contacts := w.drawContacts(random, e.Timestamp)
 	return persist(ctx, time.Now().Add(w.Patience), func() (err error) {
-		s.state, err = w.lastEvening(ctx, moment, w.People.Label(s.account), contacts)
+		s.state, err = w.lastEvening(ctx, e, w.People.Label(s.account), contacts)
 		return err
 	})
+}
+
+// drawContacts leaves out those whose lookup would leave nothing to monitor. The sleeper asks
+// the same on its return without them, and they were most of the cost of preparing it.
+func (w *wave) drawContacts(random *rand.Rand, head kt.Timestamp) (labels [][]byte) {
+	for range w.Contacts {
+		if a := w.drawAccount(random); w.changedLately(a, head) {
+			labels = append(labels, w.People.Label(a))
+		}
+	}
+	return labels
 }
 
 func (w *wave) drawAccount(random *rand.Rand) population.Account {
@@ -68,13 +94,8 @@ func (w *wave) drawOwner(random *rand.Rand, moment *past.Moment) (population.Acc
 }
 
 // lastEvening runs a new phone at a past head, and returns its state.
-func (w *wave) lastEvening(ctx context.Context, moment *past.Moment, own []byte, contacts [][]byte) ([]byte, error) {
-	options := w.Site.Options()
-	options.Transport, options.Runtime, options.ReadPatience = moment, moment, w.Patience
-	phone, err := client.New(options)
-	if err != nil {
-		return nil, err
-	}
+func (w *wave) lastEvening(ctx context.Context, e *evening, own []byte, contacts [][]byte) ([]byte, error) {
+	phone, moment := e.phone.Clone(), e.Moment
 	mine, err := phone.Own(ctx, own)
 	if err != nil {
 		return nil, err

@@ -12,6 +12,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"reflect"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -61,11 +62,7 @@ func (w *wave) prepare(ctx context.Context, d *drill.Drill) (err error) {
 	if w.calendar, err = readCalendar(ctx, d); err != nil {
 		return err
 	}
-	all := cmp.Or(int(w.Sleepers), int(math.Ceil(d.Scale*fullSleepers)))
-	for n := d.Shard.Index; n < all; n += d.Shard.Count {
-		group := len(w.sleepers)/int(max(w.PerHead, 1))*d.Shard.Count + d.Shard.Index
-		w.sleepers = append(w.sleepers, sleeper{number: n, held: w.bedtime(w.random(headStream, group))})
-	}
+	w.enrol(ctx, cmp.Or(int(w.Sleepers), int(math.Ceil(d.Scale*fullSleepers))))
 	if err := w.each(ctx, "asleep", w.lull); err != nil {
 		return err
 	}
@@ -75,6 +72,19 @@ func (w *wave) prepare(ctx context.Context, d *drill.Drill) (err error) {
 		run.Wave.Sleepers, run.Wave.Prepared = uint64(len(w.sleepers)), time.Since(began)
 	})
 	return nil
+}
+
+// enrol lists this shard's part of all the sleepers, in groups that hold one head.
+func (w *wave) enrol(ctx context.Context, all int) {
+	var shared sleeper
+	for n, perHead := w.Shard.Index, int(max(w.PerHead, 1)); n < all; n += w.Shard.Count {
+		if len(w.sleepers)%perHead == 0 {
+			size := w.bedtime(w.random(headStream, len(w.sleepers)/perHead*w.Shard.Count+w.Shard.Index))
+			shared = sleeper{held: size, evening: sync.OnceValues(func() (*evening, error) { return w.eveningAt(ctx, size) })}
+		}
+		shared.number = n
+		w.sleepers = append(w.sleepers, shared)
+	}
 }
 
 func (w *wave) play(ctx context.Context, d *drill.Drill) error {
