@@ -87,7 +87,7 @@ func (r *Replica) forward(ctx context.Context, q *query, question protocol.Quest
 // Monitoring gets a few turns for each core and a short queue. Lookups need no turn, so under
 // overload it is monitoring that waits and is refused.
 const (
-	backgroundPerWorker      = 8
+	backgroundPerWorker      = 12
 	backgroundQueuePerWorker = 64
 	backgroundWait           = 500 * time.Millisecond
 	backgroundRetry          = 2 * time.Second

@@ -17,13 +17,13 @@ import (
 
 const (
 	// batchTasks is how many of a batch's queries a replica works on at once, so that their
-	// waits for mates overlap.
-	batchTasks = 8
+	// waits for mates overlap. Each of those lasts up to a beat, or twenty times the work.
+	batchTasks = 16
 	// batchBytes bounds what one replica adds to a batch's answer. It refuses the rest for now.
 	batchBytes = 8 << 20
 	// All batches together get queriesPerWorker turns for each core. A query that finds none free
 	// after batchWait is refused, well before its sender would ask another cell to do it all again.
-	queriesPerWorker = 8
+	queriesPerWorker = 32
 	batchWait        = 300 * time.Millisecond
 	maxQueryQueue    = 1 << 12
 )
