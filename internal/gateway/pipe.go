@@ -8,6 +8,7 @@ import (
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/rpc"
 	"keyferry.example/keyferry/internal/tlsconn"
+	"keyferry.example/keyferry/internal/token"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -39,55 +40,64 @@ func (g *Gateway) openPipe(method string) (rpc.Clerk, error) {
 	if r == nil || r.op != api.OpSearch {
 		return nil, errPath
 	}
-	return searchClerk{g, r}, nil
+	return func(request []byte) (rpc.Work, error) {
+		s := &pipedSearch{Gateway: g, route: r, began: time.Now()}
+		if err := s.admit(request); err != nil {
+			return nil, g.countRefusal(r.op, api.AsError(err))
+		}
+		return s.answer, nil
+	}, nil
 }
 
-type searchClerk struct {
+// pipedSearch is one search on a pipeline, from when it is read until it is answered.
+type pipedSearch struct {
 	*Gateway
 	*route
+	began   time.Time
+	x       *exchange
+	pass    *token.Pass
+	compact bool
 }
 
-// Admit implements rpc.Clerk. A search counts as in progress while it waits for a processor too.
-func (c searchClerk) Admit(request []byte) error {
-	weight := weigh(c.op, len(request))
-	if c.admission.enter(weight, foreground) {
-		if c.admission.enterSearch() {
-			return nil
-		}
-		c.admission.leave(weight)
+// admit runs before the next request is read. So a search counts as in progress while it waits for
+// a processor, and one connection can neither fill the places nor take more than a core without a token.
+func (s *pipedSearch) admit(request []byte) error {
+	weight := weigh(s.op, len(request))
+	if !s.admission.enter(weight, foreground) {
+		return foreground.refusal()
 	}
-	return c.countRefusal(c.op, foreground.refusal())
+	s.x = s.newExchange(s.op, weight)
+	err := s.read(request)
+	if err == nil && !s.admission.enterSearch() {
+		err = foreground.refusal()
+	}
+	if err != nil {
+		s.x.Close()
+	}
+	return err
 }
 
-// Answer implements rpc.Clerk.
-func (c searchClerk) Answer(ctx context.Context, request, out []byte) ([]byte, error) {
-	defer c.admission.leaveSearch()
-	x, began := c.newExchange(c.op, weigh(c.op, len(request))), time.Now()
-	defer x.Close()
+func (s *pipedSearch) read(request []byte) error {
 	search, err := api.ParsePipedSearch(request)
-	if err == nil {
-		out, err = c.search(ctx, x, &search, began, out)
-	}
 	if err != nil {
-		return nil, c.countRefusal(c.op, api.AsError(err))
+		return err
 	}
-	c.count(len(out), time.Since(began))
-	return out, nil
+	if s.pass, err = s.config.Verifier().Verify(search.Token, s.began); err != nil {
+		return err
+	}
+	s.x.request.Body, s.x.request.MinSize = append(s.x.request.Body, search.Body...), kt.Size(search.MinSize)
+	s.compact = search.Compact
+	return s.x.charge(s.pass, s.began)
 }
 
-func (c searchClerk) search(ctx context.Context, x *exchange, search *api.PipedSearch, now time.Time, out []byte) ([]byte, error) {
-	pass, err := c.config.Verifier().Verify(search.Token, now)
-	if err == nil {
-		err = x.charge(pass, now)
-	}
+func (s *pipedSearch) answer(ctx context.Context, out []byte) ([]byte, error) {
+	defer s.x.Close()
+	defer s.admission.leaveSearch()
+	reply, err := s.config.Backend(ctx, &s.x.request, s.pass, s.x.out)
 	if err != nil {
-		return out, err
+		return nil, s.countRefusal(s.op, api.AsError(err))
 	}
-	x.request.Body, x.request.MinSize = append(x.request.Body, search.Body...), kt.Size(search.MinSize)
-	reply, err := c.config.Backend(ctx, &x.request, pass, x.out)
-	if err != nil {
-		return out, err
-	}
-	x.out = reply.Body
-	return api.AppendPipedReply(out, reply, search.Compact), nil
+	s.x.out, out = reply.Body, api.AppendPipedReply(out, reply, s.compact)
+	s.count(len(out), time.Since(s.began))
+	return out, nil
 }

@@ -213,6 +213,14 @@ func TestPipedSearchesAreAdmittedLikeOthers(t *testing.T) {
 	}
 }
 
+func TestASearchWithoutATokenTakesNoPlace(t *testing.T) {
+	r := newRig(t, 1<<30, mirror).piped(false)
+	r.admission.searches.Add(r.admission.maxSearches)
+	if _, err := r.send(api.Request{Op: api.OpSearch, Token: "nonsense"}); !api.Is(err, api.Unauthenticated) {
+		t.Errorf("it asked for a place, and got %v", err)
+	}
+}
+
 func TestRepliesFindTheirOwnSearches(t *testing.T) {
 	r := newRig(t, 1<<30, mirror).piped(true)
 	var callers sync.WaitGroup

@@ -24,7 +24,8 @@ type conversation struct {
 
 type job struct {
 	*conversation
-	request frame
+	call uint32
+	work Work
 }
 
 var (
@@ -63,9 +64,9 @@ func (c *conversation) receive() error {
 
 func (c *conversation) dispatch(f frame) error {
 	c.desk.inFlight.Add(1)
-	switch err := c.admit(f, c.inFlight.Add(1)); {
+	switch work, err := c.admit(f, c.inFlight.Add(1)); {
 	case err == nil:
-		c.desk.assign(job{c, f})
+		c.desk.assign(job{c, f.call, work})
 	case errors.As(err, new(*api.Error)):
 		c.answer(f.call, nil, err)
 	default:
@@ -75,24 +76,24 @@ func (c *conversation) dispatch(f frame) error {
 	return nil
 }
 
-func (c *conversation) admit(f frame, inFlight int64) error {
+func (c *conversation) admit(f frame, inFlight int64) (Work, error) {
 	switch {
 	case inFlight > maxInFlight:
-		return errCrowded
+		return nil, errCrowded
 	case c.desk.draining.Load():
-		return errStopping
+		return nil, errStopping
 	}
-	return c.clerk.Admit(f.payload)
+	return c.clerk(f.payload)
 }
 
 func (j job) do() {
 	scratch := answers.borrow()
 	defer answers.giveBack(scratch)
-	answer, err := j.clerk.Answer(j.ctx, j.request.payload, *scratch)
+	answer, err := j.work(j.ctx, *scratch)
 	if cap(answer) > cap(*scratch) {
 		*scratch = answer
 	}
-	j.answer(j.request.call, answer, err)
+	j.answer(j.call, answer, err)
 }
 
 func (c *conversation) answer(call uint32, answer []byte, err error) {

@@ -19,14 +19,12 @@ const (
 	maxIdleWorkers = 256
 )
 
-// Clerk answers the calls on one connection.
-type Clerk interface {
-	// Admit sees each request as it is read, and must not block. An *api.Error refuses the call,
-	// and any other error ends the connection. After nil, Answer is called once.
-	Admit(request []byte) error
-	// Answer owns the request. It gives its answer away, and may build that in out, which is empty.
-	Answer(ctx context.Context, request, out []byte) ([]byte, error)
-}
+// Clerk is given each request on one connection as it is read, and must not block. An *api.Error
+// refuses the call, and any other error ends the connection. Work that it returns is done once.
+type Clerk func(request []byte) (Work, error)
+
+// Work answers a call. It gives its answer away, and may build that in out, which is empty.
+type Work func(ctx context.Context, out []byte) ([]byte, error)
 
 // Desk is the server's end of any number of connections. It works on their calls side by side,
 // and answers each when it is ready. Its zero value suits callers that are trusted.

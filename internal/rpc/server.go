@@ -51,26 +51,20 @@ func (s *Server) converse(ctx context.Context, raw net.Conn) error {
 	conn := tlsconn.Server(raw, config)
 	return s.desk.Converse(ctx, conn, func(method string) (Clerk, error) {
 		caller, err := pki.Identify(conn.ConnectionState().PeerCertificates[0])
-		return &peerClerk{s, caller, method}, err
+		return s.clerk(caller, method), err
 	})
-}
-
-// peerClerk answers one method for another node, or an operator.
-type peerClerk struct {
-	*Server
-	caller layout.Identity
-	method string
 }
 
 var errStranger = errors.New("not in the layout")
 
-func (p *peerClerk) Admit([]byte) error {
-	if n := p.Node(p.caller.Name); p.caller.Role != layout.Operator && (n == nil || n.Identity != p.caller) {
-		return fmt.Errorf("%s is %w", p.caller.Name, errStranger)
+// clerk answers one method for another node, or an operator.
+func (s *Server) clerk(caller layout.Identity, method string) Clerk {
+	return func(request []byte) (Work, error) {
+		if n := s.Node(caller.Name); caller.Role != layout.Operator && (n == nil || n.Identity != caller) {
+			return nil, fmt.Errorf("%s is %w", caller.Name, errStranger)
+		}
+		return func(ctx context.Context, out []byte) ([]byte, error) {
+			return s.Mux.serve(ctx, caller, method, request, out)
+		}, nil
 	}
-	return nil
-}
-
-func (p *peerClerk) Answer(ctx context.Context, request, out []byte) ([]byte, error) {
-	return p.Mux.serve(ctx, p.caller, p.method, request, out)
 }
