@@ -28,4 +28,6 @@ type File interface {
 	// Map returns a read-only view of the file's first length bytes, valid until Close.
 	// It may reach past the end of the file; those bytes can be read once they are written.
 	Map(length int) ([]byte, error)
+	// Evict advises the system to drop synced bytes from its cache. The length must be positive.
+	Evict(offset, length int64)
 }

@@ -169,6 +169,9 @@ func (f *file) Sync() error {
 	})
 }
 
+// Evict implements host.File. There is no cache.
+func (*file) Evict(_, _ int64) {}
+
 // Map implements host.File.
 func (f *file) Map(length int) (mapped []byte, err error) {
 	err = f.do(Read, func(n *inode) (err error) {

@@ -28,20 +28,18 @@ func BenchmarkCache(b *testing.B) {
 	c := newCacheBench(b, folder)
 	c.lookUp("uncached", 200)
 	c.timed("warming", func() error { return c.store.warm(b.Context()) })
-	c.lookUp("started", 10_000)
-	c.lookUp("settling", 100_000)
-	c.lookUp("settled", 20_000)
+	c.lookUp("started", 5000)
 	for i := range c.store.partitions {
 		chosen := c.store.partitions[i : i+1]
 		c.timed("merging", func() error {
 			return c.store.merge(chosen, drafts(chosen, benchSize), func(install func() error) error { return install() })
 		})
-		c.lookUp("merged", 10_000)
+		c.lookUp("merged", 2000)
 	}
 	for _, p := range c.store.partitions {
-		must(b, p.scrub(checked.Unpaced))
-		c.lookUp("scrubbed", 10_000)
+		must(b, c.store.scrubBase(p, checked.Unpaced))
 	}
+	c.lookUp("scrubbed", 5000)
 }
 
 type cacheBench struct {
@@ -58,27 +56,22 @@ func newCacheBench(b *testing.B, folder string) *cacheBench {
 	}
 	c.keys = nil
 	held := epoch.Range{End: epoch.Partition(*benchPartitions)}
-	c.store.shelf = shelf{host: host.OS{}, disk: host.Dir(folder), config: Config{Bits: benchBits, Range: held}}
+	c.store.shelf = shelf{host: host.OS{}, disk: host.Dir(folder), config: Config{Bits: benchBits, Range: held}.withDefaults()}
 	var names []string
 	for p := range held.End {
 		path := filepath.Join(folder, PartitionFile(p))
 		if _, err := os.Stat(path); err != nil {
 			must(b, second(buildPast(host.Dir(folder), p, newWorkload())))
 		}
-		evict(b, path)
 		names = append(names, PartitionFile(p))
 	}
 	must(b, c.store.openBases(names))
 	b.Cleanup(c.store.closeBases)
+	for held := range c.store.contents {
+		held.base.file.Evict(0, int64(len(held.base.mapped)))
+	}
 	debug.FreeOSMemory()
 	return c
-}
-
-func evict(t testing.TB, path string) {
-	file, err := os.Open(path)
-	must(t, err)
-	defer file.Close()
-	must(t, unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED))
 }
 
 func (c *cacheBench) timed(name string, do func() error) {

@@ -46,7 +46,7 @@ func (s *Store) scrub(pace checked.Pace) error {
 		return err
 	}
 	for _, p := range s.partitions {
-		if err := p.scrub(pace); err != nil {
+		if err := s.scrubBase(p, pace); err != nil {
 			return err
 		}
 	}
@@ -58,13 +58,14 @@ func (s *Store) scrub(pace checked.Pace) error {
 
 var errReplaced = errors.New("the base was replaced")
 
-// scrub lets go of a base as soon as a merge replaces it, since it may hold erased values.
-func (p *partition) scrub(pace checked.Pace) error {
+// scrubBase lets go of a base as soon as a merge replaces it, since it may hold erased values.
+func (s *shelf) scrubBase(p *partition, pace checked.Pace) error {
 	c := p.acquire()
 	if c == nil {
 		return ErrClosed
 	}
 	defer c.release()
+	defer s.shed(&c.base)
 	err := c.scrub(func(bytes int) error {
 		if p.content.Load() != c {
 			return errReplaced

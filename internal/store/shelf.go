@@ -79,6 +79,13 @@ func (s *shelf) memory() (total int64) {
 	return total
 }
 
+func (s *shelf) baseBytes() (total int64) {
+	for c := range s.contents {
+		total += int64(len(c.base.mapped))
+	}
+	return total
+}
+
 func (s *shelf) newestBase() (size kt.Size) {
 	for c := range s.contents {
 		size = max(size, c.base.size)

@@ -71,11 +71,22 @@ func (s *shelf) merge(chosen []*partition, drafts []*draft, asWriter func(func()
 		if err != nil {
 			return err
 		}
-		if err = asWriter(func() error { return chosen[i].install(next) }); err != nil {
+		s.shed(&next.base)
+		if err = next.warm(); err == nil {
+			err = chosen[i].replace(next, asWriter)
+		}
+		if err != nil {
 			next.release()
 		}
 		return err
 	})
+}
+
+// replace installs the next content. It outstays the writer and the readers of the present one,
+// since whoever closes a replaced file waits while the system frees all its pages and blocks.
+func (p *partition) replace(next *content, asWriter func(func() error) error) error {
+	defer p.acquire().release()
+	return asWriter(func() error { return p.install(next) })
 }
 
 func (p *partition) install(next *content) error {

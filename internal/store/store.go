@@ -46,6 +46,9 @@ type Config struct {
 	// Budget is the memory, in bytes, for changes that are not yet merged. One epoch may exceed it,
 	// and a merge needs a few percent of its file besides. Zero means 256 MiB.
 	Budget int64
+	// Cache is how many bytes of bases the system's cache is thought to have room for. Beyond that,
+	// the store keeps only what lookups read in it. Zero means half of the machine's memory.
+	Cache int64
 	// Workers is how many cores one epoch may keep busy.
 	Workers int
 }
@@ -53,6 +56,9 @@ type Config struct {
 func (c Config) withDefaults() Config {
 	if c.Budget <= 0 {
 		c.Budget = 256 << 20
+	}
+	if c.Cache <= 0 {
+		c.Cache = host.Memory() / 2
 	}
 	c.Workers = max(c.Workers, 1)
 	return c

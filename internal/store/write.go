@@ -133,9 +133,5 @@ func (s *Store) States() []epoch.State {
 
 // DiskBytes returns the length of the store's files.
 func (s *Store) DiskBytes() int64 {
-	total := s.journal.DiskBytes() + s.log.DiskBytes()
-	for c := range s.contents {
-		total += int64(len(c.base.mapped))
-	}
-	return total
+	return s.journal.DiskBytes() + s.log.DiskBytes() + s.baseBytes()
 }

@@ -1,0 +1,12 @@
+package host
+
+import "golang.org/x/sys/unix"
+
+// Memory returns the machine's memory, in bytes.
+func Memory() int64 {
+	size, _ := unix.SysctlUint64("hw.memsize")
+	return int64(size)
+}
+
+// Evict does nothing, since macOS takes no such advice.
+func (f *osFile) Evict(_, _ int64) {}

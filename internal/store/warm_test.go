@@ -1,0 +1,76 @@
+package store
+
+import (
+	"errors"
+	"testing"
+
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/sim"
+	"keyferry.example/keyferry/internal/store/checked"
+)
+
+// countingDisk has files that count the reads of each byte since it was last evicted.
+type countingDisk struct{ host.Disk }
+
+type countingFile struct {
+	host.File
+	reads map[int64]int
+}
+
+func (d countingDisk) Open(name string) (host.File, error) {
+	f, err := d.Disk.Open(name)
+	return countingFile{f, map[int64]int{}}, err
+}
+
+func (f countingFile) ReadAt(b []byte, offset int64) (int, error) {
+	for i := range int64(len(b)) {
+		f.reads[offset+i]++
+	}
+	return f.File.ReadAt(b, offset)
+}
+
+func (f countingFile) Evict(offset, length int64) {
+	for i := range length {
+		f.reads[offset+i] = evicted
+	}
+}
+
+const evicted = -1
+
+func wantReads(t *testing.T, s *Store, forLookups, others int) {
+	t.Helper()
+	b := &s.partitions[0].content.Load().base
+	for part, at := range b.parts {
+		want := others
+		if part < lookupParts {
+			want = forLookups
+		}
+		if reads := b.file.(countingFile).reads; at.from == at.to || reads[at.from] != want || reads[at.to-1] != want {
+			t.Errorf("part %d, at %v, was read %d and %d times, want %d", part, at, reads[at.from], reads[at.to-1], want)
+		}
+	}
+}
+
+func TestOnlyWhatLookupsReadIsCachedIfAllWouldNotFit(t *testing.T) {
+	for name, c := range map[string]struct {
+		cache                    int64
+		merged, warmed, scrubbed int
+	}{
+		"plenty": {1 << 30, 0, 1, 2},
+		"scarce": {1000, evicted, 0, evicted},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m, disk := newModel(17, 0).grow(20, 8), countingDisk{sim.NewDisk(1)}
+			config := m.config(0)
+			config.Cache = c.cache
+			s := open(t, disk, config)
+			must(t, errors.Join(m.feed(s, 10), s.relieve(t.Context(), 0), m.feed(s, 20), s.relieve(t.Context(), 0)))
+			wantReads(t, s, 2, c.merged)
+			s = open(t, disk, config)
+			must(t, s.warm(t.Context()))
+			wantReads(t, s, 2, c.warmed)
+			must(t, s.scrub(checked.Unpaced))
+			wantReads(t, s, 3, c.scrubbed)
+		})
+	}
+}
