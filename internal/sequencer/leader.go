@@ -2,11 +2,13 @@ package sequencer
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/sequencer/consensus"
 	"keyferry.example/keyferry/internal/sequencer/state"
 )
@@ -86,8 +88,8 @@ func (l *leader) endEpoch(ctx context.Context) error {
 	if _, err := l.propose(ctx, end); err != nil {
 		return err
 	}
-	// Epochs keep to a fixed beat, and a late one does not bring on a burst.
-	l.due, l.ended = max(l.due+log.Period, uptime+log.Period/2), uptime
+	place := slices.IndexFunc(l.env.Layout().Logs, func(other *layout.Log) bool { return other.Name == log.Name })
+	l.due, l.ended = uptime+untilBeat(timestamp, place, log.Period), uptime
 	l.intake.ended(now.openBytes)
 	return nil
 }

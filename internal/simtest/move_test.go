@@ -3,12 +3,14 @@ package simtest
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client"
+	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/move"
 )
@@ -231,4 +233,26 @@ func (c *cluster) disksWith(text string) (names []string) {
 		}
 	}
 	return names
+}
+
+// Below the fence, a new account needs an epoch of each log, one after the other.
+func TestASignUpBelowTheFenceWaitsLessThanTwoPeriods(t *testing.T) {
+	c := start(t, 9, usual)
+	c.must(c.operator.Start(ctx, "old", move.Pace{}))
+	c.eventually(time.Minute, "all have moved", func() bool { return c.progress().Done })
+	for round, log := range []string{"old", "new", "old", "new", "new", "old"} {
+		leader := c.leader(log)
+		leader.Kill()
+		c.Sleep(8 * time.Second)
+		c.revive(leader)
+		var slowest time.Duration
+		c.must(host.Each(c.Operator.Host, 20, 20, func(i int) error {
+			c.Sleep(time.Duration(i) * time.Second / 20)
+			began := c.Elapsed()
+			_, err := c.save(c.newPhone(), fmt.Sprint("sign-up ", round, i))
+			slowest = max(slowest, c.Elapsed()-began)
+			return err
+		}))
+		atMost(c, "the slowest sign-up", slowest, 1900*time.Millisecond)
+	}
 }
