@@ -151,9 +151,11 @@ func (r *Replica) decide(v *follow.View, c *change) error {
 	draft := c.rule(&s)
 	if c.due = draft != nil; c.due {
 		if c.prepared == nil || c.prepared.Kind != draft.Kind || c.prepared.First != draft.First {
-			c.prepared = new(r.preparer.Prepare(*draft, s.StoredStep, r.rehearsals.take(c.hash)...))
+			c.prepared = new(r.preparer.Prepare(*draft, s.StoredStep, r.rehearsals.find(c.hash)...))
 		}
 		c.prepared.Checked = v.Size()
+	} else if c.settled { // not sooner, or a mover's retry would cost the VRF just when the log is slow
+		r.rehearsals.drop(c.hash)
 	}
 	return v.Store.Err()
 }

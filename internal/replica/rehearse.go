@@ -53,13 +53,13 @@ func (r *Replica) rehearseLabel(v *follow.View, label []byte) error {
 		return err
 	}
 	defer record.Release()
-	if steps := r.preparer.Steps(label, kt.Version(record.Count()), 1, r.rehearsals.take(hash)); len(steps) > 0 {
+	if steps := r.preparer.Steps(label, kt.Version(record.Count()), 1, r.rehearsals.find(hash)); len(steps) > 0 {
 		r.rehearsals.put(hash, steps)
 	}
 	return v.Store.Err()
 }
 
-// rehearsals holds VRF evaluations until a write takes them. Those that none takes, as when a mover
+// rehearsals holds VRF evaluations until a write has settled. Those that none drops, as when a mover
 // has turned to another cell, pass from recent to older and are then dropped.
 type rehearsals struct {
 	limit int // labels
@@ -85,14 +85,18 @@ func (r *rehearsals) put(hash epoch.LabelHash, steps []kt.Step) {
 	r.recent[hash] = steps
 }
 
-func (r *rehearsals) take(hash epoch.LabelHash) []kt.Step {
+func (r *rehearsals) find(hash epoch.LabelHash) []kt.Step {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	steps, ok := r.recent[hash]
-	if !ok {
-		steps = r.older[hash]
+	if steps, ok := r.recent[hash]; ok {
+		return steps
 	}
+	return r.older[hash]
+}
+
+func (r *rehearsals) drop(hash epoch.LabelHash) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
 	delete(r.recent, hash)
 	delete(r.older, hash)
-	return steps
 }

@@ -8,7 +8,7 @@ import (
 	"keyferry.example/keyferry/kt"
 )
 
-func TestRehearsalsAreBoundedTakenOnceAndForgotten(t *testing.T) {
+func TestRehearsalsAreBoundedAndForgotten(t *testing.T) {
 	r, steps := rehearsals{limit: 3}, []kt.Step{{Version: 1}}
 	for i := range byte(5) {
 		if room := r.haveRoom(0); room != (i < 3) {
@@ -17,13 +17,13 @@ func TestRehearsalsAreBoundedTakenOnceAndForgotten(t *testing.T) {
 			r.put(epoch.LabelHash{i}, steps)
 		}
 	}
-	if r.take(epoch.LabelHash{0}) == nil || r.take(epoch.LabelHash{0}) != nil {
-		t.Error("a rehearsal must be taken once")
+	if r.drop(epoch.LabelHash{0}); r.find(epoch.LabelHash{0}) != nil || !r.haveRoom(0) {
+		t.Error("a rehearsal that was dropped still takes room")
 	}
-	if r.haveRoom(rehearsalLife + time.Second); r.take(epoch.LabelHash{1}) == nil {
-		t.Error("a rehearsal was dropped too soon")
+	if r.haveRoom(rehearsalLife + time.Second); r.find(epoch.LabelHash{1}) == nil {
+		t.Error("a rehearsal was forgotten too soon")
 	}
-	if r.haveRoom(3 * rehearsalLife); r.take(epoch.LabelHash{2}) != nil {
+	if r.haveRoom(3 * rehearsalLife); r.find(epoch.LabelHash{2}) != nil {
 		t.Error("a rehearsal was kept for good")
 	}
 }
