@@ -157,19 +157,55 @@ func TestUpdateCatchesUpWithoutMonitoring(t *testing.T) {
 	run(t, func(t *testing.T, d *directory) {
 		p := d.phone()
 		p.update("alice", "mine")
-		d.pass(time.Minute, 3)
-		d.set("alice", "tablet")
-		d.pass(3*window, 40)
-		p.network = func(_ string, request *api.Request, send func() (*api.Reply, error)) (*api.Reply, error) {
+		p.network = func(url string, request *api.Request, send func() (*api.Reply, error)) (*api.Reply, error) {
 			items, _ := api.ParseBatch(request.Body)
-			if slices.ContainsFunc(append(items, *request), func(r api.Request) bool { return r.Op == api.OpOwnerMonitor }) {
-				t.Error("it asked for monitoring")
+			if url[0] == '0' && slices.ContainsFunc(append(items, *request), func(r api.Request) bool { return r.Op.Monitors() }) {
+				t.Error("it asked the old log for monitoring")
 			}
 			return send()
 		}
-		answer, err := p.Own(ctx, []byte("alice"))
-		check(t, err)
-		expectAnswer(t, answer, "tablet", 0)
+		for log, value := range []string{"tablet", "laptop"} {
+			d.pass(time.Minute, 2+int(d.logs[0].Size()%2)) // so that its entry is a leaf, and never distinguished
+			d.set("alice", value)
+			if d.pass(3*window, 40); log == 1 {
+				d.migrate()
+				check(t, second(p.Refresh(ctx, 0)))
+			}
+			answer, err := p.Own(ctx, []byte("alice"))
+			check(t, err)
+			expectAnswer(t, answer, value, log)
+		}
+	})
+}
+
+// Once closing has gone past a version that a recap told of, only a recap can tell of the next.
+func TestUpdateTakesOverFromAnInterruptedClosing(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		sleeper := d.phone()
+		sleeper.update("alice", "mine")
+		d.pass(window, 1024-int(d.logs[0].Size()))
+		for i := range 6 { // one before each entry of the final frontier
+			d.set("alice", fmt.Sprint(i))
+			d.pass(time.Second, 1<<(8-i)-1)
+		}
+		d.migrate()
+		check(t, second(sleeper.Refresh(ctx, 0)))
+		left := 0
+		sleeper.network = func(_ string, _ *api.Request, send func() (*api.Reply, error)) (*api.Reply, error) {
+			if left--; left == -1 {
+				return nil, api.Errorf(api.Forbidden, "cut off")
+			}
+			return send()
+		}
+		for allowed := range 4 {
+			p := sleeper.Clone()
+			left = allowed
+			_, _ = p.Monitor(ctx)
+			left = -1
+			answer, err := p.Own(ctx, []byte("alice"))
+			check(t, err)
+			expectAnswer(t, answer, "5", 1)
+		}
 	})
 }
 

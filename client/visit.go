@@ -92,13 +92,21 @@ func (v *visit) askVersions(known, ahead uint64) {
 	}
 }
 
-// versionsOp chooses a recap only where monitoring follows anyway. An update must not have to wait for
-// that, and a copy needs proof that it was there by the size that its tombstone names.
+// versionsOp chooses a recap only where monitoring follows anyway, so that an update need not wait for
+// that, or where an earlier recap has left no choice.
 func (v *visit) versionsOp() api.Op {
-	if (v.monitor || v.r.basis.Closing) && v.here().copy != copyDue {
+	switch t := v.here(); {
+	case t.copy == copyDue: // it takes proof that the copy was there by the size that its tombstone names
+		return api.OpUpdate
+	case v.monitor, !t.proven(), v.r.basis.Closing && t.owner != nil && v.pastDistinguished(t.owner):
 		return api.OpOwnerRecap
 	}
 	return api.OpUpdate
+}
+
+// pastDistinguished reports whether an owner has verified an entry that only closing distinguishes.
+func (v *visit) pastDistinguished(owner *kt.Owner) bool {
+	return owner.Verified().Value > v.r.log.verifier.RightmostDistinguished(v.r.basis.View).Value
 }
 
 func (v *visit) checkVersions(op api.Op, reply *api.Reply) (_ *kt.View, err error) {

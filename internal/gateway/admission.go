@@ -4,6 +4,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -19,7 +20,7 @@ const (
 )
 
 func classify(op api.Op, closing bool) class {
-	if closing || op == api.OpOwnerMonitor || op == api.OpContactMonitor || op == api.OpDistinguished {
+	if closing || op.Monitors() || op == api.OpDistinguished {
 		return background
 	}
 	return foreground
@@ -102,6 +103,10 @@ func (a *admission) sheds(c class) bool {
 	default:
 		return backgroundShed+rand.Int64N(maxPressure-backgroundShed+1) < pressure
 	}
+}
+
+func (a *admission) shedsBatch(items []api.Request) bool {
+	return slices.ContainsFunc(items, func(r api.Request) bool { return classify(r.Op, r.Closing) == background }) && a.sheds(background)
 }
 
 // observe takes one probe's result: how long it waited, and how many requests went before it.

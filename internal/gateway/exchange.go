@@ -181,6 +181,7 @@ func (x *exchange) read(c *fasthttp.RequestCtx) (err error) {
 }
 
 // charge counts the request against its token's rate, and a batch once for each item.
+// Only now is it known whether a batch is background work.
 func (x *exchange) charge(pass *token.Pass, now time.Time) error {
 	if pass == nil {
 		return nil
@@ -191,6 +192,9 @@ func (x *exchange) charge(pass *token.Pass, now time.Time) error {
 	items, err := api.ParseBatch(x.request.Body)
 	if err != nil {
 		return err
+	}
+	if x.admission.shedsBatch(items) {
+		return background.refusal()
 	}
 	return pass.Spend(now, len(items))
 }

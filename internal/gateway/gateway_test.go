@@ -205,6 +205,15 @@ func TestClosingIsShedFirstAndMemoryComesBack(t *testing.T) {
 	}
 }
 
+func TestABatchWithMonitoringIsShedBeforeOneOfLookups(t *testing.T) {
+	var a admission
+	a.observe(time.Second, 1000)
+	search := api.Request{Op: api.OpSearch}
+	if a.shedsBatch([]api.Request{search, search}) || !a.shedsBatch([]api.Request{search, {Op: api.OpOwnerRecap}}) {
+		t.Error("a first long queue must shed the batches that monitor, and only those")
+	}
+}
+
 func TestPressureFollowsTheQueue(t *testing.T) {
 	var a admission
 	shed := func(c class) (n int) {

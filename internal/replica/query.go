@@ -96,7 +96,7 @@ func (q *query) asksCurrent() bool {
 }
 
 // monitors reports whether the query is work that nobody waits for, and that may be shed.
-func (q *query) monitors() bool { return q.Op == api.OpOwnerMonitor || q.Op == api.OpContactMonitor }
+func (q *query) monitors() bool { return q.Op.Monitors() }
 
 func (q *query) lane() cell.Lane {
 	if q.batched || q.monitors() {
