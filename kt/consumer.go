@@ -20,7 +20,6 @@ type consumer struct {
 
 	proofSpace []PrefixProof
 	leaves     []LogLeaf
-	parents    *parentCache // may be nil
 }
 
 // reset starts on a response to a user with the given view.
@@ -104,7 +103,7 @@ func (c *consumer) endProof() {
 	if len(c.lookups) == 0 || c.err != nil {
 		return
 	}
-	root, err := c.proofs[0].root(c.lookups, c.parents)
+	root, err := c.proofs[0].Root(c.lookups)
 	c.proofs, c.lookups = c.proofs[1:], c.lookups[:0]
 	c.note(err)
 	switch entry := c.logEntry(c.entry); {

@@ -76,9 +76,7 @@ type PrefixLookup struct {
 
 // Root returns the root of the one prefix tree in which the proof establishes the lookups,
 // which are in the order of its results.
-func (p PrefixProof) Root(lookups []PrefixLookup) (Hash, error) { return p.root(lookups, nil) }
-
-func (p PrefixProof) root(lookups []PrefixLookup, cache *parentCache) (Hash, error) {
+func (p PrefixProof) Root(lookups []PrefixLookup) (Hash, error) {
 	if p.count == 0 || p.count != len(lookups) {
 		return Hash{}, badProof("prefix proof has the wrong number of results")
 	}
@@ -91,7 +89,7 @@ func (p PrefixProof) root(lookups []PrefixLookup, cache *parentCache) (Hash, err
 		ends = append(ends, end)
 	}
 	slices.SortFunc(ends, func(a, b searchEnd) int { return bytes.Compare(a.key[:], b.key[:]) })
-	c := prefixChecker{elements: p.elements, cache: cache}
+	c := prefixChecker{elements: p.elements}
 	root := c.visit(ends, 0)
 	if c.err != nil {
 		return Hash{}, c.err
@@ -138,7 +136,6 @@ func sharedBits(a, b *SearchKey) int {
 
 type prefixChecker struct {
 	elements []byte
-	cache    *parentCache
 	err      error
 }
 
@@ -158,7 +155,7 @@ func (c *prefixChecker) visit(ends []searchEnd, depth int) Hash {
 		onLeft += 1 - ends[i].key.Bit(depth)
 	}
 	left, right := c.visit(ends[:onLeft], depth+1), c.visit(ends[onLeft:], depth+1)
-	return c.cache.parent(&left, &right)
+	return PrefixParent(&left, &right)
 }
 
 // sharedEnd returns the value of a node where one search ends, so that all which reach it must.
@@ -184,9 +181,9 @@ func (c *prefixChecker) climb(end *searchEnd, depth int) Hash {
 	value, left, right := end.value, siblings[:middle], siblings[middle:]
 	for d := end.depth - 1; d >= depth; d-- {
 		if end.key.Bit(d) == 1 {
-			value, left = c.cache.parent((*Hash)(left[len(left)-hashSize:]), &value), left[:len(left)-hashSize]
+			value, left = PrefixParent((*Hash)(left[len(left)-hashSize:]), &value), left[:len(left)-hashSize]
 		} else {
-			value, right = c.cache.parent(&value, (*Hash)(right)), right[hashSize:]
+			value, right = PrefixParent(&value, (*Hash)(right)), right[hashSize:]
 		}
 	}
 	return value

@@ -61,9 +61,7 @@ func (v *Verifier) open(b Basis, response []byte) *exchange {
 	x, _ := exchanges.Get().(*exchange)
 	x.verifier, x.basis, x.in = v, b, reader{rest: response}
 	x.head, x.subtrees, x.steps = TreeHead{}, b.View.logFrontier(), x.steps[:0]
-	if x.reset(b.View); v.memo != nil && x.parents == nil { // a phone, with no memo, spares the memory
-		x.parents = new(parentCache)
-	}
+	x.reset(b.View)
 	if kind := readNumber[uint8](&x.in); kind == headUpdated {
 		x.head = readTreeHead(&x.in)
 	} else {
