@@ -92,7 +92,7 @@ func New(env *role.Env, options Options) (*Replica, error) {
 		Configuration: config, Budget: options.Budget - options.Budget/cacheShare, Workers: (r.workers + 1) / 2, Confirmed: r.cell.Remember,
 	})
 	r.updates = host.NewRounds(env.Host, r.submitRound)
-	r.updates.Rest = func(int, time.Duration) time.Duration { return log.Period / submitsPerEpoch }
+	r.updates.Rest = func(_ int, took time.Duration) time.Duration { return log.Period/submitsPerEpoch - took }
 	r.bulk = host.NewSlots(env.Host, max(r.workers/4, 1), maxBulkQueue)
 	r.rehearsing = host.NewSlots(env.Host, max(r.workers/4, 1), maxBulkQueue)
 	r.rehearsals.limit = int(options.Budget / rehearsalShare / rehearsalBytes)

@@ -17,7 +17,7 @@ const (
 	bulkSubmitLimit   = 2 * time.Second
 )
 
-// submitsPerEpoch bounds a replica's calls with users' updates. Each costs the leader a round of Raft.
+// submitsPerEpoch bounds a replica's calls with users' updates.
 const submitsPerEpoch = 12
 
 // submit sends the writes that are due, and returns the size at which to look again.

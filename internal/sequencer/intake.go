@@ -18,6 +18,9 @@ const (
 	userBytes = 16 << 20
 	// bulkWrites is the size from which a batch is taken for a mover's or an import's.
 	bulkWrites = 64
+	// roundsPerEpoch is about how many rounds of Raft carry small batches. Waiting for one costs a
+	// write nothing, since the end of the epoch takes it along.
+	roundsPerEpoch = 25
 )
 
 // intake decides whether the open epoch has room. It lowers the share of bulk writes while the
@@ -89,7 +92,7 @@ func (l *leader) submit(ctx context.Context, writes *protocol.Writes) (*protocol
 	}
 	defer l.intake.release(len(command))
 	// The bytes stay reserved until Raft is done with them, even if the caller has gone.
-	outcome, err := l.proposeEncoded(context.WithoutCancel(ctx), command)
+	outcome, err := l.proposeEncoded(context.WithoutCancel(ctx), command, l.env.Log().Period/roundsPerEpoch)
 	if err == nil {
 		l.metrics.count(outcome.Verdicts)
 	}

@@ -61,11 +61,11 @@ func (l *leader) step(ctx context.Context) error {
 
 // propose commits a command. After an error other than the command's refusal, it may yet be committed.
 func (l *leader) propose(ctx context.Context, command state.Command) (state.Outcome, error) {
-	return l.proposeEncoded(ctx, state.AppendCommand(nil, command))
+	return l.proposeEncoded(ctx, state.AppendCommand(nil, command), 0)
 }
 
-func (l *leader) proposeEncoded(ctx context.Context, command []byte) (state.Outcome, error) {
-	outcome, err := l.reign.Propose(ctx, command)
+func (l *leader) proposeEncoded(ctx context.Context, command []byte, linger time.Duration) (state.Outcome, error) {
+	outcome, err := l.reign.Propose(ctx, command, linger)
 	if err != nil {
 		return outcome, err
 	}

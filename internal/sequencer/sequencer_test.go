@@ -10,6 +10,7 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/epoch"
+	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/protocol"
 	"keyferry.example/keyferry/internal/role"
 	"keyferry.example/keyferry/internal/sequencer"
@@ -191,4 +192,34 @@ func TestMalformedCallsAreRefused(t *testing.T) {
 		}
 	}
 	c.awaitHeads(1)
+}
+
+func TestSmallBatchesShareRoundsOfRaftAndMissNoEpoch(t *testing.T) {
+	c := newCluster(t, 1, 5)
+	c.Net.MinDelay, c.Net.MaxDelay = time.Millisecond, time.Millisecond
+	c.awaitHeads(4)
+	leader, calls := c.leader(), 0
+	c.Net.Intercept = func(m sim.Message) bool {
+		if strings.HasPrefix(m.Method, "raft-") && !m.Answer {
+			calls++
+		}
+		return true
+	}
+	const batches = 400 // in a second
+	c.must(host.Each(c.Operator.Host, batches, batches, func(i int) error {
+		c.Sleep(time.Duration(i) * time.Second / batches)
+		sent := kt.Timestamp(c.Now().UnixMilli())
+		verdicts, err := protocol.Submit.Call(t.Context(), c.Operator.Net, leader.Name, &protocol.Writes{c.newWrite(nil)}, time.Second)
+		if err != nil {
+			return err
+		}
+		c.Sleep(time.Second / 10)
+		if head := c.head(); head.Position < verdicts.Position && head.Timestamp > sent+5 {
+			t.Errorf("a batch sent at %d missed the epoch of %d", sent, head.Timestamp)
+		}
+		return nil
+	}))
+	if t.Logf("%d calls between sequencers", calls); calls > 2*batches {
+		t.Error("that is too many")
+	}
 }

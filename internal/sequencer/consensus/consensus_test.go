@@ -73,7 +73,7 @@ func newGroup(t *testing.T) *group {
 			}
 			return n.Run(ctx, func(ctx context.Context, reign *Reign[[]byte]) {
 				for host.Sleep(ctx, env.Host, tick) == nil {
-					if result, err := reign.Propose(ctx, []byte(name)); err == nil {
+					if result, err := reign.Propose(ctx, []byte(name), tick/4); err == nil {
 						g.committed = append(g.committed, string(result))
 					}
 				}

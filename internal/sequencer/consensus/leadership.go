@@ -33,7 +33,7 @@ func (n *Node[Result]) endReign() {
 	r.cancel()
 	n.resign(r.term)
 	for _, serial := range slices.Sorted(maps.Keys(r.waiters)) {
-		r.settle(serial, func(w *waiter[Result]) { w.deposed = true })
+		r.refuse(serial)
 	}
 }
 

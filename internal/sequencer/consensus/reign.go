@@ -21,6 +21,7 @@ type Reign[Result any] struct {
 	applied uint64 // the last index of this term that the machine has applied, or zero
 	waiters map[uint64]*waiter[Result]
 	cancel  context.CancelFunc
+	bundle  bundle
 }
 
 // waiter is a proposal or a read that Raft has yet to answer.
@@ -29,18 +30,6 @@ type waiter[Result any] struct {
 	result  Result // of a proposal
 	index   uint64 // of a read
 	deposed bool
-}
-
-// Propose commits a command, and returns the result of applying it.
-// After an error, the command may still be committed.
-func (r *Reign[Result]) Propose(ctx context.Context, command []byte) (Result, error) {
-	serial := r.serials.Add(1)
-	entry := append(binary.AppendUvarint(nil, serial), command...)
-	w, err := r.await(ctx, serial, func(node *raft.RawNode) error { return node.Propose(entry) })
-	if err != nil {
-		return *new(Result), err
-	}
-	return w.result, nil
 }
 
 // Barrier returns once the machine has applied everything that was committed before the call,
@@ -67,11 +56,8 @@ func (r *Reign[Result]) Barrier(ctx context.Context) error {
 // readIndex needs no limit: a leader that cannot get its answer soon stands down.
 func (r *Reign[Result]) readIndex([]struct{}) (uint64, error) {
 	serial := r.serials.Add(1)
-	w, err := r.await(context.Background(), serial, func(node *raft.RawNode) error {
-		node.ReadIndex(binary.AppendUvarint(nil, serial))
-		return nil
-	})
-	if err != nil {
+	w := r.request(serial, func() { r.node.raft.ReadIndex(binary.AppendUvarint(nil, serial)) })
+	if err := r.await(context.Background(), w); err != nil {
 		return 0, err
 	}
 	return w.index, nil
@@ -82,25 +68,32 @@ func (r *Reign[Result]) confirm(read raft.ReadState) {
 	r.settle(serial, func(w *waiter[Result]) { w.index = read.Index })
 }
 
-// await makes a request of Raft, and waits until settle is called with its serial number.
-func (r *Reign[Result]) await(ctx context.Context, serial uint64, request func(*raft.RawNode) error) (*waiter[Result], error) {
-	n, w := r.node, &waiter[Result]{done: make(chan struct{})}
-	accepted := false
-	n.drive(func() {
-		if accepted = n.reign == r && request(n.raft) == nil; accepted {
-			r.waiters[serial] = w
+// request makes a request of Raft, if the reign has not ended. Its waiter is done when settle is
+// called with its serial number.
+func (r *Reign[Result]) request(serial uint64, ask func()) *waiter[Result] {
+	w := &waiter[Result]{done: make(chan struct{})}
+	r.node.drive(func() {
+		if r.waiters[serial] = w; r.node.reign == r {
+			ask()
+		} else {
+			r.refuse(serial)
 		}
 	})
-	if !accepted {
-		return nil, n.NotLeader()
-	}
-	if err := n.env.Host.Wait(ctx, w.done, host.Forever); err != nil {
-		return nil, err
+	return w
+}
+
+func (r *Reign[Result]) await(ctx context.Context, w *waiter[Result]) error {
+	if err := r.node.env.Host.Wait(ctx, w.done, host.Forever); err != nil {
+		return err
 	}
 	if w.deposed {
-		return nil, n.NotLeader()
+		return r.node.NotLeader()
 	}
-	return w, nil
+	return nil
+}
+
+func (r *Reign[Result]) refuse(serial uint64) {
+	r.settle(serial, func(w *waiter[Result]) { w.deposed = true })
 }
 
 func (r *Reign[Result]) settle(serial uint64, fill func(*waiter[Result])) {
