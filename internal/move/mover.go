@@ -119,7 +119,7 @@ func (m *mover) poll(ctx context.Context, log *layout.Log) error {
 func (m *mover) work(ctx context.Context, l *lane, log *layout.Log, state *protocol.Move) {
 	l.extend(log, state, state.Marks.Fenced)
 	if l.distance == 0 && l.cut < state.Marks.Announced {
-		m.startRehearsals(ctx, l.extend(log, state, state.Marks.Announced), state)
+		m.startRehearsals(ctx, l.extend(log, state, state.Marks.Announced), state, log.Period)
 	}
 	if l.started < state.Marks.Fenced && len(l.passes) < maxPasses {
 		frozen := slices.DeleteFunc(slices.Clone(l.pieces), func(p *piece) bool { return p.From >= state.Marks.Fenced })

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"keyferry.example/keyferry/internal/epoch"
 	"keyferry.example/keyferry/internal/host"
@@ -19,6 +20,8 @@ const (
 
 	// rehearsalAttempts is how often a rehearsal is tried. The move does not need it to succeed.
 	rehearsalAttempts = 2
+	// rehearsalLimit allows for a replica that puts its phones first.
+	rehearsalLimit = 5 * time.Second
 	// A mover rehearses enough pieces at once to keep each replica of the crews busy.
 	rehearsalsPerReplica = 2
 	maxRehearsals        = 64
@@ -63,17 +66,20 @@ func appendPieces(pieces []*piece, stripe protocol.Scan, cell *layout.Cell, perP
 	return pieces
 }
 
-// startRehearsals takes the pieces in order, after those that were started before.
-func (m *mover) startRehearsals(ctx context.Context, pieces []*piece, state *protocol.Move) {
+// startRehearsals takes the pieces in order, after those that were started before. It spreads them
+// over a period, or each epoch's announcement would be a burst of work on every replica.
+func (m *mover) startRehearsals(ctx context.Context, pieces []*piece, state *protocol.Move, period time.Duration) {
 	before, started, slots := m.rehearsalsStarted, make(chan struct{}), m.rehearsing
+	begin, gap := m.Host.Uptime(), period/time.Duration(len(pieces))
 	m.rehearsalsStarted = started
 	m.Host.Go(func() {
 		defer close(started)
 		if before != nil && m.Host.Wait(ctx, before, host.Forever) != nil {
 			return
 		}
-		for _, p := range pieces {
-			if slots.Take(ctx, host.Forever) != nil {
+		for i, p := range pieces {
+			due := begin + time.Duration(i)*gap
+			if host.Sleep(ctx, m.Host, due-m.Host.Uptime()) != nil || slots.Take(ctx, host.Forever) != nil {
 				return
 			}
 			m.Host.Go(func() { defer slots.Release(); m.rehearse(ctx, p, state) })
@@ -111,7 +117,7 @@ func (m *mover) tryRehearsal(ctx context.Context, scan protocol.Scan, way *route
 	defer m.crews.occupy(way.from, scan.Range)()
 	way.to = m.crews.choose(logs.to, 0, all, nil)
 	defer m.crews.occupy(way.to, all)()
-	f := ferry{mover: m, pair: logs, route: *way, patience: readLimit}
+	f := ferry{mover: m, pair: logs, route: *way, patience: rehearsalLimit}
 	return f.eachHolder(scan, func(source string, part protocol.Scan) error { return f.rehearse(ctx, source, part) })
 }
 

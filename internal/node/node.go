@@ -104,7 +104,7 @@ func (n *node) assemble() (err error) {
 	n.service, err = newService(n.folder, &role.Env{
 		Self: n.self.Identity, Host: host.OS{}, Disk: host.Dir(n.Data), Net: n.folder.Net(), Mux: n.mux,
 		Layout: n.folder.Layout, Logger: n.Logger, Metrics: n.metrics,
-	})
+	}, func() bool { return n.gateway.Crowded() })
 	if err != nil {
 		return err
 	}

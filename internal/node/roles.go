@@ -33,12 +33,12 @@ type service struct {
 
 func always() bool { return true }
 
-func newService(folder *deploy.Folder, env *role.Env) (*service, error) {
+func newService(folder *deploy.Folder, env *role.Env, crowded func() bool) (*service, error) {
 	switch env.Self.Role {
 	case layout.Sequencer:
 		return sequencerService(folder, env)
 	case layout.Replica:
-		return replicaService(folder, env)
+		return replicaService(folder, env, crowded)
 	case layout.Registrar:
 		return registrarService(env)
 	case layout.Mover:
@@ -74,10 +74,10 @@ func (l loopback) Call(ctx context.Context, _, method string, request []byte, li
 	return l.mux.Serve(ctx, layout.Identity{Role: layout.Operator}, method, request)
 }
 
-func replicaService(folder *deploy.Folder, env *role.Env) (*service, error) {
+func replicaService(folder *deploy.Folder, env *role.Env, crowded func() bool) (*service, error) {
 	r, err := replica.New(env, replica.Options{
 		VRFSeed: folder.Keys().VRF, Placement: folder.Keys().PlacementKey(),
-		Budget: folder.Budget(env.Self.Name), Workers: runtime.GOMAXPROCS(0),
+		Budget: folder.Budget(env.Self.Name), Workers: runtime.GOMAXPROCS(0), Crowded: crowded,
 	})
 	if err != nil {
 		return nil, err

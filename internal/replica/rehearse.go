@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/internal/epoch"
+	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/protocol"
 	"keyferry.example/keyferry/internal/replica/follow"
 	"keyferry.example/keyferry/internal/store"
@@ -22,6 +23,11 @@ const (
 	rehearsalBytes = 400
 	// rehearsalLife is the least time for which one is kept.
 	rehearsalLife = time.Minute
+
+	// While phones are queueing, each chunk first waits for up to yields pauses. That keeps the work
+	// out of bursts. If they last, the move slows, since the fence waits for rehearsals, but never stops.
+	yields     = 4
+	yieldPause = 5 * time.Millisecond
 )
 
 // rehearse implements protocol.Rehearse. It first queues among rehearsals alone, so that however
@@ -39,11 +45,18 @@ func (r *Replica) rehearse(ctx context.Context, items []protocol.Item) error {
 		if !r.rehearsals.haveRoom(r.env.Host.Uptime()) {
 			break
 		}
+		r.yield(ctx)
 		if err := inOneTurn(ctx, r.bulk, chunk, func(item protocol.Item) error { return r.rehearseLabel(v, item.Label) }); err != nil {
 			return err
 		}
 	}
 	return ctx.Err()
+}
+
+func (r *Replica) yield(ctx context.Context) {
+	for i := 0; i < yields && r.crowded != nil && r.crowded(); i++ {
+		_ = host.Sleep(ctx, r.env.Host, yieldPause) // the caller sees ctx end
+	}
 }
 
 func (r *Replica) rehearseLabel(v *follow.View, label []byte) error {

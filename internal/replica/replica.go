@@ -39,6 +39,8 @@ type Options struct {
 	Placement epoch.PlacementKey
 	Budget    int64 // bytes of memory for the store and caches
 	Workers   int   // cores
+	// Crowded reports whether phones' requests are queueing. It may be nil.
+	Crowded func() bool
 }
 
 // Replica is one running replica. Its methods are safe for concurrent use.
@@ -59,6 +61,7 @@ type Replica struct {
 	bulk       *host.Slots // for the cryptography of the operator's writes
 	rehearsing *host.Slots // taken before bulk
 	rehearsals rehearsals
+	crowded    func() bool
 	background *host.Slots // for monitoring
 	turns      *host.Slots // for the queries of batches
 
@@ -95,7 +98,7 @@ func New(env *role.Env, options Options) (*Replica, error) {
 	r.updates.Rest = func(_ int, took time.Duration) time.Duration { return log.Period/submitsPerEpoch - took }
 	r.bulk = host.NewSlots(env.Host, max(r.workers/4, 1), maxBulkQueue)
 	r.rehearsing = host.NewSlots(env.Host, max(r.workers/4, 1), maxBulkQueue)
-	r.rehearsals.limit = int(options.Budget / rehearsalShare / rehearsalBytes)
+	r.rehearsals.limit, r.crowded = int(options.Budget/rehearsalShare/rehearsalBytes), options.Crowded
 	r.background = host.NewSlots(env.Host, backgroundPerWorker*r.workers, backgroundQueuePerWorker*r.workers)
 	r.turns = host.NewSlots(env.Host, queriesPerWorker*r.workers, maxQueryQueue)
 	r.handle(env.Mux)

@@ -45,6 +45,7 @@ type cluster struct {
 	oracle   *oracle
 	memo     *kt.Memo
 	secrets  map[string][32]byte
+	crowded  bool // what every replica hears of its phones
 }
 
 func start(t *testing.T, seed uint64, s shape) *cluster {
@@ -154,7 +155,9 @@ func (c *cluster) program(ctx context.Context, env *role.Env) error {
 		return witness.Run(ctx, env)
 	}
 	// The budget is so small that the store merges all the time.
-	r, err := replica.New(env, replica.Options{VRFSeed: secret, Placement: epoch.PlacementKey(secret[:]), Budget: 32 << 10, Workers: 2})
+	r, err := replica.New(env, replica.Options{
+		VRFSeed: secret, Placement: epoch.PlacementKey(secret[:]), Budget: 32 << 10, Workers: 2, Crowded: func() bool { return c.crowded },
+	})
 	if err != nil {
 		return err
 	}

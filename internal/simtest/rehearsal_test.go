@@ -1,6 +1,7 @@
 package simtest
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -83,5 +84,36 @@ func TestOnlyAFrozenLabelWaitsForTheLatestHead(t *testing.T) {
 	}
 	if len(tried) != 2 {
 		t.Errorf("there were no labels on both sides of the fence: %v", tried)
+	}
+}
+
+func TestRehearsalsAreSpreadOverThePeriod(t *testing.T) {
+	c := start(t, 4, shape{logs: 2, sequencers: 3, movers: 1, cells: []int{4, 4, 4}, bits: 2})
+	c.accounts(40)
+	quarters := map[int]bool{}
+	c.watchPuts(func(_ *sim.Machine, intent protocol.Intent, _ protocol.Item) bool {
+		if intent == protocol.Rehearse {
+			quarters[c.Now().Nanosecond()/250e6] = true
+		}
+		return true
+	})
+	c.must(c.operator.Start(ctx, "old", move.Pace{}))
+	if c.eventually(time.Minute, "all have moved", func() bool { return c.progress().Done }); len(quarters) < 3 {
+		t.Errorf("rehearsals fell only in these quarters of a second: %v", quarters)
+	}
+}
+
+func TestARehearsalGivesWayToPhonesButEnds(t *testing.T) {
+	c := start(t, 5, shape{logs: 1, sequencers: 1, cells: []int{1}, bits: 1})
+	rehearse := func() time.Duration {
+		began, puts := c.Elapsed(), protocol.Puts{Intent: protocol.Rehearse, Items: slices.Repeat([]protocol.Item{{Label: []byte("label")}}, 160)}
+		_, err := protocol.Put.Call(ctx, c.Operator.Net, "old-a-1", &puts, time.Second)
+		c.must(err)
+		return c.Elapsed() - began
+	}
+	calm := rehearse()
+	c.crowded = true
+	if crowded := rehearse(); crowded < calm+100*time.Millisecond {
+		t.Errorf("it took %v with phones queueing, and %v without", crowded, calm)
 	}
 }
