@@ -16,6 +16,7 @@ type shelf struct {
 	disk       host.Disk
 	config     Config
 	partitions []*partition
+	sealed     atomic.Bool // it has the log's final head
 }
 
 // partition is the place of a content, which each merge replaces.

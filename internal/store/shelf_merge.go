@@ -71,8 +71,8 @@ func (s *shelf) merge(chosen []*partition, drafts []*draft, asWriter func(func()
 		if err != nil {
 			return err
 		}
-		s.shed(&next.base)
-		if err = next.warm(); err == nil {
+		err = next.warm()
+		if s.shed(&next.base); err == nil {
 			err = chosen[i].replace(next, asWriter)
 		}
 		if err != nil {

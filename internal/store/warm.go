@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"os"
 
@@ -29,30 +30,64 @@ func (f *footer) parts() [allParts]stretch {
 	return [...]stretch{{nodes, treeEnd}, {index, end}, {fronts, index}, {histories, nodes}, {pasts, fronts}}
 }
 
-// cachedParts returns how many of each base's parts belong in the system's cache. If all do not
-// fit, those that merges and scrubs pass through it would push out what lookups need.
-func (s *shelf) cachedParts() int {
-	if s.baseBytes() > s.config.Cache {
-		return lookupParts
+// caches reports whether a part of each base belongs in the system's cache. If all do not fit,
+// those that merges and scrubs pass through it would push out what readers need.
+func (s *shelf) caches(part int) bool {
+	switch {
+	case s.baseBytes() <= s.config.Cache:
+		return true
+	case s.sealed.Load(): // a returning phone reads one label, and hundreds of histories
+		return part != labelFronts && part != labelPasts
 	}
-	return allParts
+	return part < lookupParts
 }
 
 // shed drops from the cache the parts of a base that do not belong there.
 func (s *shelf) shed(b *base) {
-	for _, at := range b.parts[s.cachedParts():] {
-		if at.from < at.to {
+	for part, at := range b.parts {
+		if at.from < at.to && !s.caches(part) {
 			b.file.Evict(at.from, at.to-at.from)
 		}
 	}
 }
 
-// warm reads the bases, so that after a machine has started its readers need not fetch them
-// a page at a time. It leaves the disk to others for half of the time.
+// keepWarm warms the cache at the start, and again for the phones that return once the log is sealed.
+func (s *Store) keepWarm(ctx context.Context) error {
+	if !s.sealed.Load() {
+		if err := s.warm(ctx); err != nil {
+			return err
+		}
+	}
+	if err := s.sealing.Until(ctx, s.host, host.Forever, s.sealed.Load); err != nil {
+		return err
+	}
+	return s.warmSealed(ctx)
+}
+
+// warmSealed starts with the oldest of the log tree, which is then the first to be pushed out.
+func (s *Store) warmSealed(ctx context.Context) error {
+	for _, p := range s.partitions {
+		s.shedPartition(p)
+	}
+	if err := cmp.Or(s.fail(s.log.Warm(ctx)), ctx.Err()); err != nil {
+		return err
+	}
+	return s.warm(ctx)
+}
+
+func (s *shelf) shedPartition(p *partition) {
+	if c := p.acquire(); c != nil {
+		defer c.release()
+		s.shed(&c.base)
+	}
+}
+
+// warm reads the bases, so that their readers need not fetch them a page at a time. Until the log
+// is sealed it leaves the disk to others for half of the time.
 func (s *Store) warm(ctx context.Context) error {
-	for part := range s.cachedParts() {
-		for _, p := range s.partitions {
-			if err := s.warmPart(ctx, p, part); err != nil {
+	for part := range allParts {
+		for i := 0; i < len(s.partitions) && s.caches(part); i++ {
+			if err := s.warmPart(ctx, s.partitions[i], part); err != nil {
 				return err
 			}
 		}
@@ -72,6 +107,9 @@ func (s *Store) warmPart(ctx context.Context, p *partition, part int) error {
 		start := s.host.Uptime()
 		if err := c.cache(buf, at, part < lookupParts); err != nil {
 			return s.fail(err)
+		}
+		if s.sealed.Load() {
+			start = s.host.Uptime()
 		}
 		if err := host.Sleep(ctx, s.host, s.host.Uptime()-start); err != nil {
 			return err

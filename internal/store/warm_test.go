@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/sim"
@@ -72,5 +73,21 @@ func TestOnlyWhatLookupsReadIsCachedIfAllWouldNotFit(t *testing.T) {
 			must(t, s.scrub(checked.Unpaced))
 			wantReads(t, s, 3, c.scrubbed)
 		})
+	}
+}
+
+func TestASealSwapsLabelsForHistoriesInTheCache(t *testing.T) {
+	m, w := newModel(17, 0).grow(21, 8), sim.New(t, 1)
+	m.epochs[20].Final, m.heads[20].Final = true, true
+	config := m.config(0)
+	config.Cache = 1000
+	s, err := Open(w.Operator.Host, countingDisk{sim.NewDisk(1)}, config)
+	must(t, errors.Join(err, m.feed(s, 20), s.relieve(t.Context(), 0)))
+	w.After(time.Minute, func() { must(t, m.feed(s, 21)) })
+	must(t, s.keepWarm(t.Context()))
+	b := &s.partitions[0].content.Load().base
+	reads := b.file.(countingFile).reads
+	if fronts, histories := reads[b.parts[labelFronts].from], reads[b.parts[treeHistories].from]; fronts != evicted || histories <= evicted {
+		t.Fatalf("the fronts were read %d times since their eviction, and the histories %d", fronts, histories)
 	}
 }

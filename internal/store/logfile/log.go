@@ -2,6 +2,7 @@ package logfile
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"errors"
 	"io/fs"
@@ -181,6 +182,14 @@ func headOf(entries []kt.LogEntry, level int) kt.Hash {
 	}
 	left, right := headOf(entries, level-1), headOf(entries[1<<(level-1):], level-1)
 	return kt.LogParent(level-1, &left, &right)
+}
+
+// Warm reads the file in order, so that the system caches it. It stops early if ctx ends.
+func (l *Log) Warm(ctx context.Context) (err error) {
+	for at, end := int64(0), l.DiskBytes(); at < end && err == nil && ctx.Err() == nil; at += checked.Stretch {
+		_, err = l.read(at, int(min(end-at, checked.Stretch)))
+	}
+	return err
 }
 
 // Verify recomputes the file, up to a size, from its entries, and returns the root there.
