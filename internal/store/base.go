@@ -99,9 +99,9 @@ func (c *content) mapBase(file host.File) (err error) {
 		return err
 	}
 	checked.Require(f.bits == c.bits && f.partition == c.partition, "its file holds another partition")
-	c.base = base{file, mapped, f.size, f.parts(), f.labels.Outdated}
 	c.root, c.tally = f.state.Root, labels.Tally{Digest: checked.Digest(f.state.Digest), Census: f.state.Census}
 	c.tree, c.labels = prefix.Open(int(c.bits), mapped, &f.tree, f.size), labels.Open(c.bits, mapped, &f.labels)
+	c.base = base{file, mapped, f.size, f.parts(c.tree), f.labels.Outdated}
 	return nil
 }
 

@@ -26,7 +26,7 @@ func report(b *testing.B, name string, figures map[string]float64) {
 // reportParts shows the bytes a version, values included, of each part of a base.
 func reportParts(b *testing.B, c *content, versions float64) {
 	figures := map[string]float64{}
-	for i, name := range []string{"nodes", "index", "fronts", "histories", "pasts"} {
+	for i, name := range []string{"nodes", "index", "fronts", "deep", "shallow", "pasts"} {
 		figures[name+"-B/version"] = float64(c.base.parts[i].to-c.base.parts[i].from) / versions
 	}
 	report(b, "parts", figures)

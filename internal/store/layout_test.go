@@ -71,3 +71,15 @@ func TestAStepWithNoPlaceIsDropped(t *testing.T) {
 	s := open(t, disk, m.config(0))
 	must(t, errors.Join(m.feed(s, 1), m.compare(t, s, 0), s.relieve(t.Context(), 0), m.compare(t, s, 0), s.verify()))
 }
+
+func TestTheDeepHistoriesAreTheLesserPart(t *testing.T) {
+	w, c := newWorkload(), newContent(benchBits, 0)
+	for entry, slice := range w.move(0, 60_000) {
+		must(t, c.apply(entry, slice))
+	}
+	parts := merged(t, c, moveEpochs).base.parts
+	deep, shallow := parts[deepHistories], parts[shallowHistories]
+	if shallow.to != deep.from || deep.to-deep.from < (deep.to-shallow.from)/8 || deep.to-deep.from > (deep.to-shallow.from)/2 {
+		t.Fatalf("the shallow histories are at %v, and the deep at %v", shallow, deep)
+	}
+}

@@ -47,7 +47,7 @@ type Config struct {
 	// and a merge needs a few percent of its file besides. Zero means 256 MiB.
 	Budget int64
 	// Cache is how many bytes of bases the system's cache is thought to have room for. Beyond that,
-	// the store keeps only what lookups read in it. Zero means half of the machine's memory.
+	// the store keeps only their busy parts in it. Zero means half of the machine's memory.
 	Cache int64
 	// Workers is how many cores one epoch may keep busy.
 	Workers int

@@ -7,6 +7,7 @@ import (
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/store/checked"
+	"keyferry.example/keyferry/internal/store/prefix"
 )
 
 // stretch is part of a file.
@@ -17,17 +18,19 @@ const (
 	treeNodes = iota
 	labelIndex
 	labelFronts
-	treeHistories
+	deepHistories // an owner that proves last week's versions may read any of their pages
+	shallowHistories
 	labelPasts
 	allParts
 
-	lookupParts = treeHistories
+	busyParts = shallowHistories
 )
 
-func (f *footer) parts() [allParts]stretch {
+func (f *footer) parts(tree *prefix.Tree) [allParts]stretch {
 	histories, nodes, treeEnd := f.tree.Offsets()
 	pasts, fronts, index, end := f.labels.Offsets()
-	return [...]stretch{{nodes, treeEnd}, {index, end}, {fronts, index}, {histories, nodes}, {pasts, fronts}}
+	deep := histories + tree.ShallowBytes()
+	return [...]stretch{{nodes, treeEnd}, {index, end}, {fronts, index}, {deep, nodes}, {histories, deep}, {pasts, fronts}}
 }
 
 // caches reports whether a part of each base belongs in the system's cache. If all do not fit,
@@ -39,7 +42,7 @@ func (s *shelf) caches(part int) bool {
 	case s.sealed.Load(): // a returning phone reads one label, and hundreds of histories
 		return part != labelFronts && part != labelPasts
 	}
-	return part < lookupParts
+	return part < busyParts
 }
 
 // shed drops from the cache the parts of a base that do not belong there.
@@ -105,7 +108,7 @@ func (s *Store) warmPart(ctx context.Context, p *partition, part int) error {
 	// A base that a merge replaces needs no more, and the merge has warmed its successor.
 	for at := c.base.parts[part]; at.from < at.to && p.content.Load() == c; at.from += int64(len(buf)) {
 		start := s.host.Uptime()
-		if err := c.cache(buf, at, part < lookupParts); err != nil {
+		if err := c.cache(buf, at, part < busyParts); err != nil {
 			return s.fail(err)
 		}
 		if s.sealed.Load() {
@@ -121,7 +124,7 @@ func (s *Store) warmPart(ctx context.Context, p *partition, part int) error {
 // warm readies a base that was just written for lookups.
 func (c *content) warm() (err error) {
 	buf := make([]byte, min(len(c.base.mapped), checked.Stretch))
-	for _, at := range c.base.parts[:lookupParts] {
+	for _, at := range c.base.parts[:busyParts] {
 		for ; err == nil && at.from < at.to; at.from += int64(len(buf)) {
 			err = c.cache(buf, at, true)
 		}

@@ -42,8 +42,11 @@ func wantReads(t *testing.T, s *Store, forLookups, others int) {
 	t.Helper()
 	b := &s.partitions[0].content.Load().base
 	for part, at := range b.parts {
+		if part == deepHistories { // the tree is too small to have any
+			continue
+		}
 		want := others
-		if part < lookupParts {
+		if part < busyParts {
 			want = forLookups
 		}
 		if reads := b.file.(countingFile).reads; at.from == at.to || reads[at.from] != want || reads[at.to-1] != want {
@@ -87,7 +90,7 @@ func TestASealSwapsLabelsForHistoriesInTheCache(t *testing.T) {
 	must(t, s.keepWarm(t.Context()))
 	b := &s.partitions[0].content.Load().base
 	reads := b.file.(countingFile).reads
-	if fronts, histories := reads[b.parts[labelFronts].from], reads[b.parts[treeHistories].from]; fronts != evicted || histories <= evicted {
+	if fronts, histories := reads[b.parts[labelFronts].from], reads[b.parts[shallowHistories].from]; fronts != evicted || histories <= evicted {
 		t.Fatalf("the fronts were read %d times since their eviction, and the histories %d", fronts, histories)
 	}
 }

@@ -83,5 +83,15 @@ func (v *view) stored(id historyID) history {
 	return history{id, checked.Cut(v.lists, int(from)*alignment, int(to)*alignment)}
 }
 
+// ShallowBytes returns the length of the base's histories that come before the deepest complete
+// level's. Those are few and long, so recent entries are on few of their pages.
+func (t *Tree) ShallowBytes() int64 {
+	at := 4 * int(2<<deepestComplete)
+	if at+4 > len(t.directory) {
+		return int64(len(t.lists))
+	}
+	return min(int64(le.Uint32(t.directory[at:]))*alignment, int64(len(t.lists)))
+}
+
 // gained returns the part of a history that is in memory.
 func (v *view) gained(id historyID) history { return history{id, v.histories[id]} }
