@@ -39,6 +39,9 @@ type batch struct {
 	results []api.BatchResult
 	bytes   atomic.Int64
 	arrived time.Duration // an uptime
+	// monitors says that some query does. The batch then waits in monitoring's queue where it arrives,
+	// and takes no turns there from those that someone is waiting for.
+	monitors bool
 }
 
 func (r *Replica) answerBatch(ctx context.Context, question *protocol.Question, grant *Grant, out []byte) (api.Reply, error) {
@@ -80,14 +83,14 @@ func (b *batch) parseAll(whole *api.Request, grant *Grant) (valid []int, err err
 	}
 	b.queries, b.results = make([]query, len(requests)), make([]api.BatchResult, len(requests))
 	for i := range requests {
-		requests[i].Closing, b.queries[i].batched = requests[i].Closing || whole.Closing, true
+		requests[i].Closing, b.queries[i].batch = requests[i].Closing || whole.Closing, b
 		switch err := b.parse(&b.queries[i], &requests[i], grant); {
 		case err != nil:
 			b.results[i].Err = api.AsError(err)
 		case b.queries[i].writes():
 			b.results[i].Err = api.Errorf(api.Invalid, "an update in a batch cannot have values")
 		default:
-			valid = append(valid, i)
+			valid, b.monitors = append(valid, i), b.monitors || b.queries[i].monitors()
 		}
 	}
 	return valid, nil
@@ -125,14 +128,16 @@ func (b *batch) unleased(i int) bool {
 
 // scatter sends each holder its queries in one call.
 func (b *batch) scatter(ctx context.Context, valid []int) error {
-	if slices.ContainsFunc(valid, func(i int) bool { return b.queries[i].monitors() }) {
+	patience := batchPatience
+	if b.monitors {
 		if err := b.admitBackground(ctx); err != nil {
 			return err
 		}
 		defer b.background.Release()
+		patience = monitorPatience
 	}
 	return b.cell.Scatter(ctx, cell.Scatter{
-		Pieces: valid, Partition: b.partition, Patience: batchPatience,
+		Pieces: valid, Partition: b.partition, Patience: patience,
 		Do: func(g cell.Group, limit time.Duration) error {
 			if g.Holder.Name == b.env.Self.Name {
 				b.answerHere(ctx, g.Members)
@@ -161,10 +166,12 @@ func (b *batch) answerOne(ctx context.Context, q *query) api.BatchResult {
 	if b.bytes.Load() > batchBytes || ctx.Err() != nil {
 		return api.BatchResult{Err: api.Errorf(api.Overloaded, "the batch's answer is full: ask for the rest again")}
 	}
-	if b.turns.Take(ctx, max(b.arrived+batchWait-b.env.Host.Uptime(), 0)) != nil {
-		return api.BatchResult{Err: &api.Error{Code: api.Overloaded, Message: "too many batches at once", RetryAfter: batchWait}}
+	if !b.monitors || b.pin.Here {
+		if b.turns.Take(ctx, max(b.arrived+batchWait-b.env.Host.Uptime(), 0)) != nil {
+			return api.BatchResult{Err: &api.Error{Code: api.Overloaded, Message: "too many batches at once", RetryAfter: batchWait}}
+		}
+		defer b.turns.Release()
 	}
-	defer b.turns.Release()
 	reply, err := b.readAt(ctx, q, b.view, &b.pin, nil)
 	if err != nil {
 		return api.BatchResult{Err: api.AsError(err)}

@@ -14,8 +14,8 @@ import (
 // query is a parsed request for any operation but a batch. It shares memory with the request.
 type query struct {
 	*api.Request
-	least   kt.Size // of a head that can answer it
-	batched bool
+	least kt.Size // of a head that can answer it
+	batch *batch  // or nil
 
 	labelled bool
 	label    []byte
@@ -99,7 +99,10 @@ func (q *query) asksCurrent() bool {
 func (q *query) monitors() bool { return q.Op.Monitors() }
 
 func (q *query) lane() cell.Lane {
-	if q.batched || q.monitors() {
+	switch {
+	case q.monitors(), q.batch != nil && q.batch.monitors:
+		return cell.Background
+	case q.batch != nil:
 		return cell.Bulk
 	}
 	return cell.Urgent

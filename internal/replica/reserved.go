@@ -3,6 +3,7 @@ package replica
 import (
 	"bytes"
 	"context"
+	"maps"
 	"sync"
 	"time"
 
@@ -18,9 +19,10 @@ import (
 // any replica answers for them, from what it has learned of their holders. Users' labels are not
 // treated so: a quicker answer would tell who has lately been looked for.
 
-// Either cache starts again when it is full. Honest phones fill neither but with old frontiers.
+// Anyone can ask about a reserved label that does not exist, so a full cache drops those alone.
+// A label's paths start again when they are too many, which only old frontiers make them.
 const (
-	mostReserved      = 16
+	mostReserved      = 64
 	mostReservedPaths = 1024
 )
 
@@ -66,15 +68,20 @@ func (l *reservedLabels) find(name []byte, vrf *kt.VRFKey) *reservedLabel {
 	known = &reservedLabel{name: bytes.Clone(name), steps: [...]kt.Step{vrf.Step(name, 0), vrf.Step(name, 1)}}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	remember(&l.known, string(name), known, mostReserved)
+	if l.known == nil {
+		l.known = map[string]*reservedLabel{}
+	}
+	if len(l.known) >= mostReserved {
+		maps.DeleteFunc(l.known, func(_ string, label *reservedLabel) bool { return label.absent() })
+	}
+	l.known[string(name)] = known
 	return known
 }
 
-func remember[K comparable, V any](cache *map[K]V, key K, value V, most int) {
-	if *cache == nil || len(*cache) >= most {
-		*cache = map[K]V{}
-	}
-	(*cache)[key] = value
+func (l *reservedLabel) absent() bool {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return len(l.record.value) == 0
 }
 
 // openReserved returns a reader for a reserved label at a size. It reads other paths from prefix.

@@ -50,13 +50,22 @@ func (r *reservedReader) ReadPaths(queries []kt.PathQuery, paths []kt.Path) erro
 	if err := r.prefix.ReadPaths(asked, read); err != nil {
 		return err
 	}
-	r.label.mu.Lock()
-	defer r.label.mu.Unlock()
 	for i, at := range missing {
 		copyPath(&paths[at], read[i])
-		remember(&r.label.paths, asked[i], read[i], mostReservedPaths)
 	}
+	r.label.keep(asked, read)
 	return nil
+}
+
+func (l *reservedLabel) keep(queries []kt.PathQuery, paths []kt.Path) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.paths == nil || len(l.paths) >= mostReservedPaths {
+		l.paths = map[kt.PathQuery]kt.Path{}
+	}
+	for i, q := range queries {
+		l.paths[q] = paths[i]
+	}
 }
 
 // recall fills in the paths that are known, and returns the indexes of the others.

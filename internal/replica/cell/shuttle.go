@@ -19,12 +19,14 @@ type Lane int
 const (
 	Urgent Lane = iota
 	Bulk
+	Background // monitoring, which often waits for the disk, and is costly to do again in another cell
 )
 
 // patience gives up on a mate soon enough that a lookup outlasts its death by under 100 ms.
 var patience = [...]Patience{
-	Urgent: {75 * time.Millisecond, 250 * time.Millisecond, 600 * time.Millisecond},
-	Bulk:   {300 * time.Millisecond, time.Second, 2 * time.Second},
+	Urgent:     {75 * time.Millisecond, 250 * time.Millisecond, 600 * time.Millisecond},
+	Bulk:       {300 * time.Millisecond, time.Second, 2 * time.Second},
+	Background: {1500 * time.Millisecond, 2 * time.Second, 4 * time.Second},
 }
 
 type route struct {
