@@ -11,6 +11,7 @@ import (
 
 	"keyferry.example/keyferry/internal/fleet/drill"
 	"keyferry.example/keyferry/internal/fleet/load"
+	"keyferry.example/keyferry/internal/fleet/ordeal"
 	"keyferry.example/keyferry/internal/fleet/past"
 	"keyferry.example/keyferry/internal/fleet/population"
 	"keyferry.example/keyferry/internal/fleet/spread"
@@ -59,10 +60,14 @@ func (a *app) drillCommand(scenario *drill.Scenario, short string, d defaults) *
 	f.BoolVar(&f.Forget, "forget", false, "ask the old log first even for a label that is known to have moved")
 	f.DurationVar(&f.setting.WarmUp, "warm", 2*time.Second, "how long the load climbs from nothing before time zero (20s with --spec)")
 	f.StringVar(&f.spec, "spec", "", "drive the cluster that this `file` spreads over machines; it sets the accounts and the scale")
+	probe := f.Bool("probe", false, "add phones that each ask one replica for the labels that are moving")
 	shardFlags(f.FlagSet, f.setting)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if err := f.complete(); err != nil {
 			return err
+		}
+		if *probe {
+			scenario = ordeal.Probed(scenario)
 		}
 		return a.conclude(drill.Run(cmd.Context(), scenario, *f.setting, f.Config))
 	}

@@ -30,7 +30,23 @@ type probes struct {
 const (
 	probedLabels = 4096
 	probePeriod  = 100 * time.Millisecond
+	// cachingLookups is how many in a row have a replica keep a label's proofs, and then use them.
+	cachingLookups = 3
 )
+
+// Probed returns a scenario that has the probes too, for a drill whose faults come from outside.
+func Probed(scenario *drill.Scenario) *drill.Scenario {
+	probed := *scenario
+	probed.Play = func(ctx context.Context, d *drill.Drill) error {
+		p, err := newProbes(d)
+		if err != nil {
+			return err
+		}
+		defer p.start(ctx, d.Seed)()
+		return scenario.Play(ctx, d)
+	}
+	return &probed
+}
 
 func newProbes(d *drill.Drill) (p *probes, err error) {
 	p = &probes{Drill: d}
@@ -74,6 +90,9 @@ func (p *probes) start(ctx context.Context, seed uint64) (stop func()) {
 		for random := rand.New(rand.NewPCG(seed, 1<<61)); p.Sleep(going, probePeriod) == nil; {
 			label := p.labels[max(p.below(p.Watch.Marks().Swept)-1-random.IntN(4), 0)]
 			stubborn := p.stubborn[random.IntN(len(p.stubborn))]
+			if label := p.nextToMove(random); label != nil {
+				running.Go(func() { p.follow(ctx, going, stubborn, label) })
+			}
 			running.Go(func() {
 				p.Phones.Lookup(ctx, phone.Phone{Name: "roaming", Client: p.roaming.Clone()}, label, time.Now())
 				p.Phones.Lookup(ctx, phone.Phone{Name: "stubborn", Client: stubborn.Clone()}, label, time.Now())
@@ -84,6 +103,32 @@ func (p *probes) start(ctx context.Context, seed uint64) (stop func()) {
 		cancel()
 		running.Wait()
 	}
+}
+
+// nextToMove returns a label that is announced but not frozen, or nil if there is none.
+func (p *probes) nextToMove(random *rand.Rand) []byte {
+	marks := p.Watch.Marks()
+	if next := p.below(marks.Fenced) + random.IntN(4); next < p.below(marks.Announced) {
+		return p.labels[next]
+	}
+	return nil
+}
+
+// follow has one replica cache a label while it has no lease for it, and asks again once the label
+// has left: with the head that showed it there, and in a batch. It stops waiting when going ends.
+func (p *probes) follow(ctx, going context.Context, stubborn *client.Client, label []byte) {
+	regular := phone.Phone{Name: "regular", Client: stubborn.Clone()}
+	for range cachingLookups {
+		p.Phones.Lookup(ctx, regular, label, time.Now())
+	}
+	for p.Watch.Marks().Swept <= p.Site.Router.Rank(label) {
+		if p.Sleep(going, probePeriod) != nil {
+			return
+		}
+	}
+	p.Phones.Lookup(ctx, phone.Phone{Name: "roaming", Client: p.roaming.Clone()}, label, time.Now())
+	p.Phones.Lookup(ctx, regular, label, time.Now())
+	p.Phones.Sync(ctx, phone.Phone{Name: "batching", Client: stubborn.Clone()}, [][]byte{label, p.labels[0]}, time.Now())
 }
 
 // withoutNewLog checks that a moved label is refused, and that one which has not moved is still
