@@ -13,8 +13,10 @@ const (
 	MaxPipedRequest = 8 << 10
 )
 
-// flagCompact asks for the compact encoding, or says that a reply is in it.
-const flagCompact = 8
+const (
+	flagCompact = 8  // asks for the compact encoding, or says that a reply is in it
+	flagPacked  = 16 // allows the reply to come in a packed frame
+)
 
 var errMalformedPiped = Errorf(Invalid, "malformed search on a pipeline")
 
@@ -23,6 +25,8 @@ type PipedSearch struct {
 	Body, Token []byte
 	MinSize     uint64
 	Compact     bool
+	// Packed lets the replica leave out the hashes that it has lately sent on the connection.
+	Packed bool
 }
 
 // Len returns the length of the encoded search.
@@ -30,7 +34,7 @@ func (s *PipedSearch) Len() int { return 1 + 8 + 4 + len(s.Token) + len(s.Body) 
 
 // Append appends the encoded search.
 func (s *PipedSearch) Append(out []byte) []byte {
-	out = binary.BigEndian.AppendUint64(append(out, flagIf(s.Compact, flagCompact)), s.MinSize)
+	out = binary.BigEndian.AppendUint64(append(out, flagIf(s.Compact, flagCompact)|flagIf(s.Packed, flagPacked)), s.MinSize)
 	return append(appendBody(out, s.Token), s.Body...)
 }
 
@@ -38,10 +42,10 @@ func (s *PipedSearch) Append(out []byte) []byte {
 func ParsePipedSearch(in []byte) (s PipedSearch, err error) {
 	var flags uint8
 	rest := cryptobyte.String(in)
-	if !rest.ReadUint8(&flags) || flags&^flagCompact != 0 || !rest.ReadUint64(&s.MinSize) || !readBody(&rest, &s.Token) {
+	if !rest.ReadUint8(&flags) || flags&^(flagCompact|flagPacked) != 0 || !rest.ReadUint64(&s.MinSize) || !readBody(&rest, &s.Token) {
 		return s, errMalformedPiped
 	}
-	s.Body, s.Compact = rest, flags == flagCompact
+	s.Body, s.Compact, s.Packed = rest, flags&flagCompact != 0, flags&flagPacked != 0
 	return s, nil
 }
 

@@ -23,7 +23,7 @@ import (
 type Options struct {
 	// Roots are the authorities that certify replicas. Nil means the system's.
 	Roots *x509.CertPool
-	// Compact asks for the compact encoding.
+	// Compact asks for the compact encoding. A busy connection is packed instead, which saves more.
 	Compact bool
 	// Timeout bounds a search, connecting included. It defaults to 2 s.
 	Timeout time.Duration
@@ -49,6 +49,7 @@ func New(o Options) *Transport {
 	o.Timeout, o.Others = cmp.Or(o.Timeout, 2*time.Second), cmp.Or(o.Others, api.Transport(t.http))
 	t.options, t.pipes = o, rpc.Reaching(t.reach)
 	t.pipes.Gather, t.pipes.MaxAnswer = cmp.Or(o.Gather, 4*time.Millisecond), api.MaxReply
+	t.pipes.Received = o.Received
 	return t
 }
 
@@ -71,7 +72,7 @@ func (t *Transport) Close() {
 
 // RoundTrip implements api.Transport.
 func (t *Transport) RoundTrip(ctx context.Context, replica string, request *api.Request) (*api.Reply, error) {
-	search := api.PipedSearch{Body: request.Body, Token: []byte(request.Token), MinSize: uint64(request.MinSize), Compact: t.options.Compact}
+	search := api.PipedSearch{Body: request.Body, Token: []byte(request.Token), MinSize: uint64(request.MinSize), Compact: t.options.Compact, Packed: true}
 	// A search that is too long would cost the others their connection.
 	if request.Op != api.OpSearch || request.Closing || search.Len() > api.MaxPipedRequest {
 		return t.options.Others.RoundTrip(ctx, replica, request)
@@ -82,13 +83,10 @@ func (t *Transport) RoundTrip(ctx context.Context, replica string, request *api.
 	} else if err != nil {
 		return nil, cmp.Or(ctx.Err(), error(api.Errorf(api.Unavailable, "%v", err)))
 	}
-	return t.open(ctx, replica, answer)
+	return open(replica, answer)
 }
 
-func (t *Transport) open(ctx context.Context, replica string, answer []byte) (*api.Reply, error) {
-	if t.options.Received != nil {
-		t.options.Received(ctx, len(answer))
-	}
+func open(replica string, answer []byte) (*api.Reply, error) {
 	reply, err := api.ParsePipedReply(answer)
 	if err != nil { // not a refusal, since another replica may do better
 		return nil, api.Errorf(api.Unavailable, "%s: %v", replica, err)

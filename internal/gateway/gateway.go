@@ -17,6 +17,7 @@ import (
 	"keyferry.example/keyferry/internal/rpc"
 	"keyferry.example/keyferry/internal/tlsconn"
 	"keyferry.example/keyferry/internal/token"
+	"keyferry.example/keyferry/kt"
 )
 
 // Backend answers a request by appending to out, and keeps neither.
@@ -27,6 +28,7 @@ type Backend func(ctx context.Context, request *api.Request, pass *token.Pass, o
 type Config struct {
 	Ops         []api.Op
 	Backend     Backend
+	Suite       kt.Suite // of the backend's proofs
 	Verifier    func() *token.Verifier
 	Certificate func() *tls.Certificate
 	// Memory bounds what connections and requests in progress take.

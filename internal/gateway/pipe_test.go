@@ -16,6 +16,8 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/token"
+	"keyferry.example/keyferry/kt"
+	"keyferry.example/keyferry/kt/kttest"
 	"keyferry.example/keyferry/pipeline"
 )
 
@@ -235,6 +237,29 @@ func TestRepliesFindTheirOwnSearches(t *testing.T) {
 		})
 	}
 	callers.Wait()
+}
+
+func TestABusyPipelineIsPackedOnlyIfItAsks(t *testing.T) {
+	log := kttest.New(kt.Ed25519, 1, time.Hour)
+	log.Put([]byte("bea"), make([]byte, 20_000))
+	log.Advance(20, time.Second)
+	source, label := log.Readers([]byte("bea"))
+	q := kt.SearchRequest{Label: []byte("bea")}
+	proof, _, err := new(kt.Prover).Search(nil, source, q, label)
+	r := newRig(t, 1<<30, func(_ context.Context, _ *api.Request, _ *token.Pass, out []byte) (api.Reply, error) {
+		return api.Reply{Body: append(out, proof...), Sealed: true}, err
+	}).piped(true)
+	plain := r.dialPipe(greeting)
+	for r.pipes.Saved() < 50*int64(len(proof)) {
+		if reply := must(r.send(api.Request{Op: api.OpSearch, Body: q.Encode()})); !bytes.Equal(reply.Body, proof) || !reply.Sealed {
+			t.Fatal("the reply was changed")
+		}
+		must(plain.Write(frame(request, 1, r.searchPayload(string(q.Encode())))))
+		if must(next(plain)) != "1 2 \x02"+string(proof) {
+			t.Fatal("a caller that did not ask got other bytes")
+		}
+	}
+	r.awaitRest()
 }
 
 func TestABrokenPipelineGivesItsPlacesBack(t *testing.T) {

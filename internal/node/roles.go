@@ -29,6 +29,7 @@ type service struct {
 	// A role that serves phones has these too.
 	ops     []api.Op
 	backend gateway.Backend
+	suite   kt.Suite // if it answers searches
 }
 
 func always() bool { return true }
@@ -82,7 +83,7 @@ func replicaService(folder *deploy.Folder, env *role.Env, crowded func() bool) (
 	if err != nil {
 		return nil, err
 	}
-	return &service{r.Run, r.Ready, api.Ops, func(ctx context.Context, request *api.Request, pass *token.Pass, out []byte) (api.Reply, error) {
+	return &service{run: r.Run, ready: r.Ready, ops: api.Ops, suite: r.Suite(), backend: func(ctx context.Context, request *api.Request, pass *token.Pass, out []byte) (api.Reply, error) {
 		var grant replica.Grant
 		if pass != nil {
 			grant = replica.Grant{Label: pass.Label, Owner: pass.Owner}
@@ -96,7 +97,7 @@ func registrarService(env *role.Env) (*service, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &service{r.Run, always, api.RegistrarOps, func(ctx context.Context, request *api.Request, _ *token.Pass, out []byte) (api.Reply, error) {
+	return &service{run: r.Run, ready: always, ops: api.RegistrarOps, backend: func(ctx context.Context, request *api.Request, _ *token.Pass, out []byte) (api.Reply, error) {
 		reply, err := r.Answer(ctx, request)
 		reply.Body = append(out, reply.Body...)
 		return reply, err

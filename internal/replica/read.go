@@ -15,6 +15,9 @@ import (
 	"keyferry.example/keyferry/kt"
 )
 
+// Suite returns the suite of the replica's proofs.
+func (r *Replica) Suite() kt.Suite { return r.config.Suite }
+
 // read answers a query at a recent head of the replica's choosing.
 func (r *Replica) read(ctx context.Context, q *query, latest *follow.View, out []byte) (api.Reply, error) {
 	v := r.follower.Settled(latest, q.least)

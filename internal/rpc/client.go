@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"net"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"keyferry.example/keyferry/api"
@@ -34,6 +33,8 @@ type Client struct {
 	Gather time.Duration
 	// MaxAnswer is the length past which an answer ends its connection. It may be lowered likewise.
 	MaxAnswer uint32
+	// Received, if it is set likewise, is told the length of each answer as it was sent.
+	Received func(ctx context.Context, bytes int)
 
 	reach  Reach
 	links  sync.Map // of *link, by destination
@@ -126,7 +127,7 @@ func (c *Client) dial(to destination) (*session, error) {
 		conn.Abort()
 		return nil, describe(err)
 	}
-	s := &session{stream: newStream(conn, new(atomic.Int64), 0), pace: newPace(c.Gather), maxAnswer: c.MaxAnswer, calls: map[uint32]chan<- frame{}}
+	s := &session{stream: newStream(conn, new(tally), 0), pace: newPace(c.Gather), client: c, calls: map[uint32]chan<- frame{}}
 	s.send(frame{kind: kindHello, payload: []byte(to.method)}, 0)
 	return s, nil
 }

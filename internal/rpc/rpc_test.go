@@ -57,9 +57,12 @@ func newAuthority(t testing.TB, seed byte) *pki.Authority {
 	return authority
 }
 
-func newRig(t testing.TB) *rig {
+func newRig(t testing.TB) *rig { return newRigWith(t, func(*Server) {}) }
+
+func newRigWith(t testing.TB, adjust func(*Server)) *rig {
 	r := &rig{TB: t, authority: newAuthority(t, 1), held: make(chan struct{}, 64), release: make(chan struct{})}
 	r.server = &Server{Mux: &Mux{Log: "old"}, Credentials: r.enrol(serverID), Logger: slog.New(slog.DiscardHandler)}
+	adjust(r.server)
 	r.server.Node = func(name string) *layout.Node {
 		n, _ := r.nodes.Load(name)
 		node, _ := n.(*layout.Node)
@@ -250,7 +253,7 @@ func TestDrainAnswersCallsInProgress(t *testing.T) {
 }
 
 func FuzzFrame(f *testing.F) {
-	f.Add(frame{kindRequest, 7, []byte("payload")}.append(nil))
+	f.Add(frame{kind: kindRequest, call: 7, payload: []byte("payload")}.append(nil))
 	f.Fuzz(func(t *testing.T, in []byte) {
 		if got, err := readFrame(bufio.NewReader(bytes.NewReader(in)), 1<<10); err == nil && !bytes.HasPrefix(in, got.append(nil)) {
 			t.Errorf("read %+v", got)

@@ -9,6 +9,7 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/recent"
 )
 
 // maxBacklog bounds what a client queues for a peer that reads slowly.
@@ -19,7 +20,8 @@ var errSilent = errors.New("the node has gone silent")
 // session is the client's end of a connection.
 type session struct {
 	*stream
-	maxAnswer uint32
+	client *Client
+	mirror *recent.Table // of the server's, once it has packed an answer
 
 	owed atomic.Int64 // answers, including those to calls that were given up
 	pace *pace        // nil if every call leaves at once
@@ -51,7 +53,10 @@ func (s *session) run() error {
 
 func (s *session) deliver() error {
 	for {
-		f, err := readFrame(s.in, s.maxAnswer)
+		f, err := readFrame(s.in, s.client.MaxAnswer)
+		if err == nil && f.kind == kindPacked {
+			f, err = s.unpack(f)
+		}
 		switch {
 		case err != nil:
 			return err
@@ -97,25 +102,28 @@ func (s *session) call(ctx context.Context, w *waiter, request []byte) ([]byte, 
 	}
 	s.owed.Add(1)
 	leaves, hold := s.pace.book()
-	s.send(frame{kindRequest, call, request}, hold)
+	s.send(frame{kind: kindRequest, call: call, payload: request}, hold)
 	err := host.ErrTimeout
 	select {
 	case f := <-w.answer:
 		s.pace.answered(leaves)
-		return s.open(f)
+		return s.open(ctx, f)
 	case <-w.timer.C:
 	case <-ctx.Done():
 		err = ctx.Err()
 	}
 	if s.claim(call) == nil { // the answer is on its way, and must not reach the waiter's next user
-		return s.open(<-w.answer)
+		return s.open(ctx, <-w.answer)
 	}
 	return nil, err
 }
 
-func (s *session) open(f frame) ([]byte, error) {
+func (s *session) open(ctx context.Context, f frame) ([]byte, error) {
 	switch f.kind {
 	case kindAnswer:
+		if s.client.Received != nil {
+			s.client.Received(ctx, f.sent)
+		}
 		return f.payload, nil
 	case kindRefusal:
 		refusal := new(api.Error)

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"keyferry.example/keyferry/internal/recent"
 	"keyferry.example/keyferry/internal/tlsconn"
 )
 
@@ -38,6 +39,7 @@ const (
 	kindAnswer                // from the server
 	kindRefusal               // likewise: an api.Error as JSON
 	kindHeartbeat             // likewise: empty
+	kindPacked                // likewise: an answer, packed by a recent.Table
 )
 
 var errFrame = errors.New("malformed frame")
@@ -46,12 +48,21 @@ type frame struct {
 	kind    kind
 	call    uint32
 	payload []byte
+	runs    []recent.Run // of an answer that may be packed
+	sent    int          // the length of a payload as it arrived
 }
 
 func (f frame) append(out []byte) []byte {
 	out = binary.BigEndian.AppendUint32(out, uint32(len(f.payload)))
 	out = binary.BigEndian.AppendUint32(out, f.call)
 	return append(append(out, byte(f.kind)), f.payload...)
+}
+
+func (f frame) appendPacked(out []byte, table *recent.Table) []byte {
+	start := len(out)
+	out = table.Pack(frame{kind: kindPacked, call: f.call}.append(out), f.payload, f.runs)
+	binary.BigEndian.PutUint32(out[start:], uint32(len(out)-start-headerSize))
+	return out
 }
 
 // readFrame returns the next frame, whose payload the caller owns.
@@ -61,8 +72,8 @@ func readFrame(in *bufio.Reader, limit uint32) (frame, error) {
 		return frame{}, err
 	}
 	length := binary.BigEndian.Uint32(header)
-	f := frame{kind: kind(header[8]), call: binary.BigEndian.Uint32(header[4:])}
-	if length > limit || f.kind > kindHeartbeat {
+	f := frame{kind: kind(header[8]), call: binary.BigEndian.Uint32(header[4:]), sent: int(length)}
+	if length > limit || f.kind > kindPacked {
 		return frame{}, errFrame
 	}
 	_, _ = in.Discard(headerSize) // cannot fail after Peek
@@ -71,25 +82,18 @@ func readFrame(in *bufio.Reader, limit uint32) (frame, error) {
 	return f, err
 }
 
-// buffers keeps an idle connection from holding any.
-type buffers struct{ pool sync.Pool }
+// queues keeps an idle connection from holding one.
+var queues = sync.Pool{New: func() any { return new([]byte) }}
 
-// Queues are many times as long as answers. From one pool, every buffer would grow to a queue's length.
-var queues, answers buffers
-
-func (b *buffers) borrow() *[]byte {
-	if buffer, ok := b.pool.Get().(*[]byte); ok {
-		return buffer
-	}
-	return new([]byte)
-}
-
-func (b *buffers) giveBack(buffer *[]byte) {
-	if cap(*buffer) <= keptBuffer {
-		*buffer = (*buffer)[:0]
-		b.pool.Put(buffer)
+func giveBack(queue *[]byte) {
+	if cap(*queue) <= keptBuffer {
+		*queue = (*queue)[:0]
+		queues.Put(queue)
 	}
 }
+
+// tally counts bytes: those not yet sent, and those that packing has saved.
+type tally struct{ unsent, saved atomic.Int64 }
 
 // stream is one end of a connection. Sending only queues a frame, so nobody but the stream's
 // own writer ever waits for the peer, and frames queued together share a packet.
@@ -99,13 +103,15 @@ type stream struct {
 	heard atomic.Bool // set by every read; its watcher clears it
 
 	unsent     atomic.Int64  // bytes that are queued or being written
-	total      *atomic.Int64 // the same, of this stream and others
+	total      *tally        // of this stream and others
 	wrote      chan struct{} // holds a token once unsent has fallen
 	writeLimit time.Duration // zero for none
 
 	mu    sync.Mutex
 	queue *[]byte // nil while it is empty
 	ended bool    // the writer has gone
+	// table is nil unless answers are being packed. It is used under mu, and so in the order of the queue.
+	table atomic.Pointer[recent.Table]
 	// Either of these sets the writer going.
 	urgent chan struct{}
 	due    *time.Timer
@@ -115,7 +121,7 @@ type stream struct {
 	cause   error // set before closed is closed
 }
 
-func newStream(conn *tlsconn.Conn, total *atomic.Int64, writeLimit time.Duration) *stream {
+func newStream(conn *tlsconn.Conn, total *tally, writeLimit time.Duration) *stream {
 	s := &stream{conn: conn, total: total, writeLimit: writeLimit, due: time.NewTimer(0), closed: make(chan struct{})}
 	s.urgent, s.wrote = make(chan struct{}, 1), make(chan struct{}, 1)
 	s.in = bufio.NewReaderSize(s, 16<<10)
@@ -169,16 +175,28 @@ func (s *stream) enqueue(f frame, hold time.Duration) {
 		return
 	}
 	if s.queue == nil {
-		if s.queue = queues.borrow(); hold > 0 {
+		if s.queue = queues.Get().(*[]byte); hold > 0 {
 			s.due.Reset(hold)
 		}
 	}
-	*s.queue = f.append(*s.queue)
+	before := len(*s.queue)
+	*s.queue = s.encode(*s.queue, f)
+	if saved := size - (len(*s.queue) - before); saved != 0 {
+		s.count(-saved)
+		s.total.saved.Add(int64(saved))
+	}
+}
+
+func (s *stream) encode(out []byte, f frame) []byte {
+	if table := s.table.Load(); table != nil && len(f.runs) > 0 {
+		return f.appendPacked(out, table)
+	}
+	return f.append(out)
 }
 
 func (s *stream) count(unsent int) {
 	s.unsent.Add(int64(unsent))
-	s.total.Add(int64(unsent))
+	s.total.unsent.Add(int64(unsent))
 }
 
 func (s *stream) write() {
@@ -192,7 +210,7 @@ func (s *stream) write() {
 		runtime.Gosched() // lets the other runnable callers join the batch
 		if batch := s.take(last); batch != nil {
 			s.flush(*batch)
-			queues.giveBack(batch)
+			giveBack(batch)
 		}
 	}
 }

@@ -65,7 +65,11 @@ func (c *Codec) Require(ok bool) {
 	}
 }
 
-func (c *Codec) take(n int) []byte {
+// Unread returns how many bytes are left to read.
+func (c *Codec) Unread() int { return len(c.buf) }
+
+// Take reads n bytes without copying them.
+func (c *Codec) Take(n int) []byte {
 	c.Require(n <= len(c.buf))
 	if c.failed {
 		return nil
@@ -78,7 +82,7 @@ func (c *Codec) take(n int) []byte {
 // Fixed codes exactly len(b) bytes, such as an array's.
 func (c *Codec) Fixed(b []byte) {
 	if c.reading {
-		copy(b, c.take(len(b)))
+		copy(b, c.Take(len(b)))
 	} else {
 		c.buf = append(c.buf, b...)
 	}
@@ -87,7 +91,7 @@ func (c *Codec) Fixed(b []byte) {
 // Bytes codes a byte string with its length.
 func (c *Codec) Bytes(b *[]byte) {
 	if n := c.length(len(*b)); c.reading {
-		*b = c.take(n)
+		*b = c.Take(n)
 	} else {
 		c.buf = append(c.buf, *b...)
 	}
@@ -129,7 +133,7 @@ func Uint[T ~uint8 | ~uint16 | ~uint32 | ~uint64 | ~int | ~int64](c *Codec, v *T
 // String codes text with its length.
 func String[T ~string](c *Codec, s *T) {
 	if n := c.length(len(*s)); c.reading {
-		*s = T(c.take(n))
+		*s = T(c.Take(n))
 	} else {
 		c.buf = append(c.buf, *s...)
 	}
