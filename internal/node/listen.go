@@ -24,7 +24,10 @@ func (n *node) listen(ctx context.Context, tasks *errgroup.Group) error {
 		if err != nil {
 			return fmt.Errorf("%s cannot take its address: %w", n.self.Name, err)
 		}
-		tasks.Go(func() error { return server.serve(ctx, listener) })
+		tasks.Go(func() error {
+			defer listener.Close() // before the folder's lock goes, since the next process then starts
+			return server.serve(ctx, listener)
+		})
 	}
 	return nil
 }
