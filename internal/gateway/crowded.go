@@ -1,10 +1,8 @@
 package gateway
 
-// crowdedShare is the part of the limit on searches from which they are taken to be queueing.
-const crowdedShare = 4
-
-// Crowded reports whether requests are queueing. It does so well before a search is refused.
+// Crowded reports whether searches are close to being refused. A lower mark would be reached
+// by those that only wait for mates, with processors to spare.
 func (g *Gateway) Crowded() bool {
 	a := &g.admission
-	return a.pressure.Load() > 0 || a.searches.Load() > a.maxSearches/crowdedShare
+	return a.pressure.Load() >= backgroundShed || a.searches.Load() > a.maxSearches*3/4
 }

@@ -24,9 +24,9 @@ const (
 	// rehearsalLife is the least time for which one is kept.
 	rehearsalLife = time.Minute
 
-	// While phones are queueing, each chunk first waits for up to yields pauses. That keeps the work
+	// While phones crowd the replica, each chunk first waits for up to yields pauses. That keeps the work
 	// out of bursts. If they last, the move slows, since the fence waits for rehearsals, but never stops.
-	yields     = 4
+	yields     = 2
 	yieldPause = 5 * time.Millisecond
 )
 

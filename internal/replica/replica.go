@@ -39,7 +39,7 @@ type Options struct {
 	Placement epoch.PlacementKey
 	Budget    int64 // bytes of memory for the store and caches
 	Workers   int   // cores
-	// Crowded reports whether phones' requests are queueing. It may be nil.
+	// Crowded reports whether phones' requests are close to being refused. It may be nil.
 	Crowded func() bool
 }
 

@@ -113,7 +113,7 @@ func TestARehearsalGivesWayToPhonesButEnds(t *testing.T) {
 	}
 	calm := rehearse()
 	c.crowded = true
-	if crowded := rehearse(); crowded < calm+100*time.Millisecond {
+	if crowded := rehearse(); crowded < calm+50*time.Millisecond {
 		t.Errorf("it took %v with phones queueing, and %v without", crowded, calm)
 	}
 }
