@@ -56,8 +56,9 @@ type Pace func(bytes int) error
 // Unpaced is the Pace that never waits.
 func Unpaced(int) error { return nil }
 
-// Stretch is how much a long read or write handles at once.
-const Stretch = 1 << 20
+// Stretch is how much a long read or write handles at once. Linux can map what was written in
+// aligned pieces of this size as huge pages, which makes a random read cheaper.
+const Stretch = 2 << 20
 
 // Scrub reads a file that ends in Writer.Sum, and verifies that.
 func Scrub(file host.File, name string, size int64, pace Pace) error {
@@ -86,7 +87,7 @@ func Scrub(file host.File, name string, size int64, pace Pace) error {
 const Unfinished = ".tmp"
 
 // syncEvery keeps the dirty pages few, since on some file systems the journal's sync waits for them.
-const syncEvery = 16 * Stretch
+const syncEvery = 8 * Stretch
 
 // Writer writes a file that appears whole or not at all. Commit reports its first error.
 type Writer struct {
