@@ -152,3 +152,12 @@ func TestAnswersAreJudgedFromTheSeed(t *testing.T) {
 		}
 	}
 }
+
+func TestNoDeviceDisplacesABusyAccounts(t *testing.T) {
+	for id := range population.Account(100_000) {
+		at := keptAt(id)
+		if busy := id < busiestDevices; busy && at != id || !busy && at < busiestDevices || at >= busiestDevices+recentDevices {
+			t.Fatalf("device %d is kept at %d", id, at)
+		}
+	}
+}

@@ -26,9 +26,16 @@ type writers struct {
 	// busy has the accounts with an update in flight. A label takes one update an epoch,
 	// which a Zipf law alone would ask of the busiest many times over.
 	busy sync.Map
-	// recent keeps some devices, so that the busier accounts' come back to what the others did.
-	recent  [1 << 12]device
+	// kept has the busiest accounts' devices, and then some recent ones. Any other is set up anew,
+	// and so must check every version since the last distinguished entry.
+	kept    [busiestDevices + recentDevices]device
 	devices int
+}
+
+const busiestDevices, recentDevices = 4096 * devicesPerAccount, 4096
+
+func keptAt(id population.Account) population.Account {
+	return min(id, busiestDevices+id%recentDevices)
 }
 
 type ranked struct {
@@ -110,7 +117,7 @@ func (l *Load) existing(r *rand.Rand) population.Account {
 // device returns one of an account's devices: as it was left, or else newly set up.
 func (l *Load) device(r *rand.Rand, account population.Account, number int) phone.Phone {
 	id := account/population.Account(l.Count)*devicesPerAccount + population.Account(number)
-	d := &l.recent[id%population.Account(len(l.recent))]
+	d := &l.kept[keptAt(id)]
 	if d.Client == nil || d.id != id {
 		l.devices++
 		*d = device{phone.Phone{Name: fmt.Sprintf("w%d.%d", l.Index, l.devices), Client: l.reader(r).Clone()}, id}
