@@ -33,7 +33,9 @@ var Ops = []Op{
 func (op Op) Public() bool { return op == OpHead || op == OpConsistency || op == OpDistinguished }
 
 // Monitors reports whether an operation is work that nobody waits for, which a busy replica refuses first.
-func (op Op) Monitors() bool { return op == OpOwnerMonitor || op == OpContactMonitor || op == OpOwnerRecap }
+func (op Op) Monitors() bool {
+	return op == OpOwnerMonitor || op == OpContactMonitor || op == OpOwnerRecap
+}
 
 // Status returns the HTTP status of a refusal.
 func (c Code) Status() int {

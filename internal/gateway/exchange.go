@@ -51,17 +51,16 @@ type exchange struct {
 	out, compact []byte
 	admission    *admission
 	weight       int64
+	home         *sync.Pool
 }
-
-var exchanges = sync.Pool{New: func() any { return new(exchange) }}
 
 type exchangeKey struct{}
 
 // Close is called once there is no more use for the reply, by fasthttp if it sent that.
 func (x *exchange) Close() error {
 	x.admission.leave(x.weight)
-	*x = exchange{request: api.Request{Body: kept(x.request.Body)}, out: kept(x.out), compact: kept(x.compact)}
-	exchanges.Put(x)
+	*x = exchange{request: api.Request{Body: kept(x.request.Body)}, out: kept(x.out), compact: kept(x.compact), home: x.home}
+	x.home.Put(x)
 	return nil
 }
 
@@ -86,7 +85,7 @@ func (g *Gateway) handle(c *fasthttp.RequestCtx) {
 }
 
 func (g *Gateway) answer(c *fasthttp.RequestCtx, r *route) error {
-	x, err := g.admit(c, r.op)
+	x, err := g.admit(c, r)
 	if err != nil {
 		return err
 	}
@@ -115,8 +114,8 @@ func (g *Gateway) answer(c *fasthttp.RequestCtx, r *route) error {
 }
 
 // admit takes no more than a glance at the request, so that a refusal is cheap.
-func (g *Gateway) admit(c *fasthttp.RequestCtx, op api.Op) (*exchange, error) {
-	length := c.Request.Header.ContentLength()
+func (g *Gateway) admit(c *fasthttp.RequestCtx, r *route) (*exchange, error) {
+	op, length := r.op, c.Request.Header.ContentLength()
 	if length > maxBody(op) {
 		return nil, tooLarge(op)
 	}
@@ -128,16 +127,19 @@ func (g *Gateway) admit(c *fasthttp.RequestCtx, op api.Op) (*exchange, error) {
 	if !g.admission.enter(weight, class) {
 		return nil, class.refusal()
 	}
-	x := g.newExchange(op, weight)
+	x := g.newExchange(r, weight)
 	x.request.Closing = closing
 	c.SetUserValue(exchangeKey{}, x)
 	return x, nil
 }
 
 // newExchange takes over a weight that has been admitted.
-func (g *Gateway) newExchange(op api.Op, weight int64) *exchange {
-	x := exchanges.Get().(*exchange)
-	x.admission, x.weight, x.request.Op = &g.admission, weight, op
+func (g *Gateway) newExchange(r *route, weight int64) *exchange {
+	x, ok := r.exchanges.Get().(*exchange)
+	if !ok {
+		x = &exchange{home: &r.exchanges}
+	}
+	x.admission, x.weight, x.request.Op = &g.admission, weight, r.op
 	return x
 }
 
@@ -225,7 +227,7 @@ func (g *Gateway) countRefusal(op api.Op, refusal *api.Error) *api.Error {
 }
 
 func (g *Gateway) refuse(c *fasthttp.RequestCtx, op api.Op, refusal *api.Error) {
-	g.countRefusal(op, refusal)
+	refusal = g.countRefusal(op, refusal)
 	c.ResetUserValues() // closes the exchange, before a wait for the rest of the body
 	if body := c.RequestBodyStream(); body != nil {
 		if _, err := io.CopyN(io.Discard, body, maxSkipped); !errors.Is(err, io.EOF) {

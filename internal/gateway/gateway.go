@@ -8,6 +8,7 @@ import (
 	"errors"
 	"net"
 	"runtime"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -61,6 +62,8 @@ type Gateway struct {
 type route struct {
 	op api.Op
 	opMetrics
+	// In a pool for all operations, every search would come to hold the buffers of a batch.
+	exchanges sync.Pool
 }
 
 // New returns a gateway that is not serving yet.

@@ -67,7 +67,7 @@ func (s *pipedSearch) admit(request []byte) error {
 	if !s.admission.enter(weight, foreground) {
 		return foreground.refusal()
 	}
-	s.x = s.newExchange(s.op, weight)
+	s.x = s.newExchange(s.route, weight)
 	err := s.read(request)
 	if err == nil && !s.admission.enterSearch() {
 		err = foreground.refusal()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -16,6 +17,8 @@ type conversation struct {
 	desk  *Desk
 	clerk Clerk
 	ctx   context.Context
+	// One method's answers are of like lengths. In a wider pool, every buffer would grow to the longest.
+	answers sync.Pool
 
 	inFlight atomic.Int64
 	answered atomic.Bool   // since the last beat
@@ -99,9 +102,8 @@ func (c *conversation) admit(f frame, inFlight int64) (Work, error) {
 }
 
 func (j job) do() {
-	a := answers.Get().(*Answer)
-	defer a.release()
-	a.Packs = j.table.Load() != nil
+	a := j.newAnswer()
+	defer j.release(a)
 	err := j.work(j.ctx, a)
 	j.wanted.Add(int64(a.Wanted))
 	j.answer(j.call, a, err)

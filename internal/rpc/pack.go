@@ -1,8 +1,6 @@
 package rpc
 
 import (
-	"sync"
-
 	"keyferry.example/keyferry/internal/recent"
 )
 
@@ -21,12 +19,19 @@ type Answer struct {
 // AddRun adds a stretch of Bytes to the runs.
 func (a *Answer) AddRun(from, to int) { a.Runs = append(a.Runs, recent.Run{From: from, To: to}) }
 
-var answers = sync.Pool{New: func() any { return new(Answer) }}
+func (c *conversation) newAnswer() *Answer {
+	a, ok := c.answers.Get().(*Answer)
+	if !ok {
+		a = new(Answer)
+	}
+	a.Packs = c.table.Load() != nil
+	return a
+}
 
-func (a *Answer) release() {
+func (c *conversation) release(a *Answer) {
 	if cap(a.Bytes) <= keptBuffer {
 		*a = Answer{Bytes: a.Bytes[:0], Runs: a.Runs[:0]}
-		answers.Put(a)
+		c.answers.Put(a)
 	}
 }
 
