@@ -54,10 +54,13 @@ func (f *ferry) rehearse(ctx context.Context, source string, scan protocol.Scan)
 	if err != nil || len(page.Items) == 0 {
 		return err
 	}
-	replicas := []string{source, f.target()}
+	replicas, puts := []string{source, f.target()}, &protocol.Puts{Intent: protocol.Rehearse, Items: page.Items}
 	return host.Each(f.Host, len(replicas), len(replicas), func(i int) error {
-		_, err := f.put(ctx, replicas[i], protocol.Rehearse, page.Items)
-		return err
+		_, err := protocol.Put.Call(ctx, f.Net, replicas[i], puts, f.patience)
+		if replicas[i] == source { // it has just answered, and to suspect it would waste all that it has rehearsed
+			return err
+		}
+		return f.crews.judge(replicas[i], err)
 	})
 }
 

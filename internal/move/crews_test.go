@@ -1,0 +1,67 @@
+package move
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	"keyferry.example/keyferry/internal/epoch"
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/protocol"
+	"keyferry.example/keyferry/internal/rpc"
+	"keyferry.example/keyferry/internal/sim"
+)
+
+func logOf(cells, replicas int) *layout.Log {
+	log := &layout.Log{PartitionBits: 8}
+	for i := range cells {
+		cell := &layout.Cell{Name: fmt.Sprint(i)}
+		for j := range replicas {
+			node := &layout.Node{Partitions: log.PartitionBits.All().Cut(j, replicas)}
+			node.Name = fmt.Sprint(i, "-", j)
+			cell.Replicas = append(cell.Replicas, node)
+		}
+		log.Cells = append(log.Cells, cell)
+	}
+	return log
+}
+
+func TestWorkGoesToTheCellThatRehearsedItUnlessThatFailed(t *testing.T) {
+	w, log := sim.New(t, 1), logOf(3, 1)
+	c, all := crews{suspects: rpc.Suspects{Host: w.Operator.Host}, busy: map[string]int{}}, log.PartitionBits.All()
+	expect := func(when string, rehearsed, want *layout.Cell) {
+		if got := c.choose(log, 0, all, rehearsed); got != want {
+			t.Errorf("%s, it went to cell %s", when, got.Name)
+		}
+	}
+	c.occupy(log.Cells[0], all)
+	c.occupy(log.Cells[1], all)
+	expect("with two cells busy", nil, log.Cells[2])
+	expect("when a busy cell had rehearsed it", log.Cells[0], log.Cells[0])
+	c.judge("0-0", errors.New("lost"))
+	expect("when that cell had failed", log.Cells[0], log.Cells[2])
+	c.judge("1-0", errors.New("lost"))
+	expect("when most cells had failed", log.Cells[0], log.Cells[0])
+}
+
+func TestPiecesCoverAScanOnceAndAreSmall(t *testing.T) {
+	const labels = 40e6
+	whole := protocol.Scan{Range: epoch.Range{First: 51, End: 102}, From: 12345, To: epoch.EndRank / 1000}
+	reached := map[epoch.Partition]epoch.Rank{}
+	for _, p := range cutScan(whole, logOf(3, 11), labels) {
+		if size := labels * float64(p.To-p.From) / float64(epoch.EndRank) * float64(p.Range.Len()) / 256; size > 1.1*pieceLabels {
+			t.Errorf("%+v has %.0f labels", p.Scan, size)
+		}
+		for part := p.Range.First; part < p.Range.End; part++ {
+			if p.From != max(reached[part], whole.From) {
+				t.Fatalf("%+v does not follow on from rank %d", p.Scan, reached[part])
+			}
+			reached[part] = p.To
+		}
+	}
+	for part := range epoch.Partition(256) {
+		if (reached[part] == whole.To) != whole.Range.Contains(part) {
+			t.Errorf("partition %d is covered up to %d", part, reached[part])
+		}
+	}
+}
