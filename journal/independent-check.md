@@ -215,7 +215,7 @@ On ten cores of the shared machine, `drill faults --seed 731831550` had 104,237 
 proven and no violation. Writes resumed within 2.0 s of losing both leaders. The longest gap in
 writes was 10.2 s, under `strand-replica`.
 That fault also cost 1,436 requests. One replica cut off should not stop a log with three cells,
-and the likely cause is [below](#the-stall-under-strand-replica). No answer was wrong.
+and the cause is [below](#the-stall-under-strand-replica). No answer was wrong.
 
 ## The repeat, after updates got a nonce
 
@@ -261,21 +261,22 @@ nonce lets the holder of the VRF key test guesses at an erased value. The `clien
 
 ### The stall under `strand-replica`
 
-The likely cause is the drill's earlier bit flips. This is inferred from the timeline and the code:
-the nodes' logs were not kept, and we have not reproduced it.
+The cause is the drill's earlier bit flips. We first inferred that from the timeline. Later we ran the
+same seed again at c9b4638 with `--dir`, got the same stall, and read the nodes' logs.
 
-- A replica finds damage that nobody reads only by scrubbing, which begins 30 s after it starts. The
-  drill moves on once the node is ready, so the damage outlives its fault.
-- `flip-partition` struck `old-b-1` at 88.1 s, near the start of its first partition. Its scrub was due
-  there at about 119 s. The cut began at 115.4 s, but heads went on until about 119 s.
-- A replica that has rebuilt votes only after hearing from both other cells, and the errors show that
-  the stranded replica was in cell a. That leaves one cell to vote until the cut ends, at 127.4 s.
-- That does not explain why 85% of lookups were missed too. `flip-log-tree` had struck `old-c-1` at
-  70.2 s, and a scrub reads the log tree last. If it reached that bit at about the same time, both
-  replicas were waiting to copy from the stranded one.
+| Time | Event |
+| --- | --- |
+| 69 s | A bit is flipped in the log tree of `old-c-1`. Nothing reads it, and the drill moves on. |
+| 86 s | A bit is flipped in a partition of `old-b-1`. |
+| 115 s | The third holder of those partitions is cut off for 12 s. |
+| 30 s after its restart | The scrub of `old-b-1` finds its bit, and it starts to copy from `old-c-1`. |
+| 0.5 s later | `old-c-1` finds its own bit, and stops serving too. Both wait for a cell to copy from. |
+| The cut ends | Both have copied and caught up, 12 s after the first stopped. |
 
-So two or three copies of the same partitions were probably out at once. It also means that `flip-*`
-shows that `fsck` finds the bit, but does not wait for the repair.
+So all three copies of half the partitions were out at once, and the log was right to stop. We had
+guessed that the two scrubs coincided by chance. They did not need to: being copied reads the log
+tree. In another run, where `old-b-1` found its bit at 89 s, `old-c-1` followed within 32 ms, and with
+the third holder up both were back in 3 s. `flip-*` shows that `fsck` finds the bit, but does not wait for the repair.
 
 ## The long simulation
 
