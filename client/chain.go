@@ -13,20 +13,28 @@ import (
 // How a client gets from one log to the next. Three reserved labels link them: the old log names
 // its successor, then declares itself sealed, and the successor records its final head.
 
-// survey asks a log whether it is sealed and whom it has named, unless the seal is already proven.
-// If a seal is expected, a replica that does not show it is taken to be behind.
-func (c *Client) survey(ctx context.Context, log int, e effort, expected bool) error {
+// aim is what a survey is for.
+type aim int
+
+const (
+	aimHead      aim = iota // one search, and most of its answer is the same for every phone
+	aimSuccessor            // also ask whom the log has named
+	aimSeal                 // also take a replica that shows no seal to be behind
+)
+
+// survey asks a log whether it is sealed, unless that is already proven.
+func (c *Client) survey(ctx context.Context, log int, e effort, a aim) error {
 	done := false
 	return ignoreRetired(c.work(ctx, log, e, func(r *round) error {
 		if done || r.basis.Final != nil {
 			return nil
 		}
-		if r.askSeal(); len(c.logs) == log+1 {
+		if r.askSeal(); a != aimHead && len(c.logs) == log+1 {
 			r.askRecord(chain.TopicSuccessor.Label(r.log.ID), func() {})
 		}
 		r.stageIfWhole(func() { done = true })
 		r.reviews = append(r.reviews, func() error {
-			if expected && r.basis.Final == nil {
+			if a == aimSeal && r.basis.Final == nil {
 				return r.abandon(api.Errorf(api.Behind, "one replica says that the log is sealed, and another has no seal"))
 			}
 			return nil
@@ -42,7 +50,7 @@ func (r *round) expectSeal(ctx context.Context, results []api.BatchResult) error
 	if !announced || r.basis.Final != nil || r.asksSeal || r.basis.AnyAge {
 		return nil
 	}
-	err := r.c.survey(ctx, r.log.Index, effortLookup, true)
+	err := r.c.survey(ctx, r.log.Index, effortLookup, aimSeal)
 	l, _ := r.c.snapshot(r.log.Index)
 	r.basis.Final = l.final
 	return err

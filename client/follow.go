@@ -61,7 +61,7 @@ func (c *Client) reach(ctx context.Context, log int) error {
 		if _, known := c.snapshot(i); !known || i >= log {
 			return ErrNoLog
 		}
-		if err := c.survey(ctx, i, effortLookup, false); err != nil {
+		if err := c.survey(ctx, i, effortLookup, aimSuccessor); err != nil {
 			return err
 		}
 		if l, _ := c.snapshot(i); l.final != nil {

@@ -25,7 +25,7 @@ func (c *Client) Refresh(ctx context.Context, log int) (Head, error) {
 	ctx = during(ctx, effortCatchUp)
 	err := c.reach(ctx, log)
 	if err == nil {
-		err = c.survey(ctx, log, effortCatchUp, false)
+		err = c.survey(ctx, log, effortCatchUp, aimHead)
 	}
 	return c.headAfter(log, err)
 }

@@ -1,12 +1,15 @@
 package wave
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"testing"
 
+	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client"
 	"keyferry.example/keyferry/internal/fleet/drill"
+	"keyferry.example/keyferry/internal/fleet/edge"
 	"keyferry.example/keyferry/internal/fleet/ledger"
 	"keyferry.example/keyferry/internal/fleet/past"
 	"keyferry.example/keyferry/internal/fleet/phone"
@@ -89,6 +92,25 @@ func TestAContactIsLookedUpForAWindowAfterItChanges(t *testing.T) {
 	for head, want := range map[kt.Timestamp]bool{born - 1: false, born: true, born + week - 1: true, born + week: false} {
 		if c.changedLately(a, head) != want {
 			t.Errorf("%d ms after its only version, it must be %t", head-born, want)
+		}
+	}
+}
+
+// packer meters only one byte of its answer.
+type packer struct{ length int }
+
+func (p packer) RoundTrip(ctx context.Context, url string, request *api.Request) (*api.Reply, error) {
+	if p.length > 1 {
+		_, _ = edge.Metered{Transport: packer{1}}.RoundTrip(ctx, url, request)
+	}
+	return &api.Reply{Body: make([]byte, p.length)}, nil
+}
+
+func TestASleepersSearchCountsInFull(t *testing.T) {
+	for op, want := range map[api.Op]uint64{api.OpSearch: 100, api.OpBatch: 1} {
+		ctx, bytes := edge.Meter(t.Context())
+		if _, err := (lastMile{packer{100}}).RoundTrip(ctx, "", &api.Request{Op: op}); err != nil || bytes.Load() != want {
+			t.Errorf("a %s counted %d bytes, with the error %v", op, bytes.Load(), err)
 		}
 	}
 }

@@ -25,7 +25,9 @@ type morning struct {
 // wake brings every sleeper back now. Each asks first for the final head and then catches up, so
 // an edge that serves them in order makes all the first requests before any of the second.
 func (w *wave) wake(ctx context.Context) error {
-	template, err := client.New(w.Site.Options())
+	options := w.Site.Options()
+	options.Transport = lastMile{options.Transport}
+	template, err := client.New(options)
 	if err != nil {
 		return err
 	}
