@@ -59,7 +59,8 @@ func (o *Owner) MonitorRequest(view *View) OwnerMonitorRequest {
 // Backlog returns up to some number of pages of the monitoring map, from those that MonitorRequest has
 // no room for. Each can be monitored as a contact in the same round trip, and then passed to Followed.
 func (o *Owner) Backlog(view *View, most int) (pages []*Contact) {
-	for page, rest := o.entries.page(view.Size()); len(rest) > 0 && len(pages) < most; {
+	for _, rest := o.entries.page(view.Size()); len(rest) > 0 && len(pages) < most; {
+		var page monitorMap
 		page, rest = rest.page(view.Size())
 		pages = append(pages, newContact(o.label, page, o.keys))
 	}
