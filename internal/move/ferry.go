@@ -13,6 +13,9 @@ import (
 	"keyferry.example/keyferry/kt/chain"
 )
 
+// lateMargin is how much sooner than its limit a call may end for having reached it.
+const lateMargin = 100 * time.Millisecond
+
 // ferry carries labels from a cell of the old log to one of the new.
 type ferry struct {
 	*mover
@@ -39,13 +42,19 @@ func (f *ferry) read(ctx context.Context, source string, scan *protocol.Scan) (*
 	return page, f.crews.judge(source, err)
 }
 
-// put succeeds only if every item is saved.
+// put succeeds only if every item is saved. A late head is no replica's fault, and to suspect one
+// for it would have other cells repeat its rehearsals just when the log is slow.
 func (f *ferry) put(ctx context.Context, replica string, intent protocol.Intent, items []protocol.Item) (*protocol.PutResults, error) {
+	late := f.Host.Uptime() + f.patience
 	results, err := protocol.Put.Call(ctx, f.Net, replica, &protocol.Puts{Intent: intent, Items: items}, f.patience)
-	if f.crews.judge(replica, err) != nil {
+	switch {
+	case err == nil:
+		return results, allSaved(results, len(items))
+	case f.Host.Uptime() < late-lateMargin:
+		return nil, f.crews.judge(replica, err)
+	default:
 		return nil, err
 	}
-	return results, allSaved(results, len(items))
 }
 
 // rehearse has both logs get ready for the first page of a scan, which is nearly always all of it.

@@ -20,11 +20,12 @@ const (
 	// pollsPerEpoch is how often a mover looks for a new fence.
 	pollsPerEpoch = 8
 	pollLimit     = 500 * time.Millisecond
-	// maxPasses is how many passes may be under way in a lane. One takes about two epochs,
-	// and one that has a slow piece must not keep the later ones from starting.
+	// maxPasses is how many passes may be under way in a lane. One takes about two epochs.
 	maxPasses = 16
-	// stallEpochs is how long a lane may stand still before the next mover steps in.
-	stallEpochs = 6
+	// stallEpochs is how long a lane may stand still before the next mover steps in. If its own mover
+	// is alive, the cause is most likely a slow cluster, which doing the work twice would slow further.
+	stallEpochs     = 6
+	liveStallEpochs = 30
 )
 
 // mover keeps nothing on disk. What is left to do is whatever lies below the fence without a
@@ -50,7 +51,7 @@ type lane struct {
 	cut     epoch.Rank    // all ranks below have been cut into pieces
 	pieces  []*piece      // those with ranks that no pass has been started for, in order
 	started epoch.Rank    // passes have been started for all ranks below
-	passes  []*pass       // under way, in order of rank
+	passes  []*pass       // from the first that is under way, in order of rank
 	done    epoch.Rank    // all ranks below have their tombstones
 	doneAt  time.Duration // the uptime at which done last rose, or was level with the fence
 }
@@ -121,7 +122,7 @@ func (m *mover) work(ctx context.Context, l *lane, log *layout.Log, state *proto
 	if l.distance == 0 && l.cut < state.Marks.Announced {
 		m.startRehearsals(ctx, l.extend(log, state, state.Marks.Announced), state, log.Period)
 	}
-	if l.started < state.Marks.Fenced && len(l.passes) < maxPasses {
+	if l.started < state.Marks.Fenced && l.underWay() < maxPasses {
 		frozen := slices.DeleteFunc(slices.Clone(l.pieces), func(p *piece) bool { return p.From >= state.Marks.Fenced })
 		l.passes = append(l.passes, m.startPass(ctx, frozen, l.started, state))
 		l.skip(state.Marks.Fenced)
@@ -142,6 +143,15 @@ func (l *lane) extend(log *layout.Log, state *protocol.Move, to epoch.Rank) []*p
 func (l *lane) skip(to epoch.Rank) {
 	l.started, l.cut = max(l.started, to), max(l.cut, to)
 	l.pieces = slices.DeleteFunc(l.pieces, func(p *piece) bool { return p.To <= l.started })
+}
+
+func (l *lane) underWay() (passes int) {
+	for _, p := range l.passes {
+		if !p.finished.Load() {
+			passes++
+		}
+	}
+	return passes
 }
 
 // collect counts the passes that have finished, up to the first that has not.
@@ -177,6 +187,10 @@ func (l *lane) follow(state *protocol.Move, now, period time.Duration) bool {
 		l.doneAt = now
 	}
 	l.skip(l.done)
-	l.working = l.working || now-l.doneAt >= time.Duration(l.distance*stallEpochs)*period
+	stall := stallEpochs
+	if slices.Contains(state.Attended, l.partitions.First) {
+		stall = liveStallEpochs
+	}
+	l.working = l.working || now-l.doneAt >= time.Duration(l.distance*stall)*period
 	return l.working
 }

@@ -14,7 +14,7 @@ const (
 	// maxPieces is how many pieces of one pass are moved at once.
 	maxPieces = 256
 	// A piece prefers the cells that rehearsed it for loyalAttempts, and tries a crew for crewAttempts.
-	loyalAttempts = 2
+	loyalAttempts = 4
 	crewAttempts  = 8
 	// firstWriteLimit allows, beyond a period and a half, for a write to get its head.
 	firstWriteLimit = time.Second
@@ -56,7 +56,7 @@ func (m *mover) movePiece(ctx context.Context, scan protocol.Scan, way route) er
 	}
 }
 
-// tryPiece soon gives up on a slow replica. That costs little: the next finds the writes that were made.
+// tryPiece soon gives up on a slow write. That costs little: the next try finds those that were made.
 func (m *mover) tryPiece(ctx context.Context, scan protocol.Scan, way *route, attempt int) error {
 	logs, err := findPair(m.Layout(), m.Self.Log)
 	if err != nil {

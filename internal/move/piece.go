@@ -22,7 +22,7 @@ const (
 	rehearsalAttempts = 2
 	// rehearsalLimit allows for a replica that puts its phones first.
 	rehearsalLimit = 5 * time.Second
-	// A mover rehearses enough pieces at once to keep each replica of the crews busy.
+	// A mover rehearses enough pieces at once to keep each replica of the old log's crew busy.
 	rehearsalsPerReplica = 2
 	maxRehearsals        = 64
 )
@@ -87,10 +87,9 @@ func (m *mover) startRehearsals(ctx context.Context, pieces []*piece, state *pro
 	})
 }
 
-// rehearsalSlots shares the crews' replicas among the movers.
+// rehearsalSlots shares the crew's replicas among the movers.
 func rehearsalSlots(h host.Host, log *layout.Log) *host.Slots {
-	const logs = 2
-	replicas := logs * len(layout.ReplicasOf(crewOf(log, 0)))
+	replicas := len(layout.ReplicasOf(crewOf(log, 0)))
 	return host.NewSlots(h, min(1+rehearsalsPerReplica*replicas/len(log.Movers), maxRehearsals), 1)
 }
 

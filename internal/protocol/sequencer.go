@@ -161,6 +161,8 @@ type Move struct {
 	Marks  epoch.Marks  `json:"marks"`
 	Census epoch.Census `json:"census"`
 	Swept  []epoch.Rank `json:"swept"` // by partition, as last reported
+	// Attended has the first partition of each mover that has lately sent a Hold. Only Sweep sets it.
+	Attended []epoch.Partition `json:"attended,omitempty"`
 }
 
 // SequencerState is one sequencer's view of itself and its log.

@@ -152,6 +152,9 @@ func (r *Replica) decide(v *follow.View, c *change) error {
 	if c.due = draft != nil; c.due {
 		if c.prepared == nil || c.prepared.Kind != draft.Kind || c.prepared.First != draft.First {
 			c.prepared = new(r.preparer.Prepare(*draft, s.StoredStep, r.rehearsals.find(c.hash)...))
+			if r.rehearsals.haveRoom(r.env.Host.Uptime()) { // for a retry
+				r.rehearsals.put(c.hash, c.prepared.Steps)
+			}
 		}
 		c.prepared.Checked = v.Size()
 	} else if c.settled { // not sooner, or a mover's retry would cost the VRF just when the log is slow

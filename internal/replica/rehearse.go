@@ -96,6 +96,7 @@ func (r *rehearsals) put(hash epoch.LabelHash, steps []kt.Step) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.recent[hash] = steps
+	delete(r.older, hash)
 }
 
 func (r *rehearsals) find(hash epoch.LabelHash) []kt.Step {

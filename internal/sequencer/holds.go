@@ -30,15 +30,25 @@ func (h *holds) set(latest hold) {
 	h.each = append(slices.DeleteFunc(h.each, func(old hold) bool { return old.lane == latest.lane }), latest)
 }
 
-// lowest returns how far the fence may go.
-func (h *holds) lowest(now time.Duration) epoch.Rank {
+func (h *holds) inForce(now time.Duration) []hold {
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	return slices.DeleteFunc(slices.Clone(h.each), func(held hold) bool { return now >= held.expires })
+}
+
+// lowest returns how far the fence may go.
+func (h *holds) lowest(now time.Duration) epoch.Rank {
 	limit := epoch.EndRank
-	for _, held := range h.each {
-		if now < held.expires {
-			limit = min(limit, held.rank)
-		}
+	for _, held := range h.inForce(now) {
+		limit = min(limit, held.rank)
 	}
 	return limit
+}
+
+// lanes returns those whose movers are alive.
+func (h *holds) lanes(now time.Duration) (firsts []epoch.Partition) {
+	for _, held := range h.inForce(now) {
+		firsts = append(firsts, held.lane)
+	}
+	return firsts
 }

@@ -28,7 +28,9 @@ func (l *leader) sweep(ctx context.Context, swept *protocol.Swept) (*protocol.Mo
 	if changes {
 		_, err = l.propose(ctx, command)
 	}
-	return new(l.machine.view().Move()), err
+	move := l.machine.view().Move()
+	move.Attended = l.holds.lanes(l.env.Host.Uptime())
+	return &move, err
 }
 
 func (l *leader) lease(ctx context.Context, _ *rpc.None) (*protocol.Promise, error) {
