@@ -15,6 +15,8 @@ the current ones. Start with [the main job](main-job.md), [the move protocol](mo
 | One log | [Sign only what is committed](sign-after-commit.md) | Why can a deposed leader not fork the log? |
 | | [Restart and recovery](restart-recovery.md) | What if a sequencer's disk has gone back? |
 | | [Storage layout](storage-layout.md) | How does the prefix tree of every entry fit in 500 bytes a version? |
+| | [Labels' fronts, and the upgrade](label-fronts.md) | How do records get smaller, without losing the data of 0.1.0? |
+| | [The page cache](page-cache.md) | Why did lookups wait for the disk when their pages would have fitted? |
 | | [Topology](topology.md) | Whole copies on big machines, or cells of small ones? |
 | | [The two transports](transports.md) | What does a request cost, and how is overload refused? |
 | | [One core](one-core.md) | Where does a lookup's time go? |

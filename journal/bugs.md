@@ -30,6 +30,7 @@ serious ones: those took a reading with one question in mind, the simulation, or
 | | A caller with no token could hold the gateway's memory. | Not recorded | 75de084 |
 | Stall | After a power cut no node could start, since `cp` and `rsync` do not sync a bundle. | Cutting the power to ten machines. It has no test. | ad45578, [deployment](first-deployment.md) |
 | | The log stopped for good when a follower cell was made to vote while it held a pending epoch. | A test on real processes that failed now and then | fab7455 |
+| | A new layout of label records also changed their digest, so no replica of a 0.1.0 log could have agreed with its heads. Every test passed. | Reading, before writing the upgrade | 85a478e, [fronts](label-fronts.md) |
 | | One bad epoch from one source stopped a replica until it was restarted. | Reading, then a test | 556d66d |
 | | A restarted sequencer that won the election waited for a dead witness, as if the start were cold. | Its scripted test | fb7e0e9 |
 | | Our fix for the first fork stopped the heads if a replica restarted while its peer was copying. | Not recorded. It has a test. | 9db1efa |

@@ -84,6 +84,8 @@ ladder. Pebble pays for each of those keys. One key for the whole label would ma
 write grow with its versions. Pebble took 258 bytes a version for the records. It would also have
 needed its own simulated disk, and erasure would have had to wait on its compactions.
 
+These records, and the bytes above, are those of 0.1.0. [A later layout](label-fronts.md) is smaller.
+
 ## What the choice costs: merges
 
 Sorted, immutable files mean that a merge rewrites a partition of 480 MB, at 150 to 280 MB/s, more
@@ -107,7 +109,8 @@ overlap, made no difference that we could tell from the noise, and we dropped it
 
 We did not measure reads from a cold page cache. By construction, the nodes above 48 leaves lie
 together and each smaller subtree is contiguous, so a lookup's path should touch one or two pages
-that are not always cached. An arbitrary entry searches about 45 separate histories.
+that are not always cached. An arbitrary entry searches about 45 separate histories. We
+[measured it later](page-cache.md).
 
 ## Noticing damage
 
