@@ -25,6 +25,9 @@ const (
 	memoryBeats = 12
 	// While passes take no more than passBeats, they are taken to manage the fence's own pace.
 	passBeats = 3
+	// While they take no more than frozenBeats, the fence goes at the best pace of the last minutes,
+	// so that it need not climb again after a longer stall. That pace fades by 1/fadeEpochs an epoch.
+	fadeEpochs = 600
 	// gain is how much faster than that the fence goes, to find out whether they can do more.
 	gain = 1.25
 
@@ -47,6 +50,7 @@ type pacer struct {
 	mu       sync.Mutex
 	notes    []note        // oldest first, from when a move was declared
 	declared time.Duration // the uptime of the first note ever
+	best     float64       // of the movers' paces, fading
 }
 
 // note is the state of the move by some uptime. Every lease asked for since has announced as much.
@@ -72,7 +76,9 @@ func (p *pacer) note(now time.Duration, s *state.Snapshot, period time.Duration)
 	for len(p.notes) > 1 && p.notes[1].at <= forgotten {
 		p.notes = p.notes[1:]
 	}
-	p.notes = append(p.notes, noteOf(now, s))
+	t := turn{past: p, note: noteOf(now, s), period: period}
+	p.notes = append(p.notes, t.note)
+	p.best = max(p.best-p.best/fadeEpochs, t.movedBy(0))
 }
 
 func noteOf(now time.Duration, s *state.Snapshot) note {
@@ -104,7 +110,7 @@ func (p *pacer) next(now time.Duration, s *state.Snapshot, period, elapsed time.
 	bearable := t.advance(t.cleared(), managed*(frozenBeats*beat(period)).Seconds()+spareLabels)
 	fenced = max(t.fenced, min(reach, bearable, limit, p.unleased(now, s)))
 	lead := outlast(s.Leases.Move) + 2*period
-	return t.advance(fenced, min(allowed, headroom*max(managed, openingRate))*lead.Seconds()), fenced
+	return t.advance(fenced, min(allowed, headroom*max(managed, openingRate, p.best/gain))*lead.Seconds()), fenced
 }
 
 // turn is what one choice of marks starts from.
@@ -141,10 +147,18 @@ func (t *turn) managed() (pace float64) {
 	case t.cleared() >= t.ago(passBeats).fenced:
 		pace = t.between(t.ago(2), t.ago(1), func(n note) float64 { return float64(n.fenced) / t.ranksPerLabel })
 	}
+	if t.cleared() >= t.ago(frozenBeats).fenced {
+		pace = max(pace, t.past.best/gain)
+	}
 	for beats := range memoryBeats {
-		pace = max(pace, t.between(t.ago(beats+spanBeats), t.ago(beats), func(n note) float64 { return float64(n.moved) }))
+		pace = max(pace, t.movedBy(beats))
 	}
 	return pace
+}
+
+// movedBy returns the movers' pace in the span that ended so many beats ago.
+func (t *turn) movedBy(beats int) float64 {
+	return t.between(t.ago(beats+spanBeats), t.ago(beats), func(n note) float64 { return float64(n.moved) })
 }
 
 // between returns how fast a count rose. Epochs that were applied in a rush, as after a restart,

@@ -22,6 +22,8 @@ type movers struct {
 	straggle time.Duration
 	// Once a minute, nothing gets done for outage.
 	outage time.Duration
+	// From the fifth minute, the movers hold the fence to 200 labels a second for slump.
+	slump time.Duration
 }
 
 type paced struct {
@@ -91,7 +93,11 @@ func (m movers) move(labels, rate uint64) (result paced) {
 	p, work, marks := new(pacer), passes{movers: m}, &s.Head.Marks
 	for now := time.Duration(0); s.Swept[0] < epoch.EndRank && now < 24*time.Hour; now += time.Second {
 		work.show(now, s)
-		announced, fenced := p.next(now, s, time.Second, time.Second, epoch.EndRank)
+		hold := epoch.EndRank
+		if since := now - 5*time.Minute; since >= 0 && since < m.slump {
+			hold = marks.Fenced + epoch.Rank(200*uint64(epoch.EndRank)/labels)
+		}
+		announced, fenced := p.next(now, s, time.Second, time.Second, hold)
 		if step := float64(fenced-marks.Fenced) / float64(epoch.EndRank) * float64(labels); step > 0 {
 			work.start(now, step, marks.Fenced, fenced)
 			result.fastest = max(result.fastest, step)
@@ -124,6 +130,7 @@ func TestThePaceOfAMove(t *testing.T) {
 		{40e6, 40_000, movers{pass: 3 * s, capacity: 60_000, straggle: 15 * s}, 18 * time.Minute, 18 * s},
 		{40e6, 40_000, movers{pass: 4 * s, capacity: 60_000, outage: 4 * s}, 19 * time.Minute, 8 * s},
 		{40e6, 40_000, movers{pass: 3 * s, capacity: 60_000, outage: 20 * s}, 27 * time.Minute, 23 * s},
+		{40e6, 40_000, movers{pass: 4 * s, capacity: 60_000, slump: 60 * s}, 19 * time.Minute, 4 * s},
 	} {
 		t.Run(fmt.Sprint(c.labels, c.rate, c.movers), func(t *testing.T) {
 			got := c.movers.move(c.labels, c.rate)
