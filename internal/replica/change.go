@@ -114,11 +114,16 @@ func (r *Replica) awaitOrFinal(ctx context.Context, size kt.Size, deadline time.
 	return v, err
 }
 
-// decideAll takes turns with other bulk work, which leaves most of the cores to lookups.
+// decideAll takes turns with rehearsals, which leaves most of the cores to lookups. Calls are served
+// one after another: if they shared the turns, a backlog would have them all run out of time together.
 func (r *Replica) decideAll(ctx context.Context, v *follow.View, changes []*change) error {
 	if len(changes) == 1 {
 		return r.decide(v, changes[0])
 	}
+	if r.deciding.Take(ctx, writeLimit) != nil {
+		return errBulkBusy
+	}
+	defer r.deciding.Release()
 	chunks := slices.Collect(slices.Chunk(changes, bulkChunk))
 	return host.Each(r.env.Host, len(chunks), r.workers, func(i int) error {
 		return inOneTurn(ctx, r.bulk, chunks[i], func(c *change) error { return r.decide(v, c) })

@@ -59,11 +59,14 @@ type Replica struct {
 
 	updates    *host.Rounds[epoch.Write, kt.Size]
 	bulk       *host.Slots // for the cryptography of the operator's writes
-	rehearsing *host.Slots // taken before bulk
+	deciding   *host.Slots // taken before bulk, by a whole call
+	rehearsing *host.Slots // likewise
 	rehearsals rehearsals
 	crowded    func() bool
 	background *host.Slots // for monitoring
 	turns      *host.Slots // for the queries of batches
+	idleTurns  *host.Slots // for those of batches that monitor
+	throttle   *cell.Throttle
 
 	predecessor       rpc.Rotation
 	predecessorSealed atomic.Bool
@@ -89,7 +92,8 @@ func New(env *role.Env, options Options) (*Replica, error) {
 		return nil, err
 	}
 	caches := options.Budget / cacheShare
-	r.cell, r.proofs = cell.New(env, locator, r.holdings, caches-caches/proofShare), kt.NewProofCache(caches/proofShare)
+	r.throttle = cell.NewThrottle(env.Host, r.workers, options.Crowded)
+	r.cell, r.proofs = cell.New(env, locator, r.holdings, r.throttle, caches-caches/proofShare), kt.NewProofCache(caches/proofShare)
 	// An epoch's work comes all at once. It gets only some of the cores, so that lookups go on.
 	r.follower = follow.New(env, locator, follow.Options{
 		Configuration: config, Budget: options.Budget - options.Budget/cacheShare, Workers: (r.workers + 1) / 2, Confirmed: r.cell.Remember,
@@ -97,10 +101,12 @@ func New(env *role.Env, options Options) (*Replica, error) {
 	r.updates = host.NewRounds(env.Host, r.submitRound)
 	r.updates.Rest = func(_ int, took time.Duration) time.Duration { return log.Period/submitsPerEpoch - took }
 	r.bulk = host.NewSlots(env.Host, max(r.workers/4, 1), maxBulkQueue)
+	r.deciding = host.NewSlots(env.Host, max(r.workers/4, 1), maxBulkQueue)
 	r.rehearsing = host.NewSlots(env.Host, max(r.workers/4, 1), maxBulkQueue)
 	r.rehearsals.limit, r.crowded = int(options.Budget/rehearsalShare/rehearsalBytes), options.Crowded
 	r.background = host.NewSlots(env.Host, backgroundPerWorker*r.workers, backgroundQueuePerWorker*r.workers)
 	r.turns = host.NewSlots(env.Host, queriesPerWorker*r.workers, maxQueryQueue)
+	r.idleTurns = host.NewSlots(env.Host, queriesPerWorker*r.workers, maxQueryQueue)
 	r.handle(env.Mux)
 	r.measure(env.Metrics)
 	return r, nil
