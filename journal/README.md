@@ -19,6 +19,7 @@ the current ones. Start with [the main job](main-job.md), [the move protocol](mo
 | | [The page cache](page-cache.md) | Why did lookups wait for the disk when their pages would have fitted? |
 | | [Topology](topology.md) | Whole copies on big machines, or cells of small ones? |
 | | [The two transports](transports.md) | What does a request cost, and how is overload refused? |
+| | [A lookup across machines](lookups-across-machines.md) | How few packets and bytes can a lookup take? |
 | | [One core](one-core.md) | Where does a lookup's time go? |
 | The move | [The move protocol](move-protocol.md) | How does a label change logs while its owner writes? |
 | | [Fence pacing](fence-pacing.md) | How is the move fast, with no label frozen for long? |
