@@ -39,6 +39,9 @@ func (r *Replica) answer(ctx context.Context, question *protocol.Question, grant
 		}
 		defer r.background.Release()
 	}
+	if q.asksCurrent() {
+		r.throttle.NoteLookup()
+	}
 	switch {
 	case q.needsHolder() && !question.Here && !v.Held.Contains(r.bits.OfLabel(q.hash)):
 		return r.forward(ctx, &q, *question, out)

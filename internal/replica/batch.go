@@ -25,6 +25,7 @@ const (
 	// after batchWait is refused, well before its sender would ask another cell to do it all again.
 	queriesPerWorker = 32
 	batchWait        = 300 * time.Millisecond
+	monitorWait      = 1500 * time.Millisecond
 	maxQueryQueue    = 1 << 12
 )
 
@@ -40,7 +41,7 @@ type batch struct {
 	bytes   atomic.Int64
 	arrived time.Duration // an uptime
 	// monitors says that some query does. The batch then waits in monitoring's queue where it arrives,
-	// and takes no turns there from those that someone is waiting for.
+	// and takes no turns from those that someone is waiting for.
 	monitors bool
 }
 
@@ -166,12 +167,14 @@ func (b *batch) answerOne(ctx context.Context, q *query) api.BatchResult {
 	if b.bytes.Load() > batchBytes || ctx.Err() != nil {
 		return api.BatchResult{Err: api.Errorf(api.Overloaded, "the batch's answer is full: ask for the rest again")}
 	}
-	if !b.monitors || b.pin.Here {
-		if b.turns.Take(ctx, max(b.arrived+batchWait-b.env.Host.Uptime(), 0)) != nil {
-			return api.BatchResult{Err: &api.Error{Code: api.Overloaded, Message: "too many batches at once", RetryAfter: batchWait}}
-		}
-		defer b.turns.Release()
+	turns, wait := b.turns, batchWait
+	if b.monitors {
+		turns, wait = b.idleTurns, monitorWait
 	}
+	if turns.Take(ctx, max(b.arrived+wait-b.env.Host.Uptime(), 0)) != nil {
+		return api.BatchResult{Err: &api.Error{Code: api.Overloaded, Message: "too many batches at once", RetryAfter: wait}}
+	}
+	defer turns.Release()
 	reply, err := b.readAt(ctx, q, b.view, &b.pin, nil)
 	if err != nil {
 		return api.BatchResult{Err: api.AsError(err)}

@@ -96,6 +96,10 @@ func (r *Replica) prove(ctx context.Context, q *query, v *follow.View, at kt.Tre
 		return api.Reply{}, err
 	}
 	defer p.stored.Release()
+	if err := p.prefix.Begin(); err != nil {
+		return api.Reply{}, err
+	}
+	defer p.prefix.End()
 	reply.Body, reply.Absent, err = p.write(q, own, out)
 	if err = cmp.Or(v.Store.Err(), err); err != nil {
 		return api.Reply{}, refusal(err)

@@ -65,6 +65,8 @@ type Replica struct {
 	crowded    func() bool
 	background *host.Slots // for monitoring
 	turns      *host.Slots // for the queries of batches
+	idleTurns  *host.Slots // for those of batches that monitor
+	throttle   *cell.Throttle
 
 	predecessor       rpc.Rotation
 	predecessorSealed atomic.Bool
@@ -90,7 +92,8 @@ func New(env *role.Env, options Options) (*Replica, error) {
 		return nil, err
 	}
 	caches := options.Budget / cacheShare
-	r.cell, r.proofs = cell.New(env, locator, r.holdings, caches-caches/proofShare), kt.NewProofCache(caches/proofShare)
+	r.throttle = cell.NewThrottle(env.Host, r.workers, options.Crowded)
+	r.cell, r.proofs = cell.New(env, locator, r.holdings, r.throttle, caches-caches/proofShare), kt.NewProofCache(caches/proofShare)
 	// An epoch's work comes all at once. It gets only some of the cores, so that lookups go on.
 	r.follower = follow.New(env, locator, follow.Options{
 		Configuration: config, Budget: options.Budget - options.Budget/cacheShare, Workers: (r.workers + 1) / 2, Confirmed: r.cell.Remember,
@@ -103,6 +106,7 @@ func New(env *role.Env, options Options) (*Replica, error) {
 	r.rehearsals.limit, r.crowded = int(options.Budget/rehearsalShare/rehearsalBytes), options.Crowded
 	r.background = host.NewSlots(env.Host, backgroundPerWorker*r.workers, backgroundQueuePerWorker*r.workers)
 	r.turns = host.NewSlots(env.Host, queriesPerWorker*r.workers, maxQueryQueue)
+	r.idleTurns = host.NewSlots(env.Host, queriesPerWorker*r.workers, maxQueryQueue)
 	r.handle(env.Mux)
 	r.measure(env.Metrics)
 	return r, nil

@@ -27,6 +27,7 @@ type Cell struct {
 	*Locator
 	env      *role.Env
 	local    Local
+	throttle *Throttle
 	suspects rpc.Suspects
 	tops     topCache
 	bottoms  *bottomCache
@@ -34,11 +35,15 @@ type Cell struct {
 }
 
 // New returns a replica's Cell, and starts answering its mates. It caches about budget bytes of their answers.
-func New(env *role.Env, locator *Locator, local Local, budget int64) *Cell {
-	c := &Cell{Locator: locator, env: env, local: local, suspects: rpc.Suspects{Host: env.Host}}
+func New(env *role.Env, locator *Locator, local Local, throttle *Throttle, budget int64) *Cell {
+	c := &Cell{Locator: locator, env: env, local: local, throttle: throttle, suspects: rpc.Suspects{Host: env.Host}}
 	c.bottoms = newBottomCache(budget)
-	pathsCall.Handle(env.Mux, c.servePaths)
-	rootsCall.Handle(env.Mux, c.serveRoots)
+	for _, lane := range []Lane{Urgent, Background} {
+		for _, tops := range []bool{false, true} {
+			call, serve := c.method(route{lane: lane, tops: tops})
+			call.Handle(env.Mux, serve)
+		}
+	}
 	return c
 }
 

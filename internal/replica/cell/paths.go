@@ -8,7 +8,6 @@ import (
 	"sync"
 
 	"keyferry.example/keyferry/internal/epoch"
-	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/rpc"
 	"keyferry.example/keyferry/internal/wire"
@@ -124,9 +123,9 @@ const (
 	tasksPerCall    = 4
 )
 
-func (c *Cell) servePaths(ctx context.Context, searches *blobs) (*blobs, error) {
+func (c *Cell) servePaths(ctx context.Context, lane Lane, searches *blobs) (*blobs, error) {
 	shares := slices.Collect(slices.Chunk(*searches, searchesPerTask))
-	return searches, host.Each(c.env.Host, len(shares), tasksPerCall, func(i int) error { return c.replaceByBottoms(ctx, shares[i]) })
+	return searches, c.throttle.each(ctx, lane, len(shares), tasksPerCall, func(i int) error { return c.replaceByBottoms(ctx, shares[i]) })
 }
 
 func (c *Cell) replaceByBottoms(ctx context.Context, searches blobs) error {

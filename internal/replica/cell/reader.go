@@ -14,6 +14,7 @@ type Reader struct {
 	log  kt.LogReader
 	held Holdings
 	lane Lane
+	turn turn
 
 	entries  []kt.Position
 	ended    []bool // by query: its path ends in the top
@@ -24,6 +25,24 @@ type Reader struct {
 // Reset prepares r for a request whose entries are all in log and held.
 func (r *Reader) Reset(ctx context.Context, c *Cell, log kt.LogReader, held Holdings, lane Lane) {
 	r.ctx, r.cell, r.log, r.held, r.lane = ctx, c, log, held, lane
+}
+
+// Begin waits until the request may compute. The caller must call End.
+func (r *Reader) Begin() (err error) {
+	r.turn, err = r.cell.throttle.enter(r.ctx, r.lane)
+	return err
+}
+
+// End lets another request compute.
+func (r *Reader) End() { r.turn.leave(r.ctx) }
+
+// aside gives up the request's turn while it waits for mates, who may need one here first.
+func (r *Reader) aside(wait func() error) error {
+	r.End()
+	if err := wait(); err != nil {
+		return err
+	}
+	return r.Begin()
 }
 
 // ReadPaths implements kt.PrefixReader, with at most one call to each mate.
@@ -48,7 +67,7 @@ func (r *Reader) ReadPaths(queries []kt.PathQuery, paths []kt.Path) error {
 	if len(r.remote) == 0 {
 		return nil
 	}
-	return r.fetch(bits)
+	return r.aside(func() error { return r.fetch(bits) })
 }
 
 // descendTops starts every path, and lists in r.searches those that go on into a partition.

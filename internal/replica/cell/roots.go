@@ -6,7 +6,6 @@ import (
 	"sync"
 
 	"keyferry.example/keyferry/internal/epoch"
-	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/rpc"
 	"keyferry.example/keyferry/internal/wire"
@@ -65,8 +64,8 @@ func (n *topNode) Code(c *wire.Codec) {
 	n.Root.Code(c)
 }
 
-func (c *Cell) serveRoots(ctx context.Context, requests *blobs) (*blobs, error) {
-	return requests, host.Each(c.env.Host, len(*requests), rootsAtATime, func(i int) error {
+func (c *Cell) serveRoots(ctx context.Context, lane Lane, requests *blobs) (*blobs, error) {
+	return requests, c.throttle.each(ctx, lane, len(*requests), rootsAtATime, func(i int) error {
 		var q rootsRequest
 		if err := wire.Parse((*requests)[i], &q); err != nil {
 			return err

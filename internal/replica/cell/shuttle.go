@@ -7,6 +7,7 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/rpc"
 )
 
 // Between machines a message costs far more than the search that it carries. So a replica has
@@ -26,7 +27,7 @@ const (
 var patience = [...]Patience{
 	Urgent:     {75 * time.Millisecond, 250 * time.Millisecond, 600 * time.Millisecond},
 	Bulk:       {300 * time.Millisecond, time.Second, 2 * time.Second},
-	Background: {1500 * time.Millisecond, 2 * time.Second, 4 * time.Second},
+	Background: {3 * time.Second, 3 * time.Second, 4 * time.Second},
 }
 
 type route struct {
@@ -63,13 +64,22 @@ func (c *Cell) rest(_ int, took time.Duration) time.Duration {
 	return beat - left%beat - took
 }
 
-// carry outlives any one request's context, since they share it. Its limit ends it.
-func (c *Cell) carry(to route, lists []blobs) ([]blobs, error) {
-	all := slices.Concat(lists...)
+// method returns the call for a route, and what answers it. Its name tells a mate which work may wait.
+func (c *Cell) method(to route) (rpc.Method[blobs, blobs], func(context.Context, *blobs) (*blobs, error)) {
 	call, serve := pathsCall, c.servePaths
 	if to.tops {
 		call, serve = rootsCall, c.serveRoots
 	}
+	if to.lane == Background {
+		call.Name += "-background"
+	}
+	return call, func(ctx context.Context, asked *blobs) (*blobs, error) { return serve(ctx, to.lane, asked) }
+}
+
+// carry outlives any one request's context, since they share it. Its limit ends it.
+func (c *Cell) carry(to route, lists []blobs) ([]blobs, error) {
+	all := slices.Concat(lists...)
+	call, serve := c.method(to)
 	answers, err := Ask(context.Background(), c, call, serve, to.mate, &all, slices.Max(patience[to.lane]))
 	if err != nil {
 		return nil, err

@@ -86,7 +86,7 @@ func (g *gathering) gather(all []kt.Position, searched []epoch.Partition) error 
 // askCell returns one answer for each replica that took part.
 func (g *gathering) askCell(q rootsRequest) ([]rootsAnswer, error) {
 	shares := make([]rootsAnswer, q.partitions.Len())
-	err := g.cell.Scatter(g.ctx, Scatter{
+	job := Scatter{
 		Pieces:    Count(len(shares)),
 		Partition: func(p int) epoch.Partition { return epoch.Partition(p) },
 		Patience:  patience[g.lane],
@@ -95,14 +95,16 @@ func (g *gathering) askCell(q rootsRequest) ([]rootsAnswer, error) {
 			shares[group.Range.First], err = g.ask(group.Holder.Name, &rootsRequest{q.entries, group.Range, q.searched}, limit)
 			return err
 		},
-	})
+	}
+	err := g.aside(func() error { return g.cell.Scatter(g.ctx, job) })
 	return slices.DeleteFunc(shares, func(share rootsAnswer) bool { return share == nil }), err
 }
 
 func (g *gathering) ask(holder string, q *rootsRequest, limit time.Duration) (share rootsAnswer, err error) {
 	c := g.cell
 	if holder == c.env.Self.Name {
-		return c.answerRoots(g.ctx, q)
+		err = c.throttle.each(g.ctx, g.lane, 1, 1, func(int) (err error) { share, err = c.answerRoots(g.ctx, q); return err })
+		return share, err
 	}
 	answers, index, err := c.shuttle(route{holder, g.lane, true}).Join(g.ctx, blobs{wire.Append(nil, q)}, limit)
 	if err != nil {
