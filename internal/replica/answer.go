@@ -40,7 +40,7 @@ func (r *Replica) answer(ctx context.Context, question *protocol.Question, grant
 		defer r.background.Release()
 	}
 	if q.asksCurrent() {
-		r.throttle.NoteLookup()
+		defer r.throttle.NoteLookup(r.env.Host.Uptime())
 	}
 	switch {
 	case q.needsHolder() && !question.Here && !v.Held.Contains(r.bits.OfLabel(q.hash)):

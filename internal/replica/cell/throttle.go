@@ -9,18 +9,19 @@ import (
 	"keyferry.example/keyferry/internal/host"
 )
 
-// Throttle keeps monitoring to a quarter of the cores while lookups want the rest. Go has no
-// priorities, and a task that waits for a mapped page keeps its core. So it is not enough to admit
-// few requests: what counts is how many tasks compute at once, for this replica or for its mates.
+// Throttle keeps monitoring to half of the cores while there are lookups, and to an eighth while those
+// are slow. Go has no priorities, and a task that waits for a mapped page keeps its core. So it is not
+// enough to admit few requests: what counts is how many tasks compute, for this replica or its mates.
 type Throttle struct {
 	host    host.Host
 	turns   *host.Slots
 	crowded func() bool
 	many    int64 // lookups in one count
 
-	lookups   atomic.Int64
-	counting  atomic.Int64 // the uptime at which the count began
-	busyUntil atomic.Int64
+	lookups, slow        atomic.Int64
+	counting             atomic.Int64 // the uptime at which the count began
+	busyUntil, slowUntil atomic.Int64
+	owed                 atomic.Int64 // of rest
 }
 
 const (
@@ -29,8 +30,14 @@ const (
 	busyPeriod  = 100 * time.Millisecond
 	busyFor     = time.Second
 
-	// While lookups are close to being refused, a turn is followed by a rest this many times as long.
+	// They are slow if one in slowShare takes slowLookup, and for slowFor after that.
+	slowLookup = 40 * time.Millisecond
+	slowShare  = 10
+	slowFor    = 100 * time.Millisecond
+
+	// While they are slow, or close to being refused, a turn is followed by a rest this many times as long.
 	crowdedRest  = 3
+	shortestRest = 4 * time.Millisecond
 	longestRest  = 50 * time.Millisecond
 	turnPatience = 4 * time.Second
 	maxTurnQueue = 1 << 12
@@ -40,17 +47,23 @@ var errThrottled = &api.Error{Code: api.Overloaded, Message: "lookups leave no t
 
 // NewThrottle returns the throttle for some cores. crowded may be nil.
 func NewThrottle(h host.Host, cores int, crowded func() bool) *Throttle {
-	return &Throttle{host: h, turns: host.NewSlots(h, max(cores/4, 1), maxTurnQueue), crowded: crowded, many: int64(cores) * busyLookups}
+	return &Throttle{host: h, turns: host.NewSlots(h, max(cores/2, 1), maxTurnQueue), crowded: crowded, many: int64(cores) * busyLookups}
 }
 
-// NoteLookup counts one that someone is waiting for.
-func (t *Throttle) NoteLookup() {
+// NoteLookup counts one that began at some uptime, and has ended.
+func (t *Throttle) NoteLookup(began time.Duration) {
+	now := t.host.Uptime()
+	if now-began >= slowLookup {
+		t.slow.Add(1)
+	}
 	if t.lookups.Add(1)%t.many != 0 {
 		return
 	}
-	now := t.host.Uptime()
 	if now-time.Duration(t.counting.Swap(int64(now))) <= busyPeriod {
 		t.busyUntil.Store(int64(now + busyFor))
+	}
+	if t.slow.Swap(0)*slowShare >= t.many {
+		t.slowUntil.Store(int64(now + slowFor))
 	}
 }
 
@@ -83,10 +96,17 @@ func (u *turn) leave(ctx context.Context) {
 	if u.throttle = nil; t == nil {
 		return
 	}
-	if t.crowded != nil && t.crowded() {
-		_ = host.Sleep(ctx, t.host, min(crowdedRest*(t.host.Uptime()-u.began), longestRest)) // the caller sees ctx end
+	defer t.turns.Release()
+	if now := t.host.Uptime(); int64(now) < t.slowUntil.Load() || t.crowded != nil && t.crowded() {
+		t.rest(ctx, crowdedRest*(now-u.began))
 	}
-	t.turns.Release()
+}
+
+// rest saves up rests that are shorter than a sleep can be.
+func (t *Throttle) rest(ctx context.Context, d time.Duration) {
+	if time.Duration(t.owed.Add(int64(d))) >= shortestRest {
+		_ = host.Sleep(ctx, t.host, min(time.Duration(t.owed.Swap(0)), longestRest)) // the caller sees ctx end
+	}
 }
 
 // each runs a mate's jobs on some tasks, or in one turn.

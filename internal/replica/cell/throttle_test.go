@@ -19,7 +19,7 @@ func (b bubble) Uptime() time.Duration { return time.Hour + time.Since(b.began) 
 
 func TestMonitoringGivesWayOnlyWhileThereAreLookups(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const cores, calls, job = 8, 4, 4 * time.Millisecond
+		const cores, calls, job = 2, 4, 4 * time.Millisecond
 		var crowded atomic.Bool
 		h := bubble{began: time.Now()}
 		throttle := NewThrottle(h, cores, crowded.Load)
@@ -32,19 +32,22 @@ func TestMonitoringGivesWayOnlyWhileThereAreLookups(t *testing.T) {
 				t.Errorf("%s, the calls took %v, not %v, with the error %v", when, took, want, err)
 			}
 		}
-		lookUp := func(gap time.Duration) {
+		lookUp := func(gap, wait time.Duration) {
 			for range 2 * cores * busyLookups {
-				throttle.NoteLookup()
+				throttle.NoteLookup(h.Uptime() - wait)
 				time.Sleep(gap)
 			}
 		}
-		lookUp(10 * time.Millisecond)
+		lookUp(10*time.Millisecond, 0)
 		expect("with few lookups", Background, job)
-		lookUp(0)
+		lookUp(0, 0)
 		expect("for syncs", Bulk, job)
-		expect("with many lookups", Background, calls*3*job/2)
+		expect("with many lookups", Background, calls*3*job)
 		crowded.Store(true)
-		expect("with too many", Background, calls*3*job/2*(1+crowdedRest))
+		expect("with too many", Background, calls*3*job*(1+crowdedRest))
+		crowded.Store(false)
+		lookUp(0, slowLookup)
+		expect("with slow ones, for a while", Background, 3*job*(calls+2*crowdedRest))
 		time.Sleep(busyFor)
 		expect("after they have ended", Background, job)
 	})
