@@ -26,6 +26,7 @@ the current ones. Start with [the main job](main-job.md), [the move protocol](mo
 | | [Why closing is sound](closing.md) | How does monitoring end in a log that has stopped? |
 | | [The registrar](registrar.md) | How does one small node count 110 million devices? |
 | The client | [Catching up](catching-up.md) | How few round trips does a sleeping phone need? |
+| | [Recaps](recap.md) | When need an owner not be shown where a version was added? |
 | | [Concurrency](client-concurrency.md) | How do lookups overlap and fail over safely? |
 | Testing | [Bugs](bugs.md) | What was wrong, and what found it? |
 | | [The fleet](fleet.md) | How does a load generator know a right answer? |
