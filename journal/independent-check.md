@@ -284,3 +284,48 @@ Seeds 1,000,000 to 1,100,011 ran at 282ef59, in 37 minutes on 22 cores. Three fa
 was applied twice, and in two the test itself was wrong: see [the bugs](bugs.md). After the fix, seeds
 2,000,000 to 2,019,999 passed at b5fe9c1. The fix draws random numbers, so it changes what every seed
 does, and `TestUpdateThatTheNetworkRepeatsIsSavedOnce` stands in for the one that found it.
+
+## The check of 0.2.0, on one machine
+
+We read the changes from c9b4638 to b0c9ca0 for ways to break a promise, and found none. The
+machine was shared, at a load of 20 to 90.
+
+| New promise | Why it holds | Tested by |
+| --- | --- | --- |
+| A label at or above the leader's fence needs no newer head (P3) | A tombstone is admitted only below the fence, and the seal only once that is at the end. | The simulation, and the probes |
+| A new leader need not wait out a lease (P3) | It notes each committed announcement by its own clock, and so late. | The sequencer's tests |
+| No cache gives an outdated answer | Each is keyed by an entry or a root, and is read after the lease is checked. A reserved label's absence holds only up to its size. | The probes, which now fill a replica's caches and ask it again, also in a batch |
+| A packed answer is the same answer | Packing follows the order of the queue, and abandoned answers are unpacked too. | Every lookup is verified. At 500 a second and more, most runs' bytes show packing. |
+| Holds, rehearsals and early epochs change only timing | None of them is an input to admission or to a head. | The rules above |
+| A recap hides no forged version | Owner monitoring checks it in the next distinguished entry. | `kt`'s property tests. No history rule covers it. |
+| The files of 0.1.0 open whole | A new file replaces the old only after passing its check. | The last two runs below. `fsck` passed on two replicas of the first. |
+
+Each run had a fresh seed and was made once. All heads were proven, and no rule was broken.
+
+| Commit | Drill | Seed | Records | Heads |
+| --- | --- | --- | --- | --- |
+| 2dfe68a | `faults` | 466893851 | 105,403 | 346 |
+| 3b57944 | `faults`, 5 sequencers, a follower, aimed | 157302419 | 453,434 | 401 |
+| 3b57944 | `failover`, cells of 3, scattered | 88733535 | 157,954 | 170 |
+| d47efae | `faults`, only `lose-new-log` thrice and `strand-replica` | 824565995 | 151,889 | 173 |
+| d47efae | `wave`, 2,000 sleepers, cells of 3, a follower | 625761837 | 95,863 | 116 |
+| 73bc94b | `faults`, cells of 3, epochs of 250 ms, scattered | 251236897 | 187,910 | 1,072 |
+| b0c9ca0 | `faults`, a follower, aimed | 367128126 | 340,475 | 362 |
+| b0c9ca0 | `failover`, 5 sequencers, cells of 1 | 731233211 | 71,937 | 168 |
+| b0c9ca0 | `wave`, 1,000 sleepers, cells of 3, scattered | 953847358 | 57,393 | 112 |
+| 02cedda | `wave` under scripted faults, on files built by 0.1.0 | 790916596 | 116,847 | 456 |
+| b0c9ca0 | The same | 496098850 | 113,524 | 447 |
+
+In the second, a moved label was refused only after 2.01 s, while lookups took up to 2.6 s for lack of
+processors. A client's patience stretches with its round trips. In the same shape, with less load,
+it took 0.76 s or less three times. Simulation seeds 127341706 to 127342205 passed at 3b57944, and
+380650353 to 380650652 at b0c9ca0.
+
+No existing fault test became looser, and the four planted bugs are still caught both ways. We
+planted eight more in the new paths. Three passed the simulation's scripted tests and its usual four seeds:
+
+| Bug that passed | Now fails |
+| --- | --- |
+| A batch skips the lease. | `TestAStaleReplicaIsNoLaterThanTheFirstTombstone`, and `P3/left` on real processes |
+| A promise gives the sweep in place of the fence. | The same test |
+| The fence waits half a lease. It passed the sequencer's tests too, also those of 0.1.0. | `TestAFenceInAHurryWaitsOutTheWholeLease` |
