@@ -23,6 +23,7 @@ the current ones. Start with [the main job](main-job.md), [the move protocol](mo
 | | [One core](one-core.md) | Where does a lookup's time go? |
 | The move | [The move protocol](move-protocol.md) | How does a label change logs while its owner writes? |
 | | [Fence pacing](fence-pacing.md) | How is the move fast, with no label frozen for long? |
+| | [A move in twenty minutes](faster-move.md) | Why did the first full-size move take 28, and what made its successors collapse? |
 | | [Why closing is sound](closing.md) | How does monitoring end in a log that has stopped? |
 | | [The registrar](registrar.md) | How does one small node count 110 million devices? |
 | The client | [Catching up](catching-up.md) | How few round trips does a sleeping phone need? |

@@ -1,5 +1,8 @@
 # How fast the fence moves
 
+This is the first rule. [A move in twenty minutes](faster-move.md) replaced its measure of the movers' pace,
+and its wait after an election.
+
 ## The problem
 
 The fence must move 40 million labels in 20 minutes and keep to the operator's rate. It must also
