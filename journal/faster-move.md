@@ -122,7 +122,7 @@ Linux shares processors out by session, and each of the twenty nodes had a sessi
 | A session for each node | 0 | 72,702 | 27.3 s | 3.7 s | 15.6, 6.6 |
 | Nodes in the generator's session, with `Setpgid` in place of `Setsid` | 0 | 879 | 5.7 s | 1.7 s | 17.0, 8.3 |
 
-Even so the drill needs more than that machine has in the burst after each head.
+We kept the second. Even so the drill needs more than that machine has in the burst after each head.
 
 ## What we do not know
 

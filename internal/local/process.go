@@ -60,7 +60,9 @@ func (c *Cluster) start(ctx context.Context, name string) error {
 	defer log.Close()
 	cmd := exec.Command(program, "node", "--dir", c.bundle(name))
 	cmd.Env, cmd.Stdout, cmd.Stderr = append(os.Environ(), bundleVariable+"="+c.bundle(name)), log, log
-	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true} // a Ctrl-C is for the parent, which stops the nodes in order
+	// A Ctrl-C is for the parent, which stops the nodes in order. Linux shares processors out by
+	// session, so with one each they would leave a parent that generates their load a single share.
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: c.Detach, Setpgid: !c.Detach}
 	if !c.Detach {
 		dieWithParent(cmd.SysProcAttr)
 	}
