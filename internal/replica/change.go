@@ -23,10 +23,6 @@ const (
 	// writeLimit outlasts an election, and a label's time between the fence and its tombstone.
 	writeLimit = 8 * time.Second
 	resubmit   = 100 * time.Millisecond
-
-	// bulkChunk is how many of the operator's writes are prepared in one turn.
-	bulkChunk    = 16
-	maxBulkQueue = 1 << 12
 )
 
 // change is one label's way round the loop.
@@ -114,36 +110,12 @@ func (r *Replica) awaitOrFinal(ctx context.Context, size kt.Size, deadline time.
 	return v, err
 }
 
-// decideAll takes turns with rehearsals, which leaves most of the cores to lookups. Calls are served
-// one after another: if they shared the turns, a backlog would have them all run out of time together.
+// decideAll leaves most of the cores to lookups.
 func (r *Replica) decideAll(ctx context.Context, v *follow.View, changes []*change) error {
 	if len(changes) == 1 {
 		return r.decide(v, changes[0])
 	}
-	if r.deciding.Take(ctx, writeLimit) != nil {
-		return errBulkBusy
-	}
-	defer r.deciding.Release()
-	chunks := slices.Collect(slices.Chunk(changes, bulkChunk))
-	return host.Each(r.env.Host, len(chunks), r.workers, func(i int) error {
-		return inOneTurn(ctx, r.bulk, chunks[i], func(c *change) error { return r.decide(v, c) })
-	})
-}
-
-var errBulkBusy = api.Errorf(api.Overloaded, "too many writes at once")
-
-// inOneTurn waits for a slot, and does a job for each item.
-func inOneTurn[T any](ctx context.Context, slots *host.Slots, items []T, job func(T) error) error {
-	if slots.Take(ctx, writeLimit) != nil {
-		return errBulkBusy
-	}
-	defer slots.Release()
-	for _, item := range items {
-		if err := job(item); err != nil {
-			return err
-		}
-	}
-	return nil
+	return r.bulk.decideEach(ctx, changes, func(c *change) error { return r.decide(v, c) })
 }
 
 // decide applies a change's rule to the label as v shows it, and prepares the write if there is one.

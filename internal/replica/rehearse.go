@@ -37,16 +37,16 @@ func (r *Replica) rehearse(ctx context.Context, items []protocol.Item) error {
 	if err != nil {
 		return err
 	}
-	if r.rehearsing.Take(ctx, writeLimit) != nil {
+	if r.bulk.rehearsing.Take(ctx, writeLimit) != nil {
 		return errBulkBusy
 	}
-	defer r.rehearsing.Release()
+	defer r.bulk.rehearsing.Release()
 	for chunk := range slices.Chunk(items, bulkChunk) {
 		if !r.rehearsals.haveRoom(r.env.Host.Uptime()) {
 			break
 		}
 		r.yield(ctx)
-		if err := inOneTurn(ctx, r.bulk, chunk, func(item protocol.Item) error { return r.rehearseLabel(v, item.Label) }); err != nil {
+		if err := inOneTurn(ctx, r.bulk.turns, chunk, func(item protocol.Item) error { return r.rehearseLabel(v, item.Label) }); err != nil {
 			return err
 		}
 	}

@@ -58,9 +58,7 @@ type Replica struct {
 	reserved   reservedLabels
 
 	updates    *host.Rounds[epoch.Write, kt.Size]
-	bulk       *host.Slots // for the cryptography of the operator's writes
-	deciding   *host.Slots // taken before bulk, by a whole call
-	rehearsing *host.Slots // likewise
+	bulk       *bulk
 	rehearsals rehearsals
 	crowded    func() bool
 	background *host.Slots // for monitoring
@@ -91,25 +89,34 @@ func New(env *role.Env, options Options) (*Replica, error) {
 	if r.openingKey, err = hkdf.Key(sha256.New, options.VRFSeed[:], nil, "keyferry openings", sha256.Size); err != nil {
 		return nil, err
 	}
-	caches := options.Budget / cacheShare
-	r.throttle = cell.NewThrottle(env.Host, r.workers, options.Crowded)
-	r.cell, r.proofs = cell.New(env, locator, r.holdings, r.throttle, caches-caches/proofShare), kt.NewProofCache(caches/proofShare)
-	// An epoch's work comes all at once. It gets only some of the cores, so that lookups go on.
-	r.follower = follow.New(env, locator, follow.Options{
-		Configuration: config, Budget: options.Budget - options.Budget/cacheShare, Workers: (r.workers + 1) / 2, Confirmed: r.cell.Remember,
-	})
+	r.divideCores(options.Crowded)
+	r.divideMemory(locator, options.Budget)
 	r.updates = host.NewRounds(env.Host, r.submitRound)
 	r.updates.Rest = func(_ int, took time.Duration) time.Duration { return log.Period/submitsPerEpoch - took }
-	r.bulk = host.NewSlots(env.Host, max(r.workers/4, 1), maxBulkQueue)
-	r.deciding = host.NewSlots(env.Host, max(r.workers/4, 1), maxBulkQueue)
-	r.rehearsing = host.NewSlots(env.Host, max(r.workers/4, 1), maxBulkQueue)
-	r.rehearsals.limit, r.crowded = int(options.Budget/rehearsalShare/rehearsalBytes), options.Crowded
-	r.background = host.NewSlots(env.Host, backgroundPerWorker*r.workers, backgroundQueuePerWorker*r.workers)
-	r.turns = host.NewSlots(env.Host, queriesPerWorker*r.workers, maxQueryQueue)
-	r.idleTurns = host.NewSlots(env.Host, queriesPerWorker*r.workers, maxQueryQueue)
 	r.handle(env.Mux)
 	r.measure(env.Metrics)
 	return r, nil
+}
+
+// divideCores makes the queues in which all work but lookups and single updates waits.
+func (r *Replica) divideCores(crowded func() bool) {
+	h := r.env.Host
+	r.crowded, r.bulk, r.throttle = crowded, newBulk(h, r.workers), cell.NewThrottle(h, r.workers, crowded)
+	r.background = host.NewSlots(h, backgroundPerWorker*r.workers, backgroundQueuePerWorker*r.workers)
+	r.turns = host.NewSlots(h, queriesPerWorker*r.workers, maxQueryQueue)
+	r.idleTurns = host.NewSlots(h, queriesPerWorker*r.workers, maxQueryQueue)
+}
+
+// divideMemory makes the parts that share the budget. It needs the throttle.
+func (r *Replica) divideMemory(locator *cell.Locator, budget int64) {
+	caches := budget / cacheShare
+	r.proofs = kt.NewProofCache(caches / proofShare)
+	r.cell = cell.New(r.env, locator, r.holdings, r.throttle, caches-caches/proofShare)
+	// An epoch's work comes all at once. It gets only some of the cores, so that lookups go on.
+	r.follower = follow.New(r.env, locator, follow.Options{
+		Configuration: r.config, Budget: budget - caches, Workers: (r.workers + 1) / 2, Confirmed: r.cell.Remember,
+	})
+	r.rehearsals.limit = int(budget / rehearsalShare / rehearsalBytes)
 }
 
 func (r *Replica) handle(mux *rpc.Mux) {
