@@ -119,6 +119,16 @@ func (l *Log) Swap(label []byte, v kt.Version, value []byte) {
 	l.changes = append(l.changes, change{string(label), versions})
 }
 
+// Restore undoes a Swap from the next entry on: the version is again as it was at an earlier size.
+func (l *Log) Restore(label []byte, v kt.Version, size kt.Size) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	versions := slices.Clone(l.versions(label, len(l.changes)))
+	versions[v] = l.versions(label, l.entries[size.Last()].changes)[v]
+	l.tree = l.tree.with(&versions[v].leaf.Key, new(versions[v].leaf), 0)
+	l.changes = append(l.changes, change{string(label), versions})
+}
+
 // Erase forgets the values and openings of a label's first versions, from the next entry on.
 func (l *Log) Erase(label []byte, count int) {
 	l.mu.Lock()
