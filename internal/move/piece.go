@@ -90,7 +90,7 @@ func (m *mover) startRehearsals(ctx context.Context, pieces []*piece, state *pro
 // rehearsalSlots shares the crew's replicas among the movers.
 func rehearsalSlots(h host.Host, log *layout.Log) *host.Slots {
 	replicas := len(layout.ReplicasOf(crewOf(log, 0)))
-	return host.NewSlots(h, min(1+rehearsalsPerReplica*replicas/len(log.Movers), maxRehearsals), 1)
+	return host.NewSlots(h, min(1+rehearsalsPerReplica*replicas/max(len(log.Movers), 1), maxRehearsals), 1)
 }
 
 func (m *mover) rehearse(ctx context.Context, p *piece, state *protocol.Move) {

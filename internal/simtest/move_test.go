@@ -95,6 +95,13 @@ func TestRateLimitHoldsAndPauseFreezesNobody(t *testing.T) {
 	c.eventually(time.Minute, "all has moved", func() bool { return c.progress().Done })
 }
 
+func TestTheLastMoverOutlivesItsRemovalFromTheLayout(t *testing.T) {
+	c := start(t, 3, usual)
+	c.Machine("old-mover-1").OnExit = func(err error) { c.fail("the mover ended: %v", err) }
+	c.Layout.Log("old").Movers = nil
+	c.Sleep(2 * time.Second)
+}
+
 func TestAnotherMoverFinishesADeadOnesShare(t *testing.T) {
 	s := usual
 	s.movers = 2
