@@ -23,7 +23,7 @@ const (
 // one connection. Each is admitted, authenticated and charged as if it had come alone.
 func (g *Gateway) acceptPipes() {
 	g.pipes = &rpc.Desk{Linger: pipeLinger, Tables: g.config.Memory / 4, Limits: &rpc.Limits{
-		Unsent: pipeUnsent, Request: api.MaxPipedRequest, Write: transferLimit, Idle: idleLimit,
+		Unsent: pipeUnsent, AllUnsent: g.admission.capacity, Request: api.MaxPipedRequest, Write: transferLimit, Idle: idleLimit,
 	}}
 	g.admission.unsent = g.pipes.Unsent
 	g.drained, g.endPipes = context.WithCancel(context.Background())

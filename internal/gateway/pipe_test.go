@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"os"
 	"sync"
 	"testing"
@@ -288,6 +289,40 @@ func TestACallerThatDoesNotReadIsNotReadEither(t *testing.T) {
 		}
 	}
 	must(0, <-r.piped(false).search("")) // others are still served
+}
+
+// stall sends malformed searches until the gateway stops reading, and returns the bytes then unsent.
+func (r *rig) stall(conn net.Conn) int64 {
+	searches := bytes.Repeat(frame(request, 1, nil), 1000)
+	for err := error(nil); err == nil; _, err = conn.Write(searches) {
+		conn.SetWriteDeadline(time.Now().Add(300 * time.Millisecond))
+	}
+	return r.pipes.Unsent()
+}
+
+// Refusals count against the memory for searches, so if they piled up they would shut everyone out.
+func TestACallerWithNoTokenHoldsLittleMemory(t *testing.T) {
+	r := newRig(t, 1<<30, mirror)
+	if unsent := r.stall(r.dialPipe(greeting)); unsent > connectionCost {
+		t.Errorf("%d bytes wait for the caller", unsent)
+	}
+}
+
+func TestUnreadRefusalsStayWithinTheMemory(t *testing.T) {
+	const memory = 2 * pipeUnsent
+	r := newRig(t, memory, mirror)
+	var callers sync.WaitGroup
+	conns := make([]net.Conn, 3)
+	for i := range conns {
+		conns[i] = r.dialPipe(greeting, frame(request, 1, r.searchPayload("q")))
+		must(next(conns[i]))
+	}
+	for _, conn := range conns {
+		callers.Go(func() { r.stall(conn) })
+	}
+	if callers.Wait(); r.pipes.Unsent() > memory {
+		t.Errorf("%d bytes wait for the callers", r.pipes.Unsent())
+	}
 }
 
 func TestDrainAnswersPipedSearchesInProgress(t *testing.T) {

@@ -20,6 +20,7 @@ type conversation struct {
 	// One method's answers are of like lengths. In a wider pool, every buffer would grow to the longest.
 	answers sync.Pool
 
+	admitted bool // some call has been
 	inFlight atomic.Int64
 	answered atomic.Bool   // since the last beat
 	quiet    time.Duration // the beats since the caller was last heard
@@ -68,7 +69,7 @@ func (c *conversation) receive() error {
 		if err != nil || f.kind != kindRequest {
 			return errors.Join(errFrame, err)
 		}
-		if err := c.awaitRoom(c.desk.limits().Unsent); err != nil {
+		if err := c.awaitRoom(c.room()); err != nil {
 			return err
 		}
 		if err := c.dispatch(f); err != nil {
@@ -77,10 +78,20 @@ func (c *conversation) receive() error {
 	}
 }
 
+// room returns the bytes that may wait for the caller. Refusals need no admission, so only this bounds them.
+func (c *conversation) room() int64 {
+	limits := c.desk.limits()
+	if !c.admitted || c.desk.Unsent() > limits.AllUnsent {
+		return limits.Unsent / scantShare
+	}
+	return limits.Unsent
+}
+
 func (c *conversation) dispatch(f frame) error {
 	c.desk.inFlight.Add(1)
 	switch work, err := c.admit(f, c.inFlight.Add(1)); {
 	case err == nil:
+		c.admitted = true
 		c.desk.assign(job{c, f.call, work})
 	case errors.As(err, new(*api.Error)):
 		c.answer(f.call, nil, err)

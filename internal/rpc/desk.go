@@ -17,6 +17,7 @@ const (
 	maxInFlight   = 1 << 15 // calls on one connection
 	// maxIdleWorkers bounds the goroutines that a desk keeps for the sake of their grown stacks.
 	maxIdleWorkers = 256
+	scantShare     = 64 // see Limits
 )
 
 // Clerk is given each request on one connection as it is read, and must not block. An *api.Error
@@ -47,15 +48,16 @@ type Desk struct {
 
 // Limits bounds what one connection may take.
 type Limits struct {
-	// Unsent is the bytes of waiting answers past which no more requests are read.
-	Unsent int64
+	// Unsent is the bytes of waiting answers past which no more requests are read. A connection gets
+	// only a scantShare of that until a call is admitted, and while over AllUnsent wait on the whole desk.
+	Unsent, AllUnsent int64
 	// Past any of these, the connection is closed.
 	Request uint32        // bytes
 	Write   time.Duration // for the caller to take some answers
 	Idle    time.Duration // with nothing heard
 }
 
-var unlimited = Limits{Request: MaxFrame, Unsent: math.MaxInt64, Idle: math.MaxInt64}
+var unlimited = Limits{Request: MaxFrame, Unsent: math.MaxInt64, AllUnsent: math.MaxInt64, Idle: math.MaxInt64}
 
 func (d *Desk) limits() *Limits {
 	if d.Limits == nil {
