@@ -1,7 +1,8 @@
 package kt
 
 // OutlineSearch calls visit, in order, with each stretch of a response to a greatest-version search
-// that other responses may repeat. It checks nothing, and stops where the response is malformed.
+// that other responses may repeat, and that no erasure destroys. It checks nothing, and stops where
+// the response is malformed.
 func (s Suite) OutlineSearch(response []byte, absent bool, visit func(from, to int)) {
 	o := outline{reader{rest: response}, len(response), visit}
 	if readNumber[uint8](&o.reader) == headUpdated {
@@ -34,12 +35,13 @@ func (o *outline) note(read []byte) {
 	}
 }
 
-// found takes the opening, value and ladder as one stretch, which is the same until the next update.
+// found takes the ladder as one stretch, which is the same until the next update. It leaves out the
+// opening and the value, since whoever keeps stretches would not hear of their erasure.
 func (o *outline) found(s Suite) {
 	readNumber[Version](&o.reader)
-	start := o.rest
 	readOpening(&o.reader)
 	readOpaque[uint32](&o.reader)
+	start := o.rest
 	for range readNumber[uint8](&o.reader) {
 		if o.take(uint64(s.ProofSize())); o.flag() {
 			readHash(&o.reader)

@@ -1,8 +1,10 @@
 package kt_test
 
 import (
+	"bytes"
 	"strings"
 	"testing"
+	"time"
 
 	"keyferry.example/keyferry/kt"
 )
@@ -28,4 +30,20 @@ func TestOutlineCoversASearchAndSurvivesAnyCut(t *testing.T) {
 			}
 		}
 	}
+}
+
+// What is outlined may be kept long after the answer has gone, where no erasure reaches.
+func TestOutlineLeavesOutTheValueAndItsOpening(t *testing.T) {
+	log, value := newLog(), bytes.Repeat([]byte("secret"), 30)
+	log.Put(alice, value)
+	log.Advance(5, time.Second)
+	response, _, err := log.Answer("search", kt.SearchRequest{Label: alice}.Encode(), false)
+	check(t, err)
+	at := bytes.Index(response, value)
+	start, end := at-4-len(kt.Opening{}), at+len(value)
+	kt.Ed25519.OutlineSearch(response, false, func(from, to int) {
+		if from < end && start < to {
+			t.Errorf("bytes %d to %d are outlined, and %d to %d can be erased", from, to, start, end)
+		}
+	})
 }
