@@ -8,8 +8,8 @@ type Source struct {
 	Window time.Duration // the reasonable monitoring window
 	Log    LogReader
 	Prefix PrefixReader
-	// Closing makes monitoring and recaps treat the whole frontier as distinguished. It is only for the final
-	// head of a sealed log, and other operations ignore it.
+	// Closing makes monitoring and recaps treat the whole frontier as distinguished. It is only for
+	// the final head of a sealed log, and other operations ignore it.
 	Closing bool
 	// Cache, if set, spares Prefix the reads for labels that are in demand.
 	Cache *ProofCache

@@ -79,8 +79,8 @@ type Monitored struct {
 	View  *View
 	Owner *Owner
 	// Complete says that the owner has checked all that it can at this head. Otherwise the page was
-	// full, or the next distinguished entry has a version that the owner must first learn of by an
-	// update without values.
+	// full, or the next distinguished entry has a version that the owner must first learn of by a
+	// recap, or an update without values.
 	Complete bool
 	// Stalled says that the page is incomplete and checked no distinguished entry. If the log then
 	// has no new version to show either, it is hiding that entry from the owner.

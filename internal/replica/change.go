@@ -110,7 +110,7 @@ func (r *Replica) awaitOrFinal(ctx context.Context, size kt.Size, deadline time.
 	return v, err
 }
 
-// decideAll leaves most of the cores to lookups.
+// decideAll has bulk work wait its turn, which leaves most of the cores to lookups.
 func (r *Replica) decideAll(ctx context.Context, v *follow.View, changes []*change) error {
 	if len(changes) == 1 {
 		return r.decide(v, changes[0])

@@ -1,4 +1,4 @@
-// Package rpc carries calls between nodes, and from an operator to a node.
+// Package rpc carries calls between nodes, from an operator to a node, and on an edge server's pipeline.
 package rpc
 
 import (
