@@ -69,7 +69,8 @@ The price is paid by a mover that reaches the leader but no replica: it slows th
 **Never getting up again.** In a run that still lacked that commit, a flood of monitoring slowed the replicas for 70 s, and
 the move stayed under 2,000 a second for 90 s more. The mover's profile showed copies being proved, so it was the
 tombstones that failed: 57,000 labels were tried over and over. Calls shared a replica's turns chunk by chunk, so by our reading a
-backlog of them all ran out of time together. They are now served one after another (5a9cf48), which has no test.
+backlog of them all ran out of time together. They are now served one after another (5a9cf48).
+In a test, three calls of 2 s each end after 2, 4 and 6 s, and after 5, 6 and 6 if they share the turns (62c4e72).
 The fence had also forgotten its pace by then. It now returns to its best of the last minutes as soon as labels clear
 within five seconds (93430c5). In the model a slump of 60 s then costs 61 s, where it had cost 177. The table above is from before this.
 

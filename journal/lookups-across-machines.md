@@ -126,6 +126,16 @@ A third of the generator is VRF checks that it has not made before, and we found
 - **Shared pools of buffers grow to their largest user.** A full-size replica held 0.37 GB that way, as every search
   came to own a batch's buffer. Each operation and connection now has its own pool. We have no figure from after.
 
+## What a later reading found
+
+- **Refusals waited too, and needed no token.** A connection that sent empty searches and read nothing held 256 KiB, which
+  admission counted. By arithmetic, a thousand of them would have had a replica of 2 GiB refuse nearly every search. A connection
+  now gets 4 KiB until a search is admitted, and while the gateway's budget is all unsent (5e467f1).
+- **The table kept erased values.** We had packed a reply's opening and value along with its ladder, so they stayed in memory until
+  their slots were reused, though no reply could be made from them. They now travel whole (b8a9572). The figures above are from before that.
+  In `drill steady` with 20,000 accounts, one replica and 1,500 lookups a second, three seeds gave 1,132, 1,097 and 1,128 bytes
+  a reply before, and 1,187, 1,188 and 1,229 after.
+
 ## Left undone
 
 - Two mates exchange four messages a beat, on two connections. If each answer carried the next request there would be two.

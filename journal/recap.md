@@ -24,8 +24,10 @@ The proofs that we drop are there so that no contact can be shown a value that t
   meets the true commitment there.
 
 The second point came out of reviewing the first draft, whose comment spoke only of the first. The code was
-right, by what was then an accident. It is an argument, and no test plays that attack: our lying log cannot
-answer a search from two records at once.
+right, by what was then an accident. `TestRecapLeavesThePreviousVersionToBeFollowedAllTheWay` now plays that attack
+(adf517b). The log forges the version before in one ancestor, covers it with a later version, and puts the true value back.
+An owner that drops that version on a recap misses the forgery in all four ancestors, though the stories below still
+pass. One that stops an ancestor early misses it in the last.
 
 ## The design that we rejected
 
