@@ -86,6 +86,8 @@ func (r *record) Code(c *wire.Codec) {
 			shared++
 		}
 	}
-	r.known = shared
+	if c.Reading() {
+		r.known = shared
+	}
 	(&bottom{paths: r.paths[:shared], depth: r.depth}).Code(c)
 }
