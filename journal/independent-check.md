@@ -329,3 +329,61 @@ planted eight more in the new paths. Three passed the simulation's scripted test
 | A batch skips the lease. | `TestAStaleReplicaIsNoLaterThanTheFirstTombstone`, and `P3/left` on real processes |
 | A promise gives the sweep in place of the fence. | The same test |
 | The fence waits half a lease. It passed the sequencer's tests too, also those of 0.1.0. | `TestAFenceInAHurryWaitsOutTheWholeLease` |
+
+## The check of 0.2.0, on separate machines
+
+We ran it once at 134e493, with a fresh seed, and found no violation. No log halted, and at the end
+every sequencer had recovered and every replica served its log's latest size.
+
+Each log had 5 sequencers, 3 voting cells and a follower cell of 2 replicas each, and a witness, for
+200,000 accounts and 1.4 million past heads. The sequencers had five virtual machines of 1 core, the
+replicas eight of 2, the witnesses one of 1, and the load one of 8. Release 0.1.0 built the files, and
+power was lost twice in the first seconds of 0.2.0. Every label was recorded, and lookups were pipelined and packed.
+
+```sh
+keyferry-fleet drill wave --probe --warm 3s --calm 20s --move-rate 1100 --lookups 1500 --updates 150 \
+    --syncs 0.5 --sleepers 1000 --per-head 20 --seed 115051956 --history history.jsonl --history-share 1
+keyferry-fleet check history.jsonl --public public.json
+```
+
+The move ran from 20 s to the seal at about 261 s. The misses include the right refusals to phones tied to one
+replica. A gap is the longest time between two saved updates of one log, and is given if over 1.8 s.
+
+| Seconds | Fault | Requests missed | Gap in writes |
+| --- | --- | --- | --- |
+| 9 to 23 | Both leaders killed, then paused for 5 s | 0 | 1.9 s |
+| 27 to 46 | Two sequencers at a time cut off, then mute, then deaf | 57 | 2.9 s |
+| 49 to 64 | The follower's upstream cell cut off while phones still reached it, and the old leader killed | 199 | |
+| 67 to 82 | A voting cell's disks held to 10 operations a second | 46 | |
+| 86 to 91 | A sequencer of each log and a replica back with disks 83 s old, then both leaders killed | 29 | 2.0 s |
+| 100 to 116 | The follower cell deaf, and a mover killed | 119 | |
+| 118 to 122 | Power lost on every sequencer, replica and mover | 12,553 | 11.7 s |
+| 132 to 165 | Power lost on the witnesses. A sequencer and a replica of each log back with empty disks, and power lost on each 2 s later. A replica back with its disk from 0.1.0. | 163 | |
+| 174 to 183 | A follower's machine paused for 9 s, and both leaders for 5 s | 33 | 2.1 s |
+| 187 to 195 | Nothing that the sequencers sent reached the others | 3,871 | 9.4 s |
+| 199 to 206 | All the new log's replicas killed | 7,837 | 8.9 s, new log only |
+| 211 to 214 | Power lost on every sequencer | 466 | 5.6 s |
+| 233 | The new leader killed | 0 | 1.9 s |
+| 262, 263 | The old leader killed just after the seal, and a replica of each log as the sleepers returned | 6 | |
+
+One sequencer machine's clock was also 3 hours ahead from 132 to 198 s, and it led the old log from 178 s.
+In the quarter of the history that we kept, no timestamp followed it.
+
+| Promise | Evidence |
+| --- | --- |
+| P1, P3, P5, and one head for a size | 741,034 records of 269,567 labels break no rule. Of their updates 41,031 were saved, 2 refused and 18 unknown. The ledger read 204,027 labels at the end, and found nothing. |
+| P2, consistency | The running cluster proved all 491 heads. |
+| P3, on a stale replica | The three kinds of phone tied to one replica got 15,315 answers and 1,418 refusals. |
+| P4, the proof to the final head | All 1,000 sleepers proved their heads within 0.1 s, and closed within 4.4 s. |
+| Old and empty disks | Each such node logged that it had recovered or caught up. The old log's emptied replica was slowest, at 15 s from its second start. |
+
+The run does not cover:
+
+- A fault before the seal is signed, or power lost during the rewriting of a file from 0.1.0. Both were
+  aimed at. The first came under a second late, and we cannot show that the second hit.
+- Votes. A history shows a node that voted too early only if a wrong answer follows.
+- A replica's wrong or stopped clock, full or lying disks, lost or repeated packets, a replaced machine,
+  a restore from backup, or more faults than the sequencers are said to bear.
+- Retirement and its receipt, erasure, several shards of load, or full scale.
+- A lying log, so no history rule tests recaps. Since adf517b package `kt` plays that attack, in
+  `TestRecapLeavesThePreviousVersionToBeFollowedAllTheWay`.
