@@ -38,4 +38,5 @@ the current ones. Start with [the main job](main-job.md), [the move protocol](mo
 | Scale | [The wave](wave.md) | What does a returning phone cost the servers? |
 | | [Scaling out](scaling-out.md) | What grew with the number of cells? |
 | | [Full size](full-size.md) | What happened with 40 million accounts? |
+| | [Full size, again](full-size-again.md) | What did it take to carry the whole load, and why not on 128 cores? |
 | | [Past the test](past-the-test.md) | What would break first at 2 billion? |

@@ -58,7 +58,7 @@ serious ones: those took a reading with one question in mind, the simulation, or
 | | A sleeper's batches were shed as if they were lookups, and nothing bounded their work on mates. A few took 30 to 70% of lookups with them. | Devices catching up at full size | 59d87ac, 874c0a3, [wave](wave.md#lookups-during-a-wave) |
 | | Monitoring timed out on cold pages, was done again in another cell, and made lookups avoid a healthy mate. | Reading | 23eb848 |
 | | Lookups waited 75 ms for a silent mate each time that its suspicion ran out. | The simulation | 73d1a15 |
-| | If a lookup's detour to a cell that is cut otherwise fails in part, its next try is malformed. That mate's whole call is refused as `unavailable`. | Reading, then a test | **Not fixed** |
+| | If a lookup's detour to a cell that is cut otherwise fails in part, its next try is malformed. That mate's whole call is refused as `unavailable`. | Reading, then a test | 134e493 |
 | | Linux took no note of reads from our mappings, so merges evicted the pages that lookups need. | Counting disk reads in a small machine | 4dbae5f, [page cache](page-cache.md) |
 | | 13,000 of an edge server's calls queued on one mutex in the client. | `drill move --aim` | f0d4bdf |
 | | The log tree's cache put the heads that proofs need most in one slot. | Work on a lookup's cost | bb78ed7 |

@@ -130,3 +130,7 @@ We kept the second. Even so the drill needs more than that machine has in the bu
 We tried twice to compare c9b4638 and the new code on eight cores. Both times the machine was shared, and runs of the same
 code differed fivefold, so we draw nothing from them. The collapses were seen only at full size, and their
 fixes were tested in the simulation and the model, which have no processor time.
+
+[The full-size run](full-size-again.md) that followed held its limit of 40,000 a second through four killed nodes. Its machines were
+half idle, so it does not show that the collapses are gone. On saturated ones the move ran steadily at 16,000. At 134e493 the aimed
+drill missed nothing, with a mid-move p99 of 3.0 s. A run at 485ca17, with other work on the machine, missed 6% of lookups.

@@ -7,7 +7,17 @@ updates a second, on 128 cores, through the whole move and a wave of 2 million s
 
 **We ran the data at full size, and missed the load.** It took 364 server cores to carry 90,000
 lookups a second through the move, and the wave had 200,000 sleepers. No promise was broken.
-The figures are in [performance](../docs/performance.md#full-size). This is how we got there.
+This is the first attempt, at 282ef59. [The second](full-size-again.md) carried the load.
+
+| | |
+| --- | --- |
+| Servers, of 4 cores and 16 GiB | 56 for the old log, in 7 cells of 8. 30 for the new, in 10 cells of 3. 5 for sequencers and movers. |
+| Cores in use | 155 by the nodes, and 223 by their machines |
+| Violations, and misses | 0, and 4,986, in 152 million lookups and 5.2 million updates |
+| Lookup wait, p50 and p99 | 16 and 246 ms |
+| Update, sync and head age, p99 | 2.9, 1.7 and 2.03 s |
+| The move | 38.5 million labels in 28 minutes |
+| 200,000 sleepers | Proved in 34 s and closed in 208 s, at 345 kB each |
 
 ## Sizing it, wrongly
 
@@ -62,8 +72,7 @@ For "its last saved value" we have only the judging of each answer during the ru
 **Every phone asks for the same reserved labels.** After the seal we started 200,000 lookups a second
 from phones that had not heard of it. Each first asks the old log for the proof of `sealed`. That label
 has one holder in each cell, and batches bypass the cache of paths. Those holders were swamped, and 94% of
-lookups were missed. We have not fixed this. Any replica could answer for a sealed log's reserved labels,
-since the answer never changes, and that is the first thing to do next.
+lookups were missed. Since 7fddee1 any replica answers for a reserved label.
 
 ## 686 machines
 

@@ -90,6 +90,17 @@ counted from their plain lengths, for 6% of a replica. But with both logs on the
 a second, the network still took 0.95 core of each, for 8,000 packets a second each way. So we were wrong
 a second time, in blaming bytes alone. A busy replica makes 1,000 calls a second and serves as many, whatever it carries.
 
+We then ran it both ways on separate machines: 134e493, and the same with `Tables` set to zero in the gateway and the node. One cell
+of eight held 4 million accounts and all the heads, under 28,500 lookups a second. The builds took turns.
+
+| | Bytes a reply | Replicas' and sequencers' machines, cores | p50, ms | p99, ms |
+| --- | --- | --- | --- | --- |
+| Packed | 4,084, 4,623, 4,527 | 14.8, 15.6, 16.0 | 12.7, 13.6, 15.2 | 37, 41, 49 |
+| Compact only | 11,883, 12,436 | 14.0, 15.7 | 13.3, 13.4 | 40, 39 |
+
+A third run without packing does not count, as one of its shards started late. **Packing saves no processor time, and may cost 5%.**
+We keep it for the bytes alone: at 200,000 lookups a second they are 7 Gbit/s in place of 19.
+
 ## Less proving
 
 A search at one head makes the same lookups whichever head the phone holds, so a popular label's prefix

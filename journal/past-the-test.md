@@ -4,7 +4,7 @@ This is arithmetic on measured costs. Nothing here was run at these sizes.
 
 | Cost | Measured |
 | --- | --- |
-| A version on disk beyond its value, at 5 versions a label | 487 bytes |
+| A version on disk beyond its value, at 5 versions a label, with 0.1.0 | 487 bytes |
 | The same at 3,550 versions a label (30 labels, one partition) | 423 bytes |
 | Applying a write, in every cell | 16 to 33 µs |
 | Ordering a write, on the leader | 10 to 14 µs in bulk, for at most about 85,000 a second |
