@@ -124,12 +124,17 @@ func TestLongSleepIsPaged(t *testing.T) {
 		}
 		d.pass(300*window, 300) // more distinguished entries than one response can hold
 		d.migrate()
-		var report client.Report
-		if trips, _ := d.cost(func() { report = p.monitor(news...) }); trips > 30 {
-			t.Errorf("%d round trips", trips)
-		}
-		expectClosed(t, d, report)
+		expectClosedWithin(t, d, p, 30, news)
 	})
+}
+
+func expectClosedWithin(t *testing.T, d *directory, p *phone, mostTrips int, news []string) {
+	t.Helper()
+	var report client.Report
+	if trips, _ := d.cost(func() { report = p.monitor(news...) }); trips > mostTrips {
+		t.Errorf("%d round trips", trips)
+	}
+	expectClosed(t, d, report)
 }
 
 // Versions that are far apart have long paths to follow, and a response has room for few.
@@ -144,11 +149,7 @@ func TestMonitoringKeepsUpWithManyVersions(t *testing.T) {
 			d.set("alice", news[i])
 		}
 		d.migrate()
-		var report client.Report
-		if trips, _ := d.cost(func() { report = p.monitor(news...) }); trips > 8 {
-			t.Errorf("%d round trips", trips)
-		}
-		expectClosed(t, d, report)
+		expectClosedWithin(t, d, p, 8, news)
 	})
 }
 

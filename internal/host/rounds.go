@@ -10,8 +10,8 @@ import (
 // served together by the next, so a task's round always starts after it joined.
 type Rounds[In, Out any] struct {
 	// Rest, if it is set before the first Join, says how long to wait after a round of some
-	// size and length. Resting makes rounds fewer and fuller.
-	Rest func(members int, took time.Duration) time.Duration
+	// length. Resting makes rounds fewer and fuller.
+	Rest func(took time.Duration) time.Duration
 
 	host Host
 	run  func([]In) (Out, error)
@@ -87,7 +87,7 @@ func (r *Rounds[In, Out]) drain() {
 		began := r.host.Uptime()
 		current.out, current.err = r.run(current.in)
 		if close(current.done); r.Rest != nil {
-			r.rest(r.Rest(len(current.in), r.host.Uptime()-began))
+			r.rest(r.Rest(r.host.Uptime() - began))
 		}
 	}
 }

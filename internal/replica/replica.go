@@ -92,7 +92,7 @@ func New(env *role.Env, options Options) (*Replica, error) {
 	r.divideCores(options.Crowded)
 	r.divideMemory(locator, options.Budget)
 	r.updates = host.NewRounds(env.Host, r.submitRound)
-	r.updates.Rest = func(_ int, took time.Duration) time.Duration { return log.Period/submitsPerEpoch - took }
+	r.updates.Rest = func(took time.Duration) time.Duration { return log.Period/submitsPerEpoch - took }
 	r.handle(env.Mux)
 	r.measure(env.Metrics)
 	return r, nil

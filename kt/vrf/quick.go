@@ -1,7 +1,7 @@
 package vrf
 
 // QuickOutput returns the output that a proof claims, without checking it, if that takes no curve
-// arithmetic. It does for Ed25519, whose output hashes a multiple of the proof's point.
+// arithmetic. That is so for P-256, but an Ed25519 output hashes a multiple of the proof's point.
 func QuickOutput(proof []byte) (output Output, ok bool) {
 	if len(proof) != P256ProofSize {
 		return Output{}, false

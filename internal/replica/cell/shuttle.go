@@ -57,7 +57,7 @@ const (
 
 // rest allows a shuttle one call in each beat. An idle one leaves at once. Busy ones all leave
 // together, so a lookup waits once however many mates it needs, and its reply has company.
-func (c *Cell) rest(_ int, took time.Duration) time.Duration {
+func (c *Cell) rest(took time.Duration) time.Duration {
 	mates := max(len(c.Place().Own().Replicas)-1, 1)
 	beat := min(time.Duration(mates)*beatPerMate, longestBeat)
 	left := c.env.Host.Uptime() - took
