@@ -92,3 +92,19 @@ its 95,000 proofs could not take less than 11 to 20 s, whatever the servers had 
 - Of the 7,777 missed with the old log's leader, 355 are refusals for labels near the fence, which the design requires.
   The rest came four seconds later, and most were never sent.
 - One of five sequencers was restarted and found its port taken. We fixed a race that could do that (0cd6abe), without reproducing it.
+
+## What it cost on one core, and on one machine
+
+The new records take longer to read, so we ran 0.1.0 and 134e493 alternately at 4 million labels, three times each.
+
+| Server, µs | 0.1.0 | 134e493 |
+| --- | --- | --- |
+| Lookup, 1 version | 57.6, 56.9, 56.7 | 55.8, 56.4, 53.1 |
+| Lookup, 16 versions | 165, 148, 125 | 140, 150, 147 |
+| Update | 609, 564, 592 | 602, 586, 569 |
+| Monitoring after two weeks | 3,465, 3,753, 3,850 | 883, 899, 758 |
+
+Nothing got slower. We had feared so, after runs on another machine gave 61 to 69 µs for one version and 707 to 769 for an update.
+
+A move at a tenth of full size does not fit on one machine of 32 cores. The generator never sent 24% of its lookups, and updates
+that met their label mid-move had a p99 of 71 s. No promise was broken. We did not find why those updates waited so long.
