@@ -7,6 +7,7 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client"
+	"keyferry.example/keyferry/internal/loadtest"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -26,7 +27,10 @@ func BenchmarkLookup(b *testing.B) {
 	d := crowded(b)
 	label := []byte("alice")
 	for name, memo := range map[string]*kt.Memo{"phone": nil, "fleet": memo} {
-		p := d.phone(func(o *client.Options) { o.Storage, o.Memo, o.SkipContacts = nil, memo, memo != nil })
+		p := d.phone(func(o *client.Options) {
+			o.Storage, o.Memo = client.NoStorage, memo
+			loadtest.Apply(o, loadtest.Shortcuts{SkipContacts: memo != nil})
+		})
 		p.expect("alice", "a", 0)
 		request := kt.SearchRequest{Last: d.logs[0].Size(), Label: label}
 		reply, err := d.RoundTrip(ctx, "0/a", &api.Request{Op: api.OpSearch, Body: request.Encode()})

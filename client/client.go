@@ -37,22 +37,22 @@ type Client struct {
 
 // family is what clients that were made from one another share.
 type family struct {
-	options   Options
+	options   settings
 	first     *endpoint
 	endpoints sync.Map // of later logs, by index and introduction
 }
 
 // New returns a client with the state in options.Storage, if there is any. It makes no request.
 func New(options Options) (*Client, error) {
-	options, err := options.withDefaults()
+	checked, err := options.withDefaults()
 	if err != nil {
 		return nil, err
 	}
-	f := &family{options: options}
+	f := &family{options: checked}
 	if f.first, err = f.newEndpoint(0, &options.Configuration, options.URLs); err != nil {
 		return nil, fmt.Errorf("client: Options.Configuration: %w", err)
 	}
-	c := f.newClient(options.Storage)
+	c := f.newClient(checked.Storage)
 	if c.storage == nil {
 		return c, nil
 	}

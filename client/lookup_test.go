@@ -10,6 +10,7 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client"
+	"keyferry.example/keyferry/internal/loadtest"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
 )
@@ -74,7 +75,9 @@ func TestClonesWithoutContactsShareTombstones(t *testing.T) {
 		d.declare()
 		d.move("alice")
 		for forgetful, want := range map[bool]int{false: 1, true: 2} {
-			p := d.phone(func(o *client.Options) { o.SkipContacts, o.SkipTombstones = true, forgetful })
+			p := d.phone(func(o *client.Options) {
+				loadtest.Apply(o, loadtest.Shortcuts{SkipContacts: true, SkipTombstones: forgetful})
+			})
 			check(t, second(p.Refresh(ctx, 1)))
 			clone, before := &phone{Client: p.Clone(), t: t}, p.Export()
 			p.expect("alice", "a", 1)

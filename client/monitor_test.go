@@ -11,6 +11,7 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client"
+	"keyferry.example/keyferry/internal/loadtest"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -219,7 +220,7 @@ func TestContactsAreMonitoredUntilSettled(t *testing.T) {
 			d.logs[0].Put(labels[i], user("v"))
 		}
 		d.pass(0, 1)
-		p, stranger := d.phone(), d.phone(func(o *client.Options) { o.SkipContacts = true })
+		p, stranger := d.phone(), d.phone(func(o *client.Options) { loadtest.Apply(o, loadtest.Shortcuts{SkipContacts: true}) })
 		for _, p := range []*phone{p, stranger} {
 			check(t, second(p.Sync(ctx, labels)))
 			p.monitor()

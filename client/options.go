@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/loadtest"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/archive"
 )
@@ -28,7 +29,7 @@ type Options struct {
 	// Tokens returns the owner's token for a label, or a lookup token if label is nil.
 	// It is asked on every request, so it should cache.
 	Tokens func(ctx context.Context, label []byte) (string, error)
-	// Storage keeps the state. If it is nil, the state lasts as long as the Client.
+	// Storage keeps the state, and is required. See [OpenFile] and [NoStorage].
 	Storage Storage
 	// Archive reads the static files of retired logs. It may be nil.
 	Archive archive.Fetch
@@ -43,22 +44,31 @@ type Options struct {
 	// an update and a catch-up is retried. They default to 750 ms, 15 s and 2 minutes.
 	ReadPatience, WritePatience, MonitorPatience time.Duration
 
-	// SkipContacts stops lookups from being monitored afterwards, so the state does not grow
-	// with them. A log can then show this client a version that it hides from the owner.
-	// It is for load generators, not for phones. Labels that have moved are then remembered in a
-	// cache of a few million, which is shared with clones and is no part of the state.
-	SkipContacts bool
-	// SkipTombstones stops the client from remembering which labels have moved, so each lookup
-	// asks the old log again until it is sealed. It too is for load generators.
-	SkipTombstones bool
+	shortcuts loadtest.Shortcuts
 }
 
-func (o Options) withDefaults() (Options, error) {
+func init() {
+	loadtest.Apply = func(options any, s loadtest.Shortcuts) { options.(*Options).shortcuts = s }
+}
+
+// settings are Options that have been checked and completed.
+type settings struct {
+	Options
+	loadtest.Shortcuts
+}
+
+func (o Options) withDefaults() (settings, error) {
 	if o.Transport == nil {
-		return o, errors.New("client: Options.Transport is required")
+		return settings{}, errors.New("client: Options.Transport is required")
 	}
 	if len(o.URLs) == 0 && o.Locate == nil {
-		return o, errors.New("client: Options.URLs must name a replica of the first log")
+		return settings{}, errors.New("client: Options.URLs must name a replica of the first log")
+	}
+	switch o.Storage {
+	case nil:
+		return settings{}, errors.New("client: Options.Storage is required; use OpenFile, or NoStorage to forget everything at exit")
+	case NoStorage:
+		o.Storage = nil
 	}
 	if o.Runtime == nil {
 		o.Runtime = systemRuntime{time.Now()}
@@ -66,5 +76,5 @@ func (o Options) withDefaults() (Options, error) {
 	o.ReadPatience = cmp.Or(o.ReadPatience, 750*time.Millisecond)
 	o.WritePatience = cmp.Or(o.WritePatience, 15*time.Second)
 	o.MonitorPatience = cmp.Or(o.MonitorPatience, 2*time.Minute)
-	return o, nil
+	return settings{o, o.shortcuts}, nil
 }

@@ -17,6 +17,16 @@ type Storage interface {
 	Save(changes []Record) error
 }
 
+// NoStorage is the Storage of a client whose state lasts only as long as the Client. Each start
+// then forgets what the logs have signed and which labels to watch, so a log can roll this device
+// back unnoticed. It suits tests, and callers that keep the state with [Client.Export].
+const NoStorage = noStorage(0)
+
+type noStorage int
+
+func (noStorage) Load() ([]Record, error) { return nil, nil }
+func (noStorage) Save([]Record) error     { return nil }
+
 // Record is one piece of state. Saving an empty Value deletes its key. Keys are arbitrary bytes,
 // and hold labels.
 type Record struct {

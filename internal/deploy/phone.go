@@ -11,12 +11,13 @@ import (
 )
 
 // ClientOptions returns those of a phone that knows only the first log's configuration,
-// with the operator's folder standing in for the account service. They have no Storage.
+// with the operator's folder standing in for the account service. They keep no state.
 func (f *Folder) ClientOptions() client.Options {
 	c := f.config.Load()
 	o := client.Options{
 		Configuration: *c.first,
 		Transport:     api.NewHTTPTransport(api.HTTPOptions{Roots: c.credentials.Roots()}),
+		Storage:       client.NoStorage,
 		Tokens:        (&wallet{minter: f.Minter}).token,
 		Locate: func(log client.Log) []string {
 			if urls := f.config.Load().urls; log.Index < len(urls) {

@@ -27,7 +27,7 @@ func (c *cluster) RoundTrip(ctx context.Context, url string, request *api.Reques
 // In each log that has one of the given replicas, it asks no other.
 func (c *cluster) newPhone(only ...string) *client.Client {
 	phone, err := client.New(client.Options{
-		Configuration: *c.config("old"), Transport: c, Runtime: c.Operator.Host, Memo: c.memo,
+		Configuration: *c.config("old"), Transport: c, Runtime: c.Operator.Host, Memo: c.memo, Storage: client.NoStorage,
 		Locate: func(log client.Log) (urls []string) {
 			for _, name := range only {
 				if node := c.Layout.Node(name); node.Log == logNames[log.Index] {

@@ -32,6 +32,7 @@ func TestUpdateThatTheNetworkRepeatsIsSavedOnce(t *testing.T) {
 	}
 	phone, err := client.New(client.Options{
 		Configuration: *c.config("old"), URLs: []string{"https://old-a-1"}, Transport: echo{c, replace}, Runtime: c.Operator.Host,
+		Storage: client.NoStorage,
 	})
 	c.must(err)
 	if saved, err := phone.Update(ctx, label, []byte("phone")); err != nil || saved.Version != 0 {

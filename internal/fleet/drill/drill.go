@@ -14,6 +14,7 @@ import (
 	"keyferry.example/keyferry/internal/fleet/measure"
 	"keyferry.example/keyferry/internal/fleet/past"
 	"keyferry.example/keyferry/internal/fleet/population"
+	"keyferry.example/keyferry/internal/loadtest"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -85,12 +86,12 @@ func (d *Drill) run(ctx context.Context, scenario *Scenario) error {
 
 func (d *Drill) prepareLoad(ctx context.Context) (*load.Load, error) {
 	options := d.Site.Options()
-	options.SkipContacts, options.SkipTombstones = true, true
+	loadtest.Apply(&options, loadtest.Shortcuts{SkipContacts: true, SkipTombstones: true})
 	forgetful, err := client.New(options)
 	if err != nil {
 		return nil, err
 	}
-	options.SkipTombstones = d.Forget
+	loadtest.Apply(&options, loadtest.Shortcuts{SkipContacts: true, SkipTombstones: d.Forget})
 	mindful, err := client.New(options)
 	if err != nil {
 		return nil, err
