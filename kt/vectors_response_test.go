@@ -90,7 +90,7 @@ func runServed(t *testing.T, file string, check func(*served)) {
 func (s *served) size() Size { return Size(len(s.in.Timestamps)) }
 
 func (s *served) basis() Basis {
-	return Basis{Now: time.UnixMilli(int64(s.in.Timestamps[s.size().Last()]))}
+	return Basis{View: s.retained(), Now: time.UnixMilli(int64(s.in.Timestamps[s.size().Last()]))}
 }
 
 // learn takes the versions' keys and commitments from the case's ladder.
@@ -102,6 +102,29 @@ func (s *served) learn(versions []Version) {
 		s.keys.add(knownVersion{v, vectorLeaf{v, key[:], step.Commitment}.leaf(), step.Commitment != nil})
 		s.proofs[v] = step.Proof
 	}
+}
+
+// history returns what an owner knows who has learned of every version up to the greatest.
+func (s *served) history(greatest Version) (history []MapEntry) {
+	for v, p := range s.positions[:greatest+1] {
+		history = slices.DeleteFunc(history, func(e MapEntry) bool { return e.Position == p })
+		history = append(history, MapEntry{p, Version(v)})
+	}
+	return history
+}
+
+// retained returns the view of a user who advertises the case's last size. The case does not give
+// its hashes, so they are zeros, and only a case with no signature can be verified against it.
+func (s *served) retained() *View {
+	if s.in.Last == 0 {
+		return nil
+	}
+	view := &View{head: SignedRoot{TreeHead: TreeHead{Size: s.in.Last}}}
+	for subtree := range fullSubtrees(s.in.Last) {
+		view.subtrees = append(view.subtrees, Hash{})
+		view.frontier = append(view.frontier, s.sliceLog[subtree.end().Last()])
+	}
+	return view
 }
 
 func (s *served) steps() (out []byte) {
@@ -282,7 +305,7 @@ func TestVectorsMonitor(t *testing.T) {
 			proved = s.prove(func(source *Source) ([]byte, error) { return s.prover.OwnerInit(nil, source, q, s) })
 			_, _, err = s.verifier.OwnerInit(s.basis(), q, want)
 		default:
-			owner := &Owner{in.Label, Some(in.Start), []MapEntry{{s.positions[*in.Greatest], *in.Greatest}}, in.Entries, s.keys}
+			owner := &Owner{in.Label, Some(in.Start), s.history(*in.Greatest), in.Entries, s.keys}
 			q := owner.MonitorRequest(nil)
 			proved = s.prove(func(source *Source) ([]byte, error) { return s.prover.OwnerMonitor(nil, source, q, s) })
 			_, err = s.verifier.OwnerMonitor(s.basis(), owner, want)
@@ -302,7 +325,7 @@ func TestVectorsUpdate(t *testing.T) {
 		for _, p := range s.in.Owner.Upcoming {
 			owner.history = append(owner.history, MapEntry{p, successor(owner.Greatest())})
 		}
-		q, want := owner.UpdateRequest(nil, nil), s.combined()
+		q, want := owner.UpdateRequest(s.retained(), nil), s.combined()
 		proved := s.prove(func(source *Source) ([]byte, error) { return s.prover.Update(nil, source, q, s, false) })
 		same(s.T, "proof", proved[len(proved)-len(want):], want)
 
