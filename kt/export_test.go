@@ -33,3 +33,12 @@ func CheckPrefix(encoded []byte, lookups []PrefixLookup, root Hash) error {
 	}
 	return err
 }
+
+// ContactWith returns a contact with any monitoring map, as another implementation might keep it.
+func ContactWith(label []byte, entries []MapEntry, record LabelReader) *Contact {
+	c := &Contact{label: label, entries: entries}
+	for v := range Version(record.Count()) {
+		c.keys.add(knownVersion{v, Leaf{record.Step(v).Key, record.Commitment(v)}, true})
+	}
+	return c
+}

@@ -1,5 +1,7 @@
 package kt
 
+import "slices"
+
 // ContactMonitor answers with a ContactMonitorResponse.
 func (p *Prover) ContactMonitor(out []byte, source *Source, q ContactMonitorRequest, label LabelReader) ([]byte, error) {
 	response, err := p.start(out, source, q.Last, label, source.Closing)
@@ -13,12 +15,14 @@ func (p *Prover) ContactMonitor(out []byte, source *Source, q ContactMonitorRequ
 }
 
 // checkMap reports whether a monitoring map is one that searches could have left (section 13.2).
+// Its versions need not rise: monitoring can take one version past the entry where a later search
+// finds a greater one.
 func (p *Prover) checkMap(entries []MapEntry) bool {
 	r := &p.recorder
-	if !rises(entries) {
-		r.fail("the monitoring map must rise in both position and version")
-	}
-	for _, e := range entries {
+	for i, e := range entries {
+		if slices.ContainsFunc(entries[:i], func(left MapEntry) bool { return left.Position >= e.Position || left.Version == e.Version }) {
+			r.fail("the monitoring map must be in order of position, with no position or version twice")
+		}
 		if e.Position > p.size.Last() || !r.exists(e.Version) || !e.Position.covers(r.label.Position(e.Version)) {
 			r.fail("the monitoring map has a version at an entry where no search would find it")
 		}

@@ -29,10 +29,8 @@ func (w *walk) climb(entry MapEntry, owned bool) (MapEntry, bool) {
 		if owned && next.span() > cutoff {
 			break
 		}
-		if i := slices.IndexFunc(w.shown, func(e MapEntry) bool { return e.Position == next }); i >= 0 {
-			if w.shown[i].Version <= entry.Version {
-				w.proof.fail("the monitoring map's versions do not rise with its positions")
-			}
+		// A lesser version there proves nothing about this one, which gets a ladder of its own.
+		if slices.ContainsFunc(w.shown, func(e MapEntry) bool { return e.Position == next && e.Version > entry.Version }) {
 			break
 		}
 		w.monitoringLadder(next, entry.Version)
