@@ -84,7 +84,8 @@ func (s *Store) trim(ctx context.Context) error {
 }
 
 // purge removes erased values and their openings from the files. If it is cut short, the erasures
-// are still in the journal, and replaying that has it start again.
+// are still in the journal, and replaying that has it start again. Those after the seal are in no
+// epoch, and count as changes of the entry that would come next.
 func (s *Store) purge(ctx context.Context) error {
 	due := false
 	if err := s.exclusively(func() error { due = len(s.erasing) > 0; return nil }); err != nil || !due {
@@ -105,7 +106,7 @@ func (s *Store) purge(ctx context.Context) error {
 	}
 	// The bases come first, so that no restart replays an epoch that has been blanked.
 	err = s.mergeAll(ctx, func() []*partition {
-		return s.some(func(c *content) bool { return touched[c.partition] && c.unmerged < kt.Position(size) })
+		return s.some(func(c *content) bool { return touched[c.partition] && c.unmerged <= kt.Position(size) })
 	})
 	if err != nil {
 		return err

@@ -70,6 +70,9 @@ type summary struct {
 	count  kt.Version // of its versions
 	erased kt.Version // the versions below it have no value
 	buried bool
+	// withheld is like erased, for an erasure after the seal. The final head has fixed the digest,
+	// so neither that nor a base has it: a base just lacks the values.
+	withheld kt.Version
 }
 
 func (s summary) appendTo(out []byte) []byte {
@@ -82,7 +85,7 @@ func (s summary) appendTo(out []byte) []byte {
 
 func (c *cursor) summary() summary {
 	count, state := c.number(), c.number()
-	return summary{kt.Version(count), kt.Version(state >> 1), state%2 == 1}
+	return summary{count: kt.Version(count), erased: kt.Version(state >> 1), buried: state%2 == 1}
 }
 
 // hasPast reports whether the label has versions before its last.

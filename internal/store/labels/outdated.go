@@ -31,7 +31,7 @@ func (s *stored) loadOutdated(b *base, i int) {
 	rest := cursor(checked.Cut(b.fronts, at, len(b.fronts)))
 	size := outdatedHeaderSize + int(checked.Cut(rest, 0, 1)[0]) + checked.Overhead
 	header := checked.Open(rest.take(size), frontTag(hash)+checked.Tag(summaryFact))
-	s.summary = summary{kt.Version(le.Uint32(header[1:])), kt.Version(le.Uint32(header[5:])), header[9] == 1}
+	s.summary = summary{count: kt.Version(le.Uint32(header[1:])), erased: kt.Version(le.Uint32(header[5:])), buried: header[9] == 1}
 	o := &outdatedRecord{tag: frontTag(hash), versions: int(s.count), steps: int(le.Uint32(header[10:]))}
 	o.ends = rest.take((o.versions + o.steps) * offsetSize)
 	o.pieces, s.label, s.outdated = rest, header[outdatedHeaderSize:], o

@@ -96,7 +96,7 @@ func (r *Record) Value(v kt.Version) (opening kt.Opening, value []byte, ok bool)
 }
 
 func (r *Record) valuePiece(v kt.Version) piece {
-	if v < r.erased {
+	if v < max(r.erased, r.withheld) {
 		return nil
 	}
 	return r.find(v, valuePart)

@@ -132,8 +132,9 @@ func (r *Record) addTo(tally *Tally, hash *epoch.LabelHash) {
 func (r *Record) recommit(v kt.Version) kt.Hash {
 	p := r.find(v, commitmentPart|valuePart)
 	commitment := p.commitment(r.label, v)
-	if v >= r.erased && p.has(commitmentPart) {
-		opening, value, ok := r.Value(v)
+	opening, value, ok := r.Value(v)
+	withheld := !ok && r.buried && v < r.count-1
+	if v >= r.erased && !withheld && p.has(commitmentPart) {
 		checked.Require(ok && commitment == kt.Commit(opening, r.label, v, value), "a value does not match its commitment")
 	}
 	return commitment

@@ -1,0 +1,49 @@
+package store
+
+import (
+	"context"
+	"errors"
+
+	"keyferry.example/keyferry/internal/epoch"
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/kt"
+)
+
+// Withhold erases labels from a sealed log: each keeps no value but its tombstone. No state
+// changes, so the store still agrees with the final head.
+//
+// The values cannot be read once it returns, and they leave the files at the next purge. A crash
+// before then brings them back, so the caller must repeat every erasure after each Open.
+func (s *Store) Withhold(ctx context.Context, hashes []epoch.LabelHash) error {
+	if !s.sealed.Load() {
+		return errors.New("a running log is erased through its epochs")
+	}
+	// A merge that is under way would install a base without these changes.
+	if err := s.merging.Take(ctx, host.Forever); err != nil {
+		return err
+	}
+	defer s.merging.Release()
+	return s.exclusively(func() error {
+		for _, hash := range hashes {
+			if err := s.withhold(hash); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+func (s *Store) withhold(hash epoch.LabelHash) error {
+	p, final := s.config.Bits.OfLabel(hash), s.Cursor().Heads
+	if !s.config.Range.Contains(p) {
+		return nil
+	}
+	return s.read(p, final, func(c *content) {
+		tombstone, dropped := c.labels.Withhold(hash)
+		if dropped {
+			c.unmerged = min(c.unmerged, kt.Position(final))
+		}
+		// A crash may have come between the base's purge and the journal's, so this is not conditional.
+		s.erasing[hash] = max(s.erasing[hash], tombstone)
+	})
+}

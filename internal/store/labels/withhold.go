@@ -1,0 +1,30 @@
+package labels
+
+import (
+	"keyferry.example/keyferry/internal/epoch"
+	"keyferry.example/keyferry/kt"
+)
+
+// Withhold drops the values and openings that come before a label's tombstone, and leaves the
+// tally as it is. It returns the tombstone's version, which is zero if the label has none, and
+// whether there was anything to drop. Only the writer may call it.
+func (t *Table) Withhold(hash epoch.LabelHash) (tombstone kt.Version, dropped bool) {
+	var r Record
+	t.load(&r, &hash)
+	if !r.buried {
+		return 0, false
+	}
+	tombstone = r.count - 1
+	for v := r.erased; v < tombstone && !dropped; v++ {
+		dropped = r.valuePiece(v) != nil
+	}
+	if dropped {
+		if !r.changed {
+			r.id = changeID(len(t.changes))
+		}
+		after := r.summary
+		after.withheld = tombstone
+		t.publish(&r, &epoch.Write{Hash: hash}, after)
+	}
+	return tombstone, dropped
+}
