@@ -24,6 +24,16 @@ func (c *Cluster) Successor(name string) *Log {
 	return find(c.Logs, func(l *Log) bool { return l.Predecessor == name })
 }
 
+// After returns the logs that come after the named one and still have cells, oldest first.
+func (c *Cluster) After(name string) (later []*Log) {
+	for log := c.Successor(name); log != nil; log = c.Successor(log.Name) {
+		if len(log.Cells) > 0 {
+			later = append(later, log)
+		}
+	}
+	return later
+}
+
 // Nodes returns every node.
 func (c *Cluster) Nodes() []*Node {
 	var nodes []*Node

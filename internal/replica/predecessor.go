@@ -18,8 +18,6 @@ import (
 const (
 	leftLimit = 1500 * time.Millisecond
 	sealPoll  = 2 * time.Second
-	// leftCells is how many of the previous log's cells one replica may ask.
-	leftCells = 4
 )
 
 // gated reports whether a change needs that word. A label with two versions has had it.
@@ -52,18 +50,9 @@ func (r *Replica) gate(ctx context.Context, changes []*change) error {
 	return nil
 }
 
-// predecessorReplicas starts at the one whose place in the previous log is most like this replica's.
 func (r *Replica) predecessorReplicas() []string {
 	place := r.cell.Place()
-	before := place.Cluster.Log(place.Log.Predecessor)
-	if before == nil || len(before.Cells) == 0 {
-		return nil
-	}
-	var names []string
-	for _, c := range before.Sample(slices.Index(place.Log.Cells, place.Own()), leftCells) {
-		names = append(names, c.Replicas[slices.Index(place.Own().Replicas, place.Self)%len(c.Replicas)].Name)
-	}
-	return names
+	return place.Counterparts(place.Cluster.Log(place.Log.Predecessor))
 }
 
 // watchPredecessor opens the gate for good once this log records the previous one's final head.

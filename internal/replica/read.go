@@ -83,6 +83,9 @@ func (r *Replica) prove(ctx context.Context, q *query, v *follow.View, at kt.Tre
 	if q.Closing && !reply.Sealed {
 		return api.Reply{}, api.Errorf(api.Behind, "this replica has not seen the log sealed")
 	}
+	if err := r.awaitErasures(ctx, q, v, at.Size); err != nil {
+		return api.Reply{}, err
+	}
 	p := provings.Get().(*proving)
 	defer provings.Put(p)
 	log := v.Store.Log()
@@ -115,6 +118,9 @@ func (r *Replica) openLabel(ctx context.Context, p *proving, q *query, v *follow
 	}
 	if !q.labelled {
 		return nil
+	}
+	if protocol.IsErasuresLabel(q.label) { // they are the operator's business, and too many to keep at hand
+		return api.Errorf(api.Forbidden, "that label is reserved for the log's operator")
 	}
 	reserved, err := r.openReserved(ctx, q.label, p.source.Head.Size, &p.prefix)
 	p.label, p.source.Prefix = reserved, reserved

@@ -19,6 +19,7 @@ import (
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/protocol"
 	"keyferry.example/keyferry/internal/replica/cell"
+	"keyferry.example/keyferry/internal/replica/erasure"
 	"keyferry.example/keyferry/internal/replica/follow"
 	"keyferry.example/keyferry/internal/role"
 	"keyferry.example/keyferry/internal/rpc"
@@ -56,6 +57,7 @@ type Replica struct {
 
 	openingKey []byte
 	reserved   reservedLabels
+	erasures   *erasure.Reader
 
 	updates    *host.Rounds[epoch.Write, kt.Size]
 	bulk       *bulk
@@ -91,6 +93,7 @@ func New(env *role.Env, options Options) (*Replica, error) {
 	}
 	r.divideCores(options.Crowded)
 	r.divideMemory(locator, options.Budget)
+	r.erasures = erasure.NewReader(env, locator)
 	r.updates = host.NewRounds(env.Host, r.submitRound)
 	r.updates.Rest = func(took time.Duration) time.Duration { return log.Period/submitsPerEpoch - took }
 	r.handle(env.Mux)
@@ -129,11 +132,13 @@ func (r *Replica) handle(mux *rpc.Mux) {
 	protocol.Include.Handle(mux, r.serveInclude)
 	protocol.Left.Handle(mux, r.serveLeft)
 	protocol.Leaves.Handle(mux, r.serveLeaves)
+	protocol.HashLabels.Handle(mux, r.serveHashLabels)
+	protocol.ConfirmErasures.Handle(mux, r.serveConfirmErasures)
 }
 
 // Run follows the log until ctx ends or the disk fails.
 func (r *Replica) Run(ctx context.Context) error {
-	err := host.All(ctx, r.env.Host, r.follower.Run, r.watchPredecessor)
+	err := host.All(ctx, r.env.Host, r.follower.Run, r.watchPredecessor, r.watchErasures)
 	if ctx.Err() != nil {
 		return nil
 	}

@@ -30,6 +30,21 @@ func (p *Place) Holds(partition epoch.Partition) bool { return p.Self.Partitions
 // Votes reports whether the replica's cell pulls from the sequencers and reports to them.
 func (p *Place) Votes() bool { return p.Own().Upstream == "" }
 
+// counterpartCells is how many of another log's cells one replica may ask.
+const counterpartCells = 4
+
+// Counterparts names a few replicas of another log, which may be nil. The first is the one whose
+// place there is most like this one.
+func (p *Place) Counterparts(other *layout.Log) (names []string) {
+	if other == nil || len(other.Cells) == 0 {
+		return nil
+	}
+	for _, c := range other.Sample(slices.Index(p.Log.Cells, p.Own()), counterpartCells) {
+		names = append(names, c.Replicas[slices.Index(p.Own().Replicas, p.Self)%len(c.Replicas)].Name)
+	}
+	return names
+}
+
 // Locator finds a replica's Place in the layout now in force.
 type Locator struct {
 	env  *role.Env

@@ -1,0 +1,64 @@
+package replica
+
+import (
+	"context"
+	"time"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/protocol"
+	"keyferry.example/keyferry/internal/replica/follow"
+	"keyferry.example/keyferry/internal/rpc"
+	"keyferry.example/keyferry/kt"
+)
+
+// erasurePoll is how soon a sealed log's replica learns of an erasure that the operator could not tell it of.
+const erasurePoll = 5 * time.Second
+
+// watchErasures keeps up with the log's erasures once it is sealed.
+func (r *Replica) watchErasures(ctx context.Context) error {
+	for {
+		v, err := r.follower.Await(ctx, 0, 0)
+		if err == nil && v.Head.Final {
+			_ = r.erasures.Sync(ctx, v.Store) // the next round tries again, and requests are told why
+		}
+		if err := host.Sleep(ctx, r.env.Host, erasurePoll); err != nil {
+			return err
+		}
+	}
+}
+
+// awaitErasures holds back a query that could show an erased value of a sealed log. Every user's
+// label ends in its tombstone there, so a lookup at the final head shows no such value, and
+// monitoring shows none at all. The store is asked about the seal, since v may be a head behind.
+func (r *Replica) awaitErasures(ctx context.Context, q *query, v *follow.View, size kt.Size) error {
+	switch {
+	case !v.Store.Head().Final, !q.needsHolder(), q.Op == api.OpOwnerMonitor, q.Op == api.OpContactMonitor:
+		return nil
+	case q.asksCurrent() && v.SealedAt(size):
+		return nil
+	}
+	return r.erasures.Await(ctx, v.Store)
+}
+
+// serveConfirmErasures implements protocol.ConfirmErasures.
+func (r *Replica) serveConfirmErasures(ctx context.Context, size *kt.Size) (*rpc.None, error) {
+	// With no store open, it has yet to ask how far the log has come, and does so before it serves.
+	if phase := r.State().Phase; phase == protocol.Opening || phase == protocol.Copying {
+		return &rpc.None{}, nil
+	}
+	v, err := r.follower.Await(ctx, *size, lagLimit)
+	if err == nil && v.Head.Final {
+		err = r.erasures.Sync(ctx, v.Store)
+	}
+	return &rpc.None{}, err
+}
+
+// serveHashLabels implements protocol.HashLabels.
+func (r *Replica) serveHashLabels(_ context.Context, labels *protocol.Labels) (*protocol.Erasures, error) {
+	hashes := make(protocol.Erasures, len(labels.Each))
+	for i, label := range labels.Each {
+		hashes[i] = r.preparer.Placement.Hash(label)
+	}
+	return &hashes, nil
+}

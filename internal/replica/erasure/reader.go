@@ -1,0 +1,162 @@
+// Package erasure brings a sealed log's erasures to whatever serves its values.
+//
+// A sealed log takes no entry, so its erasures are records in the logs after it. Those logs cannot
+// go back, so a server of the sealed one keeps no list of its own: it reads them all after each
+// start, and is then right whether its disk is recent, restored or copied from a peer.
+package erasure
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/epoch"
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/protocol"
+	"keyferry.example/keyferry/internal/replica/cell"
+	"keyferry.example/keyferry/internal/role"
+	"keyferry.example/keyferry/internal/rpc"
+	"keyferry.example/keyferry/internal/wire"
+	"keyferry.example/keyferry/kt/chain"
+)
+
+const (
+	readLimit = 1500 * time.Millisecond
+	// awaitLimit is how long a request waits for a reading that is under way.
+	awaitLimit = time.Second
+	mostQueued = 256
+	// mostAtOnce bounds the records that are fetched side by side.
+	mostAtOnce = 64
+)
+
+// Target holds a sealed log's values. It must be comparable, as a pointer is.
+type Target interface {
+	// Withhold stops it from serving any value of the labels but their tombstones. It ignores
+	// those that it does not hold, and is safe to repeat.
+	Withhold(context.Context, []epoch.LabelHash) error
+}
+
+// Reader reads the erasures of its node's log into a Target. Given another, it starts again.
+type Reader struct {
+	env      *role.Env
+	locator  *cell.Locator
+	rotation rpc.Rotation
+	current  atomic.Pointer[Target] // the last to have been given every record
+
+	turn   *host.Slots // guards what follows
+	target Target
+	next   map[string]int // by log: the first record that target has not been given
+}
+
+// NewReader returns a Reader that has read nothing.
+func NewReader(env *role.Env, locator *cell.Locator) *Reader {
+	return &Reader{env: env, locator: locator, turn: host.NewSlots(env.Host, 1, mostQueued)}
+}
+
+// Await returns once the target has been synced, at any time. Until then it must serve no value
+// that a tombstone follows.
+func (r *Reader) Await(ctx context.Context, target Target) error {
+	if r.synced(target) {
+		return nil
+	}
+	return r.inTurn(ctx, func() error {
+		if r.synced(target) {
+			return nil
+		}
+		return r.sync(ctx, target)
+	})
+}
+
+// Sync gives the target every erasure that was recorded before the call. If it fails, the next
+// one carries on from where it stopped.
+func (r *Reader) Sync(ctx context.Context, target Target) error {
+	return r.inTurn(ctx, func() error { return r.sync(ctx, target) })
+}
+
+func (r *Reader) synced(target Target) bool {
+	current := r.current.Load()
+	return current != nil && *current == target
+}
+
+func (r *Reader) inTurn(ctx context.Context, do func() error) error {
+	err := r.turn.Take(ctx, awaitLimit)
+	if err == nil {
+		defer r.turn.Release()
+		err = do()
+	}
+	if err != nil {
+		return api.Errorf(api.Unavailable, "this replica has yet to read its sealed log's erasures from the next log: %v", err)
+	}
+	return nil
+}
+
+func (r *Reader) sync(ctx context.Context, target Target) error {
+	if r.target != target {
+		r.target, r.next = target, map[string]int{}
+	}
+	place := r.locator.Place()
+	for _, later := range place.Cluster.After(place.Log.Name) {
+		// The seal comes first: a log that lacks it now has handed no earlier record to its successor.
+		seal, err := r.read(ctx, later, chain.TopicSealed.Label(later.ID()))
+		if err == nil {
+			err = r.readNew(ctx, later)
+		}
+		if err != nil {
+			return err
+		}
+		if seal == nil {
+			break
+		}
+	}
+	r.current.Store(&target)
+	return nil
+}
+
+// readNew gives the target the records in one log that it lacks.
+func (r *Reader) readNew(ctx context.Context, later *layout.Log) error {
+	own := r.locator.Place().Log.ID()
+	for width := 1; ; width = min(2*width, mostAtOnce) {
+		first, records := r.next[later.Name], make([]*protocol.Item, width)
+		err := host.Each(r.env.Host, width, width, func(i int) (err error) {
+			records[i], err = r.read(ctx, later, protocol.ErasuresLabel(own, first+i))
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		if end := slices.Index(records, nil); end >= 0 {
+			return r.give(ctx, later, records[:end])
+		}
+		if err := r.give(ctx, later, records); err != nil {
+			return err
+		}
+	}
+}
+
+func (r *Reader) give(ctx context.Context, later *layout.Log, records []*protocol.Item) error {
+	for _, record := range records {
+		var erasures protocol.Erasures
+		if err := wire.Parse(record.Value, &erasures); err != nil {
+			return fmt.Errorf("record %d in log %s: %w", r.next[later.Name], later.Name, err)
+		}
+		if err := r.target.Withhold(ctx, erasures); err != nil {
+			return err
+		}
+		r.next[later.Name]++
+	}
+	return nil
+}
+
+// read returns a record, or nil if the log's latest head has none.
+func (r *Reader) read(ctx context.Context, log *layout.Log, label []byte) (*protocol.Item, error) {
+	replicas, labels := r.locator.Place().Counterparts(log), &protocol.Labels{Each: [][]byte{label}}
+	record, err := protocol.ReadRecord.CallAny(ctx, r.env.Net, &r.rotation, replicas, labels, readLimit)
+	if api.Is(err, api.NotFound) {
+		return nil, nil
+	}
+	return record, err
+}
