@@ -57,13 +57,9 @@ func (a *app) migrateCommand() *cobra.Command {
 
 	var pace move.Pace
 	start := step("start", "Start the move, or change its pace", func(ctx context.Context, o move.Operator, log string) error {
-		if pace.Rate == 0 || !(pace.Percent > 0 && pace.Percent <= 100) {
-			return usagef("--rate must be at least 1, and --percent above 0 and at most 100")
-		}
 		return a.afterStep(ctx, o, log, o.Start(ctx, log, pace))
 	})
-	start.Flags().Uint64Var(&pace.Rate, "rate", move.DefaultRate, "the most labels to move in a second")
-	start.Flags().Float64Var(&pace.Percent, "percent", 100, "stop after this share of the labels, as a trial")
+	addPaceFlags(start, &pace)
 	step("pause", "Stop moving labels, leaving none frozen", func(ctx context.Context, o move.Operator, log string) error {
 		return a.afterStep(ctx, o, log, o.Pause(ctx, log))
 	})
@@ -73,6 +69,23 @@ func (a *app) migrateCommand() *cobra.Command {
 	step("wait", "Show progress until the move has gone as far as it was told to", a.awaitMove)
 	step("seal", "End the old log for good, once every label has moved", a.seal)
 	return a.dirFlag(cmd)
+}
+
+// addPaceFlags leaves a field at zero unless its flag is given.
+func addPaceFlags(start *cobra.Command, pace *move.Pace) {
+	start.Long = `Start the move, or change its pace.
+
+On a move that is under way, a flag that is left out changes nothing, and a pause stays.
+So a trial goes on to the rest of the labels only with --percent 100.`
+	flags := start.Flags()
+	flags.Uint64Var(&pace.Rate, "rate", 0, fmt.Sprintf("the most labels to move in a second (at first %d)", move.DefaultRate))
+	flags.Float64Var(&pace.Percent, "percent", 0, "stop after this share of the labels, as a trial (at first 100)")
+	start.PreRunE = func(*cobra.Command, []string) error {
+		if flags.Changed("rate") && pace.Rate == 0 || flags.Changed("percent") && !(pace.Percent > 0 && pace.Percent <= 100) {
+			return usagef("--rate must be at least 1, and --percent above 0 and at most 100")
+		}
+		return nil
+	}
 }
 
 // afterStep prints the move's state, unless the step failed.
@@ -86,7 +99,13 @@ func (a *app) afterStep(ctx context.Context, o move.Operator, log string, err er
 	}
 	shown, note := p, ""
 	shown.Left = 0 // the rate so far says nothing of the new pace
-	if p.Fenced == 0 && !p.Resting {
+	switch {
+	case p.Done:
+	case p.Paused:
+		note = "\nIt goes on after \"keyferry migrate resume\"."
+	case p.Resting:
+		note = "\nTo move the rest, run \"keyferry migrate start --percent 100\"."
+	case p.Fenced == 0:
 		note = fmt.Sprintf("\nThe leases last up to %v. Follow the move with \"keyferry migrate wait\".", o.Layout().Log(log).IdleLease)
 	}
 	return a.print(p, "The move out of the %s log: %s.%s", log, describeMove(shown), note)

@@ -2,6 +2,7 @@ package move
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -26,10 +27,19 @@ type Operator struct {
 // DefaultRate moves 40 million labels in under 17 minutes.
 const DefaultRate = 40_000
 
-// Pace limits a move.
+// Pace limits a move. A field left at zero keeps what the move has, or for a new one takes its default.
 type Pace struct {
-	Rate    uint64  // labels a second; zero means DefaultRate
-	Percent float64 // of all labels, after which the move waits; zero means all
+	Rate    uint64  // labels a second; DefaultRate by default
+	Percent float64 // of all labels, after which the move waits; all by default
+}
+
+// applyTo returns the plan with the fields that p sets.
+func (p Pace) applyTo(plan protocol.Plan) protocol.Plan {
+	plan.Rate = cmp.Or(p.Rate, plan.Rate, DefaultRate)
+	if p.Percent > 0 {
+		plan.Until = epoch.Rank(p.Percent / 100 * float64(epoch.EndRank))
+	}
+	return plan
 }
 
 // patience is how long a step outlasts temporary refusals, which is longer than an election.
@@ -47,7 +57,7 @@ func insist[T any](ctx context.Context, o Operator, step func() (T, error)) (T, 
 }
 
 // Start introduces the named log's successor to its clients, and starts the move there.
-// On a move that is under way it changes the pace.
+// On a move that is under way it changes only what pace sets, and does not end a pause.
 func (o Operator) Start(ctx context.Context, log string, pace Pace) error {
 	if !(0 <= pace.Percent && pace.Percent <= 100) {
 		return api.Errorf(api.Invalid, "the share to move must be between 0 and 100 percent")
@@ -62,14 +72,16 @@ func (o Operator) Start(ctx context.Context, log string, pace Pace) error {
 	if err := o.introduce(ctx, logs); err != nil {
 		return err
 	}
-	plan := protocol.Plan{Successor: logs.to.ID(), Rate: pace.Rate, Until: epoch.EndRank}
-	if pace.Rate == 0 {
-		plan.Rate = DefaultRate
+	state, err := o.moveState(ctx, logs.from)
+	if err != nil {
+		return err
 	}
-	if pace.Percent > 0 {
-		plan.Until = epoch.Rank(pace.Percent / 100 * float64(epoch.EndRank))
+	plan := state.Plan
+	if plan.Successor == (kt.Hash{}) {
+		plan.Until = epoch.EndRank
 	}
-	return o.steer(ctx, logs.from, plan)
+	plan.Successor = logs.to.ID()
+	return o.steer(ctx, logs.from, pace.applyTo(plan))
 }
 
 // checkReady refuses a move that would freeze labels with nowhere to go.

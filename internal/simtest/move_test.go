@@ -158,7 +158,7 @@ func TestSealedLogNeedsNoSequencerAndSignsNothingNew(t *testing.T) {
 	sleeper := c.newPhone()
 	_, err := c.save(sleeper, labels[0])
 	c.must(err)
-	c.migrate("old", move.Pace{})
+	c.migrate("old", move.Pace{Percent: 100})
 	old := c.Layout.Log("old")
 	for _, m := range c.machines(old.Sequencers) {
 		m.Restart()
@@ -219,7 +219,7 @@ func TestErasureReachesEveryDisk(t *testing.T) {
 		}
 	}
 	c.eventually(10*time.Minute, "no disk has the value", func() bool { return len(c.disksWith("to be forgotten")) == 0 })
-	c.migrate("old", move.Pace{})
+	c.migrate("old", move.Pace{Percent: 100})
 	phone := c.newPhone()
 	for _, label := range []string{unmoved[0], moved[0]} {
 		if a, err := phone.Lookup(ctx, []byte(label)); err != nil || !a.Erased {

@@ -150,7 +150,7 @@ func TestReseedingDuringAMove(t *testing.T) {
 			log := logNames[c.Rand.IntN(4)/3]
 			c.loseSequencers(log)
 			c.reseedAll(log)
-			c.migrate("old", move.Pace{Rate: 4})
+			c.migrate("old", move.Pace{Rate: 4, Percent: 100})
 			load.stop()
 			c.awaitServing()
 			c.oracle.checkHeads()

@@ -1,6 +1,7 @@
 package drill
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"keyferry.example/keyferry/internal/epoch"
 	"keyferry.example/keyferry/internal/fleet/measure"
 	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/protocol"
 	"keyferry.example/keyferry/kt"
 )
@@ -28,7 +30,8 @@ func (s *Session) Move(ctx context.Context) error {
 // StartMove starts the move, if this shard leads.
 func (s *Session) StartMove(ctx context.Context) error {
 	s.moveBegan = time.Now()
-	return s.operate(ctx, "starting the move", func(log string) error { return s.Site.Operator.Start(ctx, log, s.Pace) })
+	pace := move.Pace{Rate: cmp.Or(s.Pace.Rate, move.DefaultRate), Percent: 100}
+	return s.operate(ctx, "starting the move", func(log string) error { return s.Site.Operator.Start(ctx, log, pace) })
 }
 
 // AwaitMove waits until every label has its tombstone, and records how long that took.
