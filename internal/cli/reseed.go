@@ -47,6 +47,9 @@ func (a *app) reseed(ctx context.Context, f *deploy.Folder, log *layout.Log, cho
 			return err
 		}
 		defer lock.Close()
+		if err := node.Claim(d.Data, f.Layout(), f.Node(d.Name)); err != nil {
+			return err
+		}
 		disks = append(disks, host.Dir(d.Data))
 	}
 	head, err := sequencer.Reseed(ctx, host.OS{}, f.Net(), log, disks...)

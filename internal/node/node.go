@@ -74,6 +74,9 @@ func Run(ctx context.Context, bundle string, o Options) error {
 		return err
 	}
 	defer lock.Close()
+	if err := Claim(n.Data, folder.Layout(), n.self); err != nil {
+		return err
+	}
 	if err := deploy.Flush(n.Data); err != nil { // a new log's first files were copied here, not written
 		return err
 	}

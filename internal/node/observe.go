@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"fmt"
 	"net/http"
 	"net/http/pprof"
@@ -10,6 +11,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"golang.org/x/sys/unix"
+
+	"keyferry.example/keyferry/internal/layout"
 )
 
 // observatory serves the metrics address. Nothing there holds a label, a value or a key.
@@ -46,6 +49,14 @@ func (n *node) registerMetrics() {
 	gauge("revision", "Revision of the deployment that the node last read.", func() float64 { return float64(n.folder.Revision()) })
 	gauge("certificate_expiry_seconds", "Unix time at which the node's certificate expires.", func() float64 {
 		return float64(n.folder.Credentials().Certificate.Leaf.NotAfter.Unix())
+	})
+	if n.gateway != nil {
+		gauge("web_certificate_expiry_seconds", "Unix time at which the certificate that phones are shown expires.", func() float64 {
+			return float64(n.folder.WebCertificate().Leaf.NotAfter.Unix())
+		})
+	}
+	gauge("witnesses", "Witnesses that the deployment gives the node's log.", func() float64 {
+		return float64(len(cmp.Or(n.folder.Layout().Log(n.self.Log), new(layout.Log)).Witnesses))
 	})
 	gauge("disk_free_bytes", "Free space where the data folder is, or 0 if that cannot be read.", func() float64 {
 		var disk unix.Statfs_t

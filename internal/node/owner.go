@@ -1,0 +1,165 @@
+package node
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"regexp"
+	"slices"
+
+	"keyferry.example/keyferry/internal/deploy"
+	"keyferry.example/keyferry/internal/durable"
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/retire"
+	"keyferry.example/keyferry/internal/sequencer"
+	"keyferry.example/keyferry/internal/store"
+	"keyferry.example/keyferry/internal/wire"
+	"keyferry.example/keyferry/internal/witness"
+	"keyferry.example/keyferry/kt"
+)
+
+// A role that finds the wrong data takes it for damage, and replaces it from its peers. So a data
+// folder names its owner, and no role starts on a folder that names another.
+var ownerFile = durable.File{Name: "owner", Magic: "keyferry owner 1\n"}
+
+// owner tells a node from every other, in any deployment.
+type owner struct {
+	layout.Identity
+	// LogID is that of its log. The registrar has none, and takes the deployment's first.
+	LogID kt.Hash
+}
+
+func ownerOf(cluster *layout.Cluster, id layout.Identity) owner {
+	return owner{id, cmp.Or(cluster.Log(id.Log), cluster.Logs[0]).ID()}
+}
+
+// Code implements wire.Message.
+func (o *owner) Code(c *wire.Codec) {
+	wire.String(c, &o.Name)
+	wire.String(c, &o.Role)
+	wire.String(c, &o.Log)
+	c.Fixed(o.LogID[:])
+}
+
+// describeTo names an owner so that it cannot be taken for self.
+func (o owner) describeTo(self owner) string {
+	if o.Log == self.Log && o.LogID != self.LogID {
+		return fmt.Sprintf("the %s %s of a deployment with other keys", o.Role, o.Name)
+	}
+	return fmt.Sprintf("the %s %s", o.Role, o.Name)
+}
+
+// Claim marks a locked data folder as a node's own. If it is another's, Claim fails and changes nothing.
+func Claim(data string, cluster *layout.Cluster, node *layout.Node) error {
+	self, disk := ownerOf(cluster, node.Identity), host.Dir(data)
+	var marked owner
+	switch err := ownerFile.Load(disk, &marked); {
+	case err == nil && marked == self:
+		return nil
+	case err == nil:
+		return errForeign(data, node, "it belongs to "+marked.describeTo(self))
+	case !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, durable.ErrDamaged):
+		return err
+	}
+	if err := checkUnmarked(data, cluster, node); err != nil {
+		return err
+	}
+	return ownerFile.Save(disk, &self)
+}
+
+func errForeign(data string, node *layout.Node, why string) error {
+	return fmt.Errorf("%s is not the data folder of %s: %s. Nothing was changed. Give this node its own folder, or an empty one",
+		data, node.Name, why)
+}
+
+// checkUnmarked judges a folder by its place and its contents. One that is new, was written by init
+// or by 0.2.0, or has a damaged mark gives nothing else to go by.
+func checkUnmarked(data string, cluster *layout.Cluster, node *layout.Node) error {
+	self := ownerOf(cluster, node.Identity)
+	if other, found := bundleOwner(data); found && other != self {
+		return errForeign(data, node, "it is in the bundle of "+other.describeTo(self))
+	}
+	names, err := host.Dir(data).List()
+	if err != nil {
+		return err
+	}
+	for role, pattern := range roleFiles {
+		if i := slices.IndexFunc(names, pattern.MatchString); i >= 0 && role != node.Role {
+			return errForeign(data, node, fmt.Sprintf("it holds a %s's file %q", role, names[i]))
+		}
+	}
+	if node.Role == layout.Replica {
+		return checkStore(data, cluster.Log(node.Log), node)
+	}
+	if holdsAnotherLog(host.Dir(data), cluster, node) {
+		return errForeign(data, node, "it holds the data of another log")
+	}
+	return nil
+}
+
+// roleFiles matches the names of the files that each role keeps.
+var roleFiles = map[layout.Role]*regexp.Regexp{
+	layout.Sequencer: regexp.MustCompile(`^(snapshot|term|entries-.*)$`),
+	layout.Replica:   regexp.MustCompile(`^(store|log-tree|partition-.*|journal-.*)$`),
+	layout.Witness:   regexp.MustCompile(`^witnessed$`),
+	layout.Registrar: regexp.MustCompile(`^(manifest|cohort-.*)$`),
+}
+
+// bundleOwner returns the node whose bundle has this folder as its data, if there is one.
+func bundleOwner(data string) (o owner, found bool) {
+	resolved, err := filepath.EvalSymlinks(data)
+	if err != nil {
+		return o, false
+	}
+	for _, path := range []string{data, resolved} {
+		path, _ = filepath.Abs(path)
+		bundle, err := deploy.Open(filepath.Dir(path))
+		if err != nil {
+			continue
+		}
+		bundle.Close()
+		if id := bundle.Credentials().Identity; deploy.Data(bundle.Dir) == path && id.Role != layout.Operator {
+			o, found = ownerOf(bundle.Layout(), id), true
+		}
+	}
+	return o, found
+}
+
+func checkStore(data string, log *layout.Log, node *layout.Node) error {
+	held, err := store.Identify(host.OS{}, host.Dir(data))
+	switch {
+	case err != nil:
+		return err
+	case held.Head != nil && !signedBy(log, held.Head.Signed()):
+		return errForeign(data, node, "it holds the data of another log")
+	case held.Range != nil && *held.Range != node.Partitions:
+		return errForeign(data, node, fmt.Sprintf("it holds partitions %d to %d, which are not this replica's share", held.Range.First, int(held.Range.End)-1))
+	}
+	return nil
+}
+
+// holdsAnotherLog leaves a folder that cannot be read for the role to report or repair.
+func holdsAnotherLog(disk host.Disk, cluster *layout.Cluster, node *layout.Node) bool {
+	switch log := cluster.Log(node.Log); node.Role {
+	case layout.Sequencer:
+		id, known := sequencer.Identify(disk)
+		return known && id != log.ID()
+	case layout.Witness:
+		seen, err := witness.Check(disk)
+		return err == nil && seen.Head.Size > 0 && !signedBy(log, seen.Head)
+	case layout.Registrar:
+		return slices.ContainsFunc(retire.Identify(disk), func(id kt.Hash) bool {
+			return !slices.ContainsFunc(cluster.Logs, func(l *layout.Log) bool { return l.ID() == id })
+		})
+	default:
+		return false
+	}
+}
+
+func signedBy(log *layout.Log, head kt.SignedRoot) bool {
+	config, err := kt.ParseConfiguration(log.Configuration)
+	return err == nil && config.VerifyHead(head) == nil
+}
