@@ -1,7 +1,6 @@
 package main
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -9,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"keyferry.example/keyferry/internal/fleet/measure"
+	"keyferry.example/keyferry/internal/wire/textfile"
 )
 
 func (a *app) mergeCommand() *cobra.Command {
@@ -37,7 +37,7 @@ func addReport(merger *measure.Merger, path string) error {
 		return err
 	}
 	var report measure.Report
-	if err := json.Unmarshal(text, &report); err != nil {
+	if err := textfile.UnmarshalJSON(text, &report); err != nil {
 		return errors.Join(errors.New("not a report made with --json"), err)
 	}
 	return merger.Add(&report)

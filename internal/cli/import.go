@@ -18,6 +18,9 @@ func (a *app) importCommand() *cobra.Command {
 		Use: "import --dir D FILE", Short: "Load an existing directory", Args: cobra.ExactArgs(1),
 		Long: `Load JSON Lines of {"label": text, "value": base64}, from standard input if FILE is "-".
 
+For a label that is not text, write "label_base64" or "label_hex". For a value in hex, write
+"value_hex". Base64 may be URL-safe or unpadded.
+
 The whole file is checked first, so a bad record changes nothing. Each record becomes its label's
 first version. A label that exists is never changed, so an interrupted import can be run again.`,
 		RunE: a.withFolder(func(ctx context.Context, f *deploy.Folder, args []string) error {

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 
 	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/wire/textfile"
 )
 
 // The files of a deployment. Those under config/ are in every bundle too.
@@ -70,7 +71,7 @@ func decode(content []byte, d document) error {
 	if header.Format != d.format() {
 		return fmt.Errorf("its format is %q, and this program reads %q", header.Format, d.format())
 	}
-	return json.Unmarshal(content, d)
+	return textfile.UnmarshalJSON(content, d)
 }
 
 func load(path string, d document) error {

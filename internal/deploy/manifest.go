@@ -2,12 +2,12 @@ package deploy
 
 import (
 	"cmp"
-	"encoding/json"
 	"slices"
 	"time"
 
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/token"
+	"keyferry.example/keyferry/internal/wire/textfile"
 )
 
 // manifest is what every node and operator knows of the cluster. It holds no secret.
@@ -59,10 +59,7 @@ func (r *review) tokenPolicy() token.Policy {
 	if t.Keys == "" {
 		return policy
 	}
-	text, err := readText(t.Keys)
-	if err == nil {
-		err = json.Unmarshal(text, &policy.Keys)
-	}
+	err := readKeySet(t.Keys, &policy)
 	if err == nil {
 		_, err = token.NewVerifier(policy)
 	}
@@ -70,6 +67,17 @@ func (r *review) tokenPolicy() token.Policy {
 		r.require(len(policy.Keys.Keys) > 0, "tokens.keys", `%s holds no key: it must be a JSON Web Key Set, {"keys": [...]}`, t.Keys)
 	}
 	return policy
+}
+
+func readKeySet(path string, policy *token.Policy) error {
+	text, err := readText(path)
+	if err != nil {
+		return err
+	}
+	if err := textfile.UnmarshalJSON(text, &policy.Keys); err != nil {
+		return textfile.Explain(text, "a JSON Web Key Set", err)
+	}
+	return nil
 }
 
 func (l *LogSpec) layout(keys LogKeys) *layout.Log {

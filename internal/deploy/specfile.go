@@ -13,6 +13,8 @@ import (
 	"github.com/pelletier/go-toml/v2/unstable"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
+
+	"keyferry.example/keyferry/internal/wire/textfile"
 )
 
 // ReadSpec reads a cluster file. Its errors, and those of Prepare, name the line at fault.
@@ -53,12 +55,14 @@ func parseSpec(path string, text []byte) (*Spec, error) {
 	}
 	if malformed, ok := errors.AsType[*toml.DecodeError](err); ok {
 		line, _ := malformed.Position()
-		return nil, fmt.Errorf("%s:%d: %s", path, line, strings.TrimPrefix(malformed.Error(), "toml: "))
+		cause := errors.New(strings.TrimPrefix(malformed.Error(), "toml: "))
+		return nil, fmt.Errorf("%s:%d: %w", path, line, textfile.Explain(text, "a cluster file in TOML", cause))
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	if err := indexLines(text).misread; err != nil {
+	index := indexLines(text)
+	if err := cmp.Or(index.repeated, index.misread); err != nil {
 		return nil, fmt.Errorf("%s:%w", path, err)
 	}
 	if keys := &spec.Tokens.Keys; *keys != "" && !filepath.IsAbs(*keys) {
@@ -66,6 +70,10 @@ func parseSpec(path string, text []byte) (*Spec, error) {
 	}
 	return spec, nil
 }
+
+// RefuseRepeats fails if a well-formed TOML document gives a key twice. TOML takes "period" and
+// "Period" for two keys, but the decoder puts both in one field. The error starts with a line's number.
+func RefuseRepeats(text []byte) error { return indexLines(text).repeated }
 
 // source is the text of a cluster file.
 type source struct {
@@ -97,11 +105,14 @@ type lineIndex struct {
 	tables  map[place]int // the length so far of each array of tables
 	misread error         // see integer
 
+	spellings map[place]string // of each key, when first met
+	repeated  error            // see RefuseRepeats
+
 	offset, breaks int // see lineOf
 }
 
 func indexLines(text []byte) *lineIndex {
-	x := &lineIndex{lines: map[place]int{}, tables: map[place]int{}}
+	x := &lineIndex{lines: map[place]int{}, tables: map[place]int{}, spellings: map[place]string{}}
 	var table place
 	for x.parser.Reset(text); x.parser.NextExpression(); {
 		if n := x.parser.Expression(); n.Kind == unstable.KeyValue {
@@ -117,8 +128,9 @@ func indexLines(text []byte) *lineIndex {
 func (x *lineIndex) key(at place, n *unstable.Node) place {
 	for parts := n.Key(); parts.Next(); {
 		part := parts.Node()
-		at = at.in(strings.ToLower(string(part.Data)))
+		at = at.in(textfile.Fold(string(part.Data)))
 		x.note(at, part)
+		x.spell(at, part)
 		if n.Kind == unstable.ArrayTable && parts.IsLast() {
 			x.tables[at]++
 		}
@@ -128,6 +140,15 @@ func (x *lineIndex) key(at place, n *unstable.Node) place {
 		}
 	}
 	return at
+}
+
+func (x *lineIndex) spell(at place, key *unstable.Node) {
+	first, seen := x.spellings[at]
+	if !seen {
+		x.spellings[at] = string(key.Data)
+	} else if first != string(key.Data) && x.repeated == nil {
+		x.repeated = fmt.Errorf("%d: %q is the same setting as %q on line %d: give it once, in one spelling", x.lineOf(int(key.Raw.Offset)), key.Data, first, x.lines[at])
+	}
 }
 
 func (x *lineIndex) value(at place, n *unstable.Node) {

@@ -28,13 +28,17 @@ func Check(ctx context.Context, in io.Reader) (int, error) {
 		label [12]byte // its hash
 		line  uint32
 	}
-	var seen []sighting
+	var (
+		seen []sighting
+		hex  hexTally
+	)
 	err := scan(in, func(r record) error {
+		hex.add(r)
 		sum := sha256.Sum256(r.label)
 		seen = append(seen, sighting{[12]byte(sum[:]), uint32(r.line)})
 		return ctx.Err()
 	})
-	if err != nil {
+	if err := cmp.Or(err, hex.err()); err != nil {
 		return 0, err
 	}
 	if len(seen) == 0 {

@@ -3,8 +3,13 @@ package importer
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
+	"encoding/base32"
+	"encoding/base64"
+	"encoding/hex"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"strings"
 	"sync"
 	"testing"
@@ -22,6 +27,8 @@ func TestFilesAsPeopleSaveThem(t *testing.T) {
 	for _, text := range []string{
 		good, "\uFEFF" + good, strings.TrimSpace(good), "\r\n" + strings.TrimSpace(good) + " \r\n\r\n", utf16,
 		`{"id": 7, "value": "AP8\u003d", "label": "zo\u00eb"}`,
+		`{"label_base64": "em_Dqw", "value": "AP8"}`, `{"label_hex": "7a6fc3ab", "value_hex": "0x00FF"}`,
+		`{"label": "zoë", "value_base64": " AP\r\n8=\n"}`,
 	} {
 		var got []string
 		err := scan(strings.NewReader(text), func(r record) error {
@@ -36,17 +43,27 @@ func TestFilesAsPeopleSaveThem(t *testing.T) {
 
 func TestBadRecordsAreNamedWithTheirLine(t *testing.T) {
 	for line, want := range map[string]string{
-		good:                                     "line 1 has the same label",
-		`label,value`:                            "not one JSON object",
-		`[{"label": "a", "value": ""}]`:          "turns an array",
-		`{"label": "a", "value": ""},`:           "remove the comma",
-		`{"label": "a"}`:                         `"value" is missing`,
-		`{"label": "a", "value": null}`:          `"value" must be a string`,
-		`{"label": 15551234, "value": ""}`:       `"label" must be a string`,
-		`{"label": "a", "label": "b"}`:           `"label" appears twice`,
-		`{"label": "\ud83d", "value": ""}`:       "surrogate",
-		"{\"label\": \"\xe9\", \"value\": \"\"}": "not UTF-8",
-		`{"label": "a", "value": "AP8"}`:         "not standard base64",
+		good:                         "line 1 has the same label",
+		`label,value`:                "this is CSV",
+		"\x1f\x8b\x08":               "gzip",
+		`-----BEGIN PUBLIC KEY-----`: "this is PEM",
+		`{"label": "a", "value": "-----BEGIN PUBLIC KEY-----\nMFkw"}`:            "the value is PEM",
+		`{"label": "a", "value": "", "Value": ""}`:                               `"value" appears twice`,
+		`{"label": "a", "value": "", "value_hex": ""}`:                           `both "value" and "value_hex"`,
+		`{"label": "a", "value_hex": "abc"}`:                                     "not hex",
+		`{"label": "a", "value": "+/-_"}`:                                        "not base64",
+		`{"label": "a", "value": "a2V5 a2V5"}`:                                   "not base64",
+		`{"label": "a", "value": "secret"}`:                                      "not base64",
+		`{"label_hex": "ff6b657966657272792f78", "value": ""}`:                   "reserved",
+		`[{"label": "a", "value": ""}]`:                                          "turns an array",
+		`{"label": "a", "value": ""},`:                                           "remove the comma",
+		`{"label": "a"}`:                                                         `"value" is missing`,
+		`{"label": "a", "value": null}`:                                          `"value" must be a string`,
+		`{"label": 15551234, "value": ""}`:                                       `"label" must be a string`,
+		`{"label": "a", "label": "b"}`:                                           `"label" appears twice`,
+		`{"label": "\ud83d", "value": ""}`:                                       "surrogate",
+		"{\"label\": \"\xe9\", \"value\": \"\"}":                                 "not UTF-8",
+		`{"label": "a", "value": "A"}`:                                           "not base64",
 		`{"value": "", "label": "` + strings.Repeat("é", 128) + `"}`:             "256 bytes",
 		`{"label": "", "value": "` + strings.Repeat("AAAA", api.MaxValue) + `"}`: "the limit is 65536",
 		strings.Repeat("x", maxLine+1):                                           "longer than",
@@ -55,6 +72,50 @@ func TestBadRecordsAreNamedWithTheirLine(t *testing.T) {
 		if bad, ok := errors.AsType[*LineError](err); !ok || bad.Line != 3 || !strings.Contains(err.Error(), want) {
 			t.Errorf("%.40q gave %v", line, err)
 		}
+	}
+}
+
+func TestEverySpellingOfBase64GivesTheSameBytes(t *testing.T) {
+	random := rand.NewChaCha8([32]byte{})
+	for n := range 300 {
+		value := make([]byte, n)
+		random.Read(value)
+		for _, encoding := range []*base64.Encoding{base64.StdEncoding, base64.URLEncoding, base64.RawStdEncoding, base64.RawURLEncoding} {
+			if got, err := decodeUndeclared(encoding.EncodeToString(value)); err != nil || !bytes.Equal(got, value) {
+				t.Errorf("%x came back as %x and %v", value, got, err)
+			}
+		}
+	}
+}
+
+func TestOtherEncodingsAreNotTakenForBase64(t *testing.T) {
+	key := sha256.Sum256(nil)
+	digits := hex.EncodeToString(key[:])
+	for _, test := range []struct {
+		values []string
+		want   string
+	}{
+		{[]string{"eA==", digits}, "line 2: the value looks like hex"},
+		{[]string{strings.ToUpper(digits)}, "hex"},
+		{[]string{"0x" + digits}, "hex"},
+		{[]string{digits[1:]}, "hex"},
+		{[]string{"123e4567-e89b-42d3-a456-426614174000"}, "hex"},
+		{[]string{"", digits[:8], digits[8:16]}, "line 2: the value, like every other in the file, looks like hex"},
+		{[]string{base32.StdEncoding.WithPadding(base32.NoPadding).EncodeToString(key[:])}, "base32"},
+		{[]string{digits[:16], "eA=="}, "<nil>"},
+		{[]string{"abcd", "AAEC", "1234", "cafe", "beef"}, "<nil>"},
+		{[]string{strings.Repeat("A", 64)}, "<nil>"},
+	} {
+		var text strings.Builder
+		for i, value := range test.values {
+			fmt.Fprintf(&text, `{"label": "%d", "value": %q}`+"\n", i, value)
+		}
+		if _, err := Check(t.Context(), strings.NewReader(text.String())); !strings.Contains(fmt.Sprint(err), test.want) {
+			t.Errorf("%q gave %v", test.values, err)
+		}
+	}
+	if _, err := Check(t.Context(), strings.NewReader(`{"label": "a", "value_base64": "`+digits+`"}`)); err != nil {
+		t.Errorf("a value that is declared to be base64 gave %v", err)
 	}
 }
 

@@ -3,12 +3,11 @@ package importer
 import (
 	"bufio"
 	"bytes"
-	"cmp"
-	"encoding/base64"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -16,6 +15,8 @@ import (
 	"golang.org/x/text/transform"
 
 	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/wire/textfile"
+	"keyferry.example/keyferry/kt/chain"
 )
 
 // maxLine is room for the longest label and value, with every character escaped.
@@ -34,6 +35,7 @@ func (e *LineError) Unwrap() error { return e.Err }
 type record struct {
 	line         int
 	label, value []byte
+	undeclared   string // the value's text, unless its field names the encoding
 }
 
 // scan calls visit with each record. It skips a byte order mark and blank lines.
@@ -85,42 +87,79 @@ func (f *field) UnmarshalJSON(raw []byte) error {
 
 func replacements(s string) int { return strings.Count(s, string(utf8.RuneError)) }
 
-func (f *field) check(name string) error {
+// spelling is one of the fields that can give a label or a value.
+type spelling struct {
+	name string
+	*field
+	decode func(string) ([]byte, error)
+}
+
+// decodeOne decodes the one spelling that a record has. The first is the usual one.
+func decodeOne(limit int, spellings ...spelling) ([]byte, error) {
+	what := spellings[0].name
+	given := slices.DeleteFunc(spellings, func(s spelling) bool { return !s.seen })
 	switch {
-	case !f.seen:
-		return fmt.Errorf("%q is missing", name)
-	case f.err != nil:
-		return fmt.Errorf("%q %w", name, f.err)
+	case len(given) == 0:
+		return nil, fmt.Errorf("%q is missing", what)
+	case len(given) > 1:
+		return nil, fmt.Errorf("it has both %q and %q; keep only one", given[0].name, given[1].name)
+	case given[0].err != nil:
+		return nil, fmt.Errorf("%q %w", given[0].name, given[0].err)
 	}
-	return nil
+	decoded, err := given[0].decode(given[0].text)
+	if err != nil {
+		return nil, fmt.Errorf("the %s %w", what, err)
+	}
+	if len(decoded) > limit {
+		return nil, fmt.Errorf("the %s has %d bytes, and the limit is %d", what, len(decoded), limit)
+	}
+	return decoded, nil
+}
+
+func decodeText(text string) ([]byte, error) { return []byte(text), nil }
+
+func decodeUndeclared(text string) ([]byte, error) {
+	if err := refuseLookalike(text); err != nil {
+		return nil, err
+	}
+	return decodeBase64(text)
 }
 
 func (r *record) parse(text []byte) (err error) {
-	var fields struct{ Label, Value field }
-	if !utf8.Valid(text) {
-		return errors.New("it is not UTF-8; save the file as UTF-8")
+	var f struct {
+		Label       field `json:"label"`
+		LabelBase64 field `json:"label_base64"`
+		LabelHex    field `json:"label_hex"`
+		Value       field `json:"value"`
+		ValueBase64 field `json:"value_base64"`
+		ValueHex    field `json:"value_hex"`
 	}
-	if text[0] != '{' || json.Unmarshal(text, &fields) != nil {
-		return notARecord(text)
+	if !utf8.Valid(text) || text[0] != '{' || json.Unmarshal(text, &f) != nil {
+		return textfile.Explain(text, "JSON Lines of "+recordForm, notARecord(text))
 	}
-	if err := cmp.Or(fields.Label.check("label"), fields.Value.check("value")); err != nil {
+	r.label, err = decodeOne(api.MaxLabel, spelling{"label", &f.Label, decodeText},
+		spelling{"label_base64", &f.LabelBase64, decodeBase64}, spelling{"label_hex", &f.LabelHex, decodeHex})
+	if err != nil {
 		return err
 	}
-	if r.label = []byte(fields.Label.text); len(r.label) > api.MaxLabel {
-		return fmt.Errorf("the label has %d bytes, and the limit is %d", len(r.label), api.MaxLabel)
+	if chain.IsReserved(r.label) {
+		return errors.New("the label is reserved for the log's own records")
 	}
-	if r.value, err = base64.StdEncoding.DecodeString(fields.Value.text); err != nil {
-		return fmt.Errorf("the value is not standard base64 with padding: %w", err)
-	}
-	if len(r.value) > api.MaxValue {
-		return fmt.Errorf("the value has %d bytes, and the limit is %d", len(r.value), api.MaxValue)
-	}
-	return nil
+	r.undeclared = f.Value.text
+	r.value, err = decodeOne(api.MaxValue, spelling{"value", &f.Value, decodeUndeclared},
+		spelling{"value_base64", &f.ValueBase64, decodeBase64}, spelling{"value_hex", &f.ValueHex, decodeHex})
+	return err
 }
+
+const recordForm = `{"label": "text", "value": "base64"}`
 
 func notARecord(text []byte) error {
 	var advice string
 	switch {
+	case !utf8.Valid(text):
+		return errors.New("it is not UTF-8; save the file as UTF-8")
+	case len(text) == 1 && text[0] == '{':
+		advice = "; `jq -c .` puts each record on one line"
 	case text[0] == '[':
 		advice = "; `jq -c '.[]'` turns an array into one record a line"
 	case bytes.IndexByte(text, '\r') >= 0:
@@ -128,5 +167,5 @@ func notARecord(text []byte) error {
 	case bytes.HasSuffix(text, []byte(",")):
 		advice = "; remove the comma at its end"
 	}
-	return fmt.Errorf(`it is not one JSON object of the form {"label": "text", "value": "base64"}%s`, advice)
+	return fmt.Errorf("it is not one JSON object of the form %s%s", recordForm, advice)
 }

@@ -12,6 +12,7 @@ import (
 	"iter"
 	"sync"
 
+	"keyferry.example/keyferry/internal/wire/textfile"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -93,14 +94,23 @@ func (w *Writer) Flush() error {
 	return cmp.Or(w.err, w.out.Flush())
 }
 
+func readRecord(decoder *json.Decoder) (*Record, error) {
+	var text json.RawMessage
+	if err := decoder.Decode(&text); err != nil {
+		return nil, err
+	}
+	r := new(Record)
+	return r, textfile.UnmarshalJSON(text, r)
+}
+
 // Read yields the records in the order written, which is about the order of their ends.
 // It stops after the first error.
 func Read(in io.Reader) iter.Seq2[*Record, error] {
 	return func(yield func(*Record, error) bool) {
 		decoder := json.NewDecoder(in)
 		for n := 1; ; n++ {
-			r := new(Record)
-			switch err := decoder.Decode(r); {
+			r, err := readRecord(decoder)
+			switch {
 			case errors.Is(err, io.EOF):
 				return
 			case err != nil:

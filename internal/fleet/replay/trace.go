@@ -3,7 +3,6 @@ package replay
 import (
 	"bufio"
 	"bytes"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -13,6 +12,7 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/fleet/fault"
+	"keyferry.example/keyferry/internal/wire/textfile"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -75,7 +75,7 @@ func Read(in io.Reader) (Trace, error) {
 
 func (t Trace) parseNext(line []byte, migrated bool) (Event, error) {
 	e := Event{T: math.NaN()}
-	switch err := json.Unmarshal(line, &e); {
+	switch err := textfile.UnmarshalJSON(line, &e); {
 	case err != nil:
 		return e, fmt.Errorf("not an event in JSON, with any value in base64: %w", err)
 	case !(math.Abs(e.T) <= maxSeconds):

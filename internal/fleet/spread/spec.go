@@ -80,13 +80,17 @@ func Read(path string) (*Spec, error) {
 
 func parse(text []byte) (*Spec, error) {
 	s := &Spec{Heads: past.FullHeads, FirstPort: 7000, MoveLease: deploy.Duration(6 * time.Second)}
-	err := toml.NewDecoder(bytes.NewReader(bytes.TrimPrefix(text, []byte("\uFEFF")))).DisallowUnknownFields().Decode(s)
+	text = bytes.TrimPrefix(text, []byte("\uFEFF"))
+	err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(s)
 	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
 		err = &unknown.Errors[0]
 	}
 	if bad, ok := errors.AsType[*toml.DecodeError](err); ok {
 		line, _ := bad.Position()
 		return nil, fmt.Errorf("line %d: %w", line, bad)
+	}
+	if err := deploy.RefuseRepeats(text); err != nil {
+		return nil, fmt.Errorf("line %w", err)
 	}
 	return s, cmp.Or(err, s.check())
 }
