@@ -91,6 +91,7 @@ func (n *Node[Result]) stop() {
 	if n.stopped = true; n.reign != nil {
 		n.endReign()
 	}
+	n.changed.Fire()
 }
 
 // NotLeader returns the refusal that points a caller to the leader.

@@ -115,13 +115,25 @@ func (n *Node[Result]) yieldIfStalled() {
 }
 
 // Trim drops the log up to an applied entry, given the machine's state just after that entry.
+// Raft hears that entries are applied only at the end of their batch, and would look for the
+// dropped ones until then, so Trim waits for that.
 func (n *Node[Result]) Trim(snapshot wal.Entry) error {
+	var stopped bool
+	err := n.changed.Until(context.Background(), n.env.Host, host.Forever, func() bool {
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		stopped = n.stopped
+		return stopped || n.raft.BasicStatus().Applied >= snapshot.Index
+	})
+	if err != nil || stopped {
+		return err
+	}
 	if err := n.wal.Trim(snapshot); err != nil {
 		return err
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	_, err := n.storage.CreateSnapshot(snapshot.Index, nil, snapshot.Data)
+	_, err = n.storage.CreateSnapshot(snapshot.Index, nil, snapshot.Data)
 	if errors.Is(err, raft.ErrSnapOutOfDate) {
 		return nil // the leader has sent a later one
 	} else if err != nil {
