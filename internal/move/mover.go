@@ -28,6 +28,7 @@ const (
 type mover struct {
 	*role.Env
 	leader rpc.Rotation
+	movers []string // that the lanes were cut for
 	lanes  []*lane
 	crews  crews
 
@@ -63,14 +64,20 @@ func RunMover(ctx context.Context, env *role.Env) error {
 	}
 }
 
-// divide gives each of the log's movers a lane.
+// divide gives each of the log's movers a lane, afresh whenever the list of them changes.
+// A mover that is no longer listed has none.
 func (m *mover) divide(log *layout.Log) {
-	all := log.PartitionBits.All()
-	n := min(len(log.Movers), all.Len())
-	if len(m.lanes) == n {
+	movers := layout.Names(log.Movers)
+	if slices.Equal(movers, m.movers) {
 		return
 	}
-	own := max(slices.Index(layout.Names(log.Movers), m.Self.Name), 0)
+	m.movers, m.lanes = movers, nil
+	own := slices.Index(movers, m.Self.Name)
+	if own < 0 {
+		return
+	}
+	all := log.PartitionBits.All()
+	n := min(len(movers), all.Len())
 	m.lanes, m.rehearsing = make([]*lane, n), rehearsalSlots(m.Host, log)
 	for i := range m.lanes {
 		m.lanes[i] = &lane{partitions: all.Cut(i, n), distance: (own + n - i) % n, doneAt: m.Host.Uptime()}
