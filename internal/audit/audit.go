@@ -36,6 +36,9 @@ func New(env *role.Env, config *kt.Configuration) (*Auditor, error) {
 // of a fork. If the size of held is zero, any signed head will do.
 func (a *Auditor) Follow(ctx context.Context, held kt.SignedRoot) (protocol.WitnessState, error) {
 	replicas := a.env.Log().Replicas()
+	if len(replicas) == 0 {
+		return protocol.WitnessState{}, api.Errorf(api.Retired, "the log has no replicas")
+	}
 	replica := replicas[a.turn.Add(1)%uint64(len(replicas))].Name
 	if held.Size == 0 {
 		return a.firstHead(ctx, replica)
@@ -56,9 +59,10 @@ func (a *Auditor) Follow(ctx context.Context, held kt.SignedRoot) (protocol.Witn
 	}
 }
 
+// firstHead takes nothing from a replica that has yet to serve, since it may have been restored.
 func (a *Auditor) firstHead(ctx context.Context, replica string) (protocol.WitnessState, error) {
 	state, err := protocol.ReplicaStatus.Call(ctx, a.env.Net, replica, &rpc.None{}, callLimit)
-	if err != nil || state.Head.Size == 0 {
+	if err != nil || state.Phase != protocol.Serving || state.Head.Size == 0 {
 		return protocol.WitnessState{}, err
 	}
 	return protocol.WitnessState{Head: state.Head}, a.verifier.Config().VerifyHead(state.Head)

@@ -59,6 +59,9 @@ func found(dir string, shape Shape, write func(string, *deploy.Spec, deploy.Opti
 		if err := apply(dir, shape.Spec(), shape.Seed, write); err != nil {
 			return nil, err
 		}
+		if err := markVersion(dir); err != nil {
+			return nil, err
+		}
 	}
 	c, err := Open(dir)
 	if err == nil {
@@ -85,8 +88,9 @@ func Up(ctx context.Context, dir string, shape Shape) (*Cluster, error) {
 		return nil, err
 	}
 	stopped := c.stopped()
-	if err = c.up(ctx, stopped); errors.Is(err, errPortTaken) { // between our look and the node's listening
-		err = c.up(ctx, stopped)
+	err = c.up(ctx, stopped, shape.Vouch)
+	if errors.Is(err, errPortTaken) { // between our look and the node's listening
+		err = c.up(ctx, stopped, shape.Vouch)
 	}
 	if err != nil {
 		c.Close()
@@ -95,20 +99,30 @@ func Up(ctx context.Context, dir string, shape Shape) (*Cluster, error) {
 	return c, nil
 }
 
-func (c *Cluster) up(ctx context.Context, stopped []string) error {
-	edit := func(*deploy.Spec) {}
-	if len(stopped) == len(c.names()) {
-		edit = vacate
-	}
-	err := c.Change(edit)
+// up gives the logs of an older folder their witnesses. It vouches for them that once, since a new
+// witness knows nothing yet.
+func (c *Cluster) up(ctx context.Context, stopped []string, vouch bool) error {
+	upgrading, allStopped := predatesWitnesses(c.Dir), len(stopped) == len(c.names())
+	err := c.Change(func(spec *deploy.Spec) {
+		if allStopped {
+			vacate(spec)
+		}
+		if upgrading {
+			addWitnesses(spec)
+		}
+	})
 	if err == nil {
+		stopped = c.stopped() // the change may have added nodes
 		err = c.Start(ctx)
 	}
 	if err == nil {
-		err = c.WaitReady(ctx)
+		err = c.awaitLogs(ctx, vouch || upgrading)
 	}
 	if err != nil {
 		return errors.Join(err, c.each(stopped, c.Kill))
+	}
+	if upgrading {
+		return markVersion(c.Dir)
 	}
 	return nil
 }
@@ -140,6 +154,15 @@ func (c *Cluster) Leader(ctx context.Context, log string) (string, error) {
 	if l == nil {
 		return "", fmt.Errorf("there is no log called %q", log)
 	}
+	leader := c.leaderState(ctx, l).Leader
+	if leader == "" {
+		return "", api.Errorf(api.Unavailable, "log %q has no leader", log)
+	}
+	return leader, nil
+}
+
+// leaderState is zero if the log has no leader.
+func (c *Cluster) leaderState(ctx context.Context, l *layout.Log) protocol.SequencerState {
 	states := make([]protocol.SequencerState, len(l.Sequencers)+1)
 	_ = host.Each(host.OS{}, len(l.Sequencers), len(l.Sequencers), func(i int) error { // those that answer are enough
 		name := l.Sequencers[i].Name
@@ -149,11 +172,7 @@ func (c *Cluster) Leader(ctx context.Context, log string) (string, error) {
 		}
 		return err
 	})
-	latest := slices.MaxFunc(states, func(a, b protocol.SequencerState) int { return int(a.Term - b.Term) })
-	if latest.Leader == "" {
-		return "", api.Errorf(api.Unavailable, "log %q has no leader", log)
-	}
-	return latest.Leader, nil
+	return slices.MaxFunc(states, func(a, b protocol.SequencerState) int { return int(a.Term - b.Term) })
 }
 
 func (c *Cluster) names() []string { return layout.Names(c.Layout().Nodes()) }

@@ -18,7 +18,9 @@ type Shape struct {
 	Followers  int // 0 more cells, which follow those
 	Replicas   int // 1 in each cell
 	Movers     int // 1 for each log that has a successor
-	Witnesses  int // 0
+	Witnesses  int // 1
+	// Unwitnessed leaves the witnesses out, so that each restart needs Vouch.
+	Unwitnessed bool
 
 	PartitionBits        epoch.Bits
 	Period, Window       time.Duration
@@ -29,6 +31,8 @@ type Shape struct {
 
 	// Detach lets the nodes outlive the process that starts them.
 	Detach bool
+	// Vouch is the operator's word that no log which lacks a witness was restored from a backup.
+	Vouch bool
 	// Seed is deploy.Options.Seed.
 	Seed []byte
 }
@@ -64,8 +68,15 @@ func (s Shape) log(index int) *deploy.LogSpec {
 	return &deploy.LogSpec{
 		Name: name, Suite: suite, PartitionBits: s.PartitionBits, Period: deploy.Duration(s.Period), Window: deploy.Duration(s.Window),
 		IdleLease: deploy.Duration(idle), MoveLease: deploy.Duration(cmp.Or(s.MoveLease, min(shortLease, idle))),
-		Sequencers: s.nodes(name+"-seq", cmp.Or(s.Sequencers, 3)), Witnesses: s.nodes(name+"-witness", s.Witnesses), Cells: s.cells(name),
+		Sequencers: s.nodes(name+"-seq", cmp.Or(s.Sequencers, 3)), Witnesses: s.witnesses(name), Cells: s.cells(name),
 	}
+}
+
+func (s Shape) witnesses(log string) []*deploy.NodeSpec {
+	if s.Unwitnessed {
+		return nil
+	}
+	return s.nodes(log+"-witness", cmp.Or(s.Witnesses, 1))
 }
 
 func (s Shape) cells(log string) (cells []*deploy.CellSpec) {

@@ -45,7 +45,7 @@ func newService(folder *deploy.Folder, env *role.Env, crowded func() bool) (*ser
 	case layout.Mover:
 		return &service{run: func(ctx context.Context) error { return move.RunMover(ctx, env) }, ready: always}, nil
 	case layout.Witness:
-		return &service{run: func(ctx context.Context) error { return witness.Run(ctx, env) }, ready: always}, nil
+		return witnessService(env), nil
 	default:
 		return nil, fmt.Errorf("this program has no role %q", env.Self.Role)
 	}
@@ -61,9 +61,20 @@ func sequencerService(folder *deploy.Folder, env *role.Env) (*service, error) {
 		run: func(ctx context.Context) error { return sequencer.Run(ctx, env, signer) },
 		ready: func() bool {
 			s, err := protocol.SequencerStatus.Call(context.Background(), loopback{env.Mux}, env.Self.Name, &rpc.None{}, time.Second)
-			return err == nil && !s.Recovering && s.Leader != "" && s.Halted == ""
+			return err == nil && !s.Recovering && s.Leader != "" && s.Halted == "" && s.Waiting == ""
 		},
 	}, nil
+}
+
+// witnessService is ready once the witness holds a head, since until then it can vouch for nothing.
+func witnessService(env *role.Env) *service {
+	return &service{
+		run: func(ctx context.Context) error { return witness.Run(ctx, env) },
+		ready: func() bool {
+			seen, err := protocol.WitnessStatus.Call(context.Background(), loopback{env.Mux}, env.Self.Name, &rpc.None{}, time.Second)
+			return err == nil && seen.Head.Size > 0
+		},
+	}
 }
 
 // loopback is the network on which a node asks itself.

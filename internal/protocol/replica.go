@@ -14,8 +14,7 @@ import (
 var (
 	// Ask answers a client's request with no token check. A replica limits what each role may ask.
 	Ask = rpc.Method[Question, Answer]{
-		Name: "ask", Foreign: true,
-		Callers: []layout.Role{layout.Replica, layout.Sequencer, layout.Mover, layout.Witness, layout.Registrar},
+		Name: "ask", Callers: []layout.Role{layout.Replica, layout.Sequencer, layout.Witness},
 	}
 	// Put makes the operator's writes, and returns once a signed head shows the outcome of each.
 	Put = rpc.Method[Puts, PutResults]{
@@ -30,7 +29,7 @@ var (
 	// ReplicaStatus is answered at any time, even before the replica serves.
 	ReplicaStatus = rpc.Method[rpc.None, ReplicaState]{
 		Name: "replica-status", Foreign: true,
-		Callers: []layout.Role{layout.Replica, layout.Mover, layout.Witness, layout.Registrar},
+		Callers: []layout.Role{layout.Replica, layout.Sequencer, layout.Mover, layout.Witness, layout.Registrar},
 	}
 )
 
@@ -198,4 +197,10 @@ type ReplicaState struct {
 	MoveRate  float64       `json:"move_rate"` // tombstones a second, lately
 	DiskBytes int64         `json:"disk_bytes"`
 	Rebuilds  uint64        `json:"rebuilds"` // after damage or a root mismatch, since it started
+}
+
+// Within reports whether the replica holds no epoch that another node lacks, given how many heads
+// that node has, and the chain of its last epoch.
+func (s *ReplicaState) Within(heads kt.Size, chain kt.Hash) bool {
+	return s.Cursor.Epochs <= heads || s.Chain == chain
 }

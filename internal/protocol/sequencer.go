@@ -25,6 +25,9 @@ var (
 	Vote = rpc.Method[Ballot, rpc.None]{Name: "vote", Callers: replicas}
 	// Report shows a signed head. The log halts if the sequencers lack it.
 	Report = rpc.Method[kt.SignedRoot, rpc.None]{Name: "report", Callers: []layout.Role{layout.Replica, layout.Witness}}
+	// Vouch gives the operator's word that the log has no head past a size, which must be that of its
+	// latest. It stands in for the witnesses after a cold start, and lasts while this leader does.
+	Vouch = rpc.Method[kt.Size, rpc.None]{Name: "vouch"}
 	// Steer declares a move, or changes its plan. A second successor is refused.
 	Steer = rpc.Method[Plan, rpc.None]{Name: "steer"}
 	// Sweep records a mover's progress, and returns the state of the move.
@@ -177,4 +180,7 @@ type SequencerState struct {
 	Timestamp  kt.Timestamp  `json:"timestamp"`
 	Voters     []string      `json:"voters"`
 	Move       Move          `json:"move"`
+	// Waiting is why a leader has yet to rule out a later head. If it is Unwitnessed, only Vouch helps.
+	Waiting     string `json:"waiting,omitempty"`
+	Unwitnessed bool   `json:"unwitnessed,omitempty"`
 }

@@ -15,11 +15,11 @@ func (r *Replica) admitPut(ctx context.Context, caller layout.Identity, puts *pr
 	return r.servePut(ctx, puts)
 }
 
-// admitAsk keeps a certificate from standing in for every token. Only a replica has checked one, and
-// a witness, which runs elsewhere, has no business with labels at all.
+// admitAsk keeps a certificate from standing in for every token. Only a replica of this log has
+// checked one. Its sequencers and witnesses audit heads, and have no business with labels.
 func (r *Replica) admitAsk(ctx context.Context, caller layout.Identity, question *protocol.Question) (*protocol.Answer, error) {
-	op, trusted := question.Request.Op, caller.Role == layout.Replica || caller.Role == layout.Operator
-	if op == api.OpUpdate && !trusted || op != api.OpConsistency && caller.Role == layout.Witness {
+	trusted := caller.Role == layout.Replica || caller.Role == layout.Operator
+	if !trusted && question.Request.Op != api.OpConsistency {
 		return nil, api.Errorf(api.Forbidden, "a %s may not ask for that", caller.Role)
 	}
 	return r.serveAsk(ctx, question)

@@ -62,41 +62,6 @@ func (l *leader) halt(ctx context.Context, format string, args ...any) error {
 	return cmp.Or(err, l.machine.view().refusal())
 }
 
-// consultWitnesses clears the leader to work. After a cold start, when every disk may have been
-// restored from a backup, that takes a majority of them. Otherwise they get one chance to object.
-func (l *leader) consultWitnesses(ctx context.Context) error {
-	witnesses := l.env.Log().Witnesses
-	answers, silence := askAll(ctx, l.env.Host, l.env.Net, protocol.WitnessStatus, witnesses, askLimit)
-	heard := 0
-	for i, seen := range answers {
-		if seen == nil {
-			continue
-		}
-		if err := l.hear(ctx, witnesses[i].Name, seen); err != nil {
-			return err
-		}
-		heard++
-	}
-	if silence != nil && 2*heard <= len(witnesses) && l.cold(ctx) {
-		l.warnOnce.Do(func() { l.env.Logger.Warn("waiting for the witnesses before signing again", "cause", silence) })
-		return silence
-	}
-	l.cleared.Store(true)
-	return nil
-}
-
-// cold reports whether a majority of the sequencers may have started since the log last worked.
-func (l *leader) cold(ctx context.Context) bool {
-	states, _ := askAll(ctx, l.env.Host, l.env.Net, protocol.SequencerStatus, l.env.Log().Sequencers, askLimit) // silence counts as cold
-	warm := 0
-	for _, state := range states {
-		if state != nil && state.Warm {
-			warm++
-		}
-	}
-	return 2*warm <= len(states)
-}
-
 // askAll returns each node's answer, or nil in its place, and the first failure.
 func askAll[A any](ctx context.Context, h host.Host, net rpc.Network, m rpc.Method[rpc.None, A], nodes []*layout.Node, limit time.Duration) ([]*A, error) {
 	answers := make([]*A, len(nodes))
@@ -110,25 +75,18 @@ func askAll[A any](ctx context.Context, h host.Host, net rpc.Network, m rpc.Meth
 	})
 }
 
-func (l *leader) hear(ctx context.Context, witness string, seen *protocol.WitnessState) error {
+// hear halts the log if what a node has seen is not part of it. A silent node's state is nil.
+func (l *leader) hear(ctx context.Context, node string, seen *protocol.WitnessState) error {
 	switch {
-	case seen.Head.Size == 0:
+	case seen == nil, seen.Head.Size == 0:
 		return nil
 	case l.config.VerifyHead(seen.Head) != nil:
-		l.env.Logger.Warn("a witness holds a head that this log did not sign", "witness", witness)
+		l.env.Logger.Warn("a node holds a head that this log did not sign", "peer", node)
 		return nil
 	case l.auditor.Forked(seen):
-		return l.halt(ctx, "%s holds evidence of a fork at size %d", witness, seen.Head.Size)
+		return l.halt(ctx, "%s holds evidence of a fork at size %d", node, seen.Head.Size)
 	default:
 		_, err := l.judge(ctx, seen.Head)
 		return err
 	}
-}
-
-// serving refuses the calls whose answers a log that has gone back would get wrong.
-func (l *leader) serving() error {
-	if err := l.machine.view().refusal(); err != nil || l.cleared.Load() {
-		return err
-	}
-	return api.Errorf(api.Unavailable, "the sequencers are waiting to hear from the log's witnesses")
 }

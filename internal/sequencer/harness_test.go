@@ -47,6 +47,8 @@ type cluster struct {
 	onSign   func(by *sim.Machine) // called just after each first signature of a head
 	rotation rpc.Rotation
 	labels   uint64
+
+	unattended bool // no operator vouches for the log
 }
 
 func newLayout(sequencers int) *layout.Log {
@@ -91,7 +93,20 @@ func prepareCluster(t *testing.T, seed uint64, sequencers int, genesis sequencer
 		v.Start(v.run)
 		c.voters = append(c.voters, v)
 	}
+	c.Operator.Host.Go(c.keepVouching)
 	return c
+}
+
+// keepVouching is an operator who vouches for the log whenever a leader asks, even after a restore.
+func (c *cluster) keepVouching() {
+	for !c.unattended {
+		for _, m := range c.sequencers {
+			if state := c.status(m); state.Unwitnessed && !c.unattended {
+				protocol.Vouch.Call(context.Background(), c.Operator.Net, m.Name, &state.Head.Size, time.Second)
+			}
+		}
+		c.Sleep(100 * time.Millisecond)
+	}
 }
 
 func (c *cluster) addWitness() {
@@ -163,7 +178,7 @@ func (c *cluster) expectSilence() {
 }
 
 func (c *cluster) status(m *sim.Machine) *protocol.SequencerState {
-	state, err := protocol.SequencerStatus.Call(c.t.Context(), c.Operator.Net, m.Name, &rpc.None{}, 50*time.Millisecond)
+	state, err := protocol.SequencerStatus.Call(context.Background(), c.Operator.Net, m.Name, &rpc.None{}, 50*time.Millisecond)
 	if err != nil {
 		return &protocol.SequencerState{Recovering: true}
 	}

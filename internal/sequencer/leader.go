@@ -3,8 +3,6 @@ package sequencer
 import (
 	"context"
 	"slices"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"keyferry.example/keyferry/internal/host"
@@ -19,16 +17,15 @@ const retryPause = 50 * time.Millisecond
 // What it knows beyond the replicated state, the next leader learns afresh.
 type leader struct {
 	*sequencer
-	reign   *consensus.Reign[state.Outcome]
-	cleared atomic.Bool // by the witnesses
-	intake  intake
-	tally   tally
-	holds   holds
+	reign     *consensus.Reign[state.Outcome]
+	clearance clearance
+	intake    intake
+	tally     tally
+	holds     holds
 
 	// Only the task that leads uses the rest.
-	warnOnce sync.Once
-	due      time.Duration // the uptime at which the open epoch is to end
-	ended    time.Duration // the uptime at which this leader last ended one, or took office
+	due   time.Duration // the uptime at which the open epoch is to end
+	ended time.Duration // the uptime at which this leader last ended one, or took office
 }
 
 // lead turns out epochs and their heads until ctx ends, or the log is sealed or halted.
@@ -48,10 +45,10 @@ func (s *sequencer) lead(ctx context.Context, reign *consensus.Reign[state.Outco
 
 func (l *leader) step(ctx context.Context) error {
 	switch now := l.machine.view(); {
-	case now.halted != "", now.Sealed() && l.cleared.Load():
+	case now.halted != "", now.Sealed() && l.clearance.granted.Load():
 		return l.env.Host.Wait(ctx, nil, host.Forever)
-	case !l.cleared.Load():
-		return l.consultWitnesses(ctx)
+	case !l.clearance.granted.Load():
+		return l.seekClearance(ctx)
 	case now.Pending != nil:
 		return l.commitRoots(ctx, now)
 	default:

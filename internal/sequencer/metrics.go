@@ -54,6 +54,7 @@ func (s *sequencer) gauges() []gauge {
 	return []gauge{
 		{"leading", "1 while this sequencer leads.", flag(func() bool { return s.leading.Load() != nil })},
 		{"recovering", "1 until it has recovered from its peers.", flag(func() bool { return s.node.Status().Recovering })},
+		{"waiting", "1 while it leads, and has yet to rule out a later head.", flag(func() bool { return s.status().Waiting != "" })},
 		{"halted", "1 once the log has halted.", flag(func() bool { return view().halted != "" })},
 		{"sealed", "1 once the log has its final head.", flag(func() bool { return view().Sealed() })},
 		{"term", "The Raft term.", func() float64 { return float64(s.node.Status().Term) }},

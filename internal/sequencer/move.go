@@ -9,6 +9,9 @@ import (
 )
 
 func (l *leader) steer(ctx context.Context, plan *protocol.Plan) (*rpc.None, error) {
+	if err := l.serving(); err != nil {
+		return nil, err
+	}
 	_, err := l.propose(ctx, (*state.Steer)(plan))
 	return &rpc.None{}, err
 }
@@ -16,6 +19,9 @@ func (l *leader) steer(ctx context.Context, plan *protocol.Plan) (*rpc.None, err
 // sweep is called many times a second, and adds to the Raft log only when there is news.
 // Otherwise it still makes sure of leading, so that an operator is never shown an old plan.
 func (l *leader) sweep(ctx context.Context, swept *protocol.Swept) (*protocol.Move, error) {
+	if err := l.serving(); err != nil {
+		return nil, err
+	}
 	now, err := l.current(ctx)
 	if err != nil {
 		return nil, err

@@ -80,6 +80,7 @@ func (s *sequencer) handle() {
 	whileLeading(s, protocol.Submit, (*leader).submit)
 	whileLeading(s, protocol.Report, (*leader).report)
 	whileLeading(s, protocol.ReportFork, (*leader).reportFork)
+	whileLeading(s, protocol.Vouch, (*leader).vouch)
 	whileLeading(s, protocol.Steer, (*leader).steer)
 	whileLeading(s, protocol.Sweep, (*leader).sweep)
 	whileLeading(s, protocol.Lease, (*leader).lease)
@@ -105,6 +106,9 @@ func (s *sequencer) status() *protocol.SequencerState {
 	}
 	if now.Head != nil {
 		status.Head, status.Timestamp = now.Head.Signed(), now.Head.Timestamp
+	}
+	if l := s.leading.Load(); l != nil {
+		l.clearance.describe(status)
 	}
 	for _, cell := range s.env.Log().VotingCells() {
 		status.Voters = append(status.Voters, cell.Name)

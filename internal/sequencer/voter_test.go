@@ -86,10 +86,11 @@ type voter struct {
 
 func (v *voter) run(ctx context.Context, env *role.Env) error {
 	protocol.ReplicaStatus.Handle(env.Mux, func(context.Context, *rpc.None) (*protocol.ReplicaState, error) {
-		if v.head == nil {
-			return &protocol.ReplicaState{}, nil
+		state := &protocol.ReplicaState{Phase: protocol.Serving, Voting: true, Cursor: v.cursor, Chain: v.last.Chain()}
+		if v.head != nil {
+			state.Head = v.head.Signed()
 		}
-		return &protocol.ReplicaState{Head: v.head.Signed()}, nil
+		return state, nil
 	})
 	sequencers := layout.Names(env.Log().Sequencers)
 	var leader rpc.Rotation

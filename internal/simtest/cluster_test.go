@@ -46,6 +46,8 @@ type cluster struct {
 	memo     *kt.Memo
 	secrets  map[string][32]byte
 	crowded  bool // what every replica hears of its phones
+
+	unattended bool // no operator vouches for a log
 }
 
 func start(t *testing.T, seed uint64, s shape) *cluster {
@@ -70,7 +72,21 @@ func newCluster(t *testing.T, w *sim.World, s shape) *cluster {
 	for _, node := range w.Layout.Nodes() {
 		c.boot(node)
 	}
+	c.Operator.Host.Go(c.keepVouching)
 	return c
+}
+
+// keepVouching is an operator who vouches for a log whenever its leader asks, even after a restore.
+func (c *cluster) keepVouching() {
+	for {
+		c.Sleep(500 * time.Millisecond)
+		for _, log := range c.Layout.Logs {
+			leader := c.leader(log.Name).Name
+			if state := status(c, protocol.SequencerStatus, leader); state.Unwitnessed && !c.unattended {
+				protocol.Vouch.Call(ctx, c.Operator.Net, leader, &state.Head.Size, time.Second)
+			}
+		}
+	}
 }
 
 func (c *cluster) layOut(index int, s shape) *layout.Log {

@@ -36,7 +36,8 @@ type Log struct {
 	Root      string         `json:"root"` // in hex
 	Timestamp kt.Timestamp   `json:"timestamp_ms"`
 	Sealed    bool           `json:"sealed"`
-	Halted    string         `json:"halted,omitempty"` // the reason
+	Halted    string         `json:"halted,omitempty"`  // the reason
+	Waiting   string         `json:"waiting,omitempty"` // why its leader has yet to rule out a later head
 	Census    epoch.Census   `json:"census"`
 	Move      *move.Progress `json:"move,omitempty"` // nil without a successor, or nodes that can tell
 }
@@ -111,6 +112,8 @@ func (n *Node) state() string {
 		return string(n.Replica.Phase)
 	case s != nil && s.Halted != "":
 		return "halted"
+	case s != nil && s.Waiting != "":
+		return "waiting"
 	case s != nil && s.Recovering:
 		return "recovering"
 	case s != nil && s.Leader == "":
@@ -154,7 +157,7 @@ func (l *Log) noteSequencers(of *layout.Log, nodes map[string]*Node) *protocol.M
 		}
 	}
 	if leader != nil {
-		leader.Leader, l.Leader = true, leader.Name
+		leader.Leader, l.Leader, l.Waiting = true, leader.Name, leader.Sequencer.Waiting
 	}
 	return plan
 }

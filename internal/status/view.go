@@ -82,6 +82,8 @@ func (l logView) troubles(of *layout.Log) (troubles []string) {
 	case l.Sealed || len(of.Sequencers) == 0:
 	case l.Leader == "":
 		troubles = append(troubles, fmt.Sprintf("The %s log has no leader.", l.Name))
+	case l.Waiting != "":
+		troubles = append(troubles, fmt.Sprintf("The %s log is waiting to start: %s.", l.Name, l.Waiting))
 	case l.Age > staleAfter*of.Period:
 		troubles = append(troubles, fmt.Sprintf("The %s log has no recent head.", l.Name))
 	}

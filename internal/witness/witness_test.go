@@ -51,7 +51,7 @@ func newScene(t *testing.T) *scene {
 
 func (s *scene) serve(ctx context.Context, env *role.Env) error {
 	protocol.ReplicaStatus.Handle(env.Mux, func(context.Context, *rpc.None) (*protocol.ReplicaState, error) {
-		return &protocol.ReplicaState{Head: s.shown.Head()}, nil
+		return &protocol.ReplicaState{Phase: protocol.Serving, Head: s.shown.Head()}, nil
 	})
 	protocol.Ask.Handle(env.Mux, func(_ context.Context, q *protocol.Question) (*protocol.Answer, error) {
 		body, _, err := s.shown.Answer(string(q.Request.Op), q.Request.Body, false)

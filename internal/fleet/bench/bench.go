@@ -65,7 +65,7 @@ func Run(ctx context.Context, c Config, cases ...Case) (report *Report, err erro
 	}
 	defer os.RemoveAll(dir)
 	b := &bench{Config: c, directory: newDirectory(population.Population{Seed: c.Seed}, c.Labels, time.Now())}
-	shape := local.Shape{Logs: 1, Sequencers: 1, Cells: 1, Cores: 1, Memory: c.Memory}
+	shape := local.Shape{Logs: 1, Sequencers: 1, Cells: 1, Unwitnessed: true, Cores: 1, Memory: c.Memory}
 	cluster, err := site.Launch(ctx, dir, shape, new(b.plan()), c.Progress)
 	if err != nil {
 		return nil, err

@@ -10,7 +10,6 @@ import (
 	"keyferry.example/keyferry/internal/protocol"
 	"keyferry.example/keyferry/internal/rpc"
 	"keyferry.example/keyferry/internal/store"
-	"keyferry.example/keyferry/kt"
 )
 
 // A replica cannot tell that its disk is old. So after every start it asks its peers, the
@@ -80,18 +79,18 @@ func (l *life) cellsReached(surveys []survey) (count int) {
 
 // hasEpochsOf reports whether a replica holds another's last epoch, or the head that settled it.
 func hasEpochsOf(state, other *protocol.ReplicaState) bool {
-	return other.Cursor.Epochs <= state.Cursor.Heads || other.Chain == state.Chain
+	return other.Within(state.Cursor.Heads, state.Chain)
 }
 
-// catchUp starts the replica serving once it has reached the latest head that the sequencers
-// or any peer knew of after it started. Then it keeps the lease fresh.
+// catchUp starts the replica serving once it has reached a head that was the latest after it
+// started. Then it keeps the lease fresh. The leader names that head only once it has ruled out a
+// later one, so it does not matter which peers are silent.
 func (l *life) catchUp(ctx context.Context) error {
 	for !l.State().Sealed {
-		if size, err := l.latestKnown(ctx); err == nil {
-			err = l.until(ctx, time.Second, func() bool { return l.State().Cursor.Heads >= max(size, 1) })
-			if err == nil {
-				break
-			}
+		promise, err := l.ReadIndex(ctx)
+		reached := func() bool { return l.State().Cursor.Heads >= max(promise.Size, 1) }
+		if err == nil && l.until(ctx, time.Second, reached) == nil {
+			break
 		}
 		if err := host.Sleep(ctx, l.env.Host, pause); err != nil {
 			return err
@@ -105,22 +104,6 @@ func (l *life) catchUp(ctx context.Context) error {
 	})
 	l.env.Logger.Info("caught up", "size", l.State().Head.Size)
 	return l.keepLease(ctx)
-}
-
-func (l *life) latestKnown(ctx context.Context) (kt.Size, error) {
-	promise, err := l.ReadIndex(ctx)
-	if err != nil {
-		return 0, err
-	}
-	size := promise.Size
-	for _, s := range l.surveyPeers(ctx) {
-		for _, peer := range s.states {
-			if peer != nil {
-				size = max(size, peer.Cursor.Heads)
-			}
-		}
-	}
-	return size, nil
 }
 
 // rebuild replaces the store with a copy from another cell. It destroys nothing until a cell has

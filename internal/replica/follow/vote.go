@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/protocol"
 )
 
@@ -13,15 +14,18 @@ const (
 	revote = 200 * time.Millisecond
 )
 
-// vote reports the state after each epoch, once the replica has earned its vote back.
+// vote reports the state after each epoch, once the replica has earned its vote back. It does
+// that before there is an epoch to vote on, since after a cold start the leader waits for it.
 func (l *life) vote(ctx context.Context) error {
-	if _, err := l.awaitBallot(ctx); err != nil {
-		return err
+	for !l.Place().Votes() || l.State().Sealed { // nothing signals a change of layout
+		if err := host.Sleep(ctx, l.env.Host, time.Second); err != nil {
+			return err
+		}
 	}
 	if err := l.earnVote(ctx); err != nil {
 		return err
 	}
-	l.update(func(s *protocol.ReplicaState) { s.Voting = true })
+	l.update(func(s *protocol.ReplicaState) { s.Voting = s.Phase != protocol.Forked })
 	for {
 		pending, err := l.awaitBallot(ctx)
 		if err != nil {

@@ -131,6 +131,10 @@ func (s *Snapshot) Open() kt.Position { return kt.Position(s.Cursor().Epochs) }
 // Sealed reports whether the log has its final head.
 func (s *Snapshot) Sealed() bool { return s.Head != nil && s.Head.Final }
 
+// Unused reports whether these sequencers have signed nothing since the log was created. A past
+// that was built offline does not count: the first epoch after it is the first to set the leases.
+func (s *Snapshot) Unused() bool { return s.Head == nil || s.Leases == Leases{} }
+
 // Declared reports whether a move has been declared.
 func (s *Snapshot) Declared() bool { return s.Plan.Successor != kt.Hash{} }
 

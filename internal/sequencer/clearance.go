@@ -1,0 +1,168 @@
+package sequencer
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/protocol"
+	"keyferry.example/keyferry/internal/rpc"
+	"keyferry.example/keyferry/kt"
+)
+
+// No node can tell that its own disk is old. After a cold start, when most sequencers have
+// restarted together, the log may therefore have signed heads that none of them knows. Until the
+// leader has ruled that out, it ends no epoch, admits no write and grants no lease, and without a
+// lease no replica that has restarted answers. The cells rule out a restore of the sequencers, and
+// the witnesses or the operator a restore of the cells too.
+
+var (
+	errUnsettled   = errors.New("some are still hearing from their peers, or hold an epoch that the sequencers lack")
+	errUnwitnessed = errors.New("no witness knows how far the log had come")
+)
+
+// clearance is how far a leader has come in ruling out a later head.
+type clearance struct {
+	granted atomic.Bool
+	vouched atomic.Bool           // by the operator, in place of the witnesses
+	pending atomic.Pointer[error] // why the last attempt failed
+}
+
+// describe adds to a sequencer's status what its log is waiting for.
+func (c *clearance) describe(status *protocol.SequencerState) {
+	if cause := c.pending.Load(); cause != nil && !c.granted.Load() && status.Halted == "" {
+		status.Waiting, status.Unwitnessed = (*cause).Error(), errors.Is(*cause, errUnwitnessed)
+	}
+}
+
+// seekClearance makes one attempt to clear the leader for work.
+func (l *leader) seekClearance(ctx context.Context) error {
+	err := l.ruleOutLaterHead(ctx)
+	if err == nil {
+		l.clearance.granted.Store(true)
+		return nil
+	}
+	before := l.clearance.pending.Swap(&err)
+	if before == nil || errors.Is(*before, errUnwitnessed) != errors.Is(err, errUnwitnessed) {
+		l.env.Logger.Warn("waiting to rule out a later head", "cause", err)
+	}
+	return err
+}
+
+// ruleOutLaterHead gives the witnesses a chance to object even if the log has never stopped.
+func (l *leader) ruleOutLaterHead(ctx context.Context) error {
+	witnesses := l.env.Log().Witnesses
+	seen, silence := askAll(ctx, l.env.Host, l.env.Net, protocol.WitnessStatus, witnesses, askLimit)
+	for i, state := range seen {
+		if err := l.hear(ctx, witnesses[i].Name, state); err != nil {
+			return err
+		}
+	}
+	if l.machine.view().Sealed() || l.warm(ctx) { // nothing follows a final head
+		return nil
+	}
+	if err := l.consultCells(ctx); err != nil {
+		return err
+	}
+	return l.countWitnesses(seen, silence)
+}
+
+// warm reports whether a majority of the sequencers have run without a break since the log last
+// worked. It returns as soon as they have said so, since the last leader is likely to be silent.
+func (l *leader) warm(ctx context.Context) bool {
+	ctx, enough := context.WithCancel(ctx)
+	defer enough()
+	sequencers := l.env.Log().Sequencers
+	var warm atomic.Int64
+	_ = host.Each(l.env.Host, len(sequencers), len(sequencers), func(i int) error { // silence counts as cold
+		state, err := protocol.SequencerStatus.Call(ctx, l.env.Net, sequencers[i].Name, &rpc.None{}, askLimit)
+		if err == nil && state.Warm && isMajority(int(warm.Add(1)), len(sequencers)) {
+			enough()
+		}
+		return err
+	})
+	return isMajority(int(warm.Load()), len(sequencers))
+}
+
+func isMajority(part, whole int) bool { return 2*part > whole }
+
+// consultCells succeeds if, for every partition, a majority of the voting cells hold no epoch that
+// the sequencers lack. A later head would have needed the vote of one of them. A replica counts
+// only once it has earned its vote, which shows that its own disk has lost nothing.
+func (l *leader) consultCells(ctx context.Context) error {
+	cells := l.env.Log().VotingCells()
+	var replicas []*layout.Node
+	for _, cell := range cells {
+		replicas = append(replicas, cell.Replicas...)
+	}
+	states, silence := askAll(ctx, l.env.Host, l.env.Net, protocol.ReplicaStatus, replicas, askLimit)
+	now := l.machine.view()
+	agreeing := make([]int, now.Bits.All().Len()) // cells, by partition
+	for i, state := range states {
+		if state == nil {
+			continue
+		}
+		if err := l.hear(ctx, replicas[i].Name, &protocol.WitnessState{Head: state.Head}); err != nil {
+			return err
+		}
+		if state.Voting && state.Within(now.Frontier.Size, now.Last().Chain()) {
+			for p := replicas[i].Partitions.First; p < replicas[i].Partitions.End; p++ {
+				agreeing[p]++
+			}
+		}
+	}
+	if isMajority(slices.Min(agreeing), len(cells)) {
+		return nil
+	}
+	return fmt.Errorf("too few voting cells have confirmed where the log ends: %w", cmp.Or(silence, errUnsettled))
+}
+
+// countWitnesses succeeds if a majority of the witnesses know of the log and have not objected. One
+// with an empty disk knows nothing, which will do only for a log that has yet to sign anything.
+func (l *leader) countWitnesses(seen []*protocol.WitnessState, silence error) error {
+	unused := l.machine.view().Unused()
+	informed, silent := 0, 0
+	for _, state := range seen {
+		if state == nil {
+			silent++
+		} else if unused || l.config.VerifyHead(state.Head) == nil {
+			informed++
+		}
+	}
+	switch {
+	case isMajority(informed, len(seen)), unused && len(seen) == 0, l.clearance.vouched.Load():
+		return nil
+	case isMajority(informed+silent, len(seen)):
+		return fmt.Errorf("too few witnesses have answered: %w", silence)
+	}
+	return fmt.Errorf("%w; unless it was restored from a backup, run `keyferry vouch %s %d`", errUnwitnessed, l.env.Self.Log, l.machine.view().Frontier.Size)
+}
+
+// vouch implements protocol.Vouch.
+func (l *leader) vouch(ctx context.Context, latest *kt.Size) (*rpc.None, error) {
+	now, err := l.current(ctx)
+	switch {
+	case err != nil:
+		return nil, err
+	case l.clearance.granted.Load():
+	case *latest != now.Frontier.Size:
+		return nil, api.Errorf(api.Invalid, "the sequencers' latest head has size %d, not %d", now.Frontier.Size, *latest)
+	case !l.clearance.vouched.Swap(true):
+		l.env.Logger.Warn("the operator vouches that the log has no later head", "size", *latest)
+	}
+	return &rpc.None{}, nil
+}
+
+// serving refuses the calls whose answers a log that has gone back would get wrong.
+func (l *leader) serving() error {
+	if err := l.machine.view().refusal(); err != nil || l.clearance.granted.Load() {
+		return err
+	}
+	return api.Errorf(api.Unavailable, "the sequencers have yet to rule out a later head")
+}
