@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"bytes"
+
 	"keyferry.example/keyferry/internal/rpc"
 	"keyferry.example/keyferry/internal/wire"
 	"keyferry.example/keyferry/kt"
@@ -26,6 +28,13 @@ var (
 	Evidence = rpc.Method[Rows, Blob]{Name: "evidence"}
 )
 
+// RegistrarPrefix starts the reserved labels that hold cohorts, rosters and statements. No phone
+// may look those up: they are not yet public, and are too many for a replica to cache.
+const RegistrarPrefix = "\xffkeyferry/registrar/"
+
+// IsRegistrarLabel reports whether a label starts with RegistrarPrefix.
+func IsRegistrarLabel(label []byte) bool { return bytes.HasPrefix(label, []byte(RegistrarPrefix)) }
+
 // Leaves is answered by any replica, with the values of some leaves of its log tree, end to end.
 var Leaves = rpc.Method[Span, Blob]{Name: "leaves"}
 
@@ -49,6 +58,9 @@ type CohortID struct {
 	Log  kt.Hash `json:"log"`
 	Name string  `json:"name"`
 }
+
+// About returns the log that a call with the ID concerns.
+func (id CohortID) About() kt.Hash { return id.Log }
 
 // Uploaded says how far one attempt at uploading a roster has come.
 type Uploaded struct {
@@ -89,6 +101,9 @@ type Freezing struct {
 	Operator receipt.OperatorKey `json:"operator"`
 }
 
+// About returns the log that is frozen.
+func (f Freezing) About() kt.Hash { return f.Log }
+
 // Roll is the registrar's account of one log.
 type Roll struct {
 	Frozen  bool     `json:"frozen"`
@@ -102,6 +117,8 @@ type Cohort struct {
 	Closed    uint32 `json:"closed"`
 	Exception string `json:"exception,omitempty"` // its reason
 	Roster    []byte `json:"roster"`              // the commitment
+	// Missing says that neither the registrar nor a log has the roster's keys.
+	Missing bool `json:"roster_missing,omitempty"`
 }
 
 // Finished reports whether every device has made its statement.
@@ -115,6 +132,8 @@ func (c Cohort) State() string {
 	switch {
 	case c.Finished():
 		return "finished"
+	case c.Missing:
+		return "roster missing"
 	case c.Exception != "":
 		return "excepted: " + c.Exception
 	}

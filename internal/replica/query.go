@@ -6,6 +6,7 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/epoch"
+	"keyferry.example/keyferry/internal/protocol"
 	"keyferry.example/keyferry/internal/replica/cell"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
@@ -121,6 +122,8 @@ func (q *query) authorise(grant *Grant) error {
 	switch reserved := chain.IsReserved(q.label); {
 	case reserved && q.writes():
 		return api.Errorf(api.Forbidden, "that label is reserved for the log's operator")
+	case protocol.IsRegistrarLabel(q.label):
+		return api.Errorf(api.Forbidden, "that label holds the registrar's own records")
 	case !owners, reserved, grant == nil, grant.Owner && bytes.Equal(grant.Label, q.label):
 		return nil
 	}

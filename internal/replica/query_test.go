@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/protocol"
 	"keyferry.example/keyferry/internal/replica/cell"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
@@ -45,6 +46,7 @@ func TestRequestsAreCheckedBeforeAnyWork(t *testing.T) {
 		"news of another's label":     {update(alice), reader, api.Forbidden},
 		"monitoring another's label":  {monitor(alice), reader, api.Forbidden},
 		"monitoring a reserved one":   {monitor(reserved), reader, ""},
+		"a record of the registrar":   {monitor([]byte(protocol.RegistrarPrefix + "roster")), reader, api.Forbidden},
 		"a malformed body":            {api.Request{Op: api.OpSearch, Body: []byte{9}}, reader, api.Invalid},
 		"an unknown operation":        {api.Request{Op: "drop"}, reader, api.Invalid},
 	} {

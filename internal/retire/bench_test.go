@@ -47,16 +47,17 @@ func BenchmarkCohort(b *testing.B) {
 		return err
 	})
 	stage("count", devices, func() error {
+		rounds := host.NewRounds(host.OS{}, func(marks []mark) (struct{}, error) { return struct{}{}, c.journal.write(marks) })
 		return host.Each(host.OS{}, phonesAtOnce, phonesAtOnce, func(phone int) (err error) {
 			for i := phone; i < devices && err == nil; i += phonesAtOnce {
-				err = c.journal.add(context.Background(), newMark(scatter(i, devices), receipt.Signature{1}))
+				_, _, err = rounds.Join(context.Background(), newMark(scatter(i, devices), receipt.Signature{1}), host.Forever)
 			}
 			return err
 		})
 	})
 	stage("restart", devices, func() (err error) {
 		c.close()
-		c, err = openCohort(host.OS{}, disk, "cohort")
+		c, err = openCohort(disk, "cohort")
 		return err
 	})
 	stage("tally", devices, func() error { return c.makeTally(disk, "cohort") })
@@ -93,7 +94,7 @@ func enrolRandom(disk host.Disk, devices int) (*cohort, error) {
 			return nil, err
 		}
 	}
-	return createCohort(host.OS{}, disk, "cohort", keys)
+	return createCohort(disk, "cohort", keys)
 }
 
 func BenchmarkStatement(b *testing.B) {

@@ -20,7 +20,7 @@ func (s Summary) String() string {
 
 // Check reads all of a stopped registrar's folder and changes nothing. Unlike a start, it counts a
 // damaged statement as an error. It leaves signatures to the recording of the receipt.
-func Check(h host.Host, disk host.Disk) (s Summary, err error) {
+func Check(_ host.Host, disk host.Disk) (s Summary, err error) {
 	names, err := disk.List()
 	if err != nil {
 		return s, err
@@ -34,7 +34,7 @@ func Check(h host.Host, disk host.Disk) (s Summary, err error) {
 	var dropped int64
 	for i := range m.Entries {
 		e := &m.Entries[i]
-		if err := e.load(h, disk); err != nil {
+		if err := e.load(disk); err != nil {
 			return s, fmt.Errorf("cohort %q: %w", e.Cohort.Name, err)
 		}
 		journal := e.open.journal
@@ -43,7 +43,7 @@ func Check(h host.Host, disk host.Disk) (s Summary, err error) {
 		e.open.close()
 	}
 	if dropped > 0 {
-		return s, fmt.Errorf("%d stored statements are torn or %w; the registrar runs without them, and counts those devices when they repeat them", dropped, durable.ErrDamaged)
+		return s, fmt.Errorf("%d stored statements are torn or %w; the registrar fetches them from the logs when it starts", dropped, durable.ErrDamaged)
 	}
 	return s, nil
 }

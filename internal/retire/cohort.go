@@ -7,7 +7,6 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/host"
-	"keyferry.example/keyferry/internal/protocol"
 	"keyferry.example/keyferry/kt/receipt"
 )
 
@@ -18,6 +17,8 @@ type cohort struct {
 	// tally is the statements in the roster's order. It is made when the last one arrives, and
 	// again after each start, so only the roster and the journal need survive a crash.
 	tally atomic.Pointer[table]
+	// batcher is set once the journal has been reconciled with the logs.
+	batcher atomic.Pointer[batcher]
 }
 
 // fileSet names the files of one cohort.
@@ -28,20 +29,20 @@ func (f fileSet) journal() string { return string(f) + ".statements" }
 func (f fileSet) tally() string   { return string(f) + ".tally" }
 
 // createCohort writes the files for a roster. They mean nothing until the manifest lists them.
-func createCohort(h host.Host, disk host.Disk, files fileSet, keys *sorter) (*cohort, error) {
+func createCohort(disk host.Disk, files fileSet, keys *sorter) (*cohort, error) {
 	err := writeTable(disk, files.roster(), func(put func([]byte) error) error { return keys.merge(receipt.KeyRow, put) })
 	if err := cmp.Or(err, createJournal(disk, files.journal()), disk.Sync()); err != nil {
 		return nil, err
 	}
-	return openCohort(h, disk, files)
+	return openCohort(disk, files)
 }
 
-func openCohort(h host.Host, disk host.Disk, files fileSet) (c *cohort, err error) {
+func openCohort(disk host.Disk, files fileSet) (c *cohort, err error) {
 	c = new(cohort)
 	if c.roster, err = openTable(disk, files.roster(), receipt.KeyRow); err != nil {
 		return nil, err
 	}
-	if c.journal, err = openJournal(h, disk, files.journal(), c.roster.rows); err != nil {
+	if c.journal, err = openJournal(disk, files.journal(), c.roster.rows); err != nil {
 		c.roster.file.Close()
 		return nil, err
 	}
@@ -56,6 +57,10 @@ func (c *cohort) close() {
 	}
 }
 
+func (c *cohort) describe(name string) receipt.Cohort {
+	return receipt.Cohort{Name: name, Devices: c.roster.rows, Roster: c.roster.root}
+}
+
 func (c *cohort) finished() bool { return c.journal.count() == c.roster.rows }
 
 // makeTally puts a finished cohort's statements in order. Only one task at a time may call it.
@@ -68,7 +73,7 @@ func (c *cohort) makeTally(disk host.Disk, files fileSet) error {
 		return err
 	}
 	defer marks.discard()
-	if err := c.spillMarks(marks); err != nil {
+	if err := c.journal.each(func(m mark) error { return marks.gather(m[:]) }); err != nil {
 		return err
 	}
 	if err := writeTable(disk, files.tally(), func(put func([]byte) error) error { return c.pair(marks, put) }); err != nil {
@@ -81,18 +86,6 @@ func (c *cohort) makeTally(disk host.Disk, files fileSet) error {
 	}
 	c.tally.Store(tally)
 	return err
-}
-
-func (c *cohort) spillMarks(marks *sorter) error {
-	var run []byte
-	err := c.journal.each(func(m mark) (err error) {
-		if len(run) == protocol.MaxPartKeys*markSize {
-			err, run = marks.add(run), run[:0]
-		}
-		run = append(run, m[:]...)
-		return err
-	})
-	return cmp.Or(err, marks.add(run))
 }
 
 // pair passes on each key of the roster with its signature. If a mark has been lost, the rows

@@ -148,9 +148,7 @@ func TestFlippedBitIsNoticedAndNeverCounts(t *testing.T) {
 			}
 			switch c.start(); {
 			case errors.Is(c.exit, durable.ErrDamaged):
-			case strings.HasSuffix(name, ".statements") && c.progress("phones").Closed == 1:
-				c.must(errors.Join(c.send(c.statement("phones", 0)), c.send(c.statement("phones", 1)), c.record()))
-			case strings.HasSuffix(name, ".tally"):
+			case strings.HasSuffix(name, ".statements") && c.progress("phones").Closed == 2, strings.HasSuffix(name, ".tally"):
 				c.must(c.record())
 			default:
 				t.Fatalf("bit %d of %s went unnoticed (%v)", bit, name, c.exit)

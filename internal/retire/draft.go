@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/protocol"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/receipt"
@@ -14,13 +15,17 @@ const evidenceRows = 1 << 16
 
 // draft returns the receipt that could be recorded now. It commits the registrar to nothing.
 func (r *Registrar) draft(ctx context.Context, log *kt.Hash) (*[]byte, error) {
+	l, err := r.await(ctx, *log, host.Forever)
+	if err != nil {
+		return nil, err
+	}
 	m := r.manifest.Load()
 	if roll := m.roll(*log); !roll.Frozen {
 		return nil, api.Errorf(api.Unfinished, "%s", notFrozen)
-	} else if blockers := unsettled(roll.Cohorts); len(blockers) > 0 {
+	} else if blockers := append(missing(roll.Cohorts), unsettled(roll.Cohorts)...); len(blockers) > 0 {
 		return nil, refusal(blockers)
 	}
-	final, err := r.final(ctx, *log)
+	final, err := l.final.await(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -43,9 +48,14 @@ func (e *entry) outcome() receipt.Outcome {
 }
 
 func (r *Registrar) evidence(ctx context.Context, q *protocol.Rows) (*protocol.Blob, error) {
+	if _, err := r.await(ctx, q.Log, host.Forever); err != nil {
+		return nil, err
+	}
 	e, err := r.manifest.Load().find(q.CohortID)
 	if err != nil {
 		return nil, err
+	} else if e.open == nil {
+		return nil, refusal(missing([]protocol.Cohort{*e.progress()}))
 	}
 	source := e.open.roster
 	if q.Signatures {

@@ -16,7 +16,8 @@ import (
 const syncers = 32
 
 // Retire exports a log's archive to a folder, unless its receipt is missing or does not account for
-// the frozen list of cohorts. It changes nothing in the cluster: afterwards the log's nodes may be stopped.
+// the frozen list of cohorts, or the log before it has yet to retire. It stops no node: afterwards
+// the log's nodes may be stopped.
 func (o Operator) Retire(ctx context.Context, log, dir string) error {
 	d, err := o.open(ctx, log)
 	if err != nil {
@@ -29,13 +30,22 @@ func (o Operator) Retire(ctx context.Context, log, dir string) error {
 		}
 		return refusal(status.Blockers)
 	}
+	earlier, err := d.awaitedEarlier(ctx)
+	if err != nil {
+		return err
+	} else if len(earlier) > 0 {
+		return refusal(earlier)
+	}
 	if _, err := d.proofs(ctx); err != nil {
 		return fmt.Errorf("the recorded receipt: %w", err)
 	}
-	return d.export(ctx, folder(dir))
+	if err := d.export(ctx, folder(dir)); err != nil {
+		return err
+	}
+	return d.noteRetired(ctx)
 }
 
-func (d *dossier) export(ctx context.Context, out folder) error {
+func (d *retirement) export(ctx context.Context, out folder) error {
 	w, err := d.newWriter(ctx)
 	if err != nil {
 		return err
@@ -63,7 +73,7 @@ func (d *dossier) export(ctx context.Context, out folder) error {
 	return d.store(out, index)
 }
 
-func (d *dossier) newWriter(ctx context.Context) (*archive.Writer, error) {
+func (d *retirement) newWriter(ctx context.Context) (*archive.Writer, error) {
 	config, err := kt.ParseConfiguration(d.log.Configuration)
 	if err != nil {
 		return nil, err

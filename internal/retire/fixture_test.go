@@ -30,7 +30,15 @@ type cluster struct {
 	machine   *sim.Machine
 	registrar *retire.Registrar // nil while it is down
 	exit      error
+	lost      lostCall // of each write to a log
 }
+
+type lostCall int
+
+const (
+	lostRequest lostCall = iota + 1
+	lostReply
+)
 
 func newCluster(t *testing.T, seed uint64, logs ...string) *cluster {
 	w := sim.New(t, seed)
@@ -56,13 +64,13 @@ func (c *cluster) addLog(name, predecessor string) {
 		Cells: []*layout.Cell{{Name: "a", Replicas: []*layout.Node{replica}}},
 	})
 	c.world.Add(replica.Identity).Start(func(ctx context.Context, env *role.Env) error {
-		serve(env, log)
+		c.serve(env, log)
 		return env.Host.Wait(ctx, nil, -1)
 	})
 }
 
 // serve answers the calls that retirement makes of a replica.
-func serve(env *role.Env, log *kttest.Log) {
+func (c *cluster) serve(env *role.Env, log *kttest.Log) {
 	protocol.ReadRecord.Handle(env.Mux, func(_ context.Context, q *protocol.Labels) (*protocol.Item, error) {
 		if log.Count(q.Each[0]) == 0 {
 			return nil, api.Errorf(api.NotFound, "no record")
@@ -70,7 +78,14 @@ func serve(env *role.Env, log *kttest.Log) {
 		return &protocol.Item{Value: log.Value(q.Each[0], 0)[1:]}, nil
 	})
 	protocol.Put.Handle(env.Mux, func(_ context.Context, q *protocol.Puts) (*protocol.PutResults, error) {
-		return &protocol.PutResults{Each: []protocol.PutResult{{Outcome: put(log, q.Items[0])}}}, nil
+		results := new(protocol.PutResults)
+		for i := 0; i < len(q.Items) && c.lost != lostRequest; i++ {
+			results.Each = append(results.Each, protocol.PutResult{Outcome: put(log, q.Items[i])})
+		}
+		if c.lost != 0 {
+			return nil, api.Errorf(api.Unavailable, "the call was lost")
+		}
+		return results, nil
 	})
 	protocol.Ask.Handle(env.Mux, func(_ context.Context, q *protocol.Question) (*protocol.Answer, error) {
 		var answer protocol.Answer
@@ -94,6 +109,9 @@ func serve(env *role.Env, log *kttest.Log) {
 
 func put(log *kttest.Log, item protocol.Item) protocol.Outcome {
 	if log.Count(item.Label) == 0 {
+		if log.Count(chain.TopicSealed.Label(log.Config.Hash())) > 0 {
+			return protocol.Refused
+		}
 		log.Put(item.Label, item.Value)
 		log.Commit(time.Second)
 	} else if string(log.Value(item.Label, 0)) != string(item.Value) {

@@ -2,7 +2,6 @@ package retire
 
 import (
 	"cmp"
-	"context"
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
@@ -32,16 +31,23 @@ func (m mark) index() uint32 { return binary.BigEndian.Uint32(m[:]) }
 
 func (m mark) checksum() uint32 { return crc32.Checksum(m[:], durable.Castagnoli) }
 
+// bitmap is a set of indexes in a roster.
+type bitmap []uint64
+
+func newBitmap(devices uint32) bitmap { return make(bitmap, devices/64+1) }
+
+func (b bitmap) has(index uint32) bool { return b[index/64]>>(index%64)&1 == 1 }
+func (b bitmap) set(index uint32)      { b[index/64] |= 1 << (index % 64) }
+
 // journal holds a cohort's statements in order of arrival.
 type journal struct {
 	file    host.File
 	devices uint32
-	rounds  *host.Rounds[mark, struct{}]
 
 	mu      sync.Mutex
-	records int64    // on disk, sound or not
-	marked  []uint64 // a bit for each device whose mark is on disk
-	closed  uint32   // how many of those bits are set
+	records int64  // on disk, sound or not
+	marked  bitmap // a bit for each device whose mark is on disk
+	closed  uint32 // how many of those bits are set
 }
 
 func createJournal(disk host.Disk, name string) error {
@@ -53,13 +59,12 @@ func createJournal(disk host.Disk, name string) error {
 }
 
 // openJournal counts the marks in a journal.
-func openJournal(h host.Host, disk host.Disk, name string, devices uint32) (*journal, error) {
+func openJournal(disk host.Disk, name string, devices uint32) (*journal, error) {
 	file, count, err := openRecords(disk, name, journalMagic, recordSize)
 	if err != nil {
 		return nil, err
 	}
-	j := &journal{file: file, devices: devices, records: count, marked: make([]uint64, devices/64+1)}
-	j.rounds = host.NewRounds(h, func(marks []mark) (struct{}, error) { return struct{}{}, j.write(marks) })
+	j := &journal{file: file, devices: devices, records: count, marked: newBitmap(devices)}
 	// A killed process leaves marks that were never synced. Once they count, a device that repeats
 	// its statement is told that it is on disk.
 	if err := cmp.Or(file.Sync(), j.each(func(m mark) error { j.set(m.index()); return nil })); err != nil {
@@ -84,11 +89,15 @@ func (j *journal) each(visit func(mark) error) error {
 	})
 }
 
-func (j *journal) isSet(index uint32) bool { return j.marked[index/64]>>(index%64)&1 == 1 }
+func (j *journal) has(index uint32) bool {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	return j.marked.has(index)
+}
 
 func (j *journal) set(index uint32) {
-	if !j.isSet(index) {
-		j.marked[index/64] |= 1 << (index % 64)
+	if !j.marked.has(index) {
+		j.marked.set(index)
 		j.closed++
 	}
 }
@@ -100,40 +109,40 @@ func (j *journal) count() uint32 {
 	return j.closed
 }
 
-// add returns once a mark of that device is on disk. Marks that arrive together share a sync.
-func (j *journal) add(ctx context.Context, m mark) error {
-	_, _, err := j.rounds.Join(ctx, m, host.Forever)
-	return err
-}
-
+// write returns once a mark of each of those devices is on disk. Only one task at a time may call it.
 func (j *journal) write(marks []mark) error {
-	fresh, end := j.encodeFresh(marks)
-	if len(fresh) == 0 {
+	var records []byte
+	marks = j.fresh(marks)
+	for i := range marks {
+		records = binary.BigEndian.AppendUint32(append(records, marks[i][:]...), marks[i].checksum())
+	}
+	if len(records) == 0 {
 		return nil
 	}
-	if err := durable.WriteAt(j.file, fresh, end); err != nil {
+	end := int64(len(journalMagic)) + j.records*int64(recordSize)
+	if err := durable.WriteAt(j.file, records, end); err != nil {
 		// After a failed sync the cache may show records that the disk lacks.
 		return errors.Join(err, j.file.Truncate(end))
 	}
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	j.records += int64(len(fresh) / recordSize)
+	j.records += int64(len(marks))
 	for _, m := range marks {
 		j.set(m.index())
 	}
 	return nil
 }
 
-// encodeFresh returns one record for each device that has none, and where they belong.
-func (j *journal) encodeFresh(marks []mark) (fresh []byte, end int64) {
+// fresh returns the first mark of each device that has none on disk.
+func (j *journal) fresh(marks []mark) (fresh []mark) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	taken := make(map[uint32]bool, len(marks))
-	for i := range marks {
-		if index := marks[i].index(); !j.isSet(index) && !taken[index] {
-			taken[index] = true
-			fresh = binary.BigEndian.AppendUint32(append(fresh, marks[i][:]...), marks[i].checksum())
+	for _, m := range marks {
+		if !j.marked.has(m.index()) && !taken[m.index()] {
+			taken[m.index()] = true
+			fresh = append(fresh, m)
 		}
 	}
-	return fresh, int64(len(journalMagic)) + j.records*int64(recordSize)
+	return fresh
 }

@@ -26,7 +26,8 @@ func damaged(name string) error {
 // newName returns a name that no file has had, so a failed step's files are never taken for another's.
 func newName(kind string) string { return kind + "-" + strings.ToLower(rand.Text()) }
 
-// manifest is all that operators have told the registrar. One that is in use is never changed.
+// manifest is all that operators have told the registrar, as a copy of what the logs hold.
+// One that is in use is never changed.
 type manifest struct {
 	Entries []entry // in order of name
 	Frozen  []protocol.Freezing
@@ -39,7 +40,8 @@ type entry struct {
 	// Exception has no reason unless the cohort is excepted.
 	Exception receipt.Exception
 
-	open *cohort
+	open       *cohort // nil, and no Files, if the roster is missing
+	replicated bool    // the logs have the roster
 }
 
 func (m *manifest) clone() *manifest {
@@ -56,13 +58,32 @@ func (m *manifest) of(log kt.Hash) (entries []*entry) {
 	return entries
 }
 
-func (m *manifest) find(id protocol.CohortID) (*entry, error) {
-	for _, e := range m.of(id.Log) {
-		if e.Cohort.Name == id.Name {
-			return e, nil
+func (m *manifest) named(log kt.Hash, name string) *entry {
+	for _, e := range m.of(log) {
+		if e.Cohort.Name == name {
+			return e
 		}
 	}
+	return nil
+}
+
+func (m *manifest) find(id protocol.CohortID) (*entry, error) {
+	if e := m.named(id.Log, id.Name); e != nil {
+		return e, nil
+	}
 	return nil, api.Errorf(api.NotFound, "no cohort is named %q", id.Name)
+}
+
+// held returns a copy with only the cohorts that have files.
+func (m *manifest) held() *manifest {
+	held := m.clone()
+	held.Entries = slices.DeleteFunc(held.Entries, func(e entry) bool { return e.open == nil })
+	return held
+}
+
+func (m *manifest) frozen(log kt.Hash) bool {
+	_, isFrozen := m.operator(log)
+	return isFrozen
 }
 
 // operator returns the key with which a log's enrolment was frozen, if it was.
@@ -85,8 +106,7 @@ func (m *manifest) enrolment(log kt.Hash) receipt.Enrolment {
 }
 
 func (m *manifest) roll(log kt.Hash) *protocol.Roll {
-	roll := &protocol.Roll{Cohorts: []protocol.Cohort{}}
-	_, roll.Frozen = m.operator(log)
+	roll := &protocol.Roll{Cohorts: []protocol.Cohort{}, Frozen: m.frozen(log)}
 	for _, e := range m.of(log) {
 		roll.Cohorts = append(roll.Cohorts, *e.progress())
 	}
@@ -94,12 +114,12 @@ func (m *manifest) roll(log kt.Hash) *protocol.Roll {
 }
 
 // load opens the cohort's files, and checks its roster against the manifest.
-func (e *entry) load(h host.Host, disk host.Disk) error {
-	c, err := openCohort(h, disk, e.Files)
+func (e *entry) load(disk host.Disk) error {
+	c, err := openCohort(disk, e.Files)
 	if err != nil {
 		return err
 	}
-	if c.roster.rows != e.Cohort.Devices || c.roster.root != e.Cohort.Roster {
+	if c.describe(e.Cohort.Name) != e.Cohort {
 		c.close()
 		return damaged(e.Files.roster())
 	}
@@ -108,10 +128,14 @@ func (e *entry) load(h host.Host, disk host.Disk) error {
 }
 
 func (e *entry) progress() *protocol.Cohort {
-	return &protocol.Cohort{
+	p := &protocol.Cohort{
 		Name: e.Cohort.Name, Devices: e.Cohort.Devices, Roster: e.Cohort.Roster[:],
-		Closed: e.open.journal.count(), Exception: e.Exception.Reason,
+		Exception: e.Exception.Reason, Missing: e.open == nil,
 	}
+	if e.open != nil {
+		p.Closed = e.open.journal.count()
+	}
+	return p
 }
 
 // Code implements wire.Message.
@@ -125,12 +149,20 @@ func (m *manifest) Code(c *wire.Codec) {
 
 func (e *entry) code(c *wire.Codec) {
 	c.Fixed(e.Log[:])
-	wire.String(c, &e.Cohort.Name)
-	wire.Uint(c, &e.Cohort.Devices)
-	c.Fixed(e.Cohort.Roster[:])
+	codeCohort(&e.Cohort, c)
 	wire.String(c, &e.Files)
-	wire.String(c, &e.Exception.Reason)
-	c.Fixed(e.Exception.Signature[:])
+	codeException(&e.Exception, c)
+}
+
+func codeCohort(cohort *receipt.Cohort, c *wire.Codec) {
+	wire.String(c, &cohort.Name)
+	wire.Uint(c, &cohort.Devices)
+	c.Fixed(cohort.Roster[:])
+}
+
+func codeException(x *receipt.Exception, c *wire.Codec) {
+	wire.String(c, &x.Reason)
+	c.Fixed(x.Signature[:])
 }
 
 // loadManifest reads the manifest, or starts an empty one in a folder with no cohort, and removes the

@@ -136,13 +136,15 @@ func (o Operator) Freeze(ctx context.Context, log string) error {
 	if err != nil {
 		return err
 	}
-	if status, err := d.status(ctx); err != nil {
-		return err
-	} else if len(status.lost) > 0 {
-		return refusal(status.lost)
-	}
 	list, err := callRegistrar(ctx, o, protocol.Freeze, &protocol.Freezing{Log: d.log.ID(), Operator: o.publicKey()}, workLimit)
 	if err != nil {
+		return err
+	}
+	_, enrolment, err := o.replay(ctx, d.log)
+	if err != nil {
+		return err
+	}
+	if err := enrolment.checkList(d.log.ID(), *list); err != nil {
 		return err
 	}
 	// A crash here leaves the list frozen but not recorded. Freezing again records the same bytes.

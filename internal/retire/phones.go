@@ -2,6 +2,7 @@ package retire
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -24,17 +25,23 @@ const (
 	outcomeOtherHead  = "other-head"
 )
 
+var (
+	errBusy          = &api.Error{Code: api.Overloaded, Message: "the registrar is busy", RetryAfter: retryAfter}
+	errNotSaved      = &api.Error{Code: api.Unavailable, Message: "the registrar could not save the statement", RetryAfter: retryAfter}
+	errRosterMissing = &api.Error{Code: api.Unavailable, Message: "the registrar lacks a roster that may hold this device", RetryAfter: retryAfter}
+)
+
 // Answer serves one of api.RegistrarOps. It does not keep the request.
 func (r *Registrar) Answer(ctx context.Context, request *api.Request) (reply api.Reply, err error) {
-	if r.phones.Take(ctx, 0) != nil {
-		return reply, &api.Error{Code: api.Overloaded, Message: "the registrar is busy", RetryAfter: retryAfter}
+	if r.inFlight.Take(ctx, 0) != nil {
+		return reply, errBusy
 	}
-	defer r.phones.Release()
+	defer r.inFlight.Release()
 	switch request.Op {
 	case api.OpStatement:
 		err = r.count(ctx, request.Body)
 	case api.OpStanding:
-		reply.Body, err = r.standing(request.Body)
+		reply.Body, err = r.standing(ctx, request.Body)
 	default:
 		err = api.Errorf(api.Invalid, "the registrar has no such operation")
 	}
@@ -47,8 +54,19 @@ type seat struct {
 	index uint32
 }
 
-func (r *Registrar) seats(log kt.Hash, device receipt.DeviceKey) (seats []seat, err error) {
+// seats refuses if it cannot look in every roster: a device that is told where it counts stops asking.
+func (r *Registrar) seats(ctx context.Context, log kt.Hash, device receipt.DeviceKey) (seats []seat, err error) {
+	if _, err := r.await(ctx, log, reconcileLimit); errors.Is(err, errUnknownLog) {
+		return nil, nil
+	} else if err != nil {
+		return nil, errReconciling
+	}
 	for _, e := range r.manifest.Load().of(log) {
+		if e.open == nil {
+			return nil, errRosterMissing
+		} else if e.open.batcher.Load() == nil {
+			return nil, errReconciling
+		}
 		index, found, err := e.open.roster.find(device)
 		if err != nil {
 			return nil, err
@@ -69,12 +87,15 @@ func (r *Registrar) count(ctx context.Context, body []byte) error {
 	if err != nil {
 		return err
 	}
+	var saving []host.Ticket[mark, struct{}]
 	for _, seat := range seats {
-		if err := seat.open.journal.add(ctx, newMark(seat.index, s.Signature)); err != nil {
-			return err
+		if !seat.open.journal.has(seat.index) {
+			saving = append(saving, seat.open.batcher.Load().rounds.Enter(newMark(seat.index, s.Signature)))
 		}
-		if seat.open.finished() {
-			r.finished.Fire()
+	}
+	for _, ticket := range saving {
+		if _, _, err := ticket.Wait(ctx, host.Forever); err != nil {
+			return errNotSaved
 		}
 	}
 	r.outcomes.WithLabelValues(outcomeCounted).Inc()
@@ -83,16 +104,24 @@ func (r *Registrar) count(ctx context.Context, body []byte) error {
 
 // admit returns the seats in which a statement counts.
 func (r *Registrar) admit(ctx context.Context, s receipt.Statement) ([]seat, error) {
+	if r.checking.Take(ctx, 0) != nil {
+		return nil, errBusy
+	}
+	defer r.checking.Release()
 	if !s.Genuine() {
 		return nil, r.reject(outcomeForged, api.Invalid, "the statement is not signed by the device that it names")
 	}
-	seats, err := r.seats(s.Log, s.Device)
+	seats, err := r.seats(ctx, s.Log, s.Device)
 	if err != nil {
 		return nil, err
 	} else if len(seats) == 0 {
 		return nil, r.reject(outcomeUnenrolled, api.Forbidden, "this device is in no cohort of that log")
 	}
-	final, err := r.final(ctx, s.Log)
+	l, err := r.ledger(s.Log)
+	if err != nil {
+		return nil, err
+	}
+	final, err := l.final.await(ctx)
 	if err != nil {
 		return nil, err
 	} else if s.Size != final.Size || s.Root != final.Root {
@@ -106,12 +135,16 @@ func (r *Registrar) reject(outcome string, code api.Code, message string) error 
 	return &api.Error{Code: code, Message: message}
 }
 
-func (r *Registrar) standing(body []byte) (answer []byte, err error) {
+func (r *Registrar) standing(ctx context.Context, body []byte) (answer []byte, err error) {
 	q, err := receipt.ParseInquiry(body)
 	if err != nil {
 		return nil, api.Errorf(api.Invalid, "malformed inquiry")
 	}
-	seats, err := r.seats(q.Log, q.Device)
+	if r.checking.Take(ctx, 0) != nil {
+		return nil, errBusy
+	}
+	defer r.checking.Release()
+	seats, err := r.seats(ctx, q.Log, q.Device)
 	for _, seat := range seats {
 		m, err := seat.open.membership(seat.Cohort.Name, seat.index)
 		if err != nil {
@@ -128,14 +161,7 @@ type finalHead struct {
 	search *host.Rounds[struct{}, kt.SignedRoot]
 }
 
-// final returns the final head of a log that has cohorts.
-func (r *Registrar) final(ctx context.Context, log kt.Hash) (kt.SignedRoot, error) {
-	stored, ok := r.finals.Load(log)
-	if !ok {
-		search := func([]struct{}) (kt.SignedRoot, error) { return r.readFinal(log) }
-		stored, _ = r.finals.LoadOrStore(log, &finalHead{search: host.NewRounds(r.env.Host, search)})
-	}
-	f := stored.(*finalHead)
+func (f *finalHead) await(ctx context.Context) (kt.SignedRoot, error) {
 	if known := f.known.Load(); known != nil {
 		return *known, nil
 	}

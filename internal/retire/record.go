@@ -38,7 +38,7 @@ func (o Operator) Record(ctx context.Context, log, dir string) (*receipt.Receipt
 }
 
 // receipt returns the receipt that is recorded, or else the registrar's draft.
-func (d *dossier) receipt(ctx context.Context) (*receipt.Receipt, error) {
+func (d *retirement) receipt(ctx context.Context) (*receipt.Receipt, error) {
 	if d.has(chain.TopicReceipt) {
 		return d.accept(d.records[chain.TopicReceipt])
 	}
@@ -56,7 +56,7 @@ func (d *dossier) receipt(ctx context.Context) (*receipt.Receipt, error) {
 	return d.accept(*draft)
 }
 
-func (d *dossier) writeEvidence(ctx context.Context, r *receipt.Receipt, out folder) error {
+func (d *retirement) writeEvidence(ctx context.Context, r *receipt.Receipt, out folder) error {
 	var done uint64
 	for i, c := range r.Cohorts {
 		rows := protocol.Rows{CohortID: protocol.CohortID{Log: r.Log, Name: c.Name}, Signatures: r.Outcomes[i].Exception == nil}
@@ -76,7 +76,7 @@ func (d *dossier) writeEvidence(ctx context.Context, r *receipt.Receipt, out fol
 	return nil
 }
 
-func (d *dossier) copyRows(ctx context.Context, rows *protocol.Rows, file io.Writer) error {
+func (d *retirement) copyRows(ctx context.Context, rows *protocol.Rows, file io.Writer) error {
 	blob, err := callRegistrar(ctx, d.Operator, protocol.Evidence, rows, workLimit)
 	if err == nil {
 		_, err = file.Write(*blob)
@@ -84,7 +84,7 @@ func (d *dossier) copyRows(ctx context.Context, rows *protocol.Rows, file io.Wri
 	return err
 }
 
-func (d *dossier) writeProofs(ctx context.Context, out folder) error {
+func (d *retirement) writeProofs(ctx context.Context, out folder) error {
 	proofs, err := d.proofs(ctx)
 	if err != nil {
 		return fmt.Errorf("the receipt is recorded, but the proof of that could not be fetched: %w", err)
@@ -93,7 +93,7 @@ func (d *dossier) writeProofs(ctx context.Context, out folder) error {
 }
 
 // proofs returns the verified contents of receipt.ProofsFile.
-func (d *dossier) proofs(ctx context.Context) ([]byte, error) {
+func (d *retirement) proofs(ctx context.Context) ([]byte, error) {
 	records, err := d.prove(ctx, d.home, d.log, chain.TopicFinal, chain.TopicEnrolment, chain.TopicReceipt)
 	if err != nil {
 		return nil, err

@@ -1,8 +1,8 @@
 // Package retire decides when a sealed log may go. A Registrar keeps the cohorts and counts their
 // devices' statements. An Operator enrols them, records the receipt and exports the log's archive.
 //
-// The registrar is trusted only to make progress: the frozen list and the receipt live in a log,
-// and the Operator checks every statement before it records anything.
+// The registrar is trusted only to make progress. Whatever it acknowledges is in a log first, so its
+// disk is only a copy, and the Operator checks the list and every statement before it records them.
 package retire
 
 import (
@@ -22,8 +22,12 @@ import (
 )
 
 const (
-	// maxInFlight bounds the phones' requests under way: about half a second of one core's work.
-	maxInFlight = 8192
+	// maxChecking bounds the phones' requests that want a core: about half a second of one core's work.
+	maxChecking = 8192
+	// maxInFlight bounds those and the statements that wait for a log's next head.
+	maxInFlight = 1 << 16
+	// reconcileLimit is how long a question waits for the registrar to read the logs after a start.
+	reconcileLimit = 5 * time.Second
 	// maxWaiting bounds the operators' calls that wait for their turn.
 	maxWaiting = 256
 	retryAfter = time.Second
@@ -35,13 +39,18 @@ type Registrar struct {
 	manifest atomic.Pointer[manifest]
 	outcomes *prometheus.CounterVec
 
-	phones   *host.Slots
-	finals   sync.Map // from a log's hash to its *finalHead
-	finished host.Signal
-	tallying *host.Slots // one
+	logs Operator
+	// life ends with Run. Work that several callers share, or that should outlast one, is done under it.
+	life context.Context
+	stop context.CancelFunc
 
-	desk    *host.Slots // one, for whoever changes the manifest or the uploads
-	uploads map[protocol.CohortID]*upload
+	inFlight, checking *host.Slots
+	ledgers            sync.Map    // from a log's hash to its *ledger
+	changed            host.Signal // there may be something to reconcile or to tally
+	tallying           *host.Slots // one
+
+	changing *host.Slots // one, see alone
+	uploads  map[protocol.CohortID]*upload
 }
 
 // NewRegistrar reads and checks all of env.Disk, and makes env.Mux answer an operator's calls.
@@ -52,13 +61,16 @@ func NewRegistrar(env *role.Env) (*Registrar, error) {
 	}
 	r := &Registrar{
 		env:      env,
-		phones:   host.NewSlots(env.Host, maxInFlight, 0),
+		logs:     Operator{Host: env.Host, Net: env.Net, Layout: env.Layout},
+		inFlight: host.NewSlots(env.Host, maxInFlight, 0),
+		checking: host.NewSlots(env.Host, maxChecking, 0),
 		tallying: host.NewSlots(env.Host, 1, maxWaiting),
-		desk:     host.NewSlots(env.Host, 1, maxWaiting),
+		changing: host.NewSlots(env.Host, 1, maxWaiting),
 		uploads:  make(map[protocol.CohortID]*upload),
 	}
+	r.life, r.stop = context.WithCancel(context.Background())
 	r.manifest.Store(m)
-	if err := host.Each(env.Host, len(m.Entries), min(runtime.GOMAXPROCS(0), 4), func(i int) error { return m.Entries[i].load(env.Host, env.Disk) }); err != nil {
+	if err := host.Each(env.Host, len(m.Entries), min(runtime.GOMAXPROCS(0), 4), func(i int) error { return m.Entries[i].load(env.Disk) }); err != nil {
 		r.close()
 		return nil, err
 	}
@@ -68,22 +80,32 @@ func NewRegistrar(env *role.Env) (*Registrar, error) {
 }
 
 func (r *Registrar) handle(mux *rpc.Mux) {
-	protocol.Upload.Handle(mux, atDesk(r, r.upload))
-	protocol.Enrol.Handle(mux, atDesk(r, r.enrol))
-	protocol.Except.Handle(mux, atDesk(r, r.except))
-	protocol.Freeze.Handle(mux, atDesk(r, r.freeze))
+	protocol.Upload.Handle(mux, asStep(r, step.upload))
+	protocol.Enrol.Handle(mux, asStep(r, step.enrol))
+	protocol.Except.Handle(mux, asStep(r, step.except))
+	protocol.Freeze.Handle(mux, asStep(r, step.freeze))
 	protocol.Draft.Handle(mux, r.draft)
 	protocol.Evidence.Handle(mux, r.evidence)
-	protocol.Cohorts.Handle(mux, func(_ context.Context, log *kt.Hash) (*protocol.Roll, error) {
+	protocol.Cohorts.Handle(mux, func(ctx context.Context, log *kt.Hash) (*protocol.Roll, error) {
+		if _, err := r.await(ctx, *log, reconcileLimit); err != nil {
+			return nil, err
+		}
 		return r.manifest.Load().roll(*log), nil
 	})
 }
 
-// Run tallies each cohort when it finishes, until ctx ends. Then it closes the files.
+// Run reconciles the disk with the logs, and tallies each cohort when it finishes, until ctx ends.
+// Then it closes the files.
 func (r *Registrar) Run(ctx context.Context) error {
 	defer r.close()
 	for ctx.Err() == nil {
-		next, pause := r.finished.Next(), host.Forever
+		next, pause := r.changed.Next(), host.Forever
+		for _, log := range r.env.Layout().Logs {
+			if _, err := r.await(ctx, log.ID(), host.Forever); err != nil && ctx.Err() == nil {
+				r.env.Logger.Warn("could not compare the disk with the logs", "about", log.Name, "error", err)
+				pause = 10 * time.Second
+			}
+		}
 		if err := r.tally(ctx); err != nil && ctx.Err() == nil {
 			r.env.Logger.Error("could not put a cohort's statements in order", "error", err)
 			pause = 10 * time.Second
@@ -99,7 +121,7 @@ func (r *Registrar) tally(ctx context.Context) error {
 		return err
 	}
 	defer r.tallying.Release()
-	for _, e := range r.manifest.Load().Entries {
+	for _, e := range r.manifest.Load().held().Entries {
 		if err := e.open.makeTally(r.env.Disk, e.Files); err != nil {
 			return err
 		}
@@ -108,10 +130,9 @@ func (r *Registrar) tally(ctx context.Context) error {
 }
 
 func (r *Registrar) close() {
-	for _, e := range r.manifest.Load().Entries {
-		if e.open != nil {
-			e.open.close()
-		}
+	r.stop()
+	for _, e := range r.manifest.Load().held().Entries {
+		e.open.close()
 	}
 }
 

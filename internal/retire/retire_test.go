@@ -187,20 +187,6 @@ func TestReceiptIsRecordedAtTheEndOfAChain(t *testing.T) {
 	}
 }
 
-func TestLostDiskCannotShortenTheFrozenList(t *testing.T) {
-	c := newCluster(t, 8, "old", "new")
-	c.seal("old")
-	c.must(errors.Join(c.enrol("phones", 1), c.enrol("drawer", 1), c.Freeze(c.ctx, "old")))
-	c.machine.Kill()
-	c.machine.Disk.Wipe()
-	c.start()
-	c.must(errors.Join(c.enrol("phones", 1), c.send(c.statement("phones", 0))))
-	c.refused(c.record(), api.Unfinished, `cohort "drawer"`)
-	c.refused(c.Retire(c.ctx, "old", t.TempDir()), api.Unfinished, `cohort "drawer"`)
-	c.refused(c.Freeze(c.ctx, "old"), api.Unfinished, `cohort "drawer"`)
-	c.must(errors.Join(c.enrol("drawer", 1), c.send(c.statement("drawer", 0)), c.Freeze(c.ctx, "old"), c.record()))
-}
-
 func TestRetireRefusesAReceiptForAnotherList(t *testing.T) {
 	c := newCluster(t, 9, "old", "new")
 	c.seal("old")

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/protocol"
 )
 
 // bufferSize is that of each stream of records. Sorting 110 million takes 420 streams.
@@ -52,6 +53,8 @@ type sorter struct {
 	width int
 	runs  []int64 // how many records each has
 	end   int64
+	// gathered is records that are not yet a run.
+	gathered []byte
 }
 
 func newSorter(disk host.Disk, width int) (*sorter, error) {
@@ -71,9 +74,32 @@ func (s *sorter) add(unsorted []byte) error {
 	return nil
 }
 
+// gather is add for a few records at a time, which it joins into long runs.
+func (s *sorter) gather(unsorted []byte) error {
+	s.gathered = append(s.gathered, unsorted...)
+	if len(s.gathered) < protocol.MaxPartKeys*s.width {
+		return nil
+	}
+	return s.flush()
+}
+
+func (s *sorter) flush() error {
+	run := s.gathered
+	s.gathered = nil
+	if len(run) == 0 {
+		return nil
+	}
+	return s.add(run)
+}
+
+func (s *sorter) empty() bool { return len(s.runs) == 0 && len(s.gathered) == 0 }
+
 // merge visits the records in order. Of those that agree in their first keyWidth bytes,
 // it visits only the first.
 func (s *sorter) merge(keyWidth int, visit func(record []byte) error) error {
+	if err := s.flush(); err != nil {
+		return err
+	}
 	runs, err := s.openRuns()
 	for last := []byte(nil); err == nil && len(runs) > 0; err = runs.advance() {
 		if least := runs[0].record; !bytes.Equal(least[:keyWidth], last) {

@@ -1,7 +1,6 @@
 package retire
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"slices"
@@ -10,7 +9,6 @@ import (
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/protocol"
 	"keyferry.example/keyferry/kt/chain"
-	"keyferry.example/keyferry/kt/receipt"
 )
 
 // What can stand in the way of retirement, besides a cohort.
@@ -32,8 +30,6 @@ type Status struct {
 	Recorded bool `json:"receipt_recorded"`
 	// Blockers says in words what remains to be done. With none, the log may retire.
 	Blockers []string `json:"blockers"`
-
-	lost []string
 }
 
 // Status reports on the named log's retirement.
@@ -45,7 +41,7 @@ func (o Operator) Status(ctx context.Context, log string) (*Status, error) {
 	return d.status(ctx)
 }
 
-func (d *dossier) status(ctx context.Context) (*Status, error) {
+func (d *retirement) status(ctx context.Context) (*Status, error) {
 	roll, err := callRegistrar(ctx, d.Operator, protocol.Cohorts, new(d.log.ID()), callLimit)
 	if err != nil {
 		return nil, err
@@ -54,27 +50,22 @@ func (d *dossier) status(ctx context.Context) (*Status, error) {
 		Log: d.log.Name, Cohorts: roll.Cohorts, Blockers: []string{},
 		Sealed: d.has(chain.TopicFinal), Frozen: d.has(chain.TopicEnrolment), Recorded: d.has(chain.TopicReceipt),
 	}
-	if s.lost, err = d.lost(roll); !s.Recorded {
+	if !s.Recorded {
 		s.Blockers = append(s.beforeReceipt(), noReceipt)
 	}
+	earlier, err := d.awaitedEarlier(ctx)
+	s.Blockers = append(s.Blockers, earlier...)
 	return s, err
 }
 
-// lost names the cohorts of the recorded list that the registrar lacks, as it may after losing its disk.
-func (d *dossier) lost(roll *protocol.Roll) (blockers []string, err error) {
-	if !d.has(chain.TopicEnrolment) {
-		return nil, nil
-	}
-	frozen, err := receipt.ParseEnrolment(d.records[chain.TopicEnrolment])
-	if err != nil {
-		return nil, err
-	}
-	for _, c := range frozen.Cohorts {
-		if !slices.ContainsFunc(roll.Cohorts, func(held protocol.Cohort) bool { return held.Name == c.Name && bytes.Equal(held.Roster, c.Roster[:]) }) {
+// missing names the cohorts that release 0.2.0 froze, and whose rosters were lost with its disk.
+func missing(cohorts []protocol.Cohort) (blockers []string) {
+	for _, c := range cohorts {
+		if c.Missing {
 			blockers = append(blockers, fmt.Sprintf("cohort %q is on the frozen list, but the registrar lacks its roster: enrol it again", c.Name))
 		}
 	}
-	return blockers, nil
+	return blockers
 }
 
 // beforeReceipt lists what must happen before a receipt can be recorded.
@@ -88,7 +79,7 @@ func (s *Status) beforeReceipt() (blockers []string) {
 	if !s.Frozen {
 		blockers = append(blockers, notFrozen)
 	}
-	return slices.Concat(blockers, s.lost, unsettled(s.Cohorts))
+	return slices.Concat(blockers, missing(s.Cohorts), unsettled(s.Cohorts))
 }
 
 func unsettled(cohorts []protocol.Cohort) (blockers []string) {

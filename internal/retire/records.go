@@ -16,8 +16,8 @@ import (
 	"keyferry.example/keyferry/kt/receipt"
 )
 
-// dossier is what the newest log says about a retiring one.
-type dossier struct {
+// retirement is what the newest log says about a retiring one.
+type retirement struct {
 	Operator
 	log *layout.Log
 	// home takes the records: it is the first later log that is not sealed.
@@ -29,8 +29,8 @@ func (o Operator) logs() move.Operator {
 	return move.Operator{Host: o.Host, Net: o.Net, Layout: o.Layout}
 }
 
-func (o Operator) open(ctx context.Context, name string) (d *dossier, err error) {
-	d = &dossier{Operator: o, records: make(map[chain.Topic][]byte)}
+func (o Operator) open(ctx context.Context, name string) (d *retirement, err error) {
+	d = &retirement{Operator: o, records: make(map[chain.Topic][]byte)}
 	if d.log, err = o.findLog(name); err != nil {
 		return nil, err
 	}
@@ -39,7 +39,7 @@ func (o Operator) open(ctx context.Context, name string) (d *dossier, err error)
 	}
 	// In this order, a record that is seen implies those read after it.
 	for _, topic := range []chain.Topic{chain.TopicReceipt, chain.TopicEnrolment, chain.TopicFinal} {
-		if d.records[topic], err = o.read(ctx, d.home, topic, d.log); err != nil {
+		if d.records[topic], err = o.read(ctx, d.home, topic.Label(d.log.ID())); err != nil {
 			return nil, err
 		}
 	}
@@ -55,7 +55,7 @@ func (o Operator) findHome(ctx context.Context, log *layout.Log) (*layout.Log, e
 		} else if later.Predecessor == log.Name {
 			return later, nil
 		}
-		if final, err := o.read(ctx, later, chain.TopicFinal, cluster.Log(later.Predecessor)); final != nil || err != nil {
+		if final, err := o.read(ctx, later, chain.TopicFinal.Label(cluster.Log(later.Predecessor).ID())); final != nil || err != nil {
 			return later, err
 		}
 	}
@@ -63,18 +63,18 @@ func (o Operator) findHome(ctx context.Context, log *layout.Log) (*layout.Log, e
 }
 
 // read returns a record, or nil if there is none.
-func (o Operator) read(ctx context.Context, in *layout.Log, topic chain.Topic, about *layout.Log) ([]byte, error) {
-	record, err := o.logs().Read(ctx, in.Name, topic.Label(about.ID()))
+func (o Operator) read(ctx context.Context, in *layout.Log, label []byte) ([]byte, error) {
+	record, err := o.logs().Read(ctx, in.Name, label)
 	if api.Is(err, api.NotFound) {
 		return nil, nil
 	}
 	return record, err
 }
 
-func (d *dossier) has(topic chain.Topic) bool { return d.records[topic] != nil }
+func (d *retirement) has(topic chain.Topic) bool { return d.records[topic] != nil }
 
 // record puts a record in the home log, where it can never change.
-func (d *dossier) record(ctx context.Context, topic chain.Topic, record []byte) error {
+func (d *retirement) record(ctx context.Context, topic chain.Topic, record []byte) error {
 	results, err := d.logs().Put(ctx, d.home.Name, protocol.Record, []protocol.Item{protocol.RecordItem(topic, d.log.ID(), record)})
 	switch {
 	case err != nil:
@@ -89,7 +89,7 @@ func (d *dossier) record(ctx context.Context, topic chain.Topic, record []byte) 
 }
 
 // accept decodes a receipt, and checks it against the frozen list and the final head.
-func (d *dossier) accept(record []byte) (*receipt.Receipt, error) {
+func (d *retirement) accept(record []byte) (*receipt.Receipt, error) {
 	r, err := receipt.Parse(record)
 	if err != nil {
 		return nil, err

@@ -1,0 +1,39 @@
+package retire
+
+import (
+	"context"
+	"fmt"
+
+	"keyferry.example/keyferry/internal/layout"
+)
+
+// Logs retire oldest first. A log's receipt is proved through the seal of every log between it and
+// the newest, and those logs hold its rosters and statements. A phone that is still to close it
+// needs them too.
+
+// retiredSeries has a record once a log's archive has been exported.
+func (o Operator) retiredSeries(log *layout.Log) *series {
+	return o.seriesAfterSeal("retired-1", log, nil)
+}
+
+func (d *retirement) noteRetired(ctx context.Context) error {
+	return d.retiredSeries(d.log).append(ctx, []byte("retired"))
+}
+
+// awaitedEarlier returns a blocker if the log before this one still has nodes and has not retired.
+func (d *retirement) awaitedEarlier(ctx context.Context) ([]string, error) {
+	before := d.Layout().Log(d.log.Predecessor)
+	// With no nodes of its own left, this log is past the question, and has taken the record with it.
+	if before == nil || len(before.Cells) == 0 || len(d.log.Cells) == 0 {
+		return nil, nil
+	}
+	retired := false
+	err := d.retiredSeries(before).read(ctx, func([]byte) error {
+		retired = true
+		return nil
+	})
+	if err != nil || retired {
+		return nil, err
+	}
+	return []string{fmt.Sprintf("the earlier log %q must retire first: run `keyferry retire --log %s`", before.Name, before.Name)}, nil
+}
