@@ -15,7 +15,7 @@ const (
 
 const (
 	flagCompact = 8  // asks for the compact encoding, or says that a reply is in it
-	flagPacked  = 16 // allows the reply to come in a packed frame
+	flagPacked  = 16 // is accepted from edge servers of 0.2.0, and means nothing
 )
 
 var errMalformedPiped = Errorf(Invalid, "malformed search on a pipeline")
@@ -25,8 +25,6 @@ type PipedSearch struct {
 	Body, Token []byte
 	MinSize     uint64
 	Compact     bool
-	// Packed lets the replica leave out the hashes that it has lately sent on the connection.
-	Packed bool
 }
 
 // Len returns the length of the encoded search.
@@ -34,7 +32,7 @@ func (s *PipedSearch) Len() int { return 1 + 8 + 4 + len(s.Token) + len(s.Body) 
 
 // Append appends the encoded search.
 func (s *PipedSearch) Append(out []byte) []byte {
-	out = binary.BigEndian.AppendUint64(append(out, flagIf(s.Compact, flagCompact)|flagIf(s.Packed, flagPacked)), s.MinSize)
+	out = binary.BigEndian.AppendUint64(append(out, flagIf(s.Compact, flagCompact)), s.MinSize)
 	return append(appendBody(out, s.Token), s.Body...)
 }
 
@@ -45,7 +43,7 @@ func ParsePipedSearch(in []byte) (s PipedSearch, err error) {
 	if !rest.ReadUint8(&flags) || flags&^(flagCompact|flagPacked) != 0 || !rest.ReadUint64(&s.MinSize) || !readBody(&rest, &s.Token) {
 		return s, errMalformedPiped
 	}
-	s.Body, s.Compact, s.Packed = rest, flags&flagCompact != 0, flags&flagPacked != 0
+	s.Body, s.Compact = rest, flags&flagCompact != 0
 	return s, nil
 }
 

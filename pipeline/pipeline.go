@@ -23,7 +23,7 @@ import (
 type Options struct {
 	// Roots are the authorities that certify replicas. Nil means the system's.
 	Roots *x509.CertPool
-	// Compact asks for the compact encoding. A busy connection is packed instead, which saves more.
+	// Compact asks for the compact encoding.
 	Compact bool
 	// Timeout bounds a search, connecting included. It defaults to 2 s.
 	Timeout time.Duration
@@ -72,7 +72,7 @@ func (t *Transport) Close() {
 
 // RoundTrip implements api.Transport.
 func (t *Transport) RoundTrip(ctx context.Context, replica string, request *api.Request) (*api.Reply, error) {
-	search := api.PipedSearch{Body: request.Body, Token: []byte(request.Token), MinSize: uint64(request.MinSize), Compact: t.options.Compact, Packed: true}
+	search := api.PipedSearch{Body: request.Body, Token: []byte(request.Token), MinSize: uint64(request.MinSize), Compact: t.options.Compact}
 	// A search that is too long would cost the others their connection.
 	if request.Op != api.OpSearch || request.Closing || search.Len() > api.MaxPipedRequest {
 		return t.options.Others.RoundTrip(ctx, replica, request)

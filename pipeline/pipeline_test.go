@@ -46,16 +46,16 @@ func listen(conn io.ReadWriter) { io.Copy(io.Discard, conn) }
 
 func TestNonsenseSendsTheClientElsewhere(t *testing.T) {
 	for name, sent := range map[string][]byte{
-		"nothing":             nil,
-		"half an answer":      frame(10, 2, "\x00abc"),
-		"an empty answer":     frame(0, 2, ""),
-		"unknown flags":       frame(1, 2, "\x80"),
-		"bad compact body":    frame(3, 2, "\x08\x05\xff"),
-		"a huge expansion":    frame(6, 2, "\x08\xff\xff\xff\xff\x07"),
-		"a huge answer":       frame(api.MaxReply+1, 2, ""),
-		"a bad packed answer": frame(2, 5, "\x09\x09"),
-		"a bad refusal":       frame(1, 3, "{"),
-		"a request":           frame(0, 1, ""),
+		"nothing":          nil,
+		"half an answer":   frame(10, 2, "\x00abc"),
+		"an empty answer":  frame(0, 2, ""),
+		"unknown flags":    frame(1, 2, "\x80"),
+		"bad compact body": frame(3, 2, "\x08\x05\xff"),
+		"a huge expansion": frame(6, 2, "\x08\xff\xff\xff\xff\x07"),
+		"a huge answer":    frame(api.MaxReply+1, 2, ""),
+		"an unknown kind":  frame(2, 5, "\x09\x09"),
+		"a bad refusal":    frame(1, 3, "{"),
+		"a request":        frame(0, 1, ""),
 	} {
 		search := replica(t, Options{Timeout: time.Minute}, func(conn io.ReadWriter) { conn.Write(sent) })
 		if reply, err := search(t.Context()); !api.Is(err, api.Unavailable) {

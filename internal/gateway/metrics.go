@@ -41,7 +41,6 @@ func newMetrics(g *Gateway) *metrics {
 	}
 	gauge("keyferry_http_connections", "Open connections.", func() int64 { return int64(g.server.GetOpenConnectionsCount()) })
 	gauge("keyferry_http_held_bytes", "Estimated memory of the requests in progress.", g.admission.held.Load)
-	gauge("keyferry_http_packed_saving_bytes", "Bytes that packing has taken out of those counted as sent.", g.pipes.Saved)
 	gauge("keyferry_http_pressure", "Zero unless requests are being shed for lack of processors.", g.admission.pressure.Load)
 	return &metrics{with.NewCounterVec(prometheus.CounterOpts{Name: Refusals, Help: "Requests refused."}, []string{"op", "code"})}
 }

@@ -22,7 +22,7 @@ const (
 // acceptPipes lets a caller choose, in the TLS handshake, to have many searches in progress on
 // one connection. Each is admitted, authenticated and charged as if it had come alone.
 func (g *Gateway) acceptPipes() {
-	g.pipes = &rpc.Desk{Linger: pipeLinger, Tables: g.config.Memory / 4, Limits: &rpc.Limits{
+	g.pipes = &rpc.Desk{Linger: pipeLinger, Limits: &rpc.Limits{
 		Unsent: pipeUnsent, AllUnsent: g.admission.capacity, Request: api.MaxPipedRequest, Write: transferLimit, Idle: idleLimit,
 	}}
 	g.admission.unsent = g.pipes.Unsent
@@ -57,7 +57,6 @@ type pipedSearch struct {
 	x       *exchange
 	pass    *token.Pass
 	compact bool
-	packed  bool
 }
 
 // admit runs before the next request is read. So a search counts as in progress while it waits for
@@ -87,35 +86,19 @@ func (s *pipedSearch) read(request []byte) error {
 		return err
 	}
 	s.x.request.Body, s.x.request.MinSize = append(s.x.request.Body, search.Body...), kt.Size(search.MinSize)
-	s.compact, s.packed = search.Compact, search.Packed && asksGreatest(search.Body)
+	s.compact = search.Compact
 	return s.x.charge(s.pass, s.began)
 }
 
-// asksGreatest tells the searches whose replies have an outline.
-func asksGreatest(body []byte) bool {
-	q, err := kt.ParseSearchRequest(body)
-	return err == nil && !q.Version.Set
-}
-
-func (s *pipedSearch) answer(ctx context.Context, a *rpc.Answer) error {
+func (s *pipedSearch) answer(ctx context.Context, out []byte) ([]byte, error) {
 	defer s.x.Close()
 	defer s.admission.leaveSearch()
 	reply, err := s.config.Backend(ctx, &s.x.request, s.pass, s.x.out)
 	if err != nil {
-		return s.countRefusal(s.op, api.AsError(err))
+		return nil, s.countRefusal(s.op, api.AsError(err))
 	}
 	s.x.out = reply.Body
-	s.write(a, reply)
-	s.count(len(a.Bytes), time.Since(s.began))
-	return nil
-}
-
-func (s *pipedSearch) write(a *rpc.Answer, reply api.Reply) {
-	packs := s.packed && a.Packs
-	if a.Bytes = api.AppendPipedReply(a.Bytes, reply, s.compact && !packs); s.packed {
-		a.Wanted = len(reply.Body)
-	}
-	if start := len(a.Bytes) - len(reply.Body); packs {
-		s.config.Suite.OutlineSearch(reply.Body, reply.Absent, func(from, to int) { a.AddRun(start+from, start+to) })
-	}
+	out = api.AppendPipedReply(out, reply, s.compact)
+	s.count(len(out), time.Since(s.began))
+	return out, nil
 }

@@ -240,7 +240,9 @@ func TestRepliesFindTheirOwnSearches(t *testing.T) {
 	callers.Wait()
 }
 
-func TestABusyPipelineIsPackedOnlyIfItAsks(t *testing.T) {
+// If an answer were shorter for a hash that the connection had lately carried, its length would
+// show which labels others look up.
+func TestAnAnswerIsTheSameWhateverThePipelineHasCarried(t *testing.T) {
 	log := kttest.New(kt.Ed25519, 1, time.Hour)
 	log.Put([]byte("bea"), make([]byte, 20_000))
 	log.Advance(20, time.Second)
@@ -248,16 +250,16 @@ func TestABusyPipelineIsPackedOnlyIfItAsks(t *testing.T) {
 	q := kt.SearchRequest{Label: []byte("bea")}
 	proof, _, err := new(kt.Prover).Search(nil, source, q, label)
 	r := newRig(t, 1<<30, func(_ context.Context, _ *api.Request, _ *token.Pass, out []byte) (api.Reply, error) {
-		return api.Reply{Body: append(out, proof...), Sealed: true}, err
-	}).piped(true)
-	plain := r.dialPipe(greeting)
-	for r.pipes.Saved() < 50*int64(len(proof)) {
-		if reply := must(r.send(api.Request{Op: api.OpSearch, Body: q.Encode()})); !bytes.Equal(reply.Body, proof) || !reply.Sealed {
-			t.Fatal("the reply was changed")
-		}
-		must(plain.Write(frame(request, 1, r.searchPayload(string(q.Encode())))))
-		if must(next(plain)) != "1 2 \x02"+string(proof) {
-			t.Fatal("a caller that did not ask got other bytes")
+		return api.Reply{Body: append(out, proof...)}, err
+	})
+	const mayBePacked = 16 // as an edge server of 0.2.0 says
+	search := r.searchPayload(string(q.Encode()))
+	search[0] = mayBePacked
+	conn := r.dialPipe(greeting)
+	for i := range 500 {
+		must(conn.Write(frame(request, 1, search)))
+		if must(next(conn)) != "1 2 \x00"+string(proof) {
+			t.Fatalf("answer %d is not the plain proof", i)
 		}
 	}
 	r.awaitRest()

@@ -112,7 +112,6 @@ func (n *node) assemble() (err error) {
 		return err
 	}
 	n.peers = &rpc.Server{Mux: n.mux, Credentials: n.folder.Credentials, Node: n.folder.Node, Logger: n.Logger}
-	n.peers.Tables = n.folder.Resources(n.self.Name).Memory / 16
 	if n.service.backend != nil {
 		n.gateway = gateway.New(gateway.Config{
 			Ops: n.service.ops, Backend: n.service.backend, Verifier: n.folder.Verifier, Certificate: n.folder.WebCertificate,

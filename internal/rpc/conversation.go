@@ -24,9 +24,6 @@ type conversation struct {
 	inFlight atomic.Int64
 	answered atomic.Bool   // since the last beat
 	quiet    time.Duration // the beats since the caller was last heard
-
-	wanted atomic.Int64 // the sum of Answer.Wanted since the last beat
-	streak int          // beats in a row that spoke for taking or dropping a table
 }
 
 type job struct {
@@ -40,15 +37,6 @@ var (
 	errStopping = api.Errorf(api.Unavailable, "the node is stopping")
 	errIdle     = errors.New("the caller is idle")
 )
-
-// attend does what is due in each beat, until the connection ends.
-func (c *conversation) attend() {
-	defer c.stopPacking()
-	c.everyBeat(func() {
-		c.reassure()
-		c.reviewPacking()
-	})
-}
 
 // reassure tells a client that awaits an answer, or is sending a long request, that all is well.
 func (c *conversation) reassure() {
@@ -113,23 +101,26 @@ func (c *conversation) admit(f frame, inFlight int64) (Work, error) {
 }
 
 func (j job) do() {
-	a := j.newAnswer()
-	defer j.release(a)
-	err := j.work(j.ctx, a)
-	j.wanted.Add(int64(a.Wanted))
-	j.answer(j.call, a, err)
+	buffer, ok := j.answers.Get().(*[]byte)
+	if !ok {
+		buffer = new([]byte)
+	}
+	answer, err := j.work(j.ctx, (*buffer)[:0])
+	j.answer(j.call, answer, err)
+	if err == nil && cap(answer) <= keptBuffer {
+		*buffer = answer
+	}
+	j.answers.Put(buffer)
 }
 
-func (c *conversation) answer(call uint32, a *Answer, err error) {
-	if err == nil && len(a.Bytes) > MaxFrame {
+func (c *conversation) answer(call uint32, answer []byte, err error) {
+	if err == nil && len(answer) > MaxFrame {
 		err = api.Errorf(api.TooLarge, "an answer exceeds %d bytes", MaxFrame)
 	}
-	f, hold := frame{kind: kindAnswer, call: call}, c.desk.Linger
+	f, hold := frame{kind: kindAnswer, call: call, payload: answer}, c.desk.Linger
 	if err != nil {
 		f.kind = kindRefusal
 		f.payload, _ = json.Marshal(api.AsError(err)) // plain fields always encode
-	} else {
-		f.payload, f.runs = a.Bytes, a.Runs
 	}
 	if c.inFlight.Add(-1) == 0 {
 		hold = 0

@@ -24,8 +24,8 @@ const (
 // refuses the call, and any other error ends the connection. Work that it returns is done once.
 type Clerk func(request []byte) (Work, error)
 
-// Work answers a call by filling in an answer, of which it keeps nothing.
-type Work func(ctx context.Context, a *Answer) error
+// Work answers a call by appending to out, of which it keeps nothing.
+type Work func(ctx context.Context, out []byte) ([]byte, error)
 
 // Desk is the server's end of any number of connections. It works on their calls side by side,
 // and answers each when it is ready. Its zero value suits callers that are trusted.
@@ -34,16 +34,13 @@ type Desk struct {
 	Linger time.Duration
 	// Limits, if set, makes the desk fit for strangers.
 	Limits *Limits
-	// Tables is the memory that busy connections may take, all together, to pack their answers.
-	Tables int64
 
 	prepare  sync.Once
 	work     chan job // to an idle worker
 	idle     atomic.Int64
 	draining atomic.Bool
 	inFlight atomic.Int64
-	total    tally
-	tables   atomic.Int64 // bytes
+	unsent   tally
 }
 
 // Limits bounds what one connection may take.
@@ -67,10 +64,7 @@ func (d *Desk) limits() *Limits {
 }
 
 // Unsent returns the bytes of all the answers that callers have not taken.
-func (d *Desk) Unsent() int64 { return d.total.unsent.Load() }
-
-// Saved returns the bytes that packing has taken out of answers so far.
-func (d *Desk) Saved() int64 { return d.total.saved.Load() }
+func (d *Desk) Unsent() int64 { return d.unsent.Load() }
 
 // Drain refuses new calls, and waits until the others are answered or ctx ends.
 func (d *Desk) Drain(ctx context.Context) {
@@ -87,7 +81,7 @@ func (d *Desk) Converse(ctx context.Context, conn *tlsconn.Conn, open func(metho
 	d.prepare.Do(func() { d.work = make(chan job) })
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	c := &conversation{stream: newStream(conn, &d.total, d.limits().Write), desk: d, ctx: ctx}
+	c := &conversation{stream: newStream(conn, &d.unsent, d.limits().Write), desk: d, ctx: ctx}
 	context.AfterFunc(ctx, func() { c.close(net.ErrClosed) })
 
 	impatient := time.AfterFunc(dialLimit, cancel)
@@ -98,7 +92,7 @@ func (d *Desk) Converse(ctx context.Context, conn *tlsconn.Conn, open func(metho
 	if c.clerk, err = open(string(hello.payload)); err != nil {
 		return err
 	}
-	go c.attend()
+	go c.everyBeat(c.reassure)
 	return c.receive()
 }
 

@@ -5,8 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
-
-	"keyferry.example/keyferry/internal/recent"
 )
 
 // MaxFrame bounds a request or an answer.
@@ -22,7 +20,6 @@ const (
 	kindAnswer                // from the server
 	kindRefusal               // likewise: an api.Error as JSON
 	kindHeartbeat             // likewise: empty
-	kindPacked                // likewise: an answer, packed by a recent.Table
 )
 
 var errFrame = errors.New("malformed frame")
@@ -31,21 +28,12 @@ type frame struct {
 	kind    kind
 	call    uint32
 	payload []byte
-	runs    []recent.Run // of an answer that may be packed
-	sent    int          // the length of a payload as it arrived
 }
 
 func (f frame) append(out []byte) []byte {
 	out = binary.BigEndian.AppendUint32(out, uint32(len(f.payload)))
 	out = binary.BigEndian.AppendUint32(out, f.call)
 	return append(append(out, byte(f.kind)), f.payload...)
-}
-
-func (f frame) appendPacked(out []byte, table *recent.Table) []byte {
-	start := len(out)
-	out = table.Pack(frame{kind: kindPacked, call: f.call}.append(out), f.payload, f.runs)
-	binary.BigEndian.PutUint32(out[start:], uint32(len(out)-start-headerSize))
-	return out
 }
 
 // readFrame returns the next frame, whose payload the caller owns.
@@ -55,8 +43,8 @@ func readFrame(in *bufio.Reader, limit uint32) (frame, error) {
 		return frame{}, err
 	}
 	length := binary.BigEndian.Uint32(header)
-	f := frame{kind: kind(header[8]), call: binary.BigEndian.Uint32(header[4:]), sent: int(length)}
-	if length > limit || f.kind > kindPacked {
+	f := frame{kind: kind(header[8]), call: binary.BigEndian.Uint32(header[4:])}
+	if length > limit || f.kind > kindHeartbeat {
 		return frame{}, errFrame
 	}
 	_, _ = in.Discard(headerSize) // cannot fail after Peek

@@ -28,8 +28,6 @@ type Method[Q, A any] struct {
 	Callers []layout.Role
 	// Foreign admits those roles from other logs too.
 	Foreign bool
-	// Outline, if set, names the stretches of an encoded answer that hold hashes which may recur.
-	Outline func(answer []byte, visit func(from, to int))
 }
 
 // None is the request or answer that says nothing.
@@ -58,7 +56,7 @@ func (m Method[Q, A]) Handle(mux *Mux, serve func(context.Context, *Q) (*A, erro
 
 // HandleFrom is Handle for a call whose answer depends on who makes it.
 func (m Method[Q, A]) HandleFrom(mux *Mux, serve func(context.Context, layout.Identity, *Q) (*A, error)) {
-	mux.routes.Store(m.Name, route{m.Callers, m.Foreign, m.Outline, func(ctx context.Context, caller layout.Identity, request, out []byte) ([]byte, error) {
+	mux.routes.Store(m.Name, route{m.Callers, m.Foreign, func(ctx context.Context, caller layout.Identity, request, out []byte) ([]byte, error) {
 		q, err := decode[Q](request)
 		if err != nil {
 			return nil, api.Errorf(api.Invalid, "%s: %v", m.Name, err)
@@ -96,31 +94,23 @@ type Mux struct {
 type route struct {
 	callers []layout.Role
 	foreign bool
-	outline func(answer []byte, visit func(from, to int))
 	serve   func(ctx context.Context, caller layout.Identity, request, out []byte) ([]byte, error)
 }
 
 // Serve answers one call from an authenticated caller. It takes ownership of request.
 func (mux *Mux) Serve(ctx context.Context, caller layout.Identity, method string, request []byte) ([]byte, error) {
-	var a Answer
-	err := mux.serve(ctx, caller, method, request, &a)
-	return a.Bytes, err
+	return mux.serve(ctx, caller, method, request, nil)
 }
 
-func (mux *Mux) serve(ctx context.Context, caller layout.Identity, method string, request []byte, a *Answer) (err error) {
+func (mux *Mux) serve(ctx context.Context, caller layout.Identity, method string, request, out []byte) ([]byte, error) {
 	found, _ := mux.routes.Load(method)
 	r, ok := found.(route)
 	if !ok {
-		return api.Errorf(api.Unavailable, "this node does not answer %s", method)
+		return nil, api.Errorf(api.Unavailable, "this node does not answer %s", method)
 	}
 	admitted := slices.Contains(r.callers, caller.Role) && (r.foreign || caller.Log == mux.Log)
 	if !admitted && caller.Role != layout.Operator {
-		return api.Errorf(api.Forbidden, "%s may not call %s", caller.Name, method)
+		return nil, api.Errorf(api.Forbidden, "%s may not call %s", caller.Name, method)
 	}
-	if a.Bytes, err = r.serve(ctx, caller, request, a.Bytes); err == nil && r.outline != nil {
-		if a.Wanted = len(a.Bytes); a.Packs {
-			r.outline(a.Bytes, a.AddRun)
-		}
-	}
-	return err
+	return r.serve(ctx, caller, request, out)
 }

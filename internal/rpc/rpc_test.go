@@ -57,12 +57,9 @@ func newAuthority(t testing.TB, seed byte) *pki.Authority {
 	return authority
 }
 
-func newRig(t testing.TB) *rig { return newRigWith(t, func(*Server) {}) }
-
-func newRigWith(t testing.TB, adjust func(*Server)) *rig {
+func newRig(t testing.TB) *rig {
 	r := &rig{TB: t, authority: newAuthority(t, 1), held: make(chan struct{}, 64), release: make(chan struct{})}
 	r.server = &Server{Mux: &Mux{Log: "old"}, Credentials: r.enrol(serverID), Logger: slog.New(slog.DiscardHandler)}
-	adjust(r.server)
 	r.server.Node = func(name string) *layout.Node {
 		n, _ := r.nodes.Load(name)
 		node, _ := n.(*layout.Node)

@@ -20,8 +20,6 @@ type Server struct {
 	// Node finds a node in the layout. One that is not there may not call, whatever its certificate.
 	Node   func(name string) *layout.Node
 	Logger *slog.Logger
-	// Tables is as for a Desk.
-	Tables int64
 
 	desk Desk
 }
@@ -29,7 +27,6 @@ type Server struct {
 // Serve answers calls until ctx ends, then closes the listener and every connection.
 // A handler's context ends with its connection.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) {
-	s.desk.Tables = s.Tables
 	context.AfterFunc(ctx, func() { listener.Close() })
 	for ctx.Err() == nil {
 		raw, err := listener.Accept()
@@ -66,8 +63,8 @@ func (s *Server) clerk(caller layout.Identity, method string) Clerk {
 		if n := s.Node(caller.Name); caller.Role != layout.Operator && (n == nil || n.Identity != caller) {
 			return nil, fmt.Errorf("%s is %w", caller.Name, errStranger)
 		}
-		return func(ctx context.Context, a *Answer) error {
-			return s.Mux.serve(ctx, caller, method, request, a)
+		return func(ctx context.Context, out []byte) ([]byte, error) {
+			return s.Mux.serve(ctx, caller, method, request, out)
 		}, nil
 	}
 }

@@ -9,7 +9,6 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/host"
-	"keyferry.example/keyferry/internal/recent"
 )
 
 // maxBacklog bounds what a client queues for a peer that reads slowly.
@@ -21,7 +20,6 @@ var errSilent = errors.New("the node has gone silent")
 type session struct {
 	*stream
 	client *Client
-	mirror *recent.Table // of the server's, once it has packed an answer
 
 	owed atomic.Int64 // answers, including those to calls that were given up
 	pace *pace        // nil if every call leaves at once
@@ -54,9 +52,6 @@ func (s *session) run() error {
 func (s *session) deliver() error {
 	for {
 		f, err := readFrame(s.in, s.client.MaxAnswer)
-		if err == nil && f.kind == kindPacked {
-			f, err = s.unpack(f)
-		}
 		switch {
 		case err != nil:
 			return err
@@ -122,7 +117,7 @@ func (s *session) open(ctx context.Context, f frame) ([]byte, error) {
 	switch f.kind {
 	case kindAnswer:
 		if s.client.Received != nil {
-			s.client.Received(ctx, f.sent)
+			s.client.Received(ctx, len(f.payload))
 		}
 		return f.payload, nil
 	case kindRefusal:

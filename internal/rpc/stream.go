@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"keyferry.example/keyferry/internal/recent"
 	"keyferry.example/keyferry/internal/tlsconn"
 )
 
@@ -34,8 +33,8 @@ func giveBack(queue *[]byte) {
 	}
 }
 
-// tally counts bytes: those not yet sent, and those that packing has saved.
-type tally struct{ unsent, saved atomic.Int64 }
+// tally counts the bytes that some streams have not yet sent.
+type tally struct{ atomic.Int64 }
 
 // stream is one end of a connection. Sending only queues a frame, so nobody but the stream's
 // own writer ever waits for the peer, and frames queued together share a packet.
@@ -52,8 +51,6 @@ type stream struct {
 	mu    sync.Mutex
 	queue *[]byte // nil while it is empty
 	ended bool    // the writer has gone
-	// table is nil unless answers are being packed. It is used under mu, and so in the order of the queue.
-	table atomic.Pointer[recent.Table]
 	// Either of these sets the writer going.
 	urgent chan struct{}
 	due    *time.Timer
@@ -121,24 +118,12 @@ func (s *stream) enqueue(f frame, hold time.Duration) {
 			s.due.Reset(hold)
 		}
 	}
-	before := len(*s.queue)
-	*s.queue = s.encode(*s.queue, f)
-	if saved := size - (len(*s.queue) - before); saved != 0 {
-		s.count(-saved)
-		s.total.saved.Add(int64(saved))
-	}
-}
-
-func (s *stream) encode(out []byte, f frame) []byte {
-	if table := s.table.Load(); table != nil && len(f.runs) > 0 {
-		return f.appendPacked(out, table)
-	}
-	return f.append(out)
+	*s.queue = f.append(*s.queue)
 }
 
 func (s *stream) count(unsent int) {
 	s.unsent.Add(int64(unsent))
-	s.total.unsent.Add(int64(unsent))
+	s.total.Add(int64(unsent))
 }
 
 func (s *stream) write() {
