@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"fmt"
@@ -26,7 +27,9 @@ const (
 //
 // It returns a [*ConflictError] if another device has written since this one last caught up. If the
 // error is [ErrOutcomeUnknown], call it again with the same value, even after a restart: the value
-// is then saved once, whichever of the two calls got through.
+// is then saved once, whichever of the two calls got through. That holds while the value is the
+// latest. Once another device has written over it, the same value is a new update, as when the user
+// revokes that device's key, and it is saved again or ends in a conflict.
 func (c *Client) Update(ctx context.Context, label, value []byte) (Answer, error) {
 	return c.write(ctx, &writer{label: label, value: value})
 }
@@ -34,7 +37,7 @@ func (c *Client) Update(ctx context.Context, label, value []byte) (Answer, error
 // Replace is Update for a value that was derived from an earlier answer. It returns a
 // [*ConflictError] if another device has written since that answer, even if this one has heard of it.
 func (c *Client) Replace(ctx context.Context, previous Answer, value []byte) (Answer, error) {
-	return c.write(ctx, &writer{label: previous.Label, value: value, since: previous.mark(), anchored: true})
+	return c.write(ctx, &writer{label: previous.Label, value: value, since: previous.mark(), anchored: true, replaces: true})
 }
 
 // writer is one call to Update.
@@ -46,8 +49,12 @@ type writer struct {
 	nonce        string
 	since        mark // a foreign version after this is a conflict
 	anchored     bool // since is set
+	replaces     bool // since is that of the caller's answer
 	caughtUp     bool
-	inherited    bool // an earlier call left the value pending
+	inherited    bool // an earlier call sent the value, and did not report it saved
+	applied      bool // the log has said that this call's request saved the value
+	doubtful     bool // it may have, without saying so
+	overtaken    bool // the value turned up, but was no longer the latest
 	sent         bool // the log may have applied the value, because of this call
 }
 
@@ -66,7 +73,7 @@ func (c *Client) write(ctx context.Context, w *writer) (Answer, error) {
 	w.Client, w.stored = c, chain.Value{Kind: chain.KindUser, Bytes: w.value}.Encode()
 	w.digest, w.nonce = digest(w.stored), rand.Text()
 	if a := c.account(w.label); a != nil {
-		w.inherited = slices.Contains(a.pending, w.digest)
+		w.inherited = a.landed == w.digest || slices.Contains(a.pending, w.digest)
 	}
 	answer, err := w.run(during(ctx, effortUpdate))
 	if err != nil {
@@ -78,6 +85,8 @@ func (c *Client) write(ctx context.Context, w *writer) (Answer, error) {
 // failed says whether the value may have been saved despite an error.
 func (w *writer) failed(ctx context.Context, err error) error {
 	switch {
+	case w.overtaken && w.doubtful: // what turned up may be this call's
+		return fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
 	case w.ruledOut():
 	case w.sent:
 		return fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
@@ -105,6 +114,7 @@ type writeStep int
 const (
 	stepCatchUp writeStep = iota
 	stepSend
+	stepRecheck // an earlier call has saved the value
 	stepSaved
 	stepConflict
 )
@@ -118,6 +128,8 @@ func (w *writer) run(ctx context.Context) (Answer, error) {
 		case step == stepCatchUp:
 			_, err = w.catchUp(ctx, w.label)
 			w.caughtUp = true
+		case step == stepRecheck:
+			err = w.recheck(ctx)
 		case step == stepSend:
 			log := answer.Log.Index
 			if l, _ := w.snapshot(log); deliveries[log] == nil {
@@ -150,6 +162,8 @@ func (w *writer) next() (writeStep, Answer, error) {
 	switch alarm := w.alarmFor(w.label); {
 	case a == nil || !w.writable(a):
 		return stepCatchUp, Answer{}, alarm
+	case a.landed == w.digest && w.inherited && !w.applied:
+		return stepRecheck, Answer{}, alarm
 	case a.landed == w.digest:
 		head, version := w.logs[a.landedAt.log].head(), kt.Version(a.landedAt.versions-1)
 		return stepSaved, Answer{Head: head, Label: w.label, Found: true, Version: version, Value: w.value}, nil
@@ -160,6 +174,23 @@ func (w *writer) next() (writeStep, Answer, error) {
 	default:
 		return stepSend, Answer{Head: Head{Log: w.logs[a.home().log].Log}}, alarm
 	}
+}
+
+// recheck decides whether this call repeats the one that saved the value. It does only if the value
+// is still the latest, and the caller has not derived it from an answer that already held it.
+func (w *writer) recheck(ctx context.Context) error {
+	latest, err := w.catchUp(ctx, w.label)
+	if err != nil {
+		return err
+	}
+	w.caughtUp, w.inherited = true, false
+	w.amend(func(a *account) {
+		seen := w.replaces && !a.landedAt.after(w.since)
+		if seen || a.foreign.after(a.landedAt) || !latest.Found || !bytes.Equal(latest.Value, w.value) {
+			a.landed, w.overtaken = kt.Hash{}, true
+		}
+	})
+	return nil
 }
 
 // reportSaved makes the next Update with this value a new one, and no longer a repeat.
@@ -194,9 +225,10 @@ func (w *writer) send(ctx context.Context, d *delivery) error {
 		return err
 	}
 	err = r.run(ctx, d)
-	w.sent = w.sent || d.replied || d.doubtful
+	w.sent, w.doubtful = w.sent || d.replied || d.doubtful, w.doubtful || d.doubtful
 	if err == nil && r.deferred != nil {
 		err = d.retry(ctx, r.deferred)
+		w.doubtful = w.doubtful || d.doubtful
 	}
 	if api.Is(err, api.Moved) || api.Is(err, api.NotMoved) {
 		return w.redirect(ctx, d, api.AsError(err))
@@ -229,6 +261,7 @@ func (w *writer) ask(r *round, sending *delivery) error {
 			if err != nil {
 				return nil, err
 			}
+			r.stage(func() { w.applied = w.applied || updated.Own })
 			// The log disregarded the only request that it got, so an equal value is another device's.
 			if !updated.Own && !repeated && !sending.doubtful {
 				w.withdraw(d.account)

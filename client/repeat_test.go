@@ -1,0 +1,63 @@
+package client_test
+
+import (
+	"errors"
+	"testing"
+
+	"keyferry.example/keyferry/client"
+)
+
+// A reply is lost, an intruder writes, and the user puts the first value back. However much the
+// device has learned in between, the call must not report success while the intruder's value stands.
+func TestSameValueAfterAnotherDevicesWriteIsANewUpdate(t *testing.T) {
+	alice, mine := []byte("alice"), []byte("mine")
+	calls := map[string]func(p *phone, before client.Answer) error{
+		"Update":                      func(p *phone, _ client.Answer) error { return second(p.Update(ctx, alice, mine)) },
+		"Replace of the first answer": func(p *phone, before client.Answer) error { return second(p.Replace(ctx, before, mine)) },
+		"Replace of a lookup": func(p *phone, _ client.Answer) error {
+			latest, err := p.Lookup(ctx, alice)
+			check(p.t, err)
+			return second(p.Replace(ctx, latest, mine))
+		},
+	}
+	stories := map[string]func(p *phone, intrude func()){
+		"knowing nothing":   func(_ *phone, intrude func()) { intrude() },
+		"knowing its own":   func(p *phone, intrude func()) { p.own("alice"); intrude() },
+		"knowing both":      func(p *phone, intrude func()) { intrude(); p.monitor("intruder") },
+		"after a long time": func(p *phone, intrude func()) { p.own("alice"); p.d.sleep(30); intrude(); p.restart() },
+		"across a move":     func(p *phone, intrude func()) { p.own("alice"); p.d.migrate(); intrude(); p.monitor("intruder") },
+	}
+	for how, call := range calls {
+		for when, story := range stories {
+			t.Run(how+" "+when, func(t *testing.T) {
+				run(t, func(t *testing.T, d *directory) {
+					p := d.phone()
+					before := p.update("alice", "first")
+					p.loseReplies(-1, true)
+					if _, err := p.Update(ctx, alice, mine); !errors.Is(err, client.ErrOutcomeUnknown) {
+						t.Fatal(err)
+					}
+					p.network = nil
+					story(p, func() { d.set("alice", "intruder") })
+					if err := call(p, before); err != nil {
+						expectConflict(t, err, "intruder")
+						p.update("alice", "mine")
+					}
+					d.expectWritten("alice", "first", "mine", "intruder", "mine")
+				})
+			})
+		}
+	}
+}
+
+func TestRepeatedReplaceIsSavedOnce(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		p := d.phone()
+		before := p.own("alice")
+		p.loseReplies(-1, true)
+		p.Replace(ctx, before, []byte("mine"))
+		p.network = nil
+		check(t, second(p.Replace(ctx, before, []byte("mine"))))
+		d.expectWritten("alice", "mine")
+	})
+}
