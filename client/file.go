@@ -14,16 +14,21 @@ import (
 )
 
 const (
-	fileMagic   = "keyferry client state 1\n"
-	frameHeader = 12       // the body's length, its checksum, and a checksum of those two
-	fileSlack   = 64 << 10 // bytes of replaced records tolerated beyond the live ones
+	fileMagic = "keyferry client state 2\n"
+	// fileHeader is the magic, the length of the file after its last finished save, and a checksum of that.
+	fileHeader = len(fileMagic) + 12
+	// unsizedMagic starts the files of releases up to 0.2.0, which have no length.
+	unsizedMagic = "keyferry client state 1\n"
+	frameHeader  = 12       // the body's length, its checksum, and a checksum of those two
+	fileSlack    = 64 << 10 // bytes of replaced records tolerated beyond the live ones
 )
 
 // ErrLocked reports a state file that is open elsewhere.
 var ErrLocked = errors.New("the state file is in use")
 
-// File is a Storage in one file. A save appends one checksummed frame, and the file is rewritten
-// once it has doubled. The file holds labels and values, and only its owner can read it.
+// File is a Storage in one file. A save appends one checksummed frame and then records the new
+// length, so a file that has lost saves is not taken for an older one. It is rewritten once it has
+// doubled. The file holds labels and values, and only its owner can read it.
 type File struct {
 	path    string
 	lock    *flock.Flock
@@ -62,8 +67,12 @@ func (f *File) Save(changes []Record) error {
 	if f.size+len(frame) > f.limit {
 		return f.rewrite()
 	}
-	// A crash here leaves a torn last frame, which the next read drops whole.
-	if err := writeSynced(f.path, os.O_APPEND, frame); err != nil {
+	// A crash between the two leaves bytes past the recorded length, which the next read drops.
+	err := writeSynced(f.path, 0, frame, f.size)
+	if err == nil {
+		err = writeSynced(f.path, 0, header(f.size+len(frame)), 0)
+	}
+	if err != nil {
 		f.limit = 0
 		return err
 	}
@@ -79,17 +88,45 @@ func (f *File) read() error {
 	if err != nil {
 		return err
 	}
-	torn, err := replay(content, f.records)
-	if !torn {
-		f.size, f.limit = len(content), 2*len(appendRecords(nil, f.records.sorted()))+fileSlack
+	if frames, ok := bytes.CutPrefix(content, []byte(unsizedMagic)); ok {
+		return replay(frames, f.records, true)
 	}
-	return err
+	size, err := recordedSize(content)
+	if err != nil {
+		return err
+	}
+	if err := replay(content[fileHeader:size], f.records, false); err != nil {
+		return err
+	}
+	f.size, f.limit = size, 2*len(appendRecords(nil, f.records.sorted()))+fileSlack
+	return nil
+}
+
+// header is shorter than a disk's sector, so a crash does not tear it.
+func header(size int) []byte {
+	out := binary.BigEndian.AppendUint64([]byte(fileMagic), uint64(size))
+	return binary.BigEndian.AppendUint32(out, crc32.ChecksumIEEE(out))
+}
+
+func recordedSize(content []byte) (int, error) {
+	if len(content) < fileHeader || !bytes.HasPrefix(content, []byte(fileMagic)) {
+		return 0, fmt.Errorf("%w: it is cut short, or not a state file of this version", ErrState)
+	}
+	switch size := int(binary.BigEndian.Uint64(content[len(fileMagic):])); {
+	case size < fileHeader || !bytes.HasPrefix(content, header(size)):
+		return 0, fmt.Errorf("%w: the file's header is damaged", ErrState)
+	case size > len(content):
+		return 0, fmt.Errorf("%w: the file is truncated to %d of its %d bytes; restore it, or delete it to start as a new device", ErrState, len(content), size)
+	default:
+		return size, nil
+	}
 }
 
 func (f *File) rewrite() error {
 	f.limit = 0
-	content := appendFrame([]byte(fileMagic), f.records.sorted())
-	if err := writeSynced(f.path+".new", os.O_CREATE|os.O_TRUNC, content); err != nil {
+	frame := appendFrame(nil, f.records.sorted())
+	content := append(header(fileHeader+len(frame)), frame...)
+	if err := writeSynced(f.path+".new", os.O_CREATE|os.O_TRUNC, content, 0); err != nil {
 		return err
 	}
 	// A crash leaves the old file or the new one, each of them whole.
@@ -107,12 +144,12 @@ func (f *File) rewrite() error {
 	return nil
 }
 
-func writeSynced(path string, flag int, content []byte) error {
+func writeSynced(path string, flag int, content []byte, offset int) error {
 	file, err := os.OpenFile(path, os.O_WRONLY|flag, 0o600)
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(content)
+	_, err = file.WriteAt(content, int64(offset))
 	return errors.Join(err, file.Sync(), file.Close())
 }
 
@@ -124,29 +161,25 @@ func appendFrame(out []byte, records []Record) []byte {
 	return append(append(out, header...), body...)
 }
 
-// replay applies a file's frames. Only an appended last frame may be torn: damage anywhere else
-// is an error, since forgetting a head would let a log fork this device unnoticed.
-func replay(content []byte, into recordSet) (torn bool, err error) {
-	rest, ok := bytes.CutPrefix(content, []byte(fileMagic))
-	if !ok {
-		return false, fmt.Errorf("%w: not a state file of this version", ErrState)
-	}
+// replay applies a file's frames. Damage is an error, since forgetting a head would let a log fork
+// this device unnoticed. Only in a file with no length may an appended last frame be torn.
+func replay(rest []byte, into recordSet, unsized bool) error {
 	for first := true; first || len(rest) > 0; first = false {
 		body, after, ok := cutFrame(rest)
-		if !ok && (first || holdsFrame(rest[1:])) {
-			return false, fmt.Errorf("%w: the file is damaged at byte %d", ErrState, len(content)-len(rest))
+		if !ok && unsized && !first && !holdsFrame(rest[1:]) {
+			return nil
 		}
 		if !ok {
-			return true, nil
+			return fmt.Errorf("%w: the file is damaged %d bytes before its end", ErrState, len(rest))
 		}
 		changes, err := parseRecords(body)
 		if err != nil {
-			return false, err
+			return err
 		}
 		into.apply(changes)
 		rest = after
 	}
-	return false, nil
+	return nil
 }
 
 func cutFrame(in []byte) (body, rest []byte, ok bool) {

@@ -78,13 +78,21 @@ func TestFileDropsATornSaveAndRefusesDamage(t *testing.T) {
 		if size == len(whole) {
 			want = []client.Record{record("b", "2"), record("c", "3"), record("d", "4")}
 		}
-		check(t, os.WriteFile(path, whole[:size], 0o600))
+		crashed := append(bytes.Clone(first), whole[len(first):size]...) // the length is recorded last
+		if size == len(whole) {
+			crashed = whole
+		}
+		check(t, os.WriteFile(path, crashed, 0o600))
 		save(t, path, record("d", "4"))
 		if got, err := load(path); err != nil || !reflect.DeepEqual(got, want) {
 			t.Fatalf("cut at %d: %q, %v", size, got, err)
 		}
 	}
-	for i := range first {
+	for i := range whole {
+		check(t, os.WriteFile(path, whole[:i], 0o600))
+		if _, err := load(path); !errors.Is(err, client.ErrState) {
+			t.Fatalf("cut to %d bytes: %v", i, err)
+		}
 		damaged := bytes.Clone(whole)
 		damaged[i] ^= 1
 		check(t, os.WriteFile(path, damaged, 0o600))
