@@ -90,12 +90,13 @@ func (o *Outcome) read(in *cryptobyte.String) bool {
 }
 
 // Settles checks that r is about the given final head and accounts for exactly the frozen list,
-// which is the record under chain.TopicEnrolment.
+// which is the record under chain.TopicEnrolment. A head is its size and root: anyone can turn
+// one ECDSA signature of it into another.
 func (r *Receipt) Settles(enrolment []byte, final kt.SignedRoot) error {
 	switch {
 	case !bytes.Equal(r.Enrolment.Encode(), enrolment):
 		return invalid("the receipt's cohorts are not those of the frozen list")
-	case r.Final.Size != final.Size || r.Final.Root != final.Root || !bytes.Equal(r.Final.Signature, final.Signature):
+	case r.Final.Size != final.Size || r.Final.Root != final.Root:
 		return invalid("the receipt names another head than the log's final one")
 	}
 	return nil
