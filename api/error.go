@@ -33,6 +33,12 @@ const (
 	Halted      Code = "halted"     // the log has stopped rather than risk a fork
 )
 
+// Failures that a client finds for itself. No replica sends them, and repeating does not help.
+const (
+	Misbehaved Code = "misbehaved" // a log broke the protocol
+	Conflict   Code = "conflict"   // another device wrote first
+)
+
 // Temporary reports whether the same request may succeed later or elsewhere.
 func (c Code) Temporary() bool {
 	switch c {
@@ -58,8 +64,18 @@ func Errorf(code Code, format string, args ...any) *Error {
 	return &Error{Code: code, Message: fmt.Sprintf(format, args...)}
 }
 
-// AsError returns the refusal inside a non-nil err. Any other failure counts as Unavailable.
+// Verdict is an error that is no refusal, and that trying again will not cure.
+type Verdict interface {
+	error
+	Code() Code
+}
+
+// AsError returns the refusal inside a non-nil err, or one with the code of a Verdict inside it.
+// Any other failure, such as the network's, counts as Unavailable.
 func AsError(err error) *Error {
+	if verdict, ok := errors.AsType[Verdict](err); ok {
+		return &Error{Code: verdict.Code(), Message: err.Error()}
+	}
 	if refusal, ok := errors.AsType[*Error](err); ok {
 		return refusal
 	}

@@ -3,6 +3,8 @@ package api
 import (
 	"encoding/json"
 	"net/http"
+	"strconv"
+	"time"
 )
 
 // How a Request and a Reply travel over HTTP. Their bodies are the HTTP bodies, and the token is a
@@ -61,12 +63,33 @@ func (c Code) Status() int {
 	}
 }
 
-// ParseRefusal reads the body of a response whose status is not 200. One that no replica wrote,
-// such as a proxy's error page, counts as Unavailable.
+// ParseRefusal reads the body of a response whose status is not 200. One that no replica wrote counts
+// as Unavailable: a proxy's error page, or JSON whose code is not one that goes with the status.
 func ParseRefusal(status int, body []byte) *Error {
 	refusal := new(Error)
-	if json.Unmarshal(body, refusal) != nil || refusal.Code == "" || refusal.RetryAfter < 0 {
+	if json.Unmarshal(body, refusal) != nil || !refusal.Code.goesWith(status) || refusal.RetryAfter < 0 {
 		return Errorf(Unavailable, "HTTP status %d", status)
 	}
 	return refusal
+}
+
+func (c Code) goesWith(status int) bool {
+	return c.Status() == status && c.Temporary() == (status == http.StatusServiceUnavailable || status == http.StatusTooManyRequests)
+}
+
+// retryAfter reads a response's Retry-After header, which holds seconds or a date.
+func retryAfter(header http.Header) time.Duration {
+	value := header.Get("Retry-After")
+	if seconds, err := strconv.ParseUint(value, 10, 32); err == nil {
+		return time.Duration(seconds) * time.Second
+	}
+	until, err := http.ParseTime(value)
+	if err != nil {
+		return 0
+	}
+	now, err := http.ParseTime(header.Get("Date")) // the sender's clock, which the phone's may be far from
+	if err != nil {
+		now = time.Now()
+	}
+	return max(until.Sub(now), 0)
 }

@@ -10,6 +10,7 @@ import (
 	"io"
 	"net/http"
 	"strconv"
+	"strings"
 	"time"
 )
 
@@ -83,10 +84,20 @@ func (t *HTTPTransport) exchange(ctx context.Context, url string, request *Reque
 	case err != nil: // not a refusal, since the request may have been carried out
 		return nil, Errorf(Unavailable, "%s: %v", url, err)
 	case response.StatusCode != http.StatusOK:
-		return nil, ParseRefusal(response.StatusCode, body)
+		refusal := ParseRefusal(response.StatusCode, body)
+		refusal.RetryAfter = cmp.Or(refusal.RetryAfter, retryAfter(response.Header))
+		return nil, refusal
+	case !mayBeReply(response.Header.Get("Content-Type"), body):
+		return nil, Errorf(Unavailable, "%s: the answer is not a replica's; is a proxy or a sign-in page in the way?", url)
 	}
 	flag := func(name string) bool { return response.Header.Get(name) == HeaderTrue }
 	return &Reply{Body: body, Absent: flag(HeaderAbsent), Sealed: flag(HeaderSealed)}, nil
+}
+
+// mayBeReply tells a reply from another server's page. A proof speaks for itself if a proxy has
+// dropped its type, but an empty reply has only its type to show where it is from.
+func mayBeReply(contentType string, body []byte) bool {
+	return strings.HasPrefix(contentType, ContentType) || contentType == "" && len(body) > 0
 }
 
 func (t *HTTPTransport) describe(header http.Header, request *Request) {

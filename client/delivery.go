@@ -4,10 +4,13 @@ import (
 	"cmp"
 	"context"
 	"iter"
+	"math"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/kt/archive"
 )
 
 const (
@@ -15,8 +18,11 @@ const (
 	passLength   = 3
 	leastBackoff = 10 * time.Millisecond
 	mostBackoff  = 500 * time.Millisecond
+	mostHint     = time.Hour
 	// batchPatience is the least time that a batch is waited for, however impatient lookups are.
 	batchPatience = 5 * time.Second
+	// leastSilence is how long a log goes unheard before the client asks whether it has retired.
+	leastSilence = time.Second
 )
 
 var errNoAnswer = api.Errorf(api.Unavailable, "no replica answered in time")
@@ -40,6 +46,17 @@ type delivery struct {
 	refusals int           // in this pass
 	tried    []string
 	flying   []string
+	// resting says until when each address has asked to be left alone.
+	resting    map[string]time.Duration
+	objections objections
+
+	source  string // the address that gave the latest answer
+	strikes int    // see strikesToAccuse
+
+	// silentAt is the uptime at which to look for the log's archive, and archived what was found.
+	silentAt time.Duration
+	archived atomic.Bool
+
 	// doubtful is set if a replica may have acted on a request without our seeing its answer.
 	doubtful bool
 	replied  bool
@@ -76,32 +93,38 @@ func (c *Client) deliveryDuring(ctx context.Context, log *endpoint, e effort, la
 	return &delivery{
 		Client: c, log: log, effort: e, replicas: c.replicas(log, label), last: errNoAnswer,
 		hedge: hedge, deadline: now + waiting, hopeless: now + retrying, retrying: retrying, backoff: leastBackoff,
+		silentAt: now + max(leastSilence, hedges[e].first),
 	}
 }
 
 // send returns the first reply or lasting refusal, or a *RefusedError once patience has run out.
 func (d *delivery) send(ctx context.Context, request *api.Request) (*api.Reply, error) {
 	box := new(mailbox)
-	defer func() { d.doubtful, d.flying = d.doubtful || len(d.flying) > 0, nil }()
-	for next := d.now(); ctx.Err() == nil; {
+	defer func() { d.doubtful, d.flying, d.objections = d.doubtful || len(d.flying) > 0, nil, objections{} }()
+	for next, deadline := d.now(), d.deadline; ctx.Err() == nil; {
 		arrivals, more := box.take()
-		for _, a := range arrivals {
-			d.flying = slices.DeleteFunc(d.flying, func(url string) bool { return url == a.url })
-		}
-		if final := d.review(arrivals); final != nil {
-			d.replied = d.replied || final.err == nil
+		if final := d.review(request.Op, arrivals); final != nil {
+			d.replied, d.source = d.replied || final.err == nil, final.url
 			return final.reply, final.err
 		}
-		if len(arrivals) > 0 {
+		all, most := d.objections.weigh(d.replicas)
+		if most { // the rest get a short while to disagree
+			deadline = min(deadline, d.now()+d.options.ReadPatience)
+		}
+		if len(arrivals) > 0 && !all {
 			next = d.nextAttempt()
 		}
-		if d.now() >= d.deadline || len(d.flying) == 0 && d.tooLate(next) {
+		spent := d.now() >= deadline || len(d.flying) == 0 && d.tooLate(next)
+		switch {
+		case all, most && spent:
+			return nil, d.objections.refusal
+		case spent, d.silent() && d.archived.Load(), d.nowhere():
 			return nil, d.refused()
-		}
-		if d.now() >= next {
+		case d.now() >= next:
 			next = d.launch(ctx, request, box)
 		}
-		_ = pause(ctx, d.options.Runtime, more, max(min(next, d.deadline)-d.now(), 0))
+		d.lookForArchive(ctx, box)
+		_ = pause(ctx, d.options.Runtime, more, max(min(next, deadline, d.silentAt)-d.now(), 0))
 	}
 	return nil, ctx.Err()
 }
@@ -110,20 +133,97 @@ func (d *delivery) now() time.Duration { return d.options.Runtime.Uptime() }
 
 func (d *delivery) tooLate(at time.Duration) bool { return at > min(d.deadline, d.hopeless) }
 
-// review notes the refusals that may pass, and returns the arrival that ends the wait, if any.
-func (d *delivery) review(arrivals []arrival) (final *arrival) {
+// prolong gives the delivery time for another attempt.
+func (d *delivery) prolong() {
+	d.deadline, d.hopeless = max(d.deadline, d.now()+d.retrying), max(d.hopeless, d.now()+d.retrying)
+}
+
+// silent reports whether the last that was heard, if anything, may not have come from the log.
+func (d *delivery) silent() bool { return d.last.Code == api.Unavailable }
+
+// nowhere reports whether the log has no address, as a retired one need not.
+func (d *delivery) nowhere() bool {
+	for range d.replicas {
+		return false
+	}
+	return true
+}
+
+// lookForArchive ends the wait for a silent log that has an archive, since a retired log's address
+// may never answer. The log goes on being asked in the meantime.
+func (d *delivery) lookForArchive(ctx context.Context, box *mailbox) {
+	if d.now() < d.silentAt {
+		return
+	}
+	d.silentAt = d.now() + leastSilence
+	if !d.silent() {
+		return
+	}
+	d.silentAt = math.MaxInt64
+	if d.options.Archive == nil || d.log.config == nil {
+		return
+	}
+	d.options.Runtime.Go(func() {
+		if _, err := archive.Open(ctx, d.options.Archive, d.log.config); err == nil {
+			d.archived.Store(true)
+			box.wake()
+		}
+	})
+}
+
+// review notes the refusals that another attempt may overcome, and returns the arrival that ends
+// the wait, if any.
+func (d *delivery) review(op api.Op, arrivals []arrival) (final *arrival) {
 	for i, a := range arrivals {
-		if a.err != nil && api.AsError(a.err).Code.Temporary() {
-			d.note(api.AsError(a.err))
-		} else if final == nil || a.err == nil {
+		d.flying = slices.DeleteFunc(d.flying, func(url string) bool { return url == a.url })
+		if a.err == nil {
+			final = &arrivals[i]
+			continue
+		}
+		switch refusal := api.AsError(a.err); {
+		case refusal.Code.Temporary():
+			d.noteFrom(a.url, refusal)
+		case disputable(op, refusal.Code):
+			d.objections, d.source = objections{append(d.objections.urls, a.url), refusal}, a.url
+		case final == nil:
 			final = &arrivals[i]
 		}
 	}
 	return final
 }
 
+// noteFrom is note for a refusal by one address. The hint of one that is out of order, such as a
+// gateway with nothing behind it, holds for that address alone while there are others to ask.
+func (d *delivery) noteFrom(url string, refusal *api.Error) {
+	hint := d.hint
+	d.note(refusal)
+	if refusal.Code != api.Unavailable || refusal.RetryAfter == 0 {
+		return
+	}
+	put(&d.resting, url, d.now()+min(refusal.RetryAfter, mostHint))
+	if d.log.health.pick(d.replicas, d.barred(), d.now()) != "" {
+		d.hint = hint
+	}
+}
+
+// barred returns the addresses that must not be asked now.
+func (d *delivery) barred() []string {
+	urls := slices.Clone(d.objections.urls)
+	for url, until := range d.resting {
+		if d.now() < until {
+			urls = append(urls, url)
+		}
+	}
+	return urls
+}
+
+// untried returns the next replica of this pass, if there is one.
+func (d *delivery) untried() string {
+	return d.log.health.pick(d.replicas, append(d.barred(), d.tried...), d.now())
+}
+
 func (d *delivery) note(refusal *api.Error) {
-	d.last, d.hint = refusal, max(d.hint, min(refusal.RetryAfter, time.Hour))
+	d.last, d.hint = refusal, max(d.hint, min(refusal.RetryAfter, mostHint))
 	d.refusals++
 	d.doubtful = d.doubtful || refusal.Code == api.Unavailable
 	if refusal.Code == api.Overloaded || refusal.Code == api.RateLimited {
@@ -138,7 +238,7 @@ func (d *delivery) note(refusal *api.Error) {
 func (d *delivery) nextAttempt() time.Duration {
 	if !d.log.health.afford(d.now()) {
 		d.backoff = mostBackoff
-	} else if d.refusals < passLength && d.log.health.pick(d.replicas, d.tried, d.now()) != "" {
+	} else if d.refusals < passLength && d.untried() != "" {
 		return d.now()
 	}
 	wait := jitter(max(d.hint, d.backoff))
@@ -150,7 +250,7 @@ func (d *delivery) nextAttempt() time.Duration {
 func (d *delivery) retry(ctx context.Context, refusal *api.Error) error {
 	d.note(refusal)
 	next := d.nextAttempt()
-	if d.tooLate(next) {
+	if d.tooLate(next) || d.silent() && d.archived.Load() {
 		return d.refused()
 	}
 	return pause(ctx, d.options.Runtime, nil, max(next-d.now(), 0))
@@ -171,10 +271,10 @@ func (d *delivery) launch(ctx context.Context, request *api.Request, box *mailbo
 			return d.now() + d.hedge
 		}
 	}
-	url := d.log.health.pick(d.replicas, d.tried, d.now())
+	url := d.untried()
 	if url == "" {
 		d.tried = slices.Clone(d.flying)
-		url = d.log.health.pick(d.replicas, d.tried, d.now())
+		url = d.untried()
 	}
 	if url != "" {
 		d.tried, d.flying = append(d.tried, url), append(d.flying, url)

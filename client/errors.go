@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"time"
+
+	"keyferry.example/keyferry/api"
 )
 
 var (
@@ -11,16 +13,27 @@ var (
 	// the same value is safe. After any other error from Update, that call saved nothing.
 	ErrOutcomeUnknown = errors.New("the update may or may not be saved; repeat it to find out")
 	// ErrErased reports a version whose value the operator has erased.
-	ErrErased = errors.New("the value was erased")
+	ErrErased = lasting(api.Erased, "the value was erased")
 	// ErrNoVersion reports that the log denies having a version. The log does not prove this.
-	ErrNoVersion = errors.New("the log has no such version")
+	ErrNoVersion = lasting(api.NotFound, "the log has no such version")
 	// ErrNoLog reports a log index past the end of the chain.
-	ErrNoLog = errors.New("the chain has no such log")
+	ErrNoLog = lasting(api.NotFound, "the chain has no such log")
 	// ErrNotSigned reports a head or a testimony, given by the caller, that the log did not sign.
-	ErrNotSigned = errors.New("not signed by this log")
+	ErrNotSigned = lasting(api.Invalid, "not signed by this log")
 	// ErrState reports stored state that is damaged, too new, or for another directory.
-	ErrState = errors.New("unusable client state")
+	ErrState = lasting(api.Invalid, "unusable client state")
 )
+
+// verdict is an [api.Verdict], so that [api.AsError] does not take it for an outage.
+type verdict struct {
+	code    api.Code
+	message string
+}
+
+func lasting(code api.Code, message string) error { return &verdict{code, message} }
+
+func (v *verdict) Error() string  { return v.message }
+func (v *verdict) Code() api.Code { return v.code }
 
 // RefusedError reports that a log cannot answer for now. It is not an alarm.
 type RefusedError struct {
@@ -44,6 +57,9 @@ type ConflictError struct {
 func (e *ConflictError) Error() string {
 	return fmt.Sprintf("another device saved version %d first; merge with it and update again", e.Winner.Version)
 }
+
+// Code implements [api.Verdict].
+func (*ConflictError) Code() api.Code { return api.Conflict }
 
 // Lie names a way in which a log can misbehave.
 type Lie string
@@ -76,6 +92,9 @@ type MisbehaviorError struct {
 func (e *MisbehaviorError) Error() string {
 	return fmt.Sprintf("%v misbehaved: %s: %s", e.Log, e.Lie, e.Detail)
 }
+
+// Code implements [api.Verdict].
+func (*MisbehaviorError) Code() api.Code { return api.Misbehaved }
 
 func (l Log) lied(lie Lie, label []byte, detail string) *MisbehaviorError {
 	return &MisbehaviorError{Log: l, Lie: lie, Label: label, Detail: detail}

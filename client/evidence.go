@@ -13,7 +13,7 @@ import (
 const evidenceMagic = "keyferry fork 1\n"
 
 // ErrEvidence reports bytes that do not prove a fork.
-var ErrEvidence = errors.New("not evidence of a fork")
+var ErrEvidence = lasting(api.Invalid, "not evidence of a fork")
 
 // Fork is what evidence proves: a log has signed for two different roots at one size.
 type Fork struct {

@@ -417,8 +417,8 @@ func TestFailedCheckChangesNothing(t *testing.T) {
 			}
 			_, err := p.Monitor(ctx)
 			if struck = before != nil; struck {
-				if expectLie(t, err, client.LieProof); !bytes.Equal(before, p.Export()) {
-					t.Fatalf("reply %d changed the state", victim)
+				if !api.Is(err, api.Forbidden) || !bytes.Equal(before, p.Export()) {
+					t.Fatalf("reply %d changed the state, or gave %v", victim, err)
 				}
 			}
 			p.network = nil

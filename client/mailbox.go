@@ -25,13 +25,25 @@ type mailbox struct {
 func (m *mailbox) put(a arrival) (first bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.arrivals = append(m.arrivals, a); m.more != nil {
-		close(m.more)
-		m.more = nil
-	}
+	m.arrivals = append(m.arrivals, a)
+	m.signal()
 	first = a.err == nil && !m.replied
 	m.replied = m.replied || first
 	return first
+}
+
+// wake ends the wait with no arrival.
+func (m *mailbox) wake() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.signal()
+}
+
+func (m *mailbox) signal() {
+	if m.more != nil {
+		close(m.more)
+		m.more = nil
+	}
 }
 
 // take empties the mailbox, and returns a channel that the next arrival closes.

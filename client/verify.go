@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/kt"
@@ -13,6 +12,9 @@ import (
 // verify sends the questions and checks the answers.
 func (r *round) verify(ctx context.Context, d *delivery) error {
 	results, err := r.send(ctx, d)
+	if errors.Is(err, kt.ErrMalformed) {
+		return r.blame(ctx, d, nil, err)
+	}
 	if err == nil {
 		err = r.expectSeal(ctx, results)
 	}
@@ -26,7 +28,7 @@ func (r *round) verify(ctx context.Context, d *delivery) error {
 			return r.abandon(api.Errorf(api.Behind, "%v; check this device's clock", err))
 		}
 		if err != nil {
-			return r.blame(r.questions[i].label, err)
+			return r.blame(ctx, d, r.questions[i].label, err)
 		}
 		// Without the seal, the other answers may be too old to accept.
 		if r.deferred != nil && (r.indivisible || r.asksSeal && i == 0) {
@@ -73,7 +75,7 @@ func (r *round) send(ctx context.Context, d *delivery) (_ []api.BatchResult, err
 	}
 	results, err := api.ParseBatchResults(reply.Body)
 	if err != nil || len(results) != len(r.questions) {
-		return nil, r.log.lied(LieProof, nil, "a batch was not answered item by item")
+		return nil, kt.ErrMalformed
 	}
 	return results, nil
 }
@@ -96,30 +98,8 @@ func (r *round) check(q *question, result *api.BatchResult) error {
 	case view.Size() < r.minSize:
 		return kt.ErrStale
 	case r.view != nil && pointOf(r.view.Head()) != pointOf(view.Head()):
-		return r.log.lied(LieProof, nil, "one batch was answered at two heads")
+		return suspicion{r.log.lied(LieProof, nil, "one batch was answered at two heads")}
 	}
 	r.view = view
-	return err
-}
-
-// disowned handles the refusal of a request that states only what the log has proven before.
-// If that were no alarm, a log could get out of any proof by calling the request invalid.
-func (r *round) disowned(label []byte) func(*api.Error) error {
-	return func(refusal *api.Error) error {
-		if refusal.Code == api.Invalid || refusal.Code == api.NotFound || refusal.Code == api.Erased {
-			return r.log.lied(LieRewritten, label, fmt.Sprintf("it denies a version that it has shown: %q", refusal.Message))
-		}
-		return refusal
-	}
-}
-
-// blame turns a failed check into an accusation.
-func (r *round) blame(label []byte, err error) error {
-	switch {
-	case errors.Is(err, kt.ErrFork):
-		return r.log.lied(LieFinalHead, label, err.Error())
-	case errors.Is(err, kt.ErrProof), errors.Is(err, kt.ErrMalformed):
-		return r.log.lied(LieProof, label, err.Error())
-	}
 	return err
 }

@@ -1,0 +1,190 @@
+package client_test
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/client"
+)
+
+// garblings are what something between a phone and an honest log can make of a reply.
+var garblings = map[string]func(body []byte) []byte{
+	"a page":        func([]byte) []byte { return []byte("<html>Sign in</html>") },
+	"nothing":       func([]byte) []byte { return nil },
+	"half":          func(body []byte) []byte { return body[:len(body)/2] },
+	"a banner":      func(body []byte) []byte { return append(body, "<!-- cached -->"...) },
+	"a flipped bit": func(body []byte) []byte { body[min(20, len(body)-1)] ^= 1; return body },
+}
+
+func garbling(garble func([]byte) []byte, where func(url string) bool) network {
+	return func(url string, _ *api.Request, deliver func() (*api.Reply, error)) (*api.Reply, error) {
+		reply, err := deliver()
+		if err == nil && where(url) {
+			reply.Body = garble(reply.Body)
+		}
+		return reply, err
+	}
+}
+
+func TestGarbledRepliesAreAnOutage(t *testing.T) {
+	for name, garble := range garblings {
+		t.Run(name, func(t *testing.T) {
+			lie(t, func(t *testing.T, d *directory, p *phone) {
+				p.network = garbling(garble, func(string) bool { return true })
+				expectRefusal(t, second(p.Lookup(ctx, []byte("alice"))))
+				expectRefusal(t, second(p.Monitor(ctx)))
+				if _, err := p.Update(ctx, []byte("alice"), []byte("new")); !errors.Is(err, client.ErrOutcomeUnknown) {
+					t.Errorf("an update gave %v", err)
+				}
+				p.network = nil
+				p.update("alice", "new")
+				d.expectWritten("alice", "true", "new")
+				p.monitor()
+			})
+		})
+	}
+}
+
+// throughLife uses a phone whose first choice of replica is at fault.
+func throughLife(d *directory, n network) {
+	p := d.phone(inOrder)
+	p.network = n
+	for i := range 3 {
+		p.update("alice", fmt.Sprint(i))
+		time.Sleep(time.Minute) // so that the replica is tried again
+		p.expect("alice", fmt.Sprint(i), 0)
+		d.sleep(10)
+		time.Sleep(time.Minute)
+		p.monitor()
+		time.Sleep(time.Minute)
+	}
+	d.expectWritten("alice", "0", "1", "2")
+}
+
+func TestOneAddressThatGarblesIsPassedOver(t *testing.T) {
+	for name, garble := range garblings {
+		t.Run(name, func(t *testing.T) {
+			run(t, func(_ *testing.T, d *directory) {
+				throughLife(d, garbling(garble, func(url string) bool { return url == "0/a" }))
+			})
+		})
+	}
+}
+
+func TestReplicasThatRefuseAloneArePassedOver(t *testing.T) {
+	for _, code := range []api.Code{api.Unauthenticated, api.Forbidden, api.Invalid, api.TooLarge, api.Retired} {
+		t.Run(string(code), func(t *testing.T) {
+			run(t, func(_ *testing.T, d *directory) {
+				throughLife(d, new(requests).over(time.Millisecond, func(url string) error {
+					if url != urls(0)[len(urls(0))-1] {
+						return api.Errorf(code, "no")
+					}
+					return nil
+				}))
+			})
+		})
+	}
+}
+
+func TestBadTokenIsReportedDespiteASilentReplica(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		p := d.phone(func(o *client.Options) { o.URLs = []string{"0/a", "0/b", "0/c"} })
+		p.network = new(requests).over(0, func(url string) error {
+			if url == "0/b" {
+				time.Sleep(time.Minute)
+			}
+			return api.Errorf(api.Unauthenticated, "expired")
+		})
+		var err error
+		took := timed(func() { err = second(p.Own(ctx, []byte("alice"))) })
+		if !api.Is(err, api.Unauthenticated) || took > 2*time.Second {
+			t.Errorf("got %v after %v", err, took)
+		}
+	})
+}
+
+func TestRefusalFromAnAddressThatIsNotTheLogAccusesNobody(t *testing.T) {
+	for _, code := range []api.Code{api.NotFound, api.Invalid, api.Erased} {
+		t.Run(string(code), func(t *testing.T) {
+			lie(t, func(t *testing.T, _ *directory, p *phone) {
+				p.network = tamper(func(_ *api.Request, result *api.BatchResult) { result.Err = api.Errorf(code, "no") })
+				if _, err := p.Monitor(ctx); err == nil || api.Is(err, api.Misbehaved) {
+					t.Errorf("got %v", err)
+				}
+			})
+		})
+	}
+}
+
+func TestLieIsAnAlarmEvenOnASlowNetworkAndNeverLooksTemporary(t *testing.T) {
+	lie(t, func(t *testing.T, d *directory, p *phone) {
+		other := d.fork()
+		p.update("alice", "one side")
+		other.pass(0, 5)
+		p.d, p.network = other, new(requests).over(600*time.Millisecond, healthy)
+		_, err := p.Lookup(ctx, []byte("alice"))
+		expectLie(t, err, client.LieProof, client.LieFork)
+		for _, err := range []error{
+			err, fmt.Errorf("%w: %w", client.ErrOutcomeUnknown, err), new(client.ConflictError),
+			client.ErrErased, client.ErrNoVersion, client.ErrNoLog, client.ErrNotSigned, client.ErrState, client.ErrEvidence,
+		} {
+			if api.AsError(err).Code.Temporary() || api.Is(err, api.Unavailable) {
+				t.Errorf("%v looks temporary", err)
+			}
+		}
+	})
+}
+
+func TestGatewaysHintHoldsForItsAddressAlone(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		p, sent, start := d.phone(inOrder), new(requests), time.Now()
+		p.network = sent.over(0, func(url string) error {
+			if url == "0/a" {
+				return &api.Error{Code: api.Unavailable, RetryAfter: time.Minute}
+			}
+			if time.Since(start) < 100*time.Millisecond {
+				return api.Errorf(api.Behind, "nearly there")
+			}
+			return nil
+		})
+		p.expect("alice", "", 0)
+		if slices.Contains(sent.urls[1:], "0/a") {
+			t.Errorf("it asked %q", sent.urls)
+		}
+
+		p.network = new(requests).over(0, func(string) error { return &api.Error{Code: api.Unavailable, RetryAfter: time.Minute} })
+		if refusal := expectRefusal(t, second(p.Lookup(ctx, []byte("alice")))); refusal.RetryAfter != time.Minute {
+			t.Errorf("got %v", refusal)
+		}
+	})
+}
+
+func TestRetiredAddressCostsOneShortWait(t *testing.T) {
+	for name, wait := range map[string]time.Duration{"closed": 0, "silent": 20 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			lie(t, func(t *testing.T, d *directory, sleeper *phone) {
+				d.migrate()
+				d.retire(0)
+				newcomer := d.phone()
+				newcomer.network = new(requests).over(0, func(url string) error {
+					if url[0] != '0' {
+						return nil
+					}
+					time.Sleep(wait)
+					return errors.New("no answer")
+				})
+				sleeper.network = newcomer.network
+				signUp := timed(func() { newcomer.update("bob", "first") })
+				again := timed(func() { newcomer.restart(); newcomer.update("bob", "second") })
+				waking := timed(func() { sleeper.update("alice", "back") })
+				if t.Logf("sign-up %v, again %v, a sleeper's update %v", signUp, again, waking); signUp > 2*time.Second || again > 0 || waking > 3*time.Second {
+					t.Error("that is too long")
+				}
+			})
+		})
+	}
+}
