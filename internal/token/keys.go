@@ -4,58 +4,156 @@ import (
 	"crypto"
 	"crypto/ecdsa"
 	"crypto/ed25519"
-	"crypto/elliptic"
 	"crypto/rsa"
 	"encoding/base64"
+	"encoding/json"
 	"errors"
 	"fmt"
-	"math/big"
 	"slices"
 	"strings"
+
+	"github.com/go-jose/go-jose/v4"
+	"github.com/golang-jwt/jwt/v5"
 )
+
+const minRSABits = 2048
+
+// The names of the signature algorithms that each kind of key allows. RFC 9864 calls EdDSA on its
+// usual curve Ed25519, so those two are one algorithm.
+var (
+	edAlgorithms  = []string{"EdDSA", "Ed25519"}
+	rsaAlgorithms = []string{"RS256", "RS384", "RS512", "PS256", "PS384", "PS512"}
+	ecAlgorithms  = map[string][]string{"P-256": {"ES256"}, "P-384": {"ES384"}, "P-521": {"ES512"}}
+)
+
+func init() {
+	jwt.RegisterSigningMethod("Ed25519", func() jwt.SigningMethod { return namedEd25519{jwt.SigningMethodEdDSA} })
+}
+
+type namedEd25519 struct{ jwt.SigningMethod }
+
+func (namedEd25519) Alg() string { return "Ed25519" }
 
 // KeySet is a JSON Web Key Set (RFC 7517) of public keys.
 type KeySet struct {
 	Keys []Key `json:"keys"`
 }
 
-// Key is a JSON Web Key: Ed25519, P-256 or RSA.
+// Key is the members of a JSON Web Key that checking a token needs. It has no place for a private
+// key, so one that is in a set by mistake goes no further.
 type Key struct {
-	ID    string    `json:"kid,omitempty"`
-	Type  string    `json:"kty"`
-	Curve string    `json:"crv,omitempty"`
-	X     Base64URL `json:"x,omitempty"`
-	Y     Base64URL `json:"y,omitempty"`
-	N     Base64URL `json:"n,omitempty"`
-	E     Base64URL `json:"e,omitempty"`
+	ID         string    `json:"kid,omitempty"`
+	Type       string    `json:"kty"`
+	Use        string    `json:"use,omitempty"`
+	Operations []string  `json:"key_ops,omitzero"`
+	Algorithm  string    `json:"alg,omitempty"`
+	Curve      string    `json:"crv,omitempty"`
+	X          Base64URL `json:"x,omitempty"`
+	Y          Base64URL `json:"y,omitempty"`
+	N          Base64URL `json:"n,omitempty"`
+	E          Base64URL `json:"e,omitempty"`
+}
+
+// UnmarshalJSON makes a malformed key one of no type, which leaves the rest of its set usable.
+func (k *Key) UnmarshalJSON(text []byte) error {
+	type members Key
+	*k = Key{}
+	if json.Unmarshal(text, (*members)(k)) != nil {
+		*k = Key{ID: k.ID}
+	}
+	return nil
+}
+
+// verifyingKey is a key of a set, and what it may verify.
+type verifyingKey struct {
+	id         string
+	public     crypto.PublicKey
+	algorithms []string
+	unusable   error // why it has none
+}
+
+func (k Key) parse() (public crypto.PublicKey, algorithms []string, err error) {
+	if k.Use != "" && k.Use != "sig" || k.Operations != nil && !slices.Contains(k.Operations, "verify") {
+		return nil, nil, errors.New(`its "use" or "key_ops" says that it is not for signatures`)
+	}
+	public, err = k.public()
+	if err != nil {
+		return nil, nil, fmt.Errorf("it is malformed, or not an Ed25519, ECDSA or RSA key: %w", err)
+	}
+	switch public := public.(type) {
+	case ed25519.PublicKey:
+		algorithms = edAlgorithms
+	case *ecdsa.PublicKey:
+		algorithms = ecAlgorithms[k.Curve]
+	case *rsa.PublicKey:
+		if public.N.BitLen() < minRSABits {
+			return nil, nil, fmt.Errorf("an RSA key needs at least %d bits", minRSABits)
+		}
+		algorithms = rsaAlgorithms
+	}
+	switch {
+	case k.Algorithm != "" && !slices.Contains(algorithms, k.Algorithm):
+		return nil, nil, fmt.Errorf("%q is not a signature algorithm that its type supports", k.Algorithm)
+	case k.Algorithm != "" && k.Type == "RSA": // the others have only one
+		algorithms = []string{k.Algorithm}
+	}
+	return public, algorithms, nil
 }
 
 func (k Key) public() (crypto.PublicKey, error) {
-	switch {
-	case k.Type == "OKP" && k.Curve == "Ed25519" && len(k.X) == ed25519.PublicKeySize:
-		return ed25519.PublicKey(k.X), nil
-	case k.Type == "EC" && k.Curve == "P-256":
-		const uncompressed = 4
-		return ecdsa.ParseUncompressedPublicKey(elliptic.P256(), slices.Concat([]byte{uncompressed}, k.X, k.Y))
-	case k.Type == "RSA" && len(k.N) >= 2048/8 && len(k.E) > 0 && len(k.E) <= 3:
-		return &rsa.PublicKey{N: new(big.Int).SetBytes(k.N), E: int(new(big.Int).SetBytes(k.E).Int64())}, nil
+	text, err := json.Marshal(k)
+	if err != nil {
+		return nil, err
 	}
-	return nil, errors.New("it is not an Ed25519 key, a P-256 key, or an RSA key of at least 2048 bits")
+	var parsed jose.JSONWebKey
+	err = parsed.UnmarshalJSON(text)
+	return parsed.Key, err
 }
 
-func (s KeySet) byID() (map[string]crypto.PublicKey, error) {
-	keys := map[string]crypto.PublicKey{}
+// keyring is a parsed key set. An identity provider publishes one set for all its purposes, so a key
+// that cannot be used is passed over, as RFC 7517 asks, and is named only to a token that needs it.
+type keyring []verifyingKey
+
+// parse fails if the set has keys, and none of them can verify a token.
+func (s KeySet) parse() (keyring, error) {
+	var (
+		ring     keyring
+		unusable []error
+	)
 	for _, k := range s.Keys {
-		public, err := k.public()
+		public, algorithms, err := k.parse()
 		if err != nil {
-			return nil, fmt.Errorf("token key %q: %w", k.ID, err)
+			err = fmt.Errorf("token key %q: %w", k.ID, err)
+			unusable = append(unusable, err)
 		}
-		if keys[k.ID] != nil {
-			return nil, fmt.Errorf("two token keys have the kid %q", k.ID)
-		}
-		keys[k.ID] = public
+		ring = append(ring, verifyingKey{k.ID, public, algorithms, err})
 	}
-	return keys, nil
+	if len(unusable) == len(ring) {
+		return nil, errors.Join(unusable...)
+	}
+	return ring, nil
+}
+
+// candidates returns the keys that may have signed a token. A kid narrows them down, if both have one.
+func (ring keyring) candidates(t *jwt.Token) (any, error) {
+	if _, critical := t.Header["crit"]; critical {
+		return nil, errors.New(`its "crit" header demands an extension, and none is supported`)
+	}
+	id, _ := t.Header["kid"].(string)
+	var found jwt.VerificationKeySet
+	why := errors.New("its kid and alg name no known key")
+	for _, k := range ring {
+		switch {
+		case id == k.id && k.unusable != nil:
+			why = k.unusable
+		case (id == k.id || id == "" || k.id == "") && slices.Contains(k.algorithms, t.Method.Alg()):
+			found.Keys = append(found.Keys, k.public)
+		}
+	}
+	if len(found.Keys) == 0 {
+		return nil, why
+	}
+	return found, nil
 }
 
 // Base64URL is bytes in the encoding that JSON Web Tokens use.

@@ -10,19 +10,6 @@ import (
 	"github.com/golang-jwt/jwt/v5"
 )
 
-// The scopes. An owner may also look up.
-const (
-	scopeLookup = "lookup"
-	scopeOwner  = "owner"
-)
-
-type claims struct {
-	jwt.RegisteredClaims
-	Scope string     `json:"scope"`           // separated by spaces, as in OAuth
-	Label *Base64URL `json:"label,omitempty"` // that an owner may write; the empty label is one
-	Rate  float64    `json:"rate,omitempty"`  // requests a second, in place of the policy's
-}
-
 // Policy says which tokens a node accepts.
 type Policy struct {
 	Keys     KeySet  `json:"keys"`
@@ -51,12 +38,12 @@ func (m *Minter) Key() Key { return m.public }
 
 // Lookup returns a token for lookups. A rate of zero leaves the policy's in force.
 func (m *Minter) Lookup(life time.Duration, rate float64) string {
-	return m.mint(claims{Scope: scopeLookup, Rate: rate}, life)
+	return m.mint(claims{Scope: scopes{scopeLookup}, Rate: rate}, life)
 }
 
 // Owner returns a token that may also update and monitor one label.
 func (m *Minter) Owner(label []byte, life time.Duration) string {
-	return m.mint(claims{Scope: scopeOwner, Label: new(Base64URL(label))}, life)
+	return m.mint(claims{Scope: scopes{scopeOwner}, Label: new(Base64URL(label))}, life)
 }
 
 func (m *Minter) mint(c claims, life time.Duration) string {

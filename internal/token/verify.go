@@ -1,10 +1,9 @@
 package token
 
 import (
+	"bytes"
 	"cmp"
-	"crypto"
-	"errors"
-	"slices"
+	"crypto/subtle"
 	"strings"
 	"sync"
 	"time"
@@ -26,10 +25,12 @@ const (
 
 // Pass is what a verified token allows.
 type Pass struct {
-	Owner   bool
-	Label   []byte // if Owner
-	expires time.Time
-	limiter *rate.Limiter
+	Owner bool
+	Label []byte // if Owner
+	// signature is the one with which the token was first verified.
+	signature []byte
+	expires   time.Time
+	limiter   *rate.Limiter
 }
 
 // Spend counts n requests against the token's rate, or refuses all of them.
@@ -44,80 +45,80 @@ func (p *Pass) Spend(now time.Time, n int) error {
 }
 
 // Verifier checks tokens against one policy, and each token's signature only once.
+//
+// A token is known by its signed part alone. Whoever holds one can make other signatures that verify,
+// such as the second that every ECDSA signature has, and they must all share one rate.
 type Verifier struct {
 	policy Policy
-	keys   map[string]crypto.PublicKey
+	keys   keyring
 
 	mu         sync.RWMutex
-	young, old map[string]*Pass
+	young, old map[string]*Pass // by signed part
 }
 
-// NewVerifier fails if the policy holds a key that it cannot use.
+// NewVerifier fails if the policy has keys, but none that it can use.
 func NewVerifier(policy Policy) (*Verifier, error) {
-	keys, err := policy.Keys.byID()
+	keys, err := policy.Keys.parse()
 	return &Verifier{policy: policy, keys: keys, young: map[string]*Pass{}}, err
 }
 
 // Verify returns what a token allows at the given time. It does not keep the slice.
 func (v *Verifier) Verify(token []byte, now time.Time) (*Pass, error) {
+	dot := max(bytes.LastIndexByte(token, '.'), 0)
+	signed, signature := token[:dot], token[dot:]
 	v.mu.RLock()
-	pass, recent := v.young[string(token)]
+	pass, recent := v.young[string(signed)]
 	if !recent {
-		pass = v.old[string(token)]
+		pass = v.old[string(signed)]
 	}
 	v.mu.RUnlock()
-	if pass == nil || now.After(pass.expires) {
-		var err error
-		if pass, err = v.parse(string(token), now); err != nil {
+	if pass == nil || now.After(pass.expires) || subtle.ConstantTimeCompare(signature, pass.signature) == 0 {
+		parsed, err := v.parse(string(token), now)
+		if err != nil {
 			return nil, err
 		}
+		parsed.signature = bytes.Clone(signature)
+		pass = cmp.Or(pass, parsed)
 	}
 	if !recent {
-		pass = v.remember(string(token), pass)
+		pass = v.remember(string(signed), pass)
 	}
 	return pass, nil
 }
 
 // remember returns the one pass that all requests with the token share.
-func (v *Verifier) remember(token string, pass *Pass) *Pass {
+func (v *Verifier) remember(signed string, pass *Pass) *Pass {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	pass = cmp.Or(v.young[token], pass)
+	pass = cmp.Or(v.young[signed], v.old[signed], pass)
 	if len(v.young) >= generation {
 		v.young, v.old = map[string]*Pass{}, v.young
 	}
-	v.young[token] = pass
+	v.young[signed] = pass
 	return pass
 }
 
 func (v *Verifier) parse(token string, now time.Time) (*Pass, error) {
+	if strings.ContainsAny(token, "\r\n") { // which Go's base64 skips, even when strict
+		return nil, api.Errorf(api.Unauthenticated, "the token has a line break in it")
+	}
 	var c claims
-	_, err := jwt.ParseWithClaims(token, &c, v.key,
-		jwt.WithValidMethods([]string{"EdDSA", "ES256", "RS256"}), jwt.WithStrictDecoding(),
+	_, err := jwt.ParseWithClaims(token, &c, v.keys.candidates, jwt.WithStrictDecoding(),
 		jwt.WithAudience(v.policy.Audience), jwt.WithIssuer(v.policy.Issuer),
 		jwt.WithExpirationRequired(), jwt.WithLeeway(leeway), jwt.WithTimeFunc(func() time.Time { return now }))
 	if err != nil {
 		return nil, api.Errorf(api.Unauthenticated, "%v", err)
 	}
-	scopes := strings.Fields(c.Scope)
-	pass := &Pass{Owner: slices.Contains(scopes, scopeOwner), expires: c.ExpiresAt.Add(leeway)}
+	pass := &Pass{Owner: c.grants(scopeOwner), expires: c.ExpiresAt.Add(leeway)}
 	switch {
 	case pass.Owner && c.Label == nil:
 		return nil, api.Errorf(api.Forbidden, "a token with the scope %s needs a label claim", scopeOwner)
 	case pass.Owner:
 		pass.Label = *c.Label
-	case !slices.Contains(scopes, scopeLookup):
+	case !c.grants(scopeLookup):
 		return nil, api.Errorf(api.Forbidden, "the token needs the scope %s or %s", scopeLookup, scopeOwner)
 	}
 	perSecond := cmp.Or(max(c.Rate, 0), v.policy.Rate)
 	pass.limiter = rate.NewLimiter(rate.Limit(perSecond), int(min(max(burst, perSecond), 1<<30)))
 	return pass, nil
-}
-
-func (v *Verifier) key(t *jwt.Token) (any, error) {
-	id, _ := t.Header["kid"].(string)
-	if key := v.keys[id]; key != nil {
-		return key, nil
-	}
-	return nil, errors.New("its kid names no known key")
 }
