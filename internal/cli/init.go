@@ -17,7 +17,9 @@ func (a *app) initCommand() *cobra.Command {
 		Long: `Make keys, certificates and each node's bundle from a cluster file, and create its logs.
 
 Run it again on a changed file to add a log, or to change cells and nodes. It keeps every key, and
-refuses a change that would be unsafe. Nothing changes in the cluster until the files are copied.`,
+refuses a change that would be unsafe. Nothing changes in the cluster until the files are copied.
+
+It first tries each node's address, and refuses if a running node shows that the folder is out of date.`,
 		RunE: func(_ *cobra.Command, args []string) error {
 			spec, err := deploy.ReadSpec(args[0])
 			if err != nil {
@@ -28,7 +30,7 @@ Phones need %[1]s/public.json. Keep %[1]s/secrets offline until the next change.
 			if deploy.Exists(a.dir) {
 				advice = "Copy the whole of each new node's folder under %[1]s/nodes to its machine.\n" + copyAdvice
 			}
-			return a.redeploy(advice, func() error { return deploy.Init(a.dir, spec, deploy.Options{}) })
+			return a.redeploy(advice, func() error { return deploy.Init(a.dir, spec, deploy.Options{AskNodes: true}) })
 		},
 	}, "the operator's `folder`, to be made or brought up to date")
 }

@@ -82,6 +82,9 @@ func (c *config) mayFollow(now *config) error {
 	}
 	for _, before := range now.Layout.Logs { // each init may have been safe, and this node have missed one
 		if after := c.Layout.Log(before.Name); after != nil {
+			if after.ID() != before.ID() {
+				return fmt.Errorf("these files give log %q other keys than it has", before.Name)
+			}
 			if err := checkVoters(before, after); err != nil {
 				return err
 			}

@@ -1,26 +1,60 @@
 package deploy
 
 import (
+	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 
 	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/sequencer"
 )
 
-// Init is Prepare, followed by Create for each log whose keys it has just made.
-// So a key that may have signed anything never gets a second, empty log.
+// Init is like Prepare, but also creates each new log. It does so before the log's keys reach any
+// bundle, so a key that may have signed anything never gets a second, empty log.
 func Init(dir string, spec *Spec, o Options) error {
-	newLogs, err := Prepare(dir, spec, o)
-	if err != nil {
-		return err
+	o.create = true
+	return Prepare(dir, spec, o)
+}
+
+// uncreated returns the logs that this run is to create: the new ones, and those of a run that was cut short.
+func (d *deployment) uncreated() (logs []*layout.Log) {
+	for _, l := range d.manifest.Layout.Logs {
+		if d.secrets.Logs[l.Name].Uncreated {
+			logs = append(logs, l)
+		}
 	}
-	for _, log := range newLogs {
-		if err := Create(dir, log); err != nil {
-			return err
+	return logs
+}
+
+// refuseUsedFolders keeps a log whose keys are new out of a folder that holds another.
+func (d *deployment) refuseUsedFolders(log *layout.Log) error {
+	for _, n := range log.Sequencers {
+		data := Data(Bundle(d.dir, n.Name))
+		if _, err := sequencer.Check(host.Dir(data)); !errors.Is(err, sequencer.ErrNoLog) {
+			return fmt.Errorf("%s already holds a log, and %s has no keys for log %q: %s", data, d.dir, log.Name, restoreAdvice)
 		}
 	}
 	return nil
+}
+
+// createLogs may be cut short at any point. The saved secrets then still say Uncreated, so the next run finishes.
+func (d *deployment) createLogs() error {
+	for _, log := range d.uncreated() {
+		for _, n := range log.Sequencers {
+			if !d.options.selects(n.Name) {
+				continue
+			}
+			if err := create(d.dir, log, n); err != nil && !errors.Is(err, sequencer.ErrExists) {
+				return err
+			}
+		}
+		keys := d.secrets.Logs[log.Name]
+		keys.Uncreated = false
+		d.secrets.Logs[log.Name] = keys
+	}
+	return d.saveSecrets()
 }
 
 // Create puts an empty log in the bundle of each of its sequencers that has one under dir.
@@ -34,13 +68,24 @@ func Create(dir, log string) error {
 		return errNoLog(dir, log)
 	}
 	for _, n := range l.Sequencers {
-		if bundle := Bundle(dir, n.Name); Exists(bundle) {
-			if err := sequencer.Init(host.Dir(Data(bundle)), sequencer.Genesis{Log: l}); err != nil {
-				return fmt.Errorf("creating log %q for %s: %w", log, n.Name, err)
+		if Exists(Bundle(dir, n.Name)) {
+			if err := create(dir, l, n); err != nil {
+				return err
 			}
 		}
 	}
 	return nil
+}
+
+func create(dir string, log *layout.Log, n *layout.Node) error {
+	data := Data(Bundle(dir, n.Name))
+	if err := os.MkdirAll(data, 0o700); err != nil {
+		return err
+	}
+	if err := sequencer.Init(host.Dir(data), sequencer.Genesis{Log: log}); err != nil {
+		return fmt.Errorf("creating log %q for %s: %w", log.Name, n.Name, err)
+	}
+	return errors.Join(Flush(Bundle(dir, n.Name)), Flush(dir)) // the folders that lead to it are new too
 }
 
 func errNoLog(dir, log string) error { return fmt.Errorf("%s has no log called %q", dir, log) }

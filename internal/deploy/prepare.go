@@ -2,6 +2,7 @@ package deploy
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -16,30 +17,42 @@ import (
 	"keyferry.example/keyferry/internal/token"
 )
 
-// Options are for test clusters. Their zero value is what the product uses.
+// Options adjust Init and Prepare. Seed and Only are for test clusters.
 type Options struct {
+	// AskNodes has the running nodes asked whether the folder is out of date.
+	// A local cluster does without, since its nodes run from the bundles, which are always checked.
+	AskNodes bool
 	// Seed, if set, determines every key, so that each machine can make its own bundles.
 	Seed []byte
 	// Only, if set, selects the nodes whose bundles are written.
 	Only func(node string) bool
+
+	create bool // see Init
 }
+
+func (o Options) selects(node string) bool { return o.Only == nil || o.Only(node) }
 
 // Prepare writes the keys, the operator's folder and the bundles for a spec, but creates no log.
 // On a folder that it has written before, it keeps every key and refuses unsafe changes.
-// It returns the logs whose keys are new.
-func Prepare(dir string, spec *Spec, o Options) (newLogs []string, err error) {
+func Prepare(dir string, spec *Spec, o Options) error {
 	r := newReview(spec)
 	if r.check(); r.err() != nil {
-		return nil, r.err()
+		return r.err()
 	}
-	err = edit(dir, o, func(d *deployment) error {
-		newLogs = d.secrets.addLogs(spec, o)
+	return edit(dir, o, func(d *deployment) error {
+		added := d.secrets.addLogs(spec, o)
 		before := d.manifest.Layout
 		d.manifest = r.manifest(d.secrets)
-		r.checkChange(d.secrets, before, d.manifest.Layout)
-		return r.err()
+		if r.checkChange(d.secrets, before, d.manifest.Layout); r.err() != nil {
+			return r.err()
+		}
+		for _, name := range added {
+			if err := d.refuseUsedFolders(d.manifest.Layout.Log(name)); err != nil {
+				return err
+			}
+		}
+		return d.refuseRunningLogs()
 	})
-	return newLogs, err
 }
 
 // deployment is an operator's folder while it is being changed.
@@ -69,6 +82,9 @@ func edit(dir string, o Options, change func(*deployment) error) error {
 	if err := d.read(); err != nil {
 		return err
 	}
+	if err := cmp.Or(d.refuseLaterBundles(), d.refuseLaterNodes()); err != nil {
+		return err
+	}
 	before := *d.manifest
 	if err := change(d); err != nil {
 		return err
@@ -82,7 +98,7 @@ func edit(dir string, o Options, change func(*deployment) error) error {
 func (d *deployment) read() (err error) {
 	d.secrets, err = readSecrets(d.dir)
 	if !Exists(d.dir) {
-		if err == nil {
+		if err == nil && d.secrets.inUse() {
 			return fmt.Errorf("%s has secrets but no %s: restore that file, or use an empty folder if the first init did not finish", d.dir, manifestFile)
 		}
 		if errors.Is(err, fs.ErrNotExist) {
@@ -120,18 +136,21 @@ func (d *deployment) derive(before *manifest) error {
 	if d.renew || !bytes.Equal(encode(d.manifest), encode(before)) {
 		d.manifest.Revision++
 	}
-	d.encoded = encode(d.manifest)
+	d.encoded, d.secrets.Revision = encode(d.manifest), max(d.manifest.Revision, d.secrets.Revision)
 	return nil
 }
 
 // write saves the secrets first, so that no bundle ever holds a key that they lack.
 // The operator's manifest goes last: until then, a repeat is checked against the old one.
 func (d *deployment) write() error {
-	if err := save(filepath.Join(d.dir, secretsFile), encode(d.secrets)); err != nil {
+	if err := d.saveSecrets(); err != nil {
+		return err
+	}
+	if err := d.createLogs(); err != nil {
 		return err
 	}
 	for _, n := range d.manifest.Layout.Nodes() {
-		if d.options.Only != nil && !d.options.Only(n.Name) {
+		if !d.options.selects(n.Name) {
 			continue
 		}
 		bundle := Bundle(d.dir, n.Name)
@@ -143,6 +162,10 @@ func (d *deployment) write() error {
 		return err
 	}
 	return d.writeConfig(d.dir, &layout.Node{Identity: layout.Identity{Name: operatorName, Role: layout.Operator}})
+}
+
+func (d *deployment) saveSecrets() error {
+	return save(filepath.Join(d.dir, secretsFile), encode(d.secrets))
 }
 
 func (d *deployment) writeConfig(folder string, n *layout.Node) error {

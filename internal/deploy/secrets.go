@@ -79,6 +79,8 @@ type secrets struct {
 	Token     ring[Secret]          `json:"token"`
 	Operator  Secret                `json:"operator"` // signs exceptions to retirement
 	Logs      map[string]logSecrets `json:"logs"`
+	// Revision is the latest that any bundle may have been given.
+	Revision uint64 `json:"revision,omitempty"`
 }
 
 func (*secrets) format() string { return "keyferry secrets 1" }
@@ -86,6 +88,8 @@ func (*secrets) format() string { return "keyferry secrets 1" }
 type logSecrets struct {
 	LogKeys
 	Fixed map[string]string `json:"fixed"` // see fixedSettings
+	// Uncreated says that Init has yet to create the log. Until it has, no bundle gets the keys.
+	Uncreated bool `json:"uncreated,omitempty"`
 }
 
 func newSecrets(o Options) (*secrets, error) {
@@ -112,11 +116,21 @@ func (s *secrets) addLogs(spec *Spec, o Options) (added []string) {
 	for _, l := range spec.Logs {
 		if _, known := s.Logs[l.Name]; !known {
 			keys := LogKeys{o.draw(l.Name + " signing"), o.draw(l.Name + " vrf"), o.draw(l.Name + " placement")}
-			s.Logs[l.Name] = logSecrets{keys, fixedSettings(l.withDefaults())}
+			s.Logs[l.Name] = logSecrets{keys, fixedSettings(l.withDefaults()), o.create}
 			added = append(added, l.Name)
 		}
 	}
 	return added
+}
+
+// inUse reports whether any log's keys may have reached a bundle.
+func (s *secrets) inUse() bool {
+	for _, l := range s.Logs {
+		if !l.Uncreated {
+			return true
+		}
+	}
+	return false
 }
 
 func (s *secrets) heldBy(id layout.Identity) *heldKeys {

@@ -35,6 +35,22 @@ func WriteSpec(path string, spec *Spec) error {
 	return save(path, text)
 }
 
+// ReplaceInSpec replaces whole quoted strings in a cluster file, and keeps the rest of its text.
+func ReplaceInSpec(path string, replacements map[string]string) error {
+	if len(replacements) == 0 {
+		return nil
+	}
+	text, err := readText(path)
+	if err != nil {
+		return err
+	}
+	var pairs []string
+	for from, to := range replacements {
+		pairs = append(pairs, `"`+from+`"`, `"`+to+`"`, `'`+from+`'`, `'`+to+`'`)
+	}
+	return save(path, []byte(strings.NewReplacer(pairs...).Replace(string(text))))
+}
+
 // readText reads a file that a person saved, which may start with a byte order mark.
 func readText(path string) ([]byte, error) {
 	content, err := os.ReadFile(path)

@@ -19,9 +19,6 @@ import (
 	"keyferry.example/keyferry/internal/rpc"
 )
 
-// specFile is the cluster file that Prepare writes. Its presence marks a deployment as local.
-const specFile = "local.toml"
-
 // Cluster is a deployment on this machine, whether or not its nodes are running.
 type Cluster struct {
 	*deploy.Folder
@@ -48,18 +45,14 @@ func Prepare(dir string, shape Shape) (*Cluster, error) {
 	if deploy.Exists(dir) {
 		return nil, fmt.Errorf("%s holds a deployment already", dir)
 	}
-	return found(dir, shape, func(dir string, spec *deploy.Spec, o deploy.Options) error {
-		_, err := deploy.Prepare(dir, spec, o)
-		return err
-	})
+	return found(dir, shape, deploy.Prepare)
 }
 
-func found(dir string, shape Shape, write func(string, *deploy.Spec, deploy.Options) error) (*Cluster, error) {
+type writer = func(dir string, spec *deploy.Spec, o deploy.Options) error
+
+func found(dir string, shape Shape, write writer) (*Cluster, error) {
 	if !deploy.Exists(dir) {
-		if err := apply(dir, shape.Spec(), shape.Seed, write); err != nil {
-			return nil, err
-		}
-		if err := markVersion(dir); err != nil {
+		if err := create(dir, shape, write); err != nil {
 			return nil, err
 		}
 	}
@@ -68,16 +61,6 @@ func found(dir string, shape Shape, write func(string, *deploy.Spec, deploy.Opti
 		c.Detach, c.seed = shape.Detach, shape.Seed
 	}
 	return c, err
-}
-
-func apply(dir string, spec *deploy.Spec, seed []byte, write func(string, *deploy.Spec, deploy.Options) error) error {
-	if err := fillPorts(spec); err != nil {
-		return err
-	}
-	if err := write(dir, spec, deploy.Options{Seed: seed}); err != nil {
-		return err
-	}
-	return deploy.WriteSpec(filepath.Join(dir, specFile), spec)
 }
 
 // Up starts every node that is not running, and waits until all are ready. A folder that holds no
@@ -103,10 +86,7 @@ func Up(ctx context.Context, dir string, shape Shape) (*Cluster, error) {
 // witness knows nothing yet.
 func (c *Cluster) up(ctx context.Context, stopped []string, vouch bool) error {
 	upgrading, allStopped := predatesWitnesses(c.Dir), len(stopped) == len(c.names())
-	err := c.Change(func(spec *deploy.Spec) {
-		if allStopped {
-			vacate(spec)
-		}
+	err := c.change(allStopped, func(spec *deploy.Spec) {
 		if upgrading {
 			addWitnesses(spec)
 		}
@@ -125,21 +105,6 @@ func (c *Cluster) up(ctx context.Context, stopped []string, vouch bool) error {
 		return markVersion(c.Dir)
 	}
 	return nil
-}
-
-// Change edits the cluster file and rewrites the bundles. Addresses left empty get free ports.
-// Running nodes follow within a second. It starts and stops none.
-func (c *Cluster) Change(edit func(*deploy.Spec)) error {
-	spec, err := deploy.ReadSpec(filepath.Join(c.Dir, specFile))
-	if err != nil {
-		return err
-	}
-	edit(spec)
-	if err := apply(c.Dir, spec, c.seed, deploy.Init); err != nil {
-		return err
-	}
-	_, err = c.Reload()
-	return err
 }
 
 // Down stops every node, those removed from the layout included, and keeps their data.

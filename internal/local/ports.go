@@ -1,13 +1,16 @@
 package local
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"net/netip"
 	"slices"
 
 	"keyferry.example/keyferry/internal/deploy"
+	"keyferry.example/keyferry/internal/layout"
 )
 
 // Ports come from below the range that systems give to outgoing connections, one of which could
@@ -50,11 +53,37 @@ func free(address string) bool {
 	return err == nil && l.Close() == nil
 }
 
-// vacate moves a stopped cluster to other ports if something has taken one of its own.
-func vacate(spec *deploy.Spec) {
-	if all := addresses(spec); slices.ContainsFunc(all, func(address *string) bool { return !free(*address) }) {
-		for _, address := range all {
-			*address = ""
+// assignPorts gives every node its addresses. If the cluster is stopped and something has taken one of
+// the ports that it was given, it moves to others, and moved has the new address for each old one.
+func assignPorts(spec *deploy.Spec, running *layout.Cluster, stopped bool) (moved map[string]string, err error) {
+	keepAddresses(spec, running)
+	given := slices.DeleteFunc(addresses(spec), func(address *string) bool { return !inRange(*address) })
+	if !stopped || !slices.ContainsFunc(given, func(address *string) bool { return !free(*address) }) {
+		return nil, fillPorts(spec)
+	}
+	old := make([]string, len(given))
+	for i, address := range given {
+		old[i], *address = *address, ""
+	}
+	err = fillPorts(spec)
+	moved = map[string]string{}
+	for i, address := range given {
+		moved[old[i]] = *address
+	}
+	return moved, err
+}
+
+// keepAddresses fills empty addresses with those that the nodes have.
+func keepAddresses(spec *deploy.Spec, running *layout.Cluster) {
+	for _, m := range spec.Members() {
+		if n := running.Node(m.Name); n != nil {
+			m.Address, m.Public, m.Metrics = cmp.Or(m.Address, n.Address), cmp.Or(m.Public, n.Public), cmp.Or(m.Metrics, n.Metrics)
 		}
 	}
+}
+
+// inRange reports whether fillPorts could have chosen an address. Any other is the operator's choice.
+func inRange(address string) bool {
+	parsed, err := netip.ParseAddrPort(address)
+	return err == nil && parsed.Addr().String() == "127.0.0.1" && firstPort <= parsed.Port() && parsed.Port() < firstPort+ports
 }

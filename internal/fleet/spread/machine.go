@@ -35,7 +35,7 @@ func (s *Spec) Prepare(dir string, index int) (*Machine, error) {
 		}
 	}
 	only := func(node string) bool { return slices.Contains(m.Nodes, node) }
-	_, err := deploy.Prepare(dir, placed.Spec, deploy.Options{Seed: fmt.Append(nil, "fleet ", s.Seed), Only: only})
+	err := deploy.Prepare(dir, placed.Spec, deploy.Options{Seed: fmt.Append(nil, "fleet ", s.Seed), Only: only})
 	if err == nil {
 		m.Cluster, err = site.Open(dir)
 	}
