@@ -6,7 +6,9 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/iotest"
 
+	"golang.org/x/text/encoding"
 	"golang.org/x/text/encoding/unicode"
 
 	"keyferry.example/keyferry/internal/protocol"
@@ -16,7 +18,7 @@ import (
 )
 
 func readRoster(text string) (keys []receipt.DeviceKey, err error) {
-	for key, err := range retire.ReadRoster(strings.NewReader(text)) {
+	for key, err := range retire.ReadRoster(iotest.HalfReader(strings.NewReader(text))) {
 		if err != nil {
 			return nil, err
 		}
@@ -40,17 +42,34 @@ func TestRostersAsPeopleSaveThem(t *testing.T) {
 	}
 }
 
+func TestNoLineBreakHidesAKeyInAComment(t *testing.T) {
+	keys := roster("phones", 3)
+	for _, lineBreak := range []string{"\n", "\r\n", "\r", "\r\r\n", "\v", "\f", "\u0085", "\u2028", "\u2029", "\n\ufeff"} {
+		text := strings.Join([]string{"# exported", keys[0].String() + " # Ada's", "#" + roster("left", 1)[0].String(), keys[1].String(), keys[2].String() + "#"}, lineBreak)
+		for _, encoder := range []encoding.Encoding{unicode.UTF8, unicode.UTF8BOM, unicode.UTF16(unicode.LittleEndian, unicode.UseBOM), unicode.UTF16(unicode.BigEndian, unicode.UseBOM)} {
+			saved, _ := encoder.NewEncoder().String(text)
+			if got, err := readRoster(saved); err != nil || !slices.Equal(got, keys) {
+				t.Errorf("%q in %v: %v, %v", lineBreak, encoder, got, err)
+			}
+		}
+	}
+}
+
 func TestBadLineIsNamed(t *testing.T) {
 	key := roster("phones", 1)[0].String()
 	for line, want := range map[string]string{
-		"device_key":                  "line 3: expected one",
-		key[4:]:                       "line 3: expected one",
-		key + "," + key:               "line 3: expected one",
-		receipt.DeviceKey{}.String():  "line 3: these 32 bytes are not",
-		receipt.DeviceKey{2}.String(): "line 3: these 32 bytes are not",
-		strings.Repeat(key, 2000):     "line 3: too long",
+		"device_key":                                      "line 3: expected one",
+		key[4:]:                                           "line 3: expected one",
+		key + "," + key:                                   "line 3: expected one",
+		receipt.DeviceKey{}.String():                      "line 3: these 32 bytes are not",
+		receipt.DeviceKey{2}.String():                     "line 3: these 32 bytes are not",
+		strings.Repeat(key, 2000):                         "line 3: too long",
+		key + " # Ada's" + key:                            "line 3: its comment holds another key",
+		key + " # Ada's " + key + " # Bob's":              "line 3: its comment holds another key",
+		"# exported\x1e" + key:                            "line 3: it has a control character",
+		fmt.Sprintf("%x", roster("phones", 1)[0][:])[:43]: "line 3: expected one",
 	} {
-		if _, err := readRoster(key + "\n\n" + line + "\n" + key); err == nil || !strings.HasPrefix(err.Error(), want) {
+		if _, err := readRoster(key + "\r\n\r" + line + "\n" + key); err == nil || !strings.HasPrefix(err.Error(), want) {
 			t.Errorf("%.50q: %v", line, err)
 		}
 	}
