@@ -123,7 +123,7 @@ func (d *checkedDisk) sequencer() (string, error) {
 }
 
 func (d *checkedDisk) registrar() (string, error) {
-	summary, err := retire.Check(host.OS{}, host.Dir(d.Data))
+	summary, err := retire.Check(host.Dir(d.Data))
 	return summary.String(), err
 }
 

@@ -86,6 +86,7 @@ func (a *app) retireCommand() *cobra.Command {
 		Long: `Check the recorded receipt against the frozen list of cohorts, and export the old log's archive.
 
 Without a receipt it is refused, and names each cohort that is neither finished nor excepted.
+Logs retire oldest first, so it is also refused until the log before this one has retired.
 It stops no node and deletes nothing. Publish the archive on any file server, then stop the
 log's nodes: a phone that returns later proves its head from the archive and finds the new log.`,
 	}, func(ctx context.Context, r retirement) error {

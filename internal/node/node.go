@@ -115,7 +115,7 @@ func (n *node) assemble() (err error) {
 	if n.service.backend != nil {
 		n.gateway = gateway.New(gateway.Config{
 			Ops: n.service.ops, Backend: n.service.backend, Verifier: n.folder.Verifier, Certificate: n.folder.WebCertificate,
-			Memory: n.folder.Resources(n.self.Name).Memory / 4, Metrics: n.traffic, Suite: n.service.suite,
+			Memory: n.gatewayMemory(), Metrics: n.traffic, Suite: n.service.suite,
 		})
 	}
 	deploy.Vitals.Handle(n.mux, n.vitals)
@@ -124,6 +124,16 @@ func (n *node) assemble() (err error) {
 }
 
 // run keeps the role going under a context of its own, which outlives stop for as long as draining takes.
+// gatewayMemory is the share for phones' connections and requests. A replica needs the rest for its
+// data. The registrar needs little, and each phone stays connected until a log has its statement.
+func (n *node) gatewayMemory() int64 {
+	quarter := n.folder.Resources(n.self.Name).Memory / 4
+	if n.self.Role == layout.Registrar {
+		return 3 * quarter
+	}
+	return quarter
+}
+
 func (n *node) run(stop context.Context) error {
 	alive, end := context.WithCancel(context.WithoutCancel(stop))
 	defer end()

@@ -20,7 +20,7 @@ func (s Summary) String() string {
 
 // Check reads all of a stopped registrar's folder and changes nothing. Unlike a start, it counts a
 // damaged statement as an error. It leaves signatures to the recording of the receipt.
-func Check(_ host.Host, disk host.Disk) (s Summary, err error) {
+func Check(disk host.Disk) (s Summary, err error) {
 	names, err := disk.List()
 	if err != nil {
 		return s, err

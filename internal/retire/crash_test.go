@@ -134,7 +134,7 @@ func TestFlippedBitIsNoticedAndNeverCounts(t *testing.T) {
 	}
 	c.machine.Kill()
 	sound := c.machine.Disk.Snapshot()
-	if s, err := retire.Check(c.Host, c.machine.Disk); err != nil || s != (retire.Summary{Cohorts: 2, Devices: 3, Statements: 2}) {
+	if s, err := retire.Check(c.machine.Disk); err != nil || s != (retire.Summary{Cohorts: 2, Devices: 3, Statements: 2}) {
 		t.Fatalf("the sound folder has %v, and %v", s, err)
 	}
 	for name, content := range sound {
@@ -143,7 +143,7 @@ func TestFlippedBitIsNoticedAndNeverCounts(t *testing.T) {
 			c.machine.Disk.Restore(sound)
 			c.machine.Disk.FlipBit(name, bit)
 			// A tally is made afresh at each start, so its damage is none.
-			if _, err := retire.Check(c.Host, c.machine.Disk); errors.Is(err, durable.ErrDamaged) == strings.HasSuffix(name, ".tally") {
+			if _, err := retire.Check(c.machine.Disk); errors.Is(err, durable.ErrDamaged) == strings.HasSuffix(name, ".tally") {
 				t.Fatalf("with bit %d of %s flipped, the check gave %v", bit, name, err)
 			}
 			switch c.start(); {

@@ -160,7 +160,7 @@ func TestADiskThatContradictsTheLogsIsRefusedAndKept(t *testing.T) {
 	c.must(c.enrol("phones", 4))
 	c.restore(disk)
 	c.refused(c.Freeze(c.ctx, "old"), api.Invalid, `cohort "phones" that the logs rule out`)
-	if s, err := retire.Check(c.Host, c.machine.Disk); err != nil || s.Statements != 2 {
+	if s, err := retire.Check(c.machine.Disk); err != nil || s.Statements != 2 {
 		t.Errorf("the folder now has %v, and %v", s, err)
 	}
 }
