@@ -25,6 +25,23 @@ func (r *Replica) admitAsk(ctx context.Context, caller layout.Identity, question
 	return r.serveAsk(ctx, question)
 }
 
+// admitLeft tells only the next log which labels have left this one. A replica's peers pass that on.
+func (r *Replica) admitLeft(ctx context.Context, caller layout.Identity, labels *protocol.Labels) (*protocol.Flags, error) {
+	own, theirs := r.env.Self.Log, r.env.Layout().Log(caller.Log)
+	if caller.Role != layout.Operator && caller.Log != own && (theirs == nil || theirs.Predecessor != own) {
+		return nil, api.Errorf(api.Forbidden, "%s does not belong to the successor of log %q", caller.Name, own)
+	}
+	return r.serveLeft(ctx, labels)
+}
+
+// admitInclude proves copies only to the movers that make them.
+func (r *Replica) admitInclude(ctx context.Context, caller layout.Identity, keys *protocol.Keys) (*protocol.Inclusion, error) {
+	if caller.Role != layout.Operator && caller.Log != r.cell.Place().Log.Predecessor {
+		return nil, api.Errorf(api.Forbidden, "%s moves no labels into log %q", caller.Name, r.env.Self.Log)
+	}
+	return r.serveInclude(ctx, keys)
+}
+
 // mayPut gives each role the writes that its job needs. The log's own replicas only pass on what
 // one of them has admitted.
 func mayPut(caller layout.Identity, log *layout.Log, puts *protocol.Puts) bool {

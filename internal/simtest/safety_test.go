@@ -10,10 +10,13 @@ import (
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/epoch"
 	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/protocol"
 	"keyferry.example/keyferry/internal/role"
+	"keyferry.example/keyferry/internal/rpc"
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/wire"
+	"keyferry.example/keyferry/kt"
 )
 
 var threeWholeCells = shape{logs: 1, sequencers: 3, cells: []int{1, 1, 1}, bits: 2}
@@ -60,6 +63,58 @@ func TestEachRoleMakesOnlyItsOwnWrites(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+func TestOnlyTheNodesThatNeedToMayAskAboutLabels(t *testing.T) {
+	c := start(t, 1, shape{logs: 3, sequencers: 1, movers: 1, witnesses: 1, cells: []int{1}, bits: 1})
+	ask := func(op api.Op) func(rpc.Network) error {
+		return func(net rpc.Network) error {
+			_, err := protocol.Ask.Call(ctx, net, "new-a-1", &protocol.Question{Request: api.Request{Op: op}}, time.Second)
+			return err
+		}
+	}
+	for _, call := range []struct {
+		name string
+		do   func(rpc.Network) error
+		may  []string
+	}{
+		{"update", ask(api.OpUpdate), []string{"new-a-1"}},
+		{"search", ask(api.OpSearch), []string{"new-a-1"}},
+		{"batch", ask(api.OpBatch), []string{"new-a-1"}},
+		{"consistency", ask(api.OpConsistency), []string{"new-a-1", "new-seq-1", "new-witness-1"}},
+		{"left", func(net rpc.Network) error {
+			_, err := protocol.Left.Call(ctx, net, "new-a-1", &protocol.Labels{}, time.Second)
+			return err
+		}, []string{"new-a-1", "third-a-1"}},
+		{"include", func(net rpc.Network) error {
+			_, err := protocol.Include.Call(ctx, net, "new-a-1", &protocol.Keys{Keys: make([]kt.SearchKey, 1)}, time.Second)
+			return err
+		}, []string{"old-mover-1"}},
+	} {
+		for _, m := range c.machines(c.Layout.Nodes()) {
+			if err := call.do(m.Env().Net); api.Is(err, api.Forbidden) == slices.Contains(call.may, m.Name) {
+				t.Errorf("%s from %s gave: %v", call.name, m.Name, err)
+			}
+		}
+	}
+}
+
+// The first mover's successor is listed last, so the mover that stays has another place in the list.
+func TestAReplacedMoversLaneIsTakenUp(t *testing.T) {
+	s := usual
+	s.movers = 2
+	c := start(t, 3, s)
+	c.accounts(10)
+	log := c.Layout.Log("old")
+	c.Machine("old-mover-1").Kill()
+	log.Movers = nodes("old", layout.Mover, "mover", 3)[1:]
+	c.boot(log.Movers[1])
+	c.must(c.operator.Start(ctx, "old", move.Pace{Rate: 1}))
+	c.Sleep(5 * time.Second)
+	state, err := protocol.Sweep.Call(ctx, c.Operator.Net, c.leader("old").Name, &protocol.Swept{}, time.Second)
+	if err != nil || len(state.Attended) != 2 {
+		t.Errorf("the state of the move is %+v: %v", state, err)
 	}
 }
 
