@@ -80,4 +80,7 @@ func writeLog(out io.Writer, l *status.Log) {
 	if l.Halted != "" {
 		fmt.Fprintf(out, "  HALTED: %s\n", l.Halted)
 	}
+	if l.Waiting != "" {
+		fmt.Fprintf(out, "  WAITING: %s\n", l.Waiting)
+	}
 }

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -24,6 +25,7 @@ Later runs start whichever nodes are not running, and take up any change to that
 			if err := a.checkShape(cmd, shape); err != nil {
 				return err
 			}
+			shape.Unwitnessed = shape.Witnesses == 0
 			return a.up(cmd.Context(), shape)
 		},
 	}
@@ -32,7 +34,8 @@ Later runs start whichever nodes are not running, and take up any change to that
 	flags.IntVar(&shape.Cells, "cells", 3, "voting cells in each log")
 	flags.IntVar(&shape.Followers, "followers", 0, "cells that only follow, in each log")
 	flags.IntVar(&shape.Replicas, "replicas", 1, "in each cell")
-	flags.IntVar(&shape.Witnesses, "witnesses", 0, "of each log")
+	flags.IntVar(&shape.Witnesses, "witnesses", 1, "of each log; with 0, each restart needs --vouch")
+	flags.BoolVar(&shape.Vouch, "vouch", false, "give your word that no log without a witness was restored from a backup")
 	flags.DurationVar(&shape.Period, "period", 0, "between heads (default 1s)")
 	flags.DurationVar(&shape.IdleLease, "lease", 0, "of a replica, which a move waits out before it starts (default 3s)")
 	flags.DurationVar(&shape.Window, "window", 0, "the monitoring window (default 168h)")
@@ -52,7 +55,7 @@ func (a *app) checkShape(cmd *cobra.Command, s local.Shape) error {
 	}
 	if deploy.Exists(a.dir) {
 		cmd.LocalNonPersistentFlags().VisitAll(func(f *pflag.Flag) {
-			if f.Changed {
+			if f.Changed && f.Name != "vouch" {
 				fmt.Fprintf(a.log, "keyferry: --%s is ignored, since the cluster exists; edit its local.toml\n", f.Name)
 			}
 		})
@@ -62,7 +65,10 @@ func (a *app) checkShape(cmd *cobra.Command, s local.Shape) error {
 
 func (a *app) up(ctx context.Context, shape local.Shape) error {
 	var c *local.Cluster
-	if err := a.progress("starting").Wait(func() (err error) { c, err = local.Up(ctx, a.dir, shape); return err }); err != nil {
+	err := a.progress("starting").Wait(func() (err error) { c, err = local.Up(ctx, a.dir, shape); return err })
+	if errors.Is(err, local.ErrUnwitnessed) {
+		return fmt.Errorf("%w; if it was not, run up again with --vouch", err)
+	} else if err != nil {
 		return err
 	}
 	defer c.Close()

@@ -1,0 +1,45 @@
+package cli
+
+import (
+	"context"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"keyferry.example/keyferry/internal/deploy"
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/protocol"
+	"keyferry.example/keyferry/internal/rpc"
+	"keyferry.example/keyferry/kt"
+)
+
+func (a *app) vouchCommand() *cobra.Command {
+	return a.dirFlag(&cobra.Command{
+		Use: "vouch --dir D LOG SIZE", Short: "Let a log start again without a witness", Args: cobra.ExactArgs(2),
+		Long: `Give your word that a log has never signed a head larger than SIZE, so that it can start again.
+
+When most of its sequencers have restarted together, a log cannot tell whether it was restored from
+a backup. It waits for its witnesses to say so, or for this command. "keyferry status" gives the size
+that the sequencers have. Compare it with the last size in your monitoring first: if the log has gone
+back, vouching for it forks it and loses updates. Never run this from a start-up script.`,
+		RunE: a.withFolder(a.vouch),
+	})
+}
+
+func (a *app) vouch(ctx context.Context, f *deploy.Folder, args []string) error {
+	log := f.Layout().Log(args[0])
+	if log == nil {
+		return usagef("there is no log called %q", args[0])
+	}
+	size, err := strconv.ParseUint(args[1], 10, 64)
+	if err != nil {
+		return usagef("%q is not a size", args[1])
+	}
+	_, err = protocol.Vouch.CallAny(ctx, f.Net(), new(rpc.Rotation), layout.Names(log.Sequencers), new(kt.Size(size)), 2*time.Second)
+	if err != nil {
+		return err
+	}
+	return a.print(map[string]any{"log": log.Name, "tree_size": size},
+		"Log %s goes on from size %d as soon as its voting cells agree.", log.Name, size)
+}
