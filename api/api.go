@@ -22,6 +22,7 @@ const (
 	OpOwnerRecap     Op = "owner-recap" // tells an owner of its next version, with less proof than an update
 	OpHead           Op = "head"        // updates a view, and nothing else
 	OpConsistency    Op = "consistency" // links a bare signed head to the latest one
+	OpReport         Op = "report"      // shows a signed head that the log may have lost, and is answered as OpConsistency is
 	OpBatch          Op = "batch"       // many read-only operations, all answered at one head
 )
 

@@ -28,11 +28,13 @@ const (
 // Ops lists every operation of a replica.
 var Ops = []Op{
 	OpSearch, OpUpdate, OpOwnerInit, OpOwnerMonitor, OpOwnerRecap, OpContactMonitor,
-	OpDistinguished, OpHead, OpConsistency, OpBatch,
+	OpDistinguished, OpHead, OpConsistency, OpReport, OpBatch,
 }
 
 // Public reports whether the operation needs no token.
-func (op Op) Public() bool { return op == OpHead || op == OpConsistency || op == OpDistinguished }
+func (op Op) Public() bool {
+	return op == OpHead || op == OpConsistency || op == OpReport || op == OpDistinguished
+}
 
 // Monitors reports whether an operation is work that nobody waits for, which a busy replica refuses first.
 func (op Op) Monitors() bool {

@@ -234,7 +234,7 @@ func (w *writer) send(ctx context.Context, d *delivery) error {
 		return w.redirect(ctx, d, api.AsError(err))
 	}
 	if err != nil {
-		return ignoreRetired(w.consultArchive(ctx, d.log.Index, err))
+		return ignoreRetired(w.consultArchive(ctx, d.log.Index, w.reportRollback(ctx, d.log.Index, err)))
 	}
 	return nil
 }

@@ -3,6 +3,7 @@ package cli
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -20,7 +21,10 @@ func (a *app) headsCommand() *cobra.Command {
 			Use: "export --dir D --device NAME FILE", Short: "Write the recent heads that a device was shown", Args: cobra.ExactArgs(1),
 		}, func(ctx context.Context, h handset, args []string) error {
 			testimony, err := h.Testify(ctx)
-			if err != nil {
+			if errors.As(err, new(*client.RefusedError)) || errors.As(err, new(*client.MisbehaviorError)) {
+				fmt.Fprintf(a.log, "keyferry: writing only the heads that the device holds, since %v\n", err)
+				testimony = h.SignedHeads()
+			} else if err != nil {
 				return err
 			}
 			if err := os.WriteFile(args[0], testimony, 0o644); err != nil {

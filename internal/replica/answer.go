@@ -24,6 +24,9 @@ func (r *Replica) answer(ctx context.Context, question *protocol.Question, grant
 	if question.Request.Op == api.OpBatch {
 		return r.answerBatch(ctx, question, grant, out)
 	}
+	if question.Request.Op == api.OpReport {
+		return r.answerReport(ctx, question.Request.Body, out)
+	}
 	var q query
 	if err := r.parse(&q, &question.Request, grant); err != nil {
 		return api.Reply{}, err

@@ -43,6 +43,7 @@ type Follower struct {
 	tree    tree
 	leases  leases
 	auditor *audit.Auditor
+	showing atomic.Bool // a phone's head is on its way to the leader
 
 	retracted atomic.Pointer[kt.Hash] // the chain of an epoch that can have no head, or nil
 

@@ -8,6 +8,7 @@ import (
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/protocol"
+	"keyferry.example/keyferry/kt"
 )
 
 // A signed head that the log lacks must halt it. So a replica goes on showing its head to the
@@ -31,6 +32,17 @@ func (f *Follower) report(ctx context.Context) error {
 			f.env.Logger.Debug("head not reported", "error", err)
 		}
 	}
+}
+
+// ShowLeader passes on a signed head that this replica lacks. It sends one at a time and drops the
+// rest, since a replica that merely lags may be shown the same head by all its phones.
+func (f *Follower) ShowLeader(ctx context.Context, head kt.SignedRoot) error {
+	if f.showing.Swap(true) {
+		return nil
+	}
+	defer f.showing.Store(false)
+	_, err := ToLeader(ctx, f, protocol.Report, &head, 2*callLimit)
+	return err
 }
 
 // reportInterval grows along the layout, since every head stands still when the leader is lost.
