@@ -25,7 +25,8 @@ type fault struct {
 	do   func(*nemesis, *sim.Machine) (undo func())
 }
 
-var faults = []fault{
+// diskSparing are the faults after which every disk still holds all that was synced to it.
+var diskSparing = []fault{
 	{"kill", func(n *nemesis, m *sim.Machine) func() { m.Kill(); return n.reviver(m) }},
 	{"power cut", func(n *nemesis, m *sim.Machine) func() { m.PowerCut(); return n.reviver(m) }},
 	{"pause", func(_ *nemesis, m *sim.Machine) func() { m.Pause(); return m.Resume }},
@@ -40,12 +41,17 @@ var faults = []fault{
 	{"bad network", (*nemesis).spoilNetwork},
 	{"failing disk", (*nemesis).failDisk},
 	{"clock jump", (*nemesis).jumpClock},
+}
+
+var faults = slices.Concat(diskSparing, []fault{
 	{"old or empty disk", (*nemesis).loseDisk},
 	{"two empty disks of five", (*nemesis).loseTwoDisks},
 	{"flipped bit", (*nemesis).flipBit},
-}
+})
 
-func (c *cluster) unleash(strands int) *crowd {
+func (c *cluster) unleash(strands int) *crowd { return c.unleashSome(faults, strands) }
+
+func (c *cluster) unleashSome(faults []fault, strands int) *crowd {
 	n := &nemesis{&crowd{cluster: c}, map[string]bool{}, map[string]sim.Snapshot{}}
 	// Each run leaves some kinds out, so that the others meet more often.
 	kinds := slices.DeleteFunc(slices.Clone(faults), func(fault) bool { return c.Chance(0.4) })
