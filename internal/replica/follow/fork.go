@@ -40,9 +40,18 @@ func (f *Follower) ShowLeader(ctx context.Context, head kt.SignedRoot) error {
 	if f.showing.Swap(true) {
 		return nil
 	}
-	defer f.showing.Store(false)
-	_, err := ToLeader(ctx, f, protocol.Report, &head, 2*callLimit)
-	return err
+	head.Signature = slices.Clone(head.Signature)
+	var verdict error
+	done := make(chan struct{})
+	f.env.Host.Go(func() { // the phone is not kept waiting while each silent sequencer is tried
+		_, verdict = ToLeader(context.WithoutCancel(ctx), f, protocol.Report, &head, 2*callLimit)
+		f.showing.Store(false)
+		close(done)
+	})
+	if err := f.env.Host.Wait(ctx, done, readIndexLimit); err != nil {
+		return err
+	}
+	return verdict
 }
 
 // reportInterval grows along the layout, since every head stands still when the leader is lost.
