@@ -3,15 +3,44 @@
 groups:
   - name: keyferry
     rules:
-      # Only keyferry_node_* metrics name their node and log. These lend the names to others.
+      # Only keyferry_node_* metrics name their node and log. This lends the names to others, and
+      # remembers them while a node is down, for as long as Prometheus has it as a target.
       - record: keyferry:node
-        expr: group by (instance, node, role, log) (keyferry_node_ready)
+        expr: >-
+          group by (instance, node, role, log) (keyferry_node_ready)
+          or on (instance)
+          (topk by (instance) (1, last_over_time(keyferry:node[1d])) and on (instance) up{job="keyferry"})
       - record: keyferry:head_age_seconds
         expr: keyferry_replica_head_age_seconds * on (instance) group_left (node, log) keyferry:node
       - record: keyferry:sealed
         expr: keyferry_replica_sealed * on (instance) group_left (node, log) keyferry:node
       - record: keyferry:stale_log
         expr: min by (log) (keyferry:head_age_seconds) > 10 unless max by (log) (keyferry:sealed) == 1
+
+      - record: keyferry:growing_log
+        expr: min by (log) (keyferry:head_age_seconds) <= 10 unless max by (log) (keyferry:sealed) == 1
+
+      # A node that is down reports nothing, so these two look for what is missing.
+      - alert: KeyferryNoNodes
+        expr: absent(up{job="keyferry"} == 1)
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "No node answers Prometheus: all are down, or it has no targets."
+
+      - alert: KeyferryLogDown
+        expr: group by (log) (keyferry:node{role="replica"}) unless on (log) keyferry_node_ready{role="replica"} == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "No replica of log {{ $labels.log }} is ready, so its lookups fail."
+
+      - alert: KeyferryLogWaiting
+        expr: keyferry_sequencer_waiting == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} signs nothing, since it cannot rule out a later head after a cold start."
 
       - alert: KeyferryHeadTooOld
         expr: keyferry:stale_log
@@ -27,11 +56,18 @@ groups:
         annotations:
           summary: "{{ $labels.node }} is behind the other replicas."
 
+      # A rebuild at start-up is over before the first scrape, so the count never rises: it starts above zero.
       - alert: KeyferryRootMismatch
-        expr: increase(keyferry_replica_rebuilds[15m]) > 0
+        expr: >-
+          keyferry_replica_rebuilds > 0
+          unless (
+            keyferry_replica_rebuilds == last_over_time(keyferry_replica_rebuilds[1h] offset 15m)
+            unless changes(keyferry_replica_rebuilds[15m]) > 0
+            unless on (instance) time() - process_start_time_seconds < 15 * 60
+          )
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $labels.instance }} found damage or computed another root, and is rebuilding."
+          summary: "{{ $labels.instance }} had to copy its data from another cell."
 
       - alert: KeyferryHaltedOrForked
         expr: keyferry_sequencer_halted == 1 or keyferry_replica_forked == 1 or keyferry_witness_forked == 1
@@ -53,18 +89,51 @@ groups:
         annotations:
           summary: "{{ $labels.node }} has under 2 GiB of disk free, or will have none in three days."
 
+      # One series for both states, so that a node which goes from one to the other does not restart the wait.
       - alert: KeyferryNodeDown
-        expr: up{job="keyferry"} == 0 or keyferry_node_ready == 0
+        expr: group by (instance) (up{job="keyferry"}) unless on (instance) keyferry_node_ready == 1
         for: 5m
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} is down or not ready."
+
+      - alert: KeyferryCrashLoop
+        expr: changes(process_start_time_seconds{job="keyferry"}[30m]) >= 3
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has restarted at least three times in half an hour."
+
+      - alert: KeyferryWitnessDead
+        expr: >-
+          (keyferry:node{role="witness"} unless on (instance) changes(keyferry_witness_size[2m]) > 0)
+          and on (log) keyferry:growing_log
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.node }} is down or no longer follows log {{ $labels.log }}."
+
+      - alert: KeyferryWitnessUnwatched
+        expr: >-
+          max by (log) (keyferry_node_witnesses)
+          > (count by (log) (keyferry:node{role="witness"}) or 0 * keyferry:growing_log)
+          and on (log) keyferry:growing_log
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Log {{ $labels.log }} has a witness that Prometheus has not heard from."
 
       - alert: KeyferryCertificateExpires
         expr: keyferry_node_certificate_expiry_seconds - time() < 30 * 86400
         labels: {severity: ticket}
         annotations:
           summary: "The certificate of {{ $labels.node }} expires within 30 days."
+
+      # Public authorities' certificates are renewed with about 30 days left, so this waits longer.
+      - alert: KeyferryWebCertificateExpires
+        expr: keyferry_node_web_certificate_expiry_seconds - time() < 14 * 86400
+        labels: {severity: page}
+        annotations:
+          summary: "The certificate that {{ $labels.node }} shows to phones expires within 14 days."
 
       - alert: KeyferryOtherFinalHead
         expr: increase(keyferry_registrar_statements_total{outcome="other-head"}[15m]) > 0

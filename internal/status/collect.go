@@ -38,6 +38,7 @@ type Log struct {
 	Sealed    bool           `json:"sealed"`
 	Halted    string         `json:"halted,omitempty"`  // the reason
 	Waiting   string         `json:"waiting,omitempty"` // why its leader has yet to rule out a later head
+	Outage    string         `json:"outage,omitempty"`  // why it cannot answer lookups or save updates
 	Census    epoch.Census   `json:"census"`
 	Move      *move.Progress `json:"move,omitempty"` // nil without a successor, or nodes that can tell
 }
@@ -78,7 +79,9 @@ func Collect(ctx context.Context, net rpc.Network, cluster *layout.Cluster) *Rep
 		byName[n.Name] = n
 	}
 	for _, l := range cluster.Logs {
-		r.Logs = append(r.Logs, summarise(l, byName, cluster.Successor(l.Name) != nil))
+		summary := summarise(l, byName, cluster.Successor(l.Name) != nil)
+		summary.Outage = summary.outage(l, byName, r.Time)
+		r.Logs = append(r.Logs, summary)
 	}
 	return r
 }

@@ -1,0 +1,392 @@
+# Run with: promtool test rules alerts_test.yml
+# Each value is one minute. Each check lists every alert that is firing, so it also catches false ones.
+rule_files: [alerts.yml]
+evaluation_interval: 1m
+
+tests:
+  - name: a healthy cluster, with one restart and an old rebuild
+    interval: 1m
+    input_series:
+      - {series: 'up{instance="a", job="keyferry"}', values: 1x60}
+      - {series: 'keyferry_node_ready{instance="a", node="a", role="replica", log="old"}', values: 1x60}
+      - {series: 'keyferry_replica_head_age_seconds{instance="a"}', values: 1x60}
+      - {series: 'up{instance="w", job="keyferry"}', values: 1x60}
+      - {series: 'keyferry_node_ready{instance="w", node="w", role="witness", log="old"}', values: 1x60}
+      - {series: 'keyferry_witness_size{instance="w"}', values: 0+60x60}
+      - {series: 'keyferry_node_witnesses{instance="a", node="a", role="replica", log="old"}', values: 1x60}
+      - {series: 'process_start_time_seconds{instance="a", job="keyferry"}', values: -9000x19 1200x40}
+      - {series: 'keyferry_replica_rebuilds{instance="a"}', values: 1x19 0x40}
+      - {series: 'keyferry_node_web_certificate_expiry_seconds{instance="a", node="a", role="replica", log="old"}', values: 5000000x60}
+    promql_expr_test:
+      - eval_time: 18m
+        expr: &firing group by (alertname, instance) (ALERTS{alertstate="firing"})
+        exp_samples: []
+      - eval_time: 25m
+        expr: *firing
+        exp_samples: []
+      - eval_time: 55m
+        expr: *firing
+        exp_samples: []
+
+  - name: no targets
+    interval: 1m
+    input_series: []
+    promql_expr_test:
+      - eval_time: 2m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="KeyferryNoNodes"}', value: 1}
+
+  - name: every node down
+    interval: 1m
+    input_series:
+      - {series: 'up{instance="a", job="keyferry"}', values: 1x9 0x50}
+      - {series: 'keyferry_node_ready{instance="a", node="a", role="replica", log="old"}', values: 1x9 stale}
+      - {series: 'up{instance="s", job="keyferry"}', values: 1x9 0x50}
+      - {series: 'keyferry_node_ready{instance="s", node="s", role="sequencer", log="old"}', values: 1x9 stale}
+    promql_expr_test:
+      - eval_time: 9m
+        expr: *firing
+        exp_samples: []
+      - eval_time: 12m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="KeyferryNoNodes"}', value: 1}
+          - {labels: '{alertname="KeyferryLogDown"}', value: 1}
+      - eval_time: 55m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="KeyferryNoNodes"}', value: 1}
+          - {labels: '{alertname="KeyferryLogDown"}', value: 1}
+          - {labels: '{alertname="KeyferryNodeDown", instance="a"}', value: 1}
+          - {labels: '{alertname="KeyferryNodeDown", instance="s"}', value: 1}
+
+  - name: one log's replicas down
+    interval: 1m
+    input_series:
+      - {series: 'up{instance="a", job="keyferry"}', values: 1x9 0x50}
+      - {series: 'keyferry_node_ready{instance="a", node="a", role="replica", log="old"}', values: 1x9 stale}
+      - {series: 'up{instance="b", job="keyferry"}', values: 1x60}
+      - {series: 'keyferry_node_ready{instance="b", node="b", role="replica", log="new"}', values: 1x60}
+      - {series: 'keyferry_replica_head_age_seconds{instance="b"}', values: 1x60}
+    promql_expr_test:
+      - eval_time: 12m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="KeyferryLogDown"}', value: 1}
+
+  - name: one replica of two down
+    interval: 1m
+    input_series:
+      - {series: 'up{instance="a", job="keyferry"}', values: 1x9 0x50}
+      - {series: 'keyferry_node_ready{instance="a", node="a", role="replica", log="old"}', values: 1x9 stale}
+      - {series: 'up{instance="b", job="keyferry"}', values: 1x60}
+      - {series: 'keyferry_node_ready{instance="b", node="b", role="replica", log="old"}', values: 1x60}
+      - {series: 'keyferry_replica_head_age_seconds{instance="b"}', values: 1x60}
+    promql_expr_test:
+      - eval_time: 12m
+        expr: *firing
+        exp_samples: []
+      - eval_time: 16m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="KeyferryNodeDown", instance="a"}', value: 1}
+
+  - name: a retired log's nodes leave the targets
+    interval: 1m
+    input_series:
+      - {series: 'up{instance="a", job="keyferry"}', values: 1x9 stale}
+      - {series: 'keyferry_node_ready{instance="a", node="a", role="replica", log="old"}', values: 1x9 stale}
+      - {series: 'up{instance="b", job="keyferry"}', values: 1x60}
+      - {series: 'keyferry_node_ready{instance="b", node="b", role="replica", log="new"}', values: 1x60}
+      - {series: 'keyferry_replica_head_age_seconds{instance="b"}', values: 1x60}
+    promql_expr_test:
+      - eval_time: 12m
+        expr: *firing
+        exp_samples: []
+      - eval_time: 30m
+        expr: *firing
+        exp_samples: []
+
+  - name: a node that goes between down and not ready
+    interval: 1m
+    input_series:
+      - {series: 'up{instance="b", job="keyferry"}', values: 1x60}
+      - {series: 'keyferry_node_ready{instance="b", node="b", role="replica", log="old"}', values: 1x60}
+      - {series: 'keyferry_replica_head_age_seconds{instance="b"}', values: 1x60}
+      - {series: 'up{instance="a", job="keyferry"}', values: 1 0 1 0 1 0 1 0}
+      - {series: 'keyferry_node_ready{instance="a", node="a", role="replica", log="old"}', values: 0 stale 0 stale 0 stale 0 stale}
+    promql_expr_test:
+      - eval_time: 7m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="KeyferryNodeDown", instance="a"}', value: 1}
+
+  - name: a crash loop that is ready at every scrape
+    interval: 1m
+    input_series:
+      - {series: 'up{instance="a", job="keyferry"}', values: 1x60}
+      - {series: 'keyferry_node_ready{instance="a", node="a", role="replica", log="old"}', values: 1x60}
+      - {series: 'keyferry_replica_head_age_seconds{instance="a"}', values: 1x60}
+      - {series: 'process_start_time_seconds{instance="a", job="keyferry"}', values: 0+60x60}
+    promql_expr_test:
+      - eval_time: 2m
+        expr: *firing
+        exp_samples: []
+      - eval_time: 3m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="KeyferryCrashLoop", instance="a"}', value: 1}
+
+  - name: a rebuild while serving
+    interval: 1m
+    input_series:
+      - {series: 'up{instance="a", job="keyferry"}', values: 1x60}
+      - {series: 'keyferry_node_ready{instance="a", node="a", role="replica", log="old"}', values: 1x60}
+      - {series: 'keyferry_replica_head_age_seconds{instance="a"}', values: 1x60}
+      - {series: 'keyferry_replica_rebuilds{instance="a"}', values: 0x19 1x40}
+    promql_expr_test:
+      - eval_time: 19m
+        expr: *firing
+        exp_samples: []
+      - eval_time: 21m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="KeyferryRootMismatch", instance="a"}', value: 1}
+      - eval_time: 40m
+        expr: *firing
+        exp_samples: []
+
+  - name: a rebuild at the first start
+    interval: 1m
+    input_series:
+      - {series: 'up{instance="a", job="keyferry"}', values: 1x60}
+      - {series: 'keyferry_node_ready{instance="a", node="a", role="replica", log="old"}', values: 1x60}
+      - {series: 'keyferry_replica_head_age_seconds{instance="a"}', values: 1x60}
+      - {series: 'keyferry_replica_rebuilds{instance="a"}', values: _x20 1x40}
+    promql_expr_test:
+      - eval_time: 21m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="KeyferryRootMismatch", instance="a"}', value: 1}
+      - eval_time: 40m
+        expr: *firing
+        exp_samples: []
+
+  - name: a rebuild at each of two starts
+    interval: 1m
+    input_series:
+      - {series: 'up{instance="a", job="keyferry"}', values: 1x60}
+      - {series: 'keyferry_node_ready{instance="a", node="a", role="replica", log="old"}', values: 1x60}
+      - {series: 'keyferry_replica_head_age_seconds{instance="a"}', values: 1x60}
+      - {series: 'keyferry_replica_rebuilds{instance="a"}', values: 1x60}
+      - {series: 'process_start_time_seconds{instance="a", job="keyferry"}', values: 0x29 1800x30}
+    promql_expr_test:
+      - eval_time: 29m
+        expr: *firing
+        exp_samples: []
+      - eval_time: 31m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="KeyferryRootMismatch", instance="a"}', value: 1}
+      - eval_time: 50m
+        expr: *firing
+        exp_samples: []
+
+  - name: a witness that is down
+    interval: 1m
+    input_series:
+      - {series: 'up{instance="a", job="keyferry"}', values: 1x60}
+      - {series: 'keyferry_node_ready{instance="a", node="a", role="replica", log="old"}', values: 1x60}
+      - {series: 'keyferry_replica_head_age_seconds{instance="a"}', values: 1x60}
+      - {series: 'up{instance="w", job="keyferry"}', values: 1x9 0x50}
+      - {series: 'keyferry_node_ready{instance="w", node="w", role="witness", log="old"}', values: 1x9 stale}
+      - {series: 'keyferry_node_witnesses{instance="a", node="a", role="replica", log="old"}', values: 1x60}
+      - {series: 'keyferry_witness_size{instance="w"}', values: 0+60x9 stale}
+    promql_expr_test:
+      - eval_time: 9m
+        expr: *firing
+        exp_samples: []
+      - eval_time: 55m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="KeyferryWitnessDead", instance="w"}', value: 1}
+          - {labels: '{alertname="KeyferryNodeDown", instance="w"}', value: 1}
+
+  - name: a witness that runs but is stuck
+    interval: 1m
+    input_series:
+      - {series: 'up{instance="a", job="keyferry"}', values: 1x60}
+      - {series: 'keyferry_node_ready{instance="a", node="a", role="replica", log="old"}', values: 1x60}
+      - {series: 'keyferry_replica_head_age_seconds{instance="a"}', values: 1x60}
+      - {series: 'up{instance="w", job="keyferry"}', values: 1x60}
+      - {series: 'keyferry_node_ready{instance="w", node="w", role="witness", log="old"}', values: 1x60}
+      - {series: 'keyferry_witness_size{instance="w"}', values: 0+60x9 540x50}
+    promql_expr_test:
+      - eval_time: 9m
+        expr: *firing
+        exp_samples: []
+      - eval_time: 20m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="KeyferryWitnessDead", instance="w"}', value: 1}
+
+  - name: a witness that is not scraped
+    interval: 1m
+    input_series:
+      - {series: 'up{instance="a", job="keyferry"}', values: 1x60}
+      - {series: 'keyferry_node_ready{instance="a", node="a", role="replica", log="old"}', values: 1x60}
+      - {series: 'keyferry_replica_head_age_seconds{instance="a"}', values: 1x60}
+      - {series: 'keyferry_node_witnesses{instance="a", node="a", role="replica", log="old"}', values: 1x60}
+    promql_expr_test:
+      - eval_time: 20m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="KeyferryWitnessUnwatched"}', value: 1}
+
+  - name: a sealed log stands still
+    interval: 1m
+    input_series:
+      - {series: 'up{instance="a", job="keyferry"}', values: 1x60}
+      - {series: 'keyferry_node_ready{instance="a", node="a", role="replica", log="old"}', values: 1x60}
+      - {series: 'keyferry_replica_head_age_seconds{instance="a"}', values: 0+60x60}
+      - {series: 'up{instance="w", job="keyferry"}', values: 1x60}
+      - {series: 'keyferry_node_ready{instance="w", node="w", role="witness", log="old"}', values: 1x60}
+      - {series: 'keyferry_witness_size{instance="w"}', values: 540x60}
+      - {series: 'keyferry_node_witnesses{instance="a", node="a", role="replica", log="old"}', values: 1x60}
+      - {series: 'keyferry_replica_sealed{instance="a"}', values: 1x60}
+    promql_expr_test:
+      - eval_time: 30m
+        expr: *firing
+        exp_samples: []
+
+  - name: a log that signs no heads is not its witness's fault
+    interval: 1m
+    input_series:
+      - {series: 'up{instance="a", job="keyferry"}', values: 1x60}
+      - {series: 'keyferry_node_ready{instance="a", node="a", role="replica", log="old"}', values: 1x60}
+      - {series: 'keyferry_replica_head_age_seconds{instance="a"}', values: 0+60x60}
+      - {series: 'up{instance="w", job="keyferry"}', values: 1x60}
+      - {series: 'keyferry_node_ready{instance="w", node="w", role="witness", log="old"}', values: 1x60}
+      - {series: 'keyferry_witness_size{instance="w"}', values: 540x60}
+    promql_expr_test:
+      - eval_time: 30m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="KeyferryHeadTooOld"}', value: 1}
+
+  - name: one replica is behind
+    interval: 1m
+    input_series:
+      - {series: 'up{instance="a", job="keyferry"}', values: 1x60}
+      - {series: 'keyferry_node_ready{instance="a", node="a", role="replica", log="old"}', values: 1x60}
+      - {series: 'keyferry_replica_head_age_seconds{instance="a"}', values: 0+60x60}
+      - {series: 'up{instance="b", job="keyferry"}', values: 1x60}
+      - {series: 'keyferry_node_ready{instance="b", node="b", role="replica", log="old"}', values: 1x60}
+      - {series: 'keyferry_replica_head_age_seconds{instance="b"}', values: 1x60}
+    promql_expr_test:
+      - eval_time: 5m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="KeyferryReplicaLag", instance="a"}', value: 1}
+
+  - name: web.pem expires before the node's own certificate
+    interval: 1m
+    input_series:
+      - {series: 'up{instance="a", job="keyferry"}', values: 1x60}
+      - {series: 'keyferry_node_ready{instance="a", node="a", role="replica", log="old"}', values: 1x60}
+      - {series: 'keyferry_replica_head_age_seconds{instance="a"}', values: 1x60}
+      - {series: 'keyferry_node_web_certificate_expiry_seconds{instance="a", node="a", role="replica", log="old"}', values: 1211400x60}
+      - {series: 'keyferry_node_certificate_expiry_seconds{instance="a", node="a", role="replica", log="old"}', values: 60000000x60}
+    promql_expr_test:
+      - eval_time: 29m
+        expr: *firing
+        exp_samples: []
+      - eval_time: 31m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="KeyferryWebCertificateExpires", instance="a"}', value: 1}
+
+  - name: the node's own certificate expires
+    interval: 1m
+    input_series:
+      - {series: 'up{instance="a", job="keyferry"}', values: 1x60}
+      - {series: 'keyferry_node_ready{instance="a", node="a", role="replica", log="old"}', values: 1x60}
+      - {series: 'keyferry_replica_head_age_seconds{instance="a"}', values: 1x60}
+      - {series: 'keyferry_node_certificate_expiry_seconds{instance="a", node="a", role="replica", log="old"}', values: 2593800x60}
+    promql_expr_test:
+      - eval_time: 29m
+        expr: *firing
+        exp_samples: []
+      - eval_time: 31m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="KeyferryCertificateExpires", instance="a"}', value: 1}
+
+  - name: a cold start that waits, and then halts
+    interval: 1m
+    input_series:
+      - {series: 'up{instance="a", job="keyferry"}', values: 1x60}
+      - {series: 'keyferry_node_ready{instance="a", node="a", role="replica", log="old"}', values: 1x60}
+      - {series: 'keyferry_replica_head_age_seconds{instance="a"}', values: 1x60}
+      - {series: 'keyferry_sequencer_waiting{instance="s"}', values: 1x9 0x9}
+      - {series: 'keyferry_sequencer_halted{instance="s"}', values: 0x9 1x9}
+    promql_expr_test:
+      - eval_time: 0m
+        expr: *firing
+        exp_samples: []
+      - eval_time: 5m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="KeyferryLogWaiting", instance="s"}', value: 1}
+      - eval_time: 11m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="KeyferryHaltedOrForked", instance="s"}', value: 1}
+
+  - name: a move stalls
+    interval: 1m
+    input_series:
+      - {series: 'up{instance="a", job="keyferry"}', values: 1x60}
+      - {series: 'keyferry_node_ready{instance="a", node="a", role="replica", log="old"}', values: 1x60}
+      - {series: 'keyferry_replica_head_age_seconds{instance="a"}', values: 1x60}
+      - {series: 'keyferry_sequencer_leading{instance="s"}', values: 1x60}
+      - {series: 'keyferry_sequencer_fenced_ratio{instance="s"}', values: 0.5x60}
+      - {series: 'keyferry_sequencer_swept_ratio{instance="s"}', values: 0+0.01x9 0.09x20}
+    promql_expr_test:
+      - eval_time: 9m
+        expr: *firing
+        exp_samples: []
+      - eval_time: 13m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="KeyferryMoveStalled", instance="s"}', value: 1}
+
+  - name: a disk is nearly full
+    interval: 1m
+    input_series:
+      - {series: 'up{instance="a", job="keyferry"}', values: 1x60}
+      - {series: 'keyferry_node_ready{instance="a", node="a", role="replica", log="old"}', values: 1x60}
+      - {series: 'keyferry_replica_head_age_seconds{instance="a"}', values: 1x60}
+      - {series: 'keyferry_node_disk_free_bytes{instance="a", node="a", role="replica", log="old"}', values: 1000000x60}
+    promql_expr_test:
+      - eval_time: 31m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="KeyferryDiskLow", instance="a"}', value: 1}
+
+  - name: a device signs for another final head
+    interval: 1m
+    input_series:
+      - {series: 'up{instance="a", job="keyferry"}', values: 1x60}
+      - {series: 'keyferry_node_ready{instance="a", node="a", role="replica", log="old"}', values: 1x60}
+      - {series: 'keyferry_replica_head_age_seconds{instance="a"}', values: 1x60}
+      - {series: 'keyferry_registrar_statements_total{instance="r", outcome="other-head"}', values: 0x9 1x9}
+    promql_expr_test:
+      - eval_time: 9m
+        expr: *firing
+        exp_samples: []
+      - eval_time: 11m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="KeyferryOtherFinalHead", instance="r"}', value: 1}

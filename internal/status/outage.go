@@ -1,0 +1,86 @@
+package status
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/layout"
+)
+
+// stallLimit is far longer than an election, and than the clocks of two machines should differ.
+const stallLimit = 30 * time.Second
+
+// Err returns nil if every log can do its job. Otherwise it says why not, and is a temporary
+// refusal unless a log has halted.
+func (r *Report) Err() error {
+	var (
+		outages []error
+		halted  bool
+	)
+	for _, l := range r.Logs {
+		if l.Outage != "" {
+			outages, halted = append(outages, fmt.Errorf("log %s: %s", l.Name, l.Outage)), halted || l.Halted != ""
+		}
+	}
+	err := errors.Join(outages...)
+	if err == nil || halted {
+		return err
+	}
+	return api.Errorf(api.Unavailable, "%v", err)
+}
+
+// outage says why a log cannot answer lookups or save updates. Faults that it is built to bear are no outage.
+func (l *Log) outage(of *layout.Log, nodes map[string]*Node, now time.Time) string {
+	switch voting := of.VotingCells(); {
+	case len(of.Cells) == 0: // retired
+		return ""
+	case l.Halted != "":
+		return "it has halted: " + l.Halted
+	case l.Waiting != "":
+		return "it is waiting to start: " + l.Waiting
+	case fewestReady(of, of.Cells, nodes) == 0:
+		return "some of its labels have no ready replica"
+	case l.Sealed || len(of.Sequencers) == 0:
+		return ""
+	case countRunning(of.Sequencers, nodes, 0) <= len(of.Sequencers)/2:
+		return "too few of its sequencers are running to save updates"
+	case fewestReady(of, voting, nodes) <= len(voting)/2:
+		return "too few of its voting cells are ready to save updates"
+	case l.stalled(of, nodes, now):
+		return "it has no recent head, so no update is being saved"
+	default:
+		return ""
+	}
+}
+
+// stalled gives sequencers that have only just started the time to sign.
+func (l *Log) stalled(of *layout.Log, nodes map[string]*Node, now time.Time) bool {
+	limit := max(stallLimit, staleAfter*of.Period)
+	return now.Sub(time.UnixMilli(int64(l.Timestamp))) > limit && countRunning(of.Sequencers, nodes, limit) > len(of.Sequencers)/2
+}
+
+// fewestReady returns the number of cells that have a ready holder, for the partition with the fewest.
+func fewestReady(of *layout.Log, cells []*layout.Cell, nodes map[string]*Node) int {
+	ready := make([]int, of.PartitionBits.All().Len())
+	for _, replica := range layout.ReplicasOf(cells) {
+		if nodes[replica.Name].State == "ready" {
+			for p := replica.Partitions.First; p < replica.Partitions.End; p++ {
+				ready[p]++
+			}
+		}
+	}
+	return slices.Min(ready)
+}
+
+// countRunning counts the nodes that answered, and that started at least so long ago.
+func countRunning(of []*layout.Node, nodes map[string]*Node, atLeast time.Duration) (count int) {
+	for _, n := range of {
+		if usage := nodes[n.Name].Usage; usage != nil && (atLeast == 0 || time.Since(usage.Started) >= atLeast) {
+			count++
+		}
+	}
+	return count
+}
