@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -18,6 +19,10 @@ import (
 func (a *app) statusCommand() *cobra.Command {
 	return a.dirFlag(&cobra.Command{
 		Use: "status --dir D", Short: "Show the nodes, the heads and the move's progress", Args: cobra.NoArgs,
+		Long: `Show the nodes, the heads and the move's progress.
+
+It exits with 0 if every log can answer lookups and save updates, even with some nodes down.
+It exits with 3 if one cannot for now, and with 1 if one has halted.`,
 		RunE: a.withFolder(func(ctx context.Context, f *deploy.Folder, _ []string) error {
 			report, text := collect(ctx, f), new(strings.Builder)
 			writeNodes(text, report.Nodes)
@@ -28,7 +33,7 @@ func (a *app) statusCommand() *cobra.Command {
 					writeLog(text, l)
 				}
 			}
-			return a.print(report, "%s", text)
+			return errors.Join(a.print(report, "%s", text), report.Err())
 		}),
 	})
 }
