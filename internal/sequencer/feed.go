@@ -64,11 +64,13 @@ func (f *feed) addHead(head *epoch.Head) { f.change(func() { f.heads = append(f.
 func (f *feed) trim() *checkpoint {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if len(f.ended) < 2*keptEpochs && weigh(f.ended) < 2*keptBytes {
+	// A sealed log keeps only its final head, since no later epoch would push the last values out.
+	sealed := len(f.heads) > 0 && f.heads[len(f.heads)-1].Final
+	if !sealed && len(f.ended) < 2*keptEpochs && weigh(f.ended) < 2*keptBytes {
 		return nil
 	}
 	var cut *checkpoint
-	for len(f.ended) > keptEpochs || weigh(f.ended) > keptBytes {
+	for sealed && len(f.ended) > 0 || len(f.ended) > keptEpochs || weigh(f.ended) > keptBytes {
 		if f.start.Epochs >= f.start.Heads+kt.Size(len(f.heads)) {
 			break // the first epoch awaits its head
 		}

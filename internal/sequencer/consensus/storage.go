@@ -142,6 +142,9 @@ func (n *Node[Result]) Trim(snapshot wal.Entry) error {
 	return n.storage.Compact(snapshot.Index)
 }
 
+// Purge removes from the disk the trimmed entries that would otherwise go only at a later Trim.
+func (n *Node[Result]) Purge() error { return n.wal.Rewrite() }
+
 func (n *Node[Result]) newStorage(log *wal.Log) (*raft.MemoryStorage, error) {
 	members := &pb.ConfState{}
 	for i := range n.size {

@@ -50,6 +50,24 @@ func (w *Writer) Replace(log *Log) error {
 	defer w.trimming.Unlock()
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	return w.replace(log)
+}
+
+// Rewrite copies the log to new files, which leaves behind every entry that a Trim has dropped.
+// It holds up Append meanwhile.
+func (w *Writer) Rewrite() error {
+	w.trimming.Lock()
+	defer w.trimming.Unlock()
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	contents, err := Read(w.disk)
+	if err != nil {
+		return err
+	}
+	return w.replace(&contents.Log)
+}
+
+func (w *Writer) replace(log *Log) error {
 	var random [4]byte
 	rand.Read(random[:])
 	w.generation, w.segments = generation(binary.BigEndian.Uint32(random[:])), nil
