@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"sync"
+	"syscall"
 	"time"
 
 	"keyferry.example/keyferry/api"
@@ -133,4 +134,10 @@ func (c *Client) dial(to destination) (*session, error) {
 }
 
 // describe keeps only an error's text, so that the dialler's deadline cannot pass for a caller's.
-func describe(err error) error { return errors.New(err.Error()) }
+// A refused connection stays what it is, since it tells a stopped node from a silent one.
+func describe(err error) error {
+	if errors.Is(err, syscall.ECONNREFUSED) {
+		return err
+	}
+	return errors.New(err.Error())
+}

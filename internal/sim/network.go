@@ -3,8 +3,10 @@ package sim
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"hash/crc32"
 	"slices"
+	"syscall"
 	"time"
 
 	"keyferry.example/keyferry/api"
@@ -81,6 +83,7 @@ func (n *Network) send(m Message, arrive func()) {
 
 // call is one delivery of a request, and its outcome.
 type call struct {
+	refused  bool // the callee had no process
 	request  Message
 	caller   *process
 	answered chan struct{}
@@ -107,6 +110,9 @@ func (p *process) Call(ctx context.Context, node, method string, request []byte,
 	defer c.hangUp()
 	if err := p.Wait(ctx, c.answered, limit); err != nil {
 		return nil, err
+	}
+	if c.refused {
+		return nil, fmt.Errorf("%w: %w", c.outcome.Refusal, syscall.ECONNREFUSED)
 	}
 	if c.outcome.Refusal != nil {
 		return nil, c.outcome.Refusal
@@ -162,6 +168,7 @@ func (c *call) arrive() {
 // refuse tells the caller that m has no process, as its kernel would if it has power.
 func (c *call) refuse(m *Machine) {
 	if c.abandon = nil; !m.dark {
+		c.refused = true
 		c.answer(nil, api.Errorf(api.Unavailable, "%s is not running", m.Name))
 	}
 }
