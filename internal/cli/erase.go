@@ -2,38 +2,120 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"keyferry.example/keyferry/internal/deploy"
+	"keyferry.example/keyferry/internal/importer"
+	"keyferry.example/keyferry/internal/move"
 )
 
 func (a *app) eraseCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use: "erase --dir D LABEL", Short: "Destroy an account's values in every log", Args: cobra.ExactArgs(1),
-		Long: `Destroy an account's values, and their commitments' openings, in every log. This cannot be undone.
+		Use: "erase --dir D (LABEL | --file FILE)", Short: "Destroy accounts' values in every log", Args: cobra.MaximumNArgs(1),
+		Long: `Destroy accounts' values, and their commitments' openings, in every log, sealed or not. This
+cannot be undone. The commitments stay, so every other proof still verifies.
 
-The commitments stay, so every other proof still verifies. A sealed log cannot change: if one has
-the label, the others are erased and the exit code is 1.`,
+It succeeds once each replica has confirmed that it serves none of the values, or is found to be
+stopped. It names those that did neither, and is safe to repeat. Each run is recorded in
+D/erasures, without the labels: see 'keyferry erasures'.`,
 	}
 	bytesOf := base64Flag(cmd)
+	file := cmd.Flags().String("file", "", `erase the labels in a file of JSON Lines of {"label": text}, or "-" for standard input`)
+	reference := cmd.Flags().String("reference", "", "a note for the audit trail, such as a ticket's number")
 	cmd.RunE = a.withFolder(func(ctx context.Context, f *deploy.Folder, args []string) error {
+		if (*file == "") == (len(args) == 0) {
+			return usageError{errors.New("give either one label or --file")}
+		}
+		if *file != "" && cmd.Flags().Changed("base64") {
+			return usageError{errors.New(`--base64 is for an argument; a file gives {"label_base64": ...}`)}
+		}
+		if *file != "" {
+			return a.eraseFile(ctx, f, *file, *reference)
+		}
 		label, err := bytesOf(args[0])
 		if err != nil {
 			return err
 		}
-		sealed, err := operator(f).Erase(ctx, label)
-		if exitCode(err) == exitRefused {
-			return fmt.Errorf("%w\nThe erasure is not complete. Repeat it when every log answers; a retired log must first lose its cells in the cluster file", err)
-		} else if err != nil {
+		if err := importer.CheckLabel(label); err != nil {
 			return err
 		}
-		if len(sealed) > 0 {
-			return fmt.Errorf("the label is erased except in the sealed log %s: retire that log and destroy its disks", strings.Join(sealed, " and "))
-		}
-		return a.print(map[string]bool{"erased": true}, "No log serves a value of %s any more.", printable(label))
+		return a.erase(ctx, f, [][]byte{label}, printable(label), *reference)
 	})
 	return a.dirFlag(cmd)
+}
+
+func (a *app) eraseFile(ctx context.Context, f *deploy.Folder, path, reference string) error {
+	in, err := openTwice(path, f.Dir)
+	if err != nil {
+		return err
+	}
+	defer in.Close()
+	labels, err := importer.Labels(in)
+	if err != nil {
+		return fmt.Errorf("%s: %w (nothing was erased)", path, err)
+	}
+	return a.erase(ctx, f, labels, "the labels in "+path, reference)
+}
+
+// erasedJSON is the result of erase.
+type erasedJSON struct {
+	Erased bool `json:"erased"`
+	deploy.TrailEntry
+}
+
+func (a *app) erase(ctx context.Context, f *deploy.Folder, labels [][]byte, subject, reference string) error {
+	entry, err := f.StartErasure(labels, reference)
+	if err != nil {
+		return fmt.Errorf("the audit trail: %w (nothing was erased)", err)
+	}
+	var erasure move.Erasure
+	failure := a.progress("erasing").Wait(func() (err error) {
+		erasure, err = operator(f).Erase(ctx, labels...)
+		return err
+	})
+	if err := f.FinishErasure(entry, erasure, failure == nil); err != nil {
+		return errors.Join(failure, fmt.Errorf("the audit trail lacks the outcome: %w", err))
+	}
+	if err := a.print(erasedJSON{entry.Complete, entry.Summary()}, "%s", describeErasure(entry, erasure, subject)); err != nil {
+		return err
+	}
+	if exitCode(failure) == exitRefused {
+		return fmt.Errorf("%w\nThe erasure is not complete. Repeat it when those answer; a retired log or a lost machine must first leave the cluster file", failure)
+	}
+	return failure
+}
+
+func describeErasure(entry *deploy.TrailEntry, erasure move.Erasure, subject string) string {
+	var lines []string
+	if entry.Complete {
+		lines = append(lines, fmt.Sprintf("No log serves a value of %s any more.", subject))
+	}
+	if entry.Complete && entry.Unknown > 0 {
+		lines = append(lines, fmt.Sprintf("Labels that no log has ever had: %d of %d, the first being number %d.",
+			entry.Unknown, entry.Labels, slices.Index(erasure.Known, false)+1))
+	}
+	for _, log := range erasure.Logs {
+		lines = append(lines, describeLogErasure(log)...)
+	}
+	return strings.Join(append(lines, "Recorded as erasure "+entry.ID+"."), "\n")
+}
+
+func describeLogErasure(log move.LogErasure) []string {
+	if log.Failure != "" {
+		return []string{fmt.Sprintf("Log %s: NOT ERASED, or only in part.", log.Log)}
+	}
+	replicas := log.Confirmed + len(log.Stopped) + len(log.Unconfirmed)
+	lines := []string{fmt.Sprintf("Log %s: confirmed by %d of %d replicas.", log.Log, log.Confirmed, replicas)}
+	if len(log.Stopped) > 0 {
+		lines = append(lines, "  Stopped, and will erase before answering again: "+strings.Join(log.Stopped, ", "))
+	}
+	if len(log.Unconfirmed) > 0 {
+		lines = append(lines, "  NOT CONFIRMED, and may still serve the values: "+strings.Join(log.Unconfirmed, ", "))
+	}
+	return lines
 }

@@ -68,7 +68,7 @@ Exit codes: 0 done, 1 error, 2 usage, 3 refused for now, 4 the log misbehaved.`,
 		{"As a phone", []*cobra.Command{a.lookupCommand(), a.updateCommand(), a.monitorCommand(), a.headsCommand(), a.evidenceCommand()}},
 		{"As the operator", []*cobra.Command{
 			a.statusCommand(), a.dashboardCommand(), a.importCommand(), a.migrateCommand(), a.cohortCommand(), a.receiptCommand(), a.retireCommand(),
-			a.eraseCommand(), a.tokenCommand(),
+			a.eraseCommand(), a.erasuresCommand(), a.tokenCommand(),
 		}},
 		{"Deploying", []*cobra.Command{a.initCommand(), a.nodeCommand(), a.witnessCommand(), a.rotateCommand(), a.fsckCommand(), a.reseedCommand()}},
 	} {

@@ -16,7 +16,6 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/wire/textfile"
-	"keyferry.example/keyferry/kt/chain"
 )
 
 // maxLine is room for the longest label and value, with every character escaped.
@@ -38,25 +37,33 @@ type record struct {
 	undeclared   string // the value's text, unless its field names the encoding
 }
 
-// scan calls visit with each record. It skips a byte order mark and blank lines.
+// scan calls visit with each record.
 func scan(in io.Reader, visit func(record) error) error {
+	return scanLines(in, func(line int, text []byte) error {
+		r := record{line: line}
+		if err := r.parse(text); err != nil {
+			return &LineError{line, err}
+		}
+		return visit(r)
+	})
+}
+
+// scanLines calls visit with each line and its number. It skips a byte order mark and blank lines.
+func scanLines(in io.Reader, visit func(line int, text []byte) error) error {
 	lines := bufio.NewScanner(transform.NewReader(in, unicode.BOMOverride(transform.Nop)))
 	lines.Buffer(make([]byte, 64<<10), maxLine)
-	r := record{line: 1}
-	for ; lines.Scan(); r.line++ {
+	line := 1
+	for ; lines.Scan(); line++ {
 		text := bytes.TrimSpace(lines.Bytes())
 		if len(text) == 0 {
 			continue
 		}
-		if err := r.parse(text); err != nil {
-			return &LineError{r.line, err}
-		}
-		if err := visit(r); err != nil {
+		if err := visit(line, text); err != nil {
 			return err
 		}
 	}
 	if errors.Is(lines.Err(), bufio.ErrTooLong) {
-		return &LineError{r.line, fmt.Errorf("it is longer than %d bytes; each line must hold one record", maxLine)}
+		return &LineError{line, fmt.Errorf("it is longer than %d bytes; each line must hold one record", maxLine)}
 	}
 	return lines.Err()
 }
@@ -125,25 +132,42 @@ func decodeUndeclared(text string) ([]byte, error) {
 	return decodeBase64(text)
 }
 
+// labelFields are the ways in which a record can give its label.
+type labelFields struct {
+	Label       field `json:"label"`
+	LabelBase64 field `json:"label_base64"`
+	LabelHex    field `json:"label_hex"`
+}
+
+func (f *labelFields) decode() ([]byte, error) {
+	label, err := decodeOne(api.MaxLabel, spelling{"label", &f.Label, decodeText},
+		spelling{"label_base64", &f.LabelBase64, decodeBase64}, spelling{"label_hex", &f.LabelHex, decodeHex})
+	if err != nil {
+		return nil, err
+	}
+	return label, CheckLabel(label)
+}
+
+// parseObject fills in fields from a line, which should have the given form.
+func parseObject(text []byte, fields any, form string) error {
+	if !utf8.Valid(text) || text[0] != '{' || json.Unmarshal(text, fields) != nil {
+		return textfile.Explain(text, "JSON Lines of "+form, notARecord(text, form))
+	}
+	return nil
+}
+
 func (r *record) parse(text []byte) (err error) {
 	var f struct {
-		Label       field `json:"label"`
-		LabelBase64 field `json:"label_base64"`
-		LabelHex    field `json:"label_hex"`
+		labelFields
 		Value       field `json:"value"`
 		ValueBase64 field `json:"value_base64"`
 		ValueHex    field `json:"value_hex"`
 	}
-	if !utf8.Valid(text) || text[0] != '{' || json.Unmarshal(text, &f) != nil {
-		return textfile.Explain(text, "JSON Lines of "+recordForm, notARecord(text))
-	}
-	r.label, err = decodeOne(api.MaxLabel, spelling{"label", &f.Label, decodeText},
-		spelling{"label_base64", &f.LabelBase64, decodeBase64}, spelling{"label_hex", &f.LabelHex, decodeHex})
-	if err != nil {
+	if err := parseObject(text, &f, recordForm); err != nil {
 		return err
 	}
-	if chain.IsReserved(r.label) {
-		return errors.New("the label is reserved for the log's own records")
+	if r.label, err = f.decode(); err != nil {
+		return err
 	}
 	r.undeclared = f.Value.text
 	r.value, err = decodeOne(api.MaxValue, spelling{"value", &f.Value, decodeUndeclared},
@@ -153,7 +177,7 @@ func (r *record) parse(text []byte) (err error) {
 
 const recordForm = `{"label": "text", "value": "base64"}`
 
-func notARecord(text []byte) error {
+func notARecord(text []byte, form string) error {
 	var advice string
 	switch {
 	case !utf8.Valid(text):
@@ -167,5 +191,5 @@ func notARecord(text []byte) error {
 	case bytes.HasSuffix(text, []byte(",")):
 		advice = "; remove the comma at its end"
 	}
-	return fmt.Errorf("it is not one JSON object of the form %s%s", recordForm, advice)
+	return fmt.Errorf("it is not one JSON object of the form %s%s", form, advice)
 }

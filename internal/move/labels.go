@@ -81,22 +81,6 @@ func (o Operator) Import(ctx context.Context, items []protocol.Item) ([]protocol
 	return outcomes, nil
 }
 
-// Erase destroys a label's values and openings in every log. It returns the names of the sealed
-// logs that have the label, since nothing in them can change.
-func (o Operator) Erase(ctx context.Context, label []byte) (sealed []string, err error) {
-	// Oldest first: once a log has erased the value, no mover can carry it to the next.
-	for _, log := range o.standing() {
-		results, err := o.Put(ctx, log.Name, protocol.Erase, []protocol.Item{{Label: label}})
-		if err != nil {
-			return nil, err
-		}
-		if results.Each[0].Outcome == protocol.Refused {
-			sealed = append(sealed, log.Name)
-		}
-	}
-	return sealed, nil
-}
-
 // standing returns the logs that still have replicas, oldest first.
 func (o Operator) standing() []*layout.Log {
 	return slices.DeleteFunc(slices.Clone(o.Layout().Logs), func(l *layout.Log) bool { return len(l.Cells) == 0 })

@@ -96,7 +96,7 @@ const (
 	// Seal is the Record that seals the log.
 	Seal
 	// Erase destroys a label's values. Unless the label has a tombstone, it adds a
-	// chain.KindErased version. Value is unused.
+	// chain.KindErased version. A sealed log refuses it: see Erasures. Value is unused.
 	Erase
 	// Rehearse writes nothing. The label's holder evaluates the VRF for its next version, and keeps
 	// the result for a Copy or a Bury that is soon to come. Value is unused.
@@ -146,6 +146,7 @@ const (
 	Saved   Outcome = iota // by this call or an earlier one
 	Differs                // the version exists with another value
 	Refused                // the fence, the seal or the predecessor forbids it
+	Absent                 // the label that was to be erased has no version
 )
 
 // PutResult is the fate of one item, and what a mover needs to check a copy against a head.

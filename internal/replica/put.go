@@ -164,7 +164,7 @@ func (p put) bury(s *standing) *write.Draft {
 // erase leaves a label with one value that can be opened: its tombstone, or a mark of erasure.
 func (p put) erase(s *standing) *write.Draft {
 	if s.Count() == 0 {
-		return p.end(s, protocol.Saved)
+		return p.end(s, protocol.Absent)
 	}
 	last := kt.Version(s.Count() - 1)
 	marker := chain.Value{Kind: chain.KindErased}.Encode()

@@ -213,10 +213,7 @@ func TestErasureReachesEveryDisk(t *testing.T) {
 		t.Fatal("no disk has the value to begin with")
 	}
 	for _, label := range []string{unmoved[0], moved[0]} {
-		sealed, err := c.operator.Erase(ctx, []byte(label))
-		if c.must(err); len(sealed) > 0 {
-			t.Errorf("%v kept the label", sealed)
-		}
+		c.mustErase(label)
 	}
 	c.eventually(10*time.Minute, "no disk has the value", func() bool { return len(c.disksWith("to be forgotten")) == 0 })
 	c.migrate("old", move.Pace{Percent: 100})

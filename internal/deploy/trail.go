@@ -1,0 +1,184 @@
+package deploy
+
+import (
+	"bytes"
+	"crypto/hmac"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/gofrs/flock"
+
+	"keyferry.example/keyferry/internal/move"
+)
+
+// The audit trail of erasures is a folder with a file for each. A label appears there only as a
+// keyed fingerprint, and the key lies outside the folder, so the folder can go to an auditor.
+const (
+	trailFolder     = "erasures"
+	trailKeyFile    = "erasures.key"
+	trailVersion    = 1
+	fingerprintSize = 16
+)
+
+// TrailEntry is the record of one erasure.
+type TrailEntry struct {
+	Version   int       `json:"version"`
+	ID        string    `json:"id"`
+	Reference string    `json:"reference,omitempty"` // the operator's own, such as a ticket's number
+	Started   time.Time `json:"started"`
+	// Finished is zero if the command was killed. Any of the labels may then have been erased.
+	Finished time.Time `json:"finished,omitzero"`
+	// Complete says that no running replica served a value of the labels by then.
+	Complete bool              `json:"complete"`
+	Labels   int               `json:"labels"`
+	Unknown  int               `json:"unknown"` // labels that no log which answered has ever had
+	Logs     []move.LogErasure `json:"logs"`
+
+	KeyID        []byte   `json:"key_id,omitempty"`
+	Fingerprints [][]byte `json:"fingerprints,omitempty"` // sorted, so their order tells nothing
+}
+
+// StartErasure records that some labels are about to be erased.
+func (f *Folder) StartErasure(labels [][]byte, reference string) (*TrailEntry, error) {
+	key, err := f.ensureTrailKey()
+	if err != nil {
+		return nil, err
+	}
+	now := time.Now().UTC()
+	e := &TrailEntry{
+		Version: trailVersion, ID: now.Format("20060102T150405.000Z-") + rand.Text()[:8],
+		Reference: reference, Started: now, Labels: len(labels), KeyID: key.id(),
+	}
+	for _, label := range labels {
+		e.Fingerprints = append(e.Fingerprints, key.fingerprint(label))
+	}
+	slices.SortFunc(e.Fingerprints, bytes.Compare)
+	return e, f.saveTrailEntry(e)
+}
+
+// FinishErasure adds the outcome to an erasure's record.
+func (f *Folder) FinishErasure(e *TrailEntry, erasure move.Erasure, complete bool) error {
+	e.Finished, e.Complete, e.Logs = time.Now().UTC(), complete, erasure.Logs
+	for _, known := range erasure.Known {
+		if !known {
+			e.Unknown++
+		}
+	}
+	return f.saveTrailEntry(e)
+}
+
+func (f *Folder) saveTrailEntry(e *TrailEntry) error {
+	content, err := json.MarshalIndent(e, "", "\t")
+	if err != nil {
+		return err
+	}
+	return save(filepath.Join(f.Dir, trailFolder, e.ID+".json"), append(content, '\n'))
+}
+
+// Summary returns the entry without its fingerprints.
+func (e *TrailEntry) Summary() TrailEntry {
+	summary := *e
+	summary.KeyID, summary.Fingerprints = nil, nil
+	return summary
+}
+
+// Erasures returns the summary of each erasure made from this folder, oldest first.
+func (f *Folder) Erasures() ([]TrailEntry, error) {
+	return f.readTrail(func(*TrailEntry) (bool, error) { return true, nil })
+}
+
+// ErasuresOf is like Erasures, for those that named a label.
+func (f *Folder) ErasuresOf(label []byte) ([]TrailEntry, error) {
+	key, err := os.ReadFile(filepath.Join(f.Dir, trailKeyFile))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	id, fingerprint := trailKey(key).id(), trailKey(key).fingerprint(label)
+	return f.readTrail(func(e *TrailEntry) (bool, error) {
+		if !bytes.Equal(e.KeyID, id) {
+			return false, fmt.Errorf("its labels cannot be matched without the %s that it was made with: restore that file", trailKeyFile)
+		}
+		return slices.ContainsFunc(e.Fingerprints, func(other []byte) bool { return bytes.Equal(other, fingerprint) }), nil
+	})
+}
+
+func (f *Folder) readTrail(wanted func(*TrailEntry) (bool, error)) ([]TrailEntry, error) {
+	files, err := os.ReadDir(filepath.Join(f.Dir, trailFolder))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	entries := []TrailEntry{}
+	for _, file := range files {
+		if !strings.HasSuffix(file.Name(), ".json") || strings.HasPrefix(file.Name(), ".") {
+			continue
+		}
+		path := filepath.Join(f.Dir, trailFolder, file.Name())
+		e, err := readTrailEntry(path)
+		keep := false
+		if err == nil {
+			keep, err = wanted(e)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
+		if keep {
+			entries = append(entries, e.Summary())
+		}
+	}
+	return entries, nil
+}
+
+func readTrailEntry(path string) (*TrailEntry, error) {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	var e TrailEntry
+	if err := json.Unmarshal(content, &e); err != nil {
+		return nil, err
+	}
+	if e.Version != trailVersion {
+		return nil, fmt.Errorf("it has format version %d, and this keyferry reads version %d", e.Version, trailVersion)
+	}
+	return &e, nil
+}
+
+type trailKey []byte
+
+// ensureTrailKey makes the key at the first erasure. The lock keeps two commands from making one each.
+func (f *Folder) ensureTrailKey() (trailKey, error) {
+	path := filepath.Join(f.Dir, trailKeyFile)
+	lock := flock.New(path + ".lock")
+	if err := lock.Lock(); err != nil {
+		return nil, err
+	}
+	defer lock.Close()
+	key, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		key = []byte(rand.Text())
+		return key, save(path, key)
+	}
+	if err == nil && len(key) < fingerprintSize {
+		return nil, fmt.Errorf("%s is cut short: restore it, or remove it to start a new key", path)
+	}
+	return key, err
+}
+
+func (k trailKey) fingerprint(label []byte) []byte { return k.sum("label ", label) }
+
+func (k trailKey) id() []byte { return k.sum("key", nil) }
+
+func (k trailKey) sum(purpose string, data []byte) []byte {
+	mac := hmac.New(sha256.New, k)
+	mac.Write(append([]byte(purpose), data...))
+	return mac.Sum(nil)[:fingerprintSize]
+}

@@ -1,0 +1,213 @@
+package move
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sort"
+	"syscall"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/protocol"
+	"keyferry.example/keyferry/internal/rpc"
+	"keyferry.example/keyferry/internal/wire"
+	"keyferry.example/keyferry/kt"
+	"keyferry.example/keyferry/kt/chain"
+)
+
+const (
+	// A batch of erasures waits for a head, so a few are in flight at once.
+	erasuresAtOnce = 4
+	confirmsAtOnce = 256
+)
+
+// Erasure is what came of erasing some labels.
+type Erasure struct {
+	Logs []LogErasure
+	// Known says of each label whether a log that answered has ever had it.
+	Known []bool
+}
+
+// LogErasure is how far an erasure has come in one log. It holds no label.
+type LogErasure struct {
+	Log string `json:"log"`
+	// Size is that of a head which shows the erasure, or of the final head if the log is sealed.
+	Size kt.Size `json:"tree_size,omitempty"`
+	// Confirmed counts the replicas that said that they serve none of the values.
+	Confirmed int `json:"confirmed"`
+	// Stopped replicas refused the connection. They withhold the values before they answer again.
+	Stopped []string `json:"stopped,omitempty"`
+	// Unconfirmed replicas were silent or behind, and may still serve the values.
+	Unconfirmed []string `json:"unconfirmed,omitempty"`
+	// Failure says why the log has not taken the whole erasure.
+	Failure string `json:"failure,omitempty"`
+}
+
+// Erase destroys the labels' values and openings in every log, sealed or not, and asks each replica
+// to confirm that. It does all that it can, and fails if a running replica may still serve one.
+func (o Operator) Erase(ctx context.Context, labels ...[]byte) (Erasure, error) {
+	erasure := Erasure{Known: make([]bool, len(labels))}
+	var errs []error
+	// Oldest first: once a log has erased a value, no mover can carry it to the next.
+	for _, log := range o.standing() {
+		report := LogErasure{Log: log.Name}
+		size, err := o.eraseIn(ctx, log, labels, erasure.Known)
+		if err != nil {
+			report.Failure = err.Error()
+		} else {
+			report.Size = size
+			err = o.confirmErasure(ctx, log, &report)
+		}
+		if err != nil {
+			errs = append(errs, fmt.Errorf("log %q: %w", log.Name, err))
+		}
+		erasure.Logs = append(erasure.Logs, report)
+	}
+	return erasure, errors.Join(errs...)
+}
+
+// eraseIn commits the erasure for one log, and returns a size from which its replicas heed it.
+func (o Operator) eraseIn(ctx context.Context, log *layout.Log, labels [][]byte, known []bool) (size kt.Size, err error) {
+	results, err := o.putErasures(ctx, log, labels)
+	if err != nil {
+		return 0, err
+	}
+	var tooLate [][]byte // for an entry: the log is sealed
+	for i, result := range results.Each {
+		known[i] = known[i] || result.Outcome != protocol.Absent
+		if result.Outcome == protocol.Refused {
+			tooLate = append(tooLate, labels[i])
+		}
+	}
+	for batch := range slices.Chunk(tooLate, protocol.MaxErasures) {
+		if err := o.recordErasures(ctx, log, batch); err != nil {
+			return 0, fmt.Errorf("it is sealed, and the next log has not recorded its erasures: %w", err)
+		}
+	}
+	return results.Size, nil
+}
+
+// putErasures is Put for any number of labels. It stops at the first batch that fails.
+func (o Operator) putErasures(ctx context.Context, log *layout.Log, labels [][]byte) (all protocol.PutResults, err error) {
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	batches := slices.Collect(slices.Chunk(labels, protocol.MaxErasures))
+	results := make([]*protocol.PutResults, len(batches))
+	_ = host.Each(o.Host, len(batches), erasuresAtOnce, func(i int) (err error) { // the first failure is the cause
+		if ctx.Err() != nil {
+			return nil
+		}
+		items := make([]protocol.Item, len(batches[i]))
+		for k, label := range batches[i] {
+			items[k].Label = label
+		}
+		if results[i], err = o.Put(ctx, log.Name, protocol.Erase, items); err != nil {
+			stop(err)
+		}
+		return nil
+	})
+	if ctx.Err() != nil {
+		return all, context.Cause(ctx)
+	}
+	for _, r := range results {
+		all.Size, all.Each = max(all.Size, r.Size), append(all.Each, r.Each...)
+	}
+	return all, nil
+}
+
+// recordErasures writes one record of erasures from a sealed log, in the first later log that takes it.
+func (o Operator) recordErasures(ctx context.Context, sealed *layout.Log, labels [][]byte) error {
+	hashes, err := insist(ctx, o, func() (*protocol.Erasures, error) {
+		return toAny(ctx, o.Net, protocol.HashLabels, inTurn(sealed.Cells, draw()), &protocol.Labels{Each: labels}, readLimit)
+	})
+	if err != nil {
+		return err
+	}
+	record := chain.Value{Kind: chain.KindRecord, Bytes: wire.Append(nil, hashes)}.Encode()
+	for _, later := range o.Layout().After(sealed.Name) {
+		err := o.appendErasures(ctx, later, sealed.ID(), record)
+		if !api.Is(err, api.Unfinished) { // as it is if that log is sealed too
+			return err
+		}
+	}
+	return api.Errorf(api.Invalid, "the cluster file has no running log after it")
+}
+
+// appendErasures gives a record the first free number. It tries a number only once the one before
+// is taken, so operators who race leave no gap.
+func (o Operator) appendErasures(ctx context.Context, log *layout.Log, sealed kt.Hash, record []byte) error {
+	number, err := o.countErasures(ctx, log, sealed)
+	if err != nil {
+		return err
+	}
+	for ; ; number++ {
+		err := o.record(ctx, log, protocol.Record, protocol.Item{Label: protocol.ErasuresLabel(sealed, number), Value: record})
+		if !errors.Is(err, errRecorded) {
+			return err
+		}
+	}
+}
+
+// countErasures returns how many records of erasures a log has about a sealed one, by bisection.
+func (o Operator) countErasures(ctx context.Context, log *layout.Log, sealed kt.Hash) (count int, failure error) {
+	free := func(number int) bool {
+		if failure != nil {
+			return true
+		}
+		_, err := o.Read(ctx, log.Name, protocol.ErasuresLabel(sealed, number))
+		if !api.Is(err, api.NotFound) {
+			failure = err
+		}
+		return err != nil
+	}
+	bound := 0
+	for !free(bound) {
+		bound = 2*bound + 1
+	}
+	count = sort.Search(bound, free)
+	return count, failure
+}
+
+// confirmErasure asks every replica of a log, and notes what each said.
+func (o Operator) confirmErasure(ctx context.Context, log *layout.Log, report *LogErasure) error {
+	replicas := layout.Names(log.Replicas())
+	errs := make([]error, len(replicas))
+	_ = host.Each(o.Host, len(replicas), confirmsAtOnce, func(i int) error { // each has its own error
+		errs[i] = o.confirmAt(ctx, replicas[i], report.Size)
+		return nil
+	})
+	var first error
+	for i, err := range errs {
+		switch {
+		case err == nil:
+			report.Confirmed++
+		case errors.Is(err, errStopped):
+			report.Stopped = append(report.Stopped, replicas[i])
+		default:
+			report.Unconfirmed, first = append(report.Unconfirmed, replicas[i]), cmp.Or(first, err)
+		}
+	}
+	if first != nil {
+		return api.Errorf(api.Unfinished, "%d of its replicas may still serve the values (%s: %v)", len(report.Unconfirmed), report.Unconfirmed[0], first)
+	}
+	return nil
+}
+
+var errStopped = api.Errorf(api.NotFound, "the replica is not running")
+
+// confirmAt takes only a refused connection to mean that a replica is stopped. One that is silent
+// may be cut off from the operator and not from phones.
+func (o Operator) confirmAt(ctx context.Context, replica string, size kt.Size) error {
+	_, err := insist(ctx, o, func() (*rpc.None, error) {
+		_, err := protocol.ConfirmErasures.Call(ctx, o.Net, replica, &size, readLimit)
+		if errors.Is(err, syscall.ECONNREFUSED) {
+			return nil, errStopped
+		}
+		return nil, err
+	})
+	return err
+}
