@@ -33,6 +33,10 @@ func (o *Owner) Label() []byte { return o.label }
 // Greatest returns the greatest version that the owner knows.
 func (o *Owner) Greatest() Optional[Version] { return o.greatestAt(^Position(0)) }
 
+// ExistedAt reports whether the label had a version in an entry, which must be no earlier than the
+// last one that the owner has verified by the draft's own rule.
+func (o *Owner) ExistedAt(p Position) bool { return o.greatestAt(p).Set }
+
 // Commitment returns the commitment to the Greatest version, or zeros if there is none.
 func (o *Owner) Commitment() Hash {
 	if i, ok := o.keys.find(o.Greatest().Value); ok {

@@ -13,6 +13,8 @@ type Verifier struct {
 	id     Hash
 	vrf    *VRFVerifier
 	memo   *Memo
+
+	maxAhead, maxBehind time.Duration // the configuration's, unless Within has lowered them
 }
 
 // NewVerifier returns the verifier for a log. The memo may be nil.
@@ -21,7 +23,14 @@ func NewVerifier(config *Configuration, memo *Memo) (*Verifier, error) {
 		return nil, err
 	}
 	vrf, err := NewVRFVerifier(config)
-	return &Verifier{*config, config.Hash(), vrf, memo}, err
+	return &Verifier{*config, config.Hash(), vrf, memo, config.MaxAhead, config.MaxBehind}, err
+}
+
+// Within returns a verifier that lets a head be no further from the user's clock than these
+// bounds, however much the log's configuration allows.
+func (v Verifier) Within(maxAhead, maxBehind time.Duration) *Verifier {
+	v.maxAhead, v.maxBehind = min(v.maxAhead, maxAhead), min(v.maxBehind, maxBehind)
+	return &v
 }
 
 // Config returns the log's configuration, which must not be modified.
@@ -109,7 +118,7 @@ func (x *exchange) finish() (*View, error) {
 		err = x.verifier.verifyHead(view.head)
 	}
 	if err == nil {
-		err = x.basis.admit(view, &x.verifier.config)
+		err = x.basis.admit(view, x.verifier)
 	}
 	if err != nil {
 		return nil, err
@@ -118,7 +127,7 @@ func (x *exchange) finish() (*View, error) {
 }
 
 // admit checks a signed head against the final one and the clock.
-func (b *Basis) admit(view *View, config *Configuration) error {
+func (b *Basis) admit(view *View, v *Verifier) error {
 	final := b.Final != nil && view.head.Size >= b.Final.Size
 	now, t := Timestamp(max(b.Now.UnixMilli(), 0)), view.Timestamp()
 	switch {
@@ -128,9 +137,9 @@ func (b *Basis) admit(view *View, config *Configuration) error {
 		return ErrStale
 	case b.AnyAge:
 		return nil
-	case t > now && t-now > Timestamp(config.MaxAhead.Milliseconds()):
+	case t > now && t-now > Timestamp(v.maxAhead.Milliseconds()):
 		return ErrAhead
-	case t < now && now-t > Timestamp(config.MaxBehind.Milliseconds()) && !final:
+	case t < now && now-t > Timestamp(v.maxBehind.Milliseconds()) && !final:
 		return ErrStale
 	}
 	return nil

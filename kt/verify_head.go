@@ -78,3 +78,15 @@ func (v *Verifier) RightmostDistinguished(view *View) Optional[Position] {
 	t := newTimeline(&retained, view.Size(), v.config.Window)
 	return t.rightmostDistinguished()
 }
+
+// NextDistinguished returns when an entry to the right of RightmostDistinguished becomes distinguished:
+// once the log has the given size, or once its last entry is as late as the given time. At that size it
+// is the last entry. At that time it may be an earlier one.
+func (v *Verifier) NextDistinguished(view *View) (Size, Timestamp) {
+	rightmost, window := v.RightmostDistinguished(view), Timestamp(v.config.Window.Milliseconds())
+	i := slices.Index(Frontier(view.Size()), rightmost.Value)
+	if !rightmost.Set {
+		return ^Size(0), window
+	}
+	return (rightmost.Value + rightmost.Value.span()).Size(), view.frontier[i].Timestamp + window
+}

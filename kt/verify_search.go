@@ -105,7 +105,7 @@ func (v *Verifier) Final(b Basis, label, response []byte) (*Found, error) {
 		return nil, badProof("the log went on after it was sealed")
 	}
 	b.Final, b.Closing = &found.View.head, false
-	if err := b.admit(found.View, &v.config); err != nil {
+	if err := b.admit(found.View, v); err != nil {
 		return nil, err
 	}
 	return found, nil

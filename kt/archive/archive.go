@@ -74,6 +74,8 @@ func parseIndex(encoded []byte) (x Index, err error) {
 type Archive struct {
 	Final     kt.SignedRoot
 	Successor chain.Successor
+	// Announced says that a distinguished entry holds the successor record, so no phone could miss it.
+	Announced bool
 
 	log   kt.Hash
 	fetch Fetch
@@ -106,16 +108,16 @@ func (a *Archive) readIndex(v *kt.Verifier, encoded []byte) error {
 	if err != nil {
 		return err
 	}
-	record, head, err := chain.TopicSuccessor.ReadKept(v, a.log, index.Successor)
+	record, found, err := chain.TopicSuccessor.ReadKept(v, a.log, index.Successor)
 	if err != nil {
 		return err
-	} else if head.Root != final.Root {
+	} else if found.View.Head().Root != final.Root {
 		return errors.New("the successor is not proved at the final head")
 	}
 	if a.Successor, err = chain.ParseSuccessor(record); err == nil && sha256.Sum256(a.Successor.Configuration) != successor {
 		return errors.New("the seal names another successor than the log introduced")
 	}
-	a.Final = final
+	a.Final, a.Announced = final, found.Watch == nil
 	return err
 }
 

@@ -11,14 +11,14 @@ import (
 func (t Topic) Request(log kt.Hash) kt.SearchRequest { return kt.SearchRequest{Label: t.Label(log)} }
 
 // ReadKept returns the record about a log that a kept response to Request proves to be in the
-// verifier's log, and the head that holds it. The head may be of any age.
-func (t Topic) ReadKept(v *kt.Verifier, log kt.Hash, response []byte) (record []byte, head kt.SignedRoot, err error) {
-	found, err := v.Search(kt.Basis{AnyAge: true}, t.Request(log), response, false)
+// verifier's log, and the search that found it. Its head may be of any age.
+func (t Topic) ReadKept(v *kt.Verifier, log kt.Hash, response []byte) (record []byte, found *kt.Found, err error) {
+	found, err = v.Search(kt.Basis{AnyAge: true}, t.Request(log), response, false)
 	if err != nil {
-		return nil, head, fmt.Errorf("the proof of the %s record: %w", t, err)
+		return nil, nil, fmt.Errorf("the proof of the %s record: %w", t, err)
 	}
 	record, err = t.open(found)
-	return record, found.View.Head(), err
+	return record, found, err
 }
 
 // ReadKeptSeal returns the final head of the verifier's log and the hash of its successor's

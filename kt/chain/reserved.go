@@ -3,6 +3,7 @@ package chain
 import (
 	"bytes"
 	"errors"
+	"time"
 
 	"golang.org/x/crypto/cryptobyte"
 
@@ -32,6 +33,16 @@ func (t Topic) Label(log kt.Hash) []byte {
 	return append([]byte(reservedPrefix+string(t)+"/"), log[:]...)
 }
 
+// ParseLabel is the inverse of Topic.Label. The topic is empty for any other label.
+func ParseLabel(label []byte) (topic Topic, log kt.Hash) {
+	rest, reserved := bytes.CutPrefix(label, []byte(reservedPrefix))
+	name, hash, _ := bytes.Cut(rest, []byte("/"))
+	if !reserved || len(hash) != len(log) {
+		return "", log
+	}
+	return Topic(name), kt.Hash(hash)
+}
+
 // IsReserved reports whether only the operator may write a label.
 func IsReserved(label []byte) bool { return bytes.HasPrefix(label, []byte(reservedPrefix)) }
 
@@ -42,6 +53,12 @@ var ErrRecord = errors.New("malformed reserved record")
 type Successor struct {
 	Configuration []byte   // in the draft's encoding
 	URLs          []string // where it answered when it was introduced
+}
+
+// LongestWindow returns the longest monitoring window that a phone accepts in the logs after the one
+// that it trusts. A longer one would let a forgery wait that long for an entry that its owner checks.
+func LongestWindow(trusted *kt.Configuration) time.Duration {
+	return max(trusted.Window, 30*24*time.Hour)
 }
 
 // Encode returns the record's bytes. It fails if a field is longer than 65,535.

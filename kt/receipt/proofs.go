@@ -153,16 +153,16 @@ func (p *Proofs) checkRecords(recorder *kt.Verifier, r *Receipt) (*Recorded, err
 		{chain.TopicEnrolment, p.Enrolment, r.Enrolment.Encode()},
 		{chain.TopicReceipt, p.Receipt, r.Encode()},
 	} {
-		record, head, err := want.topic.ReadKept(recorder, r.Log, want.proof)
+		record, found, err := want.topic.ReadKept(recorder, r.Log, want.proof)
 		switch {
 		case err != nil:
 			return nil, invalid("%v", err)
 		case !bytes.Equal(record, want.record):
 			return nil, invalid("the log's %s record differs from this receipt", want.topic)
-		case i > 0 && head.Root != recorded.Head.Root:
+		case i > 0 && found.View.Head().Root != recorded.Head.Root:
 			return nil, invalid("the records are proved at different heads")
 		}
-		recorded.Head = head
+		recorded.Head = found.View.Head()
 	}
 	return recorded, nil
 }
