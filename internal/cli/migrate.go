@@ -11,6 +11,7 @@ import (
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/kt"
 )
 
 func operator(f *deploy.Folder) move.Operator {
@@ -67,7 +68,11 @@ func (a *app) migrateCommand() *cobra.Command {
 		return a.afterStep(ctx, o, log, o.Resume(ctx, log))
 	})
 	step("wait", "Show progress until the move has gone as far as it was told to", a.awaitMove)
-	step("seal", "End the old log for good, once every label has moved", a.seal)
+	var now bool
+	seal := step("seal", "End the old log for good, once every label has moved", func(ctx context.Context, o move.Operator, log string) error {
+		return a.seal(ctx, o, log, now)
+	})
+	seal.Flags().BoolVar(&now, "now", false, "do not wait for a distinguished entry; phones then warn until their app pins the final head")
 	return a.dirFlag(cmd)
 }
 
@@ -121,14 +126,19 @@ func (a *app) awaitMove(ctx context.Context, o move.Operator, log string) error 
 	return a.print(p, "The move out of the %s log: %s.", log, describeMove(p))
 }
 
-func (a *app) seal(ctx context.Context, o move.Operator, log string) error {
-	final, err := o.Seal(ctx, log)
+func (a *app) seal(ctx context.Context, o move.Operator, log string, now bool) error {
+	seal := o.Seal
+	if now {
+		seal = o.SealNow
+	}
+	var final kt.SignedRoot
+	err := a.progress("sealing").Wait(func() (err error) { final, err = seal(ctx, log); return err })
 	if err != nil {
 		return err
 	}
-	root := fmt.Sprintf("%x", final.Root)
-	return a.print(map[string]any{"log": log, "sealed": true, "tree_size": final.Size, "root": root},
-		"The %s log is sealed. Its final head has size %d and root %s.", log, final.Size, root)
+	id, root := fmt.Sprintf("%x", o.Layout().Log(log).ID()), fmt.Sprintf("%x", final.Root)
+	return a.print(map[string]any{"log": log, "log_id": id, "sealed": true, "tree_size": final.Size, "root": root},
+		"The %s log is sealed. Its final head has size %d and root %s.\nAn app that pins this head names the log %s.", log, final.Size, root, id)
 }
 
 func describeMove(p move.Progress) string {

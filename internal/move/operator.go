@@ -89,6 +89,9 @@ func (o Operator) checkReady(ctx context.Context, logs pair) error {
 	if len(logs.from.Movers) == 0 {
 		return api.Errorf(api.Invalid, "log %q has no mover: add one to the cluster file first", logs.from.Name)
 	}
+	if err := checkBounds(logs); err != nil {
+		return err
+	}
 	if before := o.Layout().Log(logs.from.Predecessor); before != nil {
 		_, err := o.Read(ctx, logs.from.Name, chain.TopicFinal.Label(before.ID()))
 		if api.Is(err, api.NotFound) {
@@ -173,7 +176,11 @@ func (o Operator) steer(ctx context.Context, log *layout.Log, plan protocol.Plan
 
 // moveState asks the leader, with a report of no progress.
 func (o Operator) moveState(ctx context.Context, log *layout.Log) (*protocol.Move, error) {
+	return o.sweep(ctx, log, &protocol.Swept{})
+}
+
+func (o Operator) sweep(ctx context.Context, log *layout.Log, swept *protocol.Swept) (*protocol.Move, error) {
 	return insist(ctx, o, func() (*protocol.Move, error) {
-		return toAny(ctx, o.Net, protocol.Sweep, layout.Names(log.Sequencers), &protocol.Swept{}, readLimit)
+		return toAny(ctx, o.Net, protocol.Sweep, layout.Names(log.Sequencers), swept, readLimit)
 	})
 }

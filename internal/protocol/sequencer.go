@@ -154,6 +154,8 @@ type Swept struct {
 	Rank       epoch.Rank        `json:"rank"`
 	// Hold, if set, asks that the fence not pass it for now.
 	Hold *epoch.Rank `json:"hold,omitempty"`
+	// PadTo, if set, asks that epochs follow each other with no wait until the log has that size.
+	PadTo kt.Size `json:"pad_to,omitempty"`
 }
 
 // Move is the state of a move.

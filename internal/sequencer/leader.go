@@ -3,6 +3,7 @@ package sequencer
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"keyferry.example/keyferry/internal/host"
@@ -11,7 +12,12 @@ import (
 	"keyferry.example/keyferry/internal/sequencer/state"
 )
 
-const retryPause = 50 * time.Millisecond
+const (
+	retryPause = 50 * time.Millisecond
+	// paddingInterval is the least time between the epochs that pad a log before its seal. Each still
+	// waits for its votes.
+	paddingInterval = 4 * time.Millisecond
+)
 
 // leader is a sequencer during one term in which it leads.
 // What it knows beyond the replicated state, the next leader learns afresh.
@@ -22,6 +28,7 @@ type leader struct {
 	intake    intake
 	tally     tally
 	holds     holds
+	padTo     atomic.Uint64 // the size that the operator wants reached before the seal
 
 	// Only the task that leads uses the rest.
 	due   time.Duration // the uptime at which the open epoch is to end
@@ -87,6 +94,9 @@ func (l *leader) endEpoch(ctx context.Context) error {
 	}
 	place := slices.IndexFunc(l.env.Layout().Logs, func(other *layout.Log) bool { return other.Name == log.Name })
 	l.due, l.ended = uptime+untilBeat(timestamp, place, log.Period), uptime
+	if uint64(end.Position.Size()) < l.padTo.Load() {
+		l.due = uptime + min(log.Period, paddingInterval)
+	}
 	l.intake.ended(now.openBytes)
 	return nil
 }

@@ -31,6 +31,9 @@ func (l *leader) sweep(ctx context.Context, swept *protocol.Swept) (*protocol.Mo
 	if err == nil && swept.Hold != nil && len(swept.Partitions) > 0 {
 		l.holds.set(hold{swept.Partitions[0], *swept.Hold, l.env.Host.Uptime() + holdFor*l.env.Log().Period})
 	}
+	if err == nil && swept.PadTo > 0 {
+		l.padTo.Store(uint64(swept.PadTo))
+	}
 	if changes {
 		_, err = l.propose(ctx, command)
 	}

@@ -59,7 +59,7 @@ func (s *Session) AwaitMove(ctx context.Context) error {
 func (s *Session) Seal(ctx context.Context) error {
 	var final kt.SignedRoot
 	err := s.operate(ctx, "sealing", func(log string) (err error) {
-		final, err = s.Site.Operator.Seal(ctx, log)
+		final, err = s.Site.Operator.SealNow(ctx, log) // a drill cannot wait a monitoring window
 		return err
 	})
 	if err != nil {

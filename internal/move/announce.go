@@ -1,0 +1,96 @@
+package move
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/protocol"
+	"keyferry.example/keyferry/kt"
+	"keyferry.example/keyferry/kt/chain"
+)
+
+// Phones trust a seal only if a distinguished entry holds the successor record, since those are the
+// entries that every phone checks. One comes by itself within about two monitoring windows of the
+// record. Before that, the log can reach one by adding empty entries.
+
+const (
+	// mostPadding is how many empty entries a seal may add, which takes some minutes.
+	mostPadding = 1 << 16
+	// briefPadding is that limit for a seal that must not wait.
+	briefPadding = 1 << 11
+	paddingPoll  = 100 * time.Millisecond
+)
+
+// ErrUnannounced reports a seal that has to wait for a distinguished entry.
+var ErrUnannounced = errors.New("no distinguished entry holds the successor record yet, so phones could not trust a seal")
+
+// announce pads a log with at most so many entries, until a distinguished one holds its successor record.
+func (o Operator) announce(ctx context.Context, log *layout.Log, most kt.Size) error {
+	config, err := kt.ParseConfiguration(log.Configuration)
+	if err != nil {
+		return err
+	}
+	verifier, err := kt.NewVerifier(config, nil)
+	if err != nil {
+		return err
+	}
+	var size kt.Size
+	for grown := o.Host.Uptime(); ; {
+		found, err := o.findSuccessor(ctx, log, verifier)
+		if err != nil || found.Watch == nil {
+			return err
+		}
+		if found.View.Size() > size {
+			size, grown = found.View.Size(), o.Host.Uptime()
+		} else if o.Host.Uptime()-grown > patience+log.Period {
+			return api.Errorf(api.Unavailable, "log %q has stopped adding entries", log.Name)
+		}
+		target, at := verifier.NextDistinguished(found.View)
+		if target-found.View.Size() > most {
+			return fmt.Errorf("%w; %w", api.Errorf(api.Unfinished, "seal again after %s", time.UnixMilli(int64(at)).UTC().Format(time.RFC3339)), ErrUnannounced)
+		}
+		if _, err := o.sweep(ctx, log, &protocol.Swept{PadTo: target}); err != nil {
+			return err
+		}
+		if err := host.Sleep(ctx, o.Host, paddingPoll); err != nil {
+			return err
+		}
+	}
+}
+
+// findSuccessor searches for a log's successor record as a phone would.
+func (o Operator) findSuccessor(ctx context.Context, log *layout.Log, verifier *kt.Verifier) (*kt.Found, error) {
+	question := protocol.Question{Request: api.Request{Op: api.OpSearch, Body: chain.TopicSuccessor.Request(log.ID()).Encode()}}
+	return insist(ctx, o, func() (*kt.Found, error) {
+		answer, err := toAny(ctx, o.Net, protocol.Ask, inTurn(log.Cells, draw()), &question, readLimit)
+		if err != nil {
+			return nil, err
+		}
+		if answer.Absent {
+			return nil, api.Errorf(api.Behind, "a replica of log %q lacks the successor record", log.Name)
+		}
+		_, found, err := chain.TopicSuccessor.ReadKept(verifier, log.ID(), answer.Body)
+		return found, err
+	})
+}
+
+// checkBounds refuses a successor that phones would not follow. They hold it to the old log's bounds.
+func checkBounds(logs pair) error {
+	from, fromErr := kt.ParseConfiguration(logs.from.Configuration)
+	to, toErr := kt.ParseConfiguration(logs.to.Configuration)
+	switch err := errors.Join(fromErr, toErr); {
+	case err != nil:
+		return err
+	case to.Window > chain.LongestWindow(from):
+		return api.Errorf(api.Invalid, "phones accept a window of at most %v in log %q", chain.LongestWindow(from), logs.to.Name)
+	case logs.to.Period > from.MaxBehind/2:
+		return api.Errorf(api.Invalid, "phones keep the max_behind of log %q, so the period of log %q must be at most %v",
+			logs.from.Name, logs.to.Name, from.MaxBehind/2)
+	}
+	return nil
+}
