@@ -106,14 +106,27 @@ func (a *account) drop(log int) {
 	a.tracks = slices.DeleteFunc(a.tracks, func(t track) bool { return t.log == log })
 }
 
-// without returns the account once a log is gone that the device had not finished with.
-func (a *account) without(log int) *account {
+// past returns the account once a log is gone in which it lived. It keeps its track there, in case the
+// log comes back, unless the device had yet to start from anything that the log showed.
+func (a *account) past(log int) *account {
 	a = a.clone()
-	if a.livesIn(log) {
-		a.leave(chain.Tombstone{}, copyPossible)
+	a.leave(chain.Tombstone{}, copyPossible)
+	if !a.settled {
+		a.drop(log)
 	}
-	a.drop(log)
 	return a
+}
+
+// skipped reports whether the account left a log without seeing a tombstone there.
+func (a *account) skipped(log int) bool {
+	next := a.track(log + 1)
+	return next == nil || next.arrival == chain.Tombstone{}
+}
+
+// awaitsSeal reports whether only a seal has sent the account to a log, and the log has yet to
+// confirm that seal. Client.mu must be held.
+func (c *Client) awaitsSeal(a *account, log int) bool {
+	return log > 0 && !a.reserved() && a.skipped(log-1) && !c.logs[log-1].confirmed
 }
 
 // versions returns how many the device knows of in this log.
@@ -127,9 +140,10 @@ func (t *track) versions() uint64 {
 func (t *track) proven() bool { return t.unproven == 0 }
 
 // firstUnfinished returns the first log that has to be asked before the label can be written.
-func (a *account) firstUnfinished() int {
+// Client.mu must be held.
+func (c *Client) firstUnfinished(a *account) int {
 	for _, t := range a.tracks {
-		if !t.proven() {
+		if !t.proven() && !c.logs[t.log].retired {
 			return t.log
 		}
 	}
@@ -140,15 +154,15 @@ func (a *account) firstUnfinished() int {
 // Client.mu must be held.
 func (c *Client) writable(a *account) bool {
 	home := a.home()
-	return a.settled && a.firstUnfinished() == home.log && home.proven() &&
+	return a.settled && c.firstUnfinished(a) == home.log && home.proven() &&
 		home.owner != nil && home.copy != copyDue && c.logs[home.log].final == nil
 }
 
 // setAccount puts an account in place, and takes it past any logs that are retired.
 func (c *Client) setAccount(a *account) {
 	for _, l := range c.logs {
-		if l.retired && a.track(l.Index) != nil {
-			a = a.without(l.Index)
+		if l.retired && a.livesIn(l.Index) {
+			a = a.past(l.Index)
 		}
 	}
 	put(&c.accounts, string(a.label), a)

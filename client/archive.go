@@ -21,6 +21,9 @@ func (c *Client) consultArchive(ctx context.Context, log int, cause error) error
 		return cause
 	}
 	l, _ := c.snapshot(log)
+	if l.retired {
+		return errRetired
+	}
 	files, err := archive.Open(ctx, c.options.Archive, l.config)
 	if err != nil {
 		return cause
@@ -63,13 +66,14 @@ func (e *endpoint) proveWith(ctx context.Context, files *archive.Archive, head k
 	return nil
 }
 
-// retire takes a log's seal and successor from its archive, and gives up monitoring it.
+// retire takes a log's seal and successor from its archive. What the device had yet to check there it
+// keeps, since a log could publish its archive early and fall silent just to escape those checks.
 func (c *Client) retire(log int, files *archive.Archive) error {
 	record, err := files.Successor.Encode()
 	if err != nil {
 		return err
 	}
-	next, err := c.introduced(log+1, record)
+	next, err := c.supported(log+1, record)
 	if err != nil {
 		return err
 	}
@@ -79,12 +83,29 @@ func (c *Client) retire(log int, files *archive.Archive) error {
 	if err := applyAll([]change{c.sealing(l, &final, next.ID), c.introducing(l, next)}); err != nil {
 		return err
 	}
-	if l.retired = true; l.history == HistoryOpen {
+	l.retired, l.announced = true, l.announced || files.Announced
+	if l.history == HistoryOpen {
 		l.history = HistoryUnverified
 	}
-	c.forgetContacts(l)
 	for _, a := range c.accounts {
 		c.setAccount(a)
 	}
 	return nil
+}
+
+// revive asks a retired log once, briefly and with no token, whether it is there after all. If it is,
+// the device takes up the checks that it had to leave.
+func (c *Client) revive(ctx context.Context, log int) {
+	// Whatever has taken over the log's address says nothing of the log, so no failure is reported.
+	_ = c.work(ctx, log, effortLookup, func(r *round) error {
+		if l := r.log; l.retired && l.history == HistoryUnverified && (c.tracked(log) || len(l.contacts) > 0) {
+			r.probe, r.minSize = true, l.final.Size
+			r.askHead()
+			r.stageIfWhole(func() {
+				l.retired, l.history = false, HistoryOpen
+				c.touchLog(l)
+			})
+		}
+		return nil
+	})
 }

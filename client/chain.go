@@ -1,159 +1,130 @@
 package client
 
 import (
-	"bytes"
 	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
 	"slices"
 
-	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
 )
 
 // How a client gets from one log to the next. Three reserved labels link them: the old log names
-// its successor, then declares itself sealed, and the successor records its final head.
+// its successor, then declares itself sealed (seal.go), and the successor records its final head
+// (final.go). docs/security.md says why that leaves a dishonest log nowhere to hide.
 
-// aim is what a survey is for.
-type aim int
+// ErrUnsupported reports that the directory is moving to a log which this app cannot verify, such as
+// one with a newer cipher suite. It is no alarm. Labels that have moved need a newer app.
+var ErrUnsupported = errors.New("the directory's next log needs a newer app")
 
-const (
-	aimHead      aim = iota // one search, and most of its answer is the same for every phone
-	aimSuccessor            // also ask whom the log has named
-	aimSeal                 // also take a replica that shows no seal to be behind
-)
-
-// survey asks a log whether it is sealed, unless that is already proven.
-func (c *Client) survey(ctx context.Context, log int, e effort, a aim) error {
-	done := false
-	return ignoreRetired(c.work(ctx, log, e, func(r *round) error {
-		if done || r.basis.Final != nil {
+// askRecord searches for a reserved label, and acts on it if it is there.
+func (r *round) askRecord(label []byte, answered func()) {
+	known := r.log.contacts[string(label)]
+	r.search(label, greatest, func(found *kt.Found) error {
+		r.stage(answered)
+		switch {
+		case versionsIn(found) < known.versions:
+			return r.log.lied(LieRewritten, label, "a record that it showed before is gone")
+		case found.Absent:
 			return nil
 		}
-		if r.askSeal(); a != aimHead && len(c.logs) == log+1 {
-			r.askRecord(chain.TopicSuccessor.Label(r.log.ID), func() {})
+		// Until a distinguished entry holds the record, the log could drop it with nobody else the wiser.
+		r.noteContact(label, contact{watch: found.Watch, versions: versionsIn(found)})
+		if found.Watch == nil && r.log.isSuccessorLabel(label) {
+			r.noteAnnounced()
 		}
-		r.stageIfWhole(func() { done = true })
-		r.reviews = append(r.reviews, func() error {
-			if a == aimSeal && r.basis.Final == nil {
-				return r.abandon(api.Errorf(api.Behind, "one replica says that the log is sealed, and another has no seal"))
-			}
-			return nil
-		})
-		return nil
-	}))
+		return r.learnRecord(label, found.Version, found.Value, found.Terminal)
+	})
 }
 
-// expectSeal proves the seal that a reply announces, or fails. Only then is an old head acceptable,
-// and until then an answer at the final head would pass for a current one.
-func (r *round) expectSeal(ctx context.Context, results []api.BatchResult) error {
-	announced := slices.ContainsFunc(results, func(result api.BatchResult) bool { return result.Sealed })
-	if !announced || r.basis.Final != nil || r.asksSeal || r.basis.AnyAge {
-		return nil
+func (l Log) isSuccessorLabel(label []byte) bool {
+	topic, about := chain.ParseLabel(label)
+	return topic == chain.TopicSuccessor && about == l.ID
+}
+
+// learnRecord acts on a version of a reserved label, which the entry at holds.
+func (r *round) learnRecord(label []byte, version kt.Version, stored []byte, at kt.Position) error {
+	topic, about := chain.ParseLabel(label)
+	if version > 0 {
+		return r.log.lied(lieAbout(topic), label, "a reserved label has a second version")
 	}
-	err := r.c.survey(ctx, r.log.Index, effortLookup, aimSeal)
-	l, _ := r.c.snapshot(r.log.Index)
-	r.basis.Final = l.final
-	return err
-}
-
-// askSeal searches for the seal, unless it is already proven. It must be the round's first
-// question: the answers after it may then be at the final head, however old that is.
-func (r *round) askSeal() {
-	if r.basis.Final != nil {
-		return
-	}
-	label := chain.TopicSealed.Label(r.log.ID)
-	q := r.search(label, greatest, func(*kt.Found) error { return nil })
-	checkAbsence := q.check
-	r.asksSeal, q.check = true, func(reply *api.Reply) (*kt.View, error) {
-		if reply.Absent {
-			return checkAbsence(reply)
-		}
-		found, err := r.log.verifier.Final(r.basis, label, reply.Body)
-		if err != nil {
-			return nil, err
-		}
-		return found.View, r.learnSeal(label, found)
-	}
-}
-
-func (r *round) learnSeal(label []byte, found *kt.Found) error {
-	value, err := r.log.open(label, found.Value)
-	if err != nil || len(value.Bytes) != len(kt.Hash{}) || kt.Hash(value.Bytes) == (kt.Hash{}) {
-		return r.log.lied(LieMalformed, label, "the seal does not name a successor")
-	}
-	final := found.View.Head()
-	r.basis.Final = &final
-	r.changes = append(r.changes, r.c.sealing(r.log, &final, kt.Hash(value.Bytes)))
-	return r.nameHeir(kt.Hash(value.Bytes))
-}
-
-// nameHeir compares a round's answers with each other. Its changes are compared only with the state.
-func (r *round) nameHeir(heir kt.Hash) error {
-	earlier := r.heir
-	r.heir = heir
-	return r.log.requireHeir(earlier, heir)
-}
-
-func (c *Client) sealing(l *logState, final *kt.SignedRoot, heir kt.Hash) change {
-	return change{
-		allow: func() error {
-			if l.view.Size() > final.Size || l.final != nil && pointOf(*l.final) != pointOf(*final) {
-				return l.lied(LieFinalHead, nil, "it signed a head after its final one")
-			}
-			if len(c.logs) > l.Index+1 {
-				return l.requireHeir(heir, c.logs[l.Index+1].ID)
-			}
-			return nil
-		},
-		apply: func() {
-			l.final, l.heir = final, heir
-			c.touchLog(l)
-		},
-	}
-}
-
-// requireHeir compares the successor that a seal or a tombstone names with the one introduced.
-func (l Log) requireHeir(named, introduced kt.Hash) error {
-	if named != introduced && named != (kt.Hash{}) {
-		return l.lied(LieSuccessor, nil, "it has named two different logs")
+	value, err := r.log.open(label, stored)
+	switch {
+	case err != nil:
+		return err
+	case r.log.isSuccessorLabel(label):
+		return r.learnSuccessor(value.Bytes)
+	case topic == chain.TopicFinal:
+		return r.learnFinal(about, value.Bytes, at)
 	}
 	return nil
 }
 
-// askRecord searches for a reserved label that links two logs, and acts on it if it is there.
-func (r *round) askRecord(label []byte, answered func()) {
-	r.search(label, greatest, func(found *kt.Found) error {
-		if r.stage(answered); found.Absent {
-			return nil
-		}
-		return r.learnRecord(label, found.Version, found.Value)
-	})
+func lieAbout(topic chain.Topic) Lie {
+	switch topic {
+	case chain.TopicSuccessor:
+		return LieSuccessor
+	case chain.TopicSealed, chain.TopicFinal:
+		return LieFinalHead
+	default:
+		return LieRewritten
+	}
 }
 
-// learnRecord acts on a log's successor, or on its predecessor's final head.
-func (r *round) learnRecord(label []byte, version kt.Version, stored []byte) error {
-	lie, learn := LieFinalHead, r.learnFinal
-	if bytes.Equal(label, chain.TopicSuccessor.Label(r.log.ID)) {
-		lie, learn = LieSuccessor, r.learnSuccessor
-	}
-	if version > 0 {
-		return r.log.lied(lie, label, "a reserved label has a second version")
-	}
-	value, err := r.log.open(label, stored)
-	if err != nil {
+// keepRecord holds the directory to a record that Record has read. Its copies in later logs must be
+// the same, and the device monitors it as an owner, as it does those that link the logs in any case.
+func (r *round) keepRecord(label []byte, found *kt.Found) error {
+	if err := r.learnRecord(label, found.Version, found.Value, found.Terminal); err != nil {
 		return err
 	}
-	return learn(value.Bytes)
+	if topic, _ := chain.ParseLabel(label); lieAbout(topic) != LieRewritten {
+		return nil
+	}
+	value := digest(found.Value)
+	r.changes = append(r.changes, change{
+		allow: func() error {
+			if a := r.c.accounts[string(label)]; a != nil && a.value != value {
+				return r.log.lied(LieRewritten, label, "a record is not the one that was shown before")
+			}
+			return nil
+		},
+		apply: func() {
+			if r.c.accounts[string(label)] == nil && r.log.history == HistoryOpen {
+				r.c.setAccount(&account{label: label, tracks: []track{{log: r.log.Index}}, value: value})
+			}
+		},
+	})
+	return nil
 }
 
+// learnSuccessor lets the round go on if the successor is unsupported, since the old log still has
+// to be monitored, and still answers for the labels that have not moved.
 func (r *round) learnSuccessor(record []byte) error {
-	next, err := r.c.introduced(r.log.Index+1, record)
+	successor, err := chain.ParseSuccessor(record)
 	if err != nil {
 		return r.log.lied(LieMalformed, nil, "its successor: "+err.Error())
 	}
-	r.changes = append(r.changes, r.c.introducing(r.log, next))
-	return r.nameHeir(next.ID)
+	if next, err := r.c.supported(r.log.Index+1, record); err != nil {
+		r.stage(func() { r.log.unsupported = err })
+	} else {
+		r.changes = append(r.changes, r.c.introducing(r.log, next))
+	}
+	return r.nameHeir(sha256.Sum256(successor.Configuration))
+}
+
+// supported returns the endpoint that a successor record describes, or an ErrUnsupported.
+func (c *Client) supported(index int, record []byte) (*endpoint, error) {
+	next, err := c.introduced(index, record)
+	if err != nil {
+		// The cause is not wrapped, since it would read as a malformed answer.
+		return nil, fmt.Errorf("%w: %s", ErrUnsupported, err.Error())
+	}
+	if longest := chain.LongestWindow(c.first.config); next.config.Window > longest {
+		return nil, fmt.Errorf("%w: its monitoring window is %v, and this app allows %v", ErrUnsupported, next.config.Window, longest)
+	}
+	return next, nil
 }
 
 func (c *Client) introducing(l *logState, next *endpoint) change {
@@ -162,7 +133,7 @@ func (c *Client) introducing(l *logState, next *endpoint) change {
 			if len(c.logs) > next.Index {
 				return l.requireHeir(next.ID, c.logs[next.Index].ID)
 			}
-			if slices.ContainsFunc(c.logs, func(earlier *logState) bool { return earlier.ID == next.ID }) {
+			if c.find(next.ID) != nil {
 				return l.lied(LieSuccessor, nil, "it names itself or an earlier log")
 			}
 			return l.requireHeir(l.heir, next.ID)
@@ -176,34 +147,50 @@ func (c *Client) introducing(l *logState, next *endpoint) change {
 	}
 }
 
-// learnFinal compares the recorded final head with the one that this client was shown. A client that
-// has yet to see the seal leaves that to confirm.
-func (r *round) learnFinal(record []byte) error {
-	recorded, err := chain.ParseFinal(record)
-	if err != nil {
-		return r.log.lied(LieMalformed, nil, "its predecessor's final head: "+err.Error())
+// find returns the log with this name, or nil. Client.mu must be held.
+func (c *Client) find(id kt.Hash) *logState {
+	if i := slices.IndexFunc(c.logs, func(l *logState) bool { return l.ID == id }); i >= 0 {
+		return c.logs[i]
 	}
-	previous := func() *logState { return r.c.logs[r.log.Index-1] }
-	r.changes = append(r.changes, change{
-		allow: func() error { return previous().requireFinal(recorded) },
-		apply: func() {
-			if l := previous(); l.final != nil && !l.confirmed {
-				l.confirmed = true
-				r.c.touchLog(l)
-			}
-		},
-	})
 	return nil
 }
 
-func (l *logState) requireFinal(recorded kt.SignedRoot) error {
-	own := l.head()
-	if own.Size < recorded.Size && !own.Sealed || pointOf(own.SignedRoot) == pointOf(recorded) {
+// noteAnnounced notes that a distinguished entry holds the log's successor record.
+func (r *round) noteAnnounced() {
+	r.stage(func() {
+		r.log.announced = true
+		r.c.touchLog(r.log)
+	})
+}
+
+// nameHeir compares a round's answers with each other. Its changes are compared only with the state.
+func (r *round) nameHeir(heir kt.Hash) error {
+	earlier := r.heir
+	r.heir = heir
+	return r.log.requireHeir(earlier, heir)
+}
+
+// requireHeir compares the successor that a seal or a tombstone names with the one introduced.
+func (l Log) requireHeir(named, introduced kt.Hash) error {
+	if named != introduced && named != (kt.Hash{}) {
+		return l.lied(LieSuccessor, nil, "it has named two different logs")
+	}
+	return nil
+}
+
+// successor makes sure that the client knows the log after one that has spoken of it.
+func (c *Client) successor(ctx context.Context, log int) error {
+	answered := false
+	return ignoreRetired(c.work(ctx, log, effortLookup, func(r *round) error {
+		switch {
+		case len(c.logs) > log+1:
+		case r.log.unsupported != nil:
+			return r.log.unsupported
+		case answered:
+			return r.log.lied(LieSuccessor, nil, "it sends users on to a log that it has not introduced")
+		default:
+			r.askRecord(chain.TopicSuccessor.Label(r.log.ID), func() { answered = true })
+		}
 		return nil
-	}
-	lie := l.lied(LieFinalHead, nil, "its successor records another final head than this device was shown")
-	if own.Size == recorded.Size && l.config.VerifyHead(recorded) == nil {
-		lie.Evidence = l.forked(own.Size, exhibit{head: own.SignedRoot}, exhibit{head: recorded}).Evidence
-	}
-	return lie
+	}))
 }

@@ -21,6 +21,9 @@ import (
 func TestLookupsDoNotQueue(t *testing.T) {
 	run(t, func(t *testing.T, d *directory) {
 		const trip = 10 * time.Millisecond
+		for i := range 5 {
+			d.set(fmt.Sprint(i), "v")
+		}
 		p := d.phone()
 		p.network = new(requests).over(trip, healthy)
 		took := timed(func() {

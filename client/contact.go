@@ -82,17 +82,61 @@ func (l *logState) watched() []string {
 	})
 }
 
+// followed returns, in order, the labels whose tombstones in a log the device relies on. It leaves out
+// those that it met as the owner, who learns of any later version.
+func (c *Client) followed(l *logState) []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(l.contacts)), func(label string) bool {
+		a := c.accounts[label]
+		return !l.contacts[label].moved() || a != nil && !a.skipped(l.Index)
+	})
+}
+
 // contactsErrand monitors every contact in a log once or, in a sealed log, until none is left.
-type contactsErrand struct{ done map[string]bool }
+type contactsErrand struct {
+	done     map[string]bool
+	searched map[string]kt.Size // the head at which each tombstone was searched for again
+}
 
 func (e *contactsErrand) plan(r *round) {
 	asked := 0
+	for _, label := range r.c.followed(r.log) {
+		size := e.searched[label]
+		if asked < contactPage && (size == 0 || r.basis.Final != nil && size < r.basis.Final.Size) {
+			e.askTombstone(r, label, r.log.contacts[label])
+			asked++
+		}
+	}
+	if asked > 0 {
+		return // the searches may add to what there is to monitor
+	}
 	for _, label := range r.log.watched() {
 		if asked < contactPage && (!e.done[label] || r.basis.Final != nil) {
 			e.ask(r, label, r.log.contacts[label].watch)
 			asked++
 		}
 	}
+}
+
+// askTombstone checks that a tombstone is still its label's greatest version. Monitoring it would not
+// show a later one, with which the log could keep the owner at home while contacts follow the tombstone.
+func (e *contactsErrand) askTombstone(r *round, label string, known contact) {
+	if r.basis.Final != nil {
+		r.minSize = max(r.minSize, r.basis.Final.Size)
+	}
+	r.search([]byte(label), greatest, func(found *kt.Found) error {
+		_, tombstone, err := r.answer([]byte(label), found)
+		switch {
+		case err != nil:
+			return err
+		case versionsIn(found) > known.versions:
+			return r.log.lied(LieAfterTombstone, []byte(label), "a label that this device followed to the next log has a later version here")
+		case versionsIn(found) < known.versions || tombstone != known.tombstone:
+			return r.log.lied(LieRewritten, []byte(label), "a tombstone that it showed before is gone")
+		}
+		r.noteContact([]byte(label), contact{watch: found.Watch})
+		r.stage(func() { put(&e.searched, label, found.View.Size()) })
+		return nil
+	})
 }
 
 func (e *contactsErrand) ask(r *round, label string, watch *kt.Contact) {

@@ -93,13 +93,14 @@ func TestHedgingAdaptsToASlowNetwork(t *testing.T) {
 	for _, trip := range []time.Duration{150 * time.Millisecond, 1500 * time.Millisecond} {
 		t.Run(trip.String(), func(t *testing.T) {
 			run(t, func(t *testing.T, d *directory) {
+				d.set("alice", "a")
 				p, sent := d.phone(), new(requests)
 				p.network = sent.over(trip, healthy)
 				p.Lookup(ctx, []byte("alice")) // hedged, and refused if the trip is longer than the patience
 				time.Sleep(5 * time.Second)
 				first := sent.count()
 				for range 20 {
-					p.expect("alice", "", 0)
+					p.expect("alice", "a", 0)
 				}
 				if later := sent.count() - first; later != 20 {
 					t.Errorf("20 lookups made %d requests", later)
@@ -134,8 +135,10 @@ func TestWaitsAtAMobileRoundTrip(t *testing.T) {
 		d.move("alice")
 		measure("first lookup that meets a tombstone", 3, contact, lookUp)
 		measure("the same label again", 1, contact, lookUp)
+		d.set("bob", "b")
 		d.move("bob")
-		measure("another moved label", 2, contact, func(p *phone) { p.expect("bob", "", 1) })
+		measure("another moved label", 2, contact, func(p *phone) { p.expect("bob", "b", 1) })
+		measure("an absent label, and that there is no seal", 2, contact, func(p *phone) { p.expect("nobody", "", 0) })
 		d.finish()
 		measure("a new device's first lookup after the seal", 3, d.phone(), lookUp)
 		measure("nine months and a move", 4, sleeper, func(p *phone) { p.monitor("tablet") })

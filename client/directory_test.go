@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"slices"
@@ -16,6 +17,7 @@ import (
 	"keyferry.example/keyferry/kt/archive"
 	"keyferry.example/keyferry/kt/chain"
 	"keyferry.example/keyferry/kt/kttest"
+	"keyferry.example/keyferry/kt/receipt"
 )
 
 const (
@@ -186,12 +188,27 @@ func (d *directory) moveAs(label string, copied []byte) {
 	old.put(label, chain.Value{Kind: chain.KindTombstone, Tombstone: tombstone}.Encode())
 }
 
-// finish moves every label, seals the old log and records its final head.
+// announce adds empty entries to the old log until a distinguished one holds the successor record.
+func (d *directory) announce() {
+	old, _ := d.moving()
+	verifier, err := kt.NewVerifier(old.Config, memo)
+	check(d.t, err)
+	id := old.Config.Hash()
+	response, _, _ := old.Answer("search", chain.TopicSuccessor.Request(id).Encode(), false)
+	_, found, err := chain.TopicSuccessor.ReadKept(verifier, id, response)
+	if err == nil && found.Watch != nil {
+		size, _ := verifier.NextDistinguished(found.View)
+		old.Advance(int(size-old.Size()), 0)
+	}
+}
+
+// finish moves every label, seals the old log as an honest operator does, and records its final head.
 func (d *directory) finish() {
 	old, _ := d.moving()
 	for _, label := range old.labels {
 		d.move(label)
 	}
+	d.announce()
 	d.seal()
 	d.recordFinal()
 }
@@ -205,6 +222,13 @@ func (d *directory) seal() {
 
 func (d *directory) recordFinal() {
 	old, next := d.moving()
+	for _, about := range d.logs {
+		for _, topic := range []chain.Topic{chain.TopicEnrolment, chain.TopicReceipt} {
+			if label := topic.Label(about.Config.Hash()); old.Count(label) > 0 && next.Count(label) == 0 {
+				next.Put(label, old.Value(label, 0))
+			}
+		}
+	}
 	next.record(chain.TopicFinal, old, chain.EncodeFinal(old.Head()))
 }
 
@@ -213,8 +237,23 @@ func (d *directory) migrate() {
 	d.finish()
 }
 
-// retire exports a sealed log's archive and switches the log off.
+// retire records a receipt for a sealed log, unless there is one, and archives the log.
 func (d *directory) retire(log int) {
+	l, id := d.logs[log], d.logs[log].Config.Hash()
+	if live := d.home(""); live.Count(chain.TopicReceipt.Label(id)) == 0 {
+		operator := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+		r := &receipt.Receipt{Final: l.Head(), Enrolment: receipt.Enrolment{
+			Log: id, Operator: receipt.OperatorKey(receipt.KeyOf(operator)), Cohorts: []receipt.Cohort{{Name: "late", Devices: 1}},
+		}}
+		r.Outcomes = []receipt.Outcome{{Exception: receipt.Except(operator, id, r.Cohorts[0], "asleep")}}
+		live.record(chain.TopicEnrolment, l, r.Enrolment.Encode())
+		live.record(chain.TopicReceipt, l, r.Encode())
+	}
+	d.archive(log)
+}
+
+// archive exports a sealed log's archive and switches the log off.
+func (d *directory) archive(log int) {
 	l := d.logs[log]
 	prove := func(topic chain.Topic) []byte {
 		response, _, _ := l.Answer("search", topic.Request(l.Config.Hash()).Encode(), false)

@@ -56,7 +56,7 @@ func (d *draft) learn(u *kt.Updated) error {
 	}
 	late := t.copy == copyDue && u.Position >= kt.Position(t.arrival.CopiedBy)
 	for i, stored := range u.Values {
-		if err := d.take(u.First+kt.Version(i), stored); err != nil {
+		if err := d.take(u.First+kt.Version(i), stored, u.Position); err != nil {
 			return err
 		}
 	}
@@ -66,11 +66,11 @@ func (d *draft) learn(u *kt.Updated) error {
 	return nil
 }
 
-// take takes the next version. stored is nil if the log says that it was erased.
-func (d *draft) take(version kt.Version, stored []byte) error {
+// take takes the next version, which the entry at holds. stored is nil if the log says that it was erased.
+func (d *draft) take(version kt.Version, stored []byte, at kt.Position) error {
 	if d.reserved() {
 		d.settled = true
-		return d.r.learnRecord(d.label, version, stored)
+		return d.r.learnRecord(d.label, version, stored, at)
 	}
 	value := chain.Value{Kind: chain.KindErased}
 	if stored != nil {
@@ -81,6 +81,12 @@ func (d *draft) take(version kt.Version, stored []byte) error {
 	}
 	change := Change{Version: version, Value: value.Bytes, Erased: value.Kind == chain.KindErased}
 	switch {
+	case !d.livesIn(d.r.log.Index) && d.skipped(d.r.log.Index):
+		// The log is back, and tells what the device missed. The account has moved on since.
+		if value.Kind != chain.KindTombstone && digest(stored) != d.value {
+			d.report(change)
+		}
+		d.here().copy = copyNone
 	case !d.livesIn(d.r.log.Index):
 		change.Lie = LieAfterTombstone
 		d.report(change)
@@ -105,6 +111,9 @@ func (d *draft) takeTombstone(version kt.Version, tombstone chain.Tombstone) {
 		d.leave(tombstone, copyNone)
 	default:
 		d.leave(tombstone, copyDue)
+		if !d.r.c.options.SkipContacts {
+			d.r.noteContact(d.label, contact{versions: uint64(version) + 1, tombstone: tombstone}) // for reportLateCopies
+		}
 	}
 }
 
@@ -142,18 +151,17 @@ func (d *draft) agree(found *kt.Found, sealed bool) error {
 	}
 	switch {
 	case d.reserved() && !found.Absent:
-		return d.take(found.Version, found.Value)
+		return d.take(found.Version, found.Value, found.Terminal)
 	case !d.livesIn(t.log):
 		return nil
 	case found.Absent:
-		if t.copy == copyDue {
+		// After a seal that stands, every copy has been made, and even an erased label has one.
+		if t.copy == copyDue || t.copy == copyPossible && d.content == contentValue {
 			d.report(Change{Lie: LieCopy})
 		}
-		if t.copy != copyPossible {
-			t.copy, d.content, d.value = copyNone, contentNone, kt.Hash{}
-		}
+		t.copy, d.content, d.value = copyNone, contentNone, kt.Hash{}
 	case !d.settled: // ownership may have begun after this version
-		if err := d.take(found.Version, found.Value); err != nil || !d.livesIn(t.log) {
+		if err := d.take(found.Version, found.Value, found.Terminal); err != nil || !d.livesIn(t.log) {
 			return err
 		}
 	}

@@ -31,8 +31,12 @@ func (e *errand) plan(r *round) error {
 	a := r.c.accounts[string(e.label)]
 	if a == nil && e.create {
 		a = &account{label: append([]byte{}, e.label...), tracks: []track{{log: r.log.Index}}}
+		if r.log.retired && !a.reserved() {
+			r.c.setAccount(a) // which takes it to the next log
+			return nil
+		}
 	}
-	if a == nil || a.track(r.log.Index) == nil {
+	if a == nil || a.track(r.log.Index) == nil || r.c.awaitsSeal(a, r.log.Index) {
 		return nil
 	}
 	t := a.track(r.log.Index)

@@ -15,6 +15,7 @@ type endpoint struct {
 	verifier     *kt.Verifier
 	urls         []string
 	introduction []byte // the record that its predecessor holds; empty for the first log
+	pin          point  // the final head that the app ships, or zero
 	health       health
 	tombstones   tombstoneCache
 }
@@ -24,7 +25,16 @@ func (f *family) newEndpoint(index int, config *kt.Configuration, urls []string)
 	if err != nil {
 		return nil, err
 	}
-	return &endpoint{Log: Log{index, config.Hash()}, config: config, verifier: verifier, urls: urls}, nil
+	// A successor may tighten the app's bounds on a head's age. If it could loosen them, it could
+	// keep an owner on one old head for ever.
+	trusted := &f.options.Configuration
+	e := &endpoint{Log: Log{index, config.Hash()}, config: config, verifier: verifier.Within(trusted.MaxAhead, trusted.MaxBehind), urls: urls}
+	for _, pin := range f.options.Pins {
+		if pin.Log == e.ID {
+			e.pin = point{pin.Size, pin.Root}
+		}
+	}
+	return e, nil
 }
 
 // introduced returns the endpoint that a successor record describes.
@@ -68,9 +78,25 @@ type logState struct {
 
 	final     *kt.SignedRoot // set once the seal is proven
 	heir      kt.Hash        // the successor that the seal names
-	confirmed bool           // the successor holds the same final head
-	retired   bool           // only the archive remains
+	announced bool           // a distinguished entry holds the successor record
+	retired   bool           // the archive stands in for the log
 	history   History
+
+	// recorded is the final head as a later log records it, and confirmed says that final is the same.
+	recorded  *kt.SignedRoot
+	confirmed bool
+	// recordedBy is the least size of the successor that is known to hold that record, or zero.
+	recordedBy kt.Size
+	// comparedIn is the latest log whose copy of the record has been read. It is not saved.
+	comparedIn int
+
+	// unsealed is the greatest size at which the log is proven to have no seal. It is not saved.
+	unsealed kt.Size
+	// unsupported is why the device cannot follow the successor. It is not saved.
+	unsupported error
+
+	// The device has made up its mind on the seal and on the receipt, and raised any caveat.
+	sealJudged, receiptJudged bool
 
 	contacts map[string]contact // by label
 }

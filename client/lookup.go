@@ -104,11 +104,14 @@ type query struct {
 	done  bool
 	log   int             // the next to ask
 	left  chain.Tombstone // what sent it there; zero if a seal did
+	// absent is the size at which that log has proven the label absent. It is the answer only if the
+	// log had no seal then, since a label that is made after the seal is absent from it too.
+	absent kt.Size
 }
 
 func (q *query) fail(err error) { q.Result, q.done = Result{Answer{Label: q.label}, err}, true }
 
-func (q *query) moveOn(tombstone chain.Tombstone) { q.log, q.left = q.log+1, tombstone }
+func (q *query) moveOn(tombstone chain.Tombstone) { q.log, q.left, q.absent = q.log+1, tombstone, 0 }
 
 // resolve finishes every query, and overwrites the slice.
 func (c *Client) resolve(ctx context.Context, e effort, open []*query) {
@@ -129,6 +132,21 @@ func (c *Client) resolve(ctx context.Context, e effort, open []*query) {
 			}
 			return
 		}
+		c.confirmFor(ctx, log, open)
+	}
+}
+
+// confirmFor refuses the queries that only a seal has sent on, unless the successor confirms that seal.
+func (c *Client) confirmFor(ctx context.Context, log int, open []*query) {
+	bySeal := func(q *query) bool { return q.left == chain.Tombstone{} }
+	if !slices.ContainsFunc(open, bySeal) {
+		return
+	}
+	_, err := c.confirm(ctx, log, true)
+	for _, q := range open {
+		if err != nil && bySeal(q) {
+			q.fail(err)
+		}
 	}
 }
 
@@ -144,6 +162,9 @@ func (c *Client) searchLog(ctx context.Context, log int, e effort, open []*query
 				q.plan(r, passed)
 			}
 		}
+		if len(r.questions) > 1 { // in a batch it costs no round trip, and any absence would need it
+			r.askSeal()
+		}
 		return nil
 	})
 	if errors.Is(err, errRetired) {
@@ -158,8 +179,18 @@ func (q *query) plan(r *round, passed bool) {
 		q.fail(r.c.logs[q.log-1].lied(LieSuccessor, q.label, "a tombstone names another log than the one introduced"))
 		return
 	}
-	if passed || known.moved() {
+	switch {
+	case passed || known.moved() || r.log.retired:
 		q.moveOn(known.tombstone)
+		return
+	case q.absent > 0 && (q.absent <= r.log.unsealed || r.basis.Final != nil && q.absent < r.basis.Final.Size):
+		q.done = true
+		return
+	case q.absent > 0 && r.basis.Final != nil:
+		q.moveOn(chain.Tombstone{})
+		return
+	case q.absent > 0:
+		r.askSeal()
 		return
 	}
 	r.minSize = max(r.minSize, q.left.CopiedBy)
@@ -186,11 +217,17 @@ func (q *query) learn(r *round, found *kt.Found, known contact) error {
 	}
 	r.noteContact(q.label, contact{found.Watch, versionsIn(found), tombstone})
 	r.stage(func() {
-		if answer.Moved || answer.Sealed {
+		switch {
+		case answer.Moved || answer.Sealed:
 			q.moveOn(tombstone)
-		} else {
+		case found.Absent:
+			q.Answer, q.absent = answer, answer.Size
+		default:
 			q.Answer, q.done = answer, true
 		}
 	})
+	if answer.Found && chain.IsReserved(q.label) {
+		return r.keepRecord(q.label, found)
+	}
 	return nil
 }

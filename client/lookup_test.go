@@ -37,8 +37,10 @@ func TestLookupFollowsTheChain(t *testing.T) {
 			stage(log+1, log)
 			d.move("bob")
 			d.seal()
-			stage(log+1, log+1)
+			p.expect("bob", "b0", log+1)
+			expectRefusal(t, second(d.phone().Lookup(ctx, []byte("nobody")))) // a seal alone sends no label on
 			d.recordFinal()
+			stage(log+1, log+1)
 			d.sleep(30) // so the final head is far older than MaxBehind
 			stage(log+1, log+1)
 		}

@@ -19,21 +19,35 @@ import (
 // The report is valid even with an error. An alarm in it is also returned as the error, until
 // it is acknowledged.
 func (c *Client) Monitor(ctx context.Context) (Report, error) {
-	var (
-		owned []Answer
-		err   error
-	)
-	ctx = during(ctx, effortCatchUp)
-	// A log that fails must not keep the device from watching the later ones.
-	for log := 0; log < len(c.Logs()) && ctx.Err() == nil; log++ {
-		answers, failure := c.monitorLog(ctx, log)
-		owned, err = append(owned, answers...), worse(err, failure)
+	for log := range c.Logs() {
+		c.revive(ctx, log)
 	}
-	if err = worse(err, ctx.Err()); err == nil {
+	ctx = during(ctx, effortCatchUp)
+	owned, err := c.monitorLogs(ctx)
+	if err == nil && c.missedSeal() {
+		owned, err = c.monitorLogs(ctx)
+	}
+	if err == nil {
 		err = c.closeLogs(ctx)
 	}
 	report, alarm := c.report(owned)
 	return report, worse(alarm, err)
+}
+
+// monitorLogs goes on after a log that fails, which must not keep the device from watching later ones.
+func (c *Client) monitorLogs(ctx context.Context) (owned []Answer, err error) {
+	for log := 0; log < len(c.Logs()) && ctx.Err() == nil; log++ {
+		answers, failure := c.monitorLog(ctx, log)
+		owned, err = append(owned, answers...), worse(err, failure)
+	}
+	return owned, worse(err, ctx.Err())
+}
+
+// missedSeal reports whether some log has shown no seal, although a later one records its final head.
+func (c *Client) missedSeal() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.ContainsFunc(c.logs, func(l *logState) bool { return l.recorded != nil && l.final == nil })
 }
 
 // monitorLog returns the current values of the owned labels that live in the log.
@@ -96,7 +110,8 @@ func (c *Client) monitoredLabels(l *logState) []string {
 func (p *patrol) outcome(c *Client, log int) (answers []Answer, sendsOn bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	sendsOn = c.logs[log].final != nil
+	successor := c.accounts[string(chain.TopicSuccessor.Label(c.logs[log].ID))]
+	sendsOn = c.logs[log].final != nil || successor != nil && successor.settled
 	for _, label := range slices.Sorted(maps.Keys(p.errands)) {
 		if a, e := c.accounts[label], p.errands[label]; a != nil {
 			if sendsOn = sendsOn || a.track(log+1) != nil && !a.reserved(); a.livesIn(log) && e.current {
@@ -107,43 +122,63 @@ func (p *patrol) outcome(c *Client, log int) (answers []Answer, sendsOn bool) {
 	return answers, sendsOn
 }
 
-// closeLogs marks as closed each sealed log that has nothing left to check.
+// closeLogs marks as closed each sealed log that has nothing left to check, and says what could not
+// be checked.
 func (c *Client) closeLogs(ctx context.Context) error {
-	for log := range c.Logs() {
-		if l, _ := c.snapshot(log); l.final == nil || l.history != HistoryOpen {
+	for log := 0; log < len(c.Logs()); log++ {
+		if l, _ := c.snapshot(log); l.final == nil {
 			continue
 		}
-		if err := c.confirm(ctx, log); err != nil {
-			return err
+		stands, err := c.confirm(ctx, log, false)
+		if err == nil {
+			err = c.closeLog(log, stands)
 		}
-		if err := c.closeLog(log); err != nil {
+		if err != nil {
 			return err
 		}
 	}
-	return c.flush(ctx)
+	if err := c.compareCopies(ctx); err != nil {
+		return err
+	}
+	return worse(c.raiseCaveats(ctx), c.flush(ctx))
 }
 
-func (c *Client) closeLog(log int) error {
+func (c *Client) closeLog(log int, sealStands bool) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	l := c.logs[log]
 	unfinished := func(why string) error {
 		return &RefusedError{Log: l.Log, RetryAfter: time.Second, Err: api.Errorf(api.Unfinished, "%s", why)}
 	}
-	tracked := slices.ContainsFunc(slices.Collect(maps.Values(c.accounts)), func(a *account) bool { return a.track(log) != nil })
 	switch {
+	case !sealStands:
+		return unfinished("its successor has yet to record its final head")
 	case l.history != HistoryOpen:
 		return nil
-	case tracked || len(l.watched()) > 0:
+	case c.tracked(log) || len(l.watched()) > 0:
 		return unfinished("it was sealed or used while it was being monitored")
-	case !l.confirmed && c.logs[log+1].retired:
-		l.history = HistoryUnverified
-	case !l.confirmed:
-		return unfinished("its successor has yet to record its final head")
-	default:
+	case l.confirmed:
 		l.history = HistoryClosed
+	default:
+		l.history = HistoryUnverified
 	}
+	c.reportLateCopies(l)
 	c.forgetContacts(l)
 	c.touchLog(l)
 	return nil
+}
+
+// tracked reports whether the device has yet to finish with some label in a log.
+func (c *Client) tracked(log int) bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(c.accounts)), func(a *account) bool { return a.track(log) != nil })
+}
+
+// reportLateCopies raises an alarm for each tombstone that promised its copy for after the record of the
+// final head. Phones that saw the record skip the old log, so they were told that the label is absent.
+func (c *Client) reportLateCopies(l *logState) {
+	for _, label := range slices.Sorted(maps.Keys(l.contacts)) {
+		if l.recordedBy > 0 && l.contacts[label].tombstone.CopiedBy > l.recordedBy {
+			c.notify(Change{Log: c.logs[l.Index+1].Log, Label: []byte(label), Lie: LieCopy})
+		}
+	}
 }

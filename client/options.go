@@ -16,6 +16,8 @@ import (
 type Options struct {
 	// Configuration is that of the directory's first log. It is all that the client trusts.
 	Configuration kt.Configuration
+	// Pins are the final heads of sealed logs, as far as the app knows them. See [Pin].
+	Pins []Pin
 	// URLs are replicas of the first log. Each later log's come with its introduction.
 	URLs []string
 	// Locate overrides a log's URLs, unless it returns none. It is asked on every request.

@@ -51,7 +51,13 @@ func (c *Client) catchUp(ctx context.Context, label []byte) (Answer, error) {
 // the client knows it.
 func (c *Client) whereToCatchUp(ctx context.Context, label []byte) (log int, owned bool, err error) {
 	if a := c.account(label); a != nil {
-		if log = a.firstUnfinished(); log > 0 {
+		c.mu.Lock()
+		log = c.firstUnfinished(a)
+		awaits := c.awaitsSeal(a, log)
+		c.mu.Unlock()
+		if awaits {
+			_, err = c.confirm(ctx, log-1, true)
+		} else if log > 0 {
 			err = c.successor(ctx, log-1)
 		}
 		return log, true, err

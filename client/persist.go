@@ -9,6 +9,8 @@ import (
 	"maps"
 	"slices"
 	"strings"
+
+	"keyferry.example/keyferry/kt"
 )
 
 // A record's key starts with its kind. They are loaded in this order.
@@ -19,7 +21,9 @@ const (
 	kindAccount = "3" // then the label
 	kindNotice  = "4" // then the serial
 
-	stateFormat = "keyferry client 1\n"
+	stateFormat = "keyferry client 2\n"
+	// firstFormat lacks the last fields of some records. Loading it marks the state as stateFormat.
+	firstFormat = "keyferry client 1\n"
 	numberSize  = 8
 )
 
@@ -94,6 +98,11 @@ func (c *Client) records(keys []string) []Record {
 func (c *Client) Export() []byte {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	return appendRecords(nil, c.records(c.keys()))
+}
+
+// keys returns the key of every record, in order.
+func (c *Client) keys() []string {
 	keys := []string{kindFormat}
 	for _, l := range c.logs {
 		keys = append(keys, logKey(l.Index))
@@ -108,7 +117,7 @@ func (c *Client) Export() []byte {
 		keys = append(keys, noticeKey(n.serial))
 	}
 	slices.Sort(keys)
-	return appendRecords(nil, c.records(keys))
+	return keys
 }
 
 // Restore returns a device with an exported state, or a new device if state is empty. Like a clone,
@@ -131,16 +140,26 @@ func (c *Client) load(records []Record) error {
 		return nil
 	}
 	records = slices.SortedFunc(slices.Values(records), func(a, b Record) int { return strings.Compare(a.Key, b.Key) })
-	switch format := records[0]; {
-	case format.Key != kindFormat || !bytes.HasPrefix(format.Value, []byte(stateFormat)):
+	format := records[0]
+	first, ok := bytes.CutPrefix(format.Value, []byte(stateFormat))
+	if !ok {
+		first, ok = bytes.CutPrefix(format.Value, []byte(firstFormat))
+		c.touch(func() string { return kindFormat })
+	}
+	if format.Key != kindFormat || !ok || len(first) != len(kt.Hash{}) {
 		return fmt.Errorf("%w: it is damaged, or from a later version", ErrState)
-	case !bytes.Equal(format.Value, c.encode(kindFormat)):
-		return fmt.Errorf("%w: it is for a directory whose first log has another configuration", ErrState)
+	}
+	rebased := kt.Hash(first) != c.first.ID
+	if rebased {
+		c.logs[0].endpoint = &endpoint{Log: Log{ID: kt.Hash(first)}}
 	}
 	for i, record := range records[1:] {
 		if record.Key == records[i].Key || !c.decode(record) {
 			return fmt.Errorf("%w: record %d is damaged", ErrState, i+1)
 		}
+	}
+	if rebased {
+		return c.rebase()
 	}
 	return nil
 }

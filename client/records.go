@@ -18,8 +18,13 @@ func (c *Client) encode(key string) []byte {
 	case kindFormat:
 		return append([]byte(stateFormat), c.first.ID[:]...)
 	case kindLog:
-		return wire.Append(nil, &logRecord{c.logs[n].introduction, c.logs[n]})
+		if n < uint64(len(c.logs)) {
+			return wire.Append(nil, &logRecord{c.logs[n].introduction, c.logs[n]})
+		}
 	case kindContact:
+		if n >= uint64(len(c.logs)) {
+			return nil
+		}
 		if known, ok := c.logs[n].contacts[label]; ok {
 			return wire.Append(nil, &known)
 		}
@@ -59,7 +64,7 @@ func (c *Client) decode(record Record) bool {
 }
 
 func (c *Client) decodeLog(index uint64, value []byte) bool {
-	record := logRecord{state: &logState{endpoint: c.first}}
+	record := logRecord{state: &logState{endpoint: c.logs[0].endpoint}}
 	if wire.Parse(value, &record) != nil {
 		return false
 	}
@@ -103,7 +108,20 @@ func (r *logRecord) Code(c *wire.Codec) {
 	c.Bool(&l.retired)
 	wire.Uint(c, &l.history)
 	c.Require(l.history <= HistoryUnverified && (l.final != nil || !l.confirmed && !l.retired && l.history == HistoryOpen))
+	if firstFormatEnds(c) {
+		// The first format did not note how a log was sealed, and kept nothing unchecked of a retired one.
+		l.sealJudged = l.history != HistoryOpen
+		return
+	}
+	codeOptional(c, &l.recorded, func(head *kt.SignedRoot) []byte { return chain.EncodeFinal(*head) }, parseHead)
+	wire.Uint(c, &l.recordedBy)
+	for _, flag := range []*bool{&l.announced, &l.sealJudged, &l.receiptJudged} {
+		c.Bool(flag)
+	}
 }
+
+// firstFormatEnds reports a record that was written before the fields that follow existed.
+func firstFormatEnds(c *wire.Codec) bool { return c.Reading() && c.Unread() == 0 }
 
 func parseHead(encoded []byte) (*kt.SignedRoot, error) {
 	head, err := chain.ParseFinal(encoded)
@@ -150,6 +168,9 @@ func (n *notice) Code(c *wire.Codec) {
 	c.Bytes(&n.Value)
 	c.Bool(&n.Erased)
 	wire.String(c, &n.Lie)
+	if !firstFormatEnds(c) {
+		wire.String(c, &n.Caveat)
+	}
 }
 
 func codeTombstone(c *wire.Codec, t *chain.Tombstone) {

@@ -29,6 +29,9 @@ func (r Report) Closed(log int) bool {
 type LogReport struct {
 	Head
 	History History
+	// Unconfirmed says that the device has no proof that other phones were shown this log's move.
+	// See [CaveatSeal].
+	Unconfirmed bool
 }
 
 // History says how much of a log's history a device has checked.
@@ -42,6 +45,7 @@ const (
 	HistoryClosed
 	// HistoryUnverified says that the log was retired first. The device's head is proven consistent
 	// with the final one, but what the log showed others while the device slept is not checked.
+	// Each Monitor tries the log again, and closes it if it answers.
 	HistoryUnverified
 )
 
@@ -49,6 +53,8 @@ func (h History) String() string { return [...]string{"open", "closed", "history
 
 // Change is a version of an owned label that this device did not write. The log cannot prove who
 // did, so only the user can tell another of their devices from a forgery.
+//
+// If Caveat is set, it is instead something about a whole log that the user should know.
 type Change struct {
 	Log     Log
 	Label   []byte
@@ -58,11 +64,12 @@ type Change struct {
 	// device saw it.
 	Erased bool
 	// Lie is set if the change is one that no honest log makes, whoever asks. It is an alarm.
-	Lie Lie
+	Lie    Lie
+	Caveat Caveat
 }
 
 func (c Change) alarm() error {
-	return c.Log.lied(c.Lie, c.Label, fmt.Sprintf("at version %d of an owned label", c.Version))
+	return c.Log.lied(c.Lie, c.Label, fmt.Sprintf("at version %d of a label", c.Version))
 }
 
 // notice is a change that waits to be acknowledged.
@@ -93,7 +100,7 @@ func (c *Client) Logs() []LogReport {
 	defer c.mu.Unlock()
 	logs := make([]LogReport, len(c.logs))
 	for i, l := range c.logs {
-		logs[i] = LogReport{l.head(), l.history}
+		logs[i] = LogReport{l.head(), l.history, l.unconfirmed()}
 	}
 	return logs
 }

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/kt"
@@ -21,12 +22,14 @@ type round struct {
 	owned       bool
 	asksSeal    bool // the first question is the search for the seal
 	indivisible bool
+	probe       bool // it may go to a retired log
 
-	view     *kt.View   // the head of the answers
-	heir     kt.Hash    // the successor that the answers name, if any does
-	deferred *api.Error // why some question has to be asked again
-	reviews  []func() error
-	changes  []change
+	view       *kt.View   // the head of the answers
+	heir       kt.Hash    // the successor that the answers name, if any does
+	showsFinal bool       // an answer holds the record of a final head
+	deferred   *api.Error // why some question has to be asked again
+	reviews    []func() error
+	changes    []change
 }
 
 // question is a request, and what to make of its answer.
@@ -69,7 +72,9 @@ func (r *round) search(label []byte, version kt.Optional[kt.Version], use func(*
 	request := kt.SearchRequest{Last: r.last(), Label: label, Version: version}
 	r.ask(question{request: api.Request{Op: api.OpSearch, Body: request.Encode()}, label: label,
 		check: func(reply *api.Reply) (*kt.View, error) {
-			found, err := r.log.verifier.Search(r.basis, request, reply.Body, reply.Absent)
+			found, err := readSearch(reply, func(absent bool) (*kt.Found, error) {
+				return r.log.verifier.Search(r.basis, request, reply.Body, absent)
+			})
 			if err != nil {
 				return nil, err
 			}
@@ -78,21 +83,44 @@ func (r *round) search(label []byte, version kt.Optional[kt.Version], use func(*
 	return &r.questions[len(r.questions)-1]
 }
 
+// readSearch checks a reply as a proof of absence or of a version. The flag that says which is
+// unsigned, and a proxy may drop it, so it only chooses the reading that is tried first.
+func readSearch(reply *api.Reply, read func(absent bool) (*kt.Found, error)) (*kt.Found, error) {
+	found, err := read(reply.Absent)
+	if unreadable(err) {
+		if other, otherErr := read(!reply.Absent); !unreadable(otherErr) {
+			return other, otherErr
+		}
+	}
+	return found, err
+}
+
+func unreadable(err error) bool {
+	return errors.Is(err, kt.ErrMalformed) || errors.Is(err, kt.ErrProof) && !errors.Is(err, kt.ErrFork)
+}
+
 // greatest is the version that asks a search for the greatest.
 var greatest kt.Optional[kt.Version]
 
 // work runs rounds against a log until plan asks nothing. It calls plan under Client.mu, so what
 // plan reads of the state is no newer than the view that the answers will extend.
 func (c *Client) work(ctx context.Context, log int, e effort, plan func(*round) error) error {
+	behind := false
 	for d := (*delivery)(nil); ; {
-		r, err := c.plan(log, plan)
+		r, err := c.plan(log, func(r *round) error {
+			err := plan(r)
+			r.complete(behind)
+			return err
+		})
 		if err != nil || len(r.questions) == 0 {
 			return err
 		}
 		if d == nil {
 			d = c.deliveryDuring(ctx, r.log.endpoint, e, r.subject())
 		}
-		if err = r.run(ctx, d); err == nil && r.deferred != nil {
+		err = r.run(ctx, d)
+		behind = r.deferred != nil && r.deferred.Code == api.Behind
+		if err == nil && r.deferred != nil {
 			err = d.retry(ctx, r.deferred)
 		} else {
 			d = nil
@@ -100,6 +128,20 @@ func (c *Client) work(ctx context.Context, log int, e effort, plan func(*round) 
 		if err != nil {
 			return c.consultArchive(ctx, log, err)
 		}
+	}
+}
+
+// complete adds the questions that any round may need. behind says that the last round's head was
+// too old, as a sealed log's soon is.
+func (r *round) complete(behind bool) {
+	if len(r.questions) == 0 {
+		return
+	}
+	if !r.basis.AnyAge && (behind || r.log.expectedFinal().size > 0) {
+		r.askSeal()
+	}
+	if len(r.questions) == 1 && r.questions[0].request.Closing {
+		r.askHead() // a batch has the closing flag in its body, where no proxy drops it
 	}
 }
 
@@ -112,7 +154,7 @@ func (c *Client) plan(log int, plan func(*round) error) (*round, error) {
 	l := c.logs[log]
 	r := &round{c: c, log: l, basis: kt.Basis{View: l.view, Final: l.final, Closing: l.final != nil}}
 	err := plan(r)
-	if err == nil && l.retired && len(r.questions) > 0 {
+	if err == nil && l.retired && !r.probe && len(r.questions) > 0 {
 		err = errRetired
 	}
 	return r, err

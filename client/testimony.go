@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/wire"
@@ -22,36 +23,34 @@ type deposition struct {
 	// response is a DistinguishedResponse to a client with no view. It is empty for a log that
 	// the phone no longer asks.
 	response []byte
-	// head is the phone's own. Its size is zero if it has none.
+	// head is the phone's own.
 	head kt.SignedRoot
 }
 
 // Testify returns a few kilobytes that describe the logs as this device sees them, for another
 // device's Compare. They hold no label. Send them by a channel that the operator cannot alter.
 func (c *Client) Testify(ctx context.Context) ([]byte, error) {
-	t, err := c.testify(ctx)
-	if err != nil {
-		return nil, err
+	var t testimony
+	for log := range c.Logs() {
+		d, err := c.depose(ctx, log)
+		if err != nil {
+			return nil, err
+		}
+		t = append(t, d)
 	}
 	return wire.Append([]byte(testimonyMagic), &t), nil
 }
 
-func (c *Client) testify(ctx context.Context) (t testimony, err error) {
-	for log := range c.Logs() {
-		var response []byte
-		err := c.work(ctx, log, effortBatch, func(r *round) error {
-			if response == nil && r.log.history == HistoryOpen {
-				r.askDistinguished(&response)
-			}
-			return nil
-		})
-		if ignoreRetired(err) != nil {
-			return nil, err
+func (c *Client) depose(ctx context.Context, log int) (deposition, error) {
+	var response []byte
+	err := c.work(ctx, log, effortBatch, func(r *round) error {
+		if response == nil && r.log.history == HistoryOpen {
+			r.askDistinguished(&response)
 		}
-		l, _ := c.snapshot(log)
-		t = append(t, deposition{l.ID, response, l.head().SignedRoot})
-	}
-	return t, nil
+		return nil
+	})
+	l, _ := c.snapshot(log)
+	return deposition{l.ID, response, l.head().SignedRoot}, ignoreRetired(err)
 }
 
 // askDistinguished asks as a client with no view, so that anyone can check the response. A second
@@ -69,37 +68,51 @@ func (r *round) askDistinguished(response *[]byte) {
 }
 
 // Compare checks that another device's testimony is consistent with this device's view of every log
-// that both know. A fork is a [*MisbehaviorError] with Evidence. A device that is on the shorter
+// that the other knows. A fork is a [*MisbehaviorError] with Evidence. A device that is on the shorter
 // branch of a fork may only be refused, so both should compare.
 func (c *Client) Compare(ctx context.Context, encoded []byte) error {
 	var theirs testimony
 	if body, ok := bytes.CutPrefix(encoded, []byte(testimonyMagic)); !ok || wire.Parse(body, &theirs) != nil {
 		return fmt.Errorf("%w: the testimony is damaged", ErrNotSigned)
 	}
-	ours, err := c.testify(ctx)
-	for log := 0; log < min(len(ours), len(theirs)) && err == nil; log++ {
-		err = c.compareLog(ctx, log, ours[log], theirs[log])
+	if len(theirs) == 0 || slices.ContainsFunc(theirs, func(d deposition) bool { return d.head.Size == 0 }) {
+		return fmt.Errorf("%w: the testimony lacks a head", ErrNotSigned)
 	}
-	return err
+	// One of the two apps may ship a later log than the other.
+	theirs = theirs[max(slices.IndexFunc(theirs, func(d deposition) bool { return d.log == c.first.ID }), 0):]
+	first := max(slices.IndexFunc(c.Logs(), func(l LogReport) bool { return l.Log.ID == theirs[0].log }), 0)
+	for i, d := range theirs {
+		if err := c.compareLog(ctx, first+i, d); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
-func (c *Client) compareLog(ctx context.Context, log int, ours, theirs deposition) error {
-	l, _ := c.snapshot(log)
-	if ours.log != theirs.log {
-		// The other phone's word is no proof. Had the earlier log really named two successors,
-		// its heads would have differed, or monitoring would show it.
-		return fmt.Errorf("%w: the other device follows another log than %v", ErrNotSigned, l.Log)
+func (c *Client) compareLog(ctx context.Context, log int, theirs deposition) error {
+	err := c.reach(ctx, log)
+	if err != nil && !errors.Is(err, ErrNoLog) {
+		return err
+	}
+	l, known := c.snapshot(log)
+	if !known || l.ID != theirs.log {
+		// The other phone's word is no proof, so this is no alarm. But nor do the two agree.
+		return fmt.Errorf("%w: the other device follows a log that this one has not been shown", ErrNotSigned)
+	}
+	ours, err := c.depose(ctx, log)
+	if err != nil {
+		return err
 	}
 	if len(ours.response) > 0 && len(theirs.response) > 0 {
 		if err := l.compareDistinguished(ours.response, theirs.response); err != nil {
 			return err
 		}
 	}
-	if theirs.head.Size == 0 || pointOf(theirs.head) == pointOf(ours.head) {
+	if pointOf(theirs.head) == pointOf(ours.head) {
 		return nil
 	}
 	// Distinguished heads are a window apart, and a fork may be younger than the last of them.
-	_, err := c.ProveHead(ctx, log, theirs.head)
+	_, err = c.ProveHead(ctx, log, theirs.head)
 	return err
 }
 

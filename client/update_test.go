@@ -266,12 +266,13 @@ func TestUpdateGoesOnInTheNewLog(t *testing.T) {
 				newcomer.own("newcomer")
 				stage(d)
 				expectAnswer(t, alice.update("alice", "new"), "new", 1)
+				if name == "sealed" { // a label with no tombstone waits for the successor to confirm the seal
+					expectRefusal(t, second(newcomer.Update(ctx, []byte("newcomer"), []byte("first"))))
+					d.recordFinal()
+				}
 				expectAnswer(t, newcomer.update("newcomer", "first"), "first", 1)
 				expectAnswer(t, d.phone().update("alice", "from a fresh device"), "from a fresh device", 1)
 				d.expectWritten("alice", "old", "new", "from a fresh device")
-				if name == "sealed" {
-					d.recordFinal()
-				}
 				alice.monitor("from a fresh device")
 				newcomer.monitor()
 			})

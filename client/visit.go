@@ -3,6 +3,7 @@ package client
 import (
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/kt"
+	"keyferry.example/keyferry/kt/chain"
 )
 
 // visit is an errand during one round.
@@ -17,6 +18,9 @@ type visit struct {
 
 func (v *visit) askSearch() {
 	r, known := v.r, v.here().versions()
+	if known == 0 && v.livesIn(r.log.Index) {
+		r.askSeal() // an absence means that the label lives here only if there is no seal
+	}
 	r.search(v.account.label, greatest, func(found *kt.Found) (err error) {
 		if versionsIn(found) < known {
 			return r.log.lied(LieRewritten, v.account.label, "its greatest version is lower than the owner's")
@@ -98,10 +102,17 @@ func (v *visit) versionsOp() api.Op {
 	switch t := v.here(); {
 	case t.copy == copyDue: // it takes proof that the copy was there by the size that its tombstone names
 		return api.OpUpdate
+	case v.firstFinalRecord(): // every copy has to be earlier, and a recap would give only an upper bound
+		return api.OpUpdate
 	case v.monitor, !t.proven(), v.r.basis.Closing && t.owner != nil && v.pastDistinguished(t.owner):
 		return api.OpOwnerRecap
 	}
 	return api.OpUpdate
+}
+
+func (v *visit) firstFinalRecord() bool {
+	topic, _ := chain.ParseLabel(v.account.label)
+	return topic == chain.TopicFinal && v.here().versions() == 0
 }
 
 // pastDistinguished reports whether an owner has verified an entry that only closing distinguishes.
@@ -141,9 +152,23 @@ func (v *visit) review() error {
 		return err
 	}
 	if log := v.r.log.Index; !v.livesIn(log) && (v.closed && v.current && !v.learned || !v.settled && !v.reserved() && v.answer.Sealed) {
+		v.judgeAnnouncement(t)
 		v.drop(log)
 	}
 	return nil
+}
+
+// judgeAnnouncement looks, once the successor record is monitored to the end of the log, at whether the
+// last distinguished entry holds it. The closing rule does not count, since only those who are shown
+// the seal apply it.
+func (v *visit) judgeAnnouncement(t *track) {
+	r := v.r
+	if !r.log.isSuccessorLabel(v.account.label) || r.view == nil {
+		return
+	}
+	if last := r.log.verifier.RightmostDistinguished(r.view); last.Set && t.owner.ExistedAt(last.Value) {
+		r.noteAnnounced()
+	}
 }
 
 func (v *visit) conclude(t *track) error {

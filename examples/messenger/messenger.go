@@ -93,6 +93,8 @@ func (m *messenger) describe(change client.Change) string {
 	switch keys := keysIn(change.Value); {
 	case change.Lie != "":
 		return fmt.Sprintf("the directory tampered with your account: %s", change.Lie)
+	case change.Caveat != "":
+		return fmt.Sprintf("this device could not check the directory in full: %s", change.Caveat)
 	case change.Erased:
 		return "your account was erased"
 	case !slices.Contains(keys, m.key):

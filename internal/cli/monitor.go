@@ -48,16 +48,23 @@ type monitorJSON struct {
 	Logs      []watchedLog `json:"logs"`
 	Owned     []ownedValue `json:"owned"`
 	Changes   []ownedValue `json:"changes"`
+	Caveats   []caveat     `json:"caveats,omitempty"`
 	Statement string       `json:"statement,omitempty"`
 	Error     string       `json:"error,omitempty"`
 }
 
 type watchedLog struct {
-	Log       string       `json:"log"`
-	TreeSize  kt.Size      `json:"tree_size"`
-	Timestamp kt.Timestamp `json:"timestamp_ms"`
-	Sealed    bool         `json:"sealed"`
-	History   string       `json:"history"`
+	Log         string       `json:"log"`
+	TreeSize    kt.Size      `json:"tree_size"`
+	Timestamp   kt.Timestamp `json:"timestamp_ms"`
+	Sealed      bool         `json:"sealed"`
+	History     string       `json:"history"`
+	Unconfirmed bool         `json:"unconfirmed,omitempty"`
+}
+
+type caveat struct {
+	Log    string        `json:"log"`
+	Caveat client.Caveat `json:"caveat"`
 }
 
 type ownedValue struct {
@@ -72,7 +79,7 @@ type ownedValue struct {
 func (h handset) summarise(report client.Report) *monitorJSON {
 	r := &monitorJSON{Owned: []ownedValue{}, Changes: []ownedValue{}}
 	for _, l := range report.Logs {
-		r.Logs = append(r.Logs, watchedLog{h.logName(l.Log), l.Size, l.Timestamp, l.Sealed, l.History.String()})
+		r.Logs = append(r.Logs, watchedLog{h.logName(l.Log), l.Size, l.Timestamp, l.Sealed, l.History.String(), l.Unconfirmed})
 	}
 	for _, v := range report.Owned {
 		if v.Found || v.Erased {
@@ -80,6 +87,10 @@ func (h handset) summarise(report client.Report) *monitorJSON {
 		}
 	}
 	for _, v := range report.Changes {
+		if v.Caveat != "" {
+			r.Caveats = append(r.Caveats, caveat{h.logName(v.Log), v.Caveat})
+			continue
+		}
 		r.Changes = append(r.Changes, ownedValue{v.Label, h.logName(v.Log), v.Version, v.Value, v.Erased, v.Lie})
 	}
 	return r
@@ -93,6 +104,9 @@ func (r *monitorJSON) String() string {
 		} else {
 			fmt.Fprintf(&text, "The %s log is checked up to head %d, signed %v ago.\n", l.Log, l.TreeSize, age(l.Timestamp))
 		}
+	}
+	for _, c := range r.Caveats {
+		fmt.Fprintf(&text, "Warning about the %s log: %s.\n", c.Log, c.Caveat)
 	}
 	for _, v := range r.Changes {
 		fmt.Fprintf(&text, "Not written by this device: %v\n", v)

@@ -1,0 +1,85 @@
+package client
+
+import (
+	"context"
+
+	"keyferry.example/keyferry/kt/chain"
+)
+
+// Caveat names something that a device has had to take on the operator's word. It is no alarm, since
+// an honest directory can cause each, but a dishonest one could hide a forgery behind it. The device
+// carries on, and Monitor reports it once, as a [Change] with no label.
+type Caveat string
+
+// The caveats.
+const (
+	// CaveatSeal says that the successor was in no distinguished entry when the log was sealed, so
+	// other phones may not have been shown this move. An app lifts it with a [Pin].
+	CaveatSeal Caveat = "the move to the next log is unconfirmed"
+	// CaveatReceipt says that the log stopped answering before the device had finished with it, and
+	// that no receipt for its retirement is recorded.
+	CaveatReceipt Caveat = "the log is gone without a retirement receipt"
+	// CaveatSkipped says that the app now starts from a later log, and the device had not finished with this one.
+	CaveatSkipped Caveat = "the app left the log before this device had checked it"
+)
+
+// raiseCaveats judges each sealed log's seal once, and its receipt if the device needs one.
+func (c *Client) raiseCaveats(ctx context.Context) error {
+	for log := range c.Logs() {
+		c.judgeSeal(log)
+		if !c.needsReceipt(log) {
+			continue
+		}
+		receipt, err := c.receipt(ctx, log)
+		if err != nil {
+			return err
+		}
+		c.judgeReceipt(log, receipt != nil)
+	}
+	return nil
+}
+
+func (c *Client) judgeSeal(log int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	l := c.logs[log]
+	if l.sealJudged || !l.unconfirmed() {
+		return
+	}
+	l.sealJudged = true
+	c.touchLog(l)
+	c.notify(Change{Log: l.Log, Caveat: CaveatSeal})
+}
+
+func (c *Client) needsReceipt(log int) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	l := c.logs[log]
+	return l.retired && !l.receiptJudged && c.leftUnchecked(l)
+}
+
+func (c *Client) judgeReceipt(log int, recorded bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	l := c.logs[log]
+	if !recorded && !l.receiptJudged {
+		c.notify(Change{Log: l.Log, Caveat: CaveatReceipt})
+	}
+	l.receiptJudged = true
+	c.touchLog(l)
+}
+
+// leftUnchecked reports whether the device has yet to finish with some user's label in a log.
+func (c *Client) leftUnchecked(l *logState) bool {
+	for label, known := range l.contacts {
+		if !chain.IsReserved([]byte(label)) && (known.watch != nil || known.moved()) {
+			return true
+		}
+	}
+	for _, a := range c.accounts {
+		if !a.reserved() && a.track(l.Index) != nil {
+			return true
+		}
+	}
+	return false
+}
