@@ -18,7 +18,6 @@ import (
 	"keyferry.example/keyferry/internal/rpc"
 	"keyferry.example/keyferry/internal/tlsconn"
 	"keyferry.example/keyferry/internal/token"
-	"keyferry.example/keyferry/kt"
 )
 
 // Backend answers a request by appending to out, and keeps neither.
@@ -29,7 +28,6 @@ type Backend func(ctx context.Context, request *api.Request, pass *token.Pass, o
 type Config struct {
 	Ops         []api.Op
 	Backend     Backend
-	Suite       kt.Suite // of the backend's proofs
 	Verifier    func() *token.Verifier
 	Certificate func() *tls.Certificate
 	// Memory bounds what connections and requests in progress take.

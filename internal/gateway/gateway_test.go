@@ -19,7 +19,6 @@ import (
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/pki"
 	"keyferry.example/keyferry/internal/token"
-	"keyferry.example/keyferry/kt"
 )
 
 // rig is a gateway on loopback, and a phone's means of reaching it.
@@ -48,7 +47,7 @@ func newRig(t testing.TB, memory int64, backend Backend) *rig {
 	policy.Keys.Keys = []token.Key{r.minter.Key()}
 	verifier := must(token.NewVerifier(policy))
 	r.Gateway = New(Config{
-		Ops: api.Ops, Memory: memory, Suite: kt.Ed25519,
+		Ops: api.Ops, Memory: memory,
 		Verifier:    func() *token.Verifier { return verifier },
 		Certificate: func() *tls.Certificate { return &r.credentials.Certificate },
 		Backend: func(ctx context.Context, q *api.Request, pass *token.Pass, out []byte) (api.Reply, error) {

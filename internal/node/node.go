@@ -115,7 +115,7 @@ func (n *node) assemble() (err error) {
 	if n.service.backend != nil {
 		n.gateway = gateway.New(gateway.Config{
 			Ops: n.service.ops, Backend: n.service.backend, Verifier: n.folder.Verifier, Certificate: n.folder.WebCertificate,
-			Memory: n.gatewayMemory(), Metrics: n.traffic, Suite: n.service.suite,
+			Memory: n.gatewayMemory(), Metrics: n.traffic,
 		})
 	}
 	deploy.Vitals.Handle(n.mux, n.vitals)

@@ -13,6 +13,7 @@ import (
 	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/protocol"
 	"keyferry.example/keyferry/internal/replica"
+	"keyferry.example/keyferry/internal/replica/query"
 	"keyferry.example/keyferry/internal/retire"
 	"keyferry.example/keyferry/internal/role"
 	"keyferry.example/keyferry/internal/rpc"
@@ -29,7 +30,6 @@ type service struct {
 	// A role that serves phones has these too.
 	ops     []api.Op
 	backend gateway.Backend
-	suite   kt.Suite // if it answers searches
 }
 
 func always() bool { return true }
@@ -94,12 +94,12 @@ func replicaService(folder *deploy.Folder, env *role.Env, crowded func() bool) (
 	if err != nil {
 		return nil, err
 	}
-	return &service{run: r.Run, ready: r.Ready, ops: api.Ops, suite: r.Suite(), backend: func(ctx context.Context, request *api.Request, pass *token.Pass, out []byte) (api.Reply, error) {
-		var grant replica.Grant
+	return &service{run: r.Run, ready: r.Ready, ops: api.Ops, backend: func(ctx context.Context, request *api.Request, pass *token.Pass, out []byte) (api.Reply, error) {
+		var grant query.Grant
 		if pass != nil {
-			grant = replica.Grant{Label: pass.Label, Owner: pass.Owner}
+			grant = query.Grant{Label: pass.Label, Owner: pass.Owner}
 		}
-		return r.Answer(ctx, request, grant, out)
+		return r.Router().Answer(ctx, request, grant, out)
 	}}, nil
 }
 

@@ -12,7 +12,7 @@ func (r *Replica) admitPut(ctx context.Context, caller layout.Identity, puts *pr
 	if !mayPut(caller, r.cell.Place().Log, puts) {
 		return nil, api.Errorf(api.Forbidden, "%s may not make that write to log %q", caller.Name, r.env.Self.Log)
 	}
-	return r.servePut(ctx, puts)
+	return r.writer.servePut(ctx, puts)
 }
 
 // admitAsk keeps a certificate from standing in for every token. Only a replica of this log has
@@ -22,7 +22,7 @@ func (r *Replica) admitAsk(ctx context.Context, caller layout.Identity, question
 	if !trusted && question.Request.Op != api.OpConsistency {
 		return nil, api.Errorf(api.Forbidden, "a %s may not ask for that", caller.Role)
 	}
-	return r.serveAsk(ctx, question)
+	return r.router.ServeAsk(ctx, question)
 }
 
 // admitLeft tells only the next log which labels have left this one. A replica's peers pass that on.

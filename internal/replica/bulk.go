@@ -6,6 +6,7 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/protocol"
 )
 
 const (
@@ -33,7 +34,7 @@ func newBulk(h host.Host, workers int) *bulk {
 // decideEach serves calls one after another: if they shared the turns, a backlog would have them
 // all run out of time together.
 func (b *bulk) decideEach(ctx context.Context, changes []*change, decide func(*change) error) error {
-	if b.deciding.Take(ctx, writeLimit) != nil {
+	if b.deciding.Take(ctx, protocol.WriteLimit) != nil {
 		return errBulkBusy
 	}
 	defer b.deciding.Release()
@@ -43,7 +44,7 @@ func (b *bulk) decideEach(ctx context.Context, changes []*change, decide func(*c
 
 // inOneTurn waits for a slot, and does a job for each item.
 func inOneTurn[T any](ctx context.Context, slots *host.Slots, items []T, job func(T) error) error {
-	if slots.Take(ctx, writeLimit) != nil {
+	if slots.Take(ctx, protocol.WriteLimit) != nil {
 		return errBulkBusy
 	}
 	defer slots.Release()

@@ -8,6 +8,7 @@ import (
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/epoch"
 	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/protocol"
 	"keyferry.example/keyferry/internal/replica/follow"
 	"keyferry.example/keyferry/internal/store"
 	"keyferry.example/keyferry/internal/write"
@@ -19,11 +20,7 @@ import (
 // for the head that shows what came of it. A verdict is never trusted in place of that head, so
 // a lost answer, a repeated submission and a lost race all end the same way.
 
-const (
-	// writeLimit outlasts an election, and a label's time between the fence and its tombstone.
-	writeLimit = 8 * time.Second
-	resubmit   = 100 * time.Millisecond
-)
+const resubmit = 100 * time.Millisecond
 
 // change is one label's way round the loop.
 type change struct {
@@ -75,15 +72,15 @@ func (s *standing) add(values []epoch.OpenedValue) *write.Draft {
 
 // drive takes changes round the loop, from a view of at least the given size, until all are
 // settled. It returns the last view. After an error, any of them may yet take effect.
-func (r *Replica) drive(ctx context.Context, changes []*change, size kt.Size) (*follow.View, error) {
-	deadline, pending := r.env.Host.Uptime()+writeLimit, slices.Clone(changes)
+func (w *writer) drive(ctx context.Context, changes []*change, size kt.Size) (*follow.View, error) {
+	deadline, pending := w.env.Host.Uptime()+protocol.WriteLimit, slices.Clone(changes)
 	for {
-		v, err := r.awaitOrFinal(ctx, size, deadline)
+		v, err := w.awaitOrFinal(ctx, size, deadline)
 		if err == nil {
-			err = r.decideAll(ctx, v, pending)
+			err = w.decideAll(ctx, v, pending)
 		}
 		if err == nil {
-			err = r.gate(ctx, pending)
+			err = w.gate(ctx, pending)
 		}
 		if err != nil {
 			return nil, err
@@ -91,8 +88,8 @@ func (r *Replica) drive(ctx context.Context, changes []*change, size kt.Size) (*
 		if pending = slices.DeleteFunc(pending, func(c *change) bool { return c.settled }); len(pending) == 0 {
 			return v, nil
 		}
-		if size, err = r.submit(ctx, v, pending); err != nil {
-			if r.env.Host.Uptime() > deadline || api.Is(err, api.Halted) || host.Sleep(ctx, r.env.Host, resubmit) != nil {
+		if size, err = w.submit(ctx, v, pending); err != nil {
+			if w.env.Host.Uptime() > deadline || api.Is(err, api.Halted) || host.Sleep(ctx, w.env.Host, resubmit) != nil {
 				return nil, err
 			}
 		}
@@ -100,10 +97,10 @@ func (r *Replica) drive(ctx context.Context, changes []*change, size kt.Size) (*
 }
 
 // awaitOrFinal returns a view of the given size, or of the final head if the log ends sooner.
-func (r *Replica) awaitOrFinal(ctx context.Context, size kt.Size, deadline time.Duration) (*follow.View, error) {
-	v, err := r.follower.Await(ctx, size, max(deadline-r.env.Host.Uptime(), 0))
+func (w *writer) awaitOrFinal(ctx context.Context, size kt.Size, deadline time.Duration) (*follow.View, error) {
+	v, err := w.follower.Await(ctx, size, max(deadline-w.env.Host.Uptime(), 0))
 	if err != nil {
-		if last, _ := r.follower.Await(ctx, 0, 0); last != nil && last.Head.Final {
+		if last, _ := w.follower.Await(ctx, 0, 0); last != nil && last.Head.Final {
 			return last, nil
 		}
 	}
@@ -111,31 +108,31 @@ func (r *Replica) awaitOrFinal(ctx context.Context, size kt.Size, deadline time.
 }
 
 // decideAll has bulk work wait its turn, which leaves most of the cores to lookups.
-func (r *Replica) decideAll(ctx context.Context, v *follow.View, changes []*change) error {
+func (w *writer) decideAll(ctx context.Context, v *follow.View, changes []*change) error {
 	if len(changes) == 1 {
-		return r.decide(v, changes[0])
+		return w.decide(v, changes[0])
 	}
-	return r.bulk.decideEach(ctx, changes, func(c *change) error { return r.decide(v, c) })
+	return w.bulk.decideEach(ctx, changes, func(c *change) error { return w.decide(v, c) })
 }
 
 // decide applies a change's rule to the label as v shows it, and prepares the write if there is one.
-func (r *Replica) decide(v *follow.View, c *change) error {
-	s := standing{change: c, head: v.Head, frozen: r.bits.Rank(c.hash) < v.Head.Marks.Fenced}
-	if err := loadLabel(v, r.bits, c.hash, v.Size(), &s.Record); err != nil {
+func (w *writer) decide(v *follow.View, c *change) error {
+	s := standing{change: c, head: v.Head, frozen: w.bits.Rank(c.hash) < v.Head.Marks.Fenced}
+	if err := loadLabel(v, w.bits, c.hash, v.Size(), &s.Record); err != nil {
 		return err
 	}
 	defer s.Release()
 	draft := c.rule(&s)
 	if c.due = draft != nil; c.due {
 		if c.prepared == nil || c.prepared.Kind != draft.Kind || c.prepared.First != draft.First {
-			c.prepared = new(r.preparer.Prepare(*draft, s.StoredStep, r.rehearsals.find(c.hash)...))
-			if r.rehearsals.haveRoom(r.env.Host.Uptime()) { // for a retry
-				r.rehearsals.put(c.hash, c.prepared.Steps)
+			c.prepared = new(w.preparer.Prepare(*draft, s.StoredStep, w.rehearsals.find(c.hash)...))
+			if w.rehearsals.haveRoom(w.env.Host.Uptime()) { // for a retry
+				w.rehearsals.put(c.hash, c.prepared.Steps)
 			}
 		}
 		c.prepared.Checked = v.Size()
 	} else if c.settled { // not sooner, or a mover's retry would cost the VRF just when the log is slow
-		r.rehearsals.drop(c.hash)
+		w.rehearsals.drop(c.hash)
 	}
 	return v.Store.Err()
 }

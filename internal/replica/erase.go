@@ -8,6 +8,7 @@ import (
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/protocol"
 	"keyferry.example/keyferry/internal/replica/follow"
+	"keyferry.example/keyferry/internal/replica/query"
 	"keyferry.example/keyferry/internal/rpc"
 	"keyferry.example/keyferry/kt"
 )
@@ -20,7 +21,7 @@ func (r *Replica) watchErasures(ctx context.Context) error {
 	for {
 		v, err := r.follower.Await(ctx, 0, 0)
 		if err == nil && v.Head.Final {
-			_ = r.erasures.Sync(ctx, v.Store) // the next round tries again, and requests are told why
+			_ = r.holdings.erasures.Sync(ctx, v.Disk()) // the next round tries again, and requests are told why
 		}
 		if err := host.Sleep(ctx, r.env.Host, erasurePoll); err != nil {
 			return err
@@ -31,14 +32,14 @@ func (r *Replica) watchErasures(ctx context.Context) error {
 // awaitErasures holds back a query that could show an erased value of a sealed log. Every user's
 // label ends in its tombstone there, so a lookup at the final head shows no such value, and
 // monitoring shows none at all. The store is asked about the seal, since v may be a head behind.
-func (r *Replica) awaitErasures(ctx context.Context, q *query, v *follow.View, size kt.Size) error {
+func (h *holdings) awaitErasures(ctx context.Context, q *query.Query, v *follow.View, size kt.Size) error {
 	switch {
-	case !v.Store.Head().Final, !q.needsHolder(), q.Op == api.OpOwnerMonitor, q.Op == api.OpContactMonitor:
+	case !v.Store.Head().Final, !q.NeedsHolder(), q.Op == api.OpOwnerMonitor, q.Op == api.OpContactMonitor:
 		return nil
-	case q.asksCurrent() && v.SealedAt(size):
+	case q.AsksCurrent() && v.SealedAt(size):
 		return nil
 	}
-	return r.erasures.Await(ctx, v.Store)
+	return h.erasures.Await(ctx, v.Disk())
 }
 
 // serveConfirmErasures implements protocol.ConfirmErasures.
@@ -47,9 +48,9 @@ func (r *Replica) serveConfirmErasures(ctx context.Context, size *kt.Size) (*rpc
 	if phase := r.State().Phase; phase == protocol.Opening || phase == protocol.Copying {
 		return &rpc.None{}, nil
 	}
-	v, err := r.follower.Await(ctx, *size, lagLimit)
+	v, err := r.follower.Await(ctx, *size, follow.LagLimit)
 	if err == nil && v.Head.Final {
-		err = r.erasures.Sync(ctx, v.Store)
+		err = r.holdings.erasures.Sync(ctx, v.Disk())
 	}
 	return &rpc.None{}, err
 }

@@ -14,7 +14,7 @@ func loadLabel(v *follow.View, bits epoch.Bits, hash epoch.LabelHash, size kt.Si
 	if !v.Held.Contains(bits.OfLabel(hash)) {
 		return errNotHeld
 	}
-	return v.Store.Label(hash, size, record)
+	return v.Disk().Label(hash, size, record)
 }
 
 // hasLeft reports whether, at a size that v has reached, a label lives in the next log.
@@ -37,18 +37,4 @@ func checkLabel(label []byte, reserved bool) error {
 		return api.Errorf(api.Invalid, "a record needs a reserved label")
 	}
 	return nil
-}
-
-// checkValue checks that a stored value is an envelope of one of the given kinds.
-func checkValue(stored []byte, kinds ...chain.Kind) error {
-	value, err := chain.ParseValue(stored)
-	if len(value.Bytes) > api.MaxValue {
-		return api.Errorf(api.TooLarge, "a value has at most %d bytes", api.MaxValue)
-	}
-	for _, kind := range kinds {
-		if err == nil && value.Kind == kind {
-			return nil
-		}
-	}
-	return api.Errorf(api.Invalid, "the value must be an envelope whose first byte is %d", kinds[0])
 }

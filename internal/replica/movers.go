@@ -8,6 +8,7 @@ import (
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/protocol"
 	"keyferry.example/keyferry/internal/replica/cell"
+	"keyferry.example/keyferry/internal/replica/follow"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -33,7 +34,7 @@ func (r *Replica) serveFrozen(ctx context.Context, scan *protocol.Scan) (*protoc
 	}
 	page := pager{labelsOnly: scan.Ahead}
 	for p := scan.Range.First; p < scan.Range.End && !page.More && err == nil; p++ {
-		err = v.Store.ScanLive(p, scan.From, scan.To, v.Size(), page.add)
+		err = v.Disk().ScanLive(p, scan.From, scan.To, v.Size(), page.add)
 	}
 	return &page.Page, err
 }
@@ -60,7 +61,7 @@ func (p *pager) add(label, value []byte) bool {
 
 // serveInclude implements protocol.Include.
 func (r *Replica) serveInclude(ctx context.Context, keys *protocol.Keys) (*protocol.Inclusion, error) {
-	v, err := r.follower.Await(ctx, keys.MinSize, lagLimit)
+	v, err := r.follower.Await(ctx, keys.MinSize, follow.LagLimit)
 	if err != nil {
 		return nil, err
 	}
@@ -71,7 +72,7 @@ func (r *Replica) serveInclude(ctx context.Context, keys *protocol.Keys) (*proto
 	}
 	var reader cell.Reader
 	log := v.Store.Log()
-	reader.Reset(ctx, r.cell, log, v.Store, cell.Bulk)
+	reader.Reset(ctx, r.cell, log, v.Disk(), cell.Bulk)
 	if err := reader.ReadPaths(queries, paths); err != nil {
 		return nil, err
 	}

@@ -11,6 +11,7 @@ import (
 	"keyferry.example/keyferry/internal/protocol"
 	"keyferry.example/keyferry/internal/replica/cell"
 	"keyferry.example/keyferry/internal/replica/follow"
+	"keyferry.example/keyferry/internal/replica/route"
 	"keyferry.example/keyferry/internal/store"
 	"keyferry.example/keyferry/kt/chain"
 )
@@ -18,24 +19,24 @@ import (
 // What the operator and the next log's replicas ask about labels. These answers have no proofs.
 
 // serveLeft implements protocol.Left.
-func (r *Replica) serveLeft(ctx context.Context, labels *protocol.Labels) (*protocol.Flags, error) {
+func (n *node) serveLeft(ctx context.Context, labels *protocol.Labels) (*protocol.Flags, error) {
 	left := make(protocol.Flags, len(labels.Each))
 	if labels.Here {
-		return &left, r.confirm(ctx, func(v *follow.View) (all bool, err error) {
+		return &left, n.confirm(ctx, func(v *follow.View) (all bool, err error) {
 			all = true
 			for i := 0; i < len(left) && err == nil; i++ {
-				left[i], err = hasLeft(v, r.bits, r.preparer.Placement.Hash(labels.Each[i]), v.Size())
+				left[i], err = hasLeft(v, n.bits, n.preparer.Placement.Hash(labels.Each[i]), v.Size())
 				all = all && left[i]
 			}
 			return all, err
 		})
 	}
-	return &left, r.cell.Scatter(ctx, cell.Scatter{
-		Pieces: cell.Count(len(left)), Patience: lookupPatience,
-		Partition: func(i int) epoch.Partition { return r.partitionOf(labels.Each[i]) },
+	return &left, n.cell.Scatter(ctx, cell.Scatter{
+		Pieces: cell.Count(len(left)), Patience: route.LookupPatience,
+		Partition: func(i int) epoch.Partition { return n.partitionOf(labels.Each[i]) },
 		Do: func(g cell.Group, limit time.Duration) error {
 			part := protocol.Labels{Each: cell.Pick(g, labels.Each), Here: true}
-			flags, err := cell.Ask(ctx, r.cell, protocol.Left, r.serveLeft, g.Holder.Name, &part, limit)
+			flags, err := cell.Ask(ctx, n.cell, protocol.Left, n.serveLeft, g.Holder.Name, &part, limit)
 			if err != nil {
 				return err
 			}
@@ -46,41 +47,41 @@ func (r *Replica) serveLeft(ctx context.Context, labels *protocol.Labels) (*prot
 
 // confirm looks for something that stays true once it is. Any head can show that it is,
 // but only the latest can show that it is not yet.
-func (r *Replica) confirm(ctx context.Context, look func(*follow.View) (bool, error)) error {
-	v, err := r.follower.Await(ctx, 0, 0)
+func (n *node) confirm(ctx context.Context, look func(*follow.View) (bool, error)) error {
+	v, err := n.follower.Await(ctx, 0, 0)
 	if err != nil {
 		return err
 	}
 	if found, err := look(v); found || err != nil {
 		return err
 	}
-	if v, err = r.freshest(ctx); err == nil {
+	if v, err = n.follower.Freshest(ctx); err == nil {
 		_, err = look(v)
 	}
 	return err
 }
 
 // serveReadRecord implements protocol.ReadRecord.
-func (r *Replica) serveReadRecord(ctx context.Context, labels *protocol.Labels) (item *protocol.Item, err error) {
+func (n *node) serveReadRecord(ctx context.Context, labels *protocol.Labels) (item *protocol.Item, err error) {
 	if len(labels.Each) != 1 || checkLabel(labels.Each[0], true) != nil {
 		return nil, api.Errorf(api.Invalid, "name one reserved label")
 	}
 	if labels.Here {
-		return r.readRecordHere(ctx, labels.Each[0])
+		return n.readRecordHere(ctx, labels.Each[0])
 	}
-	partition, here := r.partitionOf(labels.Each[0]), protocol.Labels{Each: labels.Each, Here: true}
-	err = r.cell.Try(ctx, partition.Range(), lookupPatience, func(c *layout.Cell, limit time.Duration) (err error) {
-		item, err = cell.Ask(ctx, r.cell, protocol.ReadRecord, r.serveReadRecord, c.Holder(partition).Name, &here, limit)
+	partition, here := n.partitionOf(labels.Each[0]), protocol.Labels{Each: labels.Each, Here: true}
+	err = n.cell.Try(ctx, partition.Range(), route.LookupPatience, func(c *layout.Cell, limit time.Duration) (err error) {
+		item, err = cell.Ask(ctx, n.cell, protocol.ReadRecord, n.serveReadRecord, c.Holder(partition).Name, &here, limit)
 		return err
 	})
 	return item, err
 }
 
-func (r *Replica) readRecordHere(ctx context.Context, label []byte) (*protocol.Item, error) {
+func (n *node) readRecordHere(ctx context.Context, label []byte) (*protocol.Item, error) {
 	var stored []byte
-	err := r.confirm(ctx, func(v *follow.View) (bool, error) {
+	err := n.confirm(ctx, func(v *follow.View) (bool, error) {
 		var record store.Record
-		if err := loadLabel(v, r.bits, r.preparer.Placement.Hash(label), v.Size(), &record); err != nil {
+		if err := loadLabel(v, n.bits, n.preparer.Placement.Hash(label), v.Size(), &record); err != nil {
 			return false, err
 		}
 		defer record.Release()

@@ -27,8 +27,8 @@ func (c *change) gated() bool {
 }
 
 // gate stops the changes to labels that still live in the previous log.
-func (r *Replica) gate(ctx context.Context, changes []*change) error {
-	if r.cell.Place().Log.Predecessor == "" || r.predecessorSealed.Load() {
+func (w *writer) gate(ctx context.Context, changes []*change) error {
+	if w.cell.Place().Log.Predecessor == "" || w.predecessorSealed.Load() {
 		return nil
 	}
 	changes = slices.DeleteFunc(slices.Clone(changes), func(c *change) bool { return !c.gated() })
@@ -39,7 +39,7 @@ func (r *Replica) gate(ctx context.Context, changes []*change) error {
 	for _, c := range changes {
 		labels.Each = append(labels.Each, c.label)
 	}
-	left, err := protocol.Left.CallAny(ctx, r.env.Net, &r.predecessor, r.predecessorReplicas(), &labels, leftLimit)
+	left, err := protocol.Left.CallAny(ctx, w.env.Net, &w.predecessor, w.predecessorReplicas(), &labels, leftLimit)
 	if err != nil || len(*left) != len(changes) {
 		return api.Errorf(api.Unavailable, "the previous log did not say where the label lives")
 	}
@@ -50,28 +50,28 @@ func (r *Replica) gate(ctx context.Context, changes []*change) error {
 	return nil
 }
 
-func (r *Replica) predecessorReplicas() []string {
-	place := r.cell.Place()
+func (w *writer) predecessorReplicas() []string {
+	place := w.cell.Place()
 	return place.Counterparts(place.Cluster.Log(place.Log.Predecessor))
 }
 
 // watchPredecessor opens the gate for good once this log records the previous one's final head.
-func (r *Replica) watchPredecessor(ctx context.Context) error {
+func (w *writer) watchPredecessor(ctx context.Context) error {
 	for wait := resubmit; ; {
-		place := r.cell.Place()
+		place := w.cell.Place()
 		before := place.Cluster.Log(place.Log.Predecessor)
 		if before == nil {
 			return nil
 		}
-		_, err := r.serveReadRecord(ctx, &protocol.Labels{Each: [][]byte{chain.TopicFinal.Label(before.ID())}})
+		_, err := w.serveReadRecord(ctx, &protocol.Labels{Each: [][]byte{chain.TopicFinal.Label(before.ID())}})
 		if err == nil {
-			r.predecessorSealed.Store(true)
+			w.predecessorSealed.Store(true)
 			return nil
 		}
 		if api.Is(err, api.NotFound) {
 			wait = sealPoll
 		}
-		if err := host.Sleep(ctx, r.env.Host, wait); err != nil {
+		if err := host.Sleep(ctx, w.env.Host, wait); err != nil {
 			return err
 		}
 	}

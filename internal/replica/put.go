@@ -9,31 +9,32 @@ import (
 	"keyferry.example/keyferry/internal/epoch"
 	"keyferry.example/keyferry/internal/protocol"
 	"keyferry.example/keyferry/internal/replica/cell"
+	"keyferry.example/keyferry/internal/replica/query"
 	"keyferry.example/keyferry/internal/write"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
 )
 
-var putPatience = cell.Patience{writeLimit + time.Second}
+var putPatience = cell.Patience{protocol.WriteLimit + time.Second}
 
 // servePut hands each item to a replica that holds its label.
-func (r *Replica) servePut(ctx context.Context, puts *protocol.Puts) (*protocol.PutResults, error) {
+func (w *writer) servePut(ctx context.Context, puts *protocol.Puts) (*protocol.PutResults, error) {
 	for i := range puts.Items {
 		if err := checkItem(puts.Intent, &puts.Items[i]); err != nil {
 			return nil, err
 		}
 	}
 	if puts.Here {
-		return r.putHere(ctx, puts)
+		return w.putHere(ctx, puts)
 	}
 	var mu sync.Mutex
 	all := &protocol.PutResults{Each: make([]protocol.PutResult, len(puts.Items))}
-	return all, r.cell.Scatter(ctx, cell.Scatter{
+	return all, w.cell.Scatter(ctx, cell.Scatter{
 		Pieces: cell.Count(len(puts.Items)), Patience: putPatience,
-		Partition: func(i int) epoch.Partition { return r.partitionOf(puts.Items[i].Label) },
+		Partition: func(i int) epoch.Partition { return w.partitionOf(puts.Items[i].Label) },
 		Do: func(g cell.Group, limit time.Duration) error {
 			part := protocol.Puts{Intent: puts.Intent, Items: cell.Pick(g, puts.Items), Here: true}
-			results, err := cell.Ask(ctx, r.cell, protocol.Put, r.putHere, g.Holder.Name, &part, limit)
+			results, err := cell.Ask(ctx, w.cell, protocol.Put, w.putHere, g.Holder.Name, &part, limit)
 			if err != nil {
 				return err
 			}
@@ -45,8 +46,8 @@ func (r *Replica) servePut(ctx context.Context, puts *protocol.Puts) (*protocol.
 	})
 }
 
-func (r *Replica) partitionOf(label []byte) epoch.Partition {
-	return r.bits.OfLabel(r.preparer.Placement.Hash(label))
+func (n *node) partitionOf(label []byte) epoch.Partition {
+	return n.bits.OfLabel(n.preparer.Placement.Hash(label))
 }
 
 func checkItem(intent protocol.Intent, item *protocol.Item) error {
@@ -55,25 +56,25 @@ func checkItem(intent protocol.Intent, item *protocol.Item) error {
 	}
 	switch intent {
 	case protocol.Create:
-		return checkValue(item.Value, chain.KindUser)
+		return query.CheckValue(item.Value, chain.KindUser)
 	case protocol.Copy:
-		return checkValue(item.Value, chain.KindUser, chain.KindErased)
+		return query.CheckValue(item.Value, chain.KindUser, chain.KindErased)
 	case protocol.Bury:
-		return checkValue(item.Value, chain.KindTombstone)
+		return query.CheckValue(item.Value, chain.KindTombstone)
 	case protocol.Erase, protocol.Rehearse:
 		return nil
 	default:
-		return checkValue(item.Value, chain.KindRecord)
+		return query.CheckValue(item.Value, chain.KindRecord)
 	}
 }
 
-func (r *Replica) putHere(ctx context.Context, puts *protocol.Puts) (*protocol.PutResults, error) {
+func (w *writer) putHere(ctx context.Context, puts *protocol.Puts) (*protocol.PutResults, error) {
 	if puts.Intent == protocol.Rehearse {
-		return &protocol.PutResults{Each: make([]protocol.PutResult, len(puts.Items))}, r.rehearse(ctx, puts.Items)
+		return &protocol.PutResults{Each: make([]protocol.PutResult, len(puts.Items))}, w.rehearse(ctx, puts.Items)
 	}
 	var least kt.Size
 	if puts.Intent == protocol.Erase || puts.Intent == protocol.Seal { // an old head could settle these wrongly
-		v, err := r.freshest(ctx)
+		v, err := w.follower.Freshest(ctx)
 		if err != nil {
 			return nil, err
 		}
@@ -82,9 +83,9 @@ func (r *Replica) putHere(ctx context.Context, puts *protocol.Puts) (*protocol.P
 	results, changes := make([]protocol.PutResult, len(puts.Items)), make([]*change, len(puts.Items))
 	for i, item := range puts.Items {
 		p := put{puts.Intent, item.Value, &results[i]}
-		changes[i] = &change{label: item.Label, hash: r.preparer.Placement.Hash(item.Label), rule: p.rule, cleared: p.intent == protocol.Copy}
+		changes[i] = &change{label: item.Label, hash: w.preparer.Placement.Hash(item.Label), rule: p.rule, cleared: p.intent == protocol.Copy}
 	}
-	v, err := r.drive(ctx, changes, least)
+	v, err := w.drive(ctx, changes, least)
 	if err != nil {
 		return nil, err
 	}

@@ -32,42 +32,42 @@ const (
 
 // rehearse implements protocol.Rehearse. It first queues among rehearsals alone, so that however
 // many there are, a write to a frozen label waits for one chunk at most.
-func (r *Replica) rehearse(ctx context.Context, items []protocol.Item) error {
-	v, err := r.follower.Await(ctx, 0, 0)
+func (w *writer) rehearse(ctx context.Context, items []protocol.Item) error {
+	v, err := w.follower.Await(ctx, 0, 0)
 	if err != nil {
 		return err
 	}
-	if r.bulk.rehearsing.Take(ctx, writeLimit) != nil {
+	if w.bulk.rehearsing.Take(ctx, protocol.WriteLimit) != nil {
 		return errBulkBusy
 	}
-	defer r.bulk.rehearsing.Release()
+	defer w.bulk.rehearsing.Release()
 	for chunk := range slices.Chunk(items, bulkChunk) {
-		if !r.rehearsals.haveRoom(r.env.Host.Uptime()) {
+		if !w.rehearsals.haveRoom(w.env.Host.Uptime()) {
 			break
 		}
-		r.yield(ctx)
-		if err := inOneTurn(ctx, r.bulk.turns, chunk, func(item protocol.Item) error { return r.rehearseLabel(v, item.Label) }); err != nil {
+		w.yield(ctx)
+		if err := inOneTurn(ctx, w.bulk.turns, chunk, func(item protocol.Item) error { return w.rehearseLabel(v, item.Label) }); err != nil {
 			return err
 		}
 	}
 	return ctx.Err()
 }
 
-func (r *Replica) yield(ctx context.Context) {
-	for i := 0; i < yields && r.crowded != nil && r.crowded(); i++ {
-		_ = host.Sleep(ctx, r.env.Host, yieldPause) // the caller sees ctx end
+func (w *writer) yield(ctx context.Context) {
+	for i := 0; i < yields && w.crowded != nil && w.crowded(); i++ {
+		_ = host.Sleep(ctx, w.env.Host, yieldPause) // the caller sees ctx end
 	}
 }
 
-func (r *Replica) rehearseLabel(v *follow.View, label []byte) error {
+func (w *writer) rehearseLabel(v *follow.View, label []byte) error {
 	var record store.Record
-	hash := r.preparer.Placement.Hash(label)
-	if err := loadLabel(v, r.bits, hash, v.Size(), &record); err != nil {
+	hash := w.preparer.Placement.Hash(label)
+	if err := loadLabel(v, w.bits, hash, v.Size(), &record); err != nil {
 		return err
 	}
 	defer record.Release()
-	if steps := r.preparer.Steps(label, kt.Version(record.Count()), 1, r.rehearsals.find(hash)); len(steps) > 0 {
-		r.rehearsals.put(hash, steps)
+	if steps := w.preparer.Steps(label, kt.Version(record.Count()), 1, w.rehearsals.find(hash)); len(steps) > 0 {
+		w.rehearsals.put(hash, steps)
 	}
 	return v.Store.Err()
 }

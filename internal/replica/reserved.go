@@ -9,6 +9,8 @@ import (
 
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/replica/cell"
+	"keyferry.example/keyferry/internal/replica/follow"
+	"keyferry.example/keyferry/internal/replica/route"
 	"keyferry.example/keyferry/internal/rpc"
 	"keyferry.example/keyferry/internal/store"
 	"keyferry.example/keyferry/internal/wire"
@@ -85,15 +87,15 @@ func (l *reservedLabel) absent() bool {
 }
 
 // openReserved returns a reader for a reserved label at a size. It reads other paths from prefix.
-func (r *Replica) openReserved(ctx context.Context, name []byte, size kt.Size, prefix kt.PrefixReader) (*reservedReader, error) {
-	l := r.reserved.find(name, r.preparer.VRF)
+func (h *holdings) openReserved(ctx context.Context, name []byte, size kt.Size, prefix kt.PrefixReader) (*reservedReader, error) {
+	l := h.reserved.find(name, h.preparer.VRF)
 	l.mu.RLock()
-	reader := &reservedReader{l, l.record, size, r.preparer.VRF, prefix}
+	reader := &reservedReader{l, l.record, size, h.preparer.VRF, prefix}
 	l.mu.RUnlock()
 	if reader.record.covers(size) {
 		return reader, nil
 	}
-	record, err := r.fetchReserved(ctx, &reservedQuestion{l.name, size})
+	record, err := h.fetchReserved(ctx, &reservedQuestion{l.name, size})
 	if err != nil {
 		return nil, err
 	}
@@ -119,22 +121,22 @@ func (q *reservedQuestion) Code(c *wire.Codec) {
 	c.Require(checkLabel(q.name, true) == nil)
 }
 
-func (r *Replica) fetchReserved(ctx context.Context, q *reservedQuestion) (record *reservedRecord, err error) {
-	partition := r.partitionOf(q.name)
-	err = r.cell.Try(ctx, partition.Range(), lookupPatience, func(c *layout.Cell, limit time.Duration) (err error) {
-		record, err = cell.Ask(ctx, r.cell, reservedCall, r.serveReserved, c.Holder(partition).Name, q, limit)
+func (n *node) fetchReserved(ctx context.Context, q *reservedQuestion) (record *reservedRecord, err error) {
+	partition := n.partitionOf(q.name)
+	err = n.cell.Try(ctx, partition.Range(), route.LookupPatience, func(c *layout.Cell, limit time.Duration) (err error) {
+		record, err = cell.Ask(ctx, n.cell, reservedCall, n.serveReserved, c.Holder(partition).Name, q, limit)
 		return err
 	})
 	return record, err
 }
 
-func (r *Replica) serveReserved(ctx context.Context, q *reservedQuestion) (*reservedRecord, error) {
-	v, err := r.follower.Await(ctx, q.least, lagLimit)
+func (n *node) serveReserved(ctx context.Context, q *reservedQuestion) (*reservedRecord, error) {
+	v, err := n.follower.Await(ctx, q.least, follow.LagLimit)
 	if err != nil {
 		return nil, err
 	}
 	var stored store.Record
-	if err := loadLabel(v, r.bits, r.preparer.Placement.Hash(q.name), v.Size(), &stored); err != nil {
+	if err := loadLabel(v, n.bits, n.preparer.Placement.Hash(q.name), v.Size(), &stored); err != nil {
 		return nil, err
 	}
 	defer stored.Release()

@@ -21,7 +21,7 @@ const (
 const submitsPerEpoch = 12
 
 // submit sends the writes that are due, and returns the size at which to look again.
-func (r *Replica) submit(ctx context.Context, v *follow.View, changes []*change) (kt.Size, error) {
+func (w *writer) submit(ctx context.Context, v *follow.View, changes []*change) (kt.Size, error) {
 	var writes []epoch.Write
 	for _, c := range changes {
 		if c.due {
@@ -32,19 +32,19 @@ func (r *Replica) submit(ctx context.Context, v *follow.View, changes []*change)
 	case 0:
 		return v.Size() + 1, nil
 	case 1: // shares a call with the other updates of the moment
-		size, _, err := r.updates.Join(ctx, writes[0], writeLimit)
+		size, _, err := w.updates.Join(ctx, writes[0], protocol.WriteLimit)
 		return size, err
 	default:
 		return submitAll(writes, func(chunk *protocol.Writes) (*protocol.Verdicts, error) {
-			return follow.ToLeader(ctx, r.follower, protocol.Submit, chunk, bulkSubmitLimit)
+			return follow.ToLeader(ctx, w.follower, protocol.Submit, chunk, bulkSubmitLimit)
 		})
 	}
 }
 
 // submitRound outlives any one update's context, since they share it. Its limits end it.
-func (r *Replica) submitRound(writes []epoch.Write) (kt.Size, error) {
+func (w *writer) submitRound(writes []epoch.Write) (kt.Size, error) {
 	return submitAll(writes, func(chunk *protocol.Writes) (*protocol.Verdicts, error) {
-		return r.follower.Submit(context.Background(), chunk, updateSubmitLimit)
+		return w.follower.Submit(context.Background(), chunk, updateSubmitLimit)
 	})
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/protocol"
+	"keyferry.example/keyferry/internal/replica/follow"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -14,7 +15,7 @@ func (r *Replica) serveLeaves(ctx context.Context, span *protocol.Span) (*protoc
 	if span.End <= first || span.End-first > protocol.MaxLeaves {
 		return nil, api.Errorf(api.Invalid, "a span has between 1 and %d leaves", protocol.MaxLeaves)
 	}
-	v, err := r.follower.Await(ctx, span.End, lagLimit)
+	v, err := r.follower.Await(ctx, span.End, follow.LagLimit)
 	if err != nil {
 		return nil, err
 	}

@@ -11,6 +11,7 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/epoch"
+	"keyferry.example/keyferry/internal/replica/query"
 	"keyferry.example/keyferry/internal/write"
 	"keyferry.example/keyferry/kt"
 )
@@ -26,10 +27,10 @@ type update struct {
 
 // update returns once a signed head shows the version that follows the client's greatest,
 // whoever wrote it. That is how the loser of a race is told, and how a retry changes nothing.
-func (r *Replica) update(ctx context.Context, q *query, out []byte) (api.Reply, error) {
-	u := &update{next: q.update.Next(), values: r.open(q)}
-	c := &change{label: bytes.Clone(q.label), hash: q.hash, rule: u.rule}
-	v, err := r.drive(ctx, []*change{c}, q.least)
+func (w *writer) update(ctx context.Context, q *query.Query, out []byte) (api.Reply, error) {
+	u := &update{next: q.Update.Next(), values: w.open(q)}
+	c := &change{label: bytes.Clone(q.Label), hash: q.Hash, rule: u.rule}
+	v, err := w.drive(ctx, []*change{c}, q.Least)
 	switch {
 	case err != nil:
 		return api.Reply{}, doubtful(err)
@@ -38,7 +39,7 @@ func (r *Replica) update(ctx context.Context, q *query, out []byte) (api.Reply, 
 	case u.err != nil:
 		return api.Reply{}, u.err
 	}
-	reply, err := r.prove(ctx, q, v, v.Head.Signed().TreeHead, u.own, out)
+	reply, err := w.reads.Prove(ctx, q, v, v.Head.Signed().TreeHead, u.own, out)
 	if err != nil {
 		return api.Reply{}, doubtful(err)
 	}
@@ -48,10 +49,10 @@ func (r *Replica) update(ctx context.Context, q *query, out []byte) (api.Reply, 
 // open copies an update's values, since a write may outlive the request in a shared call, and draws
 // their openings. Those are a secret function of the nonce and the content, so every replica knows
 // a repeat by them. The nonce is never stored, so an erased opening cannot be drawn again.
-func (r *Replica) open(q *query) []epoch.OpenedValue {
-	nonce, content := cmp.Or(q.Nonce, rand.Text()), q.update
+func (w *writer) open(q *query.Query) []epoch.OpenedValue {
+	nonce, content := cmp.Or(q.Nonce, rand.Text()), q.Update
 	content.Last = 0 // a repeat may come with a newer view
-	mac := hmac.New(sha256.New, r.openingKey)
+	mac := hmac.New(sha256.New, w.openingKey)
 	fmt.Fprintf(mac, "%d %s", len(nonce), nonce)
 	mac.Write(content.Encode())
 	opened := make([]epoch.OpenedValue, len(content.Values))

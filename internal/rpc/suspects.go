@@ -1,9 +1,11 @@
 package rpc
 
 import (
+	"context"
 	"sync"
 	"time"
 
+	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/host"
 )
 
@@ -15,6 +17,17 @@ type Suspects struct {
 
 // Add suspects a node for d.
 func (s *Suspects) Add(node string, d time.Duration) { s.until.Store(node, s.Host.Uptime()+d) }
+
+// suspicion is how long Judge has a node passed over.
+const suspicion = time.Second
+
+// Judge suspects a node if a call's error says that it cannot answer for now. It returns the error.
+func (s *Suspects) Judge(ctx context.Context, node string, err error) error {
+	if err != nil && ctx.Err() == nil && (api.Is(err, api.Unavailable) || api.Is(err, api.Behind)) {
+		s.Add(node, suspicion)
+	}
+	return err
+}
 
 // Remove clears a node.
 func (s *Suspects) Remove(node string) { s.until.Delete(node) }

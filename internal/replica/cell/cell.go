@@ -28,7 +28,7 @@ type Cell struct {
 	env      *role.Env
 	local    Local
 	throttle *Throttle
-	suspects rpc.Suspects
+	suspects *rpc.Suspects
 	tops     topCache
 	bottoms  *bottomCache
 	shuttles sync.Map // a route to its *shuttle
@@ -36,7 +36,7 @@ type Cell struct {
 
 // New returns a replica's Cell, and starts answering its mates. It caches about budget bytes of their answers.
 func New(env *role.Env, locator *Locator, local Local, throttle *Throttle, budget int64) *Cell {
-	c := &Cell{Locator: locator, env: env, local: local, throttle: throttle, suspects: rpc.Suspects{Host: env.Host}}
+	c := &Cell{Locator: locator, env: env, local: local, throttle: throttle, suspects: &rpc.Suspects{Host: env.Host}}
 	c.bottoms = newBottomCache(budget)
 	for _, lane := range []Lane{Urgent, Background} {
 		for _, tops := range []bool{false, true} {
@@ -47,8 +47,8 @@ func New(env *role.Env, locator *Locator, local Local, throttle *Throttle, budge
 	return c
 }
 
-// suspicion is how long a replica that failed is passed over.
-const suspicion = time.Second
+// Suspects returns the peers that lately failed to answer.
+func (c *Cell) Suspects() *rpc.Suspects { return c.suspects }
 
 // Patience is the limit for each attempt at a call that any cell could answer.
 type Patience []time.Duration
@@ -95,14 +95,7 @@ func Ask[Q, A any](ctx context.Context, c *Cell, m rpc.Method[Q, A], serve func(
 		return serve(ctx, q)
 	}
 	a, err := m.Call(ctx, c.env.Net, node, q, limit)
-	return a, c.judge(ctx, node, err)
-}
-
-func (c *Cell) judge(ctx context.Context, node string, err error) error {
-	if err != nil && ctx.Err() == nil && (api.Is(err, api.Unavailable) || api.Is(err, api.Behind)) {
-		c.suspects.Add(node, suspicion)
-	}
-	return err
+	return a, c.suspects.Judge(ctx, node, err)
 }
 
 // Group is the things, by index, that one replica holds.

@@ -62,7 +62,7 @@ func (r *Reader) send(g Group) errand {
 func (r *Reader) receive(e errand, bits epoch.Bits, limit time.Duration) error {
 	answers, index, err := e.ticket.Wait(r.ctx, limit)
 	if err != nil {
-		return r.cell.judge(r.ctx, e.Holder.Name, err)
+		return r.cell.suspects.Judge(r.ctx, e.Holder.Name, err)
 	}
 	for i, answer := range answers[index] {
 		s := &r.searches[e.Members[i]]

@@ -27,6 +27,15 @@ func (p *Place) Own() *layout.Cell { return p.Cells[0] }
 // Holds reports whether a partition is the replica's.
 func (p *Place) Holds(partition epoch.Partition) bool { return p.Self.Partitions.Contains(partition) }
 
+// Holders returns a partition's holder in each cell, in the order of Cells.
+func (p *Place) Holders(partition epoch.Partition) []*layout.Node {
+	holders := make([]*layout.Node, len(p.Cells))
+	for i, cell := range p.Cells {
+		holders[i] = cell.Holder(partition)
+	}
+	return holders
+}
+
 // Votes reports whether the replica's cell pulls from the sequencers and reports to them.
 func (p *Place) Votes() bool { return p.Own().Upstream == "" }
 

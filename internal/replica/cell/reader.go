@@ -9,12 +9,13 @@ import (
 // Reader is a kt.PrefixReader over a whole log. It serves one request at a time,
 // and keeps its buffers for the next.
 type Reader struct {
-	ctx  context.Context
-	cell *Cell
-	log  kt.LogReader
-	held Holdings
-	lane Lane
-	turn turn
+	ctx    context.Context
+	cell   *Cell
+	log    kt.LogReader
+	held   Holdings
+	lane   Lane
+	turn   turn
+	called bool
 
 	entries  []kt.Position
 	ended    []bool // by query: its path ends in the top
@@ -24,8 +25,11 @@ type Reader struct {
 
 // Reset prepares r for a request whose entries are all in log and held.
 func (r *Reader) Reset(ctx context.Context, c *Cell, log kt.LogReader, held Holdings, lane Lane) {
-	r.ctx, r.cell, r.log, r.held, r.lane = ctx, c, log, held, lane
+	r.ctx, r.cell, r.log, r.held, r.lane, r.called = ctx, c, log, held, lane, false
 }
+
+// Called reports whether the request has needed a peer.
+func (r *Reader) Called() bool { return r.called }
 
 // Begin waits until the request may compute. The caller must call End.
 func (r *Reader) Begin() (err error) {
@@ -39,6 +43,7 @@ func (r *Reader) End() { r.turn.leave(r.ctx) }
 // aside gives up the request's turn while it waits for mates, who may need one here first.
 func (r *Reader) aside(wait func() error) error {
 	r.End()
+	r.called = true
 	if err := wait(); err != nil {
 		return err
 	}

@@ -72,6 +72,7 @@ func New(env *role.Env, locator *cell.Locator, options Options) *Follower {
 	protocol.Retract.Handle(env.Mux, f.serveRetract)
 	protocol.Submit.Handle(env.Mux, f.relaySubmit)
 	store.ServeClones(env.Mux, f.open.Load)
+	f.measure(env.Metrics)
 	return f
 }
 

@@ -137,3 +137,29 @@ func (l *life) keepLease(ctx context.Context) error {
 	}
 	return nil
 }
+
+// Freshest returns a view of a head that was the log's latest at some instant during the call.
+func (f *Follower) Freshest(ctx context.Context) (*View, error) {
+	v, err := f.Await(ctx, 0, 0)
+	if err != nil || v.Head.Final {
+		return v, err
+	}
+	promise, err := f.ReadIndex(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return f.Await(ctx, promise.Size, LagLimit)
+}
+
+// FreshFor returns v or a later view. It shows every tombstone of the given rank, and the seal, if
+// any head had them before the call. Only a frozen rank needs the latest head to have come this far.
+func (f *Follower) FreshFor(ctx context.Context, v *View, rank epoch.Rank) (*View, error) {
+	if v.Head.Final {
+		return v, nil
+	}
+	promise, err := f.ReadIndex(ctx)
+	if err != nil || rank >= promise.Fenced {
+		return v, err
+	}
+	return f.Await(ctx, promise.Size, LagLimit)
+}

@@ -10,6 +10,9 @@ import (
 	"keyferry.example/keyferry/kt"
 )
 
+// LagLimit is how long a request waits for a head that its sender has already seen.
+const LagLimit = 300 * time.Millisecond
+
 // View is a store as of a signed head that it has confirmed.
 type View struct {
 	Store *store.Store
@@ -19,6 +22,9 @@ type View struct {
 	since    time.Duration // the uptime at which the head arrived
 	previous *View         // has no previous of its own
 }
+
+// Disk returns the store of a replica's view.
+func (v *View) Disk() *store.Store { return v.Store }
 
 // Size returns the size of the view's head.
 func (v *View) Size() kt.Size { return v.Head.Size() }

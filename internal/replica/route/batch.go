@@ -1,4 +1,4 @@
-package replica
+package route
 
 import (
 	"context"
@@ -7,19 +7,19 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/api"
-	"keyferry.example/keyferry/internal/epoch"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/protocol"
 	"keyferry.example/keyferry/internal/replica/cell"
 	"keyferry.example/keyferry/internal/replica/follow"
+	"keyferry.example/keyferry/internal/replica/query"
 	"keyferry.example/keyferry/kt"
 )
 
 const (
-	// batchTasks is how many of a batch's queries a replica works on at once, so that their
-	// waits for mates overlap. Each of those lasts up to a beat, or twenty times the work.
+	// batchTasks is how many of a batch's queries a server works on at once, so that their
+	// waits for peers overlap. Each of those lasts up to a batch interval, or twenty times the work.
 	batchTasks = 16
-	// batchBytes bounds what one replica adds to a batch's answer. It refuses the rest for now.
+	// batchBytes bounds what one server adds to a batch's answer. It refuses the rest for now.
 	batchBytes = 8 << 20
 	// All batches together get queriesPerWorker turns for each core. A query that finds none free
 	// after batchWait is refused, well before its sender would ask another cell to do it all again.
@@ -33,10 +33,10 @@ var batchPatience = cell.Patience{600 * time.Millisecond, 2 * time.Second, 4 * t
 
 // batch is many queries that are all answered at one head.
 type batch struct {
-	*Replica
+	*Router
 	view    *follow.View
 	pin     protocol.Question // names the head
-	queries []query
+	queries []*query.Query
 	results []api.BatchResult
 	bytes   atomic.Int64
 	arrived time.Duration // an uptime
@@ -45,8 +45,8 @@ type batch struct {
 	monitors bool
 }
 
-func (r *Replica) answerBatch(ctx context.Context, question *protocol.Question, grant *Grant, out []byte) (api.Reply, error) {
-	b := &batch{Replica: r, pin: *question, arrived: r.env.Host.Uptime()}
+func (r *Router) answerBatch(ctx context.Context, question *protocol.Question, grant *query.Grant, out []byte) (api.Reply, error) {
+	b := &batch{Router: r, pin: *question, arrived: r.env.Host.Uptime()}
 	valid, err := b.parseAll(&question.Request, grant)
 	if err != nil {
 		return api.Reply{}, err
@@ -56,7 +56,7 @@ func (r *Replica) answerBatch(ctx context.Context, question *protocol.Question, 
 	}
 	if question.Here {
 		b.answerHere(ctx, valid)
-	} else if err := b.scatter(ctx, valid); err != nil {
+	} else if err := b.answerAll(ctx, valid); err != nil {
 		return api.Reply{}, err
 	}
 	return api.Reply{Body: b.appendResults(out), Sealed: b.view.SealedAt(b.pin.At.Size)}, nil
@@ -77,21 +77,28 @@ func (b *batch) appendResults(out []byte) []byte {
 }
 
 // parseAll returns the indexes of the queries that may be answered, and refuses the others.
-func (b *batch) parseAll(whole *api.Request, grant *Grant) (valid []int, err error) {
+func (b *batch) parseAll(whole *api.Request, grant *query.Grant) (valid []int, err error) {
 	requests, err := api.ParseBatch(whole.Body)
 	if err != nil {
 		return nil, err
 	}
-	b.queries, b.results = make([]query, len(requests)), make([]api.BatchResult, len(requests))
+	b.queries, b.results = make([]*query.Query, len(requests)), make([]api.BatchResult, len(requests))
 	for i := range requests {
-		requests[i].Closing, b.queries[i].batch = requests[i].Closing || whole.Closing, b
-		switch err := b.parse(&b.queries[i], &requests[i], grant); {
+		requests[i].Closing, b.queries[i] = requests[i].Closing || whole.Closing, new(query.Query)
+		err := b.queries[i].Parse(&requests[i], grant, &b.Placement)
+		switch {
 		case err != nil:
 			b.results[i].Err = api.AsError(err)
-		case b.queries[i].writes():
+		case b.queries[i].Writes():
 			b.results[i].Err = api.Errorf(api.Invalid, "an update in a batch cannot have values")
 		default:
-			valid, b.monitors = append(valid, i), b.monitors || b.queries[i].monitors()
+			valid, b.monitors = append(valid, i), b.monitors || b.queries[i].Monitors()
+		}
+	}
+	for _, q := range b.queries {
+		q.Lane = cell.Bulk
+		if b.monitors {
+			q.Lane = cell.Background
 		}
 	}
 	return valid, nil
@@ -100,16 +107,16 @@ func (b *batch) parseAll(whole *api.Request, grant *Grant) (valid []int, err err
 func (b *batch) chooseHead(ctx context.Context, valid []int) (err error) {
 	least := max(b.pin.At.Size, b.pin.Request.MinSize)
 	for _, i := range valid {
-		least = max(least, b.queries[i].least)
+		least = max(least, b.queries[i].Least)
 	}
-	if b.view, err = b.follower.Await(ctx, least, lagLimit); err != nil || b.pin.At.Size > 0 {
+	if b.view, err = b.Follower.Await(ctx, least, follow.LagLimit); err != nil || b.pin.At.Size > 0 {
 		return err
 	}
 	// At a head that was the latest after the batch arrived, no query needs a lease or a read
 	// index of its own. Failing that, each looks after itself.
 	b.pin.Current = true
 	if slices.ContainsFunc(valid, b.unleased) {
-		if v, err := b.freshest(ctx); err == nil {
+		if v, err := b.Follower.Freshest(ctx); err == nil {
 			b.view, b.pin.Current = v, false
 		}
 	}
@@ -119,16 +126,16 @@ func (b *batch) chooseHead(ctx context.Context, valid []int) (err error) {
 
 // unleased reports whether a query is likely to need a read index.
 func (b *batch) unleased(i int) bool {
-	q := &b.queries[i]
-	if !q.asksCurrent() {
+	q := b.queries[i]
+	if !q.AsksCurrent() {
 		return false
 	}
-	rank := b.bits.Rank(q.hash)
-	return rank >= b.view.Head.Marks.Swept && !b.follower.Leased(rank)
+	rank := b.Follower.Place().Log.PartitionBits.Rank(q.Hash)
+	return rank >= b.view.Head.Marks.Swept && !b.Follower.Leased(rank)
 }
 
-// scatter sends each holder its queries in one call.
-func (b *batch) scatter(ctx context.Context, valid []int) error {
+// answerAll answers the queries that this server holds, while it sends each other holder its own in one call.
+func (b *batch) answerAll(ctx context.Context, valid []int) error {
 	patience := batchPatience
 	if b.monitors {
 		if err := b.admitBackground(ctx); err != nil {
@@ -137,35 +144,41 @@ func (b *batch) scatter(ctx context.Context, valid []int) error {
 		defer b.background.Release()
 		patience = monitorPatience
 	}
-	return b.cell.Scatter(ctx, cell.Scatter{
-		Pieces: valid, Partition: b.partition, Patience: patience,
-		Do: func(g cell.Group, limit time.Duration) error {
-			if g.Holder.Name == b.env.Self.Name {
-				b.answerHere(ctx, g.Members)
-				return nil
-			}
-			return b.delegate(ctx, g, limit)
-		},
-	})
-}
-
-func (b *batch) partition(i int) epoch.Partition {
-	if q := &b.queries[i]; q.needsHolder() {
-		return b.bits.OfLabel(q.hash)
+	var own, others []int
+	for _, i := range valid {
+		if b.Holds(b.view, b.queries[i]) {
+			own = append(own, i)
+		} else {
+			others = append(others, i)
+		}
 	}
-	return b.view.Held.First
-}
-
-func (b *batch) answerHere(ctx context.Context, members []int) {
-	_ = host.Each(b.env.Host, len(members), batchTasks, func(i int) error { // each result holds its own error
-		b.results[members[i]] = b.answerOne(ctx, &b.queries[members[i]])
+	if len(others) == 0 {
+		b.answerHere(ctx, own)
+		return nil
+	}
+	return host.All(ctx, b.env.Host, func(ctx context.Context) error {
+		return b.scatter(ctx, b.queries, others, patience, nil, func(holder string, members []int, limit time.Duration) error {
+			return b.delegate(ctx, holder, members, limit)
+		})
+	}, func(ctx context.Context) error {
+		b.answerHere(ctx, own)
 		return nil
 	})
 }
 
-func (b *batch) answerOne(ctx context.Context, q *query) api.BatchResult {
+func (b *batch) answerHere(ctx context.Context, members []int) {
+	_ = host.Each(b.env.Host, len(members), batchTasks, func(i int) error { // each result holds its own error
+		b.results[members[i]] = b.answerOne(ctx, b.queries[members[i]])
+		return nil
+	})
+}
+
+func (b *batch) answerOne(ctx context.Context, q *query.Query) api.BatchResult {
 	if b.bytes.Load() > batchBytes || ctx.Err() != nil {
 		return api.BatchResult{Err: api.Errorf(api.Overloaded, "the batch's answer is full: ask for the rest again")}
+	}
+	if !b.Holds(b.view, q) {
+		return api.BatchResult{Err: errNotHere}
 	}
 	turns, wait := b.turns, batchWait
 	if b.monitors {
@@ -175,7 +188,7 @@ func (b *batch) answerOne(ctx context.Context, q *query) api.BatchResult {
 		return api.BatchResult{Err: &api.Error{Code: api.Overloaded, Message: "too many batches at once", RetryAfter: wait}}
 	}
 	defer turns.Release()
-	reply, err := b.readAt(ctx, q, b.view, &b.pin, nil)
+	reply, err := b.Read.At(ctx, q, b.view, &b.pin, nil)
 	if err != nil {
 		return api.BatchResult{Err: api.AsError(err)}
 	}
@@ -183,20 +196,23 @@ func (b *batch) answerOne(ctx context.Context, q *query) api.BatchResult {
 	return api.BatchResult{Reply: reply}
 }
 
-func (b *batch) delegate(ctx context.Context, g cell.Group, limit time.Duration) error {
-	requests := make([]api.Request, len(g.Members))
-	for i, member := range g.Members {
+func (b *batch) delegate(ctx context.Context, holder string, members []int, limit time.Duration) error {
+	requests := make([]api.Request, len(members))
+	for i, member := range members {
 		requests[i] = *b.queries[member].Request
 	}
 	question := b.pin
 	question.Request, question.Here = api.Request{Op: api.OpBatch, Body: api.EncodeBatch(requests)}, true
-	answer, err := cell.Ask(ctx, b.cell, protocol.Ask, b.serveAsk, g.Holder.Name, &question, limit)
+	answer, err := protocol.Ask.Call(ctx, b.env.Net, holder, &question, limit)
 	if err != nil {
 		return err
 	}
 	results, err := api.ParseBatchResults(answer.Body)
-	if err != nil {
-		return err
+	if err != nil || len(results) != len(members) {
+		return api.Errorf(api.Unavailable, "%s did not give %d answers", holder, len(members))
 	}
-	return cell.Spread(g, results, b.results)
+	for i, member := range members {
+		b.results[member] = results[i]
+	}
+	return nil
 }

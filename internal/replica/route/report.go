@@ -1,27 +1,28 @@
-package replica
+package route
 
 import (
 	"context"
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/protocol"
+	"keyferry.example/keyferry/internal/replica/follow"
 	"keyferry.example/keyferry/kt"
 )
 
 // answerReport takes a signed head that a phone could not extend. If every node and witness of the
 // log went back together, phones hold the only proof of it. The leader hears of a head only if the
 // signature is good and this replica lacks it, so nobody can halt or burden a sound log this way.
-func (r *Replica) answerReport(ctx context.Context, body, out []byte) (api.Reply, error) {
+func (r *Router) answerReport(ctx context.Context, body, out []byte) (api.Reply, error) {
 	head, err := api.ParseReport(body)
 	if err != nil {
 		return api.Reply{}, err
 	}
-	if head.Size == 0 || r.config.VerifyHead(head) != nil {
+	if head.Size == 0 || r.Configuration.VerifyHead(head) != nil {
 		return api.Reply{}, api.Errorf(api.Invalid, "this log did not sign that head")
 	}
-	v, lacking := r.follower.Await(ctx, head.Size, lagLimit)
+	v, lacking := r.Follower.Await(ctx, head.Size, follow.LagLimit)
 	if lacking != nil || kt.LogRoot(v.Store.Log(), head.Size) != head.Root {
-		verdict := r.follower.ShowLeader(ctx, head)
+		verdict := r.Follower.ShowLeader(ctx, head)
 		if lacking != nil && api.Is(verdict, api.Halted) {
 			return api.Reply{}, verdict
 		}

@@ -1,4 +1,4 @@
-package replica
+package follow
 
 import (
 	"time"
@@ -12,17 +12,17 @@ import (
 
 type state = protocol.ReplicaState
 
-func (r *Replica) measure(registry prometheus.Registerer) {
+func (f *Follower) measure(registry prometheus.Registerer) {
 	gauge := func(name, help string, read func(state) float64) {
 		options := prometheus.GaugeOpts{Namespace: "keyferry", Subsystem: "replica", Name: name, Help: help}
-		promauto.With(registry).NewGaugeFunc(options, func() float64 { return read(r.State()) })
+		promauto.With(registry).NewGaugeFunc(options, func() float64 { return read(f.State()) })
 	}
 	gauge("serving", "1 once the replica has caught up.", func(s state) float64 { return one(s.Phase == protocol.Serving) })
 	gauge("forked", "1 if the feed contradicts a head held here.", func(s state) float64 { return one(s.Phase == protocol.Forked) })
 	gauge("sealed", "1 if the latest head is the log's last.", func(s state) float64 { return one(s.Sealed) })
 	gauge("tree_size", "Size of the latest head.", func(s state) float64 { return float64(s.Head.Size) })
 	gauge("head_age_seconds", "Age of the latest head.", func(s state) float64 {
-		return r.env.Host.Now().Sub(time.UnixMilli(int64(s.Timestamp))).Seconds()
+		return f.env.Host.Now().Sub(time.UnixMilli(int64(s.Timestamp))).Seconds()
 	})
 	gauge("disk_bytes", "Size of the store.", func(s state) float64 { return float64(s.DiskBytes) })
 	gauge("rebuilds", "Rebuilds after damage or a root mismatch.", func(s state) float64 { return float64(s.Rebuilds) })

@@ -1,12 +1,12 @@
-package replica
+package query
 
 import (
 	"slices"
 	"testing"
 
 	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/epoch"
 	"keyferry.example/keyferry/internal/protocol"
-	"keyferry.example/keyferry/internal/replica/cell"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
 )
@@ -50,23 +50,9 @@ func TestRequestsAreCheckedBeforeAnyWork(t *testing.T) {
 		"a malformed body":            {api.Request{Op: api.OpSearch, Body: []byte{9}}, reader, api.Invalid},
 		"an unknown operation":        {api.Request{Op: "drop"}, reader, api.Invalid},
 	} {
-		err := new(Replica).parse(new(query), &c.request, &c.grant)
+		err := new(Query).Parse(&c.request, &c.grant, new(epoch.PlacementKey))
 		if c.want == "" && err != nil || c.want != "" && !api.Is(err, c.want) {
 			t.Errorf("%s: got %v, want %q", name, err, c.want)
-		}
-	}
-}
-
-func TestABatchThatMonitorsKeepsOutOfTheLaneOfSyncs(t *testing.T) {
-	search := api.Request{Op: api.OpSearch, Body: kt.SearchRequest{}.Encode()}
-	recap := api.Request{Op: api.OpOwnerRecap, Body: kt.UpdateRequest{}.Encode()}
-	for want, requests := range map[cell.Lane][]api.Request{cell.Bulk: {search, search}, cell.Background: {search, recap}} {
-		b := &batch{Replica: new(Replica)}
-		if _, err := b.parseAll(&api.Request{Body: api.EncodeBatch(requests)}, nil); err != nil {
-			t.Fatal(err)
-		}
-		if got := b.queries[0].lane(); got != want {
-			t.Errorf("a search before a %s is in lane %d, not %d", requests[1].Op, got, want)
 		}
 	}
 }

@@ -1,0 +1,7 @@
+package protocol
+
+import "time"
+
+// WriteLimit is how long a replica tries to have a write saved. It outlasts an election, and a
+// label's time between the fence and its tombstone.
+const WriteLimit = 8 * time.Second

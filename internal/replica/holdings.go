@@ -1,0 +1,91 @@
+package replica
+
+import (
+	"context"
+
+	"keyferry.example/keyferry/internal/epoch"
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/replica/cell"
+	"keyferry.example/keyferry/internal/replica/erasure"
+	"keyferry.example/keyferry/internal/replica/follow"
+	"keyferry.example/keyferry/internal/replica/query"
+	"keyferry.example/keyferry/internal/replica/read"
+	"keyferry.example/keyferry/internal/store"
+	"keyferry.example/keyferry/kt"
+)
+
+// holdings is the read.Holdings of a replica: its own store, and its peers for the rest of the tree.
+type holdings struct {
+	*node
+	reserved reservedLabels
+	erasures *erasure.Reader
+}
+
+func (h *holdings) NewSession() read.Session { return &session{holdings: h} }
+
+func (h *holdings) HasLeft(v *follow.View, hash epoch.LabelHash, size kt.Size) (bool, error) {
+	return hasLeft(v, h.bits, hash, size)
+}
+
+// holds reports whether the replica can answer a query without passing it on.
+func (h *holdings) holds(v *follow.View, q *query.Query) bool {
+	return !q.NeedsHolder() || v.Held.Contains(h.bits.OfLabel(q.Hash))
+}
+
+// holders returns the replicas that hold a query's label, the best first.
+func (h *holdings) holders(q *query.Query) []*layout.Node {
+	return h.cell.Place().Holders(h.bits.OfLabel(q.Hash))
+}
+
+type session struct {
+	*holdings
+	query  *query.Query
+	prefix cell.Reader
+	stored labelReader
+}
+
+func (s *session) Open(ctx context.Context, q *query.Query, v *follow.View, size kt.Size) (kt.PrefixReader, kt.LabelReader, error) {
+	s.query = q
+	s.prefix.Reset(ctx, s.cell, v.Store.Log(), v.Disk(), q.Lane)
+	if err := s.awaitErasures(ctx, q, v, size); err != nil {
+		return nil, nil, err
+	}
+	prefix, label, err := s.readers(ctx, q, v, size)
+	if err != nil {
+		return nil, nil, err
+	}
+	return prefix, label, s.prefix.Begin()
+}
+
+func (s *session) readers(ctx context.Context, q *query.Query, v *follow.View, size kt.Size) (kt.PrefixReader, kt.LabelReader, error) {
+	switch {
+	case q.NeedsHolder():
+		s.stored.name, s.stored.vrf = q.Label, s.preparer.VRF
+		return &s.prefix, &s.stored, loadLabel(v, s.bits, q.Hash, size, &s.stored.Record)
+	case q.Labelled:
+		reserved, err := s.openReserved(ctx, q.Label, size, &s.prefix)
+		return reserved, reserved, err
+	}
+	return &s.prefix, nil, nil
+}
+
+func (s *session) Close() {
+	s.query.Remote = s.query.Remote || s.prefix.Called()
+	s.query = nil
+	s.prefix.End()
+	s.stored.Release()
+}
+
+// labelReader is a kt.LabelReader. It evaluates the VRF only for what the record lacks.
+type labelReader struct {
+	store.Record
+	name []byte
+	vrf  *kt.VRFKey
+}
+
+func (l *labelReader) Step(v kt.Version) kt.Step {
+	if step, ok := l.StoredStep(v); ok {
+		return step
+	}
+	return l.vrf.Step(l.name, v)
+}

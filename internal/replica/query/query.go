@@ -1,0 +1,161 @@
+// Package query parses a client's request, and checks it against its token and the limits.
+package query
+
+import (
+	"bytes"
+	"errors"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/epoch"
+	"keyferry.example/keyferry/internal/protocol"
+	"keyferry.example/keyferry/internal/replica/cell"
+	"keyferry.example/keyferry/kt"
+	"keyferry.example/keyferry/kt/chain"
+)
+
+// Query is a parsed request for any operation but a batch. It shares memory with the request.
+type Query struct {
+	*api.Request
+	Least kt.Size // of a head that can answer it
+	Lane  cell.Lane
+	// Remote is set by whatever calls another server on the query's behalf.
+	Remote bool
+
+	Labelled bool
+	Label    []byte
+	Hash     epoch.LabelHash
+
+	// The one that Op names is set.
+	Search        kt.SearchRequest
+	Update        kt.UpdateRequest
+	OwnerInit     kt.OwnerInitRequest
+	OwnerMonitor  kt.OwnerMonitorRequest
+	Contact       kt.ContactMonitorRequest
+	Distinguished kt.DistinguishedRequest
+	Head          kt.HeadRequest
+	Consistency   kt.ConsistencyRequest
+}
+
+// Parse fills in q from a request that the grant allows. Another node's request has no grant.
+func (q *Query) Parse(request *api.Request, grant *Grant, placement *epoch.PlacementKey) error {
+	q.Request = request
+	if err := q.parseBody(); errors.Is(err, kt.ErrMalformed) {
+		return api.Errorf(api.Invalid, "malformed %s request", q.Op)
+	} else if err != nil {
+		return err
+	}
+	q.Least = max(q.Least, request.MinSize)
+	if q.Labelled {
+		q.Hash = placement.Hash(q.Label)
+	}
+	if q.Monitors() {
+		q.Lane = cell.Background
+	}
+	if err := q.authorise(grant); err != nil {
+		return err
+	}
+	return q.checkValues()
+}
+
+func (q *Query) parseBody() (err error) {
+	switch q.Op {
+	case api.OpSearch:
+		q.Search, err = kt.ParseSearchRequest(q.Body)
+		q.about(q.Search.Label, q.Search.Last)
+	case api.OpUpdate, api.OpOwnerRecap:
+		q.Update, err = kt.ParseUpdateRequest(q.Body)
+		q.about(q.Update.Label, q.Update.Last)
+	case api.OpOwnerInit:
+		q.OwnerInit, err = kt.ParseOwnerInitRequest(q.Body)
+		q.about(q.OwnerInit.Label, q.OwnerInit.Last)
+	case api.OpOwnerMonitor:
+		q.OwnerMonitor, err = kt.ParseOwnerMonitorRequest(q.Body)
+		q.about(q.OwnerMonitor.Label, q.OwnerMonitor.Last)
+	case api.OpContactMonitor:
+		q.Contact, err = kt.ParseContactMonitorRequest(q.Body)
+		q.about(q.Contact.Label, q.Contact.Last)
+	case api.OpDistinguished:
+		q.Distinguished, err = kt.ParseDistinguishedRequest(q.Body)
+		q.Least = q.Distinguished.Last
+	case api.OpHead:
+		q.Head, err = kt.ParseHeadRequest(q.Body)
+		q.Least = q.Head.Last
+	case api.OpConsistency:
+		q.Consistency, err = kt.ParseConsistencyRequest(q.Body)
+		q.Least = q.Consistency.Size
+	default:
+		err = api.Errorf(api.Invalid, "unknown operation")
+	}
+	return err
+}
+
+func (q *Query) about(label []byte, last kt.Size) { q.Labelled, q.Label, q.Least = true, label, last }
+
+// NeedsHolder reports whether only a replica that holds the query's label can answer it.
+func (q *Query) NeedsHolder() bool { return q.Labelled && !chain.IsReserved(q.Label) }
+
+// Writes reports whether the query would add versions.
+func (q *Query) Writes() bool { return len(q.Update.Values) > 0 }
+
+// AsksCurrent reports whether the answer could be taken for a user's current value, or lack of one.
+func (q *Query) AsksCurrent() bool {
+	return q.Op == api.OpSearch && !q.Search.Version.Set && !chain.IsReserved(q.Label)
+}
+
+// Monitors reports whether the query is work that nobody waits for, and that may be shed.
+func (q *Query) Monitors() bool { return q.Op.Monitors() }
+
+// Grant is what a request's token allows beyond lookups.
+type Grant struct {
+	Label []byte
+	Owner bool // of Label
+}
+
+// authorise checks a client's grant. Everyone watches over the reserved
+// labels as if they owned them.
+func (q *Query) authorise(grant *Grant) error {
+	owners := q.Op == api.OpUpdate || q.Op == api.OpOwnerInit || q.Op == api.OpOwnerMonitor || q.Op == api.OpOwnerRecap
+	switch reserved := chain.IsReserved(q.Label); {
+	case reserved && q.Writes():
+		return api.Errorf(api.Forbidden, "that label is reserved for the log's operator")
+	case protocol.IsErasuresLabel(q.Label):
+		return api.Errorf(api.Forbidden, "that label is reserved for the log's operator")
+	case protocol.IsRegistrarLabel(q.Label):
+		return api.Errorf(api.Forbidden, "that label holds the registrar's own records")
+	case !owners, reserved, grant == nil, grant.Owner && bytes.Equal(grant.Label, q.Label):
+		return nil
+	}
+	return api.Errorf(api.Forbidden, "%s needs a token for that label", q.Op)
+}
+
+func (q *Query) checkValues() error {
+	if q.Op == api.OpOwnerRecap && q.Writes() {
+		return api.Errorf(api.Invalid, "a recap cannot have values")
+	}
+	if len(q.Update.Values) > api.MaxUpdateValues {
+		return api.Errorf(api.TooLarge, "an update holds at most %d values", api.MaxUpdateValues)
+	}
+	if len(q.Nonce) > api.MaxNonce {
+		return api.Errorf(api.TooLarge, "a nonce has at most %d bytes", api.MaxNonce)
+	}
+	for _, value := range q.Update.Values {
+		if err := CheckValue(value, chain.KindUser); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// CheckValue checks that a stored value is an envelope of one of the given kinds.
+func CheckValue(stored []byte, kinds ...chain.Kind) error {
+	value, err := chain.ParseValue(stored)
+	if len(value.Bytes) > api.MaxValue {
+		return api.Errorf(api.TooLarge, "a value has at most %d bytes", api.MaxValue)
+	}
+	for _, kind := range kinds {
+		if err == nil && value.Kind == kind {
+			return nil
+		}
+	}
+	return api.Errorf(api.Invalid, "the value must be an envelope whose first byte is %d", kinds[0])
+}

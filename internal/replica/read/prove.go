@@ -1,0 +1,106 @@
+package read
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/replica/cell"
+	"keyferry.example/keyferry/internal/replica/follow"
+	"keyferry.example/keyferry/internal/replica/query"
+	"keyferry.example/keyferry/kt"
+)
+
+// proving is the memory that one proof needs, kept from one request to the next.
+type proving struct {
+	kt.Prover
+	session Session
+	source  kt.Source
+	label   kt.LabelReader
+	draft   []byte
+}
+
+// Prove answers a query at a head that v has reached. An update is own if it added the versions shown.
+func (r *Path) Prove(ctx context.Context, q *query.Query, v *follow.View, at kt.TreeHead, own bool, out []byte) (api.Reply, error) {
+	reply := api.Reply{Sealed: v.SealedAt(at.Size)}
+	if q.Closing && !reply.Sealed {
+		return api.Reply{}, api.Errorf(api.Behind, "this server has not seen the log sealed")
+	}
+	p := r.provings.Get().(*proving)
+	defer r.provings.Put(p)
+	defer p.session.Close()
+	prefix, label, err := p.session.Open(ctx, q, v, at.Size)
+	if err != nil {
+		return api.Reply{}, err
+	}
+	p.source, p.label = kt.Source{Head: at, Window: r.config.Window, Log: v.Store.Log(), Prefix: prefix, Closing: q.Closing}, label
+	if q.Lane == cell.Urgent {
+		p.source.Cache = r.proofs
+	}
+	reply.Body, reply.Absent, err = p.write(q, own, out)
+	if err = cmp.Or(v.Store.Err(), err); err != nil {
+		return api.Reply{}, refusal(err)
+	}
+	return reply, nil
+}
+
+// write spares a caller that has no buffer the growing of one, step by step.
+func (p *proving) write(q *query.Query, own bool, out []byte) (body []byte, absent bool, err error) {
+	if cap(out) > 0 {
+		return p.run(q, own, out)
+	}
+	p.draft, absent, err = p.run(q, own, p.draft[:0])
+	return bytes.Clone(p.draft), absent, err
+}
+
+func (p *proving) run(q *query.Query, own bool, out []byte) (body []byte, absent bool, err error) {
+	switch q.Op {
+	case api.OpSearch:
+		body, absent, err = p.Search(out, &p.source, q.Search, p.label)
+		if errors.Is(err, kt.ErrErased) && !q.Search.Version.Set {
+			// An erasure destroys the value at earlier heads too. Its own head has a version to show.
+			err = kt.ErrBehind
+		}
+		return body, absent, err
+	case api.OpUpdate:
+		body, err = p.Update(out, &p.source, q.Update, p.label, own)
+	case api.OpOwnerRecap:
+		body, err = p.Recap(out, &p.source, q.Update, p.label)
+	case api.OpOwnerInit:
+		body, err = p.OwnerInit(out, &p.source, q.OwnerInit, p.label)
+	case api.OpOwnerMonitor:
+		body, err = p.OwnerMonitor(out, &p.source, q.OwnerMonitor, p.label)
+	case api.OpContactMonitor:
+		body, err = p.ContactMonitor(out, &p.source, q.Contact, p.label)
+	case api.OpDistinguished:
+		body, err = p.Distinguished(out, &p.source, q.Distinguished)
+	case api.OpConsistency:
+		body, err = p.Consistency(out, &p.source, q.Consistency)
+	default:
+		body, err = p.Head(out, &p.source, q.Head)
+	}
+	return body, false, err
+}
+
+var refusals = []struct {
+	cause error
+	code  api.Code
+}{
+	{kt.ErrInvalidRequest, api.Invalid},
+	{kt.ErrNotFound, api.NotFound},
+	{kt.ErrErased, api.Erased},
+	{kt.ErrBehind, api.Behind},
+	{kt.ErrTooLarge, api.TooLarge},
+}
+
+// refusal gives a prover's error its code.
+func refusal(err error) error {
+	for _, r := range refusals {
+		if errors.Is(err, r.cause) {
+			return &api.Error{Code: r.code, Message: err.Error()}
+		}
+	}
+	return err
+}

@@ -1,0 +1,99 @@
+// Package read is the read path: it turns a query into a proof at a signed head, and keeps promise
+// P3 while it does. Replicas and lookup servers both use it, each with its own Holdings.
+package read
+
+import (
+	"context"
+	"sync"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/epoch"
+	"keyferry.example/keyferry/internal/protocol"
+	"keyferry.example/keyferry/internal/replica/follow"
+	"keyferry.example/keyferry/internal/replica/query"
+	"keyferry.example/keyferry/kt"
+)
+
+// Holdings is the data that a server proves from.
+type Holdings interface {
+	// NewSession returns what reads for one proof at a time.
+	NewSession() Session
+	// HasLeft reports whether, at a size that v has reached, a label lives in the next log.
+	HasLeft(v *follow.View, hash epoch.LabelHash, size kt.Size) (bool, error)
+}
+
+// Session is the memory in which a proof's data is read, kept from one proof to the next.
+type Session interface {
+	// Open returns the readers for a query at a size that v has reached. The label's is nil if the
+	// query names none. The caller must call Close, even after an error.
+	Open(ctx context.Context, q *query.Query, v *follow.View, size kt.Size) (kt.PrefixReader, kt.LabelReader, error)
+	Close()
+}
+
+// Path is one server's read path. It is safe for concurrent use.
+type Path struct {
+	config   *kt.Configuration
+	bits     epoch.Bits
+	follower *follow.Follower
+	holdings Holdings
+	proofs   *kt.ProofCache
+	provings sync.Pool
+}
+
+// New returns a read path that keeps about cacheBytes of popular labels' proofs.
+func New(config *kt.Configuration, follower *follow.Follower, holdings Holdings, cacheBytes int64) *Path {
+	r := &Path{
+		config: config, bits: follower.Place().Log.PartitionBits, follower: follower, holdings: holdings,
+		proofs: kt.NewProofCache(cacheBytes),
+	}
+	r.provings.New = func() any { return &proving{session: holdings.NewSession()} }
+	return r
+}
+
+// Recent answers a query at a recent head of the server's choosing.
+func (r *Path) Recent(ctx context.Context, q *query.Query, latest *follow.View, out []byte) (api.Reply, error) {
+	v := r.follower.Settled(latest, q.Least)
+	newer, err := r.outdated(ctx, q, v, v.Size())
+	if err != nil {
+		return api.Reply{}, err
+	}
+	if newer != nil {
+		v = newer
+	}
+	return r.Prove(ctx, q, v, v.Head.Signed().TreeHead, false, out)
+}
+
+// At answers a query at the head that the question names.
+func (r *Path) At(ctx context.Context, q *query.Query, v *follow.View, question *protocol.Question, out []byte) (api.Reply, error) {
+	if question.Current {
+		newer, err := r.outdated(ctx, q, v, question.At.Size)
+		if err != nil {
+			return api.Reply{}, err
+		}
+		if newer != nil {
+			return api.Reply{}, api.Errorf(api.Behind, "that label has just moved")
+		}
+	}
+	return r.Prove(ctx, q, v, question.At, false, out)
+}
+
+// outdated keeps promise P3. It returns nil if answering at the given size cannot pass off as
+// current a label that had left the log before the query arrived. If it had, outdated returns a
+// view that shows so. Without a lease, it needs the sequencers to tell.
+func (r *Path) outdated(ctx context.Context, q *query.Query, v *follow.View, size kt.Size) (*follow.View, error) {
+	if !q.AsksCurrent() || r.follower.Leased(r.bits.Rank(q.Hash)) {
+		return nil, nil
+	}
+	if left, err := r.holdings.HasLeft(v, q.Hash, size); left || err != nil {
+		return nil, err
+	}
+	q.Remote = true
+	v, err := r.follower.FreshFor(ctx, v, r.bits.Rank(q.Hash))
+	if err != nil || v.Size() == size {
+		return nil, err
+	}
+	if left, err := r.holdings.HasLeft(v, q.Hash, v.Size()); !left {
+		return nil, err
+	}
+	return v, nil
+}

@@ -1,0 +1,23 @@
+package route
+
+import (
+	"testing"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/replica/cell"
+	"keyferry.example/keyferry/kt"
+)
+
+func TestABatchThatMonitorsKeepsOutOfTheLaneOfSyncs(t *testing.T) {
+	search := api.Request{Op: api.OpSearch, Body: kt.SearchRequest{}.Encode()}
+	recap := api.Request{Op: api.OpOwnerRecap, Body: kt.UpdateRequest{}.Encode()}
+	for want, requests := range map[cell.Lane][]api.Request{cell.Bulk: {search, search}, cell.Background: {search, recap}} {
+		b := &batch{Router: new(Router)}
+		if _, err := b.parseAll(&api.Request{Body: api.EncodeBatch(requests)}, nil); err != nil {
+			t.Fatal(err)
+		}
+		if got := b.queries[0].Lane; got != want {
+			t.Errorf("a search before a %s is in lane %d, not %d", requests[1].Op, got, want)
+		}
+	}
+}

@@ -1,0 +1,93 @@
+package route
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/protocol"
+	"keyferry.example/keyferry/internal/replica/cell"
+	"keyferry.example/keyferry/internal/replica/query"
+)
+
+// How long the holder of a label gets, on each attempt, before another is asked.
+var (
+	LookupPatience  = cell.Patience{80 * time.Millisecond, 400 * time.Millisecond, time.Second}
+	monitorPatience = cell.Patience{2 * time.Second, 4 * time.Second}
+	// Only the client may repeat an update, since only it can tell its own values from another's.
+	updatePatience = cell.Patience{protocol.WriteLimit + time.Second}
+)
+
+func patienceFor(q *query.Query) cell.Patience {
+	switch {
+	case q.Writes():
+		return updatePatience
+	case q.Monitors():
+		return monitorPatience
+	default:
+		return LookupPatience
+	}
+}
+
+// forward has a holder of the query's label answer it.
+func (r *Router) forward(ctx context.Context, q *query.Query, question protocol.Question, out []byte) (reply api.Reply, err error) {
+	q.Remote, question.Here = true, true
+	err = r.scatter(ctx, []*query.Query{q}, []int{0}, patienceFor(q), nil, func(holder string, _ []int, limit time.Duration) error {
+		answer, err := protocol.Ask.Call(ctx, r.env.Net, holder, &question, limit)
+		if err == nil {
+			reply = api.Reply(*answer)
+			reply.Body = append(out, reply.Body...)
+		}
+		return err
+	})
+	return reply, err
+}
+
+// share is some queries, by index, and the server that is to answer them.
+type share struct {
+	holder  string
+	members []int
+}
+
+// scatter has each of some queries answered by one of its holders, with one call of ask for each
+// holder. The queries of a call that fails for now are shared out again among those not yet tried.
+func (r *Router) scatter(ctx context.Context, queries []*query.Query, members []int, patience cell.Patience, tried []string,
+	ask func(holder string, members []int, limit time.Duration) error,
+) error {
+	var shares []share
+	for _, member := range members {
+		holder := r.choose(r.Holders(queries[member]), tried)
+		i := slices.IndexFunc(shares, func(s share) bool { return s.holder == holder })
+		if i < 0 {
+			i, shares = len(shares), append(shares, share{holder: holder})
+		}
+		shares[i].members = append(shares[i].members, member)
+	}
+	return host.Each(r.env.Host, len(shares), len(shares), func(i int) error {
+		s := shares[i]
+		err := r.Suspects.Judge(ctx, s.holder, ask(s.holder, s.members, patience[0]))
+		if err == nil || len(patience) == 1 || ctx.Err() != nil || !api.AsError(err).Code.Temporary() {
+			return err
+		}
+		return r.scatter(ctx, queries, s.members, patience[1:], append(slices.Clip(tried), s.holder), ask)
+	})
+}
+
+// choose returns the first holder that has not lately failed, or else has been tried least often.
+func (r *Router) choose(holders []*layout.Node, tried []string) string {
+	penalty := func(n *layout.Node) (points int) {
+		for _, name := range tried {
+			if name == n.Name {
+				points++
+			}
+		}
+		if r.Suspects.Has(n.Name) {
+			points += 2
+		}
+		return points
+	}
+	return slices.MinFunc(holders, func(a, b *layout.Node) int { return penalty(a) - penalty(b) }).Name
+}

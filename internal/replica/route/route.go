@@ -1,0 +1,149 @@
+// Package route is the router: it takes a client's request to a server that can answer it, which is
+// this one if it can.
+package route
+
+import (
+	"context"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/epoch"
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/protocol"
+	"keyferry.example/keyferry/internal/replica/cell"
+	"keyferry.example/keyferry/internal/replica/follow"
+	"keyferry.example/keyferry/internal/replica/query"
+	"keyferry.example/keyferry/internal/replica/read"
+	"keyferry.example/keyferry/internal/role"
+	"keyferry.example/keyferry/internal/rpc"
+	"keyferry.example/keyferry/kt"
+)
+
+// Options are what a Router needs of its server.
+type Options struct {
+	Configuration *kt.Configuration
+	Follower      *follow.Follower
+	Read          *read.Path
+	Placement     epoch.PlacementKey
+	Workers       int // cores
+	Throttle      *cell.Throttle
+	Suspects      *rpc.Suspects
+	// Holds reports whether this server can answer a query by itself.
+	Holds func(*follow.View, *query.Query) bool
+	// Holders returns the servers that can answer any other query, the best first.
+	Holders func(*query.Query) []*layout.Node
+	// Update answers a query that writes, and that this server holds.
+	Update func(ctx context.Context, q *query.Query, out []byte) (api.Reply, error)
+}
+
+// Router is safe for concurrent use.
+type Router struct {
+	Options
+	env *role.Env
+
+	background *host.Slots // for monitoring
+	turns      *host.Slots // for the queries of batches
+	idleTurns  *host.Slots // for those of batches that monitor
+
+	local, remote prometheus.Counter // searches
+}
+
+// Searches is the name of the metric that counts the single searches that clients sent to a server.
+// Its label "local" is "true" for those that were answered with no call to another.
+const Searches = "keyferry_searches_total"
+
+// New returns a server's router.
+func New(env *role.Env, o Options) *Router {
+	searches := promauto.With(env.Metrics).NewCounterVec(
+		prometheus.CounterOpts{Name: Searches, Help: "Single searches answered, by whether that took no call to another server."}, []string{"local"})
+	return &Router{
+		Options: o, env: env, local: searches.WithLabelValues("true"), remote: searches.WithLabelValues("false"),
+		background: host.NewSlots(env.Host, backgroundPerWorker*o.Workers, backgroundQueuePerWorker*o.Workers),
+		turns:      host.NewSlots(env.Host, queriesPerWorker*o.Workers, maxQueryQueue),
+		idleTurns:  host.NewSlots(env.Host, queriesPerWorker*o.Workers, maxQueryQueue),
+	}
+}
+
+// Answer answers a client's request, appending the reply's body to out. It keeps neither.
+func (r *Router) Answer(ctx context.Context, request *api.Request, grant query.Grant, out []byte) (api.Reply, error) {
+	return r.answer(ctx, &protocol.Question{Request: *request}, &grant, out)
+}
+
+// ServeAsk implements protocol.Ask, for a caller that may ask the question.
+func (r *Router) ServeAsk(ctx context.Context, question *protocol.Question) (*protocol.Answer, error) {
+	reply, err := r.answer(ctx, question, nil, nil)
+	return (*protocol.Answer)(&reply), err
+}
+
+func (r *Router) answer(ctx context.Context, question *protocol.Question, grant *query.Grant, out []byte) (api.Reply, error) {
+	switch question.Request.Op {
+	case api.OpBatch:
+		return r.answerBatch(ctx, question, grant, out)
+	case api.OpReport:
+		return r.answerReport(ctx, question.Request.Body, out)
+	}
+	var q query.Query
+	if err := q.Parse(&question.Request, grant, &r.Placement); err != nil {
+		return api.Reply{}, err
+	}
+	reply, err := r.answerQuery(ctx, &q, question, out)
+	switch {
+	case err != nil, q.Op != api.OpSearch, grant == nil:
+	case q.Remote:
+		r.remote.Inc()
+	default:
+		r.local.Inc()
+	}
+	return reply, err
+}
+
+var errNotHere = api.Errorf(api.Unavailable, "this server does not hold what that request needs")
+
+func (r *Router) answerQuery(ctx context.Context, q *query.Query, question *protocol.Question, out []byte) (api.Reply, error) {
+	// Waiting here first means that a client which is far ahead cannot make a peer look slow.
+	v, err := r.Follower.Await(ctx, max(q.Least, question.At.Size), follow.LagLimit)
+	if err != nil {
+		return api.Reply{}, err
+	}
+	if q.Monitors() && !question.Here {
+		if err := r.admitBackground(ctx); err != nil {
+			return api.Reply{}, err
+		}
+		defer r.background.Release()
+	}
+	if q.AsksCurrent() {
+		defer r.Throttle.NoteLookup(r.env.Host.Uptime())
+	}
+	switch held := r.Holds(v, q); {
+	case !held && question.Here:
+		return api.Reply{}, errNotHere
+	case !held:
+		return r.forward(ctx, q, *question, out)
+	case q.Writes():
+		return r.Update(ctx, q, out)
+	case question.At.Size > 0:
+		return r.Read.At(ctx, q, v, question, out)
+	default:
+		return r.Read.Recent(ctx, q, v, out)
+	}
+}
+
+// Monitoring gets a few turns for each core and a short queue. Lookups need no turn, so under
+// overload it is monitoring that waits and is refused.
+const (
+	backgroundPerWorker      = 12
+	backgroundQueuePerWorker = 64
+	backgroundWait           = 500 * time.Millisecond
+	backgroundRetry          = 2 * time.Second
+)
+
+func (r *Router) admitBackground(ctx context.Context) error {
+	if r.background.Take(ctx, backgroundWait) != nil {
+		return &api.Error{Code: api.Overloaded, Message: "too much monitoring at once", RetryAfter: backgroundRetry}
+	}
+	return nil
+}

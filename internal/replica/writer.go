@@ -1,0 +1,39 @@
+package replica
+
+import (
+	"crypto/hkdf"
+	"crypto/sha256"
+	"sync/atomic"
+	"time"
+
+	"keyferry.example/keyferry/internal/epoch"
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/replica/read"
+	"keyferry.example/keyferry/internal/rpc"
+	"keyferry.example/keyferry/kt"
+)
+
+// writer is a replica's write path. It takes users' updates and the operator's writes to the sequencers.
+type writer struct {
+	*node
+	reads      *read.Path
+	openingKey []byte
+
+	updates    *host.Rounds[epoch.Write, kt.Size]
+	bulk       *bulk
+	rehearsals rehearsals
+	crowded    func() bool
+
+	predecessor       rpc.Rotation
+	predecessorSealed atomic.Bool
+}
+
+func newWriter(n *node, reads *read.Path, o Options) (w *writer, err error) {
+	w = &writer{node: n, reads: reads, bulk: newBulk(n.env.Host, o.Workers), crowded: o.Crowded}
+	w.rehearsals.limit = int(o.Budget / rehearsalShare / rehearsalBytes)
+	period := n.cell.Place().Log.Period
+	w.updates = host.NewRounds(n.env.Host, w.submitRound)
+	w.updates.Rest = func(took time.Duration) time.Duration { return period/submitsPerEpoch - took }
+	w.openingKey, err = hkdf.Key(sha256.New, o.VRFSeed[:], nil, "keyferry openings", sha256.Size)
+	return w, err
+}
