@@ -78,6 +78,7 @@ Exit codes: 0 done, 1 error, 2 usage, 3 refused for now, 4 the log misbehaved.`,
 			root.AddCommand(cmd)
 		}
 	}
+	root.AddCommand(a.versionCommand())
 	requireSubcommands(root)
 	return root
 }

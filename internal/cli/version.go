@@ -1,0 +1,55 @@
+package cli
+
+import (
+	"runtime"
+	"runtime/debug"
+
+	"github.com/spf13/cobra"
+)
+
+// release is raised by the commit that gives it a heading in the changelog.
+const release = "0.3.0"
+
+// build is what `keyferry version` reports.
+type build struct {
+	Release  string `json:"release"`
+	Commit   string `json:"commit"`   // "unknown" unless it was built in a git checkout
+	Modified bool   `json:"modified"` // the checkout had changes that the commit lacks
+	Go       string `json:"go"`
+	// Vector says whether Keyferry's own vector code is in use. This release has none.
+	Vector bool `json:"vector"`
+}
+
+func thisBuild() build {
+	b := build{Release: release, Commit: "unknown", Go: runtime.Version()}
+	info, ok := debug.ReadBuildInfo()
+	if !ok {
+		return b
+	}
+	for _, setting := range info.Settings {
+		switch setting.Key {
+		case "vcs.revision":
+			b.Commit = setting.Value
+		case "vcs.modified":
+			b.Modified = setting.Value == "true"
+		}
+	}
+	return b
+}
+
+func (a *app) versionCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "version", Short: "Print the release, the commit, and whether the vector code is in use", Args: cobra.NoArgs,
+		RunE: func(*cobra.Command, []string) error {
+			b := thisBuild()
+			commit, vector := b.Commit, "not in use"
+			if b.Modified {
+				commit += ", with changes"
+			}
+			if b.Vector {
+				vector = "in use"
+			}
+			return a.print(b, "keyferry %s\nCommit: %s\nBuilt with: %s\nVector code: %s", b.Release, commit, b.Go, vector)
+		},
+	}
+}
