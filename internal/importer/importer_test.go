@@ -57,6 +57,8 @@ func TestBadRecordsAreNamedWithTheirLine(t *testing.T) {
 		`{"label_hex": "ff6b657966657272792f78", "value": ""}`:                   "reserved",
 		`[{"label": "a", "value": ""}]`:                                          "turns an array",
 		`{"label": "a", "value": ""},`:                                           "remove the comma",
+		`{"label": "a", "value": "", }`:                                          "remove the comma",
+		`# exported, today`:                                                      "no comments",
 		`{"label": "a"}`:                                                         `"value" is missing`,
 		`{"label": "a", "value": null}`:                                          `"value" must be a string`,
 		`{"label": 15551234, "value": ""}`:                                       `"label" must be a string`,

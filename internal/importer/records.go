@@ -188,8 +188,10 @@ func notARecord(text []byte, form string) error {
 		advice = "; `jq -c '.[]'` turns an array into one record a line"
 	case bytes.IndexByte(text, '\r') >= 0:
 		advice = "; lines must end in LF or CRLF, not CR alone"
-	case bytes.HasSuffix(text, []byte(",")):
+	case bytes.HasSuffix(bytes.TrimRight(text, "} "), []byte(",")):
 		advice = "; remove the comma at its end"
+	case text[0] == '#' || text[0] == '/':
+		advice = "; JSON has no comments"
 	}
 	return fmt.Errorf("it is not one JSON object of the form %s%s", form, advice)
 }

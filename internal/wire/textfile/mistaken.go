@@ -13,6 +13,7 @@ var signatures = []struct{ start, kind string }{
 	{"BZh", "compressed with bzip2: decompress it first, with bzcat"},
 	{"PK\x03\x04", "a zip archive or a spreadsheet"},
 	{"-----BEGIN ", "PEM, which holds a key or a certificate"},
+	{"```", "Markdown: remove the lines of backticks"},
 	{`{\rtf`, "rich text: save it as plain text"},
 }
 
@@ -20,10 +21,13 @@ var signatures = []struct{ start, kind string }{
 var table = regexp.MustCompile(`^[^\n#{\[=:,;\t]+[,;\t][^\n{\[]*(\n|$)`)
 
 // Explain returns the cause of a parser's error, if the text is another kind of file than the one
-// wanted. Otherwise it returns the error.
+// wanted. Otherwise it returns the error, with a hint if there is one.
 func Explain(text []byte, want string, err error) error {
 	if kind := kindOf(bytes.TrimSpace(text)); kind != "" {
 		return fmt.Errorf("expected %s, but this is %s", want, kind)
+	}
+	if bytes.ContainsAny(text, "\u00a0\u201c\u201d") {
+		return fmt.Errorf("%w (the text has no-break spaces or curly quotes, as from a word processor)", err)
 	}
 	return err
 }

@@ -27,6 +27,8 @@ func TestANameMayAppearOncePerObject(t *testing.T) {
 func TestOtherKindsOfFileAreNamed(t *testing.T) {
 	for text, want := range map[string]string{
 		"\x1f\x8b\x08\x00":                   "gzip",
+		"```json\n{}":                        "Markdown",
+		"name =\u00a0'old'":                  "no-break",
 		"PK\x03\x04":                         "zip",
 		"\n-----BEGIN PUBLIC KEY-----\nMFkw": "PEM",
 		"label,value\r\nalice,eA==":          "CSV",
