@@ -352,3 +352,51 @@ func TestErasureOfACopiedLabelWaitsForItsTombstone(t *testing.T) {
 	c.migrate("old", move.Pace{})
 	c.awaitPurged(30*time.Second, label)
 }
+
+// TestErasureSeeds erases before, during and after the seal, under every kind of fault. From the
+// moment that an erasure has succeeded, no replica may show the value again.
+func TestErasureSeeds(t *testing.T) {
+	first, last := seedRange(t)
+	for seed := first; seed <= last; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { runErasureSeed(t, seed) })
+	}
+}
+
+func runErasureSeed(t *testing.T, seed uint64) {
+	w := sim.New(t, seed)
+	c := newCluster(t, w, drawShape(w))
+	c.awaitServing()
+	labels, erased := c.confide(8), []string(nil)
+	nemesis, load := c.unleash(1+w.Rand.IntN(2)), &crowd{cluster: c}
+	for _, replica := range slices.Concat(c.Layout.Log("old").Replicas(), c.Layout.Log("new").Replicas()) {
+		load.every(300*time.Millisecond, func() {
+			if len(erased) == 0 {
+				return
+			}
+			if label := pick(c, erased); c.reveals(replica.Name, label) {
+				c.fail("%s serves the erased value of %s", replica.Name, label)
+			}
+		})
+	}
+	eraseSoon := func(labels []string) {
+		for _, label := range labels {
+			c.Operator.Host.Go(func() {
+				c.Sleep(c.Between(0, 15*time.Second))
+				c.persist(func() error { return second(c.erase(label)) })
+				erased = append(erased, label)
+			})
+		}
+	}
+	eraseSoon(labels[:3])
+	c.Operator.Host.Go(func() {
+		c.migrate("old", move.Pace{})
+		eraseSoon(labels[3:])
+	})
+	c.Sleep(time.Minute)
+	nemesis.stop()
+	c.eventually(3*time.Minute, "all are erased", func() bool { return len(erased) == len(labels) })
+	c.awaitServing()
+	c.awaitPurged(time.Minute, labels...)
+	load.stop()
+	c.oracle.checkHeads()
+}
