@@ -1,7 +1,6 @@
 package deploy
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 
@@ -52,10 +51,22 @@ func (r *ring[K]) advance(step Step, fresh K) error {
 func RenewCertificates(dir string) error { return rotate(dir, func(*deployment) error { return nil }) }
 
 // RotateAuthority takes one step in replacing the authority that signs certificates.
+// The old one endorses the new, so a phone that sleeps through the change still connects.
 func RotateAuthority(dir string, step Step) error {
 	return rotate(dir, func(d *deployment) error {
+		current, err := pki.ParseAuthority([]byte(d.secrets.Authority.Current))
+		if err != nil {
+			return err
+		}
 		fresh, err := pki.NewAuthority(d.options.draw(""))
-		return errors.Join(err, d.secrets.Authority.advance(step, string(fresh)))
+		if err != nil {
+			return err
+		}
+		endorsed, err := current.Endorse(fresh)
+		if err != nil {
+			return err
+		}
+		return d.secrets.Authority.advance(step, string(endorsed))
 	})
 }
 

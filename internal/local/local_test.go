@@ -196,7 +196,8 @@ func TestRotationWithNoRestart(t *testing.T) {
 			t.Errorf("after %s, the first key's token got %v", step, err)
 		}
 	}
-	if _, err := before.Transport.RoundTrip(t.Context(), url, search); !api.Is(err, api.Unavailable) {
+	// Only a replica that the phone has accepted gets to refuse the old token.
+	if _, err := before.Transport.RoundTrip(t.Context(), url, search); !api.Is(err, api.Unauthenticated) {
 		t.Errorf("a phone that trusts only the first authority got %v", err)
 	}
 	r.must(r.Kill("old-a-1")) // it must now connect to the sequencer with the new certificates

@@ -15,6 +15,7 @@ import (
 	"fmt"
 	"net"
 	"net/url"
+	"slices"
 	"time"
 
 	"keyferry.example/keyferry/internal/layout"
@@ -49,7 +50,6 @@ func NewAuthority(seed [32]byte) ([]byte, error) {
 		KeyUsage:              x509.KeyUsageCertSign,
 		IsCA:                  true,
 		BasicConstraintsValid: true,
-		MaxPathLenZero:        true,
 	}
 	return certify(template, key, authorityLife, &tls.Certificate{Leaf: template, PrivateKey: key})
 }
@@ -61,8 +61,28 @@ func ParseAuthority(pair []byte) (*Authority, error) {
 }
 
 // Certificate returns the authority's public certificate, as PEM.
-func (a *Authority) Certificate() []byte {
-	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: a.pair.Leaf.Raw})
+func (a *Authority) Certificate() []byte { return encodeCertificates(a.pair.Leaf.Raw) }
+
+// Endorse returns next, a result of NewAuthority, with this authority's signature on it and the
+// endorsements that this one holds. Each certificate that next issues carries them, so a phone that
+// trusts any earlier authority accepts it. They give the earlier ones no power where they are not trusted.
+func (a *Authority) Endorse(next []byte) ([]byte, error) {
+	successor, err := ParseAuthority(next)
+	if err != nil {
+		return nil, err
+	}
+	leaf := successor.pair.Leaf
+	endorsement, err := x509.CreateCertificate(rand.Reader, leaf, a.pair.Leaf, leaf.PublicKey, a.pair.PrivateKey)
+	return slices.Concat(next, encodeCertificates(endorsement), a.endorsements()), err
+}
+
+func (a *Authority) endorsements() []byte { return encodeCertificates(a.pair.Certificate[1:]...) }
+
+func encodeCertificates(certificates ...[]byte) (out []byte) {
+	for _, certificate := range certificates {
+		out = append(out, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate})...)
+	}
+	return out
 }
 
 // Issue returns a new certificate and private key for id, as PEM.
@@ -85,7 +105,8 @@ func (a *Authority) Issue(id layout.Identity, publicHost string) ([]byte, error)
 	if err != nil {
 		return nil, err
 	}
-	return certify(template, key, leafLife, &a.pair)
+	pair, err := certify(template, key, leafLife, &a.pair)
+	return append(pair, a.endorsements()...), err
 }
 
 // Issued reports whether pair is a valid result of Issue with these arguments.
@@ -104,8 +125,7 @@ func certify(template *x509.Certificate, key *ecdsa.PrivateKey, life time.Durati
 		return nil, err
 	}
 	private, err := x509.MarshalPKCS8PrivateKey(key)
-	pair := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate})
-	return append(pair, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: private})...), err
+	return append(encodeCertificates(certificate), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: private})...), err
 }
 
 // Identify returns the identity in a certificate that has been verified.
