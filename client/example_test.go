@@ -6,34 +6,22 @@ import (
 	"fmt"
 	"log"
 
-	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client"
-	"keyferry.example/keyferry/kt"
 )
 
-// What an app has before it starts: the first log's configuration, and its account service.
+// What an app has before it starts: the directory's public.json, and its account service.
 var (
-	embeddedConfiguration []byte
-	tokenFor              func(ctx context.Context, label []byte) (string, error)
+	bundle   []byte
+	tokenFor func(ctx context.Context, label []byte) (string, error)
 )
 
-func ExampleNew() {
-	config, err := kt.ParseConfiguration(embeddedConfiguration)
-	if err != nil {
-		log.Fatal(err)
-	}
+func ExampleOpen() {
 	state, err := client.OpenFile("directory.state")
 	if err != nil {
 		log.Fatal(err)
 	}
 	defer state.Close()
-	phone, err := client.New(client.Options{
-		Configuration: *config,
-		URLs:          []string{"https://a.keys.example", "https://b.keys.example"},
-		Transport:     api.NewHTTPTransport(api.HTTPOptions{}),
-		Tokens:        tokenFor,
-		Storage:       state,
-	})
+	phone, err := client.Open(bundle, state, tokenFor)
 	if err != nil {
 		log.Fatal(err)
 	}

@@ -12,7 +12,8 @@ import (
 	"keyferry.example/keyferry/kt/archive"
 )
 
-// Options configures a Client. Only Configuration, URLs and Transport are required.
+// Options configures a Client. [ParseBundle] returns a directory's, which is safer than writing them
+// by hand. Configuration, URLs, Transport and Storage are required.
 type Options struct {
 	// Configuration is that of the directory's first log. It is all that the client trusts.
 	Configuration kt.Configuration
@@ -20,6 +21,8 @@ type Options struct {
 	Pins []Pin
 	// URLs are replicas of the first log. Each later log's come with its introduction.
 	URLs []string
+	// LaterURLs are more replicas of later logs, by Log.ID. They are no reason to trust those logs.
+	LaterURLs map[kt.Hash][]string
 	// Locate overrides a log's URLs, unless it returns none. It is asked on every request.
 	Locate func(Log) []string
 	// Route names the replicas that hold a label, for callers that know the placement. If it
@@ -33,7 +36,7 @@ type Options struct {
 	Tokens func(ctx context.Context, label []byte) (string, error)
 	// Storage keeps the state, and is required. See [OpenFile] and [NoStorage].
 	Storage Storage
-	// Archive reads the static files of retired logs. It may be nil.
+	// Archive reads the static files of retired logs. Without it, a retirement strands the device.
 	Archive archive.Fetch
 	// Registrar is the URL that takes a device's statement that it has closed a log.
 	Registrar string
@@ -63,7 +66,7 @@ func (o Options) withDefaults() (settings, error) {
 	if o.Transport == nil {
 		return settings{}, errors.New("client: Options.Transport is required")
 	}
-	if len(o.URLs) == 0 && o.Locate == nil {
+	if len(o.URLs) == 0 && o.Locate == nil && o.Archive == nil { // a retired log has only its archive
 		return settings{}, errors.New("client: Options.URLs must name a replica of the first log")
 	}
 	switch o.Storage {

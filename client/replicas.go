@@ -140,5 +140,12 @@ func (c *Client) locate(log *endpoint) []string {
 			return urls
 		}
 	}
-	return log.urls
+	// Either list may be the older one, so both are used.
+	urls := slices.Clip(log.urls)
+	for _, url := range c.options.LaterURLs[log.ID] {
+		if !slices.Contains(urls, url) {
+			urls = append(urls, url)
+		}
+	}
+	return urls
 }

@@ -132,7 +132,7 @@ func TestLinksNoServerCodeAndBuildsForPhones(t *testing.T) {
 			t.Fatalf("%s: %v\n%s", target, err, out)
 		}
 		for name := range strings.FieldsSeq(string(out)) {
-			if strings.Contains(name, "keyferry/internal/") && !strings.HasSuffix(name, "/internal/wire") && !strings.HasSuffix(name, "/internal/loadtest") {
+			if strings.Contains(name, "keyferry/internal/") && !strings.Contains(name, "/internal/wire") && !strings.HasSuffix(name, "/internal/loadtest") {
 				t.Errorf("%s links %s", target, name)
 			}
 		}

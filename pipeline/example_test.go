@@ -2,9 +2,9 @@ package pipeline_test
 
 import (
 	"context"
-	"crypto/x509"
-	"fmt"
+	"errors"
 	"log"
+	"time"
 
 	"keyferry.example/keyferry/client"
 	"keyferry.example/keyferry/kt"
@@ -13,25 +13,36 @@ import (
 
 // What an edge server has before it starts.
 var (
-	config   *kt.Configuration
-	urls     []string
-	roots    *x509.CertPool
-	tokenFor func(ctx context.Context, label []byte) (string, error)
+	publicJSON []byte
+	state      client.Storage
+	tokenFor   func(ctx context.Context, label []byte) (string, error)
+	serve      func(edge *client.Client) // answers phones with edge.Lookup
 )
 
 func ExampleNew() {
-	transport := pipeline.New(pipeline.Options{Roots: roots, Compact: true})
+	bundle, err := client.ParseBundle(publicJSON)
+	if err != nil {
+		log.Fatal(err)
+	}
+	transport := pipeline.New(pipeline.Options{Roots: bundle.Roots, Compact: true})
 	defer transport.Close()
-	edge, err := client.New(client.Options{
-		Configuration: *config,
-		URLs:          urls,
-		Transport:     transport,
-		Tokens:        tokenFor,
-		Memo:          kt.NewMemo(1 << 22),
-	})
+	options := bundle.Options
+	options.Transport, options.Storage, options.Tokens = transport, state, tokenFor
+	options.Memo = kt.NewMemo(1 << 22)
+	edge, err := client.New(options)
 	if err != nil {
 		log.Print(err)
 		return
 	}
-	fmt.Println(edge.Lookup(context.Background(), []byte("alice")))
+	go serve(edge)
+
+	// A lookup is only half of the check. Monitoring shows that the owner sees the same value.
+	for ; ; time.Sleep(time.Hour) {
+		_, err := edge.Monitor(context.Background())
+		if errors.As(err, new(*client.MisbehaviorError)) {
+			log.Print("ALARM: ", err)
+		} else if err != nil {
+			log.Print("monitoring is put off: ", err)
+		}
+	}
 }

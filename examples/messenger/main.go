@@ -6,8 +6,6 @@ import (
 	"context"
 	"crypto/ed25519"
 	"crypto/rand"
-	"crypto/x509"
-	"encoding/json"
 	"errors"
 	"flag"
 	"fmt"
@@ -16,9 +14,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client"
-	"keyferry.example/keyferry/kt"
 )
 
 var errUsage = errors.New(`usage: TOKEN=... messenger -directory public.json -home FOLDER -account NAME COMMAND
@@ -57,14 +53,14 @@ func run(ctx context.Context, args []string, token string, out io.Writer) error 
 	if flags.Parse(args) != nil || *directory == "" || *home == "" || *account == "" || token == "" {
 		return errUsage
 	}
-	options, err := readDirectory(*directory)
+	bundle, err := os.ReadFile(*directory) // a real app would embed it
 	if err != nil {
 		return fmt.Errorf("reading the directory's public file: %w", err)
 	}
 	// A real app gets short-lived tokens from its account service here.
-	options.Tokens = func(context.Context, []byte) (string, error) { return token, nil }
+	tokens := func(context.Context, []byte) (string, error) { return token, nil }
 	m := &messenger{account: *account, out: out}
-	state, err := m.open(*home, options)
+	state, err := m.open(*home, bundle, tokens)
 	if err != nil {
 		return err
 	}
@@ -81,38 +77,8 @@ func run(ctx context.Context, args []string, token string, out io.Writer) error 
 	}
 }
 
-// public is the file that "keyferry init" writes for apps. A real one would embed it.
-type public struct {
-	Logs []struct {
-		Configuration []byte
-		URLs          []string
-	}
-	Authorities string
-}
-
-func readDirectory(path string) (client.Options, error) {
-	content, err := os.ReadFile(path)
-	if err != nil {
-		return client.Options{}, err
-	}
-	var p public
-	if err := json.Unmarshal(content, &p); err != nil {
-		return client.Options{}, err
-	}
-	roots := x509.NewCertPool()
-	if len(p.Logs) == 0 || !roots.AppendCertsFromPEM([]byte(p.Authorities)) {
-		return client.Options{}, errors.New("it names no log, or no certificate authority")
-	}
-	config, err := kt.ParseConfiguration(p.Logs[0].Configuration) // the later logs are learned from this one
-	if err != nil {
-		return client.Options{}, err
-	}
-	transport := api.NewHTTPTransport(api.HTTPOptions{Roots: roots})
-	return client.Options{Configuration: *config, URLs: p.Logs[0].URLs, Transport: transport}, nil
-}
-
 // open loads the device's key and its client from a folder, making them on first use.
-func (m *messenger) open(home string, options client.Options) (*client.File, error) {
+func (m *messenger) open(home string, bundle []byte, tokens func(context.Context, []byte) (string, error)) (*client.File, error) {
 	if err := os.MkdirAll(home, 0o700); err != nil {
 		return nil, err
 	}
@@ -120,8 +86,7 @@ func (m *messenger) open(home string, options client.Options) (*client.File, err
 	if err != nil {
 		return nil, err
 	}
-	options.Storage = state
-	if m.directory, err = client.New(options); err == nil {
+	if m.directory, err = client.Open(bundle, state, tokens); err == nil {
 		m.key, err = loadKey(filepath.Join(home, "device.key"))
 	}
 	if err != nil {

@@ -2,12 +2,15 @@ package main
 
 import (
 	"bytes"
+	"encoding/json"
+	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 )
 
@@ -26,7 +29,29 @@ func deploy(t *testing.T) *deployment {
 	}
 	t.Cleanup(func() { d.operate("down") })
 	d.operate("up", "--sequencers", "1", "--cells", "1", "--period", "100ms", "--lease", "500ms")
+	// The app keeps the bundle that it was built with.
+	bundle, err := os.ReadFile(filepath.Join(d.dir, "cluster", "public.json"))
+	if err := errors.Join(err, os.WriteFile(filepath.Join(d.dir, "public.json"), bundle, 0o600)); err != nil {
+		t.Fatal(err)
+	}
 	return d
+}
+
+func (d *deployment) stopLog(log string) {
+	var status struct {
+		Nodes []struct {
+			Log string
+			PID int
+		}
+	}
+	if err := json.Unmarshal([]byte(d.operate("status", "--json")), &status); err != nil {
+		d.t.Fatal(err)
+	}
+	for _, node := range status.Nodes {
+		if node.Log == log && node.PID > 0 {
+			syscall.Kill(node.PID, syscall.SIGKILL)
+		}
+	}
 }
 
 func (d *deployment) operate(args ...string) string {
@@ -45,7 +70,7 @@ func (d *deployment) operate(args ...string) string {
 func (d *deployment) expect(device, command string, code int, pattern string) {
 	d.t.Helper()
 	account, _, _ := strings.Cut(device, "/")
-	args := []string{"-directory", filepath.Join(d.dir, "cluster", "public.json"), "-home", filepath.Join(d.dir, device), "-account", account}
+	args := []string{"-directory", filepath.Join(d.dir, "public.json"), "-home", filepath.Join(d.dir, device), "-account", account}
 	var out bytes.Buffer
 	err := run(d.t.Context(), append(args, strings.Fields(command)...), d.operate("token", account), &out)
 	if exitCode(err) != code || !regexp.MustCompile(pattern).Match(out.Bytes()) {
@@ -75,6 +100,23 @@ func TestMessenger(t *testing.T) {
 	d.operate("update", "--device", "intruder", "alice", strings.Repeat("k", 32))
 	d.expect("alice/phone", "check", 0, `^WARNING: this device was removed from your account, which now has \[(6b){8}\]\n$`)
 
+	// Apps that were built before a retirement and a new certificate authority go on working.
+	roster := filepath.Join(d.dir, "roster")
+	os.WriteFile(roster, []byte(d.operate("cohort", "key", "--device", "drawer")), 0o600)
+	d.operate("cohort", "enrol", "drawer", roster)
+	d.operate("cohort", "freeze")
+	d.operate("cohort", "except", "drawer", "--reason", "asleep")
+	d.operate("receipt", "record")
+	d.operate("retire")
+	for _, step := range []string{"add", "switch", "drop"} {
+		d.operate("rotate", "authority", step)
+	}
+	d.operate("down")
+	d.operate("up")
+	d.stopLog("old")
+	d.expect("carol/phone", "publish", 0, `one of \[\w+\]`)
+	d.expect("bob/phone", "contacts carol", 0, `"carol": \[\w+\]`)
+
 	d.operate("down")
 	d.expect("bob/phone", "contacts alice", 3, `unknown for now`)
 	d.expect("bob/phone", "dance", 2, `^$`)
@@ -85,7 +127,7 @@ func TestPublicFileThatIsNotOne(t *testing.T) {
 	for _, content := range []string{"", "{}", "[1]"} {
 		os.WriteFile(path, []byte(content), 0o600)
 		err := run(t.Context(), []string{"-directory", path, "-home", t.TempDir(), "-account", "a", "check"}, "token", nil)
-		if exitCode(err) != 1 || !strings.Contains(err.Error(), "public file") {
+		if exitCode(err) != 1 || !strings.Contains(err.Error(), "public.json") {
 			t.Errorf("%q gave %v", content, err)
 		}
 	}

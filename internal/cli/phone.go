@@ -24,7 +24,7 @@ const (
 	// lockPatience is how long a command waits for another that is using the same device.
 	lockPatience = 20 * time.Second
 	// archiveDir is where `retire` puts a log's archive unless told otherwise.
-	archiveDir = "archive"
+	archiveDir = deploy.ArchiveDir
 )
 
 // handset is a device that a command acts as.

@@ -2,6 +2,7 @@ package cli_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -9,9 +10,7 @@ import (
 	"strings"
 	"testing"
 
-	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client"
-	"keyferry.example/keyferry/kt"
 )
 
 // readmeBlock returns the first block of code under one of the README's headings.
@@ -57,20 +56,17 @@ func TestReadmeSnippetIsTheOneCompiled(t *testing.T) {
 	}
 }
 
-var _ = func(ctx context.Context, firstLog kt.Configuration, tokenFor func(context.Context, []byte) (string, error), state client.Storage) error {
-	phone, err := client.New(client.Options{
-		Configuration: firstLog, // later logs are found through it
-		URLs:          []string{"https://a.keys.example", "https://b.keys.example"},
-		Transport:     api.NewHTTPTransport(api.HTTPOptions{}),
-		Tokens:        tokenFor, // from your account service
-		Storage:       state,
-	})
+var _ = func(ctx context.Context, bundle []byte, tokenFor func(context.Context, []byte) (string, error), state client.Storage) error {
+	phone, err := client.Open(bundle, state, tokenFor) // the cluster's public.json, a file, your account service
 	if err != nil {
 		return err
 	}
 	answer, err := phone.Lookup(ctx, []byte("alice")) // verified, in whichever log she lives
 	if err != nil {
 		return err
+	}
+	if !answer.Found {
+		return errors.New("alice has no keys") // and that is proven too
 	}
 	fmt.Printf("%s, as of %s\n", answer.Value, answer.Time())
 	return nil

@@ -15,7 +15,8 @@ type manifest struct {
 	// Revision rises with every change, so that a node can refuse to go back.
 	Revision  uint64               `json:"revision"`
 	Layout    *layout.Cluster      `json:"layout"`
-	Resources map[string]Resources `json:"resources"` // by node
+	Resources map[string]Resources `json:"resources"`         // by node
+	Archive   string               `json:"archive,omitempty"` // see Spec
 	// Accounts has the account service's keys, and OperatorKeys those of `keyferry token`.
 	Accounts     token.Policy `json:"accounts"`
 	OperatorKeys []token.Key  `json:"operator_keys"`
@@ -37,7 +38,7 @@ type Resources struct {
 
 // manifest describes a spec that has passed check. It leaves the revision and the operator's keys to publish.
 func (r *review) manifest(s *secrets) *manifest {
-	m := &manifest{Layout: new(layout.Cluster), Resources: map[string]Resources{}, Accounts: r.tokenPolicy()}
+	m := &manifest{Layout: new(layout.Cluster), Resources: map[string]Resources{}, Accounts: r.tokenPolicy(), Archive: r.archiveURL()}
 	for i, l := range r.spec.Logs {
 		m.Layout.Logs = append(m.Layout.Logs, l.withDefaults().layout(s.Logs[l.Name].LogKeys))
 		if i > 0 {

@@ -158,7 +158,7 @@ func (d *deployment) write() error {
 			return err
 		}
 	}
-	if err := save(filepath.Join(d.dir, PublicFile), encode(newPublic(d.manifest.Layout, d.authorities))); err != nil {
+	if err := save(filepath.Join(d.dir, PublicFile), encode(d.public())); err != nil {
 		return err
 	}
 	return d.writeConfig(d.dir, &layout.Node{Identity: layout.Identity{Name: operatorName, Role: layout.Operator}})

@@ -1,14 +1,23 @@
 package deploy
 
 import (
+	"net"
+	"net/url"
+	"path/filepath"
+	"slices"
+
 	"keyferry.example/keyferry/internal/layout"
 )
 
-// Public is what a messenger builds into its app.
+// ArchiveDir is where `retire` puts a log's archive unless told otherwise.
+const ArchiveDir = "archive"
+
+// Public is the bundle that a messenger builds into its app, and starts its client from.
 type Public struct {
 	// Logs are oldest first. A phone needs only the first, and learns of the others from it.
 	Logs        []PublicLog `json:"logs"`
 	Registrar   string      `json:"registrar,omitempty"` // its URL
+	Archive     string      `json:"archive,omitempty"`   // the URL of retired logs' files
 	Authorities string      `json:"authorities"`         // their certificates, as PEM
 }
 
@@ -27,8 +36,14 @@ func ReadPublic(path string) (*Public, error) {
 	return p, load(path, p)
 }
 
-func newPublic(c *layout.Cluster, authorities []byte) *Public {
-	p := &Public{Authorities: string(authorities)}
+func (d *deployment) public() *Public {
+	c := d.manifest.Layout
+	p := &Public{Archive: d.manifest.Archive, Authorities: string(d.authorities)}
+	// Phones that can reach only this machine can read the archive where `retire` puts it.
+	folder, err := filepath.Abs(filepath.Join(d.dir, ArchiveDir))
+	if p.Archive == "" && err == nil && !slices.ContainsFunc(c.Nodes(), servesOtherMachines) {
+		p.Archive = (&url.URL{Scheme: "file", Path: folder}).String()
+	}
 	for _, l := range c.Logs {
 		p.Logs = append(p.Logs, PublicLog{l.Name, l.Configuration, urls(l)})
 	}
@@ -36,6 +51,19 @@ func newPublic(c *layout.Cluster, authorities []byte) *Public {
 		p.Registrar = c.Registrar.URL()
 	}
 	return p
+}
+
+func servesOtherMachines(n *layout.Node) bool {
+	host, _, _ := net.SplitHostPort(n.Public)
+	return host != "" && host != "localhost" && !net.ParseIP(host).IsLoopback()
+}
+
+// archiveURL returns the cluster file's setting, to which a phone appends the names of files.
+func (r *review) archiveURL() string {
+	u, err := url.Parse(r.spec.Archive)
+	valid := err == nil && (u.Scheme == "https" || u.Scheme == "http") && u.Host != "" && u.RawQuery == "" && u.Fragment == ""
+	r.require(valid || r.spec.Archive == "", "archive", `archive must be the URL of a folder, such as "https://static.example/keys"`)
+	return r.spec.Archive
 }
 
 func urls(l *layout.Log) []string {

@@ -19,6 +19,7 @@ import (
 
 // Spec is a cluster file. A field left at zero takes its default.
 type Spec struct {
+	Archive   string     `toml:"archive,omitempty"` // the URL under which retired logs' archives will be published
 	Tokens    TokenSpec  `toml:"tokens,omitempty"`
 	Registrar *NodeSpec  `toml:"registrar,omitempty"`
 	Logs      []*LogSpec `toml:"log"` // each is the successor of the one before
