@@ -50,7 +50,11 @@ func (a *app) importFile(ctx context.Context, f *deploy.Folder, in io.ReadSeeker
 	if m.Done(); err != nil {
 		return fmt.Errorf("%w (%d of %d records are imported; running the same command again is safe)", err, result.Saved, total)
 	}
-	if err := a.print(result, "Imported %d of %d records.", result.Saved, total); err != nil || result.Skipped == 0 {
+	var note string
+	if result.Present > 0 {
+		note = fmt.Sprintf(", of which %d were already there", result.Present)
+	}
+	if err := a.print(result, "Imported %d of %d records%s.", result.Saved, total, note); err != nil || result.Skipped == 0 {
 		return err
 	}
 	return fmt.Errorf("line %d: the label exists with another value, and was left alone (%d such records in all)", result.FirstSkip, result.Skipped)

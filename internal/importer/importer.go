@@ -64,8 +64,9 @@ type Create func(context.Context, []protocol.Item) ([]protocol.Outcome, error)
 
 // Result counts the records of a load.
 type Result struct {
-	Saved     int `json:"imported"` // by this load or an earlier one
-	Skipped   int `json:"skipped"`  // because the label exists with another first value
+	Saved     int `json:"imported"`      // by this load or an earlier one
+	Present   int `json:"already_there"` // those of the saved that this load found there
+	Skipped   int `json:"skipped"`       // because the label exists with another first value
 	FirstSkip int `json:"first_skipped_line,omitempty"`
 }
 
@@ -143,6 +144,9 @@ func (l *loader) count(b *batch, outcomes []protocol.Outcome) error {
 		switch outcome {
 		case protocol.Saved:
 			l.result.Saved++
+		case protocol.Present:
+			l.result.Saved++
+			l.result.Present++
 		case protocol.Differs:
 			l.result.Skipped++
 			l.result.FirstSkip = min(cmp.Or(l.result.FirstSkip, b.lines[i]), b.lines[i])

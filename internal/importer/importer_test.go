@@ -136,10 +136,11 @@ func TestLoadOutlastsRefusalsAndCountsEachRecordOnce(t *testing.T) {
 			return nil, api.Errorf(api.Overloaded, "later")
 		}
 		outcomes := make([]protocol.Outcome, len(items))
+		outcomes[0] = protocol.Present
 		outcomes[len(items)-1] = protocol.Differs
 		return outcomes, nil
 	}, func(n int) { done = n })
-	if want := (Result{records - 3, 3, batchItems}); err != nil || result != want || done != records {
+	if want := (Result{records - 3, 2, 3, batchItems}); err != nil || result != want || done != records {
 		t.Errorf("got %+v and %v after %d records", result, err, done)
 	}
 }

@@ -146,6 +146,7 @@ const (
 	Saved   Outcome = iota // by this call or an earlier one
 	Differs                // the version exists with another value
 	Refused                // the fence, the seal or the predecessor forbids it
+	Present                // in place of Saved, for a Create that found its value there before it wrote anything
 	Absent                 // the label that was to be erased has no version
 )
 

@@ -144,6 +144,8 @@ func (p put) compare(s *standing) *write.Draft {
 		return p.end(s, protocol.Refused)
 	case !bytes.Equal(value, p.value):
 		return p.end(s, protocol.Differs)
+	case p.intent == protocol.Create && s.prepared == nil:
+		return p.end(s, protocol.Present)
 	case p.intent == protocol.Copy:
 		step, _ := s.StoredStep(0)
 		p.result.Opening, p.result.Leaf = opening, kt.Leaf{Key: step.Key, Commitment: s.Commitment(0)}

@@ -139,7 +139,7 @@ func (b *bench) imports(ctx context.Context) ([]Cost, error) {
 	batches := slices.Collect(slices.Chunk(items, protocol.MaxPuts/2))
 	server, err := b.serverCPU(ctx, len(batches), 2, func(i int) error {
 		outcomes, err := b.site.Operator.Import(ctx, batches[i])
-		if err == nil && slices.Max(outcomes) != protocol.Saved {
+		if err == nil && (slices.Contains(outcomes, protocol.Differs) || slices.Contains(outcomes, protocol.Refused)) {
 			return errWrongValue
 		}
 		return err
