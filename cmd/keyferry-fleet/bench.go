@@ -26,6 +26,7 @@ func (a *app) benchCommand(use, short string, cases ...bench.Case) *cobra.Comman
 	cmd.Flags().IntVar(&c.Labels, "labels", 100_000, "labels of one version in the directory")
 	cmd.Flags().IntVar(&c.Requests, "requests", 50_000, "lookups to time, at most; dearer cases take fewer")
 	cmd.Flags().Uint64Var(&c.Seed, "seed", 1, "the seed of the labels")
+	suiteFlag(cmd.Flags(), &c.Suite)
 	memoryFlag(cmd.Flags(), &c.Memory)
 	accessFlags(cmd.Flags(), &c.Access)
 	return cmd

@@ -12,6 +12,7 @@ import (
 	"keyferry.example/keyferry/internal/deploy"
 	"keyferry.example/keyferry/internal/fleet/drill"
 	"keyferry.example/keyferry/internal/fleet/site"
+	"keyferry.example/keyferry/kt"
 )
 
 // settingFlags adds the flags that drills and replays share.
@@ -34,6 +35,7 @@ func (a *app) settingFlags(flags *pflag.FlagSet) *drill.Setting {
 	flags.IntVar(&s.Shape.Movers, "movers", 1, "own cluster: movers")
 	flags.IntVar(&s.Shape.Cores, "cores", min(runtime.NumCPU(), 4), "own cluster: cores for each node")
 	flags.DurationVar(&s.Shape.Period, "period", time.Second, "own cluster: time between heads")
+	suiteFlag(flags, &s.Shape.Suite)
 	memoryFlag(flags, &s.Shape.Memory)
 	return s
 }
@@ -41,6 +43,10 @@ func (a *app) settingFlags(flags *pflag.FlagSet) *drill.Setting {
 func accessFlags(flags *pflag.FlagSet, access *site.Access) {
 	flags.BoolVar(&access.Compact, "compact", false, "ask for the compact encoding")
 	flags.BoolVar(&access.NetHTTP, "net-http", false, "use the phones' own transport, which costs the generator more")
+}
+
+func suiteFlag(flags *pflag.FlagSet, suite *kt.Suite) {
+	flags.TextVar(suite, "suite", kt.P256, "own cluster: the old log's cipher `suite`, p256 or ed25519")
 }
 
 func memoryFlag(flags *pflag.FlagSet, memory *int64) {

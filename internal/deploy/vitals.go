@@ -33,6 +33,9 @@ type Traffic struct {
 	Answered  uint64 `json:"answered"`
 	Refused   uint64 `json:"refused"`
 	BytesSent uint64 `json:"bytes_sent"`
+	// Searches counts those answered, and SearchesLocal those of them that took no call to another server.
+	Searches      uint64 `json:"searches"`
+	SearchesLocal uint64 `json:"searches_local"`
 	// Waits counts searches by how long they took: Waits[i] took at most WaitBounds[i] and more than
 	// the bound before it. The last count is of those that took longer still.
 	Waits      []uint64        `json:"waits,omitempty"`

@@ -22,6 +22,7 @@ type Shape struct {
 	// Unwitnessed leaves the witnesses out, so that each restart needs Vouch.
 	Unwitnessed bool
 
+	Suite                kt.Suite // of the first log: P-256. Later ones use Ed25519.
 	PartitionBits        epoch.Bits
 	Period, Window       time.Duration
 	IdleLease, MoveLease time.Duration // 3 s, so that a move starts promptly
@@ -60,7 +61,7 @@ func (s Shape) log(index int) *deploy.LogSpec {
 	name, suite := fmt.Sprint("log", index+1), kt.Ed25519
 	switch index {
 	case 0:
-		name, suite = "old", kt.P256
+		name, suite = "old", cmp.Or(s.Suite, kt.P256)
 	case 1:
 		name = "new"
 	}

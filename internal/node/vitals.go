@@ -5,8 +5,10 @@ import (
 	"os"
 	"runtime"
 	"runtime/metrics"
+	"slices"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	dto "github.com/prometheus/client_model/go"
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
@@ -34,7 +36,10 @@ func (n *node) vitals(context.Context, *rpc.None) (*deploy.Usage, error) {
 		status, _ := self.NewStatus()
 		u.RSS, u.PeakRSS = int64(status.VmRSS), int64(status.VmHWM)
 	}
-	families, err := n.traffic.Gather()
+	if n.gateway == nil {
+		return u, nil
+	}
+	families, err := prometheus.Gatherers{n.metrics, n.traffic}.Gather()
 	for _, family := range families {
 		for _, metric := range family.GetMetric() {
 			addTraffic(&u.Traffic, family.GetName(), metric)
@@ -53,12 +58,21 @@ func machineCPUSeconds() float64 {
 	return cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ
 }
 
+// searchesMetric is kept by every role that answers searches.
+const searchesMetric = "keyferry_searches_total"
+
 func addTraffic(t *deploy.Traffic, name string, metric *dto.Metric) {
 	switch name {
 	case gateway.Refusals:
 		t.Refused += uint64(metric.GetCounter().GetValue())
 	case gateway.SentBytes:
 		t.BytesSent += uint64(metric.GetCounter().GetValue())
+	case searchesMetric:
+		count := uint64(metric.GetCounter().GetValue())
+		t.Searches += count
+		if slices.ContainsFunc(metric.GetLabel(), func(l *dto.LabelPair) bool { return l.GetName() == "local" && l.GetValue() == "true" }) {
+			t.SearchesLocal += count
+		}
 	case gateway.AnswerSeconds:
 		t.Answered += metric.GetHistogram().GetSampleCount()
 		if metric.GetLabel()[0].GetValue() == string(api.OpSearch) {

@@ -16,12 +16,14 @@ import (
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/local"
+	"keyferry.example/keyferry/kt"
 )
 
 // Config describes a run.
 type Config struct {
 	Labels int
 	Seed   uint64
+	Suite  kt.Suite
 	// Requests is how many lookups of one-version labels are timed. Dearer cases take fewer.
 	Requests int
 	Memory   int64 // of the replica
@@ -65,7 +67,7 @@ func Run(ctx context.Context, c Config, cases ...Case) (report *Report, err erro
 	}
 	defer os.RemoveAll(dir)
 	b := &bench{Config: c, directory: newDirectory(population.Population{Seed: c.Seed}, c.Labels, time.Now())}
-	shape := local.Shape{Logs: 1, Sequencers: 1, Cells: 1, Unwitnessed: true, Cores: 1, Memory: c.Memory}
+	shape := local.Shape{Logs: 1, Sequencers: 1, Cells: 1, Unwitnessed: true, Suite: c.Suite, Cores: 1, Memory: c.Memory}
 	cluster, err := site.Launch(ctx, dir, shape, new(b.plan()), c.Progress)
 	if err != nil {
 		return nil, err
@@ -86,7 +88,7 @@ func (b *bench) run(ctx context.Context, cases []Case) (report *Report, err erro
 	if err != nil {
 		return nil, err
 	}
-	report = &Report{Labels: b.Labels, Versions: b.versions(), TreeSize: head.Size, DiskBytes: b.site.DiskBytes(ctx)}
+	report = &Report{Suite: b.site.Options().Configuration.Suite, Labels: b.Labels, Versions: b.versions(), TreeSize: head.Size, DiskBytes: b.site.DiskBytes(ctx)}
 	for _, c := range cases {
 		fmt.Fprintln(b.Progress, "measuring", c.Name)
 		costs, err := c.run(b, ctx)

@@ -13,12 +13,13 @@ import (
 // Report is the result of a run. Its top level repeats the first case.
 type Report struct {
 	Cost
-	Labels    int     `json:"labels"`
-	Versions  int     `json:"versions"`
-	TreeSize  kt.Size `json:"tree_size"`
-	DiskBytes int64   `json:"disk_bytes"`
-	PeakRSS   int64   `json:"replica_peak_rss"`
-	Cases     []Cost  `json:"cases"`
+	Suite     kt.Suite `json:"suite"`
+	Labels    int      `json:"labels"`
+	Versions  int      `json:"versions"`
+	TreeSize  kt.Size  `json:"tree_size"`
+	DiskBytes int64    `json:"disk_bytes"`
+	PeakRSS   int64    `json:"replica_peak_rss"`
+	Cases     []Cost   `json:"cases"`
 }
 
 // Cost is that of one operation, on average.
@@ -42,8 +43,8 @@ func micros(total time.Duration, n int) float64 {
 // String returns the report as a table.
 func (r *Report) String() string {
 	var b strings.Builder
-	fmt.Fprintf(&b, "%d labels, %d versions, %d heads; %d MB on disk, replica's peak RSS %d MB\n",
-		r.Labels, r.Versions, r.TreeSize, r.DiskBytes/1e6, r.PeakRSS/1e6)
+	fmt.Fprintf(&b, "%v, %d labels, %d versions, %d heads; %d MB on disk, replica's peak RSS %d MB\n",
+		r.Suite, r.Labels, r.Versions, r.TreeSize, r.DiskBytes/1e6, r.PeakRSS/1e6)
 	table := tabwriter.NewWriter(&b, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "case\tcount\tserver µs\tfloor µs\tratio\tclient µs\tbytes")
 	for _, c := range r.Cases {

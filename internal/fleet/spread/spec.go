@@ -27,6 +27,7 @@ import (
 type Spec struct {
 	Seed    uint64    `toml:"seed"`
 	Scale   float64   `toml:"scale"`
+	Suite   kt.Suite  `toml:"suite"` // of the old log
 	Heads   kt.Size   `toml:"heads"`
 	PastEnd time.Time `toml:"past_end"`
 
@@ -151,7 +152,7 @@ func (s *Spec) shape(l *Log) local.Shape {
 	return local.Shape{
 		Sequencers: l.Sequencers.Count, Cells: l.Cells, Followers: l.Followers, Replicas: l.Replicas.Count,
 		Movers: l.Movers.Count, Witnesses: l.Witnesses.Count,
-		PartitionBits: s.PartitionBits, IdleLease: time.Duration(s.IdleLease), MoveLease: time.Duration(s.MoveLease),
+		Suite: s.Suite, PartitionBits: s.PartitionBits, IdleLease: time.Duration(s.IdleLease), MoveLease: time.Duration(s.MoveLease),
 	}
 }
 
