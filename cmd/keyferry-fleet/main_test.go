@@ -35,8 +35,8 @@ func fleet(t *testing.T, wantCode int, line string) *measure.Report {
 const small = " --sequencers 1 --cells 1 --period 250ms --cores 2"
 
 func TestAMoveUnderLoadEndsWithEveryLabelChecked(t *testing.T) {
-	r := fleet(t, 0, "drill move --scale 0.000001 --lookups 5 --updates 3 --aim --calm 1s --move-rate 50"+small)
-	if r.LabelsChecked < 40 || r.Lookups == r.LookupsMissed || r.Updates == r.UpdatesMissed || r.Move == 0 || r.ServerCPU == 0 || r.BytesPerLookup == 0 {
+	r := fleet(t, 0, "drill move --scale 0.000001 --lookups 50 --updates 3 --aim --calm 1s --move-rate 50"+small)
+	if r.LabelsChecked < 40 || r.Lookups == r.LookupsMissed || r.Updates == r.UpdatesMissed || r.Move == 0 || r.ServerCPU == 0 || r.BytesPerLookup == 0 || r.TwoLogShare == 0 || r.TwoLogShare == 1 || len(r.Machines) != 1 {
 		t.Errorf("report:\n%v", r)
 	}
 }

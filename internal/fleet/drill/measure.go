@@ -5,8 +5,10 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"maps"
 	"os"
 	"runtime/pprof"
+	"slices"
 	"time"
 
 	"keyferry.example/keyferry/client"
@@ -18,8 +20,8 @@ import (
 
 const (
 	// progressPeriod is the time between lines of progress, and progressDelay how long the
-	// second that a line describes has had for its updates to end.
-	progressPeriod = 5
+	// seconds that a line describes have had for their updates to end.
+	progressPeriod = 10
 	progressDelay  = 3
 	// nodesPerSecond limits how fast the nodes are asked what they have used.
 	nodesPerSecond = 100
@@ -84,16 +86,35 @@ func (s *Session) startProfile() error {
 
 func (s *Session) eachSecond(ctx context.Context, usage *site.Usage) {
 	samplePeriod := 1 + len(s.Site.Watched())/nodesPerSecond
+	var cores coreMeter
+	cores.describe(usage)
 	for t := 0; s.At(ctx, time.Duration(t)*time.Second) == nil; t++ {
 		census := s.Watch.State().Census
-		s.Record.Moved(census.Labels - census.Live)
-		if t%progressPeriod == progressDelay {
-			s.Say("%v", s.Record.Point(t-progressDelay))
-		}
+		s.Record.Moved(measure.Progress{Moved: census.Labels - census.Live, Labels: census.Labels})
 		if t%samplePeriod == 0 {
 			usage.Sample(ctx)
 		}
+		if end := t - progressDelay; end > 0 && end%progressPeriod == 0 {
+			s.Say("%s; cores:%s", s.Record.Describe(end-progressPeriod, end), cores.describe(usage))
+		}
 	}
+}
+
+// coreMeter follows the processor time of a generator, and of the machines that it watches.
+type coreMeter struct {
+	read time.Time
+	used map[string]float64
+}
+
+// describe returns the cores that each has used since the last call.
+func (m *coreMeter) describe(usage *site.Usage) (text string) {
+	used, elapsed := usage.MachineCPU(), time.Since(m.read).Seconds()
+	used["generator"] = site.OwnCPU().Seconds()
+	for _, name := range slices.Sorted(maps.Keys(used)) {
+		text += fmt.Sprintf(" %s %.1f", name, (used[name]-m.used[name])/elapsed)
+	}
+	m.read, m.used = time.Now(), used
+	return text
 }
 
 // Audit makes the final check of the labels, and says how far it has come.
@@ -102,7 +123,7 @@ func (s *Session) Audit(ctx context.Context, o *phone.Observer, template *client
 	s.Site.HangUp() // a backlog of updates can leave the process with no file descriptor to spare
 	began := time.Now()
 	stop := background(ctx, func(ctx context.Context) {
-		for checked := uint64(0); s.Sleep(ctx, 2*progressPeriod*time.Second) == nil; s.Say("%d labels checked", checked) {
+		for checked := uint64(0); s.Sleep(ctx, progressPeriod*time.Second) == nil; s.Say("%d labels checked", checked) {
 			s.Record.Note(func(run *measure.Run) { checked = run.Checked })
 		}
 	})

@@ -33,6 +33,7 @@ type Sample struct {
 	Missed    string    // the cause, if there was no verified answer
 	Bytes     uint64    // of the replies' bodies
 	Head      time.Time // the timestamp of the answer's head, if it has one
+	TwoLogs   bool      // it was a lookup that was answered, and asked more than one log
 	SavedIn   string    // the log that saved an update
 }
 
@@ -52,6 +53,9 @@ func (r *Recorder) Add(s *Sample) {
 		second.Dropped++
 	} else {
 		second.Lag.Add(s.Sent.Sub(s.Scheduled))
+	}
+	if s.TwoLogs {
+		second.TwoLogs++
 	}
 	if !s.Head.IsZero() {
 		second.HeadAge.Add(s.Ended.Sub(s.Head))
@@ -95,8 +99,8 @@ func (r *Recorder) Violate(format string, args ...any) {
 }
 
 // Moved records the move's progress as of now.
-func (r *Recorder) Moved(labels uint64) {
-	r.Note(func(*Run) { r.at(time.Now()).Moved = labels })
+func (r *Recorder) Moved(p Progress) {
+	r.Note(func(*Run) { r.at(time.Now()).Progress = p })
 }
 
 // Note lets f read or change the run while nothing else does.
@@ -106,10 +110,11 @@ func (r *Recorder) Note(f func(*Run)) {
 	f(&r.run)
 }
 
-// Point summarises one second so far.
-func (r *Recorder) Point(second int) (p Point) {
-	r.Note(func(run *Run) { p = run.point(second) })
-	return p
+// Describe returns one line about the seconds from the first up to the end, as far as they are known.
+func (r *Recorder) Describe(first, end int) string {
+	var total *Second
+	r.Note(func(run *Run) { total = sum(run.Seconds, func(i int) bool { return first <= i && i < end }) })
+	return fmt.Sprintf("%4d s: %s", end, total.describe(time.Duration(end-first)*time.Second))
 }
 
 // Report summarises the run. Nothing may be recorded afterwards.

@@ -26,7 +26,10 @@ type Report struct {
 	ServerCores    float64 `json:"server_cores"`
 	MachineCores   float64 `json:"server_machine_cores"`
 	GeneratorCores float64 `json:"generator_cores"`
-	DiskBytes      int64   `json:"disk_bytes"`
+	// GeneratorCPU is all of the generator's processor time, divided by the lookups.
+	GeneratorCPU float64 `json:"generator_us_per_lookup"`
+	LocalShare   float64 `json:"local_share"`
+	DiskBytes    int64   `json:"disk_bytes"`
 
 	Move       float64 `json:"move_s,omitempty"`
 	WaveProof  float64 `json:"wave_proof_s,omitempty"`
@@ -40,8 +43,9 @@ type Report struct {
 	ReplicaLost *Summary      `json:"replica_lost,omitempty"`
 	Faults      []FaultReport `json:"faults,omitempty"`
 
-	Nodes    map[string]Node `json:"nodes,omitempty"`
-	Timeline []Point         `json:"timeline"`
+	Machines map[string]float64 `json:"machine_cores,omitempty"`
+	Nodes    map[string]Node    `json:"nodes,omitempty"`
+	Timeline []Point            `json:"timeline"`
 	// Raw is what merging needs. Only the report of a sharded run has it.
 	Raw *Run `json:"raw,omitempty"`
 }
@@ -56,6 +60,7 @@ type Summary struct {
 	LookupP50      float64 `json:"lookup_p50_ms"`
 	LookupP99      float64 `json:"lookup_p99_ms"`
 	BytesPerLookup float64 `json:"bytes_per_lookup"`
+	TwoLogShare    float64 `json:"two_log_share"`
 	HeadAgeP99     float64 `json:"head_age_p99_ms"`
 	Updates        uint64  `json:"updates"`
 	UpdatesMissed  uint64  `json:"updates_missed"`
@@ -91,6 +96,7 @@ type Point struct {
 	HeadAgeP99 float64 `json:"head_age_p99_ms"`
 	LagP99     float64 `json:"generator_lag_p99_ms"`
 	Moved      uint64  `json:"moved"`
+	MovedShare float64 `json:"moved_share"`
 	Fault      bool    `json:"fault,omitempty"`
 }
 
@@ -100,16 +106,17 @@ func (r *Run) Report() *Report {
 		Setup: r.Setup, ShardsMerged: len(r.Merged),
 		Violations: r.Violations, Examples: r.Examples, LabelsChecked: r.Checked,
 		Summary: *r.summary(all), WorstWindowP99: r.worstWindow(), MissCauses: r.Misses,
-		Nodes: r.Nodes, ServerCPU: ratio(r.serverCPU(), 1), ServerCores: ratio(r.serverCPU(), r.Length.Seconds()),
-		MachineCores: ratio(r.MachineCPU, r.Length.Seconds()), CheckTook: seconds(r.CheckTook),
+		CheckTook:      seconds(r.CheckTook),
 		GeneratorCores: ratio(r.GeneratorCPU.Seconds(), r.Length.Seconds()),
 		DiskBytes:      r.DiskBytes,
 		Move:           seconds(r.Move), WaveProof: seconds(r.WaveProof), WaveClosed: seconds(r.WaveClosed),
 		Wave: r.Wave.report(),
 	}
+	r.reportServers(report)
+	report.GeneratorCPU = ratio(float64(r.GeneratorCPU.Microseconds()), float64(report.Lookups))
 	for i := range r.Seconds {
 		// A busy generator can miss a second's reading.
-		r.Seconds[i].Moved = max(r.Seconds[i].Moved, r.Seconds[max(i-1, 0)].Moved)
+		r.Seconds[i].Progress.merge(r.Seconds[max(i-1, 0)].Progress)
 		report.Timeline = append(report.Timeline, r.point(i))
 	}
 	if r.WarmUp.Lag.Count() > 0 {
@@ -122,13 +129,6 @@ func (r *Run) Report() *Report {
 		report.Raw = r
 	}
 	return report
-}
-
-func (r *Run) serverCPU() (total float64) {
-	for _, node := range r.Nodes {
-		total += node.CPU
-	}
-	return total
 }
 
 func (r *Run) reportFaults(report *Report) {
@@ -167,7 +167,8 @@ func (s *Second) summary(length time.Duration) *Summary {
 		Lookups: lookups.Waits.Count(), LookupsMissed: lookups.Missed, LookupRate: ratio(answered, length.Seconds()),
 		LookupP50: lookups.Waits.Millis(0.5), LookupP99: lookups.Waits.Millis(0.99),
 		BytesPerLookup: ratio(float64(lookups.Bytes), answered), HeadAgeP99: s.HeadAge.Millis(0.99),
-		Updates: updates.Waits.Count(), UpdatesMissed: updates.Missed,
+		TwoLogShare: share(s.TwoLogs, lookups.Waits.Count()-lookups.Missed),
+		Updates:     updates.Waits.Count(), UpdatesMissed: updates.Missed,
 		UpdateP50: updates.Waits.Millis(0.5), UpdateP99: updates.Waits.Millis(0.99),
 		MidMove: midMove.Waits.Count(), MidMoveP99: midMove.Waits.Millis(0.99),
 		Syncs: s.Ops[Sync].Waits.Count(), SyncP99: s.Ops[Sync].Waits.Millis(0.99),
@@ -183,7 +184,7 @@ func (r *Run) point(i int) Point {
 		Second: i, Lookups: lookups.Count(), LookupP50: lookups.Millis(0.5), LookupP99: lookups.Millis(0.99),
 		Updates: updates.Count(), UpdateP99: updates.Millis(0.99), Missed: s.missed(),
 		HeadAgeP99: s.HeadAge.Millis(0.99), LagP99: s.Lag.Millis(0.99),
-		Moved: s.Moved, Fault: r.during(anyFault)(i),
+		Moved: s.Moved, MovedShare: share(s.Moved, s.Labels), Fault: r.during(anyFault)(i),
 	}
 }
 

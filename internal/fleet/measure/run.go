@@ -36,13 +36,6 @@ type Fault struct {
 	Replica bool `json:"replica,omitempty"`
 }
 
-// Node is what one server used while operations were being scheduled.
-type Node struct {
-	CPU     float64 `json:"cpu_s"`
-	PeakRSS int64   `json:"peak_rss"`
-	Down    bool    `json:"down,omitempty"` // at the end
-}
-
 // Run is all that one or more generators recorded.
 type Run struct {
 	Setup
@@ -64,12 +57,12 @@ type Run struct {
 
 	GeneratorCPU time.Duration `json:"generator_cpu"`
 	// Each generator records the use of its own share of the servers' machines.
-	Nodes      map[string]Node `json:"nodes,omitempty"`
-	MachineCPU float64         `json:"machine_cpu_s"` // of the servers' whole machines
-	DiskBytes  int64           `json:"disk_bytes"`
-	Move       time.Duration   `json:"move,omitempty"`
-	WaveProof  time.Duration   `json:"wave_proof,omitempty"`
-	WaveClosed time.Duration   `json:"wave_closed,omitempty"`
+	Nodes      map[string]Node    `json:"nodes,omitempty"`
+	MachineCPU map[string]float64 `json:"machine_cpu_s"` // by machine, for anything
+	DiskBytes  int64              `json:"disk_bytes"`
+	Move       time.Duration      `json:"move,omitempty"`
+	WaveProof  time.Duration      `json:"wave_proof,omitempty"`
+	WaveClosed time.Duration      `json:"wave_closed,omitempty"`
 }
 
 // Merge adds what other generators recorded in the same run.
@@ -93,19 +86,22 @@ func (r *Run) Merge(other *Run) error {
 	}
 	r.Checked += other.Checked
 	r.CheckTook = max(r.CheckTook, other.CheckTook)
-	r.MachineCPU += other.MachineCPU
 	r.Wave.merge(&other.Wave)
 	r.GeneratorCPU += other.GeneratorCPU
 	r.Length = max(r.Length, other.Length)
-	if r.Nodes == nil {
-		r.Nodes = map[string]Node{}
-	}
-	maps.Copy(r.Nodes, other.Nodes)
+	r.Nodes, r.MachineCPU = union(r.Nodes, other.Nodes), union(r.MachineCPU, other.MachineCPU)
 	r.DiskBytes += other.DiskBytes
 	r.Move = max(r.Move, other.Move)
 	r.WaveProof = max(r.WaveProof, other.WaveProof)
 	r.WaveClosed = max(r.WaveClosed, other.WaveClosed)
 	return nil
+}
+
+func union[V any](a, b map[string]V) map[string]V {
+	both := map[string]V{}
+	maps.Copy(both, a)
+	maps.Copy(both, b)
+	return both
 }
 
 func (r *Run) second(i int) *Second {

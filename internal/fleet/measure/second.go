@@ -46,8 +46,19 @@ type Second struct {
 	Dropped uint64 `json:"dropped,omitempty"`
 	// Saves has, by log, the updates that were saved in this second.
 	Saves map[string]Saves `json:"saves,omitempty"`
-	// Moved is how many labels had left the old log.
-	Moved uint64 `json:"moved,omitempty"`
+	// TwoLogs counts the answered lookups that asked more than one log.
+	TwoLogs uint64 `json:"two_logs,omitempty"`
+	Progress
+}
+
+// Progress is how many labels had left the old log, and how many it had in all.
+type Progress struct {
+	Moved  uint64 `json:"moved,omitempty"`
+	Labels uint64 `json:"labels,omitempty"`
+}
+
+func (p *Progress) merge(other Progress) {
+	p.Moved, p.Labels = max(p.Moved, other.Moved), max(p.Labels, other.Labels)
 }
 
 func (s *Second) merge(other *Second) {
@@ -59,7 +70,8 @@ func (s *Second) merge(other *Second) {
 	s.HeadAge.Merge(other.HeadAge)
 	s.Lag.Merge(other.Lag)
 	s.Dropped += other.Dropped
-	s.Moved = max(s.Moved, other.Moved)
+	s.TwoLogs += other.TwoLogs
+	s.Progress.merge(other.Progress)
 	for log, saves := range other.Saves {
 		s.save(log, saves)
 	}

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 )
 
 // String returns the report for a person to read, without its timeline.
@@ -35,6 +36,7 @@ func (r *Report) printVerdict(line printLine) {
 func (r *Report) printTraffic(line printLine) {
 	line("lookups", "%d at %.0f/s, p50 %.2f ms, p99 %.2f ms (worst 10 s: %.2f ms), %.0f bytes each",
 		r.Lookups, r.LookupRate, r.LookupP50, r.LookupP99, r.WorstWindowP99, r.BytesPerLookup)
+	line("", "%.1f%% asked two logs; %.1f%% of searches took no call to another server", 100*r.TwoLogShare, 100*r.LocalShare)
 	line("updates", "%d, p50 %.0f ms, p99 %.0f ms; %d mid-move, p99 %.0f ms",
 		r.Updates, r.UpdateP50, r.UpdateP99, r.MidMove, r.MidMoveP99)
 	line("syncs", "%d, p99 %.0f ms", r.Syncs, r.SyncP99)
@@ -50,12 +52,27 @@ func (r *Report) printTraffic(line printLine) {
 
 func (r *Report) printCosts(line printLine) {
 	line("servers", "%.2f cores for %.1f s (their machines: %.2f), %d MB on disk", r.ServerCores, r.Seconds, r.MachineCores, r.DiskBytes/1e6)
+	for _, machine := range slices.Sorted(maps.Keys(r.Machines)) {
+		if len(r.Machines) > 1 {
+			line("", "%s: %.2f cores; %s", machine, r.Machines[machine], r.describeNodes(machine))
+		}
+	}
 	for _, name := range slices.Sorted(maps.Keys(r.Nodes)) {
 		if r.Nodes[name].Down {
 			line("", "%s was down at the end", name)
 		}
 	}
-	line("generator", "%.2f cores, lag p99 %.2f ms, %d dropped", r.GeneratorCores, r.LagP99, r.Dropped)
+	line("generator", "%.2f cores, %.0f µs a lookup, lag p99 %.2f ms, %d dropped", r.GeneratorCores, r.GeneratorCPU, r.LagP99, r.Dropped)
+}
+
+func (r *Report) describeNodes(machine string) string {
+	var nodes []string
+	for _, name := range slices.Sorted(maps.Keys(r.Nodes)) {
+		if node := r.Nodes[name]; node.Machine == machine {
+			nodes = append(nodes, fmt.Sprintf("%s %.2f cores, %d MB", name, ratio(node.CPU, r.Seconds), node.RSS/1e6))
+		}
+	}
+	return strings.Join(nodes, "; ")
 }
 
 func (r *Report) printEvents(line printLine) {
@@ -74,8 +91,10 @@ func (r *Report) printEvents(line printLine) {
 	}
 }
 
-// String returns the second as one line of progress.
-func (p Point) String() string {
-	return fmt.Sprintf("%4d s: %d lookups, p99 %.1f ms; %d updates; %d missed; head age %.0f ms; lag %.1f ms; %d moved",
-		p.Second, p.Lookups, p.LookupP99, p.Updates, p.Missed, p.HeadAgeP99, p.LagP99, p.Moved)
+// describe returns some seconds as one line of progress.
+func (s *Second) describe(length time.Duration) string {
+	r := s.summary(length)
+	return fmt.Sprintf("%.0f lookups/s, p50 %.1f ms, p99 %.1f ms; %.0f updates/s, p99 %.0f ms; %d missed; lag p99 %.1f ms; %.1f%% moved",
+		r.LookupRate, r.LookupP50, r.LookupP99, ratio(float64(r.Updates-r.UpdatesMissed), length.Seconds()), r.UpdateP99,
+		r.Missed, r.LagP99, 100*share(s.Moved, s.Labels))
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/client"
+	"keyferry.example/keyferry/internal/fleet/edge"
 	"keyferry.example/keyferry/internal/fleet/history"
 	"keyferry.example/keyferry/internal/fleet/ledger"
 	"keyferry.example/keyferry/internal/fleet/measure"
@@ -42,7 +43,7 @@ func (o *Observer) Lookup(ctx context.Context, p Phone, label []byte, scheduled 
 	answer, err := p.Lookup(ctx, label)
 	c.end(err)
 	if err == nil {
-		c.Head = time.UnixMilli(int64(answer.Timestamp))
+		c.Head, c.TwoLogs = time.UnixMilli(int64(answer.Timestamp)), edge.LogsAsked(ctx) > 1
 	}
 	c.current(label, &answer, floor, err)
 	c.record()

@@ -31,6 +31,14 @@ func (s *Site) chooseTransport() {
 	s.options.Transport, s.hangUp = s.edge, s.edge.HangUp
 }
 
+func (s *Site) countLogs() {
+	counter := &edge.LogCounter{Transport: s.options.Transport, Logs: map[string]int{}}
+	for _, n := range s.Layout().Nodes() {
+		counter.Logs[n.URL()] = max(slices.Index(s.Logs(), n.Log), 0)
+	}
+	s.options.Transport = counter
+}
+
 // replicas returns those that this generator usually asks, and those that it falls back on.
 func (s *Site) replicas(log *layout.Log) (home, spare []*layout.Node) {
 	if s.access.Scatter {

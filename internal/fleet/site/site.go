@@ -99,6 +99,7 @@ func New(cluster *local.Cluster, access Access) (*Site, error) {
 		s.options.Memo = kt.NewMemo(access.MemoEntries)
 	}
 	s.chooseTransport()
+	s.countLogs()
 	s.options.Tokens = newTokens(cluster.Minter()).token
 	return s, nil
 }

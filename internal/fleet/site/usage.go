@@ -1,6 +1,7 @@
 package site
 
 import (
+	"cmp"
 	"context"
 	"net"
 	"slices"
@@ -51,35 +52,35 @@ func (u *Usage) Sample(ctx context.Context) {
 	}
 	for name, now := range askAll(ctx, u.Site, deploy.Vitals, u.Site.Watched()) {
 		node := u.Nodes[name]
-		if node.Down = now == nil; !node.Down {
-			if before := u.last[name]; before != nil {
-				node.CPU += cpuBetween(before, now)
-				u.machine[name] += max(now.MachineCPUSeconds-before.MachineCPUSeconds, 0) // it may have rebooted
-			}
-			node.PeakRSS, u.last[name] = max(node.PeakRSS, now.PeakRSS), now
+		node.Machine, node.Down = hostOf(u.Site.Node(name)), now == nil
+		if !node.Down {
+			before := cmp.Or(u.last[name], now)
+			addUse(&node, before, now)
+			u.machine[name] += max(now.MachineCPUSeconds-before.MachineCPUSeconds, 0) // it may have rebooted
+			u.last[name] = now
 		}
 		u.Nodes[name] = node
 	}
 }
 
-// MachineCPU returns the seconds of processor time that the nodes' machines have used, for anything.
-func (u *Usage) MachineCPU() (total float64) {
-	byHost := map[string]float64{}
-	for name, used := range u.machine {
-		host := hostOf(u.Site.Node(name))
-		byHost[host] = max(byHost[host], used)
+func addUse(node *measure.Node, before, now *deploy.Usage) {
+	if !before.Started.Equal(now.Started) {
+		before = new(deploy.Usage)
 	}
-	for _, used := range byHost {
-		total += used
-	}
-	return total
+	node.CPU += now.CPUSeconds - before.CPUSeconds
+	node.Searches += now.Traffic.Searches - before.Traffic.Searches
+	node.Local += now.Traffic.SearchesLocal - before.Traffic.SearchesLocal
+	node.RSS, node.PeakRSS = now.RSS, max(node.PeakRSS, now.PeakRSS)
 }
 
-func cpuBetween(before, now *deploy.Usage) float64 {
-	if before.Started.Equal(now.Started) {
-		return now.CPUSeconds - before.CPUSeconds
+// MachineCPU returns the seconds of processor time that each of the nodes' machines has used, for anything.
+func (u *Usage) MachineCPU() map[string]float64 {
+	byHost := map[string]float64{}
+	for name, used := range u.machine {
+		host := u.Nodes[name].Machine
+		byHost[host] = max(byHost[host], used)
 	}
-	return now.CPUSeconds
+	return byHost
 }
 
 // DiskBytes returns the size of the stores of the watched replicas that answer.

@@ -1,0 +1,36 @@
+package measure
+
+import "math"
+
+// Node is what one server used and did while operations were being scheduled.
+type Node struct {
+	Machine string  `json:"machine"`
+	CPU     float64 `json:"cpu_s"`
+	RSS     int64   `json:"rss"` // at the end
+	PeakRSS int64   `json:"peak_rss"`
+	// Searches counts those that it answered, and Local those of them that took no call to another server.
+	Searches uint64 `json:"searches,omitempty"`
+	Local    uint64 `json:"searches_local,omitempty"`
+	Down     bool   `json:"down,omitempty"` // at the end
+}
+
+func (r *Run) reportServers(report *Report) {
+	var (
+		total    Node
+		machines float64
+	)
+	for _, node := range r.Nodes {
+		total.CPU, total.Searches, total.Local = total.CPU+node.CPU, total.Searches+node.Searches, total.Local+node.Local
+	}
+	report.Nodes, report.Machines = r.Nodes, map[string]float64{}
+	for name, used := range r.MachineCPU {
+		machines, report.Machines[name] = machines+used, ratio(used, r.Length.Seconds())
+	}
+	report.ServerCPU, report.ServerCores = ratio(total.CPU, 1), ratio(total.CPU, r.Length.Seconds())
+	report.MachineCores, report.LocalShare = ratio(machines, r.Length.Seconds()), share(total.Local, total.Searches)
+}
+
+// share returns part/whole to four decimals, or zero if the whole is.
+func share(part, whole uint64) float64 {
+	return math.Round(1e4*float64(part)/float64(max(whole, 1))) / 1e4
+}
