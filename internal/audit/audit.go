@@ -35,6 +35,19 @@ func New(env *role.Env, config *kt.Configuration) (*Auditor, error) {
 // Follow returns one replica's latest head if that extends held, or else held and the evidence
 // of a fork. If the size of held is zero, any signed head will do.
 func (a *Auditor) Follow(ctx context.Context, held kt.SignedRoot) (protocol.WitnessState, error) {
+	return a.follow(ctx, held, 0)
+}
+
+// Await is Follow, except that the replica first waits a moment for a head later than held.
+func (a *Auditor) Await(ctx context.Context, held kt.SignedRoot) (protocol.WitnessState, error) {
+	next, err := a.follow(ctx, held, held.Size+1)
+	if api.Is(err, api.Behind) { // a log that stands still may have another root at this size
+		return a.Follow(ctx, held)
+	}
+	return next, err
+}
+
+func (a *Auditor) follow(ctx context.Context, held kt.SignedRoot, least kt.Size) (protocol.WitnessState, error) {
 	replicas := a.env.Log().Replicas()
 	if len(replicas) == 0 {
 		return protocol.WitnessState{}, api.Errorf(api.Retired, "the log has no replicas")
@@ -43,7 +56,7 @@ func (a *Auditor) Follow(ctx context.Context, held kt.SignedRoot) (protocol.Witn
 	if held.Size == 0 {
 		return a.firstHead(ctx, replica)
 	}
-	request := api.Request{Op: api.OpConsistency, Body: kt.ConsistencyRequest{Size: held.Size}.Encode()}
+	request := api.Request{Op: api.OpConsistency, Body: kt.ConsistencyRequest{Size: held.Size}.Encode(), MinSize: least}
 	answer, err := protocol.Ask.Call(ctx, a.env.Net, replica, &protocol.Question{Request: request}, callLimit)
 	if err != nil {
 		return protocol.WitnessState{}, err

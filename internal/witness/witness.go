@@ -27,8 +27,9 @@ import (
 
 const callLimit = 500 * time.Millisecond
 
-// looksPerPeriod keeps the witness within about half an epoch of the replicas.
-const looksPerPeriod = 2
+// looksPerPeriod bounds how often the witness asks for a head. A replica holds the question until
+// the next head comes, so at the usual period one is nearly always waiting.
+const looksPerPeriod = 4
 
 type witness struct {
 	env     *role.Env
@@ -73,7 +74,8 @@ func open(env *role.Env) (*witness, error) {
 // follow keeps the latest head, until it meets a fork. The evidence is then never overwritten.
 func (w *witness) follow(ctx context.Context) error {
 	for held := w.seen.Load(); len(held.Fork) == 0; held = w.seen.Load() {
-		next, err := w.auditor.Follow(ctx, held.Head)
+		due := w.env.Host.Uptime() + w.env.Log().Period/looksPerPeriod
+		next, err := w.auditor.Await(ctx, held.Head)
 		if err != nil {
 			w.env.Logger.Debug("no head from a replica", "error", err)
 		} else if next.Head.Size > held.Head.Size || len(next.Fork) > 0 {
@@ -82,7 +84,7 @@ func (w *witness) follow(ctx context.Context) error {
 			}
 			w.seen.Store(&next)
 		}
-		if err := host.Sleep(ctx, w.env.Host, w.env.Log().Period/looksPerPeriod); err != nil {
+		if err := host.Sleep(ctx, w.env.Host, due-w.env.Host.Uptime()); err != nil {
 			return err
 		}
 	}
