@@ -138,7 +138,7 @@ func (s *secrets) heldBy(id layout.Identity) *heldKeys {
 	switch id.Role {
 	case layout.Sequencer:
 		return &heldKeys{LogKeys: LogKeys{Signing: keys.Signing}}
-	case layout.Replica:
+	case layout.Replica, layout.Lookup:
 		return &heldKeys{LogKeys: LogKeys{VRF: keys.VRF, Placement: keys.Placement}}
 	case layout.Operator:
 		return &heldKeys{Token: s.Token.Current, Operator: s.Operator}

@@ -52,6 +52,7 @@ type LogSpec struct {
 	Sequencers []*NodeSpec `toml:"sequencers,inline,multiline,omitempty"`
 	Movers     []*NodeSpec `toml:"movers,inline,multiline,omitempty"`
 	Witnesses  []*NodeSpec `toml:"witnesses,inline,multiline,omitempty"`
+	Lookups    []*NodeSpec `toml:"lookups,inline,multiline,omitempty"`
 	Cells      []*CellSpec `toml:"cell,omitempty"`
 }
 
@@ -98,7 +99,9 @@ type Member struct {
 }
 
 // ServesPhones reports whether the node needs a public address.
-func (m Member) ServesPhones() bool { return m.Role == layout.Replica || m.Role == layout.Registrar }
+func (m Member) ServesPhones() bool {
+	return m.Role == layout.Replica || m.Role == layout.Lookup || m.Role == layout.Registrar
+}
 
 // Members returns every node.
 func (s *Spec) Members() []Member {
@@ -113,6 +116,7 @@ func (s *Spec) Members() []Member {
 		add(layout.Sequencer, at.in("sequencers"), l.Sequencers)
 		add(layout.Mover, at.in("movers"), l.Movers)
 		add(layout.Witness, at.in("witnesses"), l.Witnesses)
+		add(layout.Lookup, at.in("lookups"), l.Lookups)
 		for j, cell := range l.Cells {
 			add(layout.Replica, at.in("cell").in(j).in("replicas"), cell.Replicas)
 		}

@@ -38,7 +38,7 @@ func (c *Cluster) After(name string) (later []*Log) {
 func (c *Cluster) Nodes() []*Node {
 	var nodes []*Node
 	for _, l := range c.Logs {
-		nodes = slices.Concat(nodes, l.Sequencers, l.Replicas(), l.Movers, l.Witnesses)
+		nodes = slices.Concat(nodes, l.Sequencers, l.Replicas(), l.Lookups, l.Movers, l.Witnesses)
 	}
 	if c.Registrar != nil {
 		nodes = append(nodes, c.Registrar)

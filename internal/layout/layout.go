@@ -17,6 +17,7 @@ type Role string
 const (
 	Sequencer Role = "sequencer"
 	Replica   Role = "replica"
+	Lookup    Role = "lookup"
 	Mover     Role = "mover"
 	Witness   Role = "witness"
 	Registrar Role = "registrar"
@@ -34,9 +35,9 @@ type Identity struct {
 type Node struct {
 	Identity
 	Address string `json:"address"`           // host:port for other nodes and operators
-	Public  string `json:"public,omitempty"`  // host:port for phones: replicas and the registrar
+	Public  string `json:"public,omitempty"`  // host:port for phones: replicas, lookup servers and the registrar
 	Metrics string `json:"metrics,omitempty"` // host:port for metrics and health checks
-	// Partitions is what a replica holds.
+	// Partitions is what a replica holds. A lookup server has the leaves of them all.
 	Partitions epoch.Range `json:"partitions,omitzero"`
 }
 
@@ -70,6 +71,7 @@ type Log struct {
 	Cells      []*Cell `json:"cells"`
 	Movers     []*Node `json:"movers,omitempty"` // move this log's labels to its successor
 	Witnesses  []*Node `json:"witnesses,omitempty"`
+	Lookups    []*Node `json:"lookups,omitempty"` // answer lookups from memory
 }
 
 // ID returns the hash of the log's configuration, which names it in other logs.

@@ -17,6 +17,7 @@ type Shape struct {
 	Cells      int // 3, all voting
 	Followers  int // 0 more cells, which follow those
 	Replicas   int // 1 in each cell
+	Lookups    int // 0 lookup servers
 	Movers     int // 1 for each log that has a successor
 	Witnesses  int // 1
 	// Unwitnessed leaves the witnesses out, so that each restart needs Vouch.
@@ -70,6 +71,7 @@ func (s Shape) log(index int) *deploy.LogSpec {
 		Name: name, Suite: suite, PartitionBits: s.PartitionBits, Period: deploy.Duration(s.Period), Window: deploy.Duration(s.Window),
 		IdleLease: deploy.Duration(idle), MoveLease: deploy.Duration(cmp.Or(s.MoveLease, min(shortLease, idle))),
 		Sequencers: s.nodes(name+"-seq", cmp.Or(s.Sequencers, 3)), Witnesses: s.witnesses(name), Cells: s.cells(name),
+		Lookups: s.nodes(name+"-lookup", s.Lookups),
 	}
 }
 
