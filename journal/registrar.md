@@ -74,7 +74,8 @@ what the log holds. `retire` does not need the registrar at all, except to name 
 
 The same goes for the frozen list. A registrar that lost its disk could be given fewer cohorts and
 would call them finished. Every comparison is therefore against the recorded list, and the missing
-cohort is named.
+cohort is named. That left the time before the freeze uncovered, and the statements:
+[both are now in the logs](registrar-in-the-log.md).
 
 ## Smaller choices
 
