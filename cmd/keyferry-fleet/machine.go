@@ -41,6 +41,7 @@ func (a *app) machineCommands() *cobra.Command {
 		step("build", "Build the old log's past, on all machines at once", func(m *spread.Machine, ctx context.Context) error { return m.Build(ctx, a.log) }),
 		start,
 		step("stop", "Stop this machine's nodes, and keep their data", func(m *spread.Machine, ctx context.Context) error { return m.Stop(ctx, m.Nodes...) }),
+		step("echo", "Answer the bare command until interrupted, if lookups come to this machine", (*spread.Machine).Echo),
 		step("nodes", "List this machine's nodes", func(*spread.Machine, context.Context) error { return nil }),
 	)
 	flags := machines.PersistentFlags()

@@ -1,7 +1,6 @@
 package drill
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"iter"
@@ -38,13 +37,12 @@ func (s *Session) Begin(ctx context.Context) (err error) {
 	if err := s.Site.Connect(); err != nil {
 		s.Say("not every connection could be opened: %v", err)
 	}
-	now := time.Now()
-	if start = cmp.Or(start, now); now.After(start) {
-		return fmt.Errorf("this shard was ready %.1f s after the start time: choose a later one", now.Sub(start).Seconds())
+	start, err = load.Anchor(start)
+	if err != nil {
+		return err
 	}
-	s.Say("ready, %.0f s before time zero", (start.Sub(now) + s.WarmUp).Seconds())
-	// The sum keeps a monotonic reading, so setting the clock later cannot bend a wait.
-	s.Record.Start = now.Add(start.Sub(now) + s.WarmUp)
+	s.Record.Start = start.Add(s.WarmUp)
+	s.Say("ready, %.0f s before time zero", -s.Elapsed().Seconds())
 	return nil
 }
 

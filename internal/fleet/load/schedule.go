@@ -1,7 +1,10 @@
 package load
 
 import (
+	"cmp"
 	"context"
+	"fmt"
+	"iter"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -22,26 +25,41 @@ type stream struct {
 }
 
 // run schedules operations until stop ends, then waits for those in flight.
-// The rate climbs evenly from nothing over the warm-up, which ends at start.
 func (s stream) run(stop context.Context, start time.Time, warmUp time.Duration, random *rand.Rand) {
-	if s.rate <= 0 {
-		return
-	}
-	crew := crew{idle: make(chan func()), spare: s.inFlight}
-	defer crew.dismiss()
-	for next := start.Add(-warmUp); ; {
-		next = next.Add(time.Duration(random.ExpFloat64() / s.rate * float64(time.Second)))
-		if SleepUntil(stop, next) != nil {
-			return
-		}
-		if start.Sub(next).Seconds() > random.Float64()*warmUp.Seconds() {
-			continue
-		}
-		do, scheduled := s.draw(random), next
-		if !crew.try(func() { do(scheduled) }) {
+	pool := workerPool{spare: s.inFlight}
+	defer pool.close()
+	for scheduled := range Arrivals(stop, s.rate, start, warmUp, random) {
+		if !pool.try(task{s.draw(random), scheduled}) {
 			s.drop(scheduled)
 		}
 	}
+}
+
+// Arrivals yields random times at an average rate a second, each once it has come, until stop ends.
+// The rate climbs evenly from nothing over the warm-up, which ends at start.
+func Arrivals(stop context.Context, rate float64, start time.Time, warmUp time.Duration, random *rand.Rand) iter.Seq[time.Time] {
+	return func(yield func(time.Time) bool) {
+		for next := start.Add(-warmUp); rate > 0; {
+			next = next.Add(time.Duration(random.ExpFloat64() / rate * float64(time.Second)))
+			if SleepUntil(stop, next) != nil {
+				return
+			}
+			if start.Sub(next).Seconds() <= random.Float64()*warmUp.Seconds() && !yield(next) {
+				return
+			}
+		}
+	}
+}
+
+// Anchor checks a start time that has come from outside. The zero time stands for the present.
+func Anchor(start time.Time) (time.Time, error) {
+	now := time.Now()
+	start = cmp.Or(start, now)
+	if now.After(start) {
+		return start, fmt.Errorf("this shard was ready %.1f s after the start time: choose a later one", now.Sub(start).Seconds())
+	}
+	// The sum keeps a monotonic reading, so setting the clock later cannot bend a wait.
+	return now.Add(start.Sub(now)), nil
 }
 
 // SleepUntil waits for t. It fails only if ctx has ended.
@@ -55,35 +73,58 @@ func SleepUntil(ctx context.Context, t time.Time) error {
 	return ctx.Err()
 }
 
-// crew runs functions on goroutines that it keeps, since a new one would grow its stack again
-// for every proof. Only one goroutine may call its methods.
-type crew struct {
-	idle    chan func()
+type task struct {
+	do        job
+	scheduled time.Time
+}
+
+// workerPool runs tasks on goroutines that it keeps, since a new one would grow its stack again for
+// every proof. It takes the one that finished last, whose stack is still in the processor's cache.
+// Only one goroutine may call try and close.
+type workerPool struct {
 	spare   int
-	members sync.WaitGroup
+	workers []chan task
+	running sync.WaitGroup
+
+	mu   sync.Mutex
+	idle []chan task
 }
 
-// try starts f, unless the crew is at its full size and all of it is busy.
-func (c *crew) try(f func()) bool {
-	select {
-	case c.idle <- f:
-		return true
-	default:
+// try starts a task, unless the pool is at its full size and all of it is busy.
+func (p *workerPool) try(t task) bool {
+	worker := p.takeIdle()
+	if worker == nil && p.spare > 0 {
+		worker = make(chan task, 1)
+		p.spare, p.workers = p.spare-1, append(p.workers, worker)
+		p.running.Go(func() { p.work(worker) })
 	}
-	if c.spare == 0 {
-		return false
+	if worker != nil {
+		worker <- t
 	}
-	c.spare--
-	c.members.Go(func() {
-		f()
-		for next := range c.idle {
-			next()
-		}
-	})
-	return true
+	return worker != nil
 }
 
-func (c *crew) dismiss() {
-	close(c.idle)
-	c.members.Wait()
+func (p *workerPool) takeIdle() (worker chan task) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if last := len(p.idle) - 1; last >= 0 {
+		worker, p.idle = p.idle[last], p.idle[:last]
+	}
+	return worker
+}
+
+func (p *workerPool) work(tasks chan task) {
+	for t := range tasks {
+		t.do(t.scheduled)
+		p.mu.Lock()
+		p.idle = append(p.idle, tasks)
+		p.mu.Unlock()
+	}
+}
+
+func (p *workerPool) close() {
+	for _, worker := range p.workers {
+		close(worker)
+	}
+	p.running.Wait()
 }

@@ -1,0 +1,45 @@
+package main
+
+import (
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"keyferry.example/keyferry/internal/fleet/bare"
+	"keyferry.example/keyferry/internal/fleet/drill"
+	"keyferry.example/keyferry/internal/fleet/load"
+	"keyferry.example/keyferry/internal/fleet/spread"
+)
+
+func (a *app) bareCommand() *cobra.Command {
+	var (
+		path    string
+		c       bare.Config
+		setting = drill.Setting{Shard: load.Shard{Count: 1}, Progress: a.log}
+	)
+	cmd := &cobra.Command{Use: "bare", Short: "Time a bare TLS exchange with the machines that run `machine echo`", Args: cobra.NoArgs}
+	flags := cmd.Flags()
+	flags.StringVar(&path, "spec", "", "the `file` that describes the cluster")
+	flags.StringVar(&setting.Dir, "dir", "", "the `folder` for this machine's keys")
+	flags.Float64Var(&c.Rate, "rate", 200_000, "exchanges a second, by all shards together")
+	flags.IntVar(&c.Bytes, "bytes", 4000, "the length of each reply: give a drill's bytes_per_lookup")
+	flags.DurationVar(&c.Length, "for", 20*time.Second, "how long to measure")
+	flags.DurationVar(&c.WarmUp, "warm", 2*time.Second, "how long the rate climbs from nothing before that")
+	shardFlags(flags, &setting)
+	cobra.CheckErr(cmd.MarkFlagRequired("spec"))
+	cobra.CheckErr(cmd.MarkFlagRequired("dir"))
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		spec, err := spread.Read(path)
+		if err != nil {
+			return err
+		}
+		machine, err := spec.Prepare(setting.Dir, spread.NoMachine)
+		if err != nil {
+			return err
+		}
+		defer machine.Close()
+		c.Servers, c.Shard, c.Start = machine.Echoes(), setting.Shard, setting.Start
+		return a.conclude(bare.Run(cmd.Context(), c))
+	}
+	return cmd
+}
