@@ -52,6 +52,8 @@ type receiptJSON struct {
 	Root     string            `json:"root"`
 	Cohorts  []protocol.Cohort `json:"cohorts"` // an excepted one proves no statement
 	Verified bool              `json:"verified"`
+	// ListUnproven is set for a folder that is too old to show that the frozen list never changed.
+	ListUnproven bool `json:"list_unproven,omitempty"`
 }
 
 func describeReceipt(r *receipt.Receipt, folder string) (receiptJSON, string) {
@@ -117,6 +119,10 @@ func (a *app) verify(folder string, configs []*kt.Configuration) error {
 		return fmt.Errorf("%s: %w", folder, err)
 	}
 	j, text := describeReceipt(recorded.Receipt, folder)
+	if !recorded.ListProven {
+		j.ListUnproven = true
+		text += "Warning: this folder does not show that the list of cohorts never changed. Run \"keyferry receipt record\" again for one that does.\n"
+	}
 	return a.print(j, "%sThe receipt verifies. It is recorded in log %x\nat size %d with root %x.", text, recorded.In, recorded.Head.Size, recorded.Head.Root)
 }
 

@@ -91,7 +91,7 @@ func (c *cluster) serve(env *role.Env, log *kttest.Log) {
 		var answer protocol.Answer
 		searches, err := api.ParseBatch(q.Request.Body)
 		for _, search := range searches {
-			body, absent, _ := log.Answer("search", search.Body, false)
+			body, absent, _ := log.Answer(string(search.Op), search.Body, false)
 			answer.Body = api.AppendBatchResult(answer.Body, api.BatchResult{Reply: api.Reply{Body: body, Absent: absent}})
 		}
 		return &answer, err

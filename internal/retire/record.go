@@ -7,7 +7,9 @@ import (
 	"io"
 	"os"
 
+	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/protocol"
+	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
 	"keyferry.example/keyferry/kt/receipt"
 )
@@ -107,8 +109,31 @@ func (d *retirement) proofs(ctx context.Context) ([]byte, error) {
 		proofs.Seals = append(proofs.Seals, seal...)
 	}
 	configs, err := configurations(d.Layout())
-	if err == nil {
-		_, err = receipt.VerifyRecorded(d.records[chain.TopicReceipt], proofs.Encode(), configs)
+	if err != nil {
+		return nil, err
 	}
+	proofs.Frozen, err = d.proveFrozen(ctx, proofs.Enrolment)
+	if err != nil {
+		return nil, err
+	}
+	_, err = receipt.VerifyRecorded(d.records[chain.TopicReceipt], proofs.Encode(), configs)
 	return proofs.Encode(), err
+}
+
+func (d *retirement) proveFrozen(ctx context.Context, enrolment []byte) ([][]byte, error) {
+	config, err := kt.ParseConfiguration(d.home.Configuration)
+	if err != nil {
+		return nil, err
+	}
+	recorder, err := kt.NewVerifier(config, nil)
+	if err != nil {
+		return nil, err
+	}
+	return receipt.ProveFrozen(recorder, d.log.ID(), enrolment, func(op string, request []byte) ([]byte, error) {
+		responses, err := d.askAll(ctx, d.home, api.Request{Op: api.Op(op), Body: request})
+		if err != nil {
+			return nil, err
+		}
+		return responses[0], nil
+	})
 }

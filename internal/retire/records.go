@@ -115,14 +115,19 @@ func askReplicas[Q, A any](ctx context.Context, o Operator, log *layout.Log, m r
 
 // prove returns a log's responses to the Request of some topics, all at one head. It waits for a
 // replica that has every one of the records.
-func (o Operator) prove(ctx context.Context, in, about *layout.Log, topics ...chain.Topic) (responses [][]byte, err error) {
+func (o Operator) prove(ctx context.Context, in, about *layout.Log, topics ...chain.Topic) ([][]byte, error) {
 	var searches []api.Request
 	for _, topic := range topics {
 		searches = append(searches, api.Request{Op: api.OpSearch, Body: topic.Request(about.ID()).Encode()})
 	}
-	question := protocol.Question{Request: api.Request{Op: api.OpBatch, Body: api.EncodeBatch(searches)}}
+	return o.askAll(ctx, in, searches...)
+}
+
+// askAll returns a log's responses to some requests, all at one head.
+func (o Operator) askAll(ctx context.Context, in *layout.Log, requests ...api.Request) (responses [][]byte, err error) {
+	question := protocol.Question{Request: api.Request{Op: api.OpBatch, Body: api.EncodeBatch(requests)}}
 	for deadline := o.Host.Uptime() + callLimit; ; {
-		responses, err = o.tryToProve(ctx, in, &question, len(topics))
+		responses, err = o.tryToProve(ctx, in, &question, len(requests))
 		if err == nil || !api.AsError(err).Code.Temporary() || o.Host.Uptime() > deadline || host.Sleep(ctx, o.Host, in.Period/4) != nil {
 			return responses, err
 		}

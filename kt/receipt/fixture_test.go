@@ -107,7 +107,14 @@ func (s *story) publish(frozen *receipt.Enrolment, r *receipt.Receipt) fstest.Ma
 
 func (s *story) proofs() *receipt.Proofs {
 	id := s.old.Config.Hash()
+	verifier, _ := kt.NewVerifier(s.next.Config, nil)
+	// An operator who lies publishes whatever its log answered.
+	frozen, _ := receipt.ProveFrozen(verifier, id, prove(s.next, chain.TopicEnrolment, id), func(op string, request []byte) ([]byte, error) {
+		response, _, err := s.next.Answer(op, request, false)
+		return response, err
+	})
 	return &receipt.Proofs{
+		Frozen:    frozen,
 		Seals:     [][]byte{prove(s.old, chain.TopicSealed, id)},
 		Final:     prove(s.next, chain.TopicFinal, id),
 		Enrolment: prove(s.next, chain.TopicEnrolment, id),

@@ -21,7 +21,9 @@ const (
 )
 
 const (
-	proofsMagic = "KFPR\x01"
+	proofsMagic = "KFPR\x02"
+	// firstProofsMagic starts a file that has no Frozen.
+	firstProofsMagic = "KFPR\x01"
 	// maxSmallFile bounds what is read of the two files that are read whole.
 	maxSmallFile = 16 << 20
 )
@@ -30,32 +32,42 @@ const (
 type Proofs struct {
 	// Seals has the seal of the retiring log, and then of each log between it and the recording one.
 	Seals [][]byte
-	// The others are the recording log's, all at one head.
+	// These are the recording log's, all at one head.
 	Final, Enrolment, Receipt []byte
+	// Frozen is what ProveFrozen returns.
+	Frozen [][]byte
+
+	firstFormat bool
 }
 
 // Encode returns the contents of ProofsFile.
 func (p *Proofs) Encode() []byte {
 	b := cryptobyte.NewBuilder([]byte(proofsMagic))
-	for _, part := range slices.Concat([][]byte{p.Final, p.Enrolment, p.Receipt}, p.Seals) {
+	b.AddUint16(uint16(len(p.Frozen)))
+	for _, part := range slices.Concat(p.Frozen, [][]byte{p.Final, p.Enrolment, p.Receipt}, p.Seals) {
 		b.AddUint24LengthPrefixed(func(b *cryptobyte.Builder) { b.AddBytes(part) })
 	}
 	return b.BytesOrPanic()
 }
 
 func parseProofs(encoded []byte) (*Proofs, error) {
-	var parts [][]byte
-	in := cryptobyte.String(encoded)
-	ok := readMagic(&in, proofsMagic)
+	var (
+		parts  [][]byte
+		frozen uint16
+	)
+	rest, first := bytes.CutPrefix(encoded, []byte(firstProofsMagic))
+	in := cryptobyte.String(rest)
+	ok := first || readMagic(&in, proofsMagic) && in.ReadUint16(&frozen)
 	for ok && !in.Empty() {
 		var part cryptobyte.String
 		ok = in.ReadUint24LengthPrefixed(&part) && len(part) > 0
 		parts = append(parts, part)
 	}
-	if !ok || len(parts) < 4 {
+	if !ok || len(parts) < int(frozen)+4 {
 		return nil, invalid("the file of proofs is malformed")
 	}
-	return &Proofs{Final: parts[0], Enrolment: parts[1], Receipt: parts[2], Seals: parts[3:]}, nil
+	kept := parts[frozen:]
+	return &Proofs{Frozen: parts[:frozen], Final: kept[0], Enrolment: kept[1], Receipt: kept[2], Seals: kept[3:], firstFormat: first}, nil
 }
 
 // Recorded is a receipt that has been verified, and where it is.
@@ -63,6 +75,9 @@ type Recorded struct {
 	*Receipt
 	In   kt.Hash       // the recording log
 	Head kt.SignedRoot // a head of that log which holds it
+	// ListProven says that no distinguished entry ever held another list of cohorts. It is false for a
+	// folder in the first format, which cannot show that, until the folder is written again.
+	ListProven bool
 }
 
 // Verify checks a receipt's folder with nothing but the logs' configurations, at any later time:
@@ -113,10 +128,18 @@ func VerifyRecorded(record, encodedProofs []byte, configs []*kt.Configuration) (
 	if err != nil {
 		return nil, err
 	}
-	if !bytes.Equal(chain.EncodeFinal(r.Final), chain.EncodeFinal(final)) {
+	if r.Final.Size != final.Size || r.Final.Root != final.Root {
 		return nil, invalid("the receipt names another head than the one that the log was sealed with")
 	}
-	return proofs.checkRecords(recorder, r)
+	recorded, err := proofs.checkRecords(recorder, r)
+	if err != nil || proofs.firstFormat {
+		return recorded, err
+	}
+	if err := proofs.checkFrozen(recorder, r.Log); err != nil {
+		return nil, err
+	}
+	recorded.ListProven = true
+	return recorded, nil
 }
 
 // followSeals returns a log's final head, and the log to which the seals lead from it.
