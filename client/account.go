@@ -65,6 +65,7 @@ const (
 	copyNone     copyRule = iota // version 0 is an update like any other
 	copyDue                      // it must be the value before the tombstone
 	copyPossible                 // it is news unless it is the last value that the device saw
+	copySkipped                  // the account has left this log unread, so every version in it is only news
 )
 
 func digest(stored []byte) kt.Hash { return sha256.Sum256(stored) }
@@ -110,6 +111,7 @@ func (a *account) drop(log int) {
 // log comes back, unless the device had yet to start from anything that the log showed.
 func (a *account) past(log int) *account {
 	a = a.clone()
+	a.home().copy = copySkipped
 	a.leave(chain.Tombstone{}, copyPossible)
 	if !a.settled {
 		a.drop(log)
@@ -117,16 +119,16 @@ func (a *account) past(log int) *account {
 	return a
 }
 
-// skipped reports whether the account left a log without seeing a tombstone there.
-func (a *account) skipped(log int) bool {
-	next := a.track(log + 1)
-	return next == nil || next.arrival == chain.Tombstone{}
+// byTombstone reports whether the account is in a log to which a tombstone has led it.
+func (a *account) byTombstone(log int) bool {
+	t := a.track(log)
+	return t != nil && t.arrival != chain.Tombstone{}
 }
 
 // awaitsSeal reports whether only a seal has sent the account to a log, and the log has yet to
 // confirm that seal. Client.mu must be held.
 func (c *Client) awaitsSeal(a *account, log int) bool {
-	return log > 0 && !a.reserved() && a.skipped(log-1) && !c.logs[log-1].confirmed
+	return log > 0 && !a.reserved() && !a.byTombstone(log) && !c.logs[log-1].confirmed
 }
 
 // versions returns how many the device knows of in this log.

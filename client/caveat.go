@@ -19,6 +19,9 @@ const (
 	// CaveatReceipt says that the log stopped answering before the device had finished with it, and
 	// that no receipt for its retirement is recorded.
 	CaveatReceipt Caveat = "the log is gone without a retirement receipt"
+	// CaveatOrder says that the log shows no seal although the next one is sealed. Only a replica that
+	// has lagged through a whole move excuses that.
+	CaveatOrder Caveat = "the log runs on although the next one is sealed"
 	// CaveatSkipped says that the app now starts from a later log, and the device had not finished with this one.
 	CaveatSkipped Caveat = "the app left the log before this device had checked it"
 )
@@ -43,12 +46,26 @@ func (c *Client) judgeSeal(log int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	l := c.logs[log]
-	if l.sealJudged || !l.unconfirmed() {
-		return
+	if l.unconfirmed() {
+		c.warnOnce(l, &l.sealJudged, CaveatSeal)
 	}
-	l.sealJudged = true
-	c.touchLog(l)
-	c.notify(Change{Log: l.Log, Caveat: CaveatSeal})
+	if c.overtaken(l) {
+		c.warnOnce(l, &l.orderJudged, CaveatOrder)
+	}
+}
+
+// overtaken reports whether a log shows no seal although the next one is sealed. Client.mu must be held.
+func (c *Client) overtaken(l *logState) bool {
+	return l.final == nil && l.Index+1 < len(c.logs) && c.logs[l.Index+1].final != nil
+}
+
+// warnOnce raises a caveat unless the flag says that it is dealt with. Client.mu must be held.
+func (c *Client) warnOnce(l *logState, judged *bool, caveat Caveat) {
+	if !*judged {
+		*judged = true
+		c.touchLog(l)
+		c.notify(Change{Log: l.Log, Caveat: caveat})
+	}
 }
 
 func (c *Client) needsReceipt(log int) bool {
@@ -62,8 +79,8 @@ func (c *Client) judgeReceipt(log int, recorded bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	l := c.logs[log]
-	if !recorded && !l.receiptJudged {
-		c.notify(Change{Log: l.Log, Caveat: CaveatReceipt})
+	if !recorded {
+		c.warnOnce(l, &l.receiptJudged, CaveatReceipt)
 	}
 	l.receiptJudged = true
 	c.touchLog(l)

@@ -87,7 +87,7 @@ func (l *logState) watched() []string {
 func (c *Client) followed(l *logState) []string {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(l.contacts)), func(label string) bool {
 		a := c.accounts[label]
-		return !l.contacts[label].moved() || a != nil && !a.skipped(l.Index)
+		return !l.contacts[label].moved() || a != nil && a.byTombstone(l.Index+1)
 	})
 }
 

@@ -81,12 +81,13 @@ func (d *draft) take(version kt.Version, stored []byte, at kt.Position) error {
 	}
 	change := Change{Version: version, Value: value.Bytes, Erased: value.Kind == chain.KindErased}
 	switch {
-	case !d.livesIn(d.r.log.Index) && d.skipped(d.r.log.Index):
+	case d.here().copy == copySkipped:
 		// The log is back, and tells what the device missed. The account has moved on since.
-		if value.Kind != chain.KindTombstone && digest(stored) != d.value {
+		if value.Kind == chain.KindTombstone {
+			d.here().copy = copyNone
+		} else if digest(stored) != d.value {
 			d.report(change)
 		}
-		d.here().copy = copyNone
 	case !d.livesIn(d.r.log.Index):
 		change.Lie = LieAfterTombstone
 		d.report(change)

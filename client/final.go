@@ -128,12 +128,13 @@ func (l *logState) twoFinalHeads(shown, recorded kt.SignedRoot) error {
 	return lie
 }
 
-// compareCopies compares each final head that the device holds with the copy in the live log, which
-// is the one that every phone reads. A fork then cannot heal by way of logs that are gone.
+// compareCopies compares the device's view of each earlier log with its final head as copied to the live
+// log, which every phone reads. A fork then cannot heal by way of logs that are gone.
 func (c *Client) compareCopies(ctx context.Context) error {
-	logs, live := c.Logs(), 0
-	for live < len(logs)-1 && logs[live].Sealed {
-		live++
+	logs := c.Logs()
+	live := len(logs) - 1
+	for live > 0 && !logs[live-1].Sealed {
+		live--
 	}
 	for log := range live - 1 {
 		if err := ignoreRetired(c.readFinal(ctx, log, live, false)); err != nil {

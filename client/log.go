@@ -95,8 +95,8 @@ type logState struct {
 	// unsupported is why the device cannot follow the successor. It is not saved.
 	unsupported error
 
-	// The device has made up its mind on the seal and on the receipt, and raised any caveat.
-	sealJudged, receiptJudged bool
+	// The device has made up its mind on each of these, and raised any caveat.
+	sealJudged, receiptJudged, orderJudged bool
 
 	contacts map[string]contact // by label
 }

@@ -24,11 +24,14 @@ func (c *Client) Monitor(ctx context.Context) (Report, error) {
 	}
 	ctx = during(ctx, effortCatchUp)
 	owned, err := c.monitorLogs(ctx)
+	if err == nil {
+		err = c.compareCopies(ctx)
+	}
 	if err == nil && c.missedSeal() {
 		owned, err = c.monitorLogs(ctx)
 	}
 	if err == nil {
-		err = c.closeLogs(ctx)
+		err = worse(c.closeLogs(ctx), c.flush(ctx))
 	}
 	report, alarm := c.report(owned)
 	return report, worse(alarm, err)
@@ -43,11 +46,12 @@ func (c *Client) monitorLogs(ctx context.Context) (owned []Answer, err error) {
 	return owned, worse(err, ctx.Err())
 }
 
-// missedSeal reports whether some log has shown no seal, although a later one records its final head.
+// missedSeal reports whether some log has shown no seal, although a later one has recorded its final
+// head or is sealed itself. It may have been sealed since it was asked.
 func (c *Client) missedSeal() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return slices.ContainsFunc(c.logs, func(l *logState) bool { return l.recorded != nil && l.final == nil })
+	return slices.ContainsFunc(c.logs, func(l *logState) bool { return l.recorded != nil && l.final == nil || c.overtaken(l) })
 }
 
 // monitorLog returns the current values of the owned labels that live in the log.
@@ -125,7 +129,7 @@ func (p *patrol) outcome(c *Client, log int) (answers []Answer, sendsOn bool) {
 // closeLogs marks as closed each sealed log that has nothing left to check, and says what could not
 // be checked.
 func (c *Client) closeLogs(ctx context.Context) error {
-	for log := 0; log < len(c.Logs()); log++ {
+	for log := range c.Logs() {
 		if l, _ := c.snapshot(log); l.final == nil {
 			continue
 		}
@@ -137,10 +141,7 @@ func (c *Client) closeLogs(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := c.compareCopies(ctx); err != nil {
-		return err
-	}
-	return worse(c.raiseCaveats(ctx), c.flush(ctx))
+	return c.raiseCaveats(ctx)
 }
 
 func (c *Client) closeLog(log int, sealStands bool) error {
@@ -152,6 +153,9 @@ func (c *Client) closeLog(log int, sealStands bool) error {
 	}
 	switch {
 	case !sealStands:
+		if l.retired { // no log is retired before that record, so there is no receipt either
+			c.warnOnce(l, &l.receiptJudged, CaveatReceipt)
+		}
 		return unfinished("its successor has yet to record its final head")
 	case l.history != HistoryOpen:
 		return nil

@@ -126,7 +126,7 @@ func (c *Client) work(ctx context.Context, log int, e effort, plan func(*round) 
 			d = nil
 		}
 		if err != nil {
-			return c.consultArchive(ctx, log, err)
+			return c.consultArchive(ctx, log, c.reportRollback(ctx, log, err))
 		}
 	}
 }

@@ -23,9 +23,11 @@ type deposition struct {
 	// response is a DistinguishedResponse to a client with no view. It is empty for a log that
 	// the phone no longer asks.
 	response []byte
-	// head is the phone's own.
+	// head is the phone's own. Its size is zero if it has none.
 	head kt.SignedRoot
 }
+
+func (d deposition) signed() bool { return d.head.Size > 0 }
 
 // Testify returns a few kilobytes that describe the logs as this device sees them, for another
 // device's Compare. They hold no label. Send them by a channel that the operator cannot alter.
@@ -75,13 +77,16 @@ func (c *Client) Compare(ctx context.Context, encoded []byte) error {
 	if body, ok := bytes.CutPrefix(encoded, []byte(testimonyMagic)); !ok || wire.Parse(body, &theirs) != nil {
 		return fmt.Errorf("%w: the testimony is damaged", ErrNotSigned)
 	}
-	if len(theirs) == 0 || slices.ContainsFunc(theirs, func(d deposition) bool { return d.head.Size == 0 }) {
-		return fmt.Errorf("%w: the testimony lacks a head", ErrNotSigned)
-	}
 	// One of the two apps may ship a later log than the other.
 	theirs = theirs[max(slices.IndexFunc(theirs, func(d deposition) bool { return d.log == c.first.ID }), 0):]
+	if !slices.ContainsFunc(theirs, deposition.signed) {
+		return fmt.Errorf("%w: the testimony lacks a head", ErrNotSigned)
+	}
 	first := max(slices.IndexFunc(c.Logs(), func(l LogReport) bool { return l.Log.ID == theirs[0].log }), 0)
 	for i, d := range theirs {
+		if !d.signed() {
+			continue
+		}
 		if err := c.compareLog(ctx, first+i, d); err != nil {
 			return err
 		}
