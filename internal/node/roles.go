@@ -61,7 +61,8 @@ func sequencerService(folder *deploy.Folder, env *role.Env) (*service, error) {
 		run: func(ctx context.Context) error { return sequencer.Run(ctx, env, signer) },
 		ready: func() bool {
 			s, err := protocol.SequencerStatus.Call(context.Background(), loopback{env.Mux}, env.Self.Name, &rpc.None{}, time.Second)
-			return err == nil && !s.Recovering && s.Leader != "" && s.Halted == "" && s.Waiting == ""
+			// Until it is warm, restarting the next sequencer could turn a rolling restart into a cold start.
+			return err == nil && (s.Warm || s.Sealed) && !s.Recovering && s.Leader != "" && s.Halted == "" && s.Waiting == ""
 		},
 	}, nil
 }
