@@ -23,7 +23,7 @@ func (a *app) drillCommands() *cobra.Command {
 	return group("drill", "Run a scenario under generated load, and check the promises",
 		a.drillCommand(drill.Steady, "The usual load, and nothing else", defaults{calm: 30 * time.Second}),
 		a.drillCommand(drill.Move, "Move every label under load, then check each one", defaults{calm: 10 * time.Second}),
-		a.drillCommand(drill.Failover, "Lose leaders, replicas and a mover, before a move and during it", defaults{calm: 5 * time.Second, updates: 20}),
+		a.drillCommand(drill.Failover, "Lose leaders, replicas, lookup servers and a mover, before a move and during it", defaults{calm: 5 * time.Second, updates: 20}),
 		a.waveCommand(),
 		a.faultsCommand(),
 	)
@@ -58,6 +58,7 @@ func (a *app) drillCommand(scenario *drill.Scenario, short string, d defaults) *
 	f.BoolVar(&f.Mix.Aim, "aim", false, "aim the updates at the labels that are being moved")
 	f.BoolVar(&f.Mix.Mingle, "mingle", false, "make every shard look up every account, which costs the generators more")
 	f.BoolVar(&f.Mix.Forget, "forget", false, "make every lookup, not half, come from a phone that has never seen the label")
+	f.Float64Var(&f.CheckShare, "check-share", 1, "the share of unwritten labels that is checked after a move")
 	f.DurationVar(&f.setting.WarmUp, "warm", 2*time.Second, "how long the load climbs from nothing before time zero (20s with --spec)")
 	f.StringVar(&f.spec, "spec", "", "drive the cluster that this `file` spreads over machines; it sets the accounts and the scale")
 	probe := f.Bool("probe", false, "add phones that each ask one replica for the labels that are moving")
@@ -86,6 +87,9 @@ func (f *drillFlags) complete() error {
 	}
 	if f.setting.Shard.Count > 1 && f.setting.Dir == "" {
 		return errors.New("shards need the --dir of a running cluster")
+	}
+	if !(0 <= f.CheckShare && f.CheckShare <= 1) {
+		return errors.New("--check-share is from 0 to 1")
 	}
 	if f.setting.WarmUp < 0 {
 		return errors.New("--warm cannot be negative")

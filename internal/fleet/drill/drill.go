@@ -37,6 +37,8 @@ type Config struct {
 	// PastEnd is the time of the last of them. If it is not set, that is now.
 	PastEnd time.Time
 	Mix     load.Mix
+	// CheckShare is the share of the labels that nobody wrote which is checked after a move.
+	CheckShare float64
 	// Calm is how long the load runs before anything happens, which for some scenarios is the end.
 	Calm time.Duration
 }
@@ -89,15 +91,19 @@ func (d *Drill) run(ctx context.Context, scenario *Scenario) error {
 	if drain(); err != nil {
 		return err
 	}
-	return d.Audit(ctx, d.Phones, traffic.Readers.Forgetful, traffic.Labels(d.moved))
+	var unwritten float64
+	if d.moved {
+		unwritten = d.CheckShare
+	}
+	return d.Audit(ctx, d.Phones, traffic.Readers.Forgetful, traffic.Labels(unwritten))
 }
 
 func (d *Drill) prepareLoad(ctx context.Context) (*load.Load, error) {
-	forgetful, err := template(d.Site.Options(), true)
+	forgetful, err := template(d.Site.LookupOptions(), true)
 	if err != nil {
 		return nil, err
 	}
-	mindful, err := template(d.Site.Options(), false)
+	mindful, err := template(d.Site.LookupOptions(), false)
 	if err != nil {
 		return nil, err
 	}

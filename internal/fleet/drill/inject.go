@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"keyferry.example/keyferry/internal/fleet/fault"
@@ -26,7 +27,7 @@ func (s *Session) Inject(ctx context.Context, f fault.Fault, length time.Duratio
 	err = errors.Join(err, s.faults.Mend(context.WithoutCancel(ctx), hit))
 	period := measure.Fault{
 		Span: measure.Span{From: from, To: s.Elapsed() + aftermath}, What: fmt.Sprint(f, " ", names),
-		Leader: hit.Leader, Replica: len(hit.Nodes) == 1 && hit.Nodes[0].Role == layout.Replica,
+		Leader: hit.Leader, Replica: len(hit.Nodes) == 1 && slices.Contains([]layout.Role{layout.Replica, layout.Lookup}, hit.Nodes[0].Role),
 	}
 	s.Record.Note(func(run *measure.Run) { run.Faults = append(run.Faults, period) })
 	return names, err

@@ -3,9 +3,11 @@ package drill
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"keyferry.example/keyferry/internal/fleet/fault"
+	"keyferry.example/keyferry/internal/layout"
 )
 
 // Steady is the load and nothing else.
@@ -28,7 +30,10 @@ var Failover = &Scenario{Name: "failover", Play: func(ctx context.Context, d *Dr
 		d.survive(fault.Kill, "old-replica"),
 		d.survive(fault.Pause, "old-replica"),
 		d.survive(fault.Wipe, "old-replica"),
+		d.surviveLookup(fault.Kill, "old-lookup"),
 		d.StartMove, d.rest,
+		d.surviveLookup(fault.Cut, "old-lookup"),
+		d.surviveLookup(fault.Pause, "new-lookup"),
 		d.survive(fault.Cut, "old-replica"),
 		d.survive(fault.Kill, "new-leader"),
 		d.survive(fault.Wipe, "old-leader"),
@@ -54,6 +59,14 @@ func (d *Drill) rest(ctx context.Context) error { return d.Sleep(ctx, aftermath)
 
 // faultLength is longer than writes may take to resume, so they must do so without the node.
 const faultLength = 5 * time.Second
+
+// surviveLookup is survive for a lookup server, which a cluster need not have.
+func (d *Drill) surviveLookup(kind fault.Kind, target fault.Target) step {
+	if slices.ContainsFunc(d.Site.Layout().Logs, func(l *layout.Log) bool { return len(l.Lookups) == 0 }) {
+		return func(context.Context) error { return nil }
+	}
+	return d.survive(kind, target)
+}
 
 // survive injects a fault, and waits until its nodes have recovered.
 func (d *Drill) survive(kind fault.Kind, target fault.Target) step {

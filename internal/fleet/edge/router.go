@@ -4,6 +4,7 @@ import (
 	"iter"
 	"math/rand/v2"
 	"slices"
+	"sync"
 
 	"keyferry.example/keyferry/client"
 	"keyferry.example/keyferry/internal/epoch"
@@ -20,6 +21,8 @@ type Router struct {
 	// This edge is number Index of Count. Each takes its own stretch of every log's cells, so the
 	// cells' loads are even, and no edge needs a connection to every replica.
 	Index, Count int
+
+	lookups sync.Map // *lookupRoutes by *layout.Log
 }
 
 // Route is a client.Options.Route.

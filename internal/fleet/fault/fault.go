@@ -34,15 +34,16 @@ type Target string
 const (
 	leader  = "leader"
 	replica = "replica" // one, at random
+	lookup  = "lookup"  // likewise
 	mover   = "mover"   // likewise
-	anyNode = "any"     // one sequencer or replica, at random
-	all     = "all"     // every sequencer and replica
+	anyNode = "any"     // one sequencer, replica or lookup server, at random
+	all     = "all"     // every one of those
 )
 
 var (
 	kinds   = []Kind{Kill, Pause, Cut, Wipe}
 	logs    = []string{"old", "new"}
-	choices = []string{leader, replica, mover, anyNode, all}
+	choices = []string{leader, replica, lookup, mover, anyNode, all}
 )
 
 func (t Target) parts() (log int, choice string) {
@@ -122,10 +123,12 @@ func candidates(log *layout.Log, choice, leading string) []*layout.Node {
 		return slices.DeleteFunc(slices.Clone(log.Sequencers), func(n *layout.Node) bool { return n.Name != leading })
 	case replica:
 		return log.Replicas()
+	case lookup:
+		return slices.Clone(log.Lookups)
 	case mover:
 		return slices.Clone(log.Movers)
 	}
-	return slices.Concat(log.Sequencers, log.Replicas())
+	return slices.Concat(log.Sequencers, log.Replicas(), log.Lookups)
 }
 
 // hold takes one or all of the nodes that no other fault holds.

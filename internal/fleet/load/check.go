@@ -4,16 +4,18 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"math"
 
 	"keyferry.example/keyferry/client"
 	"keyferry.example/keyferry/internal/fleet/population"
 )
 
-// Labels yields, once the load has ended, all the shard's labels, or else those that it wrote.
-func (l *Load) Labels(all bool) iter.Seq[[]byte] {
+// Labels yields, once the load has ended, the labels that the shard wrote, and a share of its others.
+func (l *Load) Labels(unwritten float64) iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
 		for n := range l.next {
-			if account := l.nth(n); (all || l.written[account]) && !yield(l.People.Label(account)) {
+			account, drawn := l.nth(n), math.Floor(float64(n+1)*unwritten) > math.Floor(float64(n)*unwritten)
+			if (drawn || l.written[account]) && !yield(l.People.Label(account)) {
 				return
 			}
 		}

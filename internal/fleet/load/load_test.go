@@ -59,7 +59,7 @@ func TestEveryAccountIsAuditedByItsOwnerAlone(t *testing.T) {
 		for index := range count {
 			l := &Load{Config: Config{Shard: Shard{index, count}, People: people}}
 			l.prepareWriters()
-			for label := range l.Labels(true) {
+			for label := range l.Labels(1) {
 				if a := population.AccountOf(label); seen[a] || !l.Owns(a) || a >= people.Accounts {
 					t.Errorf("shard %d of %d has account %d", index, count, a)
 				}

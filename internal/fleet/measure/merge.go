@@ -41,7 +41,8 @@ func (m *Merger) Report(faults []Fault) (*Report, error) {
 }
 
 // ParseFault reads FROM:TO:TARGET, with the times in seconds. A target of LOG-leader has its write
-// gap measured, and one of LOG-replica counts as the loss of one replica. Any other is just a name.
+// gap measured, and one of LOG-replica or LOG-lookup counts as the loss of one such server.
+// Any other is just a name.
 func ParseFault(text string) (f Fault, err error) {
 	var from, to float64
 	if _, err := fmt.Sscanf(text, "%g:%g:%s", &from, &to, &f.What); err != nil || !(0 <= from && from < to && to < 1e9) {
@@ -51,6 +52,6 @@ func ParseFault(text string) (f Fault, err error) {
 	if log, leader := strings.CutSuffix(f.What, "-leader"); leader {
 		f.Leader = log
 	}
-	f.Replica = strings.HasSuffix(f.What, "-replica")
+	f.Replica = strings.HasSuffix(f.What, "-replica") || strings.HasSuffix(f.What, "-lookup")
 	return f, nil
 }

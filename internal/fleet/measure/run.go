@@ -32,7 +32,7 @@ type Fault struct {
 	What string `json:"what"`
 	// Leader is the log whose leader was lost, if one was.
 	Leader string `json:"leader,omitempty"`
-	// Replica says that one replica was lost, and nothing else.
+	// Replica says that one replica or lookup server was lost, and nothing else.
 	Replica bool `json:"replica,omitempty"`
 }
 

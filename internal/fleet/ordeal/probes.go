@@ -54,8 +54,9 @@ func newProbes(d *drill.Drill) (p *probes, err error) {
 		p.labels = append(p.labels, d.People.Label(a))
 	}
 	slices.SortFunc(p.labels, func(a, b []byte) int { return cmp.Compare(d.Site.Router.Rank(a), d.Site.Router.Rank(b)) })
-	for _, replica := range d.Site.Layout().Logs[0].Replicas() {
-		stubborn, err := client.New(pinned(d.Site.Options(), replica.URL()))
+	old := d.Site.Layout().Logs[0]
+	for _, server := range slices.Concat(old.Replicas(), old.Lookups) {
+		stubborn, err := client.New(pinned(d.Site.Options(), server.URL()))
 		if err != nil {
 			return nil, err
 		}

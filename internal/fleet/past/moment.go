@@ -41,6 +41,9 @@ func NewArchiveOf(folder *deploy.Folder, log int) (*Archive, error) {
 	for _, n := range keys.log.Replicas() {
 		a.names[n.URL()] = n.Name
 	}
+	for i, n := range keys.log.Lookups { // which keep no past
+		a.names[n.URL()] = a.Replicas[i%len(a.Replicas)].Name
+	}
 	return a, nil
 }
 

@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	auditBatch    = 100
+	auditBatch    = 500
 	auditPatience = time.Minute
 	auditPause    = 200 * time.Millisecond
 )
@@ -26,7 +26,7 @@ const (
 // their tombstones, so that its clones get there only if the old log has given the label up.
 func (o *Observer) Audit(ctx context.Context, template *client.Client, labels iter.Seq[[]byte], moved bool) error {
 	batches, failed := errgroup.WithContext(ctx)
-	batches.SetLimit(2 * runtime.GOMAXPROCS(0))
+	batches.SetLimit(2 * runtime.GOMAXPROCS(0)) // so each core checks one batch while another is on its way
 	start := func(batch [][]byte) {
 		batches.Go(func() error { return o.insist(failed, Phone{"audit", template.Clone()}, batch, moved) })
 	}

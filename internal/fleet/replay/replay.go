@@ -41,7 +41,7 @@ func Run(ctx context.Context, trace Trace, speed float64, seed uint64, setting d
 	return drill.Conduct(ctx, setting, measure.Setup{Drill: "replay", Seed: seed}, loaded.plan, func(s *drill.Session) (err error) {
 		p := &player{Session: s, speed: speed, phones: map[string]*client.Client{}}
 		s.Phones.Ledger.Prior = unwritten
-		if p.fresh, err = client.New(s.Site.Options()); err != nil {
+		if p.fresh, err = client.New(s.Site.LookupOptions()); err != nil {
 			return err
 		}
 		if err := loaded.visit(ctx, p); err != nil {

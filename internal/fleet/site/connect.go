@@ -1,6 +1,7 @@
 package site
 
 import (
+	"cmp"
 	"slices"
 
 	"keyferry.example/keyferry/api"
@@ -17,13 +18,13 @@ func (s *Site) chooseTransport() {
 		return
 	}
 	// In time either log takes all the load, so the one with fewer replicas sets the demand.
-	fewest := len(s.Layout().Nodes())
+	var demand edge.Demand
 	for _, log := range s.Layout().Logs {
 		if home, _ := s.replicas(log); len(home) > 0 {
-			fewest = min(fewest, len(home))
+			demand.Lookups = max(demand.Lookups, s.access.Demand.Lookups/float64(cmp.Or(len(log.Lookups), len(home))))
+			demand.Updates = max(demand.Updates, s.access.Demand.Updates/float64(len(home)))
 		}
 	}
-	demand := edge.Demand{Lookups: s.access.Demand.Lookups / float64(fewest), Updates: s.access.Demand.Updates / float64(fewest)}
 	s.edge = &edge.Transport{Roots: roots, Compact: s.access.Compact, Demand: demand}
 	if s.access.Pipeline {
 		s.edge.Pipeline()
@@ -55,12 +56,7 @@ func (s *Site) Near(log *layout.Log) []*layout.Node {
 }
 
 // NearURLs returns where phones reach the replicas that are Near.
-func (s *Site) NearURLs(log *layout.Log) (urls []string) {
-	for _, n := range s.Near(log) {
-		urls = append(urls, n.URL())
-	}
-	return urls
-}
+func (s *Site) NearURLs(log *layout.Log) []string { return edge.URLs(s.Near(log)) }
 
 // Connect opens the connections that the load will need. It returns the first failure, though
 // a replica that is down need not stop a run.
@@ -71,6 +67,11 @@ func (s *Site) Connect() error {
 	var homes, spares []*layout.Node
 	for _, log := range s.Layout().Logs {
 		home, spare := s.replicas(log)
+		if s.access.Pipeline { // so a lookup server needs as few other connections as a spare
+			spare = slices.Concat(spare, log.Lookups)
+		} else {
+			home = slices.Concat(home, log.Lookups)
+		}
 		homes, spares = append(homes, home...), append(spares, spare...)
 	}
 	all := slices.Concat(homes, spares)

@@ -104,8 +104,18 @@ func New(cluster *local.Cluster, access Access) (*Site, error) {
 	return s, nil
 }
 
-// Options returns a phone's options. All phones made from them share connections and checks.
+// Options returns those of a phone that asks the replicas.
+// All phones made from them share connections and checks.
 func (s *Site) Options() client.Options { return s.options }
+
+// LookupOptions is Options for a phone that asks the lookup servers, where a log has any.
+func (s *Site) LookupOptions() client.Options {
+	options := s.options
+	if !s.access.Scatter {
+		options.Route, options.Locate = s.Router.RouteLookup, s.Router.LocateLookup
+	}
+	return options
+}
 
 // Logs returns the logs' names, oldest first.
 func (s *Site) Logs() (names []string) {

@@ -15,7 +15,7 @@ import (
 // echoes returns, for each machine that lookups are sent to, one of the nodes that answer them.
 func (m *Machine) echoes() (nodes []*layout.Node) {
 	for _, log := range m.Layout().Logs {
-		for _, n := range log.Replicas() {
+		for _, n := range log.Entrances() {
 			if !slices.ContainsFunc(nodes, func(other *layout.Node) bool { return m.echoAddress(other) == m.echoAddress(n) }) {
 				nodes = append(nodes, n)
 			}

@@ -49,6 +49,7 @@ type Log struct {
 	Followers  int   `toml:"followers"`
 	Sequencers Group `toml:"sequencers"`
 	Replicas   Group `toml:"replicas"`
+	Lookups    Group `toml:"lookups"`
 	Movers     Group `toml:"movers"`
 	Witnesses  Group `toml:"witnesses"`
 }
@@ -108,12 +109,12 @@ func (s *Spec) check() error {
 
 func (l *Log) check(name string) error {
 	cells := l.Cells + l.Followers
-	for _, n := range []int{l.Cells, l.Followers, l.Replicas.Count, cells * l.Replicas.Count, l.Sequencers.Count, l.Movers.Count, l.Witnesses.Count} {
+	for _, n := range []int{l.Cells, l.Followers, l.Replicas.Count, cells * l.Replicas.Count, l.Sequencers.Count, l.Lookups.Count, l.Movers.Count, l.Witnesses.Count} {
 		if n < 0 || n > maxNodes {
 			return fmt.Errorf("%s: a count must be between 0 and %d", name, maxNodes)
 		}
 	}
-	for _, g := range []Group{l.Sequencers, l.Replicas, l.Movers, l.Witnesses} {
+	for _, g := range []Group{l.Sequencers, l.Replicas, l.Lookups, l.Movers, l.Witnesses} {
 		if first, last := g.Machines[0], g.Machines[1]; first < 0 || last < first || last > maxMachines {
 			return fmt.Errorf("%s: machines is [first, last], not %v", name, g.Machines)
 		}
@@ -145,13 +146,16 @@ func (s *Spec) place() *placement {
 		p.deal(s, p.Logs[i].Witnesses, l.Witnesses, false)
 	}
 	p.deal(s, []*deploy.NodeSpec{p.Registrar}, s.Old.Movers, true)
+	// These take their ports last, so that they can be added to a cluster without moving other nodes.
+	p.deal(s, p.Logs[0].Lookups, s.Old.Lookups, true)
+	p.deal(s, p.Logs[1].Lookups, s.New.Lookups, true)
 	return p
 }
 
 func (s *Spec) shape(l *Log) local.Shape {
 	return local.Shape{
 		Sequencers: l.Sequencers.Count, Cells: l.Cells, Followers: l.Followers, Replicas: l.Replicas.Count,
-		Movers: l.Movers.Count, Witnesses: l.Witnesses.Count,
+		Lookups: l.Lookups.Count, Movers: l.Movers.Count, Witnesses: l.Witnesses.Count,
 		Suite: s.Suite, PartitionBits: s.PartitionBits, IdleLease: time.Duration(s.IdleLease), MoveLease: time.Duration(s.MoveLease),
 	}
 }

@@ -26,6 +26,7 @@ func TestMachinesAgreeWithoutTalking(t *testing.T) {
 	for index, want := range map[int][]string{
 		NoMachine: {},
 		7:         {"old-b-2"},
+		33:        {"new-lookup-2"},
 		26:        {"new-c-3"},
 		27:        {"old-seq-1", "old-mover-1", "new-seq-1", "registrar"},
 	} {
