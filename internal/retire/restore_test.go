@@ -27,7 +27,17 @@ func (c *cluster) restore(disk backup) {
 }
 
 func (c *cluster) closeAll(cohort string, devices int) error {
-	return host.Each(c.Host, devices, devices, func(i int) error { return c.send(c.statement(cohort, i)) })
+	var err error
+	done, h := false, c.machine.Env().Host
+	h.Go(func() {
+		err = host.Each(h, devices, devices, func(i int) error {
+			_, err := c.registrar.Answer(c.ctx, &api.Request{Op: api.OpStatement, Body: c.statement(cohort, i).Encode()})
+			return err
+		})
+		done = true
+	})
+	c.world.Until(time.Minute, func() bool { return done })
+	return err
 }
 
 // After each step the disk goes back to each earlier one, and to none.
