@@ -1,12 +1,15 @@
 package simtest
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/client"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/protocol"
@@ -187,6 +190,54 @@ func TestADeadWitnessDoesNotHoldUpANewLeader(t *testing.T) {
 	began := c.Elapsed()
 	if _, err := c.save(phone, "writer"); err != nil || c.Elapsed()-began > 3*time.Second {
 		t.Errorf("the update gave %v after %v", err, c.Elapsed()-began)
+	}
+}
+
+// loseHeadOf restores every node of the log, the witness too, to before a phone's update.
+func (c *cluster) loseHeadOf(phone *client.Client) kt.SignedRoot {
+	c.accounts(3)
+	c.Sleep(time.Second)
+	restore := backUp(c.nodesOf("old"))
+	c.Sleep(20 * time.Second)
+	saved, err := c.save(phone, "lost")
+	c.must(err)
+	restore()
+	c.oracle = newOracle(c) // nothing can prevent this fork
+	c.reviveAll()
+	c.awaitServing()
+	return saved.SignedRoot
+}
+
+func TestAPhonesLaterHeadHaltsALogRestoredWithItsWitness(t *testing.T) {
+	for name, call := range map[string]func(*client.Client) error{
+		"lookup":  func(p *client.Client) error { _, err := p.Lookup(ctx, []byte("user-0")); return err },
+		"update":  func(p *client.Client) error { _, err := p.Update(ctx, []byte("lost"), []byte("again")); return err },
+		"monitor": func(p *client.Client) error { _, err := p.Monitor(ctx); return err },
+	} {
+		for _, outgrown := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, outgrown), func(t *testing.T) {
+				c := start(t, 1, witnessed)
+				phone := c.newPhone()
+				head := c.loseHeadOf(phone)
+				if outgrown {
+					c.Sleep(100 * time.Second) // past the heads that the sequencers remember
+				}
+				err := call(phone)
+				if c.logState("old").Halted == "" {
+					t.Errorf("the log runs on, and the phone got %v", err)
+				}
+				if lie, ok := errors.AsType[*client.MisbehaviorError](err); ok {
+					if fork, err := client.CheckEvidence(lie.Evidence); err != nil || fork.Size != head.Size {
+						t.Errorf("the evidence shows %+v: %v", fork, err)
+					}
+				} else if outgrown || !api.Is(err, api.Halted) {
+					t.Errorf("the phone got %v", err)
+				}
+				if !bytes.Contains(phone.SignedHeads(), head.Signature) {
+					t.Error("the phone cannot export the head that was lost")
+				}
+			})
+		}
 	}
 }
 
