@@ -15,7 +15,7 @@ import (
 )
 
 // Phones trust a seal only if a distinguished entry holds the successor record, since those are the
-// entries that every phone checks. One comes by itself within about two monitoring windows of the
+// entries that every phone checks. One comes by itself within a monitoring window of the
 // record. Before that, the log can reach one by adding empty entries.
 
 const (

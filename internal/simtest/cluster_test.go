@@ -1,6 +1,7 @@
 package simtest
 
 import (
+	"cmp"
 	"context"
 	"flag"
 	"fmt"
@@ -33,6 +34,7 @@ type shape struct {
 	logs, sequencers, followers, movers, witnesses int
 	cells                                          []int // replicas in each voting cell
 	bits                                           epoch.Bits
+	window                                         time.Duration
 }
 
 var usual = shape{logs: 2, sequencers: 3, movers: 1, cells: []int{2, 2, 1}, bits: 2}
@@ -95,7 +97,7 @@ func (c *cluster) layOut(index int, s shape) *layout.Log {
 	c.secrets[name] = secret
 	config := kt.Configuration{
 		Suite: suite, SignatureKey: kt.NewSigningKey(suite, secret).Public(), VRFKey: kt.NewVRFKey(suite, secret).Public(),
-		MaxAhead: time.Minute, MaxBehind: time.Hour, Window: 8 * time.Second,
+		MaxAhead: time.Minute, MaxBehind: time.Hour, Window: cmp.Or(s.window, 8*time.Second),
 	}
 	log := &layout.Log{
 		Name: name, Configuration: config.Encode(), PartitionBits: s.bits,
