@@ -124,7 +124,7 @@ func (f *drillFlags) readSpec() error {
 		return err
 	}
 	f.Scale, f.People, f.Heads, f.PastEnd = spec.Scale, spec.People(), spec.Heads, spec.PastEnd
-	fill(f, "memo", &f.setting.Access.MemoEntries, 1<<23)
+	fill(f, "memo", &f.setting.Access.MemoEntries, f.memoEntries())
 	fill(f, "compact", &f.setting.Access.Compact, true)
 	fill(f, "warm", &f.setting.WarmUp, 20*time.Second)
 	machine, err := spec.Prepare(f.setting.Dir, spread.NoMachine)
@@ -132,6 +132,13 @@ func (f *drillFlags) readSpec() error {
 		machine.Close()
 	}
 	return err
+}
+
+// memoEntries has room for the VRF proofs of a shard's accounts in both logs, within 256 MB a core.
+func (f *drillFlags) memoEntries() int {
+	const perAccount, perCore = 16, 1 << 22
+	accounts := int(f.People.Accounts) / max(f.setting.Shard.Count, 1)
+	return min(perCore+perAccount*accounts, perCore*runtime.GOMAXPROCS(0))
 }
 
 // moveRate makes a small move last long enough to be measured, and spares a small machine.

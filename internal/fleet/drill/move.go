@@ -27,11 +27,16 @@ func (s *Session) Move(ctx context.Context) error {
 	return s.AwaitMove(ctx)
 }
 
-// StartMove starts the move, if this shard leads.
+// StartMove starts the move, or carries on one that has begun, if this shard leads.
 func (s *Session) StartMove(ctx context.Context) error {
 	s.moveBegan = time.Now()
 	pace := move.Pace{Rate: cmp.Or(s.Pace.Rate, move.DefaultRate), Percent: 100}
-	return s.operate(ctx, "starting the move", func(log string) error { return s.Site.Operator.Start(ctx, log, pace) })
+	return s.operate(ctx, "starting the move", func(log string) error {
+		if err := s.Site.Operator.Start(ctx, log, pace); err != nil {
+			return err
+		}
+		return s.Site.Operator.Resume(ctx, log)
+	})
 }
 
 // AwaitMove waits until every label has its tombstone, and records how long that took.
