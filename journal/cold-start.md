@@ -72,7 +72,9 @@ themselves, since the shorter one might only be old. The phone then has just its
 `TestRestoreSeeds` restores the sequencers with one cell or with all, during or after a move, and
 brings the other nodes back in any order amid other faults. Of its first 40 seeds, 2 fail without the
 check of the cells and 16 without that of the witnesses. Giving every log a witness also showed that
-one whose log had been retired divided by its count of replicas, and panicked.
+one whose log had been retired divided by its count of replicas, and panicked. One seed in 350
+delivered a heartbeat from before the restore to a restored sequencer, and Raft panicked at its commit
+index. Such a heartbeat is now dropped.
 
 A witness that was already down when the backup was taken still counts, though it knows nothing of
 later heads. Refusing it would make a dead witness and a power cut need the operator, every time.

@@ -127,6 +127,20 @@ func TestANodeStartsWithItsVoteSpent(t *testing.T) {
 	}
 }
 
+func TestAHeartbeatFromBeforeARestoreIsIgnored(t *testing.T) {
+	g := newGroup(t)
+	g.Sleep(tick)
+	heartbeat, _ := proto.Marshal(&pb.Message{Responses: []*pb.Message{{
+		Type: pb.MsgHeartbeat.Enum(), From: new(uint64(2)), To: new(uint64(1)), Term: new(uint64(1)), Commit: new(uint64(60)),
+	}}})
+	if _, err := control.Call(t.Context(), g.Operator.Net, "a", &envelope{messages: heartbeat}, time.Second); err != nil {
+		t.Fatal(err)
+	}
+	if !g.Until(5*time.Second, func() bool { return len(g.committed) > 0 }) {
+		t.Error("nothing was committed")
+	}
+}
+
 // FuzzCalls decodes any bytes as each message between sequencers.
 func FuzzCalls(f *testing.F) {
 	heartbeat, _ := proto.Marshal(&pb.Message{Responses: []*pb.Message{{Type: pb.MsgHeartbeat.Enum()}}})

@@ -48,6 +48,12 @@ func (n *Node[Result]) resign(term uint64) {
 
 // step gives Raft a peer's message. The caller holds mu.
 func (n *Node[Result]) step(m *pb.Message) {
+	// A heartbeat commits only what this node has stored. One that goes further was sent before
+	// the whole group was restored from a backup, and Raft would panic at it.
+	last, _ := n.storage.LastIndex() // never fails in memory
+	if m.GetType() == pb.MsgHeartbeat && m.GetCommit() > last {
+		return
+	}
 	if m.GetType() == pb.MsgForgetLeader {
 		if status := n.raft.BasicStatus(); status.Lead != m.GetFrom() || status.GetTerm() != m.GetTerm() {
 			return
