@@ -55,6 +55,16 @@ it can, and reports failure all the same. The new log erases a copy only once th
 A plain hash of a phone number is the phone number. The logs' own keyed hashes would do, but they die with each log. So the trail has
 its own key, kept beside it and not in it. It has one file for each run, replaced whole, so there is no torn line to repair.
 
+## A false success that a seed found
+
+The first version passed 280 seeds. Then a change elsewhere moved the timing, and seed 21 had a replica serve a value for four
+seconds after a reported success. A store hides an erased value as soon as it applies the epoch, before that has a head. For a label
+with a tombstone, the erasure adds no version, so a repeated call saw nothing left to erase at head 17 and named that head, while the
+erasure was in a later epoch. A replica that was cut off had head 17, and confirmed.
+
+The replica now waits for the head of whatever it may have applied, which adds one period to an erasure in a running
+log. `TestAnErasureWithoutAHeadIsNotDone` forces the case by losing the votes.
+
 ## What nearly went wrong
 
 - The check for "is the log sealed?" first looked at the head of the answer. For 200 ms after a new head, a replica may answer at
@@ -68,8 +78,8 @@ its own key, kept beside it and not in it. It has one file for each run, replace
 
 `go test ./internal/simtest -run Eras` looks at the bytes of each replica's replies and of every disk. It fails if we take out
 the wait for the records, the confirmations, or the sequencers' rewrite. `TestErasureSeeds` erases around a seal under all of the
-simulator's faults, and passed on seeds 0 to 279.
+simulator's faults, and passes on seeds 0 to 799.
 
 With real processes on one shared machine, 0.2.0 imported 100,000 labels into three cells, moved them and sealed. This release then
 erased 20,000 of them from both logs in 12 s, and 5 s later `grep` found none of the values on any node's disk. The final head was
-the same, and `fsck` passed. That is one run. We have not timed a purge at full size, where a long list rewrites every partition.
+the same, and `fsck` passed. That is one run, from before the extra wait above. We have not timed a purge at full size, where a long list rewrites every partition.

@@ -9,6 +9,7 @@ import (
 	"keyferry.example/keyferry/internal/epoch"
 	"keyferry.example/keyferry/internal/protocol"
 	"keyferry.example/keyferry/internal/replica/cell"
+	"keyferry.example/keyferry/internal/replica/follow"
 	"keyferry.example/keyferry/internal/replica/query"
 	"keyferry.example/keyferry/internal/write"
 	"keyferry.example/keyferry/kt"
@@ -86,6 +87,9 @@ func (w *writer) putHere(ctx context.Context, puts *protocol.Puts) (*protocol.Pu
 		changes[i] = &change{label: item.Label, hash: w.preparer.Placement.Hash(item.Label), rule: p.rule, cleared: p.intent == protocol.Copy}
 	}
 	v, err := w.drive(ctx, changes, least)
+	if err == nil && puts.Intent == protocol.Erase {
+		v, err = w.awaitApplied(ctx, v)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -96,6 +100,12 @@ func (w *writer) putHere(ctx context.Context, puts *protocol.Puts) (*protocol.Pu
 		}
 	}
 	return &protocol.PutResults{Size: v.Size(), Each: results}, nil
+}
+
+// awaitApplied returns a view of every epoch that v's store has begun to apply. A store hides an
+// erased value from then on, at earlier heads too, so v's own head may not show the erasure.
+func (w *writer) awaitApplied(ctx context.Context, v *follow.View) (*follow.View, error) {
+	return w.awaitOrFinal(ctx, v.Disk().Cursor().Heads+1, w.env.Host.Uptime()+protocol.WriteLimit)
 }
 
 // put is one of the operator's writes.

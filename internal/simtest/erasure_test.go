@@ -400,3 +400,22 @@ func runErasureSeed(t *testing.T, seed uint64) {
 	load.stop()
 	c.oracle.checkHeads()
 }
+
+// A voting replica stops showing a value when it applies the erasure's epoch. A follower may not
+// have that epoch until there is a head for it.
+func TestAnErasureWithoutAHeadIsNotDone(t *testing.T) {
+	c := start(t, 7, usual)
+	label := c.confide(1)[0]
+	c.must(c.operator.Start(ctx, "old", move.Pace{}))
+	c.eventually(time.Minute, "all have moved", func() bool { return c.progress().Done })
+	c.Net.Intercept = func(m sim.Message) bool { return m.Method != protocol.Vote.Name || m.To.Log != "old" }
+	if erasure, err := c.erase(label); err == nil {
+		t.Errorf("with no head for the erasure, the report is %+v", erasure.Logs[0])
+	}
+	if c.reveals("old-c-1", label) {
+		t.Error("the erasure's epoch was never applied, so this has tested nothing")
+	}
+	c.Net.Intercept = nil
+	c.persist(func() error { return second(c.erase(label)) })
+	c.checkWithheld(label)
+}
