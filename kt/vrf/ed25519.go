@@ -76,7 +76,7 @@ func (k *edPrivate) nonce(h []byte) *edwards25519.Scalar {
 
 type edPublic struct {
 	encoded []byte
-	negated *keyTable[edwards25519.Point, *edwards25519.Point]
+	negated func() *keyTable[edwards25519.Point, *edwards25519.Point]
 }
 
 // ParseEd25519 decodes a public key. It rejects points of small order, under which an input
@@ -86,7 +86,7 @@ func ParseEd25519(public []byte) (PublicKey, error) {
 	if !edDecode(&y, public) || new(edwards25519.Point).MultByCofactor(&y).Equal(edIdentity) == 1 {
 		return nil, ErrKey
 	}
-	return &edPublic{bytes.Clone(public), newKeyTable(y.Negate(&y))}, nil
+	return &edPublic{bytes.Clone(public), lazyKeyTable(y.Negate(&y))}, nil
 }
 
 func (k *edPublic) Verify(input, proof []byte) (Output, error) {
@@ -102,7 +102,7 @@ func (k *edPublic) Verify(input, proof []byte) (Output, error) {
 	points := []edwards25519.Point{*edHashToCurve(k.encoded, input), {}, {}, {}}
 	h, u, v, cleared := &points[0], &points[1], &points[2], &points[3]
 	cleared.MultByCofactor(&gamma)
-	k.negated.addMultiple(u.ScalarBaseMult(s), cBytes)
+	k.negated().addMultiple(u.ScalarBaseMult(s), cBytes)
 	v.VarTimeMultiScalarMult([]*edwards25519.Scalar{s, edScalar(cBytes)}, []*edwards25519.Point{h, gamma.Negate(&gamma)})
 	encoded := edEncode(points)
 	if edChallenge(k.encoded, encoded[0][:], gammaBytes, encoded[1][:], encoded[2][:]) != [challengeSize]byte(cBytes) {

@@ -89,7 +89,7 @@ func mac(key []byte, parts ...[]byte) []byte {
 
 type p256Public struct {
 	encoded []byte
-	negated *keyTable[nistec.P256Point, *nistec.P256Point]
+	negated func() *keyTable[nistec.P256Point, *nistec.P256Point]
 }
 
 // ParseP256 decodes a public key, which is a compressed point.
@@ -98,7 +98,7 @@ func ParseP256(public []byte) (PublicKey, error) {
 	if err != nil || len(public) != p256PointSize {
 		return nil, ErrKey
 	}
-	return &p256Public{bytes.Clone(public), newKeyTable(y.Negate(y))}, nil
+	return &p256Public{bytes.Clone(public), lazyKeyTable(y.Negate(y))}, nil
 }
 
 func (k *p256Public) Verify(input, proof []byte) (Output, error) {
@@ -115,7 +115,7 @@ func (k *p256Public) Verify(input, proof []byte) (Output, error) {
 	}
 	h, hBytes := p256HashToCurve(k.encoded, input)
 	u := p256BaseMult(s)
-	k.negated.addMultiple(u, reversed(c))
+	k.negated().addMultiple(u, reversed(c))
 	v := p256PublicSum(h, s, gamma.Negate(gamma), c)
 	if p256Challenge(k.encoded, hBytes, gammaBytes, u.BytesCompressed(), v.BytesCompressed()) != [challengeSize]byte(c) {
 		return Output{}, ErrProof

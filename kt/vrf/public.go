@@ -3,6 +3,7 @@ package vrf
 import (
 	"encoding/binary"
 	"slices"
+	"sync"
 
 	"filippo.io/nistec"
 )
@@ -31,6 +32,11 @@ func newKeyTable[P any, G point[P]](key *P) *keyTable[P, G] {
 		G(unit).Double(&t[i][7])
 	}
 	return t
+}
+
+// lazyKeyTable builds the table for the first proof, since many keys are parsed only to be validated.
+func lazyKeyTable[P any, G point[P]](key *P) func() *keyTable[P, G] {
+	return sync.OnceValue(func() *keyTable[P, G] { return newKeyTable[P, G](key) })
 }
 
 // addMultiple adds the key times a little-endian challenge to sum.
