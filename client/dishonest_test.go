@@ -1,0 +1,150 @@
+package client_test
+
+// A seeded search for a dishonest log that nobody catches. docs/faults.md describes it.
+
+import (
+	"flag"
+	"fmt"
+	"runtime"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+)
+
+var (
+	traceSeeds = flag.String("traces", "0-299", "the seed, or range of seeds, of the search for dishonest logs")
+	traceKinds = flag.Int("traces.kinds", 1, "how many kinds of failing trace end that search")
+	traceFault = flag.String("traces.fault", "", "report only the faults whose description holds this text")
+)
+
+func TestSearchFindsNoUnnoticedLie(t *testing.T) { searchTraces(t, false) }
+
+func TestSearchFindsNoFalseAlarm(t *testing.T) { searchTraces(t, true) }
+
+// traceOutcome is how a trace ended. Its fault is empty if it kept the rule.
+type traceOutcome struct {
+	fault             string
+	alarmed, deceived bool
+	told              []string
+}
+
+func playTrace(start *directory, trace []traceMove, honest bool) traceOutcome {
+	w := newTraceWorld(start)
+	w.play(trace...)
+	w.finish()
+	outcome := traceOutcome{alarmed: w.alarm != nil, deceived: len(w.deceptions) > 0}
+	switch {
+	case w.endless:
+		outcome.fault = "a call never ended"
+	case honest:
+		outcome.fault = w.wronged()
+	default:
+		outcome.fault = w.unnoticed()
+	}
+	outcome.told = w.told
+	return outcome
+}
+
+// wronged describes what went wrong under an honest operator, if anything did.
+func (w *traceWorld) wronged() string {
+	for i := range w.phones {
+		w.play(traceMove{kind: monitorMove, phone: i})
+	}
+	switch stuck := slices.IndexFunc(w.phones[:], func(p *tracePhone) bool { return p.failure != nil }); {
+	case w.alarm != nil:
+		return "an honest log was accused"
+	case len(w.deceptions) > 0:
+		return "an honest log gave a wrong answer"
+	case len(w.known) > w.writes+1:
+		return "the owner was told of a change that nobody made"
+	case slices.ContainsFunc(w.phones[:], func(p *tracePhone) bool { return p.warned }):
+		return "a phone was given a caveat"
+	case stuck >= 0:
+		return w.phones[stuck].name + " cannot finish monitoring"
+	}
+	return ""
+}
+
+// shrinkTrace removes and simplifies moves for as long as the trace has the same fault. An honest
+// operator keeps its steps, or it would not be honest.
+func shrinkTrace(start *directory, trace []traceMove, honest bool, fault string) []traceMove {
+	for shrunk := true; shrunk; {
+		shrunk = false
+		for i := len(trace) - 1; i >= 0; i-- {
+			if honest && trace[i].kind.onBranch != nil {
+				continue
+			}
+			plain := slices.Clone(trace)
+			plain[i].variant = 0
+			for _, simpler := range [][]traceMove{slices.Delete(slices.Clone(trace), i, i+1), plain} {
+				if !slices.Equal(simpler, trace) && playTrace(start, simpler, honest).fault == fault {
+					trace, shrunk = simpler, true
+					break
+				}
+			}
+		}
+	}
+	return trace
+}
+
+// traceKind names the operator's moves in a trace. A star marks a step that is not the honest one.
+func traceKind(trace []traceMove) string {
+	var names []string
+	for _, m := range trace {
+		switch m.kind {
+		case waitMove, padMove, lookupMove, readMove, updateMove, monitorMove:
+		case declareMove, copyMove, sealMove, finalMove, enrolMove, receiptMove:
+			names = append(names, m.kind.name+strings.Repeat("*", min(m.variant, 1)))
+		default:
+			names = append(names, m.kind.name)
+		}
+	}
+	slices.Sort(names)
+	return strings.Join(slices.Compact(names), " ")
+}
+
+func searchTraces(t *testing.T, honest bool) {
+	var first, last uint64
+	if n, _ := fmt.Sscanf(*traceSeeds, "%d-%d", &first, &last); n == 0 {
+		t.Fatalf("-traces is %q, and not a seed or a range such as 0-99999", *traceSeeds)
+	}
+	var (
+		next, played, alarmed, deceived, faulty, kinds atomic.Int64
+		seen                                           sync.Map
+	)
+	search := func(t *testing.T, start *directory) {
+		for kinds.Load() < int64(*traceKinds) {
+			seed := first + uint64(next.Add(1)-1)
+			if seed > max(first, last) {
+				return
+			}
+			trace := drawTrace(seed, honest)
+			outcome := playTrace(start, trace, honest)
+			played.Add(1)
+			if outcome.alarmed {
+				alarmed.Add(1)
+			}
+			if outcome.deceived {
+				deceived.Add(1)
+			}
+			if outcome.fault == "" || !strings.Contains(outcome.fault, *traceFault) {
+				continue
+			}
+			faulty.Add(1)
+			trace = shrinkTrace(start, trace, honest, outcome.fault)
+			if _, again := seen.LoadOrStore(traceKind(trace), true); !again {
+				kinds.Add(1)
+				outcome = playTrace(start, trace, honest)
+				t.Errorf("seed %d (%s): %s\n%s", seed, traceKind(trace), outcome.fault, strings.Join(outcome.told, "\n"))
+			}
+		}
+	}
+	t.Cleanup(func() {
+		t.Logf("of %d traces, %d deceived a phone, %d raised an alarm and %d failed", played.Load(), deceived.Load(), alarmed.Load(), faulty.Load())
+	})
+	for worker := range runtime.GOMAXPROCS(0) {
+		t.Run(fmt.Sprint(worker), func(t *testing.T) { run(t, search) })
+	}
+}
