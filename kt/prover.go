@@ -1,6 +1,9 @@
 package kt
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // Source is a log at the head that a response is to be proved against.
 type Source struct {
@@ -137,4 +140,12 @@ func (p *Prover) appendSteps(out []byte, withCommitment func(Version) bool) []by
 func (p *Prover) vrfProof(v Version) []byte {
 	i := p.recorder.version(v)
 	return p.recorder.versions[i].Proof
+}
+
+// SearchEntries returns, in order, the entries whose prefix trees a search for a greatest version
+// reads at a size: the frontier, from its rightmost distinguished entry on.
+func SearchEntries(log LogReader, size Size, window time.Duration) []Position {
+	w := walk{timeline: newTimeline((*logClock)(&Source{Log: log}), size, window)}
+	frontier := Frontier(size)
+	return frontier[slices.Index(frontier, w.searchStart()):]
 }

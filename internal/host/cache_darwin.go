@@ -1,6 +1,10 @@
 package host
 
-import "golang.org/x/sys/unix"
+import (
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
 
 // Memory returns the machine's memory, in bytes.
 func Memory() int64 {
@@ -10,3 +14,6 @@ func Memory() int64 {
 
 // Evict does nothing, since macOS takes no such advice.
 func (f *osFile) Evict(_, _ int64) {}
+
+// PreferHugePages does nothing, for the same reason.
+func PreferHugePages(unsafe.Pointer, int64) {}

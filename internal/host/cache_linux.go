@@ -2,6 +2,7 @@ package host
 
 import (
 	"os"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -24,4 +25,15 @@ func (f *osFile) Evict(offset, length int64) {
 		_ = unix.Madvise(view[min(start, end):end], unix.MADV_DONTNEED)
 	}
 	_ = unix.Fadvise(int(f.Fd()), offset, length, unix.FADV_DONTNEED)
+}
+
+const hugePage = 2 << 20
+
+// PreferHugePages advises the system to back some of the heap with huge pages. Call it before the
+// memory is first written. The advice extends to whole huge pages, which the heap is made of.
+func PreferHugePages(start unsafe.Pointer, length int64) {
+	from, to := uintptr(start)&^(hugePage-1), (uintptr(start)+uintptr(length)+hugePage-1)&^(hugePage-1)
+	if length >= hugePage/32 {
+		_, _, _ = unix.Syscall(unix.SYS_MADVISE, from, to-from, unix.MADV_HUGEPAGE) // only advice
+	}
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"keyferry.example/keyferry/internal/epoch"
 	"keyferry.example/keyferry/internal/host"
@@ -63,30 +62,11 @@ type donor struct {
 	size kt.Size     // likewise
 }
 
-// A call to a donor is tried a few times, since giving up throws away all that was copied.
-const (
-	cloneAttempts = 5
-	cloneLimit    = 2 * time.Second // for the first attempt, and doubled for each that follows
-	clonePause    = 200 * time.Millisecond
-)
-
-func call[Q, A any](ctx context.Context, c *cloner, m rpc.Method[Q, A], donor string, q *Q) (*A, error) {
-	for attempt := 1; ; attempt++ {
-		answer, err := m.Call(ctx, c.net, donor, q, cloneLimit<<(attempt-1))
-		if err == nil {
-			return answer, nil
-		}
-		if attempt == cloneAttempts || host.Sleep(ctx, c.host, clonePause) != nil {
-			return nil, fmt.Errorf("copying from %s: %w", donor, err)
-		}
-	}
-}
-
 // meet shares out the range among the sources, by what each says that it holds.
 func (c *cloner) meet(ctx context.Context, sources []*layout.Node) error {
 	rest := c.config.Range
 	for _, source := range sources {
-		o, err := call(ctx, c, offerCall, source.Name, &rpc.None{})
+		o, err := CallDonor(ctx, c.calls(), offerCall, source.Name, &rpc.None{})
 		if err != nil {
 			return err
 		}
@@ -132,26 +112,15 @@ func (c *cloner) copyAll(ctx context.Context) (*epoch.Head, error) {
 }
 
 func (c *cloner) copyLog(ctx context.Context, donor string, size kt.Size) error {
-	for from := c.log.Size(); from < size; from = c.log.Size() {
-		list, err := call(ctx, c, entriesCall, donor, &entriesRequest{kt.Position(from), min(from+entriesPerCall, size)})
-		if err != nil {
-			return err
-		} else if len(*list) == 0 {
-			return fmt.Errorf("%s sent no entries from %d on", donor, from)
-		}
-		for _, entry := range *list {
-			if err := c.log.Append(entry); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
+	return c.calls().CopyLog(ctx, donor, c.log.Size(), size, c.log.Append)
 }
+
+func (c *cloner) calls() Donors { return Donors{c.host, c.net} }
 
 // latestHead returns a head that no base copied so far is newer than, and a donor that has it.
 func (c *cloner) latestHead(ctx context.Context) (head *epoch.Head, holder string, err error) {
 	for _, d := range c.donors {
-		o, err := call(ctx, c, offerCall, d.name, &rpc.None{})
+		o, err := CallDonor(ctx, c.calls(), offerCall, d.name, &rpc.None{})
 		if err != nil {
 			return nil, "", err
 		}

@@ -54,7 +54,7 @@ func (c *cloner) copyBase(ctx context.Context, donor string, p epoch.Partition) 
 }
 
 func (c *cloner) download(ctx context.Context, donor string, p epoch.Partition) error {
-	first, err := call(ctx, c, baseCall, donor, &baseRequest{p, 0})
+	first, err := CallDonor(ctx, c.calls(), baseCall, donor, &baseRequest{p, 0})
 	if err != nil {
 		return err
 	} else if first.length == 0 {
@@ -62,7 +62,7 @@ func (c *cloner) download(ctx context.Context, donor string, p epoch.Partition) 
 	}
 	return checked.Replace(c.disk, PartitionFile(p), func(w *checked.Writer) error {
 		for w.Add(first.data); w.Offset() < first.length && w.Err() == nil; {
-			part, err := call(ctx, c, baseCall, donor, &baseRequest{p, w.Offset()})
+			part, err := CallDonor(ctx, c.calls(), baseCall, donor, &baseRequest{p, w.Offset()})
 			if err != nil {
 				return err
 			} else if part.size != first.size || part.length != first.length || len(part.data) == 0 {
@@ -114,7 +114,7 @@ const donorLag = 30 * time.Second
 // pull returns some epochs from the given one on.
 func (c *cloner) pull(ctx context.Context, d donor, from kt.Size) ([]epoch.Epoch, error) {
 	for start := c.host.Uptime(); c.host.Uptime()-start < donorLag; {
-		feed, err := call(ctx, c, feedCall, d.name, &feedRequest{epoch.Cursor{Epochs: from, Heads: from}, d.part})
+		feed, err := CallDonor(ctx, c.calls(), feedCall, d.name, &feedRequest{epoch.Cursor{Epochs: from, Heads: from}, d.part})
 		if err != nil {
 			return nil, err
 		} else if len(feed.Epochs) > 0 {

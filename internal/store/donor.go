@@ -19,7 +19,7 @@ var (
 	replicas    = []layout.Role{layout.Replica}
 	offerCall   = rpc.Method[rpc.None, offer]{Name: "clone-offer", Callers: replicas}
 	baseCall    = rpc.Method[baseRequest, basePart]{Name: "clone-base", Callers: replicas}
-	entriesCall = rpc.Method[entriesRequest, entries]{Name: "clone-entries", Callers: replicas}
+	entriesCall = rpc.Method[entriesRequest, entries]{Name: "clone-entries", Callers: []layout.Role{layout.Replica, layout.Lookup}}
 	feedCall    = rpc.Method[feedRequest, epoch.Feed]{Name: "clone-feed", Callers: replicas}
 )
 
@@ -99,16 +99,18 @@ func (q *feedRequest) Code(c *wire.Codec) {
 
 // ServeClones lets other replicas copy whichever store current returns. That may be nil.
 func ServeClones(mux *rpc.Mux, current func() *Store) {
-	donate(mux, current, offerCall, (*Store).offer)
-	donate(mux, current, baseCall, (*Store).basePart)
-	donate(mux, current, entriesCall, (*Store).entries)
-	donate(mux, current, feedCall, func(s *Store, q *feedRequest) (*epoch.Feed, error) {
+	Donate(mux, current, offerCall, (*Store).offer)
+	Donate(mux, current, baseCall, (*Store).basePart)
+	Donate(mux, current, entriesCall, (*Store).entries)
+	Donate(mux, current, feedCall, func(s *Store, q *feedRequest) (*epoch.Feed, error) {
 		feed, err := s.ReadFeed(q.after, q.part)
 		return &feed, err
 	})
 }
 
-func donate[Q, A any](mux *rpc.Mux, current func() *Store, m rpc.Method[Q, A], serve func(*Store, *Q) (*A, error)) {
+// Donate answers a call for a copy from whichever store current returns, and has that store keep its
+// journal whole for a while.
+func Donate[Q, A any](mux *rpc.Mux, current func() *Store, m rpc.Method[Q, A], serve func(*Store, *Q) (*A, error)) {
 	m.Handle(mux, func(_ context.Context, q *Q) (*A, error) {
 		s := current()
 		if s == nil || s.Head() == nil {

@@ -81,13 +81,22 @@ func (t *Table) loadLabel(r *Record, l label) {
 // [from, to) that had a version but no tombstone at the given size. A value that was erased is nil.
 func (t *Table) ScanLive(from, to epoch.Rank, size kt.Size, visit func(label, lastValue []byte) bool) {
 	var r Record
-	t.each(from, to, func(l label) bool {
-		t.loadLabel(&r, l)
-		if r.rewind(size); r.count == 0 || r.buried || chain.IsReserved(r.label) {
+	t.Scan(&r, from, to, size, func(*epoch.LabelHash) bool {
+		if r.buried || chain.IsReserved(r.label) {
 			return true
 		}
 		_, value, _ := r.Value(r.count - 1)
 		return visit(r.label, value)
+	})
+}
+
+// Scan sets r to each record, with a rank in [from, to), that had a version at the given size, and
+// calls visit until that returns false.
+func (t *Table) Scan(r *Record, from, to epoch.Rank, size kt.Size, visit func(*epoch.LabelHash) bool) {
+	t.each(from, to, func(l label) bool {
+		t.loadLabel(r, l)
+		r.rewind(size)
+		return r.count == 0 || visit(l.hash)
 	})
 }
 

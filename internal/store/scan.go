@@ -1,0 +1,36 @@
+package store
+
+import (
+	"keyferry.example/keyferry/internal/epoch"
+	"keyferry.example/keyferry/kt"
+)
+
+// A lookup server copies a store in shards: partitions of more bits than the store's.
+
+// Bits returns how many leading bits choose a partition.
+func (s *Store) Bits() epoch.Bits { return s.config.Bits }
+
+// within returns the partition that a shard lies in, and its place among that partition's shards.
+func (s *Store) within(bits epoch.Bits, shard epoch.Partition) (p epoch.Partition, levels, place int) {
+	levels = int(bits - s.config.Bits)
+	return shard >> levels, levels, int(shard) % (1 << levels)
+}
+
+// ScanLeaves shows visit, in order of key, the leaves that a shard had at a size.
+func (s *Store) ScanLeaves(bits epoch.Bits, shard epoch.Partition, size kt.Size, visit func(leaf kt.Leaf, added kt.Position)) error {
+	p, levels, place := s.within(bits, shard)
+	return s.read(p, size, func(c *content) { c.tree.Leaves(levels, place, size, visit) })
+}
+
+// ScanLabels shows visit the record of each label that a shard had at a size. It is valid only during the visit.
+func (s *Store) ScanLabels(bits epoch.Bits, shard epoch.Partition, size kt.Size, visit func(epoch.LabelHash, *Record)) error {
+	p, levels, place := s.within(bits, shard)
+	width := epoch.EndRank >> levels
+	return s.read(p, size, func(c *content) {
+		r := &Record{store: s, content: c}
+		c.labels.Scan(&r.record, epoch.Rank(place)*width, epoch.Rank(place+1)*width, size, func(hash *epoch.LabelHash) bool {
+			visit(*hash, r)
+			return true
+		})
+	})
+}
