@@ -34,6 +34,7 @@ Later runs start whichever nodes are not running, and take up any change to that
 	flags.IntVar(&shape.Cells, "cells", 3, "voting cells in each log")
 	flags.IntVar(&shape.Followers, "followers", 0, "cells that only follow, in each log")
 	flags.IntVar(&shape.Replicas, "replicas", 1, "in each cell")
+	flags.IntVar(&shape.Lookups, "lookup-servers", 0, "of each log, which answer lookups from memory")
 	flags.IntVar(&shape.Witnesses, "witnesses", 1, "of each log; with 0, each restart needs --vouch")
 	flags.BoolVar(&shape.Vouch, "vouch", false, "give your word that no log without a witness was restored from a backup")
 	flags.DurationVar(&shape.Period, "period", 0, "between heads (default 1s)")
@@ -44,7 +45,7 @@ Later runs start whichever nodes are not running, and take up any change to that
 
 func (a *app) checkShape(cmd *cobra.Command, s local.Shape) error {
 	const most = 1000
-	counts := []int{s.Cells - 1, s.Replicas - 1, s.Followers, s.Witnesses}
+	counts := []int{s.Cells - 1, s.Replicas - 1, s.Followers, s.Witnesses, s.Lookups}
 	switch {
 	case !slices.Contains([]int{1, 3, 5}, s.Sequencers):
 		return usagef("--sequencers must be 1, 3 or 5")

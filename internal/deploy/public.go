@@ -68,7 +68,7 @@ func (r *review) archiveURL() string {
 
 func urls(l *layout.Log) []string {
 	urls := []string{}
-	for _, n := range l.Replicas() {
+	for _, n := range l.Entrances() {
 		urls = append(urls, n.URL())
 	}
 	return urls

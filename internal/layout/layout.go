@@ -3,7 +3,9 @@
 package layout
 
 import (
+	"bytes"
 	"crypto/sha256"
+	"fmt"
 	"time"
 
 	"keyferry.example/keyferry/internal/epoch"
@@ -76,6 +78,19 @@ type Log struct {
 
 // ID returns the hash of the log's configuration, which names it in other logs.
 func (l *Log) ID() kt.Hash { return sha256.Sum256(l.Configuration) }
+
+// OpenVRF returns the log's configuration, and its VRF key if the seed is that key's.
+func (l *Log) OpenVRF(seed [32]byte) (*kt.Configuration, *kt.VRFKey, error) {
+	config, err := kt.ParseConfiguration(l.Configuration)
+	if err != nil {
+		return nil, nil, err
+	}
+	key := kt.NewVRFKey(config.Suite, seed)
+	if !bytes.Equal(key.Public(), config.VRFKey) {
+		return nil, nil, fmt.Errorf("this VRF key does not belong to log %q", l.Name)
+	}
+	return config, key, nil
+}
 
 // Cluster is a whole deployment.
 type Cluster struct {

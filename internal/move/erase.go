@@ -172,9 +172,9 @@ func (o Operator) countErasures(ctx context.Context, log *layout.Log, sealed kt.
 	return count, failure
 }
 
-// confirmErasure asks every replica of a log, and notes what each said.
+// confirmErasure asks every replica and lookup server of a log, and notes what each said.
 func (o Operator) confirmErasure(ctx context.Context, log *layout.Log, report *LogErasure) error {
-	replicas := layout.Names(log.Replicas())
+	replicas := layout.Names(slices.Concat(log.Replicas(), log.Lookups))
 	errs := make([]error, len(replicas))
 	_ = host.Each(o.Host, len(replicas), confirmsAtOnce, func(i int) error { // each has its own error
 		errs[i] = o.confirmAt(ctx, replicas[i], report.Size)

@@ -124,16 +124,6 @@ func (n *node) assemble() (err error) {
 }
 
 // run keeps the role going under a context of its own, which outlives stop for as long as draining takes.
-// gatewayMemory is the share for phones' connections and requests. A replica needs the rest for its
-// data. The registrar needs little, and each phone stays connected until a log has its statement.
-func (n *node) gatewayMemory() int64 {
-	quarter := n.folder.Resources(n.self.Name).Memory / 4
-	if n.self.Role == layout.Registrar {
-		return 3 * quarter
-	}
-	return quarter
-}
-
 func (n *node) run(stop context.Context) error {
 	alive, end := context.WithCancel(context.WithoutCancel(stop))
 	defer end()

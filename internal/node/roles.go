@@ -10,10 +10,12 @@ import (
 	"keyferry.example/keyferry/internal/deploy"
 	"keyferry.example/keyferry/internal/gateway"
 	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/lookup"
 	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/protocol"
 	"keyferry.example/keyferry/internal/replica"
 	"keyferry.example/keyferry/internal/replica/query"
+	"keyferry.example/keyferry/internal/replica/route"
 	"keyferry.example/keyferry/internal/retire"
 	"keyferry.example/keyferry/internal/role"
 	"keyferry.example/keyferry/internal/rpc"
@@ -40,6 +42,8 @@ func newService(folder *deploy.Folder, env *role.Env, crowded func() bool) (*ser
 		return sequencerService(folder, env)
 	case layout.Replica:
 		return replicaService(folder, env, crowded)
+	case layout.Lookup:
+		return lookupService(folder, env, crowded)
 	case layout.Registrar:
 		return registrarService(env)
 	case layout.Mover:
@@ -95,13 +99,28 @@ func replicaService(folder *deploy.Folder, env *role.Env, crowded func() bool) (
 	if err != nil {
 		return nil, err
 	}
-	return &service{run: r.Run, ready: r.Ready, ops: api.Ops, backend: func(ctx context.Context, request *api.Request, pass *token.Pass, out []byte) (api.Reply, error) {
+	return &service{run: r.Run, ready: r.Ready, ops: api.Ops, backend: backendOf(r.Router())}, nil
+}
+
+func lookupService(folder *deploy.Folder, env *role.Env, crowded func() bool) (*service, error) {
+	s, err := lookup.New(env, lookup.Options{
+		VRFSeed: folder.Keys().VRF, Placement: folder.Keys().PlacementKey(),
+		Budget: lookupBudget(folder.Resources(env.Self.Name).Memory), Workers: runtime.GOMAXPROCS(0), Crowded: crowded,
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &service{run: s.Run, ready: s.Ready, ops: api.Ops, backend: backendOf(s.Router())}, nil
+}
+
+func backendOf(router *route.Router) gateway.Backend {
+	return func(ctx context.Context, request *api.Request, pass *token.Pass, out []byte) (api.Reply, error) {
 		var grant query.Grant
 		if pass != nil {
 			grant = query.Grant{Label: pass.Label, Owner: pass.Owner}
 		}
-		return r.Router().Answer(ctx, request, grant, out)
-	}}, nil
+		return router.Answer(ctx, request, grant, out)
+	}
 }
 
 func registrarService(env *role.Env) (*service, error) {

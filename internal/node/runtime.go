@@ -6,6 +6,7 @@ import (
 	"runtime/debug"
 
 	"keyferry.example/keyferry/internal/deploy"
+	"keyferry.example/keyferry/internal/layout"
 )
 
 // limitRuntime fits the Go runtime to a node's resources, where the environment does not say otherwise.
@@ -13,7 +14,7 @@ import (
 // that alive, and under a lower limit the collector would run without a pause.
 func limitRuntime(r deploy.Resources) {
 	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(r.Memory / 16 * 15)
+		debug.SetMemoryLimit(heapLimit(r.Memory))
 	}
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(400)
@@ -22,3 +23,24 @@ func limitRuntime(r deploy.Resources) {
 		runtime.GOMAXPROCS(r.Cores)
 	}
 }
+
+func heapLimit(memory int64) int64 { return memory - min(memory/16, 256<<20) }
+
+// gatewayMemory is the share for phones' connections and requests. A replica needs the rest for its
+// data, and a lookup server nearly all. The registrar needs little, and each phone stays connected
+// until a log has its statement.
+func (n *node) gatewayMemory() int64 {
+	memory := n.folder.Resources(n.self.Name).Memory
+	switch n.self.Role {
+	case layout.Registrar:
+		return memory / 4 * 3
+	case layout.Lookup:
+		return lookupGatewayMemory(memory)
+	}
+	return memory / 4
+}
+
+func lookupGatewayMemory(memory int64) int64 { return min(memory/4, 1<<30) }
+
+// lookupBudget leaves half as much for garbage as for phones. The data holds no pointers, so collecting often costs little.
+func lookupBudget(memory int64) int64 { return heapLimit(memory) - lookupGatewayMemory(memory)*3/2 }

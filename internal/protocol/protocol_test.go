@@ -39,7 +39,8 @@ var examples = []wire.Message{
 	&Writes{write},
 	&Verdicts{1, []Verdict{Fenced}},
 	&Ballot{"a", kt.Hash{1}, epoch.Partition(1).Range(), []epoch.State{state}},
-	&PullRequest{epoch.Cursor{Epochs: 2, Heads: 1}, epoch.Partition(1).Range()},
+	&PullRequest{epoch.Cursor{Epochs: 2, Heads: 1}, epoch.Partition(1).Range(), nil},
+	&PullRequest{Share: &epoch.Share{Partitions: []epoch.Partition{1, 3}, Labels: []epoch.LabelHash{{7}}}},
 	&Promise{1, 2, 3, 4},
 	&epoch.Feed{
 		Epochs: []epoch.Epoch{{Header: header, Range: epoch.Partition(1).Range(), Slices: []epoch.Slice{{Writes: Writes{write}, Leaves: write.Leaves}}}},

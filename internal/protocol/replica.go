@@ -14,7 +14,7 @@ import (
 var (
 	// Ask answers a client's request with no token check. A replica limits what each role may ask.
 	Ask = rpc.Method[Question, Answer]{
-		Name: "ask", Callers: []layout.Role{layout.Replica, layout.Sequencer, layout.Witness},
+		Name: "ask", Callers: []layout.Role{layout.Replica, layout.Lookup, layout.Sequencer, layout.Witness},
 	}
 	// Put makes the operator's writes, and returns once a signed head shows the outcome of each.
 	Put = rpc.Method[Puts, PutResults]{
@@ -29,7 +29,7 @@ var (
 	// ReplicaStatus is answered at any time, even before the replica serves.
 	ReplicaStatus = rpc.Method[rpc.None, ReplicaState]{
 		Name: "replica-status", Foreign: true,
-		Callers: []layout.Role{layout.Replica, layout.Sequencer, layout.Mover, layout.Witness, layout.Registrar},
+		Callers: []layout.Role{layout.Replica, layout.Lookup, layout.Sequencer, layout.Mover, layout.Witness, layout.Registrar},
 	}
 )
 

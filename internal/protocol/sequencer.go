@@ -2,6 +2,7 @@
 package protocol
 
 import (
+	"cmp"
 	"time"
 
 	"keyferry.example/keyferry/internal/epoch"
@@ -12,8 +13,9 @@ import (
 )
 
 var (
-	replicas = []layout.Role{layout.Replica}
-	movers   = []layout.Role{layout.Mover}
+	replicas  = []layout.Role{layout.Replica}
+	followers = []layout.Role{layout.Replica, layout.Lookup}
+	movers    = []layout.Role{layout.Mover}
 )
 
 // Calls that only the leading sequencer answers. The others refuse with api.NotLeader.
@@ -24,7 +26,7 @@ var (
 	// Vote reports partitions' states. A replica repeats it until it has the head.
 	Vote = rpc.Method[Ballot, rpc.None]{Name: "vote", Callers: replicas}
 	// Report shows a signed head. The log halts if the sequencers lack it.
-	Report = rpc.Method[kt.SignedRoot, rpc.None]{Name: "report", Callers: []layout.Role{layout.Replica, layout.Witness}}
+	Report = rpc.Method[kt.SignedRoot, rpc.None]{Name: "report", Callers: []layout.Role{layout.Replica, layout.Lookup, layout.Witness}}
 	// Vouch gives the operator's word that the log has no head past a size, which must be that of its
 	// latest. It stands in for the witnesses after a cold start, and lasts while this leader does.
 	Vouch = rpc.Method[kt.Size, rpc.None]{Name: "vouch"}
@@ -38,10 +40,10 @@ var (
 var (
 	// Pull returns the feed after a cursor, waiting for at most PullWait if there is none yet.
 	// Any sequencer answers it. It fails with api.NotFound if that part has been trimmed.
-	Pull = rpc.Method[PullRequest, epoch.Feed]{Name: "pull", Callers: replicas}
+	Pull = rpc.Method[PullRequest, epoch.Feed]{Name: "pull", Callers: followers}
 	// Lease reads the log's state as of some instant after the call was made.
 	// Among sequencers, only the leader answers it.
-	Lease = rpc.Method[rpc.None, Promise]{Name: "lease", Callers: replicas}
+	Lease = rpc.Method[rpc.None, Promise]{Name: "lease", Callers: followers}
 )
 
 // SequencerStatus is answered by any sequencer, from its own state.
@@ -111,6 +113,8 @@ func (b *Ballot) Code(c *wire.Codec) {
 type PullRequest struct {
 	After epoch.Cursor
 	Range epoch.Range
+	// Share, if a replica is asked, leaves out the writes that are not in it. It may be nil.
+	Share *epoch.Share
 }
 
 // Code implements wire.Message.
@@ -118,6 +122,12 @@ func (p *PullRequest) Code(c *wire.Codec) {
 	wire.Uint(c, &p.After.Epochs)
 	wire.Uint(c, &p.After.Heads)
 	p.Range.Code(c)
+	shared := p.Share != nil
+	c.Bool(&shared)
+	if shared {
+		p.Share = cmp.Or(p.Share, new(epoch.Share))
+		p.Share.Code(c)
+	}
 }
 
 // Promise is a lease, and a read index.

@@ -15,16 +15,6 @@ func (r *Replica) admitPut(ctx context.Context, caller layout.Identity, puts *pr
 	return r.writer.servePut(ctx, puts)
 }
 
-// admitAsk keeps a certificate from standing in for every token. Only a replica of this log has
-// checked one. Its sequencers and witnesses audit heads, and have no business with labels.
-func (r *Replica) admitAsk(ctx context.Context, caller layout.Identity, question *protocol.Question) (*protocol.Answer, error) {
-	trusted := caller.Role == layout.Replica || caller.Role == layout.Operator
-	if !trusted && question.Request.Op != api.OpConsistency {
-		return nil, api.Errorf(api.Forbidden, "a %s may not ask for that", caller.Role)
-	}
-	return r.router.ServeAsk(ctx, question)
-}
-
 // admitLeft tells only the next log which labels have left this one. A replica's peers pass that on.
 func (r *Replica) admitLeft(ctx context.Context, caller layout.Identity, labels *protocol.Labels) (*protocol.Flags, error) {
 	own, theirs := r.env.Self.Log, r.env.Layout().Log(caller.Log)

@@ -44,12 +44,8 @@ func (h *holdings) awaitErasures(ctx context.Context, q *query.Query, v *follow.
 
 // serveConfirmErasures implements protocol.ConfirmErasures.
 func (r *Replica) serveConfirmErasures(ctx context.Context, size *kt.Size) (*rpc.None, error) {
-	// With no store open, it has yet to ask how far the log has come, and does so before it serves.
-	if phase := r.State().Phase; phase == protocol.Opening || phase == protocol.Copying {
-		return &rpc.None{}, nil
-	}
-	v, err := r.follower.Await(ctx, *size, follow.LagLimit)
-	if err == nil && v.Head.Final {
+	v, err := r.follower.AwaitErasure(ctx, *size)
+	if v != nil && v.Head.Final {
 		err = r.holdings.erasures.Sync(ctx, v.Disk())
 	}
 	return &rpc.None{}, err

@@ -33,7 +33,7 @@ func (h *holdings) holds(v *follow.View, q *query.Query) bool {
 }
 
 // holders returns the replicas that hold a query's label, the best first.
-func (h *holdings) holders(q *query.Query) []*layout.Node {
+func (h *holdings) holders(_ *follow.View, q *query.Query) []*layout.Node {
 	return h.cell.Place().Holders(h.bits.OfLabel(q.Hash))
 }
 

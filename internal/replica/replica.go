@@ -6,7 +6,6 @@
 package replica
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 
@@ -63,15 +62,11 @@ func New(env *role.Env, options Options) (*Replica, error) {
 		return nil, fmt.Errorf("the layout has no replica named %q", env.Self.Name)
 	}
 	log := locator.Place().Log
-	config, err := kt.ParseConfiguration(log.Configuration)
+	config, key, err := log.OpenVRF(options.VRFSeed)
 	if err != nil {
 		return nil, err
 	}
-	n := &node{env: env, bits: log.PartitionBits}
-	n.preparer = write.Preparer{VRF: kt.NewVRFKey(config.Suite, options.VRFSeed), Placement: options.Placement}
-	if !bytes.Equal(n.preparer.VRF.Public(), config.VRFKey) {
-		return nil, fmt.Errorf("this VRF key does not belong to log %q", log.Name)
-	}
+	n := &node{env: env, bits: log.PartitionBits, preparer: write.Preparer{VRF: key, Placement: options.Placement}}
 	options.Workers = max(options.Workers, 1)
 	r := &Replica{node: n, holdings: &holdings{node: n, erasures: erasure.NewReader(env, locator)}}
 	if err := r.assemble(locator, config, options); err != nil {
@@ -87,7 +82,8 @@ func (r *Replica) assemble(locator *cell.Locator, config *kt.Configuration, o Op
 	r.cell = cell.New(r.env, locator, r.ownPartitions, throttle, caches-caches/proofShare)
 	// An epoch's work comes all at once. It gets only some of the cores, so that lookups go on.
 	r.follower = follow.New(r.env, locator, follow.Options{
-		Configuration: config, Budget: o.Budget - caches, Workers: (o.Workers + 1) / 2, Confirmed: r.cell.Remember,
+		Configuration: config, Confirmed: r.cell.Remember,
+		Storage: follow.Files{Env: r.env, Locator: locator, Budget: o.Budget - caches, Workers: (o.Workers + 1) / 2},
 	})
 	reads := read.New(config, r.follower, r.holdings, caches/proofShare)
 	if r.writer, err = newWriter(r.node, reads, o); err != nil {
@@ -101,7 +97,8 @@ func (r *Replica) assemble(locator *cell.Locator, config *kt.Configuration, o Op
 }
 
 func (r *Replica) handle(mux *rpc.Mux) {
-	protocol.Ask.HandleFrom(mux, r.admitAsk)
+	r.follower.Relay(mux)
+	protocol.Ask.HandleFrom(mux, r.router.ServeAsk)
 	reservedCall.Handle(mux, r.serveReserved)
 	protocol.RootAt.Handle(mux, r.serveRootAt)
 	protocol.Put.HandleFrom(mux, r.admitPut)

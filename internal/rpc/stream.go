@@ -13,7 +13,7 @@ import (
 const (
 	// protocolName carries the version of the calls between nodes, and is agreed in the TLS handshake.
 	// The framing is also that of api.PipelineProtocol, which programs outside the cluster speak.
-	protocolName = "keyferry-rpc/2"
+	protocolName = "keyferry-rpc/3"
 	// A server that owes an answer sends something in every beat. A client that is owed one and
 	// hears nothing for silentBeats gives the server up. Both count ticks rather than read a
 	// clock, so a process that was itself paused does not blame its peer.

@@ -98,7 +98,7 @@ func ask(ctx context.Context, net rpc.Network, from *layout.Node) *Node {
 	}
 	n.Usage, n.PID, n.Data = usage, usage.PID, usage.Data
 	switch n.Role { // a role that is still opening its disk does not answer
-	case layout.Replica:
+	case layout.Replica, layout.Lookup:
 		n.Replica, _ = protocol.ReplicaStatus.Call(ctx, net, n.Name, &rpc.None{}, callLimit)
 	case layout.Sequencer:
 		n.Sequencer, _ = protocol.SequencerStatus.Call(ctx, net, n.Name, &rpc.None{}, callLimit)
@@ -180,6 +180,11 @@ func (l *Log) noteReplicas(of *layout.Log, nodes map[string]*Node) (freshest *pr
 	for _, n := range answered {
 		if n.Lag = l.TreeSize - n.Replica.Head.Size; freshest == nil || n.Replica.Head.Size > freshest.Head.Size {
 			freshest = n.Replica
+		}
+	}
+	for _, name := range layout.Names(of.Lookups) {
+		if n := nodes[name]; n.Replica != nil {
+			n.Lag = l.TreeSize - min(n.Replica.Head.Size, l.TreeSize)
 		}
 	}
 	return freshest

@@ -43,6 +43,8 @@ func (l *Log) outage(of *layout.Log, nodes map[string]*Node, now time.Time) stri
 		return "it is waiting to start: " + l.Waiting
 	case fewestReady(of, of.Cells, nodes) == 0:
 		return "some of its labels have no ready replica"
+	case len(of.Lookups) > 0 && !slices.ContainsFunc(of.Lookups, func(n *layout.Node) bool { return nodes[n.Name].State == "ready" }):
+		return "none of its lookup servers is ready, and phones are sent to those"
 	case l.Sealed || len(of.Sequencers) == 0:
 		return ""
 	case countRunning(of.Sequencers, nodes, 0) <= len(of.Sequencers)/2:

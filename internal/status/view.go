@@ -106,7 +106,8 @@ func groups(log string, nodes []*Node) (groups []group) {
 			continue
 		}
 		name := map[layout.Role]string{
-			layout.Sequencer: "sequencers", layout.Replica: "cell " + n.Cell, layout.Mover: "movers", layout.Witness: "witnesses",
+			layout.Sequencer: "sequencers", layout.Replica: "cell " + n.Cell, layout.Lookup: "lookup servers",
+			layout.Mover: "movers", layout.Witness: "witnesses",
 		}[n.Role]
 		if len(groups) == 0 || groups[len(groups)-1].Name != name {
 			groups = append(groups, group{Name: name})

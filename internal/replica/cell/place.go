@@ -11,7 +11,7 @@ import (
 	"keyferry.example/keyferry/internal/role"
 )
 
-// Place is where a replica stands in one layout.
+// Place is where a replica or a lookup server stands in one layout.
 type Place struct {
 	Cluster *layout.Cluster
 	Log     *layout.Log
@@ -21,7 +21,7 @@ type Place struct {
 	Cells []*layout.Cell
 }
 
-// Own returns the replica's cell.
+// Own returns the replica's cell, or the one that a lookup server follows.
 func (p *Place) Own() *layout.Cell { return p.Cells[0] }
 
 // Holds reports whether a partition is the replica's.
@@ -37,7 +37,7 @@ func (p *Place) Holders(partition epoch.Partition) []*layout.Node {
 }
 
 // Votes reports whether the replica's cell pulls from the sequencers and reports to them.
-func (p *Place) Votes() bool { return p.Own().Upstream == "" }
+func (p *Place) Votes() bool { return p.Self.Role == layout.Replica && p.Own().Upstream == "" }
 
 // counterpartCells is how many of another log's cells one replica may ask.
 const counterpartCells = 4
@@ -80,6 +80,9 @@ func (l *Locator) Place() *Place {
 		return last
 	}
 	own := slices.Index(log.Cells, log.CellOf(l.env.Self.Name))
+	if i := slices.Index(layout.Names(log.Lookups), l.env.Self.Name); i >= 0 && len(log.Cells) > 0 {
+		own = i % len(log.Cells)
+	}
 	if own < 0 {
 		return last
 	}

@@ -64,20 +64,30 @@ func (l *life) confirm(head *epoch.Head, cursor epoch.Cursor) error {
 	if err := l.store.Confirm(&own); err != nil {
 		return err
 	}
-	l.options.Confirmed(&own)
+	l.confirmed(&own)
 	return nil
+}
+
+func (l *life) confirmed(head *epoch.Head) {
+	if l.options.Confirmed != nil {
+		l.options.Confirmed(head)
+	}
 }
 
 // commit makes the store durable, and only then lets its state be seen or voted on.
 // A crash before the sync loses nothing that anyone has counted on.
 func (l *life) commit() error {
-	if err := l.store.Sync(); err != nil {
-		return err
-	}
-	cursor, chain, bytes := l.store.Cursor(), l.store.Chain(), l.store.DiskBytes()
+	cursor, chain := l.store.Cursor(), l.store.Chain()
 	var ballot *protocol.Ballot
-	if cursor.Epochs > cursor.Heads {
-		ballot = &protocol.Ballot{Chain: chain, Range: l.held, States: l.store.States()}
+	var bytes int64
+	if l.files != nil {
+		if err := l.files.Sync(); err != nil {
+			return err
+		}
+		bytes = l.files.DiskBytes()
+		if cursor.Epochs > cursor.Heads {
+			ballot = &protocol.Ballot{Chain: chain, Range: l.held, States: l.files.States()}
+		}
 	}
 	v := l.advance()
 	l.update(func(s *protocol.ReplicaState) {

@@ -29,8 +29,20 @@ func (f *Follower) incomingAfter(after epoch.Cursor) *epoch.Epoch {
 	return nil
 }
 
-// relayFeed answers a Pull, from this replica's journal unless the last epoch will do.
+// relayFeed answers a Pull.
 func (f *Follower) relayFeed(ctx context.Context, q *protocol.PullRequest) (*epoch.Feed, error) {
+	feed, err := f.awaitFeed(ctx, q)
+	if err != nil || q.Share == nil {
+		return feed, err
+	}
+	for i := range feed.Epochs {
+		feed.Epochs[i] = q.Share.Of(feed.Epochs[i])
+	}
+	return feed, nil
+}
+
+// awaitFeed reads this replica's journal, unless the last epoch will do.
+func (f *Follower) awaitFeed(ctx context.Context, q *protocol.PullRequest) (*epoch.Feed, error) {
 	waited := f.until(ctx, protocol.PullWait, func() bool {
 		have := f.State().Cursor
 		return have.Epochs > q.After.Epochs || have.Heads > q.After.Heads || f.incomingAfter(q.After) != nil

@@ -1,4 +1,4 @@
-// Package follow keeps a replica's store in step with its log. It pulls the feed, applies it,
+// Package follow keeps a replica's or a lookup server's store in step with its log. It pulls the feed, applies it,
 // votes on the result, and rebuilds the store from another cell when it is lost or wrong.
 package follow
 
@@ -19,6 +19,7 @@ import (
 	"keyferry.example/keyferry/internal/role"
 	"keyferry.example/keyferry/internal/rpc"
 	"keyferry.example/keyferry/internal/store"
+	"keyferry.example/keyferry/internal/store/present"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -28,9 +29,9 @@ const pause = 100 * time.Millisecond
 // Options are what a Follower needs beyond its surroundings.
 type Options struct {
 	Configuration *kt.Configuration
-	Budget        int64
-	Workers       int
+	Storage       Storage
 	// Confirmed is shown each head that the store agrees with, before any reader sees it.
+	// It may be nil.
 	Confirmed func(*epoch.Head)
 }
 
@@ -49,7 +50,7 @@ type Follower struct {
 
 	incoming atomic.Pointer[epoch.Epoch] // the last to reach the open store, which may not hold it yet
 
-	open    atomic.Pointer[store.Store] // nil while it is being opened or rebuilt
+	open    atomic.Pointer[store.Store] // a replica's; nil while it is being opened or rebuilt
 	view    atomic.Pointer[View]        // nil until the replica has caught up
 	changed host.Signal                 // fires when anything above or below changes
 
@@ -58,7 +59,7 @@ type Follower struct {
 	ballot *protocol.Ballot // for the epoch on disk that awaits its head
 }
 
-// New returns a Follower, and starts answering the replicas that follow this one.
+// New returns a Follower, which answers for its state at once.
 func New(env *role.Env, locator *cell.Locator, options Options) *Follower {
 	f := &Follower{Locator: locator, env: env, options: options}
 	f.state.Phase = protocol.Opening
@@ -66,14 +67,19 @@ func New(env *role.Env, locator *cell.Locator, options Options) *Follower {
 	protocol.ReplicaStatus.Handle(env.Mux, func(context.Context, *rpc.None) (*protocol.ReplicaState, error) {
 		return new(f.State()), nil
 	})
-	protocol.Pull.Handle(env.Mux, f.relayFeed)
-	protocol.Lease.Handle(env.Mux, f.relayLease)
-	protocol.ReadTip.Handle(env.Mux, f.serveTip)
-	protocol.Retract.Handle(env.Mux, f.serveRetract)
-	protocol.Submit.Handle(env.Mux, f.relaySubmit)
-	store.ServeClones(env.Mux, f.open.Load)
 	f.measure(env.Metrics)
 	return f
+}
+
+// Relay starts answering the nodes that follow a replica, or are rebuilt from it.
+func (f *Follower) Relay(mux *rpc.Mux) {
+	protocol.Pull.Handle(mux, f.relayFeed)
+	protocol.Lease.Handle(mux, f.relayLease)
+	protocol.ReadTip.Handle(mux, f.serveTip)
+	protocol.Retract.Handle(mux, f.serveRetract)
+	protocol.Submit.Handle(mux, f.relaySubmit)
+	store.ServeClones(mux, f.open.Load)
+	present.ServeCopies(mux, f.open.Load)
 }
 
 // Run follows the log until ctx ends or the disk fails.
@@ -98,6 +104,9 @@ func (f *Follower) keepLiving(ctx context.Context) error {
 		case errors.Is(err, store.ErrDamaged), errors.Is(err, store.ErrDiverged),
 			errors.Is(err, errLeftBehind), errors.Is(err, errRecut):
 			f.env.Logger.Warn("rebuilding from another cell", "cause", err)
+			f.update(func(s *protocol.ReplicaState) { s.Rebuilds++ })
+			fallthrough
+		case errors.Is(err, ErrEmpty):
 			if err := f.rebuild(ctx); err != nil && ctx.Err() == nil {
 				return err
 			}
@@ -107,19 +116,11 @@ func (f *Follower) keepLiving(ctx context.Context) error {
 	}
 }
 
-func (f *Follower) storeConfig() store.Config {
-	place := f.Place()
-	return store.Config{
-		Bits: place.Log.PartitionBits, Range: place.Self.Partitions,
-		Budget: f.options.Budget, Workers: f.options.Workers,
-	}
-}
-
 // live opens the store and works with it until it can go no further.
 func (f *Follower) live(ctx context.Context) (err error) {
 	f.update(func(s *protocol.ReplicaState) { s.Phase = protocol.Opening })
-	config := f.storeConfig()
-	st, err := store.Open(f.env.Host, f.env.Disk, config)
+	held := f.Place().Self.Partitions
+	st, err := f.options.Storage.Open()
 	if err != nil {
 		return err
 	}
@@ -130,7 +131,8 @@ func (f *Follower) live(ctx context.Context) (err error) {
 		f.update(func(s *protocol.ReplicaState) { s.Phase, s.Voting, f.ballot = protocol.Opening, false, nil })
 		err = errors.Join(err, st.Close())
 	}()
-	l := &life{Follower: f, store: st, held: config.Range}
+	l := &life{Follower: f, store: st, held: held}
+	l.files, _ = st.(*store.Store)
 	if err := l.start(); err != nil {
 		return err
 	}
@@ -140,7 +142,8 @@ func (f *Follower) live(ctx context.Context) (err error) {
 // life is a Follower's time with one open store.
 type life struct {
 	*Follower
-	store *store.Store
+	store Store
+	files *store.Store // the same, or nil if it is in memory
 	held  epoch.Range
 
 	latest atomic.Pointer[View] // published as Follower.view once serving
@@ -151,9 +154,9 @@ func (l *life) start() error {
 		if err := l.options.Configuration.VerifyHead(head.Signed()); err != nil {
 			return fmt.Errorf("the data folder holds another log: %w", err)
 		}
-		l.options.Confirmed(head)
+		l.confirmed(head)
 	}
-	l.open.Store(l.store)
+	l.open.Store(l.files)
 	l.update(func(s *protocol.ReplicaState) { s.Phase = protocol.CatchingUp })
 	return l.commit()
 }

@@ -113,7 +113,7 @@ func (f *Follower) askUpstream() (*protocol.Promise, error) {
 	if tier, _ := f.above(); tier >= directTiers {
 		return toRelay(ctx, f, protocol.Lease, &rpc.None{})
 	}
-	if !place.Votes() {
+	if place.Own().Upstream != "" {
 		relay := place.Log.Cell(place.Own().Upstream).Holder(place.Self.Partitions.First)
 		if promise, err := protocol.Lease.Call(ctx, f.env.Net, relay.Name, &rpc.None{}, callLimit/2); err == nil {
 			return promise, nil

@@ -35,7 +35,7 @@ func (l *life) pullFeed(ctx context.Context) error {
 			return errRecut
 		}
 		if l.holdsRetracted() {
-			return cmp.Or(l.store.Retract(), errRetracted)
+			return cmp.Or(l.files.Retract(), errRetracted)
 		}
 		if l.State().Sealed {
 			_ = host.Sleep(ctx, l.env.Host, time.Second) // the loop sees ctx end
@@ -176,7 +176,7 @@ func (p *puller) pull(ctx context.Context, from source, after epoch.Cursor) (*ep
 	holders := from.cell.Holders(p.held)
 	feeds := make([]*epoch.Feed, len(holders))
 	err := host.Each(p.env.Host, len(holders), len(holders), func(i int) (err error) {
-		request := protocol.PullRequest{After: after, Range: holders[i].Partitions.Overlap(p.held)}
+		request := protocol.PullRequest{After: after, Range: holders[i].Partitions.Overlap(p.held), Share: p.options.Storage.Share()}
 		feeds[i], err = protocol.Pull.Call(ctx, p.env.Net, holders[i].Name, &request, p.limit)
 		return err
 	})

@@ -2,6 +2,7 @@ package follow
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -9,7 +10,6 @@ import (
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/protocol"
 	"keyferry.example/keyferry/internal/rpc"
-	"keyferry.example/keyferry/internal/store"
 )
 
 // A replica cannot tell that its disk is old. So after every start it asks its peers, the
@@ -110,16 +110,13 @@ func (l *life) catchUp(ctx context.Context) error {
 // all that the store had, so that one bad day cannot wipe every copy of a head or of a vote.
 // Until the copy is open, the replica goes on telling its peers how far it had come.
 func (f *Follower) rebuild(ctx context.Context) error {
-	f.update(func(s *protocol.ReplicaState) { s.Phase, s.Rebuilds = protocol.Copying, s.Rebuilds+1 })
+	f.update(func(s *protocol.ReplicaState) { s.Phase = protocol.Copying })
 	had := f.State()
 	for attempt := 0; ; attempt++ {
 		if donors := f.donors(ctx, &had, attempt < upstreamAttempts); len(donors) > 0 {
-			if err := store.Wipe(f.env.Disk); err != nil {
+			err := f.options.Storage.Copy(ctx, donors[attempt%len(donors)].cell)
+			if err == nil || errors.Is(err, ErrCannotCopy) {
 				return err
-			}
-			err := store.Clone(ctx, f.env.Host, f.env.Net, f.env.Disk, f.storeConfig(), donors[attempt%len(donors)].peers)
-			if err == nil {
-				return nil
 			}
 			f.env.Logger.Warn("copying failed", "error", err)
 		} else if attempt%60 == 10 {

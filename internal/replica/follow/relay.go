@@ -50,12 +50,24 @@ func (f *Follower) above() (tier int, cells []*layout.Cell) {
 	defer t.mu.Unlock()
 	if t.place != place {
 		t.place, t.heard = place, now
-		t.tier, t.upstreams = place.Log.Upstreams(place.Own())
+		t.tier, t.upstreams = upstreamsOf(place)
 	}
 	if t.tier == 0 || now-t.heard > orphanAfter {
 		return t.tier, append(slices.Clone(t.upstreams), otherVoters(place, t.upstreams)...)
 	}
 	return t.tier, t.upstreams
+}
+
+// upstreamsOf puts a lookup server one tier below the cell that it follows.
+func upstreamsOf(place *cell.Place) (tier int, cells []*layout.Cell) {
+	tier, cells = place.Log.Upstreams(place.Own())
+	if place.Self.Role != layout.Lookup {
+		return tier, cells
+	}
+	if tier == 0 {
+		cells = otherVoters(place, nil)
+	}
+	return tier + 1, append([]*layout.Cell{place.Own()}, cells...)
 }
 
 func otherVoters(place *cell.Place, known []*layout.Cell) []*layout.Cell {

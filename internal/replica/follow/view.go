@@ -6,6 +6,7 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/epoch"
+	"keyferry.example/keyferry/internal/protocol"
 	"keyferry.example/keyferry/internal/store"
 	"keyferry.example/keyferry/kt"
 )
@@ -15,7 +16,7 @@ const LagLimit = 300 * time.Millisecond
 
 // View is a store as of a signed head that it has confirmed.
 type View struct {
-	Store *store.Store
+	Store Store
 	Held  epoch.Range
 	Head  *epoch.Head
 
@@ -24,7 +25,7 @@ type View struct {
 }
 
 // Disk returns the store of a replica's view.
-func (v *View) Disk() *store.Store { return v.Store }
+func (v *View) Disk() *store.Store { return v.Store.(*store.Store) }
 
 // Size returns the size of the view's head.
 func (v *View) Size() kt.Size { return v.Head.Size() }
@@ -49,6 +50,15 @@ func (f *Follower) Await(ctx context.Context, size kt.Size, limit time.Duration)
 		return nil, api.Errorf(api.Behind, "this replica has reached size %d, not %d", v.Size(), size)
 	}
 	return v, nil
+}
+
+// AwaitErasure succeeds once no view before the given size will be served again. It returns no view
+// if no store is open, since the follower then asks how far the log has come before it serves.
+func (f *Follower) AwaitErasure(ctx context.Context, size kt.Size) (*View, error) {
+	if phase := f.State().Phase; phase == protocol.Opening || phase == protocol.Copying {
+		return nil, nil
+	}
+	return f.Await(ctx, size, LagLimit)
 }
 
 // spread is how long a new head may take to reach a replica's mates.

@@ -36,7 +36,7 @@ func (r *Path) Prove(ctx context.Context, q *query.Query, v *follow.View, at kt.
 		return api.Reply{}, err
 	}
 	p.source, p.label = kt.Source{Head: at, Window: r.config.Window, Log: v.Store.Log(), Prefix: prefix, Closing: q.Closing}, label
-	if q.Lane == cell.Urgent {
+	if q.Lane == cell.Urgent || q.Op == api.OpSearch && !q.NeedsHolder() { // every phone asks for the same reserved labels
 		p.source.Cache = r.proofs
 	}
 	reply.Body, reply.Absent, err = p.write(q, own, out)

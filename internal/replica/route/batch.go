@@ -157,7 +157,7 @@ func (b *batch) answerAll(ctx context.Context, valid []int) error {
 		return nil
 	}
 	return host.All(ctx, b.env.Host, func(ctx context.Context) error {
-		return b.scatter(ctx, b.queries, others, patience, nil, func(holder string, members []int, limit time.Duration) error {
+		return b.scatter(ctx, b.view, b.queries, others, patience, nil, func(holder string, members []int, limit time.Duration) error {
 			return b.delegate(ctx, holder, members, limit)
 		})
 	}, func(ctx context.Context) error {

@@ -10,6 +10,7 @@ import (
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/protocol"
 	"keyferry.example/keyferry/internal/replica/cell"
+	"keyferry.example/keyferry/internal/replica/follow"
 	"keyferry.example/keyferry/internal/replica/query"
 )
 
@@ -33,9 +34,9 @@ func patienceFor(q *query.Query) cell.Patience {
 }
 
 // forward has a holder of the query's label answer it.
-func (r *Router) forward(ctx context.Context, q *query.Query, question protocol.Question, out []byte) (reply api.Reply, err error) {
+func (r *Router) forward(ctx context.Context, v *follow.View, q *query.Query, question protocol.Question, out []byte) (reply api.Reply, err error) {
 	q.Remote, question.Here = true, true
-	err = r.scatter(ctx, []*query.Query{q}, []int{0}, patienceFor(q), nil, func(holder string, _ []int, limit time.Duration) error {
+	err = r.scatter(ctx, v, []*query.Query{q}, []int{0}, patienceFor(q), nil, func(holder string, _ []int, limit time.Duration) error {
 		answer, err := protocol.Ask.Call(ctx, r.env.Net, holder, &question, limit)
 		if err == nil {
 			reply = api.Reply(*answer)
@@ -54,12 +55,12 @@ type share struct {
 
 // scatter has each of some queries answered by one of its holders, with one call of ask for each
 // holder. The queries of a call that fails for now are shared out again among those not yet tried.
-func (r *Router) scatter(ctx context.Context, queries []*query.Query, members []int, patience cell.Patience, tried []string,
+func (r *Router) scatter(ctx context.Context, v *follow.View, queries []*query.Query, members []int, patience cell.Patience, tried []string,
 	ask func(holder string, members []int, limit time.Duration) error,
 ) error {
 	var shares []share
 	for _, member := range members {
-		holder := r.choose(r.Holders(queries[member]), tried)
+		holder := r.choose(r.Holders(v, queries[member]), tried)
 		i := slices.IndexFunc(shares, func(s share) bool { return s.holder == holder })
 		if i < 0 {
 			i, shares = len(shares), append(shares, share{holder: holder})
@@ -72,7 +73,7 @@ func (r *Router) scatter(ctx context.Context, queries []*query.Query, members []
 		if err == nil || len(patience) == 1 || ctx.Err() != nil || !api.AsError(err).Code.Temporary() {
 			return err
 		}
-		return r.scatter(ctx, queries, s.members, patience[1:], append(slices.Clip(tried), s.holder), ask)
+		return r.scatter(ctx, v, queries, s.members, patience[1:], append(slices.Clip(tried), s.holder), ask)
 	})
 }
 

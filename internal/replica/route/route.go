@@ -35,8 +35,8 @@ type Options struct {
 	// Holds reports whether this server can answer a query by itself.
 	Holds func(*follow.View, *query.Query) bool
 	// Holders returns the servers that can answer any other query, the best first.
-	Holders func(*query.Query) []*layout.Node
-	// Update answers a query that writes, and that this server holds.
+	Holders func(*follow.View, *query.Query) []*layout.Node
+	// Update answers a query that writes, and that this server holds. A lookup server holds none.
 	Update func(ctx context.Context, q *query.Query, out []byte) (api.Reply, error)
 }
 
@@ -73,8 +73,13 @@ func (r *Router) Answer(ctx context.Context, request *api.Request, grant query.G
 	return r.answer(ctx, &protocol.Question{Request: *request}, &grant, out)
 }
 
-// ServeAsk implements protocol.Ask, for a caller that may ask the question.
-func (r *Router) ServeAsk(ctx context.Context, question *protocol.Question) (*protocol.Answer, error) {
+// ServeAsk implements protocol.Ask. It keeps a certificate from standing in for every token: only a
+// server that phones call has checked one. Sequencers and witnesses audit heads, and have no business with labels.
+func (r *Router) ServeAsk(ctx context.Context, caller layout.Identity, question *protocol.Question) (*protocol.Answer, error) {
+	trusted := caller.Role == layout.Replica || caller.Role == layout.Lookup || caller.Role == layout.Operator
+	if !trusted && question.Request.Op != api.OpConsistency {
+		return nil, api.Errorf(api.Forbidden, "a %s may not ask for that", caller.Role)
+	}
 	reply, err := r.answer(ctx, question, nil, nil)
 	return (*protocol.Answer)(&reply), err
 }
@@ -122,7 +127,7 @@ func (r *Router) answerQuery(ctx context.Context, q *query.Query, question *prot
 	case !held && question.Here:
 		return api.Reply{}, errNotHere
 	case !held:
-		return r.forward(ctx, q, *question, out)
+		return r.forward(ctx, v, q, *question, out)
 	case q.Writes():
 		return r.Update(ctx, q, out)
 	case question.At.Size > 0:

@@ -1,0 +1,152 @@
+package lookup
+
+import (
+	"bytes"
+	"context"
+	"maps"
+	"slices"
+	"sync/atomic"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/epoch"
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/replica/cell"
+	"keyferry.example/keyferry/internal/replica/follow"
+	"keyferry.example/keyferry/internal/replica/query"
+	"keyferry.example/keyferry/internal/replica/read"
+	"keyferry.example/keyferry/internal/store/present"
+	"keyferry.example/keyferry/kt"
+	"keyferry.example/keyferry/kt/chain"
+)
+
+// holdings is the read.Holdings of a lookup server, and knows who holds what it does not.
+type holdings struct {
+	locator *cell.Locator
+	vrf     *kt.VRFKey
+	// reserved has the labels about this log and those before it. Every phone asks for them, so
+	// every server holds them, with the one step that shows each to be absent.
+	reserved map[epoch.LabelHash]kt.Step
+	shares   atomic.Pointer[shares]
+}
+
+// shares is the holders of each partition's records, in one layout.
+type shares struct {
+	place   *cell.Place
+	holders [][]*layout.Node
+}
+
+func newHoldings(locator *cell.Locator, key *kt.VRFKey, placement *epoch.PlacementKey) *holdings {
+	h := &holdings{locator: locator, vrf: key, reserved: map[epoch.LabelHash]kt.Step{}}
+	place := locator.Place()
+	for _, log := range place.Cluster.Logs[:slices.Index(place.Cluster.Logs, place.Log)+1] {
+		for _, topic := range chain.Topics {
+			label := topic.Label(log.ID())
+			h.reserved[placement.Hash(label)] = key.Step(label, 0)
+		}
+	}
+	return h
+}
+
+func (h *holdings) current() *shares {
+	place, known := h.locator.Place(), h.shares.Load()
+	if known == nil || known.place != place {
+		known = &shares{place, place.Log.LookupHolders()}
+		h.shares.Store(known)
+	}
+	return known
+}
+
+// share returns the records that the layout now gives this server. It keeps those that it has loaded
+// until it loads again, so that a change of layout does not stop all the servers at once.
+func (h *holdings) share() (share epoch.Share) {
+	now := h.current()
+	for p, holders := range now.holders {
+		if slices.Contains(holders, now.place.Self) {
+			share.Partitions = append(share.Partitions, epoch.Partition(p))
+		}
+	}
+	share.Labels = slices.SortedFunc(maps.Keys(h.reserved), func(a, b epoch.LabelHash) int { return bytes.Compare(a[:], b[:]) })
+	return share
+}
+
+// readsPresent reports whether a query needs nothing of the log's past, at about the given size.
+func readsPresent(q *query.Query, size kt.Size) bool {
+	switch q.Op {
+	case api.OpHead:
+		return present.Reaches(q.Head.Last, size)
+	case api.OpSearch:
+		return !q.Search.Version.Set && present.Reaches(q.Search.Last, size)
+	}
+	return false
+}
+
+func storeOf(v *follow.View) *present.Store { return v.Store.(*present.Store) }
+
+func (h *holdings) holds(v *follow.View, q *query.Query) bool {
+	return readsPresent(q, v.Size()) && (!q.Labelled || storeOf(v).Holds(q.Hash))
+}
+
+// holders returns the other lookup servers that can answer a query, and then the replicas.
+func (h *holdings) holders(v *follow.View, q *query.Query) []*layout.Node {
+	now := h.current()
+	bits := now.place.Log.PartitionBits
+	partition := bits.OfLabel(q.Hash)
+	if !q.NeedsHolder() { // any replica will do, so spread them
+		partition = epoch.Partition(uint64(q.Least) % uint64(bits.All().Len()))
+	}
+	replicas := now.place.Holders(partition)
+	if !q.NeedsHolder() || !readsPresent(q, v.Size()) {
+		return replicas
+	}
+	peers := slices.DeleteFunc(slices.Clone(now.holders[partition]), func(n *layout.Node) bool { return n == now.place.Self })
+	return append(peers, replicas...)
+}
+
+func (h *holdings) NewSession() read.Session { return &session{holdings: h} }
+
+func (h *holdings) HasLeft(v *follow.View, hash epoch.LabelHash, size kt.Size) (bool, error) {
+	var record present.Reader
+	err := record.Open(storeOf(v), hash, size)
+	return record.Buried() || v.SealedAt(size), err
+}
+
+// session is the kt.LabelReader and the kt.PrefixReader of one answer.
+type session struct {
+	*holdings
+	present.Reader
+	query *query.Query
+}
+
+func (s *session) Open(_ context.Context, q *query.Query, v *follow.View, size kt.Size) (kt.PrefixReader, kt.LabelReader, error) {
+	if v.Head.Final && size < v.Size() {
+		return nil, nil, api.Errorf(api.Behind, "the log has just been sealed")
+	}
+	if !q.Labelled {
+		return nil, nil, nil
+	}
+	s.query = q
+	return s, s, s.Reader.Open(storeOf(v), q.Hash, size)
+}
+
+func (s *session) Close() {
+	s.query = nil
+	s.Reader.Close()
+}
+
+// Step evaluates the VRF only for what the record lacks.
+func (s *session) Step(v kt.Version) kt.Step {
+	if step, ok := s.StoredStep(v); ok {
+		return step
+	}
+	if step, ok := s.reserved[s.query.Hash]; ok && v == step.Version {
+		return step
+	}
+	return s.vrf.Step(s.query.Label, v)
+}
+
+func (s *session) ReadPaths(queries []kt.PathQuery, paths []kt.Path) error {
+	if err := s.Reader.ReadPaths(queries, paths); err != nil {
+		return err
+	}
+	return s.Check(s.query.Label, queries, paths)
+}

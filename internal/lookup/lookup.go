@@ -1,0 +1,85 @@
+// Package lookup is a server that answers searches for labels' greatest versions from memory.
+//
+// It follows a cell as a follower replica does, under the same leases, and proves by the same read
+// path. But its store is package present, it has no vote, and it keeps nothing that cannot be fetched
+// again. It passes every other request on to the replicas.
+package lookup
+
+import (
+	"context"
+	"fmt"
+
+	"keyferry.example/keyferry/internal/epoch"
+	"keyferry.example/keyferry/internal/protocol"
+	"keyferry.example/keyferry/internal/replica/cell"
+	"keyferry.example/keyferry/internal/replica/follow"
+	"keyferry.example/keyferry/internal/replica/read"
+	"keyferry.example/keyferry/internal/replica/route"
+	"keyferry.example/keyferry/internal/role"
+	"keyferry.example/keyferry/internal/rpc"
+	"keyferry.example/keyferry/internal/store/present"
+	"keyferry.example/keyferry/kt"
+)
+
+// The parts of the budget that go to popular labels' proofs, and at most how many bytes that is.
+const proofShare, mostProofBytes = 32, 256 << 20
+
+// Options are a lookup server's secrets and resources.
+type Options struct {
+	VRFSeed   [32]byte
+	Placement epoch.PlacementKey
+	Budget    int64 // bytes of memory for the store and the cache
+	Workers   int   // cores
+	// Crowded reports whether phones' requests are close to being refused. It may be nil.
+	Crowded func() bool
+}
+
+// Server is one running lookup server. Its methods are safe for concurrent use.
+type Server struct {
+	follower *follow.Follower
+	router   *route.Router
+}
+
+// New returns a lookup server and registers its calls. They are refused until Run has caught up.
+func New(env *role.Env, o Options) (*Server, error) {
+	locator := cell.Locate(env)
+	if locator == nil {
+		return nil, fmt.Errorf("the layout has no lookup server named %q", env.Self.Name)
+	}
+	log := locator.Place().Log
+	config, key, err := log.OpenVRF(o.VRFSeed)
+	if err != nil {
+		return nil, err
+	}
+	workers, proofBytes := max(o.Workers, 1), min(o.Budget/proofShare, mostProofBytes)
+	held := newHoldings(locator, key, &o.Placement)
+	// An epoch's work comes all at once. It gets only some of the cores, so that lookups go on.
+	storage := newStorage(env, held, present.Config{
+		Bits: log.PartitionBits, Window: config.Window, Budget: o.Budget - proofBytes, Workers: (workers + 3) / 4, Loaders: workers,
+	})
+	s := &Server{follower: follow.New(env, locator, follow.Options{Configuration: config, Storage: storage})}
+	s.router = route.New(env, route.Options{
+		Configuration: config, Follower: s.follower, Read: read.New(config, s.follower, held, proofBytes),
+		Placement: o.Placement, Workers: workers, Throttle: cell.NewThrottle(env.Host, workers, o.Crowded),
+		Suspects: &rpc.Suspects{Host: env.Host}, Holds: held.holds, Holders: held.holders,
+	})
+	protocol.Ask.HandleFrom(env.Mux, s.router.ServeAsk)
+	protocol.ConfirmErasures.Handle(env.Mux, s.serveConfirmErasures)
+	return s, nil
+}
+
+// Run follows the log until ctx ends, or the log outgrows the budget.
+func (s *Server) Run(ctx context.Context) error { return s.follower.Run(ctx) }
+
+// Router returns what answers clients.
+func (s *Server) Router() *route.Router { return s.router }
+
+// Ready reports whether the server has caught up and answers clients.
+func (s *Server) Ready() bool { return s.follower.State().Phase == protocol.Serving }
+
+// serveConfirmErasures implements protocol.ConfirmErasures. A sealed log's erasures are of values
+// that tombstones follow, which a lookup server does not give at the final head.
+func (s *Server) serveConfirmErasures(ctx context.Context, size *kt.Size) (*rpc.None, error) {
+	_, err := s.follower.AwaitErasure(ctx, *size)
+	return &rpc.None{}, err
+}

@@ -1,0 +1,70 @@
+package lookup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"keyferry.example/keyferry/internal/epoch"
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/replica/follow"
+	"keyferry.example/keyferry/internal/role"
+	"keyferry.example/keyferry/internal/store/present"
+)
+
+// storage is a follow.Storage that keeps nothing: each store is loaded, and then opened once.
+// Only the follower's task calls Open and Copy, and it pulls only between them.
+type storage struct {
+	env      *role.Env
+	holdings *holdings
+	config   present.Config
+	loaded   *present.Store
+	bytes    atomic.Pointer[func() int64]
+}
+
+func newStorage(env *role.Env, held *holdings, config present.Config) *storage {
+	s := &storage{env: env, holdings: held, config: config}
+	gauge := func(name, help string, read func() int64) {
+		options := prometheus.GaugeOpts{Namespace: "keyferry", Subsystem: "lookup", Name: name, Help: help}
+		promauto.With(env.Metrics).NewGaugeFunc(options, func() float64 { return float64(read()) })
+	}
+	gauge("budget_bytes", "Memory past which the lookup server stops.", func() int64 { return config.Budget })
+	gauge("held_bytes", "Memory that leaves, hashes and records take.", func() int64 {
+		if bytes := s.bytes.Load(); bytes != nil {
+			return (*bytes)()
+		}
+		return 0
+	})
+	return s
+}
+
+func (s *storage) Open() (follow.Store, error) {
+	loaded := s.loaded
+	if loaded == nil {
+		return nil, follow.ErrEmpty
+	}
+	s.loaded = nil
+	s.bytes.Store(new(loaded.Bytes))
+	return loaded, nil
+}
+
+func (s *storage) Copy(ctx context.Context, from *layout.Cell) (err error) {
+	s.bytes.Store(nil) // or the last store would stay in memory beside the next
+	s.config.Share = s.holdings.share()
+	began := s.env.Host.Uptime()
+	loaded, err := present.Load(ctx, s.env.Host, s.env.Net, s.config, from)
+	if errors.Is(err, present.ErrFull) {
+		return fmt.Errorf("%w: %w", follow.ErrCannotCopy, err)
+	} else if err != nil {
+		return err
+	}
+	s.env.Logger.Info("loaded", "cell", from.Name, "size", loaded.Head().Size(), "mib", loaded.Bytes()>>20, "took", s.env.Host.Uptime()-began)
+	s.loaded = loaded
+	return nil
+}
+
+func (s *storage) Share() *epoch.Share { return &s.config.Share }

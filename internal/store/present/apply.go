@@ -1,0 +1,144 @@
+package present
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"sync"
+
+	"keyferry.example/keyferry/internal/epoch"
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/store"
+	"keyferry.example/keyferry/kt"
+)
+
+// Apply applies the next epoch, which must have every partition's leaves and the writes of the store's
+// share. Readers see none of it until Confirm. It puts the epoch's leaves in order, and keeps nothing of it.
+func (s *Store) Apply(e *epoch.Epoch) error {
+	c := s.confirmed.Load()
+	switch {
+	case s.Err() != nil:
+		return s.Err()
+	case s.pending.Load() != nil || e.Range != s.config.Bits.All():
+		return diverged("epoch %d is out of turn, or for other partitions", e.Position)
+	case kt.Size(e.Position) != c.head.Size() || c.head.Final || e.Previous != c.head.Chain():
+		return store.ErrForked
+	}
+	changed := make([][]int, len(e.Slices)) // shards, by partition
+	err := host.Each(s.host, len(e.Slices), s.workersFor(e), func(p int) (err error) {
+		changed[p], err = s.applyLeaves(epoch.Partition(p), e, c.kept)
+		return cmp.Or(err, s.applyWrites(epoch.Partition(p), e))
+	})
+	if err != nil {
+		return s.fail(diverged("epoch %d: %v", e.Position, err))
+	}
+	s.pending.Store(&pending{e.Header, s.topAfter(c.tops[len(c.tops)-1], slices.Concat(changed...), stamp(e.Position))})
+	return s.fail(s.checkBudget())
+}
+
+// leavesPerWorker is about as many as repay starting a task.
+const leavesPerWorker = 256
+
+func (s *Store) workersFor(e *epoch.Epoch) int {
+	leaves := 0
+	for i := range e.Slices {
+		leaves += len(e.Slices[i].Leaves)
+	}
+	return min(s.config.Workers, 1+leaves/leavesPerWorker)
+}
+
+// slack gives each shard a share, from 0 to 1, that is far from its neighbours'.
+func slack(shard int) float64 { return float64(uint16(shard*40503)) / (1 << 16) }
+
+// applyLeaves inserts a partition's leaves, and returns the shards that they went into.
+func (s *Store) applyLeaves(p epoch.Partition, e *epoch.Epoch, kept []stamp) (changed []int, err error) {
+	leaves := e.Slices[p].Leaves
+	slices.SortFunc(leaves, func(a, b kt.Leaf) int { return bytes.Compare(a.Key[:], b.Key[:]) })
+	for len(leaves) > 0 && err == nil {
+		if s.config.Bits.OfKey(&leaves[0].Key) != p {
+			return nil, errMisplaced
+		}
+		index, count := s.bits.OfKey(&leaves[0].Key), 1
+		for count < len(leaves) && s.bits.OfKey(&leaves[count].Key) == index {
+			count++
+		}
+		err = s.insert(int(index), stamp(e.Position), leaves[:count], kept)
+		changed, leaves = append(changed, int(index)), leaves[count:]
+	}
+	return changed, err
+}
+
+func (s *Store) insert(index int, entry stamp, leaves []kt.Leaf, kept []stamp) error {
+	shard := &s.shards[index]
+	before := shard.bytes()
+	err := shard.insert(entry, leaves, kept)
+	if err == nil && shard.crowded(slack(index)) {
+		err = shard.layOut(append(slices.Clip(kept), entry))
+	}
+	s.bytes.Add(shard.bytes() - before)
+	return err
+}
+
+var workspaces = sync.Pool{New: func() any { return new(workspace) }}
+
+func (s *Store) applyWrites(p epoch.Partition, e *epoch.Epoch) error {
+	space := workspaces.Get().(*workspace)
+	defer workspaces.Put(space)
+	for i := range e.Slices[p].Writes {
+		w := &e.Slices[p].Writes[i]
+		if s.config.Bits.OfLabel(w.Hash) != p || !s.Holds(w.Hash) {
+			return errMisplaced
+		}
+		index := int(s.bits.OfLabel(w.Hash))
+		table := &s.tables[index]
+		before := table.bytes()
+		if err := table.apply(e.Position, w, space); err != nil {
+			return err
+		}
+		if table.littered(slack(index)) {
+			table.compact(kt.Size(s.floor.Load()), space)
+		}
+		s.bytes.Add(table.bytes() - before)
+	}
+	return nil
+}
+
+// topAfter returns an entry's top, given the one before and the shards that have changed since.
+func (s *Store) topAfter(before *epoch.Top, changed []int, entry stamp) *epoch.Top {
+	if len(changed) == 0 {
+		return before
+	}
+	top := before.Clone()
+	for _, index := range changed {
+		top.Set(len(s.shards)+index, new(s.shards[index].root(entry)))
+	}
+	top.Root()
+	return top
+}
+
+// Confirm takes the head of the last epoch, and lets readers see that epoch. It fails with
+// store.ErrDiverged unless the head has the root that the store has computed. The caller checks the signature.
+func (s *Store) Confirm(head *epoch.Head) error {
+	p, before := s.pending.Load(), s.confirmed.Load()
+	if p == nil || head.Header != p.Header {
+		return s.fail(diverged("head %d is not that of the epoch held", head.Size()))
+	}
+	c := &confirmed{head: head, log: before.log}
+	c.log.append(kt.LogEntry{Timestamp: head.Timestamp, PrefixRoot: p.top.Root()})
+	if kt.LogRoot(&c.log, head.Size()) != head.Root {
+		return s.fail(diverged("the leaves do not add up to head %d", head.Size()))
+	}
+	if len(c.log.entries) >= 2*LogSpan {
+		c.log = c.log.trimmed(LogSpan)
+	}
+	floor := max(kt.Size(s.floor.Load()), head.Size()-min(head.Size(), lag-1))
+	c.kept = s.keptAt(&c.log, floor)
+	for _, entry := range c.kept[:len(c.kept)-1] {
+		c.tops = append(c.tops, before.top(entry))
+	}
+	c.tops = append(c.tops, p.top)
+	s.floor.Store(uint64(floor))
+	s.confirmed.Store(c)
+	s.pending.Store(nil)
+	return nil
+}

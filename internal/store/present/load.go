@@ -1,0 +1,158 @@
+package present
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"keyferry.example/keyferry/internal/epoch"
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/rpc"
+	"keyferry.example/keyferry/internal/store"
+	"keyferry.example/keyferry/kt"
+)
+
+var errMisplaced = errors.New("a leaf or a record is out of place")
+
+// Load copies the present from the replicas of a cell, while they keep running. It recomputes the
+// prefix root of every entry that a search reads, and the log's root from those. No leaf's hash covers
+// the entry that added it, so that is what checks the stamps. The caller checks the head's signature.
+func Load(ctx context.Context, h host.Host, net rpc.Network, config Config, cell *layout.Cell) (*Store, error) {
+	l := &loader{Store: newStore(h, config), donors: store.Donors{Host: h, Net: net}, cell: cell}
+	if err := l.loadLog(ctx); err != nil {
+		return nil, err
+	}
+	c := l.confirmed.Load()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	// More tasks than cores, so that the network is busy while they hash.
+	_ = host.Each(h, config.Bits.All().Len(), 2*config.Loaders, func(i int) error { // the first failure is the cause
+		if err := l.loadPartition(ctx, l.inTurn(i), c); err != nil {
+			cancel(err)
+		}
+		return nil
+	})
+	if ctx.Err() != nil {
+		return nil, context.Cause(ctx)
+	}
+	return l.Store, l.joinTops(c)
+}
+
+type loader struct {
+	*Store
+	donors store.Donors
+	cell   *layout.Cell
+}
+
+// inTurn orders the partitions so that neighbours are far apart, which keeps every donor at work.
+func (l *loader) inTurn(i int) epoch.Partition {
+	partitions := l.config.Bits.All().Len()
+	return epoch.Partition(i * (partitions*5/8 | 1) % partitions)
+}
+
+// loadLog chooses a head that every donor has reached, and copies the end of the log up to it.
+func (l *loader) loadLog(ctx context.Context) error {
+	c := new(confirmed)
+	for _, donor := range l.cell.Replicas {
+		head, err := store.CallDonor(ctx, l.donors, headCall, donor.Name, &rpc.None{})
+		if err != nil {
+			return err
+		}
+		if c.head == nil || head.Size() < c.head.Size() {
+			c.head = head
+		}
+	}
+	donor, size := l.cell.Replicas[0].Name, c.head.Size()
+	edge, err := store.CallDonor(ctx, l.donors, edgeCall, donor, new(size-min(size, LogSpan)))
+	if err != nil {
+		return err
+	}
+	c.log = newLogTail(edge)
+	if err := l.donors.CopyLog(ctx, donor, edge.size, size, func(e kt.LogEntry) error { c.log.append(e); return nil }); err != nil {
+		return err
+	}
+	if c.log.size() != size || kt.LogRoot(&c.log, size) != c.head.Root {
+		return fmt.Errorf("the log that %s sent does not add up to head %d", donor, size)
+	}
+	c.kept = l.keptAt(&c.log, size)
+	l.floor.Store(uint64(size))
+	l.confirmed.Store(c)
+	return nil
+}
+
+func (l *loader) loadPartition(ctx context.Context, p epoch.Partition, c *confirmed) error {
+	donor, extra := l.cell.Holder(p).Name, l.bits-l.config.Bits
+	q := shardsRequest{c.head.Size(), p << extra, l.config.Share}
+	for q.first < (p+1)<<extra && ctx.Err() == nil {
+		copies, err := store.CallDonor(ctx, l.donors, shardsCall, donor, &q)
+		if err != nil {
+			return err
+		}
+		if len(*copies) == 0 || int(q.first)+len(*copies) > int(p+1)<<extra {
+			return fmt.Errorf("%s sent %d shards of partition %d", donor, len(*copies), p)
+		}
+		for _, copied := range *copies {
+			if err := errors.Join(l.loadLeaves(q.first, copied.leaves, c.kept), l.loadRecords(q.first, copied.records)); err != nil {
+				return fmt.Errorf("the copy from %s: %w", donor, err)
+			}
+			l.bytes.Add(l.shards[q.first].bytes() + l.tables[q.first].bytes())
+			q.first++
+		}
+		if err := l.checkBudget(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (l *loader) loadLeaves(shard epoch.Partition, encoded []byte, kept []stamp) error {
+	sorted := allocate[leaf](len(encoded)/leafSize, len(encoded)/leafSize)
+	for i := range sorted {
+		b := encoded[i*leafSize:]
+		sorted[i] = leaf{kt.Leaf{Key: kt.SearchKey(b), Commitment: kt.Hash(b[32:])}, stamp(le.Uint32(b[64:]))}
+		inOrder := i == 0 || compareLeaves(&sorted[i-1], &sorted[i]) < 0
+		if !inOrder || l.bits.OfKey(&sorted[i].Key) != shard || sorted[i].added > kept[len(kept)-1] {
+			return errMisplaced
+		}
+	}
+	built, err := newSubtree(int(l.bits), sorted, kept)
+	if err == nil {
+		l.shards[shard].subtree = *built
+	}
+	return err
+}
+
+func (l *loader) loadRecords(shard epoch.Partition, encoded []byte) error {
+	const header = len(epoch.LabelHash{}) + 4
+	space := workspaces.Get().(*workspace)
+	defer workspaces.Put(space)
+	for len(encoded) > 0 {
+		if len(encoded) < header || len(encoded)-header < int(le.Uint32(encoded[header-4:])) {
+			return errMisplaced
+		}
+		hash, end := epoch.LabelHash(encoded), header+int(le.Uint32(encoded[header-4:]))
+		if l.bits.OfLabel(hash) != shard {
+			return errMisplaced
+		}
+		l.tables[shard].set(hash, item{record: encoded[header:end]}, space)
+		encoded = encoded[end:]
+	}
+	return nil
+}
+
+// joinTops makes the top of each kept entry, and compares it with the log.
+func (l *loader) joinTops(c *confirmed) error {
+	roots := make([]epoch.Root, len(l.shards))
+	for _, entry := range c.kept {
+		for i := range roots {
+			roots[i] = l.shards[i].root(entry)
+		}
+		top := epoch.NewTop(roots)
+		if top.Root() != c.log.Entry(kt.Position(entry)).PrefixRoot {
+			return fmt.Errorf("the leaves from cell %s do not add up to entry %d", l.cell.Name, entry)
+		}
+		c.tops = append(c.tops, top)
+	}
+	return nil
+}

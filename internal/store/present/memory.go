@@ -1,0 +1,25 @@
+package present
+
+import (
+	"unsafe"
+
+	"keyferry.example/keyferry/internal/host"
+)
+
+// allocate returns a slice in huge pages. With small ones, finding a page costs a lookup as much as reading it.
+func allocate[T any](length, capacity int) []T {
+	s := make([]T, length, capacity)
+	host.PreferHugePages(unsafe.Pointer(unsafe.SliceData(s)), sliceBytes(s))
+	return s
+}
+
+// grow lengthens a slice. It leaves less room to spare than append does, since these fill the machine.
+func grow[T any](s []T, more int) []T {
+	length := len(s) + more
+	if length <= cap(s) {
+		return s[:length]
+	}
+	longer := allocate[T](length, length+length/8)
+	copy(longer, s)
+	return longer
+}

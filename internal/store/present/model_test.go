@@ -1,0 +1,240 @@
+package present
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"keyferry.example/keyferry/internal/epoch"
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/rpc"
+	"keyferry.example/keyferry/internal/sim"
+	"keyferry.example/keyferry/internal/store"
+	"keyferry.example/keyferry/kt"
+)
+
+const window = 20 * time.Second
+
+// model is a log in a replica's store, which is the reference for the present.
+type model struct {
+	testing.TB
+	*rand.Rand
+	random   *rand.ChaCha8
+	bits     epoch.Bits
+	replica  *store.Store
+	frontier kt.LogFrontier
+	counts   []kt.Version // by label
+	steps    map[string]kt.Step
+	// tamper, if set, may change each answer that a loader gets.
+	tamper func(method string, answer []byte)
+	mux    rpc.Mux
+}
+
+func newModel(t testing.TB, seed byte, bits epoch.Bits) *model {
+	m := &model{TB: t, random: rand.NewChaCha8([32]byte{seed}), bits: bits, steps: map[string]kt.Step{}}
+	m.Rand = rand.New(m.random)
+	m.replica = must(store.Open(host.OS{}, sim.NewDisk(1), store.Config{Bits: bits, Range: bits.All()}))
+	t.Cleanup(func() { m.replica.Close() })
+	store.ServeClones(&m.mux, func() *store.Store { return m.replica })
+	ServeCopies(&m.mux, func() *store.Store { return m.replica })
+	return m
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func name(label int) []byte { return fmt.Append(nil, "label ", label) }
+
+func hashOf(label int) epoch.LabelHash { return new(epoch.PlacementKey).Hash(name(label)) }
+
+func (m *model) bytes(n int) []byte {
+	b := make([]byte, n)
+	m.random.Read(b)
+	return b
+}
+
+// step stands in for the VRF. A third of the keys share a long prefix, so that trees have deep and
+// lopsided parts, and a shard grows far beyond its neighbours.
+func (m *model) step(label []byte, v kt.Version) kt.Step {
+	id := fmt.Sprint(label, v)
+	if _, known := m.steps[id]; !known {
+		key := kt.SearchKey(m.bytes(32))
+		if m.IntN(3) == 0 {
+			key[0], key[1] = 0x55, key[1]>>m.IntN(9)
+		}
+		m.steps[id] = kt.Step{Version: v, Key: key, Proof: m.bytes(80)}
+	}
+	return m.steps[id]
+}
+
+func (m *model) write(label int, kind epoch.Kind, versions int) epoch.Write {
+	w := epoch.Write{Hash: hashOf(label), Kind: kind, First: m.counts[label], Label: name(label)}
+	for _, v := range kt.AppendNewSteps(nil, int(w.First), versions) {
+		w.Steps = append(w.Steps, m.step(w.Label, v))
+	}
+	for range versions {
+		v, opened := m.counts[label], epoch.OpenedValue{Opening: kt.Opening(m.bytes(16)), Value: m.bytes(1 + m.IntN(99))}
+		w.Leaves = append(w.Leaves, kt.Leaf{Key: m.step(w.Label, v).Key, Commitment: kt.Commit(opened.Opening, w.Label, v, opened.Value)})
+		w.Values = append(w.Values, opened)
+		m.counts[label]++
+	}
+	return w
+}
+
+// writes draws some for distinct labels, of which a few are busy and about half are new.
+func (m *model) writes(most int) (writes []epoch.Write) {
+	written := map[int]bool{}
+	for range m.IntN(most + 1) {
+		label := m.IntN(1 + m.IntN(len(m.counts)+1))
+		if label == len(m.counts) || m.IntN(2) == 0 {
+			label, m.counts = len(m.counts), append(m.counts, 0)
+		}
+		if !written[label] {
+			written[label], writes = true, append(writes, m.write(label, epoch.Value, 1+m.IntN(4)/3*m.IntN(9)))
+		}
+	}
+	return writes
+}
+
+// commit adds an entry to the replica, and returns what a lookup server would pull.
+func (m *model) commit(writes ...epoch.Write) (*epoch.Epoch, *epoch.Head) {
+	e := &epoch.Epoch{Range: m.bits.All(), Slices: make([]epoch.Slice, m.bits.All().Len())}
+	e.Position, e.Previous = kt.Position(m.frontier.Size), m.replica.Chain()
+	e.Timestamp = kt.Timestamp(1e12 + 1000*e.Position)
+	for _, w := range writes {
+		slice := &e.Slices[m.bits.OfLabel(w.Hash)]
+		slice.Writes = append(slice.Writes, w)
+		for _, l := range w.Leaves {
+			slice = &e.Slices[m.bits.OfKey(&l.Key)]
+			slice.Leaves = append(slice.Leaves, l)
+		}
+	}
+	must(0, m.replica.Apply(e))
+	head := &epoch.Head{Header: e.Header, States: m.replica.States()}
+	m.frontier.Append(kt.LogEntry{Timestamp: e.Timestamp, PrefixRoot: head.Top().Root()})
+	head.Root = m.frontier.Root()
+	must(0, m.replica.Confirm(head))
+	return e, head
+}
+
+func (m *model) grow(epochs, most int) *model {
+	for range epochs {
+		m.commit(m.writes(most)...)
+	}
+	return m
+}
+
+// config holds every other partition's records, and the first few labels'.
+func (m *model) config() Config {
+	c := Config{Bits: m.bits, Window: window, Budget: 1 << 30, Workers: 2, Loaders: 2}
+	for p := epoch.Partition(0); p < m.bits.All().End; p += 2 {
+		c.Share.Partitions = append(c.Share.Partitions, p)
+	}
+	c.Share.Labels = []epoch.LabelHash{hashOf(0), hashOf(1), hashOf(2)}
+	return c
+}
+
+func (m *model) load(c Config) (*Store, error) {
+	cell := &layout.Cell{Replicas: []*layout.Node{{Partitions: m.bits.All()}}}
+	return Load(m.Context(), host.OS{}, m, c, cell)
+}
+
+func (m *model) follow(s *Store, e *epoch.Epoch, head *epoch.Head) error {
+	if err := s.Apply(new(s.config.Share.Of(*e))); err != nil {
+		return err
+	}
+	return s.Confirm(head)
+}
+
+// reference is the replica's answer to a prover.
+type reference struct {
+	*model
+	store.Record
+	label []byte
+}
+
+func (r *reference) Step(v kt.Version) kt.Step { return r.step(r.label, v) }
+
+func (r *reference) ReadPaths(queries []kt.PathQuery, paths []kt.Path) error {
+	for i, q := range queries {
+		roots, entry := make([]epoch.Root, r.bits.All().Len()), []kt.Position{q.Entry}
+		for p := range r.bits.All().End {
+			must(0, r.replica.Roots(p, entry, func(_ int, root epoch.Root) { roots[p] = root }))
+		}
+		if !epoch.NewTop(roots).Descend(&q.Key, &paths[i]) {
+			must(0, r.replica.Paths(&q.Key, entry, paths[i:i+1]))
+		}
+	}
+	return nil
+}
+
+// candidate is the present's, which may evaluate the VRF only for an absent label.
+type candidate struct {
+	Reader
+	absent kt.Step
+	label  []byte
+}
+
+func (c *candidate) Step(v kt.Version) kt.Step {
+	if step, ok := c.StoredStep(v); ok || c.Count() > 0 {
+		return step
+	}
+	return c.absent
+}
+
+func (c *candidate) ReadPaths(queries []kt.PathQuery, paths []kt.Path) error {
+	if err := c.Reader.ReadPaths(queries, paths); err != nil {
+		return err
+	}
+	return c.Check(c.label, queries, paths)
+}
+
+func search(log kt.LogReader, size, last kt.Size, name []byte, prefix kt.PrefixReader, label kt.LabelReader) ([]byte, error) {
+	source := &kt.Source{Head: kt.TreeHead{Size: size}, Window: window, Log: log, Prefix: prefix}
+	response, _, err := new(kt.Prover).Search(nil, source, kt.SearchRequest{Label: name, Last: last}, label)
+	return response, err
+}
+
+func (m *model) prove(s *Store, label int, size, last kt.Size) ([]byte, error) {
+	c := &candidate{absent: m.step(name(label), 0), label: name(label)}
+	if err := c.Open(s, hashOf(label), size); err != nil {
+		return nil, err
+	}
+	defer c.Close()
+	return search(s.Log(), size, last, c.label, c, c)
+}
+
+// compare requires the present to give the replica's very bytes, for some labels, of which some are absent.
+func (m *model) compare(s *Store, size kt.Size, samples int) {
+	m.Helper()
+	for range samples {
+		label, last := m.IntN(1+m.IntN(len(m.counts)+len(m.counts)/2+4)), kt.Size(m.Uint64N(uint64(size)+1))
+		if !s.Holds(hashOf(label)) {
+			continue
+		}
+		r := &reference{model: m, label: name(label)}
+		must(0, m.replica.Label(hashOf(label), size, &r.Record))
+		want := must(search(m.replica.Log(), size, last, r.label, r, r))
+		r.Release()
+		if got, err := m.prove(s, label, size, last); err != nil || !bytes.Equal(got, want) {
+			m.Fatalf("label %d at size %d, from %d: got %d bytes and %v, not the replica's %d", label, size, last, len(got), err, len(want))
+		}
+	}
+}
+
+// Call makes the model the network that a loader calls.
+func (m *model) Call(ctx context.Context, _, method string, request []byte, _ time.Duration) ([]byte, error) {
+	answer, err := m.mux.Serve(ctx, layout.Identity{Role: layout.Lookup}, method, request)
+	if m.tamper != nil {
+		m.tamper(method, answer)
+	}
+	return answer, err
+}

@@ -1,0 +1,74 @@
+package present
+
+import (
+	"slices"
+
+	"keyferry.example/keyferry/kt"
+)
+
+// paths finishes the searches for a key in some kept entries, which ascend. Each has come down to the
+// shard's root, and found at least two leaves under it.
+func (r *Reader) paths(s *shard, key *kt.SearchKey, entries []stamp, paths []kt.Path) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	bottom := s.nodeOf(key)
+	r.touched += s.touch(bottom)
+	for i := range paths {
+		paths[i].Siblings = slices.Grow(paths[i].Siblings, s.levels)[:s.depth+s.levels]
+	}
+	for level := 1; level <= s.levels; level++ {
+		sibling := &s.nodes[bottom>>(s.levels-level)^1]
+		older := s.older.list(sibling.older)
+		for i, entry := range entries {
+			for len(older) > 0 && older[0].until <= entry {
+				older = older[1:]
+			}
+			value := &sibling.hash
+			if len(older) > 0 {
+				value = &older[0].hash
+			}
+			paths[i].Siblings[s.depth+level-1] = *value
+		}
+	}
+	r.bucket = s.gather(r.bucket, s.bucketOf(bottom), entries[len(entries)-1])
+	r.bucket.hashLeaves()
+	r.bucket.descend(key, s.depth+s.levels, entries, paths)
+	for i := 0; i < len(paths) && len(paths[i].Siblings) == s.depth+s.levels; i++ {
+		s.raise(bottom, entries[i], &paths[i])
+	}
+}
+
+// touch reads what a path will, in loops with no branch to guess, so that the waits for memory overlap.
+// The result means nothing, but keeps the reads from being compiled away.
+func (s *subtree) touch(bottom int) (sum uint32) {
+	place := s.buckets[s.bucketOf(bottom):][:2]
+	for index := bottom; index > 1; index /= 2 {
+		sum += uint32(s.nodes[index^1].older) + uint32(s.nodes[index^1].hash[0])
+	}
+	for i := place[0].start; i < place[1].start; i++ {
+		sum += uint32(s.sorted[i].added)
+	}
+	for index := bottom; index > 1; index /= 2 {
+		older := s.older.list(s.nodes[index^1].older)
+		for i := range older {
+			sum += uint32(older[i].until)
+		}
+	}
+	return sum
+}
+
+// raise shortens a path that has ended at a node of the lowest level. A search ends at the highest
+// node with fewer than two leaves, which may be above that one.
+func (s *subtree) raise(index int, entry stamp, path *kt.Path) {
+	for ; index > 1; index /= 2 {
+		last := len(path.Siblings) - 1
+		if path.Siblings[last] != (kt.Hash{}) {
+			lone := s.loneLeaf(index^1, entry)
+			if path.HasLeaf || lone == nil {
+				return
+			}
+			path.Leaf, path.HasLeaf = lone.Leaf, true
+		}
+		path.Siblings = path.Siblings[:last]
+	}
+}

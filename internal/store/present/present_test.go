@@ -1,0 +1,182 @@
+package present
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+
+	"keyferry.example/keyferry/internal/epoch"
+	"keyferry.example/keyferry/internal/store"
+	"keyferry.example/keyferry/internal/wire"
+	"keyferry.example/keyferry/kt"
+)
+
+func TestProofsAreAReplicasByteForByte(t *testing.T) {
+	for seed, c := range []struct {
+		bits         epoch.Bits
+		before, most int
+	}{{0, 1, 2}, {1, 1, 60}, {2, 37, 30}, {1, 64, 4}, {0, 100, 50}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			m := newModel(t, byte(seed), c.bits).grow(c.before, c.most)
+			s := must(m.load(m.config()))
+			loaded := m.frontier.Size
+			for range 90 {
+				size := m.frontier.Size
+				e, head := m.commit(m.writes(c.most)...)
+				must(0, s.Apply(new(s.config.Share.Of(*e))))
+				m.compare(s, size, 8) // while the epoch awaits its head
+				m.compare(s, max(loaded, size-min(size, lag-1)), 4)
+				must(0, s.Confirm(head))
+			}
+			m.compare(s, m.frontier.Size, 200)
+		})
+	}
+}
+
+func TestAHeadThatIsNoLongerKeptIsRefused(t *testing.T) {
+	m := newModel(t, 1, 1).grow(5, 20)
+	s := must(m.load(m.config()))
+	if _, err := m.prove(s, 0, 4, 0); !errors.Is(err, errPassed) {
+		t.Errorf("a size before the load gave %v", err)
+	}
+	for range lag {
+		e, head := m.commit(m.writes(20)...)
+		must(0, m.follow(s, e, head))
+	}
+	if _, err := m.prove(s, 0, 5, 0); !errors.Is(err, errPassed) {
+		t.Errorf("a size %d heads ago gave %v", lag, err)
+	}
+}
+
+func TestReadersRunBesideTheWriter(t *testing.T) {
+	m := newModel(t, 2, 1).grow(3, 40)
+	s := must(m.load(m.config()))
+	var readers sync.WaitGroup
+	for range 60 {
+		size, c := m.frontier.Size, &candidate{label: name(0)}
+		want := must(m.prove(s, 0, size, 0))
+		e, head := m.commit(m.writes(80)...)
+		readers.Go(func() {
+			must(0, c.Open(s, hashOf(0), size))
+			if got, err := search(s.Log(), size, 0, c.label, c, c); err != nil || !slices.Equal(got, want) {
+				t.Errorf("the proof at size %d changed: %v", size, err)
+			}
+		})
+		must(0, m.follow(s, e, head))
+		readers.Wait()
+	}
+}
+
+func TestAWrongEpochIsNeverServed(t *testing.T) {
+	for fault, spoil := range map[string]func(*epoch.Slice){
+		"a changed commitment": func(s *epoch.Slice) { s.Leaves[0].Commitment[3]++ },
+		"a changed key":        func(s *epoch.Slice) { s.Leaves[0].Key[31]++ },
+		"a missing leaf":       func(s *epoch.Slice) { s.Leaves = s.Leaves[1:] },
+		"a repeated leaf":      func(s *epoch.Slice) { s.Leaves = append(s.Leaves, s.Leaves[0]) },
+		"a skipped version":    func(s *epoch.Slice) { s.Writes[0].First++ },
+	} {
+		m := newModel(t, 3, 0).grow(9, 20)
+		s := must(m.load(m.config()))
+		e, head := m.commit(m.write(0, epoch.Value, 2))
+		spoil(&e.Slices[0])
+		if err := m.follow(s, e, head); !errors.Is(err, store.ErrDiverged) || s.Head().Size() != 9 || s.Err() == nil {
+			t.Errorf("%s gave %v, at size %d", fault, err, s.Head().Size())
+		}
+	}
+}
+
+// No root covers a record, so these get as far as a lookup.
+func TestAWrongRecordGivesNoProof(t *testing.T) {
+	for fault, spoil := range map[string]func(*epoch.Slice){
+		"a missing write": func(s *epoch.Slice) { s.Writes = nil },
+		"a changed value": func(s *epoch.Slice) { s.Writes[0].Values[0].Value[0]++ },
+		"a value and a commitment that the tree lacks": func(s *epoch.Slice) {
+			w := &s.Writes[0]
+			w.Values[0].Value[0]++
+			w.Leaves[0].Commitment = kt.Commit(w.Values[0].Opening, w.Label, w.First, w.Values[0].Value)
+		},
+	} {
+		m := newModel(t, 4, 0).grow(9, 20)
+		s := must(m.load(m.config()))
+		e, head := m.commit(m.write(0, epoch.Value, 1))
+		spoil(&e.Slices[0])
+		must(0, m.follow(s, e, head))
+		if proof, err := m.prove(s, 0, 10, 0); err == nil {
+			t.Errorf("%s gave a proof of %d bytes", fault, len(proof))
+		}
+	}
+}
+
+// A leaf's hash does not cover its stamp, so the latest root alone would pass this copy.
+func TestALoadChecksStampsAtEveryKeptEntry(t *testing.T) {
+	m := newModel(t, 5, 0).grow(23, 20)
+	m.tamper = func(method string, answer []byte) {
+		var copies shardCopies
+		if method == shardsCall.Name && wire.Parse(answer, &copies) == nil {
+			for leaves := copies[5].leaves; len(leaves) > 0; leaves = leaves[leafSize:] {
+				le.PutUint32(leaves[64:], min(le.Uint32(leaves[64:]), 15))
+			}
+		}
+	}
+	if _, err := m.load(m.config()); err == nil {
+		t.Error("leaves were taken for older than they are")
+	}
+}
+
+func TestAnErasureShowsAtEverySizeAndLeavesMemory(t *testing.T) {
+	m := newModel(t, 6, 0).grow(4, 9)
+	s := must(m.load(m.config()))
+	secret := m.write(0, epoch.Value, 1)
+	for _, w := range []epoch.Write{secret, m.write(0, epoch.Erase, 1)} {
+		e, head := m.commit(w)
+		must(0, m.follow(s, e, head))
+	}
+	if _, err := m.prove(s, 0, 5, 0); !errors.Is(err, errPassed) {
+		t.Errorf("the head before the erasure gave %v", err)
+	}
+	for _, block := range s.tables[s.bits.OfLabel(hashOf(0))].arena.Blocks {
+		if bytes.Contains(block, secret.Values[0].Opening[:]) {
+			t.Error("the opening is still in memory")
+		}
+	}
+	m.compare(s, 6, 50)
+}
+
+func TestAStoreStopsAtItsBudget(t *testing.T) {
+	m := newModel(t, 7, 1).grow(9, 50)
+	config := m.config()
+	config.Budget = must(m.load(config)).Bytes()
+	s := must(m.load(config))
+	e, head := m.commit(m.writes(500)...)
+	if err := m.follow(s, e, head); !errors.Is(err, ErrFull) {
+		t.Errorf("an epoch past the budget gave %v", err)
+	}
+	if _, err := m.load(config); !errors.Is(err, ErrFull) {
+		t.Errorf("a load past the budget gave %v", err)
+	}
+}
+
+func TestALogTailProvesWhatTheWholeLogDoes(t *testing.T) {
+	whole := newLogTail(new(logEdge))
+	for size := range kt.Size(70) {
+		whole.append(kt.LogEntry{Timestamp: kt.Timestamp(size), PrefixRoot: kt.Hash{byte(size)}})
+		for span := range size + 2 {
+			tail := whole.trimmed(span)
+			for last := range size + 2 {
+				if last > 0 && last < tail.first {
+					continue
+				}
+				prove := func(log kt.LogReader) []byte {
+					source := &kt.Source{Head: kt.TreeHead{Size: size + 1}, Window: window, Log: log}
+					return must(new(kt.Prover).Head(nil, source, kt.HeadRequest{Last: last}))
+				}
+				if !slices.Equal(prove(&tail), prove(&whole)) {
+					t.Fatalf("the last %d of %d entries prove otherwise from size %d", span, size+1, last)
+				}
+			}
+		}
+	}
+}

@@ -1,0 +1,126 @@
+package present
+
+import (
+	"slices"
+
+	"keyferry.example/keyferry/internal/epoch"
+	"keyferry.example/keyferry/internal/wire"
+	"keyferry.example/keyferry/kt"
+	"keyferry.example/keyferry/kt/vrf"
+)
+
+// Record is what a search for a label's greatest version needs of it: the last value, and the ladder.
+// Its zero value has no versions. It can tell only of the versions on that ladder.
+type Record struct {
+	count   kt.Version
+	buried  bool
+	opening kt.Opening
+	value   []byte // empty if it was erased
+	rungs   []rung
+}
+
+// rung is one version of the ladder. Only one that exists has a position and a commitment.
+type rung struct {
+	version    kt.Version
+	proof, key []byte // the first is empty if no write brought it, and the second if the first gives it
+	position   kt.Position
+	commitment kt.Hash
+}
+
+// Code implements wire.Message. It is the format both in memory and between nodes.
+func (r *Record) Code(c *wire.Codec) {
+	wire.Uint(c, &r.count)
+	c.Require(r.count > 0)
+	c.Bool(&r.buried)
+	c.Fixed(r.opening[:])
+	c.Bytes(&r.value)
+	if c.Reading() {
+		r.layOutRungs()
+	}
+	for i := range r.rungs {
+		rung := &r.rungs[i]
+		c.Bytes(&rung.proof)
+		c.Bytes(&rung.key)
+		c.Require(len(rung.key) == len(kt.SearchKey{}) || len(rung.key) == 0 && (len(rung.proof) == 0 || vrf.HasQuickOutput(rung.proof)))
+		if rung.version < r.count {
+			wire.Uint(c, &rung.position)
+			c.Fixed(rung.commitment[:])
+		}
+	}
+}
+
+func (r *Record) layOutRungs() {
+	r.rungs = r.rungs[:0]
+	for _, v := range kt.AppendLadder(make([]kt.Version, 0, 64), r.count-1) {
+		r.rungs = append(r.rungs, rung{version: v})
+	}
+}
+
+func (r *Record) clear() { *r = Record{rungs: r.rungs[:0]} }
+
+func (r *Record) rung(v kt.Version) *rung {
+	for i := range r.rungs {
+		if r.rungs[i].version == v {
+			return &r.rungs[i]
+		}
+	}
+	return nil
+}
+
+func (g *rung) setStep(s *kt.Step) {
+	g.proof, g.key = s.Proof, nil
+	if !vrf.HasQuickOutput(s.Proof) {
+		g.key = s.Key[:]
+	}
+}
+
+// follow makes r the record that a write, which adds versions, leaves. A ladder's lesser rungs are on
+// the ladders of all the versions between, so the one before and the write have all that it needs.
+func (r *Record) follow(before *Record, w *epoch.Write, entry kt.Position) {
+	last := &w.Values[len(w.Values)-1]
+	r.count, r.buried, r.opening, r.value = w.First+kt.Version(len(w.Values)), w.Kind == epoch.Tombstone, last.Opening, last.Value
+	r.layOutRungs()
+	for i := range r.rungs {
+		rung := &r.rungs[i]
+		if held := before.rung(rung.version); held != nil {
+			*rung = *held
+		}
+		step := slices.IndexFunc(w.Steps, func(s kt.Step) bool { return s.Version == rung.version })
+		if step >= 0 {
+			rung.setStep(&w.Steps[step])
+		}
+		if w.First <= rung.version && rung.version < r.count {
+			rung.position, rung.commitment = entry, w.Leaves[rung.version-w.First].Commitment
+		}
+	}
+}
+
+// Count returns how many versions exist.
+func (r *Record) Count() int { return int(r.count) }
+
+// Buried reports whether the last version is a tombstone.
+func (r *Record) Buried() bool { return r.buried }
+
+// Position returns the entry that added an existing version.
+func (r *Record) Position(v kt.Version) kt.Position { return r.rung(v).position }
+
+// Commitment returns the commitment to an existing version.
+func (r *Record) Commitment(v kt.Version) kt.Hash { return r.rung(v).commitment }
+
+// Value opens the last version. It reports false for any other, and if the value was erased.
+func (r *Record) Value(v kt.Version) (opening kt.Opening, value []byte, ok bool) {
+	return r.opening, r.value, v+1 == r.count && len(r.value) > 0
+}
+
+// StoredStep returns the VRF's evaluation for a version, if a write brought it.
+func (r *Record) StoredStep(v kt.Version) (kt.Step, bool) {
+	rung := r.rung(v)
+	switch {
+	case rung == nil || len(rung.proof) == 0:
+		return kt.Step{}, false
+	case len(rung.key) > 0:
+		return kt.Step{Version: v, Key: kt.SearchKey(rung.key), Proof: rung.proof}, true
+	}
+	key, _ := vrf.QuickOutput(rung.proof)
+	return kt.Step{Version: v, Key: kt.SearchKey(key), Proof: rung.proof}, true
+}

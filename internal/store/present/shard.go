@@ -1,0 +1,116 @@
+package present
+
+import (
+	"encoding/binary"
+	"sync"
+	"unsafe"
+
+	"keyferry.example/keyferry/internal/epoch"
+	"keyferry.example/keyferry/kt"
+)
+
+// stamp is a position, in half the space.
+type stamp uint32
+
+type leaf struct {
+	kt.Leaf
+	added stamp
+}
+
+// lateLeaf is a leaf that came after its shard was last laid out.
+type lateLeaf struct {
+	leaf
+	next uint32 // one more than the index of the bucket's late leaf before it, or zero
+}
+
+type bucketPlace struct {
+	start uint32 // in sorted
+	late  uint32 // as lateLeaf.next, for its latest
+}
+
+// shard is one subtree of the prefix tree, small enough to be laid out again within an epoch.
+//
+// Its upper levels are complete and lie in an array, so a path's addresses all follow from the key,
+// and the waits for memory overlap. It holds no pointers for the collector to follow.
+type shard struct {
+	mu sync.RWMutex // the one writer reads without it
+	subtree
+}
+
+type subtree struct {
+	depth  int // of its root, in the whole tree
+	levels int // below its root, down to the buckets
+	// nodes has the root at 1, and the children of node i at 2i and 2i+1.
+	nodes   []node
+	older   versions
+	buckets []bucketPlace // and one more, at which the last ends
+	sorted  []leaf
+	late    []lateLeaf
+}
+
+// node is a subtree's value by now, and those that it had at the entries which lookups still read.
+type node struct {
+	hash  kt.Hash
+	older versionList
+}
+
+// nodeOf returns the node of the lowest level that a key lies under.
+func (s *subtree) nodeOf(key *kt.SearchKey) int {
+	return 1<<s.levels | int(binary.BigEndian.Uint64(key[:])<<s.depth>>(64-s.levels))
+}
+
+func (s *subtree) isBucket(index int) bool { return index >= 1<<s.levels }
+
+func (s *subtree) bucketOf(index int) int { return index - 1<<s.levels }
+
+func (s *subtree) bytes() int64 {
+	return sliceBytes(s.nodes) + sliceBytes(s.older.all) + sliceBytes(s.buckets) + sliceBytes(s.sorted) + sliceBytes(s.late)
+}
+
+func sliceBytes[T any](s []T) int64 { return int64(cap(s)) * int64(unsafe.Sizeof(*new(T))) }
+
+// hashAt returns a node's value at a kept entry.
+func (s *subtree) hashAt(index int, entry stamp) *kt.Hash {
+	n := &s.nodes[index]
+	older := s.older.list(n.older)
+	for i := range older {
+		if entry < older[i].until {
+			return &older[i].hash
+		}
+	}
+	return &n.hash
+}
+
+// loneLeaf returns a node's leaf if it had exactly one at a kept entry. Such a leaf rises to take
+// its parent's place, so then and only then does a node have the value of a child.
+func (s *subtree) loneLeaf(index int, entry stamp) *leaf {
+	value := *s.hashAt(index, entry)
+	for value != (kt.Hash{}) && !s.isBucket(index) {
+		index *= 2
+		if *s.hashAt(index, entry) != value {
+			index++
+		}
+		if *s.hashAt(index, entry) != value {
+			return nil
+		}
+	}
+	if !s.isBucket(index) {
+		return nil
+	}
+	b := s.gather(make(bucket, 0, usualBucket), s.bucketOf(index), entry)
+	if len(b) != 1 {
+		return nil
+	}
+	return b[0].leaf
+}
+
+// root returns the shard's root at a kept entry.
+func (s *subtree) root(entry stamp) epoch.Root {
+	switch value, lone := *s.hashAt(1, entry), s.loneLeaf(1, entry); {
+	case lone != nil:
+		return epoch.Root{Population: 1, Hash: value, Lone: lone.Leaf}
+	case value != kt.Hash{}:
+		return epoch.Root{Population: 2, Hash: value}
+	}
+	return epoch.Root{}
+}
