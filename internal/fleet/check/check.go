@@ -43,6 +43,7 @@ type Checker struct {
 	Options
 	heads  []heads // by log
 	labels map[string]*label
+	steps  []step // of the first log's retirement
 	result Result
 }
 
@@ -83,23 +84,42 @@ func (p place) String() string {
 	return fmt.Sprintf("%s:%d", *p.file, p.record)
 }
 
+var outcomes = []history.Outcome{
+	history.OK, history.Absent, history.Erased, history.Withheld, history.Refused, history.Unknown, history.Invalid,
+}
+
 func (c *Checker) add(r *history.Record, at place) error {
 	switch {
-	case r.Op != history.Lookup && r.Op != history.Update:
-		return fmt.Errorf("the op is lookup or update, not %q", r.Op)
 	case r.End < r.Start:
 		return errors.New("it ends before it starts")
-	}
-	switch r.Outcome {
-	case history.OK, history.Absent:
-		return c.addAnswer(r, at)
-	case history.Invalid:
+	case !slices.Contains(outcomes, r.Outcome):
+		return fmt.Errorf("the outcome is one of %v, not %q", outcomes, r.Outcome)
+	case r.Outcome == history.Invalid:
 		c.violate(Verified, "label %q: the answer at %v failed verification", r.Label, at)
-	case history.Refused, history.Unknown:
-	default:
-		return fmt.Errorf("the outcome is ok, absent, refused, unknown or invalid, not %q", r.Outcome)
 	}
-	if r.Op == history.Update {
+	switch r.Op {
+	case history.Lookup, history.Update:
+		return c.addCall(r, at)
+	case history.Monitor:
+	case history.Erase:
+		c.addErasure(r, at)
+	case history.Enrol, history.Attest, history.Except, history.Freeze, history.List, history.Receipt, history.Retire:
+		c.steps = append(c.steps, step{r, at})
+	default:
+		return fmt.Errorf("there is no op %q", r.Op)
+	}
+	return nil
+}
+
+// addCall takes a lookup or an update.
+func (c *Checker) addCall(r *history.Record, at place) error {
+	if r.Outcome == history.Erased || r.Outcome == history.Withheld {
+		c.label(r.Label).denied.lower(r.End, at)
+	}
+	switch {
+	case r.Outcome == history.OK || r.Outcome == history.Absent || r.Outcome == history.Erased:
+		return c.addAnswer(r, at)
+	case r.Op == history.Update:
 		c.label(r.Label).send(r, version{}, at)
 	}
 	return nil
@@ -110,14 +130,14 @@ func (c *Checker) addAnswer(r *history.Record, at place) error {
 	switch {
 	case v.log < 0:
 		return fmt.Errorf("the log is one of %q, not %q", c.Logs, r.Log)
-	case r.Outcome == history.OK:
+	case r.Op == history.Update && r.Outcome != history.OK:
+		return fmt.Errorf("an update cannot be %s", r.Outcome)
+	case r.Outcome != history.Absent:
 		v.count = uint64(r.Version) + 1
-	case r.Op == history.Update:
-		return errors.New("an update cannot be absent")
 	}
 	c.addHead(v.log, r, at)
 	l := c.label(r.Label)
-	if s := l.see(r, v, at); s.value != digestOf(r.Value) && v.count > 0 {
+	if s := l.see(r, v, at); s.value != valueIn(r) && v.count > 0 {
 		c.violate(OneOrder, "label %q: %s has one value at %v and another at %v", r.Label, c.name(v), s.first, at)
 	}
 	if r.Op == history.Update {
@@ -141,11 +161,13 @@ func (c *Checker) Finish() (*Result, error) {
 	for log := range c.heads {
 		c.finishHeads(log)
 	}
+	c.checkRetirement()
 	var undecided error
 	for _, name := range slices.Sorted(maps.Keys(c.labels)) {
 		l := c.labels[name]
 		c.checkGrowth(l)
 		c.checkLeaving(l)
+		c.checkErasures(l)
 		c.checkOrigins(l)
 		undecided = errors.Join(undecided, c.checkOrder(l))
 	}

@@ -13,8 +13,14 @@ import (
 // digest stands for a value.
 type digest [16]byte
 
-func digestOf(value []byte) digest {
-	sum := sha256.Sum256(value)
+// erasureMark is the value of a version that marks an erasure.
+var erasureMark digest
+
+func valueIn(r *history.Record) digest {
+	if r.Op == history.Erase || r.Outcome == history.Erased {
+		return erasureMark
+	}
+	sum := sha256.Sum256(r.Value)
 	return digest(sum[:])
 }
 
@@ -59,6 +65,8 @@ type sighting struct {
 	// until is the greatest size at which it was given as current, and asked the latest start of such a lookup.
 	until bound[kt.Size]
 	asked bound[float64]
+	// served is the latest start of any lookup that got it, as current or not.
+	served bound[float64]
 	// origin is the update that made it, if checkOrigins found one.
 	origin *send
 }
@@ -79,6 +87,9 @@ type label struct {
 	name      string
 	sightings []*sighting // in the order of their versions
 	sends     []*send
+	erasures  []step
+	// denied is the earliest end of an answer which said that the label was erased.
+	denied bound[float64]
 }
 
 func (l *label) find(v version) (int, bool) {
@@ -88,10 +99,13 @@ func (l *label) find(v version) (int, bool) {
 func (l *label) see(r *history.Record, v version, at place) *sighting {
 	i, found := l.find(v)
 	if !found {
-		l.sightings = slices.Insert(l.sightings, i, &sighting{version: v, value: digestOf(r.Value), first: at})
+		l.sightings = slices.Insert(l.sightings, i, &sighting{version: v, value: valueIn(r), first: at})
 	}
 	s := l.sightings[i]
 	s.since.lower(r.TreeSize, at)
+	if r.Op == history.Lookup {
+		s.served.raise(r.Start, at)
+	}
 	if r.Op == history.Lookup && (!r.Fixed || v.count == 0) {
 		s.until.raise(r.TreeSize, at)
 	}
@@ -105,7 +119,7 @@ func (l *label) see(r *history.Record, v version, at place) *sighting {
 }
 
 func (l *label) send(r *history.Record, saved version, at place) {
-	s := &send{client: r.Client, value: digestOf(r.Value), outcome: r.Outcome, start: r.Start, end: r.End, saved: saved, at: at}
+	s := &send{client: r.Client, value: valueIn(r), outcome: r.Outcome, start: r.Start, end: r.End, saved: saved, at: at}
 	if r.Start < 0 {
 		s.start = math.Inf(-1) // the past was loaded, and its times only choose a head
 	}

@@ -26,6 +26,16 @@ const (
 	Verified Rule = "P2/verified"
 	// Left: once anyone has followed a label out of a log, that log's answer is never current.
 	Left Rule = "P3/left"
+	// Counted: the registrar forgets no cohort, statement or exception that it acknowledged, and invents none.
+	Counted Rule = "P4/counted"
+	// Receipted: a log retires only after a receipt, which names its last head and settles every cohort.
+	Receipted Rule = "P4/receipt"
+	// Archived: the archive proves that every head leads to the final one.
+	Archived Rule = "P4/archive"
+	// Gone: once an erasure has succeeded, no lookup gets a value from before it.
+	Gone Rule = "erasure/gone"
+	// Asked: a label is said to be erased only after the operator has asked for that.
+	Asked Rule = "erasure/asked"
 	// Dated: every answer has a head with a timestamp, and timestamps never go back.
 	Dated Rule = "P5/dated"
 )
@@ -39,7 +49,12 @@ type Result struct {
 	Labels  int    `json:"labels"`
 	Heads   int    `json:"heads"`
 	// Proven counts the heads for which the log gave a valid consistency proof.
-	Proven     int             `json:"heads_proven"`
+	Proven int `json:"heads_proven"`
+	// Archived counts the heads that a retired log's archive proved.
+	Archived int `json:"heads_archived,omitempty"`
+	// Erasures counts those that succeeded, and Receipts likewise.
+	Erasures   int             `json:"erasures,omitempty"`
+	Receipts   int             `json:"receipts,omitempty"`
 	Violations uint64          `json:"violations"`
 	Broken     map[Rule]uint64 `json:"broken"`
 	Examples   []string        `json:"examples,omitempty"`
@@ -55,8 +70,11 @@ func (c *Checker) violate(rule Rule, format string, args ...any) {
 
 // Summary is the result in one line.
 func (r *Result) Summary() string {
-	return fmt.Sprintf("%d records, %d labels, %d heads of which %d proven consistent: %d violations",
-		r.Records, r.Labels, r.Heads, r.Proven, r.Violations)
+	text := fmt.Sprintf("%d records, %d labels, %d heads of which %d proven consistent", r.Records, r.Labels, r.Heads, r.Proven)
+	if r.Erasures+r.Receipts > 0 {
+		text += fmt.Sprintf(" and %d from the archive, %d erasures, %d receipts", r.Archived, r.Erasures, r.Receipts)
+	}
+	return fmt.Sprintf("%s: %d violations", text, r.Violations)
 }
 
 func (r *Result) String() string {

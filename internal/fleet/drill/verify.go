@@ -7,8 +7,10 @@ import (
 	"path/filepath"
 	"time"
 
+	"keyferry.example/keyferry/internal/deploy"
 	"keyferry.example/keyferry/internal/fleet/check"
 	"keyferry.example/keyferry/internal/fleet/measure"
+	"keyferry.example/keyferry/kt/archive"
 )
 
 // proofPatience is how long a log may take to prove one head, once the run is over.
@@ -30,6 +32,10 @@ func (s *Session) verify(ctx context.Context, setup measure.Setup) error {
 		logs = append(logs, check.Public{Configuration: log.Configuration, URLs: s.Site.NearURLs(log)})
 	}
 	unproven := checker.Prove(ctx, s.Site.Options().Transport, logs, proofPatience)
+	if checker.Retired() {
+		files := archive.FS(os.DirFS(filepath.Join(s.Dir, deploy.ArchiveDir)))
+		unproven = errors.Join(unproven, checker.ProveArchive(ctx, files, logs[0]))
+	}
 	result, undecided := checker.Finish()
 	s.Say("the independent check: %s", result.Summary())
 	s.Record.Note(func(run *measure.Run) {

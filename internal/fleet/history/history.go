@@ -23,6 +23,21 @@ type Op string
 const (
 	Lookup Op = "lookup"
 	Update Op = "update"
+	// Monitor is recorded for its outcome. What it found is recorded as lookups.
+	Monitor Op = "monitor"
+	// Erase is the operator's. It is OK if the command said that no replica serves the label's values.
+	Erase Op = "erase"
+)
+
+// The steps of a retirement, which are about Cohorts. Attest is a device's, and the rest the operator's.
+const (
+	Enrol   Op = "enrol"
+	Attest  Op = "attest" // Refused means that the device was told that it is in no cohort
+	Except  Op = "except"
+	Freeze  Op = "freeze"
+	List    Op = "list"
+	Receipt Op = "receipt" // with the final head that it names
+	Retire  Op = "retire"
 )
 
 // Outcome is how an operation ended.
@@ -35,9 +50,21 @@ const (
 	Refused Outcome = "refused" // it had no effect
 	Unknown Outcome = "unknown" // an update that may or may not take effect
 	Invalid Outcome = "invalid" // the answer failed verification
+	// Erased is the proof that a version marks an erasure.
+	Erased Outcome = "erased"
+	// Withheld is the log's word that a version's value was erased.
+	Withheld Outcome = "withheld"
 )
 
-// Record is one update, or one label looked up.
+// Cohort is what one step of a retirement says of a cohort.
+type Cohort struct {
+	Name      string `json:"name"`
+	Devices   uint32 `json:"devices,omitempty"`
+	Closed    uint32 `json:"closed,omitempty"`
+	Exception string `json:"exception,omitempty"`
+}
+
+// Record is one operation. A lookup or an erasure has one for each label.
 type Record struct {
 	Op     Op     `json:"op"`
 	Client string `json:"client"`
@@ -49,7 +76,8 @@ type Record struct {
 	// Fixed marks a lookup that asked for Version rather than for the greatest one.
 	Fixed bool `json:"fixed,omitempty"`
 	// Value is the user's bytes: those sent by an update, whatever its outcome, or those found.
-	Value []byte `json:"value"`
+	Value   []byte   `json:"value"`
+	Cohorts []Cohort `json:"cohorts,omitempty"`
 
 	// The rest describe the verified answer, and are zero without one.
 	Log       string       `json:"log"`

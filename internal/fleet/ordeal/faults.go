@@ -16,6 +16,7 @@ const (
 	sudden   timing = iota // at any time, the seal included
 	prepared               // before or during the move, since it takes a while to set up
 	moving                 // only during the move
+	sealed                 // only after the seal
 )
 
 // fault is a story. Whatever it leaves stopped is started afterwards.
@@ -32,6 +33,7 @@ var (
 	deaf   = local.Cut{Deaf: true}
 	mute   = local.Cut{Mute: true}
 	cutOff = local.Cut{Deaf: true, Mute: true}
+	whole  = local.Cut{}
 )
 
 var faults = []fault{
@@ -54,10 +56,20 @@ var faults = []fault{
 	{"strand-replica", moving, func(t *trial) { t.cut(cutOff, 3*outage, t.anyOf(t.old.Replicas())) }},
 	{"lose-new-log", moving, (*trial).loseNewLog},
 	{"pause-movers", moving, func(t *trial) { t.pause(outage, layout.Names(t.old.Movers)...); t.kill(t.anyOf(t.old.Movers)) }},
+	{"kill-lookups", moving, func(t *trial) { t.kill(t.lookupServers()...); t.sleep(outage) }},
+	{"pause-lookups", moving, func(t *trial) { t.pause(2*outage, t.lookupServers()...) }},
+	{"strand-lookups", moving, func(t *trial) { t.cut(cutOff, 3*outage, t.lookupServers()...) }},
+	{"old-registrar", prepared, (*trial).oldRegistrar},
+	{"empty-registrar", prepared, (*trial).emptyRegistrar},
+	{"rewind-cell", moving, (*trial).rewindCell},
+	{"rewind-log", moving, (*trial).rewindLog},
+	{"rewind-sealed-log", sealed, (*trial).rewindLog},
+	{"restore-erased", sealed, (*trial).restoreErased},
+	{"strand-sealed", sealed, (*trial).strandSealed},
 }
 
 // Names lists the faults.
-func Names() []string { return namesOf(moving) }
+func Names() []string { return namesOf(sealed) }
 
 // namesOf lists the faults that are no more demanding than a timing.
 func namesOf(limit timing) (names []string) {
@@ -129,12 +141,27 @@ func (t *trial) restore(nodes []*layout.Node) {
 	names := layout.Names(nodes)
 	t.backUp(names...)
 	t.swap(backupSuffix, names...)
+	t.expectHalt(names)
+}
+
+// expectHalt starts every node, waits for the old log to halt, and returns the restored nodes' true disks.
+func (t *trial) expectHalt(restored []string) {
 	t.start()
 	t.step(func() error {
 		return t.await(t.ctx, "the restored log to halt", func() bool { return t.leaderState(t.ctx, t.old).Halted != "" })
 	})
 	t.sleep(outage)
-	t.swap(asideSuffix, names...)
+	t.swap(asideSuffix, restored...)
+}
+
+// lookupServers returns one of each log that has any.
+func (t *trial) lookupServers() (names []string) {
+	for _, log := range []*layout.Log{t.old, t.new} {
+		if len(log.Lookups) > 0 {
+			names = append(names, t.anyOf(log.Lookups))
+		}
+	}
+	return names
 }
 
 func (t *trial) flip(node, pattern string) {
@@ -149,7 +176,7 @@ func (t *trial) flipPartition() {
 }
 
 func (t *trial) loseNewLog() {
-	nodes := layout.Names(slices.Concat(t.new.Sequencers, t.new.Replicas()))
+	nodes := layout.Names(slices.Concat(t.new.Sequencers, t.new.Replicas(), t.new.Lookups))
 	t.setCut(local.Cut{Deaf: true, Mute: true, Phones: true}, nodes...)
 	t.step(func() error { return t.probes.withoutNewLog(t.ctx) })
 	t.sleep(outage)

@@ -1,6 +1,6 @@
 // Package ordeal is the drill that puts a cluster on this machine through every fault that real
-// processes allow: before a move, during it and at the seal. It judges recovery alone. The answers
-// are for the history, and so for package check.
+// processes allow: before a move, during it, at the seal and up to the old log's retirement. It judges
+// recovery alone. The answers are for the history, and so for package check.
 package ordeal
 
 import (
@@ -56,6 +56,8 @@ type ordeal struct {
 	random   *rand.Rand
 	old, new *layout.Log
 	probes   *probes
+	accounts *accounts
+	cohorts  []cohort
 }
 
 const (
@@ -69,8 +71,8 @@ const (
 func (o *ordeal) prepare(ctx context.Context, d *drill.Drill) (err error) {
 	o.Drill, o.random = d, rand.New(rand.NewPCG(d.Seed, 1<<62))
 	logs := d.Site.Layout().Logs
-	if d.Shard.Count > 1 || len(logs) != 2 || len(logs[0].Sequencers) < 3 || len(logs[0].Cells) < 3 {
-		return errors.New("this drill needs one generator, and two logs of at least three sequencers and three cells")
+	if d.Shard.Count > 1 || len(logs) != 2 || len(logs[0].Sequencers) < 3 || len(logs[0].Cells) < 3 || d.Site.Layout().Registrar == nil {
+		return errors.New("this drill needs one generator, a registrar, and two logs of at least three sequencers and three cells")
 	}
 	if err := o.addWitnesses(ctx); err != nil {
 		return err
@@ -96,34 +98,63 @@ func (o *ordeal) addWitnesses(ctx context.Context) error {
 
 func (o *ordeal) play(ctx context.Context, d *drill.Drill) error {
 	defer o.probes.start(ctx, d.Seed)()
-	before, during := o.schedule()
+	before, during, after := o.schedule()
+	if err := o.signUp(ctx); err != nil {
+		return err
+	}
+	defer o.accounts.startErasing(ctx)()
 	if err := d.At(ctx, d.Calm); err != nil {
 		return err
 	}
-	for _, f := range before {
-		if err := o.endure(ctx, f, "before the move"); err != nil {
-			return err
-		}
+	if err := o.endureAll(ctx, before, "before the move"); err != nil {
+		return err
 	}
 	if err := o.move(ctx, during); err != nil {
 		return err
 	}
-	return o.seal(ctx)
+	if err := o.seal(ctx); err != nil {
+		return err
+	}
+	return o.endureAll(ctx, append(after, fault{"retirement", sealed, (*trial).retire}), "after the seal")
 }
 
-func (o *ordeal) schedule() (before, during []fault) {
+func (o *ordeal) signUp(ctx context.Context) (err error) {
+	o.accounts, err = newAccounts(ctx, o.Drill)
+	t := &trial{ordeal: o, ctx: ctx, err: err}
+	for range firstCohorts {
+		t.enrol()
+	}
+	return t.err
+}
+
+func (o *ordeal) schedule() (before, during, after []fault) {
 	for _, i := range o.random.Perm(len(o.Faults)) {
-		if f := find(o.Faults[i]); f.when == moving || o.random.IntN(2) == 0 {
+		switch f := find(o.Faults[i]); {
+		case f.when == sealed:
+			after = append(after, f)
+		case f.when == moving || o.random.IntN(2) == 0:
 			during = append(during, f)
-		} else {
+		default:
 			before = append(before, f)
 		}
 	}
-	return before, during
+	return before, during, after
+}
+
+func (o *ordeal) endureAll(ctx context.Context, faults []fault, when string) error {
+	for _, f := range faults {
+		if err := o.endure(ctx, f, when); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // move goes slowly until the faults are over, and then at the drill's own pace.
 func (o *ordeal) move(ctx context.Context, faults []fault) error {
+	if err := o.keepUnmoved(ctx); err != nil {
+		return err
+	}
 	pace := o.Pace
 	o.Pace.Rate = 1 + uint64(float64(o.People.Accounts)/(moveShare.Seconds()*float64(len(faults)+1)))
 	if err := o.StartMove(ctx); err != nil {

@@ -56,7 +56,7 @@ func newProbes(d *drill.Drill) (p *probes, err error) {
 	slices.SortFunc(p.labels, func(a, b []byte) int { return cmp.Compare(d.Site.Router.Rank(a), d.Site.Router.Rank(b)) })
 	old := d.Site.Layout().Logs[0]
 	for _, server := range slices.Concat(old.Replicas(), old.Lookups) {
-		stubborn, err := client.New(pinned(d.Site.Options(), server.URL()))
+		stubborn, err := client.New(pinned(d.Site.Options(), 0, server.URL()))
 		if err != nil {
 			return nil, err
 		}
@@ -66,10 +66,11 @@ func newProbes(d *drill.Drill) (p *probes, err error) {
 	return p, err
 }
 
-func pinned(o client.Options, url string) client.Options {
+// pinned makes a phone ask one server of the log with an index.
+func pinned(o client.Options, index int, url string) client.Options {
 	locate := o.Locate
 	o.Route, o.Locate = nil, func(log client.Log) []string {
-		if log.Index == 0 {
+		if log.Index == index {
 			return []string{url}
 		}
 		return locate(log)

@@ -90,18 +90,23 @@ func (t *trial) data(node string) string { return deploy.Data(deploy.Bundle(t.Di
 
 // The suffixes of folders beside a node's data.
 const (
-	backupSuffix = ".backup"
-	asideSuffix  = ".aside"
+	backupSuffix  = ".backup"
+	asideSuffix   = ".aside"
+	unmovedSuffix = ".unmoved" // from before the move
 )
 
 // backUp copies the nodes' disks as they all are at one moment, and lets the log move on.
 func (t *trial) backUp(nodes ...string) {
+	t.snapshot(backupSuffix, nodes...)
+	t.sleep(outage)
+}
+
+func (t *trial) snapshot(suffix string, nodes ...string) {
 	t.each(nodes, t.Site.Pause)
 	t.sleep(pollPeriod) // a signal takes a moment to stop every thread
-	t.each(nodes, func(node string) error { return os.CopyFS(t.data(node)+backupSuffix, os.DirFS(t.data(node))) })
+	t.each(nodes, func(node string) error { return os.CopyFS(t.data(node)+suffix, os.DirFS(t.data(node))) })
 	t.each(nodes, t.Site.Resume)
 	t.step(func() error { return t.awaitRecovery(t.ctx) })
-	t.sleep(outage)
 }
 
 // swap kills the nodes, and gives each the disk with a suffix. The one it had is set aside.
@@ -163,4 +168,13 @@ func (t *trial) expectDamage(node string) {
 
 func (t *trial) dropBackups(nodes ...string) {
 	t.each(nodes, func(node string) error { return os.RemoveAll(t.data(node) + backupSuffix) })
+}
+
+// insist repeats a step that is safe to repeat until it succeeds.
+func (t *trial) insist(what string, take func() error) {
+	t.step(func() error {
+		var last error
+		err := t.await(t.ctx, what, func() bool { last = take(); return last == nil })
+		return errors.Join(err, last)
+	})
 }
