@@ -3,6 +3,7 @@ package check
 import (
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/anishathalye/porcupine"
@@ -43,6 +44,8 @@ func (c *Checker) checkOrder(l *label) error {
 	if len(l.sends) == 0 {
 		return nil // no operation has a start, so the order of the versions is a valid one
 	}
+	// A search for a fixed version can look into a later log before the label has come there.
+	l.sightings = slices.DeleteFunc(l.sightings, func(s *sighting) bool { return s.log > 0 && s.count == 0 && !s.seen.set() })
 	var ops []porcupine.Operation
 	add := func(input any, start, end float64) {
 		start -= c.Tolerance.Seconds()
