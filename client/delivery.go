@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/transport/peer"
 	"keyferry.example/keyferry/kt/archive"
 )
 
@@ -118,7 +119,7 @@ func (d *delivery) send(ctx context.Context, request *api.Request) (*api.Reply, 
 		switch {
 		case all, most && spent:
 			return nil, d.objections.refusal
-		case spent, d.silent() && d.archived.Load(), d.nowhere():
+		case spent, d.silent() && d.archived.Load(), !d.anyBut(nil): // a retired log need not have an address
 			return nil, d.refused()
 		case d.now() >= next:
 			next = d.launch(ctx, request, box)
@@ -141,12 +142,14 @@ func (d *delivery) prolong() {
 // silent reports whether the last that was heard, if anything, may not have come from the log.
 func (d *delivery) silent() bool { return d.last.Code == api.Unavailable }
 
-// nowhere reports whether the log has no address, as a retired one need not.
-func (d *delivery) nowhere() bool {
-	for range d.replicas {
-		return false
+// anyBut reports whether the log has an address that is not excluded.
+func (d *delivery) anyBut(excluded []string) bool {
+	for url := range d.replicas {
+		if !slices.Contains(excluded, url) {
+			return true
+		}
 	}
-	return true
+	return false
 }
 
 // lookForArchive ends the wait for a silent log that has an archive, since a retired log's address
@@ -201,7 +204,7 @@ func (d *delivery) noteFrom(url string, refusal *api.Error) {
 		return
 	}
 	put(&d.resting, url, d.now()+min(refusal.RetryAfter, mostHint))
-	if d.log.health.pick(d.replicas, d.barred(), d.now()) != "" {
+	if d.anyBut(d.barred()) {
 		d.hint = hint
 	}
 }
@@ -219,7 +222,7 @@ func (d *delivery) barred() []string {
 
 // untried returns the next replica of this pass, if there is one.
 func (d *delivery) untried() string {
-	return d.log.health.pick(d.replicas, append(d.barred(), d.tried...), d.now())
+	return d.pick(d.log, d.replicas, append(d.barred(), d.tried...))
 }
 
 func (d *delivery) note(refusal *api.Error) {
@@ -236,9 +239,9 @@ func (d *delivery) note(refusal *api.Error) {
 
 // nextAttempt returns the uptime at which to ask again after a refusal.
 func (d *delivery) nextAttempt() time.Duration {
-	if !d.log.health.afford(d.now()) {
+	if !d.log.health.extras.Spend(d.now()) {
 		d.backoff = mostBackoff
-	} else if d.refusals < passLength && d.untried() != "" {
+	} else if d.refusals < passLength && d.anyBut(append(d.barred(), d.tried...)) {
 		return d.now()
 	}
 	wait := jitter(max(d.hint, d.backoff))
@@ -263,11 +266,8 @@ func (d *delivery) refused() error {
 // launch asks one more replica, and returns the uptime at which to ask yet another.
 func (d *delivery) launch(ctx context.Context, request *api.Request, box *mailbox) time.Duration {
 	if len(d.flying) > 0 {
-		if d.effort == effortLookup {
-			d.log.health.shun(d.flying[len(d.flying)-1], d.now())
-		}
 		d.hedge *= 3 // two slow replicas suggest a slow network
-		if !d.log.health.afford(d.now()) {
+		if !d.log.health.extras.Spend(d.now()) {
 			return d.now() + d.hedge
 		}
 	}
@@ -287,14 +287,26 @@ func (d *delivery) launch(ctx context.Context, request *api.Request, box *mailbo
 // attempt may outlive the delivery, so it reads only the fields that never change.
 func (d *delivery) attempt(ctx context.Context, url string, request *api.Request, box *mailbox) {
 	start := d.now()
-	reply, err := d.options.Transport.RoundTrip(ctx, url, request)
-	if err == nil {
-		d.log.health.forgive(url)
-	} else if api.Is(err, api.Unavailable) && d.effort != effortUpdate {
-		d.log.health.shun(url, d.now())
-	}
+	reply, err := d.roundTrip(ctx, url, request)
 	// Only the first reply measures the network: a later one measures a replica's trouble.
 	if box.put(arrival{url, reply, err}) {
-		d.log.health.measure(d.effort, d.now()-start)
+		d.log.health.trips[d.effort].Measure(d.now() - start)
 	}
+}
+
+// roundTrip tells the table of peers how a request went. Only lookups are alike enough to be timed,
+// and an update that fails says more about the log's leader than about the replica.
+func (d *delivery) roundTrip(ctx context.Context, url string, request *api.Request) (*api.Reply, error) {
+	peers := d.peers()
+	if d.effort == effortLookup {
+		call := peers.Begin(url, d.now())
+		reply, err := d.options.Transport.RoundTrip(ctx, url, request)
+		call.End(d.now(), peer.OutcomeOf(err))
+		return reply, err
+	}
+	reply, err := d.options.Transport.RoundTrip(ctx, url, request)
+	if err == nil || d.effort != effortUpdate {
+		peers.Report(url, d.now(), peer.OutcomeOf(err))
+	}
+	return reply, err
 }

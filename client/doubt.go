@@ -7,6 +7,7 @@ import (
 	"strconv"
 
 	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/transport/peer"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -61,7 +62,7 @@ func (r *round) blame(ctx context.Context, d *delivery, label []byte, err error)
 
 // distrust has the round asked again, of another replica if there is one.
 func (r *round) distrust(d *delivery, why *api.Error) error {
-	r.log.health.shun(d.source, d.now())
+	d.peers().Report(d.source, d.now(), peer.Failed)
 	return r.abandon(why)
 }
 

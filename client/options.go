@@ -75,8 +75,9 @@ func (o Options) withDefaults() (settings, error) {
 	case NoStorage:
 		o.Storage = nil
 	}
+	o.shortcuts.Edge = cmp.Or(o.shortcuts.Edge, &loadtest.Edge{Started: time.Now()})
 	if o.Runtime == nil {
-		o.Runtime = systemRuntime{time.Now()}
+		o.Runtime = systemRuntime{o.shortcuts.Edge.Started}
 	}
 	o.ReadPatience = cmp.Or(o.ReadPatience, 750*time.Millisecond)
 	o.WritePatience = cmp.Or(o.WritePatience, 15*time.Second)

@@ -3,13 +3,10 @@ package client
 import (
 	"iter"
 	"slices"
-	"sync"
-	"sync/atomic"
 	"time"
-)
 
-// shunFor is how long a replica that failed or dawdled is asked last.
-const shunFor = 2 * time.Second
+	"keyferry.example/keyferry/internal/transport/peer"
+)
 
 // effort classes requests by how long a healthy replica takes over them. Each class has more
 // patience than the one before.
@@ -26,94 +23,40 @@ const (
 // hedges says when a second replica is asked: after first while nothing is known of the network,
 // and never before least. An update waits for its epoch, and catching up is costly to do twice.
 var hedges = [efforts]struct{ first, least time.Duration }{
-	effortLookup:  {60 * time.Millisecond, 25 * time.Millisecond},
+	effortLookup:  {60 * time.Millisecond, 10 * time.Millisecond},
 	effortBatch:   {500 * time.Millisecond, 250 * time.Millisecond},
 	effortUpdate:  {2500 * time.Millisecond, 2500 * time.Millisecond},
 	effortCatchUp: {3 * time.Second, 3 * time.Second},
 }
 
 // health is what has been learned of one log's replicas. Clients made from one another share it.
-// It takes no lock: one head ends thousands of an edge server's updates at once, and a queue for a
-// lock then makes requests late, whose retries lengthen the queue.
 type health struct {
-	shunned sync.Map // by URL, the uptime until which a replica is asked last
-	trips   [efforts]atomic.Pointer[roundTrip]
-	solvent atomic.Int64 // the uptime by which all extra requests will have been earned back
-}
-
-// Hedges and immediate retries help when one replica is in trouble, and multiply the load when all
-// are. So they come out of a budget, whose burst covers the requests that one dying replica strands.
-const (
-	extraBurst = 500
-	// One is earned back in extraCost, so that a phone has its budget back soon after an outage,
-	// and one more for every requestsPerExtra.
-	extraCost        = 100 * time.Millisecond
-	requestsPerExtra = 10
-)
-
-// afford reports whether the budget allows one extra request, and charges for it.
-func (h *health) afford(now time.Duration) bool {
-	for {
-		before := h.solvent.Load()
-		after := max(time.Duration(before), now) + extraCost
-		if after > now+extraBurst*extraCost {
-			return false
-		}
-		if h.solvent.CompareAndSwap(before, int64(after)) {
-			return true
-		}
-	}
-}
-
-// roundTrip is a running mean and deviation, weighted as in TCP's retransmission timer.
-type roundTrip struct{ mean, deviation time.Duration }
-
-// with returns the figures after one more sample. A nil r has had none.
-func (r *roundTrip) with(sample time.Duration) *roundTrip {
-	if r == nil || r.mean == 0 {
-		return &roundTrip{sample, sample / 8}
-	}
-	return &roundTrip{r.mean + (sample-r.mean)/8, r.deviation + ((sample-r.mean).Abs()-r.deviation)/4}
+	trips  [efforts]peer.Timer
+	extras peer.Budget
 }
 
 // begin counts a request, and returns its usual length and the length at which it is hedged.
 func (h *health) begin(e effort) (usual, hedge time.Duration) {
-	if h.solvent.Load() > 0 {
-		h.solvent.Add(-int64(extraCost / requestsPerExtra))
-	}
-	trip := h.trips[e].Load()
-	if trip == nil || trip.mean == 0 {
+	h.extras.Earn()
+	usual = h.trips[e].Usual()
+	if usual == 0 {
 		return 0, hedges[e].first
 	}
-	return trip.mean, max(hedges[e].least, trip.mean*3/2+4*trip.deviation)
+	return usual, max(hedges[e].least, h.trips[e].Late())
 }
 
-// measure may lose one of two samples that arrive together, which an average can spare.
-func (h *health) measure(e effort, sample time.Duration) {
-	h.trips[e].Store(h.trips[e].Load().with(sample))
-}
+// peers returns how quick each replica of every log has lately been.
+func (f *family) peers() *peer.Table { return &f.options.Edge.Peers }
 
-func (h *health) shun(url string, now time.Duration) { h.shunned.Store(url, now+shunFor) }
-
-func (h *health) forgive(url string) { h.shunned.Delete(url) }
-
-func (h *health) shuns(url string, now time.Duration) bool {
-	until, ok := h.shunned.Load(url)
-	return ok && now < until.(time.Duration)
-}
-
-// pick returns the first candidate that is not excluded, preferring one that is not shunned.
-func (h *health) pick(candidates iter.Seq[string], excluded []string, now time.Duration) (url string) {
-	for candidate := range candidates {
-		switch {
-		case slices.Contains(excluded, candidate):
-		case !h.shuns(candidate, now):
-			return candidate
-		case url == "":
-			url = candidate
+// pick chooses among the candidates that are not excluded. It returns "" if there is none.
+func (f *family) pick(log *endpoint, candidates iter.Seq[string], excluded []string) (url string) {
+	return f.peers().Choose(f.options.Runtime.Uptime(), log.health.trips[effortLookup].Usual(), func(yield func(string) bool) {
+		for url := range candidates {
+			if !slices.Contains(excluded, url) && !yield(url) {
+				return
+			}
 		}
-	}
-	return url
+	})
 }
 
 // replicas lists a log's replicas in this client's order. The order is fixed, so that a phone

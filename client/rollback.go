@@ -21,7 +21,7 @@ func (c *Client) reportRollback(ctx context.Context, log int, failure error) err
 	}
 	l, _ := c.snapshot(log)
 	head := l.head().SignedRoot
-	url := l.health.pick(c.replicas(l.endpoint, nil), nil, c.options.Runtime.Uptime())
+	url := c.pick(l.endpoint, c.replicas(l.endpoint, nil), nil)
 	if head.Size == 0 || url == "" {
 		return failure
 	}

@@ -132,7 +132,8 @@ func TestLinksNoServerCodeAndBuildsForPhones(t *testing.T) {
 			t.Fatalf("%s: %v\n%s", target, err, out)
 		}
 		for name := range strings.FieldsSeq(string(out)) {
-			if strings.Contains(name, "keyferry/internal/") && !strings.Contains(name, "/internal/wire") && !strings.HasSuffix(name, "/internal/loadtest") {
+			_, inner, internal := strings.Cut(name, "keyferry/internal/")
+			if internal && !strings.HasPrefix(inner, "wire") && inner != "loadtest" && inner != "transport/peer" {
 				t.Errorf("%s links %s", target, name)
 			}
 		}

@@ -2,6 +2,12 @@
 // They live under internal so that no app can reach them.
 package loadtest
 
+import (
+	"time"
+
+	"keyferry.example/keyferry/internal/transport/peer"
+)
+
 // Shortcuts let one client stand in for millions of phones in bounded memory.
 type Shortcuts struct {
 	// SkipContacts stops lookups from being monitored afterwards, so the state does not grow
@@ -12,6 +18,14 @@ type Shortcuts struct {
 	// SkipTombstones stops the client from remembering which labels have moved, so each lookup
 	// asks the old log again until it is sealed.
 	SkipTombstones bool
+	// Edge, if set, is shared with other clients, as it is with clones in any case.
+	Edge *Edge
+}
+
+// Edge is what the clients behind one edge server learn of replicas together.
+type Edge struct {
+	Peers   peer.Table
+	Started time.Time // from which they all count their uptime
 }
 
 // Apply sets the shortcuts of a *client.Options. Package client defines it.

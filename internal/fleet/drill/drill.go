@@ -99,15 +99,15 @@ func (d *Drill) run(ctx context.Context, scenario *Scenario) error {
 }
 
 func (d *Drill) prepareLoad(ctx context.Context) (*load.Load, error) {
-	forgetful, err := template(d.Site.LookupOptions(), true)
+	forgetful, err := d.template(d.Site.LookupOptions(), true)
 	if err != nil {
 		return nil, err
 	}
-	mindful, err := template(d.Site.LookupOptions(), false)
+	mindful, err := d.template(d.Site.LookupOptions(), false)
 	if err != nil {
 		return nil, err
 	}
-	owner, err := template(d.Site.Options(), true)
+	owner, err := d.template(d.Site.Options(), true)
 	if err != nil {
 		return nil, err
 	}
@@ -122,8 +122,8 @@ func (d *Drill) prepareLoad(ctx context.Context) (*load.Load, error) {
 }
 
 // template returns a new phone that does not monitor what it looks up.
-func template(options client.Options, forgetful bool) (*client.Client, error) {
-	loadtest.Apply(&options, loadtest.Shortcuts{SkipContacts: true, SkipTombstones: forgetful})
+func (d *Drill) template(options client.Options, forgetful bool) (*client.Client, error) {
+	loadtest.Apply(&options, loadtest.Shortcuts{SkipContacts: true, SkipTombstones: forgetful, Edge: &d.Site.Edge})
 	return client.New(options)
 }
 

@@ -5,12 +5,14 @@ import (
 	"context"
 	"errors"
 	"io"
+	"time"
 
 	"keyferry.example/keyferry/client"
 	"keyferry.example/keyferry/internal/deploy"
 	"keyferry.example/keyferry/internal/fleet/edge"
 	"keyferry.example/keyferry/internal/fleet/past"
 	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/loadtest"
 	"keyferry.example/keyferry/internal/local"
 	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/kt"
@@ -38,6 +40,7 @@ type Site struct {
 	*local.Cluster
 	Operator move.Operator
 	Router   *edge.Router
+	Edge     loadtest.Edge // for all the phones that make load
 
 	options client.Options
 	access  Access
@@ -83,6 +86,7 @@ func New(cluster *local.Cluster, access Access) (*Site, error) {
 		Router:   &edge.Router{Layout: cluster.Layout, Index: access.Index, Count: max(access.Count, 1)},
 		options:  cluster.ClientOptions(),
 		access:   access,
+		Edge:     loadtest.Edge{Started: time.Now()},
 	}
 	for _, log := range cluster.Layout().Logs {
 		keys, err := deploy.ReadKeys(cluster.Dir, log.Name)

@@ -1,0 +1,18 @@
+package peer
+
+import "keyferry.example/keyferry/api"
+
+// OutcomeOf returns what a call's error shows of the peer.
+func OutcomeOf(err error) Outcome {
+	if err == nil {
+		return Answered
+	}
+	switch api.AsError(err).Code {
+	case api.Unavailable, api.Halted:
+		return Failed
+	case api.Overloaded, api.Behind:
+		return Busy
+	default:
+		return Answered
+	}
+}

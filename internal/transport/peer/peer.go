@@ -1,0 +1,186 @@
+// Package peer chooses which of several servers to call, by how long each has lately taken, and
+// says when to call a second. It reads no clock and starts no task, so phones, servers and the
+// simulator all use it. Every time is an uptime.
+//
+// Nothing here takes a lock. One head ends thousands of an edge server's updates at once, and a queue
+// for a lock would make requests late. Two samples that arrive together may count as one.
+package peer
+
+import (
+	"iter"
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// memory is roughly the span of time over which a peer's waits are averaged.
+	memory = 20 * time.Millisecond
+	// slack is a difference between two peers' waits that is not worth acting on.
+	slack = 2 * time.Millisecond
+	// A peer starts to lose calls once it takes leastRatio times as long as another, and has lost
+	// them all at mostRatio. With one threshold, every caller would leave it in the same instant.
+	leastRatio, mostRatio = 1.25, 3
+	// A peer that has lost its calls gets a probe after missing probeEvery of them, or after probeAfter.
+	// One that has failed gets at most one in probeGap.
+	probeGap   = 50 * time.Millisecond
+	probeEvery = 64
+	probeAfter = 2 * time.Second
+
+	down time.Duration = math.MaxInt64 / 8 // the wait expected of a peer whose last call failed
+)
+
+// Table is what a caller has learned of its peers. Its zero value is ready for concurrent use.
+type Table struct {
+	peers sync.Map // *state by name
+}
+
+type state struct {
+	wait    atomic.Int64 // the mean, or zero before any sample
+	sampled atomic.Int64 // when the last sample was taken
+	failed  atomic.Bool
+	pending atomic.Int64 // timed calls in progress
+	heard   atomic.Int64 // when a call last ended, or a timed one began with none in progress
+	missed  atomic.Int64 // calls that it has lost since its last probe
+}
+
+func (t *Table) state(name string) *state {
+	s, known := t.peers.Load(name)
+	if !known {
+		s, _ = t.peers.LoadOrStore(name, new(state))
+	}
+	return s.(*state)
+}
+
+// expected returns how long a call would take, or zero if nothing is known. A peer that owes answers
+// is as slow as its silence is long, so one that hangs is left long before any call times out.
+func (s *state) expected(now time.Duration) time.Duration {
+	wait := time.Duration(s.wait.Load())
+	switch {
+	case s.failed.Load():
+		return down
+	case s.pending.Load() > 0:
+		return max(wait, now-time.Duration(s.heard.Load()))
+	}
+	return wait
+}
+
+// dueProbe counts a lost call, and reports whether the peer should have it all the same.
+// It gets one probe at a time, so a peer that is still slow delays almost nobody.
+func (s *state) dueProbe(now time.Duration) bool {
+	missed, heard := s.missed.Add(1), s.heard.Load()
+	quiet := now - time.Duration(heard)
+	due := s.pending.Load() == 0 && (missed >= probeEvery && (quiet >= probeGap || !s.failed.Load()) || quiet >= probeAfter)
+	return due && s.missed.CompareAndSwap(missed, 0) && s.heard.CompareAndSwap(heard, int64(now))
+}
+
+// Choose returns the first candidate that is not clearly slower than another, or "" if there is none.
+// So the order is the caller's preference: a fixed one keeps a connection warm, and a shuffled one
+// spreads load. A candidate that has never been timed is expected to take the usual wait.
+func (t *Table) Choose(now, usual time.Duration, candidates iter.Seq[string]) (chosen string) {
+	const compared = 4 // candidates that are up; a log may have a thousand
+	type option struct {
+		*state
+		name string
+		wait time.Duration
+	}
+	options, best, up := make([]option, 0, 2*compared), down, 0
+	for name := range candidates {
+		o := option{state: t.state(name), name: name}
+		if o.wait = o.expected(now); o.wait == 0 || o.wait < usual && o.state.wait.Load() == 0 {
+			o.wait = usual
+		}
+		options, best = append(options, o), min(best, o.wait)
+		if o.wait < down {
+			up++
+		}
+		if up == compared {
+			break
+		}
+	}
+	limit := time.Duration(float64(best)*tolerance(now)) + slack
+	for _, o := range options {
+		if o.wait <= limit || o.dueProbe(now) {
+			return o.name
+		}
+	}
+	return ""
+}
+
+// Failed reports whether the last call to a peer failed.
+func (t *Table) Failed(name string) bool { return t.state(name).failed.Load() }
+
+// tolerance returns a ratio from leastRatio to mostRatio. It hashes the time, so simulations repeat.
+func tolerance(now time.Duration) float64 {
+	const golden = 0x9e3779b97f4a7c15
+	return leastRatio + (mostRatio-leastRatio)*float64(uint64(now)*golden>>48)/(1<<16)
+}
+
+// Outcome is what a call showed of its peer.
+type Outcome int
+
+const (
+	// Answered covers any reply or refusal that another peer would have given too.
+	Answered Outcome = iota
+	// Busy is the refusal of a peer that is overloaded or behind. It counts as a slow answer, however soon it came.
+	Busy
+	// Failed says that the peer is down, cut off, or not ready.
+	Failed
+	// Abandoned says only that the call took at least as long as it did.
+	Abandoned
+)
+
+// Call is a timed call in progress.
+type Call struct {
+	peer  *state
+	began time.Duration
+}
+
+// Begin starts to time a call, which the caller must End. Time only calls that every healthy peer
+// answers about as quickly, and Report the others.
+func (t *Table) Begin(name string, now time.Duration) Call {
+	s := t.state(name)
+	if s.pending.Load() == 0 {
+		s.heard.Store(int64(now))
+	}
+	s.pending.Add(1)
+	return Call{s, now}
+}
+
+// End records how a call went.
+func (c Call) End(now time.Duration, outcome Outcome) {
+	s, wait := c.peer, max(now-c.began, 1)
+	s.report(now, outcome)
+	s.pending.Add(-1)
+	mean := time.Duration(s.wait.Load())
+	switch {
+	case outcome == Busy:
+		s.sample(now, max(wait, min(2*mostRatio*mean, time.Second)))
+	case outcome == Answered, outcome == Abandoned && wait > mean:
+		s.sample(now, wait)
+	}
+}
+
+// Report records the outcome of a call that was not timed.
+func (t *Table) Report(name string, now time.Duration, outcome Outcome) {
+	t.state(name).report(now, outcome)
+}
+
+func (s *state) report(now time.Duration, outcome Outcome) {
+	if outcome != Abandoned {
+		s.heard.Store(int64(now))
+		s.failed.Store(outcome == Failed)
+	}
+}
+
+// sample weighs a wait by the time since the last, so that a few probes outweigh a bad spell.
+func (s *state) sample(now, wait time.Duration) {
+	const leastWeight = 1.0 / 64 // for answers that arrive in one packet
+	gap := max(now-time.Duration(s.sampled.Swap(int64(now))), 0)
+	weight, mean := max(leastWeight, float64(gap)/float64(gap+memory)), s.wait.Load()
+	if mean == 0 {
+		weight = 1
+	}
+	s.wait.Store(mean + int64(weight*float64(int64(wait)-mean)))
+}
