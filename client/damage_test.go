@@ -1,0 +1,45 @@
+package client_test
+
+import (
+	"maps"
+	"testing"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/client"
+)
+
+// One bad reply may be a proxy's, so the client asks again. If it stays bad, none may go unnoticed.
+func TestEveryReplyThatStaysWrongIsAnAlarm(t *testing.T) {
+	lie(t, func(t *testing.T, d *directory, sleeper *phone) {
+		d.set("alice", "tablet")
+		sleeper.expect("alice", "tablet", 0)
+		d.sleep(10)
+		d.migrate()
+		for victim := 1; ; victim++ {
+			p := d.phone()
+			p.disk.records = maps.Clone(sleeper.disk.records)
+			p.restart()
+			replies, spoilt := 0, ""
+			p.network = tamper(func(request *api.Request, result *api.BatchResult) {
+				if len(result.Body) == 0 {
+					return
+				}
+				question := string(request.Op) + string(request.Body)
+				if replies++; replies == victim {
+					spoilt = question
+				}
+				if question == spoilt {
+					result.Body[len(result.Body)-1] ^= 1
+				}
+			})
+			_, err := p.Monitor(ctx)
+			if spoilt == "" {
+				if victim == 1 {
+					t.Fatal("monitoring got no reply")
+				}
+				return
+			}
+			expectLie(t, err, client.LieProof)
+		}
+	})
+}
