@@ -131,6 +131,8 @@ func TestOneClientServesManyGoroutines(t *testing.T) {
 // goroutines is the system's runtime as a host.Host.
 type goroutines struct{ client.Runtime }
 
+func (goroutines) Yield() { host.OS{}.Yield() }
+
 func (g goroutines) Wait(ctx context.Context, done <-chan struct{}, limit time.Duration) error {
 	if g.Runtime.Wait(ctx, done, limit) != nil {
 		return cmp.Or(ctx.Err(), host.ErrTimeout)

@@ -14,12 +14,19 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/token"
+	"keyferry.example/keyferry/internal/transport/admission"
 	"keyferry.example/keyferry/kt"
 )
 
 const (
 	keptBuffer = 256 << 10
+	// requestCost is the memory of a request apart from its body: a stack, and room for the usual reply.
+	requestCost = 16 << 10
+	// refusalDelay slows a caller that is past its share. A refusal costs a third as much as a lookup,
+	// and one that came at once would let each of its connections ask again at once.
+	refusalDelay = 250 * time.Millisecond
 	// maxSkipped is how much of a refused body is read. Closing a connection with bytes unread
 	// can destroy the refusal before the client sees it.
 	maxSkipped = 4 * api.MaxRequest
@@ -45,20 +52,41 @@ func tooLarge(op api.Op) error {
 	return api.Errorf(api.TooLarge, "a request for %s holds at most %d bytes", op, maxBody(op))
 }
 
+// classify returns the class in which a request passes the gate, and the one whose memory it takes.
+func classify(op api.Op, closing bool) (gate, memory admission.Class) {
+	switch {
+	case op == api.OpHead, op == api.OpUpdate:
+		return admission.Urgent, admission.Urgent
+	case op == api.OpBatch, op == api.OpDistinguished, op.Monitors(), closing:
+		return admission.Lookup, admission.Monitor
+	default:
+		return admission.Lookup, admission.Lookup
+	}
+}
+
 // exchange is the memory of one request, from its admission until its reply has been written.
 type exchange struct {
 	request      api.Request
 	out, compact []byte
-	admission    *admission
-	weight       int64
+	ticket       *admission.Ticket
 	home         *sync.Pool
 }
 
 type exchangeKey struct{}
 
+// newExchange takes over a ticket.
+func newExchange(r *route, ticket *admission.Ticket) *exchange {
+	x, ok := r.exchanges.Get().(*exchange)
+	if !ok {
+		x = &exchange{home: &r.exchanges}
+	}
+	x.ticket, x.request.Op = ticket, r.op
+	return x
+}
+
 // Close is called once there is no more use for the reply, by fasthttp if it sent that.
 func (x *exchange) Close() error {
-	x.admission.leave(x.weight)
+	x.ticket.Close()
 	*x = exchange{request: api.Request{Body: kept(x.request.Body)}, out: kept(x.out), compact: kept(x.compact), home: x.home}
 	x.home.Put(x)
 	return nil
@@ -85,76 +113,79 @@ func (g *Gateway) handle(c *fasthttp.RequestCtx) {
 }
 
 func (g *Gateway) answer(c *fasthttp.RequestCtx, r *route) error {
-	x, err := g.admit(c, r)
+	if c.Request.Header.ContentLength() > maxBody(r.op) {
+		return tooLarge(r.op)
+	}
+	conn := c.Conn().(*connection)
+	closing := string(c.Request.Header.Peek(api.HeaderClosing)) == api.HeaderTrue
+	gate, memory := classify(r.op, closing)
+	pass, err := g.admit(c, conn, r.op, gate)
 	if err != nil {
 		return err
 	}
-	pass, err := g.authenticate(c, r.op)
+	x := newExchange(r, g.scheduler.Open(memory, pass.Account()))
+	x.request.Closing = closing
+	c.SetUserValue(exchangeKey{}, x)
+	if err := x.read(c, pass); err != nil {
+		return g.delayRefusal(c, err)
+	}
+	conn.busy.Store(true)
+	reply, err := g.config.Backend(x.ticket.Context(g.ctx), &x.request, pass, x.out)
+	conn.busy.Store(false)
 	if err != nil {
 		return err
 	}
-	if err := x.read(c); err != nil {
-		return err
-	}
-	if err := x.charge(pass, c.Time()); err != nil {
-		return err
-	}
-	if r.op == api.OpSearch {
-		if !g.admission.enterSearch() {
-			return foreground.refusal()
-		}
-		defer g.admission.leaveSearch()
-	}
-	reply, err := g.config.Backend(g.ctx, &x.request, pass, x.out)
-	if err != nil {
-		return err
+	if err := x.holdReply(c, reply); err != nil {
+		return g.delayRefusal(c, err)
 	}
 	r.count(x.write(c, reply), time.Since(c.Time()))
 	return nil
 }
 
-// admit takes no more than a glance at the request, so that a refusal is cheap.
-func (g *Gateway) admit(c *fasthttp.RequestCtx, r *route) (*exchange, error) {
-	op, length := r.op, c.Request.Header.ContentLength()
-	if length > maxBody(op) {
-		return nil, tooLarge(op)
+// admit waits at the gate, and returns what the request's token allows. Checking a new token costs as
+// much as a lookup, so that comes after the gate.
+func (g *Gateway) admit(c *fasthttp.RequestCtx, conn *connection, op api.Op, class admission.Class) (*token.Pass, error) {
+	var pass *token.Pass
+	verifier, credential := g.config.Verifier(), bearerToken(c)
+	if !op.Public() {
+		pass = verifier.Recall(credential, c.Time())
 	}
-	if length < 0 { // not declared
-		length = maxBody(op)
-	}
-	closing := string(c.Request.Header.Peek(api.HeaderClosing)) == api.HeaderTrue
-	weight, class := weigh(op, length), classify(op, closing)
-	if !g.admission.enter(weight, class) {
-		return nil, class.refusal()
-	}
-	x := g.newExchange(r, weight)
-	x.request.Closing = closing
-	c.SetUserValue(exchangeKey{}, x)
-	return x, nil
-}
-
-// newExchange takes over a weight that has been admitted.
-func (g *Gateway) newExchange(r *route, weight int64) *exchange {
-	x, ok := r.exchanges.Get().(*exchange)
-	if !ok {
-		x = &exchange{home: &r.exchanges}
-	}
-	x.admission, x.weight, x.request.Op = &g.admission, weight, r.op
-	return x
-}
-
-func (g *Gateway) authenticate(c *fasthttp.RequestCtx, op api.Op) (*token.Pass, error) {
-	if op.Public() {
-		return nil, nil
-	}
-	scheme, credential, _ := bytes.Cut(c.Request.Header.Peek(fasthttp.HeaderAuthorization), []byte(" "))
-	if !bytes.EqualFold(scheme, []byte("Bearer")) || len(credential) == 0 {
+	conn.busy.Store(true)
+	defer conn.busy.Store(false)
+	conn.used.Store(true)
+	err := g.scheduler.Admit(g.ctx, class, pass.Account())
+	switch {
+	case err != nil, pass != nil, op.Public():
+		return pass, err
+	case len(credential) == 0:
 		return nil, errNoToken
+	default:
+		return verifier.Verify(credential, c.Time())
 	}
-	return g.config.Verifier().Verify(credential, c.Time())
 }
 
-func (x *exchange) read(c *fasthttp.RequestCtx) (err error) {
+func bearerToken(c *fasthttp.RequestCtx) []byte {
+	scheme, credential, _ := bytes.Cut(c.Request.Header.Peek(fasthttp.HeaderAuthorization), []byte(" "))
+	if !bytes.EqualFold(scheme, []byte("Bearer")) {
+		return nil
+	}
+	return credential
+}
+
+// delayRefusal returns err, after refusalDelay if it is for the caller's rate or memory.
+func (g *Gateway) delayRefusal(c *fasthttp.RequestCtx, err error) error {
+	if api.Is(err, api.RateLimited) || api.Is(err, api.Overloaded) {
+		c.ResetUserValues()                            // closes the exchange
+		_ = host.Sleep(g.ctx, host.OS{}, refusalDelay) // a stopping server refuses at once
+	}
+	return err
+}
+
+// read takes in the request, and counts it against its token's memory and rate.
+func (x *exchange) read(c *fasthttp.RequestCtx, pass *token.Pass) error {
+	if err := x.ticket.Hold(requestCost); err != nil {
+		return err
+	}
 	x.request.Nonce = string(c.Request.Header.Peek(api.HeaderNonce))
 	if header := c.Request.Header.Peek(api.HeaderMinSize); len(header) > 0 {
 		size, err := fasthttp.ParseUint(header)
@@ -163,27 +194,54 @@ func (x *exchange) read(c *fasthttp.RequestCtx) (err error) {
 		}
 		x.request.MinSize = kt.Size(size)
 	}
-	switch body, length := c.RequestBodyStream(), c.Request.Header.ContentLength(); {
-	case body == nil:
-	case length >= 0:
-		x.request.Body = slices.Grow(x.request.Body, length)[:length]
-		_, err = io.ReadFull(body, x.request.Body)
-	default:
-		limit := maxBody(x.request.Op)
-		if x.request.Body, err = io.ReadAll(io.LimitReader(body, int64(limit)+1)); len(x.request.Body) > limit {
+	if err := x.readBody(c); err != nil {
+		return err
+	}
+	return x.charge(pass, c.Time())
+}
+
+// readBody holds memory as the bytes arrive, since a length is cheap to declare.
+func (x *exchange) readBody(c *fasthttp.RequestCtx) error {
+	const firstRead = 1 << 10
+	stream, body, limit := c.RequestBodyStream(), &x.request.Body, maxBody(x.request.Op)
+	length := c.Request.Header.ContentLength()
+	declared := length >= 0
+	if !declared {
+		length = limit + 1
+	}
+	for stream != nil && len(*body) < length {
+		next := min(max(len(*body), firstRead), length-len(*body))
+		if err := x.ticket.Hold(next); err != nil {
+			return err
+		}
+		*body = slices.Grow(*body, next)
+		n, err := fill(stream, (*body)[len(*body):][:next])
+		*body = (*body)[:len(*body)+n]
+		switch {
+		case len(*body) > limit:
 			c.SetConnectionClose()
 			return tooLarge(x.request.Op)
+		case errors.Is(err, io.EOF) && (!declared || len(*body) == length):
+			return c.Request.CloseBodyStream()
+		case err != nil:
+			c.SetConnectionClose()
+			return errBody
 		}
-	}
-	if err != nil {
-		c.SetConnectionClose()
-		return errBody
 	}
 	return c.Request.CloseBodyStream()
 }
 
+// fill is io.ReadFull, but keeps a body's proper end apart from one that is cut short.
+func fill(r io.Reader, buffer []byte) (filled int, err error) {
+	for filled < len(buffer) && err == nil {
+		var n int
+		n, err = r.Read(buffer[filled:])
+		filled += n
+	}
+	return filled, err
+}
+
 // charge counts the request against its token's rate, and a batch once for each item.
-// Only now is it known whether a batch is background work.
 func (x *exchange) charge(pass *token.Pass, now time.Time) error {
 	if pass == nil {
 		return nil
@@ -195,10 +253,22 @@ func (x *exchange) charge(pass *token.Pass, now time.Time) error {
 	if err != nil {
 		return err
 	}
-	if x.admission.shedsBatch(items) {
-		return background.refusal()
-	}
 	return pass.Spend(now, len(items))
+}
+
+// holdReply sets the request's memory to what it takes until the caller has read the reply.
+// An update has been saved by now, so its reply is sent in any case.
+func (x *exchange) holdReply(c *fasthttp.RequestCtx, reply api.Reply) error {
+	needed := requestCost + len(x.request.Body) + cap(reply.Body) + writeBuffer
+	if len(c.Request.Header.Peek(fasthttp.HeaderAcceptEncoding)) > 0 {
+		needed += len(reply.Body)
+	}
+	more := needed - x.ticket.Held()
+	if more > 0 && x.request.Op != api.OpUpdate {
+		return x.ticket.Hold(more)
+	}
+	x.ticket.Force(more)
+	return nil
 }
 
 // write returns the length of the body that it sends.

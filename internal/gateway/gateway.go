@@ -1,13 +1,13 @@
-// Package gateway is the HTTPS server that phones talk to. It checks tokens and sizes, refuses
-// what is beyond its capacity, and hands the rest to a backend.
+// Package gateway is the HTTPS server that phones talk to. It checks tokens and sizes, and hands
+// a backend what the scheduler admits.
 package gateway
 
 import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"math"
 	"net"
-	"runtime"
 	"sync"
 	"time"
 
@@ -16,12 +16,12 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/rpc"
-	"keyferry.example/keyferry/internal/tlsconn"
 	"keyferry.example/keyferry/internal/token"
+	"keyferry.example/keyferry/internal/transport/admission"
 )
 
 // Backend answers a request by appending to out, and keeps neither.
-// The pass is nil for an operation that needs no token.
+// The context carries the request's admission.Ticket. The pass is nil for an operation that needs no token.
 type Backend func(ctx context.Context, request *api.Request, pass *token.Pass, out []byte) (api.Reply, error)
 
 // Config configures a Gateway. Its functions are consulted afresh for each use.
@@ -30,7 +30,8 @@ type Config struct {
 	Backend     Backend
 	Verifier    func() *token.Verifier
 	Certificate func() *tls.Certificate
-	// Memory bounds what connections and requests in progress take.
+	Scheduler   *admission.Scheduler
+	// Memory bounds what connections take. The scheduler has the memory for their requests.
 	Memory  int64
 	Metrics prometheus.Registerer // may be nil
 }
@@ -39,6 +40,7 @@ const (
 	// connectionCost is the memory of an idle connection: its stack and its TLS buffers.
 	connectionCost = 32 << 10
 	maxHeader      = 8 << 10
+	writeBuffer    = 64 << 10
 	// transferLimit bounds a handshake, and the reading of a request or writing of a reply.
 	transferLimit = 30 * time.Second
 	idleLimit     = 5 * time.Minute
@@ -46,15 +48,16 @@ const (
 
 // Gateway serves phones on one listener.
 type Gateway struct {
-	config    Config
-	routes    map[string]*route // by path
-	admission admission
-	metrics   *metrics
-	server    *fasthttp.Server
-	pipes     *rpc.Desk
-	ctx       context.Context // of the backend's calls
-	drained   context.Context // ends when the pipes have nothing left to answer
-	endPipes  context.CancelFunc
+	config      Config
+	routes      map[string]*route // by path
+	scheduler   *admission.Scheduler
+	connections *connections
+	metrics     *metrics
+	server      *fasthttp.Server
+	pipes       *rpc.Desk
+	ctx         context.Context // of the backend's calls
+	drained     context.Context // ends when the pipes have nothing left to answer
+	endPipes    context.CancelFunc
 }
 
 type route struct {
@@ -66,15 +69,15 @@ type route struct {
 
 // New returns a gateway that is not serving yet.
 func New(c Config) *Gateway {
-	g := &Gateway{config: c, routes: map[string]*route{}, admission: admission{capacity: c.Memory / 2}}
-	g.admission.maxSearches = searchesPerCore * int64(max(runtime.GOMAXPROCS(0), 4))
+	g := &Gateway{config: c, routes: map[string]*route{}, scheduler: c.Scheduler}
+	g.connections = newConnections(int(c.Memory / connectionCost))
 	for _, op := range c.Ops {
 		g.routes[api.PathPrefix+string(op)] = &route{op: op}
 	}
 	g.server = &fasthttp.Server{
 		Handler: g.handle, ErrorHandler: g.handleUnreadable, Logger: quiet{},
-		Concurrency:    int(c.Memory / 2 / connectionCost),
-		ReadBufferSize: maxHeader, WriteBufferSize: 64 << 10,
+		Concurrency:    math.MaxInt32, // connections has the limit
+		ReadBufferSize: maxHeader, WriteBufferSize: writeBuffer,
 		ReadTimeout: transferLimit, WriteTimeout: transferLimit, IdleTimeout: idleLimit,
 		// A body is read only once its request is admitted, and an idle connection holds no buffer.
 		StreamRequestBody: true, ReduceMemoryUsage: true, DisablePreParseMultipartForm: true,
@@ -88,13 +91,8 @@ func New(c Config) *Gateway {
 // Serve answers requests until Drain is called. Requests in progress are abandoned if ctx ends.
 func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
 	g.ctx = ctx
-	stop, err := g.admission.watchQueue()
-	if err != nil {
-		return err
-	}
-	defer stop()
 	context.AfterFunc(ctx, func() { listener.Close() })
-	return g.server.Serve(tlsListener{listener, &tls.Config{
+	return g.server.Serve(tlsListener{listener, g, &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
 		NextProtos:                  []string{"http/1.1", api.PipelineProtocol},
 		DynamicRecordSizingDisabled: true, // a proof is of no use until all of it has arrived
@@ -113,25 +111,6 @@ func (g *Gateway) Drain(ctx context.Context) error {
 		return err
 	}
 	return nil
-}
-
-type tlsListener struct {
-	net.Listener
-	config *tls.Config
-}
-
-// Accept outlasts a lack of file descriptors, which would otherwise end the server.
-func (l tlsListener) Accept() (net.Conn, error) {
-	for {
-		raw, err := l.Listener.Accept()
-		if err == nil {
-			return tlsconn.Server(raw, l.config), nil
-		}
-		if errors.Is(err, net.ErrClosed) {
-			return nil, err
-		}
-		time.Sleep(50 * time.Millisecond)
-	}
 }
 
 // quiet drops fasthttp's messages about connections: any stranger can cause them.

@@ -16,9 +16,11 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/pki"
 	"keyferry.example/keyferry/internal/token"
+	"keyferry.example/keyferry/internal/transport/admission"
 )
 
 // rig is a gateway on loopback, and a phone's means of reaching it.
@@ -47,7 +49,7 @@ func newRig(t testing.TB, memory int64, backend Backend) *rig {
 	policy.Keys.Keys = []token.Key{r.minter.Key()}
 	verifier := must(token.NewVerifier(policy))
 	r.Gateway = New(Config{
-		Ops: api.Ops, Memory: memory,
+		Ops: api.Ops, Memory: memory / 2, Scheduler: admission.New(host.OS{}, 1, memory/2),
 		Verifier:    func() *token.Verifier { return verifier },
 		Certificate: func() *tls.Certificate { return &r.credentials.Certificate },
 		Backend: func(ctx context.Context, q *api.Request, pass *token.Pass, out []byte) (api.Reply, error) {
@@ -186,62 +188,29 @@ func heldRig(t *testing.T, memory int64) (r *rig, hold func(bytes int) <-chan er
 	}, func() { close(released) }
 }
 
+// occupy takes some of the memory for requests, until the ticket is closed.
+func (r *rig) occupy(class admission.Class, bytes int64) *admission.Ticket {
+	ticket := r.scheduler.Open(class, nil)
+	ticket.Force(int(bytes))
+	return ticket
+}
+
 func TestClosingIsShedFirstAndMemoryComesBack(t *testing.T) {
-	r, hold, release := heldRig(t, 2<<20)
-	first := hold(512 << 10)
-	if _, err := r.send(api.Request{Op: api.OpOwnerMonitor, Closing: true}); !api.Is(err, api.Overloaded) || api.AsError(err).RetryAfter == 0 {
+	r, hold, release := heldRig(t, 4<<20)
+	update, bulk := hold(1<<10), r.occupy(admission.Monitor, r.scheduler.Memory()/2)
+	if _, err := r.send(api.Request{Op: api.OpSearch, Closing: true}); !api.Is(err, api.Overloaded) || api.AsError(err).RetryAfter == 0 {
 		t.Errorf("half full, closing got %v", err)
 	}
-	second := hold(440 << 10)
+	must(r.send(api.Request{Op: api.OpSearch}))
+	rest := r.occupy(admission.Lookup, r.scheduler.Memory()/2)
 	if _, err := r.send(api.Request{Op: api.OpSearch}); !api.Is(err, api.Overloaded) {
 		t.Errorf("full, a search got %v", err)
 	}
 	release()
-	if err := cmp.Or(<-first, <-second); err != nil {
-		t.Error(err)
-	}
-	for r.admission.held.Load() != 0 {
-		time.Sleep(time.Millisecond)
-	}
-}
-
-func TestABatchWithMonitoringIsShedBeforeOneOfLookups(t *testing.T) {
-	var a admission
-	a.observe(time.Second, 1000)
-	search := api.Request{Op: api.OpSearch}
-	if a.shedsBatch([]api.Request{search, search}) || !a.shedsBatch([]api.Request{search, {Op: api.OpOwnerRecap}}) {
-		t.Error("a first long queue must shed the batches that monitor, and only those")
-	}
-}
-
-func TestPressureFollowsTheQueue(t *testing.T) {
-	var a admission
-	shed := func(c class) (n int) {
-		for range 1000 {
-			if a.sheds(c) {
-				n++
-			}
-		}
-		return n
-	}
-	if a.observe(time.Second, 3); shed(background) > 0 {
-		t.Error("a stall with no queue sheds requests")
-	}
-	if a.observe(time.Second, 1000); shed(background) != 1000 || shed(foreground) > 0 {
-		t.Error("a first long queue must shed the background, and only that")
-	}
-	for range maxPressure {
-		a.observe(2*longWait, 1000)
-	}
-	if n := shed(foreground); n < 500 || n == 1000 {
-		t.Errorf("a lasting queue sheds %d of 1000 lookups", n)
-	}
-	for range maxPressure {
-		a.observe(0, 0)
-	}
-	if shed(background) > 0 {
-		t.Error("requests are shed after the queue has gone")
-	}
+	must(0, <-update) // it has been saved, so its reply is sent
+	bulk.Close()
+	rest.Close()
+	r.awaitRest()
 }
 
 func TestDrainAnswersRequestsInProgress(t *testing.T) {
@@ -286,23 +255,6 @@ func BenchmarkLookup(b *testing.B) {
 	}))
 	r.address = bare.Addr().String()
 	b.Run("net-http", run)
-}
-
-func TestSearchesInProgressAreBounded(t *testing.T) {
-	r, hold, release := heldRig(t, 2<<20)
-	update := hold(1)
-	for r.admission.enterSearch() {
-	}
-	if _, err := r.send(api.Request{Op: api.OpSearch}); !api.Is(err, api.Overloaded) {
-		t.Errorf("one search too many got %v", err)
-	}
-	must(r.send(api.Request{Op: api.OpHead}))
-	r.admission.leaveSearch()
-	for range 2 { // the first gives its place back
-		must(r.send(api.Request{Op: api.OpSearch}))
-	}
-	release()
-	must(0, <-update)
 }
 
 func TestNonceReachesTheBackend(t *testing.T) {

@@ -40,7 +40,8 @@ func newMetrics(g *Gateway) *metrics {
 		with.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(value()) })
 	}
 	gauge("keyferry_http_connections", "Open connections.", func() int64 { return int64(g.server.GetOpenConnectionsCount()) })
-	gauge("keyferry_http_held_bytes", "Estimated memory of the requests in progress.", g.admission.held.Load)
-	gauge("keyferry_http_pressure", "Zero unless requests are being shed for lack of processors.", g.admission.pressure.Load)
+	gauge("keyferry_http_held_bytes", "Memory of the requests in progress.", g.scheduler.Held)
+	with.NewCounterFunc(prometheus.CounterOpts{Name: "keyferry_http_evictions_total", Help: "Connections closed to make room."},
+		func() float64 { return float64(g.connections.evictions.Load()) })
 	return &metrics{with.NewCounterVec(prometheus.CounterOpts{Name: Refusals, Help: "Requests refused."}, []string{"op", "code"})}
 }

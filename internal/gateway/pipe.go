@@ -7,8 +7,8 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/rpc"
-	"keyferry.example/keyferry/internal/tlsconn"
 	"keyferry.example/keyferry/internal/token"
+	"keyferry.example/keyferry/internal/transport/admission"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -23,16 +23,34 @@ const (
 // one connection. Each is admitted, authenticated and charged as if it had come alone.
 func (g *Gateway) acceptPipes() {
 	g.pipes = &rpc.Desk{Linger: pipeLinger, Limits: &rpc.Limits{
-		Unsent: pipeUnsent, AllUnsent: g.admission.capacity, Request: api.MaxPipedRequest, Write: transferLimit, Idle: idleLimit,
+		Unsent: pipeUnsent, AllUnsent: g.allUnsent(), Request: api.MaxPipedRequest, Write: transferLimit, Idle: idleLimit,
 	}}
-	g.admission.unsent = g.pipes.Unsent
 	g.drained, g.endPipes = context.WithCancel(context.Background())
 	g.server.NextProto(api.PipelineProtocol, func(conn net.Conn) error {
 		ctx, cancel := context.WithCancel(g.ctx)
 		defer cancel()
 		defer context.AfterFunc(g.drained, cancel)()
-		return g.pipes.Converse(ctx, conn.(*tlsconn.Conn), g.openPipe)
+		pipe := conn.(*connection)
+		pipe.used.Store(true)
+		return g.pipes.Converse(ctx, pipe.Conn, g.openPipe)
 	})
+}
+
+// allUnsent is how many bytes of replies may wait on all pipelines before those that do not read are
+// closed. At twice as many, searches are refused.
+func (g *Gateway) allUnsent() int64 { return g.scheduler.Memory() / 4 }
+
+var errUnsent = &api.Error{Code: api.Overloaded, Message: "too many replies wait for their callers", RetryAfter: 100 * time.Millisecond}
+
+func (g *Gateway) checkUnsent(now time.Time) error {
+	unsent := g.pipes.Unsent()
+	if unsent > g.allUnsent() {
+		g.connections.evictStalled(now)
+	}
+	if unsent > 2*g.allUnsent() {
+		return errUnsent
+	}
+	return nil
 }
 
 func (g *Gateway) openPipe(method string) (rpc.Clerk, error) {
@@ -59,41 +77,51 @@ type pipedSearch struct {
 	compact bool
 }
 
-// admit runs before the next request is read. So a search counts as in progress while it waits for
-// a processor, and one connection can neither fill the places nor take more than a core without a token.
+// admit runs before the next request is read, so a refusal starts no task, and a connection with no
+// token can take no more than a core.
 func (s *pipedSearch) admit(request []byte) error {
-	weight := weigh(s.op, len(request))
-	if !s.admission.enter(weight, foreground) {
-		return foreground.refusal()
-	}
-	s.x = s.newExchange(s.route, weight)
-	err := s.read(request)
-	if err == nil && !s.admission.enterSearch() {
-		err = foreground.refusal()
-	}
-	if err != nil {
-		s.x.Close()
-	}
-	return err
-}
-
-func (s *pipedSearch) read(request []byte) error {
 	search, err := api.ParsePipedSearch(request)
 	if err != nil {
 		return err
 	}
-	if s.pass, err = s.config.Verifier().Verify(search.Token, s.began); err != nil {
+	s.pass, err = s.config.Verifier().Verify(search.Token, s.began)
+	if err != nil {
 		return err
 	}
+	ticket, err := s.reserve(len(request))
+	if err != nil {
+		return err
+	}
+	s.x = newExchange(s.route, ticket)
 	s.x.request.Body, s.x.request.MinSize = append(s.x.request.Body, search.Body...), kt.Size(search.MinSize)
 	s.compact = search.Compact
-	return s.x.charge(s.pass, s.began)
+	return nil
+}
+
+// reserve counts the search against the server's backlog, and its token's rate and memory.
+func (s *pipedSearch) reserve(bytes int) (*admission.Ticket, error) {
+	if err := s.scheduler.Backlogged(s.pass.Account()); err != nil {
+		return nil, err
+	}
+	if err := s.checkUnsent(s.began); err != nil {
+		return nil, err
+	}
+	if err := s.pass.Spend(s.began, 1); err != nil {
+		return nil, err
+	}
+	ticket := s.scheduler.Open(admission.Lookup, s.pass.Account())
+	return ticket, ticket.Hold(requestCost + bytes)
 }
 
 func (s *pipedSearch) answer(ctx context.Context, out []byte) ([]byte, error) {
 	defer s.x.Close()
-	defer s.admission.leaveSearch()
-	reply, err := s.config.Backend(ctx, &s.x.request, s.pass, s.x.out)
+	if err := s.scheduler.Admit(ctx, admission.Lookup, s.pass.Account()); err != nil {
+		return nil, s.countRefusal(s.op, api.AsError(err))
+	}
+	reply, err := s.config.Backend(s.x.ticket.Context(ctx), &s.x.request, s.pass, s.x.out)
+	if err == nil && len(reply.Body) > requestCost {
+		err = s.checkUnsent(time.Now())
+	}
 	if err != nil {
 		return nil, s.countRefusal(s.op, api.AsError(err))
 	}

@@ -17,6 +17,7 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/token"
+	"keyferry.example/keyferry/internal/transport/admission"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/kttest"
 	"keyferry.example/keyferry/pipeline"
@@ -41,7 +42,7 @@ func (r *rig) search(body string) <-chan error {
 
 // awaitRest returns once all that was admitted has been given back.
 func (r *rig) awaitRest() {
-	for r.admission.held.Load() != 0 || r.admission.searches.Load() != 0 || r.pipes.Unsent() != 0 {
+	for r.scheduler.Held() != 0 || r.pipes.Unsent() != 0 {
 		time.Sleep(time.Millisecond)
 	}
 }
@@ -198,27 +199,19 @@ func TestASlowSearchHoldsUpNoOther(t *testing.T) {
 }
 
 func TestPipedSearchesAreAdmittedLikeOthers(t *testing.T) {
-	for name, fill := range map[string]func(*admission) (undo func()){
-		"searches": func(a *admission) func() {
-			a.searches.Add(a.maxSearches)
-			return func() { a.searches.Add(-a.maxSearches) }
-		},
-		"memory": func(a *admission) func() { a.held.Add(a.capacity); return func() { a.leave(a.capacity) } },
-	} {
-		r := newRig(t, 1<<30, mirror).piped(false)
-		undo := fill(&r.admission)
-		if err := <-r.search("q"); !api.Is(err, api.Overloaded) || api.AsError(err).RetryAfter == 0 || r.calls.Load() > 0 {
-			t.Errorf("with no room for %s, a search got %v", name, err)
-		}
-		undo()
-		must(0, <-r.search("q"))
-		r.awaitRest()
+	r := newRig(t, 1<<30, mirror).piped(false)
+	others := r.occupy(admission.Lookup, r.scheduler.Memory())
+	if err := <-r.search("q"); !api.Is(err, api.Overloaded) || api.AsError(err).RetryAfter == 0 || r.calls.Load() > 0 {
+		t.Errorf("with no room, a search got %v", err)
 	}
+	others.Close()
+	must(0, <-r.search("q"))
+	r.awaitRest()
 }
 
 func TestASearchWithoutATokenTakesNoPlace(t *testing.T) {
 	r := newRig(t, 1<<30, mirror).piped(false)
-	r.admission.searches.Add(r.admission.maxSearches)
+	r.occupy(admission.Lookup, r.scheduler.Memory())
 	if _, err := r.send(api.Request{Op: api.OpSearch, Token: "nonsense"}); !api.Is(err, api.Unauthenticated) {
 		t.Errorf("it asked for a place, and got %v", err)
 	}

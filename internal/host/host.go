@@ -1,7 +1,7 @@
 // Package host is everything that server logic asks of its machine: time, tasks and a disk.
 // The simulator supplies its own, and so runs the production logic from a seed.
 //
-// Code that takes a Host blocks only inside Host.Wait or a network call, never while it holds a
+// Code that takes a Host blocks only inside Host.Wait, Host.Yield or a network call, never while it holds a
 // mutex. It starts no goroutine or timer of its own, draws randomness only from crypto/rand, and
 // lets no map's order show.
 package host
@@ -26,6 +26,8 @@ type Host interface {
 	Uptime() time.Duration
 	// Go starts a task.
 	Go(task func())
+	// Yield returns once the tasks that are ready to run, or that the network can wake, have had a processor.
+	Yield()
 	// Wait returns nil once done is closed, ErrTimeout after limit, or the context's error.
 	// Nothing is ever sent on done. A nil done is never closed.
 	Wait(ctx context.Context, done <-chan struct{}, limit time.Duration) error

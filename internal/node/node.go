@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -21,6 +22,7 @@ import (
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/role"
 	"keyferry.example/keyferry/internal/rpc"
+	"keyferry.example/keyferry/internal/transport/admission"
 )
 
 const (
@@ -104,10 +106,12 @@ func newNode(folder *deploy.Folder, o Options) (*node, error) {
 }
 
 func (n *node) assemble() (err error) {
+	scheduler := admission.New(host.OS{}, runtime.GOMAXPROCS(0), n.gatewayMemory()/2)
+	scheduler.Register(n.traffic)
 	n.service, err = newService(n.folder, &role.Env{
 		Self: n.self.Identity, Host: host.OS{}, Disk: host.Dir(n.Data), Net: n.folder.Net(), Mux: n.mux,
-		Layout: n.folder.Layout, Logger: n.Logger, Metrics: n.metrics,
-	}, func() bool { return n.gateway.Crowded() })
+		Layout: n.folder.Layout, Logger: n.Logger, Metrics: n.metrics, Scheduler: scheduler,
+	})
 	if err != nil {
 		return err
 	}
@@ -115,7 +119,7 @@ func (n *node) assemble() (err error) {
 	if n.service.backend != nil {
 		n.gateway = gateway.New(gateway.Config{
 			Ops: n.service.ops, Backend: n.service.backend, Verifier: n.folder.Verifier, Certificate: n.folder.WebCertificate,
-			Memory: n.gatewayMemory(), Metrics: n.traffic,
+			Scheduler: scheduler, Memory: n.gatewayMemory() / 2, Metrics: n.traffic,
 		})
 	}
 	deploy.Vitals.Handle(n.mux, n.vitals)

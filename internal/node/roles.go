@@ -36,14 +36,14 @@ type service struct {
 
 func always() bool { return true }
 
-func newService(folder *deploy.Folder, env *role.Env, crowded func() bool) (*service, error) {
+func newService(folder *deploy.Folder, env *role.Env) (*service, error) {
 	switch env.Self.Role {
 	case layout.Sequencer:
 		return sequencerService(folder, env)
 	case layout.Replica:
-		return replicaService(folder, env, crowded)
+		return replicaService(folder, env)
 	case layout.Lookup:
-		return lookupService(folder, env, crowded)
+		return lookupService(folder, env)
 	case layout.Registrar:
 		return registrarService(env)
 	case layout.Mover:
@@ -91,10 +91,10 @@ func (l loopback) Call(ctx context.Context, _, method string, request []byte, li
 	return l.mux.Serve(ctx, layout.Identity{Role: layout.Operator}, method, request)
 }
 
-func replicaService(folder *deploy.Folder, env *role.Env, crowded func() bool) (*service, error) {
+func replicaService(folder *deploy.Folder, env *role.Env) (*service, error) {
 	r, err := replica.New(env, replica.Options{
 		VRFSeed: folder.Keys().VRF, Placement: folder.Keys().PlacementKey(),
-		Budget: folder.Budget(env.Self.Name), Workers: runtime.GOMAXPROCS(0), Crowded: crowded,
+		Budget: folder.Budget(env.Self.Name), Workers: runtime.GOMAXPROCS(0),
 	})
 	if err != nil {
 		return nil, err
@@ -102,10 +102,10 @@ func replicaService(folder *deploy.Folder, env *role.Env, crowded func() bool) (
 	return &service{run: r.Run, ready: r.Ready, ops: api.Ops, backend: backendOf(r.Router())}, nil
 }
 
-func lookupService(folder *deploy.Folder, env *role.Env, crowded func() bool) (*service, error) {
+func lookupService(folder *deploy.Folder, env *role.Env) (*service, error) {
 	s, err := lookup.New(env, lookup.Options{
 		VRFSeed: folder.Keys().VRF, Placement: folder.Keys().PlacementKey(),
-		Budget: lookupBudget(folder.Resources(env.Self.Name).Memory), Workers: runtime.GOMAXPROCS(0), Crowded: crowded,
+		Budget: lookupBudget(folder.Resources(env.Self.Name).Memory), Workers: runtime.GOMAXPROCS(0),
 	})
 	if err != nil {
 		return nil, err

@@ -9,18 +9,20 @@ import (
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/rpc"
+	"keyferry.example/keyferry/internal/transport/admission"
 )
 
 // Env is a node's surroundings, real or simulated.
 type Env struct {
-	Self    layout.Identity
-	Host    host.Host
-	Disk    host.Disk
-	Net     rpc.Network
-	Mux     *rpc.Mux
-	Layout  layout.Source
-	Logger  *slog.Logger
-	Metrics prometheus.Registerer // may be nil
+	Self      layout.Identity
+	Host      host.Host
+	Disk      host.Disk
+	Net       rpc.Network
+	Mux       *rpc.Mux
+	Scheduler *admission.Scheduler
+	Layout    layout.Source
+	Logger    *slog.Logger
+	Metrics   prometheus.Registerer // may be nil
 }
 
 // Log returns the present layout of the node's own log.

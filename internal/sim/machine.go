@@ -8,6 +8,7 @@ import (
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/role"
 	"keyferry.example/keyferry/internal/rpc"
+	"keyferry.example/keyferry/internal/transport/admission"
 )
 
 // Program is what a machine runs. The process ends when it returns.
@@ -68,6 +69,9 @@ func (m *Machine) Start(program Program) {
 // Restart starts the last program again.
 func (m *Machine) Restart() { m.Start(m.program) }
 
+// cores is how many tasks of a machine may do bulk work at once.
+const cores = 2
+
 func (m *Machine) boot() *process {
 	w := m.world
 	p := &process{machine: m, mount: m.Disk.mount}
@@ -75,6 +79,7 @@ func (m *Machine) boot() *process {
 	p.env = &role.Env{
 		Self: m.Identity, Host: p, Disk: p.mount, Net: p, Mux: &rpc.Mux{Log: m.Log},
 		Layout: func() *layout.Cluster { return w.Layout }, Logger: w.Logger(m.Name),
+		Scheduler: admission.New(p, cores, admission.Unlimited),
 	}
 	m.process, m.dark = p, false
 	return p

@@ -84,6 +84,9 @@ func (p *process) Wait(ctx context.Context, done <-chan struct{}, limit time.Dur
 	}
 }
 
+// Yield implements host.Host.
+func (p *process) Yield() { _ = p.Wait(context.Background(), nil, 0) } // it can only time out
+
 func closed(c <-chan struct{}) bool {
 	select {
 	case <-c:

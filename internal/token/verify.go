@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"github.com/golang-jwt/jwt/v5"
-	"golang.org/x/time/rate"
 
 	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/transport/admission"
 )
 
 const (
@@ -30,17 +30,26 @@ type Pass struct {
 	// signature is the one with which the token was first verified.
 	signature []byte
 	expires   time.Time
-	limiter   *rate.Limiter
+	verified  time.Time
+	account   *admission.Account
+}
+
+// Account returns what the token has used of this server. A nil Pass has none.
+func (p *Pass) Account() *admission.Account {
+	if p == nil {
+		return nil
+	}
+	return p.account
 }
 
 // Spend counts n requests against the token's rate, or refuses all of them.
 func (p *Pass) Spend(now time.Time, n int) error {
-	if p.limiter.AllowN(now, n) {
+	wait := p.account.Spend(now.Sub(p.verified), n)
+	if wait == 0 {
 		return nil
 	}
-	lacking := float64(n) - p.limiter.TokensAt(now)
-	refusal := api.Errorf(api.RateLimited, "this token may make %g requests a second", p.limiter.Limit())
-	refusal.RetryAfter = time.Duration(lacking / float64(p.limiter.Limit()) * float64(time.Second))
+	refusal := api.Errorf(api.RateLimited, "this token may make %g requests a second", p.account.Rate())
+	refusal.RetryAfter = wait
 	return refusal
 }
 
@@ -62,28 +71,43 @@ func NewVerifier(policy Policy) (*Verifier, error) {
 	return &Verifier{policy: policy, keys: keys, young: map[string]*Pass{}}, err
 }
 
-// Verify returns what a token allows at the given time. It does not keep the slice.
-func (v *Verifier) Verify(token []byte, now time.Time) (*Pass, error) {
-	dot := max(bytes.LastIndexByte(token, '.'), 0)
-	signed, signature := token[:dot], token[dot:]
+// Recall returns what Verify would if that needs no cryptography, and otherwise nil.
+func (v *Verifier) Recall(token []byte, now time.Time) *Pass {
+	signed, signature := split(token)
 	v.mu.RLock()
 	pass, recent := v.young[string(signed)]
 	if !recent {
 		pass = v.old[string(signed)]
 	}
 	v.mu.RUnlock()
-	if pass == nil || now.After(pass.expires) || subtle.ConstantTimeCompare(signature, pass.signature) == 0 {
-		parsed, err := v.parse(string(token), now)
-		if err != nil {
-			return nil, err
-		}
-		parsed.signature = bytes.Clone(signature)
-		pass = cmp.Or(pass, parsed)
+	switch {
+	case pass == nil, now.After(pass.expires), subtle.ConstantTimeCompare(signature, pass.signature) == 0:
+		return nil
+	case recent:
+		return pass
+	default:
+		return v.remember(string(signed), pass)
 	}
-	if !recent {
-		pass = v.remember(string(signed), pass)
+}
+
+// Verify returns what a token allows at the given time. It does not keep the slice.
+func (v *Verifier) Verify(token []byte, now time.Time) (*Pass, error) {
+	pass := v.Recall(token, now)
+	if pass != nil {
+		return pass, nil
 	}
-	return pass, nil
+	pass, err := v.parse(string(token), now)
+	if err != nil {
+		return nil, err
+	}
+	signed, signature := split(token)
+	pass.signature = bytes.Clone(signature)
+	return v.remember(string(signed), pass), nil
+}
+
+func split(token []byte) (signed, signature []byte) {
+	dot := max(bytes.LastIndexByte(token, '.'), 0)
+	return token[:dot], token[dot:]
 }
 
 // remember returns the one pass that all requests with the token share.
@@ -118,7 +142,6 @@ func (v *Verifier) parse(token string, now time.Time) (*Pass, error) {
 	case !c.grants(scopeLookup):
 		return nil, api.Errorf(api.Forbidden, "the token needs the scope %s or %s", scopeLookup, scopeOwner)
 	}
-	perSecond := cmp.Or(max(c.Rate, 0), v.policy.Rate)
-	pass.limiter = rate.NewLimiter(rate.Limit(perSecond), int(min(max(burst, perSecond), 1<<30)))
+	pass.verified, pass.account = now, admission.NewAccount(cmp.Or(max(c.Rate, 0), v.policy.Rate), burst)
 	return pass, nil
 }

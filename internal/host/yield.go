@@ -1,0 +1,55 @@
+package host
+
+import (
+	"os"
+	"runtime"
+	"sync"
+	"syscall"
+)
+
+// wakePipes holds idle *wakePipe values. The collector closes those that it drops.
+var wakePipes sync.Pool
+
+// wakePipe lets a task queue among the sockets that are ready to be read.
+type wakePipe struct {
+	in  syscall.RawConn
+	out *os.File
+}
+
+// Yield implements Host. runtime.Gosched alone would not do: the runtime polls the network only when a
+// processor has nothing to run, or after 10 ms, so a task that stays runnable keeps requests unseen.
+func (OS) Yield() {
+	defer runtime.Gosched() // behind the tasks that the same poll woke
+	p, _ := wakePipes.Get().(*wakePipe)
+	if p == nil {
+		p = newWakePipe()
+	}
+	if p != nil && p.cross() == nil {
+		wakePipes.Put(p)
+	}
+}
+
+// newWakePipe returns nil if the process is out of file descriptors.
+func newWakePipe() *wakePipe {
+	in, out, err := os.Pipe()
+	if err != nil {
+		return nil
+	}
+	raw, _ := in.SyscallConn() // fails only for a nil file
+	return &wakePipe{raw, out}
+}
+
+// cross sends a byte, and reads it once the poller has reported it.
+func (p *wakePipe) cross() error {
+	var message [1]byte
+	sent := false
+	return p.in.Read(func(fd uintptr) (done bool) {
+		if sent {
+			_, _ = syscall.Read(int(fd), message[:]) // a byte left behind only ends a later wait sooner
+			return true
+		}
+		_, err := p.out.Write(message[:])
+		sent = true
+		return err != nil
+	})
+}

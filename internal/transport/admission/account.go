@@ -1,0 +1,89 @@
+package admission
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// costPerRequest turns a token's rate into its share of a processor: a tenth, at 1,000 requests a second.
+	costPerRequest = 100 * time.Microsecond
+	// An account is overdrawn once it has used its share for this far ahead, and owes for no more than longestDebt.
+	overdraft   = time.Second
+	longestDebt = 10 * time.Second
+	// longestInterval keeps the arithmetic of an absurdly low rate from overflowing.
+	longestInterval = 24 * time.Hour
+	usualRate       = 1000
+)
+
+// Account is what one token has used of one server.
+type Account struct {
+	rate     float64       // requests a second
+	interval time.Duration // between them, at that rate
+	burst    time.Duration // of intervals
+
+	// Each of these is the time until which the account has used up its share.
+	requests    atomic.Int64
+	short, bulk atomic.Int64 // apart, so that an edge server's monitoring cannot set back its lookups
+
+	held    atomic.Int64        // bytes
+	waiting atomic.Int64        // at the gate
+	lastKey [Sync]time.Duration // guarded by the class's queue
+}
+
+// NewAccount returns the account of a token that may make some requests a second, and save up a burst of them.
+func NewAccount(rate float64, burst int) *Account {
+	interval := time.Duration(min(float64(time.Second)/rate, float64(longestInterval)))
+	return &Account{rate: rate, interval: interval, burst: max(time.Duration(burst)*interval, time.Second)}
+}
+
+// Rate returns the requests that the account may make in a second.
+func (a *Account) Rate() float64 { return a.rate }
+
+// Spend counts n requests against the rate, and returns zero. Otherwise it counts none, and returns how
+// long they would have to wait. The time is on any one clock that never jumps.
+func (a *Account) Spend(now time.Duration, n int) time.Duration {
+	for {
+		before := a.requests.Load()
+		after := max(time.Duration(before), now) + time.Duration(n)*a.interval
+		if wait := after - now - a.burst; wait > 0 {
+			return wait
+		}
+		if a.requests.CompareAndSwap(before, int64(after)) {
+			return 0
+		}
+	}
+}
+
+// share returns the processors that the account may use before others go ahead of it.
+func (a *Account) share() float64 { return a.rate * costPerRequest.Seconds() }
+
+func (a *Account) meter(class Class) *atomic.Int64 {
+	if class.bulk() {
+		return &a.bulk
+	}
+	return &a.short
+}
+
+// solvent returns the uptime from which the account is not overdrawn.
+func (a *Account) solvent(class Class) time.Duration {
+	if a == nil {
+		return 0
+	}
+	return time.Duration(a.meter(class).Load()) - overdraft
+}
+
+// charge counts time on a processor.
+func (a *Account) charge(class Class, now, used time.Duration) {
+	if a == nil {
+		return
+	}
+	meter, owed := a.meter(class), time.Duration(min(float64(used)/a.share(), float64(longestDebt)))
+	for {
+		before := meter.Load()
+		after := min(max(time.Duration(before), now)+owed, now+longestDebt)
+		if meter.CompareAndSwap(before, int64(after)) {
+			return
+		}
+	}
+}

@@ -1,0 +1,136 @@
+package admission
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// roundPerCore is how much short work may start between two polls of the network. It is about as
+	// long as an update waits behind lookups when there are too many.
+	roundPerCore = 2 * time.Millisecond
+	// A round grows, up to longestRound times, while work that needs no admission keeps the polls apart.
+	longestRound = 8
+	// backlogPerCore is how many requests may wait before Backlogged reports so: a quarter of a second's.
+	backlogPerCore = 5000
+)
+
+// gate paces short work. While there is credit, work passes at the cost of one atomic addition. A pacer
+// renews the credit each time a processor has run out of work, so the gate needs no estimate of capacity.
+// A request that waits for a head or a peer leaves its processor idle, and so holds up no other.
+type gate struct {
+	credit  atomic.Int64 // a time.Duration
+	pacing  atomic.Bool
+	waiting atomic.Int64
+	queues  [Sync]fairQueue
+}
+
+// fairQueue serves accounts in rotation, by self-clocked fair queueing.
+type fairQueue struct {
+	queue
+	clock time.Duration // the key of the last waiter released
+}
+
+func (s *Scheduler) round() time.Duration { return roundPerCore * time.Duration(s.cores) }
+
+// Admit returns once short work may start, or refuses it. Work with no account counts as a token of its own.
+func (s *Scheduler) Admit(ctx context.Context, class Class, account *Account) error {
+	left := time.Duration(s.gate.credit.Add(-int64(classes[class].cost)))
+	if left < 0 {
+		return s.queueAtGate(ctx, class, account)
+	}
+	if left < s.round()/2 {
+		s.startPacer()
+	}
+	return nil
+}
+
+// Backlogged reports whether a request should be refused without a wait. That suits only a caller whom
+// waiting would not slow down, such as a pipeline. One account may fill half of the backlog.
+func (s *Scheduler) Backlogged(account *Account) error {
+	if s.gate.waiting.Load()+account.waiting.Load() < backlogPerCore*int64(s.cores) {
+		return nil
+	}
+	return s.refuse(Lookup, errBusy)
+}
+
+func (s *Scheduler) queueAtGate(ctx context.Context, class Class, account *Account) error {
+	if account == nil {
+		account = new(Account)
+	}
+	s.gate.waiting.Add(1)
+	defer s.gate.waiting.Add(-1)
+	first := account.waiting.Add(1) == 1
+	defer account.waiting.Add(-1)
+
+	q := &s.gate.queues[class]
+	q.Lock()
+	key := q.clock + 1
+	if !first { // an account is not held to the places of requests that gave up
+		key = max(key, account.lastKey[class]+1)
+	}
+	account.lastKey[class] = key
+	w := q.add(class, account, key)
+	q.Unlock()
+	s.startPacer()
+	return s.await(ctx, &q.queue, w, classes[class].patience)
+}
+
+func (s *Scheduler) startPacer() {
+	if !s.gate.pacing.Load() && s.gate.pacing.CompareAndSwap(false, true) {
+		s.host.Go(s.pace)
+	}
+}
+
+// pace runs rounds until nothing waits.
+func (s *Scheduler) pace() {
+	for {
+		began := s.host.Uptime()
+		s.host.Yield()
+		took := s.host.Uptime() - began
+		budget := min(max(took/2, roundPerCore), longestRound*roundPerCore) * time.Duration(s.cores)
+		left := s.gate.release(budget)
+		s.gate.credit.Store(int64(left))
+		if left < budget/2 {
+			continue
+		}
+		// A task that queued since the release may have found the pacer still running.
+		s.gate.pacing.Store(false)
+		if s.gate.empty() || !s.gate.pacing.CompareAndSwap(false, true) {
+			return
+		}
+	}
+}
+
+// release lets a budget's worth of waiters go on, and returns what is left of it. A class first takes
+// no more than three quarters of what those before it left, so a flood of one cannot shut out the rest.
+func (g *gate) release(budget time.Duration) time.Duration {
+	for class := range g.queues {
+		budget -= g.queues[class].releaseUpTo(budget * 3 / 4)
+	}
+	for class := range g.queues {
+		budget -= g.queues[class].releaseUpTo(budget)
+	}
+	return budget
+}
+
+func (q *fairQueue) releaseUpTo(budget time.Duration) (spent time.Duration) {
+	q.Lock()
+	defer q.Unlock()
+	for spent < budget && len(q.waiters) > 0 {
+		w := q.release()
+		q.clock = w.key
+		spent += classes[w.class].cost
+	}
+	return spent
+}
+
+func (g *gate) empty() bool {
+	for class := range g.queues {
+		if g.queues[class].length() > 0 {
+			return false
+		}
+	}
+	return true
+}

@@ -1,0 +1,106 @@
+// Package admission decides which work a server does next, and which it refuses.
+//
+// Go has no priorities, and the requests that wait for a processor do so in the kernel's list of
+// readable sockets, where nothing can order them. So a Scheduler lets only a little work start between
+// two polls of the network. The rest waits in its queues, in order of class and fairly among tokens.
+//
+// A request gets a Ticket, which holds its memory, and passes the gate with Admit. Whatever may
+// compute for long does so in a Turn, which is timed and charged to the token's Account.
+package admission
+
+import (
+	"context"
+	"math"
+	"time"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/host"
+)
+
+// Class is a kind of work. The earlier ones go first.
+type Class int
+
+// Short work passes the gate, and then runs until it ends or waits.
+const (
+	Urgent    Class = iota // heads, updates, and what a peer has already admitted
+	Lookup                 // any other request
+	Handshake              // a new connection, which has cost nothing yet
+)
+
+// Bulk work runs in turns, on the processors that short work leaves idle.
+const (
+	Sync       Class = iota + Handshake + 1 // a batch of searches
+	Write                                   // the operator's writes, for which frozen labels wait
+	Monitor                                 // monitoring, and closing a sealed log
+	Precompute                              // what nobody waits for yet, such as the move's VRF proofs
+	classCount
+)
+
+func (c Class) bulk() bool { return c >= Sync }
+
+func (c Class) String() string { return classes[c].name }
+
+var classes = [classCount]struct {
+	name string
+	// patience is the longest wait in a queue. It outlasts a stall of a few tenths of a second.
+	patience time.Duration
+	// cost is about what short work takes. Only the ratios need be right: the gate finds the real pace.
+	cost time.Duration
+	// lag queues bulk work as if it had come that much later. Unlike a strict order, that starves nothing.
+	lag     time.Duration
+	refusal *api.Error
+}{
+	Urgent:     {name: "urgent", patience: 2 * time.Second, cost: 50 * time.Microsecond, refusal: errBusy},
+	Lookup:     {name: "lookup", patience: 500 * time.Millisecond, cost: 50 * time.Microsecond, refusal: errBusy},
+	Handshake:  {name: "handshake", patience: 300 * time.Millisecond, cost: 400 * time.Microsecond, refusal: errBusy},
+	Sync:       {name: "sync", patience: 400 * time.Millisecond, refusal: errBusy},
+	Write:      {name: "write", patience: 5 * time.Second, refusal: errNoSpare},
+	Monitor:    {name: "monitor", patience: time.Second, lag: time.Second, refusal: errNoSpare},
+	Precompute: {name: "precompute", patience: 5 * time.Second, lag: time.Second, refusal: errNoSpare},
+}
+
+var (
+	errBusy    = &api.Error{Code: api.Overloaded, Message: "this server is at capacity", RetryAfter: 100 * time.Millisecond}
+	errNoSpare = &api.Error{Code: api.Overloaded, Message: "this server has no capacity to spare for work that can wait", RetryAfter: 2 * time.Second}
+	errMemory  = &api.Error{Code: api.Overloaded, Message: "this server has no memory to spare for more of this token's requests", RetryAfter: 100 * time.Millisecond}
+)
+
+// Scheduler shares one server's processors, and its memory for requests. It is safe for concurrent use.
+type Scheduler struct {
+	host   host.Host
+	cores  int
+	gate   gate
+	turns  turns
+	memory memory
+	stats  stats
+}
+
+// Unlimited is a memory that never runs out.
+const Unlimited = math.MaxInt64 / 4
+
+// New returns a scheduler for some cores, and some bytes of memory for requests in progress.
+func New(h host.Host, cores int, memory int64) *Scheduler {
+	s := &Scheduler{host: h, cores: max(cores, 1)}
+	s.memory.capacity = memory
+	s.gate.credit.Store(int64(s.round()))
+	return s
+}
+
+// Memory returns the bytes that requests in progress may hold.
+func (s *Scheduler) Memory() int64 { return s.memory.capacity }
+
+// await waits for a waiter's place to come up, and withdraws it from q if it does not.
+func (s *Scheduler) await(ctx context.Context, q *queue, w *waiter, patience time.Duration) error {
+	began := s.host.Uptime()
+	err := s.host.Wait(ctx, w.ready, patience)
+	s.stats.waited[w.class].Add(int64(s.host.Uptime() - began))
+	if err == nil || !q.withdraw(w) {
+		return nil
+	}
+	return s.refuse(w.class, classes[w.class].refusal)
+}
+
+func (s *Scheduler) refuse(class Class, refusal *api.Error) error {
+	s.stats.refused[class].Add(1)
+	return refusal
+}

@@ -1,0 +1,94 @@
+package admission
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+)
+
+// memory is the bytes that requests in progress hold.
+type memory struct {
+	capacity int64
+	held     atomic.Int64
+	bulk     atomic.Int64 // the part of held that bulk work has
+}
+
+// Ticket is one request's claim on a server, from when it is read until its reply has been sent.
+// Its methods are safe for concurrent use. A nil Ticket holds nothing, and refuses nothing.
+type Ticket struct {
+	scheduler *Scheduler
+	account   *Account
+	class     Class
+	arrived   atomic.Int64 // the uptime of its first turn
+	held      atomic.Int64
+}
+
+type ticketKey struct{}
+
+// Open returns a ticket, which the caller must close. A request with no account is given one of its
+// own, so that it falls behind the others if it goes on for long.
+func (s *Scheduler) Open(class Class, account *Account) *Ticket {
+	if account == nil {
+		account = NewAccount(usualRate, 0)
+	}
+	return &Ticket{scheduler: s, account: account, class: class}
+}
+
+// Context returns a context that carries the ticket.
+func (t *Ticket) Context(ctx context.Context) context.Context {
+	return context.WithValue(ctx, ticketKey{}, t)
+}
+
+// TicketOf returns the ticket that a context carries, or nil.
+func TicketOf(ctx context.Context) *Ticket {
+	t, _ := ctx.Value(ticketKey{}).(*Ticket)
+	return t
+}
+
+// Hold adds to the request's memory, or refuses. An account may hold no more than remains free, so one
+// alone gets half and there is always some for the next. Bulk work shares half of the memory by the same rule.
+func (t *Ticket) Hold(bytes int) error {
+	if t == nil {
+		return nil
+	}
+	m, n := &t.scheduler.memory, int64(bytes)
+	all, bulk, own := t.add(n)
+	alone := all == t.held.Load() // a request too large for the rule must not be refused for ever
+	if all+own <= m.capacity && (!t.class.bulk() || bulk+own <= m.capacity/2) || alone && all <= max(m.capacity/2, n) {
+		return nil
+	}
+	t.add(-n)
+	return t.scheduler.refuse(t.class, errMemory)
+}
+
+// Force adds memory that is already in use, and that a refusal would not free. It may be negative.
+func (t *Ticket) Force(bytes int) {
+	if t != nil {
+		t.add(int64(bytes))
+	}
+}
+
+// Held returns the request's memory.
+func (t *Ticket) Held() int { return int(t.held.Load()) }
+
+// Close gives the request's memory back.
+func (t *Ticket) Close() { t.add(-t.held.Load()) }
+
+func (t *Ticket) add(n int64) (all, bulk, own int64) {
+	m := &t.scheduler.memory
+	t.held.Add(n)
+	if t.class.bulk() {
+		bulk = m.bulk.Add(n)
+	}
+	return m.held.Add(n), bulk, t.account.held.Add(n)
+}
+
+// arrival returns the time by which all of a request's turns queue, so that requests finish one after
+// another. If they shared the processors, a backlog would have them all run out of time together.
+func (t *Ticket) arrival(now time.Duration) time.Duration {
+	if t == nil {
+		return now
+	}
+	t.arrived.CompareAndSwap(0, int64(now))
+	return time.Duration(t.arrived.Load())
+}

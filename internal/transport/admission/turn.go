@@ -1,0 +1,186 @@
+package admission
+
+import (
+	"container/heap"
+	"context"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// A slice is how long bulk work computes between two polls of the network, and so about the longest
+	// that it holds up a lookup. A poll costs some tens of microseconds.
+	shortSlice, longSlice = 250 * time.Microsecond, 2 * time.Millisecond
+	// A server counts as answering lookups for this long after one.
+	lookupMemory = time.Second
+	// resumePatience is the longest wait of work that has begun.
+	resumePatience = 5 * time.Second
+)
+
+// turns bounds and orders the bulk work that computes at once.
+type turns struct {
+	queue
+	running int // guarded by the queue
+
+	unpolled     atomic.Int64 // time computed since the last poll
+	sawLookup    atomic.Bool
+	lookupsUntil atomic.Int64 // an uptime
+}
+
+// Turn is one task's leave to compute. The task must end it before any wait for a peer, who may need a
+// turn here first, and may then begin it again. The zero Turn is never refused, and charges nobody.
+type Turn struct {
+	scheduler *Scheduler
+	ctx       context.Context
+	ticket    *Ticket
+	account   *Account
+	class     Class
+
+	resumed bool          // it has been begun before
+	timed   bool          // it has begun, and not ended
+	holding bool          // it is among those running
+	since   time.Duration // the uptime up to which it has been charged
+}
+
+// Turn returns a turn that has not begun, for the request whose ticket ctx carries, if any.
+func (s *Scheduler) Turn(ctx context.Context, class Class) Turn {
+	t := Turn{scheduler: s, ctx: ctx, ticket: TicketOf(ctx), class: class}
+	if t.ticket != nil {
+		t.account = t.ticket.account
+	}
+	return t
+}
+
+// Do runs a job in a turn of its own.
+func (s *Scheduler) Do(ctx context.Context, class Class, job func(*Turn) error) error {
+	turn := s.Turn(ctx, class)
+	if err := turn.Begin(); err != nil {
+		return err
+	}
+	defer turn.End()
+	return job(&turn)
+}
+
+// Begin waits until the task may compute, or refuses it. Short work has passed the gate and need not
+// wait, unless its account is overdrawn. It then queues as bulk work does.
+func (t *Turn) Begin() error {
+	s := t.scheduler
+	if s == nil {
+		return nil
+	}
+	if t.class == Lookup && !s.turns.sawLookup.Load() {
+		s.turns.sawLookup.Store(true)
+	}
+	if !t.class.bulk() && (t.account == nil || t.account.share() >= float64(s.cores)) {
+		return nil // it cannot be overdrawn
+	}
+	t.since = s.host.Uptime()
+	if t.class.bulk() || t.account.solvent(t.class) > t.since {
+		if err := t.take(); err != nil {
+			return err
+		}
+	}
+	t.timed, t.resumed = true, true
+	return nil
+}
+
+func (t *Turn) take() error {
+	s, class := t.scheduler, &classes[t.class]
+	s.turns.Lock()
+	w := s.turns.add(t.class, t.account, max(t.ticket.arrival(t.since), t.account.solvent(t.class))+class.lag)
+	s.dispatch(t.since)
+	queued := w.index >= 0
+	s.turns.Unlock()
+	if queued {
+		patience := class.patience
+		if t.resumed {
+			patience = resumePatience
+		}
+		if err := s.await(t.ctx, &s.turns.queue, w, patience); err != nil {
+			return err
+		}
+		t.since = s.host.Uptime()
+	}
+	t.holding = true
+	return nil
+}
+
+// Yield lets short work go first, if bulk work has had a slice. Call it between the steps of a long job.
+func (t *Turn) Yield() {
+	if !t.holding {
+		return
+	}
+	s := t.scheduler
+	used := t.charge()
+	s.stats.computed[t.class].Add(int64(used))
+	slice := longSlice
+	if s.turns.lookupsAt(t.since) {
+		slice = shortSlice
+	}
+	if time.Duration(s.turns.unpolled.Add(int64(used))) >= slice {
+		s.turns.unpolled.Store(0)
+		s.host.Yield()
+		t.since = s.host.Uptime()
+	}
+}
+
+// End lets another task compute. It does nothing to a turn that has not begun.
+func (t *Turn) End() {
+	switch s := t.scheduler; {
+	case t.holding:
+		t.Yield()
+		s.turns.Lock()
+		s.turns.running--
+		s.dispatch(t.since)
+		s.turns.Unlock()
+	case t.timed:
+		t.charge()
+	}
+	t.timed, t.holding = false, false
+}
+
+func (t *Turn) charge() time.Duration {
+	now := t.scheduler.host.Uptime()
+	used := now - t.since
+	t.since = now
+	t.account.charge(t.class, now, used)
+	return used
+}
+
+// dispatch hands out the free turns. The caller holds the queue's lock.
+func (s *Scheduler) dispatch(now time.Duration) {
+	q := &s.turns
+	for len(q.waiters) > 0 && q.running < s.turnLimit(now) {
+		first := q.waiters[0]
+		key := first.account.solvent(first.class) + classes[first.class].lag
+		if key > first.key { // its account was overdrawn while it waited
+			first.key = key
+			heap.Fix(&q.waiters, 0)
+			continue
+		}
+		q.release()
+		q.running++
+	}
+}
+
+// turnLimit gives bulk work every core that short work leaves idle. But a task that waits for a mapped
+// page keeps its core and cannot yield, so a quarter of them are kept for lookups while there are any.
+func (s *Scheduler) turnLimit(now time.Duration) int {
+	switch {
+	case s.gate.waiting.Load() > int64(s.cores)*backlogPerCore/10:
+		return 1
+	case s.turns.lookupsAt(now):
+		return s.cores - s.cores/4
+	default:
+		return s.cores
+	}
+}
+
+// lookupsAt reports whether the server has lately answered a lookup. The flag spares lookups the clock.
+func (q *turns) lookupsAt(now time.Duration) bool {
+	if q.sawLookup.Load() {
+		q.sawLookup.Store(false)
+		q.lookupsUntil.Store(int64(now + lookupMemory))
+	}
+	return int64(now) < q.lookupsUntil.Load()
+}
