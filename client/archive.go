@@ -102,10 +102,20 @@ func (c *Client) revive(ctx context.Context, log int) {
 			r.probe, r.minSize = true, l.final.Size
 			r.askHead()
 			r.stageIfWhole(func() {
-				l.retired, l.history = false, HistoryOpen
+				l.retired, l.history, l.copyUnchecked = false, HistoryOpen, l.copyUnchecked || c.skippedBySome(log)
 				c.touchLog(l)
 			})
 		}
 		return nil
 	})
+}
+
+// skippedBySome reports whether some owned label has left a log unread. Client.mu must be held.
+func (c *Client) skippedBySome(log int) bool {
+	for _, a := range c.accounts {
+		if t := a.track(log); t != nil && t.copy == copySkipped {
+			return true
+		}
+	}
+	return false
 }

@@ -72,7 +72,9 @@ func (c *Client) needsReceipt(log int) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	l := c.logs[log]
-	return l.retired && !l.receiptJudged && c.leftUnchecked(l)
+	// If no later log has the record of the final head, the receipt is the only copy that every phone shares.
+	uncompared := l.history == HistoryUnverified && l.view != nil && !l.confirmed
+	return !l.receiptJudged && (uncompared || l.retired && c.leftUnchecked(l))
 }
 
 func (c *Client) judgeReceipt(log int, recorded bool) {

@@ -3,6 +3,7 @@ package client_test
 import (
 	"bytes"
 	"errors"
+	"maps"
 	"os"
 	"slices"
 	"testing"
@@ -271,10 +272,62 @@ func TestArchivedLogIsTriedAgain(t *testing.T) {
 					t.Fatalf("the history is %v", history)
 				}
 				d.logs[0].down = false
-				expectClosed(t, d, owner.monitor("forged"))
+				if history := owner.monitor("forged").Logs[0].History; history != client.HistoryUnverified {
+					t.Errorf("the history is %v, though the owner took its copy without the tombstone", history)
+				}
 			})
 		})
 	}
+}
+
+func TestLateCopyIsNotCalledClosedWhenTheLogComesBack(t *testing.T) {
+	for name, leave := range map[string]func(*directory){
+		"a tombstone that promises no copy": func(d *directory) { d.moveAs("alice", nil) },
+		"no tombstone":                      func(*directory) {},
+	} {
+		t.Run(name, func(t *testing.T) {
+			lie(t, func(t *testing.T, d *directory, owner *phone) {
+				d.declare()
+				leave(d)
+				d.announce()
+				d.seal()
+				d.recordFinal()
+				contact := d.phone()
+				contact.expect("alice", "", 1)
+				d.logs[1].put("alice", user("true"))
+				d.retire(0)
+				owner.monitor()
+				d.logs[0].down = false
+				for range 2 {
+					if owner.monitor().Closed(0) {
+						t.Fatal("the owner has closed a log in whose move its label went missing")
+					}
+					owner.restart()
+				}
+			})
+		})
+	}
+}
+
+func TestForkCannotHealByLeavingOutTheFinalHead(t *testing.T) {
+	lie(t, func(t *testing.T, d *directory, _ *phone) {
+		side := d.fork()
+		side.set("alice", "forged")
+		side.sleep(20) // so the contact has nothing left to monitor
+		contact := side.phone()
+		contact.expect("alice", "forged", 0)
+		side.migrate()
+		side.retire(0)
+
+		d.sleep(20)
+		d.migrate()
+		d.migrate() // which does not copy the first log's final head forward
+		d.retire(0)
+		d.retire(1)
+		maps.Copy(d.files, side.files)
+		contact.d = d
+		contact.alarmed(client.LieMalformed)
+	})
 }
 
 func TestFinalHeadIsComparedWithTheLiveLogsCopy(t *testing.T) {

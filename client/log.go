@@ -90,6 +90,10 @@ type logState struct {
 	// comparedIn is the latest log whose copy of the record has been read. It is not saved.
 	comparedIn int
 
+	// copyUnchecked says that an owned label took its copy in the successor before the log came back and
+	// showed its tombstone. It is too late to tell whether others were shown an absence in between.
+	copyUnchecked bool
+
 	// unsealed is the greatest size at which the log is proven to have no seal. It is not saved.
 	unsealed kt.Size
 	// unsupported is why the device cannot follow the successor. It is not saved.

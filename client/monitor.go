@@ -161,7 +161,7 @@ func (c *Client) closeLog(log int, sealStands bool) error {
 		return nil
 	case c.tracked(log) || len(l.watched()) > 0:
 		return unfinished("it was sealed or used while it was being monitored")
-	case l.confirmed:
+	case l.confirmed && !l.copyUnchecked:
 		l.history = HistoryClosed
 	default:
 		l.history = HistoryUnverified

@@ -115,7 +115,7 @@ func (r *logRecord) Code(c *wire.Codec) {
 	}
 	codeOptional(c, &l.recorded, func(head *kt.SignedRoot) []byte { return chain.EncodeFinal(*head) }, parseHead)
 	wire.Uint(c, &l.recordedBy)
-	for _, flag := range []*bool{&l.announced, &l.sealJudged, &l.receiptJudged, &l.orderJudged} {
+	for _, flag := range []*bool{&l.announced, &l.sealJudged, &l.receiptJudged, &l.orderJudged, &l.copyUnchecked} {
 		c.Bool(flag)
 	}
 }

@@ -45,7 +45,8 @@ const (
 	HistoryClosed
 	// HistoryUnverified says that the log was retired first. The device's head is proven consistent
 	// with the final one, but what the log showed others while the device slept is not checked.
-	// Each Monitor tries the log again, and closes it if it answers.
+	// Each Monitor tries the log again, and checks the rest if it answers. The history is then closed,
+	// unless an owned label has moved on meanwhile, since its copy can no longer be checked.
 	HistoryUnverified
 )
 
