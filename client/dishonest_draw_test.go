@@ -61,13 +61,14 @@ func (r traceDraw) depart(moves []traceMove) []traceMove {
 	at := 0
 	for i, lie := range lies {
 		if i == 0 && lie.kind != forkMove || lie.kind != lookupMove && r.oneIn(4) {
-			at = drawFrom(r, r.IntN(len(moves)+1), 0, len(moves), len(moves))
+			at = drawFrom(r, r.IntN(len(moves)+1), 0, len(moves))
 		}
 		moves = slices.Insert(moves, at, lie)
 		at++
 	}
+	forked := slices.ContainsFunc(moves, func(m traceMove) bool { return m.kind == forkMove })
 	for i := len(moves) - 1; i >= 0; i-- {
-		cover, ok := r.coverFor(moves[i])
+		cover, ok := r.coverFor(moves[i], forked)
 		at = drawFrom(r, i+1, i+1+r.IntN(len(moves)-i), len(moves))
 		if cover.kind == rejoinMove && !r.oneIn(4) {
 			at = len(moves)
@@ -84,6 +85,12 @@ func (r traceDraw) showBeforeHiding(moves []traceMove) (shown []traceMove) {
 	for _, m := range moves {
 		if slices.Contains([]*moveKind{revertMove, dropMove, writeMove, eraseMove, rerecordMove, outageMove}, m.kind) && !r.oneIn(3) {
 			phone := drawFrom(r, ownerPhone, contactPhone)
+			switch m.kind {
+			case writeMove, eraseMove:
+				phone = contactPhone
+			case outageMove:
+				phone = ownerPhone
+			}
 			shown = append(shown, r.move(monitorMove, phone), r.move(lookupMove, phone), r.move(readMove, phone))
 		}
 		shown = append(shown, m)
@@ -91,14 +98,16 @@ func (r traceDraw) showBeforeHiding(moves []traceMove) (shown []traceMove) {
 	return shown
 }
 
-// coverFor returns a later move that makes things look right again after a lie.
-func (r traceDraw) coverFor(lie traceMove) (cover traceMove, ok bool) {
+// coverFor returns a later move that makes things look right again after a lie. A forgery on a fork needs none.
+func (r traceDraw) coverFor(lie traceMove, forked bool) (cover traceMove, ok bool) {
 	cover = lie
 	switch cover.variant = r.IntN(traceVariants); {
 	case lie.kind == forkMove:
 		cover.kind = rejoinMove
-	case lie.kind == forgeMove && lie.branch != onSideBranch:
-		cover.kind = drawFrom(r, writeMove, revertMove)
+	case lie.kind == forgeMove && !forked:
+		cover.kind = drawFrom(r, writeMove, writeMove, revertMove)
+	case lie.kind == sealMove && lie.variant > 0 && r.oneIn(2):
+		cover.kind = revertMove
 	case lie.kind == copyMove && lie.variant > 0:
 		cover.kind, cover.log = writeMove, lie.log+1
 	case lie.kind == outageMove, lie.kind == retireMove && r.oneIn(3):
@@ -109,7 +118,8 @@ func (r traceDraw) coverFor(lie traceMove) (cover traceMove, ok bool) {
 	return cover, true
 }
 
-// spoil omits up to three steps, or plays other variants of them. Some operators also seal in a hurry.
+// spoil omits up to three steps, or plays other variants of them. Some operators also seal in a hurry,
+// and some record no receipts.
 func (r traceDraw) spoil(steps []traceMove) []traceMove {
 	hurried := r.oneIn(4)
 	for i := range steps {
@@ -117,8 +127,11 @@ func (r traceDraw) spoil(steps []traceMove) []traceMove {
 			steps[i].variant = 1
 		}
 	}
+	if r.oneIn(6) {
+		steps = slices.DeleteFunc(steps, func(m traceMove) bool { return m.kind == receiptMove })
+	}
 	for range min(drawFrom(r, 0, 0, 0, 1, 1, 1, 2, 3), len(steps)) {
-		if i := r.IntN(len(steps)); steps[i].kind == declareMove || steps[i].kind != receiptMove && r.oneIn(2) {
+		if i := r.IntN(len(steps)); steps[i].kind == declareMove || r.oneIn(2) {
 			steps[i].variant = r.IntN(traceVariants)
 		} else {
 			steps = slices.Delete(steps, i, i+1)
