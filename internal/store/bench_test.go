@@ -9,7 +9,6 @@ import (
 
 	"keyferry.example/keyferry/internal/epoch"
 	"keyferry.example/keyferry/internal/host"
-	"keyferry.example/keyferry/internal/store/checked"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -27,7 +26,7 @@ func report(b *testing.B, name string, figures map[string]float64) {
 func reportParts(b *testing.B, c *content, versions float64) {
 	figures := map[string]float64{}
 	for i, name := range []string{"nodes", "index", "fronts", "deep", "shallow", "pasts"} {
-		figures[name+"-B/version"] = float64(c.base.parts[i].to-c.base.parts[i].from) / versions
+		figures[name+"-B/version"] = float64(c.top().parts[i].to-c.top().parts[i].from) / versions
 	}
 	report(b, "parts", figures)
 }
@@ -60,7 +59,7 @@ func BenchmarkOldLog(b *testing.B) {
 	c = merged(b, c, benchSize)
 	report(b, "build", map[string]float64{
 		"ns/write": apply, "heap-B/version": building / versions, "steps/version": float64(w.steps) / versions,
-		"disk-B/version": float64(len(c.base.mapped))/versions - benchValue,
+		"disk-B/version": float64(len(c.top().mapped))/versions - benchValue,
 	})
 	reportParts(b, c, versions)
 	s := serving(c, benchSize)
@@ -97,21 +96,21 @@ func (w *workload) benchMove(b *testing.B, c *content, from kt.Size, labels int)
 	w.benchScan(b, serving(c, size))
 
 	start := time.Now()
-	d := c.draft(size)
+	d := c.draft(size, 0)
 	paused := time.Since(start)
 	must(b, d.write(host.Dir(b.TempDir())))
 	took := time.Since(start)
 	c = merged(b, c, size)
 	report(b, "merge", map[string]float64{
-		"writer-waits-ms": paused.Seconds() * 1000, "MB/s": float64(len(c.base.mapped)) / 1e6 / took.Seconds(),
-		"disk-B/version": float64(len(c.base.mapped))/float64(len(w.keys)) - benchValue,
+		"writer-waits-ms": paused.Seconds() * 1000, "MB/s": float64(len(c.top().mapped)) / 1e6 / took.Seconds(),
+		"disk-B/version": float64(len(c.top().mapped))/float64(len(w.keys)) - benchValue,
 	})
 	reportParts(b, c, float64(len(w.keys)))
 	// What proving a tombstone or a copy reads, long after.
 	w.benchPaths(b, "update-proof", serving(c, size), func() []kt.Position { return frontier(size - kt.Size(w.pick.IntN(moveEpochs))) })
 	b.Run("verify-tree", func(b *testing.B) {
 		for b.Loop() {
-			must(b, c.scrub(checked.Unpaced))
+			must(b, scrubLayers(c.layers))
 			c.tree.Verify(func(*kt.SearchKey, kt.Position) {})
 		}
 	})

@@ -49,7 +49,7 @@ func (b *PartitionBuilder) Finish(disk host.Disk, size kt.Size) (epoch.State, er
 	if err := refuseStore(disk); err != nil {
 		return epoch.State{}, err
 	}
-	return b.State(), b.content.draft(size).write(disk)
+	return b.State(), b.content.draft(size, 0).write(disk)
 }
 
 // refuseStore keeps a builder away from a log that may be serving.

@@ -32,12 +32,12 @@ func BenchmarkCache(b *testing.B) {
 	for i := range c.store.partitions {
 		chosen := c.store.partitions[i : i+1]
 		c.timed("merging", func() error {
-			return c.store.merge(chosen, drafts(chosen, benchSize), func(install func() error) error { return install() })
+			return c.store.merge(planned(chosen), drafts(planned(chosen), benchSize), func(install func() error) error { return install() })
 		})
 		c.lookUp("merged", 2000)
 	}
 	for _, p := range c.store.partitions {
-		must(b, c.store.scrubBase(p, checked.Unpaced))
+		must(b, p.withLayer(0, func(l *layer) error { return c.store.scrubLayer(l, checked.Unpaced) }))
 	}
 	c.lookUp("scrubbed", 5000)
 }
@@ -65,10 +65,10 @@ func newCacheBench(b *testing.B, folder string) *cacheBench {
 		}
 		names = append(names, PartitionFile(p))
 	}
-	must(b, c.store.openBases(names))
-	b.Cleanup(c.store.closeBases)
+	must(b, c.store.openPartitions(names))
+	b.Cleanup(c.store.closePartitions)
 	for held := range c.store.contents {
-		held.base.file.Evict(0, int64(len(held.base.mapped)))
+		held.top().file.Evict(0, int64(len(held.top().mapped)))
 	}
 	debug.FreeOSMemory()
 	return c

@@ -96,7 +96,7 @@ func (c *cloner) copyAll(ctx context.Context) (*epoch.Head, error) {
 	if err := c.copyLog(ctx, c.donors[0].name, c.donors[0].size); err != nil {
 		return nil, err
 	}
-	if err := c.copyBases(ctx); err != nil {
+	if err := c.copyPartitions(ctx); err != nil {
 		return nil, err
 	}
 	head, holder, err := c.latestHead(ctx)
@@ -117,7 +117,7 @@ func (c *cloner) copyLog(ctx context.Context, donor string, size kt.Size) error 
 
 func (c *cloner) calls() Donors { return Donors{c.host, c.net} }
 
-// latestHead returns a head that no base copied so far is newer than, and a donor that has it.
+// latestHead returns a head that no layer copied so far is newer than, and a donor that has it.
 func (c *cloner) latestHead(ctx context.Context) (head *epoch.Head, holder string, err error) {
 	for _, d := range c.donors {
 		o, err := CallDonor(ctx, c.calls(), offerCall, d.name, &rpc.None{})

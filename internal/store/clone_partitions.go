@@ -12,14 +12,14 @@ import (
 	"keyferry.example/keyferry/kt"
 )
 
-func (c *cloner) copyBases(ctx context.Context) error {
+func (c *cloner) copyPartitions(ctx context.Context) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	for _, d := range c.donors {
 		// One more than the cores, so that the network is busy while they verify.
 		_ = host.Each(c.host, d.part.Len(), c.config.Workers+1, func(i int) error { // the first failure is the cause
 			if ctx.Err() == nil {
-				if err := c.copyBase(ctx, d.name, d.part.First+epoch.Partition(i)); err != nil {
+				if err := c.copyPartition(ctx, d.name, d.part.First+epoch.Partition(i)); err != nil {
 					cancel(err)
 				}
 			}
@@ -29,20 +29,19 @@ func (c *cloner) copyBases(ctx context.Context) error {
 	return context.Cause(ctx)
 }
 
-var errNoBase = errors.New("the partition has no base")
-
-// copyBase copies a partition's base, and verifies that it adds up to the state in its own footer.
-func (c *cloner) copyBase(ctx context.Context, donor string, p epoch.Partition) error {
-	err := errReplaced
-	for attempt := 0; attempt < cloneAttempts && errors.Is(err, errReplaced); attempt++ {
-		err = c.download(ctx, donor, p)
+// copyPartition copies a partition's layers, and verifies that they add up to the state in the top one's footer.
+func (c *cloner) copyPartition(ctx context.Context, donor string, p epoch.Partition) error {
+	names, err := c.downloadLayers(ctx, donor, p)
+	for attempt := 1; attempt < cloneAttempts && errors.Is(err, errReplaced); attempt++ {
+		if err := remove(c.disk, names...); err != nil {
+			return err
+		}
+		names, err = c.downloadLayers(ctx, donor, p)
 	}
-	if errors.Is(err, errNoBase) {
-		return nil
-	} else if err != nil {
+	if err != nil {
 		return err
 	}
-	copied, err := openContent(c.disk, c.config.Bits, p)
+	copied, err := openContent(c.disk, c.config.Bits, p, names)
 	if err == nil {
 		defer copied.release()
 		err = copied.verify()
@@ -53,19 +52,41 @@ func (c *cloner) copyBase(ctx context.Context, donor string, p epoch.Partition) 
 	return nil
 }
 
-func (c *cloner) download(ctx context.Context, donor string, p epoch.Partition) error {
-	first, err := CallDonor(ctx, c.calls(), baseCall, donor, &baseRequest{p, 0})
-	if err != nil {
-		return err
-	} else if first.length == 0 {
-		return errNoBase
+// downloadLayers copies layers from the base up, until it has one that was the donor's top one.
+// It returns the files that it wrote, also if it fails.
+func (c *cloner) downloadLayers(ctx context.Context, donor string, p epoch.Partition) (names []string, err error) {
+	var below layerID
+	for depth := range uint8(mostLayers) {
+		q := layerRequest{partition: p, depth: depth}
+		first, err := CallDonor(ctx, c.calls(), layerCall, donor, &q)
+		switch {
+		case err != nil:
+			return names, err
+		case first.below != below:
+			return names, errReplaced
+		case first.id.length == 0:
+			return nil, nil // the partition has no files yet
+		}
+		name := layerFile(p, int(depth))
+		if err := c.download(ctx, donor, name, q, first); err != nil {
+			return names, err
+		}
+		names, below = append(names, name), first.id
+		if first.above == 0 {
+			return names, nil
+		}
 	}
-	return checked.Replace(c.disk, PartitionFile(p), func(w *checked.Writer) error {
-		for w.Add(first.data); w.Offset() < first.length && w.Err() == nil; {
-			part, err := CallDonor(ctx, c.calls(), baseCall, donor, &baseRequest{p, w.Offset()})
+	return names, fmt.Errorf("%s has more than %d files for partition %d", donor, mostLayers, p)
+}
+
+func (c *cloner) download(ctx context.Context, donor, name string, q layerRequest, first *layerPart) error {
+	return checked.Replace(c.disk, name, func(w *checked.Writer) error {
+		for w.Add(first.data); w.Offset() < first.id.length && w.Err() == nil; {
+			q.offset = w.Offset()
+			part, err := CallDonor(ctx, c.calls(), layerCall, donor, &q)
 			if err != nil {
 				return err
-			} else if part.size != first.size || part.length != first.length || len(part.data) == 0 {
+			} else if part.id != first.id || len(part.data) == 0 {
 				return errReplaced
 			}
 			w.Add(part.data)
@@ -74,7 +95,7 @@ func (c *cloner) download(ctx context.Context, donor string, p epoch.Partition) 
 	})
 }
 
-// bringForward applies a donor's feed to the bases copied from it, and merges them at one size.
+// bringForward applies a donor's feed to the partitions copied from it, and merges them at one size.
 // Their states are running sums from verified ones, so they need no second verifying.
 func (c *cloner) bringForward(ctx context.Context, d donor, size kt.Size) error {
 	names, err := ownFiles(c.disk)
@@ -83,8 +104,8 @@ func (c *cloner) bringForward(ctx context.Context, d donor, size kt.Size) error 
 	}
 	s := shelf{host: c.host, disk: c.disk, config: c.config}
 	s.config.Range = d.part
-	defer s.closeBases()
-	if err := s.openBases(names); err != nil {
+	defer s.closePartitions()
+	if err := s.openPartitions(names); err != nil {
 		return err
 	}
 	for next := d.from; next < size; {

@@ -61,7 +61,7 @@ func TestCloneFromARunningCellThatIsCutDifferently(t *testing.T) {
 type slowNetwork struct{ *role.Env }
 
 func (n slowNetwork) Call(ctx context.Context, node, method string, request []byte, limit time.Duration) ([]byte, error) {
-	if method == baseCall.Name {
+	if method == layerCall.Name {
 		host.Sleep(ctx, n.Host, 2*feedKept)
 	}
 	return n.Net.Call(ctx, node, method, request, limit)

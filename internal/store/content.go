@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"sync/atomic"
 
 	"keyferry.example/keyferry/internal/epoch"
 	"keyferry.example/keyferry/internal/store/checked"
@@ -13,19 +12,21 @@ import (
 	"keyferry.example/keyferry/kt"
 )
 
-// content is one partition: a base, and the changes since.
+// content is one partition: its layers, and the changes since.
 type content struct {
 	bits      epoch.Bits
 	partition epoch.Partition
-	base      base
+	layers    []*layer // from the base up
+	litter    []string // the files of deltas that a crash left behind
 	tree      *prefix.Tree
 	labels    *labels.Table
-	users     atomic.Int64 // the last one closes the base
+	users     users // the last one releases the layers
 
 	// The rest is the writer's.
 	root     epoch.Root
 	tally    labels.Tally
-	unmerged kt.Position // the first entry whose changes the base lacks, or allMerged
+	unmerged kt.Position // the first entry whose changes the layers lack, or allMerged
+	erases   bool        // whether those changes erase anything
 }
 
 const allMerged = kt.Position(math.MaxUint64)
@@ -35,8 +36,6 @@ func newContent(bits epoch.Bits, p epoch.Partition) *content {
 	c.users.Store(1)
 	return c
 }
-
-func (c *content) name() string { return PartitionFile(c.partition) }
 
 // blame names the partition in a report of damage.
 func (c *content) blame(err *error) {
@@ -51,19 +50,11 @@ func (c *content) state() epoch.State {
 
 func (c *content) memory() int64 { return c.tree.Memory() + c.labels.Memory() }
 
-// retain adds a user, unless the last one has gone.
-func (c *content) retain() bool {
-	for {
-		users := c.users.Load()
-		if users == 0 || c.users.CompareAndSwap(users, users+1) {
-			return users > 0
-		}
-	}
-}
-
 func (c *content) release() {
-	if c.users.Add(-1) == 0 && c.base.file != nil {
-		c.base.file.Close() // it was only read
+	if c.users.leave() {
+		for _, l := range c.layers {
+			l.release()
+		}
 	}
 }
 
@@ -78,6 +69,7 @@ func (c *content) apply(entry kt.Position, s *epoch.Slice) (err error) {
 	}
 	c.unmerged = min(c.unmerged, entry)
 	for i := range s.Writes {
+		c.erases = c.erases || s.Writes[i].Kind == epoch.Erase
 		if err := c.labels.Apply(entry, &s.Writes[i], &c.tally); err != nil {
 			return diverged("epoch %d, partition %d: %v", entry, c.partition, err)
 		}
@@ -109,7 +101,7 @@ func (c *content) admit(entry kt.Position, s *epoch.Slice) error {
 // verify recomputes the partition's state, and every hash that it stores, from its leaves and
 // records. No write may be under way.
 func (c *content) verify() (err error) {
-	if err := c.scrub(checked.Unpaced); err != nil {
+	if err := scrubLayers(c.layers); err != nil {
 		return err
 	}
 	defer c.blame(&err)

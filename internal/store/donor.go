@@ -18,7 +18,7 @@ import (
 var (
 	replicas    = []layout.Role{layout.Replica}
 	offerCall   = rpc.Method[rpc.None, offer]{Name: "clone-offer", Callers: replicas}
-	baseCall    = rpc.Method[baseRequest, basePart]{Name: "clone-base", Callers: replicas}
+	layerCall   = rpc.Method[layerRequest, layerPart]{Name: "clone-layer", Callers: replicas}
 	entriesCall = rpc.Method[entriesRequest, entries]{Name: "clone-entries", Callers: []layout.Role{layout.Replica, layout.Lookup}}
 	feedCall    = rpc.Method[feedRequest, epoch.Feed]{Name: "clone-feed", Callers: replicas}
 )
@@ -33,7 +33,7 @@ const (
 type offer struct {
 	held epoch.Range
 	head epoch.Head
-	// from is where the feed must be read from to complete any base that the donor has from now on.
+	// from is where the feed must be read from to complete any files that the donor has from now on.
 	from kt.Size
 }
 
@@ -43,26 +43,29 @@ func (o *offer) Code(c *wire.Codec) {
 	wire.Uint(c, &o.from)
 }
 
-type baseRequest struct {
+type layerRequest struct {
 	partition epoch.Partition
+	depth     uint8
 	offset    int64
 }
 
-func (q *baseRequest) Code(c *wire.Codec) {
+func (q *layerRequest) Code(c *wire.Codec) {
 	wire.Uint(c, &q.partition)
+	wire.Uint(c, &q.depth)
 	wire.Uint(c, &q.offset)
 }
 
-// basePart is a stretch of a base's file. Its size and length tell one base from the next.
-type basePart struct {
-	size   kt.Size
-	length int64
-	data   []byte
+// layerPart is a stretch of a layer's file. It is zero if the partition has no layer at that depth.
+type layerPart struct {
+	id, below layerID
+	above     uint8 // how many layers lie on this one
+	data      []byte
 }
 
-func (p *basePart) Code(c *wire.Codec) {
-	wire.Uint(c, &p.size)
-	wire.Uint(c, &p.length)
+func (p *layerPart) Code(c *wire.Codec) {
+	p.id.Code(c)
+	p.below.Code(c)
+	wire.Uint(c, &p.above)
 	c.Bytes(&p.data)
 }
 
@@ -100,7 +103,7 @@ func (q *feedRequest) Code(c *wire.Codec) {
 // ServeClones lets other replicas copy whichever store current returns. That may be nil.
 func ServeClones(mux *rpc.Mux, current func() *Store) {
 	Donate(mux, current, offerCall, (*Store).offer)
-	Donate(mux, current, baseCall, (*Store).basePart)
+	Donate(mux, current, layerCall, (*Store).layerPart)
 	Donate(mux, current, entriesCall, (*Store).entries)
 	Donate(mux, current, feedCall, func(s *Store, q *feedRequest) (*epoch.Feed, error) {
 		feed, err := s.ReadFeed(q.after, q.part)
@@ -134,18 +137,22 @@ func (s *Store) offer(*rpc.None) (o *offer, err error) {
 	return o, err
 }
 
-func (s *Store) basePart(q *baseRequest) (*basePart, error) {
+func (s *Store) layerPart(q *layerRequest) (*layerPart, error) {
 	c, err := s.acquire(q.partition, 0)
 	if err != nil {
 		return nil, err
 	}
 	defer c.release()
-	part := &basePart{size: c.base.size, length: int64(len(c.base.mapped))}
-	if q.offset >= part.length {
+	if int(q.depth) >= len(c.layers) {
+		return new(layerPart), nil
+	}
+	l := c.layers[q.depth]
+	part := &layerPart{id: l.id, below: l.below, above: uint8(len(c.layers)) - 1 - q.depth}
+	if q.offset >= l.id.length {
 		return part, nil
 	}
-	part.data = make([]byte, min(part.length-q.offset, partBytes))
-	return part, s.fail(checked.Read(c.base.file, c.name(), part.data, q.offset))
+	part.data = make([]byte, min(l.id.length-q.offset, partBytes))
+	return part, s.fail(checked.Read(l.file, l.name, part.data, q.offset))
 }
 
 func (s *Store) entries(q *entriesRequest) (*entries, error) {

@@ -18,7 +18,7 @@ func (s *Store) Withhold(ctx context.Context, hashes []epoch.LabelHash) error {
 	if !s.sealed.Load() {
 		return errors.New("a running log is erased through its epochs")
 	}
-	// A merge that is under way would install a base without these changes.
+	// A merge that is under way would install a layer without these changes.
 	if err := s.merging.Take(ctx, host.Forever); err != nil {
 		return err
 	}
@@ -41,7 +41,7 @@ func (s *Store) withhold(hash epoch.LabelHash) error {
 	return s.read(p, final, func(c *content) {
 		tombstone, dropped := c.labels.Withhold(hash)
 		if dropped {
-			c.unmerged = min(c.unmerged, kt.Position(final))
+			c.unmerged, c.erases = min(c.unmerged, kt.Position(final)), true
 		}
 		// A crash may have come between the base's purge and the journal's, so this is not conditional.
 		s.erasing[hash] = max(s.erasing[hash], tombstone)

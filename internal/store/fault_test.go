@@ -2,7 +2,6 @@ package store
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"maps"
@@ -173,13 +172,15 @@ func TestWhatOpenShowsIsDurable(t *testing.T) {
 
 func TestAMergeDoesNotHideDamage(t *testing.T) {
 	_, config, files, _ := mature(t)
-	eachBit(sim.Snapshot{PartitionFile(0): files[PartitionFile(0)]}, 499, func(name string, bit int) {
-		disk := sim.NewDisk(1)
-		disk.Restore(files)
-		s := open(t, disk, config)
-		disk.FlipBit(name, bit)
-		want(t, s.relieve(t.Context(), 0), ErrDamaged)
-	})
+	for depth := range 3 {
+		eachBit(sim.Snapshot{layerFile(0, depth): files[layerFile(0, depth)]}, 499, func(name string, bit int) {
+			disk := sim.NewDisk(1)
+			disk.Restore(files)
+			s := open(t, disk, config)
+			disk.FlipBit(name, bit)
+			want(t, mergeAt(s, bit%(depth+1)), ErrDamaged)
+		})
+	}
 }
 
 func TestFullDisk(t *testing.T) {
@@ -198,13 +199,15 @@ func TestFullDisk(t *testing.T) {
 // mature returns the files of a store with every kind of piece, and more of the model to apply.
 func mature(t testing.TB) (*model, Config, sim.Snapshot, kt.Size) {
 	m, disk := newModel(21, 0).grow(18, 3), sim.NewDisk(1)
-	for range 4 { // so that no segment of the journal is spare
+	for range 6 { // so that no segment of the journal is spare
 		m.commit(m.write(m.labels[0], epoch.Value, 1), m.write(m.newLabel(), epoch.Value, 1))
 	}
 	config, size := m.config(12<<10), m.size()-2
 	s := open(t, disk, config)
-	must(t, m.feed(s, size-2))
-	must(t, errors.Join(s.relieve(context.Background(), 0), s.rotate(), tend(s), m.feed(s, size-1), s.rotate(), m.feed(s, size)))
+	for depth := range 3 {
+		must(t, errors.Join(m.feed(s, size-4+kt.Size(depth)), mergeAt(s, depth)))
+	}
+	must(t, errors.Join(s.rotate(), tend(s), m.feed(s, size-1), s.rotate(), m.feed(s, size)))
 	return m, config, disk.Snapshot(), size
 }
 
@@ -259,7 +262,7 @@ func TestAFlippedBitIsNeverServedOrVoted(t *testing.T) {
 				t.Fatalf("bit %d of %s: opened at %+v", bit, name, s.Cursor())
 			}
 			// A wrong answer fails compare, and a wrong state makes Confirm say ErrDiverged.
-			err = cmp.Or(m.compare(t, s, 2), m.feed(s, m.size()), s.relieve(t.Context(), 0), m.compare(t, s, 0))
+			err = cmp.Or(m.compare(t, s, 2), m.feed(s, m.size()), mergeAt(s, bit%4), m.compare(t, s, 0))
 		}
 		if err != nil && !errors.Is(err, ErrDamaged) {
 			t.Fatalf("bit %d of %s: %v", bit, name, err)

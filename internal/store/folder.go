@@ -26,6 +26,14 @@ const LogFile = logfile.Name
 // PartitionFile returns the name of a partition's base.
 func PartitionFile(p epoch.Partition) string { return fmt.Sprintf("%s%04d", basePrefix, p) }
 
+// layerFile returns the name of a partition's layer.
+func layerFile(p epoch.Partition, depth int) string {
+	if depth == 0 {
+		return PartitionFile(p)
+	}
+	return fmt.Sprintf("%s.%d", PartitionFile(p), depth)
+}
+
 // ownFiles lists, in order, those of a folder's files that a store may have written.
 func ownFiles(disk host.Disk) ([]string, error) {
 	names, err := disk.List()

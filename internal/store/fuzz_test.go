@@ -52,7 +52,7 @@ func FuzzEpoch(f *testing.F) {
 		}
 		state, err := b.Finish(disk, 2)
 		must(t, err)
-		c, err := openContent(disk, 0, 0)
+		c, err := openContent(disk, 0, 0, []string{PartitionFile(0)})
 		must(t, err)
 		defer c.release()
 		if c.state() != state || (c.verify() == nil) != (b.content.verify() == nil) {
@@ -69,7 +69,7 @@ func FuzzMessages(f *testing.F) {
 	f.Add([]byte{1, 1, 0, 1})
 	f.Fuzz(func(t *testing.T, in []byte) {
 		for _, message := range []wire.Message{
-			new(manifest), new(footer), new(offer), new(baseRequest), new(basePart), new(entriesRequest), new(entries), new(feedRequest),
+			new(manifest), new(footer), new(offer), new(layerRequest), new(layerPart), new(entriesRequest), new(entries), new(feedRequest),
 		} {
 			if wire.Parse(in, message) == nil {
 				must(t, wire.Parse(wire.Append(nil, message), message))

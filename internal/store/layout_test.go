@@ -37,7 +37,7 @@ func TestALookupReadsNoPastEvenAfterNewVersions(t *testing.T) {
 	m, disk := newModel(15, 0).grow(60, 10), sim.NewDisk(1)
 	s := open(t, disk, m.config(0))
 	must(t, errors.Join(m.feed(s, 40), s.relieve(t.Context(), 0), m.feed(s, 60)))
-	pasts := s.partitions[0].content.Load().base.parts[labelPasts]
+	pasts := s.partitions[0].content.Load().top().parts[labelPasts]
 	for at := pasts.from; at < pasts.to; at += 7 {
 		disk.FlipBit(PartitionFile(0), 8*int(at))
 	}
@@ -55,7 +55,7 @@ func TestBytesOfALabelWithOneVersion(t *testing.T) {
 		for entry, slice := range w.move(0, labels) {
 			must(t, c.apply(entry, slice))
 		}
-		parts := merged(t, c, moveEpochs).base.parts
+		parts := merged(t, c, moveEpochs).top().parts
 		if each := (parts[labelIndex].to-parts[labelPasts].from)/labels - benchValue; each > most {
 			t.Errorf("suite %v: a record takes %d bytes beyond its value", suite, each)
 		}
@@ -77,7 +77,7 @@ func TestTheDeepHistoriesAreTheLesserPart(t *testing.T) {
 	for entry, slice := range w.move(0, 60_000) {
 		must(t, c.apply(entry, slice))
 	}
-	parts := merged(t, c, moveEpochs).base.parts
+	parts := merged(t, c, moveEpochs).top().parts
 	deep, shallow := parts[deepHistories], parts[shallowHistories]
 	if shallow.to != deep.from || deep.to-deep.from < (deep.to-shallow.from)/8 || deep.to-deep.from > (deep.to-shallow.from)/2 {
 		t.Fatalf("the shallow histories are at %v, and the deep at %v", shallow, deep)

@@ -48,8 +48,8 @@ func (s *Store) serveWaiting() {
 
 // mergeSome merges the partitions that choose returns, and reports whether there were any.
 // It calls choose as the writer, perhaps more than once.
-func (s *Store) mergeSome(ctx context.Context, choose func() []*partition) (merged bool, err error) {
-	var chosen []*partition
+func (s *Store) mergeSome(ctx context.Context, choose func() []plan) (merged bool, err error) {
+	var chosen []plan
 	if err := s.exclusively(func() error { chosen = choose(); return nil }); err != nil || len(chosen) == 0 {
 		return false, err
 	}
@@ -58,7 +58,7 @@ func (s *Store) mergeSome(ctx context.Context, choose func() []*partition) (merg
 	}
 	defer s.merging.Release()
 	var started []*draft
-	// A base holds only what is confirmed and in the journal for good. So a restart can check it
+	// A layer holds only what is confirmed and in the journal for good. So a restart can check it
 	// against a head, and never finds it ahead of the journal.
 	err = s.whenSettled(ctx, func() error {
 		chosen = choose()
@@ -72,7 +72,7 @@ func (s *Store) mergeSome(ctx context.Context, choose func() []*partition) (merg
 }
 
 // mergeAll merges until choose returns nothing.
-func (s *Store) mergeAll(ctx context.Context, choose func() []*partition) (err error) {
+func (s *Store) mergeAll(ctx context.Context, choose func() []plan) (err error) {
 	for more := true; more && err == nil; {
 		if more, err = s.mergeSome(ctx, choose); err == nil {
 			err = ctx.Err()
@@ -83,5 +83,5 @@ func (s *Store) mergeAll(ctx context.Context, choose func() []*partition) (err e
 
 // relieve merges until memory is within a limit.
 func (s *Store) relieve(ctx context.Context, limit int64) error {
-	return s.mergeAll(ctx, func() []*partition { return s.fullest(limit) })
+	return s.mergeAll(ctx, func() []plan { return s.fullest(limit) })
 }

@@ -13,7 +13,7 @@ import (
 )
 
 // Open opens the store in a folder, or starts an empty one if the folder has none of its files.
-// It reads the journal but not the bases, so it takes time in proportion to the budget.
+// It reads the journal but not the partitions, so it takes time in proportion to the budget.
 func Open(h host.Host, disk host.Disk, config Config) (*Store, error) {
 	names, err := tidy(disk)
 	if err != nil {
@@ -68,8 +68,13 @@ func load(h host.Host, disk host.Disk, config Config, names []string, writable b
 }
 
 func (s *Store) recover(names []string, writable bool) (err error) {
-	if err := s.openBases(names); err != nil {
+	if err := s.openPartitions(names); err != nil {
 		return err
+	}
+	if writable {
+		if err := s.removeLitter(); err != nil {
+			return err
+		}
 	}
 	if s.log, err = logfile.Open(s.disk, s.journal.Rotated()); err != nil {
 		return err
@@ -90,7 +95,7 @@ func (s *Store) recover(names []string, writable bool) (err error) {
 	} else if err != nil {
 		return err
 	}
-	if size := s.Cursor().Heads; s.newestBase() > size || size == 0 && slices.Contains(names, LogFile) {
+	if size := s.Cursor().Heads; s.newestLayer() > size || size == 0 && slices.Contains(names, LogFile) {
 		return checked.Damaged("the journal ends before the other files")
 	}
 	return nil

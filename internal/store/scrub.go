@@ -45,10 +45,8 @@ func (s *Store) scrub(pace checked.Pace) error {
 	} else if err != nil {
 		return err
 	}
-	for _, p := range s.partitions {
-		if err := s.scrubBase(p, pace); err != nil {
-			return err
-		}
+	if err := s.eachLayer(func(l *layer) error { return s.scrubLayer(l, pace) }); err != nil {
+		return err
 	}
 	if err := s.journal.Scrub(pace); err != nil {
 		return err
@@ -56,18 +54,13 @@ func (s *Store) scrub(pace checked.Pace) error {
 	return s.verifyLog(pace)
 }
 
-var errReplaced = errors.New("the base was replaced")
+var errReplaced = errors.New("the file was replaced")
 
-// scrubBase lets go of a base as soon as a merge replaces it, since it may hold erased values.
-func (s *shelf) scrubBase(p *partition, pace checked.Pace) error {
-	c := p.acquire()
-	if c == nil {
-		return ErrClosed
-	}
-	defer c.release()
-	defer s.shed(&c.base)
-	err := c.scrub(func(bytes int) error {
-		if p.content.Load() != c {
+// scrubLayer lets go of a layer as soon as a merge replaces it, since it may hold erased values.
+func (s *shelf) scrubLayer(l *layer, pace checked.Pace) error {
+	defer s.shed(l)
+	err := l.scrub(func(bytes int) error {
+		if l.replaced.Load() {
 			return errReplaced
 		}
 		return pace(bytes)

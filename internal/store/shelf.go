@@ -1,7 +1,6 @@
 package store
 
 import (
-	"slices"
 	"sync/atomic"
 
 	"keyferry.example/keyferry/internal/epoch"
@@ -23,7 +22,7 @@ type shelf struct {
 type partition struct {
 	content atomic.Pointer[content] // nil once closed
 
-	// While a merge is writing the next base, backlog collects what that base will lack.
+	// While a merge is writing the next layer, backlog collects what that layer will lack.
 	drafted bool
 	backlog []change
 }
@@ -33,14 +32,12 @@ type change struct {
 	slice []byte
 }
 
-// openBases opens the bases among the given files. The other partitions start empty.
-func (s *shelf) openBases(names []string) (err error) {
+// openPartitions opens the layers among the given files. A partition with none starts empty.
+func (s *shelf) openPartitions(names []string) error {
 	for p := s.config.Range.First; p < s.config.Range.End; p++ {
-		c := newContent(s.config.Bits, p)
-		if _, found := slices.BinarySearch(names, c.name()); found {
-			if c, err = openContent(s.disk, s.config.Bits, p); err != nil {
-				return err
-			}
+		c, err := openContent(s.disk, s.config.Bits, p, names)
+		if err != nil {
+			return err
 		}
 		held := new(partition)
 		held.content.Store(c)
@@ -49,7 +46,19 @@ func (s *shelf) openBases(names []string) (err error) {
 	return nil
 }
 
-func (s *shelf) closeBases() {
+// removeLitter removes the deltas that a merge took in just before a crash. They may hold erased values.
+func (s *shelf) removeLitter() error {
+	var litter []string
+	for c := range s.contents {
+		litter = append(litter, c.litter...)
+	}
+	if len(litter) == 0 {
+		return nil
+	}
+	return remove(s.disk, litter...)
+}
+
+func (s *shelf) closePartitions() {
 	for _, p := range s.partitions {
 		p.content.Swap(nil).release()
 	}
@@ -58,10 +67,40 @@ func (s *shelf) closeBases() {
 // acquire returns the content for a reader, who must release it, or nil once closed.
 func (p *partition) acquire() *content {
 	for {
-		if c := p.content.Load(); c == nil || c.retain() {
+		if c := p.content.Load(); c == nil || c.users.join() {
 			return c
 		}
 	}
+}
+
+// eachLayer shows visit every layer. It holds one at a time, so a slow visit keeps no other file,
+// and no changes in memory, from being freed.
+func (s *shelf) eachLayer(visit func(*layer) error) error {
+	for _, p := range s.partitions {
+		for depth := range mostLayers {
+			if err := p.withLayer(depth, visit); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// withLayer shows visit the layer at a depth, if there is one.
+func (p *partition) withLayer(depth int, visit func(*layer) error) error {
+	c := p.acquire()
+	if c == nil {
+		return ErrClosed
+	}
+	if depth >= len(c.layers) {
+		c.release()
+		return nil
+	}
+	l := c.layers[depth]
+	l.users.Add(1)
+	defer l.release()
+	c.release()
+	return visit(l)
 }
 
 // contents returns every content, for the writer.
@@ -80,21 +119,28 @@ func (s *shelf) memory() (total int64) {
 	return total
 }
 
-func (s *shelf) baseBytes() (total int64) {
+func (s *shelf) fileBytes() (total int64) {
 	for c := range s.contents {
-		total += int64(len(c.base.mapped))
+		total += totalBytes(c.layers)
 	}
 	return total
 }
 
-func (s *shelf) newestBase() (size kt.Size) {
+func (s *shelf) deadBytes() (total int64) {
 	for c := range s.contents {
-		size = max(size, c.base.size)
+		total += c.deadBytes()
+	}
+	return total
+}
+
+func (s *shelf) newestLayer() (size kt.Size) {
+	for c := range s.contents {
+		size = max(size, c.size())
 	}
 	return size
 }
 
-// firstUnmerged returns the first entry that some base lacks, or allMerged.
+// firstUnmerged returns the first entry that some partition's files lack, or allMerged.
 func (s *shelf) firstUnmerged() kt.Position {
 	first := allMerged
 	for c := range s.contents {
@@ -106,7 +152,7 @@ func (s *shelf) firstUnmerged() kt.Position {
 // changesPerWorker is about as many as repay starting a task.
 const changesPerWorker = 32
 
-// applySlices applies an epoch for the shelf's range to the partitions whose bases lack it.
+// applySlices applies an epoch for the shelf's range to the partitions whose files lack it.
 func (s *shelf) applySlices(e *epoch.Epoch) error {
 	changes := 0
 	for i := range e.Slices {
@@ -118,7 +164,7 @@ func (s *shelf) applySlices(e *epoch.Epoch) error {
 	return host.Each(s.host, len(e.Slices), min(s.config.Workers, 1+changes/changesPerWorker), func(i int) error {
 		p, slice := s.partitions[i], &e.Slices[i]
 		c := p.content.Load()
-		if isEmpty(slice) || e.Position.Size() <= c.base.size {
+		if isEmpty(slice) || e.Position.Size() <= c.size() {
 			return nil
 		}
 		if p.drafted {
@@ -128,13 +174,13 @@ func (s *shelf) applySlices(e *epoch.Epoch) error {
 	})
 }
 
-// agree compares the partitions with a head, but for those whose bases are newer than it.
+// agree compares the partitions with a head, but for those whose files are newer than it.
 func (s *shelf) agree(head *epoch.Head) error {
 	if len(head.States) != s.config.Bits.All().Len() {
 		return diverged("head %d has %d partitions", head.Size(), len(head.States))
 	}
 	for c := range s.contents {
-		if c.base.size <= head.Size() && c.state() != head.States[c.partition] {
+		if c.size() <= head.Size() && c.state() != head.States[c.partition] {
 			return diverged("partition %d differs from head %d", c.partition, head.Size())
 		}
 	}

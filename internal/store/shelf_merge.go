@@ -1,42 +1,11 @@
 package store
 
 import (
-	"cmp"
-	"slices"
-
 	"keyferry.example/keyferry/internal/epoch"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/wire"
 	"keyferry.example/keyferry/kt"
 )
-
-// fullest returns the partitions to merge next so as to bring memory down to a limit.
-func (s *shelf) fullest(limit int64) (chosen []*partition) {
-	excess := s.memory() - limit
-	if excess <= 0 {
-		return nil
-	}
-	ranked := slices.SortedStableFunc(slices.Values(s.partitions), func(a, b *partition) int {
-		return cmp.Compare(b.content.Load().memory(), a.content.Load().memory())
-	})
-	for ; excess > 0 && len(chosen) < s.mergers(); ranked = ranked[1:] {
-		chosen, excess = append(chosen, ranked[0]), excess-ranked[0].content.Load().memory()
-	}
-	return chosen
-}
-
-// some returns as many of the partitions that pass a test as can be merged at once.
-func (s *shelf) some(test func(*content) bool) (chosen []*partition) {
-	for _, p := range s.partitions {
-		if len(chosen) < s.mergers() && test(p.content.Load()) {
-			chosen = append(chosen, p)
-		}
-	}
-	return chosen
-}
-
-// mergers is how many merges run at once. They leave cores free for epochs and readers.
-func (s *shelf) mergers() int { return max(s.config.Workers/2, 1) }
 
 // shrink merges, there and then, until memory is within a limit. Every partition with changes must
 // be as of the given size.
@@ -51,28 +20,30 @@ func (s *shelf) shrink(size kt.Size, limit int64) error {
 }
 
 // drafts starts the merges of partitions that are as of the given size.
-func drafts(chosen []*partition, size kt.Size) []*draft {
+func drafts(chosen []plan, size kt.Size) []*draft {
 	started := make([]*draft, len(chosen))
 	for i, p := range chosen {
-		started[i], p.drafted, p.backlog = p.content.Load().draft(size), true, nil
+		// During a replay, a partition's files may be ahead of that size. It then has no changes.
+		c := p.content.Load()
+		started[i], p.drafted, p.backlog = c.draft(max(size, c.size()), p.depth), true, nil
 	}
 	return started
 }
 
 // merge writes each partition's draft and puts it to use. Only that last step, which it runs
 // through asWriter, keeps the writer waiting.
-func (s *shelf) merge(chosen []*partition, drafts []*draft, asWriter func(func() error) error) error {
+func (s *shelf) merge(chosen []plan, drafts []*draft, asWriter func(func() error) error) error {
 	return host.Each(s.host, len(chosen), s.mergers(), func(i int) error {
 		d := drafts[i]
 		if err := d.write(s.disk); err != nil {
 			return err
 		}
-		next, err := openContent(s.disk, d.bits, d.partition)
+		next, err := d.open(s.disk, d.name())
 		if err != nil {
 			return err
 		}
-		err = next.warm()
-		if s.shed(&next.base); err == nil {
+		err = next.top().warm()
+		if s.shed(next.top()); err == nil {
 			err = chosen[i].replace(next, asWriter)
 		}
 		if err != nil {
@@ -100,6 +71,10 @@ func (p *partition) install(next *content) error {
 		}
 	}
 	p.drafted, p.backlog = false, nil
-	p.content.Swap(next).release()
+	previous := p.content.Swap(next)
+	for _, l := range previous.layers[next.top().depth:] {
+		l.replaced.Store(true)
+	}
+	previous.release()
 	return nil
 }

@@ -1,8 +1,8 @@
 // Package store is a replica's storage: a range of partitions, the log tree, and a journal of the
 // feed. docs/storage.md describes the files.
 //
-// A partition is an immutable mapped base plus its later changes, which are in memory and in the
-// journal. Run merges them into a new base when memory or the journal calls for it.
+// A partition is a stack of immutable mapped files plus its later changes, which are in memory and
+// in the journal. Run merges them into a new file when memory or the journal calls for it.
 //
 // One task at a time may call Apply, Confirm, Sync and States. Any may read, at any
 // size that is confirmed.
@@ -46,7 +46,7 @@ type Config struct {
 	// Budget is the memory, in bytes, for changes that are not yet merged. One epoch may exceed it,
 	// and a merge needs a few percent of its file besides. Zero means 256 MiB.
 	Budget int64
-	// Cache is how many bytes of bases the system's cache is thought to have room for. Beyond that,
+	// Cache is how many bytes of partitions the system's cache is thought to have room for. Beyond that,
 	// the store keeps only their busy parts in it. Zero means half of the machine's memory.
 	Cache int64
 	// Workers is how many cores one epoch may keep busy.
@@ -158,7 +158,7 @@ func (s *Store) Close() error {
 	if previous := s.failure.Swap(&ErrClosed); previous == &ErrClosed {
 		return nil
 	}
-	s.closeBases()
+	s.closePartitions()
 	err := s.journal.Close()
 	if s.log != nil {
 		err = errors.Join(err, s.log.Close())

@@ -298,9 +298,10 @@ func TestEpochsThatArriveDuringAMergeAreKept(t *testing.T) {
 	m := newModel(9, 0).grow(30, 10)
 	s := open(t, sim.NewDisk(1), m.config(0))
 	must(t, m.feed(s, 20))
-	started := drafts(s.partitions, 20)
+	plans := planned(s.partitions)
+	started := drafts(plans, 20)
 	must(t, errors.Join(m.feed(s, 25), m.next(s)))
-	must(t, s.merge(s.partitions, started, s.exclusively))
+	must(t, s.merge(plans, started, s.exclusively))
 	must(t, m.feed(s, 30))
 	must(t, m.compare(t, s, 5))
 	must(t, m.compare(t, open(t, s.disk, s.config), 5))
@@ -316,7 +317,7 @@ func TestReadersWriterAndMergesTogether(t *testing.T) {
 	var merger, readers sync.WaitGroup
 	merger.Go(func() {
 		for ctx.Err() == nil {
-			s.mergeSome(ctx, func() []*partition { return s.partitions })
+			s.mergeSome(ctx, func() []plan { return planned(s.partitions) })
 		}
 	})
 	var compared atomic.Int64

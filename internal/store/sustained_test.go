@@ -120,16 +120,18 @@ func BenchmarkReplica(b *testing.B) {
 	must(b, err)
 	disk.written.Store(0)
 	ctx, cancel := context.WithCancel(b.Context())
+	before := s.fileBytes()
 	var tasks sync.WaitGroup
 	var reads, votes []time.Duration
 	tasks.Go(func() { s.Run(ctx) })
 	keys := r.loads[0].keys
 	tasks.Go(func() { reads = keepReading(ctx, s, keys) })
-	var peak int64
+	var peak, peakDisk int64
 	ticker := time.NewTicker(*benchPeriod)
 	for range moveEpochs {
 		<-ticker.C
 		votes, peak = append(votes, r.step(b, s)), max(peak, memoryOf(s))
+		peakDisk = max(peakDisk, s.fileBytes())
 	}
 	cancel()
 	tasks.Wait()
@@ -143,6 +145,7 @@ func BenchmarkReplica(b *testing.B) {
 	b.ReportMetric(time.Since(start).Seconds(), "open-s")
 	b.ReportMetric(0, "ns/op")
 	b.ReportMetric(float64(disk.written.Load())/float64(len(r.loads)*len(r.loads[0].labels)), "written-B/write")
+	b.ReportMetric(float64(peakDisk)/float64(before), "peak-files/before")
 	b.ReportMetric(float64(peak)/float64(r.config.Budget), "peak/budget")
 	for name, quantile := range map[string]float64{"p50": 0.5, "p99": 0.99, "max": 1} {
 		b.ReportMetric(milliseconds(votes, quantile), "epoch-"+name+"-ms")

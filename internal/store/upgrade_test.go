@@ -121,7 +121,7 @@ func TestAnUpgradeSurvivesAFailureOfEachOperation(t *testing.T) {
 
 func TestAnOutdatedBaseIsKeptIfItsCopyDoesNotAddUp(t *testing.T) {
 	m, disk := fixtureModel(), fixtureDisk(t, 1)
-	d := open(t, disk, m.config(0)).partitions[0].content.Load().draft(fixtureEnd.Epochs)
+	d := open(t, disk, m.config(0)).partitions[0].content.Load().draft(fixtureEnd.Epochs, 0)
 	d.state.Digest[0]++
 	before := disk.Snapshot()
 	if err := d.write(disk); err == nil || errors.Is(err, ErrDamaged) || !strings.Contains(err.Error(), "left as it was") {

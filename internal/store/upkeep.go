@@ -37,7 +37,7 @@ func (s *Store) watch(ctx context.Context) error {
 func (s *Store) keepUp(ctx context.Context) error {
 	for purged := s.host.Uptime(); ; {
 		// The rest of the budget is for the epochs that arrive during a merge.
-		more, err := s.mergeSome(ctx, func() []*partition { return s.fullest(s.config.Budget * 3 / 4) })
+		more, err := s.mergeSome(ctx, func() []plan { return s.fullest(s.config.Budget * 3 / 4) })
 		if err == nil && !more {
 			more, err = s.upgradeOne(ctx)
 		}
@@ -73,7 +73,7 @@ func (s *Store) trim(ctx context.Context) error {
 			if stale <= min(s.config.Budget, mostStale) {
 				return nil
 			}
-			_, err := s.mergeSome(ctx, func() []*partition { return s.some(needsIt) })
+			_, err := s.mergeSome(ctx, func() []plan { return s.some(needsIt) })
 			return err
 		}
 		if err := s.journal.DropFirst(); err != nil {
@@ -104,8 +104,8 @@ func (s *Store) purge(ctx context.Context) error {
 	for hash := range erasures {
 		touched[s.config.Bits.OfLabel(hash)] = true
 	}
-	// The bases come first, so that no restart replays an epoch that has been blanked.
-	err = s.mergeAll(ctx, func() []*partition {
+	// The partitions come first, so that no restart replays an epoch that has been blanked.
+	err = s.mergeAll(ctx, func() []plan {
 		return s.some(func(c *content) bool { return touched[c.partition] && c.unmerged <= kt.Position(size) })
 	})
 	if err != nil {

@@ -7,13 +7,12 @@ import (
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/store/checked"
-	"keyferry.example/keyferry/internal/store/prefix"
 )
 
 // stretch is part of a file.
 type stretch struct{ from, to int64 }
 
-// The parts of a base, from those that every lookup reads to those that none does.
+// The parts of a layer, from those that every lookup reads to those that none does.
 const (
 	treeNodes = iota
 	labelIndex
@@ -26,18 +25,18 @@ const (
 	busyParts = shallowHistories
 )
 
-func (f *footer) parts(tree *prefix.Tree) [allParts]stretch {
-	histories, nodes, treeEnd := f.tree.Offsets()
-	pasts, fronts, index, end := f.labels.Offsets()
-	deep := histories + tree.ShallowBytes()
+func (l *layer) findParts() [allParts]stretch {
+	histories, nodes, treeEnd := l.tree.Offsets()
+	pasts, fronts, index, end := l.labels.Offsets()
+	deep := histories + l.tree.ShallowBytes(l.mapped)
 	return [...]stretch{{nodes, treeEnd}, {index, end}, {fronts, index}, {deep, nodes}, {histories, deep}, {pasts, fronts}}
 }
 
-// caches reports whether a part of each base belongs in the system's cache. If all do not fit,
+// caches reports whether a part of each layer belongs in the system's cache. If all do not fit,
 // those that merges and scrubs pass through it would push out what readers need.
 func (s *shelf) caches(part int) bool {
 	switch {
-	case s.baseBytes() <= s.config.Cache:
+	case s.fileBytes() <= s.config.Cache:
 		return true
 	case s.sealed.Load(): // a returning phone reads one label, and hundreds of histories
 		return part != labelFronts && part != labelPasts
@@ -45,11 +44,11 @@ func (s *shelf) caches(part int) bool {
 	return part < busyParts
 }
 
-// shed drops from the cache the parts of a base that do not belong there.
-func (s *shelf) shed(b *base) {
-	for part, at := range b.parts {
+// shed drops from the cache the parts of a layer that do not belong there.
+func (s *shelf) shed(l *layer) {
+	for part, at := range l.parts {
 		if at.from < at.to && !s.caches(part) {
-			b.file.Evict(at.from, at.to-at.from)
+			l.file.Evict(at.from, at.to-at.from)
 		}
 	}
 }
@@ -69,8 +68,8 @@ func (s *Store) keepWarm(ctx context.Context) error {
 
 // warmSealed starts with the oldest of the log tree, which is then the first to be pushed out.
 func (s *Store) warmSealed(ctx context.Context) error {
-	for _, p := range s.partitions {
-		s.shedPartition(p)
+	if err := s.eachLayer(func(l *layer) error { s.shed(l); return nil }); err != nil {
+		return err
 	}
 	if err := cmp.Or(s.fail(s.log.Warm(ctx)), ctx.Err()); err != nil {
 		return err
@@ -78,37 +77,26 @@ func (s *Store) warmSealed(ctx context.Context) error {
 	return s.warm(ctx)
 }
 
-func (s *shelf) shedPartition(p *partition) {
-	if c := p.acquire(); c != nil {
-		defer c.release()
-		s.shed(&c.base)
-	}
-}
-
-// warm reads the bases, so that their readers need not fetch them a page at a time. Until the log
+// warm reads the layers, so that their readers need not fetch them a page at a time. Until the log
 // is sealed it leaves the disk to others for half of the time.
 func (s *Store) warm(ctx context.Context) error {
 	for part := range allParts {
-		for i := 0; i < len(s.partitions) && s.caches(part); i++ {
-			if err := s.warmPart(ctx, s.partitions[i], part); err != nil {
-				return err
-			}
+		if err := s.eachLayer(func(l *layer) error { return s.warmPart(ctx, l, part) }); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
-func (s *Store) warmPart(ctx context.Context, p *partition, part int) error {
-	c := p.acquire()
-	if c == nil {
-		return ErrClosed
+func (s *Store) warmPart(ctx context.Context, l *layer, part int) error {
+	if !s.caches(part) {
+		return nil
 	}
-	defer c.release()
-	buf := make([]byte, min(c.base.parts[part].to-c.base.parts[part].from, checked.Stretch))
-	// A base that a merge replaces needs no more, and the merge has warmed its successor.
-	for at := c.base.parts[part]; at.from < at.to && p.content.Load() == c; at.from += int64(len(buf)) {
+	buf := make([]byte, min(l.parts[part].to-l.parts[part].from, checked.Stretch))
+	// A layer that a merge replaces needs no more, and the merge has warmed its successor.
+	for at := l.parts[part]; at.from < at.to && !l.replaced.Load(); at.from += int64(len(buf)) {
 		start := s.host.Uptime()
-		if err := c.cache(buf, at, part < busyParts); err != nil {
+		if err := l.cache(buf, at, part < busyParts); err != nil {
 			return s.fail(err)
 		}
 		if s.sealed.Load() {
@@ -121,12 +109,12 @@ func (s *Store) warmPart(ctx context.Context, p *partition, part int) error {
 	return nil
 }
 
-// warm readies a base that was just written for lookups.
-func (c *content) warm() (err error) {
-	buf := make([]byte, min(len(c.base.mapped), checked.Stretch))
-	for _, at := range c.base.parts[:busyParts] {
+// warm readies a layer that was just written for lookups.
+func (l *layer) warm() (err error) {
+	buf := make([]byte, min(len(l.mapped), checked.Stretch))
+	for _, at := range l.parts[:busyParts] {
 		for ; err == nil && at.from < at.to; at.from += int64(len(buf)) {
-			err = c.cache(buf, at, true)
+			err = l.cache(buf, at, true)
 		}
 	}
 	return err
@@ -137,15 +125,15 @@ func (c *content) warm() (err error) {
 // Linux takes no note of reads through a mapping that is advised to be random, so it would evict
 // the busiest page as soon as one that nobody reads. But it does favour what was read twice from
 // the file. What is favoured is also mapped, so that lookups meet no page fault.
-func (c *content) cache(buf []byte, at stretch, favour bool) error {
+func (l *layer) cache(buf []byte, at stretch, favour bool) error {
 	buf = buf[:min(at.to-at.from, int64(len(buf)))]
-	if err := checked.Read(c.base.file, c.name(), buf, at.from); err != nil || !favour {
+	if err := checked.Read(l.file, l.name, buf, at.from); err != nil || !favour {
 		return err
 	}
-	if err := checked.Read(c.base.file, c.name(), buf, at.from); err != nil {
+	if err := checked.Read(l.file, l.name, buf, at.from); err != nil {
 		return err
 	}
-	return touch(buf, c.base.mapped[at.from:])
+	return touch(buf, l.mapped[at.from:])
 }
 
 // touch copies one byte of each page.

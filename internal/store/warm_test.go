@@ -40,7 +40,7 @@ const evicted = -1
 
 func wantReads(t *testing.T, s *Store, forLookups, others int) {
 	t.Helper()
-	b := &s.partitions[0].content.Load().base
+	b := s.partitions[0].content.Load().top()
 	for part, at := range b.parts {
 		if part == deepHistories { // the tree is too small to have any
 			continue
@@ -88,7 +88,7 @@ func TestASealSwapsLabelsForHistoriesInTheCache(t *testing.T) {
 	must(t, errors.Join(err, m.feed(s, 20), s.relieve(t.Context(), 0)))
 	w.After(time.Minute, func() { must(t, m.feed(s, 21)) })
 	must(t, s.keepWarm(t.Context()))
-	b := &s.partitions[0].content.Load().base
+	b := s.partitions[0].content.Load().top()
 	reads := b.file.(countingFile).reads
 	if fronts, histories := reads[b.parts[labelFronts].from], reads[b.parts[shallowHistories].from]; fronts != evicted || histories <= evicted {
 		t.Fatalf("the fronts were read %d times since their eviction, and the histories %d", fronts, histories)

@@ -125,8 +125,8 @@ func (w *workload) moveEpoch(from kt.Size, entry kt.Position) *epoch.Slice {
 // merged merges a partition into a file of its own, and opens that.
 func merged(b testing.TB, c *content, size kt.Size) *content {
 	disk := host.Dir(b.TempDir())
-	must(b, c.draft(size).write(disk))
-	next, err := openContent(disk, benchBits, 0)
+	must(b, c.draft(size, 0).write(disk))
+	next, err := openContent(disk, benchBits, 0, []string{PartitionFile(0)})
 	must(b, err)
 	b.Cleanup(next.release)
 	return next

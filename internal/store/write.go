@@ -137,5 +137,5 @@ func (s *Store) States() []epoch.State {
 
 // DiskBytes returns the length of the store's files.
 func (s *Store) DiskBytes() int64 {
-	return s.journal.DiskBytes() + s.log.DiskBytes() + s.baseBytes()
+	return s.journal.DiskBytes() + s.log.DiskBytes() + s.fileBytes()
 }

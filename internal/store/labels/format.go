@@ -1,7 +1,8 @@
 // Package labels stores one partition's label records: each version's position, commitment,
 // opening and value, and the VRF evaluations kept for the label.
 //
-// A mapped base holds the records in order of hash. What they gained since is in memory.
+// A mapped base holds the records in order of hash. What they gained since is in mapped deltas,
+// and the latest of it in memory.
 // A record has a front, which is all that a lookup reads, and a past, which is the rest.
 // The fronts lie together, so old versions take no room in the system's cache.
 package labels
@@ -88,8 +89,8 @@ func (c *cursor) summary() summary {
 	return summary{count: kt.Version(count), erased: kt.Version(state >> 1), buried: state%2 == 1}
 }
 
-// hasPast reports whether the label has versions before its last.
-func (s summary) hasPast() bool { return s.count > 1 }
+// hasPast reports whether the label has versions from the given one on, other than its last.
+func (s summary) hasPast(from kt.Version) bool { return uint64(s.count) > uint64(from)+1 }
 
 // ladder returns the versions whose steps a lookup sends. The label must have a version.
 func (s summary) ladder(room *[mostRungs]kt.Version) []kt.Version {

@@ -26,7 +26,7 @@ type outdatedRecord struct {
 }
 
 // loadOutdated reads the header of the i-th record. It has no front, so all of it counts as past.
-func (s *stored) loadOutdated(b *base, i int) {
+func (s *stored) loadOutdated(b *layer, i int) {
 	hash, at := b.entry(i)
 	rest := cursor(checked.Cut(b.fronts, at, len(b.fronts)))
 	size := outdatedHeaderSize + int(checked.Cut(rest, 0, 1)[0]) + checked.Overhead

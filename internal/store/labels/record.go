@@ -1,6 +1,7 @@
 package labels
 
 import (
+	"math"
 	"sort"
 
 	"keyferry.example/keyferry/internal/epoch"
@@ -14,7 +15,10 @@ type Record struct {
 	label   []byte
 	table   *Table
 	stored  stored
-	changed bool // since the base
+	added   [MostDeltas]added // of the deltas that have any of it
+	deltas  int               // how many those are
+	first   kt.Version        // the versions below it have nothing in the table
+	changed bool              // since the top layer
 	id      changeID
 }
 
@@ -26,9 +30,11 @@ func (t *Table) Find(r *Record, hash *epoch.LabelHash, size kt.Size) {
 
 // load sets r to a label's latest record.
 func (t *Table) load(r *Record, hash *epoch.LabelHash) {
-	*r = Record{table: t}
-	if i, found := t.base.find(hash); found {
-		r.loadStored(i)
+	r.reset(t)
+	for depth := range t.layers {
+		if i, found := t.layers[depth].find(hash); found {
+			r.loadLayer(depth, i)
+		}
 	}
 	t.mu.RLock()
 	defer t.mu.RUnlock()
@@ -37,16 +43,36 @@ func (t *Table) load(r *Record, hash *epoch.LabelHash) {
 	}
 }
 
-func (r *Record) loadStored(i int) {
-	r.stored.load(&r.table.base, i)
-	r.summary, r.label = r.stored.summary, r.stored.label
+// reset empties r. It leaves the large arrays alone, since nothing reads beyond their counts.
+func (r *Record) reset(t *Table) {
+	r.summary, r.label, r.table, r.deltas, r.first, r.changed = summary{}, nil, t, 0, math.MaxUint32, false
+	r.stored.portion, r.stored.outdated, r.stored.rungs = portion{}, nil, 0
+}
+
+// loadLayer adds the i-th record of a layer, which must be above those that r has.
+func (r *Record) loadLayer(depth, i int) {
+	p := &r.stored.portion
+	if b := &r.table.layers[depth]; b.delta {
+		r.added[r.deltas].load(b, i)
+		p, r.deltas = &r.added[r.deltas].portion, r.deltas+1
+	} else {
+		r.stored.load(b, i)
+	}
+	r.extend(p.summary, p.label, p.first)
 }
 
 func (r *Record) loadChange(id changeID) {
 	c := &r.table.changes[id]
-	if r.summary, r.changed, r.id = c.summary, true, id; r.stored.count == 0 {
-		r.label = r.table.get(c.label)
+	r.changed, r.id = true, id
+	r.extend(c.summary, r.table.get(c.label), c.first)
+}
+
+// extend takes note of a later portion. Only the earliest has the label.
+func (r *Record) extend(s summary, label []byte, first kt.Version) {
+	if r.count == 0 {
+		r.label = label
 	}
+	r.summary, r.first = s, min(r.first, first)
 }
 
 // rewind hides the versions that came at or after a size. It does not undo an erasure.
@@ -58,13 +84,23 @@ func (r *Record) rewind(size kt.Size) {
 }
 
 // find returns a piece of a version that has any of the wanted parts, or nil. They must all be of
-// the version's step, or none. It reads the past only for what the front lacks.
+// the version's step, or none. It reads a past only for what the fronts lack.
 func (r *Record) find(v kt.Version, wanted parts) piece {
 	if p := r.stored.rung(v); p.has(wanted) {
 		return p
 	}
+	for i := range r.deltas {
+		if p := r.added[i].rung(v); p.has(wanted) {
+			return p
+		}
+	}
 	if p := r.stored.past(v); p.has(wanted) {
 		return p
+	}
+	for i := range r.deltas {
+		if p := r.added[i].past(v); p.has(wanted) {
+			return p
+		}
 	}
 	if !r.changed {
 		return nil

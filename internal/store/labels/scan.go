@@ -10,34 +10,53 @@ import (
 	"keyferry.example/keyferry/kt/chain"
 )
 
-// label is where one label's record is: in the base, in memory, or partly in each.
+// label is where one label's record is: in any of the layers, and in memory.
 type label struct {
-	hash            *epoch.LabelHash
-	index           int
-	id              changeID
-	stored, changed bool
+	hash    *epoch.LabelHash
+	places  [1 + MostDeltas]int32 // for each layer, one more than its place in the index, or zero
+	id      changeID
+	changed bool
+}
+
+// run is what a scan has left of one layer's index.
+type run struct {
+	next, end int
+	hash      *epoch.LabelHash // of the next, or nil at the end
+}
+
+func (b *layer) run(from, to epoch.Rank) run {
+	firstAt := func(rank epoch.Rank) int {
+		return sort.Search(b.len(), func(i int) bool { hash, _ := b.entry(i); return b.bits.Rank(*hash) >= rank })
+	}
+	return b.runFrom(firstAt(from), firstAt(to))
+}
+
+func (b *layer) runFrom(next, end int) run {
+	r := run{next: next, end: end}
+	if next < end {
+		r.hash, _ = b.entry(next)
+	}
+	return r
 }
 
 // each yields the labels with ranks in [from, to), in order of hash.
 func (t *Table) each(from, to epoch.Rank, yield func(label) bool) {
-	b, changed := &t.base, t.changedLabels(from, to)
-	firstAt := func(rank epoch.Rank) int {
-		return sort.Search(b.len(), func(i int) bool { hash, _ := b.entry(i); return b.bits.Rank(*hash) >= rank })
+	changed, runs := t.changedLabels(from, to), make([]run, 0, 1+MostDeltas)
+	for depth := range t.layers {
+		runs = append(runs, t.layers[depth].run(from, to))
 	}
-	for i, end := firstAt(from), firstAt(to); i < end || len(changed) > 0; {
-		var next label
-		if i < end {
-			next.hash, _ = b.entry(i)
+	for {
+		next := label{hash: least(runs, changed)}
+		if next.hash == nil {
+			return
 		}
-		if len(changed) > 0 && (i >= end || compare(changed[0].hash, next.hash) <= 0) {
-			inBase := i < end && *changed[0].hash == *next.hash
-			next, changed = changed[0], changed[1:]
-			next.stored = inBase
-		} else {
-			next.stored = true
+		if len(changed) > 0 && *changed[0].hash == *next.hash {
+			next.id, next.changed, changed = changed[0].id, true, changed[1:]
 		}
-		if next.stored {
-			next.index, i = i, i+1
+		for depth, r := range runs {
+			if r.hash != nil && *r.hash == *next.hash {
+				next.places[depth], runs[depth] = int32(r.next+1), t.layers[depth].runFrom(r.next+1, r.end)
+			}
 		}
 		if !yield(next) {
 			return
@@ -45,30 +64,58 @@ func (t *Table) each(from, to epoch.Rank, yield func(label) bool) {
 	}
 }
 
-func (t *Table) changedLabels(from, to epoch.Rank) (changed []label) {
+// least returns the lowest hash that is next in any of the lists, or nil.
+func least(runs []run, changed []changedLabel) (hash *epoch.LabelHash) {
+	if len(changed) > 0 {
+		hash = changed[0].hash
+	}
+	for _, r := range runs {
+		if r.hash != nil && (hash == nil || compare(r.hash, hash) < 0) {
+			hash = r.hash
+		}
+	}
+	return hash
+}
+
+type changedLabel struct {
+	hash *epoch.LabelHash
+	id   changeID
+}
+
+// storedLabels returns the number of records in all the layers.
+func (t *Table) storedLabels() (count int) {
+	for depth := range t.layers {
+		count += t.layers[depth].len()
+	}
+	return count
+}
+
+func (t *Table) changedLabels(from, to epoch.Rank) (changed []changedLabel) {
 	for band := from / bandWidth; band < bandCount && band*bandWidth < to; band++ {
 		start := len(changed)
 		changed = t.appendBand(changed, band, from, to)
-		slices.SortFunc(changed[start:], func(a, b label) int { return compare(a.hash, b.hash) })
+		slices.SortFunc(changed[start:], func(a, b changedLabel) int { return compare(a.hash, b.hash) })
 	}
 	return changed
 }
 
-func (t *Table) appendBand(changed []label, band, from, to epoch.Rank) []label {
+func (t *Table) appendBand(changed []changedLabel, band, from, to epoch.Rank) []changedLabel {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
 	for _, m := range t.bands[band] {
 		if rank := epoch.Rank(m.rank); from <= rank && rank < to {
-			changed = append(changed, label{hash: &t.changes[m.id].hash, id: m.id, changed: true})
+			changed = append(changed, changedLabel{&t.changes[m.id].hash, m.id})
 		}
 	}
 	return changed
 }
 
 func (t *Table) loadLabel(r *Record, l label) {
-	*r = Record{table: t}
-	if l.stored {
-		r.loadStored(l.index)
+	r.reset(t)
+	for depth, place := range l.places[:len(t.layers)] {
+		if place > 0 {
+			r.loadLayer(depth, int(place)-1)
+		}
 	}
 	if l.changed {
 		t.mu.RLock()
@@ -108,14 +155,15 @@ func (t *Table) Verify(tally *Tally) {
 	seen := 0
 	t.each(0, epoch.EndRank, func(l label) bool {
 		checked.Require(previous == nil || compare(previous, l.hash) < 0, "the index of labels is out of order")
-		if previous = l.hash; l.stored {
+		t.loadLabel(&r, l)
+		previous, seen = l.hash, seen+r.deltas
+		if l.places[0] > 0 {
 			seen++
 		}
-		t.loadLabel(&r, l)
 		r.addTo(tally, l.hash)
 		return true
 	})
-	checked.Require(seen == t.base.len(), "the index of labels is out of order")
+	checked.Require(seen == t.storedLabels(), "the index of labels is out of order")
 }
 
 // addTo adds all of a record to a tally.

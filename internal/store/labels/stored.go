@@ -8,15 +8,20 @@ import (
 	"keyferry.example/keyferry/kt"
 )
 
-// stored is one record of the base. Its zero value has no versions.
-type stored struct {
+// portion is what one layer has of a record.
+type portion struct {
 	summary
 	hash  epoch.LabelHash
 	label []byte
 	front []byte // without the past's offset
 	pasts []byte
-	table int // where in pasts the record's own table starts
+	table int        // where in pasts the record's own table starts
+	first kt.Version // of its past
+}
 
+// stored is one record of the base. Its zero value has no versions.
+type stored struct {
+	portion
 	outdated *outdatedRecord
 
 	rungs    int
@@ -25,7 +30,7 @@ type stored struct {
 }
 
 // load reads the front of the i-th record.
-func (s *stored) load(b *base, i int) {
+func (s *stored) load(b *layer, i int) {
 	if b.outdated {
 		s.loadOutdated(b, i)
 		return
@@ -40,7 +45,7 @@ func (s *stored) load(b *base, i int) {
 		end := len(front) - len(rest)
 		s.pieces[rung].from, s.pieces[rung].to = uint32(end-size), uint32(end)
 	}
-	if s.front = front[:len(front)-len(rest)]; s.hasPast() {
+	if s.front = front[:len(front)-len(rest)]; s.hasPast(0) {
 		s.pasts, s.table = b.pasts, offsetAt(rest, 0)
 	}
 }
@@ -58,18 +63,22 @@ func (s *stored) past(v kt.Version) piece {
 	if s.outdated != nil {
 		return s.outdated.piece(v)
 	}
-	if !s.hasPast() || v >= s.count-1 {
+	return s.portion.past(v)
+}
+
+func (s *portion) past(v kt.Version) piece {
+	if v < s.first || !s.hasPast(v) {
 		return nil
 	}
 	return checked.Open(checked.Cut(s.pasts, s.start(v), s.start(v+1)), pastTag(&s.hash, v))
 }
 
 // start returns where a version's piece starts in the pasts. For the last, that is the table.
-func (s *stored) start(v kt.Version) int {
+func (s *portion) start(v kt.Version) int {
 	if v == s.count-1 {
 		return s.table
 	}
-	return s.table - offsetAt(s.pasts, s.table+int(v)*offsetSize)
+	return s.table - offsetAt(s.pasts, s.table+int(v-s.first)*offsetSize)
 }
 
 // wholePast returns the pieces and the table of a record that has a past.

@@ -18,9 +18,10 @@ import (
 // Table has one writer and any number of readers.
 // Its methods, and those of its records, must run under checked.Catch.
 type Table struct {
-	base base
+	bits   epoch.Bits
+	layers []layer // from the base up
 
-	mu      sync.RWMutex // never held while the base is read
+	mu      sync.RWMutex // never held while a layer is read
 	ids     map[epoch.LabelHash]changeID
 	changes []change
 	bands   [bandCount][]member // only appended to
@@ -32,11 +33,12 @@ type Table struct {
 
 type changeID uint32
 
-// change is a label that was written since the base.
+// change is a label that was written since the top layer.
 type change struct {
 	hash epoch.LabelHash
 	summary
-	label extent // unless the base has it
+	label extent     // unless a layer has it
+	first kt.Version // the lowest that gained a piece
 }
 
 // The changes are listed by band of ranks, so that a mover's scan of a few need not look at all.
@@ -68,7 +70,7 @@ type extent struct {
 
 // New returns an empty table for one partition.
 func New(bits epoch.Bits) *Table {
-	return &Table{base: base{bits: bits}, ids: map[epoch.LabelHash]changeID{}, pieces: map[pieceKey]extent{}}
+	return &Table{bits: bits, ids: map[epoch.LabelHash]changeID{}, pieces: map[pieceKey]extent{}}
 }
 
 // Layout locates a table in its file.
@@ -94,17 +96,17 @@ func (l *Layout) Offsets() (pasts, fronts, index, end int64) {
 	return l.pasts, l.fronts, l.index, l.end
 }
 
-// Open returns the table that Write put in a file.
-func Open(bits epoch.Bits, file []byte, l *Layout) *Table {
-	t := New(bits)
-	t.base.outdated = l.Outdated
-	t.base.pasts = checked.Cut(file, int(l.pasts), int(l.fronts))
-	t.base.fronts = checked.Cut(file, int(l.fronts), int(l.index))
-	t.base.index = checked.Cut(file, int(l.index), int(l.end))
-	return t
+// Stack adds the layer that Write put in a file. The first is the base. The table must not be in use yet.
+func (t *Table) Stack(file []byte, l *Layout) {
+	checked.Require(len(t.layers) <= MostDeltas, "it has too many deltas")
+	section := func(from, to int64) []byte { return checked.Cut(file, int(from), int(to)) }
+	t.layers = append(t.layers, layer{
+		bits: t.bits, outdated: l.Outdated, delta: len(t.layers) > 0,
+		pasts: section(l.pasts, l.fronts), fronts: section(l.fronts, l.index), index: section(l.index, l.end),
+	})
 }
 
-// Memory returns about the bytes held for changes since the base. Only the writer may call it.
+// Memory returns about the bytes held for changes since the top layer. Only the writer may call it.
 func (t *Table) Memory() int64 {
 	const perLabel, perPiece = 90, 28 // in maps of average fullness
 	return t.arena.Bytes() + int64(len(t.changes)*perLabel+len(t.pieces)*perPiece)
@@ -113,7 +115,7 @@ func (t *Table) Memory() int64 {
 // Snapshot returns a table that later writes do not change, for Write. Only the writer may call it.
 func (t *Table) Snapshot() *Table {
 	return &Table{
-		base: t.base, changes: slices.Clone(t.changes), bands: t.bands, pieces: maps.Clone(t.pieces),
+		bits: t.bits, layers: t.layers, changes: slices.Clone(t.changes), bands: t.bands, pieces: maps.Clone(t.pieces),
 		arena: arena.Arena{Blocks: t.arena.Blocks},
 	}
 }
@@ -136,8 +138,8 @@ func (t *Table) Apply(entry kt.Position, w *epoch.Write, tally *Tally) error {
 		r.id = changeID(len(t.changes))
 	}
 	t.addVersions(r.id, entry, w, tally)
-	t.addSteps(&r, after, w, tally)
-	t.publish(&r, w, after)
+	first := t.addSteps(&r, after, w, tally)
+	t.publish(&r, w, after, first)
 	tally.replace(&w.Hash, w.Label, r.summary, after)
 	return nil
 }
@@ -157,7 +159,9 @@ func (t *Table) addVersions(id changeID, entry kt.Position, w *epoch.Write, tall
 
 // addSteps keeps the new steps that the record has a place for: those of its versions and of its
 // ladder. It has a place for them ever after, since a rung stays until the versions reach it.
-func (t *Table) addSteps(r *Record, after summary, w *epoch.Write, tally *Tally) {
+// It returns the lowest version that the write gives a piece.
+func (t *Table) addSteps(r *Record, after summary, w *epoch.Write, tally *Tally) (first kt.Version) {
+	first = r.count
 	ladder := after.ladder(new([mostRungs]kt.Version))
 	for i := range w.Steps {
 		s := &w.Steps[i]
@@ -169,8 +173,10 @@ func (t *Table) addSteps(r *Record, after summary, w *epoch.Write, tally *Tally)
 			t.scratch = startPiece(t.scratch).withStep(s)
 			t.addPiece(key)
 			tally.addStep(&w.Hash, s)
+			first = min(first, s.Version)
 		}
 	}
+	return first
 }
 
 // after returns the summary that a write would leave, and whether it fits the record.
@@ -194,18 +200,19 @@ func (t *Table) addPiece(key pieceKey) {
 	t.pieces[key] = t.put(t.scratch)
 }
 
-func (t *Table) publish(r *Record, w *epoch.Write, s summary) {
+func (t *Table) publish(r *Record, w *epoch.Write, s summary, first kt.Version) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if !r.changed {
-		rank := t.base.bits.Rank(w.Hash)
-		t.ids[w.Hash], t.changes = r.id, append(t.changes, change{hash: w.Hash})
+		rank := t.bits.Rank(w.Hash)
+		t.ids[w.Hash], t.changes = r.id, append(t.changes, change{hash: w.Hash, first: first})
 		t.bands[rank/bandWidth] = append(t.bands[rank/bandWidth], member{uint32(rank), r.id})
 	}
 	if r.count == 0 {
 		t.changes[r.id].label = t.put(w.Label)
 	}
-	t.changes[r.id].summary = s
+	c := &t.changes[r.id]
+	c.summary, c.first = s, min(c.first, first)
 }
 
 func (t *Table) put(b []byte) extent {

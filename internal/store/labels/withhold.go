@@ -24,7 +24,7 @@ func (t *Table) Withhold(hash epoch.LabelHash) (tombstone kt.Version, dropped bo
 		}
 		after := r.summary
 		after.withheld = tombstone
-		t.publish(&r, &epoch.Write{Hash: hash}, after)
+		t.publish(&r, &epoch.Write{Hash: hash}, after, r.count)
 	}
 	return tombstone, dropped
 }

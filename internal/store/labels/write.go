@@ -9,11 +9,13 @@ import (
 	"keyferry.example/keyferry/kt"
 )
 
-// Write writes a new base, without the values and openings that were erased.
-// No write to the table may be under way.
-func (t *Table) Write(out *checked.Writer) Layout {
-	labels := t.base.len() + len(t.changes)
-	w := &tableWriter{table: t, out: out, tables: make([]int64, 0, labels), index: make([]byte, 0, labels*entrySize)}
+// Write writes one layer in place of memory and all but the lowest few layers: a base if it keeps
+// none, and otherwise a delta. It leaves out the values and openings that were erased.
+// The table must be a snapshot.
+func (t *Table) Write(out *checked.Writer, keep int) Layout {
+	above := &Table{bits: t.bits, layers: t.layers[keep:], changes: t.changes, bands: t.bands, pieces: t.pieces, arena: t.arena}
+	labels := above.storedLabels() + len(t.changes)
+	w := &tableWriter{table: above, out: out, delta: keep > 0, tables: make([]int64, 0, labels), index: make([]byte, 0, labels*entrySize)}
 	w.layout.pasts = out.Offset()
 	w.eachRecord(w.writePast)
 	w.layout.fronts = out.Offset()
@@ -27,6 +29,7 @@ func (t *Table) Write(out *checked.Writer) Layout {
 type tableWriter struct {
 	table  *Table
 	out    *checked.Writer
+	delta  bool
 	layout Layout
 	tables []int64 // the offsets of the pasts' tables that no front has taken yet
 	index  []byte
@@ -46,10 +49,10 @@ func (w *tableWriter) eachRecord(write func(*epoch.LabelHash, *Record)) {
 }
 
 // rewritten reports whether a new base cannot simply copy the record.
-func (r *Record) rewritten() bool { return r.changed || r.stored.outdated != nil }
+func (r *Record) rewritten() bool { return r.changed || r.deltas > 0 || r.stored.outdated != nil }
 
 func (w *tableWriter) writePast(hash *epoch.LabelHash, r *Record) {
-	if !r.hasPast() {
+	if !r.hasPast(r.first) {
 		return
 	}
 	var pieces, table []byte
@@ -67,10 +70,10 @@ func (w *tableWriter) writePast(hash *epoch.LabelHash, r *Record) {
 func (w *tableWriter) writePieces(hash *epoch.LabelHash, r *Record) []byte {
 	ladder := r.ladder(new([mostRungs]kt.Version))
 	w.starts, w.scratch = w.starts[:0], w.scratch[:0]
-	for v := range r.count - 1 {
+	for v := r.first; v < r.count-1; v++ {
 		value := r.valuePiece(v).get(valuePart)
 		if w.piece = startPiece(w.piece); !slices.Contains(ladder, v) {
-			w.piece = r.describe(w.piece, v, value == nil)
+			w.piece = w.describe(r, v, value == nil)
 		}
 		w.piece = checked.Seal(w.piece.with(valuePart, value), 0, pastTag(hash, v))
 		w.starts = append(w.starts, w.out.Offset())
@@ -86,12 +89,15 @@ func (w *tableWriter) writeFront(hash *epoch.LabelHash, r *Record) {
 	entry := len(w.index)
 	w.index = appendOffset(append(w.index, hash[:]...), w.out.Offset()-w.layout.fronts)
 	w.index = checked.Seal(w.index, entry, checked.Tag(entry/entrySize))
-	if r.rewritten() {
+	switch {
+	case w.delta:
+		w.scratch = w.appendAdded(w.scratch[:0], r)
+	case r.rewritten():
 		w.scratch = w.appendFront(w.scratch[:0], r)
-	} else {
+	default:
 		w.scratch = append(w.scratch[:0], r.stored.front...)
 	}
-	if r.hasPast() {
+	if r.hasPast(r.first) {
 		w.scratch, w.tables = appendOffset(w.scratch, w.tables[0]), w.tables[1:]
 	}
 	w.scratch = checked.Seal(w.scratch, 0, frontTag(hash))
@@ -101,19 +107,29 @@ func (w *tableWriter) writeFront(hash *epoch.LabelHash, r *Record) {
 func (w *tableWriter) appendFront(out []byte, r *Record) []byte {
 	out = r.appendTo(append(append(out, byte(len(r.label))), r.label...))
 	for _, v := range r.ladder(new([mostRungs]kt.Version)) {
-		var value []byte
-		if v == r.count-1 {
-			value = r.valuePiece(v).get(valuePart)
-		}
-		w.piece = r.describe(startPiece(w.piece), v, value == nil).with(valuePart, value)
-		out = append(binary.AppendUvarint(out, uint64(len(w.piece))), w.piece...)
+		p := w.rungPiece(r, v)
+		out = append(binary.AppendUvarint(out, uint64(len(p))), p...)
 	}
 	return out
 }
 
-// describe adds to an empty piece all that there is of a version but its value, and with its
+// rungPiece makes, in w.piece, what a front has of a version.
+func (w *tableWriter) rungPiece(r *Record, v kt.Version) piece {
+	var value []byte
+	if v == r.count-1 {
+		value = r.valuePiece(v).get(valuePart)
+	}
+	w.piece = w.describe(r, v, value == nil).with(valuePart, value)
+	return w.piece
+}
+
+// describe returns a piece with all that there is of a version but its value. In a base it has the
 // commitment only if asked.
-func (r *Record) describe(p piece, v kt.Version, committed bool) piece {
+func (w *tableWriter) describe(r *Record, v kt.Version, committed bool) piece {
+	p := startPiece(w.piece)
+	if w.delta {
+		return r.describeAdded(p, v)
+	}
 	if v < r.count {
 		p = p.with(positionPart, r.find(v, positionPart).get(positionPart))
 	}

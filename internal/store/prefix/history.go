@@ -1,6 +1,8 @@
 package prefix
 
 import (
+	"iter"
+
 	"keyferry.example/keyferry/internal/store/checked"
 	"keyferry.example/keyferry/kt"
 )
@@ -72,26 +74,50 @@ func (h history) with(s *span) []byte {
 	return le.AppendUint32(data, uint32(s.until))
 }
 
-// stored returns the part of a history that is in the base. The directory has, for each ID,
-// the offset of that history in units of four bytes.
-func (v *view) stored(id historyID) history {
-	at := 4 * int(id)
-	if at+8 > len(v.directory) {
-		return history{id: id}
-	}
-	from, to := le.Uint32(v.directory[at:]), le.Uint32(v.directory[at+4:])
-	return history{id, checked.Cut(v.lists, int(from)*alignment, int(to)*alignment)}
+// historyFile is the histories of one layer. The directory has, for each ID, the offset of that
+// history in units of four bytes.
+type historyFile struct{ lists, directory []byte }
+
+func (l *Layout) histories(file []byte) historyFile {
+	return historyFile{checked.Cut(file, int(l.lists), int(l.directory)), checked.Cut(file, int(l.directory), int(l.lower))}
 }
 
-// ShallowBytes returns the length of the base's histories that come before the deepest complete
-// level's. Those are few and long, so recent entries are on few of their pages.
-func (t *Tree) ShallowBytes() int64 {
-	at := 4 * int(2<<deepestComplete)
-	if at+4 > len(t.directory) {
-		return int64(len(t.lists))
+// get returns the part of a history that is in the layer.
+func (f *historyFile) get(id historyID) history {
+	at := 4 * int(id)
+	if at+8 > len(f.directory) {
+		return history{id: id}
 	}
-	return min(int64(le.Uint32(t.directory[at:]))*alignment, int64(len(t.lists)))
+	from, to := le.Uint32(f.directory[at:]), le.Uint32(f.directory[at+4:])
+	return history{id, checked.Cut(f.lists, int(from)*alignment, int(to)*alignment)}
 }
+
+// ShallowBytes returns the length of a file's histories that come before the deepest complete
+// level's. Those are few and long, so recent entries are on few of their pages.
+func (l *Layout) ShallowBytes(file []byte) int64 {
+	f, at := l.histories(file), 4*int(2<<deepestComplete)
+	if at+4 > len(f.directory) {
+		return int64(len(f.lists))
+	}
+	return min(int64(le.Uint32(f.directory[at:]))*alignment, int64(len(f.lists)))
+}
+
+// stretches yields the parts of a history that are not empty, in order, from one layer up to memory.
+func (v *view) stretches(id historyID, lowest int) iter.Seq[history] {
+	return func(yield func(history) bool) {
+		for i := lowest; i < len(v.stored); i++ {
+			if h := v.stored[i].get(id); len(h.data) > 0 && !yield(h) {
+				return
+			}
+		}
+		if h := v.gained(id); len(h.data) > 0 {
+			yield(h)
+		}
+	}
+}
+
+// startsBy reports whether the history has a span, and none before it could cover the entry.
+func (h history) startsBy(entry stamp) bool { return len(h.data) > 0 && fromOf(h.data) <= entry }
 
 // gained returns the part of a history that is in memory.
 func (v *view) gained(id historyID) history { return history{id, v.histories[id]} }

@@ -11,7 +11,7 @@ import (
 // all the nodes of one level changed at the same pace, however the log's own pace has varied. One
 // node's history thus says, to within a page, where to look in any of the others.
 
-// pace has the entries that cut a stored history into equal parts.
+// pace has the entries that cut a history of the base into equal parts.
 type pace [paceParts + 1]stamp
 
 const paceParts = 64
@@ -28,7 +28,7 @@ func (v *view) paceOf(n *node) *pace {
 	if known := slot.Load(); known != nil {
 		return known
 	}
-	p, h := new(pace), v.stored(n.history(complete))
+	p, h := new(pace), v.stored[0].get(n.history(complete))
 	for i := range p {
 		p[i] = h.until((h.len() - 1) * i / paceParts)
 	}
@@ -72,11 +72,12 @@ func (v *view) findPast(s *span, n *node, kind historyKind, entry stamp) bool {
 }
 
 func (v *view) locate(n *node, kind historyKind, entry stamp) (history, int) {
-	if h := v.gained(n.history(kind)); len(h.data) > 0 && fromOf(h.data) <= entry {
-		return h, h.bisect(entry)
+	h, layer := v.gained(n.history(kind)), len(v.stored)
+	for layer > 0 && !h.startsBy(entry) {
+		layer--
+		h = v.stored[layer].get(h.id)
 	}
-	h := v.stored(n.history(kind))
-	if kind == complete && h.len() > shortHistory {
+	if inBase := layer == 0 && len(v.stored) > 0; inBase && kind == complete && h.len() > shortHistory {
 		return h, h.interpolate(entry, v.paceOf(n))
 	}
 	return h, h.bisect(entry)

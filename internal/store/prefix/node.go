@@ -40,6 +40,8 @@ const (
 	lower region = iota
 	upper
 	memory
+	// delta is the nodes of all the deltas, as if they lay end to end.
+	delta
 
 	regionShift = 30
 	alignment   = 4
@@ -85,11 +87,21 @@ func appendFork(out []byte, children *[2]node) []byte {
 
 // unverified returns a record and what follows it, or nothing if there is no such place.
 func (v *view) unverified(r ref) []byte {
-	if r.region() >= memory {
+	at := r.place() * alignment
+	switch r.region() {
+	case memory:
 		return v.blocks.From(arena.Ref(r.place()))
+	case delta:
+		for _, nodes := range v.deltas {
+			if at < len(nodes) {
+				return nodes[at:]
+			}
+			at -= len(nodes)
+		}
+		return nil
 	}
 	region := v.regions[r.region()]
-	return region[min(r.place()*alignment, len(region)):]
+	return region[min(at, len(region)):]
 }
 
 // record returns the bucket or fork of a node that has one.
@@ -99,7 +111,7 @@ func (v *view) record(n *node) []byte {
 		edges := checked.Cut(from, 0, 2*edgeSize)
 		size = len(edges) + spanBytes(edges) + spanBytes(edges[edgeSize:])
 	}
-	if n.ref.region() >= memory {
+	if n.ref.region() == memory {
 		return checked.Cut(from, 0, size)
 	}
 	return checked.Open(checked.Cut(from, 0, size+checked.Overhead), checked.Tag(n.ref))

@@ -5,7 +5,8 @@
 // A read that finds no span for its entry computes one from the node's children. Which spans are
 // worth keeping is decided in keep.go, and cannot change an answer.
 //
-// The tree is a mapped base, with the nodes that changed since copied to memory in the same format.
+// The tree is a stack of mapped layers: a base, and deltas that each have the nodes that changed
+// since the layer below. The nodes that changed since the top one are in memory, in the same format.
 package prefix
 
 import (
@@ -41,13 +42,14 @@ type Tree struct {
 // view is all that a reader needs.
 type view struct {
 	root    node
-	size    kt.Size // at least that of the last entry with a leaf
-	regions [memory][]byte
+	size    kt.Size        // at least that of the last entry with a leaf
+	regions [memory][]byte // the base's nodes
+	deltas  [][]byte       // each delta's nodes
 	blocks  arena.Blocks
 
-	lists, directory []byte               // the base's histories
-	histories        map[historyID][]byte // what they have gained since
-	paces            *paces               // of the base's
+	stored    []historyFile        // each layer's histories, from the base up
+	histories map[historyID][]byte // what they have gained since
+	paces     *paces               // of the base's
 }
 
 // New returns an empty tree whose root is at the given depth of the whole.
@@ -77,18 +79,20 @@ func (l *Layout) Code(c *wire.Codec) {
 // Offsets returns where the histories start, where the rest starts, and where that ends.
 func (l *Layout) Offsets() (histories, nodes, end int64) { return l.lists, l.directory, l.end }
 
-// Open returns the tree that Snapshot.Write put in a file at the given size.
-func Open(depth int, file []byte, l *Layout, size kt.Size) *Tree {
+// Stack adds the layer that Snapshot.Write put in a file at the given size. The first is the base.
+// The tree must not be in use yet.
+func (t *Tree) Stack(file []byte, l *Layout, size kt.Size) {
 	section := func(from, to int64) []byte { return checked.Cut(file, int(from), int(to)) }
-	t := New(depth)
-	t.size = size
-	t.lists, t.directory = section(l.lists, l.directory), section(l.directory, l.lower)
-	t.regions[lower], t.regions[upper] = section(l.lower, l.upper), section(l.upper, l.end)
+	if len(t.stored) == 0 {
+		t.regions[lower], t.regions[upper] = section(l.lower, l.upper), section(l.upper, l.end)
+	} else {
+		t.deltas = append(t.deltas, section(l.lower, l.end))
+	}
+	t.size, t.stored = size, append(t.stored, l.histories(file))
 	t.root.decode(checked.Cut(l.root, 0, edgeSize), l.root[edgeSize:])
-	return t
 }
 
-// Memory returns the bytes held for changes since the base. Only the writer may call it.
+// Memory returns the bytes held for changes since the top layer. Only the writer may call it.
 func (t *Tree) Memory() int64 { return t.arena.Bytes() + t.historyBytes }
 
 // Snapshot is a tree that no longer changes.

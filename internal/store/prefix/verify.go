@@ -72,7 +72,7 @@ func (v *view) checkSpans(n *node, all []span) {
 		return
 	}
 	for _, id := range [...]historyID{n.history(complete), n.history(checkpoints)} {
-		for _, h := range [...]history{v.stored(id), v.gained(id)} {
+		for h := range v.stretches(id, 0) {
 			for i := range h.len() {
 				h.read(&s, i)
 				check()

@@ -13,9 +13,17 @@ const upperLeaves = 48
 
 var errTooLarge = errors.New("a partition's prefix tree has outgrown its file format: move to a log with more partition bits")
 
-// Write writes a new base, without the spans that are no longer worth keeping at the given size.
-func (s *Snapshot) Write(out *checked.Writer, size kt.Size) (Layout, error) {
-	w := &treeWriter{view: s.view, out: out, upper: make([]byte, 0, len(s.regions[upper])*5/4)}
+// Write writes one layer in place of memory and all but the lowest few layers: a base if it keeps
+// none, and otherwise a delta. It leaves out the spans that are no longer worth keeping at the given size.
+func (s *Snapshot) Write(out *checked.Writer, size kt.Size, keep int) (Layout, error) {
+	w := &treeWriter{view: s.view, out: out, keep: keep}
+	if keep == 0 {
+		w.upper = make([]byte, 0, len(s.regions[upper])*5/4)
+	} else {
+		for _, nodes := range s.deltas[:keep-1] {
+			w.keptBytes += int64(len(nodes))
+		}
+	}
 	w.size = size
 	l := Layout{lists: out.Offset()}
 	directory := w.writeLists()
@@ -26,7 +34,7 @@ func (s *Snapshot) Write(out *checked.Writer, size kt.Size) (Layout, error) {
 	l.upper = out.Offset()
 	out.Add(w.upper)
 	l.end, l.root = out.Offset(), append(w.root.appendEdge(nil), w.root.spans...)
-	if l.end-l.lists >= alignment<<regionShift {
+	if w.keptBytes+l.end-l.lists >= alignment<<regionShift {
 		return l, errTooLarge
 	}
 	return l, nil
@@ -35,6 +43,8 @@ func (s *Snapshot) Write(out *checked.Writer, size kt.Size) (Layout, error) {
 type treeWriter struct {
 	view
 	out        *checked.Writer
+	keep       int
+	keptBytes  int64 // of the nodes in the deltas that it keeps
 	lowerStart int64
 	upper      []byte // about a hundredth of the file
 
@@ -45,28 +55,31 @@ type treeWriter struct {
 
 // writeLists writes every history, and returns their directory.
 func (w *treeWriter) writeLists() []byte {
-	end := historyID(max(len(w.directory)/4-1, 0))
+	var end historyID
+	for _, f := range w.stored[w.keep:] {
+		end = max(end, historyID(max(len(f.directory)/4-1, 0)))
+	}
 	for id := range w.histories {
 		end = max(end, id+1)
 	}
 	start := w.out.Offset()
 	directory := make([]byte, 4, 4*end+4)
 	for id := range end {
-		w.writeHistory(w.stored(id), w.gained(id))
+		w.writeHistory(id)
 		directory = le.AppendUint32(directory, uint32((w.out.Offset()-start)/alignment))
 	}
 	return directory
 }
 
-func (w *treeWriter) writeHistory(stored, gained history) {
-	if stored.id.isComplete() {
-		shared := min(len(stored.data), len(gained.data), stampSize)
-		w.out.Add(stored.data)
-		w.out.Add(gained.data[shared:])
-		return
-	}
+func (w *treeWriter) writeHistory(id historyID) {
 	var s span
-	for _, h := range [...]history{stored, gained} {
+	shared := 0
+	for h := range w.stretches(id, w.keep) {
+		if id.isComplete() {
+			w.out.Add(h.data[shared:])
+			shared = stampSize
+			continue
+		}
 		for i := range h.len() {
 			if h.read(&s, i); coversCheckpoint(s.from, s.until, w.size) {
 				w.out.Add(h.raw(i))
@@ -79,6 +92,10 @@ func (w *treeWriter) writeHistory(stored, gained history) {
 func (w *treeWriter) write(n *node, spans *[]byte) {
 	switch {
 	case n.count == 0:
+		return
+	case w.keeps(n.ref):
+		*spans = appendRecent((*spans)[:0], n.spans, w.size)
+		n.spans = *spans
 		return
 	case n.isFork():
 		var children [2]node
@@ -94,14 +111,26 @@ func (w *treeWriter) write(n *node, spans *[]byte) {
 	n.spans, n.ref = *spans, w.place(n.count)
 }
 
+// keeps reports whether a record is in a layer that stays. Its whole subtree then is too.
+func (w *treeWriter) keeps(r ref) bool {
+	if r.region() == delta {
+		return int64(r.place())*alignment < w.keptBytes
+	}
+	return r.region() != memory && w.keep > 0
+}
+
 // place writes w.record in the region for a node with that many leaves.
 func (w *treeWriter) place(count uint32) ref {
-	if count > upperLeaves {
+	if w.keep == 0 && count > upperLeaves {
 		r := ref(upper)<<regionShift | ref(len(w.upper)/alignment)
 		w.upper = checked.Seal(append(w.upper, w.record...), len(w.upper), checked.Tag(r))
 		return r
 	}
-	r := ref(lower)<<regionShift | ref((w.out.Offset()-w.lowerStart)/alignment)
+	in := lower
+	if w.keep > 0 {
+		in = delta
+	}
+	r := ref(in)<<regionShift | ref((w.keptBytes+w.out.Offset()-w.lowerStart)/alignment)
 	w.record = checked.Seal(w.record, 0, checked.Tag(r))
 	w.out.Add(w.record)
 	return r

@@ -8,24 +8,24 @@ import (
 	"keyferry.example/keyferry/internal/store/search"
 )
 
-// base is the mapped records and their index.
-type base struct {
+// layer is the mapped records of one file, and their index.
+type layer struct {
 	bits                 epoch.Bits
 	pasts, fronts, index []byte
-	outdated             bool
+	outdated, delta      bool
 }
 
-func (b *base) stride() int {
+func (b *layer) stride() int {
 	if b.outdated {
 		return outdatedEntrySize
 	}
 	return entrySize
 }
 
-func (b *base) len() int { return len(b.index) / b.stride() }
+func (b *layer) len() int { return len(b.index) / b.stride() }
 
 // entry returns the i-th label's hash and the offset of its front.
-func (b *base) entry(i int) (*epoch.LabelHash, int) {
+func (b *layer) entry(i int) (*epoch.LabelHash, int) {
 	e := checked.Open(b.index[i*b.stride():][:b.stride()], checked.Tag(i))
 	return (*epoch.LabelHash)(e), offsetAt(e, hashSize)
 }
@@ -34,7 +34,7 @@ func compare(a, b *epoch.LabelHash) int { return bytes.Compare(a[:], b[:]) }
 
 // find returns the number of labels whose hash is below the given one, and whether it is next.
 // It verifies only the entries that prove its answer.
-func (b *base) find(hash *epoch.LabelHash) (i int, found bool) {
+func (b *layer) find(hash *epoch.LabelHash) (i int, found bool) {
 	n := b.len()
 	if n == 0 {
 		return 0, false
@@ -55,7 +55,7 @@ func (b *base) find(hash *epoch.LabelHash) (i int, found bool) {
 }
 
 // locate finds the first entry that is not below hash, without verifying any.
-func (b *base) locate(hash *epoch.LabelHash) int {
+func (b *layer) locate(hash *epoch.LabelHash) int {
 	at := func(i int) *epoch.LabelHash { return (*epoch.LabelHash)(b.index[i*b.stride():]) }
 	rank, perRank := b.bits.Rank(*hash), float64(b.len())/float64(epoch.EndRank)
 	guess := search.Guess(b.len(), float64(rank)*perRank, perRank, uint64(rank), func(i int) uint64 { return uint64(b.bits.Rank(*at(i))) })
@@ -63,7 +63,7 @@ func (b *base) locate(hash *epoch.LabelHash) int {
 }
 
 // front returns the i-th label's hash, and its front without the checksum.
-func (b *base) front(i int) (*epoch.LabelHash, cursor) {
+func (b *layer) front(i int) (*epoch.LabelHash, cursor) {
 	hash, from := b.entry(i)
 	to := len(b.fronts)
 	if i+1 < b.len() {
