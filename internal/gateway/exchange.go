@@ -22,8 +22,6 @@ import (
 
 const (
 	keptBuffer = 256 << 10
-	// requestCost is the memory of a request apart from its body: a stack, and room for the usual reply.
-	requestCost = 16 << 10
 	// refusalDelay slows a caller that is past its share. A refusal costs a third as much as a lookup,
 	// and one that came at once would let each of its connections ask again at once.
 	refusalDelay = 250 * time.Millisecond
@@ -50,18 +48,6 @@ func maxBody(op api.Op) int {
 
 func tooLarge(op api.Op) error {
 	return api.Errorf(api.TooLarge, "a request for %s holds at most %d bytes", op, maxBody(op))
-}
-
-// classify returns the class in which a request passes the gate, and the one whose memory it takes.
-func classify(op api.Op, closing bool) (gate, memory admission.Class) {
-	switch {
-	case op == api.OpHead, op == api.OpUpdate:
-		return admission.Urgent, admission.Urgent
-	case op == api.OpBatch, op == api.OpDistinguished, op.Monitors(), closing:
-		return admission.Lookup, admission.Monitor
-	default:
-		return admission.Lookup, admission.Lookup
-	}
 }
 
 // exchange is the memory of one request, from its admission until its reply has been written.
@@ -118,12 +104,12 @@ func (g *Gateway) answer(c *fasthttp.RequestCtx, r *route) error {
 	}
 	conn := c.Conn().(*connection)
 	closing := string(c.Request.Header.Peek(api.HeaderClosing)) == api.HeaderTrue
-	gate, memory := classify(r.op, closing)
-	pass, err := g.admit(c, conn, r.op, gate)
+	class := admission.Classify(r.op, closing)
+	pass, err := g.admit(c, conn, r.op, class)
 	if err != nil {
 		return err
 	}
-	x := newExchange(r, g.scheduler.Open(memory, pass.Account()))
+	x := newExchange(r, g.scheduler.Open(class, pass.Account()))
 	x.request.Closing = closing
 	c.SetUserValue(exchangeKey{}, x)
 	if err := x.read(c, pass); err != nil {
@@ -183,7 +169,7 @@ func (g *Gateway) delayRefusal(c *fasthttp.RequestCtx, err error) error {
 
 // read takes in the request, and counts it against its token's memory and rate.
 func (x *exchange) read(c *fasthttp.RequestCtx, pass *token.Pass) error {
-	if err := x.ticket.Hold(requestCost); err != nil {
+	if err := x.ticket.Hold(admission.RequestCost); err != nil {
 		return err
 	}
 	x.request.Nonce = string(c.Request.Header.Peek(api.HeaderNonce))
@@ -259,7 +245,7 @@ func (x *exchange) charge(pass *token.Pass, now time.Time) error {
 // holdReply sets the request's memory to what it takes until the caller has read the reply.
 // An update has been saved by now, so its reply is sent in any case.
 func (x *exchange) holdReply(c *fasthttp.RequestCtx, reply api.Reply) error {
-	needed := requestCost + len(x.request.Body) + cap(reply.Body) + writeBuffer
+	needed := admission.RequestCost + len(x.request.Body) + cap(reply.Body) + writeBuffer
 	if len(c.Request.Header.Peek(fasthttp.HeaderAcceptEncoding)) > 0 {
 		needed += len(reply.Body)
 	}

@@ -110,7 +110,7 @@ func (s *pipedSearch) reserve(bytes int) (*admission.Ticket, error) {
 		return nil, err
 	}
 	ticket := s.scheduler.Open(admission.Lookup, s.pass.Account())
-	return ticket, ticket.Hold(requestCost + bytes)
+	return ticket, ticket.Hold(admission.RequestCost + bytes)
 }
 
 func (s *pipedSearch) answer(ctx context.Context, out []byte) ([]byte, error) {
@@ -119,7 +119,7 @@ func (s *pipedSearch) answer(ctx context.Context, out []byte) ([]byte, error) {
 		return nil, s.countRefusal(s.op, api.AsError(err))
 	}
 	reply, err := s.config.Backend(s.x.ticket.Context(ctx), &s.x.request, s.pass, s.x.out)
-	if err == nil && len(reply.Body) > requestCost {
+	if err == nil && len(reply.Body) > admission.RequestCost {
 		err = s.checkUnsent(time.Now())
 	}
 	if err != nil {

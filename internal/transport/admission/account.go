@@ -65,12 +65,16 @@ func (a *Account) meter(class Class) *atomic.Int64 {
 	return &a.short
 }
 
-// solvent returns the uptime from which the account is not overdrawn.
-func (a *Account) solvent(class Class) time.Duration {
+// overdrawn returns the uptime until which the account is overdrawn, or zero if it is not.
+func (a *Account) overdrawn(class Class, now time.Duration) time.Duration {
 	if a == nil {
 		return 0
 	}
-	return time.Duration(a.meter(class).Load()) - overdraft
+	until := time.Duration(a.meter(class).Load()) - overdraft
+	if until <= now {
+		return 0
+	}
+	return until
 }
 
 // charge counts time on a processor.

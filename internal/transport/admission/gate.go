@@ -35,7 +35,11 @@ type fairQueue struct {
 func (s *Scheduler) round() time.Duration { return roundPerCore * time.Duration(s.cores) }
 
 // Admit returns once short work may start, or refuses it. Work with no account counts as a token of its own.
+// A request for bulk work passes as a lookup does, since reading it is short work.
 func (s *Scheduler) Admit(ctx context.Context, class Class, account *Account) error {
+	if class.bulk() {
+		class = Lookup
+	}
 	left := time.Duration(s.gate.credit.Add(-int64(classes[class].cost)))
 	if left < 0 {
 		return s.queueAtGate(ctx, class, account)

@@ -31,10 +31,25 @@ const (
 const (
 	Sync       Class = iota + Handshake + 1 // a batch of searches
 	Write                                   // the operator's writes, for which frozen labels wait
+	Peer                                    // a peer's bulk work that is under way, such as its monitoring or its copy of the store
 	Monitor                                 // monitoring, and closing a sealed log
 	Precompute                              // what nobody waits for yet, such as the move's VRF proofs
 	classCount
 )
+
+// Classify returns the class of a client's request, as far as that is known before its body is read.
+func Classify(op api.Op, closing bool) Class {
+	switch {
+	case op == api.OpHead, op == api.OpUpdate:
+		return Urgent
+	case op == api.OpDistinguished, op.Monitors(), closing:
+		return Monitor
+	case op == api.OpBatch:
+		return Sync
+	default:
+		return Lookup
+	}
+}
 
 func (c Class) bulk() bool { return c >= Sync }
 
@@ -55,6 +70,7 @@ var classes = [classCount]struct {
 	Handshake:  {name: "handshake", patience: 300 * time.Millisecond, cost: 400 * time.Microsecond, refusal: errBusy},
 	Sync:       {name: "sync", patience: 400 * time.Millisecond, refusal: errBusy},
 	Write:      {name: "write", patience: 5 * time.Second, refusal: errNoSpare},
+	Peer:       {name: "peer", patience: 5 * time.Second, refusal: errNoSpare},
 	Monitor:    {name: "monitor", patience: time.Second, lag: time.Second, refusal: errNoSpare},
 	Precompute: {name: "precompute", patience: 5 * time.Second, lag: time.Second, refusal: errNoSpare},
 }

@@ -6,11 +6,22 @@ import (
 	"time"
 )
 
+// RequestCost is the memory of a request apart from its body: a stack, and room for the usual reply.
+const RequestCost = 16 << 10
+
 // memory is the bytes that requests in progress hold.
 type memory struct {
 	capacity int64
 	held     atomic.Int64
 	bulk     atomic.Int64 // the part of held that bulk work has
+}
+
+// bulkLimit leaves memory for lookups whatever bulk work wants, and for syncs whatever monitoring does.
+func (m *memory) bulkLimit(class Class) int64 {
+	if class == Sync {
+		return m.capacity / 4 * 3
+	}
+	return m.capacity / 2
 }
 
 // Ticket is one request's claim on a server, from when it is read until its reply has been sent.
@@ -46,7 +57,7 @@ func TicketOf(ctx context.Context) *Ticket {
 }
 
 // Hold adds to the request's memory, or refuses. An account may hold no more than remains free, so one
-// alone gets half and there is always some for the next. Bulk work shares half of the memory by the same rule.
+// alone gets half and there is always some for the next. Bulk work shares a part of the memory by the same rule.
 func (t *Ticket) Hold(bytes int) error {
 	if t == nil {
 		return nil
@@ -54,7 +65,7 @@ func (t *Ticket) Hold(bytes int) error {
 	m, n := &t.scheduler.memory, int64(bytes)
 	all, bulk, own := t.add(n)
 	alone := all == t.held.Load() // a request too large for the rule must not be refused for ever
-	if all+own <= m.capacity && (!t.class.bulk() || bulk+own <= m.capacity/2) || alone && all <= max(m.capacity/2, n) {
+	if all+own <= m.capacity && (!t.class.bulk() || bulk+own <= m.bulkLimit(t.class)) || alone && all <= max(m.capacity/2, n) {
 		return nil
 	}
 	t.add(-n)
@@ -86,9 +97,6 @@ func (t *Ticket) add(n int64) (all, bulk, own int64) {
 // arrival returns the time by which all of a request's turns queue, so that requests finish one after
 // another. If they shared the processors, a backlog would have them all run out of time together.
 func (t *Ticket) arrival(now time.Duration) time.Duration {
-	if t == nil {
-		return now
-	}
 	t.arrived.CompareAndSwap(0, int64(now))
 	return time.Duration(t.arrived.Load())
 }

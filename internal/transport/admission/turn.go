@@ -1,10 +1,13 @@
 package admission
 
 import (
+	"cmp"
 	"container/heap"
 	"context"
 	"sync/atomic"
 	"time"
+
+	"keyferry.example/keyferry/internal/host"
 )
 
 const (
@@ -36,6 +39,7 @@ type Turn struct {
 	account   *Account
 	class     Class
 
+	arrived time.Duration // the uptime as of which it queues
 	resumed bool          // it has been begun before
 	timed   bool          // it has begun, and not ended
 	holding bool          // it is among those running
@@ -51,21 +55,33 @@ func (s *Scheduler) Turn(ctx context.Context, class Class) Turn {
 	return t
 }
 
-// Do runs a job in a turn of its own.
-func (s *Scheduler) Do(ctx context.Context, class Class, job func(*Turn) error) error {
-	turn := s.Turn(ctx, class)
-	if err := turn.Begin(); err != nil {
+// Each runs job(0) to job(n-1) side by side, each in a turn, and returns the first error in their order.
+// All queue as of this call, so that calls end one after another. A job should take a few milliseconds at most.
+func (s *Scheduler) Each(ctx context.Context, class Class, n int, job func(i int, turn *Turn) error) error {
+	arrived := s.host.Uptime()
+	var failed atomic.Bool
+	// With more tasks than turns, the call keeps its place in the queue between one job and the next.
+	return host.Each(s.host, n, 2*s.cores, func(i int) (err error) {
+		if failed.Load() {
+			return nil
+		}
+		turn := s.Turn(ctx, class)
+		turn.arrived = arrived
+		defer turn.End()
+		err = cmp.Or(ctx.Err(), turn.Begin())
+		if err == nil {
+			err = job(i, &turn)
+		}
+		failed.CompareAndSwap(false, err != nil)
 		return err
-	}
-	defer turn.End()
-	return job(&turn)
+	})
 }
 
 // Begin waits until the task may compute, or refuses it. Short work has passed the gate and need not
-// wait, unless its account is overdrawn. It then queues as bulk work does.
+// wait, unless its account is overdrawn. It then queues as bulk work does. A turn that has begun just goes on.
 func (t *Turn) Begin() error {
 	s := t.scheduler
-	if s == nil {
+	if s == nil || t.timed {
 		return nil
 	}
 	if t.class == Lookup && !s.turns.sawLookup.Load() {
@@ -75,7 +91,7 @@ func (t *Turn) Begin() error {
 		return nil // it cannot be overdrawn
 	}
 	t.since = s.host.Uptime()
-	if t.class.bulk() || t.account.solvent(t.class) > t.since {
+	if t.class.bulk() || t.account.overdrawn(t.class, t.since) > 0 {
 		if err := t.take(); err != nil {
 			return err
 		}
@@ -86,8 +102,12 @@ func (t *Turn) Begin() error {
 
 func (t *Turn) take() error {
 	s, class := t.scheduler, &classes[t.class]
+	t.arrived = cmp.Or(t.arrived, t.since)
+	if t.ticket != nil {
+		t.arrived = t.ticket.arrival(t.arrived)
+	}
 	s.turns.Lock()
-	w := s.turns.add(t.class, t.account, max(t.ticket.arrival(t.since), t.account.solvent(t.class))+class.lag)
+	w := s.turns.add(t.class, t.account, max(t.arrived, t.account.overdrawn(t.class, t.since))+class.lag)
 	s.dispatch(t.since)
 	queued := w.index >= 0
 	s.turns.Unlock()
@@ -152,7 +172,7 @@ func (s *Scheduler) dispatch(now time.Duration) {
 	q := &s.turns
 	for len(q.waiters) > 0 && q.running < s.turnLimit(now) {
 		first := q.waiters[0]
-		key := first.account.solvent(first.class) + classes[first.class].lag
+		key := first.account.overdrawn(first.class, now) + classes[first.class].lag
 		if key > first.key { // its account was overdrawn while it waited
 			first.key = key
 			heap.Fix(&q.waiters, 0)
