@@ -37,7 +37,8 @@ type logProver struct {
 	out      []byte
 	log      LogReader
 	retained Size
-	leaves   []Position // those not yet passed
+	leaves   []Position  // those not yet passed
+	top      heldSubtree // whose heads are left out
 }
 
 func (p *logProver) visit(s subtree) {
@@ -48,7 +49,7 @@ func (p *logProver) visit(s subtree) {
 	case hasLeaf || s.cutBy(p.retained):
 		p.visit(s.left())
 		p.visit(s.right())
-	case !s.fullIn(p.retained):
+	case !s.fullIn(p.retained) && !p.top.has(s):
 		head := p.log.Subtree(s.level, s.index)
 		p.out = append(p.out, head[:]...)
 	}

@@ -35,7 +35,8 @@ func NewProofCache(budget int64) *ProofCache {
 }
 
 // regular notes a visit by the label with this key, and returns its slot if it has been here lately.
-func (c *ProofCache) regular(key *SearchKey) *proofSlot {
+// Each form of its proofs has another slot, so that phones and edge servers do not displace each other's.
+func (c *ProofCache) regular(key *SearchKey, form uint32) *proofSlot {
 	if c == nil {
 		return nil
 	}
@@ -43,7 +44,7 @@ func (c *ProofCache) regular(key *SearchKey) *proofSlot {
 	if c.visitors[index%uint32(len(c.visitors))].Swap(mark) != mark {
 		return nil
 	}
-	return &c.slots[index%uint32(len(c.slots))]
+	return &c.slots[(index+form)%uint32(len(c.slots))]
 }
 
 // recall appends the proofs that were kept for this very plan, if any were.
@@ -65,16 +66,28 @@ func (s *proofSlot) keep(plan, proofs []byte) {
 	s.plan, s.proofs = append(s.plan[:0], plan...), append(s.proofs[:0], proofs...)
 }
 
+// form numbers the ways to write prefix proofs: the draft's, short, and short for a keeper of tops.
+func (r *recorder) form() uint32 {
+	if !r.short.on {
+		return 0
+	}
+	return 1 + uint32(min(len(r.short.tops), 1))
+}
+
 // appendPlan appends all that the prefix proofs depend on. It names each tree by its root, so
 // what is kept can never be out of date.
 func (r *recorder) appendPlan(out []byte) []byte {
-	out = appendNumber(out, uint32(len(r.versions)))
+	out = appendNumber(append(out, byte(r.form())), uint32(len(r.versions)))
 	for i := range r.versions {
 		out = append(out, r.versions[i].Key[:]...)
 	}
 	start := 0
 	for _, end := range r.proofEnds {
 		out = appendNumber(appendHash(out, r.entry(r.lookups[start].entry).PrefixRoot), uint32(end-start))
+		if r.short.on {
+			top, depth := r.short.topAt(r.source.Head.Size, r.lookups[start].entry)
+			out = append(out, byte(top), byte(depth))
+		}
 		for _, l := range r.lookups[start:end] {
 			expected := uint32(l.version) << 1
 			if r.versions[l.version].in(l.entry) {

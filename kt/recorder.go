@@ -1,6 +1,7 @@
 package kt
 
 import (
+	"encoding/binary"
 	"math/bits"
 	"slices"
 	"sort"
@@ -34,6 +35,7 @@ type recorder struct {
 	searches []KeyPath
 	leaves   []Position
 	plan     []byte
+	short    shortener
 }
 
 // plannedVersion is a version that the response mentions.
@@ -136,7 +138,11 @@ func (r *recorder) appendProof(out []byte) ([]byte, error) {
 	if max(len(r.timestamps), len(r.proofEnds)) > maxVector {
 		return nil, ErrTooLarge
 	}
-	out, err := r.appendPrefixProofs(append(appendVector[uint8](out, r.timestamps, appendNumber), byte(len(r.proofEnds))))
+	out = appendVector[uint8](out, r.timestamps, appendNumber)
+	if lead := r.short.lead; r.short.on {
+		binary.BigEndian.PutUint32(out[lead-4:], uint32(len(out)-lead))
+	}
+	out, err := r.appendPrefixProofs(append(out, byte(len(r.proofEnds))))
 	if err != nil {
 		return nil, err
 	}
@@ -152,6 +158,9 @@ func (r *recorder) appendProof(out []byte) ([]byte, error) {
 			out = append(out, entry.PrefixRoot[:]...)
 		}
 	}
+	if r.short.on && len(r.short.tops) > 0 {
+		return r.shortenLog(out), nil
+	}
 	return ProveLog(out, r.source.Log, r.subtrees, r.source.Head.Size, r.leaves), nil
 }
 
@@ -159,7 +168,7 @@ func (r *recorder) appendPrefixProofs(out []byte) ([]byte, error) {
 	if len(r.lookups) == 0 {
 		return out, nil
 	}
-	slot := r.source.Cache.regular(&r.versions[0].Key)
+	slot := r.source.Cache.regular(&r.versions[0].Key, r.form())
 	if slot == nil {
 		return r.provePrefixes(out)
 	}
@@ -177,6 +186,9 @@ func (r *recorder) appendPrefixProofs(out []byte) ([]byte, error) {
 func (r *recorder) provePrefixes(out []byte) ([]byte, error) {
 	if err := r.readPaths(); err != nil {
 		return nil, err
+	}
+	if r.short.on {
+		return r.shortenPrefixes(out), nil
 	}
 	start := 0
 	for _, end := range r.proofEnds {

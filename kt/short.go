@@ -1,0 +1,184 @@
+package kt
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math/bits"
+	"slices"
+)
+
+// The short form of a search's response leaves out each hash that its receiver has already: from an
+// earlier path in the same response, or from a Top. ExpandSearch restores the draft's bytes.
+// Nothing but the request and the log decides what is left out. docs/short.md has the format.
+
+// resultSameLeaf is resultOtherLeaf, with the leaf that was last sent for the same key.
+const resultSameLeaf = 4
+
+// trail is what the receiver of a short response has for one search key. It starts as zeros.
+type trail struct {
+	siblings []Hash // by depth, as far as the longest path has gone
+	other    Leaf
+}
+
+func (t *trail) reach(depth int) []Hash {
+	if known := len(t.siblings); known < depth {
+		t.siblings = slices.Grow(t.siblings, depth-known)[:depth]
+		clear(t.siblings[known:])
+	}
+	return t.siblings[:depth]
+}
+
+func resetTrails(trails []trail, n int) []trail {
+	trails = resize(trails, n)
+	for i := range trails {
+		trails[i] = trail{siblings: trails[i].siblings[:0]}
+	}
+	return trails
+}
+
+// shortener is the part of a recorder that writes the short form.
+type shortener struct {
+	on     bool
+	lead   int        // where the draft's first bytes start
+	tops   []TopShape // by full subtree, if the response names them; zero for a top that is not held
+	trails []trail    // by planned version
+}
+
+// SearchShort is Search, with the response in the short form. If the receiver keeps tops,
+// held is its list of them, which may be empty. Otherwise it is nil.
+func (p *Prover) SearchShort(out []byte, source *Source, q SearchRequest, label LabelReader, held HeldTops) (response []byte, absent bool, err error) {
+	s := &p.recorder.short
+	response = append(s.appendNames(out, source, held), 0, 0, 0, 0)
+	s.on, s.lead = true, len(response)
+	response, absent, err = p.Search(response, source, q, label)
+	if s.on = false; err != nil {
+		return out, false, err
+	}
+	return response, absent, nil
+}
+
+// appendNames lists the tops of the frontier, and notes which of them are held.
+func (s *shortener) appendNames(out []byte, source *Source, held HeldTops) []byte {
+	if s.tops = s.tops[:0]; held == nil {
+		return append(out, 0)
+	}
+	out = append(out, byte(countFullSubtrees(source.Head.Size)))
+	for full := range fullSubtrees(source.Head.Size) {
+		name := nameOf(source.Log.Subtree(full.level, full.index))
+		out, s.tops = append(out, name[:]...), append(s.tops, held.find(name))
+	}
+	return out
+}
+
+// topAt returns one more than the index of an entry's top, and its depth, or zeros if it is not held.
+func (s *shortener) topAt(size Size, p Position) (number, depth int) {
+	number = bits.OnesCount64(uint64(p.Size()))
+	if len(s.tops) == 0 || !size.onFrontier(p) || s.tops[number-1].Depth == 0 {
+		return 0, 0
+	}
+	return number, int(s.tops[number-1].Depth)
+}
+
+func (r *recorder) shortenPrefixes(out []byte) []byte {
+	out = r.appendKeys(out)
+	r.short.trails = resetTrails(r.short.trails, len(r.versions))
+	start := 0
+	for _, end := range r.proofEnds {
+		lookups := r.lookups[start:end]
+		top, known := r.short.topAt(r.source.Head.Size, lookups[0].entry)
+		out, start = append(out, byte(top), byte(len(lookups))), end
+		for _, l := range lookups {
+			key, path, t := &r.versions[l.version].Key, &r.paths[l.query], &r.short.trails[l.version]
+			out = t.appendEnd(append(out, byte(l.version)), key, path)
+			needs := r.needs(key, lookups)
+			out = t.appendChanges(out, path.Siblings, min(known, len(path.Siblings)), &needs)
+		}
+	}
+	return out
+}
+
+// appendKeys appends as much of the search keys as steers their paths and tells them apart.
+func (r *recorder) appendKeys(out []byte) []byte {
+	length := 0
+	for i := range r.paths {
+		length = max(length, len(r.paths[i].Siblings))
+	}
+	for i := range r.versions {
+		for j := range i {
+			length = max(length, sharedBits(&r.versions[i].Key, &r.versions[j].Key)+1)
+		}
+	}
+	length = min((length+7)/8, hashSize)
+	out = append(out, byte(len(r.versions)), byte(length))
+	for i := range r.versions {
+		out = append(out, r.versions[i].Key[:length]...)
+	}
+	return out
+}
+
+// depthSet is a set of depths in a prefix tree.
+type depthSet struct {
+	from   int
+	except [8*hashSize/64 + 1]uint64
+}
+
+func (s *depthSet) has(depth int) bool {
+	return depth >= s.from && s.except[depth/64]>>(depth%64)&1 == 0
+}
+
+// needs returns the depths at which a PrefixProof takes its element from this key's path. Where paths
+// run together the lowest key's serves, and where they part there is no element.
+func (r *recorder) needs(key *SearchKey, lookups []plannedLookup) (depths depthSet) {
+	for _, l := range lookups {
+		other := &r.versions[l.version].Key
+		if fork := sharedBits(key, other); bytes.Compare(other[:], key[:]) < 0 {
+			depths.from = max(depths.from, fork+1)
+		} else {
+			depths.except[fork/64] |= 1 << (fork % 64)
+		}
+	}
+	return depths
+}
+
+// appendEnd appends how a search ends, as the draft does, unless that would repeat a leaf.
+func (t *trail) appendEnd(out []byte, key *SearchKey, path *Path) []byte {
+	if path.HasLeaf && !path.Includes(key) {
+		if path.Leaf == t.other {
+			return append(out, resultSameLeaf, byte(len(path.Siblings)))
+		}
+		t.other = path.Leaf
+	}
+	return (&KeyPath{*key, path}).appendResult(out)
+}
+
+// appendChanges appends a bit for each sibling past the known ones, and then those whose bit is set.
+func (t *trail) appendChanges(out []byte, siblings []Hash, known int, needs *depthSet) []byte {
+	had := t.reach(len(siblings))
+	copy(had, siblings[:known])
+	marks := len(out)
+	out = append(out, make([]byte, (len(siblings)-known+7)/8)...)
+	for depth := known; depth < len(siblings); depth++ {
+		if had[depth] != siblings[depth] && needs.has(depth) {
+			had[depth] = siblings[depth]
+			out[marks+(depth-known)/8] |= 0x80 >> ((depth - known) % 8)
+			out = append(out, had[depth][:]...)
+		}
+	}
+	return out
+}
+
+// shortenLog appends what the InclusionProof is about, and then the elements that no held top has.
+func (r *recorder) shortenLog(out []byte) []byte {
+	size := r.source.Head.Size
+	out = binary.AppendUvarint(binary.AppendUvarint(out, uint64(size)), uint64(size-r.subtrees))
+	out = append(out, byte(len(r.leaves)))
+	for _, leaf := range r.leaves {
+		out = binary.AppendUvarint(out, uint64(size.Last()-leaf))
+	}
+	p := logProver{out: out, log: r.source.Log, retained: r.subtrees, leaves: r.leaves}
+	for full := range fullSubtrees(size) {
+		p.top = heldSubtree{full, r.short.tops[bits.OnesCount64(full.index)]}
+		p.visit(full)
+	}
+	return p.out
+}
