@@ -23,6 +23,7 @@ const (
 	OpHead           Op = "head"        // updates a view, and nothing else
 	OpConsistency    Op = "consistency" // links a bare signed head to the latest one
 	OpReport         Op = "report"      // shows a signed head that the log may have lost, and is answered as OpConsistency is
+	OpTop            Op = "top"         // gives the hashes that all searches share for one frontier entry
 	OpBatch          Op = "batch"       // many read-only operations, all answered at one head
 )
 
@@ -48,6 +49,10 @@ type Request struct {
 	// Nonce is text of at most MaxNonce bytes that no other update has. With it, a replica knows an
 	// update that the network has delivered twice, and answers that its values were saved.
 	Nonce string
+	// Short lets a search or a batch be answered in the short form, without the hashes in Tops.
+	// Both are for a server, which learns them from the wire. A Transport ignores them.
+	Short bool
+	Tops  kt.HeldTops
 }
 
 // Reply is a replica's answer. Nothing in it is to be believed before Body is verified.
@@ -57,6 +62,8 @@ type Reply struct {
 	Absent bool
 	// Sealed says that the head is the log's final one.
 	Sealed bool
+	// Short says that Body is in the short form. A Transport expands it, and so never sets this.
+	Short bool
 }
 
 // Transport carries one request to one replica. A refusal comes back as an *Error.

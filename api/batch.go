@@ -19,6 +19,7 @@ const (
 	flagAbsent  = 1
 	flagSealed  = 2
 	flagRefused = 4
+	flagShort   = 32
 )
 
 var (
@@ -73,7 +74,34 @@ func AppendBatchResult(out []byte, result BatchResult) []byte {
 		out = appendBody(appendBody(append(out, flagRefused), []byte(e.Code)), []byte(e.Message))
 		return binary.BigEndian.AppendUint64(out, uint64(max(e.RetryAfter, 0)))
 	}
-	return appendBody(append(out, flagIf(result.Absent, flagAbsent)|flagIf(result.Sealed, flagSealed)), result.Body)
+	return appendBody(append(out, result.flags()), result.Body)
+}
+
+// AppendBatchResults appends the whole answer to a batch. It grows out only once, since it may take megabytes.
+func AppendBatchResults(out []byte, results []BatchResult) []byte {
+	out = slices.Grow(out, resultsLen(results))
+	for _, result := range results {
+		out = AppendBatchResult(out, result)
+	}
+	return out
+}
+
+// resultsLen returns the length of an answer, but for the text of its refusals.
+func resultsLen(results []BatchResult) (size int) {
+	for i := range results {
+		size += 1 + 4 + len(results[i].Body)
+	}
+	return size
+}
+
+func (r *Reply) flags() byte {
+	return flagIf(r.Absent, flagAbsent) | flagIf(r.Sealed, flagSealed) | flagIf(r.Short, flagShort)
+}
+
+// setFlags is the inverse of flags, and reports whether it knew them all.
+func (r *Reply) setFlags(flags byte) bool {
+	r.Absent, r.Sealed, r.Short = flags&flagAbsent != 0, flags&flagSealed != 0, flags&flagShort != 0
+	return r.flags() == flags
 }
 
 // ParseBatchResults decodes the answer to a batch. The replies share memory with it.
@@ -92,12 +120,11 @@ func ParseBatchResults(body []byte) ([]BatchResult, error) {
 
 func (r *BatchResult) read(in *cryptobyte.String) bool {
 	var flags uint8
-	if !in.ReadUint8(&flags) || flags > flagRefused {
+	if !in.ReadUint8(&flags) {
 		return false
 	}
 	if flags != flagRefused {
-		r.Absent, r.Sealed = flags&flagAbsent != 0, flags&flagSealed != 0
-		return readBody(in, &r.Body)
+		return r.setFlags(flags) && readBody(in, &r.Body)
 	}
 	var (
 		code, message []byte

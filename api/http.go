@@ -23,12 +23,16 @@ const (
 
 	// CompactEncoding names the content encoding of AppendCompact.
 	CompactEncoding = "keyferry-compact"
+	// ShortEncoding names that of a Reply that is Short.
+	ShortEncoding = "keyferry-short"
+	// AcceptEncodings is the Accept-Encoding header of a client that has DecodeBody.
+	AcceptEncodings = ShortEncoding + ", " + CompactEncoding
 )
 
 // Ops lists every operation of a replica.
 var Ops = []Op{
 	OpSearch, OpUpdate, OpOwnerInit, OpOwnerMonitor, OpOwnerRecap, OpContactMonitor,
-	OpDistinguished, OpHead, OpConsistency, OpReport, OpBatch,
+	OpDistinguished, OpHead, OpConsistency, OpReport, OpTop, OpBatch,
 }
 
 // Public reports whether the operation needs no token.

@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 
 	"golang.org/x/crypto/cryptobyte"
+
+	"keyferry.example/keyferry/kt"
 )
 
 const (
@@ -25,43 +27,60 @@ type PipedSearch struct {
 	Body, Token []byte
 	MinSize     uint64
 	Compact     bool
+	// Short asks for the short form, without the hashes in Tops.
+	Short bool
+	Tops  kt.HeldTops
 }
 
 // Len returns the length of the encoded search.
-func (s *PipedSearch) Len() int { return 1 + 8 + 4 + len(s.Token) + len(s.Body) }
+func (s *PipedSearch) Len() int {
+	length := 1 + 8 + 4 + len(s.Token) + len(s.Body)
+	if s.Short {
+		length += 4 + len(s.Tops)
+	}
+	return length
+}
 
 // Append appends the encoded search.
 func (s *PipedSearch) Append(out []byte) []byte {
-	out = binary.BigEndian.AppendUint64(append(out, flagIf(s.Compact, flagCompact)), s.MinSize)
-	return append(appendBody(out, s.Token), s.Body...)
+	out = binary.BigEndian.AppendUint64(append(out, flagIf(s.Compact, flagCompact)|flagIf(s.Short, flagShort)), s.MinSize)
+	out = appendBody(out, s.Token)
+	if s.Short {
+		out = appendBody(out, s.Tops)
+	}
+	return append(out, s.Body...)
 }
 
 // ParsePipedSearch is the inverse of Append. The search shares memory with in.
 func ParsePipedSearch(in []byte) (s PipedSearch, err error) {
 	var flags uint8
 	rest := cryptobyte.String(in)
-	if !rest.ReadUint8(&flags) || flags&^(flagCompact|flagPacked) != 0 || !rest.ReadUint64(&s.MinSize) || !readBody(&rest, &s.Token) {
+	if !rest.ReadUint8(&flags) || flags&^(flagCompact|flagPacked|flagShort) != 0 || !rest.ReadUint64(&s.MinSize) || !readBody(&rest, &s.Token) {
 		return s, errMalformedPiped
 	}
-	s.Body, s.Compact = rest, flags&flagCompact != 0
+	s.Compact, s.Short = flags&flagCompact != 0, flags&flagShort != 0
+	if s.Short && !readBody(&rest, (*[]byte)(&s.Tops)) {
+		return s, errMalformedPiped
+	}
+	s.Body = rest
 	return s, nil
 }
 
 // AppendPipedReply appends the answer to a PipedSearch.
 func AppendPipedReply(out []byte, reply Reply, compact bool) []byte {
-	out = append(out, flagIf(reply.Absent, flagAbsent)|flagIf(reply.Sealed, flagSealed)|flagIf(compact, flagCompact))
-	if compact {
-		return AppendCompact(out, reply.Body)
+	if compact && !reply.Short {
+		return AppendCompact(append(out, reply.flags()|flagCompact), reply.Body)
 	}
-	return append(out, reply.Body...)
+	return append(append(out, reply.flags()), reply.Body...)
 }
 
-// ParsePipedReply is the inverse of AppendPipedReply. The reply may share memory with in.
+// ParsePipedReply is the inverse of AppendPipedReply. The reply may be Short, and share memory with in.
 func ParsePipedReply(in []byte) (reply *Reply, err error) {
-	if len(in) == 0 || in[0]&^(flagAbsent|flagSealed|flagCompact) != 0 {
+	reply = new(Reply)
+	if len(in) == 0 || !reply.setFlags(in[0]&^flagCompact) {
 		return nil, errMalformedPiped
 	}
-	reply = &Reply{Body: in[1:], Absent: in[0]&flagAbsent != 0, Sealed: in[0]&flagSealed != 0}
+	reply.Body = in[1:]
 	if in[0]&flagCompact != 0 {
 		reply.Body, err = Expand(reply.Body, MaxReply)
 	}

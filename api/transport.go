@@ -21,7 +21,9 @@ const MaxReply = 128 << 20
 type HTTPOptions struct {
 	// Roots are the authorities that certify replicas. Nil means the system's.
 	Roots *x509.CertPool
-	// Compact asks for the compact encoding, which costs both ends a little time.
+	// Plain asks for replies as the draft's bytes, which are several times as many.
+	Plain bool
+	// Deprecated: replies are compact unless Plain is set.
 	Compact bool
 	// Timeout bounds a search or a request for a head, connecting included. It defaults to 2 s.
 	Timeout time.Duration
@@ -79,7 +81,7 @@ func (t *HTTPTransport) exchange(ctx context.Context, url string, request *Reque
 		return nil, fmt.Errorf("%s: %w", url, err)
 	}
 	defer response.Body.Close()
-	body, err := readResponse(response)
+	body, err := readResponse(request.Op, response)
 	switch {
 	case err != nil: // not a refusal, since the request may have been carried out
 		return nil, Errorf(Unavailable, "%s: %v", url, err)
@@ -117,12 +119,12 @@ func (t *HTTPTransport) describe(header http.Header, request *Request) {
 	if request.Nonce != "" {
 		header.Set(HeaderNonce, request.Nonce)
 	}
-	if t.options.Compact {
-		header.Set("Accept-Encoding", CompactEncoding)
+	if !t.options.Plain {
+		header.Set("Accept-Encoding", AcceptEncodings)
 	}
 }
 
-func readResponse(response *http.Response) ([]byte, error) {
+func readResponse(op Op, response *http.Response) ([]byte, error) {
 	const trusted = 1 << 20 // a greater length is believed only as its bytes arrive
 	body := bytes.NewBuffer(make([]byte, 0, min(response.ContentLength, trusted)+bytes.MinRead))
 	n, err := body.ReadFrom(io.LimitReader(response.Body, MaxReply+1))
@@ -131,8 +133,6 @@ func readResponse(response *http.Response) ([]byte, error) {
 		return nil, err
 	case n > MaxReply:
 		return nil, fmt.Errorf("the reply exceeds %d bytes", MaxReply)
-	case response.Header.Get("Content-Encoding") == CompactEncoding:
-		return Expand(body.Bytes(), MaxReply)
 	}
-	return body.Bytes(), nil
+	return DecodeBody(op, response.Header.Get("Content-Encoding"), body.Bytes())
 }

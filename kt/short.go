@@ -44,8 +44,7 @@ type shortener struct {
 	trails []trail    // by planned version
 }
 
-// SearchShort is Search, with the response in the short form. If the receiver keeps tops,
-// held is its list of them, which may be empty. Otherwise it is nil.
+// SearchShort is Search, with the response in the short form.
 func (p *Prover) SearchShort(out []byte, source *Source, q SearchRequest, label LabelReader, held HeldTops) (response []byte, absent bool, err error) {
 	s := &p.recorder.short
 	response = append(s.appendNames(out, source, held), 0, 0, 0, 0)
@@ -59,7 +58,7 @@ func (p *Prover) SearchShort(out []byte, source *Source, q SearchRequest, label 
 
 // appendNames lists the tops of the frontier, and notes which of them are held.
 func (s *shortener) appendNames(out []byte, source *Source, held HeldTops) []byte {
-	if s.tops = s.tops[:0]; held == nil {
+	if s.tops = s.tops[:0]; len(held) == 0 {
 		return append(out, 0)
 	}
 	out = append(out, byte(countFullSubtrees(source.Head.Size)))

@@ -71,13 +71,14 @@ func readTopShape(r *reader) TopShape {
 	return shape
 }
 
-// HeldTops tells a prover which tops the receiver has: for each, its name and shape as in a TopRequest.
+// HeldTops tells a prover which tops the receiver has: a count, and then each one's name and shape as in
+// a TopRequest. It is empty if the receiver keeps none, and so has no use for their names.
 // Any bytes are safe to pass, since a false claim spoils only the claimant's response.
 type HeldTops []byte
 
-// ListTops returns the list of some tops, which is never nil.
+// ListTops returns the list of up to 255 tops.
 func ListTops(tops []*Top) HeldTops {
-	list := make([]byte, 0, len(tops)*topRequestSize)
+	list := append(make([]byte, 0, 1+len(tops)*topRequestSize), byte(len(tops)))
 	for _, t := range tops {
 		list = TopRequest{t.name, t.shape}.append(list)
 	}
@@ -85,7 +86,7 @@ func ListTops(tops []*Top) HeldTops {
 }
 
 func (h HeldTops) find(name TopName) TopShape {
-	for ; len(h) >= topRequestSize; h = h[topRequestSize:] {
+	for h = h[1:]; len(h) >= topRequestSize; h = h[topRequestSize:] {
 		if TopName(h) == name {
 			return TopShape{h[len(name)], h[len(name)+1], true}
 		}

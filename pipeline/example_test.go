@@ -24,7 +24,7 @@ func ExampleNew() {
 	if err != nil {
 		log.Fatal(err)
 	}
-	transport := pipeline.New(pipeline.Options{Roots: bundle.Roots, Compact: true})
+	transport := pipeline.New(pipeline.Options{Roots: bundle.Roots})
 	defer transport.Close()
 	options := bundle.Options
 	options.Transport, options.Storage, options.Tokens = transport, state, tokenFor

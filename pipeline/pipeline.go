@@ -17,13 +17,16 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/rpc"
+	"keyferry.example/keyferry/kt"
 )
 
 // Options configures a Transport.
 type Options struct {
 	// Roots are the authorities that certify replicas. Nil means the system's.
 	Roots *x509.CertPool
-	// Compact asks for the compact encoding.
+	// Plain asks for replies as the draft's bytes, which are several times as many.
+	Plain bool
+	// Deprecated: replies are compact unless Plain is set.
 	Compact bool
 	// Timeout bounds a search, connecting included. It defaults to 2 s.
 	Timeout time.Duration
@@ -41,11 +44,15 @@ type Transport struct {
 	options Options
 	pipes   *rpc.Client
 	http    *api.HTTPTransport
+	tops    *tops
+	ctx     context.Context // of the fetches of tops
+	cancel  context.CancelFunc
 }
 
 // New returns a transport that has no connections yet.
 func New(o Options) *Transport {
-	t := &Transport{http: api.NewHTTPTransport(api.HTTPOptions{Roots: o.Roots, Compact: o.Compact, Timeout: o.Timeout})}
+	t := &Transport{http: api.NewHTTPTransport(api.HTTPOptions{Roots: o.Roots, Plain: o.Plain, Timeout: o.Timeout}), tops: newTops()}
+	t.ctx, t.cancel = context.WithCancel(context.Background())
 	o.Timeout, o.Others = cmp.Or(o.Timeout, 2*time.Second), cmp.Or(o.Others, api.Transport(t.http))
 	t.options, t.pipes = o, rpc.Reaching(t.reach)
 	t.pipes.Gather, t.pipes.MaxAnswer = cmp.Or(o.Gather, 4*time.Millisecond), api.MaxReply
@@ -66,13 +73,16 @@ func (t *Transport) reach(replica string) (string, *tls.Config) {
 
 // Close ends the connections, and the searches in progress. The transport cannot be used again.
 func (t *Transport) Close() {
+	t.cancel()
 	t.pipes.Close()
 	t.http.Close()
 }
 
 // RoundTrip implements api.Transport.
 func (t *Transport) RoundTrip(ctx context.Context, replica string, request *api.Request) (*api.Reply, error) {
-	search := api.PipedSearch{Body: request.Body, Token: []byte(request.Token), MinSize: uint64(request.MinSize), Compact: t.options.Compact}
+	search := api.PipedSearch{Body: request.Body, Token: []byte(request.Token), MinSize: uint64(request.MinSize)}
+	held := t.tops.at(replica)
+	search.Compact, search.Short, search.Tops = !t.options.Plain, !t.options.Plain, held.list
 	// A search that is too long would cost the others their connection.
 	if request.Op != api.OpSearch || request.Closing || search.Len() > api.MaxPipedRequest {
 		return t.options.Others.RoundTrip(ctx, replica, request)
@@ -83,13 +93,38 @@ func (t *Transport) RoundTrip(ctx context.Context, replica string, request *api.
 	} else if err != nil {
 		return nil, cmp.Or(ctx.Err(), error(api.Errorf(api.Unavailable, "%v", err)))
 	}
-	return open(replica, answer)
-}
-
-func open(replica string, answer []byte) (*api.Reply, error) {
 	reply, err := api.ParsePipedReply(answer)
+	if err == nil && reply.Short {
+		err = t.expand(replica, request.Token, reply, held)
+	}
 	if err != nil { // not a refusal, since another replica may do better
 		return nil, api.Errorf(api.Unavailable, "%s: %v", replica, err)
 	}
 	return reply, nil
+}
+
+// expand restores the draft's bytes, and starts to fetch the tops that have now been named often enough.
+func (t *Transport) expand(replica, token string, reply *api.Reply, held *frontier) error {
+	body, err := kt.ExpandSearch(reply.Body, held.held, api.MaxReply)
+	if err != nil {
+		return err
+	}
+	if wanted := t.tops.use(replica, kt.TopNames(make([]kt.TopName, 0, 64), reply.Body)); wanted != nil {
+		go t.fetch(replica, token, wanted)
+	}
+	reply.Body, reply.Short = body, false
+	return nil
+}
+
+// fetch reports no failure, since a missing top only makes answers longer.
+func (t *Transport) fetch(replica, token string, wanted []kt.TopRequest) {
+	for _, q := range wanted {
+		reply, err := t.options.Others.RoundTrip(t.ctx, replica, &api.Request{Op: api.OpTop, Body: q.Encode(), Token: token})
+		if err != nil {
+			continue
+		}
+		if top, err := kt.ParseTop(reply.Body); err == nil {
+			t.tops.keep(top)
+		}
+	}
 }

@@ -23,7 +23,7 @@ func replica(t *testing.T, o Options, respond func(conn io.ReadWriter)) (search 
 	server.TLS = &tls.Config{NextProtos: []string{api.PipelineProtocol}}
 	server.Config.TLSNextProto = map[string]func(*http.Server, *tls.Conn, http.Handler){
 		api.PipelineProtocol: func(_ *http.Server, conn *tls.Conn, _ http.Handler) {
-			io.CopyN(io.Discard, conn, int64(9+len("search")+9+new(api.PipedSearch).Len()))
+			io.CopyN(io.Discard, conn, int64(9+len("search")+9+(&api.PipedSearch{Short: true, Tops: noFrontier.list}).Len()))
 			respond(conn)
 		},
 	}
@@ -51,6 +51,7 @@ func TestNonsenseSendsTheClientElsewhere(t *testing.T) {
 		"an empty answer":  frame(0, 2, ""),
 		"unknown flags":    frame(1, 2, "\x80"),
 		"bad compact body": frame(3, 2, "\x08\x05\xff"),
+		"bad short body":   frame(3, 2, "\x20\x05\xff"),
 		"a huge expansion": frame(6, 2, "\x08\xff\xff\xff\xff\x07"),
 		"a huge answer":    frame(api.MaxReply+1, 2, ""),
 		"an unknown kind":  frame(2, 5, "\x09\x09"),

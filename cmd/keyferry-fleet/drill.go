@@ -125,7 +125,6 @@ func (f *drillFlags) readSpec() error {
 	}
 	f.Scale, f.People, f.Heads, f.PastEnd = spec.Scale, spec.People(), spec.Heads, spec.PastEnd
 	fill(f, "memo", &f.setting.Access.MemoEntries, f.memoEntries())
-	fill(f, "compact", &f.setting.Access.Compact, true)
 	fill(f, "warm", &f.setting.WarmUp, 20*time.Second)
 	machine, err := spec.Prepare(f.setting.Dir, spread.NoMachine)
 	if err == nil {

@@ -42,7 +42,7 @@ func (a *app) settingFlags(flags *pflag.FlagSet) *drill.Setting {
 }
 
 func accessFlags(flags *pflag.FlagSet, access *site.Access) {
-	flags.BoolVar(&access.Compact, "compact", false, "ask for the compact encoding")
+	flags.BoolVar(&access.Compact, "compact", true, "ask for the short form and the compact encoding, as clients do")
 	flags.BoolVar(&access.NetHTTP, "net-http", false, "use the phones' own transport, which costs the generator more")
 }
 

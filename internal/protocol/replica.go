@@ -63,6 +63,8 @@ func (q *Question) Code(c *wire.Codec) {
 	wire.Uint(c, &q.Request.MinSize)
 	c.Bool(&q.Request.Closing)
 	wire.String(c, &q.Request.Nonce)
+	c.Bool(&q.Request.Short)
+	c.Bytes((*[]byte)(&q.Request.Tops))
 	wire.Uint(c, &q.At.Size)
 	c.Bytes(&q.At.Signature)
 	c.Bool(&q.Current)
@@ -77,6 +79,7 @@ func (a *Answer) Code(c *wire.Codec) {
 	c.Bytes(&a.Body)
 	c.Bool(&a.Absent)
 	c.Bool(&a.Sealed)
+	c.Bool(&a.Short)
 }
 
 // Intent is the reason for an operator's write.

@@ -3,6 +3,7 @@
 package edge
 
 import (
+	"bytes"
 	"context"
 	"crypto/x509"
 	"errors"
@@ -29,7 +30,7 @@ type Transport struct {
 
 // Pipeline makes searches share one connection to each replica. Call it before any request.
 func (t *Transport) Pipeline() {
-	t.pipes = pipeline.New(pipeline.Options{Roots: t.Roots, Compact: t.Compact, Received: count})
+	t.pipes = pipeline.New(pipeline.Options{Roots: t.Roots, Plain: !t.Compact, Received: count})
 }
 
 // errNoConnection tells the client that nothing was sent, and not to hurry.
@@ -50,7 +51,7 @@ func (t *Transport) RoundTrip(ctx context.Context, url string, request *api.Requ
 		return nil, api.Errorf(api.Unavailable, "%s: %v", url, err)
 	}
 	count(ctx, len(response.Body()))
-	return readReply(response)
+	return readReply(request.Op, response)
 }
 
 func (t *Transport) describe(post *fasthttp.Request, url string, request *api.Request) {
@@ -72,20 +73,22 @@ func (t *Transport) describe(post *fasthttp.Request, url string, request *api.Re
 		header.Set(api.HeaderNonce, request.Nonce)
 	}
 	if t.Compact {
-		header.Set("Accept-Encoding", api.CompactEncoding)
+		header.Set("Accept-Encoding", api.AcceptEncodings)
 	}
 }
 
-func readReply(response *fasthttp.Response) (reply *api.Reply, err error) {
+func readReply(op api.Op, response *fasthttp.Response) (reply *api.Reply, err error) {
 	if response.StatusCode() != fasthttp.StatusOK {
 		return nil, api.ParseRefusal(response.StatusCode(), response.Body())
 	}
 	flag := func(name string) bool { return string(response.Header.Peek(name)) == api.HeaderTrue }
 	reply = &api.Reply{Absent: flag(api.HeaderAbsent), Sealed: flag(api.HeaderSealed)}
-	if string(response.Header.ContentEncoding()) == api.CompactEncoding {
-		reply.Body, err = api.Expand(response.Body(), api.MaxReply)
-		return reply, err
+	encoding := string(response.Header.ContentEncoding())
+	if reply.Body, err = api.DecodeBody(op, encoding, response.Body()); err != nil {
+		return nil, api.Errorf(api.Unavailable, "%v", err)
 	}
-	reply.Body = append(reply.Body, response.Body()...)
+	if encoding == "" { // the response's buffer is about to be reused
+		reply.Body = bytes.Clone(reply.Body)
+	}
 	return reply, nil
 }

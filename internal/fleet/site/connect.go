@@ -13,7 +13,7 @@ import (
 func (s *Site) chooseTransport() {
 	roots := s.Credentials().Roots()
 	if s.access.NetHTTP {
-		transport := api.NewHTTPTransport(api.HTTPOptions{Roots: roots, Compact: s.access.Compact})
+		transport := api.NewHTTPTransport(api.HTTPOptions{Roots: roots, Plain: !s.access.Compact})
 		s.options.Transport, s.hangUp = edge.Metered{Transport: transport}, transport.Close
 		return
 	}

@@ -34,6 +34,7 @@ type Query struct {
 	Distinguished kt.DistinguishedRequest
 	Head          kt.HeadRequest
 	Consistency   kt.ConsistencyRequest
+	Top           kt.TopRequest
 }
 
 // Parse fills in q from a request that the grant allows. Another node's request has no grant.
@@ -83,6 +84,9 @@ func (q *Query) parseBody() (err error) {
 	case api.OpConsistency:
 		q.Consistency, err = kt.ParseConsistencyRequest(q.Body)
 		q.Least = q.Consistency.Size
+	case api.OpTop:
+		q.Top, err = kt.ParseTopRequest(q.Body)
+		q.Lane = cell.Bulk
 	default:
 		err = api.Errorf(api.Invalid, "unknown operation")
 	}

@@ -20,11 +20,12 @@ type proving struct {
 	source  kt.Source
 	label   kt.LabelReader
 	draft   []byte
+	tops    *kt.TopCache
 }
 
 // Prove answers a query at a head that v has reached. An update is own if it added the versions shown.
 func (r *Path) Prove(ctx context.Context, q *query.Query, v *follow.View, at kt.TreeHead, own bool, out []byte) (api.Reply, error) {
-	reply := api.Reply{Sealed: v.SealedAt(at.Size)}
+	reply := api.Reply{Sealed: v.SealedAt(at.Size), Short: q.Short && q.Op == api.OpSearch}
 	if q.Closing && !reply.Sealed {
 		return api.Reply{}, api.Errorf(api.Behind, "this server has not seen the log sealed")
 	}
@@ -58,12 +59,9 @@ func (p *proving) write(q *query.Query, own bool, out []byte) (body []byte, abse
 func (p *proving) run(q *query.Query, own bool, out []byte) (body []byte, absent bool, err error) {
 	switch q.Op {
 	case api.OpSearch:
-		body, absent, err = p.Search(out, &p.source, q.Search, p.label)
-		if errors.Is(err, kt.ErrErased) && !q.Search.Version.Set {
-			// An erasure destroys the value at earlier heads too. Its own head has a version to show.
-			err = kt.ErrBehind
-		}
-		return body, absent, err
+		return p.search(q, out)
+	case api.OpTop:
+		body, err = p.Top(out, &p.source, q.Top, p.tops)
 	case api.OpUpdate:
 		body, err = p.Update(out, &p.source, q.Update, p.label, own)
 	case api.OpOwnerRecap:
@@ -82,6 +80,19 @@ func (p *proving) run(q *query.Query, own bool, out []byte) (body []byte, absent
 		body, err = p.Head(out, &p.source, q.Head)
 	}
 	return body, false, err
+}
+
+func (p *proving) search(q *query.Query, out []byte) (body []byte, absent bool, err error) {
+	if q.Short {
+		body, absent, err = p.SearchShort(out, &p.source, q.Search, p.label, q.Tops)
+	} else {
+		body, absent, err = p.Search(out, &p.source, q.Search, p.label)
+	}
+	if errors.Is(err, kt.ErrErased) && !q.Search.Version.Set {
+		// An erasure destroys the value at earlier heads too. Its own head has a version to show.
+		err = kt.ErrBehind
+	}
+	return body, absent, err
 }
 
 var refusals = []struct {

@@ -20,6 +20,8 @@ type Holdings interface {
 	NewSession() Session
 	// HasLeft reports whether, at a size that v has reached, a label lives in the next log.
 	HasLeft(v *follow.View, hash epoch.LabelHash, size kt.Size) (bool, error)
+	// TopDepth returns the depth of the deepest kt.Top that the server gives.
+	TopDepth() int
 }
 
 // Session is the memory in which a proof's data is read, kept from one proof to the next.
@@ -46,7 +48,8 @@ func New(config *kt.Configuration, follower *follow.Follower, holdings Holdings,
 		config: config, bits: follower.Place().Log.PartitionBits, follower: follower, holdings: holdings,
 		proofs: kt.NewProofCache(cacheBytes),
 	}
-	r.provings.New = func() any { return &proving{session: holdings.NewSession()} }
+	tops := kt.NewTopCache(holdings.TopDepth())
+	r.provings.New = func() any { return &proving{session: holdings.NewSession(), tops: tops} }
 	return r
 }
 

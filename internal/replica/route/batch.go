@@ -54,26 +54,22 @@ func (r *Router) answerBatch(ctx context.Context, question *protocol.Question, g
 	if err := b.chooseHead(ctx, valid); err != nil {
 		return api.Reply{}, err
 	}
+	var tops [][]byte
+	reply := api.Reply{Sealed: b.view.SealedAt(b.pin.At.Size), Short: question.Request.Short && !question.Here}
+	if reply.Short {
+		tops = b.readTops(ctx, valid)
+	}
 	if question.Here {
 		b.answerHere(ctx, valid)
 	} else if err := b.answerAll(ctx, valid); err != nil {
 		return api.Reply{}, err
 	}
-	return api.Reply{Body: b.appendResults(out), Sealed: b.view.SealedAt(b.pin.At.Size)}, nil
-}
-
-// appendResults grows out only once, since it may take megabytes.
-func (b *batch) appendResults(out []byte) []byte {
-	const framing = 5
-	size := 0
-	for _, result := range b.results {
-		size += framing + len(result.Body)
+	if reply.Short {
+		reply.Body = api.AppendShortBatch(out, tops, b.results)
+	} else {
+		reply.Body = api.AppendBatchResults(out, b.results)
 	}
-	out = slices.Grow(out, size)
-	for _, result := range b.results {
-		out = api.AppendBatchResult(out, result)
-	}
-	return out
+	return reply, nil
 }
 
 // parseAll returns the indexes of the queries that may be answered, and refuses the others.
@@ -85,6 +81,7 @@ func (b *batch) parseAll(whole *api.Request, grant *query.Grant) (valid []int, e
 	b.queries, b.results = make([]*query.Query, len(requests)), make([]api.BatchResult, len(requests))
 	for i := range requests {
 		requests[i].Closing, b.queries[i] = requests[i].Closing || whole.Closing, new(query.Query)
+		requests[i].Short, requests[i].Tops = whole.Short, whole.Tops
 		err := b.queries[i].Parse(&requests[i], grant, &b.Placement)
 		switch {
 		case err != nil:
@@ -202,7 +199,8 @@ func (b *batch) delegate(ctx context.Context, holder string, members []int, limi
 		requests[i] = *b.queries[member].Request
 	}
 	question := b.pin
-	question.Request, question.Here = api.Request{Op: api.OpBatch, Body: api.EncodeBatch(requests)}, true
+	question.Request = api.Request{Op: api.OpBatch, Body: api.EncodeBatch(requests), Short: b.pin.Request.Short, Tops: b.pin.Request.Tops}
+	question.Here = true
 	answer, err := protocol.Ask.Call(ctx, b.env.Net, holder, &question, limit)
 	if err != nil {
 		return err

@@ -1,0 +1,81 @@
+package api
+
+import (
+	"golang.org/x/crypto/cryptobyte"
+
+	"keyferry.example/keyferry/kt"
+)
+
+var errMalformedShort = Errorf(Invalid, "malformed body in the short form")
+
+// DecodeBody returns the plain body of an HTTP reply to op, given its Content-Encoding.
+func DecodeBody(op Op, encoding string, body []byte) ([]byte, error) {
+	switch {
+	case encoding == CompactEncoding:
+		return Expand(body, MaxReply)
+	case encoding != ShortEncoding:
+		return body, nil
+	case op == OpBatch:
+		return expandBatch(body, MaxReply)
+	}
+	return kt.ExpandSearch(body, nil, MaxReply)
+}
+
+// AppendShortBatch appends the short form of the answer to a batch. The tops are responses to OpTop,
+// and the results are the plain answer, except that any of them may be short, and rely on the tops.
+func AppendShortBatch(out []byte, tops [][]byte, results []BatchResult) []byte {
+	size := 1
+	for _, top := range tops {
+		size += 4 + len(top)
+	}
+	body := append(make([]byte, 0, size+resultsLen(results)), byte(len(tops)))
+	for _, top := range tops {
+		body = appendBody(body, top)
+	}
+	return AppendCompact(out, AppendBatchResults(body, results))
+}
+
+func expandBatch(short []byte, limit int) ([]byte, error) {
+	body, err := Expand(short, limit)
+	if err != nil {
+		return nil, err
+	}
+	in := cryptobyte.String(body)
+	tops, err := readTops(&in)
+	if err != nil {
+		return nil, err
+	}
+	results, err := ParseBatchResults(in)
+	if err != nil {
+		return nil, err
+	}
+	for i := range results {
+		r := &results[i]
+		if r.Short {
+			r.Short = false
+			r.Body, err = kt.ExpandSearch(r.Body, tops, limit)
+		}
+		if limit -= len(r.Body); err != nil || limit < 0 {
+			return nil, errMalformedShort
+		}
+	}
+	return AppendBatchResults(nil, results), nil
+}
+
+func readTops(in *cryptobyte.String) (tops []*kt.Top, err error) {
+	var count uint8
+	if !in.ReadUint8(&count) {
+		return nil, errMalformedShort
+	}
+	tops = make([]*kt.Top, count)
+	for i := range tops {
+		var encoded []byte
+		if !readBody(in, &encoded) {
+			return nil, errMalformedShort
+		}
+		if tops[i], err = kt.ParseTop(encoded); err != nil {
+			return nil, err
+		}
+	}
+	return tops, nil
+}

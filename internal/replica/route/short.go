@@ -1,0 +1,51 @@
+package route
+
+import (
+	"context"
+	"math/bits"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/replica/cell"
+	"keyferry.example/keyferry/internal/replica/query"
+	"keyferry.example/keyferry/kt"
+)
+
+// fewestToShare is how many searches it takes for a batch's tops to save more than they cost.
+const fewestToShare = 16
+
+// readTops returns the tops that go with a batch in the short form, and tells its searches of them.
+// A level is worth sending whole while it has no more nodes than there are searches to pass through it.
+// A top that cannot be read only makes the answer longer.
+func (b *batch) readTops(ctx context.Context, valid []int) (encoded [][]byte) {
+	searches := 0
+	for _, i := range valid {
+		if b.queries[i].AsksCurrent() {
+			searches++
+		}
+	}
+	if searches < fewestToShare {
+		return nil
+	}
+	var tops []*kt.Top
+	names := kt.TopNamesAt(b.view.Store.Log(), b.pin.At.Size)
+	searched := kt.SearchEntries(b.view.Store.Log(), b.pin.At.Size, b.Configuration.Window)
+	for _, name := range names[len(names)-len(searched):] {
+		q := query.Query{Request: &api.Request{Op: api.OpTop}, Lane: cell.Bulk, Top: kt.TopRequest{Name: name}}
+		q.Top.Depth = uint8(bits.Len(uint(searches)))
+		if !b.Holds(b.view, &q) {
+			break
+		}
+		reply, err := b.Read.Prove(ctx, &q, b.view, b.pin.At, false, nil)
+		if err != nil {
+			break
+		}
+		if top, err := kt.ParseTop(reply.Body); err == nil {
+			tops, encoded = append(tops, top), append(encoded, reply.Body)
+		}
+	}
+	b.pin.Request.Tops = kt.ListTops(tops)
+	for _, i := range valid {
+		b.queries[i].Tops = b.pin.Request.Tops
+	}
+	return encoded
+}
