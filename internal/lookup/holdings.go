@@ -23,6 +23,7 @@ import (
 type holdings struct {
 	locator *cell.Locator
 	vrf     *kt.VRFKey
+	cell    *cell.Cell // nil if the server has the whole tree
 	// reserved has the labels about this log and those before it. Every phone asks for them, so
 	// every server holds them, with the one step that shows each to be absent.
 	reserved map[epoch.LabelHash]kt.Step
@@ -91,11 +92,11 @@ func (h *holdings) holders(v *follow.View, q *query.Query) []*layout.Node {
 	now := h.current()
 	bits := now.place.Log.PartitionBits
 	partition := bits.OfLabel(q.Hash)
-	if !q.NeedsHolder() { // any replica will do, so spread them
+	if !q.Labelled { // any replica will do, so spread them
 		partition = epoch.Partition(uint64(q.Least) % uint64(bits.All().Len()))
 	}
 	replicas := now.place.Holders(partition)
-	if !q.NeedsHolder() || !readsPresent(q, v.Size()) {
+	if !q.Labelled || !readsPresent(q, v.Size()) {
 		return replicas
 	}
 	peers := slices.DeleteFunc(slices.Clone(now.holders[partition]), func(n *layout.Node) bool { return n == now.place.Self })
@@ -115,9 +116,10 @@ type session struct {
 	*holdings
 	present.Reader
 	query *query.Query
+	peers cell.Reader
 }
 
-func (s *session) Open(_ context.Context, q *query.Query, v *follow.View, size kt.Size) (kt.PrefixReader, kt.LabelReader, error) {
+func (s *session) Open(ctx context.Context, q *query.Query, v *follow.View, size kt.Size) (kt.PrefixReader, kt.LabelReader, error) {
 	if v.Head.Final && size < v.Size() {
 		return nil, nil, api.Errorf(api.Behind, "the log has just been sealed")
 	}
@@ -125,10 +127,14 @@ func (s *session) Open(_ context.Context, q *query.Query, v *follow.View, size k
 		return nil, nil, nil
 	}
 	s.query = q
+	s.peers.Reset(ctx, s.cell, v.Store.Log(), storeOf(v), q.Lane)
 	return s, s, s.Reader.Open(storeOf(v), q.Hash, size)
 }
 
 func (s *session) Close() {
+	if s.query != nil && s.peers.Called() {
+		s.query.Remote = true
+	}
 	s.query = nil
 	s.Reader.Close()
 }
@@ -145,7 +151,11 @@ func (s *session) Step(v kt.Version) kt.Step {
 }
 
 func (s *session) ReadPaths(queries []kt.PathQuery, paths []kt.Path) error {
-	if err := s.Reader.ReadPaths(queries, paths); err != nil {
+	var tree kt.PrefixReader = &s.Reader
+	if s.cell != nil {
+		tree = &s.peers
+	}
+	if err := tree.ReadPaths(queries, paths); err != nil {
 		return err
 	}
 	return s.Check(s.query.Label, queries, paths)
