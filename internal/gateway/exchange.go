@@ -110,7 +110,7 @@ func (g *Gateway) answer(c *fasthttp.RequestCtx, r *route) error {
 		return err
 	}
 	x := newExchange(r, g.scheduler.Open(class, pass.Account()))
-	x.request.Closing = closing
+	x.request.Closing, x.request.Short = closing, c.Request.Header.HasAcceptEncoding(api.ShortEncoding)
 	c.SetUserValue(exchangeKey{}, x)
 	if err := x.read(c, pass); err != nil {
 		return g.delayRefusal(c, err)
@@ -261,7 +261,9 @@ func (x *exchange) holdReply(c *fasthttp.RequestCtx, reply api.Reply) error {
 func (x *exchange) write(c *fasthttp.RequestCtx, reply api.Reply) int {
 	header, body := &c.Response.Header, reply.Body
 	x.out = body
-	if c.Request.Header.HasAcceptEncoding(api.CompactEncoding) {
+	if reply.Short {
+		header.SetContentEncoding(api.ShortEncoding)
+	} else if c.Request.Header.HasAcceptEncoding(api.CompactEncoding) {
 		x.compact = api.AppendCompact(x.compact, body)
 		body = x.compact
 		header.SetContentEncoding(api.CompactEncoding)

@@ -88,7 +88,7 @@ func mirror(_ context.Context, q *api.Request, pass *token.Pass, out []byte) (ap
 func TestRequestsAndRepliesTravelWhole(t *testing.T) {
 	r, big := newRig(t, 1<<30, mirror), strings.Repeat("x", api.MaxRequest)
 	for _, compact := range []bool{false, true} {
-		r.transport = api.NewHTTPTransport(api.HTTPOptions{Roots: r.credentials.Roots(), Compact: compact, Timeout: time.Minute})
+		r.transport = api.NewHTTPTransport(api.HTTPOptions{Roots: r.credentials.Roots(), Plain: !compact, Timeout: time.Minute})
 		for _, test := range []struct {
 			request api.Request
 			want    string

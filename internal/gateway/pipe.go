@@ -94,7 +94,7 @@ func (s *pipedSearch) admit(request []byte) error {
 	}
 	s.x = newExchange(s.route, ticket)
 	s.x.request.Body, s.x.request.MinSize = append(s.x.request.Body, search.Body...), kt.Size(search.MinSize)
-	s.compact = search.Compact
+	s.compact, s.x.request.Short, s.x.request.Tops = search.Compact, search.Short, search.Tops
 	return nil
 }
 

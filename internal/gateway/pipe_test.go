@@ -25,7 +25,7 @@ import (
 
 // piped makes the rig's searches go over a pipeline.
 func (r *rig) piped(compact bool) *rig {
-	transport := pipeline.New(pipeline.Options{Roots: r.credentials.Roots(), Compact: compact, Timeout: time.Minute})
+	transport := pipeline.New(pipeline.Options{Roots: r.credentials.Roots(), Plain: !compact, Timeout: time.Minute})
 	r.Cleanup(transport.Close)
 	r.transport = transport
 	return r

@@ -44,7 +44,7 @@ func Classify(op api.Op, closing bool) Class {
 		return Urgent
 	case op == api.OpDistinguished, op.Monitors(), closing:
 		return Monitor
-	case op == api.OpBatch:
+	case op == api.OpBatch, op == api.OpTop:
 		return Sync
 	default:
 		return Lookup
