@@ -1,22 +1,19 @@
 package move
 
 import (
+	"context"
 	"slices"
 	"sync"
-	"time"
 
+	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/epoch"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/rpc"
 )
 
-const (
-	// crewCells is how many cells of each log share the work. With more, the connections of the
-	// movers and of the leaders would grow with the log.
-	crewCells = 16
-	// suspicion is how long a replica that failed is given no work that another could take.
-	suspicion = 5 * time.Second
-)
+// crewCells is how many cells of each log share the work. With more, the connections of the
+// movers and of the leaders would grow with the log.
+const crewCells = 16
 
 // route is the cell of each log that does the work for a piece.
 type route struct{ from, to *layout.Cell }
@@ -69,8 +66,10 @@ func (c *crews) occupy(cell *layout.Cell, partitions epoch.Range) (vacate func()
 
 // judge takes note of the result of a call, and returns it.
 func (c *crews) judge(replica string, err error) error {
-	if err != nil {
-		c.suspects.Add(replica, suspicion)
+	outcome := err
+	if err != nil { // whatever the reason, another replica may do better
+		outcome = api.Errorf(api.Unavailable, "%v", err)
 	}
+	_ = c.suspects.Judge(context.Background(), replica, outcome)
 	return err
 }

@@ -21,7 +21,7 @@ func (r *Reader) fetch(bits epoch.Bits) error {
 	partition := func(i int) epoch.Partition { return bits.OfKey(&r.searches[i].key) }
 	errands, failed := make([]errand, 0, 8), []int(nil)
 	for _, g := range split(c.Place().Own(), r.remote, partition) {
-		if c.suspects.Has(g.Holder.Name) {
+		if c.suspects.Slower(g.Holder.Name, patience[r.lane][0]/2) {
 			failed = append(failed, g.Members...)
 			r.probe(g)
 		} else {
@@ -43,8 +43,8 @@ func (r *Reader) fetch(bits epoch.Bits) error {
 	})
 }
 
-// probe asks a suspect mate, one call at a time, and waits for no answer. A failure renews the
-// suspicion and a success ends it, so no lookup has to find out whether the mate is back.
+// probe asks a peer that has failed or is slow, one call at a time, and waits for no answer.
+// So no lookup has to find out whether the peer is back.
 func (r *Reader) probe(g Group) {
 	if r.cell.shuttle(route{mate: g.Holder.Name, lane: r.lane}).Idle() {
 		r.send(g)

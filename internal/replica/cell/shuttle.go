@@ -79,17 +79,29 @@ func (c *Cell) method(to route) (rpc.Method[blobs, blobs], func(context.Context,
 // carry outlives any one request's context, since they share it. Its limit ends it.
 func (c *Cell) carry(to route, lists []blobs) ([]blobs, error) {
 	all := slices.Concat(lists...)
-	call, serve := c.method(to)
-	answers, err := Ask(context.Background(), c, call, serve, to.mate, &all, slices.Max(patience[to.lane]))
+	answers, err := c.call(to, &all)
 	if err != nil {
 		return nil, err
 	}
 	if len(*answers) != len(all) {
 		return nil, api.Errorf(api.Unavailable, "%s gave %d paths, not %d", to.mate, len(*answers), len(all))
 	}
-	c.suspects.Remove(to.mate) // slow is not dead, and a detour costs the next cell as much
 	for i, list := range lists {
 		lists[i], *answers = (*answers)[:len(list)], (*answers)[len(list):]
 	}
 	return lists, nil
+}
+
+// call times the calls that lookups wait for.
+func (c *Cell) call(to route, asked *blobs) (answers *blobs, err error) {
+	ctx, limit := context.Background(), slices.Max(patience[to.lane])
+	method, serve := c.method(to)
+	if to.lane != Urgent || to.tops || to.mate == c.env.Self.Name {
+		return Ask(ctx, c, method, serve, to.mate, asked, limit)
+	}
+	err = c.suspects.Time(ctx, to.mate, func() (err error) {
+		answers, err = method.Call(ctx, c.env.Net, to.mate, asked, limit)
+		return err
+	})
+	return answers, err
 }

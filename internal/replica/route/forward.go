@@ -60,7 +60,7 @@ func (r *Router) scatter(ctx context.Context, v *follow.View, queries []*query.Q
 ) error {
 	var shares []share
 	for _, member := range members {
-		holder := r.choose(r.Holders(v, queries[member]), tried)
+		holder := r.Suspects.Choose(layout.Names(r.Holders(v, queries[member])), tried)
 		i := slices.IndexFunc(shares, func(s share) bool { return s.holder == holder })
 		if i < 0 {
 			i, shares = len(shares), append(shares, share{holder: holder})
@@ -69,26 +69,16 @@ func (r *Router) scatter(ctx context.Context, v *follow.View, queries []*query.Q
 	}
 	return host.Each(r.env.Host, len(shares), len(shares), func(i int) error {
 		s := shares[i]
-		err := r.Suspects.Judge(ctx, s.holder, ask(s.holder, s.members, patience[0]))
+		call := func() error { return ask(s.holder, s.members, patience[0]) }
+		var err error
+		if len(queries) == 1 && queries[0].Op == api.OpSearch {
+			err = r.Suspects.Time(ctx, s.holder, call)
+		} else {
+			err = r.Suspects.Judge(ctx, s.holder, call())
+		}
 		if err == nil || len(patience) == 1 || ctx.Err() != nil || !api.AsError(err).Code.Temporary() {
 			return err
 		}
 		return r.scatter(ctx, v, queries, s.members, patience[1:], append(slices.Clip(tried), s.holder), ask)
 	})
-}
-
-// choose returns the first holder that has not lately failed, or else has been tried least often.
-func (r *Router) choose(holders []*layout.Node, tried []string) string {
-	penalty := func(n *layout.Node) (points int) {
-		for _, name := range tried {
-			if name == n.Name {
-				points++
-			}
-		}
-		if r.Suspects.Has(n.Name) {
-			points += 2
-		}
-		return points
-	}
-	return slices.MinFunc(holders, func(a, b *layout.Node) int { return penalty(a) - penalty(b) }).Name
 }

@@ -24,7 +24,7 @@ const (
 	leastRatio, mostRatio = 1.25, 3
 	// A peer that has lost its calls gets a probe after missing probeEvery of them, or after probeAfter.
 	// One that has failed gets at most one in probeGap.
-	probeGap   = 50 * time.Millisecond
+	probeGap   = time.Second
 	probeEvery = 64
 	probeAfter = 2 * time.Second
 
@@ -108,8 +108,17 @@ func (t *Table) Choose(now, usual time.Duration, candidates iter.Seq[string]) (c
 	return ""
 }
 
-// Failed reports whether the last call to a peer failed.
-func (t *Table) Failed(name string) bool { return t.state(name).failed.Load() }
+// Expected returns how long a call to a peer would take, which is years if its last one failed.
+func (t *Table) Expected(name string, now time.Duration) time.Duration {
+	return t.state(name).expected(now)
+}
+
+// Down reports whether to pass over a peer because its last call failed. It is for callers that
+// choose among groups of peers, and says no when a probe is due.
+func (t *Table) Down(name string, now time.Duration) bool {
+	s := t.state(name)
+	return s.failed.Load() && !s.dueProbe(now)
+}
 
 // tolerance returns a ratio from leastRatio to mostRatio. It hashes the time, so simulations repeat.
 func tolerance(now time.Duration) float64 {
