@@ -31,6 +31,7 @@ type Client struct {
 	accounts   map[string]*account // by label
 	notices    []notice            // oldest first
 	lastNotice uint64
+	guesses    guesses
 	dirty      map[string]struct{}      // keys of the records that storage lacks
 	gates      map[string]chan struct{} // see enter
 }

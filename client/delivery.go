@@ -50,6 +50,7 @@ type delivery struct {
 	// resting says until when each address has asked to be left alone.
 	resting    map[string]time.Duration
 	objections objections
+	ahead      *ahead // if set, the next send has begun already
 
 	source  string // the address that gave the latest answer
 	strikes int    // see strikesToAccuse
@@ -100,9 +101,12 @@ func (c *Client) deliveryDuring(ctx context.Context, log *endpoint, e effort, la
 
 // send returns the first reply or lasting refusal, or a *RefusedError once patience has run out.
 func (d *delivery) send(ctx context.Context, request *api.Request) (*api.Reply, error) {
-	box := new(mailbox)
+	box, next := new(mailbox), d.now()
+	if d.ahead != nil {
+		box, next, d.ahead = d.ahead.box, d.ahead.hedgeAt, nil
+	}
 	defer func() { d.doubtful, d.flying, d.objections = d.doubtful || len(d.flying) > 0, nil, objections{} }()
-	for next, deadline := d.now(), d.deadline; ctx.Err() == nil; {
+	for deadline := d.deadline; ctx.Err() == nil; {
 		arrivals, more := box.take()
 		if final := d.review(request.Op, arrivals); final != nil {
 			d.replied, d.source = d.replied || final.err == nil, final.url

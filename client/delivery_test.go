@@ -137,7 +137,7 @@ func TestWaitsAtAMobileRoundTrip(t *testing.T) {
 		measure("the same label again", 1, contact, lookUp)
 		d.set("bob", "b")
 		d.move("bob")
-		measure("another moved label", 2, contact, func(p *phone) { p.expect("bob", "b", 1) })
+		measure("another moved label", 1, contact, func(p *phone) { p.expect("bob", "b", 1) })
 		measure("an absent label, and that there is no seal", 2, contact, func(p *phone) { p.expect("nobody", "", 0) })
 		d.finish()
 		measure("a new device's first lookup after the seal", 3, d.phone(), lookUp)

@@ -107,6 +107,7 @@ type query struct {
 	// absent is the size at which that log has proven the label absent. It is the answer only if the
 	// log had no seal then, since a label that is made after the seal is absent from it too.
 	absent kt.Size
+	ahead  *ahead // a search that is already on its way to that log
 }
 
 func (q *query) fail(err error) { q.Result, q.done = Result{Answer{Label: q.label}, err}, true }
@@ -116,8 +117,13 @@ func (q *query) moveOn(tombstone chain.Tombstone) { q.log, q.left, q.absent = q.
 // resolve finishes every query, and overwrites the slice.
 func (c *Client) resolve(ctx context.Context, e effort, open []*query) {
 	for log := 0; ; log++ {
+		var next *ahead
+		if len(open) == 1 && !open[0].done { // most of a Sync's labels are absent, so it does not guess
+			next = c.searchAhead(ctx, log, open[0].label)
+		}
 		err := c.searchLog(ctx, log, e, open)
 		for _, q := range open {
+			q.ahead = next
 			// An answer that is committed but not saved must not be acted on.
 			if err != nil && (q.log == log && !q.done || errors.Is(err, errNotSaved)) {
 				q.fail(err)
@@ -194,6 +200,7 @@ func (q *query) plan(r *round, passed bool) {
 		return
 	}
 	r.minSize = max(r.minSize, q.left.CopiedBy)
+	r.ahead, q.ahead = q.ahead, nil
 	r.search(q.label, greatest, func(found *kt.Found) error {
 		return q.learn(r, found, known)
 	}).refused = func(refusal *api.Error) error {
@@ -217,6 +224,9 @@ func (q *query) learn(r *round, found *kt.Found, known contact) error {
 	}
 	r.noteContact(q.label, contact{found.Watch, versionsIn(found), tombstone})
 	r.stage(func() {
+		if r.c.guesses.log == r.log && !found.Absent {
+			r.c.guesses.note(answer.Moved)
+		}
 		switch {
 		case answer.Moved || answer.Sealed:
 			q.moveOn(tombstone)

@@ -28,6 +28,10 @@ type Options struct {
 	// Route names the replicas that hold a label, for callers that know the placement. If it
 	// names any, no other is asked, since it would only pass the request on to them.
 	Route func(log Log, label []byte) []string
+	// Moved guesses whether a label has left a log, for callers that know how far a move has got.
+	// If so, the next log is asked at the same time. A wrong guess costs a request or a round trip,
+	// and changes no answer. Without it, the client goes by the tombstones that it has lately met.
+	Moved func(log Log, label []byte) bool
 	// Transport carries requests. It must time them out itself: the client stops waiting for
 	// a slow request, but does not cancel it.
 	Transport api.Transport

@@ -22,7 +22,8 @@ type round struct {
 	owned       bool
 	asksSeal    bool // the first question is the search for the seal
 	indivisible bool
-	probe       bool // it may go to a retired log
+	probe       bool   // it may go to a retired log
+	ahead       *ahead // if set, its question has been sent already
 
 	view       *kt.View   // the head of the answers
 	heir       kt.Hash    // the successor that the answers name, if any does
@@ -115,7 +116,12 @@ func (c *Client) work(ctx context.Context, log int, e effort, plan func(*round) 
 		if err != nil || len(r.questions) == 0 {
 			return err
 		}
-		if d == nil {
+		if !r.ahead.fits(r) {
+			r.ahead = nil
+		}
+		if r.ahead != nil {
+			d = r.ahead.resume()
+		} else if d == nil {
 			d = c.deliveryDuring(ctx, r.log.endpoint, e, r.subject())
 		}
 		err = r.run(ctx, d)

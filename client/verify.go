@@ -24,6 +24,9 @@ func (r *round) verify(ctx context.Context, d *delivery) error {
 	r.basis.Now = r.c.options.Runtime.Now()
 	for i := range results {
 		err := r.check(&r.questions[i], &results[i])
+		if errors.Is(err, kt.ErrStale) && r.ahead != nil { // it went out before the least size was known
+			return r.abandon(nil)
+		}
 		if errors.Is(err, kt.ErrStale) || errors.Is(err, kt.ErrAhead) {
 			return r.abandon(api.Errorf(api.Behind, "%v; check this device's clock", err))
 		}

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/internal/deploy"
+	"keyferry.example/keyferry/internal/epoch"
 	"keyferry.example/keyferry/internal/fleet/fault"
 	"keyferry.example/keyferry/internal/fleet/history"
 	"keyferry.example/keyferry/internal/fleet/ledger"
@@ -104,7 +105,9 @@ func (s *Session) open(ctx context.Context, plan *past.Plan) error {
 	if err := s.reach(ctx, plan); err != nil {
 		return err
 	}
+	s.Site.Moves.Swept = func() epoch.Rank { return s.Watch.Marks().Swept }
 	s.Phones = &phone.Observer{
+		Moved:  s.Site.Moves.Note,
 		Record: s.Record, Ledger: new(ledger.Ledger), History: history.NewWriter(file), Logs: s.Site.Logs(),
 		Keep:    func(label []byte) bool { return float64(crc32.ChecksumIEEE(label)) < s.HistoryShare*(1<<32) },
 		Unswept: func(label []byte) bool { return s.Site.Router.Rank(label) >= s.Watch.Marks().Swept },

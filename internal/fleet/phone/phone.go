@@ -32,6 +32,8 @@ type Observer struct {
 	Logs []string
 	// Unswept reports whether the sweep of a move has yet to pass a label.
 	Unswept func(label []byte) bool
+	// Moved, if set, is told of each label that a lookup has followed out of the first log.
+	Moved func(label []byte)
 
 	before float64
 }
@@ -44,6 +46,9 @@ func (o *Observer) Lookup(ctx context.Context, p Phone, label []byte, scheduled 
 	c.end(err)
 	if err == nil {
 		c.Head, c.TwoLogs = time.UnixMilli(int64(answer.Timestamp)), edge.LogsAsked(ctx) > 1
+	}
+	if c.TwoLogs && answer.Log.Index > 0 && o.Moved != nil {
+		o.Moved(label)
 	}
 	c.current(label, &answer, floor, err)
 	c.record()

@@ -40,6 +40,7 @@ type Site struct {
 	*local.Cluster
 	Operator move.Operator
 	Router   *edge.Router
+	Moves    *edge.Moves
 	Edge     loadtest.Edge // for all the phones that make load
 
 	options client.Options
@@ -95,6 +96,8 @@ func New(cluster *local.Cluster, access Access) (*Site, error) {
 		}
 		s.Router.Keys = append(s.Router.Keys, keys.PlacementKey())
 	}
+	s.Moves = edge.NewMoves(s.Router)
+	s.options.Moved = s.Moves.Likely
 	if !access.Scatter {
 		s.options.Route = s.Router.Route
 		s.options.Locate = func(log client.Log) []string { return s.NearURLs(s.Layout().Logs[log.Index]) }
