@@ -2,6 +2,11 @@
 MODULES := . $(patsubst %/go.mod,%,$(wildcard examples/*/go.mod))
 LINTER  := go run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
 
+# The programs are built with the vector code, which they use where the processor can run it. A plain
+# `go build` leaves it out. Only kt/ differs between the two, so that is tested and linted both ways.
+export GOEXPERIMENT := simd
+PORTABLE := GOEXPERIMENT=nosimd
+
 .PHONY: build test lint sim-long
 
 build:
@@ -9,9 +14,11 @@ build:
 
 test:
 	for m in $(MODULES); do go -C $$m test -race -timeout 20m $(TESTFLAGS) ./... || exit; done
+	$(PORTABLE) go test -race $(TESTFLAGS) ./kt/...
 
 lint:
 	for m in $(MODULES); do (cd $$m && go mod tidy -diff && go vet ./... && $(LINTER) run ./...) || exit; done
+	$(PORTABLE) go vet ./kt/... && $(PORTABLE) $(LINTER) run ./kt/...
 
 SEEDS ?= 0-9999
 JOBS  ?= $(shell nproc 2>/dev/null || sysctl -n hw.ncpu)

@@ -1,6 +1,6 @@
 package kt
 
-import "crypto/sha256"
+import "keyferry.example/keyferry/kt/internal/nodehash"
 
 // PrefixParent returns the value of a prefix-tree node with the given children.
 // A missing child is all zeros.
@@ -10,8 +10,5 @@ func PrefixParent(left, right *Hash) Hash { return hashPair(0x03, left, right) }
 func (l *Leaf) Value() Hash { return hashPair(0x02, (*Hash)(&l.Key), &l.Commitment) }
 
 func hashPair(tag byte, a, b *Hash) Hash {
-	buf := [1 + 2*len(a)]byte{tag}
-	copy(buf[1:], a[:])
-	copy(buf[1+len(a):], b[:])
-	return sha256.Sum256(buf[:])
+	return nodehash.Prefix(tag, (*[hashSize]byte)(a), (*[hashSize]byte)(b))
 }

@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"iter"
 	"math/bits"
+
+	"keyferry.example/keyferry/kt/internal/nodehash"
 )
 
 const hashSize = len(Hash{})
@@ -24,16 +26,14 @@ func LogParent(childLevel int, left, right *Hash) Hash {
 }
 
 func hashLogNodes(left *Hash, leftIsLeaf bool, right *Hash, rightIsLeaf bool) Hash {
-	var buf [2 * (1 + hashSize)]byte
-	if !leftIsLeaf {
-		buf[0] = 1
+	return nodehash.Log(logNodeTag(leftIsLeaf), (*[hashSize]byte)(left), logNodeTag(rightIsLeaf), (*[hashSize]byte)(right))
+}
+
+func logNodeTag(isLeaf bool) byte {
+	if isLeaf {
+		return 0
 	}
-	if !rightIsLeaf {
-		buf[1+hashSize] = 1
-	}
-	copy(buf[1:], left[:])
-	copy(buf[2+hashSize:], right[:])
-	return sha256.Sum256(buf[:])
+	return 1
 }
 
 // subtree is the balanced subtree over the 2^level entries that start at index<<level.

@@ -3,8 +3,11 @@ package cli
 import (
 	"runtime"
 	"runtime/debug"
+	"strings"
 
 	"github.com/spf13/cobra"
+
+	"keyferry.example/keyferry/kt"
 )
 
 // release is raised by the commit that gives it a heading in the changelog.
@@ -16,12 +19,15 @@ type build struct {
 	Commit   string `json:"commit"`   // "unknown" unless it was built in a git checkout
 	Modified bool   `json:"modified"` // the checkout had changes that the commit lacks
 	Go       string `json:"go"`
-	// Vector says whether Keyferry's own vector code is in use. This release has none.
-	Vector bool `json:"vector"`
+	// Vector says whether Keyferry's own vector code is in use, which takes both a build that has
+	// it and a processor that can run it. VectorFor says for what.
+	Vector    bool     `json:"vector"`
+	VectorFor []string `json:"vector_for"`
 }
 
 func thisBuild() build {
-	b := build{Release: release, Commit: "unknown", Go: runtime.Version()}
+	b := build{Release: release, Commit: "unknown", Go: runtime.Version(), VectorFor: kt.VectorCode()}
+	b.Vector = len(b.VectorFor) > 0
 	info, ok := debug.ReadBuildInfo()
 	if !ok {
 		return b
@@ -47,7 +53,7 @@ func (a *app) versionCommand() *cobra.Command {
 				commit += ", with changes"
 			}
 			if b.Vector {
-				vector = "in use"
+				vector = "in use for " + strings.Join(b.VectorFor, " and ")
 			}
 			return a.print(b, "keyferry %s\nCommit: %s\nBuilt with: %s\nVector code: %s", b.Release, commit, b.Go, vector)
 		},

@@ -1,0 +1,12 @@
+//go:build !(goexperiment.simd && amd64 && !go1.27)
+
+package nodehash
+
+// Vector reports whether the vector code is in use.
+func Vector() bool { return false }
+
+// Prefix returns the SHA-256 of tag, a and b.
+func Prefix(tag byte, a, b *hash) hash { return portablePrefix(tag, a, b) }
+
+// Log returns the SHA-256 of tagA, a, tagB and b.
+func Log(tagA byte, a *hash, tagB byte, b *hash) hash { return portableLog(tagA, a, tagB, b) }
