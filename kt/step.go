@@ -2,6 +2,7 @@ package kt
 
 import (
 	"math"
+	"slices"
 
 	"keyferry.example/keyferry/kt/vrf"
 )
@@ -28,13 +29,34 @@ func (k *VRFKey) Step(label []byte, version Version) Step {
 
 // Steps returns the Step for each of the versions.
 func (k *VRFKey) Steps(label []byte, versions []Version) []Step {
-	inputs := make([][]byte, len(versions))
-	for i, version := range versions {
-		inputs[i] = vrfInput(label, version)
+	return k.StepsForAll([]LabelVersions{{label, versions}})[0]
+}
+
+// LabelVersions names some versions of one label.
+type LabelVersions struct {
+	Label    []byte
+	Versions []Version
+}
+
+// StepsForAll returns the Steps of many labels. With the vector code, proofs that are made together
+// cost a fraction of those made one by one. Thirty or so get all of that gain.
+func (k *VRFKey) StepsForAll(labels []LabelVersions) [][]Step {
+	var inputs [][]byte
+	for _, l := range labels {
+		for _, version := range l.Versions {
+			inputs = append(inputs, vrfInput(l.Label, version))
+		}
 	}
-	steps := make([]Step, len(versions))
-	for i, e := range k.key.Prove(inputs...) {
-		steps[i] = Step{versions[i], SearchKey(e.Output), e.Proof}
+	if len(inputs) == 0 {
+		return make([][]Step, len(labels))
+	}
+	steps, proved := make([][]Step, len(labels)), k.key.Prove(inputs...)
+	for i, l := range labels {
+		steps[i] = slices.Grow(steps[i], len(l.Versions))
+		for j, version := range l.Versions {
+			steps[i] = append(steps[i], Step{version, SearchKey(proved[j].Output), proved[j].Proof})
+		}
+		proved = proved[len(l.Versions):]
 	}
 	return steps
 }

@@ -1,6 +1,9 @@
 package kt
 
-import "keyferry.example/keyferry/kt/internal/nodehash"
+import (
+	"keyferry.example/keyferry/kt/internal/nodehash"
+	"keyferry.example/keyferry/kt/vrf"
+)
 
 // VectorCode names the work that this program does with vector instructions on this processor.
 // It is empty unless the program was built with GOEXPERIMENT=simd. Results are the same either way.
@@ -8,6 +11,9 @@ func VectorCode() []string {
 	uses := []string{}
 	if nodehash.Vector() {
 		uses = append(uses, "tree hashes")
+	}
+	if vrf.Vector() {
+		uses = append(uses, "VRF proofs")
 	}
 	return uses
 }

@@ -38,8 +38,8 @@ func (k *edPrivate) Output(input []byte) Output {
 	return edOutput(p.MultByCofactor(p.ScalarMult(&k.x, p)).Bytes())
 }
 
-// Prove takes two field inversions, however many inputs there are.
-func (k *edPrivate) Prove(inputs ...[]byte) []Evaluation {
+// provePortably takes two field inversions, however many inputs there are.
+func (k *edPrivate) provePortably(inputs [][]byte) []Evaluation {
 	bases := make([]edwards25519.Point, len(inputs))
 	for i, input := range inputs {
 		bases[i].Set(edHashToCurve(k.public, input))
@@ -61,12 +61,16 @@ func (k *edPrivate) Prove(inputs ...[]byte) []Evaluation {
 	}
 	out, encoded := make([]Evaluation, len(inputs)), edEncode(points)
 	for i := range out {
-		gamma, u, v, cleared := encoded[4*i][:], encoded[4*i+1][:], encoded[4*i+2][:], encoded[4*i+3][:]
-		c := edChallenge(k.public, hs[i][:], gamma, u, v)
-		s := new(edwards25519.Scalar).MultiplyAdd(edScalar(c[:]), &k.x, nonces[i])
-		out[i] = Evaluation{edOutput(cleared), slices.Concat(gamma, c[:], s.Bytes())}
+		out[i] = k.respond(nonces[i], hs[i][:], encoded[4*i][:], encoded[4*i+1][:], encoded[4*i+2][:], encoded[4*i+3][:])
 	}
 	return out
+}
+
+// respond finishes a proof whose points are encoded.
+func (k *edPrivate) respond(nonce *edwards25519.Scalar, h, gamma, u, v, cleared []byte) Evaluation {
+	c := edChallenge(k.public, h, gamma, u, v)
+	s := new(edwards25519.Scalar).MultiplyAdd(edScalar(c[:]), &k.x, nonce)
+	return Evaluation{edOutput(cleared), slices.Concat(gamma, c[:], s.Bytes())}
 }
 
 func (k *edPrivate) nonce(h []byte) *edwards25519.Scalar {

@@ -41,7 +41,7 @@ func (k *p256Private) Output(input []byte) Output {
 	return p256Output(p256Mult(h, k.secret[:]).BytesCompressed())
 }
 
-func (k *p256Private) Prove(inputs ...[]byte) []Evaluation {
+func (k *p256Private) provePortably(inputs [][]byte) []Evaluation {
 	out := make([]Evaluation, len(inputs))
 	for i, input := range inputs {
 		out[i] = k.prove(input)
@@ -55,7 +55,12 @@ func (k *p256Private) prove(input []byte) Evaluation {
 	nonceBytes := nonce.Bytes(p256Order)
 	gamma := p256Mult(h, k.secret[:]).BytesCompressed()
 	u, v := p256BaseMult(nonceBytes), p256Mult(h, nonceBytes)
-	c := p256Challenge(k.public, hBytes, gamma, u.BytesCompressed(), v.BytesCompressed())
+	return k.respond(nonce, hBytes, gamma, u.BytesCompressed(), v.BytesCompressed())
+}
+
+// respond finishes a proof whose points are encoded.
+func (k *p256Private) respond(nonce *bigmod.Nat, h, gamma, u, v []byte) Evaluation {
+	c := p256Challenge(k.public, h, gamma, u, v)
 	s := must(bigmod.NewNat().SetBytes(c[:], p256Order)).Mul(k.x, p256Order).Add(nonce, p256Order)
 	return Evaluation{p256Output(gamma), slices.Concat(gamma, c[:], s.Bytes(p256Order))}
 }

@@ -156,7 +156,7 @@ func Benchmark(b *testing.B) {
 		}
 		run("output", 1, func(i int) { private.Output(in[i]) })
 		run("verify", 1, func(i int) { must(public.Verify(in[i], proofs[i].Proof)) })
-		for _, n := range []int{1, 2, 16} {
+		for _, n := range []int{1, 2, 8, 32} {
 			run(fmt.Sprint("prove-", n), n, func(i int) { private.Prove(in[i : i+n]...) })
 		}
 	}

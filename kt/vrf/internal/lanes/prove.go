@@ -1,0 +1,154 @@
+//go:build goexperiment.simd && amd64 && !go1.27
+
+package lanes
+
+import (
+	"sync"
+
+	"simd/archsimd"
+)
+
+// MaxBatch is the most inputs that Prove takes. They share two inversions.
+const MaxBatch = maxGroups * Width
+
+const maxGroups = 4
+
+// Prover supplies what the VRF hashes. Inputs are known by their index.
+type Prover interface {
+	// Candidate returns one of an input's tries at a point.
+	Candidate(input int, counter byte) [32]byte
+	// Nonce returns the scalar for an input's point. It is called once for each input.
+	Nonce(input int, h *Encoding) []byte
+}
+
+// Points are those of one proof, by the names of RFC 9381, section 5.1.
+type Points struct {
+	H, Gamma, U, V Encoding
+	Cleared        Encoding // Gamma times the cofactor
+}
+
+// workspace has no pointers and is large, so it starts on a page, and every element on a cache line.
+type workspace struct {
+	scratch
+	tries  [maxGroups]try
+	roots  [maxGroups]powers
+	h      [maxGroups]point
+	combs  [maxGroups]comb
+	before [maxGroups * (combTables*combEntries + 1)]element
+
+	tooth, term point
+	twice       [combTeeth - 1]point
+	key, nonces signs
+	results     [maxGroups]struct{ gamma, u, v, cleared point }
+}
+
+var workspaces = sync.Pool{New: func() any { return new(workspace) }}
+
+// Prove sets the points of 1 to MaxBatch proofs under a secret scalar, which like each nonce must be
+// below the group's order. It returns false, and no points, if an addition met an exceptional case.
+func (c *Curve) Prove(out []Points, secret []byte, p Prover) bool {
+	w := workspaces.Get().(*workspace)
+	defer workspaces.Put(w)
+	defer archsimd.ClearAVXUpperBits()
+
+	groups := (len(out) + Width - 1) / Width
+	c.hashToCurve(w, len(out), p)
+	if !c.prepareCombs(w, groups) {
+		return false
+	}
+	for lane := range Width {
+		w.key.set(lane, c.scalar(secret), c.order)
+	}
+	points := make([]*point, 0, 4*maxGroups)
+	for g := range groups {
+		c.drawNonces(w, g, out, p)
+		r := &w.results[g]
+		c.multiply(w, &r.gamma, &w.combs[g], &w.key)
+		c.multiply(w, &r.v, &w.combs[g], &w.nonces)
+		c.multiply(w, &r.u, c.generator, &w.nonces)
+		r.cleared.set(&r.gamma)
+		if c.cofactorBits > 0 {
+			c.double(&r.cleared, c.cofactorBits, &w.scratch)
+		}
+		points = append(points, &r.gamma, &r.u, &r.v, &r.cleared)
+	}
+	w.key, w.nonces = signs{}, signs{}
+	if !c.normalize(w, points) {
+		return false
+	}
+	for g := range groups {
+		c.encodeResults(w, g, out)
+	}
+	return true
+}
+
+// group returns the part of a batch that is in one group of lanes.
+func group(all []Points, g int) []Points { return all[g*Width : min(len(all), (g+1)*Width)] }
+
+// hashToCurve sets the first n lanes of w.h. Half of all tries fail, so in each round the inputs that
+// are left share the lanes that would be idle, for their next counters. Spare lanes of w.h repeat the last.
+func (c *Curve) hashToCurve(w *workspace, n int, p Prover) {
+	var (
+		counters [MaxBatch]byte
+		found    [MaxBatch]bool
+	)
+	for {
+		left := make([]int, 0, MaxBatch)
+		for input := range n {
+			if !found[input] {
+				left = append(left, input)
+			}
+		}
+		if len(left) == 0 {
+			break
+		}
+		groups := (len(left) + Width - 1) / Width
+		archsimd.ClearAVXUpperBits()
+		for i := range groups * Width {
+			input := left[i%len(left)]
+			w.tries[i/Width].candidates[i%Width] = p.Candidate(input, counters[input])
+			counters[input]++
+		}
+		c.decode(w.tries[:groups], w.roots[:groups], &w.scratch)
+		for i := range groups * Width {
+			input, t := left[i%len(left)], &w.tries[i/Width]
+			if !found[input] && t.valid[i%Width] != 0 {
+				found[input] = true
+				w.h[input/Width].setLane(input%Width, &t.point, i%Width)
+			}
+		}
+	}
+	for i := n; i%Width != 0; i++ {
+		w.h[i/Width].setLane(i%Width, &w.h[i/Width], i%Width-1)
+	}
+}
+
+// drawNonces encodes one group's H, and sets w.nonces. Spare lanes repeat the last.
+func (c *Curve) drawNonces(w *workspace, g int, all []Points, p Prover) {
+	var (
+		h     [Width]Encoding
+		nonce number
+	)
+	c.encode(&h, &w.h[g], &w.scratch)
+	archsimd.ClearAVXUpperBits()
+	out := group(all, g)
+	for lane := range Width {
+		if lane < len(out) {
+			out[lane].H = h[lane]
+			nonce = c.scalar(p.Nonce(g*Width+lane, &out[lane].H))
+		}
+		w.nonces.set(lane, nonce, c.order)
+	}
+}
+
+func (c *Curve) encodeResults(w *workspace, g int, all []Points) {
+	var gamma, u, v, cleared [Width]Encoding
+	r, out := &w.results[g], group(all, g)
+	c.encode(&gamma, &r.gamma, &w.scratch)
+	c.encode(&u, &r.u, &w.scratch)
+	c.encode(&v, &r.v, &w.scratch)
+	c.encode(&cleared, &r.cleared, &w.scratch)
+	for i := range out {
+		out[i].Gamma, out[i].U, out[i].V, out[i].Cleared = gamma[i], u[i], v[i], cleared[i]
+	}
+}
