@@ -46,7 +46,7 @@ func (p *Preparer) Prepare(d Draft, stored Stored, ready ...kt.Step) epoch.Write
 	if len(d.Values) == 0 {
 		return w
 	}
-	w.Steps = p.Steps(d.Label, d.First, len(d.Values), ready)
+	w.Steps = p.StepsForAll(d.Growth(ready))[0]
 	w.Leaves = make([]kt.Leaf, len(d.Values))
 	for i, v := range d.Values {
 		version := d.First + kt.Version(i)
@@ -59,15 +59,42 @@ func (p *Preparer) Prepare(d Draft, stored Stored, ready ...kt.Step) epoch.Write
 	return w
 }
 
-// Steps returns the VRF evaluations that a label needs when it gains versions from first on.
-// It returns ready if that holds just those.
-func (p *Preparer) Steps(label []byte, first kt.Version, adding int, ready []kt.Step) []kt.Step {
-	missing := kt.AppendNewSteps(nil, int(first), adding)
-	switch {
-	case len(missing) == 0:
-		return nil
-	case slices.EqualFunc(ready, missing, func(s kt.Step, v kt.Version) bool { return s.Version == v }):
-		return ready
+// Growth is a label that is to gain versions.
+type Growth struct {
+	Label  []byte
+	First  kt.Version
+	Adding int
+	Ready  []kt.Step // from an earlier call of Steps, if any
+}
+
+// Growth returns what a draft does to its label.
+func (d *Draft) Growth(ready []kt.Step) Growth { return Growth{d.Label, d.First, len(d.Values), ready} }
+
+// StepsForAll returns the VRF evaluations that each label needs, or its ready ones if they are just those.
+// It is much cheaper for many labels in one call than for each in turn.
+func (p *Preparer) StepsForAll(all ...Growth) [][]kt.Step {
+	missing := make([]kt.LabelVersions, len(all))
+	reused := make([]bool, len(all))
+	for i, g := range all {
+		if g.Adding == 0 {
+			continue
+		}
+		needed := kt.AppendNewSteps(nil, int(g.First), g.Adding)
+		reused[i] = slices.EqualFunc(g.Ready, needed, func(s kt.Step, v kt.Version) bool { return s.Version == v })
+		if !reused[i] {
+			missing[i] = kt.LabelVersions{Label: g.Label, Versions: needed}
+		}
 	}
-	return p.VRF.Steps(label, missing)
+	steps := p.VRF.StepsForAll(missing)
+	for i, g := range all {
+		if reused[i] {
+			steps[i] = g.Ready
+		}
+	}
+	return steps
+}
+
+// Steps is StepsForAll for one label.
+func (p *Preparer) Steps(label []byte, first kt.Version, adding int, ready []kt.Step) []kt.Step {
+	return p.StepsForAll(Growth{label, first, adding, ready})[0]
 }

@@ -11,14 +11,39 @@ import (
 func TestReadyStepsAreUsedOnlyForTheirOwnVersion(t *testing.T) {
 	p, label := Preparer{VRF: kt.NewVRFKey(kt.Ed25519, [32]byte{1})}, []byte("label")
 	for rehearsed := range kt.Version(9) {
-		ready := p.Steps(label, rehearsed, 1, nil)
+		ready := p.StepsForAll(Growth{label, rehearsed, 1, nil})[0]
 		for first := range kt.Version(9) {
-			got := p.Steps(label, first, 1, ready)
-			if !reflect.DeepEqual(got, p.Steps(label, first, 1, nil)) {
+			got := p.StepsForAll(Growth{label, first, 1, ready})[0]
+			if !reflect.DeepEqual(got, p.StepsForAll(Growth{label, first, 1, nil})[0]) {
 				t.Errorf("the steps for version %d changed those for %d", rehearsed, first)
 			}
 			if first == rehearsed && len(got) > 0 && &got[0] != &ready[0] {
 				t.Errorf("the steps for version %d were evaluated again", first)
+			}
+		}
+	}
+}
+
+func TestLabelsProvedTogetherGetTheirOwnSteps(t *testing.T) {
+	for _, suite := range []kt.Suite{kt.P256, kt.Ed25519} {
+		p := Preparer{VRF: kt.NewVRFKey(suite, [32]byte{1})}
+		var all []Growth
+		for i := range 40 {
+			g := Growth{Label: []byte{byte(i)}, First: kt.Version(i % 7), Adding: i % 4}
+			if i%3 == 0 {
+				g.Ready = p.StepsForAll(Growth{g.Label, g.First + kt.Version(i%2), g.Adding, nil})[0]
+			}
+			all = append(all, g)
+		}
+		for i, got := range p.StepsForAll(all...) {
+			var want []kt.Step
+			if g := all[i]; g.Adding > 0 {
+				for _, v := range kt.AppendNewSteps(nil, int(g.First), g.Adding) {
+					want = append(want, p.VRF.Step(g.Label, v))
+				}
+			}
+			if !reflect.DeepEqual(got, want) {
+				t.Errorf("%v: label %d got the steps %v, want %v", suite, i, got, want)
 			}
 		}
 	}

@@ -23,16 +23,22 @@ func (b *build) labelJobs() int {
 // A job takes labels at a stride, which spreads a run of long histories over all jobs.
 func (b *build) proveLabels(ctx context.Context, job int) error {
 	pieces := make([][]byte, b.log.PartitionBits.All().Len())
+	var drafts []timedDraft
 	for i := job; i < b.Labels; i += b.labelJobs() {
 		history := b.History(i)
 		if err := history.check(b.Timeline); err != nil {
 			return fmt.Errorf("label number %d: %w", i, err)
 		}
-		b.prove(&history, pieces)
+		drafts = b.appendDrafts(drafts, &history)
+		if len(drafts) >= draftsAtOnce {
+			b.prove(drafts, pieces)
+			drafts = drafts[:0]
+		}
 		if err := ctx.Err(); err != nil {
 			return err
 		}
 	}
+	b.prove(drafts, pieces)
 	if job == 0 {
 		if err := b.proveIntroduction(pieces); err != nil {
 			return err
@@ -48,14 +54,17 @@ func (b *build) proveLabels(ctx context.Context, job int) error {
 	})
 }
 
-// prove makes the writes that a live replica would have made: one for each entry that has any of
-// the label's versions.
-func (b *build) prove(h *History, pieces [][]byte) {
-	steps := map[kt.Version]kt.Step{}
-	stored := func(v kt.Version) (kt.Step, bool) {
-		step, ok := steps[v]
-		return step, ok
-	}
+// draftsAtOnce is enough that few of the vector code's batches are left part empty.
+const draftsAtOnce = 256
+
+type timedDraft struct {
+	write.Draft
+	entry kt.Position
+}
+
+// appendDrafts drafts the writes that a live replica would have made: one for each entry that has any
+// of the label's versions.
+func (b *build) appendDrafts(drafts []timedDraft, h *History) []timedDraft {
 	for next := 0; next < len(h.Versions); {
 		entry := EntryAt(b.Timeline, h.Versions[next].Time)
 		draft := write.Draft{Kind: epoch.Value, Label: h.Label, First: kt.Version(next)}
@@ -63,11 +72,31 @@ func (b *build) prove(h *History, pieces [][]byte) {
 			value := chain.Value{Kind: chain.KindUser, Bytes: h.Versions[next].Value}
 			draft.Values = append(draft.Values, write.Open(value.Encode())...)
 		}
-		w := b.preparer.Prepare(draft, stored)
+		drafts = append(drafts, timedDraft{draft, entry})
+	}
+	return drafts
+}
+
+// prove makes the writes for the drafts of whole histories.
+func (b *build) prove(drafts []timedDraft, pieces [][]byte) {
+	growths := make([]write.Growth, len(drafts))
+	for i := range drafts {
+		growths[i] = drafts[i].Growth(nil)
+	}
+	var steps map[kt.Version]kt.Step // of one label
+	stored := func(v kt.Version) (kt.Step, bool) {
+		step, ok := steps[v]
+		return step, ok
+	}
+	for i, ready := range b.preparer.StepsForAll(growths...) {
+		if drafts[i].First == 0 {
+			steps = map[kt.Version]kt.Step{}
+		}
+		w := b.preparer.Prepare(drafts[i].Draft, stored, ready...)
 		for _, step := range w.Steps {
 			steps[step.Version] = step
 		}
-		scatter(b.log.PartitionBits, entry, &w, pieces)
+		scatter(b.log.PartitionBits, drafts[i].entry, &w, pieces)
 	}
 }
 
