@@ -73,6 +73,8 @@ func (h *holdings) share() (share epoch.Share) {
 // readsPresent reports whether a query needs nothing of the log's past, at about the given size.
 func readsPresent(q *query.Query, size kt.Size) bool {
 	switch q.Op {
+	case api.OpTop:
+		return true
 	case api.OpHead:
 		return present.Reaches(q.Head.Last, size)
 	case api.OpSearch:
@@ -105,6 +107,14 @@ func (h *holdings) holders(v *follow.View, q *query.Query) []*layout.Node {
 
 func (h *holdings) NewSession() read.Session { return &session{holdings: h} }
 
+// TopDepth is less in a cell, where most of a top's paths come from peers.
+func (h *holdings) TopDepth() int {
+	if h.cell != nil {
+		return kt.MaxTopDepth - 2
+	}
+	return kt.MaxTopDepth
+}
+
 func (h *holdings) HasLeft(v *follow.View, hash epoch.LabelHash, size kt.Size) (bool, error) {
 	var record present.Reader
 	err := record.Open(storeOf(v), hash, size)
@@ -123,11 +133,15 @@ func (s *session) Open(ctx context.Context, q *query.Query, v *follow.View, size
 	if v.Head.Final && size < v.Size() {
 		return nil, nil, api.Errorf(api.Behind, "the log has just been sealed")
 	}
-	if !q.Labelled {
+	if q.Op == api.OpHead {
 		return nil, nil, nil
 	}
 	s.query = q
 	s.peers.Reset(ctx, s.cell, v.Store.Log(), storeOf(v), q.Lane)
+	if !q.Labelled {
+		s.OpenTree(storeOf(v), size)
+		return s.tree(), nil, nil
+	}
 	return s, s, s.Reader.Open(storeOf(v), q.Hash, size)
 }
 
@@ -150,12 +164,15 @@ func (s *session) Step(v kt.Version) kt.Step {
 	return s.vrf.Step(s.query.Label, v)
 }
 
-func (s *session) ReadPaths(queries []kt.PathQuery, paths []kt.Path) error {
-	var tree kt.PrefixReader = &s.Reader
+func (s *session) tree() kt.PrefixReader {
 	if s.cell != nil {
-		tree = &s.peers
+		return &s.peers
 	}
-	if err := tree.ReadPaths(queries, paths); err != nil {
+	return &s.Reader
+}
+
+func (s *session) ReadPaths(queries []kt.PathQuery, paths []kt.Path) error {
+	if err := s.tree().ReadPaths(queries, paths); err != nil {
 		return err
 	}
 	return s.Check(s.query.Label, queries, paths)

@@ -22,12 +22,15 @@ type Reader struct {
 
 // Open readies r for a confirmed size, and a label that the store holds. The caller must call Close.
 func (r *Reader) Open(s *Store, hash epoch.LabelHash, size kt.Size) error {
-	r.store, r.size = s, size
+	r.OpenTree(s, size)
 	if err := s.tables[s.bits.OfLabel(hash)].find(&r.Record, hash, size); err != nil {
 		return err
 	}
 	return r.stillKept()
 }
+
+// OpenTree is Open for paths alone.
+func (r *Reader) OpenTree(s *Store, size kt.Size) { r.store, r.size = s, size }
 
 // Close drops what r holds of the store, which could otherwise outlive its replacement.
 func (r *Reader) Close() {

@@ -1,6 +1,0 @@
-package lookup
-
-import "keyferry.example/keyferry/kt"
-
-// TopDepth implements read.Holdings.
-func (h *holdings) TopDepth() int { return kt.MaxTopDepth }
