@@ -137,7 +137,7 @@ func (s *session) Open(ctx context.Context, q *query.Query, v *follow.View, size
 		return nil, nil, nil
 	}
 	s.query = q
-	s.peers.Reset(ctx, s.cell, v.Store.Log(), storeOf(v), q.Lane)
+	s.peers.Reset(ctx, s.cell, v.Store.Log(), storeOf(v), q.Lane, &q.Turn)
 	if !q.Labelled {
 		s.OpenTree(storeOf(v), size)
 		return s.tree(), nil, nil

@@ -30,8 +30,6 @@ type Options struct {
 	Placement epoch.PlacementKey
 	Budget    int64 // bytes of memory for the store and the cache
 	Workers   int   // cores
-	// Crowded reports whether phones' requests are close to being refused. It may be nil.
-	Crowded func() bool
 }
 
 // Server is one running lookup server. Its methods are safe for concurrent use.
@@ -59,14 +57,14 @@ func New(env *role.Env, o Options) (*Server, error) {
 	})
 	s, following := new(Server), follow.Options{Configuration: config, Storage: storage}
 	if log.LookupCell > 0 {
-		held.cell = cell.New(env, cell.LocateAmongLookups(env), s.ownPartitions, cell.NewThrottle(env.Host, workers, o.Crowded), o.Budget/16)
+		held.cell = cell.New(env, cell.LocateAmongLookups(env), s.ownPartitions, o.Budget/16)
 		following.Confirmed = held.cell.Remember
 	}
 	s.follower = follow.New(env, locator, following)
 	s.router = route.New(env, route.Options{
 		Configuration: config, Follower: s.follower, Read: read.New(config, s.follower, held, proofBytes),
-		Placement: o.Placement, Workers: workers, Throttle: cell.NewThrottle(env.Host, workers, o.Crowded),
-		Suspects: &rpc.Suspects{Host: env.Host}, Holds: held.holds, Holders: held.holders,
+		Placement: o.Placement,
+		Suspects:  &rpc.Suspects{Host: env.Host}, Holds: held.holds, Holders: held.holders,
 	})
 	protocol.Ask.HandleFrom(env.Mux, s.router.ServeAsk)
 	protocol.ConfirmErasures.Handle(env.Mux, s.serveConfirmErasures)

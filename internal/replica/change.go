@@ -11,6 +11,7 @@ import (
 	"keyferry.example/keyferry/internal/protocol"
 	"keyferry.example/keyferry/internal/replica/follow"
 	"keyferry.example/keyferry/internal/store"
+	"keyferry.example/keyferry/internal/transport/admission"
 	"keyferry.example/keyferry/internal/write"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
@@ -107,12 +108,29 @@ func (w *writer) awaitOrFinal(ctx context.Context, size kt.Size, deadline time.D
 	return v, err
 }
 
-// decideAll has bulk work wait its turn, which leaves most of the cores to lookups.
+// decideAll has bulk work wait for processors that updates and lookups leave idle.
 func (w *writer) decideAll(ctx context.Context, v *follow.View, changes []*change) error {
 	if len(changes) == 1 {
 		return w.decide(v, changes[0])
 	}
-	return w.bulk.decideEach(ctx, changes, func(c *change) error { return w.decide(v, c) })
+	return inTurns(ctx, w.env.Scheduler, admission.Write, changes, func(c *change) error { return w.decide(v, c) })
+}
+
+// labelsPerTurn is how many of the operator's writes are prepared before other bulk work may go ahead.
+const labelsPerTurn = 16
+
+// inTurns does a job for each item, as bulk work.
+func inTurns[T any](ctx context.Context, s *admission.Scheduler, class admission.Class, items []T, job func(T) error) error {
+	chunks := slices.Collect(slices.Chunk(items, labelsPerTurn))
+	return s.Each(ctx, class, len(chunks), func(i int, turn *admission.Turn) error {
+		for _, item := range chunks[i] {
+			if err := job(item); err != nil {
+				return err
+			}
+			turn.Yield()
+		}
+		return nil
+	})
 }
 
 // decide applies a change's rule to the label as v shows it, and prepares the write if there is one.

@@ -11,6 +11,7 @@ import (
 	"keyferry.example/keyferry/internal/replica/query"
 	"keyferry.example/keyferry/internal/replica/read"
 	"keyferry.example/keyferry/internal/store"
+	"keyferry.example/keyferry/internal/transport/admission"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -46,21 +47,16 @@ type session struct {
 
 func (s *session) Open(ctx context.Context, q *query.Query, v *follow.View, size kt.Size) (kt.PrefixReader, kt.LabelReader, error) {
 	s.query = q
-	s.prefix.Reset(ctx, s.cell, v.Store.Log(), v.Disk(), q.Lane)
+	s.prefix.Reset(ctx, s.cell, v.Store.Log(), v.Disk(), q.Lane, &q.Turn)
 	if err := s.awaitErasures(ctx, q, v, size); err != nil {
 		return nil, nil, err
 	}
-	prefix, label, err := s.readers(ctx, q, v, size)
-	if err != nil {
-		return nil, nil, err
-	}
-	return prefix, label, s.prefix.Begin()
-}
-
-func (s *session) readers(ctx context.Context, q *query.Query, v *follow.View, size kt.Size) (kt.PrefixReader, kt.LabelReader, error) {
 	switch {
 	case q.NeedsHolder():
-		s.stored.name, s.stored.vrf = q.Label, s.preparer.VRF
+		if err := q.Turn.Begin(); err != nil { // reading a long record is much of the work
+			return nil, nil, err
+		}
+		s.stored.name, s.stored.vrf, s.stored.turn = q.Label, s.preparer.VRF, &q.Turn
 		return &s.prefix, &s.stored, loadLabel(v, s.bits, q.Hash, size, &s.stored.Record)
 	case q.Labelled:
 		reserved, err := s.openReserved(ctx, q.Label, size, &s.prefix)
@@ -72,7 +68,6 @@ func (s *session) readers(ctx context.Context, q *query.Query, v *follow.View, s
 func (s *session) Close() {
 	s.query.Remote = s.query.Remote || s.prefix.Called()
 	s.query = nil
-	s.prefix.End()
 	s.stored.Release()
 }
 
@@ -81,11 +76,13 @@ type labelReader struct {
 	store.Record
 	name []byte
 	vrf  *kt.VRFKey
+	turn *admission.Turn
 }
 
 func (l *labelReader) Step(v kt.Version) kt.Step {
 	if step, ok := l.StoredStep(v); ok {
 		return step
 	}
+	l.turn.Yield()
 	return l.vrf.Step(l.name, v)
 }

@@ -9,6 +9,7 @@ import (
 	"keyferry.example/keyferry/internal/protocol"
 	"keyferry.example/keyferry/internal/replica/cell"
 	"keyferry.example/keyferry/internal/replica/follow"
+	"keyferry.example/keyferry/internal/transport/admission"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -72,7 +73,7 @@ func (r *Replica) serveInclude(ctx context.Context, keys *protocol.Keys) (*proto
 	}
 	var reader cell.Reader
 	log := v.Store.Log()
-	reader.Reset(ctx, r.cell, log, v.Disk(), cell.Bulk)
+	reader.Reset(ctx, r.cell, log, v.Disk(), cell.Bulk, new(admission.Turn))
 	if err := reader.ReadPaths(queries, paths); err != nil {
 		return nil, err
 	}

@@ -2,15 +2,14 @@ package replica
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"time"
 
 	"keyferry.example/keyferry/internal/epoch"
-	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/protocol"
 	"keyferry.example/keyferry/internal/replica/follow"
 	"keyferry.example/keyferry/internal/store"
+	"keyferry.example/keyferry/internal/transport/admission"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -23,40 +22,20 @@ const (
 	rehearsalBytes = 400
 	// rehearsalLife is the least time for which one is kept.
 	rehearsalLife = time.Minute
-
-	// While phones crowd the replica, each chunk first waits for up to yields pauses. That keeps the work
-	// out of bursts. If they last, the move slows, since the fence waits for rehearsals, but never stops.
-	yields     = 2
-	yieldPause = 5 * time.Millisecond
 )
 
-// rehearse implements protocol.Rehearse. It first queues among rehearsals alone, so that however
-// many there are, a write to a frozen label waits for one chunk at most.
+// rehearse implements protocol.Rehearse. It goes after the writes to labels that are already frozen.
 func (w *writer) rehearse(ctx context.Context, items []protocol.Item) error {
 	v, err := w.follower.Await(ctx, 0, 0)
 	if err != nil {
 		return err
 	}
-	if w.bulk.rehearsing.Take(ctx, protocol.WriteLimit) != nil {
-		return errBulkBusy
-	}
-	defer w.bulk.rehearsing.Release()
-	for chunk := range slices.Chunk(items, bulkChunk) {
+	return inTurns(ctx, w.env.Scheduler, admission.Precompute, items, func(item protocol.Item) error {
 		if !w.rehearsals.haveRoom(w.env.Host.Uptime()) {
-			break
+			return nil
 		}
-		w.yield(ctx)
-		if err := inOneTurn(ctx, w.bulk.turns, chunk, func(item protocol.Item) error { return w.rehearseLabel(v, item.Label) }); err != nil {
-			return err
-		}
-	}
-	return ctx.Err()
-}
-
-func (w *writer) yield(ctx context.Context) {
-	for i := 0; i < yields && w.crowded != nil && w.crowded(); i++ {
-		_ = host.Sleep(ctx, w.env.Host, yieldPause) // the caller sees ctx end
-	}
+		return w.rehearseLabel(v, item.Label)
+	})
 }
 
 func (w *writer) rehearseLabel(v *follow.View, label []byte) error {

@@ -34,8 +34,6 @@ type Options struct {
 	Placement epoch.PlacementKey
 	Budget    int64 // bytes of memory for the store and caches
 	Workers   int   // cores
-	// Crowded reports whether phones' requests are close to being refused. It may be nil.
-	Crowded func() bool
 }
 
 // node is what the parts of a replica share.
@@ -78,8 +76,8 @@ func New(env *role.Env, options Options) (*Replica, error) {
 
 // assemble makes the parts that share the budget and the cores.
 func (r *Replica) assemble(locator *cell.Locator, config *kt.Configuration, o Options) (err error) {
-	caches, throttle := o.Budget/cacheShare, cell.NewThrottle(r.env.Host, o.Workers, o.Crowded)
-	r.cell = cell.New(r.env, locator, r.ownPartitions, throttle, caches-caches/proofShare)
+	caches := o.Budget / cacheShare
+	r.cell = cell.New(r.env, locator, r.ownPartitions, caches-caches/proofShare)
 	// An epoch's work comes all at once. It gets only some of the cores, so that lookups go on.
 	r.follower = follow.New(r.env, locator, follow.Options{
 		Configuration: config, Confirmed: r.cell.Remember,
@@ -90,7 +88,7 @@ func (r *Replica) assemble(locator *cell.Locator, config *kt.Configuration, o Op
 		return err
 	}
 	r.router = route.New(r.env, route.Options{
-		Configuration: config, Follower: r.follower, Read: reads, Placement: o.Placement, Workers: o.Workers, Throttle: throttle,
+		Configuration: config, Follower: r.follower, Read: reads, Placement: o.Placement,
 		Suspects: r.cell.Suspects(), Holds: r.holdings.holds, Holders: r.holdings.holders, Update: r.writer.update,
 	})
 	return nil

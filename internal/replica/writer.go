@@ -20,16 +20,14 @@ type writer struct {
 	openingKey []byte
 
 	updates    *host.Rounds[epoch.Write, kt.Size]
-	bulk       *bulk
 	rehearsals rehearsals
-	crowded    func() bool
 
 	predecessor       rpc.Rotation
 	predecessorSealed atomic.Bool
 }
 
 func newWriter(n *node, reads *read.Path, o Options) (w *writer, err error) {
-	w = &writer{node: n, reads: reads, bulk: newBulk(n.env.Host, o.Workers), crowded: o.Crowded}
+	w = &writer{node: n, reads: reads}
 	w.rehearsals.limit = int(o.Budget / rehearsalShare / rehearsalBytes)
 	period := n.cell.Place().Log.Period
 	w.updates = host.NewRounds(n.env.Host, w.submitRound)

@@ -47,7 +47,6 @@ type cluster struct {
 	oracle   *oracle
 	memo     *kt.Memo
 	secrets  map[string][32]byte
-	crowded  bool // what every replica hears of its phones
 
 	unattended bool // no operator vouches for a log
 }
@@ -174,7 +173,7 @@ func (c *cluster) program(ctx context.Context, env *role.Env) error {
 	}
 	// The budget is so small that the store merges all the time.
 	r, err := replica.New(env, replica.Options{
-		VRFSeed: secret, Placement: epoch.PlacementKey(secret[:]), Budget: 32 << 10, Workers: 2, Crowded: func() bool { return c.crowded },
+		VRFSeed: secret, Placement: epoch.PlacementKey(secret[:]), Budget: 32 << 10, Workers: 2,
 	})
 	if err != nil {
 		return err

@@ -7,9 +7,11 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/epoch"
+	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/role"
 	"keyferry.example/keyferry/internal/rpc"
+	"keyferry.example/keyferry/internal/transport/admission"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -27,7 +29,6 @@ type Cell struct {
 	*Locator
 	env      *role.Env
 	local    Local
-	throttle *Throttle
 	suspects *rpc.Suspects
 	tops     topCache
 	bottoms  *bottomCache
@@ -35,8 +36,8 @@ type Cell struct {
 }
 
 // New returns a replica's Cell, and starts answering its mates. It caches about budget bytes of their answers.
-func New(env *role.Env, locator *Locator, local Local, throttle *Throttle, budget int64) *Cell {
-	c := &Cell{Locator: locator, env: env, local: local, throttle: throttle, suspects: &rpc.Suspects{Host: env.Host}}
+func New(env *role.Env, locator *Locator, local Local, budget int64) *Cell {
+	c := &Cell{Locator: locator, env: env, local: local, suspects: &rpc.Suspects{Host: env.Host}}
 	c.bottoms = newBottomCache(budget)
 	for _, lane := range []Lane{Urgent, Background} {
 		for _, tops := range []bool{false, true} {
@@ -49,6 +50,14 @@ func New(env *role.Env, locator *Locator, local Local, throttle *Throttle, budge
 
 // Suspects returns the peers that lately failed to answer.
 func (c *Cell) Suspects() *rpc.Suspects { return c.suspects }
+
+// each runs a peer's jobs on some tasks. Those of its monitoring wait for processors that lookups leave idle.
+func (c *Cell) each(ctx context.Context, lane Lane, jobs, tasks int, job func(int) error) error {
+	if lane != Background {
+		return host.Each(c.env.Host, jobs, tasks, job)
+	}
+	return c.env.Scheduler.Each(ctx, admission.Peer, jobs, func(i int, _ *admission.Turn) error { return job(i) })
+}
 
 // Patience is the limit for each attempt at a call that any cell could answer.
 type Patience []time.Duration

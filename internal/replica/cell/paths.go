@@ -125,7 +125,7 @@ const (
 
 func (c *Cell) servePaths(ctx context.Context, lane Lane, searches *blobs) (*blobs, error) {
 	shares := slices.Collect(slices.Chunk(*searches, searchesPerTask))
-	return searches, c.throttle.each(ctx, lane, len(shares), tasksPerCall, func(i int) error { return c.replaceByBottoms(ctx, shares[i]) })
+	return searches, c.each(ctx, lane, len(shares), tasksPerCall, func(i int) error { return c.replaceByBottoms(ctx, shares[i]) })
 }
 
 func (c *Cell) replaceByBottoms(ctx context.Context, searches blobs) error {

@@ -3,6 +3,7 @@ package cell
 import (
 	"context"
 
+	"keyferry.example/keyferry/internal/transport/admission"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -14,7 +15,7 @@ type Reader struct {
 	log    kt.LogReader
 	held   Holdings
 	lane   Lane
-	turn   turn
+	turn   *admission.Turn
 	called bool
 
 	entries  []kt.Position
@@ -24,30 +25,21 @@ type Reader struct {
 }
 
 // Reset prepares r for a request whose entries are all in log and held.
-func (r *Reader) Reset(ctx context.Context, c *Cell, log kt.LogReader, held Holdings, lane Lane) {
-	r.ctx, r.cell, r.log, r.held, r.lane, r.called = ctx, c, log, held, lane, false
+func (r *Reader) Reset(ctx context.Context, c *Cell, log kt.LogReader, held Holdings, lane Lane, turn *admission.Turn) {
+	r.ctx, r.cell, r.log, r.held, r.lane, r.turn, r.called = ctx, c, log, held, lane, turn, false
 }
 
 // Called reports whether the request has needed a peer.
 func (r *Reader) Called() bool { return r.called }
 
-// Begin waits until the request may compute. The caller must call End.
-func (r *Reader) Begin() (err error) {
-	r.turn, err = r.cell.throttle.enter(r.ctx, r.lane)
-	return err
-}
-
-// End lets another request compute.
-func (r *Reader) End() { r.turn.leave(r.ctx) }
-
 // aside gives up the request's turn while it waits for mates, who may need one here first.
 func (r *Reader) aside(wait func() error) error {
-	r.End()
+	r.turn.End()
 	r.called = true
 	if err := wait(); err != nil {
 		return err
 	}
-	return r.Begin()
+	return r.turn.Begin()
 }
 
 // ReadPaths implements kt.PrefixReader, with at most one call to each mate.
@@ -59,6 +51,7 @@ func (r *Reader) ReadPaths(queries []kt.PathQuery, paths []kt.Path) error {
 	bits := place.Log.PartitionBits
 	r.remote = r.remote[:0]
 	for i := range r.searches {
+		r.turn.Yield()
 		var err error
 		if s := &r.searches[i]; place.Holds(bits.OfKey(&s.key)) {
 			err = r.held.Paths(&s.key, s.entries, s.paths)

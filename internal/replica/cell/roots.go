@@ -65,7 +65,7 @@ func (n *topNode) Code(c *wire.Codec) {
 }
 
 func (c *Cell) serveRoots(ctx context.Context, lane Lane, requests *blobs) (*blobs, error) {
-	return requests, c.throttle.each(ctx, lane, len(*requests), rootsAtATime, func(i int) error {
+	return requests, c.each(ctx, lane, len(*requests), rootsAtATime, func(i int) error {
 		var q rootsRequest
 		if err := wire.Parse((*requests)[i], &q); err != nil {
 			return err

@@ -103,7 +103,7 @@ func (g *gathering) askCell(q rootsRequest) ([]rootsAnswer, error) {
 func (g *gathering) ask(holder string, q *rootsRequest, limit time.Duration) (share rootsAnswer, err error) {
 	c := g.cell
 	if holder == c.env.Self.Name {
-		err = c.throttle.each(g.ctx, g.lane, 1, 1, func(int) (err error) { share, err = c.answerRoots(g.ctx, q); return err })
+		err = c.each(g.ctx, g.lane, 1, 1, func(int) (err error) { share, err = c.answerRoots(g.ctx, q); return err })
 		return share, err
 	}
 	answers, index, err := c.shuttle(route{holder, g.lane, true}).Join(g.ctx, blobs{wire.Append(nil, q)}, limit)

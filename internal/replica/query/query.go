@@ -9,6 +9,7 @@ import (
 	"keyferry.example/keyferry/internal/epoch"
 	"keyferry.example/keyferry/internal/protocol"
 	"keyferry.example/keyferry/internal/replica/cell"
+	"keyferry.example/keyferry/internal/transport/admission"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
 )
@@ -18,6 +19,8 @@ type Query struct {
 	*api.Request
 	Least kt.Size // of a head that can answer it
 	Lane  cell.Lane
+	// Turn is the one in which the proof is computed. The router sets it.
+	Turn admission.Turn
 	// Remote is set by whatever calls another server on the query's behalf.
 	Remote bool
 
@@ -108,6 +111,20 @@ func (q *Query) AsksCurrent() bool {
 
 // Monitors reports whether the query is work that nobody waits for, and that may be shed.
 func (q *Query) Monitors() bool { return q.Op.Monitors() }
+
+// Class returns the query's place in the server's order of work.
+func (q *Query) Class() admission.Class {
+	switch {
+	case q.Lane == cell.Background, q.Op == api.OpDistinguished:
+		return admission.Monitor
+	case q.Lane == cell.Bulk, q.Closing:
+		return admission.Sync
+	case q.Op == api.OpSearch:
+		return admission.Lookup
+	default:
+		return admission.Urgent
+	}
+}
 
 // Grant is what a request's token allows beyond lookups.
 type Grant struct {

@@ -31,9 +31,13 @@ func (r *Path) Prove(ctx context.Context, q *query.Query, v *follow.View, at kt.
 	}
 	p := r.provings.Get().(*proving)
 	defer r.provings.Put(p)
+	defer q.Turn.End()
 	defer p.session.Close()
 	prefix, label, err := p.session.Open(ctx, q, v, at.Size)
 	if err != nil {
+		return api.Reply{}, err
+	}
+	if err := q.Turn.Begin(); err != nil {
 		return api.Reply{}, err
 	}
 	p.source, p.label = kt.Source{Head: at, Window: r.config.Window, Log: v.Store.Log(), Prefix: prefix, Closing: q.Closing}, label

@@ -12,6 +12,7 @@ import (
 	"keyferry.example/keyferry/internal/replica/cell"
 	"keyferry.example/keyferry/internal/replica/follow"
 	"keyferry.example/keyferry/internal/replica/query"
+	"keyferry.example/keyferry/internal/transport/admission"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -21,12 +22,8 @@ const (
 	batchTasks = 16
 	// batchBytes bounds what one server adds to a batch's answer. It refuses the rest for now.
 	batchBytes = 8 << 20
-	// All batches together get queriesPerWorker turns for each core. A query that finds none free
-	// after batchWait is refused, well before its sender would ask another cell to do it all again.
-	queriesPerWorker = 32
-	batchWait        = 300 * time.Millisecond
-	monitorWait      = 1500 * time.Millisecond
-	maxQueryQueue    = 1 << 12
+	// queryCost and taskCost are the memory of a query before it is answered, and of a task's stack.
+	queryCost, taskCost = 1 << 10, 16 << 10
 )
 
 var batchPatience = cell.Patience{600 * time.Millisecond, 2 * time.Second, 4 * time.Second}
@@ -39,14 +36,15 @@ type batch struct {
 	queries []*query.Query
 	results []api.BatchResult
 	bytes   atomic.Int64
-	arrived time.Duration // an uptime
-	// monitors says that some query does. The batch then waits in monitoring's queue where it arrives,
-	// and takes no turns from those that someone is waiting for.
+	ticket  *admission.Ticket
+	// refusal is the first for lack of processors or memory. The queries that are left share it.
+	refusal atomic.Pointer[api.Error]
+	// monitors says that some query does. The whole batch then goes after those that someone is waiting for.
 	monitors bool
 }
 
 func (r *Router) answerBatch(ctx context.Context, question *protocol.Question, grant *query.Grant, out []byte) (api.Reply, error) {
-	b := &batch{Router: r, pin: *question, arrived: r.env.Host.Uptime()}
+	b := &batch{Router: r, pin: *question, ticket: admission.TicketOf(ctx)}
 	valid, err := b.parseAll(&question.Request, grant)
 	if err != nil {
 		return api.Reply{}, err
@@ -76,6 +74,9 @@ func (r *Router) answerBatch(ctx context.Context, question *protocol.Question, g
 func (b *batch) parseAll(whole *api.Request, grant *query.Grant) (valid []int, err error) {
 	requests, err := api.ParseBatch(whole.Body)
 	if err != nil {
+		return nil, err
+	}
+	if err := b.ticket.Hold(len(requests)*queryCost + min(len(requests), batchTasks)*taskCost); err != nil {
 		return nil, err
 	}
 	b.queries, b.results = make([]*query.Query, len(requests)), make([]api.BatchResult, len(requests))
@@ -135,10 +136,6 @@ func (b *batch) unleased(i int) bool {
 func (b *batch) answerAll(ctx context.Context, valid []int) error {
 	patience := batchPatience
 	if b.monitors {
-		if err := b.admitBackground(ctx); err != nil {
-			return err
-		}
-		defer b.background.Release()
 		patience = monitorPatience
 	}
 	var own, others []int
@@ -177,20 +174,29 @@ func (b *batch) answerOne(ctx context.Context, q *query.Query) api.BatchResult {
 	if !b.Holds(b.view, q) {
 		return api.BatchResult{Err: errNotHere}
 	}
-	turns, wait := b.turns, batchWait
-	if b.monitors {
-		turns, wait = b.idleTurns, monitorWait
+	refusal := b.refusal.Load()
+	if refusal != nil {
+		return api.BatchResult{Err: refusal}
 	}
-	if turns.Take(ctx, max(b.arrived+wait-b.env.Host.Uptime(), 0)) != nil {
-		return api.BatchResult{Err: &api.Error{Code: api.Overloaded, Message: "too many batches at once", RetryAfter: wait}}
-	}
-	defer turns.Release()
+	q.Turn = b.env.Scheduler.Turn(ctx, q.Class())
 	reply, err := b.Read.At(ctx, q, b.view, &b.pin, nil)
+	if api.Is(err, api.Overloaded) {
+		b.refusal.Store(api.AsError(err))
+	}
 	if err != nil {
 		return api.BatchResult{Err: api.AsError(err)}
 	}
 	b.bytes.Add(int64(len(reply.Body)))
-	return api.BatchResult{Reply: reply}
+	return b.keep(api.BatchResult{Reply: reply})
+}
+
+// keep holds the memory for a result and for its copy in the answer, or returns a refusal in its place.
+func (b *batch) keep(result api.BatchResult) api.BatchResult {
+	if err := b.ticket.Hold(2 * len(result.Body)); err != nil {
+		b.refusal.Store(api.AsError(err))
+		return api.BatchResult{Err: api.AsError(err)}
+	}
+	return result
 }
 
 func (b *batch) delegate(ctx context.Context, holder string, members []int, limit time.Duration) error {
@@ -210,7 +216,7 @@ func (b *batch) delegate(ctx context.Context, holder string, members []int, limi
 		return api.Errorf(api.Unavailable, "%s did not give %d answers", holder, len(members))
 	}
 	for i, member := range members {
-		b.results[member] = results[i]
+		b.results[member] = b.keep(results[i])
 	}
 	return nil
 }

@@ -4,22 +4,20 @@ package route
 
 import (
 	"context"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/epoch"
-	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/protocol"
-	"keyferry.example/keyferry/internal/replica/cell"
 	"keyferry.example/keyferry/internal/replica/follow"
 	"keyferry.example/keyferry/internal/replica/query"
 	"keyferry.example/keyferry/internal/replica/read"
 	"keyferry.example/keyferry/internal/role"
 	"keyferry.example/keyferry/internal/rpc"
+	"keyferry.example/keyferry/internal/transport/admission"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -29,8 +27,6 @@ type Options struct {
 	Follower      *follow.Follower
 	Read          *read.Path
 	Placement     epoch.PlacementKey
-	Workers       int // cores
-	Throttle      *cell.Throttle
 	Suspects      *rpc.Suspects
 	// Holds reports whether this server can answer a query by itself.
 	Holds func(*follow.View, *query.Query) bool
@@ -45,10 +41,6 @@ type Router struct {
 	Options
 	env *role.Env
 
-	background *host.Slots // for monitoring
-	turns      *host.Slots // for the queries of batches
-	idleTurns  *host.Slots // for those of batches that monitor
-
 	local, remote prometheus.Counter // searches
 }
 
@@ -62,9 +54,6 @@ func New(env *role.Env, o Options) *Router {
 		prometheus.CounterOpts{Name: Searches, Help: "Single searches answered, by whether that took no call to another server."}, []string{"local"})
 	return &Router{
 		Options: o, env: env, local: searches.WithLabelValues("true"), remote: searches.WithLabelValues("false"),
-		background: host.NewSlots(env.Host, backgroundPerWorker*o.Workers, backgroundQueuePerWorker*o.Workers),
-		turns:      host.NewSlots(env.Host, queriesPerWorker*o.Workers, maxQueryQueue),
-		idleTurns:  host.NewSlots(env.Host, queriesPerWorker*o.Workers, maxQueryQueue),
 	}
 }
 
@@ -80,7 +69,16 @@ func (r *Router) ServeAsk(ctx context.Context, caller layout.Identity, question 
 	if !trusted && question.Request.Op != api.OpConsistency {
 		return nil, api.Errorf(api.Forbidden, "a %s may not ask for that", caller.Role)
 	}
-	reply, err := r.answer(ctx, question, nil, nil)
+	// The caller has admitted the request and a phone waits for it, so it goes before those of this server's phones.
+	if err := r.env.Scheduler.Admit(ctx, admission.Urgent, nil); err != nil {
+		return nil, err
+	}
+	ticket := r.env.Scheduler.Open(admission.Classify(question.Request.Op, question.Request.Closing), nil)
+	defer ticket.Close()
+	if err := ticket.Hold(admission.RequestCost + len(question.Request.Body)); err != nil {
+		return nil, err
+	}
+	reply, err := r.answer(ticket.Context(ctx), question, nil, nil)
 	return (*protocol.Answer)(&reply), err
 }
 
@@ -114,15 +112,7 @@ func (r *Router) answerQuery(ctx context.Context, q *query.Query, question *prot
 	if err != nil {
 		return api.Reply{}, err
 	}
-	if q.Monitors() && !question.Here {
-		if err := r.admitBackground(ctx); err != nil {
-			return api.Reply{}, err
-		}
-		defer r.background.Release()
-	}
-	if q.AsksCurrent() {
-		defer r.Throttle.NoteLookup(r.env.Host.Uptime())
-	}
+	q.Turn = r.env.Scheduler.Turn(ctx, q.Class())
 	switch held := r.Holds(v, q); {
 	case !held && question.Here:
 		return api.Reply{}, errNotHere
@@ -135,20 +125,4 @@ func (r *Router) answerQuery(ctx context.Context, q *query.Query, question *prot
 	default:
 		return r.Read.Recent(ctx, q, v, out)
 	}
-}
-
-// Monitoring gets a few turns for each core and a short queue. Lookups need no turn, so under
-// overload it is monitoring that waits and is refused.
-const (
-	backgroundPerWorker      = 12
-	backgroundQueuePerWorker = 64
-	backgroundWait           = 500 * time.Millisecond
-	backgroundRetry          = 2 * time.Second
-)
-
-func (r *Router) admitBackground(ctx context.Context) error {
-	if r.background.Take(ctx, backgroundWait) != nil {
-		return &api.Error{Code: api.Overloaded, Message: "too much monitoring at once", RetryAfter: backgroundRetry}
-	}
-	return nil
 }
