@@ -21,6 +21,8 @@ const (
 	redialPause = 50 * time.Millisecond
 	// interest is how long after the last call a node that is down is still redialled.
 	interest = time.Second
+	// busyCalls is how many calls in progress fill a connection's packets, so that another loses nothing.
+	busyCalls = 64
 )
 
 // Client is the Network of real sockets. It keeps one connection for each node and method,
@@ -32,6 +34,10 @@ type Client struct {
 	// Gather is the longest that a call may wait for others to share its packet.
 	// It may be set before the first call.
 	Gather time.Duration
+	// Connections is the most for one node and method, if that is more than one. A call takes the first
+	// that has room, so a further one is used only while those before it are busy or stalled.
+	// It may be set likewise.
+	Connections int
 	// MaxAnswer is the length past which an answer ends its connection. It may be lowered likewise.
 	MaxAnswer uint32
 	// Received, if it is set likewise, is told the length of each answer as it was sent.
@@ -43,7 +49,10 @@ type Client struct {
 	cancel context.CancelFunc
 }
 
-type destination struct{ node, method string }
+type destination struct {
+	node, method string
+	connection   int
+}
 
 // Reach returns a node's address, which is empty if there is no such node, and a new TLS
 // configuration for a connection to it, which names one protocol.
@@ -87,7 +96,10 @@ func (c *Client) Call(ctx context.Context, node, method string, request []byte, 
 	if w.timer.Stop(); limit != host.Forever {
 		w.timer.Reset(limit)
 	}
-	answer, err := c.link(destination{node, method}).call(ctx, w, request)
+	l := c.leastBusy(node, method)
+	l.calls.Add(1)
+	answer, err := l.call(ctx, w, request)
+	l.calls.Add(-1)
 	if _, refused := errors.AsType[*api.Error](err); err != nil && !refused {
 		err = &UnansweredError{node, method, err}
 	}
@@ -103,6 +115,17 @@ type UnansweredError struct {
 func (e *UnansweredError) Error() string { return fmt.Sprintf("%s on %s: %v", e.Method, e.Node, e.Err) }
 
 func (e *UnansweredError) Unwrap() error { return e.Err }
+
+// leastBusy returns the first link that has room, or else the one with the fewest calls.
+func (c *Client) leastBusy(node, method string) *link {
+	best := c.link(destination{node, method, 0})
+	for i := 1; i < c.Connections && best.calls.Load() >= busyCalls; i++ {
+		if l := c.link(destination{node, method, i}); l.calls.Load() < best.calls.Load() {
+			best = l
+		}
+	}
+	return best
+}
 
 func (c *Client) link(to destination) *link {
 	l, known := c.links.Load(to)

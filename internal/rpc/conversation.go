@@ -22,8 +22,10 @@ type conversation struct {
 
 	admitted bool // some call has been
 	inFlight atomic.Int64
-	answered atomic.Bool   // since the last beat
-	quiet    time.Duration // the beats since the caller was last heard
+	unread   atomic.Bool                    // more requests came with the last, so its answer should wait for theirs
+	refusal  atomic.Pointer[encodedRefusal] // the last
+	answered atomic.Bool                    // since the last beat
+	quiet    time.Duration                  // the beats since the caller was last heard
 }
 
 type job struct {
@@ -77,7 +79,9 @@ func (c *conversation) room() int64 {
 
 func (c *conversation) dispatch(f frame) error {
 	c.desk.inFlight.Add(1)
-	switch work, err := c.admit(f, c.inFlight.Add(1)); {
+	inFlight := c.inFlight.Add(1)
+	c.unread.Store(c.in.Buffered() > 0)
+	switch work, err := c.admit(f, inFlight); {
 	case err == nil:
 		c.admitted = true
 		c.desk.assign(job{c, f.call, work})
@@ -119,13 +123,28 @@ func (c *conversation) answer(call uint32, answer []byte, err error) {
 	}
 	f, hold := frame{kind: kindAnswer, call: call, payload: answer}, c.desk.Linger
 	if err != nil {
-		f.kind = kindRefusal
-		f.payload, _ = json.Marshal(api.AsError(err)) // plain fields always encode
+		f.kind, f.payload = kindRefusal, c.encode(api.AsError(err))
 	}
-	if c.inFlight.Add(-1) == 0 {
+	if c.inFlight.Add(-1) == 0 && !c.unread.Load() {
 		hold = 0
 	}
 	c.send(f, hold)
 	c.answered.Store(true)
 	c.desk.inFlight.Add(-1)
+}
+
+type encodedRefusal struct {
+	api.Error
+	json []byte
+}
+
+// encode returns a refusal's JSON. An overloaded server gives the same one over and over, and can least afford it.
+func (c *conversation) encode(refusal *api.Error) []byte {
+	last := c.refusal.Load()
+	if last == nil || last.Error != *refusal {
+		last = &encodedRefusal{Error: *refusal}
+		last.json, _ = json.Marshal(refusal) // plain fields always encode
+		c.refusal.Store(last)
+	}
+	return last.json
 }

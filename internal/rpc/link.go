@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"keyferry.example/keyferry/internal/host"
@@ -15,6 +16,7 @@ import (
 type link struct {
 	client *Client
 	to     destination
+	calls  atomic.Int64 // in progress
 
 	mu       sync.Mutex
 	session  *session

@@ -274,3 +274,26 @@ func BenchmarkCall(b *testing.B) {
 		})
 	}
 }
+
+func TestAnotherConnectionOpensOnlyWhileTheOthersAreBusy(t *testing.T) {
+	r, dials := newRig(t), new(atomic.Int64)
+	c := r.client(r.enrol(mateID))
+	c.Connections = 2
+	c.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
+		dials.Add(1)
+		return new(net.Dialer).DialContext(ctx, network, address)
+	}
+	var results []<-chan error
+	for calls := 1; calls <= 3*busyCalls; calls++ {
+		results = append(results, r.startHold(c))
+		if want := min(1+(calls-1)/busyCalls, 2); dials.Load() != int64(want) {
+			t.Fatalf("%d calls took %d connections", calls, dials.Load())
+		}
+	}
+	close(r.release)
+	for _, result := range results {
+		if err := <-result; err != nil {
+			t.Error(err)
+		}
+	}
+}

@@ -95,8 +95,7 @@ func (s *session) call(ctx context.Context, w *waiter, request []byte) ([]byte, 
 	if !open {
 		return nil, s.cause
 	}
-	s.owed.Add(1)
-	leaves, hold := s.pace.book()
+	leaves, hold := s.pace.book(s.owed.Add(1))
 	s.send(frame{kind: kindRequest, call: call, payload: request}, hold)
 	err := host.ErrTimeout
 	select {
