@@ -22,7 +22,7 @@ func report(b *testing.B, name string, figures map[string]float64) {
 	})
 }
 
-// reportParts shows the bytes a version, values included, of each part of a base.
+// reportParts shows the bytes a version, values included, of each part of the top layer.
 func reportParts(b *testing.B, c *content, versions float64) {
 	figures := map[string]float64{}
 	for i, name := range []string{"nodes", "index", "fronts", "deep", "shallow", "pasts"} {
@@ -74,6 +74,33 @@ func BenchmarkOldLog(b *testing.B) {
 	w.benchLabel(b, "label", s, func() int { return w.pick.IntN(len(w.labels)) })
 	w.benchLabel(b, fmt.Sprintf("label-of-%d", w.labels[0].count), s, func() int { return 0 })
 	w.benchMove(b, c, benchSize, len(w.labels))
+}
+
+// BenchmarkDelta shows what a sixth of a move leaves in memory, and the delta that it makes.
+func BenchmarkDelta(b *testing.B) {
+	w, c := newWorkload(), newContent(benchBits, 0)
+	timeApply(b, c, w.past(*benchVersions))
+	c = merged(b, c, benchSize)
+	const size = benchSize + moveEpochs/6
+	apply := timeApply(b, c, func(yield func(kt.Position, *epoch.Slice) bool) {
+		for entry := kt.Position(benchSize); entry < kt.Position(size) && yield(entry, w.moveEpoch(benchSize, entry)); entry++ {
+		}
+	})
+	writes, disk, start := float64(len(w.labels)/6), host.Dir(b.TempDir()), time.Now()
+	d := c.draft(size, 1)
+	must(b, d.write(disk))
+	report(b, "write", map[string]float64{
+		"apply-ns": apply, "merge-ns": float64(time.Since(start)) / writes,
+		"tree-heap-B": float64(c.tree.Memory()) / writes, "labels-heap-B": float64(c.labels.Memory()) / writes,
+	})
+	c, err := d.open(disk, d.name())
+	must(b, err)
+	defer c.release()
+	reportParts(b, c, writes)
+	s := serving(c, size)
+	w.benchPaths(b, "lookup", s, func() []kt.Position { return frontier(size) })
+	w.benchPaths(b, "update-proof", s, func() []kt.Position { return frontier(size - kt.Size(w.pick.IntN(moveEpochs/6))) })
+	w.benchLabel(b, "label", s, func() int { return w.pick.IntN(len(w.labels)) })
 }
 
 // BenchmarkNewLog moves the labels of that partition into an empty log of the other suite.
