@@ -17,3 +17,6 @@ func (f *osFile) Evict(_, _ int64) {}
 
 // PreferHugePages does nothing, for the same reason.
 func PreferHugePages(unsafe.Pointer, int64) {}
+
+// Prefetch does nothing on this system.
+func Prefetch([]byte) {}

@@ -37,3 +37,12 @@ func PreferHugePages(start unsafe.Pointer, length int64) {
 		_, _, _ = unix.Syscall(unix.SYS_MADVISE, from, to-from, unix.MADV_HUGEPAGE) // only advice
 	}
 }
+
+// Prefetch advises the system to start reading part of a mapped file, and does not wait for it.
+func Prefetch(mapped []byte) {
+	start := uintptr(unsafe.Pointer(unsafe.SliceData(mapped)))
+	from := start &^ uintptr(os.Getpagesize()-1)
+	if len(mapped) > 0 {
+		_, _, _ = unix.Syscall(unix.SYS_MADVISE, from, start-from+uintptr(len(mapped)), unix.MADV_WILLNEED) // only advice
+	}
+}

@@ -83,7 +83,10 @@ func BenchmarkDelta(b *testing.B) {
 	c = merged(b, c, benchSize)
 	const size = benchSize + moveEpochs/6
 	apply := timeApply(b, c, func(yield func(kt.Position, *epoch.Slice) bool) {
-		for entry := kt.Position(benchSize); entry < kt.Position(size) && yield(entry, w.moveEpoch(benchSize, entry)); entry++ {
+		for entry := kt.Position(benchSize); entry < kt.Position(size); entry++ {
+			if !yield(entry, w.moveEpoch(benchSize, entry)) {
+				return
+			}
 		}
 	})
 	writes, disk, start := float64(len(w.labels)/6), host.Dir(b.TempDir()), time.Now()

@@ -2,6 +2,7 @@ package store
 
 import (
 	"flag"
+	"fmt"
 	"os"
 	"path/filepath"
 	"runtime/debug"
@@ -40,6 +41,35 @@ func BenchmarkCache(b *testing.B) {
 		must(b, p.withLayer(0, func(l *layer) error { return c.store.scrubLayer(l, checked.Unpaced) }))
 	}
 	c.lookUp("scrubbed", 5000)
+}
+
+// BenchmarkColdApply applies epochs of a move to a partition of which only the large nodes and the
+// index are cached, with and without prefetching.
+func BenchmarkColdApply(b *testing.B) {
+	w, c := newWorkload(), newContent(benchBits, 0)
+	timeApply(b, c, w.past(*benchVersions))
+	c = merged(b, c, benchSize)
+	entry := kt.Position(benchSize)
+	for _, cached := range []bool{true, false} {
+		for _, prefetch := range []bool{false, true} {
+			var spent time.Duration
+			writes := 0
+			for range 40 {
+				if l := c.top(); !cached {
+					nodes, fronts := l.parts[treeNodes], l.parts[labelFronts]
+					l.file.Evict(0, nodes.to-(nodes.to-nodes.from)/10)
+					l.file.Evict(nodes.to+checked.Stretch, fronts.to-nodes.to-2*checked.Stretch)
+				}
+				slice, start := w.moveEpoch(benchSize, entry), time.Now()
+				if prefetch {
+					must(b, c.prefetch(slice))
+				}
+				must(b, c.apply(entry, slice))
+				entry, spent, writes = entry+1, spent+time.Since(start), writes+len(slice.Writes)
+			}
+			report(b, fmt.Sprintf("cached=%v/prefetch=%v", cached, prefetch), map[string]float64{"ns/write": float64(spent) / float64(writes)})
+		}
+	}
 }
 
 type cacheBench struct {

@@ -84,6 +84,16 @@ func (c *content) apply(entry kt.Position, s *epoch.Slice) (err error) {
 	return nil
 }
 
+// prefetch starts the reads that applying a slice needs. A page fault holds up a processor until
+// the disk answers, so one at a time they would set the pace.
+func (c *content) prefetch(s *epoch.Slice) (err error) {
+	defer c.blame(&err)
+	defer checked.Catch(checked.Watch(), &err)
+	c.labels.Prefetch(s.Writes)
+	c.tree.Prefetch(s.Leaves)
+	return nil
+}
+
 func (c *content) admit(entry kt.Position, s *epoch.Slice) error {
 	ok := true
 	for i := range s.Writes {

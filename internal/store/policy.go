@@ -9,16 +9,13 @@ import (
 // deeper it goes, the more it writes, and the fewer files and dead tree nodes it leaves.
 // journal/deltas.md has the measurements behind the numbers.
 const (
-	// A delta is taken in once there is this many times as much above it, so each byte is written
-	// once more whenever the ratio of the data to the budget grows about fourfold.
-	deltaGrowth = 3
 	// A base is rewritten once this share of it lies above it.
 	baseShare = 2
 	// Bases are rewritten sooner if the dead bytes pass this share of the store's files. Partitions
 	// fill at the same pace, so with the last rule alone all would be at their largest at once.
 	deadShare = 8
 	// mostDeltaBytes keeps a partition's deltas within what the tree's references can reach.
-	mostDeltaBytes = 2 << 30
+	mostDeltaBytes = 1 << 30
 )
 
 // plan is a merge that is due.
@@ -39,12 +36,6 @@ func (c *content) mergeDepth() int {
 		return 0
 	case above >= min(c.layers[0].id.length/baseShare, mostDeltaBytes):
 		return 0
-	}
-	for depth := 1; depth < len(c.layers); depth++ {
-		length := c.layers[depth].id.length
-		if above -= length; above >= deltaGrowth*length {
-			return depth
-		}
 	}
 	if len(c.layers) < mostLayers {
 		return len(c.layers)

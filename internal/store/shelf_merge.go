@@ -42,7 +42,7 @@ func (s *shelf) merge(chosen []plan, drafts []*draft, asWriter func(func() error
 		if err != nil {
 			return err
 		}
-		err = next.top().warm()
+		err = s.warmNew(next.top())
 		if s.shed(next.top()); err == nil {
 			err = chosen[i].replace(next, asWriter)
 		}

@@ -36,12 +36,26 @@ func (l *layer) findParts() [allParts]stretch {
 // those that merges and scrubs pass through it would push out what readers need.
 func (s *shelf) caches(part int) bool {
 	switch {
-	case s.fileBytes() <= s.config.Cache:
+	case s.allCached():
 		return true
 	case s.sealed.Load(): // a returning phone reads one label, and hundreds of histories
 		return part != labelFronts && part != labelPasts
 	}
-	return part < busyParts
+	return part <= labelIndex || part < busyParts && s.bytesUpTo(part) <= s.config.Cache
+}
+
+func (s *shelf) allCached() bool { return s.fileBytes() <= s.config.Cache }
+
+// bytesUpTo returns the length, in all layers, of a part and of those that are busier.
+func (s *shelf) bytesUpTo(part int) (total int64) {
+	for c := range s.contents {
+		for _, l := range c.layers {
+			for _, at := range l.parts[:part+1] {
+				total += at.to - at.from
+			}
+		}
+	}
+	return total
 }
 
 // shed drops from the cache the parts of a layer that do not belong there.
@@ -109,11 +123,11 @@ func (s *Store) warmPart(ctx context.Context, l *layer, part int) error {
 	return nil
 }
 
-// warm readies a layer that was just written for lookups.
-func (l *layer) warm() (err error) {
+// warmNew readies a layer that was just written for lookups.
+func (s *shelf) warmNew(l *layer) (err error) {
 	buf := make([]byte, min(len(l.mapped), checked.Stretch))
-	for _, at := range l.parts[:busyParts] {
-		for ; err == nil && at.from < at.to; at.from += int64(len(buf)) {
+	for part, at := range l.parts[:busyParts] {
+		for ; err == nil && at.from < at.to && s.caches(part); at.from += int64(len(buf)) {
 			err = l.cache(buf, at, true)
 		}
 	}

@@ -38,7 +38,7 @@ func (f countingFile) Evict(offset, length int64) {
 
 const evicted = -1
 
-func wantReads(t *testing.T, s *Store, forLookups, others int) {
+func wantReads(t *testing.T, s *Store, cachedParts, forLookups, others int) {
 	t.Helper()
 	b := s.partitions[0].content.Load().top()
 	for part, at := range b.parts {
@@ -46,7 +46,7 @@ func wantReads(t *testing.T, s *Store, forLookups, others int) {
 			continue
 		}
 		want := others
-		if part < busyParts {
+		if part < cachedParts {
 			want = forLookups
 		}
 		if reads := b.file.(countingFile).reads; at.from == at.to || reads[at.from] != want || reads[at.to-1] != want {
@@ -57,24 +57,29 @@ func wantReads(t *testing.T, s *Store, forLookups, others int) {
 
 func TestOnlyWhatLookupsReadIsCachedIfAllWouldNotFit(t *testing.T) {
 	for name, c := range map[string]struct {
-		cache                    int64
+		room, cachedParts        int // the parts that fit, and those that are favoured
 		merged, warmed, scrubbed int
 	}{
-		"plenty": {1 << 30, 0, 1, 2},
-		"scarce": {1000, evicted, 0, evicted},
+		"plenty":             {allParts + 1, busyParts, 0, 1, 2},
+		"scarce":             {busyParts, busyParts, evicted, 0, evicted},
+		"no room for fronts": {1, labelFronts, evicted, 0, evicted},
 	} {
 		t.Run(name, func(t *testing.T) {
 			m, disk := newModel(17, 0).grow(20, 8), countingDisk{sim.NewDisk(1)}
 			config := m.config(0)
-			config.Cache = c.cache
+			if c.room <= allParts {
+				sample := open(t, sim.NewDisk(1), config)
+				must(t, errors.Join(m.feed(sample, 20), mergeAt(sample, 0)))
+				config.Cache = sample.bytesUpTo(c.room-1)
+			}
 			s := open(t, disk, config)
-			must(t, errors.Join(m.feed(s, 10), s.relieve(t.Context(), 0), m.feed(s, 20), s.relieve(t.Context(), 0)))
-			wantReads(t, s, 2, c.merged)
+			must(t, errors.Join(m.feed(s, 20), mergeAt(s, 0), mergeAt(s, 0))) // a merge goes by the files from before it
+			wantReads(t, s, c.cachedParts, 2, c.merged)
 			s = open(t, disk, config)
 			must(t, s.warm(t.Context()))
-			wantReads(t, s, 2, c.warmed)
+			wantReads(t, s, c.cachedParts, 2, c.warmed)
 			must(t, s.scrub(checked.Unpaced))
-			wantReads(t, s, 3, c.scrubbed)
+			wantReads(t, s, c.cachedParts, 3, c.scrubbed)
 		})
 	}
 }

@@ -64,10 +64,16 @@ func (b *layer) locate(hash *epoch.LabelHash) int {
 
 // front returns the i-th label's hash, and its front without the checksum.
 func (b *layer) front(i int) (*epoch.LabelHash, cursor) {
+	hash, sealed := b.sealedFront(i)
+	return hash, checked.Open(sealed, frontTag(hash))
+}
+
+// sealedFront finds a front without reading it.
+func (b *layer) sealedFront(i int) (*epoch.LabelHash, []byte) {
 	hash, from := b.entry(i)
 	to := len(b.fronts)
 	if i+1 < b.len() {
 		to = offsetAt(b.index, (i+1)*entrySize+hashSize) // if that is wrong, so is the front's checksum
 	}
-	return hash, checked.Open(checked.Cut(b.fronts, from, to), frontTag(hash))
+	return hash, checked.Cut(b.fronts, from, to)
 }

@@ -20,23 +20,30 @@ type label struct {
 
 // run is what a scan has left of one layer's index.
 type run struct {
+	layer     *layer
 	next, end int
-	hash      *epoch.LabelHash // of the next, or nil at the end
+	hash      *epoch.LabelHash // of the next label, if the layer has one
+	front     int              // its offset
 }
 
 func (b *layer) run(from, to epoch.Rank) run {
 	firstAt := func(rank epoch.Rank) int {
 		return sort.Search(b.len(), func(i int) bool { hash, _ := b.entry(i); return b.bits.Rank(*hash) >= rank })
 	}
-	return b.runFrom(firstAt(from), firstAt(to))
-}
-
-func (b *layer) runFrom(next, end int) run {
-	r := run{next: next, end: end}
-	if next < end {
-		r.hash, _ = b.entry(next)
+	r := run{layer: b, next: firstAt(from), end: firstAt(to)}
+	if r.next < r.end {
+		r.hash, r.front = b.entry(r.next)
 	}
 	return r
+}
+
+func (r *run) advance() {
+	previous := r.front
+	r.next++
+	if r.next < r.layer.len() {
+		r.hash, r.front = r.layer.entry(r.next)
+		r.layer.readAhead(previous, r.front)
+	}
 }
 
 // each yields the labels with ranks in [from, to), in order of hash.
@@ -53,9 +60,10 @@ func (t *Table) each(from, to epoch.Rank, yield func(label) bool) {
 		if len(changed) > 0 && *changed[0].hash == *next.hash {
 			next.id, next.changed, changed = changed[0].id, true, changed[1:]
 		}
-		for depth, r := range runs {
-			if r.hash != nil && *r.hash == *next.hash {
-				next.places[depth], runs[depth] = int32(r.next+1), t.layers[depth].runFrom(r.next+1, r.end)
+		for depth := range runs {
+			if r := &runs[depth]; r.next < r.end && *r.hash == *next.hash {
+				next.places[depth] = int32(r.next + 1)
+				r.advance()
 			}
 		}
 		if !yield(next) {
@@ -70,7 +78,7 @@ func least(runs []run, changed []changedLabel) (hash *epoch.LabelHash) {
 		hash = changed[0].hash
 	}
 	for _, r := range runs {
-		if r.hash != nil && (hash == nil || compare(r.hash, hash) < 0) {
+		if r.next < r.end && (hash == nil || compare(r.hash, hash) < 0) {
 			hash = r.hash
 		}
 	}

@@ -109,7 +109,7 @@ func (in *insertion) insert(n *node, leaves []kt.Leaf, out []byte) []byte {
 	} else {
 		in.fillFork(n, leaves, &current)
 	}
-	n.ref, n.leaves = ref(memory)<<regionShift|ref(in.arena.Put(in.record)), nil
+	n.ref, n.leaves = memory.ref(int(in.arena.Put(in.record))), nil
 	return current.appendTo(out)
 }
 

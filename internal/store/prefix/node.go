@@ -29,26 +29,47 @@ const keyBits = 8 * len(kt.SearchKey{})
 
 var le = binary.LittleEndian
 
-// ref locates a record: a region in the top two bits, and a place within it.
+// ref locates a record: a region in the top bits, and a place within it.
 type ref uint32
 
+// region is the top three bits of a ref. All but the deltas' leave the third to the place.
 type region uint8
 
 const (
 	// The few large nodes lie together, so they stay cached however large the file is.
 	// Each small subtree is contiguous, so a path touches one or two pages that might not be.
-	lower region = iota
-	upper
-	memory
-	// delta is the nodes of all the deltas, as if they lay end to end.
-	delta
+	lower  region = 0b000
+	upper  region = 0b010
+	memory region = 0b100
+	// These are the same regions of all the deltas, as if they lay end to end.
+	deltaLower region = 0b110
+	deltaUpper region = 0b111
 
-	regionShift = 30
+	regionShift = 29
 	alignment   = 4
 )
 
-func (r ref) region() region { return region(r >> regionShift) }
-func (r ref) place() int     { return int(r % (1 << regionShift)) }
+func (in region) ref(place int) ref { return ref(in)<<regionShift | ref(place) }
+
+func (in region) isLower() bool { return in == lower || in == deltaLower }
+
+// bytes returns how far a ref can reach into the region.
+func (in region) bytes() int64 {
+	if in >= deltaLower {
+		return alignment << regionShift
+	}
+	return 2 * alignment << regionShift
+}
+
+func (r ref) region() region {
+	in := region(r >> regionShift)
+	if in < deltaLower {
+		in &^= 1
+	}
+	return in
+}
+
+func (r ref) place() int { return int(r - r.region().ref(0)) }
 
 // nodeID is 1 for the root, and 2i and 2i+1 for the children of i. It is 0 where that overflows.
 type nodeID uint64
@@ -87,21 +108,23 @@ func appendFork(out []byte, children *[2]node) []byte {
 
 // unverified returns a record and what follows it, or nothing if there is no such place.
 func (v *view) unverified(r ref) []byte {
-	at := r.place() * alignment
-	switch r.region() {
-	case memory:
+	if r.region() == memory {
 		return v.blocks.From(arena.Ref(r.place()))
-	case delta:
-		for _, nodes := range v.deltas {
-			if at < len(nodes) {
-				return nodes[at:]
-			}
-			at -= len(nodes)
-		}
-		return nil
 	}
-	region := v.regions[r.region()]
-	return region[min(at, len(region)):]
+	nodes, at := v.section(r)
+	return nodes[at:]
+}
+
+// section returns the part of a file that has a record, and the record's offset there.
+func (v *view) section(r ref) (nodes []byte, at int) {
+	at = r.place() * alignment
+	for _, nodes := range v.regions[r.region()] {
+		if at < len(nodes) {
+			return nodes, at
+		}
+		at -= len(nodes)
+	}
+	return nil, 0
 }
 
 // record returns the bucket or fork of a node that has one.

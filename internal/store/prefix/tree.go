@@ -42,9 +42,8 @@ type Tree struct {
 // view is all that a reader needs.
 type view struct {
 	root    node
-	size    kt.Size        // at least that of the last entry with a leaf
-	regions [memory][]byte // the base's nodes
-	deltas  [][]byte       // each delta's nodes
+	size    kt.Size                  // at least that of the last entry with a leaf
+	regions [deltaUpper + 1][][]byte // a section of each layer that has the region
 	blocks  arena.Blocks
 
 	stored    []historyFile        // each layer's histories, from the base up
@@ -83,13 +82,19 @@ func (l *Layout) Offsets() (histories, nodes, end int64) { return l.lists, l.dir
 // The tree must not be in use yet.
 func (t *Tree) Stack(file []byte, l *Layout, size kt.Size) {
 	section := func(from, to int64) []byte { return checked.Cut(file, int(from), int(to)) }
-	if len(t.stored) == 0 {
-		t.regions[lower], t.regions[upper] = section(l.lower, l.upper), section(l.upper, l.end)
-	} else {
-		t.deltas = append(t.deltas, section(l.lower, l.end))
-	}
+	small, large := regionsAt(len(t.stored))
+	t.regions[small] = append(t.regions[small], section(l.lower, l.upper))
+	t.regions[large] = append(t.regions[large], section(l.upper, l.end))
 	t.size, t.stored = size, append(t.stored, l.histories(file))
 	t.root.decode(checked.Cut(l.root, 0, edgeSize), l.root[edgeSize:])
+}
+
+// regionsAt returns the regions of the layer that has so many below it.
+func regionsAt(depth int) (small, large region) {
+	if depth == 0 {
+		return lower, upper
+	}
+	return deltaLower, deltaUpper
 }
 
 // Memory returns the bytes held for changes since the top layer. Only the writer may call it.

@@ -17,13 +17,16 @@ var errTooLarge = errors.New("a partition's prefix tree has outgrown its file fo
 // none, and otherwise a delta. It leaves out the spans that are no longer worth keeping at the given size.
 func (s *Snapshot) Write(out *checked.Writer, size kt.Size, keep int) (Layout, error) {
 	w := &treeWriter{view: s.view, out: out, keep: keep}
-	if keep == 0 {
-		w.upper = make([]byte, 0, len(s.regions[upper])*5/4)
-	} else {
-		for _, nodes := range s.deltas[:keep-1] {
-			w.keptBytes += int64(len(nodes))
+	for in, sections := range s.regions {
+		kept := min(keep, len(sections))
+		if region(in) >= deltaLower {
+			kept = max(keep-1, 0)
+		}
+		for _, nodes := range sections[:kept] {
+			w.kept[in] += int64(len(nodes))
 		}
 	}
+	w.small, w.large = regionsAt(keep)
 	w.size = size
 	l := Layout{lists: out.Offset()}
 	directory := w.writeLists()
@@ -34,7 +37,7 @@ func (s *Snapshot) Write(out *checked.Writer, size kt.Size, keep int) (Layout, e
 	l.upper = out.Offset()
 	out.Add(w.upper)
 	l.end, l.root = out.Offset(), append(w.root.appendEdge(nil), w.root.spans...)
-	if w.keptBytes+l.end-l.lists >= alignment<<regionShift {
+	if w.kept[w.small]+w.kept[w.large]+l.end-l.lists >= w.small.bytes() {
 		return l, errTooLarge
 	}
 	return l, nil
@@ -42,11 +45,12 @@ func (s *Snapshot) Write(out *checked.Writer, size kt.Size, keep int) (Layout, e
 
 type treeWriter struct {
 	view
-	out        *checked.Writer
-	keep       int
-	keptBytes  int64 // of the nodes in the deltas that it keeps
-	lowerStart int64
-	upper      []byte // about a hundredth of the file
+	out          *checked.Writer
+	keep         int
+	kept         [deltaUpper + 1]int64 // bytes of each region, in the layers that stay
+	small, large region
+	lowerStart   int64
+	upper        []byte // about a hundredth of a base
 
 	record    []byte
 	rootSpans []byte
@@ -112,26 +116,21 @@ func (w *treeWriter) write(n *node, spans *[]byte) {
 }
 
 // keeps reports whether a record is in a layer that stays. Its whole subtree then is too.
-func (w *treeWriter) keeps(r ref) bool {
-	if r.region() == delta {
-		return int64(r.place())*alignment < w.keptBytes
-	}
-	return r.region() != memory && w.keep > 0
-}
+func (w *treeWriter) keeps(r ref) bool { return int64(r.place())*alignment < w.kept[r.region()] }
 
 // place writes w.record in the region for a node with that many leaves.
 func (w *treeWriter) place(count uint32) ref {
-	if w.keep == 0 && count > upperLeaves {
-		r := ref(upper)<<regionShift | ref(len(w.upper)/alignment)
+	if count > upperLeaves {
+		r := w.refAt(w.large, int64(len(w.upper)))
 		w.upper = checked.Seal(append(w.upper, w.record...), len(w.upper), checked.Tag(r))
 		return r
 	}
-	in := lower
-	if w.keep > 0 {
-		in = delta
-	}
-	r := ref(in)<<regionShift | ref((w.keptBytes+w.out.Offset()-w.lowerStart)/alignment)
+	r := w.refAt(w.small, w.out.Offset()-w.lowerStart)
 	w.record = checked.Seal(w.record, 0, checked.Tag(r))
 	w.out.Add(w.record)
 	return r
+}
+
+func (w *treeWriter) refAt(in region, offset int64) ref {
+	return in.ref(int((w.kept[in] + offset) / alignment))
 }
