@@ -2,66 +2,107 @@
 
 package lanes
 
-import "simd/archsimd"
-
-// The field of 2^255 - 19 has limbs of 51 bits.
+// The field of 2^255 - 19 has limbs of 51 bits. A product that passes the last limb wraps around, times 19.
 const edRadix = 51
 
 var (
-	edMask     = repeat[int64](1<<edRadix - 1)
-	edScale    = repeat(1.0 / (1 << edRadix))
-	edNineteen = newConstant(19, 1)
+	edMask          = repeat[int64](1<<edRadix - 1)
+	edScale         = repeat(1.0 / (1 << edRadix))
+	edNineteen      = repeat[int64](19)
+	edFloatNineteen = repeat(19.0)
 )
 
 // edMul sets out to a×b. The product of their magnitudes, M, must be at most 16. The limbs of the
 // result are within 2^17 of the range from 0 to 2^51.
 //
-// A column is at most 77M×2^102, and is rounded at most eight times, so its rest is at most 154M×2^51.
-// What the column below carries into it is at most 95M×2^51. Their sum is under 2^63.
+// A column is at most 77M×2^102, and each of its terms is rounded at most eight times, so the estimate
+// leaves at most 155M×2^51. The column below carries in at most 95M×2^51. Their sum is under 2^63.
 func edMul(out, a, b *element) {
-	scale, nineteen := archsimd.LoadFloat64x8(&edScale), edNineteen.load()
-	a0, b0 := widen(load(&a[0])), widen(load(&b[0])).scaled(scale)
-	a1, b1 := widen(load(&a[1])), widen(load(&b[1])).scaled(scale)
-	a2, b2 := widen(load(&a[2])), widen(load(&b[2])).scaled(scale)
-	a3, b3 := widen(load(&a[3])), widen(load(&b[3])).scaled(scale)
-	a4, b4 := widen(load(&a[4])), widen(load(&b[4])).scaled(scale)
+	scale, nineteen := loadFloats(&edScale), loadFloats(&edFloatNineteen)
+	b0 := load(&b[0]).ConvertToFloat64().Mul(scale)
+	b1 := load(&b[1]).ConvertToFloat64().Mul(scale)
+	b2 := load(&b[2]).ConvertToFloat64().Mul(scale)
+	b3 := load(&b[3]).ConvertToFloat64().Mul(scale)
+	b4 := load(&b[4]).ConvertToFloat64().Mul(scale)
+	x := load(&a[0]).ConvertToFloat64()
+	c0, c1, c2, c3, c4 := x.Mul(b0), x.Mul(b1), x.Mul(b2), x.Mul(b3), x.Mul(b4)
+	x, b4 = load(&a[1]).ConvertToFloat64(), b4.Mul(nineteen)
+	c0, c1, c2, c3, c4 = x.MulAdd(b4, c0), x.MulAdd(b0, c1), x.MulAdd(b1, c2), x.MulAdd(b2, c3), x.MulAdd(b3, c4)
+	x, b3 = load(&a[2]).ConvertToFloat64(), b3.Mul(nineteen)
+	c0, c1, c2, c3, c4 = x.MulAdd(b3, c0), x.MulAdd(b4, c1), x.MulAdd(b0, c2), x.MulAdd(b1, c3), x.MulAdd(b2, c4)
+	x, b2 = load(&a[3]).ConvertToFloat64(), b2.Mul(nineteen)
+	c0, c1, c2, c3, c4 = x.MulAdd(b2, c0), x.MulAdd(b3, c1), x.MulAdd(b4, c2), x.MulAdd(b0, c3), x.MulAdd(b1, c4)
+	x, b1 = load(&a[4]).ConvertToFloat64(), b1.Mul(nineteen)
+	c0, c1, c2, c3, c4 = x.MulAdd(b1, c0), x.MulAdd(b2, c1), x.MulAdd(b3, c2), x.MulAdd(b4, c3), x.MulAdd(b0, c4)
+	edMulExactly(out, a, b, c0.ConvertToInt64(), c1.ConvertToInt64(), c2.ConvertToInt64(), c3.ConvertToInt64(), c4.ConvertToInt64())
+}
 
-	// A limb of b is multiplied by 19 from the column on in which it wraps around.
-	r4, h4 := a0.times(b4).plus(a1, b3).plus(a2, b2).plus(a3, b1).plus(a4, b0).split(edRadix)
-	b4 = b4.times(nineteen)
-	r3, h3 := a0.times(b3).plus(a1, b2).plus(a2, b1).plus(a3, b0).plus(a4, b4).split(edRadix)
-	r4, b3 = r4.Add(h3), b3.times(nineteen)
-	r2, h2 := a0.times(b2).plus(a1, b1).plus(a2, b0).plus(a3, b4).plus(a4, b3).split(edRadix)
-	r3, b2 = r3.Add(h2), b2.times(nineteen)
-	r1, h1 := a0.times(b1).plus(a1, b0).plus(a2, b4).plus(a3, b3).plus(a4, b2).split(edRadix)
-	r2, b1 = r2.Add(h1), b1.times(nineteen)
-	r0, h0 := a0.times(b0).plus(a1, b4).plus(a2, b3).plus(a3, b2).plus(a4, b1).split(edRadix)
-	edCarry(out, r0.Add(h4.Mul(nineteen.low)), r1.Add(h0), r2, r3, r4)
+func edMulExactly(out, a, b *element, h0, h1, h2, h3, h4 ints) {
+	nineteen := load(&edNineteen)
+	c0, c1, c2, c3, c4 := edMove(h4.Mul(nineteen), h0), edMove(h0, h1), edMove(h1, h2), edMove(h2, h3), edMove(h3, h4)
+	b0, b1, b2, b3, b4 := load(&b[0]), load(&b[1]), load(&b[2]), load(&b[3]), load(&b[4])
+	x := load(&a[0])
+	c0, c1, c2, c3, c4 = c0.Add(x.Mul(b0)), c1.Add(x.Mul(b1)), c2.Add(x.Mul(b2)), c3.Add(x.Mul(b3)), c4.Add(x.Mul(b4))
+	x, b4 = load(&a[1]), b4.Mul(nineteen)
+	c0, c1, c2, c3, c4 = c0.Add(x.Mul(b4)), c1.Add(x.Mul(b0)), c2.Add(x.Mul(b1)), c3.Add(x.Mul(b2)), c4.Add(x.Mul(b3))
+	x, b3 = load(&a[2]), b3.Mul(nineteen)
+	c0, c1, c2, c3, c4 = c0.Add(x.Mul(b3)), c1.Add(x.Mul(b4)), c2.Add(x.Mul(b0)), c3.Add(x.Mul(b1)), c4.Add(x.Mul(b2))
+	x, b2 = load(&a[3]), b2.Mul(nineteen)
+	c0, c1, c2, c3, c4 = c0.Add(x.Mul(b2)), c1.Add(x.Mul(b3)), c2.Add(x.Mul(b4)), c3.Add(x.Mul(b0)), c4.Add(x.Mul(b1))
+	x, b1 = load(&a[4]), b1.Mul(nineteen)
+	c0, c1, c2, c3, c4 = c0.Add(x.Mul(b1)), c1.Add(x.Mul(b2)), c2.Add(x.Mul(b3)), c3.Add(x.Mul(b4)), c4.Add(x.Mul(b0))
+	edCarry(out, c0, c1, c2, c3, c4)
 }
 
 // edSquare is edMul of a by itself, in 15 products for 25.
 func edSquare(out, a *element) {
-	scale, nineteen := archsimd.LoadFloat64x8(&edScale), edNineteen.load()
-	a0, a1, a2, a3, a4 := widen(load(&a[0])), widen(load(&a[1])), widen(load(&a[2])), widen(load(&a[3])), widen(load(&a[4]))
-	s0, s1, s2 := a0.scaled(scale), a1.scaled(scale), a2.scaled(scale)
-	twice0, twice1, wrap := s0.twice(), s1.twice(), nineteen.scaled(scale)
-	wrapped3, wrapped4 := a3.times(wrap), a4.times(wrap)
-	twiceWrapped4 := wrapped4.twice()
-
-	r4, h4 := s2.times(a2).plus(twice0, a4).plus(twice1, a3).split(edRadix)
-	r3, h3 := twice0.times(a3).plus(twice1, a2).plus(wrapped4, a4).split(edRadix)
-	r2, h2 := s1.times(a1).plus(twice0, a2).plus(twiceWrapped4, a3).split(edRadix)
-	r1, h1 := twice0.times(a1).plus(wrapped3, a3).plus(twiceWrapped4, a2).split(edRadix)
-	r0, h0 := s0.times(a0).plus(wrapped3.twice(), a2).plus(twiceWrapped4, a1).split(edRadix)
-	edCarry(out, r0.Add(h4.Mul(nineteen.low)), r1.Add(h0), r2.Add(h1), r3.Add(h2), r4.Add(h3))
+	scale := loadFloats(&edScale)
+	wrap := scale.Mul(loadFloats(&edFloatNineteen))
+	a0 := load(&a[0]).ConvertToFloat64()
+	a1 := load(&a[1]).ConvertToFloat64()
+	a2 := load(&a[2]).ConvertToFloat64()
+	a3 := load(&a[3]).ConvertToFloat64()
+	a4 := load(&a[4]).ConvertToFloat64()
+	x := a0.Mul(scale)
+	twice := x.Add(x)
+	c0, c1, c2, c3, c4 := x.Mul(a0), twice.Mul(a1), twice.Mul(a2), twice.Mul(a3), twice.Mul(a4)
+	x = a1.Mul(scale)
+	twice = x.Add(x)
+	c2, c3, c4 = x.MulAdd(a1, c2), twice.MulAdd(a2, c3), twice.MulAdd(a3, c4)
+	c4 = a2.Mul(scale).MulAdd(a2, c4)
+	x = a3.Mul(wrap)
+	c0, c1 = x.Add(x).MulAdd(a2, c0), x.MulAdd(a3, c1)
+	x = a4.Mul(wrap)
+	twice = x.Add(x)
+	c0, c1, c2, c3 = twice.MulAdd(a1, c0), twice.MulAdd(a2, c1), twice.MulAdd(a3, c2), x.MulAdd(a4, c3)
+	edSquareExactly(out, a, c0.ConvertToInt64(), c1.ConvertToInt64(), c2.ConvertToInt64(), c3.ConvertToInt64(), c4.ConvertToInt64())
 }
 
-func edCarry(out *element, l0, l1, l2, l3, l4 ints) {
+func edSquareExactly(out, a *element, h0, h1, h2, h3, h4 ints) {
+	nineteen := load(&edNineteen)
+	c0, c1, c2, c3, c4 := edMove(h4.Mul(nineteen), h0), edMove(h0, h1), edMove(h1, h2), edMove(h2, h3), edMove(h3, h4)
+	a0, a1, a2, a3, a4 := load(&a[0]), load(&a[1]), load(&a[2]), load(&a[3]), load(&a[4])
+	twice := a0.Add(a0)
+	c0, c1, c2, c3, c4 = c0.Add(a0.Mul(a0)), c1.Add(twice.Mul(a1)), c2.Add(twice.Mul(a2)), c3.Add(twice.Mul(a3)), c4.Add(twice.Mul(a4))
+	twice = a1.Add(a1)
+	c2, c3, c4 = c2.Add(a1.Mul(a1)), c3.Add(twice.Mul(a2)), c4.Add(twice.Mul(a3)).Add(a2.Mul(a2))
+	x := a3.Mul(nineteen)
+	c0, c1 = c0.Add(x.Add(x).Mul(a2)), c1.Add(x.Mul(a3))
+	x = a4.Mul(nineteen)
+	twice = x.Add(x)
+	c0, c1, c2, c3 = c0.Add(twice.Mul(a1)), c1.Add(twice.Mul(a2)), c2.Add(twice.Mul(a3)), c3.Add(x.Mul(a4))
+	edCarry(out, c0, c1, c2, c3, c4)
+}
+
+// edMove returns what a column gains from the estimate of the one below, less what it gives to the next.
+func edMove(below, own ints) ints { return below.Sub(own.ShiftAllLeft(edRadix)) }
+
+func edCarry(out *element, c0, c1, c2, c3, c4 ints) {
 	m := load(&edMask)
 	out.store(
-		l0.And(m).Add(l4.ShiftAllRight(edRadix).Mul(load(&edNineteen.low))),
-		l1.And(m).Add(l0.ShiftAllRight(edRadix)),
-		l2.And(m).Add(l1.ShiftAllRight(edRadix)),
-		l3.And(m).Add(l2.ShiftAllRight(edRadix)),
-		l4.And(m).Add(l3.ShiftAllRight(edRadix)))
+		c0.And(m).Add(c4.ShiftAllRight(edRadix).Mul(load(&edNineteen))),
+		c1.And(m).Add(c0.ShiftAllRight(edRadix)),
+		c2.And(m).Add(c1.ShiftAllRight(edRadix)),
+		c3.And(m).Add(c2.ShiftAllRight(edRadix)),
+		c4.And(m).Add(c3.ShiftAllRight(edRadix)))
 }

@@ -16,9 +16,17 @@ type (
 //
 // Sums and differences are not carried. The magnitude of an element counts the products that were
 // added or subtracted to make it, and each field's multiplication says what magnitudes it takes.
+//
+// The vector package has no widening multiplication for these registers, so both fields multiply in two
+// passes. The first estimates each column of products in floating point, divided by the limbs' base. The
+// second computes the columns in integers, modulo 2^64, and moves each estimate to the next column. What
+// stays behind is only the estimate's error, which fits in 64 bits and so is exact. The passes are
+// separate functions because Go allocates only 15 vector registers, and would spill if it saw both at once.
 type element [5][Width]int64
 
 func load(v *[Width]int64) ints { return archsimd.LoadInt64x8(v) }
+
+func loadFloats(v *[Width]float64) floats { return archsimd.LoadFloat64x8(v) }
 
 func repeat[T int64 | float64](x T) [Width]T { return [Width]T{x, x, x, x, x, x, x, x} }
 
@@ -77,43 +85,3 @@ func (e *element) setLane(lane int, a *element, from int) {
 		e[i][lane] = a[i][from]
 	}
 }
-
-// wide is a number of up to 115 bits, such as a sum of products of limbs. The vector package has no
-// widening multiplication for these registers. But an integer multiplication gives the low 64 bits
-// exactly, a floating-point one gives the high 50 or so, and together they determine the number.
-type wide struct {
-	low  ints   // modulo 2^64
-	near floats // rounded, and perhaps scaled by a power of two
-}
-
-func widen(v ints) wide { return wide{v, v.ConvertToFloat64()} }
-
-func (a wide) scaled(by floats) wide { return wide{a.low, a.near.Mul(by)} }
-
-func (a wide) twice() wide { return wide{a.low.Add(a.low), a.near.Add(a.near)} }
-
-func (a wide) times(b wide) wide { return wide{a.low.Mul(b.low), a.near.Mul(b.near)} }
-
-// plus returns w + a×b.
-func (w wide) plus(a, b wide) wide {
-	return wide{w.low.Add(a.low.Mul(b.low)), a.near.MulAdd(b.near, w.near)}
-}
-
-// split returns two numbers such that w is exactly high×2^radix + rest, given that w.near is scaled by
-// 2^-radix. The rest is as large as the rounding error, and both must fit in 64 signed bits.
-func (w wide) split(radix uint64) (rest, high ints) {
-	high = w.near.ConvertToInt64()
-	return w.low.Sub(high.ShiftAllLeft(radix)), high
-}
-
-// constant is a wide number in memory.
-type constant struct {
-	low  [Width]int64
-	near [Width]float64
-}
-
-func newConstant(x int64, scale float64) constant {
-	return constant{repeat(x), repeat(float64(x) * scale)}
-}
-
-func (c *constant) load() wide { return wide{load(&c.low), archsimd.LoadFloat64x8(&c.near)} }
