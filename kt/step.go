@@ -29,7 +29,7 @@ func (k *VRFKey) Step(label []byte, version Version) Step {
 
 // Steps returns the Step for each of the versions.
 func (k *VRFKey) Steps(label []byte, versions []Version) []Step {
-	return k.StepsForAll([]LabelVersions{{label, versions}})[0]
+	return k.StepsForAll([]LabelVersions{{label, versions}}, nil)[0]
 }
 
 // LabelVersions names some versions of one label.
@@ -40,17 +40,21 @@ type LabelVersions struct {
 
 // StepsForAll returns the Steps of many labels. With the vector code, proofs that are made together
 // cost a fraction of those made one by one. Thirty or so get all of that gain.
-func (k *VRFKey) StepsForAll(labels []LabelVersions) [][]Step {
+// Unless yield is nil, it is called after each stretch of work, which takes under a millisecond.
+func (k *VRFKey) StepsForAll(labels []LabelVersions, yield func()) [][]Step {
 	var inputs [][]byte
 	for _, l := range labels {
 		for _, version := range l.Versions {
 			inputs = append(inputs, vrfInput(l.Label, version))
 		}
 	}
-	if len(inputs) == 0 {
-		return make([][]Step, len(labels))
+	steps, proved := make([][]Step, len(labels)), make([]vrf.Evaluation, 0, len(inputs))
+	for batch := range slices.Chunk(inputs, vrf.BatchSize()) {
+		proved = append(proved, k.key.Prove(batch...)...)
+		if yield != nil {
+			yield()
+		}
 	}
-	steps, proved := make([][]Step, len(labels)), k.key.Prove(inputs...)
 	for i, l := range labels {
 		steps[i] = slices.Grow(steps[i], len(l.Versions))
 		for j, version := range l.Versions {

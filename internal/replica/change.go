@@ -111,46 +111,83 @@ func (w *writer) awaitOrFinal(ctx context.Context, size kt.Size, deadline time.D
 // decideAll has bulk work wait for processors that updates and lookups leave idle.
 func (w *writer) decideAll(ctx context.Context, v *follow.View, changes []*change) error {
 	if len(changes) == 1 {
-		return w.decide(v, changes[0])
+		return w.decideTogether(v, changes, func() {})
 	}
-	return inTurns(ctx, w.env.Scheduler, admission.Write, changes, func(c *change) error { return w.decide(v, c) })
-}
-
-// labelsPerTurn is how many of the operator's writes are prepared before other bulk work may go ahead.
-const labelsPerTurn = 16
-
-// inTurns does a job for each item, as bulk work.
-func inTurns[T any](ctx context.Context, s *admission.Scheduler, class admission.Class, items []T, job func(T) error) error {
-	chunks := slices.Collect(slices.Chunk(items, labelsPerTurn))
-	return s.Each(ctx, class, len(chunks), func(i int, turn *admission.Turn) error {
-		for _, item := range chunks[i] {
-			if err := job(item); err != nil {
-				return err
-			}
-			turn.Yield()
-		}
-		return nil
+	return inTurns(ctx, w.env.Scheduler, admission.Write, changes, func(chunk []*change, yield func()) error {
+		return w.decideTogether(v, chunk, yield)
 	})
 }
 
-// decide applies a change's rule to the label as v shows it, and prepares the write if there is one.
-func (w *writer) decide(v *follow.View, c *change) error {
+// labelsPerTurn is how many of the operator's writes are prepared before other bulk work may go ahead.
+// Their VRF inputs are evaluated together, and those of new labels just fill the vector code's batch.
+const labelsPerTurn = 16
+
+// inTurns does a job for each chunk of items, as bulk work. The job yields between its steps.
+func inTurns[T any](ctx context.Context, s *admission.Scheduler, class admission.Class, items []T, job func(chunk []T, yield func()) error) error {
+	chunks := slices.Collect(slices.Chunk(items, labelsPerTurn))
+	return s.Each(ctx, class, len(chunks), func(i int, turn *admission.Turn) error { return job(chunks[i], turn.Yield) })
+}
+
+// unprepared is a change's new draft, with what its write needs from the label's record.
+type unprepared struct {
+	*change
+	draft write.Draft
+	keys  []kt.SearchKey // of the draft's versions, where the record has them
+}
+
+func (u *unprepared) stored(v kt.Version) (kt.Step, bool) {
+	key := u.keys[v-u.draft.First]
+	return kt.Step{Version: v, Key: key}, key != kt.SearchKey{}
+}
+
+// decideTogether decides each change, and prepares the writes that are new.
+func (w *writer) decideTogether(v *follow.View, changes []*change, yield func()) error {
+	var (
+		drafts  []*unprepared
+		growths []write.Growth
+	)
+	for _, c := range changes {
+		u, err := w.decide(v, c)
+		if err != nil {
+			return err
+		}
+		if u != nil {
+			drafts, growths = append(drafts, u), append(growths, u.draft.Growth(w.rehearsals.find(c.hash)))
+		}
+		yield()
+	}
+	for i, steps := range w.preparer.Steps(growths, yield) {
+		u := drafts[i]
+		u.prepared = new(w.preparer.Prepare(u.draft, u.stored, steps...))
+		u.prepared.Checked = v.Size()
+		if w.rehearsals.haveRoom(w.env.Host.Uptime()) { // for a retry
+			w.rehearsals.put(u.hash, steps)
+		}
+	}
+	return nil
+}
+
+// decide applies a change's rule to the label as v shows it. It returns nil unless that takes a write
+// which is not yet prepared.
+func (w *writer) decide(v *follow.View, c *change) (u *unprepared, err error) {
 	s := standing{change: c, head: v.Head, frozen: w.bits.Rank(c.hash) < v.Head.Marks.Fenced}
 	if err := loadLabel(v, w.bits, c.hash, v.Size(), &s.Record); err != nil {
-		return err
+		return nil, err
 	}
 	defer s.Release()
 	draft := c.rule(&s)
-	if c.due = draft != nil; c.due {
-		if c.prepared == nil || c.prepared.Kind != draft.Kind || c.prepared.First != draft.First {
-			c.prepared = new(w.preparer.Prepare(*draft, s.StoredStep, w.rehearsals.find(c.hash)...))
-			if w.rehearsals.haveRoom(w.env.Host.Uptime()) { // for a retry
-				w.rehearsals.put(c.hash, c.prepared.Steps)
-			}
-		}
+	c.due = draft != nil
+	switch {
+	case c.due && c.prepared != nil && c.prepared.Kind == draft.Kind && c.prepared.First == draft.First:
 		c.prepared.Checked = v.Size()
-	} else if c.settled { // not sooner, or a mover's retry would cost the VRF just when the log is slow
+	case c.due:
+		u = &unprepared{c, *draft, make([]kt.SearchKey, len(draft.Values))}
+		for i := range u.keys {
+			step, _ := s.StoredStep(draft.First + kt.Version(i))
+			u.keys[i] = step.Key
+		}
+	case c.settled: // not sooner, or a mover's retry would cost the VRF just when the log is slow
 		w.rehearsals.drop(c.hash)
 	}
-	return v.Store.Err()
+	return u, v.Store.Err()
 }

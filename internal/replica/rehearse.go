@@ -10,6 +10,7 @@ import (
 	"keyferry.example/keyferry/internal/replica/follow"
 	"keyferry.example/keyferry/internal/store"
 	"keyferry.example/keyferry/internal/transport/admission"
+	"keyferry.example/keyferry/internal/write"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -30,23 +31,30 @@ func (w *writer) rehearse(ctx context.Context, items []protocol.Item) error {
 	if err != nil {
 		return err
 	}
-	return inTurns(ctx, w.env.Scheduler, admission.Precompute, items, func(item protocol.Item) error {
+	return inTurns(ctx, w.env.Scheduler, admission.Precompute, items, func(chunk []protocol.Item, yield func()) error {
 		if !w.rehearsals.haveRoom(w.env.Host.Uptime()) {
 			return nil
 		}
-		return w.rehearseLabel(v, item.Label)
+		return w.rehearseTogether(v, chunk, yield)
 	})
 }
 
-func (w *writer) rehearseLabel(v *follow.View, label []byte) error {
-	var record store.Record
-	hash := w.preparer.Placement.Hash(label)
-	if err := loadLabel(v, w.bits, hash, v.Size(), &record); err != nil {
-		return err
+func (w *writer) rehearseTogether(v *follow.View, items []protocol.Item, yield func()) error {
+	hashes, growths := make([]epoch.LabelHash, len(items)), make([]write.Growth, len(items))
+	for i, item := range items {
+		var record store.Record
+		hashes[i] = w.preparer.Placement.Hash(item.Label)
+		if err := loadLabel(v, w.bits, hashes[i], v.Size(), &record); err != nil {
+			return err
+		}
+		growths[i] = write.Growth{Label: item.Label, First: kt.Version(record.Count()), Adding: 1, Ready: w.rehearsals.find(hashes[i])}
+		record.Release()
+		yield()
 	}
-	defer record.Release()
-	if steps := w.preparer.Steps(label, kt.Version(record.Count()), 1, w.rehearsals.find(hash)); len(steps) > 0 {
-		w.rehearsals.put(hash, steps)
+	for i, steps := range w.preparer.Steps(growths, yield) {
+		if len(steps) > 0 {
+			w.rehearsals.put(hashes[i], steps)
+		}
 	}
 	return v.Store.Err()
 }

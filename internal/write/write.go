@@ -46,7 +46,7 @@ func (p *Preparer) Prepare(d Draft, stored Stored, ready ...kt.Step) epoch.Write
 	if len(d.Values) == 0 {
 		return w
 	}
-	w.Steps = p.StepsForAll(d.Growth(ready))[0]
+	w.Steps = p.Steps([]Growth{d.Growth(ready)}, nil)[0]
 	w.Leaves = make([]kt.Leaf, len(d.Values))
 	for i, v := range d.Values {
 		version := d.First + kt.Version(i)
@@ -70,9 +70,10 @@ type Growth struct {
 // Growth returns what a draft does to its label.
 func (d *Draft) Growth(ready []kt.Step) Growth { return Growth{d.Label, d.First, len(d.Values), ready} }
 
-// StepsForAll returns the VRF evaluations that each label needs, or its ready ones if they are just those.
-// It is much cheaper for many labels in one call than for each in turn.
-func (p *Preparer) StepsForAll(all ...Growth) [][]kt.Step {
+// Steps returns the VRF evaluations that each label needs, or its ready ones if they are just those.
+// It is much cheaper for many labels in one call than for each in turn. It calls yield as
+// kt.VRFKey.StepsForAll does.
+func (p *Preparer) Steps(all []Growth, yield func()) [][]kt.Step {
 	missing := make([]kt.LabelVersions, len(all))
 	reused := make([]bool, len(all))
 	for i, g := range all {
@@ -85,16 +86,11 @@ func (p *Preparer) StepsForAll(all ...Growth) [][]kt.Step {
 			missing[i] = kt.LabelVersions{Label: g.Label, Versions: needed}
 		}
 	}
-	steps := p.VRF.StepsForAll(missing)
+	steps := p.VRF.StepsForAll(missing, yield)
 	for i, g := range all {
 		if reused[i] {
 			steps[i] = g.Ready
 		}
 	}
 	return steps
-}
-
-// Steps is StepsForAll for one label.
-func (p *Preparer) Steps(label []byte, first kt.Version, adding int, ready []kt.Step) []kt.Step {
-	return p.StepsForAll(Growth{label, first, adding, ready})[0]
 }

@@ -11,10 +11,10 @@ import (
 func TestReadyStepsAreUsedOnlyForTheirOwnVersion(t *testing.T) {
 	p, label := Preparer{VRF: kt.NewVRFKey(kt.Ed25519, [32]byte{1})}, []byte("label")
 	for rehearsed := range kt.Version(9) {
-		ready := p.StepsForAll(Growth{label, rehearsed, 1, nil})[0]
+		ready := p.Steps([]Growth{{label, rehearsed, 1, nil}}, nil)[0]
 		for first := range kt.Version(9) {
-			got := p.StepsForAll(Growth{label, first, 1, ready})[0]
-			if !reflect.DeepEqual(got, p.StepsForAll(Growth{label, first, 1, nil})[0]) {
+			got := p.Steps([]Growth{{label, first, 1, ready}}, nil)[0]
+			if !reflect.DeepEqual(got, p.Steps([]Growth{{label, first, 1, nil}}, nil)[0]) {
 				t.Errorf("the steps for version %d changed those for %d", rehearsed, first)
 			}
 			if first == rehearsed && len(got) > 0 && &got[0] != &ready[0] {
@@ -31,11 +31,11 @@ func TestLabelsProvedTogetherGetTheirOwnSteps(t *testing.T) {
 		for i := range 40 {
 			g := Growth{Label: []byte{byte(i)}, First: kt.Version(i % 7), Adding: i % 4}
 			if i%3 == 0 {
-				g.Ready = p.StepsForAll(Growth{g.Label, g.First + kt.Version(i%2), g.Adding, nil})[0]
+				g.Ready = p.Steps([]Growth{{g.Label, g.First + kt.Version(i%2), g.Adding, nil}}, nil)[0]
 			}
 			all = append(all, g)
 		}
-		for i, got := range p.StepsForAll(all...) {
+		for i, got := range p.Steps(all, nil) {
 			var want []kt.Step
 			if g := all[i]; g.Adding > 0 {
 				for _, v := range kt.AppendNewSteps(nil, int(g.First), g.Adding) {

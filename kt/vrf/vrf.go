@@ -50,6 +50,14 @@ type PrivateKey interface {
 	Prove(inputs ...[]byte) []Evaluation
 }
 
+// BatchSize returns a number of inputs for one call of Prove, beyond which a proof gets little cheaper.
+func BatchSize() int {
+	if Vector() {
+		return 32
+	}
+	return 4
+}
+
 // PublicKey checks evaluations. It is safe for concurrent use.
 type PublicKey interface {
 	// Verify returns the output that proof establishes for input, or ErrProof.

@@ -88,7 +88,7 @@ func (b *build) prove(drafts []timedDraft, pieces [][]byte) {
 		step, ok := steps[v]
 		return step, ok
 	}
-	for i, ready := range b.preparer.StepsForAll(growths...) {
+	for i, ready := range b.preparer.Steps(growths, nil) {
 		if drafts[i].First == 0 {
 			steps = map[kt.Version]kt.Step{}
 		}
