@@ -11,6 +11,7 @@ func (a *app) benchCommands() *cobra.Command {
 	for _, c := range bench.Cases {
 		benches.AddCommand(a.benchCommand(c.Name, "The cost of one "+c.Name, c))
 	}
+	benches.AddCommand(a.overloadCommands())
 	return benches
 }
 

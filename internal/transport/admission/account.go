@@ -11,6 +11,8 @@ const (
 	// An account is overdrawn once it has used its share for this far ahead, and owes for no more than longestDebt.
 	overdraft   = time.Second
 	longestDebt = 10 * time.Second
+	// longestCharge keeps a stall of the machine from being charged to whoever was running.
+	longestCharge = 20 * time.Millisecond
 	// longestInterval keeps the arithmetic of an absurdly low rate from overflowing.
 	longestInterval = 24 * time.Hour
 	usualRate       = 1000
@@ -82,7 +84,7 @@ func (a *Account) charge(class Class, now, used time.Duration) {
 	if a == nil {
 		return
 	}
-	meter, owed := a.meter(class), time.Duration(min(float64(used)/a.share(), float64(longestDebt)))
+	meter, owed := a.meter(class), time.Duration(min(float64(min(used, longestCharge))/a.share(), float64(longestDebt)))
 	for {
 		before := meter.Load()
 		after := min(max(time.Duration(before), now)+owed, now+longestDebt)

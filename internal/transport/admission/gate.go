@@ -10,8 +10,6 @@ const (
 	// roundPerCore is how much short work may start between two polls of the network. It is about as
 	// long as an update waits behind lookups when there are too many.
 	roundPerCore = 2 * time.Millisecond
-	// A round grows, up to longestRound times, while work that needs no admission keeps the polls apart.
-	longestRound = 8
 	// backlogPerCore is how many requests may wait before Backlogged reports so: a quarter of a second's.
 	backlogPerCore = 5000
 )
@@ -90,13 +88,10 @@ func (s *Scheduler) startPacer() {
 // pace runs rounds until nothing waits.
 func (s *Scheduler) pace() {
 	for {
-		began := s.host.Uptime()
 		s.host.Yield()
-		took := s.host.Uptime() - began
-		budget := min(max(took/2, roundPerCore), longestRound*roundPerCore) * time.Duration(s.cores)
-		left := s.gate.release(budget)
+		left := s.gate.release(s.round())
 		s.gate.credit.Store(int64(left))
-		if left < budget/2 {
+		if left < s.round()/2 {
 			continue
 		}
 		// A task that queued since the release may have found the pacer still running.

@@ -1,0 +1,276 @@
+package admission_test
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/sim"
+	"keyferry.example/keyferry/internal/transport/admission"
+)
+
+var ctx = context.Background()
+
+const lookupCost = 50 * time.Microsecond
+
+// core is a simulated machine with one processor, which does work in the order that it is started.
+type core struct {
+	host.Host
+	*admission.Scheduler
+	idleAt time.Duration
+}
+
+func newCore(t *testing.T) *core {
+	c := &core{Host: sim.New(t, 1).Operator.Host}
+	c.Scheduler = admission.New(c, 1, admission.Unlimited)
+	return c
+}
+
+func (c *core) sleep(d time.Duration) { _ = host.Sleep(ctx, c.Host, d) }
+
+func (c *core) compute(d time.Duration) {
+	c.idleAt = max(c.idleAt, c.Uptime()) + d
+	c.sleep(c.idleAt - c.Uptime())
+}
+
+// Yield returns once the processor has done what was started before, and whatever that starts at once.
+func (c *core) Yield() {
+	c.sleep(time.Microsecond)
+	c.compute(0)
+}
+
+// serve does one request's work, as the gateway and the router would.
+func (c *core) serve(class admission.Class, account *admission.Account, steps int, step time.Duration) error {
+	if err := c.Admit(ctx, class, account); err != nil {
+		return err
+	}
+	ticket := c.Open(class, account)
+	defer ticket.Close()
+	turn := c.Turn(ticket.Context(ctx), class)
+	if err := turn.Begin(); err != nil {
+		return err
+	}
+	defer turn.End()
+	for range steps {
+		c.compute(step)
+		turn.Yield()
+	}
+	return nil
+}
+
+func (c *core) lookups(account *admission.Account) func() error {
+	return func() error { return c.serve(admission.Lookup, account, 1, lookupCost) }
+}
+
+func edgeToken() *admission.Account { return admission.NewAccount(1e8, 0) }
+
+// outcome is what became of a stream of requests.
+type outcome struct {
+	answered, refused int
+	longest           time.Duration
+}
+
+// offer returns a task that makes requests at a rate, and waits for them.
+func (c *core) offer(rate int, d time.Duration, o *outcome, request func() error) func(context.Context) error {
+	return func(context.Context) error {
+		var ended host.Signal
+		n := int(time.Duration(rate) * d / time.Second)
+		for range n {
+			c.Go(func() {
+				defer ended.Fire()
+				began := c.Uptime()
+				if request() != nil {
+					o.refused++
+					return
+				}
+				o.answered, o.longest = o.answered+1, max(o.longest, c.Uptime()-began)
+			})
+			c.sleep(time.Second / time.Duration(rate))
+		}
+		return ended.Until(ctx, c, host.Forever, func() bool { return o.answered+o.refused == n })
+	}
+}
+
+func (c *core) run(t *testing.T, tasks ...func(context.Context) error) {
+	t.Helper()
+	if err := host.All(ctx, c, tasks...); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestAFloodLeavesUpdatesAndOtherTokensTheirTurn(t *testing.T) {
+	const cost, d = 4 * lookupCost, 800 * time.Millisecond // dearer than the scheduler supposes
+	c, flooder := newCore(t), edgeToken()
+	var flood, updates, phones, after outcome
+	began := c.Uptime()
+	c.run(t,
+		c.offer(2*int(time.Second/cost), d, &flood, func() error { return c.serve(admission.Lookup, flooder, 1, cost) }),
+		c.offer(100, d, &updates, func() error { return c.serve(admission.Urgent, nil, 1, cost) }),
+		c.offer(100, d, &phones, c.lookups(edgeToken())))
+	if busy := time.Duration(flood.answered+updates.answered) * cost; flood.refused == 0 || busy < (c.Uptime()-began)*9/10 {
+		t.Errorf("the flood kept the processor busy for %v of %v, and came to %+v", busy, c.Uptime()-began, flood)
+	}
+	if updates.refused+phones.refused > 0 || max(updates.longest, phones.longest) > 20*time.Millisecond {
+		t.Errorf("updates came to %+v, and another token's lookups to %+v", updates, phones)
+	}
+	c.run(t, c.offer(1000, d/8, &after, c.lookups(flooder)))
+	if after.refused > 0 || after.longest > time.Millisecond {
+		t.Errorf("after the flood, lookups came to %+v", after)
+	}
+}
+
+func TestAStallRefusesNothing(t *testing.T) {
+	c := newCore(t)
+	var o outcome
+	c.run(t, c.offer(int(time.Second/lookupCost)*6/10, 400*time.Millisecond, &o, c.lookups(edgeToken())), func(context.Context) error {
+		c.sleep(10 * time.Millisecond)
+		c.compute(100 * time.Millisecond)
+		return nil
+	})
+	if o.refused > 0 || o.longest < 90*time.Millisecond {
+		t.Errorf("lookups came to %+v", o)
+	}
+}
+
+func TestSearchesThatWaitHoldUpNoOther(t *testing.T) {
+	c := newCore(t)
+	var waiting, others outcome
+	c.run(t, c.offer(5000, 400*time.Millisecond, &waiting, func() error {
+		defer c.sleep(300 * time.Millisecond)
+		return c.Admit(ctx, admission.Lookup, nil)
+	}), c.offer(1000, 400*time.Millisecond, &others, c.lookups(nil)))
+	if waiting.refused+others.refused > 0 || others.longest > time.Millisecond {
+		t.Errorf("those that waited came to %+v, and the others to %+v", waiting, others)
+	}
+}
+
+func TestATokensCostlyWorkGoesAfterEveryoneElses(t *testing.T) {
+	for _, class := range []admission.Class{admission.Lookup, admission.Sync, admission.Monitor} {
+		c, greedy := newCore(t), admission.NewAccount(1000, 0)
+		var costly, lookups, syncs outcome
+		afterAWhile := func(task func(context.Context) error) func(context.Context) error {
+			return func(context.Context) error { c.sleep(time.Second); return task(ctx) }
+		}
+		c.run(t,
+			c.offer(200, 2*time.Second, &costly, func() error { return c.serve(class, greedy, 50, 4*lookupCost) }),
+			afterAWhile(c.offer(500, time.Second, &lookups, c.lookups(edgeToken()))),
+			afterAWhile(c.offer(2, time.Second, &syncs, func() error { return c.serve(admission.Sync, nil, 450, 2*lookupCost) })))
+		if costly.answered < 100 || costly.refused == 0 {
+			t.Errorf("%v: the greedy token came to %+v", class, costly)
+		}
+		if lookups.refused+syncs.refused > 0 || lookups.longest > time.Millisecond || syncs.longest > 100*time.Millisecond {
+			t.Errorf("%v: others' lookups came to %+v, and their syncs to %+v", class, lookups, syncs)
+		}
+	}
+}
+
+func TestBulkWorkHasEveryCoreUntilThereAreLookups(t *testing.T) {
+	const cores, jobs = 4, 120
+	h := sim.New(t, 1).Operator.Host
+	s := admission.New(h, cores, admission.Unlimited)
+	mostAtOnce := func() (most int) {
+		running := 0
+		_ = s.Each(ctx, admission.Precompute, jobs, func(int, *admission.Turn) error {
+			running++
+			most = max(most, running)
+			defer func() { running-- }()
+			return host.Sleep(ctx, h, time.Millisecond)
+		})
+		return most
+	}
+	idle := mostAtOnce()
+	lookup := s.Turn(ctx, admission.Lookup)
+	_ = lookup.Begin()
+	lookup.End()
+	serving := mostAtOnce()
+	_ = host.Sleep(ctx, h, 2*time.Second)
+	if again := mostAtOnce(); idle != cores || serving != cores-1 || again != cores {
+		t.Errorf("bulk work had %d cores, then %d beside lookups, and then %d", idle, serving, again)
+	}
+}
+
+// Three calls arrive almost together, each with two seconds of work. Sharing the turns, none would
+// end in under five, and movers that give up sooner would have to send them all again.
+func TestBulkCallsAreServedInOrder(t *testing.T) {
+	const jobs = 100
+	c, ended := newCore(t), make([]time.Duration, 3)
+	began := c.Uptime()
+	err := host.Each(c, len(ended), len(ended), func(call int) error {
+		c.sleep(time.Duration(call) * time.Millisecond)
+		defer func() { ended[call] = (c.Uptime() - began).Round(time.Second) }()
+		return c.Each(ctx, admission.Write, jobs, func(int, *admission.Turn) error { c.compute(2 * time.Second / jobs); return nil })
+	})
+	if want := []time.Duration{2 * time.Second, 4 * time.Second, 6 * time.Second}; err != nil || !slices.Equal(ended, want) {
+		t.Errorf("the calls ended after %v, not %v: %v", ended, want, err)
+	}
+}
+
+func TestAFailedJobEndsItsCallAndFreesItsTurn(t *testing.T) {
+	c, failure, ran := newCore(t), errors.New("failed"), 0
+	err := c.Each(ctx, admission.Write, 100, func(int, *admission.Turn) error { ran++; return failure })
+	if !errors.Is(err, failure) || ran > 2 {
+		t.Errorf("%d jobs ran, and the call returned %v", ran, err)
+	}
+	if err := c.serve(admission.Monitor, nil, 1, lookupCost); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestNoTokenOrBulkWorkTakesAllTheMemory(t *testing.T) {
+	const memory, piece = 1 << 20, 1 << 10
+	s := admission.New(host.OS{}, 1, memory)
+	var tickets []*admission.Ticket
+	fill := func(class admission.Class, account func() *admission.Account) int64 {
+		for {
+			ticket := s.Open(class, account())
+			tickets = append(tickets, ticket)
+			if err := ticket.Hold(piece); err != nil {
+				return s.Held()
+			}
+		}
+	}
+	one := edgeToken()
+	held := []int64{
+		fill(admission.Monitor, edgeToken), fill(admission.Sync, edgeToken),
+		fill(admission.Lookup, func() *admission.Account { return one }), fill(admission.Lookup, edgeToken),
+	}
+	if want := []int64{memory/2 - piece, memory*3/4 - piece, memory*7/8 - piece, memory - piece}; !slices.Equal(held, want) {
+		t.Errorf("the memory filled to %v, not %v", held, want)
+	}
+	if err := s.Open(admission.Urgent, nil).Hold(piece); !api.Is(err, api.Overloaded) || api.AsError(err).RetryAfter == 0 {
+		t.Errorf("with none left, a request got %v", err)
+	}
+	for _, ticket := range tickets {
+		ticket.Close()
+	}
+	if s.Held() != 0 {
+		t.Errorf("%d bytes are still held", s.Held())
+	}
+}
+
+// BenchmarkFastPath is all that the scheduler does for a lookup that need not wait.
+func BenchmarkFastPath(b *testing.B) {
+	for name, rate := range map[string]float64{"edge": 1e8, "metered": 50_000} {
+		b.Run(name, func(b *testing.B) {
+			s, shared := admission.New(host.OS{}, 8, admission.Unlimited), admission.NewAccount(rate, 0)
+			b.ReportAllocs()
+			b.RunParallel(func(pb *testing.PB) {
+				for pb.Next() {
+					shared.Spend(0, 0)
+					_ = s.Backlogged(shared)
+					_ = s.Admit(ctx, admission.Lookup, shared)
+					ticket := s.Open(admission.Lookup, shared)
+					_ = ticket.Hold(admission.RequestCost)
+					turn := s.Turn(ticket.Context(ctx), admission.Lookup)
+					_ = turn.Begin()
+					turn.End()
+					ticket.Close()
+				}
+			})
+		})
+	}
+}
