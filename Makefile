@@ -28,4 +28,4 @@ ENDS  := $(subst -, ,$(SEEDS))
 sim-long:
 	go test -c -o bin/simtest.test ./internal/simtest
 	seq -f %.0f $(firstword $(ENDS)) $(lastword $(ENDS)) | \
-		GOMAXPROCS=1 xargs -n 1 -P $(JOBS) bin/simtest.test -test.run '^Test(Restore|Erasure)?Seeds$$' -test.v -seeds
+		GOMAXPROCS=1 xargs -n 1 -P $(JOBS) bin/simtest.test -test.run '^Test(Restore|Erasure|Lookup)?Seeds$$' -test.v -seeds

@@ -6,11 +6,13 @@ import (
 	"flag"
 	"fmt"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
 	"keyferry.example/keyferry/internal/epoch"
 	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/lookup"
 	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/protocol"
 	"keyferry.example/keyferry/internal/replica"
@@ -31,10 +33,10 @@ var (
 
 // shape is the size of each log.
 type shape struct {
-	logs, sequencers, followers, movers, witnesses int
-	cells                                          []int // replicas in each voting cell
-	bits                                           epoch.Bits
-	window                                         time.Duration
+	logs, sequencers, followers, lookups, movers, witnesses int
+	cells                                                   []int // replicas in each voting cell
+	bits                                                    epoch.Bits
+	window                                                  time.Duration
 }
 
 var usual = shape{logs: 2, sequencers: 3, movers: 1, cells: []int{2, 2, 1}, bits: 2}
@@ -104,6 +106,10 @@ func (c *cluster) layOut(index int, s shape) *layout.Log {
 		Sequencers: nodes(name, layout.Sequencer, "seq", s.sequencers),
 		Witnesses:  nodes(name, layout.Witness, "witness", s.witnesses),
 	}
+	log.Lookups = nodes(name, layout.Lookup, "lookup", s.lookups)
+	for _, node := range log.Lookups {
+		node.Partitions = s.bits.All()
+	}
 	if index > 0 {
 		log.Predecessor = logNames[index-1]
 	}
@@ -170,6 +176,12 @@ func (c *cluster) program(ctx context.Context, env *role.Env) error {
 		return move.RunMover(ctx, env)
 	case layout.Witness:
 		return witness.Run(ctx, env)
+	case layout.Lookup:
+		s, err := lookup.New(env, lookup.Options{VRFSeed: secret, Placement: epoch.PlacementKey(secret[:]), Budget: 16 << 20, Workers: 2})
+		if err != nil {
+			return err
+		}
+		return s.Run(ctx)
 	}
 	// The budget is so small that the store merges all the time.
 	r, err := replica.New(env, replica.Options{
@@ -230,7 +242,7 @@ func status[A any](c *cluster, m rpc.Method[rpc.None, A], node string) *A {
 func (c *cluster) awaitServing() {
 	c.t.Helper()
 	for _, log := range c.Layout.Logs {
-		for _, node := range log.Replicas() {
+		for _, node := range slices.Concat(log.Replicas(), log.Lookups) {
 			c.eventually(time.Minute, node.Name+" serves", func() bool {
 				return status(c, protocol.ReplicaStatus, node.Name).Phase == protocol.Serving
 			})

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -34,7 +35,7 @@ func (c *cluster) newPhone(only ...string) *client.Client {
 					return []string{node.URL()}
 				}
 			}
-			for _, node := range c.Layout.Logs[log.Index].Replicas() {
+			for _, node := range c.Layout.Logs[log.Index].Entrances() {
 				urls = append(urls, node.URL())
 			}
 			return urls
@@ -158,7 +159,7 @@ func (c *cluster) traffic(labels []string) (*crowd, []*client.Client) {
 			c.oracle.failed(err)
 		}
 	})
-	for _, node := range c.Layout.Logs[0].Replicas() {
+	for _, node := range slices.Concat(c.Layout.Logs[0].Replicas(), c.Layout.Logs[0].Lookups) {
 		stubborn := c.newPhone(node.Name)
 		load.every(2*time.Second, func() { c.lookUp(stubborn.Clone(), pick(c, labels)) })
 	}

@@ -61,7 +61,11 @@ func drawShape(w *sim.World) shape {
 // runSeed moves and seals under traffic and faults. When the faults stop, all must finish.
 func runSeed(t *testing.T, seed uint64) (trace uint64) {
 	w := sim.New(t, seed)
-	c := newCluster(t, w, drawShape(w))
+	return moveUnderFaults(t, w, drawShape(w))
+}
+
+func moveUnderFaults(t *testing.T, w *sim.World, s shape) (trace uint64) {
+	c := newCluster(t, w, s)
 	c.awaitServing()
 	load, phones := c.traffic(c.accounts(5))
 	nemesis := c.unleash(1 + w.Rand.IntN(3))
