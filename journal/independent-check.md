@@ -22,7 +22,7 @@ one 32-core machine, shared with other work at a load of 30 to 70.
 | A flipped bit is noticed and repaired | `flip-*` | drawn at random |
 | Writes resume within 3 s of losing a leader | reported | asserted |
 | Power loss, failing disks, clock jumps | only unsynced appends, emulated | drawn at random |
-| Retirement needs a receipt | not here: see the command line's scripts | |
+| Retirement needs a receipt | [added later](checking-restores-and-erasure.md), with erasure | |
 
 ## Choices
 
