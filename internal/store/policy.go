@@ -9,10 +9,8 @@ import (
 // deeper it goes, the more it writes, and the fewer files and dead tree nodes it leaves.
 // journal/deltas.md has the measurements behind the numbers.
 const (
-	// A base is rewritten once this share of it lies above it.
-	baseShare = 2
-	// Bases are rewritten sooner if the dead bytes pass this share of the store's files. Partitions
-	// fill at the same pace, so with the last rule alone all would be at their largest at once.
+	// Bases are rewritten when the dead bytes pass this share of the store's files. Partitions fill
+	// at the same pace, so with a limit for each, all would be at their largest at once.
 	deadShare = 8
 	// mostDeltaBytes keeps a partition's deltas within what the tree's references can reach.
 	mostDeltaBytes = 1 << 30
@@ -34,7 +32,7 @@ func (c *content) mergeDepth() int {
 		return 0
 	case c.unmerged == allMerged: // a delta must be of a greater size than the layer below
 		return 0
-	case above >= min(c.layers[0].id.length/baseShare, mostDeltaBytes):
+	case above >= min(c.layers[0].id.length, mostDeltaBytes):
 		return 0
 	}
 	if len(c.layers) < mostLayers {

@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"keyferry.example/keyferry/internal/epoch"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/kt"
@@ -107,6 +109,12 @@ func (r *rehearsal) step(b *testing.B, s *Store) time.Duration {
 	return took
 }
 
+func processorTime(b *testing.B) time.Duration {
+	var usage unix.Rusage
+	must(b, unix.Getrusage(unix.RUSAGE_SELF, &usage))
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
 func milliseconds(times []time.Duration, quantile float64) float64 {
 	slices.Sort(times)
 	return times[int(quantile*float64(len(times)-1))].Seconds() * 1000
@@ -120,7 +128,7 @@ func BenchmarkReplica(b *testing.B) {
 	must(b, err)
 	disk.written.Store(0)
 	ctx, cancel := context.WithCancel(b.Context())
-	before := s.fileBytes()
+	before, start := s.fileBytes(), processorTime(b)
 	var tasks sync.WaitGroup
 	var reads, votes []time.Duration
 	tasks.Go(func() { s.Run(ctx) })
@@ -135,16 +143,19 @@ func BenchmarkReplica(b *testing.B) {
 	}
 	cancel()
 	tasks.Wait()
+	spent := processorTime(b) - start
 	must(b, s.Sync())
 	must(b, s.Close())
 
-	start := time.Now()
+	opening := time.Now()
 	s, err = Open(host.OS{}, disk, r.config)
 	must(b, err)
 	defer s.Close()
-	b.ReportMetric(time.Since(start).Seconds(), "open-s")
+	b.ReportMetric(time.Since(opening).Seconds(), "open-s")
 	b.ReportMetric(0, "ns/op")
-	b.ReportMetric(float64(disk.written.Load())/float64(len(r.loads)*len(r.loads[0].labels)), "written-B/write")
+	writes := float64(len(r.loads) * len(r.loads[0].labels))
+	b.ReportMetric(float64(disk.written.Load())/writes, "written-B/write")
+	b.ReportMetric(float64(spent)/writes, "cpu-ns/write")
 	b.ReportMetric(float64(peakDisk)/float64(before), "peak-files/before")
 	b.ReportMetric(float64(peak)/float64(r.config.Budget), "peak/budget")
 	for name, quantile := range map[string]float64{"p50": 0.5, "p99": 0.99, "max": 1} {

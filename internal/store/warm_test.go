@@ -70,7 +70,7 @@ func TestOnlyWhatLookupsReadIsCachedIfAllWouldNotFit(t *testing.T) {
 			if c.room <= allParts {
 				sample := open(t, sim.NewDisk(1), config)
 				must(t, errors.Join(m.feed(sample, 20), mergeAt(sample, 0)))
-				config.Cache = sample.bytesUpTo(c.room-1)
+				config.Cache = sample.bytesUpTo(c.room - 1)
 			}
 			s := open(t, disk, config)
 			must(t, errors.Join(m.feed(s, 20), mergeAt(s, 0), mergeAt(s, 0))) // a merge goes by the files from before it

@@ -75,6 +75,7 @@ type insertion struct {
 	leaves   []kt.Leaf
 	ended    []endedSpan
 	replaced []replacedRecord
+	added    []byte // to one bucket
 	record   []byte
 	spans    [keyBits + 1][2][]byte // by depth and side, until the parent is stored
 }
@@ -100,7 +101,7 @@ func (in *insertion) release() {
 // insert adds sorted leaves to n, stores its record, and appends its spans to out.
 func (in *insertion) insert(n *node, leaves []kt.Leaf, out []byte) []byte {
 	out = in.endSpan(n, out)
-	if n.count > 0 && n.leaves == nil && n.ref.region() == memory {
+	if n.hasRecord() && n.ref.region() == memory {
 		in.replaced = append(in.replaced, replacedRecord{arena.Ref(n.ref.place()), len(in.view.record(n))})
 	}
 	var current span
@@ -109,7 +110,7 @@ func (in *insertion) insert(n *node, leaves []kt.Leaf, out []byte) []byte {
 	} else {
 		in.fillFork(n, leaves, &current)
 	}
-	n.ref, n.leaves = memory.ref(int(in.arena.Put(in.record))), nil
+	n.ref, n.leaves = memory.ref(int(in.arena.Put(in.record))), bucket{}
 	return current.appendTo(out)
 }
 
@@ -131,21 +132,39 @@ func (in *insertion) endSpan(n *node, out []byte) []byte {
 	return s.appendTo(appendRecent(out, n.spans[:last], in.size))
 }
 
+// fillBucket patches a bucket that is in a file, and rewrites any other.
 func (in *insertion) fillBucket(n *node, leaves []kt.Leaf, current *span) {
-	old, merged := in.leavesOf(n), in.record[:0]
+	old := in.leavesOf(n)
+	in.added = in.added[:0]
 	for i := range leaves {
-		for len(old) > 0 && bytes.Compare(keyOf(old)[:], leaves[i].Key[:]) < 0 {
-			merged, old = append(merged, old[:leafSize]...), old[leafSize:]
-		}
-		if len(old) > 0 && *keyOf(old) == leaves[i].Key {
+		if old.has(&leaves[i].Key) {
 			in.repeated = true
-			continue
+		} else {
+			in.added = appendLeaf(in.added, &leaves[i], in.now)
 		}
-		merged = appendLeaf(merged, &leaves[i], in.now)
 	}
-	in.record = append(merged, old...)
-	n.hold(in.record)
+	target, patchable := in.patchTarget(n)
+	var all bucket
+	if patchable {
+		in.record = bucket{old.patch, in.added}.appendTo(le.AppendUint32(in.record[:0], uint32(target)))
+		all = bucket{old.whole, in.record[refSize:]}
+	} else {
+		var room [bucketSize * leafSize]byte
+		in.record = bucket{old.appendTo(room[:0]), in.added}.appendTo(in.record[:0])
+		all = bucket{whole: in.record}
+	}
+	n.hold(all)
 	in.spanAt(current, n, in.now, nil)
+	n.patched = uint8(len(all.patch) / leafSize)
+}
+
+// patchTarget returns the whole bucket behind a node, if that is in a file.
+func (v *view) patchTarget(n *node) (ref, bool) {
+	if n.patched > 0 {
+		whole, _ := v.unpatch(n)
+		return whole.ref, true
+	}
+	return n.ref, n.hasRecord() && n.ref.region() != memory
 }
 
 func (in *insertion) fillFork(n *node, leaves []kt.Leaf, current *span) {
@@ -156,7 +175,7 @@ func (in *insertion) fillFork(n *node, leaves []kt.Leaf, current *span) {
 	for side, added := range [2][]kt.Leaf{leaves[:middle], leaves[middle:]} {
 		// Part of a bucket that has outgrown itself needs a record even if it gains nothing.
 		child, buffer := &children[side], &in.spans[n.depth][side]
-		if len(added) > 0 || len(child.leaves) > 0 {
+		if len(added) > 0 || child.leaves.len() > 0 {
 			*buffer = in.insert(child, added, (*buffer)[:0])
 			child.spans = *buffer
 		}

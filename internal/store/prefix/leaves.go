@@ -24,9 +24,10 @@ func (v *view) visitLeaves(n *node, size kt.Size, visit func(kt.Leaf, kt.Positio
 		v.visitLeaves(&children[1], size, visit)
 		return
 	}
-	for leaves := v.leavesOf(n); len(leaves) > 0; leaves = leaves[leafSize:] {
-		if added := kt.Position(stampOf(leaves)); added.Size() <= size {
-			visit(leafOf(leaves), added)
+	for leaves := v.leavesOf(n); leaves.len() > 0; {
+		leaf := leaves.take()
+		if added := kt.Position(stampOf(leaf)); added.Size() <= size {
+			visit(leafOf(leaf), added)
 		}
 	}
 }

@@ -12,17 +12,20 @@ import (
 // A fork holds its children's hashes, so a path reads one record for each level.
 //
 //	bucket: leaves in order of key, checksum
+//	patch:  the ref of a bucket in a lower layer, further leaves in order of key, checksum
 //	fork:   left edge, right edge, left spans, right spans, checksum
 //	leaf:   key, commitment, stamp
-//	edge:   ref, count, first, second, number of spans
+//	edge:   ref, count, first, second, number of spans (3), leaves in the patch or zero (1)
 //	span:   from, until, hash
 //
-// Numbers take four bytes, little-endian. Records in memory have no checksum.
+// Other numbers take four bytes, little-endian. Records in memory have no checksum, and a base has no patch.
 const (
 	bucketSize = 8
 	leafSize   = 68
 	edgeSize   = 20
 	spanSize   = 40
+
+	patchedShift = 24
 )
 
 const keyBits = 8 * len(kt.SearchKey{})
@@ -80,25 +83,28 @@ type node struct {
 	count         uint32
 	first, second stamp  // of its two earliest leaves
 	spans         []byte // recent ones, in order; the last is current
-	leaves        []byte // set instead of ref and spans for part of a bucket
+	patched       uint8  // how many leaves its record has, if that is a patch
+	leaves        bucket // set instead of ref and spans for part of a bucket
 	id            nodeID
 	depth         int
 }
 
 func (n *node) isFork() bool { return n.count > bucketSize }
 
-func spanBytes(edge []byte) int { return int(le.Uint32(edge[16:])) * spanSize }
+func (n *node) hasRecord() bool { return n.count > 0 && n.leaves.len() == 0 }
+
+func spanBytes(edge []byte) int { return int(le.Uint32(edge[16:])%(1<<patchedShift)) * spanSize }
 
 func (n *node) decode(edge, spans []byte) {
 	n.ref, n.count = ref(le.Uint32(edge)), le.Uint32(edge[4:])
 	n.first, n.second = stamp(le.Uint32(edge[8:])), stamp(le.Uint32(edge[12:]))
-	n.spans, n.leaves = spans, nil
+	n.spans, n.leaves, n.patched = spans, bucket{}, edge[edgeSize-1]
 }
 
 func (n *node) appendEdge(out []byte) []byte {
 	out = le.AppendUint32(le.AppendUint32(out, uint32(n.ref)), n.count)
 	out = le.AppendUint32(le.AppendUint32(out, uint32(n.first)), uint32(n.second))
-	return le.AppendUint32(out, uint32(len(n.spans)/spanSize))
+	return le.AppendUint32(out, uint32(len(n.spans)/spanSize)|uint32(n.patched)<<patchedShift)
 }
 
 func appendFork(out []byte, children *[2]node) []byte {
@@ -127,25 +133,19 @@ func (v *view) section(r ref) (nodes []byte, at int) {
 	return nil, 0
 }
 
-// record returns the bucket or fork of a node that has one.
+// record returns the bucket, patch or fork of a node that has one.
 func (v *view) record(n *node) []byte {
 	from, size := v.unverified(n.ref), int(n.count)*leafSize
 	if n.isFork() {
 		edges := checked.Cut(from, 0, 2*edgeSize)
 		size = len(edges) + spanBytes(edges) + spanBytes(edges[edgeSize:])
+	} else if n.patched > 0 {
+		size = refSize + int(n.patched)*leafSize
 	}
 	if n.ref.region() == memory {
 		return checked.Cut(from, 0, size)
 	}
 	return checked.Open(checked.Cut(from, 0, size+checked.Overhead), checked.Tag(n.ref))
-}
-
-// leavesOf returns the leaves of a node that is not a fork.
-func (v *view) leavesOf(n *node) []byte {
-	if n.leaves != nil || n.count == 0 {
-		return n.leaves
-	}
-	return v.record(n)
 }
 
 // split fills in the children of a node.
@@ -164,27 +164,16 @@ func (v *view) split(n *node, children *[2]node) {
 		children[1].decode(fork[edgeSize:], fork[middle:])
 		return
 	}
-	leaves, middle := v.leavesOf(n), 0
-	for middle < len(leaves) && keyOf(leaves[middle:]).Bit(n.depth) == 0 {
-		middle += leafSize
-	}
-	children[0].hold(leaves[:middle])
-	children[1].hold(leaves[middle:])
-}
-
-// hold makes n the node with these leaves.
-func (n *node) hold(leaves []byte) {
-	n.count, n.first, n.second, n.spans, n.leaves = uint32(len(leaves)/leafSize), never, never, nil, leaves
-	for ; len(leaves) > 0; leaves = leaves[leafSize:] {
-		added := stampOf(leaves)
-		n.first, n.second = min(n.first, added), min(n.second, max(n.first, added))
-	}
+	leaves := v.leavesOf(n)
+	left, right := leaves.split(n.depth)
+	children[0].hold(left)
+	children[1].hold(right)
 }
 
 // join makes n the parent of two nodes.
 func (n *node) join(children *[2]node) {
 	left, right := &children[0], &children[1]
-	n.count, n.leaves = left.count+right.count, nil
+	n.count, n.leaves, n.patched = left.count+right.count, bucket{}, 0
 	n.first, n.second = min(left.first, right.first), min(left.second, right.second, max(left.first, right.first))
 }
 
@@ -207,9 +196,11 @@ func (v *view) firstLeaf(n node) kt.Leaf {
 			n = children[1]
 		}
 	}
-	leaves := v.leavesOf(&n)
-	for len(leaves) > leafSize && stampOf(leaves) != n.first {
-		leaves = leaves[leafSize:]
+	for leaves := v.leavesOf(&n); ; {
+		checked.Require(leaves.len() > 0, "a node misdates its leaves")
+		leaf := leaves.take()
+		if stampOf(leaf) == n.first {
+			return leafOf(leaf)
+		}
 	}
-	return leafOf(checked.Cut(leaves, 0, leafSize))
 }

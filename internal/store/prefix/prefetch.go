@@ -44,7 +44,11 @@ func (v *view) descendToCold(n *node, key *kt.SearchKey) bool {
 			return true
 		}
 	}
-	return false
+	if n.patched == 0 {
+		return false
+	}
+	*n, _ = v.unpatch(n)
+	return true
 }
 
 // justBefore reports whether a record may be in the stretch of file that ends with another.

@@ -21,10 +21,11 @@ func (v *view) replay(n *node, visit func(*kt.SearchKey, kt.Position)) []span {
 	switch {
 	case n.count == 1:
 		leaves := v.leavesOf(n)
-		leaf := leafOf(leaves)
-		visit(keyOf(leaves), kt.Position(n.first))
-		spans = append(spans, span{n.first, never, leaf.Value()})
 		computed.hold(leaves)
+		stored := leaves.take()
+		leaf := leafOf(stored)
+		visit(keyOf(stored), kt.Position(n.first))
+		spans = append(spans, span{n.first, never, leaf.Value()})
 	case n.count > 1:
 		var children [2]node
 		v.split(n, &children)

@@ -109,10 +109,19 @@ func (w *treeWriter) write(n *node, spans *[]byte) {
 		}
 		w.record = appendFork(w.record[:0], &children)
 	default:
-		w.record = append(w.record[:0], w.leavesOf(n)...)
+		w.copyBucket(n)
 	}
 	*spans = appendRecent((*spans)[:0], n.spans, w.size)
 	n.spans, n.ref = *spans, w.place(n.count)
+}
+
+// copyBucket puts in w.record a patch whose bucket stays, or else all the leaves.
+func (w *treeWriter) copyBucket(n *node) {
+	if target, _ := w.patchTarget(n); n.patched > 0 && w.keeps(target) {
+		w.record = append(w.record[:0], w.view.record(n)...)
+		return
+	}
+	w.record, n.patched = w.leavesOf(n).appendTo(w.record[:0]), 0
 }
 
 // keeps reports whether a record is in a layer that stays. Its whole subtree then is too.
