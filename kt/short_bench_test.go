@@ -1,6 +1,7 @@
 package kt
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
 	"math"
@@ -163,4 +164,68 @@ func benchmarkForm(b *testing.B, searches []busySearch, form string) {
 			noError(b, err)
 		}
 	})
+}
+
+// BenchmarkSyncForms gives the bytes of a sync of 500 labels, 450 of them absent and the rest with six
+// versions, in each form. All but the plain one go through Snappy, as a batch does.
+func BenchmarkSyncForms(b *testing.B) {
+	for _, moving := range []Size{0, 600} {
+		absent, present := busySearches(0, moving), busySearches(6, moving)
+		for _, form := range []string{"plain", "snappy", "short", "tops8", "tops9", "tops10"} {
+			b.Run(fmt.Sprintf("moving=%d/%s", moving, form), func(b *testing.B) {
+				total := 0
+				for n := 0; b.Loop(); n++ {
+					total += syncBytes(b, absent[n%len(absent)], present[0].log.largeLog, form)
+				}
+				b.ReportMetric(float64(total)/float64(b.N), "bytes")
+			})
+		}
+	}
+}
+
+func syncBytes(b *testing.B, s busySearch, present *largeLog, form string) int {
+	var (
+		out   []byte
+		held  HeldTops
+		depth uint8
+		tops  int
+	)
+	if _, err := fmt.Sscanf(form, "tops%d", &depth); err == nil {
+		blank := s.log.blankTops(depth)
+		blank = blank[len(blank)-len(SearchEntries(s.log, s.log.size, s.source.Window)):]
+		for _, top := range blank {
+			top.shape.Span, tops = 0, tops+(1<<depth+len(top.log))*hashSize
+		}
+		held = ListTops(blank)
+	}
+	prover := new(Prover)
+	for i := range 500 {
+		log, source := *s.log, *s.source
+		if i >= 450 {
+			log.largeLog = present
+		}
+		log.largeLog, log.drawn, source.Prefix = withOtherKeys(*log.largeLog, log.random), map[SearchKey][]Path{}, &log
+		var err error
+		if form == "plain" || form == "snappy" {
+			out, _, err = prover.Search(out, &source, s.q, &log)
+		} else {
+			out, _, err = prover.SearchShort(out, &source, s.q, &log, held)
+		}
+		noError(b, err)
+	}
+	if form == "plain" {
+		return len(out)
+	}
+	return tops + len(s2.EncodeSnappy(nil, out))
+}
+
+func withOtherKeys(l largeLog, r *rand.Rand) *largeLog {
+	l.steps = slices.Clone(l.steps)
+	for i := range l.steps {
+		random := rand.NewChaCha8(sha256.Sum256(binary.BigEndian.AppendUint64(nil, r.Uint64())))
+		l.steps[i].Proof = make([]byte, len(l.steps[i].Proof))
+		_, _ = random.Read(l.steps[i].Key[:])
+		_, _ = random.Read(l.steps[i].Proof)
+	}
+	return &l
 }
