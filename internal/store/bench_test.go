@@ -25,7 +25,7 @@ func report(b *testing.B, name string, figures map[string]float64) {
 // reportParts shows the bytes a version, values included, of each part of the top layer.
 func reportParts(b *testing.B, c *content, versions float64) {
 	figures := map[string]float64{}
-	for i, name := range []string{"nodes", "index", "fronts", "deep", "shallow", "pasts"} {
+	for i, name := range []string{"nodes", "index", "deep", "fronts", "shallow", "pasts"} {
 		figures[name+"-B/version"] = float64(c.top().parts[i].to-c.top().parts[i].from) / versions
 	}
 	report(b, "parts", figures)

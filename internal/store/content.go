@@ -85,8 +85,12 @@ func (c *content) apply(entry kt.Position, s *epoch.Slice) (err error) {
 }
 
 // prefetch starts the reads that applying a slice needs. A page fault holds up a processor until
-// the disk answers, so one at a time they would set the pace.
+// the disk answers, so one at a time they would set the pace. It does not ask what is cached, which
+// depends on all else that the machine runs.
 func (c *content) prefetch(s *epoch.Slice) (err error) {
+	if len(c.layers) == 0 {
+		return nil
+	}
 	defer c.blame(&err)
 	defer checked.Catch(checked.Watch(), &err)
 	c.labels.Prefetch(s.Writes)

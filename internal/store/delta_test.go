@@ -67,9 +67,7 @@ func TestAnyStackOfLayersGivesTheSameAnswers(t *testing.T) {
 		m, disk := newModel(uint64(seed), 0), sim.NewDisk(1)
 		m.crowd = crowd
 		m.grow(20, 20).growWithoutErasing(100, 12)
-		config := m.config(0)
-		config.Cache = int64(seed) // so that all but the first prefetch
-		s, deepest := open(t, disk, config), 0
+		s, deepest := open(t, disk, m.config(0)), 0
 		for size := kt.Size(20); size < m.size(); size += 1 + kt.Size(m.rand.IntN(7)) {
 			must(t, errors.Join(m.feed(s, size), m.compare(t, s, 1), mergeAt(s, 1+m.rand.IntN(40)), s.verify()))
 			if deepest = max(deepest, len(layerNames(disk))); m.rand.IntN(3) == 0 {

@@ -203,7 +203,6 @@ func mature(t testing.TB) (*model, Config, sim.Snapshot, kt.Size) {
 		m.commit(m.write(m.labels[0], epoch.Value, 1), m.write(m.newLabel(), epoch.Value, 1))
 	}
 	config, size := m.config(12<<10), m.size()-2
-	config.Cache = 1 // so that prefetching meets the damage too
 	s := open(t, disk, config)
 	for depth := range 3 {
 		must(t, errors.Join(m.feed(s, size-4+kt.Size(depth)), mergeAt(s, depth)))

@@ -161,7 +161,6 @@ func (s *shelf) applySlices(e *epoch.Epoch) error {
 	if changes == 0 {
 		return nil
 	}
-	cold := !s.allCached()
 	return host.Each(s.host, len(e.Slices), min(s.config.Workers, 1+changes/changesPerWorker), func(i int) error {
 		p, slice := s.partitions[i], &e.Slices[i]
 		c := p.content.Load()
@@ -171,10 +170,8 @@ func (s *shelf) applySlices(e *epoch.Epoch) error {
 		if p.drafted {
 			p.backlog = append(p.backlog, change{e.Position, wire.Append(nil, slice)})
 		}
-		if cold {
-			if err := c.prefetch(slice); err != nil {
-				return err
-			}
+		if err := c.prefetch(slice); err != nil {
+			return err
 		}
 		return c.apply(e.Position, slice)
 	})

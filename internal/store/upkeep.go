@@ -18,7 +18,7 @@ const (
 	// feedKept is how far a replica that follows this one may fall behind, at least.
 	feedKept = 3 * time.Minute
 	// mostStale bounds the journal beyond that, however large the budget.
-	mostStale = 2 << 30
+	mostStale = 512 << 20
 )
 
 // Run warms the cache, merges, upgrades, trims the journal, purges erased values and scrubs. It

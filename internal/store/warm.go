@@ -12,12 +12,12 @@ import (
 // stretch is part of a file.
 type stretch struct{ from, to int64 }
 
-// The parts of a layer, from those that every lookup reads to those that none does.
+// The parts of a layer, in the order in which they get room in the cache.
 const (
 	treeNodes = iota
 	labelIndex
-	labelFronts
 	deepHistories // an owner that proves last week's versions may read any of their pages
+	labelFronts
 	shallowHistories
 	labelPasts
 	allParts
@@ -29,22 +29,22 @@ func (l *layer) findParts() [allParts]stretch {
 	histories, nodes, treeEnd := l.tree.Offsets()
 	pasts, fronts, index, end := l.labels.Offsets()
 	deep := histories + l.tree.ShallowBytes(l.mapped)
-	return [...]stretch{{nodes, treeEnd}, {index, end}, {fronts, index}, {deep, nodes}, {histories, deep}, {pasts, fronts}}
+	return [...]stretch{{nodes, treeEnd}, {index, end}, {deep, nodes}, {fronts, index}, {histories, deep}, {pasts, fronts}}
 }
 
-// caches reports whether a part of each layer belongs in the system's cache. If all do not fit,
+// caches reports whether a part of a layer belongs in the system's cache. If all do not fit,
 // those that merges and scrubs pass through it would push out what readers need.
-func (s *shelf) caches(part int) bool {
+func (s *shelf) caches(l *layer, part int) bool {
 	switch {
-	case s.allCached():
+	case s.fileBytes() <= s.config.Cache:
+		return true
+	case l.depth > 0 && (part == deepHistories || part == shallowHistories): // they are short and recent
 		return true
 	case s.sealed.Load(): // a returning phone reads one label, and hundreds of histories
 		return part != labelFronts && part != labelPasts
 	}
 	return part <= labelIndex || part < busyParts && s.bytesUpTo(part) <= s.config.Cache
 }
-
-func (s *shelf) allCached() bool { return s.fileBytes() <= s.config.Cache }
 
 // bytesUpTo returns the length, in all layers, of a part and of those that are busier.
 func (s *shelf) bytesUpTo(part int) (total int64) {
@@ -61,7 +61,7 @@ func (s *shelf) bytesUpTo(part int) (total int64) {
 // shed drops from the cache the parts of a layer that do not belong there.
 func (s *shelf) shed(l *layer) {
 	for part, at := range l.parts {
-		if at.from < at.to && !s.caches(part) {
+		if at.from < at.to && !s.caches(l, part) {
 			l.file.Evict(at.from, at.to-at.from)
 		}
 	}
@@ -103,7 +103,7 @@ func (s *Store) warm(ctx context.Context) error {
 }
 
 func (s *Store) warmPart(ctx context.Context, l *layer, part int) error {
-	if !s.caches(part) {
+	if !s.caches(l, part) {
 		return nil
 	}
 	buf := make([]byte, min(l.parts[part].to-l.parts[part].from, checked.Stretch))
@@ -127,7 +127,7 @@ func (s *Store) warmPart(ctx context.Context, l *layer, part int) error {
 func (s *shelf) warmNew(l *layer) (err error) {
 	buf := make([]byte, min(len(l.mapped), checked.Stretch))
 	for part, at := range l.parts[:busyParts] {
-		for ; err == nil && at.from < at.to && s.caches(part); at.from += int64(len(buf)) {
+		for ; err == nil && at.from < at.to && s.caches(l, part); at.from += int64(len(buf)) {
 			err = l.cache(buf, at, true)
 		}
 	}
