@@ -5,30 +5,39 @@ import (
 	"time"
 )
 
-// peakCalls is how many calls it takes at least for a pace to forget its peak.
-const peakCalls = 256
+const (
+	// periodCalls is how many calls make a period. A pace remembers extremes for one period or two.
+	periodCalls = 256
+	// roundTrips is the space between packets, in the quickest round trips. Between machines, where a
+	// packet costs as much as a proof, that is milliseconds. On one machine it is a fraction of one.
+	roundTrips = 4
+)
 
 // pace spaces out a connection's packets, so that the calls made between two share the second.
-// The space is twice the time that answers take, so it grows with the distance and with the load.
+// The space grows with the distance, and under load is at least half the time that answers take.
 // A packet leaves early once as many calls are in progress as have lately been at once, since callers
 // that each wait for an answer can send no more. So a call that comes alone never waits.
 // A nil pace holds no call back.
 type pace struct {
 	longest time.Duration
 
-	mu     sync.Mutex
-	leaves time.Time     // the latest packet
-	usual  time.Duration // a running mean, from a packet's leaving to an answer
-	calls  uint
-	// The most calls in progress during this run of peakCalls, and during the one before.
-	peak, lastPeak int64
+	mu         sync.Mutex
+	leaves     time.Time     // the latest packet
+	usual      time.Duration // a running mean, from a packet's leaving to an answer
+	calls      uint
+	this, last extremes // of two periods
+}
+
+type extremes struct {
+	inProgress int64         // the most
+	took       time.Duration // the least
 }
 
 func newPace(longest time.Duration) *pace {
 	if longest <= 0 {
 		return nil
 	}
-	return &pace{longest: longest}
+	return &pace{longest: longest, this: extremes{took: longest}, last: extremes{1, longest}}
 }
 
 // book returns when a call made now will leave, and how far off that is. The call is among those in progress.
@@ -39,26 +48,29 @@ func (p *pace) book(inProgress int64) (leaves time.Time, hold time.Duration) {
 	now := time.Now()
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.calls++; p.calls%peakCalls == 0 {
-		p.peak, p.lastPeak = 0, p.peak
+	p.calls++
+	if p.calls%periodCalls == 0 {
+		p.this, p.last = extremes{took: p.longest}, p.this
 	}
 	switch {
-	case inProgress == max(p.peak, p.lastPeak, 1):
+	case inProgress == max(p.this.inProgress, p.last.inProgress):
 		p.leaves = now
 	case p.leaves.Before(now):
-		p.leaves = now.Add(max(min(2*p.usual, p.longest)-now.Sub(p.leaves), 0))
+		space := max(roundTrips*min(p.this.took, p.last.took), p.usual/2)
+		p.leaves = now.Add(max(min(space, p.longest)-now.Sub(p.leaves), 0))
 	}
-	p.peak = max(p.peak, inProgress)
+	p.this.inProgress = max(p.this.inProgress, inProgress)
 	return p.leaves, p.leaves.Sub(now)
 }
 
-// answered measures a call. One very slow answer counts for no more than any other that is slow.
-func (p *pace) answered(left time.Time) {
+// answered measures a call, given what book returned. One very slow answer counts for no more than any other that is slow.
+func (p *pace) answered(left time.Time, hold time.Duration) {
 	if p == nil {
 		return
 	}
-	took := min(max(time.Since(left), 0), 4*p.longest)
+	took := time.Since(left) // too little, if the packet left early
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.usual += (took - p.usual) / 16
+	p.usual += (min(max(took, 0), 4*p.longest) - p.usual) / 16
+	p.this.took = min(p.this.took, hold+took)
 }

@@ -7,7 +7,7 @@ import (
 )
 
 func TestOnlyACallSoonAfterAnotherWaitsForCompany(t *testing.T) {
-	for took, want := range map[time.Duration]time.Duration{time.Millisecond: 2 * time.Millisecond, time.Second: 4 * time.Millisecond} {
+	for took, want := range map[time.Duration]time.Duration{time.Millisecond / 2: 2 * time.Millisecond, time.Second: 4 * time.Millisecond} {
 		synctest.Test(t, func(t *testing.T) {
 			p := newPace(4 * time.Millisecond)
 			for range 200 {
@@ -15,7 +15,7 @@ func TestOnlyACallSoonAfterAnotherWaitsForCompany(t *testing.T) {
 				if time.Sleep(took); hold != 0 {
 					t.Fatalf("a lone call waited %v", hold)
 				}
-				p.answered(leaves)
+				p.answered(leaves, hold)
 			}
 			p.book(1)
 			time.Sleep(time.Microsecond)

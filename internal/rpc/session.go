@@ -100,7 +100,7 @@ func (s *session) call(ctx context.Context, w *waiter, request []byte) ([]byte, 
 	err := host.ErrTimeout
 	select {
 	case f := <-w.answer:
-		s.pace.answered(leaves)
+		s.pace.answered(leaves, hold)
 		return s.open(ctx, f)
 	case <-w.timer.C:
 	case <-ctx.Done():
