@@ -121,6 +121,13 @@ func (h *holdings) HasLeft(v *follow.View, hash epoch.LabelHash, size kt.Size) (
 	return record.Buried() || v.SealedAt(size), err
 }
 
+func (h *holdings) IsAbsent(v *follow.View, hash epoch.LabelHash, size kt.Size) bool {
+	var record present.Reader
+	return record.Open(storeOf(v), hash, size) == nil && record.Count() == 0
+}
+
+func (h *holdings) VRF() *kt.VRFKey { return h.vrf }
+
 // session is the kt.LabelReader and the kt.PrefixReader of one answer.
 type session struct {
 	*holdings
@@ -161,7 +168,7 @@ func (s *session) Step(v kt.Version) kt.Step {
 	if step, ok := s.reserved[s.query.Hash]; ok && v == step.Version {
 		return step
 	}
-	return s.vrf.Step(s.query.Label, v)
+	return s.query.Step(s.vrf, v)
 }
 
 func (s *session) tree() kt.PrefixReader {

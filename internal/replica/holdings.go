@@ -11,7 +11,6 @@ import (
 	"keyferry.example/keyferry/internal/replica/query"
 	"keyferry.example/keyferry/internal/replica/read"
 	"keyferry.example/keyferry/internal/store"
-	"keyferry.example/keyferry/internal/transport/admission"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -27,6 +26,17 @@ func (h *holdings) NewSession() read.Session { return &session{holdings: h} }
 func (h *holdings) HasLeft(v *follow.View, hash epoch.LabelHash, size kt.Size) (bool, error) {
 	return hasLeft(v, h.bits, hash, size)
 }
+
+func (h *holdings) IsAbsent(v *follow.View, hash epoch.LabelHash, size kt.Size) bool {
+	var record store.Record
+	if loadLabel(v, h.bits, hash, size, &record) != nil {
+		return false
+	}
+	defer record.Release()
+	return record.Count() == 0
+}
+
+func (h *holdings) VRF() *kt.VRFKey { return h.preparer.VRF }
 
 // holds reports whether the replica can answer a query without passing it on.
 func (h *holdings) holds(v *follow.View, q *query.Query) bool {
@@ -56,7 +66,7 @@ func (s *session) Open(ctx context.Context, q *query.Query, v *follow.View, size
 		if err := q.Turn.Begin(); err != nil { // reading a long record is much of the work
 			return nil, nil, err
 		}
-		s.stored.name, s.stored.vrf, s.stored.turn = q.Label, s.preparer.VRF, &q.Turn
+		s.stored.query, s.stored.vrf = q, s.preparer.VRF
 		return &s.prefix, &s.stored, loadLabel(v, s.bits, q.Hash, size, &s.stored.Record)
 	case q.Labelled:
 		reserved, err := s.openReserved(ctx, q.Label, size, &s.prefix)
@@ -67,22 +77,20 @@ func (s *session) Open(ctx context.Context, q *query.Query, v *follow.View, size
 
 func (s *session) Close() {
 	s.query.Remote = s.query.Remote || s.prefix.Called()
-	s.query = nil
+	s.query, s.stored.query = nil, nil
 	s.stored.Release()
 }
 
 // labelReader is a kt.LabelReader. It evaluates the VRF only for what the record lacks.
 type labelReader struct {
 	store.Record
-	name []byte
-	vrf  *kt.VRFKey
-	turn *admission.Turn
+	query *query.Query
+	vrf   *kt.VRFKey
 }
 
 func (l *labelReader) Step(v kt.Version) kt.Step {
 	if step, ok := l.StoredStep(v); ok {
 		return step
 	}
-	l.turn.Yield()
-	return l.vrf.Step(l.name, v)
+	return l.query.Step(l.vrf, v)
 }

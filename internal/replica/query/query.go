@@ -21,6 +21,8 @@ type Query struct {
 	Lane  cell.Lane
 	// Turn is the one in which the proof is computed. The router sets it.
 	Turn admission.Turn
+	// Absence is the step for version 0, if the router found the label absent and has evaluated it already.
+	Absence *kt.Step
 	// Remote is set by whatever calls another server on the query's behalf.
 	Remote bool
 
@@ -97,6 +99,15 @@ func (q *Query) parseBody() (err error) {
 }
 
 func (q *Query) about(label []byte, last kt.Size) { q.Labelled, q.Label, q.Least = true, label, last }
+
+// Step returns a step that the label's record lacks.
+func (q *Query) Step(key *kt.VRFKey, v kt.Version) kt.Step {
+	if q.Absence != nil && v == q.Absence.Version {
+		return *q.Absence
+	}
+	q.Turn.Yield()
+	return key.Step(q.Label, v)
+}
 
 // NeedsHolder reports whether only a replica that holds the query's label can answer it.
 func (q *Query) NeedsHolder() bool { return q.Labelled && !chain.IsReserved(q.Label) }

@@ -20,6 +20,10 @@ type Holdings interface {
 	NewSession() Session
 	// HasLeft reports whether, at a size that v has reached, a label lives in the next log.
 	HasLeft(v *follow.View, hash epoch.LabelHash, size kt.Size) (bool, error)
+	// IsAbsent reports whether, at such a size, a label has no version. It returns false if it cannot tell.
+	IsAbsent(v *follow.View, hash epoch.LabelHash, size kt.Size) bool
+	// VRF returns the log's key.
+	VRF() *kt.VRFKey
 	// TopDepth returns the depth of the deepest kt.Top that the server gives.
 	TopDepth() int
 }

@@ -20,6 +20,8 @@ const (
 	// batchTasks is how many of a batch's queries a server works on at once, so that their
 	// waits for peers overlap. Each of those lasts up to a batch interval, or twenty times the work.
 	batchTasks = 16
+	// searchesPerTurn is how many labels are checked for absence, and proved absent, in one turn.
+	searchesPerTurn = 64
 	// batchBytes bounds what one server adds to a batch's answer. It refuses the rest for now.
 	batchBytes = 8 << 20
 	// queryCost and taskCost are the memory of a query before it is answered, and of a task's stack.
@@ -161,10 +163,32 @@ func (b *batch) answerAll(ctx context.Context, valid []int) error {
 }
 
 func (b *batch) answerHere(ctx context.Context, members []int) {
+	b.proveAbsent(ctx, members)
 	_ = host.Each(b.env.Host, len(members), batchTasks, func(i int) error { // each result holds its own error
 		b.results[members[i]] = b.answerOne(ctx, b.queries[members[i]])
 		return nil
 	})
+}
+
+// proveAbsent evaluates the VRF for the absent labels ahead of their answers, many at a time.
+func (b *batch) proveAbsent(ctx context.Context, members []int) {
+	var searches []*query.Query
+	for _, i := range members {
+		if q := b.queries[i]; q.AsksCurrent() && b.Holds(b.view, q) {
+			searches = append(searches, q)
+		}
+	}
+	if len(searches) < 2 {
+		return
+	}
+	chunks := slices.Collect(slices.Chunk(searches, searchesPerTurn))
+	err := b.env.Scheduler.Each(ctx, searches[0].Class(), len(chunks), func(i int, turn *admission.Turn) error {
+		b.Read.ProveAbsent(chunks[i], b.view, b.pin.At.Size, turn.Yield)
+		return nil
+	})
+	if api.Is(err, api.Overloaded) {
+		b.refusal.Store(api.AsError(err))
+	}
 }
 
 func (b *batch) answerOne(ctx context.Context, q *query.Query) api.BatchResult {
