@@ -4,10 +4,12 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/tlsconn"
 	"keyferry.example/keyferry/internal/transport/admission"
 )
@@ -18,6 +20,8 @@ const (
 	evictionSample = 32
 	// A connection that has sent no request after firstRequestLimit is the first to be evicted.
 	firstRequestLimit = 2 * time.Second
+	// writePiece takes about a quarter of a millisecond to encrypt and send.
+	writePiece = 256 << 10
 	// A write has stalled once it has waited this long for the caller to read.
 	stalledWrite = 250 * time.Millisecond
 )
@@ -41,6 +45,10 @@ func (l tlsListener) Accept() (net.Conn, error) {
 		if err != nil {
 			all.evictIdle()
 			time.Sleep(time.Millisecond)
+			continue
+		}
+		if !l.gateway.scheduler.TakesConnections() {
+			raw.Close()
 			continue
 		}
 		c := &connection{gateway: l.gateway, socket: socket{Conn: raw, opened: all.opened}}
@@ -70,6 +78,21 @@ func (c *connection) Handshake() error {
 		return err
 	}
 	return c.Conn.Handshake()
+}
+
+// Write lets other requests go between the pieces of a long reply.
+func (c *connection) Write(p []byte) (written int, err error) {
+	for piece := range slices.Chunk(p, writePiece) {
+		if written > 0 {
+			host.OS{}.Yield()
+		}
+		n, err := c.Conn.Write(piece)
+		written += n
+		if err != nil {
+			return written, err
+		}
+	}
+	return written, nil
 }
 
 // Close implements net.Conn.

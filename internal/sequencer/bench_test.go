@@ -18,6 +18,7 @@ import (
 	"keyferry.example/keyferry/internal/rpc"
 	"keyferry.example/keyferry/internal/sequencer"
 	"keyferry.example/keyferry/internal/sim"
+	"keyferry.example/keyferry/internal/transport/admission"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -119,6 +120,7 @@ func (r *realRig) start(n *layout.Node, program sim.Program) {
 	env := &role.Env{
 		Self: n.Identity, Host: host.OS{}, Disk: host.Dir(r.TempDir()), Net: r.connect(n.Identity),
 		Mux: &rpc.Mux{Log: n.Log}, Layout: func() *layout.Cluster { return r.cluster }, Logger: slog.New(slog.DiscardHandler),
+		Scheduler: admission.New(host.OS{}, 1, admission.Unlimited),
 	}
 	server := &rpc.Server{Mux: env.Mux, Credentials: r.credentials(n.Identity), Node: r.cluster.Node, Logger: env.Logger}
 	var running sync.WaitGroup

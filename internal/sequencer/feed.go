@@ -13,9 +13,8 @@ import (
 )
 
 const (
-	// A trim keeps this much for the cells that are a little behind. It is due at twice as much.
+	// A trim keeps this many epochs for the cells that are a little behind. It is due at twice as many.
 	keptEpochs = 8
-	keptBytes  = 72 << 20
 	// pageBytes ends the answer to a Pull, which always has room for one epoch.
 	pageBytes = 4 << 20
 )
@@ -23,6 +22,8 @@ const (
 // feed is the epochs and heads that the untrimmed Raft log holds, ready for replicas to pull.
 type feed struct {
 	grown host.Signal
+	// keptBytes is to the epochs' bytes what keptEpochs is to their number.
+	keptBytes int
 
 	mu    sync.Mutex
 	start epoch.Cursor // what precedes the lists
@@ -66,11 +67,11 @@ func (f *feed) trim() *checkpoint {
 	defer f.mu.Unlock()
 	// A sealed log keeps only its final head, since no later epoch would push the last values out.
 	sealed := len(f.heads) > 0 && f.heads[len(f.heads)-1].Final
-	if !sealed && len(f.ended) < 2*keptEpochs && weigh(f.ended) < 2*keptBytes {
+	if !sealed && len(f.ended) < 2*keptEpochs && weigh(f.ended) < 2*f.keptBytes {
 		return nil
 	}
 	var cut *checkpoint
-	for sealed && len(f.ended) > 0 || len(f.ended) > keptEpochs || weigh(f.ended) > keptBytes {
+	for sealed && len(f.ended) > 0 || len(f.ended) > keptEpochs || weigh(f.ended) > f.keptBytes {
 		if f.start.Epochs >= f.start.Heads+kt.Size(len(f.heads)) {
 			break // the first epoch awaits its head
 		}

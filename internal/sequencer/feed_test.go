@@ -8,10 +8,10 @@ import (
 )
 
 func TestAnEpochIsNotTrimmedBeforeItsHeadHoweverLarge(t *testing.T) {
-	var f feed
+	f := feed{keptBytes: largestEpoch}
 	all := epoch.Bits(0).All()
 	e := &epoch.Epoch{Range: all, Slices: make([]epoch.Slice, 1)}
-	f.addEpoch(e, 3*keptBytes, &checkpoint{state: state.Snapshot{Pending: &e.Header}})
+	f.addEpoch(e, 3*f.keptBytes, &checkpoint{state: state.Snapshot{Pending: &e.Header}})
 	if f.trim() != nil {
 		t.Fatal("trimmed an epoch that no cell may hold")
 	}

@@ -6,16 +6,17 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/protocol"
+	"keyferry.example/keyferry/internal/role"
 	"keyferry.example/keyferry/internal/sequencer/state"
 )
 
 // At most two epochs cannot be trimmed, the open one and the one that awaits its head.
 // So a bound on an epoch is also a bound on the Raft log, however long the cells stall.
 const (
-	maxBulkBytes = 48 << 20
+	// An epoch has room for between these many bytes, as the sequencer's memory allows.
+	smallestEpoch, largestEpoch = 4 << 20, 64 << 20
+	// minBulkBytes is the least room that bulk writes are left, if the epoch has that much for them.
 	minBulkBytes = 4 << 20
-	// userBytes is the room in each epoch beyond its bulk writes, kept for small batches.
-	userBytes = 16 << 20
 	// bulkWrites is the size from which a batch is taken for a mover's or an import's.
 	bulkWrites = 64
 	// roundsPerEpoch is about how many rounds of Raft carry small batches. Waiting for one costs a
@@ -23,22 +24,32 @@ const (
 	roundsPerEpoch = 25
 )
 
+// epochBytes returns the room in an epoch. The two that cannot be trimmed are a sequencer's work in progress.
+func epochBytes(env *role.Env) int {
+	return int(min(max(env.Scheduler.Memory()/2, smallestEpoch), largestEpoch))
+}
+
 // intake decides whether the open epoch has room. It lowers the share of bulk writes while the
 // cells need more than a period for an epoch, so that heads stay on time when movers push too hard.
 type intake struct {
+	room int // bytes in an epoch
+
 	mu       sync.Mutex
 	proposed int // bytes on their way through Raft
 	withheld int // of maxBulkBytes
 	pending  int // bytes in the epoch that awaits its head
 }
 
+// maxBulkBytes keeps a quarter of each epoch for small batches.
+func (in *intake) maxBulkBytes() int { return in.room / 4 * 3 }
+
 // reserve reports whether a batch fits. If so, the caller must release it once it is applied.
 func (in *intake) reserve(open, bytes int, bulk bool) bool {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	limit := maxBulkBytes + userBytes
+	limit := in.room
 	if bulk {
-		limit = maxBulkBytes - in.withheld
+		limit = in.maxBulkBytes() - in.withheld
 	}
 	if open+in.proposed+bytes > limit {
 		return false
@@ -62,13 +73,13 @@ func (in *intake) ended(bytes int) {
 func (in *intake) headed(late bool) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	share := maxBulkBytes - in.withheld
+	share := in.maxBulkBytes() - in.withheld
 	if !late {
 		share += share / 8
 	} else if in.pending > minBulkBytes { // a small epoch was late for some other reason
 		share = min(share, in.pending*3/4)
 	}
-	in.withheld = maxBulkBytes - min(max(share, minBulkBytes), maxBulkBytes)
+	in.withheld = in.maxBulkBytes() - min(max(share, minBulkBytes), in.maxBulkBytes())
 }
 
 // typicalWrite is a generous guess at the size of an encoded write.

@@ -38,7 +38,7 @@ type leader struct {
 // lead turns out epochs and their heads until ctx ends, or the log is sealed or halted.
 func (s *sequencer) lead(ctx context.Context, reign *consensus.Reign[state.Outcome]) {
 	now := s.env.Host.Uptime()
-	l := &leader{sequencer: s, reign: reign, due: now, ended: now}
+	l := &leader{sequencer: s, reign: reign, intake: intake{room: epochBytes(s.env)}, due: now, ended: now}
 	s.machine.noteMove()
 	s.leading.Store(l)
 	defer s.leading.Store(nil)

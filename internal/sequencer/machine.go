@@ -44,6 +44,7 @@ func (v *view) refusal() error {
 
 func newMachine(env *role.Env, config *kt.Configuration, signer Signer) *machine {
 	m := &machine{env: env, config: config, signer: signer}
+	m.feed.keptBytes = epochBytes(env) / 8 * 9
 	m.latest.Store(&view{})
 	return m
 }

@@ -10,6 +10,7 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/kt"
+	"keyferry.example/keyferry/kt/chain"
 )
 
 // othersRate is the lookups a second of those who do no harm, and leadIn how long a load runs before they are timed.
@@ -149,13 +150,37 @@ func (t *target) sync(ctx context.Context) (string, error) {
 	})
 }
 
+// awaitHeads asks for the head after the latest, so each new head ends many waits at once.
 func (t *target) awaitHeads(ctx context.Context) (string, error) {
-	pipe, q := t.newPipeline(), t.anySearch()
+	const promptly = 100 * time.Millisecond
+	pipe, token := t.newPipeline(), t.newToken(5000)
 	defer pipe.Close()
-	q.Token, q.MinSize = t.newToken(5000), 2*t.size
+	var next atomic.Uint64
+	next.Store(uint64(t.size))
 	y := offer(ctx, 5000, time.Hour, 10_000, func() error {
+		q, began := t.anySearch(), time.Now()
+		q.Token, q.MinSize = token, kt.Size(next.Load())
 		_, err := pipe.RoundTrip(ctx, "https://"+t.address, &q)
+		if err == nil && time.Since(began) < promptly {
+			next.CompareAndSwap(uint64(q.MinSize), uint64(q.MinSize)+1)
+		}
 		return err
 	})
-	return fmt.Sprintf("%d searches sent", y.sent), nil
+	return fmt.Sprintf("%d of %d searches answered", y.answered, y.sent), nil
+}
+
+// updateLargest creates labels with as many of the largest values as an update may have.
+func (t *target) updateLargest(ctx context.Context) (string, error) {
+	const inFlight, perSecond = 400, 200
+	p, err := t.newPool(ctx, inFlight)
+	if err != nil {
+		return "", err
+	}
+	defer p.close()
+	values := slices.Repeat([][]byte{chain.Value{Bytes: make([]byte, api.MaxValue)}.Encode()}, api.MaxUpdateValues)
+	y := offer(ctx, perSecond, time.Hour, inFlight, func() error {
+		update := kt.UpdateRequest{Last: t.size, Label: label(firstAbsent + rand.N(1<<30)), Values: values}
+		return p.send(ctx, post(api.Request{Op: api.OpUpdate, Body: update.Encode()}, t.site.Minter().Owner(update.Label, time.Hour)), nil)
+	})
+	return fmt.Sprintf("%d of %d updates saved in time", y.answered, y.due), nil
 }

@@ -44,6 +44,7 @@ var Loads = []Load{
 	{"monitoring", "One token monitors a label of 20,000 versions, within its rate", beside((*target).monitorLongLabel)},
 	{"unread", "One token asks for batches of a 64 KiB value, and does not read", beside((*target).leaveUnread)},
 	{"waiting", "5,000 searches a second wait for a head", beside((*target).awaitHeads)},
+	{"updates", "Many tokens send updates of the largest size", beside((*target).updateLargest)},
 	{"syncs", "Syncs of 500 labels, 450 of them absent", beside((*target).sync)},
 }
 
@@ -57,11 +58,12 @@ type Result struct {
 	// Sent is how many of the flood's requests a second found a connection to carry them.
 	Sent float64 `json:"sent,omitempty"`
 	// The p99 of the others' requests, and the part of them that was not answered. Beside a flood they ask for heads.
-	QuietMillis float64 `json:"quiet_p99_ms,omitempty"`
-	Millis      float64 `json:"p99_ms"`
-	Missed      float64 `json:"missed"`
-	Note        string  `json:"note,omitempty"`
-	PeakRSS     int64   `json:"replica_peak_rss"`
+	QuietMillis      float64 `json:"quiet_p99_ms,omitempty"`
+	Millis           float64 `json:"p99_ms"`
+	Missed           float64 `json:"missed"`
+	Note             string  `json:"note,omitempty"`
+	PeakRSS          int64   `json:"replica_peak_rss"`
+	SequencerPeakRSS int64   `json:"sequencer_peak_rss"`
 }
 
 // Report is the results of a run.
@@ -73,13 +75,13 @@ type Report struct {
 func (r *Report) String() string {
 	var b strings.Builder
 	table := tabwriter.NewWriter(&b, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "load\tcapacity/s\tsent/s\tduring\tafter\tquiet p99\tothers' p99\tmissed\tpeak MiB\t")
+	fmt.Fprintln(table, "load\tcapacity/s\tsent/s\tduring\tafter\tquiet p99\tothers' p99\tmissed\treplica MiB\tsequencer MiB\t")
 	for _, x := range r.Results {
 		rates, quiet := "\t\t\t", fmt.Sprintf("%.1f ms", x.QuietMillis)
 		if x.Capacity > 0 {
 			rates, quiet = fmt.Sprintf("%.0f\t%.0f\t%.0f%%\t%.0f%%", x.Capacity, x.Sent, 100*x.During/x.Capacity, 100*x.After/x.Capacity), ""
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\t%.1f ms\t%.1f%%\t%d\t%s\n", x.Load, rates, quiet, x.Millis, 100*x.Missed, x.PeakRSS>>20, x.Note)
+		fmt.Fprintf(table, "%s\t%s\t%s\t%.1f ms\t%.1f%%\t%d\t%d\t%s\n", x.Load, rates, quiet, x.Millis, 100*x.Missed, x.PeakRSS>>20, x.SequencerPeakRSS>>20, x.Note)
 	}
 	table.Flush()
 	return b.String()
@@ -132,6 +134,7 @@ func runOne(ctx context.Context, c Config, load Load) (result Result, err error)
 	usage := site.Usage{Site: t.site}
 	usage.Sample(ctx)
 	result.Load, result.PeakRSS = load.Name, usage.Nodes[replica.Name].PeakRSS
+	result.SequencerPeakRSS = usage.Nodes[t.site.Layout().Logs[0].Sequencers[0].Name].PeakRSS
 	return result, err
 }
 

@@ -30,7 +30,7 @@ type Cell struct {
 	env      *role.Env
 	local    Local
 	suspects *rpc.Suspects
-	tops     topCache
+	tops     *topCache
 	bottoms  *bottomCache
 	shuttles sync.Map // a route to its *shuttle
 }
@@ -38,7 +38,8 @@ type Cell struct {
 // New returns a replica's Cell, and starts answering its mates. It caches about budget bytes of their answers.
 func New(env *role.Env, locator *Locator, local Local, budget int64) *Cell {
 	c := &Cell{Locator: locator, env: env, local: local, suspects: &rpc.Suspects{Host: env.Host}}
-	c.bottoms = newBottomCache(budget)
+	tops, topBytes := topsWithin(budget/3*2, locator.Place().Log.PartitionBits.All().Len())
+	c.tops, c.bottoms = newTopCache(tops), newBottomCache(budget-topBytes)
 	for _, lane := range []Lane{Urgent, Background} {
 		for _, tops := range []bool{false, true} {
 			call, serve := c.method(route{lane: lane, tops: tops})

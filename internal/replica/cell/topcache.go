@@ -13,16 +13,40 @@ type topCache struct {
 	// levels has one row for each level of the implicit binary search tree. No two frontier
 	// entries share a level, and the distinguished entries of a level are consecutive in it,
 	// so neither kind evicts its own.
-	levels [48][64]levelSlot
+	levels [][]levelSlot
 	// recent has those of the last hour's entries that were asked for after they left their row.
 	// Every phone that wakes after a move needs the ones around its tombstone.
-	recent [4096]topSlot
+	recent []topSlot
 	// high has a year's entries from highLevel up. A quarter of any past entry's ancestors are there.
-	high   [2048]topSlot
+	high   []topSlot
 	latest atomic.Uint64 // the last entry remembered
 }
 
-const highLevel = 14
+const (
+	highLevel = 14
+	// levelCount is that of the largest log.
+	levelCount = 32
+	// With mostTops the cache has the spans that its fields state, and with less memory shorter ones.
+	// fewestTops gives each level room for two.
+	fewestTops, mostTops = 8 * levelCount, 8192
+	topBytesPerPartition = 68
+)
+
+// newTopCache returns a cache of some number of tops.
+func newTopCache(tops int) *topCache {
+	t := &topCache{levels: make([][]levelSlot, levelCount), recent: make([]topSlot, tops/2), high: make([]topSlot, tops/4)}
+	for level := range t.levels {
+		t.levels[level] = make([]levelSlot, tops/4/levelCount)
+	}
+	return t
+}
+
+// topsWithin returns how many tops to keep in a budget, and the bytes that they take.
+func topsWithin(budget int64, partitions int) (tops int, bytes int64) {
+	each := int64(partitions) * topBytesPerPartition
+	count := min(max(budget/each, fewestTops), mostTops)
+	return int(count), count * each
+}
 
 type topSlot = atomic.Pointer[entryTop]
 
@@ -40,7 +64,7 @@ func levelOf(entry kt.Position) int { return bits.TrailingZeros64(^uint64(entry)
 
 func (t *topCache) levelSlot(entry kt.Position) *levelSlot {
 	level := levelOf(entry)
-	row := &t.levels[level%len(t.levels)]
+	row := t.levels[level%len(t.levels)]
 	return &row[uint64(entry)>>(level+1)%uint64(len(row))]
 }
 

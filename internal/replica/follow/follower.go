@@ -79,7 +79,7 @@ func (f *Follower) Relay(mux *rpc.Mux) {
 	protocol.Retract.Handle(mux, f.serveRetract)
 	protocol.Submit.Handle(mux, f.relaySubmit)
 	store.ServeClones(mux, f.open.Load)
-	present.ServeCopies(mux, f.open.Load)
+	present.ServeCopies(mux, f.env.Scheduler, f.open.Load)
 }
 
 // Run follows the log until ctx ends or the disk fails.

@@ -1,10 +1,12 @@
 package present
 
 import (
+	"context"
 	"keyferry.example/keyferry/internal/epoch"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/rpc"
 	"keyferry.example/keyferry/internal/store"
+	"keyferry.example/keyferry/internal/transport/admission"
 	"keyferry.example/keyferry/internal/wire"
 	"keyferry.example/keyferry/kt"
 )
@@ -53,7 +55,7 @@ type shardCopy struct {
 const leafSize = 68
 
 // ServeCopies lets lookup servers load from whichever store current returns. That may be nil.
-func ServeCopies(mux *rpc.Mux, current func() *store.Store) {
+func ServeCopies(mux *rpc.Mux, scheduler *admission.Scheduler, current func() *store.Store) {
 	store.Donate(mux, current, headCall, func(s *store.Store, _ *rpc.None) (*epoch.Head, error) { return s.Head(), nil })
 	store.Donate(mux, current, edgeCall, func(s *store.Store, size *kt.Size) (*logEdge, error) {
 		if *size > s.Cursor().Heads {
@@ -62,14 +64,22 @@ func ServeCopies(mux *rpc.Mux, current func() *store.Store) {
 		edge := readEdge(s.Log(), *size)
 		return edge, s.Err()
 	})
-	store.Donate(mux, current, shardsCall, copyShards)
+	store.Donate(mux, current, shardsCall, func(s *store.Store, q *shardsRequest) (*shardCopies, error) {
+		turn := scheduler.Turn(context.Background(), admission.Peer)
+		defer turn.End()
+		if err := turn.Begin(); err != nil {
+			return nil, err
+		}
+		return copyShards(s, q, &turn)
+	})
 }
 
-func copyShards(s *store.Store, q *shardsRequest) (*shardCopies, error) {
+func copyShards(s *store.Store, q *shardsRequest, turn *admission.Turn) (*shardCopies, error) {
 	var copies shardCopies
 	bits := shardBits(s.Bits())
 	end := (q.first>>(bits-s.Bits()) + 1) << (bits - s.Bits())
 	for shard, total := q.first, 0; shard < end && total < answerBytes; shard++ {
+		turn.Yield()
 		copied, err := copyShard(s, bits, shard, q)
 		if err != nil {
 			return nil, err

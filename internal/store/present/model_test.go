@@ -14,6 +14,7 @@ import (
 	"keyferry.example/keyferry/internal/rpc"
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/store"
+	"keyferry.example/keyferry/internal/transport/admission"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -40,7 +41,7 @@ func newModel(t testing.TB, seed byte, bits epoch.Bits) *model {
 	m.replica = must(store.Open(host.OS{}, sim.NewDisk(1), store.Config{Bits: bits, Range: bits.All()}))
 	t.Cleanup(func() { m.replica.Close() })
 	store.ServeClones(&m.mux, func() *store.Store { return m.replica })
-	ServeCopies(&m.mux, func() *store.Store { return m.replica })
+	ServeCopies(&m.mux, admission.New(host.OS{}, 2, admission.Unlimited), func() *store.Store { return m.replica })
 	return m
 }
 

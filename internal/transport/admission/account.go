@@ -29,7 +29,7 @@ type Account struct {
 	short, bulk atomic.Int64 // apart, so that an edge server's monitoring cannot set back its lookups
 
 	held    atomic.Int64        // bytes
-	waiting atomic.Int64        // at the gate
+	backlog atomic.Int64        // the cost of its work that waits at the gate
 	lastKey [Sync]time.Duration // guarded by the class's queue
 }
 

@@ -6,13 +6,9 @@ import (
 	"time"
 )
 
-const (
-	// roundPerCore is how much short work may start between two polls of the network. It is about as
-	// long as an update waits behind lookups when there are too many.
-	roundPerCore = 2 * time.Millisecond
-	// backlogPerCore is how many requests may wait before Backlogged reports so: a quarter of a second's.
-	backlogPerCore = 5000
-)
+// roundPerCore is how much short work may start between two polls of the network. It is about as
+// long as an update waits behind lookups when there are too many.
+const roundPerCore = 2 * time.Millisecond
 
 // gate paces short work. While there is credit, work passes at the cost of one atomic addition. A pacer
 // renews the credit each time a processor has run out of work, so the gate needs no estimate of capacity.
@@ -20,7 +16,7 @@ const (
 type gate struct {
 	credit  atomic.Int64 // a time.Duration
 	pacing  atomic.Bool
-	waiting atomic.Int64
+	backlog atomic.Int64 // the cost of the work that waits
 	queues  [Sync]fairQueue
 }
 
@@ -48,23 +44,33 @@ func (s *Scheduler) Admit(ctx context.Context, class Class, account *Account) er
 	return nil
 }
 
-// Backlogged reports whether a request should be refused without a wait. That suits only a caller whom
-// waiting would not slow down, such as a pipeline. One account may fill half of the backlog.
+// Backlogged refuses a lookup that would have a long wait at the gate. That suits a caller whom waiting
+// would not slow down, such as a pipeline. One account may fill half of the backlog.
 func (s *Scheduler) Backlogged(account *Account) error {
-	if s.gate.waiting.Load()+account.waiting.Load() < backlogPerCore*int64(s.cores) {
+	return s.checkBacklog(Lookup, s.gate.backlog.Load()+account.backlog.Load())
+}
+
+// TakesConnections reports whether a new connection would get its handshake in time.
+func (s *Scheduler) TakesConnections() bool {
+	return s.checkBacklog(Handshake, s.gate.backlog.Load()) == nil
+}
+
+func (s *Scheduler) checkBacklog(class Class, backlog int64) error {
+	if time.Duration(backlog) < classes[class].patience/2*time.Duration(s.cores) {
 		return nil
 	}
-	return s.refuse(Lookup, errBusy)
+	return s.refuse(class, errBusy)
 }
 
 func (s *Scheduler) queueAtGate(ctx context.Context, class Class, account *Account) error {
 	if account == nil {
 		account = new(Account)
 	}
-	s.gate.waiting.Add(1)
-	defer s.gate.waiting.Add(-1)
-	first := account.waiting.Add(1) == 1
-	defer account.waiting.Add(-1)
+	cost := int64(classes[class].cost)
+	s.gate.backlog.Add(cost)
+	defer s.gate.backlog.Add(-cost)
+	first := account.backlog.Add(cost) == cost
+	defer account.backlog.Add(-cost)
 
 	q := &s.gate.queues[class]
 	q.Lock()

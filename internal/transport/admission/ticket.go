@@ -79,6 +79,14 @@ func (t *Ticket) Force(bytes int) {
 	}
 }
 
+// Account returns the account that the request is charged to.
+func (t *Ticket) Account() *Account {
+	if t == nil {
+		return nil
+	}
+	return t.account
+}
+
 // Held returns the request's memory.
 func (t *Ticket) Held() int { return int(t.held.Load()) }
 

@@ -16,6 +16,8 @@ const (
 	shortSlice, longSlice = 250 * time.Microsecond, 2 * time.Millisecond
 	// A server counts as answering lookups for this long after one.
 	lookupMemory = time.Second
+	// While short work waits at the gate for more than longBacklog, bulk work has one turn.
+	longBacklog = 25 * time.Millisecond
 	// resumePatience is the longest wait of work that has begun.
 	resumePatience = 5 * time.Second
 )
@@ -187,7 +189,7 @@ func (s *Scheduler) dispatch(now time.Duration) {
 // page keeps its core and cannot yield, so a quarter of them are kept for lookups while there are any.
 func (s *Scheduler) turnLimit(now time.Duration) int {
 	switch {
-	case s.gate.waiting.Load() > int64(s.cores)*backlogPerCore/10:
+	case time.Duration(s.gate.backlog.Load()) > longBacklog*time.Duration(s.cores):
 		return 1
 	case s.turns.lookupsAt(now):
 		return s.cores - s.cores/4
