@@ -12,8 +12,6 @@ import (
 	"keyferry.example/keyferry/kt/kttest"
 )
 
-const roomy = 1 << 20
-
 // fetchTops returns some of the frontier's tops, in shapes drawn at random.
 func fetchTops(t testing.TB, r *rand.Rand, log *kttest.Log, cache *kt.TopCache) (tops []*kt.Top) {
 	source, _ := log.Readers(nil)

@@ -16,7 +16,7 @@ func TestTopsAreFetchedOnceForAllReplicasAndDroppedWhenUnused(t *testing.T) {
 		log.Advance(3, time.Second)
 		source, _ := log.Readers(nil)
 		names := kt.TopNamesAt(source.Log, 3)
-		var depths []uint8
+		var depths []int
 		for i := range 4 * firstFetch {
 			for _, q := range kept.use(fmt.Sprint("replica", i%3), names) {
 				encoded, _ := new(kt.Prover).Top(nil, source, q, kt.NewTopCache(8))
@@ -25,7 +25,7 @@ func TestTopsAreFetchedOnceForAllReplicasAndDroppedWhenUnused(t *testing.T) {
 					t.Fatal(err)
 				}
 				kept.keep(top)
-				depths = append(depths, q.Depth)
+				depths = append(depths, int(q.Depth))
 			}
 		}
 		if fmt.Sprint(depths) != "[8 8 10 10]" || len(kept.at("replica0").held) != 2 || len(kept.at("another").held) != 0 {
