@@ -20,6 +20,7 @@ const (
 	OpContactMonitor Op = "contact-monitor"
 	OpDistinguished  Op = "distinguished"
 	OpOwnerRecap     Op = "owner-recap" // tells an owner of its next version, with less proof than an update
+	OpOwnerClose     Op = "owner-close" // tells an owner of a sealed log of its later versions, and monitors them
 	OpHead           Op = "head"        // updates a view, and nothing else
 	OpConsistency    Op = "consistency" // links a bare signed head to the latest one
 	OpReport         Op = "report"      // shows a signed head that the log may have lost, and is answered as OpConsistency is

@@ -10,7 +10,7 @@ import (
 
 // batchOps lists what a batch may hold. An operation's number on the wire is its index plus one.
 // An update in a batch has no values: it only asks what is new.
-var batchOps = []Op{OpSearch, OpOwnerInit, OpOwnerMonitor, OpContactMonitor, OpDistinguished, OpHead, OpConsistency, OpUpdate, OpOwnerRecap}
+var batchOps = []Op{OpSearch, OpOwnerInit, OpOwnerMonitor, OpContactMonitor, OpDistinguished, OpHead, OpConsistency, OpUpdate, OpOwnerRecap, OpOwnerClose}
 
 // The flags of a request in a batch, and of a result. A refusal has no other flag.
 const (

@@ -31,7 +31,7 @@ const (
 
 // Ops lists every operation of a replica.
 var Ops = []Op{
-	OpSearch, OpUpdate, OpOwnerInit, OpOwnerMonitor, OpOwnerRecap, OpContactMonitor,
+	OpSearch, OpUpdate, OpOwnerInit, OpOwnerMonitor, OpOwnerRecap, OpOwnerClose, OpContactMonitor,
 	OpDistinguished, OpHead, OpConsistency, OpReport, OpTop, OpBatch,
 }
 
@@ -42,7 +42,7 @@ func (op Op) Public() bool {
 
 // Monitors reports whether an operation is work that nobody waits for, which a busy replica refuses first.
 func (op Op) Monitors() bool {
-	return op == OpOwnerMonitor || op == OpContactMonitor || op == OpOwnerRecap
+	return op == OpOwnerMonitor || op == OpContactMonitor || op == OpOwnerRecap || op == OpOwnerClose
 }
 
 // Status returns the HTTP status of a refusal.

@@ -74,6 +74,11 @@ func (e *errand) ask(r *round, a *account, learn, monitor bool) {
 	}
 	v := &visit{errand: *e}
 	v.draft = r.edit(a, func() { *e = v.errand })
+	r.reviews = append(r.reviews, v.review)
+	if monitor && v.canClose() {
+		v.askClose(t.owner)
+		return
+	}
 	if learn && e.found == nil && a.needsSearch(t) {
 		v.askSearch()
 	}
@@ -86,7 +91,6 @@ func (e *errand) ask(r *round, a *account, learn, monitor bool) {
 	if learn && (t.owner != nil || !start.Set || a.reserved()) {
 		v.askVersions(t.versions(), e.ahead(a, t))
 	}
-	r.reviews = append(r.reviews, v.review)
 }
 
 // start returns where a new ownership begins. It reports false if that needs a newer view.

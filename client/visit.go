@@ -67,6 +67,31 @@ func (v *visit) askMonitor(owner *kt.Owner) {
 	}
 }
 
+// canClose reports whether one request can do all that is left in a sealed log.
+func (v *visit) canClose() bool {
+	t := v.here()
+	return v.r.basis.Closing && t.owner != nil && !v.needsPosition() && t.owner.CanClose(v.r.basis.Final.Size)
+}
+
+// askClose asks for a page of closing, which both tells of new versions and monitors them.
+func (v *visit) askClose(owner *kt.Owner) {
+	r := v.r
+	request := api.Request{Op: api.OpOwnerClose, Body: owner.CloseRequest(r.basis.View).Encode(), Closing: true}
+	r.ask(question{request: request, label: owner.Label(), refused: r.disowned(owner.Label()), check: func(reply *api.Reply) (*kt.View, error) {
+		page, err := r.log.verifier.OwnerClose(r.basis, owner, reply.Body)
+		if err != nil {
+			return nil, err
+		}
+		last := page.Position == page.View.Size().Last()
+		v.monitored, v.exhausted, v.closed = last, last, last
+		// Only another page can follow this one, so until the last, every call has to monitor.
+		if v.here().unproven = page.View.Size(); last {
+			v.here().unproven = 0
+		}
+		return page.View, v.learn(page)
+	}})
+}
+
 // askVersions asks what follows each of some numbers of versions. Only the answers that turn out to
 // follow on from what the device knows are checked: the others are about the middle of an entry.
 func (v *visit) askVersions(known, ahead uint64) {
@@ -100,9 +125,7 @@ func (v *visit) askVersions(known, ahead uint64) {
 // that, or where an earlier recap has left no choice.
 func (v *visit) versionsOp() api.Op {
 	switch t := v.here(); {
-	case t.copy == copyDue: // it takes proof that the copy was there by the size that its tombstone names
-		return api.OpUpdate
-	case v.firstFinalRecord(): // every copy has to be earlier, and a recap would give only an upper bound
+	case v.needsPosition():
 		return api.OpUpdate
 	case v.monitor, !t.proven(), v.r.basis.Closing && t.owner != nil && v.pastDistinguished(t.owner):
 		return api.OpOwnerRecap
@@ -110,9 +133,12 @@ func (v *visit) versionsOp() api.Op {
 	return api.OpUpdate
 }
 
-func (v *visit) firstFinalRecord() bool {
+// needsPosition reports whether the device must learn which entry added the next version, and not only
+// an upper bound. A copy has to be there by the size that its tombstone names, and before the record of
+// the final head.
+func (v *visit) needsPosition() bool {
 	topic, _ := chain.ParseLabel(v.account.label)
-	return topic == chain.TopicFinal && v.here().versions() == 0
+	return v.here().copy == copyDue || topic == chain.TopicFinal && v.here().versions() == 0
 }
 
 // pastDistinguished reports whether an owner has verified an entry that only closing distinguishes.

@@ -119,17 +119,17 @@ func (d *dissector) prefixProof() {
 	d.hashes("prefix element", 4)
 }
 
-func (d *dissector) ladder(width int) {
-	d.vector("ladder step", width, func() {
-		d.vrfProof()
-		before := d.response[:d.at]
-		if d.fixed("presence", 1) == 1 {
-			d.fixed("ladder commitment", 32)
-			d.forge("ladder commitment", "left out", before, []byte{0}, d.response[d.at:])
-		} else {
-			d.forge("ladder commitment", "added", before, []byte{1}, make([]byte, 32), d.response[d.at:])
-		}
-	})
+func (d *dissector) ladder(width int) { d.vector("ladder step", width, d.step) }
+
+func (d *dissector) step() {
+	d.vrfProof()
+	before := d.response[:d.at]
+	if d.fixed("presence", 1) == 1 {
+		d.fixed("ladder commitment", 32)
+		d.forge("ladder commitment", "left out", before, []byte{0}, d.response[d.at:])
+	} else {
+		d.forge("ladder commitment", "added", before, []byte{1}, make([]byte, 32), d.response[d.at:])
+	}
 }
 
 func (d *dissector) found() {
@@ -148,4 +148,17 @@ func (d *dissector) update() {
 	d.vector("value", 1, func() { d.opaque("value", 4) })
 	d.vector("opening", 1, func() { d.fixed("opening", 16) })
 	d.ladder(1)
+}
+
+func (d *dissector) ownerClose() {
+	d.fixed("end", 8)
+	d.vector("opened version", 2, func() {
+		d.fixed("opening", 16)
+		d.opaque("value", 4)
+	})
+	steps := 0
+	d.vector("step's version", 2, func() { d.fixed("step's version", 4); steps++ })
+	for range steps {
+		d.step()
+	}
 }

@@ -32,10 +32,11 @@ func tell(t *testing.T, seeds uint64, plot func(*story)) {
 				s.log.Put(alice, s.values()...)
 			}
 			s.log.Commit(0)
-			for range 2 {
+			for range 3 {
 				s.owners, s.contacts = append(s.owners, newOwner(t, s.log)), append(s.contacts, newUser(s.log))
 			}
 			s.owners[1].recaps = true
+			s.owners[2].recaps, s.owners[2].closes = true, true
 			plot(s)
 		})
 	}
@@ -101,6 +102,7 @@ func TestHonestLogRaisesNoAlarm(t *testing.T) {
 	tell(t, 80, func(s *story) {
 		s.live(s.IntN(40))
 		late := s.join()
+		late.closes = s.IntN(2) == 0
 		s.live(s.IntN(40))
 		for _, u := range slices.Concat(s.owners, s.contacts) {
 			u.seal()
@@ -129,6 +131,7 @@ func TestHonestLogRaisesNoAlarm(t *testing.T) {
 func TestForgedVersionIsAlwaysCaught(t *testing.T) {
 	t.Run("updates", func(t *testing.T) { forgeVersions(t, 0) })
 	t.Run("recaps", func(t *testing.T) { forgeVersions(t, 1) })
+	t.Run("closing", func(t *testing.T) { forgeVersions(t, 2) })
 }
 
 func forgeVersions(t *testing.T, device int) {

@@ -92,6 +92,27 @@ func ParseOwnerMonitorRequest(in []byte) (OwnerMonitorRequest, error) {
 	return q, r.end()
 }
 
+// OwnerCloseRequest asks a sealed log for the versions after Greatest, and for all the proof that an
+// owner needs of the entries after Start. It is an extension.
+type OwnerCloseRequest struct {
+	Last     Size
+	Label    []byte
+	Start    Optional[Position]
+	Greatest Optional[Version]
+}
+
+// Encode returns the request's bytes.
+func (q OwnerCloseRequest) Encode() []byte {
+	return appendOptional(appendOptional(encodeSubject(q.Last, q.Label), q.Start), q.Greatest)
+}
+
+// ParseOwnerCloseRequest is the inverse of Encode.
+func ParseOwnerCloseRequest(in []byte) (OwnerCloseRequest, error) {
+	r := reader{rest: in}
+	q := OwnerCloseRequest{readLast(&r), readOpaque[uint8](&r), readOptional[Position](&r), readOptional[Version](&r)}
+	return q, r.end()
+}
+
 // UpdateRequest adds values after a label's greatest version. If the label already has later
 // versions, or there are no values, it asks for the next of those instead.
 type UpdateRequest struct {

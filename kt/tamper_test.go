@@ -97,6 +97,11 @@ func samplesFor(u user, earlier kt.SignedRoot) (all []sample) {
 	sleeper.log.Advance(40, time.Second)
 	add("owner-recap of one", sleeper, sleeper.owner.UpdateRequest(u.view, nil), (*dissector).update, recapped)
 	closer.seal()
+	sleeper.seal()
+	sleeper.owner = must(newUser(u.log).lookUp()).Owner()
+	add("owner-close", sleeper, sleeper.owner.CloseRequest(u.view), (*dissector).ownerClose, func(u user, r []byte) (any, error) {
+		return u.OwnerClose(u.basis(), u.owner, r)
+	})
 	for i, u := range []user{u, closer} {
 		name := []string{"-monitor", "-monitor closing"}[i]
 		add("contact"+name, u, u.contact.Request(u.view), none, func(u user, r []byte) (any, error) {

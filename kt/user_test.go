@@ -49,6 +49,7 @@ type user struct {
 	records kt.Size // see kttest.Log.AnswerAs
 	final   *kt.SignedRoot
 	recaps  bool // monitoring learns of versions by recaps, and not by updates
+	closes  bool // it closes a sealed log by owner-close, where it can
 
 	view    *kt.View
 	contact *kt.Contact
@@ -178,6 +179,10 @@ func (u *user) monitorPage() (*kt.Monitored, error) {
 // monitor checks every distinguished entry, learning of new versions only as it must.
 func (u *user) monitor() error {
 	for {
+		if u.closes && u.final != nil && u.owner.CanClose(u.final.Size) {
+			_, err := u.close()
+			return err
+		}
 		page, err := u.monitorPage()
 		if err != nil || page.Complete {
 			return err
@@ -190,6 +195,17 @@ func (u *user) monitor() error {
 			}
 		}
 	}
+}
+
+// close asks for pages of closing up to the last, and counts them.
+func (u *user) close() (pages int, err error) {
+	for ; err == nil && u.owner.Verified() != kt.Some(u.final.Size.Last()); pages++ {
+		var response []byte
+		if response, _, err = u.ask("owner-close", u.owner.CloseRequest(u.view)); err == nil {
+			_, err = u.learn(u.OwnerClose(u.basis(), u.owner, response))
+		}
+	}
+	return pages, err
 }
 
 // seal makes the user close the history from now on.

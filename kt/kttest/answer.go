@@ -40,6 +40,10 @@ func (l *Log) AnswerAs(size kt.Size, op string, request []byte, closing bool) (r
 		response, err = serve(request, kt.ParseOwnerMonitorRequest, func(q kt.OwnerMonitorRequest) ([]byte, error) {
 			return a.OwnerMonitor(nil, a.source(), q, a.label(q.Label))
 		})
+	case "owner-close":
+		response, err = serve(request, kt.ParseOwnerCloseRequest, func(q kt.OwnerCloseRequest) ([]byte, error) {
+			return a.OwnerClose(nil, a.source(), q, a.label(q.Label))
+		})
 	case "contact-monitor":
 		response, err = serve(request, kt.ParseContactMonitorRequest, func(q kt.ContactMonitorRequest) ([]byte, error) {
 			return a.ContactMonitor(nil, a.source(), q, a.label(q.Label))

@@ -109,14 +109,27 @@ func (l *Log) Remove(label []byte, keep int) {
 func (l *Log) Swap(label []byte, v kt.Version, value []byte) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	versions := slices.Clone(l.versions(label, len(l.changes)))
-	swapped := &versions[v]
-	swapped.value, swapped.leaf.Commitment = value, kt.Commit(swapped.opening, label, v, value)
-	l.tree = l.tree.with(&swapped.leaf.Key, new(swapped.leaf), 0)
+	versions := l.replace(label, v, value)
 	for i := range versions[v:] {
 		versions[int(v)+i].position = kt.Position(len(l.entries))
 	}
 	l.changes = append(l.changes, change{string(label), versions})
+}
+
+// Replace is Swap, but the label's record goes on saying that the version was added where it first was.
+func (l *Log) Replace(label []byte, v kt.Version, value []byte) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.changes = append(l.changes, change{string(label), l.replace(label, v, value)})
+}
+
+// replace changes the next entry's tree, and returns the versions that go with it.
+func (l *Log) replace(label []byte, v kt.Version, value []byte) []version {
+	versions := slices.Clone(l.versions(label, len(l.changes)))
+	swapped := &versions[v]
+	swapped.value, swapped.leaf.Commitment = value, kt.Commit(swapped.opening, label, v, value)
+	l.tree = l.tree.with(&swapped.leaf.Key, new(swapped.leaf), 0)
+	return versions
 }
 
 // Restore undoes a Swap from the next entry on: the version is again as it was at an earlier size.

@@ -35,6 +35,7 @@ type Query struct {
 	Update        kt.UpdateRequest
 	OwnerInit     kt.OwnerInitRequest
 	OwnerMonitor  kt.OwnerMonitorRequest
+	OwnerClose    kt.OwnerCloseRequest
 	Contact       kt.ContactMonitorRequest
 	Distinguished kt.DistinguishedRequest
 	Head          kt.HeadRequest
@@ -77,6 +78,10 @@ func (q *Query) parseBody() (err error) {
 	case api.OpOwnerMonitor:
 		q.OwnerMonitor, err = kt.ParseOwnerMonitorRequest(q.Body)
 		q.about(q.OwnerMonitor.Label, q.OwnerMonitor.Last)
+	case api.OpOwnerClose:
+		q.OwnerClose, err = kt.ParseOwnerCloseRequest(q.Body)
+		q.about(q.OwnerClose.Label, q.OwnerClose.Last)
+		q.Closing = true
 	case api.OpContactMonitor:
 		q.Contact, err = kt.ParseContactMonitorRequest(q.Body)
 		q.about(q.Contact.Label, q.Contact.Last)
@@ -146,7 +151,7 @@ type Grant struct {
 // authorise checks a client's grant. Everyone watches over the reserved
 // labels as if they owned them.
 func (q *Query) authorise(grant *Grant) error {
-	owners := q.Op == api.OpUpdate || q.Op == api.OpOwnerInit || q.Op == api.OpOwnerMonitor || q.Op == api.OpOwnerRecap
+	owners := q.Op == api.OpUpdate || q.Op == api.OpOwnerInit || q.Op == api.OpOwnerMonitor || q.Op == api.OpOwnerRecap || q.Op == api.OpOwnerClose
 	switch reserved := chain.IsReserved(q.Label); {
 	case reserved && q.Writes():
 		return api.Errorf(api.Forbidden, "that label is reserved for the log's operator")

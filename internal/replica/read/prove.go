@@ -74,6 +74,8 @@ func (p *proving) run(q *query.Query, own bool, out []byte) (body []byte, absent
 		body, err = p.OwnerInit(out, &p.source, q.OwnerInit, p.label)
 	case api.OpOwnerMonitor:
 		body, err = p.OwnerMonitor(out, &p.source, q.OwnerMonitor, p.label)
+	case api.OpOwnerClose:
+		body, err = p.OwnerClose(out, &p.source, q.OwnerClose, p.label)
 	case api.OpContactMonitor:
 		body, err = p.ContactMonitor(out, &p.source, q.Contact, p.label)
 	case api.OpDistinguished:

@@ -1,0 +1,84 @@
+package kt
+
+import (
+	"math"
+	"math/bits"
+	"slices"
+)
+
+// A page of closing ends once it has this many lookups, or bytes of values: about a megabyte of each.
+const (
+	closingLookups    = 1024
+	closingValueBytes = 1 << 20
+)
+
+// OwnerClose answers with an OwnerCloseResponse. The source must be a sealed log's final head.
+func (p *Prover) OwnerClose(out []byte, source *Source, q OwnerCloseRequest, label LabelReader) ([]byte, error) {
+	response, err := p.start(out, source, q.Last, label, false)
+	if err != nil {
+		return out, err
+	}
+	r, known, passed := &p.recorder, countThrough(q.Greatest), uint64(0)
+	if q.Start.Set {
+		passed = countThrough(r.greatestAt(q.Start.Value))
+	}
+	switch {
+	case !source.Closing:
+		return out, badRequest("only a sealed log can be closed")
+	case known > uint64(r.count):
+		return out, badRequest("the owner knows a version that does not exist")
+	case q.Start.Set && (q.Start.Value >= p.size.Last() || known < passed):
+		return out, badRequest("the owner cannot have verified its starting entry")
+	}
+	end, opened, shown := p.planClosing(q.Start, passed, known)
+	if max(opened-known, uint64(len(r.versions))) > math.MaxUint16 {
+		return out, ErrTooLarge
+	}
+	response = appendCount[uint16](appendNumber(response, end), int(opened-known))
+	for v := known; v < opened; v++ {
+		response = appendOpened(response, label, Version(v))
+	}
+	return p.finish(out, p.appendNamedSteps(response, q.Greatest, versionBounds{opened, shown}))
+}
+
+// planClosing records a page, and returns its last entry, how many versions the owner then knows, and
+// how many the page shows to exist.
+func (p *Prover) planClosing(start Optional[Position], passed, known uint64) (end Position, opened, shown uint64) {
+	r, valueBytes := &p.recorder, 0
+	room := maxVector - bits.Len64(uint64(p.size)) - 1 // for the descent to one more entry
+	opened = known
+	shown = p.closeOwner(start, passed, func(at Position, count uint64) bool {
+		for end = at; opened < count; opened++ {
+			_, value, _ := r.label.Value(Version(opened))
+			valueBytes += len(value)
+		}
+		return max(len(r.timestamps), len(r.proofEnds)) >= room || len(r.lookups) >= closingLookups || valueBytes >= closingValueBytes
+	})
+	return end, opened, shown
+}
+
+// appendOpened appends a version's opening and value, or zeros and its commitment if it was erased.
+func appendOpened(out []byte, label LabelReader, v Version) []byte {
+	opening, value, ok := label.Value(v)
+	if !ok {
+		commitment := label.Commitment(v)
+		opening, value = Opening{}, commitment[:]
+	}
+	return appendOpaque[uint32](append(out, opening[:]...), value)
+}
+
+// appendNamedSteps appends a step for each version that was looked up, unless the owner has all that
+// it needs of it. Those that are shown to exist, and are not yet opened, come with their commitments.
+func (p *Prover) appendNamedSteps(out []byte, greatest Optional[Version], counts versionBounds) []byte {
+	r := &p.recorder
+	unopened := func(v Version) bool { return counts.least <= uint64(v) && uint64(v) < counts.most }
+	p.steps = p.steps[:0]
+	for i := range r.versions {
+		v := r.versions[i].Version
+		if held := v == 0 || greatest.Set && (v <= greatest.Value || inLadder(v, greatest.Value)); !held || unopened(v) {
+			p.steps = append(p.steps, v)
+		}
+	}
+	slices.Sort(p.steps)
+	return p.appendSteps(appendVector[uint16](out, p.steps, appendNumber), unopened)
+}

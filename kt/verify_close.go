@@ -1,0 +1,110 @@
+package kt
+
+import "slices"
+
+// CanClose reports whether the owner can go on by CloseRequest, in a log of the given final size. It cannot
+// if it has finished, if its map holds a version from before its verified entry, or if a later entry added
+// several versions at once, since it keeps only the last of those. Owner monitoring gets it past both.
+func (o *Owner) CanClose(final Size) bool {
+	next := o.passed()
+	if o.verified.Set && o.verified.Value >= final.Last() || len(o.entries) > 0 && uint64(o.entries[0].Version) < next {
+		return false
+	}
+	for _, added := range o.history {
+		if uint64(added.Version) > next {
+			return false
+		}
+		next = max(next, uint64(added.Version)+1)
+	}
+	return true
+}
+
+// passed returns how many versions the verified entry has.
+func (o *Owner) passed() uint64 {
+	if !o.verified.Set {
+		return 0
+	}
+	return countThrough(o.greatestAt(o.verified.Value))
+}
+
+// CloseRequest returns the request for the next page of closing.
+func (o *Owner) CloseRequest(view *View) OwnerCloseRequest {
+	return OwnerCloseRequest{view.Size(), o.label, o.verified, o.Greatest()}
+}
+
+// OwnerClose checks the answer to owner.CloseRequest(b.View), which needs b.Final and owner.CanClose.
+// The result has the versions that are new to the owner, and its Position is the last entry that the page
+// covers. Until that is the log's last, the owner can go on only by further pages.
+func (v *Verifier) OwnerClose(b Basis, owner *Owner, response []byte) (*Updated, error) {
+	if b.Final == nil || !owner.CanClose(b.Final.Size) {
+		return nil, badRequest("the owner cannot close this log yet")
+	}
+	x := v.open(b, response)
+	defer x.release()
+	u := &Updated{Position: readNumber[Position](&x.in), First: successor(owner.Greatest()), Proven: true}
+	var openings []Opening
+	u.Values = readVector[uint16](&x.in, nil, func(r *reader) []byte {
+		openings = append(openings, readOpening(r))
+		return readOpaque[uint32](r)
+	})
+	versions := readVector[uint16](&x.in, nil, readNumber[Version])
+	x.readSteps(len(versions))
+	if err := x.start(false); err != nil {
+		return nil, err
+	}
+	x.basis.Closing = true // so that only the final head is admitted
+	known := countThrough(owner.Greatest())
+	opened := known + uint64(len(u.Values))
+	x.keys = append(x.keys, owner.keys...)
+	x.learnSteps(owner.label, versions, func(v Version) bool { return uint64(v) >= opened })
+	for i, opening := range openings {
+		x.keys.commit(u.First+Version(i), u.open(i, opening, owner.label))
+	}
+	next, shown := x.checkClosing(*owner, u.Position)
+	for i := range x.steps {
+		if x.steps[i].commitment.Set && uint64(versions[i]) >= shown {
+			x.fail("a ladder step has a commitment where none belongs")
+		}
+	}
+	if next.verified != Some(u.Position) || max(known, next.passed()) != opened {
+		x.fail("a page of closing does not end where it says, or lacks values")
+	}
+	var err error
+	if u.View, err = x.finish(); err != nil {
+		return nil, err
+	}
+	u.Owner = next.trimmed()
+	return u, nil
+}
+
+// checkClosing runs a page up to an entry, and returns the owner after it. Of the entries passed, that
+// remembers the last, and the last that the draft's own rule distinguishes. It also returns how many
+// versions the page shows to exist.
+func (x *exchange) checkClosing(o Owner, end Position) (Owner, uint64) {
+	lasting := x.rightmostDistinguished()
+	var atLasting Optional[Version]
+	if lasting.Set && o.verified.Set && lasting.Value <= o.verified.Value {
+		atLasting = o.greatestAt(lasting.Value)
+	}
+	count, reached := o.passed(), Optional[Position]{}
+	shown := x.closeOwner(o.verified, count, func(p Position, found uint64) bool {
+		if found < countThrough(o.greatestAt(p)) {
+			x.fail("an entry lacks a version that the owner knows to be there")
+		}
+		if count, reached = found, Some(p); reached == lasting {
+			atLasting = greatestOf(int(count))
+		}
+		return p >= end || x.err != nil
+	})
+	var history []MapEntry
+	if atLasting.Set {
+		history = append(history, MapEntry{lasting.Value, atLasting.Value})
+	}
+	if count > countThrough(atLasting) {
+		history = append(history, MapEntry{reached.Value, Version(count - 1)})
+	}
+	searched := func(e MapEntry) bool { return uint64(e.Version) < count }
+	o.history = append(history, slices.DeleteFunc(slices.Clone(o.history), searched)...)
+	o.verified, o.entries, o.keys = reached, slices.DeleteFunc(slices.Clone(o.entries), searched), x.keys
+	return o, shown
+}
