@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"keyferry.example/keyferry/internal/host"
@@ -20,14 +21,19 @@ const (
 	evictionSample = 32
 	// A connection that has sent no request after firstRequestLimit is the first to be evicted.
 	firstRequestLimit = 2 * time.Second
+	// Accepting and closing a connection costs a tenth as much as serving it, so there is a pause after each.
+	// The kernel drops what does not fit its backlog meanwhile, which costs the server nothing.
+	refusalPause = time.Millisecond
+	// backlogPerCore is about a fifth of a second's handshakes.
+	backlogPerCore = 512
 	// writePiece takes about a quarter of a millisecond to encrypt and send.
 	writePiece = 256 << 10
 	// A write has stalled once it has waited this long for the caller to read.
 	stalledWrite = 250 * time.Millisecond
 )
 
-// tlsListener accepts every connection at once. Left in the kernel's backlog, they would be served
-// only after their callers had given up.
+// tlsListener closes the connections that would wait too long for a handshake, so that their callers try
+// another server.
 type tlsListener struct {
 	net.Listener
 	gateway *Gateway
@@ -49,6 +55,7 @@ func (l tlsListener) Accept() (net.Conn, error) {
 		}
 		if !l.gateway.scheduler.TakesConnections() {
 			raw.Close()
+			time.Sleep(refusalPause)
 			continue
 		}
 		c := &connection{gateway: l.gateway, socket: socket{Conn: raw, opened: all.opened}}
@@ -58,6 +65,18 @@ func (l tlsListener) Accept() (net.Conn, error) {
 		}
 		raw.Close()
 	}
+}
+
+// ShortenBacklog limits the connections that wait in the kernel for a TCP listener. In the usual backlog
+// of thousands, a flood's connections would all be served after their callers had given up.
+func ShortenBacklog(listener syscall.Conn, cores int) error {
+	raw, err := listener.SyscallConn()
+	if err != nil {
+		return err
+	}
+	var failure error
+	err = raw.Control(func(fd uintptr) { failure = syscall.Listen(int(fd), backlogPerCore*cores) })
+	return errors.Join(err, failure)
 }
 
 // connection is a phone's or an edge server's.

@@ -6,9 +6,12 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"runtime"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"keyferry.example/keyferry/internal/gateway"
 )
 
 // listen starts the servers, each of which ends with ctx.
@@ -54,6 +57,9 @@ func (n *node) servePeers(ctx context.Context, l net.Listener) error {
 }
 
 func (n *node) servePhones(ctx context.Context, l net.Listener) error {
+	if err := gateway.ShortenBacklog(l.(*net.TCPListener), runtime.GOMAXPROCS(0)); err != nil {
+		return err
+	}
 	return n.gateway.Serve(ctx, n.wrap(l, true))
 }
 

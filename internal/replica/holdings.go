@@ -89,6 +89,7 @@ type labelReader struct {
 }
 
 func (l *labelReader) Step(v kt.Version) kt.Step {
+	l.query.Turn.Yield() // monitoring a long history takes thousands of steps
 	if step, ok := l.StoredStep(v); ok {
 		return step
 	}

@@ -42,8 +42,19 @@ func (r *Reader) aside(wait func() error) error {
 	return r.turn.Begin()
 }
 
+// A proof keeps its paths while it waits for peers, and others begin meanwhile. So one with manyPaths
+// counts them against its request's memory.
+const manyPaths, pathBytes = 64, 1 << 10
+
 // ReadPaths implements kt.PrefixReader, with at most one call to each mate.
 func (r *Reader) ReadPaths(queries []kt.PathQuery, paths []kt.Path) error {
+	if len(queries) > manyPaths {
+		ticket, bytes := admission.TicketOf(r.ctx), len(queries)*pathBytes
+		if err := ticket.Grow(bytes); err != nil {
+			return err
+		}
+		defer ticket.Force(-bytes)
+	}
 	if err := r.descendTops(queries, paths); err != nil {
 		return err
 	}

@@ -85,6 +85,11 @@ func (g *gathering) gather(all []kt.Position, searched []epoch.Partition) error 
 
 // askCell returns one answer for each replica that took part.
 func (g *gathering) askCell(q rootsRequest) ([]rootsAnswer, error) {
+	if len(g.cell.Place().Own().Replicas) == 1 { // nothing is waited for, so the request keeps its turn
+		share, err := g.cell.answerRoots(g.ctx, &q)
+		g.turn.Yield()
+		return []rootsAnswer{share}, err
+	}
 	shares := make([]rootsAnswer, q.partitions.Len())
 	job := Scatter{
 		Pieces:    Count(len(shares)),
@@ -129,6 +134,7 @@ func (g *gathering) useShares(q *rootsRequest, shares []rootsAnswer) error {
 		for _, share := range shares {
 			j.apply(share[i])
 		}
+		g.turn.Yield()
 		if j.top.Root() != g.log.Entry(entry).PrefixRoot {
 			return api.Errorf(api.Unavailable, "the cell's roots do not add up to entry %d", entry)
 		}

@@ -216,7 +216,7 @@ func (b *batch) answerOne(ctx context.Context, q *query.Query) api.BatchResult {
 
 // keep holds the memory for a result and for its copy in the answer, or returns a refusal in its place.
 func (b *batch) keep(result api.BatchResult) api.BatchResult {
-	if err := b.ticket.Hold(2 * len(result.Body)); err != nil {
+	if err := b.ticket.Grow(2 * len(result.Body)); err != nil {
 		b.refusal.Store(api.AsError(err))
 		return api.BatchResult{Err: api.AsError(err)}
 	}

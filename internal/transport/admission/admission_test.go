@@ -238,11 +238,17 @@ func TestNoTokenOrBulkWorkTakesAllTheMemory(t *testing.T) {
 		fill(admission.Monitor, edgeToken), fill(admission.Sync, edgeToken),
 		fill(admission.Lookup, func() *admission.Account { return one }), fill(admission.Lookup, edgeToken),
 	}
-	if want := []int64{memory/2 - piece, memory*3/4 - piece, memory*7/8 - piece, memory - piece}; !slices.Equal(held, want) {
+	if want := []int64{memory/2 - piece, memory*5/8 - piece, memory*3/4 - piece, memory*7/8 - piece}; !slices.Equal(held, want) {
 		t.Errorf("the memory filled to %v, not %v", held, want)
 	}
 	if err := s.Open(admission.Urgent, nil).Hold(piece); !api.Is(err, api.Overloaded) || api.AsError(err).RetryAfter == 0 {
 		t.Errorf("with none left, a request got %v", err)
+	}
+	if err := tickets[0].Grow(piece); err == nil {
+		t.Error("monitoring grew into the memory of syncs")
+	}
+	if err := tickets[len(tickets)-2].Grow(piece); err != nil {
+		t.Errorf("a lookup that is under way got %v", err)
 	}
 	for _, ticket := range tickets {
 		ticket.Close()

@@ -21,7 +21,7 @@ func (m *memory) bulkLimit(class Class) int64 {
 	if class == Sync {
 		return m.capacity / 4 * 3
 	}
-	return m.capacity / 2
+	return m.capacity / 8 * 5
 }
 
 // Ticket is one request's claim on a server, from when it is read until its reply has been sent.
@@ -56,16 +56,28 @@ func TicketOf(ctx context.Context) *Ticket {
 	return t
 }
 
-// Hold adds to the request's memory, or refuses. An account may hold no more than remains free, so one
-// alone gets half and there is always some for the next. Bulk work shares a part of the memory by the same rule.
-func (t *Ticket) Hold(bytes int) error {
+// Hold adds to the memory of a request whose work has not begun, or refuses. An account may hold no more
+// than remains free, so one alone gets about half and there is always some for the next. Bulk work shares
+// a part of the memory by the same rule.
+func (t *Ticket) Hold(bytes int) error { return t.reserve(bytes, false) }
+
+// Grow is Hold for a request that is under way. An eighth of the memory is kept for those. Otherwise
+// the requests that wait would take it all, and none could finish.
+func (t *Ticket) Grow(bytes int) error { return t.reserve(bytes, true) }
+
+func (t *Ticket) reserve(bytes int, underWay bool) error {
 	if t == nil {
 		return nil
 	}
 	m, n := &t.scheduler.memory, int64(bytes)
+	kept := m.capacity / 8
+	if underWay {
+		kept = 0
+	}
 	all, bulk, own := t.add(n)
+	fits := all+own <= m.capacity-kept && (!t.class.bulk() || bulk+own <= m.bulkLimit(t.class)-kept)
 	alone := all == t.held.Load() // a request too large for the rule must not be refused for ever
-	if all+own <= m.capacity && (!t.class.bulk() || bulk+own <= m.bulkLimit(t.class)) || alone && all <= max(m.capacity/2, n) {
+	if fits || alone && all <= max(m.capacity/2, n) {
 		return nil
 	}
 	t.add(-n)
