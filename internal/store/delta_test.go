@@ -227,6 +227,27 @@ func TestCloneOfLayersThatAMergeReplacesMeanwhile(t *testing.T) {
 	}
 }
 
+// With a large budget it is the journal that calls for merges, and memory never does.
+func TestRunRewritesBasesWithoutMemoryPressure(t *testing.T) {
+	m, w, disk := newModel(54, 1).growWithoutErasing(40, 10), sim.New(t, 1), sim.NewDisk(1)
+	s, err := Open(w.Operator.Host, disk, m.config(0))
+	must(t, err)
+	for depth := range 5 {
+		must(t, errors.Join(m.feed(s, 20+5*kt.Size(depth)), mergeAt(s, depth)))
+	}
+	isOver := func() bool { return s.deadBytes() > s.fileBytes()/deadShare }
+	if !isOver() {
+		t.Fatal("there is nothing to reclaim")
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	w.Operator.Host.Go(func() { s.Run(ctx) })
+	if w.Sleep(time.Second); isOver() {
+		t.Fatalf("%d of %d bytes are dead", s.deadBytes(), s.fileBytes())
+	}
+	must(t, m.compare(t, s, 2))
+}
+
 func TestBytesWrittenGrowWithTheDataAndFewAreDead(t *testing.T) {
 	im := newImporting(t, sim.NewDisk(1), 4, 256<<10)
 	var each []int64

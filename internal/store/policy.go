@@ -34,8 +34,7 @@ func (c *content) mergeDepth() int {
 		return 0
 	case above >= min(c.layers[0].id.length, mostDeltaBytes):
 		return 0
-	}
-	if len(c.layers) < mostLayers {
+	case len(c.layers) < mostLayers:
 		return len(c.layers)
 	}
 	return c.cheapestDepth()
@@ -52,18 +51,24 @@ func (c *content) cheapestDepth() int {
 }
 
 // fullest returns the merges to do next so as to bring memory down to a limit.
-func (s *shelf) fullest(limit int64) (plans []plan) {
+func (s *shelf) fullest(limit int64) []plan {
 	excess := s.memory() - limit
 	if excess <= 0 {
 		return nil
 	}
-	if surplus := s.deadBytes() - s.fileBytes()/deadShare; surplus > 0 {
-		for _, p := range s.largest((*content).deadBytes, surplus) {
-			plans = append(plans, plan{p, 0})
-		}
+	// If epochs outrun the upkeep, they must wait for this too, or the disk would fill.
+	if plans := s.deadest(); len(plans) > 0 {
 		return plans
 	}
 	return planned(s.largest((*content).memory, excess))
+}
+
+// deadest returns the bases to rewrite next so as to bring the dead bytes within their share.
+func (s *shelf) deadest() (plans []plan) {
+	for _, p := range s.largest((*content).deadBytes, s.deadBytes()-s.fileBytes()/deadShare) {
+		plans = append(plans, plan{p, 0})
+	}
+	return plans
 }
 
 // largest returns the partitions that have the most of something, until they have enough of it or

@@ -39,6 +39,9 @@ func (s *Store) keepUp(ctx context.Context) error {
 		// The rest of the budget is for the epochs that arrive during a merge.
 		more, err := s.mergeSome(ctx, func() []plan { return s.fullest(s.config.Budget * 3 / 4) })
 		if err == nil && !more {
+			more, err = s.mergeSome(ctx, s.deadest)
+		}
+		if err == nil && !more {
 			more, err = s.upgradeOne(ctx)
 		}
 		if err == nil {
