@@ -63,9 +63,6 @@ func (s *session) Open(ctx context.Context, q *query.Query, v *follow.View, size
 	}
 	switch {
 	case q.NeedsHolder():
-		if err := q.Turn.Begin(); err != nil { // reading a long record is much of the work
-			return nil, nil, err
-		}
 		s.stored.query, s.stored.vrf = q, s.preparer.VRF
 		return &s.prefix, &s.stored, loadLabel(v, s.bits, q.Hash, size, &s.stored.Record)
 	case q.Labelled:

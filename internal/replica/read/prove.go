@@ -29,9 +29,14 @@ func (r *Path) Prove(ctx context.Context, q *query.Query, v *follow.View, at kt.
 	if q.Closing && !reply.Sealed {
 		return api.Reply{}, api.Errorf(api.Behind, "this server has not seen the log sealed")
 	}
+	defer q.Turn.End()
+	if q.NeedsHolder() { // it waits with no buffers, which would each grow to the longest proof
+		if err := q.Turn.Begin(); err != nil {
+			return api.Reply{}, err
+		}
+	}
 	p := r.provings.Get().(*proving)
 	defer r.provings.Put(p)
-	defer q.Turn.End()
 	defer p.session.Close()
 	prefix, label, err := p.session.Open(ctx, q, v, at.Size)
 	if err != nil {
