@@ -70,7 +70,7 @@ and everything about a popular label.
 | --- | --- |
 | A compressor with a window of megabytes | Not built. It would try every byte of data that is random but for repeats of exactly 32. |
 | The edge says which nodes it holds | Not built. That is another proof format, and state in the verifier. |
-| A table of hashes at each end of a connection | Chosen: [packing](../docs/edge.md#packed-answers) (02cedda). The verifier still sees the draft's bytes. |
+| A table of hashes at each end of a connection | Chosen: packing (02cedda). The verifier still sees the draft's bytes. It leaked, and [the short form](short-form.md) replaced it. |
 
 A hash picks its own slot, so the table needs no index, and the receiver no instructions. The sender only ever
 names a slot that it has filled, so it can drop its table unannounced when a connection goes quiet. Where the
