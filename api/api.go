@@ -54,6 +54,9 @@ type Request struct {
 	// Both are for a server, which learns them from the wire. A Transport ignores them.
 	Short bool
 	Tops  kt.HeldTops
+	// Progress, if set, may be called by a Transport each time that ProgressStep more bytes of the
+	// reply have arrived. The client then waits on for a long reply, and does not ask for it twice.
+	Progress func()
 }
 
 // Reply is a replica's answer. Nothing in it is to be believed before Body is verified.
@@ -65,7 +68,13 @@ type Reply struct {
 	Sealed bool
 	// Short says that Body is in the short form. A Transport expands it, and so never sets this.
 	Short bool
+	// Unsealed may come with a proof of absence. It is the short form of a search for the log's seal,
+	// by a client that holds Body's head, and spares it the round trip in which it would ask for that.
+	Unsealed []byte
 }
+
+// ProgressStep is the least that counts as progress, so that a trickle cannot keep a request alive.
+const ProgressStep = 4 << 10
 
 // Transport carries one request to one replica. A refusal comes back as an *Error.
 type Transport interface {

@@ -25,8 +25,10 @@ const (
 	CompactEncoding = "keyferry-compact"
 	// ShortEncoding names that of a Reply that is Short.
 	ShortEncoding = "keyferry-short"
-	// AcceptEncodings is the Accept-Encoding header of a client that has DecodeBody.
-	AcceptEncodings = ShortEncoding + ", " + CompactEncoding
+	// AbsenceEncoding names that of AppendAbsence.
+	AbsenceEncoding = "keyferry-absence"
+	// AcceptEncodings is the Accept-Encoding header of a client that has Reply.Decode.
+	AcceptEncodings = ShortEncoding + ", " + AbsenceEncoding + ", " + CompactEncoding
 )
 
 // Ops lists every operation of a replica.

@@ -16,8 +16,9 @@ const (
 )
 
 const (
-	flagCompact = 8  // asks for the compact encoding, or says that a reply is in it
-	flagPacked  = 16 // is accepted from edge servers of 0.2.0, and means nothing
+	flagCompact = 8   // asks for the compact encoding, or says that a reply is in it
+	flagPacked  = 16  // is accepted from edge servers of 0.2.0, and means nothing
+	flagAbsence = 128 // says that a reply is as AppendAbsence writes it
 )
 
 var errMalformedPiped = Errorf(Invalid, "malformed search on a pipeline")
@@ -68,6 +69,9 @@ func ParsePipedSearch(in []byte) (s PipedSearch, err error) {
 
 // AppendPipedReply appends the answer to a PipedSearch.
 func AppendPipedReply(out []byte, reply Reply, compact bool) []byte {
+	if len(reply.Unsealed) > 0 {
+		return AppendAbsence(append(out, reply.flags()|flagAbsence), reply)
+	}
 	if compact && !reply.Short {
 		return AppendCompact(append(out, reply.flags()|flagCompact), reply.Body)
 	}
@@ -77,12 +81,17 @@ func AppendPipedReply(out []byte, reply Reply, compact bool) []byte {
 // ParsePipedReply is the inverse of AppendPipedReply. The reply may be Short, and share memory with in.
 func ParsePipedReply(in []byte) (reply *Reply, err error) {
 	reply = new(Reply)
-	if len(in) == 0 || !reply.setFlags(in[0]&^flagCompact) {
+	if len(in) == 0 || !reply.setFlags(in[0]&^(flagCompact|flagAbsence)) {
 		return nil, errMalformedPiped
 	}
 	reply.Body = in[1:]
-	if in[0]&flagCompact != 0 {
+	switch in[0] & (flagCompact | flagAbsence) {
+	case flagCompact:
 		reply.Body, err = Expand(reply.Body, MaxReply)
+	case flagAbsence:
+		err = reply.readAbsence(reply.Body)
+	case flagCompact | flagAbsence:
+		err = errMalformedPiped
 	}
 	return reply, err
 }

@@ -1,6 +1,8 @@
 package api
 
 import (
+	"bytes"
+
 	"golang.org/x/crypto/cryptobyte"
 
 	"keyferry.example/keyferry/kt"
@@ -8,17 +10,37 @@ import (
 
 var errMalformedShort = Errorf(Invalid, "malformed body in the short form")
 
-// DecodeBody returns the plain body of an HTTP reply to op, given its Content-Encoding.
-func DecodeBody(op Op, encoding string, body []byte) ([]byte, error) {
+// Decode sets Body and Unsealed from the body of an HTTP reply to op, given its Content-Encoding.
+// Body shares memory with body only if that has no encoding, and Unsealed never does.
+func (r *Reply) Decode(op Op, encoding string, body []byte) (err error) {
 	switch {
 	case encoding == CompactEncoding:
-		return Expand(body, MaxReply)
+		r.Body, err = Expand(body, MaxReply)
+	case encoding == AbsenceEncoding:
+		if err = r.readAbsence(body); err == nil {
+			r.Body, err = kt.ExpandSearch(r.Body, nil, MaxReply)
+		}
 	case encoding != ShortEncoding:
-		return body, nil
+		r.Body = body
 	case op == OpBatch:
-		return expandBatch(body, MaxReply)
+		r.Body, err = expandBatch(body, MaxReply)
+	default:
+		r.Body, err = kt.ExpandSearch(body, nil, MaxReply)
 	}
-	return kt.ExpandSearch(body, nil, MaxReply)
+	return err
+}
+
+// AppendAbsence appends a Short reply's Unsealed and its Body.
+func AppendAbsence(out []byte, reply Reply) []byte {
+	return append(appendBody(out, reply.Unsealed), reply.Body...)
+}
+
+func (r *Reply) readAbsence(in cryptobyte.String) error {
+	if !readBody(&in, &r.Unsealed) {
+		return errMalformedShort
+	}
+	r.Body, r.Unsealed = in, bytes.Clone(r.Unsealed)
+	return nil
 }
 
 // AppendShortBatch appends the short form of the answer to a batch. The tops are responses to OpTop,

@@ -38,7 +38,9 @@ func shortBatch(t testing.TB) (short, plain []byte) {
 
 func TestShortBatchExpandsToThePlainAnswer(t *testing.T) {
 	short, plain := shortBatch(t)
-	if got, err := DecodeBody(OpBatch, ShortEncoding, short); !bytes.Equal(got, plain) {
+	var reply Reply
+	err := reply.Decode(OpBatch, ShortEncoding, short)
+	if got := reply.Body; !bytes.Equal(got, plain) {
 		t.Errorf("got other bytes: %v", err)
 	}
 }

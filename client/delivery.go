@@ -22,6 +22,9 @@ const (
 	mostHint     = time.Hour
 	// batchPatience is the least time that a batch is waited for, however impatient lookups are.
 	batchPatience = 5 * time.Second
+	// leastStall is the least time that a reply which has begun may stand still before it is hedged.
+	// One TLS record takes half of it at 1 Mbit/s.
+	leastStall = 250 * time.Millisecond
 	// leastSilence is how long a log goes unheard before the client asks whether it has retired.
 	leastSilence = time.Second
 )
@@ -37,6 +40,7 @@ type delivery struct {
 	replicas iter.Seq[string]
 
 	hedge    time.Duration
+	waiting  time.Duration // for an answer, or for more of one
 	deadline time.Duration // the uptime at which waiting ends
 	// hopeless is the uptime after which failures are no longer retried. Back-pressure puts it off.
 	hopeless, retrying time.Duration
@@ -51,6 +55,8 @@ type delivery struct {
 	resting    map[string]time.Duration
 	objections objections
 	ahead      *ahead // if set, the next send has begun already
+
+	furthest int // the most steps of progress that any reply has made
 
 	source  string // the address that gave the latest answer
 	strikes int    // see strikesToAccuse
@@ -94,7 +100,7 @@ func (c *Client) deliveryDuring(ctx context.Context, log *endpoint, e effort, la
 	now := c.options.Runtime.Uptime()
 	return &delivery{
 		Client: c, log: log, effort: e, replicas: c.replicas(log, label), last: errNoAnswer,
-		hedge: hedge, deadline: now + waiting, hopeless: now + retrying, retrying: retrying, backoff: leastBackoff,
+		hedge: hedge, waiting: waiting, deadline: now + waiting, hopeless: now + retrying, retrying: retrying, backoff: leastBackoff,
 		silentAt: now + max(leastSilence, hedges[e].first),
 	}
 }
@@ -111,6 +117,10 @@ func (d *delivery) send(ctx context.Context, request *api.Request) (*api.Reply, 
 		if final := d.review(request.Op, arrivals); final != nil {
 			d.replied, d.source = d.replied || final.err == nil, final.url
 			return final.reply, final.err
+		}
+		if p := box.progress(); p.steps > 0 { // a long reply on a slow link
+			deadline, next = max(deadline, p.at+d.waiting), max(next, p.at+max(d.hedge, leastStall))
+			d.noteProgress(p)
 		}
 		all, most := d.objections.weigh(d.replicas)
 		if most { // the rest get a short while to disagree
@@ -141,6 +151,14 @@ func (d *delivery) tooLate(at time.Duration) bool { return at > min(d.deadline, 
 // prolong gives the delivery time for another attempt.
 func (d *delivery) prolong() {
 	d.deadline, d.hopeless = max(d.deadline, d.now()+d.retrying), max(d.hopeless, d.now()+d.retrying)
+}
+
+// noteProgress keeps the time that a reply takes to arrive from counting against later attempts.
+func (d *delivery) noteProgress(p progress) {
+	if p.steps > d.furthest {
+		d.furthest, d.deadline, d.hopeless = p.steps, max(d.deadline, p.at+d.waiting), max(d.hopeless, p.at+d.retrying)
+		d.silentAt = max(d.silentAt, p.at+leastSilence)
+	}
 }
 
 // silent reports whether the last that was heard, if anything, may not have come from the log.
@@ -290,11 +308,16 @@ func (d *delivery) launch(ctx context.Context, request *api.Request, box *mailbo
 
 // attempt may outlive the delivery, so it reads only the fields that never change.
 func (d *delivery) attempt(ctx context.Context, url string, request *api.Request, box *mailbox) {
-	start := d.now()
-	reply, err := d.roundTrip(ctx, url, request)
+	start, own, steps := d.now(), *request, 0
+	var began time.Duration // the uptime at which a long reply began to arrive
+	own.Progress = func() {
+		steps, began = steps+1, cmp.Or(began, d.now())
+		box.advance(progress{steps, d.now()})
+	}
+	reply, err := d.roundTrip(ctx, url, &own)
 	// Only the first reply measures the network: a later one measures a replica's trouble.
 	if box.put(arrival{url, reply, err}) {
-		d.log.health.trips[d.effort].Measure(d.now() - start)
+		d.log.health.trips[d.effort].Measure(cmp.Or(began, d.now()) - start)
 	}
 }
 

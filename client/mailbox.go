@@ -2,6 +2,7 @@ package client
 
 import (
 	"sync"
+	"time"
 
 	"keyferry.example/keyferry/api"
 )
@@ -19,6 +20,7 @@ type mailbox struct {
 	arrivals []arrival
 	more     chan struct{}
 	replied  bool
+	furthest progress
 }
 
 // put reports whether a is the first reply.
@@ -30,6 +32,28 @@ func (m *mailbox) put(a arrival) (first bool) {
 	first = a.err == nil && !m.replied
 	m.replied = m.replied || first
 	return first
+}
+
+// progress is how much of a reply has arrived, and by what uptime.
+type progress struct {
+	steps int
+	at    time.Duration
+}
+
+// advance counts only the reply that has got furthest. Otherwise a link that always breaks half way
+// would keep a request going for ever.
+func (m *mailbox) advance(p progress) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if p.steps > m.furthest.steps {
+		m.furthest = p
+	}
+}
+
+func (m *mailbox) progress() progress {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.furthest
 }
 
 // wake ends the wait with no arrival.

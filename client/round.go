@@ -79,6 +79,7 @@ func (r *round) search(label []byte, version kt.Optional[kt.Version], use func(*
 			if err != nil {
 				return nil, err
 			}
+			r.acceptUnsealed(found.View, reply.Unsealed)
 			return found.View, use(found)
 		}})
 	return &r.questions[len(r.questions)-1]

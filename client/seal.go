@@ -87,6 +87,24 @@ func (r *round) askSeal() {
 	})
 }
 
+// acceptUnsealed takes a proof that a log had no seal at a head, if one came with an absence.
+// It is only a shortcut: given anything else, the client asks for the seal itself.
+func (r *round) acceptUnsealed(view *kt.View, short []byte) {
+	if len(short) == 0 || r.basis.Final != nil || r.log.expectedFinal().size > 0 {
+		return
+	}
+	response, err := kt.ExpandSearch(short, nil, api.MaxRequest)
+	if err != nil {
+		return
+	}
+	basis, request := r.basis, kt.SearchRequest{Last: view.Size(), Label: chain.TopicSealed.Label(r.log.ID)}
+	basis.View = view
+	found, err := r.log.verifier.Search(basis, request, response, true)
+	if err == nil && found.Absent && pointOf(found.View.Head()) == pointOf(view.Head()) {
+		r.stage(func() { r.log.unsealed = max(r.log.unsealed, view.Size()) })
+	}
+}
+
 func (r *round) learnSeal(label []byte, found *kt.Found) error {
 	value, err := r.log.open(label, found.Value)
 	if err != nil || len(value.Bytes) != len(kt.Hash{}) || kt.Hash(value.Bytes) == (kt.Hash{}) {

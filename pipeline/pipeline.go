@@ -1,6 +1,6 @@
 // Package pipeline is a transport for an edge server, which looks labels up for many phones.
 //
-// It keeps one connection to each replica, with any number of searches in progress on it. They
+// It keeps a few connections to each replica, with any number of searches in progress on each. They
 // share packets and system calls, which cost both ends more than a proof does. Each search still
 // carries its own token, and is admitted, charged and answered by itself, in any order.
 package pipeline
@@ -20,6 +20,9 @@ import (
 	"keyferry.example/keyferry/kt"
 )
 
+// mostConnections is how many a busy replica gets. One reads about 10,000 new tokens a second.
+const mostConnections = 4
+
 // Options configures a Transport.
 type Options struct {
 	// Roots are the authorities that certify replicas. Nil means the system's.
@@ -31,7 +34,7 @@ type Options struct {
 	// Timeout bounds a search, connecting included. It defaults to 2 s.
 	Timeout time.Duration
 	// Gather is the longest that a search waits for others to share its packet. It waits at most
-	// half the time that answers take, and not at all on a quiet connection. It defaults to 4 ms.
+	// four round trips, and not at all on a quiet connection. It defaults to 4 ms.
 	Gather time.Duration
 	// Others carries every request but a search. It defaults to an api.HTTPTransport with the options above.
 	Others api.Transport
@@ -56,7 +59,7 @@ func New(o Options) *Transport {
 	o.Timeout, o.Others = cmp.Or(o.Timeout, 2*time.Second), cmp.Or(o.Others, api.Transport(t.http))
 	t.options, t.pipes = o, rpc.Reaching(t.reach)
 	t.pipes.Gather, t.pipes.MaxAnswer = cmp.Or(o.Gather, 4*time.Millisecond), api.MaxReply
-	t.pipes.Received = o.Received
+	t.pipes.Received, t.pipes.Connections = o.Received, mostConnections
 	return t
 }
 

@@ -23,6 +23,7 @@ type config struct {
 	credentials *pki.Credentials
 	web         *tls.Certificate
 	keys        heldKeys
+	tickets     tickets
 	verifier    *token.Verifier
 }
 
@@ -42,6 +43,10 @@ func readConfig(dir string) (c *config, err error) {
 	}
 	if c.web, err = readWebCertificate(dir, c.credentials); err != nil {
 		return nil, fmt.Errorf("%s: %w", webFile, err)
+	}
+	c.tickets, err = readTickets(dir)
+	if err != nil {
+		return nil, err
 	}
 	c.verifier, err = token.NewVerifier(c.tokens())
 	return c, err

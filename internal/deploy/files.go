@@ -19,7 +19,8 @@ const (
 	authoritiesFile = "config/authorities.pem"
 	identityFile    = "config/identity.pem"
 	keysFile        = "config/keys.json"
-	webFile         = "config/web.pem" // optional, and supplied by the operator
+	webFile         = "config/web.pem"      // optional, and supplied by the operator
+	ticketsFile     = "config/tickets.json" // only for the servers that phones call
 	secretsFile     = "secrets/secrets.json"
 	// PublicFile holds a Public.
 	PublicFile = "public.json"

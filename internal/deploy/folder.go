@@ -81,7 +81,7 @@ func (f *Folder) Reload() (bool, error) {
 }
 
 func (f *Folder) readStamp() (stamp string) {
-	for _, name := range []string{manifestFile, authoritiesFile, identityFile, keysFile, webFile} {
+	for _, name := range []string{manifestFile, authoritiesFile, identityFile, keysFile, webFile, ticketsFile} {
 		if info, err := os.Stat(filepath.Join(f.Dir, name)); err == nil {
 			stamp += fmt.Sprintln(name, info.Size(), info.ModTime().UnixNano())
 		}

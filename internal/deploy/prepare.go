@@ -173,6 +173,9 @@ func (d *deployment) writeConfig(folder string, n *layout.Node) error {
 	if err != nil {
 		return err
 	}
+	if err := d.writeTickets(folder, n.Identity); err != nil {
+		return err
+	}
 	for _, file := range []struct {
 		name    string
 		content []byte

@@ -261,7 +261,11 @@ func (x *exchange) holdReply(c *fasthttp.RequestCtx, reply api.Reply) error {
 func (x *exchange) write(c *fasthttp.RequestCtx, reply api.Reply) int {
 	header, body := &c.Response.Header, reply.Body
 	x.out = body
-	if reply.Short {
+	if len(reply.Unsealed) > 0 && c.Request.Header.HasAcceptEncoding(api.AbsenceEncoding) {
+		x.compact = api.AppendAbsence(x.compact, reply)
+		body = x.compact
+		header.SetContentEncoding(api.AbsenceEncoding)
+	} else if reply.Short {
 		header.SetContentEncoding(api.ShortEncoding)
 	} else if c.Request.Header.HasAcceptEncoding(api.CompactEncoding) {
 		x.compact = api.AppendCompact(x.compact, body)

@@ -30,7 +30,9 @@ type Config struct {
 	Backend     Backend
 	Verifier    func() *token.Verifier
 	Certificate func() *tls.Certificate
-	Scheduler   *admission.Scheduler
+	// TicketSecret, if set, is shared by the servers that may resume each other's TLS sessions.
+	TicketSecret func() [32]byte
+	Scheduler    *admission.Scheduler
 	// Memory bounds what connections take. The scheduler has the memory for their requests.
 	Memory  int64
 	Metrics prometheus.Registerer // may be nil
@@ -92,12 +94,12 @@ func New(c Config) *Gateway {
 func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
 	g.ctx = ctx
 	context.AfterFunc(ctx, func() { listener.Close() })
-	return g.server.Serve(tlsListener{listener, g, &tls.Config{
+	return g.server.Serve(tlsListener{listener, g, shareTickets(&tls.Config{
 		MinVersion:                  tls.VersionTLS13,
 		NextProtos:                  []string{"http/1.1", api.PipelineProtocol},
 		DynamicRecordSizingDisabled: true, // a proof is of no use until all of it has arrived
 		GetCertificate:              func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return g.config.Certificate(), nil },
-	}})
+	}, g.config.TicketSecret)})
 }
 
 // Drain closes the listener, then each connection once its request is answered.

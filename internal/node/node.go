@@ -119,7 +119,7 @@ func (n *node) assemble() (err error) {
 	if n.service.backend != nil {
 		n.gateway = gateway.New(gateway.Config{
 			Ops: n.service.ops, Backend: n.service.backend, Verifier: n.folder.Verifier, Certificate: n.folder.WebCertificate,
-			Scheduler: scheduler, Memory: n.gatewayMemory() / 2, Metrics: n.traffic,
+			TicketSecret: n.folder.TicketSecret, Scheduler: scheduler, Memory: n.gatewayMemory() / 2, Metrics: n.traffic,
 		})
 	}
 	deploy.Vitals.Handle(n.mux, n.vitals)

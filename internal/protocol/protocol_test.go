@@ -33,7 +33,7 @@ var examples = []wire.Message{
 	&Flags{true, false},
 	&PastHead{kt.Hash{1}, 2},
 	&Question{api.Request{Op: api.OpSearch, Body: []byte{1}, MinSize: 2, Closing: true, Nonce: "n", Short: true, Tops: []byte{0}}, head, true, true},
-	&Answer{[]byte{1}, true, true, true},
+	&Answer{[]byte{1}, true, true, true, []byte("seal")},
 	&Puts{Erase, []Item{item}, true},
 	&PutResults{1, []PutResult{{Differs, kt.Opening{1}, leaf}}},
 	&Writes{write},

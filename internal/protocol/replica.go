@@ -80,6 +80,7 @@ func (a *Answer) Code(c *wire.Codec) {
 	c.Bool(&a.Absent)
 	c.Bool(&a.Sealed)
 	c.Bool(&a.Short)
+	c.Bytes(&a.Unsealed)
 }
 
 // Intent is the reason for an operator's write.

@@ -84,7 +84,7 @@ func readReply(op api.Op, response *fasthttp.Response) (reply *api.Reply, err er
 	flag := func(name string) bool { return string(response.Header.Peek(name)) == api.HeaderTrue }
 	reply = &api.Reply{Absent: flag(api.HeaderAbsent), Sealed: flag(api.HeaderSealed)}
 	encoding := string(response.Header.ContentEncoding())
-	if reply.Body, err = api.DecodeBody(op, encoding, response.Body()); err != nil {
+	if err := reply.Decode(op, encoding, response.Body()); err != nil {
 		return nil, api.Errorf(api.Unavailable, "%v", err)
 	}
 	if encoding == "" { // the response's buffer is about to be reused

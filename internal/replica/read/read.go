@@ -3,6 +3,7 @@
 package read
 
 import (
+	"cmp"
 	"context"
 	"sync"
 
@@ -57,17 +58,11 @@ func New(config *kt.Configuration, follower *follow.Follower, holdings Holdings,
 	return r
 }
 
-// Recent answers a query at a recent head of the server's choosing.
-func (r *Path) Recent(ctx context.Context, q *query.Query, latest *follow.View, out []byte) (api.Reply, error) {
+// Recent returns a recent view at whose head a query may be answered.
+func (r *Path) Recent(ctx context.Context, q *query.Query, latest *follow.View) (*follow.View, error) {
 	v := r.follower.Settled(latest, q.Least)
 	newer, err := r.outdated(ctx, q, v, v.Size())
-	if err != nil {
-		return api.Reply{}, err
-	}
-	if newer != nil {
-		v = newer
-	}
-	return r.Prove(ctx, q, v, v.Head.Signed().TreeHead, false, out)
+	return cmp.Or(newer, v), err
 }
 
 // At answers a query at the head that the question names.

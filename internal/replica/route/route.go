@@ -123,6 +123,6 @@ func (r *Router) answerQuery(ctx context.Context, q *query.Query, question *prot
 	case question.At.Size > 0:
 		return r.Read.At(ctx, q, v, question, out)
 	default:
-		return r.Read.Recent(ctx, q, v, out)
+		return r.answerRecent(ctx, q, v, out)
 	}
 }

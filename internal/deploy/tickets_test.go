@@ -1,0 +1,20 @@
+package deploy
+
+import "testing"
+
+func TestALogsServersShareATicketSecretThatChangesWithTheAuthority(t *testing.T) {
+	dir := deployed(t)
+	secret := func(node string) [32]byte { return open(t, Bundle(dir, node)).TicketSecret() }
+	before := secret("a-1")
+	if before == [32]byte{} || secret("b-1") != before || open(t, dir).TicketSecret() != [32]byte{} {
+		t.Fatal("the replicas, and only they, should share one secret")
+	}
+	for _, step := range []Step{Add, Switch, Drop} {
+		if err := RotateAuthority(dir, step); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if secret("a-1") == before {
+		t.Error("the secret outlived the authority")
+	}
+}
