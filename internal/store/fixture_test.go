@@ -12,8 +12,8 @@ import (
 	"keyferry.example/keyferry/internal/sim"
 )
 
-// The folder testdata/0.1.0 was written by TestWriteFixture, run in that release's tree with this
-// file, model_test.go and kt/vrf/quick.go copied in. A change to the model means doing that again.
+// Each folder in testdata was written by TestWriteFixture, run in that release's tree (for 0.1.0, with this
+// file, model_test.go and kt/vrf/quick.go copied in). A change to the model means doing that again.
 var fixtureFolder = flag.String("fixture", "", "an empty folder for TestWriteFixture to fill")
 
 // fixtureSize is the number of heads in the fixture. It also has the epoch after them.
@@ -38,8 +38,8 @@ func TestWriteFixture(t *testing.T) {
 	must(t, errors.Join(m.feed(s, fixtureSize), m.next(s), s.Sync()))
 }
 
-func readFixture(t *testing.T) sim.Snapshot {
-	paths, err := filepath.Glob("testdata/0.1.0/*")
+func readFixture(t *testing.T, release string) sim.Snapshot {
+	paths, err := filepath.Glob(filepath.Join("testdata", release, "*"))
 	files := sim.Snapshot{}
 	for _, path := range paths {
 		files[filepath.Base(path)], err = os.ReadFile(path)

@@ -24,7 +24,7 @@ var fixtureEnd = epoch.Cursor{Epochs: fixtureSize + 1, Heads: fixtureSize}
 
 func fixtureDisk(t *testing.T, seed uint64) *sim.Disk {
 	disk := sim.NewDisk(seed)
-	disk.Restore(readFixture(t))
+	disk.Restore(readFixture(t, "0.1.0"))
 	return disk
 }
 
@@ -61,6 +61,24 @@ func TestAStoreOfTheFirstReleaseIsReadInPlace(t *testing.T) {
 	must(t, errors.Join(m.compare(t, s, 3), m.feed(s, m.size()), m.compare(t, s, 3)))
 	if outdatedFiles(disk) != 2 {
 		t.Fatal("the bases were not those of 0.1.0")
+	}
+}
+
+func TestABaseOfTheSecondReleaseTakesDeltasAsItIs(t *testing.T) {
+	m, files, disk := fixtureModel(), readFixture(t, "0.2.0"), sim.NewDisk(1)
+	disk.Restore(files)
+	must(t, second(Check(host.OS{}, disk, 1)))
+	s := open(t, disk, m.config(0))
+	must(t, errors.Join(m.compare(t, s, 3), m.feed(s, fixtureEnd.Epochs), mergeAt(s, 1), m.feed(s, m.size())))
+	must(t, errors.Join(m.compare(t, open(t, disk, s.config), 3), second(Check(host.OS{}, disk, 1))))
+	now, stacked := disk.Snapshot(), 0
+	for p := range m.bits.All().End {
+		if now[layerFile(p, 1)] != nil && bytes.Equal(now[PartitionFile(p)], files[PartitionFile(p)]) {
+			stacked++
+		}
+	}
+	if stacked == 0 {
+		t.Fatalf("no old base has a delta among %v", layerNames(disk))
 	}
 }
 
@@ -113,7 +131,7 @@ func TestAnUpgradeSurvivesAFailureOfEachOperation(t *testing.T) {
 		struck = disk.Struck()
 		finish(disk)
 	}
-	atEachOperation(1, readFixture(t), func(disk *sim.Disk) func() {
+	atEachOperation(1, readFixture(t, "0.1.0"), func(disk *sim.Disk) func() {
 		m.upgradeAll(disk)
 		return func() { finish(disk) }
 	})
@@ -133,7 +151,7 @@ func TestAnOutdatedBaseIsKeptIfItsCopyDoesNotAddUp(t *testing.T) {
 }
 
 func TestDamageInAnOutdatedBaseIsNeitherServedNorUpgraded(t *testing.T) {
-	m, files, disk := fixtureModel(), readFixture(t), sim.NewDisk(1)
+	m, files, disk := fixtureModel(), readFixture(t, "0.1.0"), sim.NewDisk(1)
 	eachBit(sim.Snapshot{PartitionFile(0): files[PartitionFile(0)]}, 1999, func(name string, bit int) {
 		disk.Restore(files)
 		disk.FlipBit(name, bit)
