@@ -46,6 +46,9 @@ func appendDistinct(ascending []int, next int) []int {
 
 // insert adds an entry's leaves, which are in order of key. The kept entries are all before it.
 func (s *shard) insert(entry stamp, leaves []kt.Leaf, kept []stamp) error {
+	for i := range leaves {
+		s.touched += s.touch(s.nodeOf(&leaves[i].Key), true)
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	changed, first := make([]int, 0, 64), len(s.late)

@@ -13,13 +13,16 @@ func allocate[T any](length, capacity int) []T {
 	return s
 }
 
+// leastGrowth is in elements. A short slice doubles, since its spare room costs less than copying it often.
+const leastGrowth = 1024
+
 // grow lengthens a slice. It leaves less room to spare than append does, since these fill the machine.
 func grow[T any](s []T, more int) []T {
 	length := len(s) + more
 	if length <= cap(s) {
 		return s[:length]
 	}
-	longer := allocate[T](length, length+length/8)
+	longer := allocate[T](length, length+max(length/8, min(length, leastGrowth)))
 	copy(longer, s)
 	return longer
 }

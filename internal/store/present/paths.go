@@ -12,7 +12,7 @@ func (r *Reader) paths(s *shard, key *kt.SearchKey, entries []stamp, paths []kt.
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	bottom := s.nodeOf(key)
-	r.touched += s.touch(bottom)
+	r.touched += s.touch(bottom, false)
 	for i := range paths {
 		paths[i].Siblings = slices.Grow(paths[i].Siblings, s.levels)[:s.depth+s.levels]
 	}
@@ -39,17 +39,22 @@ func (r *Reader) paths(s *shard, key *kt.SearchKey, entries []stamp, paths []kt.
 }
 
 // touch reads what a path will, in loops with no branch to guess, so that the waits for memory overlap.
+// An insertion reads the nodes on the path too, and the older values of those in place of their siblings'.
 // The result means nothing, but keeps the reads from being compiled away.
-func (s *subtree) touch(bottom int) (sum uint32) {
+func (s *subtree) touch(bottom int, inserting bool) (sum uint32) {
+	side := 1
+	if inserting {
+		side = 0
+	}
 	place := s.buckets[s.bucketOf(bottom):][:2]
 	for index := bottom; index > 1; index /= 2 {
-		sum += uint32(s.nodes[index^1].older) + uint32(s.nodes[index^1].hash[0])
+		sum += uint32(s.nodes[index^side].older) + uint32(s.nodes[index^1].hash[0])
 	}
 	for i := place[0].start; i < place[1].start; i++ {
 		sum += uint32(s.sorted[i].added)
 	}
 	for index := bottom; index > 1; index /= 2 {
-		older := s.older.list(s.nodes[index^1].older)
+		older := s.older.list(s.nodes[index^side].older)
 		for i := range older {
 			sum += uint32(older[i].until)
 		}

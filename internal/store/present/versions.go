@@ -1,8 +1,6 @@
 package present
 
 import (
-	"slices"
-
 	"keyferry.example/keyferry/kt"
 )
 
@@ -35,35 +33,56 @@ func (v *versions) list(l versionList) []version {
 // supersede gives a node a new value from an entry on. Of its earlier values it keeps those that
 // it had at a kept entry.
 func (v *versions) supersede(n *node, hash kt.Hash, entry stamp, kept []stamp) {
-	var room [mostVersions + 1]version
-	candidates := append(append(room[:0], v.list(n.older)...), version{n.hash, entry})
-	needed := candidates[:0]
-	for _, candidate := range candidates {
-		covered, _ := slices.BinarySearch(kept, candidate.until)
-		if covered > 0 {
-			needed = append(needed, candidate)
+	older := v.list(n.older)
+	needed := older[:0]
+	for i := range older {
+		if covers(&kept, older[i].until) {
+			needed = append(needed, older[i])
 		}
-		kept = kept[covered:]
 	}
-	n.hash, n.older = hash, v.resize(n.older, len(needed))
-	copy(v.list(n.older), needed)
+	count := len(needed)
+	if covers(&kept, entry) {
+		count++
+	}
+	n.older = v.resize(n.older, count, len(needed))
+	if count > len(needed) {
+		v.list(n.older)[count-1] = version{n.hash, entry}
+	}
+	n.hash = hash
 }
 
-func (v *versions) resize(l versionList, count int) versionList {
+// covers drops the kept entries before until, and reports whether there were any.
+func covers(kept *[]stamp, until stamp) bool {
+	had := len(*kept)
+	for len(*kept) > 0 && (*kept)[0] < until {
+		*kept = (*kept)[1:]
+	}
+	return len(*kept) < had
+}
+
+// resize returns a list of another length that starts with some of the versions of l.
+func (v *versions) resize(l versionList, count, carried int) versionList {
 	had := int(l & mostVersions)
 	if had == count {
 		return l
 	}
+	resized := v.allocate(count)
 	if had > 0 {
+		copy(v.list(resized), v.list(l)[:carried])
 		v.list(l)[0].until, v.free[had] = stamp(v.free[had]), l
 	}
-	switch l = v.free[count]; {
+	return resized
+}
+
+func (v *versions) allocate(count int) versionList {
+	switch l := v.free[count]; {
 	case count == 0:
+		return 0
 	case l != 0:
 		v.free[count] = versionList(v.list(l)[0].until)
-	default:
-		l = versionList(len(v.all)<<countBits | count)
-		v.all = grow(v.all, count)
+		return l
 	}
+	l := versionList(len(v.all)<<countBits | count)
+	v.all = grow(v.all, count)
 	return l
 }
