@@ -92,11 +92,10 @@ func (l *LogSpec) layout(keys LogKeys) *layout.Log {
 		Name: l.Name, Configuration: keys.configuration(l).Encode(), PartitionBits: l.PartitionBits,
 		Period: time.Duration(l.Period), IdleLease: time.Duration(l.IdleLease), MoveLease: time.Duration(l.MoveLease),
 		Sequencers: nodes(layout.Sequencer, l.Sequencers), Movers: nodes(layout.Mover, l.Movers), Witnesses: nodes(layout.Witness, l.Witnesses),
-		Lookups: nodes(layout.Lookup, l.Lookups), LookupCell: l.LookupCell,
+		Lookups: nodes(layout.Lookup, l.Lookups),
 	}
-	for i, n := range log.Lookups {
-		cell := max(l.LookupCell, 1)
-		n.Partitions = l.PartitionBits.All().Cut(i%cell, cell)
+	for _, n := range log.Lookups {
+		n.Partitions = l.PartitionBits.All()
 	}
 	for _, cell := range l.Cells {
 		replicas := nodes(layout.Replica, cell.Replicas)

@@ -53,7 +53,6 @@ type LogSpec struct {
 	Movers     []*NodeSpec `toml:"movers,inline,multiline,omitempty"`
 	Witnesses  []*NodeSpec `toml:"witnesses,inline,multiline,omitempty"`
 	Lookups    []*NodeSpec `toml:"lookups,inline,multiline,omitempty"`
-	LookupCell int         `toml:"lookup_cell,omitempty"`
 	Cells      []*CellSpec `toml:"cell,omitempty"`
 }
 

@@ -188,7 +188,7 @@ func (x *lineIndex) value(at place, n *unstable.Node) {
 // integer refuses one that the decoder would take for nanoseconds or bytes, or for a setting left out.
 func (x *lineIndex) integer(at place, digits string) error {
 	switch key := at[strings.LastIndex(string(at), ".")+1:]; {
-	case key != "partition_bits" && key != "lookup_cell" && key != "cores" && key != "rate":
+	case key != "partition_bits" && key != "cores" && key != "rate":
 		return fmt.Errorf(`%d: a number alone is ambiguous here: write it in quotes with its unit, as in "2m" or "4GiB"`, x.lines[at])
 	case digits == "0":
 		return fmt.Errorf("%d: %s must be at least 1: leave it out for the default", x.lines[at], key)

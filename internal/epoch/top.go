@@ -93,13 +93,7 @@ func (t *Top) Root() kt.Hash {
 // Descend starts path with the search for key. It reports whether the search ended here;
 // otherwise the key's partition has at least two leaves, and must continue it. Root must be called first.
 func (t *Top) Descend(key *kt.SearchKey, path *kt.Path) (ended bool) {
-	path.Siblings = path.Siblings[:0]
-	return t.DescendFrom(1, key, path)
-}
-
-// DescendFrom is Descend for a path that has come down to a node.
-func (t *Top) DescendFrom(node int, key *kt.SearchKey, path *kt.Path) (ended bool) {
-	i, siblings := node, path.Siblings
+	i, siblings := 1, path.Siblings[:0]
 	for t.population[i] > 1 && 2*i < len(t.hashes) {
 		i += i + key.Bit(len(siblings))
 		siblings = append(siblings, t.hashes[i^1])

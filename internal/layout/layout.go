@@ -74,8 +74,6 @@ type Log struct {
 	Movers     []*Node `json:"movers,omitempty"` // move this log's labels to its successor
 	Witnesses  []*Node `json:"witnesses,omitempty"`
 	Lookups    []*Node `json:"lookups,omitempty"` // answer lookups from memory
-	// LookupCell, unless it is zero, is how many lookup servers in a row share one copy of the tree.
-	LookupCell int `json:"lookup_cell,omitempty"`
 }
 
 // ID returns the hash of the log's configuration, which names it in other logs.

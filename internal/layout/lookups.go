@@ -5,8 +5,6 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"slices"
-
-	"keyferry.example/keyferry/internal/epoch"
 )
 
 // Every lookup server holds the whole prefix tree, and the label records of some partitions.
@@ -36,14 +34,6 @@ func (l *Log) LookupHolders() [][]*Node {
 	partitions, servers := l.PartitionBits.All().Len(), len(l.Lookups)
 	copies := min(max(leastCopies, servers/mostShares), servers)
 	holders := make([][]*Node, partitions)
-	if l.LookupCell > 0 {
-		for p := range holders {
-			for _, cell := range l.LookupCells() {
-				holders[p] = append(holders[p], cell.Holder(epoch.Partition(p)))
-			}
-		}
-		return holders
-	}
 	loads := map[*Node]int{}
 	for p := range holders {
 		ranked := rendezvous(l.Lookups, p)
@@ -65,12 +55,4 @@ func rendezvous(nodes []*Node, partition int) []*Node {
 		scores[n] = score[:]
 	}
 	return slices.SortedFunc(slices.Values(nodes), func(a, b *Node) int { return bytes.Compare(scores[a], scores[b]) })
-}
-
-// LookupCells returns the lookup servers in their cells. LookupCell must not be zero.
-func (l *Log) LookupCells() (cells []*Cell) {
-	for servers := range slices.Chunk(l.Lookups, l.LookupCell) {
-		cells = append(cells, &Cell{Name: servers[0].Name, Replicas: servers})
-	}
-	return cells
 }

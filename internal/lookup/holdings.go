@@ -23,7 +23,6 @@ import (
 type holdings struct {
 	locator *cell.Locator
 	vrf     *kt.VRFKey
-	cell    *cell.Cell // nil if the server has the whole tree
 	// reserved has the labels about this log and those before it. Every phone asks for them, so
 	// every server holds them, with the one step that shows each to be absent.
 	reserved map[epoch.LabelHash]kt.Step
@@ -94,11 +93,11 @@ func (h *holdings) holders(v *follow.View, q *query.Query) []*layout.Node {
 	now := h.current()
 	bits := now.place.Log.PartitionBits
 	partition := bits.OfLabel(q.Hash)
-	if !q.Labelled { // any replica will do, so spread them
+	if !q.NeedsHolder() { // any replica will do, so spread them
 		partition = epoch.Partition(uint64(q.Least) % uint64(bits.All().Len()))
 	}
 	replicas := now.place.Holders(partition)
-	if !q.Labelled || !readsPresent(q, v.Size()) {
+	if !q.NeedsHolder() || !readsPresent(q, v.Size()) {
 		return replicas
 	}
 	peers := slices.DeleteFunc(slices.Clone(now.holders[partition]), func(n *layout.Node) bool { return n == now.place.Self })
@@ -107,13 +106,7 @@ func (h *holdings) holders(v *follow.View, q *query.Query) []*layout.Node {
 
 func (h *holdings) NewSession() read.Session { return &session{holdings: h} }
 
-// TopDepth is less in a cell, where most of a top's paths come from peers.
-func (h *holdings) TopDepth() int {
-	if h.cell != nil {
-		return kt.MaxTopDepth - 2
-	}
-	return kt.MaxTopDepth
-}
+func (h *holdings) TopDepth() int { return kt.MaxTopDepth }
 
 func (h *holdings) HasLeft(v *follow.View, hash epoch.LabelHash, size kt.Size) (bool, error) {
 	var record present.Reader
@@ -133,10 +126,9 @@ type session struct {
 	*holdings
 	present.Reader
 	query *query.Query
-	peers cell.Reader
 }
 
-func (s *session) Open(ctx context.Context, q *query.Query, v *follow.View, size kt.Size) (kt.PrefixReader, kt.LabelReader, error) {
+func (s *session) Open(_ context.Context, q *query.Query, v *follow.View, size kt.Size) (kt.PrefixReader, kt.LabelReader, error) {
 	if v.Head.Final && size < v.Size() {
 		return nil, nil, api.Errorf(api.Behind, "the log has just been sealed")
 	}
@@ -144,18 +136,14 @@ func (s *session) Open(ctx context.Context, q *query.Query, v *follow.View, size
 		return nil, nil, nil
 	}
 	s.query = q
-	s.peers.Reset(ctx, s.cell, v.Store.Log(), storeOf(v), q.Lane, &q.Turn)
 	if !q.Labelled {
 		s.OpenTree(storeOf(v), size)
-		return s.tree(), nil, nil
+		return &s.Reader, nil, nil
 	}
 	return s, s, s.Reader.Open(storeOf(v), q.Hash, size)
 }
 
 func (s *session) Close() {
-	if s.query != nil && s.peers.Called() {
-		s.query.Remote = true
-	}
 	s.query = nil
 	s.Reader.Close()
 }
@@ -171,15 +159,8 @@ func (s *session) Step(v kt.Version) kt.Step {
 	return s.query.Step(s.vrf, v)
 }
 
-func (s *session) tree() kt.PrefixReader {
-	if s.cell != nil {
-		return &s.peers
-	}
-	return &s.Reader
-}
-
 func (s *session) ReadPaths(queries []kt.PathQuery, paths []kt.Path) error {
-	if err := s.tree().ReadPaths(queries, paths); err != nil {
+	if err := s.Reader.ReadPaths(queries, paths); err != nil {
 		return err
 	}
 	return s.Check(s.query.Label, queries, paths)

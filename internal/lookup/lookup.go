@@ -53,14 +53,9 @@ func New(env *role.Env, o Options) (*Server, error) {
 	held := newHoldings(locator, key, &o.Placement)
 	// An epoch's work comes all at once. It gets only some of the cores, so that lookups go on.
 	storage := newStorage(env, held, present.Config{
-		Bits: log.PartitionBits, Range: locator.Place().Self.Partitions, Window: config.Window, Budget: o.Budget - proofBytes, Workers: (workers + 3) / 4, Loaders: workers,
+		Bits: log.PartitionBits, Window: config.Window, Budget: o.Budget - proofBytes, Workers: (workers + 3) / 4, Loaders: workers,
 	})
-	s, following := new(Server), follow.Options{Configuration: config, Storage: storage}
-	if log.LookupCell > 0 {
-		held.cell = cell.New(env, cell.LocateAmongLookups(env), s.ownPartitions, o.Budget/16)
-		following.Confirmed = held.cell.Remember
-	}
-	s.follower = follow.New(env, locator, following)
+	s := &Server{follower: follow.New(env, locator, follow.Options{Configuration: config, Storage: storage})}
 	s.router = route.New(env, route.Options{
 		Configuration: config, Follower: s.follower, Read: read.New(config, s.follower, held, proofBytes),
 		Placement: o.Placement,
@@ -85,13 +80,4 @@ func (s *Server) Ready() bool { return s.follower.State().Phase == protocol.Serv
 func (s *Server) serveConfirmErasures(ctx context.Context, size *kt.Size) (*rpc.None, error) {
 	_, err := s.follower.AwaitErasure(ctx, *size)
 	return &rpc.None{}, err
-}
-
-// ownPartitions implements cell.Local.
-func (s *Server) ownPartitions(ctx context.Context, _ epoch.Range, size kt.Size) (cell.Holdings, error) {
-	v, err := s.follower.Await(ctx, size, follow.LagLimit)
-	if err != nil {
-		return nil, err
-	}
-	return storeOf(v), nil
 }

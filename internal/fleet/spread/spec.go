@@ -46,7 +46,6 @@ type Spec struct {
 type Log struct {
 	// Cells vote, and Followers follow them. Each has Replicas.Count replicas.
 	Cells      int   `toml:"cells"`
-	LookupCell int   `toml:"lookup_cell"`
 	Followers  int   `toml:"followers"`
 	Sequencers Group `toml:"sequencers"`
 	Replicas   Group `toml:"replicas"`
@@ -137,7 +136,6 @@ func (s *Spec) place() *placement {
 	p := &placement{s.shape(&s.Old).Spec(), map[string]int{}, map[string]int{}}
 	p.Logs[1] = s.shape(&s.New).Spec().Logs[1]
 	for i, l := range []*Log{&s.Old, &s.New} {
-		p.Logs[i].LookupCell = l.LookupCell
 		var replicas []*deploy.NodeSpec
 		for _, cell := range p.Logs[i].Cells {
 			replicas = append(replicas, cell.Replicas...)

@@ -15,7 +15,7 @@ import (
 )
 
 // pathsCall takes encoded searches, and returns the encoded bottom of each.
-var pathsCall = rpc.Method[blobs, blobs]{Name: "paths", Callers: []layout.Role{layout.Replica, layout.Lookup}}
+var pathsCall = rpc.Method[blobs, blobs]{Name: "paths", Callers: []layout.Role{layout.Replica}}
 
 type blobs [][]byte
 

@@ -56,9 +56,8 @@ func (p *Place) Counterparts(other *layout.Log) (names []string) {
 
 // Locator finds a replica's Place in the layout now in force.
 type Locator struct {
-	env     *role.Env
-	last    atomic.Pointer[Place]
-	lookups bool
+	env  *role.Env
+	last atomic.Pointer[Place]
 }
 
 // Locate returns a Locator, or nil if the layout has no such replica.
@@ -70,9 +69,6 @@ func Locate(env *role.Env) *Locator {
 	return l
 }
 
-// LocateAmongLookups returns a Locator whose cells are those of the lookup servers.
-func LocateAmongLookups(env *role.Env) *Locator { return &Locator{env: env, lookups: true} }
-
 // Place returns the replica's place. One that was removed from the layout keeps its last.
 func (l *Locator) Place() *Place {
 	cluster, last := l.env.Layout(), l.last.Load()
@@ -83,18 +79,14 @@ func (l *Locator) Place() *Place {
 	if log == nil {
 		return last
 	}
-	cells := log.Cells
 	own := slices.Index(log.Cells, log.CellOf(l.env.Self.Name))
 	if i := slices.Index(layout.Names(log.Lookups), l.env.Self.Name); i >= 0 && len(log.Cells) > 0 {
 		own = i % len(log.Cells)
-		if l.lookups {
-			cells, own = log.LookupCells(), i/log.LookupCell
-		}
 	}
 	if own < 0 {
 		return last
 	}
-	place := &Place{cluster, log, cluster.Node(l.env.Self.Name), slices.Concat(cells[own:], cells[:own])}
+	place := &Place{cluster, log, cluster.Node(l.env.Self.Name), slices.Concat(log.Cells[own:], log.Cells[:own])}
 	l.last.Store(place)
 	return place
 }

@@ -13,7 +13,7 @@ import (
 )
 
 // rootsCall takes encoded rootsRequests, and returns the encoded answer to each.
-var rootsCall = rpc.Method[blobs, blobs]{Name: "roots", Callers: []layout.Role{layout.Replica, layout.Lookup}}
+var rootsCall = rpc.Method[blobs, blobs]{Name: "roots", Callers: []layout.Role{layout.Replica}}
 
 const (
 	gatherLimit  = 128 // entries in one request

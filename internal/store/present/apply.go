@@ -19,15 +19,15 @@ func (s *Store) Apply(e *epoch.Epoch) error {
 	switch {
 	case s.Err() != nil:
 		return s.Err()
-	case s.pending.Load() != nil || e.Range != s.config.Range:
+	case s.pending.Load() != nil || e.Range != s.config.Bits.All():
 		return diverged("epoch %d is out of turn, or for other partitions", e.Position)
 	case kt.Size(e.Position) != c.head.Size() || c.head.Final || e.Previous != c.head.Chain():
 		return store.ErrForked
 	}
 	changed := make([][]int, len(e.Slices)) // shards, by partition
 	err := host.Each(s.host, len(e.Slices), s.workersFor(e), func(p int) (err error) {
-		changed[p], err = s.applyLeaves(e.Range.First+epoch.Partition(p), e, c.kept)
-		return cmp.Or(err, s.applyWrites(e.Range.First+epoch.Partition(p), e))
+		changed[p], err = s.applyLeaves(epoch.Partition(p), e, c.kept)
+		return cmp.Or(err, s.applyWrites(epoch.Partition(p), e))
 	})
 	if err != nil {
 		return s.fail(diverged("epoch %d: %v", e.Position, err))
@@ -52,7 +52,7 @@ func slack(shard int) float64 { return float64(uint16(shard*40503)) / (1 << 16) 
 
 // applyLeaves inserts a partition's leaves, and returns the shards that they went into.
 func (s *Store) applyLeaves(p epoch.Partition, e *epoch.Epoch, kept []stamp) (changed []int, err error) {
-	leaves := e.Slices[p-e.Range.First].Leaves
+	leaves := e.Slices[p].Leaves
 	slices.SortFunc(leaves, func(a, b kt.Leaf) int { return bytes.Compare(a.Key[:], b.Key[:]) })
 	for len(leaves) > 0 && err == nil {
 		if s.config.Bits.OfKey(&leaves[0].Key) != p {
@@ -84,8 +84,8 @@ var workspaces = sync.Pool{New: func() any { return new(workspace) }}
 func (s *Store) applyWrites(p epoch.Partition, e *epoch.Epoch) error {
 	space := workspaces.Get().(*workspace)
 	defer workspaces.Put(space)
-	for i := range e.Slices[p-e.Range.First].Writes {
-		w := &e.Slices[p-e.Range.First].Writes[i]
+	for i := range e.Slices[p].Writes {
+		w := &e.Slices[p].Writes[i]
 		if s.config.Bits.OfLabel(w.Hash) != p || !s.Holds(w.Hash) {
 			return errMisplaced
 		}
@@ -124,8 +124,8 @@ func (s *Store) Confirm(head *epoch.Head) error {
 		return s.fail(diverged("head %d is not that of the epoch held", head.Size()))
 	}
 	c := &confirmed{head: head, log: before.log}
-	c.log.append(kt.LogEntry{Timestamp: head.Timestamp, PrefixRoot: head.Top().Root()})
-	if kt.LogRoot(&c.log, head.Size()) != head.Root || !s.agrees(p.top, head) {
+	c.log.append(kt.LogEntry{Timestamp: head.Timestamp, PrefixRoot: p.top.Root()})
+	if kt.LogRoot(&c.log, head.Size()) != head.Root {
 		return s.fail(diverged("the leaves do not add up to head %d", head.Size()))
 	}
 	if len(c.log.entries) >= 2*LogSpan {

@@ -28,9 +28,6 @@ func Load(ctx context.Context, h host.Host, net rpc.Network, config Config, cell
 	defer cancel(nil)
 	// More tasks than cores, so that the network is busy while they hash.
 	_ = host.Each(h, config.Bits.All().Len(), 2*config.Loaders, func(i int) error { // the first failure is the cause
-		if !config.Range.Contains(l.inTurn(i)) {
-			return nil
-		}
 		if err := l.loadPartition(ctx, l.inTurn(i), c); err != nil {
 			cancel(err)
 		}
@@ -149,12 +146,10 @@ func (l *loader) joinTops(c *confirmed) error {
 	roots := make([]epoch.Root, len(l.shards))
 	for _, entry := range c.kept {
 		for i := range roots {
-			if l.shards[i].nodes != nil {
-				roots[i] = l.shards[i].root(entry)
-			}
+			roots[i] = l.shards[i].root(entry)
 		}
 		top := epoch.NewTop(roots)
-		if l.config.Range == l.config.Bits.All() && top.Root() != c.log.Entry(kt.Position(entry)).PrefixRoot {
+		if top.Root() != c.log.Entry(kt.Position(entry)).PrefixRoot {
 			return fmt.Errorf("the leaves from cell %s do not add up to entry %d", l.cell.Name, entry)
 		}
 		c.tops = append(c.tops, top)

@@ -135,7 +135,7 @@ func (m *model) grow(epochs, most int) *model {
 
 // config holds every other partition's records, and the first few labels'.
 func (m *model) config() Config {
-	c := Config{Bits: m.bits, Range: m.bits.All(), Window: window, Budget: 1 << 30, Workers: 2, Loaders: 2}
+	c := Config{Bits: m.bits, Window: window, Budget: 1 << 30, Workers: 2, Loaders: 2}
 	for p := epoch.Partition(0); p < m.bits.All().End; p += 2 {
 		c.Share.Partitions = append(c.Share.Partitions, p)
 	}

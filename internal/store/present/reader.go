@@ -17,7 +17,6 @@ type Reader struct {
 	entries []stamp
 	bucket  bucket
 	touched uint32
-	skipped int
 }
 
 // Open readies r for a confirmed size, and a label that the store holds. The caller must call Close.

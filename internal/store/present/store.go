@@ -35,7 +35,6 @@ func diverged(format string, args ...any) error {
 // Config says what a store holds, and what it may use.
 type Config struct {
 	Bits   epoch.Bits
-	Range  epoch.Range // of the leaves
 	Window time.Duration
 	Share  epoch.Share // of the records
 	// Budget is the memory, in bytes, past which the store fails with ErrFull.
@@ -114,9 +113,7 @@ func (s *Store) Log() kt.LogReader { return &s.confirmed.Load().log }
 func Reaches(last, size kt.Size) bool { return last == 0 || size < last+LogSpan-1024 }
 
 // Holds reports whether the store has a label's record.
-func (s *Store) Holds(hash epoch.LabelHash) bool {
-	return s.config.Range.Contains(s.config.Bits.OfLabel(hash)) && s.config.Share.Has(s.config.Bits, hash)
-}
+func (s *Store) Holds(hash epoch.LabelHash) bool { return s.config.Share.Has(s.config.Bits, hash) }
 
 // Bytes returns the memory that the leaves, hashes and records take.
 func (s *Store) Bytes() int64 { return s.bytes.Load() }
