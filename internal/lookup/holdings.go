@@ -121,11 +121,9 @@ func (h *holdings) IsAbsent(v *follow.View, hash epoch.LabelHash, size kt.Size) 
 
 func (h *holdings) VRF() *kt.VRFKey { return h.vrf }
 
-// session is the kt.LabelReader and the kt.PrefixReader of one answer.
 type session struct {
 	*holdings
 	present.Reader
-	query *query.Query
 }
 
 func (s *session) Open(_ context.Context, q *query.Query, v *follow.View, size kt.Size) (kt.PrefixReader, kt.LabelReader, error) {
@@ -135,33 +133,19 @@ func (s *session) Open(_ context.Context, q *query.Query, v *follow.View, size k
 	if q.Op == api.OpHead {
 		return nil, nil, nil
 	}
-	s.query = q
 	if !q.Labelled {
 		s.OpenTree(storeOf(v), size)
 		return &s.Reader, nil, nil
 	}
-	return s, s, s.Reader.Open(storeOf(v), q.Hash, size)
+	if err := s.Reader.Open(storeOf(v), q.Hash, size); err != nil {
+		return nil, nil, err
+	}
+	return &s.Reader, &s.Reader, s.Complete(q.Label, func(v kt.Version) kt.Step { return s.evaluate(q, v) })
 }
 
-func (s *session) Close() {
-	s.query = nil
-	s.Reader.Close()
-}
-
-// Step evaluates the VRF only for what the record lacks.
-func (s *session) Step(v kt.Version) kt.Step {
-	if step, ok := s.StoredStep(v); ok {
+func (h *holdings) evaluate(q *query.Query, v kt.Version) kt.Step {
+	if step, ok := h.reserved[q.Hash]; ok && v == step.Version {
 		return step
 	}
-	if step, ok := s.reserved[s.query.Hash]; ok && v == step.Version {
-		return step
-	}
-	return s.query.Step(s.vrf, v)
-}
-
-func (s *session) ReadPaths(queries []kt.PathQuery, paths []kt.Path) error {
-	if err := s.Reader.ReadPaths(queries, paths); err != nil {
-		return err
-	}
-	return s.Check(s.query.Label, queries, paths)
+	return q.Step(h.vrf, v)
 }

@@ -2,6 +2,7 @@ package present
 
 import (
 	"context"
+
 	"keyferry.example/keyferry/internal/epoch"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/rpc"
@@ -136,9 +137,6 @@ func (r *Record) copyOf(stored *store.Record) {
 		rung := &r.rungs[i]
 		if step, ok := stored.StoredStep(rung.version); ok {
 			rung.setStep(&step)
-		}
-		if rung.version < r.count {
-			rung.position, rung.commitment = stored.Position(rung.version), stored.Commitment(rung.version)
 		}
 	}
 }

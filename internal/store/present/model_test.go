@@ -177,40 +177,27 @@ func (r *reference) ReadPaths(queries []kt.PathQuery, paths []kt.Path) error {
 	return nil
 }
 
-// candidate is the present's, which may evaluate the VRF only for an absent label.
-type candidate struct {
-	Reader
-	absent kt.Step
-	label  []byte
-}
-
-func (c *candidate) Step(v kt.Version) kt.Step {
-	if step, ok := c.StoredStep(v); ok || c.Count() > 0 {
-		return step
-	}
-	return c.absent
-}
-
-func (c *candidate) ReadPaths(queries []kt.PathQuery, paths []kt.Path) error {
-	if err := c.Reader.ReadPaths(queries, paths); err != nil {
-		return err
-	}
-	return c.Check(c.label, queries, paths)
-}
-
 func search(log kt.LogReader, size, last kt.Size, name []byte, prefix kt.PrefixReader, label kt.LabelReader) ([]byte, error) {
 	source := &kt.Source{Head: kt.TreeHead{Size: size}, Window: window, Log: log, Prefix: prefix}
 	response, _, err := new(kt.Prover).Search(nil, source, kt.SearchRequest{Label: name, Last: last}, label)
 	return response, err
 }
 
+// prove lets the present evaluate the VRF only for an absent label.
 func (m *model) prove(s *Store, label int, size, last kt.Size) ([]byte, error) {
-	c := &candidate{absent: m.step(name(label), 0), label: name(label)}
-	if err := c.Open(s, hashOf(label), size); err != nil {
+	return prove(s, label, m.step(name(label), 0), size, last)
+}
+
+func prove(s *Store, label int, first kt.Step, size, last kt.Size) ([]byte, error) {
+	var r Reader
+	defer r.Close()
+	if err := r.Open(s, hashOf(label), size); err != nil {
 		return nil, err
 	}
-	defer c.Close()
-	return search(s.Log(), size, last, c.label, c, c)
+	if err := r.Complete(name(label), func(kt.Version) kt.Step { return first }); err != nil {
+		return nil, err
+	}
+	return search(s.Log(), size, last, name(label), &r, &r)
 }
 
 // compare requires the present to give the replica's very bytes, for some labels, of which some are absent.

@@ -77,3 +77,22 @@ func (s *subtree) raise(index int, entry stamp, path *kt.Path) {
 		path.Siblings = path.Siblings[:last]
 	}
 }
+
+// find returns the leaf with a key, or nil. Leaves never change, so it may be read without the lock.
+func (s *shard) find(key *kt.SearchKey) *leaf {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	place := s.buckets[s.bucketOf(s.nodeOf(key)):][:2]
+	sorted := s.sorted[place[0].start:place[1].start]
+	for i := range sorted {
+		if sorted[i].Key == *key {
+			return &sorted[i]
+		}
+	}
+	for next := place[0].late; next != 0; next = s.late[next-1].next {
+		if s.late[next-1].Key == *key {
+			return &s.late[next-1].leaf
+		}
+	}
+	return nil
+}

@@ -56,12 +56,11 @@ func TestReadersRunBesideTheWriter(t *testing.T) {
 	s := must(m.load(m.config()))
 	var readers sync.WaitGroup
 	for range 60 {
-		size, c := m.frontier.Size, &candidate{label: name(0)}
+		size := m.frontier.Size
 		want := must(m.prove(s, 0, size, 0))
 		e, head := m.commit(m.writes(80)...)
 		readers.Go(func() {
-			must(0, c.Open(s, hashOf(0), size))
-			if got, err := search(s.Log(), size, 0, c.label, c, c); err != nil || !slices.Equal(got, want) {
+			if got, err := prove(s, 0, kt.Step{}, size, 0); err != nil || !slices.Equal(got, want) {
 				t.Errorf("the proof at size %d changed: %v", size, err)
 			}
 		})

@@ -14,9 +14,16 @@ type Reader struct {
 	store *Store
 	size  kt.Size
 
+	found []foundRung // those that Complete has added to the record
+
 	entries []stamp
 	bucket  bucket
 	touched uint32
+}
+
+type foundRung struct {
+	step kt.Step
+	leaf *leaf // nil unless the version exists
 }
 
 // Open readies r for a confirmed size, and a label that the store holds. The caller must call Close.
@@ -33,6 +40,8 @@ func (r *Reader) OpenTree(s *Store, size kt.Size) { r.store, r.size = s, size }
 
 // Close drops what r holds of the store, which could otherwise outlive its replacement.
 func (r *Reader) Close() {
+	clear(r.found)
+	r.found = r.found[:0]
 	clear(r.rungs)
 	clear(r.bucket[:cap(r.bucket)])
 	r.clear()
@@ -71,18 +80,50 @@ func (r *Reader) ReadPaths(queries []kt.PathQuery, paths []kt.Path) error {
 	return r.stillKept()
 }
 
-// Check compares the record with the leaves that ReadPaths found, and its value with its commitment.
-// No root covers a record, and a proof from a wrong one would accuse an honest log. So if they
-// differ, the store fails.
-func (r *Reader) Check(label []byte, queries []kt.PathQuery, paths []kt.Path) error {
-	agrees := r.count == 0 || len(r.value) == 0 || kt.Commit(r.opening, label, r.count-1, r.value) == r.Commitment(r.count-1)
-	for i := range queries {
-		if paths[i].Includes(&queries[i].Key) {
-			agrees = agrees && slices.ContainsFunc(r.rungs, func(g rung) bool { return g.commitment == paths[i].Leaf.Commitment })
-		}
+// Complete finds the leaves of the ladder's versions, and is given the VRF for any step that the record lacks.
+// After it, r is a kt.LabelReader for a search for the greatest version.
+//
+// No root covers a record, and a proof from a wrong one would accuse an honest log. So the store
+// fails unless each of the versions has its leaf, and the last has the commitment to the record's value.
+func (r *Reader) Complete(label []byte, evaluate func(kt.Version) kt.Step) error {
+	if r.count == 0 {
+		r.found = append(r.found, foundRung{step: evaluate(0)})
+		return nil
 	}
-	if !agrees {
-		return r.store.fail(diverged("a label's record does not fit the tree at size %d", r.size))
+	for i := range r.rungs {
+		step, stored := r.rungs[i].step()
+		if !stored {
+			step = evaluate(step.Version)
+		}
+		found := foundRung{step: step}
+		if step.Version < r.count {
+			found.leaf = r.store.shards[r.store.bits.OfKey(&step.Key)].find(&step.Key)
+			if !r.fits(label, step.Version, found.leaf) {
+				return r.store.fail(diverged("a label's record does not fit the tree at size %d", r.size))
+			}
+		}
+		r.found = append(r.found, found)
 	}
 	return nil
 }
+
+func (r *Reader) fits(label []byte, v kt.Version, l *leaf) bool {
+	if l == nil || kt.Position(l.added).Size() > r.size {
+		return false
+	}
+	opening, value, opens := r.Value(v)
+	return !opens || kt.Commit(opening, label, v, value) == l.Commitment
+}
+
+func (r *Reader) rungOf(v kt.Version) *foundRung {
+	return &r.found[slices.IndexFunc(r.found, func(f foundRung) bool { return f.step.Version == v })]
+}
+
+// Step implements kt.LabelReader.
+func (r *Reader) Step(v kt.Version) kt.Step { return r.rungOf(v).step }
+
+// Position implements kt.LabelReader.
+func (r *Reader) Position(v kt.Version) kt.Position { return kt.Position(r.rungOf(v).leaf.added) }
+
+// Commitment implements kt.LabelReader.
+func (r *Reader) Commitment(v kt.Version) kt.Hash { return r.rungOf(v).leaf.Commitment }

@@ -19,12 +19,10 @@ type Record struct {
 	rungs   []rung
 }
 
-// rung is one version of the ladder. Only one that exists has a position and a commitment.
+// rung is one version of the ladder. Its position and commitment are not here, since its leaf has them.
 type rung struct {
 	version    kt.Version
 	proof, key []byte // the first is empty if no write brought it, and the second if the first gives it
-	position   kt.Position
-	commitment kt.Hash
 }
 
 // Code implements wire.Message. It is the format both in memory and between nodes.
@@ -42,10 +40,6 @@ func (r *Record) Code(c *wire.Codec) {
 		c.Bytes(&rung.proof)
 		c.Bytes(&rung.key)
 		c.Require(len(rung.key) == len(kt.SearchKey{}) || len(rung.key) == 0 && (len(rung.proof) == 0 || vrf.HasQuickOutput(rung.proof)))
-		if rung.version < r.count {
-			wire.Uint(c, &rung.position)
-			c.Fixed(rung.commitment[:])
-		}
 	}
 }
 
@@ -76,7 +70,7 @@ func (g *rung) setStep(s *kt.Step) {
 
 // follow makes r the record that a write, which adds versions, leaves. A ladder's lesser rungs are on
 // the ladders of all the versions between, so the one before and the write have all that it needs.
-func (r *Record) follow(before *Record, w *epoch.Write, entry kt.Position) {
+func (r *Record) follow(before *Record, w *epoch.Write) {
 	last := &w.Values[len(w.Values)-1]
 	r.count, r.buried, r.opening, r.value = w.First+kt.Version(len(w.Values)), w.Kind == epoch.Tombstone, last.Opening, last.Value
 	r.layOutRungs()
@@ -89,9 +83,6 @@ func (r *Record) follow(before *Record, w *epoch.Write, entry kt.Position) {
 		if step >= 0 {
 			rung.setStep(&w.Steps[step])
 		}
-		if w.First <= rung.version && rung.version < r.count {
-			rung.position, rung.commitment = entry, w.Leaves[rung.version-w.First].Commitment
-		}
 	}
 }
 
@@ -101,26 +92,19 @@ func (r *Record) Count() int { return int(r.count) }
 // Buried reports whether the last version is a tombstone.
 func (r *Record) Buried() bool { return r.buried }
 
-// Position returns the entry that added an existing version.
-func (r *Record) Position(v kt.Version) kt.Position { return r.rung(v).position }
-
-// Commitment returns the commitment to an existing version.
-func (r *Record) Commitment(v kt.Version) kt.Hash { return r.rung(v).commitment }
-
 // Value opens the last version. It reports false for any other, and if the value was erased.
 func (r *Record) Value(v kt.Version) (opening kt.Opening, value []byte, ok bool) {
 	return r.opening, r.value, v+1 == r.count && len(r.value) > 0
 }
 
-// StoredStep returns the VRF's evaluation for a version, if a write brought it.
-func (r *Record) StoredStep(v kt.Version) (kt.Step, bool) {
-	rung := r.rung(v)
-	switch {
-	case rung == nil || len(rung.proof) == 0:
-		return kt.Step{}, false
-	case len(rung.key) > 0:
-		return kt.Step{Version: v, Key: kt.SearchKey(rung.key), Proof: rung.proof}, true
+// step returns the VRF's evaluation for the rung, and whether a write brought it.
+func (g *rung) step() (kt.Step, bool) {
+	step := kt.Step{Version: g.version, Proof: g.proof}
+	if len(g.key) > 0 {
+		step.Key = kt.SearchKey(g.key)
+	} else {
+		key, _ := vrf.QuickOutput(g.proof)
+		step.Key = kt.SearchKey(key)
 	}
-	key, _ := vrf.QuickOutput(rung.proof)
-	return kt.Step{Version: v, Key: kt.SearchKey(key), Proof: rung.proof}, true
+	return step, len(g.proof) > 0
 }

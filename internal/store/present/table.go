@@ -91,7 +91,7 @@ func (t *table) apply(entry kt.Position, w *epoch.Write, space *workspace) error
 	next := item{since: entry.Size()}
 	switch {
 	case len(w.Values) > 0 && w.First == space.before.count:
-		space.after.follow(&space.before, w, entry)
+		space.after.follow(&space.before, w)
 		space.record = wire.Append(space.record[:0], &space.after)
 		next.record = space.record
 	case len(w.Values) > 0 || w.Kind != epoch.Erase || w.First >= space.before.count:
