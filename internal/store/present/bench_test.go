@@ -43,7 +43,7 @@ func BenchmarkMove(b *testing.B) {
 	random := rand.NewChaCha8([32]byte{})
 	for b.Loop() {
 		shards, past := fullShards(random, 256)
-		began, kept := time.Now(), past
+		began, kept, most := time.Now(), past, int64(0)
 		for i := range kt.Size(epochs) {
 			for s := range shards {
 				leaves := make([]kt.Leaf, perShard)
@@ -53,13 +53,14 @@ func BenchmarkMove(b *testing.B) {
 				slices.SortFunc(leaves, func(a, b kt.Leaf) int { return bytes.Compare(a.Key[:], b.Key[:]) })
 				must(0, shards[s].insert(1<<20+stamp(i), leaves, kept))
 			}
+			most = max(most, shards[0].bytes())
 			kept = slices.Clip(past[:6])
 			for _, entry := range kt.Frontier(i + 1) {
 				kept = append(kept, 1<<20+stamp(entry))
 			}
 		}
 		b.ReportMetric(float64(time.Since(began).Nanoseconds())/float64(epochs*perShard*len(shards)), "ns/leaf")
-		b.ReportMetric(float64(shards[0].bytes())/float64(len(shards[0].sorted)+len(shards[0].late)), "bytes/leaf")
+		b.ReportMetric(float64(most)/float64(len(shards[0].sorted)+len(shards[0].late)), "bytes/leaf")
 
 		var r Reader
 		paths := make([]kt.Path, len(kept))

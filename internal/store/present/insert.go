@@ -51,6 +51,9 @@ func (s *shard) insert(entry stamp, leaves []kt.Leaf, kept []stamp) error {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if s.older.nearlyFull() {
+		s.older.repack(s.nodes, kept)
+	}
 	changed, first := make([]int, 0, 64), len(s.late)
 	s.late = grow(s.late, len(leaves))
 	for i := range leaves {

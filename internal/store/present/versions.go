@@ -33,13 +33,7 @@ func (v *versions) list(l versionList) []version {
 // supersede gives a node a new value from an entry on. Of its earlier values it keeps those that
 // it had at a kept entry.
 func (v *versions) supersede(n *node, hash kt.Hash, entry stamp, kept []stamp) {
-	older := v.list(n.older)
-	needed := older[:0]
-	for i := range older {
-		if covers(&kept, older[i].until) {
-			needed = append(needed, older[i])
-		}
-	}
+	needed := prune(v.list(n.older), &kept)
 	count := len(needed)
 	if covers(&kept, entry) {
 		count++
@@ -49,6 +43,17 @@ func (v *versions) supersede(n *node, hash kt.Hash, entry stamp, kept []stamp) {
 		v.list(n.older)[count-1] = version{n.hash, entry}
 	}
 	n.hash = hash
+}
+
+// prune moves the versions that cover a kept entry to the start of their list, and returns them.
+func prune(list []version, kept *[]stamp) []version {
+	needed := list[:0]
+	for i := range list {
+		if covers(kept, list[i].until) {
+			needed = append(needed, list[i])
+		}
+	}
+	return needed
 }
 
 // covers drops the kept entries before until, and reports whether there were any.
@@ -85,4 +90,25 @@ func (v *versions) allocate(count int) versionList {
 	l := versionList(len(v.all)<<countBits | count)
 	v.all = grow(v.all, count)
 	return l
+}
+
+// nearlyFull reports whether the lists are about to outgrow their memory.
+func (v *versions) nearlyFull() bool { return cap(v.all)-len(v.all) < cap(v.all)/64 }
+
+// repack moves the lists to new memory, as growing would. It drops those that are unused, and the
+// versions that cover no kept entry. A node drops its own only when it changes, and most seldom do.
+func (v *versions) repack(nodes []node, kept []stamp) {
+	total := 0
+	for i := range nodes {
+		older := &nodes[i].older
+		count := len(prune(v.list(*older), new(kept)))
+		*older, total = *older&^mostVersions|versionList(count), total+count
+	}
+	fresh := versions{all: allocate[version](0, total+max(total/5, len(nodes)/4))}
+	for i := range nodes {
+		list := v.list(nodes[i].older)
+		nodes[i].older = fresh.allocate(len(list))
+		copy(fresh.list(nodes[i].older), list)
+	}
+	*v = fresh
 }
