@@ -40,7 +40,7 @@ func (n *node) gatewayMemory() int64 {
 	return memory / 4
 }
 
-func lookupGatewayMemory(memory int64) int64 { return min(memory/4, 1<<30) }
+func lookupGatewayMemory(memory int64) int64 { return min(memory/4, 768<<20) }
 
 // lookupBudget leaves half as much for garbage as for phones. The data holds no pointers, so collecting often costs little.
 func lookupBudget(memory int64) int64 { return heapLimit(memory) - lookupGatewayMemory(memory)*3/2 }

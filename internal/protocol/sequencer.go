@@ -113,7 +113,7 @@ func (b *Ballot) Code(c *wire.Codec) {
 type PullRequest struct {
 	After epoch.Cursor
 	Range epoch.Range
-	// Share, if a replica is asked, leaves out the writes that are not in it. It may be nil.
+	// Share leaves out the writes that are not in it. It may be nil.
 	Share *epoch.Share
 }
 
@@ -127,6 +127,13 @@ func (p *PullRequest) Code(c *wire.Codec) {
 	if shared {
 		p.Share = cmp.Or(p.Share, new(epoch.Share))
 		p.Share.Code(c)
+	}
+}
+
+// Select takes out of a feed, which it may change, the writes that were not asked for.
+func (p *PullRequest) Select(feed *epoch.Feed) {
+	for i := 0; p.Share != nil && i < len(feed.Epochs); i++ {
+		feed.Epochs[i] = p.Share.Of(feed.Epochs[i])
 	}
 }
 

@@ -37,6 +37,7 @@ func (s *sequencer) pull(ctx context.Context, q *protocol.PullRequest) (_ *encod
 	if err != nil {
 		return nil, err
 	}
+	q.Select(page)
 	// The feed has each leaf twice, once with its write and once in the leaf's own partition.
 	return new(encodedFeed(wire.Append(make([]byte, 0, bytes+bytes/3), page))), nil
 }

@@ -32,13 +32,10 @@ func (f *Follower) incomingAfter(after epoch.Cursor) *epoch.Epoch {
 // relayFeed answers a Pull.
 func (f *Follower) relayFeed(ctx context.Context, q *protocol.PullRequest) (*epoch.Feed, error) {
 	feed, err := f.awaitFeed(ctx, q)
-	if err != nil || q.Share == nil {
-		return feed, err
+	if err == nil {
+		q.Select(feed)
 	}
-	for i := range feed.Epochs {
-		feed.Epochs[i] = q.Share.Of(feed.Epochs[i])
-	}
-	return feed, nil
+	return feed, err
 }
 
 // awaitFeed reads this replica's journal, unless the last epoch will do.

@@ -62,7 +62,7 @@ type puller struct {
 
 // detour is how long a replica stays away from its first choice of source.
 func (p *puller) detour() time.Duration {
-	if p.Place().Votes() {
+	if p.Place().Votes() || p.Place().Self.Role == layout.Lookup {
 		return 5 * time.Second
 	}
 	return standInFor
@@ -150,14 +150,18 @@ type source struct {
 	preferred bool
 }
 
-// sources lists a follower's upstreams. For a voting replica it lists the sequencers and then the
-// other voting cells, which keep a longer feed and outlive them once the log is sealed.
+// directLookups is how many lookup servers a log may have, for them to pull from the sequencers.
+// Through a cell, each head would wait for the slowest of its replicas, and lookups near the fence with it.
+const directLookups = 16
+
+// sources lists a follower's upstreams. For a voting replica, or one of a few lookup servers, it lists
+// the sequencers and then the voting cells, which keep a longer feed and outlive them once the log is sealed.
 func (l *life) sources() []source {
 	place := l.Place()
 	var sources []source
-	if place.Votes() {
-		// Replicas start at different sequencers, which shares out the sending.
-		sequencers, own := place.Log.Sequencers, slices.Index(place.Log.Replicas(), place.Self)
+	if place.Votes() || place.Self.Role == layout.Lookup && len(place.Log.Lookups) <= directLookups {
+		// They start at different sequencers, which shares out the sending.
+		sequencers, own := place.Log.Sequencers, slices.Index(slices.Concat(place.Log.Replicas(), place.Log.Lookups), place.Self)
 		for i := range sequencers {
 			sources = append(sources, source{sequencer: sequencers[(own+i)%len(sequencers)], preferred: true})
 		}
@@ -171,7 +175,7 @@ func (l *life) sources() []source {
 
 func (p *puller) pull(ctx context.Context, from source, after epoch.Cursor) (*epoch.Feed, error) {
 	if from.sequencer != nil {
-		return protocol.Pull.Call(ctx, p.env.Net, from.sequencer.Name, &protocol.PullRequest{After: after, Range: p.held}, p.limit)
+		return protocol.Pull.Call(ctx, p.env.Net, from.sequencer.Name, &protocol.PullRequest{After: after, Range: p.held, Share: p.options.Storage.Share()}, p.limit)
 	}
 	holders := from.cell.Holders(p.held)
 	feeds := make([]*epoch.Feed, len(holders))
