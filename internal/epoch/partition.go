@@ -3,6 +3,7 @@
 package epoch
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 
@@ -77,6 +78,9 @@ func (r *Range) Code(c *wire.Codec) {
 
 // LabelHash identifies a label within one log.
 type LabelHash [16]byte
+
+// Compare orders hashes by their bytes.
+func (h LabelHash) Compare(other LabelHash) int { return bytes.Compare(h[:], other[:]) }
 
 // PlacementKey keys the hash of labels, so that users cannot crowd one partition.
 type PlacementKey [16]byte

@@ -1,7 +1,6 @@
 package lookup
 
 import (
-	"bytes"
 	"context"
 	"maps"
 	"slices"
@@ -65,7 +64,7 @@ func (h *holdings) share() (share epoch.Share) {
 			share.Partitions = append(share.Partitions, epoch.Partition(p))
 		}
 	}
-	share.Labels = slices.SortedFunc(maps.Keys(h.reserved), func(a, b epoch.LabelHash) int { return bytes.Compare(a[:], b[:]) })
+	share.Labels = slices.SortedFunc(maps.Keys(h.reserved), epoch.LabelHash.Compare)
 	return share
 }
 
@@ -100,8 +99,13 @@ func (h *holdings) holders(v *follow.View, q *query.Query) []*layout.Node {
 	if !q.NeedsHolder() || !readsPresent(q, v.Size()) {
 		return replicas
 	}
-	peers := slices.DeleteFunc(slices.Clone(now.holders[partition]), func(n *layout.Node) bool { return n == now.place.Self })
-	return append(peers, replicas...)
+	return append(h.peers(partition), replicas...)
+}
+
+// peers returns the other lookup servers that hold a partition's records.
+func (h *holdings) peers(p epoch.Partition) []*layout.Node {
+	now := h.current()
+	return slices.DeleteFunc(slices.Clone(now.holders[p]), func(n *layout.Node) bool { return n == now.place.Self })
 }
 
 func (h *holdings) NewSession() read.Session { return &session{holdings: h} }

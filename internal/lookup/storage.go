@@ -23,7 +23,7 @@ type storage struct {
 	holdings *holdings
 	config   present.Config
 	loaded   *present.Store
-	bytes    atomic.Pointer[func() int64]
+	open     atomic.Pointer[present.Store]
 }
 
 func newStorage(env *role.Env, held *holdings, config present.Config) *storage {
@@ -34,11 +34,12 @@ func newStorage(env *role.Env, held *holdings, config present.Config) *storage {
 	}
 	gauge("budget_bytes", "Memory past which the lookup server stops.", func() int64 { return config.Budget })
 	gauge("held_bytes", "Memory that leaves, hashes and records take.", func() int64 {
-		if bytes := s.bytes.Load(); bytes != nil {
-			return (*bytes)()
+		if open := s.open.Load(); open != nil {
+			return open.Bytes()
 		}
 		return 0
 	})
+	present.ServePeers(env.Mux, env.Scheduler, s.open.Load)
 	return s
 }
 
@@ -48,15 +49,15 @@ func (s *storage) Open() (follow.Store, error) {
 		return nil, follow.ErrEmpty
 	}
 	s.loaded = nil
-	s.bytes.Store(new(loaded.Bytes))
+	s.open.Store(loaded)
 	return loaded, nil
 }
 
 func (s *storage) Copy(ctx context.Context, from *layout.Cell) (err error) {
-	s.bytes.Store(nil) // or the last store would stay in memory beside the next
+	s.open.Store(nil) // or the last store would stay in memory beside the next
 	s.config.Share = s.holdings.share()
 	began := s.env.Host.Uptime()
-	loaded, err := present.Load(ctx, s.env.Host, s.env.Net, s.config, from)
+	loaded, err := present.Load(ctx, s.env.Host, s.env.Net, s.config, present.Sources{Cell: from, Peers: s.holdings.peers})
 	if errors.Is(err, present.ErrFull) {
 		return fmt.Errorf("%w: %w", follow.ErrCannotCopy, err)
 	} else if err != nil {

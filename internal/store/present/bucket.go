@@ -34,6 +34,16 @@ func (s *subtree) gather(room bucket, index int, entry stamp) bucket {
 	return b
 }
 
+// each shows visit the leaves that were added by an entry, in order of key.
+func (s *subtree) each(entry stamp, visit func(*leaf)) {
+	room := make(bucket, 0, usualBucket)
+	for index := range 1 << s.levels {
+		for _, l := range s.gather(room, index, entry) {
+			visit(l.leaf)
+		}
+	}
+}
+
 func (b bucket) with(l *leaf, entry stamp) bucket {
 	if l.added > entry {
 		return b

@@ -1,6 +1,7 @@
 package present
 
 import (
+	"cmp"
 	"context"
 
 	"keyferry.example/keyferry/internal/epoch"
@@ -12,8 +13,8 @@ import (
 	"keyferry.example/keyferry/kt"
 )
 
-// The calls by which a lookup server copies the present from a replica. A replica has every past
-// size, so all of a copy is of one, however long it takes.
+// The calls by which a lookup server copies the present. The leaves are those of one size,
+// however long that takes, since each has its stamp.
 var (
 	lookups    = []layout.Role{layout.Lookup}
 	headCall   = rpc.Method[rpc.None, epoch.Head]{Name: "present-head", Callers: lookups}
@@ -42,6 +43,7 @@ type shardCopies []shardCopy
 func (s *shardCopies) Code(c *wire.Codec) {
 	wire.Slice(c, (*[]shardCopy)(s), func(shard *shardCopy, c *wire.Codec) {
 		c.Reserve(len(shard.leaves) + len(shard.records) + 16)
+		wire.Uint(c, &shard.recordsAt)
 		c.Bytes(&shard.leaves)
 		c.Bytes(&shard.records)
 		c.Require(len(shard.leaves)%leafSize == 0)
@@ -51,9 +53,19 @@ func (s *shardCopies) Code(c *wire.Codec) {
 type shardCopy struct {
 	leaves  []byte // each a key, a commitment and a stamp, in order of key
 	records []byte // each a label's hash, a length and a Record
+	// recordsAt is the size of the records. A lookup server cannot take them back to the size asked for.
+	recordsAt kt.Size
 }
 
 const leafSize = 68
+
+func (c *shardCopy) addLeaf(l *leaf) {
+	c.leaves = le.AppendUint32(append(append(c.leaves, l.Key[:]...), l.Commitment[:]...), uint32(l.added))
+}
+
+func (c *shardCopy) addRecord(hash epoch.LabelHash, record []byte) {
+	c.records = append(le.AppendUint32(append(c.records, hash[:]...), uint32(len(record))), record...)
+}
 
 // ServeCopies lets lookup servers load from whichever store current returns. That may be nil.
 func ServeCopies(mux *rpc.Mux, scheduler *admission.Scheduler, current func() *store.Store) {
@@ -66,43 +78,45 @@ func ServeCopies(mux *rpc.Mux, scheduler *admission.Scheduler, current func() *s
 		return edge, s.Err()
 	})
 	store.Donate(mux, current, shardsCall, func(s *store.Store, q *shardsRequest) (*shardCopies, error) {
-		turn := scheduler.Turn(context.Background(), admission.Peer)
-		defer turn.End()
-		if err := turn.Begin(); err != nil {
-			return nil, err
-		}
-		return copyShards(s, q, &turn)
+		copies, err := q.answer(scheduler, s.Bits(), func(shard epoch.Partition) (shardCopy, error) {
+			return copyShard(s, shardBits(s.Bits()), shard, q)
+		})
+		return copies, cmp.Or(err, s.Err())
 	})
 }
 
-func copyShards(s *store.Store, q *shardsRequest, turn *admission.Turn) (*shardCopies, error) {
+// answer copies shards until the partition ends, or the answer is long enough.
+func (q *shardsRequest) answer(scheduler *admission.Scheduler, bits epoch.Bits, copyOne func(epoch.Partition) (shardCopy, error)) (*shardCopies, error) {
+	turn := scheduler.Turn(context.Background(), admission.Peer)
+	defer turn.End()
+	if err := turn.Begin(); err != nil {
+		return nil, err
+	}
 	var copies shardCopies
-	bits := shardBits(s.Bits())
-	end := (q.first>>(bits-s.Bits()) + 1) << (bits - s.Bits())
-	for shard, total := q.first, 0; shard < end && total < answerBytes; shard++ {
+	extra := shardBits(bits) - bits
+	for shard, total := q.first, 0; shard>>extra == q.first>>extra && total < answerBytes; shard++ {
 		turn.Yield()
-		copied, err := copyShard(s, bits, shard, q)
+		copied, err := copyOne(shard)
 		if err != nil {
 			return nil, err
 		}
 		copies, total = append(copies, copied), total+len(copied.leaves)+len(copied.records)
 	}
-	return &copies, s.Err()
+	return &copies, nil
 }
 
 func copyShard(s *store.Store, bits epoch.Bits, shard epoch.Partition, q *shardsRequest) (copied shardCopy, err error) {
-	err = s.ScanLeaves(bits, shard, q.size, func(l kt.Leaf, added kt.Position) {
-		copied.leaves = le.AppendUint32(append(append(copied.leaves, l.Key[:]...), l.Commitment[:]...), uint32(added))
-	})
+	err = s.ScanLeaves(bits, shard, q.size, func(l kt.Leaf, added kt.Position) { copied.addLeaf(&leaf{l, stamp(added)}) })
 	if err != nil {
 		return copied, err
 	}
 	var record Record
+	var encoded []byte
+	copied.recordsAt = q.size
 	add := func(hash epoch.LabelHash, stored *store.Record) {
 		record.copyOf(stored)
-		start := len(copied.records) + len(hash) + 4
-		copied.records = wire.Append(le.AppendUint32(append(copied.records, hash[:]...), 0), &record)
-		le.PutUint32(copied.records[start-4:], uint32(len(copied.records)-start))
+		encoded = wire.Append(encoded[:0], &record)
+		copied.addRecord(hash, encoded)
 	}
 	if q.share.HasAll(shard >> (bits - s.Bits())) {
 		return copied, s.ScanLabels(bits, shard, q.size, add)

@@ -109,12 +109,8 @@ func (s *subtree) crowded(slack float64) bool {
 
 // layOut lays the shard out again beside the old copy, so that readers wait only for the exchange.
 func (s *shard) layOut(kept []stamp) error {
-	sorted, room := allocate[leaf](0, len(s.sorted)+len(s.late)), make(bucket, 0, usualBucket)
-	for index := range 1 << s.levels {
-		for _, l := range s.gather(room, index, kept[len(kept)-1]) {
-			sorted = append(sorted, *l.leaf)
-		}
-	}
+	sorted := allocate[leaf](0, len(s.sorted)+len(s.late))
+	s.each(kept[len(kept)-1], func(l *leaf) { sorted = append(sorted, *l) })
 	fresh, err := newSubtree(s.depth, sorted, kept)
 	if err != nil {
 		return err

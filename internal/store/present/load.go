@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"keyferry.example/keyferry/internal/epoch"
 	"keyferry.example/keyferry/internal/host"
@@ -13,21 +14,30 @@ import (
 	"keyferry.example/keyferry/kt"
 )
 
+// Sources are where a copy comes from.
+type Sources struct {
+	// Cell gives the head and the log, and whatever no peer does.
+	Cell *layout.Cell
+	// Peers returns the other lookup servers that should hold a partition's records.
+	Peers func(epoch.Partition) []*layout.Node
+}
+
 var errMisplaced = errors.New("a leaf or a record is out of place")
 
-// Load copies the present from the replicas of a cell, while they keep running. It recomputes the
+// Load copies the present while its sources keep running. It recomputes the
 // prefix root of every entry that a search reads, and the log's root from those. No leaf's hash covers
 // the entry that added it, so that is what checks the stamps. The caller checks the head's signature.
-func Load(ctx context.Context, h host.Host, net rpc.Network, config Config, cell *layout.Cell) (*Store, error) {
-	l := &loader{Store: newStore(h, config), donors: store.Donors{Host: h, Net: net}, cell: cell}
+func Load(ctx context.Context, h host.Host, net rpc.Network, config Config, from Sources) (*Store, error) {
+	l := &loader{Store: newStore(h, config), donors: store.Donors{Host: h, Net: net}, Sources: from}
 	if err := l.loadLog(ctx); err != nil {
 		return nil, err
 	}
 	c := l.confirmed.Load()
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
+	h.Go(func() { l.keepFeed(ctx) })
 	// More tasks than cores, so that the network is busy while they hash.
-	_ = host.Each(h, config.Bits.All().Len(), 2*config.Loaders, func(i int) error { // the first failure is the cause
+	_ = host.Each(h, config.Bits.All().Len(), max(2*config.Loaders, 1), func(i int) error { // the first failure is the cause
 		if err := l.loadPartition(ctx, l.inTurn(i), c); err != nil {
 			cancel(err)
 		}
@@ -42,7 +52,7 @@ func Load(ctx context.Context, h host.Host, net rpc.Network, config Config, cell
 type loader struct {
 	*Store
 	donors store.Donors
-	cell   *layout.Cell
+	Sources
 }
 
 // inTurn orders the partitions so that neighbours are far apart, which keeps every donor at work.
@@ -54,7 +64,7 @@ func (l *loader) inTurn(i int) epoch.Partition {
 // loadLog chooses a head that every donor has reached, and copies the end of the log up to it.
 func (l *loader) loadLog(ctx context.Context) error {
 	c := new(confirmed)
-	for _, donor := range l.cell.Replicas {
+	for _, donor := range l.Cell.Replicas {
 		head, err := store.CallDonor(ctx, l.donors, headCall, donor.Name, &rpc.None{})
 		if err != nil {
 			return err
@@ -63,7 +73,7 @@ func (l *loader) loadLog(ctx context.Context) error {
 			c.head = head
 		}
 	}
-	donor, size := l.cell.Replicas[0].Name, c.head.Size()
+	donor, size := l.Cell.Replicas[0].Name, c.head.Size()
 	edge, err := store.CallDonor(ctx, l.donors, edgeCall, donor, new(size-min(size, LogSpan)))
 	if err != nil {
 		return err
@@ -82,10 +92,10 @@ func (l *loader) loadLog(ctx context.Context) error {
 }
 
 func (l *loader) loadPartition(ctx context.Context, p epoch.Partition, c *confirmed) error {
-	donor, extra := l.cell.Holder(p).Name, l.bits-l.config.Bits
+	peers, extra := l.Peers(p), l.bits-l.config.Bits
 	q := shardsRequest{c.head.Size(), p << extra, l.config.Share}
 	for q.first < (p+1)<<extra && ctx.Err() == nil {
-		copies, err := store.CallDonor(ctx, l.donors, shardsCall, donor, &q)
+		copies, donor, err := l.fetch(ctx, p, &peers, &q)
 		if err != nil {
 			return err
 		}
@@ -93,7 +103,7 @@ func (l *loader) loadPartition(ctx context.Context, p epoch.Partition, c *confir
 			return fmt.Errorf("%s sent %d shards of partition %d", donor, len(*copies), p)
 		}
 		for _, copied := range *copies {
-			if err := errors.Join(l.loadLeaves(q.first, copied.leaves, c.kept), l.loadRecords(q.first, copied.records)); err != nil {
+			if err := errors.Join(l.loadLeaves(q.first, copied.leaves, c.kept), l.loadRecords(q.first, &copied)); err != nil {
 				return fmt.Errorf("the copy from %s: %w", donor, err)
 			}
 			l.bytes.Add(l.shards[q.first].bytes() + l.tables[q.first].bytes())
@@ -104,6 +114,31 @@ func (l *loader) loadPartition(ctx context.Context, p epoch.Partition, c *confir
 		}
 	}
 	return nil
+}
+
+// peerLimit is how long another lookup server gets for an answer, before it is passed over.
+const peerLimit = 5 * time.Second
+
+// fetch asks the first of the peers, and drops each that fails. With none left it asks the cell.
+func (l *loader) fetch(ctx context.Context, p epoch.Partition, peers *[]*layout.Node, q *shardsRequest) (*shardCopies, string, error) {
+	for ; len(*peers) > 0; *peers = (*peers)[1:] {
+		peer := (*peers)[0].Name
+		if copies, err := shardsCall.Call(ctx, l.donors.Net, peer, q, peerLimit); err == nil {
+			return copies, peer, nil
+		}
+	}
+	donor := l.Cell.Holder(p).Name
+	copies, err := store.CallDonor(ctx, l.donors, shardsCall, donor, q)
+	return copies, donor, err
+}
+
+// keepFeed has the cell keep the epochs that follow the copy, as any call for one does for a while.
+func (l *loader) keepFeed(ctx context.Context) {
+	for host.Sleep(ctx, l.host, 20*time.Second) == nil {
+		for _, donor := range l.Cell.Replicas {
+			_, _ = headCall.Call(ctx, l.donors.Net, donor.Name, &rpc.None{}, time.Second) // the next round tries again
+		}
+	}
 }
 
 func (l *loader) loadLeaves(shard epoch.Partition, encoded []byte, kept []stamp) error {
@@ -123,8 +158,10 @@ func (l *loader) loadLeaves(shard epoch.Partition, encoded []byte, kept []stamp)
 	return err
 }
 
-func (l *loader) loadRecords(shard epoch.Partition, encoded []byte) error {
+func (l *loader) loadRecords(shard epoch.Partition, copied *shardCopy) error {
 	const header = len(epoch.LabelHash{}) + 4
+	encoded := copied.records
+	l.tables[shard].loaded = copied.recordsAt
 	space := workspaces.Get().(*workspace)
 	defer workspaces.Put(space)
 	for len(encoded) > 0 {
@@ -150,7 +187,7 @@ func (l *loader) joinTops(c *confirmed) error {
 		}
 		top := epoch.NewTop(roots)
 		if top.Root() != c.log.Entry(kt.Position(entry)).PrefixRoot {
-			return fmt.Errorf("the leaves from cell %s do not add up to entry %d", l.cell.Name, entry)
+			return fmt.Errorf("the leaves from cell %s do not add up to entry %d", l.Cell.Name, entry)
 		}
 		c.tops = append(c.tops, top)
 	}

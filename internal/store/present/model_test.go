@@ -33,6 +33,8 @@ type model struct {
 	// tamper, if set, may change each answer that a loader gets.
 	tamper func(method string, answer []byte)
 	mux    rpc.Mux
+	// peer answers for another lookup server.
+	peer rpc.Mux
 }
 
 func newModel(t testing.TB, seed byte, bits epoch.Bits) *model {
@@ -145,7 +147,9 @@ func (m *model) config() Config {
 
 func (m *model) load(c Config) (*Store, error) {
 	cell := &layout.Cell{Replicas: []*layout.Node{{Partitions: m.bits.All()}}}
-	return Load(m.Context(), host.OS{}, m, c, cell)
+	return Load(m.Context(), host.OS{}, m, c, Sources{cell, func(epoch.Partition) []*layout.Node {
+		return []*layout.Node{{Identity: layout.Identity{Name: "peer"}}}
+	}})
 }
 
 func (m *model) follow(s *Store, e *epoch.Epoch, head *epoch.Head) error {
@@ -219,8 +223,12 @@ func (m *model) compare(s *Store, size kt.Size, samples int) {
 }
 
 // Call makes the model the network that a loader calls.
-func (m *model) Call(ctx context.Context, _, method string, request []byte, _ time.Duration) ([]byte, error) {
-	answer, err := m.mux.Serve(ctx, layout.Identity{Role: layout.Lookup}, method, request)
+func (m *model) Call(ctx context.Context, node, method string, request []byte, _ time.Duration) ([]byte, error) {
+	mux := &m.mux
+	if node == "peer" {
+		mux = &m.peer
+	}
+	answer, err := mux.Serve(ctx, layout.Identity{Role: layout.Lookup}, method, request)
 	if m.tamper != nil {
 		m.tamper(method, answer)
 	}

@@ -9,7 +9,9 @@ import (
 	"testing"
 
 	"keyferry.example/keyferry/internal/epoch"
+	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/store"
+	"keyferry.example/keyferry/internal/transport/admission"
 	"keyferry.example/keyferry/internal/wire"
 	"keyferry.example/keyferry/kt"
 )
@@ -178,4 +180,28 @@ func TestALogTailProvesWhatTheWholeLogDoes(t *testing.T) {
 			}
 		}
 	}
+}
+
+// The peer moves on while it is copied, so each shard's records are of another size.
+func TestACopyFromAPeerCatchesUpWithIt(t *testing.T) {
+	m := newModel(t, 8, 1).grow(30, 40)
+	peer, config := must(m.load(m.config())), m.config()
+	config.Loaders, config.Share.Partitions = 0, []epoch.Partition{0, 1} // the peer lacks the second
+	ServePeers(&m.peer, admission.New(host.OS{}, 2, admission.Unlimited), func() *Store { return peer })
+	var feed epoch.Feed
+	m.tamper = func(method string, _ []byte) {
+		for i := 0; i < 3 && method != headCall.Name; i++ {
+			e, head := m.commit(m.writes(40)...)
+			feed.Epochs, feed.Heads = append(feed.Epochs, *e), append(feed.Heads, *head)
+			must(0, m.follow(peer, e, head))
+		}
+	}
+	s := must(m.load(config))
+	if ahead, behind := s.tables[0].loaded, s.tables[31].loaded; ahead <= 30 || behind != 30 {
+		t.Fatalf("the records are of sizes %d and %d, so not from the peer and the replica", ahead, behind)
+	}
+	for i := range feed.Epochs {
+		must(0, m.follow(s, &feed.Epochs[i], &feed.Heads[i]))
+	}
+	m.compare(s, m.frontier.Size, 500)
 }

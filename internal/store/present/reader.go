@@ -32,7 +32,7 @@ func (r *Reader) Open(s *Store, hash epoch.LabelHash, size kt.Size) error {
 	if err := s.tables[s.bits.OfLabel(hash)].find(&r.Record, hash, size); err != nil {
 		return err
 	}
-	return r.stillKept()
+	return r.store.keeps(r.size)
 }
 
 // OpenTree is Open for paths alone.
@@ -46,15 +46,6 @@ func (r *Reader) Close() {
 	clear(r.bucket[:cap(r.bucket)])
 	r.clear()
 	r.store = nil
-}
-
-// stillKept fails if the writer may have dropped something that was read. It comes after the reading,
-// since the writer raises the floor first.
-func (r *Reader) stillKept() error {
-	if uint64(r.size) < r.store.floor.Load() {
-		return errPassed
-	}
-	return nil
 }
 
 // ReadPaths implements kt.PrefixReader, for the entries of kt.SearchEntries.
@@ -77,7 +68,7 @@ func (r *Reader) ReadPaths(queries []kt.PathQuery, paths []kt.Path) error {
 			from = i + 1
 		}
 	}
-	return r.stillKept()
+	return r.store.keeps(r.size)
 }
 
 // Complete finds the leaves of the ladder's versions, and is given the VRF for any step that the record lacks.

@@ -159,6 +159,15 @@ func (s *Store) keptAt(log *logTail, floor kt.Size) (kept []stamp) {
 	return slices.Compact(kept)
 }
 
+// keeps fails if the writer may have dropped something that was read at a size. Call it after the
+// reading, since the writer raises the floor first.
+func (s *Store) keeps(size kt.Size) error {
+	if uint64(size) < s.floor.Load() {
+		return errPassed
+	}
+	return nil
+}
+
 // top returns the top of an entry's tree, or nil if the entry is not kept.
 func (c *confirmed) top(entry stamp) *epoch.Top {
 	if i, found := slices.BinarySearch(c.kept, entry); found {

@@ -18,6 +18,8 @@ import (
 type table struct {
 	mu sync.RWMutex // the one writer reads without it
 	records
+	// loaded is the size of the copy that it began as, which may be later than the store's.
+	loaded kt.Size
 }
 
 type records struct {
@@ -60,18 +62,30 @@ func (t *table) find(r *Record, hash epoch.LabelHash, size kt.Size) error {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
 	r.clear()
+	record, err := t.at(hash, size)
+	if record == nil {
+		return err
+	}
+	return wire.Parse(record, r)
+}
+
+// at returns the encoded record that a label had at a size, or nil.
+func (t *table) at(hash epoch.LabelHash, size kt.Size) ([]byte, error) {
+	if size < t.loaded {
+		return nil, errPassed
+	}
 	ref, held := t.refs[hash]
 	for held {
 		it := t.get(ref)
 		if it.since <= size {
-			return wire.Parse(it.record, r)
+			return it.record, nil
 		}
 		if it.previous == gonePrevious {
-			return errPassed
+			return nil, errPassed
 		}
 		ref, held = it.previous-1, it.previous != noPrevious
 	}
-	return nil
+	return nil, nil
 }
 
 var errMisfit = errors.New("a write does not continue its label's record")
@@ -84,6 +98,9 @@ type workspace struct {
 
 // apply makes one write of an entry. An erasure shows at every size, as it does in a replica's store.
 func (t *table) apply(entry kt.Position, w *epoch.Write, space *workspace) error {
+	if entry.Size() <= t.loaded {
+		return nil
+	}
 	if err := t.find(&space.before, w.Hash, entry.Size()); err != nil {
 		return err
 	}
