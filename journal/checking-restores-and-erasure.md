@@ -60,6 +60,10 @@ and that head alone was named. Then we took four of the new safeguards out, one 
 | A sealed replica's wait for its erasures | `restore-erased` | `erasure/gone` |
 | The registrar's taking of cohorts from the logs | `old-registrar` | `P4/counted` |
 
+Of the four [planted bugs](../docs/faults.md#planted-bugs), the missing sync was no longer caught on real processes. Its replay relied on having
+no witness, so that phones would see the loss. Now every log has one, and the run ended in refusals and an error, with no
+violation. We replaced that replay with the drill's `blackout`, which reports the halt. Without the bug it passes.
+
 ## The runs
 
 Each had a fresh seed and was made once, on one shared machine of 32 cores. A full run has 29 faults, one more at
@@ -67,16 +71,17 @@ the seal, a blackout and the retirement. Every recorded head was proven, and the
 
 | Commit | Seed | Faults and shape | Records | Heads | Erasures | Violations |
 | --- | --- | --- | --- | --- | --- | --- |
-| 7707804 | 31221 | The seven for restores, erasure and the registrar | 110,166 | 244 | 31 | The checker's 8, then 0 |
+| 3727b26 | 31221 | The seven for restores, erasure and the registrar | 110,166 | 244 | 31 | The checker's 8, then 0 |
 | 4f7c76a | 13137 | Five, with 3 lookup servers | 64,053 | 225 | 25 | The checker's 6, then 0 |
 | 4f7c76a | 12165 | All, with 3 lookup servers | 197,270 | 638 | 77 | The checker's 45, then 0 |
 | 3b2bd5b | 32760 | All, with 3 lookup servers | 199,775 | 631 | 80 | 0 |
 | 3b2bd5b | 18440 | All, with 5 sequencers, cells of 1 and a follower, scattered and aimed | 197,006 | 647 | 78 | 0 |
+| c8dfec7 | 19245 | All, with 4 lookup servers, aimed | 199,703 | 629 | 74 | 0 |
 
 ## Data of 0.2.0
 
 With 0.2.0's program we made two clusters of 3,000 accounts, with four devices, two cohorts and an erasure. One was stopped at about 40% of
-its move. The other was sealed and frozen, with one statement. At 7707804 and again at b87cd10, both went on through lookups, updates,
+its move. The other was sealed and frozen, with one statement. At 3727b26 and again at b87cd10, both went on through lookups, updates,
 monitoring, erasure, the receipt and retirement, and a device that slept through it all carried on from the archive.
 After 20 seconds no node's folder held an erased value, while six files held one that was not erased. `fsck` passed on a replica of each log, a sequencer and the registrar.
 
@@ -85,7 +90,7 @@ warning of an unconfirmed move once, and retired. We did not try a pin.
 
 ## Tests that changed with the fixes
 
-We read every change to an existing test from d9fb3b8 to 3b2bd5b. No fault test got another limit, timing or seed to make it pass.
+We read the removed and changed assertions from d9fb3b8 to 3b2bd5b, and found no fault test whose limit, timing or seed had been eased.
 
 | Test | Change | Verdict |
 | --- | --- | --- |
@@ -97,4 +102,4 @@ We read every change to an existing test from d9fb3b8 to 3b2bd5b. No fault test 
 | The client's imports | Three more packages are allowed. | None of them holds or imports a server's code. |
 | The simulation and the sequencers' harness | An operator vouches whenever asked. | Harder on safety. A cold start that needs no word is tested only where the operator is switched off. |
 | The search for a dishonest log | "Unverified" now excuses a false absence even if the old log answers again. | Looser, and within the rule: an alarm, or a stated doubt. |
-| Four tests of the gateway's shedding | Removed with that mechanism. | Its successor had no tests of its own at b87cd10. |
+| Four tests of the gateway's shedding | Removed with that mechanism. | Its successor had no tests of its own at b87cd10, and got eight soon after. |

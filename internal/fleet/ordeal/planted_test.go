@@ -24,16 +24,15 @@ const (
 
 // exposures has, for each bug, a drill that exposes it and the violation that it must report.
 // None of those comes from the fleet's ledger. Replicas stop a log that signs too early from
-// forking, so there the drill sees it halt.
+// forking, and the witness one that has lost heads, so there the drill sees it halt.
 var exposures = map[string]struct {
 	command, symptom string
 	losingPower      bool
 }{
 	"sign-before-commit": {command: strike + "lone-leader --period 100ms", symptom: `P2/(halted|one-head|consistent)`},
 	"skipped-fence":      {command: strike + "pause-movers --aim --updates 100", symptom: `P1/copied`},
-	// A replay has no witness. One would halt the log before any client saw harm.
-	"missing-sync":  {command: "replay testdata/blackout.jsonl", symptom: `P1/kept|P2/(one-head|consistent)`, losingPower: true},
-	"ignored-lease": {command: strike + "strand-replica", symptom: `P3/left`},
+	"missing-sync":       {command: strike + "blackout", symptom: `P1/kept|P2/(halted|one-head|consistent)`, losingPower: true},
+	"ignored-lease":      {command: strike + "strand-replica", symptom: `P3/left`},
 }
 
 func TestPlantedBugsAreCaught(t *testing.T) {
