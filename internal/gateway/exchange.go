@@ -242,16 +242,16 @@ func (x *exchange) charge(pass *token.Pass, now time.Time) error {
 	return pass.Spend(now, len(items))
 }
 
-// holdReply sets the request's memory to what it takes until the caller has read the reply.
-// An update has been saved by now, so its reply is sent in any case.
+// holdReply sets the request's memory to what it takes until the caller has read the reply. A reply of the
+// usual size was allowed for, and an update has been saved by now, so those are sent in any case.
 func (x *exchange) holdReply(c *fasthttp.RequestCtx, reply api.Reply) error {
-	needed := admission.RequestCost + len(x.request.Body) + cap(reply.Body) + writeBuffer
+	needed := admission.RequestCost + len(x.request.Body) + cap(reply.Body) + min(len(reply.Body), writeBuffer)
 	if len(c.Request.Header.Peek(fasthttp.HeaderAcceptEncoding)) > 0 {
 		needed += len(reply.Body)
 	}
 	more := needed - x.ticket.Held()
-	if more > 0 && x.request.Op != api.OpUpdate {
-		return x.ticket.Hold(more)
+	if more > 0 && len(reply.Body) > admission.RequestCost && x.request.Op != api.OpUpdate {
+		return x.ticket.Grow(more)
 	}
 	x.ticket.Force(more)
 	return nil

@@ -108,7 +108,7 @@ var errNotHere = api.Errorf(api.Unavailable, "this server does not hold what tha
 
 func (r *Router) answerQuery(ctx context.Context, q *query.Query, question *protocol.Question, out []byte) (api.Reply, error) {
 	// Waiting here first means that a client which is far ahead cannot make a peer look slow.
-	v, err := r.Follower.Await(ctx, max(q.Least, question.At.Size), follow.LagLimit)
+	v, err := r.awaitHead(ctx, q, max(q.Least, question.At.Size))
 	if err != nil {
 		return api.Reply{}, err
 	}
@@ -125,4 +125,18 @@ func (r *Router) answerQuery(ctx context.Context, q *query.Query, question *prot
 	default:
 		return r.answerRecent(ctx, q, v, out)
 	}
+}
+
+// awaitHead returns a view of some size. A query that had to wait passes the gate again, since one
+// head may end the waits of thousands.
+func (r *Router) awaitHead(ctx context.Context, q *query.Query, size kt.Size) (*follow.View, error) {
+	v, err := r.Follower.Await(ctx, 0, 0)
+	if err != nil || v.Size() >= size {
+		return v, err
+	}
+	v, err = r.Follower.Await(ctx, size, follow.LagLimit)
+	if err != nil {
+		return nil, err
+	}
+	return v, r.env.Scheduler.Admit(ctx, q.Class(), admission.TicketOf(ctx).Account())
 }
