@@ -11,10 +11,14 @@ import (
 	"golang.org/x/crypto/cryptobyte"
 )
 
-const contactMonitoringMode = 1
+// The values of DeploymentMode that are implemented.
+const (
+	contactMonitoringMode = 1
+	auditingMode          = 3
+)
 
-// Configuration is a log's identity: what every one of its signatures covers. The mode is always
-// contact monitoring, and entries never expire. Durations count in whole milliseconds.
+// Configuration is a log's identity: what every one of its signatures covers. Entries never
+// expire. Durations count in whole milliseconds.
 type Configuration struct {
 	Suite        Suite
 	SignatureKey []byte
@@ -23,14 +27,23 @@ type Configuration struct {
 	MaxAhead, MaxBehind time.Duration
 	// Window is the reasonable monitoring window.
 	Window time.Duration
+	// Auditor is nil in contact-monitoring mode, and set in third-party auditing mode.
+	Auditor *Auditing
 }
 
 // Encode returns the configuration as section 11.2 encodes it.
 func (c *Configuration) Encode() []byte {
 	out := binary.BigEndian.AppendUint16(make([]byte, 0, 192), uint16(c.Suite))
-	out = append(out, contactMonitoringMode)
+	mode := byte(contactMonitoringMode)
+	if c.Auditor != nil {
+		mode = auditingMode
+	}
+	out = append(out, mode)
 	for _, key := range [][]byte{c.SignatureKey, c.VRFKey} {
 		out = append(binary.BigEndian.AppendUint16(out, uint16(len(key))), key...)
+	}
+	if a := c.Auditor; a != nil {
+		out = appendOpaque[uint16](appendNumber(appendNumber(out, uint64(a.MaxLag.Milliseconds())), a.Start), a.Key)
 	}
 	for _, d := range []time.Duration{c.MaxAhead, c.MaxBehind, c.Window} {
 		out = binary.BigEndian.AppendUint64(out, uint64(d.Milliseconds()))
@@ -50,11 +63,16 @@ func ParseConfiguration(encoded []byte) (*Configuration, error) {
 	)
 	ok := in.ReadUint16((*uint16)(&c.Suite)) && in.ReadUint8(&mode) &&
 		in.ReadUint16LengthPrefixed((*cryptobyte.String)(&c.SignatureKey)) &&
-		in.ReadUint16LengthPrefixed((*cryptobyte.String)(&c.VRFKey)) &&
-		readMilliseconds(&in, &c.MaxAhead) && readMilliseconds(&in, &c.MaxBehind) &&
+		in.ReadUint16LengthPrefixed((*cryptobyte.String)(&c.VRFKey))
+	if mode == auditingMode {
+		c.Auditor = new(Auditing)
+		ok = ok && readMilliseconds(&in, &c.Auditor.MaxLag) && in.ReadUint64((*uint64)(&c.Auditor.Start)) &&
+			in.ReadUint16LengthPrefixed((*cryptobyte.String)(&c.Auditor.Key))
+	}
+	ok = ok && readMilliseconds(&in, &c.MaxAhead) && readMilliseconds(&in, &c.MaxBehind) &&
 		readMilliseconds(&in, &c.Window) && in.ReadUint8(&lifetime) && in.Empty()
-	if !ok || mode != contactMonitoringMode || lifetime != 0 {
-		return nil, fmt.Errorf("%w: not a contact-monitoring configuration without a maximum lifetime", ErrMalformed)
+	if !ok || mode != contactMonitoringMode && mode != auditingMode || lifetime != 0 {
+		return nil, fmt.Errorf("%w: not a contact-monitoring or auditing configuration without a maximum lifetime", ErrMalformed)
 	}
 	if err := c.Validate(); err != nil {
 		return nil, err
@@ -69,13 +87,18 @@ func readMilliseconds(in *cryptobyte.String, d *time.Duration) bool {
 	return ok
 }
 
-// Validate checks that the suite is known, that both keys belong to it and that no duration is negative.
+// Validate checks that the suite is known, that the keys belong to it and that no duration is negative.
 func (c *Configuration) Validate() error {
-	if min(c.MaxAhead, c.MaxBehind, c.Window) < 0 {
+	if min(c.MaxAhead, c.MaxBehind, c.Window) < 0 || c.Auditor != nil && c.Auditor.MaxLag < 0 {
 		return fmt.Errorf("%w: negative duration", ErrMalformed)
 	}
 	if _, err := c.signatureChecker(); err != nil {
 		return err
+	}
+	if c.Auditor != nil {
+		if _, err := c.auditorChecker(); err != nil {
+			return err
+		}
 	}
 	_, err := NewVRFVerifier(c)
 	return err

@@ -159,6 +159,12 @@ func (x *expander) expandRest() {
 	roots := readNumber[uint8](&x.in)
 	x.out = append(append(x.out, roots), x.in.take(uint64(int(roots)*hashSize))...)
 	x.size = Size(x.readUvarint(1 << 62))
+	var audited Size
+	if x.size == 0 { // the response has an auditor's head
+		audited = Size(x.readUvarint(1 << 62))
+		x.size = Size(x.readUvarint(1 << 62))
+		x.in.require(audited > 0 && audited <= x.size)
+	}
 	x.in.require(countFullSubtrees(x.size) == len(x.tops))
 	retained := x.size - Size(x.readUvarint(uint64(x.size)))
 	x.leaves = x.leaves[:0]
@@ -168,7 +174,7 @@ func (x *expander) expandRest() {
 		x.leaves = append(x.leaves, leaf)
 	}
 	if !x.in.failed {
-		x.out = ProveLog(x.out, (*sentLog)(x), retained, x.size, x.leaves)
+		x.out = proveLog(x.out, (*sentLog)(x), retained, audited, x.size, x.leaves)
 	}
 }
 

@@ -35,7 +35,7 @@ var (
 func newLargeLog(suite Suite, versions int, sizes ...Size) *largeLog {
 	key := NewVRFKey(suite, [32]byte{1})
 	l := &largeLog{signer: NewSigningKey(suite, [32]byte{2}), heads: map[subtree]Hash{}, count: versions, paths: map[SearchKey]Path{}}
-	l.config = &Configuration{suite, l.signer.Public(), key.Public(), time.Minute, time.Hour, 7 * 24 * time.Hour}
+	l.config = &Configuration{suite, l.signer.Public(), key.Public(), time.Minute, time.Hour, 7 * 24 * time.Hour, nil}
 	for _, size := range sizes {
 		l.real = append(l.real, Frontier(size)...)
 		for p, ok := size.Last(), true; ok; p, ok = largeSize.rightAncestor(p) {

@@ -25,7 +25,12 @@ func ReadInclusionProof(in []byte) (proof InclusionProof, rest []byte, err error
 // holds the frontier at size retained (zero for none). The leaves must ascend and lie below size,
 // and retained must not exceed it. A proof has room for the paths of a thousand leaves.
 func ProveLog(out []byte, r LogReader, retained, size Size, leaves []Position) []byte {
-	p := logProver{out: append(out, 0, 0), log: r, retained: retained, leaves: leaves}
+	return proveLog(out, r, retained, 0, size, leaves)
+}
+
+// proveLog also lets the verifier compute the root at the audited size, unless that is zero.
+func proveLog(out []byte, r LogReader, retained, audited, size Size, leaves []Position) []byte {
+	p := logProver{out: append(out, 0, 0), log: r, retained: retained, audited: audited, leaves: leaves}
 	for s := range fullSubtrees(size) {
 		p.visit(s)
 	}
@@ -37,6 +42,7 @@ type logProver struct {
 	out      []byte
 	log      LogReader
 	retained Size
+	audited  Size
 	leaves   []Position  // those not yet passed
 	top      heldSubtree // whose heads are left out
 }
@@ -46,7 +52,7 @@ func (p *logProver) visit(s subtree) {
 	switch {
 	case hasLeaf && s.level == 0:
 		p.leaves = p.leaves[1:]
-	case hasLeaf || s.cutBy(p.retained):
+	case hasLeaf || s.cutBy(p.retained) || s.cutBy(p.audited):
 		p.visit(s.left())
 		p.visit(s.right())
 	case !s.fullIn(p.retained) && !p.top.has(s):
@@ -71,14 +77,14 @@ type LogClaim struct {
 // CheckLog returns the frontier of the one log for which proof establishes claim.
 // The caller must still compare its root with a signed one.
 func CheckLog(proof InclusionProof, claim LogClaim) (LogFrontier, error) {
-	return checkLog(proof, claim, nil)
+	return checkLog(proof, claim, nil, nil)
 }
 
 // earlierLogRoots returns the roots that the log which CheckLog finds had at earlier sizes. Each
 // size must end at one of the claim's leaves or retained subtrees.
-func earlierLogRoots(proof InclusionProof, claim LogClaim, sizes []Size) ([]Hash, error) {
+func earlierLogRoots(proof InclusionProof, claim LogClaim, audited *AuditorHead, sizes []Size) ([]Hash, error) {
 	seen := make(map[subtree]Hash)
-	if _, err := checkLog(proof, claim, seen); err != nil {
+	if _, err := checkLog(proof, claim, audited, seen); err != nil {
 		return nil, err
 	}
 	roots := make([]Hash, len(sizes))
@@ -96,12 +102,16 @@ func earlierLogRoots(proof InclusionProof, claim LogClaim, sizes []Size) ([]Hash
 	return roots, nil
 }
 
-func checkLog(proof InclusionProof, claim LogClaim, seen map[subtree]Hash) (LogFrontier, error) {
+// checkLog also fills in the root of the auditor's head, unless that is nil.
+func checkLog(proof InclusionProof, claim LogClaim, audited *AuditorHead, seen map[subtree]Hash) (LogFrontier, error) {
 	retained := claim.Retained
 	if claim.Size == 0 || claim.Size < retained.Size || len(retained.Heads) != countFullSubtrees(retained.Size) {
 		return LogFrontier{}, badProof("log cannot extend the retained one")
 	}
 	c := logChecker{elements: proof, retained: retained, leaves: claim.Leaves, seen: seen}
+	if audited != nil {
+		c.audited.Size = audited.Size
+	}
 	f := LogFrontier{claim.Size, make([]Hash, 0, countFullSubtrees(claim.Size))}
 	for s := range fullSubtrees(claim.Size) {
 		f.Heads = append(f.Heads, c.visit(s))
@@ -113,6 +123,10 @@ func checkLog(proof InclusionProof, claim LogClaim, seen map[subtree]Hash) (LogF
 		return LogFrontier{}, badProof("leaf beyond the end of the log")
 	case len(c.elements) > 0:
 		return LogFrontier{}, badProof("log proof has surplus elements")
+	case c.audited.Size > claim.Size:
+		return LogFrontier{}, badProof("the auditor's head is larger than the log's")
+	case audited != nil:
+		audited.Root = c.audited.Root()
 	}
 	return f, nil
 }
@@ -120,6 +134,7 @@ func checkLog(proof InclusionProof, claim LogClaim, seen map[subtree]Hash) (LogF
 type logChecker struct {
 	elements []byte
 	retained LogFrontier
+	audited  LogFrontier      // collects its heads
 	leaves   []LogLeaf        // those not yet passed
 	seen     map[subtree]Hash // if not nil, collects every head
 	err      error
@@ -135,7 +150,7 @@ func (c *logChecker) visit(s subtree) (head Hash) {
 		c.err = badProof("log leaves are repeated or out of order")
 	case hasLeaf && s.level == 0:
 		head, c.leaves = c.leaves[0].Value, c.leaves[1:]
-	case hasLeaf || s.cutBy(c.retained.Size):
+	case hasLeaf || s.cutBy(c.retained.Size) || s.cutBy(c.audited.Size):
 		left, right := c.visit(s.left()), c.visit(s.right())
 		head = LogParent(s.level-1, &left, &right)
 	case s.fullIn(c.retained.Size):
@@ -149,6 +164,9 @@ func (c *logChecker) visit(s subtree) (head Hash) {
 	// then ties the new log to the old.
 	if c.err == nil && s.fullIn(c.retained.Size) && head != c.retainedHead(s) {
 		c.err = badProof("log differs from the retained one")
+	}
+	if s.fullIn(c.audited.Size) {
+		c.audited.Heads = append(c.audited.Heads, head)
 	}
 	if c.seen != nil {
 		c.seen[s] = head

@@ -16,6 +16,8 @@ type Source struct {
 	Closing bool
 	// Cache, if set, spares Prefix the reads for labels that are in demand.
 	Cache *ProofCache
+	// Auditor must be set if the log has one. Its size must not exceed the head's.
+	Auditor *AuditorHead
 }
 
 // Prover answers requests. Each method appends a response to out, or returns out as it was and an
@@ -113,7 +115,11 @@ func (p *Prover) start(out []byte, source *Source, last Size, label LabelReader,
 	if last == head.Size {
 		return append(out, headSame), nil
 	}
-	return appendTreeHead(append(out, headUpdated), head), nil
+	out = appendTreeHead(append(out, headUpdated), head)
+	if source.Auditor != nil {
+		out, p.recorder.audited = appendAuditorHead(out, source.Auditor), source.Auditor.Size
+	}
+	return out, nil
 }
 
 // finish ends a response with its CombinedTreeProof, or falls back to out.

@@ -17,6 +17,7 @@ type recorder struct {
 	source   *Source
 	last     Size // the verifier holds the frontier entries at this size
 	subtrees Size // and the full subtrees at this one
+	audited  Size // of the auditor's head in the response, or zero
 	label    LabelReader
 	count    int               // of the label's versions
 	known    Optional[Version] // the greatest version that a monitoring owner knows
@@ -56,7 +57,7 @@ type plannedLookup struct {
 
 // reset starts a response. The label is nil if the request names none.
 func (r *recorder) reset(source *Source, last Size, label LabelReader) {
-	r.source, r.last, r.subtrees = source, last, last
+	r.source, r.last, r.subtrees, r.audited = source, last, last, 0
 	r.label, r.count, r.pages, r.err = label, 0, 0, nil
 	if label != nil {
 		r.count = label.Count()
@@ -161,7 +162,7 @@ func (r *recorder) appendProof(out []byte) ([]byte, error) {
 	if r.short.on && len(r.short.tops) > 0 {
 		return r.shortenLog(out), nil
 	}
-	return ProveLog(out, r.source.Log, r.subtrees, r.source.Head.Size, r.leaves), nil
+	return proveLog(out, r.source.Log, r.subtrees, r.audited, r.source.Head.Size, r.leaves), nil
 }
 
 func (r *recorder) appendPrefixProofs(out []byte) ([]byte, error) {

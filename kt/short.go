@@ -169,12 +169,15 @@ func (t *trail) appendChanges(out []byte, siblings []Hash, known int, needs *dep
 // shortenLog appends what the InclusionProof is about, and then the elements that no held top has.
 func (r *recorder) shortenLog(out []byte) []byte {
 	size := r.source.Head.Size
+	if r.audited > 0 {
+		out = binary.AppendUvarint(append(out, 0), uint64(r.audited))
+	}
 	out = binary.AppendUvarint(binary.AppendUvarint(out, uint64(size)), uint64(size-r.subtrees))
 	out = append(out, byte(len(r.leaves)))
 	for _, leaf := range r.leaves {
 		out = binary.AppendUvarint(out, uint64(size.Last()-leaf))
 	}
-	p := logProver{out: out, log: r.source.Log, retained: r.subtrees, leaves: r.leaves}
+	p := logProver{out: out, log: r.source.Log, retained: r.subtrees, audited: r.audited, leaves: r.leaves}
 	for full := range fullSubtrees(size) {
 		p.top = heldSubtree{full, r.short.tops[bits.OnesCount64(full.index)]}
 		p.visit(full)

@@ -1,5 +1,5 @@
 // Package kt implements the IETF Key Transparency protocol
-// (draft-ietf-keytrans-protocol-06) in contact-monitoring mode. It does no I/O.
+// (draft-ietf-keytrans-protocol-06) in contact-monitoring and third-party auditing modes. It does no I/O.
 package kt
 
 // Hash is a SHA-256 output. Both cipher suites use SHA-256.

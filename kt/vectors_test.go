@@ -350,23 +350,30 @@ func TestVectorsPrefixTree(t *testing.T) {
 // vectorConfig is a Configuration as the vectors give it.
 type vectorConfig struct {
 	Mode         int
-	SignatureKey hex    `json:"signature_public_key"`
-	VRFKey       hex    `json:"vrf_public_key"`
-	MaxAhead     int64  `json:"max_ahead"`
-	MaxBehind    int64  `json:"max_behind"`
-	Window       int64  `json:"reasonable_monitoring_window"`
-	ShortWindow  int64  `json:"monitoring_window"`
-	Lifetime     uint64 `json:"maximum_lifetime"`
+	SignatureKey hex      `json:"signature_public_key"`
+	VRFKey       hex      `json:"vrf_public_key"`
+	MaxAhead     int64    `json:"max_ahead"`
+	MaxBehind    int64    `json:"max_behind"`
+	Window       int64    `json:"reasonable_monitoring_window"`
+	ShortWindow  int64    `json:"monitoring_window"`
+	Lifetime     uint64   `json:"maximum_lifetime"`
+	AuditorKey   hex      `json:"auditor_public_key"`
+	AuditorLag   int64    `json:"max_auditor_lag"`
+	AuditorStart Position `json:"auditor_start_pos"`
 }
 
 func (c vectorConfig) config(t *testing.T) *Configuration {
-	if c.Mode != contactMonitoringMode || c.Lifetime != 0 {
-		t.Skip("we support contact monitoring without a maximum lifetime")
+	if c.Mode != contactMonitoringMode && c.Mode != auditingMode || c.Lifetime != 0 {
+		t.Skip("we support contact monitoring and auditing, without a maximum lifetime")
+	}
+	var auditor *Auditing
+	if c.Mode == auditingMode {
+		auditor = &Auditing{milliseconds(c.AuditorLag), c.AuditorStart, c.AuditorKey}
 	}
 	const bound = 10_000 // what the files that give no bounds were signed with
 	return &Configuration{
 		Ed25519, c.SignatureKey, c.VRFKey, milliseconds(cmp.Or(c.MaxAhead, bound)),
-		milliseconds(cmp.Or(c.MaxBehind, bound)), milliseconds(c.Window + c.ShortWindow),
+		milliseconds(cmp.Or(c.MaxBehind, bound)), milliseconds(c.Window + c.ShortWindow), auditor,
 	}
 }
 
@@ -393,6 +400,8 @@ type claimExpect struct {
 	TBS                                                 hex `json:"tree_head_tbs"`
 	Updated                                             hex `json:"full_tree_head_updated"`
 	Same                                                hex `json:"full_tree_head_same"`
+	AuditorHead                                         hex `json:"auditor_tree_head"`
+	AuditorTBS                                          hex `json:"auditor_tree_head_tbs"`
 }
 
 func (c claim) commit() Hash { return Commit(Opening(c.Opening), c.Label, c.Version, c.Update.Value) }
@@ -466,7 +475,15 @@ func TestVectorsTreeHead(t *testing.T) {
 			same(t, "parsed configuration", parsed, config)
 			same(t, "configuration", config.Encode(), want.Configuration)
 			same(t, "signed bytes", config.treeHeadTBS(in.TreeSize, Hash(in.Root)), want.TBS)
-			same(t, "updated head", appendTreeHead([]byte{headUpdated}, in.head().TreeHead), want.Updated)
+			updated := appendTreeHead([]byte{headUpdated}, in.head().TreeHead)
+			if config.Auditor != nil {
+				audited := readAuditorHead(&reader{rest: want.AuditorHead})
+				audited.Root = Hash(in.Root)
+				same(t, "auditor's signed bytes", config.auditorHeadTBS(audited.Timestamp, audited.Size, audited.Root), want.AuditorTBS)
+				noError(t, config.VerifyAuditorHead(*audited))
+				updated = appendAuditorHead(updated, audited)
+			}
+			same(t, "updated head", updated, want.Updated)
 			same(t, "same head", []byte{headSame}, want.Same)
 		}
 		same(t, "holds", in.holds(t), !want.Error)

@@ -58,8 +58,9 @@ type exchange struct {
 	verifier *Verifier
 	basis    Basis
 	in       reader
-	head     TreeHead    // zero if the response keeps the view's
-	subtrees LogFrontier // what the log must extend
+	head     TreeHead     // zero if the response keeps the view's
+	audited  *AuditorHead // came with head, or nil
+	subtrees LogFrontier  // what the log must extend
 	steps    []ladderStep
 }
 
@@ -69,10 +70,13 @@ var exchanges = sync.Pool{New: func() any { return new(exchange) }}
 func (v *Verifier) open(b Basis, response []byte) *exchange {
 	x, _ := exchanges.Get().(*exchange)
 	x.verifier, x.basis, x.in = v, b, reader{rest: response}
-	x.head, x.subtrees, x.steps = TreeHead{}, b.View.logFrontier(), x.steps[:0]
+	x.head, x.audited, x.subtrees, x.steps = TreeHead{}, nil, b.View.logFrontier(), x.steps[:0]
 	x.reset(b.View)
 	if kind := readNumber[uint8](&x.in); kind == headUpdated {
 		x.head = readTreeHead(&x.in)
+		if v.config.Auditor != nil {
+			x.audited = readAuditorHead(&x.in)
+		}
 	} else {
 		x.in.require(kind == headSame)
 	}
@@ -108,14 +112,17 @@ func (x *exchange) finish() (*View, error) {
 		return nil, x.err
 	}
 	leaves := x.provenLeaves()
-	log, err := CheckLog(x.inclusion, LogClaim{x.subtrees, x.size, leaves})
+	log, err := checkLog(x.inclusion, LogClaim{x.subtrees, x.size, leaves}, x.audited, nil)
 	if x.note(err); x.err != nil {
 		return nil, x.err
 	}
 	view := x.basis.View
 	if x.head.Size > 0 {
-		view = &View{SignedRoot{x.head, log.Root()}, log.Heads, x.frontier(x.size)}
+		view = &View{SignedRoot{x.head, log.Root()}, log.Heads, x.frontier(x.size), x.audited}
 		err = x.verifier.verifyHead(view.head)
+	}
+	if err == nil && x.audited != nil {
+		err = x.verifier.checkAudit(x.basis.View, view)
 	}
 	if err == nil {
 		err = x.basis.admit(view, x.verifier)
@@ -133,6 +140,8 @@ func (b *Basis) admit(view *View, v *Verifier) error {
 	switch {
 	case final && (view.head.Size > b.Final.Size || view.head.Root != b.Final.Root):
 		return ErrFork
+	case final && v.config.Auditor != nil && view.Audited() < view.Size():
+		return ErrUnaudited // no later head will bring the auditor's word on the last entries
 	case b.Closing && !final:
 		return ErrStale
 	case b.AnyAge:
@@ -149,6 +158,7 @@ func (b *Basis) admit(view *View, v *Verifier) error {
 const (
 	memoHead = iota
 	memoStep
+	memoAudit
 )
 
 func (v *Verifier) verifyHead(head SignedRoot) error {

@@ -60,7 +60,7 @@ func (v *Verifier) Distinguished(b Basis, q DistinguishedRequest, response []byt
 	if err != nil {
 		return nil, nil, err
 	}
-	roots, err := earlierLogRoots(x.inclusion, LogClaim{x.subtrees, x.size, x.leaves}, sizes)
+	roots, err := earlierLogRoots(x.inclusion, LogClaim{x.subtrees, x.size, x.leaves}, x.audited, sizes)
 	if err != nil {
 		return nil, nil, err
 	}

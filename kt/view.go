@@ -4,8 +4,9 @@ package kt
 // It is immutable. A nil View is a user that has seen no head.
 type View struct {
 	head     SignedRoot
-	subtrees []Hash     // the heads of the full subtrees
-	frontier []LogEntry // one for each of those, since each ends at a frontier entry
+	subtrees []Hash       // the heads of the full subtrees
+	frontier []LogEntry   // one for each of those, since each ends at a frontier entry
+	audited  *AuditorHead // nil unless the log has an auditor
 }
 
 // Size returns the size of the head, or zero for a nil View.
@@ -18,6 +19,14 @@ func (v *View) Size() Size {
 
 // Head returns the signed head. Its signature must not be modified.
 func (v *View) Head() SignedRoot { return v.head }
+
+// Audited returns the size of the auditor's head that came with the view's, or zero if the log has no auditor.
+func (v *View) Audited() Size {
+	if v.audited == nil {
+		return 0
+	}
+	return v.audited.Size
+}
 
 // Timestamp returns the time of the head's last entry.
 func (v *View) Timestamp() Timestamp { return v.frontier[len(v.frontier)-1].Timestamp }
@@ -41,9 +50,10 @@ func (v *View) appendLedger(l ledger) ledger {
 
 // Each kind of stored state starts with its own magic, which ends in the format's version.
 const (
-	viewMagic    = "ktv\x01"
-	contactMagic = "ktc\x01"
-	ownerMagic   = "kto\x01"
+	viewMagic        = "ktv\x01"
+	auditedViewMagic = "kta\x01"
+	contactMagic     = "ktc\x01"
+	ownerMagic       = "kto\x01"
 )
 
 func stateReader(in []byte, magic string) *reader {
@@ -54,7 +64,11 @@ func stateReader(in []byte, magic string) *reader {
 
 // Encode returns the view as bytes to store.
 func (v *View) Encode() []byte {
-	out := appendTreeHead([]byte(viewMagic), v.head.TreeHead)
+	out := []byte(viewMagic)
+	if v.audited != nil {
+		out = appendHash(appendAuditorHead([]byte(auditedViewMagic), v.audited), v.audited.Root)
+	}
+	out = appendTreeHead(out, v.head.TreeHead)
 	for i, entry := range v.frontier {
 		out = appendHash(appendNumber(appendHash(out, v.subtrees[i]), entry.Timestamp), entry.PrefixRoot)
 	}
@@ -63,8 +77,13 @@ func (v *View) Encode() []byte {
 
 // ParseView is the inverse of Encode. It trusts the bytes: it does not check the signature.
 func ParseView(in []byte) (*View, error) {
-	r := stateReader(in, viewMagic)
-	v := &View{head: SignedRoot{TreeHead: readTreeHead(r)}}
+	v, r := new(View), stateReader(in, viewMagic)
+	if r.failed {
+		r = stateReader(in, auditedViewMagic)
+		v.audited = readAuditorHead(r)
+		v.audited.Root = readHash(r)
+	}
+	v.head.TreeHead = readTreeHead(r)
 	for range countFullSubtrees(v.head.Size) {
 		v.subtrees = append(v.subtrees, readHash(r))
 		v.frontier = append(v.frontier, LogEntry{readNumber[Timestamp](r), readHash(r)})

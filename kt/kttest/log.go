@@ -22,8 +22,9 @@ type Log struct {
 
 	mu      sync.Mutex
 	entries entries
-	tree    *node    // for the next entry
-	changes []change // all that were ever made, in order
+	tree    *node           // for the next entry
+	changes []change        // all that were ever made, in order
+	audited *kt.AuditorHead // shown in responses, if the log has an auditor
 }
 
 // change replaces a label's versions.
@@ -235,7 +236,7 @@ func (l *Log) Value(label []byte, v kt.Version) []byte {
 func (l *Log) Fork() *Log {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return &Log{Config: l.Config, keys: l.keys, entries: slices.Clip(l.entries), tree: l.tree, changes: slices.Clip(l.changes)}
+	return &Log{Config: l.Config, keys: l.keys, entries: slices.Clip(l.entries), tree: l.tree, changes: slices.Clip(l.changes), audited: l.audited}
 }
 
 // At returns an independent copy of the log as it was at an earlier size, which must not be zero.
