@@ -6,9 +6,14 @@ import (
 	"time"
 )
 
-// roundPerCore is how much short work may start between two polls of the network. It is about as
-// long as an update waits behind lookups when there are too many.
-const roundPerCore = 2 * time.Millisecond
+const (
+	// creditPerCore is how much short work may start between two polls of the network while nothing waits.
+	// It lets a pipeline's packet of searches through without a queue.
+	creditPerCore = 2 * time.Millisecond
+	// roundPerCore is how much may start while some does wait. It is about as long as an update, or another
+	// token's lookup, is held up by a flood.
+	roundPerCore = 500 * time.Microsecond
+)
 
 // gate paces short work. While there is credit, work passes at the cost of one atomic addition. A pacer
 // renews the credit each time a processor has run out of work, so the gate needs no estimate of capacity.
@@ -26,7 +31,7 @@ type fairQueue struct {
 	clock time.Duration // the key of the last waiter released
 }
 
-func (s *Scheduler) round() time.Duration { return roundPerCore * time.Duration(s.cores) }
+func (s *Scheduler) fullCredit() time.Duration { return creditPerCore * time.Duration(s.cores) }
 
 // Admit returns once short work may start, or refuses it. Work with no account counts as a token of its own.
 // A request for bulk work passes as a lookup does, since reading it is short work.
@@ -38,7 +43,7 @@ func (s *Scheduler) Admit(ctx context.Context, class Class, account *Account) er
 	if left < 0 {
 		return s.queueAtGate(ctx, class, account)
 	}
-	if left < s.round()/2 {
+	if left < s.fullCredit()/2 {
 		s.startPacer()
 	}
 	return nil
@@ -95,11 +100,11 @@ func (s *Scheduler) startPacer() {
 func (s *Scheduler) pace() {
 	for {
 		s.host.Yield()
-		left := s.gate.release(s.round())
-		s.gate.credit.Store(int64(left))
-		if left < s.round()/2 {
+		s.gate.release(roundPerCore * time.Duration(s.cores))
+		if !s.gate.empty() {
 			continue
 		}
+		s.gate.credit.Store(int64(s.fullCredit()))
 		// A task that queued since the release may have found the pacer still running.
 		s.gate.pacing.Store(false)
 		if s.gate.empty() || !s.gate.pacing.CompareAndSwap(false, true) {
@@ -108,16 +113,15 @@ func (s *Scheduler) pace() {
 	}
 }
 
-// release lets a budget's worth of waiters go on, and returns what is left of it. A class first takes
+// release lets a budget's worth of waiters go on. A class first takes
 // no more than three quarters of what those before it left, so a flood of one cannot shut out the rest.
-func (g *gate) release(budget time.Duration) time.Duration {
+func (g *gate) release(budget time.Duration) {
 	for class := range g.queues {
 		budget -= g.queues[class].releaseUpTo(budget * 3 / 4)
 	}
 	for class := range g.queues {
 		budget -= g.queues[class].releaseUpTo(budget)
 	}
-	return budget
 }
 
 func (q *fairQueue) releaseUpTo(budget time.Duration) (spent time.Duration) {

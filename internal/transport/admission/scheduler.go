@@ -98,7 +98,7 @@ const Unlimited = math.MaxInt64 / 4
 func New(h host.Host, cores int, memory int64) *Scheduler {
 	s := &Scheduler{host: h, cores: max(cores, 1)}
 	s.memory.capacity = memory
-	s.gate.credit.Store(int64(s.round()))
+	s.gate.credit.Store(int64(s.fullCredit()))
 	return s
 }
 
