@@ -89,6 +89,20 @@ groups:
         annotations:
           summary: "{{ $labels.node }} has under 2 GiB of disk free, or will have none in three days."
 
+      - alert: KeyferryLookupMemoryLow
+        expr: keyferry_lookup_held_bytes > 0.9 * keyferry_lookup_budget_bytes
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The lookup server at {{ $labels.instance }} has filled nine tenths of its memory, and stops when that is full."
+
+      - alert: KeyferryNoLookupServer
+        expr: group by (log) (keyferry:node{role="lookup"}) unless on (log) keyferry_node_ready{role="lookup"} == 1
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "No lookup server of log {{ $labels.log }} is ready, so phones that know only those are refused."
+
       # One series for both states, so that a node which goes from one to the other does not restart the wait.
       - alert: KeyferryNodeDown
         expr: group by (instance) (up{job="keyferry"}) unless on (instance) keyferry_node_ready == 1

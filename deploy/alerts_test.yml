@@ -375,6 +375,26 @@ tests:
         exp_samples:
           - {labels: '{alertname="KeyferryDiskLow", instance="a"}', value: 1}
 
+  - name: the only lookup server fills up, and then is not ready
+    interval: 1m
+    input_series:
+      - {series: 'up{instance="l", job="keyferry"}', values: 1x60}
+      - {series: 'keyferry_node_ready{instance="l", node="l", role="lookup", log="old"}', values: 1x20 0x9}
+      - {series: 'keyferry_lookup_budget_bytes{instance="l"}', values: 100x60}
+      - {series: 'keyferry_lookup_held_bytes{instance="l"}', values: 80+1x20 0x9}
+    promql_expr_test:
+      - expr: group by (alertname) (ALERTS{alertstate="firing", alertname=~".*Lookup.*"})
+        eval_time: 10m
+        exp_samples: []
+      - expr: group by (alertname) (ALERTS{alertstate="firing", alertname=~".*Lookup.*"})
+        eval_time: 19m
+        exp_samples:
+          - {labels: '{alertname="KeyferryLookupMemoryLow"}', value: 1}
+      - expr: group by (alertname) (ALERTS{alertstate="firing", alertname=~".*Lookup.*"})
+        eval_time: 26m
+        exp_samples:
+          - {labels: '{alertname="KeyferryNoLookupServer"}', value: 1}
+
   - name: a device signs for another final head
     interval: 1m
     input_series:
