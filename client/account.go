@@ -32,6 +32,10 @@ type account struct {
 	// landed is the last of those to turn up in the log, until an Update has reported it saved.
 	landed   kt.Hash
 	landedAt mark
+	// leaps are the values that were sent while the device was far behind, until it catches up with each.
+	leaps []leap
+	// joined is the latest version when a new device leapt. Those up to it are not news.
+	joined mark
 }
 
 // content is what kind of value an account has.
@@ -73,6 +77,7 @@ func digest(stored []byte) kt.Hash { return sha256.Sum256(stored) }
 func (a *account) clone() *account {
 	copied := *a
 	copied.tracks, copied.pending = slices.Clone(a.tracks), slices.Clone(a.pending)
+	copied.leaps = slices.Clone(a.leaps)
 	return &copied
 }
 

@@ -367,6 +367,7 @@ func refusalFor(err error) *api.Error {
 
 // cost returns the round trips and bytes that f takes.
 func (d *directory) cost(f func()) (trips, bytes int) {
+	time.Sleep(time.Millisecond) // for a search ahead that an earlier lookup did not need
 	d.trips, d.questions, d.bytes = 0, 0, 0
 	f()
 	return d.trips, d.bytes

@@ -100,6 +100,7 @@ func (d *draft) take(version kt.Version, stored []byte, at kt.Position) error {
 }
 
 func (d *draft) takeTombstone(version kt.Version, tombstone chain.Tombstone) {
+	d.missLeaps(d.r.log.Index)
 	lost := d.content == contentValue && (tombstone.CopiedBy == 0 || d.here().copy == copyDue)
 	if lost && d.settled {
 		d.report(Change{Version: version, Lie: LieCopy})
@@ -121,7 +122,8 @@ func (d *draft) takeTombstone(version kt.Version, tombstone chain.Tombstone) {
 func (d *draft) takeValue(change Change, stored []byte) {
 	t, value := d.here(), digest(stored)
 	at := mark{t.log, uint64(change.Version) + 1}
-	switch {
+	switch own := d.meetLeaps(at, stored); {
+	case own:
 	case stored != nil && slices.Contains(d.pending, value):
 		d.landed, d.landedAt = value, at
 	case stored != nil && t.copy != copyNone && value == d.value:
@@ -130,8 +132,10 @@ func (d *draft) takeValue(change Change, stored []byte) {
 		if t.copy == copyDue && (d.content == contentValue || d.content == contentNone) && !change.Erased {
 			change.Lie = LieCopy
 		}
-		d.report(change)
-		d.foreign = at
+		if at.after(d.joined) || change.Lie != "" {
+			d.report(change)
+		}
+		d.foreign = later(d.foreign, at)
 	}
 	t.copy, d.pending, d.value = copyNone, nil, value
 	switch {
@@ -167,9 +171,13 @@ func (d *draft) agree(found *kt.Found, sealed bool) error {
 		}
 	}
 	if !sealed {
+		if d.withholdsLeap(found) {
+			return d.r.log.lied(LieRewritten, d.label, "a version that it showed this device to be saved is gone")
+		}
 		d.settled, d.confirmed = true, max(d.confirmed, found.View.Timestamp())
 		return nil
 	}
+	d.missLeaps(t.log)
 	if !found.Absent && d.content == contentValue {
 		d.report(Change{Version: found.Version, Lie: LieNoTombstone})
 	}

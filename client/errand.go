@@ -17,6 +17,7 @@ const backlogPages = 12
 type errand struct {
 	label   []byte
 	create  bool // start owning the label, if the device does not
+	hurried bool // give up with errFarBehind sooner than learn of many versions
 	monitor bool // also check every distinguished entry, and close a sealed log
 
 	refreshed bool      // the view is recent enough to start an ownership from
@@ -44,6 +45,9 @@ func (e *errand) plan(r *round) error {
 		return r.c.logs[t.log-1].lied(LieSuccessor, e.label, "a tombstone names another log than the one introduced")
 	}
 	e.doubtSearch(r, a)
+	if e.hurried && e.found != nil && t.owner != nil && versionsIn(e.found) > t.versions()+farBehind {
+		return errFarBehind
+	}
 	learn := !e.current && (e.monitor || a.livesIn(t.log) || !t.proven())
 	monitor := !t.proven() || e.monitor && (!e.monitored || r.basis.Closing)
 	if learn || monitor {

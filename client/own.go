@@ -9,7 +9,7 @@ func (c *Client) Own(ctx context.Context, label []byte) (Answer, error) {
 	if err := checkLabel(label); err != nil {
 		return Answer{}, err
 	}
-	answer, err := c.catchUp(during(ctx, effortBatch), label)
+	answer, err := c.catchUp(during(ctx, effortBatch), errand{label: label})
 	if err != nil {
 		return Answer{}, err
 	}
@@ -31,13 +31,14 @@ func (c *Client) Disown(ctx context.Context, label []byte) error {
 }
 
 // catchUp follows a label to the log where it lives, and learns every version on the way.
-func (c *Client) catchUp(ctx context.Context, label []byte) (Answer, error) {
-	for {
+func (c *Client) catchUp(ctx context.Context, each errand) (Answer, error) {
+	for label := each.label; ; {
 		log, owned, err := c.whereToCatchUp(ctx, label)
 		if err != nil {
 			return Answer{}, err
 		}
-		e := &errand{label: label, create: !owned}
+		e := new(each)
+		e.create = !owned
 		if err := ignoreRetired(c.work(ctx, log, effortBatch, e.plan)); err != nil {
 			return Answer{}, err
 		}

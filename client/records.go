@@ -144,6 +144,17 @@ func (a *account) Code(c *wire.Codec) {
 	wire.Slice(c, &a.pending, func(value *kt.Hash, c *wire.Codec) { c.Fixed(value[:]) })
 	c.Fixed(a.landed[:])
 	a.landedAt.Code(c)
+	if !firstFormatEnds(c) {
+		wire.Slice(c, &a.leaps, (*leap).Code)
+		a.joined.Code(c)
+	}
+}
+
+func (l *leap) Code(c *wire.Codec) {
+	l.at.Code(c)
+	c.Fixed(l.value[:])
+	wire.Uint(c, &l.savedBy)
+	c.Require(l.at.versions > 0)
 }
 
 func (t *track) Code(c *wire.Codec) {

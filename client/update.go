@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -73,9 +74,12 @@ func (c *Client) write(ctx context.Context, w *writer) (Answer, error) {
 	w.Client, w.stored = c, chain.Value{Kind: chain.KindUser, Bytes: w.value}.Encode()
 	w.digest, w.nonce = digest(w.stored), rand.Text()
 	if a := c.account(w.label); a != nil {
-		w.inherited = a.landed == w.digest || slices.Contains(a.pending, w.digest)
+		w.inherited = a.landed == w.digest || a.awaits(w.digest)
 	}
 	answer, err := w.run(during(ctx, effortUpdate))
+	if errors.Is(err, errFarBehind) {
+		answer, err = w.leap(during(ctx, effortUpdate))
+	}
 	if err != nil {
 		return Answer{}, w.failed(ctx, err)
 	}
@@ -100,12 +104,13 @@ func (w *writer) failed(ctx context.Context, err error) error {
 // withdraw stops the value from being taken for this device's if it turns up.
 func (w *writer) withdraw(a *account) {
 	a.pending = slices.DeleteFunc(a.pending, func(value kt.Hash) bool { return value == w.digest })
+	a.dropOpenLeap(w.digest)
 }
 
 // ruledOut reports whether the log has shown something else in the place that the value was sent for.
 func (w *writer) ruledOut() bool {
 	a := w.account(w.label)
-	return a == nil && !w.sent || a != nil && a.landed != w.digest && !slices.Contains(a.pending, w.digest)
+	return a == nil && !w.sent || a != nil && a.landed != w.digest && !a.awaits(w.digest)
 }
 
 // writeStep is what an update has to do next.
@@ -126,7 +131,7 @@ func (w *writer) run(ctx context.Context) (Answer, error) {
 		switch {
 		case err != nil:
 		case step == stepCatchUp:
-			_, err = w.catchUp(ctx, w.label)
+			_, err = w.catchUp(ctx)
 			w.caughtUp = true
 		case step == stepRecheck:
 			err = w.recheck(ctx)
@@ -137,7 +142,7 @@ func (w *writer) run(ctx context.Context) (Answer, error) {
 			}
 			err = w.send(ctx, deliveries[log])
 		case step == stepConflict:
-			if answer, err = w.catchUp(ctx, w.label); err == nil {
+			if answer, err = w.catchUp(ctx); err == nil {
 				err = &ConflictError{Winner: answer}
 			}
 		default:
@@ -176,10 +181,14 @@ func (w *writer) next() (writeStep, Answer, error) {
 	}
 }
 
+func (w *writer) catchUp(ctx context.Context) (Answer, error) {
+	return w.Client.catchUp(ctx, errand{label: w.label, hurried: true})
+}
+
 // recheck decides whether this call repeats the one that saved the value. It does only if the value
 // is still the latest, and the caller has not derived it from an answer that already held it.
 func (w *writer) recheck(ctx context.Context) error {
-	latest, err := w.catchUp(ctx, w.label)
+	latest, err := w.catchUp(ctx)
 	if err != nil {
 		return err
 	}
@@ -275,7 +284,7 @@ func (w *writer) ask(r *round, sending *delivery) error {
 // redirect handles a log that says the label lives in another. That is unproven, so the device
 // looks for itself, and if it finds nothing new the logs get time to agree.
 func (w *writer) redirect(ctx context.Context, d *delivery, refusal *api.Error) error {
-	answer, err := w.catchUp(ctx, w.label)
+	answer, err := w.catchUp(ctx)
 	if err != nil || answer.Log != d.log.Log {
 		return err
 	}

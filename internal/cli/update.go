@@ -3,11 +3,13 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
 
 	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/client"
 )
 
 func (a *app) updateCommand() *cobra.Command {
@@ -27,10 +29,10 @@ If another device writes at the same moment and wins, nothing is saved and the e
 		if len(value) > api.MaxValue { // before the device starts to own the label
 			return fmt.Errorf("the value has %d bytes, and the limit is %d", len(value), api.MaxValue)
 		}
-		if _, err := h.Own(ctx, label); err != nil { // so that only a write made just now is a conflict
-			return err
-		}
 		answer, err := h.Update(ctx, label, value)
+		if errors.As(err, new(*client.ConflictError)) && !errors.Is(err, client.ErrOutcomeUnknown) {
+			answer, err = h.Update(ctx, label, value) // so that only a write made just now is a conflict
+		}
 		if err != nil {
 			return err
 		}
