@@ -67,16 +67,37 @@ func (b *bench) visit(ctx context.Context, n int, size func(i int) kt.Size, f fu
 }
 
 func (b *bench) monitors(ctx context.Context) ([]Cost, error) {
-	const twoWeeks = 14 * 24 * 3600
-	sleepers := make([]*client.Client, b.scaled(100))
-	err := b.visit(ctx, len(sleepers), func(int) kt.Size { return heads - twoWeeks }, func(i int, then *past.Moment) (err error) {
-		sleepers[i], err = b.sleeper(ctx, then, b.contacts(i, 11, 11))
+	const day = 24 * 3600
+	weeks, err := b.monitorAfter(ctx, "monitor after two weeks", b.scaled(100), 14*day, func(i int) [][]byte { return b.contacts(i, 11, 11) })
+	if err != nil {
+		return nil, err
+	}
+	// A move writes every label anew. So until the next distinguished entry, each Monitor follows every contact.
+	const contacts = 100
+	recent := b.writtenBetween(lastDistinguished+1, (heads - day).Last())
+	if len(recent) == 0 {
+		return weeks, nil
+	}
+	daily, err := b.monitorAfter(ctx, "daily monitor of 100 moved contacts", b.scaled(1000), day, func(i int) (labels [][]byte) {
+		for j := range 1 + contacts {
+			labels = append(labels, b.people.Label(recent[(i*(1+contacts)+j)%len(recent)]))
+		}
+		return labels
+	})
+	return append(weeks, daily...), err
+}
+
+// monitorAfter measures n phones that have slept through some heads.
+func (b *bench) monitorAfter(ctx context.Context, name string, n int, slept kt.Size, labels func(i int) [][]byte) ([]Cost, error) {
+	sleepers := make([]*client.Client, n)
+	err := b.visit(ctx, n, func(int) kt.Size { return heads - slept }, func(i int, then *past.Moment) (err error) {
+		sleepers[i], err = b.sleeper(ctx, then, labels(i))
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
-	return b.calls(ctx, "monitor after two weeks", len(sleepers), connections, func(ctx context.Context, i int) error {
+	return b.calls(ctx, name, n, connections, func(ctx context.Context, i int) error {
 		_, err := sleepers[i].Monitor(ctx)
 		return err
 	})

@@ -3,58 +3,120 @@ package bench
 import (
 	"bytes"
 	"context"
-	"sync/atomic"
 	"time"
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client"
 	"keyferry.example/keyferry/internal/fleet/edge"
+	"keyferry.example/keyferry/internal/fleet/population"
+	"keyferry.example/keyferry/kt"
 )
 
-// connects measures the same lookups three ways. Each of the last two adds one cost to the first.
+// session is how a phone makes a few lookups.
+type session struct {
+	name     string
+	lookups  int
+	ownToken bool
+	// connection returns the phone's transport, and what to do with it afterwards.
+	connection func() (transport api.Transport, done func())
+}
+
+// connects measures the same lookup with one more cost at a time, and then a whole session.
 func (b *bench) connects(ctx context.Context) (costs []Cost, err error) {
-	kept, newToken, newConnection := b.site.Options(), b.site.Options(), b.site.Options()
-	minter, minted := b.site.Minter(), new(atomic.Int64)
-	newToken.Tokens = func(context.Context, []byte) (string, error) {
-		return minter.Lookup(time.Hour, float64(minted.Add(1))), nil // the rate makes each one different
+	options := api.HTTPOptions{Roots: b.site.Credentials().Roots(), Plain: !b.Access.Compact}
+	kept := func() (api.Transport, func()) { return b.site.Options().Transport, func() {} }
+	fresh := func() (api.Transport, func()) {
+		transport := api.NewHTTPTransport(options)
+		return edge.Metered{Transport: transport}, transport.Close
 	}
-	newConnection.Transport = edge.Metered{Transport: redialler{Roots: b.site.Credentials().Roots(), Compact: b.Access.Compact}}
-	names := []string{"client's lookup", "the same, new token", "the same, new connection"}
-	for i, options := range []client.Options{kept, newToken, newConnection} {
-		n := b.scaled(20)
-		cost, err := b.clientLookups(ctx, names[i], options, i*n, n)
+	resumed, err := b.resumers(ctx, options)
+	if err != nil {
+		return nil, err
+	}
+	n, first := b.scaled(20), 0
+	for _, s := range []session{
+		{"client's lookup", 1, false, kept},
+		{"the same, new token", 1, true, kept},
+		{"the same, new connection", 1, false, fresh},
+		{"the same, resumed connection", 1, false, resumed},
+		{"session of 3, resumed, own token", 3, true, resumed},
+	} {
+		cost, err := b.sessions(ctx, s, first, n)
 		if err != nil {
 			return nil, err
 		}
-		costs = append(costs, cost...)
+		costs, first = append(costs, cost...), first+n*s.lookups
 	}
 	return costs, nil
 }
 
-func (b *bench) clientLookups(ctx context.Context, name string, options client.Options, first, n int) ([]Cost, error) {
-	phone, err := client.New(options)
+// resumers lends out transports that have no connection, and hold a ticket from their last.
+func (b *bench) resumers(ctx context.Context, options api.HTTPOptions) (func() (api.Transport, func()), error) {
+	idle := make(chan *api.HTTPTransport, connections)
+	for range connections {
+		transport := api.NewHTTPTransport(options)
+		_, err := transport.RoundTrip(ctx, b.replica().URL(), &api.Request{Op: api.OpHead, Body: kt.HeadRequest{}.Encode()})
+		if err != nil {
+			return nil, err
+		}
+		transport.Close()
+		idle <- transport
+	}
+	return func() (api.Transport, func()) {
+		transport := <-idle
+		return edge.Metered{Transport: transport}, func() { transport.Close(); idle <- transport }
+	}, nil
+}
+
+// sessions measures n phones, which look up the accounts from first on.
+func (b *bench) sessions(ctx context.Context, s session, first, n int) ([]Cost, error) {
+	options := b.site.Options()
+	options.Transport = perPhone{}
+	if s.ownToken {
+		options.Tokens = perPhone{}.token
+	}
+	template, err := client.New(options)
+	if err == nil {
+		template, err = template.Restore(b.phone.Export())
+	}
 	if err != nil {
 		return nil, err
 	}
-	if _, err := phone.Refresh(ctx, 0); err != nil {
-		return nil, err
-	}
-	return b.calls(ctx, name, n, connections, func(ctx context.Context, i int) error {
-		account := b.plain.account(first + i)
-		answer, err := phone.Clone().Lookup(ctx, b.people.Label(account))
-		if err == nil && !bytes.Equal(answer.Value, b.value(account, 0)) {
-			return errWrongValue
+	return b.calls(ctx, s.name, n, connections, func(ctx context.Context, i int) error {
+		transport, done := s.connection()
+		defer done()
+		token := b.site.Minter().Lookup(time.Hour, float64(1000+first+i)) // the rate makes each one different
+		ctx, phone := context.WithValue(ctx, perPhone{}, belongings{transport, token}), template.Clone()
+		for j := range s.lookups {
+			if err := b.lookUp(ctx, phone, b.plain.account(first+i*s.lookups+j)); err != nil {
+				return err
+			}
 		}
-		return err
+		return nil
 	})
 }
 
-// redialler is a transport that makes a full TLS handshake for each request.
-type redialler api.HTTPOptions
+func (b *bench) lookUp(ctx context.Context, phone *client.Client, account population.Account) error {
+	answer, err := phone.Lookup(ctx, b.people.Label(account))
+	if err == nil && !bytes.Equal(answer.Value, b.value(account, 0)) {
+		return errWrongValue
+	}
+	return err
+}
+
+// perPhone gives each clone of a client its own belongings, which it finds in the context.
+type perPhone struct{}
+
+type belongings struct {
+	transport api.Transport
+	token     string
+}
 
 // RoundTrip implements api.Transport.
-func (r redialler) RoundTrip(ctx context.Context, url string, request *api.Request) (*api.Reply, error) {
-	transport := api.NewHTTPTransport(api.HTTPOptions(r))
-	defer transport.Close()
-	return transport.RoundTrip(ctx, url, request)
+func (p perPhone) RoundTrip(ctx context.Context, url string, request *api.Request) (*api.Reply, error) {
+	return ctx.Value(p).(belongings).transport.RoundTrip(ctx, url, request)
+}
+
+func (p perPhone) token(ctx context.Context, _ []byte) (string, error) {
+	return ctx.Value(p).(belongings).token, nil
 }

@@ -13,6 +13,11 @@ import (
 // bits 6 to 19 are set, which is the average. The rest change with each second of the run.
 const heads kt.Size = 1<<20 + 0b0101_0101_0101_0100_0000
 
+const (
+	lastDistinguished kt.Position = 1<<20 - 1
+	stride                        = 7919 // a prime, so that neighbouring accounts are written far apart
+)
+
 // class is a run of accounts that have the same number of versions.
 type class struct {
 	name     string
@@ -72,10 +77,19 @@ func (d directory) history(i int) past.History {
 	h := past.History{Label: d.people.Label(account), Versions: make([]past.Version, c.versions)}
 	gap := int(heads) / c.versions
 	for v := range h.Versions {
-		const stride = 7919 // a prime, so that neighbouring accounts are written far apart
 		h.Versions[v] = past.Version{Time: d.Timestamp(kt.Position(v*gap + i*stride%gap)), Value: d.value(account, v)}
 	}
 	return h
+}
+
+// writtenBetween returns the accounts of one version that some entries added.
+func (d directory) writtenBetween(first, last kt.Position) (accounts []population.Account) {
+	for i := range d.plain.count {
+		if p := kt.Position(i * stride % int(heads)); first <= p && p <= last {
+			accounts = append(accounts, d.plain.account(i))
+		}
+	}
+	return accounts
 }
 
 func (d directory) value(a population.Account, version int) []byte {
