@@ -39,7 +39,7 @@ func (c *crews) choose(log *layout.Log, crew int, partitions epoch.Range, rehear
 	turn := draw() % len(cells)
 	cells = slices.Concat(cells[turn:], cells[:turn])
 	sound := slices.DeleteFunc(slices.Clone(cells), func(cell *layout.Cell) bool {
-		return slices.ContainsFunc(layout.Names(cell.Holders(partitions)), c.suspects.Has)
+		return slices.ContainsFunc(layout.Names(cell.Holders(partitions)), func(name string) bool { return c.suspects.Avoid(name, rpc.AnyWait) })
 	})
 	if 2*len(sound) < len(cells) { // the trouble is the log's, such as a lost leader
 		sound = cells

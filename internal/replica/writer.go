@@ -9,7 +9,6 @@ import (
 	"keyferry.example/keyferry/internal/epoch"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/replica/read"
-	"keyferry.example/keyferry/internal/rpc"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -22,7 +21,6 @@ type writer struct {
 	updates    *host.Rounds[epoch.Write, kt.Size]
 	rehearsals rehearsals
 
-	predecessor       rpc.Rotation
 	predecessorSealed atomic.Bool
 }
 

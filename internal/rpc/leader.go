@@ -9,7 +9,8 @@ import (
 	"keyferry.example/keyferry/api"
 )
 
-// Rotation remembers which of several interchangeable nodes answered last, or was named leader.
+// Rotation remembers which node answered last, or was named leader. A call that is made only once
+// may use a new one, to try some nodes in order.
 // Its zero value is ready for use.
 type Rotation struct{ current atomic.Int64 }
 

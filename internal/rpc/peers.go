@@ -67,5 +67,25 @@ func outcome(ctx context.Context, err error) peer.Outcome {
 	return peer.OutcomeOf(err)
 }
 
-// Has reports whether to pass over a node because its last call failed.
-func (p *Suspects) Has(node string) bool { return p.table.Down(node, p.Host.Uptime()) }
+// AnyWait makes Avoid pass over only the nodes that have failed.
+const AnyWait = time.Hour
+
+// Avoid is Slower for a caller that sends no probes of its own, so it says no now and then.
+func (p *Suspects) Avoid(node string, limit time.Duration) bool {
+	return p.table.Avoid(node, p.Host.Uptime(), limit)
+}
+
+// CallBest makes the call on one node after another, as peers chooses, until one answers or refuses
+// for good, or each has been tried.
+func (m Method[Q, A]) CallBest(ctx context.Context, net Network, peers *Suspects, nodes []string, q *Q, limit time.Duration) (a *A, err error) {
+	err = api.Errorf(api.Unavailable, "no node answers %s", m.Name)
+	for tried := []string(nil); len(tried) < len(nodes) && ctx.Err() == nil && api.AsError(err).Code.Temporary(); {
+		node := peers.Choose(nodes, tried)
+		a, err = m.Call(ctx, net, node, q, limit)
+		if peers.Judge(ctx, node, err) == nil {
+			return a, nil
+		}
+		tried = append(tried, node)
+	}
+	return nil, err
+}

@@ -2,6 +2,7 @@ package cell
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -49,7 +50,7 @@ func New(env *role.Env, locator *Locator, local Local, budget int64) *Cell {
 	return c
 }
 
-// Suspects returns the peers that lately failed to answer.
+// Suspects returns how quick each peer has lately been.
 func (c *Cell) Suspects() *rpc.Suspects { return c.suspects }
 
 // each runs a peer's jobs on some tasks. Those of its monitoring wait for processors that lookups leave idle.
@@ -65,11 +66,16 @@ type Patience []time.Duration
 
 // Try calls attempt with one cell after another, the replica's own first, until it succeeds or is
 // refused for good. It passes over cells whose holders of r lately failed, unless all did.
-func (c *Cell) Try(ctx context.Context, r epoch.Range, patience Patience, attempt func(*layout.Cell, time.Duration) error) (err error) {
+func (c *Cell) Try(ctx context.Context, r epoch.Range, patience Patience, attempt func(*layout.Cell, time.Duration) error) error {
+	return c.try(ctx, r, patience, rpc.AnyWait, attempt)
+}
+
+// try also passes over holders that would take longer than slow.
+func (c *Cell) try(ctx context.Context, r epoch.Range, patience Patience, slow time.Duration, attempt func(*layout.Cell, time.Duration) error) (err error) {
 	cells := c.Place().Cells
 	next := 0
 	for _, limit := range patience {
-		chosen := c.choose(cells, next, r)
+		chosen := c.choose(cells, next, r, slow)
 		if err = attempt(cells[chosen], limit); err == nil || ctx.Err() != nil || !api.AsError(err).Code.Temporary() {
 			break
 		}
@@ -78,22 +84,14 @@ func (c *Cell) Try(ctx context.Context, r epoch.Range, patience Patience, attemp
 	return err
 }
 
-func (c *Cell) choose(cells []*layout.Cell, from int, r epoch.Range) int {
+func (c *Cell) choose(cells []*layout.Cell, from int, r epoch.Range, slow time.Duration) int {
+	avoid := func(n *layout.Node) bool { return c.suspects.Avoid(n.Name, slow) }
 	for i := range cells {
-		if at := (from + i) % len(cells); !c.suspect(cells[at], r) {
+		if at := (from + i) % len(cells); !slices.ContainsFunc(cells[at].Holders(r), avoid) {
 			return at
 		}
 	}
 	return from % len(cells)
-}
-
-func (c *Cell) suspect(cell *layout.Cell, r epoch.Range) bool {
-	for _, holder := range cell.Holders(r) {
-		if c.suspects.Has(holder.Name) {
-			return true
-		}
-	}
-	return false
 }
 
 // Ask makes a call on a replica, and has Try avoid that replica for a while if it cannot answer.

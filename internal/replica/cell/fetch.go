@@ -19,9 +19,10 @@ type errand struct {
 func (r *Reader) fetch(bits epoch.Bits) error {
 	c := r.cell
 	partition := func(i int) epoch.Partition { return bits.OfKey(&r.searches[i].key) }
+	slow := patience[r.lane][0] / 2
 	errands, failed := make([]errand, 0, 8), []int(nil)
 	for _, g := range split(c.Place().Own(), r.remote, partition) {
-		if c.suspects.Slower(g.Holder.Name, patience[r.lane][0]/2) {
+		if c.suspects.Slower(g.Holder.Name, slow) {
 			failed = append(failed, g.Members...)
 			r.probe(g)
 		} else {
@@ -38,7 +39,7 @@ func (r *Reader) fetch(bits epoch.Bits) error {
 		return nil
 	}
 	return c.Scatter(r.ctx, Scatter{
-		Pieces: failed, Partition: partition, Patience: patience[r.lane][1:],
+		Pieces: failed, Partition: partition, Patience: patience[r.lane][1:], Slow: slow,
 		Do: func(g Group, limit time.Duration) error { return r.receive(r.send(g), bits, limit) },
 	})
 }

@@ -1,6 +1,7 @@
 package cell
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 	"keyferry.example/keyferry/internal/epoch"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/rpc"
 )
 
 // Scatter is a job in pieces, each of which needs a holder of one partition.
@@ -15,6 +17,8 @@ type Scatter struct {
 	Pieces    []int
 	Partition func(piece int) epoch.Partition
 	Patience  Patience
+	// Slow, if set, is the measured wait past which a holder is passed over.
+	Slow time.Duration
 	// Do has one replica, which may be the caller, do some of the pieces.
 	// It is called concurrently, and again for pieces that failed.
 	Do func(g Group, limit time.Duration) error
@@ -25,7 +29,7 @@ func (c *Cell) Scatter(ctx context.Context, s Scatter) error {
 	groups := split(c.Place().Own(), s.Pieces, s.Partition)
 	return host.Each(c.env.Host, len(groups), len(groups), func(i int) error {
 		g := groups[i]
-		return c.Try(ctx, g.Range, s.Patience, func(cell *layout.Cell, limit time.Duration) error {
+		return c.try(ctx, g.Range, s.Patience, cmp.Or(s.Slow, rpc.AnyWait), func(cell *layout.Cell, limit time.Duration) error {
 			if cell.Holder(g.Range.First) == g.Holder {
 				return s.Do(g, limit)
 			}

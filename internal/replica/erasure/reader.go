@@ -42,10 +42,10 @@ type Target interface {
 
 // Reader reads the erasures of its node's log into a Target. Given another, it starts again.
 type Reader struct {
-	env      *role.Env
-	locator  *cell.Locator
-	rotation rpc.Rotation
-	current  atomic.Pointer[Target] // the last to have been given every record
+	env     *role.Env
+	locator *cell.Locator
+	peers   rpc.Suspects
+	current atomic.Pointer[Target] // the last to have been given every record
 
 	turn   *host.Slots // guards what follows
 	target Target
@@ -54,7 +54,7 @@ type Reader struct {
 
 // NewReader returns a Reader that has read nothing.
 func NewReader(env *role.Env, locator *cell.Locator) *Reader {
-	return &Reader{env: env, locator: locator, turn: host.NewSlots(env.Host, 1, mostQueued)}
+	return &Reader{env: env, locator: locator, peers: rpc.Suspects{Host: env.Host}, turn: host.NewSlots(env.Host, 1, mostQueued)}
 }
 
 // Await returns once the target has been synced, at any time. Until then it must serve no value
@@ -154,7 +154,7 @@ func (r *Reader) give(ctx context.Context, later *layout.Log, records []*protoco
 // read returns a record, or nil if the log's latest head has none.
 func (r *Reader) read(ctx context.Context, log *layout.Log, label []byte) (*protocol.Item, error) {
 	replicas, labels := r.locator.Place().Counterparts(log), &protocol.Labels{Each: [][]byte{label}}
-	record, err := protocol.ReadRecord.CallAny(ctx, r.env.Net, &r.rotation, replicas, labels, readLimit)
+	record, err := protocol.ReadRecord.CallBest(ctx, r.env.Net, &r.peers, replicas, labels, readLimit)
 	if api.Is(err, api.NotFound) {
 		return nil, nil
 	}

@@ -113,11 +113,11 @@ func (t *Table) Expected(name string, now time.Duration) time.Duration {
 	return t.state(name).expected(now)
 }
 
-// Down reports whether to pass over a peer because its last call failed. It is for callers that
-// choose among groups of peers, and says no when a probe is due.
-func (t *Table) Down(name string, now time.Duration) bool {
+// Avoid reports whether to pass over a peer that has failed, or would take longer than limit. It is
+// for callers that choose among groups of peers, and says no when a probe is due.
+func (t *Table) Avoid(name string, now, limit time.Duration) bool {
 	s := t.state(name)
-	return s.failed.Load() && !s.dueProbe(now)
+	return s.expected(now) > limit && !s.dueProbe(now)
 }
 
 // tolerance returns a ratio from leastRatio to mostRatio. It hashes the time, so simulations repeat.
