@@ -89,11 +89,15 @@ func parseBundle(content []byte) (*Bundle, error) {
 		return nil, err
 	}
 	urls := map[kt.Hash][]string{}
+	var auditors [][]byte
 	for _, log := range file.Logs[1:] {
+		if config, err := kt.ParseConfiguration(log.Configuration); err == nil && config.Auditor != nil {
+			auditors = append(auditors, config.Auditor.Key)
+		}
 		urls[digest(log.Configuration)] = log.URLs
 	}
 	return &Bundle{Roots: roots, Options: Options{
-		Configuration: *first, URLs: file.Logs[0].URLs, LaterURLs: urls, Archive: fetch, Registrar: file.Registrar,
+		Configuration: *first, Auditors: auditors, URLs: file.Logs[0].URLs, LaterURLs: urls, Archive: fetch, Registrar: file.Registrar,
 		Transport: api.NewHTTPTransport(api.HTTPOptions{Roots: roots}),
 	}}, nil
 }

@@ -40,6 +40,10 @@ func (r *round) noteContact(label []byte, shown contact) {
 	if r.c.options.SkipTombstones {
 		shown.tombstone = chain.Tombstone{}
 	}
+	// The auditor sees to it that the version stays. The logs' own records, and tombstones, are watched all the same.
+	if r.log.audited && !chain.IsReserved(label) && !shown.moved() {
+		shown.watch = nil
+	}
 	if shown == (contact{}) {
 		return
 	}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 
@@ -16,6 +17,7 @@ type endpoint struct {
 	urls         []string
 	introduction []byte // the record that its predecessor holds; empty for the first log
 	pin          point  // the final head that the app ships, or zero
+	audited      bool   // by an auditor that the app trusts
 	health       health
 	tombstones   tombstoneCache
 }
@@ -29,12 +31,24 @@ func (f *family) newEndpoint(index int, config *kt.Configuration, urls []string)
 	// keep an owner on one old head for ever.
 	trusted := &f.options.Configuration
 	e := &endpoint{Log: Log{index, config.Hash()}, config: config, verifier: verifier.Within(trusted.MaxAhead, trusted.MaxBehind), urls: urls}
+	e.audited = f.options.trustsAuditor(config)
 	for _, pin := range f.options.Pins {
 		if pin.Log == e.ID {
 			e.pin = point{pin.Size, pin.Root}
 		}
 	}
 	return e, nil
+}
+
+// trustsAuditor reports whether a log's auditor can take the place of contact monitoring. It must have
+// checked every entry, and a forgery must not be able to wait longer for it than for a distinguished entry.
+func (o *Options) trustsAuditor(config *kt.Configuration) bool {
+	auditor, first := config.Auditor, o.Configuration.Auditor
+	if auditor == nil || auditor.Start > 0 || auditor.MaxLag > chain.LongestWindow(&o.Configuration) {
+		return false
+	}
+	isAuditor := func(key []byte) bool { return bytes.Equal(key, auditor.Key) }
+	return first != nil && isAuditor(first.Key) || slices.ContainsFunc(o.Auditors, isAuditor)
 }
 
 // introduced returns the endpoint that a successor record describes.

@@ -19,6 +19,10 @@ type Options struct {
 	Configuration kt.Configuration
 	// Pins are the final heads of sealed logs, as far as the app knows them. See [Pin].
 	Pins []Pin
+	// Auditors are the public keys of the third-party auditors that the app trusts not to collude with the
+	// operator. The client does not monitor contacts in a log that one of them audits. It does in a later log
+	// whose auditor is not listed, since the operator alone has vouched for that one.
+	Auditors [][]byte
 	// URLs are replicas of the first log. Each later log's come with its introduction.
 	URLs []string
 	// LaterURLs are more replicas of later logs, by Log.ID. They are no reason to trust those logs.

@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"keyferry.example/keyferry/client"
+	"keyferry.example/keyferry/internal/auditor"
 	"keyferry.example/keyferry/internal/deploy"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
@@ -60,7 +61,7 @@ type checkedDisk struct {
 
 var diskChecks = map[layout.Role]func(*checkedDisk) (string, error){
 	layout.Sequencer: (*checkedDisk).sequencer, layout.Replica: (*checkedDisk).replica,
-	layout.Witness: (*checkedDisk).witness, layout.Registrar: (*checkedDisk).registrar,
+	layout.Witness: (*checkedDisk).witness, layout.Registrar: (*checkedDisk).registrar, layout.Auditor: (*checkedDisk).auditor,
 }
 
 func chooseDisks(f *deploy.Folder, names []string, data string) (disks []*checkedDisk, err error) {
@@ -134,6 +135,11 @@ func (d *checkedDisk) replica() (string, error) {
 	}
 	return fmt.Sprintf("%d labels and %d versions in %d partitions match the signed head %d",
 		r.Census.Labels, r.Census.Versions, r.Range.Len(), r.Head.Size()), d.config.VerifyHead(r.Head.Signed())
+}
+
+func (d *checkedDisk) auditor() (string, error) {
+	state, err := auditor.Check(host.Dir(d.Data), d.config)
+	return fmt.Sprintf("has audited %d entries", state.Head.Size), err
 }
 
 func (d *checkedDisk) witness() (string, error) {

@@ -54,14 +54,18 @@ func (a *app) witnessCommand() *cobra.Command {
 It checks each head against the last, and keeps the evidence of a fork. After a cold start the
 sequencers ask it before they sign, so a cluster restored from a backup halts instead of forking.
 List it under "witnesses" in the cluster file.`
-	cmd.PreRunE = func(*cobra.Command, []string) error {
+	cmd.PreRunE = a.requireRole(layout.Witness, "a witness")
+	return cmd
+}
+
+func (a *app) requireRole(role layout.Role, called string) func(*cobra.Command, []string) error {
+	return func(*cobra.Command, []string) error {
 		id, err := identify(a.dir)
-		if err == nil && id.Role != layout.Witness {
-			err = fmt.Errorf("%s is the folder of the %s %q, not of a witness", a.dir, id.Role, id.Name)
+		if err == nil && id.Role != role {
+			err = fmt.Errorf("%s is the folder of the %s %q, not of %s", a.dir, id.Role, id.Name, called)
 		}
 		return err
 	}
-	return cmd
 }
 
 func identify(dir string) (layout.Identity, error) {

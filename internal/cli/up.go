@@ -36,6 +36,8 @@ Later runs start whichever nodes are not running, and take up any change to that
 	flags.IntVar(&shape.Replicas, "replicas", 1, "in each cell")
 	flags.IntVar(&shape.Lookups, "lookup-servers", 0, "of each log, which answer lookups from memory")
 	flags.IntVar(&shape.Witnesses, "witnesses", 1, "of each log; with 0, each restart needs --vouch")
+	flags.BoolVar(&shape.Audited, "audited", false, "put the new log in third-party auditing mode, and run its auditor")
+	flags.DurationVar(&shape.MaxAuditorLag, "max-auditor-lag", 0, "how far that auditor may fall behind before the log refuses phones (default 24h)")
 	flags.BoolVar(&shape.Vouch, "vouch", false, "give your word that no log without a witness was restored from a backup")
 	flags.DurationVar(&shape.Period, "period", 0, "between heads (default 1s)")
 	flags.DurationVar(&shape.IdleLease, "lease", 0, "of a replica, which a move waits out before it starts (default 3s)")
@@ -49,8 +51,10 @@ func (a *app) checkShape(cmd *cobra.Command, s local.Shape) error {
 	switch {
 	case !slices.Contains([]int{1, 3, 5}, s.Sequencers):
 		return usagef("--sequencers must be 1, 3 or 5")
-	case slices.Min(counts) < 0 || min(s.Period, s.IdleLease, s.Window) < 0:
+	case slices.Min(counts) < 0 || min(s.Period, s.IdleLease, s.Window, s.MaxAuditorLag) < 0:
 		return usagef("--cells and --replicas must be at least 1, and nothing may be negative")
+	case s.MaxAuditorLag != 0 && !s.Audited:
+		return usagef("--max-auditor-lag needs --audited")
 	case slices.Max(counts) > most || (s.Cells+s.Followers)*s.Replicas > most:
 		return usagef("one machine runs at most %d replicas of a log", most)
 	}

@@ -1,6 +1,7 @@
 package deploy
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -38,17 +39,25 @@ func fixedSettings(l *LogSpec) map[string]string {
 	for i, n := range l.Sequencers {
 		names[i] = n.Name
 	}
-	return map[string]string{
+	fixed := map[string]string{
 		"suite": l.Suite.String(), "window": l.Window.String(), "max_ahead": l.MaxAhead.String(), "max_behind": l.MaxBehind.String(),
 		"idle_lease": l.IdleLease.String(), "move_lease": l.MoveLease.String(),
 		"partition_bits": strconv.Itoa(int(l.PartitionBits)), "sequencers": strings.Join(names, ", "),
 	}
+	if l.AuditorKey != "" {
+		fixed["auditor_key"], fixed["max_auditor_lag"] = strings.ToLower(l.AuditorKey), l.MaxAuditorLag.String()
+	}
+	return fixed
 }
 
 func (r *review) checkFixed(at place, fixed map[string]string, l *LogSpec) {
 	now := fixedSettings(l)
 	if len(l.Sequencers) == 0 { // sealed
 		delete(now, "sequencers")
+	}
+	was, is := cmp.Or(fixed["auditor_key"], "no auditor"), cmp.Or(now["auditor_key"], "no auditor")
+	if !r.require(was == is, at.in("auditor_key"), "auditor_key cannot change: log %q was created with %s, so move to a new log", l.Name, was) {
+		return
 	}
 	for _, key := range slices.Sorted(maps.Keys(now)) {
 		r.require(now[key] == fixed[key], at.in(key), "%s cannot change: log %q was created with %s", key, l.Name, fixed[key])

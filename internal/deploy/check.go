@@ -95,6 +95,7 @@ func (r *review) log(at place, l *LogSpec) {
 	r.require(n == 1 || n == 3 || n == 5 || n == 0 && l.Sealed, at.in("sequencers"), "log %q has %d sequencers: it needs 5, 3 or 1", l.Name, n)
 	r.require(len(l.Cells) > 0 || l.Sealed, at, "log %q has no cell: add a [[log.cell]] table", l.Name)
 	r.require(len(l.Cells) > 0 || len(l.Lookups) == 0, at.in("lookups"), "log %q has no cell for its lookup servers to follow: remove them", l.Name)
+	r.auditor(at, l)
 	for i, cell := range l.Cells {
 		r.cell(at.in("cell").in(i), l, cell)
 	}

@@ -97,6 +97,9 @@ func (l *LogSpec) layout(keys LogKeys) *layout.Log {
 	for _, n := range log.Lookups {
 		n.Partitions = l.PartitionBits.All()
 	}
+	if l.Auditor != nil {
+		log.Auditor = l.Auditor.layout(layout.Auditor, l.Name)
+	}
 	for _, cell := range l.Cells {
 		replicas := nodes(layout.Replica, cell.Replicas)
 		for i, n := range replicas {

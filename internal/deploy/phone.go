@@ -10,7 +10,7 @@ import (
 	"keyferry.example/keyferry/internal/token"
 )
 
-// ClientOptions returns those of a phone that knows only the first log's configuration,
+// ClientOptions returns those of a phone that knows only the first log's configuration and the auditors' keys,
 // with the operator's folder standing in for the account service. They keep no state.
 func (f *Folder) ClientOptions() client.Options {
 	c := f.config.Load()
@@ -26,6 +26,7 @@ func (f *Folder) ClientOptions() client.Options {
 			return nil
 		},
 	}
+	o.Auditors = auditorKeys(c.Layout)
 	if r := c.Layout.Registrar; r != nil {
 		o.Registrar = r.URL()
 	}

@@ -61,6 +61,7 @@ func (k LogKeys) configuration(l *LogSpec) *kt.Configuration {
 		MaxAhead:     time.Duration(l.MaxAhead),
 		MaxBehind:    time.Duration(l.MaxBehind),
 		Window:       time.Duration(l.Window),
+		Auditor:      l.auditing(),
 	}
 }
 

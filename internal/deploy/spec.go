@@ -49,6 +49,11 @@ type LogSpec struct {
 	// Sealed lets the log do without sequencers, and without cells once it is retired.
 	Sealed bool `toml:"sealed,omitempty"`
 
+	// AuditorKey puts the log in third-party auditing mode. It is the auditor's public key, in hexadecimal.
+	AuditorKey    string    `toml:"auditor_key,omitempty"`
+	MaxAuditorLag Duration  `toml:"max_auditor_lag,omitempty"`
+	Auditor       *NodeSpec `toml:"auditor,inline,omitempty"`
+
 	Sequencers []*NodeSpec `toml:"sequencers,inline,multiline,omitempty"`
 	Movers     []*NodeSpec `toml:"movers,inline,multiline,omitempty"`
 	Witnesses  []*NodeSpec `toml:"witnesses,inline,multiline,omitempty"`
@@ -88,6 +93,9 @@ func (l LogSpec) withDefaults() *LogSpec {
 	l.Window = cmp.Or(l.Window, Duration(7*24*time.Hour))
 	l.MaxAhead = cmp.Or(l.MaxAhead, Duration(5*time.Minute))
 	l.MaxBehind = cmp.Or(l.MaxBehind, Duration(time.Hour))
+	if l.AuditorKey != "" {
+		l.MaxAuditorLag = cmp.Or(l.MaxAuditorLag, Duration(24*time.Hour))
+	}
 	return &l
 }
 
@@ -117,6 +125,9 @@ func (s *Spec) Members() []Member {
 		add(layout.Mover, at.in("movers"), l.Movers)
 		add(layout.Witness, at.in("witnesses"), l.Witnesses)
 		add(layout.Lookup, at.in("lookups"), l.Lookups)
+		if l.Auditor != nil {
+			members = append(members, Member{l.Auditor, layout.Auditor, at.in("auditor")})
+		}
 		for j, cell := range l.Cells {
 			add(layout.Replica, at.in("cell").in(j).in("replicas"), cell.Replicas)
 		}

@@ -39,6 +39,9 @@ func (c *Cluster) Nodes() []*Node {
 	var nodes []*Node
 	for _, l := range c.Logs {
 		nodes = slices.Concat(nodes, l.Sequencers, l.Replicas(), l.Lookups, l.Movers, l.Witnesses)
+		if l.Auditor != nil {
+			nodes = append(nodes, l.Auditor)
+		}
 	}
 	if c.Registrar != nil {
 		nodes = append(nodes, c.Registrar)

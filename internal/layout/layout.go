@@ -22,6 +22,7 @@ const (
 	Lookup    Role = "lookup"
 	Mover     Role = "mover"
 	Witness   Role = "witness"
+	Auditor   Role = "auditor"
 	Registrar Role = "registrar"
 	Operator  Role = "operator"
 )
@@ -73,6 +74,7 @@ type Log struct {
 	Cells      []*Cell `json:"cells"`
 	Movers     []*Node `json:"movers,omitempty"` // move this log's labels to its successor
 	Witnesses  []*Node `json:"witnesses,omitempty"`
+	Auditor    *Node   `json:"auditor,omitempty"` // run by another organisation, if the configuration names one
 	Lookups    []*Node `json:"lookups,omitempty"` // answer lookups from memory
 }
 

@@ -22,6 +22,9 @@ type Shape struct {
 	Witnesses  int // 1
 	// Unwitnessed leaves the witnesses out, so that each restart needs Vouch.
 	Unwitnessed bool
+	// Audited puts each log after the first in third-party auditing mode, with an auditor on this machine.
+	Audited       bool
+	MaxAuditorLag time.Duration
 
 	Suite                kt.Suite // of the first log: P-256. Later ones use Ed25519.
 	PartitionBits        epoch.Bits
@@ -52,6 +55,9 @@ func (s Shape) Spec() *deploy.Spec {
 		l := s.log(i)
 		if i+1 < logs {
 			l.Movers = s.nodes(l.Name+"-mover", cmp.Or(s.Movers, 1))
+		}
+		if s.Audited && i > 0 {
+			l.Auditor, l.MaxAuditorLag = s.node(l.Name+"-auditor"), deploy.Duration(s.MaxAuditorLag)
 		}
 		spec.Logs = append(spec.Logs, l)
 	}

@@ -29,6 +29,9 @@ func create(dir string, shape Shape, write writer) error {
 		return err
 	}
 	if generated {
+		if err := deploy.AppointAuditors(dir, spec, deploy.Options{Seed: shape.Seed}); err != nil {
+			return err
+		}
 		if err := deploy.WriteSpec(path, spec); err != nil {
 			return err
 		}

@@ -73,7 +73,9 @@ func (s *Server) Run(ctx context.Context) error { return s.follower.Run(ctx) }
 func (s *Server) Router() *route.Router { return s.router }
 
 // Ready reports whether the server has caught up and answers clients.
-func (s *Server) Ready() bool { return s.follower.State().Phase == protocol.Serving }
+func (s *Server) Ready() bool {
+	return s.follower.State().Phase == protocol.Serving && s.follower.Audits.Current()
+}
 
 // serveConfirmErasures implements protocol.ConfirmErasures. A sealed log's erasures are of values
 // that tombstones follow, which a lookup server does not give at the final head.

@@ -105,6 +105,7 @@ var roleFiles = map[layout.Role]*regexp.Regexp{
 	layout.Sequencer: regexp.MustCompile(`^(snapshot|term|entries-.*)$`),
 	layout.Replica:   regexp.MustCompile(`^(store|log-tree|partition-.*|journal-.*)$`),
 	layout.Witness:   regexp.MustCompile(`^witnessed$`),
+	layout.Auditor:   regexp.MustCompile(`^audit$`),
 	layout.Registrar: regexp.MustCompile(`^(manifest|cohort-.*)$`),
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/auditor"
 	"keyferry.example/keyferry/internal/deploy"
 	"keyferry.example/keyferry/internal/gateway"
 	"keyferry.example/keyferry/internal/layout"
@@ -48,6 +49,8 @@ func newService(folder *deploy.Folder, env *role.Env) (*service, error) {
 		return registrarService(env)
 	case layout.Mover:
 		return &service{run: func(ctx context.Context) error { return move.RunMover(ctx, env) }, ready: always}, nil
+	case layout.Auditor:
+		return auditorService(folder, env)
 	case layout.Witness:
 		return witnessService(env), nil
 	default:
@@ -80,6 +83,18 @@ func witnessService(env *role.Env) *service {
 			return err == nil && seen.Head.Size > 0
 		},
 	}
+}
+
+func auditorService(folder *deploy.Folder, env *role.Env) (*service, error) {
+	key, err := deploy.ReadAuditorKey(folder.Dir)
+	if err != nil {
+		return nil, err
+	}
+	a, err := auditor.New(env, key)
+	if err != nil {
+		return nil, err
+	}
+	return &service{run: a.Run, ready: a.Ready}, nil
 }
 
 // loopback is the network on which a node asks itself.

@@ -66,6 +66,10 @@ func (r *Replica) serveInclude(ctx context.Context, keys *protocol.Keys) (*proto
 	if err != nil {
 		return nil, err
 	}
+	// No label may leave for a log that phones cannot read.
+	if _, err := r.follower.Audits.For(ctx, v, v.Size()); err != nil {
+		return nil, err
+	}
 	queries, paths := make([]kt.PathQuery, len(keys.Keys)), make([]kt.Path, len(keys.Keys))
 	searches := make([]kt.KeyPath, len(keys.Keys))
 	for i, key := range keys.Keys {

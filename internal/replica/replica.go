@@ -13,6 +13,7 @@ import (
 	"keyferry.example/keyferry/internal/epoch"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/protocol"
+	"keyferry.example/keyferry/internal/replica/auditfeed"
 	"keyferry.example/keyferry/internal/replica/cell"
 	"keyferry.example/keyferry/internal/replica/erasure"
 	"keyferry.example/keyferry/internal/replica/follow"
@@ -27,6 +28,9 @@ import (
 // cacheShare is the part of the budget that goes to paths from mates, and proofShare the part of
 // that which goes to popular labels' proofs instead.
 const cacheShare, proofShare = 8, 4
+
+// auditShare is the part of the budget that an auditor which is catching up may take beyond it.
+const auditShare = 16
 
 // Options are a replica's secrets and resources.
 type Options struct {
@@ -83,6 +87,9 @@ func (r *Replica) assemble(locator *cell.Locator, config *kt.Configuration, o Op
 		Configuration: config, Confirmed: r.cell.Remember,
 		Storage: follow.Files{Env: r.env, Locator: locator, Budget: o.Budget - caches, Workers: (o.Workers + 1) / 2},
 	})
+	if config.Auditor != nil {
+		auditfeed.Serve(r.env, r.cell, r.follower, o.Budget/auditShare)
+	}
 	reads := read.New(config, r.follower, r.holdings, caches/proofShare)
 	if r.writer, err = newWriter(r.node, reads, o); err != nil {
 		return err
@@ -125,7 +132,9 @@ func (r *Replica) Run(ctx context.Context) error {
 func (r *Replica) State() protocol.ReplicaState { return r.follower.State() }
 
 // Ready reports whether the replica has caught up and answers clients.
-func (r *Replica) Ready() bool { return r.State().Phase == protocol.Serving }
+func (r *Replica) Ready() bool {
+	return r.State().Phase == protocol.Serving && r.follower.Audits.Current()
+}
 
 var errNotHeld = api.Errorf(api.Unavailable, "this replica does not hold that partition")
 

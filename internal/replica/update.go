@@ -28,6 +28,9 @@ type update struct {
 // update returns once a signed head shows the version that follows the client's greatest,
 // whoever wrote it. That is how the loser of a race is told, and how a retry changes nothing.
 func (w *writer) update(ctx context.Context, q *query.Query, out []byte) (api.Reply, error) {
+	if err := w.checkAudited(ctx); err != nil {
+		return api.Reply{}, err
+	}
 	u := &update{next: q.Update.Next(), values: w.open(q)}
 	c := &change{label: bytes.Clone(q.Label), hash: q.Hash, rule: u.rule}
 	v, err := w.drive(ctx, []*change{c}, q.Least)
@@ -44,6 +47,18 @@ func (w *writer) update(ctx context.Context, q *query.Query, out []byte) (api.Re
 		return api.Reply{}, doubtful(err)
 	}
 	return reply, nil
+}
+
+// checkAudited refuses a write that could not be proved for want of an auditor's head.
+func (w *writer) checkAudited(ctx context.Context) error {
+	if w.follower.Audits.Current() {
+		return nil
+	}
+	v, err := w.follower.Await(ctx, 0, 0)
+	if err == nil {
+		_, err = w.follower.Audits.For(ctx, v, v.Size())
+	}
+	return err
 }
 
 // open copies an update's values, since a write may outlive the request in a shared call, and draws

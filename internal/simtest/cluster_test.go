@@ -37,6 +37,7 @@ type shape struct {
 	cells                                                   []int // replicas in each voting cell
 	bits                                                    epoch.Bits
 	window                                                  time.Duration
+	auditorLag                                              time.Duration // unless it is zero, each log after the first has an auditor
 }
 
 var usual = shape{logs: 2, sequencers: 3, movers: 1, cells: []int{2, 2, 1}, bits: 2}
@@ -50,6 +51,8 @@ type cluster struct {
 	memo     *kt.Memo
 	secrets  map[string][32]byte
 
+	audited map[headID]kt.Hash // all that auditors have signed
+
 	unattended bool // no operator vouches for a log
 }
 
@@ -62,7 +65,7 @@ func start(t *testing.T, seed uint64, s shape) *cluster {
 var memo = kt.NewMemo(1 << 14)
 
 func newCluster(t *testing.T, w *sim.World, s shape) *cluster {
-	c := &cluster{World: w, t: t, memo: memo, secrets: map[string][32]byte{}}
+	c := &cluster{World: w, t: t, memo: memo, secrets: map[string][32]byte{}, audited: map[headID]kt.Hash{}}
 	if *showLogs {
 		w.Logs = os.Stdout
 	}
@@ -100,11 +103,17 @@ func (c *cluster) layOut(index int, s shape) *layout.Log {
 		Suite: suite, SignatureKey: kt.NewSigningKey(suite, secret).Public(), VRFKey: kt.NewVRFKey(suite, secret).Public(),
 		MaxAhead: time.Minute, MaxBehind: time.Hour, Window: cmp.Or(s.window, 8*time.Second),
 	}
+	if s.auditorLag > 0 && index > 0 {
+		config.Auditor = &kt.Auditing{MaxLag: s.auditorLag, Key: auditorKey.Public()}
+	}
 	log := &layout.Log{
 		Name: name, Configuration: config.Encode(), PartitionBits: s.bits,
 		Period: time.Second, IdleLease: 6 * time.Second, MoveLease: 3 * time.Second,
 		Sequencers: nodes(name, layout.Sequencer, "seq", s.sequencers),
 		Witnesses:  nodes(name, layout.Witness, "witness", s.witnesses),
+	}
+	if config.Auditor != nil {
+		log.Auditor = nodes(name, layout.Auditor, "auditor", 1)[0]
 	}
 	log.Lookups = nodes(name, layout.Lookup, "lookup", s.lookups)
 	for _, node := range log.Lookups {
@@ -174,6 +183,8 @@ func (c *cluster) program(ctx context.Context, env *role.Env) error {
 		return sequencer.Run(ctx, env, watchedKey{kt.NewSigningKey(c.config(env.Self.Log).Suite, secret), c.oracle, env.Self.Log})
 	case layout.Mover:
 		return move.RunMover(ctx, env)
+	case layout.Auditor:
+		return c.runAuditor(ctx, env)
 	case layout.Witness:
 		return witness.Run(ctx, env)
 	case layout.Lookup:

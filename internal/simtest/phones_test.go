@@ -29,6 +29,7 @@ func (c *cluster) RoundTrip(ctx context.Context, url string, request *api.Reques
 func (c *cluster) newPhone(only ...string) *client.Client {
 	phone, err := client.New(client.Options{
 		Configuration: *c.config("old"), Transport: c, Runtime: c.Operator.Host, Memo: c.memo, Storage: client.NoStorage,
+		Auditors: [][]byte{auditorKey.Public()},
 		Locate: func(log client.Log) (urls []string) {
 			for _, name := range only {
 				if node := c.Layout.Node(name); node.Log == logNames[log.Index] {

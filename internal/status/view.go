@@ -107,7 +107,7 @@ func groups(log string, nodes []*Node) (groups []group) {
 		}
 		name := map[layout.Role]string{
 			layout.Sequencer: "sequencers", layout.Replica: "cell " + n.Cell, layout.Lookup: "lookup servers",
-			layout.Mover: "movers", layout.Witness: "witnesses",
+			layout.Mover: "movers", layout.Witness: "witnesses", layout.Auditor: "auditor",
 		}[n.Role]
 		if len(groups) == 0 || groups[len(groups)-1].Name != name {
 			groups = append(groups, group{Name: name})

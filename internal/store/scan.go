@@ -34,3 +34,8 @@ func (s *Store) ScanLabels(bits epoch.Bits, shard epoch.Partition, size kt.Size,
 		})
 	})
 }
+
+// ScanAdded shows visit, in order of key, the leaves that a partition gained from one entry up to a size.
+func (s *Store) ScanAdded(p epoch.Partition, first kt.Position, size kt.Size, visit func(leaf kt.Leaf, added kt.Position)) error {
+	return s.read(p, size, func(c *content) { c.tree.Added(first, size, visit) })
+}

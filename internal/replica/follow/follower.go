@@ -38,6 +38,7 @@ type Options struct {
 // Follower is the only writer of a replica's store.
 type Follower struct {
 	*cell.Locator
+	Audits  *Audits
 	env     *role.Env
 	options Options
 	leader  rpc.Rotation
@@ -62,12 +63,13 @@ type Follower struct {
 // New returns a Follower, which answers for its state at once.
 func New(env *role.Env, locator *cell.Locator, options Options) *Follower {
 	f := &Follower{Locator: locator, env: env, options: options}
-	f.state.Phase = protocol.Opening
+	f.state.Phase, f.Audits = protocol.Opening, newAudits(f)
 	f.leases.rounds = host.NewRounds(env.Host, f.startRenewal)
 	protocol.ReplicaStatus.Handle(env.Mux, func(context.Context, *rpc.None) (*protocol.ReplicaState, error) {
 		return new(f.State()), nil
 	})
 	f.measure(env.Metrics)
+	f.Audits.measure(env.Metrics)
 	return f
 }
 
@@ -78,6 +80,10 @@ func (f *Follower) Relay(mux *rpc.Mux) {
 	protocol.ReadTip.Handle(mux, f.serveTip)
 	protocol.Retract.Handle(mux, f.serveRetract)
 	protocol.Submit.Handle(mux, f.relaySubmit)
+	if f.options.Configuration.Auditor != nil {
+		protocol.ShowAudit.Handle(mux, f.Audits.adopt)
+		protocol.AuditorHeads.Handle(mux, f.Audits.serve)
+	}
 	store.ServeClones(mux, f.open.Load)
 	present.ServeCopies(mux, f.env.Scheduler, f.open.Load)
 }
@@ -87,7 +93,11 @@ func (f *Follower) Run(ctx context.Context) (err error) {
 	if f.auditor, err = audit.New(f.env, f.options.Configuration); err != nil {
 		return err
 	}
-	if err = host.All(ctx, f.env.Host, f.keepLiving, f.report); ctx.Err() != nil {
+	tasks := []func(context.Context) error{f.keepLiving, f.report}
+	if f.options.Configuration.Auditor != nil {
+		tasks = append(tasks, f.Audits.run)
+	}
+	if err = host.All(ctx, f.env.Host, tasks...); ctx.Err() != nil {
 		return nil
 	}
 	return err

@@ -30,6 +30,10 @@ func (r *Path) Prove(ctx context.Context, q *query.Query, v *follow.View, at kt.
 		return api.Reply{}, api.Errorf(api.Behind, "this server has not seen the log sealed")
 	}
 	defer q.Turn.End()
+	audited, err := r.follower.Audits.For(ctx, v, at.Size)
+	if err != nil {
+		return api.Reply{}, err
+	}
 	if q.NeedsHolder() { // it waits with no buffers, which would each grow to the longest proof
 		if err := q.Turn.Begin(); err != nil {
 			return api.Reply{}, err
@@ -45,7 +49,7 @@ func (r *Path) Prove(ctx context.Context, q *query.Query, v *follow.View, at kt.
 	if err := q.Turn.Begin(); err != nil {
 		return api.Reply{}, err
 	}
-	p.source, p.label = kt.Source{Head: at, Window: r.config.Window, Log: v.Store.Log(), Prefix: prefix, Closing: q.Closing}, label
+	p.source, p.label = kt.Source{Head: at, Window: r.config.Window, Log: v.Store.Log(), Prefix: prefix, Closing: q.Closing, Auditor: audited}, label
 	if q.Lane == cell.Urgent || q.Op == api.OpSearch && !q.NeedsHolder() { // every phone asks for the same reserved labels
 		p.source.Cache = r.proofs
 	}
