@@ -5,6 +5,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"keyferry.example/keyferry/api"
 )
 
 // The names of the metrics that count requests, each with the label "op".
@@ -20,8 +22,9 @@ type metrics struct{ refused *prometheus.CounterVec }
 
 // opMetrics are found once, so that counting an answer needs no lookup.
 type opMetrics struct {
-	seconds prometheus.Observer
-	bytes   prometheus.Counter
+	seconds    prometheus.Observer
+	bytes      prometheus.Counter
+	overloaded prometheus.Counter
 }
 
 func (m opMetrics) count(bytes int, took time.Duration) {
@@ -33,8 +36,9 @@ func newMetrics(g *Gateway) *metrics {
 	with := promauto.With(g.config.Metrics)
 	seconds := with.NewHistogramVec(prometheus.HistogramOpts{Name: AnswerSeconds, Help: "Time taken to answer a request.", Buckets: waitBounds}, []string{"op"})
 	bytes := with.NewCounterVec(prometheus.CounterOpts{Name: SentBytes, Help: "Bytes in the bodies of answers."}, []string{"op"})
+	refused := with.NewCounterVec(prometheus.CounterOpts{Name: Refusals, Help: "Requests refused."}, []string{"op", "code"})
 	for _, r := range g.routes {
-		r.opMetrics = opMetrics{seconds.WithLabelValues(string(r.op)), bytes.WithLabelValues(string(r.op))}
+		r.opMetrics = opMetrics{seconds.WithLabelValues(string(r.op)), bytes.WithLabelValues(string(r.op)), refused.WithLabelValues(string(r.op), string(api.Overloaded))}
 	}
 	gauge := func(name, help string, value func() int64) {
 		with.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(value()) })
@@ -43,5 +47,5 @@ func newMetrics(g *Gateway) *metrics {
 	gauge("keyferry_http_held_bytes", "Memory of the requests in progress.", g.scheduler.Held)
 	with.NewCounterFunc(prometheus.CounterOpts{Name: "keyferry_http_evictions_total", Help: "Connections closed to make room."},
 		func() float64 { return float64(g.connections.evictions.Load()) })
-	return &metrics{with.NewCounterVec(prometheus.CounterOpts{Name: Refusals, Help: "Requests refused."}, []string{"op", "code"})}
+	return &metrics{refused}
 }

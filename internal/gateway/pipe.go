@@ -59,11 +59,11 @@ func (g *Gateway) openPipe(method string) (rpc.Clerk, error) {
 		return nil, errPath
 	}
 	return func(request []byte) (rpc.Work, error) {
-		s := &pipedSearch{Gateway: g, route: r, began: time.Now()}
+		s := pipedSearch{Gateway: g, route: r, began: time.Now()}
 		if err := s.admit(request); err != nil {
-			return nil, g.countRefusal(r.op, api.AsError(err))
+			return nil, s.refuse(err)
 		}
-		return s.answer, nil
+		return new(s).answer, nil // only a search that is admitted goes on the heap
 	}, nil
 }
 
@@ -116,17 +116,27 @@ func (s *pipedSearch) reserve(bytes int) (*admission.Ticket, error) {
 func (s *pipedSearch) answer(ctx context.Context, out []byte) ([]byte, error) {
 	defer s.x.Close()
 	if err := s.scheduler.Admit(ctx, admission.Lookup, s.pass.Account()); err != nil {
-		return nil, s.countRefusal(s.op, api.AsError(err))
+		return nil, s.refuse(err)
 	}
 	reply, err := s.config.Backend(s.x.ticket.Context(ctx), &s.x.request, s.pass, s.x.out)
 	if err == nil && len(reply.Body) > admission.RequestCost {
 		err = s.checkUnsent(time.Now())
 	}
 	if err != nil {
-		return nil, s.countRefusal(s.op, api.AsError(err))
+		return nil, s.refuse(err)
 	}
 	s.x.out = reply.Body
 	out = api.AppendPipedReply(out, reply, s.compact)
 	s.count(len(out), time.Since(s.began))
 	return out, nil
+}
+
+// refuse counts a refusal. In a flood there are several for each answer, so that kind needs no lookup.
+func (s *pipedSearch) refuse(err error) error {
+	refusal := api.AsError(err)
+	if refusal.Code != api.Overloaded {
+		return s.countRefusal(s.op, refusal)
+	}
+	s.overloaded.Inc()
+	return refusal
 }

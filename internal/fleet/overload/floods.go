@@ -7,7 +7,6 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/kt"
-	"keyferry.example/keyferry/pipeline"
 )
 
 const (
@@ -17,35 +16,51 @@ const (
 	floodConnections = 2000
 )
 
-// flood measures a call's capacity, then offers floodFactor times that, and then measures it again.
+// source makes a flood's requests. Its results are answers or requests a second.
+type source struct {
+	capacity func(d time.Duration) float64
+	offer    func(rate float64, d time.Duration) (sent, answered float64)
+}
+
+// calling returns a source that has a task for each call.
+func (t *target) calling(ctx context.Context, maxInFlight int, call func() error) source {
+	return source{
+		capacity: func(d time.Duration) float64 { return capacity(32*t.Cores, d, call) },
+		offer: func(rate float64, d time.Duration) (sent, answered float64) {
+			y := offer(ctx, rate, d, maxInFlight, call)
+			return float64(y.sent) / d.Seconds(), float64(y.answered-y.late) / d.Seconds()
+		},
+	}
+}
+
+// flood measures a source's capacity, then offers floodFactor times that, and then measures it again.
 // Meanwhile another caller asks for heads, which go first as updates do.
-func (t *target) flood(ctx context.Context, callers, maxInFlight int, call func() error) (Result, error) {
+func (t *target) flood(ctx context.Context, s source) (Result, error) {
 	others, err := t.newPool(ctx, 16)
 	if err != nil {
 		return Result{}, err
 	}
 	defer others.close()
 	head := post(api.Request{Op: api.OpHead, Body: kt.HeadRequest{Last: t.size}.Encode()}, "")
-	capacity(callers, time.Second/2, call) // warms the replica
-	r := Result{Capacity: capacity(callers, t.Duration/2, call)}
+	s.capacity(time.Second / 2) // warms the replica
+	r := Result{Capacity: s.capacity(t.Duration / 2)}
 
-	var during, heads *tally
+	var heads *tally
 	var loads sync.WaitGroup
-	loads.Go(func() { during = offer(ctx, floodFactor*r.Capacity, t.Duration, maxInFlight, call) })
+	loads.Go(func() { r.Sent, r.During = s.offer(floodFactor*r.Capacity, t.Duration) })
 	loads.Go(func() {
 		heads = offer(ctx, 100, t.Duration, cap(others.idle), func() error { return others.send(ctx, head, nil) })
 	})
 	time.Sleep(t.Duration + recovery)
-	r.After = capacity(callers, t.Duration/2, call)
+	r.After = s.capacity(t.Duration / 2)
 	loads.Wait()
-	r.Sent, r.During = float64(during.sent)/t.Duration.Seconds(), float64(during.answered-during.late)/t.Duration.Seconds()
 	r.Millis, r.Missed = heads.p99(), heads.missed()
 	return r, ctx.Err()
 }
 
 func (t *target) handshakes(ctx context.Context) (Result, error) {
 	token := t.newToken(edgeRate)
-	return t.flood(ctx, 32*t.Cores, 16_000, func() error { return t.once(ctx, post(t.anySearch(), token)) })
+	return t.flood(ctx, t.calling(ctx, 16_000, func() error { return t.once(ctx, post(t.anySearch(), token)) }))
 }
 
 func (t *target) openConnections(ctx context.Context) (Result, error) {
@@ -55,20 +70,13 @@ func (t *target) openConnections(ctx context.Context) (Result, error) {
 	}
 	defer p.close()
 	token := t.newToken(edgeRate)
-	return t.flood(ctx, 32*t.Cores, floodConnections, func() error { return p.send(ctx, post(t.anySearch(), token), nil) })
-}
-
-func (t *target) newPipeline() *pipeline.Transport {
-	return pipeline.New(pipeline.Options{Roots: t.site.Credentials().Roots(), Timeout: patience})
+	return t.flood(ctx, t.calling(ctx, floodConnections, func() error { return p.send(ctx, post(t.anySearch(), token), nil) }))
 }
 
 func (t *target) pipelined(ctx context.Context) (Result, error) {
-	pipe, token := t.newPipeline(), t.newToken(edgeRate)
-	defer pipe.Close()
-	return t.flood(ctx, 128*t.Cores, 30_000, func() error {
-		q := t.anySearch()
-		q.Token = token
-		_, err := pipe.RoundTrip(ctx, "https://"+t.address, &q)
-		return err
+	p := t.newRawPipe()
+	return t.flood(ctx, source{
+		capacity: func(d time.Duration) float64 { _, answered := p.run(ctx, 0, 200*t.Cores, d); return answered },
+		offer:    func(rate float64, d time.Duration) (sent, answered float64) { return p.run(ctx, rate, 0, d) },
 	})
 }

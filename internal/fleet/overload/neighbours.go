@@ -11,6 +11,7 @@ import (
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
+	"keyferry.example/keyferry/pipeline"
 )
 
 // othersRate is the lookups a second of those who do no harm, and leadIn how long a load runs before they are timed.
@@ -153,7 +154,7 @@ func (t *target) sync(ctx context.Context) (string, error) {
 // awaitHeads asks for the head after the latest, so each new head ends many waits at once.
 func (t *target) awaitHeads(ctx context.Context) (string, error) {
 	const promptly = 100 * time.Millisecond
-	pipe, token := t.newPipeline(), t.newToken(5000)
+	pipe, token := pipeline.New(pipeline.Options{Roots: t.site.Credentials().Roots(), Timeout: patience}), t.newToken(5000)
 	defer pipe.Close()
 	var next atomic.Uint64
 	next.Store(uint64(t.size))

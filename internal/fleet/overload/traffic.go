@@ -55,8 +55,9 @@ type conn struct {
 	in *bufio.Reader
 }
 
-func (t *target) dial(ctx context.Context) (*conn, error) {
-	dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: patience, KeepAlive: -1}, Config: &tls.Config{RootCAs: t.site.Credentials().Roots()}}
+func (t *target) dial(ctx context.Context, protocols ...string) (*conn, error) {
+	config := &tls.Config{RootCAs: t.site.Credentials().Roots(), NextProtos: protocols}
+	dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: patience, KeepAlive: -1}, Config: config}
 	c, err := dialer.DialContext(ctx, "tcp", t.address)
 	if err != nil {
 		return nil, err

@@ -1,8 +1,11 @@
 package admission
 
 import (
+	"sync"
 	"sync/atomic"
 	"time"
+
+	"keyferry.example/keyferry/internal/host"
 )
 
 const (
@@ -31,6 +34,9 @@ type Account struct {
 	held    atomic.Int64        // bytes
 	backlog atomic.Int64        // the cost of its work that waits at the gate
 	lastKey [Sync]time.Duration // guarded by the class's queue
+
+	prepare  sync.Once
+	awaiting *host.Slots // see Await
 }
 
 // NewAccount returns the account of a token that may make some requests a second, and save up a burst of them.

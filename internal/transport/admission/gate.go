@@ -2,8 +2,11 @@ package admission
 
 import (
 	"context"
+	"math"
 	"sync/atomic"
 	"time"
+
+	"keyferry.example/keyferry/internal/host"
 )
 
 const (
@@ -13,6 +16,8 @@ const (
 	// roundPerCore is how much may start while some does wait. It is about as long as an update, or another
 	// token's lookup, is held up by a flood.
 	roundPerCore = 500 * time.Microsecond
+	// awaitingPerCore is how many of an account's requests one event wakes.
+	awaitingPerCore = 64
 )
 
 // gate paces short work. While there is credit, work passes at the cost of one atomic addition. A pacer
@@ -23,6 +28,7 @@ type gate struct {
 	pacing  atomic.Bool
 	backlog atomic.Int64 // the cost of the work that waits
 	queues  [Sync]fairQueue
+	flood   flood
 }
 
 // fairQueue serves accounts in rotation, by self-clocked fair queueing.
@@ -47,24 +53,6 @@ func (s *Scheduler) Admit(ctx context.Context, class Class, account *Account) er
 		s.startPacer()
 	}
 	return nil
-}
-
-// Backlogged refuses a lookup that would have a long wait at the gate. That suits a caller whom waiting
-// would not slow down, such as a pipeline. One account may fill half of the backlog.
-func (s *Scheduler) Backlogged(account *Account) error {
-	return s.checkBacklog(Lookup, s.gate.backlog.Load()+account.backlog.Load())
-}
-
-// TakesConnections reports whether a new connection would get its handshake in time.
-func (s *Scheduler) TakesConnections() bool {
-	return s.checkBacklog(Handshake, s.gate.backlog.Load()) == nil
-}
-
-func (s *Scheduler) checkBacklog(class Class, backlog int64) error {
-	if time.Duration(backlog) < classes[class].patience/2*time.Duration(s.cores) {
-		return nil
-	}
-	return s.refuse(class, errBusy)
 }
 
 func (s *Scheduler) queueAtGate(ctx context.Context, class Class, account *Account) error {
@@ -101,6 +89,7 @@ func (s *Scheduler) pace() {
 	for {
 		s.host.Yield()
 		s.gate.release(roundPerCore * time.Duration(s.cores))
+		s.noteFlood()
 		if !s.gate.empty() {
 			continue
 		}
@@ -142,4 +131,21 @@ func (g *gate) empty() bool {
 		}
 	}
 	return true
+}
+
+// Await has a request wait up to limit for an event, and then pass the gate again. One event may end the
+// waits of thousands, and only waking them all would hold up everyone else. So an account's requests call
+// wait a few at a time, with what is left of the limit, and the others follow as those pass the gate.
+func (s *Scheduler) Await(ctx context.Context, class Class, limit time.Duration, wait func(limit time.Duration) error) error {
+	account, deadline := TicketOf(ctx).Account(), s.host.Uptime()+limit
+	if account != nil {
+		account.prepare.Do(func() { account.awaiting = host.NewSlots(s.host, awaitingPerCore*s.cores, math.MaxInt) })
+		if err := account.awaiting.Take(ctx, limit); err == nil { // otherwise wait has only one look
+			defer account.awaiting.Release()
+		}
+	}
+	if err := wait(max(deadline-s.host.Uptime(), 0)); err != nil {
+		return err
+	}
+	return s.Admit(ctx, class, account)
 }
