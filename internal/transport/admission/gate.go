@@ -28,7 +28,6 @@ type gate struct {
 	pacing  atomic.Bool
 	backlog atomic.Int64 // the cost of the work that waits
 	queues  [Sync]fairQueue
-	flood   flood
 }
 
 // fairQueue serves accounts in rotation, by self-clocked fair queueing.
@@ -89,7 +88,6 @@ func (s *Scheduler) pace() {
 	for {
 		s.host.Yield()
 		s.gate.release(roundPerCore * time.Duration(s.cores))
-		s.noteFlood()
 		if !s.gate.empty() {
 			continue
 		}
