@@ -3,6 +3,7 @@
 package loadtest
 
 import (
+	"context"
 	"time"
 
 	"keyferry.example/keyferry/internal/transport/peer"
@@ -30,3 +31,7 @@ type Edge struct {
 
 // Apply sets the shortcuts of a *client.Options. Package client defines it.
 var Apply func(options any, s Shortcuts)
+
+// TakeHead has a *client.Client take the first log's head, whatever its age, and ask nothing else.
+// Package client defines it.
+var TakeHead func(ctx context.Context, client any) error

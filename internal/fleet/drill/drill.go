@@ -25,6 +25,8 @@ type Scenario struct {
 	Prepare func(context.Context, *Drill) error
 	// Play runs from time zero. The load stops when it returns.
 	Play func(context.Context, *Drill) error
+	// Finish, if set, runs once every shard has played, while the load still goes on.
+	Finish func(context.Context) error
 }
 
 // Config describes a drill.
@@ -86,7 +88,11 @@ func (d *Drill) run(ctx context.Context, scenario *Scenario) error {
 	}
 	drain := background(ctx, func(stop context.Context) { traffic.Run(ctx, stop, d.WarmUp) })
 	err = d.Measure(ctx, func() error {
-		return d.together(ctx, func() error { return scenario.Play(ctx, d) })
+		err := d.together(ctx, func() error { return scenario.Play(ctx, d) })
+		if err != nil || scenario.Finish == nil {
+			return err
+		}
+		return scenario.Finish(ctx)
 	})
 	if drain(); err != nil {
 		return err

@@ -34,7 +34,10 @@ type Report struct {
 	Move       float64 `json:"move_s,omitempty"`
 	WaveProof  float64 `json:"wave_proof_s,omitempty"`
 	WaveClosed float64 `json:"wave_closed_s,omitempty"`
-	WriteGap   float64 `json:"write_gap_s,omitempty"`
+	// SleeperCPU is the servers' processor time for each sleeper, beyond that of the usual load.
+	SleeperCPU   float64 `json:"sleeper_cpu_ms,omitempty"`
+	SleeperBytes float64 `json:"sleeper_bytes_mean,omitempty"`
+	WriteGap     float64 `json:"write_gap_s,omitempty"`
 
 	Wave        *WaveReport   `json:"wave,omitempty"`
 	WarmUp      *Summary      `json:"warm_up,omitempty"`
@@ -110,7 +113,9 @@ func (r *Run) Report() *Report {
 		GeneratorCores: ratio(r.GeneratorCPU.Seconds(), r.Length.Seconds()),
 		DiskBytes:      r.DiskBytes,
 		Move:           seconds(r.Move), WaveProof: seconds(r.WaveProof), WaveClosed: seconds(r.WaveClosed),
-		Wave: r.Wave.report(),
+		SleeperCPU:   ratio(1000*(r.Wave.CPU-r.Wave.LoadCPU), float64(r.Wave.Closed)),
+		SleeperBytes: ratio(float64(r.Wave.Bytes), float64(r.Wave.Closed)),
+		Wave:         r.Wave.report(),
 	}
 	r.reportServers(report)
 	report.GeneratorCPU = ratio(float64(r.GeneratorCPU.Microseconds()), float64(report.Lookups))

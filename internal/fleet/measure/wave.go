@@ -2,6 +2,7 @@ package measure
 
 import (
 	"fmt"
+	"math/bits"
 	"time"
 )
 
@@ -14,6 +15,12 @@ type Wave struct {
 	Changes  uint64        `json:"changes"` // versions that they learned of
 	Bytes    uint64        `json:"bytes"`
 	Heavy    uint64        `json:"heavy"` // sleepers that were sent more than sleeperBudget
+	// CPU is the seconds of processor time that the servers used until all had closed, and LoadCPU as much of
+	// that as the usual load would have taken alone.
+	CPU     float64 `json:"cpu_s"`
+	LoadCPU float64 `json:"load_cpu_s"`
+	// FinalSize is that of the old log.
+	FinalSize uint64 `json:"final_size"`
 	// Sizes counts the sleepers by their bytes, each byte standing for a microsecond.
 	Sizes Histogram `json:"sizes"`
 }
@@ -39,6 +46,9 @@ func (w *Wave) merge(other *Wave) {
 	w.Changes += other.Changes
 	w.Bytes += other.Bytes
 	w.Heavy += other.Heavy
+	w.CPU += other.CPU
+	w.LoadCPU += other.LoadCPU
+	w.FinalSize = max(w.FinalSize, other.FinalSize)
 	w.Sizes.Merge(other.Sizes)
 }
 
@@ -53,6 +63,9 @@ type WaveReport struct {
 	P99               float64 `json:"p99_kb"`
 	Max               float64 `json:"max_kb"`
 	Heavy             uint64  `json:"over_500_kb"`
+	ServerCPU         float64 `json:"server_cpu_s"`
+	LoadCPU           float64 `json:"load_cpu_s"`
+	FinalFrontier     int     `json:"final_frontier"` // how many entries it has
 }
 
 // report returns nil if there was no wave.
@@ -62,6 +75,7 @@ func (w *Wave) report() *WaveReport {
 	}
 	return &WaveReport{
 		Sleepers: w.Sleepers, Closed: w.Closed, Prepared: seconds(w.Prepared), Heavy: w.Heavy,
+		ServerCPU: ratio(w.CPU, 1), LoadCPU: ratio(w.LoadCPU, 1), FinalFrontier: bits.OnesCount64(w.FinalSize),
 		ChangesPerSleeper: ratio(float64(w.Changes), float64(w.Closed)),
 		BytesPerSleeper:   ratio(float64(w.Bytes), float64(w.Closed)),
 		P50:               w.Sizes.Millis(0.5), P99: w.Sizes.Millis(0.99), Max: w.Sizes.Millis(1),

@@ -2,15 +2,18 @@ package wave
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"time"
 
+	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client"
 	"keyferry.example/keyferry/internal/fleet/past"
 	"keyferry.example/keyferry/internal/fleet/population"
+	"keyferry.example/keyferry/internal/loadtest"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -18,7 +21,8 @@ import (
 type sleeper struct {
 	number  int
 	account population.Account
-	held    kt.Size    // of its last head
+	checked kt.Size    // of the head at which it last monitored
+	held    kt.Size    // of its last head, which is a little later and its own
 	known   kt.Version // how many of its account's versions it has seen
 	state   []byte
 	evening func() (*evening, error) // shared by those with its head, until it is asleep
@@ -44,9 +48,17 @@ func (w *wave) eveningAt(ctx context.Context, size kt.Size) (e *evening, err err
 		return nil, err
 	}
 	options := w.Site.Options()
-	options.Transport, options.Runtime, options.ReadPatience = e.Moment, e.Moment, w.Patience
+	options.Transport, options.Runtime, options.ReadPatience = e, e.Moment, w.Patience
 	e.phone, err = client.New(options)
 	return e, err
+}
+
+type laterKey struct{}
+
+// RoundTrip answers at the evening's head, unless ctx has a later one.
+func (e *evening) RoundTrip(ctx context.Context, url string, request *api.Request) (*api.Reply, error) {
+	later, _ := ctx.Value(laterKey{}).(*past.Moment)
+	return cmp.Or(later, e.Moment).RoundTrip(ctx, url, request)
 }
 
 // lull gives a sleeper an account, and the state of a phone that was last online at its head.
@@ -61,10 +73,29 @@ func (w *wave) lull(ctx context.Context, s *sleeper) error {
 	}
 	s.known = kt.Version(w.versions(s.account, e.Timestamp))
 	contacts := w.drawContacts(random, e.Timestamp)
-	return persist(ctx, time.Now().Add(w.Patience), func() (err error) {
-		s.state, err = w.lastEvening(ctx, e, w.People.Label(s.account), contacts)
+	s.held = min(s.checked+kt.Size(random.Uint64N(ownHeads)), w.latest)
+	return persist(ctx, time.Now().Add(w.Patience), func() error {
+		phone, err := w.lastEvening(ctx, e, w.People.Label(s.account), contacts)
+		if err == nil {
+			err = w.takeOwnHead(ctx, phone, s.held)
+		}
+		if err == nil {
+			s.state = phone.Export()
+		}
 		return err
 	})
+}
+
+// ownHeads is how many heads after a shared one its sleepers draw their own from: an hour of them.
+const ownHeads = 3600
+
+// takeOwnHead makes each sleeper's proof to the final head read other parts of the log tree.
+func (w *wave) takeOwnHead(ctx context.Context, phone *client.Client, size kt.Size) error {
+	later, err := w.archive.Head(ctx, size)
+	if err != nil {
+		return err
+	}
+	return loadtest.TakeHead(context.WithValue(ctx, laterKey{}, later), phone)
 }
 
 // drawContacts leaves out those whose lookup would leave nothing to monitor. The sleeper asks
@@ -93,8 +124,8 @@ func (w *wave) drawOwner(random *rand.Rand, moment *past.Moment) (population.Acc
 	return 0, errors.New("this shard has no account that is old enough: use a greater scale")
 }
 
-// lastEvening runs a new phone at a past head, and returns its state.
-func (w *wave) lastEvening(ctx context.Context, e *evening, own []byte, contacts [][]byte) ([]byte, error) {
+// lastEvening runs a new phone at a past head.
+func (w *wave) lastEvening(ctx context.Context, e *evening, own []byte, contacts [][]byte) (*client.Client, error) {
 	phone, moment := e.phone.Clone(), e.Moment
 	mine, err := phone.Own(ctx, own)
 	if err != nil {
@@ -113,7 +144,7 @@ func (w *wave) lastEvening(ctx context.Context, e *evening, own []byte, contacts
 	if err == nil {
 		err = phone.Acknowledge(ctx, report)
 	}
-	return phone.Export(), err
+	return phone, err
 }
 
 // checkPast compares an answer with what the population had at a moment.

@@ -27,11 +27,16 @@ type morning struct {
 func (w *wave) wake(ctx context.Context) error {
 	options := w.Site.Options()
 	options.Transport = lastMile{options.Transport}
+	if options.Route != nil {
+		options.Route = w.route
+	}
 	template, err := client.New(options)
 	if err != nil {
 		return err
 	}
 	m := &morning{w, time.Now(), w.Watch.State().Head, template}
+	w.cost = w.startCost(ctx)
+	w.Record.Note(func(run *measure.Run) { run.Wave.FinalSize = uint64(m.final.Size) })
 	w.Say("%4.0f s: %d sleepers return", w.Elapsed().Seconds(), len(w.sleepers))
 	if err := w.each(ctx, "proved their heads", m.step(m.prove)); err != nil {
 		return err
@@ -42,6 +47,14 @@ func (w *wave) wake(ctx context.Context) error {
 	}
 	w.Record.Note(func(run *measure.Run) { run.WaveClosed = time.Since(m.began) })
 	return nil
+}
+
+// route sends closing to the sealed log's lookup servers, and the rest to the replicas.
+func (w *wave) route(log client.Log, label []byte) []string {
+	if log.Index == 0 {
+		return w.Site.Router.RouteLookup(log, label)
+	}
+	return w.Site.Router.Route(log, label)
 }
 
 // step turns a sleeper's failure into a violation, so that the others go on.

@@ -30,8 +30,8 @@ const fullSleepers = 2_000_000
 type Options struct {
 	// Sleepers counts those of all shards together. Zero means 2 million times the drill's scale.
 	Sleepers uint
-	// PerHead is how many hold the same head. Replicas then work out its trees once for all of
-	// them, which makes them far cheaper to prepare. Zero means one.
+	// PerHead is how many last monitored at the same head. Replicas then work out its trees once for all
+	// of them, which makes them far cheaper to prepare. Each goes on to a head of its own. Zero means one.
 	PerHead uint
 	// Contacts is how many labels each had looked up just before it slept.
 	Contacts uint
@@ -45,7 +45,7 @@ type Options struct {
 // Scenario returns the drill's steps, which can be run once. It reads the options when they run.
 func Scenario(o *Options) *drill.Scenario {
 	w := &wave{Options: o}
-	return &drill.Scenario{Name: "wave", Prepare: w.prepare, Play: w.play}
+	return &drill.Scenario{Name: "wave", Prepare: w.prepare, Play: w.play, Finish: w.finish}
 }
 
 // wave is one shard's part of the drill.
@@ -54,6 +54,7 @@ type wave struct {
 	*drill.Drill
 	calendar
 	sleepers []sleeper
+	cost     *cost
 }
 
 func (w *wave) prepare(ctx context.Context, d *drill.Drill) (err error) {
@@ -80,7 +81,7 @@ func (w *wave) enrol(ctx context.Context, all int) {
 	for n, perHead := w.Shard.Index, int(max(w.PerHead, 1)); n < all; n += w.Shard.Count {
 		if len(w.sleepers)%perHead == 0 {
 			size := w.bedtime(w.random(headStream, len(w.sleepers)/perHead*w.Shard.Count+w.Shard.Index))
-			shared = sleeper{held: size, evening: sync.OnceValues(func() (*evening, error) { return w.eveningAt(ctx, size) })}
+			shared = sleeper{checked: size, evening: sync.OnceValues(func() (*evening, error) { return w.eveningAt(ctx, size) })}
 		}
 		shared.number = n
 		w.sleepers = append(w.sleepers, shared)
