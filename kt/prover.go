@@ -155,3 +155,26 @@ func SearchEntries(log LogReader, size Size, window time.Duration) []Position {
 	frontier := Frontier(size)
 	return frontier[slices.Index(frontier, w.searchStart()):]
 }
+
+// LastDistinguished returns, in order, the rightmost distinguished entries at a size, up to a number of them.
+func LastDistinguished(log LogReader, size Size, window time.Duration, most int) (found []Position) {
+	t := newTimeline((*logClock)(&Source{Log: log}), size, window)
+	var visit func(Position)
+	visit = func(p Position) {
+		if len(found) == most || !t.spansWindow(p) {
+			return
+		}
+		if right, ok := size.right(p); ok {
+			visit(right)
+		}
+		if len(found) < most {
+			found = append(found, p)
+		}
+		if left, ok := p.left(); ok {
+			visit(left)
+		}
+	}
+	visit(size.root())
+	slices.Reverse(found)
+	return found
+}

@@ -58,11 +58,7 @@ func (w *Write) Code(c *wire.Codec) {
 		c.Bytes(&v.Value)
 	})
 	c.Bytes(&w.Label)
-	wire.Slice(c, &w.Steps, func(s *kt.Step, c *wire.Codec) {
-		wire.Uint(c, &s.Version)
-		c.Fixed(s.Key[:])
-		c.Bytes(&s.Proof)
-	})
+	wire.Slice(c, &w.Steps, CodeStep)
 	c.Require(w.Kind <= Erase && len(w.Leaves) == len(w.Values))
 }
 
@@ -70,4 +66,11 @@ func (w *Write) Code(c *wire.Codec) {
 func CodeLeaf(l *kt.Leaf, c *wire.Codec) {
 	c.Fixed(l.Key[:])
 	c.Fixed(l.Commitment[:])
+}
+
+// CodeStep codes an evaluation of the VRF.
+func CodeStep(s *kt.Step, c *wire.Codec) {
+	wire.Uint(c, &s.Version)
+	c.Fixed(s.Key[:])
+	c.Bytes(&s.Proof)
 }

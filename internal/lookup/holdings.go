@@ -9,6 +9,7 @@ import (
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/epoch"
 	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/protocol"
 	"keyferry.example/keyferry/internal/replica/cell"
 	"keyferry.example/keyferry/internal/replica/follow"
 	"keyferry.example/keyferry/internal/replica/query"
@@ -26,6 +27,8 @@ type holdings struct {
 	// every server holds them, with the one step that shows each to be absent.
 	reserved map[epoch.LabelHash]kt.Step
 	shares   atomic.Pointer[shares]
+	// excerpt fetches what closing reads of a query's label.
+	excerpt func(context.Context, *follow.View, *query.Query) (*protocol.Excerpt, error)
 }
 
 // shares is the holders of each partition's records, in one layout.
@@ -84,7 +87,7 @@ func readsPresent(q *query.Query, size kt.Size) bool {
 func storeOf(v *follow.View) *present.Store { return v.Store.(*present.Store) }
 
 func (h *holdings) holds(v *follow.View, q *query.Query) bool {
-	return readsPresent(q, v.Size()) && (!q.Labelled || storeOf(v).Holds(q.Hash))
+	return closesFromPast(v, q) || readsPresent(q, v.Size()) && (!q.Labelled || storeOf(v).Holds(q.Hash))
 }
 
 // holders returns the other lookup servers that can answer a query, and then the replicas.
@@ -128,14 +131,18 @@ func (h *holdings) VRF() *kt.VRFKey { return h.vrf }
 type session struct {
 	*holdings
 	present.Reader
+	past pastReader
 }
 
-func (s *session) Open(_ context.Context, q *query.Query, v *follow.View, size kt.Size) (kt.PrefixReader, kt.LabelReader, error) {
+func (s *session) Open(ctx context.Context, q *query.Query, v *follow.View, size kt.Size) (kt.PrefixReader, kt.LabelReader, error) {
 	if v.Head.Final && size < v.Size() {
 		return nil, nil, api.Errorf(api.Behind, "the log has just been sealed")
 	}
 	if q.Op == api.OpHead {
 		return nil, nil, nil
+	}
+	if q.Op == api.OpOwnerClose {
+		return s.openPast(ctx, q, v)
 	}
 	if !q.Labelled {
 		s.OpenTree(storeOf(v), size)
@@ -145,6 +152,11 @@ func (s *session) Open(_ context.Context, q *query.Query, v *follow.View, size k
 		return nil, nil, err
 	}
 	return &s.Reader, &s.Reader, s.Complete(q.Label, func(v kt.Version) kt.Step { return s.evaluate(q, v) })
+}
+
+func (s *session) Close() {
+	s.Reader.Close()
+	s.past.Close()
 }
 
 func (h *holdings) evaluate(q *query.Query, v kt.Version) kt.Step {

@@ -2,7 +2,8 @@
 //
 // It follows a cell as a follower replica does, under the same leases, and proves by the same read
 // path. But its store is package present, it has no vote, and it keeps nothing that cannot be fetched
-// again. It passes every other request on to the replicas.
+// again. Once the log is sealed it also closes owners' histories. It passes every other request
+// on to the replicas.
 package lookup
 
 import (
@@ -10,6 +11,7 @@ import (
 	"fmt"
 
 	"keyferry.example/keyferry/internal/epoch"
+	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/protocol"
 	"keyferry.example/keyferry/internal/replica/cell"
 	"keyferry.example/keyferry/internal/replica/follow"
@@ -34,6 +36,7 @@ type Options struct {
 
 // Server is one running lookup server. Its methods are safe for concurrent use.
 type Server struct {
+	env      *role.Env
 	follower *follow.Follower
 	router   *route.Router
 }
@@ -55,19 +58,22 @@ func New(env *role.Env, o Options) (*Server, error) {
 	storage := newStorage(env, held, present.Config{
 		Bits: log.PartitionBits, Window: config.Window, Budget: o.Budget - proofBytes, Workers: (workers + 3) / 4, Loaders: workers,
 	})
-	s := &Server{follower: follow.New(env, locator, follow.Options{Configuration: config, Storage: storage})}
+	s := &Server{env: env, follower: follow.New(env, locator, follow.Options{Configuration: config, Storage: storage})}
 	s.router = route.New(env, route.Options{
 		Configuration: config, Follower: s.follower, Read: read.New(config, s.follower, held, proofBytes),
 		Placement: o.Placement,
 		Suspects:  &rpc.Suspects{Host: env.Host}, Holds: held.holds, Holders: held.holders,
 	})
+	held.excerpt = s.fetchExcerpt
 	protocol.Ask.HandleFrom(env.Mux, s.router.ServeAsk)
 	protocol.ConfirmErasures.Handle(env.Mux, s.serveConfirmErasures)
 	return s, nil
 }
 
 // Run follows the log until ctx ends, or the log outgrows the budget.
-func (s *Server) Run(ctx context.Context) error { return s.follower.Run(ctx) }
+func (s *Server) Run(ctx context.Context) error {
+	return host.All(ctx, s.env.Host, s.follower.Run, s.keepPast)
+}
 
 // Router returns what answers clients.
 func (s *Server) Router() *route.Router { return s.router }

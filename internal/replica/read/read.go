@@ -15,6 +15,9 @@ import (
 	"keyferry.example/keyferry/kt"
 )
 
+// ErrNotHeld refuses a query that another server has to answer. A Session may find that out only as it reads.
+var ErrNotHeld = api.Errorf(api.Unavailable, "this server does not hold what that request needs")
+
 // Holdings is the data that a server proves from.
 type Holdings interface {
 	// NewSession returns what reads for one proof at a time.

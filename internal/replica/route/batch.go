@@ -2,6 +2,7 @@ package route
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"keyferry.example/keyferry/internal/replica/cell"
 	"keyferry.example/keyferry/internal/replica/follow"
 	"keyferry.example/keyferry/internal/replica/query"
+	"keyferry.example/keyferry/internal/replica/read"
 	"keyferry.example/keyferry/internal/transport/admission"
 	"keyferry.example/keyferry/kt"
 )
@@ -59,11 +61,13 @@ func (r *Router) answerBatch(ctx context.Context, question *protocol.Question, g
 	if reply.Short {
 		tops = b.readTops(ctx, valid)
 	}
+	valid = slices.DeleteFunc(valid, b.recall)
 	if question.Here {
 		b.answerHere(ctx, valid)
 	} else if err := b.answerAll(ctx, valid); err != nil {
 		return api.Reply{}, err
 	}
+	b.remember(valid)
 	if reply.Short {
 		reply.Body = api.AppendShortBatch(out, tops, b.results)
 	} else {
@@ -196,7 +200,7 @@ func (b *batch) answerOne(ctx context.Context, q *query.Query) api.BatchResult {
 		return api.BatchResult{Err: api.Errorf(api.Overloaded, "the batch's answer is full: ask for the rest again")}
 	}
 	if !b.Holds(b.view, q) {
-		return api.BatchResult{Err: errNotHere}
+		return api.BatchResult{Err: read.ErrNotHeld}
 	}
 	refusal := b.refusal.Load()
 	if refusal != nil {
@@ -204,6 +208,11 @@ func (b *batch) answerOne(ctx context.Context, q *query.Query) api.BatchResult {
 	}
 	q.Turn = b.env.Scheduler.Turn(ctx, q.Class())
 	reply, err := b.Read.At(ctx, q, b.view, &b.pin, nil)
+	if errors.Is(err, read.ErrNotHeld) && !b.pin.Here {
+		question := b.pin
+		question.Request = *q.Request
+		reply, err = b.forward(ctx, b.view, q, question, nil)
+	}
 	if api.Is(err, api.Overloaded) {
 		b.refusal.Store(api.AsError(err))
 	}

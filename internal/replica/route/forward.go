@@ -35,8 +35,8 @@ func patienceFor(q *query.Query) cell.Patience {
 
 // forward has a holder of the query's label answer it.
 func (r *Router) forward(ctx context.Context, v *follow.View, q *query.Query, question protocol.Question, out []byte) (reply api.Reply, err error) {
-	q.Remote, question.Here = true, true
-	err = r.scatter(ctx, v, []*query.Query{q}, []int{0}, patienceFor(q), nil, func(holder string, _ []int, limit time.Duration) error {
+	question.Here = true
+	err = r.CallHolder(ctx, v, q, func(holder string, limit time.Duration) error {
 		answer, err := protocol.Ask.Call(ctx, r.env.Net, holder, &question, limit)
 		if err == nil {
 			reply = api.Reply(*answer)
@@ -45,6 +45,14 @@ func (r *Router) forward(ctx context.Context, v *follow.View, q *query.Query, qu
 		return err
 	})
 	return reply, err
+}
+
+// CallHolder makes a call on a query's behalf to one of its holders, and to others while that fails for now.
+func (r *Router) CallHolder(ctx context.Context, v *follow.View, q *query.Query, call func(holder string, limit time.Duration) error) error {
+	q.Remote = true
+	return r.scatter(ctx, v, []*query.Query{q}, []int{0}, patienceFor(q), nil, func(holder string, _ []int, limit time.Duration) error {
+		return call(holder, limit)
+	})
 }
 
 // share is some queries, by index, and the server that is to answer them.

@@ -4,6 +4,7 @@ package route
 
 import (
 	"context"
+	"errors"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -39,7 +40,8 @@ type Options struct {
 // Router is safe for concurrent use.
 type Router struct {
 	Options
-	env *role.Env
+	env      *role.Env
+	closings sharedClosings
 
 	local, remote prometheus.Counter // searches
 }
@@ -104,8 +106,6 @@ func (r *Router) answer(ctx context.Context, question *protocol.Question, grant 
 	return reply, err
 }
 
-var errNotHere = api.Errorf(api.Unavailable, "this server does not hold what that request needs")
-
 func (r *Router) answerQuery(ctx context.Context, q *query.Query, question *protocol.Question, out []byte) (api.Reply, error) {
 	// Waiting here first means that a client which is far ahead cannot make a peer look slow.
 	v, err := r.awaitHead(ctx, q, max(q.Least, question.At.Size))
@@ -113,11 +113,17 @@ func (r *Router) answerQuery(ctx context.Context, q *query.Query, question *prot
 		return api.Reply{}, err
 	}
 	q.Turn = r.env.Scheduler.Turn(ctx, q.Class())
-	switch held := r.Holds(v, q); {
-	case !held && question.Here:
-		return api.Reply{}, errNotHere
-	case !held:
+	reply, err := r.answerIfHeld(ctx, v, q, question, out)
+	if errors.Is(err, read.ErrNotHeld) && !question.Here {
 		return r.forward(ctx, v, q, *question, out)
+	}
+	return reply, err
+}
+
+func (r *Router) answerIfHeld(ctx context.Context, v *follow.View, q *query.Query, question *protocol.Question, out []byte) (api.Reply, error) {
+	switch {
+	case !r.Holds(v, q):
+		return api.Reply{}, read.ErrNotHeld
 	case q.Writes():
 		return r.Update(ctx, q, out)
 	case question.At.Size > 0:

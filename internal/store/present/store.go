@@ -60,6 +60,7 @@ type Store struct {
 
 	confirmed atomic.Pointer[confirmed]
 	pending   atomic.Pointer[pending] // nil unless an epoch awaits its head
+	past      atomic.Pointer[Past]
 	// floor is the least size that can be read. It rises before the writer drops anything.
 	floor atomic.Uint64
 
@@ -106,7 +107,12 @@ func (s *Store) last() *epoch.Header {
 }
 
 // Log returns the log tree, for a client whose head Reaches says that it can prove.
-func (s *Store) Log() kt.LogReader { return &s.confirmed.Load().log }
+func (s *Store) Log() kt.LogReader {
+	if past := s.Past(); past != nil {
+		return &past.log
+	}
+	return &s.confirmed.Load().log
+}
 
 // Reaches reports whether Log can bring a client from its last size, which may be zero, to a later one.
 // It leaves room for the heads that come before the proof is made.

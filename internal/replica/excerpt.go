@@ -1,0 +1,39 @@
+package replica
+
+import (
+	"context"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/protocol"
+	"keyferry.example/keyferry/internal/replica/follow"
+	"keyferry.example/keyferry/internal/replica/query"
+	"keyferry.example/keyferry/internal/replica/read"
+	"keyferry.example/keyferry/internal/transport/admission"
+)
+
+// serveExcerpt implements protocol.ReadExcerpt. It opens the label as a proof would, so it shows no erased value.
+func (r *Replica) serveExcerpt(ctx context.Context, request *protocol.Blob) (*protocol.Excerpt, error) {
+	var q query.Query
+	if err := q.Parse(&api.Request{Op: api.OpOwnerClose, Body: *request}, nil, &r.preparer.Placement); err != nil {
+		return nil, err
+	}
+	v, err := r.follower.Await(ctx, q.Least, follow.LagLimit)
+	if err != nil {
+		return nil, err
+	}
+	if !r.holdings.holds(v, &q) {
+		return nil, read.ErrNotHeld
+	}
+	s := session{holdings: r.holdings}
+	q.Turn = r.env.Scheduler.Turn(ctx, admission.Peer)
+	defer q.Turn.End()
+	defer s.Close()
+	_, label, err := s.Open(ctx, &q, v, v.Size())
+	if err == nil {
+		err = q.Turn.Begin()
+	}
+	if err != nil {
+		return nil, err
+	}
+	return protocol.NewExcerpt(label, q.OwnerClose.Start.Value), v.Store.Err()
+}
