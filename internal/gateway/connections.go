@@ -3,6 +3,7 @@ package gateway
 import (
 	"crypto/tls"
 	"errors"
+	"io"
 	"net"
 	"slices"
 	"sync"
@@ -86,6 +87,7 @@ type connection struct {
 	socket  socket
 	busy    atomic.Bool // it waits for the server, and not for its caller
 	used    atomic.Bool // it has carried a request
+	ended   atomic.Bool // its caller has hung up
 }
 
 // Handshake waits at the gate before any cryptography. A refusal can only be a closed connection.
@@ -114,9 +116,21 @@ func (c *connection) Write(p []byte) (written int, err error) {
 	return written, nil
 }
 
-// Close implements net.Conn.
+// Read implements net.Conn.
+func (c *connection) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	if errors.Is(err, io.EOF) {
+		c.ended.Store(true)
+	}
+	return n, err
+}
+
+// Close sends no farewell to a caller that has hung up. It would cost nearly as much as a lookup.
 func (c *connection) Close() error {
 	defer c.gateway.connections.remove(c)
+	if c.ended.Load() {
+		return c.socket.Close()
+	}
 	return c.Conn.Close()
 }
 
