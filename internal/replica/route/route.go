@@ -5,6 +5,7 @@ package route
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -133,16 +134,15 @@ func (r *Router) answerIfHeld(ctx context.Context, v *follow.View, q *query.Quer
 	}
 }
 
-// awaitHead returns a view of some size. A query that had to wait passes the gate again, since one
-// head may end the waits of thousands.
+// awaitHead returns a view of some size.
 func (r *Router) awaitHead(ctx context.Context, q *query.Query, size kt.Size) (*follow.View, error) {
 	v, err := r.Follower.Await(ctx, 0, 0)
 	if err != nil || v.Size() >= size {
 		return v, err
 	}
-	v, err = r.Follower.Await(ctx, size, follow.LagLimit)
-	if err != nil {
-		return nil, err
-	}
-	return v, r.env.Scheduler.Admit(ctx, q.Class(), admission.TicketOf(ctx).Account())
+	err = r.env.Scheduler.Await(ctx, q.Class(), follow.LagLimit, func(limit time.Duration) (err error) {
+		v, err = r.Follower.Await(ctx, size, limit)
+		return err
+	})
+	return v, err
 }

@@ -148,6 +148,38 @@ func TestSearchesThatWaitHoldUpNoOther(t *testing.T) {
 	}
 }
 
+func TestOneEventWakesOnlyAFewOfATokensRequestsAtOnce(t *testing.T) {
+	const requests = 1000
+	c, event := newCore(t), make(chan struct{})
+	ticket := c.Open(admission.Lookup, edgeToken())
+	waiting, most := 0, 0
+	c.Go(func() { c.sleep(100 * time.Millisecond); close(event) })
+	err := host.Each(c, requests, requests, func(int) error {
+		return c.Await(ticket.Context(ctx), admission.Lookup, 300*time.Millisecond, func(limit time.Duration) error {
+			waiting++
+			most = max(most, waiting)
+			defer func() { waiting-- }()
+			return c.Wait(ctx, event, limit)
+		})
+	})
+	if err != nil || most > requests/10 {
+		t.Errorf("%d waited for the event, and the requests ended with %v", most, err)
+	}
+}
+
+func TestOneTokenFillsOnlyHalfOfTheBacklog(t *testing.T) {
+	c, flooder := newCore(t), edgeToken()
+	c.Go(func() { c.compute(100 * time.Millisecond) })
+	admitted := 0
+	for ; c.Backlogged(flooder) == nil; admitted++ {
+		c.Go(func() { _ = c.Admit(ctx, admission.Lookup, flooder) })
+		c.sleep(time.Microsecond)
+	}
+	if err := c.Backlogged(edgeToken()); err != nil || admitted < 2500 || admitted > 2600 {
+		t.Errorf("after %d of one token's lookups, another's got %v", admitted, err)
+	}
+}
+
 func TestATokensCostlyWorkGoesAfterEveryoneElses(t *testing.T) {
 	for _, class := range []admission.Class{admission.Lookup, admission.Sync, admission.Monitor} {
 		c, greedy := newCore(t), admission.NewAccount(1000, 0)

@@ -85,8 +85,9 @@ func (s *Scheduler) startPacer() {
 
 // pace runs rounds until nothing waits.
 func (s *Scheduler) pace() {
-	for {
+	for last := s.host.Uptime(); ; {
 		s.host.Yield()
+		last = s.countWaits(last)
 		s.gate.release(roundPerCore * time.Duration(s.cores))
 		if !s.gate.empty() {
 			continue
@@ -98,6 +99,15 @@ func (s *Scheduler) pace() {
 			return
 		}
 	}
+}
+
+// countWaits adds a round to the waits of those in the queues, which spares each of them the clock.
+func (s *Scheduler) countWaits(since time.Duration) (now time.Duration) {
+	now = s.host.Uptime()
+	for class := range s.gate.queues {
+		s.stats.waited[class].Add(int64(s.gate.queues[class].length()) * int64(now-since))
+	}
+	return now
 }
 
 // release lets a budget's worth of waiters go on. A class first takes

@@ -107,9 +107,7 @@ func (s *Scheduler) Memory() int64 { return s.memory.capacity }
 
 // await waits for a waiter's place to come up, and withdraws it from q if it does not.
 func (s *Scheduler) await(ctx context.Context, q *queue, w *waiter, patience time.Duration) error {
-	began := s.host.Uptime()
 	err := s.host.Wait(ctx, w.ready, patience)
-	s.stats.waited[w.class].Add(int64(s.host.Uptime() - began))
 	if err == nil || !q.withdraw(w) {
 		return nil
 	}

@@ -118,10 +118,13 @@ func (t *Turn) take() error {
 		if t.resumed {
 			patience = resumePatience
 		}
-		if err := s.await(t.ctx, &s.turns.queue, w, patience); err != nil {
+		began := t.since
+		err := s.await(t.ctx, &s.turns.queue, w, patience)
+		t.since = s.host.Uptime()
+		s.stats.waited[t.class].Add(int64(t.since - began))
+		if err != nil {
 			return err
 		}
-		t.since = s.host.Uptime()
 	}
 	t.holding = true
 	return nil
