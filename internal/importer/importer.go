@@ -18,6 +18,7 @@ import (
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/protocol"
+	"keyferry.example/keyferry/internal/transport/retry"
 	"keyferry.example/keyferry/kt/chain"
 )
 
@@ -122,19 +123,12 @@ func (b *batch) add(r record) {
 }
 
 func (l *loader) send(ctx context.Context, b *batch) error {
-	for start := time.Now(); ; {
-		outcomes, err := l.create(ctx, b.items)
-		if err == nil {
-			return l.count(b, outcomes)
-		}
-		refusal := api.AsError(err)
-		if !refusal.Code.Temporary() || refusal.Code == api.Halted || time.Since(start) > patience {
-			return err
-		}
-		if err := host.Sleep(ctx, host.OS{}, max(refusal.RetryAfter, retryPause)); err != nil {
-			return err
-		}
+	policy := retry.Policy{Pause: retryPause, Patience: patience, If: retry.Passing}
+	outcomes, err := retry.Do(ctx, host.OS{}, policy, func(int) ([]protocol.Outcome, error) { return l.create(ctx, b.items) })
+	if err != nil {
+		return err
 	}
+	return l.count(b, outcomes)
 }
 
 func (l *loader) count(b *batch, outcomes []protocol.Outcome) error {

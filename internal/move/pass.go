@@ -8,6 +8,7 @@ import (
 	"keyferry.example/keyferry/internal/epoch"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/protocol"
+	"keyferry.example/keyferry/internal/transport/retry"
 )
 
 const (
@@ -43,17 +44,14 @@ func (m *mover) startPass(ctx context.Context, pieces []*piece, from epoch.Rank,
 
 // movePiece returns nil once every label in a scan has its tombstone. It gives up only when ctx ends.
 func (m *mover) movePiece(ctx context.Context, scan protocol.Scan, way route) error {
-	for attempt := 0; ; attempt++ {
+	return retry.Run(ctx, m.Host, retry.Policy{Pause: pause}, func(attempt int) error {
 		err := m.tryPiece(ctx, scan, &way, attempt)
-		if err == nil {
-			return nil
+		if err != nil {
+			m.retries.Inc()
+			m.Logger.Debug("moving some labels failed", "error", err)
 		}
-		m.retries.Inc()
-		m.Logger.Debug("moving some labels failed", "error", err)
-		if err := host.Sleep(ctx, m.Host, pause); err != nil {
-			return err
-		}
-	}
+		return err
+	})
 }
 
 // tryPiece soon gives up on a slow write. That costs little: the next try finds those that were made.

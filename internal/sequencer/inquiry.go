@@ -13,6 +13,7 @@ import (
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/protocol"
 	"keyferry.example/keyferry/internal/rpc"
+	"keyferry.example/keyferry/internal/transport/retry"
 	"keyferry.example/keyferry/internal/wire"
 	"keyferry.example/keyferry/kt"
 )
@@ -54,12 +55,8 @@ func (q inquiry) askReplicas(ctx context.Context) (*protocol.Tip, error) {
 	if len(replicas) == 0 {
 		return nil, fmt.Errorf("log %q has no replicas", q.log.Name)
 	}
-	for deadline := q.host.Uptime() + reseedLimit; ; {
-		tip, err := q.agreedTip(ctx, replicas)
-		if err == nil || q.host.Uptime() > deadline || host.Sleep(ctx, q.host, reseedPause) != nil {
-			return tip, err
-		}
-	}
+	policy := retry.Policy{Pause: reseedPause, Patience: reseedLimit}
+	return retry.Do(ctx, q.host, policy, func(int) (*protocol.Tip, error) { return q.agreedTip(ctx, replicas) })
 }
 
 func (q inquiry) agreedTip(ctx context.Context, replicas []*layout.Node) (*protocol.Tip, error) {

@@ -9,6 +9,7 @@ import (
 	"keyferry.example/keyferry/internal/epoch"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/store/checked"
+	"keyferry.example/keyferry/internal/transport/retry"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -134,16 +135,16 @@ const donorLag = 30 * time.Second
 
 // pull returns some epochs from the given one on.
 func (c *cloner) pull(ctx context.Context, d donor, from kt.Size) ([]epoch.Epoch, error) {
-	for start := c.host.Uptime(); c.host.Uptime()-start < donorLag; {
+	behind := fmt.Errorf("%s has not reached epoch %d", d.name, from)
+	policy := retry.Policy{Pause: clonePause, Patience: donorLag, If: func(err error) bool { return errors.Is(err, behind) }}
+	return retry.Do(ctx, c.host, policy, func(int) ([]epoch.Epoch, error) {
 		feed, err := CallDonor(ctx, c.calls(), feedCall, d.name, &feedRequest{epoch.Cursor{Epochs: from, Heads: from}, d.part})
 		if err != nil {
 			return nil, err
-		} else if len(feed.Epochs) > 0 {
-			return feed.Epochs, nil
 		}
-		if err := host.Sleep(ctx, c.host, clonePause); err != nil {
-			return nil, err
+		if len(feed.Epochs) == 0 {
+			return nil, behind
 		}
-	}
-	return nil, fmt.Errorf("%s has not reached epoch %d", d.name, from)
+		return feed.Epochs, nil
+	})
 }

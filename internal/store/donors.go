@@ -7,6 +7,7 @@ import (
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/rpc"
+	"keyferry.example/keyferry/internal/transport/retry"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -25,15 +26,13 @@ const (
 
 // CallDonor makes a call that Donate answers.
 func CallDonor[Q, A any](ctx context.Context, d Donors, m rpc.Method[Q, A], donor string, q *Q) (*A, error) {
-	for attempt := 1; ; attempt++ {
-		answer, err := m.Call(ctx, d.Net, donor, q, cloneLimit<<(attempt-1))
-		if err == nil {
-			return answer, nil
-		}
-		if attempt == cloneAttempts || host.Sleep(ctx, d.Host, clonePause) != nil {
-			return nil, fmt.Errorf("copying from %s: %w", donor, err)
-		}
+	answer, err := retry.Do(ctx, d.Host, retry.Policy{Pause: clonePause, Attempts: cloneAttempts}, func(attempt int) (*A, error) {
+		return m.Call(ctx, d.Net, donor, q, cloneLimit<<attempt)
+	})
+	if err != nil {
+		return nil, fmt.Errorf("copying from %s: %w", donor, err)
 	}
+	return answer, nil
 }
 
 // CopyLog shows add the entries that take a log from one size to another.

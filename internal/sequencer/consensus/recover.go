@@ -9,6 +9,7 @@ import (
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/sequencer/wal"
+	"keyferry.example/keyferry/internal/transport/retry"
 )
 
 // A node cannot tell that its disk is old. So after every start it asks enough peers to meet
@@ -34,18 +35,20 @@ type standing struct {
 }
 
 func (n *Node[Result]) recover(ctx context.Context) error {
-	for attempt := 1; ; attempt++ {
-		log, term, err := n.consultPeers(ctx)
-		if err == nil {
-			return n.adopt(log, term)
-		}
-		if attempt%50 == 0 {
+	const attemptsPerWarning = 50
+	var log *wal.Log
+	var term uint64
+	err := retry.Run(ctx, n.env.Host, retry.Policy{Pause: retryPause}, func(attempt int) (err error) {
+		log, term, err = n.consultPeers(ctx)
+		if err != nil && (attempt+1)%attemptsPerWarning == 0 {
 			n.env.Logger.Warn("still recovering", "cause", err)
 		}
-		if err := host.Sleep(ctx, n.env.Host, retryPause); err != nil {
-			return err
-		}
+		return err
+	})
+	if err != nil {
+		return err
 	}
+	return n.adopt(log, term)
 }
 
 // consultPeers returns a log and a term that honour every promise that this node has ever made.
