@@ -136,6 +136,34 @@ groups:
         annotations:
           summary: "Log {{ $labels.log }} has a witness that Prometheus has not heard from."
 
+      # The replicas report this, since the auditor's own metrics belong to another organisation.
+      - record: keyferry:audit_lag_seconds
+        expr: >-
+          min by (log) ((keyferry_audit_lag_seconds and on (instance) keyferry_replica_serving == 1)
+          * on (instance) group_left (log) keyferry:node)
+      - record: keyferry:audit_max_lag_seconds
+        expr: min by (log) (keyferry_audit_max_lag_seconds * on (instance) group_left (log) keyferry:node)
+
+      - alert: KeyferryAuditorLags
+        expr: keyferry:audit_lag_seconds > 300
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The auditor of log {{ $labels.log }} is {{ $value | humanizeDuration }} behind."
+
+      - alert: KeyferryAuditExpires
+        expr: keyferry:audit_lag_seconds > keyferry:audit_max_lag_seconds / 4
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "The auditor of log {{ $labels.log }} has used a quarter of its greatest lag. At all of it, the log refuses every phone."
+
+      - alert: KeyferryAuditRefused
+        expr: increase(keyferry_auditor_refusals_total[15m]) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "The auditor {{ $labels.instance }} was shown entries that break the rules, or a fork."
+
       - alert: KeyferryCertificateExpires
         expr: keyferry_node_certificate_expiry_seconds - time() < 30 * 86400
         labels: {severity: ticket}

@@ -410,3 +410,28 @@ tests:
         expr: *firing
         exp_samples:
           - {labels: '{alertname="KeyferryOtherFinalHead", instance="r"}', value: 1}
+
+  - name: the auditor keeps up, refuses an entry, and falls ever further behind
+    interval: 1m
+    input_series:
+      - {series: 'up{instance="a", job="keyferry"}', values: 1x60}
+      - {series: 'keyferry_node_ready{instance="a", node="a", role="replica", log="new"}', values: 1x60}
+      - {series: 'keyferry_replica_serving{instance="a"}', values: 1x60}
+      - {series: 'keyferry_replica_head_age_seconds{instance="a"}', values: 1x60}
+      - {series: 'keyferry_audit_max_lag_seconds{instance="a"}', values: 7200x60}
+      - {series: 'keyferry_audit_lag_seconds{instance="a"}', values: 1x9 60+60x50}
+      - {series: 'keyferry_auditor_refusals_total{instance="x"}', values: 0x9 1x50}
+    promql_expr_test:
+      - eval_time: 9m
+        expr: *firing
+        exp_samples: []
+      - eval_time: 18m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="KeyferryAuditRefused", instance="x"}', value: 1}
+          - {labels: '{alertname="KeyferryAuditorLags"}', value: 1}
+      - eval_time: 45m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="KeyferryAuditExpires"}', value: 1}
+          - {labels: '{alertname="KeyferryAuditorLags"}', value: 1}

@@ -36,6 +36,7 @@ func (a *app) settingFlags(flags *pflag.FlagSet) *drill.Setting {
 	flags.IntVar(&s.Shape.Movers, "movers", 1, "own cluster: movers")
 	flags.IntVar(&s.Shape.Cores, "cores", min(runtime.NumCPU(), 4), "own cluster: cores for each node")
 	flags.DurationVar(&s.Shape.Period, "period", time.Second, "own cluster: time between heads")
+	flags.BoolVar(&s.Shape.Audited, "audited", false, "own cluster: put the new log in third-party auditing mode, and run its auditor")
 	suiteFlag(flags, &s.Shape.Suite)
 	memoryFlag(flags, &s.Shape.Memory)
 	return s

@@ -81,7 +81,7 @@ func Run(ctx context.Context, out io.Writer) (summary Summary, err error) {
 
 // build starts the cluster and hands out the phones.
 func (s *stage) build(ctx context.Context) (err error) {
-	if s.cluster, err = local.Up(ctx, s.dir, local.Shape{}); err != nil {
+	if s.cluster, err = local.Up(ctx, s.dir, local.Shape{Audited: true}); err != nil {
 		return err
 	}
 	key, err := s.cluster.OperatorKey()

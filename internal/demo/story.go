@@ -48,6 +48,7 @@ func (s *stage) open(ctx context.Context) error {
 		return err
 	}
 	s.say("Two logs are running on this machine, as %d processes: the old one, and an empty new one with other keys and other cryptography.", len(s.cluster.Layout().Nodes()))
+	s.say("The new one also has an auditor: an outsider who sees no name and no key, but checks that the log only grows, and signs its heads too.")
 	if err := populate(ctx, s.mover); err != nil {
 		return err
 	}
@@ -134,7 +135,7 @@ func (s *stage) migrate(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	s.say("All %d have moved. Bob looks Alice up, follows her tombstone, and verifies %q in the new log.", done.Moved, found.Value)
+	s.say("All %d have moved. Bob looks Alice up, follows her tombstone, and verifies %q in the new log, under both its signature and the auditor's.", done.Moved, found.Value)
 	return nil
 }
 

@@ -1,0 +1,94 @@
+package client_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/client"
+	"keyferry.example/keyferry/kt"
+	"keyferry.example/keyferry/kt/chain"
+	"keyferry.example/keyferry/kt/kttest"
+)
+
+var auditorKey = kt.NewSigningKey(kt.Ed25519, [32]byte{'a'})
+
+func trustingTheAuditor(o *client.Options) { o.Auditors = [][]byte{auditorKey.Public()} }
+
+// moveToAudited moves everything to an audited log. The network that it returns has an honest auditor
+// catch up before each request, as far as the rules let it.
+func (d *directory) moveToAudited(auditing kt.Auditing) network {
+	old, next := d.logs[0], &testLog{Log: kttest.New(kt.Ed25519, 1, window)}
+	auditing.Key = auditorKey.Public()
+	next.Config.Auditor = &auditing
+	next.Commit(d.now().Sub(kttest.Start))
+	d.logs = append(d.logs, next)
+	old.record(chain.TopicSuccessor, old, introduction(next, 1))
+	d.finish()
+	var audit kt.Audit
+	return func(_ string, _ *api.Request, deliver func() (*api.Reply, error)) (*api.Reply, error) {
+		d.mu.Lock()
+		for audit.Log.Size < next.Size() {
+			later, err := audit.Next(next.AuditorUpdate(kt.Position(audit.Log.Size)))
+			if err != nil || later.Log.Root() != next.At(later.Log.Size).Head().Root {
+				break
+			}
+			audit = later
+		}
+		next.ShowAudit(auditorKey.SignAudit(next.Config, audit.Last.Timestamp, audit.Log.Size, audit.Log.Root()))
+		d.mu.Unlock()
+		return deliver()
+	}
+}
+
+func TestContactsAreMonitoredUnlessTheAppTrustsTheAuditor(t *testing.T) {
+	for name, c := range map[string]struct {
+		auditing           kt.Auditing
+		trusted, monitored bool
+	}{
+		"trusted":        {kt.Auditing{MaxLag: day}, true, false},
+		"not named":      {kt.Auditing{MaxLag: day}, false, true},
+		"an endless lag": {kt.Auditing{MaxLag: 365 * day}, true, true},
+		"a late start":   {kt.Auditing{MaxLag: day, Start: 1}, true, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			run(t, func(t *testing.T, d *directory) {
+				p := d.phone()
+				if c.trusted {
+					p = d.phone(trustingTheAuditor)
+				}
+				p.network = d.moveToAudited(c.auditing)
+				d.pass(time.Minute, 4)
+				d.set("bob", "key")
+				_, err := p.Lookup(t.Context(), []byte("bob"))
+				check(t, err)
+				d.logs[1].Remove([]byte("bob"), 0)
+				d.pass(time.Hour, 20)
+				p.restart()
+				var lie *client.MisbehaviorError
+				if _, err := p.Monitor(t.Context()); errors.As(err, &lie) != c.monitored {
+					t.Errorf("monitoring gave %v", err)
+				}
+			})
+		})
+	}
+}
+
+// The auditor stops at a removal, so the log has only the greatest lag left to answer anybody in.
+func TestALogThatRemovesAVersionRunsOutOfAuditedHeads(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		p := d.phone(trustingTheAuditor)
+		p.network = d.moveToAudited(kt.Auditing{MaxLag: day})
+		d.set("bob", "forged")
+		d.logs[1].Remove([]byte("bob"), 0)
+		d.pass(day-time.Minute, 3)
+		_, err := p.Lookup(t.Context(), []byte("carol"))
+		check(t, err)
+		d.pass(2*time.Minute, 1)
+		var refused *client.RefusedError
+		if _, err := p.Lookup(t.Context(), []byte("carol")); !errors.As(err, &refused) {
+			t.Errorf("past the greatest lag: %v", err)
+		}
+	})
+}
