@@ -106,11 +106,12 @@ func (s *Store) warmPart(ctx context.Context, l *layer, part int) error {
 	if !s.caches(l, part) {
 		return nil
 	}
-	buf := make([]byte, min(l.parts[part].to-l.parts[part].from, checked.Stretch))
+	buf := checked.Borrow()
+	defer buf.Return()
 	// A layer that a merge replaces needs no more, and the merge has warmed its successor.
-	for at := l.parts[part]; at.from < at.to && !l.replaced.Load(); at.from += int64(len(buf)) {
+	for at := l.parts[part]; at.from < at.to && !l.replaced.Load(); at.from += checked.Stretch {
 		start := s.host.Uptime()
-		if err := l.cache(buf, at, part < busyParts); err != nil {
+		if err := l.cache(buf[:], at, part < busyParts); err != nil {
 			return s.fail(err)
 		}
 		if s.sealed.Load() {
@@ -125,10 +126,11 @@ func (s *Store) warmPart(ctx context.Context, l *layer, part int) error {
 
 // warmNew readies a layer that was just written for lookups.
 func (s *shelf) warmNew(l *layer) (err error) {
-	buf := make([]byte, min(len(l.mapped), checked.Stretch))
+	buf := checked.Borrow()
+	defer buf.Return()
 	for part, at := range l.parts[:busyParts] {
-		for ; err == nil && at.from < at.to && s.caches(l, part); at.from += int64(len(buf)) {
-			err = l.cache(buf, at, true)
+		for ; err == nil && at.from < at.to && s.caches(l, part); at.from += checked.Stretch {
+			err = l.cache(buf[:], at, true)
 		}
 	}
 	return err

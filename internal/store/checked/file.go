@@ -62,7 +62,8 @@ const Stretch = 2 << 20
 
 // Scrub reads a file that ends in Writer.Sum, and verifies that.
 func Scrub(file host.File, name string, size int64, pace Pace) error {
-	buf, sum := make([]byte, max(min(size, Stretch), Overhead)), uint32(0)
+	buf, sum := Borrow(), uint32(0)
+	defer buf.Return()
 	end := max(size-Overhead, 0)
 	for at := int64(0); at < end; at += Stretch {
 		part := buf[:min(end-at, Stretch)]
@@ -77,7 +78,7 @@ func Scrub(file host.File, name string, size int64, pace Pace) error {
 	if err := Read(file, name, buf[:Overhead], end); err != nil {
 		return err
 	}
-	if sum != binary.LittleEndian.Uint32(buf) {
+	if sum != binary.LittleEndian.Uint32(buf[:]) {
 		return Damaged("%s has a wrong checksum", name)
 	}
 	return nil
@@ -96,6 +97,7 @@ type Writer struct {
 	file host.File
 	err  error
 
+	room    *Buffer // behind buf, until the file is closed
 	buf     []byte
 	flushed int64
 	sum     uint32 // of what is flushed
@@ -116,7 +118,8 @@ func Replace(disk host.Disk, name string, fill func(*Writer) error) error {
 // Create starts a file. The caller must end with Commit or Abort.
 func Create(disk host.Disk, name string) (*Writer, error) {
 	file, err := disk.Create(name + Unfinished)
-	return &Writer{disk: disk, name: name, file: file}, err
+	room := Borrow()
+	return &Writer{disk: disk, name: name, file: file, room: room, buf: room[:0]}, err
 }
 
 // Offset returns the length of the file so far.
@@ -162,8 +165,16 @@ func (w *Writer) Commit() error {
 	if w.err != nil {
 		return errors.Join(w.err, w.Abort())
 	}
-	return errors.Join(w.file.Close(), w.disk.Sync())
+	return errors.Join(w.close(), w.disk.Sync())
 }
 
 // Abort removes what was written.
-func (w *Writer) Abort() error { return errors.Join(w.file.Close(), w.disk.Remove(w.name+Unfinished)) }
+func (w *Writer) Abort() error { return errors.Join(w.close(), w.disk.Remove(w.name+Unfinished)) }
+
+func (w *Writer) close() error {
+	if w.room != nil {
+		w.room.Return()
+		w.room, w.buf = nil, nil
+	}
+	return w.file.Close()
+}
