@@ -129,7 +129,7 @@ func (o Operator) recordErasures(ctx context.Context, sealed *layout.Log, labels
 	}
 	record := chain.Value{Kind: chain.KindRecord, Bytes: wire.Append(nil, hashes)}.Encode()
 	for _, later := range o.Layout().After(sealed.Name) {
-		err := o.appendErasures(ctx, later, sealed.ID(), record)
+		err := o.AppendErasures(ctx, later, sealed.ID(), record)
 		if !api.Is(err, api.Unfinished) { // as it is if that log is sealed too
 			return err
 		}
@@ -137,9 +137,9 @@ func (o Operator) recordErasures(ctx context.Context, sealed *layout.Log, labels
 	return api.Errorf(api.Invalid, "the cluster file has no running log after it")
 }
 
-// appendErasures gives a record the first free number. It tries a number only once the one before
+// AppendErasures gives a record the first free number. It tries a number only once the one before
 // is taken, so operators who race leave no gap.
-func (o Operator) appendErasures(ctx context.Context, log *layout.Log, sealed kt.Hash, record []byte) error {
+func (o Operator) AppendErasures(ctx context.Context, log *layout.Log, sealed kt.Hash, record []byte) error {
 	number, err := o.countErasures(ctx, log, sealed)
 	if err != nil {
 		return err

@@ -93,11 +93,11 @@ func (o Operator) checkReady(ctx context.Context, logs pair) error {
 		return err
 	}
 	if before := o.Layout().Log(logs.from.Predecessor); before != nil {
-		_, err := o.Read(ctx, logs.from.Name, chain.TopicFinal.Label(before.ID()))
-		if api.Is(err, api.NotFound) {
-			return api.Errorf(api.Unfinished, "log %q must be sealed before %q moves", before.Name, logs.from.Name)
-		} else if err != nil {
+		inCharge, err := o.HasTakenOver(ctx, logs.from)
+		if err != nil {
 			return err
+		} else if !inCharge {
+			return api.Errorf(api.Unfinished, "log %q must be sealed before %q moves", before.Name, logs.from.Name)
 		}
 	}
 	// Only a log that is serving can tell that a label is absent.
@@ -107,15 +107,34 @@ func (o Operator) checkReady(ctx context.Context, logs pair) error {
 	return nil
 }
 
+// CheckBounds refuses a log that phones would not follow, if their app ships the first one.
+func CheckBounds(first, to *layout.Log) error { return checkBounds(pair{first, to}) }
+
+// HasTakenOver reports whether a log records the end of its predecessor, by a seal or by a recovery.
+func (o Operator) HasTakenOver(ctx context.Context, log *layout.Log) (bool, error) {
+	for _, label := range [][]byte{chain.TopicFinal.Label(o.Layout().Log(log.Predecessor).ID()), chain.TopicRecovery.Label(log.ID())} {
+		_, err := o.Read(ctx, log.Name, label)
+		if !api.Is(err, api.NotFound) {
+			return err == nil, err
+		}
+	}
+	return false, nil
+}
+
 // Introduction returns the record in which a log names its successor.
 func Introduction(from, to *layout.Log) (protocol.Item, error) {
+	record, err := AsSuccessor(to).Encode()
+	return protocol.RecordItem(chain.TopicSuccessor, from.ID(), record), err
+}
+
+// AsSuccessor returns what phones need in order to use a log.
+func AsSuccessor(to *layout.Log) chain.Successor {
 	successor := chain.Successor{Configuration: to.Configuration}
 	replicas := layout.ReplicasOf(to.Sample(0, maxURLs))
 	for _, replica := range replicas[:min(len(replicas), maxURLs)] {
 		successor.URLs = append(successor.URLs, replica.URL())
 	}
-	record, err := successor.Encode()
-	return protocol.RecordItem(chain.TopicSuccessor, from.ID(), record), err
+	return successor
 }
 
 // introduce publishes the successor's configuration in the old log.

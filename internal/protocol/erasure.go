@@ -52,3 +52,9 @@ func ErasuresLabel(sealed kt.Hash, number int) []byte {
 
 // IsErasuresLabel reports whether a label is reserved for a record of Erasures.
 func IsErasuresLabel(label []byte) bool { return bytes.HasPrefix(label, erasuresPrefix) }
+
+// ErasuresAbout returns the sealed log that a record of Erasures is about, given its label.
+func ErasuresAbout(label []byte) (sealed kt.Hash) {
+	copy(sealed[:], bytes.TrimPrefix(label, erasuresPrefix))
+	return sealed
+}

@@ -55,7 +55,8 @@ func (w *writer) predecessorReplicas() []string {
 	return place.Counterparts(place.Cluster.Log(place.Log.Predecessor))
 }
 
-// watchPredecessor opens the gate for good once this log records the previous one's final head.
+// watchPredecessor opens the gate for good once this log records the previous one's final head,
+// or the notice that ends it.
 func (w *writer) watchPredecessor(ctx context.Context) error {
 	for wait := resubmit; ; {
 		place := w.cell.Place()
@@ -64,6 +65,9 @@ func (w *writer) watchPredecessor(ctx context.Context) error {
 			return nil
 		}
 		_, err := w.serveReadRecord(ctx, &protocol.Labels{Each: [][]byte{chain.TopicFinal.Label(before.ID())}})
+		if api.Is(err, api.NotFound) {
+			_, err = w.serveReadRecord(ctx, &protocol.Labels{Each: [][]byte{chain.TopicRecovery.Label(place.Log.ID())}})
+		}
 		if err == nil {
 			w.predecessorSealed.Store(true)
 			return nil

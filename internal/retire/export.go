@@ -85,6 +85,11 @@ func (d *retirement) newWriter(ctx context.Context) (*archive.Writer, error) {
 	return archive.NewWriter(config, archive.Index{Sealed: proofs[0], Successor: proofs[1]})
 }
 
+// Publish puts files in an archive's folder, each whole or not at all.
+func (o Operator) Publish(dir string, files ...archive.File) error {
+	return o.store(folder(dir), files...)
+}
+
 // store returns once the files, and the folders that lead to them, are on disk.
 func (o Operator) store(out folder, files ...archive.File) error {
 	err := host.Each(o.Host, len(files), syncers, func(i int) error { return out.put(files[i].Name, files[i].Content) })

@@ -55,7 +55,8 @@ func (o Operator) findHome(ctx context.Context, log *layout.Log) (*layout.Log, e
 		} else if later.Predecessor == log.Name {
 			return later, nil
 		}
-		if final, err := o.read(ctx, later, chain.TopicFinal.Label(cluster.Log(later.Predecessor).ID())); final != nil || err != nil {
+		inCharge, err := o.logs().HasTakenOver(ctx, later)
+		if inCharge || err != nil {
 			return later, err
 		}
 	}

@@ -24,25 +24,29 @@ var ErrNoStore = errors.New("the folder holds no replica's store")
 // recomputes every stored hash from the leaves, every commitment from its value, the digests from
 // the records and the log tree from its entries, and compares them with the last head.
 func Check(h host.Host, disk host.Disk, workers int) (Report, error) {
-	names, err := ownFiles(disk)
-	names = slices.DeleteFunc(names, isUnfinished)
-	switch {
-	case err != nil:
-		return Report{}, err
-	case len(names) == 0:
-		return Report{}, ErrNoStore
-	case !slices.Contains(names, manifestFile):
-		return Report{}, errUnfinished
-	}
-	m, err := readManifest(disk)
-	if err != nil {
-		return Report{}, err
-	}
-	s, err := load(h, disk, Config{Bits: m.bits, Range: m.held, Workers: workers}, names, false)
+	s, err := openReadOnly(h, disk, workers)
 	if err != nil {
 		return Report{}, err
 	}
 	return s.report(), errors.Join(s.verify(), s.Close())
+}
+
+func openReadOnly(h host.Host, disk host.Disk, workers int) (*Store, error) {
+	names, err := ownFiles(disk)
+	names = slices.DeleteFunc(names, isUnfinished)
+	switch {
+	case err != nil:
+		return nil, err
+	case len(names) == 0:
+		return nil, ErrNoStore
+	case !slices.Contains(names, manifestFile):
+		return nil, errUnfinished
+	}
+	m, err := readManifest(disk)
+	if err != nil {
+		return nil, err
+	}
+	return load(h, disk, Config{Bits: m.bits, Range: m.held, Workers: workers}, names, false)
 }
 
 func (s *Store) verify() error {

@@ -108,6 +108,9 @@ func (r *Record) find(v kt.Version, wanted parts) piece {
 	return r.table.piece(r.id.key(v, wanted))
 }
 
+// Label returns the label itself.
+func (r *Record) Label() []byte { return r.label }
+
 // Count returns the number of versions.
 func (r *Record) Count() int { return int(r.count) }
 

@@ -1,0 +1,58 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+
+	"keyferry.example/keyferry/internal/epoch"
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/store/checked"
+	"keyferry.example/keyferry/kt"
+)
+
+// Survivor is the store of a replica that has stopped for good. Reading it changes nothing on disk.
+type Survivor struct{ store *Store }
+
+// OpenSurvivor opens a store that no process has open, and checks its log tree against its last head.
+// That head's signature is the caller's to check.
+func OpenSurvivor(h host.Host, disk host.Disk, workers int) (*Survivor, error) {
+	s, err := openReadOnly(h, disk, workers)
+	if err != nil {
+		return nil, err
+	}
+	if s.Head() == nil {
+		return nil, errors.Join(errors.New("the replica never had a head"), s.Close())
+	}
+	if err := s.verifyLog(checked.Unpaced); err != nil {
+		return nil, errors.Join(err, s.Close())
+	}
+	return &Survivor{s}, nil
+}
+
+// Close releases the files.
+func (v *Survivor) Close() error { return v.store.Close() }
+
+// Range returns the partitions that it holds.
+func (v *Survivor) Range() epoch.Range { return v.store.config.Range }
+
+// Head returns its last head.
+func (v *Survivor) Head() *epoch.Head { return v.store.Head() }
+
+// Log returns the log tree. Check Err after using it.
+func (v *Survivor) Log() kt.LogReader { return v.store.Log() }
+
+// Err returns the damage that has ended its use.
+func (v *Survivor) Err() error { return v.store.Err() }
+
+// Verify checks one partition against the last head, as Check does.
+func (v *Survivor) Verify(p epoch.Partition) error {
+	if !v.Range().Contains(p) {
+		return fmt.Errorf("this store does not hold partition %d", p)
+	}
+	return v.store.partitions[p-v.Range().First].content.Load().verify()
+}
+
+// Scan shows visit each label that a partition had at a size. The record is valid only during the visit.
+func (v *Survivor) Scan(p epoch.Partition, size kt.Size, visit func(hash epoch.LabelHash, label []byte, r *Record)) error {
+	return v.store.ScanLabels(v.store.Bits(), p, size, func(hash epoch.LabelHash, r *Record) { visit(hash, r.record.Label(), r) })
+}
