@@ -62,7 +62,7 @@ func New(env *role.Env, o Options) (*Server, error) {
 	s.router = route.New(env, route.Options{
 		Configuration: config, Follower: s.follower, Read: read.New(config, s.follower, held, proofBytes),
 		Placement: o.Placement,
-		Suspects:  &rpc.Suspects{Host: env.Host}, Holds: held.holds, Holders: held.holders,
+		Peers:     &rpc.Peers{Host: env.Host}, Holds: held.holds, Holders: held.holders,
 	})
 	held.excerpt = s.fetchExcerpt
 	protocol.Ask.HandleFrom(env.Mux, s.router.ServeAsk)

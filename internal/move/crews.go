@@ -20,7 +20,7 @@ type route struct{ from, to *layout.Cell }
 
 // crews shares the work out. Evaluating the VRF is most of it, and a slow cell gets less.
 type crews struct {
-	suspects rpc.Suspects
+	peers rpc.Peers
 
 	mu   sync.Mutex
 	busy map[string]int // rehearsals under way, by the first replica that each needs
@@ -39,7 +39,7 @@ func (c *crews) choose(log *layout.Log, crew int, partitions epoch.Range, rehear
 	turn := draw() % len(cells)
 	cells = slices.Concat(cells[turn:], cells[:turn])
 	sound := slices.DeleteFunc(slices.Clone(cells), func(cell *layout.Cell) bool {
-		return slices.ContainsFunc(layout.Names(cell.Holders(partitions)), func(name string) bool { return c.suspects.Avoid(name, rpc.AnyWait) })
+		return slices.ContainsFunc(layout.Names(cell.Holders(partitions)), func(name string) bool { return c.peers.Avoid(name, rpc.AnyWait) })
 	})
 	if 2*len(sound) < len(cells) { // the trouble is the log's, such as a lost leader
 		sound = cells
@@ -70,6 +70,6 @@ func (c *crews) judge(replica string, err error) error {
 	if err != nil { // whatever the reason, another replica may do better
 		outcome = api.Errorf(api.Unavailable, "%v", err)
 	}
-	_ = c.suspects.Judge(context.Background(), replica, outcome)
+	_ = c.peers.Judge(context.Background(), replica, outcome)
 	return err
 }

@@ -45,7 +45,7 @@ func RunMover(ctx context.Context, env *role.Env) error {
 	}
 	m := &mover{
 		Env:     env,
-		crews:   crews{suspects: rpc.Suspects{Host: env.Host}, busy: map[string]int{}},
+		crews:   crews{peers: rpc.Peers{Host: env.Host}, busy: map[string]int{}},
 		moved:   counter("keyferry_mover_labels_total", "Labels that this mover copied and tombstoned."),
 		retries: counter("keyferry_mover_retries_total", "Steps of the move that failed and were taken again."),
 	}

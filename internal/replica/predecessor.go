@@ -39,7 +39,7 @@ func (w *writer) gate(ctx context.Context, changes []*change) error {
 	for _, c := range changes {
 		labels.Each = append(labels.Each, c.label)
 	}
-	left, err := protocol.Left.CallBest(ctx, w.env.Net, w.cell.Suspects(), w.predecessorReplicas(), &labels, leftLimit)
+	left, err := protocol.Left.CallBest(ctx, w.env.Net, w.cell.Peers(), w.predecessorReplicas(), &labels, leftLimit)
 	if err != nil || len(*left) != len(changes) {
 		return api.Errorf(api.Unavailable, "the previous log did not say where the label lives")
 	}

@@ -96,7 +96,7 @@ func (r *Replica) assemble(locator *cell.Locator, config *kt.Configuration, o Op
 	}
 	r.router = route.New(r.env, route.Options{
 		Configuration: config, Follower: r.follower, Read: reads, Placement: o.Placement,
-		Suspects: r.cell.Suspects(), Holds: r.holdings.holds, Holders: r.holdings.holders, Update: r.writer.update,
+		Peers: r.cell.Peers(), Holds: r.holdings.holds, Holders: r.holdings.holders, Update: r.writer.update,
 	})
 	return nil
 }

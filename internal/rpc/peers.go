@@ -10,8 +10,8 @@ import (
 	"keyferry.example/keyferry/internal/transport/peer"
 )
 
-// Suspects is package peer on a node's clock: it chooses among nodes that can all answer a call.
-type Suspects struct {
+// Peers is package peer on a node's clock: it chooses among nodes that can all answer a call.
+type Peers struct {
 	Host  host.Host
 	table peer.Table
 	timer peer.Timer
@@ -19,7 +19,7 @@ type Suspects struct {
 
 // Choose returns the first of some nodes that is not clearly slower than another. It returns to
 // those that were tried only when there is no other, and then to the one that was tried longest ago.
-func (p *Suspects) Choose(nodes, tried []string) string {
+func (p *Peers) Choose(nodes, tried []string) string {
 	for ; ; tried = tried[1:] {
 		chosen := p.table.Choose(p.Host.Uptime(), p.timer.Usual(), func(yield func(string) bool) {
 			for _, node := range nodes {
@@ -35,12 +35,12 @@ func (p *Suspects) Choose(nodes, tried []string) string {
 }
 
 // Slower reports whether a node has failed, or is expected to take longer than limit.
-func (p *Suspects) Slower(node string, limit time.Duration) bool {
+func (p *Peers) Slower(node string, limit time.Duration) bool {
 	return p.table.Expected(node, p.Host.Uptime()) > limit
 }
 
 // Time makes a call that a lookup waits for, and notes how long the node took over it.
-func (p *Suspects) Time(ctx context.Context, node string, call func() error) error {
+func (p *Peers) Time(ctx context.Context, node string, call func() error) error {
 	began := p.Host.Uptime()
 	timed := p.table.Begin(node, began)
 	err := call()
@@ -52,7 +52,7 @@ func (p *Suspects) Time(ctx context.Context, node string, call func() error) err
 }
 
 // Judge notes how any other call went, and returns its error.
-func (p *Suspects) Judge(ctx context.Context, node string, err error) error {
+func (p *Peers) Judge(ctx context.Context, node string, err error) error {
 	p.table.Report(node, p.Host.Uptime(), outcome(ctx, err))
 	return err
 }
@@ -71,13 +71,13 @@ func outcome(ctx context.Context, err error) peer.Outcome {
 const AnyWait = time.Hour
 
 // Avoid is Slower for a caller that sends no probes of its own, so it says no now and then.
-func (p *Suspects) Avoid(node string, limit time.Duration) bool {
+func (p *Peers) Avoid(node string, limit time.Duration) bool {
 	return p.table.Avoid(node, p.Host.Uptime(), limit)
 }
 
 // CallBest makes the call on one node after another, as peers chooses, until one answers or refuses
 // for good, or each has been tried.
-func (m Method[Q, A]) CallBest(ctx context.Context, net Network, peers *Suspects, nodes []string, q *Q, limit time.Duration) (a *A, err error) {
+func (m Method[Q, A]) CallBest(ctx context.Context, net Network, peers *Peers, nodes []string, q *Q, limit time.Duration) (a *A, err error) {
 	err = api.Errorf(api.Unavailable, "no node answers %s", m.Name)
 	for tried := []string(nil); len(tried) < len(nodes) && ctx.Err() == nil && api.AsError(err).Code.Temporary(); {
 		node := peers.Choose(nodes, tried)

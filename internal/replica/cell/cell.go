@@ -30,7 +30,7 @@ type Cell struct {
 	*Locator
 	env      *role.Env
 	local    Local
-	suspects *rpc.Suspects
+	peers    *rpc.Peers
 	tops     *topCache
 	bottoms  *bottomCache
 	shuttles sync.Map // a route to its *shuttle
@@ -38,7 +38,7 @@ type Cell struct {
 
 // New returns a replica's Cell, and starts answering its mates. It caches about budget bytes of their answers.
 func New(env *role.Env, locator *Locator, local Local, budget int64) *Cell {
-	c := &Cell{Locator: locator, env: env, local: local, suspects: &rpc.Suspects{Host: env.Host}}
+	c := &Cell{Locator: locator, env: env, local: local, peers: &rpc.Peers{Host: env.Host}}
 	tops, topBytes := topsWithin(budget/3*2, locator.Place().Log.PartitionBits.All().Len())
 	c.tops, c.bottoms = newTopCache(tops), newBottomCache(budget-topBytes)
 	for _, lane := range []Lane{Urgent, Background} {
@@ -50,8 +50,8 @@ func New(env *role.Env, locator *Locator, local Local, budget int64) *Cell {
 	return c
 }
 
-// Suspects returns how quick each peer has lately been.
-func (c *Cell) Suspects() *rpc.Suspects { return c.suspects }
+// Peers returns how quick each peer has lately been.
+func (c *Cell) Peers() *rpc.Peers { return c.peers }
 
 // each runs a peer's jobs on some tasks. Those of its monitoring wait for processors that lookups leave idle.
 func (c *Cell) each(ctx context.Context, lane Lane, jobs, tasks int, job func(int) error) error {
@@ -85,7 +85,7 @@ func (c *Cell) try(ctx context.Context, r epoch.Range, patience Patience, slow t
 }
 
 func (c *Cell) choose(cells []*layout.Cell, from int, r epoch.Range, slow time.Duration) int {
-	avoid := func(n *layout.Node) bool { return c.suspects.Avoid(n.Name, slow) }
+	avoid := func(n *layout.Node) bool { return c.peers.Avoid(n.Name, slow) }
 	for i := range cells {
 		if at := (from + i) % len(cells); !slices.ContainsFunc(cells[at].Holders(r), avoid) {
 			return at
@@ -103,7 +103,7 @@ func Ask[Q, A any](ctx context.Context, c *Cell, m rpc.Method[Q, A], serve func(
 		return serve(ctx, q)
 	}
 	a, err := m.Call(ctx, c.env.Net, node, q, limit)
-	return a, c.suspects.Judge(ctx, node, err)
+	return a, c.peers.Judge(ctx, node, err)
 }
 
 // Group is the things, by index, that one replica holds.

@@ -22,7 +22,7 @@ func (r *Reader) fetch(bits epoch.Bits) error {
 	slow := patience[r.lane][0] / 2
 	errands, failed := make([]errand, 0, 8), []int(nil)
 	for _, g := range split(c.Place().Own(), r.remote, partition) {
-		if c.suspects.Slower(g.Holder.Name, slow) {
+		if c.peers.Slower(g.Holder.Name, slow) {
 			failed = append(failed, g.Members...)
 			r.probe(g)
 		} else {
@@ -63,7 +63,7 @@ func (r *Reader) send(g Group) errand {
 func (r *Reader) receive(e errand, bits epoch.Bits, limit time.Duration) error {
 	answers, index, err := e.ticket.Wait(r.ctx, limit)
 	if err != nil {
-		return r.cell.suspects.Judge(r.ctx, e.Holder.Name, err)
+		return r.cell.peers.Judge(r.ctx, e.Holder.Name, err)
 	}
 	for i, answer := range answers[index] {
 		s := &r.searches[e.Members[i]]

@@ -99,7 +99,7 @@ func (c *Cell) call(to route, asked *blobs) (answers *blobs, err error) {
 	if to.lane != Urgent || to.tops || to.mate == c.env.Self.Name {
 		return Ask(ctx, c, method, serve, to.mate, asked, limit)
 	}
-	err = c.suspects.Time(ctx, to.mate, func() (err error) {
+	err = c.peers.Time(ctx, to.mate, func() (err error) {
 		answers, err = method.Call(ctx, c.env.Net, to.mate, asked, limit)
 		return err
 	})

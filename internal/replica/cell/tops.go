@@ -113,7 +113,7 @@ func (g *gathering) ask(holder string, q *rootsRequest, limit time.Duration) (sh
 	}
 	answers, index, err := c.shuttle(route{holder, g.lane, true}).Join(g.ctx, blobs{wire.Append(nil, q)}, limit)
 	if err != nil {
-		return nil, c.suspects.Judge(g.ctx, holder, err)
+		return nil, c.peers.Judge(g.ctx, holder, err)
 	}
 	if wire.Parse(answers[index][0], &share) != nil || !share.fits(len(q.entries), c.Place().Log.PartitionBits.All()) {
 		return nil, api.Errorf(api.Unavailable, "%s gave roots that were not asked for", holder)

@@ -44,7 +44,7 @@ type Target interface {
 type Reader struct {
 	env     *role.Env
 	locator *cell.Locator
-	peers   rpc.Suspects
+	peers   rpc.Peers
 	current atomic.Pointer[Target] // the last to have been given every record
 
 	turn   *host.Slots // guards what follows
@@ -54,7 +54,7 @@ type Reader struct {
 
 // NewReader returns a Reader that has read nothing.
 func NewReader(env *role.Env, locator *cell.Locator) *Reader {
-	return &Reader{env: env, locator: locator, peers: rpc.Suspects{Host: env.Host}, turn: host.NewSlots(env.Host, 1, mostQueued)}
+	return &Reader{env: env, locator: locator, peers: rpc.Peers{Host: env.Host}, turn: host.NewSlots(env.Host, 1, mostQueued)}
 }
 
 // Await returns once the target has been synced, at any time. Until then it must serve no value

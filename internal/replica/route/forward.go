@@ -68,7 +68,7 @@ func (r *Router) scatter(ctx context.Context, v *follow.View, queries []*query.Q
 ) error {
 	var shares []share
 	for _, member := range members {
-		holder := r.Suspects.Choose(layout.Names(r.Holders(v, queries[member])), tried)
+		holder := r.Peers.Choose(layout.Names(r.Holders(v, queries[member])), tried)
 		i := slices.IndexFunc(shares, func(s share) bool { return s.holder == holder })
 		if i < 0 {
 			i, shares = len(shares), append(shares, share{holder: holder})
@@ -80,9 +80,9 @@ func (r *Router) scatter(ctx context.Context, v *follow.View, queries []*query.Q
 		call := func() error { return ask(s.holder, s.members, patience[0]) }
 		var err error
 		if len(queries) == 1 && queries[0].Op == api.OpSearch {
-			err = r.Suspects.Time(ctx, s.holder, call)
+			err = r.Peers.Time(ctx, s.holder, call)
 		} else {
-			err = r.Suspects.Judge(ctx, s.holder, call())
+			err = r.Peers.Judge(ctx, s.holder, call())
 		}
 		if err == nil || len(patience) == 1 || ctx.Err() != nil || !api.AsError(err).Code.Temporary() {
 			return err

@@ -29,7 +29,7 @@ type Options struct {
 	Follower      *follow.Follower
 	Read          *read.Path
 	Placement     epoch.PlacementKey
-	Suspects      *rpc.Suspects
+	Peers         *rpc.Peers
 	// Holds reports whether this server can answer a query by itself.
 	Holds func(*follow.View, *query.Query) bool
 	// Holders returns the servers that can answer any other query, the best first.
