@@ -225,6 +225,22 @@ func TestBulkWorkHasEveryCoreUntilThereAreLookups(t *testing.T) {
 	}
 }
 
+func TestAnOverdrawnTokenGetsAQuarterOfTheCoresBesideLookups(t *testing.T) {
+	const cores, jobs, job = 8, 200, 5 * time.Millisecond
+	w := sim.New(t, 1)
+	h := w.Operator.Host
+	s := admission.New(h, cores, admission.Unlimited)
+	lookup := s.Turn(ctx, admission.Lookup)
+	_ = lookup.Begin()
+	lookup.End()
+	greedy := s.Open(admission.Monitor, admission.NewAccount(1000, 0)).Context(ctx)
+	err := s.Each(greedy, admission.Monitor, jobs, func(int, *admission.Turn) error { return host.Sleep(ctx, h, job) })
+	// Its first tenth of a second is within its share.
+	if least, most := (jobs-30)*job/2, jobs*job/2; err != nil || w.Elapsed() < least || w.Elapsed() > most {
+		t.Errorf("it took %v, and ended with %v", w.Elapsed(), err)
+	}
+}
+
 // Three calls arrive almost together, each with two seconds of work. Sharing the turns, none would
 // end in under five, and movers that give up sooner would have to send them all again.
 func TestBulkCallsAreServedInOrder(t *testing.T) {

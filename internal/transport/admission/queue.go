@@ -9,12 +9,13 @@ import (
 
 // waiter is a task in a queue.
 type waiter struct {
-	class   Class
-	account *Account
-	key     time.Duration // the least goes first
-	serial  uint64        // breaks ties in order of arrival
-	index   int           // in the heap, or -1 once it has left
-	ready   chan struct{}
+	class     Class
+	account   *Account
+	key       time.Duration // the least goes first
+	serial    uint64        // breaks ties in order of arrival
+	index     int           // in the heap, or -1 once it has left
+	ready     chan struct{}
+	overdrawn bool // its account was, when it got its turn
 }
 
 // queue is a priority queue of tasks. The caller of add or release holds the lock.

@@ -25,7 +25,8 @@ const (
 // turns bounds and orders the bulk work that computes at once.
 type turns struct {
 	queue
-	running int // guarded by the queue
+	// These count the turns that are held, and those of them that overdrawn accounts have. The queue guards them.
+	running, overdrawn int
 
 	unpolled     atomic.Int64 // time computed since the last poll
 	sawLookup    atomic.Bool
@@ -44,7 +45,7 @@ type Turn struct {
 	arrived time.Duration // the uptime as of which it queues
 	resumed bool          // it has been begun before
 	timed   bool          // it has begun, and not ended
-	holding bool          // it is among those running
+	held    *waiter       // its place among those running
 	since   time.Duration // the uptime up to which it has been charged
 }
 
@@ -126,13 +127,13 @@ func (t *Turn) take() error {
 			return err
 		}
 	}
-	t.holding = true
+	t.held = w
 	return nil
 }
 
 // Yield lets short work go first, if bulk work has had a slice. Call it between the steps of a long job.
 func (t *Turn) Yield() {
-	if !t.holding {
+	if t.held == nil {
 		return
 	}
 	s := t.scheduler
@@ -152,16 +153,16 @@ func (t *Turn) Yield() {
 // End lets another task compute. It does nothing to a turn that has not begun.
 func (t *Turn) End() {
 	switch s := t.scheduler; {
-	case t.holding:
+	case t.held != nil:
 		t.Yield()
 		s.turns.Lock()
-		s.turns.running--
+		s.turns.count(t.held, -1)
 		s.dispatch(t.since)
 		s.turns.Unlock()
 	case t.timed:
 		t.charge()
 	}
-	t.timed, t.holding = false, false
+	t.timed, t.held = false, nil
 }
 
 func (t *Turn) charge() time.Duration {
@@ -177,14 +178,25 @@ func (s *Scheduler) dispatch(now time.Duration) {
 	q := &s.turns
 	for len(q.waiters) > 0 && q.running < s.turnLimit(now) {
 		first := q.waiters[0]
-		key := first.account.overdrawn(first.class, now) + classes[first.class].lag
-		if key > first.key { // its account was overdrawn while it waited
+		until := first.account.overdrawn(first.class, now)
+		if key := until + classes[first.class].lag; key > first.key { // its account was overdrawn while it waited
 			first.key = key
 			heap.Fix(&q.waiters, 0)
 			continue
 		}
-		q.release()
-		q.running++
+		// Costly work makes garbage and has long steps, which lookups feel even though it yields.
+		first.overdrawn = until > 0
+		if first.overdrawn && q.overdrawn >= max(s.cores/4, 1) && q.lookupsAt(now) {
+			return
+		}
+		q.count(q.release(), 1)
+	}
+}
+
+func (q *turns) count(w *waiter, change int) {
+	q.running += change
+	if w.overdrawn {
+		q.overdrawn += change
 	}
 }
 
