@@ -22,6 +22,8 @@ import (
 
 const (
 	keptBuffer = 256 << 10
+	// largeBody is the size from which even an update counts as bulk work, so that it leaves memory for lookups.
+	largeBody = 32 << 10
 	// refusalDelay slows a caller that is past its share. A refusal costs a third as much as a lookup,
 	// and one that came at once would let each of its connections ask again at once.
 	refusalDelay = 250 * time.Millisecond
@@ -99,12 +101,16 @@ func (g *Gateway) handle(c *fasthttp.RequestCtx) {
 }
 
 func (g *Gateway) answer(c *fasthttp.RequestCtx, r *route) error {
-	if c.Request.Header.ContentLength() > maxBody(r.op) {
+	length := c.Request.Header.ContentLength() // negative if it is not declared
+	if length > maxBody(r.op) {
 		return tooLarge(r.op)
 	}
 	conn := c.Conn().(*connection)
 	closing := string(c.Request.Header.Peek(api.HeaderClosing)) == api.HeaderTrue
 	class := admission.Classify(r.op, closing)
+	if length < 0 || length > largeBody {
+		class = max(class, admission.Sync)
+	}
 	pass, err := g.admit(c, conn, r.op, class)
 	if err != nil {
 		return err

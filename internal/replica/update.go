@@ -12,6 +12,7 @@ import (
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/epoch"
 	"keyferry.example/keyferry/internal/replica/query"
+	"keyferry.example/keyferry/internal/transport/admission"
 	"keyferry.example/keyferry/internal/write"
 	"keyferry.example/keyferry/kt"
 )
@@ -29,6 +30,11 @@ type update struct {
 // whoever wrote it. That is how the loser of a race is told, and how a retry changes nothing.
 func (w *writer) update(ctx context.Context, q *query.Query, out []byte) (api.Reply, error) {
 	if err := w.checkAudited(ctx); err != nil {
+		return api.Reply{}, err
+	}
+	// The values are copied into the write, its call, its epoch and the reply.
+	const copies = 4
+	if err := admission.TicketOf(ctx).Grow(copies * len(q.Body)); err != nil {
 		return api.Reply{}, err
 	}
 	u := &update{next: q.Update.Next(), values: w.open(q)}
