@@ -164,6 +164,14 @@ groups:
         annotations:
           summary: "The auditor {{ $labels.instance }} was shown entries that break the rules, or a fork."
 
+      # Bulk work is refused first and by design, so only what a phone waits for counts.
+      - alert: KeyferryOverloaded
+        expr: sum by (instance) (rate(keyferry_admission_refusals_total{class=~"urgent|lookup|handshake"}[5m])) > 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} keeps refusing lookups, updates or connections."
+
       - alert: KeyferryCertificateExpires
         expr: keyferry_node_certificate_expiry_seconds - time() < 30 * 86400
         labels: {severity: ticket}

@@ -395,6 +395,20 @@ tests:
         exp_samples:
           - {labels: '{alertname="KeyferryNoLookupServer"}', value: 1}
 
+  - name: one server refuses lookups, and another only monitoring
+    interval: 1m
+    input_series:
+      - {series: 'keyferry_admission_refusals_total{instance="a", class="lookup"}', values: 0+600x30}
+      - {series: 'keyferry_admission_refusals_total{instance="b", class="monitor"}', values: 0+600x30}
+    promql_expr_test:
+      - expr: group by (instance) (ALERTS{alertstate="firing", alertname="KeyferryOverloaded"})
+        eval_time: 5m
+        exp_samples: []
+      - expr: group by (instance) (ALERTS{alertstate="firing", alertname="KeyferryOverloaded"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{instance="a"}', value: 1}
+
   - name: a device signs for another final head
     interval: 1m
     input_series:

@@ -13,6 +13,7 @@ import (
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/protocol"
 	"keyferry.example/keyferry/internal/rpc"
+	"keyferry.example/keyferry/internal/transport/retry"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
 )
@@ -47,13 +48,8 @@ const patience = 10 * time.Second
 
 // insist repeats a step while its failures are temporary.
 func insist[T any](ctx context.Context, o Operator, step func() (T, error)) (T, error) {
-	for deadline := o.Host.Uptime() + patience; ; {
-		result, err := step()
-		if err == nil || !api.AsError(err).Code.Temporary() || api.Is(err, api.Halted) ||
-			o.Host.Uptime() > deadline || host.Sleep(ctx, o.Host, max(pause, api.AsError(err).RetryAfter)) != nil {
-			return result, err
-		}
-	}
+	policy := retry.Policy{Pause: pause, Patience: patience, If: retry.Passing}
+	return retry.Do(ctx, o.Host, policy, func(int) (T, error) { return step() })
 }
 
 // Start introduces the named log's successor to its clients, and starts the move there.

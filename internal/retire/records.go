@@ -6,11 +6,11 @@ import (
 	"slices"
 
 	"keyferry.example/keyferry/api"
-	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/protocol"
 	"keyferry.example/keyferry/internal/rpc"
+	"keyferry.example/keyferry/internal/transport/retry"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
 	"keyferry.example/keyferry/kt/receipt"
@@ -127,12 +127,8 @@ func (o Operator) prove(ctx context.Context, in, about *layout.Log, topics ...ch
 // askAll returns a log's responses to some requests, all at one head.
 func (o Operator) askAll(ctx context.Context, in *layout.Log, requests ...api.Request) (responses [][]byte, err error) {
 	question := protocol.Question{Request: api.Request{Op: api.OpBatch, Body: api.EncodeBatch(requests)}}
-	for deadline := o.Host.Uptime() + callLimit; ; {
-		responses, err = o.tryToProve(ctx, in, &question, len(requests))
-		if err == nil || !api.AsError(err).Code.Temporary() || o.Host.Uptime() > deadline || host.Sleep(ctx, o.Host, in.Period/4) != nil {
-			return responses, err
-		}
-	}
+	policy := retry.Policy{Pause: in.Period / 4, Patience: callLimit, If: retry.Passing}
+	return retry.Do(ctx, o.Host, policy, func(int) ([][]byte, error) { return o.tryToProve(ctx, in, &question, len(requests)) })
 }
 
 func (o Operator) tryToProve(ctx context.Context, in *layout.Log, question *protocol.Question, count int) (responses [][]byte, err error) {
