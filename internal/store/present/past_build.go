@@ -118,19 +118,22 @@ func (p *Past) hashShards(ctx context.Context, scheduler *admission.Scheduler) e
 	}
 	levels, hashers := p.affordableLevels(), sync.Pool{New: func() any { return &hasher{entries: p.entries} }}
 	err := scheduler.Each(ctx, admission.Peer, len(p.shards), func(i int, turn *admission.Turn) error {
-		s, upper, h := &p.store.shards[i].subtree, &p.shards[i], hashers.Get().(*hasher)
+		h := hashers.Get().(*hasher)
 		defer hashers.Put(h)
-		upper.levels = max(min(levels, s.levels-unstoredLevels), 0)
-		length := storedNodes(upper.levels) * len(p.entries)
-		upper.entries, upper.hashes = len(p.entries), allocate[kt.Hash](length, length)
-		upper.sparse, h.stack = make([]uint8, 2<<upper.levels), h.stack[:0]
-		upper.fill(h, s, 1, turn.Yield)
+		p.shards[i].build(h, &p.store.shards[i].subtree, levels, turn.Yield)
 		return nil
 	})
 	if err != nil {
 		return err
 	}
 	return p.joinTops()
+}
+
+func (u *pastShard) build(h *hasher, s *subtree, levels int, yield func()) {
+	u.levels, u.entries = max(min(levels, s.levels-unstoredLevels), 0), len(h.entries)
+	length := storedNodes(u.levels) * u.entries
+	u.hashes, u.sparse, h.stack = allocate[kt.Hash](length, length), make([]uint8, 2<<u.levels), h.stack[:0]
+	u.fill(h, s, 1, yield)
 }
 
 // fill stores the values of a node and those below it, and leaves its series on the hasher's stack.
