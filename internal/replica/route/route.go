@@ -41,8 +41,8 @@ type Options struct {
 // Router is safe for concurrent use.
 type Router struct {
 	Options
-	env      *role.Env
-	closings sharedClosings
+	env    *role.Env
+	shared sharedAnswers
 
 	local, remote prometheus.Counter // searches
 }

@@ -184,10 +184,11 @@ func headOf(entries []kt.LogEntry, level int) kt.Hash {
 	return kt.LogParent(level-1, &left, &right)
 }
 
-// Warm reads the file in order, so that the system caches it. It stops early if ctx ends.
+// Warm reads the file from its end, so that the system caches first what most phones need. It stops early if ctx ends.
 func (l *Log) Warm(ctx context.Context) (err error) {
-	for at, end := int64(0), l.DiskBytes(); at < end && err == nil && ctx.Err() == nil; at += checked.Stretch {
-		_, err = l.read(at, int(min(end-at, checked.Stretch)))
+	for end := l.DiskBytes(); end > 0 && err == nil && ctx.Err() == nil; end -= checked.Stretch {
+		length := min(end, checked.Stretch)
+		_, err = l.read(end-length, int(length))
 	}
 	return err
 }

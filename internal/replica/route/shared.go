@@ -1,0 +1,76 @@
+package route
+
+import (
+	"bytes"
+	"sync"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/replica/query"
+	"keyferry.example/keyferry/kt"
+)
+
+// sharedBytes bounds a sharedAnswers, which starts again when it is full.
+const sharedBytes = 16 << 20
+
+// sharedAnswers keeps the latest head's answers about reserved labels. Every phone that monitors asks about
+// those, and after a move millions ask the same at once. Users' labels are not treated so: a quicker
+// answer would tell who has lately been looked for.
+type sharedAnswers struct {
+	mu      sync.RWMutex
+	size    kt.Size // of the head
+	results map[sharedQuestion]api.BatchResult
+	bytes   int
+}
+
+// sharedQuestion is all that an answer depends on, at one head.
+type sharedQuestion struct {
+	op             api.Op
+	body           string
+	closing, short bool
+}
+
+func sharedQuestionOf(q *query.Query) (_ sharedQuestion, shared bool) {
+	if !q.Labelled || q.NeedsHolder() || len(q.Tops) > 0 {
+		return sharedQuestion{}, false
+	}
+	return sharedQuestion{q.Op, string(q.Body), q.Closing, q.Short}, true
+}
+
+// recall answers one of the batch's queries from memory, and reports whether it could.
+func (b *batch) recall(i int) bool {
+	question, shared := sharedQuestionOf(b.queries[i])
+	if !shared {
+		return false
+	}
+	b.shared.mu.RLock()
+	result, known := b.shared.results[question]
+	known = known && b.shared.size == b.pin.At.Size
+	b.shared.mu.RUnlock()
+	if known {
+		b.results[i] = b.keep(result)
+	}
+	return known
+}
+
+// remember keeps the answers that other phones will want. That there is no next version is one.
+func (b *batch) remember(members []int) {
+	for _, i := range members {
+		question, shared := sharedQuestionOf(b.queries[i])
+		if result := b.results[i]; shared && (result.Err == nil || result.Err.Code == api.NotFound) {
+			b.shared.add(b.pin.At.Size, question, result)
+		}
+	}
+}
+
+func (s *sharedAnswers) add(size kt.Size, question sharedQuestion, result api.BatchResult) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if size > s.size || s.bytes > sharedBytes {
+		s.size, s.results, s.bytes = max(size, s.size), map[sharedQuestion]api.BatchResult{}, 0
+	}
+	if _, known := s.results[question]; size == s.size && !known {
+		result.Body = bytes.Clone(result.Body) // or it would keep its whole batch alive
+		s.results[question] = result
+		s.bytes += queryCost + len(question.body) + len(result.Body)
+	}
+}
