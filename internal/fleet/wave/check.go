@@ -19,8 +19,9 @@ func (m *morning) checkReport(s *sleeper, report *client.Report) error {
 	if len(report.Owned) != 1 || !report.Owned[0].Found || report.Owned[0].Log.Index != 1 {
 		return errors.New("it does not own its label in the new log")
 	}
-	// The drill seals at once, whether or not its past has left a distinguished entry within reach.
-	report.Changes = slices.DeleteFunc(report.Changes, func(c client.Change) bool { return c.Caveat == client.CaveatSeal })
+	if i := slices.IndexFunc(report.Changes, func(c client.Change) bool { return c.Caveat != "" }); i >= 0 {
+		return fmt.Errorf("it was given a caveat: %s", report.Changes[i].Caveat)
+	}
 	if err := m.checkPastChanges(s, report.Changes); err != nil {
 		return err
 	}
