@@ -54,11 +54,11 @@ func New(env *role.Env, locator *Locator, local Local, budget int64) *Cell {
 func (c *Cell) Peers() *rpc.Peers { return c.peers }
 
 // each runs a peer's jobs on some tasks. Those of its monitoring wait for processors that lookups leave idle.
-func (c *Cell) each(ctx context.Context, lane Lane, jobs, tasks int, job func(int) error) error {
+func (c *Cell) each(ctx context.Context, lane Lane, jobs, tasks int, job func(int, *admission.Turn) error) error {
 	if lane != Background {
-		return host.Each(c.env.Host, jobs, tasks, job)
+		return host.Each(c.env.Host, jobs, tasks, func(i int) error { return job(i, nil) })
 	}
-	return c.env.Scheduler.Each(ctx, admission.Peer, jobs, func(i int, _ *admission.Turn) error { return job(i) })
+	return c.env.Scheduler.Each(ctx, admission.Peer, jobs, job)
 }
 
 // Patience is the limit for each attempt at a call that any cell could answer.

@@ -10,6 +10,7 @@ import (
 	"keyferry.example/keyferry/internal/epoch"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/rpc"
+	"keyferry.example/keyferry/internal/transport/admission"
 	"keyferry.example/keyferry/internal/wire"
 	"keyferry.example/keyferry/kt"
 )
@@ -125,7 +126,9 @@ const (
 
 func (c *Cell) servePaths(ctx context.Context, lane Lane, searches *blobs) (*blobs, error) {
 	shares := slices.Collect(slices.Chunk(*searches, searchesPerTask))
-	return searches, c.each(ctx, lane, len(shares), tasksPerCall, func(i int) error { return c.replaceByBottoms(ctx, shares[i]) })
+	return searches, c.each(ctx, lane, len(shares), tasksPerCall, func(i int, _ *admission.Turn) error {
+		return c.replaceByBottoms(ctx, shares[i])
+	})
 }
 
 func (c *Cell) replaceByBottoms(ctx context.Context, searches blobs) error {

@@ -8,6 +8,7 @@ import (
 	"keyferry.example/keyferry/internal/epoch"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/rpc"
+	"keyferry.example/keyferry/internal/transport/admission"
 	"keyferry.example/keyferry/internal/wire"
 	"keyferry.example/keyferry/kt"
 )
@@ -16,8 +17,10 @@ import (
 var rootsCall = rpc.Method[blobs, blobs]{Name: "roots", Callers: []layout.Role{layout.Replica}}
 
 const (
-	gatherLimit  = 128 // entries in one request
-	rootsAtATime = 16  // requests of one call, each of which may wait for the disk
+	// partitionsPerStep is how many are read between two chances for lookups to go first.
+	partitionsPerStep = 16
+	gatherLimit       = 128 // entries in one request
+	rootsAtATime      = 16  // requests of one call, each of which may wait for the disk
 )
 
 // rootsRequest asks for a replica's share of the tops of some entries.
@@ -65,24 +68,26 @@ func (n *topNode) Code(c *wire.Codec) {
 }
 
 func (c *Cell) serveRoots(ctx context.Context, lane Lane, requests *blobs) (*blobs, error) {
-	return requests, c.each(ctx, lane, len(*requests), rootsAtATime, func(i int) error {
+	return requests, c.each(ctx, lane, len(*requests), rootsAtATime, func(i int, turn *admission.Turn) error {
 		var q rootsRequest
 		if err := wire.Parse((*requests)[i], &q); err != nil {
 			return err
 		}
-		answer, err := c.answerRoots(ctx, &q)
+		answer, err := c.answerRoots(ctx, &q, turn)
 		(*requests)[i] = wire.Append(nil, &answer)
 		return err
 	})
 }
 
-func (c *Cell) answerRoots(ctx context.Context, q *rootsRequest) (rootsAnswer, error) {
+func (c *Cell) answerRoots(ctx context.Context, q *rootsRequest, turn *admission.Turn) (rootsAnswer, error) {
 	held, err := c.local(ctx, q.partitions, slices.Max(q.entries).Size())
 	if err != nil {
 		return nil, err
 	}
 	j := joiners.Get().(*joiner)
 	defer joiners.Put(j)
+	j.turn = turn
+	defer func() { j.turn = nil }()
 	return j.answer(q, held, c.Place().Log.PartitionBits.All())
 }
 
@@ -91,6 +96,7 @@ type joiner struct {
 	top     *epoch.Top
 	all     epoch.Range
 	changes [gatherLimit][]topNode
+	turn    *admission.Turn // may be nil
 }
 
 var joiners = sync.Pool{New: func() any { return new(joiner) }}
@@ -108,6 +114,9 @@ func (j *joiner) reset(all epoch.Range) {
 func (j *joiner) answer(q *rootsRequest, held Holdings, all epoch.Range) (rootsAnswer, error) {
 	j.reset(all)
 	for p := q.partitions.First; p < q.partitions.End; p++ {
+		if p%partitionsPerStep == 0 {
+			j.turn.Yield()
+		}
 		err := held.Roots(p, q.entries, func(i int, root epoch.Root) {
 			j.changes[i] = append(j.changes[i], topNode{all.Len() + int(p), root})
 		})
@@ -122,6 +131,7 @@ func (j *joiner) answer(q *rootsRequest, held Holdings, all epoch.Range) (rootsA
 func (j *joiner) join(nodes []int, entries int) rootsAnswer {
 	answer, sent := make(rootsAnswer, entries), make([]kt.Hash, len(nodes))
 	for i := range answer {
+		j.turn.Yield()
 		j.apply(j.changes[i])
 		answer[i] = make([]topNode, 0, min(len(nodes), len(j.changes[i])))
 		for k, node := range nodes {

@@ -7,6 +7,7 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/epoch"
+	"keyferry.example/keyferry/internal/transport/admission"
 	"keyferry.example/keyferry/internal/wire"
 	"keyferry.example/keyferry/kt"
 )
@@ -86,8 +87,7 @@ func (g *gathering) gather(all []kt.Position, searched []epoch.Partition) error 
 // askCell returns one answer for each replica that took part.
 func (g *gathering) askCell(q rootsRequest) ([]rootsAnswer, error) {
 	if len(g.cell.Place().Own().Replicas) == 1 { // nothing is waited for, so the request keeps its turn
-		share, err := g.cell.answerRoots(g.ctx, &q)
-		g.turn.Yield()
+		share, err := g.cell.answerRoots(g.ctx, &q, g.turn)
 		return []rootsAnswer{share}, err
 	}
 	shares := make([]rootsAnswer, q.partitions.Len())
@@ -108,7 +108,10 @@ func (g *gathering) askCell(q rootsRequest) ([]rootsAnswer, error) {
 func (g *gathering) ask(holder string, q *rootsRequest, limit time.Duration) (share rootsAnswer, err error) {
 	c := g.cell
 	if holder == c.env.Self.Name {
-		err = c.each(g.ctx, g.lane, 1, 1, func(int) (err error) { share, err = c.answerRoots(g.ctx, q); return err })
+		err = c.each(g.ctx, g.lane, 1, 1, func(_ int, turn *admission.Turn) (err error) {
+			share, err = c.answerRoots(g.ctx, q, turn)
+			return err
+		})
 		return share, err
 	}
 	answers, index, err := c.shuttle(route{holder, g.lane, true}).Join(g.ctx, blobs{wire.Append(nil, q)}, limit)

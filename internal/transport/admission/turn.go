@@ -132,8 +132,9 @@ func (t *Turn) take() error {
 }
 
 // Yield lets short work go first, if bulk work has had a slice. Call it between the steps of a long job.
+// It does nothing to a nil Turn.
 func (t *Turn) Yield() {
-	if t.held == nil {
+	if t == nil || t.held == nil {
 		return
 	}
 	s := t.scheduler
