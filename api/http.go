@@ -2,7 +2,6 @@ package api
 
 import (
 	"encoding/json"
-	"net/http"
 	"strconv"
 	"time"
 )
@@ -20,6 +19,11 @@ const (
 	HeaderSealed  = "Keyferry-Sealed"   // Reply.Sealed
 	// HeaderTrue is the value of a flag that is set. Otherwise its header is left out.
 	HeaderTrue = "true"
+
+	// HeaderAcceptEncoding and HeaderEncoding stand in for Accept-Encoding and Content-Encoding, which
+	// a browser keeps to itself.
+	HeaderAcceptEncoding = "Keyferry-Accept-Encoding"
+	HeaderEncoding       = "Keyferry-Encoding"
 
 	// CompactEncoding names the content encoding of AppendCompact.
 	CompactEncoding = "keyferry-compact"
@@ -47,27 +51,29 @@ func (op Op) Monitors() bool {
 	return op == OpOwnerMonitor || op == OpContactMonitor || op == OpOwnerRecap || op == OpOwnerClose
 }
 
+const statusOK = 200
+
 // Status returns the HTTP status of a refusal.
 func (c Code) Status() int {
 	switch c {
 	case Invalid:
-		return http.StatusBadRequest
+		return 400
 	case Unauthenticated:
-		return http.StatusUnauthorized
+		return 401
 	case Forbidden:
-		return http.StatusForbidden
+		return 403
 	case NotFound:
-		return http.StatusNotFound
+		return 404
 	case Moved, NotMoved, Unfinished:
-		return http.StatusConflict
+		return 409
 	case Erased, Retired:
-		return http.StatusGone
+		return 410
 	case TooLarge:
-		return http.StatusRequestEntityTooLarge
+		return 413
 	case RateLimited:
-		return http.StatusTooManyRequests
+		return 429
 	default:
-		return http.StatusServiceUnavailable
+		return 503
 	}
 }
 
@@ -82,20 +88,20 @@ func ParseRefusal(status int, body []byte) *Error {
 }
 
 func (c Code) goesWith(status int) bool {
-	return c.Status() == status && c.Temporary() == (status == http.StatusServiceUnavailable || status == http.StatusTooManyRequests)
+	return c.Status() == status && c.Temporary() == (status == Unavailable.Status() || status == RateLimited.Status())
 }
 
 // retryAfter reads a response's Retry-After header, which holds seconds or a date.
-func retryAfter(header http.Header) time.Duration {
-	value := header.Get("Retry-After")
+func retryAfter(header func(name string) string) time.Duration {
+	value := header("Retry-After")
 	if seconds, err := strconv.ParseUint(value, 10, 32); err == nil {
 		return time.Duration(seconds) * time.Second
 	}
-	until, err := http.ParseTime(value)
+	until, err := time.Parse(time.RFC1123, value)
 	if err != nil {
 		return 0
 	}
-	now, err := http.ParseTime(header.Get("Date")) // the sender's clock, which the phone's may be far from
+	now, err := time.Parse(time.RFC1123, header("Date")) // the sender's clock, which the phone's may be far from
 	if err != nil {
 		now = time.Now()
 	}

@@ -1,3 +1,5 @@
+//go:build !nohttp
+
 package api
 
 import (
@@ -6,17 +8,12 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
-	"fmt"
-	"io"
 	"net/http"
-	"strconv"
-	"strings"
 	"sync"
 	"time"
-)
 
-// MaxReply bounds what a client accepts from a replica.
-const MaxReply = 128 << 20
+	"keyferry.example/keyferry/kt/archive"
+)
 
 // HTTPOptions configures an HTTPTransport.
 type HTTPOptions struct {
@@ -42,7 +39,7 @@ type HTTPTransport struct {
 
 // NewHTTPTransport returns a transport that has no connections yet.
 func NewHTTPTransport(o HTTPOptions) *HTTPTransport {
-	o.Timeout, o.SlowTimeout = cmp.Or(o.Timeout, 2*time.Second), cmp.Or(o.SlowTimeout, 20*time.Second)
+	o.Timeout, o.SlowTimeout = cmp.Or(o.Timeout, defaultTimeout), cmp.Or(o.SlowTimeout, defaultSlowTimeout)
 	return &HTTPTransport{options: o}
 }
 
@@ -75,93 +72,32 @@ func (t *HTTPTransport) Close() {
 
 // RoundTrip implements Transport.
 func (t *HTTPTransport) RoundTrip(ctx context.Context, url string, request *Request) (*Reply, error) {
-	limit := t.options.SlowTimeout
-	if request.Op == OpSearch || request.Op == OpHead {
-		limit = t.options.Timeout
-	}
-	limited, cancel := context.WithCancel(ctx)
-	defer cancel()
-	stalled := time.AfterFunc(limit, cancel)
-	defer stalled.Stop()
-	reply, err := t.exchange(limited, url, request, func() {
-		stalled.Reset(limit)
-		if request.Progress != nil {
-			request.Progress()
+	over := senderTransport{senderOf(t.pool(url).RoundTrip), t.options.Plain, t.options.Timeout, t.options.SlowTimeout}
+	return over.RoundTrip(ctx, url, request)
+}
+
+// FetchFrom returns the reader of archives that any file server publishes under a URL.
+// It sends no token, and the server need not be trusted.
+func FetchFrom(client *http.Client, baseURL string) archive.Fetch {
+	return FetchOver(senderOf(client.Do), baseURL)
+}
+
+func senderOf(do func(*http.Request) (*http.Response, error)) Sender {
+	return func(ctx context.Context, r *HTTPRequest) (*HTTPResponse, error) {
+		request, err := http.NewRequestWithContext(ctx, r.Method, r.URL, bytes.NewReader(r.Body))
+		if err != nil {
+			return nil, err
 		}
-	})
-	if err != nil && limited.Err() != nil && ctx.Err() == nil { // this must not pass for the caller's cancellation
-		return nil, Errorf(Unavailable, "%s made no progress for %v", url, limit)
-	}
-	return reply, err
-}
-
-func (t *HTTPTransport) exchange(ctx context.Context, url string, request *Request, progress func()) (*Reply, error) {
-	post, err := http.NewRequestWithContext(ctx, http.MethodPost, url+PathPrefix+string(request.Op), bytes.NewReader(request.Body))
-	if err != nil {
-		return nil, err
-	}
-	t.describe(post.Header, request)
-	response, err := t.pool(url).RoundTrip(post)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", url, err)
-	}
-	defer response.Body.Close()
-	flag := func(name string) bool { return response.Header.Get(name) == HeaderTrue }
-	reply := &Reply{Absent: flag(HeaderAbsent), Sealed: flag(HeaderSealed)}
-	body, err := readBodyOf(response, progress)
-	if err == nil {
-		err = reply.Decode(request.Op, response.Header.Get("Content-Encoding"), body)
-	}
-	switch {
-	case err != nil: // not a refusal, since the request may have been carried out
-		return nil, Errorf(Unavailable, "%s: %v", url, err)
-	case response.StatusCode != http.StatusOK:
-		refusal := ParseRefusal(response.StatusCode, reply.Body)
-		refusal.RetryAfter = cmp.Or(refusal.RetryAfter, retryAfter(response.Header))
-		return nil, refusal
-	case !mayBeReply(response.Header.Get("Content-Type"), reply.Body):
-		return nil, Errorf(Unavailable, "%s: the answer is not a replica's; is a proxy or a sign-in page in the way?", url)
-	}
-	return reply, nil
-}
-
-// mayBeReply tells a reply from another server's page. A proof speaks for itself if a proxy has
-// dropped its type, but an empty reply has only its type to show where it is from.
-func mayBeReply(contentType string, body []byte) bool {
-	return strings.HasPrefix(contentType, ContentType) || contentType == "" && len(body) > 0
-}
-
-func (t *HTTPTransport) describe(header http.Header, request *Request) {
-	header.Set("Content-Type", ContentType)
-	if request.Op != OpUpdate {
-		header["Idempotency-Key"] = nil // not sent: it lets net/http retry on a connection that had closed
-	}
-	if request.Token != "" {
-		header.Set("Authorization", "Bearer "+request.Token)
-	}
-	if request.MinSize > 0 {
-		header.Set(HeaderMinSize, strconv.FormatUint(uint64(request.MinSize), 10))
-	}
-	if request.Closing {
-		header.Set(HeaderClosing, HeaderTrue)
-	}
-	if request.Nonce != "" {
-		header.Set(HeaderNonce, request.Nonce)
-	}
-	if !t.options.Plain {
-		header.Set("Accept-Encoding", AcceptEncodings)
-	}
-}
-
-func readBodyOf(response *http.Response, progress func()) ([]byte, error) {
-	const trusted = 1 << 20 // a greater length is believed only as its bytes arrive
-	body := bytes.NewBuffer(make([]byte, 0, min(response.ContentLength, trusted)+bytes.MinRead))
-	for body.Len() <= MaxReply {
-		n, err := body.ReadFrom(io.LimitReader(response.Body, ProgressStep))
-		if err != nil || n < ProgressStep {
-			return body.Bytes(), err
+		for name, value := range r.Header {
+			request.Header.Set(name, value)
 		}
-		progress()
+		if r.Idempotent {
+			request.Header["Idempotency-Key"] = nil // not sent: it lets net/http retry on a connection that had closed
+		}
+		response, err := do(request) //nolint:bodyclose // a Sender's caller does
+		if err != nil {
+			return nil, err
+		}
+		return &HTTPResponse{response.StatusCode, response.Header.Get, response.ContentLength, response.Body}, nil
 	}
-	return nil, fmt.Errorf("the reply exceeds %d bytes", MaxReply)
 }

@@ -1,0 +1,141 @@
+package api
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// MaxReply bounds what a client accepts from a replica.
+const MaxReply = 128 << 20
+
+const (
+	defaultTimeout     = 2 * time.Second
+	defaultSlowTimeout = 20 * time.Second
+)
+
+// Sender makes one HTTP request, and gives it up when the context ends. It stands in for net/http where
+// the platform has an HTTP client of its own, as a browser does. The build tag nohttp then leaves
+// net/http and crypto/tls out of this package and of package client.
+type Sender func(context.Context, *HTTPRequest) (*HTTPResponse, error)
+
+// HTTPRequest is what a Sender sends. A POST must not follow a redirect.
+type HTTPRequest struct {
+	Method, URL string
+	Header      map[string]string
+	Body        []byte
+	Idempotent  bool // it may be sent again if the connection had closed
+}
+
+// HTTPResponse is what a Sender receives. Its caller closes Body.
+type HTTPResponse struct {
+	Status int
+	Header func(name string) string
+	Length int64 // of Body, or -1 if it is unknown
+	Body   io.ReadCloser
+}
+
+// TransportOver returns the Transport that speaks HTTP through send, with the default time-outs.
+func TransportOver(send Sender) Transport {
+	return senderTransport{send: send, timeout: defaultTimeout, slowTimeout: defaultSlowTimeout}
+}
+
+type senderTransport struct {
+	send                 Sender
+	plain                bool
+	timeout, slowTimeout time.Duration
+}
+
+// RoundTrip implements Transport.
+func (t senderTransport) RoundTrip(ctx context.Context, url string, request *Request) (*Reply, error) {
+	limit := t.slowTimeout
+	if request.Op == OpSearch || request.Op == OpHead {
+		limit = t.timeout
+	}
+	limited, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stalled := time.AfterFunc(limit, cancel)
+	defer stalled.Stop()
+	reply, err := t.exchange(limited, url, request, func() {
+		stalled.Reset(limit)
+		if request.Progress != nil {
+			request.Progress()
+		}
+	})
+	if err != nil && limited.Err() != nil && ctx.Err() == nil { // this must not pass for the caller's cancellation
+		return nil, Errorf(Unavailable, "%s made no progress for %v", url, limit)
+	}
+	return reply, err
+}
+
+func (t senderTransport) exchange(ctx context.Context, url string, request *Request, progress func()) (*Reply, error) {
+	response, err := t.send(ctx, &HTTPRequest{
+		Method: "POST", URL: url + PathPrefix + string(request.Op), Header: t.header(request), Body: request.Body,
+		Idempotent: request.Op != OpUpdate,
+	})
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", url, err)
+	}
+	defer response.Body.Close()
+	flag := func(name string) bool { return response.Header(name) == HeaderTrue }
+	reply := &Reply{Absent: flag(HeaderAbsent), Sealed: flag(HeaderSealed)}
+	body, err := readBodyOf(response, progress)
+	if err == nil {
+		err = reply.Decode(request.Op, cmp.Or(response.Header(HeaderEncoding), response.Header("Content-Encoding")), body)
+	}
+	switch {
+	case err != nil: // not a refusal, since the request may have been carried out
+		return nil, Errorf(Unavailable, "%s: %v", url, err)
+	case response.Status != statusOK:
+		refusal := ParseRefusal(response.Status, reply.Body)
+		refusal.RetryAfter = cmp.Or(refusal.RetryAfter, retryAfter(response.Header))
+		return nil, refusal
+	case !mayBeReply(response.Header("Content-Type"), reply.Body):
+		return nil, Errorf(Unavailable, "%s: the answer is not a replica's; is a proxy or a sign-in page in the way?", url)
+	}
+	return reply, nil
+}
+
+// mayBeReply tells a reply from another server's page. A proof speaks for itself if a proxy has
+// dropped its type, but an empty reply has only its type to show where it is from.
+func mayBeReply(contentType string, body []byte) bool {
+	return strings.HasPrefix(contentType, ContentType) || contentType == "" && len(body) > 0
+}
+
+func (t senderTransport) header(request *Request) map[string]string {
+	header := map[string]string{"Content-Type": ContentType}
+	if request.Token != "" {
+		header["Authorization"] = "Bearer " + request.Token
+	}
+	if request.MinSize > 0 {
+		header[HeaderMinSize] = strconv.FormatUint(uint64(request.MinSize), 10)
+	}
+	if request.Closing {
+		header[HeaderClosing] = HeaderTrue
+	}
+	if request.Nonce != "" {
+		header[HeaderNonce] = request.Nonce
+	}
+	if !t.plain {
+		header["Accept-Encoding"] = AcceptEncodings
+	}
+	return header
+}
+
+func readBodyOf(response *HTTPResponse, progress func()) ([]byte, error) {
+	const trusted = 1 << 20 // a greater length is believed only as its bytes arrive
+	body := bytes.NewBuffer(make([]byte, 0, min(response.Length, trusted)+bytes.MinRead))
+	for body.Len() <= MaxReply {
+		n, err := body.ReadFrom(io.LimitReader(response.Body, ProgressStep))
+		if err != nil || n < ProgressStep {
+			return body.Bytes(), err
+		}
+		progress()
+	}
+	return nil, fmt.Errorf("the reply exceeds %d bytes", MaxReply)
+}
