@@ -16,19 +16,18 @@ const (
 	Ed25519 Suite = 2
 )
 
-// primitives is everything that differs between suites.
+// primitives is everything that differs between suites, but for signing.
 type primitives struct {
 	name         string
 	proofSize    int
 	newVRF       func(seed [32]byte) vrf.PrivateKey
 	parseVRF     func(public []byte) (vrf.PublicKey, error)
-	newSigner    func(seed [32]byte) *SigningKey
 	parseChecker func(public []byte) (signatureChecker, error)
 }
 
 var suites = [...]*primitives{
-	P256:    {"p256", vrf.P256ProofSize, newP256VRF, vrf.ParseP256, newP256Signer, parseP256Checker},
-	Ed25519: {"ed25519", vrf.Ed25519ProofSize, vrf.NewEd25519, vrf.ParseEd25519, newEd25519Signer, parseEd25519Checker},
+	P256:    {"p256", vrf.P256ProofSize, newP256VRF, vrf.ParseP256, parseP256Checker},
+	Ed25519: {"ed25519", vrf.Ed25519ProofSize, vrf.NewEd25519, vrf.ParseEd25519, parseEd25519Checker},
 }
 
 // parseSuite returns the suite with the given name, "p256" or "ed25519".

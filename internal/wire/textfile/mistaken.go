@@ -18,7 +18,7 @@ var signatures = []struct{ start, kind string }{
 }
 
 // table matches a first line of fields with separators between them, and nothing of JSON or TOML.
-var table = regexp.MustCompile(`^[^\n#{\[=:,;\t]+[,;\t][^\n{\[]*(\n|$)`)
+const table = `^[^\n#{\[=:,;\t]+[,;\t][^\n{\[]*(\n|$)`
 
 // Explain returns the cause of a parser's error, if the text is another kind of file than the one
 // wanted. Otherwise it returns the error, with a hint if there is one.
@@ -41,7 +41,7 @@ func kindOf(text []byte) string {
 	switch {
 	case bytes.IndexByte(text, 0) >= 0:
 		return "binary data or UTF-16: save it as UTF-8 text"
-	case table.Match(text):
+	case regexp.MustCompile(table).Match(text): // compiled here, so that an app links no regexp
 		return "CSV or a similar table"
 	default:
 		return ""
