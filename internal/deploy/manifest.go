@@ -17,6 +17,7 @@ type manifest struct {
 	Layout    *layout.Cluster      `json:"layout"`
 	Resources map[string]Resources `json:"resources"`         // by node
 	Archive   string               `json:"archive,omitempty"` // see Spec
+	Origins   []string             `json:"origins,omitempty"` // see Spec
 	// Accounts has the account service's keys, and OperatorKeys those of `keyferry token`.
 	Accounts     token.Policy `json:"accounts"`
 	OperatorKeys []token.Key  `json:"operator_keys"`
@@ -38,7 +39,7 @@ type Resources struct {
 
 // manifest describes a spec that has passed check. It leaves the revision and the operator's keys to publish.
 func (r *review) manifest(s *secrets) *manifest {
-	m := &manifest{Layout: new(layout.Cluster), Resources: map[string]Resources{}, Accounts: r.tokenPolicy(), Archive: r.archiveURL()}
+	m := &manifest{Layout: new(layout.Cluster), Resources: map[string]Resources{}, Accounts: r.tokenPolicy(), Archive: r.archiveURL(), Origins: r.origins()}
 	for i, l := range r.spec.Logs {
 		m.Layout.Logs = append(m.Layout.Logs, l.withDefaults().layout(s.Logs[l.Name].LogKeys))
 		if i > 0 {

@@ -20,6 +20,7 @@ import (
 // Spec is a cluster file. A field left at zero takes its default.
 type Spec struct {
 	Archive   string     `toml:"archive,omitempty"` // the URL under which retired logs' archives will be published
+	Origins   []string   `toml:"origins,omitempty"` // whose web pages may call the nodes
 	Tokens    TokenSpec  `toml:"tokens,omitempty"`
 	Registrar *NodeSpec  `toml:"registrar,omitempty"`
 	Logs      []*LogSpec `toml:"log"` // each is the successor of the one before

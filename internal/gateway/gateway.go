@@ -30,6 +30,8 @@ type Config struct {
 	Backend     Backend
 	Verifier    func() *token.Verifier
 	Certificate func() *tls.Certificate
+	// Origins, if set, returns those whose web pages may call. "*" stands for all.
+	Origins func() []string
 	// TicketSecret, if set, is shared by the servers that may resume each other's TLS sessions.
 	TicketSecret func() [32]byte
 	Scheduler    *admission.Scheduler
@@ -77,7 +79,7 @@ func New(c Config) *Gateway {
 		g.routes[api.PathPrefix+string(op)] = &route{op: op}
 	}
 	g.server = &fasthttp.Server{
-		Handler: g.handle, ErrorHandler: g.handleUnreadable, Logger: quiet{},
+		Handler: g.handleCrossOrigin, ErrorHandler: g.handleUnreadable, Logger: quiet{},
 		Concurrency:    math.MaxInt32, // connections has the limit
 		ReadBufferSize: maxHeader, WriteBufferSize: writeBuffer,
 		ReadTimeout: transferLimit, WriteTimeout: transferLimit, IdleTimeout: idleLimit,

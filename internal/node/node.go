@@ -118,7 +118,7 @@ func (n *node) assemble() (err error) {
 	n.peers = &rpc.Server{Mux: n.mux, Credentials: n.folder.Credentials, Node: n.folder.Node, Logger: n.Logger}
 	if n.service.backend != nil {
 		n.gateway = gateway.New(gateway.Config{
-			Ops: n.service.ops, Backend: n.service.backend, Verifier: n.folder.Verifier, Certificate: n.folder.WebCertificate,
+			Ops: n.service.ops, Backend: n.service.backend, Verifier: n.folder.Verifier, Certificate: n.folder.WebCertificate, Origins: n.folder.Origins,
 			TicketSecret: n.folder.TicketSecret, Scheduler: scheduler, Memory: n.gatewayMemory() / 2, Metrics: n.traffic,
 		})
 	}
