@@ -1,5 +1,5 @@
-# Every Go module in the repository: the product, and each example.
-MODULES := . $(patsubst %/go.mod,%,$(wildcard examples/*/go.mod))
+# Every Go module in the repository: the product, each example, and the SDKs.
+MODULES := . $(patsubst %/go.mod,%,$(wildcard examples/*/go.mod)) sdk
 LINTER  := go run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
 
 # The programs are built with the vector code, which they use where the processor can run it. A plain
@@ -7,7 +7,7 @@ LINTER  := go run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
 export GOEXPERIMENT := simd
 PORTABLE := GOEXPERIMENT=nosimd
 
-.PHONY: build test lint sim-long
+.PHONY: build test test-sdk lint sim-long
 
 build:
 	go build -o bin/ ./cmd/...
@@ -19,6 +19,11 @@ test:
 lint:
 	for m in $(MODULES); do (cd $$m && go mod tidy -diff && go vet ./... && $(LINTER) run ./...) || exit; done
 	$(PORTABLE) go vet ./kt/... && $(PORTABLE) $(LINTER) run ./kt/...
+	cd sdk && GOOS=js GOARCH=wasm go vet -tags nohttp ./wasm
+
+# Needs Node.js 20. The browser's test skips itself without Chromium, and Kotlin's without a JDK.
+test-sdk: build
+	cd sdk/js && npm install --no-audit --no-fund && npm run lint && npm test
 
 SEEDS ?= 0-9999
 JOBS  ?= $(shell nproc 2>/dev/null || sysctl -n hw.ncpu)

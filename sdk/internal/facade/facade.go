@@ -1,0 +1,110 @@
+// Package facade holds what the JavaScript and the mobile wrappers share, so that both give an
+// error the same name and read a pin the same way.
+package facade
+
+import (
+	"context"
+	"crypto/ed25519"
+	"encoding/hex"
+	"errors"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/client"
+	"keyferry.example/keyferry/kt"
+)
+
+// The kinds of failure.
+const (
+	OutcomeUnknown = "outcome-unknown"
+	Misbehavior    = "misbehavior"
+	Conflict       = "conflict"
+	Cancelled      = "cancelled"
+	Unsupported    = "unsupported"
+	State          = "state"
+	Refused        = "refused"
+	Rejected       = "rejected"
+)
+
+// Failure is an error taken apart, for languages that cannot unwrap Go's.
+type Failure struct {
+	Kind, Code, Message string
+	RetryAfterMs        int64
+	Lie                 string
+	Evidence            []byte
+	Winner              *client.Answer
+}
+
+// Explain takes a non-nil error apart. An update of unknown outcome keeps the details of its cause.
+func Explain(err error) Failure {
+	refusal := api.AsError(err)
+	f := Failure{Kind: kindOf(err, refusal.Code), Code: string(refusal.Code), Message: err.Error(), RetryAfterMs: refusal.RetryAfter.Milliseconds()}
+	if refused, ok := errors.AsType[*client.RefusedError](err); ok {
+		f.RetryAfterMs = refused.RetryAfter.Milliseconds()
+	}
+	if lie, ok := errors.AsType[*client.MisbehaviorError](err); ok {
+		f.Lie, f.Evidence = string(lie.Lie), lie.Evidence
+	}
+	if conflict, ok := errors.AsType[*client.ConflictError](err); ok {
+		f.Winner = &conflict.Winner
+	}
+	return f
+}
+
+func kindOf(err error, code api.Code) string {
+	_, refused := errors.AsType[*client.RefusedError](err)
+	switch {
+	case errors.Is(err, client.ErrOutcomeUnknown):
+		return OutcomeUnknown
+	case code == api.Misbehaved:
+		return Misbehavior
+	case code == api.Conflict:
+		return Conflict
+	case errors.Is(err, client.ErrUnsupported):
+		return Unsupported
+	case errors.Is(err, client.ErrState), errors.Is(err, client.ErrLocked):
+		return State
+	case errors.Is(err, context.Canceled):
+		return Cancelled
+	case refused, code.Temporary():
+		return Refused
+	default:
+		return Rejected
+	}
+}
+
+// Invalid marks an error as the caller's mistake, which would otherwise pass for an outage.
+func Invalid(err error) error { return api.Errorf(api.Invalid, "%v", err) }
+
+// Pin reads the three fields that "keyferry migrate seal" prints.
+func Pin(log string, size int64, root string) (client.Pin, error) {
+	id, idErr := hex.DecodeString(log)
+	hash, hashErr := hex.DecodeString(root)
+	if idErr != nil || hashErr != nil || len(id) != len(kt.Hash{}) || len(hash) != len(kt.Hash{}) || size <= 0 {
+		return client.Pin{}, api.Errorf(api.Invalid, "a pin needs a log and a root of 64 hex digits each, and a size above zero")
+	}
+	return client.Pin{Log: kt.Hash(id), Size: kt.Size(size), Root: kt.Hash(hash)}, nil
+}
+
+// Version checks a version that came as a wider number.
+func Version(n int64) (kt.Version, error) {
+	if int64(kt.Version(n)) != n {
+		return 0, api.Errorf(api.Invalid, "%d is not a version", n)
+	}
+	return kt.Version(n), nil
+}
+
+// DeviceKey expands the seed of a device's Ed25519 key.
+func DeviceKey(seed []byte) (ed25519.PrivateKey, error) {
+	if len(seed) != ed25519.SeedSize {
+		return nil, api.Errorf(api.Invalid, "a device's key is a seed of %d bytes", ed25519.SeedSize)
+	}
+	return ed25519.NewKeyFromSeed(seed), nil
+}
+
+// History names how much of a log's history a device has checked.
+func History(h client.History) string {
+	if h == client.HistoryUnverified {
+		return "unverified"
+	}
+	return h.String()
+}

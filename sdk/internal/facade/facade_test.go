@@ -1,0 +1,48 @@
+package facade
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/client"
+)
+
+func TestEachErrorHasItsKind(t *testing.T) {
+	lie := &client.MisbehaviorError{Lie: client.LieFork, Evidence: []byte("two heads")}
+	refused := &client.RefusedError{RetryAfter: 2 * time.Second, Err: api.Errorf(api.Unfinished, "not yet")}
+	unknown := fmt.Errorf("%w: %w", client.ErrOutcomeUnknown, lie)
+	for err, want := range map[error]string{
+		lie: Misbehavior, refused: Refused, unknown: OutcomeUnknown, &client.ConflictError{}: Conflict,
+		client.ErrUnsupported: Unsupported, client.ErrState: State, client.ErrLocked: State, client.ErrErased: Rejected,
+		context.Canceled: Cancelled, errors.New("no route"): Refused, api.Errorf(api.Forbidden, "no"): Rejected,
+	} {
+		if got := Explain(fmt.Errorf("wrapped: %w", err)).Kind; got != want {
+			t.Errorf("%v is %q, want %q", err, got, want)
+		}
+	}
+	if f := Explain(unknown); f.Lie != string(client.LieFork) || string(f.Evidence) != "two heads" {
+		t.Errorf("the cause is lost: %+v", f)
+	}
+	if f := Explain(refused); f.RetryAfterMs != 2000 {
+		t.Errorf("the hint is lost: %+v", f)
+	}
+}
+
+func TestMalformedArgumentsAreInvalid(t *testing.T) {
+	hash := strings.Repeat("ab", 32)
+	for i, err := range []error{
+		second(Pin("ab", 1, hash)), second(Pin(hash, 0, hash)), second(Pin(hash, 1, hash+"x")),
+		second(Version(-1)), second(Version(1 << 32)), second(DeviceKey(make([]byte, 64))),
+	} {
+		if !api.Is(err, api.Invalid) {
+			t.Errorf("case %d: got %v", i, err)
+		}
+	}
+}
+
+func second[T any](_ T, err error) error { return err }

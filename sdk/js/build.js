@@ -1,0 +1,28 @@
+// Builds the Go client into dist/, beside the part of Go's runtime that is written in JavaScript.
+import { execFileSync } from "node:child_process";
+import { copyFileSync, mkdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+
+const env = { ...process.env, GOOS: "js", GOARCH: "wasm", GOEXPERIMENT: "nosimd" };
+const go = (...args) => execFileSync("go", args, { env, encoding: "utf8", stdio: ["ignore", "pipe", "inherit"] });
+
+rmSync("dist", { recursive: true, force: true });
+mkdirSync("dist");
+
+// Inlining adds a tenth to the download, so only the arithmetic of the curves keeps it.
+const inlined = ["math/bits", "encoding/binary", "filippo.io/edwards25519/field", "filippo.io/nistec/internal/fiat"];
+const flags = ["-gcflags=all=-l", ...inlined.map((pattern) => `-gcflags=${pattern}=`)];
+go("build", "-tags=nohttp", "-trimpath", "-ldflags=-s -w", ...flags, "-o", "dist/keyferry.wasm", "../wasm");
+
+// Go's script sets Go, fs and process on globalThis. Inside this function, that is an object of our own.
+const root = go("env", "GOROOT").trim();
+writeFileSync(
+  "dist/runtime.js",
+  `export function install(globalThis) {
+const fs = { writeSync: (fd, bytes) => globalThis.fs.writeSync(fd, bytes) };
+${readFileSync(`${root}/lib/wasm/wasm_exec.js`, "utf8")}
+return new globalThis.Go();
+}
+`,
+);
+copyFileSync(`${root}/LICENSE`, "dist/LICENSE.go.txt");
+copyFileSync("../../LICENSE", "dist/LICENSE");

@@ -1,0 +1,17 @@
+// A value of the wrong type would stop the Go program, and with it every client. These refuse it first.
+import type { Bytes } from "./types.js";
+
+export function bytes(name: string, value: Bytes): Uint8Array {
+  if (typeof value === "string") {
+    // TextEncoder would turn different halves of surrogate pairs into one label.
+    if (/\p{Surrogate}/u.test(value)) throw new TypeError(`keyferry: ${name} is not well-formed text`);
+    return new TextEncoder().encode(value);
+  }
+  if (Object.prototype.toString.call(value) === "[object Uint8Array]") return new Uint8Array(value);
+  throw new TypeError(`keyferry: ${name} must be a string or a Uint8Array`);
+}
+
+export function count(name: string, value: number): number {
+  if (Number.isSafeInteger(value) && value >= 0) return value;
+  throw new TypeError(`keyferry: ${name} must be a whole number, zero or more`);
+}

@@ -1,0 +1,152 @@
+import { bytes, count } from "./arguments.js";
+import { type Bridge, loadBridge } from "./bridge.js";
+import { CancelledError, errorOf, type Failure, type KeyferryError } from "./errors.js";
+import { hostOf } from "./host.js";
+import type { Answer, Bytes, CallOptions, LogStatus, Options, Report, StateStorage } from "./types.js";
+
+/** The outcome for one label of `sync`. */
+export type SyncResult = { answer: Answer; error?: undefined } | { answer?: undefined; error: KeyferryError };
+
+/** Returns a device's client for the directory that a bundle describes. It asks the directory nothing. */
+export function open(options: Options): Promise<Client> {
+  return Client.open(options);
+}
+
+/** One device. Its calls may run side by side. */
+export class Client {
+  readonly #bridge: Bridge;
+  readonly #id: number;
+  readonly #storage: StateStorage;
+  readonly #running = new Map<AbortController, Promise<unknown>>();
+  readonly #reports = new WeakMap<Report, number>();
+  readonly #closed = new AbortController();
+  #closing: Promise<void> | undefined;
+
+  private constructor(bridge: Bridge, storage: StateStorage) {
+    this.#bridge = bridge;
+    this.#id = bridge.newId();
+    this.#storage = storage;
+  }
+
+  /** The same as the function `open`. */
+  static async open(options: Options): Promise<Client> {
+    const { bundle, storage, pins = [] } = options;
+    if (typeof storage?.load !== "function" || typeof options.tokens !== "function") {
+      throw new TypeError('keyferry: open needs tokens, and a storage such as await indexedDBStorage("directory")');
+    }
+    try {
+      const parsed = typeof bundle === "object" && !ArrayBuffer.isView(bundle);
+      const client = new Client(await loadBridge(options.wasm), storage);
+      await client.#call("open", {
+        bundle: bytes("bundle", parsed ? JSON.stringify(bundle) : (bundle as Bytes)),
+        pins: Array.from(pins, (p) => ({ log: String(p.log), size: count("size", p.size), root: String(p.root) })),
+        host: hostOf(options, client.#closed.signal),
+      });
+      return client;
+    } catch (error) {
+      await storage.close?.();
+      throw error;
+    }
+  }
+
+  /** Returns the current value, or proves that there is none. */
+  async lookup(label: Bytes, options?: CallOptions): Promise<Answer> {
+    return this.#call("lookup", { label: bytes("label", label) }, options);
+  }
+
+  /** Returns one version in one log, which may be a tombstone. */
+  async lookupVersion(log: number, label: Bytes, version: number, options?: CallOptions): Promise<Answer> {
+    const args = { log: count("log", log), label: bytes("label", label), version: count("version", version) };
+    return this.#call("lookupVersion", args, options);
+  }
+
+  /** Looks up many labels in few requests. Each has its own result, in order, so check each for an error. */
+  async sync(labels: Bytes[], options?: CallOptions): Promise<SyncResult[]> {
+    if (!Array.isArray(labels)) throw new TypeError("keyferry: labels must be an array");
+    const args = { labels: Array.from(labels, (label) => bytes("label", label)) };
+    const results = await this.#call<{ answer: Answer; failure?: Failure }[]>("sync", args, options);
+    return results.map(({ answer, failure }) => (failure ? { error: errorOf(failure) } : { answer }));
+  }
+
+  /** Starts watching a label, or catches up on it, and returns its value. */
+  async own(label: Bytes, options?: CallOptions): Promise<Answer> {
+    return this.#call("own", { label: bytes("label", label) }, options);
+  }
+
+  /** Stops watching a label. */
+  async disown(label: Bytes): Promise<void> {
+    await this.#call("disown", { label: bytes("label", label) });
+  }
+
+  /** Saves a value. It conflicts if another device has written since this one last caught up. */
+  async update(label: Bytes, value: Bytes, options?: CallOptions): Promise<Answer> {
+    return this.#call("update", { label: bytes("label", label), value: bytes("value", value) }, options);
+  }
+
+  /** Saves a value. It conflicts if another device has written since `previous`. */
+  async replace(previous: Answer, value: Bytes, options?: CallOptions): Promise<Answer> {
+    const { head, label, version } = previous;
+    const checked = { log: count("log", head.log), label: bytes("label", label), version: count("version", version) };
+    return this.#call("replace", { previous: { ...previous, ...checked }, value: bytes("value", value) }, options);
+  }
+
+  /** Catches up with every log. Call it when the app wakes, and at least once a week. An error has the `report`. */
+  async monitor(options?: CallOptions): Promise<Report> {
+    const args = { report: this.#bridge.newId() };
+    const { report, failure } = await this.#call<{ report: Report; failure?: Failure }>("monitor", args, options);
+    this.#reports.set(report, args.report);
+    if (failure) throw Object.assign(errorOf(failure), { report });
+    return report;
+  }
+
+  /** Says that the user has been told of a report's changes. It also lifts their alarms. */
+  async acknowledge(report: Report): Promise<void> {
+    if (!this.#reports.has(report)) throw new TypeError("keyferry: acknowledge needs a report from this client");
+    await this.#call("acknowledge", { report: this.#reports.get(report) });
+  }
+
+  /** Returns where the device stands with each log. It makes no request. */
+  logs(): Promise<LogStatus[]> {
+    return this.#call("logs", {});
+  }
+
+  /** Returns this device's view, for another to `compare`. It holds no label. */
+  testify(options?: CallOptions): Promise<Uint8Array> {
+    return this.#call("testify", {}, options);
+  }
+
+  /** Rejects with a MisbehaviorError if the other device was shown a fork. */
+  async compare(testimony: Uint8Array, options?: CallOptions): Promise<void> {
+    await this.#call("compare", { testimony: bytes("testimony", testimony) }, options);
+  }
+
+  /** Tells the registrar of each closed log, under the 32-byte seed of an Ed25519 key. Returns how many it counted. */
+  async attest(seed: Uint8Array, options?: CallOptions): Promise<number> {
+    return this.#call("attest", { seed: bytes("seed", seed) }, options);
+  }
+
+  /** Cancels the calls under way, waits for them, and closes the storage. */
+  close(): Promise<void> {
+    this.#closing ??= this.#close();
+    return this.#closing;
+  }
+
+  async #close(): Promise<void> {
+    for (const controller of this.#running.keys()) controller.abort();
+    await Promise.allSettled(this.#running.values());
+    this.#closed.abort();
+    await this.#bridge.call(this.#id, "close", {});
+    await this.#storage.close?.();
+  }
+
+  async #call<T>(method: string, args: object, { signal }: CallOptions = {}): Promise<T> {
+    if (this.#closing || signal?.aborted) {
+      const message = this.#closing ? "the client is closed" : "the call was aborted";
+      throw new CancelledError({ kind: "cancelled", code: "unavailable", message });
+    }
+    const controller = new AbortController();
+    const call = this.#bridge.call<T>(this.#id, method, args, [controller.signal, ...(signal ? [signal] : [])]);
+    this.#running.set(controller, call);
+    return call.finally(() => this.#running.delete(controller));
+  }
+}

@@ -1,0 +1,108 @@
+import type { Answer, Report } from "./types.js";
+
+/** An error as the Go client hands it over. */
+export interface Failure {
+  kind: string;
+  code: string;
+  message: string;
+  retryAfterMs?: number;
+  lie?: string;
+  evidence?: Uint8Array;
+  winner?: Answer;
+  cause?: unknown;
+}
+
+/** What every error of the client extends. */
+export class KeyferryError extends Error {
+  override name = "KeyferryError";
+  /** The finer reason, such as "unauthenticated" or "too-large". */
+  readonly code: string;
+  /** On an error from `monitor`, what it found before it failed. That is valid, and holds any alarm. */
+  report?: Report;
+
+  constructor(failure: Failure) {
+    super(failure.message, "cause" in failure ? { cause: failure.cause } : {});
+    this.code = failure.code;
+  }
+}
+
+/** The update may be saved. Repeat it with the same value. Its `cause` says why the outcome is unknown. */
+export class OutcomeUnknownError extends KeyferryError {
+  override name = "OutcomeUnknownError";
+
+  constructor(failure: Failure) {
+    super(failure.lie ? { ...failure, cause: new MisbehaviorError(failure) } : failure);
+  }
+}
+
+/** The log broke the protocol. Tell the user, and do not use the keys. */
+export class MisbehaviorError extends KeyferryError {
+  override name = "MisbehaviorError";
+  readonly lie: string;
+  /** Set if anyone can check the lie, with `keyferry evidence`. It holds no label. */
+  readonly evidence: Uint8Array | undefined;
+
+  constructor(failure: Failure) {
+    super(failure);
+    this.lie = failure.lie ?? "";
+    this.evidence = failure.evidence;
+  }
+}
+
+/** Another device wrote first, and nothing was saved. Merge with `winner`, and `replace` it. */
+export class ConflictError extends KeyferryError {
+  override name = "ConflictError";
+  readonly winner: Answer;
+
+  constructor(failure: Failure) {
+    super(failure);
+    this.winner = failure.winner as Answer;
+  }
+}
+
+/** The log cannot answer now. It is no alarm. */
+export class RefusedError extends KeyferryError {
+  override name = "RefusedError";
+  /** The least time worth waiting. */
+  readonly retryAfterMs: number;
+
+  constructor(failure: Failure) {
+    super(failure);
+    this.retryAfterMs = failure.retryAfterMs ?? 0;
+  }
+}
+
+/** A lasting refusal, such as a wrong token or a value that is too large. `code` says which. */
+export class RejectedError extends KeyferryError {
+  override name = "RejectedError";
+}
+
+/** The directory's next log needs a newer app. It is no alarm. */
+export class UnsupportedError extends KeyferryError {
+  override name = "UnsupportedError";
+}
+
+/** The state is damaged, for another directory, or in use. Do not delete it silently. */
+export class StateError extends KeyferryError {
+  override name = "StateError";
+}
+
+/** The call's signal aborted it, or the client was closed. */
+export class CancelledError extends KeyferryError {
+  override name = "CancelledError";
+}
+
+const classes: Record<string, typeof KeyferryError> = {
+  "outcome-unknown": OutcomeUnknownError,
+  misbehavior: MisbehaviorError,
+  conflict: ConflictError,
+  refused: RefusedError,
+  rejected: RejectedError,
+  unsupported: UnsupportedError,
+  state: StateError,
+  cancelled: CancelledError,
+};
+
+export function errorOf(failure: Failure): KeyferryError {
+  return new (classes[failure.kind] ?? KeyferryError)(failure);
+}

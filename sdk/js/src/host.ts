@@ -1,0 +1,49 @@
+// The app's network, storage and tokens, as the Go client calls them. Each is async, so none throws into Go.
+import { bytes } from "./arguments.js";
+import type { Options, StateRecord } from "./types.js";
+
+export function hostOf(options: Options, closed: AbortSignal) {
+  return {
+    token: async (label: Uint8Array | null) => {
+      const token = await options.tokens(label);
+      if (typeof token !== "string") throw new TypeError("tokens must return a string");
+      return token;
+    },
+    load: async () => {
+      const records = await options.storage.load();
+      return Array.from(records, (r) => ({ key: bytes("a key", r.key), value: bytes("a value", r.value) }));
+    },
+    save: async (changes: StateRecord[]) => {
+      closed.throwIfAborted(); // another client may have the storage by now
+      await options.storage.save(changes);
+    },
+    send: (method: string, url: string, headers: Record<string, string>, body: Uint8Array<ArrayBuffer>) => {
+      const init: RequestInit = method === "POST" ? { method, headers, body, redirect: "error" } : { method, headers };
+      return exchange(options.fetch ?? fetch, url, init);
+    },
+  };
+}
+
+function exchange(send: NonNullable<Options["fetch"]>, url: string, init: RequestInit) {
+  const controller = new AbortController();
+  let reader: ReadableStreamDefaultReader<Uint8Array> | undefined;
+  const respond = async () => {
+    const response = await send(url, { ...init, credentials: "omit", signal: controller.signal }).catch(explain);
+    reader = response.body?.getReader();
+    const headers = new Headers(response.headers);
+    return { status: Number(response.status), header: (name: string) => headers.get(name) ?? "" };
+  };
+  const read = async () => {
+    const chunk = (await reader?.read())?.value;
+    return chunk && bytes("a response's body", chunk);
+  };
+  return { response: respond(), read, abort: () => controller.abort() };
+}
+
+/** Node says only "fetch failed", and keeps the reason, such as an unknown authority, in the cause. */
+function explain(error: unknown): never {
+  if (error instanceof Error && error.cause instanceof Error) {
+    throw new Error(`${error.message}: ${error.cause.message}`, { cause: error });
+  }
+  throw error;
+}

@@ -1,0 +1,14 @@
+export { Client, open, type SyncResult } from "./client.js";
+export {
+  CancelledError,
+  ConflictError,
+  KeyferryError,
+  MisbehaviorError,
+  OutcomeUnknownError,
+  RefusedError,
+  RejectedError,
+  StateError,
+  UnsupportedError,
+} from "./errors.js";
+export { indexedDBStorage, memoryStorage } from "./storage.js";
+export type * from "./types.js";

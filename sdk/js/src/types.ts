@@ -1,0 +1,100 @@
+/** A label or a value. Text stands for its UTF-8 bytes, with no normalization. */
+export type Bytes = string | Uint8Array;
+
+/** A signed tree head that is consistent with every other that this device has accepted. */
+export interface Head {
+  /** The log's place in the directory's chain, from zero. */
+  log: number;
+  /** The hash of the log's configuration, in hex. */
+  logId: string;
+  size: number;
+  /** In hex. */
+  root: string;
+  /** Reads may be stale, and this says how stale. It is zero for a head from an archive. */
+  timestampMs: number;
+  /** This is the log's final head. */
+  sealed: boolean;
+}
+
+/** A verified statement about a label. If `found`, `erased` and `moved` are all false, it is proven absent. */
+export interface Answer {
+  head: Head;
+  label: Uint8Array;
+  found: boolean;
+  /** Versions start again from zero in each log. */
+  version: number;
+  value: Uint8Array;
+  /** The version marks the erasure of the account. */
+  erased: boolean;
+  /** The version is a tombstone. Only `lookupVersion` returns one. */
+  moved: boolean;
+}
+
+/** Where a device stands with one log. */
+export interface LogStatus {
+  head: Head;
+  history: "open" | "closed" | "unverified";
+  /** The device has no proof that other phones were shown this log's move. */
+  unconfirmed: boolean;
+}
+
+/** A version of an owned label that this device did not write, or a caveat about a whole log. */
+export interface Change {
+  log: number;
+  label: Uint8Array;
+  version: number;
+  value: Uint8Array;
+  erased: boolean;
+  /** If it is not empty, no honest log makes this change. It is an alarm. */
+  lie: string;
+  /** If it is not empty, the change has no label, and the device took this on the operator's word. */
+  caveat: string;
+}
+
+/** What `monitor` found. */
+export interface Report {
+  logs: LogStatus[];
+  /** The current value of each owned label. */
+  owned: Answer[];
+  /** Every change that has not been acknowledged, oldest first. Show them to the user. */
+  changes: Change[];
+}
+
+/** A sealed log's final head, as `keyferry migrate seal` prints it. */
+export interface Pin {
+  log: string;
+  size: number;
+  root: string;
+}
+
+/** One piece of a device's state. Saving an empty value deletes its key. */
+export interface StateRecord {
+  key: Uint8Array;
+  value: Uint8Array;
+}
+
+/** Keeps a device's state. One client uses it at a time, and makes one call at a time. */
+export interface StateStorage {
+  load(): Promise<StateRecord[]>;
+  /** Resolves once the changes would survive a crash. A failure must leave all of them applied, or none. */
+  save(changes: StateRecord[]): Promise<void>;
+  /** Called when the client is closed, or fails to open. */
+  close?(): void | Promise<void>;
+}
+
+export interface Options {
+  /** The directory's public.json, built into the app: its text, or the parsed object. */
+  bundle: Bytes | object;
+  storage: StateStorage;
+  /** Returns the owner's token for a label, or a lookup token for null. It is asked on every request, so cache. */
+  tokens(label: Uint8Array | null): string | Promise<string>;
+  pins?: Pin[];
+  /** Replaces the global fetch. */
+  fetch?: (url: string, init: RequestInit) => Promise<Response>;
+  /** Where keyferry.wasm is, or its bytes, if it is not beside this module. Only the first `open` loads it. */
+  wasm?: string | URL | BufferSource;
+}
+
+export interface CallOptions {
+  signal?: AbortSignal;
+}

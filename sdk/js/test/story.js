@@ -1,0 +1,133 @@
+// One user's devices, before a move, after it, and after the old log's retirement. The same chapters run
+// in Node and in Chromium, each in a fresh process or page, so all that lasts between them is the storage.
+import * as keyferry from "keyferry";
+
+const text = (bytes) => new TextDecoder().decode(bytes);
+const contacts = Array.from({ length: 120 }, (_, i) => `contact-${i}`);
+
+function expect(got, want) {
+  const [a, b] = [JSON.stringify(got), JSON.stringify(want)];
+  if (a !== b) throw new Error(`got ${a}, want ${b}`);
+}
+
+async function failure(type, promise) {
+  const error = await promise.then(
+    () => "a success",
+    (error) => error,
+  );
+  if (!(error instanceof type)) throw new Error(`got ${error}, want ${type.name}`);
+  return error;
+}
+
+async function expectContacts(phone, log) {
+  const results = await phone.sync(contacts);
+  const got = results.map(({ answer, error }) => error?.message ?? [text(answer.value), answer.head.log]);
+  const want = contacts.map((_, i) => [`key-${i}`, log]);
+  expect(got, want);
+}
+
+const chapters = {
+  async beforeMove({ user, device }) {
+    const [phone, tablet, sleeper] = [await device("phone"), await device("tablet"), await device("sleeper")];
+    expect((await phone.lookup(user)).found, false);
+    const first = await phone.update(user, "one");
+    expect([first.version, first.head.log, first.head.root.length], [0, 0, 64]);
+    await tablet.replace(await tablet.own(user), "two");
+    const { winner } = await failure(keyferry.ConflictError, phone.replace(first, "lost"));
+    expect(text(winner.value), "two");
+    expect(text((await sleeper.lookupVersion(0, user, 0)).value), "one");
+    await sleeper.own(user);
+    await expectContacts(phone, 0);
+    await phone.compare(await tablet.testify());
+  },
+
+  async mistakes({ user, device, open, bundle }) {
+    const phone = await open();
+    expect((await failure(keyferry.RejectedError, phone.update(user, new Uint8Array(65537)))).code, "too-large");
+    const [good, long] = await phone.sync(["contact-0", "x".repeat(256)]);
+    expect([text(good.answer.value), long.error.name], ["key-0", "RejectedError"]);
+    for (const label of [7, null, "\ud800", [1], new Uint16Array(1)]) await failure(TypeError, phone.lookup(label));
+    await failure(TypeError, phone.acknowledge({}));
+    await failure(keyferry.RejectedError, open({ bundle: "{}" }));
+    await failure(keyferry.RejectedError, open({ pins: [{ log: "00", size: 1, root: "00" }] }));
+    await failure(keyferry.StateError, device("phone", { bundle: { ...bundle, logs: [bundle.logs[1]] } }));
+    const stranger = await open({ tokens: () => "not a token" });
+    expect((await failure(keyferry.RejectedError, stranger.lookup(user))).code, "unauthenticated");
+
+    const full = new Error("the disk is full");
+    const forgetful = await open({ storage: { load: async () => [], save: () => Promise.reject(full) } });
+    expect((await failure(keyferry.KeyferryError, forgetful.lookup(user))).cause === full, true);
+
+    const stuck = await open({ fetch: () => new Promise(() => {}) });
+    await failure(keyferry.CancelledError, stuck.lookup(user, { signal: AbortSignal.timeout(20) }));
+    await Promise.all([failure(keyferry.CancelledError, stuck.monitor()), stuck.close()]);
+    await failure(keyferry.CancelledError, stuck.logs());
+  },
+
+  async badNetworks({ user, open }) {
+    const offline = await open({ fetch: () => Promise.reject(new TypeError("offline")) });
+    const refused = failure(keyferry.RefusedError, offline.lookup(user));
+
+    // This network changes the value in each answer, and leaves the signed heads alone.
+    const forge = async (url, init) => {
+      const response = await fetch(url, init);
+      const body = new Uint8Array(await response.arrayBuffer());
+      const at = body.findIndex((_, i) => text(body.subarray(i, i + 6)) === "key-17");
+      if (at >= 0) body[at] ^= 1;
+      return new Response(body, response);
+    };
+    const { lie } = await failure(keyferry.MisbehaviorError, (await open({ fetch: forge })).lookup("contact-17"));
+    expect([lie, (await refused).retryAfterMs > 0], ["an answer that does not verify", true]);
+
+    // This one delivers an update, and the app gives up before the reply.
+    const controller = new AbortController();
+    const abandon = async (url, init) => {
+      const response = await fetch(url, init);
+      if (url.endsWith("/update")) controller.abort();
+      return response;
+    };
+    const phone = await open({ fetch: abandon });
+    await phone.own(`${user}-2`);
+    await failure(keyferry.OutcomeUnknownError, phone.update(`${user}-2`, "once", { signal: controller.signal }));
+    expect((await phone.update(`${user}-2`, "once")).version, 0);
+  },
+
+  async afterMove({ user, device, pin }) {
+    const [phone, tablet] = [await device("phone"), await device("tablet", { pins: [pin] })];
+    expect((await tablet.update(user, "three")).head.log, 1);
+    const report = await phone.monitor();
+    const news = report.changes.map((change) => `${text(change.value)} in ${change.log}`);
+    expect(news, ["two in 0", "three in 1"]);
+    expect([report.logs[0].history, report.logs[0].head.root, report.logs[1].history], ["closed", pin.root, "open"]);
+    await phone.acknowledge(report);
+    expect((await phone.monitor()).changes, []);
+    await expectContacts(phone, 1);
+    expect(await phone.attest(new Uint8Array(32)), 1);
+  },
+
+  async afterRetirement({ device }) {
+    const sleeper = await device("sleeper");
+    const { logs, owned } = await sleeper.monitor();
+    expect([logs[0].history, text(owned[0].value), owned[0].head.log], ["unverified", "three", 1]);
+    expect((await (await device("phone")).logs())[0].history, "closed");
+  },
+};
+
+/** `storageFor` returns a device's storage by its name, and `origin` is the example's server. */
+export async function tell(chapter, storageFor, { origin, user, pin }) {
+  const get = async (path) => (await fetch(origin + path)).text();
+  const bundle = JSON.parse(await get("/public.json"));
+  const cache = {};
+  const tokens = (label) => (cache[label] ??= get(label ? `/token?label=${text(label)}` : "/token"));
+  const clients = [];
+  const open = async (options) => {
+    clients.push(await keyferry.open({ bundle, tokens, storage: keyferry.memoryStorage(), ...options }));
+    return clients.at(-1);
+  };
+  const device = async (name, options) => open({ storage: await storageFor(name), ...options });
+  try {
+    await chapters[chapter]({ user, pin, bundle, open, device });
+  } finally {
+    await Promise.all(clients.map((client) => client.close()));
+  }
+}

@@ -1,0 +1,180 @@
+// Package keyferry is package client in the types that gomobile binds, for Kotlin, Java and Swift.
+// It only converts values. Every call blocks, so make them off the main thread.
+package keyferry
+
+import (
+	"context"
+	"errors"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/client"
+	"keyferry.example/keyferry/sdk/internal/facade"
+)
+
+// Tokens is the app's account service. It is asked on every request, from any thread, so it should cache.
+type Tokens interface {
+	LookupToken() (string, error)
+	OwnerToken(label []byte) (string, error)
+}
+
+// Options configures a Client.
+type Options struct {
+	bundle    []byte
+	statePath string
+	tokens    Tokens
+	pins      []client.Pin
+}
+
+// NewOptions takes the directory's public.json, and the path of a file for the device's state.
+// Keep that file out of backups: two copies of one state are two devices.
+func NewOptions(bundle []byte, statePath string, tokens Tokens) *Options {
+	return &Options{bundle: own(bundle), statePath: statePath, tokens: tokens}
+}
+
+// AddPin adds a sealed log's final head, as "keyferry migrate seal" prints it.
+func (o *Options) AddPin(log string, size int64, root string) error {
+	pin, err := facade.Pin(log, size, root)
+	if err == nil {
+		o.pins = append(o.pins, pin)
+	}
+	return err
+}
+
+func (o *Options) token(_ context.Context, label []byte) (string, error) {
+	if label == nil {
+		return o.tokens.LookupToken()
+	}
+	return o.tokens.OwnerToken(label)
+}
+
+// Client is one device. It is safe for concurrent use.
+type Client struct {
+	client *client.Client
+	state  *state
+}
+
+// Open returns a device's client, and locks its state until Close. It makes no request.
+func Open(o *Options) (*Client, error) {
+	if o == nil || o.tokens == nil {
+		return nil, api.Errorf(api.Invalid, "Open needs options, with tokens")
+	}
+	bundle, err := client.ParseBundle(o.bundle)
+	if err != nil {
+		return nil, facade.Invalid(err)
+	}
+	state, err := openState(o.statePath)
+	if err != nil {
+		return nil, err
+	}
+	bundle.Options.Storage, bundle.Options.Tokens, bundle.Options.Pins = state, o.token, o.pins
+	c, err := client.New(bundle.Options)
+	if err != nil {
+		return nil, errors.Join(err, state.Close())
+	}
+	return &Client{c, state}, nil
+}
+
+// Close releases the state. A call that then needs to save it fails.
+func (c *Client) Close() error { return c.state.Close() }
+
+// Lookup returns the current value, or proves that there is none.
+func (c *Client) Lookup(call *Call, label []byte) (*Answer, error) {
+	return answered(c.client.Lookup(call.context(), own(label)))
+}
+
+// LookupVersion returns one version in one log, which may be a tombstone.
+func (c *Client) LookupVersion(call *Call, log int, label []byte, version int64) (*Answer, error) {
+	checked, err := facade.Version(version)
+	if err != nil {
+		return nil, err
+	}
+	return answered(c.client.LookupVersion(call.context(), log, own(label), checked))
+}
+
+// Sync looks up many labels in few requests. Each has its own answer or error.
+func (c *Client) Sync(call *Call, labels *Labels) *Results {
+	if labels == nil {
+		return &Results{}
+	}
+	results, _ := c.client.Sync(call.context(), labels.labels) // each result holds its own error
+	return &Results{results}
+}
+
+// Own starts watching a label, or catches up on it, and returns its value.
+func (c *Client) Own(call *Call, label []byte) (*Answer, error) {
+	return answered(c.client.Own(call.context(), own(label)))
+}
+
+// Disown stops watching a label.
+func (c *Client) Disown(label []byte) error { return c.client.Disown(context.Background(), own(label)) }
+
+// Update saves a value. It conflicts if another device has written since this one last caught up.
+func (c *Client) Update(call *Call, label, value []byte) (*Answer, error) {
+	return answered(c.client.Update(call.context(), own(label), own(value)))
+}
+
+// Replace saves a value. It conflicts if another device has written since previous.
+func (c *Client) Replace(call *Call, previous *Answer, value []byte) (*Answer, error) {
+	if previous == nil {
+		return nil, api.Errorf(api.Invalid, "Replace needs the answer that it replaces")
+	}
+	return answered(c.client.Replace(call.context(), previous.answer, own(value)))
+}
+
+// Monitor catches up with every log. A report is valid even if that fails, so the failure is in the report.
+func (c *Client) Monitor(call *Call) *Report {
+	report, err := c.client.Monitor(call.context())
+	return &Report{c, report, err}
+}
+
+// Acknowledge says that the user has been told of a report's changes. It also lifts their alarms.
+func (c *Client) Acknowledge(report *Report) error {
+	if report == nil || report.from != c {
+		return api.Errorf(api.Invalid, "Acknowledge needs a report from this client")
+	}
+	return c.client.Acknowledge(context.Background(), report.report)
+}
+
+// Testify returns this device's view, for another to Compare. It holds no label.
+func (c *Client) Testify(call *Call) ([]byte, error) { return c.client.Testify(call.context()) }
+
+// Compare fails with KindMisbehavior if the other device was shown a fork.
+func (c *Client) Compare(call *Call, testimony []byte) error {
+	return c.client.Compare(call.context(), own(testimony))
+}
+
+// Attest tells the registrar of each closed log, under the 32-byte seed of an Ed25519 key.
+// It returns how many were counted.
+func (c *Client) Attest(call *Call, seed []byte) (int, error) {
+	key, err := facade.DeviceKey(seed)
+	if err != nil {
+		return 0, err
+	}
+	return c.client.Attest(call.context(), key)
+}
+
+// Call lets another thread cancel the calls that were given it. Pass null where there is no need.
+type Call struct {
+	ctx    context.Context
+	cancel context.CancelFunc
+}
+
+// NewCall returns a Call that has not been cancelled.
+func NewCall() *Call {
+	ctx, cancel := context.WithCancel(context.Background())
+	return &Call{ctx, cancel}
+}
+
+// Cancel ends the calls soon, and any later ones at once.
+func (c *Call) Cancel() { c.cancel() }
+
+func (c *Call) context() context.Context {
+	if c == nil {
+		return context.Background()
+	}
+	return c.ctx
+}
+
+// own copies bytes, which gomobile only lends for the length of a call. It also turns nil, which is how an
+// empty array arrives, into an empty label.
+func own(lent []byte) []byte { return append([]byte{}, lent...) }

@@ -1,0 +1,56 @@
+// How an iOS app uses the directory. Every call blocks, so make them off the main thread.
+// This file follows the header that gobind generates, but has never been compiled.
+import Foundation
+import Keyferry
+
+struct Misbehavior: Error {
+    let message: String
+}
+
+final class Directory {
+    private let client: KeyferryClient
+
+    /// Pass the public.json from the app's bundle, and a file in a folder that is excluded from backups.
+    init(bundle: Data, state: URL, tokens: KeyferryTokensProtocol) throws {
+        var error: NSError?
+        guard let client = KeyferryOpen(KeyferryNewOptions(bundle, state.path, tokens), &error) else { throw error! }
+        self.client = client
+    }
+
+    deinit {
+        try? client.close()
+    }
+
+    /// Returns a user's key, or nil if the directory proves that there is none.
+    func key(of user: String) throws -> Data? {
+        let answer = try client.lookup(nil, label: Data(user.utf8))
+        return answer.found ? answer.value ?? Data() : nil
+    }
+
+    /// Adds a key to the user's list, keeping whatever their other devices add meanwhile.
+    func add(key: Data, for user: String) throws {
+        var previous = try client.own(nil, label: Data(user.utf8))
+        while true {
+            do {
+                _ = try client.replace(nil, previous: previous, value: (previous.value ?? Data()) + key)
+                return
+            } catch {
+                guard let failure = KeyferryExplain(error), failure.kind == KeyferryKindConflict,
+                      let winner = failure.winner else { throw error }
+                previous = winner
+            }
+        }
+    }
+
+    /// The body of a BGAppRefreshTask, whose expirationHandler cancels the call. It returns false if work is left.
+    func catchUp(_ call: KeyferryCall, show: (KeyferryChange) -> Void) throws -> Bool {
+        let report = client.monitor(call)!
+        for i in 0..<report.changeCount() {
+            show(report.change(at: i)!)
+        }
+        try client.acknowledge(report)
+        guard let failure = report.failure() else { return true }
+        if failure.kind == KeyferryKindMisbehavior { throw Misbehavior(message: failure.message) }
+        return false
+    }
+}

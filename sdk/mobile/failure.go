@@ -1,0 +1,45 @@
+package keyferry
+
+import "keyferry.example/keyferry/sdk/internal/facade"
+
+// The kinds of Failure.
+const (
+	// KindOutcomeUnknown says that the update may be saved. Repeat it with the same value.
+	KindOutcomeUnknown = facade.OutcomeUnknown
+	// KindMisbehavior says that the log broke the protocol. Tell the user, and do not use the keys.
+	KindMisbehavior = facade.Misbehavior
+	// KindConflict says that another device wrote first. Merge with Winner, and Replace it.
+	KindConflict = facade.Conflict
+	// KindRefused says that the log cannot answer now. Try again after RetryAfterMs.
+	KindRefused = facade.Refused
+	// KindRejected is a lasting refusal, such as a wrong token. Code says which.
+	KindRejected = facade.Rejected
+	// KindUnsupported says that the directory's next log needs a newer app.
+	KindUnsupported = facade.Unsupported
+	// KindState says that the state is damaged, for another directory, or in use.
+	KindState = facade.State
+	// KindCancelled says that the Call was cancelled.
+	KindCancelled = facade.Cancelled
+)
+
+// Failure is an error taken apart, since gomobile gives all errors one class.
+type Failure struct {
+	Kind, Code, Message string
+	RetryAfterMs        int64
+	Lie                 string
+	Evidence            []byte  // set if anyone can check the lie
+	Winner              *Answer // of a conflict
+}
+
+// Explain takes apart an error that a call of this package threw. It returns null for null.
+func Explain(thrown error) *Failure {
+	if thrown == nil {
+		return nil
+	}
+	f := facade.Explain(thrown)
+	failure := &Failure{Kind: f.Kind, Code: f.Code, Message: f.Message, RetryAfterMs: f.RetryAfterMs, Lie: f.Lie, Evidence: f.Evidence}
+	if f.Winner != nil {
+		failure.Winner = answerOf(*f.Winner)
+	}
+	return failure
+}

@@ -1,0 +1,58 @@
+// Runs the Kotlin example against a local cluster. The arguments are a chapter and the cluster's folder.
+import example.Directory
+import keyferry.Call
+import keyferry.Failure
+import keyferry.Keyferry
+import keyferry.Labels
+import keyferry.Tokens
+import java.io.File
+
+private val user = "kotlin".toByteArray()
+
+private fun failureOf(action: () -> Unit): Failure = Keyferry.explain(runCatching(action).exceptionOrNull() as Exception)
+
+private fun expect(got: Any?, want: Any?) = check(got == want) { "got $got, want $want" }
+
+private object Environment : Tokens {
+    override fun lookupToken(): String = System.getenv("LOOKUP_TOKEN")
+    override fun ownerToken(label: ByteArray?): String = System.getenv("OWNER_TOKEN")
+}
+
+private fun beforeMove(phone: Directory, tablet: Directory) {
+    expect(phone.keyOf("kotlin"), null)
+    phone.addKey("kotlin", "a".toByteArray())
+    val first = phone.client.own(null, user)
+    tablet.addKey("kotlin", "b".toByteArray())
+
+    val conflict = failureOf { phone.client.replace(null, first, "lost".toByteArray()) }
+    expect(conflict.kind to String(conflict.winner.value), Keyferry.KindConflict to "ab")
+    val forbidden = failureOf { tablet.client.update(null, "contact-0".toByteArray(), user) }
+    expect(forbidden.kind to forbidden.code, Keyferry.KindRejected to "forbidden")
+    expect(failureOf { phone.client.lookup(Call().apply { cancel() }, user) }.kind, Keyferry.KindCancelled)
+
+    val results = phone.client.sync(null, Labels().apply { add("contact-1".toByteArray()); add(ByteArray(256)) })
+    expect(String(results.get(0).value), "key-1")
+    expect(failureOf { results.get(1) }.kind, Keyferry.KindRejected)
+    phone.client.compare(null, tablet.client.testify(null))
+}
+
+private fun afterMove(phone: Directory, tablet: Directory) {
+    tablet.addKey("kotlin", "c".toByteArray())
+    val news = mutableListOf<String>()
+    expect(phone.catchUp(Call()) { news.add(String(it.value)) }, true)
+    expect(news, listOf("ab", "abc"))
+
+    val report = phone.client.monitor(null)
+    expect(listOf(report.logAt(0).history, report.changeCount(), report.changeAt(0)), listOf("closed", 0L, null))
+    val answer = phone.client.lookup(null, "contact-1".toByteArray())
+    expect(answer.head.log to String(answer.value), 1L to "key-1")
+}
+
+fun main(args: Array<String>) {
+    val (chapter, dir) = args
+    val open = { name: String -> Directory(File(dir, "public.json").readBytes(), File(dir, "$name.state"), Environment) }
+    open("phone").use { phone ->
+        expect(failureOf { open("phone") }.kind, Keyferry.KindState)
+        open("tablet").use { tablet -> mapOf("beforeMove" to ::beforeMove, "afterMove" to ::afterMove).getValue(chapter)(phone, tablet) }
+    }
+}

@@ -1,0 +1,75 @@
+//go:build js && wasm
+
+package main
+
+import (
+	"context"
+	"maps"
+	"syscall/js"
+
+	"keyferry.example/keyferry/client"
+	"keyferry.example/keyferry/sdk/internal/facade"
+)
+
+var methods = map[string]func(context.Context, *device, js.Value) (any, error){
+	"lookup": func(ctx context.Context, c *device, args js.Value) (any, error) {
+		return answered(c.Lookup(ctx, bytesOf(args.Get("label"))))
+	},
+	"lookupVersion": func(ctx context.Context, c *device, args js.Value) (any, error) {
+		version, err := facade.Version(int64(args.Get("version").Float()))
+		if err != nil {
+			return nil, err
+		}
+		return answered(c.LookupVersion(ctx, args.Get("log").Int(), bytesOf(args.Get("label")), version))
+	},
+	"sync": func(ctx context.Context, c *device, args js.Value) (any, error) {
+		results, _ := c.Sync(ctx, convert(elements(args.Get("labels")), bytesOf)) // each result holds its own error
+		return convert(results, resultObject), ctx.Err()
+	},
+	"own": func(ctx context.Context, c *device, args js.Value) (any, error) {
+		return answered(c.Own(ctx, bytesOf(args.Get("label"))))
+	},
+	"disown": func(ctx context.Context, c *device, args js.Value) (any, error) {
+		return nil, c.Disown(ctx, bytesOf(args.Get("label")))
+	},
+	"update": func(ctx context.Context, c *device, args js.Value) (any, error) {
+		return answered(c.Update(ctx, bytesOf(args.Get("label")), bytesOf(args.Get("value"))))
+	},
+	"replace": func(ctx context.Context, c *device, args js.Value) (any, error) {
+		return answered(c.Replace(ctx, answerOf(args.Get("previous")), bytesOf(args.Get("value"))))
+	},
+	"monitor": func(ctx context.Context, c *device, args js.Value) (any, error) {
+		report, err := c.Monitor(ctx)
+		if len(report.Changes) > 0 {
+			c.reports[args.Get("report").Int()] = report
+		}
+		return reportObject(report, err), nil
+	},
+	"acknowledge": func(ctx context.Context, c *device, args js.Value) (any, error) {
+		id := args.Get("report").Int()
+		if err := c.Acknowledge(ctx, c.reports[id]); err != nil {
+			return nil, err
+		}
+		maps.DeleteFunc(c.reports, func(older int, _ client.Report) bool { return older <= id })
+		return nil, nil
+	},
+	"logs": func(_ context.Context, c *device, _ js.Value) (any, error) {
+		return convert(c.Logs(), logObject), nil
+	},
+	"testify": func(ctx context.Context, c *device, _ js.Value) (any, error) {
+		testimony, err := c.Testify(ctx)
+		return array(testimony), err
+	},
+	"compare": func(ctx context.Context, c *device, args js.Value) (any, error) {
+		return nil, c.Compare(ctx, bytesOf(args.Get("testimony")))
+	},
+	"attest": func(ctx context.Context, c *device, args js.Value) (any, error) {
+		key, err := facade.DeviceKey(bytesOf(args.Get("seed")))
+		if err != nil {
+			return nil, err
+		}
+		return c.Attest(ctx, key)
+	},
+}
+
+func answered(answer client.Answer, err error) (any, error) { return answerObject(answer), err }
