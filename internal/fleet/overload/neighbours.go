@@ -1,6 +1,7 @@
 package overload
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -55,7 +56,7 @@ func (t *target) compare(ctx context.Context, rate float64, load neighbour, call
 }
 
 // holdOpen opens connections at a rate, sends some bytes on each, and reads nothing until ctx ends.
-func (t *target) holdOpen(ctx context.Context, rate float64, count int, bytes []byte) string {
+func (t *target) holdOpen(ctx context.Context, rate float64, count int, request func() []byte) string {
 	var opened atomic.Int64
 	offer(ctx, rate, time.Duration(float64(count)/rate*float64(time.Second)), count, func() error {
 		c, err := t.dial(ctx)
@@ -64,16 +65,21 @@ func (t *target) holdOpen(ctx context.Context, rate float64, count int, bytes []
 		}
 		defer c.NetConn().Close()
 		opened.Add(1)
-		_, err = c.Write(bytes)
+		_, err = c.Write(request())
 		<-ctx.Done()
 		return err
 	})
 	return fmt.Sprintf("%d connections opened", opened.Load())
 }
 
+// stallUploads declares long bodies and short ones, which between them would fill any memory to the brim.
 func (t *target) stallUploads(ctx context.Context) (string, error) {
-	header := postHeader(api.Request{Op: api.OpBatch}, t.newToken(0), api.MaxRequest)
-	return t.holdOpen(ctx, 1000, 1000, append(header, make([]byte, 9000)...)), nil
+	const sent = 9000
+	token := t.newToken(0)
+	return t.holdOpen(ctx, 1000, 1000, func() []byte {
+		declared := max(api.MaxRequest>>rand.N(12), sent+1)
+		return append(postHeader(api.Request{Op: api.OpUpdate}, token, declared), make([]byte, sent)...)
+	}), nil
 }
 
 // idleConnections opens them all before it times the new phones.
@@ -86,7 +92,7 @@ func (t *target) idleConnections(ctx context.Context) (Result, error) {
 	r := Result{QuietMillis: newPhones().p99()}
 	held, stop := context.WithCancel(ctx)
 	note := make(chan string)
-	go func() { note <- t.holdOpen(held, rate, count, nil) }()
+	go func() { note <- t.holdOpen(held, rate, count, func() []byte { return nil }) }()
 	time.Sleep(count*time.Second/rate + leadIn)
 	others := newPhones()
 	stop()
@@ -99,9 +105,11 @@ func batchOf(items ...api.Request) api.Request {
 }
 
 func (t *target) leaveUnread(ctx context.Context) (string, error) {
-	const items, perSecond = 120, 8 // within the token's rate
+	const items, perSecond = 120, 32
 	batch := batchOf(slices.Repeat([]api.Request{t.search(largeAccount)}, items)...)
-	return t.holdOpen(ctx, 4*perSecond, 1000, post(batch, t.newToken(4*perSecond*items))), nil
+	request := post(batch, t.newToken(perSecond*items))
+	request = bytes.Replace(request, []byte("\r\n"), []byte("\r\nAccept-Encoding: "+api.CompactEncoding+"\r\n"), 1)
+	return t.holdOpen(ctx, perSecond, 1000, func() []byte { return request }), nil
 }
 
 // sendBatches offers batches until ctx ends, and counts the items that were answered.

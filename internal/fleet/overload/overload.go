@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"os"
 	"strings"
 	"text/tabwriter"
@@ -173,6 +174,7 @@ func (d directory) history(account int) past.History {
 		value := people.Value(population.Account(account), population.Serial(v))
 		if account == largeAccount {
 			value = make([]byte, api.MaxValue)
+			_, _ = rand.NewChaCha8([32]byte{}).Read(value) // it never fails
 		}
 		h.Versions[v] = past.Version{Time: d.Timestamp(kt.Position(v*gap + account%gap)), Value: value}
 	}
