@@ -50,9 +50,9 @@ Five other shapes of comb were within the noise or slower, so we kept two tables
 
 ## What is left
 
-P-256 proving is no faster than the plain version. Going further means our own field arithmetic, such
-as eight proofs at once in vector registers. We did not try it: it is hand-written assembly that handles
-the secret key, and writes reach the VRF a few proofs at a time.
+One P-256 proof is no faster than the plain version. Going further meant our own field arithmetic, which
+at the time meant assembly. [Eight proofs at once](vector.md) came later, in Go, for batches. The code
+described here remains the reference, and makes single proofs.
 
 The comb has no branch or index that depends on a scalar. That is by construction: we have not measured
 its timing. `FuzzMultiplications` compares each of our multiplications with the library's.
