@@ -40,7 +40,7 @@ type LabelVersions struct {
 
 // StepsForAll returns the Steps of many labels. With the vector code, proofs that are made together
 // cost a fraction of those made one by one. Thirty or so get all of that gain.
-// Unless yield is nil, it is called after each stretch of work, which takes under a millisecond.
+// Unless yield is nil, it is called after each stretch of work, which takes a millisecond or two at most.
 func (k *VRFKey) StepsForAll(labels []LabelVersions, yield func()) [][]Step {
 	var inputs [][]byte
 	for _, l := range labels {

@@ -12,8 +12,8 @@ func VectorCode() []string {
 	if nodehash.Vector() {
 		uses = append(uses, "tree hashes")
 	}
-	if vrf.Vector() {
-		uses = append(uses, "VRF proofs")
+	if vrf.Instructions() != "" {
+		uses = append(uses, "VRF proofs ("+vrf.Instructions()+")")
 	}
 	return uses
 }

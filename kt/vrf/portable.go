@@ -2,8 +2,7 @@
 
 package vrf
 
-// Vector reports whether proofs are made with vector instructions.
-func Vector() bool { return false }
+const instructions, batchSize = "", portableBatch
 
 func (k *edPrivate) Prove(inputs ...[]byte) []Evaluation { return k.provePortably(inputs) }
 

@@ -13,14 +13,17 @@ import (
 	"keyferry.example/keyferry/kt/vrf/internal/lanes"
 )
 
-// Vector reports whether proofs are made with vector instructions.
-func Vector() bool { return lanes.Supported() }
-
-// Eight proofs in lanes take as long as one. These are the fewest for which that beats the portable code.
-const (
-	edFewest   = 2
-	p256Fewest = 3
-)
+// Eight proofs in lanes take as long as one. The last two are the fewest for which that beats the portable code.
+var instructions, batchSize, edFewest, p256Fewest = func() (string, int, int, int) {
+	switch {
+	case !lanes.Supported():
+		return "", portableBatch, 0, 0
+	case lanes.UsesAVX512():
+		return "AVX-512", lanes.MaxBatch, 2, 3
+	default:
+		return "AVX2", 2 * lanes.Width, 4, 6
+	}
+}()
 
 func (k *edPrivate) Prove(inputs ...[]byte) []Evaluation {
 	return proveInBatches(inputs, edFewest, k.proveInLanes, k.provePortably)
@@ -32,7 +35,7 @@ func (k *p256Private) Prove(inputs ...[]byte) []Evaluation {
 
 // proveInBatches leaves to the portable code whatever inLanes returns nil for.
 func proveInBatches(inputs [][]byte, fewest int, inLanes, portably func([][]byte) []Evaluation) []Evaluation {
-	if !Vector() {
+	if !lanes.Supported() {
 		return portably(inputs)
 	}
 	out := make([]Evaluation, 0, len(inputs))

@@ -21,8 +21,8 @@ type bothPaths interface {
 }
 
 func needVector(t testing.TB) {
-	if !Vector() {
-		t.Skip("the processor lacks AVX-512")
+	if !lanes.Supported() {
+		t.Skip("the processor lacks AVX2 or FMA")
 	}
 }
 

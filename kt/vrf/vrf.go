@@ -50,13 +50,15 @@ type PrivateKey interface {
 	Prove(inputs ...[]byte) []Evaluation
 }
 
-// BatchSize returns a number of inputs for one call of Prove, beyond which a proof gets little cheaper.
-func BatchSize() int {
-	if Vector() {
-		return 32
-	}
-	return 4
-}
+// BatchSize returns a good number of inputs for one call of Prove: more make a proof little cheaper, and
+// these take a millisecond or two at most.
+func BatchSize() int { return batchSize }
+
+// Instructions names the vector instructions with which proofs are made, or is empty if there are none.
+func Instructions() string { return instructions }
+
+// portableBatch is enough to share most of an inversion's cost.
+const portableBatch = 4
 
 // PublicKey checks evaluations. It is safe for concurrent use.
 type PublicKey interface {

@@ -2,14 +2,7 @@
 
 package lanes
 
-import (
-	"math/big"
-
-	"simd/archsimd"
-)
-
-// Supported reports whether the processor can run this package. Nothing else may be called if not.
-func Supported() bool { return archsimd.X86.AVX512() }
+import "math/big"
 
 // Encoding is a compressed point. That of Ed25519 leaves the last byte unused.
 type Encoding [33]byte
@@ -17,18 +10,18 @@ type Encoding [33]byte
 // point is eight points. What the coordinates mean is up to the curve's formulas.
 type point struct{ x, y, z, t element }
 
-func (p *point) set(q *point) {
-	p.x.set(&q.x)
-	p.y.set(&q.y)
-	p.z.set(&q.z)
-	p.t.set(&q.t)
+func (f *field) setPoint(p, q *point) {
+	f.set(&p.x, &q.x)
+	f.set(&p.y, &q.y)
+	f.set(&p.z, &q.z)
+	f.set(&p.t, &q.t)
 }
 
-func (p *point) setLane(lane int, q *point, from int) {
-	p.x.setLane(lane, &q.x, from)
-	p.y.setLane(lane, &q.y, from)
-	p.z.setLane(lane, &q.z, from)
-	p.t.setLane(lane, &q.t, from)
+func (f *field) copyPointLane(p *point, lane int, q *point, from int) {
+	f.copyLane(&p.x, lane, &q.x, from)
+	f.copyLane(&p.y, lane, &q.y, from)
+	f.copyLane(&p.z, lane, &q.z, from)
+	f.copyLane(&p.t, lane, &q.t, from)
 }
 
 // scratch holds the formulas' temporaries, since Go does not align the stack to a register's size.
@@ -37,11 +30,10 @@ type scratch struct{ a, b, c, d, e, f, g, h element }
 // try is eight candidates for a point, and the points that the valid ones give.
 type try struct {
 	point      point
-	valid      [Width]int64 // a mask
 	candidates [Width][32]byte
+	valid      mask
+	_          [63]byte // so that the next starts on a cache line
 }
-
-func (t *try) require(m mask) { load(&t.valid).And(m).Store(&t.valid) }
 
 // formulas are one curve's operations. Each leaves its result in p. An affine point's z is not read.
 type formulas interface {
@@ -51,7 +43,7 @@ type formulas interface {
 	negateWhere(m mask, p *point)
 	toAffine(p *point, zInverse *element, s *scratch)
 	fromAffine(p *point)
-	encode(out *[Width]Encoding, p *point, s *scratch) // p is affine
+	encode(out *[Width]Encoding, p *point) // p is affine
 	decode(tries []try, roots []powers, s *scratch)
 }
 
@@ -63,7 +55,7 @@ type Curve struct {
 	order        number
 	cofactorBits int
 	usesT        bool
-	generator    *comb
+	generator    *affineComb
 }
 
 func newCurve(c Curve, x, y *big.Int) *Curve {
@@ -71,7 +63,8 @@ func newCurve(c Curve, x, y *big.Int) *Curve {
 	w.h[0] = point{x: c.constant(x), y: c.constant(y)}
 	c.fromAffine(&w.h[0])
 	c.prepareCombs(w, 1)
-	c.generator = new(w.combs[0])
+	c.generator = new(affineComb)
+	c.setAffineComb(c.generator, &w.combs[0])
 	return &c
 }
 
@@ -79,13 +72,12 @@ func newCurve(c Curve, x, y *big.Int) *Curve {
 // lane of any of them has Z = 0.
 func (c *Curve) normalize(w *workspace, points []*point) bool {
 	product, s := &w.roots[0].runs[0], &w.scratch
-	product.set(&c.one)
+	c.set(product, &c.one)
 	for i, p := range points {
-		w.before[i].set(product)
+		c.set(&w.before[i], product)
 		c.mul(product, product, &p.z)
 	}
-	var zero [Width]int64
-	c.isZero(product, s).Store(&zero)
+	zero := c.isZero(product)
 	c.raise(w.roots[:1], c.inverse)
 	inverse := &w.roots[0].result
 	for i := len(points) - 1; i >= 0; i-- {
@@ -93,5 +85,5 @@ func (c *Curve) normalize(w *workspace, points []*point) bool {
 		c.mul(inverse, inverse, &points[i].z)
 		c.toAffine(points[i], &w.before[i], s)
 	}
-	return zero == [Width]int64{}
+	return zero == 0
 }

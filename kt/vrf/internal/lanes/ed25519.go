@@ -9,10 +9,12 @@ import (
 )
 
 // Ed25519 returns edwards25519. A candidate is a point's encoding, and a scalar is little-endian.
-var Ed25519 = sync.OnceValue(func() *Curve {
+var Ed25519 = sync.OnceValue(func() *Curve { return newEd25519(fastest(&edAVX512{}, &edAVX2{})) })
+
+func newEd25519(a arithmetic) *Curve {
 	p := hex("7fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffed")
 	d := hex("52036cee2b6ffe738cc740797779e89800700a4d4141d8ab75eb4dca135978a3")
-	f := newField(p, edRadix, 0, edMul, edSquare)
+	f := newField(p, a)
 	c := &edwards{field: f, d: f.constant(d), twiceD: f.constant(new(big.Int).Lsh(d, 1)), root: new(big.Int).Rsh(p, 3)}
 	c.rootOfMinusOne = f.constant(new(big.Int).Exp(big.NewInt(2), new(big.Int).Rsh(p, 2), p))
 	return newCurve(Curve{
@@ -20,93 +22,82 @@ var Ed25519 = sync.OnceValue(func() *Curve {
 		order: toNumber(hex("1000000000000000000000000000000014def9dea2f79cd65812631a5cf5d3ed")),
 	}, hex("216936d3cd6e53fec0a4e231fdd6dc5c692cc7609525a7b2c9562d608f25d51a"),
 		hex("6666666666666666666666666666666666666666666666666666666666666658"))
-})
+}
 
 const edCofactorBits = 3
 
 // edwards has the complete formulas of RFC 8032, section 5.1.4. Every coordinate has magnitude 1, and
-// no factor has more than 4. A point is (X/Z, Y/Z), with T = XY/Z. An affine point has t = 2dxy.
+// the greatest factors have 3 and 4. A point is (X/Z, Y/Z), with T = XY/Z. An affine point has t = 2dxy.
 type edwards struct {
 	d, twiceD, rootOfMinusOne element
 	*field
 	root *big.Int // the exponent (p - 5)/8
 }
 
-func (*edwards) double(p *point, times int, s *scratch) {
+func (c *edwards) double(p *point, times int, s *scratch) {
 	for range times {
-		s.e.add(&p.x, &p.y)
-		edSquare(&s.a, &p.x)
-		edSquare(&s.b, &p.y)
-		edSquare(&s.c, &p.z)
-		edSquare(&s.e, &s.e)
-		for i := range s.a {
-			a, b, c := load(&s.a[i]), load(&s.b[i]), load(&s.c[i])
-			g, h := a.Sub(b), a.Add(b)
-			g.Store(&s.g[i])
-			h.Store(&s.h[i])
-			g.Add(c).Add(c).Store(&s.f[i])
-			h.Sub(load(&s.e[i])).Store(&s.e[i])
-		}
-		edMul(&p.y, &s.g, &s.h)
-		edMul(&p.x, &s.e, &s.f)
-		edMul(&p.z, &s.f, &s.g)
+		c.sum(&s.e, &p.x, &p.y)
+		c.square(&s.a, &p.x)
+		c.square(&s.b, &p.y)
+		c.square(&s.c, &p.z)
+		c.square(&s.e, &s.e)
+		c.sub(&s.g, &s.a, &s.b)
+		c.sum(&s.h, &s.a, &s.b)
+		c.combine(&s.f, &s.g, 2, &s.c)
+		c.sub(&s.e, &s.h, &s.e)
+		c.mul(&p.y, &s.g, &s.h)
+		c.mul(&p.x, &s.e, &s.f)
+		c.mul(&p.z, &s.f, &s.g)
 	}
-	edMul(&p.t, &s.e, &s.h) // only an addition reads it
+	c.mul(&p.t, &s.e, &s.h) // only an addition reads it
 }
 
 func (c *edwards) add(p, q *point, s *scratch) {
-	edMul(&p.t, &p.t, &c.twiceD)
-	edMul(&p.z, &p.z, &q.z)
+	c.mul(&p.t, &p.t, &c.twiceD)
+	c.mul(&p.z, &p.z, &q.z)
 	c.addAffine(p, q, s)
 }
 
-func (*edwards) addAffine(p, q *point, s *scratch) {
-	for i := range s.a {
-		x1, y1, x2, y2 := load(&p.x[i]), load(&p.y[i]), load(&q.x[i]), load(&q.y[i])
-		y1.Sub(x1).Store(&s.a[i])
-		y1.Add(x1).Store(&s.b[i])
-		y2.Sub(x2).Store(&s.e[i])
-		y2.Add(x2).Store(&s.f[i])
-	}
-	edMul(&s.c, &p.t, &q.t)
-	edMul(&s.a, &s.a, &s.e)
-	edMul(&s.b, &s.b, &s.f)
-	for i := range s.a {
-		a, b, c, z := load(&s.a[i]), load(&s.b[i]), load(&s.c[i]), load(&p.z[i])
-		z.Add(z).Sub(c).Store(&s.f[i])
-		z.Add(z).Add(c).Store(&s.g[i])
-		b.Sub(a).Store(&s.e[i])
-		b.Add(a).Store(&s.h[i])
-	}
-	edMul(&p.z, &s.f, &s.g)
-	edMul(&p.x, &s.e, &s.f)
-	edMul(&p.y, &s.g, &s.h)
-	edMul(&p.t, &s.e, &s.h)
+func (c *edwards) addAffine(p, q *point, s *scratch) {
+	c.sub(&s.a, &p.y, &p.x)
+	c.sum(&s.b, &p.y, &p.x)
+	c.sub(&s.e, &q.y, &q.x)
+	c.sum(&s.f, &q.y, &q.x)
+	c.sum(&s.d, &p.z, &p.z)
+	c.mul(&s.c, &p.t, &q.t)
+	c.mul(&s.a, &s.a, &s.e)
+	c.mul(&s.b, &s.b, &s.f)
+	c.sub(&s.f, &s.d, &s.c)
+	c.sum(&s.g, &s.d, &s.c)
+	c.sub(&s.e, &s.b, &s.a)
+	c.sum(&s.h, &s.b, &s.a)
+	c.mul(&p.z, &s.f, &s.g)
+	c.mul(&p.x, &s.e, &s.f)
+	c.mul(&p.y, &s.g, &s.h)
+	c.mul(&p.t, &s.e, &s.h)
 }
 
-func (*edwards) negateWhere(m mask, p *point) {
-	p.x.negateWhere(m)
-	p.t.negateWhere(m)
+func (c *edwards) negateWhere(m mask, p *point) {
+	c.negate(&p.x, m)
+	c.negate(&p.t, m)
 }
 
 func (c *edwards) toAffine(p *point, zInverse *element, _ *scratch) {
-	edMul(&p.t, &p.t, &c.twiceD)
-	edMul(&p.x, &p.x, zInverse)
-	edMul(&p.y, &p.y, zInverse)
-	edMul(&p.t, &p.t, zInverse)
+	c.mul(&p.t, &p.t, &c.twiceD)
+	c.mul(&p.x, &p.x, zInverse)
+	c.mul(&p.y, &p.y, zInverse)
+	c.mul(&p.t, &p.t, zInverse)
 }
 
 func (c *edwards) fromAffine(p *point) {
-	p.z.set(&c.one)
-	edMul(&p.t, &p.x, &p.y)
+	c.set(&p.z, &c.one)
+	c.mul(&p.t, &p.x, &p.y)
 }
 
-func (c *edwards) encode(out *[Width]Encoding, p *point, s *scratch) {
-	c.canonical(&s.c, &p.x, &s.a)
-	c.canonical(&s.d, &p.y, &s.a)
-	for lane := range out {
-		y := c.unpack(&s.d, lane)
-		y[3] |= uint64(s.c[0][lane]) << 63
+func (c *edwards) encode(out *[Width]Encoding, p *point) {
+	xs := c.numbers(&p.x)
+	for lane, y := range c.numbers(&p.y) {
+		y[3] |= xs[lane][0] << 63
 		for i, word := range y {
 			binary.LittleEndian.PutUint64(out[lane][8*i:], word)
 		}
@@ -118,17 +109,17 @@ func (c *edwards) encode(out *[Width]Encoding, p *point, s *scratch) {
 func (c *edwards) decode(tries []try, roots []powers, s *scratch) {
 	for i := range tries {
 		t, p := &tries[i], &tries[i].point
-		for lane := range Width {
-			y := littleEndian(t.candidates[lane][:])
-			y[3] &^= 1 << 63
-			c.pack(&p.y, lane, y)
+		var ys [Width]number
+		for lane := range ys {
+			ys[lane] = littleEndian(t.candidates[lane][:])
+			ys[lane][3] &^= 1 << 63
 		}
-		c.enter(&p.y).Store(&t.valid)
-		edSquare(&s.a, &p.y)
-		p.z.sub(&s.a, &c.one)
-		edMul(&s.a, &s.a, &c.d)
-		p.t.add(&s.a, &c.one)
-		edMul(&roots[i].runs[0], &p.z, &p.t)
+		t.valid = c.enter(&p.y, &ys)
+		c.square(&s.a, &p.y)
+		c.sub(&p.z, &s.a, &c.one)
+		c.mul(&s.a, &s.a, &c.d)
+		c.sum(&p.t, &s.a, &c.one)
+		c.mul(&roots[i].runs[0], &p.z, &p.t)
 	}
 	c.raise(roots, c.root)
 	for i := range tries {
@@ -138,22 +129,22 @@ func (c *edwards) decode(tries []try, roots []powers, s *scratch) {
 
 func (c *edwards) solve(t *try, power *element, s *scratch) {
 	p := &t.point
-	edMul(&p.x, &p.z, power)
-	edSquare(&s.c, &p.x)
-	edMul(&s.c, &s.c, &p.t)
-	s.d.sub(&s.c, &p.z)
-	s.e.add(&s.c, &p.z)
-	right, negated := c.isZero(&s.d, s), c.isZero(&s.e, s)
-	edMul(&s.c, &p.x, &c.rootOfMinusOne)
-	p.x.setWhere(negated, &s.c)
-
-	var odd [Width]int64
-	for lane := range odd {
-		odd[lane] = -int64(t.candidates[lane][31] >> 7)
+	c.mul(&p.x, &p.z, power)
+	c.square(&s.c, &p.x)
+	c.mul(&s.c, &s.c, &p.t)
+	c.sub(&s.d, &s.c, &p.z)
+	c.sum(&s.e, &s.c, &p.z)
+	right, negated := c.isZero(&s.d), c.isZero(&s.e)
+	c.mul(&s.c, &p.x, &c.rootOfMinusOne)
+	var odd mask
+	for lane := range Width {
+		if negated>>lane&1 == 1 {
+			c.copyLane(&p.x, lane, &s.c, lane)
+		}
+		odd |= mask(t.candidates[lane][31]>>7) << lane
 	}
-	p.x.negateWhere(c.isOdd(&p.x, s).Xor(load(&odd)))
-	p.z.set(&c.one)
+	c.negate(&p.x, c.isOdd(&p.x)^odd)
+	c.set(&p.z, &c.one)
 	c.double(p, edCofactorBits, s)
-	t.require(right.Add(negated)) // both hold only if x is 0
-	t.require(not(c.isZero(&p.x, s)))
+	t.valid &= (right | negated) &^ c.isZero(&p.x)
 }

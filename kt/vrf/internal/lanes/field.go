@@ -6,8 +6,6 @@ import (
 	"encoding/binary"
 	"math/big"
 	"math/bits"
-
-	"simd/archsimd"
 )
 
 // number is a 256-bit integer, least significant word first.
@@ -34,95 +32,118 @@ func hex(digits string) *big.Int {
 	return x
 }
 
-// field holds what is the same in both fields, given their multiplications.
+// field is what can be built on any arithmetic.
 type field struct {
-	// Each of these is in every lane. Only one is in the field's own form.
-	modulus, plainOne, entry, one element
+	one, plainOne, entry element // multiplying by the last two leaves and enters the arithmetic's form
 
-	radix   uint64
-	mul     func(out, a, b *element)
-	square  func(out, a *element)
+	arithmetic
+	offsets []uint
 	p       *big.Int
-	factor  *big.Int // by which an element is kept multiplied
+	modulus limbs
 	inverse *big.Int // the exponent p - 2
 }
 
-func newField(p *big.Int, radix uint64, factorBits uint, mul func(out, a, b *element), square func(out, a *element)) *field {
-	f := &field{radix: radix, mul: mul, square: square, p: p}
-	f.factor, f.inverse = new(big.Int).Lsh(big.NewInt(1), factorBits), new(big.Int).Sub(p, big.NewInt(2))
-	f.modulus, f.plainOne = f.plain(p), f.plain(big.NewInt(1))
-	f.entry, f.one = f.constant(f.factor), f.constant(big.NewInt(1))
+func newField(p *big.Int, a arithmetic) *field {
+	offsets, divisorBits := a.shape()
+	f := &field{arithmetic: a, offsets: offsets, p: p, inverse: new(big.Int).Sub(p, big.NewInt(2))}
+	f.modulus = f.cut(toNumber(p))
+	entry := new(big.Int).Lsh(big.NewInt(1), 2*divisorBits)
+	for lane := range Width {
+		f.setLane(&f.plainOne, lane, limbs{1})
+		f.setLane(&f.entry, lane, f.cut(toNumber(entry.Mod(entry, p))))
+	}
+	f.one = f.constant(big.NewInt(1))
 	return f
 }
 
-func (f *field) plain(x *big.Int) (e element) {
-	for lane := range Width {
-		f.pack(&e, lane, toNumber(x))
+func (f *field) constant(x *big.Int) (e element) {
+	var all [Width]number
+	for lane := range all {
+		all[lane] = toNumber(x)
 	}
+	f.enter(&e, &all)
 	return e
 }
 
-func (f *field) constant(x *big.Int) element {
-	kept := new(big.Int).Mul(x, f.factor)
-	return f.plain(kept.Mod(kept, f.p))
+func (f *field) set(out, a *element)    { f.combine(out, a, 0, a) }
+func (f *field) sum(out, a, b *element) { f.combine(out, a, 1, b) }
+func (f *field) sub(out, a, b *element) { f.combine(out, a, -1, b) }
+
+func (f *field) copyLane(out *element, lane int, a *element, from int) {
+	f.setLane(out, lane, f.lane(a, from))
 }
 
-// pack cuts n into the limbs of one lane.
-func (f *field) pack(e *element, lane int, n number) {
-	r, m := f.radix, uint64(1)<<f.radix-1
-	e[0][lane] = int64(n[0] & m)
-	e[1][lane] = int64((n[0]>>r | n[1]<<(64-r)) & m)
-	e[2][lane] = int64((n[1]>>(2*r-64) | n[2]<<(128-2*r)) & m)
-	e[3][lane] = int64((n[2]>>(3*r-128) | n[3]<<(192-3*r)) & m)
-	e[4][lane] = int64(n[3] >> (4*r - 192))
-}
-
-// unpack joins the limbs of one lane of a canonical element.
-func (f *field) unpack(e *element, lane int) number {
-	r := f.radix
-	l0, l1, l2, l3, l4 := uint64(e[0][lane]), uint64(e[1][lane]), uint64(e[2][lane]), uint64(e[3][lane]), uint64(e[4][lane])
-	return number{l0 | l1<<r, l1>>(64-r) | l2<<(2*r-64), l2>>(128-2*r) | l3<<(3*r-128), l3>>(192-3*r) | l4<<(4*r-192)}
-}
-
-// enter turns packed numbers into the field's form, and reports which were below p.
-func (f *field) enter(e *element) mask {
-	var excess element
-	excess.sub(e, &f.modulus)
-	f.mul(e, e, &f.entry)
-	return f.carry(&excess)
-}
-
-// carry brings all limbs but the last into range, and reports which lanes are negative.
-func (f *field) carry(e *element) mask {
-	m, limb := archsimd.BroadcastInt64x8(1<<f.radix-1), load(&e[0])
-	for i := range len(e) - 1 {
-		limb.And(m).Store(&e[i])
-		limb = load(&e[i+1]).Add(limb.ShiftAllRight(f.radix))
+// cut returns the limbs of a number.
+func (f *field) cut(n number) (l limbs) {
+	words := [len(n) + 1]uint64{n[0], n[1], n[2], n[3]}
+	for i, at := range f.offsets {
+		l[i] = int64(words[at/64]>>(at%64) | words[at/64+1]<<(64-at%64))
+		if i > 0 {
+			l[i-1] &= 1<<(at-f.offsets[i-1]) - 1
+		}
 	}
-	limb.Store(&e[len(e)-1])
-	return isNegative(limb)
+	return l
 }
 
-// canonical sets out to the plain numbers from 0 to p - 1 that a stands for. The scratch element
-// must be neither of them.
-func (f *field) canonical(out, a, scratch *element) {
-	f.mul(out, a, &f.plainOne) // above -p and below 2p
-	scratch.add(out, &f.modulus)
-	out.setWhere(f.carry(out), scratch)
-	scratch.sub(out, &f.modulus)
-	out.setWhere(not(f.carry(scratch)), scratch)
-	f.carry(out)
+// join undoes cut.
+func (f *field) join(l *limbs) number {
+	var words [len(number{}) + 1]uint64
+	for i, at := range f.offsets {
+		words[at/64] |= uint64(l[i]) << (at % 64)
+		words[at/64+1] |= uint64(l[i]) >> (64 - at%64)
+	}
+	return number(words[:])
 }
 
-func (f *field) isZero(a *element, s *scratch) mask {
-	f.canonical(&s.a, a, &s.b)
-	all := load(&s.a[0]).Add(load(&s.a[1])).Add(load(&s.a[2])).Add(load(&s.a[3])).Add(load(&s.a[4]))
-	return isNegative(all.Sub(load(&f.plainOne[0])))
+// addModulus adds p times -1, 0 or 1, and brings all limbs but the last into range. It returns 1 if the
+// result is negative, and otherwise 0.
+func (f *field) addModulus(l *limbs, times int64) (negative int64) {
+	last, limb := len(f.offsets)-1, l[0]+times*f.modulus[0]
+	for i := range last {
+		size := (f.offsets[i+1] - f.offsets[i]) % 64
+		l[i], limb = limb&(1<<size-1), limb>>size+l[i+1]+times*f.modulus[i+1]
+	}
+	l[last] = limb
+	return int64(uint64(limb) >> 63)
 }
 
-func (f *field) isOdd(a *element, s *scratch) mask {
-	f.canonical(&s.a, a, &s.b)
-	return isSet(load(&s.a[0]), 0)
+// enter sets out to eight numbers, and reports which were below p.
+func (f *field) enter(out *element, all *[Width]number) (canonical mask) {
+	for lane := range all {
+		l := f.cut(all[lane])
+		f.setLane(out, lane, l)
+		canonical |= mask(f.addModulus(&l, -1)) << lane
+	}
+	f.mul(out, out, &f.entry)
+	return canonical
+}
+
+// numbers returns the numbers from 0 to p - 1 that an element stands for.
+func (f *field) numbers(a *element) (all [Width]number) {
+	var plain element
+	f.mul(&plain, a, &f.plainOne) // above -p and below 2p
+	for lane := range all {
+		l := f.lane(&plain, lane)
+		wasNegative := f.addModulus(&l, 0)
+		f.addModulus(&l, f.addModulus(&l, wasNegative-1))
+		all[lane] = f.join(&l)
+	}
+	return all
+}
+
+func (f *field) isZero(a *element) (zero mask) {
+	for lane, n := range f.numbers(a) {
+		_, borrow := bits.Sub64(n[0]|n[1]|n[2]|n[3], 1, 0)
+		zero |= mask(borrow) << lane
+	}
+	return zero
+}
+
+func (f *field) isOdd(a *element) (odd mask) {
+	for lane, n := range f.numbers(a) {
+		odd |= mask(n[0]&1) << lane
+	}
+	return odd
 }
 
 // longestRun is the logarithm of the most ones of an exponent that one multiplication covers.
@@ -139,12 +160,12 @@ type powers struct {
 // wait for the one before it, so the bases take turns, and the processor overlaps them.
 func (f *field) raise(all []powers, exponent *big.Int) {
 	for i := range all {
-		all[i].result.set(&all[i].runs[0])
+		f.set(&all[i].result, &all[i].runs[0])
 	}
 	for k := range longestRun {
 		f.appendOnes(all, k)
 		for i := range all {
-			all[i].runs[k+1].set(&all[i].result)
+			f.set(&all[i].runs[k+1], &all[i].result)
 		}
 	}
 	for left := exponent.BitLen() - 1<<longestRun; left > 0; {

@@ -6,120 +6,124 @@ import (
 	"math/big"
 	"math/rand/v2"
 	"testing"
+
+	"simd/archsimd"
 )
 
-func needProcessor(t testing.TB) {
-	if !Supported() {
-		t.Skip("the processor lacks AVX-512")
-	}
-}
-
-// limits are what a field's multiplication promises, and asks.
+// limits are what one arithmetic's multiplication promises, and asks.
 type limits struct {
 	name      string
-	curve     func() *Curve
+	build     func(arithmetic) *Curve
+	a         arithmetic
 	magnitude int64 // the greatest product of two
-	low, high [5]int64
+	most      limbs // at magnitude 1, either way
 }
 
-var fields = []limits{
-	{"ed25519", Ed25519, 16,
-		[5]int64{-1 << 17, -1 << 17, -1 << 17, -1 << 17, -1 << 17},
-		[5]int64{1<<51 + 1<<17, 1<<51 + 1<<17, 1<<51 + 1<<17, 1<<51 + 1<<17, 1<<51 + 1<<17}},
-	{"p256", P256, 32,
-		[5]int64{-1 << 47, -1 << 47, -1 << 47, -1 << 47, -1 << 19},
-		[5]int64{1<<52 + 1<<47, 1<<52 + 1<<47, 1<<52 + 1<<47, 1<<52 + 1<<47, 1<<48 + 1<<19}},
+// arithmetics returns those that the processor can run.
+func arithmetics(t testing.TB) []limits {
+	if !Supported() {
+		t.Skip("the processor lacks AVX2 or FMA")
+	}
+	const ed2, p2, ed512, p512 = 1<<42 + 1<<17, 1<<43 + 1<<10, 1<<51 + 1<<17, 1<<52 + 1<<47
+	all := []limits{
+		{"ed25519/avx2", newEd25519, &edAVX2{}, 12, limbs{ed2, ed2, ed2, ed2, ed2, 1<<39 + 1<<17}},
+		{"p256/avx2", newP256, &p256AVX2{}, 25, limbs{p2, p2, p2, p2, p2, 3 << 36 / 5}},
+		{"ed25519/avx512", newEd25519, &edAVX512{}, 16, limbs{ed512, ed512, ed512, ed512, ed512}},
+		{"p256/avx512", newP256, &p256AVX512{}, 32, limbs{p512, p512, p512, p512, 1<<48 + 1<<19}},
+	}
+	if !archsimd.X86.AVX512() {
+		return all[:2]
+	}
+	return all
 }
 
 // draw returns an element of a magnitude. Most of its limbs are at an extreme, or next to one.
 func (l *limits) draw(r *rand.Rand, magnitude int64) (e element) {
+	offsets, _ := l.a.shape()
 	for lane := range Width {
-		style := r.IntN(8)
-		for i := range e {
-			most := magnitude * l.high[i]
+		style, drawn := r.IntN(8), limbs{}
+		for i := range offsets {
+			most := magnitude * l.most[i]
 			choices := [...]int64{most, -most, most - r.Int64N(1<<12), r.Int64N(2*most) - most, r.Int64N(3) - 1}
-			e[i][lane] = choices[r.IntN(len(choices))]
+			drawn[i] = choices[r.IntN(len(choices))]
 			if style < len(choices) {
-				e[i][lane] = choices[style]
+				drawn[i] = choices[style]
 			}
 		}
+		l.a.setLane(&e, lane, drawn)
 	}
 	return e
 }
 
 // value returns the number from 0 to p - 1 that a lane stands for.
 func (f *field) value(e *element, lane int) *big.Int {
+	offsets, divisorBits := f.shape()
 	x := new(big.Int)
-	for i := len(e) - 1; i >= 0; i-- {
-		x.Lsh(x, uint(f.radix)).Add(x, big.NewInt(e[i][lane]))
+	for i, at := range offsets {
+		x.Add(x, new(big.Int).Lsh(big.NewInt(f.lane(e, lane)[i]), at))
 	}
-	x.Mul(x, new(big.Int).ModInverse(f.factor, f.p))
+	x.Mul(x, new(big.Int).ModInverse(power(int(divisorBits)), f.p))
 	return x.Mod(x, f.p)
 }
 
-func (l *limits) checkProduct(t *testing.T, got, a, b *element) {
-	f := l.curve().field
+func (l *limits) checkProduct(t *testing.T, f *field, got, a, b *element) {
 	for lane := range Width {
 		want := f.value(a, lane)
 		if want.Mul(want, f.value(b, lane)).Mod(want, f.p); f.value(got, lane).Cmp(want) != 0 {
-			t.Fatalf("%s, lane %d: %v × %v = %v", l.name, lane, a, b, got)
+			t.Fatalf("%s: %v × %v = %v", l.name, f.lane(a, lane), f.lane(b, lane), f.lane(got, lane))
 		}
-		for i := range got {
-			if got[i][lane] < l.low[i] || got[i][lane] > l.high[i] {
-				t.Fatalf("%s, lane %d: limb %d of %v × %v is %d", l.name, lane, i, a, b, got[i][lane])
+		for i, limb := range f.lane(got, lane) {
+			if max(limb, -limb) > l.most[i] {
+				t.Fatalf("%s: limb %d of %v × %v is %d", l.name, i, f.lane(a, lane), f.lane(b, lane), limb)
 			}
 		}
 	}
 }
 
 func TestProductsAtTheGreatestMagnitudes(t *testing.T) {
-	needProcessor(t)
 	r := rand.New(rand.NewPCG(1, 1))
-	for _, l := range fields {
+	for _, l := range arithmetics(t) {
+		f := l.build(l.a).field
 		for range 2000 {
 			m := 1 + r.Int64N(l.magnitude)
 			a, b, got := l.draw(r, m), l.draw(r, l.magnitude/m), element{}
-			l.curve().mul(&got, &a, &b)
-			l.checkProduct(t, &got, &a, &b)
+			f.mul(&got, &a, &b)
+			l.checkProduct(t, f, &got, &a, &b)
 			if m*m <= l.magnitude {
-				l.curve().square(&got, &a)
-				l.checkProduct(t, &got, &a, &a)
+				f.square(&got, &a)
+				l.checkProduct(t, f, &got, &a, &a)
 			}
 		}
 	}
 }
 
 func TestCanonicalNumbers(t *testing.T) {
-	needProcessor(t)
 	r := rand.New(rand.NewPCG(2, 2))
-	for _, l := range fields {
-		f := l.curve().field
-		var cases []element
+	for _, l := range arithmetics(t) {
+		f := l.build(l.a).field
+		var (
+			cases     []element
+			multiples element // of p
+		)
 		for range 500 {
 			cases = append(cases, l.draw(r, 8))
 		}
-		for small := int64(-20); small <= 20; small++ { // next to each of a few multiples of p
-			e := f.constant(big.NewInt(small))
-			for lane := range Width {
-				for i := range e {
-					e[i][lane] += int64(lane-4) * f.modulus[i][lane]
-				}
-			}
+		for lane := range Width {
+			var multiple limbs
+			f.addModulus(&multiple, int64(lane-4))
+			f.setLane(&multiples, lane, multiple)
+		}
+		for small := int64(-20); small <= 20; small++ {
+			e := f.constant(new(big.Int).Mod(big.NewInt(small), f.p))
+			f.sum(&e, &e, &multiples)
 			cases = append(cases, e)
 		}
 		for _, e := range cases {
-			var (
-				got       element
-				zero, odd [Width]int64
-				s         scratch
-			)
-			f.canonical(&got, &e, &s.a)
-			f.isZero(&e, &s).Store(&zero)
-			f.isOdd(&e, &s).Store(&odd)
-			for lane := range Width {
+			zero, odd := f.isZero(&e), f.isOdd(&e)
+			for lane, got := range f.numbers(&e) {
 				want := f.value(&e, lane)
-				if f.unpack(&got, lane) != toNumber(want) || zero[lane] != int64(want.Sign()-1) || odd[lane] != -int64(want.Bit(0)) {
-					t.Fatalf("%s, lane %d of %v: got %v, zero %d, odd %d, want %x", l.name, lane, e, got, zero[lane], odd[lane], want)
+				if got != toNumber(want) || int(zero>>lane&1) != 1-want.Sign() || uint(odd>>lane&1) != want.Bit(0) {
+					t.Fatalf("%s, lane %d of %v: got %x, zero %b, odd %b, want %x", l.name, lane, f.lane(&e, lane), got, zero, odd, want)
 				}
 			}
 		}
@@ -128,10 +132,9 @@ func TestCanonicalNumbers(t *testing.T) {
 
 // Each is eight multiplications. Four independent ones take turns, as in the curves' formulas.
 func BenchmarkField(b *testing.B) {
-	needProcessor(b)
-	for _, l := range fields {
-		f, s := l.curve().field, &new(workspace).scratch
-		s.a, s.b, s.c, s.d, s.e = f.entry, f.entry, f.entry, f.entry, l.draw(rand.New(rand.NewPCG(3, 3)), 1)
+	for _, l := range arithmetics(b) {
+		f, s := l.build(l.a).field, &new(workspace).scratch
+		s.a, s.b, s.c, s.d, s.e = f.one, f.one, f.one, f.one, l.draw(rand.New(rand.NewPCG(3, 3)), 1)
 		turns := [...]*element{&s.a, &s.b, &s.c, &s.d}
 		b.Run(l.name+"/mul", func(b *testing.B) {
 			for i := range b.N {

@@ -10,13 +10,15 @@ import (
 )
 
 // P256 returns NIST P-256. A candidate is the x of a point whose y is even, and a scalar is big-endian.
-var P256 = sync.OnceValue(func() *Curve {
+var P256 = sync.OnceValue(func() *Curve { return newP256(fastest(&p256AVX512{}, &p256AVX2{})) })
+
+func newP256(a arithmetic) *Curve {
 	params := elliptic.P256().Params()
-	f := newField(params.P, p256Radix, 5*p256Radix, p256Mul, p256Square)
+	f := newField(params.P, a)
 	c := &jacobian{field: f, b: f.constant(params.B), three: f.constant(big.NewInt(3))}
 	c.root = new(big.Int).Rsh(new(big.Int).Add(params.P, big.NewInt(1)), 2)
 	return newCurve(Curve{field: f, formulas: c, scalar: bigEndian, order: toNumber(params.N)}, params.Gx, params.Gy)
-})
+}
 
 // jacobian has the usual formulas for a curve whose a is -3. A point is (X/Z², Y/Z³). The magnitudes of
 // X, Y and Z are at most 4, 3 and 1, and that of a factor at most 5.
@@ -29,44 +31,32 @@ type jacobian struct {
 	root *big.Int // the exponent (p + 1)/4
 }
 
-func (*jacobian) double(p *point, times int, s *scratch) {
+func (c *jacobian) double(p *point, times int, s *scratch) {
 	for range times {
-		p256Square(&s.a, &p.z)
-		p256Square(&s.b, &p.y)
-		for i := range s.a {
-			x, y, zz, yy := load(&p.x[i]), load(&p.y[i]), load(&s.a[i]), load(&s.b[i])
-			y.Add(y).Store(&s.c[i])
-			x.Sub(zz).Store(&s.d[i])
-			x.Add(zz).Store(&s.e[i])
-			yy.ShiftAllLeft(1).Store(&s.f[i])
-			yy.ShiftAllLeft(2).Store(&s.g[i])
-		}
-		p256Mul(&s.d, &s.d, &s.e)
-		p256Mul(&s.g, &s.g, &p.x) // 4XY²
-		for i := range s.d {
-			d := load(&s.d[i])
-			d.Add(d).Add(d).Store(&s.d[i]) // the slope, 3(X² - Z⁴)
-		}
-		p256Square(&p.x, &s.d)
-		p256Square(&s.f, &s.f) // 4Y⁴
-		for i := range s.g {
-			g := load(&s.g[i])
-			x := load(&p.x[i]).Sub(g.Add(g))
-			x.Store(&p.x[i])
-			g.Sub(x).Store(&s.g[i])
-		}
-		p256Mul(&p.y, &s.d, &s.g)
-		p256Mul(&p.z, &p.z, &s.c)
-		for i := range s.f {
-			load(&p.y[i]).Sub(load(&s.f[i]).ShiftAllLeft(1)).Store(&p.y[i])
-		}
+		c.square(&s.a, &p.z)
+		c.square(&s.b, &p.y)
+		c.sum(&s.c, &p.y, &p.y)
+		c.sub(&s.d, &p.x, &s.a)
+		c.sum(&s.e, &p.x, &s.a)
+		c.sum(&s.f, &s.b, &s.b)
+		c.sum(&s.g, &s.f, &s.f)
+		c.mul(&s.d, &s.d, &s.e)
+		c.mul(&s.g, &s.g, &p.x)        // 4XY²
+		c.combine(&s.d, &s.d, 2, &s.d) // the slope, 3(X² - Z⁴)
+		c.square(&p.x, &s.d)
+		c.square(&s.f, &s.f) // 4Y⁴
+		c.combine(&p.x, &p.x, -2, &s.g)
+		c.sub(&s.g, &s.g, &p.x)
+		c.mul(&p.y, &s.d, &s.g)
+		c.mul(&p.z, &p.z, &s.c)
+		c.combine(&p.y, &p.y, -2, &s.f)
 	}
 }
 
 func (c *jacobian) add(p, q *point, s *scratch) {
 	c.scale(&s.a, &s.b, q, &p.z, s)
 	c.scale(&p.x, &p.y, p, &q.z, s)
-	p256Mul(&p.z, &p.z, &q.z)
+	c.mul(&p.z, &p.z, &q.z)
 	c.addAlike(p, s)
 }
 
@@ -76,48 +66,44 @@ func (c *jacobian) addAffine(p, q *point, s *scratch) {
 }
 
 // scale sets x and y to p's X×z² and Y×z³.
-func (*jacobian) scale(x, y *element, p *point, z *element, s *scratch) {
-	p256Square(&s.h, z)
-	p256Mul(y, &p.y, z)
-	p256Mul(x, &p.x, &s.h)
-	p256Mul(y, y, &s.h)
+func (c *jacobian) scale(x, y *element, p *point, z *element, s *scratch) {
+	c.square(&s.h, z)
+	c.mul(y, &p.y, z)
+	c.mul(x, &p.x, &s.h)
+	c.mul(y, y, &s.h)
 }
 
 // addAlike adds to p the point with the same Z whose X and Y are s.a and s.b.
-func (*jacobian) addAlike(p *point, s *scratch) {
+func (c *jacobian) addAlike(p *point, s *scratch) {
 	run, rise := &s.a, &s.b
-	run.sub(run, &p.x)
-	rise.sub(rise, &p.y)
-	p256Square(&s.c, run)
-	p256Square(&s.e, rise)
-	p256Mul(&s.d, &s.c, run)
-	p256Mul(&s.c, &s.c, &p.x)
-	p256Mul(&s.f, &s.d, &p.y)
-	for i := range s.c {
-		c := load(&s.c[i])
-		x := load(&s.e[i]).Sub(load(&s.d[i])).Sub(c.Add(c))
-		x.Store(&p.x[i])
-		c.Sub(x).Store(&s.c[i])
-	}
-	p256Mul(&p.y, rise, &s.c)
-	p256Mul(&p.z, &p.z, run)
-	p.y.sub(&p.y, &s.f)
+	c.sub(run, run, &p.x)
+	c.sub(rise, rise, &p.y)
+	c.square(&s.c, run)
+	c.square(&s.e, rise)
+	c.mul(&s.d, &s.c, run)
+	c.mul(&s.c, &s.c, &p.x)
+	c.mul(&s.f, &s.d, &p.y)
+	c.sub(&p.x, &s.e, &s.d)
+	c.combine(&p.x, &p.x, -2, &s.c)
+	c.sub(&s.c, &s.c, &p.x)
+	c.mul(&p.y, rise, &s.c)
+	c.mul(&p.z, &p.z, run)
+	c.sub(&p.y, &p.y, &s.f)
 }
 
-func (*jacobian) negateWhere(m mask, p *point) { p.y.negateWhere(m) }
+func (c *jacobian) negateWhere(m mask, p *point) { c.negate(&p.y, m) }
 
 func (c *jacobian) toAffine(p *point, zInverse *element, s *scratch) {
 	c.scale(&p.x, &p.y, p, zInverse, s)
 }
 
-func (c *jacobian) fromAffine(p *point) { p.z.set(&c.one) }
+func (c *jacobian) fromAffine(p *point) { c.set(&p.z, &c.one) }
 
-func (c *jacobian) encode(out *[Width]Encoding, p *point, s *scratch) {
-	c.canonical(&s.c, &p.x, &s.a)
-	c.canonical(&s.d, &p.y, &s.a)
-	for lane := range out {
-		out[lane][0] = 2 | byte(s.d[0][lane]&1)
-		for i, word := range c.unpack(&s.c, lane) {
+func (c *jacobian) encode(out *[Width]Encoding, p *point) {
+	odd := c.isOdd(&p.y)
+	for lane, x := range c.numbers(&p.x) {
+		out[lane][0] = 2 | byte(odd>>lane&1)
+		for i, word := range x {
 			binary.BigEndian.PutUint64(out[lane][1+8*(3-i):], word)
 		}
 	}
@@ -127,23 +113,24 @@ func (c *jacobian) encode(out *[Width]Encoding, p *point, s *scratch) {
 func (c *jacobian) decode(tries []try, roots []powers, s *scratch) {
 	for i := range tries {
 		t, p := &tries[i], &tries[i].point
-		for lane := range Width {
-			c.pack(&p.x, lane, bigEndian(t.candidates[lane][:]))
+		var xs [Width]number
+		for lane := range xs {
+			xs[lane] = bigEndian(t.candidates[lane][:])
 		}
-		c.enter(&p.x).Store(&t.valid)
-		p256Square(&s.a, &p.x)
-		s.a.sub(&s.a, &c.three)
-		p256Mul(&s.a, &s.a, &p.x)
-		roots[i].runs[0].add(&s.a, &c.b)
+		t.valid = c.enter(&p.x, &xs)
+		c.square(&s.a, &p.x)
+		c.sub(&s.a, &s.a, &c.three)
+		c.mul(&s.a, &s.a, &p.x)
+		c.sum(&roots[i].runs[0], &s.a, &c.b)
 	}
 	c.raise(roots, c.root)
 	for i := range tries {
 		t, p := &tries[i], &tries[i].point
-		p.y.set(&roots[i].result)
-		p256Square(&s.c, &p.y)
-		s.c.sub(&s.c, &roots[i].runs[0])
-		t.require(c.isZero(&s.c, s))
-		p.y.negateWhere(c.isOdd(&p.y, s))
+		c.set(&p.y, &roots[i].result)
+		c.square(&s.c, &p.y)
+		c.sub(&s.c, &s.c, &roots[i].runs[0])
+		t.valid &= c.isZero(&s.c)
+		c.negate(&p.y, c.isOdd(&p.y))
 		c.fromAffine(p)
 	}
 }

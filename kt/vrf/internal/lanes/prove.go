@@ -36,9 +36,9 @@ type workspace struct {
 	combs  [maxGroups]comb
 	before [maxGroups * (combTables*combEntries + 1)]element
 
+	byH         affineComb
 	tooth, term point
 	twice       [combTeeth - 1]point
-	key, nonces signs
 	results     [maxGroups]struct{ gamma, u, v, cleared point }
 }
 
@@ -56,23 +56,23 @@ func (c *Curve) Prove(out []Points, secret []byte, p Prover) bool {
 	if !c.prepareCombs(w, groups) {
 		return false
 	}
+	var key signs
 	for lane := range Width {
-		w.key.set(lane, c.scalar(secret), c.order)
+		key.set(lane, c.scalar(secret), c.order)
 	}
 	points := make([]*point, 0, 4*maxGroups)
 	for g := range groups {
-		c.drawNonces(w, g, out, p)
-		r := &w.results[g]
-		c.multiply(w, &r.gamma, &w.combs[g], &w.key)
-		c.multiply(w, &r.v, &w.combs[g], &w.nonces)
-		c.multiply(w, &r.u, c.generator, &w.nonces)
-		r.cleared.set(&r.gamma)
+		r, nonces := &w.results[g], c.drawNonces(w, g, out, p)
+		c.setAffineComb(&w.byH, &w.combs[g])
+		c.multiply(w, &r.gamma, &w.byH, &key)
+		c.multiply(w, &r.v, &w.byH, &nonces)
+		c.multiply(w, &r.u, c.generator, &nonces)
+		c.setPoint(&r.cleared, &r.gamma)
 		if c.cofactorBits > 0 {
 			c.double(&r.cleared, c.cofactorBits, &w.scratch)
 		}
 		points = append(points, &r.gamma, &r.u, &r.v, &r.cleared)
 	}
-	w.key, w.nonces = signs{}, signs{}
 	if !c.normalize(w, points) {
 		return false
 	}
@@ -112,24 +112,24 @@ func (c *Curve) hashToCurve(w *workspace, n int, p Prover) {
 		c.decode(w.tries[:groups], w.roots[:groups], &w.scratch)
 		for i := range groups * Width {
 			input, t := left[i%len(left)], &w.tries[i/Width]
-			if !found[input] && t.valid[i%Width] != 0 {
+			if !found[input] && t.valid>>(i%Width)&1 == 1 {
 				found[input] = true
-				w.h[input/Width].setLane(input%Width, &t.point, i%Width)
+				c.copyPointLane(&w.h[input/Width], input%Width, &t.point, i%Width)
 			}
 		}
 	}
 	for i := n; i%Width != 0; i++ {
-		w.h[i/Width].setLane(i%Width, &w.h[i/Width], i%Width-1)
+		c.copyPointLane(&w.h[i/Width], i%Width, &w.h[i/Width], i%Width-1)
 	}
 }
 
-// drawNonces encodes one group's H, and sets w.nonces. Spare lanes repeat the last.
-func (c *Curve) drawNonces(w *workspace, g int, all []Points, p Prover) {
+// drawNonces encodes one group's H, and returns its nonces. Spare lanes repeat the last.
+func (c *Curve) drawNonces(w *workspace, g int, all []Points, p Prover) (nonces signs) {
 	var (
 		h     [Width]Encoding
 		nonce number
 	)
-	c.encode(&h, &w.h[g], &w.scratch)
+	c.encode(&h, &w.h[g])
 	archsimd.ClearAVXUpperBits()
 	out := group(all, g)
 	for lane := range Width {
@@ -137,17 +137,18 @@ func (c *Curve) drawNonces(w *workspace, g int, all []Points, p Prover) {
 			out[lane].H = h[lane]
 			nonce = c.scalar(p.Nonce(g*Width+lane, &out[lane].H))
 		}
-		w.nonces.set(lane, nonce, c.order)
+		nonces.set(lane, nonce, c.order)
 	}
+	return nonces
 }
 
 func (c *Curve) encodeResults(w *workspace, g int, all []Points) {
 	var gamma, u, v, cleared [Width]Encoding
 	r, out := &w.results[g], group(all, g)
-	c.encode(&gamma, &r.gamma, &w.scratch)
-	c.encode(&u, &r.u, &w.scratch)
-	c.encode(&v, &r.v, &w.scratch)
-	c.encode(&cleared, &r.cleared, &w.scratch)
+	c.encode(&gamma, &r.gamma)
+	c.encode(&u, &r.u)
+	c.encode(&v, &r.v)
+	c.encode(&cleared, &r.cleared)
 	for i := range out {
 		out[i].Gamma, out[i].U, out[i].V, out[i].Cleared = gamma[i], u[i], v[i], cleared[i]
 	}

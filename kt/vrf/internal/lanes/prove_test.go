@@ -7,7 +7,9 @@ import (
 	"crypto/elliptic"
 	"crypto/sha256"
 	"math/big"
+	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"filippo.io/edwards25519"
@@ -18,13 +20,14 @@ import (
 type script struct {
 	first  [][32]byte
 	nonces [][]byte
+	salt   []byte
 }
 
 func (s *script) Candidate(input int, counter byte) [32]byte {
 	if int(counter) < len(s.first) {
 		return s.first[counter]
 	}
-	return sha256.Sum256([]byte{byte(input), counter})
+	return sha256.Sum256(append([]byte{byte(input), counter}, s.salt...))
 }
 
 func (s *script) Nonce(input int, _ *Encoding) []byte { return s.nonces[input] }
@@ -32,7 +35,7 @@ func (s *script) Nonce(input int, _ *Encoding) []byte { return s.nonces[input] }
 // reference is a curve by way of its library.
 type reference struct {
 	name   string
-	curve  func() *Curve
+	curve  *Curve
 	order  *big.Int
 	encode func(*big.Int) []byte
 	// points returns false for an invalid candidate.
@@ -47,10 +50,19 @@ func littleEndianBytes(x *big.Int) []byte {
 	return b
 }
 
-var references = []reference{
-	{"ed25519", Ed25519, hex("1000000000000000000000000000000014def9dea2f79cd65812631a5cf5d3ed"), littleEndianBytes, edPoints},
-	{"p256", P256, elliptic.P256().Params().N, bigEndianBytes, p256Points},
+// references has one for each arithmetic.
+func references(t testing.TB) (all []reference) {
+	for _, l := range arithmetics(t) {
+		r := reference{l.name, l.build(l.a), elliptic.P256().Params().N, bigEndianBytes, p256Points}
+		if !r.isP256() {
+			r.order, r.encode, r.points = hex("1000000000000000000000000000000014def9dea2f79cd65812631a5cf5d3ed"), littleEndianBytes, edPoints
+		}
+		all = append(all, r)
+	}
+	return all
 }
+
+func (r *reference) isP256() bool { return strings.HasPrefix(r.name, "p256") }
 
 func encoding(b []byte) (e Encoding) {
 	copy(e[:], b)
@@ -84,7 +96,7 @@ func p256Points(candidate [32]byte, secret, nonce []byte) (Points, bool) {
 func (r *reference) check(t *testing.T, secret []byte, s *script) bool {
 	t.Helper()
 	got := make([]Points, len(s.nonces))
-	if !r.curve().Prove(got, secret, s) {
+	if !r.curve.Prove(got, secret, s) {
 		return false
 	}
 	for i := range got {
@@ -113,8 +125,7 @@ func power(bit int) *big.Int { return new(big.Int).Lsh(big.NewInt(1), uint(bit))
 
 // Small multiples of a tooth are the scalars for which a comb can add a point to itself or its negation.
 func TestEdgeScalars(t *testing.T) {
-	needProcessor(t)
-	for _, r := range references {
+	for _, r := range references(t) {
 		scalars := slices.Concat(near(new(big.Int), 4), near(r.order, 4), near(new(big.Int).Rsh(r.order, 1), 2))
 		for bit := 32; bit <= 256; bit += 32 {
 			scalars = slices.Concat(scalars, near(power(bit), 2), near(power(bit-1), 1), near(power(bit+1), 2))
@@ -122,7 +133,7 @@ func TestEdgeScalars(t *testing.T) {
 		for _, k := range scalars {
 			edge, usual := r.encode(new(big.Int).Mod(k, r.order)), r.encode(hex("9e3779b97f4a7c15f39cc0605cedc8341082276bf3a27251f86c6a11d0c18e9"))
 			asKey, asNonce := r.check(t, edge, &script{nonces: [][]byte{usual}}), r.check(t, usual, &script{nonces: [][]byte{usual, edge, usual}})
-			exceptional := r.name == "p256" && new(big.Int).Mod(k, r.order).Sign() == 0
+			exceptional := r.isP256() && new(big.Int).Mod(k, r.order).Sign() == 0
 			if asKey == exceptional || asNonce == exceptional {
 				t.Errorf("%s: %x gave points as a key: %v, and as a nonce: %v", r.name, k, asKey, asNonce)
 			}
@@ -130,10 +141,16 @@ func TestEdgeScalars(t *testing.T) {
 	}
 }
 
-// The last addition of this scalar's comb is a doubling, which the formulas cannot do.
+// For some scalars the comb's last addition is a doubling, which the formulas cannot do.
 func TestP256ReportsAnAdditionOfEqualPoints(t *testing.T) {
-	needProcessor(t)
-	r, refused := references[1], 0
+	for _, r := range references(t) {
+		if r.isP256() && r.refusedDoublings(t) == 0 {
+			t.Errorf("%s: no scalar met the exceptional case", r.name)
+		}
+	}
+}
+
+func (r *reference) refusedDoublings(t *testing.T) (refused int) {
 	for signs := range 1 << combTeeth {
 		lastTerm := new(big.Int)
 		for tooth := range combTeeth {
@@ -145,21 +162,18 @@ func TestP256ReportsAnAdditionOfEqualPoints(t *testing.T) {
 			refused++
 		}
 	}
-	if refused == 0 {
-		t.Error("no scalar met the exceptional case")
-	}
+	return refused
 }
 
 // These are the candidates that no hash will give: numbers next to 0, to p and to powers of two,
 // which include encodings that are not canonical and points of small order.
 func TestEdgeCandidates(t *testing.T) {
-	needProcessor(t)
 	orderEight := hex("7a03ac9277fdc74ec6cc392cfa53202a0f67100d760b3cba4fd84d3d706a17c7")
-	for _, r := range references {
-		p, scalar := r.curve().p, r.encode(big.NewInt(0x123456789))
+	for _, r := range references(t) {
+		p, scalar := r.curve.p, r.encode(big.NewInt(0x123456789))
 		for _, centre := range []*big.Int{new(big.Int), p, power(255), new(big.Int).Add(p, power(255)), power(256), orderEight} {
 			for _, x := range near(centre, 20) {
-				if !r.check(t, scalar, &script{[][32]byte{[32]byte(r.encode(x))}, [][]byte{scalar}}) {
+				if !r.check(t, scalar, &script{first: [][32]byte{[32]byte(r.encode(x))}, nonces: [][]byte{scalar}}) {
 					t.Errorf("%s: no points for the candidate %x", r.name, x)
 				}
 			}
@@ -168,13 +182,51 @@ func TestEdgeCandidates(t *testing.T) {
 }
 
 func TestManyFailedTries(t *testing.T) {
-	needProcessor(t)
-	for _, r := range references {
+	for _, r := range references(t) {
 		invalid, scalar := [32]byte(bytes.Repeat([]byte{0xff}, 32)), r.encode(big.NewInt(0x123456789))
 		for _, n := range []int{1, 3, 9, MaxBatch} {
-			if !r.check(t, scalar, &script{slices.Repeat([][32]byte{invalid}, 41), slices.Repeat([][]byte{scalar}, n)}) {
+			if !r.check(t, scalar, &script{first: slices.Repeat([][32]byte{invalid}, 41), nonces: slices.Repeat([][]byte{scalar}, n)}) {
 				t.Errorf("%s: no points for %d inputs", r.name, n)
 			}
 		}
+	}
+}
+
+func randomScript(r *reference, random *rand.ChaCha8, n int) (secret []byte, s *script) {
+	scalar := func() []byte {
+		var wide [48]byte
+		random.Read(wide[:])
+		return r.encode(new(big.Int).Mod(new(big.Int).SetBytes(wide[:]), r.order))
+	}
+	s = &script{salt: scalar()}
+	for range n {
+		s.nonces = append(s.nonces, scalar())
+	}
+	return scalar(), s
+}
+
+func TestRandomBatches(t *testing.T) {
+	random := rand.NewChaCha8([32]byte{})
+	for _, r := range references(t) {
+		for n := 1; n <= MaxBatch; n++ {
+			secret, s := randomScript(&r, random, n)
+			if !r.check(t, secret, s) {
+				t.Errorf("%s: no points for %d inputs", r.name, n)
+			}
+		}
+	}
+}
+
+// Each is the curve arithmetic of one proof in a full batch.
+func BenchmarkProve(b *testing.B) {
+	for _, r := range references(b) {
+		secret, s := randomScript(&r, rand.NewChaCha8([32]byte{}), MaxBatch)
+		b.Run(r.name, func(b *testing.B) {
+			out := make([]Points, MaxBatch)
+			for i := 0; i < b.N; i += MaxBatch {
+				s.salt[0]++
+				r.curve.Prove(out, secret, s)
+			}
+		})
 	}
 }

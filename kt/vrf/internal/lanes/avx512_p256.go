@@ -2,8 +2,12 @@
 
 package lanes
 
-// The field of p = 2^256 - 2^224 + 2^192 + 2^96 - 1 has four limbs of 52 bits and one of 48. An element
-// is kept multiplied by 2^260, which is Montgomery's form.
+// p256AVX512 is the field of p = 2^256 - 2^224 + 2^192 + 2^96 - 1, in four limbs of 52 bits and one of 48.
+// An element is kept multiplied by 2^260, which is Montgomery's form.
+type p256AVX512 struct{ avx512 }
+
+func (*p256AVX512) shape() ([]uint, uint) { return []uint{0, 52, 104, 156, 208}, 260 }
+
 const (
 	p256Radix   = 52
 	p256TopBits = 48
@@ -16,12 +20,12 @@ var (
 	p256TopLimb = repeat[int64](1<<48 - 1<<16) // of p
 )
 
-// p256Mul sets out to a×b/2^260. The product of their magnitudes, M, must be at most 32. The limbs of
+// mul takes factors whose magnitudes multiply to M, which may be up to 32. The limbs of
 // the result are within 2^47 of the range from 0 to 2^52, and the last within 2^19 of that from 0 to 2^48.
 //
 // A column is under 5M×2^104, and each of its terms is rounded at most seven times, so the estimate leaves
 // under 19M×2^52. The column below carries in under 6M×2^52, and the reduction 4×2^52. Their sum is under 2^62.
-func p256Mul(out, a, b *element) {
+func (*p256AVX512) mul(out, a, b *element) {
 	scale := loadFloats(&p256Scale)
 	b0 := load(&b[0]).ConvertToFloat64().Mul(scale)
 	b1 := load(&b[1]).ConvertToFloat64().Mul(scale)
@@ -59,8 +63,8 @@ func p256MulExactly(out, a, b *element, h0, h1, h2, h3, h4, h5, h6, h7, h8 ints)
 	p256Reduce(out, c0, c1, c2, c3, c4, c5, c6, c7, c8, h8)
 }
 
-// p256Square is p256Mul of a by itself, in 15 products for 25.
-func p256Square(out, a *element) {
+// square is mul of a by itself, in 15 products for 25.
+func (*p256AVX512) square(out, a *element) {
 	scale := loadFloats(&p256Scale)
 	a0 := load(&a[0]).ConvertToFloat64()
 	a1 := load(&a[1]).ConvertToFloat64()

@@ -2,8 +2,13 @@
 
 package lanes
 
-// The field of 2^255 - 19 has limbs of 51 bits. A product that passes the last limb wraps around, times 19.
+// edAVX512 is the field of 2^255 - 19, in limbs of 51 bits. A product that passes the last limb wraps
+// around, times 19.
+type edAVX512 struct{ avx512 }
+
 const edRadix = 51
+
+func (*edAVX512) shape() ([]uint, uint) { return []uint{0, 51, 102, 153, 204}, 0 }
 
 var (
 	edMask          = repeat[int64](1<<edRadix - 1)
@@ -12,12 +17,12 @@ var (
 	edFloatNineteen = repeat(19.0)
 )
 
-// edMul sets out to a×b. The product of their magnitudes, M, must be at most 16. The limbs of the
+// mul takes factors whose magnitudes multiply to M, which may be up to 16. The limbs of the
 // result are within 2^17 of the range from 0 to 2^51.
 //
 // A column is at most 77M×2^102, and each of its terms is rounded at most eight times, so the estimate
 // leaves at most 155M×2^51. The column below carries in at most 95M×2^51. Their sum is under 2^63.
-func edMul(out, a, b *element) {
+func (*edAVX512) mul(out, a, b *element) {
 	scale, nineteen := loadFloats(&edScale), loadFloats(&edFloatNineteen)
 	b0 := load(&b[0]).ConvertToFloat64().Mul(scale)
 	b1 := load(&b[1]).ConvertToFloat64().Mul(scale)
@@ -54,8 +59,8 @@ func edMulExactly(out, a, b *element, h0, h1, h2, h3, h4 ints) {
 	edCarry(out, c0, c1, c2, c3, c4)
 }
 
-// edSquare is edMul of a by itself, in 15 products for 25.
-func edSquare(out, a *element) {
+// square is mul of a by itself, in 15 products for 25.
+func (*edAVX512) square(out, a *element) {
 	scale := loadFloats(&edScale)
 	wrap := scale.Mul(loadFloats(&edFloatNineteen))
 	a0 := load(&a[0]).ConvertToFloat64()

@@ -1,0 +1,88 @@
+//go:build goexperiment.simd && amd64 && !go1.27
+
+package lanes
+
+import "simd/archsimd"
+
+// avx512 is what both fields share in 512-bit registers. An element is five integer limbs.
+//
+// The vector package has no widening multiplication for these registers, so both fields multiply in two
+// passes. The first estimates each column of products in floating point, divided by the limbs' base. The
+// second computes the columns in integers, modulo 2^64, and moves each estimate to the next column. What
+// stays behind is only the estimate's error, which fits in 64 bits and so is exact. The passes are
+// separate functions because Go allocates only 15 vector registers, and would spill if it saw both at once.
+type avx512 struct{}
+
+const intLimbs = 5
+
+type ints = archsimd.Int64x8
+
+func load(v *[Width]int64) ints { return archsimd.LoadInt64x8(v) }
+
+func loadFloats(v *[Width]float64) archsimd.Float64x8 { return archsimd.LoadFloat64x8(v) }
+
+func repeat[T int64 | float64](x T) [Width]T { return [Width]T{x, x, x, x, x, x, x, x} }
+
+func (e *element) store(l0, l1, l2, l3, l4 ints) {
+	l0.Store(&e[0])
+	l1.Store(&e[1])
+	l2.Store(&e[2])
+	l3.Store(&e[3])
+	l4.Store(&e[4])
+}
+
+func (*avx512) combine(out, a *element, k int64, b *element) {
+	times := archsimd.BroadcastInt64x8(k)
+	out.store(
+		load(&b[0]).Mul(times).Add(load(&a[0])),
+		load(&b[1]).Mul(times).Add(load(&a[1])),
+		load(&b[2]).Mul(times).Add(load(&a[2])),
+		load(&b[3]).Mul(times).Add(load(&a[3])),
+		load(&b[4]).Mul(times).Add(load(&a[4])))
+}
+
+var (
+	laneNumbers  = [Width]int64{0, 1, 2, 3, 4, 5, 6, 7}
+	laneToSign   = [Width]int64{63, 62, 61, 60, 59, 58, 57, 56}
+	secondVector = repeat[int64](Width)
+)
+
+// spread sets all bits of a mask's lanes. The processor's own masks are not used, since it may skip a
+// load under one.
+func spread(m mask) ints {
+	return archsimd.BroadcastInt64x8(int64(m)).ShiftLeft(load(&laneToSign)).ShiftAllRight(63)
+}
+
+func (*avx512) negate(e *element, where mask) {
+	m := spread(where)
+	for i := range intLimbs {
+		load(&e[i]).Xor(m).Sub(m).Store(&e[i])
+	}
+}
+
+// permutation takes each lane from the second of two vectors where m holds, and from the first elsewhere.
+func permutation(m ints) archsimd.Uint64x8 {
+	return m.And(load(&secondVector)).Add(load(&laneNumbers)).AsUint64x8()
+}
+
+func (*avx512) pick(out *element, from *[8]element, m0, m1, m2 mask) {
+	by0, by1, by2 := permutation(spread(m0)), permutation(spread(m1)), permutation(spread(m2))
+	for i := range intLimbs {
+		e01, e23 := load(&from[0][i]).ConcatPermute(load(&from[1][i]), by0), load(&from[2][i]).ConcatPermute(load(&from[3][i]), by0)
+		e45, e67 := load(&from[4][i]).ConcatPermute(load(&from[5][i]), by0), load(&from[6][i]).ConcatPermute(load(&from[7][i]), by0)
+		e01.ConcatPermute(e23, by1).ConcatPermute(e45.ConcatPermute(e67, by1), by2).Store(&out[i])
+	}
+}
+
+func (*avx512) lane(e *element, lane int) (l limbs) {
+	for i := range intLimbs {
+		l[i] = e[i][lane]
+	}
+	return l
+}
+
+func (*avx512) setLane(e *element, lane int, l limbs) {
+	for i := range intLimbs {
+		e[i][lane] = l[i]
+	}
+}
