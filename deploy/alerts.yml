@@ -172,6 +172,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} keeps refusing lookups, updates or connections."
 
+      - alert: KeyferryTokenKeysStale
+        expr: keyferry_tokens_keys_age_seconds > 1800
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} cannot fetch the identity provider's keys."
+
       - alert: KeyferryCertificateExpires
         expr: keyferry_node_certificate_expiry_seconds - time() < 30 * 86400
         labels: {severity: ticket}

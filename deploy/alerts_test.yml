@@ -449,3 +449,19 @@ tests:
         exp_samples:
           - {labels: '{alertname="KeyferryAuditExpires"}', value: 1}
           - {labels: '{alertname="KeyferryAuditorLags"}', value: 1}
+
+  - name: the identity provider stops answering one node
+    interval: 1m
+    input_series:
+      - {series: 'up{instance="a", job="keyferry"}', values: 1x60}
+      - {series: 'keyferry_node_ready{instance="a", node="a", role="registrar"}', values: 1x60}
+      - {series: 'keyferry_tokens_keys_age_seconds{instance="a"}', values: 0+60x60}
+      - {series: 'keyferry_tokens_keys_age_seconds{instance="b"}', values: 200x60}
+    promql_expr_test:
+      - eval_time: 30m
+        expr: *firing
+        exp_samples: []
+      - eval_time: 35m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="KeyferryTokenKeysStale", instance="a"}', value: 1}

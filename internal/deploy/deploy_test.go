@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/token"
 )
 
 // small is the file that the tests edit. Its lines are numbered from the first [[log]].
@@ -267,7 +268,7 @@ func TestMachinesWithOneSeedAgree(t *testing.T) {
 	}
 	operator, far := folders[0], folders[3]
 	must(operator.Credentials().Certificate.Leaf.Verify(x509.VerifyOptions{Roots: far.Credentials().Roots()}))
-	must(far.Verifier().Verify([]byte(operator.Minter().Lookup(time.Hour, 0)), time.Now()))
+	must(must(token.NewVerifier(far.TokenPolicy())).Verify([]byte(operator.Minter().Lookup(time.Hour, 0)), time.Now()))
 	if !bytes.Equal(operator.Layout().Logs[0].Configuration, far.Layout().Logs[0].Configuration) {
 		t.Error("the logs' keys differ")
 	}

@@ -89,6 +89,9 @@ func load(path string, d document) error {
 	return nil
 }
 
+// Save is save for a node that keeps a file of its own.
+func Save(path string, content []byte) error { return save(path, content) }
+
 // save replaces a private file durably, unless it has that content already.
 // A reader, or a crash, finds the old content or the new.
 func save(path string, content []byte) error {

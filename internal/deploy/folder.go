@@ -110,8 +110,8 @@ func (f *Folder) Keys() LogKeys { return f.config.Load().keys.LogKeys }
 // Net reaches the nodes in the name of the folder's owner.
 func (f *Folder) Net() *rpc.Client { return f.net }
 
-// Verifier checks phones' tokens.
-func (f *Folder) Verifier() *token.Verifier { return f.config.Load().verifier }
+// TokenPolicy says which tokens phones may present.
+func (f *Folder) TokenPolicy() token.Policy { return f.config.Load().tokens() }
 
 // Minter signs tokens. The nodes accept them only if this is the operator's folder.
 func (f *Folder) Minter() *token.Minter {

@@ -81,7 +81,7 @@ func parseSpec(path string, text []byte) (*Spec, error) {
 	if err := cmp.Or(index.repeated, index.misread); err != nil {
 		return nil, fmt.Errorf("%s:%w", path, err)
 	}
-	if keys := &spec.Tokens.Keys; *keys != "" && !filepath.IsAbs(*keys) {
+	if keys := &spec.Tokens.Keys; *keys != "" && !spec.Tokens.keysAreRemote() && !filepath.IsAbs(*keys) {
 		*keys = filepath.Join(filepath.Dir(path), *keys)
 	}
 	return spec, nil
@@ -209,3 +209,5 @@ func (x *lineIndex) lineOf(offset int) int {
 	}
 	return x.breaks + 1
 }
+
+func (t TokenSpec) keysAreRemote() bool { return strings.Contains(t.Keys, "://") }

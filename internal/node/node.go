@@ -22,6 +22,7 @@ import (
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/role"
 	"keyferry.example/keyferry/internal/rpc"
+	"keyferry.example/keyferry/internal/token"
 	"keyferry.example/keyferry/internal/transport/admission"
 )
 
@@ -53,6 +54,7 @@ type node struct {
 	mux     *rpc.Mux
 	peers   *rpc.Server
 	gateway *gateway.Gateway // nil unless the role serves phones
+	tokens  *token.Source    // likewise
 	service *service
 	// traffic has the gateway's metrics, and metrics the rest.
 	traffic, metrics *prometheus.Registry
@@ -117,8 +119,9 @@ func (n *node) assemble() (err error) {
 	}
 	n.peers = &rpc.Server{Mux: n.mux, Credentials: n.folder.Credentials, Node: n.folder.Node, Logger: n.Logger}
 	if n.service.backend != nil {
+		n.tokens = n.newTokenSource()
 		n.gateway = gateway.New(gateway.Config{
-			Ops: n.service.ops, Backend: n.service.backend, Verifier: n.folder.Verifier, Certificate: n.folder.WebCertificate, Origins: n.folder.Origins,
+			Ops: n.service.ops, Backend: n.service.backend, Verifier: n.tokens.Verifier, Certificate: n.folder.WebCertificate, Origins: n.folder.Origins,
 			TicketSecret: n.folder.TicketSecret, Scheduler: scheduler, Memory: n.gatewayMemory() / 2, Metrics: n.traffic,
 		})
 	}
@@ -132,6 +135,9 @@ func (n *node) run(stop context.Context) error {
 	alive, end := context.WithCancel(context.WithoutCancel(stop))
 	defer end()
 	tasks, ctx := errgroup.WithContext(alive)
+	if err := n.followTokens(ctx); err != nil {
+		return err
+	}
 	if err := n.listen(ctx, tasks); err != nil {
 		return err
 	}
@@ -180,14 +186,17 @@ func (n *node) reload(ctx context.Context) {
 		case err != nil:
 			n.Logger.Error("keeping the earlier configuration", "error", err)
 		case changed:
-			n.adopt()
+			n.adopt(ctx)
 		}
 	}
 }
 
-func (n *node) adopt() {
+func (n *node) adopt(ctx context.Context) {
 	n.Logger.Info("reloaded the configuration", "revision", n.folder.Revision())
 	limitRuntime(n.folder.Resources(n.self.Name))
+	if err := n.followTokens(ctx); err != nil {
+		n.Logger.Error("keeping the earlier policy for tokens", "error", err)
+	}
 	now := cmp.Or(n.folder.Node(n.self.Name), new(layout.Node))
 	if now.Address != n.self.Address || now.Public != n.self.Public || now.Metrics != n.self.Metrics {
 		n.Logger.Warn("this node's addresses have changed: restart it")

@@ -134,6 +134,11 @@ func (s KeySet) parse() (keyring, error) {
 	return ring, nil
 }
 
+// unknownKey is the kid of a token that no key of the set can have signed.
+type unknownKey string
+
+func (unknownKey) Error() string { return "its kid and alg name no known key" }
+
 // candidates returns the keys that may have signed a token. A kid narrows them down, if both have one.
 func (ring keyring) candidates(t *jwt.Token) (any, error) {
 	if _, critical := t.Header["crit"]; critical {
@@ -141,7 +146,7 @@ func (ring keyring) candidates(t *jwt.Token) (any, error) {
 	}
 	id, _ := t.Header["kid"].(string)
 	var found jwt.VerificationKeySet
-	why := errors.New("its kid and alg name no known key")
+	var why error = unknownKey(id)
 	for _, k := range ring {
 		switch {
 		case id == k.id && k.unusable != nil:

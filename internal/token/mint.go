@@ -13,7 +13,8 @@ import (
 // Policy says which tokens a node accepts.
 type Policy struct {
 	Keys     KeySet  `json:"keys"`
-	Issuer   string  `json:"issuer,omitempty"` // any, if empty
+	KeysURL  string  `json:"keys_url,omitempty"` // of more keys, which a Source fetches
+	Issuer   string  `json:"issuer,omitempty"`   // any, if empty
 	Audience string  `json:"audience"`
 	Rate     float64 `json:"rate"` // requests a second, for one token at one replica
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"crypto/subtle"
+	"errors"
 	"strings"
 	"sync"
 	"time"
@@ -60,6 +61,8 @@ func (p *Pass) Spend(now time.Time, n int) error {
 type Verifier struct {
 	policy Policy
 	keys   keyring
+	// renew, if set, returns a verifier with later keys, which may have the one with this kid.
+	renew func(id string) (*Verifier, error)
 
 	mu         sync.RWMutex
 	young, old map[string]*Pass // by signed part
@@ -92,6 +95,23 @@ func (v *Verifier) Recall(token []byte, now time.Time) *Pass {
 
 // Verify returns what a token allows at the given time. It does not keep the slice.
 func (v *Verifier) Verify(token []byte, now time.Time) (*Pass, error) {
+	pass, err := v.verify(token, now)
+	id, unknown := errors.AsType[unknownKey](err)
+	if unknown && v.renew != nil {
+		v, err = v.renew(string(id))
+		if err != nil {
+			return nil, err
+		}
+		pass, err = v.verify(token, now)
+	}
+	if _, unknown := errors.AsType[unknownKey](err); unknown {
+		return nil, api.Errorf(api.Unauthenticated, "%v", err)
+	}
+	return pass, err
+}
+
+// verify fails with an unknownKey, or with an *api.Error.
+func (v *Verifier) verify(token []byte, now time.Time) (*Pass, error) {
 	pass := v.Recall(token, now)
 	if pass != nil {
 		return pass, nil
@@ -130,6 +150,9 @@ func (v *Verifier) parse(token string, now time.Time) (*Pass, error) {
 	_, err := jwt.ParseWithClaims(token, &c, v.keys.candidates, jwt.WithStrictDecoding(),
 		jwt.WithAudience(v.policy.Audience), jwt.WithIssuer(v.policy.Issuer),
 		jwt.WithExpirationRequired(), jwt.WithLeeway(leeway), jwt.WithTimeFunc(func() time.Time { return now }))
+	if _, unknown := errors.AsType[unknownKey](err); unknown {
+		return nil, err
+	}
 	if err != nil {
 		return nil, api.Errorf(api.Unauthenticated, "%v", err)
 	}

@@ -1,0 +1,31 @@
+package node
+
+import (
+	"context"
+	"net/http"
+	"os"
+	"path/filepath"
+
+	"keyferry.example/keyferry/internal/deploy"
+	"keyferry.example/keyferry/internal/token"
+)
+
+// providerKeysFile is in the data folder, so that a node can restart while the identity provider is down.
+const providerKeysFile = "provider-keys.json"
+
+func (n *node) newTokenSource() *token.Source {
+	path := filepath.Join(n.Data, providerKeysFile)
+	return token.NewSource(token.SourceOptions{
+		Transport: http.DefaultTransport, Logger: n.Logger, Metrics: n.metrics,
+		Load: func() ([]byte, error) { return os.ReadFile(path) },
+		Save: func(content []byte) error { return deploy.Save(path, content) },
+	})
+}
+
+// followTokens puts the folder's policy for tokens in force, if the node serves phones.
+func (n *node) followTokens(ctx context.Context) error {
+	if n.tokens == nil {
+		return nil
+	}
+	return n.tokens.Follow(ctx, n.folder.TokenPolicy())
+}

@@ -1,0 +1,221 @@
+package token
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"log/slog"
+	"net/http"
+	"reflect"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/MicahParks/jwkset"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"keyferry.example/keyferry/api"
+)
+
+const (
+	// refreshInterval is how long a key that the provider has withdrawn may still be accepted.
+	refreshInterval = 5 * time.Minute
+	// demandInterval is the least time between the fetches that tokens cause, since anyone can make up a kid.
+	demandInterval = 10 * time.Second
+	// demandWait is how long after such a fetch begins a request may wait for it. A pipeline waits with it.
+	demandWait = 400 * time.Millisecond
+
+	savedFormat = "keyferry provider keys 1"
+)
+
+var errKeysAwaited = &api.Error{
+	Code: api.Unavailable, Message: "this server has yet to get the identity provider's keys", RetryAfter: 100 * time.Millisecond,
+}
+
+// SourceOptions are the surroundings of a Source.
+type SourceOptions struct {
+	Transport http.RoundTripper
+	// Load and Save keep the last good key set across restarts.
+	Load    func() ([]byte, error)
+	Save    func([]byte) error
+	Logger  *slog.Logger
+	Metrics prometheus.Registerer
+}
+
+// Source keeps a verifier up to date with a policy, and with the keys at the policy's KeysURL.
+type Source struct {
+	options         SourceOptions
+	refresh, demand time.Duration
+	failures        prometheus.Counter
+	verifier        atomic.Pointer[Verifier]
+
+	mu       sync.Mutex
+	policy   Policy
+	provider *provider // nil unless the policy has a KeysURL
+}
+
+// provider is what is known of one URL. Source.mu guards the fields that change.
+type provider struct {
+	url    string
+	ctx    context.Context
+	cancel context.CancelFunc
+	// remote is set by the first fetch, and used only by those that follow it.
+	remote jwkset.Storage
+
+	keys      KeySet
+	fetchedAt time.Time     // of the keys
+	demanded  time.Time     // when the latest fetch began, leaving aside the periodic ones
+	fetching  chan struct{} // closed when that has ended
+}
+
+// savedKeys is the last good key set on disk.
+type savedKeys struct {
+	Format  string    `json:"format"`
+	URL     string    `json:"url"`
+	Fetched time.Time `json:"fetched"`
+	KeySet
+}
+
+// NewSource returns a source that has no verifier until Follow is called.
+func NewSource(o SourceOptions) *Source {
+	s := &Source{options: o, refresh: refreshInterval, demand: demandInterval}
+	metrics := promauto.With(o.Metrics)
+	s.failures = metrics.NewCounter(prometheus.CounterOpts{
+		Namespace: "keyferry", Subsystem: "tokens", Name: "key_fetch_failures_total", Help: "Failed fetches of the identity provider's keys.",
+	})
+	metrics.NewGaugeFunc(prometheus.GaugeOpts{
+		Namespace: "keyferry", Subsystem: "tokens", Name: "keys_age_seconds",
+		Help: "Time since the identity provider's keys were fetched. It is huge if they never were, and 0 if no URL is set.",
+	}, s.age)
+	return s
+}
+
+func (s *Source) age() float64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.provider == nil {
+		return 0
+	}
+	return time.Since(s.provider.fetchedAt).Seconds()
+}
+
+// Verifier returns the one now in force.
+func (s *Source) Verifier() *Verifier { return s.verifier.Load() }
+
+// Follow puts a policy in force, without waiting for its provider. Keys are fetched until ctx ends.
+func (s *Source) Follow(ctx context.Context, policy Policy) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.provider != nil && s.provider.url != policy.KeysURL {
+		s.provider.cancel()
+		s.provider = nil
+	}
+	if s.provider == nil && policy.KeysURL != "" {
+		s.provider = s.start(ctx, policy.KeysURL)
+	}
+	s.policy = policy
+	return s.rebuild()
+}
+
+func (s *Source) start(ctx context.Context, url string) *provider {
+	p := &provider{url: url}
+	p.ctx, p.cancel = context.WithCancel(ctx)
+	saved, err := s.load()
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		s.options.Logger.Warn("ignoring the saved copy of the identity provider's keys", "error", err)
+	}
+	if err == nil && saved.Format == savedFormat && saved.URL == url {
+		p.keys, p.fetchedAt = saved.KeySet, saved.Fetched
+	}
+	p.begin(func() { p.remote = s.subscribe(p) })
+	return p
+}
+
+func (s *Source) load() (saved savedKeys, err error) {
+	content, err := s.options.Load()
+	if err != nil {
+		return saved, err
+	}
+	return saved, json.Unmarshal(content, &saved)
+}
+
+func (p *provider) begin(fetch func()) {
+	ended := make(chan struct{})
+	p.demanded, p.fetching = time.Now(), ended
+	go func() {
+		defer close(ended)
+		fetch()
+	}()
+}
+
+func (p *provider) idle() bool {
+	select {
+	case <-p.fetching:
+		return true
+	default:
+		return false
+	}
+}
+
+// rebuild makes a new verifier, which remembers no token, so that none outlives its key.
+func (s *Source) rebuild() error {
+	policy, p := s.policy, s.provider
+	if p != nil {
+		policy.Keys.Keys = slices.Concat(policy.Keys.Keys, p.keys.Keys)
+	}
+	v, err := NewVerifier(policy)
+	if err != nil {
+		return err
+	}
+	if p != nil {
+		v.renew = func(id string) (*Verifier, error) { return s.renew(p, id) }
+	}
+	s.verifier.Store(v)
+	return nil
+}
+
+// adopt takes up a set that has been fetched.
+func (s *Source) adopt(p *provider, keys KeySet) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if p != s.provider {
+		return nil
+	}
+	changed := !reflect.DeepEqual(keys, p.keys)
+	p.keys, p.fetchedAt = keys, time.Now()
+	if changed {
+		s.options.Logger.Info("took up the identity provider's keys", "keys", len(keys.Keys))
+		if err := s.rebuild(); err != nil {
+			return err
+		}
+	}
+	saved, err := json.Marshal(savedKeys{savedFormat, p.url, p.fetchedAt, keys})
+	if err != nil {
+		return err
+	}
+	return s.options.Save(saved)
+}
+
+// renew is asked about a kid that is not known. It fetches the keys, unless that was done lately,
+// and returns the verifier that has the last word.
+func (s *Source) renew(p *provider, id string) (*Verifier, error) {
+	s.mu.Lock()
+	if p.idle() && p.remote != nil && time.Since(p.demanded) >= s.demand {
+		p.begin(func() { _, _ = p.remote.KeyRead(p.ctx, id) }) // the set goes to adopt, and a failure to fail
+	}
+	fetching, wait := p.fetching, demandWait-time.Since(p.demanded)
+	s.mu.Unlock()
+	select {
+	case <-fetching:
+	case <-time.After(wait):
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !p.idle() || len(p.keys.Keys) == 0 { // the token may be good, so the phone must not be told otherwise
+		return nil, errKeysAwaited
+	}
+	return s.Verifier(), nil
+}
