@@ -1,6 +1,7 @@
 // Builds the Go client into dist/, beside the part of Go's runtime that is written in JavaScript.
 import { execFileSync } from "node:child_process";
 import { copyFileSync, mkdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { joinSegments } from "./segments.js";
 
 const env = { ...process.env, GOOS: "js", GOARCH: "wasm", GOEXPERIMENT: "nosimd" };
 const go = (...args) => execFileSync("go", args, { env, encoding: "utf8", stdio: ["ignore", "pipe", "inherit"] });
@@ -12,6 +13,7 @@ mkdirSync("dist");
 const inlined = ["math/bits", "encoding/binary", "filippo.io/edwards25519/field", "filippo.io/nistec/internal/fiat"];
 const flags = ["-gcflags=all=-l", ...inlined.map((pattern) => `-gcflags=${pattern}=`)];
 go("build", "-tags=nohttp", "-trimpath", "-ldflags=-s -w", ...flags, "-o", "dist/keyferry.wasm", "../wasm");
+writeFileSync("dist/keyferry.wasm", joinSegments(readFileSync("dist/keyferry.wasm")));
 
 // Go's script sets Go, fs and process on globalThis. Inside this function, that is an object of our own.
 const root = go("env", "GOROOT").trim();
