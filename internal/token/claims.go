@@ -16,10 +16,11 @@ const (
 
 type claims struct {
 	jwt.RegisteredClaims
-	Scope scopes     `json:"scope"`
-	Scp   scopes     `json:"scp,omitempty"`   // what some identity providers call the scope
-	Label *Base64URL `json:"label,omitempty"` // that an owner may write; the empty label is one
-	Rate  float64    `json:"rate,omitempty"`  // requests a second, in place of the policy's
+	Scope   scopes     `json:"scope"`
+	Scp     scopes     `json:"scp,omitempty"`   // what some identity providers call the scope
+	Label   *Base64URL `json:"label,omitempty"` // that an owner may write; the empty label is one
+	Lookups Labels     `json:"lookup_labels,omitzero"`
+	Rate    float64    `json:"rate,omitempty"` // requests a second, in place of the policy's
 }
 
 func (c *claims) grants(scope string) bool {

@@ -24,6 +24,7 @@ type Minter struct {
 	private ed25519.PrivateKey
 	public  Key
 	policy  Policy
+	lookups Labels
 }
 
 // NewMinter returns a minter whose tokens suit the policy, once that lists its key.
@@ -31,11 +32,17 @@ func NewMinter(seed [32]byte, policy Policy) *Minter {
 	private := ed25519.NewKeyFromSeed(seed[:])
 	x := Base64URL(private.Public().(ed25519.PublicKey))
 	id := sha256.Sum256(x)
-	return &Minter{private, Key{ID: hex.EncodeToString(id[:4]), Type: "OKP", Curve: "Ed25519", X: x}, policy}
+	return &Minter{private, Key{ID: hex.EncodeToString(id[:4]), Type: "OKP", Curve: "Ed25519", X: x}, policy, Labels{}}
 }
 
 // Key returns the public key that checks the minter's tokens.
 func (m *Minter) Key() Key { return m.public }
+
+// Limited returns a minter whose tokens may look up only some labels, and an owner's its own.
+func (m Minter) Limited(lookups Labels) *Minter {
+	m.lookups = lookups
+	return &m
+}
 
 // Lookup returns a token for lookups. A rate of zero leaves the policy's in force.
 func (m *Minter) Lookup(life time.Duration, rate float64) string {
@@ -49,7 +56,7 @@ func (m *Minter) Owner(label []byte, life time.Duration) string {
 
 func (m *Minter) mint(c claims, life time.Duration) string {
 	c.Issuer, c.Audience = m.policy.Issuer, jwt.ClaimStrings{m.policy.Audience}
-	c.ExpiresAt = jwt.NewNumericDate(time.Now().Add(life))
+	c.Lookups, c.ExpiresAt = m.lookups, jwt.NewNumericDate(time.Now().Add(life))
 	t := jwt.NewWithClaims(jwt.SigningMethodEdDSA, c)
 	t.Header["kid"] = m.public.ID
 	signed, err := t.SignedString(m.private)

@@ -26,8 +26,9 @@ const (
 
 // Pass is what a verified token allows.
 type Pass struct {
-	Owner bool
-	Label []byte // if Owner
+	Owner   bool
+	Label   []byte // if Owner
+	Lookups Labels
 	// signature is the one with which the token was first verified.
 	signature []byte
 	expires   time.Time
@@ -156,7 +157,7 @@ func (v *Verifier) parse(token string, now time.Time) (*Pass, error) {
 	if err != nil {
 		return nil, api.Errorf(api.Unauthenticated, "%v", err)
 	}
-	pass := &Pass{Owner: c.grants(scopeOwner), expires: c.ExpiresAt.Add(leeway)}
+	pass := &Pass{Owner: c.grants(scopeOwner), Lookups: c.Lookups, expires: c.ExpiresAt.Add(leeway)}
 	switch {
 	case pass.Owner && c.Label == nil:
 		return nil, api.Errorf(api.Forbidden, "a token with the scope %s needs a label claim", scopeOwner)

@@ -2,12 +2,10 @@
 package query
 
 import (
-	"bytes"
 	"errors"
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/epoch"
-	"keyferry.example/keyferry/internal/protocol"
 	"keyferry.example/keyferry/internal/replica/cell"
 	"keyferry.example/keyferry/internal/transport/admission"
 	"keyferry.example/keyferry/kt"
@@ -25,6 +23,8 @@ type Query struct {
 	Absence *kt.Step
 	// Remote is set by whatever calls another server on the query's behalf.
 	Remote bool
+	// Unlisted marks a search that the token does not cover. Its answer must pass [Screen].
+	Unlisted bool
 
 	Labelled bool
 	Label    []byte
@@ -140,29 +140,6 @@ func (q *Query) Class() admission.Class {
 	default:
 		return admission.Urgent
 	}
-}
-
-// Grant is what a request's token allows beyond lookups.
-type Grant struct {
-	Label []byte
-	Owner bool // of Label
-}
-
-// authorise checks a client's grant. Everyone watches over the reserved
-// labels as if they owned them.
-func (q *Query) authorise(grant *Grant) error {
-	owners := q.Op == api.OpUpdate || q.Op == api.OpOwnerInit || q.Op == api.OpOwnerMonitor || q.Op == api.OpOwnerRecap || q.Op == api.OpOwnerClose
-	switch reserved := chain.IsReserved(q.Label); {
-	case reserved && q.Writes():
-		return api.Errorf(api.Forbidden, "that label is reserved for the log's operator")
-	case protocol.IsErasuresLabel(q.Label):
-		return api.Errorf(api.Forbidden, "that label is reserved for the log's operator")
-	case protocol.IsRegistrarLabel(q.Label):
-		return api.Errorf(api.Forbidden, "that label holds the registrar's own records")
-	case !owners, reserved, grant == nil, grant.Owner && bytes.Equal(grant.Label, q.Label):
-		return nil
-	}
-	return api.Errorf(api.Forbidden, "%s needs a token for that label", q.Op)
 }
 
 func (q *Query) checkValues() error {

@@ -57,7 +57,7 @@ func (r *Router) answerBatch(ctx context.Context, question *protocol.Question, g
 		return api.Reply{}, err
 	}
 	var tops [][]byte
-	reply := api.Reply{Sealed: b.view.SealedAt(b.pin.At.Size), Short: question.Request.Short && !question.Here}
+	reply := api.Reply{Sealed: b.view.SealedAt(b.pin.At.Size), Short: b.pin.Request.Short && !question.Here}
 	if reply.Short {
 		tops = b.readTops(ctx, valid)
 	}
@@ -68,6 +68,7 @@ func (r *Router) answerBatch(ctx context.Context, question *protocol.Question, g
 		return api.Reply{}, err
 	}
 	b.remember(valid)
+	b.screenUnlisted()
 	if reply.Short {
 		reply.Body = api.AppendShortBatch(out, tops, b.results)
 	} else {
@@ -99,13 +100,32 @@ func (b *batch) parseAll(whole *api.Request, grant *query.Grant) (valid []int, e
 			valid, b.monitors = append(valid, i), b.monitors || b.queries[i].Monitors()
 		}
 	}
+	if slices.ContainsFunc(b.queries, func(q *query.Query) bool { return q.Unlisted }) {
+		b.pin.Request.Short = false
+	}
 	for _, q := range b.queries {
-		q.Lane = cell.Bulk
+		q.Lane, q.Short = cell.Bulk, b.pin.Request.Short
 		if b.monitors {
 			q.Lane = cell.Background
 		}
 	}
 	return valid, nil
+}
+
+// screenUnlisted withholds what the token may not see.
+func (b *batch) screenUnlisted() {
+	for i, q := range b.queries {
+		if !q.Unlisted {
+			continue
+		}
+		var refusal error
+		if b.results[i].Err != nil {
+			refusal = b.results[i].Err
+		}
+		if err := query.Screen(b.Configuration, b.results[i].Reply, refusal); err != nil {
+			b.results[i] = api.BatchResult{Err: api.AsError(err)}
+		}
+	}
 }
 
 func (b *batch) chooseHead(ctx context.Context, valid []int) (err error) {

@@ -96,6 +96,9 @@ func (r *Router) answer(ctx context.Context, question *protocol.Question, grant 
 	if err := q.Parse(&question.Request, grant, &r.Placement); err != nil {
 		return api.Reply{}, err
 	}
+	if q.Unlisted {
+		return r.answerUnlisted(ctx, &q, question, out)
+	}
 	reply, err := r.answerQuery(ctx, &q, question, out)
 	switch {
 	case err != nil, q.Op != api.OpSearch, grant == nil:
@@ -105,6 +108,16 @@ func (r *Router) answer(ctx context.Context, question *protocol.Question, grant 
 		r.local.Inc()
 	}
 	return reply, err
+}
+
+func (r *Router) answerUnlisted(ctx context.Context, q *query.Query, question *protocol.Question, out []byte) (api.Reply, error) {
+	question.Request.Short = false
+	reply, err := r.answerQuery(ctx, q, question, nil)
+	if err := query.Screen(r.Configuration, reply, err); err != nil {
+		return api.Reply{}, err
+	}
+	reply.Body = append(out, reply.Body...)
+	return reply, nil
 }
 
 func (r *Router) answerQuery(ctx context.Context, q *query.Query, question *protocol.Question, out []byte) (api.Reply, error) {
