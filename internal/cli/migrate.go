@@ -57,10 +57,15 @@ func (a *app) migrateCommand() *cobra.Command {
 	}
 
 	var pace move.Pace
+	var dry bool
 	start := step("start", "Start the move, or change its pace", func(ctx context.Context, o move.Operator, log string) error {
+		if dry {
+			return a.previewMove(ctx, o, log, pace)
+		}
 		return a.afterStep(ctx, o, log, o.Start(ctx, log, pace))
 	})
 	addPaceFlags(start, &pace)
+	start.Flags().BoolVar(&dry, "dry-run", false, "change nothing, and show the time, the disk and what cannot be undone")
 	step("pause", "Stop moving labels, leaving none frozen", func(ctx context.Context, o move.Operator, log string) error {
 		return a.afterStep(ctx, o, log, o.Pause(ctx, log))
 	})

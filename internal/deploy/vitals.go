@@ -14,8 +14,9 @@ type Usage struct {
 	PID      int       `json:"pid"`
 	Started  time.Time `json:"started"`
 	Ready    bool      `json:"ready"`
-	Data     string    `json:"data"`     // its folder
-	Revision uint64    `json:"revision"` // of the deployment, as it last read it
+	Data     string    `json:"data"`      // its folder
+	DiskFree uint64    `json:"disk_free"` // bytes, there
+	Revision uint64    `json:"revision"`  // of the deployment, as it last read it
 
 	CPUSeconds float64 `json:"cpu_seconds"`
 	RSS        int64   `json:"rss"` // with the pages of mapped files; zero where the system does not tell

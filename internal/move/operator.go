@@ -37,6 +37,9 @@ type Pace struct {
 // applyTo returns the plan with the fields that p sets.
 func (p Pace) applyTo(plan protocol.Plan) protocol.Plan {
 	plan.Rate = cmp.Or(p.Rate, plan.Rate, DefaultRate)
+	if plan.Successor == (kt.Hash{}) {
+		plan.Until = epoch.EndRank
+	}
 	if p.Percent > 0 {
 		plan.Until = epoch.Rank(p.Percent / 100 * float64(epoch.EndRank))
 	}
@@ -55,14 +58,8 @@ func insist[T any](ctx context.Context, o Operator, step func() (T, error)) (T, 
 // Start introduces the named log's successor to its clients, and starts the move there.
 // On a move that is under way it changes only what pace sets, and does not end a pause.
 func (o Operator) Start(ctx context.Context, log string, pace Pace) error {
-	if !(0 <= pace.Percent && pace.Percent <= 100) {
-		return api.Errorf(api.Invalid, "the share to move must be between 0 and 100 percent")
-	}
-	logs, err := findPair(o.Layout(), log)
+	logs, err := o.readyPair(ctx, log, pace)
 	if err != nil {
-		return err
-	}
-	if err := o.checkReady(ctx, logs); err != nil {
 		return err
 	}
 	if err := o.introduce(ctx, logs); err != nil {
@@ -72,12 +69,39 @@ func (o Operator) Start(ctx context.Context, log string, pace Pace) error {
 	if err != nil {
 		return err
 	}
-	plan := state.Plan
-	if plan.Successor == (kt.Hash{}) {
-		plan.Until = epoch.EndRank
-	}
+	plan := pace.applyTo(state.Plan)
 	plan.Successor = logs.to.ID()
-	return o.steer(ctx, logs.from, pace.applyTo(plan))
+	return o.steer(ctx, logs.from, plan)
+}
+
+// Preview makes the checks of Start, and changes nothing. It returns the move's progress with the
+// share and the rate that Start would give it.
+func (o Operator) Preview(ctx context.Context, log string, pace Pace) (Progress, error) {
+	logs, err := o.readyPair(ctx, log, pace)
+	if err != nil {
+		return Progress{}, err
+	}
+	state, err := o.moveState(ctx, logs.from)
+	if err != nil {
+		return Progress{}, err
+	}
+	replica, err := o.replicaState(ctx, logs.from)
+	if err != nil {
+		return Progress{}, err
+	}
+	state.Plan = pace.applyTo(state.Plan)
+	return Describe(state, replica), nil
+}
+
+func (o Operator) readyPair(ctx context.Context, log string, pace Pace) (pair, error) {
+	if !(0 <= pace.Percent && pace.Percent <= 100) {
+		return pair{}, api.Errorf(api.Invalid, "the share to move must be between 0 and 100 percent")
+	}
+	logs, err := findPair(o.Layout(), log)
+	if err != nil {
+		return pair{}, err
+	}
+	return logs, o.checkReady(ctx, logs)
 }
 
 // checkReady refuses a move that would freeze labels with nowhere to go.

@@ -58,9 +58,11 @@ func (n *node) registerMetrics() {
 	gauge("witnesses", "Witnesses that the deployment gives the node's log.", func() float64 {
 		return float64(len(cmp.Or(n.folder.Layout().Log(n.self.Log), new(layout.Log)).Witnesses))
 	})
-	gauge("disk_free_bytes", "Free space where the data folder is, or 0 if that cannot be read.", func() float64 {
-		var disk unix.Statfs_t
-		_ = unix.Statfs(n.Data, &disk) // zero raises the same alert as a full disk
-		return float64(disk.Bavail) * float64(disk.Bsize)
-	})
+	gauge("disk_free_bytes", "Free space where the data folder is, or 0 if that cannot be read.", func() float64 { return float64(n.diskFree()) })
+}
+
+func (n *node) diskFree() uint64 {
+	var disk unix.Statfs_t
+	_ = unix.Statfs(n.Data, &disk) // zero raises the same alert as a full disk
+	return disk.Bavail * uint64(disk.Bsize)
 }

@@ -1,0 +1,87 @@
+package status
+
+import (
+	"time"
+
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/move"
+)
+
+// What a store takes, as docs/performance.md and docs/storage.md give it.
+const (
+	entryBytes     = 48.5    // of the log tree, on every replica
+	versionBytes   = 426     // beside the value, where labels have several versions
+	copyBytes      = 475     // beside the value, for a label's only version
+	tombstoneBytes = 500     // with its value
+	deadAllowance  = 9.0 / 8 // files hold dead bytes until they are merged
+)
+
+// Forecast is what the rest of a move would take.
+type Forecast struct {
+	Labels uint64 `json:"labels"`
+	// Least is the time that the leases and the rate impose. Busy replicas make it longer.
+	Least time.Duration `json:"least_ns"`
+	Disks []Disk        `json:"disks"` // of the replicas that answered
+	// Silent are the replicas that did not.
+	Silent []string `json:"silent"`
+}
+
+// Disk is an estimate of how much one replica's files would grow, and the room that they have.
+type Disk struct {
+	Node   string `json:"node"`
+	Log    string `json:"log"`
+	Growth uint64 `json:"growth_bytes"`
+	Free   uint64 `json:"free_bytes"`
+}
+
+// Spare returns the bytes that would be left, which are negative if the disk would fill.
+func (d Disk) Spare() int64 { return int64(d.Free) - int64(d.Growth) }
+
+// Forecast estimates the move between two logs, given the progress that it would have under its new plan.
+func (r *Report) Forecast(from, to *layout.Log, p move.Progress) Forecast {
+	f := Forecast{Labels: uint64(max(float64(p.Total)*p.Until/100-float64(p.Moved), 0)), Silent: []string{}}
+	if f.Labels > 0 {
+		f.Least = time.Duration(float64(f.Labels) / float64(p.Limit) * float64(time.Second))
+	}
+	if p.Fenced == 0 {
+		f.Least += from.IdleLease
+	}
+	nodes := map[string]*Node{}
+	for _, n := range r.Nodes {
+		nodes[n.Name] = n
+	}
+	f.addDisks(from, nodes, tombstoneBytes)
+	f.addDisks(to, nodes, copyBytes+meanValue(from, nodes))
+	return f
+}
+
+func (f *Forecast) addDisks(log *layout.Log, nodes map[string]*Node, bytesPerLabel float64) {
+	for _, replica := range log.Replicas() {
+		usage := nodes[replica.Name].Usage
+		if usage == nil {
+			f.Silent = append(f.Silent, replica.Name)
+			continue
+		}
+		growth := float64(f.Labels) * share(log, replica) * bytesPerLabel * deadAllowance
+		f.Disks = append(f.Disks, Disk{replica.Name, log.Name, uint64(growth), usage.DiskFree})
+	}
+}
+
+func share(log *layout.Log, replica *layout.Node) float64 {
+	return float64(replica.Partitions.Len()) / float64(log.PartitionBits.All().Len())
+}
+
+// meanValue infers the length of a value from the size of the stores, since nothing counts it.
+func meanValue(log *layout.Log, nodes map[string]*Node) float64 {
+	var bytes, values float64
+	for _, replica := range log.Replicas() {
+		n := nodes[replica.Name]
+		if n.Replica == nil || n.State != "ready" {
+			continue
+		}
+		census, held := n.Replica.Census, share(log, replica)
+		bytes += float64(n.Replica.DiskBytes) - entryBytes*float64(n.Replica.Head.Size) - versionBytes*float64(census.Versions)*held
+		values += float64(census.Versions-(census.Labels-census.Live)) * held
+	}
+	return max(bytes, 0) / max(values, 1)
+}
