@@ -1,7 +1,9 @@
 package client_test
 
 import (
+	"bytes"
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -91,4 +93,56 @@ func TestALogThatRemovesAVersionRunsOutOfAuditedHeads(t *testing.T) {
 			t.Errorf("past the greatest lag: %v", err)
 		}
 	})
+}
+
+// A sleeper has missed versions of its own label, and has a contact still to monitor.
+func TestASleeperClosesOnTheWordOfTheAuditorThatItsAppNames(t *testing.T) {
+	named, other := kt.NewSigningKey(kt.P256, [32]byte{1}), kt.NewSigningKey(kt.P256, [32]byte{2})
+	for name, c := range map[string]struct {
+		signer    *kt.SigningKey
+		names     bool
+		onItsWord bool
+	}{
+		"named":           {named, true, true},
+		"not named":       {named, false, false},
+		"another auditor": {other, true, false},
+		"no word":         {nil, true, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			run(t, func(t *testing.T, d *directory) {
+				old := d.logs[0]
+				p := d.phone(func(o *client.Options) {
+					if c.names {
+						o.ClosingAuditors = map[kt.Hash][]byte{old.Config.Hash(): named.Public()}
+					}
+				})
+				_, errUpdate := p.Update(t.Context(), []byte("alice"), []byte("own"))
+				d.set("bob", "key")
+				_, errLookup := p.Lookup(t.Context(), []byte("bob"))
+				check(t, errors.Join(errUpdate, errLookup))
+				for _, value := range []string{"one", "two", "three"} {
+					d.set("alice", value)
+					d.sleep(5)
+				}
+				d.migrate()
+				if c.signer != nil {
+					old.ShowReplay(c.signer.SignReplay(old.Config, old.Size(), old.Head().Root).Signature)
+				}
+				monitored := false
+				p.network = func(url string, request *api.Request, deliver func() (*api.Reply, error)) (*api.Reply, error) {
+					batch, _ := api.ParseBatch(request.Body)
+					monitored = monitored || slices.ContainsFunc(append(batch, *request), func(q api.Request) bool {
+						return url[0] == '0' && q.Op == api.OpContactMonitor && bytes.Contains(q.Body, []byte("bob"))
+					})
+					return deliver()
+				}
+				_, err := p.Refresh(t.Context(), 0)
+				check(t, err)
+				report, err := p.Monitor(t.Context())
+				if err != nil || !report.Closed(0) || len(report.Changes) != 3 || monitored == c.onItsWord {
+					t.Errorf("closed is %v with %d changes, and monitored is %v: %v", report.Closed(0), len(report.Changes), monitored, err)
+				}
+			})
+		})
+	}
 }

@@ -24,8 +24,9 @@ var errNoArchive = errors.New(`it names no archive, so a retirement would strand
 type bundleFile struct {
 	Format string
 	Logs   []struct {
-		Configuration []byte
-		URLs          []string
+		Configuration  []byte
+		URLs           []string
+		ClosingAuditor []byte `json:"closing_auditor"`
 	}
 	Registrar, Archive, Authorities string
 
@@ -73,6 +74,10 @@ func parseBundle(content []byte) (*bundleFile, error) {
 // options returns all that does not depend on how requests travel.
 func (f *bundleFile) options() Options {
 	urls := map[kt.Hash][]string{}
+	closingAuditors := map[kt.Hash][]byte{}
+	for _, log := range f.Logs {
+		closingAuditors[digest(log.Configuration)] = log.ClosingAuditor
+	}
 	var auditors [][]byte
 	for _, log := range f.Logs[1:] {
 		if config, err := kt.ParseConfiguration(log.Configuration); err == nil && config.Auditor != nil {
@@ -80,5 +85,5 @@ func (f *bundleFile) options() Options {
 		}
 		urls[digest(log.Configuration)] = log.URLs
 	}
-	return Options{Configuration: *f.first, Auditors: auditors, URLs: f.Logs[0].URLs, LaterURLs: urls, Registrar: f.Registrar}
+	return Options{Configuration: *f.first, Auditors: auditors, ClosingAuditors: closingAuditors, URLs: f.Logs[0].URLs, LaterURLs: urls, Registrar: f.Registrar}
 }

@@ -113,9 +113,15 @@ func (e *contactsErrand) plan(r *round) {
 	if asked > 0 {
 		return // the searches may add to what there is to monitor
 	}
+	awaitsWord := slices.ContainsFunc(r.questions, asksReplay)
 	for _, label := range r.log.watched() {
-		if asked < contactPage && (!e.done[label] || r.basis.Final != nil) {
-			e.ask(r, label, r.log.contacts[label].watch)
+		switch known, users := r.log.contacts[label], !chain.IsReserved([]byte(label)); {
+		case users && r.log.replayed: // so the version is still there for its owner to find
+			known.watch = nil
+			r.c.setContact(r.log, label, known)
+		case users && awaitsWord: // the next round will know
+		case asked < contactPage && (!e.done[label] || r.basis.Final != nil):
+			e.ask(r, label, known.watch)
 			asked++
 		}
 	}

@@ -25,7 +25,8 @@ type errand struct {
 	answer    Answer    // found, as an answer
 	current   bool      // the device knows of every version
 	monitored bool
-	stalls    int // rounds in a row in which the log held something back
+	noReplay  bool // the log would not close the label on an auditor's word
+	stalls    int  // rounds in a row in which the log held something back
 }
 
 func (e *errand) plan(r *round) error {

@@ -110,6 +110,8 @@ type logState struct {
 
 	// unsealed is the greatest size at which the log is proven to have no seal. It is not saved.
 	unsealed kt.Size
+	// replayed says that a closing auditor has signed the final head. It is not saved.
+	replayed bool
 	// unsupported is why the device cannot follow the successor. It is not saved.
 	unsupported error
 

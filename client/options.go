@@ -23,6 +23,10 @@ type Options struct {
 	// operator. The client does not monitor contacts in a log that one of them audits. It does in a later log
 	// whose auditor is not listed, since the operator alone has vouched for that one.
 	Auditors [][]byte
+	// ClosingAuditors has, by Log.ID, the public key of an auditor that replays that log from its first entry.
+	// Once the log is sealed, the client takes its word that nothing was ever removed, and checks only the final
+	// entry. A forgery that was later removed is then missed if that auditor colludes with the operator.
+	ClosingAuditors map[kt.Hash][]byte
 	// URLs are replicas of the first log. Each later log's come with its introduction.
 	URLs []string
 	// LaterURLs are more replicas of later logs, by Log.ID. They are no reason to trust those logs.

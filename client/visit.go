@@ -1,6 +1,8 @@
 package client
 
 import (
+	"errors"
+
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
@@ -76,20 +78,59 @@ func (v *visit) canClose() bool {
 // askClose asks for a page of closing, which both tells of new versions and monitors them.
 func (v *visit) askClose(owner *kt.Owner) {
 	r := v.r
+	// The log's own records are closed in full, since it matters which entries held them.
+	if auditor := r.c.options.ClosingAuditors[r.log.ID]; auditor != nil && !v.noReplay && !v.reserved() {
+		v.askReplayedClose(owner, auditor)
+		return
+	}
 	request := api.Request{Op: api.OpOwnerClose, Body: owner.CloseRequest(r.basis.View).Encode(), Closing: true}
 	r.ask(question{request: request, label: owner.Label(), refused: r.disowned(owner.Label()), check: func(reply *api.Reply) (*kt.View, error) {
 		page, err := r.log.verifier.OwnerClose(r.basis, owner, reply.Body)
 		if err != nil {
 			return nil, err
 		}
-		last := page.Position == page.View.Size().Last()
-		v.monitored, v.exhausted, v.closed = last, last, last
-		// Only another page can follow this one, so until the last, every call has to monitor.
-		if v.here().unproven = page.View.Size(); last {
-			v.here().unproven = 0
-		}
-		return page.View, v.learn(page)
+		return page.View, v.takeClosing(page)
 	}})
+}
+
+// askReplayedClose asks for all of closing in one proof. If the log has no auditor's word to give, the next round closes without.
+func (v *visit) askReplayedClose(owner *kt.Owner, auditor []byte) {
+	r, body := v.r, owner.CloseRequest(v.r.basis.View)
+	body.Replayed = true
+	r.ask(question{
+		request: api.Request{Op: api.OpOwnerClose, Body: body.Encode(), Closing: true}, label: owner.Label(),
+		refused: func(*api.Error) error {
+			v.noReplay = true
+			return nil
+		},
+		check: func(reply *api.Reply) (*kt.View, error) {
+			page, err := r.log.verifier.ReplayedClose(r.basis, owner, auditor, reply.Body)
+			if errors.Is(err, kt.ErrNoReplay) {
+				v.noReplay = true
+				return nil, nil
+			}
+			if err != nil {
+				return nil, err
+			}
+			r.stage(func() { r.log.replayed = true })
+			return page.View, v.takeClosing(page)
+		},
+	})
+}
+
+func asksReplay(q question) bool {
+	body, err := kt.ParseOwnerCloseRequest(q.request.Body)
+	return q.request.Op == api.OpOwnerClose && err == nil && body.Replayed
+}
+
+func (v *visit) takeClosing(page *kt.Updated) error {
+	last := page.Position == page.View.Size().Last()
+	v.monitored, v.exhausted, v.closed = last, last, last
+	// Only another page can follow this one, so until the last, every call has to monitor.
+	if v.here().unproven = page.View.Size(); last {
+		v.here().unproven = 0
+	}
+	return v.learn(page)
 }
 
 // askVersions asks what follows each of some numbers of versions. Only the answers that turn out to

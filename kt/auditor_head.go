@@ -35,7 +35,7 @@ func (c *Configuration) VerifyAuditorHead(head AuditorHead) error {
 	if c.Auditor == nil {
 		return badProof("the log has no auditor")
 	}
-	valid, err := c.auditorChecker()
+	valid, err := c.auditorChecker(c.Auditor.Key)
 	if err != nil {
 		return err
 	}
@@ -49,9 +49,9 @@ func (c *Configuration) auditorHeadTBS(at Timestamp, size Size, root Hash) []byt
 	return appendHash(appendNumber(appendNumber(c.Encode(), at), size), root)
 }
 
-func (c *Configuration) auditorChecker() (signatureChecker, error) {
+func (c *Configuration) auditorChecker(key []byte) (signatureChecker, error) {
 	return parseKey(c.Suite, "auditor's", func(p *primitives) (signatureChecker, error) {
-		return p.parseChecker(c.Auditor.Key)
+		return p.parseChecker(key)
 	})
 }
 

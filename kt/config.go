@@ -96,7 +96,7 @@ func (c *Configuration) Validate() error {
 		return err
 	}
 	if c.Auditor != nil {
-		if _, err := c.auditorChecker(); err != nil {
+		if _, err := c.auditorChecker(c.Auditor.Key); err != nil {
 			return err
 		}
 	}

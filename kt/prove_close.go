@@ -14,7 +14,14 @@ const (
 
 // OwnerClose answers with an OwnerCloseResponse. The source must be a sealed log's final head.
 func (p *Prover) OwnerClose(out []byte, source *Source, q OwnerCloseRequest, label LabelReader) ([]byte, error) {
-	response, err := p.start(out, source, q.Last, label, false)
+	response := out
+	if q.Replayed {
+		if source.Replay == nil {
+			return out, ErrNoReplay
+		}
+		response = appendOpaque[uint16](response, source.Replay)
+	}
+	response, err := p.start(response, source, q.Last, label, false)
 	if err != nil {
 		return out, err
 	}
@@ -30,7 +37,12 @@ func (p *Prover) OwnerClose(out []byte, source *Source, q OwnerCloseRequest, lab
 	case q.Start.Set && (q.Start.Value >= p.size.Last() || known < passed):
 		return out, badRequest("the owner cannot have verified its starting entry")
 	}
-	end, opened, shown := p.planClosing(q.Start, passed, known)
+	end, opened, shown := p.size.Last(), uint64(r.count), uint64(r.count)
+	if !q.Replayed {
+		end, opened, shown = p.planClosing(q.Start, passed, known)
+	} else if err := p.planReplayed(passed, known); err != nil {
+		return out, err
+	}
 	if max(opened-known, uint64(len(r.versions))) > math.MaxUint16 {
 		return out, ErrTooLarge
 	}

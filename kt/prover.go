@@ -18,6 +18,8 @@ type Source struct {
 	Cache *ProofCache
 	// Auditor must be set if the log has one. Its size must not exceed the head's.
 	Auditor *AuditorHead
+	// Replay, if there is one, is the signature of SignReplay for this head.
+	Replay []byte
 }
 
 // Prover answers requests. Each method appends a response to out, or returns out as it was and an

@@ -99,17 +99,27 @@ type OwnerCloseRequest struct {
 	Label    []byte
 	Start    Optional[Position]
 	Greatest Optional[Version]
+	// Replayed asks for an auditor's word in place of the proof of the entries before the last.
+	Replayed bool
 }
 
 // Encode returns the request's bytes.
 func (q OwnerCloseRequest) Encode() []byte {
-	return appendOptional(appendOptional(encodeSubject(q.Last, q.Label), q.Start), q.Greatest)
+	out := appendOptional(appendOptional(encodeSubject(q.Last, q.Label), q.Start), q.Greatest)
+	if q.Replayed {
+		out = append(out, 1)
+	}
+	return out
 }
 
 // ParseOwnerCloseRequest is the inverse of Encode.
 func ParseOwnerCloseRequest(in []byte) (OwnerCloseRequest, error) {
 	r := reader{rest: in}
-	q := OwnerCloseRequest{readLast(&r), readOpaque[uint8](&r), readOptional[Position](&r), readOptional[Version](&r)}
+	q := OwnerCloseRequest{readLast(&r), readOpaque[uint8](&r), readOptional[Position](&r), readOptional[Version](&r), false}
+	if len(r.rest) > 0 {
+		q.Replayed = r.flag()
+		r.require(q.Replayed)
+	}
 	return q, r.end()
 }
 

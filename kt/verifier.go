@@ -159,6 +159,7 @@ const (
 	memoHead = iota
 	memoStep
 	memoAudit
+	memoReplay
 )
 
 func (v *Verifier) verifyHead(head SignedRoot) error {

@@ -29,13 +29,17 @@ func (o *Owner) passed() uint64 {
 
 // CloseRequest returns the request for the next page of closing.
 func (o *Owner) CloseRequest(view *View) OwnerCloseRequest {
-	return OwnerCloseRequest{view.Size(), o.label, o.verified, o.Greatest()}
+	return OwnerCloseRequest{view.Size(), o.label, o.verified, o.Greatest(), false}
 }
 
 // OwnerClose checks the answer to owner.CloseRequest(b.View), which needs b.Final and owner.CanClose.
 // The result has the versions that are new to the owner, and its Position is the last entry that the page
 // covers. Until that is the log's last, the owner can go on only by further pages.
 func (v *Verifier) OwnerClose(b Basis, owner *Owner, response []byte) (*Updated, error) {
+	return v.checkClose(b, owner, response, false)
+}
+
+func (v *Verifier) checkClose(b Basis, owner *Owner, response []byte, replayed bool) (*Updated, error) {
 	if b.Final == nil || !owner.CanClose(b.Final.Size) {
 		return nil, badRequest("the owner cannot close this log yet")
 	}
@@ -60,7 +64,12 @@ func (v *Verifier) OwnerClose(b Basis, owner *Owner, response []byte) (*Updated,
 	for i, opening := range openings {
 		x.keys.commit(u.First+Version(i), u.open(i, opening, owner.label))
 	}
-	next, shown := x.checkClosing(*owner, u.Position)
+	next, shown := *owner, opened
+	if replayed {
+		next = x.checkReplayed(next, opened)
+	} else {
+		next, shown = x.checkClosing(next, u.Position)
+	}
 	for i := range x.steps {
 		if x.steps[i].commitment.Set && uint64(versions[i]) >= shown {
 			x.fail("a ladder step has a commitment where none belongs")

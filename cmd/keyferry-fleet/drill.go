@@ -31,8 +31,9 @@ func (a *app) drillCommands() *cobra.Command {
 
 // defaults are those that differ between scenarios.
 type defaults struct {
-	calm    time.Duration
-	updates float64 // a second, at the least
+	calm           time.Duration
+	updates        float64 // a second, at the least
+	closingAuditor bool    // --audited gives the old log one
 }
 
 // drillFlags is a drill's command line.
@@ -67,6 +68,7 @@ func (a *app) drillCommand(scenario *drill.Scenario, short string, d defaults) *
 		if err := f.complete(); err != nil {
 			return err
 		}
+		f.setting.Shape.ClosingAuditor = f.setting.Shape.Audited && d.closingAuditor
 		if *probe {
 			scenario = ordeal.Probed(scenario)
 		}

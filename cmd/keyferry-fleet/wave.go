@@ -16,13 +16,14 @@ const fullPastScale = 0.01
 
 func (a *app) waveCommand() *cobra.Command {
 	o := new(wave.Options)
-	cmd := a.drillCommand(wave.Scenario(o), "Move and seal under load, then bring back phones that slept for months", defaults{calm: 5 * time.Second})
+	cmd := a.drillCommand(wave.Scenario(o), "Move and seal under load, then bring back phones that slept for months", defaults{calm: 5 * time.Second, closingAuditor: true})
 	flags := cmd.Flags()
 	flags.UintVar(&o.Sleepers, "sleepers", 0, "phones that return, in all shards together (default 2 million times the scale)")
 	flags.UintVar(&o.PerHead, "per-head", 100, "sleepers that last monitored at the same head; fewer take longer to prepare")
 	flags.UintVar(&o.Contacts, "contacts", 8, "labels that each looked up just before it slept")
 	flags.UintVar(&o.InFlight, "in-flight", 32*uint(runtime.GOMAXPROCS(0)), "sleepers that this shard serves at a time, or 0 for all; the others' waits run meanwhile")
 	flags.DurationVar(&o.Patience, "patience", 15*time.Minute, "how long a sleeper tries to close before it counts as stranded")
+	flags.Lookup("audited").Usage = "own cluster: put the new log in auditing mode, and have the sleepers close the old one on an auditor's word"
 	flags.Lookup("heads").Usage = "own cluster: heads in the old log's past, at 49 bytes each on every replica (default all 47.3 million from scale 0.01 up, and fewer below)"
 	cmd.PreRunE = func(*cobra.Command, []string) error {
 		scale, err := flags.GetFloat64("scale")

@@ -1,5 +1,7 @@
 // Package auditor is the draft's third-party auditor. Another organisation runs it, with a key of its own.
 //
+// It also serves as the closing auditor of a log in contact-monitoring mode, where only what it signs differs.
+//
 // It checks that each entry of a log only adds leaves, and signs the heads that it has reached that
 // way. It sees search keys and commitments, but no label or value. It trusts nothing that a replica
 // says, and never leaves the branch that it has signed.
@@ -24,8 +26,10 @@ import (
 )
 
 const (
-	pause     = 100 * time.Millisecond
-	callLimit = protocol.PullWait + 600*time.Millisecond
+	// checkpointInterval is how much of a long replay a restart can lose.
+	checkpointInterval = 30 * time.Second
+	pause              = 100 * time.Millisecond
+	callLimit          = protocol.PullWait + 600*time.Millisecond
 	// The limit on a call for updates doubles each time that every replica has failed. A dead replica
 	// then costs little, and a pass over a large tree for an old entry still gets its time.
 	minUpdateLimit, maxUpdateLimit = 3 * time.Second, 10 * time.Minute
@@ -35,6 +39,7 @@ const (
 type Signer interface {
 	Public() []byte
 	SignAudit(config *kt.Configuration, at kt.Timestamp, size kt.Size, root kt.Hash) kt.AuditorHead
+	SignReplay(config *kt.Configuration, size kt.Size, root kt.Hash) kt.SignedRoot
 }
 
 // Auditor audits one log.
@@ -44,10 +49,12 @@ type Auditor struct {
 	signer Signer
 
 	state  State                          // as on disk; used only by the task that audits
+	saved  time.Duration                  // the uptime of the last save; likewise
 	signed atomic.Pointer[kt.AuditorHead] // the latest, or nil
 	grown  host.Signal
 
 	refusals prometheus.Counter
+	reached  prometheus.Gauge
 }
 
 // New returns the auditor of the node's log, with the state that its disk holds.
@@ -56,7 +63,7 @@ func New(env *role.Env, signer Signer) (*Auditor, error) {
 	if err != nil {
 		return nil, err
 	}
-	if config.Auditor == nil || !bytes.Equal(config.Auditor.Key, signer.Public()) {
+	if !bytes.Equal(protocol.AuditorKey(env.Log(), config), signer.Public()) {
 		return nil, fmt.Errorf("log %q does not name this auditor's key", env.Self.Log)
 	}
 	a := &Auditor{env: env, config: config, signer: signer}
@@ -73,8 +80,9 @@ func (a *Auditor) Run(ctx context.Context) error {
 	return nil
 }
 
-// Ready reports whether the auditor has signed a head since it started.
-func (a *Auditor) Ready() bool { return a.signed.Load() != nil }
+// Ready reports whether the auditor has signed a head since it started. Nothing waits for a closing
+// auditor, whose replay may take a day, so that one is always ready.
+func (a *Auditor) Ready() bool { return a.config.Auditor == nil || a.signed.Load() != nil }
 
 // voters returns the replicas that the auditor calls.
 func (a *Auditor) voters() []*layout.Node { return layout.ReplicasOf(a.env.Log().VotingCells()) }
@@ -86,6 +94,9 @@ func (a *Auditor) audit(ctx context.Context) error {
 	}
 	a.sign()
 	r, limit := a.newReplay(), minUpdateLimit
+	if a.state.Checkpoint.Log.Size > r.Log.Size {
+		r.Audit = a.state.Checkpoint
+	}
 	for choice, failures := 0, 0; ; {
 		before, voters := r.Log.Size, a.voters()
 		if len(voters) > 0 {
@@ -136,10 +147,12 @@ var errRefused = errors.New("refused")
 // commit saves what a replay has proven, and only then signs it. A crash between the two loses
 // nothing, since the next start signs the same bytes.
 func (a *Auditor) commit(r *replay) error {
-	if r.proven.Size <= a.state.Head.Size {
+	a.reached.Set(float64(r.Log.Size))
+	now := a.env.Host.Uptime()
+	if r.proven.Size <= a.state.Head.Size && now-a.saved < checkpointInterval {
 		return nil
 	}
-	a.state.Audit, a.state.Head = r.provenAudit, r.proven
+	a.state.Audit, a.state.Head, a.state.Checkpoint, a.saved = r.provenAudit, r.proven, r.Audit, now
 	if err := file.Save(a.env.Disk, &a.state); err != nil {
 		return err
 	}
@@ -148,10 +161,16 @@ func (a *Auditor) commit(r *replay) error {
 }
 
 func (a *Auditor) sign() {
-	if s := &a.state; s.Head.Size > 0 && s.Head.Size >= s.Recalled.Size {
-		a.signed.Store(new(a.signer.SignAudit(a.config, s.Audit.Last.Timestamp, s.Head.Size, s.Head.Root)))
-		a.grown.Fire()
+	head, at := a.state.Head, a.state.Audit.Last.Timestamp
+	switch {
+	case head.Size == 0, head.Size < a.state.Recalled.Size:
+		return
+	case a.config.Auditor != nil:
+		a.signed.Store(new(a.signer.SignAudit(a.config, at, head.Size, head.Root)))
+	default:
+		a.signed.Store(&kt.AuditorHead{Timestamp: at, SignedRoot: a.signer.SignReplay(a.config, head.Size, head.Root)})
 	}
+	a.grown.Fire()
 }
 
 // publish shows the voting replicas each new head, and the latest again every period.
@@ -174,6 +193,7 @@ func (a *Auditor) observe() {
 	a.refusals = metrics.NewCounter(prometheus.CounterOpts{
 		Name: "keyferry_auditor_refusals_total", Help: "Answers from replicas that broke the rules, or left the branch that the auditor has signed.",
 	})
+	a.reached = metrics.NewGauge(prometheus.GaugeOpts{Name: "keyferry_auditor_replayed_size", Help: "Entries that the auditor has checked, signed or not."})
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "keyferry_auditor_size", Help: "Size of the latest head that the auditor has signed."}, func() float64 {
 		if head := a.signed.Load(); head != nil {
 			return float64(head.Size)

@@ -16,21 +16,25 @@ import (
 
 var file = durable.File{Name: "audit", Magic: "keyferry auditor 1\n"}
 
-// State is all that an auditor keeps, in under 3 kB.
+// State is all that an auditor keeps, in under 5 kB.
 type State struct {
 	Audit kt.Audit
 	// Head is the log's own signature on the audit's root. Its size is zero until the first.
 	Head kt.SignedRoot
 	// Recalled is the latest head that the auditor found it had signed past what its disk held.
 	Recalled kt.AuditorHead
+	// Checkpoint is how far a replay had come. It is not known to be the log's until it meets a signed head.
+	Checkpoint kt.Audit
 }
 
 // Code implements wire.Message.
 func (s *State) Code(c *wire.Codec) {
-	wire.Uint(c, &s.Audit.Log.Size)
-	wire.Slice(c, &s.Audit.Log.Heads, func(h *kt.Hash, c *wire.Codec) { c.Fixed(h[:]) })
-	wire.Uint(c, &s.Audit.Last.Timestamp)
-	c.Fixed(s.Audit.Last.PrefixRoot[:])
+	for _, audit := range []*kt.Audit{&s.Audit, &s.Checkpoint} {
+		wire.Uint(c, &audit.Log.Size)
+		wire.Slice(c, &audit.Log.Heads, func(h *kt.Hash, c *wire.Codec) { c.Fixed(h[:]) })
+		wire.Uint(c, &audit.Last.Timestamp)
+		c.Fixed(audit.Last.PrefixRoot[:])
+	}
 	protocol.CodeSignedRoot(&s.Head, c)
 	protocol.CodeAuditorHead(&s.Recalled, c)
 }
@@ -54,9 +58,9 @@ func (a *Auditor) recall(ctx context.Context) error {
 	for {
 		cells, heads := a.survey(ctx)
 		for _, head := range heads {
-			if head.Size > max(a.state.Head.Size, a.state.Recalled.Size) && a.config.VerifyAuditorHead(head) == nil {
+			if head.Size > max(a.state.Head.Size, a.state.Recalled.Size) && protocol.VerifyAuditor(a.config, a.signer.Public(), head) == nil {
 				a.env.Logger.Warn("this disk is old: nothing will be signed until the audit is back at a head that was signed before", "size", head.Size)
-				a.state.Recalled = head
+				a.state.Recalled, a.state.Checkpoint = head, kt.Audit{} // which may be past it, on another branch
 				if err := file.Save(a.env.Disk, &a.state); err != nil {
 					return err
 				}

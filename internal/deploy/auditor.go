@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"keyferry.example/keyferry/client"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/kt"
 )
@@ -55,11 +56,15 @@ func MakeAuditorKey(dir string, suite kt.Suite, o Options) (string, error) {
 }
 
 // AppointAuditors makes a key in the bundle of each auditor in a spec, and names it there.
-// It is for test clusters, whose operator is their auditor too.
+// It is for test clusters, whose operator is their auditor too. The first log's is a closing auditor.
 func AppointAuditors(dir string, spec *Spec, o Options) (err error) {
-	for _, l := range spec.Logs {
+	for i, l := range spec.Logs {
+		key := &l.AuditorKey
+		if i == 0 {
+			key = &l.ClosingAuditorKey
+		}
 		if l.Auditor != nil && err == nil {
-			l.AuditorKey, err = MakeAuditorKey(Bundle(dir, l.Auditor.Name), l.withDefaults().Suite, o)
+			*key, err = MakeAuditorKey(Bundle(dir, l.Auditor.Name), l.withDefaults().Suite, o)
 		}
 	}
 	return err
@@ -71,30 +76,47 @@ func (l *LogSpec) auditing() *kt.Auditing {
 	if l.AuditorKey == "" {
 		return nil
 	}
-	key, err := hex.DecodeString(l.AuditorKey)
-	if err != nil {
-		key = nil // which no suite accepts
+	return &kt.Auditing{MaxLag: time.Duration(l.MaxAuditorLag), Key: decodeKey(l.AuditorKey)}
+}
+
+// decodeKey returns nil, which no suite accepts, for text that is empty or not hexadecimal.
+func decodeKey(text string) []byte {
+	key, err := hex.DecodeString(text)
+	if err != nil || len(key) == 0 {
+		return nil
 	}
-	return &kt.Auditing{MaxLag: time.Duration(l.MaxAuditorLag), Key: key}
+	return key
 }
 
 func (r *review) auditor(at place, l *LogSpec) {
-	if l.AuditorKey == "" {
-		r.require(l.Auditor == nil && l.MaxAuditorLag == 0, at.in("auditor_key"), "an audited log needs auditor_key, which its auditor prints with `keyferry auditor keygen`")
+	setting, key := "auditor_key", l.AuditorKey
+	if key == "" {
+		setting, key = "closing_auditor_key", l.ClosingAuditorKey
+		r.require(l.MaxAuditorLag == 0, at.in("max_auditor_lag"), "max_auditor_lag needs auditor_key")
+	} else {
+		r.require(l.ClosingAuditorKey == "", at.in("closing_auditor_key"), "a log has one auditor: give auditor_key or closing_auditor_key, not both")
+		r.require(l.MaxAuditorLag/2 >= l.Period, at.in("max_auditor_lag"), "max_auditor_lag must be at least two periods, since an entry is audited only after it is made")
+	}
+	if key == "" {
+		r.require(l.Auditor == nil, at.in("auditor"), "an auditor needs auditor_key or closing_auditor_key, which it prints with `keyferry auditor keygen`")
 		return
 	}
-	r.require(!l.Suite.Valid() || LogKeys{}.configuration(l).Validate() == nil, at.in("auditor_key"),
-		"auditor_key is not a public key of the suite %v: the auditor prints one with `keyferry auditor keygen --suite %[1]v`", l.Suite)
-	r.require(l.Auditor != nil || l.Sealed, at.in("auditor"), `log %q names an auditor's key, so it needs auditor = {name = "...", address = "HOST:PORT"}`, l.Name)
-	r.require(l.MaxAuditorLag/2 >= l.Period, at.in("max_auditor_lag"), "max_auditor_lag must be at least two periods, since an entry is audited only after it is made")
+	r.require(l.Auditor != nil || l.Sealed, at.in(setting), `log %q names an auditor's key, so it needs auditor = {name = "...", address = "HOST:PORT"}`, l.Name)
+	if l.Suite.Valid() {
+		config := LogKeys{}.configuration(l)
+		config.Auditor = &kt.Auditing{Key: decodeKey(key)}
+		r.require(config.Validate() == nil, at.in(setting),
+			"%s is not a public key of the suite %v: the auditor prints one with `keyferry auditor keygen --suite %[2]v`", setting, l.Suite)
+	}
 }
 
-// auditorKeys returns the keys that the logs' configurations name.
-func auditorKeys(c *layout.Cluster) (keys [][]byte) {
+// nameAuditors has a phone trust each log's auditor.
+func nameAuditors(o *client.Options, c *layout.Cluster) {
+	o.ClosingAuditors = map[kt.Hash][]byte{}
 	for _, l := range c.Logs {
 		if config, err := kt.ParseConfiguration(l.Configuration); err == nil && config.Auditor != nil {
-			keys = append(keys, config.Auditor.Key)
+			o.Auditors = append(o.Auditors, config.Auditor.Key)
 		}
+		o.ClosingAuditors[l.ID()] = l.ClosingAuditor
 	}
-	return keys
 }

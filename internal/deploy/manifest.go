@@ -98,6 +98,7 @@ func (l *LogSpec) layout(keys LogKeys) *layout.Log {
 	for _, n := range log.Lookups {
 		n.Partitions = l.PartitionBits.All()
 	}
+	log.ClosingAuditor = decodeKey(l.ClosingAuditorKey)
 	if l.Auditor != nil {
 		log.Auditor = l.Auditor.layout(layout.Auditor, l.Name)
 	}

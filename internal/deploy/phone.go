@@ -26,7 +26,7 @@ func (f *Folder) ClientOptions() client.Options {
 			return nil
 		},
 	}
-	o.Auditors = auditorKeys(c.Layout)
+	nameAuditors(&o, c.Layout)
 	if r := c.Layout.Registrar; r != nil {
 		o.Registrar = r.URL()
 	}

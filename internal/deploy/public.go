@@ -26,6 +26,8 @@ type PublicLog struct {
 	Name          string   `json:"name"`
 	Configuration []byte   `json:"configuration"` // in the draft's encoding
 	URLs          []string `json:"urls"`
+	// ClosingAuditor is the public key of the auditor on whose word phones may close the log.
+	ClosingAuditor []byte `json:"closing_auditor,omitempty"`
 }
 
 func (*Public) format() string { return "keyferry public 1" }
@@ -45,7 +47,7 @@ func (d *deployment) public() *Public {
 		p.Archive = (&url.URL{Scheme: "file", Path: folder}).String()
 	}
 	for _, l := range c.Logs {
-		p.Logs = append(p.Logs, PublicLog{l.Name, l.Configuration, urls(l)})
+		p.Logs = append(p.Logs, PublicLog{l.Name, l.Configuration, urls(l), l.ClosingAuditor})
 	}
 	if c.Registrar != nil {
 		p.Registrar = c.Registrar.URL()

@@ -51,9 +51,11 @@ type LogSpec struct {
 	Sealed bool `toml:"sealed,omitempty"`
 
 	// AuditorKey puts the log in third-party auditing mode. It is the auditor's public key, in hexadecimal.
-	AuditorKey    string    `toml:"auditor_key,omitempty"`
-	MaxAuditorLag Duration  `toml:"max_auditor_lag,omitempty"`
-	Auditor       *NodeSpec `toml:"auditor,inline,omitempty"`
+	AuditorKey string `toml:"auditor_key,omitempty"`
+	// ClosingAuditorKey instead names an auditor that replays the log, for phones to close it on its word.
+	ClosingAuditorKey string    `toml:"closing_auditor_key,omitempty"`
+	MaxAuditorLag     Duration  `toml:"max_auditor_lag,omitempty"`
+	Auditor           *NodeSpec `toml:"auditor,inline,omitempty"`
 
 	Sequencers []*NodeSpec `toml:"sequencers,inline,multiline,omitempty"`
 	Movers     []*NodeSpec `toml:"movers,inline,multiline,omitempty"`

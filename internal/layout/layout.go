@@ -65,6 +65,9 @@ type Log struct {
 	Configuration []byte     `json:"configuration"`
 	PartitionBits epoch.Bits `json:"partition_bits"`
 
+	// ClosingAuditor is the public key of an auditor that replays a log in contact-monitoring mode, if any does.
+	ClosingAuditor []byte `json:"closing_auditor,omitempty"`
+
 	Period    time.Duration `json:"period"`     // between epochs
 	IdleLease time.Duration `json:"idle_lease"` // while no move is declared
 	MoveLease time.Duration `json:"move_lease"` // during a move
@@ -74,7 +77,7 @@ type Log struct {
 	Cells      []*Cell `json:"cells"`
 	Movers     []*Node `json:"movers,omitempty"` // move this log's labels to its successor
 	Witnesses  []*Node `json:"witnesses,omitempty"`
-	Auditor    *Node   `json:"auditor,omitempty"` // run by another organisation, if the configuration names one
+	Auditor    *Node   `json:"auditor,omitempty"` // run by another organisation, if the log has one
 	Lookups    []*Node `json:"lookups,omitempty"` // answer lookups from memory
 }
 

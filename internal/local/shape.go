@@ -25,6 +25,8 @@ type Shape struct {
 	// Audited puts each log after the first in third-party auditing mode, with an auditor on this machine.
 	Audited       bool
 	MaxAuditorLag time.Duration
+	// ClosingAuditor has an auditor replay the first log, so that phones can close it on its word.
+	ClosingAuditor bool
 
 	Suite                kt.Suite // of the first log: P-256. Later ones use Ed25519.
 	PartitionBits        epoch.Bits
@@ -55,6 +57,9 @@ func (s Shape) Spec() *deploy.Spec {
 		l := s.log(i)
 		if i+1 < logs {
 			l.Movers = s.nodes(l.Name+"-mover", cmp.Or(s.Movers, 1))
+		}
+		if s.ClosingAuditor && i == 0 {
+			l.Auditor = s.node(l.Name + "-auditor")
 		}
 		if s.Audited && i > 0 {
 			l.Auditor, l.MaxAuditorLag = s.node(l.Name+"-auditor"), deploy.Duration(s.MaxAuditorLag)

@@ -49,3 +49,20 @@ func CodeSignedRoot(h *kt.SignedRoot, c *wire.Codec) {
 	c.Fixed(h.Root[:])
 	c.Bytes(&h.Signature)
 }
+
+// AuditorKey returns the public key of a log's auditor, or nil if it has none.
+func AuditorKey(log *layout.Log, config *kt.Configuration) []byte {
+	if config.Auditor != nil {
+		return config.Auditor.Key
+	}
+	return log.ClosingAuditor
+}
+
+// VerifyAuditor checks the signature of the auditor with that key. A log in auditing mode has the draft's.
+// Any other has that of a closing auditor, which does not cover the timestamp.
+func VerifyAuditor(config *kt.Configuration, key []byte, head kt.AuditorHead) error {
+	if config.Auditor != nil {
+		return config.VerifyAuditorHead(head)
+	}
+	return config.VerifyReplay(key, head.SignedRoot)
+}

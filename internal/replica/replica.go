@@ -87,7 +87,7 @@ func (r *Replica) assemble(locator *cell.Locator, config *kt.Configuration, o Op
 		Configuration: config, Confirmed: r.cell.Remember,
 		Storage: follow.Files{Env: r.env, Locator: locator, Budget: o.Budget - caches, Workers: (o.Workers + 1) / 2},
 	})
-	if config.Auditor != nil {
+	if r.follower.Audits.Enabled() {
 		auditfeed.Serve(r.env, r.cell, r.follower, o.Budget/auditShare)
 	}
 	reads := read.New(config, r.follower, r.holdings, caches/proofShare)

@@ -21,8 +21,9 @@ import (
 const newAuditor = "new-auditor-1"
 
 var (
-	auditorKey = kt.NewSigningKey(kt.Ed25519, [32]byte{'a'})
-	audited    = shape{logs: 2, sequencers: 3, movers: 1, lookups: 2, cells: []int{2, 1, 1}, bits: 2, auditorLag: 10 * time.Second}
+	auditorKey  = kt.NewSigningKey(kt.Ed25519, [32]byte{'a'})
+	auditorKeys = map[kt.Suite]*kt.SigningKey{kt.Ed25519: auditorKey, kt.P256: kt.NewSigningKey(kt.P256, [32]byte{2})}
+	audited     = shape{logs: 2, sequencers: 3, movers: 1, lookups: 2, cells: []int{2, 1, 1}, bits: 2, auditorLag: 10 * time.Second}
 )
 
 // watchedAuditor objects to two roots for one size, and to a head that the log has not signed.
@@ -33,16 +34,25 @@ type watchedAuditor struct {
 }
 
 func (k watchedAuditor) SignAudit(config *kt.Configuration, at kt.Timestamp, size kt.Size, root kt.Hash) kt.AuditorHead {
+	k.watch(size, root)
+	return k.SigningKey.SignAudit(config, at, size, root)
+}
+
+func (k watchedAuditor) SignReplay(config *kt.Configuration, size kt.Size, root kt.Hash) kt.SignedRoot {
+	k.watch(size, root)
+	return k.SigningKey.SignReplay(config, size, root)
+}
+
+func (k watchedAuditor) watch(size kt.Size, root kt.Hash) {
 	c, id := k.cluster, headID{k.log, size}
 	if before, ok := c.audited[id]; ok && before != root || c.oracle.signed[id] != root {
 		c.fail("the auditor of log %s signed a wrong root for size %d", k.log, size)
 	}
 	c.audited[id] = root
-	return k.SigningKey.SignAudit(config, at, size, root)
 }
 
 func (c *cluster) runAuditor(ctx context.Context, env *role.Env) error {
-	a, err := auditor.New(env, watchedAuditor{auditorKey, c, env.Self.Log})
+	a, err := auditor.New(env, watchedAuditor{auditorKeys[c.config(env.Self.Log).Suite], c, env.Self.Log})
 	if err != nil {
 		return err
 	}
@@ -81,6 +91,7 @@ func TestAuditedSeeds(t *testing.T) {
 			w := sim.New(t, seed)
 			s := drawShape(w)
 			s.lookups, s.auditorLag = w.Rand.IntN(3), []time.Duration{4 * time.Second, time.Hour}[w.Rand.IntN(2)]
+			s.closingAuditor = w.Chance(0.5)
 			moveUnderFaults(t, w, s)
 		})
 	}
@@ -177,6 +188,47 @@ func TestAnAuditedLogIsSealedAndClosed(t *testing.T) {
 		t.Fatalf("the phone did not close the audited log: %v", err)
 	}
 	c.oracle.checkLabels()
+}
+
+func TestSleepersCloseOnTheAuditorsWordOrWithout(t *testing.T) {
+	for name, present := range map[string]bool{"with its word": true, "with the auditor gone": false} {
+		t.Run(name, func(t *testing.T) {
+			s := audited
+			s.closingAuditor = true
+			c := start(t, 8, s)
+			labels, writer := c.accounts(4), c.newPhone()
+			sleepers := []*client.Client{c.newPhone("old-a-2"), c.newPhone("old-lookup-1")}
+			c.Sleep(20 * time.Second)
+			for _, sleeper := range sleepers {
+				_, errOwn := sleeper.Own(ctx, []byte(labels[0]))
+				_, errMonitor := sleeper.Monitor(ctx)
+				c.must(errors.Join(errOwn, errMonitor))
+			}
+			const missed = 5
+			for range missed {
+				_, err := c.save(writer, labels[0])
+				c.must(err)
+			}
+			if !present {
+				c.Machine("old-auditor-1").Kill()
+			}
+			c.migrate("old", move.Pace{Rate: 10})
+			c.Sleep(10 * time.Second)
+			for _, sleeper := range sleepers {
+				report, err := sleeper.Monitor(ctx)
+				if err != nil || !report.Closed(0) || len(report.Changes) != missed {
+					t.Errorf("a sleeper heard of %d changes, with %v", len(report.Changes), err)
+				}
+			}
+			request := kt.OwnerCloseRequest{Label: []byte(labels[0]), Replayed: true}
+			for _, server := range []string{"old-a-2", "old-lookup-1"} {
+				_, err := c.RoundTrip(ctx, server, &api.Request{Op: api.OpOwnerClose, Body: request.Encode(), Closing: true})
+				if present && err != nil || !present && !api.Is(err, api.NotFound) {
+					t.Errorf("%s answered with %v", server, err)
+				}
+			}
+		})
+	}
 }
 
 func TestAnAuditorCanAskForNoLabel(t *testing.T) {

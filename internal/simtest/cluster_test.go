@@ -38,6 +38,7 @@ type shape struct {
 	bits                                                    epoch.Bits
 	window                                                  time.Duration
 	auditorLag                                              time.Duration // unless it is zero, each log after the first has an auditor
+	closingAuditor                                          bool          // the first log has one
 }
 
 var usual = shape{logs: 2, sequencers: 3, movers: 1, cells: []int{2, 2, 1}, bits: 2}
@@ -112,7 +113,10 @@ func (c *cluster) layOut(index int, s shape) *layout.Log {
 		Sequencers: nodes(name, layout.Sequencer, "seq", s.sequencers),
 		Witnesses:  nodes(name, layout.Witness, "witness", s.witnesses),
 	}
-	if config.Auditor != nil {
+	if s.closingAuditor && index == 0 {
+		log.ClosingAuditor = auditorKeys[suite].Public()
+	}
+	if config.Auditor != nil || log.ClosingAuditor != nil {
 		log.Auditor = nodes(name, layout.Auditor, "auditor", 1)[0]
 	}
 	log.Lookups = nodes(name, layout.Lookup, "lookup", s.lookups)

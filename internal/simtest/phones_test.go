@@ -12,6 +12,7 @@ import (
 	"keyferry.example/keyferry/client"
 	"keyferry.example/keyferry/internal/fleet/history"
 	"keyferry.example/keyferry/internal/protocol"
+	"keyferry.example/keyferry/kt"
 )
 
 // RoundTrip implements api.Transport. Phones share the operator's machine, which is never cut off.
@@ -29,7 +30,7 @@ func (c *cluster) RoundTrip(ctx context.Context, url string, request *api.Reques
 func (c *cluster) newPhone(only ...string) *client.Client {
 	phone, err := client.New(client.Options{
 		Configuration: *c.config("old"), Transport: c, Runtime: c.Operator.Host, Memo: c.memo, Storage: client.NoStorage,
-		Auditors: [][]byte{auditorKey.Public()},
+		Auditors: [][]byte{auditorKey.Public()}, ClosingAuditors: map[kt.Hash][]byte{c.Layout.Logs[0].ID(): c.Layout.Logs[0].ClosingAuditor},
 		Locate: func(log client.Log) (urls []string) {
 			for _, name := range only {
 				if node := c.Layout.Node(name); node.Log == logNames[log.Index] {

@@ -98,7 +98,7 @@ func (a *answer) update(q kt.UpdateRequest) ([]byte, error) {
 
 func (a *answer) source() *kt.Source {
 	l := a.log
-	return &kt.Source{Head: l.head().TreeHead, Window: l.Config.Window, Log: l.entries, Prefix: a, Closing: a.closing, Auditor: l.audited}
+	return &kt.Source{Head: l.head().TreeHead, Window: l.Config.Window, Log: l.entries, Prefix: a, Closing: a.closing, Auditor: l.audited, Replay: l.replay}
 }
 
 func (a *answer) label(label []byte) kt.LabelReader {

@@ -42,3 +42,10 @@ func (n *node) appendLeaves(leaves []kt.Leaf) []kt.Leaf {
 	}
 	return n.children[1].appendLeaves(n.children[0].appendLeaves(leaves))
 }
+
+// ShowReplay has the log answer requests to close on an auditor's word with this signature.
+func (l *Log) ShowReplay(signature []byte) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.replay = signature
+}

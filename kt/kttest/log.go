@@ -25,6 +25,7 @@ type Log struct {
 	tree    *node           // for the next entry
 	changes []change        // all that were ever made, in order
 	audited *kt.AuditorHead // shown in responses, if the log has an auditor
+	replay  []byte          // a closing auditor's signature, or nil
 }
 
 // change replaces a label's versions.

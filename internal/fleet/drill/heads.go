@@ -105,7 +105,8 @@ func drawSizes(random *rand.Rand, earliest, latest kt.Size) []kt.Size {
 // momentAt returns the old log at a size, with the new log as it was then if it had a head.
 func momentAt(ctx context.Context, archives []*past.Archive, latest []client.Head, size kt.Size) (*past.Moment, error) {
 	moment, err := archives[0].Head(ctx, size)
-	if err != nil || len(archives) == 1 {
+	// The servers of an audited log keep only the auditor's latest heads, so they cannot answer at an earlier one.
+	if err != nil || len(archives) == 1 || archives[1].Audited() {
 		return moment, err
 	}
 	size, err = archives[1].SizeAt(ctx, moment.Now(), latest[1].Size)

@@ -57,6 +57,9 @@ func (a *Archive) Head(ctx context.Context, size kt.Size) (*Moment, error) {
 	return &Moment{Signed: a.signer.Sign(a.config, size, head.Root), Timestamp: head.Timestamp, archive: a}, nil
 }
 
+// Audited reports whether the log is in third-party auditing mode.
+func (a *Archive) Audited() bool { return a.config.Auditor != nil }
+
 // SizeAt returns how many of the log's first limit entries had been made by a given time.
 func (a *Archive) SizeAt(ctx context.Context, at time.Time, limit kt.Size) (size kt.Size, err error) {
 	size = kt.Size(sort.Search(int(limit), func(entry int) bool {

@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"keyferry.example/keyferry/internal/fleet/drill"
+	"keyferry.example/keyferry/internal/fleet/load"
 	"keyferry.example/keyferry/internal/fleet/measure"
 	"keyferry.example/keyferry/internal/protocol"
 )
@@ -95,7 +96,35 @@ func (w *wave) play(ctx context.Context, d *drill.Drill) error {
 	if err := w.leaveOldLog(ctx); err != nil {
 		return err
 	}
+	if err := w.awaitAuditor(ctx); err != nil {
+		return err
+	}
 	return w.wake(ctx)
+}
+
+// awaitAuditor returns once every replica of the old log holds its closing auditor's word on the final
+// head, if it has such an auditor. Sleepers that came sooner would close without.
+func (w *wave) awaitAuditor(ctx context.Context) error {
+	old, began := w.Site.Layout().Logs[0], time.Now()
+	if old.ClosingAuditor == nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, w.Patience)
+	defer cancel()
+	before := w.Watch.State().Head.Size - 1
+	for _, replica := range old.Replicas() {
+		for {
+			heads, err := protocol.AuditorHeads.Call(ctx, w.Site.Net(), replica.Name, &before, time.Second)
+			if err == nil && len(*heads) > 0 {
+				break
+			}
+			if err := load.SleepUntil(ctx, time.Now().Add(100*time.Millisecond)); err != nil {
+				return fmt.Errorf("waiting for the auditor to replay the old log: %w", err)
+			}
+		}
+	}
+	w.Say("%4.0f s: the auditor has signed the final head, %.1f s after the seal", w.Elapsed().Seconds(), time.Since(began).Seconds())
+	return nil
 }
 
 // leaveOldLog moves and seals, unless an earlier drill has. So one cluster can take many waves.

@@ -17,10 +17,12 @@ import (
 )
 
 const (
-	// An answer ends after this many entries or bytes, but always has room for one entry.
-	pageEntries, pageBytes = 1024, 4 << 20
-	// An entry's paths are read this many at a time, on this many tasks.
-	pathsPerPart, tasks = 512, 3
+	// An answer ends after this many entries or leaves, but always has room for one entry.
+	pageEntries, pageLeaves = 1 << 16, 4096
+	// An entry's paths are read this many at a time, on a few tasks. Small entries in a cell of
+	// several replicas mostly wait for peers, so those get more.
+	pathsPerPart          = 512
+	localTasks, mostTasks = 3, 16
 )
 
 type feed struct {
@@ -53,61 +55,92 @@ func (f *feed) serveUpdates(ctx context.Context, after *kt.Size) (*protocol.Upda
 		return nil, api.Errorf(api.Overloaded, "this replica is still answering the auditor's last call")
 	}
 	defer f.busy.Store(false)
-	page, bytes := &protocol.Updates{Head: v.Head.Signed()}, 0
-	for size := *after; size < v.Size() && len(page.Each) < pageEntries && bytes < pageBytes; size++ {
-		update, err := f.update(ctx, v, kt.Position(size))
-		if err != nil {
-			return nil, err
+	entries, err := f.takePage(ctx, kt.Position(*after), v.Size())
+	if err == nil {
+		err = f.prove(ctx, v, entries)
+	}
+	if err != nil {
+		return nil, err
+	}
+	page, log := &protocol.Updates{Head: v.Head.Signed()}, v.Store.Log()
+	for _, e := range entries {
+		var previous kt.Hash
+		if e.position > 0 {
+			previous = log.Entry(e.position - 1).PrefixRoot
 		}
-		page.Each, bytes = append(page.Each, update), bytes+len(update)
+		page.Each = append(page.Each, kt.EncodeAuditorUpdate(log.Entry(e.position).Timestamp, previous, e.added, e.parts))
 	}
 	return page, v.Store.Err()
 }
 
-func (f *feed) update(ctx context.Context, v *follow.View, p kt.Position) ([]byte, error) {
-	added, err := f.take(ctx, p, v.Size())
-	if err != nil {
-		return nil, err
+// entry is the makings of one update.
+type entry struct {
+	position kt.Position
+	added    []kt.Leaf
+	parts    []kt.UpdatePart
+}
+
+// takePage returns the entries of one answer, with their leaves.
+func (f *feed) takePage(ctx context.Context, p kt.Position, size kt.Size) (entries []entry, err error) {
+	for leaves := 0; kt.Size(p) < size && len(entries) < pageEntries && leaves < pageLeaves; p++ {
+		added, err := f.take(ctx, p, size)
+		if err != nil {
+			return nil, err
+		}
+		entries = append(entries, entry{p, added, make([]kt.UpdatePart, (len(added)+pathsPerPart-1)/pathsPerPart)})
+		leaves += len(added)
 	}
-	log := v.Store.Log()
-	if p == 0 { // every search in the empty tree ends at its root
-		whole := kt.ProveAdded(added, 0, make([]kt.Path, len(added)))
-		return kt.EncodeAuditorUpdate(log.Entry(p).Timestamp, kt.Hash{}, added, []kt.UpdatePart{whole}), nil
+	return entries, nil
+}
+
+// prove fills in the entries' parts.
+func (f *feed) prove(ctx context.Context, v *follow.View, entries []entry) error {
+	type job struct {
+		*entry
+		part int
 	}
-	parts := make([]kt.UpdatePart, (len(added)+pathsPerPart-1)/pathsPerPart)
-	workers := min(tasks, len(parts))
-	err = host.Each(f.env.Host, workers, workers, func(worker int) error {
+	var jobs []job
+	for i := range entries {
+		for part := range entries[i].parts {
+			jobs = append(jobs, job{&entries[i], part})
+		}
+	}
+	tasks := localTasks
+	if v.Held.Len() < len(v.Head.States) {
+		tasks = max(tasks, min(len(entries), mostTasks))
+	}
+	tasks = min(tasks, len(jobs))
+	return host.Each(f.env.Host, tasks, tasks, func(task int) error {
 		var reader pathReader
-		reader.Reset(ctx, f.cell, log, v.Disk(), cell.Bulk, new(admission.Turn))
-		for i := worker; i < len(parts); i += workers {
-			first := i * pathsPerPart
-			paths, err := reader.read(added[first:min(first+pathsPerPart, len(added))], p-1)
+		reader.Reset(ctx, f.cell, v.Store.Log(), v.Disk(), cell.Bulk, new(admission.Turn))
+		for i := task; i < len(jobs) && ctx.Err() == nil; i += tasks {
+			j := jobs[i]
+			first := j.part * pathsPerPart
+			paths, err := reader.readBefore(j.position, j.added[first:min(first+pathsPerPart, len(j.added))])
 			if err != nil {
 				return err
 			}
-			parts[i] = kt.ProveAdded(added, first, paths)
+			j.parts[j.part] = kt.ProveAdded(j.added, first, paths)
 		}
-		return nil
+		return ctx.Err()
 	})
-	if err != nil {
-		return nil, err
-	}
-	return kt.EncodeAuditorUpdate(log.Entry(p).Timestamp, log.Entry(p-1).PrefixRoot, added, parts), nil
 }
 
-// pathReader keeps its buffers from one part to the next. No part is longer than the first.
+// pathReader keeps its buffers from one part to the next.
 type pathReader struct {
 	cell.Reader
 	queries []kt.PathQuery
 	paths   []kt.Path
 }
 
-func (r *pathReader) read(leaves []kt.Leaf, entry kt.Position) ([]kt.Path, error) {
-	if r.paths == nil {
-		r.queries, r.paths = make([]kt.PathQuery, len(leaves)), make([]kt.Path, len(leaves))
+// readBefore returns the leaves' paths in the entry before the one that added them.
+func (r *pathReader) readBefore(p kt.Position, leaves []kt.Leaf) ([]kt.Path, error) {
+	if p == 0 { // every search in the empty tree ends at its root
+		return make([]kt.Path, len(leaves)), nil
 	}
+	r.queries, r.paths = r.queries[:0], append(r.paths, make([]kt.Path, max(len(leaves)-len(r.paths), 0))...)
 	for i := range leaves {
-		r.queries[i] = kt.PathQuery{Key: leaves[i].Key, Entry: entry}
+		r.queries = append(r.queries, kt.PathQuery{Key: leaves[i].Key, Entry: p - 1})
 	}
-	return r.paths[:len(leaves)], r.ReadPaths(r.queries[:len(leaves)], r.paths[:len(leaves)])
+	return r.paths[:len(leaves)], r.ReadPaths(r.queries, r.paths[:len(leaves)])
 }

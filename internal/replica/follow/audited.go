@@ -40,6 +40,7 @@ var errUnaudited = api.Errorf(api.Unavailable, "the log's auditor is too far beh
 type Audits struct {
 	follower *Follower
 	config   *kt.Configuration
+	key      []byte // the auditor's, as it was when the server started, or nil
 
 	saved  atomic.Pointer[protocol.Audits] // what the disk held at the start
 	adding sync.Mutex
@@ -48,13 +49,24 @@ type Audits struct {
 }
 
 func newAudits(f *Follower) *Audits {
-	a := &Audits{follower: f, config: f.options.Configuration}
+	a := &Audits{follower: f, config: f.options.Configuration, key: protocol.AuditorKey(f.Place().Log, f.options.Configuration)}
 	a.held.Store(new(protocol.Audits))
 	return a
 }
 
+// Enabled reports whether the log has an auditor of either kind.
+func (a *Audits) Enabled() bool { return a.key != nil }
+
+// Replay returns a closing auditor's signature for the head of a size, or nil.
+func (a *Audits) Replay(size kt.Size) []byte {
+	if head := a.latest(); a.config.Auditor == nil && head.Size == size {
+		return head.Signature
+	}
+	return nil
+}
+
 // For returns the auditor's head to show with the log's head of a size that v has reached.
-// It is nil if the log has no auditor.
+// It is nil unless the log is in auditing mode.
 func (a *Audits) For(ctx context.Context, v *View, size kt.Size) (*kt.AuditorHead, error) {
 	if a.config.Auditor == nil {
 		return nil, nil
@@ -114,7 +126,7 @@ func (a *Audits) adopt(ctx context.Context, head *kt.AuditorHead) (*rpc.None, er
 		return nil, err
 	}
 	log := v.Store.Log()
-	if a.config.VerifyAuditorHead(*head) != nil || kt.LogRoot(log, head.Size) != head.Root || log.Entry(head.Size.Last()).Timestamp != head.Timestamp {
+	if protocol.VerifyAuditor(a.config, a.key, *head) != nil || kt.LogRoot(log, head.Size) != head.Root || log.Entry(head.Size.Last()).Timestamp != head.Timestamp {
 		return nil, api.Errorf(api.Invalid, "that is not the auditor's signature on this log at size %d", head.Size)
 	}
 	a.adding.Lock()

@@ -80,7 +80,7 @@ func (f *Follower) Relay(mux *rpc.Mux) {
 	protocol.ReadTip.Handle(mux, f.serveTip)
 	protocol.Retract.Handle(mux, f.serveRetract)
 	protocol.Submit.Handle(mux, f.relaySubmit)
-	if f.options.Configuration.Auditor != nil {
+	if f.Audits.Enabled() {
 		protocol.ShowAudit.Handle(mux, f.Audits.adopt)
 		protocol.AuditorHeads.Handle(mux, f.Audits.serve)
 	}
@@ -94,7 +94,7 @@ func (f *Follower) Run(ctx context.Context) (err error) {
 		return err
 	}
 	tasks := []func(context.Context) error{f.keepLiving, f.report}
-	if f.options.Configuration.Auditor != nil {
+	if f.Audits.Enabled() {
 		tasks = append(tasks, f.Audits.run)
 	}
 	if err = host.All(ctx, f.env.Host, tasks...); ctx.Err() != nil {

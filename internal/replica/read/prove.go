@@ -50,6 +50,9 @@ func (r *Path) Prove(ctx context.Context, q *query.Query, v *follow.View, at kt.
 		return api.Reply{}, err
 	}
 	p.source, p.label = kt.Source{Head: at, Window: r.config.Window, Log: v.Store.Log(), Prefix: prefix, Closing: q.Closing, Auditor: audited}, label
+	if q.OwnerClose.Replayed {
+		p.source.Replay = r.follower.Audits.Replay(at.Size)
+	}
 	if q.Lane == cell.Urgent || q.Op == api.OpSearch && !q.NeedsHolder() { // every phone asks for the same reserved labels
 		p.source.Cache = r.proofs
 	}
@@ -116,6 +119,7 @@ var refusals = []struct {
 }{
 	{kt.ErrInvalidRequest, api.Invalid},
 	{kt.ErrNotFound, api.NotFound},
+	{kt.ErrNoReplay, api.NotFound},
 	{kt.ErrErased, api.Erased},
 	{kt.ErrBehind, api.Behind},
 	{kt.ErrTooLarge, api.TooLarge},
