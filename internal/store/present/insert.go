@@ -12,7 +12,7 @@ var errRepeatedKey = errors.New("two leaves have one key")
 
 // bucketLeaves is the most that a shard's buckets hold on average when it is laid out. Half as many
 // would save a third of a lookup's hashing, and take a seventh more memory.
-const bucketLeaves = 13
+const bucketLeaves = 16
 
 // newSubtree lays out leaves, which are in order of key, so that each of the kept entries can be read.
 // The last of those must have them all.
