@@ -39,10 +39,11 @@ func PreferHugePages(start unsafe.Pointer, length int64) {
 }
 
 // Prefetch advises the system to start reading part of a mapped file, and does not wait for it.
+// The caller keeps its processor, or it would queue for one again after each of thousands of calls.
 func Prefetch(mapped []byte) {
 	start := uintptr(unsafe.Pointer(unsafe.SliceData(mapped)))
 	from := start &^ uintptr(os.Getpagesize()-1)
 	if len(mapped) > 0 {
-		_, _, _ = unix.Syscall(unix.SYS_MADVISE, from, start-from+uintptr(len(mapped)), unix.MADV_WILLNEED) // only advice
+		_, _, _ = unix.RawSyscall(unix.SYS_MADVISE, from, start-from+uintptr(len(mapped)), unix.MADV_WILLNEED) // only advice
 	}
 }

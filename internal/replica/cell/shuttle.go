@@ -43,7 +43,7 @@ func (c *Cell) shuttle(to route) *shuttle {
 	s, ok := c.shuttles.Load(to)
 	if !ok {
 		fresh := host.NewRounds(c.env.Host, func(lists []blobs) ([]blobs, error) { return c.carry(to, lists) })
-		fresh.Rest = c.rest
+		fresh.Rest = func(took time.Duration) time.Duration { return c.rest(to.lane, took) }
 		s, _ = c.shuttles.LoadOrStore(to, fresh)
 	}
 	return s.(*shuttle)
@@ -53,13 +53,18 @@ func (c *Cell) shuttle(to route) *shuttle {
 const (
 	beatPerMate = time.Millisecond
 	longestBeat = 8 * time.Millisecond
+	// Where lookup servers answer the syncs, bulk work is owners' catching up, which can wait this many beats.
+	bulkBeats = 5
 )
 
 // rest allows a shuttle one call in each beat. An idle one leaves at once. Busy ones all leave
 // together, so a lookup waits once however many mates it needs, and its reply has company.
-func (c *Cell) rest(took time.Duration) time.Duration {
+func (c *Cell) rest(lane Lane, took time.Duration) time.Duration {
 	mates := max(len(c.Place().Own().Replicas)-1, 1)
 	beat := min(time.Duration(mates)*beatPerMate, longestBeat)
+	if lane != Urgent && len(c.Place().Log.Lookups) > 0 {
+		beat *= bulkBeats
+	}
 	left := c.env.Host.Uptime() - took
 	return beat - left%beat - took
 }

@@ -44,7 +44,7 @@ func (l *life) step(feed *epoch.Feed) (more bool, err error) {
 		return false, fmt.Errorf("%w: epoch %d was not asked for", errBadFeed, next.Position)
 	}
 	l.passOn(next)
-	return true, l.store.Apply(next)
+	return true, l.env.Scheduler.Apply(func() error { return l.store.Apply(next) })
 }
 
 func (l *life) confirm(head *epoch.Head, cursor epoch.Cursor) error {

@@ -27,6 +27,7 @@ type turns struct {
 	queue
 	// These count the turns that are held, and those of them that overdrawn accounts have. The queue guards them.
 	running, overdrawn int
+	applying           bool // likewise
 
 	unpolled     atomic.Int64 // time computed since the last poll
 	sawLookup    atomic.Bool
@@ -174,6 +175,21 @@ func (t *Turn) charge() time.Duration {
 	return used
 }
 
+// Apply runs the application of an epoch. The next head waits for that, and so does every update,
+// so bulk work leaves it half of the cores. One task at a time may call it.
+func (s *Scheduler) Apply(apply func() error) error {
+	s.setApplying(true)
+	defer s.setApplying(false)
+	return apply()
+}
+
+func (s *Scheduler) setApplying(applying bool) {
+	s.turns.Lock()
+	defer s.turns.Unlock()
+	s.turns.applying = applying
+	s.dispatch(s.host.Uptime())
+}
+
 // dispatch hands out the free turns. The caller holds the queue's lock.
 func (s *Scheduler) dispatch(now time.Duration) {
 	q := &s.turns
@@ -207,6 +223,8 @@ func (s *Scheduler) turnLimit(now time.Duration) int {
 	switch {
 	case time.Duration(s.gate.backlog.Load()) > longBacklog*time.Duration(s.cores):
 		return 1
+	case s.turns.applying:
+		return max(s.cores/2, 1)
 	case s.turns.lookupsAt(now):
 		return s.cores - s.cores/4
 	default:
