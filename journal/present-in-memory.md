@@ -13,7 +13,7 @@ The replica's store could not be shrunk to that. It keeps every past value of a 
 
 | Choice | Instead of | Why |
 | --- | --- | --- |
-| Buckets of about 13 leaves, rehashed at each read | A hash for every node | Most nodes are in the last four levels. Hashing a dozen leaves takes about as long as fetching them. Buckets half as large would save a third of a lookup's hashing, for a seventh more memory. |
+| Buckets of 8 to 16 leaves, rehashed at each read | A hash for every node | Most nodes are in the last four levels. Hashing a dozen leaves takes about as long as fetching them. Buckets half as large would save a third of a lookup's hashing, for a seventh more memory. |
 | The upper levels as complete arrays | Nodes with pointers | VRF outputs are uniform, so those levels are full. Every address on a path follows from the key, so the waits for memory overlap, and the collector has nothing to scan. |
 | A short list of earlier values for each node | A copy of the tree for each frontier entry | Between two recent entries only a few nodes differ. A node drops a value once no entry that lookups read needs it. |
 | 4,096 shards, each laid out again when it is crowded | One sorted array | A shard is copied within an epoch. Each has a slack of its own, since they all grow alike and would otherwise be copied in the same second. |
@@ -40,6 +40,9 @@ The figures are from the package's benchmark, on a machine that had other work.
 - We took pruning on change to be enough. At full size a server grew from 24.6 to 28.3 GB in the first 27% of the
   move, and would have been full by the middle. The lowest nodes change so seldom that they kept values that no lookup would read again.
   No small test showed it, because in a small tree every node changes often.
+- We took a restarted server to need no more memory than one that had kept running. At 89% of a full-size move all six
+  ran out of memory while loading. A freshly laid out shard gained a level at 218 million leaves, which doubles its hashes, and the running
+  ones had not been laid out again yet. With buckets of up to 16 leaves in place of 13, that step comes at 268 million.
 - We expected loading to take minutes and planned a file for restarts. From idle replicas 23.5 GiB took 62 s, so there is no file,
   and no format to keep. In the middle of a move the replicas' pages are cold and their cores busy, and a third of the
   present took two to four minutes. A starting server now copies from the other lookup servers first (fd34b9f).

@@ -200,7 +200,7 @@ func TestATokensCostlyWorkGoesAfterEveryoneElses(t *testing.T) {
 	}
 }
 
-func TestBulkWorkHasEveryCoreUntilThereAreLookups(t *testing.T) {
+func TestBulkWorkHasEveryCoreUntilThereAreLookupsOrAnEpoch(t *testing.T) {
 	const cores, jobs = 4, 120
 	h := sim.New(t, 1).Operator.Host
 	s := admission.New(h, cores, admission.Unlimited)
@@ -215,6 +215,12 @@ func TestBulkWorkHasEveryCoreUntilThereAreLookups(t *testing.T) {
 		return most
 	}
 	idle := mostAtOnce()
+	_ = s.Apply(func() error {
+		if applying := mostAtOnce(); applying != cores/2 {
+			t.Errorf("bulk work had %d cores while an epoch was applied", applying)
+		}
+		return nil
+	})
 	lookup := s.Turn(ctx, admission.Lookup)
 	_ = lookup.Begin()
 	lookup.End()
