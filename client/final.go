@@ -18,6 +18,10 @@ import (
 // that need it are refused all the while, so this only has to outlast any honest operator's outage.
 const overdueAfter = 90 * 24 * time.Hour
 
+// recordTime is how long after a seal monitoring waits for the record. It usually takes a second or two,
+// and this outlasts an election in the successor.
+const recordTime = 30 * time.Second
+
 var errUnrecorded = api.Errorf(api.Behind, "it has yet to record the final head of the log before it")
 
 // passed reports whether a log no longer needs asking where a label lives.
@@ -48,6 +52,23 @@ func (c *Client) confirm(ctx context.Context, log int, wait bool) (bool, error) 
 		if !errors.Is(err, errRetired) {
 			l, _ := c.snapshot(log)
 			return err == nil && (l.confirmed || in > log+1), err
+		}
+	}
+}
+
+// awaitRecord is confirm for monitoring. A phone that wakes at the seal may be ahead of the record, so
+// it looks again for as long as the seal is recent, and is not refused for the operator's last few seconds.
+func (c *Client) awaitRecord(ctx context.Context, log int) (bool, error) {
+	l, _ := c.snapshot(log)
+	clock := c.options.Runtime
+	deadline := clock.Uptime() + min(l.head().Time().Add(recordTime).Sub(clock.Now()), recordTime, c.options.MonitorPatience)
+	for {
+		stands, err := c.confirm(ctx, log, false)
+		if stands || err != nil || clock.Uptime() >= deadline {
+			return stands, err
+		}
+		if err := pause(ctx, clock, nil, jitter(time.Second)); err != nil {
+			return false, err
 		}
 	}
 }

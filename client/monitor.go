@@ -85,7 +85,11 @@ func (p *patrol) plan(r *round) error {
 		r.askSeal()
 		r.stage(func() { p.surveyed = true })
 	}
+	sealFirst := r.asksSeal && r.sleptLong()
 	for _, label := range r.c.monitoredLabels(r.log) {
+		if sealFirst && r.c.accounts[label] != nil { // an ownership can begin meanwhile
+			continue
+		}
 		if p.errands[label] == nil {
 			p.errands[label] = &errand{label: []byte(label), monitor: true, create: chain.IsReserved([]byte(label))}
 		}
@@ -98,6 +102,12 @@ func (p *patrol) plan(r *round) error {
 		p.contacts.plan(r)
 	}
 	return nil
+}
+
+// sleptLong reports whether the device has so much to monitor that it pays to ask first for the seal alone.
+// Closing a sealed log costs far less than monitoring it as if it ran on.
+func (r *round) sleptLong() bool {
+	return r.basis.View != nil && r.c.options.Runtime.Now().Sub(r.log.head().Time()) > 2*r.log.config.Window
 }
 
 // monitoredLabels returns the device's own labels and the log's links to its neighbours, in order.
@@ -133,7 +143,7 @@ func (c *Client) closeLogs(ctx context.Context) error {
 		if l, _ := c.snapshot(log); l.final == nil {
 			continue
 		}
-		stands, err := c.confirm(ctx, log, false)
+		stands, err := c.awaitRecord(ctx, log)
 		if err == nil {
 			err = c.closeLog(log, stands)
 		}
