@@ -16,7 +16,9 @@ type traceDraw struct{ *rand.Rand }
 func drawTrace(seed uint64, honest bool) []traceMove {
 	r := traceDraw{rand.New(rand.NewPCG(seed, 0))}
 	moves := r.operator()
-	if !honest {
+	if !honest && seed%launderingShare == launderingShare-1 {
+		moves = slices.Insert(moves, r.IntN(min(len(moves), 2)+1), r.laundering()...)
+	} else if !honest {
 		moves = r.depart(moves)
 	} else if len(moves) > 0 && moves[len(moves)-1].kind == sealMove {
 		moves = append(moves, traceMove{kind: finalMove, log: moves[len(moves)-1].log})
@@ -78,6 +80,18 @@ func (r traceDraw) depart(moves []traceMove) []traceMove {
 		}
 	}
 	return r.showBeforeHiding(moves)
+}
+
+// launderingShare is how many dishonest traces there are for each that launders a value.
+const launderingShare = 10
+
+// laundering shows the contact a forgery, and swaps it away once the contact may have stopped following it,
+// because a distinguished entry or a later version has come. That needs too many moves in a row to be drawn by chance.
+func (r traceDraw) laundering() []traceMove {
+	write, look := traceMove{kind: writeMove, variant: 1}, traceMove{kind: lookupMove, phone: contactPhone}
+	release := drawFrom(r, []traceMove{{kind: waitMove}}, []traceMove{write, look, {kind: padMove, variant: r.IntN(3)}})
+	return slices.Concat(slices.Repeat([]traceMove{write}, r.IntN(4)), []traceMove{{kind: forgeMove}, look}, release,
+		[]traceMove{{kind: monitorMove, phone: contactPhone}, {kind: launderMove}}, slices.Repeat([]traceMove{write}, r.IntN(3)))
 }
 
 // showBeforeHiding often lets a phone act just before a log takes something back, writes over it or returns.

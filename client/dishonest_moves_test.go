@@ -4,6 +4,7 @@ package client_test
 // any state, if only by doing nothing, so any part of a trace is a trace too.
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"fmt"
 	"maps"
@@ -56,6 +57,7 @@ var (
 var (
 	forgeMove    = &moveKind{name: "forge", onBranch: traceBranch.forge}
 	writeMove    = &moveKind{name: "write", onBranch: traceBranch.write}
+	launderMove  = &moveKind{name: "launder", onBranch: traceBranch.launder}
 	eraseMove    = &moveKind{name: "erase", onBranch: traceBranch.eraseValues}
 	revertMove   = &moveKind{name: "revert", onBranch: traceBranch.revert}
 	dropMove     = &moveKind{name: "drop", onBranch: traceBranch.drop}
@@ -264,6 +266,19 @@ func (b traceBranch) write(m traceMove) string {
 	}
 	l.put(tracedLabel, user(b.w.ownersValue()))
 	return fmt.Sprintf("log %d adds the owner's value %q", i, b.w.ownersValue())
+}
+
+// launder gives each forged version the owner's value from now on, and says that it always had it.
+func (b traceBranch) launder(m traceMove) (did string) {
+	i, l := b.chosen(m)
+	for v := range kt.Version(l.Count([]byte(tracedLabel))) {
+		if bytes.Equal(l.Value([]byte(tracedLabel), v), user("forged")) {
+			l.Replace([]byte(tracedLabel), v, user(b.w.ownersValue()))
+			l.Commit(time.Second)
+			did = fmt.Sprintf("log %d swaps the owner's value into version %d", i, v)
+		}
+	}
+	return did
 }
 
 func (b traceBranch) eraseValues(m traceMove) string {

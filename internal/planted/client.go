@@ -28,6 +28,12 @@ var ClientBugs = []Bug{
 	{"missing-copy", []Edit{
 		{"client/draft.go", "|| t.copy == copyPossible && d.content == contentValue", ""},
 	}},
+	{"closing-skips-distinguished", []Edit{
+		{"kt/walk_close.go", "parentDistinguished && c.spansWindow(p)", "parentDistinguished && c.size.onFrontier(p) && c.spansWindow(p)"},
+	}},
+	{"closing-skips-versions", []Edit{
+		{"kt/walk_close.go", "return b.most-b.least > 1", "return false"},
+	}},
 	{"shrinking-enrolment", []Edit{
 		{"client/lookup.go", "if answer.Found && chain.IsReserved(q.label) {", "if false {"},
 	}},
