@@ -176,3 +176,5 @@ We committed none of these.
 About 11 ms of the servers for a sleeper is 22,000 core-seconds for 2 million, or 180 cores for 120 s, before the
 network and the disk. No part of the old log's profile is now large: paths are 27%, the log tree 11%, roots 8%, and
 most of the rest is moving bytes. One sleeper in a hundred is over 500 kB, and must be while each version is checked.
+
+That last sentence was wrong: see [closing in one descent](owner-close.md), and then [the wave on lookup servers](wave-on-lookup-servers.md).

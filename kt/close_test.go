@@ -130,10 +130,10 @@ func (l laundering) write(log *kttest.Log, p kt.Position) {
 	if p == l.covered {
 		log.Put(alice, []byte("cover"))
 	}
-	switch {
-	case p == l.forgedFrom:
+	switch p {
+	case l.forgedFrom:
 		log.Replace(alice, 2, []byte("forged"))
-	case p == l.forgedTo+1:
+	case l.forgedTo + 1:
 		log.Replace(alice, 2, []byte("true"))
 	}
 	log.Commit(0)

@@ -105,9 +105,9 @@ func (r *PastReader) ReadPaths(queries []kt.PathQuery, paths []kt.Path) error {
 		}
 		r.entries, r.indexes = append(r.entries, stamp(q.Entry)), append(r.indexes, index)
 	}
-	for first, end := 0, 0; first < len(queries); first = end {
-		key, kept := &queries[first].Key, first
-		for end = first; end < len(queries) && queries[end].Key == *key; end++ {
+	for end := 0; end < len(queries); {
+		key, first, kept := &queries[end].Key, end, end
+		for ; end < len(queries) && queries[end].Key == *key; end++ {
 			if r.indexes[end] < len(r.past.entries) {
 				kept++
 			}
