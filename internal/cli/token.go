@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"keyferry.example/keyferry/internal/deploy"
+	"keyferry.example/keyferry/internal/token"
 )
 
 func (a *app) tokenCommand() *cobra.Command {
@@ -16,20 +17,39 @@ func (a *app) tokenCommand() *cobra.Command {
 	}
 	life := cmd.Flags().Duration("life", 10*time.Minute, "how long the token is good for")
 	rate := cmd.Flags().Float64("rate", 0, "a lookup token's requests a second at each replica (default the cluster file's)")
+	only := cmd.Flags().StringArray("only", nil, "let it look up this `label`, and no other but its own; repeat for more")
 	bytesOf := base64Flag(cmd)
 	cmd.RunE = a.withFolder(func(_ context.Context, f *deploy.Folder, args []string) error {
 		if *life <= 0 || !(*rate >= 0) || math.IsInf(*rate, 0) || *rate > 0 && len(args) > 0 {
 			return usagef("--life and --rate must be positive, and --rate is only for a lookup token")
 		}
-		token := f.Minter().Lookup(*life, *rate)
+		minter, err := limitedTo(f.Minter(), *only, bytesOf)
+		if err != nil {
+			return err
+		}
+		token := minter.Lookup(*life, *rate)
 		if len(args) > 0 {
 			label, err := bytesOf(args[0])
 			if err != nil {
 				return err
 			}
-			token = f.Minter().Owner(label, *life)
+			token = minter.Owner(label, *life)
 		}
 		return a.print(map[string]any{"token": token, "expires": time.Now().Add(*life).Unix()}, "%s", token)
 	})
 	return a.dirFlag(cmd)
+}
+
+func limitedTo(minter *token.Minter, only []string, bytesOf func(string) ([]byte, error)) (_ *token.Minter, err error) {
+	if len(only) == 0 {
+		return minter, nil
+	}
+	labels := make([]token.Base64URL, len(only))
+	for i, text := range only {
+		labels[i], err = bytesOf(text)
+		if err != nil {
+			return nil, err
+		}
+	}
+	return minter.Limited(token.Only(labels...)), nil
 }

@@ -132,7 +132,7 @@ func backendOf(router *route.Router) gateway.Backend {
 	return func(ctx context.Context, request *api.Request, pass *token.Pass, out []byte) (api.Reply, error) {
 		var grant query.Grant
 		if pass != nil {
-			grant = query.Grant{Label: pass.Label, Owner: pass.Owner}
+			grant = query.Grant{Label: pass.Label, Owner: pass.Owner, Lookups: pass.Lookups}
 		}
 		return router.Answer(ctx, request, grant, out)
 	}
