@@ -43,6 +43,9 @@ type Answer struct {
 	Erased bool
 	// Moved says that Version is a tombstone. Only LookupVersion returns one.
 	Moved bool
+	// Reverted says that a recovery may have taken the label back from what this device last saw. Lookup
+	// and Sync set it until the label has a new value, or its [CaveatReverted] is acknowledged.
+	Reverted bool
 }
 
 // mark orders a label's versions across logs.

@@ -11,6 +11,7 @@ import (
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/wire/textfile"
 	"keyferry.example/keyferry/kt"
+	"keyferry.example/keyferry/kt/chain"
 )
 
 const (
@@ -29,6 +30,10 @@ type bundleFile struct {
 		ClosingAuditor []byte `json:"closing_auditor"`
 	}
 	Registrar, Archive, Authorities string
+	Recovery                        struct {
+		chain.RecoveryKeys
+		Notice []byte
+	}
 
 	first *kt.Configuration
 }
@@ -85,5 +90,8 @@ func (f *bundleFile) options() Options {
 		}
 		urls[digest(log.Configuration)] = log.URLs
 	}
-	return Options{Configuration: *f.first, Auditors: auditors, ClosingAuditors: closingAuditors, URLs: f.Logs[0].URLs, LaterURLs: urls, Registrar: f.Registrar}
+	return Options{
+		RecoveryKeys: f.Recovery.RecoveryKeys, Notice: f.Recovery.Notice,
+		Configuration: *f.first, Auditors: auditors, ClosingAuditors: closingAuditors, URLs: f.Logs[0].URLs, LaterURLs: urls, Registrar: f.Registrar,
+	}
 }

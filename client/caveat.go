@@ -24,6 +24,21 @@ const (
 	CaveatOrder Caveat = "the log runs on although the next one is sealed"
 	// CaveatSkipped says that the app now starts from a later log, and the device had not finished with this one.
 	CaveatSkipped Caveat = "the app left the log before this device had checked it"
+
+	// CaveatRecovered says that the recovery keys or the app have sent the device to a new log. What the
+	// old one showed others since the device last monitored it can no longer be checked.
+	CaveatRecovered Caveat = "the directory was recovered into this log"
+	// CaveatStolen is CaveatRecovered for a log whose signing key was stolen.
+	CaveatStolen Caveat = "the directory was recovered into this log, because a signing key was stolen"
+	// CaveatLost says that the device's head of a log is not in the history that was recovered.
+	// See [Client.LostHeads].
+	CaveatLost Caveat = "entries that this device had seen were lost"
+	// CaveatUnproven says that the archive could not show whether that is so. Each Monitor asks again.
+	CaveatUnproven Caveat = "entries that this device had seen may have been lost"
+	// CaveatRefilled says that nothing survives of a log, so that any label may have its value from the one before.
+	CaveatRefilled Caveat = "the log was lost whole, so any key may be one that was replaced in it"
+	// CaveatReverted is the only caveat with a label. The change holds the value that the label has now, if any.
+	CaveatReverted Caveat = "the recovered value is not the last one that this device verified"
 )
 
 // raiseCaveats judges each sealed log's seal once, and its receipt if the device needs one.

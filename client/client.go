@@ -27,13 +27,15 @@ type Client struct {
 
 	// mu is never held across a request, a save or the checking of a proof.
 	mu         sync.Mutex
-	logs       []*logState         // the chain as far as it is known; it only grows
+	logs       []*logState         // the chain as far as it is known; during a call it only grows
 	accounts   map[string]*account // by label
 	notices    []notice            // oldest first
 	lastNotice uint64
 	guesses    guesses
 	dirty      map[string]struct{}      // keys of the records that storage lacks
 	gates      map[string]chan struct{} // see enter
+	recovery   recovery
+	calls      map[*call]struct{} // see guarded
 }
 
 // family is what clients that were made from one another share.
@@ -41,6 +43,7 @@ type family struct {
 	options   settings
 	first     *endpoint
 	endpoints sync.Map // of later logs, by index and introduction
+	board     noticeBoard
 }
 
 // New returns a client with the state in options.Storage, if there is any. It makes no request.
@@ -52,6 +55,9 @@ func New(options Options) (*Client, error) {
 	f := &family{options: checked}
 	if f.first, err = f.newEndpoint(0, &options.Configuration, options.URLs); err != nil {
 		return nil, fmt.Errorf("client: Options.Configuration: %w", err)
+	}
+	if err := f.readShippedNotice(); err != nil {
+		return nil, err
 	}
 	c := f.newClient(checked.Storage)
 	if c.storage == nil {
@@ -79,6 +85,7 @@ func (c *Client) Clone() *Client {
 	clone := &Client{
 		family: c.family, spread: uint16(random()),
 		accounts: maps.Clone(c.accounts), notices: slices.Clone(c.notices), lastNotice: c.lastNotice,
+		recovery: c.recovery.clone(),
 	}
 	for _, log := range c.logs {
 		copied := *log

@@ -17,11 +17,15 @@ type contact struct {
 	watch     *kt.Contact // versions that the owner may not have had to see yet
 	versions  uint64      // how many the label is known to have
 	tombstone chain.Tombstone
+	value     kt.Hash // of the greatest version, or zero if it is not known
 }
 
 func (c contact) moved() bool { return c.tombstone != chain.Tombstone{} }
 
 func (c contact) merge(other contact) (_ contact, err error) {
+	if other.versions >= max(c.versions, 1) {
+		c.value = other.value
+	}
 	if c.versions = max(c.versions, other.versions); !c.moved() {
 		c.tombstone = other.tombstone
 	}

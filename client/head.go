@@ -36,6 +36,10 @@ func (c *Client) Heads() []Head {
 // Refresh proves the client's head of a log consistent with the latest, which it returns.
 // For a sealed log that is the final head.
 func (c *Client) Refresh(ctx context.Context, log int) (Head, error) {
+	return guarded(ctx, c, pollRoutinely, func(ctx context.Context) (Head, error) { return c.refresh(ctx, log) })
+}
+
+func (c *Client) refresh(ctx context.Context, log int) (Head, error) {
 	ctx = during(ctx, effortCatchUp)
 	err := c.reach(ctx, log)
 	if err == nil {
@@ -47,6 +51,10 @@ func (c *Client) Refresh(ctx context.Context, log int) (Head, error) {
 // ProveHead proves that the latest head of a log, which it returns, extends both the client's own
 // and a head that the log signed at any time in the past. If the log is retired it uses the archive.
 func (c *Client) ProveHead(ctx context.Context, log int, head kt.SignedRoot) (Head, error) {
+	return guarded(ctx, c, pollRoutinely, func(ctx context.Context) (Head, error) { return c.proveHead(ctx, log, head) })
+}
+
+func (c *Client) proveHead(ctx context.Context, log int, head kt.SignedRoot) (Head, error) {
 	ctx = during(ctx, effortCatchUp)
 	if err := c.reach(ctx, log); err != nil {
 		return Head{}, err

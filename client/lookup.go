@@ -61,6 +61,10 @@ func worse(first, second error) error {
 // LookupVersion returns one version of a label in one log. It says nothing of what is current.
 // The answer is not monitored afterwards if the client has closed that log.
 func (c *Client) LookupVersion(ctx context.Context, log int, label []byte, version kt.Version) (Answer, error) {
+	return guarded(ctx, c, pollRoutinely, func(ctx context.Context) (Answer, error) { return c.lookupVersion(ctx, log, label, version) })
+}
+
+func (c *Client) lookupVersion(ctx context.Context, log int, label []byte, version kt.Version) (Answer, error) {
 	if err := checkLabel(label); err != nil {
 		return Answer{}, err
 	}
@@ -114,8 +118,31 @@ func (q *query) fail(err error) { q.Result, q.done = Result{Answer{Label: q.labe
 
 func (q *query) moveOn(tombstone chain.Tombstone) { q.log, q.left, q.absent = q.log+1, tombstone, 0 }
 
-// resolve finishes every query, and overwrites the slice.
-func (c *Client) resolve(ctx context.Context, e effort, open []*query) {
+// resolve finishes every query that is not done.
+func (c *Client) resolve(ctx context.Context, e effort, queries []*query) {
+	queries = slices.DeleteFunc(queries, func(q *query) bool { return q.done })
+	asked := false
+	_, err := guarded(ctx, c, pollRoutinely, func(ctx context.Context) (_ struct{}, err error) {
+		for _, q := range queries {
+			*q = query{label: q.label}
+		}
+		c.followChain(ctx, e, slices.Clone(queries))
+		c.compareFormer(ctx, queries)
+		for _, q := range queries {
+			err = worse(err, q.Err)
+		}
+		asked = true
+		return struct{}{}, err
+	})
+	for _, q := range queries {
+		if !asked {
+			q.fail(err)
+		}
+	}
+}
+
+// followChain asks one log after another, and overwrites the slice.
+func (c *Client) followChain(ctx context.Context, e effort, open []*query) {
 	for log := 0; ; log++ {
 		var next *ahead
 		if len(open) == 1 && !open[0].done { // most of a Sync's labels are absent, so it does not guess
@@ -222,7 +249,7 @@ func (q *query) learn(r *round, found *kt.Found, known contact) error {
 	case versionsIn(found) < known.versions:
 		return r.log.lied(LieRewritten, q.label, "its greatest version is lower than one it showed before")
 	}
-	r.noteContact(q.label, contact{found.Watch, versionsIn(found), tombstone})
+	r.noteContact(q.label, contact{watch: found.Watch, versions: versionsIn(found), tombstone: tombstone, value: r.c.contactValue(found)})
 	r.stage(func() {
 		if r.c.guesses.log == r.log && !found.Absent {
 			r.c.guesses.note(answer.Moved)

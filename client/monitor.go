@@ -19,13 +19,17 @@ import (
 // The report is valid even with an error. An alarm in it is also returned as the error, until
 // it is acknowledged.
 func (c *Client) Monitor(ctx context.Context) (Report, error) {
+	return guarded(ctx, c, pollAlways, func(ctx context.Context) (Report, error) { return c.monitor(ctx) })
+}
+
+func (c *Client) monitor(ctx context.Context) (Report, error) {
 	for log := range c.Logs() {
 		c.revive(ctx, log)
 	}
 	ctx = during(ctx, effortCatchUp)
 	owned, err := c.monitorLogs(ctx)
 	if err == nil {
-		err = c.compareCopies(ctx)
+		err = worse(c.checkRecovery(ctx), c.compareCopies(ctx))
 	}
 	if err == nil && c.missedSeal() {
 		owned, err = c.monitorLogs(ctx)

@@ -10,6 +10,7 @@ import (
 	"keyferry.example/keyferry/internal/loadtest"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/archive"
+	"keyferry.example/keyferry/kt/chain"
 )
 
 // Options configures a Client. [ParseBundle] returns a directory's, which is safer than writing them
@@ -27,6 +28,10 @@ type Options struct {
 	// Once the log is sealed, the client takes its word that nothing was ever removed, and checks only the final
 	// entry. A forgery that was later removed is then missed if that auditor colludes with the operator.
 	ClosingAuditors map[kt.Hash][]byte
+	// RecoveryKeys can send the device to another log, by a notice that it looks for in the Archive.
+	RecoveryKeys chain.RecoveryKeys
+	// Notice is the directory's latest recovery notice, if it has one. The app vouches for it.
+	Notice []byte
 	// URLs are replicas of the first log. Each later log's come with its introduction.
 	URLs []string
 	// LaterURLs are more replicas of later logs, by Log.ID. They are no reason to trust those logs.

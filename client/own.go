@@ -6,6 +6,10 @@ import "context"
 // From the first call on, Monitor watches the label, and reports each version that this device
 // did not write.
 func (c *Client) Own(ctx context.Context, label []byte) (Answer, error) {
+	return guarded(ctx, c, pollRoutinely, func(ctx context.Context) (Answer, error) { return c.own(ctx, label) })
+}
+
+func (c *Client) own(ctx context.Context, label []byte) (Answer, error) {
 	if err := checkLabel(label); err != nil {
 		return Answer{}, err
 	}

@@ -20,6 +20,9 @@ const (
 	kindContact = "2" // then the log's index and the label
 	kindAccount = "3" // then the label
 	kindNotice  = "4" // then the serial
+	kindFormer  = "5" // then the label
+
+	recoveryKey = kindFormat + "r"
 
 	stateFormat = "keyferry client 2\n"
 	// firstFormat lacks the last fields of some records. Loading it marks the state as stateFormat.
@@ -38,7 +41,7 @@ func noticeKey(serial uint64) string          { return kindNotice + number(seria
 // splitKey returns the parts of a key, whichever of them its kind has.
 func splitKey(key string) (kind string, n uint64, label string) {
 	kind, label = key[:min(len(key), 1)], key[min(len(key), 1):]
-	if kind == kindFormat || kind == kindAccount {
+	if kind == kindFormat || kind == kindAccount || kind == kindFormer {
 		return kind, 0, label
 	}
 	if len(label) < numberSize {
@@ -115,6 +118,12 @@ func (c *Client) keys() []string {
 	}
 	for _, n := range c.notices {
 		keys = append(keys, noticeKey(n.serial))
+	}
+	if c.recovery.notice != nil {
+		keys = append(keys, recoveryKey)
+	}
+	for label := range c.recovery.former {
+		keys = append(keys, kindFormer+label)
 	}
 	slices.Sort(keys)
 	return keys

@@ -16,7 +16,14 @@ import (
 func (c *Client) encode(key string) []byte {
 	switch kind, n, label := splitKey(key); kind {
 	case kindFormat:
+		if key == recoveryKey {
+			return wire.Append(nil, &c.recovery)
+		}
 		return append([]byte(stateFormat), c.first.ID[:]...)
+	case kindFormer:
+		if value, ok := c.recovery.former[label]; ok {
+			return value[:]
+		}
 	case kindLog:
 		if n < uint64(len(c.logs)) {
 			return wire.Append(nil, &logRecord{c.logs[n].introduction, c.logs[n]})
@@ -43,6 +50,13 @@ func (c *Client) encode(key string) []byte {
 // decode adds a record to the state. It reports false if no client could have written it.
 func (c *Client) decode(record Record) bool {
 	switch kind, n, label := splitKey(record.Key); kind {
+	case kindFormat:
+		return record.Key == recoveryKey && c.decodeRecovery(record.Value)
+	case kindFormer:
+		var value kt.Hash
+		copy(value[:], record.Value)
+		put(&c.recovery.former, label, value)
+		return len(record.Value) == len(value) && len(label) <= api.MaxLabel && c.recovery.notice != nil
 	case kindLog:
 		return label == "" && c.decodeLog(n, record.Value)
 	case kindContact:
@@ -70,7 +84,7 @@ func (c *Client) decodeLog(index uint64, value []byte) bool {
 	}
 	if index == 0 {
 		c.logs[0] = record.state
-		return len(record.introduction) == 0
+		return len(record.introduction) == 0 || c.recovery.first
 	}
 	var err error
 	record.state.endpoint, err = c.introduced(len(c.logs), record.introduction)
@@ -132,6 +146,9 @@ func (k *contact) Code(c *wire.Codec) {
 	codeOptional(c, &k.watch, (*kt.Contact).Encode, kt.ParseContact)
 	wire.Uint(c, &k.versions)
 	codeTombstone(c, &k.tombstone)
+	if !firstFormatEnds(c) && (c.Reading() || k.value != kt.Hash{}) {
+		c.Fixed(k.value[:])
+	}
 }
 
 func (a *account) Code(c *wire.Codec) {

@@ -55,7 +55,8 @@ func (h History) String() string { return [...]string{"open", "closed", "history
 // Change is a version of an owned label that this device did not write. The log cannot prove who
 // did, so only the user can tell another of their devices from a forgery.
 //
-// If Caveat is set, it is instead something about a whole log that the user should know.
+// If Caveat is set, it is instead something that the user should know about a whole log, or about
+// a label that a recovery has taken back.
 type Change struct {
 	Log     Log
 	Label   []byte
@@ -81,7 +82,7 @@ type notice struct {
 
 func (c *Client) notify(change Change) {
 	c.lastNotice++
-	c.notices = append(c.notices, notice{c.lastNotice, change})
+	c.notices = append(c.notices, notice{c.lastNotice, c.explain(change)})
 	c.touch(func() string { return noticeKey(c.lastNotice) })
 }
 

@@ -159,7 +159,7 @@ func (c *Client) plan(log int, plan func(*round) error) (*round, error) {
 		return nil, ErrNoLog
 	}
 	l := c.logs[log]
-	r := &round{c: c, log: l, basis: kt.Basis{View: l.view, Final: l.final, Closing: l.final != nil}}
+	r := &round{c: c, log: l, basis: kt.Basis{View: l.view, Final: l.final, Closing: l.final != nil}, minSize: c.recovery.leastSize(log)}
 	err := plan(r)
 	if err == nil && l.retired && !r.probe && len(r.questions) > 0 {
 		err = errRetired

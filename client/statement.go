@@ -22,6 +22,10 @@ var ErrNoReceipt = errors.New("no retirement receipt is recorded yet")
 // The key is the one that the device is enrolled with. For a log in whose cohorts it is not,
 // the error has the code api.Forbidden.
 func (c *Client) Attest(ctx context.Context, key ed25519.PrivateKey) (counted int, err error) {
+	return guarded(ctx, c, pollRoutinely, func(ctx context.Context) (int, error) { return c.attest(ctx, key) })
+}
+
+func (c *Client) attest(ctx context.Context, key ed25519.PrivateKey) (counted int, err error) {
 	for _, l := range c.Logs() {
 		if l.History != HistoryClosed {
 			continue
@@ -39,6 +43,10 @@ func (c *Client) Attest(ctx context.Context, key ed25519.PrivateKey) (counted in
 // directory, and the registrar's answer is checked against them. No standings mean that the device
 // was not shown to be in any cohort. A false answer is a receipt.ErrInvalid.
 func (c *Client) Standing(ctx context.Context, device receipt.DeviceKey) (standings []receipt.Standing, err error) {
+	return guarded(ctx, c, pollRoutinely, func(ctx context.Context) ([]receipt.Standing, error) { return c.standing(ctx, device) })
+}
+
+func (c *Client) standing(ctx context.Context, device receipt.DeviceKey) (standings []receipt.Standing, err error) {
 	receipts := 0
 	// The last log has no receipt, but asking for one is how the logs after it are found.
 	for log, known := 0, 1; log < known; log, known = log+1, len(c.Logs()) {

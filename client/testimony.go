@@ -32,6 +32,10 @@ func (d deposition) signed() bool { return d.head.Size > 0 }
 // Testify returns a few kilobytes that describe the logs as this device sees them, for another
 // device's Compare. They hold no label. Send them by a channel that the operator cannot alter.
 func (c *Client) Testify(ctx context.Context) ([]byte, error) {
+	return guarded(ctx, c, pollRoutinely, func(ctx context.Context) ([]byte, error) { return c.testify(ctx) })
+}
+
+func (c *Client) testify(ctx context.Context) ([]byte, error) {
 	var t testimony
 	for log := range c.Logs() {
 		d, err := c.depose(ctx, log)
@@ -73,12 +77,18 @@ func (r *round) askDistinguished(response *[]byte) {
 // that the other knows. A fork is a [*MisbehaviorError] with Evidence. A device that is on the shorter
 // branch of a fork may only be refused, so both should compare.
 func (c *Client) Compare(ctx context.Context, encoded []byte) error {
+	_, err := guarded(ctx, c, pollRoutinely, func(ctx context.Context) (struct{}, error) { return struct{}{}, c.compareTestimony(ctx, encoded) })
+	return err
+}
+
+func (c *Client) compareTestimony(ctx context.Context, encoded []byte) error {
 	var theirs testimony
 	if body, ok := bytes.CutPrefix(encoded, []byte(testimonyMagic)); !ok || wire.Parse(body, &theirs) != nil {
 		return fmt.Errorf("%w: the testimony is damaged", ErrNotSigned)
 	}
 	// One of the two apps may ship a later log than the other.
-	theirs = theirs[max(slices.IndexFunc(theirs, func(d deposition) bool { return d.log == c.first.ID }), 0):]
+	ours := c.Logs()[0].Log.ID
+	theirs = theirs[max(slices.IndexFunc(theirs, func(d deposition) bool { return d.log == ours }), 0):]
 	if !slices.ContainsFunc(theirs, deposition.signed) {
 		return fmt.Errorf("%w: the testimony lacks a head", ErrNotSigned)
 	}

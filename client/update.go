@@ -32,13 +32,15 @@ const (
 // latest. Once another device has written over it, the same value is a new update, as when the user
 // revokes that device's key, and it is saved again or ends in a conflict.
 func (c *Client) Update(ctx context.Context, label, value []byte) (Answer, error) {
-	return c.write(ctx, &writer{label: label, value: value})
+	return c.write(ctx, func() *writer { return &writer{label: label, value: value} })
 }
 
 // Replace is Update for a value that was derived from an earlier answer. It returns a
 // [*ConflictError] if another device has written since that answer, even if this one has heard of it.
 func (c *Client) Replace(ctx context.Context, previous Answer, value []byte) (Answer, error) {
-	return c.write(ctx, &writer{label: previous.Label, value: value, since: previous.mark(), anchored: true, replaces: true})
+	return c.write(ctx, func() *writer {
+		return &writer{label: previous.Label, value: value, since: c.markNow(previous), anchored: true, replaces: true}
+	})
 }
 
 // writer is one call to Update.
@@ -59,7 +61,20 @@ type writer struct {
 	sent         bool // the log may have applied the value, because of this call
 }
 
-func (c *Client) write(ctx context.Context, w *writer) (Answer, error) {
+// write starts again after a recovery. What an earlier attempt sent may be among the copies.
+func (c *Client) write(ctx context.Context, start func() *writer) (Answer, error) {
+	unknown := false
+	return guarded(ctx, c, pollRoutinely, func(ctx context.Context) (Answer, error) {
+		answer, err := c.attempt(ctx, start())
+		if err != nil && unknown && !errors.Is(err, ErrOutcomeUnknown) {
+			err = fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
+		}
+		unknown = errors.Is(err, ErrOutcomeUnknown)
+		return answer, err
+	})
+}
+
+func (c *Client) attempt(ctx context.Context, w *writer) (Answer, error) {
 	if err := checkLabel(w.label); err != nil {
 		return Answer{}, err
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"keyferry.example/keyferry/client"
+	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -45,7 +46,13 @@ func (h handset) lookupVersion(ctx context.Context, logName string, label []byte
 	if err != nil {
 		return client.Answer{}, err
 	}
-	return h.LookupVersion(ctx, slices.Index(h.folder.Layout().Logs, log), label, v)
+	logs := h.folder.Layout().Logs
+	first := slices.IndexFunc(logs, func(l *layout.Log) bool { return l.ID() == h.Logs()[0].Log.ID })
+	answer, err := h.LookupVersion(ctx, slices.Index(logs, log)-first, label, v)
+	if err == nil && answer.Log.ID != log.ID() { // the device has just followed a notice, which renumbers its logs
+		return h.lookupVersion(ctx, logName, label, v)
+	}
+	return answer, err
 }
 
 func describeAnswer(answer client.Answer) string {

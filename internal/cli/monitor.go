@@ -65,6 +65,7 @@ type watchedLog struct {
 type caveat struct {
 	Log    string        `json:"log"`
 	Caveat client.Caveat `json:"caveat"`
+	Label  []byte        `json:"label,omitempty"`
 }
 
 type ownedValue struct {
@@ -88,7 +89,7 @@ func (h handset) summarise(report client.Report) *monitorJSON {
 	}
 	for _, v := range report.Changes {
 		if v.Caveat != "" {
-			r.Caveats = append(r.Caveats, caveat{h.logName(v.Log), v.Caveat})
+			r.Caveats = append(r.Caveats, caveat{h.logName(v.Log), v.Caveat, v.Label})
 			continue
 		}
 		r.Changes = append(r.Changes, ownedValue{v.Label, h.logName(v.Log), v.Version, v.Value, v.Erased, v.Lie})
@@ -106,7 +107,11 @@ func (r *monitorJSON) String() string {
 		}
 	}
 	for _, c := range r.Caveats {
-		fmt.Fprintf(&text, "Warning about the %s log: %s.\n", c.Log, c.Caveat)
+		if c.Caveat == client.CaveatReverted {
+			fmt.Fprintf(&text, "Warning about %s: %s.\n", printable(c.Label), c.Caveat)
+		} else {
+			fmt.Fprintf(&text, "Warning about the %s log: %s.\n", c.Log, c.Caveat)
+		}
 	}
 	for _, v := range r.Changes {
 		fmt.Fprintf(&text, "Not written by this device: %v\n", v)

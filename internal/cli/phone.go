@@ -64,12 +64,17 @@ func (a *app) phone(f *deploy.Folder, device string) (*client.Client, func(), er
 	if err != nil {
 		return nil, nil, err
 	}
+	recovery, err := deploy.ReadRecovery(f.Dir)
+	if err != nil {
+		return nil, nil, err
+	}
 	state, err := openState(filepath.Join(dir, "state"))
 	if err != nil {
 		return nil, nil, err
 	}
 	o := f.ClientOptions()
 	o.Storage, o.Archive = state, archive.FS(os.DirFS(filepath.Join(f.Dir, archiveDir)))
+	o.RecoveryKeys, o.Notice = recovery.RecoveryKeys, recovery.Notice
 	phone, err := client.New(o)
 	if err != nil {
 		return nil, nil, errors.Join(err, state.Close())
@@ -100,8 +105,10 @@ func (a *app) keepEvidence(f *deploy.Folder, device string, failure error) error
 }
 
 func (h handset) logName(log client.Log) string {
-	if logs := h.folder.Layout().Logs; log.Index < len(logs) {
-		return logs[log.Index].Name
+	for _, known := range h.folder.Layout().Logs {
+		if known.ID() == log.ID {
+			return known.Name
+		}
 	}
 	return log.String()
 }
@@ -132,13 +139,17 @@ type answerJSON struct {
 	Root      string       `json:"root"`
 	Erased    bool         `json:"erased,omitempty"`
 	Moved     bool         `json:"moved,omitempty"`
+	Reverted  bool         `json:"reverted,omitempty"`
 }
 
 // printAnswer says what was verified, and at which head.
 func (a *app) printAnswer(h handset, answer client.Answer, what string) error {
 	j := answerJSON{
 		Found: answer.Found, Log: h.logName(answer.Log), TreeSize: answer.Size, Timestamp: answer.Timestamp,
-		Root: fmt.Sprintf("%x", answer.Root), Erased: answer.Erased, Moved: answer.Moved,
+		Root: fmt.Sprintf("%x", answer.Root), Erased: answer.Erased, Moved: answer.Moved, Reverted: answer.Reverted,
+	}
+	if answer.Reverted {
+		what += fmt.Sprintf("\nWarning: %s.", client.CaveatReverted)
 	}
 	if answer.Found {
 		j.Value, j.Version = append([]byte{}, answer.Value...), &answer.Version

@@ -19,7 +19,7 @@ type config struct {
 	manifest
 	nodes       map[string]*layout.Node
 	first       *kt.Configuration
-	urls        [][]string // of each log's replicas
+	urls        map[kt.Hash][]string // of each log's replicas
 	credentials *pki.Credentials
 	web         *tls.Certificate
 	keys        heldKeys
@@ -56,9 +56,9 @@ func (c *config) index() (err error) {
 	if c.Layout == nil || len(c.Layout.Logs) == 0 {
 		return errors.New("it lists no log")
 	}
-	c.nodes = byName(c.Layout)
+	c.nodes, c.urls = byName(c.Layout), map[kt.Hash][]string{}
 	for _, l := range c.Layout.Logs {
-		c.urls = append(c.urls, urls(l))
+		c.urls[l.ID()] = urls(l)
 	}
 	c.first, err = kt.ParseConfiguration(c.Layout.Logs[0].Configuration)
 	return err

@@ -20,10 +20,7 @@ func (f *Folder) ClientOptions() client.Options {
 		Storage:       client.NoStorage,
 		Tokens:        (&wallet{minter: f.Minter}).token,
 		Locate: func(log client.Log) []string {
-			if urls := f.config.Load().urls; log.Index < len(urls) {
-				return urls[log.Index]
-			}
-			return nil
+			return f.config.Load().urls[log.ID]
 		},
 	}
 	nameAuditors(&o, c.Layout)

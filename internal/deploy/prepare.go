@@ -158,7 +158,7 @@ func (d *deployment) write() error {
 			return err
 		}
 	}
-	if err := save(filepath.Join(d.dir, PublicFile), encode(d.public())); err != nil {
+	if err := d.writePublic(); err != nil {
 		return err
 	}
 	return d.writeConfig(d.dir, &layout.Node{Identity: layout.Identity{Name: operatorName, Role: layout.Operator}})

@@ -19,6 +19,7 @@ type Public struct {
 	Registrar   string      `json:"registrar,omitempty"` // its URL
 	Archive     string      `json:"archive,omitempty"`   // the URL of retired logs' files
 	Authorities string      `json:"authorities"`         // their certificates, as PEM
+	Recovery    *Recovery   `json:"recovery,omitempty"`
 }
 
 // PublicLog is one log as phones see it.

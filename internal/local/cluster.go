@@ -92,6 +92,9 @@ func (c *Cluster) up(ctx context.Context, stopped []string, vouch bool) error {
 		}
 	})
 	if err == nil {
+		err = c.ensureRecoveryKeys()
+	}
+	if err == nil {
 		stopped = c.stopped() // the change may have added nodes
 		err = c.Start(ctx)
 	}

@@ -1,0 +1,285 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/gofrs/flock"
+	"github.com/spf13/cobra"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/deploy"
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/local"
+	"keyferry.example/keyferry/internal/node"
+	"keyferry.example/keyferry/internal/recovery"
+	"keyferry.example/keyferry/kt"
+	"keyferry.example/keyferry/kt/chain"
+)
+
+// recovering is one run of the recover command.
+type recovering struct {
+	*app
+	to, archive         string
+	copies, heads, lost []string
+	stolen              bool
+
+	folder  *deploy.Folder
+	cluster *local.Cluster // nil unless the nodes are on this machine
+}
+
+func (a *app) recoverCommand() *cobra.Command {
+	r := &recovering{app: a}
+	cmd := &cobra.Command{
+		Use: "recover --dir D", Short: "Leave a log that has halted, died or lost its key, for a new one", Args: cobra.NoArgs,
+		Long: `Fill a new log from the files of the stopped logs before it, and publish the notice that sends phones there.
+
+This cannot be undone. Updates after the chosen head are lost, and the phones that saw them are told.
+If it is interrupted, or waits for the recovery keys to sign, run it again.
+
+In a cluster on this machine it also stops the old nodes, signs with the keys that "up" made, and takes
+the abandoned logs out of local.toml. If the newest log is the one that died, "--to log3" adds another.`,
+		RunE: a.withFolder(func(ctx context.Context, f *deploy.Folder, _ []string) error { return r.run(ctx, f) }),
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&r.to, "to", "", "the `log` to fill (default the newest)")
+	flags.StringArrayVar(&r.copies, "copy", nil, "`LOG=FOLDER`: a stopped replica's data, or a backup of it; may be repeated (default those under D)")
+	flags.StringArrayVar(&r.heads, "head", nil, "`LOG=SIZE[:ROOT]`: the last head to trust (default the last that survives whole)")
+	flags.StringArrayVar(&r.lost, "lost", nil, "a `log` of which no copy survives; its labels get their values from the log before it")
+	flags.BoolVar(&r.stolen, "stolen", false, "a signing key was stolen; needs --head")
+	flags.StringVar(&r.archive, "out", "", "the `folder` of the archive, which phones poll (default D/"+archiveDir+")")
+	return a.dirFlag(cmd)
+}
+
+func (r *recovering) path(name string) string {
+	return filepath.Join(r.folder.Dir, deploy.RecoveryDir, name)
+}
+
+func (r *recovering) run(ctx context.Context, f *deploy.Folder) error {
+	r.folder = f
+	if err := os.MkdirAll(r.path(""), 0o700); err != nil {
+		return err
+	}
+	lock := flock.New(r.path("lock"))
+	defer lock.Close()
+	locked, err := lock.TryLock()
+	if !locked {
+		return cmp.Or(err, error(api.Errorf(api.Unfinished, "another recovery is running from this folder")))
+	}
+	shown := &steps{app: r.app}
+	defer shown.done()
+	job, err := r.parse()
+	if err != nil {
+		return err
+	}
+	job.Progress = shown.set
+	if c, err := local.Open(f.Dir); err == nil {
+		defer c.Close()
+		r.cluster, r.folder, c.Detach = c, c.Folder, true
+	}
+	outcome, err := r.fill(ctx, job)
+	shown.done()
+	if errors.Is(err, recovery.ErrNoCopy) {
+		return fmt.Errorf("%w\nGive more with --copy, choose an earlier --head, or name the log with --lost", err)
+	} else if err != nil {
+		return err
+	}
+	return r.publish(ctx, job, outcome)
+}
+
+// parse reads the flags, before anything is stopped.
+func (r *recovering) parse() (*recovery.Recovery, error) {
+	job := &recovery.Recovery{
+		Stolen: r.stolen, Lost: r.lost, Copies: map[string][]recovery.Copy{}, Heads: map[string]recovery.Head{},
+		State: host.Dir(r.path("")), Archive: cmp.Or(r.archive, filepath.Join(r.folder.Dir, archiveDir)),
+	}
+	named := r.lost
+	for _, flag := range r.copies {
+		log, folder, _ := strings.Cut(flag, "=")
+		if folder == "" {
+			return nil, usagef("--copy is LOG=FOLDER")
+		}
+		job.Copies[log], named = append(job.Copies[log], recovery.Copy{Name: folder, Disk: host.Dir(folder)}), append(named, log)
+	}
+	for _, flag := range r.heads {
+		log, text, _ := strings.Cut(flag, "=")
+		head, ok := parseHeadFlag(text)
+		if _, twice := job.Heads[log]; !ok || twice {
+			return nil, usagef("--head is LOG=SIZE or LOG=SIZE:ROOT, with the root in hex, and once for each log")
+		}
+		job.Heads[log], named = head, append(named, log)
+	}
+	for _, name := range named {
+		if _, err := findLog(r.folder, name); err != nil {
+			return nil, err
+		}
+	}
+	if r.stolen && len(r.heads) == 0 {
+		return nil, usagef(`a thief can sign heads too, so --stolen needs --head: the last head that you trust, such as a witness's from before the theft`)
+	}
+	erasures, err := r.folder.IndexErasures()
+	job.Erased = erasures.Covers
+	return job, err
+}
+
+func parseHeadFlag(text string) (head recovery.Head, ok bool) {
+	sizeText, rootText, rooted := strings.Cut(text, ":")
+	size, sizeErr := strconv.ParseUint(sizeText, 10, 64)
+	root, rootErr := hex.DecodeString(rootText)
+	head.Size = kt.Size(size)
+	copy(head.Root[:], root)
+	return head, sizeErr == nil && size > 0 && rootErr == nil && (!rooted || len(root) == len(head.Root))
+}
+
+func (r *recovering) fill(ctx context.Context, job *recovery.Recovery) (_ *recovery.Outcome, err error) {
+	logs := r.folder.Layout().Logs
+	r.to = cmp.Or(r.to, logs[len(logs)-1].Name)
+	if r.cluster != nil {
+		if err := r.progress("stopping the old nodes").Wait(func() error { return r.prepareLocal(ctx) }); err != nil {
+			return nil, err
+		}
+	}
+	job.Operator = operator(r.folder)
+	job.Target, err = findLog(r.folder, r.to)
+	if err != nil {
+		return nil, err
+	}
+	locks := r.gatherCopies(job)
+	defer func() {
+		for _, lock := range locks {
+			lock.Close()
+		}
+	}()
+	return job.Fill(ctx)
+}
+
+// prepareLocal does for a cluster on this machine what an operator does by hand for any other.
+func (r *recovering) prepareLocal(ctx context.Context) error {
+	c := r.cluster
+	logs, adding := c.Layout().Logs, r.to == c.NextLog() && c.Layout().Log(r.to) == nil
+	before := logs[len(logs)-1]
+	if !adding {
+		target, err := findLog(c.Folder, r.to)
+		if err != nil {
+			return err
+		}
+		before = c.Layout().Log(target.Predecessor)
+	}
+	switch {
+	case before == nil:
+		return usagef("no log comes before %q", r.to)
+	case !r.stolen && c.Working(ctx, before):
+		return fmt.Errorf(`log %q is working, so "keyferry migrate" can leave it with no loss. If its key was stolen, say --stolen. If log %q has died, say --to %s`,
+			before.Name, logs[len(logs)-1].Name, c.NextLog())
+	case adding:
+		if err := c.AddLog(); err != nil {
+			return err
+		}
+	}
+	return c.RunFrom(ctx, r.to)
+}
+
+// gatherCopies completes the job's copies from the bundles. A folder that a node is using is left out,
+// and no node can start on the others until the locks are closed.
+func (r *recovering) gatherCopies(job *recovery.Recovery) (locks []io.Closer) {
+	for _, log := range r.folder.Layout().Logs {
+		if log.Name == job.Target.Name {
+			break
+		}
+		if job.Copies[log.Name] != nil {
+			continue
+		}
+		for _, n := range log.Replicas() {
+			data := deploy.Data(deploy.Bundle(r.folder.Dir, n.Name))
+			if lock, err := node.Lock(data); err == nil {
+				locks = append(locks, lock)
+				job.Copies[log.Name] = append(job.Copies[log.Name], recovery.Copy{Name: data, Disk: host.Dir(data)})
+			}
+		}
+	}
+	return locks
+}
+
+// signed returns the notice with the signatures that it has gathered in its file.
+func (r *recovering) signed(unsigned *chain.Notice, keys chain.RecoveryKeys) (*chain.Notice, error) {
+	path := r.path(r.to + ".notice")
+	notice, err := deploy.ReadNotice(path)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		notice = unsigned
+	case err != nil:
+		return nil, err
+	case !notice.Says(unsigned):
+		return nil, fmt.Errorf("%s is not the notice for this recovery: remove it, and have the new one signed", path)
+	}
+	var atHand []ed25519.PrivateKey
+	if r.cluster != nil {
+		atHand, err = r.cluster.RecoveryKeys()
+		if err != nil {
+			return nil, err
+		}
+	}
+	for _, key := range atHand {
+		if !slices.ContainsFunc(keys.Keys, func(trusted ed25519.PublicKey) bool { return trusted.Equal(key.Public()) }) {
+			continue
+		}
+		if err := notice.Sign(key); err != nil {
+			return nil, err
+		}
+	}
+	if err := deploy.WriteNotice(path, notice); err != nil {
+		return nil, err
+	}
+	if err := keys.Verify(notice); err != nil && len(keys.Keys) > 0 {
+		return nil, api.Errorf(api.Unfinished, "log %q is filled, but %v.\n%s\nHave each holder run: keyferry notice sign --key FILE %s\nThen run this command again",
+			r.to, err, summariseNotice(unsigned), path)
+	}
+	return notice, nil
+}
+
+func (r *recovering) publish(ctx context.Context, job *recovery.Recovery, outcome *recovery.Outcome) error {
+	shipped, err := deploy.ReadRecovery(r.folder.Dir)
+	if err != nil {
+		return err
+	}
+	if latest, err := chain.ParseNotice(shipped.Notice); err == nil && latest.Number > outcome.Notice.Number {
+		return fmt.Errorf("a later recovery has already left log %q", r.to)
+	}
+	notice, err := r.signed(outcome.Notice, shipped.RecoveryKeys)
+	if err != nil {
+		return err
+	}
+	encoded, err := job.Publish(ctx, notice)
+	if err != nil {
+		return err
+	}
+	if err := deploy.ChangeRecovery(r.folder.Dir, func(shipped *deploy.Recovery) { shipped.Notice = encoded }); err != nil {
+		return err
+	}
+	next := fmt.Sprintf("Publish %s, with its file \"notice\" last, and ship %s in the next release of the app.", job.Archive, deploy.PublicFile)
+	if len(shipped.Keys) == 0 {
+		next += " The app has no recovery keys, so only that release will move phones."
+	}
+	if r.cluster == nil {
+		next += fmt.Sprintf("\nThen set sealed = true for %q in the cluster file, remove their nodes, and run init.", outcome.Abandoned)
+	} else if err := r.progress("starting").Wait(func() error { return r.cluster.Abandon(ctx, outcome.Abandoned) }); err != nil {
+		return err
+	}
+	summary := summariseNotice(notice)
+	return r.print(map[string]any{
+		"log": r.to, "abandoned": outcome.Abandoned, "notice": summary, "archive": job.Archive,
+		"copied": outcome.Copied, "erased": outcome.Erased, "moved": outcome.Moved, "diverged": outcome.Diverged,
+	}, "Log %s has taken over: %d labels copied (%d as erased), %d moved before, %d kept with another value.\n%s\n%s",
+		r.to, outcome.Copied, outcome.Erased, outcome.Moved, outcome.Diverged, summary, next)
+}
