@@ -41,12 +41,12 @@ type recoveryDrill struct {
 	seen   map[kt.Hash]kt.Size // the greatest head of each log that any phone has had
 }
 
-func startRecoveryDrill(t *testing.T) *recoveryDrill {
+func startRecoveryDrill(t *testing.T, flags ...string) *recoveryDrill {
 	t.Parallel()
 	work := t.TempDir()
 	t.Cleanup(func() { stopClusters(t, work, "cluster") })
 	d := &recoveryDrill{T: t, dir: filepath.Join(work, "cluster"), seen: map[kt.Hash]kt.Size{}}
-	d.run(0, "up", "--sequencers=1", "--cells=1", "--replicas=2", "--period=100ms", "--lease=500ms")
+	d.run(0, append([]string{"up", "--sequencers=1", "--cells=1", "--replicas=2", "--period=100ms", "--lease=500ms"}, flags...)...)
 	var accounts bytes.Buffer
 	for i := range drillAccounts {
 		fmt.Fprintf(&accounts, "{\"label\": \"account-%d\", \"value\": %q}\n", i, base64.StdEncoding.EncodeToString(fmt.Append(nil, "imported key ", i)))
@@ -125,6 +125,16 @@ func (d *recoveryDrill) backUp() {
 		return os.CopyFS(d.path("backup/"+node), os.DirFS(d.data(node)))
 	})
 	d.run(0, "up")
+}
+
+// restore stops the cluster, and gives some nodes their backups. What they had goes in the folder "replaced".
+func (d *recoveryDrill) restore(nodes ...string) {
+	d.run(0, "down")
+	d.must(os.Mkdir(d.path("replaced"), 0o700))
+	for _, node := range nodes {
+		d.must(os.Rename(d.data(node), d.path("replaced/"+node)))
+		d.must(os.CopyFS(d.data(node), os.DirFS(d.path("backup/"+node))))
+	}
 }
 
 // drillPhone is a device that owns one label. Its app restarts for every step, so all that it knows is saved.
@@ -285,11 +295,7 @@ func TestRecoverFromAHaltedLog(t *testing.T) {
 	d.run(0, "erase", "leaver")
 	d.says(1, "is working", "recover")
 
-	d.run(0, "down")
-	for _, node := range []string{"old-seq-1", "old-a-1", "old-a-2"} { // the witness knows better
-		d.must(os.RemoveAll(d.data(node)))
-		d.must(os.CopyFS(d.data(node), os.DirFS(d.path("backup/"+node))))
-	}
+	d.restore("old-seq-1", "old-a-1", "old-a-2") // the witness knows better
 	d.says(1, "has halted", "up")
 	d.says(1, "no sound copy", "recover", "--head=old=999999")
 	d.says(1, "no sound copy", "recover", "--head=old=2:"+strings.Repeat("ab", 32))
@@ -317,6 +323,40 @@ func (d *recoveryDrill) copyOfNew() string {
 	d.kill("new-a-2")
 	d.must(os.CopyFS(d.path("foreign"), os.DirFS(d.data("new-a-2"))))
 	return d.path("foreign")
+}
+
+func TestRecoverFromAFork(t *testing.T) {
+	d := startRecoveryDrill(t, "--audited")
+	d.backUp()
+	kept := d.phone("kept", "kim").update("1")
+	head := kept.lookUp("kim").Head
+	d.restore("old-seq-1", "old-a-1", "old-a-2", "old-witness-1")
+	d.run(0, "up")
+	clear(d.seen)
+	stray := d.phone("stray", "sue").update("1")
+	d.kill("old-")
+
+	args := []string{"recover"}
+	for _, node := range []string{"old-a-1", "old-a-2"} {
+		args = append(args, "--copy=old="+d.data(node), "--copy=old="+d.path("replaced/"+node))
+	}
+	d.says(1, "has forked", args...)
+	d.run(0, append(args, fmt.Sprintf("--head=old=%d:%x", head.Size, head.Root))...)
+	d.carryOn(kept.isTold("recovered"), stray.isTold("recovered", "lost", "reverted sue"))
+}
+
+// The new log has copies that are later than the chosen head, so even a phone that lost nothing compares.
+func TestRecoverAtAHeadFromBeforeTheMove(t *testing.T) {
+	d := startRecoveryDrill(t)
+	alice := d.phone("alice", "alice").update("1")
+	contact := d.phone("contact", "carol")
+	head := contact.lookUp("alice").Head
+	alice.update("2")
+	d.run(0, "migrate", "start")
+	d.run(0, "migrate", "wait")
+	d.kill("old-")
+	d.says(0, `"diverged":1,`, "recover", "--json", fmt.Sprint("--head=old=", head.Size))
+	d.carryOn(alice.isTold("recovered", "lost"), contact.isTold("recovered", "reverted alice").sees("alice", "2"))
 }
 
 func TestRecoverFromLostSequencersMidMove(t *testing.T) {
@@ -403,12 +443,8 @@ func TestRecoveryCarriesASealedLogsRecords(t *testing.T) {
 	d.destroy("new-seq")
 	d.run(0, "recover", "--to=log3")
 
-	d.run(0, "down")
+	d.restore("old-a-1", "old-a-2")
 	d.each("registrar", (*local.Cluster).Wipe)
-	for _, node := range []string{"old-a-1", "old-a-2"} {
-		d.must(os.RemoveAll(d.data(node)))
-		d.must(os.CopyFS(d.data(node), os.DirFS(d.path("backup/"+node))))
-	}
 	d.run(0, "up")
 	var unaware map[string]any
 	d.must(json.Unmarshal(d.bundle, &unaware))
@@ -470,7 +506,12 @@ func TestANoticeNeedsTheOfflineKeysOrTheApp(t *testing.T) {
 	d.run(0, trust...)
 	d.bundle = d.read(deploy.PublicFile)
 	alice := d.phone("alice", "alice").update("1")
-	d.destroy("old-seq")
+	d.must(os.Rename(d.path("local.toml"), d.path("hidden.toml"))) // so the command takes the nodes to be on other machines
+	d.says(1, "old-seq-1 is running", "recover", "--lost=old")
+	d.must(os.Rename(d.path("hidden.toml"), d.path("local.toml")))
+	d.kill("old-")
+	d.must(os.Rename(d.path("local.toml"), d.path("hidden.toml")))
+	defer os.Rename(d.path("hidden.toml"), d.path("local.toml")) //nolint:errcheck // for the nodes to be stopped
 
 	const notice = "recovery/new.notice"
 	d.says(3, "0 of the 2 signatures", "recover")
