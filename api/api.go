@@ -50,6 +50,9 @@ type Request struct {
 	// Nonce is text of at most MaxNonce bytes that no other update has. With it, a replica knows an
 	// update that the network has delivered twice, and answers that its values were saved.
 	Nonce string
+	// Anonymous asks a Transport to send the request so that the replica cannot tell whose it is: with no
+	// cookie, on a connection of its own, and through a relay if there is one. It has no token.
+	Anonymous bool
 	// Short lets a search or a batch be answered in the short form, without the hashes in Tops.
 	// Both are for a server, which learns them from the wire. A Transport ignores them.
 	Short bool

@@ -30,6 +30,7 @@ type HTTPRequest struct {
 	Header      map[string]string
 	Body        []byte
 	Idempotent  bool // it may be sent again if the connection had closed
+	Anonymous   bool // see Request.Anonymous
 }
 
 // HTTPResponse is what a Sender receives. Its caller closes Body.
@@ -76,7 +77,7 @@ func (t senderTransport) RoundTrip(ctx context.Context, url string, request *Req
 func (t senderTransport) exchange(ctx context.Context, url string, request *Request, progress func()) (*Reply, error) {
 	response, err := t.send(ctx, &HTTPRequest{
 		Method: "POST", URL: url + PathPrefix + string(request.Op), Header: t.header(request), Body: request.Body,
-		Idempotent: request.Op != OpUpdate,
+		Idempotent: request.Op != OpUpdate, Anonymous: request.Anonymous,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", url, err)

@@ -32,6 +32,7 @@ type HTTPOptions struct {
 
 // HTTPTransport is the Transport over HTTPS. It keeps connections open between requests, resumes
 // their TLS sessions once they have closed, follows no redirect, and is safe for concurrent use.
+// An anonymous request gets a connection and a session of its own, from the same network address.
 type HTTPTransport struct {
 	options HTTPOptions
 	pools   sync.Map // *http.Transport by URL
@@ -48,19 +49,23 @@ func NewHTTPTransport(o HTTPOptions) *HTTPTransport {
 func (t *HTTPTransport) pool(url string) *http.Transport {
 	pool, known := t.pools.Load(url)
 	if !known {
-		// Setting a dialler here would stop net/http from using a browser's fetch.
-		pool, _ = t.pools.LoadOrStore(url, &http.Transport{
-			TLSClientConfig: &tls.Config{
-				RootCAs: t.options.Roots, MinVersion: tls.VersionTLS13, ClientSessionCache: tls.NewLRUClientSessionCache(1),
-			},
-			TLSHandshakeTimeout: t.options.SlowTimeout,
-			MaxIdleConnsPerHost: 1024,
-			IdleConnTimeout:     4 * time.Minute, // less than a replica's
-			ReadBufferSize:      16 << 10,
-			DisableCompression:  true,
-		})
+		pool, _ = t.pools.LoadOrStore(url, t.newPool(tls.NewLRUClientSessionCache(1)))
 	}
 	return pool.(*http.Transport)
+}
+
+// newPool without sessions returns a transport that keeps nothing from one request to the next.
+func (t *HTTPTransport) newPool(sessions tls.ClientSessionCache) *http.Transport {
+	// Setting a dialler here would stop net/http from using a browser's fetch.
+	return &http.Transport{
+		TLSClientConfig:     &tls.Config{RootCAs: t.options.Roots, MinVersion: tls.VersionTLS13, ClientSessionCache: sessions},
+		TLSHandshakeTimeout: t.options.SlowTimeout,
+		DisableKeepAlives:   sessions == nil,
+		MaxIdleConnsPerHost: 1024,
+		IdleConnTimeout:     4 * time.Minute, // less than a replica's
+		ReadBufferSize:      16 << 10,
+		DisableCompression:  true,
+	}
 }
 
 // Close closes the connections that are idle. The transport can still be used.
@@ -72,7 +77,11 @@ func (t *HTTPTransport) Close() {
 
 // RoundTrip implements Transport.
 func (t *HTTPTransport) RoundTrip(ctx context.Context, url string, request *Request) (*Reply, error) {
-	over := senderTransport{senderOf(t.pool(url).RoundTrip), t.options.Plain, t.options.Timeout, t.options.SlowTimeout}
+	pool := t.pool(url)
+	if request.Anonymous {
+		pool = t.newPool(nil)
+	}
+	over := senderTransport{senderOf(pool.RoundTrip), t.options.Plain, t.options.Timeout, t.options.SlowTimeout}
 	return over.RoundTrip(ctx, url, request)
 }
 
