@@ -201,12 +201,12 @@ func TestRetryAfterIsFollowedWithJitter(t *testing.T) {
 		var waits []time.Duration
 		for range 8 {
 			p, sent := d.phone(), new(requests)
-			p.network = sent.over(0, func(string) error {
+			p.network = byAnonymity(sent.over(0, func(string) error {
 				if sent.count() <= 3 {
 					return &api.Error{Code: api.Overloaded, RetryAfter: hint}
 				}
 				return nil
-			})
+			}), d.serves)
 			p.monitor()
 			for i := range 3 {
 				waits = append(waits, sent.at[i+1].Sub(sent.at[i]))

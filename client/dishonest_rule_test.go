@@ -107,11 +107,14 @@ func (w *traceWorld) addPhone(name string) *tracePhone {
 		}
 	})
 	p.network = func(url string, request *api.Request, _ func() (*api.Reply, error)) (*api.Reply, error) {
+		log := int(url[0] - '0')
+		if request.Anonymous { // at worst, the operator can tell whose it is
+			return p.shown(log).RoundTrip(ctx, url, request)
+		}
 		if p.requests++; p.requests > callRequests {
 			w.endless = true
 			p.cancel()
 		}
-		log := int(url[0] - '0')
 		if _, met := p.metLate[log]; !met {
 			p.metLate[log] = w.unsealed[log]
 		}

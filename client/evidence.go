@@ -10,7 +10,14 @@ import (
 	"keyferry.example/keyferry/kt"
 )
 
-const evidenceMagic = "keyferry fork 1\n"
+const (
+	evidenceMagic = "keyferry fork 1\n"
+	// viewEvidenceMagic marks evidence whose first exhibit is a view, which earlier releases cannot check.
+	viewEvidenceMagic = "keyferry fork 2\n"
+
+	// opView marks an exhibit that is a view. It is no operation of a replica.
+	opView api.Op = "view"
+)
 
 // ErrEvidence reports bytes that do not prove a fork.
 var ErrEvidence = lasting(api.Invalid, "not evidence of a fork")
@@ -27,7 +34,8 @@ type Fork struct {
 // CheckEvidence checks the Evidence of a [MisbehaviorError]. It needs no network, clock or state.
 func CheckEvidence(encoded []byte) (Fork, error) {
 	var e evidence
-	if body, ok := bytes.CutPrefix(encoded, []byte(evidenceMagic)); !ok || wire.Parse(body, &e) != nil {
+	body := encoded[min(len(encoded), len(evidenceMagic)):]
+	if wire.Parse(body, &e) != nil || !bytes.HasPrefix(encoded, e.magic()) {
 		return Fork{}, fmt.Errorf("%w: it is damaged, or another kind of file", ErrEvidence)
 	}
 	fork, err := e.check()
@@ -43,17 +51,31 @@ type evidence struct {
 	exhibits      [2]exhibit
 }
 
-// exhibit commits a log to a root at some size. It is a head of that size, or a response to a client
-// with no view, whose own head covers the root. A consistency proof follows the head it refutes.
+// exhibit commits a log to a root at some size. It is a head of that size, a head with the full subtrees
+// that it signs, or a response to a client with no view, whose own head covers the root. A consistency
+// proof follows the head it refutes.
 type exhibit struct {
 	head     kt.SignedRoot
 	op       api.Op // empty for a head
 	response []byte
+	subtrees []kt.Hash
+}
+
+func viewExhibit(view *kt.View) exhibit {
+	return exhibit{op: opView, head: view.Head(), subtrees: view.Subtrees().Heads}
+}
+
+func (e *evidence) magic() []byte {
+	if e.exhibits[0].op == opView {
+		return []byte(viewEvidenceMagic)
+	}
+	return []byte(evidenceMagic)
 }
 
 func (e *endpoint) forked(size kt.Size, a, b exhibit) *MisbehaviorError {
 	lie := e.lied(LieFork, nil, fmt.Sprintf("it has two roots at size %d", size))
-	lie.Evidence = wire.Append([]byte(evidenceMagic), &evidence{e.config.Encode(), size, [2]exhibit{a, b}})
+	proof := &evidence{e.config.Encode(), size, [2]exhibit{a, b}}
+	lie.Evidence = wire.Append(proof.magic(), proof)
 	return lie
 }
 
@@ -79,6 +101,11 @@ func (e *evidence) root(verifier *kt.Verifier, x exhibit) (kt.Hash, error) {
 		if x.head.Size == size {
 			return x.head.Root, verifier.Config().VerifyHead(x.head)
 		}
+	case opView:
+		subtrees := kt.LogFrontier{Size: x.head.Size, Heads: x.subtrees}
+		if root, ok := subtrees.RootAt(size); ok && subtrees.Root() == x.head.Root {
+			return root, verifier.Config().VerifyHead(x.head)
+		}
 	case api.OpConsistency:
 		_, err := verifier.Consistency(kt.Basis{AnyAge: true}, e.exhibits[0].head, x.response)
 		if fork, ok := errors.AsType[*kt.ForkError](err); ok && fork.Size == size {
@@ -100,10 +127,15 @@ func (e *evidence) Code(c *wire.Codec) {
 	c.Require(e.size > 0)
 	for i := range e.exhibits {
 		x := &e.exhibits[i]
-		if wire.String(c, &x.op); x.op != "" {
-			c.Bytes(&x.response)
-		} else {
+		wire.String(c, &x.op)
+		switch x.op {
+		case "":
 			codeHead(c, &x.head)
+		case opView:
+			codeHead(c, &x.head)
+			wire.Slice(c, &x.subtrees, func(subtree *kt.Hash, c *wire.Codec) { c.Fixed(subtree[:]) })
+		default:
+			c.Bytes(&x.response)
 		}
 	}
 }

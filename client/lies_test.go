@@ -119,8 +119,8 @@ func TestLogThatWillNotExplainAVersionIsCaught(t *testing.T) {
 func tamper(edit func(*api.Request, *api.BatchResult)) network {
 	return func(_ string, request *api.Request, deliver func() (*api.Reply, error)) (*api.Reply, error) {
 		reply, err := deliver()
-		if err != nil {
-			return nil, err
+		if err != nil || request.Anonymous { // whose damage is never an alarm, and has tests of its own
+			return reply, err
 		}
 		if request.Op != api.OpBatch {
 			result := api.BatchResult{Reply: *reply}
@@ -410,7 +410,7 @@ func TestFailedCheckChangesNothing(t *testing.T) {
 				}
 			})
 			p.network = func(url string, request *api.Request, deliver func() (*api.Reply, error)) (*api.Reply, error) {
-				if before != nil {
+				if request.Anonymous || before != nil { // a comparison would change the state by itself
 					return nil, api.Errorf(api.Forbidden, "no more")
 				}
 				return damage(url, request, deliver)

@@ -108,6 +108,11 @@ type logState struct {
 	// showed its tombstone. It is too late to tell whether others were shown an absence in between.
 	copyUnchecked bool
 
+	// compared is the size up to which view is known to be what a stranger is shown.
+	compared kt.Size
+	// uncompared is why the last comparison could not be made. It is not saved.
+	uncompared error
+
 	// unsealed is the greatest size at which the log is proven to have no seal. It is not saved.
 	unsealed kt.Size
 	// replayed says that a closing auditor has signed the final head. It is not saved.

@@ -15,6 +15,9 @@ import (
 // follows its labels through any moves, and closes the logs that are sealed. Call it about once
 // a monitoring window, and whenever the app wakes.
 //
+// Once for each new distinguished head, it also looks for a fork, by comparing that head with the one that
+// an anonymous request is shown. If it cannot, it still succeeds: see [LogReport.Uncompared].
+//
 // Progress is saved after each round trip, so after any failure the next call goes on from there.
 // The report is valid even with an error. An alarm in it is also returned as the error, until
 // it is acknowledged.
@@ -44,8 +47,9 @@ func (c *Client) monitor(ctx context.Context) (Report, error) {
 // monitorLogs goes on after a log that fails, which must not keep the device from watching later ones.
 func (c *Client) monitorLogs(ctx context.Context) (owned []Answer, err error) {
 	for log := 0; log < len(c.Logs()) && ctx.Err() == nil; log++ {
+		comparison := c.startComparison(ctx, log)
 		answers, failure := c.monitorLog(ctx, log)
-		owned, err = append(owned, answers...), worse(err, failure)
+		owned, err = append(owned, answers...), worse(err, worse(comparison.finish(ctx), failure))
 	}
 	return owned, worse(err, ctx.Err())
 }

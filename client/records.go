@@ -132,6 +132,9 @@ func (r *logRecord) Code(c *wire.Codec) {
 	for _, flag := range []*bool{&l.announced, &l.sealJudged, &l.receiptJudged, &l.orderJudged, &l.copyUnchecked} {
 		c.Bool(flag)
 	}
+	if !firstFormatEnds(c) {
+		wire.Uint(c, &l.compared)
+	}
 }
 
 // firstFormatEnds reports a record that was written before the fields that follow existed.
@@ -198,6 +201,9 @@ func (n *notice) Code(c *wire.Codec) {
 	wire.String(c, &n.Lie)
 	if !firstFormatEnds(c) {
 		wire.String(c, &n.Caveat)
+	}
+	if n.Lie == LieFork {
+		c.Bytes(&n.Evidence)
 	}
 }
 

@@ -32,6 +32,12 @@ type LogReport struct {
 	// Unconfirmed says that the device has no proof that other phones were shown this log's move.
 	// See [CaveatSeal].
 	Unconfirmed bool
+	// Compared is the size up to which Monitor has found this device's history to be the one that an
+	// anonymous request is shown. It stays zero in a log whose auditor the app trusts.
+	Compared kt.Size
+	// Uncompared is why Monitor's last comparison could not be made, or nil. It is no alarm, but a log
+	// could hide a fork behind it, so warn the user if it lasts for several windows.
+	Uncompared error
 }
 
 // History says how much of a log's history a device has checked.
@@ -68,9 +74,14 @@ type Change struct {
 	// Lie is set if the change is one that no honest log makes, whoever asks. It is an alarm.
 	Lie    Lie
 	Caveat Caveat
+	// Evidence is set for a fork. See [Change.OfLog] and [CheckEvidence].
+	Evidence []byte
 }
 
 func (c Change) alarm() error {
+	if c.OfLog() {
+		return &MisbehaviorError{Log: c.Log, Lie: c.Lie, Detail: "an anonymous request was shown another history", Evidence: c.Evidence}
+	}
 	return c.Log.lied(c.Lie, c.Label, fmt.Sprintf("at version %d of a label", c.Version))
 }
 
@@ -89,7 +100,7 @@ func (c *Client) notify(change Change) {
 // alarmFor returns the first alarm about a label that has not been acknowledged.
 func (c *Client) alarmFor(label []byte) error {
 	for _, n := range c.notices {
-		if n.Lie != "" && bytes.Equal(n.Label, label) {
+		if n.Lie != "" && !n.OfLog() && bytes.Equal(n.Label, label) {
 			return n.alarm()
 		}
 	}
@@ -102,7 +113,7 @@ func (c *Client) Logs() []LogReport {
 	defer c.mu.Unlock()
 	logs := make([]LogReport, len(c.logs))
 	for i, l := range c.logs {
-		logs[i] = LogReport{l.head(), l.history, l.unconfirmed()}
+		logs[i] = LogReport{l.head(), l.history, l.unconfirmed(), l.compared, l.uncompared}
 	}
 	return logs
 }

@@ -164,7 +164,7 @@ func (t testified) rootAt(size kt.Size) (kt.Hash, bool) {
 			return head.Root, true
 		}
 	}
-	return kt.Hash{}, false
+	return t.view.Subtrees().RootAt(size)
 }
 
 func (t *testimony) Code(c *wire.Codec) {

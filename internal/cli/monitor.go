@@ -60,6 +60,8 @@ type watchedLog struct {
 	Sealed      bool         `json:"sealed"`
 	History     string       `json:"history"`
 	Unconfirmed bool         `json:"unconfirmed,omitempty"`
+	Compared    kt.Size      `json:"compared"`
+	Uncompared  string       `json:"uncompared,omitempty"`
 }
 
 type caveat struct {
@@ -80,7 +82,11 @@ type ownedValue struct {
 func (h handset) summarise(report client.Report) *monitorJSON {
 	r := &monitorJSON{Owned: []ownedValue{}, Changes: []ownedValue{}}
 	for _, l := range report.Logs {
-		r.Logs = append(r.Logs, watchedLog{h.logName(l.Log), l.Size, l.Timestamp, l.Sealed, l.History.String(), l.Unconfirmed})
+		watched := watchedLog{h.logName(l.Log), l.Size, l.Timestamp, l.Sealed, l.History.String(), l.Unconfirmed, l.Compared, ""}
+		if l.Uncompared != nil {
+			watched.Uncompared = l.Uncompared.Error()
+		}
+		r.Logs = append(r.Logs, watched)
 	}
 	for _, v := range report.Owned {
 		if v.Found || v.Erased {
@@ -88,6 +94,9 @@ func (h handset) summarise(report client.Report) *monitorJSON {
 		}
 	}
 	for _, v := range report.Changes {
+		if v.OfLog() { // the error tells of it
+			continue
+		}
 		if v.Caveat != "" {
 			r.Caveats = append(r.Caveats, caveat{h.logName(v.Log), v.Caveat, v.Label})
 			continue
@@ -104,6 +113,9 @@ func (r *monitorJSON) String() string {
 			fmt.Fprintf(&text, "The %s log is sealed at head %d: %s.\n", l.Log, l.TreeSize, l.History)
 		} else {
 			fmt.Fprintf(&text, "The %s log is checked up to head %d, signed %v ago.\n", l.Log, l.TreeSize, age(l.Timestamp))
+		}
+		if l.Uncompared != "" {
+			fmt.Fprintf(&text, "The %s log could not be checked for a fork this time: %s\n", l.Log, l.Uncompared)
 		}
 	}
 	for _, c := range r.Caveats {

@@ -1,0 +1,216 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/loadtest"
+	"keyferry.example/keyferry/kt"
+)
+
+// A log can keep two phones on two branches only while it can tell them apart. So once for each new
+// distinguished head, Monitor asks for the log's distinguished heads as a stranger would, and compares them
+// with the device's view. The view commits the log to its root at each frontier entry, so the comparison
+// and its evidence usually need no further help from the log.
+
+var errOlderHead = api.Errorf(api.Behind, "an anonymous request was answered at an older head than the one to compare")
+
+// comparison is the search for a fork in one log, during one call to Monitor.
+type comparison struct {
+	c   *Client
+	log *endpoint
+
+	stranger *delivery
+	done     chan struct{} // closed once the first request has ended; nil until that is sent
+	// The outcome of the latest request.
+	response []byte
+	theirs   testified
+	err      error
+}
+
+// startComparison sends the anonymous request at once if it is likely to be needed, so that it travels
+// beside the log's other monitoring.
+func (c *Client) startComparison(ctx context.Context, log int) *comparison {
+	l, _ := c.snapshot(log)
+	m := &comparison{c: c, log: l.endpoint}
+	if l.comparable() && (l.view == nil || l.compared < l.toCompare() || c.expectsDistinguished(&l)) {
+		m.start(ctx)
+	}
+	return m
+}
+
+// comparable is false for an audited log, whose auditor signs only one branch.
+func (l *logState) comparable() bool { return l.history == HistoryOpen && !l.retired && !l.audited }
+
+// toCompare returns the size of the view's last distinguished head. None follows a final head, so that counts as one.
+func (l *logState) toCompare() kt.Size {
+	if l.final != nil {
+		return l.view.Size()
+	}
+	if last := l.verifier.RightmostDistinguished(l.view); last.Set {
+		return last.Value.Size()
+	}
+	return 0
+}
+
+func (c *Client) expectsDistinguished(l *logState) bool {
+	_, due := l.verifier.NextDistinguished(l.view)
+	return l.final == nil && kt.Timestamp(c.options.Runtime.Now().UnixMilli()) >= due
+}
+
+func (m *comparison) start(ctx context.Context) {
+	m.stranger, m.done = m.c.asStranger(m.log), make(chan struct{})
+	m.c.options.Runtime.Go(func() {
+		defer close(m.done)
+		m.fetch(ctx)
+	})
+}
+
+// asStranger returns the delivery of a new device. It does not prefer this device's usual replica, and
+// what goes wrong on its way is not held against any replica.
+func (c *Client) asStranger(log *endpoint) *delivery {
+	f := &family{options: c.options, first: &endpoint{Log: log.Log, config: log.config, urls: log.urls}}
+	f.options.Edge = new(loadtest.Edge)
+	return f.newClient(nil).newDelivery(f.first, effortBatch, nil)
+}
+
+// fetch sends the same bytes as every other device does.
+func (m *comparison) fetch(ctx context.Context) {
+	request := &api.Request{Op: api.OpDistinguished, Body: kt.DistinguishedRequest{}.Encode(), Anonymous: true}
+	for m.err = nil; m.err == nil; m.err = m.stranger.retry(ctx, errGarbled) {
+		var reply *api.Reply
+		if reply, m.err = m.stranger.send(ctx, request); m.err != nil {
+			return
+		}
+		theirs, err := readTestimony(m.log.verifier, reply.Body)
+		if err == nil {
+			m.response, m.theirs = reply.Body, theirs
+			return
+		}
+	}
+}
+
+// finish compares the view that monitoring has left. It fails only for a lie that the log has signed.
+func (m *comparison) finish(ctx context.Context) error {
+	l, _ := m.c.snapshot(m.log.Index)
+	due := l.endpoint == m.log && l.comparable() && l.view != nil && l.compared < l.toCompare()
+	if m.done == nil && !due {
+		return nil
+	}
+	if m.done == nil {
+		m.start(ctx)
+	}
+	if err := pause(ctx, m.c.options.Runtime, m.done, forever); err != nil || !due {
+		return err
+	}
+	size, err := m.compare(ctx, &l)
+	return m.c.noteComparison(ctx, m.log, size, err)
+}
+
+// compare returns the size up to which the view is proven to be the stranger's. It asks again for as long as
+// the answer comes from a replica that lags.
+func (m *comparison) compare(ctx context.Context, l *logState) (kt.Size, error) {
+	m.stranger.prolong() // its time ran while the log was monitored
+	for m.err == nil {
+		size, err := l.agreement(m.theirs, m.response)
+		if err != nil || size >= l.toCompare() {
+			return size, err
+		}
+		head := m.theirs.view.Head()
+		if size < head.Size {
+			err = m.link(ctx, l, head)
+		}
+		if err != nil {
+			return 0, err
+		}
+		if head.Size >= l.toCompare() {
+			return min(head.Size, l.view.Size()), nil
+		}
+		if m.err = m.stranger.retry(ctx, errOlderHead); m.err == nil {
+			m.fetch(ctx)
+		}
+	}
+	return 0, m.err
+}
+
+// agreement returns the greatest size at which the view and a response both have a root. If the two differ, it
+// returns the evidence.
+func (l *logState) agreement(theirs testified, response []byte) (kt.Size, error) {
+	ours := l.view.Subtrees()
+	for _, entry := range slices.Backward(kt.Frontier(ours.Size)) {
+		size := entry.Size()
+		theirRoot, shared := theirs.rootAt(size)
+		if !shared {
+			continue
+		}
+		if ourRoot, _ := ours.RootAt(size); ourRoot != theirRoot {
+			return 0, l.forked(size, viewExhibit(l.view), exhibit{op: api.OpDistinguished, response: response})
+		}
+		return size, nil
+	}
+	return 0, nil
+}
+
+// link has the log prove the stranger's head consistent with the view, when the two share no recent root.
+// The log has signed that head already, so it no longer matters that it learns who asked.
+func (m *comparison) link(ctx context.Context, l *logState, head kt.SignedRoot) error {
+	err := l.contradicts(head)
+	if err == nil {
+		linked := false
+		err = m.c.work(during(ctx, effortBatch), l.Index, effortBatch, func(r *round) error {
+			if !linked {
+				r.askHead()
+				r.askLink(head, func() { linked = true })
+				r.reviews = append(r.reviews, func() error { r.view = nil; return nil }) // monitoring has not covered it
+			}
+			return nil
+		})
+	}
+	if err == nil || head.Size <= l.view.Size() {
+		return err
+	}
+	// The shorter branch of a fork can only refuse, but the longer one may answer.
+	own := l.view.Head()
+	request := &api.Request{Op: api.OpConsistency, Body: kt.ConsistencyRequest{Size: own.Size}.Encode(), Anonymous: true}
+	reply, failure := m.c.asStranger(m.log).send(ctx, request)
+	if failure == nil {
+		_, failure = l.verifier.Consistency(kt.Basis{AnyAge: true}, own, reply.Body)
+	}
+	if errors.As(failure, new(*kt.ForkError)) {
+		return l.forked(own.Size, exhibit{head: own}, exhibit{op: api.OpConsistency, response: reply.Body})
+	}
+	return err
+}
+
+// noteComparison records an outcome. An alarm is saved with its evidence, since the log may never show
+// the other branch again.
+func (c *Client) noteComparison(ctx context.Context, log *endpoint, size kt.Size, outcome error) (alarm error) {
+	c.mu.Lock()
+	if l := c.find(log.ID); l != nil {
+		l.compared, l.uncompared = max(l.compared, size), nil
+		c.touchLog(l)
+		switch lie, lied := errors.AsType[*MisbehaviorError](outcome); {
+		case lied && (lie.Lie == LieFork || lie.Lie == LieFinalHead):
+			alarm = lie
+			c.notifyOnce(Change{Log: l.Log, Lie: lie.Lie, Evidence: lie.Evidence})
+		case lied: // it rests on unsigned bytes
+			l.uncompared = api.Errorf(api.Unavailable, "no proof linked the two heads: %s", lie.Detail)
+		default:
+			l.uncompared = outcome
+		}
+	}
+	c.mu.Unlock()
+	return worse(alarm, c.flush(ctx))
+}
+
+// notifyOnce reports a lie about a whole log, unless the same report is waiting to be acknowledged.
+func (c *Client) notifyOnce(change Change) {
+	if !slices.ContainsFunc(c.notices, func(n notice) bool { return n.Log == change.Log && n.Lie == change.Lie }) {
+		c.notify(change)
+	}
+}
+
+// OfLog reports whether a change is an alarm about a log's heads, and so has no label, version or value.
+func (c Change) OfLog() bool { return c.Lie == LieFork || c.Lie == LieFinalHead }
