@@ -116,6 +116,7 @@ func (a *account) drop(log int) {
 // log comes back, unless the device had yet to start from anything that the log showed.
 func (a *account) past(log int) *account {
 	a = a.clone()
+	a.skipLeaps(log)
 	a.home().copy = copySkipped
 	a.leave(chain.Tombstone{}, copyPossible)
 	if !a.settled {

@@ -29,7 +29,7 @@ func drawTrace(seed uint64, honest bool) []traceMove {
 		signUp = r.IntN(len(moves) + 1)
 	}
 	// Until the heads from before the sign-up are stale, no answer can be called false.
-	return slices.Insert(moves, signUp, traceMove{kind: updateMove}, traceMove{kind: waitMove, variant: shortestWait})
+	return r.leap(slices.Insert(moves, signUp, traceMove{kind: updateMove}, traceMove{kind: waitMove, variant: shortestWait}))
 }
 
 func (r traceDraw) oneIn(n int) bool { return r.IntN(n) == 0 }

@@ -51,6 +51,8 @@ type traceWorld struct {
 	enrolment  *acceptance
 	deceptions []acceptance
 
+	flooded map[floodedVersion]bool
+
 	alarm   error
 	endless bool
 	told    []string
@@ -294,6 +296,9 @@ func (w *traceWorld) monitor(m traceMove) string {
 				continue
 			}
 			value := describeValue(change.Value, change.Erased)
+			if value == floodValue && w.flooded[floodedVersion{change.Log.Index, change.Version}] {
+				continue // it has been known since the flood, and only for as long as it was current
+			}
 			w.ownerLearns(value)
 			outcome = append(outcome, "told of "+value)
 		}

@@ -77,6 +77,17 @@ func (d *draft) missLeaps(log int) {
 	}
 }
 
+// skipLeaps ends the leaps in a log that is gone. The last value that one saved is what the copy should be,
+// and not the older one at which the ownership stopped.
+func (a *account) skipLeaps(log int) {
+	for _, l := range a.leaps {
+		if l.at.log == log && l.saved() {
+			a.value, a.content = l.value, contentValue
+		}
+	}
+	a.leaps = slices.DeleteFunc(a.leaps, func(l leap) bool { return l.at.log == log })
+}
+
 // withholdsLeap reports whether a search lacks a version that an earlier head was shown to hold.
 func (d *draft) withholdsLeap(found *kt.Found) bool {
 	return slices.ContainsFunc(d.leaps, func(l leap) bool {

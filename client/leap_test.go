@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -141,4 +142,73 @@ func TestAnEarlierVersionWithALeapsValueIsStillNews(t *testing.T) {
 		p.update("alice", missed[50])
 		p.monitor(slices.Clone(missed)...)
 	})
+}
+
+// The ownership is still before the leap when the log goes, so it is the leap's value that the copy must have.
+func TestALeapIsRememberedPastARetirement(t *testing.T) {
+	for _, honest := range []bool{true, false} {
+		t.Run(fmt.Sprint("honest ", honest), func(t *testing.T) {
+			run(t, func(t *testing.T, d *directory) {
+				p, _ := behind(t, d)
+				p.update("alice", "revoked")
+				ended, cancel := context.WithCancel(ctx)
+				cancel()
+				report, _ := p.Monitor(ended) // the versions that it read before it leapt
+				news, copied := valuesOf(report), "revoked"
+				if !honest {
+					copied = news[len(news)-1]
+					news = append(news, copied)
+				}
+				d.declare()
+				d.moveAs("alice", user(copied))
+				d.finish()
+				d.retire(0)
+				p.restart()
+				p.monitor(news...)
+			})
+		})
+	}
+}
+
+func TestALeapLeftOpenInARetiredLogStopsNoUpdate(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		p, _ := behind(t, d)
+		p.loseReplies(1000, false)
+		if err := second(p.Update(ctx, []byte("alice"), []byte("revoked"))); !errors.Is(err, client.ErrOutcomeUnknown) {
+			t.Fatalf("got %v", err)
+		}
+		p.network = nil
+		d.migrate()
+		d.retire(0)
+		flood(d, 100)
+		saved, err := p.Replace(ctx, p.expect("alice", "thief 99", 1), []byte("revoked"))
+		check(t, err)
+		expectAnswer(t, saved, "revoked", 1)
+	})
+}
+
+func TestALeapThatIsTakenBackIsAnAlarm(t *testing.T) {
+	lies := map[string]func(*directory){
+		"dropped":            func(d *directory) { d.logs[0].retract("alice") },
+		"replaced":           func(d *directory) { d.logs[0].retract("alice"); d.set("alice", "forged") },
+		"left out of a move": func(d *directory) { d.logs[0].retract("alice"); d.migrate() },
+		"added again later": func(d *directory) {
+			d.logs[0].retract("alice")
+			d.sleep(20)
+			d.set("alice", "revoked")
+		},
+	}
+	for name, takeBack := range lies {
+		t.Run(name, func(t *testing.T) {
+			run(t, func(t *testing.T, d *directory) {
+				p, _ := behind(t, d)
+				d.logs[0].padTo(130) // so that the leap's entry is not distinguished
+				p.update("alice", "revoked")
+				takeBack(d)
+				d.sleep(20)
+				p.restart()
+				p.alarmed(caught...)
+			})
+		})
+	}
 }
