@@ -98,3 +98,18 @@ func BenchmarkDevice(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkWeek wakes a phone after a week, in a log that is 18 months old.
+func BenchmarkWeek(b *testing.B) {
+	d := crowded(b)
+	d.pass(540*day, 100_000)
+	sleeper := d.phone()
+	sleeper.own("alice")
+	sleeper.monitor()
+	d.pass(window, 1300)
+	for b.Loop() {
+		d.cost(func() { check(b, second(sleeper.Clone().Monitor(ctx))) })
+	}
+	b.ReportMetric(float64(d.trips), "trips")
+	b.ReportMetric(float64(d.bytes)/1000, "kB")
+}
