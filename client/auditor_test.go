@@ -130,6 +130,9 @@ func TestASleeperClosesOnTheWordOfTheAuditorThatItsAppNames(t *testing.T) {
 				}
 				monitored := false
 				p.network = func(url string, request *api.Request, deliver func() (*api.Reply, error)) (*api.Reply, error) {
+					if request.Anonymous {
+						return deliver()
+					}
 					batch, _ := api.ParseBatch(request.Body)
 					monitored = monitored || slices.ContainsFunc(append(batch, *request), func(q api.Request) bool {
 						return url[0] == '0' && q.Op == api.OpContactMonitor && bytes.Contains(q.Body, []byte("bob"))

@@ -38,7 +38,10 @@ func TestAnyCallFinishesAClosingThatStoppedWithinAWindow(t *testing.T) {
 	run(t, func(t *testing.T, d *directory) {
 		sleeper, values := busySleeper(d, 400)
 		allowed := 2 // the seal, and one page
-		sleeper.network = func(_ string, _ *api.Request, send func() (*api.Reply, error)) (*api.Reply, error) {
+		sleeper.network = func(_ string, request *api.Request, send func() (*api.Reply, error)) (*api.Reply, error) {
+			if request.Anonymous {
+				return send()
+			}
 			if allowed--; allowed < 0 {
 				return nil, api.Errorf(api.Forbidden, "cut off")
 			}

@@ -151,8 +151,10 @@ func TestAComparisonThatCannotBeMadeIsVisibleAndNoAlarm(t *testing.T) {
 				if l := report.Logs[0]; l.Uncompared == nil || l.Compared != before {
 					t.Fatalf("got %+v", l)
 				}
-				owner.d, owner.network = d, nil
-				if l := owner.monitor().Logs[0]; l.Uncompared != nil || l.Compared <= before {
+				later := d.phone()
+				later.disk = owner.disk
+				later.restart()
+				if l := later.monitor().Logs[0]; l.Uncompared != nil || l.Compared <= before {
 					t.Fatalf("afterwards: %+v", l)
 				}
 			})

@@ -193,7 +193,10 @@ func TestUpdateTakesOverFromAnInterruptedClosing(t *testing.T) {
 		d.migrate()
 		check(t, second(sleeper.Refresh(ctx, 0)))
 		left := 0
-		sleeper.network = func(_ string, _ *api.Request, send func() (*api.Reply, error)) (*api.Reply, error) {
+		sleeper.network = func(_ string, request *api.Request, send func() (*api.Reply, error)) (*api.Reply, error) {
+			if request.Anonymous {
+				return send()
+			}
 			if left--; left == -1 {
 				return nil, api.Errorf(api.Forbidden, "cut off")
 			}
