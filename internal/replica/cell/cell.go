@@ -53,9 +53,9 @@ func New(env *role.Env, locator *Locator, local Local, budget int64) *Cell {
 // Peers returns how quick each peer has lately been.
 func (c *Cell) Peers() *rpc.Peers { return c.peers }
 
-// each runs a peer's jobs on some tasks. Those of its monitoring wait for processors that lookups leave idle.
+// each runs a peer's jobs on some tasks. Those that read the past wait for processors that lookups leave idle.
 func (c *Cell) each(ctx context.Context, lane Lane, jobs, tasks int, job func(int, *admission.Turn) error) error {
-	if lane != Background {
+	if !lane.ReadsPast() {
 		return host.Each(c.env.Host, jobs, tasks, func(i int) error { return job(i, nil) })
 	}
 	return c.env.Scheduler.Each(ctx, admission.Peer, jobs, job)

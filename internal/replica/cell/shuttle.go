@@ -20,13 +20,19 @@ type Lane int
 const (
 	Urgent Lane = iota
 	Bulk
-	Background // monitoring, which often waits for the disk, and is costly to do again in another cell
+	Owner      // an owner's catching up, for which a user waits
+	Background // monitoring
 )
+
+// ReadsPast reports whether a lane's work often waits for the disk. It is then costly to do again in
+// another cell, and a peer does it in turns, or a backlog of it would keep the peer from applying epochs.
+func (l Lane) ReadsPast() bool { return l >= Owner }
 
 // patience gives up on a mate soon enough that a lookup outlasts its death by under 100 ms.
 var patience = [...]Patience{
 	Urgent:     {75 * time.Millisecond, 250 * time.Millisecond, 600 * time.Millisecond},
 	Bulk:       {300 * time.Millisecond, time.Second, 2 * time.Second},
+	Owner:      {3 * time.Second, 3 * time.Second, 4 * time.Second},
 	Background: {3 * time.Second, 3 * time.Second, 4 * time.Second},
 }
 
@@ -53,8 +59,8 @@ func (c *Cell) shuttle(to route) *shuttle {
 const (
 	beatPerMate = time.Millisecond
 	longestBeat = 8 * time.Millisecond
-	// Where lookup servers answer the syncs, bulk work is owners' catching up, which can wait this many beats.
-	bulkBeats = 5
+	// Work that reads the past takes long anyway, so its calls wait this many beats for company.
+	pastBeats = 4
 )
 
 // rest allows a shuttle one call in each beat. An idle one leaves at once. Busy ones all leave
@@ -62,8 +68,8 @@ const (
 func (c *Cell) rest(lane Lane, took time.Duration) time.Duration {
 	mates := max(len(c.Place().Own().Replicas)-1, 1)
 	beat := min(time.Duration(mates)*beatPerMate, longestBeat)
-	if lane != Urgent && len(c.Place().Log.Lookups) > 0 {
-		beat *= bulkBeats
+	if lane.ReadsPast() {
+		beat *= pastBeats
 	}
 	left := c.env.Host.Uptime() - took
 	return beat - left%beat - took
@@ -75,7 +81,7 @@ func (c *Cell) method(to route) (rpc.Method[blobs, blobs], func(context.Context,
 	if to.tops {
 		call, serve = rootsCall, c.serveRoots
 	}
-	if to.lane == Background {
+	if to.lane.ReadsPast() {
 		call.Name += "-background"
 	}
 	return call, func(ctx context.Context, asked *blobs) (*blobs, error) { return serve(ctx, to.lane, asked) }

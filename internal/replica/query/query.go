@@ -128,12 +128,24 @@ func (q *Query) AsksCurrent() bool {
 // Monitors reports whether the query is work that nobody waits for, and that may be shed.
 func (q *Query) Monitors() bool { return q.Op.Monitors() }
 
+// BatchLane returns the quickest lane in which the query may go as part of a batch.
+func (q *Query) BatchLane() cell.Lane {
+	switch {
+	case q.Monitors():
+		return cell.Background
+	case q.Op == api.OpOwnerInit, q.Op == api.OpUpdate:
+		return cell.Owner
+	default:
+		return cell.Bulk
+	}
+}
+
 // Class returns the query's place in the server's order of work.
 func (q *Query) Class() admission.Class {
 	switch {
 	case q.Lane == cell.Background, q.Op == api.OpDistinguished:
 		return admission.Monitor
-	case q.Lane == cell.Bulk, q.Closing:
+	case q.Lane != cell.Urgent, q.Closing:
 		return admission.Sync
 	case q.Op == api.OpSearch:
 		return admission.Lookup

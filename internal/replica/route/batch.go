@@ -43,8 +43,8 @@ type batch struct {
 	ticket  *admission.Ticket
 	// refusal is the first for lack of processors or memory. The queries that are left share it.
 	refusal atomic.Pointer[api.Error]
-	// monitors says that some query does. The whole batch then goes after those that someone is waiting for.
-	monitors bool
+	// lane is that of its slowest query.
+	lane cell.Lane
 }
 
 func (r *Router) answerBatch(ctx context.Context, question *protocol.Question, grant *query.Grant, out []byte) (api.Reply, error) {
@@ -97,17 +97,14 @@ func (b *batch) parseAll(whole *api.Request, grant *query.Grant) (valid []int, e
 		case b.queries[i].Writes():
 			b.results[i].Err = api.Errorf(api.Invalid, "an update in a batch cannot have values")
 		default:
-			valid, b.monitors = append(valid, i), b.monitors || b.queries[i].Monitors()
+			valid, b.lane = append(valid, i), max(b.lane, b.queries[i].BatchLane())
 		}
 	}
 	if slices.ContainsFunc(b.queries, func(q *query.Query) bool { return q.Unlisted }) {
 		b.pin.Request.Short = false
 	}
 	for _, q := range b.queries {
-		q.Lane, q.Short = cell.Bulk, b.pin.Request.Short
-		if b.monitors {
-			q.Lane = cell.Background
-		}
+		q.Lane, q.Short = b.lane, b.pin.Request.Short
 	}
 	return valid, nil
 }
@@ -161,7 +158,7 @@ func (b *batch) unleased(i int) bool {
 // answerAll answers the queries that this server holds, while it sends each other holder its own in one call.
 func (b *batch) answerAll(ctx context.Context, valid []int) error {
 	patience := batchPatience
-	if b.monitors {
+	if b.lane.ReadsPast() {
 		patience = monitorPatience
 	}
 	var own, others []int

@@ -11,7 +11,8 @@ import (
 func TestABatchThatMonitorsKeepsOutOfTheLaneOfSyncs(t *testing.T) {
 	search := api.Request{Op: api.OpSearch, Body: kt.SearchRequest{}.Encode()}
 	recap := api.Request{Op: api.OpOwnerRecap, Body: kt.UpdateRequest{}.Encode()}
-	for want, requests := range map[cell.Lane][]api.Request{cell.Bulk: {search, search}, cell.Background: {search, recap}} {
+	own := api.Request{Op: api.OpOwnerInit, Body: kt.OwnerInitRequest{Label: []byte("a")}.Encode()}
+	for want, requests := range map[cell.Lane][]api.Request{cell.Bulk: {search, search}, cell.Owner: {search, own}, cell.Background: {own, recap}} {
 		b := &batch{Router: new(Router)}
 		if _, err := b.parseAll(&api.Request{Body: api.EncodeBatch(requests)}, nil); err != nil {
 			t.Fatal(err)
