@@ -511,7 +511,7 @@ func TestANoticeNeedsTheOfflineKeysOrTheApp(t *testing.T) {
 	d.must(os.Rename(d.path("hidden.toml"), d.path("local.toml")))
 	d.kill("old-")
 	d.must(os.Rename(d.path("local.toml"), d.path("hidden.toml")))
-	defer os.Rename(d.path("hidden.toml"), d.path("local.toml")) //nolint:errcheck // for the nodes to be stopped
+	defer os.Rename(d.path("hidden.toml"), d.path("local.toml")) // for the nodes to be stopped
 
 	const notice = "recovery/new.notice"
 	d.says(3, "0 of the 2 signatures", "recover")
