@@ -30,6 +30,8 @@ type bundleFile struct {
 		ClosingAuditor []byte `json:"closing_auditor"`
 	}
 	Registrar, Archive, Authorities string
+	AddressKey                      []byte `json:"address_key"`
+	Revision                        uint64
 	Recovery                        struct {
 		chain.RecoveryKeys
 		Notice []byte
@@ -93,5 +95,6 @@ func (f *bundleFile) options() Options {
 	return Options{
 		RecoveryKeys: f.Recovery.RecoveryKeys, Notice: f.Recovery.Notice,
 		Configuration: *f.first, Auditors: auditors, ClosingAuditors: closingAuditors, URLs: f.Logs[0].URLs, LaterURLs: urls, Registrar: f.Registrar,
+		AddressKey: f.AddressKey, AddressRevision: f.Revision,
 	}
 }

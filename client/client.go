@@ -42,6 +42,7 @@ type Client struct {
 type family struct {
 	options   settings
 	first     *endpoint
+	addresses addressBook
 	endpoints sync.Map // of later logs, by index and introduction
 	board     noticeBoard
 }

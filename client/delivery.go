@@ -11,6 +11,7 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/transport/peer"
+	"keyferry.example/keyferry/internal/wire/addresses"
 	"keyferry.example/keyferry/kt/archive"
 )
 
@@ -38,6 +39,8 @@ type delivery struct {
 	log      *endpoint
 	effort   effort
 	replicas iter.Seq[string]
+
+	listed *addresses.List // the latest that the delivery has had time to use
 
 	hedge    time.Duration
 	waiting  time.Duration // for an answer, or for more of one
@@ -98,8 +101,9 @@ func (c *Client) deliveryDuring(ctx context.Context, log *endpoint, e effort, la
 		retrying = min(waiting, max(retrying, batchPatience))
 	}
 	now := c.options.Runtime.Uptime()
+	listed, _ := c.addresses.latest()
 	return &delivery{
-		Client: c, log: log, effort: e, replicas: c.replicas(log, label), last: errNoAnswer,
+		Client: c, log: log, effort: e, replicas: c.replicas(log, label), listed: listed, last: errNoAnswer,
 		hedge: hedge, waiting: waiting, deadline: now + waiting, hopeless: now + retrying, retrying: retrying, backoff: leastBackoff,
 		silentAt: now + max(leastSilence, hedges[e].first),
 	}
@@ -129,12 +133,18 @@ func (d *delivery) send(ctx context.Context, request *api.Request) (*api.Reply, 
 		if len(arrivals) > 0 && !all {
 			next = d.nextAttempt()
 		}
+		d.watchAddresses(ctx, len(arrivals) > 0)
 		spent := d.now() >= deadline || len(d.flying) == 0 && d.tooLate(next)
 		switch {
 		case all, most && spent:
 			return nil, d.objections.refusal
 		case spent, d.silent() && d.archived.Load(), !d.anyBut(nil): // a retired log need not have an address
-			return nil, d.refused()
+			if d.archived.Load() || !d.readdressed(ctx) {
+				return nil, d.refused()
+			}
+			d.prolong()
+			deadline, next = d.deadline, d.now()
+			continue
 		case d.now() >= next:
 			next = d.launch(ctx, request, box)
 		}

@@ -36,6 +36,10 @@ type Options struct {
 	URLs []string
 	// LaterURLs are more replicas of later logs, by Log.ID. They are no reason to trust those logs.
 	LaterURLs map[kt.Hash][]string
+	// AddressKey checks the list of changed URLs that the directory publishes with its archives.
+	// Without it, or without Archive, the URLs never change. A list older than AddressRevision is ignored.
+	AddressKey      []byte
+	AddressRevision uint64
 	// Locate overrides a log's URLs, unless it returns none. It is asked on every request.
 	Locate func(Log) []string
 	// Route names the replicas that hold a label, for callers that know the placement. If it

@@ -23,6 +23,8 @@ const (
 	kindFormer  = "5" // then the label
 
 	recoveryKey = kindFormat + "r"
+	// kindAddresses is the signed list of addresses. It can be fetched again, so Export leaves it out.
+	kindAddresses = "a"
 
 	stateFormat = "keyferry client 2\n"
 	// firstFormat lacks the last fields of some records. Loading it marks the state as stateFormat.
@@ -41,7 +43,7 @@ func noticeKey(serial uint64) string          { return kindNotice + number(seria
 // splitKey returns the parts of a key, whichever of them its kind has.
 func splitKey(key string) (kind string, n uint64, label string) {
 	kind, label = key[:min(len(key), 1)], key[min(len(key), 1):]
-	if kind == kindFormat || kind == kindAccount || kind == kindFormer {
+	if kind == kindFormat || kind == kindAddresses || kind == kindAccount || kind == kindFormer {
 		return kind, 0, label
 	}
 	if len(label) < numberSize {
@@ -93,6 +95,9 @@ func (c *Client) records(keys []string) []Record {
 	records := make([]Record, len(keys))
 	for i, key := range keys {
 		records[i] = Record{key, c.encode(key)}
+		if key == kindAddresses {
+			_, records[i].Value = c.addresses.latest()
+		}
 	}
 	return records
 }
@@ -163,7 +168,9 @@ func (c *Client) load(records []Record) error {
 		c.logs[0].endpoint = &endpoint{Log: Log{ID: kt.Hash(first)}}
 	}
 	for i, record := range records[1:] {
-		if record.Key == records[i].Key || !c.decode(record) {
+		if record.Key == kindAddresses {
+			c.adoptAddresses(record.Value) // unless the app now ships later ones
+		} else if record.Key == records[i].Key || !c.decode(record) {
 			return fmt.Errorf("%w: record %d is damaged", ErrState, i+1)
 		}
 	}

@@ -83,12 +83,17 @@ func (c *Client) locate(log *endpoint) []string {
 			return urls
 		}
 	}
-	// Either list may be the older one, so both are used.
+	// Any of the lists may be the oldest, so all are used, less what the directory has withdrawn.
+	list, _ := c.addresses.latest()
+	listed := list.Find(log.ID)
 	urls := slices.Clip(log.urls)
-	for _, url := range c.options.LaterURLs[log.ID] {
+	for _, url := range slices.Concat(c.options.LaterURLs[log.ID], listed.URLs) {
 		if !slices.Contains(urls, url) {
 			urls = append(urls, url)
 		}
 	}
-	return urls
+	if len(listed.Withdrawn) == 0 {
+		return urls
+	}
+	return slices.DeleteFunc(slices.Clone(urls), func(url string) bool { return slices.Contains(listed.Withdrawn, url) })
 }

@@ -5,7 +5,6 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
-	"slices"
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/kt/chain"
@@ -101,7 +100,7 @@ func (c *Client) standingIn(ctx context.Context, log Log, r *receipt.Receipt, de
 
 // askRegistrar is as patient as catching up is, and backs off in the same way.
 func (c *Client) askRegistrar(ctx context.Context, about Log, op api.Op, body []byte) ([]byte, error) {
-	if c.options.Registrar == "" {
+	if c.registrar() == "" {
 		return nil, errors.New("client: Options.Registrar is not set")
 	}
 	token, err := c.token(ctx, nil)
@@ -109,7 +108,7 @@ func (c *Client) askRegistrar(ctx context.Context, about Log, op api.Op, body []
 		return nil, err
 	}
 	d := c.newDelivery(&endpoint{Log: about}, effortCatchUp, nil)
-	d.replicas = slices.Values([]string{c.options.Registrar})
+	d.replicas = func(yield func(string) bool) { yield(c.registrar()) }
 	reply, err := d.send(ctx, &api.Request{Op: op, Body: body, Token: token})
 	if err != nil {
 		return nil, fmt.Errorf("the registrar: %w", err)

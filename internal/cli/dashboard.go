@@ -19,11 +19,12 @@ func (a *app) dashboardCommand() *cobra.Command {
 		Use: "dashboard --dir D", Short: "Serve the status page on this machine, until interrupted", Args: cobra.NoArgs,
 		Long: `Serve the status page on this machine, until interrupted.
 
-It asks the nodes with the operator's credential. It listens only on 127.0.0.1, and the address
-that it prints holds a secret that is new on every run. From elsewhere, forward the port with ssh -L.`,
+D may be the operator's folder, or a copy of the read-only viewer folder inside it. The page is served
+only on 127.0.0.1, and its address holds a secret that is new on every run. From elsewhere, forward the
+port with ssh -L.`,
 	}
 	port := cmd.Flags().Uint16("port", 0, "the port to listen on (default any free one)")
-	cmd.RunE = a.withFolder(func(ctx context.Context, f *deploy.Folder, _ []string) error {
+	cmd.RunE = a.withView(func(ctx context.Context, f *deploy.Folder, _ []string) error {
 		listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", *port))
 		if err != nil {
 			return err

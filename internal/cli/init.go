@@ -36,6 +36,7 @@ Phones need %[1]s/public.json. Keep %[1]s/secrets offline until the next change.
 }
 
 const copyAdvice = `Copy only %[1]s/nodes/NAME/config to each running node, which takes it up within a second.
+If an address for phones has changed, also publish %[1]s/` + deploy.AddressesFile + ` at the archive's URL.
 "keyferry status" shows each node's revision.`
 
 // redeploy makes a change to the operator's folder, and says what to do next.

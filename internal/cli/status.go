@@ -23,7 +23,7 @@ func (a *app) statusCommand() *cobra.Command {
 
 It exits with 0 if every log can answer lookups and save updates, even with some nodes down.
 It exits with 3 if one cannot for now, and with 1 if one has halted.`,
-		RunE: a.withFolder(func(ctx context.Context, f *deploy.Folder, _ []string) error {
+		RunE: a.withView(func(ctx context.Context, f *deploy.Folder, _ []string) error {
 			report, text := collect(ctx, f), new(strings.Builder)
 			writeNodes(text, report.Nodes)
 			for _, l := range report.Logs {
@@ -35,6 +35,16 @@ It exits with 3 if one cannot for now, and with 1 if one has halted.`,
 			}
 			return errors.Join(a.print(report, "%s", text), report.Err())
 		}),
+	})
+}
+
+// withView is withFolder for a command that only watches, and so accepts the viewer's folder too.
+func (a *app) withView(run func(ctx context.Context, f *deploy.Folder, args []string) error) runE {
+	return a.withBundle(func(ctx context.Context, f *deploy.Folder, args []string) error {
+		if !f.Credentials().Identity.Role.IsPerson() {
+			return fmt.Errorf("%s is a node's bundle, not the operator's folder or the viewer's", f.Dir)
+		}
+		return run(ctx, f, args)
 	})
 }
 

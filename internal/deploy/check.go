@@ -82,6 +82,7 @@ func (r *review) check() {
 	for _, m := range r.spec.Members() {
 		r.node(m)
 	}
+	r.checkURLs()
 }
 
 func (r *review) log(at place, l *LogSpec) {

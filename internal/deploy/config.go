@@ -19,12 +19,11 @@ type config struct {
 	manifest
 	nodes       map[string]*layout.Node
 	first       *kt.Configuration
-	urls        map[kt.Hash][]string // of each log's replicas
+	urls        map[kt.Hash][]string // of each log's entrances, since the operator's commands go past any balancer
 	credentials *pki.Credentials
 	web         *tls.Certificate
 	keys        heldKeys
 	tickets     tickets
-	verifier    *token.Verifier
 }
 
 func readConfig(dir string) (c *config, err error) {
@@ -48,7 +47,7 @@ func readConfig(dir string) (c *config, err error) {
 	if err != nil {
 		return nil, err
 	}
-	c.verifier, err = token.NewVerifier(c.tokens())
+	_, err = token.NewVerifier(c.tokens())
 	return c, err
 }
 
@@ -58,7 +57,7 @@ func (c *config) index() (err error) {
 	}
 	c.nodes, c.urls = byName(c.Layout), map[kt.Hash][]string{}
 	for _, l := range c.Layout.Logs {
-		c.urls[l.ID()] = urls(l)
+		c.urls[l.ID()] = layout.URLs(l.Entrances())
 	}
 	c.first, err = kt.ParseConfiguration(c.Layout.Logs[0].Configuration)
 	return err
@@ -82,7 +81,7 @@ func (c *config) mayFollow(now *config) error {
 		return errors.New("these are the files of another deployment")
 	case c.Revision < now.Revision:
 		return fmt.Errorf("revision %d is older than %d, which is in force", c.Revision, now.Revision)
-	case c.credentials.Identity.Role == layout.Operator:
+	case c.credentials.Identity.Role.IsPerson():
 		return nil
 	}
 	for _, before := range now.Layout.Logs { // each init may have been safe, and this node have missed one

@@ -165,7 +165,7 @@ func TestAddingALogChangesNoKeyAndCreatesOnlyThatLog(t *testing.T) {
 	}
 	after := files(dir)
 	for path, content := range before {
-		if name := filepath.Base(path); after[path] != content && !slices.Contains([]string{"cluster.json", "public.json", "secrets.json"}, name) {
+		if name := filepath.Base(path); after[path] != content && !slices.Contains([]string{"cluster.json", "public.json", "secrets.json", "addresses.json"}, name) {
 			t.Errorf("%s changed", path)
 		}
 	}

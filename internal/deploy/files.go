@@ -22,6 +22,8 @@ const (
 	webFile         = "config/web.pem"      // optional, and supplied by the operator
 	ticketsFile     = "config/tickets.json" // only for the servers that phones call
 	secretsFile     = "secrets/secrets.json"
+	// ViewerDir is a folder like the operator's, whose credential may only watch.
+	ViewerDir = "viewer"
 	// PublicFile holds a Public.
 	PublicFile = "public.json"
 )

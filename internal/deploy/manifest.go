@@ -2,6 +2,7 @@ package deploy
 
 import (
 	"cmp"
+	"net/url"
 	"slices"
 	"time"
 
@@ -18,6 +19,8 @@ type manifest struct {
 	Resources map[string]Resources `json:"resources"`         // by node
 	Archive   string               `json:"archive,omitempty"` // see Spec
 	Origins   []string             `json:"origins,omitempty"` // see Spec
+	// Withdrawn has, by log, the URLs that phones were once given and are no longer.
+	Withdrawn map[string][]string `json:"withdrawn_urls,omitempty"`
 	// Accounts has the account service's keys, and OperatorKeys those of `keyferry token`.
 	Accounts     token.Policy `json:"accounts"`
 	OperatorKeys []token.Key  `json:"operator_keys"`
@@ -47,7 +50,7 @@ func (r *review) manifest(s *secrets) *manifest {
 		}
 	}
 	if n := r.spec.Registrar; n != nil {
-		m.Layout.Registrar = n.layout(layout.Registrar, "")
+		m.Layout.Registrar, m.Layout.RegistrarFront = n.layout(layout.Registrar, ""), baseURL(n.URL)
 	}
 	for _, n := range r.spec.Members() {
 		m.Resources[n.Name] = Resources{int64(cmp.Or(n.Memory, defaultMemory)), n.Cores}
@@ -59,6 +62,13 @@ func (r *review) tokenPolicy() token.Policy {
 	t := r.spec.Tokens
 	policy := token.Policy{Issuer: t.Issuer, Audience: cmp.Or(t.Audience, defaultAudience), Rate: cmp.Or(t.Rate, defaultRate)}
 	if t.Keys == "" {
+		return policy
+	}
+	if t.keysAreRemote() {
+		u, err := url.Parse(t.Keys)
+		valid := err == nil && u.Scheme == "https" && u.Hostname() != "" && u.User == nil && u.Fragment == ""
+		r.require(valid, "tokens.keys", `keys must be a file or an https URL with no password, such as "https://login.example/jwks.json"`)
+		policy.KeysURL = t.Keys
 		return policy
 	}
 	err := readKeySet(t.Keys, &policy)
@@ -93,7 +103,7 @@ func (l *LogSpec) layout(keys LogKeys) *layout.Log {
 		Name: l.Name, Configuration: keys.configuration(l).Encode(), PartitionBits: l.PartitionBits,
 		Period: time.Duration(l.Period), IdleLease: time.Duration(l.IdleLease), MoveLease: time.Duration(l.MoveLease),
 		Sequencers: nodes(layout.Sequencer, l.Sequencers), Movers: nodes(layout.Mover, l.Movers), Witnesses: nodes(layout.Witness, l.Witnesses),
-		Lookups: nodes(layout.Lookup, l.Lookups),
+		Lookups: nodes(layout.Lookup, l.Lookups), URLs: baseURLs(l.URLs),
 	}
 	for _, n := range log.Lookups {
 		n.Partitions = l.PartitionBits.All()

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"net"
 	"os"
 	"path/filepath"
 
@@ -130,6 +129,7 @@ func (d *deployment) derive(before *manifest) error {
 		d.authorities = append(d.authorities, authority.Certificate()...)
 	}
 	d.manifest.Revision, d.manifest.OperatorKeys = before.Revision, nil
+	d.manifest.Withdrawn = withdrawn(before, d.manifest.Layout)
 	for _, seed := range d.secrets.Token.trusted() {
 		d.manifest.OperatorKeys = append(d.manifest.OperatorKeys, token.NewMinter(seed, d.manifest.Accounts).Key())
 	}
@@ -161,6 +161,12 @@ func (d *deployment) write() error {
 	if err := d.writePublic(); err != nil {
 		return err
 	}
+	if err := d.writeAddresses(); err != nil {
+		return err
+	}
+	if err := d.writeConfig(filepath.Join(d.dir, ViewerDir), &layout.Node{Identity: layout.Identity{Name: "viewer", Role: layout.Viewer}}); err != nil {
+		return err
+	}
 	return d.writeConfig(d.dir, &layout.Node{Identity: layout.Identity{Name: operatorName, Role: layout.Operator}})
 }
 
@@ -189,9 +195,9 @@ func (d *deployment) writeConfig(folder string, n *layout.Node) error {
 
 // certificate returns the one at path if it still serves, or else a new one.
 func (d *deployment) certificate(path string, n *layout.Node) ([]byte, error) {
-	host, _, _ := net.SplitHostPort(n.Public)
-	if pair, err := os.ReadFile(path); err == nil && !d.renew && d.authority.Issued(pair, n.Identity, host) {
+	hosts := publicHosts(d.manifest.Layout, n)
+	if pair, err := os.ReadFile(path); err == nil && !d.renew && d.authority.Issued(pair, n.Identity, hosts...) {
 		return pair, nil
 	}
-	return d.authority.Issue(n.Identity, host)
+	return d.authority.Issue(n.Identity, hosts...)
 }

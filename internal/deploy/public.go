@@ -1,6 +1,7 @@
 package deploy
 
 import (
+	"crypto/ed25519"
 	"net"
 	"net/url"
 	"path/filepath"
@@ -15,11 +16,14 @@ const ArchiveDir = "archive"
 // Public is the bundle that a messenger builds into its app, and starts its client from.
 type Public struct {
 	// Logs are oldest first. A phone needs only the first, and learns of the others from it.
-	Logs        []PublicLog `json:"logs"`
-	Registrar   string      `json:"registrar,omitempty"` // its URL
-	Archive     string      `json:"archive,omitempty"`   // the URL of retired logs' files
-	Authorities string      `json:"authorities"`         // their certificates, as PEM
-	Recovery    *Recovery   `json:"recovery,omitempty"`
+	Logs      []PublicLog `json:"logs"`
+	Registrar string      `json:"registrar,omitempty"` // its URL
+	Archive   string      `json:"archive,omitempty"`   // the URL of retired logs' files
+	// AddressKey checks AddressesFile, which is of use if its revision is at least this one.
+	AddressKey  []byte    `json:"address_key,omitempty"`
+	Revision    uint64    `json:"revision,omitempty"`
+	Authorities string    `json:"authorities"` // their certificates, as PEM
+	Recovery    *Recovery `json:"recovery,omitempty"`
 }
 
 // PublicLog is one log as phones see it.
@@ -41,24 +45,22 @@ func ReadPublic(path string) (*Public, error) {
 
 func (d *deployment) public() *Public {
 	c := d.manifest.Layout
-	p := &Public{Archive: d.manifest.Archive, Authorities: string(d.authorities)}
+	p := &Public{Archive: d.manifest.Archive, Authorities: string(d.authorities), Registrar: c.RegistrarURL(), Revision: d.manifest.Revision}
+	p.AddressKey = d.addressKey().Public().(ed25519.PublicKey)
 	// Phones that can reach only this machine can read the archive where `retire` puts it.
 	folder, err := filepath.Abs(filepath.Join(d.dir, ArchiveDir))
-	if p.Archive == "" && err == nil && !slices.ContainsFunc(c.Nodes(), servesOtherMachines) {
+	if p.Archive == "" && err == nil && !servesOtherMachines(c) {
 		p.Archive = (&url.URL{Scheme: "file", Path: folder}).String()
 	}
 	for _, l := range c.Logs {
-		p.Logs = append(p.Logs, PublicLog{l.Name, l.Configuration, urls(l), l.ClosingAuditor})
-	}
-	if c.Registrar != nil {
-		p.Registrar = c.Registrar.URL()
+		p.Logs = append(p.Logs, PublicLog{l.Name, l.Configuration, l.PhoneURLs(), l.ClosingAuditor})
 	}
 	return p
 }
 
-func servesOtherMachines(n *layout.Node) bool {
-	host, _, _ := net.SplitHostPort(n.Public)
-	return host != "" && host != "localhost" && !net.ParseIP(host).IsLoopback()
+func servesOtherMachines(c *layout.Cluster) bool {
+	remote := func(host string) bool { return host != "localhost" && !net.ParseIP(host).IsLoopback() }
+	return slices.ContainsFunc(c.Nodes(), func(n *layout.Node) bool { return slices.ContainsFunc(publicHosts(c, n), remote) })
 }
 
 // archiveURL returns the cluster file's setting, to which a phone appends the names of files.
@@ -67,12 +69,4 @@ func (r *review) archiveURL() string {
 	valid := err == nil && (u.Scheme == "https" || u.Scheme == "http") && u.Host != "" && u.RawQuery == "" && u.Fragment == ""
 	r.require(valid || r.spec.Archive == "", "archive", `archive must be the URL of a folder, such as "https://static.example/keys"`)
 	return r.spec.Archive
-}
-
-func urls(l *layout.Log) []string {
-	urls := []string{}
-	for _, n := range l.Entrances() {
-		urls = append(urls, n.URL())
-	}
-	return urls
 }

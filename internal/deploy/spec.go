@@ -32,7 +32,7 @@ type Spec struct {
 type TokenSpec struct {
 	Issuer   string  `toml:"issuer,omitempty"`
 	Audience string  `toml:"audience,omitempty"`
-	Keys     string  `toml:"keys,omitempty"` // path of the account service's JSON Web Key Set
+	Keys     string  `toml:"keys,omitempty"` // path or https URL of the account service's JSON Web Key Set
 	Rate     float64 `toml:"rate,omitempty"`
 }
 
@@ -47,6 +47,8 @@ type LogSpec struct {
 	Window        Duration   `toml:"window,omitempty"`
 	MaxAhead      Duration   `toml:"max_ahead,omitempty"`
 	MaxBehind     Duration   `toml:"max_behind,omitempty"`
+	// URLs are what phones are given, such as a load balancer's, in place of the nodes' public addresses.
+	URLs []string `toml:"urls,omitempty"`
 	// Sealed lets the log do without sequencers, and without cells once it is retired.
 	Sealed bool `toml:"sealed,omitempty"`
 
@@ -76,6 +78,7 @@ type NodeSpec struct {
 	Name    string `toml:"name"`
 	Address string `toml:"address"`
 	Public  string `toml:"public,omitempty"`
+	URL     string `toml:"url,omitempty"` // the registrar's; see LogSpec.URLs
 	Metrics string `toml:"metrics,omitempty"`
 	Memory  Bytes  `toml:"memory,omitempty"`
 	Cores   int    `toml:"cores,omitempty"`

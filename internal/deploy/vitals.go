@@ -3,11 +3,12 @@ package deploy
 import (
 	"time"
 
+	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/rpc"
 )
 
 // Vitals is answered by every node, whatever its role and state.
-var Vitals = rpc.Method[rpc.None, Usage]{Name: "vitals"}
+var Vitals = rpc.Method[rpc.None, Usage]{Name: "vitals", Callers: []layout.Role{layout.Viewer}}
 
 // Usage is a node's process as it sees itself.
 type Usage struct {

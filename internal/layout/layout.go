@@ -25,7 +25,11 @@ const (
 	Auditor   Role = "auditor"
 	Registrar Role = "registrar"
 	Operator  Role = "operator"
+	Viewer    Role = "viewer" // a person who may only watch
 )
+
+// IsPerson reports whether the role is that of a credential, and not of a node.
+func (r Role) IsPerson() bool { return r == Operator || r == Viewer }
 
 // Identity is what a certificate says of its holder.
 type Identity struct {
@@ -44,7 +48,7 @@ type Node struct {
 	Partitions epoch.Range `json:"partitions,omitzero"`
 }
 
-// URL returns where phones reach the node.
+// URL returns the node's own address for phones.
 func (n *Node) URL() string { return "https://" + n.Public }
 
 // Cell is the replicas that together hold one whole copy of a log.
@@ -64,6 +68,8 @@ type Log struct {
 	// Configuration is the log's public configuration in the draft's encoding.
 	Configuration []byte     `json:"configuration"`
 	PartitionBits epoch.Bits `json:"partition_bits"`
+	// URLs, if there are any, are what phones are given in place of the nodes' own addresses.
+	URLs []string `json:"urls,omitempty"`
 
 	// ClosingAuditor is the public key of an auditor that replays a log in contact-monitoring mode, if any does.
 	ClosingAuditor []byte `json:"closing_auditor,omitempty"`
@@ -101,6 +107,8 @@ func (l *Log) OpenVRF(seed [32]byte) (*kt.Configuration, *kt.VRFKey, error) {
 type Cluster struct {
 	Logs      []*Log `json:"logs"` // oldest first
 	Registrar *Node  `json:"registrar,omitempty"`
+	// RegistrarFront, if set, is the URL that phones are given in place of the registrar's own address.
+	RegistrarFront string `json:"registrar_url,omitempty"`
 }
 
 // Source returns the layout now in force.

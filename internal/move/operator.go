@@ -149,12 +149,7 @@ func Introduction(from, to *layout.Log) (protocol.Item, error) {
 
 // AsSuccessor returns what phones need in order to use a log.
 func AsSuccessor(to *layout.Log) chain.Successor {
-	successor := chain.Successor{Configuration: to.Configuration}
-	replicas := layout.ReplicasOf(to.Sample(0, maxURLs))
-	for _, replica := range replicas[:min(len(replicas), maxURLs)] {
-		successor.URLs = append(successor.URLs, replica.URL())
-	}
-	return successor
+	return chain.Successor{Configuration: to.Configuration, URLs: to.IntroducedURLs()}
 }
 
 // introduce publishes the successor's configuration in the old log.
@@ -176,9 +171,6 @@ func (o Operator) introduce(ctx context.Context, logs pair) error {
 	}
 	return nil
 }
-
-// maxURLs keeps the successor's record small, since every phone fetches it.
-const maxURLs = 32
 
 // Pause stops the fence. The labels already below it are still moved.
 func (o Operator) Pause(ctx context.Context, log string) error { return o.setPaused(ctx, log, true) }

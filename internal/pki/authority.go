@@ -86,8 +86,8 @@ func encodeCertificates(certificates ...[]byte) (out []byte) {
 }
 
 // Issue returns a new certificate and private key for id, as PEM.
-// Unless publicHost is empty, phones can also verify it under that name or IP address.
-func (a *Authority) Issue(id layout.Identity, publicHost string) ([]byte, error) {
+// Phones can also verify it under each of the public names or IP addresses.
+func (a *Authority) Issue(id layout.Identity, publicHosts ...string) ([]byte, error) {
 	claims := url.Values{"role": {string(id.Role)}, "log": {id.Log}}
 	template := &x509.Certificate{
 		Subject:     pkix.Name{CommonName: id.Name},
@@ -96,10 +96,13 @@ func (a *Authority) Issue(id layout.Identity, publicHost string) ([]byte, error)
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth, x509.ExtKeyUsageServerAuth},
 	}
-	if ip := net.ParseIP(publicHost); ip != nil {
-		template.IPAddresses = []net.IP{ip}
-	} else if publicHost != "" {
-		template.DNSNames = append(template.DNSNames, publicHost)
+	for _, host := range publicHosts {
+		ip := net.ParseIP(host)
+		if ip != nil {
+			template.IPAddresses = append(template.IPAddresses, ip)
+		} else if host != "" {
+			template.DNSNames = append(template.DNSNames, host)
+		}
 	}
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	if err != nil {
@@ -110,9 +113,10 @@ func (a *Authority) Issue(id layout.Identity, publicHost string) ([]byte, error)
 }
 
 // Issued reports whether pair is a valid result of Issue with these arguments.
-func (a *Authority) Issued(pair []byte, id layout.Identity, publicHost string) bool {
+func (a *Authority) Issued(pair []byte, id layout.Identity, publicHosts ...string) bool {
 	held, err := ParseCredentials(pair, a.Certificate())
-	return err == nil && held.Identity == id && (publicHost == "" || held.Certificate.Leaf.VerifyHostname(publicHost) == nil)
+	uncovered := func(host string) bool { return held.Certificate.Leaf.VerifyHostname(host) != nil }
+	return err == nil && held.Identity == id && !slices.ContainsFunc(publicHosts, uncovered)
 }
 
 // serverName is the name under which one node verifies another, whatever its address.

@@ -3,6 +3,7 @@ package protocol
 import (
 	"bytes"
 
+	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/rpc"
 	"keyferry.example/keyferry/internal/wire"
 	"keyferry.example/keyferry/kt"
@@ -21,7 +22,7 @@ var (
 	// Freeze ends enrolment, and returns the record for chain.TopicEnrolment.
 	Freeze = rpc.Method[Freezing, []byte]{Name: "freeze"}
 	// Cohorts reports each cohort's progress.
-	Cohorts = rpc.Method[kt.Hash, Roll]{Name: "cohorts"}
+	Cohorts = rpc.Method[kt.Hash, Roll]{Name: "cohorts", Callers: []layout.Role{layout.Viewer}}
 	// Draft returns a record for chain.TopicReceipt, once no cohort stands in the way.
 	Draft = rpc.Method[kt.Hash, []byte]{Name: "draft"}
 	// Evidence returns some rows of a cohort's file, and none past its end.

@@ -48,7 +48,7 @@ var (
 
 // SequencerStatus is answered by any sequencer, from its own state.
 var SequencerStatus = rpc.Method[rpc.None, SequencerState]{
-	Name: "sequencer-status", Callers: []layout.Role{layout.Sequencer, layout.Mover},
+	Name: "sequencer-status", Callers: []layout.Role{layout.Viewer, layout.Sequencer, layout.Mover},
 }
 
 // Limits of the calls above.

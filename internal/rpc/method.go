@@ -26,7 +26,7 @@ type Method[Q, A any] struct {
 	Name string
 	// Callers are the roles that may make the call. An operator always may.
 	Callers []layout.Role
-	// Foreign admits those roles from other logs too.
+	// Foreign admits those roles from other logs too. A viewer belongs to none.
 	Foreign bool
 }
 
@@ -108,7 +108,7 @@ func (mux *Mux) serve(ctx context.Context, caller layout.Identity, method string
 	if !ok {
 		return nil, api.Errorf(api.Unavailable, "this node does not answer %s", method)
 	}
-	admitted := slices.Contains(r.callers, caller.Role) && (r.foreign || caller.Log == mux.Log)
+	admitted := slices.Contains(r.callers, caller.Role) && (r.foreign || caller.Log == mux.Log || caller.Role == layout.Viewer)
 	if !admitted && caller.Role != layout.Operator {
 		return nil, api.Errorf(api.Forbidden, "%s may not call %s", caller.Name, method)
 	}

@@ -60,7 +60,7 @@ var errStranger = errors.New("not in the layout")
 // clerk answers one method for another node, or an operator.
 func (s *Server) clerk(caller layout.Identity, method string) Clerk {
 	return func(request []byte) (Work, error) {
-		if n := s.Node(caller.Name); caller.Role != layout.Operator && (n == nil || n.Identity != caller) {
+		if n := s.Node(caller.Name); !caller.Role.IsPerson() && (n == nil || n.Identity != caller) {
 			return nil, fmt.Errorf("%s is %w", caller.Name, errStranger)
 		}
 		return func(ctx context.Context, out []byte) ([]byte, error) {

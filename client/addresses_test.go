@@ -1,0 +1,128 @@
+package client_test
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"net/http"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"testing/fstest"
+	"time"
+
+	"keyferry.example/keyferry/client"
+	"keyferry.example/keyferry/internal/wire/addresses"
+)
+
+var addressKey = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+
+// listing gives a phone the key of the addresses, as of revision 5.
+func listing(o *client.Options) {
+	o.AddressKey, o.AddressRevision = addressKey.Public().(ed25519.PublicKey), 5
+}
+
+// relocate publishes a list that gives a log one URL in place of those that it started with.
+func (d *directory) relocate(key ed25519.PrivateKey, revision uint64, log int, url string) {
+	id := d.logs[log].Config.Hash()
+	file, err := (&addresses.List{Revision: revision, Logs: []addresses.Log{{ID: id[:], URLs: []string{url}, Withdrawn: urls(log)}}}).Sign(key)
+	check(d.t, err)
+	d.files[addresses.File] = &fstest.MapFile{Data: file}
+}
+
+// failingAt makes some addresses fail after a while.
+func failingAt(dead []string, after time.Duration) func(string) error {
+	return func(url string) error {
+		if !slices.Contains(dead, url) {
+			return nil
+		}
+		time.Sleep(after)
+		return http.ErrServerClosed
+	}
+}
+
+func TestPhoneFindsChangedURLsAndKeepsThem(t *testing.T) {
+	for name, after := range map[string]time.Duration{"refusing": 0, "silent": time.Minute} {
+		for log := range 2 {
+			t.Run(name, func(t *testing.T) {
+				run(t, func(t *testing.T, d *directory) {
+					d.set("alice", "keys")
+					if log == 1 {
+						d.migrate()
+					}
+					d.relocate(addressKey, 5, log, urls(log)[0]+"-balancer")
+					p := d.phone(listing)
+					p.network = new(requests).over(0, failingAt(urls(log), after))
+					p.expect("alice", "keys", log)
+
+					time.Sleep(time.Minute)
+					delete(d.files, addresses.File)
+					p.restart()
+					p.network = new(requests).over(0, func(url string) error {
+						if slices.Contains(urls(log), url) {
+							t.Errorf("a token went to %s, which is withdrawn", url)
+						}
+						return nil
+					})
+					p.expect("alice", "keys", log)
+				})
+			})
+		}
+	}
+}
+
+func TestMonitoringLearnsOfNewURLsBeforeTheOldOnesGo(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		d.set("alice", "keys")
+		p := d.phone(listing)
+		d.relocate(addressKey, 6, 0, "0/balancer")
+		check(t, second(p.Monitor(t.Context())))
+		time.Sleep(time.Second)
+		d.relocate(addressKey, 5, 0, "0/earlier") // a server that goes back changes nothing
+		time.Sleep(2 * time.Hour)
+		d.set("alice", "keys")
+		check(t, second(p.Monitor(t.Context())))
+		time.Sleep(time.Second)
+		seen := new(requests)
+		p.network = seen.over(0, healthy)
+		p.expect("alice", "keys", 0)
+		if !slices.Equal(slices.Compact(seen.urls), []string{"0/balancer"}) {
+			t.Errorf("it asked %v", seen.urls)
+		}
+	})
+}
+
+func TestOnlyTheDirectoryRedirectsPhones(t *testing.T) {
+	otherKey := ed25519.NewKeyFromSeed(slices.Repeat([]byte{1}, ed25519.SeedSize))
+	for name, publish := range map[string]func(*directory){
+		"another key":        func(d *directory) { d.relocate(otherKey, 9, 0, "0/thief") },
+		"older than the app": func(d *directory) { d.relocate(addressKey, 4, 0, "0/lapsed") },
+		"a web page":         func(d *directory) { d.files[addresses.File] = &fstest.MapFile{Data: []byte("<html>")} },
+	} {
+		t.Run(name, func(t *testing.T) {
+			run(t, func(t *testing.T, d *directory) {
+				publish(d)
+				var readings atomic.Int64
+				p := d.phone(listing, func(o *client.Options) {
+					fetch := o.Archive
+					o.Archive = func(ctx context.Context, name string) ([]byte, error) {
+						if name == addresses.File {
+							readings.Add(1)
+						}
+						return fetch(ctx, name)
+					}
+				})
+				p.network = new(requests).over(0, failingAt(urls(0), 0))
+				for range 10 {
+					_, err := p.Lookup(t.Context(), []byte("alice"))
+					if _, refused := errors.AsType[*client.RefusedError](err); !refused {
+						t.Fatalf("got %v", err)
+					}
+				}
+				if readings.Load() != 1 {
+					t.Errorf("the list was read %d times", readings.Load())
+				}
+			})
+		})
+	}
+}
