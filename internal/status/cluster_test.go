@@ -28,7 +28,7 @@ func TestMain(m *testing.M) {
 }
 
 func TestRealCluster(t *testing.T) {
-	c, err := local.Up(t.Context(), t.TempDir(), local.Shape{Sequencers: 1, Cells: 1, Witnesses: 1})
+	c, err := local.Up(t.Context(), t.TempDir(), local.Shape{Sequencers: 1, Cells: 1, Witnesses: 1, Lookups: 1, Audited: true})
 	if err != nil {
 		t.Fatal(err)
 	}

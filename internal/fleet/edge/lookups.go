@@ -16,24 +16,15 @@ type lookupRoutes struct {
 }
 
 func newLookupRoutes(l *layout.Log) *lookupRoutes {
-	routes := &lookupRoutes{all: URLs(l.Lookups)}
+	routes := &lookupRoutes{all: layout.URLs(l.Lookups)}
 	for _, holders := range l.LookupHolders() {
-		urls, orders := URLs(holders), make([][]string, len(holders))
+		urls, orders := layout.URLs(holders), make([][]string, len(holders))
 		for i := range orders {
 			orders[i] = slices.Concat(urls[i:], urls[:i])[:min(len(urls), routeLength)]
 		}
 		routes.byPartition = append(routes.byPartition, orders)
 	}
 	return routes
-}
-
-// URLs returns where phones reach the nodes.
-func URLs(nodes []*layout.Node) []string {
-	urls := make([]string, len(nodes))
-	for i, n := range nodes {
-		urls[i] = n.URL()
-	}
-	return urls
 }
 
 func (r *Router) lookupRoutes(l *layout.Log) *lookupRoutes {
@@ -60,7 +51,7 @@ func (r *Router) LocateLookup(log client.Log) []string {
 	l := r.Layout().Logs[log.Index]
 	if len(l.Lookups) == 0 {
 		home, spare := r.Replicas(l)
-		return URLs(slices.Concat(home, spare))
+		return layout.URLs(slices.Concat(home, spare))
 	}
 	return r.lookupRoutes(l).all
 }

@@ -21,7 +21,7 @@ func TestLookupsGoToEachHolderOfTheLabelAndUpdatesToItsReplica(t *testing.T) {
 	r := Router{Layout: func() *layout.Cluster { return cluster }, Keys: make([]epoch.PlacementKey, 1), Count: 1}
 	for i := range 50 {
 		label, first := fmt.Append(nil, i), map[string]bool{}
-		holders := slices.Sorted(slices.Values(URLs(log.LookupHolders()[log.PartitionBits.OfLabel(r.Keys[0].Hash(label))])))
+		holders := slices.Sorted(slices.Values(layout.URLs(log.LookupHolders()[log.PartitionBits.OfLabel(r.Keys[0].Hash(label))])))
 		for range 100 {
 			route := r.RouteLookup(client.Log{}, label)
 			first[route[0]] = true

@@ -56,7 +56,7 @@ func (s *Site) Near(log *layout.Log) []*layout.Node {
 }
 
 // NearURLs returns where phones reach the replicas that are Near.
-func (s *Site) NearURLs(log *layout.Log) []string { return edge.URLs(s.Near(log)) }
+func (s *Site) NearURLs(log *layout.Log) []string { return layout.URLs(s.Near(log)) }
 
 // Connect opens the connections that the load will need. It returns the first failure, though
 // a replica that is down need not stop a run.
