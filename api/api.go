@@ -60,6 +60,8 @@ type Request struct {
 	// Progress, if set, may be called by a Transport each time that ProgressStep more bytes of the
 	// reply have arrived. The client then waits on for a long reply, and does not ask for it twice.
 	Progress func()
+	// Received, if set, may be called by a Transport with the length of the reply as it travelled.
+	Received func(bytes int)
 }
 
 // Reply is a replica's answer. Nothing in it is to be believed before Body is verified.

@@ -86,6 +86,9 @@ func (t senderTransport) exchange(ctx context.Context, url string, request *Requ
 	flag := func(name string) bool { return response.Header(name) == HeaderTrue }
 	reply := &Reply{Absent: flag(HeaderAbsent), Sealed: flag(HeaderSealed)}
 	body, err := readBodyOf(response, progress)
+	if request.Received != nil {
+		request.Received(len(body))
+	}
 	if err == nil {
 		err = reply.Decode(request.Op, cmp.Or(response.Header(HeaderEncoding), response.Header("Content-Encoding")), body)
 	}

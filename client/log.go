@@ -113,6 +113,8 @@ type logState struct {
 	// uncompared is why the last comparison could not be made. It is not saved.
 	uncompared error
 
+	bookmark bookmark
+
 	// unsealed is the greatest size at which the log is proven to have no seal. It is not saved.
 	unsealed kt.Size
 	// replayed says that a closing auditor has signed the final head. It is not saved.

@@ -68,7 +68,7 @@ func (c *Client) monitorLog(ctx context.Context, log int) ([]Answer, error) {
 		return nil, nil
 	}
 	p := &patrol{errands: map[string]*errand{}}
-	if err := ignoreRetired(c.work(ctx, log, effortCatchUp, p.plan)); err != nil {
+	if err := ignoreRetired(c.work(ctx, log, effortCatchUp, meterOf(ctx).metered(p))); err != nil {
 		return nil, err
 	}
 	answers, sendsOn := p.outcome(c, log)

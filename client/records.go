@@ -135,6 +135,9 @@ func (r *logRecord) Code(c *wire.Codec) {
 	if !firstFormatEnds(c) {
 		wire.Uint(c, &l.compared)
 	}
+	if !firstFormatEnds(c) {
+		l.bookmark.Code(c)
+	}
 }
 
 // firstFormatEnds reports a record that was written before the fields that follow existed.

@@ -54,9 +54,14 @@ const (
 	// Each Monitor tries the log again, and checks the rest if it answers. The history is then closed,
 	// unless an owned label has moved on meanwhile, since its copy can no longer be checked.
 	HistoryUnverified
+	// HistoryNone says that the log was retired before this device had seen it or any earlier one.
+	// The device was shown nothing there, so there is nothing to verify.
+	HistoryNone
 )
 
-func (h History) String() string { return [...]string{"open", "closed", "history unverified"}[h] }
+func (h History) String() string {
+	return [...]string{"open", "closed", "history unverified", "none"}[h]
+}
 
 // Change is a version of an owned label that this device did not write. The log cannot prove who
 // did, so only the user can tell another of their devices from a forgery.
@@ -113,9 +118,18 @@ func (c *Client) Logs() []LogReport {
 	defer c.mu.Unlock()
 	logs := make([]LogReport, len(c.logs))
 	for i, l := range c.logs {
-		logs[i] = LogReport{l.head(), l.history, l.unconfirmed(), l.compared, l.uncompared}
+		logs[i] = LogReport{l.head(), c.historyOf(l), l.unconfirmed(), l.compared, l.uncompared}
 	}
 	return logs
+}
+
+// historyOf tells a log that was retired before the device began from one that it slept through.
+func (c *Client) historyOf(l *logState) History {
+	began := slices.ContainsFunc(c.logs[:l.Index+1], func(l *logState) bool { return l.view != nil })
+	if l.history == HistoryUnverified && !began {
+		return HistoryNone
+	}
+	return l.history
 }
 
 // report also returns the first alarm, if there is one.

@@ -66,7 +66,7 @@ func (r *round) send(ctx context.Context, d *delivery) (_ []api.BatchResult, err
 			return nil, err
 		}
 	}
-	reply, err := d.send(ctx, &request)
+	reply, err := meterOf(ctx).send(ctx, d, &request)
 	if refusal, lasting := err.(*api.Error); lasting && len(r.questions) == 1 { //nolint:errorlint // not one inside a RefusedError
 		return []api.BatchResult{{Err: refusal}}, nil
 	}

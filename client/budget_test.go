@@ -1,0 +1,225 @@
+package client_test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/client"
+)
+
+const manyContacts = 350 // four pages
+
+func contactLabel(i int) string { return fmt.Sprintf("contact %03d", i) }
+
+// phoneWithContacts owns a label, and has just looked up many that are new.
+func phoneWithContacts(d *directory) *phone {
+	p := d.phone()
+	p.update("alice", "mine")
+	d.pass(time.Minute, 520) // so that the tree's root, which is distinguished, stays to their left
+	for i := range manyContacts {
+		d.set(contactLabel(i), "key")
+	}
+	p.syncContacts()
+	return p
+}
+
+func (p *phone) syncContacts() {
+	labels := make([][]byte, manyContacts)
+	for i := range labels {
+		labels[i] = []byte(contactLabel(i))
+	}
+	check(p.t, second(p.Sync(ctx, labels)))
+}
+
+// countAsked counts the requests of one kind to one log, by the contact that they name.
+func (p *phone) countAsked(log int, op api.Op) map[string]int {
+	asked := map[string]int{}
+	p.network = func(url string, request *api.Request, deliver func() (*api.Reply, error)) (*api.Reply, error) {
+		items := []api.Request{*request}
+		if request.Op == api.OpBatch {
+			items, _ = api.ParseBatch(request.Body)
+		}
+		for _, item := range items {
+			if at := bytes.Index(item.Body, []byte("contact ")); at >= 0 && item.Op == op && slices.Contains(urls(log), url) {
+				asked[string(item.Body[at:][:len(contactLabel(0))])]++
+			}
+		}
+		return deliver()
+	}
+	return asked
+}
+
+func expectEachAsked(t *testing.T, asked map[string]int, times int) {
+	t.Helper()
+	for i := range manyContacts {
+		if got := asked[contactLabel(i)]; got != times {
+			t.Fatalf("%s was asked about %d times, want %d", contactLabel(i), got, times)
+		}
+	}
+}
+
+// monitorInParts restarts the app before each call, and returns how many it took.
+func (p *phone) monitorInParts(budget client.Budget) (client.Report, int) {
+	p.t.Helper()
+	for calls := 1; calls < 100; calls++ {
+		p.restart()
+		report, err := p.MonitorWithin(ctx, budget)
+		if !errors.Is(err, client.ErrPaused) {
+			check(p.t, err)
+			return report, calls
+		}
+	}
+	p.t.Fatal("it never finishes")
+	return client.Report{}, 0
+}
+
+func TestTheLeastBudgetChecksEachContactOnceAPass(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		p := phoneWithContacts(d)
+		asked := p.countAsked(0, api.OpContactMonitor)
+		for pass := 1; pass <= 2; pass++ {
+			if _, calls := p.monitorInParts(client.Budget{Bytes: 1}); calls < 4 {
+				t.Errorf("four pages took %d calls", calls)
+			}
+			expectEachAsked(t, asked, pass)
+		}
+	})
+}
+
+func TestTheLeastBudgetClosesALogAndMissesNoChange(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		p := phoneWithContacts(d)
+		var news []string
+		for i := range 80 {
+			news = append(news, fmt.Sprint("key ", i))
+			d.set("alice", news[i])
+			d.sleep(2)
+		}
+		d.migrate()
+		report, calls := p.monitorInParts(client.Budget{Bytes: 1})
+		if expectClosed(t, d, report); !slices.Equal(valuesOf(report), news) || calls < 4 {
+			t.Errorf("after %d calls, the changes are %q", calls, valuesOf(report))
+		}
+	})
+}
+
+func TestASealOutdatesTheTombstonesBeforeABookmark(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		p := phoneWithContacts(d)
+		d.declare()
+		for i := range manyContacts {
+			d.move(contactLabel(i))
+		}
+		p.syncContacts()
+		p.monitor()
+		asked := p.countAsked(0, api.OpSearch)
+		for len(asked) < 200 {
+			if _, err := p.MonitorWithin(ctx, client.Budget{Bytes: 1}); !errors.Is(err, client.ErrPaused) {
+				t.Fatal(err)
+			}
+		}
+		d.finish()
+		clear(asked)
+		report, _ := p.monitorInParts(client.Budget{Bytes: 1})
+		expectClosed(t, d, report)
+		expectEachAsked(t, asked, 1)
+	})
+}
+
+func TestAFailingLogLeavesNoOtherBookmarked(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		p := phoneWithContacts(d)
+		d.declare()
+		for i := range manyContacts {
+			d.move(contactLabel(i))
+		}
+		p.syncContacts()
+		asked := p.countAsked(0, api.OpSearch)
+		counting := p.network
+		p.network = func(url string, request *api.Request, deliver func() (*api.Reply, error)) (*api.Reply, error) {
+			if slices.Contains(urls(1), url) {
+				return nil, api.Errorf(api.Unavailable, "down")
+			}
+			return counting(url, request, deliver)
+		}
+		for pass := 1; pass <= 2; pass++ {
+			expectRefusal(t, second(p.MonitorWithin(ctx, client.Budget{})))
+			expectEachAsked(t, asked, pass)
+		}
+	})
+}
+
+func TestABudgetOfTimeEndsACallAndKeepsItsWork(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		p := phoneWithContacts(d)
+		p.network = func(_ string, _ *api.Request, deliver func() (*api.Reply, error)) (*api.Reply, error) {
+			time.Sleep(100 * time.Millisecond)
+			return deliver()
+		}
+		budget, began := client.Budget{Time: 350 * time.Millisecond}, time.Now()
+		if _, err := p.MonitorWithin(ctx, budget); !errors.Is(err, client.ErrPaused) || time.Since(began) != budget.Time {
+			t.Fatalf("after %v: %v", time.Since(began), err)
+		}
+		p.monitorInParts(budget)
+	})
+}
+
+func TestProgressCountsDownToNothingLeft(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		p := phoneWithContacts(d)
+		var seen []client.Progress
+		var trips, bytes atomic.Int64
+		p.network = func(_ string, request *api.Request, deliver func() (*api.Reply, error)) (*api.Reply, error) {
+			if request.Received != nil {
+				trips.Add(1)
+				bytes.Add(int64(len(request.Body)) + 1000)
+				request.Received(1000)
+			}
+			return deliver()
+		}
+		check(t, second(p.MonitorWithin(ctx, client.Budget{Progress: func(progress client.Progress) {
+			p.Logs() // the client is not locked meanwhile
+			seen = append(seen, progress)
+		}})))
+		first, last := seen[0], seen[len(seen)-1]
+		falls := slices.IsSortedFunc(seen, func(a, b client.Progress) int { return b.Left - a.Left })
+		if first.Left <= manyContacts || last.Left != 0 || !falls || last.RoundTrips < 5 || int64(last.RoundTrips) != trips.Load() || last.Bytes != bytes.Load() {
+			t.Errorf("for %d round trips and %d bytes: %+v", trips.Load(), bytes.Load(), seen)
+		}
+	})
+}
+
+func TestANewInstallHasNoHistoryInARetiredLog(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		sleeper := d.phone()
+		sleeper.update("alice", "mine")
+		for log := range 2 {
+			d.sleep(30)
+			d.migrate()
+			d.retire(log)
+		}
+		fresh := d.phone()
+		fresh.own("alice")
+		for p, want := range map[*phone]string{fresh: "none, none, open", sleeper: "history unverified, history unverified, open"} {
+			report, err := p.Monitor(ctx)
+			check(t, err)
+			p.restart()
+			for _, logs := range [][]client.LogReport{report.Logs, p.Logs()} {
+				var got []string
+				for _, l := range logs {
+					got = append(got, l.History.String())
+				}
+				if strings.Join(got, ", ") != want {
+					t.Errorf("got %q, want %s", got, want)
+				}
+			}
+		}
+	})
+}
