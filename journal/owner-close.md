@@ -104,4 +104,6 @@ The second row shows how far the machine's load moved between the runs.
 Most of the bytes are now the full ladder in each distinguished entry, for the owner's label and the successor's. Neither half of a ladder can go.
 Without its missing steps the log could hide a version there, and without its included ones it could show contacts an old one as the greatest.
 
+A better compressor does not help either. For 300 sleepers' closing, 136 kB each, Snappy left 93.0 kB, its better mode 90.3 in three times as long, and its best 89.7.
+
 A live log could use the same descent up to its last distinguished entry. We have not built that.
