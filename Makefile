@@ -7,7 +7,7 @@ LINTER  := go run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
 export GOEXPERIMENT := simd
 PORTABLE := GOEXPERIMENT=nosimd
 
-.PHONY: build test test-sdk lint sim-long
+.PHONY: build test test-sdk test-chart lint sim-long
 
 build:
 	go build -o bin/ ./cmd/...
@@ -24,6 +24,10 @@ lint:
 # Needs Node.js 20. The browser's test skips itself without Chromium, and Kotlin's without a JDK.
 test-sdk: build
 	cd sdk/js && npm install --no-audit --no-fund && npm run lint && npm test
+
+# Needs helm, kubectl, etcd, and Kubernetes' API server, scheduler and controller manager. See docs/kubernetes.md.
+test-chart:
+	go test -count=1 ./internal/deploy/kube -run Chart -chart
 
 SEEDS ?= 0-9999
 JOBS  ?= $(shell nproc 2>/dev/null || sysctl -n hw.ncpu)

@@ -34,6 +34,7 @@ that it has, and stops.`,
 	}
 	cmd.Flags().StringVar(&o.Data, "data", "", "the data `folder`, if it is not BUNDLE/data")
 	cmd.Flags().DurationVar(&o.Linger, "linger", 0, "how long to go on serving after /readyz starts to fail, for a load balancer")
+	cmd.Flags().Int64Var(&o.MemoryLimit, "memory-limit", 0, "the limit, in `bytes`, of a container that the node has to itself; it replaces the cluster file's memory")
 	cmd.Flags().TextVar(&level, "log-level", slog.LevelInfo, "the least `level` to log: debug, info, warn or error")
 	return a.describedDirFlag(cmd, bundleUsage)
 }

@@ -1,6 +1,7 @@
 package deploy
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"crypto/tls"
 	"fmt"
@@ -21,6 +22,7 @@ type Folder struct {
 
 	net    *rpc.Client
 	config atomic.Pointer[config]
+	memory atomic.Int64 // see FitMemory
 
 	reloading sync.Mutex
 	stamp     string // of the files when they were last read
@@ -132,7 +134,14 @@ func (f *Folder) OperatorKey() (ed25519.PrivateKey, error) {
 }
 
 // Resources returns what a node may use.
-func (f *Folder) Resources(node string) Resources { return f.config.Load().Resources[node] }
+func (f *Folder) Resources(node string) Resources {
+	c := f.config.Load()
+	r := c.Resources[node]
+	if node == c.credentials.Identity.Name {
+		r.Memory = cmp.Or(f.memory.Load(), r.Memory)
+	}
+	return r
+}
 
 // Budget returns the part of a replica's memory that its store may fill.
 func (f *Folder) Budget(node string) int64 { return f.Resources(node).Memory / 2 }

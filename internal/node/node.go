@@ -39,6 +39,8 @@ type Options struct {
 	Logger *slog.Logger
 	// Linger is how long a stopping node goes on serving after it reports that it is not ready.
 	Linger time.Duration
+	// MemoryLimit is that of a container which the node has to itself. It replaces the cluster file's memory.
+	MemoryLimit int64
 	// Dial opens connections to other nodes.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 	// Wrap is given the listeners for other nodes and for phones.
@@ -98,6 +100,11 @@ func newNode(folder *deploy.Folder, o Options) (*node, error) {
 	}
 	o.Data = cmp.Or(o.Data, deploy.Data(folder.Dir))
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.NewTextHandler(os.Stderr, nil))).With("node", self.Name)
+	if o.MemoryLimit != 0 {
+		if err := folder.FitMemory(o.MemoryLimit); err != nil {
+			return nil, err
+		}
+	}
 	if o.Dial != nil {
 		folder.Net().Dial = o.Dial
 	}

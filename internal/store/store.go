@@ -47,7 +47,7 @@ type Config struct {
 	// and a merge needs a few percent of its file besides. Zero means 256 MiB.
 	Budget int64
 	// Cache is how many bytes of partitions the system's cache is thought to have room for. Beyond that,
-	// the store keeps only their busy parts in it. Zero means half of the machine's memory.
+	// the store keeps only their busy parts in it. Zero means half of host.UsableMemory.
 	Cache int64
 	// Workers is how many cores one epoch may keep busy.
 	Workers int
@@ -58,7 +58,7 @@ func (c Config) withDefaults() Config {
 		c.Budget = 256 << 20
 	}
 	if c.Cache <= 0 {
-		c.Cache = host.Memory() / 2
+		c.Cache = host.UsableMemory() / 2
 	}
 	c.Workers = max(c.Workers, 1)
 	return c

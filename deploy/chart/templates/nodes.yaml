@@ -1,0 +1,113 @@
+{{- if not .Values.nodes }}{{ fail "there are no nodes: pass the output of `keyferry kubernetes values` with --values" }}{{ end }}
+{{- range $node := .Values.nodes }}
+{{- $given := dict "memory" .memory }}
+{{- if .cores }}{{ $_ := set $given "cpu" .cores }}{{ end }}
+{{- $role := get $.Values.roles .role | default dict }}
+{{- $s := mergeOverwrite (deepCopy $.Values.defaults) $given (deepCopy $role) (deepCopy (get $.Values.overrides .name | default dict)) }}
+{{- $keepsData := not (has .role (list "mover" "lookup")) }}
+{{- $linger := hasKey .ports "phones" | ternary (int $.Values.phones.lingerSeconds) 0 }}
+---
+# The node's address. Its peers must reach it before it is ready, since that is how it becomes so.
+apiVersion: v1
+kind: Service
+metadata:
+  name: {{ .name | quote }}
+  labels: {{- include "keyferry.labels" . | nindent 4 }}
+spec:
+  publishNotReadyAddresses: true
+  selector: {keyferry/node: {{ .name | quote }}}
+  ports:
+    {{- range $name, $port := .ports }}
+    - {name: {{ $name }}, port: {{ $port }}}
+    {{- end }}
+---
+# One for each node, because the pods of a StatefulSet would share one Secret, and so each other's identity.
+apiVersion: apps/v1
+kind: StatefulSet
+metadata:
+  name: {{ .name | quote }}
+  labels: {{- include "keyferry.labels" . | nindent 4 }}
+spec:
+  replicas: 1
+  serviceName: {{ .name | quote }}
+  # Otherwise a new image would restart every node at once. roll.sh restarts them in turn.
+  updateStrategy: {type: OnDelete}
+  selector:
+    matchLabels: {keyferry/node: {{ .name | quote }}}
+  template:
+    metadata:
+      labels: {{- include "keyferry.labels" . | nindent 8 }}
+      annotations: {{ toJson $s.podAnnotations }}
+    spec:
+      automountServiceAccountToken: false
+      enableServiceLinks: false
+      imagePullSecrets: {{ toJson $.Values.imagePullSecrets }}
+      nodeSelector: {{ toJson $s.nodeSelector }}
+      tolerations: {{ toJson $s.tolerations }}
+      priorityClassName: {{ quote $s.priorityClassName }}
+      # Draining takes at most 20 seconds.
+      terminationGracePeriodSeconds: {{ add 30 $linger }}
+      securityContext:
+        runAsNonRoot: true
+        runAsUser: 65532
+        runAsGroup: 65532
+        fsGroup: 65532
+        fsGroupChangePolicy: OnRootMismatch
+        seccompProfile: {type: RuntimeDefault}
+        sysctls: [{name: net.ipv4.ip_unprivileged_port_start, value: "0"}]
+      {{- include "keyferry.placement" (dict "node" $node "Values" $.Values) | nindent 6 }}
+      initContainers:
+        - name: prepare-volume
+          {{- include "keyferry.container" $ | nindent 10 }}
+          args: [kubernetes, prepare-volume, --dir=/bundle, --data=/volume/data, --permit=/first-start/permit.json]
+          resources: &resources
+            requests: {cpu: {{ quote $s.cpu }}, memory: {{ quote $s.memory }}}
+            limits: {memory: {{ quote $s.memory }}}
+          volumeMounts:
+            - {name: config, mountPath: /bundle/config, readOnly: true}
+            - {name: data, mountPath: /volume}
+            {{- if eq .role "sequencer" }}
+            - {name: first-start, mountPath: /first-start, readOnly: true}
+            {{- end }}
+      containers:
+        - name: node
+          {{- include "keyferry.container" $ | nindent 10 }}
+          args: [node, --dir=/bundle, --data=/volume/data, --json, --linger={{ $linger }}s, --memory-limit=$(MEMORY_LIMIT)]
+          env:
+            - name: MEMORY_LIMIT
+              valueFrom: {resourceFieldRef: {resource: limits.memory}}
+          resources: *resources
+          ports:
+            {{- range $name, $port := .ports }}
+            - {name: {{ $name }}, containerPort: {{ $port }}}
+            {{- end }}
+          # Catching up can take long, so only /readyz waits for it, and nothing is killed for being behind.
+          startupProbe: {httpGet: {path: /healthz, port: metrics}, periodSeconds: 2, failureThreshold: 900}
+          livenessProbe: {httpGet: {path: /healthz, port: metrics}, periodSeconds: 10, timeoutSeconds: 5, failureThreshold: 6}
+          readinessProbe: {httpGet: {path: /readyz, port: metrics}, periodSeconds: 2, timeoutSeconds: 2, failureThreshold: 2}
+          volumeMounts:
+            # With a subPath, the running node would never see a new revision.
+            - {name: config, mountPath: /bundle/config, readOnly: true}
+            - {name: data, mountPath: /volume}
+      volumes:
+        - name: config
+          secret: {secretName: config.{{ .name }}, defaultMode: 288} # 0440
+        {{- if eq .role "sequencer" }}
+        - name: first-start
+          secret: {secretName: first-start.{{ .log }}, optional: true}
+        {{- end }}
+        {{- if not $keepsData }}
+        - {name: data, emptyDir: {}}
+        {{- end }}
+  {{- if $keepsData }}
+  persistentVolumeClaimRetentionPolicy: {whenDeleted: Retain, whenScaled: Retain}
+  volumeClaimTemplates:
+    - metadata: {name: data}
+      spec:
+        accessModes: [{{ $s.accessMode }}]
+        {{- with $s.storageClass }}
+        storageClassName: {{ quote . }}
+        {{- end }}
+        resources: {requests: {storage: {{ quote $s.storage }}}}
+  {{- end }}
+{{- end }}

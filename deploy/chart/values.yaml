@@ -1,0 +1,46 @@
+# docs/kubernetes.md explains these.
+
+# Written by `keyferry kubernetes values`, from the cluster file.
+nodes: []
+
+# Built from deploy/Dockerfile, such as registry.example/keyferry:0.3.0.
+image: ""
+imagePullSecrets: []
+
+# How many zones the pods can use. With 1, they are only kept on different machines where possible.
+zones: 3
+zoneLabel: topology.kubernetes.io/zone
+
+# A role's settings replace the defaults, and a node's replace its role's. Each may also have
+# `memory`, the container's limit, which otherwise follows from the cluster file.
+defaults:
+  cpu: "1"          # requested, unless the cluster file gives `cores`; there is no limit
+  storage: 10Gi
+  storageClass: ""  # the cluster's default
+  accessMode: ReadWriteOncePod
+  nodeSelector: {}
+  tolerations: []
+  priorityClassName: ""
+  podAnnotations: {}
+roles:
+  replica: {storage: 100Gi}
+  witness: {storage: 4Gi, cpu: 100m}
+overrides: {}       # by node
+
+# The Services for phones: one for each log, and one for the registrar.
+phones:
+  type: ClusterIP
+  port: 443
+  annotations: {}
+  # How long a stopping server goes on serving, so that the load balancer can notice.
+  lingerSeconds: 10
+
+# Only these pods, in any namespace, may reach the metrics port, which has no authentication.
+networkPolicy:
+  enabled: true
+  scrapers:
+    - namespaceSelector: {matchLabels: {kubernetes.io/metadata.name: monitoring}}
+
+# Needs the Prometheus Operator.
+podMonitor:
+  enabled: false
