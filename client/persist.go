@@ -95,9 +95,6 @@ func (c *Client) records(keys []string) []Record {
 	records := make([]Record, len(keys))
 	for i, key := range keys {
 		records[i] = Record{key, c.encode(key)}
-		if key == kindAddresses {
-			_, records[i].Value = c.addresses.latest()
-		}
 	}
 	return records
 }
@@ -168,9 +165,7 @@ func (c *Client) load(records []Record) error {
 		c.logs[0].endpoint = &endpoint{Log: Log{ID: kt.Hash(first)}}
 	}
 	for i, record := range records[1:] {
-		if record.Key == kindAddresses {
-			c.adoptAddresses(record.Value) // unless the app now ships later ones
-		} else if record.Key == records[i].Key || !c.decode(record) {
+		if record.Key == records[i].Key || !c.decode(record) {
 			return fmt.Errorf("%w: record %d is damaged", ErrState, i+1)
 		}
 	}

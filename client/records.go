@@ -24,6 +24,9 @@ func (c *Client) encode(key string) []byte {
 		if value, ok := c.recovery.former[label]; ok {
 			return value[:]
 		}
+	case kindAddresses:
+		_, file := c.addresses.latest()
+		return file
 	case kindLog:
 		if n < uint64(len(c.logs)) {
 			return wire.Append(nil, &logRecord{c.logs[n].introduction, c.logs[n]})
@@ -57,6 +60,9 @@ func (c *Client) decode(record Record) bool {
 		copy(value[:], record.Value)
 		put(&c.recovery.former, label, value)
 		return len(record.Value) == len(value) && len(label) <= api.MaxLabel && c.recovery.notice != nil
+	case kindAddresses:
+		c.adoptAddresses(record.Value) // unless the app now ships later ones
+		return label == ""
 	case kindLog:
 		return label == "" && c.decodeLog(n, record.Value)
 	case kindContact:
