@@ -108,7 +108,11 @@ func (a *account) rebaseLeaps(dropped int) {
 }
 
 // markNow returns the place of an answer that may be from before the logs were renumbered.
+// One that the caller has rebuilt without its log's name can only be taken at its index.
 func (c *Client) markNow(a Answer) mark {
+	if a.Log.ID == (kt.Hash{}) {
+		return a.mark()
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if l := c.find(a.Log.ID); l != nil {

@@ -271,3 +271,13 @@ func TestNoHeadFromBeforeTheLastCopyIsAccepted(t *testing.T) {
 		p.expect("alice", "1", 0)
 	})
 }
+
+func TestReplaceTakesAnAnswerWithOnlyItsLogsIndex(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		d.set("alice", "1")
+		p := d.phone()
+		previous := p.own("alice")
+		previous.Log.ID = kt.Hash{}
+		check(t, second(p.Replace(ctx, previous, []byte("2"))))
+	})
+}
