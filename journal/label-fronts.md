@@ -30,7 +30,7 @@ partition. The times are from one run each, on a shared machine.
 So it costs a little time: each rung's key is hashed, and a merge passes over the labels twice.
 
 **With everything counted, the target depends on the cell.** Each replica has the whole log tree, which
-is 11.5 bytes for each of the customer's versions. A replica in a full-size cell of eight reported
+is 11.5 bytes for each version of a full-size log. A replica in a full-size cell of eight reported
 16.37 GB before the move. That is 513 bytes a version beyond the fleet's mean value of 141.5, and 92 of
 them are its log tree. Cells of up to six meet the target, and larger ones miss it. Sharing the log tree
 out among a cell would meet it, but would add a call to a mate to monitoring and consistency proofs.

@@ -99,5 +99,5 @@ size. So that is the machines. On one busy machine (family 26), single runs of t
 - The VRF bounds absent labels, syncs and imports.
 - Monitoring and owning a label still rebuild the tops of past entries from 256 roots, which was 38% of that
   profile. [wave.md](wave.md) has the remedy that we did not build.
-- A label with one version takes about 600 bytes beyond its value here, against a target of 500 for the
-  customer's five versions a label. It stores two VRF proofs, so that a lookup needs none.
+- A label with one version takes about 600 bytes beyond its value here, against a target of 500 for a
+  full-size log's five versions a label. It stores two VRF proofs, so that a lookup needs none.
