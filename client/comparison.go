@@ -23,11 +23,12 @@ type comparison struct {
 	log *endpoint
 
 	stranger *delivery
+	sealed   bool          // so only the final head is asked for
 	done     chan struct{} // closed once the first request has ended; nil until that is sent
 	// The outcome of the latest request.
-	response []byte
-	theirs   testified
-	err      error
+	theirs  testified
+	exhibit exhibit
+	err     error
 }
 
 // startComparison sends the anonymous request at once if it is likely to be needed, so that it travels
@@ -36,7 +37,7 @@ func (c *Client) startComparison(ctx context.Context, log int) *comparison {
 	l, _ := c.snapshot(log)
 	m := &comparison{c: c, log: l.endpoint}
 	if l.comparable() && (l.view == nil || l.compared < l.toCompare() || c.expectsDistinguished(&l)) {
-		m.start(ctx)
+		m.start(ctx, &l)
 	}
 	return m
 }
@@ -60,8 +61,8 @@ func (c *Client) expectsDistinguished(l *logState) bool {
 	return l.final == nil && kt.Timestamp(c.options.Runtime.Now().UnixMilli()) >= due
 }
 
-func (m *comparison) start(ctx context.Context) {
-	m.stranger, m.done = m.c.asStranger(m.log), make(chan struct{})
+func (m *comparison) start(ctx context.Context, l *logState) {
+	m.stranger, m.sealed, m.done = m.c.asStranger(m.log), l.final != nil, make(chan struct{})
 	m.c.options.Runtime.Go(func() {
 		defer close(m.done)
 		m.fetch(ctx)
@@ -79,17 +80,32 @@ func (c *Client) asStranger(log *endpoint) *delivery {
 // fetch sends the same bytes as every other device does.
 func (m *comparison) fetch(ctx context.Context) {
 	request := &api.Request{Op: api.OpDistinguished, Body: kt.DistinguishedRequest{}.Encode(), Anonymous: true}
+	if m.sealed {
+		request.Op, request.Body = api.OpHead, kt.HeadRequest{}.Encode()
+	}
 	for m.err = nil; m.err == nil; m.err = m.stranger.retry(ctx, errGarbled) {
 		var reply *api.Reply
 		if reply, m.err = m.stranger.send(ctx, request); m.err != nil {
 			return
 		}
-		theirs, err := readTestimony(m.log.verifier, reply.Body)
-		if err == nil {
-			m.response, m.theirs = reply.Body, theirs
+		if m.read(reply.Body) == nil {
 			return
 		}
 	}
+}
+
+// read accepts a head of any age, since an old one can show a fork too.
+func (m *comparison) read(response []byte) (err error) {
+	if !m.sealed {
+		m.theirs, err = readTestimony(m.log.verifier, response)
+		m.exhibit = exhibit{op: api.OpDistinguished, response: response}
+		return err
+	}
+	view, err := m.log.verifier.Head(kt.Basis{AnyAge: true}, response)
+	if err == nil {
+		m.theirs, m.exhibit = testified{view: view}, viewExhibit(view)
+	}
+	return err
 }
 
 // finish compares the view that monitoring has left. It fails only for a lie that the log has signed.
@@ -100,7 +116,7 @@ func (m *comparison) finish(ctx context.Context) error {
 		return nil
 	}
 	if m.done == nil {
-		m.start(ctx)
+		m.start(ctx, &l)
 	}
 	if err := pause(ctx, m.c.options.Runtime, m.done, forever); err != nil || !due {
 		return err
@@ -114,11 +130,11 @@ func (m *comparison) finish(ctx context.Context) error {
 func (m *comparison) compare(ctx context.Context, l *logState) (kt.Size, error) {
 	m.stranger.prolong() // its time ran while the log was monitored
 	for m.err == nil {
-		size, err := l.agreement(m.theirs, m.response)
-		if err != nil || size >= l.toCompare() {
+		size, err := l.agreement(m.theirs, m.exhibit)
+		head := m.theirs.view.Head()
+		if err != nil || size >= l.toCompare() && l.contradicts(head) == nil {
 			return size, err
 		}
-		head := m.theirs.view.Head()
 		if size < head.Size {
 			err = m.link(ctx, l, head)
 		}
@@ -137,7 +153,7 @@ func (m *comparison) compare(ctx context.Context, l *logState) (kt.Size, error) 
 
 // agreement returns the greatest size at which the view and a response both have a root. If the two differ, it
 // returns the evidence.
-func (l *logState) agreement(theirs testified, response []byte) (kt.Size, error) {
+func (l *logState) agreement(theirs testified, shown exhibit) (kt.Size, error) {
 	ours := l.view.Subtrees()
 	for _, entry := range slices.Backward(kt.Frontier(ours.Size)) {
 		size := entry.Size()
@@ -146,7 +162,7 @@ func (l *logState) agreement(theirs testified, response []byte) (kt.Size, error)
 			continue
 		}
 		if ourRoot, _ := ours.RootAt(size); ourRoot != theirRoot {
-			return 0, l.forked(size, viewExhibit(l.view), exhibit{op: api.OpDistinguished, response: response})
+			return 0, l.forked(size, viewExhibit(l.view), shown)
 		}
 		return size, nil
 	}

@@ -78,6 +78,42 @@ func TestMonitorFindsABranchThatOnlyItsPhoneIsShown(t *testing.T) {
 	}
 }
 
+func TestASealThatOthersAreNotShownIsFound(t *testing.T) {
+	lies := map[string]struct {
+		public func(before, sealed *directory) *directory
+		want   client.Lie
+	}{
+		"another final head": {func(before, _ *directory) *directory { before.set("bob", "b"); before.migrate(); return before }, client.LieFork},
+		"a longer branch":    {func(before, _ *directory) *directory { before.pass(time.Minute, 500); return before }, client.LieFork},
+		"entries after it": {func(_, sealed *directory) *directory {
+			resumed := sealed.fork()
+			resumed.logs[0].Advance(3, time.Second)
+			return resumed
+		}, client.LieFinalHead},
+	}
+	for name, test := range lies {
+		t.Run(name, func(t *testing.T) {
+			lie(t, func(t *testing.T, d *directory, owner *phone) {
+				before := d.fork()
+				d.declare()
+				d.move("alice")
+				d.logs[0].padTo(35) // so that the final entry stays on the frontier for three more
+				d.seal()
+				d.recordFinal()
+				check(t, second(owner.Refresh(ctx, 0)))
+				owner.network = byAnonymity(d.serves, test.public(before, d).serves)
+				report, err := owner.Monitor(ctx)
+				if expectLie(t, err, test.want); test.want == client.LieFork {
+					expectEvidence(t, d, 0, err)
+				}
+				if report.Closed(0) {
+					t.Error("it closed the log")
+				}
+			})
+		})
+	}
+}
+
 func TestAForkOfTheSuccessorIsFound(t *testing.T) {
 	lie(t, func(t *testing.T, d *directory, owner *phone) {
 		d.migrate()
