@@ -22,9 +22,6 @@ const (
 	// batchTasks is how many of a batch's queries a server works on at once, so that their
 	// waits for peers overlap. Each of those lasts up to a batch interval, or twenty times the work.
 	batchTasks = 16
-	// An owner's queries share calls to peers with all other owners', so a backlog there would make them all
-	// late. They wait here instead, for one of ownersPerCore places, and one batch takes few of those.
-	ownerTasks, ownersPerCore, ownerPatience = 3, 48, 500 * time.Millisecond
 	// searchesPerTurn is how many labels are checked for absence, and proved absent, in one turn.
 	searchesPerTurn = 64
 	// batchBytes bounds what one server adds to a batch's answer. It refuses the rest for now.
@@ -188,11 +185,7 @@ func (b *batch) answerAll(ctx context.Context, valid []int) error {
 
 func (b *batch) answerHere(ctx context.Context, members []int) {
 	b.proveAbsent(ctx, members)
-	tasks := batchTasks
-	if b.lane == cell.Owner {
-		tasks = ownerTasks
-	}
-	_ = host.Each(b.env.Host, len(members), tasks, func(i int) error { // each result holds its own error
+	_ = host.Each(b.env.Host, len(members), batchTasks, func(i int) error { // each result holds its own error
 		b.results[members[i]] = b.answerOne(ctx, b.queries[members[i]])
 		return nil
 	})
@@ -230,7 +223,8 @@ func (b *batch) answerOne(ctx context.Context, q *query.Query) api.BatchResult {
 	if refusal != nil {
 		return api.BatchResult{Err: refusal}
 	}
-	reply, err := b.prove(ctx, q)
+	q.Turn = b.env.Scheduler.Turn(ctx, q.Class())
+	reply, err := b.Read.At(ctx, q, b.view, &b.pin, nil)
 	if errors.Is(err, read.ErrNotHeld) && !b.pin.Here {
 		question := b.pin
 		question.Request = *q.Request
@@ -244,19 +238,6 @@ func (b *batch) answerOne(ctx context.Context, q *query.Query) api.BatchResult {
 	}
 	b.bytes.Add(int64(len(reply.Body)))
 	return b.keep(api.BatchResult{Reply: reply})
-}
-
-var errManyOwners = &api.Error{Code: api.Overloaded, Message: "too many owners are catching up on this server", RetryAfter: ownerPatience}
-
-func (b *batch) prove(ctx context.Context, q *query.Query) (api.Reply, error) {
-	if b.lane == cell.Owner {
-		if b.owners.Take(ctx, ownerPatience) != nil {
-			return api.Reply{}, errManyOwners
-		}
-		defer b.owners.Release()
-	}
-	q.Turn = b.env.Scheduler.Turn(ctx, q.Class())
-	return b.Read.At(ctx, q, b.view, &b.pin, nil)
 }
 
 // keep holds the memory for a result and for its copy in the answer, or returns a refusal in its place.

@@ -5,7 +5,6 @@ package route
 import (
 	"context"
 	"errors"
-	"math"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -13,7 +12,6 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/epoch"
-	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/protocol"
 	"keyferry.example/keyferry/internal/replica/follow"
@@ -43,7 +41,6 @@ type Options struct {
 // Router is safe for concurrent use.
 type Router struct {
 	Options
-	owners *host.Slots // for the queries of owners that catch up
 	env    *role.Env
 	shared sharedAnswers
 
@@ -59,8 +56,7 @@ func New(env *role.Env, o Options) *Router {
 	searches := promauto.With(env.Metrics).NewCounterVec(
 		prometheus.CounterOpts{Name: Searches, Help: "Single searches answered, by whether that took no call to another server."}, []string{"local"})
 	return &Router{
-		Options: o, owners: host.NewSlots(env.Host, ownersPerCore*env.Scheduler.Cores(), math.MaxInt),
-		env: env, local: searches.WithLabelValues("true"), remote: searches.WithLabelValues("false"),
+		Options: o, env: env, local: searches.WithLabelValues("true"), remote: searches.WithLabelValues("false"),
 	}
 }
 

@@ -102,9 +102,6 @@ func New(h host.Host, cores int, memory int64) *Scheduler {
 	return s
 }
 
-// Cores returns how many processors the scheduler shares out.
-func (s *Scheduler) Cores() int { return s.cores }
-
 // Memory returns the bytes that requests in progress may hold.
 func (s *Scheduler) Memory() int64 { return s.memory.capacity }
 
