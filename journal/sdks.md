@@ -21,6 +21,8 @@ wanted under 2 MB, and no second verifier: each rule that the search for dishone
 | No ECDSA signing, which the table of suites had pulled in | 1.93 MB | yes |
 | One data segment in place of 100,000 | 1.78 MB | yes |
 
+The client has grown since these were measured, and [the manual](../docs/sdk.md#size-and-speed) has today's size.
+
 We expected `net/http` to be the whole story, and it was two thirds of it. We expected `wasm-opt` to finish the job. It made the
 file 8% shorter and the download no smaller.
 
@@ -46,6 +48,9 @@ ours. A panic in Go would end every client on the page, so TypeScript checks eac
 We first exported a report's serial number, so that an app could acknowledge changes after a restart. That was wrong: serials start again
 once every change is acknowledged, so a kept number could have cleared changes that the user never saw. Both wrappers now take
 only a report from the same client.
+
+We also rebuilt only part of an answer for `replace`, the part that the client then read. Within the hour the client began to read the log's ID
+too, and every `replace` from JavaScript conflicted. `make test-sdk` caught it. The wrapper now hands back all that it was given.
 
 ## Phones, with no phone
 

@@ -127,6 +127,23 @@ func (c *Client) Monitor(call *Call) *Report {
 	return &Report{c, report, err}
 }
 
+// Progress hears how far MonitorWithin has got, before each round trip and at the end.
+type Progress interface {
+	// OnProgress is given the log being monitored, the labels left in it, and the bytes used so far.
+	OnProgress(log, left int, bytes int64)
+}
+
+// MonitorWithin is Monitor in parts, for a background task. If a budget runs out, the report's failure is
+// of KindPaused, and the next call goes on from there. A budget of zero is no bound, and progress may be null.
+func (c *Client) MonitorWithin(call *Call, timeMs, bytes int64, progress Progress) *Report {
+	budget := client.Budget{Time: facade.Milliseconds(timeMs), Bytes: bytes}
+	if progress != nil {
+		budget.Progress = func(p client.Progress) { progress.OnProgress(p.Log.Index, p.Left, p.Bytes) }
+	}
+	report, err := c.client.MonitorWithin(call.context(), budget)
+	return &Report{c, report, err}
+}
+
 // Acknowledge says that the user has been told of a report's changes. It also lifts their alarms.
 func (c *Client) Acknowledge(report *Report) error {
 	if report == nil || report.from != c {

@@ -18,6 +18,8 @@ const (
 	KindUnsupported = facade.Unsupported
 	// KindState says that the state is damaged, for another directory, or in use.
 	KindState = facade.State
+	// KindPaused says that MonitorWithin has used up its budget. Call it again.
+	KindPaused = facade.Paused
 	// KindCancelled says that the Call was cancelled.
 	KindCancelled = facade.Cancelled
 )

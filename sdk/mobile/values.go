@@ -28,12 +28,13 @@ type Answer struct {
 	Label, Value         []byte
 	Version              int64
 	Found, Erased, Moved bool
+	Reverted             bool // a recovery may have taken the label back from what this device last saw
 
 	answer client.Answer
 }
 
 func answerOf(a client.Answer) *Answer {
-	return &Answer{headOf(a.Head), a.Label, a.Value, int64(a.Version), a.Found, a.Erased, a.Moved, a}
+	return &Answer{headOf(a.Head), a.Label, a.Value, int64(a.Version), a.Found, a.Erased, a.Moved, a.Reverted, a}
 }
 
 func answered(a client.Answer, err error) (*Answer, error) {
@@ -82,7 +83,7 @@ func (r *Report) LogCount() int { return len(r.report.Logs) }
 // LogAt returns where the device stands with one log.
 func (r *Report) LogAt(i int) *LogStatus {
 	return at(r.report.Logs, i, func(l client.LogReport) *LogStatus {
-		return &LogStatus{headOf(l.Head), facade.History(l.History), l.Unconfirmed}
+		return &LogStatus{headOf(l.Head), facade.History(l.History), l.Unconfirmed, int64(l.Compared), facade.Text(l.Uncompared)}
 	})
 }
 
@@ -98,7 +99,7 @@ func (r *Report) ChangeCount() int { return len(r.report.Changes) }
 // ChangeAt returns a change, oldest first.
 func (r *Report) ChangeAt(i int) *Change {
 	return at(r.report.Changes, i, func(c client.Change) *Change {
-		return &Change{c.Log.Index, c.Label, c.Value, int64(c.Version), c.Erased, string(c.Lie), string(c.Caveat)}
+		return &Change{c.Log.Index, c.Label, c.Value, int64(c.Version), c.Erased, string(c.Lie), string(c.Caveat), c.Evidence}
 	})
 }
 
@@ -113,8 +114,10 @@ func at[From, To any](list []From, i int, convert func(From) *To) *To {
 // LogStatus is where a device stands with one log.
 type LogStatus struct {
 	Head        *Head
-	History     string // "open", "closed" or "unverified"
+	History     string // "open", "closed", "unverified" or "none"
 	Unconfirmed bool   // the device has no proof that other phones were shown this log's move
+	Compared    int64  // the size up to which an anonymous request was shown the same history
+	Uncompared  string // if it is not empty, why the last such comparison could not be made
 }
 
 // Change is a version of an owned label that this device did not write, or a caveat about a whole log.
@@ -124,5 +127,6 @@ type Change struct {
 	Version      int64
 	Erased       bool
 	Lie          string // if it is not empty, this is an alarm
-	Caveat       string // if it is not empty, there is no label
+	Caveat       string // if it is not empty, the device took this on the operator's word; most have no label
+	Evidence     []byte // of a fork
 }

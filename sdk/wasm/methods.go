@@ -36,10 +36,14 @@ var methods = map[string]func(context.Context, *device, js.Value) (any, error){
 		return answered(c.Update(ctx, bytesOf(args.Get("label")), bytesOf(args.Get("value"))))
 	},
 	"replace": func(ctx context.Context, c *device, args js.Value) (any, error) {
-		return answered(c.Replace(ctx, answerOf(args.Get("previous")), bytesOf(args.Get("value"))))
+		previous, err := answerOf(args.Get("previous"))
+		if err != nil {
+			return nil, err
+		}
+		return answered(c.Replace(ctx, previous, bytesOf(args.Get("value"))))
 	},
 	"monitor": func(ctx context.Context, c *device, args js.Value) (any, error) {
-		report, err := c.Monitor(ctx)
+		report, err := c.monitor(ctx, args.Get("budget"))
 		if len(report.Changes) > 0 {
 			c.reports[args.Get("report").Int()] = report
 		}
@@ -70,6 +74,18 @@ var methods = map[string]func(context.Context, *device, js.Value) (any, error){
 		}
 		return c.Attest(ctx, key)
 	},
+}
+
+func (c *device) monitor(ctx context.Context, budget js.Value) (client.Report, error) {
+	if budget.IsUndefined() {
+		return c.Monitor(ctx)
+	}
+	return c.MonitorWithin(ctx, client.Budget{
+		Time: facade.Milliseconds(int64(budget.Get("timeMs").Float())), Bytes: int64(budget.Get("bytes").Float()),
+		Progress: func(p client.Progress) {
+			budget.Call("progress", object{"log": p.Log.Index, "left": p.Left, "roundTrips": p.RoundTrips, "bytes": p.Bytes})
+		},
+	})
 }
 
 func answered(answer client.Answer, err error) (any, error) { return answerObject(answer), err }

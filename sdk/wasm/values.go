@@ -7,6 +7,7 @@ import (
 	"errors"
 	"syscall/js"
 
+	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/sdk/internal/facade"
@@ -53,16 +54,23 @@ func headObject(h client.Head) object {
 func answerObject(a client.Answer) any {
 	return object{
 		"head": headObject(a.Head), "label": array(a.Label), "found": a.Found, "version": uint64(a.Version),
-		"value": array(a.Value), "erased": a.Erased, "moved": a.Moved,
+		"value": array(a.Value), "erased": a.Erased, "moved": a.Moved, "reverted": a.Reverted,
 	}
 }
 
-// answerOf returns the part of an answer that says which version it is.
-func answerOf(v js.Value) client.Answer {
-	return client.Answer{
-		Head: client.Head{Log: client.Log{Index: v.Get("log").Int()}}, Label: bytesOf(v.Get("label")),
-		Version: kt.Version(v.Get("version").Int()), Found: v.Get("found").Truthy(), Erased: v.Get("erased").Truthy(), Moved: v.Get("moved").Truthy(),
+// answerOf undoes answerObject, but for the head's signature, which that leaves out.
+func answerOf(v js.Value) (client.Answer, error) {
+	h := v.Get("head")
+	at, err := facade.Pin(h.Get("logId").String(), int64(h.Get("size").Float()), h.Get("root").String())
+	if err != nil {
+		return client.Answer{}, api.Errorf(api.Invalid, "that is not an answer from the client")
 	}
+	head := client.Head{Log: client.Log{Index: h.Get("log").Int(), ID: at.Log}, Timestamp: kt.Timestamp(h.Get("timestampMs").Float()), Sealed: h.Get("sealed").Truthy()}
+	head.Size, head.Root = at.Size, at.Root
+	return client.Answer{
+		Head: head, Label: bytesOf(v.Get("label")), Version: kt.Version(v.Get("version").Int()), Value: bytesOf(v.Get("value")),
+		Found: v.Get("found").Truthy(), Erased: v.Get("erased").Truthy(), Moved: v.Get("moved").Truthy(), Reverted: v.Get("reverted").Truthy(),
+	}, nil
 }
 
 func resultObject(r client.Result) any {
@@ -73,13 +81,16 @@ func resultObject(r client.Result) any {
 }
 
 func logObject(l client.LogReport) any {
-	return object{"head": headObject(l.Head), "history": facade.History(l.History), "unconfirmed": l.Unconfirmed}
+	return object{
+		"head": headObject(l.Head), "history": facade.History(l.History), "unconfirmed": l.Unconfirmed,
+		"compared": uint64(l.Compared), "uncompared": facade.Text(l.Uncompared),
+	}
 }
 
 func changeObject(c client.Change) any {
 	return object{
 		"log": c.Log.Index, "label": array(c.Label), "version": uint64(c.Version), "value": array(c.Value),
-		"erased": c.Erased, "lie": string(c.Lie), "caveat": string(c.Caveat),
+		"erased": c.Erased, "lie": string(c.Lie), "caveat": string(c.Caveat), "evidence": array(c.Evidence),
 	}
 }
 

@@ -7,6 +7,8 @@ import (
 	"crypto/ed25519"
 	"encoding/hex"
 	"errors"
+	"math"
+	"time"
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client"
@@ -19,6 +21,7 @@ const (
 	Misbehavior    = "misbehavior"
 	Conflict       = "conflict"
 	Cancelled      = "cancelled"
+	Paused         = "paused"
 	Unsupported    = "unsupported"
 	State          = "state"
 	Refused        = "refused"
@@ -63,6 +66,8 @@ func kindOf(err error, code api.Code) string {
 		return Unsupported
 	case errors.Is(err, client.ErrState), errors.Is(err, client.ErrLocked):
 		return State
+	case errors.Is(err, client.ErrPaused):
+		return Paused
 	case errors.Is(err, context.Canceled):
 		return Cancelled
 	case refused, code.Temporary():
@@ -93,12 +98,25 @@ func Version(n int64) (kt.Version, error) {
 	return kt.Version(n), nil
 }
 
+// Milliseconds returns a duration, or the longest one if that would overflow.
+func Milliseconds(n int64) time.Duration {
+	return time.Duration(min(n, math.MaxInt64/int64(time.Millisecond))) * time.Millisecond
+}
+
 // DeviceKey expands the seed of a device's Ed25519 key.
 func DeviceKey(seed []byte) (ed25519.PrivateKey, error) {
 	if len(seed) != ed25519.SeedSize {
 		return nil, api.Errorf(api.Invalid, "a device's key is a seed of %d bytes", ed25519.SeedSize)
 	}
 	return ed25519.NewKeyFromSeed(seed), nil
+}
+
+// Text returns an error's message, which is empty for nil.
+func Text(err error) string {
+	if err == nil {
+		return ""
+	}
+	return err.Error()
 }
 
 // History names how much of a log's history a device has checked.

@@ -1,5 +1,5 @@
 // A value of the wrong type would stop the Go program, and with it every client. These refuse it first.
-import type { Bytes } from "./types.js";
+import type { Answer, Bytes } from "./types.js";
 
 export function bytes(name: string, value: Bytes): Uint8Array {
   if (typeof value === "string") {
@@ -14,4 +14,10 @@ export function bytes(name: string, value: Bytes): Uint8Array {
 export function count(name: string, value: number): number {
   if (Number.isSafeInteger(value) && value >= 0) return value;
   throw new TypeError(`keyferry: ${name} must be a whole number, zero or more`);
+}
+
+export function answer({ head, label, version, value, ...flags }: Answer): Answer {
+  for (const name of ["log", "size", "timestampMs"] as const) count(name, head[name]);
+  const checked = { label: bytes("label", label), version: count("version", version), value: bytes("value", value) };
+  return { ...flags, ...checked, head: { ...head, logId: String(head.logId), root: String(head.root) } };
 }

@@ -1,8 +1,18 @@
-import { bytes, count } from "./arguments.js";
+import { answer, bytes, count } from "./arguments.js";
 import { type Bridge, loadBridge } from "./bridge.js";
 import { CancelledError, errorOf, type Failure, type KeyferryError } from "./errors.js";
 import { hostOf } from "./host.js";
-import type { Answer, Bytes, CallOptions, LogStatus, Options, Report, StateStorage } from "./types.js";
+import type {
+  Answer,
+  Bytes,
+  CallOptions,
+  LogStatus,
+  MonitorOptions,
+  Options,
+  Progress,
+  Report,
+  StateStorage,
+} from "./types.js";
 
 /** The outcome for one label of `sync`. */
 export type SyncResult = { answer: Answer; error?: undefined } | { answer?: undefined; error: KeyferryError };
@@ -65,7 +75,7 @@ export class Client {
     if (!Array.isArray(labels)) throw new TypeError("keyferry: labels must be an array");
     const args = { labels: Array.from(labels, (label) => bytes("label", label)) };
     const results = await this.#call<{ answer: Answer; failure?: Failure }[]>("sync", args, options);
-    return results.map(({ answer, failure }) => (failure ? { error: errorOf(failure) } : { answer }));
+    return results.map((r) => (r.failure ? { error: errorOf(r.failure) } : { answer: r.answer }));
   }
 
   /** Starts watching a label, or catches up on it, and returns its value. */
@@ -85,14 +95,12 @@ export class Client {
 
   /** Saves a value. It conflicts if another device has written since `previous`. */
   async replace(previous: Answer, value: Bytes, options?: CallOptions): Promise<Answer> {
-    const { head, label, version } = previous;
-    const checked = { log: count("log", head.log), label: bytes("label", label), version: count("version", version) };
-    return this.#call("replace", { previous: { ...previous, ...checked }, value: bytes("value", value) }, options);
+    return this.#call("replace", { previous: answer(previous), value: bytes("value", value) }, options);
   }
 
   /** Catches up with every log. Call it when the app wakes, and at least once a week. An error has the `report`. */
-  async monitor(options?: CallOptions): Promise<Report> {
-    const args = { report: this.#bridge.newId() };
+  async monitor(options: MonitorOptions = {}): Promise<Report> {
+    const args = { report: this.#bridge.newId(), budget: budgetOf(options) };
     const { report, failure } = await this.#call<{ report: Report; failure?: Failure }>("monitor", args, options);
     this.#reports.set(report, args.report);
     if (failure) throw Object.assign(errorOf(failure), { report });
@@ -149,4 +157,14 @@ export class Client {
     this.#running.set(controller, call);
     return call.finally(() => this.#running.delete(controller));
   }
+}
+
+function budgetOf({ timeMs, bytes, onProgress }: MonitorOptions) {
+  if (timeMs === undefined && bytes === undefined && onProgress === undefined) return undefined;
+  return {
+    timeMs: count("timeMs", timeMs ?? 0),
+    bytes: count("bytes", bytes ?? 0),
+    // In a task of its own, what the app throws cannot reach Go.
+    progress: (progress: Progress) => queueMicrotask(() => onProgress?.(progress)),
+  };
 }

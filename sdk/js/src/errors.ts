@@ -92,6 +92,11 @@ export class CancelledError extends KeyferryError {
   override name = "CancelledError";
 }
 
+/** `monitor` has used up its budget. Call it again to go on. */
+export class PausedError extends KeyferryError {
+  override name = "PausedError";
+}
+
 const classes: Record<string, typeof KeyferryError> = {
   "outcome-unknown": OutcomeUnknownError,
   misbehavior: MisbehaviorError,
@@ -101,6 +106,7 @@ const classes: Record<string, typeof KeyferryError> = {
   unsupported: UnsupportedError,
   state: StateError,
   cancelled: CancelledError,
+  paused: PausedError,
 };
 
 export function errorOf(failure: Failure): KeyferryError {

@@ -5,6 +5,7 @@ export {
   KeyferryError,
   MisbehaviorError,
   OutcomeUnknownError,
+  PausedError,
   RefusedError,
   RejectedError,
   StateError,

@@ -28,14 +28,21 @@ export interface Answer {
   erased: boolean;
   /** The version is a tombstone. Only `lookupVersion` returns one. */
   moved: boolean;
+  /** A recovery may have taken the label back from what this device last saw. */
+  reverted: boolean;
 }
 
 /** Where a device stands with one log. */
 export interface LogStatus {
   head: Head;
-  history: "open" | "closed" | "unverified";
+  /** "none" is for a log that was retired before this device began. */
+  history: "open" | "closed" | "unverified" | "none";
   /** The device has no proof that other phones were shown this log's move. */
   unconfirmed: boolean;
+  /** The size up to which a request with no token was shown the same history. */
+  compared: number;
+  /** If it is not empty, why the last such comparison could not be made. Warn if that lasts for weeks. */
+  uncompared: string;
 }
 
 /** A version of an owned label that this device did not write, or a caveat about a whole log. */
@@ -47,8 +54,10 @@ export interface Change {
   erased: boolean;
   /** If it is not empty, no honest log makes this change. It is an alarm. */
   lie: string;
-  /** If it is not empty, the change has no label, and the device took this on the operator's word. */
+  /** If it is not empty, the device took this on the operator's word. Most caveats have no label. */
   caveat: string;
+  /** Of a fork, for `keyferry evidence`. Otherwise it is empty. */
+  evidence: Uint8Array;
 }
 
 /** What `monitor` found. */
@@ -97,4 +106,24 @@ export interface Options {
 
 export interface CallOptions {
   signal?: AbortSignal;
+}
+
+/** How far one call of `monitor` has got. */
+export interface Progress {
+  /** The log being monitored. */
+  log: number;
+  /** How many labels have yet to be checked in it. Checking some can add others. */
+  left: number;
+  roundTrips: number;
+  bytes: number;
+}
+
+/** With any of these three, `monitor` goes on from where such a call last stopped, even in another page. */
+export interface MonitorOptions extends CallOptions {
+  /** Ends the call with a PausedError after this long. Zero is no bound. */
+  timeMs?: number;
+  /** Ends it between round trips, once it has used this many bytes and saved something new. Zero is no bound. */
+  bytes?: number;
+  /** Called before each round trip, and at the end. */
+  onProgress?(progress: Progress): void;
 }

@@ -6,7 +6,7 @@ import { promisify } from "node:util";
 /** Runs a program, and returns its output. A failure's message holds all that it printed. */
 export async function run(program, args, options) {
   const failed = (error) => Promise.reject(new Error(`${error.message}\n${error.stdout}`));
-  return (await promisify(execFile)(program, args, options).catch(failed)).stdout.trim();
+  return (await promisify(execFile)(program, args, { timeout: 600_000, ...options }).catch(failed)).stdout.trim();
 }
 
 /** A local cluster, driven by the keyferry command as its operator would. */

@@ -26,17 +26,25 @@ async function expectContacts(phone, log) {
   expect(got, want);
 }
 
+/** Owns a label at a head no older than an answer's. A replica may lag, so a first read may be stale. */
+async function caughtUp(phone, user, { head }) {
+  for (;;) {
+    const answer = await phone.own(user);
+    if (answer.head.size >= head.size) return answer;
+  }
+}
+
 const chapters = {
   async beforeMove({ user, device }) {
     const [phone, tablet, sleeper] = [await device("phone"), await device("tablet"), await device("sleeper")];
     expect((await phone.lookup(user)).found, false);
     const first = await phone.update(user, "one");
     expect([first.version, first.head.log, first.head.root.length], [0, 0, 64]);
-    await tablet.replace(await tablet.own(user), "two");
+    await tablet.replace(await caughtUp(tablet, user, first), "two");
     const { winner } = await failure(keyferry.ConflictError, phone.replace(first, "lost"));
     expect(text(winner.value), "two");
+    await caughtUp(sleeper, user, winner);
     expect(text((await sleeper.lookupVersion(0, user, 0)).value), "one");
-    await sleeper.own(user);
     await expectContacts(phone, 0);
     await phone.compare(await tablet.testify());
   },
@@ -48,6 +56,7 @@ const chapters = {
     expect([text(good.answer.value), long.error.name], ["key-0", "RejectedError"]);
     for (const label of [7, null, "\ud800", [1], new Uint16Array(1)]) await failure(TypeError, phone.lookup(label));
     await failure(TypeError, phone.acknowledge({}));
+    await failure(TypeError, phone.replace({ ...good.answer, head: {} }, "value"));
     await failure(keyferry.RejectedError, open({ bundle: "{}" }));
     await failure(keyferry.RejectedError, open({ pins: [{ log: "00", size: 1, root: "00" }] }));
     await failure(keyferry.StateError, device("phone", { bundle: { ...bundle, logs: [bundle.logs[1]] } }));
@@ -59,6 +68,7 @@ const chapters = {
     expect((await failure(keyferry.KeyferryError, forgetful.lookup(user))).cause === full, true);
 
     const stuck = await open({ fetch: () => new Promise(() => {}) });
+    await failure(keyferry.PausedError, stuck.monitor({ timeMs: 20 }));
     await failure(keyferry.CancelledError, stuck.lookup(user, { signal: AbortSignal.timeout(20) }));
     await Promise.all([failure(keyferry.CancelledError, stuck.monitor()), stuck.close()]);
     await failure(keyferry.CancelledError, stuck.logs());
@@ -95,10 +105,14 @@ const chapters = {
   async afterMove({ user, device, pin }) {
     const [phone, tablet] = [await device("phone"), await device("tablet", { pins: [pin] })];
     expect((await tablet.update(user, "three")).head.log, 1);
-    const report = await phone.monitor();
+    const seen = [];
+    await failure(keyferry.PausedError, phone.monitor({ bytes: 1, onProgress: (progress) => seen.push(progress) }));
+    const report = await phone.monitor({ timeMs: 60_000, onProgress: (progress) => seen.push(progress) });
+    expect([seen[0].bytes, seen.at(-1).bytes > 0, seen.at(-1).left], [0, true, 0]);
     const news = report.changes.map((change) => `${text(change.value)} in ${change.log}`);
     expect(news, ["two in 0", "three in 1"]);
     expect([report.logs[0].history, report.logs[0].head.root, report.logs[1].history], ["closed", pin.root, "open"]);
+    expect([report.logs[1].compared > 0, report.logs[1].uncompared, report.owned[0].reverted], [true, "", false]);
     await phone.acknowledge(report);
     expect((await phone.monitor()).changes, []);
     await expectContacts(phone, 1);
@@ -110,6 +124,7 @@ const chapters = {
     const { logs, owned } = await sleeper.monitor();
     expect([logs[0].history, text(owned[0].value), owned[0].head.log], ["unverified", "three", 1]);
     expect((await (await device("phone")).logs())[0].history, "closed");
+    expect((await (await device("new install")).monitor()).logs[0].history, "none");
   },
 };
 

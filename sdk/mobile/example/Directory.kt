@@ -36,7 +36,7 @@ class Directory(bundle: ByteArray, state: File, tokens: Tokens) : Closeable {
 
     /** The body of a periodic Worker, whose onStopped cancels the call. It returns false for Result.retry(). */
     fun catchUp(call: Call, show: (Change) -> Unit): Boolean {
-        val report = client.monitor(call)
+        val report = client.monitorWithin(call, 20_000, 1_000_000, null) // 20 s, or 1 MB
         for (i in 0 until report.changeCount()) show(report.changeAt(i))
         client.acknowledge(report)
         val failure = report.failure() ?: return true

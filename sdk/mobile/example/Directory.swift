@@ -44,7 +44,7 @@ final class Directory {
 
     /// The body of a BGAppRefreshTask, whose expirationHandler cancels the call. It returns false if work is left.
     func catchUp(_ call: KeyferryCall, show: (KeyferryChange) -> Void) throws -> Bool {
-        let report = client.monitor(call)!
+        let report = client.monitor(within: call, timeMs: 20_000, bytes: 1_000_000, progress: nil)!
         for i in 0..<report.changeCount() {
             show(report.change(at: i)!)
         }

@@ -6,6 +6,7 @@ import keyferry.Keyferry
 import keyferry.Labels
 import keyferry.Tokens
 import java.io.File
+import kotlin.system.exitProcess
 
 private val user = "kotlin".toByteArray()
 
@@ -38,6 +39,10 @@ private fun beforeMove(phone: Directory, tablet: Directory) {
 
 private fun afterMove(phone: Directory, tablet: Directory) {
     tablet.addKey("kotlin", "c".toByteArray())
+    val used = mutableListOf<Long>()
+    expect(phone.client.monitorWithin(null, 0, 1) { _, _, bytes -> used.add(bytes) }.failure().kind, Keyferry.KindPaused)
+    expect(used.last() > used.first(), true)
+
     val news = mutableListOf<String>()
     expect(phone.catchUp(Call()) { news.add(String(it.value)) }, true)
     expect(news, listOf("ab", "abc"))
@@ -48,11 +53,16 @@ private fun afterMove(phone: Directory, tablet: Directory) {
     expect(answer.head.log to String(answer.value), 1L to "key-1")
 }
 
-fun main(args: Array<String>) {
-    val (chapter, dir) = args
+private fun tell(chapter: String, dir: String) {
     val open = { name: String -> Directory(File(dir, "public.json").readBytes(), File(dir, "$name.state"), Environment) }
     open("phone").use { phone ->
         expect(failureOf { open("phone") }.kind, Keyferry.KindState)
         open("tablet").use { tablet -> mapOf("beforeMove" to ::beforeMove, "afterMove" to ::afterMove).getValue(chapter)(phone, tablet) }
     }
+}
+
+// A desktop JVM would wait for ever for any of Go's threads that has called back into it.
+fun main(args: Array<String>) {
+    val outcome = runCatching { tell(args[0], args[1]) }.onFailure { it.printStackTrace() }
+    exitProcess(if (outcome.isSuccess) 0 else 1)
 }
