@@ -1,6 +1,7 @@
 package simtest
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
@@ -100,4 +101,41 @@ func TestRehearsalsAreSpreadOverThePeriod(t *testing.T) {
 	if c.eventually(time.Minute, "all have moved", func() bool { return c.progress().Done }); len(quarters) < 3 {
 		t.Errorf("rehearsals fell only in these quarters of a second: %v", quarters)
 	}
+}
+
+// Work that is done again in other cells, or by other movers, keeps a slow cluster slow.
+func TestLateHeadsSendNoWorkToOtherCellsOrMovers(t *testing.T) {
+	s := usual
+	s.movers = 2
+	c := start(t, 6, s)
+	c.accounts(60)
+	c.must(c.operator.Start(ctx, "old", move.Pace{Rate: 4}))
+	stalled, routes := false, map[string]string{}
+	c.Net.Intercept = func(m sim.Message) bool {
+		var puts protocol.Puts
+		if m.Method == protocol.Put.Name && !m.Answer && wire.Parse(m.Body, &puts) == nil && !puts.Here {
+			for _, item := range puts.Items {
+				work, route := m.To.Log+" "+string(item.Label), m.From.Name+" "+c.Layout.Log(m.To.Log).CellOf(m.To.Name).Name
+				if routes[work] = cmp.Or(routes[work], route); routes[work] != route {
+					c.fail("%s went by %s, and then by %s", work, routes[work], route)
+				}
+			}
+		}
+		return !stalled || m.Method != protocol.Vote.Name || m.To.Log != "new"
+	}
+	c.eventually(time.Minute, "some have moved", func() bool { return c.progress().Moved > 0 })
+	stalled = true
+	c.Sleep(8 * time.Second)
+	stalled = false
+	c.eventually(time.Minute, "all have moved", func() bool { return c.progress().Done })
+}
+
+func TestAnotherMoverStandsInForOneThatReachesNoReplica(t *testing.T) {
+	s := usual
+	s.movers = 2
+	c := start(t, 7, s)
+	c.accounts(20)
+	c.Net.Partition([]*sim.Machine{c.Machine("old-mover-1")}, c.machines(c.Layout.Log("old").Replicas()))
+	c.must(c.operator.Start(ctx, "old", move.Pace{}))
+	c.eventually(2*time.Minute, "all have moved", func() bool { return c.progress().Done })
 }
