@@ -2,14 +2,17 @@ package simtest
 
 import (
 	"cmp"
+	"slices"
 	"testing"
 	"time"
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/epoch"
+	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/protocol"
 	"keyferry.example/keyferry/internal/sim"
+	"keyferry.example/keyferry/internal/transport/admission"
 	"keyferry.example/keyferry/internal/wire"
 )
 
@@ -100,6 +103,29 @@ func TestRehearsalsAreSpreadOverThePeriod(t *testing.T) {
 	c.must(c.operator.Start(ctx, "old", move.Pace{}))
 	if c.eventually(time.Minute, "all have moved", func() bool { return c.progress().Done }); len(quarters) < 3 {
 		t.Errorf("rehearsals fell only in these quarters of a second: %v", quarters)
+	}
+}
+
+func TestARehearsalGivesWayToSyncsButEnds(t *testing.T) {
+	c := start(t, 5, shape{logs: 1, sequencers: 1, cells: []int{1}, bits: 1})
+	rehearse := func() time.Duration {
+		began, puts := c.Elapsed(), protocol.Puts{Intent: protocol.Rehearse, Items: slices.Repeat([]protocol.Item{{Label: []byte("label")}}, 160)}
+		_, err := protocol.Put.Call(ctx, c.Operator.Net, "old-a-1", &puts, time.Second)
+		c.must(err)
+		return c.Elapsed() - began
+	}
+	calm := rehearse()
+	// Syncs keep coming for 400 ms. Only the first of them are there before the rehearsal.
+	busy := c.Machine("old-a-1").Env()
+	for range 16 {
+		busy.Host.Go(func() {
+			for until := c.Elapsed() + 400*time.Millisecond; c.Elapsed() < until; {
+				_ = busy.Scheduler.Each(ctx, admission.Sync, 1, func(int, *admission.Turn) error { return host.Sleep(ctx, busy.Host, time.Millisecond) })
+			}
+		})
+	}
+	if crowded := rehearse(); crowded < calm+300*time.Millisecond {
+		t.Errorf("it took %v with syncs queueing, and %v without", crowded, calm)
 	}
 }
 

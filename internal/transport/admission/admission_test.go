@@ -123,6 +123,34 @@ func TestAFloodLeavesUpdatesAndOtherTokensTheirTurn(t *testing.T) {
 	}
 }
 
+// Its senders give up after 600 ms, so an answer that comes later is work thrown away.
+func TestAFloodOfSyncsIsAnsweredInPartAndInTime(t *testing.T) {
+	const syncs, steps = 100, 100
+	c := newCore(t)
+	var o outcome
+	c.run(t, c.offer(100*syncs, 10*time.Millisecond, &o, func() error { return c.serve(admission.Sync, nil, steps, 2*lookupCost) }))
+	if o.answered < syncs/4 || o.refused == 0 || o.longest > 600*time.Millisecond {
+		t.Errorf("the syncs came to %+v", o)
+	}
+}
+
+func TestWorkThatCanWaitGivesWayToAFloodButEnds(t *testing.T) {
+	for _, class := range []admission.Class{admission.Monitor, admission.Precompute} {
+		const d = time.Second
+		c := newCore(t)
+		var calm, crowded, lookups outcome
+		work := func() error { return c.serve(class, nil, 100, 2*lookupCost) }
+		c.run(t, c.offer(10, d/10, &calm, work))
+		c.run(t, c.offer(2*int(time.Second/lookupCost), d, &lookups, c.lookups(edgeToken())), func(ctx context.Context) error {
+			c.sleep(d / 10)
+			return c.offer(10, d/10, &crowded, work)(ctx)
+		})
+		if crowded.answered != 1 || crowded.longest < 2*calm.longest || crowded.longest > d*9/10 {
+			t.Errorf("%v: it came to %+v amid a flood, and %+v without", class, crowded, calm)
+		}
+	}
+}
+
 func TestAStallRefusesNothing(t *testing.T) {
 	c := newCore(t)
 	var o outcome
