@@ -262,7 +262,8 @@ func TestAFlippedBitIsNeverServedOrVoted(t *testing.T) {
 				t.Fatalf("bit %d of %s: opened at %+v", bit, name, s.Cursor())
 			}
 			// A wrong answer fails compare, and a wrong state makes Confirm say ErrDiverged.
-			err = cmp.Or(m.compare(t, s, 2), m.feed(s, m.size()), mergeAt(s, bit%4), m.compare(t, s, 0))
+			err = cmp.Or(m.compare(t, s, 2), m.feed(s, m.size()), mergeAt(s, bit/2%4), m.compare(t, s, 0),
+				mergeAt(s, 0), m.compare(t, s, 0))
 		}
 		if err != nil && !errors.Is(err, ErrDamaged) {
 			t.Fatalf("bit %d of %s: %v", bit, name, err)
