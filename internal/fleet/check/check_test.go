@@ -108,6 +108,7 @@ var stories = []struct {
 	{"a version comes from nowhere", "0 1 b get x ok old 0 1; 2 3 b get y ok old 1 3", Options{}, []Rule{Sent}},
 	{"a first version comes from nowhere", "0 1 b get x ok old 0 1", Options{Coverage: Ever}, []Rule{Sent}},
 	{"the copy is of an earlier value", "0 1 a put x ok old 0 1; 1 2 a put y ok old 1 2; 3 4 b get x ok new 0 1", Options{}, []Rule{Copied}},
+	{"an update in a log that the label has left", "1 2 b get - absent new 0 1; 3 4 a put y ok old 0 4", Options{}, []Rule{Copied, OneOrder}},
 	{"the copy vanishes", "0 1 b get x ok new 0 1; 3 4 b fixed - absent new 0 3", Options{}, []Rule{Kept}},
 	{"the copy is missing", "0 1 b get x ok old 0 1; 3 4 b get - absent new 0 1", Options{}, []Rule{Copied}},
 	{"an update replaces the copy", "0 1 b get x ok old 0 1; 3 4 a put y ok new 0 1", Options{}, []Rule{Copied}},
