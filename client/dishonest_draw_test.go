@@ -13,10 +13,19 @@ const traceVariants = 840
 
 type traceDraw struct{ *rand.Rand }
 
-func drawTrace(seed uint64, honest bool) []traceMove {
+// drawTraces returns a seed's trace, and for some seeds a second one that launders a value.
+func drawTraces(seed uint64, honest bool) [][]traceMove {
+	traces := [][]traceMove{drawTrace(seed, honest, false)}
+	if !honest && seed%launderingShare == launderingShare-1 {
+		traces = append(traces, drawTrace(seed, honest, true))
+	}
+	return traces
+}
+
+func drawTrace(seed uint64, honest, launders bool) []traceMove {
 	r := traceDraw{rand.New(rand.NewPCG(seed, 0))}
 	moves := r.operator()
-	if !honest && seed%launderingShare == launderingShare-1 {
+	if launders {
 		moves = slices.Insert(moves, r.IntN(min(len(moves), 2)+1), r.laundering()...)
 	} else if !honest {
 		moves = r.depart(moves)
@@ -82,7 +91,7 @@ func (r traceDraw) depart(moves []traceMove) []traceMove {
 	return r.showBeforeHiding(moves)
 }
 
-// launderingShare is how many dishonest traces there are for each that launders a value.
+// launderingShare is how many seeds there are for each that also launders a value.
 const launderingShare = 10
 
 // laundering shows the contact a forgery, and swaps it away once the contact may have stopped following it,

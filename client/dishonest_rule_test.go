@@ -380,7 +380,7 @@ func (p *tracePhone) refused() bool { return p.failure != nil && !api.Is(p.failu
 func (w *traceWorld) disclaims(p *tracePhone, a acceptance) bool {
 	for i, l := range p.Logs() {
 		logs := p.shown(i).logs
-		gone := w.receipted[i] && (i >= len(logs) || logs[i].down || a.log > i)
+		gone := w.receipted[i] && (i >= len(logs) || logs[i].down || a.log == i+1)
 		covers := !a.at.After(p.unverified[i]) && (a.log <= i || a.value == absentValue)
 		if l.History == client.HistoryUnverified && gone && covers {
 			return true

@@ -114,30 +114,34 @@ func searchTraces(t *testing.T, honest bool) {
 		next, played, alarmed, deceived, faulty, kinds atomic.Int64
 		seen                                           sync.Map
 	)
+	try := func(t *testing.T, start *directory, seed uint64, trace []traceMove) {
+		outcome := playTrace(start, trace, honest)
+		played.Add(1)
+		if outcome.alarmed {
+			alarmed.Add(1)
+		}
+		if outcome.deceived {
+			deceived.Add(1)
+		}
+		if outcome.fault == "" || !strings.Contains(outcome.fault, *traceFault) {
+			return
+		}
+		faulty.Add(1)
+		trace = shrinkTrace(start, trace, honest, outcome.fault)
+		if _, again := seen.LoadOrStore(traceKind(trace), true); !again {
+			kinds.Add(1)
+			outcome = playTrace(start, trace, honest)
+			t.Errorf("seed %d (%s): %s\n%s", seed, traceKind(trace), outcome.fault, strings.Join(outcome.told, "\n"))
+		}
+	}
 	search := func(t *testing.T, start *directory) {
 		for kinds.Load() < int64(*traceKinds) {
 			seed := first + uint64(next.Add(1)-1)
 			if seed > max(first, last) {
 				return
 			}
-			trace := drawTrace(seed, honest)
-			outcome := playTrace(start, trace, honest)
-			played.Add(1)
-			if outcome.alarmed {
-				alarmed.Add(1)
-			}
-			if outcome.deceived {
-				deceived.Add(1)
-			}
-			if outcome.fault == "" || !strings.Contains(outcome.fault, *traceFault) {
-				continue
-			}
-			faulty.Add(1)
-			trace = shrinkTrace(start, trace, honest, outcome.fault)
-			if _, again := seen.LoadOrStore(traceKind(trace), true); !again {
-				kinds.Add(1)
-				outcome = playTrace(start, trace, honest)
-				t.Errorf("seed %d (%s): %s\n%s", seed, traceKind(trace), outcome.fault, strings.Join(outcome.told, "\n"))
+			for _, trace := range drawTraces(seed, honest) {
+				try(t, start, seed, trace)
 			}
 		}
 	}
