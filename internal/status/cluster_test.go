@@ -55,14 +55,15 @@ func testMetrics(t *testing.T, c *local.Cluster) {
 	for _, n := range c.Layout().Nodes() {
 		served += fetch(t, "http://"+n.Metrics+"/metrics")
 	}
-	for _, file := range []string{"deploy/alerts.yml", "docs/monitoring.md"} {
+	for _, file := range []string{"deploy/alerts.yml", "deploy/grafana.json", "docs/monitoring.md"} {
 		text, err := os.ReadFile("../../" + file)
-		names := regexp.MustCompile(`keyferry_[a-z_]*[a-z]\b`).FindAllString(string(text), -1)
+		names := regexp.MustCompile(`\b(keyferry|process)_[a-z_]*[a-z]\b`).FindAllString(string(text), -1)
 		if len(names) < 10 {
 			t.Fatalf("%s names %d metrics (%v)", file, len(names), err)
 		}
 		for _, name := range names {
-			if !strings.Contains(served, "# TYPE "+name+" ") {
+			histogram := "# TYPE " + strings.TrimSuffix(strings.TrimSuffix(name, "_bucket"), "_count") + " histogram"
+			if !strings.Contains(served, "# TYPE "+name+" ") && !strings.Contains(served, histogram) {
 				t.Errorf("%s names %s, which no node serves", file, name)
 			}
 		}
