@@ -182,6 +182,11 @@ func (n *node) drain(ctx context.Context) {
 			n.Logger.Warn("cutting off unfinished requests", "error", err)
 		}
 	}
+	if n.service.handOver != nil {
+		if err := n.service.handOver(ctx); err != nil {
+			n.Logger.Warn("no peer took over", "error", err)
+		}
+	}
 	limited, cancel := context.WithTimeout(ctx, drainLimit)
 	defer cancel()
 	n.peers.Drain(limited)

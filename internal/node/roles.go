@@ -21,6 +21,7 @@ import (
 	"keyferry.example/keyferry/internal/role"
 	"keyferry.example/keyferry/internal/rpc"
 	"keyferry.example/keyferry/internal/sequencer"
+	"keyferry.example/keyferry/internal/sequencer/consensus"
 	"keyferry.example/keyferry/internal/token"
 	"keyferry.example/keyferry/internal/witness"
 	"keyferry.example/keyferry/kt"
@@ -30,6 +31,8 @@ import (
 type service struct {
 	run   func(context.Context) error
 	ready func() bool
+	// handOver, if set, passes the node's duties to a peer before it stops.
+	handOver func(context.Context) error
 	// A role that serves phones has these too.
 	ops     []api.Op
 	backend gateway.Backend
@@ -66,6 +69,10 @@ func sequencerService(folder *deploy.Folder, env *role.Env) (*service, error) {
 	signer := kt.NewSigningKey(config.Suite, folder.Keys().Signing)
 	return &service{
 		run: func(ctx context.Context) error { return sequencer.Run(ctx, env, signer) },
+		handOver: func(ctx context.Context) error {
+			_, err := consensus.HandOver.Call(ctx, loopback{env.Mux}, env.Self.Name, &rpc.None{}, time.Second)
+			return err
+		},
 		ready: func() bool {
 			s, err := protocol.SequencerStatus.Call(context.Background(), loopback{env.Mux}, env.Self.Name, &rpc.None{}, time.Second)
 			// Until it is warm, restarting the next sequencer could turn a rolling restart into a cold start.

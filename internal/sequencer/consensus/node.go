@@ -91,6 +91,7 @@ func Open[Result any](env *role.Env, machine Machine[Result]) (*Node[Result], er
 	}
 	control.Handle(env.Mux, n.receive)
 	replicate.Handle(env.Mux, n.receive)
+	HandOver.Handle(env.Mux, n.handOver)
 	survey.Handle(env.Mux, n.answerSurvey)
 	fetch.Handle(env.Mux, n.answerFetch)
 	return n, nil

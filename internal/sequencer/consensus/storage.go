@@ -102,15 +102,12 @@ const stallLimit = 1500 * time.Millisecond
 // yet its heartbeats would keep it in office. The caller holds mu.
 func (n *Node[Result]) yieldIfStalled() {
 	since := n.writing.Load()
-	if n.reign == nil || since == nil || n.env.Host.Uptime()-*since < stallLimit {
+	if n.reign == nil || len(n.peers) == 0 || since == nil || n.env.Host.Uptime()-*since < stallLimit {
 		return
 	}
 	progress := n.raft.Status().Progress
-	for _, p := range n.peers {
-		if progress[p.id].Match > progress[n.id].Match {
-			n.raft.TransferLeader(p.id)
-			return
-		}
+	if heir := n.bestFollower(); progress[heir.id].Match > progress[n.id].Match {
+		n.raft.TransferLeader(heir.id)
 	}
 }
 
