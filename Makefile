@@ -7,7 +7,7 @@ LINTER  := go run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
 export GOEXPERIMENT := simd
 PORTABLE := GOEXPERIMENT=nosimd
 
-.PHONY: build test test-sdk test-chart lint sim-long
+.PHONY: build test test-sdk test-chart test-upgrade lint sim-long
 
 build:
 	go build -o bin/ ./cmd/...
@@ -28,6 +28,10 @@ test-sdk: build
 # Needs helm, kubectl, etcd, and Kubernetes' API server, scheduler and controller manager. See docs/kubernetes.md.
 test-chart:
 	go test -count=1 ./internal/deploy/kube -run Chart -chart
+
+# Rolls a build through a cluster under load. FROM is the last release's program. See docs/upgrading.md.
+test-upgrade:
+	go test -count=1 -v ./internal/local -run RollingUpgrade -upgrade -from '$(abspath $(FROM))'
 
 SEEDS ?= 0-9999
 JOBS  ?= $(shell nproc 2>/dev/null || sysctl -n hw.ncpu)

@@ -24,7 +24,9 @@ type Cluster struct {
 	*deploy.Folder
 	// Detach lets the nodes that are started from now on outlive this process.
 	Detach bool
-	seed   []byte
+	// Program, if set, is the keyferry that those nodes run, in place of this program.
+	Program string
+	seed    []byte
 }
 
 // Open opens a folder that Up or Prepare made.

@@ -1,6 +1,7 @@
 package local
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -58,7 +59,7 @@ func (c *Cluster) start(ctx context.Context, name string) error {
 		return err
 	}
 	defer log.Close()
-	cmd := exec.Command(program, "node", "--dir", c.bundle(name))
+	cmd := exec.Command(cmp.Or(c.Program, program), "node", "--dir", c.bundle(name))
 	cmd.Env, cmd.Stdout, cmd.Stderr = append(os.Environ(), bundleVariable+"="+c.bundle(name)), log, log
 	// A Ctrl-C is for the parent, which stops the nodes in order. Linux shares processors out by
 	// session, so with one each they would leave a parent that generates their load a single share.

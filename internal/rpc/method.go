@@ -4,6 +4,7 @@ package rpc
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -49,6 +50,18 @@ func (m Method[Q, A]) Call(ctx context.Context, net Network, node string, q *Q, 
 	return decode[A](answer)
 }
 
+// Unknown reports whether a node refused the call because it has no such method. It then did nothing,
+// so a release that adds a call can safely fall back on the one before. See docs/upgrading.md.
+func (m Method[Q, A]) Unknown(err error) bool {
+	refusal, refused := errors.AsType[*api.Error](err)
+	return refused && *refusal == *api.AsError(errUnknown(m.Name))
+}
+
+// errUnknown is temporary, since the node may be starting or about to be upgraded. Later releases match its text.
+func errUnknown(method string) error {
+	return api.Errorf(api.Unavailable, "this node does not answer %s", method)
+}
+
 // Handle makes mux answer the call with serve, which may keep the request.
 func (m Method[Q, A]) Handle(mux *Mux, serve func(context.Context, *Q) (*A, error)) {
 	m.HandleFrom(mux, func(ctx context.Context, _ layout.Identity, q *Q) (*A, error) { return serve(ctx, q) })
@@ -77,10 +90,11 @@ func encode(out []byte, v any) ([]byte, error) {
 	return json.Marshal(v)
 }
 
+// decode passes over what follows the fields that it knows, which is how a later release adds one.
 func decode[T any](in []byte) (*T, error) {
 	v := new(T)
 	if m, ok := any(v).(wire.Message); ok {
-		return v, wire.Parse(in, m)
+		return v, wire.ParseStart(in, m)
 	}
 	return v, json.Unmarshal(in, v)
 }
@@ -106,7 +120,7 @@ func (mux *Mux) serve(ctx context.Context, caller layout.Identity, method string
 	found, _ := mux.routes.Load(method)
 	r, ok := found.(route)
 	if !ok {
-		return nil, api.Errorf(api.Unavailable, "this node does not answer %s", method)
+		return nil, errUnknown(method)
 	}
 	admitted := slices.Contains(r.callers, caller.Role) && (r.foreign || caller.Log == mux.Log || caller.Role == layout.Viewer)
 	if !admitted && caller.Role != layout.Operator {
