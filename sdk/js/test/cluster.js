@@ -20,7 +20,8 @@ export class Cluster {
   }
 
   async start(origin) {
-    await this.keyferry("up", "--sequencers=1", "--period=200ms", "--window=8s", "--lease=1s");
+    // With one replica a log, no device reads a head older than what another has just saved.
+    await this.keyferry("up", "--cells=1", "--sequencers=1", "--period=200ms", "--window=8s", "--lease=1s");
     const file = join(this.dir, "local.toml");
     await writeFile(file, `origins = ["${origin}"]\narchive = "${origin}/archive"\n${await readFile(file)}`);
     await this.keyferry("down");

@@ -26,24 +26,16 @@ async function expectContacts(phone, log) {
   expect(got, want);
 }
 
-/** Owns a label at a head no older than an answer's. A replica may lag, so a first read may be stale. */
-async function caughtUp(phone, user, { head }) {
-  for (;;) {
-    const answer = await phone.own(user);
-    if (answer.head.size >= head.size) return answer;
-  }
-}
-
 const chapters = {
   async beforeMove({ user, device }) {
     const [phone, tablet, sleeper] = [await device("phone"), await device("tablet"), await device("sleeper")];
     expect((await phone.lookup(user)).found, false);
     const first = await phone.update(user, "one");
     expect([first.version, first.head.log, first.head.root.length], [0, 0, 64]);
-    await tablet.replace(await caughtUp(tablet, user, first), "two");
+    await tablet.replace(await tablet.own(user), "two");
     const { winner } = await failure(keyferry.ConflictError, phone.replace(first, "lost"));
     expect(text(winner.value), "two");
-    await caughtUp(sleeper, user, winner);
+    await sleeper.own(user);
     expect(text((await sleeper.lookupVersion(0, user, 0)).value), "one");
     await expectContacts(phone, 0);
     await phone.compare(await tablet.testify());
