@@ -71,7 +71,7 @@ func (f *Folder) Reload() (bool, error) {
 	if now := f.config.Load(); err == nil && now != nil {
 		err = next.mayFollow(now)
 	}
-	if err == nil && next.credentials.Identity.Role != layout.Operator {
+	if err == nil && !next.credentials.Identity.Role.IsPerson() {
 		// A node that has acted on a revision must not wake from a crash with the one before, or with none.
 		err = Flush(filepath.Join(f.Dir, configDir))
 	}
@@ -128,7 +128,7 @@ func (f *Folder) Minter() *token.Minter {
 func (f *Folder) OperatorKey() (ed25519.PrivateKey, error) {
 	seed := f.config.Load().keys.Operator
 	if seed == (Secret{}) {
-		return nil, fmt.Errorf("%s is a node's bundle, not the operator's folder", f.Dir)
+		return nil, fmt.Errorf("%s is a node's bundle or a viewer's, not the operator's folder", f.Dir)
 	}
 	return ed25519.NewKeyFromSeed(seed[:]), nil
 }
