@@ -68,7 +68,7 @@ func (c *Client) standing(ctx context.Context, device receipt.DeviceKey) (standi
 }
 
 // receipt returns a log's verified receipt, or nil if it has none.
-func (c *Client) receipt(ctx context.Context, log int) (*receipt.Receipt, error) {
+func (c *Client) receipt(ctx context.Context, log int) (*receipt.Summary, error) {
 	id := c.Logs()[log].Log.ID
 	recorded, err := c.Record(ctx, chain.TopicReceipt, id)
 	if err != nil || !recorded.Found {
@@ -78,7 +78,7 @@ func (c *Client) receipt(ctx context.Context, log int) (*receipt.Receipt, error)
 	if err != nil || !frozen.Found { // records are not all copied forward in one entry
 		return nil, err
 	}
-	r, err := receipt.Parse(recorded.Value)
+	r, err := receipt.ParseRecord(recorded.Value)
 	if err == nil && r.Log != id {
 		err = errors.New("it is about another log")
 	} else if err == nil {
@@ -90,7 +90,7 @@ func (c *Client) receipt(ctx context.Context, log int) (*receipt.Receipt, error)
 	return r, nil
 }
 
-func (c *Client) standingIn(ctx context.Context, log Log, r *receipt.Receipt, device receipt.DeviceKey) ([]receipt.Standing, error) {
+func (c *Client) standingIn(ctx context.Context, log Log, r *receipt.Summary, device receipt.DeviceKey) ([]receipt.Standing, error) {
 	answer, err := c.askRegistrar(ctx, log, api.OpStanding, receipt.Inquiry{Log: log.ID, Device: device}.Encode())
 	if err != nil {
 		return nil, err

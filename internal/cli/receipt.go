@@ -50,8 +50,11 @@ type receiptJSON struct {
 	Log      string            `json:"log_hash"`
 	TreeSize kt.Size           `json:"tree_size"` // of the final head
 	Root     string            `json:"root"`
-	Cohorts  []protocol.Cohort `json:"cohorts"` // an excepted one proves no statement
-	Verified bool              `json:"verified"`
+	Cohorts  []protocol.Cohort `json:"cohorts"`
+	// Devices and Closed are sums over the cohorts. Closed counts only statements that were verified.
+	Devices  uint64 `json:"devices"`
+	Closed   uint64 `json:"closed"`
+	Verified bool   `json:"verified"`
 	// ListUnproven is set for a folder that is too old to show that the frozen list never changed.
 	ListUnproven bool `json:"list_unproven,omitempty"`
 }
@@ -59,15 +62,17 @@ type receiptJSON struct {
 func describeReceipt(r *receipt.Receipt, folder string) (receiptJSON, string) {
 	j := receiptJSON{Folder: folder, Log: fmt.Sprintf("%x", r.Log), TreeSize: r.Final.Size, Root: fmt.Sprintf("%x", r.Final.Root), Verified: true}
 	for i, c := range r.Cohorts {
-		listed := protocol.Cohort{Name: c.Name, Devices: c.Devices, Closed: c.Devices, Roster: c.Roster[:]}
+		listed := protocol.Cohort{Name: c.Name, Devices: c.Devices, Closed: r.Closed(i), Roster: c.Roster[:]}
 		if exception := r.Outcomes[i].Exception; exception != nil {
-			listed.Closed, listed.Exception = 0, exception.Reason
+			listed.Exception = exception.Reason
 		}
 		j.Cohorts = append(j.Cohorts, listed)
+		j.Devices, j.Closed = j.Devices+uint64(c.Devices), j.Closed+uint64(listed.Closed)
 	}
 	text := new(strings.Builder)
 	fmt.Fprintf(text, "Log %s\nended at size %d with root %s.\n\n", j.Log, j.TreeSize, j.Root)
 	writeCohorts(text, j.Cohorts)
+	fmt.Fprintf(text, "It holds statements from %d of %d enrolled devices, and excepts %d.\n", j.Closed, j.Devices, j.Devices-j.Closed)
 	return j, text.String()
 }
 

@@ -23,7 +23,7 @@ var (
 	Freeze = rpc.Method[Freezing, []byte]{Name: "freeze"}
 	// Cohorts reports each cohort's progress.
 	Cohorts = rpc.Method[kt.Hash, Roll]{Name: "cohorts", Callers: []layout.Role{layout.Viewer}}
-	// Draft returns a record for chain.TopicReceipt, once no cohort stands in the way.
+	// Draft returns the whole receipt that is recorded, or else one that could be, once no cohort stands in the way.
 	Draft = rpc.Method[kt.Hash, []byte]{Name: "draft"}
 	// Evidence returns some rows of a cohort's file, and none past its end.
 	Evidence = rpc.Method[Rows, Blob]{Name: "evidence"}
@@ -145,5 +145,7 @@ func (c Cohort) State() string {
 type Rows struct {
 	CohortID
 	First      uint32 `json:"first"`
-	Signatures bool   `json:"signatures"` // which only a finished cohort has
+	Signatures bool   `json:"signatures"` // rows of devices that closed, in place of the roster's
+	// Closed limits those to the first so many statements that arrived. Zero means the whole cohort's.
+	Closed uint32 `json:"closed,omitempty"`
 }

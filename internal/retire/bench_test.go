@@ -2,6 +2,7 @@ package retire
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"encoding/binary"
@@ -16,13 +17,16 @@ import (
 	"keyferry.example/keyferry/kt/receipt"
 )
 
-var benchDevices = flag.Int("devices", 1<<20, "the size of BenchmarkCohort's roster")
+var (
+	benchDevices = flag.Int("devices", 1<<20, "the size of BenchmarkCohort's roster")
+	benchClosed  = flag.Int("closed", 0, "how many of those devices make a statement (default all)")
+)
 
 // phonesAtOnce is how many statements are under way in a wave.
 const phonesAtOnce = 1024
 
-func check(b *testing.B, err error) {
-	if err != nil {
+func check(b testing.TB, err error) {
+	if b.Helper(); err != nil {
 		b.Fatal(err)
 	}
 }
@@ -31,6 +35,7 @@ func check(b *testing.B, err error) {
 // signatures. BenchmarkStatement has the cost of checking a real one. Run it with -benchtime 1x.
 func BenchmarkCohort(b *testing.B) {
 	disk, devices := host.Dir(b.TempDir()), *benchDevices
+	closed := cmp.Or(*benchClosed, devices)
 	var c *cohort
 	stage := func(name string, count int, run func() error) {
 		b.Run(name, func(b *testing.B) {
@@ -46,10 +51,10 @@ func BenchmarkCohort(b *testing.B) {
 		c, err = enrolRandom(disk, devices)
 		return err
 	})
-	stage("count", devices, func() error {
+	stage("count", closed, func() error {
 		rounds := host.NewRounds(host.OS{}, func(marks []mark) (struct{}, error) { return struct{}{}, c.journal.write(marks) })
 		return host.Each(host.OS{}, phonesAtOnce, phonesAtOnce, func(phone int) (err error) {
-			for i := phone; i < devices && err == nil; i += phonesAtOnce {
+			for i := phone; i < closed && err == nil; i += phonesAtOnce {
 				_, _, err = rounds.Join(context.Background(), newMark(scatter(i, devices), receipt.Signature{1}), host.Forever)
 			}
 			return err
@@ -60,9 +65,12 @@ func BenchmarkCohort(b *testing.B) {
 		c, err = openCohort(disk, "cohort")
 		return err
 	})
-	stage("tally", devices, func() error { return c.makeTally(disk, "cohort") })
+	stage("tally", closed, func() error {
+		_, err := c.makeTally(disk, "cohort", uint32(closed))
+		return err
+	})
 	const asked = 10_000
-	stage("find", asked, func() (err error) {
+	stage("miss", asked, func() (err error) {
 		for i := 0; i < asked && err == nil; i++ {
 			_, _, err = c.roster.find(receipt.DeviceKey(receipt.Leaf(binary.AppendUvarint(nil, uint64(i)))))
 		}
@@ -70,7 +78,7 @@ func BenchmarkCohort(b *testing.B) {
 	})
 	stage("prove", asked, func() (err error) {
 		for i := 0; i < asked && err == nil; i++ {
-			_, err = c.membership("cohort", scatter(i, devices))
+			_, err = c.membership("cohort", scatter(i, devices), c.tally.Load())
 		}
 		return err
 	})

@@ -3,6 +3,7 @@ package retire
 import (
 	"bytes"
 	"context"
+	"errors"
 	"slices"
 	"strings"
 
@@ -59,7 +60,8 @@ func (m *manifest) apply(log kt.Hash, x change) {
 	}
 	operator, isFrozen := m.operator(log)
 	for _, e := range m.of(log) {
-		if isFrozen && !e.Exception.SignedBy(operator, log, e.Cohort) {
+		affected := x.kind == frozen || e.Cohort.Name == x.cohort.Name
+		if isFrozen && affected && !e.Exception.SignedBy(operator, log, e.Cohort) {
 			e.Exception = receipt.Exception{} // no verifier would accept it
 		}
 	}
@@ -106,7 +108,7 @@ func (o Operator) replay(ctx context.Context, log *layout.Log) (*history, *manif
 		}
 	}
 	if d.has(chain.TopicReceipt) {
-		return h, m, h.adoptReceipt(d, m)
+		return h, m, h.adoptReceipt(ctx, d, m)
 	}
 	err := h.changes.read(ctx, func(record []byte) error {
 		var x change
@@ -117,13 +119,13 @@ func (o Operator) replay(ctx context.Context, log *layout.Log) (*history, *manif
 		return nil
 	})
 	if err == nil && d.has(chain.TopicEnrolment) {
-		err = m.adoptList(d.records[chain.TopicEnrolment])
+		err = m.adoptRecord(log.ID(), d.records[chain.TopicEnrolment])
 	}
 	return h, m, err
 }
 
-func (h *history) adoptReceipt(d *retirement, m *manifest) error {
-	r, err := d.accept(d.records[chain.TopicReceipt])
+func (h *history) adoptReceipt(ctx context.Context, d *retirement, m *manifest) error {
+	r, err := d.recorded(ctx)
 	if err != nil {
 		return err
 	}
@@ -133,20 +135,27 @@ func (h *history) adoptReceipt(d *retirement, m *manifest) error {
 			m.apply(r.Log, change{kind: excepted, cohort: r.Cohorts[i], exception: *outcome.Exception})
 		}
 	}
-	return m.adoptList(r.Enrolment.Encode())
+	return m.adoptList(&r.Enrolment)
 }
 
-// adoptList adds a frozen list. Of an enrolment that release 0.2.0 made, the logs hold nothing else.
-func (m *manifest) adoptList(record []byte) error {
+// adoptRecord adds the recorded list. Of an enrolment that release 0.2.0 made, the logs hold nothing
+// else. A list that is only summarised is newer, and the changes have all of it.
+func (m *manifest) adoptRecord(log kt.Hash, record []byte) error {
 	list, err := receipt.ParseEnrolment(record)
-	if err != nil {
+	if errors.Is(err, receipt.ErrSummary) {
+		return m.checkList(log, record)
+	} else if err != nil {
 		return err
 	}
+	return m.adoptList(list)
+}
+
+func (m *manifest) adoptList(list *receipt.Enrolment) error {
 	for _, c := range list.Cohorts {
 		m.add(list.Log, c)
 	}
 	m.apply(list.Log, change{kind: frozen, operator: list.Operator})
-	return m.checkList(list.Log, record)
+	return m.checkList(list.Log, list.Encode())
 }
 
 // checkList refuses a list for freezing that is not exactly the manifest's.

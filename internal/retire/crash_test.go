@@ -143,12 +143,12 @@ func TestFlippedBitIsNoticedAndNeverCounts(t *testing.T) {
 			c.machine.Disk.Restore(sound)
 			c.machine.Disk.FlipBit(name, bit)
 			// A tally is made afresh at each start, so its damage is none.
-			if _, err := retire.Check(c.machine.Disk); errors.Is(err, durable.ErrDamaged) == strings.HasSuffix(name, ".tally") {
+			if _, err := retire.Check(c.machine.Disk); errors.Is(err, durable.ErrDamaged) == strings.Contains(name, ".tally") {
 				t.Fatalf("with bit %d of %s flipped, the check gave %v", bit, name, err)
 			}
 			switch c.start(); {
 			case errors.Is(c.exit, durable.ErrDamaged):
-			case strings.HasSuffix(name, ".statements") && c.progress("phones").Closed == 2, strings.HasSuffix(name, ".tally"):
+			case strings.HasSuffix(name, ".statements") && c.progress("phones").Closed == 2, strings.Contains(name, ".tally"):
 				c.must(c.record())
 			default:
 				t.Fatalf("bit %d of %s went unnoticed (%v)", bit, name, c.exit)

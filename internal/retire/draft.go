@@ -1,6 +1,7 @@
 package retire
 
 import (
+	"cmp"
 	"context"
 
 	"keyferry.example/keyferry/api"
@@ -13,11 +14,15 @@ import (
 // evidenceRows is how many rows one call returns: 6 MB with their signatures.
 const evidenceRows = 1 << 16
 
-// draft returns the receipt that could be recorded now. It commits the registrar to nothing.
+// draft returns the receipt that is recorded, or else the one that could be now. That commits the
+// registrar to nothing.
 func (r *Registrar) draft(ctx context.Context, log *kt.Hash) (*[]byte, error) {
 	l, err := r.await(ctx, *log, host.Forever)
 	if err != nil {
 		return nil, err
+	}
+	if recorded, err := l.receipt.await(ctx); err == nil {
+		return new(recorded.Encode()), nil
 	}
 	m := r.manifest.Load()
 	if roll := m.roll(*log); !roll.Frozen {
@@ -29,22 +34,31 @@ func (r *Registrar) draft(ctx context.Context, log *kt.Hash) (*[]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := r.tally(ctx); err != nil {
-		return nil, err
-	}
 	draft := receipt.Receipt{Enrolment: m.enrolment(*log), Final: final}
 	for _, e := range m.of(*log) {
-		draft.Outcomes = append(draft.Outcomes, e.outcome())
+		outcome, err := r.outcome(ctx, e)
+		if err != nil {
+			return nil, err
+		}
+		draft.Outcomes = append(draft.Outcomes, outcome)
 	}
 	return new(draft.Encode()), nil
 }
 
-// outcome accounts for a settled cohort. One that finished has no need of its exception.
-func (e *entry) outcome() receipt.Outcome {
-	if tally := e.open.tally.Load(); tally != nil {
-		return receipt.Outcome{Statements: tally.root}
+// outcome accounts for a settled cohort, with every statement acknowledged so far. One that
+// finished has no need of its exception.
+func (r *Registrar) outcome(ctx context.Context, e *entry) (receipt.Outcome, error) {
+	closed := e.open.journal.count()
+	if closed == 0 {
+		return receipt.Outcome{Exception: &e.Exception}, nil
 	}
-	return receipt.Outcome{Exception: &e.Exception}
+	tally, err := r.tally(ctx, e, closed)
+	if err != nil {
+		return receipt.Outcome{}, err
+	} else if closed == e.Cohort.Devices {
+		return receipt.Outcome{Statements: tally.root}, nil
+	}
+	return receipt.Outcome{Exception: &e.Exception, Closed: closed, Statements: tally.root}, nil
 }
 
 func (r *Registrar) evidence(ctx context.Context, q *protocol.Rows) (*protocol.Blob, error) {
@@ -59,11 +73,9 @@ func (r *Registrar) evidence(ctx context.Context, q *protocol.Rows) (*protocol.B
 	}
 	source := e.open.roster
 	if q.Signatures {
-		if err := r.tally(ctx); err != nil {
+		source, err = r.tally(ctx, e, cmp.Or(q.Closed, e.Cohort.Devices))
+		if err != nil {
 			return nil, err
-		}
-		if source = e.open.tally.Load(); source == nil {
-			return nil, api.Errorf(api.Unfinished, "the registrar lacks some statements of cohort %q", q.Name)
 		}
 	}
 	rows, err := source.read(q.First, evidenceRows)

@@ -36,7 +36,11 @@ func (o Operator) Retire(ctx context.Context, log, dir string) error {
 	} else if len(earlier) > 0 {
 		return refusal(earlier)
 	}
-	if _, err := d.proofs(ctx); err != nil {
+	r, err := d.recorded(ctx)
+	if err == nil {
+		_, err = d.proofs(ctx, r)
+	}
+	if err != nil {
 		return fmt.Errorf("the recorded receipt: %w", err)
 	}
 	if err := d.export(ctx, folder(dir)); err != nil {

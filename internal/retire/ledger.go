@@ -26,7 +26,8 @@ type ledger struct {
 
 	reconciled atomic.Bool
 	reconciler *host.Rounds[struct{}, struct{}]
-	final      finalHead
+	final      fact[kt.SignedRoot]
+	receipt    fact[recordedReceipt]
 }
 
 var errReconciling = &api.Error{Code: api.Unavailable, Message: "the registrar is still reading its records from the logs", RetryAfter: retryAfter}
@@ -50,6 +51,7 @@ func (r *Registrar) ledger(id kt.Hash) (*ledger, error) {
 	}
 	l := &ledger{id: id}
 	l.final.search = host.NewRounds(r.env.Host, func([]struct{}) (kt.SignedRoot, error) { return r.readFinal(id) })
+	l.receipt.search = host.NewRounds(r.env.Host, func([]struct{}) (recordedReceipt, error) { return r.readReceipt(l) })
 	l.reconciler = host.NewRounds(r.env.Host, func([]struct{}) (struct{}, error) {
 		return struct{}{}, r.alone(r.life, func() error { return r.reconcile(l) })
 	})
@@ -106,6 +108,9 @@ func (r *Registrar) reconcile(l *ledger) error {
 		return err
 	}
 	l.history = h
+	if h.receipt != nil {
+		l.receipt.known.Store(new(newRecordedReceipt(h.receipt)))
+	}
 	l.reconciled.Store(true)
 	r.changed.Fire()
 	return nil

@@ -59,8 +59,8 @@ func (m *manifest) of(log kt.Hash) (entries []*entry) {
 }
 
 func (m *manifest) named(log kt.Hash, name string) *entry {
-	for _, e := range m.of(log) {
-		if e.Cohort.Name == name {
+	for i := range m.Entries {
+		if e := &m.Entries[i]; e.Cohort.Name == name && e.Log == log {
 			return e
 		}
 	}
@@ -199,10 +199,13 @@ func readManifest(disk host.Disk, names []string) (*manifest, error) {
 func isCohortFile(name string) bool { return strings.HasPrefix(name, "cohort-") }
 
 func (m *manifest) sweep(disk host.Disk, names []string) error {
+	listed := make(map[string]bool)
+	for _, e := range m.Entries {
+		listed[e.Files.roster()], listed[e.Files.journal()] = true, true
+	}
 	for _, name := range names {
 		ours := isCohortFile(name) || strings.HasPrefix(name, "sorting-")
-		listed := slices.ContainsFunc(m.Entries, func(e entry) bool { return name == e.Files.roster() || name == e.Files.journal() })
-		if ours && !listed {
+		if ours && !listed[name] {
 			if err := disk.Remove(name); err != nil {
 				return err
 			}

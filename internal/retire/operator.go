@@ -32,6 +32,9 @@ type Operator struct {
 	// Progress, unless it is nil, is told how far each long step has come. A total of zero is
 	// unknown. A step with no measure at all is reported once, with two zeros.
 	Progress func(step string, done, total uint64)
+
+	// copies, unless it is nil, keeps each whole receipt for when the log that holds it has retired.
+	copies host.Disk
 }
 
 func (o Operator) report(step string, done, total uint64) {

@@ -61,8 +61,12 @@ func (r *Registrar) seats(ctx context.Context, log kt.Hash, device receipt.Devic
 	} else if err != nil {
 		return nil, errReconciling
 	}
-	for _, e := range r.manifest.Load().of(log) {
-		if e.open == nil {
+	entries := r.manifest.Load().Entries
+	for i := range entries {
+		e := &entries[i]
+		if e.Log != log {
+			continue
+		} else if e.open == nil {
 			return nil, errRosterMissing
 		} else if e.open.batcher.Load() == nil {
 			return nil, errReconciling
@@ -145,31 +149,41 @@ func (r *Registrar) standing(ctx context.Context, body []byte) (answer []byte, e
 	}
 	defer r.checking.Release()
 	seats, err := r.seats(ctx, q.Log, q.Device)
+	if len(seats) == 0 {
+		return nil, err
+	}
+	l, err := r.ledger(q.Log)
+	if err != nil {
+		return nil, err
+	}
+	recorded, err := l.receipt.await(ctx)
+	if err != nil {
+		return nil, errNoReceiptSeen
+	}
 	for _, seat := range seats {
-		m, err := seat.open.membership(seat.Cohort.Name, seat.index)
+		answer, err = recorded.appendSeat(answer, seat)
 		if err != nil {
 			return nil, err
 		}
-		answer = m.Append(answer)
 	}
-	return answer, err
+	return answer, nil
 }
 
-// finalHead is a log's final head, once it is known, and the search for it until then.
-type finalHead struct {
-	known  atomic.Pointer[kt.SignedRoot]
-	search *host.Rounds[struct{}, kt.SignedRoot]
+// fact is something that a log records once and for all, and the search for it until it is known.
+type fact[T any] struct {
+	known  atomic.Pointer[T]
+	search *host.Rounds[struct{}, T]
 }
 
-func (f *finalHead) await(ctx context.Context) (kt.SignedRoot, error) {
+func (f *fact[T]) await(ctx context.Context) (T, error) {
 	if known := f.known.Load(); known != nil {
 		return *known, nil
 	}
-	head, _, err := f.search.Join(ctx, struct{}{}, host.Forever)
+	found, _, err := f.search.Join(ctx, struct{}{}, host.Forever)
 	if err == nil {
-		f.known.Store(&head)
+		f.known.Store(&found)
 	}
-	return head, err
+	return found, err
 }
 
 // readFinal asks the later logs, since the sealed one may have been stopped.

@@ -33,16 +33,18 @@ func (o Operator) Record(ctx context.Context, log, dir string) (*receipt.Receipt
 	if err := r.VerifyEvidence(os.DirFS(dir), func(done, total uint64) { o.report("checking statements", done, total) }); err != nil {
 		return nil, fmt.Errorf("the registrar's evidence: %w", err)
 	}
-	if err := d.record(ctx, chain.TopicReceipt, r.Encode()); err != nil {
+	if err := d.recordReceipt(ctx, r); err != nil {
 		return nil, err
 	}
-	return r, d.writeProofs(ctx, folder(dir))
+	// This has the registrar read the receipt now. If it fails, a start or the first inquiry does.
+	_, _ = callRegistrar(ctx, o, protocol.Draft, &r.Log, callLimit)
+	return r, d.writeProofs(ctx, r, folder(dir))
 }
 
 // receipt returns the receipt that is recorded, or else the registrar's draft.
 func (d *retirement) receipt(ctx context.Context) (*receipt.Receipt, error) {
 	if d.has(chain.TopicReceipt) {
-		return d.accept(d.records[chain.TopicReceipt])
+		return d.recorded(ctx)
 	}
 	status, err := d.status(ctx)
 	if err != nil {
@@ -61,21 +63,29 @@ func (d *retirement) receipt(ctx context.Context) (*receipt.Receipt, error) {
 func (d *retirement) writeEvidence(ctx context.Context, r *receipt.Receipt, out folder) error {
 	var done uint64
 	for i, c := range r.Cohorts {
-		rows := protocol.Rows{CohortID: protocol.CohortID{Log: r.Log, Name: c.Name}, Signatures: r.Outcomes[i].Exception == nil}
-		err := out.write(receipt.CohortFile(i), func(file io.Writer) error {
-			_, err := io.WriteString(file, receipt.CohortMagic)
-			for first := uint64(0); first < uint64(c.Devices) && err == nil; first += evidenceRows {
-				rows.First = uint32(first)
-				err = d.copyRows(ctx, &rows, file)
-				d.report("fetching evidence", done+min(first+evidenceRows, uint64(c.Devices)), r.Devices())
-			}
-			return err
-		})
-		if done += uint64(c.Devices); err != nil {
+		id, outcome := protocol.CohortID{Log: r.Log, Name: c.Name}, r.Outcomes[i]
+		err := d.writeRows(ctx, out, receipt.CohortFile(i), protocol.Rows{CohortID: id, Signatures: outcome.Exception == nil}, c.Devices)
+		if err == nil && outcome.Partial() {
+			err = d.writeRows(ctx, out, receipt.ClosedFile(i), protocol.Rows{CohortID: id, Signatures: true, Closed: outcome.Closed}, outcome.Closed)
+		}
+		if err != nil {
 			return err
 		}
+		done += uint64(c.Devices)
+		d.report("fetching evidence", done, r.Devices())
 	}
 	return nil
+}
+
+func (d *retirement) writeRows(ctx context.Context, out folder, name string, rows protocol.Rows, count uint32) error {
+	return out.write(name, func(file io.Writer) error {
+		_, err := io.WriteString(file, receipt.CohortMagic)
+		for first := uint64(0); first < uint64(count) && err == nil; first += evidenceRows {
+			rows.First = uint32(first)
+			err = d.copyRows(ctx, &rows, file)
+		}
+		return err
+	})
 }
 
 func (d *retirement) copyRows(ctx context.Context, rows *protocol.Rows, file io.Writer) error {
@@ -86,16 +96,16 @@ func (d *retirement) copyRows(ctx context.Context, rows *protocol.Rows, file io.
 	return err
 }
 
-func (d *retirement) writeProofs(ctx context.Context, out folder) error {
-	proofs, err := d.proofs(ctx)
+func (d *retirement) writeProofs(ctx context.Context, r *receipt.Receipt, out folder) error {
+	proofs, err := d.proofs(ctx, r)
 	if err != nil {
 		return fmt.Errorf("the receipt is recorded, but the proof of that could not be fetched: %w", err)
 	}
-	return cmp.Or(out.put(receipt.ReceiptFile, d.records[chain.TopicReceipt]), out.put(receipt.ProofsFile, proofs), out.sync("."))
+	return cmp.Or(out.put(receipt.ReceiptFile, r.Encode()), out.put(receipt.ProofsFile, proofs), out.sync("."))
 }
 
 // proofs returns the verified contents of receipt.ProofsFile.
-func (d *retirement) proofs(ctx context.Context) ([]byte, error) {
+func (d *retirement) proofs(ctx context.Context, r *receipt.Receipt) ([]byte, error) {
 	records, err := d.prove(ctx, d.home, d.log, chain.TopicFinal, chain.TopicEnrolment, chain.TopicReceipt)
 	if err != nil {
 		return nil, err
@@ -116,7 +126,7 @@ func (d *retirement) proofs(ctx context.Context) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	_, err = receipt.VerifyRecorded(d.records[chain.TopicReceipt], proofs.Encode(), configs)
+	_, err = receipt.VerifyRecorded(r.Encode(), proofs.Encode(), configs)
 	return proofs.Encode(), err
 }
 

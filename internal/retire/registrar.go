@@ -14,6 +14,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/protocol"
 	"keyferry.example/keyferry/internal/role"
@@ -61,7 +62,7 @@ func NewRegistrar(env *role.Env) (*Registrar, error) {
 	}
 	r := &Registrar{
 		env:      env,
-		logs:     Operator{Host: env.Host, Net: env.Net, Layout: env.Layout},
+		logs:     Operator{Host: env.Host, Net: env.Net, Layout: env.Layout, copies: env.Disk},
 		inFlight: host.NewSlots(env.Host, maxInFlight, 0),
 		checking: host.NewSlots(env.Host, maxChecking, 0),
 		tallying: host.NewSlots(env.Host, 1, maxWaiting),
@@ -106,7 +107,7 @@ func (r *Registrar) Run(ctx context.Context) error {
 				pause = 10 * time.Second
 			}
 		}
-		if err := r.tally(ctx); err != nil && ctx.Err() == nil {
+		if err := r.tallyAhead(ctx); err != nil && ctx.Err() == nil {
 			r.env.Logger.Error("could not put a cohort's statements in order", "error", err)
 			pause = 10 * time.Second
 		}
@@ -115,14 +116,35 @@ func (r *Registrar) Run(ctx context.Context) error {
 	return nil
 }
 
-// tally makes the tally of every finished cohort that has none.
-func (r *Registrar) tally(ctx context.Context) error {
+// tally returns the tally of a cohort's first so many statements.
+func (r *Registrar) tally(ctx context.Context, e *entry, closed uint32) (*table, error) {
+	if e.open.journal.count() < closed {
+		return nil, api.Errorf(api.Unfinished, "the registrar lacks some statements of cohort %q", e.Cohort.Name)
+	}
 	if err := r.tallying.Take(ctx, host.Forever); err != nil {
-		return err
+		return nil, err
 	}
 	defer r.tallying.Release()
+	return e.open.makeTally(r.env.Disk, e.Files, closed)
+}
+
+// tallyAhead makes the tallies that a recorded receipt counts, and until then those of finished cohorts.
+func (r *Registrar) tallyAhead(ctx context.Context) error {
 	for _, e := range r.manifest.Load().held().Entries {
-		if err := e.open.makeTally(r.env.Disk, e.Files); err != nil {
+		l, err := r.ledger(e.Log)
+		if err != nil || !l.reconciled.Load() {
+			continue
+		}
+		var closed uint32
+		if recorded := l.receipt.known.Load(); recorded != nil {
+			closed = recorded.Closed(recorded.index[e.Cohort.Name])
+		} else if e.open.finished() && e.open.tally.Load() == nil {
+			closed = e.Cohort.Devices
+		}
+		if closed == 0 || closed > e.open.journal.count() {
+			continue
+		}
+		if _, err := r.tally(ctx, &e, closed); err != nil {
 			return err
 		}
 	}

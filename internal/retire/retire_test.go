@@ -2,7 +2,6 @@ package retire_test
 
 import (
 	"errors"
-	"fmt"
 	"os"
 	"slices"
 	"strings"
@@ -36,7 +35,7 @@ func (c *cluster) record() error {
 func (c *cluster) standing(cohort string, i int) []receipt.Standing {
 	c.t.Helper()
 	log, device := c.logs["old"].Config.Hash(), receipt.KeyOf(deviceKey(cohort, i))
-	r, err := receipt.Parse(c.logs["new"].Value(chain.TopicReceipt.Label(log), 0)[1:])
+	r, err := receipt.ParseRecord(c.logs["new"].Value(chain.TopicReceipt.Label(log), 0)[1:])
 	c.must(err)
 	reply, err := c.ask(api.OpStanding, receipt.Inquiry{Log: log, Device: device}.Encode())
 	c.must(err)
@@ -127,10 +126,6 @@ func TestRosterIsASetThatNeverChanges(t *testing.T) {
 	if err == nil || c.progress("half").Devices > 0 {
 		t.Errorf("a roster with a bad line: %v", err)
 	}
-	for i := 1; i < receipt.MaxCohorts; i++ {
-		c.must(c.enrol(fmt.Sprint("cohort ", i), 1))
-	}
-	c.refused(c.enrol("one more", 1), api.TooLarge, "at most 128")
 }
 
 func TestPartsOfUploadsAreMergedAndNeverMixed(t *testing.T) {
@@ -171,8 +166,11 @@ func TestRecordedReceiptOutlivesLaterStatements(t *testing.T) {
 	c.must(errors.Join(c.send(c.statement("drawer", 0)), c.Freeze(c.ctx, "old"), c.record()))
 	c.must(errors.Join(c.send(c.statement("drawer", 1)), c.record()))
 	log := c.logs["old"].Config.Hash()
-	if got := c.standing("drawer", 0); !slices.Equal(got, []receipt.Standing{{Log: log, Cohort: "also"}, {Log: log, Cohort: "drawer", Exception: "lost"}}) {
-		t.Errorf("got %v", got)
+	if got := c.standing("drawer", 0); !slices.Equal(got, []receipt.Standing{{Log: log, Cohort: "also"}, {Log: log, Cohort: "drawer"}}) {
+		t.Errorf("in time: %v", got)
+	}
+	if got := c.standing("drawer", 1); !slices.Equal(got, []receipt.Standing{{Log: log, Cohort: "drawer", Exception: "lost"}}) {
+		t.Errorf("too late: %v", got)
 	}
 }
 

@@ -26,6 +26,7 @@ type table struct {
 
 	firsts []receipt.DeviceKey      // of each page of tile.Width rows
 	upper  map[tile.Place][]kt.Hash // the tiles above the leaves
+	filter filter                   // only in a roster
 }
 
 // writeTable writes and syncs the rows that fill passes to put.
@@ -89,10 +90,16 @@ func (t *table) index() error {
 			t.upper[p] = hashes
 		}
 	}}
+	if t.width == receipt.KeyRow {
+		t.filter = newFilter(t.rows)
+	}
 	seen := 0
 	err := t.scan().each(func(row []byte) error {
 		if seen%tile.Width == 0 {
 			t.firsts = append(t.firsts, receipt.DeviceKey(row))
+		}
+		if t.filter != nil {
+			t.filter.add((*receipt.DeviceKey)(row))
 		}
 		seen++
 		tree.Append(receipt.Leaf(row))
@@ -120,6 +127,9 @@ func (t *table) read(first, limit uint32) ([]byte, error) {
 
 // find returns the index of a device's row.
 func (t *table) find(key receipt.DeviceKey) (index uint32, found bool, err error) {
+	if t.filter != nil && !t.filter.mayHave(&key) {
+		return 0, false, nil
+	}
 	after := sort.Search(len(t.firsts), func(i int) bool { return bytes.Compare(t.firsts[i][:], key[:]) > 0 })
 	first := uint32(max(after-1, 0)) * tile.Width
 	page, err := t.read(first, tile.Width)

@@ -1,6 +1,7 @@
 package receipt
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"fmt"
 	"strings"
@@ -12,16 +13,20 @@ import (
 	"keyferry.example/keyferry/kt"
 )
 
-// Limits. The first three let the largest receipt fit in one value of a log.
+// Limits.
 const (
-	MaxCohorts = 128
+	MaxCohorts = 4096
 	MaxName    = 64  // bytes
 	MaxReason  = 255 // bytes
 	MaxDevices = 1<<32 - 1
 )
 
 const (
-	enrolmentMagic   = "KFEN\x01"
+	enrolmentMagic = "KFEN\x01"
+	// listSummaryMagic starts the record of a list with more than maxListed cohorts.
+	listSummaryMagic = "KFEN\x02"
+	// maxListed is the most cohorts that a record can spell out and still fit in one value of a log.
+	maxListed        = 128
 	exceptionContext = "keyferry exception v1\x00"
 )
 
@@ -96,34 +101,62 @@ func (e *Enrolment) Devices() (total uint64) {
 	return total
 }
 
-// Encode returns the record that goes under chain.TopicEnrolment.
+// Encode returns the record that goes under chain.TopicEnrolment. That of a long list holds only
+// the root of a tree over its cohorts.
 func (e *Enrolment) Encode() []byte {
-	b := cryptobyte.NewBuilder([]byte(enrolmentMagic))
-	e.add(b)
+	if len(e.Cohorts) > maxListed {
+		return encode(listSummaryMagic, e.summary().add)
+	}
+	return encode(enrolmentMagic, func(b *cryptobyte.Builder) { e.add(b, 1) })
+}
+
+func encode(magic string, add func(*cryptobyte.Builder)) []byte {
+	b := cryptobyte.NewBuilder([]byte(magic))
+	add(b)
 	return b.BytesOrPanic()
 }
 
-func (e *Enrolment) add(b *cryptobyte.Builder) {
+func (e *Enrolment) add(b *cryptobyte.Builder, version int) {
 	b.AddBytes(e.Log[:])
 	b.AddBytes(e.Operator[:])
-	b.AddUint8(uint8(len(e.Cohorts)))
+	if version > 1 {
+		b.AddUint16(uint16(len(e.Cohorts)))
+	} else {
+		b.AddUint8(uint8(len(e.Cohorts)))
+	}
 	for _, c := range e.Cohorts {
 		c.add(b)
 	}
 }
 
-// ParseEnrolment is the inverse of Encode.
+// ParseEnrolment is the inverse of Encode. For a long list it fails with ErrSummary.
 func ParseEnrolment(record []byte) (*Enrolment, error) {
+	if bytes.HasPrefix(record, []byte(listSummaryMagic)) {
+		return nil, ErrSummary
+	}
 	var e Enrolment
-	if in := cryptobyte.String(record); !readMagic(&in, enrolmentMagic) || !e.read(&in) || !in.Empty() {
+	if in := cryptobyte.String(record); !readMagic(&in, enrolmentMagic) || !e.read(&in, 1) || !in.Empty() {
 		return nil, invalid("malformed list of cohorts")
 	}
 	return &e, nil
 }
 
-func (e *Enrolment) read(in *cryptobyte.String) bool {
-	var count uint8
-	if !in.CopyBytes(e.Log[:]) || !in.CopyBytes(e.Operator[:]) || !in.ReadUint8(&count) || count == 0 || count > MaxCohorts {
+func readCount(in *cryptobyte.String, version int) (count uint16, ok bool) {
+	if version > 1 {
+		ok = in.ReadUint16(&count)
+		return count, ok && count > 0 && count <= MaxCohorts
+	}
+	var short uint8
+	ok = in.ReadUint8(&short)
+	return uint16(short), ok && short > 0 && short <= maxListed
+}
+
+func (e *Enrolment) read(in *cryptobyte.String, version int) bool {
+	if !in.CopyBytes(e.Log[:]) || !in.CopyBytes(e.Operator[:]) {
+		return false
+	}
+	count, ok := readCount(in, version)
+	if !ok {
 		return false
 	}
 	e.Cohorts = make([]Cohort, count)

@@ -1,7 +1,9 @@
 package receipt
 
 import (
+	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -9,7 +11,6 @@ import (
 	"io"
 	"io/fs"
 	"runtime"
-	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -24,6 +25,10 @@ const CohortMagic = "KFCO\x01"
 // CohortFile returns the name of the file for the cohort at an index of the receipt.
 func CohortFile(index int) string { return fmt.Sprintf("cohort-%03d", index) }
 
+// ClosedFile returns the name of the second file of a cohort whose Outcome is Partial. It is in the
+// same format, with a key and a signature for each device that closed.
+func ClosedFile(index int) string { return fmt.Sprintf("closed-%03d", index) }
+
 // The sizes of a row without and with a signature.
 const (
 	KeyRow    = len(DeviceKey{})
@@ -33,7 +38,8 @@ const (
 // Leaf returns the value of a row in a cohort's tree of keys, or in its tree of statements.
 func Leaf(row []byte) kt.Hash { return sha256.Sum256(row) }
 
-const rowsAtATime = 4096
+// rowsAtATime is how many statements one task checks.
+const rowsAtATime = 512
 
 // VerifyEvidence checks every roster and every statement in the cohorts' files against r, on all
 // cores and in a few megabytes. It tells progress, unless that is nil, how many rows it has read.
@@ -46,113 +52,183 @@ func (r *Receipt) VerifyEvidence(files fs.FS, progress func(done, total uint64))
 			}
 		})
 		if err != nil {
-			return fmt.Errorf("cohort %q (file %s): %w", c.Name, CohortFile(i), err)
+			return fmt.Errorf("cohort %q: %w", c.Name, err)
 		}
 	}
 	return nil
 }
 
 func (r *Receipt) verifyCohort(files fs.FS, index int, advance func(rows int)) error {
-	file, err := files.Open(CohortFile(index))
+	cohort, outcome := r.Cohorts[index], r.Outcomes[index]
+	width := KeyRow
+	if outcome.Exception == nil {
+		width = SignedRow
+	}
+	roster, err := openRows(files, CohortFile(index), width, cohort.Devices)
 	if err != nil {
 		return err
 	}
-	defer file.Close()
+	defer roster.file.Close()
+	a := audit{receipt: r, cohort: cohort, outcome: outcome, roster: roster, signed: roster, advance: advance}
+	if outcome.Partial() {
+		a.signed, err = openRows(files, ClosedFile(index), SignedRow, outcome.Closed)
+		if err != nil {
+			return err
+		}
+		defer a.signed.file.Close()
+	}
 	signatures, ctx := errgroup.WithContext(context.Background())
 	signatures.SetLimit(runtime.GOMAXPROCS(0))
-	a := audit{receipt: r, cohort: r.Cohorts[index], outcome: r.Outcomes[index], signatures: signatures}
-	err = a.run(ctx, file, advance)
+	err = a.run(ctx, signatures)
 	if forged := signatures.Wait(); forged != nil {
 		return forged
 	}
 	return err
 }
 
-// audit is one pass over a cohort's file.
-type audit struct {
-	receipt    *Receipt
-	cohort     Cohort
-	outcome    Outcome
-	signatures *errgroup.Group
-
-	rows               int64
-	last               DeviceKey
-	roster, statements tile.Builder
+// rows reads a file that must have a known number of rows, in strictly ascending order of key.
+type rows struct {
+	name        string
+	file        fs.File
+	in          *bufio.Reader
+	read, count uint32
+	row         []byte // the last that was read
 }
 
-func (a *audit) finished() bool { return a.outcome.Exception == nil }
-
-func (a *audit) rowSize() int {
-	if a.finished() {
-		return SignedRow
+func openRows(files fs.FS, name string, width int, count uint32) (*rows, error) {
+	file, err := files.Open(name)
+	if err != nil {
+		return nil, err
 	}
-	return KeyRow
+	f := &rows{name: name, file: file, in: bufio.NewReaderSize(file, 64<<10), count: count, row: make([]byte, width)}
+	magic := make([]byte, len(CohortMagic))
+	err = f.fill(magic)
+	if err == nil && string(magic) != CohortMagic {
+		err = invalid("%s is not the file of a cohort", name)
+	}
+	if err != nil {
+		file.Close()
+		return nil, err
+	}
+	return f, nil
 }
 
-func (a *audit) run(ctx context.Context, file io.Reader, advance func(rows int)) error {
-	if magic, err := readExactly(file, len(CohortMagic)); err != nil {
+func (f *rows) fill(data []byte) error {
+	_, err := io.ReadFull(f.in, data)
+	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+		return invalid("file %s is cut short", f.name)
+	}
+	return err
+}
+
+func (f *rows) next() error {
+	last := DeviceKey(f.row)
+	if err := f.fill(f.row); err != nil {
 		return err
-	} else if string(magic) != CohortMagic {
-		return invalid("this is not the file of a cohort")
 	}
-	for a.rows < int64(a.cohort.Devices) && ctx.Err() == nil {
-		count := int(min(int64(a.cohort.Devices)-a.rows, rowsAtATime))
-		batch, err := readExactly(file, count*a.rowSize())
+	f.read++
+	if f.read > 1 && bytes.Compare(last[:], f.row[:KeyRow]) >= 0 {
+		return invalid("in file %s, row %d repeats a device, or is out of order", f.name, f.read)
+	}
+	return nil
+}
+
+func (f *rows) end() error {
+	if surplus, _ := f.in.Peek(1); len(surplus) > 0 {
+		return invalid("file %s has more than %d rows", f.name, f.count)
+	}
+	return nil
+}
+
+// audit is one pass over a cohort's files.
+type audit struct {
+	receipt *Receipt
+	cohort  Cohort
+	outcome Outcome
+	// signed has the statements. It is roster itself, unless the outcome is partial.
+	roster, signed *rows
+	advance        func(rows int)
+
+	reported         uint32
+	keys, statements tile.Builder
+}
+
+func (a *audit) run(ctx context.Context, signatures *errgroup.Group) error {
+	for closed := a.outcome.closed(a.cohort); a.signed.read < closed && ctx.Err() == nil; {
+		before := a.signed.read
+		batch, err := a.readStatements(min(closed-before, rowsAtATime))
 		if err != nil {
 			return err
 		}
-		if err := a.add(batch); err != nil {
+		signatures.Go(func() error { return a.checkSignatures(batch, before) })
+	}
+	for a.roster.read < a.roster.count && ctx.Err() == nil {
+		if err := a.readKey(); err != nil {
 			return err
 		}
-		advance(count)
 	}
-	return a.conclude(file)
+	return a.conclude()
 }
 
-func readExactly(file io.Reader, n int) ([]byte, error) {
-	data := make([]byte, n)
-	_, err := io.ReadFull(file, data)
-	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
-		return nil, invalid("the file is cut short")
+func (a *audit) readKey() error {
+	if err := a.roster.next(); err != nil {
+		return err
 	}
-	return data, err
+	a.keys.Append(Leaf(a.roster.row[:KeyRow]))
+	if a.roster.read%rowsAtATime == 0 || a.roster.read == a.roster.count {
+		a.advance(int(a.roster.read - a.reported))
+		a.reported = a.roster.read
+	}
+	return nil
 }
 
-func (a *audit) add(batch []byte) error {
-	if first := a.rows; a.finished() {
-		a.signatures.Go(func() error { return a.checkSignatures(batch, first) })
-	}
-	for row := range slices.Chunk(batch, a.rowSize()) {
-		key := DeviceKey(row)
-		if a.rows++; a.rows > 1 && bytes.Compare(a.last[:], key[:]) >= 0 {
-			return invalid("row %d repeats a device, or is out of order", a.rows)
+func (a *audit) readStatements(count uint32) ([]byte, error) {
+	batch := make([]byte, 0, int(count)*SignedRow)
+	for range count {
+		if err := a.readStatement(); err != nil {
+			return nil, err
 		}
-		a.last = key
-		a.roster.Append(Leaf(key[:]))
-		if a.finished() {
-			a.statements.Append(Leaf(row))
+		a.statements.Append(Leaf(a.signed.row))
+		batch = append(batch, a.signed.row...)
+	}
+	return batch, nil
+}
+
+// readStatement reads the next statement, and the roster as far as its key.
+func (a *audit) readStatement() error {
+	if a.signed == a.roster {
+		return a.readKey()
+	}
+	if err := a.signed.next(); err != nil {
+		return err
+	}
+	for a.roster.read < a.roster.count {
+		if err := a.readKey(); err != nil || bytes.Equal(a.roster.row, a.signed.row[:KeyRow]) {
+			return err
+		}
+	}
+	return invalid("in file %s, the device of row %d is not in the roster", a.signed.name, a.signed.read)
+}
+
+func (a *audit) checkSignatures(batch []byte, rowsBefore uint32) error {
+	r := a.receipt
+	for ; len(batch) > 0; batch = batch[SignedRow:] {
+		rowsBefore++
+		if !(Statement{r.Log, r.Final.Size, r.Final.Root, DeviceKey(batch), Signature(batch[KeyRow:])}).Genuine() {
+			return invalid("in file %s, row %d is not its device's statement about the final head", a.signed.name, rowsBefore)
 		}
 	}
 	return nil
 }
 
-func (a *audit) checkSignatures(batch []byte, rowsBefore int64) error {
-	for row := range slices.Chunk(batch, a.rowSize()) {
-		if rowsBefore++; !a.receipt.statement(DeviceKey(row), Signature(row[KeyRow:])).Genuine() {
-			return invalid("row %d is not its device's statement about the final head", rowsBefore)
-		}
-	}
-	return nil
-}
-
-func (a *audit) conclude(file io.Reader) error {
-	switch surplus, _ := file.Read(make([]byte, 1)); {
-	case surplus > 0:
-		return invalid("the file has more than %d rows", a.cohort.Devices)
-	case a.roster.Finish() != a.cohort.Roster:
-		return invalid("the keys are not the roster that was enrolled")
-	case a.finished() && a.statements.Finish() != a.outcome.Statements:
-		return invalid("the statements are not those that the receipt commits to")
+func (a *audit) conclude() error {
+	switch err := cmp.Or(a.roster.end(), a.signed.end()); {
+	case err != nil:
+		return err
+	case a.keys.Finish() != a.cohort.Roster:
+		return invalid("the keys in file %s are not the roster that was enrolled", a.roster.name)
+	case a.outcome.closed(a.cohort) > 0 && a.statements.Finish() != a.outcome.Statements:
+		return invalid("the statements in file %s are not those that the receipt commits to", a.signed.name)
 	}
 	return nil
 }

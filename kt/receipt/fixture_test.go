@@ -96,7 +96,7 @@ func (s *story) publish(frozen *receipt.Enrolment, r *receipt.Receipt) fstest.Ma
 	id := s.old.Config.Hash()
 	put(s.next, chain.TopicFinal, id, chain.EncodeFinal(s.final))
 	put(s.next, chain.TopicEnrolment, id, frozen.Encode())
-	put(s.next, chain.TopicReceipt, id, r.Encode())
+	put(s.next, chain.TopicReceipt, id, r.Record())
 	return fstest.MapFS{
 		receipt.ReceiptFile:   {Data: r.Encode()},
 		receipt.ProofsFile:    {Data: s.proofs().Encode()},

@@ -14,7 +14,7 @@ import (
 	"keyferry.example/keyferry/kt/chain"
 )
 
-// The files of a receipt's folder, besides one CohortFile for each cohort.
+// The files of a receipt's folder, besides each cohort's CohortFile and ClosedFile.
 const (
 	ReceiptFile = "receipt"
 	ProofsFile  = "proofs"
@@ -174,7 +174,7 @@ func (p *Proofs) checkRecords(recorder *kt.Verifier, r *Receipt) (*Recorded, err
 	}{
 		{chain.TopicFinal, p.Final, chain.EncodeFinal(r.Final)},
 		{chain.TopicEnrolment, p.Enrolment, r.Enrolment.Encode()},
-		{chain.TopicReceipt, p.Receipt, r.Encode()},
+		{chain.TopicReceipt, p.Receipt, r.Record()},
 	} {
 		record, found, err := want.topic.ReadKept(recorder, r.Log, want.proof)
 		switch {

@@ -157,16 +157,22 @@ func TestLyingOperatorIsCaught(t *testing.T) {
 	}
 }
 
-func TestLargestReceiptFitsInOneValue(t *testing.T) {
+func TestLargestRecordsFitInOneValue(t *testing.T) {
 	r := newStory().receipt()
 	r.Cohorts, r.Outcomes = nil, nil
 	for i := range receipt.MaxCohorts {
 		c := receipt.Cohort{Name: fmt.Sprintf("%0*d", receipt.MaxName, i), Devices: receipt.MaxDevices}
 		r.Cohorts = append(r.Cohorts, c)
 		r.Outcomes = append(r.Outcomes, receipt.Outcome{Exception: receipt.Except(newKey(0), r.Log, c, strings.Repeat("x", receipt.MaxReason))})
-	}
-	if _, err := receipt.Parse(r.Encode()); err != nil || len(r.Encode()) > api.MaxValue {
-		t.Errorf("%d bytes: %v", len(r.Encode()), err)
+		if count := i + 1; count != 128 && count != 129 && count != receipt.MaxCohorts {
+			continue
+		}
+		list := r.Enrolment.Encode()
+		summary, err := receipt.ParseRecord(r.Record())
+		_, wholeErr := receipt.Parse(r.Encode())
+		if err != nil || wholeErr != nil || summary.Settles(list, r.Final) != nil || max(len(list), len(r.Record())) > api.MaxValue {
+			t.Errorf("%d cohorts in %d bytes: %v, %v", i+1, len(r.Record()), err, wholeErr)
+		}
 	}
 }
 
@@ -220,6 +226,8 @@ func FuzzDecoders(f *testing.F) {
 	s := newStory()
 	r, device := s.receipt(), receipt.DeviceKey(s.awake[0])
 	f.Add(r.Encode())
+	f.Add(s.partial(s.awake[:2]).Encode())
+	f.Add(s.partial(s.awake[:2]).Record())
 	f.Add(r.Enrolment.Encode())
 	f.Add(receipt.Sign(newKey(1), r.Log, s.final).Encode())
 	f.Add(receipt.Inquiry{Log: r.Log, Device: device}.Encode())
@@ -227,6 +235,7 @@ func FuzzDecoders(f *testing.F) {
 	f.Fuzz(func(t *testing.T, in []byte) {
 		roundTrip(t, in, receipt.Parse)
 		roundTrip(t, in, receipt.ParseEnrolment)
+		roundTrip(t, in, receipt.ParseRecord)
 		roundTrip(t, in, receipt.ParseStatement)
 		roundTrip(t, in, receipt.ParseInquiry)
 		if got, _ := r.Standing(device, in); len(got) > 0 && !slices.Equal(got, []receipt.Standing{{Log: r.Log, Cohort: "awake"}}) {

@@ -32,40 +32,66 @@ type Membership struct {
 	Cohort   string
 	Index    uint32 // in the roster
 	InRoster []byte
-	// InStatements is empty, and Signature unused, unless the cohort has finished.
+	// InStatements is empty, and Signature unused, unless the receipt has the device's statement.
 	InStatements []byte
 	Signature    Signature
+	// Partial says that the cohort's Outcome is. Rank is then the device's index among those that closed.
+	Partial bool
+	Rank    uint32
 }
+
+// What follows the path in the roster.
+const (
+	showsNothing   = 0
+	showsStatement = 1
+	showsRank      = 2 // and then the statement
+)
 
 // Append appends the membership's bytes to out.
 func (m *Membership) Append(out []byte) []byte {
 	out = append(append(out, byte(len(m.Cohort))), m.Cohort...)
 	out = append(binary.BigEndian.AppendUint32(out, m.Index), m.InRoster...)
-	if len(m.InStatements) == 0 {
-		return append(out, 0)
+	switch {
+	case len(m.InStatements) == 0:
+		return append(out, showsNothing)
+	case m.Partial:
+		out = binary.BigEndian.AppendUint32(append(out, showsRank), m.Rank)
+	default:
+		out = append(out, showsStatement)
 	}
-	return slices.Concat(out, []byte{1}, m.Signature[:], m.InStatements)
+	return slices.Concat(out, m.Signature[:], m.InStatements)
 }
 
 // Standing is how a receipt counted a device in one cohort.
 type Standing struct {
 	Log    kt.Hash
 	Cohort string
-	// Exception is the operator's reason for not waiting for the cohort.
-	// If it is empty, the receipt rests on the device's own statement.
+	// Exception is the operator's reason for not waiting for the device. If it is empty, the receipt
+	// counts the device's own statement, whether or not the rest of its cohort finished.
 	Exception string
 }
 
-// Standing checks the answer to an inquiry against r. No standings mean that the device was not
-// shown to be enrolled: that is the worst case for it, and so needs no proof.
+var errMalformedAnswer = invalid("malformed answer to an inquiry")
+
+// Standing is Summary.Standing, for one who has the whole receipt.
 func (r *Receipt) Standing(device DeviceKey, answer []byte) ([]Standing, error) {
+	return r.summary().Standing(device, answer)
+}
+
+// Standing checks the answer to an inquiry against s. No standings mean that the device was not
+// shown to be enrolled, and an exception that its statement was not shown to be counted. Those are
+// the worst cases for it, and so need no proof.
+func (s *Summary) Standing(device DeviceKey, answer []byte) ([]Standing, error) {
 	var standings []Standing
 	for in := cryptobyte.String(answer); !in.Empty(); {
-		var m membership
-		if !m.read(&in) || len(standings) > 0 && standings[len(standings)-1].Cohort >= m.cohort {
-			return nil, invalid("malformed answer to an inquiry")
+		m, err := s.readMembership(&in)
+		if err != nil {
+			return nil, err
 		}
-		standing, err := r.check(device, &m)
+		if len(standings) > 0 && standings[len(standings)-1].Cohort >= m.name {
+			return nil, errMalformedAnswer
+		}
+		standing, err := s.check(device, &m)
 		if err != nil {
 			return nil, err
 		}
@@ -74,33 +100,57 @@ func (r *Receipt) Standing(device DeviceKey, answer []byte) ([]Standing, error) 
 	return standings, nil
 }
 
-func (r *Receipt) check(device DeviceKey, m *membership) (Standing, error) {
-	i := slices.IndexFunc(r.Cohorts, func(c Cohort) bool { return c.Name == m.cohort })
-	if i < 0 || !m.leadsTo(r.Cohorts[i].Roster, r.Cohorts[i], Leaf(device[:]), m.inRoster) {
-		return Standing{}, invalid("the receipt does not have this device in cohort %q", m.cohort)
+// readMembership also finds what the receipt says of the cohort, which is nothing if it has none of that name.
+func (s *Summary) readMembership(in *cryptobyte.String) (m membership, err error) {
+	if s.whole == nil {
+		m.extract, err = s.readExtract(in)
+		if err != nil {
+			return m, err
+		}
 	}
-	if exception := r.Outcomes[i].Exception; exception != nil {
-		return Standing{r.Log, m.cohort, exception.Reason}, nil
+	if !m.read(in) {
+		return m, errMalformedAnswer
 	}
-	counted := m.leadsTo(r.Outcomes[i].Statements, r.Cohorts[i], Leaf(slices.Concat(device[:], m.signature[:])), m.inStatements)
-	if !counted || !r.statement(device, m.signature).Genuine() {
-		return Standing{}, invalid("the receipt has cohort %q as finished, but no statement by this device is shown", m.cohort)
+	if s.whole != nil {
+		if i := slices.IndexFunc(s.whole.Cohorts, func(c Cohort) bool { return c.Name == m.name }); i >= 0 {
+			m.extract = extract{s.whole.Cohorts[i], s.whole.Outcomes[i]}
+		}
 	}
-	return Standing{Log: r.Log, Cohort: m.cohort}, nil
+	return m, nil
 }
 
-// membership is a decoded Membership.
+func (s *Summary) check(device DeviceKey, m *membership) (Standing, error) {
+	if m.cohort.Name != m.name || !leadsTo(m.cohort.Roster, m.cohort.Devices, m.index, Leaf(device[:]), m.inRoster) {
+		return Standing{}, invalid("the receipt does not have this device in cohort %q", m.name)
+	}
+	if m.outcome.Exception != nil && m.shows != showsRank {
+		return Standing{s.Log, m.name, m.outcome.Exception.Reason}, nil
+	}
+	counted := leadsTo(m.outcome.Statements, m.outcome.closed(m.cohort), m.rank, Leaf(slices.Concat(device[:], m.signature[:])), m.inStatements)
+	if !counted || !(Statement{s.Log, s.final.Size, s.final.Root, device, m.signature}).Genuine() {
+		return Standing{}, invalid("the receipt is said to count this device in cohort %q, but no statement by it is shown", m.name)
+	}
+	return Standing{Log: s.Log, Cohort: m.name}, nil
+}
+
+// membership is a decoded Membership, with its cohort's part of the receipt.
 type membership struct {
-	cohort                 string
-	index                  uint32
+	extract
+	name                   string
+	index, rank            uint32
+	shows                  uint8
 	inRoster, inStatements kt.InclusionProof
 	signature              Signature
 }
 
 func (m *membership) read(in *cryptobyte.String) bool {
-	var finished uint8
-	ok := readText(in, &m.cohort, CheckName) && in.ReadUint32(&m.index) && readPath(in, &m.inRoster) && in.ReadUint8(&finished)
-	return ok && (finished == 0 || finished == 1 && in.CopyBytes(m.signature[:]) && readPath(in, &m.inStatements))
+	ok := readText(in, &m.name, CheckName) && in.ReadUint32(&m.index) && readPath(in, &m.inRoster) && in.ReadUint8(&m.shows)
+	if !ok || m.shows == showsNothing {
+		return ok
+	}
+	m.rank = m.index
+	ok = m.shows == showsStatement || m.shows == showsRank && in.ReadUint32(&m.rank)
+	return ok && in.CopyBytes(m.signature[:]) && readPath(in, &m.inStatements)
 }
 
 func readPath(in *cryptobyte.String, proof *kt.InclusionProof) bool {
@@ -109,8 +159,11 @@ func readPath(in *cryptobyte.String, proof *kt.InclusionProof) bool {
 	return err == nil
 }
 
-func (m *membership) leadsTo(root kt.Hash, cohort Cohort, leaf kt.Hash, proof kt.InclusionProof) bool {
-	claim := kt.LogClaim{Size: kt.Size(cohort.Devices), Leaves: []kt.LogLeaf{{Position: kt.Position(m.index), Value: leaf}}}
+func leadsTo(root kt.Hash, size, index uint32, leaf kt.Hash, proof kt.InclusionProof) bool {
+	if index >= size {
+		return false
+	}
+	claim := kt.LogClaim{Size: kt.Size(size), Leaves: []kt.LogLeaf{{Position: kt.Position(index), Value: leaf}}}
 	frontier, err := kt.CheckLog(proof, claim)
 	return err == nil && frontier.Root() == root
 }
