@@ -67,7 +67,7 @@ func (m *model) bytes(n int) []byte {
 // step stands in for the VRF. A third of the keys share a long prefix, so that trees have deep and
 // lopsided parts, and a shard grows far beyond its neighbours.
 func (m *model) step(label []byte, v kt.Version) kt.Step {
-	id := fmt.Sprint(label, v)
+	id := fmt.Sprintf("%v %d", label, v)
 	if _, known := m.steps[id]; !known {
 		key := kt.SearchKey(m.bytes(32))
 		if m.IntN(3) == 0 {
