@@ -5,16 +5,15 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"keyferry.example/keyferry/internal/fleet/bare"
 	"keyferry.example/keyferry/internal/fleet/drill"
 	"keyferry.example/keyferry/internal/fleet/load"
-	"keyferry.example/keyferry/internal/fleet/spread"
+	"keyferry.example/keyferry/internal/fleet/site"
 )
 
 func (a *app) bareCommand() *cobra.Command {
 	var (
 		path    string
-		c       bare.Config
+		c       load.BareConfig
 		setting = drill.Setting{Shard: load.Shard{Count: 1}, Progress: a.log}
 	)
 	cmd := &cobra.Command{Use: "bare", Short: "Time a bare TLS exchange with the machines that run `machine echo`", Args: cobra.NoArgs}
@@ -29,17 +28,17 @@ func (a *app) bareCommand() *cobra.Command {
 	cobra.CheckErr(cmd.MarkFlagRequired("spec"))
 	cobra.CheckErr(cmd.MarkFlagRequired("dir"))
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		spec, err := spread.Read(path)
+		spec, err := site.ReadSpec(path)
 		if err != nil {
 			return err
 		}
-		machine, err := spec.Prepare(setting.Dir, spread.NoMachine)
+		machine, err := spec.Prepare(setting.Dir, site.NoMachine)
 		if err != nil {
 			return err
 		}
 		defer machine.Close()
 		c.Servers, c.Shard, c.Start = machine.Echoes(), setting.Shard, setting.Start
-		return a.conclude(bare.Run(cmd.Context(), c))
+		return a.conclude(load.RunBare(cmd.Context(), c))
 	}
 	return cmd
 }

@@ -10,11 +10,11 @@ import (
 	"github.com/spf13/pflag"
 
 	"keyferry.example/keyferry/internal/fleet/drill"
+	"keyferry.example/keyferry/internal/fleet/faulttest"
 	"keyferry.example/keyferry/internal/fleet/load"
-	"keyferry.example/keyferry/internal/fleet/ordeal"
 	"keyferry.example/keyferry/internal/fleet/past"
 	"keyferry.example/keyferry/internal/fleet/population"
-	"keyferry.example/keyferry/internal/fleet/spread"
+	"keyferry.example/keyferry/internal/fleet/site"
 	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/kt"
 )
@@ -70,7 +70,7 @@ func (a *app) drillCommand(scenario *drill.Scenario, short string, d defaults) *
 		}
 		f.setting.Shape.ClosingAuditor = f.setting.Shape.Audited && d.closingAuditor
 		if *probe {
-			scenario = ordeal.Probed(scenario)
+			scenario = faulttest.Probed(scenario)
 		}
 		return a.conclude(drill.Run(cmd.Context(), scenario, *f.setting, f.Config))
 	}
@@ -121,14 +121,14 @@ func (f *drillFlags) readSpec() error {
 	if f.setting.Dir == "" {
 		return errors.New("--spec needs a --dir in which to keep the cluster's keys")
 	}
-	spec, err := spread.Read(f.spec)
+	spec, err := site.ReadSpec(f.spec)
 	if err != nil {
 		return err
 	}
 	f.Scale, f.People, f.Heads, f.PastEnd = spec.Scale, spec.People(), spec.Heads, spec.PastEnd
 	fill(f, "memo", &f.setting.Access.MemoEntries, f.memoEntries())
 	fill(f, "warm", &f.setting.WarmUp, 20*time.Second)
-	machine, err := spec.Prepare(f.setting.Dir, spread.NoMachine)
+	machine, err := spec.Prepare(f.setting.Dir, site.NoMachine)
 	if err == nil {
 		machine.Close()
 	}

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"keyferry.example/keyferry/internal/fleet/spread"
+	"keyferry.example/keyferry/internal/fleet/site"
 )
 
 func (a *app) machineCommands() *cobra.Command {
@@ -16,9 +16,9 @@ func (a *app) machineCommands() *cobra.Command {
 		index     int
 		wait      bool
 	)
-	step := func(use, short string, take func(*spread.Machine, context.Context) error) *cobra.Command {
+	step := func(use, short string, take func(*site.Machine, context.Context) error) *cobra.Command {
 		return &cobra.Command{Use: use, Short: short, Args: cobra.NoArgs, RunE: func(cmd *cobra.Command, _ []string) error {
-			spec, err := spread.Read(path)
+			spec, err := site.ReadSpec(path)
 			if err != nil {
 				return err
 			}
@@ -33,16 +33,16 @@ func (a *app) machineCommands() *cobra.Command {
 			return a.print(processes{machine.Processes(cmd.Context())})
 		}}
 	}
-	start := step("start", "Start those of this machine's nodes that are not running", func(m *spread.Machine, ctx context.Context) error {
+	start := step("start", "Start those of this machine's nodes that are not running", func(m *site.Machine, ctx context.Context) error {
 		return m.Start(ctx, wait)
 	})
 	start.Flags().BoolVar(&wait, "wait", true, "return only once they are ready")
 	machines := group("machine", "Run one machine's part of a cluster that is spread over many",
-		step("build", "Build the old log's past, on all machines at once", func(m *spread.Machine, ctx context.Context) error { return m.Build(ctx, a.log) }),
+		step("build", "Build the old log's past, on all machines at once", func(m *site.Machine, ctx context.Context) error { return m.Build(ctx, a.log) }),
 		start,
-		step("stop", "Stop this machine's nodes, and keep their data", func(m *spread.Machine, ctx context.Context) error { return m.Stop(ctx, m.Nodes...) }),
-		step("echo", "Answer the bare command until interrupted, if lookups come to this machine", (*spread.Machine).Echo),
-		step("nodes", "List this machine's nodes", func(*spread.Machine, context.Context) error { return nil }),
+		step("stop", "Stop this machine's nodes, and keep their data", func(m *site.Machine, ctx context.Context) error { return m.Stop(ctx, m.Nodes...) }),
+		step("echo", "Answer the bare command until interrupted, if lookups come to this machine", (*site.Machine).Echo),
+		step("nodes", "List this machine's nodes", func(*site.Machine, context.Context) error { return nil }),
 	)
 	flags := machines.PersistentFlags()
 	flags.StringVar(&path, "spec", "", "the `file` that describes the cluster")
@@ -55,7 +55,7 @@ func (a *app) machineCommands() *cobra.Command {
 }
 
 type processes struct {
-	Nodes []spread.Process `json:"nodes"`
+	Nodes []site.Process `json:"nodes"`
 }
 
 func (ps processes) String() string {

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"keyferry.example/keyferry/internal/fleet/history"
+	"keyferry.example/keyferry/internal/fleet/check"
 	"keyferry.example/keyferry/internal/fleet/measure"
 	"keyferry.example/keyferry/internal/local"
 )
@@ -46,13 +46,13 @@ func TestAReplayRecordsEachCallAndThePast(t *testing.T) {
 	r := fleet(t, 0, "replay testdata/story.jsonl --speed 2 --replicas 1 --history "+path+small)
 	text, _ := os.ReadFile(path)
 	var before, live int
-	for record, err := range history.Read(bytes.NewReader(text)) {
+	for record, err := range check.ReadHistory(bytes.NewReader(text)) {
 		switch {
 		case err != nil:
 			t.Fatal(err)
 		case record.Start >= 0:
 			live++
-		case record.Outcome == history.OK && record.Root != "":
+		case record.Outcome == check.OK && record.Root != "":
 			before++
 		}
 	}

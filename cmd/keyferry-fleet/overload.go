@@ -6,21 +6,21 @@ import (
 	"github.com/spf13/cobra"
 
 	"keyferry.example/keyferry/internal/deploy"
-	"keyferry.example/keyferry/internal/fleet/overload"
+	"keyferry.example/keyferry/internal/fleet/bench"
 )
 
 func (a *app) overloadCommands() *cobra.Command {
-	loads := group("overload", "Measure a replica under more load than it can take", a.overloadCommand("all", "Every load in turn", overload.Loads...))
-	for _, load := range overload.Loads {
+	loads := group("overload", "Measure a replica under more load than it can take", a.overloadCommand("all", "Every load in turn", bench.Loads...))
+	for _, load := range bench.Loads {
 		loads.AddCommand(a.overloadCommand(load.Name, load.About, load))
 	}
 	return loads
 }
 
-func (a *app) overloadCommand(use, short string, loads ...overload.Load) *cobra.Command {
-	c := overload.Config{Progress: a.log}
+func (a *app) overloadCommand(use, short string, loads ...bench.Load) *cobra.Command {
+	c := bench.OverloadConfig{Progress: a.log}
 	cmd := &cobra.Command{Use: use, Short: short, Args: cobra.NoArgs, RunE: func(cmd *cobra.Command, _ []string) error {
-		report, err := overload.Run(cmd.Context(), c, loads...)
+		report, err := bench.Overload(cmd.Context(), c, loads...)
 		if err != nil {
 			return err
 		}

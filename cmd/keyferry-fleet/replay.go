@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"keyferry.example/keyferry/internal/fleet/replay"
+	"keyferry.example/keyferry/internal/fleet/drill"
 )
 
 func (a *app) replayCommand() *cobra.Command {
@@ -20,11 +20,11 @@ func (a *app) replayCommand() *cobra.Command {
 			return err
 		}
 		defer file.Close()
-		trace, err := replay.Read(file)
+		trace, err := drill.ReadTrace(file)
 		if err != nil {
 			return fmt.Errorf("%s: %w", args[0], err)
 		}
-		return a.conclude(replay.Run(cmd.Context(), trace, *speed, *seed, *setting))
+		return a.conclude(drill.Replay(cmd.Context(), trace, *speed, *seed, *setting))
 	}
 	return cmd
 }

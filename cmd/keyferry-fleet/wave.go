@@ -7,16 +7,16 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"keyferry.example/keyferry/internal/fleet/drill"
 	"keyferry.example/keyferry/internal/fleet/past"
-	"keyferry.example/keyferry/internal/fleet/wave"
 )
 
 // fullPastScale is the least scale at which a wave has one head a second unless told otherwise.
 const fullPastScale = 0.01
 
 func (a *app) waveCommand() *cobra.Command {
-	o := new(wave.Options)
-	cmd := a.drillCommand(wave.Scenario(o), "Move and seal under load, then bring back phones that slept for months", defaults{calm: 5 * time.Second, closingAuditor: true})
+	o := new(drill.WaveOptions)
+	cmd := a.drillCommand(drill.Wave(o), "Move and seal under load, then bring back phones that slept for months", defaults{calm: 5 * time.Second, closingAuditor: true})
 	flags := cmd.Flags()
 	flags.UintVar(&o.Sleepers, "sleepers", 0, "phones that return, in all shards together (default 2 million times the scale)")
 	flags.UintVar(&o.PerHead, "per-head", 100, "sleepers that last monitored at the same head; fewer take longer to prepare")

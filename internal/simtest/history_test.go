@@ -8,18 +8,17 @@ import (
 
 	"keyferry.example/keyferry/client"
 	"keyferry.example/keyferry/internal/fleet/check"
-	"keyferry.example/keyferry/internal/fleet/history"
 )
 
 // record adds a call that has just ended to the history.
-func (o *oracle) record(r history.Record, began time.Duration, a client.Answer, err error) {
-	r.Start, r.End, r.Outcome = began.Seconds(), o.Elapsed().Seconds(), history.Refused
+func (o *oracle) record(r check.Record, began time.Duration, a client.Answer, err error) {
+	r.Start, r.End, r.Outcome = began.Seconds(), o.Elapsed().Seconds(), check.Refused
 	if errors.Is(err, client.ErrOutcomeUnknown) {
-		r.Outcome = history.Unknown
+		r.Outcome = check.Unknown
 	}
 	if err == nil {
-		if r.Outcome = history.OK; !a.Found {
-			r.Outcome = history.Absent
+		if r.Outcome = check.OK; !a.Found {
+			r.Outcome = check.Absent
 		}
 		r.Label, r.Log, r.Version, r.Value = string(a.Label), logNames[a.Log.Index], a.Version, a.Value
 		r.TreeSize, r.Root, r.Timestamp = a.Size, hex.EncodeToString(a.Root[:]), a.Timestamp
@@ -31,7 +30,7 @@ func (o *oracle) record(r history.Record, began time.Duration, a client.Answer, 
 // as answers arrive, it compares each with those that came later, and orders them in real time.
 func (o *oracle) checkHistory() {
 	var file bytes.Buffer
-	w := history.NewWriter(&file)
+	w := check.NewRecorder(&file)
 	for _, r := range o.history {
 		w.Add(r)
 	}

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/client"
-	"keyferry.example/keyferry/internal/fleet/history"
+	"keyferry.example/keyferry/internal/fleet/check"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/protocol"
 	"keyferry.example/keyferry/internal/rpc"
@@ -21,7 +21,7 @@ type oracle struct {
 	last    map[string]kt.Size // by log: the greatest size signed
 	final   map[string]kt.Size
 	labels  map[string]*labelStory
-	history []*history.Record
+	history []*check.Record
 }
 
 // mostAhead is how far a head's timestamp may lead the true time, whatever one clock says.
@@ -152,7 +152,7 @@ func (o *oracle) lookedUp(began time.Duration, a client.Answer) {
 			o.fail("P1: version %d of %s is in head %d and not in head %d", b.Version, a.Label, b.Size, a.Size)
 		}
 	}
-	o.record(history.Record{Op: history.Lookup}, began, a, nil)
+	o.record(check.Record{Op: check.Lookup}, began, a, nil)
 	o.answered(a)
 }
 
@@ -239,7 +239,7 @@ func (o *oracle) readVersions(phone *client.Client, log int, label string) (valu
 			return values
 		}
 		o.placed(o.labels[label], a)
-		o.record(history.Record{Op: history.Lookup, Fixed: true}, o.Elapsed(), a, nil)
+		o.record(check.Record{Op: check.Lookup, Fixed: true}, o.Elapsed(), a, nil)
 		values = append(values, string(a.Value))
 	}
 }

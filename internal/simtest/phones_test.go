@@ -10,7 +10,7 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client"
-	"keyferry.example/keyferry/internal/fleet/history"
+	"keyferry.example/keyferry/internal/fleet/check"
 	"keyferry.example/keyferry/internal/protocol"
 	"keyferry.example/keyferry/kt"
 )
@@ -73,7 +73,7 @@ func (c *cluster) save(phone *client.Client, label string) (client.Answer, error
 func (c *cluster) update(phone *client.Client, label, value string) (client.Answer, error) {
 	began := c.Elapsed()
 	a, err := phone.Update(ctx, []byte(label), []byte(value))
-	c.oracle.record(history.Record{Op: history.Update, Client: fmt.Sprintf("%p", phone), Label: label, Value: []byte(value)}, began, a, err)
+	c.oracle.record(check.Record{Op: check.Update, Client: fmt.Sprintf("%p", phone), Label: label, Value: []byte(value)}, began, a, err)
 	return a, err
 }
 
@@ -111,7 +111,7 @@ func (c *cluster) accounts(n int) (labels []string) {
 		label := fmt.Sprintf("user-%d", i)
 		c.oracle.story(label).sent[label] = true
 		// An import gets no head, so to the history its outcome is unknown.
-		c.oracle.record(history.Record{Op: history.Update, Label: label, Value: []byte(label)}, c.Elapsed(), client.Answer{}, client.ErrOutcomeUnknown)
+		c.oracle.record(check.Record{Op: check.Update, Label: label, Value: []byte(label)}, c.Elapsed(), client.Answer{}, client.ErrOutcomeUnknown)
 		labels, items = append(labels, label), append(items, protocol.Item{Label: []byte(label), Value: []byte("\x00" + label)})
 	}
 	_, err := c.operator.Import(ctx, items)

@@ -1,5 +1,6 @@
 // Package bench measures what one operation costs a server's core: a real replica that is a whole
-// cell, in a process of its own, behind its gateway, with TLS and tokens on.
+// cell, in a process of its own, behind its gateway, with TLS and tokens on. [Overload] measures
+// such a replica under more load than it can take.
 package bench
 
 import (

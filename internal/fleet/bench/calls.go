@@ -6,8 +6,8 @@ import (
 	"slices"
 
 	"keyferry.example/keyferry/client"
-	"keyferry.example/keyferry/internal/fleet/edge"
 	"keyferry.example/keyferry/internal/fleet/past"
+	"keyferry.example/keyferry/internal/fleet/phone"
 	"keyferry.example/keyferry/internal/fleet/site"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/protocol"
@@ -17,7 +17,7 @@ import (
 
 // calls measures n calls that the real client makes and verifies.
 func (b *bench) calls(ctx context.Context, name string, n, inFlight int, call func(ctx context.Context, i int) error) ([]Cost, error) {
-	metered, size := edge.Meter(ctx)
+	metered, size := phone.Meter(ctx)
 	before := site.OwnCPU()
 	server, err := b.serverCPU(ctx, n, inFlight, func(i int) error { return call(metered, i) })
 	return []Cost{{Name: name, Count: n, CPU: micros(server, n), ClientCPU: micros(site.OwnCPU()-before, n), Bytes: int(size.Load()) / n}}, err

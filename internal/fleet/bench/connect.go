@@ -7,7 +7,7 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client"
-	"keyferry.example/keyferry/internal/fleet/edge"
+	"keyferry.example/keyferry/internal/fleet/phone"
 	"keyferry.example/keyferry/internal/fleet/population"
 	"keyferry.example/keyferry/kt"
 )
@@ -27,7 +27,7 @@ func (b *bench) connects(ctx context.Context) (costs []Cost, err error) {
 	kept := func() (api.Transport, func()) { return b.site.Options().Transport, func() {} }
 	fresh := func() (api.Transport, func()) {
 		transport := api.NewHTTPTransport(options)
-		return edge.Metered{Transport: transport}, transport.Close
+		return phone.Metered{Transport: transport}, transport.Close
 	}
 	resumed, err := b.resumers(ctx, options)
 	if err != nil {
@@ -64,7 +64,7 @@ func (b *bench) resumers(ctx context.Context, options api.HTTPOptions) (func() (
 	}
 	return func() (api.Transport, func()) {
 		transport := <-idle
-		return edge.Metered{Transport: transport}, func() { transport.Close(); idle <- transport }
+		return phone.Metered{Transport: transport}, func() { transport.Close(); idle <- transport }
 	}, nil
 }
 

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/api"
-	"keyferry.example/keyferry/internal/fleet/edge"
+	"keyferry.example/keyferry/internal/fleet/phone"
 	"keyferry.example/keyferry/internal/fleet/site"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/kt"
@@ -95,7 +95,7 @@ func (p *prober) round(ctx context.Context, c class, first, n int) (Cost, error)
 		return p.transport.RoundTrip(ctx, url, &api.Request{Op: api.OpSearch, Body: search(i).Encode(), Token: p.token})
 	}
 	replies := make([]*api.Reply, n)
-	metered, sent := edge.Meter(ctx)
+	metered, sent := phone.Meter(ctx)
 	server, err := p.serverCPU(ctx, n, connections, func(i int) (err error) {
 		replies[i], err = send(metered, p.replica().URL(), i)
 		return err

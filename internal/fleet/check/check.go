@@ -1,4 +1,4 @@
-// Package check tests recorded histories against the promises, from the outside. It knows only
+// Package check records histories, and tests them against the promises from the outside. It knows only
 // what clients sent and got, and what a log will prove to anyone. It shares no state and no
 // reasoning with the servers, or with the ledger that judges answers as they arrive.
 //
@@ -12,8 +12,6 @@ import (
 	"maps"
 	"slices"
 	"time"
-
-	"keyferry.example/keyferry/internal/fleet/history"
 )
 
 // Coverage says which updates the histories hold. The more they hold, the more can be concluded.
@@ -59,7 +57,7 @@ func New(o Options) *Checker {
 // Read takes one history, whose name is for messages. The order of records does not matter.
 func (c *Checker) Read(name string, in io.Reader) error {
 	at := place{file: &name}
-	for r, err := range history.Read(in) {
+	for r, err := range ReadHistory(in) {
 		if at.record++; err != nil {
 			return fmt.Errorf("%s: %w", name, err)
 		}
@@ -84,26 +82,26 @@ func (p place) String() string {
 	return fmt.Sprintf("%s:%d", *p.file, p.record)
 }
 
-var outcomes = []history.Outcome{
-	history.OK, history.Absent, history.Erased, history.Withheld, history.Refused, history.Unknown, history.Invalid,
+var outcomes = []Outcome{
+	OK, Absent, Erased, Withheld, Refused, Unknown, Invalid,
 }
 
-func (c *Checker) add(r *history.Record, at place) error {
+func (c *Checker) add(r *Record, at place) error {
 	switch {
 	case r.End < r.Start:
 		return errors.New("it ends before it starts")
 	case !slices.Contains(outcomes, r.Outcome):
 		return fmt.Errorf("the outcome is one of %v, not %q", outcomes, r.Outcome)
-	case r.Outcome == history.Invalid:
+	case r.Outcome == Invalid:
 		c.violate(Verified, "label %q: the answer at %v failed verification", r.Label, at)
 	}
 	switch r.Op {
-	case history.Lookup, history.Update:
+	case Lookup, Update:
 		return c.addCall(r, at)
-	case history.Monitor:
-	case history.Erase:
+	case Monitor:
+	case Erase:
 		c.addErasure(r, at)
-	case history.Enrol, history.Attest, history.Except, history.Freeze, history.List, history.Receipt, history.Retire:
+	case Enrol, Attest, Except, Freeze, List, Receipt, Retire:
 		c.steps = append(c.steps, step{r, at})
 	default:
 		return fmt.Errorf("there is no op %q", r.Op)
@@ -112,27 +110,27 @@ func (c *Checker) add(r *history.Record, at place) error {
 }
 
 // addCall takes a lookup or an update.
-func (c *Checker) addCall(r *history.Record, at place) error {
-	if r.Outcome == history.Erased || r.Outcome == history.Withheld {
+func (c *Checker) addCall(r *Record, at place) error {
+	if r.Outcome == Erased || r.Outcome == Withheld {
 		c.label(r.Label).denied.lower(r.End, at)
 	}
 	switch {
-	case r.Outcome == history.OK || r.Outcome == history.Absent || r.Outcome == history.Erased:
+	case r.Outcome == OK || r.Outcome == Absent || r.Outcome == Erased:
 		return c.addAnswer(r, at)
-	case r.Op == history.Update:
+	case r.Op == Update:
 		c.label(r.Label).send(r, version{}, at)
 	}
 	return nil
 }
 
-func (c *Checker) addAnswer(r *history.Record, at place) error {
+func (c *Checker) addAnswer(r *Record, at place) error {
 	v := version{log: slices.Index(c.Logs, r.Log)}
 	switch {
 	case v.log < 0:
 		return fmt.Errorf("the log is one of %q, not %q", c.Logs, r.Log)
-	case r.Op == history.Update && r.Outcome != history.OK:
+	case r.Op == Update && r.Outcome != OK:
 		return fmt.Errorf("an update cannot be %s", r.Outcome)
-	case r.Outcome != history.Absent:
+	case r.Outcome != Absent:
 		v.count = uint64(r.Version) + 1
 	}
 	c.addHead(v.log, r, at)
@@ -140,7 +138,7 @@ func (c *Checker) addAnswer(r *history.Record, at place) error {
 	if s := l.see(r, v, at); s.value != valueIn(r) && v.count > 0 {
 		c.violate(OneOrder, "label %q: %s has one value at %v and another at %v", r.Label, c.name(v), s.first, at)
 	}
-	if r.Op == history.Update {
+	if r.Op == Update {
 		l.send(r, v, at)
 	}
 	return nil

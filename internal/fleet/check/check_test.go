@@ -10,7 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"keyferry.example/keyferry/internal/fleet/history"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -19,25 +18,25 @@ var logs = []string{"old", "new"}
 // forge reads records of one label, separated by semicolons:
 //
 //	START END CLIENT put|get|fixed VALUE OUTCOME [LOG VERSION SIZE [ROOT TIMESTAMP]]
-func forge(story string) (records []*history.Record) {
+func forge(story string) (records []*Record) {
 	for line := range strings.SplitSeq(story, ";") {
 		var op, value string
-		r, root := &history.Record{Label: "a", Op: history.Lookup}, 0
+		r, root := &Record{Label: "a", Op: Lookup}, 0
 		n, _ := fmt.Sscan(line, &r.Start, &r.End, &r.Client, &op, &value, &r.Outcome, &r.Log, &r.Version, &r.TreeSize, &root, &r.Timestamp)
 		if n < 11 {
 			root, r.Timestamp = int(r.TreeSize), kt.Timestamp(r.TreeSize)
 		}
 		if r.Root, r.Fixed, r.Value = fmt.Sprintf("%064x", root), op == "fixed", []byte(value); op == "put" {
-			r.Op = history.Update
+			r.Op = Update
 		}
 		records = append(records, r)
 	}
 	return records
 }
 
-func encode(tb testing.TB, records []*history.Record) *bytes.Buffer {
+func encode(tb testing.TB, records []*Record) *bytes.Buffer {
 	var file bytes.Buffer
-	w := history.NewWriter(&file)
+	w := NewRecorder(&file)
 	for _, r := range records {
 		w.Add(r)
 	}
@@ -47,7 +46,7 @@ func encode(tb testing.TB, records []*history.Record) *bytes.Buffer {
 	return &file
 }
 
-func readAll(t *testing.T, o Options, files ...[]*history.Record) *Checker {
+func readAll(t *testing.T, o Options, files ...[]*Record) *Checker {
 	t.Helper()
 	o.Logs = logs
 	c := New(o)
@@ -171,7 +170,7 @@ func FuzzAnyHistoryGetsAVerdict(f *testing.F) {
 
 // BenchmarkAMillionRecords checks 100,000 labels, each with one update and nine lookups.
 func BenchmarkAMillionRecords(b *testing.B) {
-	var records []*history.Record
+	var records []*Record
 	for i := range 1_000_000 {
 		t, op := i/1000+1, "get"
 		if i < 100_000 {

@@ -3,20 +3,18 @@ package check
 import (
 	"fmt"
 	"slices"
-
-	"keyferry.example/keyferry/internal/fleet/history"
 )
 
 // addErasure notes an erasure. Whatever its outcome, it may add one version to the label in each log.
-func (c *Checker) addErasure(r *history.Record, at place) {
+func (c *Checker) addErasure(r *Record, at place) {
 	l := c.label(r.Label)
 	l.erasures = append(l.erasures, step{r, at})
-	if r.Outcome == history.OK {
+	if r.Outcome == OK {
 		c.result.Erasures++
 	}
 	for _, log := range c.Logs {
 		write := *r
-		write.Client, write.Outcome = fmt.Sprint(at, log), history.Unknown
+		write.Client, write.Outcome = fmt.Sprint(at, log), Unknown
 		l.send(&write, version{}, at)
 	}
 }
@@ -32,7 +30,7 @@ func (c *Checker) checkErasures(l *label) {
 			continue
 		}
 		i := slices.IndexFunc(l.erasures, func(e step) bool {
-			return e.Outcome == history.OK && e.End+slack < s.served.value && !l.mayWriteAfter(s.value, e.Start-slack)
+			return e.Outcome == OK && e.End+slack < s.served.value && !l.mayWriteAfter(s.value, e.Start-slack)
 		})
 		if i >= 0 {
 			c.violate(Gone, "label %q: the lookup at %v got the value of %s, and began %.3f s after the erasure at %v had succeeded",
@@ -43,5 +41,5 @@ func (c *Checker) checkErasures(l *label) {
 
 // mayWriteAfter reports whether some update could have saved a value after a time.
 func (l *label) mayWriteAfter(value digest, time float64) bool {
-	return nil != l.first(value, func(u *send) bool { return u.inDoubt() || u.outcome == history.OK && u.end > time })
+	return nil != l.first(value, func(u *send) bool { return u.inDoubt() || u.outcome == OK && u.end > time })
 }

@@ -7,8 +7,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-
-	"keyferry.example/keyferry/internal/fleet/history"
 )
 
 // forgeSteps reads the steps of erasure and retirement, separated by semicolons:
@@ -16,12 +14,12 @@ import (
 //	START END CLIENT OP OUTCOME [COHORT DEVICES CLOSED [EXCEPTION]]
 //
 // An erasure is of the label that forge uses, and a receipt names its head of size 5.
-func forgeSteps(story string) (records []*history.Record) {
+func forgeSteps(story string) (records []*Record) {
 	for line := range strings.SplitSeq(story, ";") {
-		r, c := &history.Record{Label: "a", TreeSize: 5, Root: fmt.Sprintf("%064x", 5)}, history.Cohort{}
+		r, c := &Record{Label: "a", TreeSize: 5, Root: fmt.Sprintf("%064x", 5)}, Cohort{}
 		_, _ = fmt.Sscan(line, &r.Start, &r.End, &r.Client, &r.Op, &r.Outcome, &c.Name, &c.Devices, &c.Closed, &c.Exception)
 		if c.Name != "" {
-			r.Cohorts = []history.Cohort{c}
+			r.Cohorts = []Cohort{c}
 		}
 		records = append(records, r)
 	}

@@ -6,7 +6,6 @@ import (
 	"math"
 	"slices"
 
-	"keyferry.example/keyferry/internal/fleet/history"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -29,7 +28,7 @@ func (hs heads) sorted() (all []*head) {
 	return all
 }
 
-func (c *Checker) addHead(log int, r *history.Record, at place) {
+func (c *Checker) addHead(log int, r *Record, at place) {
 	h := &head{timestamp: r.Timestamp, at: at, held: r.End}
 	root, err := hex.DecodeString(r.Root)
 	if err != nil || len(root) != len(h.Root) || r.TreeSize == 0 || r.Timestamp == 0 {

@@ -6,7 +6,6 @@ import (
 	"math"
 	"slices"
 
-	"keyferry.example/keyferry/internal/fleet/history"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -16,8 +15,8 @@ type digest [16]byte
 // erasureMark is the value of a version that marks an erasure.
 var erasureMark digest
 
-func valueIn(r *history.Record) digest {
-	if r.Op == history.Erase || r.Outcome == history.Erased {
+func valueIn(r *Record) digest {
+	if r.Op == Erase || r.Outcome == Erased {
 		return erasureMark
 	}
 	sum := sha256.Sum256(r.Value)
@@ -75,7 +74,7 @@ type sighting struct {
 type send struct {
 	client     string
 	value      digest
-	outcome    history.Outcome
+	outcome    Outcome
 	start, end float64
 	saved      version // if the outcome is OK
 	at         place
@@ -96,29 +95,29 @@ func (l *label) find(v version) (int, bool) {
 	return slices.BinarySearchFunc(l.sightings, v, func(s *sighting, v version) int { return s.compare(v) })
 }
 
-func (l *label) see(r *history.Record, v version, at place) *sighting {
+func (l *label) see(r *Record, v version, at place) *sighting {
 	i, found := l.find(v)
 	if !found {
 		l.sightings = slices.Insert(l.sightings, i, &sighting{version: v, value: valueIn(r), first: at})
 	}
 	s := l.sightings[i]
 	s.since.lower(r.TreeSize, at)
-	if r.Op == history.Lookup {
+	if r.Op == Lookup {
 		s.served.raise(r.Start, at)
 	}
-	if r.Op == history.Lookup && (!r.Fixed || v.count == 0) {
+	if r.Op == Lookup && (!r.Fixed || v.count == 0) {
 		s.until.raise(r.TreeSize, at)
 	}
 	if r.Fixed {
 		return s // the client did not follow the label here, and claims nothing about where it lives
 	}
-	if s.seen.lower(r.End, at); r.Op == history.Lookup {
+	if s.seen.lower(r.End, at); r.Op == Lookup {
 		s.asked.raise(r.Start, at)
 	}
 	return s
 }
 
-func (l *label) send(r *history.Record, saved version, at place) {
+func (l *label) send(r *Record, saved version, at place) {
 	s := &send{client: r.Client, value: valueIn(r), outcome: r.Outcome, start: r.Start, end: r.End, saved: saved, at: at}
 	if r.Start < 0 {
 		s.start = math.Inf(-1) // the past was loaded, and its times only choose a head

@@ -7,8 +7,6 @@ import (
 	"time"
 
 	"github.com/anishathalye/porcupine"
-
-	"keyferry.example/keyferry/internal/fleet/history"
 )
 
 // orderPatience bounds the search for one label.
@@ -53,7 +51,7 @@ func (c *Checker) checkOrder(l *label) error {
 	}
 	saves := make([]int, len(l.sightings))
 	for _, u := range l.sends {
-		if u.outcome == history.OK {
+		if u.outcome == OK {
 			i, _ := l.find(u.saved)
 			add(read(i), u.start, u.end) // what it saved was current at some time during the call
 			saves[i]++

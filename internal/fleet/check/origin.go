@@ -3,8 +3,6 @@ package check
 import (
 	"cmp"
 	"slices"
-
-	"keyferry.example/keyferry/internal/fleet/history"
 )
 
 // checkOrigins accounts for each version: an update made it, or it is a copy, or it is older than
@@ -30,7 +28,7 @@ func (c *Checker) checkOrigins(l *label) {
 
 // inDoubt reports whether the update may have made a version that it has not been given.
 func (u *send) inDoubt() bool {
-	return !u.spent && (u.outcome == history.Unknown || u.outcome == history.Invalid)
+	return !u.spent && (u.outcome == Unknown || u.outcome == Invalid)
 }
 
 // joinRepeats makes one update of a call whose outcome was unknown and the same device's next, if
@@ -40,7 +38,7 @@ func (l *label) joinRepeats() {
 	last := map[string]*send{}
 	for _, u := range l.sends {
 		if earlier := last[u.client]; earlier != nil && earlier.inDoubt() && earlier.value == u.value {
-			if u.outcome == history.Refused {
+			if u.outcome == Refused {
 				continue
 			}
 			u.start, earlier.spent = min(u.start, earlier.start), true
@@ -54,7 +52,7 @@ func (l *label) joinRepeats() {
 // have the same value, or Read has objected, and checkOrder requires them to be at the same point.
 func (c *Checker) assignSaved(l *label) {
 	for _, u := range l.sends {
-		if u.outcome == history.OK {
+		if u.outcome == OK {
 			i, _ := l.find(u.saved)
 			if l.isCopy(i) {
 				i-- // the label moved before the device learned that its value was saved
@@ -137,7 +135,7 @@ func (t *trail) followUpdate(s *sighting) {
 		return
 	}
 	refused := t.label.first(s.value, func(u *send) bool {
-		return u.outcome == history.Refused && u.start <= t.heads[s.log].signedBy(s.since.value)
+		return u.outcome == Refused && u.start <= t.heads[s.log].signedBy(s.since.value)
 	})
 	switch used := t.label.first(s.value, func(u *send) bool { return u.spent }); {
 	case used != nil && t.whole:

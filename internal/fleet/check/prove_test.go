@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/api"
-	"keyferry.example/keyferry/internal/fleet/history"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/kttest"
 )
@@ -30,11 +29,11 @@ func (pick served) RoundTrip(_ context.Context, _ string, request *api.Request) 
 	return &api.Reply{Body: body}, err
 }
 
-func sightingAt(log *kttest.Log, size kt.Size) *history.Record {
+func sightingAt(log *kttest.Log, size kt.Size) *Record {
 	then := log.At(size)
 	head := then.Head()
-	return &history.Record{
-		Op: history.Lookup, Outcome: history.Absent, Log: "old", Timestamp: kt.Timestamp(then.Now().UnixMilli()),
+	return &Record{
+		Op: Lookup, Outcome: Absent, Log: "old", Timestamp: kt.Timestamp(then.Now().UnixMilli()),
 		TreeSize: size, Root: hex.EncodeToString(head.Root[:]), Signature: head.Signature,
 	}
 }
@@ -56,7 +55,7 @@ func TestHeadsAreProvenToLeadToOne(t *testing.T) {
 		return log
 	}
 	for name, test := range map[string]struct {
-		second *history.Record
+		second *Record
 		served
 		proven int
 		broken []Rule
@@ -71,7 +70,7 @@ func TestHeadsAreProvenToLeadToOne(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				c := readAll(t, Options{}, []*history.Record{sightingAt(log, 5), test.second})
+				c := readAll(t, Options{}, []*Record{sightingAt(log, 5), test.second})
 				err := c.Prove(t.Context(), test.served, []Public{{log.Config.Encode(), []string{"a", "b"}}}, time.Minute)
 				if result := expect(t, c, test.broken...); result.Proven != test.proven || !errors.Is(err, test.err) {
 					t.Errorf("%d heads proven, error %v", result.Proven, err)

@@ -3,34 +3,32 @@ package check
 import (
 	"encoding/hex"
 	"slices"
-
-	"keyferry.example/keyferry/internal/fleet/history"
 )
 
 // step is the record of an erasure, or of a step towards retirement.
 type step struct {
-	*history.Record
+	*Record
 	at place
 }
 
-func (s step) cohort(name string) (history.Cohort, bool) {
-	i := slices.IndexFunc(s.Cohorts, func(c history.Cohort) bool { return c.Name == name })
+func (s step) cohort(name string) (Cohort, bool) {
+	i := slices.IndexFunc(s.Cohorts, func(c Cohort) bool { return c.Name == name })
 	if i < 0 {
-		return history.Cohort{}, false
+		return Cohort{}, false
 	}
 	return s.Cohorts[i], true
 }
 
 // before returns the steps of one kind that could have taken effect by the end of another, and
 // those of them that were acknowledged before it began.
-func (c *Checker) before(later step, op history.Op) (sent, acknowledged []step) {
+func (c *Checker) before(later step, op Op) (sent, acknowledged []step) {
 	slack := c.Tolerance.Seconds()
 	for _, s := range c.steps {
-		if s.Op != op || s.Outcome == history.Refused || s.Start > later.End+slack {
+		if s.Op != op || s.Outcome == Refused || s.Start > later.End+slack {
 			continue
 		}
 		sent = append(sent, s)
-		if s.Outcome == history.OK && s.End+slack < later.Start {
+		if s.Outcome == OK && s.End+slack < later.Start {
 			acknowledged = append(acknowledged, s)
 		}
 	}
@@ -50,22 +48,22 @@ func senders(steps []step, cohort string) uint32 {
 
 // Retired reports whether the histories say that the first log has retired.
 func (c *Checker) Retired() bool {
-	return slices.ContainsFunc(c.steps, func(s step) bool { return s.Op == history.Retire && s.Outcome == history.OK })
+	return slices.ContainsFunc(c.steps, func(s step) bool { return s.Op == Retire && s.Outcome == OK })
 }
 
 func (c *Checker) checkRetirement() {
 	for _, s := range c.steps {
 		switch {
-		case s.Op == history.Attest && s.Outcome == history.Refused:
+		case s.Op == Attest && s.Outcome == Refused:
 			c.checkTurnedAway(s)
-		case s.Outcome != history.OK:
-		case s.Op == history.List:
+		case s.Outcome != OK:
+		case s.Op == List:
 			c.checkList(Counted, s)
-		case s.Op == history.Receipt:
+		case s.Op == Receipt:
 			c.checkList(Receipted, s)
 			c.checkReceipt(s)
-		case s.Op == history.Retire:
-			if receipts, _ := c.before(s, history.Receipt); len(receipts) == 0 {
+		case s.Op == Retire:
+			if receipts, _ := c.before(s, Receipt); len(receipts) == 0 {
 				c.violate(Receipted, "the log retired at %v with no receipt", s.at)
 			}
 		}
@@ -73,7 +71,7 @@ func (c *Checker) checkRetirement() {
 }
 
 func (c *Checker) checkTurnedAway(s step) {
-	_, enrolled := c.before(s, history.Enrol)
+	_, enrolled := c.before(s, Enrol)
 	for _, cohort := range s.Cohorts {
 		if senders(enrolled, cohort.Name) > 0 {
 			c.violate(Counted, "a device of cohort %q was told at %v that it is in none", cohort.Name, s.at)
@@ -83,7 +81,7 @@ func (c *Checker) checkTurnedAway(s step) {
 
 // checkList holds a list of cohorts, or a receipt, to all that came before it.
 func (c *Checker) checkList(rule Rule, list step) {
-	_, enrolments := c.before(list, history.Enrol)
+	_, enrolments := c.before(list, Enrol)
 	for _, e := range enrolments {
 		for _, enrolled := range e.Cohorts {
 			if listed, _ := list.cohort(enrolled.Name); listed.Devices != enrolled.Devices {
@@ -97,10 +95,10 @@ func (c *Checker) checkList(rule Rule, list step) {
 	}
 }
 
-func (c *Checker) checkStatements(rule Rule, list step, listed history.Cohort) {
-	sent, acknowledged := c.before(list, history.Attest)
+func (c *Checker) checkStatements(rule Rule, list step, listed Cohort) {
+	sent, acknowledged := c.before(list, Attest)
 	most, least := senders(sent, listed.Name), senders(acknowledged, listed.Name)
-	if list.Op == history.Receipt && listed.Exception != "" && least < listed.Devices {
+	if list.Op == Receipt && listed.Exception != "" && least < listed.Devices {
 		least = 0 // a receipt holds no statement of an excepted cohort
 	}
 	if listed.Closed < least || listed.Closed > most {
@@ -108,8 +106,8 @@ func (c *Checker) checkStatements(rule Rule, list step, listed history.Cohort) {
 	}
 }
 
-func (c *Checker) checkException(rule Rule, list step, listed history.Cohort) {
-	sent, acknowledged := c.before(list, history.Except)
+func (c *Checker) checkException(rule Rule, list step, listed Cohort) {
+	sent, acknowledged := c.before(list, Except)
 	signed := slices.ContainsFunc(sent, func(s step) bool {
 		excepted, _ := s.cohort(listed.Name)
 		return excepted.Exception == listed.Exception

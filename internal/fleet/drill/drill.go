@@ -1,4 +1,5 @@
 // Package drill runs a scenario on a cluster, under generated load, and checks the promises.
+// [Wave] and [Replay] are such drills too.
 package drill
 
 import (
@@ -9,10 +10,10 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/client"
-	"keyferry.example/keyferry/internal/fleet/edge"
 	"keyferry.example/keyferry/internal/fleet/load"
 	"keyferry.example/keyferry/internal/fleet/measure"
 	"keyferry.example/keyferry/internal/fleet/past"
+	"keyferry.example/keyferry/internal/fleet/phone"
 	"keyferry.example/keyferry/internal/fleet/population"
 	"keyferry.example/keyferry/internal/loadtest"
 	"keyferry.example/keyferry/kt"
@@ -61,7 +62,7 @@ func Run(ctx context.Context, scenario *Scenario, setting Setting, c Config) (*m
 	plan := past.Generated(c.People, c.Heads, cmp.Or(c.PastEnd, time.Now()))
 	setup := measure.Setup{Drill: scenario.Name, Scale: c.Scale, Seed: c.Seed, Remembers: !c.Mix.Forget}
 	shards := float64(max(setting.Shard.Count, 1))
-	setting.Access.Demand = edge.Demand{Lookups: c.Mix.Lookups / shards, Updates: c.Mix.Updates / shards}
+	setting.Access.Demand = phone.Demand{Lookups: c.Mix.Lookups / shards, Updates: c.Mix.Updates / shards}
 	return Conduct(ctx, setting, setup, &plan, func(s *Session) error {
 		return (&Drill{s, c, plan.Timeline}).run(ctx, scenario)
 	})

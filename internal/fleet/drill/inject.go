@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"keyferry.example/keyferry/internal/fleet/fault"
 	"keyferry.example/keyferry/internal/fleet/measure"
+	"keyferry.example/keyferry/internal/fleet/site"
 	"keyferry.example/keyferry/internal/layout"
 )
 
@@ -17,7 +17,7 @@ const aftermath = 2 * time.Second
 
 // Inject breaks something for a while, mends it, and records the period.
 // It returns the names of the nodes that it broke.
-func (s *Session) Inject(ctx context.Context, f fault.Fault, length time.Duration) ([]string, error) {
+func (s *Session) Inject(ctx context.Context, f site.Fault, length time.Duration) ([]string, error) {
 	hit, err := s.faults.Apply(ctx, f)
 	names, from := layout.Names(hit.Nodes), s.Elapsed()
 	if err == nil {

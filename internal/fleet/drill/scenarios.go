@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"keyferry.example/keyferry/internal/fleet/fault"
+	"keyferry.example/keyferry/internal/fleet/site"
 	"keyferry.example/keyferry/internal/layout"
 )
 
@@ -24,20 +24,20 @@ var Move = &Scenario{Name: "move", Play: func(ctx context.Context, d *Drill) err
 var Failover = &Scenario{Name: "failover", Play: func(ctx context.Context, d *Drill) error {
 	return inTurn(ctx,
 		d.calm,
-		d.survive(fault.Kill, "old-leader"),
-		d.survive(fault.Pause, "old-leader"),
-		d.survive(fault.Cut, "old-leader"),
-		d.survive(fault.Kill, "old-replica"),
-		d.survive(fault.Pause, "old-replica"),
-		d.survive(fault.Wipe, "old-replica"),
-		d.surviveLookup(fault.Kill, "old-lookup"),
+		d.survive(site.Kill, "old-leader"),
+		d.survive(site.Pause, "old-leader"),
+		d.survive(site.Cut, "old-leader"),
+		d.survive(site.Kill, "old-replica"),
+		d.survive(site.Pause, "old-replica"),
+		d.survive(site.Wipe, "old-replica"),
+		d.surviveLookup(site.Kill, "old-lookup"),
 		d.StartMove, d.rest,
-		d.surviveLookup(fault.Cut, "old-lookup"),
-		d.surviveLookup(fault.Pause, "new-lookup"),
-		d.survive(fault.Cut, "old-replica"),
-		d.survive(fault.Kill, "new-leader"),
-		d.survive(fault.Wipe, "old-leader"),
-		d.survive(fault.Kill, "old-mover"),
+		d.surviveLookup(site.Cut, "old-lookup"),
+		d.surviveLookup(site.Pause, "new-lookup"),
+		d.survive(site.Cut, "old-replica"),
+		d.survive(site.Kill, "new-leader"),
+		d.survive(site.Wipe, "old-leader"),
+		d.survive(site.Kill, "old-mover"),
 		d.AwaitMove, d.rest,
 	)
 }}
@@ -61,7 +61,7 @@ func (d *Drill) rest(ctx context.Context) error { return d.Sleep(ctx, aftermath)
 const faultLength = 5 * time.Second
 
 // surviveLookup is survive for a lookup server, which a cluster need not have.
-func (d *Drill) surviveLookup(kind fault.Kind, target fault.Target) step {
+func (d *Drill) surviveLookup(kind site.FaultKind, target site.Target) step {
 	if slices.ContainsFunc(d.Site.Layout().Logs, func(l *layout.Log) bool { return len(l.Lookups) == 0 }) {
 		return func(context.Context) error { return nil }
 	}
@@ -69,12 +69,12 @@ func (d *Drill) surviveLookup(kind fault.Kind, target fault.Target) step {
 }
 
 // survive injects a fault, and waits until its nodes have recovered.
-func (d *Drill) survive(kind fault.Kind, target fault.Target) step {
+func (d *Drill) survive(kind site.FaultKind, target site.Target) step {
 	return func(ctx context.Context) error {
 		if !d.Leads() {
 			return nil
 		}
-		names, err := d.Inject(ctx, fault.Fault{Kind: kind, Target: target}, faultLength)
+		names, err := d.Inject(ctx, site.Fault{Kind: kind, Target: target}, faultLength)
 		if err != nil {
 			return err
 		}

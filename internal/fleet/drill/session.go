@@ -15,9 +15,7 @@ import (
 
 	"keyferry.example/keyferry/internal/deploy"
 	"keyferry.example/keyferry/internal/epoch"
-	"keyferry.example/keyferry/internal/fleet/fault"
-	"keyferry.example/keyferry/internal/fleet/history"
-	"keyferry.example/keyferry/internal/fleet/ledger"
+	"keyferry.example/keyferry/internal/fleet/check"
 	"keyferry.example/keyferry/internal/fleet/load"
 	"keyferry.example/keyferry/internal/fleet/measure"
 	"keyferry.example/keyferry/internal/fleet/past"
@@ -56,7 +54,7 @@ type Session struct {
 	Record *measure.Recorder
 	Phones *phone.Observer
 
-	faults    fault.Injector
+	faults    site.Injector
 	own       bool // the run started the cluster
 	moveBegan time.Time
 	moved     bool
@@ -108,7 +106,7 @@ func (s *Session) open(ctx context.Context, plan *past.Plan) error {
 	s.Site.Moves.Swept = func() epoch.Rank { return s.Watch.Marks().Swept }
 	s.Phones = &phone.Observer{
 		Moved:  s.Site.Moves.Note,
-		Record: s.Record, Ledger: new(ledger.Ledger), History: history.NewWriter(file), Logs: s.Site.Logs(),
+		Record: s.Record, Ledger: new(phone.Ledger), History: check.NewRecorder(file), Logs: s.Site.Logs(),
 		Keep:    func(label []byte) bool { return float64(crc32.ChecksumIEEE(label)) < s.HistoryShare*(1<<32) },
 		Unswept: func(label []byte) bool { return s.Site.Router.Rank(label) >= s.Watch.Marks().Swept },
 	}

@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"keyferry.example/keyferry/client"
-	"keyferry.example/keyferry/internal/fleet/history"
+	"keyferry.example/keyferry/internal/fleet/check"
 	"keyferry.example/keyferry/internal/fleet/measure"
 	"keyferry.example/keyferry/internal/host"
 )
@@ -63,7 +63,7 @@ func (o *Observer) audit(ctx context.Context, p Phone, labels [][]byte, moved bo
 	ctx, c := o.begin(ctx, p, measure.Sync, time.Now())
 	for i, r := range c.sync(ctx, labels) {
 		switch {
-		case outcome(&r.Answer, r.Err) == history.Refused, r.Err == nil && o.Ledger.Outdated(&r.Answer):
+		case outcome(&r.Answer, r.Err) == check.Refused, r.Err == nil && o.Ledger.Outdated(&r.Answer):
 			again = append(again, labels[i])
 		case moved && r.Found && r.Log.Index == 0:
 			o.Record.Violate("P3: label %q is still current in the old log after the move", labels[i])

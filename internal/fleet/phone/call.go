@@ -10,8 +10,7 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client"
-	"keyferry.example/keyferry/internal/fleet/edge"
-	"keyferry.example/keyferry/internal/fleet/history"
+	"keyferry.example/keyferry/internal/fleet/check"
 	"keyferry.example/keyferry/internal/fleet/measure"
 )
 
@@ -34,7 +33,7 @@ type call struct {
 }
 
 func (o *Observer) begin(ctx context.Context, p Phone, kind measure.Kind, scheduled time.Time) (context.Context, *call) {
-	ctx, bytes := edge.Meter(ctx)
+	ctx, bytes := Meter(ctx)
 	return ctx, &call{measure.Sample{Kind: kind, Scheduled: scheduled, Sent: time.Now(), Timeout: missCosts[kind]}, o, p, bytes}
 }
 
@@ -71,7 +70,7 @@ func (c *call) current(label []byte, a *client.Answer, floor int, err error) {
 	if err == nil {
 		c.judged(label, c.Ledger.Current(a, floor))
 	}
-	c.write(history.Record{Op: history.Lookup}, label, a, err)
+	c.write(check.Record{Op: check.Lookup}, label, a, err)
 }
 
 func (c *call) judged(label []byte, err error) {
@@ -81,8 +80,8 @@ func (c *call) judged(label []byte, err error) {
 }
 
 // write completes a record from the call and its result, and adds it to the history.
-func (c *call) write(r history.Record, label []byte, a *client.Answer, err error) {
-	if r.Outcome = outcome(a, err); r.Outcome == history.Invalid {
+func (c *call) write(r check.Record, label []byte, a *client.Answer, err error) {
+	if r.Outcome = outcome(a, err); r.Outcome == check.Invalid {
 		c.judged(label, err)
 	}
 	if c.History == nil || c.Keep != nil && !c.Keep(label) {
@@ -99,18 +98,18 @@ func (c *call) write(r history.Record, label []byte, a *client.Answer, err error
 	c.History.Add(new(r))
 }
 
-func outcome(a *client.Answer, err error) history.Outcome {
+func outcome(a *client.Answer, err error) check.Outcome {
 	switch {
 	case is[*client.MisbehaviorError](err):
-		return history.Invalid
+		return check.Invalid
 	case errors.Is(err, client.ErrOutcomeUnknown):
-		return history.Unknown
+		return check.Unknown
 	case err != nil:
-		return history.Refused
+		return check.Refused
 	case !a.Found:
-		return history.Absent
+		return check.Absent
 	}
-	return history.OK
+	return check.OK
 }
 
 // cause describes a miss without the details that would make every one different.

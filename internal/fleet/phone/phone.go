@@ -1,5 +1,6 @@
 // Package phone makes a simulated phone's calls through the real client. Each call is timed from
-// when it was scheduled, judged by the ledger, and written to the history.
+// when it was scheduled, judged by the ledger, and written to the history. The phones share
+// one [Transport], as they would an edge server.
 package phone
 
 import (
@@ -8,9 +9,7 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/client"
-	"keyferry.example/keyferry/internal/fleet/edge"
-	"keyferry.example/keyferry/internal/fleet/history"
-	"keyferry.example/keyferry/internal/fleet/ledger"
+	"keyferry.example/keyferry/internal/fleet/check"
 	"keyferry.example/keyferry/internal/fleet/measure"
 	"keyferry.example/keyferry/kt"
 )
@@ -24,8 +23,8 @@ type Phone struct {
 // Observer makes calls for any number of phones at once.
 type Observer struct {
 	Record  *measure.Recorder
-	Ledger  *ledger.Ledger
-	History *history.Writer
+	Ledger  *Ledger
+	History *check.Recorder
 	// Keep chooses the labels that go in the history. If it is nil, all do.
 	Keep func(label []byte) bool
 	// Logs names the logs, oldest first.
@@ -45,7 +44,7 @@ func (o *Observer) Lookup(ctx context.Context, p Phone, label []byte, scheduled 
 	answer, err := p.Lookup(ctx, label)
 	c.end(err)
 	if err == nil {
-		c.Head, c.TwoLogs = time.UnixMilli(int64(answer.Timestamp)), edge.LogsAsked(ctx) > 1
+		c.Head, c.TwoLogs = time.UnixMilli(int64(answer.Timestamp)), LogsAsked(ctx) > 1
 	}
 	if c.TwoLogs && answer.Log.Index > 0 && o.Moved != nil {
 		o.Moved(label)
@@ -69,7 +68,7 @@ func (o *Observer) LookupVersion(ctx context.Context, p Phone, label []byte, ver
 	if err == nil {
 		c.judged(label, o.Ledger.Fixed(&answer))
 	}
-	c.write(history.Record{Op: history.Lookup, Fixed: true, Version: version}, label, &answer, err)
+	c.write(check.Record{Op: check.Lookup, Fixed: true, Version: version}, label, &answer, err)
 	c.record()
 }
 
@@ -93,16 +92,16 @@ func (o *Observer) Update(ctx context.Context, p Phone, label, value []byte, sch
 	}
 	c.end(err)
 	switch outcome(&answer, err) {
-	case history.OK:
+	case check.OK:
 		c.judged(label, o.Ledger.Save(write, &answer))
 		c.SavedIn = o.Logs[answer.Log.Index]
 		if unswept && answer.Log.Index > 0 {
 			c.Kind = measure.UpdateMidMove
 		}
-	case history.Refused:
+	case check.Refused:
 		o.Ledger.Refuse(label, write)
 	}
-	c.write(history.Record{Op: history.Update, Value: value}, label, &answer, err)
+	c.write(check.Record{Op: check.Update, Value: value}, label, &answer, err)
 	c.record()
 }
 
@@ -127,7 +126,7 @@ func (o *Observer) Monitor(ctx context.Context, p Phone, scheduled time.Time) {
 func (o *Observer) Loaded(device string, answer *client.Answer) {
 	c := &call{Observer: o, phone: Phone{Name: device}}
 	c.judged(answer.Label, o.Ledger.Save(o.Ledger.Send(answer.Label, answer.Value), answer))
-	c.write(history.Record{Op: history.Update}, answer.Label, answer, nil)
+	c.write(check.Record{Op: check.Update}, answer.Label, answer, nil)
 }
 
 // Before returns an observer of calls made at a negative time. It measures none of them.

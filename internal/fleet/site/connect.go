@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"keyferry.example/keyferry/api"
-	"keyferry.example/keyferry/internal/fleet/edge"
+	"keyferry.example/keyferry/internal/fleet/phone"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 )
@@ -14,18 +14,18 @@ func (s *Site) chooseTransport() {
 	roots := s.Credentials().Roots()
 	if s.access.NetHTTP {
 		transport := api.NewHTTPTransport(api.HTTPOptions{Roots: roots, Plain: !s.access.Compact})
-		s.options.Transport, s.hangUp = edge.Metered{Transport: transport}, transport.Close
+		s.options.Transport, s.hangUp = phone.Metered{Transport: transport}, transport.Close
 		return
 	}
 	// In time either log takes all the load, so the one with fewer replicas sets the demand.
-	var demand edge.Demand
+	var demand phone.Demand
 	for _, log := range s.Layout().Logs {
 		if home, _ := s.replicas(log); len(home) > 0 {
 			demand.Lookups = max(demand.Lookups, s.access.Demand.Lookups/float64(cmp.Or(len(log.Lookups), len(home))))
 			demand.Updates = max(demand.Updates, s.access.Demand.Updates/float64(len(home)))
 		}
 	}
-	s.edge = &edge.Transport{Roots: roots, Compact: s.access.Compact, Demand: demand}
+	s.edge = &phone.Transport{Roots: roots, Compact: s.access.Compact, Demand: demand}
 	if s.access.Pipeline {
 		s.edge.Pipeline()
 	}
@@ -33,7 +33,7 @@ func (s *Site) chooseTransport() {
 }
 
 func (s *Site) countLogs() {
-	counter := &edge.LogCounter{Transport: s.options.Transport, Logs: map[string]int{}}
+	counter := &phone.LogCounter{Transport: s.options.Transport, Logs: map[string]int{}}
 	for _, n := range s.Layout().Nodes() {
 		counter.Logs[n.URL()] = max(slices.Index(s.Logs(), n.Log), 0)
 	}

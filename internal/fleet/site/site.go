@@ -1,4 +1,5 @@
 // Package site is a running cluster as the fleet sees it: as phones, and as its operator.
+// A [Spec] lays one over many machines, and an [Injector] breaks one on this machine.
 package site
 
 import (
@@ -9,8 +10,8 @@ import (
 
 	"keyferry.example/keyferry/client"
 	"keyferry.example/keyferry/internal/deploy"
-	"keyferry.example/keyferry/internal/fleet/edge"
 	"keyferry.example/keyferry/internal/fleet/past"
+	"keyferry.example/keyferry/internal/fleet/phone"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/loadtest"
 	"keyferry.example/keyferry/internal/local"
@@ -30,7 +31,7 @@ type Access struct {
 	// MemoEntries is how many VRF and signature checks are remembered. Zero means none.
 	MemoEntries int
 	// Demand is all that this generator will send. If it is zero, connections are not planned.
-	Demand edge.Demand
+	Demand phone.Demand
 	// This generator is number Index of Count.
 	Index, Count int
 }
@@ -39,13 +40,13 @@ type Access struct {
 type Site struct {
 	*local.Cluster
 	Operator move.Operator
-	Router   *edge.Router
-	Moves    *edge.Moves
+	Router   *phone.Router
+	Moves    *phone.Moves
 	Edge     loadtest.Edge // for all the phones that make load
 
 	options client.Options
 	access  Access
-	edge    *edge.Transport // unless Access.NetHTTP
+	edge    *phone.Transport // unless Access.NetHTTP
 	hangUp  func()
 }
 
@@ -84,7 +85,7 @@ func New(cluster *local.Cluster, access Access) (*Site, error) {
 	s := &Site{
 		Cluster:  cluster,
 		Operator: move.Operator{Host: host.OS{}, Net: cluster.Net(), Layout: cluster.Layout},
-		Router:   &edge.Router{Layout: cluster.Layout, Index: access.Index, Count: max(access.Count, 1)},
+		Router:   &phone.Router{Layout: cluster.Layout, Index: access.Index, Count: max(access.Count, 1)},
 		options:  cluster.ClientOptions(),
 		access:   access,
 		Edge:     loadtest.Edge{Started: time.Now()},
@@ -96,7 +97,7 @@ func New(cluster *local.Cluster, access Access) (*Site, error) {
 		}
 		s.Router.Keys = append(s.Router.Keys, keys.PlacementKey())
 	}
-	s.Moves = edge.NewMoves(s.Router)
+	s.Moves = phone.NewMoves(s.Router)
 	s.options.Moved = s.Moves.Likely
 	if !access.Scatter {
 		s.options.Route = s.Router.Route

@@ -1,0 +1,76 @@
+package site
+
+import (
+	"bytes"
+	"os"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+)
+
+func example(t testing.TB) []byte {
+	text, err := os.ReadFile("testdata/full.toml")
+	if err != nil {
+		t.Fatal(err)
+	}
+	return text
+}
+
+func TestMachinesAgreeWithoutTalking(t *testing.T) {
+	spec, err := parse(example(t))
+	if err != nil {
+		t.Fatal(err)
+	}
+	var first *Machine
+	for index, want := range map[int][]string{
+		NoMachine: {},
+		7:         {"old-b-2"},
+		33:        {"new-lookup-2"},
+		26:        {"new-c-3"},
+		27:        {"old-seq-1", "old-mover-1", "new-seq-1", "registrar"},
+	} {
+		m, err := spec.Prepare(t.TempDir(), index)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer m.Close()
+		if first == nil {
+			first = m
+		}
+		if !slices.Equal(m.Nodes, want) {
+			t.Errorf("machine %d has %v", index, m.Nodes)
+		}
+		if !reflect.DeepEqual(m.Layout(), first.Layout()) || m.Minter().Key().ID != first.Minter().Key().ID {
+			t.Errorf("machine %d has its own layout or keys", index)
+		}
+	}
+	if url := first.Node("old-b-2").URL(); url != "https://machine7:7002" {
+		t.Errorf("old-b-2 is at %s", url)
+	}
+}
+
+func TestMistakesAreNamed(t *testing.T) {
+	for edit, want := range map[[2]string]string{
+		{"seed", "sead"}:            "line 2",
+		{"1.0", "0.0"}:              "scale",
+		{"[0, 17]", "[17, 0]"}:      "[first, last]",
+		{"count = 6", "count = -6"}: "count",
+		{"past_end", "#"}:           "past_end",
+	} {
+		if _, err := parse(bytes.Replace(example(t), []byte(edit[0]), []byte(edit[1]), 1)); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%q: %v", edit, err)
+		}
+	}
+}
+
+func FuzzParse(f *testing.F) {
+	f.Add(example(f))
+	f.Fuzz(func(t *testing.T, text []byte) {
+		if spec, err := parse(text); err == nil {
+			if p := spec.place(); len(p.machines) != len(p.Members()) {
+				t.Error("a node has no machine")
+			}
+		}
+	})
+}
