@@ -98,18 +98,31 @@ const ramp = 3 * time.Second
 func (w *wave) connect(number int) error {
 	time.Sleep(ramp * time.Duration(number) / time.Duration(*waveConnections))
 	address := w.folder.Layout().Registrar.Public
-	conn, err := tls.Dial("tcp", address, &tls.Config{RootCAs: w.folder.Credentials().Roots()})
+	conn, err := w.dial(address)
 	if err != nil {
 		return err
 	}
 	defer conn.Close()
-	in, head := bufio.NewReaderSize(conn, 512), fmt.Sprintf("POST /v1/statement HTTP/1.1\r\nHost: %s\r\nAuthorization: Bearer %s\r\n", address, w.folder.Minter().Lookup(time.Hour, 0))
+	token := w.folder.Minter().Owner(fmt.Append(nil, number), time.Hour)
+	in, head := bufio.NewReaderSize(conn, 512), fmt.Sprintf("POST /v1/statement HTTP/1.1\r\nHost: %s\r\nAuthorization: Bearer %s\r\n", address, token)
 	for i := w.next.Add(1) - 1; i < int64(len(w.statements)) && err == nil; i = w.next.Add(1) - 1 {
 		began, body := time.Now(), w.statements[i].Encode()
 		err = w.send(conn, in, fmt.Appendf(nil, "%sContent-Length: %d\r\n\r\n%s", head, len(body), body))
 		w.waits[i] = time.Since(began)
 	}
 	return err
+}
+
+// dial tries again, since a busy node refuses handshakes.
+func (w *wave) dial(address string) (conn *tls.Conn, err error) {
+	for range 30 {
+		conn, err = tls.Dial("tcp", address, &tls.Config{RootCAs: w.folder.Credentials().Roots()})
+		if err == nil {
+			break
+		}
+		time.Sleep(time.Second)
+	}
+	return conn, err
 }
 
 // send repeats a request for as long as the registrar says to try later.
