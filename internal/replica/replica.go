@@ -25,7 +25,7 @@ import (
 	"keyferry.example/keyferry/kt"
 )
 
-// cacheShare is the part of the budget that goes to paths from mates, and proofShare the part of
+// cacheShare is the part of the budget that goes to paths from peers, and proofShare the part of
 // that which goes to popular labels' proofs instead.
 const cacheShare, proofShare = 8, 4
 

@@ -188,7 +188,7 @@ func TestAReplicaVotesOnlyForItsOwnCellAndPartitions(t *testing.T) {
 	}
 	c.log.Cells[0].Replicas[0].Partitions.End--
 	if err := vote("a"); !api.Is(err, api.Forbidden) {
-		t.Errorf("a vote on a mate's partition: %v", err)
+		t.Errorf("a vote on a peer's partition: %v", err)
 	}
 	if c.Sleep(3 * time.Second); len(c.signed) != signed {
 		t.Error("one replica made a majority")

@@ -8,7 +8,7 @@ import (
 	"keyferry.example/keyferry/kt"
 )
 
-// bottomCache remembers mates' answers, which never go out of date since an entry's tree is fixed.
+// bottomCache remembers peers' answers, which never go out of date since an entry's tree is fixed.
 // A lookup proves a label's existing versions in a distinguished entry, which is the same for
 // days, and its missing ones in the whole frontier, of which only the last few entries change.
 // So a search that is not known in full is usually known up to some entry.

@@ -36,7 +36,7 @@ type Cell struct {
 	shuttles sync.Map // a route to its *shuttle
 }
 
-// New returns a replica's Cell, and starts answering its mates. It caches about budget bytes of their answers.
+// New returns a replica's Cell, and starts answering its peers. It caches about budget bytes of their answers.
 func New(env *role.Env, locator *Locator, local Local, budget int64) *Cell {
 	c := &Cell{Locator: locator, env: env, local: local, peers: &rpc.Peers{Host: env.Host}}
 	tops, topBytes := topsWithin(budget/3*2, locator.Place().Log.PartitionBits.All().Len())

@@ -8,13 +8,13 @@ import (
 	"keyferry.example/keyferry/internal/wire"
 )
 
-// errand is some of a Reader's searches, on their way to one mate.
+// errand is some of a Reader's searches, on their way to one peer.
 type errand struct {
 	Group
 	ticket host.Ticket[blobs, []blobs]
 }
 
-// fetch finishes the searches that other replicas hold. While the mates answer in time,
+// fetch finishes the searches that other replicas hold. While the peers answer in time,
 // that takes no task but the caller's.
 func (r *Reader) fetch(bits epoch.Bits) error {
 	c := r.cell
@@ -47,7 +47,7 @@ func (r *Reader) fetch(bits epoch.Bits) error {
 // probe asks a peer that has failed or is slow, one call at a time, and waits for no answer.
 // So no lookup has to find out whether the peer is back.
 func (r *Reader) probe(g Group) {
-	if r.cell.shuttle(route{mate: g.Holder.Name, lane: r.lane}).Idle() {
+	if r.cell.shuttle(route{peer: g.Holder.Name, lane: r.lane}).Idle() {
 		r.send(g)
 	}
 }
@@ -57,7 +57,7 @@ func (r *Reader) send(g Group) errand {
 	for i, member := range g.Members {
 		asked[i] = wire.Append(make([]byte, 0, 96), r.searches[member].rest())
 	}
-	return errand{g, r.cell.shuttle(route{mate: g.Holder.Name, lane: r.lane}).Enter(asked)}
+	return errand{g, r.cell.shuttle(route{peer: g.Holder.Name, lane: r.lane}).Enter(asked)}
 }
 
 func (r *Reader) receive(e errand, bits epoch.Bits, limit time.Duration) error {

@@ -107,7 +107,7 @@ func codeEnd(c *wire.Codec, path, before *kt.Path) {
 // usualBottom is room for most encoded bottoms.
 const usualBottom = 1024
 
-// workbench is the memory in which a mate's searches are answered, one after another.
+// workbench is the memory in which a peer's searches are answered, one after another.
 type workbench struct {
 	search
 	bottom  bottom

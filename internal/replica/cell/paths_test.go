@@ -77,12 +77,12 @@ func TestCacheKnowsTheEntriesThatASearchStartsWith(t *testing.T) {
 	}
 }
 
-// A search that one mate has answered is sent again when another part of its group fails.
+// A search that one peer has answered is sent again when another part of its group fails.
 func TestAKeptSearchCanBeAskedAgain(t *testing.T) {
 	s := versioned(1, 3, 5, 6)
 	newBottomCache(0).keep(s, 0)
 	if err := wire.Parse(wire.Append(nil, s.rest()), new(search)); err != nil {
-		t.Errorf("a mate would refuse it, and all that shares its call: %v", err)
+		t.Errorf("a peer would refuse it, and all that shares its call: %v", err)
 	}
 }
 

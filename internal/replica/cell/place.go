@@ -1,5 +1,5 @@
 // Package cell lets a replica read the whole prefix tree although it holds only a part.
-// It asks its cell-mates, and borrows from another cell when one is slow or down.
+// It asks the peers in its cell, and borrows from another cell when one is slow or down.
 package cell
 
 import (

@@ -32,7 +32,7 @@ func (r *Reader) Reset(ctx context.Context, c *Cell, log kt.LogReader, held Hold
 // Called reports whether the request has needed a peer.
 func (r *Reader) Called() bool { return r.called }
 
-// aside gives up the request's turn while it waits for mates, who may need one here first.
+// aside gives up the request's turn while it waits for peers, who may need one here first.
 func (r *Reader) aside(wait func() error) error {
 	r.turn.End()
 	r.called = true
@@ -46,7 +46,7 @@ func (r *Reader) aside(wait func() error) error {
 // counts them against its request's memory.
 const manyPaths, pathBytes = 64, 1 << 10
 
-// ReadPaths implements kt.PrefixReader, with at most one call to each mate.
+// ReadPaths implements kt.PrefixReader, with at most one call to each peer.
 func (r *Reader) ReadPaths(queries []kt.PathQuery, paths []kt.Path) error {
 	if len(queries) > manyPaths {
 		ticket, bytes := admission.TicketOf(r.ctx), len(queries)*pathBytes

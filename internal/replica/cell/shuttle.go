@@ -11,7 +11,7 @@ import (
 )
 
 // Between machines a message costs far more than the search that it carries. So a replica has
-// one call at a time under way to each mate, and whatever comes up meanwhile shares the next.
+// one call at a time under way to each peer, and whatever comes up meanwhile shares the next.
 
 // Lane keeps lookups from waiting behind bulk work.
 type Lane int
@@ -28,7 +28,7 @@ const (
 // another cell, and a peer does it in turns, or a backlog of it would keep the peer from applying epochs.
 func (l Lane) ReadsPast() bool { return l >= Owner }
 
-// patience gives up on a mate soon enough that a lookup outlasts its death by under 100 ms.
+// patience gives up on a peer soon enough that a lookup outlasts its death by under 100 ms.
 var patience = [...]Patience{
 	Urgent:     {75 * time.Millisecond, 250 * time.Millisecond, 600 * time.Millisecond},
 	Bulk:       {300 * time.Millisecond, time.Second, 2 * time.Second},
@@ -37,7 +37,7 @@ var patience = [...]Patience{
 }
 
 type route struct {
-	mate string
+	peer string
 	lane Lane
 	tops bool // for the tops of past entries, which must not hold up paths
 }
@@ -55,7 +55,7 @@ func (c *Cell) shuttle(to route) *shuttle {
 	return s.(*shuttle)
 }
 
-// A beat lasts beatPerMate for each mate, so a replica makes about as many calls in any cell.
+// A beat lasts beatPerMate for each peer, so a replica makes about as many calls in any cell.
 const (
 	beatPerMate = time.Millisecond
 	longestBeat = 8 * time.Millisecond
@@ -64,10 +64,10 @@ const (
 )
 
 // rest allows a shuttle one call in each beat. An idle one leaves at once. Busy ones all leave
-// together, so a lookup waits once however many mates it needs, and its reply has company.
+// together, so a lookup waits once however many peers it needs, and its reply has company.
 func (c *Cell) rest(lane Lane, took time.Duration) time.Duration {
-	mates := max(len(c.Place().Own().Replicas)-1, 1)
-	beat := min(time.Duration(mates)*beatPerMate, longestBeat)
+	peers := max(len(c.Place().Own().Replicas)-1, 1)
+	beat := min(time.Duration(peers)*beatPerMate, longestBeat)
 	if lane.ReadsPast() {
 		beat *= pastBeats
 	}
@@ -75,7 +75,7 @@ func (c *Cell) rest(lane Lane, took time.Duration) time.Duration {
 	return beat - left%beat - took
 }
 
-// method returns the call for a route, and what answers it. Its name tells a mate which work may wait.
+// method returns the call for a route, and what answers it. Its name tells a peer which work may wait.
 func (c *Cell) method(to route) (rpc.Method[blobs, blobs], func(context.Context, *blobs) (*blobs, error)) {
 	call, serve := pathsCall, c.servePaths
 	if to.tops {
@@ -95,7 +95,7 @@ func (c *Cell) carry(to route, lists []blobs) ([]blobs, error) {
 		return nil, err
 	}
 	if len(*answers) != len(all) {
-		return nil, api.Errorf(api.Unavailable, "%s gave %d paths, not %d", to.mate, len(*answers), len(all))
+		return nil, api.Errorf(api.Unavailable, "%s gave %d paths, not %d", to.peer, len(*answers), len(all))
 	}
 	for i, list := range lists {
 		lists[i], *answers = (*answers)[:len(list)], (*answers)[len(list):]
@@ -107,11 +107,11 @@ func (c *Cell) carry(to route, lists []blobs) ([]blobs, error) {
 func (c *Cell) call(to route, asked *blobs) (answers *blobs, err error) {
 	ctx, limit := context.Background(), slices.Max(patience[to.lane])
 	method, serve := c.method(to)
-	if to.lane != Urgent || to.tops || to.mate == c.env.Self.Name {
-		return Ask(ctx, c, method, serve, to.mate, asked, limit)
+	if to.lane != Urgent || to.tops || to.peer == c.env.Self.Name {
+		return Ask(ctx, c, method, serve, to.peer, asked, limit)
 	}
-	err = c.peers.Time(ctx, to.mate, func() (err error) {
-		answers, err = method.Call(ctx, c.env.Net, to.mate, asked, limit)
+	err = c.peers.Time(ctx, to.peer, func() (err error) {
+		answers, err = method.Call(ctx, c.env.Net, to.peer, asked, limit)
 		return err
 	})
 	return answers, err

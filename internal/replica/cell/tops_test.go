@@ -106,7 +106,7 @@ func growRoots(r *rand.Rand, partitions, entries int) (h pastRoots) {
 func TestSharesGiveThePathsOfWholeTops(t *testing.T) {
 	const bits = epoch.Bits(5)
 	r, all := rand.New(rand.NewPCG(1, 2)), bits.All()
-	mate, asker := new(joiner), new(joiner)
+	peer, asker := new(joiner), new(joiner)
 	for range 300 {
 		held, key, holders := growRoots(r, all.Len(), 100), kt.SearchKey{byte(r.Uint32())}, 1+r.IntN(8)
 		q := rootsRequest{searched: []epoch.Partition{bits.OfKey(&key)}[:r.IntN(2)]}
@@ -116,7 +116,7 @@ func TestSharesGiveThePathsOfWholeTops(t *testing.T) {
 		shares := make([]rootsAnswer, holders)
 		for i := range shares {
 			q.partitions = all.Cut(i, holders)
-			shares[i], _ = mate.answer(&q, held, all)
+			shares[i], _ = peer.answer(&q, held, all)
 		}
 		if holders == 1 && len(q.searched) == 1 && len(shares[0][0]) != int(bits)+1 {
 			t.Fatalf("one path took %d nodes", len(shares[0][0]))

@@ -54,7 +54,7 @@ type puller struct {
 	chosen     time.Duration // the uptime of that choice
 	progressed time.Duration // the uptime of the last progress
 	limit      time.Duration
-	mate       int  // how far along the cell the last mate asked for a head is
+	peer       int  // how far along the cell the last peer asked for a head is
 	fruitless  int  // pulls since the last progress
 	trimmed    bool // whether a cell said since then that it had dropped what comes next
 	broken     bool // whether a source sent something since then that breaks the chain held here
@@ -121,21 +121,21 @@ func (p *puller) endRound(ctx context.Context) error {
 	return host.Sleep(ctx, p.env.Host, pause)
 }
 
-// stalledPeriods is how long a replica awaits a head before it also asks its cell-mates.
+// stalledPeriods is how long a replica awaits a head before it also asks the peers in its cell.
 const stalledPeriods = 5
 
-// borrowHead asks one cell-mate for the head that this replica awaits. Sequencers that died while
+// borrowHead asks one peer in its cell for the head that this replica awaits. Sequencers that died while
 // sending it may have reached only the holders of other partitions, which are no source.
 func (p *puller) borrowHead(ctx context.Context) error {
 	place, after := p.Place(), p.store.Cursor()
-	mates := place.Own().Replicas
-	if after.Epochs == after.Heads || len(mates) == 1 || p.env.Host.Uptime()-p.progressed < stalledPeriods*place.Log.Period {
+	peers := place.Own().Replicas
+	if after.Epochs == after.Heads || len(peers) == 1 || p.env.Host.Uptime()-p.progressed < stalledPeriods*place.Log.Period {
 		return nil
 	}
-	p.mate = p.mate%(len(mates)-1) + 1
-	mate := mates[(slices.Index(mates, place.Self)+p.mate)%len(mates)]
-	request := protocol.PullRequest{After: after, Range: mate.Partitions.First.Range()}
-	if feed, err := protocol.Pull.Call(ctx, p.env.Net, mate.Name, &request, minPullLimit); err == nil {
+	p.peer = p.peer%(len(peers)-1) + 1
+	peer := peers[(slices.Index(peers, place.Self)+p.peer)%len(peers)]
+	request := protocol.PullRequest{After: after, Range: peer.Partitions.First.Range()}
+	if feed, err := protocol.Pull.Call(ctx, p.env.Net, peer.Name, &request, minPullLimit); err == nil {
 		if err := p.absorb(&epoch.Feed{Heads: feed.Heads}); !errors.Is(err, errBadFeed) && !errors.Is(err, store.ErrForked) {
 			return err
 		}

@@ -61,11 +61,11 @@ func (f *Follower) AwaitErasure(ctx context.Context, size kt.Size) (*View, error
 	return f.Await(ctx, size, LagLimit)
 }
 
-// spread is how long a new head may take to reach a replica's mates.
+// spread is how long a new head may take to reach a replica's peers.
 const spread = 200 * time.Millisecond
 
 // Settled returns the view before v if that is large enough and v is so new that a proof at it
-// might have to wait for a mate. Otherwise it returns v, as it does to a client with no head yet.
+// might have to wait for a peer. Otherwise it returns v, as it does to a client with no head yet.
 func (f *Follower) Settled(v *View, size kt.Size) *View {
 	whole := v.Held.Len() == len(v.Head.States)
 	if !whole && size > 0 && v.previous != nil && v.previous.Size() >= size && f.env.Host.Uptime()-v.since < spread {

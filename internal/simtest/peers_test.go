@@ -27,17 +27,17 @@ func (c *cluster) lookUpAt(replica string, labels []string, during time.Duration
 	return slow
 }
 
-func TestLookupsWaitForASilentMateOnlyOnce(t *testing.T) {
+func TestLookupsWaitForASilentPeerOnlyOnce(t *testing.T) {
 	c := start(t, 1, shape{logs: 1, sequencers: 3, cells: []int{4, 4, 4}, bits: 2})
 	labels := c.accounts(200)
 	c.Net.MinDelay, c.Net.MaxDelay = time.Millisecond, time.Millisecond
-	mate, detours := c.Machine("old-a-2"), 0
-	mate.Pause()
+	peer, detours := c.Machine("old-a-2"), 0
+	peer.Pause()
 	c.lookUpAt("old-a-1", labels, time.Second)
 	if slow := c.lookUpAt("old-a-1", labels, 6*time.Second); slow > 0 {
-		t.Errorf("%d lookups waited for the mate after the first second", slow)
+		t.Errorf("%d lookups waited for the peer after the first second", slow)
 	}
-	mate.Resume()
+	peer.Resume()
 	c.lookUpAt("old-a-1", labels, 3*time.Second)
 	c.Net.Intercept = func(m sim.Message) bool {
 		if m.Method == "paths" && m.From == c.Machine("old-a-1") && m.To == c.Machine("old-b-2") {
@@ -46,6 +46,6 @@ func TestLookupsWaitForASilentMateOnlyOnce(t *testing.T) {
 		return true
 	}
 	if c.lookUpAt("old-a-1", labels, 2*time.Second); detours > 0 {
-		t.Errorf("%d calls went round the mate after it was back", detours)
+		t.Errorf("%d calls went round the peer after it was back", detours)
 	}
 }
