@@ -33,7 +33,7 @@ type Cell struct {
 	peers    *rpc.Peers
 	tops     *topCache
 	bottoms  *bottomCache
-	shuttles sync.Map // a route to its *shuttle
+	batchers sync.Map // a route to its *batcher
 }
 
 // New returns a replica's Cell, and starts answering its peers. It caches about budget bytes of their answers.

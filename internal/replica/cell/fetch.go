@@ -8,8 +8,8 @@ import (
 	"keyferry.example/keyferry/internal/wire"
 )
 
-// errand is some of a Reader's searches, on their way to one peer.
-type errand struct {
+// pendingRead is some of a Reader's searches, on their way to one peer.
+type pendingRead struct {
 	Group
 	ticket host.Ticket[blobs, []blobs]
 }
@@ -20,17 +20,17 @@ func (r *Reader) fetch(bits epoch.Bits) error {
 	c := r.cell
 	partition := func(i int) epoch.Partition { return bits.OfKey(&r.searches[i].key) }
 	slow := patience[r.lane][0] / 2
-	errands, failed := make([]errand, 0, 8), []int(nil)
+	pending, failed := make([]pendingRead, 0, 8), []int(nil)
 	for _, g := range split(c.Place().Own(), r.remote, partition) {
 		if c.peers.Slower(g.Holder.Name, slow) {
 			failed = append(failed, g.Members...)
 			r.probe(g)
 		} else {
-			errands = append(errands, r.send(g))
+			pending = append(pending, r.send(g))
 		}
 	}
 	deadline := c.env.Host.Uptime() + patience[r.lane][0]
-	for _, e := range errands {
+	for _, e := range pending {
 		if r.receive(e, bits, max(deadline-c.env.Host.Uptime(), 0)) != nil {
 			failed = append(failed, e.Members...)
 		}
@@ -47,20 +47,20 @@ func (r *Reader) fetch(bits epoch.Bits) error {
 // probe asks a peer that has failed or is slow, one call at a time, and waits for no answer.
 // So no lookup has to find out whether the peer is back.
 func (r *Reader) probe(g Group) {
-	if r.cell.shuttle(route{peer: g.Holder.Name, lane: r.lane}).Idle() {
+	if r.cell.batcher(route{peer: g.Holder.Name, lane: r.lane}).Idle() {
 		r.send(g)
 	}
 }
 
-func (r *Reader) send(g Group) errand {
+func (r *Reader) send(g Group) pendingRead {
 	asked := make(blobs, len(g.Members))
 	for i, member := range g.Members {
 		asked[i] = wire.Append(make([]byte, 0, 96), r.searches[member].rest())
 	}
-	return errand{g, r.cell.shuttle(route{peer: g.Holder.Name, lane: r.lane}).Enter(asked)}
+	return pendingRead{g, r.cell.batcher(route{peer: g.Holder.Name, lane: r.lane}).Enter(asked)}
 }
 
-func (r *Reader) receive(e errand, bits epoch.Bits, limit time.Duration) error {
+func (r *Reader) receive(e pendingRead, bits epoch.Bits, limit time.Duration) error {
 	answers, index, err := e.ticket.Wait(r.ctx, limit)
 	if err != nil {
 		return r.cell.peers.Judge(r.ctx, e.Holder.Name, err)

@@ -114,7 +114,7 @@ func (g *gathering) ask(holder string, q *rootsRequest, limit time.Duration) (sh
 		})
 		return share, err
 	}
-	answers, index, err := c.shuttle(route{holder, g.lane, true}).Join(g.ctx, blobs{wire.Append(nil, q)}, limit)
+	answers, index, err := c.batcher(route{holder, g.lane, true}).Join(g.ctx, blobs{wire.Append(nil, q)}, limit)
 	if err != nil {
 		return nil, c.peers.Judge(g.ctx, holder, err)
 	}

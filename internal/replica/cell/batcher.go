@@ -42,37 +42,37 @@ type route struct {
 	tops bool // for the tops of past entries, which must not hold up paths
 }
 
-// shuttle answers each of several lists of searches with as many bottoms.
-type shuttle = host.Rounds[blobs, []blobs]
+// batcher answers each of several lists of searches with as many bottoms.
+type batcher = host.Rounds[blobs, []blobs]
 
-func (c *Cell) shuttle(to route) *shuttle {
-	s, ok := c.shuttles.Load(to)
+func (c *Cell) batcher(to route) *batcher {
+	s, ok := c.batchers.Load(to)
 	if !ok {
 		fresh := host.NewRounds(c.env.Host, func(lists []blobs) ([]blobs, error) { return c.carry(to, lists) })
 		fresh.Rest = func(took time.Duration) time.Duration { return c.rest(to.lane, took) }
-		s, _ = c.shuttles.LoadOrStore(to, fresh)
+		s, _ = c.batchers.LoadOrStore(to, fresh)
 	}
-	return s.(*shuttle)
+	return s.(*batcher)
 }
 
-// A beat lasts beatPerMate for each peer, so a replica makes about as many calls in any cell.
+// A batch interval lasts intervalPerPeer for each peer, so a replica makes about as many calls in any cell.
 const (
-	beatPerMate = time.Millisecond
-	longestBeat = 8 * time.Millisecond
-	// Work that reads the past takes long anyway, so its calls wait this many beats for company.
-	pastBeats = 4
+	intervalPerPeer = time.Millisecond
+	longestInterval = 8 * time.Millisecond
+	// Work that reads the past takes long anyway, so its calls wait this many intervals for company.
+	pastIntervals = 4
 )
 
-// rest allows a shuttle one call in each beat. An idle one leaves at once. Busy ones all leave
+// rest allows a batcher one call in each batch interval. An idle one leaves at once. Busy ones all leave
 // together, so a lookup waits once however many peers it needs, and its reply has company.
 func (c *Cell) rest(lane Lane, took time.Duration) time.Duration {
 	peers := max(len(c.Place().Own().Replicas)-1, 1)
-	beat := min(time.Duration(peers)*beatPerMate, longestBeat)
+	interval := min(time.Duration(peers)*intervalPerPeer, longestInterval)
 	if lane.ReadsPast() {
-		beat *= pastBeats
+		interval *= pastIntervals
 	}
 	left := c.env.Host.Uptime() - took
-	return beat - left%beat - took
+	return interval - left%interval - took
 }
 
 // method returns the call for a route, and what answers it. Its name tells a peer which work may wait.
