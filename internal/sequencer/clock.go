@@ -24,15 +24,15 @@ func agreedTime(clocks []time.Time, sequencers int, expected time.Time) (kt.Time
 	return kt.Timestamp(max(clocks[len(clocks)/2].UnixMilli(), 0)), nil
 }
 
-// untilBeat returns how long after an epoch's timestamp the next should end, in the log with that
+// untilPhase returns how long after an epoch's timestamp the next should end, in the log with that
 // place in the chain.
 //
 // A moved label and a new account each need a head of one log and then an epoch of the next. So a
 // log's epochs end three quarters of a period after its predecessor's, when that head is just out.
-// A log that is off its beat shortens an epoch or two, since a longer one would age its heads.
-func untilBeat(ended kt.Timestamp, place int, period time.Duration) time.Duration {
+// A log that is off its phase shortens an epoch or two, since a longer one would age its heads.
+func untilPhase(ended kt.Timestamp, place int, period time.Duration) time.Duration {
 	phase := time.Duration(place%4) * period * 3 / 4
-	early := period / 8 // so near its beat, an epoch counts as on it
+	early := period / 8 // so near its phase, an epoch counts as on it
 	past := (time.Duration(ended)*time.Millisecond + 3*period - phase + early) % period
 	return max(period+early-past, period/2)
 }

@@ -93,7 +93,7 @@ func (l *leader) endEpoch(ctx context.Context) error {
 		return err
 	}
 	place := slices.IndexFunc(l.env.Layout().Logs, func(other *layout.Log) bool { return other.Name == log.Name })
-	l.due, l.ended = uptime+untilBeat(timestamp, place, log.Period), uptime
+	l.due, l.ended = uptime+untilPhase(timestamp, place, log.Period), uptime
 	if uint64(end.Position.Size()) < l.padTo.Load() {
 		l.due = uptime + min(log.Period, paddingInterval)
 	}

@@ -9,7 +9,7 @@ import (
 	"keyferry.example/keyferry/internal/sequencer/state"
 )
 
-// Paces are in labels a second, and times in beats: a beat is a period, and at least a second.
+// Paces are in labels a second, and times in intervals: an interval is a period, and at least a second.
 const (
 	// maxRate is the pace of a plan that sets none, or a greater one.
 	maxRate = 100_000
@@ -18,22 +18,22 @@ const (
 	openingRate = 4096
 	leastRate   = 512
 
-	// The movers are taken to manage the most that they did in spanBeats, ending in the last
-	// memoryBeats. That outlasts the loss of a leader or a mover, so the pace survives either.
+	// The movers are taken to manage the most that they did in spanIntervals, ending in the last
+	// memoryIntervals. That outlasts the loss of a leader or a mover, so the pace survives either.
 	// A shorter span would take a few passes that end together for a pace.
-	spanBeats   = 8
-	memoryBeats = 12
-	// While passes take no more than passBeats, they are taken to manage the fence's own pace.
-	passBeats = 3
-	// While they take no more than frozenBeats, the fence goes at the best pace of the last minutes,
+	spanIntervals   = 8
+	memoryIntervals = 12
+	// While passes take no more than passIntervals, they are taken to manage the fence's own pace.
+	passIntervals = 3
+	// While they take no more than frozenIntervals, the fence goes at the best pace of the last minutes,
 	// so that it need not climb again after a longer stall. That pace fades by 1/fadeEpochs an epoch.
 	fadeEpochs = 600
 	// gain is how much faster than that the fence goes, to find out whether they can do more.
 	gain = 1.25
 
-	// No more labels are frozen than the movers manage in frozenBeats, and spareLabels more.
-	frozenBeats = 5
-	spareLabels = 1024
+	// No more labels are frozen than the movers manage in frozenIntervals, and spareLabels more.
+	frozenIntervals = 5
+	spareLabels     = 1024
 
 	// headroom is the multiple of the movers' pace for which ranks are announced. The fence gets
 	// there a lease later, and will have gained by then.
@@ -72,7 +72,7 @@ func (p *pacer) note(now time.Duration, s *state.Snapshot, period time.Duration)
 	if len(p.notes) == 0 {
 		p.declared = now
 	}
-	forgotten := now - outlast(s.Leases.Move) - (memoryBeats+spanBeats)*beat(period)
+	forgotten := now - outlast(s.Leases.Move) - (memoryIntervals+spanIntervals)*interval(period)
 	for len(p.notes) > 1 && p.notes[1].at <= forgotten {
 		p.notes = p.notes[1:]
 	}
@@ -107,7 +107,7 @@ func (p *pacer) next(now time.Duration, s *state.Snapshot, period, elapsed time.
 	t := turn{p, noteOf(now, s), period, float64(epoch.EndRank) / float64(max(s.Move().Census.Labels, 1))}
 	allowed, managed := rate(s.Plan.Rate), t.managed()
 	reach := t.advance(t.fenced, min(allowed, max(gain*managed, leastRate))*min(elapsed, 2*period).Seconds())
-	bearable := t.advance(t.cleared(), managed*(frozenBeats*beat(period)).Seconds()+spareLabels)
+	bearable := t.advance(t.cleared(), managed*(frozenIntervals*interval(period)).Seconds()+spareLabels)
 	fenced = max(t.fenced, min(reach, bearable, limit, p.unleased(now, s)))
 	lead := outlast(s.Leases.Move) + 2*period
 	return t.advance(fenced, min(allowed, headroom*max(managed, openingRate, p.best/gain))*lead.Seconds()), fenced
@@ -121,14 +121,14 @@ type turn struct {
 	ranksPerLabel float64
 }
 
-func beat(period time.Duration) time.Duration { return max(period, time.Second) }
+func interval(period time.Duration) time.Duration { return max(period, time.Second) }
 
-// ago returns the note of the epoch that ended so many beats ago.
-func (t *turn) ago(beats int) note {
-	if beats == 0 {
+// ago returns the note of the epoch that ended so many intervals ago.
+func (t *turn) ago(intervals int) note {
+	if intervals == 0 {
 		return t.note
 	}
-	return t.past.asOf(t.at - time.Duration(beats)*beat(t.period) + t.period/2)
+	return t.past.asOf(t.at - time.Duration(intervals)*interval(t.period) + t.period/2)
 }
 
 func (t *turn) advance(from epoch.Rank, labels float64) epoch.Rank {
@@ -142,23 +142,23 @@ func (t *turn) cleared() epoch.Rank { return max(t.swept, t.advance(0, float64(t
 // managed returns the pace that the movers are known to bear.
 func (t *turn) managed() (pace float64) {
 	switch {
-	case t.swept == t.fenced && t.ago(frozenBeats).fenced == t.fenced:
+	case t.swept == t.fenced && t.ago(frozenIntervals).fenced == t.fenced:
 		pace = openingRate
-	case t.cleared() >= t.ago(passBeats).fenced:
+	case t.cleared() >= t.ago(passIntervals).fenced:
 		pace = t.between(t.ago(2), t.ago(1), func(n note) float64 { return float64(n.fenced) / t.ranksPerLabel })
 	}
-	if t.cleared() >= t.ago(frozenBeats).fenced {
+	if t.cleared() >= t.ago(frozenIntervals).fenced {
 		pace = max(pace, t.past.best/gain)
 	}
-	for beats := range memoryBeats {
-		pace = max(pace, t.movedBy(beats))
+	for intervals := range memoryIntervals {
+		pace = max(pace, t.movedBy(intervals))
 	}
 	return pace
 }
 
-// movedBy returns the movers' pace in the span that ended so many beats ago.
-func (t *turn) movedBy(beats int) float64 {
-	return t.between(t.ago(beats+spanBeats), t.ago(beats), func(n note) float64 { return float64(n.moved) })
+// movedBy returns the movers' pace in the span that ended so many intervals ago.
+func (t *turn) movedBy(intervals int) float64 {
+	return t.between(t.ago(intervals+spanIntervals), t.ago(intervals), func(n note) float64 { return float64(n.moved) })
 }
 
 // between returns how fast a count rose. Epochs that were applied in a rush, as after a restart,
