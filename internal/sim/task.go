@@ -176,9 +176,9 @@ func (w *World) resume(t *task) {
 	}
 }
 
-// bury unwinds the tasks of the processes that died in the last step.
+// reap unwinds the tasks of the processes that died in the last step.
 // Their deferred calls run, but can reach neither the disk nor the network.
-func (w *World) bury() {
+func (w *World) reap() {
 	for len(w.dying) > 0 {
 		p := w.dying[0]
 		w.dying = w.dying[1:]

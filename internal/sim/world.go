@@ -107,7 +107,7 @@ func (w *World) Chance(p float64) bool { return p > 0 && w.Rand.Float64() < p }
 // run takes steps until the test's goroutine is drawn.
 func (w *World) run() {
 	for last := w.operator; ; {
-		w.bury()
+		w.reap()
 		w.wakeAfter(last)
 		next := w.draw()
 		if next == w.test {
@@ -163,14 +163,14 @@ func (w *World) advance() {
 		w.now, w.stepsAtOnce = e.at, 0
 	}
 	e.fire()
-	w.bury()
+	w.reap()
 }
 
 func (w *World) end() {
 	for _, m := range w.ordered {
 		m.Kill()
 	}
-	w.bury()
+	w.reap()
 	for _, t := range w.idle {
 		t.stop()
 	}
