@@ -39,7 +39,7 @@ func (f *ferry) target() string { return f.route.to.Replicas[draw()%len(f.route.
 
 func (f *ferry) read(ctx context.Context, source string, scan *protocol.Scan) (*protocol.Page, error) {
 	page, err := protocol.Frozen.Call(ctx, f.Net, source, scan, readLimit)
-	return page, f.crews.judge(source, err)
+	return page, f.scheduler.judge(source, err)
 }
 
 // put succeeds only if every item is saved. A late head is no replica's fault, and to suspect one
@@ -51,7 +51,7 @@ func (f *ferry) put(ctx context.Context, replica string, intent protocol.Intent,
 	case err == nil:
 		return results, allSaved(results, len(items))
 	case f.Host.Uptime() < late-lateMargin:
-		return nil, f.crews.judge(replica, err)
+		return nil, f.scheduler.judge(replica, err)
 	default:
 		return nil, err
 	}
@@ -69,7 +69,7 @@ func (f *ferry) rehearse(ctx context.Context, source string, scan protocol.Scan)
 		if replicas[i] == source { // it has just answered, and to suspect it would waste all that it has rehearsed
 			return err
 		}
-		return f.crews.judge(replicas[i], err)
+		return f.scheduler.judge(replicas[i], err)
 	})
 }
 
@@ -111,12 +111,12 @@ func (f *ferry) copy(ctx context.Context, items []protocol.Item) (chain.Tombston
 		lookups[i] = kt.PrefixLookup{Leaf: leaf, Included: true}
 	}
 	inclusion, err := protocol.Include.Call(ctx, f.Net, target, &keys, readLimit)
-	if f.crews.judge(target, err) != nil {
+	if f.scheduler.judge(target, err) != nil {
 		return chain.Tombstone{}, fmt.Errorf("proving copies: %w", err)
 	}
 	if err := checkInclusion(config, inclusion, lookups); err != nil {
 		f.Logger.Error("the new log's proof of some copies is wrong", "error", err)
-		return chain.Tombstone{}, f.crews.judge(target, err)
+		return chain.Tombstone{}, f.scheduler.judge(target, err)
 	}
 	return chain.Tombstone{Successor: config.Hash(), CopiedBy: inclusion.Head.Size}, nil
 }

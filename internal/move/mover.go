@@ -27,10 +27,10 @@ const (
 // tombstone, and every step is safe to repeat, so movers may die or overlap at any point.
 type mover struct {
 	*role.Env
-	leader rpc.Rotation
-	movers []string // that the lanes were cut for
-	lanes  []*lane
-	crews  crews
+	leader    rpc.Rotation
+	movers    []string // that the lanes were cut for
+	lanes     []*lane
+	scheduler scheduler
 
 	rehearsing        *host.Slots
 	rehearsalsStarted chan struct{} // closed once all that were asked for are under way
@@ -44,10 +44,10 @@ func RunMover(ctx context.Context, env *role.Env) error {
 		return promauto.With(env.Metrics).NewCounter(prometheus.CounterOpts{Name: name, Help: help})
 	}
 	m := &mover{
-		Env:     env,
-		crews:   crews{peers: rpc.Peers{Host: env.Host}, busy: map[string]int{}},
-		moved:   counter("keyferry_mover_labels_total", "Labels that this mover copied and tombstoned."),
-		retries: counter("keyferry_mover_retries_total", "Steps of the move that failed and were taken again."),
+		Env:       env,
+		scheduler: scheduler{peers: rpc.Peers{Host: env.Host}, busy: map[string]int{}},
+		moved:     counter("keyferry_mover_labels_total", "Labels that this mover copied and tombstoned."),
+		retries:   counter("keyferry_mover_retries_total", "Steps of the move that failed and were taken again."),
 	}
 	for {
 		log := env.Log()

@@ -14,9 +14,9 @@ import (
 const (
 	// maxPieces is how many pieces of one pass are moved at once.
 	maxPieces = 256
-	// A piece prefers the cells that rehearsed it for loyalAttempts, and tries a crew for crewAttempts.
+	// A piece prefers the cells that rehearsed it for loyalAttempts, and tries a pool for poolAttempts.
 	loyalAttempts = 4
-	crewAttempts  = 8
+	poolAttempts  = 8
 	// firstWriteLimit allows, beyond a period and a half, for a write to get its head.
 	firstWriteLimit = time.Second
 )
@@ -63,8 +63,8 @@ func (m *mover) tryPiece(ctx context.Context, scan protocol.Scan, way *route, at
 	if attempt >= loyalAttempts {
 		*way = route{}
 	}
-	way.from = m.crews.choose(logs.from, attempt/crewAttempts, scan.Range, way.from)
-	way.to = m.crews.choose(logs.to, attempt/crewAttempts, logs.to.PartitionBits.All(), way.to)
+	way.from = m.scheduler.choose(logs.from, attempt/poolAttempts, scan.Range, way.from)
+	way.to = m.scheduler.choose(logs.to, attempt/poolAttempts, logs.to.PartitionBits.All(), way.to)
 	limit := firstWriteLimit + max(logs.from.Period, logs.to.Period)*3/2
 	f := ferry{mover: m, pair: logs, route: *way, patience: max(limit, min(limit*time.Duration(1+attempt/2), writeLimit))}
 	return f.eachHolder(scan, func(source string, part protocol.Scan) error { return f.drain(ctx, source, part) })

@@ -22,7 +22,7 @@ const (
 	rehearsalAttempts = 2
 	// rehearsalLimit allows for a replica that puts its phones first.
 	rehearsalLimit = 5 * time.Second
-	// A mover rehearses enough pieces at once to keep each replica of the old log's crew busy.
+	// A mover rehearses enough pieces at once to keep each replica of the old log's pool busy.
 	rehearsalsPerReplica = 2
 	maxRehearsals        = 64
 )
@@ -87,9 +87,9 @@ func (m *mover) startRehearsals(ctx context.Context, pieces []*piece, state *pro
 	})
 }
 
-// rehearsalSlots shares the crew's replicas among the movers.
+// rehearsalSlots shares the pool's replicas among the movers.
 func rehearsalSlots(h host.Host, log *layout.Log) *host.Slots {
-	replicas := len(layout.ReplicasOf(crewOf(log, 0)))
+	replicas := len(layout.ReplicasOf(poolOf(log, 0)))
 	return host.NewSlots(h, min(1+rehearsalsPerReplica*replicas/max(len(log.Movers), 1), maxRehearsals), 1)
 }
 
@@ -112,10 +112,10 @@ func (m *mover) tryRehearsal(ctx context.Context, scan protocol.Scan, way *route
 		return err
 	}
 	all := logs.to.PartitionBits.All()
-	way.from = m.crews.choose(logs.from, 0, scan.Range, nil)
-	defer m.crews.occupy(way.from, scan.Range)()
-	way.to = m.crews.choose(logs.to, 0, all, nil)
-	defer m.crews.occupy(way.to, all)()
+	way.from = m.scheduler.choose(logs.from, 0, scan.Range, nil)
+	defer m.scheduler.occupy(way.from, scan.Range)()
+	way.to = m.scheduler.choose(logs.to, 0, all, nil)
+	defer m.scheduler.occupy(way.to, all)()
 	f := ferry{mover: m, pair: logs, route: *way, patience: rehearsalLimit}
 	return f.eachHolder(scan, func(source string, part protocol.Scan) error { return f.rehearse(ctx, source, part) })
 }

@@ -11,31 +11,31 @@ import (
 	"keyferry.example/keyferry/internal/rpc"
 )
 
-// crewCells is how many cells of each log share the work. With more, the connections of the
+// poolCells is how many cells of each log share the work. With more, the connections of the
 // movers and of the leaders would grow with the log.
-const crewCells = 16
+const poolCells = 16
 
 // route is the cell of each log that does the work for a piece.
 type route struct{ from, to *layout.Cell }
 
-// crews shares the work out. Evaluating the VRF is most of it, and a slow cell gets less.
-type crews struct {
+// scheduler shares the work out. Evaluating the VRF is most of it, and a slow cell gets less.
+type scheduler struct {
 	peers rpc.Peers
 
 	mu   sync.Mutex
 	busy map[string]int // rehearsals under way, by the first replica that each needs
 }
 
-// crewOf counts back from the last cell, so that a large log's first crew has no voting cell.
-func crewOf(log *layout.Log, crew int) []*layout.Cell {
+// poolOf counts back from the last cell, so that a large log's first pool has no voting cell.
+func poolOf(log *layout.Log, pool int) []*layout.Cell {
 	last := max(len(log.Cells)-1, 0)
-	return log.Sample(last-crew%(last+1), crewCells)
+	return log.Sample(last-pool%(last+1), poolCells)
 }
 
-// choose returns the cell of a crew that should work on some partitions: one whose holders have not
+// choose returns the cell of a pool that should work on some partitions: one whose holders have not
 // lately failed, and of those the one that has rehearsed them, or else the least busy.
-func (c *crews) choose(log *layout.Log, crew int, partitions epoch.Range, rehearsed *layout.Cell) *layout.Cell {
-	cells := crewOf(log, crew)
+func (c *scheduler) choose(log *layout.Log, pool int, partitions epoch.Range, rehearsed *layout.Cell) *layout.Cell {
+	cells := poolOf(log, pool)
 	turn := draw() % len(cells)
 	cells = slices.Concat(cells[turn:], cells[:turn])
 	sound := slices.DeleteFunc(slices.Clone(cells), func(cell *layout.Cell) bool {
@@ -54,7 +54,7 @@ func (c *crews) choose(log *layout.Log, crew int, partitions epoch.Range, rehear
 }
 
 // occupy counts a rehearsal against a cell until the result is called.
-func (c *crews) occupy(cell *layout.Cell, partitions epoch.Range) (vacate func()) {
+func (c *scheduler) occupy(cell *layout.Cell, partitions epoch.Range) (vacate func()) {
 	add := func(n int) {
 		c.mu.Lock()
 		defer c.mu.Unlock()
@@ -65,7 +65,7 @@ func (c *crews) occupy(cell *layout.Cell, partitions epoch.Range) (vacate func()
 }
 
 // judge takes note of the result of a call, and returns it.
-func (c *crews) judge(replica string, err error) error {
+func (c *scheduler) judge(replica string, err error) error {
 	outcome := err
 	if err != nil { // whatever the reason, another replica may do better
 		outcome = api.Errorf(api.Unavailable, "%v", err)

@@ -28,7 +28,7 @@ func logOf(cells, replicas int) *layout.Log {
 
 func TestWorkGoesToTheCellThatRehearsedItUnlessThatFailed(t *testing.T) {
 	w, log := sim.New(t, 1), logOf(3, 1)
-	c, all := crews{peers: rpc.Peers{Host: w.Operator.Host}, busy: map[string]int{}}, log.PartitionBits.All()
+	c, all := scheduler{peers: rpc.Peers{Host: w.Operator.Host}, busy: map[string]int{}}, log.PartitionBits.All()
 	expect := func(when string, rehearsed, want *layout.Cell) {
 		if got := c.choose(log, 0, all, rehearsed); got != want {
 			t.Errorf("%s, it went to cell %s", when, got.Name)
