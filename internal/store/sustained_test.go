@@ -48,8 +48,8 @@ func (f meteredFile) WriteAt(b []byte, offset int64) (int, error) {
 	return f.File.WriteAt(b, offset)
 }
 
-// rehearsal is a replica's share of an 18-month log, and the epochs that will move it.
-type rehearsal struct {
+// sustainedLoad is a replica's share of an 18-month log, and the epochs that will move it.
+type sustainedLoad struct {
 	config   Config
 	loads    []*workload
 	frontier kt.LogFrontier
@@ -68,9 +68,9 @@ func buildPast(disk host.Disk, p epoch.Partition, w *workload) (epoch.State, err
 	return builder.Finish(disk, benchSize)
 }
 
-func rehearse(b *testing.B, disk host.Disk) *rehearsal {
+func newSustainedLoad(b *testing.B, disk host.Disk) *sustainedLoad {
 	n := *benchPartitions
-	r := &rehearsal{
+	r := &sustainedLoad{
 		config: Config{Bits: benchBits, Range: epoch.Range{End: epoch.Partition(n)}, Budget: int64(n) * *benchBudget << 20, Workers: 2},
 		loads:  make([]*workload, n),
 		head:   &epoch.Head{Header: epoch.Header{Position: benchSize.Last()}, States: make([]epoch.State, benchBits.All().Len())},
@@ -93,7 +93,7 @@ func rehearse(b *testing.B, disk host.Disk) *rehearsal {
 }
 
 // step takes a store through one epoch of the move, and returns how long it took to have its vote.
-func (r *rehearsal) step(b *testing.B, s *Store) time.Duration {
+func (r *sustainedLoad) step(b *testing.B, s *Store) time.Duration {
 	e := &epoch.Epoch{Range: r.config.Range, Header: epoch.Header{Position: r.head.Position + 1, Previous: r.head.Chain()}}
 	for _, w := range r.loads {
 		e.Slices = append(e.Slices, *w.moveEpoch(benchSize, e.Position))
@@ -123,7 +123,7 @@ func milliseconds(times []time.Duration, quantile float64) float64 {
 // BenchmarkReplica takes an open store through a whole move, sped up, while it merges and is read.
 func BenchmarkReplica(b *testing.B) {
 	disk := meter{host.Dir(b.TempDir()), new(atomic.Int64)}
-	r := rehearse(b, disk)
+	r := newSustainedLoad(b, disk)
 	s, err := Open(host.OS{}, disk, r.config)
 	must(b, err)
 	disk.written.Store(0)
