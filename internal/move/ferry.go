@@ -43,7 +43,7 @@ func (f *ferry) read(ctx context.Context, source string, scan *protocol.Scan) (*
 }
 
 // put succeeds only if every item is saved. A late head is no replica's fault, and to suspect one
-// for it would have other cells repeat its rehearsals just when the log is slow.
+// for it would have other cells repeat its precomputations just when the log is slow.
 func (f *ferry) put(ctx context.Context, replica string, intent protocol.Intent, items []protocol.Item) (*protocol.PutResults, error) {
 	late := f.Host.Uptime() + f.patience
 	results, err := protocol.Put.Call(ctx, f.Net, replica, &protocol.Puts{Intent: intent, Items: items}, f.patience)
@@ -57,16 +57,16 @@ func (f *ferry) put(ctx context.Context, replica string, intent protocol.Intent,
 	}
 }
 
-// rehearse has both logs get ready for the first page of a scan, which is nearly always all of it.
-func (f *ferry) rehearse(ctx context.Context, source string, scan protocol.Scan) error {
+// precompute has both logs get ready for the first page of a scan, which is nearly always all of it.
+func (f *ferry) precompute(ctx context.Context, source string, scan protocol.Scan) error {
 	page, err := f.read(ctx, source, &scan)
 	if err != nil || len(page.Items) == 0 {
 		return err
 	}
-	replicas, puts := []string{source, f.target()}, &protocol.Puts{Intent: protocol.Rehearse, Items: page.Items}
+	replicas, puts := []string{source, f.target()}, &protocol.Puts{Intent: protocol.Precompute, Items: page.Items}
 	return host.Each(f.Host, len(replicas), len(replicas), func(i int) error {
 		_, err := protocol.Put.Call(ctx, f.Net, replicas[i], puts, f.patience)
-		if replicas[i] == source { // it has just answered, and to suspect it would waste all that it has rehearsed
+		if replicas[i] == source { // it has just answered, and to suspect it would waste all that it has precomputed
 			return err
 		}
 		return f.scheduler.judge(replicas[i], err)

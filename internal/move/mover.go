@@ -32,8 +32,8 @@ type mover struct {
 	lanes     []*lane
 	scheduler scheduler
 
-	rehearsing        *host.Slots
-	rehearsalsStarted chan struct{} // closed once all that were asked for are under way
+	precomputing           *host.Slots
+	precomputationsStarted chan struct{} // closed once all that were asked for are under way
 
 	moved, retries prometheus.Counter
 }
@@ -78,7 +78,7 @@ func (m *mover) divide(log *layout.Log) {
 	}
 	all := log.PartitionBits.All()
 	n := min(len(movers), all.Len())
-	m.lanes, m.rehearsing = make([]*lane, n), rehearsalSlots(m.Host, log)
+	m.lanes, m.precomputing = make([]*lane, n), precomputationSlots(m.Host, log)
 	for i := range m.lanes {
 		m.lanes[i] = &lane{partitions: all.Cut(i, n), distance: (own + n - i) % n, doneAt: m.Host.Uptime()}
 	}
@@ -104,11 +104,11 @@ func (m *mover) poll(ctx context.Context, log *layout.Log) error {
 	return nil
 }
 
-// work rehearses what has been announced in the mover's own lane, and moves what is frozen in any.
+// work precomputes what has been announced in the mover's own lane, and moves what is frozen in any.
 func (m *mover) work(ctx context.Context, l *lane, log *layout.Log, state *protocol.Move) {
 	l.extend(log, state, state.Marks.Fenced)
 	if l.distance == 0 && l.cut < state.Marks.Announced {
-		m.startRehearsals(ctx, l.extend(log, state, state.Marks.Announced), state, log.Period)
+		m.startPrecomputations(ctx, l.extend(log, state, state.Marks.Announced), state, log.Period)
 	}
 	if l.started < state.Marks.Fenced && l.underWay() < maxPasses {
 		frozen := slices.DeleteFunc(slices.Clone(l.pieces), func(p *piece) bool { return p.From >= state.Marks.Fenced })

@@ -14,7 +14,7 @@ import (
 const (
 	// maxPieces is how many pieces of one pass are moved at once.
 	maxPieces = 256
-	// A piece prefers the cells that rehearsed it for loyalAttempts, and tries a pool for poolAttempts.
+	// A piece prefers the cells that precomputed it for loyalAttempts, and tries a pool for poolAttempts.
 	loyalAttempts = 4
 	poolAttempts  = 8
 	// firstWriteLimit allows, beyond a period and a half, for a write to get its head.

@@ -18,24 +18,24 @@ const (
 	// pieceLabels is how many of those the piece is expected to have.
 	pieceLabels = 384
 
-	// rehearsalAttempts is how often a rehearsal is tried. The move does not need it to succeed.
-	rehearsalAttempts = 2
-	// rehearsalLimit allows for a replica that puts its phones first.
-	rehearsalLimit = 5 * time.Second
-	// A mover rehearses enough pieces at once to keep each replica of the old log's pool busy.
-	rehearsalsPerReplica = 2
-	maxRehearsals        = 64
+	// precomputationAttempts is how often a precomputation is tried. The move does not need it to succeed.
+	precomputationAttempts = 2
+	// precomputationLimit allows for a replica that puts its phones first.
+	precomputationLimit = 5 * time.Second
+	// A mover precomputes enough pieces at once to keep each replica of the old log's pool busy.
+	precomputationsPerReplica = 2
+	maxPrecomputations        = 64
 )
 
-// piece is some partitions' labels in a stripe of ranks. It is rehearsed between its announcement and
+// piece is some partitions' labels in a stripe of ranks. It is precomputed between its announcement and
 // the fence, which leaves little to do while its labels are frozen.
 type piece struct {
 	protocol.Scan
-	// route is nil until the piece has been rehearsed, or no longer needs to be.
+	// route is nil until the piece has been precomputed, or no longer needs to be.
 	route atomic.Pointer[route]
 }
 
-// take returns the cells that have rehearsed the piece. Either may be nil.
+// take returns the cells that have precomputed the piece. Either may be nil.
 func (p *piece) take() route {
 	p.route.CompareAndSwap(nil, new(route))
 	return *p.route.Load()
@@ -66,12 +66,12 @@ func appendPieces(pieces []*piece, stripe protocol.Scan, cell *layout.Cell, perP
 	return pieces
 }
 
-// startRehearsals takes the pieces in order, after those that were started before. It spreads them
+// startPrecomputations takes the pieces in order, after those that were started before. It spreads them
 // over a period, or each epoch's announcement would be a burst of work on every replica.
-func (m *mover) startRehearsals(ctx context.Context, pieces []*piece, state *protocol.Move, period time.Duration) {
-	before, started, slots := m.rehearsalsStarted, make(chan struct{}), m.rehearsing
+func (m *mover) startPrecomputations(ctx context.Context, pieces []*piece, state *protocol.Move, period time.Duration) {
+	before, started, slots := m.precomputationsStarted, make(chan struct{}), m.precomputing
 	begin, gap := m.Host.Uptime(), period/time.Duration(len(pieces))
-	m.rehearsalsStarted = started
+	m.precomputationsStarted = started
 	m.Host.Go(func() {
 		defer close(started)
 		if before != nil && m.Host.Wait(ctx, before, host.Forever) != nil {
@@ -82,31 +82,31 @@ func (m *mover) startRehearsals(ctx context.Context, pieces []*piece, state *pro
 			if host.Sleep(ctx, m.Host, due-m.Host.Uptime()) != nil || slots.Take(ctx, host.Forever) != nil {
 				return
 			}
-			m.Host.Go(func() { defer slots.Release(); m.rehearse(ctx, p, state) })
+			m.Host.Go(func() { defer slots.Release(); m.precompute(ctx, p, state) })
 		}
 	})
 }
 
-// rehearsalSlots shares the pool's replicas among the movers.
-func rehearsalSlots(h host.Host, log *layout.Log) *host.Slots {
+// precomputationSlots shares the pool's replicas among the movers.
+func precomputationSlots(h host.Host, log *layout.Log) *host.Slots {
 	replicas := len(layout.ReplicasOf(poolOf(log, 0)))
-	return host.NewSlots(h, min(1+rehearsalsPerReplica*replicas/max(len(log.Movers), 1), maxRehearsals), 1)
+	return host.NewSlots(h, min(1+precomputationsPerReplica*replicas/max(len(log.Movers), 1), maxPrecomputations), 1)
 }
 
-func (m *mover) rehearse(ctx context.Context, p *piece, state *protocol.Move) {
+func (m *mover) precompute(ctx context.Context, p *piece, state *protocol.Move) {
 	scan, way := p.Scan, new(route)
 	scan.Ahead, scan.MinSize = true, state.Size
-	for attempt := 0; attempt < rehearsalAttempts && p.route.Load() == nil; attempt++ {
-		err := m.tryRehearsal(ctx, scan, way)
+	for attempt := 0; attempt < precomputationAttempts && p.route.Load() == nil; attempt++ {
+		err := m.tryPrecomputation(ctx, scan, way)
 		if err == nil {
 			break
 		}
-		m.Logger.Debug("rehearsing some labels failed", "error", err)
+		m.Logger.Debug("precomputing some labels failed", "error", err)
 	}
 	p.route.CompareAndSwap(nil, way)
 }
 
-func (m *mover) tryRehearsal(ctx context.Context, scan protocol.Scan, way *route) error {
+func (m *mover) tryPrecomputation(ctx context.Context, scan protocol.Scan, way *route) error {
 	logs, err := findPair(m.Layout(), m.Self.Log)
 	if err != nil {
 		return err
@@ -116,11 +116,11 @@ func (m *mover) tryRehearsal(ctx context.Context, scan protocol.Scan, way *route
 	defer m.scheduler.occupy(way.from, scan.Range)()
 	way.to = m.scheduler.choose(logs.to, 0, all, nil)
 	defer m.scheduler.occupy(way.to, all)()
-	f := ferry{mover: m, pair: logs, route: *way, patience: rehearsalLimit}
-	return f.eachHolder(scan, func(source string, part protocol.Scan) error { return f.rehearse(ctx, source, part) })
+	f := ferry{mover: m, pair: logs, route: *way, patience: precomputationLimit}
+	return f.eachHolder(scan, func(source string, part protocol.Scan) error { return f.precompute(ctx, source, part) })
 }
 
-// unready returns the first rank of the pieces that awaits its rehearsal, or else end.
+// unready returns the first rank of the pieces that awaits its precomputation, or else end.
 func unready(pieces []*piece, end epoch.Rank) epoch.Rank {
 	if i := slices.IndexFunc(pieces, func(p *piece) bool { return p.route.Load() == nil }); i >= 0 {
 		return pieces[i].From

@@ -23,7 +23,7 @@ type scheduler struct {
 	peers rpc.Peers
 
 	mu   sync.Mutex
-	busy map[string]int // rehearsals under way, by the first replica that each needs
+	busy map[string]int // precomputations under way, by the first replica that each needs
 }
 
 // poolOf counts back from the last cell, so that a large log's first pool has no voting cell.
@@ -33,8 +33,8 @@ func poolOf(log *layout.Log, pool int) []*layout.Cell {
 }
 
 // choose returns the cell of a pool that should work on some partitions: one whose holders have not
-// lately failed, and of those the one that has rehearsed them, or else the least busy.
-func (c *scheduler) choose(log *layout.Log, pool int, partitions epoch.Range, rehearsed *layout.Cell) *layout.Cell {
+// lately failed, and of those the one that has precomputed them, or else the least busy.
+func (c *scheduler) choose(log *layout.Log, pool int, partitions epoch.Range, precomputed *layout.Cell) *layout.Cell {
 	cells := poolOf(log, pool)
 	turn := draw() % len(cells)
 	cells = slices.Concat(cells[turn:], cells[:turn])
@@ -44,7 +44,7 @@ func (c *scheduler) choose(log *layout.Log, pool int, partitions epoch.Range, re
 	if 2*len(sound) < len(cells) { // the trouble is the log's, such as a lost leader
 		sound = cells
 	}
-	if i := slices.IndexFunc(sound, func(cell *layout.Cell) bool { return rehearsed != nil && cell.Name == rehearsed.Name }); i >= 0 {
+	if i := slices.IndexFunc(sound, func(cell *layout.Cell) bool { return precomputed != nil && cell.Name == precomputed.Name }); i >= 0 {
 		return sound[i]
 	}
 	c.mu.Lock()
@@ -53,7 +53,7 @@ func (c *scheduler) choose(log *layout.Log, pool int, partitions epoch.Range, re
 	return slices.MinFunc(sound, func(a, b *layout.Cell) int { return load(a) - load(b) })
 }
 
-// occupy counts a rehearsal against a cell until the result is called.
+// occupy counts a precomputation against a cell until the result is called.
 func (c *scheduler) occupy(cell *layout.Cell, partitions epoch.Range) (vacate func()) {
 	add := func(n int) {
 		c.mu.Lock()

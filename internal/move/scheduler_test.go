@@ -26,18 +26,18 @@ func logOf(cells, replicas int) *layout.Log {
 	return log
 }
 
-func TestWorkGoesToTheCellThatRehearsedItUnlessThatFailed(t *testing.T) {
+func TestWorkGoesToTheCellThatPrecomputedItUnlessThatFailed(t *testing.T) {
 	w, log := sim.New(t, 1), logOf(3, 1)
 	c, all := scheduler{peers: rpc.Peers{Host: w.Operator.Host}, busy: map[string]int{}}, log.PartitionBits.All()
-	expect := func(when string, rehearsed, want *layout.Cell) {
-		if got := c.choose(log, 0, all, rehearsed); got != want {
+	expect := func(when string, precomputed, want *layout.Cell) {
+		if got := c.choose(log, 0, all, precomputed); got != want {
 			t.Errorf("%s, it went to cell %s", when, got.Name)
 		}
 	}
 	c.occupy(log.Cells[0], all)
 	c.occupy(log.Cells[1], all)
 	expect("with two cells busy", nil, log.Cells[2])
-	expect("when a busy cell had rehearsed it", log.Cells[0], log.Cells[0])
+	expect("when a busy cell had precomputed it", log.Cells[0], log.Cells[0])
 	c.judge("0-0", errors.New("lost"))
 	expect("when that cell had failed", log.Cells[0], log.Cells[2])
 	c.judge("1-0", errors.New("lost"))

@@ -102,9 +102,9 @@ const (
 	// Erase destroys a label's values. Unless the label has a tombstone, it adds a
 	// chain.KindErased version. A sealed log refuses it: see Erasures. Value is unused.
 	Erase
-	// Rehearse writes nothing. The label's holder evaluates the VRF for its next version, and keeps
+	// Precompute writes nothing. The label's holder evaluates the VRF for its next version, and keeps
 	// the result for a Copy or a Bury that is soon to come. Value is unused.
-	Rehearse
+	Precompute
 )
 
 // MaxPuts bounds the items in one Put.
@@ -139,7 +139,7 @@ func (p *Puts) Code(c *wire.Codec) {
 	wire.Uint(c, &p.Intent)
 	wire.Slice(c, &p.Items, (*Item).Code)
 	c.Bool(&p.Here)
-	c.Require(p.Intent <= Rehearse && len(p.Items) <= MaxPuts)
+	c.Require(p.Intent <= Precompute && len(p.Items) <= MaxPuts)
 }
 
 // Outcome is the fate of one item.

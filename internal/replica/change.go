@@ -152,7 +152,7 @@ func (w *writer) decideTogether(v *follow.View, changes []*change, yield func())
 			return err
 		}
 		if u != nil {
-			drafts, growths = append(drafts, u), append(growths, u.draft.Growth(w.rehearsals.find(c.hash)))
+			drafts, growths = append(drafts, u), append(growths, u.draft.Growth(w.precomputations.find(c.hash)))
 		}
 		yield()
 	}
@@ -160,8 +160,8 @@ func (w *writer) decideTogether(v *follow.View, changes []*change, yield func())
 		u := drafts[i]
 		u.prepared = new(w.preparer.Prepare(u.draft, u.stored, steps...))
 		u.prepared.Checked = v.Size()
-		if w.rehearsals.haveRoom(w.env.Host.Uptime()) { // for a retry
-			w.rehearsals.put(u.hash, steps)
+		if w.precomputations.haveRoom(w.env.Host.Uptime()) { // for a retry
+			w.precomputations.put(u.hash, steps)
 		}
 	}
 	return nil
@@ -187,7 +187,7 @@ func (w *writer) decide(v *follow.View, c *change) (u *unprepared, err error) {
 			u.keys[i] = step.Key
 		}
 	case c.settled: // not sooner, or a mover's retry would cost the VRF just when the log is slow
-		w.rehearsals.drop(c.hash)
+		w.precomputations.drop(c.hash)
 	}
 	return u, v.Store.Err()
 }

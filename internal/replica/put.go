@@ -62,7 +62,7 @@ func checkItem(intent protocol.Intent, item *protocol.Item) error {
 		return query.CheckValue(item.Value, chain.KindUser, chain.KindErased)
 	case protocol.Bury:
 		return query.CheckValue(item.Value, chain.KindTombstone)
-	case protocol.Erase, protocol.Rehearse:
+	case protocol.Erase, protocol.Precompute:
 		return nil
 	default:
 		return query.CheckValue(item.Value, chain.KindRecord)
@@ -70,8 +70,8 @@ func checkItem(intent protocol.Intent, item *protocol.Item) error {
 }
 
 func (w *writer) putHere(ctx context.Context, puts *protocol.Puts) (*protocol.PutResults, error) {
-	if puts.Intent == protocol.Rehearse {
-		return &protocol.PutResults{Each: make([]protocol.PutResult, len(puts.Items))}, w.rehearse(ctx, puts.Items)
+	if puts.Intent == protocol.Precompute {
+		return &protocol.PutResults{Each: make([]protocol.PutResult, len(puts.Items))}, w.precompute(ctx, puts.Items)
 	}
 	var least kt.Size
 	if puts.Intent == protocol.Erase || puts.Intent == protocol.Seal { // an old head could settle these wrongly

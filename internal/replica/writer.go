@@ -18,15 +18,15 @@ type writer struct {
 	reads      *read.Path
 	openingKey []byte
 
-	updates    *host.Rounds[epoch.Write, kt.Size]
-	rehearsals rehearsals
+	updates         *host.Rounds[epoch.Write, kt.Size]
+	precomputations precomputations
 
 	predecessorSealed atomic.Bool
 }
 
 func newWriter(n *node, reads *read.Path, o Options) (w *writer, err error) {
 	w = &writer{node: n, reads: reads}
-	w.rehearsals.limit = int(o.Budget / rehearsalShare / rehearsalBytes)
+	w.precomputations.limit = int(o.Budget / precomputationShare / precomputationBytes)
 	period := n.cell.Place().Log.Period
 	w.updates = host.NewRounds(n.env.Host, w.submitRound)
 	w.updates.Rest = func(took time.Duration) time.Duration { return period/submitsPerEpoch - took }

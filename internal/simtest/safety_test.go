@@ -49,13 +49,13 @@ func TestEachRoleMakesOnlyItsOwnWrites(t *testing.T) {
 		from, to string
 		may      []protocol.Intent
 	}{
-		{"old-mover-1", "old-a-1", []protocol.Intent{protocol.Bury, protocol.Rehearse}},
-		{"old-mover-1", "new-a-1", []protocol.Intent{protocol.Copy, protocol.Rehearse}},
+		{"old-mover-1", "old-a-1", []protocol.Intent{protocol.Bury, protocol.Precompute}},
+		{"old-mover-1", "new-a-1", []protocol.Intent{protocol.Copy, protocol.Precompute}},
 		{"registrar", "new-a-1", []protocol.Intent{protocol.Record}},
 		{"old-a-1", "new-a-1", nil},
 		{"new-a-1", "old-a-1", nil},
 	} {
-		for intent := range protocol.Rehearse + 1 {
+		for intent := range protocol.Precompute + 1 {
 			for _, here := range []bool{false, true} {
 				_, err := protocol.Put.Call(ctx, c.Machine(call.from).Env().Net, call.to, &protocol.Puts{Intent: intent, Here: here}, time.Second)
 				if api.Is(err, api.Forbidden) == slices.Contains(call.may, intent) {

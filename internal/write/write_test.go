@@ -7,17 +7,17 @@ import (
 	"keyferry.example/keyferry/kt"
 )
 
-// A label may gain versions between its rehearsal and the fence.
+// A label may gain versions between its precomputation and the fence.
 func TestReadyStepsAreUsedOnlyForTheirOwnVersion(t *testing.T) {
 	p, label := Preparer{VRF: kt.NewVRFKey(kt.Ed25519, [32]byte{1})}, []byte("label")
-	for rehearsed := range kt.Version(9) {
-		ready := p.Steps([]Growth{{label, rehearsed, 1, nil}}, nil)[0]
+	for precomputed := range kt.Version(9) {
+		ready := p.Steps([]Growth{{label, precomputed, 1, nil}}, nil)[0]
 		for first := range kt.Version(9) {
 			got := p.Steps([]Growth{{label, first, 1, ready}}, nil)[0]
 			if !reflect.DeepEqual(got, p.Steps([]Growth{{label, first, 1, nil}}, nil)[0]) {
-				t.Errorf("the steps for version %d changed those for %d", rehearsed, first)
+				t.Errorf("the steps for version %d changed those for %d", precomputed, first)
 			}
-			if first == rehearsed && len(got) > 0 && &got[0] != &ready[0] {
+			if first == precomputed && len(got) > 0 && &got[0] != &ready[0] {
 				t.Errorf("the steps for version %d were evaluated again", first)
 			}
 		}

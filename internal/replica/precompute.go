@@ -18,28 +18,28 @@ import (
 // evaluated before the fence gets there. A write that finds nothing ready evaluates it as usual.
 
 const (
-	// rehearsalShare is the part of the budget that rehearsals may fill, at rehearsalBytes a label.
-	rehearsalShare = 32
-	rehearsalBytes = 400
-	// rehearsalLife is the least time for which one is kept.
-	rehearsalLife = time.Minute
+	// precomputationShare is the part of the budget that precomputations may fill, at precomputationBytes a label.
+	precomputationShare = 32
+	precomputationBytes = 400
+	// precomputationLife is the least time for which one is kept.
+	precomputationLife = time.Minute
 )
 
-// rehearse implements protocol.Rehearse. It goes after the writes to labels that are already frozen.
-func (w *writer) rehearse(ctx context.Context, items []protocol.Item) error {
+// precompute implements protocol.Precompute. It goes after the writes to labels that are already frozen.
+func (w *writer) precompute(ctx context.Context, items []protocol.Item) error {
 	v, err := w.follower.Await(ctx, 0, 0)
 	if err != nil {
 		return err
 	}
 	return inTurns(ctx, w.env.Scheduler, admission.Precompute, items, func(chunk []protocol.Item, yield func()) error {
-		if !w.rehearsals.haveRoom(w.env.Host.Uptime()) {
+		if !w.precomputations.haveRoom(w.env.Host.Uptime()) {
 			return nil
 		}
-		return w.rehearseTogether(v, chunk, yield)
+		return w.precomputeTogether(v, chunk, yield)
 	})
 }
 
-func (w *writer) rehearseTogether(v *follow.View, items []protocol.Item, yield func()) error {
+func (w *writer) precomputeTogether(v *follow.View, items []protocol.Item, yield func()) error {
 	hashes, growths := make([]epoch.LabelHash, len(items)), make([]write.Growth, len(items))
 	for i, item := range items {
 		var record store.Record
@@ -47,21 +47,21 @@ func (w *writer) rehearseTogether(v *follow.View, items []protocol.Item, yield f
 		if err := loadLabel(v, w.bits, hashes[i], v.Size(), &record); err != nil {
 			return err
 		}
-		growths[i] = write.Growth{Label: item.Label, First: kt.Version(record.Count()), Adding: 1, Ready: w.rehearsals.find(hashes[i])}
+		growths[i] = write.Growth{Label: item.Label, First: kt.Version(record.Count()), Adding: 1, Ready: w.precomputations.find(hashes[i])}
 		record.Release()
 		yield()
 	}
 	for i, steps := range w.preparer.Steps(growths, yield) {
 		if len(steps) > 0 {
-			w.rehearsals.put(hashes[i], steps)
+			w.precomputations.put(hashes[i], steps)
 		}
 	}
 	return v.Store.Err()
 }
 
-// rehearsals holds VRF evaluations until a write has settled. Those that none drops, as when a mover
+// precomputations holds VRF evaluations until a write has settled. Those that none drops, as when a mover
 // has turned to another cell, pass from recent to older and are then dropped.
-type rehearsals struct {
+type precomputations struct {
 	limit int // labels
 
 	mu            sync.Mutex
@@ -70,23 +70,23 @@ type rehearsals struct {
 }
 
 // haveRoom must be called before put.
-func (r *rehearsals) haveRoom(now time.Duration) bool {
+func (r *precomputations) haveRoom(now time.Duration) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.recent == nil || now-r.since > rehearsalLife {
+	if r.recent == nil || now-r.since > precomputationLife {
 		r.recent, r.older, r.since = map[epoch.LabelHash][]kt.Step{}, r.recent, now
 	}
 	return len(r.recent)+len(r.older) < r.limit
 }
 
-func (r *rehearsals) put(hash epoch.LabelHash, steps []kt.Step) {
+func (r *precomputations) put(hash epoch.LabelHash, steps []kt.Step) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.recent[hash] = steps
 	delete(r.older, hash)
 }
 
-func (r *rehearsals) find(hash epoch.LabelHash) []kt.Step {
+func (r *precomputations) find(hash epoch.LabelHash) []kt.Step {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if steps, ok := r.recent[hash]; ok {
@@ -95,7 +95,7 @@ func (r *rehearsals) find(hash epoch.LabelHash) []kt.Step {
 	return r.older[hash]
 }
 
-func (r *rehearsals) drop(hash epoch.LabelHash) {
+func (r *precomputations) drop(hash epoch.LabelHash) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	delete(r.recent, hash)

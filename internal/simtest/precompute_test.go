@@ -31,34 +31,36 @@ func (c *cluster) watchPuts(see func(to *sim.Machine, intent protocol.Intent, it
 	}
 }
 
-func TestLabelsAreMovedByTheCellsThatRehearsedThem(t *testing.T) {
+func TestLabelsAreMovedByTheCellsThatPrecomputedThem(t *testing.T) {
 	c := start(t, 1, usual)
 	labels := c.accounts(40)
 	type work struct{ log, cell, label string }
-	rehearsed, writes := map[work]bool{}, 0
+	precomputed, writes := map[work]bool{}, 0
 	c.watchPuts(func(to *sim.Machine, intent protocol.Intent, item protocol.Item) bool {
 		switch w := (work{to.Log, c.Layout.Log(to.Log).CellOf(to.Name).Name, string(item.Label)}); intent {
-		case protocol.Rehearse:
-			rehearsed[w] = true
+		case protocol.Precompute:
+			precomputed[w] = true
 		case protocol.Copy, protocol.Bury:
-			if writes++; !rehearsed[w] {
-				c.fail("%v was not rehearsed", w)
+			if writes++; !precomputed[w] {
+				c.fail("%v was not precomputed", w)
 			}
 		}
 		return true
 	})
 	c.must(c.operator.Start(ctx, "old", move.Pace{Rate: 5}))
 	c.eventually(time.Minute, "all have moved", func() bool { return c.progress().Done })
-	if writes != 2*len(labels) || len(rehearsed) != writes {
-		t.Errorf("%d labels took %d rehearsals and %d writes", len(labels), len(rehearsed), writes)
+	if writes != 2*len(labels) || len(precomputed) != writes {
+		t.Errorf("%d labels took %d precomputations and %d writes", len(labels), len(precomputed), writes)
 	}
 	c.finish()
 }
 
-func TestAMoveNeedsNoRehearsalToSucceed(t *testing.T) {
+func TestAMoveNeedsNoPrecomputationToSucceed(t *testing.T) {
 	c := start(t, 2, usual)
 	c.accounts(20)
-	c.watchPuts(func(_ *sim.Machine, intent protocol.Intent, _ protocol.Item) bool { return intent != protocol.Rehearse })
+	c.watchPuts(func(_ *sim.Machine, intent protocol.Intent, _ protocol.Item) bool {
+		return intent != protocol.Precompute
+	})
 	c.must(c.operator.Start(ctx, "old", move.Pace{}))
 	c.eventually(time.Minute, "all have moved", func() bool { return c.progress().Done })
 	c.finish()
@@ -90,32 +92,32 @@ func TestOnlyAFrozenLabelWaitsForTheLatestHead(t *testing.T) {
 	}
 }
 
-func TestRehearsalsAreSpreadOverThePeriod(t *testing.T) {
+func TestPrecomputationsAreSpreadOverThePeriod(t *testing.T) {
 	c := start(t, 4, shape{logs: 2, sequencers: 3, movers: 1, cells: []int{4, 4, 4}, bits: 2})
 	c.accounts(40)
 	quarters := map[int]bool{}
 	c.watchPuts(func(_ *sim.Machine, intent protocol.Intent, _ protocol.Item) bool {
-		if intent == protocol.Rehearse {
+		if intent == protocol.Precompute {
 			quarters[c.Now().Nanosecond()/250e6] = true
 		}
 		return true
 	})
 	c.must(c.operator.Start(ctx, "old", move.Pace{}))
 	if c.eventually(time.Minute, "all have moved", func() bool { return c.progress().Done }); len(quarters) < 3 {
-		t.Errorf("rehearsals fell only in these quarters of a second: %v", quarters)
+		t.Errorf("precomputations fell only in these quarters of a second: %v", quarters)
 	}
 }
 
-func TestARehearsalGivesWayToSyncsButEnds(t *testing.T) {
+func TestAPrecomputationGivesWayToSyncsButEnds(t *testing.T) {
 	c := start(t, 5, shape{logs: 1, sequencers: 1, cells: []int{1}, bits: 1})
-	rehearse := func() time.Duration {
-		began, puts := c.Elapsed(), protocol.Puts{Intent: protocol.Rehearse, Items: slices.Repeat([]protocol.Item{{Label: []byte("label")}}, 160)}
+	precompute := func() time.Duration {
+		began, puts := c.Elapsed(), protocol.Puts{Intent: protocol.Precompute, Items: slices.Repeat([]protocol.Item{{Label: []byte("label")}}, 160)}
 		_, err := protocol.Put.Call(ctx, c.Operator.Net, "old-a-1", &puts, time.Second)
 		c.must(err)
 		return c.Elapsed() - began
 	}
-	calm := rehearse()
-	// Syncs keep coming for 400 ms. Only the first of them are there before the rehearsal.
+	calm := precompute()
+	// Syncs keep coming for 400 ms. Only the first of them are there before the precomputation.
 	busy := c.Machine("old-a-1").Env()
 	for range 16 {
 		busy.Host.Go(func() {
@@ -124,7 +126,7 @@ func TestARehearsalGivesWayToSyncsButEnds(t *testing.T) {
 			}
 		})
 	}
-	if crowded := rehearse(); crowded < calm+300*time.Millisecond {
+	if crowded := precompute(); crowded < calm+300*time.Millisecond {
 		t.Errorf("it took %v with syncs queueing, and %v without", crowded, calm)
 	}
 }
