@@ -118,7 +118,7 @@ func (h *holdings) TopDepth() int { return kt.MaxTopDepth }
 func (h *holdings) HasLeft(v *follow.View, hash epoch.LabelHash, size kt.Size) (bool, error) {
 	var record present.Reader
 	err := record.Open(storeOf(v), hash, size)
-	return record.Buried() || v.SealedAt(size), err
+	return record.Tombstoned() || v.SealedAt(size), err
 }
 
 func (h *holdings) IsAbsent(v *follow.View, hash epoch.LabelHash, size kt.Size) bool {

@@ -85,7 +85,7 @@ func (f *ferry) drain(ctx context.Context, source string, scan protocol.Scan) er
 			return err
 		}
 		// A crash here leaves the labels frozen and copied. The next mover finds the copies equal.
-		if scan.MinSize, err = f.bury(ctx, source, page.Items, tombstone); err != nil || !page.More {
+		if scan.MinSize, err = f.writeTombstones(ctx, source, page.Items, tombstone); err != nil || !page.More {
 			return err
 		}
 	}
@@ -136,13 +136,13 @@ func checkInclusion(config *kt.Configuration, in *protocol.Inclusion, leaves []k
 	return config.VerifyHead(kt.SignedRoot{TreeHead: in.Head, Root: log.Root()})
 }
 
-// bury writes the items' tombstones, and returns the size of a head that shows them.
-func (f *ferry) bury(ctx context.Context, source string, items []protocol.Item, tombstone chain.Tombstone) (kt.Size, error) {
+// writeTombstones writes the items' tombstones, and returns the size of a head that shows them.
+func (f *ferry) writeTombstones(ctx context.Context, source string, items []protocol.Item, tombstone chain.Tombstone) (kt.Size, error) {
 	value := chain.Value{Kind: chain.KindTombstone, Tombstone: tombstone}.Encode()
 	for i := range items {
 		items[i].Value = value
 	}
-	results, err := f.put(ctx, source, protocol.Bury, items)
+	results, err := f.put(ctx, source, protocol.Tombstone, items)
 	if err != nil {
 		return 0, fmt.Errorf("tombstoning: %w", err)
 	}

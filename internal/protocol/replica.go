@@ -93,8 +93,8 @@ const (
 	Create Intent = iota
 	// Copy is a Create by a mover, whatever the state of the predecessor.
 	Copy
-	// Bury adds the tombstone in Value to a label below the fence.
-	Bury
+	// Tombstone adds the tombstone in Value to a label below the fence.
+	Tombstone
 	// Record writes the only version of a reserved label. If it exists already, it is compared.
 	Record
 	// Seal is the Record that seals the log.
@@ -103,7 +103,7 @@ const (
 	// chain.KindErased version. A sealed log refuses it: see Erasures. Value is unused.
 	Erase
 	// Precompute writes nothing. The label's holder evaluates the VRF for its next version, and keeps
-	// the result for a Copy or a Bury that is soon to come. Value is unused.
+	// the result for a Copy or a Tombstone that is soon to come. Value is unused.
 	Precompute
 )
 

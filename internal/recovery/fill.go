@@ -108,10 +108,10 @@ type filler struct {
 }
 
 type batch struct {
-	intent protocol.Intent
-	items  []protocol.Item
-	buried []bool // each item's label ends in a tombstone
-	bytes  int
+	intent     protocol.Intent
+	items      []protocol.Item
+	tombstoned []bool // each item's label ends in a tombstone
+	bytes      int
 }
 
 func (f *filler) run(ctx context.Context) error {
@@ -146,7 +146,7 @@ func (f *filler) take(ctx context.Context, v survivor, label []byte, record *sto
 	switch {
 	case v.Err() != nil: // a value that could not be read must not pass for an erased one
 	case value != nil:
-		f.add(ctx, &f.copies, protocol.Item{Label: bytes.Clone(label), Value: bytes.Clone(value)}, record.Buried())
+		f.add(ctx, &f.copies, protocol.Item{Label: bytes.Clone(label), Value: bytes.Clone(value)}, record.Tombstoned())
 	default:
 		f.mu.Lock()
 		defer f.mu.Unlock()
@@ -158,7 +158,7 @@ func (f *filler) take(ctx context.Context, v survivor, label []byte, record *sto
 // lastValue returns what to copy of a label, or nil if a move has left nothing to copy.
 func (f *filler) lastValue(v survivor, label []byte, record *store.Record) []byte {
 	last := kt.Version(record.Count() - 1)
-	if record.Buried() {
+	if record.Tombstoned() {
 		_, stored, _ := record.Value(last)
 		tombstone, _ := chain.ParseValue(stored)
 		if last == 0 || tombstone.Tombstone.Successor == f.Target.ID() {
@@ -177,8 +177,8 @@ func (r *Recovery) erased(s *source, v survivor, label []byte, entry kt.Position
 	return r.Erased(s.log.Name, label, entry, func() time.Time { return time.UnixMilli(int64(v.Log().Entry(entry).Timestamp)) })
 }
 
-func (f *filler) add(ctx context.Context, b *batch, item protocol.Item, buried bool) {
-	b.items, b.buried, b.bytes = append(b.items, item), append(b.buried, buried), b.bytes+len(item.Label)+len(item.Value)
+func (f *filler) add(ctx context.Context, b *batch, item protocol.Item, tombstoned bool) {
+	b.items, b.tombstoned, b.bytes = append(b.items, item), append(b.tombstoned, tombstoned), b.bytes+len(item.Label)+len(item.Value)
 	if len(b.items) == batchItems || b.bytes >= batchBytes {
 		f.send(ctx, b)
 	}
@@ -217,7 +217,7 @@ func (f *filler) count(b *batch, results *protocol.PutResults) error {
 			p.Copied, p.Erased = p.Copied+1, p.Erased+1
 		case saved:
 			p.Copied++
-		case b.buried[i]:
+		case b.tombstoned[i]:
 			p.Moved++
 		default:
 			p.Diverged++

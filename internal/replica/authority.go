@@ -40,7 +40,7 @@ func mayPut(caller layout.Identity, log *layout.Log, puts *protocol.Puts) bool {
 		return puts.Here && caller.Log == log.Name
 	case layout.Mover:
 		from, to := caller.Log == log.Name, caller.Log == log.Predecessor
-		return puts.Intent == protocol.Copy && to || puts.Intent == protocol.Bury && from || puts.Intent == protocol.Precompute && (from || to)
+		return puts.Intent == protocol.Copy && to || puts.Intent == protocol.Tombstone && from || puts.Intent == protocol.Precompute && (from || to)
 	case layout.Registrar:
 		return puts.Intent == protocol.Record
 	default:

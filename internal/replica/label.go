@@ -24,7 +24,7 @@ func hasLeft(v *follow.View, bits epoch.Bits, hash epoch.LabelHash, size kt.Size
 		return false, err
 	}
 	defer record.Release()
-	return record.Buried() || v.SealedAt(size), v.Store.Err()
+	return record.Tombstoned() || v.SealedAt(size), v.Store.Err()
 }
 
 func checkLabel(label []byte, reserved bool) error {

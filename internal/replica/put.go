@@ -60,7 +60,7 @@ func checkItem(intent protocol.Intent, item *protocol.Item) error {
 		return query.CheckValue(item.Value, chain.KindUser)
 	case protocol.Copy:
 		return query.CheckValue(item.Value, chain.KindUser, chain.KindErased)
-	case protocol.Bury:
+	case protocol.Tombstone:
 		return query.CheckValue(item.Value, chain.KindTombstone)
 	case protocol.Erase, protocol.Precompute:
 		return nil
@@ -117,8 +117,8 @@ type put struct {
 
 func (p put) rule(s *standing) *write.Draft {
 	switch p.intent {
-	case protocol.Bury:
-		return p.bury(s)
+	case protocol.Tombstone:
+		return p.tombstone(s)
 	case protocol.Erase:
 		return p.erase(s)
 	default:
@@ -150,7 +150,7 @@ func (p put) create(s *standing) *write.Draft {
 func (p put) compare(s *standing) *write.Draft {
 	opening, value, _ := s.Value(0)
 	switch {
-	case s.Count() == 1 && s.Buried(): // it never had a value in this log
+	case s.Count() == 1 && s.Tombstoned(): // it never had a value in this log
 		return p.end(s, protocol.Refused)
 	case !bytes.Equal(value, p.value):
 		return p.end(s, protocol.Differs)
@@ -163,9 +163,9 @@ func (p put) compare(s *standing) *write.Draft {
 	return p.end(s, protocol.Saved)
 }
 
-func (p put) bury(s *standing) *write.Draft {
+func (p put) tombstone(s *standing) *write.Draft {
 	switch {
-	case s.Buried():
+	case s.Tombstoned():
 		return p.end(s, protocol.Saved)
 	case !s.frozen || s.Count() == 0:
 		return p.end(s, protocol.Refused)
@@ -182,7 +182,7 @@ func (p put) erase(s *standing) *write.Draft {
 	last := kt.Version(s.Count() - 1)
 	marker := chain.Value{Kind: chain.KindErased}.Encode()
 	_, value, _ := s.Value(last)
-	closed := s.Buried() || bytes.Equal(value, marker)
+	closed := s.Tombstoned() || bytes.Equal(value, marker)
 	switch {
 	case closed && (last == 0 || !s.opens(last-1)):
 		return p.end(s, protocol.Saved)

@@ -96,7 +96,7 @@ func (u *update) rule(s *standing) *write.Draft {
 		u.own = opening == u.values[0].Opening
 	case count < u.next:
 		u.err = api.Errorf(api.Invalid, "the label has no such greatest version at size %d", s.head.Size())
-	case s.Buried() || s.head.Final:
+	case s.Tombstoned() || s.head.Final:
 		u.err = api.Errorf(api.Moved, "that label lives in the next log")
 	default:
 		return s.add(u.values)

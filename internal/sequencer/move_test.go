@@ -36,7 +36,7 @@ func (c *cluster) sweep(labels protocol.Writes) {
 	head := c.head()
 	var tombstones protocol.Writes
 	for _, w := range labels {
-		if bits.Rank(w.Hash) < head.Marks.Fenced && !c.ahead().labels[w.Hash].buried {
+		if bits.Rank(w.Hash) < head.Marks.Fenced && !c.ahead().labels[w.Hash].tombstoned {
 			w.Kind, w.Checked = epoch.Tombstone, head.Size()
 			tombstones = append(tombstones, w)
 		}

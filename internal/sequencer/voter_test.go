@@ -31,8 +31,8 @@ type store struct {
 }
 
 type label struct {
-	writes int
-	buried bool
+	writes     int
+	tombstoned bool
 }
 
 func newStore(g sequencer.Genesis) store {

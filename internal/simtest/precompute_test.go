@@ -40,7 +40,7 @@ func TestLabelsAreMovedByTheCellsThatPrecomputedThem(t *testing.T) {
 		switch w := (work{to.Log, c.Layout.Log(to.Log).CellOf(to.Name).Name, string(item.Label)}); intent {
 		case protocol.Precompute:
 			precomputed[w] = true
-		case protocol.Copy, protocol.Bury:
+		case protocol.Copy, protocol.Tombstone:
 			if writes++; !precomputed[w] {
 				c.fail("%v was not precomputed", w)
 			}

@@ -49,7 +49,7 @@ func TestEachRoleMakesOnlyItsOwnWrites(t *testing.T) {
 		from, to string
 		may      []protocol.Intent
 	}{
-		{"old-mover-1", "old-a-1", []protocol.Intent{protocol.Bury, protocol.Precompute}},
+		{"old-mover-1", "old-a-1", []protocol.Intent{protocol.Tombstone, protocol.Precompute}},
 		{"old-mover-1", "new-a-1", []protocol.Intent{protocol.Copy, protocol.Precompute}},
 		{"registrar", "new-a-1", []protocol.Intent{protocol.Record}},
 		{"old-a-1", "new-a-1", nil},

@@ -43,7 +43,7 @@ func (m *model) growWithoutErasing(epochs, writes int) *model {
 		for goal := 1 + m.rand.IntN(writes); len(chosen) < goal; {
 			l := m.pickLabel()
 			switch {
-			case l.buried, slices.ContainsFunc(chosen, func(w epoch.Write) bool { return w.Hash == l.hash }):
+			case l.tombstoned, slices.ContainsFunc(chosen, func(w epoch.Write) bool { return w.Hash == l.hash }):
 			case !chain.IsReserved(l.label) && l != m.labels[0] && m.rand.IntN(20) == 0:
 				chosen = append(chosen, m.write(l, epoch.Tombstone, 1))
 			case !chain.IsReserved(l.label):

@@ -20,7 +20,7 @@ func (m *model) seal() (hashes []epoch.LabelHash) {
 	m.epochs[last].Final, m.heads[last].Final = true, true
 	for i := 0; i < len(m.labels); i += 2 {
 		l := m.labels[i]
-		if hashes = append(hashes, l.hash); l.buried {
+		if hashes = append(hashes, l.hash); l.tombstoned {
 			l.erased, l.erasedAt = kt.Version(len(l.versions)-1), last
 		}
 	}

@@ -37,13 +37,13 @@ type stampedLeaf struct {
 }
 
 type modelLabel struct {
-	label    []byte
-	hash     epoch.LabelHash
-	versions []modelVersion
-	steps    map[kt.Version]kt.Step
-	erased   kt.Version
-	erasedAt kt.Position
-	buried   bool
+	label      []byte
+	hash       epoch.LabelHash
+	versions   []modelVersion
+	steps      map[kt.Version]kt.Step
+	erased     kt.Version
+	erasedAt   kt.Position
+	tombstoned bool
 }
 
 type modelVersion struct {
@@ -114,7 +114,7 @@ func (m *model) write(l *modelLabel, kind epoch.Kind, versions int) epoch.Write 
 		value := epoch.OpenedValue{Opening: kt.Opening(m.bytes(16)), Value: m.bytes(16 + m.rand.IntN(40))}
 		leaf := kt.Leaf{Key: m.step(l, v).Key, Commitment: kt.Commit(value.Opening, l.label, v, value.Value)}
 		w.Leaves, w.Values, stepped = append(w.Leaves, leaf), append(w.Values, value), kt.AppendLadder(stepped, v)
-		l.versions, l.buried = append(l.versions, modelVersion{stampedLeaf{leaf, now}, value}), kind == epoch.Tombstone
+		l.versions, l.tombstoned = append(l.versions, modelVersion{stampedLeaf{leaf, now}, value}), kind == epoch.Tombstone
 		m.leaves = append(m.leaves, stampedLeaf{leaf, now})
 	}
 	slices.Sort(stepped)
@@ -141,7 +141,7 @@ func (m *model) grow(epochs, writes int) *model {
 				if len(l.versions) == 0 {
 					chosen = append(chosen, m.write(l, epoch.Reserved, 1))
 				}
-			case l.buried:
+			case l.tombstoned:
 				if roll < 4 {
 					chosen = append(chosen, m.write(l, epoch.Erase, 0))
 				}
@@ -232,8 +232,8 @@ func (l *modelLabel) countAt(size kt.Size) (count int) {
 	return count
 }
 
-func (l *modelLabel) buriedAt(size kt.Size) bool {
-	return l.buried && l.countAt(size) == len(l.versions)
+func (l *modelLabel) tombstonedAt(size kt.Size) bool {
+	return l.tombstoned && l.countAt(size) == len(l.versions)
 }
 
 // compare checks a store's answers against the model's, at its last head and some before.
@@ -317,7 +317,7 @@ func (m *model) compareLabels(t testing.TB, s *Store, p epoch.Partition, size kt
 		if census.Versions += uint64(l.countAt(size)); l.countAt(size) == 0 || chain.IsReserved(l.label) {
 			continue
 		}
-		if census.Labels++; !l.buriedAt(size) {
+		if census.Labels++; !l.tombstonedAt(size) {
 			census.Live++
 			if rank := m.bits.Rank(l.hash); from <= rank && rank < to {
 				live = append(live, l)
@@ -359,7 +359,7 @@ func (l *modelLabel) compare(t testing.TB, s *Store, size kt.Size) error {
 		return err
 	}
 	defer r.Release()
-	right := r.Count() == l.countAt(size) && r.Buried() == l.buriedAt(size)
+	right := r.Count() == l.countAt(size) && r.Tombstoned() == l.tombstonedAt(size)
 	for v := range kt.Version(min(r.Count(), len(l.versions))) {
 		want := l.versions[v]
 		opening, value, opened := r.Value(v)

@@ -40,8 +40,8 @@ func (r *Record) Release() {
 // Count returns how many versions exist.
 func (r *Record) Count() int { return r.record.Count() }
 
-// Buried reports whether the last version is a tombstone.
-func (r *Record) Buried() bool { return r.record.Buried() }
+// Tombstoned reports whether the last version is a tombstone.
+func (r *Record) Tombstoned() bool { return r.record.Tombstoned() }
 
 func (r *Record) read(reader func()) {
 	if r.store != nil {

@@ -19,7 +19,7 @@ import (
 //
 //	past:        a piece and a checksum for each version but the last, then a table of how far
 //	             before the table each of them starts
-//	front:       label length (1), label, versions, twice those erased plus one if buried,
+//	front:       label length (1), label, versions, twice those erased plus one if tombstoned,
 //	             a length and a piece for each rung of the last version's ladder,
 //	             the offset of the past's table if there is one, checksum
 //	index entry: label hash, offset of its front, checksum
@@ -68,9 +68,9 @@ func pastTag(hash *epoch.LabelHash, v kt.Version) checked.Tag {
 
 // summary is what a label's writes change, other than by adding pieces.
 type summary struct {
-	count  kt.Version // of its versions
-	erased kt.Version // the versions below it have no value
-	buried bool
+	count      kt.Version // of its versions
+	erased     kt.Version // the versions below it have no value
+	tombstoned bool
 	// withheld is like erased, for an erasure after the seal. The final head has fixed the digest,
 	// so neither that nor a base has it: a base just lacks the values.
 	withheld kt.Version
@@ -78,7 +78,7 @@ type summary struct {
 
 func (s summary) appendTo(out []byte) []byte {
 	state := uint64(s.erased) << 1
-	if s.buried {
+	if s.tombstoned {
 		state++
 	}
 	return binary.AppendUvarint(binary.AppendUvarint(out, uint64(s.count)), state)
@@ -86,7 +86,7 @@ func (s summary) appendTo(out []byte) []byte {
 
 func (c *cursor) summary() summary {
 	count, state := c.number(), c.number()
-	return summary{count: kt.Version(count), erased: kt.Version(state >> 1), buried: state%2 == 1}
+	return summary{count: kt.Version(count), erased: kt.Version(state >> 1), tombstoned: state%2 == 1}
 }
 
 // hasPast reports whether the label has versions from the given one on, other than its last.

@@ -9,7 +9,7 @@ import (
 // then its index.
 //
 //	record:      header, the end of each piece (5 bytes), versions in order, steps in order
-//	header:      label length (1), versions (4), erased (4), buried (1), steps (4), label, checksum
+//	header:      label length (1), versions (4), erased (4), tombstoned (1), steps (4), label, checksum
 //	version:     position (4), committed (1), commitment if so, opening and value unless erased, checksum
 //	step:        version (4), search key, proof, checksum
 //	index entry: label hash, offset of its record (8), checksum
@@ -31,7 +31,7 @@ func (s *stored) loadOutdated(b *layer, i int) {
 	rest := cursor(checked.Cut(b.fronts, at, len(b.fronts)))
 	size := outdatedHeaderSize + int(checked.Cut(rest, 0, 1)[0]) + checked.Overhead
 	header := checked.Open(rest.take(size), frontTag(hash)+checked.Tag(summaryFact))
-	s.summary = summary{count: kt.Version(le.Uint32(header[1:])), erased: kt.Version(le.Uint32(header[5:])), buried: header[9] == 1}
+	s.summary = summary{count: kt.Version(le.Uint32(header[1:])), erased: kt.Version(le.Uint32(header[5:])), tombstoned: header[9] == 1}
 	o := &outdatedRecord{tag: frontTag(hash), versions: int(s.count), steps: int(le.Uint32(header[10:]))}
 	o.ends = rest.take((o.versions + o.steps) * offsetSize)
 	o.pieces, s.label, s.outdated = rest, header[outdatedHeaderSize:], o

@@ -79,7 +79,7 @@ func (r *Record) extend(s summary, label []byte, first kt.Version) {
 func (r *Record) rewind(size kt.Size) {
 	later := func(v int) bool { return r.Position(kt.Version(v)).Size() > size }
 	if r.count > 0 && later(int(r.count)-1) {
-		r.count, r.buried = kt.Version(sort.Search(int(r.count)-1, later)), false
+		r.count, r.tombstoned = kt.Version(sort.Search(int(r.count)-1, later)), false
 	}
 }
 
@@ -114,8 +114,8 @@ func (r *Record) Label() []byte { return r.label }
 // Count returns the number of versions.
 func (r *Record) Count() int { return int(r.count) }
 
-// Buried reports whether the last version is a tombstone.
-func (r *Record) Buried() bool { return r.buried }
+// Tombstoned reports whether the last version is a tombstone.
+func (r *Record) Tombstoned() bool { return r.tombstoned }
 
 // Position returns the entry that added an existing version.
 func (r *Record) Position(v kt.Version) kt.Position {

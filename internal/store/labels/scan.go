@@ -137,7 +137,7 @@ func (t *Table) loadLabel(r *Record, l label) {
 func (t *Table) ScanLive(from, to epoch.Rank, size kt.Size, visit func(label, lastValue []byte) bool) {
 	var r Record
 	t.Scan(&r, from, to, size, func(*epoch.LabelHash) bool {
-		if r.buried || chain.IsReserved(r.label) {
+		if r.tombstoned || chain.IsReserved(r.label) {
 			return true
 		}
 		_, value, _ := r.Value(r.count - 1)
@@ -198,7 +198,7 @@ func (r *Record) recommit(v kt.Version) kt.Hash {
 	p := r.find(v, commitmentPart|valuePart)
 	commitment := p.commitment(r.label, v)
 	opening, value, ok := r.Value(v)
-	withheld := !ok && r.buried && v < r.count-1
+	withheld := !ok && r.tombstoned && v < r.count-1
 	if v >= r.erased && !withheld && p.has(commitmentPart) {
 		checked.Require(ok && commitment == kt.Commit(opening, r.label, v, value), "a value does not match its commitment")
 	}

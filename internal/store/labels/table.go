@@ -183,7 +183,7 @@ func (t *Table) addSteps(r *Record, after summary, w *epoch.Write, tally *Tally)
 func (r *Record) after(w *epoch.Write) (s summary, ok bool) {
 	s, ok = r.summary, w.Kind == epoch.Erase && w.First <= r.count
 	if len(w.Values) > 0 {
-		s.count, s.buried = w.First+kt.Version(len(w.Values)), w.Kind == epoch.Tombstone
+		s.count, s.tombstoned = w.First+kt.Version(len(w.Values)), w.Kind == epoch.Tombstone
 		ok = w.First == r.count && s.count > r.count
 	}
 	if w.Kind == epoch.Erase {

@@ -48,7 +48,7 @@ func (t *Tally) addStep(hash *epoch.LabelHash, s *kt.Step) {
 
 func (s summary) appendFact(out []byte) []byte {
 	out = le.AppendUint32(le.AppendUint32(out, uint32(s.count)), uint32(s.erased))
-	if s.buried {
+	if s.tombstoned {
 		return append(out, 1)
 	}
 	return append(out, 0)
@@ -66,10 +66,10 @@ func (t *Tally) replace(hash *epoch.LabelHash, label []byte, before, after summa
 	}
 	if before.count == 0 {
 		t.Census.Labels++
-	} else if !before.buried {
+	} else if !before.tombstoned {
 		t.Census.Live--
 	}
-	if !after.buried {
+	if !after.tombstoned {
 		t.Census.Live++
 	}
 }

@@ -11,7 +11,7 @@ import (
 func (t *Table) Withhold(hash epoch.LabelHash) (tombstone kt.Version, dropped bool) {
 	var r Record
 	t.load(&r, &hash)
-	if !r.buried {
+	if !r.tombstoned {
 		return 0, false
 	}
 	tombstone = r.count - 1

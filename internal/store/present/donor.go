@@ -145,7 +145,7 @@ func copyNamed(s *store.Store, bits epoch.Bits, shard epoch.Partition, q *shards
 
 // copyOf makes r share memory with a replica's record that has a version.
 func (r *Record) copyOf(stored *store.Record) {
-	r.count, r.buried = kt.Version(stored.Count()), stored.Buried()
+	r.count, r.tombstoned = kt.Version(stored.Count()), stored.Tombstoned()
 	r.opening, r.value, _ = stored.Value(r.count - 1)
 	r.layOutRungs()
 	for i := range r.rungs {

@@ -12,11 +12,11 @@ import (
 // Record is what a search for a label's greatest version needs of it: the last value, and the ladder.
 // Its zero value has no versions. It can tell only of the versions on that ladder.
 type Record struct {
-	count   kt.Version
-	buried  bool
-	opening kt.Opening
-	value   []byte // empty if it was erased
-	rungs   []rung
+	count      kt.Version
+	tombstoned bool
+	opening    kt.Opening
+	value      []byte // empty if it was erased
+	rungs      []rung
 }
 
 // rung is one version of the ladder. Its position and commitment are not here, since its leaf has them.
@@ -29,7 +29,7 @@ type rung struct {
 func (r *Record) Code(c *wire.Codec) {
 	wire.Uint(c, &r.count)
 	c.Require(r.count > 0)
-	c.Bool(&r.buried)
+	c.Bool(&r.tombstoned)
 	c.Fixed(r.opening[:])
 	c.Bytes(&r.value)
 	if c.Reading() {
@@ -72,7 +72,7 @@ func (g *rung) setStep(s *kt.Step) {
 // the ladders of all the versions between, so the one before and the write have all that it needs.
 func (r *Record) follow(before *Record, w *epoch.Write) {
 	last := &w.Values[len(w.Values)-1]
-	r.count, r.buried, r.opening, r.value = w.First+kt.Version(len(w.Values)), w.Kind == epoch.Tombstone, last.Opening, last.Value
+	r.count, r.tombstoned, r.opening, r.value = w.First+kt.Version(len(w.Values)), w.Kind == epoch.Tombstone, last.Opening, last.Value
 	r.layOutRungs()
 	for i := range r.rungs {
 		rung := &r.rungs[i]
@@ -89,8 +89,8 @@ func (r *Record) follow(before *Record, w *epoch.Write) {
 // Count returns how many versions exist.
 func (r *Record) Count() int { return int(r.count) }
 
-// Buried reports whether the last version is a tombstone.
-func (r *Record) Buried() bool { return r.buried }
+// Tombstoned reports whether the last version is a tombstone.
+func (r *Record) Tombstoned() bool { return r.tombstoned }
 
 // Value opens the last version. It reports false for any other, and if the value was erased.
 func (r *Record) Value(v kt.Version) (opening kt.Opening, value []byte, ok bool) {
