@@ -58,7 +58,7 @@ type Gateway struct {
 	connections *connections
 	metrics     *metrics
 	server      *fasthttp.Server
-	pipes       *rpc.Desk
+	pipes       *rpc.Dispatcher
 	ctx         context.Context // of the backend's calls
 	drained     context.Context // ends when the pipes have nothing left to answer
 	endPipes    context.CancelFunc

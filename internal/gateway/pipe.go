@@ -22,7 +22,7 @@ const (
 // acceptPipes lets a caller choose, in the TLS handshake, to have many searches in progress on
 // one connection. Each is admitted, authenticated and charged as if it had come alone.
 func (g *Gateway) acceptPipes() {
-	g.pipes = &rpc.Desk{Linger: pipeLinger, Limits: &rpc.Limits{
+	g.pipes = &rpc.Dispatcher{Linger: pipeLinger, Limits: &rpc.Limits{
 		Unsent: pipeUnsent, AllUnsent: g.allUnsent(), Request: api.MaxPipedRequest, Write: transferLimit, Idle: idleLimit,
 	}}
 	g.drained, g.endPipes = context.WithCancel(context.Background())

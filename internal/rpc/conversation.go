@@ -14,9 +14,9 @@ import (
 // conversation is the server's end of one connection.
 type conversation struct {
 	*stream
-	desk  *Desk
-	clerk Clerk
-	ctx   context.Context
+	dispatcher *Dispatcher
+	clerk      Clerk
+	ctx        context.Context
 	// One method's answers are of like lengths. In a wider pool, every buffer would grow to the longest.
 	answers sync.Pool
 
@@ -24,8 +24,8 @@ type conversation struct {
 	inFlight atomic.Int64
 	unread   atomic.Bool                    // more requests came with the last, so its answer should wait for theirs
 	refusal  atomic.Pointer[encodedRefusal] // the last
-	answered atomic.Bool                    // since the last beat
-	quiet    time.Duration                  // the beats since the caller was last heard
+	answered atomic.Bool                    // since the last heartbeat
+	quiet    time.Duration                  // the heartbeats since the caller was last heard
 }
 
 type job struct {
@@ -46,16 +46,16 @@ func (c *conversation) reassure() {
 	if answered := c.answered.Swap(false); !answered && (heard || c.inFlight.Load() > 0) {
 		c.send(frame{kind: kindHeartbeat}, 0)
 	}
-	if c.quiet += beat; heard {
+	if c.quiet += heartbeat; heard {
 		c.quiet = 0
-	} else if c.quiet > c.desk.limits().Idle {
+	} else if c.quiet > c.dispatcher.limits().Idle {
 		c.close(errIdle)
 	}
 }
 
 func (c *conversation) receive() error {
 	for {
-		f, err := readFrame(c.in, c.desk.limits().Request)
+		f, err := readFrame(c.in, c.dispatcher.limits().Request)
 		if err != nil || f.kind != kindRequest {
 			return errors.Join(errFrame, err)
 		}
@@ -70,25 +70,25 @@ func (c *conversation) receive() error {
 
 // room returns the bytes that may wait for the caller. Refusals need no admission, so only this bounds them.
 func (c *conversation) room() int64 {
-	limits := c.desk.limits()
-	if !c.admitted || c.desk.Unsent() > limits.AllUnsent {
+	limits := c.dispatcher.limits()
+	if !c.admitted || c.dispatcher.Unsent() > limits.AllUnsent {
 		return limits.Unsent / scantShare
 	}
 	return limits.Unsent
 }
 
 func (c *conversation) dispatch(f frame) error {
-	c.desk.inFlight.Add(1)
+	c.dispatcher.inFlight.Add(1)
 	inFlight := c.inFlight.Add(1)
 	c.unread.Store(c.in.Buffered() > 0)
 	switch work, err := c.admit(f, inFlight); {
 	case err == nil:
 		c.admitted = true
-		c.desk.assign(job{c, f.call, work})
+		c.dispatcher.assign(job{c, f.call, work})
 	case errors.As(err, new(*api.Error)):
 		c.answer(f.call, nil, err)
 	default:
-		c.desk.inFlight.Add(-1)
+		c.dispatcher.inFlight.Add(-1)
 		return err
 	}
 	return nil
@@ -98,7 +98,7 @@ func (c *conversation) admit(f frame, inFlight int64) (Work, error) {
 	switch {
 	case inFlight > maxInFlight:
 		return nil, errCrowded
-	case c.desk.draining.Load():
+	case c.dispatcher.draining.Load():
 		return nil, errStopping
 	}
 	return c.clerk(f.payload)
@@ -121,7 +121,7 @@ func (c *conversation) answer(call uint32, answer []byte, err error) {
 	if err == nil && len(answer) > MaxFrame {
 		err = api.Errorf(api.TooLarge, "an answer exceeds %d bytes", MaxFrame)
 	}
-	f, hold := frame{kind: kindAnswer, call: call, payload: answer}, c.desk.Linger
+	f, hold := frame{kind: kindAnswer, call: call, payload: answer}, c.dispatcher.Linger
 	if err != nil {
 		f.kind, f.payload = kindRefusal, c.encode(api.AsError(err))
 	}
@@ -130,7 +130,7 @@ func (c *conversation) answer(call uint32, answer []byte, err error) {
 	}
 	c.send(f, hold)
 	c.answered.Store(true)
-	c.desk.inFlight.Add(-1)
+	c.dispatcher.inFlight.Add(-1)
 }
 
 type encodedRefusal struct {

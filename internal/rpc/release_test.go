@@ -23,7 +23,7 @@ func (b *longerBlob) Code(c *wire.Codec) {
 
 func TestAFieldFromALaterReleaseIsPassedOver(t *testing.T) {
 	r := newRig(t)
-	c := r.client(r.enrol(mateID))
+	c := r.client(r.enrol(peerID))
 	got, err := Method[longerBlob, longerBlob](echo).Call(t.Context(), c, "server", &longerBlob{blob("hello"), 7}, patience)
 	if err != nil || string(got.blob) != "hello" || got.hint != 0 {
 		t.Errorf("a later caller got %v and %v", got, err)
@@ -42,7 +42,7 @@ func TestAFieldFromALaterReleaseIsPassedOver(t *testing.T) {
 
 func TestAnUnknownCallIsToldFromOneThatFailed(t *testing.T) {
 	r := newRig(t)
-	c, added := r.client(r.enrol(mateID)), Method[None, None]{Name: "echo-2", Callers: []layout.Role{layout.Replica}}
+	c, added := r.client(r.enrol(peerID)), Method[None, None]{Name: "echo-2", Callers: []layout.Role{layout.Replica}}
 	_, err := added.Call(t.Context(), c, "server", &None{}, patience)
 	if refusal := api.AsError(err); !added.Unknown(err) || refusal.Code != api.Unavailable || refusal.Message != "this node does not answer echo-2" {
 		t.Errorf("an unknown call gave %v, and later releases rely on those very words", err)

@@ -29,7 +29,7 @@ var (
 	hold = Method[blob, None]{Name: "hold", Callers: []layout.Role{layout.Replica}}
 
 	serverID = layout.Identity{Name: "server", Role: layout.Replica, Log: "old"}
-	mateID   = layout.Identity{Name: "mate", Role: layout.Replica, Log: "old"}
+	peerID   = layout.Identity{Name: "peer", Role: layout.Replica, Log: "old"}
 )
 
 const patience = time.Minute
@@ -131,7 +131,7 @@ func (r *rig) startHold(c *Client) <-chan error {
 
 func TestConcurrentCallsGetTheirOwnAnswers(t *testing.T) {
 	r := newRig(t)
-	c := r.client(r.enrol(mateID))
+	c := r.client(r.enrol(peerID))
 	var callers sync.WaitGroup
 	for caller := range 16 {
 		callers.Go(func() {
@@ -150,7 +150,7 @@ func TestConcurrentCallsGetTheirOwnAnswers(t *testing.T) {
 
 func TestRefusalArrivesWhole(t *testing.T) {
 	r := newRig(t)
-	got := api.AsError(r.echo(r.client(r.enrol(mateID)), "refuse"))
+	got := api.AsError(r.echo(r.client(r.enrol(peerID)), "refuse"))
 	if want := (api.Error{Code: api.NotLeader, Leader: "other", RetryAfter: time.Second}); *got != want {
 		t.Errorf("got %+v", got)
 	}
@@ -165,7 +165,7 @@ func TestWhoMayCall(t *testing.T) {
 		"an operator":       {r.credentials(r.authority, layout.Identity{Name: "operator", Role: layout.Operator}), ""},
 		"another role":      {r.enrol(layout.Identity{Name: "mover", Role: layout.Mover, Log: "old"}), api.Forbidden},
 		"another log":       {r.enrol(layout.Identity{Name: "far", Role: layout.Replica, Log: "new"}), api.Forbidden},
-		"a removed node":    {r.credentials(r.authority, mateID), api.Unavailable},
+		"a removed node":    {r.credentials(r.authority, peerID), api.Unavailable},
 		"another authority": {r.credentials(newAuthority(t, 2), serverID), api.Unavailable},
 	} {
 		if err := r.echo(r.client(test.credentials), "hello"); (test.want != "" || err != nil) && !api.Is(err, test.want) {
@@ -176,14 +176,14 @@ func TestWhoMayCall(t *testing.T) {
 
 func TestOneNodeCannotAnswerForAnother(t *testing.T) {
 	r := newRig(t)
-	if _, err := echo.Call(t.Context(), r.client(r.enrol(mateID)), "other", new(blob), patience); err == nil {
+	if _, err := echo.Call(t.Context(), r.client(r.enrol(peerID)), "other", new(blob), patience); err == nil {
 		t.Error("the node at that address passed for another")
 	}
 }
 
 func TestDeadPeerFailsCallsAndIsFoundAgain(t *testing.T) {
 	r := newRig(t)
-	c := r.client(r.enrol(mateID))
+	c := r.client(r.enrol(peerID))
 	pending := r.startHold(c)
 	r.stop()
 	if err := <-pending; err == nil {
@@ -214,7 +214,7 @@ func (c deafConn) Read(p []byte) (int, error) {
 
 func TestSilenceIsToldFromSlowness(t *testing.T) {
 	r := newRig(t)
-	patient, cut, deaf := r.client(r.enrol(mateID)), r.client(r.enrol(mateID)), new(atomic.Bool)
+	patient, cut, deaf := r.client(r.enrol(peerID)), r.client(r.enrol(peerID)), new(atomic.Bool)
 	cut.Dial = func(_ context.Context, network, address string) (net.Conn, error) {
 		conn, err := net.Dial(network, address)
 		return deafConn{conn, deaf}, err
@@ -235,7 +235,7 @@ func TestSilenceIsToldFromSlowness(t *testing.T) {
 
 func TestDrainAnswersCallsInProgress(t *testing.T) {
 	r := newRig(t)
-	c := r.client(r.enrol(mateID))
+	c := r.client(r.enrol(peerID))
 	pending := r.startHold(c)
 	go func() {
 		r.server.Drain(t.Context())
@@ -258,12 +258,12 @@ func FuzzFrame(f *testing.F) {
 	})
 }
 
-// BenchmarkCall reports both ends' time for a call the size of a read from a cell-mate.
+// BenchmarkCall reports both ends' time for a call the size of a read from a peer.
 func BenchmarkCall(b *testing.B) {
 	for _, callers := range []int{1, 64} {
 		b.Run(fmt.Sprint(callers, "-callers"), func(b *testing.B) {
 			r := newRig(b)
-			c, request := r.client(r.enrol(mateID)), make(blob, 1000)
+			c, request := r.client(r.enrol(peerID)), make(blob, 1000)
 			b.ReportAllocs()
 			host.Each(host.OS{}, b.N, callers, func(int) error {
 				if _, err := echo.Call(b.Context(), c, "server", &request, patience); err != nil {
@@ -277,7 +277,7 @@ func BenchmarkCall(b *testing.B) {
 
 func TestAnotherConnectionOpensOnlyWhileTheOthersAreBusy(t *testing.T) {
 	r, dials := newRig(t), new(atomic.Int64)
-	c := r.client(r.enrol(mateID))
+	c := r.client(r.enrol(peerID))
 	c.Connections = 2
 	c.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
 		dials.Add(1)

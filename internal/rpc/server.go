@@ -21,7 +21,7 @@ type Server struct {
 	Node   func(name string) *layout.Node
 	Logger *slog.Logger
 
-	desk Desk
+	dispatcher Dispatcher
 }
 
 // Serve answers calls until ctx ends, then closes the listener and every connection.
@@ -43,13 +43,13 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) {
 }
 
 // Drain refuses new calls, and waits until the others are answered or ctx ends.
-func (s *Server) Drain(ctx context.Context) { s.desk.Drain(ctx) }
+func (s *Server) Drain(ctx context.Context) { s.dispatcher.Drain(ctx) }
 
 func (s *Server) converse(ctx context.Context, raw net.Conn) error {
 	config := s.Credentials().Accepting()
 	config.NextProtos = []string{protocolName}
 	conn := tlsconn.Server(raw, config)
-	return s.desk.Converse(ctx, conn, func(method string) (Clerk, error) {
+	return s.dispatcher.Converse(ctx, conn, func(method string) (Clerk, error) {
 		caller, err := pki.Identify(conn.ConnectionState().PeerCertificates[0])
 		return s.clerk(caller, method), err
 	})

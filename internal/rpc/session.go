@@ -32,10 +32,10 @@ type session struct {
 // run delivers answers until the connection fails, then fails the calls that remain.
 func (s *session) run() error {
 	silence := 0
-	go s.everyBeat(func() {
+	go s.everyHeartbeat(func() {
 		if silence++; s.heard.Swap(false) || s.owed.Load() == 0 {
 			silence = 0
-		} else if silence >= silentBeats {
+		} else if silence >= silentHeartbeats {
 			s.close(errSilent)
 		}
 	})

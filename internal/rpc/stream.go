@@ -15,11 +15,11 @@ const (
 	// Each release must speak that of the one before, within the rules in docs/upgrading.md.
 	// The framing is also that of api.PipelineProtocol, which programs outside the cluster speak.
 	protocolName = "keyferry-rpc/3"
-	// A server that owes an answer sends something in every beat. A client that is owed one and
-	// hears nothing for silentBeats gives the server up. Both count ticks rather than read a
+	// A server that owes an answer sends something in every heartbeat. A client that is owed one and
+	// hears nothing for silentHeartbeats gives the server up. Both count ticks rather than read a
 	// clock, so a process that was itself paused does not blame its peer.
-	beat        = 250 * time.Millisecond
-	silentBeats = 8
+	heartbeat        = 250 * time.Millisecond
+	silentHeartbeats = 8
 
 	keptBuffer = 1 << 20
 )
@@ -162,12 +162,12 @@ func (s *stream) take(last bool) (batch *[]byte) {
 	return batch
 }
 
-var firstBeat = time.Now()
+var firstHeartbeat = time.Now()
 
-// everyBeat calls tick until the stream closes. All streams keep the same beat, so that an idle
+// everyHeartbeat calls tick until the stream closes. All streams keep the same heartbeat, so that an idle
 // process wakes once for them all.
-func (s *stream) everyBeat(tick func()) {
-	next := func() time.Duration { return beat - time.Since(firstBeat)%beat }
+func (s *stream) everyHeartbeat(tick func()) {
+	next := func() time.Duration { return heartbeat - time.Since(firstHeartbeat)%heartbeat }
 	ticker := time.NewTimer(next())
 	defer ticker.Stop()
 	for {

@@ -15,7 +15,7 @@ import (
 const (
 	maxMethodName = 255
 	maxInFlight   = 1 << 15 // calls on one connection
-	// maxIdleWorkers bounds the goroutines that a desk keeps for the sake of their grown stacks.
+	// maxIdleWorkers bounds the goroutines that a dispatcher keeps for the sake of their grown stacks.
 	maxIdleWorkers = 256
 	scantShare     = 64 // see Limits
 )
@@ -27,12 +27,12 @@ type Clerk func(request []byte) (Work, error)
 // Work answers a call by appending to out, of which it keeps nothing.
 type Work func(ctx context.Context, out []byte) ([]byte, error)
 
-// Desk is the server's end of any number of connections. It works on their calls side by side,
+// Dispatcher is the server's end of any number of connections. It works on their calls side by side,
 // and answers each when it is ready. Its zero value suits callers that are trusted.
-type Desk struct {
+type Dispatcher struct {
 	// Linger is how long an answer may wait for the others in progress on its connection.
 	Linger time.Duration
-	// Limits, if set, makes the desk fit for strangers.
+	// Limits, if set, makes the dispatcher fit for strangers.
 	Limits *Limits
 
 	prepare  sync.Once
@@ -46,7 +46,7 @@ type Desk struct {
 // Limits bounds what one connection may take.
 type Limits struct {
 	// Unsent is the bytes of waiting answers past which no more requests are read. A connection gets
-	// only a scantShare of that until a call is admitted, and while over AllUnsent wait on the whole desk.
+	// only a scantShare of that until a call is admitted, and while over AllUnsent wait on the whole dispatcher.
 	Unsent, AllUnsent int64
 	// Past any of these, the connection is closed.
 	Request uint32        // bytes
@@ -56,7 +56,7 @@ type Limits struct {
 
 var unlimited = Limits{Request: MaxFrame, Unsent: math.MaxInt64, AllUnsent: math.MaxInt64, Idle: math.MaxInt64}
 
-func (d *Desk) limits() *Limits {
+func (d *Dispatcher) limits() *Limits {
 	if d.Limits == nil {
 		return &unlimited
 	}
@@ -64,10 +64,10 @@ func (d *Desk) limits() *Limits {
 }
 
 // Unsent returns the bytes of all the answers that callers have not taken.
-func (d *Desk) Unsent() int64 { return d.unsent.Load() }
+func (d *Dispatcher) Unsent() int64 { return d.unsent.Load() }
 
 // Drain refuses new calls, and waits until the others are answered or ctx ends.
-func (d *Desk) Drain(ctx context.Context) {
+func (d *Dispatcher) Drain(ctx context.Context) {
 	d.draining.Store(true)
 	for busy := true; busy && ctx.Err() == nil; {
 		busy = d.inFlight.Load() > 0
@@ -77,11 +77,11 @@ func (d *Desk) Drain(ctx context.Context) {
 
 // Converse serves a connection until it fails or ctx ends, and closes it. The caller's first frame
 // names the method, for which open returns the clerk. An answer's context ends with the connection.
-func (d *Desk) Converse(ctx context.Context, conn *tlsconn.Conn, open func(method string) (Clerk, error)) error {
+func (d *Dispatcher) Converse(ctx context.Context, conn *tlsconn.Conn, open func(method string) (Clerk, error)) error {
 	d.prepare.Do(func() { d.work = make(chan job) })
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	c := &conversation{stream: newStream(conn, &d.unsent, d.limits().Write), desk: d, ctx: ctx}
+	c := &conversation{stream: newStream(conn, &d.unsent, d.limits().Write), dispatcher: d, ctx: ctx}
 	context.AfterFunc(ctx, func() { c.close(net.ErrClosed) })
 
 	impatient := time.AfterFunc(dialLimit, cancel)
@@ -92,11 +92,11 @@ func (d *Desk) Converse(ctx context.Context, conn *tlsconn.Conn, open func(metho
 	if c.clerk, err = open(string(hello.payload)); err != nil {
 		return err
 	}
-	go c.everyBeat(c.reassure)
+	go c.everyHeartbeat(c.reassure)
 	return c.receive()
 }
 
-func (d *Desk) assign(j job) {
+func (d *Dispatcher) assign(j job) {
 	select {
 	case d.work <- j:
 	default:
@@ -105,7 +105,7 @@ func (d *Desk) assign(j job) {
 }
 
 // serve does one job, and then others if few workers are idle.
-func (d *Desk) serve(j job) {
+func (d *Dispatcher) serve(j job) {
 	for more := true; more; d.idle.Add(-1) {
 		j.do()
 		if more = d.idle.Add(1) <= maxIdleWorkers; more {
