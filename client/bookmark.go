@@ -21,7 +21,7 @@ func (b *bookmark) Code(c *wire.Codec) {
 }
 
 // resume counts as checked what comes before the log's bookmark. A seal since then still has each checked again.
-func (e *contactsErrand) resume(c *Client, l *logState) {
+func (e *contactsTask) resume(c *Client, l *logState) {
 	for _, label := range c.followed(l) {
 		if label < l.bookmark.tombstones {
 			put(&e.searched, label, l.bookmark.searchedAt)
@@ -35,7 +35,7 @@ func (e *contactsErrand) resume(c *Client, l *logState) {
 }
 
 // bookmark returns the place before which every contact is checked, and how many checks are left.
-func (e *contactsErrand) bookmark(c *Client, l *logState) (b bookmark, left int) {
+func (e *contactsTask) bookmark(c *Client, l *logState) (b bookmark, left int) {
 	for _, label := range c.followed(l) {
 		size := e.searched[label]
 		if size == 0 || l.final != nil && size < l.final.Size {

@@ -107,7 +107,7 @@ func (m *meter) send(ctx context.Context, d *delivery, request *api.Request) (*a
 }
 
 // metered returns p.plan, made to start from the log's bookmark, to keep it up, and to stop at the budget.
-func (m *meter) metered(p *patrol) func(*round) error {
+func (m *meter) metered(p *monitorPass) func(*round) error {
 	if m == nil {
 		return p.plan
 	}
@@ -143,8 +143,8 @@ func (m *meter) allow(r *round, left int, advanced bool) error {
 }
 
 // ownedLeft counts the user's labels that have yet to be monitored in the round's log.
-func (p *patrol) ownedLeft(r *round) (left int) {
-	for label, e := range p.errands {
+func (p *monitorPass) ownedLeft(r *round) (left int) {
+	for label, e := range p.tasks {
 		if a := r.c.accounts[label]; a != nil && !a.reserved() && a.track(r.log.Index) != nil && !e.monitored {
 			left++
 		}

@@ -99,13 +99,13 @@ func (c *Client) followed(l *logState) []string {
 	})
 }
 
-// contactsErrand monitors every contact in a log once or, in a sealed log, until none is left.
-type contactsErrand struct {
+// contactsTask monitors every contact in a log once or, in a sealed log, until none is left.
+type contactsTask struct {
 	done     map[string]bool
 	searched map[string]kt.Size // the head at which each tombstone was searched for again
 }
 
-func (e *contactsErrand) plan(r *round) {
+func (e *contactsTask) plan(r *round) {
 	asked := 0
 	for _, label := range r.c.followed(r.log) {
 		size := e.searched[label]
@@ -133,7 +133,7 @@ func (e *contactsErrand) plan(r *round) {
 
 // askTombstone checks that a tombstone is still its label's greatest version. Monitoring it would not
 // show a later one, with which the log could keep the owner at home while contacts follow the tombstone.
-func (e *contactsErrand) askTombstone(r *round, label string, known contact) {
+func (e *contactsTask) askTombstone(r *round, label string, known contact) {
 	if r.basis.Final != nil {
 		r.minSize = max(r.minSize, r.basis.Final.Size)
 	}
@@ -153,7 +153,7 @@ func (e *contactsErrand) askTombstone(r *round, label string, known contact) {
 	})
 }
 
-func (e *contactsErrand) ask(r *round, label string, watch *kt.Contact) {
+func (e *contactsTask) ask(r *round, label string, watch *kt.Contact) {
 	r.watch(watch, func(page *kt.Watched) error {
 		r.stage(func() {
 			// A lookup may have added to the contact meanwhile. It is then asked about again.

@@ -121,13 +121,13 @@ func (l *testLog) latest(label string) []byte {
 	return nil
 }
 
-func (l *testLog) buried(label string) bool {
+func (l *testLog) tombstoned(label string) bool {
 	stored := l.latest(label)
 	return stored != nil && chain.Kind(stored[0]) == chain.KindTombstone
 }
 
 func (d *directory) home(label string) *testLog {
-	return d.logs[slices.IndexFunc(d.logs, func(l *testLog) bool { return !l.sealed && !l.buried(label) })]
+	return d.logs[slices.IndexFunc(d.logs, func(l *testLog) bool { return !l.sealed && !l.tombstoned(label) })]
 }
 
 // set writes a value as some other device would.
@@ -172,7 +172,7 @@ func (d *directory) moving() (old, next *testLog) {
 
 // move copies a label and tombstones it, unless that is done.
 func (d *directory) move(label string) {
-	if old, _ := d.moving(); !old.buried(label) {
+	if old, _ := d.moving(); !old.tombstoned(label) {
 		d.moveAs(label, old.latest(label))
 	}
 }
@@ -341,9 +341,9 @@ func (d *directory) admitWrite(log int, update kt.UpdateRequest) *api.Error {
 	l, label := d.logs[log], string(update.Label)
 	switch {
 	case update.Next() != uint64(l.Count(update.Label)):
-	case l.sealed || l.buried(label):
+	case l.sealed || l.tombstoned(label):
 		return api.Errorf(api.Moved, "it lives in the next log")
-	case log > 0 && !d.logs[log-1].sealed && !d.logs[log-1].buried(label):
+	case log > 0 && !d.logs[log-1].sealed && !d.logs[log-1].tombstoned(label):
 		return api.Errorf(api.NotMoved, "it lives in the previous log")
 	case l.fenced:
 		d.move(label)

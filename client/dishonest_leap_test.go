@@ -34,7 +34,7 @@ func (r traceDraw) leap(trace []traceMove) []traceMove {
 
 func (w *traceWorld) flood(traceMove) string {
 	d := w.phones[ownerPhone].d
-	home := slices.IndexFunc(d.logs, func(l *testLog) bool { return !l.sealed && !l.buried(tracedLabel) })
+	home := slices.IndexFunc(d.logs, func(l *testLog) bool { return !l.sealed && !l.tombstoned(tracedLabel) })
 	if home < 0 {
 		return ""
 	}

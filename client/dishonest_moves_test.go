@@ -144,7 +144,7 @@ func (b traceBranch) copyLabel(m traceMove) string {
 		how := ""
 		switch m.variant % 4 {
 		case 0:
-			if old.buried(tracedLabel) {
+			if old.tombstoned(tracedLabel) {
 				return ""
 			}
 			b.move(tracedLabel)

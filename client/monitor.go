@@ -67,7 +67,7 @@ func (c *Client) monitorLog(ctx context.Context, log int) ([]Answer, error) {
 	if l, _ := c.snapshot(log); l.history != HistoryOpen {
 		return nil, nil
 	}
-	p := &patrol{errands: map[string]*errand{}}
+	p := &monitorPass{tasks: map[string]*labelTask{}}
 	if err := ignoreRetired(c.work(ctx, log, effortCatchUp, meterOf(ctx).metered(p))); err != nil {
 		return nil, err
 	}
@@ -78,14 +78,14 @@ func (c *Client) monitorLog(ctx context.Context, log int) ([]Answer, error) {
 	return answers, nil
 }
 
-// patrol is all the monitoring of one log. Its errands share round trips.
-type patrol struct {
+// monitorPass is all the monitoring of one log. Its tasks share round trips.
+type monitorPass struct {
 	surveyed bool
-	errands  map[string]*errand // by label
-	contacts contactsErrand
+	tasks    map[string]*labelTask // by label
+	contacts contactsTask
 }
 
-func (p *patrol) plan(r *round) error {
+func (p *monitorPass) plan(r *round) error {
 	if r.log.history != HistoryOpen {
 		return nil
 	}
@@ -98,10 +98,10 @@ func (p *patrol) plan(r *round) error {
 		if sealFirst && r.c.accounts[label] != nil { // an ownership can begin meanwhile
 			continue
 		}
-		if p.errands[label] == nil {
-			p.errands[label] = &errand{label: []byte(label), monitor: true, create: chain.IsReserved([]byte(label))}
+		if p.tasks[label] == nil {
+			p.tasks[label] = &labelTask{label: []byte(label), monitor: true, create: chain.IsReserved([]byte(label))}
 		}
-		if err := p.errands[label].plan(r); err != nil {
+		if err := p.tasks[label].plan(r); err != nil {
 			return err
 		}
 	}
@@ -129,13 +129,13 @@ func (c *Client) monitoredLabels(l *logState) []string {
 }
 
 // outcome returns the values found, and whether the log has pointed to a next one.
-func (p *patrol) outcome(c *Client, log int) (answers []Answer, sendsOn bool) {
+func (p *monitorPass) outcome(c *Client, log int) (answers []Answer, sendsOn bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	successor := c.accounts[string(chain.TopicSuccessor.Label(c.logs[log].ID))]
 	sendsOn = c.logs[log].final != nil || successor != nil && successor.settled
-	for _, label := range slices.Sorted(maps.Keys(p.errands)) {
-		if a, e := c.accounts[label], p.errands[label]; a != nil {
+	for _, label := range slices.Sorted(maps.Keys(p.tasks)) {
+		if a, e := c.accounts[label], p.tasks[label]; a != nil {
 			if sendsOn = sendsOn || a.track(log+1) != nil && !a.reserved(); a.livesIn(log) && e.current {
 				answers = append(answers, e.answer)
 			}

@@ -13,7 +13,7 @@ func (c *Client) own(ctx context.Context, label []byte) (Answer, error) {
 	if err := checkLabel(label); err != nil {
 		return Answer{}, err
 	}
-	answer, err := c.catchUp(during(ctx, effortBatch), errand{label: label})
+	answer, err := c.catchUp(during(ctx, effortBatch), labelTask{label: label})
 	if err != nil {
 		return Answer{}, err
 	}
@@ -35,7 +35,7 @@ func (c *Client) Disown(ctx context.Context, label []byte) error {
 }
 
 // catchUp follows a label to the log where it lives, and learns every version on the way.
-func (c *Client) catchUp(ctx context.Context, each errand) (Answer, error) {
+func (c *Client) catchUp(ctx context.Context, each labelTask) (Answer, error) {
 	for label := each.label; ; {
 		log, owned, err := c.whereToCatchUp(ctx, label)
 		if err != nil {

@@ -197,7 +197,7 @@ func (w *writer) next() (writeStep, Answer, error) {
 }
 
 func (w *writer) catchUp(ctx context.Context) (Answer, error) {
-	return w.Client.catchUp(ctx, errand{label: w.label, hurried: true})
+	return w.Client.catchUp(ctx, labelTask{label: w.label, hurried: true})
 }
 
 // recheck decides whether this call repeats the one that saved the value. It does only if the value

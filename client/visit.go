@@ -8,9 +8,9 @@ import (
 	"keyferry.example/keyferry/kt/chain"
 )
 
-// visit is an errand during one round.
+// visit is a labelTask during one round.
 type visit struct {
-	errand
+	labelTask
 	*draft
 	learned   bool // some version was new
 	exhausted bool // the log said that there are no more

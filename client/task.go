@@ -12,9 +12,9 @@ const (
 // backlogPages lets a round monitor as many versions as it can learn of.
 const backlogPages = 12
 
-// errand brings one owned label up to date in one log. It keeps only what one call has learned.
+// labelTask brings one owned label up to date in one log. It keeps only what one call has learned.
 // All lasting progress is in the account, so any call can take over from one that died.
-type errand struct {
+type labelTask struct {
 	label   []byte
 	create  bool // start owning the label, if the device does not
 	hurried bool // give up with errFarBehind sooner than learn of many versions
@@ -29,7 +29,7 @@ type errand struct {
 	stalls    int  // rounds in a row in which the log held something back
 }
 
-func (e *errand) plan(r *round) error {
+func (e *labelTask) plan(r *round) error {
 	a := r.c.accounts[string(e.label)]
 	if a == nil && e.create {
 		a = &account{label: append([]byte{}, e.label...), tracks: []track{{log: r.log.Index}}}
@@ -59,13 +59,13 @@ func (e *errand) plan(r *round) error {
 
 // doubtSearch forgets a search from before the seal, since only one at the final head can show that
 // a label was left without a tombstone.
-func (e *errand) doubtSearch(r *round, a *account) {
+func (e *labelTask) doubtSearch(r *round, a *account) {
 	if r.basis.Final != nil && a.livesIn(r.log.Index) && (e.current || !e.answer.Sealed) {
 		e.found, e.current = nil, false
 	}
 }
 
-func (e *errand) ask(r *round, a *account, learn, monitor bool) {
+func (e *labelTask) ask(r *round, a *account, learn, monitor bool) {
 	t := a.track(r.log.Index)
 	r.minSize = max(r.minSize, t.arrival.CopiedBy)
 	start, known := e.start(r, a)
@@ -77,8 +77,8 @@ func (e *errand) ask(r *round, a *account, learn, monitor bool) {
 	if !a.reserved() && !r.claim(a.label) {
 		return
 	}
-	v := &visit{errand: *e}
-	v.draft = r.edit(a, func() { *e = v.errand })
+	v := &visit{labelTask: *e}
+	v.draft = r.edit(a, func() { *e = v.labelTask })
 	r.reviews = append(r.reviews, v.review)
 	if monitor && v.canClose() {
 		v.askClose(t.owner)
@@ -99,7 +99,7 @@ func (e *errand) ask(r *round, a *account, learn, monitor bool) {
 }
 
 // start returns where a new ownership begins. It reports false if that needs a newer view.
-func (e *errand) start(r *round, a *account) (start kt.Optional[kt.Position], known bool) {
+func (e *labelTask) start(r *round, a *account) (start kt.Optional[kt.Position], known bool) {
 	t, view := a.track(r.log.Index), r.basis.View
 	switch {
 	case t.owner != nil, t.fromZero, a.reserved() && r.c.livedBefore(t.log):
@@ -119,7 +119,7 @@ func (c *Client) livedBefore(log int) bool {
 }
 
 // ahead returns how many updates to ask for.
-func (e *errand) ahead(a *account, t *track) uint64 {
+func (e *labelTask) ahead(a *account, t *track) uint64 {
 	switch {
 	case e.found != nil:
 		return min(max(versionsIn(e.found), t.versions())-t.versions()+1, mostAhead)
