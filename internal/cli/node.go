@@ -25,7 +25,7 @@ func (a *app) nodeCommand() *cobra.Command {
 It takes up changes to BUNDLE/config as they are made. On SIGTERM or SIGINT it answers the requests
 that it has, and stops.`,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			o.Logger = a.logger(level)
+			o.Logger, o.Release = a.logger(level), release
 			if err := node.Run(cmd.Context(), a.dir, o); err != nil {
 				return err
 			}

@@ -14,6 +14,7 @@ var Vitals = rpc.Method[rpc.None, Usage]{Name: "vitals", Callers: []layout.Role{
 type Usage struct {
 	PID      int       `json:"pid"`
 	Started  time.Time `json:"started"`
+	Release  string    `json:"release"`
 	Ready    bool      `json:"ready"`
 	Data     string    `json:"data"`      // its folder
 	DiskFree uint64    `json:"disk_free"` // bytes, there

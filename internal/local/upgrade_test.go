@@ -20,6 +20,7 @@ import (
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/local"
 	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/rpc"
 )
 
 var (
@@ -140,6 +141,7 @@ func startWith(t *testing.T, program string) *rig {
 // copy from the other build, whose commands must go on working too.
 func (r *rig) roll(program, other string) {
 	r.Program = program
+	version := string(must(exec.CommandContext(r.Context(), program, "version").Output()))
 	for _, name := range layout.Names(r.Layout().Nodes()) {
 		r.must(r.Stop(r.Context(), name))
 		if strings.HasSuffix(name, "-seq-1") || strings.HasSuffix(name, "-a-1") {
@@ -147,6 +149,9 @@ func (r *rig) roll(program, other string) {
 		}
 		r.must(r.Start(r.Context(), name))
 		r.must(r.WaitReady(r.Context(), name))
+		if usage := must(deploy.Vitals.Call(r.Context(), r.Net(), name, &rpc.None{}, time.Minute)); !strings.Contains(version, "keyferry "+usage.Release+"\n") {
+			r.Errorf("%s reports the release %q, and its program %s", name, usage.Release, version)
+		}
 		execute(r.T, other, "status", "--dir", r.Dir)
 		execute(r.T, program, "status", "--dir", r.Dir)
 	}

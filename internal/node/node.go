@@ -37,6 +37,8 @@ type Options struct {
 	// Data replaces the bundle's data folder.
 	Data   string
 	Logger *slog.Logger
+	// Release is the program's, which the node reports.
+	Release string
 	// Linger is how long a stopping node goes on serving after it reports that it is not ready.
 	Linger time.Duration
 	// MemoryLimit is that of a container which the node has to itself. It replaces the cluster file's memory.

@@ -27,7 +27,7 @@ func (n *node) vitals(context.Context, *rpc.None) (*deploy.Usage, error) {
 	heap := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}}
 	metrics.Read(heap)
 	u := &deploy.Usage{
-		PID: os.Getpid(), Started: n.started, Ready: n.ready(), Data: n.Data, DiskFree: n.diskFree(), Revision: n.folder.Revision(),
+		PID: os.Getpid(), Release: n.Release, Started: n.started, Ready: n.ready(), Data: n.Data, DiskFree: n.diskFree(), Revision: n.folder.Revision(),
 		CPUSeconds: time.Duration(used.Utime.Nano() + used.Stime.Nano()).Seconds(),
 		Heap:       int64(heap[0].Value.Uint64()), Goroutines: runtime.NumGoroutine(),
 		MachineCPUSeconds: machineCPUSeconds(),
