@@ -33,7 +33,7 @@ Every sequencer keeps those notes by its own clock, so a new leader has the pace
 
 These are from the model in `pace_test.go`, for 40 million labels at a limit of 40,000 a second. It has no rehearsals.
 
-| Movers | Old rule (c9b4638), s | New rule, s | With `passBeats` 4, s |
+| Movers | Old rule (c9b4638), s | New rule, s | With `passIntervals` 4, s |
 | --- | ---: | ---: | ---: |
 | Passes of 3 s | 1,010 | 1,014 | 1,014 |
 | Passes of 4 s | 1,045 | 1,063 | 1,016 |

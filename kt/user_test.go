@@ -48,8 +48,9 @@ type user struct {
 	log     *kttest.Log
 	records kt.Size // see kttest.Log.AnswerAs
 	final   *kt.SignedRoot
-	recaps  bool // monitoring learns of versions by recaps, and not by updates
-	closes  bool // it closes a sealed log by owner-close, where it can
+	recaps  bool                                      // monitoring learns of versions by recaps, and not by updates
+	closes  bool                                      // it closes a sealed log by owner-close, where it can
+	record  func(op string, request, response []byte) // if set, it is shown each exchange
 
 	view    *kt.View
 	contact *kt.Contact
@@ -66,7 +67,11 @@ func (u *user) basis() kt.Basis {
 }
 
 func (u *user) ask(op string, q interface{ Encode() []byte }) ([]byte, bool, error) {
-	return u.log.AnswerAs(u.records, op, q.Encode(), u.final != nil)
+	response, absent, err := u.log.AnswerAs(u.records, op, q.Encode(), u.final != nil)
+	if u.record != nil {
+		u.record(op, q.Encode(), response)
+	}
+	return response, absent, err
 }
 
 func (u *user) keep(view *kt.View, contact *kt.Contact, owner *kt.Owner) {

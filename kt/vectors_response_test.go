@@ -69,7 +69,7 @@ type served struct {
 }
 
 func runServed(t *testing.T, file string, check func(*served)) {
-	vectors.Run(t, file, func(t *testing.T, in servedInput, want servedExpect) {
+	vectors.RunOutside(t, file, func(t *testing.T, in servedInput, want servedExpect) {
 		verifier, err := NewVerifier(in.config(t), nil)
 		noError(t, err)
 		s := &served{T: t, in: in, want: want, verifier: verifier, proofs: map[Version][]byte{}, sliceLog: timedLog(in.Timestamps)}

@@ -11,7 +11,7 @@ import (
 	"keyferry.example/keyferry/kt/internal/vectors"
 )
 
-// The outside vectors for the trees, the ladders and the cryptography.
+// The vectors, ours and any outside ones, for the trees, the ladders and the cryptography.
 
 type hex = vectors.Hex
 
@@ -329,6 +329,7 @@ func TestVectorsPrefixTree(t *testing.T) {
 	type expect struct {
 		vectorPrefixProof
 		Root, Proof hex
+		Encoded     hex // ours give the proof only so, as -06 encodes it
 	}
 	vectors.Run(t, "prefix-tree", func(t *testing.T, in input, want expect) {
 		var (
@@ -341,9 +342,12 @@ func TestVectorsPrefixTree(t *testing.T) {
 			searches = append(searches, s)
 			lookups = append(lookups, PrefixLookup{Leaf{s.Key, s.Path.Leaf.Commitment}, s.Path.Includes(&s.Key)})
 		}
-		same(t, "re-encoding", widen(want.Proof), want.encode())
-		same(t, "proof", ProvePrefix(nil, searches), want.encode())
-		noError(t, CheckPrefix(want.encode(), lookups, Hash(want.Root)))
+		if want.Encoded == nil {
+			want.Encoded = want.encode()
+			same(t, "re-encoding", widen(want.Proof), want.Encoded)
+		}
+		same(t, "proof", ProvePrefix(nil, searches), want.Encoded)
+		noError(t, CheckPrefix(want.Encoded, lookups, Hash(want.Root)))
 	})
 }
 

@@ -58,12 +58,6 @@ func TestRFC9381(t *testing.T) {
 	e.check(t)
 }
 
-func TestVectorsRFC9381(t *testing.T) {
-	var e examples
-	vectors.Load(t, "rfc9381", &e)
-	e.check(t)
-}
-
 func inputs(n int) (out [][]byte) {
 	for i := range n {
 		out = append(out, fmt.Append(nil, "input ", i))
