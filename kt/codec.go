@@ -61,7 +61,8 @@ func (r *reader) require(ok bool) {
 
 // take returns the next n bytes without copying them.
 func (r *reader) take(n uint64) (taken []byte) {
-	if r.require(n <= uint64(len(r.rest))); !r.failed {
+	r.require(n <= uint64(len(r.rest)))
+	if !r.failed {
 		taken, r.rest = r.rest[:n:n], r.rest[n:]
 	}
 	return taken

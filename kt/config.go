@@ -109,7 +109,8 @@ func parseKey[Key any](s Suite, kind string, parse func(*primitives) (Key, error
 	if !s.Valid() {
 		return key, fmt.Errorf("%w: unknown %v", ErrMalformed, s)
 	}
-	if key, err = parse(suites[s]); err != nil {
+	key, err = parse(suites[s])
+	if err != nil {
 		return key, fmt.Errorf("%w: %s key: %w", ErrMalformed, kind, err)
 	}
 	return key, nil

@@ -96,13 +96,15 @@ func (x *expander) expandPrefixProof() {
 	x.paths, x.searches = resize(x.paths, int(readNumber[uint8](&x.in))), x.searches[:0]
 	for i := range x.paths {
 		number := int(readNumber[uint8](&x.in))
-		if x.in.require(number < len(x.keys)); x.in.failed {
+		x.in.require(number < len(x.keys))
+		if x.in.failed {
 			return
 		}
 		x.paths[i] = x.trails[number].readPath(&x.in, &x.keys[number], top)
 		x.searches = append(x.searches, KeyPath{x.keys[number], &x.paths[i]})
 	}
-	if x.in.require(x.inOneTree()); !x.in.failed {
+	x.in.require(x.inOneTree())
+	if !x.in.failed {
 		x.out = ProvePrefix(x.out, x.searches)
 	}
 }
@@ -142,7 +144,8 @@ func (t *trail) readPath(in *reader, key *SearchKey, top *Top) (path Path) {
 		for marks != 0 && !in.failed {
 			bit := bits.LeadingZeros8(marks)
 			marks &^= 0x80 >> bit
-			if in.require(8*i+bit < len(below)); !in.failed {
+			in.require(8*i+bit < len(below))
+			if !in.failed {
 				in.fill(below[8*i+bit][:])
 			}
 		}
@@ -180,7 +183,8 @@ func (x *expander) expandRest() {
 
 func (x *expander) readUvarint(most uint64) uint64 {
 	v, n := binary.Uvarint(x.in.rest)
-	if x.in.require(n > 0 && v <= most); x.in.failed {
+	x.in.require(n > 0 && v <= most)
+	if x.in.failed {
 		return 0
 	}
 	x.in.take(uint64(n))
@@ -198,7 +202,8 @@ func (x *sentLog) Subtree(level int, index uint64) Hash {
 	fullLevel := bits.Len64(uint64(x.size)^uint64(s.start())) - 1
 	full := subtree{fullLevel, uint64(s.start()) >> fullLevel}
 	if top := x.tops[bits.OnesCount64(full.index)]; top != nil && (heldSubtree{full, top.shape}).has(s) {
-		if x.in.require(len(top.log) == fullLevel+1); !x.in.failed {
+		x.in.require(len(top.log) == fullLevel+1)
+		if !x.in.failed {
 			return top.subtree(full, s)
 		}
 	}

@@ -53,7 +53,8 @@ func (k keyring) only(versions []Version) keyring {
 
 func appendKeyring(out []byte, k keyring) []byte {
 	return appendVector[uint32](out, k, func(out []byte, known knownVersion) []byte {
-		if out = appendHash(appendNumber(out, known.version), Hash(known.leaf.Key)); !known.committed {
+		out = appendHash(appendNumber(out, known.version), Hash(known.leaf.Key))
+		if !known.committed {
 			return append(out, 0)
 		}
 		return appendHash(append(out, 1), known.leaf.Commitment)
@@ -63,7 +64,8 @@ func appendKeyring(out []byte, k keyring) []byte {
 func readKeyring(r *reader) keyring {
 	k := readVector[uint32](r, nil, func(r *reader) knownVersion {
 		known := knownVersion{version: readNumber[Version](r), leaf: Leaf{Key: SearchKey(readHash(r))}}
-		if known.committed = r.flag(); known.committed {
+		known.committed = r.flag()
+		if known.committed {
 			known.leaf.Commitment = readHash(r)
 		}
 		return known

@@ -74,11 +74,13 @@ func (o *Owner) Backlog(view *View, most int) (pages []*Contact) {
 // Followed returns the owner once a page of its backlog has been monitored.
 func (o Owner) Followed(page *Contact, result *Watched) (*Owner, error) {
 	others := slices.DeleteFunc(slices.Clone(o.entries), func(e MapEntry) bool { return slices.Contains(page.entries, e) })
-	if o.entries = others; result.Contact == nil {
+	o.entries = others
+	if result.Contact == nil {
 		return &o, nil
 	}
 	var err error
-	if o.entries, o.keys, err = result.Contact.mergedWith(others, o.keys); err != nil {
+	o.entries, o.keys, err = result.Contact.mergedWith(others, o.keys)
+	if err != nil {
 		return nil, err
 	}
 	return &o, nil

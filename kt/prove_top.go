@@ -88,7 +88,8 @@ func (c *TopCache) level(source *Source, entry Position, depth int) ([]Hash, err
 	if top == nil || top.nodes[1] != root {
 		top = &prefixTop{nodes: []Hash{1: root}}
 	}
-	if depth = min(depth, c.depth); depth > max(top.asked, quickTopDepth) {
+	depth = min(depth, c.depth)
+	if depth > max(top.asked, quickTopDepth) {
 		if c.reading.CompareAndSwap(false, true) {
 			defer c.reading.Store(false)
 		} else {

@@ -26,7 +26,8 @@ func (p *Prover) answerUpdate(out []byte, source *Source, q UpdateRequest, label
 	if err != nil {
 		return out, err
 	}
-	if in.recap = mode.recap; in.recap && in.count() == 1 {
+	in.recap = mode.recap
+	if in.recap && in.count() == 1 {
 		in.Position = p.standIn(in.MapEntry)
 	}
 	p.steps = appendUpdateVersions(p.steps[:0], in.previous, in.Version)
@@ -49,7 +50,8 @@ func (p *Prover) nextInsertion(previous Optional[Version]) (in insertion, err er
 	in.previous, in.Position = previous, r.label.Position(successor(previous))
 	in.Version = r.greatestAt(in.Position).Value
 	if previous.Set {
-		if in.previousAt = Some(r.label.Position(previous.Value)); in.previousAt.Value == in.Position {
+		in.previousAt = Some(r.label.Position(previous.Value))
+		if in.previousAt.Value == in.Position {
 			return in, badRequest("the owner knows only some of the versions that one entry added")
 		}
 	}

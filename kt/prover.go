@@ -35,10 +35,12 @@ type Prover struct {
 
 // Search answers with a SearchResponse or, if the label has no version, with a proof of absence.
 func (p *Prover) Search(out []byte, source *Source, q SearchRequest, label LabelReader) (response []byte, absent bool, err error) {
-	if response, err = p.start(out, source, q.Last, label, false); err != nil {
+	response, err = p.start(out, source, q.Last, label, false)
+	if err != nil {
 		return out, false, err
 	}
-	if absent = p.recorder.count == 0; absent {
+	absent = p.recorder.count == 0
+	if absent {
 		p.searchAbsent()
 		response = append(response, p.vrfProof(0)...)
 	} else if response, err = p.appendFound(response, q.Version); err != nil {
@@ -136,7 +138,8 @@ func (p *Prover) finish(out, response []byte) ([]byte, error) {
 // appendSteps appends a BinaryLadderStep for each of p.steps.
 func (p *Prover) appendSteps(out []byte, withCommitment func(Version) bool) []byte {
 	for _, v := range p.steps {
-		if out = append(out, p.vrfProof(v)...); withCommitment(v) {
+		out = append(out, p.vrfProof(v)...)
+		if withCommitment(v) {
 			out = appendHash(append(out, 1), p.recorder.label.Commitment(v))
 		} else {
 			out = append(out, 0)

@@ -91,7 +91,8 @@ func (r *recorder) version(v Version) int {
 		}
 	}
 	planned := plannedVersion{Step: r.label.Step(v)}
-	if planned.Version = v; r.exists(v) {
+	planned.Version = v
+	if r.exists(v) {
 		planned.includedBy = r.label.Position(v).Size()
 	}
 	r.versions = append(r.versions, planned)

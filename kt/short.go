@@ -50,7 +50,8 @@ func (p *Prover) SearchShort(out []byte, source *Source, q SearchRequest, label 
 	response = append(s.appendNames(out, source, held), 0, 0, 0, 0)
 	s.on, s.lead = true, len(response)
 	response, absent, err = p.Search(response, source, q, label)
-	if s.on = false; err != nil {
+	s.on = false
+	if err != nil {
 		return out, false, err
 	}
 	return response, absent, nil
@@ -58,7 +59,8 @@ func (p *Prover) SearchShort(out []byte, source *Source, q SearchRequest, label 
 
 // appendNames lists the tops of the frontier, and notes which of them are held.
 func (s *shortener) appendNames(out []byte, source *Source, held HeldTops) []byte {
-	if s.tops = s.tops[:0]; len(held) == 0 {
+	s.tops = s.tops[:0]
+	if len(held) == 0 {
 		return append(out, 0)
 	}
 	out = append(out, byte(countFullSubtrees(source.Head.Size)))

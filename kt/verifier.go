@@ -113,7 +113,8 @@ func (x *exchange) finish() (*View, error) {
 	}
 	leaves := x.provenLeaves()
 	log, err := checkLog(x.inclusion, LogClaim{x.subtrees, x.size, leaves}, x.audited, nil)
-	if x.note(err); x.err != nil {
+	x.note(err)
+	if x.err != nil {
 		return nil, x.err
 	}
 	view := x.basis.View

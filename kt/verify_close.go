@@ -79,7 +79,8 @@ func (v *Verifier) checkClose(b Basis, owner *Owner, response []byte, replayed b
 		x.fail("a page of closing does not end where it says, or lacks values")
 	}
 	var err error
-	if u.View, err = x.finish(); err != nil {
+	u.View, err = x.finish()
+	if err != nil {
 		return nil, err
 	}
 	u.Owner = next.trimmed()
@@ -100,7 +101,8 @@ func (x *exchange) checkClosing(o Owner, end Position) (Owner, uint64) {
 		if found < countThrough(o.greatestAt(p)) {
 			x.fail("an entry lacks a version that the owner knows to be there")
 		}
-		if count, reached = found, Some(p); reached == lasting {
+		count, reached = found, Some(p)
+		if reached == lasting {
 			atLasting = greatestOf(int(count))
 		}
 		return p >= end || x.err != nil

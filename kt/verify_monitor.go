@@ -104,7 +104,8 @@ func (v *Verifier) OwnerMonitor(b Basis, owner *Owner, response []byte) (*Monito
 	// An entry that is distinguished only by closing is not so to an update, which may then need to
 	// know what the label was to its left.
 	lasting := !b.Closing || progress.verified.Value < v.RightmostDistinguished(view).Value
-	if next.verified, next.entries = progress.verified, entries; lasting && next.verified != owner.verified {
+	next.verified, next.entries = progress.verified, entries
+	if lasting && next.verified != owner.verified {
 		next.fold()
 	}
 	stalled := progress.stopped && next.verified == owner.verified && len(rest) == 0

@@ -40,7 +40,8 @@ func (v *Verifier) Search(b Basis, q SearchRequest, response []byte, absent bool
 	if err != nil {
 		return nil, err
 	}
-	if found.View, err = x.finish(); err != nil {
+	found.View, err = x.finish()
+	if err != nil {
 		return nil, err
 	}
 	found.firstKey = x.keys[0].leaf.Key
@@ -69,7 +70,8 @@ func (x *exchange) checkFound(found *Found, fixed Optional[Version]) error {
 		return err
 	}
 	ladder := AppendLadder(make([]Version, 0, maxLadder), target)
-	if x.learnSteps(found.label, ladder, func(v Version) bool { return v < target || fixed.Set && v > target }); x.err != nil {
+	x.learnSteps(found.label, ladder, func(v Version) bool { return v < target || fixed.Set && v > target })
+	if x.err != nil {
 		return x.err
 	}
 	found.Commitment = Commit(opening, found.label, target, found.Value)

@@ -40,11 +40,13 @@ func (v *Verifier) checkUpdate(b Basis, owner *Owner, values [][]byte, response 
 	if err := x.start(recap && b.Closing); err != nil {
 		return nil, err
 	}
-	if u.Own = len(u.Values) == 0; u.Own {
+	u.Own = len(u.Values) == 0
+	if u.Own {
 		u.Values = slices.Clone(values)
 	}
 	in, ok := owner.insertionAt(u.Position, len(u.Values))
-	if in.recap = recap; !ok || u.Position > x.size.Last() || len(openings) != len(u.Values) {
+	in.recap = recap
+	if !ok || u.Position > x.size.Last() || len(openings) != len(u.Values) {
 		return nil, badProof("the new versions cannot be where the log says, or lack their openings")
 	}
 	x.keys = append(x.keys, owner.keys...)
@@ -54,7 +56,8 @@ func (v *Verifier) checkUpdate(b Basis, owner *Owner, values [][]byte, response 
 	}
 	u.Proven = !x.update(in, owner)
 	var err error
-	if u.View, err = x.finish(); err != nil {
+	u.View, err = x.finish()
+	if err != nil {
 		return nil, err
 	}
 	u.Owner = owner.extended(in.MapEntry, u.Proven, x.keys)

@@ -76,7 +76,8 @@ func (w *walk) searchLadder(p Position, target Version) verdict {
 	result := equal
 	for i, v := range AppendLadder(buf[:0], target) {
 		if included := w.step(i, p, v); included != (v <= target) {
-			if result = below; included {
+			result = below
+			if included {
 				result = above
 			}
 			break

@@ -94,7 +94,8 @@ func (w *walk) checkDistinguished(p Position, label history, progress *ownerProg
 			w.proof.timestamp(p)
 			w.checkDistinguished(left, label, progress)
 		}
-		if progress.stopped = progress.stopped || w.proof.stop(p); progress.stopped {
+		progress.stopped = progress.stopped || w.proof.stop(p)
+		if progress.stopped {
 			return
 		}
 		w.forget()

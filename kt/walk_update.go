@@ -16,7 +16,8 @@ func (w *walk) update(in insertion, label history) (distinguished bool) {
 	if in.Position > 0 && !w.lone(in) {
 		w.checkPreviousTree(in, label)
 	}
-	if distinguished = w.distinguished(in.Position); !distinguished {
+	distinguished = w.distinguished(in.Position)
+	if !distinguished {
 		w.expectGreatest(in.Position, Some(in.Version))
 	}
 	for v := successor(in.previous); v < in.Version; v++ {

@@ -40,7 +40,8 @@ all are consistent. It needs no token and no secret.`,
 	flags.DurationVar(&f.patience, "patience", time.Minute, "how long a log may take to prove one head")
 	flags.Func("updates", "`which` updates the histories hold: all of the run's (run, the default), those of some shards (own), or all there ever were (ever)", func(text string) error {
 		var known bool
-		if f.Coverage, known = coverages[text]; !known {
+		f.Coverage, known = coverages[text]
+		if !known {
 			return errors.New("it is run, own or ever")
 		}
 		return nil
@@ -101,7 +102,8 @@ func (f *checkFlags) readPublic() (logs []check.Public, roots *x509.CertPool, er
 	if err != nil {
 		return nil, nil, err
 	}
-	if roots = x509.NewCertPool(); !roots.AppendCertsFromPEM([]byte(public.Authorities)) {
+	roots = x509.NewCertPool()
+	if !roots.AppendCertsFromPEM([]byte(public.Authorities)) {
 		return nil, nil, fmt.Errorf("%s names no authority", f.public)
 	}
 	f.Logs = nil

@@ -64,7 +64,8 @@ func run(ctx context.Context, args []string, out, log io.Writer) int {
 		err = errors.New("interrupted")
 	}
 	fmt.Fprintln(log, "keyferry-fleet:", err)
-	if a.json = a.json || slices.Contains(args, "--json"); a.json && !a.printed {
+	a.json = a.json || slices.Contains(args, "--json")
+	if a.json && !a.printed {
 		_ = a.print(map[string]string{"error": err.Error()}) // the code tells even if this fails
 	}
 	switch {
@@ -101,7 +102,8 @@ func group(use, short string, commands ...*cobra.Command) *cobra.Command {
 }
 
 func (a *app) print(v any) error {
-	if a.printed = true; a.json {
+	a.printed = true
+	if a.json {
 		return json.NewEncoder(a.out).Encode(v)
 	}
 	_, err := fmt.Fprint(a.out, v)

@@ -114,7 +114,8 @@ func (a *Auditor) audit(ctx context.Context) error {
 			case errors.Is(err, errRefused):
 				r = a.newReplay()
 			case errors.Is(err, host.ErrTimeout):
-				if failures++; failures%len(voters) == 0 {
+				failures++
+				if failures%len(voters) == 0 {
 					limit = min(2*limit, maxUpdateLimit)
 				}
 			}

@@ -63,7 +63,8 @@ func Run(ctx context.Context, out io.Writer) (summary Summary, err error) {
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	s := &stage{out: out}
-	if s.dir, err = os.MkdirTemp("", "keyferry-demo-"); err != nil {
+	s.dir, err = os.MkdirTemp("", "keyferry-demo-")
+	if err != nil {
 		return summary, err
 	}
 	defer func() { err = errors.Join(err, s.strike()) }()
@@ -81,7 +82,8 @@ func Run(ctx context.Context, out io.Writer) (summary Summary, err error) {
 
 // build starts the cluster and hands out the phones.
 func (s *stage) build(ctx context.Context) (err error) {
-	if s.cluster, err = local.Up(ctx, s.dir, local.Shape{Audited: true}); err != nil {
+	s.cluster, err = local.Up(ctx, s.dir, local.Shape{Audited: true})
+	if err != nil {
 		return err
 	}
 	key, err := s.cluster.OperatorKey()
@@ -92,12 +94,14 @@ func (s *stage) build(ctx context.Context) (err error) {
 	s.retirer = retire.Operator{Host: host.OS{}, Net: s.cluster.Net(), Layout: s.cluster.Layout, Key: key}
 	o := s.cluster.ClientOptions()
 	o.Archive = archive.FS(os.DirFS(s.path("archive")))
-	if s.fresh, err = client.New(o); err != nil {
+	s.fresh, err = client.New(o)
+	if err != nil {
 		return err
 	}
 	for _, d := range []*device{&s.alice, &s.tablet, &s.bob} {
 		d.Client = s.fresh.Clone()
-		if _, d.key, err = ed25519.GenerateKey(nil); err != nil {
+		_, d.key, err = ed25519.GenerateKey(nil)
+		if err != nil {
 			return err
 		}
 	}

@@ -122,7 +122,8 @@ func (s *stage) migrate(ctx context.Context) error {
 	var crash error
 	done, err := s.mover.Await(ctx, oldLog, func(p move.Progress) {
 		if now := 4 * p.Moved / p.Total; now > quarter && now < 4 {
-			if s.say("... %d of %d accounts moved.", p.Moved, p.Total); quarter == 0 {
+			s.say("... %d of %d accounts moved.", p.Moved, p.Total)
+			if quarter == 0 {
 				crash = s.killLeader(ctx)
 			}
 			quarter = now

@@ -98,10 +98,12 @@ func (t *Top) Descend(key *kt.SearchKey, path *kt.Path) (ended bool) {
 		i += i + key.Bit(len(siblings))
 		siblings = append(siblings, t.hashes[i^1])
 	}
-	if *path = (kt.Path{Siblings: siblings}); t.population[i] > 1 {
+	*path = (kt.Path{Siblings: siblings})
+	if t.population[i] > 1 {
 		return false
 	}
-	if path.HasLeaf = t.population[i] == 1; path.HasLeaf {
+	path.HasLeaf = t.population[i] == 1
+	if path.HasLeaf {
 		path.Leaf = t.lone[i]
 	}
 	return true

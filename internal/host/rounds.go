@@ -86,7 +86,8 @@ func (r *Rounds[In, Out]) drain() {
 		}
 		began := r.host.Uptime()
 		current.out, current.err = r.run(current.in)
-		if close(current.done); r.Rest != nil {
+		close(current.done)
+		if r.Rest != nil {
 			r.rest(r.Rest(r.host.Uptime() - began))
 		}
 	}

@@ -105,7 +105,8 @@ func Load(ctx context.Context, in io.Reader, create Create, progress func(done i
 		senders.Go(func() error { return l.send(ctx, full) })
 	}
 	err := scan(in, func(r record) error {
-		if next.add(r); len(next.items) == batchItems || next.bytes >= batchBytes {
+		next.add(r)
+		if len(next.items) == batchItems || next.bytes >= batchBytes {
 			flush()
 		}
 		return ctx.Err()

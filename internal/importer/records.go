@@ -84,7 +84,8 @@ func (f *field) UnmarshalJSON(raw []byte) error {
 	case bytes.IndexByte(raw, '\\') < 0:
 		f.text = string(raw[1 : len(raw)-1])
 	default:
-		if f.err = json.Unmarshal(raw, &f.text); replacements(f.text) > replacements(string(raw))+bytes.Count(bytes.ToLower(raw), []byte(`\ufffd`)) {
+		f.err = json.Unmarshal(raw, &f.text)
+		if replacements(f.text) > replacements(string(raw))+bytes.Count(bytes.ToLower(raw), []byte(`\ufffd`)) {
 			f.err = errors.New("holds half of a surrogate pair")
 		}
 	}
@@ -166,7 +167,8 @@ func (r *record) parse(text []byte) (err error) {
 	if err := parseObject(text, &f, recordForm); err != nil {
 		return err
 	}
-	if r.label, err = f.decode(); err != nil {
+	r.label, err = f.decode()
+	if err != nil {
 		return err
 	}
 	r.undeclared = f.Value.text

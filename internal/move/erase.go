@@ -105,7 +105,8 @@ func (o Operator) putErasures(ctx context.Context, log *layout.Log, labels [][]b
 		for k, label := range batches[i] {
 			items[k].Label = label
 		}
-		if results[i], err = o.Put(ctx, log.Name, protocol.Erase, items); err != nil {
+		results[i], err = o.Put(ctx, log.Name, protocol.Erase, items)
+		if err != nil {
 			stop(err)
 		}
 		return nil

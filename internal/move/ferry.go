@@ -85,7 +85,8 @@ func (f *ferry) drain(ctx context.Context, source string, scan protocol.Scan) er
 			return err
 		}
 		// A crash here leaves the labels frozen and copied. The next mover finds the copies equal.
-		if scan.MinSize, err = f.writeTombstones(ctx, source, page.Items, tombstone); err != nil || !page.More {
+		scan.MinSize, err = f.writeTombstones(ctx, source, page.Items, tombstone)
+		if err != nil || !page.More {
 			return err
 		}
 	}

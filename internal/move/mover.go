@@ -88,11 +88,13 @@ func (m *mover) divide(log *layout.Log) {
 func (m *mover) poll(ctx context.Context, log *layout.Log) error {
 	var state *protocol.Move
 	for _, l := range m.lanes {
-		if l.collect(m.Host.Uptime()); l.distance > 0 && !l.working {
+		l.collect(m.Host.Uptime())
+		if l.distance > 0 && !l.working {
 			continue
 		}
 		var err error
-		if state, err = protocol.Sweep.CallAny(ctx, m.Net, &m.leader, layout.Names(log.Sequencers), l.report(), pollLimit); err != nil {
+		state, err = protocol.Sweep.CallAny(ctx, m.Net, &m.leader, layout.Names(log.Sequencers), l.report(), pollLimit)
+		if err != nil {
 			return err
 		}
 	}

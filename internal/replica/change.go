@@ -86,10 +86,12 @@ func (w *writer) drive(ctx context.Context, changes []*change, size kt.Size) (*f
 		if err != nil {
 			return nil, err
 		}
-		if pending = slices.DeleteFunc(pending, func(c *change) bool { return c.settled }); len(pending) == 0 {
+		pending = slices.DeleteFunc(pending, func(c *change) bool { return c.settled })
+		if len(pending) == 0 {
 			return v, nil
 		}
-		if size, err = w.submit(ctx, v, pending); err != nil {
+		size, err = w.submit(ctx, v, pending)
+		if err != nil {
 			if w.env.Host.Uptime() > deadline || api.Is(err, api.Halted) || host.Sleep(ctx, w.env.Host, resubmit) != nil {
 				return nil, err
 			}

@@ -49,7 +49,8 @@ type pager struct {
 // add reports whether the page had room.
 func (p *pager) add(label, value []byte) bool {
 	// A frozen value is erased only after its tombstone, so one that is gone needs no mover.
-	if p.More = p.bytes > pageBytes || len(p.Items) == protocol.MaxPuts; p.More || value == nil {
+	p.More = p.bytes > pageBytes || len(p.Items) == protocol.MaxPuts
+	if p.More || value == nil {
 		return !p.More
 	}
 	if p.labelsOnly {

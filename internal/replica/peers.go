@@ -55,7 +55,8 @@ func (n *node) confirm(ctx context.Context, look func(*follow.View) (bool, error
 	if found, err := look(v); found || err != nil {
 		return err
 	}
-	if v, err = n.follower.Freshest(ctx); err == nil {
+	v, err = n.follower.Freshest(ctx)
+	if err == nil {
 		_, err = look(v)
 	}
 	return err

@@ -91,7 +91,8 @@ func (r *Replica) assemble(locator *cell.Locator, config *kt.Configuration, o Op
 		auditfeed.Serve(r.env, r.cell, r.follower, o.Budget/auditShare)
 	}
 	reads := read.New(config, r.follower, r.holdings, caches/proofShare)
-	if r.writer, err = newWriter(r.node, reads, o); err != nil {
+	r.writer, err = newWriter(r.node, reads, o)
+	if err != nil {
 		return err
 	}
 	r.router = route.New(r.env, route.Options{

@@ -101,7 +101,8 @@ func (h *holdings) openReserved(ctx context.Context, name []byte, size kt.Size, 
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if reader.record = *record; record.size > l.record.size {
+	reader.record = *record
+	if record.size > l.record.size {
 		l.record = *record
 	}
 	return reader, nil

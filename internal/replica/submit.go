@@ -68,7 +68,8 @@ func fitting(writes []epoch.Write) int {
 	total := countBytes
 	for i := range writes {
 		scratch = wire.Append(scratch[:0], &writes[i])
-		if total += len(scratch); total > protocol.MaxSubmit && i > 0 {
+		total += len(scratch)
+		if total > protocol.MaxSubmit && i > 0 {
 			return i
 		}
 	}

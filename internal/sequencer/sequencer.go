@@ -64,7 +64,8 @@ func open(env *role.Env, signer Signer) (*sequencer, error) {
 		return nil, fmt.Errorf("the signing key is not that of log %s", env.Self.Log)
 	}
 	s := &sequencer{env: env, config: config, machine: newMachine(env, config, signer)}
-	if s.auditor, err = audit.New(env, config); err != nil {
+	s.auditor, err = audit.New(env, config)
+	if err != nil {
 		return nil, err
 	}
 	s.node, err = consensus.Open(env, s.machine)

@@ -28,7 +28,8 @@ type folder map[string]*inode
 
 func (f folder) apply(change folder) {
 	for name, n := range change {
-		if f[name] = n; n == nil {
+		f[name] = n
+		if n == nil {
 			delete(f, name)
 		}
 	}

@@ -51,7 +51,8 @@ func (f *faults) strike(op Op) bool {
 	if !f.fail.reaches(op) {
 		return false
 	}
-	if f.struck = true; !f.lasting {
+	f.struck = true
+	if !f.lasting {
 		f.fail = countdown{}
 	}
 	return true

@@ -124,12 +124,14 @@ func (f *file) ReadAt(p []byte, offset int64) (read int, err error) {
 func (f *file) WriteAt(p []byte, offset int64) (written int, err error) {
 	d := f.mount.disk
 	write := func(length int) {
-		if written = length; length > 0 {
+		written = length
+		if length > 0 {
 			f.inode.change(edit{int(offset), bytes.Clone(p[:length])})
 		}
 	}
 	err = f.do(Write, func(n *inode) error {
-		if write(min(len(p), max(len(n.data)+d.free()-int(offset), 0))); written < len(p) {
+		write(min(len(p), max(len(n.data)+d.free()-int(offset), 0)))
+		if written < len(p) {
 			return syscall.ENOSPC
 		}
 		return nil
@@ -182,7 +184,8 @@ func (f *file) Map(length int) (mapped []byte, err error) {
 			mapped = make([]byte, length)
 		default:
 			const flags = unix.MAP_ANON | unix.MAP_PRIVATE | unix.MAP_NORESERVE
-			if mapped, err = unix.Mmap(-1, 0, length, unix.PROT_READ|unix.PROT_WRITE, flags); err != nil {
+			mapped, err = unix.Mmap(-1, 0, length, unix.PROT_READ|unix.PROT_WRITE, flags)
+			if err != nil {
 				return err
 			}
 		}

@@ -167,7 +167,8 @@ func (c *call) arrive() {
 
 // refuse tells the caller that m has no process, as its kernel would if it has power.
 func (c *call) refuse(m *Machine) {
-	if c.abandon = nil; !m.dark {
+	c.abandon = nil
+	if !m.dark {
 		c.refused = true
 		c.answer(nil, api.Errorf(api.Unavailable, "%s is not running", m.Name))
 	}

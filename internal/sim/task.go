@@ -191,7 +191,8 @@ func (w *World) reap() {
 		})
 		p.cancel()
 		for _, t := range doomed {
-			if w.unschedule(&t.limit); t != w.test {
+			w.unschedule(&t.limit)
+			if t != w.test {
 				w.resume(t)
 			}
 		}

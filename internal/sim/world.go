@@ -145,7 +145,8 @@ func (w *World) draw() *task {
 			p.held = append(p.held, t)
 			continue
 		}
-		if w.stepsAtOnce++; w.stepsAtOnce > maxStepsAtOnce {
+		w.stepsAtOnce++
+		if w.stepsAtOnce > maxStepsAtOnce {
 			w.t.Fatalf("at %v: %s never lets time pass", w.now, t.process.machine.Name)
 		}
 		w.record(t.serial + uint64(w.now))

@@ -59,7 +59,8 @@ func (d *draft) fill(w *checked.Writer) (err error) {
 	defer d.from.blame(&err)
 	defer checked.Catch(checked.Watch(), &err)
 	w.Add([]byte(d.format()))
-	if d.tree, err = d.treeCopy.Write(w, d.size, d.depth); err != nil {
+	d.tree, err = d.treeCopy.Write(w, d.size, d.depth)
+	if err != nil {
 		return err
 	}
 	d.labels = d.labelsCopy.Write(w, d.depth)

@@ -18,7 +18,8 @@ type request struct {
 func (s *Store) whenSettled(ctx context.Context, do func() error) error {
 	r := &request{do: do, done: make(chan struct{})}
 	err := s.exclusively(func() error {
-		if s.waiting = append(s.waiting, r); s.tip.Load().settled() {
+		s.waiting = append(s.waiting, r)
+		if s.tip.Load().settled() {
 			s.serveWaiting()
 		}
 		return nil
@@ -38,7 +39,8 @@ func (s *Store) whenSettled(ctx context.Context, do func() error) error {
 
 func (s *Store) serveWaiting() {
 	for _, r := range s.waiting {
-		if r.err = s.Err(); r.err == nil {
+		r.err = s.Err()
+		if r.err == nil {
 			r.err = s.fail(r.do())
 		}
 		close(r.done)
@@ -74,7 +76,8 @@ func (s *Store) mergeSome(ctx context.Context, choose func() []plan) (merged boo
 // mergeAll merges until choose returns nothing.
 func (s *Store) mergeAll(ctx context.Context, choose func() []plan) (err error) {
 	for more := true; more && err == nil; {
-		if more, err = s.mergeSome(ctx, choose); err == nil {
+		more, err = s.mergeSome(ctx, choose)
+		if err == nil {
 			err = ctx.Err()
 		}
 	}

@@ -76,7 +76,8 @@ func (s *Store) recover(names []string, writable bool) (err error) {
 			return err
 		}
 	}
-	if s.log, err = logfile.Open(s.disk, s.journal.Rotated()); err != nil {
+	s.log, err = logfile.Open(s.disk, s.journal.Rotated())
+	if err != nil {
 		return err
 	}
 	s.reader.Log, s.reader.Failed = s.log, func(err error) { _ = s.fail(err) } // for Err to report

@@ -20,7 +20,8 @@ const (
 func (s *Store) keepScrubbing(ctx context.Context) error {
 	owed := time.Duration(0)
 	pace := func(bytes int) error {
-		if owed += time.Duration(bytes) * time.Second / scrubRate; owed < 100*time.Millisecond {
+		owed += time.Duration(bytes) * time.Second / scrubRate
+		if owed < 100*time.Millisecond {
 			return nil
 		}
 		defer func() { owed = 0 }()

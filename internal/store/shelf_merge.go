@@ -43,7 +43,8 @@ func (s *shelf) merge(chosen []plan, drafts []*draft, asWriter func(func() error
 			return err
 		}
 		err = s.warmNew(next.top())
-		if s.shed(next.top()); err == nil {
+		s.shed(next.top())
+		if err == nil {
 			err = chosen[i].replace(next, asWriter)
 		}
 		if err != nil {

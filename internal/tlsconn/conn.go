@@ -49,7 +49,8 @@ func (c *Conn) Write(p []byte) (int, error) {
 		if failed := c.socket.release(); failed != nil {
 			return written, failed
 		}
-		if written += n; err != nil {
+		written += n
+		if err != nil {
 			return written, err
 		}
 	}

@@ -42,7 +42,8 @@ func Parse(in []byte, m Message) error {
 // ParseStart is Parse for a message that other bytes may follow.
 func ParseStart(in []byte, m Message) error {
 	c := Codec{buf: in, reading: true}
-	if m.Code(&c); c.failed {
+	m.Code(&c)
+	if c.failed {
 		return ErrMalformed
 	}
 	return nil
@@ -103,7 +104,8 @@ func (c *Codec) Bool(b *bool) {
 	if *b {
 		n = 1
 	}
-	if Uint(c, &n); c.reading {
+	Uint(c, &n)
+	if c.reading {
 		c.Require(n <= 1)
 		*b = n == 1
 	}
@@ -112,7 +114,8 @@ func (c *Codec) Bool(b *bool) {
 // length codes a count of things that take at least a byte each, which bounds what a read allocates.
 func (c *Codec) length(n int) int {
 	Uint(c, &n)
-	if c.Require(n <= len(c.buf)); c.failed {
+	c.Require(n <= len(c.buf))
+	if c.failed {
 		return 0
 	}
 	return n
@@ -125,7 +128,8 @@ func Uint[T ~uint8 | ~uint16 | ~uint32 | ~uint64 | ~int | ~int64](c *Codec, v *T
 		return
 	}
 	n, size := binary.Uvarint(c.buf)
-	if c.Require(size > 0 && T(n) >= 0 && uint64(T(n)) == n); !c.failed {
+	c.Require(size > 0 && T(n) >= 0 && uint64(T(n)) == n)
+	if !c.failed {
 		*v, c.buf = T(n), c.buf[size:]
 	}
 }
@@ -142,7 +146,8 @@ func String[T ~string](c *Codec, s *T) {
 // Slice codes a count and then each element, which must take at least one byte.
 func Slice[T any](c *Codec, s *[]T, code func(*T, *Codec)) {
 	if n := c.length(len(*s)); c.reading {
-		if *s = nil; n > 0 {
+		*s = nil
+		if n > 0 {
 			*s = make([]T, n)
 		}
 	}

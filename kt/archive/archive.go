@@ -114,7 +114,8 @@ func (a *Archive) readIndex(v *kt.Verifier, encoded []byte) error {
 	} else if found.View.Head().Root != final.Root {
 		return errors.New("the successor is not proved at the final head")
 	}
-	if a.Successor, err = chain.ParseSuccessor(record); err == nil && sha256.Sum256(a.Successor.Configuration) != successor {
+	a.Successor, err = chain.ParseSuccessor(record)
+	if err == nil && sha256.Sum256(a.Successor.Configuration) != successor {
 		return errors.New("the seal names another successor than the log introduced")
 	}
 	a.Final, a.Announced = final, found.Watch == nil

@@ -59,7 +59,8 @@ func (n *node) search(key *kt.SearchKey, path *kt.Path) {
 // holds reports whether a key has the given leaf, or none if leaf is nil.
 func (n *node) holds(key *kt.SearchKey, leaf *kt.Leaf) bool {
 	var path kt.Path
-	if n.search(key, &path); !path.Includes(key) {
+	n.search(key, &path)
+	if !path.Includes(key) {
 		return leaf == nil
 	}
 	return leaf != nil && *leaf == path.Leaf

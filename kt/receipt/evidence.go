@@ -47,7 +47,8 @@ func (r *Receipt) VerifyEvidence(files fs.FS, progress func(done, total uint64))
 	var done uint64
 	for i, c := range r.Cohorts {
 		err := r.verifyCohort(files, i, func(rows int) {
-			if done += uint64(rows); progress != nil {
+			done += uint64(rows)
+			if progress != nil {
 				progress(done, r.Devices())
 			}
 		})

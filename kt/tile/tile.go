@@ -54,7 +54,8 @@ func (b *Builder) Append(leaf kt.Hash) {
 		if level == len(b.open) {
 			b.open = append(b.open, nil)
 		}
-		if b.open[level] = append(b.open[level], head); len(b.open[level]) < Width {
+		b.open[level] = append(b.open[level], head)
+		if len(b.open[level]) < Width {
 			return
 		}
 		head = fold(level*Height, b.open[level])
@@ -114,7 +115,8 @@ func (r *Reader) tile(p Place) []kt.Hash {
 	if r.err != nil || r.loaded[p] != nil {
 		return r.loaded[p]
 	}
-	if r.loaded[p], r.err = r.load(p); r.err == nil && len(r.loaded[p]) != p.Len(r.size) {
+	r.loaded[p], r.err = r.load(p)
+	if r.err == nil && len(r.loaded[p]) != p.Len(r.size) {
 		r.err = fmt.Errorf("tile %d of level %d has %d hashes, not %d", p.Index, p.Level, len(r.loaded[p]), p.Len(r.size))
 	}
 	return r.loaded[p]

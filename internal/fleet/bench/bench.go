@@ -74,7 +74,8 @@ func Run(ctx context.Context, c Config, cases ...Case) (report *Report, err erro
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, cluster.Down(context.WithoutCancel(ctx))) }()
-	if b.site, err = site.New(cluster, c.Access); err != nil {
+	b.site, err = site.New(cluster, c.Access)
+	if err != nil {
 		return nil, err
 	}
 	defer b.site.Close()
@@ -82,7 +83,8 @@ func Run(ctx context.Context, c Config, cases ...Case) (report *Report, err erro
 }
 
 func (b *bench) run(ctx context.Context, cases []Case) (report *Report, err error) {
-	if b.phone, err = client.New(b.site.Options()); err != nil {
+	b.phone, err = client.New(b.site.Options())
+	if err != nil {
 		return nil, err
 	}
 	head, err := b.phone.Refresh(ctx, 0)

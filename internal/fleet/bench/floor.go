@@ -40,10 +40,12 @@ func startFloor(ctx context.Context, dir string, replica *layout.Node) (*floor, 
 	}
 	f := &floor{process: exec.CommandContext(ctx, program)}
 	f.process.Env, f.process.Stderr = append(os.Environ(), "GOMAXPROCS=1", floorVariable+"="+deploy.Bundle(dir, replica.Name)), os.Stderr
-	if f.in, err = f.process.StdinPipe(); err != nil {
+	f.in, err = f.process.StdinPipe()
+	if err != nil {
 		return nil, err
 	}
-	if f.out, err = f.process.StdoutPipe(); err != nil {
+	f.out, err = f.process.StdoutPipe()
+	if err != nil {
 		return nil, err
 	}
 	if err := f.process.Start(); err != nil {

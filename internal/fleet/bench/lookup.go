@@ -36,7 +36,8 @@ func (b *bench) lookups(ctx context.Context) (costs []Cost, err error) {
 	if err != nil {
 		return nil, err
 	}
-	if p.floor, err = startFloor(ctx, b.site.Dir, b.replica()); err != nil {
+	p.floor, err = startFloor(ctx, b.site.Dir, b.replica())
+	if err != nil {
 		return nil, err
 	}
 	defer p.floor.stop()
@@ -53,17 +54,20 @@ func (b *bench) lookups(ctx context.Context) (costs []Cost, err error) {
 func (b *bench) newProber(ctx context.Context) (p *prober, err error) {
 	options := b.site.Options()
 	p = &prober{bench: b, transport: options.Transport}
-	if p.token, err = options.Tokens(ctx, nil); err != nil {
+	p.token, err = options.Tokens(ctx, nil)
+	if err != nil {
 		return nil, err
 	}
-	if p.verifier, err = kt.NewVerifier(&options.Configuration, nil); err != nil {
+	p.verifier, err = kt.NewVerifier(&options.Configuration, nil)
+	if err != nil {
 		return nil, err
 	}
 	reply, err := p.transport.RoundTrip(ctx, b.replica().URL(), &api.Request{Op: api.OpHead, Body: kt.HeadRequest{}.Encode()})
 	if err != nil {
 		return nil, err
 	}
-	if p.view, err = p.verifier.Head(kt.Basis{Now: time.Now()}, reply.Body); err != nil {
+	p.view, err = p.verifier.Head(kt.Basis{Now: time.Now()}, reply.Body)
+	if err != nil {
 		return nil, err
 	}
 	return p, host.Sleep(ctx, host.OS{}, 2*b.site.Layout().Logs[0].Period)
@@ -76,7 +80,8 @@ func (p *prober) measure(ctx context.Context, c class) (Cost, error) {
 	costs := make([]Cost, 1+rounds)
 	for i := range costs {
 		var err error
-		if costs[i], err = p.round(ctx, c, i*n, n); err != nil {
+		costs[i], err = p.round(ctx, c, i*n, n)
+		if err != nil {
 			return Cost{}, err
 		}
 	}

@@ -58,7 +58,8 @@ func New(o Options) *Checker {
 func (c *Checker) Read(name string, in io.Reader) error {
 	at := place{file: &name}
 	for r, err := range ReadHistory(in) {
-		if at.record++; err != nil {
+		at.record++
+		if err != nil {
 			return fmt.Errorf("%s: %w", name, err)
 		}
 		if err := c.add(r, at); err != nil {

@@ -111,7 +111,8 @@ func (l *label) see(r *Record, v version, at place) *sighting {
 	if r.Fixed {
 		return s // the client did not follow the label here, and claims nothing about where it lives
 	}
-	if s.seen.lower(r.End, at); r.Op == Lookup {
+	s.seen.lower(r.End, at)
+	if r.Op == Lookup {
 		s.asked.raise(r.Start, at)
 	}
 	return s

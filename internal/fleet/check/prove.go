@@ -70,7 +70,8 @@ func (p *prover) run(ctx context.Context) error {
 	ends, proven, err := p.round(ctx, p.recorded)
 	p.result.Proven += proven
 	for deadline := time.Now().Add(p.patience); err == nil && len(ends) > 1; {
-		if ends, _, err = p.round(ctx, ends); len(ends) > 1 && time.Now().After(deadline) {
+		ends, _, err = p.round(ctx, ends)
+		if len(ends) > 1 && time.Now().After(deadline) {
 			return errors.New("its proofs never end at one head")
 		}
 	}
@@ -85,7 +86,8 @@ func (p *prover) round(ctx context.Context, all []*head) (ends []*head, proven i
 	asking.SetLimit(proofsInFlight)
 	for i := 0; i < len(all) && going.Err() == nil; i++ {
 		asking.Go(func() error {
-			if views[i], lies[i] = p.prove(going, all[i], &lost); errors.Is(lies[i], errUnanswered) {
+			views[i], lies[i] = p.prove(going, all[i], &lost)
+			if errors.Is(lies[i], errUnanswered) {
 				return lies[i]
 			}
 			return nil
@@ -133,7 +135,8 @@ func (p *prover) prove(ctx context.Context, h *head, lost *atomic.Bool) (*kt.Vie
 		if err == nil {
 			return p.verifier.Consistency(kt.Basis{AnyAge: true}, h.SignedRoot, reply.Body)
 		}
-		if p.replica.CompareAndSwap(turn, turn+1); api.Is(err, api.Behind) {
+		p.replica.CompareAndSwap(turn, turn+1)
+		if api.Is(err, api.Behind) {
 			behind[url] = true
 		}
 		expired := time.Now().After(deadline)

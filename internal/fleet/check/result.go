@@ -63,7 +63,8 @@ type Result struct {
 func (c *Checker) violate(rule Rule, format string, args ...any) {
 	r := &c.result
 	r.Violations++
-	if r.Broken[rule]++; r.Broken[rule] <= examplesPerRule {
+	r.Broken[rule]++
+	if r.Broken[rule] <= examplesPerRule {
 		r.Examples = append(r.Examples, string(rule)+": "+fmt.Sprintf(format, args...))
 	}
 }

@@ -95,7 +95,8 @@ func (d *Drill) run(ctx context.Context, scenario *Scenario) error {
 		}
 		return scenario.Finish(ctx)
 	})
-	if drain(); err != nil {
+	drain()
+	if err != nil {
 		return err
 	}
 	var unwritten float64

@@ -30,7 +30,8 @@ const (
 func (s *Session) Begin(ctx context.Context) (err error) {
 	var start time.Time
 	if s.Start != nil {
-		if start, err = s.Start(ctx); err != nil {
+		start, err = s.Start(ctx)
+		if err != nil {
 			return err
 		}
 	}

@@ -41,7 +41,8 @@ func Replay(ctx context.Context, trace Trace, speed float64, seed uint64, settin
 	return Conduct(ctx, setting, measure.Setup{Drill: "replay", Seed: seed}, loaded.plan, func(s *Session) (err error) {
 		p := &player{Session: s, speed: speed, phones: map[string]*client.Client{}}
 		s.Phones.Ledger.Prior = unwritten
-		if p.fresh, err = client.New(s.Site.LookupOptions()); err != nil {
+		p.fresh, err = client.New(s.Site.LookupOptions())
+		if err != nil {
 			return err
 		}
 		if err := loaded.visit(ctx, p); err != nil {

@@ -36,7 +36,8 @@ func newLoader(before, live Trace, zero time.Time) *loader {
 		moments []time.Time
 	)
 	for _, e := range before {
-		if moments = append(moments, l.time(&e)); e.Op == OpUpdate {
+		moments = append(moments, l.time(&e))
+		if e.Op == OpUpdate {
 			updates = append(updates, past.Update{Time: l.time(&e), Label: []byte(*e.Label), Value: e.Value})
 		}
 	}
@@ -58,7 +59,8 @@ func (l *loader) visit(ctx context.Context, p *player) (err error) {
 		return nil
 	}
 	p.Say("visiting %d events of the past", len(l.events))
-	if l.archive, err = past.NewArchive(p.Site.Folder); err != nil {
+	l.archive, err = past.NewArchive(p.Site.Folder)
+	if err != nil {
 		return err
 	}
 	if err := l.enterUpdates(ctx, p); err != nil {
@@ -120,7 +122,8 @@ func (l *loader) relive(ctx context.Context, p *player, life []*Event) (*client.
 		if err != nil {
 			return nil, err
 		}
-		if then.moment.Store(moment); e.Op != OpUpdate {
+		then.moment.Store(moment)
+		if e.Op != OpUpdate {
 			call(ctx, p.Phones.Before(e.T), phone.Phone{Name: e.Client, Client: device}, e, time.Now())
 		} else if _, err := device.Own(ctx, []byte(*e.Label)); err != nil { // the value is in the log already
 			return nil, fmt.Errorf("client %q at time %v: %w", e.Client, e.T, err)

@@ -137,7 +137,8 @@ func (s *Session) awaitLiveHead(ctx context.Context) error {
 // reach connects to the cluster, once it has started one if it must.
 func (s *Session) reach(ctx context.Context, plan *past.Plan) (err error) {
 	var cluster *local.Cluster
-	if s.own = !deploy.Exists(s.Dir); s.own {
+	s.own = !deploy.Exists(s.Dir)
+	if s.own {
 		s.Say("starting a cluster in %s", s.Dir)
 		cluster, err = site.Launch(ctx, s.Dir, s.Shape, plan, s.Progress)
 	} else {
@@ -150,7 +151,8 @@ func (s *Session) reach(ctx context.Context, plan *past.Plan) (err error) {
 		s.later(func() error { return cluster.Down(context.WithoutCancel(ctx)) })
 	}
 	s.Access.Index, s.Access.Count = s.Shard.Index, s.Shard.Count
-	if s.Site, err = site.New(cluster, s.Access); err == nil {
+	s.Site, err = site.New(cluster, s.Access)
+	if err == nil {
 		s.later(func() error { s.Site.Close(); return nil })
 	}
 	return err

@@ -61,7 +61,8 @@ type wave struct {
 func (w *wave) prepare(ctx context.Context, d *Drill) (err error) {
 	began := time.Now()
 	w.Drill = d
-	if w.calendar, err = readCalendar(ctx, d); err != nil {
+	w.calendar, err = readCalendar(ctx, d)
+	if err != nil {
 		return err
 	}
 	w.enrol(ctx, cmp.Or(int(w.Sleepers), int(math.Ceil(d.Scale*fullSleepers))))

@@ -33,7 +33,8 @@ type calendar struct {
 // readCalendar asks the log itself, so it serves for a cluster that was built elsewhere too.
 func readCalendar(ctx context.Context, d *Drill) (c calendar, err error) {
 	c.people, c.window = d.People, kt.Timestamp(d.Site.Options().Configuration.Window.Milliseconds())
-	if c.archive, err = past.NewArchive(d.Site.Folder); err != nil {
+	c.archive, err = past.NewArchive(d.Site.Folder)
+	if err != nil {
 		return c, err
 	}
 	c.archive.Replicas = d.Site.Near(d.Site.Layout().Logs[0])
@@ -50,7 +51,8 @@ func readCalendar(ctx context.Context, d *Drill) (c calendar, err error) {
 		return c, err
 	}
 	c.start, c.sealed = first.Timestamp, now.Sealed
-	if c.earliest, err = c.archive.SizeAt(ctx, time.Now().Add(-longestSleep), now.Size); err != nil {
+	c.earliest, err = c.archive.SizeAt(ctx, time.Now().Add(-longestSleep), now.Size)
+	if err != nil {
 		return c, err
 	}
 	if c.earliest == 0 {

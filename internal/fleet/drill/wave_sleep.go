@@ -44,7 +44,8 @@ type evening struct {
 
 func (w *wave) eveningAt(ctx context.Context, size kt.Size) (e *evening, err error) {
 	e = new(evening)
-	if e.Moment, err = w.archive.Head(ctx, size); err != nil {
+	e.Moment, err = w.archive.Head(ctx, size)
+	if err != nil {
 		return nil, err
 	}
 	options := w.Site.Options()
@@ -65,10 +66,12 @@ func (e *evening) RoundTrip(ctx context.Context, url string, request *api.Reques
 func (w *wave) lull(ctx context.Context, s *sleeper) error {
 	random := w.random(accountStream, s.number)
 	e, err := s.evening()
-	if s.evening = nil; err != nil {
+	s.evening = nil
+	if err != nil {
 		return err
 	}
-	if s.account, err = w.drawOwner(random, e.Moment); err != nil {
+	s.account, err = w.drawOwner(random, e.Moment)
+	if err != nil {
 		return err
 	}
 	s.known = kt.Version(w.versions(s.account, e.Timestamp))

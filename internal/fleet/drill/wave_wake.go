@@ -77,7 +77,8 @@ func (m *morning) ask(ctx context.Context, s *sleeper, call func(context.Context
 }
 
 func (m *morning) prove(ctx context.Context, s *sleeper) (err error) {
-	if s.phone, err = m.template.Restore(s.state); err != nil {
+	s.phone, err = m.template.Restore(s.state)
+	if err != nil {
 		return err
 	}
 	s.state = nil

@@ -95,7 +95,8 @@ func (as *accounts) ask(ctx context.Context, stubborn *client.Client, a *account
 			asking.Go(func() {
 				r := as.begin(check.Lookup, "stubborn", a.label)
 				answer, err := stubborn.Clone().LookupVersion(ctx, log, a.label, version)
-				if r.Fixed = true; !answer.Moved {
+				r.Fixed = true
+				if !answer.Moved {
 					as.answered(r, &answer, err)
 				}
 			})

@@ -61,7 +61,8 @@ func RunBare(ctx context.Context, c BareConfig) (_ *measure.Report, err error) {
 	}
 	var start time.Time
 	if c.Start != nil {
-		if start, err = c.Start(ctx); err != nil {
+		start, err = c.Start(ctx)
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -40,10 +40,12 @@ type readerState struct {
 // Only one goroutine may call it at a time.
 func (r *Readers) Add(online time.Time, state []byte) (err error) {
 	s := readerState{online: online}
-	if s.forgetful, err = r.Forgetful.Restore(state); err != nil {
+	s.forgetful, err = r.Forgetful.Restore(state)
+	if err != nil {
 		return err
 	}
-	if s.mindful, err = r.Mindful.Restore(state); err != nil {
+	s.mindful, err = r.Mindful.Restore(state)
+	if err != nil {
 		return err
 	}
 	var states []readerState

@@ -56,7 +56,8 @@ func (h *holder) sendFile(ctx context.Context, path string, to *layout.Node, par
 	defer file.Close()
 	for buf := make([]byte, filePartSize); !part.Last; part.Offset += filePartSize {
 		n, err := file.ReadAt(buf, part.Offset)
-		if part.Bytes, part.Last = buf[:n], errors.Is(err, io.EOF); err != nil && !part.Last {
+		part.Bytes, part.Last = buf[:n], errors.Is(err, io.EOF)
+		if err != nil && !part.Last {
 			return err
 		}
 		if _, err := call(ctx, h.net, copyCall, to, &part); err != nil {

@@ -27,10 +27,12 @@ type keys struct {
 
 func readKeys(folder *deploy.Folder, log int) (k *keys, err error) {
 	k = &keys{log: folder.Layout().Logs[log]}
-	if k.config, err = kt.ParseConfiguration(k.log.Configuration); err != nil {
+	k.config, err = kt.ParseConfiguration(k.log.Configuration)
+	if err != nil {
 		return nil, err
 	}
-	if k.LogKeys, err = deploy.ReadKeys(folder.Dir, k.log.Name); err != nil {
+	k.LogKeys, err = deploy.ReadKeys(folder.Dir, k.log.Name)
+	if err != nil {
 		return nil, err
 	}
 	k.signer = kt.NewSigningKey(k.config.Suite, k.Signing)

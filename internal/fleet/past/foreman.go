@@ -119,7 +119,8 @@ func (f *foreman) claim(ctx context.Context, q *claim) (*assignment, error) {
 		if f.current() != q.Stage {
 			return f.current() > q.Stage
 		}
-		if a.Job, a.Given = f.held[q.Worker]; !a.Given && t.mayDeal() {
+		a.Job, a.Given = f.held[q.Worker]
+		if !a.Given && t.mayDeal() {
 			*a, f.held[q.Worker] = assignment{true, t.dealt}, t.dealt
 			t.dealt++
 		}

@@ -54,7 +54,8 @@ func (t *logTree) append(run *entryRun) (err error) {
 			return err
 		}
 	}
-	if t.due++; t.due == t.entryJobs() {
+	t.due++
+	if t.due == t.entryJobs() {
 		t.final, err = t.builder.Finish()
 	}
 	return err

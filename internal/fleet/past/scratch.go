@@ -17,7 +17,8 @@ func (s *scratchFile) Write(b []byte) (n int, err error) {
 		return 0, nil
 	}
 	if s.file == nil {
-		if s.file, err = s.dir.Create(s.name); err != nil {
+		s.file, err = s.dir.Create(s.name)
+		if err != nil {
 			return 0, err
 		}
 		if err := s.dir.Remove(s.name); err != nil {

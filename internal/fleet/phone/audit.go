@@ -35,7 +35,8 @@ func (o *Observer) Audit(ctx context.Context, template *client.Client, labels it
 		if failed.Err() != nil {
 			break
 		}
-		if batch = append(batch, label); len(batch) == auditBatch {
+		batch = append(batch, label)
+		if len(batch) == auditBatch {
 			start(batch)
 			batch = nil
 		}
@@ -49,7 +50,8 @@ func (o *Observer) insist(ctx context.Context, p Phone, labels [][]byte, moved b
 		if time.Now().After(deadline) {
 			return fmt.Errorf("the final check got no current answer for label %q in %v", labels[0], auditPatience)
 		}
-		if labels = o.audit(ctx, p, labels, moved); len(labels) > 0 {
+		labels = o.audit(ctx, p, labels, moved)
+		if len(labels) > 0 {
 			if err := host.Sleep(ctx, host.OS{}, auditPause); err != nil {
 				return err
 			}

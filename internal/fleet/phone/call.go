@@ -81,14 +81,16 @@ func (c *call) judged(label []byte, err error) {
 
 // write completes a record from the call and its result, and adds it to the history.
 func (c *call) write(r check.Record, label []byte, a *client.Answer, err error) {
-	if r.Outcome = outcome(a, err); r.Outcome == check.Invalid {
+	r.Outcome = outcome(a, err)
+	if r.Outcome == check.Invalid {
 		c.judged(label, err)
 	}
 	if c.History == nil || c.Keep != nil && !c.Keep(label) {
 		return
 	}
 	r.Client, r.Label = c.phone.Name, string(label)
-	if r.Start, r.End = c.before, c.before; c.before == 0 {
+	r.Start, r.End = c.before, c.before
+	if c.before == 0 {
 		r.Start, r.End = c.Sent.Sub(c.Record.Start).Seconds(), c.Ended.Sub(c.Record.Start).Seconds()
 	}
 	if err == nil {

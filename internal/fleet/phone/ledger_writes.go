@@ -79,7 +79,8 @@ func (ws writes) current(a *client.Answer) (explained bool, err error) {
 	case latest != nil && at.before(latest.at):
 		return false, fmt.Errorf("P1: %v is current at size %d, after %v was saved", at, a.Size, latest.at)
 	}
-	if explained, err = ws.explain(a); explained || err != nil || latest == nil {
+	explained, err = ws.explain(a)
+	if explained || err != nil || latest == nil {
 		return explained, err
 	}
 	if copied := at.version == 0 && latest.value == digestOf(a.Value); !copied {

@@ -138,7 +138,8 @@ func (s *Site) HangUp() { s.hangUp() }
 
 // Close ends the connections, and leaves the nodes running.
 func (s *Site) Close() {
-	if s.hangUp(); s.edge != nil {
+	s.hangUp()
+	if s.edge != nil {
 		s.edge.Close()
 	}
 	s.Cluster.Close()

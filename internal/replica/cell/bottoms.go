@@ -37,7 +37,8 @@ func newBottomCache(budget int64) *bottomCache {
 // lock needs no hash, as a key is random. Its leading bits, which choose its holder, are left out.
 func (b *bottomCache) lock(s *search) (r *bottomRing, slot *uint64) {
 	r = &b[int(s.key[7])%len(b)]
-	if r.mu.Lock(); r.bytes == nil {
+	r.mu.Lock()
+	if r.bytes == nil {
 		r.bytes, r.slots = make([]byte, r.size), make([]uint64, 4*r.size/usualBottom)
 		r.end = 2 * r.size // so that an unused slot names bytes that are long gone
 	}
@@ -48,7 +49,8 @@ func (b *bottomCache) lock(s *search) (r *bottomRing, slot *uint64) {
 func (b *bottomCache) recall(s *search, depth int) error {
 	r, slot := b.lock(s)
 	defer r.mu.Unlock()
-	if s.known = 0; r.end-*slot > r.size {
+	s.known = 0
+	if r.end-*slot > r.size {
 		return nil
 	}
 	return wire.ParseStart(r.bytes[*slot%r.size:], &record{s, depth})
@@ -57,7 +59,8 @@ func (b *bottomCache) recall(s *search, depth int) error {
 func (b *bottomCache) keep(s *search, depth int) {
 	r, slot := b.lock(s)
 	defer r.mu.Unlock()
-	if r.scratch = wire.Append(r.scratch[:0], &record{s, depth}); len(r.scratch) > longestRecord {
+	r.scratch = wire.Append(r.scratch[:0], &record{s, depth})
+	if len(r.scratch) > longestRecord {
 		return
 	}
 	if room := r.size - r.end%r.size; room < uint64(len(r.scratch)) {
@@ -82,7 +85,8 @@ func (r *record) Code(c *wire.Codec) {
 		if !c.Reading() {
 			entry = r.entries[i]
 		}
-		if wire.Uint(c, &entry); key == r.key && shared == i && i < len(r.entries) && entry == r.entries[i] {
+		wire.Uint(c, &entry)
+		if key == r.key && shared == i && i < len(r.entries) && entry == r.entries[i] {
 			shared++
 		}
 	}

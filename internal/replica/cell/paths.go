@@ -75,7 +75,8 @@ func (b *bottom) Code(c *wire.Codec) {
 func (b *bottom) codeSiblings(c *wire.Codec, siblings *[]kt.Hash, before []kt.Hash) {
 	var changed [32]byte
 	count := uint8(len(*siblings) - b.depth)
-	if wire.Uint(c, &count); c.Reading() {
+	wire.Uint(c, &count)
+	if c.Reading() {
 		*siblings = append((*siblings)[:b.depth], make([]kt.Hash, count)...)
 		copy((*siblings)[b.depth:], before)
 	} else {
@@ -97,7 +98,8 @@ func (b *bottom) codeSiblings(c *wire.Codec, siblings *[]kt.Hash, before []kt.Ha
 func codeEnd(c *wire.Codec, path, before *kt.Path) {
 	c.Bool(&path.HasLeaf)
 	changed := path.Leaf != before.Leaf
-	if c.Bool(&changed); changed {
+	c.Bool(&changed)
+	if changed {
 		epoch.CodeLeaf(&path.Leaf, c)
 	} else {
 		path.Leaf = before.Leaf

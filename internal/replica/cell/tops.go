@@ -141,7 +141,8 @@ func (g *gathering) useShares(q *rootsRequest, shares []rootsAnswer) error {
 		if j.top.Root() != g.log.Entry(entry).PrefixRoot {
 			return api.Errorf(api.Unavailable, "the cell's roots do not add up to entry %d", entry)
 		}
-		if g.descend(entry, j.top); q.searched == nil {
+		g.descend(entry, j.top)
+		if q.searched == nil {
 			g.cell.tops.add(entry, j.top.Clone())
 		}
 	}

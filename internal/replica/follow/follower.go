@@ -90,7 +90,8 @@ func (f *Follower) Relay(mux *rpc.Mux) {
 
 // Run follows the log until ctx ends or the disk fails.
 func (f *Follower) Run(ctx context.Context) (err error) {
-	if f.auditor, err = audit.New(f.env, f.options.Configuration); err != nil {
+	f.auditor, err = audit.New(f.env, f.options.Configuration)
+	if err != nil {
 		return err
 	}
 	tasks := []func(context.Context) error{f.keepLiving, f.report}

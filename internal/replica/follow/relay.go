@@ -118,10 +118,12 @@ func toRelay[Q, A any](ctx context.Context, f *Follower, m rpc.Method[Q, A], q *
 		}
 		choice := f.tree.choose(f.env.Host.Uptime())
 		relay := cells[choice%len(cells)].Holder(f.Place().Self.Partitions.First)
-		if a, err = m.Call(ctx, f.env.Net, relay.Name, q, relayLimit); ctx.Err() != nil {
+		a, err = m.Call(ctx, f.env.Net, relay.Name, q, relayLimit)
+		if ctx.Err() != nil {
 			break
 		}
-		if f.tree.judge(choice, err, f.env.Host.Uptime(), f.patience()); answered(err) {
+		f.tree.judge(choice, err, f.env.Host.Uptime(), f.patience())
+		if answered(err) {
 			break
 		}
 	}

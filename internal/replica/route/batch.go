@@ -130,7 +130,8 @@ func (b *batch) chooseHead(ctx context.Context, valid []int) (err error) {
 	for _, i := range valid {
 		least = max(least, b.queries[i].Least)
 	}
-	if b.view, err = b.Follower.Await(ctx, least, follow.LagLimit); err != nil || b.pin.At.Size > 0 {
+	b.view, err = b.Follower.Await(ctx, least, follow.LagLimit)
+	if err != nil || b.pin.At.Size > 0 {
 		return err
 	}
 	// At a head that was the latest after the batch arrived, no query needs a lease or a read

@@ -54,7 +54,8 @@ func (n *Node[Result]) apply(e wal.Entry) (err error) {
 	serial, command := SplitEntry(e.Data)
 	if len(command) > 0 {
 		at := Entry{ID: e.ID, Fresh: e.Compare(n.recovered) > 0}
-		if result, err = n.machine.Apply(at, command); err != nil {
+		result, err = n.machine.Apply(at, command)
+		if err != nil {
 			return err
 		}
 	}

@@ -94,7 +94,8 @@ func (n *Node[Result]) claimReign(cancel context.CancelFunc) *Reign[Result] {
 
 // stop releases whoever waits for a node that is shutting down.
 func (n *Node[Result]) stop() {
-	if n.stopped = true; n.reign != nil {
+	n.stopped = true
+	if n.reign != nil {
 		n.endReign()
 	}
 	n.changed.Fire()

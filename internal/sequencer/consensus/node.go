@@ -133,7 +133,8 @@ func (n *Node[Result]) Run(ctx context.Context, lead func(context.Context, *Reig
 
 // start hands the recovered log to Raft. The caller holds mu.
 func (n *Node[Result]) start(log *wal.Log) (err error) {
-	if n.storage, err = n.newStorage(log); err != nil {
+	n.storage, err = n.newStorage(log)
+	if err != nil {
 		return err
 	}
 	// A vote for itself is a vote spent: the node may have cast another in this term, and forgotten.

@@ -42,7 +42,8 @@ func (r *Reign[Result]) Propose(ctx context.Context, command []byte, linger time
 // startRound hands the bundle to Raft. The caller holds the node's mutex.
 func (r *Reign[Result]) startRound() {
 	n, entries := r.node, r.bundle.entries
-	if r.bundle = (bundle{}); n.reign != r || len(entries) == 0 {
+	r.bundle = (bundle{})
+	if n.reign != r || len(entries) == 0 {
 		return
 	}
 	if n.raft.Step(&pb.Message{Type: pb.MsgProp.Enum(), From: new(n.id), Entries: entries}) != nil {

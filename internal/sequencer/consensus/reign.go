@@ -73,7 +73,8 @@ func (r *Reign[Result]) confirm(read raft.ReadState) {
 func (r *Reign[Result]) request(serial uint64, ask func()) *waiter[Result] {
 	w := &waiter[Result]{done: make(chan struct{})}
 	r.node.drive(func() {
-		if r.waiters[serial] = w; r.node.reign == r {
+		r.waiters[serial] = w
+		if r.node.reign == r {
 			ask()
 		} else {
 			r.refuse(serial)

@@ -24,7 +24,8 @@ func (m *Submit) apply(s *State) Outcome {
 	var digested []byte
 	for i := range m.Writes {
 		w := &m.Writes[i]
-		if verdicts.Each[i] = s.verdict(w); verdicts.Each[i] == protocol.Admitted {
+		verdicts.Each[i] = s.verdict(w)
+		if verdicts.Each[i] == protocol.Admitted {
 			s.admit(w)
 			digested = appendDigested(digested[:0], w)
 			s.open.digest.Write(digested)

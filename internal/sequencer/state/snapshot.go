@@ -52,7 +52,8 @@ func codeHash(h *kt.Hash, c *wire.Codec) { c.Fixed(h[:]) }
 
 func codeOptional[T any](c *wire.Codec, v **T, code func(*T, *wire.Codec)) {
 	present := *v != nil
-	if c.Bool(&present); !present {
+	c.Bool(&present)
+	if !present {
 		return
 	}
 	if c.Reading() {

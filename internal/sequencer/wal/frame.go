@@ -65,7 +65,8 @@ func (g generation) followed(in []byte) bool {
 		if next < 0 {
 			return false
 		}
-		if in = in[1+next:]; g.startsFrame(in) {
+		in = in[1+next:]
+		if g.startsFrame(in) {
 			return true
 		}
 	}

@@ -89,7 +89,8 @@ func (c *Contents) readSegments(disk host.Disk, m *manifest) error {
 			return err
 		}
 		rest, intact := c.replay(m.generation, segment)
-		if c.Torn = len(rest) > 0; !intact || c.Torn && i < len(names)-1 {
+		c.Torn = len(rest) > 0
+		if !intact || c.Torn && i < len(names)-1 {
 			return fmt.Errorf("%s is %w at byte %d", name, durable.ErrDamaged, len(segment)-len(rest))
 		}
 	}

@@ -156,7 +156,8 @@ func (w *Writer) flush() {
 
 // Commit gives the file its name, durably.
 func (w *Writer) Commit() error {
-	if w.flush(); w.err == nil {
+	w.flush()
+	if w.err == nil {
 		w.err = w.file.Sync()
 	}
 	if w.err == nil {

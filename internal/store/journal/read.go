@@ -37,7 +37,8 @@ func (s *segment) addTo(feed *epoch.Feed, at place, r epoch.Range) (size int, er
 		return s.read(at, &feed.Heads[len(feed.Heads)-1])
 	}
 	var e epoch.Epoch
-	if size, err = s.read(at, &e); err == nil {
+	size, err = s.read(at, &e)
+	if err == nil {
 		feed.Epochs = append(feed.Epochs, e.Within(r))
 	}
 	return size, err

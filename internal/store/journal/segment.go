@@ -87,7 +87,8 @@ func parseRecord(b []byte) (body []byte, size int, ok bool) {
 	if len(b) < 4 {
 		return nil, 0, false
 	}
-	if size = 4 + int(binary.LittleEndian.Uint32(b)) + checked.Overhead; size > len(b) {
+	size = 4 + int(binary.LittleEndian.Uint32(b)) + checked.Overhead
+	if size > len(b) {
 		return nil, 0, false
 	}
 	body, ok = checked.Verify(b[:size], 0)

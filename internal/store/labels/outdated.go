@@ -42,7 +42,8 @@ func (o *outdatedRecord) piece(v kt.Version) piece {
 	var position, commitment, value []byte
 	if int(v) < o.versions {
 		rest := o.open(int(v), versionFact, int(v))
-		if position = rest.take(positionSize); rest.take(1)[0] == 1 {
+		position = rest.take(positionSize)
+		if rest.take(1)[0] == 1 {
 			commitment = rest.take(len(kt.Hash{}))
 		}
 		if len(rest) > 0 {

@@ -45,7 +45,8 @@ func (s *stored) load(b *layer, i int) {
 		end := len(front) - len(rest)
 		s.pieces[rung].from, s.pieces[rung].to = uint32(end-size), uint32(end)
 	}
-	if s.front = front[:len(front)-len(rest)]; s.hasPast(0) {
+	s.front = front[:len(front)-len(rest)]
+	if s.hasPast(0) {
 		s.pasts, s.table = b.pasts, offsetAt(rest, 0)
 	}
 }

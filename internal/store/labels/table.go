@@ -82,7 +82,8 @@ type Layout struct {
 
 // Code implements wire.Message.
 func (l *Layout) Code(c *wire.Codec) {
-	if wire.Uint(c, &l.pasts); l.Outdated {
+	wire.Uint(c, &l.pasts)
+	if l.Outdated {
 		l.fronts = l.pasts
 	} else {
 		wire.Uint(c, &l.fronts)

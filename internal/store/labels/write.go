@@ -72,7 +72,8 @@ func (w *tableWriter) writePieces(hash *epoch.LabelHash, r *Record) []byte {
 	w.starts, w.scratch = w.starts[:0], w.scratch[:0]
 	for v := r.first; v < r.count-1; v++ {
 		value := r.valuePiece(v).get(valuePart)
-		if w.piece = startPiece(w.piece); !slices.Contains(ladder, v) {
+		w.piece = startPiece(w.piece)
+		if !slices.Contains(ladder, v) {
 			w.piece = w.describe(r, v, value == nil)
 		}
 		w.piece = checked.Seal(w.piece.with(valuePart, value), 0, pastTag(hash, v))

@@ -63,7 +63,8 @@ func (e *encoder) append(out []byte, entry kt.LogEntry) []byte {
 	head, level := entry.Value(), 0
 	for e.size>>level&1 == 1 {
 		head = kt.LogParent(level, &e.heads[level], &head)
-		if level++; level >= lowestLevel {
+		level++
+		if level >= lowestLevel {
 			out = seal(append(out, head[:]...), headSize)
 		}
 	}

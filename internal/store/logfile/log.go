@@ -95,7 +95,8 @@ func (l *Log) Extend(entry kt.LogEntry, root kt.Hash) bool {
 func (l *Log) Flush() (err error) {
 	file := l.file
 	if file == nil {
-		if file, err = l.disk.Create(Name); err != nil {
+		file, err = l.disk.Create(Name)
+		if err != nil {
 			return err
 		}
 	}
@@ -107,7 +108,8 @@ func (l *Log) Flush() (err error) {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.file = file; err == nil {
+	l.file = file
+	if err == nil {
 		l.flushed, l.tail = l.flushed+int64(len(l.tail)), nil
 	}
 	return err

@@ -179,7 +179,8 @@ func (in *insertion) fillFork(n *node, leaves []kt.Leaf, current *span) {
 			*buffer = in.insert(child, added, (*buffer)[:0])
 			child.spans = *buffer
 		}
-		if halves[side].until = never; child.count > 0 {
+		halves[side].until = never
+		if child.count > 0 {
 			halves[side].decode(child.spans[len(child.spans)-spanSize:])
 		}
 	}

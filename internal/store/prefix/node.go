@@ -192,7 +192,8 @@ func (v *view) firstLeaf(n node) kt.Leaf {
 	for n.isFork() {
 		var children [2]node
 		v.split(&n, &children)
-		if n = children[0]; children[1].first < n.first {
+		n = children[0]
+		if children[1].first < n.first {
 			n = children[1]
 		}
 	}

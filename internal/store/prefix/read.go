@@ -49,7 +49,8 @@ func (t *Tree) Paths(key *kt.SearchKey, entries []kt.Position, paths []kt.Path) 
 	for n := t.root; ; {
 		// Trees only grow, so the searches end in order of entry.
 		ended := t.endPaths(&n, entries, paths)
-		if entries, paths = entries[ended:], paths[ended:]; len(entries) == 0 {
+		entries, paths = entries[ended:], paths[ended:]
+		if len(entries) == 0 {
 			return
 		}
 		t.split(&n, &children)

@@ -44,12 +44,15 @@ func joinAll(left, right []span, second stamp) []span {
 	for len(left) > 0 && len(right) > 0 {
 		l, r := &left[0], &right[0]
 		var s span
-		if s.join(l, r); s.from < second {
-			if s.hash = l.hash; l.hash == (kt.Hash{}) {
+		s.join(l, r)
+		if s.from < second {
+			s.hash = l.hash
+			if l.hash == (kt.Hash{}) {
 				s.hash = r.hash
 			}
 		}
-		if joined = append(joined, s); l.until == s.until {
+		joined = append(joined, s)
+		if l.until == s.until {
 			left = left[1:]
 		}
 		if r.until == s.until {

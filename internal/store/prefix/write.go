@@ -85,7 +85,8 @@ func (w *treeWriter) writeHistory(id historyID) {
 			continue
 		}
 		for i := range h.len() {
-			if h.read(&s, i); coversCheckpoint(s.from, s.until, w.size) {
+			h.read(&s, i)
+			if coversCheckpoint(s.from, s.until, w.size) {
 				w.out.Add(h.raw(i))
 			}
 		}

@@ -14,7 +14,8 @@ func Guess(n int, first, perKey float64, target uint64, key func(i int) uint64) 
 	i := clamp(first)
 	for range rounds {
 		step := (float64(target) - float64(key(i))) * perKey
-		if i = clamp(float64(i) + step); -4 < step && step < 4 {
+		i = clamp(float64(i) + step)
+		if -4 < step && step < 4 {
 			break
 		}
 	}

@@ -88,7 +88,8 @@ func (t *Table) Choose(now, usual time.Duration, candidates iter.Seq[string]) (c
 	options, best, up := make([]option, 0, 2*compared), down, 0
 	for name := range candidates {
 		o := option{state: t.state(name), name: name}
-		if o.wait = o.expected(now); o.wait == 0 || o.wait < usual && o.state.wait.Load() == 0 {
+		o.wait = o.expected(now)
+		if o.wait == 0 || o.wait < usual && o.state.wait.Load() == 0 {
 			o.wait = usual
 		}
 		options, best = append(options, o), min(best, o.wait)
