@@ -161,7 +161,15 @@ func TestAFrozenListWithoutItsRostersCannotBeShortened(t *testing.T) {
 	_, err := c.ask(api.OpStanding, receipt.Inquiry{Log: c.logs["old"].Config.Hash()}.Encode())
 	c.refused(err, api.Unavailable, "lacks a roster")
 	c.refused(c.record(), api.Unfinished, `cohort "drawer" is on the frozen list, but the registrar lacks its roster`)
-	c.must(errors.Join(c.enrol("drawer", 1), c.closeAll("drawer", 1), c.closeAll("phones", 3), c.record()))
+	c.refused(c.Retire(c.ctx, "old", t.TempDir()), api.Unfinished, `cohort "drawer"`)
+	c.must(c.Freeze(c.ctx, "old")) // the registrar has the list from the log, so it can only repeat it
+	label := chain.TopicEnrolment.Label(c.logs["old"].Config.Hash())
+	if c.logs["new"].Count(label) != 1 || !slices.Equal(c.logs["new"].Value(label, 0)[1:], list) {
+		t.Fatal("freezing again changed the list")
+	}
+	c.refused(c.record(), api.Unfinished, `cohort "drawer"`)
+	c.refused(c.Retire(c.ctx, "old", t.TempDir()), api.Unfinished, `cohort "drawer"`)
+	c.must(errors.Join(c.enrol("drawer", 1), c.closeAll("drawer", 1), c.closeAll("phones", 3), c.Freeze(c.ctx, "old"), c.record()))
 }
 
 func TestADiskThatContradictsTheLogsIsRefusedAndKept(t *testing.T) {
