@@ -2,7 +2,7 @@
 
 Each entry is one decision: the problem, the options with their figures, and what we guessed wrongly.
 The figures are those of their day, many from a busy machine. [Performance](../docs/performance.md) has
-the current ones. Start with [the main job](main-job.md), [the move protocol](move-protocol.md) and
+the current ones. Start with [the main job](main-job.md), [the move protocol](move-protocol.md), [lookup servers](lookup-servers.md) and
 [the bugs](bugs.md).
 
 | On | Entry | The question |
@@ -12,30 +12,71 @@ the current ones. Start with [the main job](main-job.md), [the move protocol](mo
 | The protocol | [One walk, two roles](one-walk.md) | How do the prover and the verifier share each algorithm? |
 | | [The draft's gaps](draft-gaps.md) | Where can the draft be read in two ways? |
 | | [A cheaper VRF](vrf.md) | What can be saved without field arithmetic of our own? |
+| | [Vector code, in Go](vector.md) | How are nodes hashed, and eight VRF inputs proved at once, with no assembly? |
+| | [The short form](short-form.md) | Which of a search's bytes does the receiver already have? |
+| | [An auditor that the log never waits for](auditor.md) | How do updates reach an outsider, and its heads the phones? |
 | One log | [Sign only what is committed](sign-after-commit.md) | Why can a deposed leader not fork the log? |
 | | [Restart and recovery](restart-recovery.md) | What if a sequencer's disk has gone back? |
+| | [A cold start](cold-start.md) | How does a log rule out a later head than the one that it has? |
 | | [Storage layout](storage-layout.md) | How does the prefix tree of every entry fit in 500 bytes a version? |
 | | [Labels' fronts, and the upgrade](label-fronts.md) | How do records get smaller, without losing the data of 0.1.0? |
 | | [The page cache](page-cache.md) | Why did lookups wait for the disk when their pages would have fitted? |
+| | [Deltas](deltas.md) | How does a merge leave the base alone, and would Pebble do better? |
 | | [Topology](topology.md) | Whole copies on big machines, or cells of small ones? |
 | | [The two transports](transports.md) | What does a request cost, and how is overload refused? |
 | | [A lookup across machines](lookups-across-machines.md) | How few packets and bytes can a lookup take? |
 | | [One core](one-core.md) | Where does a lookup's time go? |
+| | [One admission scheduler](admission.md) | How does a server order work that waits where Go cannot see it? |
+| | [Choosing a peer](choosing-a-peer.md) | How does a slow replica lose its share, and win it back? |
+| Lookups | [Lookup servers](lookup-servers.md) | Why does a lookup get servers of its own? |
+| | [The present in memory](present-in-memory.md) | How do 240 million leaves fit on a machine of 32 GiB? |
+| | [Reply lengths](reply-lengths.md) | Why were packed answers given up? |
+| | [A pipeline's packets](pipeline-packets.md) | How are packets spaced, and when is one connection too few? |
+| | [Both logs at once](both-logs-at-once.md) | How does a moved or an absent label take one round trip? |
+| | [Resuming TLS](resuming-tls.md) | Who holds the ticket keys, and what does a session cost? |
 | The move | [The move protocol](move-protocol.md) | How does a label change logs while its owner writes? |
 | | [Fence pacing](fence-pacing.md) | How is the move fast, with no label frozen for long? |
 | | [A move in twenty minutes](faster-move.md) | Why did the first full-size move take 28, and what made its successors collapse? |
 | | [Why closing is sound](closing.md) | How does monitoring end in a log that has stopped? |
+| | [Closing as an owner](owner-close.md) | Must an owner be shown where each version was added? |
+| | [Closing on an auditor's word](closing-on-an-auditors-word.md) | What does a sleeper save by trusting one? |
+| | [When a phone may stop watching](when-a-phone-stops-watching.md) | What does it need before it leaves a log, and what does it say when it lacks that? |
+| | [Announcing the successor](announcing-the-successor.md) | Should a seal pad the log, or wait for a distinguished entry? |
 | | [The registrar](registrar.md) | How does one small node count 110 million devices? |
+| | [The registrar's disk is only a copy](registrar-in-the-log.md) | How does one registrar lose its disk and forget nothing? |
+| | [Erasure after the seal](erasure-after-the-seal.md) | Where does a log that takes no entry keep its erasures? |
+| | [A way out of a dead log](recovery.md) | Who may say where a log ends, when the log cannot? |
 | The client | [Catching up](catching-up.md) | How few round trips does a sleeping phone need? |
 | | [Recaps](recap.md) | When need an owner not be shown where a version was added? |
 | | [Concurrency](client-concurrency.md) | How do lookups overlap and fail over safely? |
+| | [Whose answer is it?](whose-answer.md) | When is a failed proof the log's lie, and when a gateway's fault? |
+| | [Two lost writes](repeated-update.md) | Is it a repeat or a revocation, and a cut file or a torn save? |
+| | [Saving first](saving-first.md) | How does a device that is far behind revoke a key? |
+| | [A review of saving first](review-of-leaps.md) | Does it hold against a dishonest log, and through a retirement? |
+| | [Forks, by default](forks-by-default.md) | How does a phone look for a fork with no other phone's help? |
+| | [Monitoring within a budget](monitor-budget.md) | How does a long list finish in a background task? |
+| | [Slow links](slow-links.md) | How is a slow reply told from a dead one? |
+| | [One bundle](one-bundle.md) | How does `public.json` outlive the app's release? |
+| | [One client, wrapped twice](sdks.md) | How do apps in other languages link it, in under 2 MB? |
+| Operators | [Whose folder](whose-folder.md) | How is a wrong folder told from a damaged one? |
+| | [A careful move](careful-move.md) | What may a viewer see, and what can a dry run foretell? |
+| | [URLs that can change](changing-urls.md) | How does a phone learn of a change when every address that it knows is dead? |
+| | [Keys from an identity provider](provider-keys.md) | When are they fetched, and what if that fails? |
+| | [One token, one rate](one-token-one-rate.md) | What makes two tokens the same? |
+| | [Limited tokens](limited-tokens.md) | How are lookups limited without limiting monitoring? |
+| | [Kubernetes](kubernetes.md) | How does a new log get its first data exactly once, on a system that puts everything back? |
+| | [Rolling upgrades](rolling-upgrades.md) | What must this release tolerate, so that the next needs no outage? |
 | Testing | [Bugs](bugs.md) | What was wrong, and what found it? |
 | | [The fleet](fleet.md) | How does a load generator know a right answer? |
+| | [An honest load](honest-load.md) | What changes when each phone has its own state? |
 | | [Building the past](building-the-past.md) | How is a history of 18 months made offline? |
 | | [The independent check](independent-check.md) | Do the promises hold from outside, and can the tests fail? |
+| | [Checking restores, erasure and retirement](checking-restores-and-erasure.md) | Do those promises hold under load, and would the check notice if not? |
+| | [Searching for a dishonest log](dishonest-search.md) | Is there a lie that no phone catches? |
 | | [A second look at forks and stalls](review-of-safety.md) | What did reading find that seeds had not? |
 | | [The first deployment](first-deployment.md) | Is the manual enough? |
 | Scale | [The wave](wave.md) | What does a returning phone cost the servers? |
+| | [The wave on lookup servers](wave-on-lookup-servers.md) | How does a server that holds the present prove the past? |
 | | [Scaling out](scaling-out.md) | What grew with the number of cells? |
 | | [Full size](full-size.md) | What happened with 40 million accounts? |
 | | [Full size, again](full-size-again.md) | What did it take to carry the whole load, and why not on 128 cores? |
