@@ -375,12 +375,11 @@ func (w *traceWorld) noticed(a acceptance) bool {
 func (p *tracePhone) refused() bool { return p.failure != nil && !api.Is(p.failure, api.Unfinished) }
 
 // disclaims reports whether a phone has called the history unverified in which an answer lies. That
-// covers no later answer, and counts only for a log that has a receipt. If the log answers again, it
-// covers only an absence during the move, which is no version that the owner could still be told of.
+// covers no later answer, and counts only for a log that has a receipt and is really gone.
 func (w *traceWorld) disclaims(p *tracePhone, a acceptance) bool {
 	for i, l := range p.Logs() {
 		logs := p.shown(i).logs
-		gone := w.receipted[i] && (i >= len(logs) || logs[i].down || a.log == i+1)
+		gone := w.receipted[i] && (i >= len(logs) || logs[i].down)
 		covers := !a.at.After(p.unverified[i]) && (a.log <= i || a.value == absentValue)
 		if l.History == client.HistoryUnverified && gone && covers {
 			return true
