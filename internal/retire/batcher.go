@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"keyferry.example/keyferry/internal/host"
@@ -11,28 +12,53 @@ import (
 
 // batcher saves a cohort's statements: in a log first, and then on the disk. Those that arrive
 // together share both writes. So once the batcher exists, a log has every mark that the journal has.
+//
+// A write to a log returns only with the next head. So that a statement need not wait for the write
+// before its own, writes overlap: each claims the numbers that it would get if all earlier ones
+// succeed. They reach the journal, and are acknowledged, strictly in order.
 type batcher struct {
 	life    context.Context
+	host    host.Host
 	journal *journal
-	marks   *series
-	rounds  *host.Rounds[mark, struct{}]
+	marks   *series // as far as the journal has it; only the oldest unfinished write may use it
+	rounds  *host.Rounds[mark, *write]
+
+	// Only the round that is under way uses these two.
+	ahead series // where the next write starts
+	last  *write
+	// astray says that a write did not end where the next one started.
+	astray atomic.Bool
 }
+
+// write is some marks on their way to the log and the journal.
+type write struct {
+	done chan struct{}
+	err  error
+}
+
+// Each write costs a label and a sync. So a cohort makes at most writesEachPeriod, and fewer if all
+// cohorts together would make more than allWritesEachPeriod, but always one.
+const (
+	writesEachPeriod    = 8
+	allWritesEachPeriod = 256
+)
 
 // newBatcher gives a cohort's journal and the logs each other's marks.
 func (r *Registrar) newBatcher(h *history, e *entry) (*batcher, error) {
-	b := &batcher{life: r.life, journal: e.open.journal, marks: r.logs.seriesAfterSeal("statements-1", h.log, []byte(e.Cohort.Name))}
-	b.rounds = host.NewRounds(r.env.Host, func(marks []mark) (struct{}, error) {
-		err := b.save(marks)
-		if err != nil {
-			r.env.Logger.Warn("could not save statements", "error", err)
-		} else if b.journal.count() == b.journal.devices {
-			r.changed.Fire()
-		}
-		return struct{}{}, err
+	b := &batcher{life: r.life, host: r.env.Host, journal: e.open.journal, marks: r.logs.seriesAfterSeal("statements-1", h.log, []byte(e.Cohort.Name))}
+	b.rounds = host.NewRounds(r.env.Host, func(marks []mark) (*write, error) {
+		return b.start(marks, func(err error) {
+			if err != nil {
+				r.env.Logger.Warn("could not save statements", "error", err)
+			} else if b.journal.count() == b.journal.devices {
+				r.changed.Fire()
+			}
+		})
 	})
-	// A round ends as an epoch does. The next would wait out that whole epoch, and hold up all who
-	// come meanwhile for another, so it starts half-way through.
-	b.rounds.Rest = func(time.Duration) time.Duration { return b.period() / 2 }
+	b.rounds.Rest = func(time.Duration) time.Duration {
+		share := allWritesEachPeriod / max(len(r.manifest.Load().Entries), 1)
+		return b.period() / time.Duration(max(min(share, writesEachPeriod), 1))
+	}
 	if h.receipt != nil && e.open.finished() {
 		return b, nil
 	}
@@ -43,7 +69,7 @@ func (r *Registrar) newBatcher(h *history, e *entry) (*batcher, error) {
 }
 
 func (b *batcher) period() time.Duration {
-	if log := b.marks.log(); log != nil {
+	if log := b.ahead.log(); log != nil {
 		return log.Period
 	}
 	return 0
@@ -85,14 +111,73 @@ func (b *batcher) read(seen func(index uint32)) error {
 	})
 }
 
-func (b *batcher) append(marks []mark) error {
+func (b *batcher) append(marks []mark) error { return b.marks.append(b.life, packMarks(marks)...) }
+
+func packMarks(marks []mark) [][]byte {
 	rows := make([]byte, 0, len(marks)*markSize)
 	for i := range marks {
 		rows = append(rows, marks[i][:]...)
 	}
-	return b.marks.append(b.life, packRows(rows, markSize)...)
+	return packRows(rows, markSize)
 }
 
+// start begins a write, which calls report when it ends.
+func (b *batcher) start(marks []mark, report func(error)) (*write, error) {
+	earlier := b.last
+	if earlier == nil || b.astray.Load() {
+		if err := b.await(earlier); err != nil {
+			return nil, err
+		}
+		earlier, b.ahead = nil, *b.marks
+		b.astray.Store(false)
+	}
+	w, records := &write{done: make(chan struct{})}, packMarks(b.journal.fresh(marks))
+	from := b.ahead.reserve(len(records))
+	b.last = w
+	b.host.Go(func() {
+		defer close(w.done)
+		w.err = b.finish(earlier, from, marks, records)
+		if w.err != nil {
+			b.astray.Store(true)
+		}
+		report(w.err)
+	})
+	return w, nil
+}
+
+// await waits for a write, if there is one, to end in any way.
+func (b *batcher) await(w *write) error {
+	if w == nil {
+		return nil
+	}
+	return b.host.Wait(b.life, w.done, host.Forever)
+}
+
+// finish puts the records in the log from a guessed place. They count only if that turns out to be
+// the end of the series, since a reader stops at a gap.
+func (b *batcher) finish(earlier *write, from series, marks []mark, records [][]byte) error {
+	to := from
+	err := to.append(b.life, records...)
+	if err := b.await(earlier); err != nil {
+		return err
+	}
+	switch {
+	case earlier != nil && earlier.err != nil:
+		return earlier.err
+	case errors.Is(err, errBehind), err == nil && !b.marks.isAt(&from):
+		b.astray.Store(true)
+		return b.save(marks)
+	case err != nil:
+		return err
+	}
+	if err := b.journal.write(marks); err != nil {
+		return err
+	}
+	*b.marks = to
+	return nil
+}
+
+// save writes marks with no other write under way before them, and catches up if it is behind.
 func (b *batcher) save(marks []mark) error {
 	for {
 		before, fresh := *b.marks, b.journal.fresh(marks)

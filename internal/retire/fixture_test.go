@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/protocol"
 	"keyferry.example/keyferry/internal/retire"
@@ -31,6 +32,8 @@ type cluster struct {
 	registrar *retire.Registrar // nil while it is down
 	exit      error
 	lost      lostCall // of each write to a log
+	// delay, unless it is nil, runs before a log takes each write and again before it replies.
+	delay func(host.Host) error
 }
 
 type lostCall int
@@ -78,6 +81,9 @@ func (c *cluster) serve(env *role.Env, log *kttest.Log) {
 		return &protocol.Item{Value: log.Value(q.Each[0], 0)[1:]}, nil
 	})
 	protocol.Put.Handle(env.Mux, func(_ context.Context, q *protocol.Puts) (*protocol.PutResults, error) {
+		if err := c.pause(env.Host); err != nil {
+			return nil, err
+		}
 		results := new(protocol.PutResults)
 		for i := 0; i < len(q.Items) && c.lost != lostRequest; i++ {
 			results.Each = append(results.Each, protocol.PutResult{Outcome: put(log, q.Items[i])})
@@ -85,7 +91,7 @@ func (c *cluster) serve(env *role.Env, log *kttest.Log) {
 		if c.lost != 0 {
 			return nil, api.Errorf(api.Unavailable, "the call was lost")
 		}
-		return results, nil
+		return results, c.pause(env.Host)
 	})
 	protocol.Ask.Handle(env.Mux, func(_ context.Context, q *protocol.Question) (*protocol.Answer, error) {
 		var answer protocol.Answer
@@ -105,6 +111,13 @@ func (c *cluster) serve(env *role.Env, log *kttest.Log) {
 		}
 		return &leaves, nil
 	})
+}
+
+func (c *cluster) pause(h host.Host) error {
+	if c.delay == nil {
+		return nil
+	}
+	return c.delay(h)
 }
 
 func put(log *kttest.Log, item protocol.Item) protocol.Outcome {

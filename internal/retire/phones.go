@@ -91,14 +91,15 @@ func (r *Registrar) count(ctx context.Context, body []byte) error {
 	if err != nil {
 		return err
 	}
-	var saving []host.Ticket[mark, struct{}]
+	var saving []host.Ticket[mark, *write]
 	for _, seat := range seats {
 		if !seat.open.journal.has(seat.index) {
 			saving = append(saving, seat.open.batcher.Load().rounds.Enter(newMark(seat.index, s.Signature)))
 		}
 	}
 	for _, ticket := range saving {
-		if _, _, err := ticket.Wait(ctx, host.Forever); err != nil {
+		w, _, err := ticket.Wait(ctx, host.Forever)
+		if err != nil || r.env.Host.Wait(ctx, w.done, host.Forever) != nil || w.err != nil {
 			return errNotSaved
 		}
 	}

@@ -34,9 +34,14 @@ func (c *cluster) record() error {
 
 func (c *cluster) standing(cohort string, i int) []receipt.Standing {
 	c.t.Helper()
-	log, device := c.logs["old"].Config.Hash(), receipt.KeyOf(deviceKey(cohort, i))
-	r, err := receipt.ParseRecord(c.logs["new"].Value(chain.TopicReceipt.Label(log), 0)[1:])
+	r, err := receipt.ParseRecord(c.logs["new"].Value(chain.TopicReceipt.Label(c.logs["old"].Config.Hash()), 0)[1:])
 	c.must(err)
+	return c.standingIn(r, cohort, i)
+}
+
+func (c *cluster) standingIn(r *receipt.Summary, cohort string, i int) []receipt.Standing {
+	c.t.Helper()
+	log, device := r.Log, receipt.KeyOf(deviceKey(cohort, i))
 	reply, err := c.ask(api.OpStanding, receipt.Inquiry{Log: log, Device: device}.Encode())
 	c.must(err)
 	standings, err := r.Standing(device, reply.Body)

@@ -69,6 +69,20 @@ func (s *series) log() *layout.Log {
 	return log
 }
 
+// reserve moves past some numbers, and returns a series from which to append records under them.
+func (s *series) reserve(count int) series {
+	s.log()
+	from := *s
+	s.next += uint32(count)
+	return from
+}
+
+// isAt reports whether s has reached the same place as another copy of the series.
+func (s *series) isAt(other *series) bool {
+	s.log()
+	return s.in == other.in && s.ended == other.ended && s.next == other.next
+}
+
 // read visits the records from here to the end, among them all that were appended before the call.
 func (s *series) read(ctx context.Context, visit func(record []byte) error) error {
 	for log := s.log(); log != nil; log = s.log() {

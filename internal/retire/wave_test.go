@@ -136,6 +136,7 @@ func (w *wave) send(out io.Writer, in *bufio.Reader, request []byte) error {
 			return err
 		}
 		refusal, err := io.ReadAll(response.Body)
+		response.Body.Close()
 		if err != nil || response.StatusCode == http.StatusOK {
 			return err
 		} else if response.Header.Get("Retry-After") == "" {
