@@ -53,7 +53,8 @@ var eventStories = []struct {
 	{"monitoring raises an alarm", written, "2 3 a monitor invalid", []Rule{Verified}},
 
 	{"a cohort finishes", "0 1 b get - absent old 0 5", finished + "4 5 o list ok c 2 2; 4 5 o receipt ok c 2 2; 6 7 o retire ok", nil},
-	{"a cohort is excepted", written, excepted + "4 5 o list ok c 2 1 gone; 4 5 o receipt ok c 2 0 gone; 6 7 o retire ok", nil},
+	{"a cohort is excepted", written, excepted + "4 5 o list ok c 2 1 gone; 4 5 o receipt ok c 2 1 gone; 6 7 o retire ok", nil},
+	{"an exception hides a statement", written, excepted + "4 5 o receipt ok c 2 0 gone", []Rule{Receipted}},
 	{"a statement in doubt counts, or not", written, enrolled + "2 3 q attest unknown c; 4 5 o list ok c 2 1; 6 7 o list ok c 2 2", nil},
 	{"a cohort is forgotten", written, enrolled + "4 5 o list ok", []Rule{Counted}},
 	{"a statement is forgotten", written, enrolled + "4 5 o list ok c 2 0", []Rule{Counted}},

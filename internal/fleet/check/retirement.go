@@ -98,9 +98,6 @@ func (c *Checker) checkList(rule Rule, list step) {
 func (c *Checker) checkStatements(rule Rule, list step, listed Cohort) {
 	sent, acknowledged := c.before(list, Attest)
 	most, least := senders(sent, listed.Name), senders(acknowledged, listed.Name)
-	if list.Op == Receipt && listed.Exception != "" && least < listed.Devices {
-		least = 0 // a receipt holds no statement of an excepted cohort
-	}
 	if listed.Closed < least || listed.Closed > most {
 		c.violate(rule, "cohort %q has %d statements at %v, but %d were acknowledged and %d sent", listed.Name, listed.Closed, list.at, least, most)
 	}

@@ -201,9 +201,9 @@ func (t *trial) recordReceipt() error {
 		}
 		r.TreeSize, r.Root = published.Final.Size, hex.EncodeToString(published.Final.Root[:])
 		for i, c := range published.Cohorts {
-			listed := check.Cohort{Name: c.Name, Devices: c.Devices, Closed: c.Devices}
+			listed := check.Cohort{Name: c.Name, Devices: c.Devices, Closed: published.Closed(i)}
 			if exception := published.Outcomes[i].Exception; exception != nil {
-				listed.Closed, listed.Exception = 0, exception.Reason
+				listed.Exception = exception.Reason
 			}
 			r.Cohorts = append(r.Cohorts, listed)
 		}
