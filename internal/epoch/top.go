@@ -98,7 +98,7 @@ func (t *Top) Descend(key *kt.SearchKey, path *kt.Path) (ended bool) {
 		i += i + key.Bit(len(siblings))
 		siblings = append(siblings, t.hashes[i^1])
 	}
-	*path = (kt.Path{Siblings: siblings})
+	*path = kt.Path{Siblings: siblings}
 	if t.population[i] > 1 {
 		return false
 	}

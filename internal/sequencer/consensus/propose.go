@@ -42,7 +42,7 @@ func (r *Reign[Result]) Propose(ctx context.Context, command []byte, linger time
 // startRound hands the bundle to Raft. The caller holds the node's mutex.
 func (r *Reign[Result]) startRound() {
 	n, entries := r.node, r.bundle.entries
-	r.bundle = (bundle{})
+	r.bundle = bundle{}
 	if n.reign != r || len(entries) == 0 {
 		return
 	}
