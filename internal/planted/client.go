@@ -20,7 +20,7 @@ var ClientBugs = []Bug{
 	}},
 	{"healed-fork", []Edit{
 		{"client/final.go", "if answered ||", "if answered || in > log+1 ||"},
-		{"client/statement.go", "r.Settles(frozen.Value, c.Logs()[log].SignedRoot)", "r.Settles(frozen.Value, r.Final)"},
+		{"kt/receipt/summary.go", "case s.final.Size != final.Size || s.final.Root != final.Root:", "case false:"},
 	}},
 	{"late-copy", []Edit{
 		{"client/monitor.go", "c.reportLateCopies(l)", ""},
