@@ -22,7 +22,7 @@ type Class int
 
 // Short work passes the gate, and then runs until it ends or waits.
 const (
-	Urgent    Class = iota // heads, updates, and what a peer has already admitted
+	Urgent    Class = iota // heads, updates, closing statements, and what a peer has already admitted
 	Lookup                 // any other request
 	Handshake              // a new connection, which has cost nothing yet
 )
@@ -40,7 +40,7 @@ const (
 // Classify returns the class of a client's request, as far as that is known before its body is read.
 func Classify(op api.Op, closing bool) Class {
 	switch {
-	case op == api.OpHead, op == api.OpUpdate:
+	case op == api.OpHead, op == api.OpUpdate, op == api.OpStatement:
 		return Urgent
 	case op == api.OpDistinguished, op.Monitors(), closing:
 		return Monitor
