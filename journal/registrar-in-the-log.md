@@ -52,7 +52,8 @@ for a signed head. Acknowledging at the Raft commit would be quicker, but no oth
 head, and a reader that started in between would miss the record.
 
 A batch returns just as an epoch ends. If the next starts at once, it waits a whole period, and those who
-just missed it wait two. So the batcher rests for half a period first.
+just missed it wait two. So the batcher rested for half a period first. Its writes
+[now overlap](receipt-counts.md#the-wave) instead.
 
 We sent 400,000 real statements over HTTPS to a default local cluster, with a period of 1 s and a registrar
 of 2 GiB. Each connection sent its next statement when the last was answered. The machine was a 32-core AMD EPYC
