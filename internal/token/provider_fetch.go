@@ -8,6 +8,8 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/MicahParks/jwkset"
@@ -31,7 +33,7 @@ func (s *Source) subscribe(p *provider) jwkset.Storage {
 		}
 	}
 	periodic, err := jwkset.NewStorageFromHTTP(p.url, jwkset.HTTPClientStorageOptions{
-		Ctx: p.ctx, Client: &http.Client{Transport: screen{s.options.Transport}, Timeout: fetchLimit},
+		Ctx: p.ctx, Client: &http.Client{Transport: &screen{next: s.options.Transport}, Timeout: fetchLimit},
 		RefreshInterval: s.refresh, NoErrorReturnFirstHTTPReq: true, RefreshErrorHandler: fail,
 		Storage: relay{jwkset.NewMemoryStorage(), func(keys KeySet) error { return s.adopt(p, keys) }},
 	})
@@ -51,12 +53,31 @@ func (s *Source) subscribe(p *provider) jwkset.Storage {
 
 // screen leaves in a fetched set only the keys that may verify a token. The library would refuse
 // a whole set for one malformed key, and take any JSON object for a set that withdraws every key.
-type screen struct{ next http.RoundTripper }
+type screen struct {
+	next  http.RoundTripper
+	begun atomic.Uint64 // counts the fetches
 
-func (s screen) RoundTrip(request *http.Request) (*http.Response, error) {
+	mu       sync.Mutex
+	answered uint64 // the latest fetch that has brought a set
+	set      []byte // which it brought
+}
+
+// latest returns the set of the last fetch to begin, of those that have brought one. A periodic fetch
+// can overlap one that a token caused, and the slower of them must not bring back a withdrawn key.
+func (s *screen) latest(fetch uint64, set []byte) []byte {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if fetch > s.answered {
+		s.answered, s.set = fetch, set
+	}
+	return s.set
+}
+
+func (s *screen) RoundTrip(request *http.Request) (*http.Response, error) {
 	if request.URL.Scheme != "https" {
 		return nil, errors.New("keys are fetched only over https")
 	}
+	fetch := s.begun.Add(1)
 	response, err := s.next.RoundTrip(request)
 	if err != nil || response.StatusCode != http.StatusOK {
 		return response, err
@@ -70,6 +91,7 @@ func (s screen) RoundTrip(request *http.Request) (*http.Response, error) {
 	if err != nil {
 		return nil, err
 	}
+	text = s.latest(fetch, text)
 	screened := *response
 	screened.Body, screened.ContentLength = io.NopCloser(bytes.NewReader(text)), int64(len(text))
 	return &screened, nil

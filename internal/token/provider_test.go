@@ -11,6 +11,8 @@ import (
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
+	"reflect"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -250,4 +252,63 @@ func TestFetchedKeysKeepTheirLimits(t *testing.T) {
 			t.Errorf("%+v: got %v", c, err)
 		}
 	}
+}
+
+// The library decodes each key and encodes it again.
+func TestFetchingLeavesKeysAsAFileWould(t *testing.T) {
+	ed, _ := signer(1)
+	named, twin, nameless := ed, ed, ed
+	named.ID, named.Algorithm, nameless.ID = "named", "Ed25519", ""
+	twin.X = make([]byte, len(ed.X))
+	twin.X[0] = 9
+	keys := []any{ed, named, twin, nameless}
+	for _, curve := range []elliptic.Curve{elliptic.P256(), elliptic.P384(), elliptic.P521()} {
+		for point := []byte{4, 1}; point[1] != 0; { // until a coordinate starts with a zero
+			private, _ := ecdsa.GenerateKey(curve, rand.Reader)
+			point, _ = private.PublicKey.Bytes()
+			if point[1] == 0 {
+				keys = append(keys, jose.JSONWebKey{Key: &private.PublicKey, KeyID: curve.Params().Name})
+			}
+		}
+	}
+	private, _ := rsa.GenerateKey(rand.Reader, minRSABits)
+	keys = append(keys, Key{ID: "padded", Type: "RSA", Algorithm: "PS256", N: append([]byte{0}, private.N.Bytes()...), E: []byte{0, 1, 0, 1}})
+
+	i := newIssuer(t, keys...)
+	var file KeySet
+	text, err := json.Marshal(map[string]any{"keys": keys})
+	i.check(err)
+	i.check(json.Unmarshal(text, &file))
+	want, err := file.parse()
+	i.check(err)
+	got := i.node(time.Hour, time.Hour).Verifier().keys
+	for _, k := range want {
+		i.check(k.unusable)
+		if !slices.ContainsFunc(got, func(g verifyingKey) bool { return reflect.DeepEqual(g, k) }) {
+			t.Errorf("key %q was lost or changed", k.id)
+		}
+	}
+}
+
+func TestSlowFetchDoesNotUndoALaterOne(t *testing.T) {
+	first, firstToken := signer(1)
+	second, secondToken := signer(2)
+	i := newIssuer(t, first)
+	s := i.node(time.Hour, 0)
+	before, arrived, release, ended := *i.answer.Load(), make(chan struct{}), make(chan struct{}), make(chan struct{})
+	i.serve(func(w http.ResponseWriter, r *http.Request) {
+		close(arrived)
+		<-release
+		before(w, r)
+	})
+	go func() { // as the periodic fetch does, it goes round Source.renew
+		defer close(ended)
+		_, _ = s.provider.remote.KeyRead(t.Context(), "unknown")
+	}()
+	<-arrived
+	i.publish(second)
+	i.check(verdict(s, secondToken))
+	close(release)
+	<-ended
+	i.refuses(s, firstToken, api.Unauthenticated)
 }
