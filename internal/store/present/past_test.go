@@ -19,7 +19,7 @@ func (m *model) buildPast(s *Store) error {
 }
 
 func closeOwner(log kt.LogReader, q kt.OwnerCloseRequest, prefix kt.PrefixReader, label kt.LabelReader) ([]byte, error) {
-	source := &kt.Source{Head: kt.TreeHead{Size: q.Last}, Window: window, Log: log, Prefix: prefix, Closing: true}
+	source := &kt.Source{Head: kt.TreeHead{Size: q.Last}, Window: window, Log: log, Prefix: prefix, Closing: true, Replay: []byte("signed")}
 	return new(kt.Prover).OwnerClose(nil, source, q, label)
 }
 
@@ -28,9 +28,10 @@ func (m *model) compareClosing(s *Store, label int, start kt.Position) (held boo
 	r, size := &reference{model: m, label: name(label)}, m.frontier.Size
 	must(0, m.replica.Label(hashOf(label), size, &r.Record))
 	defer r.Release()
-	q := kt.OwnerCloseRequest{Last: size, Label: r.label, Start: kt.Some(start)}
+	q := kt.OwnerCloseRequest{Last: size, Label: r.label, Start: kt.Some(start), Replayed: m.IntN(3) == 0}
+	ahead := kt.Position(m.IntN(2) * m.IntN(int(size))) // an owner may know versions from after its start
 	for v := range kt.Version(r.Count()) {
-		if r.Position(v) <= start {
+		if r.Position(v) <= start+ahead {
 			q.Greatest = kt.Some(v)
 		}
 	}
