@@ -53,7 +53,7 @@ func (r *Receipt) VerifyEvidence(files fs.FS, progress func(done, total uint64))
 			}
 		})
 		if err != nil {
-			return fmt.Errorf("cohort %q: %w", c.Name, err)
+			return fmt.Errorf("cohort %q (file %s): %w", c.Name, CohortFile(i), err)
 		}
 	}
 	return nil
@@ -227,7 +227,7 @@ func (a *audit) conclude() error {
 	case err != nil:
 		return err
 	case a.keys.Finish() != a.cohort.Roster:
-		return invalid("the keys in file %s are not the roster that was enrolled", a.roster.name)
+		return invalid("the keys are not the roster that was enrolled")
 	case a.outcome.closed(a.cohort) > 0 && a.statements.Finish() != a.outcome.Statements:
 		return invalid("the statements in file %s are not those that the receipt commits to", a.signed.name)
 	}
