@@ -103,3 +103,45 @@ We read the removed and changed assertions from d9fb3b8 to 3b2bd5b, and found no
 | The simulation and the sequencers' harness | An operator vouches whenever asked. | Harder on safety. A cold start that needs no word is tested only where the operator is switched off. |
 | The search for a dishonest log | "Unverified" now excuses a false absence even if the old log answers again. | Looser, and within the rule: an alarm, or a stated doubt. |
 | Four tests of the gateway's shedding | Removed with that mechanism. | Its successor had no tests of its own at b87cd10, and got eight soon after. |
+
+## A second reading
+
+A reader who had written none of these changes then went through them, and through the list of deleted tests. Where the text left a doubt, we
+changed the test or the code and saw what happened. No product bug came of it, but several tests had become weaker.
+
+| Test | Verdict | What we did |
+| --- | --- | --- |
+| `TestLateHeadsSendNoWorkToOtherCellsOrMovers`, `TestAnotherMoverStandsInForOneThatReachesNoReplica` | Deleted in a4dc53a with the test before them, and not replaced. The first reading missed that. | Brought back. Both pass unchanged. |
+| `TestFloodOfBatchesIsAnsweredInPartAndInTime` | Weaker. With one replica kept busy by hand, it passes with one batch in place of 40. | Kept, and added a flood of syncs to the scheduler's tests, where computing takes time. |
+| The gateway's pressure and bound on searches, the throttle, the order of bulk calls | The scheduler's and the gateway's new tests cover these. | Nothing. |
+| A rehearsal gives way but ends | Weaker. Nothing showed that a flood cannot starve it, or that the replica gives it the last class. | A test of each. The second fails if it is given the class of writes. |
+| `P1/one-order` | As strict. It drops only an absence in a later log that no phone followed the label to, and `P1/kept` has seen that already. | Added a history in which a phone did follow, and the rule objects. |
+| The planted missing sync | Weaker. A halt was enough, so no rule of the history had to catch a real loss. | The old replay runs too, on logs with no witness. It reports `P2/consistent` with the bug, and nothing without. |
+| `TestArchivedLogIsTriedAgain` | As strict. The forgery must still be reported, and the client now claims less. | Nothing. |
+| The dishonest search's rule | Weaker. | Restored. As first written it holds for seeds 0 to 199,999. The client still only says "unverified" of a late copy whose log comes back, so a trace that showed nothing more would now fail. |
+| Its laundering | Weaker, since a tenth of the seeds lost their own trace. | Those seeds play both. |
+| The anonymous comparison's exemption from tests that damage, refuse or count requests | As strict for every request that they covered before. The comparison has eight troubles of its own, and a count. | Nothing. None of the eight damages its second request, for a consistency proof. |
+| Retiring and freezing with a roster missing | Weaker. | `Retire` is tried again, and is refused. `Freeze` failed the old assertion: it now succeeds, since the registrar has the list from the log. The test requires that the list is unchanged and that the receipt is still refused. |
+| `TestAFlippedBitIsNeverServedOrVoted` | Weaker. Only a quarter of the cases still rewrote the base, and damage to an open store met only two of the four depths. | Every case that gets that far ends by rewriting the base, and the depth no longer follows from the moment. |
+| `mature`, `TestAMergeDoesNotHideDamage`, the cache's test | As strict or stricter. They add two deltas, and a third size of cache. | Nothing. |
+| `TestBytesWrittenGrowWithTheDataAndFewAreDead` | New, and its limit was twofold when first committed. Four times the labels cost 1.71 times as much each. | Nothing. |
+
+### Promises for which the check has no rule
+
+| Promise | Tested instead by |
+| --- | --- |
+| All of [recovery](../docs/recovery.md): that no loss is hidden, that erased values stay erased, and that only a threshold of keys moves a phone | The command line's drills and the client's tests |
+| The auditor signs one history, also from an old disk, and a log refuses phones once the lag is used up | The simulation. In the drill the client verifies its signature, but no fault is aimed at it. |
+| Monitoring and closing tell an owner of every version, also from a lookup server or on an auditor's word | The client's tests and the simulation. The check sees only whether the call failed verification. |
+| A lookup is stale by no more than a lease | Only for moved and erased labels, by `P3/left` and `erasure/gone` |
+| Labels that have not moved go on while the new log is lost, and the other costs in time | The drill's own steps and the simulation |
+| P1 through a power cut, erased bytes leaving the disks, logs retiring oldest first | The simulation and the registrar's tests |
+
+### Its runs
+
+Each was made once, two at a time, on the same shared machine. Each had 3 lookup servers for each log, and 32 faults if the retirement is counted.
+
+| Commit | Seed | New log | Records | Heads | Erasures | Violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| 59ba6f3 | 3146 | Plain | 199,183 | 637 | 78 | 0 |
+| 59ba6f3 | 22344 | Audited | 203,844 | 634 | 79 | 0 |
