@@ -13,6 +13,7 @@ import (
 
 	"keyferry.example/keyferry/client"
 	"keyferry.example/keyferry/internal/wire/addresses"
+	"keyferry.example/keyferry/kt"
 )
 
 var addressKey = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
@@ -69,6 +70,32 @@ func TestPhoneFindsChangedURLsAndKeepsThem(t *testing.T) {
 			})
 		}
 	}
+}
+
+// The published list is older than the app after any later change to the cluster, and is then ignored.
+func TestNewAppAvoidsAWithdrawnURLThatTheIntroductionNames(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		d.set("alice", "keys")
+		d.migrate()
+		d.relocate(addressKey, 4, 1, "1/balancer")
+		id := d.logs[1].Config.Hash()
+		p := d.phone(listing, func(o *client.Options) {
+			o.LaterURLs, o.WithdrawnURLs = map[kt.Hash][]string{id: {"1/balancer"}}, map[kt.Hash][]string{id: urls(1)}
+		})
+		p.network = new(requests).over(0, func(url string) error {
+			if slices.Contains(urls(1), url) {
+				t.Errorf("a token went to %s, which is withdrawn", url)
+			}
+			return failingAt([]string{"1/balancer"}, 0)(url) // so that it tries every address that it has
+		})
+		if _, err := p.Lookup(t.Context(), []byte("alice")); !errors.As(err, new(*client.RefusedError)) {
+			t.Errorf("got %v", err)
+		}
+
+		time.Sleep(time.Hour)
+		d.relocate(addressKey, 6, 1, "1/later")
+		p.expect("alice", "keys", 1)
+	})
 }
 
 func TestMonitoringLearnsOfNewURLsBeforeTheOldOnesGo(t *testing.T) {

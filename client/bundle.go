@@ -27,6 +27,7 @@ type bundleFile struct {
 	Logs   []struct {
 		Configuration  []byte
 		URLs           []string
+		Withdrawn      []string
 		ClosingAuditor []byte `json:"closing_auditor"`
 	}
 	Registrar, Archive, Authorities string
@@ -80,10 +81,11 @@ func parseBundle(content []byte) (*bundleFile, error) {
 
 // options returns all that does not depend on how requests travel.
 func (f *bundleFile) options() Options {
-	urls := map[kt.Hash][]string{}
+	urls, withdrawn := map[kt.Hash][]string{}, map[kt.Hash][]string{}
 	closingAuditors := map[kt.Hash][]byte{}
 	for _, log := range f.Logs {
 		closingAuditors[digest(log.Configuration)] = log.ClosingAuditor
+		withdrawn[digest(log.Configuration)] = log.Withdrawn
 	}
 	var auditors [][]byte
 	for _, log := range f.Logs[1:] {
@@ -95,6 +97,6 @@ func (f *bundleFile) options() Options {
 	return Options{
 		RecoveryKeys: f.Recovery.RecoveryKeys, Notice: f.Recovery.Notice,
 		Configuration: *f.first, Auditors: auditors, ClosingAuditors: closingAuditors, URLs: f.Logs[0].URLs, LaterURLs: urls, Registrar: f.Registrar,
-		AddressKey: f.AddressKey, AddressRevision: f.Revision,
+		WithdrawnURLs: withdrawn, AddressKey: f.AddressKey, AddressRevision: f.Revision,
 	}
 }

@@ -36,6 +36,8 @@ type Options struct {
 	URLs []string
 	// LaterURLs are more replicas of later logs, by Log.ID. They are no reason to trust those logs.
 	LaterURLs map[kt.Hash][]string
+	// WithdrawnURLs are those that a log no longer has, by Log.ID. Its introduction may still name them.
+	WithdrawnURLs map[kt.Hash][]string
 	// AddressKey checks the list of changed URLs that the directory publishes with its archives.
 	// Without it, or without Archive, the URLs never change. A list older than AddressRevision is ignored.
 	AddressKey      []byte

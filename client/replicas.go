@@ -86,6 +86,9 @@ func (c *Client) locate(log *endpoint) []string {
 	// Any of the lists may be the oldest, so all are used, less what the directory has withdrawn.
 	list, _ := c.addresses.latest()
 	listed := list.Find(log.ID)
+	if list == nil { // any list is at least as new as the app
+		listed.Withdrawn = c.options.WithdrawnURLs[log.ID]
+	}
 	urls := slices.Clip(log.urls)
 	for _, url := range slices.Concat(c.options.LaterURLs[log.ID], listed.URLs) {
 		if !slices.Contains(urls, url) {

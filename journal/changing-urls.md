@@ -27,6 +27,8 @@ Only the last was built. The others were ruled out by argument.
   list's. But an operator who forgets to publish leaves a list that is older than the successor record, and the phone
   cannot tell which is older. Replacing would then cause an outage, and a plain union would send tokens to
   lapsed names for ever. So `init` remembers what it has withdrawn, and a stale list can only remove what was once removed.
+- **`public.json` carries the withdrawals too.** At first only the list did, and a review found the gap. Any later `init` raises
+  the revision, so an app built after it ignored the published list, and went back to the successor record's withdrawn URLs.
 - **The key is derived, from the first log's signing and VRF keys and the operator's key.** A new random key would be
   missing from older deployments' secrets, and would be drawn again after a restore from a backup, silently cutting off
   every app. The operator's key alone sits in a folder that is online. The price is that it cannot be rotated.

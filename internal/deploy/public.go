@@ -31,6 +31,8 @@ type PublicLog struct {
 	Name          string   `json:"name"`
 	Configuration []byte   `json:"configuration"` // in the draft's encoding
 	URLs          []string `json:"urls"`
+	// Withdrawn are the URLs that it once had. Its predecessor's record of it may name them for good.
+	Withdrawn []string `json:"withdrawn,omitempty"`
 	// ClosingAuditor is the public key of the auditor on whose word phones may close the log.
 	ClosingAuditor []byte `json:"closing_auditor,omitempty"`
 }
@@ -53,7 +55,7 @@ func (d *deployment) public() *Public {
 		p.Archive = (&url.URL{Scheme: "file", Path: folder}).String()
 	}
 	for _, l := range c.Logs {
-		p.Logs = append(p.Logs, PublicLog{l.Name, l.Configuration, l.PhoneURLs(), l.ClosingAuditor})
+		p.Logs = append(p.Logs, PublicLog{l.Name, l.Configuration, l.PhoneURLs(), d.manifest.Withdrawn[l.Name], l.ClosingAuditor})
 	}
 	return p
 }

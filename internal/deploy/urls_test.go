@@ -37,6 +37,9 @@ func TestPhonesAreGivenTheURLsAndToldOfChanges(t *testing.T) {
 			!slices.Equal(slices.Sorted(slices.Values(log.IntroducedURLs())), step.urls) || list.Revision != public.Revision {
 			t.Errorf("with %s, apps get %v, the record has %v, and the list is %+v", step.list, public.Logs[0].URLs, log.IntroducedURLs(), list)
 		}
+		if !slices.Equal(public.Logs[0].Withdrawn, step.withdrawn) {
+			t.Errorf("with %s, apps are told to avoid %v", step.list, public.Logs[0].Withdrawn)
+		}
 		for _, host := range []string{step.host, "a"} {
 			if err := node.WebCertificate().Leaf.VerifyHostname(host); err != nil {
 				t.Error(err)
