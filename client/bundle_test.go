@@ -1,10 +1,12 @@
 package client_test
 
 import (
+	"crypto/ed25519"
 	"encoding/json"
 	"encoding/pem"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"testing"
 
@@ -25,6 +27,22 @@ func published(t *testing.T, d *directory, oldURLs, newURLs []string) []byte {
 	})
 	check(t, err)
 	return bundle
+}
+
+func TestBundleHasWhatChangingURLsNeeds(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		config, key := d.logs[0].Config, addressKey.Public().(ed25519.PublicKey)
+		bundle, err := json.Marshal(map[string]any{
+			"format": "keyferry public 1", "archive": "https://static.example", "address_key": key, "revision": 5,
+			"logs": []map[string]any{{"configuration": config.Encode(), "withdrawn": urls(0)}},
+		})
+		check(t, err)
+		o, err := client.ParseBundleOver(nil, bundle)
+		check(t, err)
+		if !slices.Equal(o.AddressKey, key) || o.AddressRevision != 5 || !slices.Equal(o.WithdrawnURLs[config.Hash()], urls(0)) {
+			t.Errorf("got the key %x, revision %d and the withdrawn URLs %v", o.AddressKey, o.AddressRevision, o.WithdrawnURLs)
+		}
+	})
 }
 
 func TestBundleStartsAClientAfterARetirement(t *testing.T) {
