@@ -58,6 +58,29 @@ func TestAnyCallFinishesAClosingThatStoppedWithinAWindow(t *testing.T) {
 	})
 }
 
+func TestCallsAtTheSealOutwaitItsRecord(t *testing.T) {
+	for name, call := range map[string]func(*phone) error{
+		"a lookup of an absent label": func(p *phone) error { return second(p.Lookup(ctx, []byte("newcomer"))) },
+		"a sign-up":                   func(p *phone) error { return second(p.Update(ctx, []byte("newcomer"), []byte("n"))) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			run(t, func(t *testing.T, d *directory) {
+				d.declare()
+				d.announce()
+				d.seal()
+				time.AfterFunc(3*time.Second, func() {
+					d.mu.Lock()
+					defer d.mu.Unlock()
+					d.recordFinal()
+				})
+				if err := call(d.phone()); err != nil {
+					t.Error(err)
+				}
+			})
+		})
+	}
+}
+
 func TestMonitorWaitsForTheRecordOfARecentSealOnly(t *testing.T) {
 	sealed := func(d *directory) *phone {
 		p := d.phone()

@@ -18,7 +18,7 @@ import (
 // that need it are refused all the while, so this only has to outlast any honest operator's outage.
 const overdueAfter = 90 * 24 * time.Hour
 
-// recordTime is how long after a seal monitoring waits for the record. It usually takes a second or two,
+// recordTime is how long after a seal a phone waits for the record. It usually takes a second or two,
 // and this outlasts an election in the successor.
 const recordTime = 30 * time.Second
 
@@ -56,12 +56,21 @@ func (c *Client) confirm(ctx context.Context, log int, wait bool) (bool, error) 
 	}
 }
 
-// awaitRecord is confirm for monitoring. A phone that wakes at the seal may be ahead of the record, so
-// it looks again for as long as the seal is recent, and is not refused for the operator's last few seconds.
-func (c *Client) awaitRecord(ctx context.Context, log int) (bool, error) {
+// requireRecord is confirm for a call that cannot go on without the record.
+func (c *Client) requireRecord(ctx context.Context, log int) error {
+	stands, err := c.awaitRecord(ctx, log, batchPatience)
+	if !stands && err == nil {
+		_, err = c.confirm(ctx, log, true)
+	}
+	return err
+}
+
+// awaitRecord is confirm for a phone that may be ahead of the record. It looks again for as long as
+// the seal is recent and its patience lasts, and so is not refused for the operator's last few seconds.
+func (c *Client) awaitRecord(ctx context.Context, log int, patience time.Duration) (bool, error) {
 	l, _ := c.snapshot(log)
 	clock := c.options.Runtime
-	deadline := clock.Uptime() + min(l.head().Time().Add(recordTime).Sub(clock.Now()), recordTime, c.options.MonitorPatience)
+	deadline := clock.Uptime() + min(l.head().Time().Add(recordTime).Sub(clock.Now()), recordTime, patience)
 	for {
 		stands, err := c.confirm(ctx, log, false)
 		if stands || err != nil || clock.Uptime() >= deadline {

@@ -175,7 +175,7 @@ func (c *Client) confirmFor(ctx context.Context, log int, open []*query) {
 	if !slices.ContainsFunc(open, bySeal) {
 		return
 	}
-	_, err := c.confirm(ctx, log, true)
+	err := c.requireRecord(ctx, log)
 	for _, q := range open {
 		if err != nil && bySeal(q) {
 			q.fail(err)

@@ -151,7 +151,7 @@ func (c *Client) closeLogs(ctx context.Context) error {
 		if l, _ := c.snapshot(log); l.final == nil {
 			continue
 		}
-		stands, err := c.awaitRecord(ctx, log)
+		stands, err := c.awaitRecord(ctx, log, c.options.MonitorPatience)
 		if err == nil {
 			err = c.closeLog(log, stands)
 		}

@@ -61,7 +61,7 @@ func (c *Client) whereToCatchUp(ctx context.Context, label []byte) (log int, own
 		awaits := c.awaitsSeal(a, log)
 		c.mu.Unlock()
 		if awaits {
-			_, err = c.confirm(ctx, log-1, true)
+			err = c.requireRecord(ctx, log-1)
 		} else if log > 0 {
 			err = c.successor(ctx, log-1)
 		}
