@@ -30,7 +30,7 @@ const (
 // Bulk work runs in turns, on the processors that short work leaves idle.
 const (
 	Sync       Class = iota + Handshake + 1 // a batch of searches
-	Write                                   // the operator's writes, for which frozen labels wait
+	Write                                   // the operator's writes, and owners' catching up before theirs
 	Peer                                    // a peer's bulk work that is under way, such as its monitoring or its copy of the store
 	Monitor                                 // monitoring, and closing a sealed log
 	Precompute                              // what nobody waits for yet, such as the move's VRF proofs
