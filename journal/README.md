@@ -9,6 +9,7 @@ the current ones. Start with [the main job](main-job.md), [the move protocol](mo
 | --- | --- | --- |
 | Aims | [The main job](main-job.md) | Which one job ranks the designs? |
 | | [The baseline](baseline.md) | Against which commit and figures is speed compared? |
+| | [The figures of 0.2.0](figures-of-0.2.0.md) | What did that release measure? |
 | The protocol | [One walk, two roles](one-walk.md) | How do the prover and the verifier share each algorithm? |
 | | [The draft's gaps](draft-gaps.md) | Where can the draft be read in two ways? |
 | | [A cheaper VRF](vrf.md) | What can be saved without field arithmetic of our own? |
@@ -44,6 +45,7 @@ the current ones. Start with [the main job](main-job.md), [the move protocol](mo
 | | [Announcing the successor](announcing-the-successor.md) | Should a seal pad the log, or wait for a distinguished entry? |
 | | [The registrar](registrar.md) | How does one small node count 110 million devices? |
 | | [The registrar's disk is only a copy](registrar-in-the-log.md) | How does one registrar lose its disk and forget nothing? |
+| | [A receipt that counts](receipt-counts.md) | What does an exception commit to, and how does a receipt pass 128 cohorts? |
 | | [Erasure after the seal](erasure-after-the-seal.md) | Where does a log that takes no entry keep its erasures? |
 | | [A way out of a dead log](recovery.md) | Who may say where a log ends, when the log cannot? |
 | The client | [Catching up](catching-up.md) | How few round trips does a sleeping phone need? |
@@ -80,4 +82,5 @@ the current ones. Start with [the main job](main-job.md), [the move protocol](mo
 | | [Scaling out](scaling-out.md) | What grew with the number of cells? |
 | | [Full size](full-size.md) | What happened with 40 million accounts? |
 | | [Full size, again](full-size-again.md) | What did it take to carry the whole load, and why not on 128 cores? |
+| | [Voters at full size](voters-at-full-size.md) | What held up the voting replicas in a full-size move? |
 | | [Past the test](past-the-test.md) | What would break first at 2 billion? |

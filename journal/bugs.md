@@ -49,6 +49,8 @@ serious ones: those took a reading with one question in mind, the simulation, or
 | | Another log's replica could write labels, and sequencers, movers and the registrar could read them. | Not recorded | f803dd5 |
 | | A newline in a token, or the twin of its ECDSA signature, got a rate of its own. | A probe; reading | 905aa1e, [one rate](one-token-one-rate.md) |
 | | Encryption keys and `crit` headers were accepted. | A probe | 905aa1e |
+| | A slow fetch of an identity provider's keys could replace a later one, and bring a withdrawn key back for five minutes. | Reading, then a test | 69921a0 |
+| | An app that was newer than the published list of addresses sent tokens to withdrawn URLs in the successor record. | Reading, then a test | ab6a530, [URLs](changing-urls.md) |
 | Privacy | The length of a packed reply showed whether others had looked the label up. | Review | bbf0aad, [reply lengths](reply-lengths.md) |
 | Erasure | An erased value and its opening stayed in a busy connection's packing table. Nothing served them. | Reading, then a test | b8a9572 |
 | | A sealed log served erased values for ever. | Erasing after a move | 70dfde9, [erasure](erasure-after-the-seal.md) |
@@ -126,3 +128,5 @@ serious ones: those took a reading with one question in mind, the simulation, or
 | | A generator that lagged queued many updates on one label, and reported their waits as the servers'. | Not recorded | ddf5078 |
 | | Two outside vectors failed through our harness, which gave an owner only its last position and dropped an update's advertised size. | Those vectors | 59e0053 |
 | | The search for dishonest logs passed with either half of an owner's closing taken out. | Planting those two bugs | 13346c6 |
+| | The vector tests skipped themselves under `-trimpath`, because they found their folder from a source file's path. | Not recorded | 476cdca |
+| | The planted bug `healed-fork` stopped compiling when a receipt's final head became private. | Building every planted bug | 5cf4cfb |
