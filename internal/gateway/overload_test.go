@@ -116,15 +116,18 @@ func TestAPipelineThatDoesNotReadIsClosedForTheOthersSake(t *testing.T) {
 		return api.Reply{Body: make([]byte, reply)}, nil
 	}).piped(false)
 	searches := slices.Repeat(frame(request, 1, r.searchPayload("q")), 16)
-	for r.pipes.Unsent() <= r.allUnsent() {
-		conn := r.dialPipe(greeting)
-		for err := error(nil); err == nil; _, err = conn.Write(searches) {
-			conn.SetWriteDeadline(time.Now().Add(100 * time.Millisecond))
+	// The kernel may take some of the backlog late, and so end an excess before any connection need be closed.
+	for attempt := 0; r.connections.evictions.Load() == 0; attempt++ {
+		if attempt == 10 {
+			t.Fatal("no connection was closed")
 		}
-	}
-	until(func() bool { return <-r.search("") == nil && r.pipes.Unsent() <= r.allUnsent() })
-	if r.connections.evictions.Load() == 0 {
-		t.Error("no connection was closed")
+		for r.pipes.Unsent() <= r.allUnsent() {
+			conn := r.dialPipe(greeting)
+			for err := error(nil); err == nil; _, err = conn.Write(searches) {
+				conn.SetWriteDeadline(time.Now().Add(100 * time.Millisecond))
+			}
+		}
+		until(func() bool { return <-r.search("") == nil && r.pipes.Unsent() <= r.allUnsent() })
 	}
 }
 
