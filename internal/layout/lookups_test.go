@@ -48,3 +48,12 @@ func TestANewLookupServerMovesLittleBetweenTheOthers(t *testing.T) {
 		t.Errorf("the old servers gained %d partitions", gained)
 	}
 }
+
+func TestPhonesAreIntroducedToLookupServers(t *testing.T) {
+	l := &Log{Cells: []*Cell{{Name: "a", Replicas: []*Node{{Public: "replica:443"}}}}}
+	without := l.IntroducedURLs()
+	l.Lookups = []*Node{{Public: "lookup:443"}}
+	if with := l.IntroducedURLs(); !slices.Equal(without, []string{"https://replica:443"}) || !slices.Equal(with, []string{"https://lookup:443"}) {
+		t.Errorf("the record names %v, and %v once there is a lookup server", without, with)
+	}
+}

@@ -19,8 +19,11 @@ func (l *Log) PhoneURLs() []string { return l.urlsOr(l.Entrances()) }
 
 // IntroducedURLs returns what the log's predecessor records of it.
 func (l *Log) IntroducedURLs() []string {
-	replicas := ReplicasOf(l.Sample(0, MaxURLs))
-	return l.urlsOr(replicas[:min(len(replicas), MaxURLs)])
+	nodes := l.Lookups
+	if len(nodes) == 0 {
+		nodes = ReplicasOf(l.Sample(0, MaxURLs))
+	}
+	return l.urlsOr(nodes[:min(len(nodes), MaxURLs)])
 }
 
 // ValidURLs returns every URL at which a phone may call the log.
