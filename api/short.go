@@ -77,7 +77,8 @@ func expandBatch(short []byte, limit int) ([]byte, error) {
 			r.Short = false
 			r.Body, err = kt.ExpandSearch(r.Body, tops, limit)
 		}
-		if limit -= len(r.Body); err != nil || limit < 0 {
+		limit -= len(r.Body)
+		if err != nil || limit < 0 {
 			return nil, errMalformedShort
 		}
 	}
@@ -95,7 +96,8 @@ func readTops(in *cryptobyte.String) (tops []*kt.Top, err error) {
 		if !readBody(in, &encoded) {
 			return nil, errMalformedShort
 		}
-		if tops[i], err = kt.ParseTop(encoded); err != nil {
+		tops[i], err = kt.ParseTop(encoded)
+		if err != nil {
 			return nil, err
 		}
 	}

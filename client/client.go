@@ -54,7 +54,8 @@ func New(options Options) (*Client, error) {
 		return nil, err
 	}
 	f := &family{options: checked}
-	if f.first, err = f.newEndpoint(0, &options.Configuration, options.URLs); err != nil {
+	f.first, err = f.newEndpoint(0, &options.Configuration, options.URLs)
+	if err != nil {
 		return nil, fmt.Errorf("client: Options.Configuration: %w", err)
 	}
 	if err := f.readShippedNotice(); err != nil {

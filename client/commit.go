@@ -24,7 +24,8 @@ func (r *round) commit(ctx context.Context) error {
 		if done {
 			return r.c.flush(ctx)
 		}
-		if ancestor, err = r.c.reconcile(ctx, r.log, r.view); err != nil {
+		ancestor, err = r.c.reconcile(ctx, r.log, r.view)
+		if err != nil {
 			return err
 		}
 	}
@@ -104,7 +105,8 @@ func (c *Client) reconcile(ctx context.Context, l *logState, view *kt.View) (lin
 		}
 		r.askHead()
 		r.askLink(view.Head(), func() {
-			if linked = r.basis.View; view.Size() <= linked.Size() {
+			linked = r.basis.View
+			if view.Size() <= linked.Size() {
 				l.remember(view.Head())
 			}
 		})

@@ -85,7 +85,8 @@ func (m *comparison) fetch(ctx context.Context) {
 	}
 	for m.err = nil; m.err == nil; m.err = m.stranger.retry(ctx, errGarbled) {
 		var reply *api.Reply
-		if reply, m.err = m.stranger.send(ctx, request); m.err != nil {
+		reply, m.err = m.stranger.send(ctx, request)
+		if m.err != nil {
 			return
 		}
 		if m.read(reply.Body) == nil {
@@ -144,7 +145,8 @@ func (m *comparison) compare(ctx context.Context, l *logState) (kt.Size, error) 
 		if head.Size >= l.toCompare() {
 			return min(head.Size, l.view.Size()), nil
 		}
-		if m.err = m.stranger.retry(ctx, errOlderHead); m.err == nil {
+		m.err = m.stranger.retry(ctx, errOlderHead)
+		if m.err == nil {
 			m.fetch(ctx)
 		}
 	}

@@ -26,7 +26,8 @@ func (c contact) merge(other contact) (_ contact, err error) {
 	if other.versions >= max(c.versions, 1) {
 		c.value = other.value
 	}
-	if c.versions = max(c.versions, other.versions); !c.moved() {
+	c.versions = max(c.versions, other.versions)
+	if !c.moved() {
 		c.tombstone = other.tombstone
 	}
 	c.watch, err = c.watch.Merge(other.watch)
@@ -54,7 +55,8 @@ func (r *round) noteContact(label []byte, shown contact) {
 	var merged contact
 	r.changes = append(r.changes, change{
 		allow: func() (err error) {
-			if merged, err = r.log.contacts[string(label)].merge(shown); err != nil {
+			merged, err = r.log.contacts[string(label)].merge(shown)
+			if err != nil {
 				return r.log.lied(LieRewritten, label, err.Error())
 			}
 			return nil

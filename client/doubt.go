@@ -53,7 +53,8 @@ func (r *round) blame(ctx context.Context, d *delivery, label []byte, err error)
 	if !r.c.deliversHeads(ctx, r.log.endpoint, d.source) {
 		return r.distrust(d, errGarbled)
 	}
-	if d.strikes++; d.strikes >= strikesToAccuse {
+	d.strikes++
+	if d.strikes >= strikesToAccuse {
 		return suspected.lie
 	}
 	d.prolong() // or on a slow network a lie would always pass for an outage

@@ -40,7 +40,8 @@ func (r *round) edit(a *account, committed func()) *draft {
 func (d *draft) here() *track { return d.track(d.r.log.Index) }
 
 func (d *draft) report(change Change) {
-	if change.Log, change.Label = d.r.log.Log, d.label; d.settled || change.Lie != "" {
+	change.Log, change.Label = d.r.log.Log, d.label
+	if d.settled || change.Lie != "" {
 		d.changes = append(d.changes, change)
 	}
 }
@@ -48,7 +49,8 @@ func (d *draft) report(change Change) {
 // learn takes the versions that one entry added.
 func (d *draft) learn(u *kt.Updated) error {
 	t := d.here()
-	if t.owner = u.Owner; !u.Proven {
+	t.owner = u.Owner
+	if !u.Proven {
 		t.unproven = u.Position.Size()
 	}
 	if u.Own {
@@ -75,7 +77,8 @@ func (d *draft) take(version kt.Version, stored []byte, at kt.Position) error {
 	value := chain.Value{Kind: chain.KindErased}
 	if stored != nil {
 		var err error
-		if value, err = d.r.log.open(d.label, stored); err != nil {
+		value, err = d.r.log.open(d.label, stored)
+		if err != nil {
 			return err
 		}
 	}

@@ -117,7 +117,8 @@ func (r *round) learnFinal(about kt.Hash, record []byte, at kt.Position) error {
 	r.showsFinal = true
 	r.changes = append(r.changes, change{
 		allow: func() error {
-			if l = r.c.find(about); l == nil { // it came before the first log that the app ships
+			l = r.c.find(about)
+			if l == nil { // it came before the first log that the app ships
 				return nil
 			}
 			if l.Index >= r.log.Index {

@@ -14,7 +14,8 @@ func init() {
 	loadtest.TakeHead = func(ctx context.Context, c any) error {
 		taken := false
 		return c.(*Client).work(ctx, 0, effortBatch, func(r *round) error {
-			if r.basis.AnyAge = true; !taken {
+			r.basis.AnyAge = true
+			if !taken {
 				r.askHead()
 				r.stageIfWhole(func() { taken = true })
 			}
@@ -71,7 +72,8 @@ func (c *Client) proveHead(ctx context.Context, log int, head kt.SignedRoot) (He
 		if err := r.log.contradicts(head); err != nil {
 			return err
 		}
-		if r.askSeal(); len(r.questions) == 0 {
+		r.askSeal()
+		if len(r.questions) == 0 {
 			r.askHead()
 		}
 		r.askLink(head, func() { proven = true })

@@ -139,7 +139,8 @@ func (w *writer) settleLeap(ctx context.Context, latest Answer) (shown Answer, e
 	if sent == nil || sent.at.after(latest.mark()) {
 		return Answer{}, nil
 	}
-	if shown = latest; sent.at != latest.mark() {
+	shown = latest
+	if sent.at != latest.mark() {
 		shown, err = w.LookupVersion(ctx, sent.at.log, w.label, kt.Version(sent.at.versions-1))
 	}
 	if err != nil && !errors.Is(err, ErrErased) {

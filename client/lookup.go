@@ -156,7 +156,8 @@ func (c *Client) followChain(ctx context.Context, e effort, open []*query) {
 				q.fail(err)
 			}
 		}
-		if open = slices.DeleteFunc(open, func(q *query) bool { return q.done }); len(open) == 0 {
+		open = slices.DeleteFunc(open, func(q *query) bool { return q.done })
+		if len(open) == 0 {
 			return
 		}
 		if err := c.successor(ctx, log); err != nil {

@@ -136,7 +136,8 @@ func (p *monitorPass) outcome(c *Client, log int) (answers []Answer, sendsOn boo
 	sendsOn = c.logs[log].final != nil || successor != nil && successor.settled
 	for _, label := range slices.Sorted(maps.Keys(p.tasks)) {
 		if a, e := c.accounts[label], p.tasks[label]; a != nil {
-			if sendsOn = sendsOn || a.track(log+1) != nil && !a.reserved(); a.livesIn(log) && e.current {
+			sendsOn = sendsOn || a.track(log+1) != nil && !a.reserved()
+			if a.livesIn(log) && e.current {
 				answers = append(answers, e.answer)
 			}
 		}

@@ -218,7 +218,8 @@ func (n *notice) Code(c *wire.Codec) {
 
 func codeTombstone(c *wire.Codec, t *chain.Tombstone) {
 	present := *t != chain.Tombstone{}
-	if c.Bool(&present); present {
+	c.Bool(&present)
+	if present {
 		c.Fixed(t.Successor[:])
 		wire.Uint(c, &t.CopiedBy)
 	}
@@ -230,7 +231,8 @@ func codeOptional[T any](c *wire.Codec, p **T, encode func(*T) []byte, parse fun
 	if *p != nil {
 		encoded = encode(*p)
 	}
-	if c.Bytes(&encoded); c.Reading() && len(encoded) > 0 {
+	c.Bytes(&encoded)
+	if c.Reading() && len(encoded) > 0 {
 		var err error
 		*p, err = parse(encoded)
 		c.Require(err == nil)

@@ -138,7 +138,8 @@ func (c *Client) report(owned []Answer) (report Report, alarm error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, n := range c.notices {
-		if report.Changes, report.through = append(report.Changes, n.Change), n.serial; n.Lie != "" && alarm == nil {
+		report.Changes, report.through = append(report.Changes, n.Change), n.serial
+		if n.Lie != "" && alarm == nil {
 			alarm = n.alarm()
 		}
 	}

@@ -42,10 +42,12 @@ func (c *tombstoneCache) put(label []byte, copiedBy kt.Size) {
 func (c *tombstoneCache) get(label []byte) (copiedBy kt.Size, ok bool) {
 	s, key := c.lock(label)
 	defer s.mu.Unlock()
-	if copiedBy, ok = s.recent[key]; ok {
+	copiedBy, ok = s.recent[key]
+	if ok {
 		return copiedBy, true
 	}
-	if copiedBy, ok = s.older[key]; ok {
+	copiedBy, ok = s.older[key]
+	if ok {
 		s.put(key, copiedBy)
 	}
 	return copiedBy, ok

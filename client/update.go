@@ -157,7 +157,8 @@ func (w *writer) run(ctx context.Context) (Answer, error) {
 			}
 			err = w.send(ctx, deliveries[log])
 		case step == stepConflict:
-			if answer, err = w.catchUp(ctx); err == nil {
+			answer, err = w.catchUp(ctx)
+			if err == nil {
 				err = &ConflictError{Winner: answer}
 			}
 		default:
@@ -270,7 +271,8 @@ func (w *writer) ask(r *round, sending *delivery) error {
 	}
 	a = a.clone()
 	repeated := slices.Contains(a.pending, w.digest) && (w.inherited || w.sent)
-	if a.landed = (kt.Hash{}); !slices.Contains(a.pending, w.digest) {
+	a.landed = kt.Hash{}
+	if !slices.Contains(a.pending, w.digest) {
 		a.pending = append(a.pending[max(len(a.pending)+1-mostPending, 0):], w.digest)
 	}
 	w.setAccount(a)

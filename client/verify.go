@@ -61,8 +61,10 @@ func (r *round) send(ctx context.Context, d *delivery) (_ []api.BatchResult, err
 		}
 		request = api.Request{Op: api.OpBatch, Body: api.EncodeBatch(requests)}
 	}
-	if request.MinSize = r.minSize; !request.Op.Public() {
-		if request.Token, err = r.c.token(ctx, r.owner); err != nil {
+	request.MinSize = r.minSize
+	if !request.Op.Public() {
+		request.Token, err = r.c.token(ctx, r.owner)
+		if err != nil {
 			return nil, err
 		}
 	}

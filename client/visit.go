@@ -54,7 +54,8 @@ func (v *visit) askMonitor(owner *kt.Owner) {
 			return nil, err
 		}
 		t := v.here()
-		if t.owner = page.Owner; t.owner.Verified().Set && t.owner.Verified().Value.Size() >= t.unproven {
+		t.owner = page.Owner
+		if t.owner.Verified().Set && t.owner.Verified().Value.Size() >= t.unproven {
 			t.unproven = 0
 		}
 		v.monitored, v.stalled = page.Complete, page.Stalled
@@ -127,7 +128,8 @@ func (v *visit) takeClosing(page *kt.Updated) error {
 	last := page.Position == page.View.Size().Last()
 	v.monitored, v.exhausted, v.closed = last, last, last
 	// Only another page can follow this one, so until the last, every call has to monitor.
-	if v.here().unproven = page.View.Size(); last {
+	v.here().unproven = page.View.Size()
+	if last {
 		v.here().unproven = 0
 	}
 	return v.learn(page)
@@ -208,7 +210,8 @@ func (v *visit) review() error {
 		return nil
 	}
 	withheld := v.exhausted && (v.stalled || v.found != nil && versionsIn(v.found) > t.versions())
-	if v.stalls++; !withheld || v.learned {
+	v.stalls++
+	if !withheld || v.learned {
 		v.stalls = 0
 	}
 	// One round could be a race between a refusal and a newer head. The next asks at that head.

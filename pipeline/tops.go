@@ -95,7 +95,8 @@ func (t *tops) use(replica string, names []kt.TopName) (wanted []kt.TopRequest) 
 		t.frontiers[replica] = f
 	}
 	for _, n := range f.named {
-		if n.uses++; n.uses == n.due {
+		n.uses++
+		if n.uses == n.due {
 			n.due *= fetchGrowth
 			wanted = n.appendRequest(wanted)
 		}
@@ -114,7 +115,8 @@ func (n *namedTop) appendRequest(wanted []kt.TopRequest) []kt.TopRequest {
 func (t *tops) find(names []kt.TopName) []*namedTop {
 	named := make([]*namedTop, len(names))
 	for i, name := range names {
-		if named[i] = t.byName[name]; named[i] != nil {
+		named[i] = t.byName[name]
+		if named[i] != nil {
 			continue
 		}
 		named[i] = &namedTop{name: name, due: firstFetch}

@@ -54,7 +54,8 @@ func (a *app) enrol(ctx context.Context, r retirement) error {
 	var keys uint64
 	cohort, err := r.Enrol(ctx, r.log, name, func(yield func(receipt.DeviceKey, error) bool) {
 		for key, err := range retire.ReadRoster(in) {
-			if keys++; err != nil {
+			keys++
+			if err != nil {
 				err = fmt.Errorf("%s: %w\nNothing was enrolled", path, err)
 			}
 			if !yield(key, err) {
@@ -62,7 +63,8 @@ func (a *app) enrol(ctx context.Context, r retirement) error {
 			}
 		}
 	})
-	if r.done(); err != nil {
+	r.done()
+	if err != nil {
 		return err
 	}
 	text := fmt.Sprintf("Cohort %q is enrolled. Devices: %d.", name, cohort.Devices)

@@ -78,7 +78,8 @@ func chooseDisks(f *deploy.Folder, names []string, data string) (disks []*checke
 			continue
 		}
 		if log := f.Layout().Log(n.Log); log != nil {
-			if d.config, err = kt.ParseConfiguration(log.Configuration); err != nil {
+			d.config, err = kt.ParseConfiguration(log.Configuration)
+			if err != nil {
 				return nil, err
 			}
 		}
@@ -97,7 +98,8 @@ func (a *app) fsck(disks []*checkedDisk) error {
 	)
 	for _, d := range disks {
 		err := a.progress("checking " + d.Name).Wait(d.run)
-		if d.Sound = err == nil; err != nil {
+		d.Sound = err == nil
+		if err != nil {
 			d.Finding, failures = "FAILED", append(failures, fmt.Errorf("%s: %w", d.Name, err))
 		}
 		fmt.Fprintf(&text, "%s: %s\n", d.Name, d.Finding)

@@ -47,7 +47,8 @@ func (a *app) importFile(ctx context.Context, f *deploy.Folder, in io.ReadSeeker
 	}
 	m := a.progress("importing")
 	result, err := importer.Load(ctx, in, operator(f).Import, func(done int) { m.Set(uint64(done), uint64(total)) })
-	if m.Done(); err != nil {
+	m.Done()
+	if err != nil {
 		return fmt.Errorf("%w (%d of %d records are imported; running the same command again is safe)", err, result.Saved, total)
 	}
 	var note string
@@ -62,8 +63,10 @@ func (a *app) importFile(ctx context.Context, f *deploy.Folder, in io.ReadSeeker
 
 // openTwice opens a file that can be read again. What comes from a pipe is copied to a nameless file in spool.
 func openTwice(path, spool string) (in *os.File, err error) {
-	if in = os.Stdin; path != "-" {
-		if in, err = os.Open(path); err != nil {
+	in = os.Stdin
+	if path != "-" {
+		in, err = os.Open(path)
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -125,7 +125,8 @@ func (a *app) awaitMove(ctx context.Context, o move.Operator, log string) error 
 	m := a.progress("moving")
 	defer m.Done()
 	p, err := o.Await(ctx, log, func(p move.Progress) { m.Say(describeMove(p)) })
-	if m.Done(); err != nil {
+	m.Done()
+	if err != nil {
 		return err
 	}
 	return a.print(p, "The move out of the %s log: %s.", log, describeMove(p))

@@ -38,7 +38,8 @@ this again only writes the folder anew.`,
 func (a *app) record(ctx context.Context, r retirement) error {
 	out := cmp.Or(r.flag("out"), a.receiptDir(r.log))
 	recorded, err := r.Record(ctx, r.log, out)
-	if r.done(); err != nil {
+	r.done()
+	if err != nil {
 		return err
 	}
 	j, text := describeReceipt(recorded, out)

@@ -55,7 +55,8 @@ func (s *steps) set(step string, done, total uint64) {
 	if s.end == nil || s.meter.title != step {
 		s.done()
 		s.meter = s.app.progress(step)
-		if s.end = s.meter.Done; done == 0 && total == 0 {
+		s.end = s.meter.Done
+		if done == 0 && total == 0 {
 			s.end = showTime(s.meter)
 		}
 	}
@@ -92,7 +93,8 @@ log's nodes: a phone that returns later proves its head from the archive and fin
 	}, func(ctx context.Context, r retirement) error {
 		out := cmp.Or(r.flag("out"), filepath.Join(a.dir, archiveDir))
 		err := r.Retire(ctx, r.log, out)
-		if r.done(); err != nil {
+		r.done()
+		if err != nil {
 			return err
 		}
 		return a.print(map[string]any{"log": r.log, "retired": true, "archive": out},

@@ -97,7 +97,8 @@ func (a *app) printStandings(h handset, standings []receipt.Standing) error {
 	for _, s := range standings {
 		log := logNamed(h.folder.Layout(), s.Log)
 		listed = append(listed, map[string]any{"log": log, "cohort": s.Cohort, "counted": s.Exception == "", "exception": s.Exception})
-		if fmt.Fprintf(text, "The receipt for the %s log has this device in cohort %q, ", log, s.Cohort); s.Exception == "" {
+		fmt.Fprintf(text, "The receipt for the %s log has this device in cohort %q, ", log, s.Cohort)
+		if s.Exception == "" {
 			fmt.Fprintln(text, "counted by its own statement.")
 		} else {
 			fmt.Fprintf(text, "which was not waited for: %q.\n", s.Exception)

@@ -37,10 +37,12 @@ func readConfig(dir string) (c *config, err error) {
 	if err := c.index(); err != nil {
 		return nil, fmt.Errorf("%s: %w", manifestFile, err)
 	}
-	if c.credentials, err = pki.ParseCredentials(pair, authorities); err != nil {
+	c.credentials, err = pki.ParseCredentials(pair, authorities)
+	if err != nil {
 		return nil, fmt.Errorf("%s: %w", identityFile, err)
 	}
-	if c.web, err = readWebCertificate(dir, c.credentials); err != nil {
+	c.web, err = readWebCertificate(dir, c.credentials)
+	if err != nil {
 		return nil, fmt.Errorf("%s: %w", webFile, err)
 	}
 	c.tickets, err = readTickets(dir)

@@ -35,14 +35,16 @@ func (o Options) selects(node string) bool { return o.Only == nil || o.Only(node
 // On a folder that it has written before, it keeps every key and refuses unsafe changes.
 func Prepare(dir string, spec *Spec, o Options) error {
 	r := newReview(spec)
-	if r.check(); r.err() != nil {
+	r.check()
+	if r.err() != nil {
 		return r.err()
 	}
 	return edit(dir, o, func(d *deployment) error {
 		added := d.secrets.addLogs(spec, o)
 		before := d.manifest.Layout
 		d.manifest = r.manifest(d.secrets)
-		if r.checkChange(d.secrets, before, d.manifest.Layout); r.err() != nil {
+		r.checkChange(d.secrets, before, d.manifest.Layout)
+		if r.err() != nil {
 			return r.err()
 		}
 		for _, name := range added {

@@ -22,7 +22,8 @@ func RunIfNode() {
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM, os.Interrupt)
 	w := newWiring(bundle)
 	err := node.Run(ctx, bundle, node.Options{Dial: w.dial, Wrap: w.wrap})
-	if stop(); err != nil {
+	stop()
+	if err != nil {
 		fmt.Fprintln(os.Stderr, err)
 		os.Exit(1)
 	}

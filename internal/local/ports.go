@@ -33,7 +33,8 @@ func addresses(spec *deploy.Spec) (all []*string) {
 func fillPorts(spec *deploy.Spec) error {
 	empty, used := []*string{}, map[string]bool{}
 	for _, address := range addresses(spec) {
-		if used[*address] = true; *address == "" {
+		used[*address] = true
+		if *address == "" {
 			empty = append(empty, address)
 		}
 	}

@@ -50,7 +50,8 @@ func NewExcerpt(label kt.LabelReader, start kt.Position) *Excerpt {
 	ladders := kt.AppendLadder(nil, kt.Version(max(first, 1)-1))
 	for v := e.first; int(v) < count; v++ {
 		opening, value, _ := label.Value(v)
-		if size += len(value); size > mostExcerptBytes {
+		size += len(value)
+		if size > mostExcerptBytes {
 			return &Excerpt{TooLong: true}
 		}
 		e.versions = append(e.versions, excerptVersion{label.Position(v), label.Commitment(v), opening, slices.Clone(value)})

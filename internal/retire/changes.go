@@ -103,7 +103,8 @@ func (o Operator) replay(ctx context.Context, log *layout.Log) (*history, *manif
 	d := new(retirement)
 	if o.Layout().Successor(log.Name) != nil {
 		var err error
-		if d, err = o.open(ctx, log.Name); err != nil {
+		d, err = o.open(ctx, log.Name)
+		if err != nil {
 			return nil, nil, err
 		}
 	}

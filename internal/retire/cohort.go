@@ -41,10 +41,12 @@ func createCohort(disk host.Disk, files fileSet, keys *sorter) (*cohort, error) 
 
 func openCohort(disk host.Disk, files fileSet) (c *cohort, err error) {
 	c = new(cohort)
-	if c.roster, err = openTable(disk, files.roster(), receipt.KeyRow); err != nil {
+	c.roster, err = openTable(disk, files.roster(), receipt.KeyRow)
+	if err != nil {
 		return nil, err
 	}
-	if c.journal, err = openJournal(disk, files.journal(), c.roster.rows); err != nil {
+	c.journal, err = openJournal(disk, files.journal(), c.roster.rows)
+	if err != nil {
 		c.roster.file.Close()
 		return nil, err
 	}

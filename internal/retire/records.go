@@ -31,15 +31,18 @@ func (o Operator) logs() move.Operator {
 
 func (o Operator) open(ctx context.Context, name string) (d *retirement, err error) {
 	d = &retirement{Operator: o, records: make(map[chain.Topic][]byte)}
-	if d.log, err = o.findLog(name); err != nil {
+	d.log, err = o.findLog(name)
+	if err != nil {
 		return nil, err
 	}
-	if d.home, err = o.findHome(ctx, d.log); err != nil {
+	d.home, err = o.findHome(ctx, d.log)
+	if err != nil {
 		return nil, err
 	}
 	// In this order, a record that is seen implies those read after it.
 	for _, topic := range []chain.Topic{chain.TopicReceipt, chain.TopicEnrolment, chain.TopicFinal} {
-		if d.records[topic], err = o.read(ctx, d.home, topic.Label(d.log.ID())); err != nil {
+		d.records[topic], err = o.read(ctx, d.home, topic.Label(d.log.ID()))
+		if err != nil {
 			return nil, err
 		}
 	}

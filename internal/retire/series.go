@@ -62,7 +62,8 @@ func (s *series) log() *layout.Log {
 	cluster := s.logs.Layout()
 	log := cluster.Log(s.in)
 	for log != nil && (s.ended || len(log.Cells) == 0) {
-		if log = cluster.Successor(log.Name); log != nil {
+		log = cluster.Successor(log.Name)
+		if log != nil {
 			s.in, s.ended, s.next = log.Name, false, 0
 		}
 	}

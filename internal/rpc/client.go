@@ -93,7 +93,8 @@ func (c *Client) Call(ctx context.Context, node, method string, request []byte, 
 	w := waiters.Get().(*waiter)
 	defer waiters.Put(w)
 	defer w.timer.Stop()
-	if w.timer.Stop(); limit != host.Forever {
+	w.timer.Stop()
+	if limit != host.Forever {
 		w.timer.Reset(limit)
 	}
 	l := c.leastBusy(node, method)

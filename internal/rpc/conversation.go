@@ -46,7 +46,8 @@ func (c *conversation) reassure() {
 	if answered := c.answered.Swap(false); !answered && (heard || c.inFlight.Load() > 0) {
 		c.send(frame{kind: kindHeartbeat}, 0)
 	}
-	if c.quiet += heartbeat; heard {
+	c.quiet += heartbeat
+	if heard {
 		c.quiet = 0
 	} else if c.quiet > c.dispatcher.limits().Idle {
 		c.close(errIdle)

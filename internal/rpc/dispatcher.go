@@ -86,10 +86,12 @@ func (d *Dispatcher) Converse(ctx context.Context, conn *tlsconn.Conn, open func
 
 	impatient := time.AfterFunc(dialLimit, cancel)
 	hello, err := readFrame(c.in, maxMethodName)
-	if impatient.Stop(); err != nil || hello.kind != kindHello {
+	impatient.Stop()
+	if err != nil || hello.kind != kindHello {
 		return errors.Join(errFrame, err)
 	}
-	if c.clerk, err = open(string(hello.payload)); err != nil {
+	c.clerk, err = open(string(hello.payload))
+	if err != nil {
 		return err
 	}
 	go c.everyHeartbeat(c.reassure)
@@ -108,7 +110,8 @@ func (d *Dispatcher) assign(j job) {
 func (d *Dispatcher) serve(j job) {
 	for more := true; more; d.idle.Add(-1) {
 		j.do()
-		if more = d.idle.Add(1) <= maxIdleWorkers; more {
+		more = d.idle.Add(1) <= maxIdleWorkers
+		if more {
 			select {
 			case j = <-d.work:
 			case <-j.closed:

@@ -33,7 +33,8 @@ type session struct {
 func (s *session) run() error {
 	silence := 0
 	go s.everyHeartbeat(func() {
-		if silence++; s.heard.Swap(false) || s.owed.Load() == 0 {
+		silence++
+		if s.heard.Swap(false) || s.owed.Load() == 0 {
 			silence = 0
 		} else if silence >= silentHeartbeats {
 			s.close(errSilent)

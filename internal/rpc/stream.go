@@ -79,7 +79,8 @@ func (s *stream) Read(p []byte) (int, error) {
 // send queues a frame. If hold is zero the queue leaves at once. Otherwise the first frame in it
 // says how long it waits for company.
 func (s *stream) send(f frame, hold time.Duration) {
-	if s.enqueue(f, hold); hold <= 0 {
+	s.enqueue(f, hold)
+	if hold <= 0 {
 		nudge(s.urgent)
 	}
 }
@@ -115,7 +116,8 @@ func (s *stream) enqueue(f frame, hold time.Duration) {
 		return
 	}
 	if s.queue == nil {
-		if s.queue = queues.Get().(*[]byte); hold > 0 {
+		s.queue = queues.Get().(*[]byte)
+		if hold > 0 {
 			s.due.Reset(hold)
 		}
 	}

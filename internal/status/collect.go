@@ -133,7 +133,8 @@ func summarise(of *layout.Log, nodes map[string]*Node, moves bool) *Log {
 		if plan == nil { // a sealed log needs no sequencers
 			plan = &protocol.Move{Plan: protocol.Plan{Until: epoch.EndRank}, Marks: freshest.Marks, Census: freshest.Census}
 		}
-		if l.Census = freshest.Census; moves && (l.Sealed || plan.Size > 0) {
+		l.Census = freshest.Census
+		if moves && (l.Sealed || plan.Size > 0) {
 			l.Move = new(move.Describe(plan, freshest))
 		}
 	}
@@ -171,14 +172,16 @@ func (l *Log) noteReplicas(of *layout.Log, nodes map[string]*Node) (freshest *pr
 	for _, cell := range of.Cells {
 		for _, name := range layout.Names(cell.Replicas) {
 			n := nodes[name]
-			if n.Cell = cell.Name; n.Replica != nil {
+			n.Cell = cell.Name
+			if n.Replica != nil {
 				answered = append(answered, n)
 				l.noteHead(n.Replica.Head, n.Replica.Timestamp, n.Replica.Sealed)
 			}
 		}
 	}
 	for _, n := range answered {
-		if n.Lag = l.TreeSize - n.Replica.Head.Size; freshest == nil || n.Replica.Head.Size > freshest.Head.Size {
+		n.Lag = l.TreeSize - n.Replica.Head.Size
+		if freshest == nil || n.Replica.Head.Size > freshest.Head.Size {
 			freshest = n.Replica
 		}
 	}

@@ -71,7 +71,8 @@ func (p *Page) watchNodes(ctx context.Context) error {
 		if err := p.draw(newView(cluster, report, history, *p.retirements.Load())); err != nil {
 			return err
 		}
-		if before = report; host.Sleep(ctx, host.OS{}, max(minInterval, time.Duration(len(report.Nodes))*intervalPerNode)) != nil {
+		before = report
+		if host.Sleep(ctx, host.OS{}, max(minInterval, time.Duration(len(report.Nodes))*intervalPerNode)) != nil {
 			return nil
 		}
 	}
@@ -95,7 +96,8 @@ func (p *Page) watchRetirements(ctx context.Context) error {
 				all = append(all, retirement{later.Predecessor, status, err})
 			}
 		}
-		if p.retirements.Store(&all); host.Sleep(ctx, host.OS{}, minInterval) != nil {
+		p.retirements.Store(&all)
+		if host.Sleep(ctx, host.OS{}, minInterval) != nil {
 			return nil
 		}
 	}
