@@ -27,11 +27,11 @@ test-sdk: build
 
 # Needs helm, kubectl, etcd, and Kubernetes' API server, scheduler and controller manager. See docs/kubernetes.md.
 test-chart:
-	go test -count=1 ./internal/deploy/kube -run Chart -chart
+	go test -count=1 ./internal/admin/deploy/kube -run Chart -chart
 
 # Rolls a build through a cluster under load. FROM is the last release's program. See docs/upgrading.md.
 test-upgrade:
-	go test -count=1 -v ./internal/local -run RollingUpgrade -upgrade -from '$(abspath $(FROM))'
+	go test -count=1 -v ./internal/admin/local -run RollingUpgrade -upgrade -from '$(abspath $(FROM))'
 
 SEEDS ?= 0-9999
 JOBS  ?= $(shell nproc 2>/dev/null || sysctl -n hw.ncpu)
@@ -39,6 +39,6 @@ ENDS  := $(subst -, ,$(SEEDS))
 
 # A simulated world seeds crypto/rand for its whole process, so each seed gets a process.
 sim-long:
-	go test -c -o bin/simtest.test ./internal/simtest
+	go test -c -o bin/simtest.test ./internal/testing/simtest
 	seq -f %.0f $(firstword $(ENDS)) $(lastword $(ENDS)) | \
 		GOMAXPROCS=1 xargs -n 1 -P $(JOBS) bin/simtest.test -test.run '^Test(Restore|Erasure|Lookup)?Seeds$$' -test.v -seeds

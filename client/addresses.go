@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"keyferry.example/keyferry/internal/wire/addresses"
+	"keyferry.example/keyferry/internal/platform/wire/addresses"
 )
 
 // The list of addresses is read at most this often.

@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/client"
-	"keyferry.example/keyferry/internal/wire/addresses"
+	"keyferry.example/keyferry/internal/platform/wire/addresses"
 	"keyferry.example/keyferry/kt"
 )
 

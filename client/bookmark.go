@@ -1,7 +1,7 @@
 package client
 
 import (
-	"keyferry.example/keyferry/internal/wire"
+	"keyferry.example/keyferry/internal/platform/wire"
 	"keyferry.example/keyferry/kt"
 )
 

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/api"
-	"keyferry.example/keyferry/internal/wire/textfile"
+	"keyferry.example/keyferry/internal/platform/wire/textfile"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
 )

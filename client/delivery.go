@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/platform/wire/addresses"
 	"keyferry.example/keyferry/internal/transport/peer"
-	"keyferry.example/keyferry/internal/wire/addresses"
 	"keyferry.example/keyferry/kt/archive"
 )
 

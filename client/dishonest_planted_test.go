@@ -6,7 +6,7 @@ import (
 	"regexp"
 	"testing"
 
-	"keyferry.example/keyferry/internal/planted"
+	"keyferry.example/keyferry/internal/testing/planted"
 )
 
 var plantInClient = flag.Bool("plant", false, "search the traces with each planted bug, until one shows it")

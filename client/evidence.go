@@ -6,7 +6,7 @@ import (
 	"fmt"
 
 	"keyferry.example/keyferry/api"
-	"keyferry.example/keyferry/internal/wire"
+	"keyferry.example/keyferry/internal/platform/wire"
 	"keyferry.example/keyferry/kt"
 )
 

@@ -2,7 +2,7 @@ package client
 
 import (
 	"keyferry.example/keyferry/api"
-	"keyferry.example/keyferry/internal/wire"
+	"keyferry.example/keyferry/internal/platform/wire"
 	"keyferry.example/keyferry/kt"
 )
 

@@ -5,7 +5,7 @@ import (
 	"errors"
 
 	"keyferry.example/keyferry/api"
-	"keyferry.example/keyferry/internal/wire"
+	"keyferry.example/keyferry/internal/platform/wire"
 	"keyferry.example/keyferry/kt"
 )
 

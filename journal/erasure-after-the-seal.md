@@ -76,7 +76,7 @@ log. `TestAnErasureWithoutAHeadIsNotDone` forces the case by losing the votes.
 
 ## Checks
 
-`go test ./internal/simtest -run Eras` looks at the bytes of each replica's replies and of every disk. It fails if we take out
+`go test ./internal/testing/simtest -run Eras` looks at the bytes of each replica's replies and of every disk. It fails if we take out
 the wait for the records, the confirmations, or the sequencers' rewrite. `TestErasureSeeds` erases around a seal under all of the
 simulator's faults, and passes on seeds 0 to 799.
 

@@ -11,7 +11,7 @@ One log of 256 one-replica cells (3 voting, four followers to a cell, five tiers
 like it, with round trips of 2-4 ms. "Callers" is the most distinct nodes that called any one node.
 
 ```sh
-go test ./internal/simtest -run LargeTree -v -cells 256
+go test ./internal/testing/simtest -run LargeTree -v -cells 256
 ```
 
 | | Before | After (c95e464) |

@@ -8,7 +8,7 @@ calls are dear. Each is a single run. Trust the ratios more than the times.
 
 ## Phones: fasthttp
 
-`go test ./internal/gateway -bench Lookup -cpu 1` sends a 10 kB reply over TLS on loopback. The
+`go test ./internal/transport/gateway -bench Lookup -cpu 1` sends a 10 kB reply over TLS on loopback. The
 time includes a client that only writes and reads the bytes.
 
 | Server | Time | Allocations |
@@ -17,7 +17,7 @@ time includes a client that only writes and reads the bytes.
 | Our gateway on fasthttp, with admission, token, rate limit and metrics | 35 µs | 3 |
 
 A heap profile put all three allocations inside `crypto/tls`. Checking a token's signature takes
-77 µs and finding it in the cache 45 ns (`./internal/token -bench Verify`), so the cache matters more
+77 µs and finding it in the cache 45 ns (`./internal/transport/token -bench Verify`), so the cache matters more
 than the choice of server. A new connection cost a replica 1.0 ms of processor time on the machine
 at its busiest, and 3,000 idle ones added 43 kB each to its resident memory.
 
@@ -58,7 +58,7 @@ of the real one is small, so it is a 9-byte header on a TLS connection. We did n
 - **One connection for each node and method.** A Raft heartbeat never waits behind a partition being
   copied, with no scheduler or flow control of our own.
 - **Sending only queues.** The connection's writer yields once before it takes the queue, so callers
-  that are runnable together share a system call. `./internal/rpc -bench Call -cpu 1`, with 1 kB each
+  that are runnable together share a system call. `./internal/transport/rpc -bench Call -cpu 1`, with 1 kB each
   way and both ends on the core, takes 27 µs a call for one caller and 12 µs for 64.
 - **A dead peer fails fast.** Once a dial has failed, calls fail at once while one goroutine redials.
   A server that owes an answer sends a heartbeat every 250 ms, and a client gives it up after eight

@@ -5,9 +5,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"keyferry.example/keyferry/internal/fleet/drill"
-	"keyferry.example/keyferry/internal/fleet/load"
-	"keyferry.example/keyferry/internal/fleet/site"
+	"keyferry.example/keyferry/internal/testing/fleet/drill"
+	"keyferry.example/keyferry/internal/testing/fleet/load"
+	"keyferry.example/keyferry/internal/testing/fleet/site"
 )
 
 func (a *app) bareCommand() *cobra.Command {

@@ -3,7 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"keyferry.example/keyferry/internal/fleet/bench"
+	"keyferry.example/keyferry/internal/testing/fleet/bench"
 )
 
 func (a *app) benchCommands() *cobra.Command {

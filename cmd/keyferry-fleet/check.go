@@ -11,8 +11,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"keyferry.example/keyferry/api"
-	"keyferry.example/keyferry/internal/deploy"
-	"keyferry.example/keyferry/internal/fleet/check"
+	"keyferry.example/keyferry/internal/admin/deploy"
+	"keyferry.example/keyferry/internal/testing/fleet/check"
 )
 
 // checkFlags is the command line of check.

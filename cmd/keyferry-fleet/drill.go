@@ -9,13 +9,13 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"keyferry.example/keyferry/internal/fleet/drill"
-	"keyferry.example/keyferry/internal/fleet/faulttest"
-	"keyferry.example/keyferry/internal/fleet/load"
-	"keyferry.example/keyferry/internal/fleet/past"
-	"keyferry.example/keyferry/internal/fleet/population"
-	"keyferry.example/keyferry/internal/fleet/site"
 	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/testing/fleet/drill"
+	"keyferry.example/keyferry/internal/testing/fleet/faulttest"
+	"keyferry.example/keyferry/internal/testing/fleet/load"
+	"keyferry.example/keyferry/internal/testing/fleet/past"
+	"keyferry.example/keyferry/internal/testing/fleet/population"
+	"keyferry.example/keyferry/internal/testing/fleet/site"
 	"keyferry.example/keyferry/kt"
 )
 

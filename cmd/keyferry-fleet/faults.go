@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"keyferry.example/keyferry/internal/fleet/faulttest"
+	"keyferry.example/keyferry/internal/testing/fleet/faulttest"
 )
 
 func (a *app) faultsCommand() *cobra.Command {

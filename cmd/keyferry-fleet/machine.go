@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"keyferry.example/keyferry/internal/fleet/site"
+	"keyferry.example/keyferry/internal/testing/fleet/site"
 )
 
 func (a *app) machineCommands() *cobra.Command {

@@ -15,9 +15,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"keyferry.example/keyferry/internal/fleet/bench"
-	"keyferry.example/keyferry/internal/fleet/measure"
-	"keyferry.example/keyferry/internal/local"
+	"keyferry.example/keyferry/internal/admin/local"
+	"keyferry.example/keyferry/internal/testing/fleet/bench"
+	"keyferry.example/keyferry/internal/testing/fleet/measure"
 )
 
 // The exit codes, which mean what keyferry's do.

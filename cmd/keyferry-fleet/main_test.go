@@ -8,9 +8,9 @@ import (
 	"strings"
 	"testing"
 
-	"keyferry.example/keyferry/internal/fleet/check"
-	"keyferry.example/keyferry/internal/fleet/measure"
-	"keyferry.example/keyferry/internal/local"
+	"keyferry.example/keyferry/internal/admin/local"
+	"keyferry.example/keyferry/internal/testing/fleet/check"
+	"keyferry.example/keyferry/internal/testing/fleet/measure"
 )
 
 func TestMain(m *testing.M) {

@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"keyferry.example/keyferry/internal/fleet/measure"
-	"keyferry.example/keyferry/internal/wire/textfile"
+	"keyferry.example/keyferry/internal/platform/wire/textfile"
+	"keyferry.example/keyferry/internal/testing/fleet/measure"
 )
 
 func (a *app) mergeCommand() *cobra.Command {

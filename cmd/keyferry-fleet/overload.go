@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"keyferry.example/keyferry/internal/deploy"
-	"keyferry.example/keyferry/internal/fleet/bench"
+	"keyferry.example/keyferry/internal/admin/deploy"
+	"keyferry.example/keyferry/internal/testing/fleet/bench"
 )
 
 func (a *app) overloadCommands() *cobra.Command {

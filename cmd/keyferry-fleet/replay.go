@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"keyferry.example/keyferry/internal/fleet/drill"
+	"keyferry.example/keyferry/internal/testing/fleet/drill"
 )
 
 func (a *app) replayCommand() *cobra.Command {

@@ -9,9 +9,9 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"keyferry.example/keyferry/internal/deploy"
-	"keyferry.example/keyferry/internal/fleet/drill"
-	"keyferry.example/keyferry/internal/fleet/site"
+	"keyferry.example/keyferry/internal/admin/deploy"
+	"keyferry.example/keyferry/internal/testing/fleet/drill"
+	"keyferry.example/keyferry/internal/testing/fleet/site"
 	"keyferry.example/keyferry/kt"
 )
 

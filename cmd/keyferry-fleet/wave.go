@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"keyferry.example/keyferry/internal/fleet/drill"
-	"keyferry.example/keyferry/internal/fleet/past"
+	"keyferry.example/keyferry/internal/testing/fleet/drill"
+	"keyferry.example/keyferry/internal/testing/fleet/past"
 )
 
 // fullPastScale is the least scale at which a wave has one head a second unless told otherwise.

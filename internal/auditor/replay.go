@@ -3,7 +3,7 @@ package auditor
 import (
 	"fmt"
 
-	"keyferry.example/keyferry/internal/protocol"
+	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt"
 )
 

@@ -10,8 +10,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"keyferry.example/keyferry/internal/protocol"
 	"keyferry.example/keyferry/internal/retire"
+	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt/receipt"
 )
 

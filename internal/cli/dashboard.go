@@ -9,9 +9,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"keyferry.example/keyferry/internal/deploy"
+	"keyferry.example/keyferry/internal/admin/deploy"
+	"keyferry.example/keyferry/internal/admin/status"
 	"keyferry.example/keyferry/internal/host"
-	"keyferry.example/keyferry/internal/status"
 )
 
 func (a *app) dashboardCommand() *cobra.Command {

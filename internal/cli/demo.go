@@ -3,7 +3,7 @@ package cli
 import (
 	"github.com/spf13/cobra"
 
-	"keyferry.example/keyferry/internal/demo"
+	"keyferry.example/keyferry/internal/admin/demo"
 )
 
 func (a *app) demoCommand() *cobra.Command {

@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/admin/status"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/move"
-	"keyferry.example/keyferry/internal/status"
 )
 
 // dryRun is what `migrate start` would do.

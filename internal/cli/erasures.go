@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"keyferry.example/keyferry/internal/deploy"
+	"keyferry.example/keyferry/internal/admin/deploy"
 )
 
 func (a *app) erasuresCommand() *cobra.Command {

@@ -11,7 +11,7 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client"
-	"keyferry.example/keyferry/internal/rpc"
+	"keyferry.example/keyferry/internal/transport/rpc"
 )
 
 // The exit codes. Outside scripts rely on them.

@@ -12,7 +12,7 @@ import (
 
 	"github.com/rogpeppe/go-internal/testscript"
 
-	"keyferry.example/keyferry/internal/deploy"
+	"keyferry.example/keyferry/internal/admin/deploy"
 )
 
 // front is "front APP NAMED ANONYMOUS": it makes APP a folder whose devices reach the first log through a

@@ -14,8 +14,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"keyferry.example/keyferry/client"
+	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/auditor"
-	"keyferry.example/keyferry/internal/deploy"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/node"

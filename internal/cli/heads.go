@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"keyferry.example/keyferry/client"
-	"keyferry.example/keyferry/internal/deploy"
+	"keyferry.example/keyferry/internal/admin/deploy"
 )
 
 func (a *app) headsCommand() *cobra.Command {

@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"keyferry.example/keyferry/internal/deploy"
-	"keyferry.example/keyferry/internal/importer"
+	"keyferry.example/keyferry/internal/admin/deploy"
+	"keyferry.example/keyferry/internal/admin/importer"
 )
 
 func (a *app) importCommand() *cobra.Command {

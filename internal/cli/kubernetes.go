@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"keyferry.example/keyferry/internal/deploy"
-	"keyferry.example/keyferry/internal/deploy/kube"
+	"keyferry.example/keyferry/internal/admin/deploy"
+	"keyferry.example/keyferry/internal/admin/deploy/kube"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/node"
 )

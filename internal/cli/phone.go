@@ -14,7 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"keyferry.example/keyferry/client"
-	"keyferry.example/keyferry/internal/deploy"
+	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/archive"
 )

@@ -19,11 +19,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"keyferry.example/keyferry/api"
-	"keyferry.example/keyferry/internal/deploy"
+	"keyferry.example/keyferry/internal/admin/deploy"
+	"keyferry.example/keyferry/internal/admin/local"
+	"keyferry.example/keyferry/internal/admin/recovery"
 	"keyferry.example/keyferry/internal/host"
-	"keyferry.example/keyferry/internal/local"
 	"keyferry.example/keyferry/internal/node"
-	"keyferry.example/keyferry/internal/recovery"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
 )

@@ -3,7 +3,7 @@ package cli_test
 import (
 	"github.com/rogpeppe/go-internal/testscript"
 
-	"keyferry.example/keyferry/internal/deploy"
+	"keyferry.example/keyferry/internal/admin/deploy"
 )
 
 // dismiss is "dismiss FILE": it marks a cluster file's first log as sealed, and removes its nodes.

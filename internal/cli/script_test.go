@@ -15,8 +15,8 @@ import (
 
 	"github.com/rogpeppe/go-internal/testscript"
 
+	"keyferry.example/keyferry/internal/admin/local"
 	"keyferry.example/keyferry/internal/cli"
-	"keyferry.example/keyferry/internal/local"
 )
 
 func TestMain(m *testing.M) {

@@ -15,7 +15,7 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client"
-	"keyferry.example/keyferry/internal/deploy"
+	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/kt/receipt"
 )
 

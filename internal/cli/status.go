@@ -11,9 +11,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"keyferry.example/keyferry/internal/deploy"
-	"keyferry.example/keyferry/internal/local"
-	"keyferry.example/keyferry/internal/status"
+	"keyferry.example/keyferry/internal/admin/deploy"
+	"keyferry.example/keyferry/internal/admin/local"
+	"keyferry.example/keyferry/internal/admin/status"
 )
 
 func (a *app) statusCommand() *cobra.Command {

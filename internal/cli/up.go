@@ -9,8 +9,8 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"keyferry.example/keyferry/internal/deploy"
-	"keyferry.example/keyferry/internal/local"
+	"keyferry.example/keyferry/internal/admin/deploy"
+	"keyferry.example/keyferry/internal/admin/local"
 )
 
 func (a *app) upCommand() *cobra.Command {

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"sort"
 
-	"keyferry.example/keyferry/internal/epoch"
+	"keyferry.example/keyferry/internal/model/epoch"
 )
 
 func find[T any](items []*T, match func(*T) bool) *T {

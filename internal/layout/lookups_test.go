@@ -6,7 +6,7 @@ import (
 	"slices"
 	"testing"
 
-	"keyferry.example/keyferry/internal/epoch"
+	"keyferry.example/keyferry/internal/model/epoch"
 )
 
 func shares(servers int) map[string][]epoch.Partition {

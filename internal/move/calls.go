@@ -11,7 +11,7 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/layout"
-	"keyferry.example/keyferry/internal/rpc"
+	"keyferry.example/keyferry/internal/transport/rpc"
 )
 
 const (

@@ -6,9 +6,9 @@ import (
 	"sync"
 
 	"keyferry.example/keyferry/api"
-	"keyferry.example/keyferry/internal/epoch"
 	"keyferry.example/keyferry/internal/layout"
-	"keyferry.example/keyferry/internal/rpc"
+	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/transport/rpc"
 )
 
 // poolCells is how many cells of each log share the work. With more, the connections of the

@@ -11,7 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"keyferry.example/keyferry/internal/gateway"
+	"keyferry.example/keyferry/internal/transport/gateway"
 )
 
 // listen starts the servers, each of which ends with ctx.

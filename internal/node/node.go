@@ -16,14 +16,14 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
-	"keyferry.example/keyferry/internal/deploy"
-	"keyferry.example/keyferry/internal/gateway"
+	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/role"
-	"keyferry.example/keyferry/internal/rpc"
-	"keyferry.example/keyferry/internal/token"
 	"keyferry.example/keyferry/internal/transport/admission"
+	"keyferry.example/keyferry/internal/transport/gateway"
+	"keyferry.example/keyferry/internal/transport/rpc"
+	"keyferry.example/keyferry/internal/transport/token"
 )
 
 const (

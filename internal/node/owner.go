@@ -9,14 +9,14 @@ import (
 	"regexp"
 	"slices"
 
-	"keyferry.example/keyferry/internal/deploy"
-	"keyferry.example/keyferry/internal/durable"
+	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/platform/durable"
+	"keyferry.example/keyferry/internal/platform/wire"
 	"keyferry.example/keyferry/internal/retire"
 	"keyferry.example/keyferry/internal/sequencer"
 	"keyferry.example/keyferry/internal/store"
-	"keyferry.example/keyferry/internal/wire"
 	"keyferry.example/keyferry/internal/witness"
 	"keyferry.example/keyferry/kt"
 )

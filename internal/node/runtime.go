@@ -5,7 +5,7 @@ import (
 	"runtime"
 	"runtime/debug"
 
-	"keyferry.example/keyferry/internal/deploy"
+	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/layout"
 )
 

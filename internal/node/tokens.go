@@ -6,8 +6,8 @@ import (
 	"os"
 	"path/filepath"
 
-	"keyferry.example/keyferry/internal/deploy"
-	"keyferry.example/keyferry/internal/token"
+	"keyferry.example/keyferry/internal/admin/deploy"
+	"keyferry.example/keyferry/internal/transport/token"
 )
 
 // providerKeysFile is in the data folder, so that a node can restart while the identity provider is down.

@@ -14,9 +14,9 @@ import (
 	"golang.org/x/sys/unix"
 
 	"keyferry.example/keyferry/api"
-	"keyferry.example/keyferry/internal/deploy"
-	"keyferry.example/keyferry/internal/gateway"
-	"keyferry.example/keyferry/internal/rpc"
+	"keyferry.example/keyferry/internal/admin/deploy"
+	"keyferry.example/keyferry/internal/transport/gateway"
+	"keyferry.example/keyferry/internal/transport/rpc"
 )
 
 func (n *node) vitals(context.Context, *rpc.None) (*deploy.Usage, error) {

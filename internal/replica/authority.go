@@ -5,7 +5,7 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/layout"
-	"keyferry.example/keyferry/internal/protocol"
+	"keyferry.example/keyferry/internal/transport/protocol"
 )
 
 func (r *Replica) admitPut(ctx context.Context, caller layout.Identity, puts *protocol.Puts) (*protocol.PutResults, error) {

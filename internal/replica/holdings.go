@@ -3,8 +3,8 @@ package replica
 import (
 	"context"
 
-	"keyferry.example/keyferry/internal/epoch"
 	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/replica/cell"
 	"keyferry.example/keyferry/internal/replica/erasure"
 	"keyferry.example/keyferry/internal/replica/follow"

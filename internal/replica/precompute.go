@@ -5,12 +5,12 @@ import (
 	"sync"
 	"time"
 
-	"keyferry.example/keyferry/internal/epoch"
-	"keyferry.example/keyferry/internal/protocol"
+	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/model/write"
 	"keyferry.example/keyferry/internal/replica/follow"
 	"keyferry.example/keyferry/internal/store"
 	"keyferry.example/keyferry/internal/transport/admission"
-	"keyferry.example/keyferry/internal/write"
+	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt"
 )
 

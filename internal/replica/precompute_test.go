@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"keyferry.example/keyferry/internal/epoch"
+	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/kt"
 )
 

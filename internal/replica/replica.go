@@ -10,9 +10,9 @@ import (
 	"fmt"
 
 	"keyferry.example/keyferry/api"
-	"keyferry.example/keyferry/internal/epoch"
 	"keyferry.example/keyferry/internal/host"
-	"keyferry.example/keyferry/internal/protocol"
+	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/model/write"
 	"keyferry.example/keyferry/internal/replica/auditfeed"
 	"keyferry.example/keyferry/internal/replica/cell"
 	"keyferry.example/keyferry/internal/replica/erasure"
@@ -20,8 +20,8 @@ import (
 	"keyferry.example/keyferry/internal/replica/read"
 	"keyferry.example/keyferry/internal/replica/route"
 	"keyferry.example/keyferry/internal/role"
-	"keyferry.example/keyferry/internal/rpc"
-	"keyferry.example/keyferry/internal/write"
+	"keyferry.example/keyferry/internal/transport/protocol"
+	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt"
 )
 

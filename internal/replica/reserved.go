@@ -8,12 +8,12 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/platform/wire"
 	"keyferry.example/keyferry/internal/replica/cell"
 	"keyferry.example/keyferry/internal/replica/follow"
 	"keyferry.example/keyferry/internal/replica/route"
-	"keyferry.example/keyferry/internal/rpc"
 	"keyferry.example/keyferry/internal/store"
-	"keyferry.example/keyferry/internal/wire"
+	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt"
 )
 

@@ -10,10 +10,10 @@ import (
 	"fmt"
 
 	"keyferry.example/keyferry/api"
-	"keyferry.example/keyferry/internal/epoch"
+	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/model/write"
 	"keyferry.example/keyferry/internal/replica/query"
 	"keyferry.example/keyferry/internal/transport/admission"
-	"keyferry.example/keyferry/internal/write"
 	"keyferry.example/keyferry/kt"
 )
 

@@ -4,8 +4,8 @@ import (
 	"errors"
 	"fmt"
 
-	"keyferry.example/keyferry/internal/durable"
 	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/platform/durable"
 )
 
 // Summary is what a registrar's folder holds.

@@ -8,10 +8,10 @@ import (
 	"testing"
 	"time"
 
-	"keyferry.example/keyferry/internal/durable"
-	"keyferry.example/keyferry/internal/protocol"
+	"keyferry.example/keyferry/internal/platform/durable"
 	"keyferry.example/keyferry/internal/retire"
 	"keyferry.example/keyferry/internal/sim"
+	"keyferry.example/keyferry/internal/transport/protocol"
 )
 
 // step is something that the registrar acknowledges, and the test of whether it remembers.

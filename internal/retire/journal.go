@@ -7,8 +7,8 @@ import (
 	"hash/crc32"
 	"sync"
 
-	"keyferry.example/keyferry/internal/durable"
 	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/platform/durable"
 	"keyferry.example/keyferry/kt/receipt"
 )
 

@@ -14,7 +14,7 @@ import (
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
-	"keyferry.example/keyferry/internal/wire/textfile"
+	"keyferry.example/keyferry/internal/platform/wire/textfile"
 	"keyferry.example/keyferry/kt/receipt"
 )
 

@@ -9,7 +9,7 @@ import (
 	"slices"
 
 	"keyferry.example/keyferry/internal/host"
-	"keyferry.example/keyferry/internal/protocol"
+	"keyferry.example/keyferry/internal/transport/protocol"
 )
 
 // bufferSize is that of each stream of records. Sorting 110 million takes 420 streams.

@@ -12,13 +12,13 @@ import (
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
-	"keyferry.example/keyferry/internal/pki"
-	"keyferry.example/keyferry/internal/protocol"
+	"keyferry.example/keyferry/internal/platform/pki"
 	"keyferry.example/keyferry/internal/role"
-	"keyferry.example/keyferry/internal/rpc"
 	"keyferry.example/keyferry/internal/sequencer"
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/transport/admission"
+	"keyferry.example/keyferry/internal/transport/protocol"
+	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt"
 )
 

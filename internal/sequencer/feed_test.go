@@ -3,7 +3,7 @@ package sequencer
 import (
 	"testing"
 
-	"keyferry.example/keyferry/internal/epoch"
+	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/sequencer/state"
 )
 

@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"keyferry.example/keyferry/internal/epoch"
+	"keyferry.example/keyferry/internal/model/epoch"
 )
 
 // holdFor is how long a mover's hold lasts, in periods. It renews it many times in each.

@@ -5,9 +5,9 @@ import (
 	"sync"
 
 	"keyferry.example/keyferry/api"
-	"keyferry.example/keyferry/internal/protocol"
 	"keyferry.example/keyferry/internal/role"
 	"keyferry.example/keyferry/internal/sequencer/state"
+	"keyferry.example/keyferry/internal/transport/protocol"
 )
 
 // At most two epochs cannot be trimmed, the open one and the one that awaits its head.

@@ -3,9 +3,9 @@ package sequencer
 import (
 	"context"
 
-	"keyferry.example/keyferry/internal/protocol"
-	"keyferry.example/keyferry/internal/rpc"
 	"keyferry.example/keyferry/internal/sequencer/state"
+	"keyferry.example/keyferry/internal/transport/protocol"
+	"keyferry.example/keyferry/internal/transport/rpc"
 )
 
 func (l *leader) steer(ctx context.Context, plan *protocol.Plan) (*rpc.None, error) {

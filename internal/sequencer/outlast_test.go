@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"keyferry.example/keyferry/internal/epoch"
-	"keyferry.example/keyferry/internal/protocol"
+	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/sequencer/state"
+	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt"
 )
 

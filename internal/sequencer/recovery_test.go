@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
-	"keyferry.example/keyferry/internal/protocol"
 	"keyferry.example/keyferry/internal/sequencer"
 	"keyferry.example/keyferry/internal/sim"
+	"keyferry.example/keyferry/internal/transport/protocol"
 )
 
 func TestPowerIsLostEverywhere(t *testing.T) {

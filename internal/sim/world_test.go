@@ -12,8 +12,8 @@ import (
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/role"
-	"keyferry.example/keyferry/internal/rpc"
 	"keyferry.example/keyferry/internal/sim"
+	"keyferry.example/keyferry/internal/transport/rpc"
 )
 
 var echo = rpc.Method[string, string]{Name: "echo", Callers: []layout.Role{layout.Replica}}

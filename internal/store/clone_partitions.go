@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"time"
 
-	"keyferry.example/keyferry/internal/epoch"
 	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/store/checked"
 	"keyferry.example/keyferry/internal/transport/retry"
 	"keyferry.example/keyferry/kt"

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"math"
 
-	"keyferry.example/keyferry/internal/epoch"
+	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/store/checked"
 	"keyferry.example/keyferry/internal/store/labels"
 	"keyferry.example/keyferry/internal/store/prefix"

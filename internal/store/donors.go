@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/internal/host"
-	"keyferry.example/keyferry/internal/rpc"
 	"keyferry.example/keyferry/internal/transport/retry"
+	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt"
 )
 

@@ -4,10 +4,10 @@ import (
 	"encoding/binary"
 
 	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/platform/wire"
 	"keyferry.example/keyferry/internal/store/checked"
 	"keyferry.example/keyferry/internal/store/labels"
 	"keyferry.example/keyferry/internal/store/prefix"
-	"keyferry.example/keyferry/internal/wire"
 	"keyferry.example/keyferry/kt"
 )
 

@@ -5,12 +5,12 @@ import (
 	"slices"
 	"strings"
 
-	"keyferry.example/keyferry/internal/epoch"
 	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/platform/wire"
 	"keyferry.example/keyferry/internal/store/checked"
 	"keyferry.example/keyferry/internal/store/journal"
 	"keyferry.example/keyferry/internal/store/logfile"
-	"keyferry.example/keyferry/internal/wire"
 )
 
 // The manifest makes a folder a store. Without it the other files are an unfinished copy.

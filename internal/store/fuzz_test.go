@@ -5,10 +5,10 @@ import (
 	"slices"
 	"testing"
 
-	"keyferry.example/keyferry/internal/epoch"
 	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/platform/wire"
 	"keyferry.example/keyferry/internal/sim"
-	"keyferry.example/keyferry/internal/wire"
 )
 
 // FuzzFiles overwrites a stretch of any file, and cuts off its end. The store may refuse to open

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"testing"
 
-	"keyferry.example/keyferry/internal/epoch"
+	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/kt"
 )

@@ -1,7 +1,7 @@
 package store
 
 import (
-	"keyferry.example/keyferry/internal/epoch"
+	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/store/labels"
 	"keyferry.example/keyferry/kt"
 )

@@ -3,8 +3,8 @@ package store
 import (
 	"slices"
 
-	"keyferry.example/keyferry/internal/epoch"
 	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/store/checked"
 	"keyferry.example/keyferry/internal/store/labels"
 	"keyferry.example/keyferry/kt"

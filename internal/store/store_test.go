@@ -10,10 +10,10 @@ import (
 	"testing"
 	"time"
 
-	"keyferry.example/keyferry/internal/epoch"
 	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/platform/wire"
 	"keyferry.example/keyferry/internal/sim"
-	"keyferry.example/keyferry/internal/wire"
 	"keyferry.example/keyferry/kt"
 )
 

@@ -10,8 +10,8 @@ import (
 	"slices"
 	"testing"
 
-	"keyferry.example/keyferry/internal/epoch"
 	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/vrf"
 )

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 
-	"keyferry.example/keyferry/internal/epoch"
+	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/store/prefix"
 	"keyferry.example/keyferry/kt"
 )

@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"sync"
 
-	"keyferry.example/keyferry/internal/wire"
+	"keyferry.example/keyferry/internal/platform/wire"
 	"keyferry.example/keyferry/kt"
 )
 

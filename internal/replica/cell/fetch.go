@@ -3,9 +3,9 @@ package cell
 import (
 	"time"
 
-	"keyferry.example/keyferry/internal/epoch"
 	"keyferry.example/keyferry/internal/host"
-	"keyferry.example/keyferry/internal/wire"
+	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/platform/wire"
 )
 
 // pendingRead is some of a Reader's searches, on their way to one peer.

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"testing"
 
-	"keyferry.example/keyferry/internal/wire"
+	"keyferry.example/keyferry/internal/platform/wire"
 	"keyferry.example/keyferry/kt"
 )
 

@@ -5,9 +5,9 @@ import (
 	"errors"
 	"fmt"
 
-	"keyferry.example/keyferry/internal/epoch"
-	"keyferry.example/keyferry/internal/protocol"
+	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/store"
+	"keyferry.example/keyferry/internal/transport/protocol"
 )
 
 var errBadFeed = errors.New("bad feed")

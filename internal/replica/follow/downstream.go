@@ -5,9 +5,9 @@ import (
 	"errors"
 
 	"keyferry.example/keyferry/api"
-	"keyferry.example/keyferry/internal/epoch"
-	"keyferry.example/keyferry/internal/protocol"
+	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/store"
+	"keyferry.example/keyferry/internal/transport/protocol"
 )
 
 // An epoch is committed before any replica gets it, so a replica passes it on before applying it.

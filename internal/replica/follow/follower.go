@@ -11,15 +11,15 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/internal/audit"
-	"keyferry.example/keyferry/internal/epoch"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
-	"keyferry.example/keyferry/internal/protocol"
+	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/replica/cell"
 	"keyferry.example/keyferry/internal/role"
-	"keyferry.example/keyferry/internal/rpc"
 	"keyferry.example/keyferry/internal/store"
 	"keyferry.example/keyferry/internal/store/present"
+	"keyferry.example/keyferry/internal/transport/protocol"
+	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt"
 )
 

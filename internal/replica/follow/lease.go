@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/api"
-	"keyferry.example/keyferry/internal/epoch"
 	"keyferry.example/keyferry/internal/host"
-	"keyferry.example/keyferry/internal/protocol"
-	"keyferry.example/keyferry/internal/rpc"
+	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/transport/protocol"
+	"keyferry.example/keyferry/internal/transport/rpc"
 )
 
 const (

@@ -8,8 +8,8 @@ import (
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
-	"keyferry.example/keyferry/internal/protocol"
-	"keyferry.example/keyferry/internal/rpc"
+	"keyferry.example/keyferry/internal/transport/protocol"
+	"keyferry.example/keyferry/internal/transport/rpc"
 )
 
 // A replica cannot tell that its disk is old. So after every start it asks its peers, the

@@ -5,8 +5,8 @@ import (
 	"errors"
 	"fmt"
 
-	"keyferry.example/keyferry/internal/epoch"
 	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/replica/cell"
 	"keyferry.example/keyferry/internal/role"
 	"keyferry.example/keyferry/internal/store"

@@ -4,8 +4,8 @@ import (
 	"bytes"
 
 	"keyferry.example/keyferry/api"
-	"keyferry.example/keyferry/internal/protocol"
-	"keyferry.example/keyferry/internal/token"
+	"keyferry.example/keyferry/internal/transport/protocol"
+	"keyferry.example/keyferry/internal/transport/token"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
 )

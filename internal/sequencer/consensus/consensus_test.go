@@ -11,10 +11,10 @@ import (
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/platform/wire"
 	"keyferry.example/keyferry/internal/role"
 	"keyferry.example/keyferry/internal/sequencer/wal"
 	"keyferry.example/keyferry/internal/sim"
-	"keyferry.example/keyferry/internal/wire"
 )
 
 // Most stories about this package are told of whole sequencers, in the package above.

@@ -5,7 +5,7 @@ import (
 	"context"
 	"slices"
 
-	"keyferry.example/keyferry/internal/rpc"
+	"keyferry.example/keyferry/internal/transport/rpc"
 )
 
 // HandOver has a leader pass the lead to a follower, and returns once that one leads. A node that is

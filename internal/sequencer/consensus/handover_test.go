@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"keyferry.example/keyferry/internal/rpc"
+	"keyferry.example/keyferry/internal/transport/rpc"
 )
 
 func TestALeaderHandsOverToAFollowerThatIsUp(t *testing.T) {

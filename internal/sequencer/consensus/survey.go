@@ -7,9 +7,9 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"keyferry.example/keyferry/api"
-	"keyferry.example/keyferry/internal/rpc"
+	"keyferry.example/keyferry/internal/platform/wire"
 	"keyferry.example/keyferry/internal/sequencer/wal"
-	"keyferry.example/keyferry/internal/wire"
+	"keyferry.example/keyferry/internal/transport/rpc"
 )
 
 // The calls of a node that is recovering. A peer answers them from its disk, even while it is

@@ -3,8 +3,8 @@ package state
 import (
 	"math/bits"
 
-	"keyferry.example/keyferry/internal/epoch"
-	"keyferry.example/keyferry/internal/wire"
+	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/platform/wire"
 	"keyferry.example/keyferry/kt"
 )
 

@@ -5,8 +5,8 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 
-	"keyferry.example/keyferry/internal/durable"
-	"keyferry.example/keyferry/internal/wire"
+	"keyferry.example/keyferry/internal/platform/durable"
+	"keyferry.example/keyferry/internal/platform/wire"
 )
 
 // A segment is a run of frames. Each frame is synced before the next is written, so a power cut

@@ -7,7 +7,7 @@ package wal
 import (
 	"cmp"
 
-	"keyferry.example/keyferry/internal/wire"
+	"keyferry.example/keyferry/internal/platform/wire"
 )
 
 // ID names an entry. By Raft's log matching property it names all earlier ones too.

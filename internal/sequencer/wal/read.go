@@ -7,9 +7,9 @@ import (
 	"slices"
 	"strings"
 
-	"keyferry.example/keyferry/internal/durable"
 	"keyferry.example/keyferry/internal/host"
-	"keyferry.example/keyferry/internal/wire"
+	"keyferry.example/keyferry/internal/platform/durable"
+	"keyferry.example/keyferry/internal/platform/wire"
 )
 
 // ErrNoLog reports a folder with no log in it.

@@ -7,9 +7,9 @@ import (
 	"slices"
 	"testing"
 
-	"keyferry.example/keyferry/internal/durable"
+	"keyferry.example/keyferry/internal/platform/durable"
+	"keyferry.example/keyferry/internal/platform/wire"
 	"keyferry.example/keyferry/internal/sim"
-	"keyferry.example/keyferry/internal/wire"
 )
 
 func entry(term, index uint64) Entry {

@@ -8,8 +8,8 @@ import (
 	"strings"
 	"sync"
 
-	"keyferry.example/keyferry/internal/durable"
 	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/platform/durable"
 )
 
 // Writer changes the log on a disk. A change is durable when its call returns, and after an error

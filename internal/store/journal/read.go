@@ -4,7 +4,7 @@ import (
 	"errors"
 	"sort"
 
-	"keyferry.example/keyferry/internal/epoch"
+	"keyferry.example/keyferry/internal/model/epoch"
 )
 
 // ErrTrimmed reports that the journal no longer goes back so far.

@@ -1,8 +1,8 @@
 package labels
 
 import (
-	"keyferry.example/keyferry/internal/epoch"
 	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/model/epoch"
 )
 
 // scanWindow is how much of the fronts a scan has the disk read ahead of it.

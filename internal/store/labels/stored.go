@@ -3,7 +3,7 @@ package labels
 import (
 	"slices"
 
-	"keyferry.example/keyferry/internal/epoch"
+	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/store/checked"
 	"keyferry.example/keyferry/kt"
 )

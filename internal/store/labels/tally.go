@@ -1,7 +1,7 @@
 package labels
 
 import (
-	"keyferry.example/keyferry/internal/epoch"
+	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/store/checked"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"

@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"keyferry.example/keyferry/internal/epoch"
+	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/store/checked"
 	"keyferry.example/keyferry/kt"
 )

@@ -14,9 +14,9 @@ import (
 	"math"
 	"sync"
 
+	"keyferry.example/keyferry/internal/platform/wire"
 	"keyferry.example/keyferry/internal/store/arena"
 	"keyferry.example/keyferry/internal/store/checked"
-	"keyferry.example/keyferry/internal/wire"
 	"keyferry.example/keyferry/kt"
 )
 

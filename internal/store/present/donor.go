@@ -4,12 +4,12 @@ import (
 	"cmp"
 	"context"
 
-	"keyferry.example/keyferry/internal/epoch"
 	"keyferry.example/keyferry/internal/layout"
-	"keyferry.example/keyferry/internal/rpc"
+	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/platform/wire"
 	"keyferry.example/keyferry/internal/store"
 	"keyferry.example/keyferry/internal/transport/admission"
-	"keyferry.example/keyferry/internal/wire"
+	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt"
 )
 

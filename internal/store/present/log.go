@@ -3,7 +3,7 @@ package present
 import (
 	"math/bits"
 
-	"keyferry.example/keyferry/internal/wire"
+	"keyferry.example/keyferry/internal/platform/wire"
 	"keyferry.example/keyferry/kt"
 )
 

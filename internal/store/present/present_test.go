@@ -8,11 +8,11 @@ import (
 	"sync"
 	"testing"
 
-	"keyferry.example/keyferry/internal/epoch"
 	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/platform/wire"
 	"keyferry.example/keyferry/internal/store"
 	"keyferry.example/keyferry/internal/transport/admission"
-	"keyferry.example/keyferry/internal/wire"
 	"keyferry.example/keyferry/kt"
 )
 

@@ -3,7 +3,7 @@ package present
 import (
 	"slices"
 
-	"keyferry.example/keyferry/internal/epoch"
+	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/kt"
 )
 

@@ -5,7 +5,7 @@ import (
 	"sync"
 	"unsafe"
 
-	"keyferry.example/keyferry/internal/epoch"
+	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/kt"
 )
 

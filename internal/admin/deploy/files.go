@@ -1,0 +1,116 @@
+package deploy
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/platform/wire/textfile"
+)
+
+// The files of a deployment. Those under config/ are in every bundle too.
+const (
+	configDir       = "config"
+	manifestFile    = "config/cluster.json"
+	authoritiesFile = "config/authorities.pem"
+	identityFile    = "config/identity.pem"
+	keysFile        = "config/keys.json"
+	webFile         = "config/web.pem"      // optional, and supplied by the operator
+	ticketsFile     = "config/tickets.json" // only for the servers that phones call
+	secretsFile     = "secrets/secrets.json"
+	// ViewerDir is a folder like the operator's, whose credential may only watch.
+	ViewerDir = "viewer"
+	// PublicFile holds a Public.
+	PublicFile = "public.json"
+)
+
+// Bundle returns the folder that the named node runs from.
+func Bundle(dir, node string) string { return filepath.Join(dir, "nodes", node) }
+
+// Bundles returns the names of the nodes that have a bundle under dir, removed ones included.
+func Bundles(dir string) ([]string, error) {
+	entries, err := os.ReadDir(Bundle(dir, ""))
+	names := make([]string, 0, len(entries))
+	for _, entry := range entries {
+		if entry.IsDir() {
+			names = append(names, entry.Name())
+		}
+	}
+	return names, err
+}
+
+// Data returns the folder in which a bundle's node keeps its state.
+func Data(bundle string) string { return filepath.Join(bundle, "data") }
+
+// Exists reports whether dir is an operator's folder or a bundle.
+func Exists(dir string) bool {
+	_, err := os.Stat(filepath.Join(dir, manifestFile))
+	return err == nil
+}
+
+// document is a JSON file whose "format" field names its kind and version.
+type document interface{ format() string }
+
+func encode(d document) []byte {
+	fields, err := json.MarshalIndent(d, "", " ")
+	if err != nil {
+		panic(err) // documents hold only plain values
+	}
+	if string(fields) == "{}" {
+		return fmt.Appendf(nil, "{\"format\": %q}\n", d.format())
+	}
+	return fmt.Appendf(nil, "{\n \"format\": %q,%s\n", d.format(), fields[1:])
+}
+
+func decode(content []byte, d document) error {
+	var header struct{ Format string }
+	if err := json.Unmarshal(content, &header); err != nil {
+		return err
+	}
+	if header.Format != d.format() {
+		return fmt.Errorf("its format is %q, and this program reads %q", header.Format, d.format())
+	}
+	return textfile.UnmarshalJSON(content, d)
+}
+
+func load(path string, d document) error {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	if len(content) == 0 {
+		return fmt.Errorf("%s is empty, as after a copy that was cut short: copy it again", path)
+	}
+	if err := decode(content, d); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
+}
+
+// Save is save for a node that keeps a file of its own.
+func Save(path string, content []byte) error { return save(path, content) }
+
+// save replaces a private file durably, unless it has that content already.
+// A reader, or a crash, finds the old content or the new.
+func save(path string, content []byte) error {
+	if old, err := os.ReadFile(path); err == nil && bytes.Equal(old, content) {
+		return nil
+	}
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return err
+	}
+	folder, name := host.Dir(filepath.Dir(path)), filepath.Base(path)
+	f, err := folder.Create(name + ".new")
+	if err != nil {
+		return err
+	}
+	_, err = f.WriteAt(content, 0)
+	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
+		return err
+	}
+	return errors.Join(folder.Rename(name+".new", name), folder.Sync())
+}

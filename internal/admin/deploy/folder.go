@@ -1,0 +1,147 @@
+package deploy
+
+import (
+	"cmp"
+	"crypto/ed25519"
+	"crypto/tls"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/platform/pki"
+	"keyferry.example/keyferry/internal/transport/rpc"
+	"keyferry.example/keyferry/internal/transport/token"
+)
+
+// Folder is an operator's folder or a node's bundle. It is safe for concurrent use.
+type Folder struct {
+	Dir string
+
+	net    *rpc.Client
+	config atomic.Pointer[config]
+	memory atomic.Int64 // see FitMemory
+
+	reloading sync.Mutex
+	stamp     string // of the files when they were last read
+}
+
+func errNoDeployment(dir string) error {
+	return fmt.Errorf("%s holds no deployment: make one with `keyferry up` or `keyferry init`", dir)
+}
+
+// Open reads a folder that Prepare wrote.
+func Open(dir string) (*Folder, error) {
+	if !Exists(dir) {
+		return nil, errNoDeployment(dir)
+	}
+	absolute, err := filepath.Abs(dir)
+	if err != nil {
+		return nil, err
+	}
+	f := &Folder{Dir: absolute}
+	if _, err := f.Reload(); err != nil {
+		return nil, err
+	}
+	f.net = rpc.NewClient(f.Credentials, func(name string) string {
+		if n := f.Node(name); n != nil {
+			return n.Address
+		}
+		return ""
+	})
+	return f, nil
+}
+
+// Close ends the connections of Net.
+func (f *Folder) Close() { f.net.Close() }
+
+// Reload reads the folder again if its files have changed, and reports whether they had.
+// After an error the earlier reading stays in force, and the error is not repeated.
+func (f *Folder) Reload() (bool, error) {
+	f.reloading.Lock()
+	defer f.reloading.Unlock()
+	stamp := f.readStamp()
+	if stamp == f.stamp {
+		return false, nil
+	}
+	f.stamp = stamp
+	next, err := readConfig(f.Dir)
+	if now := f.config.Load(); err == nil && now != nil {
+		err = next.mayFollow(now)
+	}
+	if err == nil && !next.credentials.Identity.Role.IsPerson() {
+		// A node that has acted on a revision must not wake from a crash with the one before, or with none.
+		err = Flush(filepath.Join(f.Dir, configDir))
+	}
+	if err != nil {
+		return false, fmt.Errorf("%s: %w", f.Dir, err)
+	}
+	f.config.Store(next)
+	return true, nil
+}
+
+func (f *Folder) readStamp() (stamp string) {
+	for _, name := range []string{manifestFile, authoritiesFile, identityFile, keysFile, webFile, ticketsFile} {
+		if info, err := os.Stat(filepath.Join(f.Dir, name)); err == nil {
+			stamp += fmt.Sprintln(name, info.Size(), info.ModTime().UnixNano())
+		}
+	}
+	return stamp + "."
+}
+
+// Layout is a layout.Source.
+func (f *Folder) Layout() *layout.Cluster { return f.config.Load().Layout }
+
+// Node returns the node with that name, or nil.
+func (f *Folder) Node(name string) *layout.Node { return f.config.Load().nodes[name] }
+
+// Revision counts the changes to the deployment.
+func (f *Folder) Revision() uint64 { return f.config.Load().Revision }
+
+// Credentials returns those of the folder's owner.
+func (f *Folder) Credentials() *pki.Credentials { return f.config.Load().credentials }
+
+// WebCertificate returns the certificate that a node shows to phones.
+func (f *Folder) WebCertificate() *tls.Certificate { return f.config.Load().web }
+
+// Keys returns those of its log's keys that a node's role needs.
+func (f *Folder) Keys() LogKeys { return f.config.Load().keys.LogKeys }
+
+// Net reaches the nodes in the name of the folder's owner.
+func (f *Folder) Net() *rpc.Client { return f.net }
+
+// TokenPolicy says which tokens phones may present.
+func (f *Folder) TokenPolicy() token.Policy { return f.config.Load().tokens() }
+
+// Minter signs tokens. The nodes accept them only if this is the operator's folder.
+func (f *Folder) Minter() *token.Minter {
+	c := f.config.Load()
+	if c.keys.Token == (Secret{}) {
+		return token.NewMinter(Options{}.draw(""), c.Accounts)
+	}
+	return token.NewMinter(c.keys.Token, c.Accounts)
+}
+
+// OperatorKey returns the key that signs exceptions to a retirement.
+func (f *Folder) OperatorKey() (ed25519.PrivateKey, error) {
+	seed := f.config.Load().keys.Operator
+	if seed == (Secret{}) {
+		return nil, fmt.Errorf("%s is a node's bundle or a viewer's, not the operator's folder", f.Dir)
+	}
+	return ed25519.NewKeyFromSeed(seed[:]), nil
+}
+
+// Resources returns what a node may use.
+func (f *Folder) Resources(node string) Resources {
+	c := f.config.Load()
+	r := c.Resources[node]
+	if node == c.credentials.Identity.Name {
+		r.Memory = cmp.Or(f.memory.Load(), r.Memory)
+	}
+	return r
+}
+
+// Budget returns the part of a replica's memory that its store may fill.
+func (f *Folder) Budget(node string) int64 { return f.Resources(node).Memory / 2 }

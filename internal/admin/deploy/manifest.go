@@ -1,0 +1,127 @@
+package deploy
+
+import (
+	"cmp"
+	"net/url"
+	"slices"
+	"time"
+
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/platform/wire/textfile"
+	"keyferry.example/keyferry/internal/transport/token"
+)
+
+// manifest is what every node and operator knows of the cluster. It holds no secret.
+type manifest struct {
+	// Revision rises with every change, so that a node can refuse to go back.
+	Revision  uint64               `json:"revision"`
+	Layout    *layout.Cluster      `json:"layout"`
+	Resources map[string]Resources `json:"resources"`         // by node
+	Archive   string               `json:"archive,omitempty"` // see Spec
+	Origins   []string             `json:"origins,omitempty"` // see Spec
+	// Withdrawn has, by log, the URLs that phones were once given and are no longer.
+	Withdrawn map[string][]string `json:"withdrawn_urls,omitempty"`
+	// Accounts has the account service's keys, and OperatorKeys those of `keyferry token`.
+	Accounts     token.Policy `json:"accounts"`
+	OperatorKeys []token.Key  `json:"operator_keys"`
+}
+
+func (*manifest) format() string { return "keyferry cluster 1" }
+
+func (m *manifest) tokens() token.Policy {
+	policy := m.Accounts
+	policy.Keys.Keys = slices.Concat(policy.Keys.Keys, m.OperatorKeys)
+	return policy
+}
+
+// Resources is what one node may use.
+type Resources struct {
+	Memory int64 `json:"memory"`
+	Cores  int   `json:"cores,omitempty"` // all, if zero
+}
+
+// manifest describes a spec that has passed check. It leaves the revision and the operator's keys to publish.
+func (r *review) manifest(s *secrets) *manifest {
+	m := &manifest{Layout: new(layout.Cluster), Resources: map[string]Resources{}, Accounts: r.tokenPolicy(), Archive: r.archiveURL(), Origins: r.origins()}
+	for i, l := range r.spec.Logs {
+		m.Layout.Logs = append(m.Layout.Logs, l.withDefaults().layout(s.Logs[l.Name].LogKeys))
+		if i > 0 {
+			m.Layout.Logs[i].Predecessor = r.spec.Logs[i-1].Name
+		}
+	}
+	if n := r.spec.Registrar; n != nil {
+		m.Layout.Registrar, m.Layout.RegistrarFront = n.layout(layout.Registrar, ""), baseURL(n.URL)
+	}
+	for _, n := range r.spec.Members() {
+		m.Resources[n.Name] = Resources{int64(cmp.Or(n.Memory, defaultMemory)), n.Cores}
+	}
+	return m
+}
+
+func (r *review) tokenPolicy() token.Policy {
+	t := r.spec.Tokens
+	policy := token.Policy{Issuer: t.Issuer, Audience: cmp.Or(t.Audience, defaultAudience), Rate: cmp.Or(t.Rate, defaultRate)}
+	if t.Keys == "" {
+		return policy
+	}
+	if t.keysAreRemote() {
+		u, err := url.Parse(t.Keys)
+		valid := err == nil && u.Scheme == "https" && u.Hostname() != "" && u.User == nil && u.Fragment == ""
+		r.require(valid, "tokens.keys", `keys must be a file or an https URL with no password, such as "https://login.example/jwks.json"`)
+		policy.KeysURL = t.Keys
+		return policy
+	}
+	err := readKeySet(t.Keys, &policy)
+	if err == nil {
+		_, err = token.NewVerifier(policy)
+	}
+	if r.require(err == nil, "tokens.keys", "the key set %s: %v", t.Keys, err) {
+		r.require(len(policy.Keys.Keys) > 0, "tokens.keys", `%s holds no key: it must be a JSON Web Key Set, {"keys": [...]}`, t.Keys)
+	}
+	return policy
+}
+
+func readKeySet(path string, policy *token.Policy) error {
+	text, err := readText(path)
+	if err != nil {
+		return err
+	}
+	if err := textfile.UnmarshalJSON(text, &policy.Keys); err != nil {
+		return textfile.Explain(text, "a JSON Web Key Set", err)
+	}
+	return nil
+}
+
+func (l *LogSpec) layout(keys LogKeys) *layout.Log {
+	nodes := func(role layout.Role, specs []*NodeSpec) (nodes []*layout.Node) {
+		for _, n := range specs {
+			nodes = append(nodes, n.layout(role, l.Name))
+		}
+		return nodes
+	}
+	log := &layout.Log{
+		Name: l.Name, Configuration: keys.configuration(l).Encode(), PartitionBits: l.PartitionBits,
+		Period: time.Duration(l.Period), IdleLease: time.Duration(l.IdleLease), MoveLease: time.Duration(l.MoveLease),
+		Sequencers: nodes(layout.Sequencer, l.Sequencers), Movers: nodes(layout.Mover, l.Movers), Witnesses: nodes(layout.Witness, l.Witnesses),
+		Lookups: nodes(layout.Lookup, l.Lookups), URLs: baseURLs(l.URLs),
+	}
+	for _, n := range log.Lookups {
+		n.Partitions = l.PartitionBits.All()
+	}
+	log.ClosingAuditor = decodeKey(l.ClosingAuditorKey)
+	if l.Auditor != nil {
+		log.Auditor = l.Auditor.layout(layout.Auditor, l.Name)
+	}
+	for _, cell := range l.Cells {
+		replicas := nodes(layout.Replica, cell.Replicas)
+		for i, n := range replicas {
+			n.Partitions = l.PartitionBits.All().Cut(i, len(replicas))
+		}
+		log.Cells = append(log.Cells, &layout.Cell{Name: cell.Name, Upstream: cell.Upstream, Replicas: replicas})
+	}
+	return log
+}
+
+func (n *NodeSpec) layout(role layout.Role, log string) *layout.Node {
+	return &layout.Node{Identity: layout.Identity{Name: n.Name, Role: role, Log: log}, Address: n.Address, Public: n.Public, Metrics: n.Metrics}
+}

@@ -1,0 +1,87 @@
+package deploy
+
+import (
+	"fmt"
+	"slices"
+
+	"keyferry.example/keyferry/internal/platform/pki"
+)
+
+// Step is one of the three steps that replace a key without an outage.
+// Each must reach every node before the next is taken.
+type Step string
+
+// The steps, in order.
+const (
+	Add    Step = "add"    // make a new key, and trust it
+	Switch Step = "switch" // sign with it
+	Drop   Step = "drop"   // stop trusting the old one
+)
+
+// ring is the key that signs, and during a rotation one more that is trusted.
+type ring[K comparable] struct {
+	Current  K `json:"current"`
+	Next     K `json:"next,omitzero"`
+	Previous K `json:"previous,omitzero"`
+}
+
+// trusted returns the current key first.
+func (r *ring[K]) trusted() []K {
+	var none K
+	return slices.DeleteFunc([]K{r.Current, r.Next, r.Previous}, func(k K) bool { return k == none })
+}
+
+func (r *ring[K]) advance(step Step, fresh K) error {
+	var none K
+	due, after := Add, ring[K]{Current: r.Current, Next: fresh}
+	switch {
+	case r.Next != none:
+		due, after = Switch, ring[K]{Current: r.Next, Previous: r.Current}
+	case r.Previous != none:
+		due, after = Drop, ring[K]{Current: r.Current}
+	}
+	if step != due {
+		return fmt.Errorf("the next step of this rotation is %q, not %q", due, step)
+	}
+	*r = after
+	return nil
+}
+
+// RenewCertificates gives every node and the operator a new certificate and private key.
+func RenewCertificates(dir string) error { return rotate(dir, func(*deployment) error { return nil }) }
+
+// RotateAuthority takes one step in replacing the authority that signs certificates.
+// The old one endorses the new, so a phone that sleeps through the change still connects.
+func RotateAuthority(dir string, step Step) error {
+	return rotate(dir, func(d *deployment) error {
+		current, err := pki.ParseAuthority([]byte(d.secrets.Authority.Current))
+		if err != nil {
+			return err
+		}
+		fresh, err := pki.NewAuthority(d.options.draw(""))
+		if err != nil {
+			return err
+		}
+		endorsed, err := current.Endorse(fresh)
+		if err != nil {
+			return err
+		}
+		return d.secrets.Authority.advance(step, string(endorsed))
+	})
+}
+
+// RotateTokenKey takes one step in replacing the key that signs the operator's tokens.
+func RotateTokenKey(dir string, step Step) error {
+	return rotate(dir, func(d *deployment) error { return d.secrets.Token.advance(step, d.options.draw("")) })
+}
+
+// rotate renews the certificates with any change, so that every step has a revision of its own.
+func rotate(dir string, change func(*deployment) error) error {
+	if !Exists(dir) {
+		return errNoDeployment(dir)
+	}
+	return edit(dir, Options{}, func(d *deployment) error {
+		d.renew = true
+		return change(d)
+	})
+}

@@ -1,0 +1,159 @@
+package deploy
+
+import (
+	"crypto/hmac"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"time"
+
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/platform/pki"
+	"keyferry.example/keyferry/kt"
+)
+
+// Secret is the seed of one key.
+type Secret [32]byte
+
+// MarshalText implements encoding.TextMarshaler.
+func (s Secret) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, s[:]), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (s *Secret) UnmarshalText(text []byte) error {
+	if len(text) != hex.EncodedLen(len(s)) {
+		return errors.New("a key has the wrong length")
+	}
+	_, err := hex.Decode(s[:], text)
+	return err
+}
+
+// draw returns a random secret, or the one for this purpose if there is a seed.
+func (o Options) draw(purpose string) (s Secret) {
+	if o.Seed == nil {
+		rand.Read(s[:])
+		return s
+	}
+	mac := hmac.New(sha256.New, o.Seed)
+	mac.Write([]byte(purpose))
+	return Secret(mac.Sum(nil))
+}
+
+// LogKeys are the keys of one log, or those of them that one node holds.
+type LogKeys struct {
+	Signing   Secret `json:"signing,omitzero"`
+	VRF       Secret `json:"vrf,omitzero"`
+	Placement Secret `json:"placement,omitzero"`
+}
+
+// PlacementKey returns the key that spreads labels over partitions.
+func (k LogKeys) PlacementKey() epoch.PlacementKey { return epoch.PlacementKey(k.Placement[:]) }
+
+func (k LogKeys) configuration(l *LogSpec) *kt.Configuration {
+	return &kt.Configuration{
+		Suite:        l.Suite,
+		SignatureKey: kt.NewSigningKey(l.Suite, k.Signing).Public(),
+		VRFKey:       kt.NewVRFKey(l.Suite, k.VRF).Public(),
+		MaxAhead:     time.Duration(l.MaxAhead),
+		MaxBehind:    time.Duration(l.MaxBehind),
+		Window:       time.Duration(l.Window),
+		Auditor:      l.auditing(),
+	}
+}
+
+// heldKeys is what one folder's owner needs, and no more.
+type heldKeys struct {
+	LogKeys
+	Token    Secret `json:"token,omitzero"`
+	Operator Secret `json:"operator,omitzero"`
+}
+
+func (*heldKeys) format() string { return "keyferry keys 1" }
+
+// secrets is every key of a deployment.
+type secrets struct {
+	Authority ring[string]          `json:"authority"` // certificate and key, as PEM
+	Token     ring[Secret]          `json:"token"`
+	Operator  Secret                `json:"operator"` // signs exceptions to retirement
+	Logs      map[string]logSecrets `json:"logs"`
+	// Revision is the latest that any bundle may have been given.
+	Revision uint64 `json:"revision,omitempty"`
+}
+
+func (*secrets) format() string { return "keyferry secrets 1" }
+
+type logSecrets struct {
+	LogKeys
+	Fixed map[string]string `json:"fixed"` // see fixedSettings
+	// Uncreated says that Init has yet to create the log. Until it has, no bundle gets the keys.
+	Uncreated bool `json:"uncreated,omitempty"`
+}
+
+func newSecrets(o Options) (*secrets, error) {
+	authority, err := pki.NewAuthority(o.draw("authority"))
+	return &secrets{
+		Authority: ring[string]{Current: string(authority)},
+		Token:     ring[Secret]{Current: o.draw("token")},
+		Operator:  o.draw("operator"),
+		Logs:      map[string]logSecrets{},
+	}, err
+}
+
+func readSecrets(dir string) (*secrets, error) {
+	s := new(secrets)
+	err := load(filepath.Join(dir, secretsFile), s)
+	if errors.Is(err, fs.ErrNotExist) {
+		err = fmt.Errorf("this needs the secrets that `keyferry init` made; put them back first: %w", err)
+	}
+	return s, err
+}
+
+// addLogs makes keys for the logs that have none, and returns their names.
+func (s *secrets) addLogs(spec *Spec, o Options) (added []string) {
+	for _, l := range spec.Logs {
+		if _, known := s.Logs[l.Name]; !known {
+			keys := LogKeys{o.draw(l.Name + " signing"), o.draw(l.Name + " vrf"), o.draw(l.Name + " placement")}
+			s.Logs[l.Name] = logSecrets{keys, fixedSettings(l.withDefaults()), o.create}
+			added = append(added, l.Name)
+		}
+	}
+	return added
+}
+
+// inUse reports whether any log's keys may have reached a bundle.
+func (s *secrets) inUse() bool {
+	for _, l := range s.Logs {
+		if !l.Uncreated {
+			return true
+		}
+	}
+	return false
+}
+
+func (s *secrets) heldBy(id layout.Identity) *heldKeys {
+	keys := s.Logs[id.Log]
+	switch id.Role {
+	case layout.Sequencer:
+		return &heldKeys{LogKeys: LogKeys{Signing: keys.Signing}}
+	case layout.Replica, layout.Lookup:
+		return &heldKeys{LogKeys: LogKeys{VRF: keys.VRF, Placement: keys.Placement}}
+	case layout.Operator:
+		return &heldKeys{Token: s.Token.Current, Operator: s.Operator}
+	default:
+		return &heldKeys{}
+	}
+}
+
+// ReadKeys returns all of a log's keys from the secrets under dir.
+func ReadKeys(dir, log string) (LogKeys, error) {
+	s, err := readSecrets(dir)
+	keys, known := s.Logs[log]
+	if err == nil && !known {
+		err = errNoLog(dir, log)
+	}
+	return keys.LogKeys, err
+}

@@ -1,0 +1,115 @@
+package deploy
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"net"
+	"net/url"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/platform/wire/addresses"
+)
+
+// AddressesFile tells phones of URLs that changed after their app was built. It is published with the archives.
+const AddressesFile = ArchiveDir + "/" + addresses.File
+
+const maxURLLength = 255
+
+// checkURLs finds the mistakes in the URLs that phones are given in place of the nodes' own.
+func (r *review) checkURLs() {
+	for i, l := range r.spec.Logs {
+		at := logPlace(i).in("urls")
+		r.require(len(l.URLs) <= layout.MaxURLs, at, "log %q has %d urls: it may have %d", l.Name, len(l.URLs), layout.MaxURLs)
+		r.require(len(l.URLs) == 0 || len(l.Cells) > 0, at, "log %q has no cell to answer at its urls: remove them", l.Name)
+		for _, address := range l.URLs {
+			r.url(at, address)
+		}
+	}
+	for _, m := range r.spec.Members() {
+		at := m.at.in("url")
+		if m.URL != "" && r.require(m.Role == layout.Registrar, at, "only the registrar has a url: give its log urls = [...] instead") {
+			r.url(at, m.URL)
+		}
+	}
+}
+
+func (r *review) url(at place, address string) {
+	u, err := url.Parse(address)
+	valid := err == nil && strings.HasPrefix(address, "https://") && u.User == nil && !strings.ContainsAny(address, "?# ") &&
+		(hostPattern.MatchString(u.Hostname()) || net.ParseIP(u.Hostname()) != nil) && len(address) <= maxURLLength
+	if r.require(valid, at, `%q must be an https URL of at most %d bytes with no query, such as "https://keys.example/old"`, address, maxURLLength) {
+		r.unique(at, "URL", baseURL(address))
+	}
+}
+
+// baseURL returns the form to which a phone appends a request's path.
+func baseURL(address string) string { return strings.TrimRight(address, "/") }
+
+func baseURLs(addresses []string) (bases []string) {
+	for _, address := range addresses {
+		bases = append(bases, baseURL(address))
+	}
+	return bases
+}
+
+// publicHosts returns the names under which a node may be reached by phones, and by a balancer that
+// checks its certificate.
+func publicHosts(c *layout.Cluster, n *layout.Node) (hosts []string) {
+	if n.Public == "" {
+		return nil
+	}
+	urls := []string{n.URL()}
+	if n.Role == layout.Registrar {
+		urls = append(urls, c.RegistrarURL())
+	} else {
+		urls = append(urls, c.Log(n.Log).URLs...)
+	}
+	for _, address := range urls {
+		u, err := url.Parse(address)
+		if err == nil && !slices.Contains(hosts, u.Hostname()) {
+			hosts = append(hosts, u.Hostname())
+		}
+	}
+	return hosts
+}
+
+// withdrawn returns, by log, the URLs that phones may have been given and should no longer use.
+func withdrawn(before *manifest, now *layout.Cluster) map[string][]string {
+	if before.Layout == nil {
+		return nil
+	}
+	gone := map[string][]string{}
+	for _, l := range before.Layout.Logs {
+		valid := now.Log(l.Name).ValidURLs()
+		urls := slices.DeleteFunc(slices.Concat(before.Withdrawn[l.Name], l.ValidURLs()), func(u string) bool { return slices.Contains(valid, u) })
+		if len(urls) > 0 {
+			gone[l.Name] = urls
+		}
+	}
+	return gone
+}
+
+// addressKey signs the list of addresses. It is derived from keys that never change and that only
+// secrets/ holds together, so an older deployment has it too, and a stolen bundle does not.
+func (d *deployment) addressKey() ed25519.PrivateKey {
+	first := d.secrets.Logs[d.manifest.Layout.Logs[0].Name]
+	seed := sha256.Sum256(slices.Concat([]byte("keyferry address key"), first.Signing[:], first.VRF[:], d.secrets.Operator[:]))
+	return ed25519.NewKeyFromSeed(seed[:])
+}
+
+func (d *deployment) writeAddresses() error {
+	c := d.manifest.Layout
+	list := addresses.List{Revision: d.manifest.Revision, Registrar: c.RegistrarURL()}
+	for _, l := range c.Logs {
+		id := l.ID()
+		list.Logs = append(list.Logs, addresses.Log{ID: id[:], URLs: l.PhoneURLs(), Withdrawn: d.manifest.Withdrawn[l.Name]})
+	}
+	file, err := list.Sign(d.addressKey())
+	if err != nil {
+		return err
+	}
+	return save(filepath.Join(d.dir, AddressesFile), file)
+}

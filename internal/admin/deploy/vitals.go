@@ -1,0 +1,46 @@
+package deploy
+
+import (
+	"time"
+
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/transport/rpc"
+)
+
+// Vitals is answered by every node, whatever its role and state.
+var Vitals = rpc.Method[rpc.None, Usage]{Name: "vitals", Callers: []layout.Role{layout.Viewer}}
+
+// Usage is a node's process as it sees itself.
+type Usage struct {
+	PID      int       `json:"pid"`
+	Started  time.Time `json:"started"`
+	Release  string    `json:"release"`
+	Ready    bool      `json:"ready"`
+	Data     string    `json:"data"`      // its folder
+	DiskFree uint64    `json:"disk_free"` // bytes, there
+	Revision uint64    `json:"revision"`  // of the deployment, as it last read it
+
+	CPUSeconds float64 `json:"cpu_seconds"`
+	RSS        int64   `json:"rss"` // with the pages of mapped files; zero where the system does not tell
+	PeakRSS    int64   `json:"peak_rss"`
+	Heap       int64   `json:"heap"`
+	Goroutines int     `json:"goroutines"`
+	// MachineCPUSeconds counts every process and the kernel's own work, since boot. It is zero off Linux.
+	MachineCPUSeconds float64 `json:"machine_cpu_seconds"`
+
+	Traffic Traffic `json:"traffic"`
+}
+
+// Traffic counts phones' requests since a node started.
+type Traffic struct {
+	Answered  uint64 `json:"answered"`
+	Refused   uint64 `json:"refused"`
+	BytesSent uint64 `json:"bytes_sent"`
+	// Searches counts those answered, and SearchesLocal those of them that took no call to another server.
+	Searches      uint64 `json:"searches"`
+	SearchesLocal uint64 `json:"searches_local"`
+	// Waits counts searches by how long they took: Waits[i] took at most WaitBounds[i] and more than
+	// the bound before it. The last count is of those that took longer still.
+	Waits      []uint64        `json:"waits,omitempty"`
+	WaitBounds []time.Duration `json:"wait_bounds,omitempty"`
+}

@@ -1,0 +1,199 @@
+package importer
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/platform/wire/textfile"
+)
+
+// maxLine is room for the longest label and value, with every character escaped.
+const maxLine = 1 << 20
+
+// LineError is a fault in one record. Its text holds neither the label nor the value.
+type LineError struct {
+	Line int
+	Err  error
+}
+
+func (e *LineError) Error() string { return fmt.Sprintf("line %d: %v", e.Line, e.Err) }
+
+func (e *LineError) Unwrap() error { return e.Err }
+
+type record struct {
+	line         int
+	label, value []byte
+	undeclared   string // the value's text, unless its field names the encoding
+}
+
+// scan calls visit with each record.
+func scan(in io.Reader, visit func(record) error) error {
+	return scanLines(in, func(line int, text []byte) error {
+		r := record{line: line}
+		if err := r.parse(text); err != nil {
+			return &LineError{line, err}
+		}
+		return visit(r)
+	})
+}
+
+// scanLines calls visit with each line and its number. It skips a byte order mark and blank lines.
+func scanLines(in io.Reader, visit func(line int, text []byte) error) error {
+	lines := bufio.NewScanner(transform.NewReader(in, unicode.BOMOverride(transform.Nop)))
+	lines.Buffer(make([]byte, 64<<10), maxLine)
+	line := 1
+	for ; lines.Scan(); line++ {
+		text := bytes.TrimSpace(lines.Bytes())
+		if len(text) == 0 {
+			continue
+		}
+		if err := visit(line, text); err != nil {
+			return err
+		}
+	}
+	if errors.Is(lines.Err(), bufio.ErrTooLong) {
+		return &LineError{line, fmt.Errorf("it is longer than %d bytes; each line must hold one record", maxLine)}
+	}
+	return lines.Err()
+}
+
+// field is a string that must appear once, and decode without loss.
+type field struct {
+	text string
+	seen bool
+	err  error
+}
+
+func (f *field) UnmarshalJSON(raw []byte) error {
+	switch {
+	case f.seen:
+		f.err = errors.New("appears twice")
+	case raw[0] != '"':
+		f.err = errors.New("must be a string, in double quotes")
+	case bytes.IndexByte(raw, '\\') < 0:
+		f.text = string(raw[1 : len(raw)-1])
+	default:
+		f.err = json.Unmarshal(raw, &f.text)
+		if replacements(f.text) > replacements(string(raw))+bytes.Count(bytes.ToLower(raw), []byte(`\ufffd`)) {
+			f.err = errors.New("holds half of a surrogate pair")
+		}
+	}
+	f.seen = true
+	return nil
+}
+
+func replacements(s string) int { return strings.Count(s, string(utf8.RuneError)) }
+
+// spelling is one of the fields that can give a label or a value.
+type spelling struct {
+	name string
+	*field
+	decode func(string) ([]byte, error)
+}
+
+// decodeOne decodes the one spelling that a record has. The first is the usual one.
+func decodeOne(limit int, spellings ...spelling) ([]byte, error) {
+	what := spellings[0].name
+	given := slices.DeleteFunc(spellings, func(s spelling) bool { return !s.seen })
+	switch {
+	case len(given) == 0:
+		return nil, fmt.Errorf("%q is missing", what)
+	case len(given) > 1:
+		return nil, fmt.Errorf("it has both %q and %q; keep only one", given[0].name, given[1].name)
+	case given[0].err != nil:
+		return nil, fmt.Errorf("%q %w", given[0].name, given[0].err)
+	}
+	decoded, err := given[0].decode(given[0].text)
+	if err != nil {
+		return nil, fmt.Errorf("the %s %w", what, err)
+	}
+	if len(decoded) > limit {
+		return nil, fmt.Errorf("the %s has %d bytes, and the limit is %d", what, len(decoded), limit)
+	}
+	return decoded, nil
+}
+
+func decodeText(text string) ([]byte, error) { return []byte(text), nil }
+
+func decodeUndeclared(text string) ([]byte, error) {
+	if err := refuseLookalike(text); err != nil {
+		return nil, err
+	}
+	return decodeBase64(text)
+}
+
+// labelFields are the ways in which a record can give its label.
+type labelFields struct {
+	Label       field `json:"label"`
+	LabelBase64 field `json:"label_base64"`
+	LabelHex    field `json:"label_hex"`
+}
+
+func (f *labelFields) decode() ([]byte, error) {
+	label, err := decodeOne(api.MaxLabel, spelling{"label", &f.Label, decodeText},
+		spelling{"label_base64", &f.LabelBase64, decodeBase64}, spelling{"label_hex", &f.LabelHex, decodeHex})
+	if err != nil {
+		return nil, err
+	}
+	return label, CheckLabel(label)
+}
+
+// parseObject fills in fields from a line, which should have the given form.
+func parseObject(text []byte, fields any, form string) error {
+	if !utf8.Valid(text) || text[0] != '{' || json.Unmarshal(text, fields) != nil {
+		return textfile.Explain(text, "JSON Lines of "+form, notARecord(text, form))
+	}
+	return nil
+}
+
+func (r *record) parse(text []byte) (err error) {
+	var f struct {
+		labelFields
+		Value       field `json:"value"`
+		ValueBase64 field `json:"value_base64"`
+		ValueHex    field `json:"value_hex"`
+	}
+	if err := parseObject(text, &f, recordForm); err != nil {
+		return err
+	}
+	r.label, err = f.decode()
+	if err != nil {
+		return err
+	}
+	r.undeclared = f.Value.text
+	r.value, err = decodeOne(api.MaxValue, spelling{"value", &f.Value, decodeUndeclared},
+		spelling{"value_base64", &f.ValueBase64, decodeBase64}, spelling{"value_hex", &f.ValueHex, decodeHex})
+	return err
+}
+
+const recordForm = `{"label": "text", "value": "base64"}`
+
+func notARecord(text []byte, form string) error {
+	var advice string
+	switch {
+	case !utf8.Valid(text):
+		return errors.New("it is not UTF-8; save the file as UTF-8")
+	case len(text) == 1 && text[0] == '{':
+		advice = "; `jq -c .` puts each record on one line"
+	case text[0] == '[':
+		advice = "; `jq -c '.[]'` turns an array into one record a line"
+	case bytes.IndexByte(text, '\r') >= 0:
+		advice = "; lines must end in LF or CRLF, not CR alone"
+	case bytes.HasSuffix(bytes.TrimRight(text, "} "), []byte(",")):
+		advice = "; remove the comma at its end"
+	case text[0] == '#' || text[0] == '/':
+		advice = "; JSON has no comments"
+	}
+	return fmt.Errorf("it is not one JSON object of the form %s%s", form, advice)
+}

@@ -1,0 +1,175 @@
+package local_test
+
+import (
+	"crypto/ed25519"
+	"crypto/x509"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"keyferry.example/keyferry/client"
+	"keyferry.example/keyferry/internal/admin/deploy"
+	"keyferry.example/keyferry/internal/admin/local"
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/platform/pki"
+	"keyferry.example/keyferry/internal/retire"
+	"keyferry.example/keyferry/kt/receipt"
+)
+
+// balanced is a cluster of two logs behind nginx, as deploy/nginx.conf sets it up.
+type balanced struct {
+	*rig
+	nginx string
+	web   *pki.Authority // stands for a public one
+	stop  func()         // ends the nginx that now runs
+}
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+// startNginx returns the URL of a new one, on another port than any before.
+func (b *balanced) startNginx() (url string, stop func()) {
+	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	dir, logs := b.TempDir(), b.Layout().Logs
+	site := strings.NewReplacer(
+		"old-a.internal:8443", logs[0].Replicas()[0].Public, "old-b.internal:8443", logs[0].Replicas()[1].Public,
+		"new-a.internal:8443", logs[1].Replicas()[0].Public, "new-b.internal:8443", logs[1].Replicas()[1].Public,
+		"registrar.internal:8443", b.Layout().Registrar.Public,
+		"listen 443", "listen "+listener.Addr().String(), "keys.example", "localhost", "/etc/keyferry", dir,
+	).Replace(string(must(os.ReadFile("../../../deploy/nginx.conf"))))
+	var temporary string
+	for _, kind := range []string{"client_body", "proxy", "fastcgi", "uwsgi", "scgi"} {
+		temporary += fmt.Sprintf("%s_temp_path %s;\n", kind, dir)
+	}
+	for name, content := range map[string]string{
+		"nginx.conf":      fmt.Sprintf("daemon off; master_process off; pid %s/pid; events {}\nhttp { access_log off;\n%s%s}", dir, temporary, site),
+		"web.pem":         string(must(b.web.Issue(layout.Identity{Name: "balancer"}, "localhost"))),
+		"authorities.pem": must(deploy.ReadPublic(filepath.Join(b.Dir, deploy.PublicFile))).Authorities,
+	} {
+		b.must(os.WriteFile(filepath.Join(dir, name), []byte(content), 0o600))
+	}
+	cmd := exec.Command(b.nginx, "-p", dir, "-e", "stderr", "-c", filepath.Join(dir, "nginx.conf"))
+	cmd.Stderr = b.Output()
+	b.must(listener.Close())
+	b.must(cmd.Start())
+	stop = sync.OnceFunc(func() { cmd.Process.Kill(); cmd.Wait() })
+	b.Cleanup(stop)
+	b.eventually("nginx listens", func() bool {
+		_, err := os.Stat(filepath.Join(dir, "pid"))
+		return err == nil
+	})
+	return fmt.Sprint("https://localhost:", listener.Addr().(*net.TCPAddr).Port), stop
+}
+
+// relocate gives every log that has replicas, and the registrar, a new URL. The old ones stop answering.
+func (b *balanced) relocate() {
+	front, stop := b.startNginx()
+	b.must(b.Change(func(s *deploy.Spec) {
+		s.Registrar.URL = front + "/registrar"
+		for _, l := range s.Logs {
+			l.URLs = []string{front + "/" + l.Name + "/"}
+		}
+	}))
+	b.awaitRevision()
+	if b.stop != nil {
+		b.stop()
+	}
+	b.stop = stop
+}
+
+// awaitRevision is settle for a cluster in which some nodes must stay stopped.
+func (b *balanced) awaitRevision() {
+	must(b.Reload())
+	for _, n := range b.Layout().Nodes() {
+		b.eventually(n.Name+" reloads", func() bool {
+			usage, err := b.vitals(n.Name)
+			return b.PID(n.Name) == 0 || err == nil && usage.Revision == b.Revision()
+		})
+	}
+}
+
+// app starts from a public.json. It trusts only the balancer's authority, so it cannot reach a node directly.
+func (b *balanced) app(bundle []byte, storage client.Storage) *client.Client {
+	parsed := must(client.ParseBundle(bundle))
+	*parsed.Roots = *x509.NewCertPool()
+	parsed.Roots.AppendCertsFromPEM(b.web.Certificate())
+	o := parsed.Options
+	o.Storage, o.Tokens, o.ReadPatience, o.WritePatience = storage, b.ClientOptions().Tokens, time.Minute, time.Minute
+	return must(client.New(o))
+}
+
+func (b *balanced) expect(phone *client.Client, log int) {
+	b.Helper()
+	found, err := phone.Lookup(b.Context(), []byte("alice"))
+	b.must(err)
+	if string(found.Value) != fmt.Sprint(b.updates) || found.Log.Index != log {
+		b.Fatalf("got %q from log %d", found.Value, found.Log.Index)
+	}
+}
+
+func TestBehindNginxWithURLsThatChange(t *testing.T) {
+	nginx, err := exec.LookPath("nginx")
+	if err != nil {
+		t.Skip("needs nginx")
+	}
+	t.Parallel()
+	ctx := t.Context()
+	cluster := must(local.Up(ctx, t.TempDir(), local.Shape{
+		Sequencers: 1, Cells: 1, Followers: 1, PartitionBits: 2, Cores: 2, Period: 100 * time.Millisecond, IdleLease: 500 * time.Millisecond,
+	}))
+	b := &balanced{rig: &rig{T: t, Cluster: cluster}, nginx: nginx, web: must(pki.ParseAuthority(must(pki.NewAuthority([32]byte{1}))))}
+	t.Cleanup(b.close)
+	b.relocate()
+	shipped := must(os.ReadFile(filepath.Join(b.Dir, deploy.PublicFile)))
+	b.alice = b.app(shipped, client.NoStorage)
+	b.update()
+	sleeper := b.app(shipped, client.NoStorage)
+	b.expect(sleeper, 0)
+
+	b.must(b.Kill("old-b-1")) // nginx goes round it
+	for range 3 {
+		b.update()
+		b.expect(b.alice, 0)
+	}
+	b.must(b.Start(ctx))
+	b.must(b.WaitReady(ctx))
+
+	mover := move.Operator{Host: host.OS{}, Net: b.Net(), Layout: b.Layout}
+	b.must(mover.Start(ctx, "old", move.Pace{}))
+	must(mover.Await(ctx, "old", func(move.Progress) {}))
+	b.relocate() // so the old log's record of its successor is now wrong, for good
+	b.update()
+	b.expect(b.app(shipped, client.NoStorage), 1)
+
+	device := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	retirer := retire.Operator{Host: host.OS{}, Net: b.Net(), Layout: b.Layout, Key: must(b.OperatorKey())}
+	must(retirer.Enrol(ctx, "old", "phones", retire.Keys([]receipt.DeviceKey{receipt.DeviceKey(device.Public().(ed25519.PublicKey))})))
+	must(mover.Seal(ctx, "old"))
+	b.must(retirer.Freeze(ctx, "old"))
+	must(b.alice.Monitor(ctx))
+	if counted := must(b.alice.Attest(ctx, device)); counted != 1 {
+		t.Fatalf("the registrar counted %d statements", counted)
+	}
+	must(retirer.Record(ctx, "old", t.TempDir()))
+	b.must(retirer.Retire(ctx, "old", filepath.Join(b.Dir, deploy.ArchiveDir)))
+	for _, n := range b.Layout().Nodes() {
+		if n.Log == "old" {
+			b.must(b.Stop(ctx, n.Name))
+		}
+	}
+	b.relocate()
+	b.expect(sleeper, 1)
+	b.expect(b.app(shipped, client.NoStorage), 1)
+}

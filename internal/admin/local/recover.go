@@ -1,0 +1,117 @@
+package local
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"slices"
+
+	"keyferry.example/keyferry/internal/admin/deploy"
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/kt/chain"
+)
+
+// A local cluster has nowhere offline to keep recovery keys, so they lie in its folder.
+const (
+	recoveryKeys      = 3
+	recoveryThreshold = 2
+)
+
+func (c *Cluster) recoveryKeyFile(i int) string {
+	return filepath.Join(c.Dir, deploy.RecoveryDir, fmt.Sprintf("local-%d.key", i+1))
+}
+
+// ensureRecoveryKeys gives the cluster recovery keys, unless its operator has chosen some.
+func (c *Cluster) ensureRecoveryKeys() error {
+	current, err := deploy.ReadRecovery(c.Dir)
+	if err != nil || len(current.Keys) > 0 {
+		return err
+	}
+	for i := range recoveryKeys {
+		if _, err := deploy.NewRecoveryKey(c.recoveryKeyFile(i)); err != nil && !errors.Is(err, fs.ErrExist) {
+			return err
+		}
+	}
+	keys, err := c.RecoveryKeys()
+	if err != nil {
+		return err
+	}
+	trusted := chain.RecoveryKeys{Threshold: recoveryThreshold}
+	for _, key := range keys {
+		trusted.Keys = append(trusted.Keys, key.Public().(ed25519.PublicKey))
+	}
+	return deploy.ChangeRecovery(c.Dir, func(r *deploy.Recovery) { r.RecoveryKeys = trusted })
+}
+
+// RecoveryKeys returns those of the keys that Up made which are still in the folder.
+func (c *Cluster) RecoveryKeys() (keys []ed25519.PrivateKey, _ error) {
+	for i := range recoveryKeys {
+		key, err := deploy.ReadRecoveryKey(c.recoveryKeyFile(i))
+		if err == nil {
+			keys = append(keys, key)
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+	}
+	return keys, nil
+}
+
+// Working reports whether a log has a leader that has not halted and waits for nothing.
+func (c *Cluster) Working(ctx context.Context, log *layout.Log) bool {
+	state := c.leaderState(ctx, log)
+	return state.Leader != "" && state.Halted == "" && state.Waiting == ""
+}
+
+// NextLog returns the name that AddLog would give.
+func (c *Cluster) NextLog() string { return Shape{}.log(len(c.Layout().Logs)).Name }
+
+// AddLog adds an empty log, with the pace of the last one, and starts no node.
+func (c *Cluster) AddLog() error {
+	return c.Change(func(spec *deploy.Spec) {
+		last := spec.Logs[len(spec.Logs)-1]
+		next := Shape{Sequencers: len(last.Sequencers)}.log(len(spec.Logs))
+		next.PartitionBits, next.Period, next.Window, next.IdleLease, next.MoveLease = last.PartitionBits, last.Period, last.Window, last.IdleLease, last.MoveLease
+		spec.Logs = append(spec.Logs, next)
+	})
+}
+
+// RunFrom stops the nodes of the logs before one, and returns once that one is ready.
+func (c *Cluster) RunFrom(ctx context.Context, log string) error {
+	var earlier, own []string
+	for _, n := range c.Layout().Nodes() { // oldest first
+		if n.Log == log {
+			own = append(own, n.Name)
+		} else if len(own) == 0 {
+			earlier = append(earlier, n.Name)
+		}
+	}
+	if len(own) == 0 {
+		return fmt.Errorf("log %q has no nodes", log)
+	}
+	if err := errors.Join(c.Stop(ctx, earlier...), c.Start(ctx, own...)); err != nil {
+		return err
+	}
+	return c.WaitReady(ctx, own...)
+}
+
+// Abandon takes the nodes of some logs out of the cluster file, and starts all that remain.
+// Their data folders stay.
+func (c *Cluster) Abandon(ctx context.Context, logs []string) error {
+	err := c.Change(func(spec *deploy.Spec) {
+		for _, l := range spec.Logs {
+			if slices.Contains(logs, l.Name) {
+				l.Sealed, l.Sequencers, l.Cells, l.Movers, l.Witnesses, l.Lookups, l.Auditor = true, nil, nil, nil, nil, nil, nil
+			}
+		}
+	})
+	if err != nil {
+		return err
+	}
+	if err := c.Start(ctx); err != nil {
+		return err
+	}
+	return c.WaitReady(ctx)
+}

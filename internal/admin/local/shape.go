@@ -1,0 +1,129 @@
+package local
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"keyferry.example/keyferry/internal/admin/deploy"
+	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/kt"
+)
+
+// Shape is a cluster in a few numbers, the same for each log. A field left at zero takes its default.
+type Shape struct {
+	Logs       int // 2: "old", "new", then "log3" and so on
+	Sequencers int // 3
+	Cells      int // 3, all voting
+	Followers  int // 0 more cells, which follow those
+	Replicas   int // 1 in each cell
+	Lookups    int // 0 lookup servers
+	Movers     int // 1 for each log that has a successor
+	Witnesses  int // 1
+	// Unwitnessed leaves the witnesses out, so that each restart needs Vouch.
+	Unwitnessed bool
+	// Audited puts each log after the first in third-party auditing mode, with an auditor on this machine.
+	Audited       bool
+	MaxAuditorLag time.Duration
+	// ClosingAuditor has an auditor replay the first log, so that phones can close it on its word.
+	ClosingAuditor bool
+
+	Suite                kt.Suite // of the first log: P-256. Later ones use Ed25519.
+	PartitionBits        epoch.Bits
+	Period, Window       time.Duration
+	IdleLease, MoveLease time.Duration // 3 s, so that a move starts promptly
+	Memory               int64         // of each node
+	Cores                int           // likewise
+	TokenRate            float64
+
+	// Detach lets the nodes outlive the process that starts them.
+	Detach bool
+	// Vouch is the operator's word that no log which lacks a witness was restored from a backup.
+	Vouch bool
+	// Seed is deploy.Options.Seed.
+	Seed []byte
+}
+
+const (
+	shortLease = 3 * time.Second
+	// fanOut is how many cells follow one, so that no cell's load grows with the cluster.
+	fanOut = 4
+)
+
+// Spec returns the cluster with no addresses.
+func (s Shape) Spec() *deploy.Spec {
+	spec := &deploy.Spec{Tokens: deploy.TokenSpec{Rate: s.TokenRate}, Registrar: s.node("registrar")}
+	for i, logs := 0, cmp.Or(s.Logs, 2); i < logs; i++ {
+		l := s.log(i)
+		if i+1 < logs {
+			l.Movers = s.nodes(l.Name+"-mover", cmp.Or(s.Movers, 1))
+		}
+		if s.ClosingAuditor && i == 0 {
+			l.Auditor = s.node(l.Name + "-auditor")
+		}
+		if s.Audited && i > 0 {
+			l.Auditor, l.MaxAuditorLag = s.node(l.Name+"-auditor"), deploy.Duration(s.MaxAuditorLag)
+		}
+		spec.Logs = append(spec.Logs, l)
+	}
+	return spec
+}
+
+func (s Shape) log(index int) *deploy.LogSpec {
+	name, suite := fmt.Sprint("log", index+1), kt.Ed25519
+	switch index {
+	case 0:
+		name, suite = "old", cmp.Or(s.Suite, kt.P256)
+	case 1:
+		name = "new"
+	}
+	idle := cmp.Or(s.IdleLease, max(shortLease, s.MoveLease))
+	return &deploy.LogSpec{
+		Name: name, Suite: suite, PartitionBits: s.PartitionBits, Period: deploy.Duration(s.Period), Window: deploy.Duration(s.Window),
+		IdleLease: deploy.Duration(idle), MoveLease: deploy.Duration(cmp.Or(s.MoveLease, min(shortLease, idle))),
+		Sequencers: s.nodes(name+"-seq", cmp.Or(s.Sequencers, 3)), Witnesses: s.witnesses(name), Cells: s.cells(name),
+		Lookups: s.nodes(name+"-lookup", s.Lookups),
+	}
+}
+
+func (s Shape) witnesses(log string) []*deploy.NodeSpec {
+	if s.Unwitnessed {
+		return nil
+	}
+	return s.nodes(log+"-witness", cmp.Or(s.Witnesses, 1))
+}
+
+func (s Shape) cells(log string) (cells []*deploy.CellSpec) {
+	voting := cmp.Or(s.Cells, 3)
+	for i := range voting + s.Followers {
+		cell := &deploy.CellSpec{Name: cellName(i), Replicas: s.nodes(log+"-"+cellName(i), cmp.Or(s.Replicas, 1))}
+		switch follower := i - voting; {
+		case follower >= voting*fanOut:
+			cell.Upstream = cellName(follower / fanOut)
+		case follower >= 0:
+			cell.Upstream = cellName(follower % voting)
+		}
+		cells = append(cells, cell)
+	}
+	return cells
+}
+
+// cellName counts a to z, then aa, ab and so on.
+func cellName(i int) string {
+	letter := string(rune('a' + i%26))
+	if i < 26 {
+		return letter
+	}
+	return cellName(i/26-1) + letter
+}
+
+func (s Shape) nodes(prefix string, n int) (nodes []*deploy.NodeSpec) {
+	for i := range n {
+		nodes = append(nodes, s.node(fmt.Sprintf("%s-%d", prefix, i+1)))
+	}
+	return nodes
+}
+
+func (s Shape) node(name string) *deploy.NodeSpec {
+	return &deploy.NodeSpec{Name: name, Memory: deploy.Bytes(s.Memory), Cores: s.Cores}
+}

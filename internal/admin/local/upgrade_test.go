@@ -1,0 +1,204 @@
+package local_test
+
+import (
+	"context"
+	"encoding/json"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"keyferry.example/keyferry/client"
+	"keyferry.example/keyferry/internal/admin/deploy"
+	"keyferry.example/keyferry/internal/admin/local"
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/transport/rpc"
+)
+
+var (
+	testUpgrade = flag.Bool("upgrade", false, "roll another build through a cluster under load")
+	upgradeFrom = flag.String("from", "", "the last release's `program`, to upgrade to this tree; by default this tree is upgraded to an imagined next release")
+)
+
+// nextRelease makes every change to the calls that docs/upgrading.md allows, and makes it to every call:
+// a further field in each request and answer, a new call that is tried first, and a newer protocol on offer.
+var nextRelease = map[string][]string{
+	"method.go": {
+		`return wire.Append(out, m), nil`, `return append(wire.Append(out, m), "a field that is new"...), nil`,
+		`return json.Marshal(v)`, `text, err := json.Marshal(v)
+			if len(text) > 2 && text[0] == '{' {
+				text = append([]byte("{\"new\":[1],"), text[1:]...)
+			}
+			return text, err`,
+		`answer, err := net.Call(ctx, node, m.Name, request, limit)`, `added := Method[Q, A]{Name: m.Name + "-next"}
+			answer, err := net.Call(ctx, node, added.Name, request, limit)
+			if added.Unknown(err) {
+				answer, err = net.Call(ctx, node, m.Name, request, limit)
+			}`,
+		`mux.routes.Store(m.Name, route{`, `defer func() { r, _ := mux.routes.Load(m.Name); mux.routes.Store(m.Name+"-next", r) }()
+			mux.routes.Store(m.Name, route{`,
+	},
+	"client.go": {`[]string{protocolName}`, `[]string{"keyferry-rpc/next", protocolName}`},
+	"server.go": {`[]string{protocolName}`, `[]string{"keyferry-rpc/next", protocolName}`},
+}
+
+// build compiles keyferry with some replacements in the files of package rpc.
+func build(t *testing.T, changes map[string][]string) string {
+	dir, replaced := t.TempDir(), map[string]string{}
+	for name, pairs := range changes {
+		path := must(filepath.Abs(filepath.Join("../../transport/rpc", name)))
+		text := string(must(os.ReadFile(path)))
+		for pair := range slices.Chunk(pairs, 2) {
+			if strings.Count(text, pair[0]) != 1 {
+				t.Fatalf("%s no longer has %q exactly once", name, pair[0])
+			}
+			text = strings.Replace(text, pair[0], pair[1], 1)
+		}
+		replaced[path] = filepath.Join(dir, name)
+		must(0, os.WriteFile(replaced[path], []byte(text), 0o600))
+	}
+	overlay, program := filepath.Join(dir, "overlay.json"), filepath.Join(dir, "keyferry")
+	must(0, os.WriteFile(overlay, must(json.Marshal(map[string]any{"Replace": replaced})), 0o600))
+	execute(t, "go", "build", "-overlay", overlay, "-o", program, "keyferry.example/keyferry/cmd/keyferry")
+	return program
+}
+
+func execute(t *testing.T, program string, args ...string) {
+	t.Helper()
+	if out, err := exec.CommandContext(t.Context(), program, args...).CombinedOutput(); err != nil {
+		t.Fatalf("%s %q: %v\n%s", program, args, err, out)
+	}
+}
+
+// TestRollingUpgrade replaces every node, and then puts the earlier build back, in the middle of a move.
+// No phone may see an error, with the patience that it has by default.
+func TestRollingUpgrade(t *testing.T) {
+	if !*testUpgrade {
+		t.Skip("run it with make test-upgrade")
+	}
+	earlier, later := *upgradeFrom, build(t, nil)
+	if earlier == "" {
+		earlier, later = later, build(t, nextRelease)
+	}
+	r := startWith(t, earlier)
+	stop := r.keepBusy(16)
+	defer stop()
+
+	operator := move.Operator{Host: host.OS{}, Net: r.Net(), Layout: r.Layout}
+	r.must(operator.Start(t.Context(), "old", move.Pace{Rate: 40}))
+	r.roll(later, earlier)
+	r.roll(earlier, later)
+	r.must(operator.Start(t.Context(), "old", move.Pace{Rate: move.DefaultRate}))
+	must(operator.Await(t.Context(), "old", func(move.Progress) {}))
+	stop()
+
+	phone := r.phone()
+	for i := range idleAccounts {
+		found, err := phone.Lookup(t.Context(), fmt.Append(nil, "idle-", i))
+		if err != nil || string(found.Value) != "key" || found.Log.Index != 1 {
+			t.Fatalf("after the move, account %d is %q in log %d (%v)", i, found.Value, found.Log.Index, err)
+		}
+	}
+}
+
+const idleAccounts = 4000
+
+// startWith has a program make a deployment with every role, run it and import some accounts.
+func startWith(t *testing.T, program string) *rig {
+	shape := local.Shape{Replicas: 2, Lookups: 2, PartitionBits: 4, Cores: 2, Period: 200 * time.Millisecond, MoveLease: 6 * time.Second, TokenRate: 1e6}
+	spec, draft := shape.Spec(), must(local.Prepare(t.TempDir(), shape)) // for its free ports
+	defer draft.Close()
+	for _, m := range spec.Members() {
+		n := draft.Node(m.Name)
+		m.Address, m.Public, m.Metrics = n.Address, n.Public, n.Metrics
+	}
+	dir := t.TempDir()
+	must(0, deploy.WriteSpec(filepath.Join(dir, "cluster.toml"), spec))
+	execute(t, program, "init", "--dir", dir, filepath.Join(dir, "cluster.toml"))
+	r := &rig{T: t, Cluster: &local.Cluster{Folder: must(deploy.Open(dir)), Program: program}}
+	t.Cleanup(r.close)
+	r.must(r.Start(t.Context()))
+	r.must(r.WaitReady(t.Context()))
+
+	var accounts []byte
+	for i := range idleAccounts {
+		accounts = fmt.Appendf(accounts, `{"label": "idle-%d", "value_hex": "%x"}`+"\n", i, "key")
+	}
+	r.must(os.WriteFile(filepath.Join(dir, "accounts.jsonl"), accounts, 0o600))
+	execute(t, program, "import", "--dir", dir, filepath.Join(dir, "accounts.jsonl"))
+	return r
+}
+
+// roll restarts each node with a program. A log's first sequencer and replica also lose their disks, and so
+// copy from the other build, whose commands must go on working too.
+func (r *rig) roll(program, other string) {
+	r.Program = program
+	version := string(must(exec.CommandContext(r.Context(), program, "version").Output()))
+	for _, name := range layout.Names(r.Layout().Nodes()) {
+		r.must(r.Stop(r.Context(), name))
+		if strings.HasSuffix(name, "-seq-1") || strings.HasSuffix(name, "-a-1") {
+			r.must(r.Wipe(name))
+		}
+		r.must(r.Start(r.Context(), name))
+		r.must(r.WaitReady(r.Context(), name))
+		if usage := must(deploy.Vitals.Call(r.Context(), r.Net(), name, &rpc.None{}, time.Minute)); !strings.Contains(version, "keyferry "+usage.Release+"\n") {
+			r.Errorf("%s reports the release %q, and its program %s", name, usage.Release, version)
+		}
+		execute(r.T, other, "status", "--dir", r.Dir)
+		execute(r.T, program, "status", "--dir", r.Dir)
+	}
+}
+
+// keepBusy has each of some owners change its key over and over, and look each new one up.
+func (r *rig) keepBusy(owners int) (stop func()) {
+	ctx, cancel := context.WithCancel(r.Context())
+	var phones sync.WaitGroup
+	updates, lookups := make([][]time.Duration, owners), make([][]time.Duration, owners)
+	for i := range owners {
+		owner, label := must(client.New(r.ClientOptions())), fmt.Append(nil, "busy-", i)
+		phones.Go(func() {
+			var last client.Answer
+			for n := 0; ctx.Err() == nil; n++ {
+				value, began := fmt.Append(nil, n), time.Now()
+				saved, err := owner.Update(r.Context(), label, value)
+				if err != nil || n > 0 && saved.Log.Index == last.Log.Index && saved.Version != last.Version+1 {
+					r.Errorf("update %d of %s followed version %d with %d (%v)", n, label, last.Version, saved.Version, err)
+					return
+				}
+				last, updates[i] = saved, append(updates[i], time.Since(began))
+				for range 20 {
+					began = time.Now()
+					found, err := owner.Clone().Lookup(r.Context(), label)
+					if err != nil || string(found.Value) != string(value) {
+						r.Errorf("%s is %q, and a lookup gave %q (%v)", label, value, found.Value, err)
+						return
+					}
+					lookups[i] = append(lookups[i], time.Since(began))
+				}
+			}
+		})
+	}
+	return sync.OnceFunc(func() {
+		cancel()
+		phones.Wait()
+		r.summarise("updates", slices.Concat(updates...))
+		r.summarise("lookups", slices.Concat(lookups...))
+	})
+}
+
+func (r *rig) summarise(what string, times []time.Duration) {
+	if len(times) == 0 {
+		r.Errorf("there were no %s", what)
+		return
+	}
+	slices.Sort(times)
+	r.Logf("%d %s: median %v, 99th percentile %v, slowest %v", len(times), what, times[len(times)/2], times[len(times)*99/100], times[len(times)-1])
+}

@@ -1,0 +1,229 @@
+package recovery
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/platform/wire"
+	"keyferry.example/keyferry/internal/store"
+	"keyferry.example/keyferry/internal/transport/protocol"
+	"keyferry.example/keyferry/kt"
+	"keyferry.example/keyferry/kt/chain"
+)
+
+const (
+	// A batch waits for a head, so many are in flight to fill each epoch.
+	batchItems = 2048
+	batchBytes = 512 << 10
+	inFlight   = 48
+	// Saving the progress waits for every batch, so it is done only after this many labels.
+	defaultSaveEvery = 1 << 20
+	// patience is how long a batch outlasts an overload or an election.
+	patience = 2 * time.Minute
+)
+
+var erasedMark = chain.Value{Kind: chain.KindErased}.Encode()
+
+func (r *Recovery) put(ctx context.Context, intent protocol.Intent, items []protocol.Item) (*protocol.PutResults, error) {
+	for deadline := r.Host.Uptime() + patience; ; {
+		results, err := r.Put(ctx, r.Target.Name, intent, items)
+		if err == nil || !api.AsError(err).Code.Temporary() || api.Is(err, api.Halted) || r.Host.Uptime() > deadline {
+			return results, err
+		}
+		if err := host.Sleep(ctx, r.Host, r.Target.Period); err != nil {
+			return nil, err
+		}
+	}
+}
+
+func (r *Recovery) fillFrom(ctx context.Context, s *source, p *progress) error {
+	at := p.of(s.log.Name)
+	if !at.records {
+		if err := r.carryRecords(ctx, s); err != nil {
+			return err
+		}
+		at.records = true
+	}
+	for int(at.next) < len(s.holders) {
+		f := &filler{Recovery: r, source: s, progress: p, at: at, sealed: s.sealed()}
+		if err := f.run(ctx); err != nil {
+			return err
+		}
+		if err := r.saveProgress(p); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// carryRecords passes on what a log holds about the logs before it, as its seal would have. Erasures take
+// the next free numbers, since the target may have some already. A sealed log's own were recorded in a log
+// that may be lost, so they are made again from the audit trail.
+func (r *Recovery) carryRecords(ctx context.Context, s *source) error {
+	var items []protocol.Item
+	for label, value := range s.records {
+		if topic, about := chain.ParseLabel([]byte(label)); about != s.end.Log || topic == chain.TopicRecovery {
+			items = append(items, protocol.Item{Label: []byte(label), Value: value})
+		}
+	}
+	if _, err := r.put(ctx, protocol.Record, items); err != nil {
+		return err
+	}
+	erasures := slices.Clone(s.erasures)
+	for hashes := range slices.Chunk(s.withheld, protocol.MaxErasures) {
+		record := chain.Value{Kind: chain.KindRecord, Bytes: wire.Append(nil, &hashes)}
+		erasures = append(erasures, protocol.Item{Label: protocol.ErasuresLabel(s.end.Log, 0), Value: record.Encode()})
+	}
+	for i, item := range erasures {
+		if err := r.AppendErasures(ctx, r.Target, protocol.ErasuresAbout(item.Label), item.Value); err != nil {
+			return err
+		}
+		r.Progress("carrying erasures from "+s.log.Name, uint64(i+1), uint64(len(erasures)))
+	}
+	return nil
+}
+
+// filler copies partitions of one source until it is time to save the progress.
+type filler struct {
+	*Recovery
+	source *source
+	sealed bool
+
+	senders         *errgroup.Group
+	copies, records batch
+	scanned         int
+
+	mu       sync.Mutex // guards the counts in these two
+	progress *progress
+	at       *sourceProgress
+}
+
+type batch struct {
+	intent     protocol.Intent
+	items      []protocol.Item
+	tombstoned []bool // each item's label ends in a tombstone
+	bytes      int
+}
+
+func (f *filler) run(ctx context.Context) error {
+	f.senders, ctx = errgroup.WithContext(ctx)
+	f.senders.SetLimit(inFlight)
+	f.copies.intent, f.records.intent = protocol.Copy, protocol.Record
+	next, err := f.at.next, error(nil)
+	for ; int(next) < len(f.source.holders) && f.scanned < cmp.Or(f.SaveEvery, defaultSaveEvery) && err == nil; next++ {
+		v := f.source.holders[next]
+		err = v.Scan(next, f.source.end.Size, func(_ epoch.LabelHash, label []byte, record *store.Record) { f.take(ctx, v, label, record) })
+		err = cmp.Or(err, v.Err(), ctx.Err())
+	}
+	if err == nil {
+		f.send(ctx, &f.copies)
+		f.send(ctx, &f.records)
+	}
+	err = cmp.Or(f.senders.Wait(), err)
+	f.at.next = next
+	return err
+}
+
+func (f *filler) take(ctx context.Context, v survivor, label []byte, record *store.Record) {
+	if chain.IsReserved(label) {
+		// A series in a sealed log stays there, and goes on from 0 in a later one.
+		if protocol.IsRegistrarLabel(label) && !f.sealed {
+			f.add(ctx, &f.records, recordItem(label, record), false)
+		}
+		return
+	}
+	f.scanned++
+	value := f.lastValue(v, label, record)
+	switch {
+	case v.Err() != nil: // a value that could not be read must not pass for an erased one
+	case value != nil:
+		f.add(ctx, &f.copies, protocol.Item{Label: bytes.Clone(label), Value: bytes.Clone(value)}, record.Tombstoned())
+	default:
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		f.progress.Moved++
+		f.at.labels++
+	}
+}
+
+// lastValue returns what to copy of a label, or nil if a move has left nothing to copy.
+func (f *filler) lastValue(v survivor, label []byte, record *store.Record) []byte {
+	last := kt.Version(record.Count() - 1)
+	if record.Tombstoned() {
+		_, stored, _ := record.Value(last)
+		tombstone, _ := chain.ParseValue(stored)
+		if last == 0 || tombstone.Tombstone.Successor == f.Target.ID() {
+			return nil
+		}
+		last--
+	}
+	_, value, opens := record.Value(last)
+	if !opens || f.erased(f.source, v, label, record.Position(last)) {
+		return erasedMark
+	}
+	return value
+}
+
+func (r *Recovery) erased(s *source, v survivor, label []byte, entry kt.Position) bool {
+	return r.Erased(s.log.Name, label, entry, func() time.Time { return time.UnixMilli(int64(v.Log().Entry(entry).Timestamp)) })
+}
+
+func (f *filler) add(ctx context.Context, b *batch, item protocol.Item, tombstoned bool) {
+	b.items, b.tombstoned, b.bytes = append(b.items, item), append(b.tombstoned, tombstoned), b.bytes+len(item.Label)+len(item.Value)
+	if len(b.items) == batchItems || b.bytes >= batchBytes {
+		f.send(ctx, b)
+	}
+}
+
+// send starts to write a batch, and empties it.
+func (f *filler) send(ctx context.Context, b *batch) {
+	full := *b
+	*b = batch{intent: b.intent}
+	if len(full.items) == 0 {
+		return
+	}
+	f.senders.Go(func() error {
+		results, err := f.put(ctx, full.intent, full.items)
+		if err != nil {
+			return err
+		}
+		return f.count(&full, results)
+	})
+}
+
+func (f *filler) count(b *batch, results *protocol.PutResults) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	p := f.progress
+	p.filledBy = max(p.filledBy, results.Size)
+	for i, result := range results.Each {
+		switch saved := result.Outcome == protocol.Saved; {
+		case result.Outcome == protocol.Refused:
+			return api.Errorf(api.Invalid, "the log refuses a copy, as a sealed one does")
+		case b.intent == protocol.Record && !saved:
+			return api.Errorf(api.Invalid, "the registrar has already written to it what another log held: recover to a log after it")
+		case b.intent == protocol.Record:
+			continue
+		case saved && bytes.Equal(b.items[i].Value, erasedMark):
+			p.Copied, p.Erased = p.Copied+1, p.Erased+1
+		case saved:
+			p.Copied++
+		case b.tombstoned[i]:
+			p.Moved++
+		default:
+			p.Diverged++
+		}
+		f.at.labels++
+	}
+	f.Progress("copying labels from "+f.source.log.Name, f.at.labels, f.source.labels)
+	return nil
+}

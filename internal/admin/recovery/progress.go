@@ -1,0 +1,88 @@
+package recovery
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/platform/durable"
+	"keyferry.example/keyferry/internal/platform/wire"
+	"keyferry.example/keyferry/kt"
+	"keyferry.example/keyferry/kt/chain"
+)
+
+// Outcome is what filling a log came to. A label that two logs held counts twice.
+type Outcome struct {
+	Copied uint64 // labels whose first version in the target is their last in the source
+	Erased uint64 // those of the copied that are marks of erasure
+	Moved  uint64 // labels that a later log already had from a move
+	// Diverged counts labels that had not moved as of the end, and yet have another value in the target.
+	Diverged uint64
+
+	Abandoned []string      // the logs that end without a seal
+	Notice    *chain.Notice // nil until the target is full
+}
+
+// progress is saved now and then. It counts only what a signed head of the target holds.
+type progress struct {
+	Outcome
+	filledBy kt.Size
+	sources  []sourceProgress
+}
+
+type sourceProgress struct {
+	log     string
+	records bool            // the log's own records have been carried
+	next    epoch.Partition // the first that has yet to be copied
+	labels  uint64          // in those before it
+}
+
+func (p *progress) of(log string) *sourceProgress {
+	for i := range p.sources {
+		if p.sources[i].log == log {
+			return &p.sources[i]
+		}
+	}
+	p.sources = append(p.sources, sourceProgress{log: log})
+	return &p.sources[len(p.sources)-1]
+}
+
+// Code implements wire.Message.
+func (p *progress) Code(c *wire.Codec) {
+	for _, count := range []*uint64{&p.Copied, &p.Erased, &p.Moved, &p.Diverged} {
+		wire.Uint(c, count)
+	}
+	wire.Uint(c, &p.filledBy)
+	wire.Slice(c, &p.Abandoned, func(name *string, c *wire.Codec) { wire.String(c, name) })
+	wire.Slice(c, &p.sources, func(s *sourceProgress, c *wire.Codec) {
+		wire.String(c, &s.log)
+		c.Bool(&s.records)
+		wire.Uint(c, &s.next)
+		wire.Uint(c, &s.labels)
+	})
+	var notice []byte
+	if p.Notice != nil {
+		notice, _ = p.Notice.Encode() // its parts have been encoded before
+	}
+	c.Bytes(&notice)
+	if c.Reading() && len(notice) > 0 {
+		var err error
+		p.Notice, err = chain.ParseNotice(notice)
+		c.Require(err == nil)
+	}
+}
+
+func (r *Recovery) progressFile() durable.File {
+	return durable.File{Name: fmt.Sprintf("%x.progress", r.Target.ID()), Magic: "keyferry recovery 1\n"}
+}
+
+func (r *Recovery) loadProgress() (*progress, error) {
+	p := new(progress)
+	if err := r.progressFile().Load(r.State, p); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%s: %w; remove it to compare every label again", r.progressFile().Name, err)
+	}
+	return p, nil
+}
+
+func (r *Recovery) saveProgress(p *progress) error { return r.progressFile().Save(r.State, p) }

@@ -1,0 +1,132 @@
+package status_test
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"regexp"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/admin/local"
+	"keyferry.example/keyferry/internal/admin/status"
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/retire"
+	"keyferry.example/keyferry/kt/receipt"
+)
+
+func TestMain(m *testing.M) {
+	local.RunIfNode()
+	os.Exit(m.Run())
+}
+
+func TestRealCluster(t *testing.T) {
+	c, err := local.Up(t.Context(), t.TempDir(), local.Shape{Sequencers: 1, Cells: 1, Witnesses: 1, Lookups: 1, Audited: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	defer c.Down(context.Background())
+	t.Run("has every metric that the docs name", func(t *testing.T) { testMetrics(t, c) })
+	t.Run("shows in a browser", func(t *testing.T) { testBrowser(t, c) })
+}
+
+func fetch(t *testing.T, url string) string {
+	response, err := http.Get(url)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer response.Body.Close()
+	body, _ := io.ReadAll(response.Body)
+	return string(body)
+}
+
+func testMetrics(t *testing.T, c *local.Cluster) {
+	// A refusal, since a counter with labels appears only once it has counted.
+	c.ClientOptions().Transport.RoundTrip(t.Context(), c.Layout().Registrar.URL(), &api.Request{Op: api.OpStatement})
+	var served string
+	for _, n := range c.Layout().Nodes() {
+		served += fetch(t, "http://"+n.Metrics+"/metrics")
+	}
+	for _, file := range []string{"deploy/alerts.yml", "deploy/grafana.json", "docs/monitoring.md"} {
+		text, err := os.ReadFile("../../../" + file)
+		names := regexp.MustCompile(`\b(keyferry|process)_[a-z_]*[a-z]\b`).FindAllString(string(text), -1)
+		if len(names) < 10 {
+			t.Fatalf("%s names %d metrics (%v)", file, len(names), err)
+		}
+		for _, name := range names {
+			histogram := "# TYPE " + strings.TrimSuffix(strings.TrimSuffix(name, "_bucket"), "_count") + " histogram"
+			if !strings.Contains(served, "# TYPE "+name+" ") && !strings.Contains(served, histogram) {
+				t.Errorf("%s names %s, which no node serves", file, name)
+			}
+		}
+	}
+}
+
+func testBrowser(t *testing.T, c *local.Cluster) {
+	const hostile = "<script>document.title='run'</script>"
+	operator := retire.Operator{Host: host.OS{}, Net: c.Net(), Layout: c.Layout}
+	if _, err := operator.Enrol(t.Context(), "old", hostile, retire.Keys([]receipt.DeviceKey{{1}})); err != nil {
+		t.Fatal(err)
+	}
+	page := status.NewPage(c.Net(), c.Layout)
+	ctx, stop := context.WithCancel(t.Context())
+	var running sync.WaitGroup
+	defer running.Wait()
+	defer stop()
+	running.Go(func() { page.Run(ctx) })
+
+	// The page stops answering after two refreshes, which the browser must then say.
+	var requests, limit atomic.Int64
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == page.Path() && limit.Load() > 0 && requests.Add(1) > limit.Load() {
+			http.Error(w, "stopped", http.StatusBadGateway)
+			return
+		}
+		page.ServeHTTP(w, r)
+	}))
+	defer server.Close()
+	url := server.URL + page.Path()
+	for !strings.Contains(fetch(t, url), "What blocks it") {
+		time.Sleep(100 * time.Millisecond)
+	}
+	limit.Store(3)
+	shown := browse(t, url)
+	for _, want := range []string{"<title>Keyferry status</title>", "<dd>old-seq-1</dd>", "not started", "<bdi>&lt;script&gt;", `<p id="stale" role="alert">`} {
+		if !strings.Contains(shown, want) {
+			t.Errorf("the browser does not show %q in:\n%s", want, shown)
+		}
+	}
+}
+
+// browse returns a page's document after five seconds of the browser's own time.
+func browse(t *testing.T, url string) string {
+	chromium, err := exec.LookPath("chromium")
+	if err != nil {
+		t.Skip("chromium is not on PATH")
+	}
+	profile, err := os.MkdirTemp("", "chromium") // not t.TempDir, which fails if a child is still writing there
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer os.RemoveAll(profile)
+	args := []string{
+		"--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-background-networking", "--disable-component-update",
+		"--disable-sync", "--user-data-dir=" + profile, "--virtual-time-budget=5000", "--dump-dom", url,
+	}
+	if os.Geteuid() == 0 {
+		args = append(args, "--no-sandbox") // or it does not start
+	}
+	document, err := exec.CommandContext(t.Context(), chromium, args...).Output()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return string(document)
+}

@@ -1,0 +1,203 @@
+// Package status gathers what a deployment's nodes say of themselves.
+package status
+
+import (
+	"context"
+	"encoding/hex"
+	"time"
+
+	"keyferry.example/keyferry/internal/admin/deploy"
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/transport/protocol"
+	"keyferry.example/keyferry/internal/transport/rpc"
+	"keyferry.example/keyferry/kt"
+)
+
+const (
+	callLimit = 2 * time.Second
+	callers   = 256
+)
+
+// Report is a deployment at one moment. Its heads are the nodes' own word, and are not verified.
+type Report struct {
+	Time  time.Time `json:"time"`
+	Logs  []*Log    `json:"logs"`
+	Nodes []*Node   `json:"nodes"`
+}
+
+// Log is one log's latest head, and the move out of it.
+type Log struct {
+	Name      string         `json:"name"`
+	Leader    string         `json:"leader"`
+	TreeSize  kt.Size        `json:"tree_size"`
+	Root      string         `json:"root"` // in hex
+	Timestamp kt.Timestamp   `json:"timestamp_ms"`
+	Sealed    bool           `json:"sealed"`
+	Halted    string         `json:"halted,omitempty"`  // the reason
+	Waiting   string         `json:"waiting,omitempty"` // why its leader has yet to rule out a later head
+	Outage    string         `json:"outage,omitempty"`  // why it cannot answer lookups or save updates
+	Census    epoch.Census   `json:"census"`
+	Move      *move.Progress `json:"move,omitempty"` // nil without a successor, or nodes that can tell
+}
+
+// Node is one process.
+type Node struct {
+	Name    string      `json:"name"`
+	Role    layout.Role `json:"role"`
+	Log     string      `json:"log"`
+	Cell    string      `json:"cell,omitempty"`
+	PID     int         `json:"pid"` // zero if it did not answer
+	Data    string      `json:"data"`
+	Address string      `json:"address"`
+	URL     string      `json:"url,omitempty"`
+	Metrics string      `json:"metrics,omitempty"`
+	Leader  bool        `json:"leader"`
+	// State is "ready", "down", or a word for why it is not ready.
+	State string  `json:"state"`
+	Error string  `json:"error,omitempty"` // why it counts as down
+	Lag   kt.Size `json:"lag"`             // heads that a replica lacks
+
+	// Those that it answered, or nil.
+	Usage     *deploy.Usage            `json:"usage,omitempty"`
+	Replica   *protocol.ReplicaState   `json:"-"`
+	Sequencer *protocol.SequencerState `json:"-"`
+}
+
+// Collect asks every node at once. One that does not answer is reported as down.
+func Collect(ctx context.Context, net rpc.Network, cluster *layout.Cluster) *Report {
+	r, nodes := &Report{Time: time.Now()}, cluster.Nodes()
+	r.Nodes = make([]*Node, len(nodes))
+	_ = host.Each(host.OS{}, len(nodes), callers, func(i int) error { // failures are in the report
+		r.Nodes[i] = ask(ctx, net, nodes[i])
+		return nil
+	})
+	byName := map[string]*Node{}
+	for _, n := range r.Nodes {
+		byName[n.Name] = n
+	}
+	for _, l := range cluster.Logs {
+		summary := summarise(l, byName, cluster.Successor(l.Name) != nil)
+		summary.Outage = summary.outage(l, byName, r.Time)
+		r.Logs = append(r.Logs, summary)
+	}
+	return r
+}
+
+func ask(ctx context.Context, net rpc.Network, from *layout.Node) *Node {
+	n := &Node{Name: from.Name, Role: from.Role, Log: from.Log, Address: from.Address, Metrics: from.Metrics, State: "down"}
+	if from.Public != "" {
+		n.URL = from.URL()
+	}
+	usage, err := deploy.Vitals.Call(ctx, net, n.Name, &rpc.None{}, callLimit)
+	if err != nil {
+		n.Error = err.Error()
+		return n
+	}
+	n.Usage, n.PID, n.Data = usage, usage.PID, usage.Data
+	switch n.Role { // a role that is still opening its disk does not answer
+	case layout.Replica, layout.Lookup:
+		n.Replica, _ = protocol.ReplicaStatus.Call(ctx, net, n.Name, &rpc.None{}, callLimit)
+	case layout.Sequencer:
+		n.Sequencer, _ = protocol.SequencerStatus.Call(ctx, net, n.Name, &rpc.None{}, callLimit)
+	}
+	n.State = n.state()
+	return n
+}
+
+func (n *Node) state() string {
+	switch s := n.Sequencer; {
+	case n.Usage.Ready:
+		return "ready"
+	case n.Replica != nil && n.Replica.Phase != protocol.Serving:
+		return string(n.Replica.Phase)
+	case s != nil && s.Halted != "":
+		return "halted"
+	case s != nil && s.Waiting != "":
+		return "waiting"
+	case s != nil && s.Recovering:
+		return "recovering"
+	case s != nil && s.Leader == "":
+		return "leaderless"
+	default:
+		return "not-ready"
+	}
+}
+
+func summarise(of *layout.Log, nodes map[string]*Node, moves bool) *Log {
+	l := &Log{Name: of.Name}
+	plan := l.noteSequencers(of, nodes)
+	if freshest := l.noteReplicas(of, nodes); freshest != nil {
+		if plan == nil { // a sealed log needs no sequencers
+			plan = &protocol.Move{Plan: protocol.Plan{Until: epoch.EndRank}, Marks: freshest.Marks, Census: freshest.Census}
+		}
+		l.Census = freshest.Census
+		if moves && (l.Sealed || plan.Size > 0) {
+			l.Move = new(move.Describe(plan, freshest))
+		}
+	}
+	return l
+}
+
+// noteSequencers returns the state of the move, as the sequencer that is furthest on has it, or nil.
+func (l *Log) noteSequencers(of *layout.Log, nodes map[string]*Node) *protocol.Move {
+	var leader *Node
+	var plan *protocol.Move
+	for _, name := range layout.Names(of.Sequencers) {
+		s := nodes[name].Sequencer
+		if s == nil {
+			continue
+		}
+		if l.noteHead(s.Head, s.Timestamp, s.Sealed) {
+			plan = &s.Move
+		}
+		if s.Halted != "" {
+			l.Halted = s.Halted
+		}
+		if s.Leader == name && (leader == nil || s.Term > leader.Sequencer.Term) {
+			leader = nodes[name]
+		}
+	}
+	if leader != nil {
+		leader.Leader, l.Leader, l.Waiting = true, leader.Name, leader.Sequencer.Waiting
+	}
+	return plan
+}
+
+// noteReplicas returns the state of the one that is furthest on, or nil.
+func (l *Log) noteReplicas(of *layout.Log, nodes map[string]*Node) (freshest *protocol.ReplicaState) {
+	var answered []*Node
+	for _, cell := range of.Cells {
+		for _, name := range layout.Names(cell.Replicas) {
+			n := nodes[name]
+			n.Cell = cell.Name
+			if n.Replica != nil {
+				answered = append(answered, n)
+				l.noteHead(n.Replica.Head, n.Replica.Timestamp, n.Replica.Sealed)
+			}
+		}
+	}
+	for _, n := range answered {
+		n.Lag = l.TreeSize - n.Replica.Head.Size
+		if freshest == nil || n.Replica.Head.Size > freshest.Head.Size {
+			freshest = n.Replica
+		}
+	}
+	for _, name := range layout.Names(of.Lookups) {
+		if n := nodes[name]; n.Replica != nil {
+			n.Lag = l.TreeSize - min(n.Replica.Head.Size, l.TreeSize)
+		}
+	}
+	return freshest
+}
+
+// noteHead reports whether the head is the latest so far.
+func (l *Log) noteHead(head kt.SignedRoot, at kt.Timestamp, sealed bool) bool {
+	if head.Size <= l.TreeSize {
+		return false
+	}
+	l.TreeSize, l.Root, l.Timestamp, l.Sealed = head.Size, hex.EncodeToString(head.Root[:]), at, sealed
+	return true
+}

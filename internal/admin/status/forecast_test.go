@@ -1,0 +1,48 @@
+package status
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"keyferry.example/keyferry/internal/admin/deploy"
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/transport/protocol"
+)
+
+func logOfOneCell(name string, replicas ...string) *layout.Log {
+	log := &layout.Log{Name: name, PartitionBits: 8, IdleLease: 3 * time.Second, Cells: []*layout.Cell{{}}}
+	for i, replica := range replicas {
+		node := &layout.Node{Identity: layout.Identity{Name: replica}, Partitions: log.PartitionBits.All().Cut(i, len(replicas))}
+		log.Cells[0].Replicas = append(log.Cells[0].Replicas, node)
+	}
+	return log
+}
+
+// The sizes are those of a real move of 300,000 labels with values of 100 bytes.
+func TestForecastCoversARealMove(t *testing.T) {
+	const labels, before, tombstones, copies = 300_000, 156_408_854, 139_008_098, 156_342_765
+	state := &protocol.ReplicaState{DiskBytes: before, Census: epoch.Census{Labels: labels, Live: labels, Versions: labels}}
+	report := &Report{Nodes: []*Node{
+		{Name: "old", State: "ready", Replica: state, Usage: &deploy.Usage{DiskFree: 1 << 30}},
+		{Name: "new-1", Usage: &deploy.Usage{DiskFree: 1 << 20}}, {Name: "new-2"},
+	}}
+	from, to := logOfOneCell("old", "old"), logOfOneCell("new", "new-1", "new-2")
+	f := report.Forecast(from, to, move.Progress{Total: labels, Until: 100, Limit: 10_000})
+	if f.Labels != labels || f.Least != 33*time.Second || !slices.Equal(f.Silent, []string{"new-2"}) || f.Disks[0].Spare() < 0 || f.Disks[1].Spare() >= 0 {
+		t.Errorf("got %+v", f)
+	}
+	for i, measured := range []uint64{tombstones, copies / 2} {
+		if got := f.Disks[i].Growth; got < measured || got > measured*13/10 {
+			t.Errorf("%s: %d bytes foreseen, and %d measured", f.Disks[i].Node, got, measured)
+		}
+	}
+	for until, want := range map[float64]time.Duration{5: 0, 50: 12 * time.Second} {
+		p := move.Progress{Total: labels, Moved: labels / 10, Fenced: 10, Until: until, Limit: 10_000}
+		if f := report.Forecast(from, to, p); f.Least != want {
+			t.Errorf("from 10%% to %v%%: %+v", until, f)
+		}
+	}
+}

@@ -1,0 +1,91 @@
+package status
+
+import (
+	"time"
+
+	"keyferry.example/keyferry/internal/admin/deploy"
+)
+
+// load is what one log's nodes did between two reports. Rates are per second.
+type load struct {
+	Answered, Refused, Moved float64
+	Cores                    float64
+	// Median and Tail are searches' p50 and p99 inside the servers, in milliseconds, or zero if there were none.
+	Median, Tail float64
+}
+
+// sample is the load of each log, by name.
+type sample struct {
+	time time.Time
+	logs map[string]load
+}
+
+// measure compares two reports. A node that restarted, or missed either, counts for nothing.
+func measure(before, now *Report) sample {
+	earlier := make(map[string]*deploy.Usage, len(before.Nodes))
+	for _, n := range before.Nodes {
+		earlier[n.Name] = n.Usage
+	}
+	used := make(map[string]*deploy.Usage)
+	for _, l := range now.Logs {
+		used[l.Name] = new(deploy.Usage)
+	}
+	for _, n := range now.Nodes {
+		if was := earlier[n.Name]; was != nil && n.Usage != nil && was.Started.Equal(n.Usage.Started) && used[n.Log] != nil {
+			addGrowth(used[n.Log], was, n.Usage)
+		}
+	}
+	s := sample{now.Time, make(map[string]load)}
+	for _, l := range now.Logs {
+		s.logs[l.Name] = newLoad(used[l.Name], movedSince(before, l), now.Time.Sub(before.Time).Seconds())
+	}
+	return s
+}
+
+func addGrowth(sum, before, now *deploy.Usage) {
+	sum.CPUSeconds += now.CPUSeconds - before.CPUSeconds
+	sum.Traffic.Answered += now.Traffic.Answered - before.Traffic.Answered
+	sum.Traffic.Refused += now.Traffic.Refused - before.Traffic.Refused
+	if len(sum.Traffic.Waits) == 0 {
+		sum.Traffic.Waits, sum.Traffic.WaitBounds = make([]uint64, len(now.Traffic.Waits)), now.Traffic.WaitBounds
+	}
+	for i := range min(len(sum.Traffic.Waits), len(before.Traffic.Waits), len(now.Traffic.Waits)) {
+		sum.Traffic.Waits[i] += now.Traffic.Waits[i] - before.Traffic.Waits[i]
+	}
+}
+
+func movedSince(before *Report, now *Log) uint64 {
+	for _, l := range before.Logs {
+		if l.Name == now.Name && l.Move != nil && now.Move != nil {
+			return max(now.Move.Moved, l.Move.Moved) - l.Move.Moved
+		}
+	}
+	return 0
+}
+
+func newLoad(used *deploy.Usage, moved uint64, seconds float64) load {
+	return load{
+		Answered: float64(used.Traffic.Answered) / seconds, Refused: float64(used.Traffic.Refused) / seconds,
+		Moved: float64(moved) / seconds, Cores: used.CPUSeconds / seconds,
+		Median: quantile(used.Traffic, 0.5).Seconds() * 1000, Tail: quantile(used.Traffic, 0.99).Seconds() * 1000,
+	}
+}
+
+// quantile interpolates within a bucket, as Prometheus does. Past the last bound it returns that bound.
+func quantile(t deploy.Traffic, q float64) (lower time.Duration) {
+	var rank float64
+	for _, count := range t.Waits {
+		rank += q * float64(count)
+	}
+	if rank == 0 {
+		return 0
+	}
+	for i, upper := range t.WaitBounds[:min(len(t.WaitBounds), len(t.Waits))] {
+		count := float64(t.Waits[i])
+		if rank <= count {
+			return lower + time.Duration(float64(upper-lower)*rank/count)
+		}
+		rank, lower = rank-count, upper
+	}
+	return lower
+}

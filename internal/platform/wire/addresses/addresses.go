@@ -1,0 +1,76 @@
+// Package addresses is the signed list that tells phones where a directory answers now.
+//
+// It is published beside the archives, on a server that need not be trusted. It is signed because
+// a phone sends its tokens to these addresses.
+package addresses
+
+import (
+	"crypto/ed25519"
+	"encoding/json"
+	"errors"
+	"slices"
+
+	"keyferry.example/keyferry/internal/platform/wire/textfile"
+	"keyferry.example/keyferry/kt"
+)
+
+// File is the list's name under the archive's URL.
+const File = "addresses.json"
+
+const format = "keyferry addresses 1"
+
+// List is one revision of a deployment's addresses.
+type List struct {
+	Revision  uint64 `json:"revision"`
+	Logs      []Log  `json:"logs"`
+	Registrar string `json:"registrar,omitempty"`
+}
+
+// Log says where one log answers, and where it no longer does.
+type Log struct {
+	ID        []byte   `json:"id"` // the hash of its configuration
+	URLs      []string `json:"urls"`
+	Withdrawn []string `json:"withdrawn,omitempty"`
+}
+
+// Find returns what the list says of a log, which may be nothing. A nil list says nothing.
+func (l *List) Find(id kt.Hash) Log {
+	if l == nil {
+		return Log{}
+	}
+	i := slices.IndexFunc(l.Logs, func(log Log) bool { return string(log.ID) == string(id[:]) })
+	if i < 0 {
+		return Log{}
+	}
+	return l.Logs[i]
+}
+
+type envelope struct {
+	Format    string `json:"format"`
+	List      []byte `json:"list"`
+	Signature []byte `json:"signature"`
+}
+
+func signed(list []byte) []byte { return append([]byte(format+"\n"), list...) }
+
+// Sign returns the content of File.
+func (l *List) Sign(key ed25519.PrivateKey) ([]byte, error) {
+	list, err := json.Marshal(l)
+	if err != nil {
+		return nil, err
+	}
+	return json.Marshal(envelope{format, list, ed25519.Sign(key, signed(list))})
+}
+
+// Open is the inverse of Sign.
+func Open(content []byte, key ed25519.PublicKey) (*List, error) {
+	var e envelope
+	if err := textfile.UnmarshalJSON(content, &e); err != nil {
+		return nil, err
+	}
+	if e.Format != format || len(key) != ed25519.PublicKeySize || !ed25519.Verify(key, signed(e.List), e.Signature) {
+		return nil, errors.New("it is not a list of addresses that this directory signed")
+	}
+	l := new(List)
+	return l, json.Unmarshal(e.List, l)
+}

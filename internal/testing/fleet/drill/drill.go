@@ -1,0 +1,153 @@
+// Package drill runs a scenario on a cluster, under generated load, and checks the promises.
+// [Wave] and [Replay] are such drills too.
+package drill
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"keyferry.example/keyferry/client"
+	"keyferry.example/keyferry/internal/loadtest"
+	"keyferry.example/keyferry/internal/testing/fleet/load"
+	"keyferry.example/keyferry/internal/testing/fleet/measure"
+	"keyferry.example/keyferry/internal/testing/fleet/past"
+	"keyferry.example/keyferry/internal/testing/fleet/phone"
+	"keyferry.example/keyferry/internal/testing/fleet/population"
+	"keyferry.example/keyferry/kt"
+)
+
+// Scenario is what happens to a cluster while the load runs.
+type Scenario struct {
+	Name string
+	// Prepare, if set, runs once the cluster is up, before time zero.
+	Prepare func(context.Context, *Drill) error
+	// Play runs from time zero. The load stops when it returns.
+	Play func(context.Context, *Drill) error
+	// Finish, if set, runs once every shard has played, while the load still goes on.
+	Finish func(context.Context) error
+}
+
+// Config describes a drill.
+type Config struct {
+	Scale  float64
+	Seed   uint64 // of the traffic and the faults
+	People population.Population
+	// Heads is how many the old log has signed, if the drill starts its own cluster.
+	Heads kt.Size
+	// PastEnd is the time of the last of them. If it is not set, that is now.
+	PastEnd time.Time
+	Mix     load.Mix
+	// CheckShare is the share of the labels that nobody wrote which is checked after a move.
+	CheckShare float64
+	// Calm is how long the load runs before anything happens, which for some scenarios is the end.
+	Calm time.Duration
+}
+
+// Drill is a scenario under way.
+type Drill struct {
+	*Session
+	Config
+	// Past is the old log's entries from before it served.
+	Past past.Timeline
+}
+
+// Run runs a scenario, and then checks the labels. It may return both a report and an error.
+func Run(ctx context.Context, scenario *Scenario, setting Setting, c Config) (*measure.Report, error) {
+	if err := c.Mix.Check(); err != nil {
+		return nil, err
+	}
+	plan := past.Generated(c.People, c.Heads, cmp.Or(c.PastEnd, time.Now()))
+	setup := measure.Setup{Drill: scenario.Name, Scale: c.Scale, Seed: c.Seed, Remembers: !c.Mix.Forget}
+	shards := float64(max(setting.Shard.Count, 1))
+	setting.Access.Demand = phone.Demand{Lookups: c.Mix.Lookups / shards, Updates: c.Mix.Updates / shards}
+	return Conduct(ctx, setting, setup, &plan, func(s *Session) error {
+		return (&Drill{s, c, plan.Timeline}).run(ctx, scenario)
+	})
+}
+
+func (d *Drill) run(ctx context.Context, scenario *Scenario) error {
+	traffic, err := d.prepareLoad(ctx)
+	if err != nil {
+		return err
+	}
+	stop, err := d.holdHeads(ctx, traffic.Readers)
+	if err != nil {
+		return err
+	}
+	defer stop()
+	if scenario.Prepare != nil {
+		err = scenario.Prepare(ctx, d)
+	}
+	if err == nil {
+		err = d.Begin(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	drain := background(ctx, func(stop context.Context) { traffic.Run(ctx, stop, d.WarmUp) })
+	err = d.Measure(ctx, func() error {
+		err := d.together(ctx, func() error { return scenario.Play(ctx, d) })
+		if err != nil || scenario.Finish == nil {
+			return err
+		}
+		return scenario.Finish(ctx)
+	})
+	drain()
+	if err != nil {
+		return err
+	}
+	var unwritten float64
+	if d.moved {
+		unwritten = d.CheckShare
+	}
+	return d.Audit(ctx, d.Phones, traffic.Readers.Forgetful, traffic.Labels(unwritten))
+}
+
+func (d *Drill) prepareLoad(ctx context.Context) (*load.Load, error) {
+	forgetful, err := d.template(d.Site.LookupOptions(), true)
+	if err != nil {
+		return nil, err
+	}
+	mindful, err := d.template(d.Site.LookupOptions(), false)
+	if err != nil {
+		return nil, err
+	}
+	owner, err := d.template(d.Site.Options(), true)
+	if err != nil {
+		return nil, err
+	}
+	if err := d.checkPopulation(ctx, forgetful); err != nil {
+		return nil, err
+	}
+	return load.New(load.Config{
+		Mix: d.Mix, Shard: d.Shard, People: d.People, Seed: d.Seed, Observer: d.Phones,
+		Readers: &load.Readers{Forgetful: forgetful, Mindful: mindful}, Owner: owner,
+		Rank: d.Site.Router.Rank, Marks: d.Watch.Marks,
+	}), nil
+}
+
+// template returns a new phone that does not monitor what it looks up.
+func (d *Drill) template(options client.Options, forgetful bool) (*client.Client, error) {
+	loadtest.Apply(&options, loadtest.Shortcuts{SkipContacts: true, SkipTombstones: forgetful, Edge: &d.Site.Edge})
+	return client.New(options)
+}
+
+// checkPopulation imports the accounts into a cluster that was not built with them.
+func (d *Drill) checkPopulation(ctx context.Context, probe *client.Client) error {
+	last, err := probe.Lookup(ctx, d.People.Label(d.People.Accounts-1))
+	for tries := 0; errors.As(err, new(*client.RefusedError)) && tries < 10; tries++ {
+		last, err = probe.Lookup(ctx, d.People.Label(d.People.Accounts-1))
+	}
+	switch {
+	case err != nil:
+		return fmt.Errorf("the cluster in %s does not answer: %w", d.Dir, err)
+	case last.Found:
+		return nil
+	case d.own || d.Shard.Count > 1:
+		return errors.New("the cluster does not hold this population: give the seed and scale that it was built with")
+	}
+	return d.importPopulation(ctx)
+}

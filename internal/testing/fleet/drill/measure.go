@@ -1,0 +1,144 @@
+package drill
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"maps"
+	"os"
+	"runtime/pprof"
+	"slices"
+	"time"
+
+	"keyferry.example/keyferry/client"
+	"keyferry.example/keyferry/internal/testing/fleet/load"
+	"keyferry.example/keyferry/internal/testing/fleet/measure"
+	"keyferry.example/keyferry/internal/testing/fleet/phone"
+	"keyferry.example/keyferry/internal/testing/fleet/site"
+)
+
+const (
+	// progressPeriod is the time between lines of progress, and progressDelay how long the
+	// seconds that a line describes have had for their updates to end.
+	progressPeriod = 10
+	progressDelay  = 3
+	// nodesPerSecond limits how fast the nodes are asked what they have used.
+	nodesPerSecond = 100
+)
+
+// Begin opens the connections, and fixes time zero.
+func (s *Session) Begin(ctx context.Context) (err error) {
+	var start time.Time
+	if s.Start != nil {
+		start, err = s.Start(ctx)
+		if err != nil {
+			return err
+		}
+	}
+	if err := s.Site.Connect(); err != nil {
+		s.Say("not every connection could be opened: %v", err)
+	}
+	start, err = load.Anchor(start)
+	if err != nil {
+		return err
+	}
+	s.Record.Start = start.Add(s.WarmUp)
+	s.Say("ready, %.0f s before time zero", -s.Elapsed().Seconds())
+	return nil
+}
+
+// Measure waits for time zero, calls play, and records what the servers and the generator used.
+func (s *Session) Measure(ctx context.Context, play func() error) error {
+	usage := &site.Usage{Site: s.Site}
+	if err := s.At(ctx, 0); err != nil {
+		return err
+	}
+	if err := s.startProfile(); err != nil {
+		return err
+	}
+	before := site.OwnCPU()
+	stop := background(ctx, func(ctx context.Context) { s.eachSecond(ctx, usage) })
+	err := play()
+	length, used := time.Since(s.Record.Start), site.OwnCPU()-before
+	stop()
+	pprof.StopCPUProfile()
+	usage.Sample(ctx)
+	disk := s.Site.DiskBytes(ctx)
+	s.Record.Note(func(run *measure.Run) {
+		run.Length, run.GeneratorCPU = length, used
+		run.Nodes, run.MachineCPU, run.DiskBytes = usage.Nodes, usage.MachineCPU(), disk
+	})
+	return err
+}
+
+func (s *Session) startProfile() error {
+	if s.Profile == "" {
+		return nil
+	}
+	file, err := os.Create(s.Profile)
+	if err != nil {
+		return err
+	}
+	s.later(file.Close)
+	return pprof.StartCPUProfile(file)
+}
+
+func (s *Session) eachSecond(ctx context.Context, usage *site.Usage) {
+	samplePeriod := 1 + len(s.Site.Watched())/nodesPerSecond
+	var cores coreMeter
+	cores.describe(usage)
+	for t := 0; s.At(ctx, time.Duration(t)*time.Second) == nil; t++ {
+		census := s.Watch.State().Census
+		s.Record.Moved(measure.Progress{Moved: census.Labels - census.Live, Labels: census.Labels})
+		if t%samplePeriod == 0 {
+			usage.Sample(ctx)
+		}
+		if end := t - progressDelay; end > 0 && end%progressPeriod == 0 {
+			s.Say("%s; cores:%s", s.Record.Describe(end-progressPeriod, end), cores.describe(usage))
+		}
+	}
+}
+
+// coreMeter follows the processor time of a generator, and of the machines that it watches.
+type coreMeter struct {
+	read time.Time
+	used map[string]float64
+}
+
+// describe returns the cores that each has used since the last call.
+func (m *coreMeter) describe(usage *site.Usage) (text string) {
+	used, elapsed := usage.MachineCPU(), time.Since(m.read).Seconds()
+	used["generator"] = site.OwnCPU().Seconds()
+	for _, name := range slices.Sorted(maps.Keys(used)) {
+		text += fmt.Sprintf(" %s %.1f", name, (used[name]-m.used[name])/elapsed)
+	}
+	m.read, m.used = time.Now(), used
+	return text
+}
+
+// Audit makes the final check of the labels, and says how far it has come.
+func (s *Session) Audit(ctx context.Context, o *phone.Observer, template *client.Client, labels iter.Seq[[]byte]) error {
+	s.Say("checking the labels")
+	s.Site.HangUp() // a backlog of updates can leave the process with no file descriptor to spare
+	began := time.Now()
+	stop := background(ctx, func(ctx context.Context) {
+		for checked := uint64(0); s.Sleep(ctx, progressPeriod*time.Second) == nil; s.Say("%d labels checked", checked) {
+			s.Record.Note(func(run *measure.Run) { checked = run.Checked })
+		}
+	})
+	defer stop()
+	err := o.Audit(ctx, template, labels, s.moved)
+	s.Record.Note(func(run *measure.Run) { run.CheckTook = time.Since(began) })
+	return err
+}
+
+// At waits until the given time into the run.
+func (s *Session) At(ctx context.Context, t time.Duration) error {
+	return load.SleepUntil(ctx, s.Record.Start.Add(t))
+}
+
+// Elapsed returns the time into the run.
+func (s *Session) Elapsed() time.Duration { return time.Since(s.Record.Start) }
+
+// Sleep lets the run go on for a while.
+func (s *Session) Sleep(ctx context.Context, d time.Duration) error { return s.At(ctx, s.Elapsed()+d) }

@@ -1,0 +1,97 @@
+package drill
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/testing/fleet/measure"
+	"keyferry.example/keyferry/internal/transport/protocol"
+	"keyferry.example/keyferry/kt"
+)
+
+// stallLimit is how long a step may make no progress, beyond a lease that it must wait out.
+const stallLimit = 2 * time.Minute
+
+// Move moves every label to the new log. Every shard waits for the end.
+func (s *Session) Move(ctx context.Context) error {
+	if err := s.StartMove(ctx); err != nil {
+		return err
+	}
+	return s.AwaitMove(ctx)
+}
+
+// StartMove starts the move, or carries on one that has begun, if this shard leads.
+func (s *Session) StartMove(ctx context.Context) error {
+	s.moveBegan = time.Now()
+	pace := move.Pace{Rate: cmp.Or(s.Pace.Rate, move.DefaultRate), Percent: 100}
+	return s.operate(ctx, "starting the move", func(log string) error {
+		if err := s.Site.Operator.Start(ctx, log, pace); err != nil {
+			return err
+		}
+		return s.Site.Operator.Resume(ctx, log)
+	})
+}
+
+// AwaitMove waits until every label has its tombstone, and records how long that took.
+func (s *Session) AwaitMove(ctx context.Context) error {
+	limit := stallLimit + s.Site.Layout().Logs[0].IdleLease
+	for state := s.Watch.State(); state.Marks.Fenced < epoch.EndRank || state.Census.Live > 0; state = s.Watch.State() {
+		err := s.Watch.Until(ctx, limit, func(now *protocol.ReplicaState) bool {
+			return now.Marks != state.Marks || now.Census.Live < state.Census.Live
+		})
+		if errors.Is(err, host.ErrTimeout) {
+			return fmt.Errorf("the move made no progress for %v, with %d labels left", limit, state.Census.Live)
+		} else if err != nil {
+			return err
+		}
+	}
+	s.Record.Note(func(run *measure.Run) {
+		if !s.moved {
+			s.moved, run.Move = true, time.Since(s.moveBegan)
+		}
+	})
+	return nil
+}
+
+// Seal seals the old log, if this shard leads. Every shard waits for the final head.
+func (s *Session) Seal(ctx context.Context) error {
+	var final kt.SignedRoot
+	err := s.operate(ctx, "sealing", func(log string) (err error) {
+		final, err = s.Site.Operator.SealNow(ctx, log) // a drill cannot wait a monitoring window
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	if err := s.Watch.Until(ctx, stallLimit, func(now *protocol.ReplicaState) bool { return now.Sealed }); err != nil {
+		return fmt.Errorf("waiting for the seal: %w", err)
+	}
+	if seen := s.Watch.State().Head; s.Leads() && (seen.Size != final.Size || seen.Root != final.Root) {
+		s.Record.Violate("P4: the old log was sealed at size %d, but a replica's final head has size %d or another root", final.Size, seen.Size)
+	}
+	return nil
+}
+
+// operate takes one of the operator's steps on the old log, and repeats it through any fault.
+func (s *Session) operate(ctx context.Context, step string, take func(log string) error) error {
+	if !s.Leads() {
+		return nil
+	}
+	s.Say("%4.0f s: %s", s.Elapsed().Seconds(), step)
+	for deadline := time.Now().Add(stallLimit); ; {
+		err := take(s.Site.Logs()[0])
+		if err == nil {
+			return nil
+		}
+		if !api.AsError(err).Code.Temporary() || time.Now().After(deadline) || s.Sleep(ctx, time.Second) != nil {
+			return fmt.Errorf("%s: %w", step, err)
+		}
+	}
+}

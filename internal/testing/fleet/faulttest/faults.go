@@ -1,0 +1,184 @@
+package faulttest
+
+import (
+	"slices"
+	"time"
+
+	"keyferry.example/keyferry/internal/admin/local"
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/store"
+)
+
+// timing says when a fault can strike.
+type timing int
+
+const (
+	sudden   timing = iota // at any time, the seal included
+	prepared               // before or during the move, since it takes a while to set up
+	moving                 // only during the move
+	sealed                 // only after the seal
+)
+
+// fault is a story. Whatever it leaves stopped is started afterwards.
+type fault struct {
+	name string
+	when timing
+	run  func(*trial)
+}
+
+// outage outlasts an election and, in a cluster that the drill starts, a lease.
+const outage = 4 * time.Second
+
+var (
+	deaf   = local.Cut{Deaf: true}
+	mute   = local.Cut{Mute: true}
+	cutOff = local.Cut{Deaf: true, Mute: true}
+	whole  = local.Cut{}
+)
+
+var faults = []fault{
+	{"kill-leaders", sudden, func(t *trial) { t.kill(t.leaders()...); t.sleep(outage) }},
+	{"pause-leaders", sudden, func(t *trial) { t.pause(outage, t.leaders()...) }},
+	{"cut-leaders", sudden, func(t *trial) { t.cut(cutOff, outage, t.leaders()...) }},
+	{"deaf-leaders", sudden, func(t *trial) { t.cut(deaf, outage, t.leaders()...) }},
+	{"mute-leaders", sudden, func(t *trial) { t.cut(mute, outage, t.leaders()...) }},
+	{"blackout", sudden, func(t *trial) { t.kill(layout.Names(t.Site.Layout().Nodes())...) }},
+	{"empty-sequencer", sudden, (*trial).emptySequencer},
+	{"empty-replica", sudden, (*trial).emptyReplica},
+	{"old-sequencer", prepared, (*trial).oldSequencer},
+	{"old-replica", prepared, (*trial).oldReplica},
+	{"lone-leader", prepared, (*trial).loneLeader},
+	{"restore-sequencers", prepared, func(t *trial) { t.restore(t.old.Sequencers) }},
+	{"restore-all", prepared, func(t *trial) { t.restore(slices.Concat(t.old.Sequencers, t.old.Replicas())) }},
+	{"flip-raft-log", prepared, func(t *trial) { t.flip(t.anyOf(t.anyLog().Sequencers), "entries-*") }},
+	{"flip-log-tree", prepared, func(t *trial) { t.flip(t.anyOf(t.old.Replicas()), store.LogFile) }},
+	{"flip-partition", prepared, (*trial).flipPartition},
+	{"strand-replica", moving, func(t *trial) { t.cut(cutOff, 3*outage, t.anyOf(t.old.Replicas())) }},
+	{"lose-new-log", moving, (*trial).loseNewLog},
+	{"pause-movers", moving, func(t *trial) { t.pause(outage, layout.Names(t.old.Movers)...); t.kill(t.anyOf(t.old.Movers)) }},
+	{"kill-lookups", moving, func(t *trial) { t.kill(t.lookupServers()...); t.sleep(outage) }},
+	{"pause-lookups", moving, func(t *trial) { t.pause(2*outage, t.lookupServers()...) }},
+	{"strand-lookups", moving, func(t *trial) { t.cut(cutOff, 3*outage, t.lookupServers()...) }},
+	{"old-registrar", prepared, (*trial).oldRegistrar},
+	{"empty-registrar", prepared, (*trial).emptyRegistrar},
+	{"rewind-cell", moving, (*trial).rewindCell},
+	{"rewind-log", moving, (*trial).rewindLog},
+	{"rewind-sealed-log", sealed, (*trial).rewindLog},
+	{"restore-erased", sealed, (*trial).restoreErased},
+	{"strand-sealed", sealed, (*trial).strandSealed},
+}
+
+// Names lists the faults.
+func Names() []string { return namesOf(sealed) }
+
+// namesOf lists the faults that are no more demanding than a timing.
+func namesOf(limit timing) (names []string) {
+	for _, f := range faults {
+		if f.when <= limit {
+			names = append(names, f.name)
+		}
+	}
+	return names
+}
+
+func find(name string) fault {
+	return faults[slices.IndexFunc(faults, func(f fault) bool { return f.name == name })]
+}
+
+// interrupt starts a node, and kills another while the first recovers.
+func (t *trial) interrupt(recovering, other string) {
+	t.start(recovering)
+	t.sleep(t.within(300 * time.Millisecond))
+	t.kill(other)
+	t.sleep(t.within(outage))
+}
+
+func (t *trial) emptySequencer() {
+	leader := t.leader(t.old)
+	t.wipe(leader)
+	t.interrupt(leader, t.anyOf(t.old.Sequencers, leader))
+}
+
+func (t *trial) oldSequencer() {
+	log := t.anyLog()
+	node := t.anyOf(log.Sequencers)
+	t.backUp(node)
+	leader := t.leader(log)
+	t.swap(backupSuffix, node)
+	t.interrupt(node, leader)
+}
+
+func (t *trial) emptyReplica() {
+	replicas := t.anyLog().Replicas()
+	node := t.anyOf(replicas)
+	t.wipe(node)
+	t.interrupt(node, node)
+	t.interrupt(node, t.anyOf(replicas, node))
+}
+
+func (t *trial) oldReplica() {
+	node := t.anyOf(t.old.Replicas())
+	t.backUp(node)
+	leader := t.leader(t.old)
+	t.swap(backupSuffix, node)
+	t.interrupt(node, leader)
+}
+
+// loneLeader leaves a leader with its replicas and no follower, and then takes back its disk.
+// Whatever it did alone was not committed, and nothing remains to show that it was done.
+func (t *trial) loneLeader() {
+	sequencers := layout.Names(t.old.Sequencers)
+	t.backUp(sequencers...)
+	leader := t.leader(t.old)
+	t.kill(without(t.old.Sequencers, leader)...)
+	t.sleep(outage)
+	t.swap(backupSuffix, leader)
+	t.dropBackups(sequencers...)
+}
+
+// restore takes more disks back than a log can bear. It must halt, and go on once they are returned.
+func (t *trial) restore(nodes []*layout.Node) {
+	names := layout.Names(nodes)
+	t.backUp(names...)
+	t.swap(backupSuffix, names...)
+	t.expectHalt(names)
+}
+
+// expectHalt starts every node, waits for the old log to halt, and returns the restored nodes' true disks.
+func (t *trial) expectHalt(restored []string) {
+	t.start()
+	t.step(func() error {
+		return t.await(t.ctx, "the restored log to halt", func() bool { return t.leaderState(t.ctx, t.old).Halted != "" })
+	})
+	t.sleep(outage)
+	t.swap(asideSuffix, restored...)
+}
+
+// lookupServers returns one of each log that has any.
+func (t *trial) lookupServers() (names []string) {
+	for _, log := range []*layout.Log{t.old, t.new} {
+		if len(log.Lookups) > 0 {
+			names = append(names, t.anyOf(log.Lookups))
+		}
+	}
+	return names
+}
+
+func (t *trial) flip(node, pattern string) {
+	t.kill(node)
+	t.flipBit(node, t.largest(node, pattern))
+	t.expectDamage(node)
+}
+
+func (t *trial) flipPartition() {
+	node := t.anyOf(t.old.Replicas())
+	t.flip(node, store.PartitionFile(t.Site.Node(node).Partitions.First)+"*")
+}
+
+func (t *trial) loseNewLog() {
+	nodes := layout.Names(slices.Concat(t.new.Sequencers, t.new.Replicas(), t.new.Lookups))
+	t.setCut(local.Cut{Deaf: true, Mute: true, Phones: true}, nodes...)
+	t.step(func() error { return t.probes.withoutNewLog(t.ctx) })
+	t.sleep(outage)
+	t.setCut(local.Cut{}, nodes...)
+}

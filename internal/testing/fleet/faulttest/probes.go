@@ -1,0 +1,166 @@
+package faulttest
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sort"
+	"sync"
+	"time"
+
+	"keyferry.example/keyferry/client"
+	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/testing/fleet/drill"
+	"keyferry.example/keyferry/internal/testing/fleet/phone"
+	"keyferry.example/keyferry/internal/testing/fleet/population"
+)
+
+// probes are the phones that a stale replica could fool. The load's phones hold recent heads and
+// fail over, so they would leave it. These are new, and each asks one replica of the old log alone.
+type probes struct {
+	*drill.Drill
+	roaming  *client.Client
+	stubborn []*client.Client
+	labels   [][]byte // by rank
+}
+
+const (
+	probedLabels = 4096
+	probePeriod  = 100 * time.Millisecond
+	// cachingLookups is how many in a row have a replica keep a label's proofs, and then use them.
+	cachingLookups = 3
+)
+
+// Probed returns a scenario that has the probes too, for a drill whose faults come from outside.
+func Probed(scenario *drill.Scenario) *drill.Scenario {
+	probed := *scenario
+	probed.Play = func(ctx context.Context, d *drill.Drill) error {
+		p, err := newProbes(d)
+		if err != nil {
+			return err
+		}
+		defer p.start(ctx, d.Seed)()
+		return scenario.Play(ctx, d)
+	}
+	return &probed
+}
+
+func newProbes(d *drill.Drill) (p *probes, err error) {
+	p = &probes{Drill: d}
+	for a := range min(d.People.Accounts, probedLabels) {
+		p.labels = append(p.labels, d.People.Label(a))
+	}
+	slices.SortFunc(p.labels, func(a, b []byte) int { return cmp.Compare(d.Site.Router.Rank(a), d.Site.Router.Rank(b)) })
+	old := d.Site.Layout().Logs[0]
+	for _, server := range slices.Concat(old.Replicas(), old.Lookups) {
+		stubborn, err := client.New(pinned(d.Site.Options(), 0, server.URL()))
+		if err != nil {
+			return nil, err
+		}
+		p.stubborn = append(p.stubborn, stubborn)
+	}
+	p.roaming, err = client.New(d.Site.Options())
+	return p, err
+}
+
+// pinned makes a phone ask one server of the log with an index.
+func pinned(o client.Options, index int, url string) client.Options {
+	locate := o.Locate
+	o.Route, o.Locate = nil, func(log client.Log) []string {
+		if log.Index == index {
+			return []string{url}
+		}
+		return locate(log)
+	}
+	return o
+}
+
+// below returns how many of the labels have a rank below a mark.
+func (p *probes) below(mark epoch.Rank) int {
+	return sort.Search(len(p.labels), func(i int) bool { return p.Site.Router.Rank(p.labels[i]) >= mark })
+}
+
+// start looks up the labels that the sweep has just passed: first wherever they live, and then at
+// one replica. It returns a function that stops it.
+func (p *probes) start(ctx context.Context, seed uint64) (stop func()) {
+	var running sync.WaitGroup
+	going, cancel := context.WithCancel(ctx)
+	running.Go(func() {
+		for random := rand.New(rand.NewPCG(seed, 1<<61)); p.Sleep(going, probePeriod) == nil; {
+			label := p.labels[max(p.below(p.Watch.Marks().Swept)-1-random.IntN(4), 0)]
+			stubborn := p.stubborn[random.IntN(len(p.stubborn))]
+			if label := p.nextToMove(random); label != nil {
+				running.Go(func() { p.follow(ctx, going, stubborn, label) })
+			}
+			running.Go(func() {
+				p.Phones.Lookup(ctx, phone.Phone{Name: "roaming", Client: p.roaming.Clone()}, label, time.Now())
+				p.Phones.Lookup(ctx, phone.Phone{Name: "stubborn", Client: stubborn.Clone()}, label, time.Now())
+			})
+		}
+	})
+	return func() {
+		cancel()
+		running.Wait()
+	}
+}
+
+// nextToMove returns a label that is announced but not frozen, or nil if there is none.
+func (p *probes) nextToMove(random *rand.Rand) []byte {
+	marks := p.Watch.Marks()
+	if next := p.below(marks.Fenced) + random.IntN(4); next < p.below(marks.Announced) {
+		return p.labels[next]
+	}
+	return nil
+}
+
+// follow has one replica cache a label while it has no lease for it, and asks again once the label
+// has left: with the head that showed it there, and in a batch. It stops waiting when going ends.
+func (p *probes) follow(ctx, going context.Context, stubborn *client.Client, label []byte) {
+	regular := phone.Phone{Name: "regular", Client: stubborn.Clone()}
+	for range cachingLookups {
+		p.Phones.Lookup(ctx, regular, label, time.Now())
+	}
+	for p.Watch.Marks().Swept <= p.Site.Router.Rank(label) {
+		if p.Sleep(going, probePeriod) != nil {
+			return
+		}
+	}
+	p.Phones.Lookup(ctx, phone.Phone{Name: "roaming", Client: p.roaming.Clone()}, label, time.Now())
+	p.Phones.Lookup(ctx, regular, label, time.Now())
+	p.Phones.Sync(ctx, phone.Phone{Name: "batching", Client: stubborn.Clone()}, [][]byte{label, p.labels[0]}, time.Now())
+}
+
+// withoutNewLog checks that a moved label is refused, and that one which has not moved is still
+// read and updated. It has a few tries at those, since a busy machine may refuse anything once.
+func (p *probes) withoutNewLog(ctx context.Context) (err error) {
+	began := time.Now()
+	if _, err := p.roaming.Clone().Lookup(ctx, p.labels[0]); !errors.As(err, new(*client.RefusedError)) {
+		p.Record.Violate("P3/refused: with the new log unreachable, the lookup of a moved label gave %v", err)
+	}
+	p.Say("        a moved label was refused in %.2f s", time.Since(began).Seconds())
+	for range 3 {
+		if err = p.useUnmoved(ctx); err == nil {
+			return nil
+		}
+	}
+	return fmt.Errorf("a label that has not moved cannot be used: %w", err)
+}
+
+// useUnmoved updates the label that moves last, and reads it back from the old log.
+func (p *probes) useUnmoved(ctx context.Context) error {
+	label, device := p.labels[len(p.labels)-1], phone.Phone{Name: "unmoved", Client: p.roaming.Clone()}
+	value := p.People.Value(population.AccountOf(label), population.SerialAt(time.Now()))
+	before, err := device.Lookup(ctx, label)
+	if err != nil {
+		return err
+	}
+	p.Phones.Update(ctx, device, label, value, time.Now())
+	after, err := device.Lookup(ctx, label)
+	if err == nil && after.Version == before.Version {
+		return errors.New("its update was not saved")
+	}
+	return err
+}

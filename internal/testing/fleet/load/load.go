@@ -1,0 +1,146 @@
+package load
+
+import (
+	"context"
+	"math/rand/v2"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"keyferry.example/keyferry/client"
+	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/testing/fleet/measure"
+	"keyferry.example/keyferry/internal/testing/fleet/phone"
+	"keyferry.example/keyferry/internal/testing/fleet/population"
+)
+
+// Config describes one shard of the load.
+type Config struct {
+	Mix
+	Shard
+	People   population.Population
+	Seed     uint64 // of the schedule
+	Observer *phone.Observer
+	Readers  *Readers
+	// Owner gives its options to the devices that update.
+	Owner *client.Client
+	// Rank and Marks say where a label stands in the move.
+	Rank  func(label []byte) epoch.Rank
+	Marks func() epoch.Marks
+}
+
+// Load is one shard's traffic.
+type Load struct {
+	Config
+	phones  atomic.Uint64 // counts those that have looked up or synced
+	popular population.Zipf
+	writers
+	lastSaved atomic.Uint64 // an account
+}
+
+// New prepares the phones.
+func New(c Config) *Load {
+	l := &Load{Config: c, popular: population.NewZipf(c.People.Accounts, c.Skew)}
+	l.prepareWriters()
+	c.Observer.Ledger.Prior = l.prior
+	return l
+}
+
+func (l *Load) share(rate float64) float64 { return rate / float64(l.Count) }
+
+// Run schedules operations from warmUp before the recorder's start until stop ends, then waits for those in
+// flight. Only ctx interrupts them.
+func (l *Load) Run(ctx, stop context.Context, warmUp time.Duration) {
+	var streams sync.WaitGroup
+	start := func(kind measure.Kind, rate float64, inFlight int, draw func(context.Context, *rand.Rand) job) {
+		s := stream{
+			rate: l.share(rate), inFlight: inFlight,
+			draw: func(r *rand.Rand) job { return draw(ctx, r) },
+			drop: func(scheduled time.Time) {
+				l.Observer.Drop(kind, scheduled)
+				if kind == measure.Update {
+					l.busy.Delete(l.claimed)
+				}
+			},
+		}
+		random := rand.New(rand.NewPCG(l.Seed, uint64(l.Index)<<8|uint64(kind)))
+		streams.Go(func() { s.run(stop, l.Observer.Record.Start, warmUp, random) })
+	}
+	start(measure.Lookup, l.Lookups, 2048+int(l.share(l.Lookups)/4), l.lookup)
+	start(measure.Sync, l.Syncs, 32, l.sync)
+	start(measure.Update, l.Updates, 32_768, l.update)
+	streams.Wait()
+}
+
+// reader describes a phone that is about to look something up.
+type reader struct {
+	absence   time.Duration
+	forgetful bool
+}
+
+// monitoringPeriod is how often a phone searches again for each tombstone that it remembers.
+const monitoringPeriod = 24 * time.Hour
+
+// drawReader makes a phone that knows the label ask the old log too, as often as that search would
+// have fallen due while it was offline.
+func (l *Load) drawReader(r *rand.Rand) reader {
+	away := absence(r.Float64())
+	firstSight, due := r.Float64() < firstSightShare, r.Float64() < away.Seconds()/monitoringPeriod.Seconds()
+	return reader{away, firstSight || due || l.Forget}
+}
+
+// phone sets a reader up. It lives for one call.
+func (l *Load) phone(r reader, now time.Time) phone.Phone {
+	state := l.Readers.at(now.Add(-r.absence))
+	template := state.mindful
+	if r.forgetful {
+		template = state.forgetful
+	}
+	name := strconv.AppendInt(append(make([]byte, 0, 32), 'r'), int64(l.Index), 10)
+	name = strconv.AppendUint(append(name, '.'), l.phones.Add(1), 10)
+	return phone.Phone{Name: string(name), Client: template.Clone()}
+}
+
+func (l *Load) lookup(ctx context.Context, r *rand.Rand) job {
+	reader, account := l.drawReader(r), l.wanted(r)
+	if u := r.Float64(); u < absentShare {
+		account = stranger(r)
+	} else if u < absentShare+freshShare {
+		account = population.Account(l.lastSaved.Load())
+	}
+	return func(scheduled time.Time) {
+		l.Observer.Lookup(ctx, l.phone(reader, scheduled), l.People.Label(account), scheduled)
+	}
+}
+
+// sharedEach is how many of the most popular accounts, for each shard, all shards look up.
+const sharedEach = 100
+
+// wanted draws an account to look up. Past the most popular ones, neighbours are about equally
+// likely, so a shard may take its own neighbour instead. It then meets the same VRF proofs again
+// sooner, and knows of every update.
+func (l *Load) wanted(r *rand.Rand) population.Account {
+	account := l.popular.At(r.Float64())
+	if n := account / population.Account(l.Count); !l.Mingle && n >= sharedEach && n < l.own {
+		return l.nth(n)
+	}
+	return account
+}
+
+func (l *Load) sync(ctx context.Context, r *rand.Rand) job {
+	reader, labels := l.drawReader(r), make([][]byte, syncLabels)
+	for i := range labels {
+		account := stranger(r)
+		if r.Float64() >= syncAbsentShare {
+			account = population.Account(r.Uint64N(uint64(l.People.Accounts)))
+		}
+		labels[i] = l.People.Label(account)
+	}
+	return func(scheduled time.Time) { l.Observer.Sync(ctx, l.phone(reader, scheduled), labels, scheduled) }
+}
+
+// strangers is the first of the accounts that nobody ever signs up for.
+const strangers population.Account = 1 << 63
+
+func stranger(r *rand.Rand) population.Account { return strangers | population.Account(r.Uint64()) }

@@ -1,0 +1,145 @@
+package load
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sort"
+	"sync"
+	"time"
+
+	"keyferry.example/keyferry/client"
+	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/testing/fleet/phone"
+	"keyferry.example/keyferry/internal/testing/fleet/population"
+)
+
+// writers is the state of the updates. But for busy, only their stream touches it while it runs.
+type writers struct {
+	// own is how many of the shard's accounts there were at the start, and next the number of the
+	// next one to sign up.
+	own, next population.Account
+	active    population.Zipf
+	byRank    []ranked // with Mix.Aim
+	written   map[population.Account]bool
+	// busy has the accounts with an update in flight. A label takes one update an epoch,
+	// which a Zipf law alone would ask of the busiest many times over.
+	// An account is busy from when it is drawn, however late its update is sent.
+	busy    sync.Map
+	claimed population.Account // the last one drawn
+	// kept has the busiest accounts' devices, and then some recent ones. Any other is set up anew,
+	// and so must check every version since the last distinguished entry.
+	kept    [busiestDevices + recentDevices]device
+	devices int
+}
+
+const busiestDevices, recentDevices = 4096 * devicesPerAccount, 4096
+
+func keptAt(id population.Account) population.Account {
+	return min(id, busiestDevices+id%recentDevices)
+}
+
+type ranked struct {
+	rank    epoch.Rank
+	account population.Account
+}
+
+type device struct {
+	phone.Phone
+	id population.Account // devicesPerAccount times the account, plus its own number
+}
+
+func (l *Load) prepareWriters() {
+	l.own = l.below(l.People.Accounts)
+	l.next, l.active, l.written = l.own, population.NewZipf(l.own, l.Skew), map[population.Account]bool{}
+	if !l.Aim {
+		return
+	}
+	for n := range l.own {
+		l.byRank = append(l.byRank, ranked{l.Rank(l.People.Label(l.nth(n))), l.nth(n)})
+	}
+	slices.SortFunc(l.byRank, func(a, b ranked) int { return cmp.Compare(a.rank, b.rank) })
+}
+
+func (l *Load) update(ctx context.Context, r *rand.Rand) job {
+	account, first := l.claim(r), r.IntN(devicesPerAccount)
+	phones := []phone.Phone{l.device(r, account, first)}
+	if r.Float64() < raceShare {
+		phones = append(phones, l.device(r, account, (first+1)%devicesPerAccount))
+	}
+	return func(scheduled time.Time) {
+		save := func(i int) {
+			value := l.People.Value(account, population.SerialAt(scheduled)+population.Serial(i))
+			l.Observer.Update(ctx, phones[i], l.People.Label(account), value, scheduled)
+		}
+		defer l.busy.Delete(account)
+		var rival sync.WaitGroup
+		if len(phones) > 1 {
+			rival.Go(func() { save(1) })
+		}
+		save(0)
+		rival.Wait()
+		l.lastSaved.Store(uint64(account))
+	}
+}
+
+// claim chooses the account to update, and marks it busy.
+func (l *Load) claim(r *rand.Rand) population.Account {
+	l.claimed = l.idle(r)
+	l.written[l.claimed] = true
+	l.busy.Store(l.claimed, true)
+	return l.claimed
+}
+
+// idle draws an account that is not busy. If it draws only busy ones, a new account signs up.
+func (l *Load) idle(r *rand.Rand) population.Account {
+	if l.own > 0 && r.Float64() >= signUpShare {
+		for range 16 {
+			account := l.existing(r)
+			if _, busy := l.busy.Load(account); !busy {
+				return account
+			}
+		}
+	}
+	l.next++
+	return l.nth(l.next - 1)
+}
+
+// aimAhead is how many seconds' updates the labels beyond the fence can take, one each.
+const aimAhead = 3
+
+func (l *Load) existing(r *rand.Rand) population.Account {
+	if !l.Aim {
+		return l.nth(l.active.At(r.Float64()))
+	}
+	index := func(mark epoch.Rank) int {
+		return sort.Search(len(l.byRank), func(i int) bool { return l.byRank[i].rank >= mark })
+	}
+	marks, ahead := l.Marks(), int(aimAhead*l.share(l.Updates))+1
+	to := min(index(marks.Fenced)+ahead, len(l.byRank))
+	from := max(min(index(marks.Swept), to-ahead), 0)
+	return l.byRank[from+r.IntN(to-from)].account
+}
+
+// device returns one of an account's devices: as it was left, or else newly set up.
+func (l *Load) device(r *rand.Rand, account population.Account, number int) phone.Phone {
+	id := account/population.Account(l.Count)*devicesPerAccount + population.Account(number)
+	d := &l.kept[keptAt(id)]
+	if d.Client == nil || d.id != id {
+		l.devices++
+		*d = device{phone.Phone{Name: fmt.Sprintf("w%d.%d", l.Index, l.devices), Client: l.newDevice(r)}, id}
+	}
+	return d.Phone
+}
+
+// newDevice returns one that holds the heads of any other phone, and owns nothing yet.
+func (l *Load) newDevice(r *rand.Rand) *client.Client {
+	state := l.Readers.at(time.Now().Add(-absence(r.Float64())))
+	device, err := l.Owner.Restore(state.forgetful.Export())
+	if err != nil {
+		panic(err) // Readers.Add has restored the same state
+	}
+	return device
+}

@@ -1,0 +1,78 @@
+package past
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"keyferry.example/keyferry/internal/admin/deploy"
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/node"
+	"keyferry.example/keyferry/internal/sequencer"
+	"keyferry.example/keyferry/internal/store"
+	"keyferry.example/keyferry/kt"
+)
+
+// errServed refuses to back-date a log.
+var errServed = errors.New("only a log that has never served can be given a past")
+
+// keys are one log and all of its secrets, which no one node holds.
+type keys struct {
+	deploy.LogKeys
+	log    *layout.Log
+	config *kt.Configuration
+	signer *kt.SigningKey
+}
+
+func readKeys(folder *deploy.Folder, log int) (k *keys, err error) {
+	k = &keys{log: folder.Layout().Logs[log]}
+	k.config, err = kt.ParseConfiguration(k.log.Configuration)
+	if err != nil {
+		return nil, err
+	}
+	k.LogKeys, err = deploy.ReadKeys(folder.Dir, k.log.Name)
+	if err != nil {
+		return nil, err
+	}
+	k.signer = kt.NewSigningKey(k.config.Suite, k.Signing)
+	return k, nil
+}
+
+// nodes returns the nodes whose folders this machine fills.
+func (b *build) nodes() []*layout.Node { return slices.Concat(b.replicas, b.sequencers) }
+
+func (b *build) data(n *layout.Node) string { return deploy.Data(deploy.Bundle(b.folder.Dir, n.Name)) }
+
+// occupy keeps nodes out of this machine's folders while fill runs, if they are all empty.
+// It empties them again if fill fails.
+func (b *build) occupy(fill func() error) error {
+	for _, n := range b.nodes() {
+		lock, err := node.Lock(b.data(n))
+		if err != nil {
+			return fmt.Errorf("%w: %w", errServed, err)
+		}
+		defer lock.Close()
+		files, err := host.Dir(b.data(n)).List()
+		if err != nil {
+			return err
+		}
+		if len(files) > 0 {
+			return fmt.Errorf("%w: %s is not empty: use a new deployment", errServed, b.data(n))
+		}
+	}
+	if err := fill(); err != nil {
+		return errors.Join(fmt.Errorf("building the past: %w", err), b.undo())
+	}
+	return nil
+}
+
+func (b *build) undo() (err error) {
+	for _, n := range b.replicas {
+		err = errors.Join(err, store.Wipe(host.Dir(b.data(n))))
+	}
+	for _, n := range b.sequencers {
+		err = errors.Join(err, sequencer.Wipe(host.Dir(b.data(n))))
+	}
+	return err
+}

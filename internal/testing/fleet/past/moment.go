@@ -1,0 +1,104 @@
+package past
+
+import (
+	"context"
+	"fmt"
+	"sort"
+	"time"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/admin/deploy"
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/transport/protocol"
+	"keyferry.example/keyferry/internal/transport/rpc"
+	"keyferry.example/keyferry/kt"
+)
+
+// askLimit bounds one call to a replica about the past.
+const askLimit = 20 * time.Second
+
+// Archive reaches the past heads of one log of a running deployment. It is safe for concurrent use.
+type Archive struct {
+	// Replicas are those that Head asks. At first that is all of them.
+	Replicas []*layout.Node
+
+	*keys
+	net   rpc.Network
+	names map[string]string // of the replicas, by URL
+}
+
+// NewArchive returns that of the first log. It takes the operator's folder.
+func NewArchive(folder *deploy.Folder) (*Archive, error) { return NewArchiveOf(folder, 0) }
+
+// NewArchiveOf returns that of the log with the given index.
+func NewArchiveOf(folder *deploy.Folder, log int) (*Archive, error) {
+	keys, err := readKeys(folder, log)
+	if err != nil {
+		return nil, err
+	}
+	a := &Archive{keys.log.Replicas(), keys, folder.Net(), map[string]string{}}
+	for _, n := range keys.log.Replicas() {
+		a.names[n.URL()] = n.Name
+	}
+	for i, n := range keys.log.Lookups { // which keep no past
+		a.names[n.URL()] = a.Replicas[i%len(a.Replicas)].Name
+	}
+	return a, nil
+}
+
+// Head returns the log as it was at a size that it has reached. Signing is deterministic, so the
+// head is byte for byte the one that the log signed at that size, or would have.
+func (a *Archive) Head(ctx context.Context, size kt.Size) (*Moment, error) {
+	head, err := call(ctx, a.net, protocol.RootAt, a.Replicas[size%kt.Size(len(a.Replicas))], &size)
+	if err != nil {
+		return nil, fmt.Errorf("the head of size %d: %w", size, err)
+	}
+	return &Moment{Signed: a.signer.Sign(a.config, size, head.Root), Timestamp: head.Timestamp, archive: a}, nil
+}
+
+// Audited reports whether the log is in third-party auditing mode.
+func (a *Archive) Audited() bool { return a.config.Auditor != nil }
+
+// SizeAt returns how many of the log's first limit entries had been made by a given time.
+func (a *Archive) SizeAt(ctx context.Context, at time.Time, limit kt.Size) (size kt.Size, err error) {
+	size = kt.Size(sort.Search(int(limit), func(entry int) bool {
+		var head *Moment
+		if err == nil {
+			head, err = a.Head(ctx, kt.Position(entry).Size())
+		}
+		return err != nil || head.Now().After(at)
+	}))
+	return size, err
+}
+
+// Moment is one past head. A client that has it as its transport and its runtime can read, own and
+// monitor labels as a phone did then, and comes away with the same state.
+type Moment struct {
+	host.OS
+	Signed    kt.SignedRoot
+	Timestamp kt.Timestamp
+	// Successor, if set, is the next log at the same time.
+	Successor *Moment
+	archive   *Archive
+}
+
+// ErrNoHead refuses a request to a log of which a Moment has no head.
+var ErrNoHead = api.Errorf(api.Invalid, "that log had no head at this moment of the past")
+
+// Now returns the head's timestamp.
+func (m *Moment) Now() time.Time { return time.UnixMilli(int64(m.Timestamp)) }
+
+// RoundTrip implements api.Transport.
+func (m *Moment) RoundTrip(ctx context.Context, url string, request *api.Request) (*api.Reply, error) {
+	node, known := m.archive.names[url]
+	if !known && m.Successor != nil {
+		return m.Successor.RoundTrip(ctx, url, request)
+	}
+	if !known {
+		return nil, ErrNoHead
+	}
+	question := &protocol.Question{Request: *request, At: m.Signed.TreeHead}
+	answer, err := protocol.Ask.Call(ctx, m.archive.net, node, question, askLimit)
+	return (*api.Reply)(answer), err
+}

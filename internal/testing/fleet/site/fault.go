@@ -1,0 +1,183 @@
+package site
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"keyferry.example/keyferry/internal/admin/local"
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/layout"
+)
+
+// This file breaks the nodes of a cluster on this machine, and mends them.
+
+// FaultKind is what happens to a node.
+type FaultKind string
+
+// The kinds.
+const (
+	Kill  FaultKind = "kill"
+	Pause FaultKind = "pause"
+	Cut   FaultKind = "cut"  // from other nodes, while phones still reach it
+	Wipe  FaultKind = "wipe" // killed, and back with an empty disk
+)
+
+// Target is "old" or "new", a hyphen, and one of the choices below.
+type Target string
+
+// The choices.
+const (
+	leader  = "leader"
+	replica = "replica" // one, at random
+	lookup  = "lookup"  // likewise
+	mover   = "mover"   // likewise
+	anyNode = "any"     // one sequencer, replica or lookup server, at random
+	all     = "all"     // every one of those
+)
+
+var (
+	kinds   = []FaultKind{Kill, Pause, Cut, Wipe}
+	logs    = []string{"old", "new"}
+	choices = []string{leader, replica, lookup, mover, anyNode, all}
+)
+
+func (t Target) parts() (log int, choice string) {
+	name, choice, _ := strings.Cut(string(t), "-")
+	return slices.Index(logs, name), choice
+}
+
+// Fault is one thing to break.
+type Fault struct {
+	Kind   FaultKind `json:"kind"`
+	Target Target    `json:"target"`
+}
+
+func (f Fault) String() string { return string(f.Kind) + " " + string(f.Target) }
+
+// Check refuses a fault that is not one.
+func (f Fault) Check() error {
+	if !slices.Contains(kinds, f.Kind) {
+		return fmt.Errorf("a fault's kind is one of %v, not %q", kinds, f.Kind)
+	}
+	if log, choice := f.Target.parts(); log < 0 || !slices.Contains(choices, choice) {
+		return fmt.Errorf("a fault's target is old- or new- and one of %v, not %q", choices, f.Target)
+	}
+	return nil
+}
+
+// Injector applies faults, which may overlap. A node that one fault holds is left alone by others.
+type Injector struct {
+	Cluster *local.Cluster
+	Random  *rand.Rand
+
+	mu   sync.Mutex
+	held map[string]bool
+}
+
+// Hit is a fault in force.
+type Hit struct {
+	Fault
+	Nodes []*layout.Node
+	// Leader is the log whose leader is among the nodes, if one is.
+	Leader string
+}
+
+// Apply breaks the target. Mend must follow, even after an error.
+func (in *Injector) Apply(ctx context.Context, f Fault) (*Hit, error) {
+	hit := &Hit{Fault: f}
+	index, choice := f.Target.parts()
+	if index >= len(in.Cluster.Layout().Logs) {
+		return hit, fmt.Errorf("%v: the cluster has only one log", f)
+	}
+	log := in.Cluster.Layout().Logs[index]
+	leading := in.leader(ctx, log, choice == leader)
+	hit.Nodes = in.hold(candidates(log, choice, leading), choice == all)
+	var err error
+	for _, node := range hit.Nodes {
+		if node.Name == leading {
+			hit.Leader = log.Name
+		}
+		err = errors.Join(err, in.strike(f.Kind, node.Name))
+	}
+	return hit, err
+}
+
+// leader returns the name of the log's leader, if it has one. If one is needed, it outlasts an election.
+func (in *Injector) leader(ctx context.Context, log *layout.Log, needed bool) string {
+	for deadline := time.Now().Add(5 * time.Second); ; {
+		name, _ := in.Cluster.Leader(ctx, log.Name)
+		if name != "" || !needed || time.Now().After(deadline) || host.Sleep(ctx, host.OS{}, 100*time.Millisecond) != nil {
+			return name
+		}
+	}
+}
+
+func candidates(log *layout.Log, choice, leading string) []*layout.Node {
+	switch choice {
+	case leader:
+		return slices.DeleteFunc(slices.Clone(log.Sequencers), func(n *layout.Node) bool { return n.Name != leading })
+	case replica:
+		return log.Replicas()
+	case lookup:
+		return slices.Clone(log.Lookups)
+	case mover:
+		return slices.Clone(log.Movers)
+	}
+	return slices.Concat(log.Sequencers, log.Replicas(), log.Lookups)
+}
+
+// hold takes one or all of the nodes that no other fault holds.
+func (in *Injector) hold(nodes []*layout.Node, every bool) []*layout.Node {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	nodes = slices.DeleteFunc(nodes, func(n *layout.Node) bool { return in.held[n.Name] })
+	if !every && len(nodes) > 0 {
+		nodes = []*layout.Node{nodes[in.Random.IntN(len(nodes))]}
+	}
+	if in.held == nil {
+		in.held = map[string]bool{}
+	}
+	for _, n := range nodes {
+		in.held[n.Name] = true
+	}
+	return nodes
+}
+
+func (in *Injector) strike(kind FaultKind, node string) error {
+	if in.Cluster.PID(node) == 0 {
+		return fmt.Errorf("cannot %s %s, which is not running on this machine", kind, node)
+	}
+	switch kind {
+	case Pause:
+		return in.Cluster.Pause(node)
+	case Cut:
+		return in.Cluster.Cut(node, local.Cut{Deaf: true, Mute: true})
+	case Wipe:
+		return in.Cluster.Wipe(node)
+	}
+	return in.Cluster.Kill(node)
+}
+
+// Mend undoes a fault. It does not wait for the nodes to be ready.
+func (in *Injector) Mend(ctx context.Context, hit *Hit) (err error) {
+	for _, node := range hit.Nodes {
+		switch hit.Kind {
+		case Pause:
+			err = errors.Join(err, in.Cluster.Resume(node.Name))
+		case Cut:
+			err = errors.Join(err, in.Cluster.Cut(node.Name, local.Cut{}))
+		default:
+			err = errors.Join(err, in.Cluster.Start(ctx, node.Name))
+		}
+		in.mu.Lock()
+		delete(in.held, node.Name)
+		in.mu.Unlock()
+	}
+	return err
+}

@@ -1,0 +1,178 @@
+package site
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"keyferry.example/keyferry/internal/admin/deploy"
+	"keyferry.example/keyferry/internal/admin/local"
+	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/testing/fleet/past"
+	"keyferry.example/keyferry/internal/testing/fleet/population"
+	"keyferry.example/keyferry/kt"
+)
+
+// A spec lays a test cluster over many machines that share nothing but one small file.
+// Every key follows from the file's seed, so such a cluster must never hold real accounts.
+
+// Spec is the file.
+type Spec struct {
+	Seed    uint64    `toml:"seed"`
+	Scale   float64   `toml:"scale"`
+	Suite   kt.Suite  `toml:"suite"` // of the old log
+	Heads   kt.Size   `toml:"heads"`
+	PastEnd time.Time `toml:"past_end"`
+
+	// Host is a machine's name, with {} in place of its index.
+	Host          string          `toml:"host"`
+	FirstPort     int             `toml:"first_port"`
+	PartitionBits epoch.Bits      `toml:"partition_bits"`
+	IdleLease     deploy.Duration `toml:"idle_lease"`
+	MoveLease     deploy.Duration `toml:"move_lease"`
+
+	Old LogSpec `toml:"old"`
+	New LogSpec `toml:"new"`
+}
+
+// LogSpec places one log's nodes.
+type LogSpec struct {
+	// Cells vote, and Followers follow them. Each has Replicas.Count replicas.
+	Cells      int   `toml:"cells"`
+	Followers  int   `toml:"followers"`
+	Sequencers Group `toml:"sequencers"`
+	Replicas   Group `toml:"replicas"`
+	Lookups    Group `toml:"lookups"`
+	Movers     Group `toml:"movers"`
+	Witnesses  Group `toml:"witnesses"`
+}
+
+// Group is the nodes of one role, spread evenly and in order over a run of machines.
+type Group struct {
+	Count    int          `toml:"count"`
+	Machines [2]int       `toml:"machines"` // the first and the last
+	Memory   deploy.Bytes `toml:"memory"`
+	Cores    int          `toml:"cores"`
+}
+
+const (
+	maxNodes    = 100_000
+	maxMachines = 100_000
+)
+
+// ReadSpec reads and checks a file, and fills in its defaults.
+func ReadSpec(path string) (*Spec, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	s, err := parse(text)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return s, nil
+}
+
+func parse(text []byte) (*Spec, error) {
+	s := &Spec{Heads: past.FullHeads, FirstPort: 7000, MoveLease: deploy.Duration(6 * time.Second)}
+	text = bytes.TrimPrefix(text, []byte("\uFEFF"))
+	err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(s)
+	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
+		err = &unknown.Errors[0]
+	}
+	if bad, ok := errors.AsType[*toml.DecodeError](err); ok {
+		line, _ := bad.Position()
+		return nil, fmt.Errorf("line %d: %w", line, bad)
+	}
+	if err := deploy.RefuseRepeats(text); err != nil {
+		return nil, fmt.Errorf("line %w", err)
+	}
+	return s, cmp.Or(err, s.check())
+}
+
+func (s *Spec) check() error {
+	switch {
+	case s.Host == "":
+		return errors.New(`it needs a host, such as "machine{}"`)
+	case s.PastEnd.IsZero():
+		return errors.New("it needs a past_end, such as 2027-01-04T12:00:00Z, so that all machines build the same past")
+	}
+	return cmp.Or(population.CheckScale(s.Scale), s.Old.check("old"), s.New.check("new"))
+}
+
+func (l *LogSpec) check(name string) error {
+	cells := l.Cells + l.Followers
+	for _, n := range []int{l.Cells, l.Followers, l.Replicas.Count, cells * l.Replicas.Count, l.Sequencers.Count, l.Lookups.Count, l.Movers.Count, l.Witnesses.Count} {
+		if n < 0 || n > maxNodes {
+			return fmt.Errorf("%s: a count must be between 0 and %d", name, maxNodes)
+		}
+	}
+	for _, g := range []Group{l.Sequencers, l.Replicas, l.Lookups, l.Movers, l.Witnesses} {
+		if first, last := g.Machines[0], g.Machines[1]; first < 0 || last < first || last > maxMachines {
+			return fmt.Errorf("%s: machines is [first, last], not %v", name, g.Machines)
+		}
+	}
+	return nil
+}
+
+// People returns the accounts that the old log starts with.
+func (s *Spec) People() population.Population { return population.New(s.Seed, s.Scale) }
+
+// placement is a cluster file, and the machine of each of its nodes.
+type placement struct {
+	*deploy.Spec
+	machines map[string]int // by node
+	ports    map[string]int // taken so far, by host
+}
+
+func (s *Spec) place() *placement {
+	p := &placement{s.shape(&s.Old).Spec(), map[string]int{}, map[string]int{}}
+	p.Logs[1] = s.shape(&s.New).Spec().Logs[1]
+	for i, l := range []*LogSpec{&s.Old, &s.New} {
+		var replicas []*deploy.NodeSpec
+		for _, cell := range p.Logs[i].Cells {
+			replicas = append(replicas, cell.Replicas...)
+		}
+		p.deal(s, replicas, l.Replicas, true)
+		p.deal(s, p.Logs[i].Sequencers, l.Sequencers, false)
+		p.deal(s, p.Logs[i].Movers, l.Movers, false)
+		p.deal(s, p.Logs[i].Witnesses, l.Witnesses, false)
+	}
+	p.deal(s, []*deploy.NodeSpec{p.Registrar}, s.Old.Movers, true)
+	// These take their ports last, so that they can be added to a cluster without moving other nodes.
+	p.deal(s, p.Logs[0].Lookups, s.Old.Lookups, true)
+	p.deal(s, p.Logs[1].Lookups, s.New.Lookups, true)
+	return p
+}
+
+func (s *Spec) shape(l *LogSpec) local.Shape {
+	return local.Shape{
+		Sequencers: l.Sequencers.Count, Cells: l.Cells, Followers: l.Followers, Replicas: l.Replicas.Count,
+		Lookups: l.Lookups.Count, Movers: l.Movers.Count, Witnesses: l.Witnesses.Count,
+		Suite: s.Suite, PartitionBits: s.PartitionBits, IdleLease: time.Duration(s.IdleLease), MoveLease: time.Duration(s.MoveLease),
+	}
+}
+
+func (p *placement) deal(s *Spec, nodes []*deploy.NodeSpec, g Group, public bool) {
+	for i, n := range nodes {
+		machine := g.Machines[0] + i*(g.Machines[1]-g.Machines[0]+1)/len(nodes)
+		host := strings.ReplaceAll(s.Host, "{}", strconv.Itoa(machine))
+		address := func() string {
+			p.ports[host]++
+			return net.JoinHostPort(host, strconv.Itoa(s.FirstPort+p.ports[host]-1))
+		}
+		p.machines[n.Name] = machine
+		n.Address, n.Metrics, n.Memory, n.Cores = address(), address(), g.Memory, g.Cores
+		if public {
+			n.Public = address()
+		}
+	}
+}

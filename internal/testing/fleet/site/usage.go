@@ -1,0 +1,121 @@
+package site
+
+import (
+	"cmp"
+	"context"
+	"net"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"keyferry.example/keyferry/internal/admin/deploy"
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/testing/fleet/measure"
+	"keyferry.example/keyferry/internal/transport/protocol"
+	"keyferry.example/keyferry/internal/transport/rpc"
+)
+
+const askLimit = time.Second
+
+// Usage adds up what the nodes use from its first Sample on, across their restarts.
+// What a node used between the last Sample and its death is lost.
+type Usage struct {
+	Site  *Site
+	Nodes map[string]measure.Node
+
+	last    map[string]*deploy.Usage
+	machine map[string]float64 // as each node has seen it
+}
+
+// Watched returns the nodes whose use this generator records. The generators take the machines in turn.
+func (s *Site) Watched() []*layout.Node {
+	numbers := map[string]int{}
+	return slices.DeleteFunc(s.Layout().Nodes(), func(n *layout.Node) bool {
+		host := hostOf(n)
+		if _, known := numbers[host]; !known {
+			numbers[host] = len(numbers)
+		}
+		return numbers[host]%s.Router.Count != s.Router.Index
+	})
+}
+
+func hostOf(n *layout.Node) string {
+	host, _, _ := net.SplitHostPort(n.Address) // the layout has been checked
+	return host
+}
+
+// Sample asks the watched nodes.
+func (u *Usage) Sample(ctx context.Context) {
+	if u.Nodes == nil {
+		u.Nodes, u.last, u.machine = map[string]measure.Node{}, map[string]*deploy.Usage{}, map[string]float64{}
+	}
+	for name, now := range askAll(ctx, u.Site, deploy.Vitals, u.Site.Watched()) {
+		node := u.Nodes[name]
+		node.Machine, node.Down = hostOf(u.Site.Node(name)), now == nil
+		if !node.Down {
+			before := cmp.Or(u.last[name], now)
+			addUse(&node, before, now)
+			u.machine[name] += max(now.MachineCPUSeconds-before.MachineCPUSeconds, 0) // it may have rebooted
+			u.last[name] = now
+		}
+		u.Nodes[name] = node
+	}
+}
+
+func addUse(node *measure.Node, before, now *deploy.Usage) {
+	if !before.Started.Equal(now.Started) {
+		before = new(deploy.Usage)
+	}
+	node.CPU += now.CPUSeconds - before.CPUSeconds
+	node.Searches += now.Traffic.Searches - before.Traffic.Searches
+	node.Local += now.Traffic.SearchesLocal - before.Traffic.SearchesLocal
+	node.RSS, node.PeakRSS = now.RSS, max(node.PeakRSS, now.PeakRSS)
+}
+
+// MachineCPU returns the seconds of processor time that each of the nodes' machines has used, for anything.
+func (u *Usage) MachineCPU() map[string]float64 {
+	byHost := map[string]float64{}
+	for name, used := range u.machine {
+		host := u.Nodes[name].Machine
+		byHost[host] = max(byHost[host], used)
+	}
+	return byHost
+}
+
+// DiskBytes returns the size of the stores of the watched replicas that answer.
+func (s *Site) DiskBytes(ctx context.Context) (total int64) {
+	replicas := slices.DeleteFunc(s.Watched(), func(n *layout.Node) bool { return n.Role != layout.Replica })
+	for _, state := range askAll(ctx, s, protocol.ReplicaStatus, replicas) {
+		if state != nil {
+			total += state.DiskBytes
+		}
+	}
+	return total
+}
+
+// askAll returns each node's answer by its name, or nil for one that gave none.
+func askAll[A any](ctx context.Context, s *Site, method rpc.Method[rpc.None, A], nodes []*layout.Node) map[string]*A {
+	var (
+		mu    sync.Mutex
+		calls sync.WaitGroup
+	)
+	answers := map[string]*A{}
+	for _, node := range nodes {
+		calls.Go(func() {
+			answer, _ := method.Call(ctx, s.Net(), node.Name, &rpc.None{}, askLimit)
+			mu.Lock()
+			defer mu.Unlock()
+			answers[node.Name] = answer
+		})
+	}
+	calls.Wait()
+	return answers
+}
+
+// OwnCPU returns the processor time that this process has used.
+func OwnCPU() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // fails only for a bad argument
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}

@@ -1,0 +1,421 @@
+package simtest
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/client"
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/sim"
+	"keyferry.example/keyferry/internal/transport/protocol"
+	"keyferry.example/keyferry/kt"
+)
+
+func secretOf(label string) string { return "the secret of " + label + "." }
+
+// confide gives n new accounts two secret versions each. The oracle is not told of them.
+func (c *cluster) confide(n int) (labels []string) {
+	for i := range n {
+		labels = append(labels, fmt.Sprint("private-", i))
+	}
+	c.must(host.Each(c.Operator.Host, n, n, func(i int) error {
+		phone := c.newPhone()
+		_, first := phone.Update(ctx, []byte(labels[i]), []byte(secretOf(labels[i])))
+		_, second := phone.Update(ctx, []byte(labels[i]), []byte(secretOf(labels[i])+" Again."))
+		return errors.Join(first, second)
+	}))
+	return labels
+}
+
+func (c *cluster) erase(labels ...string) (move.Erasure, error) {
+	var asked [][]byte
+	for _, label := range labels {
+		asked = append(asked, []byte(label))
+	}
+	return c.operator.Erase(ctx, asked...)
+}
+
+func (c *cluster) mustErase(labels ...string) move.Erasure {
+	c.t.Helper()
+	erasure, err := c.erase(labels...)
+	c.must(err)
+	return erasure
+}
+
+// reveals asks one replica for a label's secret in every way that can show a value. It looks at the
+// bytes, since a client would hide some that it had been sent.
+func (c *cluster) reveals(replica, label string) bool {
+	requests := []api.Request{
+		{Op: api.OpSearch, Body: kt.SearchRequest{Label: []byte(label)}.Encode()},
+		{Op: api.OpSearch, Body: kt.SearchRequest{Label: []byte(label), Version: kt.Optional[kt.Version]{Set: true}}.Encode()},
+		{Op: api.OpUpdate, Body: kt.UpdateRequest{Label: []byte(label)}.Encode()},
+		{Op: api.OpOwnerRecap, Body: kt.UpdateRequest{Label: []byte(label)}.Encode()},
+	}
+	return slices.ContainsFunc(requests, func(request api.Request) bool {
+		reply, err := c.RoundTrip(ctx, replica, &request)
+		return err == nil && bytes.Contains(reply.Body, []byte(secretOf(label)))
+	})
+}
+
+// revealers returns the replicas of any log that show a label's secret.
+func (c *cluster) revealers(label string) (names []string) {
+	for _, log := range c.Layout.Logs {
+		for _, name := range layout.Names(log.Replicas()) {
+			if c.reveals(name, label) {
+				names = append(names, name)
+			}
+		}
+	}
+	return names
+}
+
+func (c *cluster) checkWithheld(labels ...string) {
+	c.t.Helper()
+	for _, label := range labels {
+		if names := c.revealers(label); len(names) > 0 {
+			c.fail("%v serve the erased value of %s", names, label)
+		}
+	}
+}
+
+// purgeTime is long enough for a replica to purge its files.
+const purgeTime = 20 * time.Second
+
+func (c *cluster) awaitPurged(limit time.Duration, labels ...string) {
+	c.t.Helper()
+	c.eventually(limit, "no disk has an erased value", func() bool {
+		return !slices.ContainsFunc(labels, func(label string) bool { return len(c.disksWith(secretOf(label))) > 0 })
+	})
+}
+
+// sealedWithSecrets returns a cluster whose old log was sealed just after the secrets were written.
+func sealedWithSecrets(t *testing.T, seed uint64, s shape, n int) (*cluster, []string) {
+	c := start(t, seed, s)
+	labels := c.confide(n)
+	c.migrate("old", move.Pace{})
+	c.finish()
+	return c, labels
+}
+
+func TestErasureAfterTheSeal(t *testing.T) {
+	s := usual
+	s.followers = 2
+	c := start(t, 1, s)
+	owner := c.newPhone()
+	_, err := owner.Own(ctx, []byte("private-0"))
+	c.must(err)
+	labels := c.confide(8)
+	c.migrate("old", move.Pace{})
+	erased, kept := labels[:5], labels[5]
+	if got, all := c.revealers(erased[0]), 2*len(c.Layout.Log("old").Replicas()); len(got) != all {
+		t.Fatalf("only %v serve the value to begin with", got)
+	}
+
+	erasure := c.mustErase(append(slices.Clone(erased), "nobody")...)
+	c.checkWithheld(erased...)
+	if want := []bool{true, true, true, true, true, false}; !slices.Equal(erasure.Known, want) {
+		t.Errorf("the labels known are %v", erasure.Known)
+	}
+	if old := erasure.Logs[0]; old.Size != c.oracle.final["old"] || old.Confirmed != len(c.Layout.Log("old").Replicas()) {
+		t.Errorf("the report is %+v", old)
+	}
+	c.awaitPurged(30*time.Second, erased...)
+
+	if _, err := c.newPhone().LookupVersion(ctx, 0, []byte(erased[0]), 0); !errors.Is(err, client.ErrErased) {
+		t.Errorf("an erased version gave %v", err)
+	}
+	if a, err := c.newPhone().Lookup(ctx, []byte(erased[0])); err != nil || !a.Erased {
+		t.Errorf("an erased label gave %+v, %v", a, err)
+	}
+	if a, err := c.newPhone().LookupVersion(ctx, 0, []byte(kept), 0); err != nil || string(a.Value) != secretOf(kept) {
+		t.Errorf("another label gave %q, %v", a.Value, err)
+	}
+	c.checkClosing([]*client.Client{owner})
+	c.finish()
+}
+
+func TestNoOldDiskOrCopyRevivesAnErasedValue(t *testing.T) {
+	everyReplica := func(c *cluster) []*sim.Machine { return c.machines(c.Layout.Log("old").Replicas()) }
+	for name, disturb := range map[string]func(c *cluster, unsealed, sealed map[string]sim.Snapshot){
+		"a power cut before the purge": func(c *cluster, _, _ map[string]sim.Snapshot) {
+			for _, m := range everyReplica(c) {
+				m.PowerCut()
+				m.Restart()
+			}
+		},
+		"every disk restored": func(c *cluster, _, sealed map[string]sim.Snapshot) {
+			c.Sleep(purgeTime)
+			for _, m := range everyReplica(c) {
+				restore(m, sealed[m.Name])
+			}
+		},
+		"a disk from before the move": func(c *cluster, unsealed, _ map[string]sim.Snapshot) {
+			c.Sleep(purgeTime)
+			restore(c.Machine("old-c-1"), unsealed["old-c-1"])
+		},
+		"a copy of a peer that has not purged": func(c *cluster, _, _ map[string]sim.Snapshot) { restore(c.Machine("old-c-1"), nil) },
+		"a copy of a peer that has purged": func(c *cluster, _, _ map[string]sim.Snapshot) {
+			c.Sleep(5 * time.Minute)
+			restore(c.Machine("old-c-1"), nil)
+		},
+		"a cell cut anew": func(c *cluster, _, _ map[string]sim.Snapshot) {
+			a := c.Layout.Log("old").Cells[0].Replicas
+			a[0].Partitions.End, a[1].Partitions.First = 1, 1
+			c.Sleep(2 * time.Second)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := start(t, 2, usual)
+			labels := c.confide(6)
+			unsealed := snapshots(everyReplica(c))
+			c.migrate("old", move.Pace{})
+			c.finish()
+			sealed := snapshots(everyReplica(c))
+			c.mustErase(labels[1:]...)
+			load := &crowd{cluster: c}
+			for _, m := range everyReplica(c) {
+				load.every(100*time.Millisecond, func() {
+					if label := pick(c, labels[1:]); c.reveals(m.Name, label) {
+						c.fail("%s serves the erased value of %s", m.Name, label)
+					}
+				})
+			}
+			disturb(c, unsealed, sealed)
+			c.finish()
+			c.awaitPurged(30*time.Second, labels[1:]...)
+			load.stop()
+			if got := c.revealers(labels[0]); len(got) != 2*len(everyReplica(c)) {
+				t.Errorf("only %v serve a value that was not erased", got)
+			}
+		})
+	}
+}
+
+func snapshots(machines []*sim.Machine) map[string]sim.Snapshot {
+	disks := map[string]sim.Snapshot{}
+	for _, m := range machines {
+		disks[m.Name] = m.Disk.Snapshot()
+	}
+	return disks
+}
+
+func restore(m *sim.Machine, disk sim.Snapshot) {
+	m.Kill()
+	m.Disk.Restore(disk)
+	m.Restart()
+}
+
+func TestErasureNamesTheReplicasThatItCouldNotReach(t *testing.T) {
+	for _, sealed := range []bool{false, true} {
+		t.Run(fmt.Sprint("sealed=", sealed), func(t *testing.T) {
+			s := usual
+			s.cells, s.followers = []int{1, 1, 1}, 1
+			c := start(t, 3, s)
+			labels := c.confide(2)
+			if sealed {
+				c.migrate("old", move.Pace{})
+			}
+			c.finish()
+			stopped, cutOff := c.Machine("old-c-1"), c.Machine("old-d-1")
+			stopped.Kill()
+			if old := c.mustErase(labels[0]).Logs[0]; !slices.Equal(old.Stopped, []string{stopped.Name}) || old.Confirmed != 4 {
+				t.Errorf("with one replica stopped, the report is %+v", old)
+			}
+			for stopped.Restart(); status(c, protocol.ReplicaStatus, stopped.Name).Phase != protocol.Serving; {
+				c.checkWithheld(labels[0])
+			}
+			c.checkWithheld(labels[0])
+
+			c.Net.Partition([]*sim.Machine{cutOff}, c.machines(c.Layout.Nodes()))
+			c.Net.Cut(cutOff, c.Machine(c.Operator.Self.Name))
+			erasure, err := c.erase(labels[1])
+			if !api.Is(err, api.Unfinished) || !slices.Equal(erasure.Logs[0].Unconfirmed, []string{cutOff.Name}) {
+				t.Errorf("with one replica cut off, the report is %+v, %v", erasure.Logs[0], err)
+			}
+			c.Net.Heal()
+			c.Sleep(10 * time.Second)
+			c.checkWithheld(labels[1])
+		})
+	}
+}
+
+func TestASealedLogWithholdsItsPastUntilItHasReadTheErasures(t *testing.T) {
+	c, labels := sealedWithSecrets(t, 4, usual, 2)
+	c.mustErase(labels[0])
+	next, old := c.machines(c.Layout.Log("new").Replicas()), c.Machine("old-c-1")
+	for _, m := range next {
+		m.Kill()
+	}
+	if erasure, err := c.erase(labels[1]); err == nil || erasure.Logs[0].Failure == "" || erasure.Logs[1].Failure == "" {
+		t.Errorf("with the new log down, the report is %+v, %v", erasure.Logs, err)
+	}
+	if !c.reveals(old.Name, labels[1]) {
+		t.Error("a replica that had read the erasures stopped serving with the new log")
+	}
+	old.Restart()
+	c.Sleep(2 * time.Second)
+	if c.reveals(old.Name, labels[0]) || c.reveals(old.Name, labels[1]) {
+		t.Error("a replica served a past value without knowing of the erasures")
+	}
+	_, err := c.RoundTrip(ctx, old.Name, &api.Request{Op: api.OpSearch, Body: kt.SearchRequest{Label: []byte(labels[0])}.Encode()})
+	c.must(err) // the tombstone
+
+	for _, m := range next {
+		m.Restart()
+	}
+	c.awaitServing()
+	if c.checkWithheld(labels[0]); !c.reveals(old.Name, labels[1]) {
+		t.Error("the replica did not serve again")
+	}
+	record := protocol.ErasuresLabel(c.Layout.Log("old").ID(), 0)
+	if _, err := c.RoundTrip(ctx, next[0].Name, &api.Request{Op: api.OpSearch, Body: kt.SearchRequest{Label: record}.Encode()}); !api.Is(err, api.Forbidden) {
+		t.Errorf("a phone's search for a record of erasures gave %v", err)
+	}
+}
+
+func TestRacingErasuresOutlastASecondMove(t *testing.T) {
+	s := usual
+	s.logs = 3
+	c, labels := sealedWithSecrets(t, 5, s, 13)
+	before := snapshots(c.machines(c.Layout.Log("old").Replicas()))
+	race := func(labels []string) {
+		c.must(host.Each(c.Operator.Host, len(labels), len(labels), func(i int) error { return second(c.erase(labels[i])) }))
+	}
+	race(labels[:6])
+	c.migrate("new", move.Pace{})
+	race(labels[6:12])
+	c.checkWithheld(labels[:12]...)
+	for _, m := range c.machines(c.Layout.Log("old").Replicas()) {
+		restore(m, before[m.Name])
+	}
+	c.finish()
+	c.checkWithheld(labels[:12]...)
+	c.awaitPurged(30*time.Second, labels[:12]...)
+	if !c.reveals("old-c-1", labels[12]) {
+		t.Error("a value that was not erased is gone")
+	}
+}
+
+func second[T any](_ T, err error) error { return err }
+
+// Each label is erased at some moment of a slow move: untouched, frozen, copied, tombstoned or sealed.
+func TestErasureAtAnyMomentOfAMove(t *testing.T) {
+	for seed := range uint64(3) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			c := start(t, seed, usual)
+			labels := c.confide(30)
+			done := 0
+			for _, label := range labels {
+				c.Operator.Host.Go(func() {
+					c.Sleep(c.Between(0, 30*time.Second))
+					c.persist(func() error { return second(c.erase(label)) })
+					c.checkWithheld(label)
+					done++
+				})
+			}
+			c.After(c.Between(8*time.Second, 12*time.Second), c.Machine("old-mover-1").Restart)
+			c.migrate("old", move.Pace{Rate: 4})
+			c.eventually(2*time.Minute, "all are erased", func() bool { return done == len(labels) })
+			c.checkWithheld(labels...)
+			c.awaitPurged(30*time.Second, labels...)
+			for _, label := range labels {
+				if a, err := c.newPhone().Lookup(ctx, []byte(label)); err != nil || !a.Erased {
+					t.Errorf("%s gave %+v, %v", label, a, err)
+				}
+			}
+			c.finish()
+		})
+	}
+}
+
+func TestErasureOfACopiedLabelWaitsForItsTombstone(t *testing.T) {
+	c := start(t, 6, usual)
+	label, mover := c.confide(1)[0], c.Machine("old-mover-1")
+	mover.Kill()
+	c.must(c.operator.Start(ctx, "old", move.Pace{}))
+	c.eventually(time.Minute, "the label is frozen", func() bool { return c.progress().Fenced == 100 })
+	copied := protocol.Item{Label: []byte(label), Value: []byte("\x00" + secretOf(label) + " Again.")}
+	c.must(second(c.operator.Put(ctx, "new", protocol.Copy, []protocol.Item{copied}))) // as a mover that then died
+	if erasure, err := c.erase(label); err == nil || erasure.Logs[0].Failure == "" {
+		t.Errorf("with the move stalled, the report is %+v, %v", erasure.Logs, err)
+	}
+	mover.Restart()
+	c.persist(func() error { return second(c.erase(label)) })
+	c.checkWithheld(label)
+	c.migrate("old", move.Pace{})
+	c.awaitPurged(30*time.Second, label)
+}
+
+// TestErasureSeeds erases before, during and after the seal, under every kind of fault. From the
+// moment that an erasure has succeeded, no replica may show the value again.
+func TestErasureSeeds(t *testing.T) {
+	first, last := seedRange(t)
+	for seed := first; seed <= last; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { runErasureSeed(t, seed) })
+	}
+}
+
+func runErasureSeed(t *testing.T, seed uint64) {
+	w := sim.New(t, seed)
+	c := newCluster(t, w, drawShape(w))
+	c.awaitServing()
+	labels, erased := c.confide(8), []string(nil)
+	nemesis, load := c.unleash(1+w.Rand.IntN(2)), &crowd{cluster: c}
+	for _, replica := range slices.Concat(c.Layout.Log("old").Replicas(), c.Layout.Log("new").Replicas()) {
+		load.every(300*time.Millisecond, func() {
+			if len(erased) == 0 {
+				return
+			}
+			if label := pick(c, erased); c.reveals(replica.Name, label) {
+				c.fail("%s serves the erased value of %s", replica.Name, label)
+			}
+		})
+	}
+	eraseSoon := func(labels []string) {
+		for _, label := range labels {
+			c.Operator.Host.Go(func() {
+				c.Sleep(c.Between(0, 15*time.Second))
+				c.persist(func() error { return second(c.erase(label)) })
+				erased = append(erased, label)
+			})
+		}
+	}
+	eraseSoon(labels[:3])
+	c.Operator.Host.Go(func() {
+		c.migrate("old", move.Pace{})
+		eraseSoon(labels[3:])
+	})
+	c.Sleep(time.Minute)
+	nemesis.stop()
+	c.eventually(3*time.Minute, "all are erased", func() bool { return len(erased) == len(labels) })
+	c.awaitServing()
+	c.awaitPurged(time.Minute, labels...)
+	load.stop()
+	c.oracle.checkHeads()
+}
+
+// A voting replica stops showing a value when it applies the erasure's epoch. A follower may not
+// have that epoch until there is a head for it.
+func TestAnErasureWithoutAHeadIsNotDone(t *testing.T) {
+	c := start(t, 7, usual)
+	label := c.confide(1)[0]
+	c.must(c.operator.Start(ctx, "old", move.Pace{}))
+	c.eventually(time.Minute, "all have moved", func() bool { return c.progress().Done })
+	c.Net.Intercept = func(m sim.Message) bool { return m.Method != protocol.Vote.Name || m.To.Log != "old" }
+	if erasure, err := c.erase(label); err == nil {
+		t.Errorf("with no head for the erasure, the report is %+v", erasure.Logs[0])
+	}
+	if c.reveals("old-c-1", label) {
+		t.Error("the erasure's epoch was never applied, so this has tested nothing")
+	}
+	c.Net.Intercept = nil
+	c.persist(func() error { return second(c.erase(label)) })
+	c.checkWithheld(label)
+}

@@ -1,0 +1,88 @@
+package simtest
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+	"time"
+
+	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/sim"
+	"keyferry.example/keyferry/internal/transport/protocol"
+	"keyferry.example/keyferry/kt"
+)
+
+// TestLookupSeeds is TestSeeds with phones that know only lookup servers.
+func TestLookupSeeds(t *testing.T) {
+	first, last := seedRange(t)
+	for seed := first; seed <= last; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			w := sim.New(t, seed)
+			s := drawShape(w)
+			s.lookups = 1 + w.Rand.IntN(4)
+			moveUnderFaults(t, w, s)
+		})
+	}
+}
+
+var withLookups = shape{logs: 2, sequencers: 3, movers: 1, lookups: 3, cells: []int{2, 1, 1}, bits: 2}
+
+func TestAStaleLookupServerIsNoLaterThanTheFirstTombstone(t *testing.T) {
+	for name, leaveBehind := range map[string]func(*cluster){
+		"cut off": func(c *cluster) { c.Net.Isolate(c.Machine("old-lookup-1")) },
+		"with leases but no heads": func(c *cluster) {
+			c.Net.Intercept = func(m sim.Message) bool { return m.Method != protocol.Pull.Name || m.To.Name != "old-lookup-1" }
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := start(t, 5, withLookups)
+			labels := c.accounts(8)
+			c.must(c.operator.Start(ctx, "old", move.Pace{Rate: 2}))
+			leaveBehind(c)
+			load := c.pester(labels, "old-lookup-1", "old-lookup-2")
+			c.eventually(time.Minute, "all have moved", func() bool { return c.progress().Done })
+			load.stop()
+		})
+	}
+}
+
+func TestLookupServersAnswerWithNoReplica(t *testing.T) {
+	c := start(t, 6, withLookups)
+	labels := c.accounts(8)
+	c.Sleep(2 * time.Second)
+	for _, m := range c.machines(c.Layout.Log("old").Replicas()) {
+		m.Kill()
+	}
+	c.Machine("old-lookup-3").Kill()
+	phone := c.newPhone("old-lookup-1")
+	for _, label := range append(labels, "nobody") {
+		if a, err := phone.Lookup(ctx, []byte(label)); err != nil || a.Found != (label != "nobody") {
+			t.Errorf("%s: found is %v, with %v", label, a.Found, err)
+		}
+	}
+}
+
+// One bit of a leaf is changed on its way to one server, which must load again and never show it.
+func TestALookupServerThatIsFedAWrongLeafLoadsAgain(t *testing.T) {
+	c := start(t, 7, withLookups)
+	labels := c.accounts(4)
+	key, spoiled := kt.NewVRFKey(kt.P256, c.secrets["old"]).Key([]byte("late"), 0), 0
+	c.Net.Intercept = func(m sim.Message) bool {
+		if m.Method == protocol.Pull.Name && m.To.Name == "old-lookup-1" && spoiled == 0 {
+			spoiled += bytes.Count(m.Body, key[:])
+			copy(m.Body, bytes.ReplaceAll(m.Body, key[:], append(key[:31:31], key[31]^1)))
+		}
+		return true
+	}
+	load := c.pester(append(labels, "late"), "old-lookup-1")
+	_, err := c.save(c.newPhone("old-lookup-2"), "late")
+	c.must(err)
+	c.eventually(time.Minute, "it serves again", func() bool {
+		state := status(c, protocol.ReplicaStatus, "old-lookup-1")
+		return state.Rebuilds == 1 && state.Phase == protocol.Serving
+	})
+	load.stop()
+	if a, err := c.newPhone("old-lookup-1").Lookup(ctx, []byte("late")); err != nil || !a.Found {
+		t.Errorf("afterwards found is %v, with %v", a.Found, err)
+	}
+}

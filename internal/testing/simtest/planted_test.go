@@ -1,0 +1,60 @@
+package simtest
+
+import (
+	"flag"
+	"fmt"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"testing"
+
+	"keyferry.example/keyferry/internal/testing/planted"
+)
+
+var plant = flag.Bool("plant", false, "run the seeds with each planted bug, until one catches it")
+
+// Replicas refuse to vote for a second head, so a lost one mostly shows as a halt. What the halted
+// log says of itself does not count: the oracle must have seen a signature that the log now lacks.
+var lostHead = regexp.MustCompile(`P2: log \w+ signed (two roots|size \d+, but its sequencers hold only)`)
+
+// symptoms is how each bug must show. A stall or a panic does not count.
+var symptoms = map[string]*regexp.Regexp{
+	"sign-before-commit": lostHead,
+	"skipped-fence":      regexp.MustCompile(`left a log as .* and entered the next as`),
+	"missing-sync":       lostHead,
+	"ignored-lease":      regexp.MustCompile(`P3: .* after a client saw it leave`),
+}
+
+func TestPlantedBugsAreCaught(t *testing.T) {
+	for _, bug := range planted.Bugs {
+		t.Run(bug.Name, func(t *testing.T) {
+			overlay, err := bug.Overlay("../../..", t.TempDir())
+			if err != nil {
+				t.Fatal(err)
+			}
+			if !*plant {
+				return // its edits still fit the source
+			}
+			t.Parallel()
+			seed, symptom := firstCatch(t, overlay, symptoms[bug.Name])
+			t.Logf("seed %d caught it: %s", seed, symptom)
+		})
+	}
+}
+
+// firstCatch builds the simulation with an overlay, and runs seeds until one shows the symptom.
+func firstCatch(t *testing.T, overlay string, symptom *regexp.Regexp) (seed uint64, shown []byte) {
+	program := filepath.Join(t.TempDir(), "simtest.test")
+	if out, err := exec.Command("go", "test", "-c", "-overlay", overlay, "-o", program).CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, out)
+	}
+	first, last := seedRange(t)
+	for seed = first; seed <= last; seed++ {
+		out, _ := exec.Command(program, "-test.run", "^TestSeeds$", "-seeds", fmt.Sprint(seed)).CombinedOutput()
+		if shown = symptom.Find(out); shown != nil {
+			return seed, shown
+		}
+	}
+	t.Fatalf("none of the seeds %s caught it", *seeds)
+	return 0, nil
+}

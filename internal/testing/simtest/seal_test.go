@@ -1,0 +1,68 @@
+package simtest
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/transport/protocol"
+	"keyferry.example/keyferry/internal/transport/rpc"
+	"keyferry.example/keyferry/kt"
+)
+
+// moveAfter grows the old log past a size, and then moves every label.
+func (c *cluster) moveAfter(size kt.Size) {
+	c.accounts(3)
+	sequencers := layout.Names(c.Layout.Log("old").Sequencers)
+	c.eventually(5*time.Minute, "the log has grown", func() bool {
+		state, err := protocol.Sweep.CallAny(ctx, c.Operator.Net, new(rpc.Rotation), sequencers, &protocol.Swept{PadTo: size}, time.Second)
+		return err == nil && state.Size > size
+	})
+	c.must(c.operator.Start(ctx, "old", move.Pace{}))
+	c.eventually(time.Minute, "all has moved", func() bool { return c.progress().Done })
+}
+
+func (c *cluster) sealIsConfirmed() bool {
+	report, err := c.newPhone().Monitor(ctx)
+	c.must(err)
+	return !report.Logs[0].Unconfirmed
+}
+
+func TestSealPadsToADistinguishedEntryThroughALostLeader(t *testing.T) {
+	s := usual
+	s.window = 7 * 24 * time.Hour
+	c := start(t, 1, s)
+	c.moveAfter(128)
+	state, err := protocol.SequencerStatus.Call(ctx, c.Operator.Net, "old-seq-1", &rpc.None{}, time.Second)
+	c.must(err)
+	c.After(1500*time.Millisecond, c.Machine(state.Leader).Kill)
+	began := c.Elapsed()
+	final, err := c.operator.Seal(ctx, "old")
+	c.must(err)
+	if took := c.Elapsed() - began; final.Size <= 256 || took > 30*time.Second || !c.sealIsConfirmed() {
+		t.Errorf("sealed at size %d after %v of simulated time, or unconfirmed", final.Size, took)
+	}
+}
+
+func TestSealThatCannotWaitIsUnconfirmed(t *testing.T) {
+	c := start(t, 2, shape{logs: 2, sequencers: 1, movers: 1, cells: []int{1}, window: 7 * 24 * time.Hour})
+	c.moveAfter(4096)
+	final, err := c.operator.SealNow(ctx, "old")
+	c.must(err)
+	if final.Size > 4200 || c.sealIsConfirmed() {
+		t.Errorf("sealed at size %d, or confirmed", final.Size)
+	}
+}
+
+func TestMoveToALogThatPhonesWouldNotFollowIsRefused(t *testing.T) {
+	c := start(t, 3, usual)
+	config := *c.config("new")
+	config.Window = 31 * 24 * time.Hour
+	c.Layout.Log("new").Configuration = config.Encode()
+	if err := c.operator.Start(ctx, "old", move.Pace{}); !api.Is(err, api.Invalid) || !strings.Contains(err.Error(), "window") {
+		t.Errorf("got %v", err)
+	}
+}

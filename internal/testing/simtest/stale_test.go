@@ -1,0 +1,44 @@
+package simtest
+
+import (
+	"testing"
+	"time"
+
+	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/sim"
+	"keyferry.example/keyferry/internal/transport/protocol"
+)
+
+// A wrong lease may show only in the moment after a tombstone, before the sweep is known to have
+// passed. So each label is asked for again and again, at a replica that has been left behind.
+func TestAStaleReplicaIsNoLaterThanTheFirstTombstone(t *testing.T) {
+	for name, leaveBehind := range map[string]func(*cluster){
+		"cut off": func(c *cluster) { c.Net.Isolate(c.Machine("old-c-1")) },
+		"with leases but no heads": func(c *cluster) {
+			c.Net.Intercept = func(m sim.Message) bool { return m.Method != protocol.Pull.Name || m.To.Name != "old-c-1" }
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := start(t, 5, shape{logs: 2, sequencers: 3, movers: 1, cells: []int{1, 1, 1}, bits: 2})
+			labels := c.accounts(8)
+			c.must(c.operator.Start(ctx, "old", move.Pace{Rate: 2}))
+			leaveBehind(c)
+			load := c.pester(labels, "old-a-1", "old-c-1")
+			c.eventually(time.Minute, "all have moved", func() bool { return c.progress().Done })
+			load.stop()
+		})
+	}
+}
+
+// pester has new phones ask each of some replicas for the labels, singly and in batches.
+func (c *cluster) pester(labels []string, replicas ...string) *crowd {
+	load := &crowd{cluster: c}
+	for _, replica := range replicas {
+		phone := c.newPhone(replica)
+		load.every(300*time.Millisecond, func() { c.sync(phone.Clone(), labels) })
+		for _, label := range labels {
+			load.every(300*time.Millisecond, func() { c.lookUp(phone.Clone(), label) })
+		}
+	}
+	return load
+}

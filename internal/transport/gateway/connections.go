@@ -1,0 +1,248 @@
+package gateway
+
+import (
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/transport/admission"
+	"keyferry.example/keyferry/internal/transport/tlsconn"
+)
+
+const (
+	// evictionSample is how many connections are compared to find an idle one. Keeping them all in order
+	// would take a lock at every request.
+	evictionSample = 32
+	// A connection that has sent no request after firstRequestLimit is the first to be evicted.
+	firstRequestLimit = 2 * time.Second
+	// Accepting and closing a connection costs a tenth as much as serving it, so there is a pause after each.
+	// The kernel drops what does not fit its backlog meanwhile, which costs the server nothing.
+	refusalPause = time.Millisecond
+	// backlogPerCore is about a fifth of a second's handshakes.
+	backlogPerCore = 512
+	// writePiece takes about a quarter of a millisecond to encrypt and send.
+	writePiece = 256 << 10
+	// A write has stalled once it has waited this long for the caller to read.
+	stalledWrite = 250 * time.Millisecond
+)
+
+// tlsListener closes the connections that would wait too long for a handshake, so that their callers try
+// another server.
+type tlsListener struct {
+	net.Listener
+	gateway *Gateway
+	config  *tls.Config
+}
+
+// Accept outlasts a lack of file descriptors, which would otherwise end the server.
+func (l tlsListener) Accept() (net.Conn, error) {
+	all := l.gateway.connections
+	for {
+		raw, err := l.Listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return nil, err
+		}
+		if err != nil {
+			all.evictIdle()
+			time.Sleep(time.Millisecond)
+			continue
+		}
+		if !l.gateway.scheduler.TakesConnections() {
+			raw.Close()
+			time.Sleep(refusalPause)
+			continue
+		}
+		c := &connection{gateway: l.gateway, socket: socket{Conn: raw, opened: all.opened}}
+		c.Conn = tlsconn.Server(&c.socket, l.config)
+		if all.add(c) {
+			return c, nil
+		}
+		raw.Close()
+	}
+}
+
+// ShortenBacklog limits the connections that wait in the kernel for a TCP listener. In the usual backlog
+// of thousands, a flood's connections would all be served after their callers had given up.
+func ShortenBacklog(listener syscall.Conn, cores int) error {
+	raw, err := listener.SyscallConn()
+	if err != nil {
+		return err
+	}
+	var failure error
+	err = raw.Control(func(fd uintptr) { failure = syscall.Listen(int(fd), backlogPerCore*cores) })
+	return errors.Join(err, failure)
+}
+
+// connection is a phone's or an edge server's.
+type connection struct {
+	*tlsconn.Conn
+	gateway *Gateway
+	socket  socket
+	busy    atomic.Bool // it waits for the server, and not for its caller
+	used    atomic.Bool // it has carried a request
+	ended   atomic.Bool // its caller has hung up
+}
+
+// Handshake waits at the gate before any cryptography. A refusal can only be a closed connection.
+func (c *connection) Handshake() error {
+	err := c.gateway.scheduler.Admit(c.gateway.ctx, admission.Handshake, nil)
+	c.busy.Store(false)
+	if err != nil {
+		c.Abort()
+		return err
+	}
+	return c.Conn.Handshake()
+}
+
+// Write lets other requests go between the pieces of a long reply.
+func (c *connection) Write(p []byte) (written int, err error) {
+	for piece := range slices.Chunk(p, writePiece) {
+		if written > 0 {
+			host.OS{}.Yield()
+		}
+		n, err := c.Conn.Write(piece)
+		written += n
+		if err != nil {
+			return written, err
+		}
+	}
+	return written, nil
+}
+
+// Read implements net.Conn.
+func (c *connection) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	if errors.Is(err, io.EOF) {
+		c.ended.Store(true)
+	}
+	return n, err
+}
+
+// Close sends no farewell to a caller that has hung up. It would cost nearly as much as a lookup.
+func (c *connection) Close() error {
+	defer c.gateway.connections.remove(c)
+	if c.ended.Load() {
+		return c.socket.Close()
+	}
+	return c.Conn.Close()
+}
+
+// socket notes when it was last written to.
+type socket struct {
+	net.Conn
+	opened  time.Time    // of the gateway
+	written atomic.Int64 // the time since then at which the last write began
+	writing atomic.Bool
+}
+
+func (s *socket) Write(p []byte) (int, error) {
+	s.touch()
+	s.writing.Store(true)
+	defer s.writing.Store(false)
+	return s.Conn.Write(p)
+}
+
+func (s *socket) touch() { s.written.Store(int64(time.Since(s.opened))) }
+
+func (s *socket) idleAt(now time.Time) time.Duration {
+	return now.Sub(s.opened) - time.Duration(s.written.Load())
+}
+
+// connections keeps the open connections within a limit, by closing idle ones.
+type connections struct {
+	limit     int
+	opened    time.Time
+	evictions atomic.Int64
+	nextSweep atomic.Int64 // a time since opened
+
+	mu   sync.Mutex
+	open map[*connection]struct{}
+}
+
+func newConnections(limit int) *connections {
+	return &connections{limit: limit, opened: time.Now(), open: map[*connection]struct{}{}}
+}
+
+// add reports false if there is no room, and the others are busy.
+func (all *connections) add(c *connection) bool {
+	if all.count() >= all.limit && !all.evictIdle() {
+		return false
+	}
+	c.busy.Store(true)
+	c.socket.touch()
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	all.open[c] = struct{}{}
+	return true
+}
+
+func (all *connections) count() int {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	return len(all.open)
+}
+
+func (all *connections) remove(c *connection) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	delete(all.open, c)
+}
+
+func (all *connections) evict(c *connection) {
+	all.evictions.Add(1)
+	all.remove(c)
+	c.Abort()
+}
+
+// evictIdle closes a connection that has long waited for its caller, and reports whether it found one.
+func (all *connections) evictIdle() bool {
+	var victim *connection
+	now, longest := time.Now(), time.Duration(-1)
+	for _, c := range all.sample(evictionSample) {
+		idle := c.socket.idleAt(now)
+		if !c.used.Load() && idle > firstRequestLimit {
+			idle += idleLimit
+		}
+		if idle > longest && !c.busy.Load() {
+			victim, longest = c, idle
+		}
+	}
+	if victim != nil {
+		all.evict(victim)
+	}
+	return victim != nil
+}
+
+// evictStalled closes the connections whose callers do not read. It looks only now and then.
+func (all *connections) evictStalled(now time.Time) {
+	due, elapsed := all.nextSweep.Load(), now.Sub(all.opened)
+	if int64(elapsed) < due || !all.nextSweep.CompareAndSwap(due, int64(elapsed+stalledWrite/4)) {
+		return
+	}
+	for _, c := range all.sample(all.limit) {
+		if c.socket.writing.Load() && c.socket.idleAt(now) > stalledWrite {
+			all.evict(c)
+		}
+	}
+}
+
+// sample returns up to n connections, from wherever the map's iteration starts, which is at random.
+func (all *connections) sample(n int) []*connection {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	some := make([]*connection, 0, min(n, len(all.open)))
+	for c := range all.open {
+		if len(some) == n {
+			break
+		}
+		some = append(some, c)
+	}
+	return some
+}

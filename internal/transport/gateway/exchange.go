@@ -1,0 +1,323 @@
+package gateway
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"io"
+	"math"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/valyala/fasthttp"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/transport/admission"
+	"keyferry.example/keyferry/internal/transport/token"
+	"keyferry.example/keyferry/kt"
+)
+
+const (
+	keptBuffer = 256 << 10
+	// largeBody is the size from which even an update counts as bulk work, so that it leaves memory for lookups.
+	largeBody = 32 << 10
+	// refusalDelay slows a caller that is past its share. A refusal costs a third as much as a lookup,
+	// and one that came at once would let each of its connections ask again at once.
+	refusalDelay = 250 * time.Millisecond
+	// maxSkipped is how much of a refused body is read. Closing a connection with bytes unread
+	// can destroy the refusal before the client sees it.
+	maxSkipped = 4 * api.MaxRequest
+)
+
+var (
+	errPath    = api.Errorf(api.NotFound, "no such operation: POST to %sOPERATION", api.PathPrefix)
+	errMethod  = api.Errorf(api.Invalid, "every operation is a POST")
+	errNoToken = api.Errorf(api.Unauthenticated, "this operation needs the header Authorization: Bearer TOKEN")
+	errMinSize = api.Errorf(api.Invalid, "%s must be a decimal number", api.HeaderMinSize)
+	errBody    = api.Errorf(api.Invalid, "the request's body is cut short")
+)
+
+// maxBody keeps a caller with no token from holding much of the gateway's memory.
+func maxBody(op api.Op) int {
+	if op.Public() {
+		return 1 << 10
+	}
+	return api.MaxRequest
+}
+
+func tooLarge(op api.Op) error {
+	return api.Errorf(api.TooLarge, "a request for %s holds at most %d bytes", op, maxBody(op))
+}
+
+// exchange is the memory of one request, from its admission until its reply has been written.
+type exchange struct {
+	request      api.Request
+	out, compact []byte
+	ticket       *admission.Ticket
+	home         *sync.Pool
+}
+
+type exchangeKey struct{}
+
+// newExchange takes over a ticket.
+func newExchange(r *route, ticket *admission.Ticket) *exchange {
+	x, ok := r.exchanges.Get().(*exchange)
+	if !ok {
+		x = &exchange{home: &r.exchanges}
+	}
+	x.ticket, x.request.Op = ticket, r.op
+	return x
+}
+
+// Close is called once there is no more use for the reply, by fasthttp if it sent that.
+func (x *exchange) Close() error {
+	x.ticket.Close()
+	*x = exchange{request: api.Request{Body: kept(x.request.Body)}, out: kept(x.out), compact: kept(x.compact), home: x.home}
+	x.home.Put(x)
+	return nil
+}
+
+func kept(buffer []byte) []byte {
+	if cap(buffer) > keptBuffer {
+		return nil
+	}
+	return buffer[:0]
+}
+
+func (g *Gateway) handle(c *fasthttp.RequestCtx) {
+	switch r := g.routes[string(c.Request.Header.RequestURI())]; {
+	case r == nil:
+		g.refuse(c, "", errPath)
+	case !c.IsPost():
+		g.refuse(c, r.op, errMethod)
+	default:
+		if err := g.answer(c, r); err != nil {
+			g.refuse(c, r.op, api.AsError(err))
+		}
+	}
+}
+
+func (g *Gateway) answer(c *fasthttp.RequestCtx, r *route) error {
+	length := c.Request.Header.ContentLength() // negative if it is not declared
+	if length > maxBody(r.op) {
+		return tooLarge(r.op)
+	}
+	conn := c.Conn().(*connection)
+	closing := string(c.Request.Header.Peek(api.HeaderClosing)) == api.HeaderTrue
+	class := admission.Classify(r.op, closing)
+	if length < 0 || length > largeBody {
+		class = max(class, admission.Sync)
+	}
+	pass, err := g.admit(c, conn, r.op, class)
+	if err != nil {
+		return err
+	}
+	x := newExchange(r, g.scheduler.Open(class, pass.Account()))
+	x.request.Closing, x.request.Short = closing, c.Request.Header.HasAcceptEncoding(api.ShortEncoding)
+	c.SetUserValue(exchangeKey{}, x)
+	if err := x.read(c, pass); err != nil {
+		return g.delayRefusal(c, err)
+	}
+	conn.busy.Store(true)
+	reply, err := g.config.Backend(x.ticket.Context(g.ctx), &x.request, pass, x.out)
+	conn.busy.Store(false)
+	if err != nil {
+		return err
+	}
+	if err := x.holdReply(c, reply); err != nil {
+		return g.delayRefusal(c, err)
+	}
+	r.count(x.write(c, reply), time.Since(c.Time()))
+	return nil
+}
+
+// admit waits at the gate, and returns what the request's token allows. Checking a new token costs as
+// much as a lookup, so that comes after the gate.
+func (g *Gateway) admit(c *fasthttp.RequestCtx, conn *connection, op api.Op, class admission.Class) (*token.Pass, error) {
+	var pass *token.Pass
+	verifier, credential := g.config.Verifier(), bearerToken(c)
+	if !op.Public() {
+		pass = verifier.Recall(credential, c.Time())
+	}
+	conn.busy.Store(true)
+	defer conn.busy.Store(false)
+	conn.used.Store(true)
+	err := g.scheduler.Admit(g.ctx, class, pass.Account())
+	switch {
+	case err != nil, pass != nil, op.Public():
+		return pass, err
+	case len(credential) == 0:
+		return nil, errNoToken
+	default:
+		return verifier.Verify(credential, c.Time())
+	}
+}
+
+func bearerToken(c *fasthttp.RequestCtx) []byte {
+	scheme, credential, _ := bytes.Cut(c.Request.Header.Peek(fasthttp.HeaderAuthorization), []byte(" "))
+	if !bytes.EqualFold(scheme, []byte("Bearer")) {
+		return nil
+	}
+	return credential
+}
+
+// delayRefusal returns err, after refusalDelay if it is for the caller's rate or memory.
+func (g *Gateway) delayRefusal(c *fasthttp.RequestCtx, err error) error {
+	if api.Is(err, api.RateLimited) || api.Is(err, api.Overloaded) {
+		c.ResetUserValues()                            // closes the exchange
+		_ = host.Sleep(g.ctx, host.OS{}, refusalDelay) // a stopping server refuses at once
+	}
+	return err
+}
+
+// read takes in the request, and counts it against its token's memory and rate.
+func (x *exchange) read(c *fasthttp.RequestCtx, pass *token.Pass) error {
+	if err := x.ticket.Hold(admission.RequestCost); err != nil {
+		return err
+	}
+	x.request.Nonce = string(c.Request.Header.Peek(api.HeaderNonce))
+	if header := c.Request.Header.Peek(api.HeaderMinSize); len(header) > 0 {
+		size, err := fasthttp.ParseUint(header)
+		if err != nil {
+			return errMinSize
+		}
+		x.request.MinSize = kt.Size(size)
+	}
+	if err := x.readBody(c); err != nil {
+		return err
+	}
+	return x.charge(pass, c.Time())
+}
+
+// readBody holds memory as the bytes arrive, since a length is cheap to declare.
+func (x *exchange) readBody(c *fasthttp.RequestCtx) error {
+	const firstRead = 1 << 10
+	stream, body, limit := c.RequestBodyStream(), &x.request.Body, maxBody(x.request.Op)
+	length := c.Request.Header.ContentLength()
+	declared := length >= 0
+	if !declared {
+		length = limit + 1
+	}
+	for stream != nil && len(*body) < length {
+		next := min(max(len(*body), firstRead), length-len(*body))
+		if err := x.ticket.Hold(next); err != nil {
+			return err
+		}
+		*body = slices.Grow(*body, next)
+		n, err := fill(stream, (*body)[len(*body):][:next])
+		*body = (*body)[:len(*body)+n]
+		switch {
+		case len(*body) > limit:
+			c.SetConnectionClose()
+			return tooLarge(x.request.Op)
+		case errors.Is(err, io.EOF) && (!declared || len(*body) == length):
+			return c.Request.CloseBodyStream()
+		case err != nil:
+			c.SetConnectionClose()
+			return errBody
+		}
+	}
+	return c.Request.CloseBodyStream()
+}
+
+// fill is io.ReadFull, but keeps a body's proper end apart from one that is cut short.
+func fill(r io.Reader, buffer []byte) (filled int, err error) {
+	for filled < len(buffer) && err == nil {
+		var n int
+		n, err = r.Read(buffer[filled:])
+		filled += n
+	}
+	return filled, err
+}
+
+// charge counts the request against its token's rate, and a batch once for each item.
+func (x *exchange) charge(pass *token.Pass, now time.Time) error {
+	if pass == nil {
+		return nil
+	}
+	if x.request.Op != api.OpBatch {
+		return pass.Spend(now, 1)
+	}
+	items, err := api.ParseBatch(x.request.Body)
+	if err != nil {
+		return err
+	}
+	return pass.Spend(now, len(items))
+}
+
+// holdReply sets the request's memory to what it takes until the caller has read the reply. A reply of the
+// usual size was allowed for, and an update has been saved by now, so those are sent in any case.
+func (x *exchange) holdReply(c *fasthttp.RequestCtx, reply api.Reply) error {
+	needed := admission.RequestCost + len(x.request.Body) + cap(reply.Body) + min(len(reply.Body), writeBuffer)
+	if len(c.Request.Header.Peek(fasthttp.HeaderAcceptEncoding)) > 0 {
+		needed += len(reply.Body)
+	}
+	more := needed - x.ticket.Held()
+	if more > 0 && len(reply.Body) > admission.RequestCost && x.request.Op != api.OpUpdate {
+		return x.ticket.Grow(more)
+	}
+	x.ticket.Force(more)
+	return nil
+}
+
+// write returns the length of the body that it sends.
+func (x *exchange) write(c *fasthttp.RequestCtx, reply api.Reply) int {
+	header, body := &c.Response.Header, reply.Body
+	x.out = body
+	if len(reply.Unsealed) > 0 && c.Request.Header.HasAcceptEncoding(api.AbsenceEncoding) {
+		x.compact = api.AppendAbsence(x.compact, reply)
+		body = x.compact
+		header.SetContentEncoding(api.AbsenceEncoding)
+	} else if reply.Short {
+		header.SetContentEncoding(api.ShortEncoding)
+	} else if c.Request.Header.HasAcceptEncoding(api.CompactEncoding) {
+		x.compact = api.AppendCompact(x.compact, body)
+		body = x.compact
+		header.SetContentEncoding(api.CompactEncoding)
+	}
+	if reply.Absent {
+		header.Set(api.HeaderAbsent, api.HeaderTrue)
+	}
+	if reply.Sealed {
+		header.Set(api.HeaderSealed, api.HeaderTrue)
+	}
+	header.SetContentType(api.ContentType)
+	c.Response.SetBodyRaw(body)
+	return len(body)
+}
+
+func (g *Gateway) countRefusal(op api.Op, refusal *api.Error) *api.Error {
+	g.metrics.refused.WithLabelValues(string(op), string(refusal.Code)).Inc()
+	return refusal
+}
+
+func (g *Gateway) refuse(c *fasthttp.RequestCtx, op api.Op, refusal *api.Error) {
+	refusal = g.countRefusal(op, refusal)
+	c.ResetUserValues() // closes the exchange, before a wait for the rest of the body
+	if body := c.RequestBodyStream(); body != nil {
+		if _, err := io.CopyN(io.Discard, body, maxSkipped); !errors.Is(err, io.EOF) {
+			c.SetConnectionClose()
+		}
+	}
+	if refusal.RetryAfter > 0 {
+		c.Response.Header.Set(fasthttp.HeaderRetryAfter, strconv.Itoa(int(math.Ceil(refusal.RetryAfter.Seconds()))))
+	}
+	if refusal.Code == api.Unauthenticated {
+		c.Response.Header.Set(fasthttp.HeaderWWWAuthenticate, "Bearer")
+	}
+	c.SetStatusCode(refusal.Code.Status())
+	c.SetContentType("application/json")
+	_ = json.NewEncoder(c).Encode(refusal) // plain fields always encode
+}
+
+// handleUnreadable answers bytes that are not an HTTP request.
+func (g *Gateway) handleUnreadable(c *fasthttp.RequestCtx, err error) {
+	refusal := api.Errorf(api.Invalid, "this is not a complete HTTP/1.1 request")
+	if _, long := errors.AsType[*fasthttp.ErrSmallBuffer](err); long {
+		refusal = api.Errorf(api.TooLarge, "a request's headers hold at most %d bytes", maxHeader)
+	}
+	g.refuse(c, "", refusal)
+}

@@ -1,0 +1,123 @@
+// Package gateway is the HTTPS server that phones talk to. It checks tokens and sizes, and hands
+// a backend what the scheduler admits.
+package gateway
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"math"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/valyala/fasthttp"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/transport/admission"
+	"keyferry.example/keyferry/internal/transport/rpc"
+	"keyferry.example/keyferry/internal/transport/token"
+)
+
+// Backend answers a request by appending to out, and keeps neither.
+// The context carries the request's admission.Ticket. The pass is nil for an operation that needs no token.
+type Backend func(ctx context.Context, request *api.Request, pass *token.Pass, out []byte) (api.Reply, error)
+
+// Config configures a Gateway. Its functions are consulted afresh for each use.
+type Config struct {
+	Ops         []api.Op
+	Backend     Backend
+	Verifier    func() *token.Verifier
+	Certificate func() *tls.Certificate
+	// Origins, if set, returns those whose web pages may call. "*" stands for all.
+	Origins func() []string
+	// TicketSecret, if set, is shared by the servers that may resume each other's TLS sessions.
+	TicketSecret func() [32]byte
+	Scheduler    *admission.Scheduler
+	// Memory bounds what connections take. The scheduler has the memory for their requests.
+	Memory  int64
+	Metrics prometheus.Registerer // may be nil
+}
+
+const (
+	// connectionCost is the memory of an idle connection: its stack and its TLS buffers.
+	connectionCost = 32 << 10
+	maxHeader      = 8 << 10
+	writeBuffer    = 64 << 10
+	// transferLimit bounds a handshake, and the reading of a request or writing of a reply.
+	transferLimit = 30 * time.Second
+	idleLimit     = 5 * time.Minute
+)
+
+// Gateway serves phones on one listener.
+type Gateway struct {
+	config      Config
+	routes      map[string]*route // by path
+	scheduler   *admission.Scheduler
+	connections *connections
+	metrics     *metrics
+	server      *fasthttp.Server
+	pipes       *rpc.Dispatcher
+	ctx         context.Context // of the backend's calls
+	drained     context.Context // ends when the pipes have nothing left to answer
+	endPipes    context.CancelFunc
+}
+
+type route struct {
+	op api.Op
+	opMetrics
+	// In a pool for all operations, every search would come to hold the buffers of a batch.
+	exchanges sync.Pool
+}
+
+// New returns a gateway that is not serving yet.
+func New(c Config) *Gateway {
+	g := &Gateway{config: c, routes: map[string]*route{}, scheduler: c.Scheduler}
+	g.connections = newConnections(int(c.Memory / connectionCost))
+	for _, op := range c.Ops {
+		g.routes[api.PathPrefix+string(op)] = &route{op: op}
+	}
+	g.server = &fasthttp.Server{
+		Handler: g.handleCrossOrigin, ErrorHandler: g.handleUnreadable, Logger: quiet{},
+		Concurrency:    math.MaxInt32, // connections has the limit
+		ReadBufferSize: maxHeader, WriteBufferSize: writeBuffer,
+		ReadTimeout: transferLimit, WriteTimeout: transferLimit, IdleTimeout: idleLimit,
+		// A body is read only once its request is admitted, and an idle connection holds no buffer.
+		StreamRequestBody: true, ReduceMemoryUsage: true, DisablePreParseMultipartForm: true,
+		NoDefaultServerHeader: true, NoDefaultDate: true, SecureErrorLogMessage: true, CloseOnShutdown: true,
+	}
+	g.acceptPipes()
+	g.metrics = newMetrics(g)
+	return g
+}
+
+// Serve answers requests until Drain is called. Requests in progress are abandoned if ctx ends.
+func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
+	g.ctx = ctx
+	context.AfterFunc(ctx, func() { listener.Close() })
+	return g.server.Serve(tlsListener{listener, g, shareTickets(&tls.Config{
+		MinVersion:                  tls.VersionTLS13,
+		NextProtos:                  []string{"http/1.1", api.PipelineProtocol},
+		DynamicRecordSizingDisabled: true, // a proof is of no use until all of it has arrived
+		GetCertificate:              func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return g.config.Certificate(), nil },
+	}, g.config.TicketSecret)})
+}
+
+// Drain closes the listener, then each connection once its request is answered.
+// It returns when none is left, or ctx ends.
+func (g *Gateway) Drain(ctx context.Context) error {
+	go func() {
+		g.pipes.Drain(ctx)
+		g.endPipes()
+	}()
+	if err := g.server.ShutdownWithContext(ctx); !errors.Is(err, net.ErrClosed) {
+		return err
+	}
+	return nil
+}
+
+// quiet drops fasthttp's messages about connections: any stranger can cause them.
+type quiet struct{}
+
+func (quiet) Printf(string, ...any) {}

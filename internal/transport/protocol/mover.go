@@ -1,0 +1,92 @@
+package protocol
+
+import (
+	"math/bits"
+
+	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/platform/wire"
+	"keyferry.example/keyferry/internal/transport/rpc"
+	"keyferry.example/keyferry/kt"
+)
+
+// Calls that replicas answer for the sake of a move.
+var (
+	// Frozen lists labels of the replica's own partitions that still wait for their tombstones.
+	Frozen = rpc.Method[Scan, Page]{Name: "frozen", Callers: movers}
+	// Include proves where the searches for some keys end in the latest head.
+	Include = rpc.Method[Keys, Inclusion]{Name: "include", Callers: movers, Foreign: true}
+	// Left asks the previous log whether each label has left it, by a tombstone or by the seal.
+	Left = rpc.Method[Labels, Flags]{Name: "left", Callers: replicas, Foreign: true}
+)
+
+// Scan selects the labels of some partitions whose ranks are at least From and below To.
+type Scan struct {
+	Range    epoch.Range
+	From, To epoch.Rank
+	MinSize  kt.Size // of the head to read at, which must have fenced To
+	// Ahead asks for the labels alone, of ranks that need only have been announced.
+	Ahead bool
+}
+
+// Page is the start of a scan's result, each label with its last value.
+type Page struct {
+	Items []Item
+	More  bool
+}
+
+// Code implements wire.Message.
+func (p *Page) Code(c *wire.Codec) {
+	wire.Slice(c, &p.Items, (*Item).Code)
+	c.Bool(&p.More)
+}
+
+// Keys is distinct search keys, and the least size at which to look for them.
+type Keys struct {
+	Keys    []kt.SearchKey
+	MinSize kt.Size
+}
+
+// Code implements wire.Message.
+func (k *Keys) Code(c *wire.Codec) {
+	wire.Slice(c, &k.Keys, func(key *kt.SearchKey, c *wire.Codec) { c.Fixed(key[:]) })
+	wire.Uint(c, &k.MinSize)
+	c.Require(len(k.Keys) > 0 && len(k.Keys) <= MaxPuts)
+}
+
+// Inclusion is a prefix proof in a log's last entry, and what ties that entry to the signed head.
+type Inclusion struct {
+	Head      kt.TreeHead
+	Before    []kt.Hash // the full subtrees of the log without its last entry
+	Timestamp kt.Timestamp
+	Proof     []byte // a PrefixProof in the draft's encoding
+}
+
+// Code implements wire.Message.
+func (i *Inclusion) Code(c *wire.Codec) {
+	wire.Uint(c, &i.Head.Size)
+	c.Bytes(&i.Head.Signature)
+	wire.Slice(c, &i.Before, func(h *kt.Hash, c *wire.Codec) { c.Fixed(h[:]) })
+	wire.Uint(c, &i.Timestamp)
+	c.Bytes(&i.Proof)
+	c.Require(i.Head.Size > 0 && len(i.Before) == bits.OnesCount64(uint64(i.Head.Size-1)))
+}
+
+// Labels is a list of labels.
+type Labels struct {
+	Each [][]byte
+	Here bool // forbids passing them on
+}
+
+// Code implements wire.Message.
+func (l *Labels) Code(c *wire.Codec) {
+	wire.Slice(c, &l.Each, func(label *[]byte, c *wire.Codec) { c.Bytes(label) })
+	c.Bool(&l.Here)
+}
+
+// Flags is a yes or no for each thing asked about.
+type Flags []bool
+
+// Code implements wire.Message.
+func (f *Flags) Code(c *wire.Codec) {
+	wire.Slice(c, (*[]bool)(f), func(b *bool, c *wire.Codec) { c.Bool(b) })
+}

@@ -1,0 +1,86 @@
+package protocol
+
+import (
+	"bytes"
+	"reflect"
+	"testing"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/platform/wire"
+	"keyferry.example/keyferry/kt"
+)
+
+var (
+	leaf  = kt.Leaf{Key: kt.SearchKey{1}, Commitment: kt.Hash{2}}
+	item  = Item{[]byte("label"), []byte("value")}
+	state = epoch.State{Root: epoch.Root{Population: 1, Hash: kt.Hash{3}, Lone: leaf}, Digest: kt.Hash{4}, Census: epoch.Census{Labels: 3, Live: 2, Versions: 5}}
+	write = epoch.Write{
+		Hash: epoch.LabelHash{1}, Kind: epoch.Tombstone, Checked: 9, First: 2, Label: item.Label, Leaves: []kt.Leaf{leaf},
+		Values: []epoch.OpenedValue{{Opening: kt.Opening{1}, Value: item.Value}}, Steps: []kt.Step{{Version: 3, Key: leaf.Key, Proof: []byte{1}}},
+	}
+	header = epoch.Header{Position: 7, Timestamp: 8, Previous: kt.Hash{1}, Writes: kt.Hash{2}, Final: true,
+		Marks: epoch.Marks{Successor: kt.Hash{3}, Announced: 3, Fenced: 2, Swept: 1}}
+	head = kt.TreeHead{Size: 3, Signature: []byte{1}}
+)
+
+// examples has every message, with every field set.
+var examples = []wire.Message{
+	&Page{[]Item{item}, true},
+	&Keys{[]kt.SearchKey{leaf.Key}, 1},
+	&Inclusion{head, []kt.Hash{{1}}, 2, []byte{3}},
+	&Labels{[][]byte{item.Label}, true},
+	&Flags{true, false},
+	&PastHead{kt.Hash{1}, 2},
+	&Question{api.Request{Op: api.OpSearch, Body: []byte{1}, MinSize: 2, Closing: true, Nonce: "n", Short: true, Tops: []byte{0}}, head, true, true},
+	&Answer{[]byte{1}, true, true, true, []byte("seal")},
+	&Puts{Erase, []Item{item}, true},
+	&PutResults{1, []PutResult{{Differs, kt.Opening{1}, leaf}}},
+	&Writes{write},
+	&Verdicts{1, []Verdict{Fenced}},
+	&Ballot{"a", kt.Hash{1}, epoch.Partition(1).Range(), []epoch.State{state}},
+	&PullRequest{epoch.Cursor{Epochs: 2, Heads: 1}, epoch.Partition(1).Range(), nil},
+	&PullRequest{Share: &epoch.Share{Partitions: []epoch.Partition{1, 3}, Labels: []epoch.LabelHash{{7}}}},
+	&Promise{1, 2, 3, 4},
+	&epoch.Feed{
+		Epochs: []epoch.Epoch{{Header: header, Range: epoch.Partition(1).Range(), Slices: []epoch.Slice{{Writes: Writes{write}, Leaves: write.Leaves}}}},
+		Heads:  []epoch.Head{{Header: header, States: []epoch.State{state}, Root: kt.Hash{1}, Signature: []byte{2}}},
+	},
+}
+
+func blank(like wire.Message) wire.Message {
+	return reflect.New(reflect.TypeOf(like).Elem()).Interface().(wire.Message)
+}
+
+func TestMessagesArriveWholeOrNotAtAll(t *testing.T) {
+	for _, sent := range examples {
+		encoded, got := wire.Append(nil, sent), blank(sent)
+		if err := wire.Parse(encoded, got); err != nil || !reflect.DeepEqual(got, sent) {
+			t.Errorf("%+v arrived as %+v, %v", sent, got, err)
+		}
+		for n := range encoded {
+			if wire.Parse(encoded[:n], blank(sent)) == nil {
+				t.Errorf("%T was accepted at %d of %d bytes", sent, n, len(encoded))
+			}
+		}
+		if wire.Parse(append(encoded, 0), blank(sent)) == nil {
+			t.Errorf("%T was accepted with a byte too many", sent)
+		}
+	}
+}
+
+func FuzzMessages(f *testing.F) {
+	for i, m := range examples {
+		f.Add(uint8(i), wire.Append(nil, m))
+	}
+	f.Fuzz(func(t *testing.T, kind uint8, in []byte) {
+		first := blank(examples[int(kind)%len(examples)])
+		if wire.Parse(in, first) != nil {
+			return
+		}
+		encoded, second := wire.Append(nil, first), blank(first)
+		if err := wire.Parse(encoded, second); err != nil || !bytes.Equal(wire.Append(nil, second), encoded) {
+			t.Errorf("%+v does not survive being sent on: %v", first, err)
+		}
+	})
+}

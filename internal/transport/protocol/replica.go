@@ -1,0 +1,212 @@
+package protocol
+
+import (
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/platform/wire"
+	"keyferry.example/keyferry/internal/transport/rpc"
+	"keyferry.example/keyferry/kt"
+	"keyferry.example/keyferry/kt/chain"
+)
+
+// Calls that any replica answers, passing each label on to the replica that holds it.
+var (
+	// Ask answers a client's request with no token check. A replica limits what each role may ask.
+	Ask = rpc.Method[Question, Answer]{
+		Name: "ask", Callers: []layout.Role{layout.Replica, layout.Lookup, layout.Sequencer, layout.Witness},
+	}
+	// Put makes the operator's writes, and returns once a signed head shows the outcome of each.
+	Put = rpc.Method[Puts, PutResults]{
+		Name: "put", Foreign: true,
+		Callers: []layout.Role{layout.Replica, layout.Mover, layout.Registrar},
+	}
+	// ReadRecord returns the record under one reserved label, without its envelope or a proof,
+	// from a head that was the latest during the call. It fails with api.NotFound if there is none.
+	ReadRecord = rpc.Method[Labels, Item]{Name: "read-record", Foreign: true, Callers: []layout.Role{layout.Replica, layout.Registrar, layout.Viewer}}
+	// RootAt describes the head at a size that the replica has reached.
+	RootAt = rpc.Method[kt.Size, PastHead]{Name: "root-at"}
+	// ReplicaStatus is answered at any time, even before the replica serves.
+	ReplicaStatus = rpc.Method[rpc.None, ReplicaState]{
+		Name: "replica-status", Foreign: true,
+		Callers: []layout.Role{layout.Replica, layout.Lookup, layout.Sequencer, layout.Mover, layout.Witness, layout.Registrar, layout.Viewer},
+	}
+)
+
+// PastHead is the log tree's root at some size, and the timestamp of its last entry.
+type PastHead struct {
+	Root      kt.Hash
+	Timestamp kt.Timestamp
+}
+
+// Code implements wire.Message.
+func (h *PastHead) Code(c *wire.Codec) {
+	c.Fixed(h.Root[:])
+	wire.Uint(c, &h.Timestamp)
+}
+
+// Question is a client's request on its way between nodes.
+type Question struct {
+	Request api.Request
+	// At, unless its size is zero, is the head to answer at. It may be any past one.
+	At kt.TreeHead
+	// Current refuses a search at At for a label that has since been tombstoned.
+	Current bool
+	// Here forbids passing the request on.
+	Here bool
+}
+
+// Code implements wire.Message.
+func (q *Question) Code(c *wire.Codec) {
+	wire.String(c, &q.Request.Op)
+	c.Bytes(&q.Request.Body)
+	wire.Uint(c, &q.Request.MinSize)
+	c.Bool(&q.Request.Closing)
+	wire.String(c, &q.Request.Nonce)
+	c.Bool(&q.Request.Short)
+	c.Bytes((*[]byte)(&q.Request.Tops))
+	wire.Uint(c, &q.At.Size)
+	c.Bytes(&q.At.Signature)
+	c.Bool(&q.Current)
+	c.Bool(&q.Here)
+}
+
+// Answer is a reply on its way between nodes.
+type Answer api.Reply
+
+// Code implements wire.Message.
+func (a *Answer) Code(c *wire.Codec) {
+	c.Bytes(&a.Body)
+	c.Bool(&a.Absent)
+	c.Bool(&a.Sealed)
+	c.Bool(&a.Short)
+	c.Bytes(&a.Unsealed)
+}
+
+// Intent is the reason for an operator's write.
+type Intent uint8
+
+// The intents. Each is safe to repeat.
+const (
+	// Create writes version 0 of a user's label in a log that has no predecessor, or whose
+	// predecessor is sealed. If it exists already, it is compared.
+	Create Intent = iota
+	// Copy is a Create by a mover, whatever the state of the predecessor.
+	Copy
+	// Tombstone adds the tombstone in Value to a label below the fence.
+	Tombstone
+	// Record writes the only version of a reserved label. If it exists already, it is compared.
+	Record
+	// Seal is the Record that seals the log.
+	Seal
+	// Erase destroys a label's values. Unless the label has a tombstone, it adds a
+	// chain.KindErased version. A sealed log refuses it: see Erasures. Value is unused.
+	Erase
+	// Precompute writes nothing. The label's holder evaluates the VRF for its next version, and keeps
+	// the result for a Copy or a Tombstone that is soon to come. Value is unused.
+	Precompute
+)
+
+// MaxPuts bounds the items in one Put.
+const MaxPuts = 4096
+
+// Item is one label and its stored value, in its envelope.
+type Item struct {
+	Label []byte
+	Value []byte
+}
+
+// Code implements wire.Message.
+func (i *Item) Code(c *wire.Codec) {
+	c.Bytes(&i.Label)
+	c.Bytes(&i.Value)
+}
+
+// RecordItem returns the item that puts a record under a reserved label about a log.
+func RecordItem(topic chain.Topic, log kt.Hash, record []byte) Item {
+	return Item{topic.Label(log), chain.Value{Kind: chain.KindRecord, Bytes: record}.Encode()}
+}
+
+// Puts is a batch of the operator's writes.
+type Puts struct {
+	Intent Intent
+	Items  []Item
+	Here   bool // forbids passing the items on
+}
+
+// Code implements wire.Message.
+func (p *Puts) Code(c *wire.Codec) {
+	wire.Uint(c, &p.Intent)
+	wire.Slice(c, &p.Items, (*Item).Code)
+	c.Bool(&p.Here)
+	c.Require(p.Intent <= Precompute && len(p.Items) <= MaxPuts)
+}
+
+// Outcome is the fate of one item.
+type Outcome uint8
+
+// The outcomes.
+const (
+	Saved   Outcome = iota // by this call or an earlier one
+	Differs                // the version exists with another value
+	Refused                // the fence, the seal or the predecessor forbids it
+	Present                // in place of Saved, for a Create that found its value there before it wrote anything
+	Absent                 // the label that was to be erased has no version
+)
+
+// PutResult is the fate of one item, and what a mover needs to check a copy against a head.
+type PutResult struct {
+	Outcome Outcome
+	Opening kt.Opening // of a saved Copy
+	Leaf    kt.Leaf    // likewise
+}
+
+// PutResults answers a Put.
+type PutResults struct {
+	Size kt.Size // of a signed head that shows every outcome
+	Each []PutResult
+}
+
+// Code implements wire.Message.
+func (p *PutResults) Code(c *wire.Codec) {
+	wire.Uint(c, &p.Size)
+	wire.Slice(c, &p.Each, func(r *PutResult, c *wire.Codec) {
+		wire.Uint(c, &r.Outcome)
+		c.Fixed(r.Opening[:])
+		epoch.CodeLeaf(&r.Leaf, c)
+	})
+}
+
+// Phase is how far a replica has come since it started.
+type Phase string
+
+// The phases.
+const (
+	Opening    Phase = "opening"
+	Copying    Phase = "copying"
+	CatchingUp Phase = "catching-up"
+	Serving    Phase = "serving"
+	Forked     Phase = "forked" // it holds epochs that the sequencers lack
+)
+
+// ReplicaState is one replica's view of itself.
+type ReplicaState struct {
+	Phase     Phase         `json:"phase"`
+	Voting    bool          `json:"voting"`
+	Cursor    epoch.Cursor  `json:"cursor"`
+	Chain     kt.Hash       `json:"chain"` // of the last epoch that it holds
+	Head      kt.SignedRoot `json:"head"`
+	Timestamp kt.Timestamp  `json:"timestamp"`
+	Sealed    bool          `json:"sealed"`
+	Marks     epoch.Marks   `json:"marks"`
+	Census    epoch.Census  `json:"census"`
+	MoveRate  float64       `json:"move_rate"` // tombstones a second, lately
+	DiskBytes int64         `json:"disk_bytes"`
+	Rebuilds  uint64        `json:"rebuilds"` // after damage or a root mismatch, since it started
+}
+
+// Within reports whether the replica holds no epoch that another node lacks, given how many heads
+// that node has, and the chain of its last epoch.
+func (s *ReplicaState) Within(heads kt.Size, chain kt.Hash) bool {
+	return s.Cursor.Epochs <= heads || s.Chain == chain
+}

@@ -1,0 +1,205 @@
+// Package protocol lists the calls that nodes answer, so that no node's role imports another's.
+package protocol
+
+import (
+	"cmp"
+	"time"
+
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/platform/wire"
+	"keyferry.example/keyferry/internal/transport/rpc"
+	"keyferry.example/keyferry/kt"
+)
+
+var (
+	replicas  = []layout.Role{layout.Replica}
+	followers = []layout.Role{layout.Replica, layout.Lookup}
+	movers    = []layout.Role{layout.Mover}
+)
+
+// Calls that only the leading sequencer answers. The others refuse with api.NotLeader.
+var (
+	// Submit orders writes, and returns once their admission is committed.
+	// Repeating it is safe: a write that was admitted conflicts with itself.
+	Submit = rpc.Method[Writes, Verdicts]{Name: "submit", Callers: replicas}
+	// Vote reports partitions' states. A replica repeats it until it has the head.
+	Vote = rpc.Method[Ballot, rpc.None]{Name: "vote", Callers: replicas}
+	// Report shows a signed head. The log halts if the sequencers lack it.
+	Report = rpc.Method[kt.SignedRoot, rpc.None]{Name: "report", Callers: []layout.Role{layout.Replica, layout.Lookup, layout.Witness}}
+	// Vouch gives the operator's word that the log has no head past a size, which must be that of its
+	// latest. It stands in for the witnesses after a cold start, and lasts while this leader does.
+	Vouch = rpc.Method[kt.Size, rpc.None]{Name: "vouch"}
+	// Steer declares a move, or changes its plan. A second successor is refused.
+	Steer = rpc.Method[Plan, rpc.None]{Name: "steer"}
+	// Sweep records a mover's progress, and returns the state of the move.
+	Sweep = rpc.Method[Swept, Move]{Name: "sweep", Callers: movers}
+)
+
+// Calls that sequencers answer for voting cells, and replicas answer for the cells downstream.
+var (
+	// Pull returns the feed after a cursor, waiting for at most PullWait if there is none yet.
+	// Any sequencer answers it. It fails with api.NotFound if that part has been trimmed.
+	Pull = rpc.Method[PullRequest, epoch.Feed]{Name: "pull", Callers: followers}
+	// Lease reads the log's state as of some instant after the call was made.
+	// Among sequencers, only the leader answers it.
+	Lease = rpc.Method[rpc.None, Promise]{Name: "lease", Callers: followers}
+)
+
+// SequencerStatus is answered by any sequencer, from its own state.
+var SequencerStatus = rpc.Method[rpc.None, SequencerState]{
+	Name: "sequencer-status", Callers: []layout.Role{layout.Viewer, layout.Sequencer, layout.Mover},
+}
+
+// Limits of the calls above.
+const (
+	PullWait = 400 * time.Millisecond
+	// MaxSubmit bounds the encoded writes in one Submit.
+	MaxSubmit = 1 << 20
+)
+
+// Writes is a batch to be ordered.
+type Writes []epoch.Write
+
+// Code implements wire.Message.
+func (w *Writes) Code(c *wire.Codec) { wire.Slice(c, (*[]epoch.Write)(w), (*epoch.Write).Code) }
+
+// Verdict is the fate of one write.
+type Verdict uint8
+
+// The verdicts.
+const (
+	Admitted  Verdict = iota
+	Conflict          // the label was written after Checked
+	Stale             // Checked is older than the window of recent writes
+	Fenced            // a value below the fence
+	Premature         // a tombstone that the fence has not reached, or a seal with live labels left
+	Sealed            // the log takes no more writes
+)
+
+// Verdicts answers a Submit.
+type Verdicts struct {
+	// Position is the epoch that was open. Its head shows each admitted write, and the cause of
+	// each Conflict, Fenced and Sealed.
+	Position kt.Position
+	Each     []Verdict
+}
+
+// Code implements wire.Message.
+func (v *Verdicts) Code(c *wire.Codec) {
+	wire.Uint(c, &v.Position)
+	wire.Slice(c, &v.Each, func(v *Verdict, c *wire.Codec) { wire.Uint(c, v) })
+}
+
+// Ballot is one replica's result for the epoch that awaits its head.
+// The replica has that epoch, and all before it, on disk.
+type Ballot struct {
+	Cell   string
+	Chain  kt.Hash
+	Range  epoch.Range
+	States []epoch.State
+}
+
+// Code implements wire.Message.
+func (b *Ballot) Code(c *wire.Codec) {
+	wire.String(c, &b.Cell)
+	c.Fixed(b.Chain[:])
+	b.Range.Code(c)
+	wire.Slice(c, &b.States, (*epoch.State).Code)
+	c.Require(len(b.States) == b.Range.Len())
+}
+
+// PullRequest asks for the feed of some partitions.
+type PullRequest struct {
+	After epoch.Cursor
+	Range epoch.Range
+	// Share leaves out the writes that are not in it. It may be nil.
+	Share *epoch.Share
+}
+
+// Code implements wire.Message.
+func (p *PullRequest) Code(c *wire.Codec) {
+	wire.Uint(c, &p.After.Epochs)
+	wire.Uint(c, &p.After.Heads)
+	p.Range.Code(c)
+	shared := p.Share != nil
+	c.Bool(&shared)
+	if shared {
+		p.Share = cmp.Or(p.Share, new(epoch.Share))
+		p.Share.Code(c)
+	}
+}
+
+// Select takes out of a feed, which it may change, the writes that were not asked for.
+func (p *PullRequest) Select(feed *epoch.Feed) {
+	for i := 0; p.Share != nil && i < len(feed.Epochs); i++ {
+		feed.Epochs[i] = p.Share.Of(feed.Epochs[i])
+	}
+}
+
+// Promise is a lease, and a read index.
+type Promise struct {
+	// Size is that of the latest head that could have been signed.
+	Size kt.Size
+	// Fenced is that head's fence, so no label of that rank or above has a tombstone in it.
+	Fenced epoch.Rank
+	// No label of rank Announced or above gets a tombstone, and the log is not sealed while
+	// there is such a rank, for Duration from when the call was made.
+	Announced epoch.Rank
+	Duration  time.Duration
+}
+
+// Code implements wire.Message.
+func (p *Promise) Code(c *wire.Codec) {
+	wire.Uint(c, &p.Size)
+	wire.Uint(c, &p.Fenced)
+	wire.Uint(c, &p.Announced)
+	wire.Uint(c, &p.Duration)
+}
+
+// Plan is what the operator wants of a move.
+type Plan struct {
+	Successor kt.Hash    `json:"successor"`
+	Rate      uint64     `json:"rate"`  // labels a second, at most
+	Until     epoch.Rank `json:"until"` // where the fence stops
+	Paused    bool       `json:"paused"`
+}
+
+// Swept says that in the given partitions every value below Rank has its tombstone in a head.
+type Swept struct {
+	Partitions []epoch.Partition `json:"partitions"`
+	Rank       epoch.Rank        `json:"rank"`
+	// Hold, if set, asks that the fence not pass it for now.
+	Hold *epoch.Rank `json:"hold,omitempty"`
+	// PadTo, if set, asks that epochs follow each other with no wait until the log has that size.
+	PadTo kt.Size `json:"pad_to,omitempty"`
+}
+
+// Move is the state of a move.
+type Move struct {
+	Plan Plan `json:"plan"`
+	// Marks and Census are those of the head of size Size, the latest.
+	Size   kt.Size      `json:"size"`
+	Marks  epoch.Marks  `json:"marks"`
+	Census epoch.Census `json:"census"`
+	Swept  []epoch.Rank `json:"swept"` // by partition, as last reported
+	// Attended has the first partition of each mover that has lately sent a Hold. Only Sweep sets it.
+	Attended []epoch.Partition `json:"attended,omitempty"`
+}
+
+// SequencerState is one sequencer's view of itself and its log.
+type SequencerState struct {
+	Leader     string        `json:"leader"`
+	Term       uint64        `json:"term"`
+	Recovering bool          `json:"recovering"`
+	Warm       bool          `json:"warm"`             // it has seen the log end an epoch since it started
+	Halted     string        `json:"halted,omitempty"` // the reason
+	Sealed     bool          `json:"sealed"`
+	Head       kt.SignedRoot `json:"head"`
+	Timestamp  kt.Timestamp  `json:"timestamp"`
+	Voters     []string      `json:"voters"`
+	Move       Move          `json:"move"`
+	// Waiting is why a leader has yet to rule out a later head. If it is Unwitnessed, only Vouch helps.
+	Waiting     string `json:"waiting,omitempty"`
+	Unwitnessed bool   `json:"unwitnessed,omitempty"`
+}

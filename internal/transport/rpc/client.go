@@ -1,0 +1,167 @@
+package rpc
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+	"syscall"
+	"time"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/platform/pki"
+	"keyferry.example/keyferry/internal/transport/tlsconn"
+)
+
+const (
+	dialLimit   = 3 * time.Second
+	redialPause = 50 * time.Millisecond
+	// interest is how long after the last call a node that is down is still redialled.
+	interest = time.Second
+	// busyCalls is how many calls in progress fill a connection's packets, so that another loses nothing.
+	busyCalls = 64
+)
+
+// Client is the Network of real sockets. It keeps one connection for each node and method,
+// so a bulk transfer never delays a heartbeat.
+type Client struct {
+	// Dial opens a socket. It may be replaced before the first call.
+	Dial func(ctx context.Context, network, address string) (net.Conn, error)
+
+	// Gather is the longest that a call may wait for others to share its packet.
+	// It may be set before the first call.
+	Gather time.Duration
+	// Connections is the most for one node and method, if that is more than one. A call takes the first
+	// that has room, so a further one is used only while those before it are busy or stalled.
+	// It may be set likewise.
+	Connections int
+	// MaxAnswer is the length past which an answer ends its connection. It may be lowered likewise.
+	MaxAnswer uint32
+	// Received, if it is set likewise, is told the length of each answer as it was sent.
+	Received func(ctx context.Context, bytes int)
+
+	reach  Reach
+	links  sync.Map // of *link, by destination
+	ctx    context.Context
+	cancel context.CancelFunc
+}
+
+type destination struct {
+	node, method string
+	connection   int
+}
+
+// Reach returns a node's address, which is empty if there is no such node, and a new TLS
+// configuration for a connection to it, which names one protocol.
+type Reach func(node string) (address string, config *tls.Config)
+
+// NewClient returns a client for mutual TLS, which consults both functions each time it dials.
+// The address of an unknown node is empty.
+func NewClient(credentials func() *pki.Credentials, address func(node string) string) *Client {
+	return Reaching(func(node string) (string, *tls.Config) {
+		config := credentials().Dialling(node)
+		config.NextProtos = []string{protocolName}
+		return address(node), config
+	})
+}
+
+// Reaching returns a client that consults reach each time it dials.
+func Reaching(reach Reach) *Client {
+	ctx, cancel := context.WithCancel(context.Background())
+	return &Client{Dial: new(net.Dialer).DialContext, MaxAnswer: MaxFrame, reach: reach, ctx: ctx, cancel: cancel}
+}
+
+// Close ends every connection, and so every call.
+func (c *Client) Close() { c.cancel() }
+
+// waiter is what a call needs in order to wait. Its channel is empty between calls.
+type waiter struct {
+	answer chan frame
+	timer  *time.Timer
+}
+
+var waiters = sync.Pool{New: func() any { return &waiter{make(chan frame, 1), time.NewTimer(time.Hour)} }}
+
+// Call implements Network.
+func (c *Client) Call(ctx context.Context, node, method string, request []byte, limit time.Duration) ([]byte, error) {
+	if len(request) > MaxFrame {
+		return nil, api.Errorf(api.TooLarge, "a request to %s exceeds %d bytes", method, MaxFrame)
+	}
+	w := waiters.Get().(*waiter)
+	defer waiters.Put(w)
+	defer w.timer.Stop()
+	w.timer.Stop()
+	if limit != host.Forever {
+		w.timer.Reset(limit)
+	}
+	l := c.leastBusy(node, method)
+	l.calls.Add(1)
+	answer, err := l.call(ctx, w, request)
+	l.calls.Add(-1)
+	if _, refused := errors.AsType[*api.Error](err); err != nil && !refused {
+		err = &UnansweredError{node, method, err}
+	}
+	return answer, err
+}
+
+// UnansweredError reports a call that got neither an answer nor a refusal.
+type UnansweredError struct {
+	Node, Method string
+	Err          error
+}
+
+func (e *UnansweredError) Error() string { return fmt.Sprintf("%s on %s: %v", e.Method, e.Node, e.Err) }
+
+func (e *UnansweredError) Unwrap() error { return e.Err }
+
+// leastBusy returns the first link that has room, or else the one with the fewest calls.
+func (c *Client) leastBusy(node, method string) *link {
+	best := c.link(destination{node, method, 0})
+	for i := 1; i < c.Connections && best.calls.Load() >= busyCalls; i++ {
+		if l := c.link(destination{node, method, i}); l.calls.Load() < best.calls.Load() {
+			best = l
+		}
+	}
+	return best
+}
+
+func (c *Client) link(to destination) *link {
+	l, known := c.links.Load(to)
+	if !known {
+		l, _ = c.links.LoadOrStore(to, &link{client: c, to: to})
+	}
+	return l.(*link)
+}
+
+func (c *Client) dial(to destination) (*session, error) {
+	address, config := c.reach(to.node)
+	if address == "" {
+		return nil, errors.New("no such node")
+	}
+	ctx, cancel := context.WithTimeout(c.ctx, dialLimit)
+	defer cancel()
+	raw, err := c.Dial(ctx, "tcp", address)
+	if err != nil {
+		return nil, describe(err)
+	}
+	conn := tlsconn.Client(raw, config)
+	if err := conn.HandshakeContext(ctx); err != nil {
+		conn.Abort()
+		return nil, describe(err)
+	}
+	s := &session{stream: newStream(conn, new(tally), 0), pace: newPace(c.Gather), client: c, calls: map[uint32]chan<- frame{}}
+	s.send(frame{kind: kindHello, payload: []byte(to.method)}, 0)
+	return s, nil
+}
+
+// describe keeps only an error's text, so that the dialler's deadline cannot pass for a caller's.
+// A refused connection stays what it is, since it tells a stopped node from a silent one.
+func describe(err error) error {
+	if errors.Is(err, syscall.ECONNREFUSED) {
+		return err
+	}
+	return errors.New(err.Error())
+}

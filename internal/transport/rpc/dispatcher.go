@@ -1,0 +1,122 @@
+package rpc
+
+import (
+	"context"
+	"errors"
+	"math"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"keyferry.example/keyferry/internal/transport/tlsconn"
+)
+
+const (
+	maxMethodName = 255
+	maxInFlight   = 1 << 15 // calls on one connection
+	// maxIdleWorkers bounds the goroutines that a dispatcher keeps for the sake of their grown stacks.
+	maxIdleWorkers = 256
+	scantShare     = 64 // see Limits
+)
+
+// Clerk is given each request on one connection as it is read, and must not block. An *api.Error
+// refuses the call, and any other error ends the connection. Work that it returns is done once.
+type Clerk func(request []byte) (Work, error)
+
+// Work answers a call by appending to out, of which it keeps nothing.
+type Work func(ctx context.Context, out []byte) ([]byte, error)
+
+// Dispatcher is the server's end of any number of connections. It works on their calls side by side,
+// and answers each when it is ready. Its zero value suits callers that are trusted.
+type Dispatcher struct {
+	// Linger is how long an answer may wait for the others in progress on its connection.
+	Linger time.Duration
+	// Limits, if set, makes the dispatcher fit for strangers.
+	Limits *Limits
+
+	prepare  sync.Once
+	work     chan job // to an idle worker
+	idle     atomic.Int64
+	draining atomic.Bool
+	inFlight atomic.Int64
+	unsent   tally
+}
+
+// Limits bounds what one connection may take.
+type Limits struct {
+	// Unsent is the bytes of waiting answers past which no more requests are read. A connection gets
+	// only a scantShare of that until a call is admitted, and while over AllUnsent wait on the whole dispatcher.
+	Unsent, AllUnsent int64
+	// Past any of these, the connection is closed.
+	Request uint32        // bytes
+	Write   time.Duration // for the caller to take some answers
+	Idle    time.Duration // with nothing heard
+}
+
+var unlimited = Limits{Request: MaxFrame, Unsent: math.MaxInt64, AllUnsent: math.MaxInt64, Idle: math.MaxInt64}
+
+func (d *Dispatcher) limits() *Limits {
+	if d.Limits == nil {
+		return &unlimited
+	}
+	return d.Limits
+}
+
+// Unsent returns the bytes of all the answers that callers have not taken.
+func (d *Dispatcher) Unsent() int64 { return d.unsent.Load() }
+
+// Drain refuses new calls, and waits until the others are answered or ctx ends.
+func (d *Dispatcher) Drain(ctx context.Context) {
+	d.draining.Store(true)
+	for busy := true; busy && ctx.Err() == nil; {
+		busy = d.inFlight.Load() > 0
+		time.Sleep(10 * time.Millisecond) // the last one lets the writers send what is queued
+	}
+}
+
+// Converse serves a connection until it fails or ctx ends, and closes it. The caller's first frame
+// names the method, for which open returns the clerk. An answer's context ends with the connection.
+func (d *Dispatcher) Converse(ctx context.Context, conn *tlsconn.Conn, open func(method string) (Clerk, error)) error {
+	d.prepare.Do(func() { d.work = make(chan job) })
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	c := &conversation{stream: newStream(conn, &d.unsent, d.limits().Write), dispatcher: d, ctx: ctx}
+	context.AfterFunc(ctx, func() { c.close(net.ErrClosed) })
+
+	impatient := time.AfterFunc(dialLimit, cancel)
+	hello, err := readFrame(c.in, maxMethodName)
+	impatient.Stop()
+	if err != nil || hello.kind != kindHello {
+		return errors.Join(errFrame, err)
+	}
+	c.clerk, err = open(string(hello.payload))
+	if err != nil {
+		return err
+	}
+	go c.everyHeartbeat(c.reassure)
+	return c.receive()
+}
+
+func (d *Dispatcher) assign(j job) {
+	select {
+	case d.work <- j:
+	default:
+		go d.serve(j)
+	}
+}
+
+// serve does one job, and then others if few workers are idle.
+func (d *Dispatcher) serve(j job) {
+	for more := true; more; d.idle.Add(-1) {
+		j.do()
+		more = d.idle.Add(1) <= maxIdleWorkers
+		if more {
+			select {
+			case j = <-d.work:
+			case <-j.closed:
+				more = false
+			}
+		}
+	}
+}

@@ -1,0 +1,70 @@
+package rpc
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"time"
+
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/platform/pki"
+	"keyferry.example/keyferry/internal/transport/tlsconn"
+)
+
+// Server answers calls over mutual TLS. Its functions are consulted afresh for each use.
+type Server struct {
+	Mux         *Mux
+	Credentials func() *pki.Credentials
+	// Node finds a node in the layout. One that is not there may not call, whatever its certificate.
+	Node   func(name string) *layout.Node
+	Logger *slog.Logger
+
+	dispatcher Dispatcher
+}
+
+// Serve answers calls until ctx ends, then closes the listener and every connection.
+// A handler's context ends with its connection.
+func (s *Server) Serve(ctx context.Context, listener net.Listener) {
+	context.AfterFunc(ctx, func() { listener.Close() })
+	for ctx.Err() == nil {
+		raw, err := listener.Accept()
+		if err != nil { // out of file descriptors, or closed
+			time.Sleep(redialPause)
+			continue
+		}
+		go func() {
+			if err := s.converse(ctx, raw); errors.Is(err, errStranger) {
+				s.Logger.Warn("refused a connection", "from", raw.RemoteAddr().String(), "error", err)
+			}
+		}()
+	}
+}
+
+// Drain refuses new calls, and waits until the others are answered or ctx ends.
+func (s *Server) Drain(ctx context.Context) { s.dispatcher.Drain(ctx) }
+
+func (s *Server) converse(ctx context.Context, raw net.Conn) error {
+	config := s.Credentials().Accepting()
+	config.NextProtos = []string{protocolName}
+	conn := tlsconn.Server(raw, config)
+	return s.dispatcher.Converse(ctx, conn, func(method string) (Clerk, error) {
+		caller, err := pki.Identify(conn.ConnectionState().PeerCertificates[0])
+		return s.clerk(caller, method), err
+	})
+}
+
+var errStranger = errors.New("not in the layout")
+
+// clerk answers one method for another node, or an operator.
+func (s *Server) clerk(caller layout.Identity, method string) Clerk {
+	return func(request []byte) (Work, error) {
+		if n := s.Node(caller.Name); !caller.Role.IsPerson() && (n == nil || n.Identity != caller) {
+			return nil, fmt.Errorf("%s is %w", caller.Name, errStranger)
+		}
+		return func(ctx context.Context, out []byte) ([]byte, error) {
+			return s.Mux.serve(ctx, caller, method, request, out)
+		}, nil
+	}
+}

@@ -1,0 +1,192 @@
+package rpc
+
+import (
+	"bufio"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"keyferry.example/keyferry/internal/transport/tlsconn"
+)
+
+const (
+	// protocolName carries the version of the calls between nodes, and is agreed in the TLS handshake.
+	// Each release must speak that of the one before, within the rules in docs/upgrading.md.
+	// The framing is also that of api.PipelineProtocol, which programs outside the cluster speak.
+	protocolName = "keyferry-rpc/3"
+	// A server that owes an answer sends something in every heartbeat. A client that is owed one and
+	// hears nothing for silentHeartbeats gives the server up. Both count ticks rather than read a
+	// clock, so a process that was itself paused does not blame its peer.
+	heartbeat        = 250 * time.Millisecond
+	silentHeartbeats = 8
+
+	keptBuffer = 1 << 20
+)
+
+// queues keeps an idle connection from holding one.
+var queues = sync.Pool{New: func() any { return new([]byte) }}
+
+func giveBack(queue *[]byte) {
+	if cap(*queue) <= keptBuffer {
+		*queue = (*queue)[:0]
+		queues.Put(queue)
+	}
+}
+
+// tally counts the bytes that some streams have not yet sent.
+type tally struct{ atomic.Int64 }
+
+// stream is one end of a connection. Sending only queues a frame, so nobody but the stream's
+// own writer ever waits for the peer, and frames queued together share a packet.
+type stream struct {
+	conn  *tlsconn.Conn
+	in    *bufio.Reader
+	heard atomic.Bool // set by every read; its watcher clears it
+
+	unsent     atomic.Int64  // bytes that are queued or being written
+	total      *tally        // of this stream and others
+	wrote      chan struct{} // holds a token once unsent has fallen
+	writeLimit time.Duration // zero for none
+
+	mu    sync.Mutex
+	queue *[]byte // nil while it is empty
+	ended bool    // the writer has gone
+	// Either of these sets the writer going.
+	urgent chan struct{}
+	due    *time.Timer
+
+	closing sync.Once
+	closed  chan struct{}
+	cause   error // set before closed is closed
+}
+
+func newStream(conn *tlsconn.Conn, total *tally, writeLimit time.Duration) *stream {
+	s := &stream{conn: conn, total: total, writeLimit: writeLimit, due: time.NewTimer(0), closed: make(chan struct{})}
+	s.urgent, s.wrote = make(chan struct{}, 1), make(chan struct{}, 1)
+	s.in = bufio.NewReaderSize(s, 16<<10)
+	go s.write()
+	return s
+}
+
+// Read implements io.Reader.
+func (s *stream) Read(p []byte) (int, error) {
+	n, err := s.conn.Read(p)
+	s.heard.Store(true)
+	return n, err
+}
+
+// send queues a frame. If hold is zero the queue leaves at once. Otherwise the first frame in it
+// says how long it waits for company.
+func (s *stream) send(f frame, hold time.Duration) {
+	s.enqueue(f, hold)
+	if hold <= 0 {
+		nudge(s.urgent)
+	}
+}
+
+func nudge(token chan<- struct{}) {
+	select {
+	case token <- struct{}{}:
+	default:
+	}
+}
+
+// awaitRoom waits until no more than some bytes are unsent. Only one goroutine may call it.
+func (s *stream) awaitRoom(unsent int64) error {
+	for s.unsent.Load() > unsent {
+		nudge(s.urgent)
+		select {
+		case <-s.wrote:
+		case <-s.closed:
+			return s.cause
+		}
+	}
+	return nil
+}
+
+// enqueue counts a frame before it waits for the lock, or those that wait would escape every limit.
+func (s *stream) enqueue(f frame, hold time.Duration) {
+	size := headerSize + len(f.payload)
+	s.count(size)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.ended {
+		s.count(-size)
+		return
+	}
+	if s.queue == nil {
+		s.queue = queues.Get().(*[]byte)
+		if hold > 0 {
+			s.due.Reset(hold)
+		}
+	}
+	*s.queue = f.append(*s.queue)
+}
+
+func (s *stream) count(unsent int) {
+	s.unsent.Add(int64(unsent))
+	s.total.Add(int64(unsent))
+}
+
+func (s *stream) write() {
+	for last := false; !last; {
+		select {
+		case <-s.closed:
+			last = true
+		case <-s.urgent:
+		case <-s.due.C:
+		}
+		runtime.Gosched() // lets the other runnable callers join the batch
+		if batch := s.take(last); batch != nil {
+			s.flush(*batch)
+			giveBack(batch)
+		}
+	}
+}
+
+func (s *stream) flush(batch []byte) {
+	if s.writeLimit > 0 {
+		_ = s.conn.SetWriteDeadline(time.Now().Add(s.writeLimit)) // if this fails, so does the write
+	}
+	if _, err := s.conn.Write(batch); err != nil {
+		s.close(err)
+	}
+	s.count(-len(batch))
+	nudge(s.wrote)
+}
+
+func (s *stream) take(last bool) (batch *[]byte) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.due.Stop()
+	batch, s.queue, s.ended = s.queue, nil, last
+	return batch
+}
+
+var firstHeartbeat = time.Now()
+
+// everyHeartbeat calls tick until the stream closes. All streams keep the same heartbeat, so that an idle
+// process wakes once for them all.
+func (s *stream) everyHeartbeat(tick func()) {
+	next := func() time.Duration { return heartbeat - time.Since(firstHeartbeat)%heartbeat }
+	ticker := time.NewTimer(next())
+	defer ticker.Stop()
+	for {
+		select {
+		case <-s.closed:
+			return
+		case <-ticker.C:
+			tick()
+			ticker.Reset(next())
+		}
+	}
+}
+
+func (s *stream) close(cause error) {
+	s.closing.Do(func() {
+		s.cause = cause
+		close(s.closed)
+		s.conn.Abort()
+	})
+}
