@@ -125,6 +125,9 @@ changed the test or the code and saw what happened. No product bug came of it, b
 | `TestAFlippedBitIsNeverServedOrVoted` | Weaker. Only a quarter of the cases still rewrote the base, and damage to an open store met only two of the four depths. | Every case that gets that far ends by rewriting the base, and the depth no longer follows from the moment. |
 | `mature`, `TestAMergeDoesNotHideDamage`, the cache's test | As strict or stricter. They add two deltas, and a third size of cache. | Nothing. |
 | `TestBytesWrittenGrowWithTheDataAndFewAreDead` | New, and its limit was twofold when first committed. Four times the labels cost 1.71 times as much each. | Nothing. |
+| `P4/receipt`, for an excepted cohort | Stricter. The receipt must now count its statements. | Nothing. |
+| `TestAPipelineThatDoesNotReadIsClosedForTheOthersSake` | As strict against a gateway that closes nothing: with the closing taken out it timed out in five runs of five. It builds the excess up to ten times, and each must end. | Nothing. |
+| The planted healed fork | It drops the same comparison in another file, and seed 506 shows it. | Nothing. |
 
 ### Promises for which the check has no rule
 
@@ -145,3 +148,8 @@ Each was made once, two at a time, on the same shared machine. Each had 3 lookup
 | --- | --- | --- | --- | --- | --- | --- |
 | 59ba6f3 | 3146 | Plain | 199,183 | 637 | 78 | 0 |
 | 59ba6f3 | 22344 | Audited | 203,844 | 634 | 79 | 0 |
+| d4d76c4 | 13190 | Plain | 194,089 | 628 | 79 | 0 |
+| d4d76c4 | 1592 | Audited | 197,803 | 642 | 79 | 0 |
+
+All four ended without error. In the audited runs, 14 and 15 calls were refused because the "auditor is too far behind", in a run of seven minutes.
+A refusal breaks no promise, and we did not trace its cause.
