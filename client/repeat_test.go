@@ -4,6 +4,7 @@ import (
 	"errors"
 	"testing"
 
+	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client"
 )
 
@@ -59,5 +60,30 @@ func TestRepeatedReplaceIsSavedOnce(t *testing.T) {
 		p.network = nil
 		check(t, second(p.Replace(ctx, before, []byte("mine"))))
 		d.expectWritten("alice", "mine")
+	})
+}
+
+// A reply is lost, another device writes, and the label moves to a log that is down. The call learns
+// of both versions on its way there. Had it failed, a repeat would undo the other device's write.
+func TestAnUpdateThatHasSeenItsValueSaysSo(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		p := d.phone()
+		p.update("alice", "first")
+		d.declare()
+		lost := false
+		p.network = func(_ string, request *api.Request, deliver func() (*api.Reply, error)) (*api.Reply, error) {
+			if request.Op != api.OpUpdate || lost {
+				return deliver()
+			}
+			deliver()
+			d.set("alice", "theirs")
+			d.move("alice")
+			lost, d.logs[1].down = true, true
+			return nil, api.Errorf(api.Moved, "that label lives in the next log")
+		}
+		saved, err := p.Update(ctx, []byte("alice"), []byte("mine"))
+		if err != nil || saved.Version != 1 || saved.Log.Index != 0 {
+			t.Errorf("it got version %d of log %d, and %v", saved.Version, saved.Log.Index, err)
+		}
 	})
 }

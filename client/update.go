@@ -90,6 +90,9 @@ func (c *Client) attempt(ctx context.Context, w *writer) (Answer, error) {
 	w.digest, w.nonce = digest(w.stored), rand.Text()
 	if a := c.account(w.label); a != nil {
 		w.inherited = a.landed == w.digest || a.awaits(w.digest)
+		if a.landed == w.digest && a.overtakenUntold && !w.anchored {
+			w.since, w.anchored = a.landedAt, true
+		}
 	}
 	answer, err := w.run(during(ctx, effortUpdate))
 	if errors.Is(err, errFarBehind) {
@@ -108,6 +111,7 @@ func (w *writer) failed(ctx context.Context, err error) error {
 		return fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
 	case w.ruledOut():
 	case w.sent:
+		w.amend(func(a *account) { a.overtakenUntold = a.landed == w.digest && a.foreign.after(a.landedAt) })
 		return fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
 	case !w.inherited:
 		w.amend(w.withdraw)
@@ -126,6 +130,25 @@ func (w *writer) withdraw(a *account) {
 func (w *writer) ruledOut() bool {
 	a := w.account(w.label)
 	return a == nil && !w.sent || a != nil && a.landed != w.digest && !a.awaits(w.digest)
+}
+
+// savedDespite reports whether a step was refused after this call had seen its value in the log. The call must
+// then succeed, or a repeat would write the value over any version that the device learned of with it.
+func (w *writer) savedDespite(err error) bool {
+	_, refused := errors.AsType[*RefusedError](err)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return refused && w.saved()
+}
+
+// saved reports whether this call has proven its value to be in the log, wherever the label lives now. Client.mu must be held.
+func (w *writer) saved() bool {
+	a := w.accounts[string(w.label)]
+	if a == nil || a.landed != w.digest || w.inherited || w.alarmFor(w.label) != nil {
+		return false
+	}
+	t := a.track(a.landedAt.log)
+	return t != nil && t.proven()
 }
 
 // writeStep is what an update has to do next.
@@ -166,7 +189,7 @@ func (w *writer) run(ctx context.Context) (Answer, error) {
 				return answer, nil
 			}
 		}
-		if err != nil {
+		if err != nil && !w.savedDespite(err) {
 			return Answer{}, err
 		}
 	}
@@ -181,7 +204,7 @@ func (w *writer) next() (writeStep, Answer, error) {
 		w.since, w.anchored = a.foreign, true
 	}
 	switch alarm := w.alarmFor(w.label); {
-	case a == nil || !w.writable(a):
+	case a == nil || !w.saved() && !w.writable(a):
 		return stepCatchUp, Answer{}, alarm
 	case a.landed == w.digest && w.inherited && !w.applied:
 		return stepRecheck, Answer{}, alarm
