@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"testing/synctest"
 	"time"
 
 	"keyferry.example/keyferry/api"
@@ -145,11 +146,13 @@ func (w *traceWorld) play(moves ...traceMove) {
 		if w.alarm != nil || w.endless {
 			return
 		}
+		synctest.Wait() // a phone's search for an archive may outlive its call
 		if m.kind.onWorld != nil {
 			w.tell("", m.kind.onWorld(w, m))
 		} else {
 			w.playOnBranches(m)
 		}
+		synctest.Wait()
 		w.keepTime()
 	}
 }
