@@ -9,6 +9,7 @@ the current ones. Start with [the main job](main-job.md), [the move protocol](mo
 | --- | --- | --- |
 | Aims | [The main job](main-job.md) | Which one job ranks the designs? |
 | | [The baseline](baseline.md) | Against which commit and figures is speed compared? |
+| | [Names and folders](names-and-folders.md) | What did the private words become, and how are the packages grouped? |
 | | [The figures of 0.2.0](figures-of-0.2.0.md) | What did that release measure? |
 | The protocol | [One walk, two roles](one-walk.md) | How do the prover and the verifier share each algorithm? |
 | | [The draft's gaps](draft-gaps.md) | Where can the draft be read in two ways? |

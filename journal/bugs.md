@@ -66,7 +66,12 @@ serious ones: those took a reading with one question in mind, the simulation, or
 | | Raft's log could be trimmed inside a batch of applied entries, and the node panicked. | Not recorded | c4410d2 |
 | | A restored sequencer panicked at a heartbeat from before the restore. | Not recorded | 738025a |
 | | A witness panicked once its log's replicas had left the cluster file. | A test of retirement | Not recorded |
-| Stall | After a power cut no node could start, since `cp` and `rsync` do not sync a bundle. | Cutting the power to ten machines. It has no test. | ad45578, [deployment](first-deployment.md) |
+| Repeat | An update that was refused after it had seen its own version and a later one was saved again by its repeat, over that later one. | 11 of 50,000 seeds | [Repeated update](repeated-update.md#what-the-first-rule-missed) |
+| Stall | **Open.** After the faults had ended, lookups of old versions were refused for seconds by a replica that was far behind. We have not found why. | `TestLookupSeeds`, seed 7230626 | |
+| | A lookup server that restarted late in a full-size move ran out of memory. | That move | [The present](present-in-memory.md#wrong-guesses) |
+| | Owners' catching up, retried in every cell, kept the voters from applying epochs. | A full-size move | 3d6c774, [voters](voters-at-full-size.md) |
+| | Lookups of absent labels failed for a second or two at every seal. | A benchmark | bc981da |
+| | After a power cut no node could start, since `cp` and `rsync` do not sync a bundle. | Cutting the power to ten machines. It has no test. | ad45578, [deployment](first-deployment.md) |
 | | The log stopped for good when a follower cell was made to vote while it held a pending epoch. | A test on real processes that failed now and then | fab7455 |
 | | A new layout of label records also changed their digest, so no replica of a 0.1.0 log could have agreed with its heads. Every test passed. | Reading, before writing the upgrade | 85a478e, [fronts](label-fronts.md) |
 | | Once followers got epochs early, one could hold an epoch that no voting cell had, and reseeding would have waited for ever. | Reading the change against the manual | 3da1f87, [faster move](faster-move.md#heads-were-late-by-a-tier) |

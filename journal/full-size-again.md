@@ -8,7 +8,7 @@ full-size data on 32 machines for 45 minutes, and put each change on it as it wa
 
 **The whole scenario now runs, on three times the cores of the goal.** One drill moved every label under 200,000 lookups
 a second, lost two leaders and two replicas, sealed, brought back 2 million sleepers and checked all 40 million labels.
-No promise was broken. The figures are in [performance](../docs/performance.md#full-size).
+No promise was broken. The figures are in [the figures of 0.2.0](figures-of-0.2.0.md#full-size).
 
 The changes have their own entries: [lookups](lookups-across-machines.md), [the move](faster-move.md),
 [records](label-fronts.md), [the page cache](page-cache.md), [recaps](recap.md) and [the wave](wave.md).

@@ -76,7 +76,7 @@ lookups were missed. Since 7fddee1 any replica answers for a reserved label.
 
 ## 686 machines
 
-A later run with whole copies of a small directory is in [performance](../docs/performance.md#many-machines).
+A later run with whole copies of a small directory is in [the figures of 0.2.0](figures-of-0.2.0.md#many-machines).
 Its cost for a lookup stayed flat, but its p99 went from 30 to 300 ms while labels moved. We had expected
 50. That move took 100 s, so over a tenth of the labels were unleased at a time, and each lookup of one waits for
 a read index through up to four tiers. We did not confirm that this is the cause.

@@ -41,6 +41,8 @@ Packing replies by what a connection had carried, which also [leaked](reply-leng
 - We took applying every leaf on every machine for the winner's weak point. At about 10 µs a leaf it is under half a core.
 - We expected lookups to stay the bottleneck. They did not: see [the voters](voters-at-full-size.md).
 - We expected the new log's servers to be cheap, since its tree is a sixth of the size. But they end up with all the lookups and there are only three.
-  A young log's frontier entries also differ in most nodes, so few paths share any work.
+  A young log's frontier entries also differ in most nodes, so few paths share any work. Three dedicated machines carried 90% of the labels in one trial, and on that
+  we gave the last run four, three of them shared with the sequencers. They were overloaded from 78% on, worst as the log neared 1,024 entries, where its frontier is longest.
+  Under overload they answered fewer lookups than they had just before it. After a seal, three and four machines were both too few.
 - Memory sets the count of the old log's servers, and processors that of the new log's. Late in a move the old ones are half idle while the new ones are the limit,
   and nothing lets one kind lend cores to the other. One process that serves both logs would need more memory than any of these machines has.

@@ -30,3 +30,11 @@ so the length has to be kept before it. We timed 200 saves of 1 kB onto 2,000 re
 We took the second. Rewriting is simpler, but its cost grows with the contacts, and nearly every lookup saves. One sync for both
 writes is not enough, since the header could reach the disk before the frame, and a crash would then look like damage.
 Putting back a whole older copy of the file still cannot be detected on the device.
+
+## What the first rule missed
+
+"The device knew of the other version" was too loose. In 11 of 50,000 simulation seeds a call lost its reply, saw both its own version and a later one while it followed
+a moved label, and was then refused by the new log. The app had been told of neither, and its repeat wrote over the other device's value. No drill had shown it.
+
+Now a call succeeds as soon as its version is proven, wherever the label has gone. Our first fix left out "proven", and an older test caught that. If the version is not
+proven yet, the repeat ends in a conflict. That second rule is kept only in memory, so after a restart the repeat is still an ordinary update.

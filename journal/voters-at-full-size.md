@@ -32,6 +32,9 @@ These are single runs on one cluster whose state kept changing, so only large di
 | Halve bulk work's turns while an epoch is applied, and batch calls to peers for longer (1ed7330) | The next run collapsed. Heads were 20 s old, and lookups were refused. |
 | Give owners' catching up a lane of its own, served in turns and never repeated in another cell (3d6c774) | Heads stayed fresh and no lookup was lost, but only 3% of updates were saved. Kept. |
 | Also bound the owners' queries under way (d155210, removed in f605129) | No update more. Answering the retries took a third of the replica's time. |
+| Let an owner's query wait 5 s for its turn, not 400 ms | It ended the storms of 1,400 retries a second on one range's three holders. But a fresh cluster of 128 cores still lost 40% of its updates while moving 10,000 labels a second. Kept. |
+| Two turns in place of one while an epoch is applied | Inconclusive, and not kept. The drill ended before the move was resumed. |
+| Three cores for each voter | The move held its limit to the end, and 466 of 3.3 million updates were missed. |
 | Lock the tree's nodes in memory | Not built. With the other parts that owners read, they need more memory than the machine has. |
 
 The collapse had a plain cause. Owners' reads went in the lane of syncs, whose calls a peer serves at once, outside the scheduler, and which a caller
@@ -45,7 +48,10 @@ first catch up on every version that earlier drills wrote, and by then there had
 
 An update takes several round trips. When owners ask for more than the voters can give, every trip is slow, nearly every update runs out of
 time on the way, and the work done for it is lost. Updates should be admitted whole, or the cheap ones first, and they are not. The move does not give way
-to them either. A fresh cluster stays short of that point, but not by much: see [the figures](../docs/performance.md).
+to them either. A fresh cluster of 128 cores reached that point in three minutes: see [the figures](../docs/performance.md).
+
+Serving owners in turns may have cost capacity. Before it, a cluster with the same voters saved nine updates in ten while moving 12,000 to 25,000 labels a second. After it, the busiest
+voters' turns were full while others were 40% idle. The two ran on different hosts, so we cannot say. We kept the turns because without them an overload stops the heads too.
 
 The same voters limit the wave. The next design should take reads of the recent past off them, as lookups were taken off: a lookup server has every leaf with
 its entry, so it could derive any entry's paths with no disk and no peer, given the upper hashes.
