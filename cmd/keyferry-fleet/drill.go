@@ -57,7 +57,7 @@ func (a *app) drillCommand(scenario *drill.Scenario, short string, d defaults) *
 	f.Float64Var(&f.Mix.Skew, "skew", load.Usual(1).Skew, "the exponent of the Zipf law, below 1")
 	f.BoolVar(&f.Mix.Aim, "aim", false, "aim the updates at the labels that are being moved")
 	f.BoolVar(&f.Mix.Mingle, "mingle", false, "make every shard look up every account, which costs the generators more")
-	f.BoolVar(&f.Forget, "forget", false, "ask the old log first even for a label that is known to have moved")
+	f.BoolVar(&f.Mix.Forget, "forget", false, "make every lookup, not half, come from a phone that has never seen the label")
 	f.DurationVar(&f.setting.WarmUp, "warm", 2*time.Second, "how long the load climbs from nothing before time zero (20s with --spec)")
 	f.StringVar(&f.spec, "spec", "", "drive the cluster that this `file` spreads over machines; it sets the accounts and the scale")
 	probe := f.Bool("probe", false, "add phones that each ask one replica for the labels that are moving")

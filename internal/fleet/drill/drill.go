@@ -36,8 +36,6 @@ type Config struct {
 	// PastEnd is the time of the last of them. If it is not set, that is now.
 	PastEnd time.Time
 	Mix     load.Mix
-	// Forget makes every lookup ask the old log first, even for a label that is known to have moved.
-	Forget bool
 	// Calm is how long the load runs before anything happens, which for some scenarios is the end.
 	Calm time.Duration
 }
@@ -56,7 +54,7 @@ func Run(ctx context.Context, scenario *Scenario, setting Setting, c Config) (*m
 		return nil, err
 	}
 	plan := past.Generated(c.People, c.Heads, cmp.Or(c.PastEnd, time.Now()))
-	setup := measure.Setup{Drill: scenario.Name, Scale: c.Scale, Seed: c.Seed, Remembers: !c.Forget}
+	setup := measure.Setup{Drill: scenario.Name, Scale: c.Scale, Seed: c.Seed, Remembers: !c.Mix.Forget}
 	shards := float64(max(setting.Shard.Count, 1))
 	setting.Access.Demand = edge.Demand{Lookups: c.Mix.Lookups / shards, Updates: c.Mix.Updates / shards}
 	return Conduct(ctx, setting, setup, &plan, func(s *Session) error {
@@ -66,7 +64,15 @@ func Run(ctx context.Context, scenario *Scenario, setting Setting, c Config) (*m
 
 func (d *Drill) run(ctx context.Context, scenario *Scenario) error {
 	traffic, err := d.prepareLoad(ctx)
-	if err == nil && scenario.Prepare != nil {
+	if err != nil {
+		return err
+	}
+	stop, err := d.holdHeads(ctx, traffic.Readers)
+	if err != nil {
+		return err
+	}
+	defer stop()
+	if scenario.Prepare != nil {
 		err = scenario.Prepare(ctx, d)
 	}
 	if err == nil {
@@ -76,22 +82,25 @@ func (d *Drill) run(ctx context.Context, scenario *Scenario) error {
 		return err
 	}
 	drain := background(ctx, func(stop context.Context) { traffic.Run(ctx, stop, d.WarmUp) })
-	err = d.Measure(ctx, func() error { return scenario.Play(ctx, d) })
+	err = d.Measure(ctx, func() error {
+		return d.together(ctx, func() error { return scenario.Play(ctx, d) })
+	})
 	if drain(); err != nil {
 		return err
 	}
-	return d.Audit(ctx, d.Phones, traffic.Forgetful, traffic.Labels(d.moved))
+	return d.Audit(ctx, d.Phones, traffic.Readers.Forgetful, traffic.Labels(d.moved))
 }
 
 func (d *Drill) prepareLoad(ctx context.Context) (*load.Load, error) {
-	options := d.Site.Options()
-	options.SkipContacts, options.SkipTombstones = true, true
-	forgetful, err := client.New(options)
+	forgetful, err := template(d.Site.Options(), true)
 	if err != nil {
 		return nil, err
 	}
-	options.SkipTombstones = d.Forget
-	mindful, err := client.New(options)
+	mindful, err := template(d.Site.Options(), false)
+	if err != nil {
+		return nil, err
+	}
+	owner, err := template(d.Site.Options(), true)
 	if err != nil {
 		return nil, err
 	}
@@ -100,8 +109,15 @@ func (d *Drill) prepareLoad(ctx context.Context) (*load.Load, error) {
 	}
 	return load.New(load.Config{
 		Mix: d.Mix, Shard: d.Shard, People: d.People, Seed: d.Seed, Observer: d.Phones,
-		Forgetful: forgetful, Mindful: mindful, Rank: d.Site.Router.Rank, Marks: d.Watch.Marks,
+		Readers: &load.Readers{Forgetful: forgetful, Mindful: mindful}, Owner: owner,
+		Rank: d.Site.Router.Rank, Marks: d.Watch.Marks,
 	}), nil
+}
+
+// template returns a new phone that does not monitor what it looks up.
+func template(options client.Options, forgetful bool) (*client.Client, error) {
+	options.SkipContacts, options.SkipTombstones = true, forgetful
+	return client.New(options)
 }
 
 // checkPopulation imports the accounts into a cluster that was not built with them.

@@ -2,8 +2,8 @@ package load
 
 import (
 	"context"
-	"fmt"
 	"math/rand/v2"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -22,9 +22,9 @@ type Config struct {
 	People   population.Population
 	Seed     uint64 // of the schedule
 	Observer *phone.Observer
-	// Every phone starts as a clone of one of these. Forgetful ones always ask the old log first,
-	// and so test that it keeps to its tombstones. Mindful may be the same client.
-	Forgetful, Mindful *client.Client
+	Readers  *Readers
+	// Owner gives its options to the devices that update.
+	Owner *client.Client
 	// Rank and Marks say where a label stands in the move.
 	Rank  func(label []byte) epoch.Rank
 	Marks func() epoch.Marks
@@ -33,27 +33,15 @@ type Config struct {
 // Load is one shard's traffic.
 type Load struct {
 	Config
-	readers []phone.Phone
+	phones  atomic.Uint64 // counts those that have looked up or synced
 	popular population.Zipf
 	writers
 	lastSaved atomic.Uint64 // an account
 }
 
-// readerRest is the average time between one phone's lookups. It is many epochs, so that nearly
-// every answer must prove a newer head than the phone holds.
-const readerRest = 10 * time.Second
-
 // New prepares the phones.
 func New(c Config) *Load {
 	l := &Load{Config: c, popular: population.NewZipf(c.People.Accounts, c.Skew)}
-	l.readers = make([]phone.Phone, min(int(l.share(c.Lookups)*readerRest.Seconds()), 50_000)+1)
-	for i := range l.readers {
-		template := c.Mindful
-		if i%forgetfulOneIn == 0 {
-			template = c.Forgetful
-		}
-		l.readers[i] = phone.Phone{Name: fmt.Sprintf("r%d.%d", c.Index, i), Client: template.Clone()}
-	}
 	l.prepareWriters()
 	c.Observer.Ledger.Prior = l.prior
 	return l
@@ -69,7 +57,12 @@ func (l *Load) Run(ctx, stop context.Context, warmUp time.Duration) {
 		s := stream{
 			rate: l.share(rate), inFlight: inFlight,
 			draw: func(r *rand.Rand) job { return draw(ctx, r) },
-			drop: func(scheduled time.Time) { l.Observer.Drop(kind, scheduled) },
+			drop: func(scheduled time.Time) {
+				l.Observer.Drop(kind, scheduled)
+				if kind == measure.Update {
+					l.busy.Delete(l.claimed)
+				}
+			},
 		}
 		random := rand.New(rand.NewPCG(l.Seed, uint64(l.Index)<<8|uint64(kind)))
 		streams.Go(func() { s.run(stop, l.Observer.Record.Start, warmUp, random) })
@@ -80,16 +73,38 @@ func (l *Load) Run(ctx, stop context.Context, warmUp time.Duration) {
 	streams.Wait()
 }
 
-func (l *Load) reader(r *rand.Rand) phone.Phone { return l.readers[r.IntN(len(l.readers))] }
+// reader describes a phone that is about to look something up.
+type reader struct {
+	absence   float64 // a quantile
+	forgetful bool
+}
+
+func (l *Load) drawReader(r *rand.Rand) reader {
+	return reader{r.Float64(), r.Float64() < firstSightShare || l.Forget}
+}
+
+// phone sets a reader up. It lives for one call.
+func (l *Load) phone(r reader, now time.Time) phone.Phone {
+	state := l.Readers.at(now.Add(-absence(r.absence)))
+	template := state.mindful
+	if r.forgetful {
+		template = state.forgetful
+	}
+	name := strconv.AppendInt(append(make([]byte, 0, 32), 'r'), int64(l.Index), 10)
+	name = strconv.AppendUint(append(name, '.'), l.phones.Add(1), 10)
+	return phone.Phone{Name: string(name), Client: template.Clone()}
+}
 
 func (l *Load) lookup(ctx context.Context, r *rand.Rand) job {
-	p, account := l.reader(r), l.wanted(r)
+	reader, account := l.drawReader(r), l.wanted(r)
 	if u := r.Float64(); u < absentShare {
 		account = stranger(r)
 	} else if u < absentShare+freshShare {
 		account = population.Account(l.lastSaved.Load())
 	}
-	return func(scheduled time.Time) { l.Observer.Lookup(ctx, p, l.People.Label(account), scheduled) }
+	return func(scheduled time.Time) {
+		l.Observer.Lookup(ctx, l.phone(reader, scheduled), l.People.Label(account), scheduled)
+	}
 }
 
 // sharedEach is how many of the most popular accounts, for each shard, all shards look up.
@@ -107,7 +122,7 @@ func (l *Load) wanted(r *rand.Rand) population.Account {
 }
 
 func (l *Load) sync(ctx context.Context, r *rand.Rand) job {
-	p, labels := l.reader(r), make([][]byte, syncLabels)
+	reader, labels := l.drawReader(r), make([][]byte, syncLabels)
 	for i := range labels {
 		account := stranger(r)
 		if r.Float64() >= syncAbsentShare {
@@ -115,7 +130,7 @@ func (l *Load) sync(ctx context.Context, r *rand.Rand) job {
 		}
 		labels[i] = l.People.Label(account)
 	}
-	return func(scheduled time.Time) { l.Observer.Sync(ctx, p, labels, scheduled) }
+	return func(scheduled time.Time) { l.Observer.Sync(ctx, l.phone(reader, scheduled), labels, scheduled) }
 }
 
 // strangers is the first of the accounts that nobody ever signs up for.

@@ -161,3 +161,16 @@ func TestNoDeviceDisplacesABusyAccounts(t *testing.T) {
 		}
 	}
 }
+
+func TestALaggingGeneratorNeverQueuesTwoUpdatesOnOneLabel(t *testing.T) {
+	l := &Load{Config: Config{Mix: Mix{Skew: 0.9}, Shard: Shard{0, 1}, People: population.Population{Accounts: 50}}}
+	l.prepareWriters()
+	random, queued := rand.New(rand.NewPCG(3, 3)), map[population.Account]bool{}
+	for range 500 {
+		account := l.claim(random)
+		if queued[account] {
+			t.Fatalf("account %d was drawn again before its update had started", account)
+		}
+		queued[account] = true
+	}
+}

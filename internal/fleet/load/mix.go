@@ -18,6 +18,8 @@ type Mix struct {
 	Aim bool
 	// Mingle makes every shard look up every account. Otherwise only the popular ones are shared.
 	Mingle bool
+	// Forget makes every lookup come from a phone that has never seen the label.
+	Forget bool
 }
 
 // Usual returns the traffic of a directory at a fraction of full size.
@@ -27,12 +29,12 @@ func Usual(scale float64) Mix {
 
 // The parts of the mix that do not vary.
 const (
-	absentShare = 0.02 // of lookups, for labels that nobody has
-	freshShare  = 0.02 // of lookups, for the label that was updated last
-	signUpShare = 0.10 // of updates
-	raceShare   = 0.02 // of updates, sent by two of the account's devices at once
+	absentShare     = 0.02 // of lookups, for labels that nobody has
+	freshShare      = 0.02 // of lookups, for the label that was updated last
+	firstSightShare = 0.5  // of lookups, by a phone that has never seen the label
+	signUpShare     = 0.10 // of updates
+	raceShare       = 0.02 // of updates, sent by two of the account's devices at once
 
-	forgetfulOneIn    = 20 // of the phones that look up
 	devicesPerAccount = 3
 	syncLabels        = 500
 	syncAbsentShare   = 0.9

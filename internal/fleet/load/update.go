@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"keyferry.example/keyferry/client"
 	"keyferry.example/keyferry/internal/epoch"
 	"keyferry.example/keyferry/internal/fleet/phone"
 	"keyferry.example/keyferry/internal/fleet/population"
@@ -25,7 +26,9 @@ type writers struct {
 	written   map[population.Account]bool
 	// busy has the accounts with an update in flight. A label takes one update an epoch,
 	// which a Zipf law alone would ask of the busiest many times over.
-	busy sync.Map
+	// An account is busy from when it is drawn, however late its update is sent.
+	busy    sync.Map
+	claimed population.Account // the last one drawn
 	// kept has the busiest accounts' devices, and then some recent ones. Any other is set up anew,
 	// and so must check every version since the last distinguished entry.
 	kept    [busiestDevices + recentDevices]device
@@ -62,7 +65,6 @@ func (l *Load) prepareWriters() {
 
 func (l *Load) update(ctx context.Context, r *rand.Rand) job {
 	account, first := l.claim(r), r.IntN(devicesPerAccount)
-	l.written[account] = true
 	phones := []phone.Phone{l.device(r, account, first)}
 	if r.Float64() < raceShare {
 		phones = append(phones, l.device(r, account, (first+1)%devicesPerAccount))
@@ -72,7 +74,6 @@ func (l *Load) update(ctx context.Context, r *rand.Rand) job {
 			value := l.People.Value(account, population.SerialAt(scheduled)+population.Serial(i))
 			l.Observer.Update(ctx, phones[i], l.People.Label(account), value, scheduled)
 		}
-		l.busy.Store(account, true)
 		defer l.busy.Delete(account)
 		var rival sync.WaitGroup
 		if len(phones) > 1 {
@@ -84,8 +85,16 @@ func (l *Load) update(ctx context.Context, r *rand.Rand) job {
 	}
 }
 
-// claim chooses the account to update. If it draws only busy ones, a new account signs up.
+// claim chooses the account to update, and marks it busy.
 func (l *Load) claim(r *rand.Rand) population.Account {
+	l.claimed = l.idle(r)
+	l.written[l.claimed] = true
+	l.busy.Store(l.claimed, true)
+	return l.claimed
+}
+
+// idle draws an account that is not busy. If it draws only busy ones, a new account signs up.
+func (l *Load) idle(r *rand.Rand) population.Account {
 	if l.own > 0 && r.Float64() >= signUpShare {
 		for range 16 {
 			account := l.existing(r)
@@ -120,7 +129,17 @@ func (l *Load) device(r *rand.Rand, account population.Account, number int) phon
 	d := &l.kept[keptAt(id)]
 	if d.Client == nil || d.id != id {
 		l.devices++
-		*d = device{phone.Phone{Name: fmt.Sprintf("w%d.%d", l.Index, l.devices), Client: l.reader(r).Clone()}, id}
+		*d = device{phone.Phone{Name: fmt.Sprintf("w%d.%d", l.Index, l.devices), Client: l.newDevice(r)}, id}
 	}
 	return d.Phone
+}
+
+// newDevice returns one that holds the heads of any other phone, and owns nothing yet.
+func (l *Load) newDevice(r *rand.Rand) *client.Client {
+	state := l.Readers.at(time.Now().Add(-absence(r.Float64())))
+	device, err := l.Owner.Restore(state.forgetful.Export())
+	if err != nil {
+		panic(err) // Readers.Add has restored the same state
+	}
+	return device
 }

@@ -22,7 +22,7 @@ type Setup struct {
 	Compact bool `json:"compact"`
 	// Pipelined says that lookups shared one connection to each replica, and its packets.
 	Pipelined bool `json:"pipelined"`
-	// Remembers says that most lookups skipped the old log for a label that was known to have moved.
+	// Remembers says that half of the lookups came from phones that may have known the label's tombstone.
 	Remembers bool `json:"remembers_tombstones"`
 }
 

@@ -80,7 +80,7 @@ func Build(ctx context.Context, folder *deploy.Folder, plan Plan, o Options) (he
 }
 
 func newBuild(folder *deploy.Folder, plan Plan, o Options) (*build, error) {
-	keys, err := readKeys(folder)
+	keys, err := readKeys(folder, 0)
 	if err != nil {
 		return nil, err
 	}

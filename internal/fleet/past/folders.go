@@ -17,7 +17,7 @@ import (
 // errServed refuses to back-date a log.
 var errServed = errors.New("only a log that has never served can be given a past")
 
-// keys are a deployment's first log and all of its secrets, which no one node holds.
+// keys are one log and all of its secrets, which no one node holds.
 type keys struct {
 	deploy.LogKeys
 	log    *layout.Log
@@ -25,8 +25,8 @@ type keys struct {
 	signer *kt.SigningKey
 }
 
-func readKeys(folder *deploy.Folder) (k *keys, err error) {
-	k = &keys{log: folder.Layout().Logs[0]}
+func readKeys(folder *deploy.Folder, log int) (k *keys, err error) {
+	k = &keys{log: folder.Layout().Logs[log]}
 	if k.config, err = kt.ParseConfiguration(k.log.Configuration); err != nil {
 		return nil, err
 	}

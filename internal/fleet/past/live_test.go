@@ -18,7 +18,7 @@ import (
 // every node of a finished build to agree with it. It returns the head that they hold.
 func compareWithLive(t *testing.T, folder *deploy.Folder, plan Plan) *epoch.Head {
 	t.Helper()
-	keys := must(readKeys(folder))(t)
+	keys := must(readKeys(folder, 0))(t)
 	built := map[string]*store.Store{}
 	for _, n := range keys.log.Replicas() {
 		must(store.Check(host.OS{}, disk(folder, n), 1))(t)

@@ -18,7 +18,7 @@ import (
 // askLimit bounds one call to a replica about the past.
 const askLimit = 20 * time.Second
 
-// Archive reaches the past heads of a running deployment's first log. It is safe for concurrent use.
+// Archive reaches the past heads of one log of a running deployment. It is safe for concurrent use.
 type Archive struct {
 	// Replicas are those that Head asks. At first that is all of them.
 	Replicas []*layout.Node
@@ -28,9 +28,12 @@ type Archive struct {
 	names map[string]string // of the replicas, by URL
 }
 
-// NewArchive takes the operator's folder.
-func NewArchive(folder *deploy.Folder) (*Archive, error) {
-	keys, err := readKeys(folder)
+// NewArchive returns that of the first log. It takes the operator's folder.
+func NewArchive(folder *deploy.Folder) (*Archive, error) { return NewArchiveOf(folder, 0) }
+
+// NewArchiveOf returns that of the log with the given index.
+func NewArchiveOf(folder *deploy.Folder, log int) (*Archive, error) {
+	keys, err := readKeys(folder, log)
 	if err != nil {
 		return nil, err
 	}
@@ -69,6 +72,8 @@ type Moment struct {
 	host.OS
 	Signed    kt.SignedRoot
 	Timestamp kt.Timestamp
+	// Successor, if set, is the next log at the same time.
+	Successor *Moment
 	archive   *Archive
 }
 
@@ -78,6 +83,9 @@ func (m *Moment) Now() time.Time { return time.UnixMilli(int64(m.Timestamp)) }
 // RoundTrip implements api.Transport.
 func (m *Moment) RoundTrip(ctx context.Context, url string, request *api.Request) (*api.Reply, error) {
 	node, known := m.archive.names[url]
+	if !known && m.Successor != nil {
+		return m.Successor.RoundTrip(ctx, url, request)
+	}
 	if !known {
 		return nil, api.Errorf(api.Invalid, "%s is not a replica of the log that has a past", url)
 	}

@@ -1,0 +1,131 @@
+package drill
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"time"
+
+	"keyferry.example/keyferry/client"
+	"keyferry.example/keyferry/internal/fleet/load"
+	"keyferry.example/keyferry/internal/fleet/past"
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/kt"
+)
+
+// pastHeadDraws is how often a shard draws a head of the last day for its phones to hold.
+const pastHeadDraws = 4096
+
+// holdHeads gives the readers the states of phones that went offline during the last day. From then
+// on it adds one every second, until it is stopped.
+func (d *Drill) holdHeads(ctx context.Context, readers *load.Readers) (stop func(), err error) {
+	online, err := client.New(d.Site.Options())
+	if err == nil {
+		err = refresh(ctx, online)
+	}
+	if err == nil {
+		err = d.holdPastHeads(ctx, readers, online.Heads())
+	}
+	if err != nil {
+		return nil, fmt.Errorf("giving phones the last day's heads: %w", err)
+	}
+	return background(ctx, func(ctx context.Context) {
+		for ok := true; ok; ok = host.Sleep(ctx, host.OS{}, time.Second) == nil {
+			// During a fault a phone keeps the heads that it had.
+			if err := errors.Join(refresh(ctx, online), readers.Add(time.Now(), online.Export())); is[*client.MisbehaviorError](err) {
+				d.Record.Violate("a phone that follows the heads: %v", err)
+			}
+		}
+	}), nil
+}
+
+// refresh takes the latest head of the old log, and of the new one if that has been introduced and answers.
+func refresh(ctx context.Context, phone *client.Client) error {
+	if _, err := phone.Refresh(ctx, 0); err != nil {
+		return err
+	}
+	_, err := phone.Refresh(ctx, 1)
+	if errors.Is(err, client.ErrNoLog) || is[*client.RefusedError](err) {
+		return nil
+	}
+	return err
+}
+
+func is[E error](err error) bool {
+	_, ok := errors.AsType[E](err)
+	return ok
+}
+
+// holdPastHeads runs a new phone at each of many heads before the latest.
+func (d *Drill) holdPastHeads(ctx context.Context, readers *load.Readers, latest []client.Head) error {
+	began, archives := time.Now(), make([]*past.Archive, len(latest))
+	for i := range archives {
+		archive, err := past.NewArchiveOf(d.Site.Folder, i)
+		if err != nil {
+			return err
+		}
+		archive.Replicas, archives[i] = d.Site.Near(d.Site.Layout().Logs[i]), archive
+	}
+	earliest, err := archives[0].SizeAt(ctx, began.Add(-load.LongestAbsence), latest[0].Size)
+	if err != nil {
+		return err
+	}
+	sizes := drawSizes(rand.New(rand.NewPCG(d.Seed, uint64(d.Shard.Index))), max(earliest, 1), latest[0].Size)
+	times, states := make([]time.Time, len(sizes)), make([][]byte, len(sizes))
+	err = host.Each(host.OS{}, len(sizes), min(2*runtime.GOMAXPROCS(0), 16), func(i int) error {
+		moment, err := momentAt(ctx, archives, latest, sizes[i])
+		if err == nil {
+			times[i] = moment.Now()
+			states[i], err = d.stateAt(ctx, moment)
+		}
+		return err
+	})
+	for i := 0; i < len(sizes) && err == nil; i++ {
+		err = readers.Add(times[i], states[i])
+	}
+	d.Say("phones hold %d past heads, which took %.1f s", len(sizes), time.Since(began).Seconds())
+	return err
+}
+
+// drawSizes returns distinct sizes in order, from earliest on. Like phones' absences, they lie
+// denser towards the latest.
+func drawSizes(random *rand.Rand, earliest, latest kt.Size) []kt.Size {
+	sizes := []kt.Size{earliest}
+	for range pastHeadDraws {
+		sizes = append(sizes, latest+1-kt.Size(math.Pow(float64(latest-earliest+1), random.Float64())))
+	}
+	slices.Sort(sizes)
+	return slices.Compact(sizes)
+}
+
+// momentAt returns the old log at a size, with the new log as it was then if a move has begun since.
+func momentAt(ctx context.Context, archives []*past.Archive, latest []client.Head, size kt.Size) (*past.Moment, error) {
+	moment, err := archives[0].Head(ctx, size)
+	if err != nil || len(archives) == 1 {
+		return moment, err
+	}
+	size, err = archives[1].SizeAt(ctx, moment.Now(), latest[1].Size)
+	if err == nil && size > 0 {
+		moment.Successor, err = archives[1].Head(ctx, size)
+	}
+	return moment, err
+}
+
+func (d *Drill) stateAt(ctx context.Context, moment *past.Moment) ([]byte, error) {
+	options := d.Site.Options()
+	options.Transport, options.Runtime, options.ReadPatience = moment, moment, stallLimit
+	phone, err := client.New(options)
+	if err != nil {
+		return nil, err
+	}
+	if moment.Successor == nil {
+		_, err = phone.Refresh(ctx, 0)
+	} else {
+		err = refresh(ctx, phone)
+	}
+	return phone.Export(), err
+}

@@ -1,0 +1,21 @@
+package load
+
+import (
+	"testing"
+	"time"
+)
+
+func TestPhonesWereLastOnlineSecondsToADayAgo(t *testing.T) {
+	now := time.Unix(1e9, 0)
+	var states []readerState
+	for ago := LongestAbsence - time.Hour; ago >= 0; ago -= time.Second {
+		states = append(states, readerState{online: now.Add(-ago)})
+	}
+	var r Readers
+	r.states.Store(&states)
+	for quantile, want := range map[float64]time.Duration{0: 2 * time.Second, 0.5: 416 * time.Second, 0.9999: 23 * time.Hour} {
+		if got := now.Sub(r.at(now.Add(-absence(quantile))).online); got != want {
+			t.Errorf("quantile %v: offline for %v, want %v", quantile, got, want)
+		}
+	}
+}
