@@ -92,23 +92,29 @@ func (o Operator) checkReady(ctx context.Context, logs pair) error {
 	return nil
 }
 
-// introduce publishes the successor's configuration in the old log.
-func (o Operator) introduce(ctx context.Context, logs pair) error {
-	successor := chain.Successor{Configuration: logs.to.Configuration}
-	replicas := layout.ReplicasOf(logs.to.Sample(0, maxURLs))
+// Introduction returns the record in which a log names its successor.
+func Introduction(from, to *layout.Log) (protocol.Item, error) {
+	successor := chain.Successor{Configuration: to.Configuration}
+	replicas := layout.ReplicasOf(to.Sample(0, maxURLs))
 	for _, replica := range replicas[:min(len(replicas), maxURLs)] {
 		successor.URLs = append(successor.URLs, replica.URL())
 	}
 	record, err := successor.Encode()
+	return protocol.RecordItem(chain.TopicSuccessor, from.ID(), record), err
+}
+
+// introduce publishes the successor's configuration in the old log.
+func (o Operator) introduce(ctx context.Context, logs pair) error {
+	item, err := Introduction(logs.from, logs.to)
 	if err != nil {
 		return err
 	}
-	item := protocol.RecordItem(chain.TopicSuccessor, logs.from.ID(), record)
 	if err = o.record(ctx, logs.from, protocol.Record, item); !errors.Is(err, errRecorded) {
 		return err
 	}
 	// The log's replicas may have changed since it was introduced. Its keys may not.
-	if record, err = o.Read(ctx, logs.from.Name, item.Label); err != nil {
+	record, err := o.Read(ctx, logs.from.Name, item.Label)
+	if err != nil {
 		return err
 	}
 	if first, err := chain.ParseSuccessor(record); err != nil || !bytes.Equal(first.Configuration, logs.to.Configuration) {

@@ -102,7 +102,7 @@ func drawSizes(random *rand.Rand, earliest, latest kt.Size) []kt.Size {
 	return slices.Compact(sizes)
 }
 
-// momentAt returns the old log at a size, with the new log as it was then if a move has begun since.
+// momentAt returns the old log at a size, with the new log as it was then if it had a head.
 func momentAt(ctx context.Context, archives []*past.Archive, latest []client.Head, size kt.Size) (*past.Moment, error) {
 	moment, err := archives[0].Head(ctx, size)
 	if err != nil || len(archives) == 1 {
@@ -122,10 +122,9 @@ func (d *Drill) stateAt(ctx context.Context, moment *past.Moment) ([]byte, error
 	if err != nil {
 		return nil, err
 	}
-	if moment.Successor == nil {
-		_, err = phone.Refresh(ctx, 0)
-	} else {
-		err = refresh(ctx, phone)
+	err = refresh(ctx, phone)
+	if errors.Is(err, past.ErrNoHead) {
+		err = nil // the phone knows of the new log, but holds no head of it
 	}
 	return phone.Export(), err
 }

@@ -6,6 +6,7 @@ import (
 
 	"keyferry.example/keyferry/internal/epoch"
 	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/write"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
@@ -29,6 +30,11 @@ func (b *build) proveLabels(ctx context.Context, job int) error {
 		}
 		b.prove(&history, pieces)
 		if err := ctx.Err(); err != nil {
+			return err
+		}
+	}
+	if job == 0 {
+		if err := b.proveIntroduction(pieces); err != nil {
 			return err
 		}
 	}
@@ -63,6 +69,22 @@ func (b *build) prove(h *History, pieces [][]byte) {
 		}
 		scatter(b.log.PartitionBits, entry, &w, pieces)
 	}
+}
+
+// proveIntroduction makes the write by which the operator would have named the successor.
+func (b *build) proveIntroduction(pieces [][]byte) error {
+	logs := b.folder.Layout().Logs
+	if b.Introduced == 0 || len(logs) == 1 {
+		return nil
+	}
+	item, err := move.Introduction(logs[0], logs[1])
+	if err != nil {
+		return err
+	}
+	draft := write.Draft{Kind: epoch.Reserved, Label: item.Label, Values: write.Open(item.Value)}
+	w := b.preparer.Prepare(draft, func(kt.Version) (kt.Step, bool) { return kt.Step{}, false })
+	scatter(b.log.PartitionBits, EntryAt(b.Timeline, b.Introduced), &w, pieces)
+	return nil
 }
 
 // scatter adds a write to its label's partition, and each of its leaves to the partition of its key.

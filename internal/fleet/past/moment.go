@@ -77,6 +77,9 @@ type Moment struct {
 	archive   *Archive
 }
 
+// ErrNoHead refuses a request to a log of which a Moment has no head.
+var ErrNoHead = api.Errorf(api.Invalid, "that log had no head at this moment of the past")
+
 // Now returns the head's timestamp.
 func (m *Moment) Now() time.Time { return time.UnixMilli(int64(m.Timestamp)) }
 
@@ -87,7 +90,7 @@ func (m *Moment) RoundTrip(ctx context.Context, url string, request *api.Request
 		return m.Successor.RoundTrip(ctx, url, request)
 	}
 	if !known {
-		return nil, api.Errorf(api.Invalid, "%s is not a replica of the log that has a past", url)
+		return nil, ErrNoHead
 	}
 	question := &protocol.Question{Request: *request, At: m.Signed.TreeHead}
 	answer, err := protocol.Ask.Call(ctx, m.archive.net, node, question, askLimit)

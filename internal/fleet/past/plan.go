@@ -19,6 +19,8 @@ type Plan struct {
 	// History returns the i-th of the distinct labels. It is called concurrently, and must give
 	// the same answer on every machine.
 	History func(i int) History
+	// Introduced, unless it is zero, is when the log named its successor, if the deployment has one.
+	Introduced kt.Timestamp
 }
 
 // History is all the versions of one label, oldest first.
@@ -33,6 +35,10 @@ type Version struct {
 	Value []byte
 }
 
+// notice is how long before the end of a generated past the successor was named: more than the
+// usual monitoring window, as a seal needs.
+const notice = 8 * 24 * time.Hour
+
 // Generated returns a population's 18 months up to end, with at most the given number of heads.
 func Generated(people population.Population, heads kt.Size, end time.Time) Plan {
 	start := timestamp(end) - span
@@ -44,7 +50,7 @@ func Generated(people population.Population, heads kt.Size, end time.Time) Plan 
 			h.Versions[v] = Version{written, people.Value(account, population.Serial(v))}
 		}
 		return h
-	}}
+	}, timestamp(end.Add(-notice))}
 }
 
 // Update is one recorded write.
@@ -68,7 +74,7 @@ func Recorded(updates []Update, moments []time.Time) Plan {
 		histories[i].Versions = append(histories[i].Versions, Version{timestamp(u.Time), u.Value})
 		times = append(times, u.Time)
 	}
-	return Plan{Moments(times), len(histories), func(i int) History { return histories[i] }}
+	return Plan{Moments(times), len(histories), func(i int) History { return histories[i] }, 0}
 }
 
 // check refuses a timeline that a live log could not continue.
