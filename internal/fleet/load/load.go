@@ -75,17 +75,24 @@ func (l *Load) Run(ctx, stop context.Context, warmUp time.Duration) {
 
 // reader describes a phone that is about to look something up.
 type reader struct {
-	absence   float64 // a quantile
+	absence   time.Duration
 	forgetful bool
 }
 
+// monitoringPeriod is how often a phone searches again for each tombstone that it remembers.
+const monitoringPeriod = 24 * time.Hour
+
+// drawReader makes a phone that knows the label ask the old log too, as often as that search would
+// have fallen due while it was offline.
 func (l *Load) drawReader(r *rand.Rand) reader {
-	return reader{r.Float64(), r.Float64() < firstSightShare || l.Forget}
+	away := absence(r.Float64())
+	firstSight, due := r.Float64() < firstSightShare, r.Float64() < away.Seconds()/monitoringPeriod.Seconds()
+	return reader{away, firstSight || due || l.Forget}
 }
 
 // phone sets a reader up. It lives for one call.
 func (l *Load) phone(r reader, now time.Time) phone.Phone {
-	state := l.Readers.at(now.Add(-absence(r.absence)))
+	state := l.Readers.at(now.Add(-r.absence))
 	template := state.mindful
 	if r.forgetful {
 		template = state.forgetful

@@ -1,6 +1,7 @@
 package load
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 )
@@ -17,5 +18,17 @@ func TestPhonesWereLastOnlineSecondsToADayAgo(t *testing.T) {
 		if got := now.Sub(r.at(now.Add(-absence(quantile))).online); got != want {
 			t.Errorf("quantile %v: offline for %v, want %v", quantile, got, want)
 		}
+	}
+}
+
+func TestHalfOfAllPhonesAndThoseDueToMonitorAskTheOldLog(t *testing.T) {
+	l, random, asking := new(Load), rand.New(rand.NewPCG(4, 4)), 0
+	for range 100_000 {
+		if l.drawReader(random).forgetful {
+			asking++
+		}
+	}
+	if asking < 54_000 || asking > 55_400 { // the mean absence is 9.4% of a day
+		t.Errorf("%d of 100,000 ask it", asking)
 	}
 }
