@@ -42,7 +42,7 @@ shares alone give 55%. The rest were for labels whose tombstone the generator ha
 
 ## 0.2.0 on this load
 
-The branch `old-servers-new-load` (a41c292) is release 0.2.0 with this load and no other change to the servers. Each row is one run of
+Commit a41c292 is release 0.2.0 with this load and no other change to the servers. Each row is one run of
 `drill move --scale 0.002 --heads 4000000 --lookups 4000 --updates 60 --calm 5s --move-rate 3000 --compact --seed 7`, with no lookup servers.
 The machine had 32 cores and much other work, so the waits say nothing, and the cores are rough.
 
