@@ -32,9 +32,10 @@ type account struct {
 	// landed is the last of those to turn up in the log, until an Update has reported it saved.
 	landed   kt.Hash
 	landedAt mark
-	// overtakenUntold says that a call which failed saw another version follow its own. The app knows of
-	// neither, so its repeat must not count as a decision to write over that version. It is not stored.
-	overtakenUntold bool
+	// untold is the value of an Update that met another device's version, but failed before it could say so,
+	// and untoldSince the last such version that it knew of at its start. Neither is stored.
+	untold      kt.Hash
+	untoldSince mark
 	// leaps are the values that were sent while the device was far behind, until it catches up with each.
 	leaps []leap
 	// joined is the latest version when a new device leapt. Those up to it are not news.

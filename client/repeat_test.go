@@ -3,6 +3,7 @@ package client_test
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client"
@@ -85,5 +86,29 @@ func TestAnUpdateThatHasSeenItsValueSaysSo(t *testing.T) {
 		if err != nil || saved.Version != 1 || saved.Log.Index != 0 {
 			t.Errorf("it got version %d of log %d, and %v", saved.Version, saved.Log.Index, err)
 		}
+	})
+}
+
+func TestARepeatDoesNotWriteOverAVersionThatOnlyAFailedCallMet(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		p := d.phone()
+		p.update("alice", "first")
+		repeat := func() error { return second(p.Update(ctx, []byte("alice"), []byte("mine"))) }
+		p.loseReplies(-1, true)
+		if err := repeat(); !errors.Is(err, client.ErrOutcomeUnknown) {
+			t.Fatal(err)
+		}
+		p.network = nil
+		d.set("alice", "theirs")
+		d.declare()
+		d.move("alice")
+		d.logs[1].down = true
+		d.pass(2*time.Minute, 1)
+		if repeat() == nil {
+			t.Fatal("it succeeded while the label's log was down")
+		}
+		d.logs[1].down = false
+		expectConflict(t, repeat(), "theirs")
+		check(t, repeat())
 	})
 }

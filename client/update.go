@@ -90,18 +90,39 @@ func (c *Client) attempt(ctx context.Context, w *writer) (Answer, error) {
 	w.digest, w.nonce = digest(w.stored), rand.Text()
 	if a := c.account(w.label); a != nil {
 		w.inherited = a.landed == w.digest || a.awaits(w.digest)
-		if a.landed == w.digest && a.overtakenUntold && !w.anchored {
-			w.since, w.anchored = a.landedAt, true
+		if a.untold == w.digest && !w.anchored {
+			w.since, w.anchored = a.untoldSince, true
 		}
 	}
 	answer, err := w.run(during(ctx, effortUpdate))
 	if errors.Is(err, errFarBehind) {
 		answer, err = w.leap(during(ctx, effortUpdate))
 	}
+	w.noteUntold(err)
 	if err != nil {
 		return Answer{}, w.failed(ctx, err)
 	}
 	return answer, nil
+}
+
+// noteUntold keeps a repeat from writing over a version that this call met, and did not report.
+func (w *writer) noteUntold(err error) {
+	_, told := errors.AsType[*ConflictError](err)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	a := w.accounts[string(w.label)]
+	if a == nil {
+		return
+	}
+	var untold kt.Hash
+	if err != nil && !told && w.anchored && a.foreign.after(w.since) {
+		untold = w.digest
+	}
+	if untold != a.untold {
+		a = a.clone()
+		a.untold, a.untoldSince = untold, w.since
+		w.setAccount(a)
+	}
 }
 
 // failed says whether the value may have been saved despite an error.
@@ -111,7 +132,6 @@ func (w *writer) failed(ctx context.Context, err error) error {
 		return fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
 	case w.ruledOut():
 	case w.sent:
-		w.amend(func(a *account) { a.overtakenUntold = a.landed == w.digest && a.foreign.after(a.landedAt) })
 		return fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
 	case !w.inherited:
 		w.amend(w.withdraw)
