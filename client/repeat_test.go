@@ -104,7 +104,7 @@ func TestARepeatDoesNotWriteOverAVersionThatOnlyAFailedCallMet(t *testing.T) {
 		d.move("alice")
 		d.logs[1].down = true
 		d.pass(2*time.Minute, 1)
-		if repeat() == nil {
+		if repeat() == nil || second(p.Update(ctx, []byte("alice"), []byte("other"))) == nil {
 			t.Fatal("it succeeded while the label's log was down")
 		}
 		d.logs[1].down = false

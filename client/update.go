@@ -114,8 +114,11 @@ func (w *writer) noteUntold(err error) {
 	if a == nil {
 		return
 	}
-	var untold kt.Hash
-	if err != nil && !told && w.anchored && a.foreign.after(w.since) {
+	untold := a.untold
+	switch {
+	case err == nil, told:
+		untold = kt.Hash{}
+	case w.anchored && a.foreign.after(w.since):
 		untold = w.digest
 	}
 	if untold != a.untold {

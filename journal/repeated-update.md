@@ -37,4 +37,4 @@ Putting back a whole older copy of the file still cannot be detected on the devi
 a moved label, and was then refused by the new log. The app had been told of neither, and its repeat wrote over the other device's value. No drill had shown it.
 
 Now a call succeeds as soon as its version is proven, wherever the label has gone. Our first fix left out "proven", and an older test caught that. And whenever a call
-meets another device's version but fails before it can say so, its repeat ends in a conflict. We first applied that only to calls that had sent something, and a second reader showed the gap. That second rule is kept only in memory, so after a restart the repeat is still an ordinary update.
+meets another device's version but fails before it can say so, its repeat ends in a conflict. We first applied that only to calls that had sent something, and then let a failed call with another value clear it. Other readers showed both gaps. Applying it to every value gave conflicts to apps that `Monitor` had already told, so we did not. That second rule is kept only in memory, so after a restart the repeat is still an ordinary update.
