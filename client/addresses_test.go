@@ -8,7 +8,6 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
-	"testing/fstest"
 	"time"
 
 	"keyferry.example/keyferry/client"
@@ -28,7 +27,7 @@ func (d *directory) relocate(key ed25519.PrivateKey, revision uint64, log int, u
 	id := d.logs[log].Config.Hash()
 	file, err := (&addresses.List{Revision: revision, Logs: []addresses.Log{{ID: id[:], URLs: []string{url}, Withdrawn: urls(log)}}}).Sign(key)
 	check(d.t, err)
-	d.files[addresses.File] = &fstest.MapFile{Data: file}
+	d.setFile(addresses.File, file)
 }
 
 // failingAt makes some addresses fail after a while.
@@ -57,7 +56,7 @@ func TestPhoneFindsChangedURLsAndKeepsThem(t *testing.T) {
 					p.expect("alice", "keys", log)
 
 					time.Sleep(time.Minute)
-					delete(d.files, addresses.File)
+					d.setFile(addresses.File, nil)
 					p.restart()
 					p.network = new(requests).over(0, func(url string) error {
 						if slices.Contains(urls(log), url) {
@@ -124,7 +123,7 @@ func TestOnlyTheDirectoryRedirectsPhones(t *testing.T) {
 	for name, publish := range map[string]func(*directory){
 		"another key":        func(d *directory) { d.relocate(otherKey, 9, 0, "0/thief") },
 		"older than the app": func(d *directory) { d.relocate(addressKey, 4, 0, "0/lapsed") },
-		"a web page":         func(d *directory) { d.files[addresses.File] = &fstest.MapFile{Data: []byte("<html>")} },
+		"a web page":         func(d *directory) { d.setFile(addresses.File, []byte("<html>")) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			run(t, func(t *testing.T, d *directory) {

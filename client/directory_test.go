@@ -270,7 +270,7 @@ func (d *directory) archive(log int) {
 	rest, index, err := w.Finish()
 	check(d.t, err)
 	for _, f := range append(append(files, index), rest...) {
-		d.files[f.Name] = &fstest.MapFile{Data: f.Content}
+		d.setFile(f.Name, f.Content)
 	}
 	l.down = true
 }
@@ -371,4 +371,24 @@ func (d *directory) cost(f func()) (trips, bytes int) {
 	d.trips, d.questions, d.bytes = 0, 0, 0
 	f()
 	return d.trips, d.bytes
+}
+
+// filesMu guards every directory's files, since a phone reads them in the background too.
+var filesMu sync.Mutex
+
+// setFile publishes a file, or with nil removes it.
+func (d *directory) setFile(name string, content []byte) {
+	filesMu.Lock()
+	defer filesMu.Unlock()
+	if content == nil {
+		delete(d.files, name)
+	} else {
+		d.files[name] = &fstest.MapFile{Data: content}
+	}
+}
+
+func (d *directory) fetchFile(ctx context.Context, name string) ([]byte, error) {
+	filesMu.Lock()
+	defer filesMu.Unlock()
+	return archive.FS(d.files)(ctx, name)
 }

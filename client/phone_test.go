@@ -12,7 +12,6 @@ import (
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client"
 	"keyferry.example/keyferry/kt"
-	"keyferry.example/keyferry/kt/archive"
 )
 
 // run gives a test a directory, and a clock on which waiting takes no real time.
@@ -56,7 +55,7 @@ func (p *phone) options() client.Options {
 	options := client.Options{
 		Configuration: *p.d.logs[0].Config, URLs: urls(0), Transport: p, Storage: p.disk, Memo: memo,
 		Runtime: dated{client.SystemRuntime(), func() time.Time { return p.d.now() }},
-		Archive: func(ctx context.Context, name string) ([]byte, error) { return archive.FS(p.d.files)(ctx, name) },
+		Archive: func(ctx context.Context, name string) ([]byte, error) { return p.d.fetchFile(ctx, name) },
 		Tokens: func(_ context.Context, label []byte) (string, error) {
 			if label == nil {
 				return "reader", nil

@@ -42,7 +42,7 @@ func (d *directory) abandon() *chain.Notice {
 		rest, _, err := w.Finish()
 		check(d.t, err)
 		for _, file := range append(files, rest...) {
-			d.files[file.Name] = &fstest.MapFile{Data: file.Content}
+			d.setFile(file.Name, file.Content)
 		}
 	}
 	next := d.addLog(byte(100 + number))
@@ -58,7 +58,7 @@ func (d *directory) abandon() *chain.Notice {
 func (d *directory) postNotice(notice chain.Notice, key ed25519.PrivateKey) {
 	check(d.t, notice.Sign(key))
 	encoded, _ := notice.Encode()
-	d.files[archive.NoticeName] = &fstest.MapFile{Data: encoded}
+	d.setFile(archive.NoticeName, encoded)
 }
 
 func (p *phone) cautioned(want ...client.Caveat) {
