@@ -55,3 +55,17 @@ voters' turns were full while others were 40% idle. The two ran on different hos
 
 The same voters limit the wave. The next design should take reads of the recent past off them, as lookups were taken off: a lookup server has every leaf with
 its entry, so it could derive any entry's paths with no disk and no peer, given the upper hashes.
+
+## The wave on these voters
+
+On one machine a sleeper had cost the servers under 4 ms, and we expected about that at full size. These are single runs at f605129.
+
+| Cluster | Load beside the wave | Sleepers | Closed in | Servers' ms each |
+| --- | --- | ---: | --- | ---: |
+| 138 cores, after several drills | All of it | 72,000 | None after 110 s, when we stopped it | |
+| The same | A tenth of the lookups, and a hundredth of the updates | 48,000 | 29 s | 16 |
+| 169 cores, after one move | All of it | 48,000 | 51 s | 18 |
+
+In the first run owners' catching up already filled the voters' turns, and each batch took 7 s. In the second, a lookup server spent about 1.2 ms on a closing
+request and had cores to spare, while a voter was 89% busy. More of its profiled time went to the new log than to the old: we had moved the old log's closing
+off the voters, and left the new log's monitoring on them. We never ran 2 million, because preparing them also reads the past, at 600 to 1,600 sleepers a second.
