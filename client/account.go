@@ -32,10 +32,8 @@ type account struct {
 	// landed is the last of those to turn up in the log, until an Update has reported it saved.
 	landed   kt.Hash
 	landedAt mark
-	// untold is the value of an Update that met another device's version, but failed before it could say so,
-	// and untoldSince the last such version that it knew of at its start. Neither is stored.
-	untold      kt.Hash
-	untoldSince mark
+	// untold is the value of an Update that met another device's version, but failed before it could say so.
+	untold kt.Hash
 	// leaps are the values that were sent while the device was far behind, until it catches up with each.
 	leaps []leap
 	// joined is the latest version when a new device leapt. Those up to it are not news.
@@ -120,9 +118,16 @@ func (a *account) drop(log int) {
 // log comes back, unless the device had yet to start from anything that the log showed.
 func (a *account) past(log int) *account {
 	a = a.clone()
+	pending := a.pending // any of them may have been copied
+	for _, l := range a.leaps {
+		if l.at.log == log && !l.saved() {
+			pending = append(pending, l.value)
+		}
+	}
 	a.skipLeaps(log)
 	a.home().copy = copySkipped
 	a.leave(chain.Tombstone{}, copyPossible)
+	a.pending = pending
 	if !a.settled {
 		a.drop(log)
 	}
@@ -175,6 +180,11 @@ func (c *Client) setAccount(a *account) {
 	for _, l := range c.logs {
 		if l.retired && a.livesIn(l.Index) {
 			a = a.past(l.Index)
+		}
+		// The log can no longer prove its claim to have saved the value, so only the copy can.
+		if t := a.track(l.Index); l.retired && t != nil && !t.proven() && a.landedAt.log == l.Index && a.landed != (kt.Hash{}) {
+			a = a.clone()
+			a.pending, a.landed = append(a.pending, a.landed), kt.Hash{}
 		}
 	}
 	put(&c.accounts, string(a.label), a)

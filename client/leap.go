@@ -184,6 +184,7 @@ func (w *writer) prepareLeap(latest Answer) (next mark, err error) {
 	}
 	next = mark{at.log, at.versions + 1}
 	a.dropOpenLeap(w.digest)
+	a.landed = kt.Hash{} // an earlier version with this value is not this call's
 	a.leaps = append(a.leaps, leap{at: next, value: w.digest})
 	return next, w.alarmFor(w.label)
 }

@@ -64,7 +64,10 @@ func (a *account) rebased(dropped int) *account {
 	pending := a.pending // any of them may have been copied
 	a.rebaseLeaps(dropped)
 	if a.landedAt.log < dropped {
-		pending, a.landed = append(pending, a.landed), kt.Hash{}
+		if a.landed == a.value { // or a copy of it has undone a later version
+			pending = append(pending, a.landed)
+		}
+		a.landed = kt.Hash{}
 	}
 	for log := range dropped {
 		if a.livesIn(log) {
@@ -109,14 +112,14 @@ func (a *account) rebaseLeaps(dropped int) {
 
 // markNow returns the place of an answer that may be from before the logs were renumbered.
 // One that the caller has rebuilt without its log's name can only be taken at its index.
-func (c *Client) markNow(a Answer) mark {
+func (c *Client) markNow(a Answer) (_ mark, known bool) {
 	if a.Log.ID == (kt.Hash{}) {
-		return a.mark()
+		return a.mark(), true
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if l := c.find(a.Log.ID); l != nil {
-		return mark{l.Index, a.mark().versions}
+		return mark{l.Index, a.mark().versions}, true
 	}
-	return mark{}
+	return mark{}, false
 }

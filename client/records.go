@@ -177,6 +177,9 @@ func (a *account) Code(c *wire.Codec) {
 		wire.Slice(c, &a.leaps, (*leap).Code)
 		a.joined.Code(c)
 	}
+	if !firstFormatEnds(c) && (c.Reading() || a.untold != kt.Hash{}) {
+		c.Fixed(a.untold[:])
+	}
 }
 
 func (l *leap) Code(c *wire.Codec) {

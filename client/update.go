@@ -39,7 +39,13 @@ func (c *Client) Update(ctx context.Context, label, value []byte) (Answer, error
 // [*ConflictError] if another device has written since that answer, even if this one has heard of it.
 func (c *Client) Replace(ctx context.Context, previous Answer, value []byte) (Answer, error) {
 	return c.write(ctx, func() *writer {
-		return &writer{label: previous.Label, value: value, since: c.markNow(previous), anchored: true, replaces: true}
+		w := &writer{label: previous.Label, value: value, anchored: true, replaces: true}
+		var known bool
+		if w.since, known = c.markNow(previous); !known {
+			former, _ := previous.stored()
+			w.former = &former
+		}
+		return w
 	})
 }
 
@@ -50,9 +56,10 @@ type writer struct {
 	stored       []byte
 	digest       kt.Hash
 	nonce        string
-	since        mark // a foreign version after this is a conflict
-	anchored     bool // since is set
-	replaces     bool // since is that of the caller's answer
+	since        mark     // a foreign version after this is a conflict
+	former       *kt.Hash // the caller's answer, if its log is forgotten
+	anchored     bool     // since is set
+	replaces     bool     // since is that of the caller's answer
 	caughtUp     bool
 	inherited    bool // an earlier call sent the value, and did not report it saved
 	applied      bool // the log has said that this call's request saved the value
@@ -66,7 +73,7 @@ func (c *Client) write(ctx context.Context, start func() *writer) (Answer, error
 	unknown := false
 	return guarded(ctx, c, pollRoutinely, func(ctx context.Context) (Answer, error) {
 		answer, err := c.attempt(ctx, start())
-		if err != nil && unknown && !errors.Is(err, ErrOutcomeUnknown) {
+		if err != nil && unknown && !errors.Is(err, ErrOutcomeUnknown) && !isConflict(err) {
 			err = fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
 		}
 		unknown = errors.Is(err, ErrOutcomeUnknown)
@@ -91,7 +98,7 @@ func (c *Client) attempt(ctx context.Context, w *writer) (Answer, error) {
 	if a := c.account(w.label); a != nil {
 		w.inherited = a.landed == w.digest || a.awaits(w.digest)
 		if a.untold == w.digest && !w.anchored {
-			w.since, w.anchored = a.untoldSince, true
+			w.since, w.anchored = mark{log: -1}, true // before any version, even after a recovery
 		}
 	}
 	answer, err := w.run(during(ctx, effortUpdate))
@@ -99,7 +106,7 @@ func (c *Client) attempt(ctx context.Context, w *writer) (Answer, error) {
 		answer, err = w.leap(during(ctx, effortUpdate))
 	}
 	w.noteUntold(err)
-	if err != nil {
+	if err = worse(err, w.flush(context.WithoutCancel(ctx))); err != nil {
 		return Answer{}, w.failed(ctx, err)
 	}
 	return answer, nil
@@ -107,7 +114,6 @@ func (c *Client) attempt(ctx context.Context, w *writer) (Answer, error) {
 
 // noteUntold keeps a repeat from writing over a version that this call met, and did not report.
 func (w *writer) noteUntold(err error) {
-	_, told := errors.AsType[*ConflictError](err)
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	a := w.accounts[string(w.label)]
@@ -116,21 +122,24 @@ func (w *writer) noteUntold(err error) {
 	}
 	untold := a.untold
 	switch {
-	case err == nil, told:
+	case err == nil, isConflict(err):
 		untold = kt.Hash{}
 	case w.anchored && a.foreign.after(w.since):
 		untold = w.digest
 	}
 	if untold != a.untold {
 		a = a.clone()
-		a.untold, a.untoldSince = untold, w.since
+		a.untold = untold
 		w.setAccount(a)
 	}
 }
 
+func isConflict(err error) bool { return errors.As(err, new(*ConflictError)) }
+
 // failed says whether the value may have been saved despite an error.
 func (w *writer) failed(ctx context.Context, err error) error {
 	switch {
+	case isConflict(err) && (w.sent || w.inherited):
 	case w.overtaken && w.doubtful: // what turned up may be this call's
 		return fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
 	case w.ruledOut():
@@ -234,7 +243,7 @@ func (w *writer) next() (writeStep, Answer, error) {
 	case a.landed == w.digest:
 		head, version := w.logs[a.landedAt.log].head(), kt.Version(a.landedAt.versions-1)
 		return stepSaved, Answer{Head: head, Label: w.label, Found: true, Version: version, Value: w.value}, nil
-	case a.foreign.after(w.since):
+	case a.foreign.after(w.since), w.former != nil && *w.former != a.value:
 		return stepConflict, Answer{}, alarm
 	case !w.caughtUp && w.options.Runtime.Now().Sub(time.UnixMilli(int64(a.confirmed))) > trustFor:
 		return stepCatchUp, Answer{}, alarm

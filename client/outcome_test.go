@@ -1,0 +1,174 @@
+package client_test
+
+// What an update reports, when something comes between the request and the verdict.
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/client"
+	"keyferry.example/keyferry/kt"
+)
+
+// lose has an update of alice end with its outcome unknown.
+func (p *phone) lose(value string, delivered bool) {
+	p.t.Helper()
+	p.loseReplies(-1, delivered)
+	if err := p.try(value); !errors.Is(err, client.ErrOutcomeUnknown) {
+		p.t.Fatalf("got %v, want an unknown outcome", err)
+	}
+	p.network = nil
+}
+
+func (p *phone) try(value string) error {
+	return second(p.Update(ctx, []byte("alice"), []byte(value)))
+}
+
+// onWrite runs f in place of each request that offers a value.
+func (p *phone) onWrite(f func(deliver func() (*api.Reply, error)) (*api.Reply, error)) {
+	p.network = func(_ string, request *api.Request, deliver func() (*api.Reply, error)) (*api.Reply, error) {
+		if request.Op != api.OpUpdate {
+			return deliver()
+		}
+		return f(deliver)
+	}
+}
+
+func (d *directory) recover() {
+	d.postNotice(*d.abandon(), offlineKey)
+	time.Sleep(2 * time.Hour)
+}
+
+// The manual says to repeat an update while its outcome is unknown. That must not bring back a revoked key.
+func TestRepeatingWhileUnknownNeverUndoesARevocation(t *testing.T) {
+	for lost := range 4 {
+		t.Run(fmt.Sprint(lost, " requests lost"), func(t *testing.T) {
+			run(t, func(t *testing.T, d *directory) {
+				p := d.phone()
+				p.update("alice", "first")
+				p.lose("key", true)
+				d.set("alice", "revoked")
+				p.loseReplies(lost, false)
+				expectConflict(t, p.try("key"), "revoked")
+				d.expectWritten("alice", "first", "key", "revoked")
+			})
+		})
+	}
+}
+
+func TestAnOldVersionWithTheSameValueDoesNotSaveARevocation(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		p := d.phone()
+		p.update("alice", "first")
+		p.lose("mine", true)
+		p.monitor()
+		missed := flood(d, 70)
+		latest := p.expect("alice", missed[69], 0)
+		p.onWrite(func(deliver func() (*api.Reply, error)) (*api.Reply, error) {
+			d.set("alice", "quicker")
+			return deliver()
+		})
+		expectConflict(t, second(p.Replace(ctx, latest, []byte("mine"))), "quicker")
+		p.network = nil
+		p.monitor(append(missed, "quicker")...)
+	})
+}
+
+// The draft's answer proves nothing if it names a distinguished entry.
+func TestAClaimThatRetiresWithItsLogIsNotASave(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		p, log := d.phone(), d.logs[0]
+		p.update("alice", "old")
+		d.declare()
+		log.padTo(15)
+		p.monitor()
+		p.network = func(_ string, request *api.Request, deliver func() (*api.Reply, error)) (*api.Reply, error) {
+			if request.Op != api.OpUpdate || log.sealed {
+				return deliver()
+			}
+			update, _ := kt.ParseUpdateRequest(request.Body)
+			claimed := log.Fork()
+			claimed.Put(update.Label, user("new"))
+			claimed.Commit(0)
+			log.Commit(0)
+			source, _ := log.Readers(update.Label)
+			_, versions := claimed.Readers(update.Label)
+			body, err := new(kt.Prover).Update(nil, source, update, versions, true)
+			d.finish()
+			d.retire(0)
+			return &api.Reply{Body: body}, err
+		}
+		if p.try("new") == nil {
+			d.expectWritten("alice", "old", "new")
+		} else {
+			d.expectWritten("alice", "old")
+		}
+	})
+}
+
+func TestReplaceAcrossARecovery(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		p := d.phone(withRecoveryKey)
+		stale := p.update("alice", "mine")
+		d.set("alice", "theirs")
+		fresh := p.own("alice")
+		d.recover()
+		expectConflict(t, second(p.Replace(ctx, stale, []byte("edited"))), "theirs")
+		check(t, second(p.Replace(ctx, fresh, []byte("edited"))))
+	})
+}
+
+func TestAConflictThatAFailedCallMetIsStillReported(t *testing.T) {
+	meanwhile := map[string]func(*phone){
+		"a restart":  (*phone).restart,
+		"a recovery": func(p *phone) { p.d.recover() },
+	}
+	for name, between := range meanwhile {
+		t.Run(name, func(t *testing.T) {
+			run(t, func(t *testing.T, d *directory) {
+				p := d.phone(withRecoveryKey)
+				p.update("alice", "first")
+				d.set("alice", "theirs")
+				d.declare()
+				d.move("alice")
+				d.logs[1].down = true
+				d.pass(2*time.Minute, 1)
+				expectRefusal(t, p.try("mine"))
+				d.logs[1].down = false
+				between(p)
+				expectConflict(t, p.try("mine"), "theirs")
+				check(t, p.try("mine"))
+			})
+		})
+	}
+}
+
+func TestARepeatAfterARetirementIsSavedOnce(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		p := d.phone()
+		p.update("alice", "first")
+		p.lose("mine", true)
+		d.migrate()
+		d.retire(0)
+		check(t, p.try("mine"))
+		d.expectWritten("alice", "first", "mine")
+		p.monitor()
+	})
+}
+
+func TestARecoveryThatGoesBackToTheDevicesOwnValueIsReported(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		p := d.phone(withRecoveryKey)
+		p.update("alice", "first")
+		p.lose("mine", true)
+		backup := d.fork()
+		d.set("alice", "revoked")
+		p.monitor("revoked")
+		d.logs = backup.logs
+		d.recover()
+		p.cautioned(client.CaveatRecovered, client.CaveatLost, client.CaveatReverted)
+	})
+}
