@@ -19,7 +19,7 @@ type addressBook struct {
 	mu      sync.Mutex
 	list    *addresses.List // nil until one is read
 	file    []byte          // that it came from
-	readAt  time.Duration   // the uptime at which the last reading began
+	readAt  moment          // when the last reading began
 	reading chan struct{}   // closed when that has ended; nil before the first
 }
 
@@ -48,9 +48,9 @@ func (c *Client) readAddresses(ctx context.Context, interval time.Duration) chan
 	if c.options.Archive == nil || c.options.AddressKey == nil {
 		return nil
 	}
-	b, now := &c.addresses, c.options.Runtime.Uptime()
+	b, now := &c.addresses, momentOf(c.options.Runtime)
 	b.mu.Lock()
-	due := b.reading == nil || now-b.readAt >= interval
+	due := b.reading == nil || now.since(b.readAt) >= interval
 	if due {
 		b.reading, b.readAt = make(chan struct{}), now
 	}

@@ -70,10 +70,10 @@ func applyAll(changes []change) error {
 }
 
 func (c *Client) advance(l *logState, view *kt.View) {
-	if l.view == nil {
-		l.since, l.lived = l.verifier.RightmostDistinguished(view), l.final == nil
-	} else {
+	if l.view != nil {
 		l.remember(l.view.Head())
+	} else if !l.lived {
+		l.since, l.lived = l.verifier.RightmostDistinguished(view), l.final == nil
 	}
 	l.view = view
 	c.touchLog(l)

@@ -17,13 +17,29 @@ type contact struct {
 	watch     *kt.Contact // versions that the owner may not have had to see yet
 	versions  uint64      // how many the label is known to have
 	tombstone chain.Tombstone
-	value     kt.Hash // of the greatest version, or zero if it is not known
+	// value is the digest of the last value that the device verified, or zero if it keeps none. With no
+	// versions, that was in an earlier log.
+	value kt.Hash
 }
 
 func (c contact) moved() bool { return c.tombstone != chain.Tombstone{} }
 
+// unkept stands for a value whose digest the device did not keep. It differs from every digest.
+var unkept = kt.Hash{1}
+
+// verified returns the digest of the last value that the device verified, or zero if it has verified none.
+func (c contact) verified() kt.Hash {
+	if c.value == (kt.Hash{}) && c.versions > 0 && !c.moved() {
+		return unkept
+	}
+	return c.value
+}
+
 func (c contact) merge(other contact) (_ contact, err error) {
-	if other.versions >= max(c.versions, 1) {
+	switch {
+	case other.moved():
+		c.value = c.verified()
+	case other.versions >= max(c.versions, 1):
 		c.value = other.value
 	}
 	c.versions = max(c.versions, other.versions)
@@ -78,11 +94,35 @@ func (c *Client) setContact(l *logState, label string, known contact) {
 	c.touch(func() string { return contactKey(l.Index, label) })
 }
 
+// forgetContacts drops all that is known of a closed log's contacts, apart from their values.
 func (c *Client) forgetContacts(l *logState) {
+	later := c.logs[l.Index+1:]
+	if open := slices.IndexFunc(later, func(l *logState) bool { return l.history == HistoryOpen }); open >= 0 {
+		c.carryValues(l, later[open])
+	}
 	for label := range l.contacts {
 		c.setContact(l, label, contact{})
 	}
 	l.contacts = nil
+}
+
+// carryValues keeps with a later log the values that the device last verified in one that it is leaving.
+// A recovery could yet take any of them back.
+func (c *Client) carryValues(from, to *logState) {
+	for label, known := range from.contacts {
+		if value := known.verified(); value != (kt.Hash{}) && !chain.IsReserved([]byte(label)) && !c.verifiedAfter(from, label) {
+			carried := to.contacts[label]
+			carried.value = value
+			c.setContact(to, label, carried)
+		}
+	}
+}
+
+// verifiedAfter reports whether the device has a value for a label in some log after this one.
+func (c *Client) verifiedAfter(l *logState, label string) bool {
+	return slices.ContainsFunc(c.logs[slices.Index(c.logs, l)+1:], func(later *logState) bool {
+		return later.contacts[label].verified() != kt.Hash{}
+	})
 }
 
 // watched returns the contacts that have something to monitor, in order.

@@ -6,25 +6,20 @@ import (
 	"maps"
 	"slices"
 
+	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
 )
 
 // A recovery never hides a loss. A device whose heads all lead to the trusted ends has seen nothing that
 // was lost. Any other compares each label that it knew with the copy, which is version 0 in the new log.
-// A copy does not say how old it is, so one that differs is taken to have gone back.
+// A copy does not say how old it is, so one that differs is taken to have gone back. A later version
+// excuses nothing unless it restores the value, since it may come from a device that slept through the loss.
 
-// rememberValues notes the last value that the device verified of each label in the logs that it is leaving.
-func (c *Client) rememberValues(left []*logState) {
-	for _, l := range left {
-		for label, known := range l.contacts {
-			if known.versions > 0 && !known.moved() && !chain.IsReserved([]byte(label)) {
-				c.setFormer(label, known.value)
-			}
-		}
-	}
+// rememberOwned notes the last value that the device verified of each label that it owns in the first logs.
+func (c *Client) rememberOwned(left int) {
 	for label, a := range c.accounts {
-		if a.reserved() || !a.settled || a.home().log >= len(left) && a.home().copy == copyNone {
+		if a.reserved() || !a.settled || a.home().log >= left && a.home().copy == copyNone {
 			continue
 		}
 		if value, known := a.lastVerified(); known {
@@ -33,7 +28,18 @@ func (c *Client) rememberValues(left []*logState) {
 	}
 }
 
-// contactValue returns what a contact keeps of a search's value, for rememberValues. An app that has
+// rememberContacts notes the values that were carried into the first log from those that a notice has ended.
+func (c *Client) rememberContacts() {
+	first := c.logs[0]
+	for label, known := range first.contacts {
+		_, noted := c.recovery.former[label]
+		if carried := known.value != (kt.Hash{}) && known.versions == 0; carried && !noted && !c.verifiedAfter(first, label) {
+			c.setFormer(label, known.value)
+		}
+	}
+}
+
+// contactValue returns what a contact keeps of a search's value, for rememberContacts. An app that has
 // no recovery keys saves the space, and after a loss has to doubt every label.
 func (c *Client) contactValue(found *kt.Found) kt.Hash {
 	if found.Absent || c.options.SkipContacts || !c.recoverable() {
@@ -87,15 +93,22 @@ func (c *Client) explain(change Change) Change {
 func (c *Client) compareFormer(ctx context.Context, queries []*query) {
 	c.mu.Lock()
 	recovered := c.recovery.notice != nil
-	for _, q := range queries {
-		if recovered && q.Err == nil {
-			c.compareAnswer(&q.Answer)
-		}
-	}
 	c.mu.Unlock()
 	if !recovered {
 		return
 	}
+	err := c.compareCopiesOf(ctx, queries)
+	c.mu.Lock()
+	for _, q := range queries {
+		switch {
+		case q.Err != nil:
+		case err != nil && c.turnsOnCopy(q.Answer):
+			q.fail(err)
+		default:
+			c.compareAnswer(&q.Answer)
+		}
+	}
+	c.mu.Unlock()
 	if err := c.flush(ctx); err != nil {
 		for _, q := range queries {
 			q.fail(worse(q.Err, err))
@@ -103,25 +116,61 @@ func (c *Client) compareFormer(ctx context.Context, queries []*query) {
 	}
 }
 
+// turnsOnCopy reports whether only the copy can tell a lost value from one that the owner has since replaced.
+func (c *Client) turnsOnCopy(answer Answer) bool {
+	former, doubted := c.recovery.former[string(answer.Label)]
+	value, _ := answer.stored()
+	return doubted && value != former && answer.mark().after(mark{versions: 1}) && !c.awaitsCopy(answer.Label)
+}
+
+// compareCopiesOf ends the doubt about each label whose copy is the value that the device last verified.
+// A copy that the log will not show leaves the doubt standing.
+func (c *Client) compareCopiesOf(ctx context.Context, queries []*query) error {
+	asked := map[string]bool{}
+	return ignoreRetired(c.work(ctx, 0, effortBatch, func(r *round) error {
+		for _, q := range queries {
+			label := string(q.label)
+			if q.Err != nil || asked[label] || !c.turnsOnCopy(q.Answer) || len(r.questions) == syncPage {
+				continue
+			}
+			r.stage(func() { asked[label] = true })
+			r.search(q.label, kt.Some[kt.Version](0), func(found *kt.Found) error {
+				r.noteContact(q.label, contact{watch: found.Watch})
+				r.stage(func() {
+					if !found.Absent && digest(found.Value) == c.recovery.former[label] {
+						c.dropFormer(label)
+					}
+				})
+				return nil
+			}).refused = func(*api.Error) error { return nil }
+		}
+		return nil
+	}))
+}
+
+// awaitsCopy reports whether the device owns a label, and has yet to read its version 0.
+func (c *Client) awaitsCopy(label []byte) bool {
+	a := c.accounts[string(label)]
+	return a != nil && !a.reserved() && a.home().copy != copyNone
+}
+
 func (c *Client) compareAnswer(answer *Answer) {
-	label := string(answer.Label)
+	label, awaitsCopy := string(answer.Label), c.awaitsCopy(answer.Label)
 	former, doubted := c.recovery.former[label]
-	a := c.accounts[label]
-	awaitsCopy := a != nil && !a.reserved() && a.home().copy != copyNone
 	switch value, content := answer.stored(); {
-	case !doubted, answer.Version > 0 && awaitsCopy: // the owner has yet to read version 0
-	case answer.Version > 0, content != contentNone && value == former:
+	case !doubted, answer.Version > 0 && awaitsCopy: // the owner will hear of every version
+	case content != contentNone && value == former:
 		c.dropFormer(label)
 	default:
 		c.dropFormer(label)
-		c.notify(Change{Log: answer.Log, Label: bytes.Clone(answer.Label), Value: answer.Value, Erased: answer.Erased, Caveat: CaveatReverted})
+		c.notify(Change{Log: answer.Log, Label: bytes.Clone(answer.Label), Version: answer.Version, Value: answer.Value, Erased: answer.Erased, Caveat: CaveatReverted})
 		if awaitsCopy { // or the owner would be told twice
-			a = a.clone()
+			a := c.accounts[label].clone()
 			a.value, a.content = value, content
 			c.setAccount(a)
 		}
 	}
-	answer.Reverted = answer.Version == 0 && slices.ContainsFunc(c.notices, func(n notice) bool {
+	answer.Reverted = slices.ContainsFunc(c.notices, func(n notice) bool {
 		return n.Caveat == CaveatReverted && bytes.Equal(n.Label, answer.Label) && bytes.Equal(n.Value, answer.Value)
 	})
 }

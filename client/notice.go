@@ -30,8 +30,9 @@ const (
 type noticeBoard struct {
 	mu     sync.Mutex
 	latest *chain.Notice
-	polled bool
-	at     time.Duration // the uptime at the last poll
+	at     moment // when the last poll began
+	// overdue is closed at the end of the last poll that came after an hour without one. It is nil before the first.
+	overdue chan struct{}
 }
 
 func (f *family) recoverable() bool {
@@ -68,31 +69,42 @@ func (f *family) post(notice *chain.Notice) {
 
 // poll returns the latest notice, or nil. Whatever the archive says without enough signatures is no news.
 func (f *family) poll(ctx context.Context, within freshness) *chain.Notice {
-	if f.pollDue(within) {
-		if within != pollAlways {
-			var cancel func()
-			ctx, cancel = context.WithTimeout(ctx, pollLimit)
-			defer cancel()
-		}
-		encoded, _ := f.options.Archive(ctx, archive.NoticeName)
-		if notice, err := chain.ParseNotice(encoded); err == nil && f.options.RecoveryKeys.Verify(notice) == nil {
-			f.post(notice)
-		}
+	if f.options.Archive != nil && len(f.options.RecoveryKeys.Keys) > 0 {
+		f.pollIfDue(ctx, within)
 	}
 	f.board.mu.Lock()
 	defer f.board.mu.Unlock()
 	return f.board.latest
 }
 
-func (f *family) pollDue(within freshness) bool {
-	b, now := &f.board, f.options.Runtime.Uptime()
+func (f *family) pollIfDue(ctx context.Context, within freshness) {
+	b := &f.board
 	b.mu.Lock()
-	defer b.mu.Unlock()
-	if f.options.Archive == nil || len(f.options.RecoveryKeys.Keys) == 0 || b.polled && now-b.at < time.Duration(within) {
-		return false
+	now := momentOf(f.options.Runtime)
+	age, overdue := now.since(b.at), b.overdue
+	if overdue != nil && age < time.Duration(within) {
+		b.mu.Unlock()
+		// An app that wakes makes many calls at once, and none may go ahead of the poll that the first began.
+		if age < pollLimit {
+			_ = pause(ctx, f.options.Runtime, overdue, pollLimit-age) // the caller sees to ctx
+		}
+		return
 	}
-	b.polled, b.at = true, now
-	return true
+	b.at = now
+	if overdue == nil || age >= time.Duration(pollRoutinely) {
+		b.overdue = make(chan struct{})
+		defer close(b.overdue)
+	}
+	b.mu.Unlock()
+	if within != pollAlways {
+		var cancel func()
+		ctx, cancel = context.WithTimeout(ctx, pollLimit)
+		defer cancel()
+	}
+	encoded, _ := f.options.Archive(ctx, archive.NoticeName)
+	if notice, err := chain.ParseNotice(encoded); err == nil && f.options.RecoveryKeys.Verify(notice) == nil {
+		f.post(notice)
+	}
 }
 
 // call is one of the client's exported methods under way. Following a notice renumbers the logs, so it

@@ -33,6 +33,7 @@ func (c *Client) rebase() error {
 // startFrom forgets some logs, and gives the next one a new endpoint as the first.
 func (c *Client) startFrom(dropped int, first *endpoint) error {
 	c.touchAll()
+	c.inherit(dropped)
 	for label, a := range c.accounts {
 		c.accounts[label] = a.rebased(dropped)
 	}

@@ -19,7 +19,9 @@ type recovery struct {
 	notice *chain.Notice // the last, or nil
 	// first says that the notice's successor is the first of Client.logs, in place of the app's first log.
 	first bool
-	heads []leftHead
+	// compared says that the notice has been compared with its successor's record of it.
+	compared bool
+	heads    []leftHead
 	// judged says that the archive has been asked about the heads. It is not saved.
 	judged bool
 	// former has the last value that the device verified of each label, until it is compared. See loss.go.
@@ -47,7 +49,7 @@ func (r *recovery) lists(log kt.Hash) bool {
 }
 
 func (r *recovery) clone() recovery {
-	return recovery{notice: r.notice, first: r.first, heads: slices.Clone(r.heads), former: maps.Clone(r.former)}
+	return recovery{notice: r.notice, first: r.first, compared: r.compared, heads: slices.Clone(r.heads), former: maps.Clone(r.former)}
 }
 
 // leastSize returns the size below which a log may lack copies.
@@ -107,14 +109,15 @@ func (c *Client) adopt(notice *chain.Notice) error {
 		c.logs = append(c.logs, start)
 	}
 	left := c.logs[:slices.Index(c.logs, start)]
-	c.rememberValues(left)
+	c.rememberOwned(len(left))
 	if err := c.startFrom(len(left), successor); err != nil {
 		return err
 	}
+	c.rememberContacts()
 	// A record that only those logs have shown may be a thief's.
 	maps.DeleteFunc(c.accounts, func(_ string, a *account) bool { return len(a.tracks) == 0 })
 	c.announce(notice, left)
-	c.recovery.notice, c.recovery.first = notice, true
+	c.recovery.notice, c.recovery.first, c.recovery.compared = notice, true, false
 	c.touchRecovery()
 	return nil
 }
@@ -130,7 +133,7 @@ func (c *Client) successorIn(notice *chain.Notice) (*endpoint, error) {
 // announce tells the user of a notice, and sets aside the device's heads of the logs that it has left.
 // A device that has never used the directory has nothing to be told.
 func (c *Client) announce(notice *chain.Notice, left []*logState) {
-	used := c.logs[0].view != nil
+	used := c.logs[0].used()
 	for _, l := range left {
 		end, _ := notice.End(l.ID) // a log that is not listed is a thief's, and ends at nothing
 		end.Log = l.ID
@@ -209,9 +212,9 @@ func (c *Client) leadsToEnd(ctx context.Context, left leftHead) error {
 // different ones, the record would show it. Once read, it is monitored like any record.
 func (c *Client) checkNoticeRecorded(ctx context.Context) error {
 	c.mu.Lock()
-	notice, first, log := c.recovery.notice, c.recovery.first, c.logs[0].Log
+	notice, due, log := c.recovery.notice, c.recovery.first && !c.recovery.compared, c.logs[0].Log
 	c.mu.Unlock()
-	if !first || c.account(chain.TopicRecovery.Label(log.ID)) != nil {
+	if !due {
 		return nil
 	}
 	answer, err := c.Record(ctx, chain.TopicRecovery, log.ID)
@@ -221,11 +224,14 @@ func (c *Client) checkNoticeRecorded(ctx context.Context) error {
 	if !answer.Found {
 		return &RefusedError{Log: log, RetryAfter: time.Second, Err: api.Errorf(api.Behind, "it has yet to record the notice that sent phones to it")}
 	}
-	if recorded, err := chain.ParseNotice(answer.Value); err != nil || !recorded.Says(notice) {
-		c.mu.Lock()
-		defer c.mu.Unlock()
+	recorded, err := chain.ParseNotice(answer.Value)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.recovery.compared && (err != nil || !recorded.Says(notice)) {
 		c.notify(Change{Log: answer.Log, Lie: LieFinalHead})
 	}
+	c.recovery.compared = true
+	c.touchRecovery()
 	return nil
 }
 
@@ -238,6 +244,9 @@ func (r *recovery) Code(c *wire.Codec) {
 	c.Require(r.notice != nil)
 	c.Bool(&r.first)
 	wire.Slice(c, &r.heads, (*leftHead).Code)
+	if !firstFormatEnds(c) {
+		c.Bool(&r.compared)
+	}
 }
 
 func (l *leftHead) Code(c *wire.Codec) {

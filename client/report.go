@@ -125,7 +125,7 @@ func (c *Client) Logs() []LogReport {
 
 // historyOf tells a log that was retired before the device began from one that it slept through.
 func (c *Client) historyOf(l *logState) History {
-	began := slices.ContainsFunc(c.logs[:l.Index+1], func(l *logState) bool { return l.view != nil })
+	began := slices.ContainsFunc(c.logs[:l.Index+1], (*logState).used)
 	if l.history == HistoryUnverified && !began {
 		return HistoryNone
 	}

@@ -13,7 +13,7 @@ import (
 type Runtime interface {
 	// Now reads the wall clock, against which heads' timestamps are checked.
 	Now() time.Time
-	// Uptime reads a clock that never jumps.
+	// Uptime reads a clock that never jumps. It may stand still while the device sleeps.
 	Uptime() time.Duration
 	// Go starts a task.
 	Go(task func())
@@ -45,6 +45,20 @@ func (systemRuntime) Wait(ctx context.Context, done <-chan struct{}, limit time.
 	case <-ctx.Done():
 		return ctx.Err()
 	}
+}
+
+// moment is a reading of both clocks, for whatever goes stale even while the device sleeps.
+type moment struct {
+	wall   time.Time
+	uptime time.Duration
+}
+
+// Round drops the monotonic reading, which Sub would prefer, and which stops in a sleep.
+func momentOf(r Runtime) moment { return moment{r.Now().Round(0), r.Uptime()} }
+
+// since returns how long may have passed. A wall clock that was set back could hide a sleep, so that counts too.
+func (m moment) since(earlier moment) time.Duration {
+	return max(m.uptime-earlier.uptime, m.wall.Sub(earlier.wall).Abs())
 }
 
 // pause waits until done is closed or limit has passed. It fails only if ctx has ended.

@@ -1,6 +1,10 @@
 package client
 
-import "keyferry.example/keyferry/kt"
+import (
+	"slices"
+
+	"keyferry.example/keyferry/kt"
+)
 
 // A log tells an owner of one entry's versions at a time. To save round trips, a round asks what
 // follows the next few versions too, before it knows that they exist.
@@ -116,6 +120,20 @@ func (e *labelTask) start(r *round, a *account) (start kt.Optional[kt.Position],
 // livedBefore reports whether the device was in use before this log took over.
 func (c *Client) livedBefore(log int) bool {
 	return log > 0 && (c.logs[log-1].lived || c.livedBefore(log-1))
+}
+
+// used reports whether the device has been shown anything in the log, or in forgotten ones before it.
+func (l *logState) used() bool { return l.view != nil || l.lived }
+
+// inherit hands to a log what must outlast those before it, which are about to be forgotten: that the
+// device is no new install, so it monitors the log's records from the first entry, and its contacts' values.
+func (c *Client) inherit(log int) {
+	if heir := c.logs[log]; slices.ContainsFunc(c.logs[:log], (*logState).used) {
+		heir.lived, heir.since = true, kt.Optional[kt.Position]{}
+	}
+	for _, l := range slices.Backward(c.logs[:log]) {
+		c.carryValues(l, c.logs[log])
+	}
 }
 
 // ahead returns how many updates to ask for.

@@ -1,0 +1,250 @@
+package client_test
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/client"
+	"keyferry.example/keyferry/kt"
+	"keyferry.example/keyferry/kt/archive"
+	"keyferry.example/keyferry/kt/chain"
+)
+
+// shipNotice gives a phone a release of the app that has the notice in it.
+func (p *phone) shipNotice(notice *chain.Notice) {
+	encoded, err := notice.Encode()
+	check(p.t, err)
+	p.tune = append(p.tune, func(o *client.Options) { o.Notice = encoded })
+	p.restart()
+}
+
+// shipLog gives a phone a release of the app that starts from a later log.
+func (p *phone) shipLog(log int) {
+	config := *p.d.logs[log].Config
+	p.tune = append(p.tune, func(o *client.Options) { o.Configuration, o.URLs = config, urls(log) })
+	p.restart()
+}
+
+// expectReverted looks alice up, and requires both signs of a loss or neither.
+func (p *phone) expectReverted(value string, log int, want bool) {
+	p.t.Helper()
+	flagged := p.expect("alice", value, log).Reverted
+	report, err := p.Monitor(ctx)
+	check(p.t, err)
+	warned := slices.ContainsFunc(report.Changes, func(c client.Change) bool {
+		return c.Caveat == client.CaveatReverted && string(c.Label) == "alice" && string(c.Value) == value
+	})
+	if flagged != want || warned != want {
+		p.t.Fatalf("Reverted is %v and the caveat is %v, want %v", flagged, warned, want)
+	}
+}
+
+func TestAContactsLastValueOutlastsItsLog(t *testing.T) {
+	closes := func(lost *directory, p *phone) {
+		lost.migrate()
+		p.monitor()
+	}
+	for name, then := range map[string]func(*directory, *phone){
+		"closed":       closes,
+		"closed twice": func(lost *directory, p *phone) { closes(lost, p); closes(lost, p) },
+		"retired": func(lost *directory, p *phone) {
+			lost.migrate()
+			lost.retire(0)
+			check(p.t, second(p.Monitor(ctx)))
+		},
+		"tombstoned twice": func(lost *directory, p *phone) {
+			lost.migrate()
+			lost.declare()
+			lost.move("alice")
+			lost.logs[2].down = true
+			expectRefusal(p.t, second(p.Lookup(ctx, []byte("alice"))))
+		},
+	} {
+		for app, tune := range map[string]func(*client.Options){"keys": withRecoveryKey, "no keys": func(*client.Options) {}} {
+			t.Run(name+", "+app, func(t *testing.T) {
+				run(t, func(t *testing.T, d *directory) {
+					d.set("alice", "revoked")
+					d.set("bob", "same")
+					lost := d.fork()
+					lost.set("alice", "current")
+					p := lost.phone(tune)
+					p.expect("alice", "current", 0)
+					p.expect("bob", "same", 0)
+					then(lost, p)
+					p.d = d
+					p.shipNotice(d.abandon())
+					p.expectReverted("revoked", 0, true)
+					if doubted := p.expect("bob", "same", 0).Reverted; doubted != (app == "no keys") {
+						t.Fatalf("an unchanged label has Reverted = %v", doubted)
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestALaterVersionExcusesALossOnlyByUndoingIt(t *testing.T) {
+	for name, c := range map[string]struct {
+		copied, written string
+		moved, withheld bool
+		warned          bool
+	}{
+		"the revoked key is written again": {copied: "revoked", written: "revoked", warned: true},
+		"the revoked key is built on":      {copied: "revoked", written: "revoked and more", warned: true},
+		"and then moves":                   {copied: "revoked", written: "revoked", moved: true, warned: true},
+		"the owner revokes it again":       {copied: "revoked", written: "current"},
+		"the label lost nothing":           {copied: "current", written: "newer"},
+		"it lost nothing, and moves":       {copied: "current", written: "newer", moved: true},
+		"the log withholds the copy":       {copied: "current", written: "newer", withheld: true, warned: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			run(t, func(t *testing.T, d *directory) {
+				d.set("alice", c.copied)
+				lost := d.fork()
+				lost.set("alice", "current")
+				p := lost.phone(withRecoveryKey)
+				p.expect("alice", "current", 0)
+				d.postNotice(*d.abandon(), offlineKey)
+				d.set("alice", c.written)
+				log := 0
+				if c.moved {
+					d.declare()
+					d.move("alice")
+					log = 1
+				}
+				p.d = d
+				p.restart()
+				p.network = func(_ string, request *api.Request, deliver func() (*api.Reply, error)) (*api.Reply, error) {
+					if search, err := kt.ParseSearchRequest(request.Body); c.withheld && request.Op == api.OpSearch && err == nil && search.Version.Set {
+						return nil, api.Errorf(api.NotFound, "no such version")
+					}
+					return deliver()
+				}
+				p.expectReverted(c.written, log, c.warned)
+			})
+		})
+	}
+}
+
+// succeedWhileAsleep has a log take over that the phone has never asked, and has the phone forget the one before.
+var succeedWhileAsleep = map[string]func(*directory, *phone){
+	"a recovery": func(d *directory, _ *phone) { d.postNotice(*d.abandon(), offlineKey) },
+	"a new app": func(d *directory, p *phone) {
+		d.declare()
+		d.move("alice")
+		d.logs[1].down = true
+		expectRefusal(p.t, second(p.Lookup(ctx, []byte("alice"))))
+		d.logs[1].down = false
+		d.finish()
+		p.shipLog(1)
+	},
+}
+
+func TestASleeperIsNoNewInstall(t *testing.T) {
+	for name, succeed := range succeedWhileAsleep {
+		t.Run("a dropped successor after "+name, func(t *testing.T) {
+			run(t, func(t *testing.T, d *directory) {
+				p := d.phone(withRecoveryKey)
+				p.update("alice", "1")
+				succeed(d, p)
+				d.sleep(20)
+				d.declare()
+				d.announce()
+				log := d.logs[1]
+				log.Log = log.Fork()
+				log.Remove(chain.TopicSuccessor.Label(log.Config.Hash()), 0)
+				log.padTo(256)
+				d.sleep(20)
+				p.restart()
+				expectLie(t, second(p.Monitor(ctx)), caught...)
+			})
+		})
+		t.Run("a log missed whole after "+name, func(t *testing.T) {
+			run(t, func(t *testing.T, d *directory) {
+				p := d.phone(withRecoveryKey)
+				p.update("alice", "1")
+				succeed(d, p)
+				d.migrate()
+				if notice := d.files[archive.NoticeName]; notice != nil {
+					d.logs[2].record(chain.TopicRecovery, d.logs[1], notice.Data)
+				}
+				d.retire(1)
+				check(t, second(p.Monitor(ctx)))
+				p.restart()
+				if got := p.Logs()[0].History; got != client.HistoryUnverified {
+					t.Fatalf("its history is %q", got)
+				}
+			})
+		})
+	}
+}
+
+func TestANoticeIsComparedWithItsRecordOnceWhoeverReadsItFirst(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		p := d.phone(withRecoveryKey)
+		notice := d.abandon()
+		notice.Ends[0].Size++
+		d.postNotice(*notice, offlineKey)
+		check(t, second(p.Record(ctx, chain.TopicRecovery, d.logs[1].Config.Hash())))
+		p.restart()
+		check(t, p.Acknowledge(ctx, p.alarmed(client.LieFinalHead)))
+		p.restart()
+		p.monitor()
+	})
+}
+
+// The directory's clock goes on while the phone's uptime stands still, as in a sleep.
+func TestEveryCallAfterASleepHearsOfANotice(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		d.set("alice", "genuine")
+		thief := d.fork()
+		p := thief.phone(withRecoveryKey, func(o *client.Options) {
+			o.Archive = func(ctx context.Context, name string) ([]byte, error) {
+				time.Sleep(time.Second)
+				return d.fetchFile(ctx, name)
+			}
+		})
+		p.expect("alice", "genuine", 0)
+		thief.set("alice", "forged")
+		thief.pass(3*time.Hour, 1)
+		d.pass(3*time.Hour, 1)
+		d.postNotice(*d.abandon(), offlineKey)
+		p.network = func(url string, request *api.Request, deliver func() (*api.Reply, error)) (*api.Reply, error) {
+			if slices.Contains(urls(0), url) {
+				return deliver()
+			}
+			return d.RoundTrip(ctx, url, request)
+		}
+		var calls sync.WaitGroup
+		for range 3 {
+			calls.Go(func() {
+				if answer, err := p.Lookup(ctx, []byte("alice")); err != nil || string(answer.Value) != "genuine" {
+					t.Errorf("got %q, %v", answer.Value, err)
+				}
+			})
+		}
+		calls.Wait()
+	})
+}
+
+func TestASleepAgesTheListOfAddresses(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		p := d.phone(listing)
+		p.monitor()
+		time.Sleep(time.Second)
+		d.relocate(addressKey, 6, 0, "0/balancer")
+		d.pass(2*time.Hour, 1)
+		p.monitor()
+		time.Sleep(time.Second)
+		seen := new(requests)
+		p.network = seen.over(0, healthy)
+		p.monitor()
+		if !slices.Contains(seen.urls, "0/balancer") {
+			t.Errorf("it asked %v", seen.urls)
+		}
+	})
+}
