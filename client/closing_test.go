@@ -2,10 +2,12 @@ package client_test
 
 import (
 	"fmt"
+	"strconv"
 	"testing"
 	"time"
 
 	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/client"
 )
 
 // busySleeper returns a phone that has missed many versions in one window and then a move, and their values.
@@ -112,4 +114,73 @@ func TestMonitorWaitsForTheRecordOfARecentSealOnly(t *testing.T) {
 			}
 		})
 	})
+}
+
+// leaveOut has a few entries lack a label's last version, and calls meanwhile at the last of them.
+func (l *testLog) leaveOut(label string, saved client.Answer, entries int, meanwhile func()) {
+	l.retract(label)
+	l.Advance(entries-1, time.Hour)
+	meanwhile()
+	l.Put([]byte(label), user(string(saved.Value)))
+	l.Restore([]byte(label), saved.Version, saved.Size)
+	l.Commit(time.Second)
+}
+
+func TestClosingFindsASavedUpdateThatWasLeftOutForAWhile(t *testing.T) {
+	refusing := func(code api.Code) func(*phone) {
+		return func(owner *phone) {
+			owner.network = refusingOp(api.OpContactMonitor, code)
+			if report, _ := owner.Monitor(ctx); report.Closed(0) {
+				owner.t.Error("it closed the log without climbing its map")
+			}
+			owner.network = nil
+			owner.restart()
+		}
+	}
+	for name, first := range map[string]func(owner *phone){
+		"at once":                   func(*phone) {},
+		"after the climb is denied": refusing(api.NotFound),
+		"after the climb is shed":   refusing(api.Overloaded),
+	} {
+		for _, before := range []string{"", "revoked"} {
+			t.Run(name+", over "+strconv.Quote(before), func(t *testing.T) {
+				run(t, func(t *testing.T, d *directory) {
+					owner := d.phone()
+					if owner.own("alice"); before != "" {
+						owner.update("alice", before)
+					}
+					d.logs[0].padTo(36)
+					owner.monitor()
+					d.logs[0].leaveOut("alice", owner.update("alice", "current"), 8, func() { d.phone().expect("alice", before, 0) })
+					d.sleep(20)
+					d.set("alice", "later")
+					d.migrate()
+					first(owner)
+					if owner.alarmed(caught...).Closed(0) {
+						t.Error("it closed the log")
+					}
+				})
+			})
+		}
+	}
+}
+
+// refusingOp is a network that refuses every question of one kind inside a batch.
+func refusingOp(op api.Op, code api.Code) network {
+	return func(_ string, request *api.Request, deliver func() (*api.Reply, error)) (*api.Reply, error) {
+		reply, err := deliver()
+		if err != nil || request.Op != api.OpBatch {
+			return reply, err
+		}
+		questions, _ := api.ParseBatch(request.Body)
+		results, _ := api.ParseBatchResults(reply.Body)
+		reply.Body = nil
+		for i, result := range results {
+			if questions[i].Op == op {
+				result = api.BatchResult{Err: api.Errorf(code, "not today")}
+			}
+			reply.Body = api.AppendBatchResult(reply.Body, result)
+		}
+		return reply, nil
+	}
 }

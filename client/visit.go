@@ -62,8 +62,13 @@ func (v *visit) askMonitor(owner *kt.Owner) {
 		v.closed = page.Complete && request.Closing
 		return page.View, nil
 	}})
-	for _, page := range owner.Backlog(r.basis.View, backlogPages) {
-		r.watch(page, func(result *kt.Watched) (err error) {
+	v.askClimbs(owner.Backlog(r.basis.View, backlogPages))
+}
+
+// askClimbs monitors pages of the owner's map as a contact would.
+func (v *visit) askClimbs(pages []*kt.Contact) {
+	for _, page := range pages {
+		v.r.watch(page, func(result *kt.Watched) (err error) {
 			v.here().owner, err = v.here().owner.Followed(page, result)
 			return err
 		})
@@ -84,9 +89,10 @@ func (v *visit) askClose(owner *kt.Owner) {
 		v.askReplayedClose(owner, auditor)
 		return
 	}
+	v.askClimbs(owner.Pages(r.basis.View, backlogPages))
 	request := api.Request{Op: api.OpOwnerClose, Body: owner.CloseRequest(r.basis.View).Encode(), Closing: true}
 	r.ask(question{request: request, label: owner.Label(), refused: r.disowned(owner.Label()), check: func(reply *api.Reply) (*kt.View, error) {
-		page, err := r.log.verifier.OwnerClose(r.basis, owner, reply.Body)
+		page, err := r.log.verifier.OwnerClose(r.basis, v.here().owner, reply.Body)
 		if err != nil {
 			return nil, err
 		}
@@ -126,7 +132,8 @@ func asksReplay(q question) bool {
 
 func (v *visit) takeClosing(page *kt.Updated) error {
 	last := page.Position == page.View.Size().Last()
-	v.monitored, v.exhausted, v.closed = last, last, last
+	closed := page.Owner.Closed(page.View.Size())
+	v.monitored, v.exhausted, v.closed = closed, last, closed
 	// Only another page can follow this one, so until the last, every call has to monitor.
 	v.here().unproven = page.View.Size()
 	if last {

@@ -161,3 +161,43 @@ func TestClosingCatchesEveryLaunderedValue(t *testing.T) {
 		t.Fatal("no forgery got as far as the owner")
 	}
 }
+
+// The owner saves a version in one entry, and a run of later entries lacks it.
+func TestClosingCatchesEverySavedVersionThatWasLeftOut(t *testing.T) {
+	const first, end = 16, 32
+	for saved := kt.Position(first); saved < end; saved++ {
+		for from := saved + 1; from < end; from++ {
+			for to := from; to < end; to++ {
+				log := newLog()
+				log.Put(alice, []byte("revoked"))
+				log.Advance(int(saved), 0)
+				owner := newCloser(t, log)
+				must(owner.update(nil))
+				check(t, owner.monitor())
+				must(owner.update(list("saved")))
+
+				log.Remove(alice, 1)
+				if from > saved+1 {
+					log.Put(alice, []byte("saved"))
+					log.Restore(alice, 1, saved.Size())
+					log.Advance(int(from-saved-1), 0)
+					log.Remove(alice, 1)
+				}
+				deceived := false
+				for range to - from + 1 {
+					log.Commit(0)
+					found, err := newUser(log).lookUp()
+					deceived = deceived || err == nil && string(found.Value) == "revoked"
+				}
+				log.Put(alice, []byte("saved"))
+				log.Restore(alice, 1, saved.Size())
+				log.Advance(int(2*end-to), 0)
+
+				owner.seal()
+				if _, err := owner.close(); deceived != errors.Is(err, kt.ErrProof) {
+					t.Errorf("saved in %d and left out of %d to %d: a contact deceived: %v; the owner got %v", saved, from, to, deceived, err)
+				}
+			}
+		}
+	}
+}

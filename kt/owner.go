@@ -60,10 +60,10 @@ func (o *Owner) MonitorRequest(view *View) OwnerMonitorRequest {
 	return OwnerMonitorRequest{view.Size(), o.label, page, o.verified, o.Greatest()}
 }
 
-// Backlog returns up to some number of pages of the monitoring map, from those that MonitorRequest has
-// no room for. Each can be monitored as a contact in the same round trip, and then passed to Followed.
-func (o *Owner) Backlog(view *View, most int) (pages []*Contact) {
-	for _, rest := o.entries.page(view.Size()); len(rest) > 0 && len(pages) < most; {
+// Pages returns up to some number of pages of the monitoring map. Each can be monitored as a contact, all
+// in one round trip, and then passed to Followed.
+func (o *Owner) Pages(view *View, most int) (pages []*Contact) {
+	for rest := o.entries; len(rest) > 0 && len(pages) < most; {
 		var page monitorMap
 		page, rest = rest.page(view.Size())
 		pages = append(pages, newContact(o.label, page, o.keys))
@@ -71,7 +71,13 @@ func (o *Owner) Backlog(view *View, most int) (pages []*Contact) {
 	return pages
 }
 
-// Followed returns the owner once a page of its backlog has been monitored.
+// Backlog is Pages without the first, which MonitorRequest has room for.
+func (o *Owner) Backlog(view *View, most int) []*Contact {
+	pages := o.Pages(view, 1+most)
+	return pages[min(1, len(pages)):]
+}
+
+// Followed returns the owner once a page of its map has been monitored.
 func (o Owner) Followed(page *Contact, result *Watched) (*Owner, error) {
 	others := slices.DeleteFunc(slices.Clone(o.entries), func(e MapEntry) bool { return slices.Contains(page.entries, e) })
 	o.entries = others

@@ -202,7 +202,7 @@ func (u *user) monitor() error {
 	}
 }
 
-// close asks for pages of closing up to the last, and counts them.
+// close asks for pages of closing up to the last, and counts them. Then it climbs the owner's map.
 func (u *user) close() (pages int, err error) {
 	for ; err == nil && u.owner.Verified() != kt.Some(u.final.Size.Last()); pages++ {
 		var response []byte
@@ -210,7 +210,26 @@ func (u *user) close() (pages int, err error) {
 			_, err = u.learn(u.OwnerClose(u.basis(), u.owner, response))
 		}
 	}
+	for err == nil && !u.owner.Closed(u.final.Size) {
+		err = u.climb(u.owner.Pages(u.view, 1)[0])
+	}
 	return pages, err
+}
+
+func (u *user) climb(page *kt.Contact) error {
+	response, _, err := u.ask("contact-monitor", page.Request(u.view))
+	if err != nil {
+		return err
+	}
+	result, err := u.ContactMonitor(u.basis(), page, response)
+	if err != nil {
+		return err
+	}
+	owner, err := u.owner.Followed(page, result)
+	if err == nil {
+		u.keep(result.View, u.contact, owner)
+	}
+	return err
 }
 
 // seal makes the user close the history from now on.

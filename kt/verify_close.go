@@ -3,13 +3,13 @@ package kt
 import "slices"
 
 // CanClose reports whether the owner can go on by CloseRequest, in a log of the given final size. It cannot
-// if it has finished, if its map holds a version from before its verified entry, or if a later entry added
-// several versions at once, since it keeps only the last of those. Owner monitoring gets it past both.
+// if it has verified the last entry, or if an entry after its verified one added several versions at once,
+// since it keeps only the last of those. Owner monitoring gets it past that.
 func (o *Owner) CanClose(final Size) bool {
-	next := o.passed()
-	if o.verified.Set && o.verified.Value >= final.Last() || len(o.entries) > 0 && uint64(o.entries[0].Version) < next {
+	if o.verifiedAll(final) {
 		return false
 	}
+	next := o.passed()
 	for _, added := range o.history {
 		if uint64(added.Version) > next {
 			return false
@@ -17,6 +17,13 @@ func (o *Owner) CanClose(final Size) bool {
 		next = max(next, uint64(added.Version)+1)
 	}
 	return true
+}
+
+// Closed reports whether the owner has nothing left to check in a log of the given final size.
+func (o *Owner) Closed(final Size) bool { return o.verifiedAll(final) && len(o.entries) == 0 }
+
+func (o *Owner) verifiedAll(final Size) bool {
+	return o.verified.Set && o.verified.Value >= final.Last()
 }
 
 // passed returns how many versions the verified entry has.
@@ -35,6 +42,9 @@ func (o *Owner) CloseRequest(view *View) OwnerCloseRequest {
 // OwnerClose checks the answer to owner.CloseRequest(b.View), which needs b.Final and owner.CanClose.
 // The result has the versions that are new to the owner, and its Position is the last entry that the page
 // covers. Until that is the log's last, the owner can go on only by further pages.
+//
+// A page leaves the monitoring map as it is. It does not look between the entry that added a version and
+// the next distinguished one, where the log could have left the version out. So climb the owner's Pages too.
 func (v *Verifier) OwnerClose(b Basis, owner *Owner, response []byte) (*Updated, error) {
 	return v.checkClose(b, owner, response, false)
 }
@@ -116,6 +126,6 @@ func (x *exchange) checkClosing(o Owner, end Position) (Owner, uint64) {
 	}
 	searched := func(e MapEntry) bool { return uint64(e.Version) < count }
 	o.history = append(history, slices.DeleteFunc(slices.Clone(o.history), searched)...)
-	o.verified, o.entries, o.keys = reached, slices.DeleteFunc(slices.Clone(o.entries), searched), x.keys
+	o.verified, o.keys = reached, x.keys
 	return o, shown
 }
