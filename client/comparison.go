@@ -15,7 +15,10 @@ import (
 // with the device's view. The view commits the log to its root at each frontier entry, so the comparison
 // and its evidence usually need no further help from the log.
 
-var errOlderHead = api.Errorf(api.Behind, "an anonymous request was answered at an older head than the one to compare")
+var (
+	errOlderHead  = api.Errorf(api.Behind, "an anonymous request was answered at an older head than the one to compare")
+	errUncompared = api.Errorf(api.Unavailable, "the device has heads that it has yet to compare")
+)
 
 // comparison is the search for a fork in one log, during one call to Monitor.
 type comparison struct {
@@ -36,14 +39,26 @@ type comparison struct {
 func (c *Client) startComparison(ctx context.Context, log int) *comparison {
 	l, _ := c.snapshot(log)
 	m := &comparison{c: c, log: l.endpoint}
-	if l.comparable() && (l.view == nil || l.compared < l.toCompare() || c.expectsDistinguished(&l)) {
+	if !l.retired && !l.audited && (l.view == nil || l.owesComparison() || c.expectsDistinguished(&l)) {
 		m.start(ctx, &l)
 	}
 	return m
 }
 
-// comparable is false for an audited log, whose auditor signs only one branch.
-func (l *logState) comparable() bool { return l.history == HistoryOpen && !l.retired && !l.audited }
+// owesComparison reports whether the view has a head that has yet to be compared. Closing the log does not
+// end that duty. An audited log has none, since its auditor signs only one branch.
+func (l *logState) owesComparison() bool {
+	return !l.audited && l.view != nil && l.compared < l.toCompare()
+}
+
+// recallComparisons marks the comparisons that a loaded state owes. The duty is stored, but not why it is undone.
+func (c *Client) recallComparisons() {
+	for _, l := range c.logs {
+		if l.owesComparison() {
+			l.uncompared = errUncompared
+		}
+	}
+}
 
 // toCompare returns the size of the view's last distinguished head. None follows a final head, so that counts as one.
 func (l *logState) toCompare() kt.Size {
@@ -109,21 +124,43 @@ func (m *comparison) read(response []byte) (err error) {
 	return err
 }
 
-// finish compares the view that monitoring has left. It fails only for a lie that the log has signed.
+// finish compares the view that monitoring has left. It fails only for a lie that the log has signed, or
+// with the context.
 func (m *comparison) finish(ctx context.Context) error {
 	l, _ := m.c.snapshot(m.log.Index)
-	due := l.endpoint == m.log && l.comparable() && l.view != nil && l.compared < l.toCompare()
-	if m.done == nil && !due {
+	if l.endpoint != m.log || !l.owesComparison() {
+		return m.await(ctx)
+	}
+	size, err := m.conclude(ctx, &l)
+	return worse(m.c.noteComparison(ctx, m.log, size, err), ctx.Err())
+}
+
+func (m *comparison) await(ctx context.Context) error {
+	if m.done == nil {
 		return nil
 	}
+	return pause(ctx, m.c.options.Runtime, m.done, forever)
+}
+
+// conclude returns the size up to which the view is proven to be the one that others are shown. For a retired
+// log the archive settles that: its files are the same for everyone, and retiring proves the view against them.
+func (m *comparison) conclude(ctx context.Context, l *logState) (size kt.Size, err error) {
+	if l.retired {
+		return l.view.Size(), nil
+	}
 	if m.done == nil {
-		m.start(ctx, &l)
+		m.start(ctx, l)
 	}
-	if err := pause(ctx, m.c.options.Runtime, m.done, forever); err != nil || !due {
-		return err
+	if err = m.await(ctx); err == nil {
+		size, err = m.compare(ctx, l)
 	}
-	size, err := m.compare(ctx, &l)
-	return m.c.noteComparison(ctx, m.log, size, err)
+	if err != nil && l.history != HistoryOpen { // nothing else asks a closed log, so nothing else would find it gone
+		err = m.c.consultArchive(ctx, l.Index, err)
+	}
+	if errors.Is(err, errRetired) {
+		return l.view.Size(), nil
+	}
+	return size, err
 }
 
 // compare returns the size up to which the view is proven to be the stranger's. It asks again for as long as
@@ -220,7 +257,7 @@ func (c *Client) noteComparison(ctx context.Context, log *endpoint, size kt.Size
 		}
 	}
 	c.mu.Unlock()
-	return worse(alarm, c.flush(ctx))
+	return worse(alarm, c.flush(context.WithoutCancel(ctx)))
 }
 
 // notifyOnce reports a lie about a whole log, unless the same report is waiting to be acknowledged.

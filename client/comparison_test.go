@@ -198,6 +198,65 @@ func TestAComparisonThatCannotBeMadeIsVisibleAndNoAlarm(t *testing.T) {
 	}
 }
 
+func TestAComparisonThatIsOwedOutlastsARestartAndTheLogsClosing(t *testing.T) {
+	unreachable := func(string, *api.Request, func() (*api.Reply, error)) (*api.Reply, error) {
+		return nil, errors.New("connection refused")
+	}
+	for name, later := range map[string]struct{ forked, retired bool }{
+		"honest": {}, "honest, and retired": {retired: true}, "forked": {forked: true}, "forked, and retired": {true, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			lie(t, func(t *testing.T, d *directory, owner *phone) {
+				public := d
+				if later.forked {
+					public = d.fork()
+					public.set("bob", "b")
+					public.migrate()
+				}
+				d.migrate()
+				owner.network = byAnonymity(d.serves, unreachable)
+				expectClosed(t, d, owner.monitor())
+				owner.restart()
+				if l := owner.Logs()[0]; l.Uncompared == nil || owner.monitor().Logs[0].Uncompared == nil {
+					t.Fatalf("after a restart: %+v", l)
+				}
+
+				owner.network = byAnonymity(d.serves, func(url string, request *api.Request, _ func() (*api.Reply, error)) (*api.Reply, error) {
+					if url[0] == '0' {
+						return public.RoundTrip(ctx, url, request)
+					}
+					return d.RoundTrip(ctx, url, request)
+				})
+				if later.retired {
+					public.retire(0)
+					d.files = public.files
+				}
+				if later.forked {
+					owner.alarmed(client.LieFork)
+					return
+				}
+				owner.monitor()
+				owner.restart()
+				if l := owner.Logs()[0]; l.Uncompared != nil || l.Compared != l.Size || l.History != client.HistoryClosed {
+					t.Fatalf("afterwards: %+v", l)
+				}
+			})
+		})
+	}
+}
+
+func TestASilentStrangerDoesNotUseUpALaterLogsBudget(t *testing.T) {
+	lie(t, func(t *testing.T, d *directory, owner *phone) {
+		d.migrate()
+		d.set("alice", "forged")
+		owner.network = byAnonymity(d.serves, new(requests).over(time.Minute, func(string) error { return errors.New("timed out") }))
+		report, _ := owner.MonitorWithin(ctx, client.Budget{Time: time.Second})
+		if got := valuesOf(report); len(got) != 1 || got[0] != "forged" || report.Logs[0].Uncompared == nil {
+			t.Fatalf("it reported %q and %+v", got, report.Logs[0])
+		}
+	})
+}
+
 // Either request may reach a replica that is ahead of the other's, by any distance.
 func TestReplicasOfAnHonestLogNeverDisagree(t *testing.T) {
 	run(t, func(t *testing.T, d *directory) {

@@ -46,10 +46,14 @@ func (c *Client) monitor(ctx context.Context) (Report, error) {
 
 // monitorLogs goes on after a log that fails, which must not keep the device from watching later ones.
 func (c *Client) monitorLogs(ctx context.Context) (owned []Answer, err error) {
+	var comparisons []*comparison
 	for log := 0; log < len(c.Logs()) && ctx.Err() == nil; log++ {
-		comparison := c.startComparison(ctx, log)
+		comparisons = append(comparisons, c.startComparison(ctx, log))
 		answers, failure := c.monitorLog(ctx, log)
-		owned, err = append(owned, answers...), worse(err, worse(comparison.finish(ctx), failure))
+		owned, err = append(owned, answers...), worse(err, failure)
+	}
+	for _, comparison := range comparisons { // last, or waiting for one could use up a later log's time
+		err = worse(comparison.finish(ctx), err)
 	}
 	return owned, worse(err, ctx.Err())
 }

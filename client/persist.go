@@ -170,7 +170,10 @@ func (c *Client) load(records []Record) error {
 		}
 	}
 	if rebased {
-		return c.rebase()
+		if err := c.rebase(); err != nil {
+			return err
+		}
 	}
+	c.recallComparisons()
 	return nil
 }

@@ -35,8 +35,9 @@ type LogReport struct {
 	// Compared is the size up to which Monitor has found this device's history to be the one that an
 	// anonymous request is shown. It stays zero in a log whose auditor the app trusts.
 	Compared kt.Size
-	// Uncompared is why Monitor's last comparison could not be made, or nil. It is no alarm, but a log
-	// could hide a fork behind it, so warn the user if it lasts for several windows.
+	// Uncompared is why Monitor's last comparison could not be made, or nil. It lasts until one is made, also
+	// over a restart and in a closed log. It is no alarm, but a log could hide a fork behind it, so warn the
+	// user if it lasts for several windows.
 	Uncompared error
 }
 
