@@ -52,7 +52,7 @@ inspected. They are ancestors of t, because the inspected entries include their 
 
 A page that ends inside a window changes nothing. The next page visits again only the ancestors to the right of that end, and any other entry has true bounds.
 
-A version that the owner knew already is searched for like a new one. That is what lets it drop its own map. It cannot do so for the
+A version that the owner knew already is searched for like a new one. We took that to let it drop its own map, which was [wrong](closing-climbs-the-map.md). It cannot be done for the
 middle versions of one entry, whose commitments it has not kept, so there it monitors first in the old way.
 
 ## Evidence
