@@ -46,6 +46,9 @@ type Answer struct {
 	// Reverted says that a recovery may have taken the label back from what this device last saw. Lookup
 	// and Sync set it until the label has a new value, or its [CaveatReverted] is acknowledged.
 	Reverted bool
+	// Unconfirmed says that the answer comes from after a seal that other phones may not have been shown, so the
+	// label's owner may still be watching an earlier log. See [CaveatSeal]. A [Pin] lifts it.
+	Unconfirmed bool
 }
 
 // mark orders a label's versions across logs.

@@ -15,7 +15,8 @@ var ErrPaused = lasting(api.Unfinished, "monitoring has used up its budget; call
 
 // Budget bounds one call of [Client.MonitorWithin]. A zero field sets no bound.
 type Budget struct {
-	// Time ends the call, even in the middle of a round trip, which is then lost.
+	// Time ends the call, even in the middle of a round trip, which is then lost. A log or an archive that
+	// does not answer is given up after a third of it, so that the others are still checked.
 	Time time.Duration
 	// Bytes ends the call between round trips, once their bodies add up to this much. A call that has saved
 	// nothing new goes on until it has, so that any budget finishes in the end.
@@ -40,10 +41,8 @@ func (c *Client) MonitorWithin(ctx context.Context, budget Budget) (Report, erro
 	limited, stop := context.WithCancelCause(context.WithValue(ctx, meterKey{}, m))
 	defer stop(nil)
 	if budget.Time != 0 {
-		c.options.Runtime.Go(func() {
-			_ = c.options.Runtime.Wait(limited, nil, max(budget.Time, 0)) // it ends with the time or with the call
-			stop(ErrPaused)
-		})
+		limited = withShare(limited, budget.Time)
+		after(limited, c.options.Runtime, budget.Time, func() { stop(ErrPaused) })
 	}
 	report, err := c.Monitor(limited)
 	if errors.Is(err, context.Canceled) && errors.Is(context.Cause(limited), ErrPaused) {
@@ -51,7 +50,7 @@ func (c *Client) MonitorWithin(ctx context.Context, budget Budget) (Report, erro
 	}
 	// A log that keeps failing must not leave the others' contacts counted as checked for ever.
 	if err == nil || !m.paused && limited.Err() == nil {
-		c.dropBookmarks(func(l *logState) bool { return err == nil || m.finished[l.Index] })
+		c.endPasses(func(l *logState) bool { return err == nil || m.finished[l.Index] })
 	}
 	m.announce()
 	return report, worse(err, c.flush(context.WithoutCancel(ctx)))
@@ -106,23 +105,18 @@ func (m *meter) send(ctx context.Context, d *delivery, request *api.Request) (*a
 	return reply, err
 }
 
-// metered returns p.plan, made to start from the log's bookmark, to keep it up, and to stop at the budget.
+// metered returns p.plan, made to stop at the budget.
 func (m *meter) metered(p *monitorPass) func(*round) error {
 	if m == nil {
 		return p.plan
 	}
 	lastLeft := -1
 	return func(r *round) error {
-		first := lastLeft < 0
-		if first {
-			p.contacts.resume(r.c, r.log)
-		}
-		mark, left := p.contacts.bookmark(r.c, r.log)
-		moved := r.c.setBookmark(r.log, mark)
 		if err := p.plan(r); err != nil {
 			return err
 		}
-		advanced := !first && (moved || left < lastLeft)
+		left := p.contacts.left(r.c, r.log)
+		advanced := left < lastLeft
 		lastLeft = left
 		return m.allow(r, left+p.ownedLeft(r), advanced)
 	}

@@ -61,7 +61,7 @@ func (c *Client) judgeSeal(log int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	l := c.logs[log]
-	if l.unconfirmed() {
+	if l.judgedUnconfirmed() {
 		c.warnOnce(l, &l.sealJudged, CaveatSeal)
 	}
 	if c.overtaken(l) {

@@ -59,7 +59,9 @@ func TestUnannouncedSealIsReportedOnceAndStrandsNobody(t *testing.T) {
 				d.sealUnannounced()
 				end(d)
 				for _, p := range []*phone{owner, d.phone()} {
-					p.expect("alice", "true", 1)
+					if !p.expect("alice", "true", 1).Unconfirmed {
+						t.Error("the answer does not say that it rests on an unconfirmed seal")
+					}
 					p.warned(client.CaveatSeal)
 					p.restart()
 					if !p.warned().Logs[0].Unconfirmed {

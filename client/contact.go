@@ -19,7 +19,8 @@ type contact struct {
 	tombstone chain.Tombstone
 	// value is the digest of the last value that the device verified, or zero if it keeps none. With no
 	// versions, that was in an earlier log.
-	value kt.Hash
+	value  kt.Hash
+	checks checks
 }
 
 func (c contact) moved() bool { return c.tombstone != chain.Tombstone{} }
@@ -41,6 +42,9 @@ func (c contact) merge(other contact) (_ contact, err error) {
 		c.value = c.verified()
 	case other.versions >= max(c.versions, 1):
 		c.value = other.value
+	}
+	if other.watch != nil && (c.watch == nil || other.versions == 0 || other.versions > c.versions) {
+		c.checks.watchedIn = 0 // there is more to watch than was checked
 	}
 	c.versions = max(c.versions, other.versions)
 	if !c.moved() {
@@ -86,6 +90,9 @@ func (r *round) noteContact(label []byte, shown contact) {
 }
 
 func (c *Client) setContact(l *logState, label string, known contact) {
+	if known.watch == nil {
+		known.checks.watchedIn = 0
+	}
 	if known == (contact{}) {
 		delete(l.contacts, label)
 	} else {
@@ -143,15 +150,31 @@ func (c *Client) followed(l *logState) []string {
 
 // contactsTask monitors every contact in a log once or, in a sealed log, until none is left.
 type contactsTask struct {
-	done     map[string]bool
-	searched map[string]kt.Size // the head at which each tombstone was searched for again
+	pass    uint64
+	inParts bool
+}
+
+// searchDue reports whether a tombstone has yet to be searched for in this pass, or since the seal.
+func (e *contactsTask) searchDue(l *logState, label string) bool {
+	done := l.contacts[label].checks
+	return done.searchedIn < e.pass || l.final != nil && done.searchedAt < l.final.Size
+}
+
+func (e *contactsTask) watchDue(l *logState, label string) bool {
+	return l.contacts[label].checks.watchedIn < e.pass || l.final != nil
+}
+
+// left counts the checks that the pass has yet to make.
+func (e *contactsTask) left(c *Client, l *logState) int {
+	searches := slices.DeleteFunc(c.followed(l), func(label string) bool { return !e.searchDue(l, label) })
+	watches := slices.DeleteFunc(l.watched(), func(label string) bool { return !e.watchDue(l, label) })
+	return len(searches) + len(watches)
 }
 
 func (e *contactsTask) plan(r *round) {
 	asked := 0
 	for _, label := range r.c.followed(r.log) {
-		size := e.searched[label]
-		if asked < contactPage && (size == 0 || r.basis.Final != nil && size < r.basis.Final.Size) {
+		if asked < contactPage && e.searchDue(r.log, label) {
 			e.askTombstone(r, label, r.log.contacts[label])
 			asked++
 		}
@@ -166,7 +189,7 @@ func (e *contactsTask) plan(r *round) {
 			known.watch = nil
 			r.c.setContact(r.log, label, known)
 		case users && awaitsWord: // the next round will know
-		case asked < contactPage && (!e.done[label] || r.basis.Final != nil):
+		case asked < contactPage && e.watchDue(r.log, label):
 			e.ask(r, label, known.watch)
 			asked++
 		}
@@ -190,7 +213,11 @@ func (e *contactsTask) askTombstone(r *round, label string, known contact) {
 			return r.log.lied(LieRewritten, []byte(label), "a tombstone that it showed before is gone")
 		}
 		r.noteContact([]byte(label), contact{watch: found.Watch})
-		r.stage(func() { put(&e.searched, label, found.View.Size()) })
+		r.stage(func() {
+			now := r.log.contacts[label]
+			now.checks.searchedIn, now.checks.searchedAt = max(now.checks.searchedIn, e.pass), max(now.checks.searchedAt, found.View.Size())
+			e.checked(r, label, now)
+		})
 		return nil
 	})
 }
@@ -201,8 +228,10 @@ func (e *contactsTask) ask(r *round, label string, watch *kt.Contact) {
 			// A lookup may have added to the contact meanwhile. It is then asked about again.
 			if known := r.log.contacts[label]; known.watch == watch {
 				known.watch = page.Contact
-				r.c.setContact(r.log, label, known)
-				put(&e.done, label, page.Complete)
+				if page.Complete {
+					known.checks.watchedIn = max(known.checks.watchedIn, e.pass)
+				}
+				e.checked(r, label, known)
 			}
 		})
 		return nil

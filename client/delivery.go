@@ -100,6 +100,10 @@ func (c *Client) deliveryDuring(ctx context.Context, log *endpoint, e effort, la
 		waiting = c.options.MonitorPatience
 		retrying = min(waiting, max(retrying, batchPatience))
 	}
+	if s := shareOf(ctx); s != nil {
+		most := max(s.limit, c.options.ReadPatience)
+		waiting, retrying = min(waiting, most), min(retrying, most)
+	}
 	now := c.options.Runtime.Uptime()
 	listed, _ := c.addresses.latest()
 	return &delivery{

@@ -82,6 +82,17 @@ func (c *Client) awaitRecord(ctx context.Context, log int, patience time.Duratio
 	}
 }
 
+// placeRecord makes sure that the device knows which entry of the successor added the record of a log's final
+// head, as it must to tell a late copy. A search shows only some entry that holds the record.
+func (c *Client) placeRecord(ctx context.Context, log int) error {
+	l, _ := c.snapshot(log)
+	task := &labelTask{label: chain.TopicFinal.Label(l.ID), monitor: true, create: true}
+	if a := c.account(task.label); l.recordedBy == 0 || a != nil && a.settled {
+		return nil
+	}
+	return ignoreRetired(c.work(ctx, log+1, effortCatchUp, task.plan))
+}
+
 // readFinal searches the log in for the final head of an earlier one.
 func (c *Client) readFinal(ctx context.Context, log, in int, wait bool) error {
 	answered := false

@@ -113,12 +113,14 @@ type logState struct {
 	// uncompared is why the last comparison could not be made. It is not saved.
 	uncompared error
 
-	bookmark bookmark
+	passes passes
 
 	// unsealed is the greatest size at which the log is proven to have no seal. It is not saved.
 	unsealed kt.Size
 	// replayed says that a closing auditor has signed the final head. It is not saved.
 	replayed bool
+	// sealExamined says that the successor record has been searched for at the final head. It is not saved.
+	sealExamined bool
 	// unsupported is why the device cannot follow the successor. It is not saved.
 	unsupported error
 

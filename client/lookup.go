@@ -87,7 +87,7 @@ func (c *Client) lookupVersion(ctx context.Context, log int, label []byte, versi
 	if err != nil {
 		return Answer{}, err
 	}
-	return result, nil
+	return c.qualified(ctx, result, nil)
 }
 
 func explainVersion(refusal *api.Error) error {
@@ -128,8 +128,12 @@ func (c *Client) resolve(ctx context.Context, e effort, queries []*query) {
 		}
 		c.followChain(ctx, e, slices.Clone(queries))
 		c.compareFormer(ctx, queries)
+		unconfirmed := map[int]bool{0: false} // by log
 		for _, q := range queries {
-			err = worse(err, q.Err)
+			if _, known := unconfirmed[q.Log.Index]; !known {
+				unconfirmed[q.Log.Index] = c.restsOnUnconfirmed(ctx, q.Log.Index)
+			}
+			q.Unconfirmed, err = unconfirmed[q.Log.Index], worse(err, q.Err)
 		}
 		asked = true
 		return struct{}{}, err

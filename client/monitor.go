@@ -22,6 +22,9 @@ import (
 // The report is valid even with an error. An alarm in it is also returned as the error, until
 // it is acknowledged.
 func (c *Client) Monitor(ctx context.Context) (Report, error) {
+	if deadline, limited := ctx.Deadline(); limited {
+		ctx = withShare(ctx, time.Until(deadline))
+	}
 	return guarded(ctx, c, pollAlways, func(ctx context.Context) (Report, error) { return c.monitor(ctx) })
 }
 
@@ -40,6 +43,11 @@ func (c *Client) monitor(ctx context.Context) (Report, error) {
 	if err == nil {
 		err = worse(c.closeLogs(ctx), c.flush(ctx))
 	}
+	c.mu.Lock()
+	for i := range owned {
+		owned[i].Unconfirmed = c.unconfirmedBefore(owned[i].Log.Index)
+	}
+	c.mu.Unlock()
 	report, alarm := c.report(owned)
 	return report, worse(alarm, err)
 }
@@ -71,7 +79,7 @@ func (c *Client) monitorLog(ctx context.Context, log int) ([]Answer, error) {
 	if l, _ := c.snapshot(log); l.history != HistoryOpen {
 		return nil, nil
 	}
-	p := &monitorPass{tasks: map[string]*labelTask{}}
+	p := &monitorPass{contacts: contactsTask{inParts: meterOf(ctx) != nil}, tasks: map[string]*labelTask{}}
 	if err := ignoreRetired(c.work(ctx, log, effortCatchUp, meterOf(ctx).metered(p))); err != nil {
 		return nil, err
 	}
@@ -92,6 +100,9 @@ type monitorPass struct {
 func (p *monitorPass) plan(r *round) error {
 	if r.log.history != HistoryOpen {
 		return nil
+	}
+	if p.contacts.pass == 0 {
+		p.contacts.pass = r.log.passes.next(p.contacts.inParts)
 	}
 	if !p.surveyed {
 		r.askSeal()
@@ -157,6 +168,9 @@ func (c *Client) closeLogs(ctx context.Context) error {
 			continue
 		}
 		stands, err := c.awaitRecord(ctx, log, c.options.MonitorPatience)
+		if err == nil && stands {
+			err = c.placeRecord(ctx, log)
+		}
 		if err == nil {
 			err = c.closeLog(log, stands)
 		}
@@ -174,6 +188,9 @@ func (c *Client) closeLog(log int, sealStands bool) error {
 	unfinished := func(why string) error {
 		return &RefusedError{Log: l.Log, RetryAfter: time.Second, Err: api.Errorf(api.Unfinished, "%s", why)}
 	}
+	if sealStands {
+		c.reportLateCopies(l)
+	}
 	switch {
 	case !sealStands:
 		if l.retired { // no log is retired before that record, so there is no receipt either
@@ -189,7 +206,6 @@ func (c *Client) closeLog(log int, sealStands bool) error {
 	default:
 		l.history = HistoryUnverified
 	}
-	c.reportLateCopies(l)
 	c.forgetContacts(l)
 	c.touchLog(l)
 	return nil
@@ -206,6 +222,7 @@ func (c *Client) reportLateCopies(l *logState) {
 	for _, label := range slices.Sorted(maps.Keys(l.contacts)) {
 		if l.recordedBy > 0 && l.contacts[label].tombstone.CopiedBy > l.recordedBy {
 			c.notify(Change{Log: c.logs[l.Index+1].Log, Label: []byte(label), Lie: LieCopy})
+			c.setContact(l, label, contact{value: l.contacts[label].value})
 		}
 	}
 }

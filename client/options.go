@@ -102,6 +102,9 @@ func (o Options) withDefaults() (settings, error) {
 	if o.Runtime == nil {
 		o.Runtime = systemRuntime{o.shortcuts.Edge.Started}
 	}
+	if o.Archive != nil {
+		o.Archive = withinShare(o.Archive, o.Runtime)
+	}
 	o.ReadPatience = cmp.Or(o.ReadPatience, 750*time.Millisecond)
 	o.WritePatience = cmp.Or(o.WritePatience, 15*time.Second)
 	o.MonitorPatience = cmp.Or(o.MonitorPatience, 2*time.Minute)

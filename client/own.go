@@ -14,6 +14,7 @@ func (c *Client) own(ctx context.Context, label []byte) (Answer, error) {
 		return Answer{}, err
 	}
 	answer, err := c.catchUp(during(ctx, effortBatch), labelTask{label: label})
+	answer, err = c.qualified(ctx, answer, err)
 	if err != nil {
 		return Answer{}, err
 	}

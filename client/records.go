@@ -142,7 +142,7 @@ func (r *logRecord) Code(c *wire.Codec) {
 		wire.Uint(c, &l.compared)
 	}
 	if !firstFormatEnds(c) {
-		l.bookmark.Code(c)
+		l.passes.Code(c)
 	}
 }
 
@@ -158,8 +158,11 @@ func (k *contact) Code(c *wire.Codec) {
 	codeOptional(c, &k.watch, (*kt.Contact).Encode, kt.ParseContact)
 	wire.Uint(c, &k.versions)
 	codeTombstone(c, &k.tombstone)
-	if !firstFormatEnds(c) && (c.Reading() || k.value != kt.Hash{}) {
+	if !firstFormatEnds(c) && (c.Reading() || k.value != kt.Hash{} || k.checks != checks{}) {
 		c.Fixed(k.value[:])
+	}
+	if !firstFormatEnds(c) && (c.Reading() || k.checks != checks{}) {
+		k.checks.Code(c)
 	}
 }
 

@@ -119,7 +119,7 @@ func (c *Client) Logs() []LogReport {
 	defer c.mu.Unlock()
 	logs := make([]LogReport, len(c.logs))
 	for i, l := range c.logs {
-		logs[i] = LogReport{l.head(), c.historyOf(l), l.unconfirmed(), l.compared, l.uncompared}
+		logs[i] = LogReport{l.head(), c.historyOf(l), l.judgedUnconfirmed(), l.compared, l.uncompared}
 	}
 	return logs
 }

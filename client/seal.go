@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"keyferry.example/keyferry/api"
@@ -34,7 +35,7 @@ func (c *Client) survey(ctx context.Context, log int, e effort, a aim) error {
 			return nil
 		}
 		r.askSeal()
-		if a == aimSuccessor && len(c.logs) == log+1 {
+		if a == aimSuccessor && (len(c.logs) == log+1 || !r.log.announced) {
 			r.askRecord(chain.TopicSuccessor.Label(r.log.ID), func() {})
 		}
 		r.stageIfWhole(func() { done = true })
@@ -147,6 +148,40 @@ func (l *logState) expectedFinal() point {
 }
 
 // unconfirmed reports a seal that other phones may never have had cause to notice.
-func (l *logState) unconfirmed() bool {
-	return l.history != HistoryOpen && !l.announced && l.pin.size == 0
+func (l *logState) unconfirmed() bool { return l.final != nil && !l.announced && l.pin.size == 0 }
+
+// judgedUnconfirmed reports an unconfirmed seal of a log that has nothing more to show.
+func (l *logState) judgedUnconfirmed() bool { return l.history != HistoryOpen && l.unconfirmed() }
+
+// unconfirmedBefore reports whether a log's answers rest on an unconfirmed seal. Client.mu must be held.
+func (c *Client) unconfirmedBefore(log int) bool {
+	return slices.ContainsFunc(c.logs[:min(log, len(c.logs))], (*logState).unconfirmed)
+}
+
+// restsOnUnconfirmed is unconfirmedBefore, once each earlier log has had the chance to confirm its seal. The
+// device may last have seen the successor record before a distinguished entry held it.
+func (c *Client) restsOnUnconfirmed(ctx context.Context, log int) bool {
+	for before := range log {
+		// A log that fails here stays unconfirmed, and Monitor meets the same failure.
+		_ = c.work(ctx, before, effortLookup, func(r *round) error {
+			if l := r.log; l.unconfirmed() && l.history == HistoryOpen && !l.sealExamined {
+				r.minSize = max(r.minSize, l.final.Size)
+				r.askRecord(chain.TopicSuccessor.Label(l.ID), func() { l.sealExamined = true })
+			}
+			return nil
+		})
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.unconfirmedBefore(log)
+}
+
+// qualified sets Unconfirmed in an answer, or in the winner of a conflict.
+func (c *Client) qualified(ctx context.Context, answer Answer, err error) (Answer, error) {
+	subject := &answer
+	if conflict, ok := errors.AsType[*ConflictError](err); ok {
+		subject = &conflict.Winner
+	}
+	subject.Unconfirmed = subject.Log.Index > 0 && c.restsOnUnconfirmed(ctx, subject.Log.Index)
+	return answer, err
 }

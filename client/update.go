@@ -77,7 +77,7 @@ func (c *Client) write(ctx context.Context, start func() *writer) (Answer, error
 			err = fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
 		}
 		unknown = errors.Is(err, ErrOutcomeUnknown)
-		return answer, err
+		return c.qualified(ctx, answer, err)
 	})
 }
 

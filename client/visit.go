@@ -15,7 +15,8 @@ type visit struct {
 	learned   bool // some version was new
 	exhausted bool // the log said that there are no more
 	stalled   bool
-	closed    bool // monitoring reached the end of a sealed log
+	shown     uint64 // how many versions a search in an earlier round has proven, if it is of a record
+	closed    bool   // monitoring reached the end of a sealed log
 }
 
 func (v *visit) askSearch() {
@@ -146,6 +147,11 @@ func (v *visit) takeClosing(page *kt.Updated) error {
 // follow on from what the device knows are checked: the others are about the middle of an entry.
 func (v *visit) askVersions(known, ahead uint64) {
 	r, op := v.r, v.versionsOp()
+	if topic, about := chain.ParseLabel(v.account.label); topic == chain.TopicFinal && r.log.Index > 0 {
+		if before := r.c.logs[r.log.Index-1]; before.ID == about && before.recordedBy > 0 {
+			v.shown, r.minSize = 1, max(r.minSize, before.recordedBy)
+		}
+	}
 	for versions := known; versions < known+ahead; versions++ {
 		request := kt.UpdateRequest{Last: r.last(), Label: v.account.label}
 		if versions > 0 {
@@ -216,7 +222,7 @@ func (v *visit) review() error {
 	if t.owner == nil {
 		return nil
 	}
-	withheld := v.exhausted && (v.stalled || v.found != nil && versionsIn(v.found) > t.versions())
+	withheld := v.exhausted && (v.stalled || v.shown > t.versions() || v.found != nil && versionsIn(v.found) > t.versions())
 	v.stalls++
 	if !withheld || v.learned {
 		v.stalls = 0
@@ -256,7 +262,7 @@ func (v *visit) conclude(t *track) error {
 		v.found = nil
 	}
 	switch {
-	case v.stalled && !v.learned:
+	case v.stalled && !v.learned, v.shown > t.versions():
 		v.current = false
 	case v.found != nil && versionsIn(v.found) == t.versions():
 		v.current = true

@@ -29,12 +29,13 @@ type Answer struct {
 	Version              int64
 	Found, Erased, Moved bool
 	Reverted             bool // a recovery may have taken the label back from what this device last saw
+	Unconfirmed          bool // it comes from after a seal that other phones may not have been shown
 
 	answer client.Answer
 }
 
 func answerOf(a client.Answer) *Answer {
-	return &Answer{headOf(a.Head), a.Label, a.Value, int64(a.Version), a.Found, a.Erased, a.Moved, a.Reverted, a}
+	return &Answer{headOf(a.Head), a.Label, a.Value, int64(a.Version), a.Found, a.Erased, a.Moved, a.Reverted, a.Unconfirmed, a}
 }
 
 func answered(a client.Answer, err error) (*Answer, error) {

@@ -30,6 +30,8 @@ export interface Answer {
   moved: boolean;
   /** A recovery may have taken the label back from what this device last saw. */
   reverted: boolean;
+  /** It comes from after a seal that other phones may not have been shown. */
+  unconfirmed: boolean;
 }
 
 /** Where a device stands with one log. */

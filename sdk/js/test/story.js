@@ -104,7 +104,7 @@ const chapters = {
     const news = report.changes.map((change) => `${text(change.value)} in ${change.log}`);
     expect(news, ["two in 0", "three in 1"]);
     expect([report.logs[0].history, report.logs[0].head.root, report.logs[1].history], ["closed", pin.root, "open"]);
-    expect([report.logs[1].compared > 0, report.logs[1].uncompared, report.owned[0].reverted], [true, "", false]);
+    expect([report.logs[1].compared > 0, report.logs[1].uncompared, report.owned[0].reverted, report.owned[0].unconfirmed], [true, "", false, false]);
     await phone.acknowledge(report);
     expect((await phone.monitor()).changes, []);
     await expectContacts(phone, 1);

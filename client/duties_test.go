@@ -1,0 +1,166 @@
+package client_test
+
+import (
+	"bytes"
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/client"
+	"keyferry.example/keyferry/kt/chain"
+)
+
+// everyAnswer returns an answer about alice from each call that gives one.
+func (p *phone) everyAnswer(other *phone) map[string]client.Answer {
+	alice := []byte("alice")
+	answers := map[string]client.Answer{"Own": p.own("alice"), "Update": p.update("alice", "new"), "Lookup": p.expect("alice", "new", 1)}
+	results, err := p.Sync(ctx, [][]byte{alice, []byte("nobody")})
+	check(p.t, err)
+	answers["Sync"], answers["Sync, absent"] = results[0].Answer, results[1].Answer
+	answers["LookupVersion"], err = p.LookupVersion(ctx, 1, alice, 0)
+	check(p.t, err)
+	other.update("alice", "other")
+	conflict, ok := errors.AsType[*client.ConflictError](second(p.Replace(ctx, answers["Update"], []byte("late"))))
+	if !ok {
+		p.t.Fatal("no conflict")
+	}
+	report, err := p.Monitor(ctx)
+	check(p.t, err)
+	answers["conflict"], answers["Monitor"] = conflict.Winner, report.Owned[0]
+	return answers
+}
+
+func TestAnAnswerSaysWhetherItRestsOnAnUnconfirmedSeal(t *testing.T) {
+	for name, want := range map[string]bool{"unannounced": true, "pinned": false, "announced after the phone last looked": false} {
+		t.Run(name, func(t *testing.T) {
+			lie(t, func(t *testing.T, d *directory, p *phone) {
+				switch name {
+				case "unannounced":
+					d.sealUnannounced()
+				case "pinned":
+					d.sealUnannounced()
+					p.tune = append(p.tune, pinning(d.logs[0]))
+				default:
+					d.logs[0].padTo(20)
+					d.declare()
+					d.move("alice")
+					p.expect("alice", "true", 1)
+					d.finish()
+				}
+				p.restart()
+				check(t, second(p.Refresh(ctx, 0)))
+				for call, answer := range p.everyAnswer(d.phone()) {
+					if answer.Unconfirmed != want {
+						t.Errorf("%s: Unconfirmed is %v", call, answer.Unconfirmed)
+					}
+				}
+			})
+		})
+	}
+}
+
+// The record is in entry 20 and the copy in 21, and a search finds the record only in 23.
+func TestALateCopyIsFoundHoweverTheRecordIsMet(t *testing.T) {
+	for _, how := range []string{"denied once", "searched for first", "after the log retired"} {
+		t.Run(how, func(t *testing.T) {
+			lie(t, func(t *testing.T, d *directory, owner *phone) {
+				d.declare()
+				d.logs[1].padTo(20)
+				d.logs[0].put("alice", tombstone(d.logs[1], 22))
+				d.finish()
+				d.logs[1].put("alice", user("true"))
+				d.logs[1].padTo(24)
+				switch how {
+				case "denied once":
+					owner.network = tamper(func(request *api.Request, result *api.BatchResult) {
+						if request.Op == api.OpUpdate && bytes.Contains(request.Body, chain.TopicFinal.Label(d.logs[0].Config.Hash())) {
+							result.Err = api.Errorf(api.NotFound, "nothing new")
+						}
+					})
+					if owner.alarmed(client.LieHiddenVersion).Closed(0) {
+						t.Error("the log is closed with a copy unchecked")
+					}
+					owner.network = nil
+				case "searched for first":
+					owner.expect("nobody", "", 1)
+				default:
+					owner.own("alice")
+					d.retire(0)
+				}
+				owner.restart()
+				check(t, owner.Acknowledge(ctx, owner.alarmed(client.LieCopy)))
+				check(t, second(owner.Monitor(ctx)))
+			})
+		})
+	}
+}
+
+func TestAPausedPassChecksWhatWasLookedUpMeanwhileAndNothingTwice(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		p := phoneWithContacts(d)
+		asked := p.countAsked(0, api.OpContactMonitor)
+		for len(asked) == 0 {
+			if _, err := p.MonitorWithin(ctx, client.Budget{Bytes: 1}); !errors.Is(err, client.ErrPaused) {
+				t.Fatal(err)
+			}
+		}
+		const added = "contact +++" // it sorts first
+		for _, label := range []string{added, contactLabel(1)} {
+			d.set(label, "second key")
+			p.expect(label, "second key", 0)
+		}
+		p.expect(contactLabel(2), "key", 0)
+		p.monitorInParts(client.Budget{Bytes: 1})
+		if asked[added] != 1 || asked[contactLabel(1)] != 2 {
+			t.Errorf("a new contact was checked %d times, and a changed one %d", asked[added], asked[contactLabel(1)])
+		}
+		asked[contactLabel(1)]--
+		expectEachAsked(t, asked, 1)
+	})
+}
+
+func TestASilentServerLeavesTimeToCheckTheOthers(t *testing.T) {
+	const limit = 10 * time.Second
+	calls := map[string]func(*phone) (client.Report, error){
+		"a budget": func(p *phone) (client.Report, error) { return p.MonitorWithin(ctx, client.Budget{Time: limit}) },
+		"a deadline": func(p *phone) (client.Report, error) {
+			limited, cancel := context.WithTimeout(ctx, limit)
+			defer cancel()
+			return p.Monitor(limited)
+		},
+	}
+	for name, monitor := range calls {
+		for silent, oldLog := range map[string]bool{"the archive": false, "the old log too": true} {
+			t.Run(name+", "+silent, func(t *testing.T) {
+				run(t, func(t *testing.T, d *directory) {
+					p := d.phone(func(o *client.Options) {
+						o.RecoveryKeys = chain.RecoveryKeys{Threshold: 1, Keys: []ed25519.PublicKey{make([]byte, 32)}}
+						o.Archive = func(ctx context.Context, _ string) ([]byte, error) {
+							<-ctx.Done()
+							return nil, ctx.Err()
+						}
+					})
+					p.update("alice", "mine")
+					d.declare()
+					d.move("alice")
+					p.own("alice")
+					d.set("alice", "forged")
+					p.network = func(url string, _ *api.Request, deliver func() (*api.Reply, error)) (*api.Reply, error) {
+						if oldLog && slices.Contains(urls(0), url) {
+							time.Sleep(time.Minute)
+						}
+						return deliver()
+					}
+					report, err := monitor(p)
+					if !slices.Equal(valuesOf(report), []string{"forged"}) || (err != nil) != oldLog {
+						t.Errorf("got %q, %v", valuesOf(report), err)
+					}
+				})
+			})
+		}
+	}
+}
