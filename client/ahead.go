@@ -60,7 +60,7 @@ func (c *Client) searchAhead(ctx context.Context, log int, label []byte) *ahead 
 func (c *Client) likelyHome(log int, label []byte) (next logState, likely bool) {
 	c.mu.Lock()
 	l := c.logs[log]
-	asksBoth := len(c.logs) > log+1 && l.final == nil && !c.contact(l, label).moved()
+	asksBoth := len(c.logs) > log+1 && l.final == nil && !l.contacts[string(label)].moved()
 	if asksBoth {
 		next, likely = *c.logs[log+1], c.guessesIn(l).left > 0
 	}

@@ -7,7 +7,6 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client"
-	"keyferry.example/keyferry/internal/loadtest"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -29,7 +28,6 @@ func BenchmarkLookup(b *testing.B) {
 	for name, memo := range map[string]*kt.Memo{"phone": nil, "fleet": memo} {
 		p := d.phone(func(o *client.Options) {
 			o.Storage, o.Memo = client.NoStorage, memo
-			loadtest.Apply(o, loadtest.Shortcuts{SkipContacts: memo != nil})
 		})
 		p.expect("alice", "a", 0)
 		request := kt.SearchRequest{Last: d.logs[0].Size(), Label: label}

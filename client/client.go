@@ -15,6 +15,7 @@ import (
 	"sync"
 
 	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/transport/peer"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
 )
@@ -40,7 +41,8 @@ type Client struct {
 
 // family is what clients that were made from one another share.
 type family struct {
-	options   settings
+	options   Options
+	table     peer.Table
 	first     *endpoint
 	addresses addressBook
 	endpoints sync.Map // of later logs, by index and introduction

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"keyferry.example/keyferry/api"
-	"keyferry.example/keyferry/internal/loadtest"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -88,7 +87,6 @@ func (m *comparison) start(ctx context.Context, l *logState) {
 // what goes wrong on its way is not held against any replica.
 func (c *Client) asStranger(log *endpoint) *delivery {
 	f := &family{options: c.options, first: &endpoint{Log: log.Log, config: log.config, urls: log.urls}}
-	f.options.Edge = new(loadtest.Edge)
 	return f.newClient(nil).newDelivery(f.first, effortBatch, nil)
 }
 

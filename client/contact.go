@@ -56,15 +56,6 @@ func (c contact) merge(other contact) (_ contact, err error) {
 
 // noteContact adds what a search showed to whatever is known by the time the round commits.
 func (r *round) noteContact(label []byte, shown contact) {
-	if r.c.options.SkipContacts {
-		if shown.moved() {
-			r.stage(func() { r.c.cacheTombstone(r.log, label, shown.tombstone) })
-		}
-		return
-	}
-	if r.c.options.SkipTombstones {
-		shown.tombstone = chain.Tombstone{}
-	}
 	// The auditor sees to it that the version stays. The logs' own records, and tombstones, are watched all the same.
 	if r.log.audited && !chain.IsReserved(label) && !shown.moved() {
 		shown.watch = nil

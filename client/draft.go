@@ -116,9 +116,7 @@ func (d *draft) takeTombstone(version kt.Version, tombstone chain.Tombstone) {
 		d.leave(tombstone, copyNone)
 	default:
 		d.leave(tombstone, copyDue)
-		if !d.r.c.options.SkipContacts {
-			d.r.noteContact(d.label, contact{versions: uint64(version) + 1, tombstone: tombstone}) // for reportLateCopies
-		}
+		d.r.noteContact(d.label, contact{versions: uint64(version) + 1, tombstone: tombstone}) // for reportLateCopies
 	}
 }
 

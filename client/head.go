@@ -6,23 +6,8 @@ import (
 	"fmt"
 
 	"keyferry.example/keyferry/api"
-	"keyferry.example/keyferry/internal/loadtest"
 	"keyferry.example/keyferry/kt"
 )
-
-func init() {
-	loadtest.TakeHead = func(ctx context.Context, c any) error {
-		taken := false
-		return c.(*Client).work(ctx, 0, effortBatch, func(r *round) error {
-			r.basis.AnyAge = true
-			if !taken {
-				r.askHead()
-				r.stageIfWhole(func() { taken = true })
-			}
-			return nil
-		})
-	}
-}
 
 // Heads returns the latest head that the client holds of each log it knows. It makes no request.
 // A head's Size is zero if the log has been introduced but has not answered yet.

@@ -19,7 +19,6 @@ type endpoint struct {
 	pin          point  // the final head that the app ships, or zero
 	audited      bool   // by an auditor that the app trusts
 	health       health
-	tombstones   tombstoneCache
 }
 
 func (f *family) newEndpoint(index int, config *kt.Configuration, urls []string) (*endpoint, error) {

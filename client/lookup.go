@@ -212,7 +212,7 @@ func (c *Client) searchLog(ctx context.Context, log int, e effort, open []*query
 }
 
 func (q *query) plan(r *round, passed bool) {
-	known := r.c.contact(r.log, q.label)
+	known := r.log.contacts[string(q.label)]
 	if err := r.log.requireHeir(q.left.Successor, r.log.ID); err != nil {
 		q.fail(r.c.logs[q.log-1].lied(LieSuccessor, q.label, "a tombstone names another log than the one introduced"))
 		return

@@ -10,7 +10,6 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client"
-	"keyferry.example/keyferry/internal/loadtest"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
 )
@@ -67,26 +66,6 @@ func TestLookupSkipsLogsThatALabelHasLeft(t *testing.T) {
 		p.restart()
 		if trips, _ := d.cost(func() { p.expect("bob", "b", 1) }); trips != 1 {
 			t.Errorf("a lookup after the seal took %d round trips", trips)
-		}
-	})
-}
-
-func TestClonesWithoutContactsShareTombstones(t *testing.T) {
-	run(t, func(t *testing.T, d *directory) {
-		d.set("alice", "a")
-		d.declare()
-		d.move("alice")
-		for forgetful, want := range map[bool]int{false: 1, true: 2} {
-			p := d.phone(func(o *client.Options) {
-				loadtest.Apply(o, loadtest.Shortcuts{SkipContacts: true, SkipTombstones: forgetful})
-			})
-			check(t, second(p.Refresh(ctx, 1)))
-			clone, before := &phone{Client: p.Clone(), t: t}, p.Export()
-			p.expect("alice", "a", 1)
-			if trips, _ := d.cost(func() { clone.expect("alice", "a", 1) }); trips != want || !bytes.Equal(p.Export(), before) {
-				t.Errorf("with SkipTombstones %v: %d round trips, or the state grew", forgetful, trips)
-			}
-			clone.expect("bob", "", 0)
 		}
 	})
 }

@@ -42,7 +42,7 @@ func (c *Client) rememberContacts() {
 // contactValue returns what a contact keeps of a search's value, for rememberContacts. An app that has
 // no recovery keys saves the space, and after a loss has to doubt every label.
 func (c *Client) contactValue(found *kt.Found) kt.Hash {
-	if found.Absent || c.options.SkipContacts || !c.recoverable() {
+	if found.Absent || !c.recoverable() {
 		return kt.Hash{}
 	}
 	return digest(found.Value)

@@ -11,7 +11,6 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client"
-	"keyferry.example/keyferry/internal/loadtest"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -223,16 +222,14 @@ func TestContactsAreMonitoredUntilSettled(t *testing.T) {
 			d.logs[0].Put(labels[i], user("v"))
 		}
 		d.pass(0, 1)
-		p, stranger := d.phone(), d.phone(func(o *client.Options) { loadtest.Apply(o, loadtest.Shortcuts{SkipContacts: true}) })
-		for _, p := range []*phone{p, stranger} {
-			check(t, second(p.Sync(ctx, labels)))
-			p.monitor()
-		}
+		p := d.phone()
+		check(t, second(p.Sync(ctx, labels)))
+		p.monitor()
 		watching := len(p.Export())
 		d.sleep(20)
 		p.monitor()
-		if settled, skipped := len(p.Export()), len(stranger.Export()); settled > watching/4 || skipped > 1000 {
-			t.Errorf("the state has %d bytes while watching, %d afterwards, and %d without contacts", watching, settled, skipped)
+		if settled := len(p.Export()); settled > watching/4 {
+			t.Errorf("the state has %d bytes while watching, and %d afterwards", watching, settled)
 		}
 	})
 }

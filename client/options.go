@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/api"
-	"keyferry.example/keyferry/internal/loadtest"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/archive"
 	"keyferry.example/keyferry/kt/chain"
@@ -71,36 +70,23 @@ type Options struct {
 	// ReadPatience, WritePatience and MonitorPatience bound how long one request of a lookup,
 	// an update and a catch-up is retried. They default to 750 ms, 15 s and 2 minutes.
 	ReadPatience, WritePatience, MonitorPatience time.Duration
-
-	shortcuts loadtest.Shortcuts
 }
 
-func init() {
-	loadtest.Apply = func(options any, s loadtest.Shortcuts) { options.(*Options).shortcuts = s }
-}
-
-// settings are Options that have been checked and completed.
-type settings struct {
-	Options
-	loadtest.Shortcuts
-}
-
-func (o Options) withDefaults() (settings, error) {
+func (o Options) withDefaults() (Options, error) {
 	if o.Transport == nil {
-		return settings{}, errors.New("client: Options.Transport is required")
+		return Options{}, errors.New("client: Options.Transport is required")
 	}
 	if len(o.URLs) == 0 && o.Locate == nil && o.Archive == nil { // a retired log has only its archive
-		return settings{}, errors.New("client: Options.URLs must name a replica of the first log")
+		return Options{}, errors.New("client: Options.URLs must name a replica of the first log")
 	}
 	switch o.Storage {
 	case nil:
-		return settings{}, errors.New("client: Options.Storage is required; use OpenFile, or NoStorage to forget everything at exit")
+		return Options{}, errors.New("client: Options.Storage is required; use OpenFile, or NoStorage to forget everything at exit")
 	case NoStorage:
 		o.Storage = nil
 	}
-	o.shortcuts.Edge = cmp.Or(o.shortcuts.Edge, &loadtest.Edge{Started: time.Now()})
 	if o.Runtime == nil {
-		o.Runtime = systemRuntime{o.shortcuts.Edge.Started}
+		o.Runtime = systemRuntime{time.Now()}
 	}
 	if o.Archive != nil {
 		o.Archive = withinShare(o.Archive, o.Runtime)
@@ -108,5 +94,5 @@ func (o Options) withDefaults() (settings, error) {
 	o.ReadPatience = cmp.Or(o.ReadPatience, 750*time.Millisecond)
 	o.WritePatience = cmp.Or(o.WritePatience, 15*time.Second)
 	o.MonitorPatience = cmp.Or(o.MonitorPatience, 2*time.Minute)
-	return settings{o, o.shortcuts}, nil
+	return o, nil
 }

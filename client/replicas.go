@@ -46,7 +46,7 @@ func (h *health) begin(e effort) (usual, hedge time.Duration) {
 }
 
 // peers returns how quick each replica of every log has lately been.
-func (f *family) peers() *peer.Table { return &f.options.Edge.Peers }
+func (f *family) peers() *peer.Table { return &f.table }
 
 // pick chooses among the candidates that are not excluded. It returns "" if there is none.
 func (f *family) pick(log *endpoint, candidates iter.Seq[string], excluded []string) (url string) {

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/client"
-	"keyferry.example/keyferry/internal/loadtest"
 	"keyferry.example/keyferry/internal/testing/fleet/load"
 	"keyferry.example/keyferry/internal/testing/fleet/measure"
 	"keyferry.example/keyferry/internal/testing/fleet/past"
@@ -103,36 +102,26 @@ func (d *Drill) run(ctx context.Context, scenario *Scenario) error {
 	if d.moved {
 		unwritten = d.CheckShare
 	}
-	return d.Audit(ctx, d.Phones, traffic.Readers.Forgetful, traffic.Labels(unwritten))
+	return d.Audit(ctx, d.Phones, traffic.Readers.Template, traffic.Labels(unwritten))
 }
 
 func (d *Drill) prepareLoad(ctx context.Context) (*load.Load, error) {
-	forgetful, err := d.template(d.Site.LookupOptions(), true)
+	reader, err := client.New(d.Site.LookupOptions())
 	if err != nil {
 		return nil, err
 	}
-	mindful, err := d.template(d.Site.LookupOptions(), false)
+	owner, err := client.New(d.Site.Options())
 	if err != nil {
 		return nil, err
 	}
-	owner, err := d.template(d.Site.Options(), true)
-	if err != nil {
-		return nil, err
-	}
-	if err := d.checkPopulation(ctx, forgetful); err != nil {
+	if err := d.checkPopulation(ctx, reader.Clone()); err != nil {
 		return nil, err
 	}
 	return load.New(load.Config{
 		Mix: d.Mix, Shard: d.Shard, People: d.People, Seed: d.Seed, Observer: d.Phones,
-		Readers: &load.Readers{Forgetful: forgetful, Mindful: mindful}, Owner: owner,
+		Readers: &load.Readers{Template: reader, Tombstones: phone.NewTombstones(d.Site.LookupOptions())}, Owner: owner,
 		Rank: d.Site.Router.Rank, Marks: d.Watch.Marks,
 	}), nil
-}
-
-// template returns a new phone that does not monitor what it looks up.
-func (d *Drill) template(options client.Options, forgetful bool) (*client.Client, error) {
-	loadtest.Apply(&options, loadtest.Shortcuts{SkipContacts: true, SkipTombstones: forgetful, Edge: &d.Site.Edge})
-	return client.New(options)
 }
 
 // checkPopulation imports the accounts into a cluster that was not built with them.

@@ -2,16 +2,13 @@ package drill
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"time"
 
-	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client"
-	"keyferry.example/keyferry/internal/loadtest"
 	"keyferry.example/keyferry/internal/testing/fleet/past"
 	"keyferry.example/keyferry/internal/testing/fleet/population"
 	"keyferry.example/keyferry/kt"
@@ -48,18 +45,14 @@ func (w *wave) eveningAt(ctx context.Context, size kt.Size) (e *evening, err err
 	if err != nil {
 		return nil, err
 	}
-	options := w.Site.Options()
-	options.Transport, options.Runtime, options.ReadPatience = e, e.Moment, w.Patience
-	e.phone, err = client.New(options)
+	e.phone, err = w.phoneAt(e.Moment)
 	return e, err
 }
 
-type laterKey struct{}
-
-// RoundTrip answers at the evening's head, unless ctx has a later one.
-func (e *evening) RoundTrip(ctx context.Context, url string, request *api.Request) (*api.Reply, error) {
-	later, _ := ctx.Value(laterKey{}).(*past.Moment)
-	return cmp.Or(later, e.Moment).RoundTrip(ctx, url, request)
+func (w *wave) phoneAt(moment *past.Moment) (*client.Client, error) {
+	options := w.Site.Options()
+	options.Transport, options.Runtime, options.ReadPatience = moment, moment, w.Patience
+	return client.New(options)
 }
 
 // lull gives a sleeper an account, and the state of a phone that was last online at its head.
@@ -80,10 +73,7 @@ func (w *wave) lull(ctx context.Context, s *sleeper) error {
 	return persist(ctx, time.Now().Add(w.Patience), func() error {
 		phone, err := w.lastEvening(ctx, e, w.People.Label(s.account), contacts)
 		if err == nil {
-			err = w.takeOwnHead(ctx, phone, s.held)
-		}
-		if err == nil {
-			s.state = phone.Export()
+			s.state, err = w.takeOwnHead(ctx, phone.Export(), s.held)
 		}
 		return err
 	})
@@ -93,12 +83,20 @@ func (w *wave) lull(ctx context.Context, s *sleeper) error {
 const ownHeads = 3600
 
 // takeOwnHead makes each sleeper's proof to the final head read other parts of the log tree.
-func (w *wave) takeOwnHead(ctx context.Context, phone *client.Client, size kt.Size) error {
+func (w *wave) takeOwnHead(ctx context.Context, state []byte, size kt.Size) ([]byte, error) {
 	later, err := w.archive.Head(ctx, size)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	return loadtest.TakeHead(context.WithValue(ctx, laterKey{}, later), phone)
+	phone, err := w.phoneAt(later)
+	if err == nil {
+		phone, err = phone.Restore(state)
+	}
+	if err != nil {
+		return nil, err
+	}
+	_, err = phone.Testify(ctx) // of all calls that take a head, only this one reads no prefix tree
+	return phone.Export(), err
 }
 
 // drawContacts leaves out those whose lookup would leave nothing to monitor. The sleeper asks

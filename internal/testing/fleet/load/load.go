@@ -93,13 +93,13 @@ func (l *Load) drawReader(r *rand.Rand) reader {
 // phone sets a reader up. It lives for one call.
 func (l *Load) phone(r reader, now time.Time) phone.Phone {
 	state := l.Readers.at(now.Add(-r.absence))
-	template := state.mindful
+	mindful := state.mindful
 	if r.forgetful {
-		template = state.forgetful
+		mindful = nil
 	}
 	name := strconv.AppendInt(append(make([]byte, 0, 32), 'r'), int64(l.Index), 10)
 	name = strconv.AppendUint(append(name, '.'), l.phones.Add(1), 10)
-	return phone.Phone{Name: string(name), Client: template.Clone()}
+	return phone.Phone{Name: string(name), Client: state.client.Clone(), Mindful: mindful}
 }
 
 func (l *Load) lookup(ctx context.Context, r *rand.Rand) job {

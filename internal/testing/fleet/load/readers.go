@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/client"
+	"keyferry.example/keyferry/internal/testing/fleet/phone"
 )
 
 // A phone that makes a lookup was last online between these two times ago.
@@ -24,27 +25,30 @@ func absence(quantile float64) time.Duration {
 // Readers holds the states that phones took offline at moments of the last day. Each lookup is made
 // by a clone of one of them, so no phone learns anything from another's lookup.
 type Readers struct {
-	// These give their options to the phones. A forgetful one has never seen the label that it asks
-	// for, and a mindful one knows its tombstone if an earlier lookup has met that.
-	Forgetful, Mindful *client.Client
+	// Template gives its options to the phones.
+	Template *client.Client
+	// Tombstones are those that earlier lookups have met. A mindful phone knows them, and a forgetful one has
+	// never seen the label that it asks for.
+	Tombstones *phone.Tombstones
 
 	states atomic.Pointer[[]readerState] // oldest first
 }
 
 type readerState struct {
-	online             time.Time
-	forgetful, mindful *client.Client
+	online  time.Time
+	client  *client.Client
+	mindful *phone.Mindful
 }
 
 // Add takes the exported state of a phone that went offline after all those added so far.
 // Only one goroutine may call it at a time.
 func (r *Readers) Add(online time.Time, state []byte) (err error) {
 	s := readerState{online: online}
-	s.forgetful, err = r.Forgetful.Restore(state)
+	s.client, err = r.Template.Restore(state)
 	if err != nil {
 		return err
 	}
-	s.mindful, err = r.Mindful.Restore(state)
+	s.mindful, err = r.Tombstones.For(s.client)
 	if err != nil {
 		return err
 	}

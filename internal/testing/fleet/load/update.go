@@ -137,7 +137,7 @@ func (l *Load) device(r *rand.Rand, account population.Account, number int) phon
 // newDevice returns one that holds the heads of any other phone, and owns nothing yet.
 func (l *Load) newDevice(r *rand.Rand) *client.Client {
 	state := l.Readers.at(time.Now().Add(-absence(r.Float64())))
-	device, err := l.Owner.Restore(state.forgetful.Export())
+	device, err := l.Owner.Restore(state.client.Export())
 	if err != nil {
 		panic(err) // Readers.Add has restored the same state
 	}

@@ -28,7 +28,7 @@ func (o *Observer) Audit(ctx context.Context, template *client.Client, labels it
 	batches, failed := errgroup.WithContext(ctx)
 	batches.SetLimit(2 * runtime.GOMAXPROCS(0)) // so each core checks one batch while another is on its way
 	start := func(batch [][]byte) {
-		batches.Go(func() error { return o.insist(failed, Phone{"audit", template.Clone()}, batch, moved) })
+		batches.Go(func() error { return o.insist(failed, Phone{Name: "audit", Client: template.Clone()}, batch, moved) })
 	}
 	var batch [][]byte
 	for label := range labels {

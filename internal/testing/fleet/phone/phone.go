@@ -18,6 +18,7 @@ import (
 type Phone struct {
 	Name string
 	*client.Client
+	Mindful *Mindful // nil for one that knows only what its client does
 }
 
 // Observer makes calls for any number of phones at once.

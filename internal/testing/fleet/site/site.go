@@ -6,13 +6,11 @@ import (
 	"context"
 	"errors"
 	"io"
-	"time"
 
 	"keyferry.example/keyferry/client"
 	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/admin/local"
 	"keyferry.example/keyferry/internal/host"
-	"keyferry.example/keyferry/internal/loadtest"
 	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/testing/fleet/past"
 	"keyferry.example/keyferry/internal/testing/fleet/phone"
@@ -42,7 +40,6 @@ type Site struct {
 	Operator move.Operator
 	Router   *phone.Router
 	Moves    *phone.Moves
-	Edge     loadtest.Edge // for all the phones that make load
 
 	options client.Options
 	access  Access
@@ -88,7 +85,6 @@ func New(cluster *local.Cluster, access Access) (*Site, error) {
 		Router:   &phone.Router{Layout: cluster.Layout, Index: access.Index, Count: max(access.Count, 1)},
 		options:  cluster.ClientOptions(),
 		access:   access,
-		Edge:     loadtest.Edge{Started: time.Now()},
 	}
 	for _, log := range cluster.Layout().Logs {
 		keys, err := deploy.ReadKeys(cluster.Dir, log.Name)

@@ -1,4 +1,4 @@
-package client
+package phone
 
 import (
 	"crypto/sha256"
@@ -6,7 +6,6 @@ import (
 	"sync"
 
 	"keyferry.example/keyferry/kt"
-	"keyferry.example/keyferry/kt/chain"
 )
 
 const (
@@ -14,12 +13,12 @@ const (
 	tombstoneGeneration = 1 << 15 // labels in each half of a stripe, so 2 to 4 million in all
 )
 
-// tombstoneCache remembers some labels that have left a log, for clients that keep no contacts.
+// tombstoneCache remembers some labels that have left the first log.
 // Forgetting one costs only another look at the old log.
 type tombstoneCache [tombstoneStripes]tombstoneStripe
 
-// tombstoneStripe maps labels' hashes to CopiedBy. When recent is full it becomes older, so a label
-// that is still asked for stays.
+// tombstoneStripe maps labels' hashes to a size of the next log that has the copy. When recent is full it
+// becomes older, so a label that is still asked for stays.
 type tombstoneStripe struct {
 	mu            sync.Mutex
 	recent, older map[uint64]kt.Size
@@ -58,29 +57,4 @@ func (s *tombstoneStripe) put(key uint64, copiedBy kt.Size) {
 		s.recent, s.older = map[uint64]kt.Size{}, s.recent
 	}
 	s.recent[key] = copiedBy
-}
-
-// cachedHeir returns the successor that a log's cached tombstones name. It reports false if this
-// client does not use the cache, or cannot yet.
-func (c *Client) cachedHeir(l *logState) (kt.Hash, bool) {
-	if !c.options.SkipContacts || c.options.SkipTombstones || len(c.logs) == l.Index+1 {
-		return kt.Hash{}, false
-	}
-	return c.logs[l.Index+1].ID, true
-}
-
-// contact returns what the client remembers of a label that it looks up.
-func (c *Client) contact(l *logState, label []byte) contact {
-	if heir, ok := c.cachedHeir(l); ok {
-		if copiedBy, moved := l.tombstones.get(label); moved {
-			return contact{tombstone: chain.Tombstone{Successor: heir, CopiedBy: copiedBy}}
-		}
-	}
-	return l.contacts[string(label)]
-}
-
-func (c *Client) cacheTombstone(l *logState, label []byte, tombstone chain.Tombstone) {
-	if heir, ok := c.cachedHeir(l); ok && heir == tombstone.Successor {
-		l.tombstones.put(label, tombstone.CopiedBy)
-	}
 }
