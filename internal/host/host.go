@@ -23,6 +23,7 @@ type Host interface {
 	// Now reads the wall clock, which may be wrong and may jump.
 	Now() time.Time
 	// Uptime reads a clock that never jumps and keeps running through a suspend.
+	// It may stand still while a virtual machine is frozen.
 	Uptime() time.Duration
 	// Go starts a task.
 	Go(task func())

@@ -110,6 +110,18 @@ func (m *Machine) PowerCut() {
 // Pause freezes the process. Its clocks run on, and calls to it queue up.
 func (m *Machine) Pause() { m.paused = m.Up() }
 
+// Freeze pauses a virtual machine, whose uptime stands still until it thaws. Its wall clock is then set right.
+func (m *Machine) Freeze() (thaw func()) {
+	m.Pause()
+	p, frozen := m.process, m.world.now
+	return func() {
+		if m.paused && m.process == p {
+			m.booted -= m.world.now - frozen
+		}
+		m.Resume()
+	}
+}
+
 // Resume undoes Pause.
 func (m *Machine) Resume() {
 	if m.paused {

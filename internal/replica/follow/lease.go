@@ -32,16 +32,32 @@ type leases struct {
 
 type lease struct {
 	announced epoch.Rank
-	expires   time.Duration // an uptime
+	expires   instant
+}
+
+// instant is a time by both of a machine's clocks. The uptime stands still while a virtual machine
+// is frozen, and the wall clock can be set back, so a lease lasts only while both say that it does.
+// The leader waits leases out by its uptime alone, since a clock that stops only makes it wait longer.
+type instant struct {
+	uptime time.Duration
+	wall   time.Time
+}
+
+func readClocks(h host.Host) instant { return instant{h.Uptime(), h.Now()} }
+
+func (i instant) add(d time.Duration) instant { return instant{i.uptime + d, i.wall.Add(d)} }
+
+func (i instant) before(other instant) bool {
+	return i.uptime < other.uptime && i.wall.Before(other.wall)
 }
 
 // add keeps the earlier leases that cover more ranks, until they end. During a move, those are
 // most of the ranks that the latest one leaves out.
-func (l *leases) add(latest lease, now time.Duration) {
+func (l *leases) add(latest lease, now instant) {
 	l.adding.Lock()
 	defer l.adding.Unlock()
 	kept := append(slices.DeleteFunc(slices.Clone(l.all()), func(old lease) bool {
-		return old.expires <= now || old.announced >= latest.announced && old.expires <= latest.expires
+		return !now.before(old.expires) || old.announced >= latest.announced && old.expires.uptime <= latest.expires.uptime
 	}), latest)
 	l.held.Store(&kept)
 }
@@ -55,8 +71,8 @@ func (l *leases) all() []lease {
 
 // Leased reports whether, at this instant, no label of this rank has a tombstone in any head.
 func (f *Follower) Leased(rank epoch.Rank) bool {
-	now := f.env.Host.Uptime()
-	return slices.ContainsFunc(f.leases.all(), func(held lease) bool { return rank >= held.announced && now < held.expires })
+	now := readClocks(f.env.Host)
+	return slices.ContainsFunc(f.leases.all(), func(held lease) bool { return rank >= held.announced && now.before(held.expires) })
 }
 
 // renewal is one request for a lease, shared by all who asked since the last one was sent.
@@ -94,8 +110,8 @@ func (f *Follower) startRenewal([]rpc.None) (*renewal, error) {
 }
 
 func (f *Follower) renewLease() (protocol.Promise, error) {
-	// The clock is read first: the promise runs from some instant after this one.
-	asked, size := f.env.Host.Uptime(), f.State().Cursor.Heads
+	// The clocks are read first: the promise runs from some instant after this one.
+	asked, size := readClocks(f.env.Host), f.State().Cursor.Heads
 	promise, err := f.askUpstream()
 	if err != nil {
 		return protocol.Promise{}, err
@@ -103,7 +119,7 @@ func (f *Follower) renewLease() (protocol.Promise, error) {
 	if promise.Size < size {
 		return protocol.Promise{}, api.Errorf(api.Halted, "the sequencers lack a head that this replica holds")
 	}
-	f.leases.add(lease{promise.Announced, asked + promise.Duration}, asked)
+	f.leases.add(lease{promise.Announced, asked.add(promise.Duration)}, asked)
 	return *promise, nil
 }
 

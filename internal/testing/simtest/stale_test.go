@@ -30,6 +30,43 @@ func TestAStaleReplicaIsNoLaterThanTheFirstTombstone(t *testing.T) {
 	}
 }
 
+// The server thaws with most of its lease left by its uptime, and is cut off so that it learns nothing.
+func TestAThawedServerGivesNoMovedValue(t *testing.T) {
+	for _, name := range []string{"old-c-1", "old-lookup-1"} {
+		t.Run(name, func(t *testing.T) {
+			c := start(t, 5, shape{logs: 2, sequencers: 3, movers: 1, lookups: 1, cells: []int{1, 1, 1}, bits: 2})
+			labels := c.accounts(8)
+			c.Sleep(2 * time.Second)
+			c.Net.Isolate(c.Machine(name))
+			thaw := c.Machine(name).Freeze()
+			c.must(c.operator.Start(ctx, "old", move.Pace{}))
+			c.eventually(time.Minute, "all have moved", func() bool { return c.progress().Done })
+			thaw()
+			for _, label := range labels {
+				if a, err := c.newPhone(name).Lookup(ctx, []byte(label)); err == nil {
+					t.Errorf("%s was answered by log %d", label, a.Log)
+				}
+			}
+		})
+	}
+}
+
+// Neither a leader whose uptime has stood still, nor one whose wall clock leaps ahead, cuts a lease short.
+func TestNoClockOfTheLeaderShortensALease(t *testing.T) {
+	c := start(t, 5, shape{logs: 2, sequencers: 3, movers: 1, cells: []int{1, 1, 1}, bits: 2})
+	labels := c.accounts(8)
+	c.Net.Isolate(c.Machine("old-c-1"))
+	load := c.pester(labels, "old-a-1", "old-c-1")
+	c.must(c.operator.Start(ctx, "old", move.Pace{}))
+	leader := c.leader("old")
+	thaw := leader.Freeze()
+	c.Sleep(400 * time.Millisecond)
+	thaw()
+	leader.Skew = time.Hour
+	c.eventually(time.Minute, "all have moved", func() bool { return c.progress().Done })
+	load.stop()
+}
+
 // pester has new phones ask each of some replicas for the labels, singly and in batches.
 func (c *cluster) pester(labels []string, replicas ...string) *crowd {
 	load := &crowd{cluster: c}
