@@ -14,7 +14,7 @@ import (
 // that alive, and under a lower limit the collector would run without a pause.
 func limitRuntime(r deploy.Resources) {
 	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(heapLimit(r.Memory))
+		keepCollectorsRoom(heapLimit(r.Memory), collectorsRoom(r.Memory))
 	}
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(400)
@@ -40,7 +40,9 @@ func (n *node) gatewayMemory() int64 {
 	return memory / 4
 }
 
-func lookupGatewayMemory(memory int64) int64 { return min(memory/4, 768<<20) }
+func lookupGatewayMemory(memory int64) int64 { return min(memory/4, 512<<20) }
 
-// lookupBudget leaves half as much for garbage as for phones. The data holds no pointers, so collecting often costs little.
-func lookupBudget(memory int64) int64 { return heapLimit(memory) - lookupGatewayMemory(memory)*3/2 }
+// lookupBudget is what is left for a lookup server's data, once the collector and the phones have theirs.
+func lookupBudget(memory int64) int64 {
+	return heapLimit(memory) - collectorsRoom(memory) - lookupGatewayMemory(memory)
+}

@@ -1,0 +1,36 @@
+package node
+
+import (
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+)
+
+// collectorsRoom is the garbage that a node can always make between two collections. A lookup
+// server's data holds no pointers, so one collection a second costs it little.
+func collectorsRoom(memory int64) int64 { return min(memory/8, 768<<20) }
+
+// keepCollectorsRoom holds the runtime to a limit, except that the heap always gets some room beyond what is alive.
+//
+// Under a fixed limit, a heap that comes close to it is collected without a pause, and the process does little else.
+// Budgets should prevent that, but each is an estimate. So the limit is set again after every collection.
+func keepCollectorsRoom(limit, room int64) {
+	debug.SetMemoryLimit(max(limit, limitWithRoom(room)))
+	runtime.AddCleanup(new([32]byte), func(room int64) { keepCollectorsRoom(limit, room) }, room)
+}
+
+// limitWithRoom returns the least limit under which the heap's goal is some room above what was last alive.
+func limitWithRoom(room int64) int64 {
+	samples := []metrics.Sample{
+		{Name: "/gc/heap/live:bytes"},
+		{Name: "/memory/classes/total:bytes"},
+		{Name: "/memory/classes/heap/released:bytes"},
+		{Name: "/memory/classes/heap/free:bytes"},
+		{Name: "/memory/classes/heap/objects:bytes"},
+	}
+	metrics.Read(samples)
+	read := func(i int) int64 { return int64(samples[i].Value.Uint64()) }
+	overhead := read(1) - read(2) - read(3) - read(4)
+	// The runtime keeps its goal 3% below what the limit would allow.
+	return overhead + (read(0)+room)*100/97
+}

@@ -1,0 +1,39 @@
+package node
+
+import (
+	"os"
+	"os/exec"
+	"runtime"
+	"runtime/debug"
+	"testing"
+)
+
+var garbage []byte
+
+// It runs in a process of its own, since the limit lasts.
+func TestAFullHeapIsNotCollectedWithoutAPause(t *testing.T) {
+	if os.Getenv("KEYFERRY_TEST_CHILD") == "" {
+		child := exec.Command(os.Args[0], "-test.run=^"+t.Name()+"$")
+		child.Env = append(os.Environ(), "KEYFERRY_TEST_CHILD=1")
+		if out, err := child.CombinedOutput(); err != nil {
+			t.Fatalf("%v: %s", err, out)
+		}
+		return
+	}
+	const limit, room, piece = 128 << 20, 16 << 20, 64 << 10
+	debug.SetGCPercent(400)
+	keepCollectorsRoom(limit, room)
+	alive := make([]byte, limit)
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	for range 20 * room / piece {
+		garbage = make([]byte, piece)
+		runtime.Gosched()
+	}
+	runtime.ReadMemStats(&after)
+	// A fixed limit gives thousands.
+	if collections := after.NumGC - before.NumGC; collections < 5 || collections > 100 {
+		t.Errorf("garbage of 20 times the room took %d collections", collections)
+	}
+	runtime.KeepAlive(alive)
+}
