@@ -28,7 +28,7 @@ func (s *Server) keepPast(ctx context.Context) error {
 	for attempt, pause := 0, time.Duration(0); host.Sleep(ctx, s.env.Host, pause) == nil; pause = pastPause {
 		_, _ = s.follower.Await(ctx, math.MaxUint64, host.Forever) // which ends at the seal, or if no store is open
 		v, err := s.follower.Await(ctx, 0, 0)
-		if err != nil || !v.Head.Final || storeOf(v).Past() != nil {
+		if err != nil || !v.Head.Final || storeOf(v).IsHollow() || storeOf(v).Past() != nil {
 			continue
 		}
 		donors, began := s.follower.Place().Log.Replicas(), s.env.Host.Uptime()

@@ -87,6 +87,9 @@ func readsPresent(q *query.Query, size kt.Size) bool {
 func storeOf(v *follow.View) *present.Store { return v.Store.(*present.Store) }
 
 func (h *holdings) holds(v *follow.View, q *query.Query) bool {
+	if storeOf(v).IsHollow() {
+		return false
+	}
 	return closesFromPast(v, q) || readsPresent(q, v.Size()) && (!q.Labelled || storeOf(v).Holds(q.Hash))
 }
 

@@ -70,7 +70,7 @@ func New(env *role.Env, o Options) (*Server, error) {
 	return s, nil
 }
 
-// Run follows the log until ctx ends, or the log outgrows the budget.
+// Run follows the log until ctx ends.
 func (s *Server) Run(ctx context.Context) error {
 	return host.All(ctx, s.env.Host, s.follower.Run, s.keepPast)
 }

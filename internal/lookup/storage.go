@@ -3,17 +3,19 @@ package lookup
 import (
 	"context"
 	"errors"
-	"fmt"
 	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/replica/follow"
 	"keyferry.example/keyferry/internal/role"
 	"keyferry.example/keyferry/internal/store/present"
+	"keyferry.example/keyferry/internal/transport/protocol"
+	"keyferry.example/keyferry/internal/transport/rpc"
 )
 
 // storage is a follow.Storage that keeps nothing: each store is loaded, and then opened once.
@@ -32,12 +34,22 @@ func newStorage(env *role.Env, held *holdings, config present.Config) *storage {
 		options := prometheus.GaugeOpts{Namespace: "keyferry", Subsystem: "lookup", Name: name, Help: help}
 		promauto.With(env.Metrics).NewGaugeFunc(options, func() float64 { return float64(read()) })
 	}
-	gauge("budget_bytes", "Memory past which the lookup server stops.", func() int64 { return config.Budget })
-	gauge("held_bytes", "Memory that leaves, hashes and records take.", func() int64 {
-		if open := s.open.Load(); open != nil {
+	gauge("budget_bytes", "Memory past which the lookup server passes every request on.", func() int64 { return config.Budget })
+	gauge("held_bytes", "Memory that leaves, hashes and records take. It is the whole budget once the log has outgrown that.", func() int64 {
+		switch open := s.open.Load(); {
+		case open == nil:
+			return 0
+		case open.IsHollow():
+			return config.Budget
+		default:
 			return open.Bytes()
 		}
-		return 0
+	})
+	protocol.ReadRoom.Handle(env.Mux, func(context.Context, *rpc.None) (*protocol.Room, error) {
+		if open := s.open.Load(); open != nil {
+			return open.Room(), nil
+		}
+		return nil, api.Errorf(api.Unavailable, "this lookup server is loading")
 	})
 	present.ServePeers(env.Mux, env.Scheduler, s.open.Load)
 	return s
@@ -45,8 +57,14 @@ func newStorage(env *role.Env, held *holdings, config present.Config) *storage {
 
 func (s *storage) Open() (follow.Store, error) {
 	loaded := s.loaded
+	if last := s.open.Load(); last != nil && errors.Is(last.Err(), present.ErrFull) {
+		loaded = last.Hollow()
+	}
 	if loaded == nil {
 		return nil, follow.ErrEmpty
+	}
+	if loaded.IsHollow() {
+		s.config.Share = epoch.Share{}
 	}
 	s.loaded = nil
 	s.open.Store(loaded)
@@ -58,10 +76,11 @@ func (s *storage) Copy(ctx context.Context, from *layout.Cell) (err error) {
 	s.config.Share = s.holdings.share()
 	began := s.env.Host.Uptime()
 	loaded, err := present.Load(ctx, s.env.Host, s.env.Net, s.config, present.Sources{Cell: from, Peers: s.holdings.peers})
-	if errors.Is(err, present.ErrFull) {
-		return fmt.Errorf("%w: %w", follow.ErrCannotCopy, err)
-	} else if err != nil {
+	if err != nil {
 		return err
+	}
+	if loaded.IsHollow() {
+		s.env.Logger.Error("passing every request on", "cause", present.ErrFull)
 	}
 	s.env.Logger.Info("loaded", "cell", from.Name, "size", loaded.Head().Size(), "mib", loaded.Bytes()>>20, "took", s.env.Host.Uptime()-began)
 	s.loaded = loaded

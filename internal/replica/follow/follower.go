@@ -112,6 +112,8 @@ func (f *Follower) keepLiving(ctx context.Context) error {
 			return nil
 		case errors.Is(err, errRejoined), errors.Is(err, errRetracted):
 			f.env.Logger.Info("catching up again", "cause", err)
+		case errors.Is(err, present.ErrFull):
+			f.env.Logger.Error("passing every request on from now", "cause", err)
 		case errors.Is(err, store.ErrDamaged), errors.Is(err, store.ErrDiverged),
 			errors.Is(err, errLeftBehind), errors.Is(err, errRecut):
 			f.env.Logger.Warn("rebuilding from another cell", "cause", err)

@@ -56,6 +56,10 @@ func (r *Router) answerBatch(ctx context.Context, question *protocol.Question, g
 	if err := b.chooseHead(ctx, valid); err != nil {
 		return api.Reply{}, err
 	}
+	holds := func(i int) bool { return b.Holds(b.view, b.queries[i]) }
+	if question.Here && len(valid) > 0 && !slices.ContainsFunc(valid, holds) { // so that the caller turns to another holder
+		return api.Reply{}, read.ErrNotHeld
+	}
 	var tops [][]byte
 	reply := api.Reply{Sealed: b.view.SealedAt(b.pin.At.Size), Short: b.pin.Request.Short && !question.Here}
 	if reply.Short {

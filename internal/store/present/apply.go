@@ -23,6 +23,9 @@ func (s *Store) Apply(e *epoch.Epoch) error {
 		return diverged("epoch %d is out of turn, or for other partitions", e.Position)
 	case kt.Size(e.Position) != c.head.Size() || c.head.Final || e.Previous != c.head.Chain():
 		return store.ErrForked
+	case s.IsHollow():
+		s.pending.Store(&pending{Header: e.Header})
+		return nil
 	}
 	changed := make([][]int, len(e.Slices)) // shards, by partition
 	err := host.Each(s.host, len(e.Slices), s.workersFor(e), func(p int) (err error) {
@@ -124,7 +127,11 @@ func (s *Store) Confirm(head *epoch.Head) error {
 		return s.fail(diverged("head %d is not that of the epoch held", head.Size()))
 	}
 	c := &confirmed{head: head, log: before.log}
-	c.log.append(kt.LogEntry{Timestamp: head.Timestamp, PrefixRoot: p.top.Root()})
+	top := p.top
+	if s.IsHollow() {
+		top = head.Top()
+	}
+	c.log.append(kt.LogEntry{Timestamp: head.Timestamp, PrefixRoot: top.Root()})
 	if kt.LogRoot(&c.log, head.Size()) != head.Root {
 		return s.fail(diverged("the leaves do not add up to head %d", head.Size()))
 	}
@@ -136,7 +143,7 @@ func (s *Store) Confirm(head *epoch.Head) error {
 	for _, entry := range c.kept[:len(c.kept)-1] {
 		c.tops = append(c.tops, before.top(entry))
 	}
-	c.tops = append(c.tops, p.top)
+	c.tops = append(c.tops, top)
 	s.floor.Store(uint64(floor))
 	s.confirmed.Store(c)
 	s.pending.Store(nil)

@@ -109,7 +109,7 @@ func (s *subtree) crowded(slack float64) bool {
 
 // layOut lays the shard out again beside the old copy, so that readers wait only for the exchange.
 func (s *shard) layOut(kept []stamp) error {
-	sorted := allocate[leaf](0, len(s.sorted)+len(s.late))
+	sorted := allocate[leaf](0, s.leaves())
 	s.each(kept[len(kept)-1], func(l *leaf) { sorted = append(sorted, *l) })
 	fresh, err := newSubtree(s.depth, sorted, kept)
 	if err != nil {

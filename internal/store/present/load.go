@@ -27,6 +27,7 @@ var errMisplaced = errors.New("a leaf or a record is out of place")
 // Load copies the present while its sources keep running. It recomputes the
 // prefix root of every entry that a search reads, and the log's root from those. No leaf's hash covers
 // the entry that added it, so that is what checks the stamps. The caller checks the head's signature.
+// The store is hollow if the present does not fit in the budget.
 func Load(ctx context.Context, h host.Host, net rpc.Network, config Config, from Sources) (*Store, error) {
 	l := &loader{Store: newStore(h, config), donors: store.Donors{Host: h, Net: net}, Sources: from}
 	if err := l.loadLog(ctx); err != nil {
@@ -43,8 +44,11 @@ func Load(ctx context.Context, h host.Host, net rpc.Network, config Config, from
 		}
 		return nil
 	})
-	if ctx.Err() != nil {
-		return nil, context.Cause(ctx)
+	switch err := context.Cause(ctx); {
+	case errors.Is(err, ErrFull):
+		return l.Hollow(), nil
+	case err != nil:
+		return nil, err
 	}
 	return l.Store, l.joinTops(c)
 }

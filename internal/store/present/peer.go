@@ -43,7 +43,7 @@ func (s *Store) lend(shard epoch.Partition, q *shardsRequest) (shardCopy, error)
 func (s *shard) copyLeaves(to *shardCopy, entry stamp) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	to.leaves = make([]byte, 0, (len(s.sorted)+len(s.late))*leafSize)
+	to.leaves = make([]byte, 0, s.leaves()*leafSize)
 	s.each(entry, to.addLeaf)
 }
 

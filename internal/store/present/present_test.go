@@ -146,7 +146,7 @@ func TestAnErasureShowsAtEverySizeAndLeavesMemory(t *testing.T) {
 	m.compare(s, 6, 50)
 }
 
-func TestAStoreStopsAtItsBudget(t *testing.T) {
+func TestAFullStoreGoesOnWithTheHeadsAlone(t *testing.T) {
 	m := newModel(t, 7, 1).grow(9, 50)
 	config := m.config()
 	config.Budget = must(m.load(config)).Bytes()
@@ -155,8 +155,17 @@ func TestAStoreStopsAtItsBudget(t *testing.T) {
 	if err := m.follow(s, e, head); !errors.Is(err, ErrFull) {
 		t.Errorf("an epoch past the budget gave %v", err)
 	}
-	if _, err := m.load(config); !errors.Is(err, ErrFull) {
-		t.Errorf("a load past the budget gave %v", err)
+	hollow := s.Hollow()
+	must(0, m.follow(hollow, e, head))
+	for _, s := range []*Store{hollow, must(m.load(config))} {
+		if room := s.Room(); !room.Full || room.Held != 0 || s.Holds(hashOf(0)) || kt.LogRoot(s.Log(), 10) != head.Root {
+			t.Errorf("past the budget, a store at size %d has %+v", s.Head().Size(), room)
+		}
+	}
+	e, head = m.commit(m.writes(5)...)
+	head.States[0].Root.Hash[0]++
+	if err := m.follow(hollow, e, head); !errors.Is(err, store.ErrDiverged) {
+		t.Errorf("a head whose partitions do not add up gave %v", err)
 	}
 }
 

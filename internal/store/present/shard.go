@@ -64,6 +64,8 @@ func (s *subtree) isBucket(index int) bool { return index >= 1<<s.levels }
 
 func (s *subtree) bucketOf(index int) int { return index - 1<<s.levels }
 
+func (s *subtree) leaves() int { return len(s.sorted) + len(s.late) }
+
 func (s *subtree) bytes() int64 {
 	return sliceBytes(s.nodes) + sliceBytes(s.older.all) + sliceBytes(s.buckets) + sliceBytes(s.sorted) + sliceBytes(s.late)
 }

@@ -10,7 +10,6 @@ package present
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -46,9 +45,6 @@ type Config struct {
 // shardBits returns how many leading bits of a key, or of a label's hash, choose its shard.
 func shardBits(partitions epoch.Bits) epoch.Bits { return min(partitions+4, epoch.MaxBits) }
 
-// ErrFull reports that the present does not fit in the budget.
-var ErrFull = errors.New("the log has outgrown this lookup server: raise its memory, or add lookup servers")
-
 // Store is the present of one log.
 type Store struct {
 	host   host.Host
@@ -80,7 +76,7 @@ type confirmed struct {
 
 type pending struct {
 	epoch.Header
-	top *epoch.Top
+	top *epoch.Top // nil in a hollow store
 }
 
 func newStore(h host.Host, config Config) *Store {
@@ -178,13 +174,6 @@ func (s *Store) keeps(size kt.Size) error {
 func (c *confirmed) top(entry stamp) *epoch.Top {
 	if i, found := slices.BinarySearch(c.kept, entry); found {
 		return c.tops[i]
-	}
-	return nil
-}
-
-func (s *Store) checkBudget() error {
-	if held := s.Bytes(); held > s.config.Budget {
-		return fmt.Errorf("%w: it holds %d MiB, and has room for %d", ErrFull, held>>20, s.config.Budget>>20)
 	}
 	return nil
 }

@@ -55,6 +55,8 @@ type cluster struct {
 	audited map[headID]kt.Hash // all that auditors have signed
 
 	unattended bool // no operator vouches for a log
+
+	lookupBudget int64 // of the lookup servers that start from now on, if not the usual
 }
 
 func start(t *testing.T, seed uint64, s shape) *cluster {
@@ -192,7 +194,7 @@ func (c *cluster) program(ctx context.Context, env *role.Env) error {
 	case layout.Witness:
 		return witness.Run(ctx, env)
 	case layout.Lookup:
-		s, err := lookup.New(env, lookup.Options{VRFSeed: secret, Placement: epoch.PlacementKey(secret[:]), Budget: 16 << 20, Workers: 2})
+		s, err := lookup.New(env, lookup.Options{VRFSeed: secret, Placement: epoch.PlacementKey(secret[:]), Budget: cmp.Or(c.lookupBudget, 16<<20), Workers: 2})
 		if err != nil {
 			return err
 		}

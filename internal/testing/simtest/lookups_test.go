@@ -86,3 +86,44 @@ func TestALookupServerThatIsFedAWrongLeafLoadsAgain(t *testing.T) {
 		t.Errorf("afterwards found is %v, with %v", a.Found, err)
 	}
 }
+
+// One server outgrows its budget while it runs, and another is too small when it starts. Phones know only those two.
+func TestFullLookupServersPassRequestsOn(t *testing.T) {
+	c := start(t, 8, withLookups)
+	labels := c.accounts(4)
+	c.Sleep(2 * time.Second)
+	restart := func(name string, budget int64) {
+		c.lookupBudget = budget
+		c.Machine(name).Kill()
+		c.revive(c.Machine(name))
+		c.awaitServing()
+	}
+	restart("old-lookup-1", status(c, protocol.ReadRoom, "old-lookup-1").Held*11/10)
+	restart("old-lookup-2", 1)
+	c.Machine("old-lookup-3").Kill()
+	phone := c.newPhone("old-lookup-1", "old-lookup-2")
+	for before := len(labels); !status(c, protocol.ReadRoom, "old-lookup-1").Full || len(labels) == before; {
+		labels = append(labels, fmt.Sprint("newcomer ", len(labels)))
+		_, err := c.save(phone, labels[len(labels)-1])
+		c.must(err)
+	}
+	for _, name := range []string{"old-lookup-1", "old-lookup-2"} {
+		if !status(c, protocol.ReadRoom, name).Full {
+			t.Errorf("%s does not say that it is full", name)
+		}
+		var asked [][]byte
+		for _, label := range append(labels, "nobody") {
+			if a, err := c.lookUp(c.newPhone(name), label); err != nil || a.Found != (label != "nobody") {
+				t.Errorf("%s at %s: found is %v, with %v", label, name, a.Found, err)
+			}
+			asked = append(asked, []byte(label))
+		}
+		results, err := c.newPhone(name).Sync(ctx, asked)
+		c.must(err)
+		for i, r := range results {
+			if r.Err != nil || r.Found != (i < len(labels)) {
+				t.Errorf("%s in a sync at %s: found is %v, with %v", asked[i], name, r.Found, r.Err)
+			}
+		}
+	}
+}

@@ -1,0 +1,48 @@
+package protocol
+
+import (
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/platform/wire"
+	"keyferry.example/keyferry/internal/transport/rpc"
+)
+
+// ReadRoom asks a lookup server about its memory. One that is still loading refuses, and one of 0.3.0 lacks the call.
+var ReadRoom = rpc.Method[rpc.None, Room]{Name: "room", Callers: []layout.Role{layout.Operator, layout.Mover, layout.Sequencer}}
+
+// Room is what a lookup server holds, and how much it may.
+type Room struct {
+	Budget int64 `json:"budget_bytes"`
+	Held   int64 `json:"held_bytes"`
+	// Full says that the log has outgrown the budget. The server then holds nothing, and passes requests on.
+	Full bool `json:"full"`
+
+	Leaves      int64 `json:"leaves"`
+	Records     int64 `json:"records"`
+	RecordBytes int64 `json:"record_bytes"` // of Held
+	// The server holds the records of Share partitions, out of Partitions.
+	Share      int `json:"share"`
+	Partitions int `json:"partitions"`
+}
+
+// Code implements wire.Message.
+func (r *Room) Code(c *wire.Codec) {
+	for _, n := range []*int64{&r.Budget, &r.Held, &r.Leaves, &r.Records, &r.RecordBytes} {
+		wire.Uint(c, n)
+	}
+	c.Bool(&r.Full)
+	wire.Uint(c, &r.Share)
+	wire.Uint(c, &r.Partitions)
+	c.Require(r.Partitions > 0)
+}
+
+// movingLeafBytes is a leaf and its part of the hashes at the height of a move, when the entries that lookups read differ most.
+const movingLeafBytes = 90
+
+// MeanRecord returns the bytes that a label's record takes on average.
+func (r *Room) MeanRecord() int64 { return r.RecordBytes / max(r.Records, 1) }
+
+// Forecast returns the most that the server will hold while its log quickly gains some versions.
+// Some of those are the first of new labels, whose records take recordBytes each.
+func (r *Room) Forecast(versions, labels, recordBytes int64) int64 {
+	return (r.Leaves+versions)*movingLeafBytes + r.RecordBytes + labels*recordBytes*int64(r.Share)/int64(r.Partitions)
+}
