@@ -50,6 +50,9 @@ type Request struct {
 	// Nonce is text of at most MaxNonce bytes that no other update has. With it, a replica knows an
 	// update that the network has delivered twice, and answers that its values were saved.
 	Nonce string
+	// ThenSearch asks for an update to be answered as a search for the label's greatest version would be, at a head
+	// that has the next version. A Transport or a server may ignore it, and a server may answer with only that head.
+	ThenSearch bool
 	// Anonymous asks a Transport to send the request so that the replica cannot tell whose it is: with no
 	// cookie, on a connection of its own, and through a relay if there is one. It has no token.
 	Anonymous bool

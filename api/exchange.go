@@ -125,6 +125,9 @@ func (t senderTransport) header(request *Request) map[string]string {
 	if request.Nonce != "" {
 		header[HeaderNonce] = request.Nonce
 	}
+	if request.ThenSearch {
+		header["Accept"] = SearchType
+	}
 	if !t.plain {
 		header["Accept-Encoding"] = AcceptEncodings
 	}

@@ -12,6 +12,9 @@ const (
 	PathPrefix  = "/v1/" // followed by the Op
 	ContentType = "application/octet-stream"
 
+	// SearchType is the Accept header of a Request with ThenSearch.
+	SearchType = "application/x-keyferry-search"
+
 	HeaderMinSize = "Keyferry-Min-Size" // Request.MinSize, in decimal
 	HeaderClosing = "Keyferry-Closing"  // Request.Closing
 	HeaderNonce   = "Keyferry-Nonce"    // Request.Nonce

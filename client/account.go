@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"slices"
 
+	"keyferry.example/keyferry/client/internal/update"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
 )
@@ -16,45 +17,26 @@ type account struct {
 	// the last. A reserved label has one track, until its log is closed.
 	tracks []track
 
-	// content and value describe the latest version that is not a tombstone.
-	content content
-	value   kt.Hash // of the stored bytes
-
-	// settled says that the device has once caught up. Versions before that are not news.
-	// For a reserved label, it says that the device has read the record.
+	// last is the latest version that the ownership has read, unless that is a tombstone.
+	last update.Content
+	// settled says that the device has once seen the current version. For a reserved label, it says that
+	// the device has read the record.
 	settled bool
-	// foreign is the latest version that this device did not write. A copy does not count.
-	foreign mark
-	// confirmed is the time of the last head that showed the latest version to be the latest.
-	confirmed kt.Timestamp
-	// pending has the values that this device has sent to follow the latest version, with no answer.
-	pending []kt.Hash
-	// landed is the last of those to turn up in the log, until an Update has reported it saved.
-	landed   kt.Hash
-	landedAt mark
-	// untold is the value of an Update that met another device's version, but failed before it could say so.
-	untold kt.Hash
-	// leaps are the values that were sent while the device was far behind, until it catches up with each.
-	leaps []leap
-	// joined is the latest version when a new device leapt. Those up to it are not news.
-	joined mark
+	// writes is the state of the device's updates. They do not wait for the ownership, so it may be further on.
+	writes update.State
 }
 
-// content is what kind of value an account has.
-type content uint8
-
-const (
-	contentUnknown content = iota
-	contentNone
-	contentValue
-	contentErased
-)
+func newAccount(label []byte, log int) *account {
+	return &account{label: append([]byte{}, label...), tracks: []track{{log: log}}, writes: update.New(log)}
+}
 
 // track is an account in one log.
 type track struct {
 	log   int
 	owner *kt.Owner // nil until ownership has been initialised
-	// fromZero says that the label came from the previous log while this device owned it.
+	// start is where that is to begin, if an update's first search has fixed it.
+	start kt.Optional[kt.Position]
+	// fromZero says that it begins before the first entry, as when the label came from the previous log.
 	fromZero bool
 	// arrival is the tombstone that led here. It is zero if the previous log ended without one.
 	arrival chain.Tombstone
@@ -78,8 +60,7 @@ func digest(stored []byte) kt.Hash { return sha256.Sum256(stored) }
 
 func (a *account) clone() *account {
 	copied := *a
-	copied.tracks, copied.pending = slices.Clone(a.tracks), slices.Clone(a.pending)
-	copied.leaps = slices.Clone(a.leaps)
+	copied.tracks = slices.Clone(a.tracks)
 	return &copied
 }
 
@@ -107,27 +88,55 @@ func (a *account) needsSearch(t *track) bool {
 // leave moves the account's home to the next log.
 func (a *account) leave(tombstone chain.Tombstone, rule copyRule) {
 	a.tracks = append(a.tracks, track{log: a.home().log + 1, fromZero: a.settled, arrival: tombstone, copy: rule})
-	a.pending = nil
 }
 
 func (a *account) drop(log int) {
 	a.tracks = slices.DeleteFunc(a.tracks, func(t track) bool { return t.log == log })
+	a.writes.End(log)
+}
+
+// startingAt returns the account of a new device, once an update has searched a log. Monitoring will
+// begin the ownership at that head's last distinguished entry, as Own would have.
+func (a *account) startingAt(sight update.Sight, distinguished kt.Optional[kt.Position]) *account {
+	t := a.track(sight.Log)
+	if t == nil || t.owner != nil || t.fromZero || t.start.Set {
+		return a
+	}
+	a = a.clone()
+	if t = a.track(sight.Log); sight.Sealed && a.livesIn(t.log) { // the device was shown nothing there to rely on
+		*t = track{log: t.log + 1, arrival: sight.Tombstone}
+	} else {
+		t.start, t.fromZero = distinguished, !distinguished.Set
+	}
+	return a
+}
+
+// join settles an account whose updates have seen the current version. The ownership may begin after that version.
+func (a *account) join() {
+	if !a.settled && a.writes.Joined.Set {
+		if a.settled = true; a.livesIn(a.writes.Latest.Log) {
+			a.last = a.writes.Latest.Content
+		}
+	}
+}
+
+// untouched reports whether the device has only looked at the label.
+func (a *account) untouched() bool {
+	return a.writes.Idle() && !slices.ContainsFunc(a.tracks, func(t track) bool { return t.owner != nil })
 }
 
 // past returns the account once a log is gone in which it lived. It keeps its track there, in case the
 // log comes back, unless the device had yet to start from anything that the log showed.
 func (a *account) past(log int) *account {
 	a = a.clone()
-	pending := a.pending // any of them may have been copied
-	for _, l := range a.leaps {
-		if l.at.log == log && !l.saved() {
-			pending = append(pending, l.value)
+	if unread, ok := a.writes.Unread(log); ok {
+		if a.last = unread.Content; unread.Author != update.ThisDevice { // the user has yet to hear of it, so its copy is news
+			a.last.Digest = kt.Hash{}
 		}
 	}
-	a.skipLeaps(log)
+	a.writes.Pass(log)
 	a.home().copy = copySkipped
 	a.leave(chain.Tombstone{}, copyPossible)
-	a.pending = pending
 	if !a.settled {
 		a.drop(log)
 	}
@@ -156,7 +165,7 @@ func (t *track) versions() uint64 {
 
 func (t *track) proven() bool { return t.unproven == 0 }
 
-// firstUnfinished returns the first log that has to be asked before the label can be written.
+// firstUnfinished returns the first log that has to be asked before the owner has caught up.
 // Client.mu must be held.
 func (c *Client) firstUnfinished(a *account) int {
 	for _, t := range a.tracks {
@@ -167,24 +176,15 @@ func (c *Client) firstUnfinished(a *account) int {
 	return a.home().log
 }
 
-// writable reports whether the device knows where the label lives, and has proof of what it knows.
-// Client.mu must be held.
-func (c *Client) writable(a *account) bool {
-	home := a.home()
-	return a.settled && c.firstUnfinished(a) == home.log && home.proven() &&
-		home.owner != nil && home.copy != copyDue && c.logs[home.log].final == nil
-}
-
 // setAccount puts an account in place, and takes it past any logs that are retired.
 func (c *Client) setAccount(a *account) {
 	for _, l := range c.logs {
 		if l.retired && a.livesIn(l.Index) {
 			a = a.past(l.Index)
 		}
-		// The log can no longer prove its claim to have saved the value, so only the copy can.
-		if t := a.track(l.Index); l.retired && t != nil && !t.proven() && a.landedAt.log == l.Index && a.landed != (kt.Hash{}) {
+		if l.retired && a.writes.Latest.Log == l.Index {
 			a = a.clone()
-			a.pending, a.landed = append(a.pending, a.landed), kt.Hash{}
+			a.writes.Pass(l.Index)
 		}
 	}
 	put(&c.accounts, string(a.label), a)

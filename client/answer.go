@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"keyferry.example/keyferry/client/internal/update"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
 )
@@ -51,21 +52,18 @@ type Answer struct {
 	Unconfirmed bool
 }
 
-// mark orders a label's versions across logs.
-type mark struct {
-	log      int
-	versions uint64 // how many the label has in that log
-}
-
-func (m mark) after(other mark) bool {
-	return m.log > other.log || m.log == other.log && m.versions > other.versions
-}
-
-func (a Answer) mark() mark {
-	if a.Found || a.Erased || a.Moved {
-		return mark{a.Log.Index, uint64(a.Version) + 1}
+// version returns what a device keeps of an answer.
+func (a Answer) version() update.Version {
+	at, value := update.Place{Log: a.Log.Index, Versions: uint64(a.Version) + 1}, chain.Value{Kind: chain.KindUser, Bytes: a.Value}
+	switch {
+	case a.Moved:
+		return update.Version{Place: at, Content: update.Content{Kind: update.Tombstone}}
+	case a.Erased:
+		value = chain.Value{Kind: chain.KindErased}
+	case !a.Found:
+		return update.Absence(at.Log)
 	}
-	return mark{log: a.Log.Index}
+	return update.Version{Place: at, Content: update.ContentOf(value.Encode())}
 }
 
 // versionsIn returns how many versions a greatest-version search showed.

@@ -85,14 +85,16 @@ func (r *round) keepRecord(label []byte, found *kt.Found) error {
 	value := digest(found.Value)
 	r.changes = append(r.changes, change{
 		allow: func() error {
-			if a := r.c.accounts[string(label)]; a != nil && a.value != value {
+			if a := r.c.accounts[string(label)]; a != nil && a.last.Digest != value {
 				return r.log.lied(LieRewritten, label, "a record is not the one that was shown before")
 			}
 			return nil
 		},
 		apply: func() {
 			if r.c.accounts[string(label)] == nil && r.log.history == HistoryOpen {
-				r.c.setAccount(&account{label: label, tracks: []track{{log: r.log.Index}}, value: value})
+				a := newAccount(label, r.log.Index)
+				a.last.Digest = value
+				r.c.setAccount(a)
 			}
 		},
 	})

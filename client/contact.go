@@ -173,7 +173,9 @@ func (e *contactsTask) plan(r *round) {
 	if asked > 0 {
 		return // the searches may add to what there is to monitor
 	}
-	awaitsWord := slices.ContainsFunc(r.questions, asksReplay)
+	awaitsWord := slices.ContainsFunc(r.questions, func(q question) bool {
+		return asksReplay(q) || r.basis.Closing && q.request.Op == api.OpOwnerInit // after which the owner may ask
+	})
 	for _, label := range r.log.watched() {
 		switch known, users := r.log.contacts[label], !chain.IsReserved([]byte(label)); {
 		case users && r.log.replayed: // so the version is still there for its owner to find

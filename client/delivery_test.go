@@ -127,6 +127,7 @@ func TestWaitsAtAMobileRoundTrip(t *testing.T) {
 		lookUp := func(p *phone) { check(t, second(p.Lookup(ctx, []byte("alice")))) }
 		sleeper, contact := d.phone(), d.phone()
 		sleeper.update("alice", "mine")
+		sleeper.own("alice") // which its next Monitor would otherwise spend a round trip on
 		measure("lookup", 1, contact, lookUp)
 		d.sleep(135)
 		d.set("alice", "tablet")
@@ -256,7 +257,7 @@ func TestCancellingEndsTheWait(t *testing.T) {
 	run(t, func(t *testing.T, d *directory) {
 		p := d.phone()
 		p.own("alice")
-		p.network = new(requests).over(time.Minute, healthy)
+		p.fromTheWriteOn(new(requests).over(time.Minute, healthy))
 		short, cancel := context.WithTimeout(ctx, time.Second)
 		defer cancel()
 		var err error

@@ -32,6 +32,8 @@ type directory struct {
 	mu    sync.Mutex
 	logs  []*testLog
 	files fstest.MapFS // the archives
+	// draftOnly has an update answered as the draft says, and as release 0.3.0 does whatever it is asked.
+	draftOnly bool
 
 	trips, questions, bytes int
 }
@@ -313,6 +315,9 @@ func (d *directory) answer(log int, request *api.Request, token string) api.Batc
 		return api.BatchResult{Err: refusal}
 	}
 	body, absent, err := l.Answer(string(request.Op), request.Body, request.Closing)
+	if update, _ := kt.ParseUpdateRequest(request.Body); err == nil && request.ThenSearch && !d.draftOnly {
+		body, absent, err = l.Answer(string(api.OpSearch), kt.SearchRequest{Last: update.Last, Label: update.Label}.Encode(), false)
+	}
 	if err != nil {
 		return api.BatchResult{Err: refusalFor(err)}
 	}

@@ -1,8 +1,7 @@
 package client
 
 import (
-	"slices"
-
+	"keyferry.example/keyferry/client/internal/update"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
 )
@@ -53,9 +52,6 @@ func (d *draft) learn(u *kt.Updated) error {
 	if !u.Proven {
 		t.unproven = u.Position.Size()
 	}
-	if u.Own {
-		d.confirmed = u.View.Timestamp()
-	}
 	late := t.copy == copyDue && u.Position >= kt.Position(t.arrival.CopiedBy)
 	for i, stored := range u.Values {
 		if err := d.take(u.First+kt.Version(i), stored, u.Position); err != nil {
@@ -83,28 +79,34 @@ func (d *draft) take(version kt.Version, stored []byte, at kt.Position) error {
 		}
 	}
 	change := Change{Version: version, Value: value.Bytes, Erased: value.Kind == chain.KindErased}
+	content, place := update.ContentOf(stored), update.Place{Log: d.r.log.Index, Versions: uint64(version) + 1}
+	verdict := d.writes.Meet(update.Sight{
+		Version: update.Version{Place: place, Content: content}, Commitment: d.here().owner.CommitmentTo(version), Tombstone: value.Tombstone,
+	})
+	if verdict == update.Rewritten {
+		d.report(Change{Version: version, Lie: LieRewritten})
+	}
 	switch {
 	case d.here().copy == copySkipped:
 		// The log is back, and tells what the device missed. The account has moved on since.
 		if value.Kind == chain.KindTombstone {
 			d.here().copy = copyNone
-		} else if digest(stored) != d.value {
+		} else if verdict != update.Familiar && !content.Same(d.last) {
 			d.report(change)
 		}
-	case !d.livesIn(d.r.log.Index):
+	case !d.livesIn(d.r.log.Index), verdict == update.AfterTombstone:
 		change.Lie = LieAfterTombstone
 		d.report(change)
 	case value.Kind == chain.KindTombstone:
 		d.takeTombstone(version, value.Tombstone)
 	default:
-		d.takeValue(change, stored)
+		d.takeValue(change, content, verdict)
 	}
 	return nil
 }
 
 func (d *draft) takeTombstone(version kt.Version, tombstone chain.Tombstone) {
-	d.missLeaps(d.r.log.Index)
-	lost := d.content == contentValue && (tombstone.CopiedBy == 0 || d.here().copy == copyDue)
+	lost := d.last.Kind == update.Value && (tombstone.CopiedBy == 0 || d.here().copy == copyDue)
 	if lost && d.settled {
 		d.report(Change{Version: version, Lie: LieCopy})
 	}
@@ -112,7 +114,7 @@ func (d *draft) takeTombstone(version kt.Version, tombstone chain.Tombstone) {
 	case !d.settled:
 		d.leave(tombstone, copyNone)
 	case tombstone.CopiedBy == 0:
-		d.content, d.value = contentNone, kt.Hash{}
+		d.last = update.Content{Kind: update.Absent}
 		d.leave(tombstone, copyNone)
 	default:
 		d.leave(tombstone, copyDue)
@@ -120,33 +122,18 @@ func (d *draft) takeTombstone(version kt.Version, tombstone chain.Tombstone) {
 	}
 }
 
-func (d *draft) takeValue(change Change, stored []byte) {
-	t, value := d.here(), digest(stored)
-	at := mark{t.log, uint64(change.Version) + 1}
-	switch own := d.meetLeaps(at, stored); {
-	case own:
-	case stored != nil && slices.Contains(d.pending, value):
-		d.landed, d.landedAt = value, at
-	case stored != nil && t.copy != copyNone && value == d.value:
-	default:
+func (d *draft) takeValue(change Change, content update.Content, verdict update.Verdict) {
+	t := d.here()
+	if copied := t.copy != copyNone && content.Same(d.last); !copied {
 		// If either side has been erased there is nothing to compare, and the user is left to judge.
-		if t.copy == copyDue && (d.content == contentValue || d.content == contentNone) && !change.Erased {
+		if t.copy == copyDue && (d.last.Kind == update.Value || d.last.Kind == update.Absent) && !change.Erased {
 			change.Lie = LieCopy
 		}
-		if at.after(d.joined) || change.Lie != "" {
+		if verdict != update.Familiar || change.Lie != "" {
 			d.report(change)
 		}
-		d.foreign = later(d.foreign, at)
 	}
-	t.copy, d.pending, d.value = copyNone, nil, value
-	switch {
-	case stored == nil:
-		d.content = contentUnknown
-	case change.Erased:
-		d.content = contentErased
-	default:
-		d.content = contentValue
-	}
+	t.copy, d.last = copyNone, content
 }
 
 // agree takes a search that shows as many versions as the device knows of.
@@ -162,24 +149,30 @@ func (d *draft) agree(found *kt.Found, sealed bool) error {
 		return nil
 	case found.Absent:
 		// After a seal that stands, every copy has been made, and even an erased label has one.
-		if t.copy == copyDue || t.copy == copyPossible && d.content == contentValue {
+		if t.copy == copyDue || t.copy == copyPossible && d.last.Kind == update.Value {
 			d.report(Change{Lie: LieCopy})
 		}
-		t.copy, d.content, d.value = copyNone, contentNone, kt.Hash{}
-	case !d.settled: // ownership may have begun after this version
+		t.copy, d.last = copyNone, update.Content{Kind: update.Absent}
+		d.writes.Meet(update.Sight{Version: update.Absence(t.log)})
+	case !d.settled, d.last.Kind == update.Unknown: // ownership may have begun after this version
 		if err := d.take(found.Version, found.Value, found.Terminal); err != nil || !d.livesIn(t.log) {
 			return err
 		}
 	}
-	if !sealed {
-		if d.withholdsLeap(found) {
-			return d.r.log.lied(LieRewritten, d.label, "a version that it showed this device to be saved is gone")
+	greatest := update.Place{Log: t.log, Versions: versionsIn(found)}
+	if d.writes.Withholds(greatest, found.View.Size()) {
+		if !sealed {
+			return d.r.log.lied(LieRewritten, d.label, "a version that it showed this device is gone")
 		}
-		d.settled, d.confirmed = true, max(d.confirmed, found.View.Timestamp())
+		d.report(Change{Version: kt.Version(greatest.Versions), Lie: LieRewritten})
+	}
+	if !sealed {
+		d.settled = true
+		d.writes.Join(greatest)
 		return nil
 	}
-	d.missLeaps(t.log)
-	if !found.Absent && d.content == contentValue {
+	d.writes.End(t.log)
+	if !found.Absent && d.last.Kind == update.Value {
 		d.report(Change{Version: found.Version, Lie: LieNoTombstone})
 	}
 	d.leave(chain.Tombstone{}, copyPossible)

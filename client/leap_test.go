@@ -1,7 +1,6 @@
 package client_test
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -151,13 +150,10 @@ func TestALeapIsRememberedPastARetirement(t *testing.T) {
 			run(t, func(t *testing.T, d *directory) {
 				p, _ := behind(t, d)
 				p.update("alice", "revoked")
-				ended, cancel := context.WithCancel(ctx)
-				cancel()
-				report, _ := p.Monitor(ended) // the versions that it read before it leapt
-				news, copied := valuesOf(report), "revoked"
+				var news []string
+				copied := "revoked"
 				if !honest {
-					copied = news[len(news)-1]
-					news = append(news, copied)
+					copied, news = "mine", []string{"mine"} // where the ownership stopped
 				}
 				d.declare()
 				d.moveAs("alice", user(copied))

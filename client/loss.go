@@ -7,8 +7,8 @@ import (
 	"slices"
 
 	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/client/internal/update"
 	"keyferry.example/keyferry/kt"
-	"keyferry.example/keyferry/kt/chain"
 )
 
 // A recovery never hides a loss. A device whose heads all lead to the trusted ends has seen nothing that
@@ -22,7 +22,7 @@ func (c *Client) rememberOwned(left int) {
 		if a.reserved() || !a.settled || a.home().log >= left && a.home().copy == copyNone {
 			continue
 		}
-		if value, known := a.lastVerified(); known {
+		if value, known := a.lastVerified(left); known {
 			c.setFormer(label, value)
 		}
 	}
@@ -48,14 +48,16 @@ func (c *Client) contactValue(found *kt.Found) kt.Hash {
 	return digest(found.Value)
 }
 
-// lastVerified returns the digest of the latest value that the device has seen its label to have.
-func (a *account) lastVerified() (value kt.Hash, known bool) {
-	for _, l := range slices.Backward(a.leaps) {
-		if l.saved() {
-			return l.value, true
+// lastVerified returns the digest of the latest value that the device has seen its label to have in the first logs.
+func (a *account) lastVerified(left int) (value kt.Hash, known bool) {
+	last := a.writes.Latest.Content
+	if a.writes.Latest.Log >= left && a.writes.Latest.Versions > 0 { // an update has been quicker than the ownership
+		last = a.last
+		if unread, ok := a.writes.Unread(a.home().log); ok && a.home().log < left {
+			last = unread.Content
 		}
 	}
-	return a.value, a.content == contentValue || a.content == contentErased
+	return last.Digest, last.Kind == update.Value || last.Kind == update.Erased
 }
 
 func (c *Client) setFormer(label string, value kt.Hash) {
@@ -119,8 +121,8 @@ func (c *Client) compareFormer(ctx context.Context, queries []*query) {
 // turnsOnCopy reports whether only the copy can tell a lost value from one that the owner has since replaced.
 func (c *Client) turnsOnCopy(answer Answer) bool {
 	former, doubted := c.recovery.former[string(answer.Label)]
-	value, _ := answer.stored()
-	return doubted && value != former && answer.mark().after(mark{versions: 1}) && !c.awaitsCopy(answer.Label)
+	shown := answer.version()
+	return doubted && shown.Digest != former && shown.After(update.Place{Versions: 1}) && !c.awaitsCopy(answer.Label)
 }
 
 // compareCopiesOf ends the doubt about each label whose copy is the value that the device last verified.
@@ -157,33 +159,22 @@ func (c *Client) awaitsCopy(label []byte) bool {
 func (c *Client) compareAnswer(answer *Answer) {
 	label, awaitsCopy := string(answer.Label), c.awaitsCopy(answer.Label)
 	former, doubted := c.recovery.former[label]
-	switch value, content := answer.stored(); {
+	switch shown := answer.version(); {
 	case !doubted, answer.Version > 0 && awaitsCopy: // the owner will hear of every version
-	case content != contentNone && value == former:
+	case shown.Kind != update.Absent && shown.Digest == former:
 		c.dropFormer(label)
 	default:
 		c.dropFormer(label)
 		c.notify(Change{Log: answer.Log, Label: bytes.Clone(answer.Label), Version: answer.Version, Value: answer.Value, Erased: answer.Erased, Caveat: CaveatReverted})
 		if awaitsCopy { // or the owner would be told twice
 			a := c.accounts[label].clone()
-			a.value, a.content = value, content
+			a.last = shown.Content
 			c.setAccount(a)
 		}
 	}
 	answer.Reverted = slices.ContainsFunc(c.notices, func(n notice) bool {
 		return n.Caveat == CaveatReverted && bytes.Equal(n.Label, answer.Label) && bytes.Equal(n.Value, answer.Value)
 	})
-}
-
-// stored returns what an account would keep of an answer.
-func (a Answer) stored() (kt.Hash, content) {
-	switch {
-	case a.Erased:
-		return digest(chain.Value{Kind: chain.KindErased}.Encode()), contentErased
-	case a.Found:
-		return digest(chain.Value{Kind: chain.KindUser, Bytes: a.Value}.Encode()), contentValue
-	}
-	return kt.Hash{}, contentNone
 }
 
 // checkRecovery is Monitor's part after a notice: the user hears of a loss without asking for the label.

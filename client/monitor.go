@@ -43,6 +43,9 @@ func (c *Client) monitor(ctx context.Context) (Report, error) {
 	if err == nil {
 		err = worse(c.closeLogs(ctx), c.flush(ctx))
 	}
+	for _, current := range owned {
+		err = worse(err, c.tellOf(ctx, current))
+	}
 	c.mu.Lock()
 	for i := range owned {
 		owned[i].Unconfirmed = c.unconfirmedBefore(owned[i].Log.Index)

@@ -37,6 +37,8 @@ func TestGarbledRepliesAreAnOutage(t *testing.T) {
 				p.network = garbling(garble, func(string) bool { return true })
 				expectRefusal(t, second(p.Lookup(ctx, []byte("alice"))))
 				expectRefusal(t, second(p.Monitor(ctx)))
+				expectRefusal(t, p.try("new"))
+				p.fromTheWriteOn(p.network)
 				if _, err := p.Update(ctx, []byte("alice"), []byte("new")); !errors.Is(err, client.ErrOutcomeUnknown) {
 					t.Errorf("an update gave %v", err)
 				}

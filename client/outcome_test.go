@@ -5,6 +5,7 @@ package client_test
 import (
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -34,6 +35,18 @@ func (p *phone) onWrite(f func(deliver func() (*api.Reply, error)) (*api.Reply, 
 			return deliver()
 		}
 		return f(deliver)
+	}
+}
+
+// fromTheWriteOn lets the first search of an update through, and then puts n in the way.
+func (p *phone) fromTheWriteOn(n network) {
+	var wrote atomic.Bool
+	p.network = func(url string, request *api.Request, deliver func() (*api.Reply, error)) (*api.Reply, error) {
+		if request.Op != api.OpUpdate && !wrote.Load() {
+			return deliver()
+		}
+		wrote.Store(true)
+		return n(url, request, deliver)
 	}
 }
 

@@ -26,11 +26,13 @@ const (
 	// kindAddresses is the signed list of addresses. It can be fetched again, so Export leaves it out.
 	kindAddresses = "a"
 
-	stateFormat = "keyferry client 2\n"
-	// firstFormat lacks the last fields of some records. Loading it marks the state as stateFormat.
-	firstFormat = "keyferry client 1\n"
+	stateFormat = "keyferry client 3\n"
 	numberSize  = 8
 )
+
+// legacyFormats have other records for accounts, and the first lacks the last fields of some others.
+// Loading one has the next save rewrite the state as stateFormat.
+var legacyFormats = []string{"keyferry client 1\n", "keyferry client 2\n"}
 
 var errNotSaved = errors.New("saving the client's state")
 
@@ -153,9 +155,9 @@ func (c *Client) load(records []Record) error {
 	records = slices.SortedFunc(slices.Values(records), func(a, b Record) int { return strings.Compare(a.Key, b.Key) })
 	format := records[0]
 	first, ok := bytes.CutPrefix(format.Value, []byte(stateFormat))
-	if !ok {
-		first, ok = bytes.CutPrefix(format.Value, []byte(firstFormat))
-		c.touch(func() string { return kindFormat })
+	legacy := !ok
+	for i := 0; !ok && i < len(legacyFormats); i++ {
+		first, ok = bytes.CutPrefix(format.Value, []byte(legacyFormats[i]))
 	}
 	if format.Key != kindFormat || !ok || len(first) != len(kt.Hash{}) {
 		return fmt.Errorf("%w: it is damaged, or from a later version", ErrState)
@@ -165,9 +167,12 @@ func (c *Client) load(records []Record) error {
 		c.logs[0].endpoint = &endpoint{Log: Log{ID: kt.Hash(first)}}
 	}
 	for i, record := range records[1:] {
-		if record.Key == records[i].Key || !c.decode(record) {
+		if record.Key == records[i].Key || !c.decode(record, legacy) {
 			return fmt.Errorf("%w: record %d is damaged", ErrState, i+1)
 		}
+	}
+	if legacy {
+		c.touchAll()
 	}
 	if rebased {
 		if err := c.rebase(); err != nil {

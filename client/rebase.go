@@ -2,7 +2,6 @@ package client
 
 import (
 	"fmt"
-	"slices"
 
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
@@ -34,8 +33,12 @@ func (c *Client) rebase() error {
 func (c *Client) startFrom(dropped int, first *endpoint) error {
 	c.touchAll()
 	c.inherit(dropped)
+	var names []kt.Hash
+	for _, l := range c.logs[:dropped] {
+		names = append(names, l.ID)
+	}
 	for label, a := range c.accounts {
-		c.accounts[label] = a.rebased(dropped)
+		c.accounts[label] = a.rebased(names)
 	}
 	for i := range c.notices {
 		c.notices[i].Log.Index = max(c.notices[i].Log.Index-dropped, 0)
@@ -59,23 +62,17 @@ func (c *Client) touchAll() {
 	}
 }
 
-// rebased returns the account without the first logs.
-func (a *account) rebased(dropped int) *account {
-	a = a.clone()
-	pending := a.pending // any of them may have been copied
-	a.rebaseLeaps(dropped)
-	if a.landedAt.log < dropped {
-		if a.landed == a.value { // or a copy of it has undone a later version
-			pending = append(pending, a.landed)
-		}
-		a.landed = kt.Hash{}
-	}
+// rebased returns the account without the first logs, whose names are given.
+func (a *account) rebased(names []kt.Hash) *account {
+	a, dropped := a.clone(), len(names)
 	for log := range dropped {
 		if a.livesIn(log) {
 			a = a.past(log)
 		}
+		a.writes.Pass(log)
 		a.drop(log)
 	}
+	a.writes.Forget(names)
 	for i := range a.tracks {
 		a.tracks[i].log -= dropped
 	}
@@ -85,42 +82,5 @@ func (a *account) rebased(dropped int) *account {
 			t.copy = copyPossible
 		}
 	}
-	a.pending = slices.DeleteFunc(pending, func(value kt.Hash) bool { return value == kt.Hash{} })
-	a.foreign, a.landedAt, a.joined = a.foreign.rebased(dropped), a.landedAt.rebased(dropped), a.joined.rebased(dropped)
 	return a
-}
-
-func (m mark) rebased(dropped int) mark {
-	if m.log < dropped {
-		return mark{}
-	}
-	return mark{m.log - dropped, m.versions}
-}
-
-// rebaseLeaps takes the last value that a leap saved in the first logs for the account's own.
-func (a *account) rebaseLeaps(dropped int) {
-	leaps := a.leaps
-	a.leaps = nil
-	for _, l := range leaps {
-		if l.at.log >= dropped {
-			l.at = l.at.rebased(dropped)
-			a.leaps = append(a.leaps, l)
-		} else if l.saved() {
-			a.value, a.content = l.value, contentValue
-		}
-	}
-}
-
-// markNow returns the place of an answer that may be from before the logs were renumbered.
-// One that the caller has rebuilt without its log's name can only be taken at its index.
-func (c *Client) markNow(a Answer) (_ mark, known bool) {
-	if a.Log.ID == (kt.Hash{}) {
-		return a.mark(), true
-	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if l := c.find(a.Log.ID); l != nil {
-		return mark{l.Index, a.mark().versions}, true
-	}
-	return mark{}, false
 }

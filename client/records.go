@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/client/internal/update"
 	"keyferry.example/keyferry/internal/platform/wire"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
@@ -51,7 +52,7 @@ func (c *Client) encode(key string) []byte {
 }
 
 // decode adds a record to the state. It reports false if no client could have written it.
-func (c *Client) decode(record Record) bool {
+func (c *Client) decode(record Record, legacy bool) bool {
 	switch kind, n, label := splitKey(record.Key); kind {
 	case kindFormat:
 		return record.Key == recoveryKey && c.decodeRecovery(record.Value)
@@ -75,7 +76,13 @@ func (c *Client) decode(record Record) bool {
 	case kindAccount:
 		a := &account{label: []byte(label)}
 		put(&c.accounts, label, a)
-		return wire.Parse(record.Value, a) == nil && c.plausible(a)
+		if !legacy {
+			return wire.Parse(record.Value, a) == nil && c.plausible(a)
+		}
+		old := &legacyAccount{account: a}
+		err := wire.Parse(record.Value, old)
+		old.migrate()
+		return err == nil && c.plausible(a)
 	case kindNotice:
 		c.notices, c.lastNotice = append(c.notices, notice{serial: n}), n
 		return label == "" && wire.Parse(record.Value, &c.notices[len(c.notices)-1]) == nil
@@ -107,7 +114,9 @@ func (c *Client) plausible(a *account) bool {
 			return false
 		}
 	}
-	return len(a.label) <= api.MaxLabel && a.landedAt.log < len(c.logs) && (a.reserved() || len(a.tracks) > 0)
+	return len(a.label) <= api.MaxLabel && a.last.Kind < update.Tombstone && a.writes.Latest.Log <= len(c.logs) &&
+		(a.reserved() || len(a.tracks) > 0 && a.home().log <= a.writes.Latest.Log) &&
+		(a.writes.Latest.Log > 0 || a.writes.Arrival == chain.Tombstone{})
 }
 
 type logRecord struct {
@@ -167,43 +176,30 @@ func (k *contact) Code(c *wire.Codec) {
 }
 
 func (a *account) Code(c *wire.Codec) {
-	wire.Slice(c, &a.tracks, (*track).Code)
-	wire.Uint(c, &a.content)
-	c.Fixed(a.value[:])
-	c.Bool(&a.settled)
-	a.foreign.Code(c)
-	wire.Uint(c, &a.confirmed)
-	wire.Slice(c, &a.pending, func(value *kt.Hash, c *wire.Codec) { c.Fixed(value[:]) })
-	c.Fixed(a.landed[:])
-	a.landedAt.Code(c)
-	if !firstFormatEnds(c) {
-		wire.Slice(c, &a.leaps, (*leap).Code)
-		a.joined.Code(c)
-	}
-	if !firstFormatEnds(c) && (c.Reading() || a.untold != kt.Hash{}) {
-		c.Fixed(a.untold[:])
-	}
+	a.codeOwnership(c, (*track).Code)
+	a.writes.Code(c)
 }
 
-func (l *leap) Code(c *wire.Codec) {
-	l.at.Code(c)
-	c.Fixed(l.value[:])
-	wire.Uint(c, &l.savedBy)
-	c.Require(l.at.versions > 0)
+func (a *account) codeOwnership(c *wire.Codec, codeTrack func(*track, *wire.Codec)) {
+	wire.Slice(c, &a.tracks, codeTrack)
+	wire.Uint(c, &a.last.Kind)
+	c.Fixed(a.last.Digest[:])
+	c.Bool(&a.settled)
 }
 
 func (t *track) Code(c *wire.Codec) {
+	t.codeLegacy(c)
+	c.Bool(&t.start.Set)
+	wire.Uint(c, &t.start.Value)
+}
+
+func (t *track) codeLegacy(c *wire.Codec) {
 	wire.Uint(c, &t.log)
 	codeOptional(c, &t.owner, (*kt.Owner).Encode, kt.ParseOwner)
 	c.Bool(&t.fromZero)
 	codeTombstone(c, &t.arrival)
 	wire.Uint(c, &t.copy)
 	wire.Uint(c, &t.unproven)
-}
-
-func (m *mark) Code(c *wire.Codec) {
-	wire.Uint(c, &m.log)
-	wire.Uint(c, &m.versions)
 }
 
 func (n *notice) Code(c *wire.Codec) {

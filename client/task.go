@@ -21,7 +21,6 @@ const backlogPages = 12
 type labelTask struct {
 	label   []byte
 	create  bool // start owning the label, if the device does not
-	hurried bool // give up with errFarBehind sooner than learn of many versions
 	monitor bool // also check every distinguished entry, and close a sealed log
 
 	refreshed bool      // the view is recent enough to start an ownership from
@@ -36,7 +35,7 @@ type labelTask struct {
 func (e *labelTask) plan(r *round) error {
 	a := r.c.accounts[string(e.label)]
 	if a == nil && e.create {
-		a = &account{label: append([]byte{}, e.label...), tracks: []track{{log: r.log.Index}}}
+		a = newAccount(e.label, r.log.Index)
 		if r.log.retired && !a.reserved() {
 			r.c.setAccount(a) // which takes it to the next log
 			return nil
@@ -50,9 +49,6 @@ func (e *labelTask) plan(r *round) error {
 		return r.c.logs[t.log-1].lied(LieSuccessor, e.label, "a tombstone names another log than the one introduced")
 	}
 	e.doubtSearch(r, a)
-	if e.hurried && e.found != nil && t.owner != nil && versionsIn(e.found) > t.versions()+farBehind {
-		return errFarBehind
-	}
 	learn := !e.current && (e.monitor || a.livesIn(t.log) || !t.proven())
 	monitor := !t.proven() || e.monitor && (!e.monitored || r.basis.Closing)
 	if learn || monitor {
@@ -108,6 +104,8 @@ func (e *labelTask) start(r *round, a *account) (start kt.Optional[kt.Position],
 	switch {
 	case t.owner != nil, t.fromZero, a.reserved() && r.c.livedBefore(t.log):
 		return start, true
+	case t.start.Set:
+		return t.start, true
 	case view == nil:
 		return start, false
 	case a.reserved():

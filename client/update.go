@@ -1,364 +1,346 @@
 package client
 
 import (
-	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"slices"
-	"time"
 
 	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/client/internal/update"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
-)
-
-const (
-	// mostPending bounds the unanswered values that a device can still recognise as its own.
-	mostPending = 16
-	// trustFor is how long a device writes without first asking what is new. After a lost reply, it
-	// can tell its own version only by the value. Had it written blind after a long sleep, it could
-	// take another device's equal value, long since replaced, for its own.
-	trustFor = time.Minute
 )
 
 // Update saves a new value for a label, which it first owns if it does not yet. It returns once the
 // client holds a signed head that includes the value.
 //
-// It returns a [*ConflictError] if another device has written since this one last caught up. If the
-// error is [ErrOutcomeUnknown], call it again with the same value, even after a restart: the value
-// is then saved once, whichever of the two calls got through. That holds while the value is the
-// latest. Once another device has written over it, the same value is a new update, as when the user
+// It returns a [*ConflictError] if another device has written since the last version that Own, Monitor or
+// an update returned. If the error is [ErrOutcomeUnknown], call it again with the same value, even after a
+// restart: the value is then saved once, whichever of the two calls got through. That holds while the value
+// is the latest. Once another device has written over it, the same value is a new update, as when the user
 // revokes that device's key, and it is saved again or ends in a conflict.
 func (c *Client) Update(ctx context.Context, label, value []byte) (Answer, error) {
-	return c.write(ctx, func() *writer { return &writer{label: label, value: value} })
+	return (&writer{c: c, label: label, value: value}).write(ctx)
 }
 
 // Replace is Update for a value that was derived from an earlier answer. It returns a
 // [*ConflictError] if another device has written since that answer, even if this one has heard of it.
 func (c *Client) Replace(ctx context.Context, previous Answer, value []byte) (Answer, error) {
-	return c.write(ctx, func() *writer {
-		w := &writer{label: previous.Label, value: value, anchored: true, replaces: true}
-		var known bool
-		if w.since, known = c.markNow(previous); !known {
-			former, _ := previous.stored()
-			w.former = &former
-		}
-		return w
-	})
+	return (&writer{c: c, label: previous.Label, value: value, previous: &previous}).write(ctx)
 }
 
-// writer is one call to Update.
+// writer takes the steps of one update.Call: search, write, search. Package update decides what they mean.
 type writer struct {
-	*Client
+	c            *Client
 	label, value []byte
+	previous     *Answer // Replace's
 	stored       []byte
-	digest       kt.Hash
 	nonce        string
-	since        mark     // a foreign version after this is a conflict
-	former       *kt.Hash // the caller's answer, if its log is forgotten
-	anchored     bool     // since is set
-	replaces     bool     // since is that of the caller's answer
-	caughtUp     bool
-	inherited    bool // an earlier call sent the value, and did not report it saved
-	applied      bool // the log has said that this call's request saved the value
-	doubtful     bool // it may have, without saying so
-	overtaken    bool // the value turned up, but was no longer the latest
-	sent         bool // the log may have applied the value, because of this call
+
+	call     update.Call
+	answers  map[update.Place]Answer // what its searches have shown
+	sending  *delivery               // keeps one allowance of time over the offers to a log
+	redirect *api.Error              // the log's refusal of the last offer, if it said that the label lives in another
+	// least is the size at which the log says that the slot is filled, and doubtsSeal that it has
+	// given cause to look for its seal. Neither is proven, so they only shape the next search.
+	least      kt.Size
+	doubtsSeal bool
 }
 
-// write starts again after a recovery. What an earlier attempt sent may be among the copies.
-func (c *Client) write(ctx context.Context, start func() *writer) (Answer, error) {
-	unknown := false
-	return guarded(ctx, c, pollRoutinely, func(ctx context.Context) (Answer, error) {
-		answer, err := c.attempt(ctx, start())
-		if err != nil && unknown && !errors.Is(err, ErrOutcomeUnknown) && !isConflict(err) {
-			err = fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
-		}
-		unknown = errors.Is(err, ErrOutcomeUnknown)
-		return c.qualified(ctx, answer, err)
-	})
-}
+var errDisowned = api.Errorf(api.Invalid, "the label was disowned during the update")
 
-func (c *Client) attempt(ctx context.Context, w *writer) (Answer, error) {
+func (w *writer) write(ctx context.Context) (Answer, error) {
 	if err := checkLabel(w.label); err != nil {
 		return Answer{}, err
 	}
 	if len(w.value) > api.MaxValue {
 		return Answer{}, api.Errorf(api.TooLarge, "a value has at most %d bytes, and this one has %d", api.MaxValue, len(w.value))
 	}
-	leave, err := c.enter(ctx, accountKey(w.label))
+	w.stored, w.nonce = chain.Value{Kind: chain.KindUser, Bytes: w.value}.Encode(), rand.Text()
+	leave, err := w.c.enter(ctx, accountKey(w.label))
 	if err != nil {
 		return Answer{}, err
 	}
 	defer leave()
-	w.Client, w.stored = c, chain.Value{Kind: chain.KindUser, Bytes: w.value}.Encode()
-	w.digest, w.nonce = digest(w.stored), rand.Text()
-	if a := c.account(w.label); a != nil {
-		w.inherited = a.landed == w.digest || a.awaits(w.digest)
-		if a.untold == w.digest && !w.anchored {
-			w.since, w.anchored = mark{log: -1}, true // before any version, even after a recovery
+	owned := w.c.account(w.label) != nil
+	answer, err := guarded(ctx, w.c, pollRoutinely, func(ctx context.Context) (Answer, error) {
+		answer, err := w.run(during(ctx, effortUpdate))
+		if d := w.sending; err != nil && d != nil && !d.replied && !d.doubtful {
+			w.c.amend(w.label, func(a *account) { w.call.Withdraw(&a.writes) })
+			err = worse(err, w.c.flush(context.WithoutCancel(ctx)))
 		}
+		return w.c.qualified(ctx, answer, err)
+	})
+	if err == nil || errors.As(err, new(*ConflictError)) {
+		return answer, err
 	}
-	answer, err := w.run(during(ctx, effortUpdate))
-	if errors.Is(err, errFarBehind) {
-		answer, err = w.leap(during(ctx, effortUpdate))
+	switch a := w.c.account(w.label); {
+	case a == nil && errors.Is(err, errDisowned) && w.sending != nil, a != nil && w.call.InDoubt(&a.writes):
+		return Answer{}, fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
+	case a != nil && !owned && a.untouched(): // or a wrong token would leave a label that cannot be monitored
+		return Answer{}, worse(err, w.c.Disown(context.WithoutCancel(ctx), w.label))
 	}
-	w.noteUntold(err)
-	if err = worse(err, w.flush(context.WithoutCancel(ctx))); err != nil {
-		return Answer{}, w.failed(ctx, err)
-	}
-	return answer, nil
+	return Answer{}, err
 }
 
-// noteUntold keeps a repeat from writing over a version that this call met, and did not report.
-func (w *writer) noteUntold(err error) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	a := w.accounts[string(w.label)]
-	if a == nil {
-		return
-	}
-	untold := a.untold
-	switch {
-	case err == nil, isConflict(err):
-		untold = kt.Hash{}
-	case w.anchored && a.foreign.after(w.since):
-		untold = w.digest
-	}
-	if untold != a.untold {
-		a = a.clone()
-		a.untold = untold
-		w.setAccount(a)
-	}
-}
-
-func isConflict(err error) bool { return errors.As(err, new(*ConflictError)) }
-
-// failed says whether the value may have been saved despite an error.
-func (w *writer) failed(ctx context.Context, err error) error {
-	switch {
-	case isConflict(err) && (w.sent || w.inherited):
-	case w.overtaken && w.doubtful: // what turned up may be this call's
-		return fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
-	case w.ruledOut():
-	case w.sent:
-		return fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
-	case !w.inherited:
-		w.amend(w.withdraw)
-		return worse(err, w.flush(ctx))
-	}
-	return err
-}
-
-// withdraw stops the value from being taken for this device's if it turns up.
-func (w *writer) withdraw(a *account) {
-	a.pending = slices.DeleteFunc(a.pending, func(value kt.Hash) bool { return value == w.digest })
-	a.dropOpenLeap(w.digest)
-}
-
-// ruledOut reports whether the log has shown something else in the place that the value was sent for.
-func (w *writer) ruledOut() bool {
-	a := w.account(w.label)
-	return a == nil && !w.sent || a != nil && a.landed != w.digest && !a.awaits(w.digest)
-}
-
-// savedDespite reports whether a step was refused after this call had seen its value in the log. The call must
-// then succeed, or a repeat would write the value over any version that the device learned of with it.
-func (w *writer) savedDespite(err error) bool {
-	_, refused := errors.AsType[*RefusedError](err)
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	return refused && w.saved()
-}
-
-// saved reports whether this call has proven its value to be in the log, wherever the label lives now. Client.mu must be held.
-func (w *writer) saved() bool {
-	a := w.accounts[string(w.label)]
-	if a == nil || a.landed != w.digest || w.inherited || w.alarmFor(w.label) != nil {
-		return false
-	}
-	t := a.track(a.landedAt.log)
-	return t != nil && t.proven()
-}
-
-// writeStep is what an update has to do next.
-type writeStep int
-
-const (
-	stepCatchUp writeStep = iota
-	stepSend
-	stepRecheck // an earlier call has saved the value
-	stepSaved
-	stepConflict
-)
-
+// run starts from what is stored, as it does again after a recovery.
 func (w *writer) run(ctx context.Context) (Answer, error) {
-	deliveries := map[int]*delivery{}
-	for {
-		step, answer, err := w.next()
-		switch {
-		case err != nil:
-		case step == stepCatchUp:
-			_, err = w.catchUp(ctx)
-			w.caughtUp = true
-		case step == stepRecheck:
-			err = w.recheck(ctx)
-		case step == stepSend:
-			log := answer.Log.Index
-			if l, _ := w.snapshot(log); deliveries[log] == nil {
-				deliveries[log] = w.newDelivery(l.endpoint, effortUpdate, w.label)
-			}
-			err = w.send(ctx, deliveries[log])
-		case step == stepConflict:
-			answer, err = w.catchUp(ctx)
-			if err == nil {
-				err = &ConflictError{Winner: answer}
-			}
-		default:
-			if err = w.reportSaved(ctx); err == nil {
-				return answer, nil
-			}
+	if err := w.begin(ctx); err != nil {
+		return Answer{}, err
+	}
+	for last := (update.Step{Action: update.Search}); ; {
+		step, err := w.next()
+		if err != nil {
+			return Answer{}, err
 		}
-		if err != nil && !w.savedDespite(err) {
+		switch step.Action {
+		case update.Search:
+			err = w.search(ctx, step.At.Log)
+		case update.Read:
+			err = w.read(ctx, step.At)
+		case update.Send:
+			err = w.send(ctx, step.At, step == last)
+			last = step
+		case update.Audit:
+			if step == last {
+				return Answer{}, w.lied(step.At, LieCopy, "it does not begin with the value that the previous log had")
+			}
+			_, err = w.c.catchUp(ctx, w.label)
+			last = step
+		case update.Contradicted:
+			err = w.lied(step.At, LieRewritten, "it has shown this device two values for one version")
+		case update.Saved, update.Conflict:
+			return w.conclude(ctx, step)
+		}
+		if err != nil {
 			return Answer{}, err
 		}
 	}
 }
 
-// next returns the next step. For stepSend the answer names the log, and for stepSaved it is whole.
-func (w *writer) next() (writeStep, Answer, error) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	a := w.accounts[string(w.label)]
-	if a != nil && a.settled && !w.anchored {
-		w.since, w.anchored = a.foreign, true
+// begin owns the label, if the device does not yet, from the first log that may hold it.
+func (w *writer) begin(ctx context.Context) (err error) {
+	c, first := w.c, 0
+	if c.account(w.label) == nil {
+		if first, err = c.firstUnpassed(ctx); err != nil {
+			return err
+		}
 	}
-	switch alarm := w.alarmFor(w.label); {
-	case a == nil || !w.saved() && !w.writable(a):
-		return stepCatchUp, Answer{}, alarm
-	case a.landed == w.digest && w.inherited && !w.applied:
-		return stepRecheck, Answer{}, alarm
-	case a.landed == w.digest:
-		head, version := w.logs[a.landedAt.log].head(), kt.Version(a.landedAt.versions-1)
-		return stepSaved, Answer{Head: head, Label: w.label, Found: true, Version: version, Value: w.value}, nil
-	case a.foreign.after(w.since), w.former != nil && *w.former != a.value:
-		return stepConflict, Answer{}, alarm
-	case !w.caughtUp && w.options.Runtime.Now().Sub(time.UnixMilli(int64(a.confirmed))) > trustFor:
-		return stepCatchUp, Answer{}, alarm
-	default:
-		return stepSend, Answer{Head: Head{Log: w.logs[a.home().log].Log}}, alarm
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.accounts[string(w.label)] == nil {
+		c.setAccount(newAccount(w.label, first))
 	}
+	state, value := &c.accounts[string(w.label)].writes, update.ContentOf(w.stored)
+	w.call, w.answers, w.sending, w.least = state.Update(value), map[update.Place]Answer{}, nil, 0
+	if w.previous == nil {
+		return nil
+	}
+	// The logs may have been renumbered. An answer that was rebuilt without its log's name can only be taken at its index.
+	previous := w.previous.version()
+	if id := w.previous.Log.ID; c.find(id) != nil {
+		previous.Log = c.find(id).Index
+	} else if id != (kt.Hash{}) {
+		previous.Log = state.Recall(id)
+	}
+	w.call = update.Replace(previous, value)
+	return nil
 }
 
-func (w *writer) catchUp(ctx context.Context) (Answer, error) {
-	return w.Client.catchUp(ctx, labelTask{label: w.label, hurried: true})
-}
-
-// recheck decides whether this call repeats the one that saved the value. It does only if the value
-// is still the latest, and the caller has not derived it from an answer that already held it.
-func (w *writer) recheck(ctx context.Context) error {
-	latest, err := w.catchUp(ctx)
-	if err != nil {
-		return err
-	}
-	w.caughtUp, w.inherited = true, false
-	w.amend(func(a *account) {
-		seen := w.replaces && !a.landedAt.after(w.since)
-		if seen || a.foreign.after(a.landedAt) || !latest.Found || !bytes.Equal(latest.Value, w.value) {
-			a.landed, w.overtaken = kt.Hash{}, true
+// next returns an alarm about the label in place of any step that would act on its value.
+func (w *writer) next() (step update.Step, alarm error) {
+	owned := w.c.amend(w.label, func(a *account) {
+		step = w.call.Next(&a.writes)
+		a.join()
+		if step.Action == update.Send || step.Action == update.Conflict || step.Action == update.Audit {
+			alarm = w.c.alarmFor(w.label)
 		}
 	})
-	return nil
+	if !owned {
+		return step, errDisowned
+	}
+	return step, alarm
 }
 
-// reportSaved makes the next Update with this value a new one, and no longer a repeat.
-func (w *writer) reportSaved(ctx context.Context) error {
-	w.amend(func(a *account) { a.landed = kt.Hash{} })
-	if err := w.flush(ctx); err != nil {
-		w.amend(func(a *account) { a.landed = w.digest })
+func (w *writer) lied(at update.Place, lie Lie, detail string) error {
+	l, _ := w.c.snapshot(at.Log)
+	return l.lied(lie, w.label, detail)
+}
+
+// search finds the label's greatest version in a log, unless that log turns out to be retired.
+func (w *writer) search(ctx context.Context, log int) error {
+	if err := w.reach(ctx, log); err != nil {
 		return err
 	}
-	return nil
+	var answered kt.Size
+	return ignoreRetired(w.c.work(ctx, log, effortLookup, func(r *round) error {
+		a := w.c.accounts[string(w.label)]
+		// An absence means that the label lives here only if the log had no seal then.
+		unsure := w.doubtsSeal && r.basis.Final == nil && r.log.unsealed < answered
+		if a == nil || a.writes.Latest.Log != log || answered > 0 && !unsure {
+			w.doubtsSeal = false
+			return nil
+		}
+		if r.log.requireHeir(a.writes.Arrival.Successor, r.log.ID) != nil {
+			return w.c.logs[log-1].lied(LieSuccessor, w.label, "a tombstone names another log than the one introduced")
+		}
+		r.claim(w.label)
+		r.minSize = max(r.minSize, w.least, a.writes.Arrival.CopiedBy)
+		if w.doubtsSeal {
+			r.askSeal()
+		}
+		r.search(w.label, greatest, func(found *kt.Found) error {
+			r.stage(func() { answered, w.doubtsSeal = found.View.Size(), found.Absent })
+			return w.takeGreatest(r, a, found)
+		})
+		return nil
+	}))
 }
 
-func (w *writer) amend(edit func(*account)) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	if a := w.accounts[string(w.label)]; a != nil {
-		a = a.clone()
-		edit(a)
-		w.setAccount(a)
+// reach makes sure that the client knows a log, and that any seal which has sent the label there stands.
+func (w *writer) reach(ctx context.Context, log int) error {
+	a := w.c.account(w.label)
+	before, known := w.c.snapshot(log - 1)
+	switch {
+	case a == nil || !known:
+		return nil
+	case a.writes.Arrival == chain.Tombstone{} && !before.confirmed:
+		return w.c.requireRecord(ctx, log-1)
 	}
+	return w.c.successor(ctx, log-1)
 }
 
-// send offers the value to one log, to follow the latest version that the device knows. Whatever
-// the answer shows is in the account afterwards.
-func (w *writer) send(ctx context.Context, d *delivery) error {
-	r, err := w.plan(d.log.Index, func(r *round) error { return w.ask(r, d) })
-	if err != nil || len(r.questions) == 0 {
-		return ignoreRetired(err)
+// takeGreatest takes a search for the greatest version. a is the account as it was before the request.
+func (w *writer) takeGreatest(r *round, a *account, found *kt.Found) error {
+	switch known := a.writes.Latest; {
+	case found.View.Size() < r.minSize:
+		return kt.ErrStale
+	case known.Log == r.log.Index && versionsIn(found) < known.Versions:
+		return r.log.lied(LieRewritten, w.label, "its greatest version is lower than one it showed before")
 	}
-	// The value is saved as pending before it is sent, so it is recognised after a crash from here on.
-	if err := w.flush(ctx); err != nil {
-		return err
-	}
-	err = r.run(ctx, d)
-	w.sent, w.doubtful = w.sent || d.replied || d.doubtful, w.doubtful || d.doubtful
-	if err == nil && r.deferred != nil {
-		err = d.retry(ctx, r.deferred)
-		w.doubtful = w.doubtful || d.doubtful
-	}
-	if api.Is(err, api.Moved) || api.Is(err, api.NotMoved) {
-		return w.redirect(ctx, d, api.AsError(err))
-	}
+	return w.take(r, a, found, func(sight update.Sight) {
+		w.call.Found(sight)
+		w.least = 0
+		if current := w.c.accounts[string(w.label)]; current != nil && !current.settled {
+			w.c.setAccount(current.startingAt(sight, r.log.verifier.RightmostDistinguished(found.View)))
+		}
+	})
+}
+
+// take passes on what a search showed, once its round commits. The ownership has yet to reach a version that is new to the
+// device, so until then it is watched as a contact's would be: from the entry at which the search ended, up to a distinguished one.
+func (w *writer) take(r *round, a *account, found *kt.Found, use func(update.Sight)) error {
+	answer, tombstone, err := r.answer(w.label, found)
 	if err != nil {
-		return ignoreRetired(w.consultArchive(ctx, d.log.Index, w.reportRollback(ctx, d.log.Index, err)))
+		return err
 	}
-	return nil
-}
-
-func (w *writer) ask(r *round, sending *delivery) error {
-	a := w.accounts[string(w.label)]
-	if a == nil || !w.writable(a) || !a.livesIn(r.log.Index) || a.landed == w.digest || a.foreign.after(w.since) {
-		return nil // a concurrent call has changed the account, so think again
+	sight := update.Sight{Version: answer.version(), Commitment: found.Commitment, Size: answer.Size, Sealed: answer.Sealed, Tombstone: tombstone}
+	if answer.Moved {
+		r.noteContact(w.label, contact{watch: found.Watch, versions: sight.Versions, tombstone: tombstone})
+	} else if sight.After(a.writes.Latest.Place) {
+		r.noteContact(w.label, contact{watch: found.Watch})
 	}
-	a = a.clone()
-	repeated := slices.Contains(a.pending, w.digest) && (w.inherited || w.sent)
-	a.landed = kt.Hash{}
-	if !slices.Contains(a.pending, w.digest) {
-		a.pending = append(a.pending[max(len(a.pending)+1-mostPending, 0):], w.digest)
-	}
-	w.setAccount(a)
-	r.claim(a.label)
-	r.minSize = a.home().arrival.CopiedBy
-	d, values := r.edit(a, func() {}), [][]byte{w.stored}
-	r.ask(question{
-		request: api.Request{Op: api.OpUpdate, Body: a.home().owner.UpdateRequest(r.basis.View, values).Encode(), Nonce: w.nonce},
-		label:   a.label,
-		check: func(reply *api.Reply) (*kt.View, error) {
-			updated, err := r.log.verifier.Update(r.basis, a.home().owner, values, reply.Body)
-			if err != nil {
-				return nil, err
-			}
-			r.stage(func() { w.applied = w.applied || updated.Own })
-			// The log disregarded the only request that it got, so an equal value is another device's.
-			if !updated.Own && !repeated && !sending.doubtful {
-				w.withdraw(d.account)
-			}
-			return updated.View, d.learn(updated)
-		},
+	r.stage(func() {
+		w.answers[sight.Place] = answer
+		use(sight)
 	})
 	return nil
 }
 
-// redirect handles a log that says the label lives in another. That is unproven, so the device
-// looks for itself, and if it finds nothing new the logs get time to agree.
-func (w *writer) redirect(ctx context.Context, d *delivery, refusal *api.Error) error {
-	answer, err := w.catchUp(ctx)
-	if err != nil || answer.Log != d.log.Log {
+// read finds one version. If it is erased or its log is gone, the call is told that it cannot be seen.
+func (w *writer) read(ctx context.Context, at update.Place) error {
+	sight, answered := update.Sight{Version: update.Version{Place: at}}, false
+	err := w.c.work(ctx, at.Log, effortLookup, func(r *round) error {
+		if a := w.c.accounts[string(w.label)]; a != nil && !answered {
+			r.claim(w.label)
+			r.search(w.label, kt.Some(at.Number()), func(found *kt.Found) error {
+				return w.take(r, a, found, func(shown update.Sight) { sight, answered = shown, true })
+			}).refused = explainVersion
+		}
+		return nil
+	})
+	if ignoreRetired(err) != nil && !errors.Is(err, ErrErased) {
 		return err
 	}
-	return d.retry(ctx, refusal)
+	w.call.Fetched(sight)
+	return nil
+}
+
+// send offers the value for a slot. If it has done so before, and the slot is still empty, the log first gets some time.
+func (w *writer) send(ctx context.Context, slot update.Place, again bool) error {
+	c := w.c
+	if l, _ := c.snapshot(slot.Log); w.sending == nil || w.sending.log != l.endpoint {
+		w.sending = c.newDelivery(l.endpoint, effortUpdate, w.label)
+	}
+	d := w.sending
+	if again {
+		if err := d.retry(ctx, w.unshown()); err != nil {
+			return err
+		}
+	}
+	r, err := c.plan(slot.Log, func(r *round) error {
+		if a := c.accounts[string(w.label)]; a != nil && a.writes.Latest.Next() == slot && !r.log.retired { // or Monitor has been quicker
+			a = a.clone()
+			w.call.Offer(&a.writes)
+			c.setAccount(a)
+			w.offer(r, a, slot)
+		}
+		return nil
+	})
+	if err != nil || len(r.questions) == 0 {
+		return err
+	}
+	// The intent is stored before the value is sent, so a crash from here on changes nothing.
+	if err = c.flush(ctx); err == nil {
+		err = r.run(ctx, d)
+	}
+	if w.redirect = nil; api.Is(err, api.Moved) || api.Is(err, api.NotMoved) { // which is unproven, so the device looks for itself
+		w.redirect, w.doubtsSeal = api.AsError(err), true
+		return nil
+	}
+	if err != nil {
+		return ignoreRetired(c.consultArchive(ctx, slot.Log, c.reportRollback(ctx, slot.Log, err)))
+	}
+	return nil
+}
+
+func (w *writer) unshown() *api.Error {
+	return cmp.Or(w.redirect, api.Errorf(api.Behind, "no search shows the update yet"))
+}
+
+// offer asks the log to add the value, and to answer with the search that follows. Any other
+// answer, such as the draft's from an earlier release, only says which head to search.
+func (w *writer) offer(r *round, a *account, slot update.Place) {
+	request, search := kt.UpdateRequest{Last: r.last(), Label: w.label, Values: [][]byte{w.stored}}, kt.SearchRequest{Last: r.last(), Label: w.label}
+	if slot.Versions > 1 {
+		request.Greatest = kt.Some(slot.Number() - 1)
+	}
+	r.claim(w.label)
+	r.ask(question{
+		request: api.Request{Op: api.OpUpdate, Body: request.Encode(), Nonce: w.nonce, ThenSearch: true}, label: w.label,
+		check: func(reply *api.Reply) (*kt.View, error) {
+			found, err := r.log.verifier.Search(r.basis, search, reply.Body, false)
+			switch {
+			case errors.Is(err, kt.ErrFork):
+				return nil, err
+			case err != nil:
+				w.least = kt.UnverifiedSize(reply.Body)
+				return nil, nil
+			}
+			return found.View, w.takeGreatest(r, a, found)
+		},
+	})
+}
+
+// conclude returns an outcome once that is stored.
+func (w *writer) conclude(ctx context.Context, outcome update.Step) (Answer, error) {
+	if err := w.c.tell(ctx, w.label, func(s *update.State) { w.call.Conclude(s, outcome) }); err != nil {
+		return Answer{}, err
+	}
+	if outcome.Action == update.Conflict {
+		return Answer{}, &ConflictError{Winner: w.answers[outcome.At]}
+	}
+	return w.answers[outcome.At], nil
 }

@@ -46,12 +46,13 @@ func TestUnprovenUpdateIsNotReportedSaved(t *testing.T) {
 		p := d.phone()
 		p.own("alice")
 		d.pass(0, 2) // the next entry, 7, is distinguished, so the update's own proof shows nothing
-		p.network = func(_ string, request *api.Request, deliver func() (*api.Reply, error)) (*api.Reply, error) {
+		d.draftOnly = true
+		p.fromTheWriteOn(func(_ string, request *api.Request, deliver func() (*api.Reply, error)) (*api.Reply, error) {
 			if request.Op != api.OpUpdate {
 				return nil, errors.New("connection refused")
 			}
 			return deliver()
-		}
+		})
 		if _, err := p.Update(ctx, []byte("alice"), []byte("a")); !errors.Is(err, client.ErrOutcomeUnknown) {
 			t.Fatalf("got %v", err)
 		}
@@ -284,10 +285,13 @@ func TestRoundTripsOfAnUpdate(t *testing.T) {
 	run(t, func(t *testing.T, d *directory) {
 		d.pass(0, 11)
 		p := d.phone()
+		d.set("alice", "tablet")
 		first, _ := d.cost(func() { p.update("alice", "one") })
 		later, _ := d.cost(func() { p.update("alice", "two") })
-		if first != 3 || later != 1 {
-			t.Errorf("a device's first update took %d round trips, and its second %d", first, later)
+		d.draftOnly = true
+		plain, _ := d.cost(func() { p.update("alice", "three") })
+		if first != 2 || later != 2 || plain != 3 {
+			t.Errorf("a device's first update took %d round trips, its second %d, and one with the draft's answer %d", first, later, plain)
 		}
 	})
 }

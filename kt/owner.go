@@ -38,8 +38,11 @@ func (o *Owner) Greatest() Optional[Version] { return o.greatestAt(^Position(0))
 func (o *Owner) ExistedAt(p Position) bool { return o.greatestAt(p).Set }
 
 // Commitment returns the commitment to the Greatest version, or zeros if there is none.
-func (o *Owner) Commitment() Hash {
-	if i, ok := o.keys.find(o.Greatest().Value); ok {
+func (o *Owner) Commitment() Hash { return o.CommitmentTo(o.Greatest().Value) }
+
+// CommitmentTo returns the commitment to a version, or zeros if the owner has no further use for it.
+func (o *Owner) CommitmentTo(v Version) Hash {
+	if i, ok := o.keys.find(v); ok {
 		return o.keys[i].leaf.Commitment
 	}
 	return Hash{}

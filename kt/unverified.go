@@ -14,3 +14,17 @@ func (c *Configuration) UnverifiedValue(response []byte) []byte {
 	readOpening(&in)
 	return readOpaque[uint32](&in)
 }
+
+// UnverifiedSize returns the size of the head with which a response begins, or zero if it names none.
+func UnverifiedSize(response []byte) Size {
+	in := reader{rest: response}
+	if readNumber[uint8](&in) != headUpdated {
+		return 0
+	}
+	return readTreeHead(&in).Size
+}
+
+// AppendBareHead appends the beginning of a response, which names a head and proves nothing.
+func AppendBareHead(out []byte, head TreeHead) []byte {
+	return appendTreeHead(append(out, headUpdated), head)
+}

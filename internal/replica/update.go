@@ -48,6 +48,9 @@ func (w *writer) update(ctx context.Context, q *query.Query, out []byte) (api.Re
 	case u.err != nil:
 		return api.Reply{}, u.err
 	}
+	if q.ThenSearch { // which the server that the phone called does, from memory if it is a lookup server
+		return api.Reply{Body: kt.AppendBareHead(out, v.Head.Signed().TreeHead)}, nil
+	}
 	reply, err := w.reads.Prove(ctx, q, v, v.Head.Signed().TreeHead, u.own, out)
 	if err != nil {
 		return api.Reply{}, doubtful(err)

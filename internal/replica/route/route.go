@@ -99,6 +99,9 @@ func (r *Router) answer(ctx context.Context, question *protocol.Question, grant 
 	if q.Unlisted {
 		return r.answerUnlisted(ctx, &q, question, out)
 	}
+	if q.Writes() && (q.ThenSearch || question.Current) {
+		return r.writeThenSearch(ctx, &q, question, out)
+	}
 	reply, err := r.answerQuery(ctx, &q, question, out)
 	switch {
 	case err != nil, q.Op != api.OpSearch, grant == nil:
@@ -108,6 +111,28 @@ func (r *Router) answer(ctx context.Context, question *protocol.Question, grant 
 		r.local.Inc()
 	}
 	return reply, err
+}
+
+// writeThenSearch answers an update with a search at a head that shows its fate. The label's holder only names
+// that head, or if it is of an earlier release gives the draft's answer, which begins with it. If the search
+// fails, the phone gets that instead, and searches by itself.
+func (r *Router) writeThenSearch(ctx context.Context, q *query.Query, question *protocol.Question, out []byte) (api.Reply, error) {
+	q.ThenSearch, question.Current = true, true
+	written, err := r.answerQuery(ctx, q, question, nil)
+	if err != nil {
+		return api.Reply{}, err
+	}
+	if !question.Here {
+		search := api.Request{
+			Op: api.OpSearch, Body: kt.SearchRequest{Last: q.Update.Last, Label: q.Label}.Encode(),
+			MinSize: kt.UnverifiedSize(written.Body), Short: q.Short,
+		}
+		if found, err := r.answer(ctx, &protocol.Question{Request: search}, nil, out); err == nil {
+			return found, nil
+		}
+	}
+	written.Body = append(out, written.Body...)
+	return written, nil
 }
 
 func (r *Router) answerUnlisted(ctx context.Context, q *query.Query, question *protocol.Question, out []byte) (api.Reply, error) {

@@ -26,7 +26,7 @@ var ClientBugs = []Bug{
 		{"client/monitor.go", "c.reportLateCopies(l)", ""},
 	}},
 	{"missing-copy", []Edit{
-		{"client/draft.go", "|| t.copy == copyPossible && d.content == contentValue", ""},
+		{"client/draft.go", "|| t.copy == copyPossible && d.last.Kind == update.Value", ""},
 	}},
 	{"closing-skips-distinguished", []Edit{
 		{"kt/walk_close.go", "parentDistinguished && c.spansWindow(p)", "parentDistinguished && c.size.onFrontier(p) && c.spansWindow(p)"},

@@ -179,6 +179,7 @@ func (x *exchange) read(c *fasthttp.RequestCtx, pass *token.Pass) error {
 		return err
 	}
 	x.request.Nonce = string(c.Request.Header.Peek(api.HeaderNonce))
+	x.request.ThenSearch = x.request.Op == api.OpUpdate && string(c.Request.Header.Peek(fasthttp.HeaderAccept)) == api.SearchType
 	if header := c.Request.Header.Peek(api.HeaderMinSize); len(header) > 0 {
 		size, err := fasthttp.ParseUint(header)
 		if err != nil {

@@ -50,7 +50,8 @@ type Question struct {
 	Request api.Request
 	// At, unless its size is zero, is the head to answer at. It may be any past one.
 	At kt.TreeHead
-	// Current refuses a search at At for a label that has since been tombstoned.
+	// Current refuses a search at At for a label that has since been tombstoned. With an update it
+	// stands for Request.ThenSearch: the caller will search for the current version itself.
 	Current bool
 	// Here forbids passing the request on.
 	Here bool

@@ -1,0 +1,214 @@
+package update
+
+import (
+	"slices"
+
+	"keyferry.example/keyferry/kt"
+	"keyferry.example/keyferry/kt/chain"
+)
+
+// Action is a kind of Step.
+type Action uint8
+
+// The actions.
+const (
+	// Search asks for the greatest version in the step's log, for [Call.Found].
+	Search Action = iota
+	// Read asks for the version at the step's place, for [Call.Fetched].
+	Read
+	// Send offers the value for the step's place, by way of [Call.Offer].
+	Send
+	// Audit says that the label has not arrived as its tombstone promised. Monitoring must catch up and judge that first.
+	Audit
+	// Saved is an outcome: a search by this call has shown the value at the step's place.
+	Saved
+	// Conflict is an outcome: another device has written, and the latest version is at the step's place.
+	Conflict
+	// Contradicted says that a search has shown other bytes at the step's place than the log showed before.
+	Contradicted
+)
+
+// Step is what a call has to do next.
+type Step struct {
+	Action Action
+	At     Place
+}
+
+// Call is one call to Update or Replace. It holds only its arguments and what it has been shown,
+// so losing it loses nothing.
+type Call struct {
+	value    Content
+	base     Version
+	replaces bool
+
+	tip     kt.Optional[Sight] // the last search for the greatest version
+	sights  []Sight            // of every search
+	offered bool               // it has seen the slot empty
+	added   kt.Optional[Place] // the slot for which it was the first to offer the value
+}
+
+// Update begins a call that follows the last version that the app was given.
+func (s *State) Update(value Content) Call { return Call{value: value, base: Version{Place: s.Base}} }
+
+// Replace begins a call that follows a version of the app's choice.
+func Replace(previous Version, value Content) Call {
+	return Call{value: value, base: previous, replaces: true}
+}
+
+// Found takes the answer to a Search.
+func (c *Call) Found(greatest Sight) {
+	c.Fetched(greatest)
+	c.tip = kt.Some(greatest)
+}
+
+// Fetched takes the answer to a Read. Its content is Unknown if the version is erased, or its log is gone.
+func (c *Call) Fetched(sight Sight) { c.sights = append(slices.Clip(c.sights), sight) }
+
+func (c *Call) sight(at Place) (Sight, bool) {
+	for _, sight := range slices.Backward(c.sights) {
+		if sight.Place == at {
+			return sight, true
+		}
+	}
+	return Sight{}, false
+}
+
+// Next brings the state up to what the call has been shown, and returns the next step. Monitoring may
+// change the state between any two steps.
+func (c *Call) Next(s *State) Step {
+	for {
+		if step, ok := c.landing(s); ok {
+			return step
+		}
+		tip := c.tip.Value
+		if !c.tip.Set || tip.Log != s.Latest.Log || s.Latest.After(tip.Place) {
+			return Step{Search, Place{Log: s.Latest.Log}}
+		}
+		next, unseen := c.towards(s, tip)
+		switch {
+		case unseen:
+			return Step{Read, next.Place}
+		case s.suspects(next.Version):
+			return Step{Audit, next.Place}
+		case s.lacks(next.Version):
+			s.take(next)
+		case tip.differs(s.Latest.Content):
+			return Step{Contradicted, tip.Place}
+		case tip.Sealed:
+			s.leave(chain.Tombstone{})
+		default:
+			s.Latest.Content = tip.Content
+			return c.decide(s)
+		}
+	}
+}
+
+// landing ends a call that saw the slot empty as soon as it sees its value there, whatever has followed.
+func (c *Call) landing(s *State) (_ Step, ok bool) {
+	if !c.offered || s.Landed.Content != c.value {
+		return Step{}, false
+	}
+	sight, seen := c.sight(s.Landed.Place)
+	if !seen { // monitoring met it, and may have only the log's claim
+		return Step{Read, s.Landed.Place}, true
+	}
+	return Step{Saved, sight.Place}, sight.Content == c.value
+}
+
+// towards returns the next version to take on the way to the tip. It skips all but the slot, if a value
+// may be in it, and the version that a tombstone follows, since that is what gets copied.
+func (c *Call) towards(s *State, tip Sight) (next Sight, unseen bool) {
+	at := tip.Place
+	switch slot := s.Latest.Next(); {
+	case !tip.After(slot):
+		return tip, false
+	case len(s.Sent) > 0:
+		at = slot
+	case tip.Kind == Tombstone && s.Joined.Set:
+		at.Versions--
+	}
+	next, seen := c.sight(at)
+	next.Place = at
+	return next, !seen
+}
+
+// suspects reports whether a tombstone led to a log that does not begin with the value before it.
+func (s *State) suspects(v Version) bool {
+	promised := s.Latest.Kind == Value || s.Latest.Kind == Absent && s.Arrival.CopiedBy > 0
+	return s.Arrival != chain.Tombstone{} && s.Latest.Versions == 0 && v.Versions <= 1 && s.Joined.Set &&
+		promised && v.differs(s.Latest.Content) && v.Kind != Erased
+}
+
+// take moves the state on to a version that a search has shown, and leaves monitoring the duty to meet it.
+func (s *State) take(sight Sight) {
+	duty := Duty{Version: sight.Version, Commitment: sight.Commitment, Size: sight.Size}
+	if sight.Kind == Tombstone {
+		s.leave(sight.Tombstone)
+	} else {
+		duty.Author = s.advance(sight.Version)
+	}
+	if sight.Kind == Tombstone || sight.Kind != Absent && s.Joined.Set {
+		s.owe(duty)
+	}
+}
+
+// decide is for a state whose latest version this call has seen to be the current one.
+func (c *Call) decide(s *State) Step {
+	if !s.Joined.Set {
+		s.Join(s.Latest.Place)
+	}
+	if !c.replaces && c.base.Place == nowhere { // a new device takes its first search
+		c.base.Place = s.Joined.Value
+	}
+	switch {
+	case c.repeats(s):
+		if sight, seen := c.sight(s.Landed.Place); seen && sight.Content == c.value {
+			return Step{Saved, sight.Place}
+		}
+		return Step{Saved, s.Latest.Place}
+	case s.overwritten(c.base):
+		return Step{Conflict, s.Latest.Place}
+	}
+	return Step{Send, s.Latest.Next()}
+}
+
+// repeats reports whether an earlier call with these arguments saved the value, which is still the latest.
+// Once it is not, the same value is a new update, since the user may be revoking a later key.
+func (c *Call) repeats(s *State) bool {
+	if s.Landed.Content != c.value || s.Latest.Content != c.value || s.overwritten(s.Landed) {
+		return false
+	}
+	return !c.replaces || s.Landed.After(c.base.Place) && !s.overwritten(c.base)
+}
+
+// Offer adds the value to the intent, which must be stored before the value is sent.
+func (c *Call) Offer(s *State) {
+	c.offered, c.tip = true, kt.Optional[Sight]{}
+	if s.Landed.Content == c.value {
+		s.Landed = Version{}
+	}
+	if !slices.Contains(s.Sent, c.value.Digest) {
+		s.Sent, c.added = append(slices.Clone(s.Sent[max(len(s.Sent)+1-mostSent, 0):]), c.value.Digest), kt.Some(s.Latest.Next())
+	}
+}
+
+// Withdraw is for a call whose every request for the slot was plainly refused. It takes the value out
+// of the intent, unless an earlier call put it there.
+func (c *Call) Withdraw(s *State) {
+	if c.added == kt.Some(s.Latest.Next()) {
+		s.Sent = slices.DeleteFunc(slices.Clone(s.Sent), func(digest kt.Hash) bool { return digest == c.value.Digest })
+	}
+}
+
+// Conclude notes that the app is being given an outcome. Only that moves the base past another device's version.
+func (c *Call) Conclude(s *State, outcome Step) {
+	s.Tell(outcome.At)
+	if s.Landed.Content == c.value {
+		s.Landed = Version{}
+	}
+}
+
+// InDoubt reports whether a call that ends with no outcome may have its value saved.
+func (c *Call) InDoubt(s *State) bool {
+	return slices.Contains(s.Sent, c.value.Digest) || c.offered && s.Landed.Content == c.value || c.repeats(s)
+}

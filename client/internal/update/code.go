@@ -1,0 +1,47 @@
+package update
+
+import (
+	"keyferry.example/keyferry/internal/platform/wire"
+	"keyferry.example/keyferry/kt"
+)
+
+// Code implements wire.Message.
+func (s *State) Code(c *wire.Codec) {
+	codeHash := func(hash *kt.Hash, c *wire.Codec) { c.Fixed(hash[:]) }
+	s.Latest.code(c)
+	codeHash(&s.Arrival.Successor, c)
+	wire.Uint(c, &s.Arrival.CopiedBy)
+	wire.Slice(c, &s.Sent, codeHash)
+	s.Landed.code(c)
+	s.Base.code(c)
+	s.Foreign.code(c)
+	s.Stray.code(c)
+	c.Bool(&s.Joined.Set)
+	s.Joined.Value.code(c)
+	wire.Slice(c, &s.Duties, func(d *Duty, c *wire.Codec) {
+		d.Version.code(c)
+		wire.Uint(c, &d.Author)
+		codeHash(&d.Commitment, c)
+		wire.Uint(c, &d.Size)
+	})
+	wire.Slice(c, &s.Forgotten, codeHash)
+	c.Require(s.Latest.Log >= 0)
+}
+
+func (v *Version) code(c *wire.Codec) {
+	v.Place.code(c)
+	wire.Uint(c, &v.Kind)
+	c.Require(v.Kind <= Tombstone)
+	if v.Kind == Value || v.Kind == Erased {
+		c.Fixed(v.Digest[:])
+	}
+}
+
+func (p *Place) code(c *wire.Codec) {
+	log := uint32(int32(p.Log))
+	wire.Uint(c, &log)
+	wire.Uint(c, &p.Versions)
+	if c.Reading() {
+		p.Log = int(int32(log))
+	}
+}

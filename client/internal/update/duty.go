@@ -1,0 +1,100 @@
+package update
+
+import (
+	"slices"
+
+	"keyferry.example/keyferry/kt"
+	"keyferry.example/keyferry/kt/chain"
+)
+
+// An update skips no check. It leaves the ownership where it was, so monitoring still reads every
+// version, and is held here to those that the update's searches showed.
+
+// Verdict is what a version that monitoring has read means to the user.
+type Verdict uint8
+
+// The verdicts.
+const (
+	News           Verdict = iota // unless it is a copy, which monitoring judges by itself
+	Familiar                      // the device wrote it, or it was there when the device joined
+	Rewritten                     // a search showed something else there, or later
+	AfterTombstone                // a search showed a tombstone before it
+)
+
+// owe notes a version that a search has shown. Of a run of other devices' versions it keeps the last.
+func (s *State) owe(duty Duty) {
+	kept := s.Duties
+	if n := len(kept); n > 0 && duty.Author == Another && kept[n-1].Author == Another && kept[n-1].Log == duty.Log && duty.Kind != Tombstone {
+		kept = kept[:n-1]
+	}
+	s.Duties = append(slices.Clip(kept), duty)
+}
+
+// Meet takes the next version that monitoring has read, or the absence that it has found.
+func (s *State) Meet(v Sight) Verdict {
+	verdict := s.settle(v)
+	s.Pass(v.Log - 1)
+	switch {
+	case !s.lacks(v.Version):
+	case v.Kind == Tombstone:
+		s.leave(v.Tombstone)
+	case s.advance(v.Version) == ThisDevice:
+		verdict = Familiar
+	}
+	if verdict == News && s.Joined.Set && !v.After(s.Joined.Value) {
+		return Familiar
+	}
+	return verdict
+}
+
+// settle ends the duties that a version meets, or shows will never be met.
+func (s *State) settle(v Sight) (verdict Verdict) {
+	s.Duties = slices.DeleteFunc(slices.Clone(s.Duties), func(d Duty) bool {
+		switch {
+		case d.Log != v.Log, d.After(v.Place) && v.Kind != Tombstone:
+			return false
+		case d.Kind == Tombstone && v.After(d.Place):
+			verdict = max(verdict, AfterTombstone)
+		case d.Size > 0 && (d.After(v.Place) || d.Place == v.Place && d.contradicts(v)):
+			verdict = max(verdict, Rewritten)
+		case d.Author == ThisDevice && d.Place == v.Place && d.matches(v):
+			verdict = max(verdict, Familiar)
+		}
+		return true
+	})
+	return verdict
+}
+
+// matches also knows a version whose bytes have been erased since.
+func (d Duty) matches(v Sight) bool {
+	return d.Same(v.Content) || d.Commitment == v.Commitment && d.Commitment != kt.Hash{}
+}
+
+func (d Duty) contradicts(v Sight) bool {
+	return d.differs(v.Content) || d.Commitment != v.Commitment && d.Commitment != kt.Hash{} && v.Commitment != kt.Hash{}
+}
+
+// Withholds reports whether a search for the greatest version lacks one that a head no later was shown to hold.
+func (s *State) Withholds(greatest Place, size kt.Size) bool {
+	return slices.ContainsFunc(s.Duties, func(d Duty) bool {
+		return d.Log == greatest.Log && d.After(greatest) && d.Size > 0 && d.Size <= size
+	})
+}
+
+// End notes that monitoring has read a sealed log to its end, and found no tombstone.
+func (s *State) End(log int) {
+	s.Duties = slices.DeleteFunc(slices.Clone(s.Duties), func(d Duty) bool { return d.Log == log })
+	if s.Latest.Log == log {
+		s.leave(chain.Tombstone{})
+	}
+}
+
+// Unread returns the last value but a copy that a search showed in a log, if monitoring has yet to get that far.
+func (s *State) Unread(log int) (Duty, bool) {
+	for _, d := range slices.Backward(s.Duties) {
+		if d.Log == log && d.Kind != Tombstone && d.Author != Mover && d.Size > 0 {
+			return d, true
+		}
+	}
+	return Duty{}, false
+}

@@ -1,0 +1,153 @@
+package update
+
+import (
+	"slices"
+
+	"keyferry.example/keyferry/kt"
+	"keyferry.example/keyferry/kt/chain"
+)
+
+// mostSent bounds the unanswered values that a device can still recognise as its own.
+const mostSent = 16
+
+// State is all that a device stores about its updates to a label. A copy shares nothing that either changes.
+type State struct {
+	// Latest is the latest version that the device knows of, and its log is the one to ask. Once the label has
+	// left a log, it has no versions in the next, and keeps the content that the copy should have.
+	Latest Version
+	// Arrival is the tombstone that led to that log. It is zero if the log before ended without one.
+	Arrival chain.Tombstone
+
+	// Sent is the intent: the digest of each value that may have reached the log for the slot after Latest.
+	Sent []kt.Hash
+	// Landed is the last of those to turn up in its slot, until a call has reported it saved.
+	Landed Version
+
+	// Base is the last version that the app was given, or that the device wrote. Update follows it.
+	Base Place
+	// Foreign is the latest version that is neither this device's nor a copy. One that begins a log is in Stray
+	// instead, since it may be the copy of a version that the app has read and the device has not.
+	Foreign Place
+	Stray   Version
+
+	// Joined is the latest version when the device first saw the label. Those up to it are not news.
+	Joined kt.Optional[Place]
+	// Duties has, in order, the versions that updates have relied on and that monitoring has yet to meet.
+	Duties []Duty
+	// Forgotten names the logs before log 0, in order.
+	Forgotten []kt.Hash
+}
+
+// Duty is a version that monitoring must meet in its place.
+type Duty struct {
+	Version
+	Author     Author
+	Commitment kt.Hash
+	// Size is that of a head that held it. It is zero for a value that an earlier release sent with no answer.
+	Size kt.Size
+}
+
+// New returns the state of a device that has yet to see the label, and will first ask the given log.
+func New(log int) State {
+	return State{Latest: Version{Place: Place{Log: log}}, Base: nowhere, Foreign: nowhere, Stray: Version{Place: nowhere}}
+}
+
+// Equal reports whether two states are the same.
+func (s *State) Equal(other *State) bool {
+	return s.Latest == other.Latest && s.Arrival == other.Arrival && s.Landed == other.Landed && s.Base == other.Base &&
+		s.Foreign == other.Foreign && s.Stray == other.Stray && s.Joined == other.Joined &&
+		slices.Equal(s.Sent, other.Sent) && slices.Equal(s.Duties, other.Duties) && slices.Equal(s.Forgotten, other.Forgotten)
+}
+
+// Join takes a new device's first sight of the current version for its base.
+func (s *State) Join(at Place) {
+	if !s.Joined.Set {
+		s.Joined, s.Base = kt.Some(at), at
+	}
+}
+
+// Tell notes that the app has been given a version as the current one.
+func (s *State) Tell(at Place) { s.Base = later(s.Base, at) }
+
+// Idle reports whether the state holds nothing but a first sight.
+func (s *State) Idle() bool {
+	return !s.Joined.Set || len(s.Sent) == 0 && s.Latest.Place == s.Joined.Value
+}
+
+// overwritten reports whether another device has written since a version.
+func (s *State) overwritten(since Version) bool {
+	return s.Foreign.After(since.Place) || s.Stray.After(since.Place) && !s.Stray.Same(since.Content)
+}
+
+// Author is who wrote a version.
+type Author uint8
+
+// The authors. Their numbers are stored.
+const (
+	Another Author = iota
+	ThisDevice
+	Mover // of a copy
+)
+
+// advance takes a later version of the log to ask. Any that it skips are another device's, so the
+// caller must not skip the slot while a value may be in it.
+func (s *State) advance(v Version) (by Author) {
+	inSlot := v.Place == s.Latest.Next()
+	switch {
+	case inSlot && v.Kind == Value && slices.Contains(s.Sent, v.Digest):
+		by, s.Landed = ThisDevice, v
+		s.Tell(v.Place)
+	case inSlot && v.Versions == 1 && v.Same(s.Latest.Content):
+		by = Mover
+	case v.Versions <= 1:
+		s.Foreign, s.Stray = later(s.Foreign, s.Stray.Place), v
+	default:
+		s.Foreign = v.Place
+	}
+	s.Latest, s.Sent = v, nil
+	return by
+}
+
+// lacks reports whether a version of the log to ask is news to the state. An absence is, where a copy was expected.
+func (s *State) lacks(v Version) bool {
+	return v.Log == s.Latest.Log && (v.After(s.Latest.Place) || v.Kind == Absent && v.Place == s.Latest.Place && v.Content != s.Latest.Content)
+}
+
+// leave follows the label out of a log in which the device has seen its last version.
+func (s *State) leave(tombstone chain.Tombstone) {
+	s.Pass(s.Latest.Log)
+	s.Arrival, s.Sent = tombstone, nil
+}
+
+// Pass takes the label past a log that can no longer be asked. The slot cannot be seen, so version 0 of
+// the next live log decides, and may be any of the values sent.
+func (s *State) Pass(log int) {
+	if s.Latest.Log <= log {
+		s.Latest.Place, s.Arrival = Place{Log: log + 1}, chain.Tombstone{}
+	}
+}
+
+// Forget drops the first logs, whose names are given, and numbers the rest from zero.
+func (s *State) Forget(logs []kt.Hash) {
+	s.Pass(len(logs) - 1)
+	if s.Latest.Log == len(logs) {
+		s.Arrival = chain.Tombstone{} // nothing says any more by when the copy was due
+	}
+	s.Forgotten = slices.Concat(s.Forgotten, logs)
+	s.Duties = slices.DeleteFunc(slices.Clone(s.Duties), func(d Duty) bool { return d.Log < len(logs) })
+	places := []*Place{&s.Latest.Place, &s.Landed.Place, &s.Base, &s.Foreign, &s.Stray.Place, &s.Joined.Value}
+	for i := range s.Duties {
+		places = append(places, &s.Duties[i].Place)
+	}
+	for _, p := range places {
+		p.Log = max(p.Log-len(logs), nowhere.Log)
+	}
+}
+
+// Recall returns the number of a forgotten log. One that the device never knew comes before all others.
+func (s *State) Recall(log kt.Hash) int {
+	if i := slices.Index(s.Forgotten, log); i >= 0 {
+		return i - len(s.Forgotten)
+	}
+	return nowhere.Log
+}

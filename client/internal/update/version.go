@@ -1,0 +1,103 @@
+// Package update decides what becomes of a device's updates to one label. It has no I/O, locks or clock.
+//
+// An update is a compare-and-set on one slot: the place after the latest version that the device knows of.
+// The device stores the digest of each value before it sends it for that slot, and only a verified look at
+// the slot tells whether one was saved. A value is never recognised anywhere else.
+//
+// [State] is what the device stores. A [Call] is one call to Update or Replace, and asks for one [Step] at a
+// time. Monitoring reads every version in order, usually later, and tells the state of each by [State.Meet].
+package update
+
+import (
+	"crypto/sha256"
+	"math"
+
+	"keyferry.example/keyferry/kt"
+	"keyferry.example/keyferry/kt/chain"
+)
+
+// Place orders a label's versions across logs.
+type Place struct {
+	Log      int    // negative for a log that the device has forgotten
+	Versions uint64 // how many the label has in that log, this one included
+}
+
+// nowhere comes before every version.
+var nowhere = Place{Log: math.MinInt32}
+
+// After reports whether p comes later than other.
+func (p Place) After(other Place) bool {
+	return p.Log > other.Log || p.Log == other.Log && p.Versions > other.Versions
+}
+
+// Next returns the slot that follows p.
+func (p Place) Next() Place { return Place{p.Log, p.Versions + 1} }
+
+// Number returns the log's number for the version at p.
+func (p Place) Number() kt.Version { return kt.Version(p.Versions - 1) }
+
+func later(a, b Place) Place {
+	if b.After(a) {
+		return b
+	}
+	return a
+}
+
+// Kind is what kind of content a place has.
+type Kind uint8
+
+// The kinds. Their numbers are stored.
+const (
+	Unknown Kind = iota // the device has not read it, or its bytes were erased
+	Absent
+	Value
+	Erased // the mark of an erasure
+	Tombstone
+)
+
+// Content is what a device keeps of a version's bytes.
+type Content struct {
+	Kind   Kind
+	Digest kt.Hash
+}
+
+// ContentOf describes the bytes of a version, which are nil if the log says that they were erased.
+func ContentOf(stored []byte) Content {
+	value, err := chain.ParseValue(stored)
+	content := Content{Value, sha256.Sum256(stored)}
+	switch {
+	case err != nil:
+		return Content{}
+	case value.Kind == chain.KindErased:
+		content.Kind = Erased
+	case value.Kind == chain.KindTombstone:
+		return Content{Kind: Tombstone}
+	}
+	return content
+}
+
+// Same reports whether two contents are known to be equal.
+func (c Content) Same(other Content) bool { return c == other && c.Kind != Unknown }
+
+// differs reports whether two contents are known not to be.
+func (c Content) differs(other Content) bool {
+	return c != other && c.Kind != Unknown && other.Kind != Unknown
+}
+
+// Version is a version of the label or, at a place with no versions, its absence from a log.
+type Version struct {
+	Place
+	Content
+}
+
+// Absence returns the Version that stands for a label's absence from a log.
+func Absence(log int) Version { return Version{Place{Log: log}, Content{Kind: Absent}} }
+
+// Sight is a version as a verified answer showed it.
+type Sight struct {
+	Version
+	Commitment kt.Hash         // which outlasts an erasure; zero if it is not known
+	Size       kt.Size         // of the answer's head
+	Sealed     bool            // that is the log's final head
+	Tombstone  chain.Tombstone // if the version is one
+}

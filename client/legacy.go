@@ -1,0 +1,93 @@
+package client
+
+import (
+	"keyferry.example/keyferry/client/internal/update"
+	"keyferry.example/keyferry/internal/platform/wire"
+	"keyferry.example/keyferry/kt"
+)
+
+// legacyAccount is an account's record in formats 1 and 2, whose updates went through the ownership.
+type legacyAccount struct {
+	*account
+	foreign   update.Place   // the latest version that the device had not written
+	confirmed kt.Timestamp   // no longer needed
+	pending   []kt.Hash      // sent to follow the ownership's latest version
+	landed    update.Version // one of those, seen in the log but not reported saved
+	leaps     []update.Duty  // sent by a device that was far behind
+	joined    update.Place
+}
+
+func (l *legacyAccount) Code(c *wire.Codec) {
+	codePlace := func(p *update.Place) {
+		wire.Uint(c, &p.Log)
+		wire.Uint(c, &p.Versions)
+	}
+	l.codeOwnership(c, (*track).codeLegacy)
+	codePlace(&l.foreign)
+	wire.Uint(c, &l.confirmed)
+	wire.Slice(c, &l.pending, func(value *kt.Hash, c *wire.Codec) { c.Fixed(value[:]) })
+	c.Fixed(l.landed.Digest[:])
+	codePlace(&l.landed.Place)
+	if firstFormatEnds(c) {
+		return
+	}
+	wire.Slice(c, &l.leaps, func(leap *update.Duty, c *wire.Codec) {
+		codePlace(&leap.Place)
+		c.Fixed(leap.Digest[:])
+		wire.Uint(c, &leap.Size)
+		leap.Kind, leap.Author = update.Value, update.ThisDevice
+		c.Require(leap.Versions > 0)
+	})
+	codePlace(&l.joined)
+}
+
+// migrate gives the account the state of its updates. Those formats counted every version that
+// the device had learned of as known to the app.
+func (l *legacyAccount) migrate() {
+	if l.reserved() || len(l.tracks) == 0 {
+		l.writes = update.New(0)
+		return
+	}
+	home, s := l.home(), &l.writes
+	*s = update.New(home.log)
+	s.Latest.Versions, s.Arrival = home.versions(), home.arrival
+	if !l.settled {
+		return
+	}
+	s.Join(l.joined)
+	s.Latest.Content, s.Sent, s.Foreign, s.Base = l.last, l.pending, l.foreign, l.foreign
+	if l.landed.Digest != (kt.Hash{}) {
+		s.Landed, s.Landed.Kind = l.landed, update.Value
+	}
+	l.skipTo(update.Version{Place: l.foreign})
+	for _, leap := range l.leaps {
+		if leap.Size > 0 {
+			l.skipTo(leap.Version)
+		} else {
+			l.skipTo(update.Version{Place: update.Place{Log: leap.Log, Versions: leap.Versions - 1}})
+		}
+	}
+	for _, leap := range l.leaps {
+		if leap.Size == 0 && leap.Place == s.Latest.Next() {
+			s.Sent = append(s.Sent, leap.Digest)
+		} else {
+			s.Duties = append(s.Duties, leap)
+		}
+	}
+}
+
+// skipTo takes a version that a search had shown ahead of the ownership. Monitoring will still know a pending value in its slot.
+func (l *legacyAccount) skipTo(v update.Version) {
+	s := &l.writes
+	if v.Place == s.Latest.Place && v.Kind != update.Unknown {
+		s.Latest = v
+	}
+	if !v.After(s.Latest.Place) {
+		return
+	}
+	for _, digest := range s.Sent {
+		sent := update.Version{Place: s.Latest.Next(), Content: update.Content{Kind: update.Value, Digest: digest}}
+		s.Duties = append(s.Duties, update.Duty{Version: sent, Author: update.ThisDevice})
+	}
+	s.Latest, s.Sent = v, nil
+}

@@ -1,0 +1,71 @@
+package client_test
+
+import (
+	"os"
+	"slices"
+	"testing"
+)
+
+// device is what a story of release 0.3.0 did. Replayed, only the directory's side of it happens.
+type device struct {
+	save    func(value string)
+	lose    func(value string, delivered bool)
+	clash   func()
+	monitor func()
+}
+
+// Each testdata/state-2-NAME is what release 0.3.0 exported at the end of one of these stories.
+// The repeat of "mine" must then save it once, and Monitor must report just the other devices' versions.
+var legacyStories = map[string]func(d *directory, p device) (news []string){
+	"lost-reply":   func(_ *directory, p device) []string { p.lose("mine", true); return nil },
+	"lost-request": func(_ *directory, p device) []string { p.lose("mine", false); return nil },
+	"landed":       func(_ *directory, p device) []string { p.lose("mine", true); p.monitor(); return nil },
+	"landed-and-moved": func(d *directory, p device) []string {
+		p.lose("mine", true)
+		d.declare()
+		d.move("alice")
+		p.monitor()
+		return nil
+	},
+	"leap-lost-reply": func(d *directory, p device) []string {
+		missed := flood(d, 100)
+		p.clash()
+		p.lose("mine", true)
+		return missed
+	},
+	"leap-lost-request": func(d *directory, p device) []string {
+		missed := flood(d, 100)
+		p.clash()
+		p.save("revoked")
+		p.lose("mine", false)
+		return missed
+	},
+}
+
+func TestAnUnknownOutcomeOutlastsAnUpgrade(t *testing.T) {
+	for name, story := range legacyStories {
+		t.Run(name, func(t *testing.T) {
+			run(t, func(t *testing.T, d *directory) {
+				set := func(value string) { d.set("alice", value) }
+				set("first")
+				news := story(d, device{save: set, clash: func() {}, monitor: func() {}, lose: func(value string, delivered bool) {
+					if delivered {
+						set(value)
+					}
+				}})
+				state, err := os.ReadFile("testdata/state-2-" + name)
+				check(t, err)
+				restored, err := d.phone().Restore(state)
+				check(t, err)
+				restored, err = restored.Restore(restored.Export())
+				check(t, err)
+				p := &phone{Client: restored, t: t}
+				p.update("alice", "mine")
+				if written := d.written("alice"); slices.Index(written, "mine") != len(written)-1 {
+					t.Errorf("the logs hold %q", written)
+				}
+				p.monitor(news...)
+			})
+		})
+	}
+}
