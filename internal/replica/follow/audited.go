@@ -199,21 +199,27 @@ func (a *Audits) adoptAll(ctx context.Context, heads protocol.Audits) {
 	}
 }
 
-// keep saves the latest head now and then.
+// keep saves the latest head now and then, and as the server stops. It saves the final head at once,
+// since the auditor may never run again.
 func (a *Audits) keep(ctx context.Context) error {
 	env := a.follower.env
-	var saved kt.AuditorHead
-	for {
-		if err := a.grown.Until(ctx, env.Host, host.Forever, func() bool { return a.latest().Size > saved.Size }); err != nil {
-			return err
+	for saved := kt.Size(0); ; {
+		unsaved := func() bool { return a.latest().Size > saved }
+		final := func() bool {
+			state := a.follower.State()
+			return unsaved() && state.Sealed && a.latest().Size == state.Head.Size
 		}
-		saved = a.latest()
-		if err := auditFile.Save(env.Disk, &protocol.Audits{saved}); err != nil {
-			return err
+		stopping := a.grown.Until(ctx, env.Host, host.Forever, unsaved)
+		if head := a.latest(); head.Size > saved {
+			if err := auditFile.Save(env.Disk, &protocol.Audits{head}); err != nil {
+				return err
+			}
+			saved = head.Size
 		}
-		if err := host.Sleep(ctx, env.Host, auditSaveInterval); err != nil {
-			return err
+		if stopping != nil {
+			return stopping
 		}
+		_ = a.grown.Until(ctx, env.Host, auditSaveInterval, final) // however it ends, the next turn saves
 	}
 }
 

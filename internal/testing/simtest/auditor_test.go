@@ -260,3 +260,21 @@ func TestAReplicaTakesNoWrongHeadFromItsAuditor(t *testing.T) {
 		}
 	}
 }
+
+func TestReplicasKeepTheAuditorsFinalHeadAtOnce(t *testing.T) {
+	s := audited
+	s.logs = 3
+	c, labels := startAudited(t, 5, s)
+	c.migrate("new", move.Pace{Rate: 10})
+	c.awaitAudit("new")
+	c.Sleep(time.Second)
+	c.Machine(newAuditor).Kill()
+	for _, m := range slices.Concat(c.nodesOf("new"), c.machines(c.Layout.Log("new").Lookups)) {
+		m.PowerCut()
+		m.Restart()
+	}
+	c.awaitServing()
+	c.Sleep(2 * time.Second)
+	_, err := c.lookUp(c.newPhone(), labels[0])
+	c.must(err)
+}
