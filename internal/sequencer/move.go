@@ -51,11 +51,16 @@ func (l *leader) lease(ctx context.Context, _ *rpc.None) (*protocol.Promise, err
 		return nil, err
 	}
 	// A longer lease in the layout counts once it is committed, and so known to every later leader.
-	duration := min(l.env.Log().IdleLease, now.Leases.Idle)
-	if now.Declared() {
-		duration = min(l.env.Log().MoveLease, now.Leases.Move)
+	promise := &protocol.Promise{
+		Size: now.Frontier.Size, Fenced: now.Move().Marks.Fenced,
+		Announced: now.Last().Marks.Announced, Duration: min(l.env.Log().IdleLease, now.Leases.Idle),
 	}
-	return &protocol.Promise{Size: now.Frontier.Size, Fenced: now.Move().Marks.Fenced, Announced: now.Last().Marks.Announced, Duration: duration}, nil
+	if l.allOutlastRest.Load() && l.machine.pacer.settled(&now.Snapshot) {
+		promise.Announced = now.Last().Marks.Fenced
+	} else if now.Declared() {
+		promise.Duration = min(l.env.Log().MoveLease, now.Leases.Move)
+	}
+	return promise, nil
 }
 
 // current returns the state of a log that has not halted, as of some instant during the call.

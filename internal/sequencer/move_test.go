@@ -1,11 +1,14 @@
 package sequencer_test
 
 import (
+	"context"
 	"testing"
 	"time"
 
 	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/role"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt"
@@ -82,36 +85,41 @@ func TestAMoveFromDeclarationToSeal(t *testing.T) {
 	}
 }
 
-func TestTheFenceBreaksNoLease(t *testing.T) {
+// watchLeases asks for leases all the time, and fails the test if the fence breaks one.
+func (c *cluster) watchLeases(t *testing.T) {
 	type lease struct {
 		announced epoch.Rank
 		expires   time.Duration
 	}
-	seeds(t, 2, func(t *testing.T, seed uint64) {
-		c := newCluster(t, seed, groupSize(seed))
-		labels := c.populate(200)
-		var leases []lease
-		for _, m := range c.sequencers { // whoever believes that it leads
-			c.Operator.Host.Go(func() {
-				for ; ; c.Sleep(100 * time.Millisecond) {
-					asked := c.Elapsed()
-					if p, err := protocol.Lease.Call(t.Context(), c.Operator.Net, m.Name, &rpc.None{}, time.Second); err == nil {
-						leases = append(leases, lease{p.Announced, asked + p.Duration})
-					}
-				}
-			})
-		}
+	var leases []lease
+	for _, m := range c.sequencers { // whoever believes that it leads
 		c.Operator.Host.Go(func() {
-			for ; ; c.Sleep(20 * time.Millisecond) {
-				fenced := c.ahead().last.Marks.Fenced
-				for _, l := range leases {
-					if fenced > l.announced && c.Elapsed() < l.expires {
-						t.Errorf("at %v the fence is at %d, despite %+v", c.Elapsed(), fenced, l)
-						return
-					}
+			for ; ; c.Sleep(100 * time.Millisecond) {
+				asked := c.Elapsed()
+				if p, err := protocol.Lease.Call(t.Context(), c.Operator.Net, m.Name, &rpc.None{}, time.Second); err == nil {
+					leases = append(leases, lease{p.Announced, asked + p.Duration})
 				}
 			}
 		})
+	}
+	c.Operator.Host.Go(func() {
+		for ; ; c.Sleep(20 * time.Millisecond) {
+			fenced := c.ahead().last.Marks.Fenced
+			for _, l := range leases {
+				if fenced > l.announced && c.Elapsed() < l.expires {
+					t.Errorf("at %v the fence is at %d, despite %+v", c.Elapsed(), fenced, l)
+					return
+				}
+			}
+		}
+	})
+}
+
+func TestTheFenceBreaksNoLease(t *testing.T) {
+	seeds(t, 2, func(t *testing.T, seed uint64) {
+		c := newCluster(t, seed, groupSize(seed))
+		labels := c.populate(200)
+		c.watchLeases(t)
 		c.Sleep(time.Second)
 		c.steer(protocol.Plan{Rate: 10, Until: epoch.EndRank})
 		c.log.IdleLease, c.log.MoveLease = time.Second, 3*time.Second // too late for those already granted
@@ -162,5 +170,52 @@ func TestANewLeaderNeedNotWaitOutALease(t *testing.T) {
 	before := c.head().Marks.Fenced
 	if c.awaitHeads(1); c.head().Marks.Fenced == before {
 		t.Error("the fence stood still under the new leader")
+	}
+}
+
+func TestAMoveAtRestGrantsIdleLeasesAndOutlastsThem(t *testing.T) {
+	seeds(t, 4, func(t *testing.T, seed uint64) {
+		c := newCluster(t, seed, 3)
+		labels := c.populate(200)
+		c.watchLeases(t)
+		moveOn := func(plan protocol.Plan, done func(epoch.Marks) bool) {
+			c.steer(plan)
+			if seed%2 == 1 { // the next leader may have restarted, or have heard of the rest only by a snapshot
+				losses[c.Rand.IntN(len(losses))].lose(c, c.leader())
+				c.awaitHeads(2)
+				c.mend()
+			}
+			c.await("the fence", 2*time.Minute, func() bool { c.sweep(labels); return done(c.head().Marks) })
+		}
+		expectIdleLease := func() {
+			c.await("an idle lease on all that is not fenced", 20*time.Second, func() bool {
+				promise, err := call(c, protocol.Lease, &rpc.None{})
+				return err == nil && promise.Duration == c.log.IdleLease && promise.Announced == c.head().Marks.Fenced
+			})
+		}
+		moveOn(protocol.Plan{Rate: 10, Until: epoch.EndRank / 8}, func(m epoch.Marks) bool { return m.Fenced == epoch.EndRank/8 })
+		expectIdleLease()
+		moveOn(protocol.Plan{Rate: 10, Until: epoch.EndRank}, func(m epoch.Marks) bool { return m.Fenced > epoch.EndRank/4 })
+		c.steer(protocol.Plan{Rate: 10, Until: epoch.EndRank, Paused: true})
+		expectIdleLease()
+		moveOn(protocol.Plan{Until: epoch.EndRank}, func(m epoch.Marks) bool { return m.Fenced == epoch.EndRank })
+	})
+}
+
+func TestAMoveAtRestKeepsShortLeasesBesideAnEarlierRelease(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	earlier := c.sequencers[0]
+	earlier.Kill()
+	earlier.Start(func(ctx context.Context, env *role.Env) error {
+		protocol.SequencerStatus.Handle(env.Mux, func(context.Context, *rpc.None) (*protocol.SequencerState, error) {
+			return &protocol.SequencerState{Warm: true}, nil
+		})
+		return env.Host.Wait(ctx, nil, host.Forever)
+	})
+	c.awaitHeads(2)
+	c.steer(protocol.Plan{Until: epoch.EndRank, Paused: true})
+	c.Sleep(30 * time.Second)
+	if promise, err := call(c, protocol.Lease, &rpc.None{}); err != nil || promise.Duration != c.log.MoveLease {
+		t.Errorf("got %+v, %v", promise, err)
 	}
 }

@@ -17,6 +17,8 @@ const (
 	// whose movers have done nothing lately.
 	openingRate = 4096
 	leastRate   = 512
+	// A fence sets off afresh when it has stood for restIntervals, and nothing is frozen.
+	restIntervals = 2
 
 	// The movers are taken to manage the most that they did in spanIntervals, ending in the last
 	// memoryIntervals. That outlasts the loss of a leader or a mover, so the pace survives either.
@@ -35,6 +37,16 @@ const (
 	frozenIntervals = 5
 	spareLabels     = 1024
 
+	// Nor are more frozen than proofFactor times those that have lately moved, and a trial batch more. That
+	// batch is trialShare of the labels, and at least trialLabels, so it binds only in a small log.
+	proofFactor = 8
+	trialShare  = 0.02
+	trialLabels = 128
+
+	// A fence has settled once so many epochs have ended at rest. A sequencer that has missed them all knows
+	// that it has missed something.
+	settleEpochs = 2
+
 	// headroom is the multiple of the movers' pace for which ranks are announced. The fence gets
 	// there a lease later, and will have gained by then.
 	headroom = 2
@@ -47,10 +59,13 @@ const (
 // pacer chooses the marks of a move. Every sequencer keeps its own notes by its own clock, so a new
 // leader goes on where the last one stopped, and trusts no other machine's time.
 type pacer struct {
-	mu       sync.Mutex
-	notes    []note        // oldest first, from when a move was declared
-	declared time.Duration // the uptime of the first note ever
-	best     float64       // of the movers' paces, fading
+	mu    sync.Mutex
+	notes []note  // oldest first, from when a move was declared
+	best  float64 // of the movers' paces, fading
+	// idle is the first note since which no idle lease can have been asked for, unless the fence is at rest.
+	idle note
+	// stirred is the last note that was not at rest, or that follows a gap.
+	stirred note
 }
 
 // note is the state of the move by some uptime. Every lease asked for since has announced as much.
@@ -59,6 +74,7 @@ type note struct {
 	epochs                   uint64
 	announced, fenced, swept epoch.Rank
 	moved                    uint64 // labels with a tombstone
+	resting                  bool
 }
 
 // note must be called on taking office and after each epoch ends, with the clock read after the
@@ -69,21 +85,36 @@ func (p *pacer) note(now time.Duration, s *state.Snapshot, period time.Duration)
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if len(p.notes) == 0 {
-		p.declared = now
+	t := turn{past: p, note: noteOf(now, s), period: period}
+	gap := len(p.notes) == 0 || t.epochs > p.last().epochs+1 // in which the fence may have rested
+	if gap || t.resting || p.last().resting {
+		p.idle = t.note
+	}
+	if gap || !t.resting {
+		p.stirred = t.note
 	}
 	forgotten := now - outlast(s.Leases.Move) - (memoryIntervals+spanIntervals)*interval(period)
 	for len(p.notes) > 1 && p.notes[1].at <= forgotten {
 		p.notes = p.notes[1:]
 	}
-	t := turn{past: p, note: noteOf(now, s), period: period}
 	p.notes = append(p.notes, t.note)
 	p.best = max(p.best-p.best/fadeEpochs, t.movedBy(0))
 }
 
 func noteOf(now time.Duration, s *state.Snapshot) note {
 	marks, census := &s.Last().Marks, s.Move().Census
-	return note{now, uint64(s.Open()), marks.Announced, marks.Fenced, slices.Min(s.Swept), census.Labels - census.Live}
+	return note{now, uint64(s.Open()), marks.Announced, marks.Fenced, slices.Min(s.Swept), census.Labels - census.Live, s.Plan.Resting(marks.Fenced)}
+}
+
+func (p *pacer) last() note { return p.notes[len(p.notes)-1] }
+
+// settled reports whether every sequencer will wait out an idle lease before it moves the fence of s.
+func (p *pacer) settled(s *state.Snapshot) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	now := noteOf(0, s)
+	return len(p.notes) > 0 && now.resting && p.last().resting && p.last().fenced == now.fenced &&
+		p.last().epochs >= now.epochs && p.last().epochs > p.stirred.epochs+settleEpochs
 }
 
 // asOf returns the latest note that is no later than an uptime, or else the oldest.
@@ -107,7 +138,7 @@ func (p *pacer) next(now time.Duration, s *state.Snapshot, period, elapsed time.
 	t := turn{p, noteOf(now, s), period, float64(epoch.EndRank) / float64(max(s.Move().Census.Labels, 1))}
 	allowed, managed := rate(s.Plan.Rate), t.managed()
 	reach := t.advance(t.fenced, min(allowed, max(gain*managed, leastRate))*min(elapsed, 2*period).Seconds())
-	bearable := t.advance(t.cleared(), managed*(frozenIntervals*interval(period)).Seconds()+spareLabels)
+	bearable := t.advance(t.cleared(), min(managed*(frozenIntervals*interval(period)).Seconds()+spareLabels, t.proven()))
 	fenced = max(t.fenced, min(reach, bearable, limit, p.unleased(now, s)))
 	lead := outlast(s.Leases.Move) + 2*period
 	return t.advance(fenced, min(allowed, headroom*max(managed, openingRate, p.best/gain))*lead.Seconds()), fenced
@@ -139,10 +170,17 @@ func (t *turn) advance(from epoch.Rank, labels float64) epoch.Rank {
 // itself waits for the slowest piece of a pass, which says little about how many are frozen.
 func (t *turn) cleared() epoch.Rank { return max(t.swept, t.advance(0, float64(t.moved))) }
 
+// proven returns how many labels may be frozen on the strength of those that have lately arrived.
+func (t *turn) proven() float64 {
+	then := t.ago(memoryIntervals)
+	arrived := max(float64(t.moved)-float64(then.moved), float64(t.swept-then.swept)/t.ranksPerLabel)
+	return proofFactor*arrived + max(trialShare*float64(epoch.EndRank)/t.ranksPerLabel, trialLabels)
+}
+
 // managed returns the pace that the movers are known to bear.
 func (t *turn) managed() (pace float64) {
 	switch {
-	case t.swept == t.fenced && t.ago(frozenIntervals).fenced == t.fenced:
+	case t.swept == t.fenced && t.ago(restIntervals).fenced == t.fenced:
 		pace = openingRate
 	case t.cleared() >= t.ago(passIntervals).fenced:
 		pace = t.between(t.ago(2), t.ago(1), func(n note) float64 { return float64(n.fenced) / t.ranksPerLabel })
@@ -170,8 +208,8 @@ func (t *turn) between(from, to note, count func(note) float64) float64 {
 
 // unleased returns the rank below which no lease can still be in force.
 func (p *pacer) unleased(now time.Duration, s *state.Snapshot) epoch.Rank {
-	// Long leases end with the declaration, and a fence that has left zero has outlasted them.
-	if s.Last().Marks.Fenced == 0 && now-p.declared < outlast(s.Leases.Idle) {
+	// Idle leases are granted before a move and while it rests. A fence that has since moved has outlasted them.
+	if s.Last().Marks.Fenced == p.idle.fenced && (p.last().resting || now-p.idle.at < outlast(s.Leases.Idle)) {
 		return 0
 	}
 	expired := now - outlast(s.Leases.Move)

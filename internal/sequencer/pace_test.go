@@ -124,7 +124,7 @@ func TestThePaceOfAMove(t *testing.T) {
 		{40e6, 0, movers{pass: 3 * s, capacity: 40_000}, 18 * time.Minute, 6 * s},
 		{400e3, 0, movers{pass: 3 * s, capacity: 5000}, 100 * s, 6 * s},
 		{400e3, 1000, movers{pass: 3 * s, capacity: 5000}, 410 * s, 3 * s},
-		{100e3, 40_000, movers{pass: 3 * s, capacity: 20_000}, 15 * s, 6 * s},
+		{100e3, 40_000, movers{pass: 3 * s, capacity: 20_000}, 17 * s, 6 * s},
 		{10, 0, movers{pass: 3 * s, capacity: 5000}, 4 * s, 3 * s},
 		{40e6, 40_000, movers{pass: 4 * s, capacity: 60_000, straggle: 3 * s}, 18 * time.Minute, 7 * s},
 		{40e6, 40_000, movers{pass: 3 * s, capacity: 60_000, straggle: 15 * s}, 18 * time.Minute, 18 * s},
@@ -142,5 +142,20 @@ func TestThePaceOfAMove(t *testing.T) {
 				t.Error("too many labels are without a lease")
 			}
 		})
+	}
+}
+
+func TestAMoveThatCopiesNothingFreezesLittle(t *testing.T) {
+	for labels, most := range map[uint64]float64{500: 128, 20_000: 400, 1e6: 20_000, 40e6: 22_000} {
+		s := state.Genesis(kt.Hash{}, 0, &epoch.Head{States: []epoch.State{{Census: epoch.Census{Labels: labels, Live: labels}}}}, kt.LogFrontier{})
+		s.Plan, s.Leases = protocol.Plan{Successor: kt.Hash{1}, Until: epoch.EndRank}, state.Leases{Move: 6 * time.Second}
+		p, marks := new(pacer), &s.Head.Marks
+		for now := time.Duration(0); now < 10*time.Minute; now += time.Second {
+			marks.Announced, marks.Fenced = p.next(now, s, time.Second, time.Second, epoch.EndRank)
+			p.note(now, s, time.Second)
+		}
+		if frozen := float64(marks.Fenced) / float64(epoch.EndRank) * float64(labels); frozen == 0 || frozen > most {
+			t.Errorf("%.0f of %d labels are frozen, want some and at most %.0f", frozen, labels, most)
+		}
 	}
 }

@@ -37,6 +37,8 @@ type sequencer struct {
 	auditor *audit.Auditor
 	metrics metrics
 	leading atomic.Pointer[leader] // nil unless this sequencer leads
+
+	allOutlastRest atomic.Bool // see watchReleases
 }
 
 // Run is one sequencer of the node's log, until ctx ends or the disk fails.
@@ -49,7 +51,7 @@ func Run(ctx context.Context, env *role.Env, signer Signer) error {
 	s.observe()
 	s.handle()
 	replicate := func(ctx context.Context) error { return s.node.Run(ctx, s.lead) }
-	if err := host.All(ctx, env.Host, replicate, s.keepTrimming); ctx.Err() == nil {
+	if err := host.All(ctx, env.Host, replicate, s.keepTrimming, s.watchReleases); ctx.Err() == nil {
 		return err
 	}
 	return nil
@@ -103,7 +105,7 @@ func (s *sequencer) status() *protocol.SequencerState {
 	raft, now := s.node.Status(), s.machine.view()
 	status := &protocol.SequencerState{
 		Leader: raft.Leader, Term: raft.Term, Recovering: raft.Recovering,
-		Warm: now.warm, Halted: now.halted, Sealed: now.Sealed(), Move: now.Move(),
+		Warm: now.warm, Halted: now.halted, Sealed: now.Sealed(), Move: now.Move(), OutlastsRest: true,
 	}
 	if now.Head != nil {
 		status.Head, status.Timestamp = now.Head.Signed(), now.Head.Timestamp

@@ -187,6 +187,14 @@ type Move struct {
 	Attended []epoch.Partition `json:"attended,omitempty"`
 }
 
+// Resting reports whether the plan keeps the fence of a move where it is, short of the end.
+func (p Plan) Resting(fenced epoch.Rank) bool {
+	return p.Successor != kt.Hash{} && fenced < epoch.EndRank && (p.Paused || fenced >= p.Until)
+}
+
+// Advancing reports whether the plan lets the fence go further.
+func (m *Move) Advancing() bool { return !m.Plan.Paused && m.Marks.Fenced < m.Plan.Until }
+
 // SequencerState is one sequencer's view of itself and its log.
 type SequencerState struct {
 	Leader     string        `json:"leader"`
@@ -202,4 +210,6 @@ type SequencerState struct {
 	// Waiting is why a leader has yet to rule out a later head. If it is Unwitnessed, only Vouch helps.
 	Waiting     string `json:"waiting,omitempty"`
 	Unwitnessed bool   `json:"unwitnessed,omitempty"`
+	// OutlastsRest says that, as leader, it would wait out an idle lease before moving a fence that has rested.
+	OutlastsRest bool `json:"outlasts_rest,omitempty"`
 }
