@@ -64,10 +64,11 @@ func (l *lane) collect(now time.Duration) {
 	}
 }
 
-func (l *lane) report() *protocol.Swept {
+// report asks that the fence pass neither what has yet to be precomputed, nor limit.
+func (l *lane) report(limit epoch.Rank) *protocol.Swept {
 	swept := &protocol.Swept{Rank: l.done}
 	if l.distance == 0 {
-		swept.Hold = new(unready(l.pieces, l.cut))
+		swept.Hold = new(min(unready(l.pieces, l.cut), limit))
 	}
 	for p := l.partitions.First; p < l.partitions.End; p++ {
 		swept.Partitions = append(swept.Partitions, p)

@@ -10,6 +10,7 @@ import (
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/role"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
@@ -31,6 +32,7 @@ type mover struct {
 	movers    []string // that the lanes were cut for
 	lanes     []*lane
 	scheduler scheduler
+	guard     guard
 
 	precomputing           *host.Slots
 	precomputationsStarted chan struct{} // closed once all that were asked for are under way
@@ -49,19 +51,21 @@ func RunMover(ctx context.Context, env *role.Env) error {
 		moved:     counter("keyferry_mover_labels_total", "Labels that this mover copied and tombstoned."),
 		retries:   counter("keyferry_mover_retries_total", "Steps of the move that failed and were taken again."),
 	}
-	for {
-		log := env.Log()
-		if log == nil {
-			return nil
-		}
+	_ = host.All(ctx, env.Host, m.keepMoving, m.keepGuard) // they end only with ctx, or with the log
+	return nil
+}
+
+func (m *mover) keepMoving(ctx context.Context) error {
+	for log := m.Log(); log != nil; log = m.Log() {
 		m.divide(log)
 		if err := m.poll(ctx, log); err != nil {
-			env.Logger.Debug("no word from the sequencers", "error", err)
+			m.Logger.Debug("no word from the sequencers", "error", err)
 		}
-		if host.Sleep(ctx, env.Host, log.Period/pollsPerEpoch) != nil {
-			return nil
+		if err := host.Sleep(ctx, m.Host, log.Period/pollsPerEpoch); err != nil {
+			return err
 		}
 	}
+	return nil
 }
 
 // divide gives each of the log's movers a lane, afresh whenever the list of them changes.
@@ -93,10 +97,11 @@ func (m *mover) poll(ctx context.Context, log *layout.Log) error {
 			continue
 		}
 		var err error
-		state, err = protocol.Sweep.CallAny(ctx, m.Net, &m.leader, layout.Names(log.Sequencers), l.report(), pollLimit)
+		state, err = protocol.Sweep.CallAny(ctx, m.Net, &m.leader, layout.Names(log.Sequencers), l.report(epoch.Rank(m.guard.limit.Load())), pollLimit)
 		if err != nil {
 			return err
 		}
+		m.guard.move.Store(state)
 	}
 	for _, l := range m.lanes {
 		if state != nil && l.follow(state, m.Host.Uptime(), log.Period) {

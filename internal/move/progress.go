@@ -21,6 +21,12 @@ type Progress struct {
 	Done    bool `json:"done"` // every label has its tombstone
 	Sealed  bool `json:"sealed"`
 
+	// Obstacle is why the move cannot go on. It does so by itself once that is mended. Only Await and
+	// package status look for one.
+	Obstacle string `json:"obstacle,omitempty"`
+	// Frozen estimates the labels that take no update until their tombstones are written.
+	Frozen uint64 `json:"frozen"`
+
 	Moved  uint64  `json:"moved"`
 	Total  uint64  `json:"total"`
 	Fenced float64 `json:"fenced_percent"`
@@ -65,7 +71,12 @@ func Describe(state *protocol.Move, replica *protocol.ReplicaState) Progress {
 		Until:    percent(plan.Until),
 		Limit:    plan.Rate,
 	}
-	p.Resting = p.Done || marks.Swept == marks.Fenced && marks.Fenced < epoch.EndRank && (plan.Paused || marks.Fenced >= plan.Until)
+	p.Resting = p.Done || marks.Swept == marks.Fenced && plan.Resting(marks.Fenced)
+	if marks.Swept < marks.Fenced { // ranks are hashes, so each has its share of the labels
+		below := func(r epoch.Rank) uint64 { return uint64(float64(p.Total) * percent(r) / 100) }
+		fenced := below(marks.Fenced)
+		p.Frozen = fenced - min(max(p.Moved, below(marks.Swept)), fenced)
+	}
 	if !p.Resting && replica.MoveRate >= 1 {
 		p.Rate = replica.MoveRate
 		remaining := max(float64(p.Total)*p.Until/100-float64(p.Moved), 0)

@@ -66,7 +66,9 @@ func New(env *role.Env, locator *cell.Locator, options Options) *Follower {
 	f.state.Phase, f.Audits = protocol.Opening, newAudits(f)
 	f.leases.rounds = host.NewRounds(env.Host, f.startRenewal)
 	protocol.ReplicaStatus.Handle(env.Mux, func(context.Context, *rpc.None) (*protocol.ReplicaState, error) {
-		return new(f.State()), nil
+		state := f.State()
+		state.Unaudited = !f.Audits.Current()
+		return &state, nil
 	})
 	f.measure(env.Metrics)
 	f.Audits.measure(env.Metrics)

@@ -266,8 +266,8 @@ func TestReplicasKeepTheAuditorsFinalHeadAtOnce(t *testing.T) {
 	s.logs = 3
 	c, labels := startAudited(t, 5, s)
 	c.migrate("new", move.Pace{Rate: 10})
-	c.awaitAudit("new")
-	c.Sleep(time.Second)
+	c.eventually(time.Minute, "the final head is audited", func() bool { return c.auditedSize("new") >= c.oracle.last["new"] })
+	c.Sleep(500 * time.Millisecond)
 	c.Machine(newAuditor).Kill()
 	for _, m := range slices.Concat(c.nodesOf("new"), c.machines(c.Layout.Log("new").Lookups)) {
 		m.PowerCut()

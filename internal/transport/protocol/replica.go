@@ -204,6 +204,8 @@ type ReplicaState struct {
 	MoveRate  float64       `json:"move_rate"` // tombstones a second, lately
 	DiskBytes int64         `json:"disk_bytes"`
 	Rebuilds  uint64        `json:"rebuilds"` // after damage or a root mismatch, since it started
+	// Unaudited says that it can answer no phone, for want of a head from the log's auditor.
+	Unaudited bool `json:"unaudited,omitempty"`
 }
 
 // Within reports whether the replica holds no epoch that another node lacks, given how many heads

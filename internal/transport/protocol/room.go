@@ -7,7 +7,7 @@ import (
 )
 
 // ReadRoom asks a lookup server about its memory. One that is still loading refuses, and one of 0.3.0 lacks the call.
-var ReadRoom = rpc.Method[rpc.None, Room]{Name: "room", Callers: []layout.Role{layout.Operator, layout.Mover, layout.Sequencer}}
+var ReadRoom = rpc.Method[rpc.None, Room]{Name: "room", Foreign: true, Callers: []layout.Role{layout.Mover, layout.Viewer}}
 
 // Room is what a lookup server holds, and how much it may.
 type Room struct {
@@ -46,3 +46,6 @@ func (r *Room) MeanRecord() int64 { return r.RecordBytes / max(r.Records, 1) }
 func (r *Room) Forecast(versions, labels, recordBytes int64) int64 {
 	return (r.Leaves+versions)*movingLeafBytes + r.RecordBytes + labels*recordBytes*int64(r.Share)/int64(r.Partitions)
 }
+
+// Usable returns the part of the budget that a move or an import may fill. A hundredth is left for users' updates.
+func (r *Room) Usable() int64 { return r.Budget - r.Budget/100 }

@@ -1,0 +1,45 @@
+package move
+
+import (
+	"context"
+	"sync/atomic"
+
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/transport/protocol"
+)
+
+// guard keeps the fence from freezing labels that the next log could not serve, or that would fill a
+// lookup server. It works through the movers' holds, so the move goes on by itself when the cause has gone.
+type guard struct {
+	move     atomic.Pointer[protocol.Move] // as the leader last gave it
+	limit    atomic.Uint64                 // the rank that the fence may reach
+	obstacle string                        // the last that was logged
+}
+
+// keepGuard looks at both logs once a period, while the fence has somewhere to go.
+func (m *mover) keepGuard(ctx context.Context) error {
+	for log := m.Log(); log != nil; log = m.Log() {
+		limit, wait := epoch.Rank(0), log.Period/pollsPerEpoch
+		state := m.guard.move.Load()
+		if logs, err := findPair(m.Layout(), log.Name); err == nil && state != nil && state.Advancing() {
+			limit, wait = m.safeRank(ctx, logs, state), log.Period
+		}
+		m.guard.limit.Store(uint64(limit))
+		if err := host.Sleep(ctx, m.Host, wait); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// safeRank counts from the sweep, since the servers' memory may not yet show any label above it.
+func (m *mover) safeRank(ctx context.Context, logs pair, state *protocol.Move) epoch.Rank {
+	room, obstacle := Operator{Host: m.Host, Net: m.Net}.Survey(ctx, logs.from, logs.to).Room(logs.from, logs.to)
+	if obstacle != m.guard.obstacle && obstacle != "" {
+		m.Logger.Warn("holding the move", "cause", obstacle)
+	}
+	m.guard.obstacle = obstacle
+	share := min(float64(room)/float64(max(state.Census.Labels, 1)), 1)
+	return min(state.Marks.Swept+epoch.Rank(share*float64(epoch.EndRank)), epoch.EndRank)
+}

@@ -1,0 +1,122 @@
+package move
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/transport/protocol"
+	"keyferry.example/keyferry/internal/transport/rpc"
+	"keyferry.example/keyferry/kt"
+)
+
+const (
+	surveyorsAtOnce = 256
+	// mostLag is how far a lookup server may be behind the voters and still count as answering.
+	mostLag = 10 * time.Second
+
+	// A version is taken to cost a lookup server twice what its own have, with priorVersions of priorCost
+	// among them. Too high a guess only slows the last steps before it is full, since each is measured afresh.
+	priorVersions, priorCost = 4096, 512
+	// A server with room for fewer than leastRoom versions is full.
+	leastRoom = 128
+)
+
+// Survey has what servers said of themselves, by name.
+type Survey map[string]Server
+
+// Server is one replica or lookup server. What it did not tell is nil.
+type Server struct {
+	State *protocol.ReplicaState
+	Room  *protocol.Room
+}
+
+// Survey asks the voting replicas and lookup servers of some logs.
+func (o Operator) Survey(ctx context.Context, logs ...*layout.Log) Survey {
+	var nodes []*layout.Node
+	for _, log := range logs {
+		nodes = slices.Concat(nodes, layout.ReplicasOf(log.VotingCells()), log.Lookups)
+	}
+	servers := make([]Server, len(nodes))
+	_ = host.Each(o.Host, len(nodes), surveyorsAtOnce, func(i int) error { // silence is an answer
+		servers[i] = AskServer(ctx, o.Net, nodes[i])
+		return nil
+	})
+	s := Survey{}
+	for i, n := range nodes {
+		s[n.Name] = servers[i]
+	}
+	return s
+}
+
+// AskServer asks one replica or lookup server.
+func AskServer(ctx context.Context, net rpc.Network, n *layout.Node) (s Server) {
+	s.State, _ = protocol.ReplicaStatus.Call(ctx, net, n.Name, &rpc.None{}, readLimit)
+	if s.State != nil && n.Role == layout.Lookup {
+		s.Room, _ = protocol.ReadRoom.Call(ctx, net, n.Name, &rpc.None{}, readLimit)
+	}
+	return s
+}
+
+// Room returns how many more labels can safely move from one log to the next. If none can, it says why.
+func (s Survey) Room(from, to *layout.Log) (labels uint64, obstacle string) {
+	if obstacle := s.Outage(to); obstacle != "" {
+		return 0, obstacle
+	}
+	return s.Memory(from, to)
+}
+
+// Outage says why a log cannot both take labels and give them to phones, or is empty.
+func (s Survey) Outage(log *layout.Log) string {
+	var latest kt.Timestamp
+	voters, ready := log.VotingCells(), make([]int, log.PartitionBits.All().Len())
+	for _, n := range layout.ReplicasOf(voters) {
+		state := s[n.Name].State
+		if !answers(state) {
+			continue
+		}
+		latest = max(latest, state.Timestamp)
+		for p := n.Partitions.First; p < n.Partitions.End; p++ {
+			ready[p]++
+		}
+	}
+	current := func(n *layout.Node) bool {
+		state := s[n.Name].State
+		return answers(state) && state.Timestamp+kt.Timestamp((mostLag+log.Period).Milliseconds()) >= latest
+	}
+	switch {
+	case slices.Min(ready) <= len(voters)/2:
+		return fmt.Sprintf("too few replicas of the %s log are ready", log.Name)
+	case len(log.Lookups) > 0 && !slices.ContainsFunc(log.Lookups, current):
+		return fmt.Sprintf("no lookup server of the %s log is ready", log.Name)
+	}
+	return ""
+}
+
+func answers(state *protocol.ReplicaState) bool {
+	return state != nil && state.Phase == protocol.Serving && !state.Unaudited
+}
+
+// Memory returns how many more versions fit in every lookup server of some logs. If none does, it says where.
+func (s Survey) Memory(logs ...*layout.Log) (versions uint64, obstacle string) {
+	versions = math.MaxUint32
+	for _, log := range logs {
+		for _, n := range log.Lookups {
+			r := s[n.Name].Room
+			if r == nil {
+				continue
+			}
+			cost := 2 * (r.Held + priorVersions*priorCost) / (r.Leaves + priorVersions)
+			room := (r.Usable() - r.Held) / max(cost, 1)
+			if r.Full || room < leastRoom {
+				return 0, fmt.Sprintf("the memory of %s is full, or nearly: raise it, or add lookup servers", n.Name)
+			}
+			versions = min(versions, uint64(room))
+		}
+	}
+	return versions, ""
+}

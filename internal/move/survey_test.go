@@ -1,0 +1,51 @@
+package move
+
+import (
+	"strings"
+	"testing"
+
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/transport/protocol"
+)
+
+func surveyedLog(name string, s Survey) *layout.Log {
+	log := &layout.Log{Name: name, PartitionBits: 1}
+	node := func(suffix string) *layout.Node {
+		s[name+suffix] = Server{State: &protocol.ReplicaState{Phase: protocol.Serving, Timestamp: 1e6}}
+		return &layout.Node{Identity: layout.Identity{Name: name + suffix}, Partitions: log.PartitionBits.All()}
+	}
+	for _, cell := range []string{"-a", "-b", "-c"} {
+		log.Cells = append(log.Cells, &layout.Cell{Name: cell, Replicas: []*layout.Node{node(cell)}})
+	}
+	log.Lookups = []*layout.Node{node("-1"), node("-2")}
+	return log
+}
+
+func TestRoomForAMove(t *testing.T) {
+	holds := func(server string, room protocol.Room) func(Survey) {
+		room.Budget = 30e9
+		return func(s Survey) { s[server] = Server{s[server].State, &room} }
+	}
+	for name, c := range map[string]struct {
+		change   func(Survey)
+		room     uint64
+		obstacle string
+	}{
+		"faults that it bears":  {func(s Survey) { s["new-a"], s["new-1"], s["old-1"] = Server{}, Server{}, Server{} }, 1<<32 - 1, ""},
+		"two cells down":        {func(s Survey) { s["new-a"], s["new-b"].State.Phase = Server{}, protocol.Copying }, 0, "too few replicas of the new"},
+		"no auditor's head":     {func(s Survey) { s["new-1"].State.Unaudited, s["new-2"].State.Unaudited = true, true }, 0, "no lookup server"},
+		"lookup servers behind": {func(s Survey) { s["new-1"], s["new-2"].State.Timestamp = Server{}, 9e5 }, 0, "no lookup server"},
+		"an empty server":       {holds("new-2", protocol.Room{}), 29_700_000_000 / 1024, ""},
+		"96% full":              {holds("old-2", protocol.Room{Held: 28.8e9, Leaves: 240e6}), 900e6 / 240, ""},
+		"99% full":              {holds("new-1", protocol.Room{Held: 29.7e9, Leaves: 240e6}), 0, "memory of new-1"},
+		"passing requests on":   {holds("old-1", protocol.Room{Full: true}), 0, "memory of old-1"},
+	} {
+		s := Survey{}
+		from, to := surveyedLog("old", s), surveyedLog("new", s)
+		c.change(s)
+		room, obstacle := s.Room(from, to)
+		if room != c.room || !strings.Contains(obstacle, c.obstacle) || (obstacle == "") != (room > 0) {
+			t.Errorf("%s: got %d, %q", name, room, obstacle)
+		}
+	}
+}

@@ -1,0 +1,71 @@
+package simtest
+
+import (
+	"testing"
+	"time"
+
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/transport/protocol"
+)
+
+func TestAMoveWaitsWhileTheNewLogCannotAnswer(t *testing.T) {
+	for name, servers := range map[string]func(*layout.Log) []*layout.Node{
+		"replicas":       (*layout.Log).Replicas,
+		"lookup servers": func(log *layout.Log) []*layout.Node { return log.Lookups },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := usual
+			s.lookups = 2
+			c := start(t, 1, s)
+			c.accounts(60)
+			c.must(c.operator.Start(ctx, "old", move.Pace{}))
+			down := c.machines(servers(c.Layout.Log("new")))
+			for _, m := range down {
+				m.Kill()
+			}
+			if c.Sleep(30 * time.Second); c.progress().Fenced > 0 {
+				t.Fatalf("labels have left for a log that phones cannot read: %+v", c.progress())
+			}
+			for _, m := range down {
+				m.Restart()
+			}
+			c.eventually(2*time.Minute, "all have moved", func() bool { return c.progress().Done })
+			c.finish()
+		})
+	}
+}
+
+func TestATrialAtRestOutlivesItsSequencers(t *testing.T) {
+	c := start(t, 1, usual)
+	unmoved, _ := c.moveHalf(c.accounts(20))
+	c.Sleep(10 * time.Second)
+	old := c.Layout.Log("old")
+	for _, m := range c.machines(old.Sequencers) {
+		m.Kill()
+	}
+	c.Sleep(old.MoveLease + time.Second)
+	for _, label := range unmoved {
+		_, err := c.lookUp(c.newPhone(), label)
+		c.must(err)
+	}
+}
+
+func TestAMoveWaitsBeforeALookupServerIsFull(t *testing.T) {
+	c := start(t, 2, withLookups)
+	c.accounts(2000)
+	restart := func(budget int64) {
+		c.lookupBudget = budget
+		c.Machine("new-lookup-1").Kill()
+		c.revive(c.Machine("new-lookup-1"))
+		c.awaitServing()
+	}
+	restart(500 << 10)
+	c.must(c.operator.Start(ctx, "old", move.Pace{}))
+	c.Sleep(time.Minute)
+	if p := c.progress(); p.Moved == 0 || p.Done || p.Frozen > 0 || status(c, protocol.ReadRoom, "new-lookup-1").Full {
+		t.Fatalf("the move is at %+v, and the server at %+v", p, status(c, protocol.ReadRoom, "new-lookup-1"))
+	}
+	restart(0)
+	c.eventually(time.Minute, "all have moved", func() bool { return c.progress().Done })
+}
