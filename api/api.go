@@ -63,6 +63,12 @@ type Request struct {
 	// Progress, if set, may be called by a Transport each time that ProgressStep more bytes of the
 	// reply have arrived. The client then waits on for a long reply, and does not ask for it twice.
 	Progress func()
+	// Reconnect asks a Transport not to use a connection that is already open. The last request to this address was
+	// refused or met silence, and a balancer may send a new connection to another server.
+	Reconnect bool
+	// Connecting, if set, may be called by a Transport when it begins to open a connection for the request.
+	// The client then gives the handshake time, and does not begin a second.
+	Connecting func()
 	// Received, if set, may be called by a Transport with the length of the reply as it travelled.
 	Received func(bytes int)
 }

@@ -9,6 +9,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"net/http"
+	"net/http/httptrace"
 	"sync"
 	"time"
 
@@ -35,7 +36,7 @@ type HTTPOptions struct {
 // An anonymous request gets a connection and a session of its own, from the same network address.
 type HTTPTransport struct {
 	options HTTPOptions
-	pools   sync.Map // *http.Transport by URL
+	pools   sync.Map // *pool by URL
 }
 
 // NewHTTPTransport returns a transport that has no connections yet.
@@ -44,14 +45,41 @@ func NewHTTPTransport(o HTTPOptions) *HTTPTransport {
 	return &HTTPTransport{options: o}
 }
 
-// pool returns the connections to one address. Each address has its own, since TLS files a session
+// pool is the connections to one address. Each address has its own, since TLS files a session
 // under the host's name alone, and two logs on one host cannot resume each other's.
-func (t *HTTPTransport) pool(url string) *http.Transport {
-	pool, known := t.pools.Load(url)
+type pool struct {
+	sessions tls.ClientSessionCache
+
+	mu      sync.Mutex
+	open    *http.Transport
+	solvent time.Time // by which the renewals so far will have been earned back
+}
+
+// An address's connections are renewed at most renewalBurst times at once, and then once in renewalGap.
+// Without a limit, a log that refuses everything would get a handshake with each request.
+const (
+	renewalBurst = 3
+	renewalGap   = time.Second
+)
+
+// connections returns those that are open to an address or, with renew, closes them as they fall idle.
+func (t *HTTPTransport) connections(url string, renew bool) *http.Transport {
+	stored, known := t.pools.Load(url)
 	if !known {
-		pool, _ = t.pools.LoadOrStore(url, t.newPool(tls.NewLRUClientSessionCache(1)))
+		sessions := tls.NewLRUClientSessionCache(1)
+		stored, _ = t.pools.LoadOrStore(url, &pool{sessions: sessions, open: t.newPool(sessions)})
 	}
-	return pool.(*http.Transport)
+	p := stored.(*pool)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if !renew {
+		return p.open
+	}
+	if owed := max(time.Until(p.solvent), 0) + renewalGap; owed <= renewalBurst*renewalGap {
+		go p.open.CloseIdleConnections() // a farewell can block on a dead connection
+		p.open, p.solvent = t.newPool(p.sessions), time.Now().Add(owed)
+	}
+	return p.open
 }
 
 // newPool without sessions returns a transport that keeps nothing from one request to the next.
@@ -70,16 +98,22 @@ func (t *HTTPTransport) newPool(sessions tls.ClientSessionCache) *http.Transport
 
 // Close closes the connections that are idle. The transport can still be used.
 func (t *HTTPTransport) Close() {
-	for _, pool := range t.pools.Range {
-		pool.(*http.Transport).CloseIdleConnections()
+	for url := range t.pools.Range {
+		t.connections(url.(string), false).CloseIdleConnections()
 	}
 }
 
 // RoundTrip implements Transport.
 func (t *HTTPTransport) RoundTrip(ctx context.Context, url string, request *Request) (*Reply, error) {
-	pool := t.pool(url)
+	pool := t.connections(url, request.Reconnect && !request.Anonymous)
 	if request.Anonymous {
 		pool = t.newPool(nil)
+	}
+	if connecting := request.Connecting; connecting != nil {
+		ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+			DNSStart:     func(httptrace.DNSStartInfo) { connecting() },
+			ConnectStart: func(string, string) { connecting() },
+		})
 	}
 	over := senderTransport{senderOf(pool.RoundTrip), t.options.Plain, t.options.Timeout, t.options.SlowTimeout}
 	return over.RoundTrip(ctx, url, request)

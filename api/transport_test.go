@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -69,5 +70,29 @@ func TestTransportReadsRetryAfter(t *testing.T) {
 			t.Errorf("%q gave %v, want %v", value, got, want)
 		}
 		server.Close()
+	}
+}
+
+func TestTransportReconnectsOnRequestButNotWithoutLimit(t *testing.T) {
+	server := httptest.NewServer(answer(200, ContentType, "proof"))
+	defer server.Close()
+	transport := NewHTTPTransport(HTTPOptions{})
+	defer transport.Close()
+	connections := func(requests int, reconnect bool) int {
+		var opened atomic.Int64
+		for range requests {
+			request := &Request{Op: OpSearch, Reconnect: reconnect, Connecting: func() { opened.Add(1) }}
+			if _, err := transport.RoundTrip(t.Context(), server.URL, request); err != nil {
+				t.Fatal(err)
+			}
+		}
+		return int(opened.Load())
+	}
+	if plain, renewed := connections(5, false), connections(renewalBurst, true); plain != 1 || renewed != renewalBurst {
+		t.Errorf("%d connections without Reconnect, and %d with", plain, renewed)
+	}
+	began := time.Now()
+	if more := connections(50, true); more > 1+int(time.Since(began)/renewalGap) {
+		t.Errorf("%d more connections in %v", more, time.Since(began))
 	}
 }

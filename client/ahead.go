@@ -3,7 +3,6 @@ package client
 import (
 	"bytes"
 	"context"
-	"time"
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/kt"
@@ -18,8 +17,6 @@ import (
 type ahead struct {
 	request  []byte // its body
 	delivery *delivery
-	box      *mailbox
-	hedgeAt  time.Duration // an uptime
 }
 
 // fits reports whether a round asks just what was sent ahead.
@@ -33,8 +30,7 @@ func (a *ahead) fits(r *round) bool {
 
 // resume returns the delivery, with its patience renewed and its next send already under way.
 func (a *ahead) resume() *delivery {
-	a.delivery.prolong()
-	a.delivery.ahead = a
+	a.delivery.Prolong()
 	return a.delivery
 }
 
@@ -50,8 +46,8 @@ func (c *Client) searchAhead(ctx context.Context, log int, label []byte) *ahead 
 		return nil // the round will meet the error too
 	}
 	body := kt.SearchRequest{Last: next.view.Size(), Label: label}.Encode()
-	a := &ahead{request: body, delivery: c.deliveryDuring(ctx, next.endpoint, effortLookup, label), box: new(mailbox)}
-	a.hedgeAt = a.delivery.launch(ctx, &api.Request{Op: api.OpSearch, Body: body, Token: token}, a.box)
+	a := &ahead{request: body, delivery: c.deliveryDuring(ctx, next.endpoint, effortLookup, label)}
+	a.delivery.Start(ctx, &api.Request{Op: api.OpSearch, Body: body, Token: token})
 	return a
 }
 

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/client/internal/clock"
+	"keyferry.example/keyferry/client/internal/fetch"
 )
 
 // ErrPaused reports that [Client.MonitorWithin] has used up its budget. Its next call goes on from there.
@@ -41,8 +43,8 @@ func (c *Client) MonitorWithin(ctx context.Context, budget Budget) (Report, erro
 	limited, stop := context.WithCancelCause(context.WithValue(ctx, meterKey{}, m))
 	defer stop(nil)
 	if budget.Time != 0 {
-		limited = withShare(limited, budget.Time)
-		after(limited, c.options.Runtime, budget.Time, func() { stop(ErrPaused) })
+		limited = fetch.WithShare(limited, budget.Time)
+		clock.After(limited, c.options.Runtime, budget.Time, func() { stop(ErrPaused) })
 	}
 	report, err := c.Monitor(limited)
 	if errors.Is(err, context.Canceled) && errors.Is(context.Cause(limited), ErrPaused) {
@@ -86,15 +88,15 @@ func (m *meter) announce() {
 	m.Progress(progress)
 }
 
-// send is d.send, announced and counted.
+// send is d.Send, announced and counted.
 func (m *meter) send(ctx context.Context, d *delivery, request *api.Request) (*api.Reply, error) {
 	if m == nil {
-		return d.send(ctx, request)
+		return d.Send(ctx, request)
 	}
 	m.announce()
 	var received atomic.Int64
 	request.Received = func(bytes int) { received.Add(int64(bytes)) }
-	reply, err := d.send(ctx, request)
+	reply, err := d.Send(ctx, request)
 	if reply != nil { // for a Transport that does not say
 		received.CompareAndSwap(0, int64(len(reply.Body)))
 	}

@@ -15,7 +15,8 @@ import (
 	"sync"
 
 	"keyferry.example/keyferry/api"
-	"keyferry.example/keyferry/internal/transport/peer"
+	"keyferry.example/keyferry/client/internal/clock"
+	"keyferry.example/keyferry/client/internal/fetch"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
 )
@@ -24,7 +25,7 @@ import (
 type Client struct {
 	*family
 	storage Storage
-	spread  uint16 // where this client starts in a list of replicas
+	order   fetch.Order
 
 	// mu is never held across a request, a save or the checking of a proof.
 	mu         sync.Mutex
@@ -34,6 +35,7 @@ type Client struct {
 	lastNotice uint64
 	guesses    guesses
 	dirty      map[string]struct{}      // keys of the records that storage lacks
+	listed     []byte                   // the list of addresses that storage holds
 	gates      map[string]chan struct{} // see enter
 	recovery   recovery
 	calls      map[*call]struct{} // see guarded
@@ -42,9 +44,8 @@ type Client struct {
 // family is what clients that were made from one another share.
 type family struct {
 	options   Options
-	table     peer.Table
+	network   *fetch.Network
 	first     *endpoint
-	addresses addressBook
 	endpoints sync.Map // of later logs, by index and introduction
 	board     noticeBoard
 }
@@ -55,7 +56,7 @@ func New(options Options) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	f := &family{options: checked}
+	f := &family{options: checked, network: checked.network()}
 	f.first, err = f.newEndpoint(0, &options.Configuration, options.URLs)
 	if err != nil {
 		return nil, fmt.Errorf("client: Options.Configuration: %w", err)
@@ -78,7 +79,7 @@ func New(options Options) (*Client, error) {
 }
 
 func (f *family) newClient(storage Storage) *Client {
-	return &Client{family: f, storage: storage, spread: uint16(random()), logs: []*logState{{endpoint: f.first}}}
+	return &Client{family: f, storage: storage, order: fetch.NewOrder(), logs: []*logState{{endpoint: f.first}}}
 }
 
 // Clone returns another device that starts with the same state, and keeps it in memory only.
@@ -87,7 +88,7 @@ func (c *Client) Clone() *Client {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	clone := &Client{
-		family: c.family, spread: uint16(random()),
+		family: c.family, order: fetch.NewOrder(),
 		accounts: maps.Clone(c.accounts), notices: slices.Clone(c.notices), lastNotice: c.lastNotice,
 		recovery: c.recovery.clone(),
 	}
@@ -147,7 +148,7 @@ func (c *Client) enter(ctx context.Context, gate string) (leave func(), err erro
 				close(mine)
 			}, nil
 		}
-		err = pause(ctx, c.options.Runtime, holder, forever)
+		err = clock.Pause(ctx, c.options.Runtime, holder, clock.Forever)
 	}
 	return nil, err
 }

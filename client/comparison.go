@@ -1,11 +1,15 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
 
 	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/client/internal/clock"
+	"keyferry.example/keyferry/client/internal/fetch"
+	"keyferry.example/keyferry/client/internal/fork"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -24,13 +28,12 @@ type comparison struct {
 	c   *Client
 	log *endpoint
 
-	stranger *delivery
-	sealed   bool          // so only the final head is asked for
+	stranger *fetch.Delivery
+	request  *api.Request
 	done     chan struct{} // closed once the first request has ended; nil until that is sent
 	// The outcome of the latest request.
-	theirs  testified
-	exhibit exhibit
-	err     error
+	theirs fork.Shown
+	err    error
 }
 
 // startComparison sends the anonymous request at once if it is likely to be needed, so that it travels
@@ -76,50 +79,24 @@ func (c *Client) expectsDistinguished(l *logState) bool {
 }
 
 func (m *comparison) start(ctx context.Context, l *logState) {
-	m.stranger, m.sealed, m.done = m.c.asStranger(m.log), l.final != nil, make(chan struct{})
+	m.stranger, m.request, m.done = m.c.network.Stranger(ctx, l.target), fork.Request(l.final != nil), make(chan struct{})
 	m.c.options.Runtime.Go(func() {
 		defer close(m.done)
-		m.fetch(ctx)
+		m.ask(ctx)
 	})
 }
 
-// asStranger returns the delivery of a new device. It does not prefer this device's usual replica, and
-// what goes wrong on its way is not held against any replica.
-func (c *Client) asStranger(log *endpoint) *delivery {
-	f := &family{options: c.options, first: &endpoint{Log: log.Log, config: log.config, urls: log.urls}}
-	return f.newClient(nil).newDelivery(f.first, effortBatch, nil)
-}
-
-// fetch sends the same bytes as every other device does.
-func (m *comparison) fetch(ctx context.Context) {
-	request := &api.Request{Op: api.OpDistinguished, Body: kt.DistinguishedRequest{}.Encode(), Anonymous: true}
-	if m.sealed {
-		request.Op, request.Body = api.OpHead, kt.HeadRequest{}.Encode()
-	}
-	for m.err = nil; m.err == nil; m.err = m.stranger.retry(ctx, errGarbled) {
+// ask asks again while the answer is not the log's.
+func (m *comparison) ask(ctx context.Context) {
+	for m.err = nil; m.err == nil; m.err = m.stranger.Retry(ctx, errGarbled) {
 		var reply *api.Reply
-		reply, m.err = m.stranger.send(ctx, request)
-		if m.err != nil {
+		if reply, m.err = m.stranger.Send(ctx, m.request); m.err != nil {
 			return
 		}
-		if m.read(reply.Body) == nil {
+		if m.theirs, m.err = fork.Read(m.log.verifier, m.request.Op, reply.Body); m.err == nil {
 			return
 		}
 	}
-}
-
-// read accepts a head of any age, since an old one can show a fork too.
-func (m *comparison) read(response []byte) (err error) {
-	if !m.sealed {
-		m.theirs, err = readTestimony(m.log.verifier, response)
-		m.exhibit = exhibit{op: api.OpDistinguished, response: response}
-		return err
-	}
-	view, err := m.log.verifier.Head(kt.Basis{AnyAge: true}, response)
-	if err == nil {
-		m.theirs, m.exhibit = testified{view: view}, viewExhibit(view)
-	}
-	return err
 }
 
 // finish compares the view that monitoring has left. It fails only for a lie that the log has signed, or
@@ -137,7 +114,7 @@ func (m *comparison) await(ctx context.Context) error {
 	if m.done == nil {
 		return nil
 	}
-	return pause(ctx, m.c.options.Runtime, m.done, forever)
+	return clock.Pause(ctx, m.c.options.Runtime, m.done, clock.Forever)
 }
 
 // conclude returns the size up to which the view is proven to be the one that others are shown. For a retired
@@ -164,10 +141,10 @@ func (m *comparison) conclude(ctx context.Context, l *logState) (size kt.Size, e
 // compare returns the size up to which the view is proven to be the stranger's. It asks again for as long as
 // the answer comes from a replica that lags.
 func (m *comparison) compare(ctx context.Context, l *logState) (kt.Size, error) {
-	m.stranger.prolong() // its time ran while the log was monitored
+	m.stranger.Prolong() // its time ran while the log was monitored
 	for m.err == nil {
-		size, err := l.agreement(m.theirs, m.exhibit)
-		head := m.theirs.view.Head()
+		size, evidence := m.theirs.Agreement(l.view)
+		head, err := m.theirs.View.Head(), l.forked(evidence)
 		if err != nil || size >= l.toCompare() && l.contradicts(head) == nil {
 			return size, err
 		}
@@ -180,30 +157,12 @@ func (m *comparison) compare(ctx context.Context, l *logState) (kt.Size, error) 
 		if head.Size >= l.toCompare() {
 			return min(head.Size, l.view.Size()), nil
 		}
-		m.err = m.stranger.retry(ctx, errOlderHead)
+		m.err = m.stranger.Retry(ctx, errOlderHead)
 		if m.err == nil {
-			m.fetch(ctx)
+			m.ask(ctx)
 		}
 	}
 	return 0, m.err
-}
-
-// agreement returns the greatest size at which the view and a response both have a root. If the two differ, it
-// returns the evidence.
-func (l *logState) agreement(theirs testified, shown exhibit) (kt.Size, error) {
-	ours := l.view.Subtrees()
-	for _, entry := range slices.Backward(kt.Frontier(ours.Size)) {
-		size := entry.Size()
-		theirRoot, shared := theirs.rootAt(size)
-		if !shared {
-			continue
-		}
-		if ourRoot, _ := ours.RootAt(size); ourRoot != theirRoot {
-			return 0, l.forked(size, viewExhibit(l.view), shown)
-		}
-		return size, nil
-	}
-	return 0, nil
 }
 
 // link has the log prove the stranger's head consistent with the view, when the two share no recent root.
@@ -227,12 +186,9 @@ func (m *comparison) link(ctx context.Context, l *logState, head kt.SignedRoot) 
 	// The shorter branch of a fork can only refuse, but the longer one may answer.
 	own := l.view.Head()
 	request := &api.Request{Op: api.OpConsistency, Body: kt.ConsistencyRequest{Size: own.Size}.Encode(), Anonymous: true}
-	reply, failure := m.c.asStranger(m.log).send(ctx, request)
-	if failure == nil {
-		_, failure = l.verifier.Consistency(kt.Basis{AnyAge: true}, own, reply.Body)
-	}
-	if errors.As(failure, new(*kt.ForkError)) {
-		return l.forked(own.Size, exhibit{head: own}, exhibit{op: api.OpConsistency, response: reply.Body})
+	if reply, failure := m.c.network.Stranger(ctx, l.target).Send(ctx, request); failure == nil {
+		_, evidence, _ := fork.Link(l.verifier, kt.Basis{AnyAge: true}, own, reply.Body)
+		return cmp.Or(l.forked(evidence), err)
 	}
 	return err
 }

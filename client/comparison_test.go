@@ -285,7 +285,7 @@ func TestOneRequestWithNoStateForEachDistinguishedHead(t *testing.T) {
 		var sent atomic.Int64
 		owner.network = byAnonymity(d.serves, func(url string, request *api.Request, deliver func() (*api.Reply, error)) (*api.Reply, error) {
 			sent.Add(1)
-			request.Progress = nil
+			request.Progress, request.Connecting = nil, nil
 			same := api.Request{Op: api.OpDistinguished, Body: kt.DistinguishedRequest{}.Encode(), Anonymous: true}
 			if fmt.Sprint(*request) != fmt.Sprint(same) {
 				t.Errorf("it sent %+v to %s", request, url)

@@ -3,11 +3,9 @@ package client
 import (
 	"context"
 	"errors"
-	"slices"
 	"strconv"
 
 	"keyferry.example/keyferry/api"
-	"keyferry.example/keyferry/internal/transport/peer"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -50,30 +48,28 @@ func (r *round) blame(ctx context.Context, d *delivery, label []byte, err error)
 	case !unsigned:
 		return err
 	}
-	if !r.c.deliversHeads(ctx, r.log.endpoint, d.source) {
+	if !d.deliversHeads(ctx) {
 		return r.distrust(d, errGarbled)
 	}
 	d.strikes++
 	if d.strikes >= strikesToAccuse {
 		return suspected.lie
 	}
-	d.prolong() // or on a slow network a lie would always pass for an outage
+	d.Prolong() // or on a slow network a lie would always pass for an outage
 	return r.distrust(d, api.Errorf(api.Unavailable, "an answer did not verify: %s", suspected.lie.Detail))
 }
 
 // distrust has the round asked again, of another replica if there is one.
 func (r *round) distrust(d *delivery, why *api.Error) error {
-	d.peers().Report(d.source, d.now(), peer.Failed)
+	d.Distrust()
 	return r.abandon(why)
 }
 
-// deliversHeads reports whether an address can show any head that the log has signed.
-func (c *Client) deliversHeads(ctx context.Context, log *endpoint, url string) bool {
-	d := c.newDelivery(log, effortBatch, nil)
-	d.replicas = slices.Values([]string{url})
-	reply, err := d.send(ctx, &api.Request{Op: api.OpHead, Body: kt.HeadRequest{}.Encode()})
+// deliversHeads reports whether the address that gave the latest answer can show any head that the log has signed.
+func (d *delivery) deliversHeads(ctx context.Context) bool {
+	reply, err := d.Again().Send(ctx, &api.Request{Op: api.OpHead, Body: kt.HeadRequest{}.Encode()})
 	if err == nil {
-		_, err = log.verifier.Head(kt.Basis{AnyAge: true}, reply.Body)
+		_, err = d.log.verifier.Head(kt.Basis{AnyAge: true}, reply.Body)
 	}
 	return err == nil
 }

@@ -99,3 +99,7 @@ func (*MisbehaviorError) Code() api.Code { return api.Misbehaved }
 func (l Log) lied(lie Lie, label []byte, detail string) *MisbehaviorError {
 	return &MisbehaviorError{Log: l, Lie: lie, Label: label, Detail: detail}
 }
+
+func (l Log) refused(retryAfter time.Duration, err error) error {
+	return &RefusedError{Log: l, RetryAfter: retryAfter, Err: err}
+}

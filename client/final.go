@@ -6,6 +6,9 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/client/internal/clock"
+	"keyferry.example/keyferry/client/internal/fetch"
+	"keyferry.example/keyferry/client/internal/fork"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
 )
@@ -58,7 +61,7 @@ func (c *Client) confirm(ctx context.Context, log int, wait bool) (bool, error) 
 
 // requireRecord is confirm for a call that cannot go on without the record.
 func (c *Client) requireRecord(ctx context.Context, log int) error {
-	stands, err := c.awaitRecord(ctx, log, batchPatience)
+	stands, err := c.awaitRecord(ctx, log, fetch.BatchPatience)
 	if !stands && err == nil {
 		_, err = c.confirm(ctx, log, true)
 	}
@@ -69,14 +72,14 @@ func (c *Client) requireRecord(ctx context.Context, log int) error {
 // the seal is recent and its patience lasts, and so is not refused for the operator's last few seconds.
 func (c *Client) awaitRecord(ctx context.Context, log int, patience time.Duration) (bool, error) {
 	l, _ := c.snapshot(log)
-	clock := c.options.Runtime
-	deadline := clock.Uptime() + min(l.head().Time().Add(recordTime).Sub(clock.Now()), recordTime, patience)
+	rt := c.options.Runtime
+	deadline := rt.Uptime() + min(l.head().Time().Add(recordTime).Sub(rt.Now()), recordTime, patience)
 	for {
 		stands, err := c.confirm(ctx, log, false)
-		if stands || err != nil || clock.Uptime() >= deadline {
+		if stands || err != nil || rt.Uptime() >= deadline {
 			return stands, err
 		}
-		if err := pause(ctx, clock, nil, jitter(time.Second)); err != nil {
+		if err := clock.Pause(ctx, rt, nil, clock.Jitter(time.Second)); err != nil {
 			return false, err
 		}
 	}
@@ -164,8 +167,8 @@ func (l *logState) requireFinal(recorded kt.SignedRoot) error {
 
 func (l *logState) twoFinalHeads(shown, recorded kt.SignedRoot) error {
 	lie := l.lied(LieFinalHead, nil, "a later log records another final head than this device was shown")
-	if shown.Size == recorded.Size && l.config.VerifyHead(shown) == nil && l.config.VerifyHead(recorded) == nil {
-		lie.Evidence = l.forked(shown.Size, exhibit{head: shown}, exhibit{head: recorded}).Evidence
+	if evidence := fork.TwoHeads(shown, recorded); evidence != nil && l.config.VerifyHead(shown) == nil && l.config.VerifyHead(recorded) == nil {
+		lie.Evidence = evidence.Encode(l.config)
 	}
 	return lie
 }

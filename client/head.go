@@ -1,11 +1,13 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 
 	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/client/internal/fork"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -81,13 +83,10 @@ func (c *Client) headAfter(log int, err error) (Head, error) {
 // contradicts reports a signed head that no proof could reconcile with the client's.
 func (l *logState) contradicts(head kt.SignedRoot) error {
 	own := l.head()
-	switch {
-	case own.Size == head.Size && own.Root != head.Root:
-		return l.forked(head.Size, exhibit{head: own.SignedRoot}, exhibit{head: head})
-	case own.Sealed && head.Size > own.Size:
+	if own.Sealed && head.Size > own.Size {
 		return l.lied(LieFinalHead, nil, "it signed a head after its final one")
 	}
-	return nil
+	return l.forked(fork.TwoHeads(own.SignedRoot, head))
 }
 
 // askHead asks for nothing but a newer view.
@@ -104,11 +103,8 @@ func (r *round) askLink(head kt.SignedRoot, linked func()) {
 	r.ask(question{
 		request: api.Request{Op: api.OpConsistency, Body: kt.ConsistencyRequest{Size: head.Size}.Encode()},
 		check: func(reply *api.Reply) (*kt.View, error) {
-			view, err := r.log.verifier.Consistency(r.basis, head, reply.Body)
-			if errors.As(err, new(*kt.ForkError)) {
-				return nil, r.log.forked(head.Size, exhibit{head: head}, exhibit{op: api.OpConsistency, response: reply.Body})
-			}
-			return view, err
+			view, evidence, err := fork.Link(r.log.verifier, r.basis, head, reply.Body)
+			return view, cmp.Or(r.log.forked(evidence), err)
 		},
 	})
 	r.stageIfWhole(linked)

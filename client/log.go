@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"keyferry.example/keyferry/client/internal/fetch"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
 )
@@ -14,11 +15,10 @@ type endpoint struct {
 	Log
 	config       *kt.Configuration
 	verifier     *kt.Verifier
-	urls         []string
+	target       fetch.Log
 	introduction []byte // the record that its predecessor holds; empty for the first log
 	pin          point  // the final head that the app ships, or zero
 	audited      bool   // by an auditor that the app trusts
-	health       health
 }
 
 func (f *family) newEndpoint(index int, config *kt.Configuration, urls []string) (*endpoint, error) {
@@ -29,7 +29,8 @@ func (f *family) newEndpoint(index int, config *kt.Configuration, urls []string)
 	// A successor may tighten the app's bounds on a head's age. If it could loosen them, it could
 	// keep an owner on one old head for ever.
 	trusted := &f.options.Configuration
-	e := &endpoint{Log: Log{index, config.Hash()}, config: config, verifier: verifier.Within(trusted.MaxAhead, trusted.MaxBehind), urls: urls}
+	e := &endpoint{Log: Log{index, config.Hash()}, config: config, verifier: verifier.Within(trusted.MaxAhead, trusted.MaxBehind)}
+	e.target = f.options.target(e.Log, config, urls)
 	e.audited = f.options.trustsAuditor(config)
 	for _, pin := range f.options.Pins {
 		if pin.Log == e.ID {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/client/internal/fetch"
 	"keyferry.example/keyferry/kt/chain"
 )
 
@@ -23,7 +24,7 @@ import (
 // it is acknowledged.
 func (c *Client) Monitor(ctx context.Context) (Report, error) {
 	if deadline, limited := ctx.Deadline(); limited {
-		ctx = withShare(ctx, time.Until(deadline))
+		ctx = fetch.WithShare(ctx, time.Until(deadline))
 	}
 	return guarded(ctx, c, pollAlways, func(ctx context.Context) (Report, error) { return c.monitor(ctx) })
 }

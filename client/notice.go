@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"keyferry.example/keyferry/client/internal/clock"
 	"keyferry.example/keyferry/kt/archive"
 	"keyferry.example/keyferry/kt/chain"
 )
@@ -30,7 +31,7 @@ const (
 type noticeBoard struct {
 	mu     sync.Mutex
 	latest *chain.Notice
-	at     moment // when the last poll began
+	at     clock.Moment // when the last poll began
 	// overdue is closed at the end of the last poll that came after an hour without one. It is nil before the first.
 	overdue chan struct{}
 }
@@ -80,13 +81,13 @@ func (f *family) poll(ctx context.Context, within freshness) *chain.Notice {
 func (f *family) pollIfDue(ctx context.Context, within freshness) {
 	b := &f.board
 	b.mu.Lock()
-	now := momentOf(f.options.Runtime)
-	age, overdue := now.since(b.at), b.overdue
+	now := clock.Read(f.options.Runtime)
+	age, overdue := now.Since(b.at), b.overdue
 	if overdue != nil && age < time.Duration(within) {
 		b.mu.Unlock()
 		// An app that wakes makes many calls at once, and none may go ahead of the poll that the first began.
 		if age < pollLimit {
-			_ = pause(ctx, f.options.Runtime, overdue, pollLimit-age) // the caller sees to ctx
+			_ = clock.Pause(ctx, f.options.Runtime, overdue, pollLimit-age) // the caller sees to ctx
 		}
 		return
 	}
@@ -186,7 +187,7 @@ func (c *Client) endCalls(ctx context.Context) error {
 	}
 	c.mu.Unlock()
 	for _, done := range ended {
-		if err := pause(ctx, c.options.Runtime, done, forever); err != nil {
+		if err := clock.Pause(ctx, c.options.Runtime, done, clock.Forever); err != nil {
 			return err
 		}
 	}

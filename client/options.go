@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/client/internal/clock"
+	"keyferry.example/keyferry/client/internal/fetch"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/archive"
 	"keyferry.example/keyferry/kt/chain"
@@ -86,10 +88,10 @@ func (o Options) withDefaults() (Options, error) {
 		o.Storage = nil
 	}
 	if o.Runtime == nil {
-		o.Runtime = systemRuntime{time.Now()}
+		o.Runtime = clock.System()
 	}
 	if o.Archive != nil {
-		o.Archive = withinShare(o.Archive, o.Runtime)
+		o.Archive = fetch.WithinShare(o.Archive, o.Runtime)
 	}
 	o.ReadPatience = cmp.Or(o.ReadPatience, 750*time.Millisecond)
 	o.WritePatience = cmp.Or(o.WritePatience, 15*time.Second)

@@ -76,6 +76,10 @@ func (c *Client) flush(ctx context.Context) error {
 	}
 	defer leave()
 	c.mu.Lock()
+	if file := c.network.Addresses(); !bytes.Equal(file, c.listed) {
+		c.listed = file
+		c.touch(func() string { return kindAddresses })
+	}
 	changes := c.records(slices.Sorted(maps.Keys(c.dirty)))
 	clear(c.dirty)
 	c.mu.Unlock()

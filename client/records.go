@@ -26,8 +26,7 @@ func (c *Client) encode(key string) []byte {
 			return value[:]
 		}
 	case kindAddresses:
-		_, file := c.addresses.latest()
-		return file
+		return c.listed
 	case kindLog:
 		if n < uint64(len(c.logs)) {
 			return wire.Append(nil, &logRecord{c.logs[n].introduction, c.logs[n]})
@@ -62,7 +61,8 @@ func (c *Client) decode(record Record, legacy bool) bool {
 		put(&c.recovery.former, label, value)
 		return len(record.Value) == len(value) && len(label) <= api.MaxLabel && c.recovery.notice != nil
 	case kindAddresses:
-		c.adoptAddresses(record.Value) // unless the app now ships later ones
+		c.network.AdoptAddresses(record.Value) // unless the app now ships later ones
+		c.listed = c.network.Addresses()
 		return label == ""
 	case kindLog:
 		return label == "" && c.decodeLog(n, record.Value)

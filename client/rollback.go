@@ -1,11 +1,13 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
 	"keyferry.example/keyferry/api"
-	"keyferry.example/keyferry/internal/platform/wire"
+	"keyferry.example/keyferry/client/internal/fetch"
+	"keyferry.example/keyferry/client/internal/fork"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -21,20 +23,17 @@ func (c *Client) reportRollback(ctx context.Context, log int, failure error) err
 	}
 	l, _ := c.snapshot(log)
 	head := l.head().SignedRoot
-	url := c.pick(l.endpoint, c.replicas(l.endpoint, nil), nil)
-	if head.Size == 0 || url == "" {
+	if head.Size == 0 {
 		return failure
 	}
 	// One attempt is enough, since the device's next call would fail and report again.
-	reply, err := c.options.Transport.RoundTrip(ctx, url, &api.Request{Op: api.OpReport, Body: api.EncodeReport(head)})
-	if err == nil {
-		_, err = l.verifier.Consistency(kt.Basis{AnyAge: true}, head, reply.Body)
-	}
+	reply, err := c.network.Once(ctx, &l.target, c.order, &api.Request{Op: api.OpReport, Body: api.EncodeReport(head)})
 	switch {
-	case errors.As(err, new(*kt.ForkError)):
-		return l.forked(head.Size, exhibit{head: head}, exhibit{op: api.OpConsistency, response: reply.Body})
+	case err == nil:
+		_, evidence, _ := fork.Link(l.verifier, kt.Basis{AnyAge: true}, head, reply.Body)
+		return cmp.Or(l.forked(evidence), failure)
 	case api.Is(err, api.Halted) && !lied:
-		return &RefusedError{Log: l.Log, RetryAfter: mostBackoff, Err: err}
+		return l.refused(fetch.MostBackoff, err)
 	}
 	return failure
 }
@@ -43,10 +42,10 @@ func (c *Client) reportRollback(ctx context.Context, log int, failure error) err
 // [Client.Testify]. It makes no request, so it works when a log has lost those heads and refuses
 // the device. It holds no label.
 func (c *Client) SignedHeads() []byte {
-	var t testimony
+	var t fork.Testimony
 	for log := range c.Logs() {
 		l, _ := c.snapshot(log)
-		t = append(t, deposition{log: l.ID, head: l.head().SignedRoot})
+		t = append(t, fork.Deposition{Log: l.ID, Head: l.head().SignedRoot})
 	}
-	return wire.Append([]byte(testimonyMagic), &t)
+	return t.Encode()
 }

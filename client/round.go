@@ -128,7 +128,7 @@ func (c *Client) work(ctx context.Context, log int, e effort, plan func(*round) 
 		err = r.run(ctx, d)
 		behind = r.deferred != nil && r.deferred.Code == api.Behind
 		if err == nil && r.deferred != nil {
-			err = d.retry(ctx, r.deferred)
+			err = d.Retry(ctx, r.deferred)
 		} else {
 			d = nil
 		}

@@ -100,16 +100,14 @@ func (c *Client) standingIn(ctx context.Context, log Log, r *receipt.Summary, de
 
 // askRegistrar is as patient as catching up is, and backs off in the same way.
 func (c *Client) askRegistrar(ctx context.Context, about Log, op api.Op, body []byte) ([]byte, error) {
-	if c.registrar() == "" {
+	if c.network.Registrar() == "" {
 		return nil, errors.New("client: Options.Registrar is not set")
 	}
 	token, err := c.token(ctx, nil)
 	if err != nil {
 		return nil, err
 	}
-	d := c.newDelivery(&endpoint{Log: about}, effortCatchUp, nil)
-	d.replicas = func(yield func(string) bool) { yield(c.registrar()) }
-	reply, err := d.send(ctx, &api.Request{Op: op, Body: body, Token: token})
+	reply, err := c.network.ToRegistrar(about.refused).Send(ctx, &api.Request{Op: op, Body: body, Token: token})
 	if err != nil {
 		return nil, fmt.Errorf("the registrar: %w", err)
 	}

@@ -1,33 +1,15 @@
 package client
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 
 	"keyferry.example/keyferry/api"
-	"keyferry.example/keyferry/internal/platform/wire"
+	"keyferry.example/keyferry/client/internal/fork"
 	"keyferry.example/keyferry/kt"
 )
-
-const testimonyMagic = "keyferry testimony 1\n"
-
-// testimony is what one phone tells another: for each log in its chain, the recent distinguished
-// heads as the log signed them.
-type testimony []deposition
-
-type deposition struct {
-	log kt.Hash
-	// response is a DistinguishedResponse to a client with no view. It is empty for a log that
-	// the phone no longer asks.
-	response []byte
-	// head is the phone's own. Its size is zero if it has none.
-	head kt.SignedRoot
-}
-
-func (d deposition) signed() bool { return d.head.Size > 0 }
 
 // Testify returns a few kilobytes that describe the logs as this device sees them, for another
 // device's Compare. They hold no label. Send them by a channel that the operator cannot alter.
@@ -36,7 +18,7 @@ func (c *Client) Testify(ctx context.Context) ([]byte, error) {
 }
 
 func (c *Client) testify(ctx context.Context) ([]byte, error) {
-	var t testimony
+	var t fork.Testimony
 	for log := range c.Logs() {
 		d, err := c.depose(ctx, log)
 		if err != nil {
@@ -44,10 +26,10 @@ func (c *Client) testify(ctx context.Context) ([]byte, error) {
 		}
 		t = append(t, d)
 	}
-	return wire.Append([]byte(testimonyMagic), &t), nil
+	return t.Encode(), nil
 }
 
-func (c *Client) depose(ctx context.Context, log int) (deposition, error) {
+func (c *Client) depose(ctx context.Context, log int) (fork.Deposition, error) {
 	var response []byte
 	err := c.work(ctx, log, effortBatch, func(r *round) error {
 		if response == nil && r.log.history == HistoryOpen {
@@ -56,7 +38,7 @@ func (c *Client) depose(ctx context.Context, log int) (deposition, error) {
 		return nil
 	})
 	l, _ := c.snapshot(log)
-	return deposition{l.ID, response, l.head().SignedRoot}, ignoreRetired(err)
+	return fork.Deposition{Log: l.ID, Response: response, Head: l.head().SignedRoot}, ignoreRetired(err)
 }
 
 // askDistinguished asks as a client with no view, so that anyone can check the response. A second
@@ -66,9 +48,9 @@ func (r *round) askDistinguished(response *[]byte) {
 	r.ask(question{
 		request: api.Request{Op: api.OpDistinguished, Body: kt.DistinguishedRequest{}.Encode()},
 		check: func(reply *api.Reply) (*kt.View, error) {
-			testified, err := readTestimony(r.log.verifier, reply.Body)
+			shown, err := fork.Read(r.log.verifier, api.OpDistinguished, reply.Body)
 			r.stageIfWhole(func() { *response = reply.Body })
-			return testified.view, err
+			return shown.View, err
 		},
 	})
 }
@@ -82,19 +64,19 @@ func (c *Client) Compare(ctx context.Context, encoded []byte) error {
 }
 
 func (c *Client) compareTestimony(ctx context.Context, encoded []byte) error {
-	var theirs testimony
-	if body, ok := bytes.CutPrefix(encoded, []byte(testimonyMagic)); !ok || wire.Parse(body, &theirs) != nil {
+	theirs, ok := fork.ParseTestimony(encoded)
+	if !ok {
 		return fmt.Errorf("%w: the testimony is damaged", ErrNotSigned)
 	}
 	// One of the two apps may ship a later log than the other.
 	ours := c.Logs()[0].Log.ID
-	theirs = theirs[max(slices.IndexFunc(theirs, func(d deposition) bool { return d.log == ours }), 0):]
-	if !slices.ContainsFunc(theirs, deposition.signed) {
+	theirs = theirs[max(slices.IndexFunc(theirs, func(d fork.Deposition) bool { return d.Log == ours }), 0):]
+	if !slices.ContainsFunc(theirs, fork.Deposition.Signed) {
 		return fmt.Errorf("%w: the testimony lacks a head", ErrNotSigned)
 	}
-	first := max(slices.IndexFunc(c.Logs(), func(l LogReport) bool { return l.Log.ID == theirs[0].log }), 0)
+	first := max(slices.IndexFunc(c.Logs(), func(l LogReport) bool { return l.Log.ID == theirs[0].Log }), 0)
 	for i, d := range theirs {
-		if !d.signed() {
+		if !d.Signed() {
 			continue
 		}
 		if err := c.compareLog(ctx, first+i, d); err != nil {
@@ -104,13 +86,13 @@ func (c *Client) compareTestimony(ctx context.Context, encoded []byte) error {
 	return nil
 }
 
-func (c *Client) compareLog(ctx context.Context, log int, theirs deposition) error {
+func (c *Client) compareLog(ctx context.Context, log int, theirs fork.Deposition) error {
 	err := c.reach(ctx, log)
 	if err != nil && !errors.Is(err, ErrNoLog) {
 		return err
 	}
 	l, known := c.snapshot(log)
-	if !known || l.ID != theirs.log {
+	if !known || l.ID != theirs.Log {
 		// The other phone's word is no proof, so this is no alarm. But nor do the two agree.
 		return fmt.Errorf("%w: the other device follows a log that this one has not been shown", ErrNotSigned)
 	}
@@ -118,65 +100,25 @@ func (c *Client) compareLog(ctx context.Context, log int, theirs deposition) err
 	if err != nil {
 		return err
 	}
-	if len(ours.response) > 0 && len(theirs.response) > 0 {
-		if err := l.compareDistinguished(ours.response, theirs.response); err != nil {
+	if len(ours.Response) > 0 && len(theirs.Response) > 0 {
+		if err := l.compareDistinguished(ours.Response, theirs.Response); err != nil {
 			return err
 		}
 	}
-	if pointOf(theirs.head) == pointOf(ours.head) {
+	if pointOf(theirs.Head) == pointOf(ours.Head) {
 		return nil
 	}
 	// Distinguished heads are a window apart, and a fork may be younger than the last of them.
-	_, err = c.ProveHead(ctx, log, theirs.head)
+	_, err = c.ProveHead(ctx, log, theirs.Head)
 	return err
 }
 
 // compareDistinguished needs no help from the log.
 func (e *endpoint) compareDistinguished(ourResponse, theirResponse []byte) error {
-	ours, ourErr := readTestimony(e.verifier, ourResponse)
-	theirs, theirErr := readTestimony(e.verifier, theirResponse)
+	ours, ourErr := fork.Read(e.verifier, api.OpDistinguished, ourResponse)
+	theirs, theirErr := fork.Read(e.verifier, api.OpDistinguished, theirResponse)
 	if err := errors.Join(ourErr, theirErr); err != nil {
 		return fmt.Errorf("%w: %v: %w", ErrNotSigned, e.Log, err)
 	}
-	for _, head := range ours.heads {
-		if root, ok := theirs.rootAt(head.Position.Size()); ok && root != head.Root {
-			return e.forked(head.Position.Size(),
-				exhibit{op: api.OpDistinguished, response: ourResponse}, exhibit{op: api.OpDistinguished, response: theirResponse})
-		}
-	}
-	return nil
-}
-
-// testified is a verified DistinguishedResponse.
-type testified struct {
-	view  *kt.View
-	heads []kt.DistinguishedHead
-}
-
-func readTestimony(verifier *kt.Verifier, response []byte) (t testified, err error) {
-	t.view, t.heads, err = verifier.Distinguished(kt.Basis{AnyAge: true}, kt.DistinguishedRequest{}, response)
-	return t, err
-}
-
-func (t testified) rootAt(size kt.Size) (kt.Hash, bool) {
-	for _, head := range t.heads {
-		if head.Position.Size() == size {
-			return head.Root, true
-		}
-	}
-	return t.view.Subtrees().RootAt(size)
-}
-
-func (t *testimony) Code(c *wire.Codec) {
-	wire.Slice(c, (*[]deposition)(t), func(d *deposition, c *wire.Codec) {
-		c.Fixed(d.log[:])
-		c.Bytes(&d.response)
-		codeHead(c, &d.head)
-	})
-}
-
-func codeHead(c *wire.Codec, head *kt.SignedRoot) {
-	wire.Uint(c, &head.Size)
-	c.Fixed(head.Root[:])
-	c.Bytes(&head.Signature)
+	return e.forked(ours.Against(theirs))
 }

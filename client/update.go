@@ -67,7 +67,7 @@ func (w *writer) write(ctx context.Context) (Answer, error) {
 	owned := w.c.account(w.label) != nil
 	answer, err := guarded(ctx, w.c, pollRoutinely, func(ctx context.Context) (Answer, error) {
 		answer, err := w.run(during(ctx, effortUpdate))
-		if d := w.sending; err != nil && d != nil && !d.replied && !d.doubtful {
+		if d := w.sending; err != nil && d != nil && !d.Replied() && !d.Doubtful() {
 			w.c.amend(w.label, func(a *account) { w.call.Withdraw(&a.writes) })
 			err = worse(err, w.c.flush(context.WithoutCancel(ctx)))
 		}
@@ -276,7 +276,7 @@ func (w *writer) send(ctx context.Context, slot update.Place, again bool) error 
 	}
 	d := w.sending
 	if again {
-		if err := d.retry(ctx, w.unshown()); err != nil {
+		if err := d.Retry(ctx, w.unshown()); err != nil {
 			return err
 		}
 	}

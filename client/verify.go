@@ -6,6 +6,7 @@ import (
 	"errors"
 
 	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/client/internal/fetch"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -53,14 +54,11 @@ func (r *round) abandon(why *api.Error) error {
 }
 
 func (r *round) send(ctx context.Context, d *delivery) (_ []api.BatchResult, err error) {
-	request := r.questions[0].request
-	if len(r.questions) > 1 {
-		requests := make([]api.Request, len(r.questions))
-		for i, q := range r.questions {
-			requests[i] = q.request
-		}
-		request = api.Request{Op: api.OpBatch, Body: api.EncodeBatch(requests)}
+	requests := make([]api.Request, 0, 1)
+	for _, q := range r.questions {
+		requests = append(requests, q.request)
 	}
+	request := fetch.Join(requests)
 	request.MinSize = r.minSize
 	if !request.Op.Public() {
 		request.Token, err = r.c.token(ctx, r.owner)
@@ -69,20 +67,7 @@ func (r *round) send(ctx context.Context, d *delivery) (_ []api.BatchResult, err
 		}
 	}
 	reply, err := meterOf(ctx).send(ctx, d, &request)
-	if refusal, lasting := err.(*api.Error); lasting && len(r.questions) == 1 { //nolint:errorlint // not one inside a RefusedError
-		return []api.BatchResult{{Err: refusal}}, nil
-	}
-	switch {
-	case err != nil:
-		return nil, err
-	case len(r.questions) == 1:
-		return []api.BatchResult{{Reply: *reply}}, nil
-	}
-	results, err := api.ParseBatchResults(reply.Body)
-	if err != nil || len(results) != len(r.questions) {
-		return nil, kt.ErrMalformed
-	}
-	return results, nil
+	return fetch.Split(len(r.questions), reply, err)
 }
 
 func (r *round) check(q *question, result *api.BatchResult) error {

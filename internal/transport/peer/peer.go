@@ -114,6 +114,9 @@ func (t *Table) Expected(name string, now time.Duration) time.Duration {
 	return t.state(name).expected(now)
 }
 
+// Failed reports whether the last call to a peer failed.
+func (t *Table) Failed(name string) bool { return t.state(name).failed.Load() }
+
 // Avoid reports whether to pass over a peer that has failed, or would take longer than limit. It is
 // for callers that choose among groups of peers, and says no when a probe is due.
 func (t *Table) Avoid(name string, now, limit time.Duration) bool {

@@ -1,4 +1,4 @@
-package client
+package fetch
 
 import (
 	"context"
@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/client/internal/clock"
 	"keyferry.example/keyferry/kt/archive"
 )
 
@@ -20,8 +21,8 @@ type shareKey struct{}
 
 var errArchiveSilent = api.Errorf(api.Unavailable, "the archive did not answer in time")
 
-// withShare gives a call that has only so much time a share of it for each server.
-func withShare(ctx context.Context, whole time.Duration) context.Context {
+// WithShare gives a call that has only so much time a share of it for each server.
+func WithShare(ctx context.Context, whole time.Duration) context.Context {
 	if s := shareOf(ctx); s != nil && s.limit <= whole/3 {
 		return ctx
 	}
@@ -34,8 +35,8 @@ func shareOf(ctx context.Context) *share {
 	return s
 }
 
-// withinShare returns an archive that is not asked again during a call whose share it has outlasted.
-func withinShare(read archive.Fetch, r Runtime) archive.Fetch {
+// WithinShare returns an archive that is not asked again during a call whose share it has outlasted.
+func WithinShare(read archive.Fetch, r clock.Runtime) archive.Fetch {
 	return func(ctx context.Context, name string) ([]byte, error) {
 		s := shareOf(ctx)
 		if s == nil {
@@ -46,7 +47,7 @@ func withinShare(read archive.Fetch, r Runtime) archive.Fetch {
 		}
 		limited, stop := context.WithCancel(ctx)
 		defer stop()
-		after(limited, r, s.limit, func() {
+		clock.After(limited, r, s.limit, func() {
 			s.archiveSpent.Store(true)
 			stop()
 		})
@@ -56,13 +57,4 @@ func withinShare(read archive.Fetch, r Runtime) archive.Fetch {
 		}
 		return file, err
 	}
-}
-
-// after calls f once limit has passed, unless ctx ends first.
-func after(ctx context.Context, r Runtime, limit time.Duration, f func()) {
-	r.Go(func() {
-		if pause(ctx, r, nil, max(limit, 0)) == nil {
-			f()
-		}
-	})
 }

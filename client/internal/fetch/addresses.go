@@ -1,10 +1,11 @@
-package client
+package fetch
 
 import (
 	"context"
 	"sync"
 	"time"
 
+	"keyferry.example/keyferry/client/internal/clock"
 	"keyferry.example/keyferry/internal/platform/wire/addresses"
 )
 
@@ -19,7 +20,7 @@ type addressBook struct {
 	mu      sync.Mutex
 	list    *addresses.List // nil until one is read
 	file    []byte          // that it came from
-	readAt  moment          // when the last reading began
+	readAt  clock.Moment    // when the last reading began
 	reading chan struct{}   // closed when that has ended; nil before the first
 }
 
@@ -29,41 +30,44 @@ func (b *addressBook) latest() (*addresses.List, []byte) {
 	return b.list, b.file
 }
 
-// adoptAddresses takes up a list, unless it is forged or older than what the device knows.
-func (f *family) adoptAddresses(file []byte) (adopted bool) {
-	list, err := addresses.Open(file, f.options.AddressKey)
-	b := &f.addresses
+// Addresses returns the latest list as it was signed, or nil.
+func (n *Network) Addresses() []byte {
+	_, file := n.book.latest()
+	return file
+}
+
+// AdoptAddresses takes up a list, unless it is forged or older than what the device knows.
+func (n *Network) AdoptAddresses(file []byte) {
+	list, err := addresses.Open(file, n.options.AddressKey)
+	b := n.book
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if err != nil || list.Revision < f.options.AddressRevision || b.list != nil && list.Revision <= b.list.Revision {
-		return false
+	if err != nil || list.Revision < n.options.AddressRevision || b.list != nil && list.Revision <= b.list.Revision {
+		return
 	}
 	b.list, b.file = list, file
-	return true
 }
 
 // readAddresses starts to read the list, unless it was read within the interval. The channel is closed
 // when the latest reading has ended. It is nil if the app has no list to read.
-func (c *Client) readAddresses(ctx context.Context, interval time.Duration) chan struct{} {
-	if c.options.Archive == nil || c.options.AddressKey == nil {
+func (n *Network) readAddresses(ctx context.Context, interval time.Duration) chan struct{} {
+	if n.options.Archive == nil || n.options.AddressKey == nil {
 		return nil
 	}
-	b, now := &c.addresses, momentOf(c.options.Runtime)
+	b, now := n.book, clock.Read(n.options.Runtime)
 	b.mu.Lock()
-	due := b.reading == nil || now.since(b.readAt) >= interval
+	due := b.reading == nil || now.Since(b.readAt) >= interval
 	if due {
 		b.reading, b.readAt = make(chan struct{}), now
 	}
 	reading := b.reading
 	b.mu.Unlock()
 	if due {
-		c.options.Runtime.Go(func() {
+		n.options.Runtime.Go(func() {
 			defer close(reading)
-			file, err := c.options.Archive(context.WithoutCancel(ctx), addresses.File)
-			if err == nil && c.adoptAddresses(file) {
-				c.mu.Lock()
-				defer c.mu.Unlock()
-				c.touch(func() string { return kindAddresses })
+			file, err := n.options.Archive(context.WithoutCancel(ctx), addresses.File)
+			if err == nil {
+				n.AdoptAddresses(file)
 			}
 		})
 	}
@@ -71,18 +75,18 @@ func (c *Client) readAddresses(ctx context.Context, interval time.Duration) chan
 }
 
 // watchAddresses has the list read in the background, if the delivery is in trouble or can afford it.
-func (d *delivery) watchAddresses(ctx context.Context, refused bool) {
+func (d *Delivery) watchAddresses(ctx context.Context, refused bool) {
 	switch {
 	case d.silent() && (refused || d.now() >= d.silentAt):
 		d.readAddresses(ctx, addressesInTrouble)
-	case d.effort == effortCatchUp:
+	case d.effort == CatchUp:
 		d.readAddresses(ctx, addressesRoutinely)
 	}
 }
 
 // readdressed is the last resort of a delivery that has heard nothing. It waits a moment for the list,
 // and reports whether that is newer than the one with which the delivery began.
-func (d *delivery) readdressed(ctx context.Context) bool {
+func (d *Delivery) readdressed(ctx context.Context) bool {
 	if !d.silent() {
 		return false
 	}
@@ -90,17 +94,24 @@ func (d *delivery) readdressed(ctx context.Context) bool {
 	if reading == nil {
 		return false
 	}
-	_ = pause(ctx, d.options.Runtime, reading, leastSilence) // the caller sees to ctx
+	_ = clock.Pause(ctx, d.options.Runtime, reading, leastSilence) // the caller sees to ctx
 	before := d.listed
-	d.listed, _ = d.addresses.latest()
+	d.listed, _ = d.book.latest()
 	return d.listed != before
 }
 
-// registrar returns the registrar's URL, or "".
-func (f *family) registrar() string {
-	list, _ := f.addresses.latest()
+// Registrar returns the registrar's URL, or "".
+func (n *Network) Registrar() string {
+	list, _ := n.book.latest()
 	if list == nil || list.Registrar == "" {
-		return f.options.Registrar
+		return n.options.Registrar
 	}
 	return list.Registrar
+}
+
+// ToRegistrar returns a delivery that is as patient as catching up is, and backs off in the same way.
+func (n *Network) ToRegistrar(refused func(time.Duration, error) error) *Delivery {
+	d := n.Begin(context.Background(), &Log{Refused: refused, Health: new(Health)}, CatchUp, nil, 0)
+	d.replicas = func(yield func(string) bool) { yield(n.Registrar()) }
+	return d
 }

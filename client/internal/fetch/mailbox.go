@@ -1,7 +1,8 @@
-package client
+package fetch
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"keyferry.example/keyferry/api"
@@ -21,6 +22,8 @@ type mailbox struct {
 	more     chan struct{}
 	replied  bool
 	furthest progress
+	// settleBy is the uptime until which an attempt that has had to open a connection is left alone.
+	settleBy atomic.Int64
 }
 
 // put reports whether a is the first reply.

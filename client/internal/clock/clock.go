@@ -1,0 +1,88 @@
+// Package clock is the client's only source of time and tasks, and its only way to wait.
+package clock
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/binary"
+	"os"
+	"time"
+)
+
+// Runtime is client.Runtime, which says what each method must do.
+type Runtime interface {
+	Now() time.Time
+	Uptime() time.Duration
+	Go(task func())
+	Wait(ctx context.Context, done <-chan struct{}, limit time.Duration) error
+}
+
+// Forever is a limit that never passes.
+const Forever time.Duration = -1
+
+// System returns the system's clock, with goroutines for tasks.
+func System() Runtime { return system{time.Now()} }
+
+type system struct{ started time.Time }
+
+func (system) Now() time.Time          { return time.Now() }
+func (s system) Uptime() time.Duration { return time.Since(s.started) }
+func (system) Go(task func())          { go task() }
+
+func (system) Wait(ctx context.Context, done <-chan struct{}, limit time.Duration) error {
+	var expired <-chan time.Time
+	if limit >= 0 {
+		timer := time.NewTimer(limit)
+		defer timer.Stop()
+		expired = timer.C
+	}
+	select {
+	case <-done:
+		return nil
+	case <-expired:
+		return os.ErrDeadlineExceeded
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// Moment is a reading of both clocks, for whatever goes stale even while the device sleeps.
+type Moment struct {
+	wall   time.Time
+	uptime time.Duration
+}
+
+// Read drops the monotonic reading of the wall clock, which Sub would prefer, and which stops in a sleep.
+func Read(r Runtime) Moment { return Moment{r.Now().Round(0), r.Uptime()} }
+
+// Since returns how long may have passed. A wall clock that was set back could hide a sleep, so that counts too.
+func (m Moment) Since(earlier Moment) time.Duration {
+	return max(m.uptime-earlier.uptime, m.wall.Sub(earlier.wall).Abs())
+}
+
+// Pause waits until done is closed or limit has passed. It fails only if ctx has ended.
+func Pause(ctx context.Context, r Runtime, done <-chan struct{}, limit time.Duration) error {
+	if r.Wait(ctx, done, limit) != nil {
+		return ctx.Err()
+	}
+	return nil
+}
+
+// After calls f once limit has passed, unless ctx ends first.
+func After(ctx context.Context, r Runtime, limit time.Duration, f func()) {
+	r.Go(func() {
+		if Pause(ctx, r, nil, max(limit, 0)) == nil {
+			f()
+		}
+	})
+}
+
+// Random draws from crypto/rand, which a simulator replaces.
+func Random() uint64 {
+	var b [8]byte
+	rand.Read(b[:])
+	return binary.BigEndian.Uint64(b[:])
+}
+
+// Jitter returns between d and twice d, so that clients refused together do not return together.
+func Jitter(d time.Duration) time.Duration { return d + time.Duration(Random()%uint64(d+1)) }

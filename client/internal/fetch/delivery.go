@@ -1,0 +1,411 @@
+package fetch
+
+import (
+	"cmp"
+	"context"
+	"iter"
+	"math"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/client/internal/clock"
+	"keyferry.example/keyferry/internal/platform/wire/addresses"
+	"keyferry.example/keyferry/internal/transport/peer"
+	"keyferry.example/keyferry/kt/archive"
+)
+
+const (
+	// passLength is how many refusals in a row are met by asking another replica at once.
+	passLength   = 3
+	leastBackoff = 10 * time.Millisecond
+	// MostBackoff is the longest wait between passes, unless a replica asks for more.
+	MostBackoff = 500 * time.Millisecond
+	mostHint    = time.Hour
+	// BatchPatience is the least time that a batch is waited for, however impatient lookups are.
+	BatchPatience = 5 * time.Second
+	// leastStall is the least time that a reply which has begun may stand still before it is hedged.
+	// One TLS record takes half of it at 1 Mbit/s.
+	leastStall = 250 * time.Millisecond
+	// settling is how long an attempt that opens a connection goes unhedged. A busy server keeps a handshake
+	// waiting for up to 300 ms. A hedge within that time would be one more handshake, and those alone could keep
+	// every server's queue full long after the burst that filled it.
+	settling = 500 * time.Millisecond
+	// leastSilence is how long a log goes unheard before the client asks whether it has retired.
+	leastSilence = time.Second
+)
+
+var errNoAnswer = api.Errorf(api.Unavailable, "no replica answered in time")
+
+// Delivery gets requests to one log within one allowance of time. It moves on from a replica that
+// refuses, hedges one that is slow, and backs off when told to. One task uses it at a time.
+type Delivery struct {
+	*Network
+	log      *Log
+	effort   Effort
+	replicas iter.Seq[string]
+
+	listed *addresses.List // the latest that the delivery has had time to use
+
+	hedge    time.Duration
+	waiting  time.Duration // for an answer, or for more of one
+	deadline time.Duration // the uptime at which waiting ends
+	// hopeless is the uptime after which failures are no longer retried. Back-pressure puts it off.
+	hopeless, retrying time.Duration
+	backoff            time.Duration
+
+	last     *api.Error    // the latest refusal
+	hint     time.Duration // the longest RetryAfter of this pass
+	refusals int           // in this pass
+	tried    []string
+	flying   []string
+	// resting says until when each address has asked to be left alone.
+	resting    map[string]time.Duration
+	objections objections
+	// started is set if the next Send has begun already, and hedgeAt is the uptime at which to hedge it.
+	started *mailbox
+	hedgeAt time.Duration
+
+	furthest int // the most steps of progress that any reply has made
+
+	source string // the address that gave the latest answer
+	// spurned has the addresses whose connections may lead to a server that cannot answer.
+	spurned []string
+
+	// silentAt is the uptime at which to look for the log's archive, and archived what was found.
+	silentAt time.Duration
+	archived atomic.Bool
+
+	doubtful, replied bool
+}
+
+// Doubtful reports whether a replica may have acted on a request without our seeing its answer.
+func (d *Delivery) Doubtful() bool { return d.doubtful }
+
+// Replied reports whether any request has had a reply.
+func (d *Delivery) Replied() bool { return d.replied }
+
+// Distrust holds the latest answer against the address that gave it.
+func (d *Delivery) Distrust() { d.peers.Report(d.source, d.now(), peer.Failed) }
+
+// Again returns a delivery to only the address that gave the latest answer.
+func (d *Delivery) Again() *Delivery {
+	again := d.Begin(context.Background(), d.log, Batch, nil, 0)
+	again.replicas = slices.Values([]string{d.source})
+	return again
+}
+
+type callKey struct{}
+
+// During marks the requests made with a context as steps of a larger call, such as the lookup of
+// a successor in the middle of an update. They get that call's patience.
+func During(ctx context.Context, call Effort) context.Context {
+	return context.WithValue(ctx, callKey{}, call)
+}
+
+// Begin starts an allowance of time. The label, unless it is nil, tells which replicas to ask.
+func (n *Network) Begin(ctx context.Context, log *Log, e Effort, label []byte, order Order) *Delivery {
+	usual, hedge := log.Health.begin(e)
+	retrying := max(n.options.ReadPatience, 4*usual)
+	waiting := retrying
+	call, _ := ctx.Value(callKey{}).(Effort)
+	switch max(e, call) {
+	case Batch:
+		waiting = max(retrying, BatchPatience)
+	case Update:
+		retrying, waiting = n.options.WritePatience, n.options.WritePatience
+	case CatchUp:
+		waiting = n.options.MonitorPatience
+		retrying = min(waiting, max(retrying, BatchPatience))
+	}
+	if s := shareOf(ctx); s != nil {
+		most := max(s.limit, n.options.ReadPatience)
+		waiting, retrying = min(waiting, most), min(retrying, most)
+	}
+	now := n.options.Runtime.Uptime()
+	listed, _ := n.book.latest()
+	return &Delivery{
+		Network: n, log: log, effort: e, replicas: n.replicas(log, label, order), listed: listed, last: errNoAnswer,
+		hedge: hedge, waiting: waiting, deadline: now + waiting, hopeless: now + retrying, retrying: retrying, backoff: leastBackoff,
+		silentAt: now + max(leastSilence, hedges[e].first),
+	}
+}
+
+// Start asks one replica ahead of the Send that will wait for it.
+func (d *Delivery) Start(ctx context.Context, request *api.Request) {
+	d.started = new(mailbox)
+	d.hedgeAt = d.launch(ctx, request, d.started)
+}
+
+// Send returns the first reply or lasting refusal, or the log's Refused once patience has run out.
+func (d *Delivery) Send(ctx context.Context, request *api.Request) (*api.Reply, error) {
+	began := d.now()
+	box, next := new(mailbox), began
+	if d.started != nil {
+		box, next, d.started = d.started, d.hedgeAt, nil
+	}
+	defer func() { d.doubtful, d.flying, d.objections = d.doubtful || len(d.flying) > 0, nil, objections{} }()
+	for deadline := d.deadline; ctx.Err() == nil; {
+		arrivals, more := box.take()
+		if final := d.review(request.Op, arrivals); final != nil {
+			d.replied, d.source = d.replied || final.err == nil, final.url
+			return final.reply, final.err
+		}
+		if p := box.progress(); p.steps > 0 { // a long reply on a slow link
+			deadline, next = max(deadline, p.at+d.waiting), max(next, p.at+max(d.hedge, leastStall))
+			d.noteProgress(p)
+		}
+		all, most := d.objections.weigh(d.replicas)
+		if most { // the rest get a short while to disagree
+			deadline = min(deadline, d.now()+d.options.ReadPatience)
+		}
+		if len(arrivals) > 0 && !all {
+			next = d.nextAttempt()
+		}
+		if len(arrivals) == 0 && len(d.flying) > 0 {
+			next = max(next, time.Duration(box.settleBy.Load()))
+		}
+		d.watchAddresses(ctx, len(arrivals) > 0)
+		spent := d.now() >= deadline || len(d.flying) == 0 && d.tooLate(next)
+		switch {
+		case all, most && spent:
+			return nil, d.objections.refusal
+		case spent, d.silent() && d.archived.Load(), !d.anyBut(nil): // a retired log need not have an address
+			if d.archived.Load() || !d.readdressed(ctx) {
+				d.giveUp(began)
+				return nil, d.refused()
+			}
+			d.Prolong()
+			deadline, next = d.deadline, d.now()
+			continue
+		case d.now() >= next:
+			next = d.launch(ctx, request, box)
+		}
+		d.lookForArchive(ctx, box)
+		_ = clock.Pause(ctx, d.options.Runtime, more, max(min(next, deadline, d.silentAt)-d.now(), 0))
+	}
+	d.giveUp(began)
+	return nil, ctx.Err()
+}
+
+// giveUp holds a long silence against the addresses that still owe an answer, so that the next call does not wait
+// on them in the same way. A NAT may have forgotten every connection. The transport would take seconds to say so.
+func (d *Delivery) giveUp(began time.Duration) {
+	if d.effort == Update || d.now()-began < max(hedges[d.effort].first, leastStall) {
+		return
+	}
+	for _, url := range d.flying {
+		d.peers.Report(url, d.now(), peer.Failed)
+	}
+}
+
+func (d *Delivery) now() time.Duration { return d.options.Runtime.Uptime() }
+
+func (d *Delivery) tooLate(at time.Duration) bool { return at > min(d.deadline, d.hopeless) }
+
+// Prolong gives the delivery time for another attempt.
+func (d *Delivery) Prolong() {
+	d.deadline, d.hopeless = max(d.deadline, d.now()+d.retrying), max(d.hopeless, d.now()+d.retrying)
+}
+
+// noteProgress keeps the time that a reply takes to arrive from counting against later attempts.
+func (d *Delivery) noteProgress(p progress) {
+	if p.steps > d.furthest {
+		d.furthest, d.deadline, d.hopeless = p.steps, max(d.deadline, p.at+d.waiting), max(d.hopeless, p.at+d.retrying)
+		d.silentAt = max(d.silentAt, p.at+leastSilence)
+	}
+}
+
+// silent reports whether the last that was heard, if anything, may not have come from the log.
+func (d *Delivery) silent() bool { return d.last.Code == api.Unavailable }
+
+// anyBut reports whether the log has an address that is not excluded.
+func (d *Delivery) anyBut(excluded []string) bool {
+	for url := range d.replicas {
+		if !slices.Contains(excluded, url) {
+			return true
+		}
+	}
+	return false
+}
+
+// lookForArchive ends the wait for a silent log that has an archive, since a retired log's address
+// may never answer. The log goes on being asked in the meantime.
+func (d *Delivery) lookForArchive(ctx context.Context, box *mailbox) {
+	if d.now() < d.silentAt {
+		return
+	}
+	d.silentAt = d.now() + leastSilence
+	if !d.silent() {
+		return
+	}
+	d.silentAt = math.MaxInt64
+	if d.options.Archive == nil || d.log.Config == nil {
+		return
+	}
+	d.options.Runtime.Go(func() {
+		if _, err := archive.Open(ctx, d.options.Archive, d.log.Config); err == nil {
+			d.archived.Store(true)
+			box.wake()
+		}
+	})
+}
+
+// review notes the refusals that another attempt may overcome, and returns the arrival that ends
+// the wait, if any.
+func (d *Delivery) review(op api.Op, arrivals []arrival) (final *arrival) {
+	for i, a := range arrivals {
+		d.flying = slices.DeleteFunc(d.flying, func(url string) bool { return url == a.url })
+		if a.err == nil {
+			final = &arrivals[i]
+			continue
+		}
+		switch refusal := api.AsError(a.err); {
+		case refusal.Code.Temporary():
+			d.noteFrom(a.url, refusal)
+		case disputable(op, refusal.Code):
+			d.objections, d.source = objections{append(d.objections.urls, a.url), refusal}, a.url
+		case final == nil:
+			final = &arrivals[i]
+		}
+	}
+	return final
+}
+
+// noteFrom is note for a refusal by one address. The hint of one that is out of order, such as a
+// gateway with nothing behind it, holds for that address alone while there are others to ask.
+func (d *Delivery) noteFrom(url string, refusal *api.Error) {
+	hint := d.hint
+	d.spurn(url, refusal)
+	d.note(refusal)
+	if refusal.Code != api.Unavailable || refusal.RetryAfter == 0 {
+		return
+	}
+	if d.resting == nil {
+		d.resting = map[string]time.Duration{}
+	}
+	d.resting[url] = d.now() + min(refusal.RetryAfter, mostHint)
+	if d.anyBut(d.barred()) {
+		d.hint = hint
+	}
+}
+
+// spurn has an address asked on a new connection after a refusal that another server behind it might not give.
+// A busy server is spared the handshake, and an update fails for want of a leader more than of a replica.
+func (d *Delivery) spurn(url string, refusal *api.Error) {
+	if d.effort != Update && (refusal.Code == api.Unavailable || refusal.Code == api.Behind || refusal.Code == api.Halted) {
+		d.spurned = append(d.spurned, url)
+	}
+}
+
+// barred returns the addresses that must not be asked now.
+func (d *Delivery) barred() []string {
+	urls := slices.Clone(d.objections.urls)
+	for url, until := range d.resting {
+		if d.now() < until {
+			urls = append(urls, url)
+		}
+	}
+	return urls
+}
+
+// untried returns the next replica of this pass, if there is one.
+func (d *Delivery) untried() string {
+	return d.pick(d.log, d.replicas, append(d.barred(), d.tried...))
+}
+
+func (d *Delivery) note(refusal *api.Error) {
+	d.last, d.hint = refusal, max(d.hint, min(refusal.RetryAfter, mostHint))
+	d.refusals++
+	d.doubtful = d.doubtful || refusal.Code == api.Unavailable
+	if refusal.Code == api.Overloaded || refusal.Code == api.RateLimited {
+		d.hopeless = d.now() + 2*d.hint + d.retrying
+	}
+	if refusal.Code == api.RateLimited || refusal.Code == api.Overloaded && d.effort == CatchUp {
+		d.refusals = passLength // asking elsewhere would only spread the load
+	}
+}
+
+// nextAttempt returns the uptime at which to ask again after a refusal.
+func (d *Delivery) nextAttempt() time.Duration {
+	if !d.log.Health.extras.Spend(d.now()) {
+		d.backoff = MostBackoff
+	} else if d.refusals < passLength && d.anyBut(append(d.barred(), d.tried...)) {
+		return d.now()
+	}
+	wait := clock.Jitter(max(d.hint, d.backoff))
+	d.hint, d.refusals, d.backoff = 0, 0, min(2*d.backoff, MostBackoff)
+	return d.now() + wait
+}
+
+// Retry waits after refusals that came inside a reply.
+func (d *Delivery) Retry(ctx context.Context, refusal *api.Error) error {
+	d.spurn(d.source, refusal)
+	d.note(refusal)
+	next := d.nextAttempt()
+	if d.tooLate(next) || d.silent() && d.archived.Load() {
+		return d.refused()
+	}
+	return clock.Pause(ctx, d.options.Runtime, nil, max(next-d.now(), 0))
+}
+
+func (d *Delivery) refused() error {
+	return d.log.Refused(cmp.Or(d.last.RetryAfter, d.backoff), d.last)
+}
+
+// launch asks one more replica, and returns the uptime at which to ask yet another.
+func (d *Delivery) launch(ctx context.Context, request *api.Request, box *mailbox) time.Duration {
+	if len(d.flying) > 0 {
+		d.hedge *= 3 // two slow replicas suggest a slow network
+		if !d.log.Health.extras.Spend(d.now()) {
+			return d.now() + d.hedge
+		}
+	}
+	url := d.untried()
+	if url == "" {
+		d.tried = slices.Clone(d.flying)
+		url = d.untried()
+	}
+	if url != "" {
+		d.tried, d.flying = append(d.tried, url), append(d.flying, url)
+		own := *request
+		own.Reconnect = slices.Contains(d.spurned, url) || d.peers.Failed(url)
+		// Cancelling the loser of a hedge would cost its connection, just when the log is busy.
+		d.options.Runtime.Go(func() { d.attempt(context.WithoutCancel(ctx), url, &own, box) })
+	}
+	return d.now() + d.hedge
+}
+
+// attempt may outlive the delivery, so it reads only the fields that never change.
+func (d *Delivery) attempt(ctx context.Context, url string, own *api.Request, box *mailbox) {
+	start, steps := d.now(), 0
+	var began time.Duration // the uptime at which a long reply began to arrive
+	own.Progress = func() {
+		steps, began = steps+1, cmp.Or(began, d.now())
+		box.advance(progress{steps, d.now()})
+	}
+	own.Connecting = func() { box.settleBy.Store(int64(start + settling)) }
+	reply, err := d.roundTrip(ctx, url, own)
+	// Only the first reply measures the network: a later one measures a replica's trouble.
+	if box.put(arrival{url, reply, err}) {
+		d.log.Health.trips[d.effort].Measure(cmp.Or(began, d.now()) - start)
+	}
+}
+
+// roundTrip tells the table of peers how a request went. Only lookups are alike enough to be timed,
+// and an update that fails says more about the log's leader than about the replica.
+func (d *Delivery) roundTrip(ctx context.Context, url string, request *api.Request) (*api.Reply, error) {
+	peers := &d.peers
+	if d.effort == Lookup {
+		call := peers.Begin(url, d.now())
+		reply, err := d.options.Transport.RoundTrip(ctx, url, request)
+		call.End(d.now(), peer.OutcomeOf(err))
+		return reply, err
+	}
+	reply, err := d.options.Transport.RoundTrip(ctx, url, request)
+	if err == nil || d.effort != Update {
+		peers.Report(url, d.now(), peer.OutcomeOf(err))
+	}
+	return reply, err
+}

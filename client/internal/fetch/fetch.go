@@ -1,0 +1,60 @@
+// Package fetch gets a request to some replica of a log. It knows the replicas' addresses, chooses among them,
+// hedges, retries and backs off. It verifies nothing, so no choice that it makes can change what an answer means.
+package fetch
+
+import (
+	"context"
+	"time"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/client/internal/clock"
+	"keyferry.example/keyferry/internal/transport/peer"
+	"keyferry.example/keyferry/kt"
+	"keyferry.example/keyferry/kt/archive"
+)
+
+// Options are those of client.Options that say how requests travel.
+type Options struct {
+	Transport api.Transport
+	Runtime   clock.Runtime
+	Archive   archive.Fetch
+
+	LaterURLs, WithdrawnURLs map[kt.Hash][]string
+	Registrar                string
+	AddressKey               []byte
+	AddressRevision          uint64
+
+	ReadPatience, WritePatience, MonitorPatience time.Duration
+}
+
+// Network is what some clients have learned together of every log's replicas. It is safe for concurrent use.
+type Network struct {
+	options Options
+	book    *addressBook
+	peers   peer.Table
+}
+
+// New returns a network of which nothing is known yet.
+func New(options Options) *Network { return &Network{options: options, book: new(addressBook)} }
+
+// Log is where a log's requests go.
+type Log struct {
+	ID     kt.Hash
+	Config *kt.Configuration // finds its archive; nil for the registrar
+	URLs   []string
+	// Locate, if set, overrides the URLs unless it returns none. So does Route, for a request about one label.
+	Locate func() []string
+	Route  func(label []byte) []string
+	// Refused makes the error with which a delivery gives up.
+	Refused func(retryAfter time.Duration, last error) error
+
+	Health *Health
+}
+
+// Stranger returns the delivery of a new device. It does not prefer this device's usual replica, and
+// what goes wrong on its way is not held against any replica.
+func (n *Network) Stranger(ctx context.Context, log Log) *Delivery {
+	log.Health = new(Health)
+	stranger := &Network{options: n.options, book: n.book}
+	return stranger.Begin(During(ctx, Batch), &log, Batch, nil, NewOrder())
+}

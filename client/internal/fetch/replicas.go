@@ -1,0 +1,118 @@
+package fetch
+
+import (
+	"context"
+	"iter"
+	"slices"
+	"time"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/client/internal/clock"
+	"keyferry.example/keyferry/internal/transport/peer"
+)
+
+// Effort classes requests by how long a healthy replica takes over them. Each class has more
+// patience than the one before.
+type Effort int
+
+// The efforts.
+const (
+	Lookup Effort = iota
+	Batch
+	Update
+	CatchUp
+	efforts
+)
+
+// hedges says when a second replica is asked: after first while nothing is known of the network,
+// and never before least. An update waits for its epoch, and catching up is costly to do twice.
+var hedges = [efforts]struct{ first, least time.Duration }{
+	Lookup:  {60 * time.Millisecond, 10 * time.Millisecond},
+	Batch:   {500 * time.Millisecond, 250 * time.Millisecond},
+	Update:  {2500 * time.Millisecond, 2500 * time.Millisecond},
+	CatchUp: {3 * time.Second, 3 * time.Second},
+}
+
+// Health is what has been learned of one log's replicas. Clients made from one another share it.
+type Health struct {
+	trips  [efforts]peer.Timer
+	extras peer.Budget
+}
+
+// begin counts a request, and returns its usual length and the length at which it is hedged.
+func (h *Health) begin(e Effort) (usual, hedge time.Duration) {
+	h.extras.Earn()
+	usual = h.trips[e].Usual()
+	if usual == 0 {
+		return 0, hedges[e].first
+	}
+	return usual, max(hedges[e].least, h.trips[e].Late())
+}
+
+// pick chooses among the candidates that are not excluded. It returns "" if there is none.
+func (n *Network) pick(log *Log, candidates iter.Seq[string], excluded []string) (url string) {
+	return n.peers.Choose(n.options.Runtime.Uptime(), log.Health.trips[Lookup].Usual(), func(yield func(string) bool) {
+		for url := range candidates {
+			if !slices.Contains(excluded, url) && !yield(url) {
+				return
+			}
+		}
+	})
+}
+
+// Order is where one device starts in a list of replicas. It is fixed, so that a phone keeps one connection
+// warm, and differs between phones, so that they spread out.
+type Order uint16
+
+// NewOrder draws an order.
+func NewOrder() Order { return Order(clock.Random()) }
+
+// replicas lists the replicas to ask, about a label unless that is nil.
+func (n *Network) replicas(log *Log, label []byte, order Order) iter.Seq[string] {
+	if log.Route != nil && label != nil {
+		if holders := log.Route(label); len(holders) > 0 {
+			return slices.Values(holders)
+		}
+	}
+	return func(yield func(string) bool) {
+		urls := n.locate(log)
+		for i := range urls {
+			if !yield(urls[(int(order)+i)%len(urls)]) {
+				return
+			}
+		}
+	}
+}
+
+func (n *Network) locate(log *Log) []string {
+	if log.Locate != nil {
+		if urls := log.Locate(); len(urls) > 0 {
+			return urls
+		}
+	}
+	// Any of the lists may be the oldest, so all are used, less what the directory has withdrawn.
+	list, _ := n.book.latest()
+	listed := list.Find(log.ID)
+	if list == nil { // any list is at least as new as the app
+		listed.Withdrawn = n.options.WithdrawnURLs[log.ID]
+	}
+	urls := slices.Clip(log.URLs)
+	for _, url := range slices.Concat(n.options.LaterURLs[log.ID], listed.URLs) {
+		if !slices.Contains(urls, url) {
+			urls = append(urls, url)
+		}
+	}
+	if len(listed.Withdrawn) == 0 {
+		return urls
+	}
+	return slices.DeleteFunc(slices.Clone(urls), func(url string) bool { return slices.Contains(listed.Withdrawn, url) })
+}
+
+// Once asks one replica, and neither hedges nor retries.
+func (n *Network) Once(ctx context.Context, log *Log, order Order, request *api.Request) (*api.Reply, error) {
+	url := n.pick(log, n.replicas(log, nil, order), nil)
+	if url == "" {
+		return nil, errNoAnswer
+	}
+	return n.options.Transport.RoundTrip(ctx, url, request)
+}
