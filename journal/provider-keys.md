@@ -30,3 +30,16 @@ With those around it the library does little: a GET, a timer and a second parse.
   `unauthenticated`. The client takes the second as final once every replica agrees.
 - Stale keys never expire. That keeps a withdrawn key alive on a node that cannot reach the provider, which an
   alert reports. Expiry would have turned a provider's outage into ours.
+
+## Doing without the library
+
+Two faults of 0.3.0 came from what the library decided. It fetched again only for a `kid` that it lacked, so a new key
+under an old `kid` was refused for five minutes. And we gave it Go's default transport, which went on using an HTTP/2
+connection that a firewall had forgotten, so every later fetch timed out.
+
+Doing without it turned out to be less code: one goroutine that fetches on a timer or on demand, each time on a new
+connection. Fetches no longer overlap, so the code that put their answers in order went too. A wrong signature now
+asks for a fetch just as an unknown `kid` does, under the same limit of one in ten seconds.
+
+go-jose was left only to turn a JSON Web Key into a Go key, which the standard library does in a few lines. We kept its
+checks: no Ed25519 point of low order, and no RSA modulus above 4,096 bits. golang-jwt is now the one JOSE library.

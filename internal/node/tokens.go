@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"net/http"
 	"os"
 	"path/filepath"
 
@@ -16,7 +15,7 @@ const providerKeysFile = "provider-keys.json"
 func (n *node) newTokenSource() *token.Source {
 	path := filepath.Join(n.Data, providerKeysFile)
 	return token.NewSource(token.SourceOptions{
-		Transport: http.DefaultTransport, Logger: n.Logger, Metrics: n.metrics,
+		Logger: n.Logger, Metrics: n.metrics,
 		Load: func() ([]byte, error) { return os.ReadFile(path) },
 		Save: func(content []byte) error { return deploy.Save(path, content) },
 	})

@@ -4,19 +4,22 @@ import (
 	"crypto"
 	"crypto/ecdsa"
 	"crypto/ed25519"
+	"crypto/elliptic"
 	"crypto/rsa"
 	"encoding/base64"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
+	"math/big"
 	"slices"
 	"strings"
 
-	"github.com/go-jose/go-jose/v4"
+	"filippo.io/edwards25519"
 	"github.com/golang-jwt/jwt/v5"
 )
 
-const minRSABits = 2048
+const minRSABits, maxRSABits = 2048, 4096
 
 // The names of the signature algorithms that each kind of key allows. RFC 9864 calls EdDSA on its
 // usual curve Ed25519, so those two are one algorithm.
@@ -25,6 +28,11 @@ var (
 	rsaAlgorithms = []string{"RS256", "RS384", "RS512", "PS256", "PS384", "PS512"}
 	ecAlgorithms  = map[string][]string{"P-256": {"ES256"}, "P-384": {"ES384"}, "P-521": {"ES512"}}
 )
+
+var curves = map[string]elliptic.Curve{"P-256": elliptic.P256(), "P-384": elliptic.P384(), "P-521": elliptic.P521()}
+
+// errNoKey is the refusal of a token that no key of the set can have signed.
+var errNoKey = errors.New("its kid and alg name no known key")
 
 func init() {
 	jwt.RegisterSigningMethod("Ed25519", func() jwt.SigningMethod { return namedEd25519{jwt.SigningMethodEdDSA} })
@@ -76,22 +84,22 @@ func (k Key) parse() (public crypto.PublicKey, algorithms []string, err error) {
 	if k.Use != "" && k.Use != "sig" || k.Operations != nil && !slices.Contains(k.Operations, "verify") {
 		return nil, nil, errors.New(`its "use" or "key_ops" says that it is not for signatures`)
 	}
-	public, err = k.public()
-	if err != nil {
-		return nil, nil, fmt.Errorf("it is malformed, or not an Ed25519, ECDSA or RSA key: %w", err)
-	}
-	switch public := public.(type) {
-	case ed25519.PublicKey:
+	switch {
+	case k.Type == "OKP" && k.Curve == "Ed25519":
+		public, err = k.ed25519()
 		algorithms = edAlgorithms
-	case *ecdsa.PublicKey:
+	case k.Type == "EC" && curves[k.Curve] != nil && len(k.X) == len(k.Y):
+		public, err = ecdsa.ParseUncompressedPublicKey(curves[k.Curve], slices.Concat([]byte{4}, k.X, k.Y))
 		algorithms = ecAlgorithms[k.Curve]
-	case *rsa.PublicKey:
-		if public.N.BitLen() < minRSABits {
-			return nil, nil, fmt.Errorf("an RSA key needs at least %d bits", minRSABits)
-		}
+	case k.Type == "RSA":
+		public, err = k.rsa()
 		algorithms = rsaAlgorithms
+	default:
+		return nil, nil, errors.New("it is malformed, or not an Ed25519, ECDSA or RSA key")
 	}
 	switch {
+	case err != nil:
+		return nil, nil, fmt.Errorf("it is malformed: %w", err)
 	case k.Algorithm != "" && !slices.Contains(algorithms, k.Algorithm):
 		return nil, nil, fmt.Errorf("%q is not a signature algorithm that its type supports", k.Algorithm)
 	case k.Algorithm != "" && k.Type == "RSA": // the others have only one
@@ -100,14 +108,23 @@ func (k Key) parse() (public crypto.PublicKey, algorithms []string, err error) {
 	return public, algorithms, nil
 }
 
-func (k Key) public() (crypto.PublicKey, error) {
-	text, err := json.Marshal(k)
-	if err != nil {
-		return nil, err
+func (k Key) ed25519() (ed25519.PublicKey, error) {
+	point, err := new(edwards25519.Point).SetBytes(k.X)
+	if err == nil && point.MultByCofactor(point).Equal(edwards25519.NewIdentityPoint()) == 1 {
+		err = errors.New("anyone can sign for a point of low order")
 	}
-	var parsed jose.JSONWebKey
-	err = parsed.UnmarshalJSON(text)
-	return parsed.Key, err
+	return ed25519.PublicKey(k.X), err
+}
+
+func (k Key) rsa() (*rsa.PublicKey, error) {
+	n, e := new(big.Int).SetBytes(k.N), new(big.Int).SetBytes(k.E)
+	if n.BitLen() < minRSABits || n.BitLen() > maxRSABits {
+		return nil, fmt.Errorf("an RSA key needs at least %d bits, and at most %d", minRSABits, maxRSABits)
+	}
+	if !e.IsInt64() || e.Int64() < 3 || e.Int64() > math.MaxInt32 {
+		return nil, errors.New("its exponent is out of range")
+	}
+	return &rsa.PublicKey{N: n, E: int(e.Int64())}, nil
 }
 
 // keyring is a parsed key set. An identity provider publishes one set for all its purposes, so a key
@@ -134,11 +151,6 @@ func (s KeySet) parse() (keyring, error) {
 	return ring, nil
 }
 
-// unknownKey is the kid of a token that no key of the set can have signed.
-type unknownKey string
-
-func (unknownKey) Error() string { return "its kid and alg name no known key" }
-
 // candidates returns the keys that may have signed a token. A kid narrows them down, if both have one.
 func (ring keyring) candidates(t *jwt.Token) (any, error) {
 	if _, critical := t.Header["crit"]; critical {
@@ -146,7 +158,7 @@ func (ring keyring) candidates(t *jwt.Token) (any, error) {
 	}
 	id, _ := t.Header["kid"].(string)
 	var found jwt.VerificationKeySet
-	var why error = unknownKey(id)
+	why := errNoKey
 	for _, k := range ring {
 		switch {
 		case id == k.id && k.unusable != nil:

@@ -2,18 +2,17 @@ package token
 
 import (
 	"context"
+	"crypto/x509"
 	"encoding/json"
 	"errors"
 	"io/fs"
 	"log/slog"
-	"net/http"
 	"reflect"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/MicahParks/jwkset"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
@@ -23,7 +22,7 @@ import (
 const (
 	// refreshInterval is how long a key that the provider has withdrawn may still be accepted.
 	refreshInterval = 5 * time.Minute
-	// demandInterval is the least time between the fetches that tokens cause, since anyone can make up a kid.
+	// demandInterval is the least time between the fetches that tokens cause, since anyone can make one up.
 	demandInterval = 10 * time.Second
 	// demandWait is how long after such a fetch begins a request may wait for it. A pipeline waits with it.
 	demandWait = 400 * time.Millisecond
@@ -37,7 +36,7 @@ var errKeysAwaited = &api.Error{
 
 // SourceOptions are the surroundings of a Source.
 type SourceOptions struct {
-	Transport http.RoundTripper
+	Roots *x509.CertPool // that the provider's certificate must lead to; the system's, if nil
 	// Load and Save keep the last good key set across restarts.
 	Load    func() ([]byte, error)
 	Save    func([]byte) error
@@ -60,14 +59,13 @@ type Source struct {
 // provider is what is known of one URL. Source.mu guards the fields that change.
 type provider struct {
 	url    string
-	ctx    context.Context
 	cancel context.CancelFunc
-	// remote is set by the first fetch, and used only by those that follow it.
-	remote jwkset.Storage
+	// demands asks for a fetch, by the channel to close when it has ended. It never holds more than one.
+	demands chan chan struct{}
 
 	keys      KeySet
 	fetchedAt time.Time     // of the keys
-	demanded  time.Time     // when the latest fetch began, leaving aside the periodic ones
+	demanded  time.Time     // when the latest fetch was asked for, leaving aside the periodic ones
 	fetching  chan struct{} // closed when that has ended
 }
 
@@ -121,8 +119,8 @@ func (s *Source) Follow(ctx context.Context, policy Policy) error {
 }
 
 func (s *Source) start(ctx context.Context, url string) *provider {
-	p := &provider{url: url}
-	p.ctx, p.cancel = context.WithCancel(ctx)
+	p := &provider{url: url, demands: make(chan chan struct{}, 1)}
+	ctx, p.cancel = context.WithCancel(ctx)
 	saved, err := s.load()
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		s.options.Logger.Warn("ignoring the saved copy of the identity provider's keys", "error", err)
@@ -130,8 +128,32 @@ func (s *Source) start(ctx context.Context, url string) *provider {
 	if err == nil && saved.Format == savedFormat && saved.URL == url {
 		p.keys, p.fetchedAt = saved.KeySet, saved.Fetched
 	}
-	p.begin(func() { p.remote = s.subscribe(p) })
+	p.demand()
+	go s.track(ctx, p)
 	return p
+}
+
+// track fetches a provider's keys at intervals and on demand. It makes one fetch at a time, so that
+// a slow one cannot bring back a key that a later one saw withdrawn.
+func (s *Source) track(ctx context.Context, p *provider) {
+	for {
+		ended := make(chan struct{})
+		select {
+		case ended = <-p.demands:
+		case <-time.After(s.refresh):
+		case <-ctx.Done():
+			return
+		}
+		keys, err := fetch(ctx, p.url, s.options.Roots)
+		if err == nil {
+			err = s.adopt(p, keys)
+		}
+		if err != nil && ctx.Err() == nil {
+			s.failures.Inc()
+			s.options.Logger.Warn("cannot refresh the identity provider's keys, so the last good ones stay in force", "error", err)
+		}
+		close(ended)
+	}
 }
 
 func (s *Source) load() (saved savedKeys, err error) {
@@ -142,13 +164,9 @@ func (s *Source) load() (saved savedKeys, err error) {
 	return saved, json.Unmarshal(content, &saved)
 }
 
-func (p *provider) begin(fetch func()) {
-	ended := make(chan struct{})
-	p.demanded, p.fetching = time.Now(), ended
-	go func() {
-		defer close(ended)
-		fetch()
-	}()
+func (p *provider) demand() {
+	p.demanded, p.fetching = time.Now(), make(chan struct{})
+	p.demands <- p.fetching
 }
 
 func (p *provider) idle() bool {
@@ -171,7 +189,7 @@ func (s *Source) rebuild() error {
 		return err
 	}
 	if p != nil {
-		v.renew = func(id string) (*Verifier, error) { return s.renew(p, id) }
+		v.renew = func() (*Verifier, error) { return s.renew(p) }
 	}
 	s.verifier.Store(v)
 	return nil
@@ -199,12 +217,12 @@ func (s *Source) adopt(p *provider, keys KeySet) error {
 	return s.options.Save(saved)
 }
 
-// renew is asked about a kid that is not known. It fetches the keys, unless that was done lately,
+// renew is asked about a token that no known key verifies. It fetches the keys, unless that was done lately,
 // and returns the verifier that has the last word.
-func (s *Source) renew(p *provider, id string) (*Verifier, error) {
+func (s *Source) renew(p *provider) (*Verifier, error) {
 	s.mu.Lock()
-	if p.idle() && p.remote != nil && time.Since(p.demanded) >= s.demand {
-		p.begin(func() { _, _ = p.remote.KeyRead(p.ctx, id) }) // the set goes to adopt, and a failure to fail
+	if p.idle() && time.Since(p.demanded) >= s.demand {
+		p.demand()
 	}
 	fetching, wait := p.fetching, demandWait-time.Since(p.demanded)
 	s.mu.Unlock()

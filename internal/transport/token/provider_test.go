@@ -1,10 +1,10 @@
 package token
 
 import (
-	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
 	"crypto/rsa"
+	"crypto/x509"
 	"encoding/json"
 	"io"
 	"io/fs"
@@ -19,7 +19,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/go-jose/go-jose/v4"
 	"github.com/golang-jwt/jwt/v5"
 	"github.com/prometheus/client_golang/prometheus"
 	dto "github.com/prometheus/client_model/go"
@@ -41,10 +40,12 @@ func newIssuer(t *testing.T, keys ...any) *issuer {
 	t.Parallel()
 	i := &issuer{T: t}
 	i.publish(keys...)
-	i.server = httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	i.server = httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		i.fetches.Add(1)
 		(*i.answer.Load())(w, r)
 	}))
+	i.server.EnableHTTP2 = true
+	i.server.StartTLS()
 	t.Cleanup(i.server.Close)
 	i.policy = Policy{KeysURL: i.server.URL, Audience: "keyferry", Rate: 10}
 	return i
@@ -70,8 +71,10 @@ func (i *issuer) publish(keys ...any) {
 
 // node returns a source once its first fetch has ended.
 func (i *issuer) node(refresh, demand time.Duration) *Source {
+	roots := x509.NewCertPool()
+	roots.AddCert(i.server.Certificate())
 	s := NewSource(SourceOptions{
-		Transport: i.server.Client().Transport, Logger: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
+		Roots: roots, Logger: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
 		Save: func(content []byte) error { i.disk.Store(&content); return nil },
 		Load: func() ([]byte, error) {
 			if content := i.disk.Load(); content != nil {
@@ -134,7 +137,7 @@ func TestProvidersWithdrawnKeyGoesWithNoPrompting(t *testing.T) {
 	s := i.node(10*time.Millisecond, time.Hour)
 	i.check(verdict(s, token))
 	i.publish(second)
-	for verdict(s, token) == nil {
+	for deadline := time.Now().Add(time.Minute); verdict(s, token) == nil && time.Now().Before(deadline); {
 		time.Sleep(time.Millisecond)
 	}
 	i.refuses(s, token, api.Unauthenticated)
@@ -211,16 +214,9 @@ func TestFetchedKeysKeepTheirLimits(t *testing.T) {
 	i := newIssuer(t)
 	rsaKey, err := rsa.GenerateKey(rand.Reader, minRSABits)
 	i.check(err)
-	ecKey, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
-	i.check(err)
-	var base, curve Key
-	for into, public := range map[*Key]any{&base: rsaKey.Public(), &curve: ecKey.Public()} {
-		text, err := json.Marshal(jose.JSONWebKey{Key: public})
-		i.check(err)
-		i.check(json.Unmarshal(text, into))
-	}
+	ecPrivate, curve := ecKey("curve", elliptic.P256())
+	base := Key{Type: "RSA", N: rsaKey.N.Bytes(), E: []byte{1, 0, 1}}
 	with := func(id string, edit func(*Key)) Key { k := base; k.ID = id; edit(&k); return k }
-	curve.ID = "curve"
 	i.publish(
 		map[string]any{"kid": "malformed", "kty": "RSA", "n": 7}, map[string]any{"kid": "future", "kty": "AKP"}, curve,
 		with("any", func(*Key) {}),
@@ -244,7 +240,7 @@ func TestFetchedKeysKeepTheirLimits(t *testing.T) {
 		}
 		var private any = rsaKey
 		if c.id == "curve" {
-			private = ecKey
+			private = ecPrivate
 		}
 		signed, err := token.SignedString(private)
 		i.check(err)
@@ -254,22 +250,18 @@ func TestFetchedKeysKeepTheirLimits(t *testing.T) {
 	}
 }
 
-// The library decodes each key and encodes it again.
 func TestFetchingLeavesKeysAsAFileWould(t *testing.T) {
 	ed, _ := signer(1)
 	named, twin, nameless := ed, ed, ed
 	named.ID, named.Algorithm, nameless.ID = "named", "Ed25519", ""
-	twin.X = make([]byte, len(ed.X))
-	twin.X[0] = 9
+	twin.X = NewMinter([32]byte{2}, Policy{}).Key().X
 	keys := []any{ed, named, twin, nameless}
 	for _, curve := range []elliptic.Curve{elliptic.P256(), elliptic.P384(), elliptic.P521()} {
-		for point := []byte{4, 1}; point[1] != 0; { // until a coordinate starts with a zero
-			private, _ := ecdsa.GenerateKey(curve, rand.Reader)
-			point, _ = private.PublicKey.Bytes()
-			if point[1] == 0 {
-				keys = append(keys, jose.JSONWebKey{Key: &private.PublicKey, KeyID: curve.Params().Name})
-			}
+		_, key := ecKey(curve.Params().Name, curve)
+		for key.X[0] != 0 { // until a coordinate starts with a zero
+			_, key = ecKey(key.ID, curve)
 		}
+		keys = append(keys, key)
 	}
 	private, _ := rsa.GenerateKey(rand.Reader, minRSABits)
 	keys = append(keys, Key{ID: "padded", Type: "RSA", Algorithm: "PS256", N: append([]byte{0}, private.N.Bytes()...), E: []byte{0, 1, 0, 1}})
@@ -294,21 +286,61 @@ func TestSlowFetchDoesNotUndoALaterOne(t *testing.T) {
 	first, firstToken := signer(1)
 	second, secondToken := signer(2)
 	i := newIssuer(t, first)
-	s := i.node(time.Hour, 0)
-	before, arrived, release, ended := *i.answer.Load(), make(chan struct{}), make(chan struct{}), make(chan struct{})
-	i.serve(func(w http.ResponseWriter, r *http.Request) {
+	s := i.node(10*time.Millisecond, 0)
+	before, arrived, release := *i.answer.Load(), make(chan struct{}), make(chan struct{})
+	i.serve(func(w http.ResponseWriter, r *http.Request) { // holds up a periodic fetch
 		close(arrived)
 		<-release
 		before(w, r)
 	})
-	go func() { // as the periodic fetch does, it goes round Source.renew
-		defer close(ended)
-		_, _ = s.provider.remote.KeyRead(t.Context(), "unknown")
-	}()
 	<-arrived
 	i.publish(second)
-	i.check(verdict(s, secondToken))
+	if _, err := s.Verifier().Verify([]byte(secondToken), time.Now()); !api.Is(err, api.Unavailable) {
+		t.Errorf("while the keys were on their way, got %v", err)
+	}
 	close(release)
-	<-ended
+	i.check(verdict(s, secondToken))
 	i.refuses(s, firstToken, api.Unauthenticated)
+}
+
+func TestProvidersNewKeyIsFetchedUnderAnOldKidOrNone(t *testing.T) {
+	for _, id := range []string{"main", ""} {
+		t.Run(id, func(t *testing.T) {
+			named := func(n byte) (Key, string) {
+				m := NewMinter([32]byte{n}, Policy{Audience: "keyferry"})
+				m.public.ID = id
+				return m.Key(), m.Lookup(time.Hour, 0)
+			}
+			first, firstToken := named(1)
+			second, secondToken := named(2)
+			i := newIssuer(t, first)
+			s := i.node(time.Hour, 0)
+			i.check(verdict(s, firstToken))
+			i.publish(second)
+			i.check(verdict(s, secondToken))
+			i.refuses(s, firstToken, api.Unauthenticated)
+		})
+	}
+}
+
+// A connection that is never used twice cannot have died in between.
+func TestEachFetchHasItsOwnConnection(t *testing.T) {
+	key, _ := signer(1)
+	_, stranger := signer(2)
+	i := newIssuer(t, key)
+	var seen sync.Map
+	answer := *i.answer.Load()
+	i.serve(func(w http.ResponseWriter, r *http.Request) {
+		if _, again := seen.LoadOrStore(r.RemoteAddr, true); again {
+			t.Errorf("a second fetch came over %s from %s", r.Proto, r.RemoteAddr)
+		}
+		answer(w, r)
+	})
+	s := i.node(time.Hour, 0)
+	for range 2 {
+		i.refuses(s, stranger, api.Unauthenticated)
+	}
+	if i.fetches.Load() != 3 {
+		t.Errorf("%d fetches", i.fetches.Load())
+	}
 }

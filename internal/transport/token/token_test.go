@@ -110,6 +110,11 @@ func TestAKeyVerifiesOnlyWhatItIsFor(t *testing.T) {
 		`{"kid": "k", "kty": "OKP", "crv": "Ed25519", "x": "AQ"}`:     "malformed",
 		`{"kid": "k", "kty": "EC", "crv": "P-256", "x": "!"}`:         "malformed",
 		`{"kid": "k", "kty": "oct", "k": "AQ"}`:                       "not an Ed25519",
+
+		rsaKey(new(big.Int).Lsh(rs.N, 2049), `"use": "sig"`):                                   "at most 4096",
+		rsaKey(rs.N, `"e": "AQ"`):                                                              "exponent",
+		`{"kid": "k", "kty": "OKP", "crv": "Ed25519", "x": "` + strings.Repeat("A", 43) + `"}`: "low order",
+		`{"kid": "k", "kty": "EC", "crv": "P-256", "x": "` + strings.Repeat("A", 43) + `", "y": "` + strings.Repeat("A", 43) + `"}`: "malformed",
 	} {
 		// A node gets the key as the operator's folder stores it.
 		var read, stored Key

@@ -62,8 +62,8 @@ func (p *Pass) Spend(now time.Time, n int) error {
 type Verifier struct {
 	policy Policy
 	keys   keyring
-	// renew, if set, returns a verifier with later keys, which may have the one with this kid.
-	renew func(id string) (*Verifier, error)
+	// renew, if set, returns a verifier with later keys, if there are any.
+	renew func() (*Verifier, error)
 
 	mu         sync.RWMutex
 	young, old map[string]*Pass // by signed part
@@ -97,21 +97,23 @@ func (v *Verifier) Recall(token []byte, now time.Time) *Pass {
 // Verify returns what a token allows at the given time. It does not keep the slice.
 func (v *Verifier) Verify(token []byte, now time.Time) (*Pass, error) {
 	pass, err := v.verify(token, now)
-	id, unknown := errors.AsType[unknownKey](err)
-	if unknown && v.renew != nil {
-		v, err = v.renew(string(id))
-		if err != nil {
-			return nil, err
+	// A provider may put a new key under an old kid, or name none, so a wrong signature calls for later keys too.
+	if v.renew != nil && (errors.Is(err, errNoKey) || errors.Is(err, jwt.ErrTokenSignatureInvalid)) {
+		later, unknown := v.renew()
+		if unknown != nil {
+			return nil, unknown
 		}
-		pass, err = v.verify(token, now)
+		if later != v {
+			pass, err = later.verify(token, now)
+		}
 	}
-	if _, unknown := errors.AsType[unknownKey](err); unknown {
+	if _, refusal := errors.AsType[*api.Error](err); err != nil && !refusal {
 		return nil, api.Errorf(api.Unauthenticated, "%v", err)
 	}
 	return pass, err
 }
 
-// verify fails with an unknownKey, or with an *api.Error.
+// verify fails with an *api.Error, or with the reason that the token is not authentic.
 func (v *Verifier) verify(token []byte, now time.Time) (*Pass, error) {
 	pass := v.Recall(token, now)
 	if pass != nil {
@@ -151,11 +153,8 @@ func (v *Verifier) parse(token string, now time.Time) (*Pass, error) {
 	_, err := jwt.ParseWithClaims(token, &c, v.keys.candidates, jwt.WithStrictDecoding(),
 		jwt.WithAudience(v.policy.Audience), jwt.WithIssuer(v.policy.Issuer),
 		jwt.WithExpirationRequired(), jwt.WithLeeway(leeway), jwt.WithTimeFunc(func() time.Time { return now }))
-	if _, unknown := errors.AsType[unknownKey](err); unknown {
-		return nil, err
-	}
 	if err != nil {
-		return nil, api.Errorf(api.Unauthenticated, "%v", err)
+		return nil, err
 	}
 	pass := &Pass{Owner: c.grants(scopeOwner), Lookups: c.Lookups, expires: c.ExpiresAt.Add(leeway)}
 	switch {
