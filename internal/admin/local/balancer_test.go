@@ -2,14 +2,18 @@ package local_test
 
 import (
 	"crypto/ed25519"
+	"crypto/tls"
 	"crypto/x509"
 	"fmt"
 	"net"
+	"net/http"
 	"os"
 	"os/exec"
+	"os/user"
 	"path/filepath"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -29,6 +33,7 @@ type balanced struct {
 	*rig
 	nginx string
 	web   *pki.Authority // stands for a public one
+	front string         // the URL of the nginx that now runs
 	stop  func()         // ends the nginx that now runs
 }
 
@@ -49,12 +54,15 @@ func (b *balanced) startNginx() (url string, stop func()) {
 		"registrar.internal:8443", b.Layout().Registrar.Public,
 		"listen 443", "listen "+listener.Addr().String(), "keys.example", "localhost", "/etc/keyferry", dir,
 	).Replace(string(must(os.ReadFile("../../../deploy/nginx.conf"))))
-	var temporary string
+	var account, temporary string
+	if os.Geteuid() == 0 { // nginx would otherwise look for the account that it was built with, which may not exist
+		account = fmt.Sprintf("user %s %s; ", must(user.LookupId("0")).Username, must(user.LookupGroupId(fmt.Sprint(os.Getgid()))).Name)
+	}
 	for _, kind := range []string{"client_body", "proxy", "fastcgi", "uwsgi", "scgi"} {
 		temporary += fmt.Sprintf("%s_temp_path %s;\n", kind, dir)
 	}
 	for name, content := range map[string]string{
-		"nginx.conf":      fmt.Sprintf("daemon off; master_process off; pid %s/pid; events {}\nhttp { access_log off;\n%s%s}", dir, temporary, site),
+		"nginx.conf":      fmt.Sprintf("%sdaemon off; master_process off; pid %s/pid; events {}\nhttp { access_log off;\n%s%s}", account, dir, temporary, site),
 		"web.pem":         string(must(b.web.Issue(layout.Identity{Name: "balancer"}, "localhost"))),
 		"authorities.pem": must(deploy.ReadPublic(filepath.Join(b.Dir, deploy.PublicFile))).Authorities,
 	} {
@@ -86,7 +94,7 @@ func (b *balanced) relocate() {
 	if b.stop != nil {
 		b.stop()
 	}
-	b.stop = stop
+	b.front, b.stop = front, stop
 }
 
 // awaitRevision is settle for a cluster in which some nodes must stay stopped.
@@ -119,6 +127,30 @@ func (b *balanced) expect(phone *client.Client, log int) {
 	}
 }
 
+// survivesEachReplicasTrouble asks nginx itself, since a phone would hide a failure by asking again.
+func (b *balanced) survivesEachReplicasTrouble() {
+	roots := x509.NewCertPool()
+	roots.AppendCertsFromPEM(b.web.Certificate())
+	direct := &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}}, Timeout: 30 * time.Second}
+	defer direct.CloseIdleConnections()
+	answers := func(while string) {
+		for range 4 { // so that each replica is the first choice
+			response := must(direct.Post(b.front+"/old/v1/head", "", strings.NewReader("\x00")))
+			if response.Body.Close(); response.StatusCode != http.StatusOK {
+				b.Errorf("while %s, nginx answered %s", while, response.Status)
+			}
+		}
+	}
+	for _, name := range []string{"old-b-1", "old-a-1"} {
+		b.must(syscall.Kill(b.PID(name), syscall.SIGSTOP))
+		answers(name + " was frozen")
+		b.must(b.Kill(name))
+		answers(name + " was down")
+		b.must(b.Start(b.Context()))
+		b.must(b.WaitReady(b.Context()))
+	}
+}
+
 func TestBehindNginxWithURLsThatChange(t *testing.T) {
 	nginx, err := exec.LookPath("nginx")
 	if err != nil {
@@ -145,6 +177,8 @@ func TestBehindNginxWithURLsThatChange(t *testing.T) {
 	}
 	b.must(b.Start(ctx))
 	b.must(b.WaitReady(ctx))
+
+	b.survivesEachReplicasTrouble()
 
 	mover := move.Operator{Host: host.OS{}, Net: b.Net(), Layout: b.Layout}
 	b.must(mover.Start(ctx, "old", move.Pace{}))
