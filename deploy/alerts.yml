@@ -1,5 +1,6 @@
 # Example Prometheus rules. They assume the default period of one second, and a scrape job
-# named keyferry. docs/monitoring.md says what to do about each alert.
+# named keyferry. Deployments that share a Prometheus must differ in the label namespace.
+# docs/monitoring.md says what to do about each alert.
 groups:
   - name: keyferry
     rules:
@@ -7,29 +8,42 @@ groups:
       # remembers them while a node is down, for as long as Prometheus has it as a target.
       - record: keyferry:node
         expr: >-
-          group by (instance, node, role, log) (keyferry_node_ready)
-          or on (instance)
-          (topk by (instance) (1, last_over_time(keyferry:node[1d])) and on (instance) up{job="keyferry"})
+          group by (namespace, instance, node, role, log) (keyferry_node_ready)
+          or on (namespace, instance)
+          (topk by (namespace, instance) (1, last_over_time(keyferry:node[1d])) and on (namespace, instance) up{job="keyferry"})
       - record: keyferry:head_age_seconds
-        expr: keyferry_replica_head_age_seconds * on (instance) group_left (node, log) keyferry:node
+        expr: keyferry_replica_head_age_seconds * on (namespace, instance) group_left (node, log) keyferry:node
       - record: keyferry:sealed
-        expr: keyferry_replica_sealed * on (instance) group_left (node, log) keyferry:node
+        expr: keyferry_replica_sealed * on (namespace, instance) group_left (node, log) keyferry:node
       - record: keyferry:stale_log
-        expr: min by (log) (keyferry:head_age_seconds) > 10 unless max by (log) (keyferry:sealed) == 1
+        expr: min by (namespace, log) (keyferry:head_age_seconds) > 10 unless max by (namespace, log) (keyferry:sealed) == 1
 
       - record: keyferry:growing_log
-        expr: min by (log) (keyferry:head_age_seconds) <= 10 unless max by (log) (keyferry:sealed) == 1
+        expr: min by (namespace, log) (keyferry:head_age_seconds) <= 10 unless max by (namespace, log) (keyferry:sealed) == 1
 
-      # A node that is down reports nothing, so these two look for what is missing.
+      # A pod that is pending or deleted is no target, so it has no series at all. The other nodes say how many there should be.
+      # If none can, the last day's nodes are expected, unless their whole log was sealed and has gone, as a retired one does.
+      - record: keyferry:expected_nodes
+        expr: >-
+          max by (namespace, log, role) (keyferry_deployment_nodes)
+          or (
+            count by (namespace, log, role) (group by (namespace, log, role, node) (last_over_time(keyferry_node_ready[1d])))
+            and on (namespace, log) (keyferry:node or max by (namespace, log) (last_over_time(keyferry:sealed[1d])) == 0)
+            unless on (namespace) keyferry_deployment_nodes
+          )
+
+      # A node that is down reports nothing, so these look for what is missing.
       - alert: KeyferryNoNodes
-        expr: absent(up{job="keyferry"} == 1)
+        expr: >-
+          (group by (namespace) (last_over_time(up{job="keyferry"}[1d])) unless on (namespace) up{job="keyferry"} == 1)
+          or on () absent(up{job="keyferry"} == 1)
         for: 1m
         labels: {severity: page}
         annotations:
           summary: "No node answers Prometheus: all are down, or it has no targets."
 
       - alert: KeyferryLogDown
-        expr: group by (log) (keyferry:node{role="replica"}) unless on (log) keyferry_node_ready{role="replica"} == 1
+        expr: keyferry:expected_nodes{role="replica"} unless on (namespace, log) keyferry_node_ready{role="replica"} == 1
         for: 1m
         labels: {severity: page}
         annotations:
@@ -50,7 +64,7 @@ groups:
           summary: "No replica of log {{ $labels.log }} has a recent head, so no update is being saved."
 
       - alert: KeyferryReplicaLag
-        expr: (keyferry:head_age_seconds > 10 unless on (instance) keyferry:sealed == 1) unless on (log) keyferry:stale_log
+        expr: (keyferry:head_age_seconds > 10 unless on (namespace, instance) keyferry:sealed == 1) unless on (namespace, log) keyferry:stale_log
         for: 2m
         labels: {severity: ticket}
         annotations:
@@ -63,7 +77,7 @@ groups:
           unless (
             keyferry_replica_rebuilds == last_over_time(keyferry_replica_rebuilds[1h] offset 15m)
             unless changes(keyferry_replica_rebuilds[15m]) > 0
-            unless on (instance) time() - process_start_time_seconds < 15 * 60
+            unless on (namespace, instance) time() - process_start_time_seconds < 15 * 60
           )
         labels: {severity: ticket}
         annotations:
@@ -97,7 +111,7 @@ groups:
           summary: "The lookup server at {{ $labels.instance }} has filled nine tenths of its memory, and stops when that is full."
 
       - alert: KeyferryNoLookupServer
-        expr: group by (log) (keyferry:node{role="lookup"}) unless on (log) keyferry_node_ready{role="lookup"} == 1
+        expr: keyferry:expected_nodes{role="lookup"} unless on (namespace, log) keyferry_node_ready{role="lookup"} == 1
         for: 2m
         labels: {severity: page}
         annotations:
@@ -105,11 +119,20 @@ groups:
 
       # One series for both states, so that a node which goes from one to the other does not restart the wait.
       - alert: KeyferryNodeDown
-        expr: group by (instance) (up{job="keyferry"}) unless on (instance) keyferry_node_ready == 1
+        expr: group by (namespace, instance) (up{job="keyferry"}) unless on (namespace, instance) keyferry_node_ready == 1
         for: 5m
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} is down or not ready."
+
+      - alert: KeyferryNodeMissing
+        expr: >-
+          keyferry:expected_nodes{role!~"witness|auditor"}
+          unless keyferry:expected_nodes <= count by (namespace, log, role) (keyferry:node)
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Prometheus has not found every {{ $labels.role }}{{ with $labels.log }} of log {{ . }}{{ end }}."
 
       - alert: KeyferryCrashLoop
         expr: changes(process_start_time_seconds{job="keyferry"}[30m]) >= 3
@@ -119,8 +142,8 @@ groups:
 
       - alert: KeyferryWitnessDead
         expr: >-
-          (keyferry:node{role="witness"} unless on (instance) changes(keyferry_witness_size[2m]) > 0)
-          and on (log) keyferry:growing_log
+          (keyferry:node{role="witness"} unless on (namespace, instance) changes(keyferry_witness_size[2m]) > 0)
+          and on (namespace, log) keyferry:growing_log
         for: 5m
         labels: {severity: page}
         annotations:
@@ -128,9 +151,9 @@ groups:
 
       - alert: KeyferryWitnessUnwatched
         expr: >-
-          max by (log) (keyferry_node_witnesses)
-          > (count by (log) (keyferry:node{role="witness"}) or 0 * keyferry:growing_log)
-          and on (log) keyferry:growing_log
+          max by (namespace, log) (keyferry_node_witnesses)
+          > (count by (namespace, log) (keyferry:node{role="witness"}) or 0 * keyferry:growing_log)
+          and on (namespace, log) keyferry:growing_log
         for: 15m
         labels: {severity: ticket}
         annotations:
@@ -139,10 +162,10 @@ groups:
       # The replicas report this, since the auditor's own metrics belong to another organisation.
       - record: keyferry:audit_lag_seconds
         expr: >-
-          min by (log) ((keyferry_audit_lag_seconds and on (instance) keyferry_replica_serving == 1)
-          * on (instance) group_left (log) keyferry:node)
+          min by (namespace, log) ((keyferry_audit_lag_seconds and on (namespace, instance) keyferry_replica_serving == 1)
+          * on (namespace, instance) group_left (log) keyferry:node)
       - record: keyferry:audit_max_lag_seconds
-        expr: min by (log) (keyferry_audit_max_lag_seconds * on (instance) group_left (log) keyferry:node)
+        expr: min by (namespace, log) (keyferry_audit_max_lag_seconds * on (namespace, instance) group_left (log) keyferry:node)
 
       - alert: KeyferryAuditorLags
         expr: keyferry:audit_lag_seconds > 300
@@ -166,7 +189,7 @@ groups:
 
       # Bulk work is refused first and by design, so only what a phone waits for counts.
       - alert: KeyferryOverloaded
-        expr: sum by (instance) (rate(keyferry_admission_refusals_total{class=~"urgent|lookup|handshake"}[5m])) > 1
+        expr: sum by (namespace, instance) (rate(keyferry_admission_refusals_total{class=~"urgent|lookup|handshake"}[5m])) > 1
         for: 10m
         labels: {severity: ticket}
         annotations:

@@ -465,3 +465,81 @@ tests:
         expr: *firing
         exp_samples:
           - {labels: '{alertname="KeyferryTokenKeysStale", instance="a"}', value: 1}
+
+  - name: a sealed log's pods are gone, until it leaves the deployment
+    interval: 1m
+    input_series:
+      - {series: 'up{namespace="live", instance="a", job="keyferry"}', values: 1x9 stale}
+      - {series: 'keyferry_node_ready{namespace="live", instance="a", node="a", role="replica", log="old"}', values: 1x9 stale}
+      - {series: 'keyferry_replica_sealed{namespace="live", instance="a"}', values: 1x9 stale}
+      - {series: 'up{namespace="live", instance="b", job="keyferry"}', values: 1x60}
+      - {series: 'keyferry_node_ready{namespace="live", instance="b", node="b", role="replica", log="new"}', values: 1x60}
+      - {series: 'keyferry_deployment_nodes{namespace="live", instance="b", log="old", role="replica"}', values: 1x29 stale}
+      - {series: 'keyferry_deployment_nodes{namespace="live", instance="b", log="new", role="replica"}', values: 1x60}
+    promql_expr_test:
+      - eval_time: 9m
+        expr: &where group by (alertname, namespace, log) (ALERTS{alertstate="firing"})
+        exp_samples: []
+      - eval_time: 20m
+        expr: *where
+        exp_samples:
+          - {labels: '{alertname="KeyferryLogDown", namespace="live", log="old"}', value: 1}
+          - {labels: '{alertname="KeyferryNodeMissing", namespace="live", log="old"}', value: 1}
+      - eval_time: 32m
+        expr: *where
+        exp_samples: []
+
+  - name: one replica's pod and every lookup server's never start
+    interval: 1m
+    input_series:
+      - {series: 'up{namespace="live", instance="a", job="keyferry"}', values: 1x60}
+      - {series: 'keyferry_node_ready{namespace="live", instance="a", node="a", role="replica", log="old"}', values: 1x60}
+      - {series: 'keyferry_deployment_nodes{namespace="live", instance="a", log="old", role="replica"}', values: 2x60}
+      - {series: 'keyferry_deployment_nodes{namespace="live", instance="a", log="old", role="lookup"}', values: 2x60}
+    promql_expr_test:
+      - eval_time: 10m
+        expr: *where
+        exp_samples:
+          - {labels: '{alertname="KeyferryNoLookupServer", namespace="live", log="old"}', value: 1}
+          - {labels: '{alertname="KeyferryNodeMissing", namespace="live", log="old"}', value: 1}
+
+  - name: every pod of one deployment is gone, and another has the same names
+    interval: 1m
+    input_series:
+      - {series: 'up{namespace="live", instance="a", job="keyferry"}', values: 1x9 stale}
+      - {series: 'keyferry_node_ready{namespace="live", instance="a", node="a", role="replica", log="old"}', values: 1x9 stale}
+      - {series: 'keyferry_replica_sealed{namespace="live", instance="a"}', values: 0x9 stale}
+      - {series: 'keyferry_deployment_nodes{namespace="live", instance="a", log="old", role="replica"}', values: 1x9 stale}
+      - {series: 'up{namespace="staging", instance="a", job="keyferry"}', values: 1x60}
+      - {series: 'keyferry_node_ready{namespace="staging", instance="a", node="a", role="replica", log="old"}', values: 1x60}
+      - {series: 'keyferry_deployment_nodes{namespace="staging", instance="a", log="old", role="replica"}', values: 1x60}
+    promql_expr_test:
+      - eval_time: 9m
+        expr: *where
+        exp_samples: []
+      - eval_time: 12m
+        expr: *where
+        exp_samples:
+          - {labels: '{alertname="KeyferryNoNodes", namespace="live"}', value: 1}
+          - {labels: '{alertname="KeyferryLogDown", namespace="live", log="old"}', value: 1}
+
+  - name: one deployment signs no heads, and then goes down, beside a healthy one
+    interval: 1m
+    input_series:
+      - {series: 'up{namespace="live", instance="a", job="keyferry"}', values: 1x19 0x40}
+      - {series: 'keyferry_node_ready{namespace="live", instance="a", node="a", role="replica", log="old"}', values: 1x19 stale}
+      - {series: 'keyferry_replica_head_age_seconds{namespace="live", instance="a"}', values: 0+60x19 stale}
+      - {series: 'up{namespace="staging", instance="a", job="keyferry"}', values: 1x60}
+      - {series: 'keyferry_node_ready{namespace="staging", instance="a", node="a", role="replica", log="old"}', values: 1x60}
+      - {series: 'keyferry_replica_head_age_seconds{namespace="staging", instance="a"}', values: 1x60}
+    promql_expr_test:
+      - eval_time: 10m
+        expr: *where
+        exp_samples:
+          - {labels: '{alertname="KeyferryHeadTooOld", namespace="live", log="old"}', value: 1}
+      - eval_time: 30m
+        expr: *where
+        exp_samples:
+          - {labels: '{alertname="KeyferryNoNodes", namespace="live"}', value: 1}
+          - {labels: '{alertname="KeyferryLogDown", namespace="live", log="old"}', value: 1}
+          - {labels: '{alertname="KeyferryNodeDown", namespace="live"}', value: 1}

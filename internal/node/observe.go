@@ -34,6 +34,7 @@ func (n *node) observatory() http.Handler {
 
 func (n *node) registerMetrics() {
 	n.metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	n.metrics.MustRegister(prometheus.CollectorFunc(n.countDeployment))
 	gauge := func(name, help string, value func() float64) {
 		promauto.With(n.metrics).NewGaugeFunc(prometheus.GaugeOpts{
 			Namespace: "keyferry", Subsystem: "node", Name: name, Help: help,
@@ -59,6 +60,21 @@ func (n *node) registerMetrics() {
 		return float64(len(cmp.Or(n.folder.Layout().Log(n.self.Log), new(layout.Log)).Witnesses))
 	})
 	gauge("disk_free_bytes", "Free space where the data folder is, or 0 if that cannot be read.", func() float64 { return float64(n.diskFree()) })
+}
+
+var deploymentNodes = prometheus.NewDesc("keyferry_deployment_nodes", "Nodes of the deployment that have a metrics address.", []string{"log", "role"}, nil)
+
+// countDeployment lets an alert miss a node that Prometheus knows nothing of.
+func (n *node) countDeployment(metrics chan<- prometheus.Metric) {
+	counts := map[[2]string]float64{}
+	for _, other := range n.folder.Layout().Nodes() {
+		if other.Metrics != "" {
+			counts[[2]string{other.Log, string(other.Role)}]++
+		}
+	}
+	for labels, count := range counts {
+		metrics <- prometheus.MustNewConstMetric(deploymentNodes, prometheus.GaugeValue, count, labels[:]...)
+	}
 }
 
 func (n *node) diskFree() uint64 {
