@@ -1,8 +1,9 @@
 #!/usr/bin/env bash
-# Restarts each pod that is older than its StatefulSet, one at a time. Run it after `helm upgrade`:
+# Restarts each pod that is older than its StatefulSet. Run it after `helm upgrade`:
 #   deploy/chart/roll.sh NAMESPACE
 # It may be interrupted and run again. It stops if a node is not ready within $PATIENCE seconds.
 set -euo pipefail
+shopt -s extglob
 namespace=${1:?usage: roll.sh NAMESPACE}
 patience=${PATIENCE:-1800}
 
@@ -35,24 +36,44 @@ pod() {
 
 ready_at() { [[ $(pod "$1") == "$2 True" ]]; }
 
-# An eviction, unlike a deletion, is refused while one of the node's peers is down.
+# An eviction, unlike a deletion, is refused for a ready node while one of its peers is down.
 evict() {
 	k create --raw "/api/v1/namespaces/$namespace/pods/$1-0/eviction" -f - \
 		<<<"{\"apiVersion\": \"policy/v1\", \"kind\": \"Eviction\", \"metadata\": {\"name\": \"$1-0\"}}"
 }
 
+# restart NODE REVISION STATE evicts a node's pod if it is out of date, and its readiness matches the pattern STATE.
+restart() {
+	local state
+	state=$(pod "$1")
+	if [[ -n $state && $state != "$2 "* && ${state#* } == $3 ]]; then
+		echo "Restarting $1."
+		retry "leave to evict $1" evict "$1"
+	fi
+}
+
 # Sequencers go last, so that a release that cannot start is found on a node that matters less.
+nodes=() revisions=()
 for role in witness mover registrar lookup replica sequencer; do
-	nodes=$(k get statefulsets -l "keyferry/role=$role" -o 'jsonpath={.items[*].metadata.name}')
-	for node in $nodes; do
+	found=$(k get statefulsets -l "keyferry/role=$role" -o 'jsonpath={.items[*].metadata.name}')
+	for node in $found; do
 		retry "the StatefulSet $node" observed "$node"
-		revision=$(k get statefulset "$node" -o 'jsonpath={.status.updateRevision}')
-		state=$(pod "$node")
-		if [[ -n $state && $state != "$revision "* ]]; then
-			echo "Restarting $node."
-			retry "leave to evict $node" evict "$node"
-		fi
-		retry "$node to be ready" ready_at "$node" "$revision"
+		nodes+=("$node")
+		revisions+=("$(k get statefulset "$node" -o 'jsonpath={.status.updateRevision}')")
 	done
 done
-echo "Every node is up to date."
+if ((${#nodes[@]} == 0)); then
+	echo "There is no Keyferry node in the namespace $namespace. Check its name, and kubectl's context." >&2
+	exit 1
+fi
+
+# Nodes that are not ready go first and together. They serve nobody, may need each other in order to
+# become ready, and would keep their ready peers from being evicted.
+for i in "${!nodes[@]}"; do
+	restart "${nodes[i]}" "${revisions[i]}" '!(True)'
+done
+for i in "${!nodes[@]}"; do
+	restart "${nodes[i]}" "${revisions[i]}" '*'
+	retry "${nodes[i]} to be ready" ready_at "${nodes[i]}" "${revisions[i]}"
+done
+echo "All ${#nodes[@]} nodes in $namespace are up to date."

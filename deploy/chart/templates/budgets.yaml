@@ -8,6 +8,8 @@ metadata:
 spec:
   # Not maxUnavailable, which counts only the StatefulSets that have a pod just now.
   minAvailable: {{ sub (len $peers) 1 }}
+  # Otherwise a pod that keeps crashing could not be replaced while a peer does the same.
+  unhealthyPodEvictionPolicy: AlwaysAllow
   selector:
     matchLabels: {{- include "keyferry.peers" (first $peers) | nindent 6 }}
 {{- end }}

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -38,7 +39,7 @@ func TestChart(t *testing.T) {
 		t.Skip("run it with make test-chart")
 	}
 	r := install(t)
-	for _, step := range []func(){r.saveKey, r.checkZones, r.checkMemory, r.checkPhoneServices, r.rotate, r.checkBudget, r.roll, r.loseVolume, r.swapVolumes} {
+	for _, step := range []func(){r.saveKey, r.checkZones, r.checkMemory, r.checkPhoneServices, r.rotate, r.checkBudget, r.roll, r.rollCrashed, r.loseVolume, r.swapVolumes} {
 		step()
 	}
 }
@@ -207,13 +208,31 @@ func (r *release) roll() {
 			}
 		}
 	})
+	r.rollTo("keyferry:2")
+}
+
+func (r *release) rollTo(image string) {
 	r.Setenv("PATIENCE", "120")
 	r.run("", chart+"/roll.sh", namespace)
 	for _, name := range r.names {
-		if p := r.pod(name); !p.ready() || p.Spec.Containers[0].Image != "keyferry:2" {
+		if p := r.pod(name); !p.ready() || p.Spec.Containers[0].Image != image {
 			r.Errorf("%s was not rolled", name)
 		}
 	}
+}
+
+// rollCrashed starts with every lookup server and the last replica crashing, and their peers out of date.
+func (r *release) rollCrashed() {
+	r.helm(brokenImage)
+	for _, node := range []string{"old-lookup-1", "old-lookup-2", "old-c-2"} {
+		r.run("", "kubectl", "delete", "pod", node+"-0")
+		r.await(node+" to crash", func() bool { return r.pod(node).Status.Message == "it crashes" })
+	}
+	r.helm("keyferry:3")
+	if out, err := exec.CommandContext(r.Context(), chart+"/roll.sh", namespace+"-mistyped").CombinedOutput(); err == nil {
+		r.Errorf("in a namespace with no node, roll.sh said %s", out)
+	}
+	r.rollTo("keyferry:3")
 }
 
 func (r *release) loseVolume() {

@@ -76,7 +76,10 @@ type kubelet struct {
 	gate sync.RWMutex
 }
 
-const tick = 100 * time.Millisecond
+const (
+	tick        = 100 * time.Millisecond
+	brokenImage = "keyferry:broken"
+)
 
 func (k *kubelet) pods() (pods []*pod) {
 	var list struct{ Items []*pod }
@@ -117,6 +120,9 @@ func (k *kubelet) host(ctx context.Context, p *pod) {
 func (k *kubelet) runPod(ctx context.Context, p *pod) error {
 	if err := k.fillVolumes(p); err != nil {
 		return err
+	}
+	if p.Spec.Containers[0].Image == brokenImage {
+		return errors.New("it crashes")
 	}
 	said, err := k.command(ctx, p, &p.Spec.InitContainers[0], "init").CombinedOutput()
 	if err != nil {
