@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"time"
 
@@ -39,6 +40,7 @@ func ReadAuditorKey(dir string) (*kt.SigningKey, error) {
 
 // MakeAuditorKey returns the public key of the auditor in a folder, as a cluster file gives it.
 // It makes a key only if there is none, since a log can never change its auditor's.
+// It also makes the data folder, since all that the operator sends is config/.
 func MakeAuditorKey(dir string, suite kt.Suite, o Options) (string, error) {
 	path, key := filepath.Join(dir, auditorKeyFile), new(auditorKey)
 	err := load(path, key)
@@ -52,7 +54,7 @@ func MakeAuditorKey(dir string, suite kt.Suite, o Options) (string, error) {
 	if key.Suite != suite {
 		return "", fmt.Errorf("%s already holds a key of the suite %v: use another folder", dir, key.Suite)
 	}
-	return hex.EncodeToString(kt.NewSigningKey(suite, key.Seed).Public()), nil
+	return hex.EncodeToString(kt.NewSigningKey(suite, key.Seed).Public()), os.MkdirAll(Data(dir), 0o700)
 }
 
 // AppointAuditors makes a key in the bundle of each auditor in a spec, and names it there.

@@ -76,3 +76,11 @@ func TestAnAuditorsKeyIsNeverReplaced(t *testing.T) {
 		t.Error("the key has changed")
 	}
 }
+
+func TestKeygenLeavesAFolderThatLacksOnlyTheOperatorsConfig(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), "auditor")
+	must(MakeAuditorKey(dir, kt.Ed25519, Options{}))
+	if held, err := os.ReadDir(Data(dir)); err != nil || len(held) > 0 {
+		t.Errorf("the data folder has %v, %v", held, err)
+	}
+}
