@@ -20,7 +20,8 @@ import (
 var errUsage = errors.New(`usage: TOKEN=... messenger -directory public.json -home FOLDER -account NAME COMMAND
   publish           add this device's key to the account
   contacts NAME...  show the keys of some contacts
-  check             warn of changes to the account's keys
+  check             warn of changes to the account's keys, and attest to logs that have closed
+  key               print this device's whole key, for "keyferry cohort enrol"
 TOKEN is the account's owner token, from "keyferry token --dir D NAME"`)
 
 func main() {
@@ -72,6 +73,9 @@ func run(ctx context.Context, args []string, token string, out io.Writer) error 
 		return m.lookUp(ctx, flags.Args()[1:])
 	case "check":
 		return m.check(ctx)
+	case "key":
+		_, err := fmt.Fprintf(out, "%x\n", m.key[:])
+		return err
 	default:
 		return errUsage
 	}
@@ -87,15 +91,16 @@ func (m *messenger) open(home string, bundle []byte, tokens func(context.Context
 		return nil, err
 	}
 	if m.directory, err = client.Open(bundle, state, tokens); err == nil {
-		m.key, err = loadKey(filepath.Join(home, "device.key"))
+		m.private, err = loadKey(filepath.Join(home, "device.key"))
 	}
 	if err != nil {
 		return nil, errors.Join(err, state.Close())
 	}
+	m.key = deviceKey(m.private.Public().(ed25519.PublicKey))
 	return state, nil
 }
 
-func loadKey(path string) (deviceKey, error) {
+func loadKey(path string) (ed25519.PrivateKey, error) {
 	seed, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		seed = make([]byte, ed25519.SeedSize)
@@ -103,10 +108,10 @@ func loadKey(path string) (deviceKey, error) {
 		err = os.WriteFile(path, seed, 0o600)
 	}
 	if err != nil {
-		return deviceKey{}, err
+		return nil, err
 	}
 	if len(seed) != ed25519.SeedSize {
-		return deviceKey{}, fmt.Errorf("%s is not a device key", path)
+		return nil, fmt.Errorf("%s is not a device key", path)
 	}
-	return deviceKey(ed25519.NewKeyFromSeed(seed)[ed25519.SeedSize:]), nil
+	return ed25519.NewKeyFromSeed(seed), nil
 }

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client"
 )
 
@@ -17,7 +18,8 @@ import (
 type messenger struct {
 	directory *client.Client
 	account   string
-	key       deviceKey
+	private   ed25519.PrivateKey
+	key       deviceKey // its public half
 	out       io.Writer
 }
 
@@ -86,7 +88,17 @@ func (m *messenger) check(ctx context.Context) error {
 			fmt.Fprintf(m.out, "note: %v was retired before this device had checked its history\n", log.Log)
 		}
 	}
-	return errors.Join(err, m.directory.Acknowledge(ctx, report))
+	return errors.Join(err, m.directory.Acknowledge(ctx, report), m.attest(ctx))
+}
+
+// attest tells the operator that this device has finished with each log that it has closed, so that the log
+// can retire. It asks nothing until one is closed, and repeating it is harmless.
+func (m *messenger) attest(ctx context.Context) error {
+	_, err := m.directory.Attest(ctx, m.private)
+	if api.Is(err, api.Forbidden) {
+		return nil // this device is in no cohort, so nobody waits for it
+	}
+	return err
 }
 
 func (m *messenger) describe(change client.Change) string {

@@ -67,7 +67,7 @@ func (d *deployment) operate(args ...string) string {
 }
 
 // expect runs the messenger on a device named "account/device", and matches what it prints.
-func (d *deployment) expect(device, command string, code int, pattern string) {
+func (d *deployment) expect(device, command string, code int, pattern string) []byte {
 	d.t.Helper()
 	account, _, _ := strings.Cut(device, "/")
 	args := []string{"-directory", filepath.Join(d.dir, "public.json"), "-home", filepath.Join(d.dir, device), "-account", account}
@@ -76,6 +76,7 @@ func (d *deployment) expect(device, command string, code int, pattern string) {
 	if exitCode(err) != code || !regexp.MustCompile(pattern).Match(out.Bytes()) {
 		d.t.Errorf("%s: %s printed %q and returned %v; want %q and exit code %d", device, command, &out, err, pattern, code)
 	}
+	return out.Bytes()
 }
 
 func TestMessenger(t *testing.T) {
@@ -90,6 +91,9 @@ func TestMessenger(t *testing.T) {
 		joining.Go(func() { d.expect(device, "publish", 0, `this device is`) })
 	}
 	joining.Wait()
+	roster := filepath.Join(d.dir, "roster")
+	os.WriteFile(roster, d.expect("alice/phone", "key", 0, `^\w{64}\n$`), 0o600)
+	d.operate("cohort", "enrol", "phones", roster)
 	for _, step := range []string{"start", "wait", "seal"} {
 		d.operate("migrate", step)
 	}
@@ -97,11 +101,13 @@ func TestMessenger(t *testing.T) {
 	d.expect("alice/phone", "check", 0, `^(WARNING: your account's devices are now .*\n){2}$`)
 	d.expect("alice/phone", "check", 0, `^your keys have not changed\n$`)
 
+	d.expect("bob/phone", "check", 0, `^your keys have not changed\n$`) // which is in no cohort
+
 	d.operate("update", "--device", "intruder", "alice", strings.Repeat("k", 32))
 	d.expect("alice/phone", "check", 0, `^WARNING: this device was removed from your account, which now has \[(6b){8}\]\n$`)
 
 	// Apps that were built before a retirement and a new certificate authority go on working.
-	roster := filepath.Join(d.dir, "roster")
+	// The receipt needs no exception for Alice's phone, which has attested.
 	os.WriteFile(roster, []byte(d.operate("cohort", "key", "--device", "drawer")), 0o600)
 	d.operate("cohort", "enrol", "drawer", roster)
 	d.operate("cohort", "freeze")
@@ -114,6 +120,7 @@ func TestMessenger(t *testing.T) {
 	d.operate("down")
 	d.operate("up")
 	d.stopLog("old")
+	d.expect("alice/phone", "check", 0, `^your keys have not changed\n$`)
 	d.expect("carol/phone", "publish", 0, `one of \[\w+\]`)
 	d.expect("bob/phone", "contacts carol", 0, `"carol": \[\w+\]`)
 
