@@ -16,7 +16,7 @@ const (
 	KindRejected = facade.Rejected
 	// KindUnsupported says that the directory's next log needs a newer app.
 	KindUnsupported = facade.Unsupported
-	// KindState says that the state is damaged, for another directory, or in use.
+	// KindState says that the state is damaged, for another directory or in use, or could not be saved.
 	KindState = facade.State
 	// KindPaused says that MonitorWithin has used up its budget. Call it again.
 	KindPaused = facade.Paused

@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"keyferry.example/keyferry/client"
+	"keyferry.example/keyferry/sdk/internal/facade"
 )
 
 var errClosed = fmt.Errorf("%w: the client is closed", client.ErrState)
@@ -30,7 +31,7 @@ func (s *state) Save(changes []client.Record) error {
 	if s.closed {
 		return errClosed
 	}
-	return s.File.Save(changes)
+	return facade.Unsaved(s.File.Save(changes))
 }
 
 func (s *state) Close() error {

@@ -1,53 +1,155 @@
-import { indexedDBStorage, open } from "keyferry";
+import * as keyferry from "keyferry";
 
 const form = document.querySelector("form");
 const text = (bytes) => new TextDecoder().decode(bytes);
+/** Labels and values are other people's text. The isolates keep them from reordering the sentence around them. */
+const quote = (bytes) => `“\u2068${text(bytes)}\u2069”`;
+const element = (name, properties) => Object.assign(document.createElement(name), properties);
 
-function say(line) {
-  document.querySelector("ol").appendChild(document.createElement("li")).textContent = line;
+function say(textContent, className = "") {
+  document.querySelector("ol").append(element("li", { textContent, className }));
 }
 
-function show({ label, found, value, version, head }) {
-  const state = found ? `is ${text(value)}, version ${version}` : "is absent";
-  say(`${text(label)} ${state}, in log ${head.log} at size ${head.size}`);
+/** Shows something that the user must see, and resolves to the choice that they press. */
+function ask(title, lines, choices) {
+  const box = document.querySelector("section");
+  const [heading, body, buttons] = box.children;
+  document.querySelector("[role=status]").textContent = "";
+  return new Promise((resolve) => {
+    heading.textContent = title;
+    body.replaceChildren(...lines.map((textContent) => element("p", { textContent })));
+    const button = (choice) => element("button", { textContent: choice, onclick: () => resolve(choice) });
+    buttons.replaceChildren(...choices.map(button));
+    box.hidden = false;
+  }).finally(() => {
+    box.hidden = true;
+  });
+}
+
+function describeAnswer({ label, found, erased, value, version, head, reverted, unconfirmed }) {
+  const state = found ? `is ${quote(value)}, version ${version}` : erased ? "was erased" : "has no value";
+  return [
+    `${quote(label)} ${state}, in log ${head.log} at size ${head.size}.`,
+    reverted ? " A recovery may have undone a later change, so check it with its owner." : "",
+    unconfirmed ? " Other devices may not have been shown this log." : "",
+  ].join("");
+}
+
+function describeChange({ label, value, erased, lie, caveat }) {
+  if (lie) return `The directory misbehaved${label.length > 0 ? ` about ${quote(label)}` : ""}: ${lie}.`;
+  if (caveat) return `This device could not check the directory in full: ${caveat}.`;
+  if (erased) return `The operator erased ${quote(label)}.`;
+  return `Another device set ${quote(label)} to ${quote(value)}. Make sure that it was yours.`;
+}
+
+function describeError(error) {
+  if (error.code === "locked") return "This page is open in another tab. Use that one, or close it and reload this.";
+  const seconds = Math.max(Math.ceil(error.retryAfterMs / 1000), 1);
+  const sentences = {
+    OutcomeUnknownError: "The value may or may not be saved. Save the same value again to find out.",
+    MisbehaviorError: `The directory misbehaved: ${error.lie}. Do not use its keys.`,
+    RefusedError: `The directory cannot be reached just now. Try again in ${seconds} s.`,
+    UnsupportedError: "The directory has moved on, and needs a newer version of this page.",
+    StateError: "This browser cannot keep the page's data. Make room on the device, and reload.",
+  };
+  const rejections = {
+    "too-large": "That label or value is too long.",
+    unauthenticated: "The directory did not accept your sign-in. Try again.",
+    forbidden: "You are not allowed to do that with this label.",
+  };
+  return sentences[error.name] ?? rejections[error.code] ?? "That did not work. The browser's console says why.";
+}
+
+function complain(error) {
+  console.error(error);
+  if (error.code === "unauthenticated") tokens.clear(); // they may have expired
+  say(describeError(error), "problem");
+  if (error.cause instanceof keyferry.MisbehaviorError) complain(error.cause);
+}
+
+async function get(path) {
+  const response = await fetch(path);
+  if (!response.ok) throw new Error(`${path}: status ${response.status}`);
+  return response.text();
 }
 
 // A real app asks its account service, which knows who is signed in.
 const tokens = new Map();
 async function tokenFor(label) {
   const path = label ? `/token?${new URLSearchParams({ label: text(label) })}` : "/token";
-  if (!tokens.has(path)) tokens.set(path, await (await fetch(path)).text());
+  if (!tokens.has(path)) tokens.set(path, await get(path));
   return tokens.get(path);
 }
 
+/** Another device's value is replaced only once the user has seen it, and only if it is still the latest. */
+async function save(phone, value, attempt) {
+  try {
+    say(`Saved and verified: ${describeAnswer(await attempt)}`);
+  } catch (error) {
+    if (!(error instanceof keyferry.ConflictError)) throw error;
+    const theirs = describeAnswer(error.winner);
+    const choice = await ask(
+      "Not saved: another device wrote first",
+      [theirs],
+      ["Keep theirs", "Replace it with mine"],
+    );
+    if (choice === "Keep theirs") say(`Not saved: ${theirs}`);
+    else await save(phone, value, phone.replace(error.winner, value));
+  }
+}
+
+/** A change is acknowledged only when the user says so. Until then every catch-up reports it, even after a reload. */
 async function catchUp(phone) {
   const { report, error } = await phone.monitor().then(
     (report) => ({ report }),
     (error) => ({ report: error.report, error }),
   );
-  for (const change of report?.changes ?? []) {
-    say(change.lie || change.caveat || `another device set ${text(change.label)} to ${text(change.value)}`);
+  if (report?.changes.length > 0) {
+    const warnings = report.changes.map(describeChange);
+    await ask("Check your keys", warnings, ["I have seen this"]);
+    await phone.acknowledge(report);
+    for (const warning of warnings) say(warning, "problem");
   }
-  if (report) await phone.acknowledge(report);
   if (error) throw error;
-  say(`caught up: ${report.logs.map((log) => `log ${log.head.log} is ${log.history}`).join(", ")}`);
+  const histories = {
+    open: "verified so far",
+    closed: "verified to its end",
+    unverified: "retired unverified",
+    none: "retired",
+  };
+  say(`Caught up: ${report.logs.map((log) => `log ${log.head.log} is ${histories[log.history]}`).join(", ")}.`);
+}
+
+/** Keeps the form off while a call runs, so that a double click does it once. */
+async function whileBusy(call) {
+  const [fields, status, focused] = [
+    form.firstElementChild,
+    document.querySelector("[role=status]"),
+    document.activeElement,
+  ];
+  fields.disabled = true;
+  status.textContent = "Working…";
+  await call.catch(complain);
+  status.textContent = "";
+  fields.disabled = false;
+  focused.focus();
 }
 
 async function start() {
   // A real app has the bundle built in, since it is all that the app trusts.
-  const bundle = await (await fetch("/public.json")).json();
-  const storage = await indexedDBStorage(`example ${bundle.logs[0].configuration}`);
-  const phone = await open({ bundle, storage, tokens: tokenFor });
+  const bundle = JSON.parse(await get("/public.json"));
+  const storage = await keyferry.indexedDBStorage(`example ${bundle.logs[0].configuration}`);
+  const phone = await keyferry.open({ bundle, storage, tokens: tokenFor });
   const actions = {
-    lookup: async ({ label }) => show(await phone.lookup(label)),
-    update: async ({ label, value }) => show(await phone.update(label, value)),
+    lookup: async ({ label }) => say(`Verified: ${describeAnswer(await phone.lookup(label))}`),
+    update: ({ label, value }) => save(phone, value, phone.update(label, value)),
     monitor: () => catchUp(phone),
   };
   form.addEventListener("submit", (event) => {
     event.preventDefault();
-    actions[event.submitter.name](Object.fromEntries(new FormData(form))).catch(say);
+    whileBusy(actions[event.submitter.name](Object.fromEntries(new FormData(form))));
   });
-  form.querySelector("fieldset").disabled = false;
+  form.firstElementChild.disabled = false;
 }
 
-start().catch(say);
+start().catch(complain);

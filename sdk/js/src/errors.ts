@@ -82,7 +82,7 @@ export class UnsupportedError extends KeyferryError {
   override name = "UnsupportedError";
 }
 
-/** The state is damaged, for another directory, or in use. Do not delete it silently. */
+/** The state is damaged, for another directory or in use ("locked"), or could not be saved ("not-saved"). Do not delete it silently. */
 export class StateError extends KeyferryError {
   override name = "StateError";
 }

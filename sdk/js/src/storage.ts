@@ -26,14 +26,28 @@ export function memoryStorage(): StateStorage {
  */
 export async function indexedDBStorage(name: string): Promise<StateStorage> {
   const unlock = await lock(name);
-  const database = await openDatabase(name).catch(async (error) => {
+  let database = await openDatabase(name, { create: true }).catch(async (error) => {
     await unlock();
     throw new StateError({ kind: "state", code: "invalid", message: `cannot open "${name}": ${error}`, cause: error });
   });
+  let closed = false;
+  // Browsers close the connections of pages in the background, not always with an event. Both uses are safe to repeat.
+  const connected = async <T>(use: (database: IDBDatabase) => Promise<T>): Promise<T> => {
+    try {
+      return await use(database);
+    } catch (error) {
+      if (closed) throw error;
+      database.close();
+      database = await openDatabase(name, { create: false });
+      if (closed) database.close();
+      return use(database);
+    }
+  };
   return {
-    load: () => result(database.transaction(STORE).objectStore(STORE).getAll()),
-    save: (changes) => save(database, changes),
+    load: () => connected((database) => result(database.transaction(STORE).objectStore(STORE).getAll())),
+    save: (changes) => connected((database) => save(database, changes)),
     close: () => {
+      closed = true;
       database.close();
       return unlock();
     },
@@ -56,10 +70,17 @@ function lock(name: string): Promise<() => Promise<void>> {
   });
 }
 
-function openDatabase(name: string): Promise<IDBDatabase> {
-  const request = indexedDB.open(name, 1);
-  request.onupgradeneeded = () => request.result.createObjectStore(STORE, { keyPath: "key" });
-  return result(request);
+/** A client saves only what has changed, so a database that was deleted under it must not be made again. */
+function openDatabase(name: string, { create }: { create: boolean }): Promise<IDBDatabase> {
+  return new Promise((resolve, reject) => {
+    const request = indexedDB.open(name, 1);
+    request.onupgradeneeded = () => {
+      if (create) return request.result.createObjectStore(STORE, { keyPath: "key" });
+      reject(new Error(`"${name}" was deleted while it was in use`));
+      return request.transaction?.abort();
+    };
+    result(request).then(resolve, reject);
+  });
 }
 
 function result<T>(request: IDBRequest<T>): Promise<T> {

@@ -56,12 +56,23 @@ async function onPage(at, use) {
   return use(page).finally(() => page.close());
 }
 
+/** Returns a text without the marks that isolate other people's words in it. */
+const plain = async (locator) => (await locator.textContent()).replace(/[\u2068\u2069]/g, "");
+const button = (page, name) => page.getByRole("button", { name });
+
 /** Presses one of the example's buttons, and returns the last line that follows. */
-async function press(page, button) {
+async function press(page, name, how = "click") {
   const before = await page.getByRole("listitem").count();
-  await page.getByRole("button", { name: button }).click();
+  await button(page, name)[how]();
   await page.getByRole("listitem").nth(before).waitFor();
-  return page.getByRole("listitem").last().textContent();
+  await page.locator("fieldset:enabled").waitFor();
+  return plain(page.getByRole("listitem").last());
+}
+
+/** Presses a button, and returns the question that follows. */
+async function question(page, name) {
+  await button(page, name).click();
+  return plain(page.getByRole("alert"));
 }
 
 function inNode(chapter) {
@@ -111,17 +122,76 @@ test("an app type-checks against the package", () =>
 for (const chapter of ["beforeMove", "mistakes", "badNetworks"]) tellInJavaScript(chapter);
 test("beforeMove, in Kotlin", needsJava, () => inKotlin("beforeMove"));
 
-test("the example page saves a value, and keeps its state from a second tab", needsBrowser, () =>
+test("the example page saves a value once, and keeps its state from a second tab", needsBrowser, () =>
   onPage(origin, async (page) => {
-    assert.match(await press(page, "Save"), /^alice is my-public-key, version 0, in log 0/);
-    assert.match(await onPage(origin, (tab) => tab.getByRole("listitem").textContent()), /^StateError: .* is in use/);
+    const saved = await press(page, "Save", "dblclick");
+    assert.match(saved, /^Saved and verified: “alice” is “my-public-key”, version 0, in log 0/);
+    assert.match(await press(page, "Look up"), /^Verified: “alice” is “my-public-key”, version 0/);
+    assert.equal(await page.getByRole("listitem").count(), 2);
+    assert.match(await onPage(origin, (tab) => plain(tab.getByRole("listitem"))), /open in another tab/);
   }),
 );
+
+test("the example page asks again for a token that it failed to get", needsBrowser, () =>
+  onPage(origin, async (page) => {
+    await page.route("**/token", (route) => route.fulfill({ status: 500, body: "broken" }));
+    assert.doesNotMatch(await press(page, "Look up"), /Verified|Error/);
+    await page.unrouteAll();
+    assert.match(await press(page, "Look up"), /^Verified/);
+  }),
+);
+
+test("the example page waits for the user at a conflict, a changed key and an erasure", needsBrowser, () =>
+  onPage(origin, async (page) => {
+    await page.getByLabel("Label").fill("bob");
+    await press(page, "Save");
+    await cluster.keyferry("update", "--device=tablet", "bob", "<b>theirs");
+    await page.getByLabel("Value").fill("mine");
+    assert.match(await question(page, "Save"), /another device wrote first\s*“bob” is “<b>theirs”, version 1/);
+    assert.ok(await button(page, /^Save$/).isDisabled());
+    assert.match(await press(page, "Replace it with mine"), /^Saved and verified: “bob” is “mine”, version 2/);
+
+    const warning = /Another device set “bob” to “<b>theirs”/;
+    assert.match(await question(page, "Catch up"), warning);
+    await page.reload();
+    assert.match(await question(page, "Catch up"), warning);
+    await press(page, "I have seen this");
+    assert.match(await press(page, "Catch up"), /^Caught up/);
+
+    await cluster.keyferry("erase", "bob");
+    assert.match(await question(page, "Catch up"), /The operator erased “bob”/);
+    await press(page, "I have seen this");
+  }),
+);
+
+test("the storage opens a database again that was closed, but not one that was deleted", needsBrowser, async () => {
+  const outcomes = async () => {
+    const { indexedDBStorage } = await import("keyferry");
+    const { transaction } = IDBDatabase.prototype;
+    let connection;
+    IDBDatabase.prototype.transaction = function (...args) {
+      connection = this.name === "closing" ? this : connection;
+      return transaction.apply(this, args);
+    };
+    const storage = await indexedDBStorage("closing");
+    const save = (n) => storage.save([{ key: Uint8Array.of(n), value: Uint8Array.of(n) }]);
+    await save(1);
+    connection.close();
+    await save(2);
+    connection.close();
+    const kept = (await storage.load()).length;
+    connection.close();
+    await new Promise((deleted) => Object.assign(indexedDB.deleteDatabase("closing"), { onsuccess: deleted }));
+    return [kept, await save(3).catch(String), await save(4).catch(String)];
+  };
+  const deleted = 'Error: "closing" was deleted while it was in use';
+  assert.deepEqual(await onPage(origin, (page) => page.evaluate(outcomes)), [2, deleted, deleted]);
+});
 
 test("a page of another origin cannot call the cluster", needsBrowser, async (t) => {
   const other = await serve(cluster.dir, 0, { keyferry: dist });
   t.after(() => other.server.close());
-  assert.match(await onPage(other.origin, (page) => press(page, "Look up")), /^RefusedError: .*Failed to fetch/);
+  assert.match(await onPage(other.origin, (page) => press(page, "Look up")), /^The directory cannot be reached/);
 });
 
 test("the operator moves the directory", async () => {
@@ -132,8 +202,8 @@ test("afterMove, in Kotlin", needsJava, () => inKotlin("afterMove"));
 
 test("the example page catches up", needsBrowser, () =>
   onPage(origin, async (page) => {
-    assert.equal(await press(page, "Catch up"), "caught up: log 0 is closed, log 1 is open");
-    assert.match(await press(page, "Look up"), /^alice is my-public-key, version 0, in log 1/);
+    assert.equal(await press(page, "Catch up"), "Caught up: log 0 is verified to its end, log 1 is verified so far.");
+    assert.match(await press(page, "Look up"), /^Verified: “alice” is “my-public-key”, version 0, in log 1/);
   }),
 );
 

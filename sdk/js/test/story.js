@@ -57,7 +57,10 @@ const chapters = {
 
     const full = new Error("the disk is full");
     const forgetful = await open({ storage: { load: async () => [], save: () => Promise.reject(full) } });
-    expect((await failure(keyferry.KeyferryError, forgetful.lookup(user))).cause === full, true);
+    for (const call of [() => forgetful.lookup(user), () => forgetful.own(user), () => forgetful.monitor()]) {
+      const { code, cause } = await failure(keyferry.StateError, call());
+      expect([code, cause === full], ["not-saved", true]);
+    }
 
     const stuck = await open({ fetch: () => new Promise(() => {}) });
     await failure(keyferry.PausedError, stuck.monitor({ timeMs: 20 }));
@@ -104,7 +107,10 @@ const chapters = {
     const news = report.changes.map((change) => `${text(change.value)} in ${change.log}`);
     expect(news, ["two in 0", "three in 1"]);
     expect([report.logs[0].history, report.logs[0].head.root, report.logs[1].history], ["closed", pin.root, "open"]);
-    expect([report.logs[1].compared > 0, report.logs[1].uncompared, report.owned[0].reverted, report.owned[0].unconfirmed], [true, "", false, false]);
+    expect(
+      [report.logs[1].compared > 0, report.logs[1].uncompared, report.owned[0].reverted, report.owned[0].unconfirmed],
+      [true, "", false, false],
+    );
     await phone.acknowledge(report);
     expect((await phone.monitor()).changes, []);
     await expectContacts(phone, 1);
