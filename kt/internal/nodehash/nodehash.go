@@ -10,6 +10,15 @@ import "crypto/sha256"
 
 type hash = [sha256.Size]byte
 
+// Job asks for the hash of a prefix tree's node.
+type Job struct{ A, B, Sum *[sha256.Size]byte }
+
+func eachPrefix(tag byte, jobs []Job) {
+	for _, j := range jobs {
+		*j.Sum = Prefix(tag, j.A, j.B)
+	}
+}
+
 func portablePrefix(tag byte, a, b *hash) hash {
 	buf := [1 + 2*sha256.Size]byte{tag}
 	copy(buf[1:], a[:])

@@ -28,6 +28,35 @@ func TestNodesHashAsTheirBytesDo(t *testing.T) {
 	}
 }
 
+func TestJobsHashAsSingleNodesDo(t *testing.T) {
+	random := rand.NewChaCha8([32]byte{1})
+	for i := range 2000 {
+		jobs := make([]Job, i%6)
+		for k := range jobs {
+			jobs[k] = Job{new(hash), new(hash), new(hash)}
+			random.Read(jobs[k].A[:])
+			random.Read(jobs[k].B[:])
+		}
+		Prefixes(byte(i), jobs)
+		for _, j := range jobs {
+			if want := portablePrefix(byte(i), j.A, j.B); *j.Sum != want {
+				t.Fatalf("%d, %x and %x gave %x, want %x", byte(i), *j.A, *j.B, *j.Sum, want)
+			}
+		}
+	}
+}
+
+func BenchmarkPrefixes(b *testing.B) {
+	nodes, jobs := make([]hash, 32), make([]Job, 16)
+	for i := range jobs {
+		jobs[i] = Job{&nodes[i], &nodes[i+16], &nodes[i+16]}
+	}
+	for b.Loop() {
+		Prefixes(3, jobs)
+	}
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*len(jobs)), "ns/node")
+}
+
 // Each node of a path waits for the one below it. The nodes of a level wait for nothing.
 func BenchmarkPrefix(b *testing.B) {
 	for name, prefix := range map[string]func(byte, *hash, *hash) hash{"portable": portablePrefix, "built": Prefix} {

@@ -10,3 +10,6 @@ func Prefix(tag byte, a, b *hash) hash { return portablePrefix(tag, a, b) }
 
 // Log returns the SHA-256 of tagA, a, tagB and b.
 func Log(tagA byte, a *hash, tagB byte, b *hash) hash { return portableLog(tagA, a, tagB, b) }
+
+// Prefixes computes each job's Sum. None may depend on another's.
+func Prefixes(tag byte, jobs []Job) { eachPrefix(tag, jobs) }

@@ -56,8 +56,11 @@ func twoBlocks(sum *hash, length uint32, m0, m1, m2, m3, m4 bytes) {
 	abef, cdgh := archsimd.LoadUint32x4(&initial[0]), archsimd.LoadUint32x4(&initial[1])
 	abef, cdgh = compress(abef, cdgh, bigEndian(m0), bigEndian(m1), bigEndian(m2), bigEndian(m3))
 	abef, cdgh = compress(abef, cdgh, bigEndian(m4), zero, zero, zero.SetElem(3, 8*length))
+	store(sum, abef, cdgh)
+}
 
-	// The instructions keep the state as f, e, b, a and h, g, d, c.
+// store writes a state, which the instructions keep as f, e, b, a and h, g, d, c.
+func store(sum *hash, abef, cdgh words) {
 	bigEndian(abef.SelectFromPair(3, 2, 7, 6, cdgh).AsUint8x16()).AsUint8x16().StoreSlice(sum[:16])
 	bigEndian(abef.SelectFromPair(1, 0, 5, 4, cdgh).AsUint8x16()).AsUint8x16().StoreSlice(sum[16:])
 }
@@ -85,7 +88,10 @@ func compress(abef, cdgh, w0, w1, w2, w3 words) (words, words) {
 }
 
 func fourRounds(abef, cdgh, w words, k *[4]uint32) (words, words) {
-	w = w.Add(archsimd.LoadUint32x4(k))
+	return scheduledRounds(abef, cdgh, w.Add(archsimd.LoadUint32x4(k)))
+}
+
+func scheduledRounds(abef, cdgh, w words) (words, words) {
 	cdgh = cdgh.SHA256TwoRounds(abef, w)
 	return abef.SHA256TwoRounds(cdgh, w.AsUint64x2().InterleaveHi(w.AsUint64x2()).AsUint32x4()), cdgh
 }
