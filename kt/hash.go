@@ -1,14 +1,58 @@
 package kt
 
-import "keyferry.example/keyferry/kt/internal/nodehash"
+import (
+	"encoding/binary"
+
+	"keyferry.example/keyferry/kt/internal/nodehash"
+)
+
+const leafTag, parentTag = 0x02, 0x03
 
 // PrefixParent returns the value of a prefix-tree node with the given children.
 // A missing child is all zeros.
-func PrefixParent(left, right *Hash) Hash { return hashPair(0x03, left, right) }
+func PrefixParent(left, right *Hash) Hash { return nodehash.Prefix(parentTag, left.raw(), right.raw()) }
 
 // Value returns the value of the leaf in the prefix tree.
-func (l *Leaf) Value() Hash { return hashPair(0x02, (*Hash)(&l.Key), &l.Commitment) }
+func (l *Leaf) Value() Hash {
+	return nodehash.Prefix(leafTag, (*Hash)(&l.Key).raw(), l.Commitment.raw())
+}
 
-func hashPair(tag byte, a, b *Hash) Hash {
-	return nodehash.Prefix(tag, (*[hashSize]byte)(a), (*[hashSize]byte)(b))
+func (h *Hash) raw() *[hashSize]byte { return (*[hashSize]byte)(h) }
+
+// differs is !=, without the call that the compiler would make.
+func (h *Hash) differs(other *Hash) bool {
+	word := func(h *Hash, i int) uint64 { return binary.LittleEndian.Uint64(h[8*i:]) }
+	return word(h, 0)^word(other, 0)|(word(h, 1)^word(other, 1))|(word(h, 2)^word(other, 2))|(word(h, 3)^word(other, 3)) != 0
+}
+
+// PrefixBatch computes many nodes of prefix trees together, which is quicker than one by one.
+// Nothing is read or written until Run. The zero value is empty.
+type PrefixBatch struct {
+	jobs [][]nodehash.Job // by height
+	used int
+}
+
+// Leaf has Run set sum to a leaf's value.
+func (b *PrefixBatch) Leaf(sum *Hash, l *Leaf) { b.add(0, sum, (*Hash)(&l.Key), &l.Commitment) }
+
+// Parent has Run set sum to a parent's value. Its height must be positive, and greater than that of
+// any child which the batch computes. A leaf's is zero.
+func (b *PrefixBatch) Parent(height int, sum, left, right *Hash) { b.add(height, sum, left, right) }
+
+func (b *PrefixBatch) add(height int, sum, left, right *Hash) {
+	for len(b.jobs) <= height {
+		b.jobs = append(b.jobs, nil)
+	}
+	b.jobs[height], b.used = append(b.jobs[height], nodehash.Job{A: left.raw(), B: right.raw(), Sum: sum.raw()}), max(b.used, height+1)
+}
+
+// Run computes the nodes, and empties the batch.
+func (b *PrefixBatch) Run() {
+	tag := byte(leafTag)
+	for height, jobs := range b.jobs[:b.used] {
+		nodehash.Prefixes(tag, jobs)
+		clear(jobs)
+		b.jobs[height], tag = jobs[:0], parentTag
+	}
+	b.used = 0
 }

@@ -115,7 +115,10 @@ func readPrefixTop(tree PrefixReader, entry Position, root Hash, depth int) ([]H
 		return []Hash{1: root}, nil
 	}
 	nodes := make([]Hash, 1<<depth, 2<<depth)
-	reads := min(topReads, len(nodes)/2)
+	if levels, ok := tree.(LevelReader); ok && levels.ReadLevel(entry, nodes[1<<depth:2<<depth]) {
+		nodes = nodes[:2<<depth]
+	}
+	reads := min(topReads, 1<<depth/2)
 	queries, paths := make([]PathQuery, reads), make([]Path, reads)
 	for len(nodes) < 2<<depth {
 		for i := range queries {

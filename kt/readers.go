@@ -26,6 +26,8 @@ type LabelReader interface {
 type PathQuery struct {
 	Key   SearchKey
 	Entry Position
+	// Known is how many of the path's first siblings the asker has no use for. A reader may put anything there.
+	Known int
 }
 
 // Path is one search through a prefix tree, from the root to the node where it ends.
@@ -45,4 +47,11 @@ type PrefixReader interface {
 	// ReadPaths answers queries[i] in paths[i], reusing the capacity of its Siblings.
 	// Queries for one key are adjacent and in ascending order of entry.
 	ReadPaths(queries []PathQuery, paths []Path) error
+}
+
+// LevelReader is a PrefixReader that can often give a whole level quicker than by its paths.
+type LevelReader interface {
+	// ReadLevel sets nodes to the level of an entry's tree that has so many. It must report false if
+	// a search ends above that level, and may for any other reason.
+	ReadLevel(entry Position, nodes []Hash) bool
 }

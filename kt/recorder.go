@@ -45,6 +45,7 @@ type plannedVersion struct {
 	includedBy Size // the smallest log that holds it, or zero
 	lookups    int
 	group      []int // its part of recorder.order
+	nextTop    int   // see markKnown
 }
 
 func (v *plannedVersion) in(p Position) bool { return v.includedBy != 0 && v.includedBy.Last() <= p }
@@ -206,6 +207,9 @@ func (r *recorder) provePrefixes(out []byte) ([]byte, error) {
 // readPaths makes the response's one read of the prefix trees.
 func (r *recorder) readPaths() error {
 	r.planQueries()
+	if r.short.on && len(r.short.tops) > 0 {
+		r.markKnown()
+	}
 	r.paths = resize(r.paths, len(r.queries))
 	if err := r.source.Prefix.ReadPaths(r.queries, r.paths); err != nil {
 		return err
@@ -236,7 +240,7 @@ func (r *recorder) planQueries() {
 	}
 	for _, i := range r.order {
 		l := &r.lookups[i]
-		query := PathQuery{r.versions[l.version].Key, l.entry}
+		query := PathQuery{Key: r.versions[l.version].Key, Entry: l.entry}
 		if n := len(r.queries); n == 0 || r.queries[n-1].Entry != query.Entry || r.queries[n-1].Key != query.Key {
 			r.queries = append(r.queries, query)
 		}

@@ -80,6 +80,22 @@ func (s *shortener) topAt(size Size, p Position) (number, depth int) {
 	return number, int(s.tops[number-1].Depth)
 }
 
+// markKnown spares the reader the siblings that are in a held top. Those that the key's next lookup
+// finds in no top are still read, since its own are compared with them.
+func (r *recorder) markKnown() {
+	for i := range r.queries {
+		r.queries[i].Known = MaxTopDepth
+	}
+	for i := range r.versions {
+		r.versions[i].nextTop = MaxTopDepth
+	}
+	for _, l := range slices.Backward(r.lookups) {
+		_, depth := r.short.topAt(r.source.Head.Size, l.entry)
+		q, v := &r.queries[l.query], &r.versions[l.version]
+		q.Known, v.nextTop = min(q.Known, depth, v.nextTop), depth
+	}
+}
+
 func (r *recorder) shortenPrefixes(out []byte) []byte {
 	out = r.appendKeys(out)
 	r.short.trails = resetTrails(r.short.trails, len(r.versions))
@@ -92,7 +108,7 @@ func (r *recorder) shortenPrefixes(out []byte) []byte {
 			key, path, t := &r.versions[l.version].Key, &r.paths[l.query], &r.short.trails[l.version]
 			out = t.appendEnd(append(out, byte(l.version)), key, path)
 			needs := r.needs(key, lookups)
-			out = t.appendChanges(out, path.Siblings, min(known, len(path.Siblings)), &needs)
+			out = t.appendChanges(out, path.Siblings, r.queries[l.query].Known, min(known, len(path.Siblings)), &needs)
 		}
 	}
 	return out
@@ -153,13 +169,14 @@ func (t *trail) appendEnd(out []byte, key *SearchKey, path *Path) []byte {
 }
 
 // appendChanges appends a bit for each sibling past the known ones, and then those whose bit is set.
-func (t *trail) appendChanges(out []byte, siblings []Hash, known int, needs *depthSet) []byte {
+func (t *trail) appendChanges(out []byte, siblings []Hash, unread, known int, needs *depthSet) []byte {
 	had := t.reach(len(siblings))
-	copy(had, siblings[:known])
+	unread = min(unread, known)
+	copy(had[unread:], siblings[unread:known])
 	marks := len(out)
 	out = append(out, make([]byte, (len(siblings)-known+7)/8)...)
 	for depth := known; depth < len(siblings); depth++ {
-		if had[depth] != siblings[depth] && needs.has(depth) {
+		if had[depth].differs(&siblings[depth]) && needs.has(depth) {
 			had[depth] = siblings[depth]
 			out[marks+(depth-known)/8] |= 0x80 >> ((depth - known) % 8)
 			out = append(out, had[depth][:]...)

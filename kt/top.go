@@ -153,8 +153,12 @@ func readHashes(r *reader, hashes []Hash, n int) []Hash {
 
 // joinPrefix computes the first half of a prefix tree's nodes from the second, its lowest level.
 func joinPrefix(nodes []Hash) []Hash {
+	var batch PrefixBatch
 	for i := len(nodes)/2 - 1; i > 0; i-- {
-		nodes[i] = PrefixParent(&nodes[2*i], &nodes[2*i+1])
+		batch.Parent(1, &nodes[i], &nodes[2*i], &nodes[2*i+1])
+		if i%64 == 0 || i&(i-1) == 0 { // a level ends at a power of two
+			batch.Run()
+		}
 	}
 	return nodes
 }

@@ -86,6 +86,7 @@ func (e entries) Subtree(level int, index uint64) kt.Hash {
 func (e entries) ReadPaths(queries []kt.PathQuery, paths []kt.Path) error {
 	for i := range queries {
 		e[queries[i].Entry].tree.search(&queries[i].Key, &paths[i])
+		clear(paths[i].Siblings[:min(queries[i].Known, len(paths[i].Siblings))]) // so that a prover which uses them is caught
 	}
 	return nil
 }

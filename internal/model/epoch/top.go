@@ -90,6 +90,15 @@ func (t *Top) Root() kt.Hash {
 	return t.hashes[1]
 }
 
+// Continues reports whether a partition has at least two leaves, so that its searches go on into it.
+func (t *Top) Continues(p Partition) bool { return t.population[len(t.hashes)/2+int(p)] > 1 }
+
+// ReadLevel sets nodes to the level that has so many, and reports whether each of them has a leaf.
+func (t *Top) ReadLevel(nodes []kt.Hash) bool {
+	copy(nodes, t.hashes[len(nodes):])
+	return !slices.Contains(t.population[len(nodes):2*len(nodes)], 0)
+}
+
 // Descend starts path with the search for key. It reports whether the search ended here;
 // otherwise the key's partition has at least two leaves, and must continue it. Root must be called first.
 func (t *Top) Descend(key *kt.SearchKey, path *kt.Path) (ended bool) {

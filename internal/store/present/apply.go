@@ -1,7 +1,6 @@
 package present
 
 import (
-	"bytes"
 	"cmp"
 	"slices"
 	"sync"
@@ -56,7 +55,7 @@ func slack(shard int) float64 { return float64(uint16(shard*40503)) / (1 << 16) 
 // applyLeaves inserts a partition's leaves, and returns the shards that they went into.
 func (s *Store) applyLeaves(p epoch.Partition, e *epoch.Epoch, kept []stamp) (changed []int, err error) {
 	leaves := e.Slices[p].Leaves
-	slices.SortFunc(leaves, func(a, b kt.Leaf) int { return bytes.Compare(a.Key[:], b.Key[:]) })
+	slices.SortFunc(leaves, func(a, b kt.Leaf) int { return compareKeys(&a.Key, &b.Key) })
 	for len(leaves) > 0 && err == nil {
 		if s.config.Bits.OfKey(&leaves[0].Key) != p {
 			return nil, errMisplaced
@@ -75,11 +74,24 @@ func (s *Store) insert(index int, entry stamp, leaves []kt.Leaf, kept []stamp) e
 	shard := &s.shards[index]
 	before := shard.bytes()
 	err := shard.insert(entry, leaves, kept)
-	if err == nil && shard.crowded(slack(index)) {
-		err = shard.layOut(append(slices.Clip(kept), entry))
+	size := s.bucketSize(index)
+	if err == nil && (shard.crowded(slack(index)) || size != shard.bucketSize && (int(entry)+index)%resizeEpochs == 0) {
+		err = shard.layOut(size, append(slices.Clip(kept), entry))
 	}
 	s.bytes.Add(shard.bytes() - before)
 	return err
+}
+
+// A shard may change the size of its buckets in one of resizeEpochs, so that no epoch pays for them all.
+const resizeEpochs = 256
+
+// bucketSize gives a shard small buckets while the store has memory to spare. Each gives them up at a
+// point of its own, and the last when the store is three quarters full.
+func (s *Store) bucketSize(index int) int {
+	if float64(s.Bytes()) < float64(s.config.Budget)*(0.6+0.15*slack(index)) {
+		return smallBuckets
+	}
+	return largeBuckets
 }
 
 var workspaces = sync.Pool{New: func() any { return new(workspace) }}

@@ -27,18 +27,18 @@ const (
 // fullLog is a log late in the move of 40 million labels.
 type fullLog struct {
 	name         string
-	size, moving kt.Size // the last entries are the move's
-	before       int     // leaves
-	budget       int64
+	size, moving kt.Size              // the last entries are the move's
+	before       int                  // leaves
+	held         int64                // of a budget of 29 GiB
 	versions     func(*rand.Rand) int // that a label had before the move
 }
 
 // Both sizes have a frontier of the average length.
 var fullLogs = []fullLog{
-	{"old", 45<<20 | 0b1010_0101_1010_0101_1010, 900, 200_000_000, 29 << 30, func(r *rand.Rand) int {
+	{"old", 45<<20 | 0b1010_0101_1010_0101_1010, 900, 200_000_000, 26 << 30, func(r *rand.Rand) int {
 		return 1 + int(min(2.26*(math.Pow(1-r.Float64(), -1/1.5)-1), 7999))
 	}},
-	{"new", 0b11_1001_1010, 922, 0, 29 << 30, func(*rand.Rand) int { return 0 }},
+	{"new", 0b11_1001_1010, 922, 0, 12 << 30, func(*rand.Rand) int { return 0 }},
 }
 
 type benchStore struct {
@@ -89,8 +89,9 @@ func (b *benchStore) addLabels(l fullLog) (leaves [filledShards][]leaf) {
 }
 
 func newBenchStore(l fullLog) *benchStore {
-	b := &benchStore{Store: newStore(host.OS{}, Config{Bits: 8, Window: week, Budget: l.budget}), random: rand.NewChaCha8([32]byte{}), labels: 200_000}
+	b := &benchStore{Store: newStore(host.OS{}, Config{Bits: 8, Window: week, Budget: 29 << 30}), random: rand.NewChaCha8([32]byte{}), labels: 200_000}
 	b.Rand = rand.New(b.random)
+	b.bytes.Store(l.held)
 	roots := map[kt.Position]kt.Hash{}
 	c := &confirmed{head: new(epoch.Head), log: l.log(roots)}
 	c.kept = b.keptAt(&c.log, l.size)
@@ -124,7 +125,7 @@ func (b *benchStore) fill(shard int, leaves []leaf, kept []stamp, laidOut stamp)
 	slices.SortFunc(leaves, func(a, b leaf) int { return compareLeaves(&a, &b) })
 	sorted := slices.DeleteFunc(slices.Clone(leaves), func(l leaf) bool { return l.added >= laidOut })
 	done, _ := slices.BinarySearch(kept, laidOut)
-	b.shards[shard].subtree = *must(newSubtree(12, append(allocate[leaf](0, len(sorted)), sorted...), append(kept[:done:done], laidOut-1)))
+	b.shards[shard].subtree = *must(newSubtree(12, b.bucketSize(shard), append(allocate[leaf](0, len(sorted)), sorted...), append(kept[:done:done], laidOut-1)))
 	for from, i := laidOut, done; i < len(kept); from, i = kept[i]+1, i+1 {
 		var late []kt.Leaf
 		for _, l := range leaves {

@@ -2,19 +2,14 @@ package present
 
 import (
 	"bytes"
-	"slices"
+	"math"
 
 	"keyferry.example/keyferry/kt"
 )
 
 // bucket is the leaves under one node of a shard's lowest level, in order of key. No hash below that
 // level is stored, since a dozen leaves are hashed in about the time that fetching them takes.
-type bucket []hashedLeaf
-
-type hashedLeaf struct {
-	*leaf
-	value kt.Hash
-}
+type bucket []*leaf
 
 // usualBucket is room for nearly every bucket.
 const usualBucket = 48
@@ -27,7 +22,7 @@ func (s *subtree) gather(room bucket, index int, entry stamp) bucket {
 	}
 	for next := place.late; next != 0; next = s.late[next-1].next {
 		b = b.with(&s.late[next-1].leaf, entry)
-		for i := len(b) - 1; i > 0 && compareLeaves(b[i].leaf, b[i-1].leaf) < 0; i-- {
+		for i := len(b) - 1; i > 0 && compareLeaves(b[i], b[i-1]) < 0; i-- {
 			b[i], b[i-1] = b[i-1], b[i]
 		}
 	}
@@ -39,7 +34,7 @@ func (s *subtree) each(entry stamp, visit func(*leaf)) {
 	room := make(bucket, 0, usualBucket)
 	for index := range 1 << s.levels {
 		for _, l := range s.gather(room, index, entry) {
-			visit(l.leaf)
+			visit(l)
 		}
 	}
 }
@@ -48,21 +43,27 @@ func (b bucket) with(l *leaf, entry stamp) bucket {
 	if l.added > entry {
 		return b
 	}
-	return append(b, hashedLeaf{leaf: l})
+	return append(b, l)
 }
 
-func compareLeaves(a, b *leaf) int { return bytes.Compare(a.Key[:], b.Key[:]) }
+// start returns the first bits of a key, which nearly always tell it from any other.
+func start(key *kt.SearchKey) uint64 { return be.Uint64(key[:]) }
 
-// hashLeaves sets each leaf's value, which hash and descend need.
-func (b bucket) hashLeaves() {
-	for i := range b {
-		b[i].value = b[i].Value()
+func compareKeys(a, b *kt.SearchKey) int {
+	switch a, b := start(a), start(b); {
+	case a < b:
+		return -1
+	case a > b:
+		return 1
 	}
+	return bytes.Compare(a[:], b[:])
 }
+
+func compareLeaves(a, b *leaf) int { return compareKeys(&a.Key, &b.Key) }
 
 func (b bucket) repeatsKey() bool {
 	for i := 1; i < len(b); i++ {
-		if b[i].Key == b[i-1].Key {
+		if compareLeaves(b[i], b[i-1]) == 0 {
 			return true
 		}
 	}
@@ -70,66 +71,33 @@ func (b bucket) repeatsKey() bool {
 }
 
 // split returns the leaves under each child of the node, at a depth, that has those of b.
+// It counts where it might search, since no branch on a key's bit can be guessed.
 func (b bucket) split(depth int) [2]bucket {
-	middle := slices.IndexFunc(b, func(l hashedLeaf) bool { return l.Key.Bit(depth) == 1 })
-	if middle < 0 {
-		middle = len(b)
+	middle := len(b)
+	for _, l := range b {
+		middle -= l.Key.Bit(depth)
 	}
 	return [2]bucket{b[:middle], b[middle:]}
 }
 
-// count returns how many of the leaves an entry has, and one of them.
-func (b bucket) count(entry stamp) (n int, one *hashedLeaf) {
-	for i := range b {
-		if b[i].added <= entry {
-			n, one = n+1, &b[i]
+// earliest returns the leaf that was added first, or nil, and the entry from which there are two.
+func (b bucket) earliest() (first *leaf, second stamp) {
+	least := stamp(math.MaxUint32)
+	second = least
+	for _, l := range b {
+		second = min(second, max(least, l.added))
+		if l.added < least {
+			first, least = l, l.added
 		}
 	}
-	return n, one
-}
-
-// hash returns the value that the node, at a depth, which has these leaves had at an entry.
-func (b bucket) hash(depth int, entry stamp) kt.Hash {
-	switch n, one := b.count(entry); n {
-	case 0:
-		return kt.Hash{}
-	case 1:
-		return one.value
-	}
-	halves := b.split(depth)
-	left, right := halves[0].hash(depth+1, entry), halves[1].hash(depth+1, entry)
-	return kt.PrefixParent(&left, &right)
-}
-
-// descend finishes the searches for a key in some entries, which ascend, from the node at a depth
-// that has these leaves.
-func (b bucket) descend(key *kt.SearchKey, depth int, entries []stamp, paths []kt.Path) {
-	for ; ; depth++ {
-		// Trees only grow, so the searches end in order of entry.
-		for len(entries) > 0 && b.ends(entries[0], &paths[0]) {
-			entries, paths = entries[1:], paths[1:]
-		}
-		if len(entries) == 0 {
-			return
-		}
-		halves, side := b.split(depth), key.Bit(depth)
-		var sibling kt.Hash
-		hashed := 0 // the leaves that sibling covers
-		for i, entry := range entries {
-			if n, _ := halves[1-side].count(entry); n != hashed {
-				sibling, hashed = halves[1-side].hash(depth+1, entry), n
-			}
-			paths[i].Siblings = append(paths[i].Siblings, sibling)
-		}
-		b = halves[side]
-	}
+	return first, second
 }
 
 // ends ends a search here if its entry has fewer than two of the leaves, and reports whether it did.
 func (b bucket) ends(entry stamp, path *kt.Path) bool {
-	n, one := b.count(entry)
-	if n == 1 {
-		path.Leaf, path.HasLeaf = one.Leaf, true
+	first, second := b.earliest()
+	if first != nil && first.added <= entry && entry < second {
+		path.Leaf, path.HasLeaf = first.Leaf, true
 	}
-	return n < 2
+	return entry < second
 }

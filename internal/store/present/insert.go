@@ -4,20 +4,23 @@ import (
 	"errors"
 	"math/bits"
 	"slices"
+	"sync"
 
 	"keyferry.example/keyferry/kt"
 )
 
 var errRepeatedKey = errors.New("two leaves have one key")
 
-// bucketLeaves is the most that a shard's buckets hold on average when it is laid out. Half as many
-// would save a third of a lookup's hashing, and take a seventh more memory.
-const bucketLeaves = 16
+// These are the most leaves that a shard's buckets hold on average when it is laid out. Small buckets
+// halve the work of a search, and of a move. They take two thirds more memory, so they are for when there is some to spare.
+const smallBuckets, largeBuckets = 4, 16
+
+func levelsFor(leaves, bucketSize int) int { return bits.Len(uint(leaves / bucketSize)) }
 
 // newSubtree lays out leaves, which are in order of key, so that each of the kept entries can be read.
 // The last of those must have them all.
-func newSubtree(depth int, sorted []leaf, kept []stamp) (*subtree, error) {
-	s := &subtree{depth: depth, levels: bits.Len(uint(len(sorted) / bucketLeaves)), sorted: sorted}
+func newSubtree(depth, bucketSize int, sorted []leaf, kept []stamp) (*subtree, error) {
+	s := &subtree{depth: depth, bucketSize: bucketSize, levels: levelsFor(len(sorted), bucketSize), sorted: sorted}
 	s.nodes, s.buckets = allocate[node](2<<s.levels, 2<<s.levels), allocate[bucketPlace](1<<s.levels+1, 1<<s.levels+1)
 	changed := make([][]int, len(kept)) // the buckets' nodes, by the first kept entry that has a leaf
 	for i := range sorted {
@@ -46,8 +49,12 @@ func appendDistinct(ascending []int, next int) []int {
 
 // insert adds an entry's leaves, which are in order of key. The kept entries are all before it.
 func (s *shard) insert(entry stamp, leaves []kt.Leaf, kept []stamp) error {
-	for i := range leaves {
-		s.touched += s.touch(s.nodeOf(&leaves[i].Key), true)
+	for some := range slices.Chunk(leaves, 16) {
+		spots := make([]spot, 0, 16)
+		for i := range some {
+			spots = append(spots, spot{subtree: &s.subtree, node: s.nodeOf(&some[i].Key)})
+		}
+		s.touched += touch(spots, inserting)
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -65,53 +72,83 @@ func (s *shard) insert(entry stamp, leaves []kt.Leaf, kept []stamp) error {
 	return s.rehash(changed, entry, kept)
 }
 
+// rehashing is the memory in which one task hashes nodes again.
+type rehashing struct {
+	plan
+	leaves bucket
+	values []*kt.Hash
+}
+
+var rehashings = sync.Pool{New: func() any { return new(rehashing) }}
+
+// rehashedTogether bounds a batch, so that it stays in the cache.
+const rehashedTogether = 16
+
 // rehash gives some nodes of the lowest level, in order, and all above them their values at an entry.
 // It writes over changed.
 func (s *subtree) rehash(changed []int, entry stamp, kept []stamp) error {
-	room := make(bucket, 0, usualBucket)
-	for _, index := range changed {
-		b := s.gather(room, s.bucketOf(index), entry)
-		if b.repeatsKey() {
-			return errRepeatedKey
+	r := rehashings.Get().(*rehashing)
+	r.entries = append(r.entries[:0], entry)
+	for range s.levels + 1 {
+		for some := range slices.Chunk(changed, rehashedTogether) {
+			r.values = r.values[:0]
+			for _, index := range some {
+				value := s.planNode(r, index, entry)
+				if value == nil {
+					return errRepeatedKey
+				}
+				r.values = append(r.values, value)
+			}
+			r.run()
+			for i, index := range some {
+				s.older.supersede(&s.nodes[index], *r.values[i], entry, kept)
+			}
 		}
-		b.hashLeaves()
-		s.older.supersede(&s.nodes[index], b.hash(s.depth+s.levels, entry), entry, kept)
-	}
-	for range s.levels {
 		parents := changed[:0]
 		for _, index := range changed {
 			parents = appendDistinct(parents, index/2)
 		}
-		for _, index := range parents {
-			s.older.supersede(&s.nodes[index], s.join(index, entry), entry, kept)
-		}
 		changed = parents
 	}
+	clear(r.leaves[:cap(r.leaves)])
+	clear(r.values[:cap(r.values)])
+	rehashings.Put(r)
 	return nil
 }
 
-// join returns the value of a node whose children have theirs at an entry, and are not both empty.
-func (s *subtree) join(index int, entry stamp) kt.Hash {
+// planNode plans the value of a node that has a leaf, and whose children have theirs at an entry.
+// It returns nil for a bucket that repeats a key.
+func (s *subtree) planNode(r *rehashing, index int, entry stamp) *kt.Hash {
+	if s.isBucket(index) {
+		r.leaves = s.gather(r.leaves, s.bucketOf(index), entry)
+		if r.leaves.repeatsKey() {
+			return nil
+		}
+		r.push(r.leaves, s.depth+s.levels)
+		return r.stack[len(r.stack)-1].hash
+	}
 	children := s.nodes[2*index:][:2]
 	for side := range children {
 		if children[1-side].hash == (kt.Hash{}) && s.loneLeaf(2*index+side, entry) != nil {
-			return children[side].hash
+			return &children[side].hash
 		}
 	}
-	return kt.PrefixParent(&children[0].hash, &children[1].hash)
+	sum := r.sum()
+	r.Parent(1, sum, &children[0].hash, &children[1].hash)
+	return sum
 }
 
 // crowded reports whether the shard has grown enough to be laid out again. All shards grow alike,
 // so each is given a slack of its own, from 0 to 1, or one epoch would pay for them all.
 func (s *subtree) crowded(slack float64) bool {
-	return float64(len(s.late)) > bucketLeaves+float64(len(s.sorted))*(1+slack)/4
+	return float64(len(s.late)) > largeBuckets+float64(len(s.sorted))*(1+slack)/4
 }
 
 // layOut lays the shard out again beside the old copy, so that readers wait only for the exchange.
-func (s *shard) layOut(kept []stamp) error {
+func (s *shard) layOut(bucketSize int, kept []stamp) error {
 	sorted := allocate[leaf](0, s.leaves())
 	s.each(kept[len(kept)-1], func(l *leaf) { sorted = append(sorted, *l) })
-	fresh, err := newSubtree(s.depth, sorted, kept)
+	fresh, err := newSubtree(s.depth, bucketSize, sorted, kept)
 	if err != nil {
 		return err
 	}

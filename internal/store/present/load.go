@@ -155,7 +155,7 @@ func (l *loader) loadLeaves(shard epoch.Partition, encoded []byte, kept []stamp)
 			return errMisplaced
 		}
 	}
-	built, err := newSubtree(int(l.bits), sorted, kept)
+	built, err := newSubtree(int(l.bits), largeBuckets, sorted, kept)
 	if err == nil {
 		l.shards[shard].subtree = *built
 	}

@@ -23,7 +23,7 @@ func fullShard() *Past {
 	}
 	slices.SortFunc(sorted, func(a, b leaf) int { return compareLeaves(&a, &b) })
 	p := &Past{store: &Store{shards: make([]shard, 1)}, shards: make([]pastShard, 1)}
-	p.store.shards[0].subtree = *must(newSubtree(0, sorted, []stamp{2 * distinguished}))
+	p.store.shards[0].subtree = *must(newSubtree(0, largeBuckets, sorted, []stamp{2 * distinguished}))
 	for entry := stamp(distinguished - pastEntries); entry < distinguished; entry++ {
 		p.entries = append(p.entries, entry)
 		p.tops = append(p.tops, epoch.NewTop([]epoch.Root{{Population: 2}}))

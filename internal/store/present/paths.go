@@ -6,20 +6,26 @@ import (
 	"keyferry.example/keyferry/kt"
 )
 
-// paths finishes the searches for a key in some kept entries, which ascend. Each has come down to the
+// paths finishes some searches for one key in kept entries, which ascend. Each has come down to the
 // shard's root, and found at least two leaves under it.
-func (r *Reader) paths(s *shard, key *kt.SearchKey, entries []stamp, paths []kt.Path) {
+func (r *Reader) paths(s *shard, queries []kt.PathQuery, paths []kt.Path) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	bottom := s.nodeOf(key)
-	r.touched += s.touch(bottom, false)
+	key, floor := &queries[0].Key, s.depth+s.levels
+	bottom, known := s.nodeOf(key), floor
+	r.plan.entries = r.plan.entries[:0]
 	for i := range paths {
-		paths[i].Siblings = slices.Grow(paths[i].Siblings, s.levels)[:s.depth+s.levels]
+		paths[i].Siblings = slices.Grow(paths[i].Siblings[:min(len(paths[i].Siblings), s.depth)], floor)[:floor]
+		r.plan.entries, known = append(r.plan.entries, stamp(queries[i].Entry)), min(known, queries[i].Known)
 	}
-	for level := 1; level <= s.levels; level++ {
-		sibling := &s.nodes[bottom>>(s.levels-level)^1]
+	entries := r.plan.entries
+	for depth := max(known, s.depth); depth < floor; depth++ {
+		sibling := &s.nodes[bottom>>(floor-depth-1)^1]
 		older := s.older.list(sibling.older)
 		for i, entry := range entries {
+			if depth < queries[i].Known {
+				continue
+			}
 			for len(older) > 0 && older[0].until <= entry {
 				older = older[1:]
 			}
@@ -27,54 +33,31 @@ func (r *Reader) paths(s *shard, key *kt.SearchKey, entries []stamp, paths []kt.
 			if len(older) > 0 {
 				value = &older[0].hash
 			}
-			paths[i].Siblings[s.depth+level-1] = *value
+			paths[i].Siblings[depth] = *value
 		}
 	}
 	r.bucket = s.gather(r.bucket, s.bucketOf(bottom), entries[len(entries)-1])
-	r.bucket.hashLeaves()
-	r.bucket.descend(key, s.depth+s.levels, entries, paths)
-	for i := 0; i < len(paths) && len(paths[i].Siblings) == s.depth+s.levels; i++ {
+	r.plan.descend(r.bucket, key, floor, paths)
+	for i := 0; i < len(paths) && len(paths[i].Siblings) == floor; i++ {
 		s.raise(bottom, entries[i], &paths[i])
 	}
-}
-
-// touch reads what a path will, in loops with no branch to guess, so that the waits for memory overlap.
-// An insertion reads the nodes on the path too, and the older values of those in place of their siblings'.
-// The result means nothing, but keeps the reads from being compiled away.
-func (s *subtree) touch(bottom int, inserting bool) (sum uint32) {
-	side := 1
-	if inserting {
-		side = 0
-	}
-	place := s.buckets[s.bucketOf(bottom):][:2]
-	for index := bottom; index > 1; index /= 2 {
-		sum += uint32(s.nodes[index^side].older) + uint32(s.nodes[index^1].hash[0])
-	}
-	for i := place[0].start; i < place[1].start; i++ {
-		sum += uint32(s.sorted[i].added)
-	}
-	for index := bottom; index > 1; index /= 2 {
-		older := s.older.list(s.nodes[index^side].older)
-		for i := range older {
-			sum += uint32(older[i].until)
-		}
-	}
-	return sum
 }
 
 // raise shortens a path that has ended at a node of the lowest level. A search ends at the highest
 // node with fewer than two leaves, which may be above that one.
 func (s *subtree) raise(index int, entry stamp, path *kt.Path) {
 	for ; index > 1; index /= 2 {
-		last := len(path.Siblings) - 1
-		if path.Siblings[last] != (kt.Hash{}) {
+		if *s.hashAt(index^1, entry) != (kt.Hash{}) {
+			if path.HasLeaf {
+				return
+			}
 			lone := s.loneLeaf(index^1, entry)
-			if path.HasLeaf || lone == nil {
+			if lone == nil {
 				return
 			}
 			path.Leaf, path.HasLeaf = lone.Leaf, true
 		}
-		path.Siblings = path.Siblings[:last]
+		path.Siblings = path.Siblings[:len(path.Siblings)-1]
 	}
 }
 
@@ -85,7 +68,7 @@ func (s *shard) find(key *kt.SearchKey) *leaf {
 	place := s.buckets[s.bucketOf(s.nodeOf(key)):][:2]
 	sorted := s.sorted[place[0].start:place[1].start]
 	for i := range sorted {
-		if sorted[i].Key == *key {
+		if start(&sorted[i].Key) == start(key) && sorted[i].Key == *key {
 			return &sorted[i]
 		}
 	}
@@ -95,4 +78,18 @@ func (s *shard) find(key *kt.SearchKey) *leaf {
 		}
 	}
 	return nil
+}
+
+// readLevel sets nodes to a whole level of the shard at a kept entry. It reports false if it stores no
+// such level, or if one of the nodes is empty, since a search might then end above it.
+func (s *shard) readLevel(entry stamp, nodes []kt.Hash) bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if len(nodes) > 1<<s.levels {
+		return false
+	}
+	for i := range nodes {
+		nodes[i] = *s.hashAt(len(nodes)+i, entry)
+	}
+	return !slices.Contains(nodes, kt.Hash{})
 }

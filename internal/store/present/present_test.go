@@ -214,3 +214,38 @@ func TestACopyFromAPeerCatchesUpWithIt(t *testing.T) {
 	}
 	m.compare(s, m.frontier.Size, 500)
 }
+
+// The present reads a top as a level, and skips the siblings that a held top has. The replica does neither.
+func TestTopsAndShortProofsAreAReplicas(t *testing.T) {
+	m := newModel(t, 9, 0).grow(20, 400)
+	s := must(m.load(m.config()))
+	e, head := m.commit(m.writes(400)...)
+	must(0, m.follow(s, e, head))
+	var present Reader
+	present.OpenTree(s, head.Size())
+	replica := &reference{model: m}
+	source := func(prefix kt.PrefixReader) *kt.Source {
+		return &kt.Source{Head: kt.TreeHead{Size: head.Size()}, Window: window, Log: s.Log(), Prefix: prefix}
+	}
+	if !present.ReadLevel(head.Position, make([]kt.Hash, 64)) {
+		t.Fatal("the tree is too small for a level within the shards")
+	}
+	for label := range 60 {
+		var tops []*kt.Top
+		for _, name := range kt.TopNamesAt(s.Log(), head.Size()) {
+			q := kt.TopRequest{Name: name, TopShape: kt.TopShape{Depth: uint8(m.IntN(10))}}
+			got := must(new(kt.Prover).Top(nil, source(&present), q, kt.NewTopCache(9)))
+			if !bytes.Equal(got, must(new(kt.Prover).Top(nil, source(replica), q, kt.NewTopCache(9)))) {
+				t.Fatalf("a top of depth %d is not the replica's", q.Depth)
+			}
+			tops = append(tops, must(kt.ParseTop(got)))
+		}
+		var r Reader
+		must(0, r.Open(s, hashOf(label), head.Size()))
+		must(0, r.Complete(name(label), nil))
+		short, _, err := new(kt.Prover).SearchShort(nil, source(&r), kt.SearchRequest{Label: name(label)}, &r, kt.ListTops(tops))
+		if got := must(kt.ExpandSearch(must(short, err), tops, 1<<20)); !bytes.Equal(got, must(m.prove(s, label, head.Size(), 0))) {
+			t.Fatalf("label %d: the short form does not expand to the whole", label)
+		}
+	}
+}

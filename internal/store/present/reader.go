@@ -16,7 +16,7 @@ type Reader struct {
 
 	found []foundRung // those that Complete has added to the record
 
-	entries []stamp
+	plan    plan
 	bucket  bucket
 	touched uint32
 }
@@ -50,25 +50,44 @@ func (r *Reader) Close() {
 
 // ReadPaths implements kt.PrefixReader, for the entries of kt.SearchEntries.
 func (r *Reader) ReadPaths(queries []kt.PathQuery, paths []kt.Path) error {
-	c := r.store.confirmed.Load()
-	r.entries = r.entries[:0]
+	c, bits := r.store.confirmed.Load(), r.store.bits
 	from := 0 // the first query of the key at hand that goes on into a shard
 	for i := range queries {
 		q := &queries[i]
-		r.entries = append(r.entries, stamp(q.Entry))
 		top := c.top(stamp(q.Entry))
-		if top == nil {
+		switch {
+		case top == nil:
 			return errPassed
+		case q.Known >= int(bits) && top.Continues(bits.OfKey(&q.Key)):
+			paths[i] = kt.Path{Siblings: paths[i].Siblings[:0]}
+		case top.Descend(&q.Key, &paths[i]):
+			from = i + 1 // trees only grow, so a key's paths that end in the top come before those that do not
+			continue
 		}
-		// Trees only grow, so a key's paths that end in the top come before those that do not.
-		if top.Descend(&q.Key, &paths[i]) {
-			from = i + 1
-		} else if i+1 == len(queries) || queries[i+1].Key != q.Key {
-			r.paths(&r.store.shards[r.store.bits.OfKey(&q.Key)], &q.Key, r.entries[from:], paths[from:i+1])
+		if i+1 == len(queries) || compareKeys(&queries[i+1].Key, &q.Key) != 0 {
+			r.paths(r.store.shardOf(&q.Key), queries[from:i+1], paths[from:i+1])
 			from = i + 1
 		}
 	}
 	return r.store.keeps(r.size)
+}
+
+// ReadLevel implements kt.LevelReader.
+func (r *Reader) ReadLevel(entry kt.Position, nodes []kt.Hash) bool {
+	top, shards := r.store.confirmed.Load().top(stamp(entry)), r.store.shards
+	if top == nil {
+		return false
+	}
+	if len(nodes) <= len(shards) {
+		return top.ReadLevel(nodes)
+	}
+	each := len(nodes) / len(shards)
+	for i := range shards {
+		if !shards[i].readLevel(stamp(entry), nodes[i*each:][:each]) {
+			return false
+		}
+	}
+	return r.store.keeps(r.size) == nil
 }
 
 // Complete finds the leaves of the ladder's versions, and is given the VRF for any step that the record lacks.
@@ -79,21 +98,22 @@ func (r *Reader) ReadPaths(queries []kt.PathQuery, paths []kt.Path) error {
 func (r *Reader) Complete(label []byte, evaluate func(kt.Version) kt.Step) error {
 	if r.count == 0 {
 		r.found = append(r.found, foundRung{step: evaluate(0)})
-		return nil
 	}
 	for i := range r.rungs {
 		step, stored := r.rungs[i].step()
 		if !stored {
 			step = evaluate(step.Version)
 		}
-		found := foundRung{step: step}
-		if step.Version < r.count {
-			found.leaf = r.store.shards[r.store.bits.OfKey(&step.Key)].find(&step.Key)
-			if !r.fits(label, step.Version, found.leaf) {
+		r.found = append(r.found, foundRung{step: step})
+	}
+	r.touchLadder()
+	for i := range r.found {
+		if found := &r.found[i]; found.step.Version < r.count {
+			found.leaf = r.store.shardOf(&found.step.Key).find(&found.step.Key)
+			if !r.fits(label, found.step.Version, found.leaf) {
 				return r.store.fail(diverged("a label's record does not fit the tree at size %d", r.size))
 			}
 		}
-		r.found = append(r.found, found)
 	}
 	return nil
 }

@@ -1,7 +1,6 @@
 package present
 
 import (
-	"encoding/binary"
 	"sync"
 	"unsafe"
 
@@ -39,8 +38,9 @@ type shard struct {
 }
 
 type subtree struct {
-	depth  int // of its root, in the whole tree
-	levels int // below its root, down to the buckets
+	depth      int // of its root, in the whole tree
+	levels     int // below its root, down to the buckets
+	bucketSize int // for which they were chosen
 	// nodes has the root at 1, and the children of node i at 2i and 2i+1.
 	nodes   []node
 	older   versions
@@ -57,7 +57,7 @@ type node struct {
 
 // nodeOf returns the node of the lowest level that a key lies under.
 func (s *subtree) nodeOf(key *kt.SearchKey) int {
-	return 1<<s.levels | int(binary.BigEndian.Uint64(key[:])<<s.depth>>(64-s.levels))
+	return 1<<s.levels | int(start(key)<<s.depth>>(64-s.levels))
 }
 
 func (s *subtree) isBucket(index int) bool { return index >= 1<<s.levels }
@@ -104,7 +104,7 @@ func (s *subtree) loneLeaf(index int, entry stamp) *leaf {
 	if len(b) != 1 {
 		return nil
 	}
-	return b[0].leaf
+	return b[0]
 }
 
 // root returns the shard's root at a kept entry.

@@ -117,6 +117,8 @@ func Reaches(last, size kt.Size) bool { return last == 0 || size < last+LogSpan-
 // Holds reports whether the store has a label's record.
 func (s *Store) Holds(hash epoch.LabelHash) bool { return s.config.Share.Has(s.config.Bits, hash) }
 
+func (s *Store) shardOf(key *kt.SearchKey) *shard { return &s.shards[s.bits.OfKey(key)] }
+
 // Bytes returns the memory that the leaves, hashes and records take.
 func (s *Store) Bytes() int64 { return s.bytes.Load() }
 

@@ -43,7 +43,7 @@ const (
 	mapEntryBytes = 32
 )
 
-var le = binary.LittleEndian
+var le, be = binary.LittleEndian, binary.BigEndian
 
 func (t *records) get(ref arena.Ref) item {
 	b := t.arena.From(ref)
