@@ -9,6 +9,7 @@ import (
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/sequencer/state"
 	"keyferry.example/keyferry/internal/sequencer/wal"
+	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -32,8 +33,8 @@ type feed struct {
 }
 
 type ended struct {
-	*epoch.Epoch
-	bytes int
+	*encodedEpoch
+	bytes int // in the Raft log
 	after *checkpoint
 }
 
@@ -56,7 +57,8 @@ func (f *feed) reset(start epoch.Cursor) {
 }
 
 func (f *feed) addEpoch(e *epoch.Epoch, bytes int, after *checkpoint) {
-	f.change(func() { f.ended = append(f.ended, ended{e, bytes, after}) })
+	encoded := encodeEpoch(e)
+	f.change(func() { f.ended = append(f.ended, ended{encoded, bytes, after}) })
 }
 
 func (f *feed) addHead(head *epoch.Head) { f.change(func() { f.heads = append(f.heads, head) }) }
@@ -96,28 +98,27 @@ func (f *feed) bytes() int {
 	return weigh(f.ended)
 }
 
-// read returns a page of what follows a cursor, for some of a log's partitions, and about how
-// many bytes of writes are in it.
-func (f *feed) read(after epoch.Cursor, r epoch.Range) (page *epoch.Feed, bytes int, err error) {
+// read returns a page of what a request asks for.
+func (f *feed) read(q *protocol.PullRequest) (*page, error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if after.Epochs < f.start.Epochs || after.Heads < f.start.Heads {
-		return nil, 0, api.Errorf(api.NotFound, "the sequencers have trimmed what precedes epoch %d", f.start.Epochs)
+	if q.After.Epochs < f.start.Epochs || q.After.Heads < f.start.Heads {
+		return nil, api.Errorf(api.NotFound, "the sequencers have trimmed what precedes epoch %d", f.start.Epochs)
 	}
-	page = &epoch.Feed{}
-	for _, e := range from(f.ended, after.Epochs-f.start.Epochs) {
-		share := e.bytes * r.Len() / e.Range.Len()
-		if bytes > 0 && bytes+share > pageBytes {
+	p := &page{}
+	for _, e := range from(f.ended, q.After.Epochs-f.start.Epochs) {
+		part := e.part(q)
+		if p.bytes > 0 && p.bytes+part.size() > pageBytes {
 			break
 		}
-		page.Epochs, bytes = append(page.Epochs, e.Within(r)), bytes+share
+		p.epochs, p.bytes = append(p.epochs, part), p.bytes+part.size()
 	}
-	for _, head := range from(f.heads, after.Heads-f.start.Heads) {
-		if head.Size() <= after.Epochs+kt.Size(len(page.Epochs)) {
-			page.Heads = append(page.Heads, *head)
+	for _, head := range from(f.heads, q.After.Heads-f.start.Heads) {
+		if head.Size() <= q.After.Epochs+kt.Size(len(p.epochs)) {
+			p.heads = append(p.heads, *head)
 		}
 	}
-	return page, bytes, nil
+	return p, nil
 }
 
 func from[T any](list []T, skip kt.Size) []T { return list[min(skip, kt.Size(len(list))):] }

@@ -2,9 +2,11 @@ package sequencer
 
 import (
 	"context"
+	"math"
 	"sync"
 
 	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/role"
 	"keyferry.example/keyferry/internal/sequencer/state"
 	"keyferry.example/keyferry/internal/transport/protocol"
@@ -19,6 +21,9 @@ const (
 	minBulkBytes = 4 << 20
 	// bulkWrites is the size from which a batch is taken for a mover's or an import's.
 	bulkWrites = 64
+	// bulkInFlight is how many bulk batches may be on their way through Raft. An update, the end of an epoch and
+	// a lease all wait for those, so the rest wait outside, and the move goes at the pace that the sequencers bear.
+	bulkInFlight = 8
 	// roundsPerEpoch is about how many rounds of Raft carry small batches. Waiting for one costs a
 	// write nothing, since the end of the epoch takes it along.
 	roundsPerEpoch = 25
@@ -33,11 +38,16 @@ func epochBytes(env *role.Env) int {
 // cells need more than a period for an epoch, so that heads stay on time when movers push too hard.
 type intake struct {
 	room int // bytes in an epoch
+	bulk *host.Slots
 
 	mu       sync.Mutex
 	proposed int // bytes on their way through Raft
 	withheld int // of maxBulkBytes
 	pending  int // bytes in the epoch that awaits its head
+}
+
+func newIntake(env *role.Env) *intake {
+	return &intake{room: epochBytes(env), bulk: host.NewSlots(env.Host, bulkInFlight, math.MaxInt)}
 }
 
 // maxBulkBytes keeps a quarter of each epoch for small batches.
@@ -89,6 +99,13 @@ func (l *leader) submit(ctx context.Context, writes *protocol.Writes) (*protocol
 	if err := l.serving(); err != nil {
 		return nil, err
 	}
+	bulk := len(*writes) >= bulkWrites
+	if bulk {
+		if l.intake.bulk.Take(ctx, l.env.Log().Period) != nil {
+			return nil, l.shed(writes, "the sequencers are at capacity")
+		}
+		defer l.intake.bulk.Release()
+	}
 	command := state.AppendCommand(make([]byte, 0, min(len(*writes)*typicalWrite, protocol.MaxSubmit)), &state.Submit{Writes: *writes})
 	if len(command) > protocol.MaxSubmit+submitOverhead {
 		return nil, api.Errorf(api.TooLarge, "a batch of writes exceeds %d bytes", protocol.MaxSubmit)
@@ -97,17 +114,25 @@ func (l *leader) submit(ctx context.Context, writes *protocol.Writes) (*protocol
 	if now.Last().Final {
 		return now.AfterSeal(len(*writes)), nil // a sealed log is never trimmed, so it must not grow
 	}
-	if !l.intake.reserve(now.openBytes, len(command), len(*writes) >= bulkWrites) {
-		l.metrics.shed.Add(float64(len(*writes)))
-		return nil, &api.Error{Code: api.Overloaded, Message: "the open epoch is full", RetryAfter: l.env.Log().Period / 4}
+	if !l.intake.reserve(now.openBytes, len(command), bulk) {
+		return nil, l.shed(writes, "the open epoch is full")
 	}
 	defer l.intake.release(len(command))
+	linger := l.env.Log().Period / roundsPerEpoch
+	if bulk {
+		linger /= bulkInFlight // or small batches in all the slots would make only a few rounds a second
+	}
 	// The bytes stay reserved until Raft is done with them, even if the caller has gone.
-	outcome, err := l.proposeEncoded(context.WithoutCancel(ctx), command, l.env.Log().Period/roundsPerEpoch)
+	outcome, err := l.proposeEncoded(context.WithoutCancel(ctx), command, linger)
 	if err == nil {
 		l.metrics.count(outcome.Verdicts)
 	}
 	return outcome.Verdicts, err
+}
+
+func (l *leader) shed(writes *protocol.Writes, why string) error {
+	l.metrics.shed.Add(float64(len(*writes)))
+	return &api.Error{Code: api.Overloaded, Message: why, RetryAfter: l.env.Log().Period / 4}
 }
 
 // submitOverhead is the room for the command's kind and the count of its writes.

@@ -14,6 +14,8 @@ import (
 
 const (
 	retryPause = 50 * time.Millisecond
+	// firstEpoch lets the writes that waited for an election into the new leader's first epoch.
+	firstEpoch = 200 * time.Millisecond
 	// paddingInterval is the least time between the epochs that pad a log before its seal. Each still
 	// waits for its votes.
 	paddingInterval = 4 * time.Millisecond
@@ -25,7 +27,7 @@ type leader struct {
 	*sequencer
 	reign     *consensus.Reign[state.Outcome]
 	clearance clearance
-	intake    intake
+	intake    *intake
 	tally     tally
 	holds     holds
 	padTo     atomic.Uint64 // the size that the operator wants reached before the seal
@@ -38,7 +40,7 @@ type leader struct {
 // lead turns out epochs and their heads until ctx ends, or the log is sealed or halted.
 func (s *sequencer) lead(ctx context.Context, reign *consensus.Reign[state.Outcome]) {
 	now := s.env.Host.Uptime()
-	l := &leader{sequencer: s, reign: reign, intake: intake{room: epochBytes(s.env)}, due: now, ended: now}
+	l := &leader{sequencer: s, reign: reign, intake: newIntake(s.env), due: now + min(firstEpoch, s.env.Log().Period), ended: now}
 	s.machine.noteMove()
 	s.leading.Store(l)
 	defer s.leading.Store(nil)

@@ -10,6 +10,7 @@ import (
 	"context"
 	"fmt"
 	"sync/atomic"
+	"time"
 
 	"keyferry.example/keyferry/internal/audit"
 	"keyferry.example/keyferry/internal/host"
@@ -75,7 +76,7 @@ func open(env *role.Env, signer Signer) (*sequencer, error) {
 }
 
 func (s *sequencer) handle() {
-	pullEncoded.Handle(s.env.Mux, s.pull)
+	pullPage.Handle(s.env.Mux, s.pull)
 	protocol.SequencerStatus.Handle(s.env.Mux, func(context.Context, *rpc.None) (*protocol.SequencerState, error) {
 		return s.status(), nil
 	})
@@ -94,11 +95,28 @@ func whileLeading[Q, A any](s *sequencer, m rpc.Method[Q, A], serve func(*leader
 }
 
 func asLeader[Q, A any](ctx context.Context, s *sequencer, serve func(*leader, context.Context, *Q) (*A, error), q *Q) (*A, error) {
+	// A caller that was sent away now would go back to the silent leader, and wait out its limit there.
+	for waited := time.Duration(0); waited < successionWait && s.inSuccession(); waited += successionPoll {
+		if err := host.Sleep(ctx, s.env.Host, successionPoll); err != nil {
+			return nil, err
+		}
+	}
 	l := s.leading.Load()
 	if l == nil {
 		return nil, s.node.NotLeader()
 	}
 	return serve(l, ctx, q)
+}
+
+// successionWait is less than any caller's limit.
+const successionWait, successionPoll = 350 * time.Millisecond, 10 * time.Millisecond
+
+// inSuccession reports whether a leader is being elected, or this one is at its first attempt at clearance.
+func (s *sequencer) inSuccession() bool {
+	if l := s.leading.Load(); l != nil {
+		return l.serving() != nil && l.machine.view().halted == "" && l.clearance.pending.Load() == nil
+	}
+	return s.node.Electing() || s.node.Status().Leader == s.env.Self.Name
 }
 
 func (s *sequencer) status() *protocol.SequencerState {

@@ -9,7 +9,7 @@ import (
 // Share is the label records that a lookup server holds: those of some partitions, and a few others.
 type Share struct {
 	Partitions []Partition // ascending
-	Labels     []LabelHash
+	Labels     []LabelHash // reserved ones
 }
 
 // Code implements wire.Message.

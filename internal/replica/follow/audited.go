@@ -177,7 +177,7 @@ func (a *Audits) pull(ctx context.Context) error {
 		}
 		if _, cells := f.above(); len(cells) > 0 {
 			source := cells[choice%len(cells)].Holder(f.Place().Self.Partitions.First)
-			if heads, err := protocol.AuditorHeads.Call(ctx, f.env.Net, source.Name, new(a.latest().Size), minPullLimit); err == nil {
+			if heads, err := protocol.AuditorHeads.Call(ctx, f.env.Net, source.Name, new(a.latest().Size), pullLimit); err == nil {
 				a.adoptAll(ctx, *heads)
 			}
 		}

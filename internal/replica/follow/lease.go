@@ -28,6 +28,7 @@ type leases struct {
 	rounds *host.Rounds[rpc.None, *renewal]
 	adding sync.Mutex
 	held   atomic.Pointer[[]lease]
+	size   atomic.Uint64 // of the log, as the leader last gave it
 }
 
 type lease struct {
@@ -119,6 +120,7 @@ func (f *Follower) renewLease() (protocol.Promise, error) {
 	if promise.Size < size {
 		return protocol.Promise{}, api.Errorf(api.Halted, "the sequencers lack a head that this replica holds")
 	}
+	f.leases.size.Store(uint64(promise.Size))
 	f.leases.add(lease{promise.Announced, asked.add(promise.Duration)}, asked)
 	return *promise, nil
 }

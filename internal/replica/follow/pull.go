@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"keyferry.example/keyferry/api"
@@ -13,6 +14,8 @@ import (
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/store"
 	"keyferry.example/keyferry/internal/transport/protocol"
+	"keyferry.example/keyferry/internal/transport/rpc"
+	"keyferry.example/keyferry/kt"
 )
 
 var (
@@ -20,16 +23,16 @@ var (
 	errRecut      = errors.New("the layout gives this replica other partitions")
 )
 
-// The limit on a pull starts low, so that a dead source costs little, and doubles each time
-// that every source has failed, so that a large epoch gets through a slow network.
+// A source that is silent for pullLimit is given up. One that is heard has longestPull, so that a large
+// epoch gets through a slow network.
 const (
-	minPullLimit = protocol.PullWait + 600*time.Millisecond
-	maxPullLimit = 32 * time.Second
+	pullLimit   = protocol.PullWait + 300*time.Millisecond
+	longestPull = 32 * time.Second
 )
 
 // pullFeed keeps the store at the end of the feed.
 func (l *life) pullFeed(ctx context.Context) error {
-	p := puller{life: l, limit: minPullLimit, progressed: l.env.Host.Uptime()}
+	p := &puller{life: l, progressed: l.env.Host.Uptime()}
 	for ctx.Err() == nil {
 		if l.Place().Self.Partitions != l.held {
 			return errRecut
@@ -47,60 +50,95 @@ func (l *life) pullFeed(ctx context.Context) error {
 }
 
 // puller chooses where the feed comes from. It stays with a source that brings progress,
-// and returns to its first choice now and then.
+// until its first choice can be had again.
 type puller struct {
 	*life
-	choice     int
-	chosen     time.Duration // the uptime of that choice
+	round      []source // in the order in which they are tried
+	from       source
+	chosen     time.Duration // the uptime of that choice, or of the last probe
 	progressed time.Duration // the uptime of the last progress
-	limit      time.Duration
-	peer       int  // how far along the cell the last peer asked for a head is
-	fruitless  int  // pulls since the last progress
-	trimmed    bool // whether a cell said since then that it had dropped what comes next
-	broken     bool // whether a source sent something since then that breaks the chain held here
-}
+	peer       int           // how far along the cell the last peer asked for a head is
+	fruitless  int           // sources given up since the last progress
+	trimmed    bool          // whether a cell said since then that it had dropped what comes next
+	broken     bool          // whether a source sent something since then that breaks the chain held here
 
-// detour is how long a replica stays away from its first choice of source.
-func (p *puller) detour() time.Duration {
-	if p.Place().Votes() || p.Place().Self.Role == layout.Lookup {
-		return 5 * time.Second
-	}
-	return standInFor
+	inStep atomic.Pointer[layout.Node] // the sequencer that has just passed a probe, or nil
 }
 
 func (p *puller) pullOnce(ctx context.Context) error {
-	sources, now := p.sources(), p.env.Host.Uptime()
-	if p.fruitless == 0 && now-p.chosen > p.detour() && !sources[p.choice%len(sources)].preferred {
-		p.choice = 0
-	}
-	from, before := sources[p.choice%len(sources)], p.store.Cursor()
-	feed, err := p.pull(ctx, from, before)
-	p.hear(from.cell, err)
+	p.choose(ctx)
+	before, known := p.store.Cursor(), kt.Size(p.leases.size.Load())
+	feed, err := p.pull(ctx, p.from, before)
+	p.hear(p.from.cell, err)
+	// A sequencer lags if it lacks a head that the leader had before the call.
+	lags := err == nil && p.from.sequencer != nil && known > before.Heads && len(feed.Heads) == 0
 	if err == nil {
-		p.screen(from, feed)
+		p.screen(p.from, feed)
 		if err = p.absorb(feed); errors.Is(err, store.ErrForked) {
 			p.broken = true
 		} else if err != nil && !errors.Is(err, errBadFeed) {
 			return err
 		}
 	}
-	now = p.env.Host.Uptime()
+	now, patience := p.env.Host.Uptime(), p.patience()
+	if p.from.sequencer != nil {
+		patience *= 2 // it outlasts an election, and one that is cut off says so
+	}
 	if p.store.Cursor() != before {
-		p.progressed, p.limit, p.fruitless, p.trimmed, p.broken = now, minPullLimit, 0, false, false
+		p.progressed, p.fruitless, p.trimmed, p.broken, err = now, 0, false, false, nil
 		if p.State().Phase == protocol.Forked {
 			return errRejoined
 		}
+	}
+	if err == nil && !lags && now-p.progressed < patience {
 		return nil
 	}
-	if err == nil && now-p.progressed < p.patience() {
-		return nil
-	}
-	p.choice, p.chosen, p.fruitless = p.choice+1, now, p.fruitless+1
-	p.trimmed = p.trimmed || from.cell != nil && api.Is(err, api.NotFound)
-	if p.fruitless%len(sources) != 0 {
+	p.trimmed = p.trimmed || p.from.cell != nil && api.Is(err, api.NotFound)
+	p.from, p.chosen, p.fruitless = p.round[(slices.Index(p.round, p.from)+1)%len(p.round)], now, p.fruitless+1
+	if p.fruitless%len(p.round) != 0 {
 		return nil
 	}
 	return p.endRound(ctx)
+}
+
+// probeAfter is how long a server stays away from its first choice of sequencer before it probes that.
+const probeAfter = 2 * time.Second
+
+// choose brings the sources up to date between rounds, and returns to the first of them when it is time.
+// Without that, a sequencer that had once restarted would never again have its share of the sending.
+func (p *puller) choose(ctx context.Context) {
+	if p.fruitless > 0 && p.fruitless%len(p.round) != 0 {
+		return
+	}
+	p.round = p.sources()
+	first, now := p.round[0], p.env.Host.Uptime()
+	at := slices.IndexFunc(p.round, p.from.is)
+	p.from = p.round[max(at, 0)]
+	switch {
+	case at <= 0 || p.fruitless > 0:
+	case first.sequencer == nil && now-p.chosen > p.detour(), first.sequencer != nil && p.inStep.Swap(nil) == first.sequencer:
+		p.from = first
+	case first.sequencer != nil && now-p.chosen > probeAfter:
+		p.chosen = now
+		heads := p.store.Cursor().Heads
+		p.env.Host.Go(func() { p.probe(ctx, first.sequencer, heads) })
+	}
+}
+
+// detour is how long a server stays away from its first choice of cell.
+func (p *puller) detour() time.Duration {
+	if p.Place().Self.Role == layout.Lookup {
+		return 5 * time.Second
+	}
+	return standInFor
+}
+
+// probe finds out whether a sequencer has a head. It runs beside the pulls, so a silent one delays none.
+func (p *puller) probe(ctx context.Context, sequencer *layout.Node, size kt.Size) {
+	request := protocol.PullRequest{After: epoch.Cursor{Epochs: size, Heads: max(size, 1) - 1}, Range: p.held.First.Range()}
+	if feed, err := protocol.Pull.Call(ctx, p.env.Net, sequencer.Name, &request, pullLimit); err == nil && len(feed.Heads) > 0 {
+		p.inStep.Store(sequencer)
+	}
 }
 
 // endRound draws the conclusion when every source has been tried in vain.
@@ -117,7 +155,6 @@ func (p *puller) endRound(ctx context.Context) error {
 	} else if err := p.borrowHead(ctx); err != nil {
 		return err
 	}
-	p.limit = min(2*p.limit, maxPullLimit)
 	return host.Sleep(ctx, p.env.Host, pause)
 }
 
@@ -135,7 +172,7 @@ func (p *puller) borrowHead(ctx context.Context) error {
 	p.peer = p.peer%(len(peers)-1) + 1
 	peer := peers[(slices.Index(peers, place.Self)+p.peer)%len(peers)]
 	request := protocol.PullRequest{After: after, Range: peer.Partitions.First.Range()}
-	if feed, err := protocol.Pull.Call(ctx, p.env.Net, peer.Name, &request, minPullLimit); err == nil {
+	if feed, err := protocol.Pull.Call(ctx, p.env.Net, peer.Name, &request, pullLimit); err == nil {
 		if err := p.absorb(&epoch.Feed{Heads: feed.Heads}); !errors.Is(err, errBadFeed) && !errors.Is(err, store.ErrForked) {
 			return err
 		}
@@ -143,45 +180,16 @@ func (p *puller) borrowHead(ctx context.Context) error {
 	return nil
 }
 
-// source is a sequencer or a cell.
-type source struct {
-	sequencer *layout.Node
-	cell      *layout.Cell
-	preferred bool
-}
-
-// directLookups is how many lookup servers a log may have, for them to pull from the sequencers.
-// Through a cell, each head would wait for the slowest of its replicas, and lookups near the fence with it.
-const directLookups = 16
-
-// sources lists a follower's upstreams. For a voting replica, or one of a few lookup servers, it lists
-// the sequencers and then the voting cells, which keep a longer feed and outlive them once the log is sealed.
-func (l *life) sources() []source {
-	place := l.Place()
-	var sources []source
-	if place.Votes() || place.Self.Role == layout.Lookup && len(place.Log.Lookups) <= directLookups {
-		// They start at different sequencers, which shares out the sending.
-		sequencers, own := place.Log.Sequencers, slices.Index(slices.Concat(place.Log.Replicas(), place.Log.Lookups), place.Self)
-		for i := range sequencers {
-			sources = append(sources, source{sequencer: sequencers[(own+i)%len(sequencers)], preferred: true})
-		}
-	}
-	_, cells := l.above()
-	for _, other := range cells {
-		sources = append(sources, source{cell: other, preferred: len(sources) == 0})
-	}
-	return sources
-}
-
 func (p *puller) pull(ctx context.Context, from source, after epoch.Cursor) (*epoch.Feed, error) {
+	ctx = rpc.WhileHeard(ctx, longestPull)
 	if from.sequencer != nil {
-		return protocol.Pull.Call(ctx, p.env.Net, from.sequencer.Name, &protocol.PullRequest{After: after, Range: p.held, Share: p.options.Storage.Share()}, p.limit)
+		return protocol.Pull.Call(ctx, p.env.Net, from.sequencer.Name, &protocol.PullRequest{After: after, Range: p.held, Share: p.options.Storage.Share()}, pullLimit)
 	}
 	holders := from.cell.Holders(p.held)
 	feeds := make([]*epoch.Feed, len(holders))
 	err := host.Each(p.env.Host, len(holders), len(holders), func(i int) (err error) {
 		request := protocol.PullRequest{After: after, Range: holders[i].Partitions.Overlap(p.held), Share: p.options.Storage.Share()}
-		feeds[i], err = protocol.Pull.Call(ctx, p.env.Net, holders[i].Name, &request, p.limit)
+		feeds[i], err = protocol.Pull.Call(ctx, p.env.Net, holders[i].Name, &request, pullLimit)
 		return err
 	})
 	if err != nil {

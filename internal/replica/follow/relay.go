@@ -2,7 +2,6 @@ package follow
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -76,15 +75,12 @@ func otherVoters(place *cell.Place, known []*layout.Cell) []*layout.Cell {
 	})
 }
 
-// answered reports whether the node itself gave a call's result.
-func answered(err error) bool { return err == nil || errors.As(err, new(*api.Error)) }
-
 // hear takes note of the result of a call to a cell.
 func (f *Follower) hear(from *layout.Cell, err error) {
 	t, now := &f.tree, f.env.Host.Uptime()
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if answered(err) && slices.Contains(t.upstreams, from) {
+	if rpc.Answered(err) && slices.Contains(t.upstreams, from) {
 		t.heard = now
 	}
 }
@@ -123,7 +119,7 @@ func toRelay[Q, A any](ctx context.Context, f *Follower, m rpc.Method[Q, A], q *
 			break
 		}
 		f.tree.judge(choice, err, f.env.Host.Uptime(), f.patience())
-		if answered(err) {
+		if rpc.Answered(err) {
 			break
 		}
 	}
@@ -147,7 +143,7 @@ func (t *tree) judge(choice int, err error, now, patience time.Duration) {
 	case choice != t.relay:
 	case err == nil:
 		t.relayed = now
-	case !answered(err) || now-max(t.relayed, t.chosen) > patience:
+	case !rpc.Answered(err) || now-max(t.relayed, t.chosen) > patience:
 		t.relay, t.chosen = choice+1, now
 	}
 }

@@ -22,7 +22,7 @@ func (n *Node[Result]) followLeadership() {
 	if leads && n.reign == nil {
 		r := &Reign[Result]{node: n, term: status.GetTerm(), waiters: map[uint64]*waiter[Result]{}, cancel: func() {}}
 		r.reads = host.NewRounds(n.env.Host, r.readIndex)
-		n.reign = r
+		n.reign, n.silence = r, silence{}
 	}
 }
 
@@ -58,11 +58,12 @@ func (n *Node[Result]) step(m *pb.Message) {
 		if status := n.raft.BasicStatus(); status.Lead != m.GetFrom() || status.GetTerm() != m.GetTerm() {
 			return
 		}
-		for range electionTicks - 1 { // which leaves only the random part of the timeout
-			n.raft.Tick()
-		}
+		n.silence.ticks = electionTicks
 	}
 	_ = n.raft.Step(m) // a message that Raft refuses is as good as lost
+	if status := n.raft.BasicStatus(); status.Lead == m.GetFrom() {
+		n.silence = silence{leader: status.Lead, term: status.GetTerm()}
+	}
 }
 
 // keepLeading calls lead once in each reign, when all that earlier leaders committed is applied.

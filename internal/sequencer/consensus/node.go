@@ -21,7 +21,7 @@ import (
 	"keyferry.example/keyferry/internal/sequencer/wal"
 )
 
-// A follower stands for election after 0.6 to 1.1 s of silence.
+// A follower stands for election after 0.6 s of silence at the soonest. See standIfDue.
 // A leader that hears from no majority stands down within 1.2 s.
 const (
 	tick          = 100 * time.Millisecond
@@ -69,6 +69,7 @@ type Node[Result any] struct {
 	// recovered is the term and the last index that Raft started with.
 	recovered wal.ID
 	stopped   bool
+	silence   silence
 	reign     *Reign[Result] // nil unless Raft says that this node leads
 }
 
@@ -160,6 +161,7 @@ func (n *Node[Result]) keepTime(ctx context.Context) error {
 		}
 		n.drive(func() {
 			n.raft.Tick()
+			n.standIfDue()
 			n.yieldIfStalled()
 		})
 	}

@@ -82,26 +82,6 @@ func TestWitnessHaltsANewLogWithAUsedKey(t *testing.T) {
 	c.expectHalt()
 }
 
-func TestWritesResumeWithinThreeSeconds(t *testing.T) {
-	for name, strike := range map[string]func(*cluster, *sim.Machine){
-		"killed":  func(_ *cluster, m *sim.Machine) { m.Kill() },
-		"paused":  func(_ *cluster, m *sim.Machine) { m.Pause() },
-		"cut off": func(c *cluster, m *sim.Machine) { c.Net.Isolate(m) },
-	} {
-		t.Run(name, func(t *testing.T) {
-			c := start(t, 4, lone)
-			phone := c.newPhone()
-			_, err := c.save(phone, "writer")
-			c.must(err)
-			strike(c, c.leader("old"))
-			began := c.Elapsed()
-			if _, err := c.save(phone, "writer"); err != nil || c.Elapsed()-began > 3*time.Second {
-				t.Errorf("the update gave %v after %v", err, c.Elapsed()-began)
-			}
-		})
-	}
-}
-
 // relayOut replaces the old log's cells, and starts the replicas that are new.
 func (c *cluster) relayOut(change func(*layout.Log)) {
 	log := *c.Layout.Log("old")

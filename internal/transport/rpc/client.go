@@ -81,9 +81,10 @@ func (c *Client) Close() { c.cancel() }
 type waiter struct {
 	answer chan frame
 	timer  *time.Timer
+	limit  time.Duration
 }
 
-var waiters = sync.Pool{New: func() any { return &waiter{make(chan frame, 1), time.NewTimer(time.Hour)} }}
+var waiters = sync.Pool{New: func() any { return &waiter{answer: make(chan frame, 1), timer: time.NewTimer(time.Hour)} }}
 
 // Call implements Network.
 func (c *Client) Call(ctx context.Context, node, method string, request []byte, limit time.Duration) ([]byte, error) {
@@ -94,14 +95,14 @@ func (c *Client) Call(ctx context.Context, node, method string, request []byte, 
 	defer waiters.Put(w)
 	defer w.timer.Stop()
 	w.timer.Stop()
-	if limit != host.Forever {
+	if w.limit = limit; limit != host.Forever {
 		w.timer.Reset(limit)
 	}
 	l := c.leastBusy(node, method)
 	l.calls.Add(1)
 	answer, err := l.call(ctx, w, request)
 	l.calls.Add(-1)
-	if _, refused := errors.AsType[*api.Error](err); err != nil && !refused {
+	if !Answered(err) {
 		err = &UnansweredError{node, method, err}
 	}
 	return answer, err

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/host"
@@ -98,19 +99,41 @@ func (s *session) call(ctx context.Context, w *waiter, request []byte) ([]byte, 
 	}
 	leaves, hold := s.pace.book(s.owed.Add(1))
 	s.send(frame{kind: kindRequest, call: call, payload: request}, hold)
-	err := host.ErrTimeout
-	select {
-	case f := <-w.answer:
+	f, err := s.await(ctx, w)
+	if err == nil {
 		s.pace.answered(leaves, hold)
 		return s.open(ctx, f)
-	case <-w.timer.C:
-	case <-ctx.Done():
-		err = ctx.Err()
 	}
 	if s.claim(call) == nil { // the answer is on its way, and must not reach the waiter's next user
 		return s.open(ctx, <-w.answer)
 	}
 	return nil, err
+}
+
+func (s *session) await(ctx context.Context, w *waiter) (frame, error) {
+	for waited, next := time.Duration(0), w.limit; ; w.timer.Reset(next) {
+		select {
+		case f := <-w.answer:
+			return f, nil
+		case <-ctx.Done():
+			return frame{}, ctx.Err()
+		case <-w.timer.C:
+		}
+		most, _ := ctx.Value(patienceKey{}).(time.Duration)
+		waited, next = waited+next, w.limit-s.sinceRead()
+		if waited >= most || next <= 0 {
+			return frame{}, host.ErrTimeout
+		}
+	}
+}
+
+type patienceKey struct{}
+
+// WhileHeard returns a context in which a call's limit is on the node's silence, and most is on the call.
+// A node that is working on a long answer, or sending it, is heard at least twice a second. Giving that
+// up for another node would only add to the load that made it slow.
+func WhileHeard(ctx context.Context, most time.Duration) context.Context {
+	return context.WithValue(ctx, patienceKey{}, most)
 }
 
 func (s *session) open(ctx context.Context, f frame) ([]byte, error) {

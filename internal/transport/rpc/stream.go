@@ -40,9 +40,10 @@ type tally struct{ atomic.Int64 }
 // stream is one end of a connection. Sending only queues a frame, so nobody but the stream's
 // own writer ever waits for the peer, and frames queued together share a packet.
 type stream struct {
-	conn  *tlsconn.Conn
-	in    *bufio.Reader
-	heard atomic.Bool // set by every read; its watcher clears it
+	conn     *tlsconn.Conn
+	in       *bufio.Reader
+	heard    atomic.Bool  // set by every read; its watcher clears it
+	lastRead atomic.Int64 // the time since firstHeartbeat
 
 	unsent     atomic.Int64  // bytes that are queued or being written
 	total      *tally        // of this stream and others
@@ -73,7 +74,12 @@ func newStream(conn *tlsconn.Conn, total *tally, writeLimit time.Duration) *stre
 func (s *stream) Read(p []byte) (int, error) {
 	n, err := s.conn.Read(p)
 	s.heard.Store(true)
+	s.lastRead.Store(int64(time.Since(firstHeartbeat)))
 	return n, err
+}
+
+func (s *stream) sinceRead() time.Duration {
+	return time.Since(firstHeartbeat) - time.Duration(s.lastRead.Load())
 }
 
 // send queues a frame. If hold is zero the queue leaves at once. Otherwise the first frame in it

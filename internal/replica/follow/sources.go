@@ -1,0 +1,60 @@
+package follow
+
+import (
+	"slices"
+
+	"keyferry.example/keyferry/internal/layout"
+)
+
+// source is a sequencer or a cell.
+type source struct {
+	sequencer *layout.Node
+	cell      *layout.Cell
+}
+
+// is compares sources that may be of different layouts.
+func (s source) is(other source) bool {
+	return s.cell != nil && other.cell != nil && s.cell.Name == other.cell.Name ||
+		s.sequencer != nil && other.sequencer != nil && s.sequencer.Name == other.sequencer.Name
+}
+
+// directLookups is how many lookup servers a log may have, for them to pull from the sequencers.
+// Through a cell, each head would wait for the slowest of its replicas, and lookups near the fence with it.
+const directLookups = 16
+
+// sources lists a follower's upstreams. For a voting replica, or one of a few lookup servers, it lists
+// the sequencers and then the voting cells, which keep a longer feed and outlive them once the log is sealed.
+func (l *life) sources() (sources []source) {
+	if place := l.Place(); place.Votes() || place.Self.Role == layout.Lookup && len(place.Log.Lookups) <= directLookups {
+		for _, sequencer := range l.sequencers() {
+			sources = append(sources, source{sequencer: sequencer})
+		}
+	}
+	_, cells := l.above()
+	for _, other := range cells {
+		sources = append(sources, source{cell: other})
+	}
+	return sources
+}
+
+// sequencers orders them so that they share out the sending. Each voting cell has one of its own, so
+// no head waits for any one of them. The leader also sends every write to its followers, so it
+// gets a cell only if they are too few, and no lookup server.
+func (l *life) sequencers() []*layout.Node {
+	place := l.Place()
+	all := place.Log.Sequencers
+	all = rotate(all, l.leader.Place(len(all))+1)
+	followers, leader := all[:len(all)-1], all[len(all)-1]
+	turn := slices.Index(place.Log.Lookups, place.Self)
+	if place.Votes() {
+		turn = slices.Index(place.Log.VotingCells(), place.Own()) % len(all)
+	}
+	if len(followers) == 0 || place.Votes() && turn == len(followers) {
+		return append([]*layout.Node{leader}, followers...)
+	}
+	return append(rotate(followers, turn), leader)
+}
+
+func rotate[T any](list []T, by int) []T {
+	return slices.Concat(list[by%len(list):], list[:by%len(list)])
+}

@@ -1,0 +1,33 @@
+package consensus
+
+import "go.etcd.io/raft/v3"
+
+// silence is for how many ticks a follower has not heard from the leader of a term.
+// It is zero on a node that has followed nobody since it started, or since it led.
+type silence struct {
+	leader, term uint64
+	ticks        int
+}
+
+// A leader is missed after missedTicks, and the election of the next should be over after successionTicks.
+const missedTicks, successionTicks = 3, 2 * electionTicks
+
+// standIfDue has the followers of a silent leader stand one tick after another, and again at each tick.
+// By Raft's own timer the first may wait almost twice as long. And if it stands just before
+// the others have missed the leader, they ignore it, and it waits all over again.
+// A candidate first asks whether it would win, so standing in vain disturbs nobody. The caller holds mu.
+func (n *Node[Result]) standIfDue() {
+	s := &n.silence
+	s.ticks++
+	turn := electionTicks + (int(n.id)+n.size-int(s.leader))%n.size
+	if s.leader != raft.None && s.ticks >= turn && s.ticks < successionTicks && n.raft.BasicStatus().GetTerm() == s.term {
+		_ = n.raft.Campaign() // only a proposal or a stranger's message can fail
+	}
+}
+
+// Electing reports whether the node has just lost its leader, and should soon know the next.
+func (n *Node[Result]) Electing() bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.silence.leader != raft.None && n.silence.ticks >= missedTicks && n.silence.ticks < successionTicks
+}
