@@ -55,6 +55,11 @@ func (a *app) drillCommand(scenario *drill.Scenario, short string, d defaults) *
 	f.Float64Var(&f.Mix.Lookups, "lookups", 0, "lookups a second, by all shards together (default 200,000 times the scale)")
 	f.Float64Var(&f.Mix.Updates, "updates", 0, "updates a second (default 3,000 times the scale)")
 	f.Float64Var(&f.Mix.Syncs, "syncs", 0, "syncs of 500 labels a second (default 20 times the scale)")
+	f.Float64Var(&f.Mix.Monitors, "monitors", 0, "devices that monitor, a second (default 1,270 times the scale)")
+	f.DurationVar(&f.Turn, "monitor-turn", 5*time.Minute, "how long until a monitoring device's state is used again; longer takes longer to prepare")
+	f.UintVar(&f.Contacts, "contacts", 8, "labels that a monitoring device or a sleeper had looked up before it went offline")
+	f.UintVar(&f.PerHead, "per-head", 100, "such devices that last monitored at the same head; fewer take longer to prepare")
+	f.DurationVar(&f.setting.StallLimit, "stall-limit", 2*time.Minute, "how long the move or the seal may make no progress (15m with --spec)")
 	f.Float64Var(&f.Mix.Skew, "skew", load.Usual(1).Skew, "the exponent of the Zipf law, below 1")
 	f.BoolVar(&f.Mix.Aim, "aim", false, "aim the updates at the labels that are being moved")
 	f.BoolVar(&f.Mix.Mingle, "mingle", false, "make every shard look up every account, which costs the generators more")
@@ -100,10 +105,16 @@ func (f *drillFlags) complete() error {
 	fill(f, "lookups", &f.Mix.Lookups, mix.Lookups)
 	fill(f, "updates", &f.Mix.Updates, max(f.updates, mix.Updates))
 	fill(f, "syncs", &f.Mix.Syncs, mix.Syncs)
+	fill(f, "monitors", &f.Mix.Monitors, mix.Monitors)
 	fill(f, "move-rate", &f.setting.Pace.Rate, f.moveRate())
+	fill(f, "memory", &f.setting.Shape.LookupMemory, lookupMemory(f.Scale))
 	fill(f, "history-share", &f.setting.HistoryShare, min(1, wholeHistoryScale/f.Scale))
 	return nil
 }
+
+// lookupMemory is enough for a lookup server that holds every record of the old log, after the move and beside
+// what it keeps for closing. That is about 50 GiB at scale 1. The rest is for growth and for its reserves.
+func lookupMemory(scale float64) int64 { return int64(math.Ceil(2+64*scale)) << 30 }
 
 // wholeHistoryScale is the largest scale at which the history covers every label by default.
 const wholeHistoryScale = 0.01
@@ -128,6 +139,8 @@ func (f *drillFlags) readSpec() error {
 	f.Scale, f.People, f.Heads, f.PastEnd = spec.Scale, spec.People(), spec.Heads, spec.PastEnd
 	fill(f, "memo", &f.setting.Access.MemoEntries, f.memoEntries())
 	fill(f, "warm", &f.setting.WarmUp, 20*time.Second)
+	fill(f, "stall-limit", &f.setting.StallLimit, 15*time.Minute)
+	f.Mirror = spec.MirrorDir(f.setting.Dir)
 	machine, err := spec.Prepare(f.setting.Dir, site.NoMachine)
 	if err == nil {
 		machine.Close()

@@ -17,6 +17,7 @@ import (
 
 	"keyferry.example/keyferry/internal/admin/local"
 	"keyferry.example/keyferry/internal/testing/fleet/bench"
+	"keyferry.example/keyferry/internal/testing/fleet/drill"
 	"keyferry.example/keyferry/internal/testing/fleet/measure"
 )
 
@@ -39,6 +40,7 @@ func main() {
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gcPercent)
 	}
+	drill.RunIfSleepers()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // a second signal ends the program at once
 	os.Exit(run(ctx, os.Args[1:], os.Stdout, os.Stderr))

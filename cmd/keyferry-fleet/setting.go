@@ -52,7 +52,7 @@ func suiteFlag(flags *pflag.FlagSet, suite *kt.Suite) {
 }
 
 func memoryFlag(flags *pflag.FlagSet, memory *int64) {
-	flags.TextVar((*deploy.Bytes)(memory), "memory", deploy.Bytes(2<<30), "own cluster: the `size` of each node's memory")
+	flags.TextVar((*deploy.Bytes)(memory), "memory", deploy.Bytes(2<<30), "own cluster: the `size` of each node's memory; by default a drill gives lookup servers what its scale needs")
 }
 
 // shardFlags adds the flags of one generator among several.

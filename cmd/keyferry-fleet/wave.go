@@ -2,7 +2,6 @@ package main
 
 import (
 	"fmt"
-	"runtime"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -19,9 +18,7 @@ func (a *app) waveCommand() *cobra.Command {
 	cmd := a.drillCommand(drill.Wave(o), "Move and seal under load, then bring back phones that slept for months", defaults{calm: 5 * time.Second, closingAuditor: true})
 	flags := cmd.Flags()
 	flags.UintVar(&o.Sleepers, "sleepers", 0, "phones that return, in all shards together (default 2 million times the scale)")
-	flags.UintVar(&o.PerHead, "per-head", 100, "sleepers that last monitored at the same head; fewer take longer to prepare")
-	flags.UintVar(&o.Contacts, "contacts", 8, "labels that each looked up just before it slept")
-	flags.UintVar(&o.InFlight, "in-flight", 32*uint(runtime.GOMAXPROCS(0)), "sleepers that this shard serves at a time, or 0 for all; the others' waits run meanwhile")
+	flags.UintVar(&o.InFlight, "in-flight", 0, "sleepers that this shard serves at a time; the others' waits run meanwhile (default one in 120, and at least 32 for each core)")
 	flags.DurationVar(&o.Patience, "patience", 15*time.Minute, "how long a sleeper tries to close before it counts as stranded")
 	flags.Lookup("audited").Usage = "own cluster: put the new log in auditing mode, and have the sleepers close the old one on an auditor's word"
 	flags.Lookup("heads").Usage = "own cluster: heads in the old log's past, at 49 bytes each on every replica (default all 47.3 million from scale 0.01 up, and fewer below)"

@@ -15,6 +15,7 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/admin/deploy"
+	"keyferry.example/keyferry/internal/replica/route"
 	"keyferry.example/keyferry/internal/transport/gateway"
 	"keyferry.example/keyferry/internal/transport/rpc"
 )
@@ -58,16 +59,17 @@ func machineCPUSeconds() float64 {
 	return cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ
 }
 
-// searchesMetric is kept by every role that answers searches.
-const searchesMetric = "keyferry_searches_total"
-
 func addTraffic(t *deploy.Traffic, name string, metric *dto.Metric) {
 	switch name {
 	case gateway.Refusals:
 		t.Refused += uint64(metric.GetCounter().GetValue())
 	case gateway.SentBytes:
 		t.BytesSent += uint64(metric.GetCounter().GetValue())
-	case searchesMetric:
+	case route.Updates:
+		t.Updates = uint64(metric.GetCounter().GetValue())
+	case route.Questions:
+		t.Questions = uint64(metric.GetCounter().GetValue())
+	case route.Searches:
 		count := uint64(metric.GetCounter().GetValue())
 		t.Searches += count
 		if slices.ContainsFunc(metric.GetLabel(), func(l *dto.LabelPair) bool { return l.GetName() == "local" && l.GetValue() == "true" }) {

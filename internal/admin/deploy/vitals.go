@@ -39,6 +39,10 @@ type Traffic struct {
 	// Searches counts those answered, and SearchesLocal those of them that took no call to another server.
 	Searches      uint64 `json:"searches"`
 	SearchesLocal uint64 `json:"searches_local"`
+	// Updates counts the phones' writes that it took, and Questions the proofs that it made for monitoring.
+	// Both include those that another server passed on to it, and leave out those that it passed on.
+	Updates   uint64 `json:"updates,omitempty"`
+	Questions uint64 `json:"monitor_questions,omitempty"`
 	// Waits counts searches by how long they took: Waits[i] took at most WaitBounds[i] and more than
 	// the bound before it. The last count is of those that took longer still.
 	Waits      []uint64        `json:"waits,omitempty"`

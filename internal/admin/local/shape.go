@@ -33,6 +33,7 @@ type Shape struct {
 	Period, Window       time.Duration
 	IdleLease, MoveLease time.Duration // 3 s, so that a move starts promptly
 	Memory               int64         // of each node
+	LookupMemory         int64         // of each lookup server, if that is to be more
 	Cores                int           // likewise
 	TokenRate            float64
 
@@ -82,8 +83,13 @@ func (s Shape) log(index int) *deploy.LogSpec {
 		Name: name, Suite: suite, PartitionBits: s.PartitionBits, Period: deploy.Duration(s.Period), Window: deploy.Duration(s.Window),
 		IdleLease: deploy.Duration(idle), MoveLease: deploy.Duration(cmp.Or(s.MoveLease, min(shortLease, idle))),
 		Sequencers: s.nodes(name+"-seq", cmp.Or(s.Sequencers, 3)), Witnesses: s.witnesses(name), Cells: s.cells(name),
-		Lookups: s.nodes(name+"-lookup", s.Lookups),
+		Lookups: s.lookups(name),
 	}
+}
+
+func (s Shape) lookups(log string) []*deploy.NodeSpec {
+	s.Memory = max(s.Memory, s.LookupMemory)
+	return s.nodes(log+"-lookup", s.Lookups)
 }
 
 func (s Shape) witnesses(log string) []*deploy.NodeSpec {

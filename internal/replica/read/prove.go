@@ -56,6 +56,9 @@ func (r *Path) Prove(ctx context.Context, q *query.Query, v *follow.View, at kt.
 	if q.Lane == cell.Urgent || q.Op == api.OpSearch && !q.NeedsHolder() { // every phone asks for the same reserved labels
 		p.source.Cache = r.proofs
 	}
+	if q.NeedsHolder() && !q.Writes() && (q.Op != api.OpSearch || q.Search.Version.Set) {
+		r.Questions.Add(1)
+	}
 	reply.Body, reply.Absent, err = p.write(q, own, out)
 	if err = cmp.Or(v.Store.Err(), err); err != nil {
 		return api.Reply{}, refusal(err)

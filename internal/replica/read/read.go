@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"sync"
+	"sync/atomic"
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/model/epoch"
@@ -48,6 +49,8 @@ type Path struct {
 	holdings Holdings
 	proofs   *kt.ProofCache
 	provings sync.Pool
+	// Questions counts the proofs made for monitoring: all but those of current values, heads and writes.
+	Questions atomic.Uint64
 }
 
 // New returns a read path that keeps about cacheBytes of popular labels' proofs.

@@ -45,17 +45,25 @@ type Router struct {
 	shared sharedAnswers
 
 	local, remote prometheus.Counter // searches
+	updates       prometheus.Counter
 }
 
 // Searches is the name of the metric that counts the single searches that clients sent to a server.
 // Its label "local" is "true" for those that were answered with no call to another.
 const Searches = "keyferry_searches_total"
 
+// Updates and Questions are the names of the metrics that count the phones' writes and monitoring that a
+// server took itself, whoever passed them on.
+const Updates, Questions = "keyferry_updates_taken_total", "keyferry_monitoring_proofs_total"
+
 // New returns a server's router.
 func New(env *role.Env, o Options) *Router {
 	searches := promauto.With(env.Metrics).NewCounterVec(
 		prometheus.CounterOpts{Name: Searches, Help: "Single searches answered, by whether that took no call to another server."}, []string{"local"})
+	promauto.With(env.Metrics).NewCounterFunc(prometheus.CounterOpts{Name: Questions, Help: "Proofs made here for phones that monitor."},
+		func() float64 { return float64(o.Read.Questions.Load()) })
 	return &Router{
+		updates: promauto.With(env.Metrics).NewCounter(prometheus.CounterOpts{Name: Updates, Help: "Phones' writes taken here."}),
 		Options: o, env: env, local: searches.WithLabelValues("true"), remote: searches.WithLabelValues("false"),
 	}
 }
@@ -164,6 +172,7 @@ func (r *Router) answerIfHeld(ctx context.Context, v *follow.View, q *query.Quer
 	case !r.Holds(v, q):
 		return api.Reply{}, read.ErrNotHeld
 	case q.Writes():
+		r.updates.Inc()
 		return r.Update(ctx, q, out)
 	case question.At.Size > 0:
 		return r.Read.At(ctx, q, v, question, out)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/client"
+	"keyferry.example/keyferry/internal/testing/fleet/dormant"
 	"keyferry.example/keyferry/internal/testing/fleet/load"
 	"keyferry.example/keyferry/internal/testing/fleet/measure"
 	"keyferry.example/keyferry/internal/testing/fleet/past"
@@ -27,6 +28,8 @@ type Scenario struct {
 	Play func(context.Context, *Drill) error
 	// Finish, if set, runs once every shard has played, while the load still goes on.
 	Finish func(context.Context) error
+	// Retires says that the old log is retired under the load.
+	Retires bool
 }
 
 // Config describes a drill.
@@ -39,6 +42,7 @@ type Config struct {
 	// PastEnd is the time of the last of them. If it is not set, that is now.
 	PastEnd time.Time
 	Mix     load.Mix
+	Devices
 	// CheckShare is the share of the labels that nobody wrote which is checked after a move.
 	CheckShare float64
 	// Calm is how long the load runs before anything happens, which for some scenarios is the end.
@@ -51,6 +55,9 @@ type Drill struct {
 	Config
 	// Past is the old log's entries from before it served.
 	Past past.Timeline
+
+	source *dormant.Source
+	daily  load.Daily
 }
 
 // Run runs a scenario, and then checks the labels. It may return both a report and an error.
@@ -63,7 +70,7 @@ func Run(ctx context.Context, scenario *Scenario, setting Setting, c Config) (*m
 	shards := float64(max(setting.Shard.Count, 1))
 	setting.Access.Demand = phone.Demand{Lookups: c.Mix.Lookups / shards, Updates: c.Mix.Updates / shards}
 	return Conduct(ctx, setting, setup, &plan, func(s *Session) error {
-		return (&Drill{s, c, plan.Timeline}).run(ctx, scenario)
+		return (&Drill{Session: s, Config: c, Past: plan.Timeline}).run(ctx, scenario)
 	})
 }
 
@@ -72,18 +79,24 @@ func (d *Drill) run(ctx context.Context, scenario *Scenario) error {
 	if err != nil {
 		return err
 	}
+	d.daily.Judge = &dormant.Judge{People: d.People, Ledger: d.Phones.Ledger, Retires: scenario.Retires}
+	d.backlog = d.daily.Waiting
+	err = inTurn(ctx, d.openPast, d.prepareDaily)
+	if err == nil && scenario.Prepare != nil {
+		err = scenario.Prepare(ctx, d)
+	}
+	if err == nil && d.Mirror != "" {
+		err = d.checkPopulation(ctx, traffic.Readers.Template.Clone())
+	}
+	if err != nil {
+		return err
+	}
 	stop, err := d.holdHeads(ctx, traffic.Readers)
 	if err != nil {
 		return err
 	}
 	defer stop()
-	if scenario.Prepare != nil {
-		err = scenario.Prepare(ctx, d)
-	}
-	if err == nil {
-		err = d.Begin(ctx)
-	}
-	if err != nil {
+	if err := d.Begin(ctx); err != nil {
 		return err
 	}
 	drain := background(ctx, func(stop context.Context) { traffic.Run(ctx, stop, d.WarmUp) })
@@ -110,26 +123,25 @@ func (d *Drill) prepareLoad(ctx context.Context) (*load.Load, error) {
 	if err != nil {
 		return nil, err
 	}
-	owner, err := client.New(d.Site.Options())
-	if err != nil {
-		return nil, err
-	}
-	if err := d.checkPopulation(ctx, reader.Clone()); err != nil {
-		return nil, err
+	if d.Mirror == "" { // otherwise the lookup servers may go on loading while the devices are made
+		if err := d.checkPopulation(ctx, reader.Clone()); err != nil {
+			return nil, err
+		}
 	}
 	return load.New(load.Config{
 		Mix: d.Mix, Shard: d.Shard, People: d.People, Seed: d.Seed, Observer: d.Phones,
-		Readers: &load.Readers{Template: reader, Tombstones: phone.NewTombstones(d.Site.LookupOptions())}, Owner: owner,
+		Readers: &load.Readers{Template: reader, Tombstones: phone.NewTombstones(d.Site.LookupOptions())}, Daily: &d.daily,
 		Rank: d.Site.Router.Rank, Marks: d.Watch.Marks,
 	}), nil
 }
 
 // checkPopulation imports the accounts into a cluster that was not built with them.
 func (d *Drill) checkPopulation(ctx context.Context, probe *client.Client) error {
-	last, err := probe.Lookup(ctx, d.People.Label(d.People.Accounts-1))
-	for tries := 0; errors.As(err, new(*client.RefusedError)) && tries < 10; tries++ {
+	var last client.Answer
+	err := phone.Persist(ctx, time.Now().Add(d.StallLimit), func() (err error) {
 		last, err = probe.Lookup(ctx, d.People.Label(d.People.Accounts-1))
-	}
+		return err
+	})
 	switch {
 	case err != nil:
 		return fmt.Errorf("the cluster in %s does not answer: %w", d.Dir, err)

@@ -117,9 +117,7 @@ func momentAt(ctx context.Context, archives []*past.Archive, latest []client.Hea
 }
 
 func (d *Drill) stateAt(ctx context.Context, moment *past.Moment) ([]byte, error) {
-	options := d.Site.Options()
-	options.Transport, options.Runtime, options.ReadPatience = moment, moment, stallLimit
-	phone, err := client.New(options)
+	phone, err := moment.Phone(d.Site.Options())
 	if err != nil {
 		return nil, err
 	}

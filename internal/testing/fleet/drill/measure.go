@@ -94,9 +94,19 @@ func (s *Session) eachSecond(ctx context.Context, usage *site.Usage) {
 			usage.Sample(ctx)
 		}
 		if end := t - progressDelay; end > 0 && end%progressPeriod == 0 {
-			s.Say("%s; cores:%s", s.Record.Describe(end-progressPeriod, end), cores.describe(usage))
+			s.Say("%s%s; cores:%s", s.Record.Describe(end-progressPeriod, end), s.describeBacklog(), cores.describe(usage))
+			for _, trouble := range slices.Concat(s.Record.Troubles(), usage.Troubles()) {
+				s.Say("    ! %s", trouble)
+			}
 		}
 	}
+}
+
+func (s *Session) describeBacklog() string {
+	if s.backlog == nil {
+		return ""
+	}
+	return fmt.Sprintf("; %d devices monitoring", s.backlog())
 }
 
 // coreMeter follows the processor time of a generator, and of the machines that it watches.
@@ -121,12 +131,11 @@ func (s *Session) Audit(ctx context.Context, o *phone.Observer, template *client
 	s.Say("checking the labels")
 	s.Site.HangUp() // a backlog of updates can leave the process with no file descriptor to spare
 	began := time.Now()
-	stop := background(ctx, func(ctx context.Context) {
-		for checked := uint64(0); s.Sleep(ctx, progressPeriod*time.Second) == nil; s.Say("%d labels checked", checked) {
-			s.Record.Note(func(run *measure.Run) { checked = run.Checked })
-		}
-	})
-	defer stop()
+	defer s.every(ctx, progressPeriod*time.Second, func() {
+		var checked, violations uint64
+		s.Record.Note(func(run *measure.Run) { checked, violations = run.Checked, run.Violations })
+		s.Say("%d labels checked, %d violations", checked, violations)
+	})()
 	err := o.Audit(ctx, template, labels, s.moved)
 	s.Record.Note(func(run *measure.Run) { run.CheckTook = time.Since(began) })
 	return err

@@ -16,9 +16,6 @@ import (
 	"keyferry.example/keyferry/kt"
 )
 
-// stallLimit is how long a step may make no progress, beyond a lease that it must wait out.
-const stallLimit = 2 * time.Minute
-
 // Move moves every label to the new log. Every shard waits for the end.
 func (s *Session) Move(ctx context.Context) error {
 	if err := s.StartMove(ctx); err != nil {
@@ -41,7 +38,7 @@ func (s *Session) StartMove(ctx context.Context) error {
 
 // AwaitMove waits until every label has its tombstone, and records how long that took.
 func (s *Session) AwaitMove(ctx context.Context) error {
-	limit := stallLimit + s.Site.Layout().Logs[0].IdleLease
+	limit := s.StallLimit + s.Site.Layout().Logs[0].IdleLease
 	for state := s.Watch.State(); state.Marks.Fenced < epoch.EndRank || state.Census.Live > 0; state = s.Watch.State() {
 		err := s.Watch.Until(ctx, limit, func(now *protocol.ReplicaState) bool {
 			return now.Marks != state.Marks || now.Census.Live < state.Census.Live
@@ -55,6 +52,7 @@ func (s *Session) AwaitMove(ctx context.Context) error {
 	s.Record.Note(func(run *measure.Run) {
 		if !s.moved {
 			s.moved, run.Move = true, time.Since(s.moveBegan)
+			run.Moving = measure.Span{From: s.Elapsed() - run.Move, To: s.Elapsed()}
 		}
 	})
 	return nil
@@ -70,7 +68,7 @@ func (s *Session) Seal(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := s.Watch.Until(ctx, stallLimit, func(now *protocol.ReplicaState) bool { return now.Sealed }); err != nil {
+	if err := s.Watch.Until(ctx, s.StallLimit, func(now *protocol.ReplicaState) bool { return now.Sealed }); err != nil {
 		return fmt.Errorf("waiting for the seal: %w", err)
 	}
 	if seen := s.Watch.State().Head; s.Leads() && (seen.Size != final.Size || seen.Root != final.Root) {
@@ -85,7 +83,7 @@ func (s *Session) operate(ctx context.Context, step string, take func(log string
 		return nil
 	}
 	s.Say("%4.0f s: %s", s.Elapsed().Seconds(), step)
-	for deadline := time.Now().Add(stallLimit); ; {
+	for deadline := time.Now().Add(s.StallLimit); ; {
 		err := take(s.Site.Logs()[0])
 		if err == nil {
 			return nil

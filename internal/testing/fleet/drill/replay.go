@@ -115,7 +115,7 @@ func call(ctx context.Context, o *phone.Observer, device phone.Phone, e *Event, 
 	case e.Op == OpSync:
 		o.Sync(ctx, device, labels, scheduled)
 	default:
-		o.Monitor(ctx, device, scheduled)
+		_, _ = o.Monitor(ctx, device, scheduled) // it records a failure
 	}
 }
 

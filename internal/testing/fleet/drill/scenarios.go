@@ -78,7 +78,7 @@ func (d *Drill) survive(kind site.FaultKind, target site.Target) step {
 		if err != nil {
 			return err
 		}
-		limited, cancel := context.WithTimeout(ctx, stallLimit)
+		limited, cancel := context.WithTimeout(ctx, d.StallLimit)
 		defer cancel()
 		if err := d.Site.WaitReady(limited, names...); err != nil {
 			return fmt.Errorf("%v did not recover: %w", names, err)

@@ -37,6 +37,8 @@ type Setting struct {
 	// Start, if set, is asked when the load begins, once all is ready. Time zero is WarmUp later.
 	Start  func(context.Context) (time.Time, error)
 	WarmUp time.Duration
+	// StallLimit is how long a step may make no progress, beyond a lease that it must wait out. Zero means two minutes.
+	StallLimit time.Duration
 	// History is the file for the history, if it is to be kept, and HistoryShare the share of
 	// labels that it covers. Every shard picks the same labels.
 	History      string
@@ -55,7 +57,8 @@ type Session struct {
 	Phones *phone.Observer
 
 	faults    site.Injector
-	own       bool // the run started the cluster
+	own       bool         // the run started the cluster
+	backlog   func() int64 // of monitoring, if the run has any
 	moveBegan time.Time
 	moved     bool
 	cleanups  []func() error
@@ -64,7 +67,7 @@ type Session struct {
 // Conduct opens a session, calls run, and reports. A cluster of the session's own starts with
 // the given past. There is a report, beside the error, once the cluster has been reached.
 func Conduct(ctx context.Context, setting Setting, setup measure.Setup, plan *past.Plan, run func(*Session) error) (report *measure.Report, err error) {
-	setting.Shard.Count = max(setting.Shard.Count, 1)
+	setting.Shard.Count, setting.StallLimit = max(setting.Shard.Count, 1), cmp.Or(setting.StallLimit, 2*time.Minute)
 	setup.Shards, setup.Routed, setup.Compact = setting.Shard.Count, !setting.Access.Scatter, setting.Access.Compact
 	setup.Pipelined = setting.Access.Pipeline && !setting.Access.NetHTTP
 	s := &Session{Setting: setting, Record: measure.NewRecorder(setup, setting.Shard.Index)}
@@ -128,7 +131,7 @@ func (s *Session) tidy(scratch string) error {
 
 // awaitLiveHead keeps the last head of the past, however old, out of the measurements.
 func (s *Session) awaitLiveHead(ctx context.Context) error {
-	if err := s.Watch.Until(ctx, stallLimit, site.Live); err != nil {
+	if err := s.Watch.Until(ctx, s.StallLimit, site.Live); err != nil {
 		return fmt.Errorf("the cluster in %s shows no recent head: %w", s.Dir, err)
 	}
 	return nil
@@ -153,6 +156,7 @@ func (s *Session) reach(ctx context.Context, plan *past.Plan) (err error) {
 	s.Access.Index, s.Access.Count = s.Shard.Index, s.Shard.Count
 	s.Site, err = site.New(cluster, s.Access)
 	if err == nil {
+		s.Site.CountTops(s.Record.AddTops)
 		s.later(func() error { s.Site.Close(); return nil })
 	}
 	return err
@@ -163,6 +167,15 @@ func (s *Session) Say(format string, args ...any) { fmt.Fprintf(s.Progress, form
 
 // Leads reports whether this is the shard that acts as the operator.
 func (s *Session) Leads() bool { return s.Shard.Index == 0 }
+
+// every calls a task once in each period, until it is stopped.
+func (s *Session) every(ctx context.Context, period time.Duration, task func()) (stop func()) {
+	return background(ctx, func(ctx context.Context) {
+		for s.Sleep(ctx, period) == nil {
+			task()
+		}
+	})
+}
 
 // background starts a task, and returns a function that ends it and waits for it.
 func background(ctx context.Context, task func(context.Context)) (stop func()) {

@@ -3,41 +3,38 @@ package drill
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
-	"math/rand/v2"
-	"reflect"
+	"runtime"
 	"sync"
-	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
+	"keyferry.example/keyferry/internal/testing/fleet/dormant"
 	"keyferry.example/keyferry/internal/testing/fleet/load"
 	"keyferry.example/keyferry/internal/testing/fleet/measure"
+	"keyferry.example/keyferry/internal/testing/fleet/phone"
 	"keyferry.example/keyferry/internal/transport/protocol"
+	"keyferry.example/keyferry/kt"
 )
 
-// The wave is the drill in which phones that slept through a move all return at once.
-//
-// Each sleeper is a real client that was run at a past head of the old log, and kept nothing but
-// its exported state. After the seal it must prove that head against the final one, close the old
-// log's history, and find every version that its account gained meanwhile.
+// The wave is the drill in which phones that slept through a move all return at once. After the seal each must
+// prove its head against the final one, close the old log's history, and find every version that its account gained.
 
-// fullSleepers is the size of the wave at scale 1.
-const fullSleepers = 2_000_000
+const (
+	// fullSleepers is the size of the wave at scale 1.
+	fullSleepers = 2_000_000
+	// The sleepers were last online between these two times ago.
+	shortestSleep, longestSleep = 14 * 24 * time.Hour, 274 * 24 * time.Hour
+	waveProgressPeriod          = 5 * time.Second
+)
 
 // WaveOptions describe a wave.
 type WaveOptions struct {
 	// Sleepers counts those of all shards together. Zero means 2 million times the drill's scale.
 	Sleepers uint
-	// PerHead is how many last monitored at the same head. Replicas then work out its trees once for all
-	// of them, which makes them far cheaper to prepare. Each goes on to a head of its own. Zero means one.
-	PerHead uint
-	// Contacts is how many labels each had looked up just before it slept.
-	Contacts uint
-	// InFlight is how many of one shard's sleepers are served at a time, as by an edge server with
-	// that many connections. The others' waits run meanwhile. Zero means all.
+	// InFlight is how many of one shard's sleepers are served at a time. The others' waits run meanwhile.
+	// Zero means enough to keep the servers busy.
 	InFlight uint
 	// Patience is how long after its return a sleeper that has not closed counts as stranded.
 	Patience time.Duration
@@ -53,54 +50,47 @@ func Wave(o *WaveOptions) *Scenario {
 type wave struct {
 	*WaveOptions
 	*Drill
-	calendar
-	sleepers []sleeper
-	cost     *cost
+	devices []dormant.Device
+	process *sleepers
+	cost    *cost
 }
 
 func (w *wave) prepare(ctx context.Context, d *Drill) (err error) {
 	began := time.Now()
 	w.Drill = d
-	w.calendar, err = readCalendar(ctx, d)
+	if !d.source.HasPast() {
+		return errors.New("sleepers need a log with 18 months of heads: let the drill start its own cluster, or build one with `machine build`")
+	}
+	w.devices, err = d.makeDevices(ctx, "sleepers", cmp.Or(int(w.Sleepers), int(math.Ceil(d.Scale*fullSleepers))), shortestSleep, longestSleep)
 	if err != nil {
 		return err
 	}
-	w.enrol(ctx, cmp.Or(int(w.Sleepers), int(math.Ceil(d.Scale*fullSleepers))))
-	if err := w.each(ctx, "asleep", w.lull); err != nil {
+	w.process, err = startSleepers(ctx, w.bedroom())
+	if err != nil {
 		return err
 	}
-	// Those with the same head must not return together, or they would warm the caches for each other.
-	w.random(orderStream, d.Shard.Index).Shuffle(len(w.sleepers), reflect.Swapper(w.sleepers))
+	d.later(w.process.stop)
 	d.Record.Note(func(run *measure.Run) {
-		run.Wave.Sleepers, run.Wave.Prepared = uint64(len(w.sleepers)), time.Since(began)
+		run.Wave.Sleepers, run.Wave.Prepared = uint64(len(w.devices)), time.Since(began)
 	})
 	return nil
 }
 
-// enrol lists this shard's part of all the sleepers, in groups that hold one head.
-func (w *wave) enrol(ctx context.Context, all int) {
-	var shared sleeper
-	for n, perHead := w.Shard.Index, int(max(w.PerHead, 1)); n < all; n += w.Shard.Count {
-		if len(w.sleepers)%perHead == 0 {
-			size := w.bedtime(w.random(headStream, len(w.sleepers)/perHead*w.Shard.Count+w.Shard.Index))
-			shared = sleeper{checked: size, evening: sync.OnceValues(func() (*evening, error) { return w.eveningAt(ctx, size) })}
-		}
-		shared.number = n
-		w.sleepers = append(w.sleepers, shared)
+// bedroom takes the sleepers' states from them.
+func (w *wave) bedroom() *bedroom {
+	// One in 120 can each take a second, and all will still have closed in two minutes.
+	inFlight := cmp.Or(int(w.InFlight), max(len(w.devices)/120, 32*runtime.GOMAXPROCS(0)))
+	room := &bedroom{Dir: w.Dir, Access: w.Access, InFlight: inFlight, Patience: w.Patience}
+	room.Access.Demand = phone.Demand{Sleepers: float64(inFlight)}
+	room.Access.MemoEntries = min(w.Access.MemoEntries, 1<<16+16*len(w.devices))
+	for i := range w.devices {
+		room.States, w.devices[i].State = append(room.States, w.devices[i].State), nil
 	}
+	return room
 }
 
 func (w *wave) play(ctx context.Context, d *Drill) error {
-	if err := d.At(ctx, d.Calm); err != nil {
-		return err
-	}
-	if err := w.leaveOldLog(ctx); err != nil {
-		return err
-	}
-	if err := w.awaitAuditor(ctx); err != nil {
-		return err
-	}
-	return w.wake(ctx)
+	return inTurn(ctx, d.calm, w.leaveOldLog, w.awaitAuditor, w.wake)
 }
 
 // awaitAuditor returns once every replica of the old log holds its closing auditor's word on the final
@@ -130,54 +120,82 @@ func (w *wave) awaitAuditor(ctx context.Context) error {
 
 // leaveOldLog moves and seals, unless an earlier drill has. So one cluster can take many waves.
 func (w *wave) leaveOldLog(ctx context.Context) error {
-	if w.sealed {
-		return w.Watch.Until(ctx, w.Patience, func(s *protocol.ReplicaState) bool { return s.Sealed })
+	if w.Watch.State().Sealed {
+		return nil
 	}
-	if err := w.Move(ctx); err != nil {
+	return inTurn(ctx, w.Move, w.Seal)
+}
+
+// tally is how far a shard's sleepers have come.
+type tally struct {
+	mu                          sync.Mutex
+	proved, closed, failed      int
+	refusals                    int
+	refusal                     string // the last
+	cpu                         time.Duration
+	closedBefore, refusedBefore int // at the last line of progress
+	cpuBefore                   time.Duration
+}
+
+func (t *tally) describe() string {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	period := waveProgressPeriod.Seconds()
+	text := fmt.Sprintf("%d proved, %d closed (%.0f/s), %d failed; their process uses %.1f cores",
+		t.proved, t.closed, float64(t.closed-t.closedBefore)/period, t.failed, (t.cpu-t.cpuBefore).Seconds()/period)
+	if t.refusals > t.refusedBefore {
+		text += fmt.Sprintf("; %d calls repeated, the last after: %s", t.refusals-t.refusedBefore, t.refusal)
+	}
+	t.closedBefore, t.refusedBefore, t.cpuBefore = t.closed, t.refusals, t.cpu
+	return text
+}
+
+// wake brings every sleeper back now, and judges each as it closes.
+func (w *wave) wake(ctx context.Context) error {
+	final, began, t := w.Watch.State().Head, w.Elapsed(), new(tally)
+	w.cost = w.startCost(ctx)
+	w.Say("%4.0f s: %d sleepers return", began.Seconds(), len(w.devices))
+	if err := w.process.orders.Encode(final); err != nil {
 		return err
 	}
-	return w.Seal(ctx)
-}
-
-// stream keeps one kind of random draw apart from the others, and from the load's.
-type stream uint64
-
-const (
-	headStream stream = (iota + 1) << 56
-	accountStream
-	orderStream
-)
-
-func (w *wave) random(s stream, n int) *rand.Rand {
-	return rand.New(rand.NewPCG(w.Seed, uint64(s)|uint64(n)))
-}
-
-const waveProgressPeriod = 5 * time.Second
-
-// each takes every sleeper through a step, in order, and stops at the first error.
-func (w *wave) each(ctx context.Context, state string, step func(context.Context, *sleeper) error) error {
-	var taken, done atomic.Int64
-	tasks, ctx := errgroup.WithContext(ctx)
-	for range min(cmp.Or(w.InFlight, math.MaxUint), uint(len(w.sleepers))) {
-		tasks.Go(func() error {
-			for i := taken.Add(1) - 1; i < int64(len(w.sleepers)); i = taken.Add(1) - 1 {
-				if err := step(ctx, &w.sleepers[i]); err != nil {
-					return fmt.Errorf("%v: %w", &w.sleepers[i], err)
-				}
-				done.Add(1)
-			}
-			return nil
-		})
+	defer w.every(ctx, waveProgressPeriod, func() { w.Say("%4.0f s: sleepers: %s", w.Elapsed().Seconds(), t.describe()) })()
+	defer func() {
+		w.Record.Note(func(run *measure.Run) { run.Waving = measure.Span{From: began, To: w.Elapsed()} })
+	}()
+	for t.closed+t.failed < len(w.devices) {
+		var o outcome
+		if err := w.process.outcomes.Decode(&o); err != nil {
+			return fmt.Errorf("the sleepers' process has ended: %w", err)
+		}
+		w.take(&o, final, t)
 	}
-	ended := make(chan error)
-	go func() { ended <- tasks.Wait() }()
-	for began, tick := time.Now(), time.Tick(waveProgressPeriod); ; {
-		select {
-		case err := <-ended:
-			w.Say("%d sleepers %s in %.1f s", done.Load(), state, time.Since(began).Seconds())
-			return err
-		case <-tick:
-			w.Say("%d of %d sleepers %s", done.Load(), len(w.sleepers), state)
+	w.Say("%4.0f s: %d sleepers closed and %d failed in %.1f s", w.Elapsed().Seconds(), t.closed, t.failed, (w.Elapsed() - began).Seconds())
+	return nil
+}
+
+// take turns a sleeper's failure into a violation, so that the others go on.
+func (w *wave) take(o *outcome, final kt.SignedRoot, t *tally) {
+	if o.Failure == "" && o.Report != nil {
+		if err := w.daily.Judge.CheckClosed(&w.devices[o.Sleeper], o.Report, final); err != nil {
+			o.Failure = err.Error()
 		}
 	}
+	if o.Failure != "" {
+		w.Record.Violate("P4: a sleeper, %v: %s", &w.devices[o.Sleeper], o.Failure)
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.refusals, t.refusal, t.cpu = t.refusals+o.Refusals, cmp.Or(o.Refusal, t.refusal), max(t.cpu, o.CPU)
+	w.Record.Note(func(run *measure.Run) {
+		run.Wave.FinalSize, run.Wave.Repeats, run.Wave.OwnCPU = uint64(final.Size), uint64(t.refusals), t.cpu
+		switch {
+		case o.Failure != "":
+			t.failed++
+		case o.Report == nil:
+			t.proved, run.WaveProof = t.proved+1, max(run.WaveProof, o.After)
+		default:
+			t.closed, run.WaveClosed = t.closed+1, max(run.WaveClosed, o.After)
+			run.Wave.Close(o.Bytes, len(o.Report.Changes))
+		}
+	})
 }

@@ -47,7 +47,7 @@ func (o *Options) Check() error {
 // Scenario returns the drill's steps, which can be run once. It reads the options when they run.
 func Scenario(options *Options) *drill.Scenario {
 	o := &faultTest{Options: options}
-	return &drill.Scenario{Name: "faults", Prepare: o.prepare, Play: o.play}
+	return &drill.Scenario{Name: "faults", Prepare: o.prepare, Play: o.play, Retires: true}
 }
 
 type faultTest struct {

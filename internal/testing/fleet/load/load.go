@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"keyferry.example/keyferry/client"
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/testing/fleet/measure"
 	"keyferry.example/keyferry/internal/testing/fleet/phone"
@@ -23,8 +22,8 @@ type Config struct {
 	Seed     uint64 // of the schedule
 	Observer *phone.Observer
 	Readers  *Readers
-	// Owner gives its options to the devices that update.
-	Owner *client.Client
+	// Daily needs its devices by the time that the load runs.
+	Daily *Daily
 	// Rank and Marks say where a label stands in the move.
 	Rank  func(label []byte) epoch.Rank
 	Marks func() epoch.Marks
@@ -70,6 +69,7 @@ func (l *Load) Run(ctx, stop context.Context, warmUp time.Duration) {
 	start(measure.Lookup, l.Lookups, 2048+int(l.share(l.Lookups)/4), l.lookup)
 	start(measure.Sync, l.Syncs, 32, l.sync)
 	start(measure.Update, l.Updates, 32_768, l.update)
+	start(measure.Monitor, l.Monitors-l.updatersFirst(), 32_768, l.monitor)
 	streams.Wait()
 }
 

@@ -167,7 +167,7 @@ func TestALaggingGeneratorNeverQueuesTwoUpdatesOnOneLabel(t *testing.T) {
 	l.prepareWriters()
 	random, queued := rand.New(rand.NewPCG(3, 3)), map[population.Account]bool{}
 	for range 500 {
-		account := l.claim(random)
+		account := l.claim(l.idle(random))
 		if queued[account] {
 			t.Fatalf("account %d was drawn again before its update had started", account)
 		}

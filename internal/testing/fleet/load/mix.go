@@ -1,5 +1,5 @@
-// Package load is the open-loop traffic of a drill: lookups, updates and contact-list syncs on a
-// generated population.
+// Package load is the open-loop traffic of a drill: lookups, updates, contact-list syncs and
+// daily monitoring on a generated population.
 package load
 
 import (
@@ -11,7 +11,7 @@ import (
 
 // Mix is the traffic of all generators together.
 type Mix struct {
-	Lookups, Updates, Syncs float64 // a second
+	Lookups, Updates, Syncs, Monitors float64 // a second
 	// Skew is the exponent of the Zipf law by which lookups and updates choose accounts.
 	Skew float64
 	// Aim sends the updates to the labels that the move is passing, or will pass first.
@@ -24,7 +24,7 @@ type Mix struct {
 
 // Usual returns the traffic of a directory at a fraction of full size.
 func Usual(scale float64) Mix {
-	return Mix{Lookups: 200_000 * scale, Updates: 3000 * scale, Syncs: 20 * scale, Skew: 0.9}
+	return Mix{Lookups: 200_000 * scale, Updates: 3000 * scale, Syncs: 20 * scale, Monitors: 1270 * scale, Skew: 0.9}
 }
 
 // The parts of the mix that do not vary.
@@ -34,6 +34,7 @@ const (
 	firstSightShare = 0.5  // of lookups, by a phone that has never seen the label
 	signUpShare     = 0.10 // of updates
 	raceShare       = 0.02 // of updates, sent by two of the account's devices at once
+	updatedShare    = 0.25 // of the devices that monitor, those that have just updated
 
 	devicesPerAccount = 3
 	syncLabels        = 500
@@ -43,7 +44,7 @@ const (
 // Check refuses a mix that cannot be generated.
 func (m Mix) Check() error {
 	const most = 1e8
-	for _, rate := range []float64{m.Lookups, m.Updates, m.Syncs} {
+	for _, rate := range []float64{m.Lookups, m.Updates, m.Syncs, m.Monitors} {
 		if !(0 <= rate && rate <= most) {
 			return fmt.Errorf("a rate must be between 0 and %.0f a second", most)
 		}

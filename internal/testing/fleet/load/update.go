@@ -64,33 +64,40 @@ func (l *Load) prepareWriters() {
 }
 
 func (l *Load) update(ctx context.Context, r *rand.Rand) job {
-	account, first := l.claim(r), r.IntN(devicesPerAccount)
+	if r.Float64()*l.Updates < l.updatersFirst() {
+		if daily := l.updateThenMonitor(ctx); daily != nil {
+			return daily
+		}
+	}
+	account, first := l.claim(l.idle(r)), r.IntN(devicesPerAccount)
 	phones := []phone.Phone{l.device(r, account, first)}
 	if r.Float64() < raceShare {
 		phones = append(phones, l.device(r, account, (first+1)%devicesPerAccount))
 	}
-	return func(scheduled time.Time) {
-		save := func(i int) {
-			value := l.People.Value(account, population.SerialAt(scheduled)+population.Serial(i))
-			l.Observer.Update(ctx, phones[i], l.People.Label(account), value, scheduled)
-		}
-		defer l.busy.Delete(account)
-		var rival sync.WaitGroup
-		if len(phones) > 1 {
-			rival.Go(func() { save(1) })
-		}
-		save(0)
-		rival.Wait()
-		l.lastSaved.Store(uint64(account))
-	}
+	return func(scheduled time.Time) { l.save(ctx, account, scheduled, phones...) }
 }
 
-// claim chooses the account to update, and marks it busy.
-func (l *Load) claim(r *rand.Rand) population.Account {
-	l.claimed = l.idle(r)
-	l.written[l.claimed] = true
-	l.busy.Store(l.claimed, true)
-	return l.claimed
+// save has one or more of a claimed account's devices each send a value at once.
+func (l *Load) save(ctx context.Context, account population.Account, scheduled time.Time, phones ...phone.Phone) {
+	send := func(i int) {
+		value := l.People.Value(account, population.SerialAt(scheduled)+population.Serial(i))
+		l.Observer.Update(ctx, phones[i], l.People.Label(account), value, scheduled)
+	}
+	defer l.busy.Delete(account)
+	var rivals sync.WaitGroup
+	for i := 1; i < len(phones); i++ {
+		rivals.Go(func() { send(i) })
+	}
+	send(0)
+	rivals.Wait()
+	l.lastSaved.Store(uint64(account))
+}
+
+// claim marks an account as written, and as busy.
+func (l *Load) claim(account population.Account) population.Account {
+	l.claimed, l.written[account] = account, true
+	l.busy.Store(account, true)
+	return account
 }
 
 // idle draws an account that is not busy. If it draws only busy ones, a new account signs up.
@@ -136,10 +143,5 @@ func (l *Load) device(r *rand.Rand, account population.Account, number int) phon
 
 // newDevice returns one that holds the heads of any other phone, and owns nothing yet.
 func (l *Load) newDevice(r *rand.Rand) *client.Client {
-	state := l.Readers.at(time.Now().Add(-absence(r.Float64())))
-	device, err := l.Owner.Restore(state.client.Export())
-	if err != nil {
-		panic(err) // Readers.Add has restored the same state
-	}
-	return device
+	return l.Readers.at(time.Now().Add(-absence(r.Float64()))).client.Clone()
 }

@@ -2,6 +2,7 @@ package measure
 
 import (
 	"fmt"
+	"maps"
 	"sync"
 	"time"
 )
@@ -16,6 +17,11 @@ type Recorder struct {
 
 	mu  sync.Mutex
 	run Run
+	// told is the troubles that have been described.
+	told struct {
+		examples int
+		misses   map[string]uint64
+	}
 }
 
 // NewRecorder returns an empty recorder for one shard.
@@ -34,7 +40,9 @@ type Sample struct {
 	Bytes     uint64    // of the replies' bodies
 	Head      time.Time // the timestamp of the answer's head, if it has one
 	TwoLogs   bool      // it was a lookup that was answered, and asked more than one log
-	SavedIn   string    // the log that saved an update
+	// Followed and Closed say that a device which monitored has its label in a later log, and has closed the first.
+	Followed, Closed bool
+	SavedIn          string // the log that saved an update
 }
 
 // Add records an operation under the second in which it was scheduled.
@@ -57,6 +65,12 @@ func (r *Recorder) Add(s *Sample) {
 	if s.TwoLogs {
 		second.TwoLogs++
 	}
+	if s.Followed {
+		second.Followed++
+	}
+	if s.Closed {
+		second.Closed++
+	}
 	if !s.Head.IsZero() {
 		second.HeadAge.Add(s.Ended.Sub(s.Head))
 	}
@@ -65,8 +79,17 @@ func (r *Recorder) Add(s *Sample) {
 		r.at(s.Ended).save(s.SavedIn, Saves{Span{ended, ended}, s.Scheduled.Sub(r.Start)})
 	}
 	if s.Missed != "" && second != &r.run.WarmUp {
-		r.explain(s.Missed)
+		r.explain(s.Kind.String() + ": " + s.Missed)
 	}
+}
+
+// AddTops counts bytes that were sent for all lookups together.
+func (r *Recorder) AddTops(bytes int) {
+	r.Note(func(run *Run) {
+		if len(run.Seconds) > 0 && run.Length == 0 { // from time zero until the load ends
+			r.at(time.Now()).Ops[Lookup].Bytes += uint64(bytes)
+		}
+	})
 }
 
 func (t *Tally) add(s *Sample) {
@@ -115,6 +138,27 @@ func (r *Recorder) Describe(first, end int) string {
 	var total *Second
 	r.Note(func(run *Run) { total = sum(run.Seconds, func(i int) bool { return first <= i && i < end }) })
 	return fmt.Sprintf("%4d s: %s", end, total.describe(time.Duration(end-first)*time.Second))
+}
+
+// Troubles returns the violations, and the commonest causes of misses, since it was last called.
+func (r *Recorder) Troubles() (lines []string) {
+	const mostCauses = 3
+	r.Note(func(run *Run) {
+		for _, example := range run.Examples[r.told.examples:] {
+			lines = append(lines, "VIOLATION "+example)
+		}
+		recent := map[string]uint64{}
+		for cause, n := range run.Misses {
+			if n > r.told.misses[cause] {
+				recent[cause] = n - r.told.misses[cause]
+			}
+		}
+		for _, cause := range causes(recent)[:min(len(recent), mostCauses)] {
+			lines = append(lines, fmt.Sprintf("%d missed: %s", recent[cause], cause))
+		}
+		r.told.examples, r.told.misses = len(run.Examples), maps.Clone(run.Misses)
+	})
+	return lines
 }
 
 // Report summarises the run. Nothing may be recorded afterwards.

@@ -19,8 +19,7 @@ type Report struct {
 	LabelsChecked uint64   `json:"labels_checked"`
 	CheckTook     float64  `json:"check_s"`
 	Summary
-	WorstWindowP99 float64           `json:"worst_10s_lookup_p99_ms"`
-	MissCauses     map[string]uint64 `json:"miss_causes,omitempty"`
+	MissCauses map[string]uint64 `json:"miss_causes,omitempty"`
 
 	ServerCPU      float64 `json:"server_cpu_s"`
 	ServerCores    float64 `json:"server_cores"`
@@ -30,6 +29,10 @@ type Report struct {
 	GeneratorCPU float64 `json:"generator_us_per_lookup"`
 	LocalShare   float64 `json:"local_share"`
 	DiskBytes    int64   `json:"disk_bytes"`
+	// The replicas and the lookup servers count these themselves.
+	VoterUpdates    uint64 `json:"voter_updates"`
+	VoterQuestions  uint64 `json:"voter_monitor_questions"`
+	LookupQuestions uint64 `json:"lookup_server_monitor_questions"`
 
 	Move       float64 `json:"move_s,omitempty"`
 	WaveProof  float64 `json:"wave_proof_s,omitempty"`
@@ -39,8 +42,11 @@ type Report struct {
 	SleeperBytes float64 `json:"sleeper_bytes_mean,omitempty"`
 	WriteGap     float64 `json:"write_gap_s,omitempty"`
 
-	Wave        *WaveReport   `json:"wave,omitempty"`
-	WarmUp      *Summary      `json:"warm_up,omitempty"`
+	Wave   *WaveReport `json:"wave,omitempty"`
+	WarmUp *Summary    `json:"warm_up,omitempty"`
+	// InMove and InWave leave out the faults' periods.
+	InMove      *Summary      `json:"during_move,omitempty"`
+	InWave      *Summary      `json:"during_wave,omitempty"`
 	Calm        *Summary      `json:"calm,omitempty"`
 	InFaults    *Summary      `json:"during_faults,omitempty"`
 	ReplicaLost *Summary      `json:"replica_lost,omitempty"`
@@ -55,28 +61,33 @@ type Report struct {
 
 // Summary describes some seconds of a run. The counts of operations include the missed ones.
 type Summary struct {
-	Seconds        float64 `json:"seconds"`
-	Missed         uint64  `json:"missed"`
-	Lookups        uint64  `json:"lookups"`
-	LookupsMissed  uint64  `json:"lookups_missed"`
-	LookupRate     float64 `json:"lookups_per_s"`
-	LookupP50      float64 `json:"lookup_p50_ms"`
-	LookupP99      float64 `json:"lookup_p99_ms"`
-	BytesPerLookup float64 `json:"bytes_per_lookup"`
-	TwoLogShare    float64 `json:"two_log_share"`
-	HeadAgeP99     float64 `json:"head_age_p99_ms"`
-	Updates        uint64  `json:"updates"`
-	UpdatesMissed  uint64  `json:"updates_missed"`
-	UpdateP50      float64 `json:"update_p50_ms"`
-	UpdateP99      float64 `json:"update_p99_ms"`
-	MidMove        uint64  `json:"updates_mid_move"`
-	MidMoveP99     float64 `json:"update_mid_move_p99_ms"`
-	Syncs          uint64  `json:"syncs"`
-	SyncP99        float64 `json:"sync_p99_ms"`
-	Monitors       uint64  `json:"monitors,omitempty"`
-	MonitorP99     float64 `json:"monitor_p99_ms,omitempty"`
-	LagP99         float64 `json:"generator_lag_p99_ms"`
-	Dropped        uint64  `json:"generator_dropped"`
+	Seconds         float64 `json:"seconds"`
+	Missed          uint64  `json:"missed"`
+	Lookups         uint64  `json:"lookups"`
+	LookupsMissed   uint64  `json:"lookups_missed"`
+	LookupRate      float64 `json:"lookups_per_s"`
+	LookupP50       float64 `json:"lookup_p50_ms"`
+	LookupP99       float64 `json:"lookup_p99_ms"`
+	WorstWindowP99  float64 `json:"worst_10s_lookup_p99_ms"`
+	BytesPerLookup  float64 `json:"bytes_per_lookup"`
+	TwoLogShare     float64 `json:"two_log_share"`
+	HeadAgeP99      float64 `json:"head_age_p99_ms"`
+	Updates         uint64  `json:"updates"`
+	UpdatesMissed   uint64  `json:"updates_missed"`
+	UpdateP50       float64 `json:"update_p50_ms"`
+	UpdateP99       float64 `json:"update_p99_ms"`
+	MidMove         uint64  `json:"updates_mid_move"`
+	MidMoveP99      float64 `json:"update_mid_move_p99_ms"`
+	Syncs           uint64  `json:"syncs"`
+	SyncP99         float64 `json:"sync_p99_ms"`
+	Monitors        uint64  `json:"monitors"`
+	MonitorsMissed  uint64  `json:"monitors_missed"`
+	MonitorsMoved   uint64  `json:"monitors_moved"`
+	MonitorsClosed  uint64  `json:"monitors_closed"`
+	BytesPerMonitor float64 `json:"bytes_per_monitor"`
+	MonitorP99      float64 `json:"monitor_p99_ms"`
+	LagP99          float64 `json:"generator_lag_p99_ms"`
+	Dropped         uint64  `json:"generator_dropped"`
 }
 
 // FaultReport describes one fault's period.
@@ -108,14 +119,15 @@ func (r *Run) Report() *Report {
 	report := &Report{
 		Setup: r.Setup, ShardsMerged: len(r.Merged),
 		Violations: r.Violations, Examples: r.Examples, LabelsChecked: r.Checked,
-		Summary: *r.summary(all), WorstWindowP99: r.worstWindow(), MissCauses: r.Misses,
+		Summary: *r.summary(all), MissCauses: r.Misses,
 		CheckTook:      seconds(r.CheckTook),
 		GeneratorCores: ratio(r.GeneratorCPU.Seconds(), r.Length.Seconds()),
 		DiskBytes:      r.DiskBytes,
 		Move:           seconds(r.Move), WaveProof: seconds(r.WaveProof), WaveClosed: seconds(r.WaveClosed),
 		SleeperCPU:   ratio(1000*(r.Wave.CPU-r.Wave.LoadCPU), float64(r.Wave.Closed)),
 		SleeperBytes: ratio(float64(r.Wave.Bytes), float64(r.Wave.Closed)),
-		Wave:         r.Wave.report(),
+		Wave:         r.Wave.report(r.WaveClosed),
+		InMove:       r.apart(r.Moving), InWave: r.apart(r.Waving),
 	}
 	r.reportServers(report)
 	report.GeneratorCPU = ratio(float64(r.GeneratorCPU.Microseconds()), float64(report.Lookups))
@@ -150,6 +162,15 @@ func (r *Run) reportFaults(report *Report) {
 	}
 }
 
+// apart returns nil for a span that never was.
+func (r *Run) apart(span Span) *Summary {
+	if span == (Span{}) {
+		return nil
+	}
+	faulty := r.during(anyFault)
+	return r.summary(func(i int) bool { return span.covers(i) && !faulty(i) })
+}
+
 func anyFault(Fault) bool { return true }
 
 func (r *Run) summary(keep func(int) bool) *Summary {
@@ -161,11 +182,14 @@ func (r *Run) summary(keep func(int) bool) *Summary {
 		length += min(max(r.Length-time.Duration(i)*time.Second, 0), time.Second)
 		return true
 	})
-	return s.summary(length)
+	summary := s.summary(length)
+	summary.WorstWindowP99 = r.worstWindow(keep)
+	return summary
 }
 
 func (s *Second) summary(length time.Duration) *Summary {
 	lookups, updates, midMove := &s.Ops[Lookup], &s.Ops[Update], &s.Ops[UpdateMidMove]
+	monitors := &s.Ops[Monitor]
 	answered := float64(lookups.Waits.Count() - lookups.Missed)
 	return &Summary{
 		Seconds: seconds(length), Missed: s.missed(),
@@ -177,7 +201,8 @@ func (s *Second) summary(length time.Duration) *Summary {
 		UpdateP50: updates.Waits.Millis(0.5), UpdateP99: updates.Waits.Millis(0.99),
 		MidMove: midMove.Waits.Count(), MidMoveP99: midMove.Waits.Millis(0.99),
 		Syncs: s.Ops[Sync].Waits.Count(), SyncP99: s.Ops[Sync].Waits.Millis(0.99),
-		Monitors: s.Ops[Monitor].Waits.Count(), MonitorP99: s.Ops[Monitor].Waits.Millis(0.99),
+		Monitors: monitors.Waits.Count(), MonitorsMissed: monitors.Missed, MonitorP99: monitors.Waits.Millis(0.99),
+		MonitorsMoved: s.Followed, MonitorsClosed: s.Closed, BytesPerMonitor: ratio(float64(monitors.Bytes), float64(monitors.Waits.Count())),
 		LagP99: s.Lag.Millis(0.99), Dropped: s.Dropped,
 	}
 }
@@ -193,11 +218,17 @@ func (r *Run) point(i int) Point {
 	}
 }
 
-// worstWindow returns the highest lookup p99 of any ten seconds in a row.
-func (r *Run) worstWindow() (worst float64) {
-	for first := range max(len(r.Seconds)-window, 0) + 1 {
+// worstWindow returns the highest lookup p99 of any ten seconds in a row, of those that keep accepts.
+func (r *Run) worstWindow(keep func(int) bool) (worst float64) {
+	var kept []*Second
+	for i, s := range r.Seconds {
+		if keep(i) {
+			kept = append(kept, s)
+		}
+	}
+	for first := range max(len(kept)-window, 0) + 1 {
 		var waits Histogram
-		for _, s := range r.Seconds[first:min(first+window, len(r.Seconds))] {
+		for _, s := range kept[first:min(first+window, len(kept))] {
 			waits.Merge(s.Ops[Lookup].Waits)
 		}
 		worst = max(worst, waits.Millis(0.99))

@@ -46,6 +46,9 @@ type Run struct {
 	// Length is how long operations were being scheduled.
 	Length time.Duration `json:"length"`
 	Faults []Fault       `json:"faults,omitempty"`
+	// Moving and Waving are when the labels moved, and when the sleepers returned.
+	Moving Span `json:"moving,omitzero"`
+	Waving Span `json:"waving,omitzero"`
 
 	Violations uint64            `json:"violations"`
 	Examples   []string          `json:"examples,omitempty"`
@@ -79,6 +82,7 @@ func (r *Run) Merge(other *Run) error {
 	}
 	r.WarmUp.merge(&other.WarmUp)
 	r.Faults = append(r.Faults, other.Faults...)
+	r.Moving, r.Waving = r.Moving.union(other.Moving), r.Waving.union(other.Waving)
 	r.Violations += other.Violations
 	r.describe(other.Examples...)
 	for cause, n := range other.Misses {

@@ -1,6 +1,9 @@
 package measure
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // Kind is a class of operation whose waits are kept apart.
 type Kind int
@@ -15,6 +18,10 @@ const (
 	kinds
 )
 
+func (k Kind) String() string {
+	return [kinds]string{"lookup", "sync", "update", "update", "monitor"}[k]
+}
+
 // Tally is the operations of one kind.
 type Tally struct {
 	// Waits run from the scheduled send to the verified answer. A miss is in it too, as a
@@ -28,6 +35,14 @@ type Tally struct {
 type Span struct {
 	From time.Duration `json:"from"`
 	To   time.Duration `json:"to"`
+}
+
+// union returns the least span that covers both. The zero span covers nothing.
+func (s Span) union(other Span) Span {
+	if s == (Span{}) || other == (Span{}) {
+		return cmp.Or(s, other)
+	}
+	return Span{min(s.From, other.From), max(s.To, other.To)}
 }
 
 // Saves is some saved updates: the span of their ends, and when the earliest was scheduled.
@@ -48,6 +63,9 @@ type Second struct {
 	Saves map[string]Saves `json:"saves,omitempty"`
 	// TwoLogs counts the answered lookups that asked more than one log.
 	TwoLogs uint64 `json:"two_logs,omitempty"`
+	// Followed and Closed count the samples that say so.
+	Followed uint64 `json:"followed,omitempty"`
+	Closed   uint64 `json:"closed,omitempty"`
 	Progress
 }
 
@@ -71,6 +89,8 @@ func (s *Second) merge(other *Second) {
 	s.Lag.Merge(other.Lag)
 	s.Dropped += other.Dropped
 	s.TwoLogs += other.TwoLogs
+	s.Followed += other.Followed
+	s.Closed += other.Closed
 	s.Progress.merge(other.Progress)
 	for log, saves := range other.Saves {
 		s.save(log, saves)

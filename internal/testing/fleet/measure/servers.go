@@ -5,13 +5,17 @@ import "math"
 // Node is what one server used and did while operations were being scheduled.
 type Node struct {
 	Machine string  `json:"machine"`
+	Role    string  `json:"role"`
 	CPU     float64 `json:"cpu_s"`
 	RSS     int64   `json:"rss"` // at the end
 	PeakRSS int64   `json:"peak_rss"`
 	// Searches counts those that it answered, and Local those of them that took no call to another server.
 	Searches uint64 `json:"searches,omitempty"`
 	Local    uint64 `json:"searches_local,omitempty"`
-	Down     bool   `json:"down,omitempty"` // at the end
+	// Updates counts the writes that it took, and Questions the proofs that it made for owners and contacts who monitor.
+	Updates   uint64 `json:"updates,omitempty"`
+	Questions uint64 `json:"monitor_questions,omitempty"`
+	Down      bool   `json:"down,omitempty"` // at the end
 }
 
 func (r *Run) reportServers(report *Report) {
@@ -21,6 +25,11 @@ func (r *Run) reportServers(report *Report) {
 	)
 	for _, node := range r.Nodes {
 		total.CPU, total.Searches, total.Local = total.CPU+node.CPU, total.Searches+node.Searches, total.Local+node.Local
+		if node.Role == "replica" {
+			report.VoterUpdates, report.VoterQuestions = report.VoterUpdates+node.Updates, report.VoterQuestions+node.Questions
+		} else {
+			report.LookupQuestions += node.Questions
+		}
 	}
 	report.Nodes, report.Machines = r.Nodes, map[string]float64{}
 	for name, used := range r.MachineCPU {

@@ -40,8 +40,9 @@ func (r *Report) printTraffic(line printLine) {
 	line("updates", "%d, p50 %.0f ms, p99 %.0f ms; %d mid-move, p99 %.0f ms",
 		r.Updates, r.UpdateP50, r.UpdateP99, r.MidMove, r.MidMoveP99)
 	line("syncs", "%d, p99 %.0f ms", r.Syncs, r.SyncP99)
+	line("monitors", "%d, p99 %.0f ms, %.0f kB each; %d had moved, and %d closed the old log", r.Monitors, r.MonitorP99, r.BytesPerMonitor/1000, r.MonitorsMoved, r.MonitorsClosed)
 	line("head age", "p99 %.0f ms", r.HeadAgeP99)
-	line("missed", "%d (%d lookups, %d updates)", r.Missed, r.LookupsMissed, r.UpdatesMissed)
+	line("missed", "%d (%d lookups, %d updates, %d monitors)", r.Missed, r.LookupsMissed, r.UpdatesMissed, r.MonitorsMissed)
 	for _, cause := range causes(r.MissCauses) {
 		line("", "%d: %s", r.MissCauses[cause], cause)
 	}
@@ -52,6 +53,7 @@ func (r *Report) printTraffic(line printLine) {
 
 func (r *Report) printCosts(line printLine) {
 	line("servers", "%.2f cores for %.1f s (their machines: %.2f), %d MB on disk", r.ServerCores, r.Seconds, r.MachineCores, r.DiskBytes/1e6)
+	line("", "voters took %d updates and %d monitoring questions; lookup servers took %d such questions", r.VoterUpdates, r.VoterQuestions, r.LookupQuestions)
 	for _, machine := range slices.Sorted(maps.Keys(r.Machines)) {
 		if len(r.Machines) > 1 {
 			line("", "%s: %.2f cores; %s", machine, r.Machines[machine], r.describeNodes(machine))
@@ -79,8 +81,14 @@ func (r *Report) printEvents(line printLine) {
 	if r.Move > 0 {
 		line("move", "%.1f s", r.Move)
 	}
+	if r.InMove != nil {
+		line("", "%v; worst 10 s %.1f ms", r.InMove.describe(), r.InMove.WorstWindowP99)
+	}
 	if r.WaveClosed > 0 {
-		line("wave", "proven in %.1f s, closed in %.1f s", r.WaveProof, r.WaveClosed)
+		line("wave", "proven in %.1f s, closed in %.1f s, at %.2f ms of the servers each", r.WaveProof, r.WaveClosed, r.SleeperCPU)
+	}
+	if r.InWave != nil {
+		line("", "%v; worst 10 s %.1f ms", r.InWave.describe(), r.InWave.WorstWindowP99)
 	}
 	if r.Wave != nil {
 		line("sleepers", "%v", r.Wave)
@@ -93,8 +101,13 @@ func (r *Report) printEvents(line printLine) {
 
 // describe returns some seconds as one line of progress.
 func (s *Second) describe(length time.Duration) string {
-	r := s.summary(length)
-	return fmt.Sprintf("%.0f lookups/s, p50 %.1f ms, p99 %.1f ms; %.0f updates/s, p99 %.0f ms; %d missed; lag p99 %.1f ms; %.1f%% moved",
-		r.LookupRate, r.LookupP50, r.LookupP99, ratio(float64(r.Updates-r.UpdatesMissed), length.Seconds()), r.UpdateP99,
-		r.Missed, r.LagP99, 100*share(s.Moved, s.Labels))
+	return fmt.Sprintf("%s; %.1f%% moved", s.summary(length).describe(), 100*share(s.Moved, s.Labels))
+}
+
+func (s *Summary) describe() string {
+	rate := func(all, missed uint64) float64 { return ratio(float64(all-missed), s.Seconds) }
+	return fmt.Sprintf("%.0f lookups/s, p50 %.1f ms, p99 %.1f ms, %.0f bytes; %.0f updates/s, p99 %.0f ms; %.0f monitors/s, p99 %.0f ms; "+
+		"missed %d lookups, %d updates, %d in all; head age %.0f ms; lag p99 %.1f ms",
+		s.LookupRate, s.LookupP50, s.LookupP99, s.BytesPerLookup, rate(s.Updates, s.UpdatesMissed), s.UpdateP99, rate(s.Monitors, s.MonitorsMissed), s.MonitorP99,
+		s.LookupsMissed, s.UpdatesMissed, s.Missed, s.HeadAgeP99, s.LagP99)
 }

@@ -19,6 +19,9 @@ type Wave struct {
 	// that as the usual load would have taken alone.
 	CPU     float64 `json:"cpu_s"`
 	LoadCPU float64 `json:"load_cpu_s"`
+	// OwnCPU is what the sleepers themselves used, and Repeats how many of their calls were refused.
+	OwnCPU  time.Duration `json:"own_cpu"`
+	Repeats uint64        `json:"repeats"`
 	// FinalSize is that of the old log.
 	FinalSize uint64 `json:"final_size"`
 	// Sizes counts the sleepers by their bytes, each byte standing for a microsecond.
@@ -46,6 +49,8 @@ func (w *Wave) merge(other *Wave) {
 	w.Changes += other.Changes
 	w.Bytes += other.Bytes
 	w.Heavy += other.Heavy
+	w.OwnCPU += other.OwnCPU
+	w.Repeats += other.Repeats
 	w.CPU += other.CPU
 	w.LoadCPU += other.LoadCPU
 	w.FinalSize = max(w.FinalSize, other.FinalSize)
@@ -65,17 +70,21 @@ type WaveReport struct {
 	Heavy             uint64  `json:"over_500_kb"`
 	ServerCPU         float64 `json:"server_cpu_s"`
 	LoadCPU           float64 `json:"load_cpu_s"`
+	PhoneCPU          float64 `json:"phone_cpu_ms"` // for each sleeper
+	PhoneCores        float64 `json:"phone_cores"`
+	Repeats           uint64  `json:"calls_repeated"`
 	FinalFrontier     int     `json:"final_frontier"` // how many entries it has
 }
 
 // report returns nil if there was no wave.
-func (w *Wave) report() *WaveReport {
+func (w *Wave) report(length time.Duration) *WaveReport {
 	if w.Sleepers == 0 {
 		return nil
 	}
 	return &WaveReport{
 		Sleepers: w.Sleepers, Closed: w.Closed, Prepared: seconds(w.Prepared), Heavy: w.Heavy,
 		ServerCPU: ratio(w.CPU, 1), LoadCPU: ratio(w.LoadCPU, 1), FinalFrontier: bits.OnesCount64(w.FinalSize),
+		PhoneCPU: ratio(1000*w.OwnCPU.Seconds(), float64(w.Sleepers)), PhoneCores: ratio(w.OwnCPU.Seconds(), length.Seconds()), Repeats: w.Repeats,
 		ChangesPerSleeper: ratio(float64(w.Changes), float64(w.Closed)),
 		BytesPerSleeper:   ratio(float64(w.Bytes), float64(w.Closed)),
 		P50:               w.Sizes.Millis(0.5), P99: w.Sizes.Millis(0.99), Max: w.Sizes.Millis(1),
@@ -83,6 +92,6 @@ func (w *Wave) report() *WaveReport {
 }
 
 func (w *WaveReport) String() string {
-	return fmt.Sprintf("%d of %d closed, %.0f kB each (p50 %.0f, p99 %.0f, most %.0f; %d over 500)",
-		w.Closed, w.Sleepers, w.BytesPerSleeper/1000, w.P50, w.P99, w.Max, w.Heavy)
+	return fmt.Sprintf("%d of %d closed, %.0f kB each (p50 %.0f, p99 %.0f, most %.0f; %d over 500); %d calls repeated; the phones used %.1f cores, %.1f ms each",
+		w.Closed, w.Sleepers, w.BytesPerSleeper/1000, w.P50, w.P99, w.Max, w.Heavy, w.Repeats, w.PhoneCores, w.PhoneCPU)
 }

@@ -41,6 +41,9 @@ type Options struct {
 	// Cells, unless it is zero, leaves all but that many cells empty, to copy from their upstreams.
 	// Every builder talks to every replica that is built.
 	Cells int
+	// Mirror, if set, is a second deployment with the same keys and other nodes' names, whose first log gets the
+	// same past. Its replicas build every tree, so that the others need only take the files.
+	Mirror *deploy.Folder
 	// Workers defaults to the number of cores. Each holds one partition in memory at a time.
 	Workers int
 	// Progress may be nil. Only the machine of the first replica reports any.
@@ -85,7 +88,7 @@ func newBuild(folder *deploy.Folder, plan Plan, o Options) (*build, error) {
 		return nil, err
 	}
 	for _, name := range o.Nodes {
-		if folder.Node(name) == nil {
+		if folder.Node(name) == nil && (o.Mirror == nil || o.Mirror.Node(name) == nil) {
 			return nil, fmt.Errorf("%s has no node called %q", folder.Dir, name)
 		}
 	}
@@ -93,10 +96,16 @@ func newBuild(folder *deploy.Folder, plan Plan, o Options) (*build, error) {
 		keys.log = new(*keys.log)
 		keys.log.Cells = keys.log.Cells[:o.Cells]
 	}
+	net, shares := rpc.Network(folder.Net()), deal(keys.log)
+	if o.Mirror != nil {
+		mirror := o.Mirror.Layout().Logs[0]
+		keys.log, net, shares = new(*keys.log), bothNets{net, o.Mirror}, deal(mirror)
+		keys.log.Cells, keys.log.Sequencers = slices.Concat(mirror.Cells, keys.log.Cells), slices.Concat(mirror.Sequencers, keys.log.Sequencers)
+	}
 	o.Workers, o.Progress = cmp.Or(max(o.Workers, 0), runtime.GOMAXPROCS(0)), cmp.Or(o.Progress, io.Discard)
 	elsewhere := func(n *layout.Node) bool { return o.Nodes != nil && !slices.Contains(o.Nodes, n.Name) }
 	return &build{
-		Plan: plan, Options: o, keys: keys, folder: folder, net: folder.Net(), shares: deal(keys.log),
+		Plan: plan, Options: o, keys: keys, folder: folder, net: net, shares: shares,
 		preparer:   write.Preparer{VRF: kt.NewVRFKey(keys.config.Suite, keys.VRF), Placement: keys.PlacementKey()},
 		replicas:   slices.DeleteFunc(keys.log.Replicas(), elsewhere),
 		sequencers: slices.DeleteFunc(slices.Clone(keys.log.Sequencers), elsewhere),
@@ -193,6 +202,9 @@ func (b *build) finish(ctx context.Context, g *genesis) error {
 // it has workers, so that a lone core has something to do while a job waits for the network.
 func (b *build) work(ctx context.Context, s stage, do func(ctx context.Context, job int) error) error {
 	fingerprint := b.fingerprint()
+	if b.Mirror != nil && len(b.replicas) > 0 && b.home(b.replicas[0]) != b.Mirror {
+		return nil // it has few cores, and needs them for what the builders send
+	}
 	return host.All(ctx, host.OS{}, slices.Repeat([]func(context.Context) error{func(ctx context.Context) error {
 		for q := (claim{Fingerprint: fingerprint, Worker: newWorkerID(), Stage: s}); ; {
 			a, err := call(ctx, b.net, claimCall, b.foremanNode(), &q)

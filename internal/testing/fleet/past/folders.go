@@ -42,7 +42,17 @@ func readKeys(folder *deploy.Folder, log int) (k *keys, err error) {
 // nodes returns the nodes whose folders this machine fills.
 func (b *build) nodes() []*layout.Node { return slices.Concat(b.replicas, b.sequencers) }
 
-func (b *build) data(n *layout.Node) string { return deploy.Data(deploy.Bundle(b.folder.Dir, n.Name)) }
+// home returns the deployment that a node belongs to.
+func (b *build) home(n *layout.Node) *deploy.Folder {
+	if b.folder.Node(n.Name) == nil {
+		return b.Mirror
+	}
+	return b.folder
+}
+
+func (b *build) bundle(n *layout.Node) string { return deploy.Bundle(b.home(n).Dir, n.Name) }
+
+func (b *build) data(n *layout.Node) string { return deploy.Data(b.bundle(n)) }
 
 // occupy keeps nodes out of this machine's folders while fill runs, if they are all empty.
 // It empties them again if fill fails.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/client"
 	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
@@ -88,6 +89,12 @@ var ErrNoHead = api.Errorf(api.Invalid, "that log had no head at this moment of 
 
 // Now returns the head's timestamp.
 func (m *Moment) Now() time.Time { return time.UnixMilli(int64(m.Timestamp)) }
+
+// Phone returns a new client that lives at this moment.
+func (m *Moment) Phone(options client.Options) (*client.Client, error) {
+	options.Transport, options.Runtime, options.ReadPatience = m, m, 2*time.Minute
+	return client.New(options)
+}
 
 // RoundTrip implements api.Transport.
 func (m *Moment) RoundTrip(ctx context.Context, url string, request *api.Request) (*api.Reply, error) {

@@ -40,6 +40,19 @@ func call[Q, A any](ctx context.Context, net rpc.Network, m rpc.Method[Q, A], to
 	}
 }
 
+// bothNets is a deployment's network, which reaches its mirror's nodes too.
+type bothNets struct {
+	rpc.Network
+	mirror *deploy.Folder
+}
+
+func (n bothNets) Call(ctx context.Context, to, method string, request []byte, limit time.Duration) ([]byte, error) {
+	if n.mirror.Node(to) != nil {
+		return n.mirror.Net().Call(ctx, to, method, request, limit)
+	}
+	return n.Network.Call(ctx, to, method, request, limit)
+}
+
 // shortcut is a network that answers for this machine's replicas without a socket.
 type shortcut struct {
 	rpc.Network
@@ -81,7 +94,7 @@ func (b *build) join(mux *rpc.Mux) (leave func(), err error) {
 }
 
 func (b *build) listen(ctx context.Context, n *layout.Node, mux *rpc.Mux) (*rpc.Server, error) {
-	bundle, err := deploy.Open(deploy.Bundle(b.folder.Dir, n.Name))
+	bundle, err := deploy.Open(b.bundle(n))
 	if err != nil {
 		return nil, err
 	}

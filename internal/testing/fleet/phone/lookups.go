@@ -35,7 +35,7 @@ func (r *Router) lookupRoutes(l *layout.Log) *lookupRoutes {
 	return routes.(*lookupRoutes)
 }
 
-// RouteLookup is a client.Options.Route for phones that only look labels up. It names the lookup
+// RouteLookup is a client.Options.Route that names the lookup
 // servers that hold a label's record, or else its replicas if the log has no lookup server.
 func (r *Router) RouteLookup(log client.Log, label []byte) []string {
 	l := r.Layout().Logs[log.Index]

@@ -106,10 +106,13 @@ func (o *Observer) Update(ctx context.Context, p Phone, label, value []byte, sch
 	c.record()
 }
 
-// Monitor catches a phone up on every log.
-func (o *Observer) Monitor(ctx context.Context, p Phone, scheduled time.Time) {
+// Monitor catches a phone up on every log, and repeats that while it is refused.
+func (o *Observer) Monitor(ctx context.Context, p Phone, scheduled time.Time) (report client.Report, err error) {
 	ctx, c := o.begin(ctx, p, measure.Monitor, scheduled)
-	report, err := p.Monitor(ctx)
+	err = Persist(ctx, c.Sent.Add(c.Timeout), func() (err error) {
+		report, err = p.Monitor(ctx)
+		return err
+	})
 	if err == nil {
 		err = p.Acknowledge(ctx, report)
 	}
@@ -119,8 +122,11 @@ func (o *Observer) Monitor(ctx context.Context, p Phone, scheduled time.Time) {
 	}
 	for _, owned := range report.Owned {
 		c.judged(owned.Label, o.Ledger.Current(&owned, 0))
+		c.Followed = owned.Log.Index > 0
 	}
+	c.Closed = report.Closed(0)
 	c.record()
+	return report, err
 }
 
 // Loaded enters in the ledger and the history an update of the past, and the head that held it.

@@ -18,7 +18,11 @@ import (
 
 // Demand is requests a second. It sets how many connections are kept, and how many there may be:
 // without a limit, slow answers bring handshakes, which make the answers slower still.
-type Demand struct{ Lookups, Updates float64 }
+type Demand struct {
+	Lookups, Updates float64
+	// Sleepers is instead how many close a log at a time.
+	Sleepers float64
+}
 
 // lane keeps slow requests from taking the connections that quick ones need.
 type lane int
@@ -56,13 +60,15 @@ func (d Demand) connections(l lane) (usual, most int) {
 	switch {
 	case d == Demand{}:
 		return 0, unplanned
+	case d.Sleepers > 0:
+		return 0, 16 + int(d.Sleepers)
 	case l == lookupLane:
 		most = 16 + int((d.Lookups+d.Updates)*lookupWait.Seconds())
 		return most, most
 	case l == updateLane: // an update takes up to an epoch, and several if it meets the move
 		return 1 + int(1.5*d.Updates), 32 + int(6*d.Updates)
 	}
-	return 2 + int(d.Updates/8), 128 + int(d.Updates/4)
+	return 2 + int(d.Updates/4), 128 + int(4*d.Updates) // a device in ten seconds of monitoring for every other update
 }
 
 type poolID struct {
@@ -92,7 +98,7 @@ func wasClosed(err error) bool {
 	return errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE)
 }
 
-// Connect opens the connections that a replica usually needs, or only a few if it is a spare.
+// Connect opens the connections that a server usually needs, or only a few if it is a spare.
 func (t *Transport) Connect(url string, spare bool) (err error) {
 	for l := range lanes {
 		usual, _ := t.Demand.connections(l)

@@ -24,6 +24,8 @@ type Transport struct {
 	Compact bool
 	// Demand is what one replica is expected to be sent.
 	Demand Demand
+	// Tops, if set, is told the length of each top that the pipelines fetch. All lookups share those.
+	Tops func(bytes int)
 
 	pools sync.Map // *fasthttp.HostClient by poolID
 	pipes *pipeline.Transport
@@ -31,7 +33,7 @@ type Transport struct {
 
 // Pipeline makes searches share one connection to each replica. Call it before any request.
 func (t *Transport) Pipeline() {
-	t.pipes = pipeline.New(pipeline.Options{Roots: t.Roots, Plain: !t.Compact, Received: count})
+	t.pipes = pipeline.New(pipeline.Options{Roots: t.Roots, Plain: !t.Compact, Received: count, Others: unpiped{t}})
 }
 
 // errNoConnection tells the client that nothing was sent, and not to hurry.
@@ -42,6 +44,13 @@ func (t *Transport) RoundTrip(ctx context.Context, url string, request *api.Requ
 	if t.pipes != nil && request.Op == api.OpSearch {
 		return t.pipes.RoundTrip(ctx, url, request)
 	}
+	return unpiped{t}.RoundTrip(ctx, url, request)
+}
+
+// unpiped is a Transport's HTTP connections.
+type unpiped struct{ *Transport }
+
+func (t unpiped) RoundTrip(ctx context.Context, url string, request *api.Request) (*api.Reply, error) {
 	post, response := fasthttp.AcquireRequest(), fasthttp.AcquireResponse()
 	defer fasthttp.ReleaseRequest(post)
 	defer fasthttp.ReleaseResponse(response)
@@ -52,6 +61,9 @@ func (t *Transport) RoundTrip(ctx context.Context, url string, request *api.Requ
 		return nil, api.Errorf(api.Unavailable, "%s: %v", url, err)
 	}
 	count(ctx, len(response.Body()))
+	if request.Op == api.OpTop && t.Tops != nil {
+		t.Tops(len(response.Body()))
+	}
 	return readReply(request.Op, response)
 }
 

@@ -17,12 +17,15 @@ func (s *Site) chooseTransport() {
 		s.options.Transport, s.hangUp = phone.Metered{Transport: transport}, transport.Close
 		return
 	}
-	// In time either log takes all the load, so the one with fewer replicas sets the demand.
+	// In time either log takes all the load, so the one with fewer servers sets the demand.
 	var demand phone.Demand
 	for _, log := range s.Layout().Logs {
 		if home, _ := s.replicas(log); len(home) > 0 {
-			demand.Lookups = max(demand.Lookups, s.access.Demand.Lookups/float64(cmp.Or(len(log.Lookups), len(home))))
-			demand.Updates = max(demand.Updates, s.access.Demand.Updates/float64(len(home)))
+			all, servers := s.access.Demand, float64(cmp.Or(len(log.Lookups), len(home)))
+			demand = phone.Demand{
+				Lookups: max(demand.Lookups, all.Lookups/servers), Updates: max(demand.Updates, all.Updates/servers),
+				Sleepers: max(demand.Sleepers, all.Sleepers/servers),
+			}
 		}
 	}
 	s.edge = &phone.Transport{Roots: roots, Compact: s.access.Compact, Demand: demand}
@@ -30,6 +33,13 @@ func (s *Site) chooseTransport() {
 		s.edge.Pipeline()
 	}
 	s.options.Transport, s.hangUp = s.edge, s.edge.HangUp
+}
+
+// CountTops has the length of each top that the edge fetches passed to count. Call it before any lookup.
+func (s *Site) CountTops(count func(bytes int)) {
+	if s.edge != nil {
+		s.edge.Tops = count
+	}
 }
 
 func (s *Site) countLogs() {
@@ -67,10 +77,8 @@ func (s *Site) Connect() error {
 	var homes, spares []*layout.Node
 	for _, log := range s.Layout().Logs {
 		home, spare := s.replicas(log)
-		if s.access.Pipeline { // so a lookup server needs as few other connections as a spare
-			spare = slices.Concat(spare, log.Lookups)
-		} else {
-			home = slices.Concat(home, log.Lookups)
+		if len(log.Lookups) > 0 { // phones then ask no replica
+			home, spare = log.Lookups, nil
 		}
 		homes, spares = append(homes, home...), append(spares, spare...)
 	}

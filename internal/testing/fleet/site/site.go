@@ -112,7 +112,7 @@ func New(cluster *local.Cluster, access Access) (*Site, error) {
 // All phones made from them share connections and checks.
 func (s *Site) Options() client.Options { return s.options }
 
-// LookupOptions is Options for a phone that asks the lookup servers, where a log has any.
+// LookupOptions is Options for a phone that asks the lookup servers, where a log has any, as public.json tells it to.
 func (s *Site) LookupOptions() client.Options {
 	options := s.options
 	if !s.access.Scatter {

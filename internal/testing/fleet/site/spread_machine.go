@@ -2,8 +2,10 @@ package site
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"path/filepath"
 	"slices"
 
 	"keyferry.example/keyferry/internal/admin/deploy"
@@ -18,6 +20,8 @@ type Machine struct {
 	// Nodes are those that run here. There are none on a machine that only makes load.
 	Nodes []string
 	spec  *Spec
+	// measured is the cluster, and mirror its mirror or nil. The machine's nodes are in one of them.
+	measured, mirror *local.Cluster
 }
 
 // NoMachine is the index of a machine that runs no node.
@@ -25,30 +29,64 @@ const NoMachine = -1
 
 // Prepare writes, under dir, the operator's folder and the bundles of the machine with the given
 // index. It is safe to repeat, also on a spec that has gained cells.
-func (s *Spec) Prepare(dir string, index int) (*Machine, error) {
+func (s *Spec) Prepare(dir string, index int) (m *Machine, err error) {
 	placed := s.place()
-	m := &Machine{Nodes: []string{}, spec: s}
-	for _, member := range placed.Members() {
-		if placed.machines[member.Name] == index {
-			m.Nodes = append(m.Nodes, member.Name)
-		}
+	m = &Machine{Nodes: placed.on(index), spec: s}
+	m.measured, err = s.write(dir, placed, m.Nodes)
+	if m.Cluster = m.measured; err != nil || s.Mirror.Count == 0 {
+		return m, err
 	}
-	only := func(node string) bool { return slices.Contains(m.Nodes, node) }
-	err := deploy.Prepare(dir, placed.Spec, deploy.Options{Seed: fmt.Append(nil, "fleet ", s.Seed), Only: only})
-	if err == nil {
-		m.Cluster, err = Open(dir)
+	placed = s.placeMirror()
+	nodes := placed.on(index)
+	if len(nodes) > 0 && len(m.Nodes) > 0 {
+		return nil, errors.New("the mirror needs machines of its own")
+	}
+	m.mirror, err = s.write(s.MirrorDir(dir), placed, nodes)
+	if len(nodes) > 0 {
+		m.Cluster, m.Nodes = m.mirror, nodes
 	}
 	return m, err
+}
+
+// MirrorDir returns where the mirror's deployment is kept beside the cluster's, or "" if there is none.
+func (s *Spec) MirrorDir(dir string) string {
+	if s.Mirror.Count == 0 {
+		return ""
+	}
+	return filepath.Join(dir, "mirror")
+}
+
+func (s *Spec) write(dir string, placed *placement, nodes []string) (*local.Cluster, error) {
+	options := deploy.Options{Seed: fmt.Append(nil, "fleet ", s.Seed), Only: func(node string) bool { return slices.Contains(nodes, node) }}
+	if err := deploy.AppointAuditors(dir, placed.Spec, options); err != nil {
+		return nil, err
+	}
+	if err := deploy.Prepare(dir, placed.Spec, options); err != nil {
+		return nil, err
+	}
+	return Open(dir)
+}
+
+// Close ends the machine's connections.
+func (m *Machine) Close() {
+	m.measured.Close()
+	if m.mirror != nil {
+		m.mirror.Close()
+	}
 }
 
 // builtCells is how many cells are given the past. The rest copy it down the tree when they start.
 const builtCells = 15
 
 // Build creates this machine's part of both logs. Every machine that has a sequencer or one of the
-// old log's built cells must do so at the same time. Any other that does lends its cores.
+// old log's built cells or mirror must do so at the same time. Any other that does lends its cores.
 func (m *Machine) Build(ctx context.Context, progress io.Writer) error {
 	plan := past.Generated(m.spec.People(), m.spec.Heads, m.spec.PastEnd)
-	return Found(ctx, m.Folder, plan, past.Options{Nodes: m.Nodes, Cells: max(builtCells, m.spec.Old.Cells), Progress: progress})
+	options := past.Options{Nodes: m.Nodes, Cells: max(builtCells, m.spec.Old.Cells), Progress: progress}
+	if m.mirror != nil {
+		options.Mirror = m.mirror.Folder
+	}
+	return Found(ctx, m.measured.Folder, plan, options)
 }
 
 // Start starts those of the machine's nodes that are not running, and leaves them to run on.

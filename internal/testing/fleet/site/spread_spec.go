@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -41,6 +42,9 @@ type Spec struct {
 
 	Old LogSpec `toml:"old"`
 	New LogSpec `toml:"new"`
+	// Mirror, if it has a count, is the replicas of a second deployment with the same keys and the same past, on
+	// machines of its own. They build that past, and devices are made in it. No measured node knows of them.
+	Mirror Group `toml:"mirror"`
 }
 
 // LogSpec places one log's nodes.
@@ -53,6 +57,8 @@ type LogSpec struct {
 	Lookups    Group `toml:"lookups"`
 	Movers     Group `toml:"movers"`
 	Witnesses  Group `toml:"witnesses"`
+	// Auditor, if it has a count, is the old log's closing auditor, or puts the new log in auditing mode.
+	Auditor Group `toml:"auditor"`
 }
 
 // Group is the nodes of one role, spread evenly and in order over a run of machines.
@@ -105,7 +111,7 @@ func (s *Spec) check() error {
 	case s.PastEnd.IsZero():
 		return errors.New("it needs a past_end, such as 2027-01-04T12:00:00Z, so that all machines build the same past")
 	}
-	return cmp.Or(population.CheckScale(s.Scale), s.Old.check("old"), s.New.check("new"))
+	return cmp.Or(population.CheckScale(s.Scale), s.Old.check("old"), s.New.check("new"), (&LogSpec{Cells: 1, Replicas: s.Mirror}).check("mirror"))
 }
 
 func (l *LogSpec) check(name string) error {
@@ -115,7 +121,7 @@ func (l *LogSpec) check(name string) error {
 			return fmt.Errorf("%s: a count must be between 0 and %d", name, maxNodes)
 		}
 	}
-	for _, g := range []Group{l.Sequencers, l.Replicas, l.Lookups, l.Movers, l.Witnesses} {
+	for _, g := range []Group{l.Sequencers, l.Replicas, l.Lookups, l.Movers, l.Witnesses, l.Auditor} {
 		if first, last := g.Machines[0], g.Machines[1]; first < 0 || last < first || last > maxMachines {
 			return fmt.Errorf("%s: machines is [first, last], not %v", name, g.Machines)
 		}
@@ -150,13 +156,48 @@ func (s *Spec) place() *placement {
 	// These take their ports last, so that they can be added to a cluster without moving other nodes.
 	p.deal(s, p.Logs[0].Lookups, s.Old.Lookups, true)
 	p.deal(s, p.Logs[1].Lookups, s.New.Lookups, true)
+	for i, l := range []*LogSpec{&s.Old, &s.New} {
+		if auditor := p.Logs[i].Auditor; auditor != nil {
+			p.deal(s, []*deploy.NodeSpec{auditor}, l.Auditor, false)
+		}
+	}
 	return p
+}
+
+// placeMirror returns one cell of the old log, with a sequencer and a witness. Its new log is never started.
+func (s *Spec) placeMirror() *placement {
+	first := Group{Count: 1, Machines: [2]int{s.Mirror.Machines[0], s.Mirror.Machines[0]}}
+	mirror := *s
+	mirror.Old = LogSpec{Cells: 1, Replicas: s.Mirror, Sequencers: first, Movers: first, Witnesses: first}
+	mirror.New = LogSpec{Cells: 1, Replicas: first, Sequencers: first, Witnesses: first}
+	p := mirror.place()
+	machines, old := map[string]int{}, p.Logs[0]
+	for _, n := range slices.Concat(old.Sequencers, old.Witnesses, old.Cells[0].Replicas) {
+		machines[mirrorPrefix+n.Name] = p.machines[n.Name]
+		n.Name = mirrorPrefix + n.Name
+	}
+	p.machines = machines
+	return p
+}
+
+const mirrorPrefix = "mirror-"
+
+// on returns the nodes of a machine.
+func (p *placement) on(machine int) []string {
+	nodes := []string{}
+	for _, member := range p.Members() {
+		if placed, runs := p.machines[member.Name]; runs && placed == machine {
+			nodes = append(nodes, member.Name)
+		}
+	}
+	return nodes
 }
 
 func (s *Spec) shape(l *LogSpec) local.Shape {
 	return local.Shape{
 		Sequencers: l.Sequencers.Count, Cells: l.Cells, Followers: l.Followers, Replicas: l.Replicas.Count,
 		Lookups: l.Lookups.Count, Movers: l.Movers.Count, Witnesses: l.Witnesses.Count,
+		ClosingAuditor: s.Old.Auditor.Count > 0, Audited: s.New.Auditor.Count > 0,
 		Suite: s.Suite, PartitionBits: s.PartitionBits, IdleLease: time.Duration(s.IdleLease), MoveLease: time.Duration(s.MoveLease),
 	}
 }

@@ -3,6 +3,7 @@ package site
 import (
 	"cmp"
 	"context"
+	"maps"
 	"net"
 	"slices"
 	"sync"
@@ -52,7 +53,7 @@ func (u *Usage) Sample(ctx context.Context) {
 	}
 	for name, now := range askAll(ctx, u.Site, deploy.Vitals, u.Site.Watched()) {
 		node := u.Nodes[name]
-		node.Machine, node.Down = hostOf(u.Site.Node(name)), now == nil
+		node.Machine, node.Role, node.Down = hostOf(u.Site.Node(name)), string(u.Site.Node(name).Role), now == nil
 		if !node.Down {
 			before := cmp.Or(u.last[name], now)
 			addUse(&node, before, now)
@@ -70,7 +71,21 @@ func addUse(node *measure.Node, before, now *deploy.Usage) {
 	node.CPU += now.CPUSeconds - before.CPUSeconds
 	node.Searches += now.Traffic.Searches - before.Traffic.Searches
 	node.Local += now.Traffic.SearchesLocal - before.Traffic.SearchesLocal
+	node.Updates += now.Traffic.Updates - before.Traffic.Updates
+	node.Questions += now.Traffic.Questions - before.Traffic.Questions
 	node.RSS, node.PeakRSS = now.RSS, max(node.PeakRSS, now.PeakRSS)
+}
+
+// Troubles names the nodes that did not answer the last Sample, or were not ready.
+func (u *Usage) Troubles() (lines []string) {
+	for _, name := range slices.Sorted(maps.Keys(u.Nodes)) {
+		if u.Nodes[name].Down {
+			lines = append(lines, name+" does not answer")
+		} else if !u.last[name].Ready {
+			lines = append(lines, name+" is not ready")
+		}
+	}
+	return lines
 }
 
 // MachineCPU returns the seconds of processor time that each of the nodes' machines has used, for anything.

@@ -1,12 +1,10 @@
-package drill
+package dormant
 
 import (
-	"context"
 	"errors"
 	"slices"
 	"testing"
 
-	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client"
 	"keyferry.example/keyferry/internal/testing/fleet/past"
 	"keyferry.example/keyferry/internal/testing/fleet/phone"
@@ -23,31 +21,31 @@ func accountWith(versions int) (a population.Account) {
 	return a
 }
 
-// honestMorning returns a sleeper that missed two past versions and a live one, and its report.
-func honestMorning(t *testing.T) (*morning, *sleeper, *client.Report) {
-	s := &sleeper{account: accountWith(3), known: 1}
-	label, final := people.Label(s.account), kt.SignedRoot{TreeHead: kt.TreeHead{Size: 90}, Root: kt.Hash{1}}
+// honestMorning returns the check of a sleeper that missed two past versions and a live one, and its report.
+func honestMorning(t *testing.T) (func(*client.Report) error, *client.Report) {
+	s := &Device{Account: accountWith(3), Known: 1}
+	label, final := people.Label(s.Account), kt.SignedRoot{TreeHead: kt.TreeHead{Size: 90}, Root: kt.Hash{1}}
 	old, next := client.Head{SignedRoot: final, Sealed: true}, client.Head{Log: client.Log{Index: 1}}
 	saved := client.Answer{Head: next, Label: label, Found: true, Version: 1, Value: []byte("live")}
 	book := &phone.Ledger{Prior: func(*client.Answer) error { return errors.New("nobody wrote that") }}
 	if err := book.Save(book.Send(label, saved.Value), &saved); err != nil {
 		t.Fatal(err)
 	}
-	w := &wave{Drill: &Drill{Session: &Session{Phones: &phone.Observer{Ledger: book}}}, calendar: calendar{people: people}}
-	return &morning{wave: w, final: final}, s, &client.Report{
+	judge := &Judge{People: people, Ledger: book}
+	return func(r *client.Report) error { return judge.CheckClosed(s, r, final) }, &client.Report{
 		Logs:  []client.LogReport{{Head: old, History: client.HistoryClosed}, {Head: next}},
 		Owned: []client.Answer{saved},
 		Changes: []client.Change{
-			{Label: label, Version: 1, Value: people.Value(s.account, 1)},
-			{Label: label, Version: 2, Value: people.Value(s.account, 2)},
+			{Label: label, Version: 1, Value: people.Value(s.Account, 1)},
+			{Label: label, Version: 2, Value: people.Value(s.Account, 2)},
 			{Log: next.Log, Label: label, Version: 1, Value: saved.Value},
 		},
 	}
 }
 
 func TestOnlyATrueReportPasses(t *testing.T) {
-	if m, s, report := honestMorning(t); m.checkReport(s, report) != nil {
-		t.Fatal(m.checkReport(s, report))
+	if check, report := honestMorning(t); check(report) != nil {
+		t.Fatal(check(report))
 	}
 	for name, spoil := range map[string]func(*client.Report){
 		"not closed":            func(r *client.Report) { r.Logs[0].History = client.HistoryUnverified },
@@ -58,14 +56,16 @@ func TestOnlyATrueReportPasses(t *testing.T) {
 		"a wrong value":         func(r *client.Report) { r.Owned[0].Value = []byte("forged") },
 		"no news":               func(r *client.Report) { r.Changes = nil },
 		"a skipped version":     func(r *client.Report) { r.Changes = slices.Delete(r.Changes, 0, 1) },
+		"a repeated version":    func(r *client.Report) { r.Changes[0] = r.Changes[1] },
+		"a caveat":              func(r *client.Report) { r.Changes[2].Caveat = client.CaveatSeal },
 		"a wrong past version":  func(r *client.Report) { r.Changes[1].Value[9]++ },
 		"a wrong live version":  func(r *client.Report) { r.Changes[2].Value = []byte("forged") },
 		"an unwritten version":  func(r *client.Report) { r.Changes[2].Version++ },
 		"an alarm in the past":  func(r *client.Report) { r.Changes[0].Lie = client.LieHiddenVersion },
 		"an alarm in the drill": func(r *client.Report) { r.Changes[2].Lie = client.LieHiddenVersion },
 	} {
-		m, s, report := honestMorning(t)
-		if spoil(report); m.checkReport(s, report) == nil {
+		check, report := honestMorning(t)
+		if spoil(report); check(report) == nil {
 			t.Errorf("%s passes", name)
 		}
 	}
@@ -89,25 +89,6 @@ func TestAContactIsLookedUpForAWindowAfterItChanges(t *testing.T) {
 	for head, want := range map[kt.Timestamp]bool{born - 1: false, born: true, born + week - 1: true, born + week: false} {
 		if c.changedLately(a, head) != want {
 			t.Errorf("%d ms after its only version, it must be %t", head-born, want)
-		}
-	}
-}
-
-// packer meters only one byte of its answer.
-type packer struct{ length int }
-
-func (p packer) RoundTrip(ctx context.Context, url string, request *api.Request) (*api.Reply, error) {
-	if p.length > 1 {
-		_, _ = phone.Metered{Transport: packer{1}}.RoundTrip(ctx, url, request)
-	}
-	return &api.Reply{Body: make([]byte, p.length)}, nil
-}
-
-func TestASleepersSearchCountsInFull(t *testing.T) {
-	for op, want := range map[api.Op]uint64{api.OpSearch: 100, api.OpBatch: 1} {
-		ctx, bytes := phone.Meter(t.Context())
-		if _, err := (lastMile{packer{100}}).RoundTrip(ctx, "", &api.Request{Op: op}); err != nil || bytes.Load() != want {
-			t.Errorf("a %s counted %d bytes, with the error %v", op, bytes.Load(), err)
 		}
 	}
 }

@@ -1,0 +1,235 @@
+package drill
+
+import (
+	"bufio"
+	"context"
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"io"
+	"log"
+	"os"
+	"os/exec"
+	"sync"
+	"syscall"
+	"time"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/client"
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/testing/fleet/dormant"
+	"keyferry.example/keyferry/internal/testing/fleet/phone"
+	"keyferry.example/keyferry/internal/testing/fleet/site"
+	"keyferry.example/keyferry/kt"
+)
+
+// A shard's sleepers wake in a process of their own, which yields the processors to the shard's load.
+// So neither their work nor their garbage delays a lookup in the generator. The process reads a
+// bedroom and then the final head, and writes an outcome for each step of each sleeper. The shard
+// judges those, since it alone knows what was written.
+
+const (
+	sleepersVariable = "KEYFERRY_FLEET_SLEEPERS"
+	sleepersNiceness = 10
+)
+
+// bedroom is all that the process is told beforehand.
+type bedroom struct {
+	Dir      string
+	Access   site.Access
+	States   [][]byte
+	InFlight int
+	Patience time.Duration
+}
+
+// outcome says that a sleeper has proved its head, has closed, or has failed.
+type outcome struct {
+	Sleeper int
+	Report  *client.Report // once it has closed
+	Failure string
+	After   time.Duration // the return
+	Bytes   uint64        // so far
+	// Refusals counts the calls that it had to repeat, and Refusal is why the last one was.
+	Refusals int
+	Refusal  string
+	CPU      time.Duration // of the process, since the return
+}
+
+// sleepers is the shard's end of the process.
+type sleepers struct {
+	process  *exec.Cmd
+	in       io.WriteCloser
+	orders   *gob.Encoder
+	outcomes *gob.Decoder
+}
+
+func startSleepers(ctx context.Context, room *bedroom) (*sleepers, error) {
+	program, err := os.Executable()
+	if err != nil {
+		return nil, err
+	}
+	s := &sleepers{process: exec.CommandContext(ctx, program, "sleepers")}
+	s.process.Env, s.process.Stderr = append(os.Environ(), sleepersVariable+"=1"), os.Stderr
+	s.process.SysProcAttr = &syscall.SysProcAttr{Setpgid: true} // since only a group names all of its threads
+	s.in, err = s.process.StdinPipe()
+	if err != nil {
+		return nil, err
+	}
+	out, err := s.process.StdoutPipe()
+	if err == nil {
+		err = s.process.Start()
+	}
+	if err != nil {
+		return nil, err
+	}
+	s.orders, s.outcomes = gob.NewEncoder(s.in), gob.NewDecoder(bufio.NewReaderSize(out, 1<<16))
+	var ready bool
+	if err := errors.Join(s.orders.Encode(room), s.outcomes.Decode(&ready)); err != nil {
+		return nil, errors.Join(fmt.Errorf("starting the sleepers' process: %w", err), s.stop())
+	}
+	return s, nil
+}
+
+// stop ends the process, as the end of the shard's own would.
+func (s *sleepers) stop() error {
+	s.in.Close()
+	return s.process.Wait()
+}
+
+// RunIfSleepers is to be called early in main. In the process that a wave starts for its sleepers,
+// it runs them and exits.
+func RunIfSleepers() {
+	if os.Getenv(sleepersVariable) == "" {
+		return
+	}
+	if err := runSleepers(gob.NewDecoder(os.Stdin), gob.NewEncoder(os.Stdout)); err != nil && !errors.Is(err, io.EOF) {
+		log.Fatal("the sleepers' process: ", err)
+	}
+	os.Exit(0)
+}
+
+func runSleepers(orders *gob.Decoder, outcomes *gob.Encoder) error {
+	m := &morning{outcomes: outcomes}
+	if err := errors.Join(syscall.Setpriority(syscall.PRIO_PGRP, 0, sleepersNiceness), orders.Decode(&m.bedroom)); err != nil {
+		return err
+	}
+	if err := m.connect(); err != nil {
+		return err
+	}
+	if err := outcomes.Encode(true); err != nil {
+		return err
+	}
+	if err := orders.Decode(&m.final); err != nil {
+		return err
+	}
+	go m.wake(context.Background())
+	return orders.Decode(new(bool)) // which ends when the shard hangs up
+}
+
+// morning is the sleepers' return to a sealed log.
+type morning struct {
+	bedroom
+	template *client.Client
+	final    kt.SignedRoot
+	began    time.Time
+	idle     time.Duration // the processor time used before
+
+	mu       sync.Mutex
+	outcomes *gob.Encoder
+}
+
+type sleeper struct {
+	outcome
+	phone *client.Client
+}
+
+func (m *morning) connect() error {
+	cluster, err := site.Open(m.Dir)
+	if err != nil {
+		return err
+	}
+	edge, err := site.New(cluster, m.Access)
+	if err != nil {
+		return err
+	}
+	options := edge.LookupOptions()
+	options.Transport, options.Moved = lastMile{options.Transport}, nil
+	m.template, err = client.New(options)
+	return err
+}
+
+// wake brings every sleeper back now. Each asks first for the final head and then catches up, so
+// an edge that serves them in order makes all the first requests before any of the second.
+func (m *morning) wake(ctx context.Context) {
+	m.began, m.idle = time.Now(), site.OwnCPU()
+	awake := make([]sleeper, len(m.States))
+	for _, step := range []func(context.Context, *sleeper) error{m.prove, m.close} {
+		_ = host.Each(host.OS{}, len(awake), m.InFlight, func(i int) error { // each failure is in an outcome
+			if s := &awake[i]; s.Failure == "" {
+				s.Sleeper = i
+				m.tell(s, step(ctx, s))
+			}
+			return nil
+		})
+	}
+}
+
+func (m *morning) tell(s *sleeper, failure error) {
+	if failure != nil {
+		s.Failure, s.phone = failure.Error(), nil
+	}
+	s.After, s.CPU = time.Since(m.began), site.OwnCPU()-m.idle
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if err := m.outcomes.Encode(&s.outcome); err != nil {
+		log.Fatal("the sleepers' process: ", err)
+	}
+	s.Report, s.Refusals, s.Refusal = nil, 0, ""
+}
+
+// ask makes one of a sleeper's calls until it is not refused, and counts its bytes.
+func (m *morning) ask(ctx context.Context, s *sleeper, call func(context.Context) error) error {
+	ctx, bytes := phone.Meter(ctx)
+	defer func() { s.Bytes += bytes.Load() }()
+	return phone.Persist(ctx, m.began.Add(m.Patience), func() error {
+		err := call(ctx)
+		if err != nil {
+			s.Refusals, s.Refusal = s.Refusals+1, err.Error()
+		}
+		return err
+	})
+}
+
+// errEarlyHead is what a server gives that has yet to hear of the seal.
+var errEarlyHead = &client.RefusedError{Err: api.Errorf(api.Behind, "the head is not yet the final one")}
+
+func (m *morning) prove(ctx context.Context, s *sleeper) (err error) {
+	s.phone, err = m.template.Restore(m.States[s.Sleeper])
+	if err != nil {
+		return err
+	}
+	m.States[s.Sleeper] = nil
+	return m.ask(ctx, s, func(ctx context.Context) error {
+		head, err := s.phone.Refresh(ctx, 0)
+		switch {
+		case err != nil:
+			return err
+		case head.Size < m.final.Size && !head.Sealed:
+			return errEarlyHead
+		}
+		return dormant.CheckFinal(&head, m.final)
+	})
+}
+
+func (m *morning) close(ctx context.Context, s *sleeper) error {
+	var report client.Report
+	err := m.ask(ctx, s, func(ctx context.Context) (err error) {
+		report, err = s.phone.Monitor(ctx)
+		return err
+	})
+	for i := range report.Logs {
+		report.Logs[i].Uncompared = nil // an error cannot be encoded
+	}
+	s.Report, s.phone = &report, nil
+	return err
+}

@@ -1,0 +1,76 @@
+package load
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"keyferry.example/keyferry/internal/testing/fleet/dormant"
+	"keyferry.example/keyferry/internal/testing/fleet/phone"
+)
+
+// Daily is the devices that monitor. They take turns, and each turn starts from the day-old state again.
+type Daily struct {
+	Devices []dormant.Device
+	Judge   *dormant.Judge
+
+	turns, waiting atomic.Int64
+}
+
+// Waiting returns how many are monitoring now.
+func (d *Daily) Waiting() int64 { return d.waiting.Load() }
+
+// turn is one device's coming online.
+type turn struct {
+	*dormant.Device
+	number int64
+}
+
+func (d *Daily) next() turn {
+	n := d.turns.Add(1)
+	return turn{&d.Devices[n%int64(len(d.Devices))], n}
+}
+
+// updatersFirst is how many devices a second save an update and then monitor. They are part of both rates.
+func (m Mix) updatersFirst() float64 { return min(updatedShare*m.Monitors, m.Updates) }
+
+func (l *Load) wake(t turn) phone.Phone {
+	device, err := l.Readers.Template.Restore(t.State)
+	if err != nil {
+		panic(err) // the same client has just exported it
+	}
+	return phone.Phone{Name: fmt.Sprintf("d%d.%d", l.Index, t.number), Client: device}
+}
+
+func (l *Load) monitor(ctx context.Context, _ *rand.Rand) job {
+	t := l.Daily.next()
+	return func(scheduled time.Time) { l.catchUp(ctx, t, l.wake(t), scheduled) }
+}
+
+// updateThenMonitor returns nil if the next device's account is busy.
+func (l *Load) updateThenMonitor(ctx context.Context) job {
+	t := l.Daily.next()
+	if _, busy := l.busy.Load(t.Account); busy {
+		return nil
+	}
+	l.claim(t.Account)
+	return func(scheduled time.Time) {
+		device := l.wake(t)
+		l.save(ctx, t.Account, scheduled, device)
+		l.catchUp(ctx, t, device, time.Now())
+	}
+}
+
+func (l *Load) catchUp(ctx context.Context, t turn, device phone.Phone, scheduled time.Time) {
+	l.Daily.waiting.Add(1)
+	defer l.Daily.waiting.Add(-1)
+	report, err := l.Observer.Monitor(ctx, device, scheduled)
+	if err != nil {
+		return // a miss, or else a violation already
+	}
+	if err := l.Daily.Judge.Check(t.Device, &report); err != nil {
+		l.Observer.Record.Violate("%s, %v, monitoring: %v", device.Name, t.Device, err)
+	}
+}
