@@ -61,7 +61,13 @@ spec:
           {{- include "keyferry.container" $ | nindent 10 }}
           args: [kubernetes, prepare-volume, --dir=/bundle, --data=/volume/data, --permit=/first-start/permit.json]
           resources: &resources
-            requests: {cpu: {{ quote $s.cpu }}, memory: {{ quote $s.memory }}}
+            requests:
+              cpu: {{ quote $s.cpu }}
+              memory: {{ quote $s.memory }}
+              {{- if eq .role "lookup" }}
+              # For its scratch files, which it makes again at each start.
+              ephemeral-storage: {{ quote $s.memory }}
+              {{- end }}
             limits: {memory: {{ quote $s.memory }}}
           volumeMounts:
             - {name: config, mountPath: /bundle/config, readOnly: true}
