@@ -20,18 +20,26 @@ func (d *retirement) noteRetired(ctx context.Context) error {
 	return d.retiredSeries(d.log).append(ctx, []byte("retired"))
 }
 
+// hasRetired takes a log with no cells as retired, since the record may have gone with a later log.
+func (o Operator) hasRetired(ctx context.Context, log *layout.Log) (retired bool, err error) {
+	if len(log.Cells) == 0 {
+		return true, nil
+	}
+	err = o.retiredSeries(log).read(ctx, func([]byte) error {
+		retired = true
+		return nil
+	})
+	return retired, err
+}
+
 // awaitedEarlier returns a blocker if the log before this one still has nodes and has not retired.
 func (d *retirement) awaitedEarlier(ctx context.Context) ([]string, error) {
 	before := d.Layout().Log(d.log.Predecessor)
 	// With no nodes of its own left, this log is past the question, and has taken the record with it.
-	if before == nil || len(before.Cells) == 0 || len(d.log.Cells) == 0 {
+	if before == nil || len(d.log.Cells) == 0 {
 		return nil, nil
 	}
-	retired := false
-	err := d.retiredSeries(before).read(ctx, func([]byte) error {
-		retired = true
-		return nil
-	})
+	retired, err := d.hasRetired(ctx, before)
 	if err != nil || retired {
 		return nil, err
 	}

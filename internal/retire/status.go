@@ -28,6 +28,8 @@ type Status struct {
 	Sealed   bool `json:"sealed"`
 	Frozen   bool `json:"frozen"`
 	Recorded bool `json:"receipt_recorded"`
+	// Retired says that its archive has been exported, so that its nodes may stop.
+	Retired bool `json:"retired"`
 	// Blockers says in words what remains to be done. With none, the log may retire.
 	Blockers []string `json:"blockers"`
 }
@@ -52,6 +54,8 @@ func (d *retirement) status(ctx context.Context) (*Status, error) {
 	}
 	if !s.Recorded {
 		s.Blockers = append(s.beforeReceipt(), noReceipt)
+	} else if s.Retired, err = d.hasRetired(ctx, d.log); err != nil {
+		return nil, err
 	}
 	earlier, err := d.awaitedEarlier(ctx)
 	s.Blockers = append(s.Blockers, earlier...)

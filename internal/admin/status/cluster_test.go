@@ -94,8 +94,10 @@ func testBrowser(t *testing.T, c *local.Cluster) {
 	}))
 	defer server.Close()
 	url := server.URL + page.Path()
-	for !strings.Contains(fetch(t, url), "What blocks it") {
-		time.Sleep(100 * time.Millisecond)
+	for deadline := time.Now().Add(time.Minute); !strings.Contains(fetch(t, url), "What blocks it"); time.Sleep(100 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("the page never showed the retirement")
+		}
 	}
 	limit.Store(3)
 	shown := browse(t, url)
@@ -103,6 +105,25 @@ func testBrowser(t *testing.T, c *local.Cluster) {
 		if !strings.Contains(shown, want) {
 			t.Errorf("the browser does not show %q in:\n%s", want, shown)
 		}
+	}
+}
+
+func TestPageChangesWhileTextIsSelected(t *testing.T) {
+	var drawings atomic.Int64
+	mux := http.NewServeMux()
+	mux.Handle("/page.js", http.FileServer(http.Dir("web")))
+	mux.HandleFunc("/{$}", func(w http.ResponseWriter, _ *http.Request) {
+		verdict := "<b class=bad>Needs attention</b><ul><li>a is down</ul>"
+		if drawings.Add(1) == 1 {
+			verdict = "<b class=good>All are ready</b>"
+		}
+		io.WriteString(w, `<!doctype html><script src=page.js defer></script><p id=stale hidden></p><main><h1>Keyferry</h1>`+verdict+`</main>
+			<script>getSelection().selectAllChildren(document.querySelector("h1")); setInterval(() => document.title = getSelection(), 100)</script>`)
+	})
+	server := httptest.NewServer(mux)
+	defer server.Close()
+	if shown := browse(t, server.URL); !strings.Contains(shown, `<b class="bad">Needs attention</b><ul><li>a is down`) || !strings.Contains(shown, "<title>Keyferry<") {
+		t.Errorf("the browser shows %s", shown)
 	}
 }
 

@@ -4,12 +4,14 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/internal/admin/deploy"
+	"keyferry.example/keyferry/internal/move"
 )
 
 // load is what one log's nodes did between two reports. Rates are per second.
 type load struct {
 	Answered, Refused, Moved float64
 	Cores                    float64
+	Stuck                    bool // its move was under way at both reports, and no label moved
 	// Median and Tail are searches' p50 and p99 inside the servers, in milliseconds, or zero if there were none.
 	Median, Tail float64
 }
@@ -37,7 +39,10 @@ func measure(before, now *Report) sample {
 	}
 	s := sample{now.Time, make(map[string]load)}
 	for _, l := range now.Logs {
-		s.logs[l.Name] = newLoad(used[l.Name], movedSince(before, l), now.Time.Sub(before.Time).Seconds())
+		moved, stuck := movedSince(before, l)
+		load := newLoad(used[l.Name], moved, now.Time.Sub(before.Time).Seconds())
+		load.Stuck = stuck
+		s.logs[l.Name] = load
 	}
 	return s
 }
@@ -54,13 +59,28 @@ func addGrowth(sum, before, now *deploy.Usage) {
 	}
 }
 
-func movedSince(before *Report, now *Log) uint64 {
+func movedSince(before *Report, now *Log) (moved uint64, stuck bool) {
 	for _, l := range before.Logs {
 		if l.Name == now.Name && l.Move != nil && now.Move != nil {
-			return max(now.Move.Moved, l.Move.Moved) - l.Move.Moved
+			moved = max(now.Move.Moved, l.Move.Moved) - l.Move.Moved
+			return moved, moved == 0 && underWay(l.Move) && underWay(now.Move)
 		}
 	}
-	return 0
+	return 0, false
+}
+
+func underWay(p *move.Progress) bool { return p.Fenced > 0 && !p.Resting }
+
+// stuckFor returns how long the move out of a log has been under way, and moved no label.
+func stuckFor(history []sample, log string) time.Duration {
+	first := len(history)
+	for first > 0 && history[first-1].logs[log].Stuck {
+		first--
+	}
+	if first == len(history) {
+		return 0
+	}
+	return history[len(history)-1].time.Sub(history[first].time)
 }
 
 func newLoad(used *deploy.Usage, moved uint64, seconds float64) load {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -33,6 +34,7 @@ func newFleet() *fleet {
 		cell := &layout.Cell{Name: fmt.Sprint(c)}
 		for r := range 30 {
 			cell.Replicas = append(cell.Replicas, &layout.Node{Identity: layout.Identity{Name: fmt.Sprint("old-", c, "-", r), Role: layout.Replica, Log: "old"}})
+			cell.Replicas[r].Partitions.End = 1
 		}
 		log.Cells = append(log.Cells, cell)
 	}
@@ -82,6 +84,57 @@ func TestLargeClusterCostsTwoCallsANodeHoweverManyLook(t *testing.T) {
 	}
 	if calls := f.calls.Load(); calls > 2*1200 {
 		t.Errorf("%d calls", calls)
+	}
+}
+
+func TestPageSaysWhatStateALogIsIn(t *testing.T) {
+	replica := &layout.Node{Identity: layout.Identity{Name: "a"}}
+	replica.Partitions.End = 1
+	cluster := &layout.Cluster{Logs: []*layout.Log{{Name: "old", Cells: []*layout.Cell{{Replicas: []*layout.Node{replica}}}}, {Name: "new", Predecessor: "old"}}}
+	up := Node{State: "ready", Usage: new(deploy.Usage), Replica: &protocol.ReplicaState{Head: kt.SignedRoot{TreeHead: kt.TreeHead{Size: 5}}}}
+	moving := move.Progress{Declared: true, Fenced: 10, Frozen: 40, Rate: 7}
+	blocked, resting := moving, move.Progress{Declared: true, Fenced: 10, Resting: true}
+	blocked.Obstacle = "no mover runs"
+	for name, c := range map[string]struct {
+		node      Node
+		log       Log
+		retired   bool
+		step      uint64 // labels moved between two reports
+		want, not []string
+	}{
+		"no replica": {node: Node{State: "down"}, log: Log{Outage: "why"}, want: []string{"lookups and updates fail: why", "not known"}, not: []string{"retired<"}},
+		"no quorum":  {node: up, log: Log{Outage: "why"}, want: []string{"log, updates fail: why"}, not: []string{"not known"}},
+		"retired":    {node: Node{State: "down"}, log: Log{Outage: "why"}, retired: true, want: []string{">retired<", "nodes are ready"}, not: []string{"fail", "is down"}},
+		"moving":     {node: up, log: Log{Move: &moving}, step: 1, want: []string{">moving<", "about 40"}, not: []string{"stalled"}},
+		"stuck":      {node: up, log: Log{Move: &moving}, want: []string{">stalled<", "no label has moved for 16s"}, not: []string{"moving", "nodes are ready"}},
+		"blocked":    {node: up, log: Log{Move: &blocked}, step: 1, want: []string{"has stalled: no mover runs"}, not: []string{"moving"}},
+		"resting":    {node: up, log: Log{Move: &resting}, want: []string{"as asked"}, not: []string{"stalled"}},
+	} {
+		var (
+			report  *Report
+			history []sample
+		)
+		for i := range 10 {
+			before, log := report, c.log
+			log.Name, log.TreeSize, c.node.Name, c.node.Log = "old", 5, "a", "old"
+			if log.Move != nil {
+				log.Move = new(*log.Move)
+				log.Move.Moved = uint64(i) * c.step
+			}
+			if report = (&Report{Time: time.Unix(int64(2*i), 0), Logs: []*Log{&log}, Nodes: []*Node{&c.node}}); before != nil {
+				history = append(history, measure(before, report))
+			}
+		}
+		p := NewPage(nil, nil)
+		if err := p.draw(newView(cluster, report, history, []retirement{{Log: "old", Status: &retire.Status{Retired: c.retired}}})); err != nil {
+			t.Fatal(err)
+		}
+		_, html := get(p, p.Path())
+		for _, text := range slices.Concat(c.want, c.not) {
+			if want := slices.Contains(c.want, text); strings.Contains(html, text) != want {
+				t.Errorf("%s: the page has %q: %v", name, text, !want)
+			}
+		}
 	}
 }
 

@@ -2,6 +2,7 @@ package status
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -18,6 +19,8 @@ const (
 	// Nodes are not asked at one instant, so a little of either is normal.
 	staleAfter = 10
 	lagLimit   = 3
+	// stuckLimit is longer than an election, and than a mover needs to take over from another.
+	stuckLimit = 10 * time.Second
 	// maxTroubles keeps the page readable when a tenth of a large cluster is cut off.
 	maxTroubles = 8
 )
@@ -25,7 +28,7 @@ const (
 // view is what the page shows.
 type view struct {
 	Time        time.Time
-	Nodes       int
+	Nodes       int // leaving aside those of retired logs
 	Troubles    []string
 	More        int // troubles left out
 	Logs        []logView
@@ -39,6 +42,10 @@ type logView struct {
 	Age       time.Duration
 	Successor string
 	Groups    []group
+	Retired   bool
+	Counted   bool   // a replica has given the census
+	Failing   string // the calls that phones cannot make
+	Stalled   string // why the move out of it stands still
 }
 
 // group is one cell, or a log's other nodes of one role.
@@ -56,15 +63,35 @@ type retirement struct {
 }
 
 func newView(cluster *layout.Cluster, r *Report, history []sample, retirements []retirement) *view {
-	v := &view{Time: r.Time, Nodes: len(r.Nodes), Charts: charts(r.Logs, history), Retirements: retirements}
+	v := &view{Time: r.Time, Charts: charts(r.Logs, history)}
+	nodes, retired := map[string]*Node{}, map[string]bool{}
+	for _, n := range r.Nodes {
+		nodes[n.Name] = n
+	}
+	for _, l := range cluster.Logs {
+		retired[l.Name] = len(l.Cells) == 0 ||
+			slices.ContainsFunc(retirements, func(r retirement) bool { return r.Log == l.Name && r.Status != nil && r.Status.Retired })
+	}
+	v.Retirements = slices.DeleteFunc(slices.Clone(retirements), func(r retirement) bool { return retired[r.Log] })
 	for i, l := range r.Logs {
-		lv := logView{Log: l, Colour: i % colours, Age: max(r.Time.Sub(time.UnixMilli(int64(l.Timestamp))), 0), Groups: groups(l.Name, r.Nodes)}
+		of := cluster.Log(l.Name)
+		lv := logView{Log: l, Colour: i % colours, Retired: retired[l.Name], Groups: groups(l.Name, r.Nodes)}
 		if next := cluster.Successor(l.Name); next != nil {
 			lv.Successor = next.Name
 		}
-		v.Logs, v.Troubles = append(v.Logs, lv), append(v.Troubles, lv.troubles(cluster.Log(l.Name))...)
+		if !lv.Retired {
+			lv.Age = max(r.Time.Sub(time.UnixMilli(int64(l.Timestamp))), 0)
+			lv.Counted = slices.ContainsFunc(of.Replicas(), func(n *layout.Node) bool { return nodes[n.Name].Replica != nil && nodes[n.Name].Replica.Head.Size > 0 })
+			lv.Failing, lv.Stalled = l.failing(of, nodes), l.stall(history)
+			v.Troubles = append(v.Troubles, lv.troubles(of)...)
+		}
+		v.Logs = append(v.Logs, lv)
 	}
 	for _, n := range r.Nodes {
+		if retired[n.Log] {
+			continue
+		}
+		v.Nodes++
 		if trouble := n.trouble(); trouble != "" {
 			v.Troubles = append(v.Troubles, n.Name+" is "+trouble+".")
 		}
@@ -74,18 +101,48 @@ func newView(cluster *layout.Cluster, r *Report, history []sample, retirements [
 	return v
 }
 
-func (l logView) troubles(of *layout.Log) (troubles []string) {
-	if l.Halted != "" {
-		troubles = append(troubles, fmt.Sprintf("The %s log has halted: %s.", l.Name, l.Halted))
-	}
+// failing names what an outage costs phones. They look up at a log's lookup servers if it has any.
+func (l *Log) failing(of *layout.Log, nodes map[string]*Node) string {
+	replicas := fewestReady(of, of.Cells, nodes) > 0
+	lookups := slices.ContainsFunc(of.Lookups, func(n *layout.Node) bool { return nodes[n.Name].State == "ready" })
 	switch {
+	case l.Outage == "":
+		return ""
+	case l.Halted != "", len(of.Lookups) > 0 && !lookups, len(of.Lookups) == 0 && !replicas:
+		return "lookups and updates"
+	case !replicas:
+		return "monitoring, updates and some lookups"
+	default:
+		return "updates"
+	}
+}
+
+// stall says why the move out of the log stands still, if it does.
+func (l *Log) stall(history []sample) string {
+	switch stuck := stuckFor(history, l.Name); {
+	case l.Move == nil || !l.Move.Declared || l.Move.Resting:
+		return ""
+	case l.Move.Obstacle != "":
+		return l.Move.Obstacle
+	case stuck >= stuckLimit:
+		return "no label has moved for " + span(stuck)
+	default:
+		return ""
+	}
+}
+
+func (l logView) troubles(of *layout.Log) (troubles []string) {
+	switch {
+	case l.Outage != "":
+		troubles = append(troubles, fmt.Sprintf("On the %s log, %s fail: %s.", l.Name, l.Failing, l.Outage))
 	case l.Sealed || len(of.Sequencers) == 0:
 	case l.Leader == "":
 		troubles = append(troubles, fmt.Sprintf("The %s log has no leader.", l.Name))
-	case l.Waiting != "":
-		troubles = append(troubles, fmt.Sprintf("The %s log is waiting to start: %s.", l.Name, l.Waiting))
 	case l.Age > staleAfter*of.Period:
 		troubles = append(troubles, fmt.Sprintf("The %s log has no recent head.", l.Name))
+	}
+	if l.Stalled != "" {
+		troubles = append(troubles, fmt.Sprintf("The move from %s to %s has stalled: %s.", l.Name, l.Successor, l.Stalled))
 	}
 	return troubles
 }

@@ -35,10 +35,10 @@ function describeAnswer({ label, found, erased, value, version, head, reverted, 
   ].join("");
 }
 
-function describeChange({ label, value, erased, lie, caveat }) {
+function describeChange({ label, version, value, erased, lie, caveat }) {
   if (lie) return `The directory misbehaved${label.length > 0 ? ` about ${quote(label)}` : ""}: ${lie}.`;
   if (caveat) return `This device could not check the directory in full: ${caveat}.`;
-  if (erased) return `The operator erased ${quote(label)}.`;
+  if (erased) return `The operator erased ${quote(label)}, version ${version}.`;
   return `Another device set ${quote(label)} to ${quote(value)}. Make sure that it was yours.`;
 }
 
