@@ -1,9 +1,9 @@
 package kt
 
-// MaxTopDepth and MaxTopSpan bound a TopShape, to 2 and 4 MiB of hashes. At an entry a second,
+// MaxTopDepth and MaxTopSpan bound a TopShape, to 8 and 4 MiB of hashes. At an entry a second,
 // the span covers a head that is a day and a half old.
 const (
-	MaxTopDepth = 16
+	MaxTopDepth = 18
 	MaxTopSpan  = 17
 )
 

@@ -109,7 +109,7 @@ func (n *namedTop) appendRequest(wanted []kt.TopRequest) []kt.TopRequest {
 		return wanted
 	}
 	depth := uint8(min(bits.Len64(n.uses), kt.MaxTopDepth))
-	return append(wanted, kt.TopRequest{Name: n.name, TopShape: kt.TopShape{Depth: depth, Span: depth + 1}})
+	return append(wanted, kt.TopRequest{Name: n.name, TopShape: kt.TopShape{Depth: depth, Span: min(depth+1, kt.MaxTopSpan)}})
 }
 
 func (t *tops) find(names []kt.TopName) []*namedTop {

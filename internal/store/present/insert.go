@@ -52,7 +52,7 @@ func (s *shard) insert(entry stamp, leaves []kt.Leaf, kept []stamp) error {
 	for some := range slices.Chunk(leaves, 16) {
 		spots := make([]spot, 0, 16)
 		for i := range some {
-			spots = append(spots, spot{subtree: &s.subtree, node: s.nodeOf(&some[i].Key)})
+			spots = append(spots, spot{subtree: &s.subtree, node: s.nodeOf(&some[i].Key), versions: mostVersions})
 		}
 		s.touched += touch(spots, inserting)
 	}

@@ -12,6 +12,8 @@ type spot struct {
 	*subtree
 	node int
 	next uint32 // of its late leaves to touch
+	// versions is the most that will be read of each node's older values.
+	versions int
 }
 
 // A search reads the older values of the siblings on its path, and an insertion those of the path itself.
@@ -35,7 +37,7 @@ func touch(spots []spot, side int) (sum uint32) {
 		}
 		for level := range min(s.levels, touchedLevels) {
 			older := s.older.list(s.nodes[s.node>>level^side].older)
-			for k := range older {
+			for k := range min(len(older), s.versions) {
 				sum += uint32(older[k].until)
 			}
 		}
@@ -60,9 +62,12 @@ func (r *Reader) touchLadder() {
 		spots  = make([]spot, 0, 16)
 	)
 	for i := range r.found {
-		key := &r.found[i].step.Key
+		key, versions := &r.found[i].step.Key, mostVersions
+		if r.found[i].step.Version+1 < r.count { // as a rule the first entry has it, and no other is asked
+			versions = 1
+		}
 		if s := r.store.shardOf(key); s.mu.TryRLock() {
-			locked, spots = append(locked, s), append(spots, spot{subtree: &s.subtree, node: s.nodeOf(key)})
+			locked, spots = append(locked, s), append(spots, spot{subtree: &s.subtree, node: s.nodeOf(key), versions: versions})
 		}
 	}
 	r.touched += touch(spots, searching)
