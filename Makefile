@@ -7,14 +7,27 @@ LINTER  := go run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
 export GOEXPERIMENT := simd
 PORTABLE := GOEXPERIMENT=nosimd
 
-.PHONY: build test test-sdk test-chart test-upgrade lint sim-long
+# These packages' tests compute for many minutes under the race detector, and spend nearly all of that on
+# one goroutine. So `make test` runs them without it, and `make test-long` with it.
+HEAVY := ./kt/... ./internal/store/... ./internal/sequencer/... ./internal/retire/... ./internal/testing/simtest/...
+OTHERS = $(filter-out $(shell go list $(HEAVY)),$(shell go list ./...))
+
+.PHONY: build test test-long test-sdk test-chart test-upgrade lint sim-long
 
 build:
 	go build -o bin/ ./cmd/...
 
 test:
-	for m in $(MODULES); do go -C $$m test -race -timeout 20m $(TESTFLAGS) ./... || exit; done
+	go test -race -short $(TESTFLAGS) $(OTHERS)
+	go test $(TESTFLAGS) $(HEAVY)
+	$(PORTABLE) go test $(TESTFLAGS) ./kt/...
+	for m in $(filter-out .,$(MODULES)); do go -C $$m test -race $(TESTFLAGS) ./... || exit; done
+
+# The last line has the only test that -short leaves out above.
+test-long:
+	go test -race -timeout 60m $(TESTFLAGS) $(HEAVY)
 	$(PORTABLE) go test -race $(TESTFLAGS) ./kt/...
+	go test $(TESTFLAGS) ./internal/transport/admission
 
 lint:
 	for m in $(MODULES); do (cd $$m && go mod tidy -diff && go vet ./... && $(LINTER) run ./...) || exit; done

@@ -135,6 +135,9 @@ func TestAFloodOfSyncsIsAnsweredInPartAndInTime(t *testing.T) {
 }
 
 func TestWorkThatCanWaitGivesWayToAFloodButEnds(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes a minute, since the simulator looks at every waiting lookup at every step")
+	}
 	for _, class := range []admission.Class{admission.Monitor, admission.Precompute} {
 		const d = time.Second
 		c := newCore(t)
