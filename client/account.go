@@ -104,7 +104,7 @@ func (a *account) startingAt(sight update.Sight, distinguished kt.Optional[kt.Po
 	}
 	a = a.clone()
 	if t = a.track(sight.Log); sight.Sealed && a.livesIn(t.log) { // the device was shown nothing there to rely on
-		*t = track{log: t.log + 1, arrival: sight.Tombstone}
+		*t, a.writes = track{log: t.log + 1, arrival: sight.Tombstone}, a.writes.Skip(sight)
 	} else {
 		t.start, t.fromZero = distinguished, !distinguished.Set
 	}

@@ -79,10 +79,10 @@ func (d *draft) take(version kt.Version, stored []byte, at kt.Position) error {
 		}
 	}
 	change := Change{Version: version, Value: value.Bytes, Erased: value.Kind == chain.KindErased}
-	content, place := update.ContentOf(stored), update.Place{Log: d.r.log.Index, Versions: uint64(version) + 1}
-	verdict := d.writes.Meet(update.Sight{
-		Version: update.Version{Place: place, Content: content}, Commitment: d.here().owner.CommitmentTo(version), Tombstone: value.Tombstone,
-	})
+	sight := update.Sight{Commitment: d.here().owner.CommitmentTo(version), Tombstone: value.Tombstone}
+	sight.Place, sight.Content = update.Place{Log: d.r.log.Index, Versions: uint64(version) + 1}, update.ContentOf(stored)
+	content := d.writes.Recognise(sight)
+	verdict := d.writes.Meet(sight)
 	if verdict == update.Rewritten {
 		d.report(Change{Version: version, Lie: LieRewritten})
 	}

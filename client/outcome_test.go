@@ -185,3 +185,51 @@ func TestARecoveryThatGoesBackToTheDevicesOwnValueIsReported(t *testing.T) {
 		p.cautioned(client.CaveatRecovered, client.CaveatLost, client.CaveatReverted)
 	})
 }
+
+// The app read the tablet's list by Lookup. The recovery goes back to the list before it.
+func TestReplaceConflictsIfARecoveryLostItsBase(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		d.set("alice", "laptop")
+		p := d.phone(withRecoveryKey)
+		p.own("alice")
+		kept := d.fork()
+		d.set("alice", "laptop, tablet")
+		read := p.expect("alice", "laptop, tablet", 0)
+		kept.recover()
+		p.d = kept
+		_, err := p.Replace(ctx, read, []byte("laptop, tablet, watch"))
+		expectConflict(t, err, "laptop")
+	})
+}
+
+// The first search is of a sealed log.
+func TestANewDevicesStateOpensAfterACrashAtEverySave(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		d.set("alice", "tablet")
+		d.migrate()
+		for failAt, crashed := 1, true; crashed; failAt++ {
+			p := d.fork().phone()
+			p.disk.failAt = failAt
+			crashed = second(p.Update(ctx, []byte("alice"), []byte("mine"))) != nil
+			p.disk.failAt = 0
+			p.restart()
+		}
+	})
+}
+
+// The log calls the saved version erased, adds no mark of erasure, and moves the label as if it had no value.
+func TestASavedValueCannotVanishByAClaimThatItWasErased(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		p := d.phone()
+		p.update("alice", "mine")
+		d.logs[0].Erase([]byte("alice"), 1)
+		d.logs[0].Commit(0)
+		d.declare()
+		d.moveAs("alice", nil)
+		d.finish()
+		d.phone().expect("alice", "", 1)
+		if report, err := p.Monitor(ctx); err == nil && len(report.Changes) == 0 {
+			t.Fatal("the label is absent, and its owner is told nothing")
+		}
+	})
+}

@@ -41,10 +41,10 @@ type Call struct {
 	base     Version
 	replaces bool
 
-	tip     kt.Optional[Sight] // the last search for the greatest version
-	sights  []Sight            // of every search
-	offered bool               // it has seen the slot empty
-	added   kt.Optional[Place] // the slot for which it was the first to offer the value
+	tip    kt.Optional[Sight] // the last search for the greatest version
+	sights []Sight            // of every search
+	slot   kt.Optional[Place] // the last that it has seen empty, and offered its value for
+	first  bool               // no earlier call had offered the value for that slot
 }
 
 // Update begins a call that follows the last version that the app was given.
@@ -105,7 +105,7 @@ func (c *Call) Next(s *State) Step {
 
 // landing ends a call that saw the slot empty as soon as it sees its value there, whatever has followed.
 func (c *Call) landing(s *State) (_ Step, ok bool) {
-	if !c.offered || s.Landed.Content != c.value {
+	if !c.slot.Set || s.Landed.Content != c.value {
 		return Step{}, false
 	}
 	sight, seen := c.sight(s.Landed.Place)
@@ -154,11 +154,12 @@ func (s *State) take(sight Sight) {
 
 // decide is for a state whose latest version this call has seen to be the current one.
 func (c *Call) decide(s *State) Step {
-	if !s.Joined.Set {
-		s.Join(s.Latest.Place)
-	}
-	if !c.replaces && c.base.Place == nowhere { // a new device takes its first search
-		c.base.Place = s.Joined.Value
+	s.Join(s.Latest.Place)
+	if !c.replaces {
+		c.base.Place = later(c.base.Place, s.Joined.Value) // a new device takes its first search
+		if s.Landed.Kind == Value {
+			c.base.Place = later(c.base.Place, s.Landed.Place)
+		}
 	}
 	switch {
 	case c.repeats(s):
@@ -183,19 +184,20 @@ func (c *Call) repeats(s *State) bool {
 
 // Offer adds the value to the intent, which must be stored before the value is sent.
 func (c *Call) Offer(s *State) {
-	c.offered, c.tip = true, kt.Optional[Sight]{}
+	slot, sent := kt.Some(s.Latest.Next()), slices.Contains(s.Sent, c.value.Digest)
+	c.slot, c.first, c.tip = slot, !sent || c.first && c.slot == slot, kt.Optional[Sight]{}
 	if s.Landed.Content == c.value {
 		s.Landed = Version{}
 	}
-	if !slices.Contains(s.Sent, c.value.Digest) {
-		s.Sent, c.added = append(slices.Clone(s.Sent[max(len(s.Sent)+1-mostSent, 0):]), c.value.Digest), kt.Some(s.Latest.Next())
+	if !sent {
+		s.Sent = append(slices.Clone(s.Sent[max(len(s.Sent)+1-mostSent, 0):]), c.value.Digest)
 	}
 }
 
 // Withdraw is for a call whose every request for the slot was plainly refused. It takes the value out
 // of the intent, unless an earlier call put it there.
 func (c *Call) Withdraw(s *State) {
-	if c.added == kt.Some(s.Latest.Next()) {
+	if c.first {
 		s.Sent = slices.DeleteFunc(slices.Clone(s.Sent), func(digest kt.Hash) bool { return digest == c.value.Digest })
 	}
 }
@@ -210,5 +212,5 @@ func (c *Call) Conclude(s *State, outcome Step) {
 
 // InDoubt reports whether a call that ends with no outcome may have its value saved.
 func (c *Call) InDoubt(s *State) bool {
-	return slices.Contains(s.Sent, c.value.Digest) || c.offered && s.Landed.Content == c.value || c.repeats(s)
+	return slices.Contains(s.Sent, c.value.Digest) || c.slot.Set && s.Landed.Content == c.value || c.repeats(s)
 }

@@ -15,7 +15,12 @@ func (s *State) Code(c *wire.Codec) {
 	s.Landed.code(c)
 	s.Base.code(c)
 	s.Foreign.code(c)
-	s.Stray.code(c)
+	wire.Slice(c, &s.Seams, func(seam *Seam, c *wire.Codec) {
+		seam.Version.code(c)
+		seam.Since.code(c)
+	})
+	c.Bool(&s.Unseen.Set)
+	s.Unseen.Value.code(c)
 	c.Bool(&s.Joined.Set)
 	s.Joined.Value.code(c)
 	wire.Slice(c, &s.Duties, func(d *Duty, c *wire.Codec) {

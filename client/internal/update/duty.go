@@ -30,6 +30,16 @@ func (s *State) owe(duty Duty) {
 	s.Duties = append(slices.Clip(kept), duty)
 }
 
+// Recognise returns the content of a version. If the log says that its bytes are erased, the device may have seen them before.
+func (s *State) Recognise(v Sight) Content {
+	for _, d := range s.Duties {
+		if v.Kind == Unknown && d.Place == v.Place && d.matches(v) {
+			return d.Content
+		}
+	}
+	return v.Content
+}
+
 // Meet takes the next version that monitoring has read, or the absence that it has found.
 func (s *State) Meet(v Sight) Verdict {
 	verdict := s.settle(v)

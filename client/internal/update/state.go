@@ -17,6 +17,9 @@ type State struct {
 	Latest Version
 	// Arrival is the tombstone that led to that log. It is zero if the log before ended without one.
 	Arrival chain.Tombstone
+	// Unseen is set until the device has seen how that log begins, if it could not read the one before to its
+	// end. It is the last place that it did read.
+	Unseen kt.Optional[Place]
 
 	// Sent is the intent: the digest of each value that may have reached the log for the slot after Latest.
 	Sent []kt.Hash
@@ -25,10 +28,9 @@ type State struct {
 
 	// Base is the last version that the app was given, or that the device wrote. Update follows it.
 	Base Place
-	// Foreign is the latest version that is neither this device's nor a copy. One that begins a log is in Stray
-	// instead, since it may be the copy of a version that the app has read and the device has not.
+	// Foreign is the latest version that is neither this device's nor a copy, apart from those in Seams.
 	Foreign Place
-	Stray   Version
+	Seams   []Seam
 
 	// Joined is the latest version when the device first saw the label. Those up to it are not news.
 	Joined kt.Optional[Place]
@@ -36,6 +38,13 @@ type State struct {
 	Duties []Duty
 	// Forgotten names the logs before log 0, in order.
 	Forgotten []kt.Hash
+}
+
+// Seam is the beginning of a log, which is version 0 or an absence. The device cannot tell whether it is a copy of
+// some version after Since, which the app may have read. To such a base it is a conflict unless its value is the same.
+type Seam struct {
+	Version
+	Since Place
 }
 
 // Duty is a version that monitoring must meet in its place.
@@ -49,13 +58,20 @@ type Duty struct {
 
 // New returns the state of a device that has yet to see the label, and will first ask the given log.
 func New(log int) State {
-	return State{Latest: Version{Place: Place{Log: log}}, Base: nowhere, Foreign: nowhere, Stray: Version{Place: nowhere}}
+	return State{Latest: Version{Place: Place{Log: log}}, Base: nowhere, Foreign: nowhere}
+}
+
+// Skip returns the state of a new device whose first sight is of a sealed log, in which it has nothing to rely on.
+func (s *State) Skip(last Sight) State {
+	next := New(last.Log + 1)
+	next.Arrival, next.Forgotten = last.Tombstone, s.Forgotten
+	return next
 }
 
 // Equal reports whether two states are the same.
 func (s *State) Equal(other *State) bool {
 	return s.Latest == other.Latest && s.Arrival == other.Arrival && s.Landed == other.Landed && s.Base == other.Base &&
-		s.Foreign == other.Foreign && s.Stray == other.Stray && s.Joined == other.Joined &&
+		s.Foreign == other.Foreign && s.Unseen == other.Unseen && slices.Equal(s.Seams, other.Seams) && s.Joined == other.Joined &&
 		slices.Equal(s.Sent, other.Sent) && slices.Equal(s.Duties, other.Duties) && slices.Equal(s.Forgotten, other.Forgotten)
 }
 
@@ -76,7 +92,9 @@ func (s *State) Idle() bool {
 
 // overwritten reports whether another device has written since a version.
 func (s *State) overwritten(since Version) bool {
-	return s.Foreign.After(since.Place) || s.Stray.After(since.Place) && !s.Stray.Same(since.Content)
+	return s.Foreign.After(since.Place) || slices.ContainsFunc(s.Seams, func(seam Seam) bool {
+		return since.After(seam.Since) && seam.After(since.Place) && !seam.Same(since.Content)
+	})
 }
 
 // Author is who wrote a version.
@@ -92,39 +110,45 @@ const (
 // advance takes a later version of the log to ask. Any that it skips are another device's, so the
 // caller must not skip the slot while a value may be in it.
 func (s *State) advance(v Version) (by Author) {
-	inSlot := v.Place == s.Latest.Next()
 	switch {
-	case inSlot && v.Kind == Value && slices.Contains(s.Sent, v.Digest):
+	case v.Place == s.Latest.Next() && v.Kind == Value && slices.Contains(s.Sent, v.Digest):
 		by, s.Landed = ThisDevice, v
 		s.Tell(v.Place)
-	case inSlot && v.Versions == 1 && v.Same(s.Latest.Content):
-		by = Mover
-	case v.Versions <= 1:
-		s.Foreign, s.Stray = later(s.Foreign, s.Stray.Place), v
-	default:
+	case v.Versions > 1:
 		s.Foreign = v.Place
+	case v.Same(s.Latest.Content):
+		by = Mover
+	default:
+		s.Unseen = kt.Some(nowhere) // so it follows no version that the device knows
 	}
-	s.Latest, s.Sent = v, nil
+	if s.Unseen.Set && v.Versions <= 1 {
+		s.Seams = append(slices.Clip(s.Seams), Seam{v, s.Unseen.Value})
+	}
+	s.Latest, s.Sent, s.Unseen = v, nil, kt.Optional[Place]{}
 	return by
 }
 
-// lacks reports whether a version of the log to ask is news to the state. An absence is, where a copy was expected.
+// lacks reports whether a version of the log to ask is news to the state. An absence is, where a copy could have been.
 func (s *State) lacks(v Version) bool {
-	return v.Log == s.Latest.Log && (v.After(s.Latest.Place) || v.Kind == Absent && v.Place == s.Latest.Place && v.Content != s.Latest.Content)
+	expected := s.Latest.Kind == Absent && !s.Unseen.Set
+	return v.Log == s.Latest.Log && (v.After(s.Latest.Place) || v.Kind == Absent && v.Place == s.Latest.Place && !expected)
 }
 
 // leave follows the label out of a log in which the device has seen its last version.
 func (s *State) leave(tombstone chain.Tombstone) {
-	s.Pass(s.Latest.Log)
-	s.Arrival, s.Sent = tombstone, nil
+	s.Latest.Place, s.Arrival, s.Sent = Place{Log: s.Latest.Log + 1}, tombstone, nil
 }
 
 // Pass takes the label past a log that can no longer be asked. The slot cannot be seen, so version 0 of
 // the next live log decides, and may be any of the values sent.
 func (s *State) Pass(log int) {
-	if s.Latest.Log <= log {
-		s.Latest.Place, s.Arrival = Place{Log: log + 1}, chain.Tombstone{}
+	if s.Latest.Log > log {
+		return
 	}
+	if !s.Unseen.Set {
+		s.Unseen = kt.Some(s.Latest.Place)
+	}
+	s.Latest.Place, s.Arrival = Place{Log: log + 1}, chain.Tombstone{}
 }
 
 // Forget drops the first logs, whose names are given, and numbers the rest from zero.
@@ -133,9 +157,12 @@ func (s *State) Forget(logs []kt.Hash) {
 	if s.Latest.Log == len(logs) {
 		s.Arrival = chain.Tombstone{} // nothing says any more by when the copy was due
 	}
-	s.Forgotten = slices.Concat(s.Forgotten, logs)
+	s.Forgotten, s.Seams = slices.Concat(s.Forgotten, logs), slices.Clone(s.Seams)
 	s.Duties = slices.DeleteFunc(slices.Clone(s.Duties), func(d Duty) bool { return d.Log < len(logs) })
-	places := []*Place{&s.Latest.Place, &s.Landed.Place, &s.Base, &s.Foreign, &s.Stray.Place, &s.Joined.Value}
+	places := []*Place{&s.Latest.Place, &s.Landed.Place, &s.Base, &s.Foreign, &s.Unseen.Value, &s.Joined.Value}
+	for i := range s.Seams {
+		places = append(places, &s.Seams[i].Place, &s.Seams[i].Since)
+	}
 	for i := range s.Duties {
 		places = append(places, &s.Duties[i].Place)
 	}
@@ -149,5 +176,5 @@ func (s *State) Recall(log kt.Hash) int {
 	if i := slices.Index(s.Forgotten, log); i >= 0 {
 		return i - len(s.Forgotten)
 	}
-	return nowhere.Log
+	return nowhere.Log + 1
 }

@@ -1,0 +1,202 @@
+package update
+
+// The reference. It keeps no summary of the past, as State does: it remembers what the app was told and
+// what was sent, and reads the logs' whole history afresh for every verdict.
+
+import (
+	"slices"
+
+	"keyferry.example/keyferry/kt"
+)
+
+// fault is a broken rule.
+type fault string
+
+func require(ok bool, otherwise fault) {
+	if !ok {
+		panic(otherwise)
+	}
+}
+
+// memory is what the reference knows of a device.
+type memory struct {
+	joined kt.Optional[Place]
+	told   Place    // the last version that Monitor, a save or a conflict returned
+	sent   []offer  // all that were not plainly refused
+	ended  [2]Place // for each value, the latest version when its last intent ended
+	cuts   []offer  // for each log that went before the device had read it to its end, the last place that it read
+	callMemory
+}
+
+type callMemory struct {
+	value    byte
+	previous kt.Optional[shown]
+	base     Place   // told, when the call began
+	offers   []offer // its own
+	doubtful bool    // some request of the call was not refused
+}
+
+func (d *device) began(value byte, previous kt.Optional[shown]) {
+	d.callMemory = callMemory{value: value, previous: previous, base: d.told}
+}
+
+// observe notes two things that a device may just have been shown. One is an absence from the log after one that
+// is gone, so that nothing sent there was saved. The other is its first sight, before which it has read nothing.
+func (d *device) observe(wasUnseen bool) {
+	if latest := d.worldly(d.state.Latest.Place); wasUnseen && !d.state.Unseen.Set && latest.Versions == 0 {
+		carried := func(o offer) bool { return o.slot == latest.Next() }
+		d.sent, d.offers = slices.DeleteFunc(slices.Clone(d.sent), carried), slices.DeleteFunc(slices.Clone(d.offers), carried)
+	}
+	if !d.joined.Set && d.state.Joined.Set {
+		d.joined, d.cuts = kt.Some(d.worldly(d.state.Joined.Value)), nil
+		for log := range d.joined.Value.Log {
+			d.cuts = append(d.cuts, offer{slot: Place{Log: log}})
+		}
+	}
+}
+
+func (d *device) offering(o offer, mayArrive bool) {
+	d.ended[o.value-'x'] = Place{o.slot.Log, o.slot.Versions - 1}
+	if mayArrive {
+		d.sent, d.offers, d.doubtful = append(slices.Clip(d.sent), o), append(slices.Clip(d.offers), o), true
+	}
+}
+
+func (d *device) concluded(at Place) { d.told, d.ended[d.value-'x'] = later(d.told, at), at }
+
+// passing notes that a log is gone. Its slot becomes version 0 of the next.
+func (d *device) passing(log int) {
+	last := d.worldly(d.state.Latest.Place)
+	if last.Log != log {
+		return
+	}
+	d.cuts = append(slices.Clip(d.cuts), offer{slot: last})
+	for _, offers := range []*[]offer{&d.sent, &d.offers} {
+		for _, o := range *offers {
+			if o.slot == last.Next() {
+				*offers = append(slices.Clip(*offers), offer{Place{log + 1, 1}, o.value})
+			}
+		}
+	}
+}
+
+// version is an entry that a device can see.
+type version struct {
+	shown
+	author Author
+}
+
+// history returns the versions that a device can see, up to one of them.
+func (w *world) history(d *device, through Place) (versions []version) {
+	before := byte(absent)
+	for log, l := range w.logs {
+		for i, e := range l.entries {
+			v := version{shown{Place{log, uint64(i + 1)}, e.value}, Another}
+			hidden := slices.ContainsFunc(d.cuts, func(cut offer) bool { return cut.slot.Log == log && v.at.After(cut.slot) })
+			switch {
+			case hidden || v.at.After(through) || e.value == tombstone:
+				continue
+			case slices.Contains(d.sent, offer{v.at, v.value}):
+				v.author = ThisDevice
+			case i == 0 && e.value == before:
+				v.author = Mover
+			}
+			versions, before = append(versions, v), e.value
+		}
+	}
+	return versions
+}
+
+// conflicts reports whether another device has written since the call's base.
+func (d *device) conflicts(history []version) bool {
+	base := shown{at: later(d.base, d.joined.Value)}
+	for _, v := range history {
+		if v.author == ThisDevice {
+			base.at = later(base.at, v.at)
+		}
+	}
+	if d.previous.Set {
+		base = d.previous.Value
+	}
+	// If the base is in a part of a log that cannot be seen, the next version decides by its value.
+	unseen := d.previous.Set && slices.ContainsFunc(d.cuts, func(cut offer) bool { return cut.slot.Log == base.at.Log && base.at.After(cut.slot) })
+	for _, v := range history {
+		if !v.at.After(base.at) {
+			continue
+		}
+		isBase := d.previous.Set && v.at.Versions == 1 && v.value == base.value
+		if !isBase && (v.author == Another || unseen) {
+			return true
+		}
+		unseen = false
+	}
+	return unseen && base.value != absent
+}
+
+// repeats reports whether an earlier call saved this value without saying so, and it is still the latest.
+func (d *device) repeats(history []version) bool {
+	for _, v := range slices.Backward(history) {
+		if v.author != Mover {
+			open := v.author == ThisDevice && v.value == d.value && v.at.After(d.ended[d.value-'x'])
+			return open && (!d.previous.Set || v.at.After(d.previous.Value.at) && !d.conflicts(history))
+		}
+	}
+	return false
+}
+
+// landed returns the version in which the device can see this call's own offer.
+func (w *world) landed(d *device, through Place) (Place, bool) {
+	for _, v := range w.history(d, through) {
+		if slices.Contains(d.offers, offer{v.at, v.value}) {
+			return v.at, true
+		}
+	}
+	return Place{}, false
+}
+
+// judge holds a call to the one step that is right, given all up to the latest version that it has been shown.
+func (w *world) judge(i int, action Action, at Place) {
+	d := &w.devices[i]
+	latest := later(d.worldly(d.state.Latest.Place), at)
+	if action == Send {
+		latest = Place{at.Log, at.Versions - 1}
+	}
+	history := w.history(d, latest)
+	slot, landed := w.landed(d, latest)
+	erased := slices.ContainsFunc(history, func(v version) bool { return w.at(v.at).wiped && v.author == ThisDevice })
+	switch readable := landed && w.logs[slot.Log].status <= sealed; {
+	case action == Saved:
+		require(w.at(at).value == d.value, "a value is reported saved where the log has another")
+		require(landed && at == slot || d.repeats(history), "an old version passes for this update")
+	case action == Conflict && erased: // monitoring may have met the version too late to know it
+	case readable, d.repeats(history):
+		require(false, "a saved value is sent again, or ends in a conflict")
+	case action == Conflict:
+		require(d.conflicts(history), "a conflict, although no other device has written")
+		require(at == latest && w.at(at).value != tombstone, "the winner is not the latest version")
+	default:
+		require(!d.conflicts(history), "another device's version is written over")
+	}
+}
+
+// judgeFailure holds a call that ends with no outcome to saying whether it may have saved its value.
+func (w *world) judgeFailure(i int, doubt bool) {
+	d := &w.devices[i]
+	slot, landed := w.landed(d, w.current())
+	require(doubt || !landed || w.at(slot).wiped, "a call denies having saved a value that it did")
+	require(!doubt || slices.ContainsFunc(d.sent, func(o offer) bool { return o.value == d.value }), "a value that was never sent is in doubt")
+}
+
+func (w *world) judgeWrite(r request) {
+	require(!r.disclaimed, "a value is saved after its call denied that")
+}
+
+// judgeVerdict holds monitoring to telling the user of just the versions that the device did not write.
+func (w *world) judgeVerdict(d *device, at Place, verdict Verdict) {
+	require(verdict == News || verdict == Familiar, "an honest log is accused")
+	if e := w.at(at); d.joined.Set && at.After(d.joined.Value) && e.value != tombstone {
+		own := slices.Contains(d.sent, offer{at, e.value})
+		require(own || verdict == News, "another device's version is not reported")
+		require(!own || verdict == Familiar || e.wiped, "the device's own version is reported as another's")
+	}
+}

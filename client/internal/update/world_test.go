@@ -1,0 +1,507 @@
+package update
+
+// A small world around the real State and Call: one label, two devices, a contact whose lookups are handed to
+// Replace, an honest operator, and a network that loses and delays. reference_test.go says what must hold in it.
+
+import (
+	"fmt"
+	"slices"
+
+	"keyferry.example/keyferry/internal/platform/wire"
+	"keyferry.example/keyferry/kt"
+	"keyferry.example/keyferry/kt/chain"
+)
+
+// bound is how much may happen in one history.
+type bound struct{ calls, faults, events, monitors, lookups int }
+
+// What an entry can hold, apart from a user's value, which is a letter.
+const absent, tombstone, erasure = 0, '>', '-'
+
+// Who wrote an entry, apart from devices 0 and 1.
+const somebody, mover = 2, 3
+
+type entry struct {
+	value, writer byte
+	wiped         bool
+}
+
+type status byte
+
+const (
+	live status = iota
+	sealed
+	retired
+	abandoned
+)
+
+type log struct {
+	entries []entry
+	status  status
+}
+
+// offer is a value that was sent for a slot. In the world, logs are never renumbered.
+type offer struct {
+	slot  Place
+	value byte
+}
+
+// request is an offer that the network has yet to deliver.
+type request struct {
+	offer
+	device     int
+	open       bool // its call is still under way
+	disclaimed bool // its call has told the app that it saved nothing
+}
+
+// shown is an answer that the app holds.
+type shown struct {
+	at    Place
+	value byte
+}
+
+type device struct {
+	state     State
+	forgotten int // how many logs
+	call      kt.Optional[Call]
+	read      Place // how far monitoring has come
+	memory
+}
+
+type world struct {
+	left     bound
+	logs     []log
+	devices  [2]device
+	flying   []request
+	contact  kt.Optional[shown]
+	happened uint8 // a bit for each of the operator's events
+}
+
+func (w *world) clone() *world {
+	c := *w
+	c.logs, c.flying = slices.Clone(w.logs), slices.Clone(w.flying)
+	return &c
+}
+
+func contentFor(value byte) Content {
+	switch value {
+	case absent:
+		return Content{Kind: Absent}
+	case tombstone:
+		return Content{Kind: Tombstone}
+	case erasure:
+		return Content{Erased, kt.Hash{value}}
+	}
+	return Content{Value, kt.Hash{value}}
+}
+
+func (w *world) at(p Place) entry {
+	if p.Versions == 0 {
+		return entry{}
+	}
+	return w.logs[p.Log].entries[p.Versions-1]
+}
+
+func (w *world) tip(log int) Place { return Place{log, uint64(len(w.logs[log].entries))} }
+
+// current returns where the label's value is.
+func (w *world) current() Place {
+	log := 0
+	for w.logs[log].status != live || w.at(w.tip(log)).value == tombstone {
+		log++
+	}
+	return w.tip(log)
+}
+
+func (w *world) add(log int, e entry) {
+	w.logs[log].entries = append(slices.Clip(w.logs[log].entries), e)
+}
+
+func (d *device) own(p Place) Place     { return Place{p.Log - d.forgotten, p.Versions} }
+func (d *device) worldly(p Place) Place { return Place{p.Log + d.forgotten, p.Versions} }
+
+func (w *world) sight(d *device, p Place) Sight {
+	e := w.at(p)
+	s := Sight{Version: Version{d.own(p), contentFor(e.value)}, Size: 1, Sealed: w.logs[p.Log].status == sealed}
+	if e.value != absent {
+		s.Commitment = kt.Hash{1, byte(p.Log), byte(p.Versions)}
+	}
+	if e.value == tombstone {
+		s.Tombstone = chain.Tombstone{Successor: kt.Hash{1}, CopiedBy: kt.Size(min(p.Versions-1, 1))}
+	}
+	if e.wiped {
+		s.Content = Content{}
+	}
+	return s
+}
+
+// moves calls try with each thing that can happen next. Making a move panics with a fault if it breaks a rule.
+func (w *world) moves(try func(who, what string, move func(*world))) {
+	for i, name := range []string{"A", "B"} {
+		w.movesOf(i, name, try)
+	}
+	if w.left.monitors > 0 {
+		try("A", "monitors a version", func(w *world) { w.monitor(&w.devices[0]) })
+	}
+	if w.left.lookups > 0 && w.left.calls > 0 {
+		try("the contact", "looks up", func(w *world) {
+			w.left.lookups--
+			w.contact = kt.Some(shown{w.current(), w.at(w.current()).value})
+		})
+	}
+	for i, r := range w.flying {
+		try("the network", "delivers a delayed request", func(w *world) {
+			w.flying = slices.Delete(w.flying, i, i+1)
+			w.deliver(r)
+		})
+	}
+	for i, e := range events {
+		if w.left.events > 0 && w.happened&(1<<i) == 0 && e.possible(w) {
+			try("the operator", e.name, func(w *world) {
+				w.left.events, w.happened = w.left.events-1, w.happened|1<<i
+				e.make(w)
+			})
+		}
+	}
+}
+
+func (w *world) movesOf(i int, name string, try func(who, what string, move func(*world))) {
+	d := &w.devices[i]
+	if !d.call.Set {
+		for _, value := range []byte("xy")[:2*min(w.left.calls, 1)] {
+			try(name, "updates to "+string(value), func(w *world) { w.begin(i, value, kt.Optional[shown]{}) })
+			if w.contact.Set {
+				try(name, "replaces the contact's answer by "+string(value), func(w *world) { w.begin(i, value, w.contact) })
+			}
+		}
+		return
+	}
+	try(name, string(smooth), func(w *world) { w.step(i, smooth) })
+	if w.left.faults > 0 {
+		for _, m := range w.mishaps(d) {
+			try(name, string(m), func(w *world) { w.left.faults--; w.step(i, m) })
+		}
+		try(name, "loses a reply, or restarts", func(w *world) { w.left.faults--; w.fail(i) })
+	}
+}
+
+func (w *world) recovered() bool { return w.logs[0].status == abandoned }
+
+var events = []struct {
+	name     string
+	possible func(*world) bool
+	make     func(*world)
+}{
+	{"moves the label", func(w *world) bool { return len(w.logs) == 1 }, (*world).move},
+	{"seals the log", func(w *world) bool { return w.logs[0].status == live }, (*world).seal},
+	{"retires the log", func(w *world) bool { return w.logs[0].status <= sealed }, func(w *world) {
+		w.seal()
+		w.logs[0].status = retired
+	}},
+	{"erases the label", func(w *world) bool { return w.current().Versions > 0 }, (*world).erase},
+	{"recovers, and loses nothing", func(w *world) bool { return !w.recovered() }, func(w *world) { w.recover(w.current()) }},
+	{"recovers, and loses a version", func(w *world) bool {
+		return !w.recovered() && w.current().Versions > 1 && w.at(w.current()).value != erasure
+	}, func(w *world) { w.recover(Place{w.current().Log, w.current().Versions - 1}) }},
+}
+
+func (w *world) copyOn(from Place) {
+	w.logs = append(w.logs, log{})
+	if from.Versions > 0 {
+		w.add(len(w.logs)-1, entry{value: w.at(from).value, writer: mover})
+	}
+}
+
+func (w *world) move() {
+	w.copyOn(w.tip(0))
+	w.add(0, entry{value: tombstone, writer: mover})
+}
+
+// seal first moves a label that has a version. One that has none gets no tombstone.
+func (w *world) seal() {
+	switch {
+	case len(w.logs) > 1:
+	case w.tip(0).Versions > 0:
+		w.move()
+	default:
+		w.copyOn(w.tip(0))
+	}
+	w.logs[0].status = sealed
+}
+
+func (w *world) erase() {
+	home := w.current().Log
+	for i := range w.logs {
+		w.logs[i].entries = slices.Clone(w.logs[i].entries)
+		for j, e := range w.logs[i].entries {
+			w.logs[i].entries[j].wiped = e.value != tombstone
+		}
+	}
+	w.add(home, entry{value: erasure, writer: somebody})
+}
+
+func (w *world) recover(from Place) {
+	for i := range w.logs {
+		w.logs[i].status = abandoned
+	}
+	w.copyOn(from)
+}
+
+// deliver is the log's side of the compare-and-set.
+func (w *world) deliver(r request) {
+	if w.current().Next() == r.slot {
+		w.add(r.slot.Log, entry{value: r.value, writer: byte(r.device)})
+		w.judgeWrite(r)
+	}
+}
+
+func (w *world) begin(i int, value byte, previous kt.Optional[shown]) {
+	w.left.calls--
+	d := &w.devices[i]
+	d.began(value, previous)
+	d.start()
+}
+
+// start is the beginning of a call, and its new beginning after a recovery.
+func (d *device) start() {
+	d.call = kt.Some(d.state.Update(contentFor(d.value)))
+	if previous := d.previous.Value; d.previous.Set {
+		at := d.own(previous.at)
+		if at.Log < 0 {
+			at.Log = d.state.Recall(kt.Hash{byte(previous.at.Log)})
+		}
+		d.call.Value = Replace(Version{at, contentFor(previous.value)}, contentFor(d.value))
+	}
+}
+
+// mishap is what goes wrong with a step.
+type mishap string
+
+const (
+	smooth  mishap = "takes a step"
+	stale   mishap = "is shown a search that is a version behind"
+	delayed mishap = "has its request delayed, and goes on"
+	lost    mishap = "has its request delayed, and gives up"
+	refused mishap = "has its request refused"
+)
+
+func (w *world) mishaps(d *device) []mishap {
+	state, call := d.state, d.call.Value
+	step := call.Next(&state)
+	at := d.worldly(step.At)
+	switch {
+	case step.Action == Send:
+		return []mishap{delayed, lost, refused}
+	case step.Action != Search || at.Log != w.current().Log:
+		return nil
+	}
+	// A stale search still shows a tombstone, a copy, and all that the device has seen.
+	if tip := w.tip(at.Log); tip.Versions > state.Latest.Versions && w.at(tip).writer < somebody {
+		return []mishap{stale}
+	}
+	return nil
+}
+
+// step does what package client does with a Step.
+func (w *world) step(i int, m mishap) {
+	d := &w.devices[i]
+	call, unseen := &d.call.Value, d.state.Unseen.Set
+	step := call.Next(&d.state)
+	d.observe(unseen)
+	at := d.worldly(step.At)
+	require(len(call.sights) < 16, "the call does not end")
+	switch step.Action {
+	case Search:
+		if w.reach(d, at.Log) {
+			tip := w.tip(at.Log)
+			if m == stale {
+				tip.Versions--
+			}
+			call.Found(w.sight(d, tip))
+		}
+	case Read:
+		if forgotten := d.forgotten; w.reach(d, at.Log) {
+			call.Fetched(w.sight(d, at))
+		} else if d.forgotten == forgotten {
+			call.Fetched(Sight{Version: Version{Place: step.At}})
+		}
+	case Send:
+		w.judge(i, Send, at)
+		w.send(i, at, m)
+	case Saved, Conflict:
+		w.judge(i, step.Action, at)
+		call.Conclude(&d.state, step)
+		d.concluded(at)
+		w.end(i, step.Action == Conflict)
+	case Audit, Contradicted:
+		require(false, "an honest log is suspected")
+	}
+}
+
+func (w *world) send(i int, slot Place, m mishap) {
+	d := &w.devices[i]
+	r := request{offer: offer{slot, d.value}, device: i, open: true}
+	d.call.Value.Offer(&d.state)
+	if m == refused && !d.doubtful {
+		d.call.Value.Withdraw(&d.state)
+		d.offering(r.offer, false)
+		w.fail(i)
+		return
+	}
+	d.offering(r.offer, true)
+	switch {
+	case m == smooth:
+		w.deliver(r)
+	case m != refused && !slices.Contains(w.flying, r):
+		w.flying = append(w.flying, r)
+	}
+	if m == lost || m == refused {
+		w.fail(i)
+	}
+}
+
+// fail ends a call with no outcome. All that is left of the device is what it has stored.
+func (w *world) fail(i int) {
+	d := &w.devices[i]
+	doubt := d.call.Value.InDoubt(&d.state)
+	w.judgeFailure(i, doubt)
+	w.end(i, !doubt)
+	var stored State
+	require(wire.Parse(wire.Append(nil, &d.state), &stored) == nil && stored.Equal(&d.state), "a restart changes the state")
+	d.state = stored
+}
+
+func (w *world) end(i int, savedNothing bool) {
+	for j, r := range w.flying {
+		if r.device == i && r.open {
+			w.flying[j].open, w.flying[j].disclaimed = false, savedNothing
+		}
+	}
+	w.devices[i].call, w.devices[i].callMemory = kt.Optional[Call]{}, callMemory{}
+}
+
+// reach reports whether a log answers. If not, the device learns of its retirement or of the recovery.
+func (w *world) reach(d *device, log int) bool {
+	switch w.logs[log].status {
+	case live, sealed:
+		return true
+	case retired:
+		d.passing(log)
+		d.state.Pass(log - d.forgotten)
+	case abandoned:
+		var names []kt.Hash
+		for i := range len(w.logs) - 1 {
+			d.passing(i)
+			d.state.Pass(i)
+			names = append(names, kt.Hash{byte(i)})
+		}
+		d.state.Forget(names)
+		if d.forgotten = len(names); d.call.Set {
+			d.began(d.value, d.previous)
+			d.start()
+		}
+	}
+	d.read = later(d.read, Place{Log: max(log+1, d.forgotten)})
+	return false
+}
+
+// monitor reads one more version, or ends by giving the app the current one. It goes straight to that on a new device.
+func (w *world) monitor(d *device) {
+	log := d.read.Log
+	if !w.reach(d, log) {
+		return
+	}
+	tip := w.tip(log)
+	if !d.state.Joined.Set && tip.Versions > 0 && d.read != tip {
+		d.read.Versions = tip.Versions - 1
+	}
+	if d.read != tip {
+		d.read = d.read.Next()
+		w.judgeVerdict(d, d.read, d.state.Meet(w.sight(d, d.read)))
+		if w.at(d.read).value == tombstone {
+			d.read = Place{Log: log + 1}
+		}
+		return
+	}
+	unseen := d.state.Unseen.Set
+	if tip.Versions == 0 {
+		d.state.Meet(w.sight(d, tip))
+	}
+	require(!d.state.Withholds(d.own(tip), 1), "an honest log is said to withhold a version")
+	if w.logs[log].status == sealed {
+		d.state.End(log - d.forgotten)
+		d.read = Place{Log: log + 1}
+		return
+	}
+	require(!slices.ContainsFunc(d.state.Duties, func(duty Duty) bool { return duty.Log == d.own(tip).Log }), "a duty outlasts monitoring")
+	d.state.Join(d.own(tip))
+	d.observe(unseen)
+	d.state.Tell(d.own(tip))
+	d.told = later(d.told, tip)
+	w.left.monitors--
+}
+
+// key tells worlds apart.
+func (w *world) key(out []byte) []byte {
+	number := func(numbers ...int) {
+		for _, n := range numbers {
+			out = append(out, byte(n))
+		}
+	}
+	place := func(p Place, with byte) { number(max(p.Log, -9), int(p.Versions), int(with)) }
+	offers := func(offers []offer) {
+		number(len(offers))
+		for _, o := range offers {
+			place(o.slot, o.value)
+		}
+	}
+	number(w.left.calls, w.left.faults, w.left.events, w.left.monitors, w.left.lookups, int(w.happened), len(w.logs), len(w.flying))
+	for _, l := range w.logs {
+		number(int(l.status), len(l.entries))
+		for _, e := range l.entries {
+			out = append(out, e.value, e.writer, bits(e.wiped))
+		}
+	}
+	for _, r := range w.flying {
+		place(r.slot, r.value)
+		out = append(out, byte(r.device), bits(r.open, r.disclaimed))
+	}
+	if w.contact.Set && w.left.calls > 0 {
+		place(w.contact.Value.at, 1)
+	}
+	for i := range w.devices {
+		d, c := &w.devices[i], &w.devices[i].call.Value
+		out = wire.Append(append(out, 0xff), &d.state)
+		number(d.forgotten, int(d.value), len(c.sights), int(bits(d.call.Set, d.previous.Set, d.doubtful, c.first, c.slot.Set, c.tip.Set, d.joined.Set)))
+		for _, p := range []Place{d.read, d.told, d.base, d.joined.Value, d.ended[0], d.ended[1], d.previous.Value.at, c.base.Place, c.slot.Value, c.tip.Value.Place} {
+			place(p, 0)
+		}
+		for _, sight := range c.sights {
+			place(sight.Place, byte(sight.Kind)<<1|bits(sight.Sealed))
+		}
+		offers(d.sent)
+		offers(d.offers)
+		offers(d.cuts)
+	}
+	return out
+}
+
+func bits(flags ...bool) (b byte) {
+	for i, set := range flags {
+		if set {
+			b |= 1 << i
+		}
+	}
+	return b
+}
+
+func (w *world) String() (s string) {
+	for _, l := range w.logs {
+		s += "["
+		for _, e := range l.entries {
+			s += fmt.Sprintf("%c%c ", e.value, "AB?m"[e.writer])
+		}
+		s += [...]string{"", "sealed", "retired", "abandoned"}[l.status] + "] "
+	}
+	return s
+}

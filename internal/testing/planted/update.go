@@ -1,0 +1,48 @@
+package planted
+
+const (
+	updateCall  = "client/internal/update/call.go"
+	updateState = "client/internal/update/state.go"
+	updateDuty  = "client/internal/update/duty.go"
+	updateCode  = "client/internal/update/code.go"
+)
+
+// UpdateBugs each break one rule of an update. The walk through every interleaving must find them.
+var UpdateBugs = []Bug{
+	{"saved-by-an-old-version", []Edit{
+		{updateCall, "|| s.Latest.Content != c.value || s.overwritten(s.Landed) {", "{"},
+	}},
+	{"repeat-is-sent-again", []Edit{
+		{updateCall, "case c.repeats(s):", "case false:"},
+	}},
+	{"slot-is-skipped", []Edit{
+		{updateCall, "case len(s.Sent) > 0:", "case false:"},
+	}},
+	{"conflict-is-forgotten", []Edit{
+		{updateState, "s.Foreign = v.Place", "s.Foreign, s.Base = v.Place, v.Place"},
+	}},
+	{"intent-is-not-stored", []Edit{
+		{updateCode, "wire.Slice(c, &s.Sent, codeHash)", ""},
+	}},
+	{"intent-ends-with-its-log", []Edit{
+		{updateState, "s.Unseen = kt.Some(s.Latest.Place)", "s.Unseen, s.Sent = kt.Some(s.Latest.Place), nil"},
+	}},
+	{"earlier-intent-is-withdrawn", []Edit{
+		{updateCall, "if c.first {", "if true {"},
+	}},
+	{"refused-intent-stays", []Edit{
+		{updateCall, "if c.first {", "if false {"},
+	}},
+	{"recovery-keeps-old-numbers", []Edit{
+		{updateState, "&s.Base, &s.Foreign,", "&s.Foreign,"},
+	}},
+	{"unseen-base-is-trusted", []Edit{
+		{updateState, "s.Unseen = kt.Some(s.Latest.Place)", ""},
+	}},
+	{"copy-is-a-conflict", []Edit{
+		{updateState, "case v.Same(s.Latest.Content):", "case false:"},
+	}},
+	{"winner-passes-for-own", []Edit{
+		{updateDuty, "case d.Author == ThisDevice && d.Place", "case d.Place"},
+	}},
+}
