@@ -67,7 +67,7 @@ func (ps processes) String() string {
 		} else if p.Leads {
 			state = "leader"
 		}
-		fmt.Fprintln(&b, p.Name, state, p.PID)
+		fmt.Fprintln(&b, p.Name, state, p.PID, p.Metrics)
 	}
 	return b.String()
 }

@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"reflect"
 	"runtime"
@@ -16,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"keyferry.example/keyferry/client"
+	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/testing/fleet/past"
 	"keyferry.example/keyferry/internal/testing/fleet/phone"
 	"keyferry.example/keyferry/internal/testing/fleet/population"
@@ -132,6 +134,8 @@ type evening struct {
 
 	moment *past.Moment
 	fresh  *client.Client // sees no later head, and owns nothing
+	// holder has all of their accounts, so that only one replica of a cell works out the head's trees.
+	holder *layout.Node
 }
 
 func (e *evening) spend(ctx context.Context, size kt.Size, devices []Device) (err error) {
@@ -145,6 +149,11 @@ func (e *evening) spend(ctx context.Context, size kt.Size, devices []Device) (er
 	if err != nil {
 		return fmt.Errorf("at head %d: %w", size, err)
 	}
+	first, err := e.drawOwner(rand.New(rand.NewPCG(e.seed, math.MaxUint64)))
+	if err != nil {
+		return err
+	}
+	e.holder = e.Archive.Holder(e.people.Label(first))
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.SetLimit(devicesPerHead)
 	for i := range devices {
@@ -190,8 +199,8 @@ func (e *evening) drawAccount(random *rand.Rand) population.Account {
 }
 
 func (e *evening) drawOwner(random *rand.Rand) (population.Account, error) {
-	for range 100_000 {
-		if a := e.drawAccount(random); e.Owns(a) && e.known(a) > 0 {
+	for range 1_000_000 {
+		if a := e.drawAccount(random); e.Owns(a) && e.known(a) > 0 && (e.holder == nil || e.holder == e.Archive.Holder(e.people.Label(a))) {
 			return a, nil
 		}
 	}

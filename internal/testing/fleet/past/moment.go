@@ -58,6 +58,12 @@ func (a *Archive) Head(ctx context.Context, size kt.Size) (*Moment, error) {
 	return &Moment{Signed: a.signer.Sign(a.config, size, head.Root), Timestamp: head.Timestamp, archive: a}, nil
 }
 
+// Holder returns the replica of the first cell that holds a label.
+func (a *Archive) Holder(label []byte) *layout.Node {
+	placement := a.PlacementKey()
+	return a.log.Cells[0].Holder(a.log.PartitionBits.OfLabel(placement.Hash(label)))
+}
+
 // Audited reports whether the log is in third-party auditing mode.
 func (a *Archive) Audited() bool { return a.config.Auditor != nil }
 

@@ -106,13 +106,15 @@ type Process struct {
 	Name  string `json:"name"`
 	PID   int    `json:"pid"` // zero if it is not running
 	Leads bool   `json:"leads"`
+	// Metrics is the address of its metrics and profiles.
+	Metrics string `json:"metrics"`
 }
 
 // Processes describes the machine's nodes.
 func (m *Machine) Processes(ctx context.Context) []Process {
 	processes := []Process{}
 	for _, name := range m.Nodes {
-		p := Process{Name: name, PID: m.PID(name)}
+		p := Process{Name: name, PID: m.PID(name), Metrics: m.Node(name).Metrics}
 		if node := m.Node(name); node.Role == layout.Sequencer && p.PID != 0 {
 			leader, _ := m.Leader(ctx, node.Log) // there may be none
 			p.Leads = leader == name

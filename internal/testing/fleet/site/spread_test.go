@@ -10,7 +10,7 @@ import (
 )
 
 func example(t testing.TB) []byte {
-	text, err := os.ReadFile("testdata/full.toml")
+	text, err := os.ReadFile("../../../../deploy/fleet/128.toml")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -25,10 +25,11 @@ func TestMachinesAgreeWithoutTalking(t *testing.T) {
 	var first *Machine
 	for index, want := range map[int][]string{
 		NoMachine: {},
-		7:         {"old-b-2"},
-		33:        {"new-lookup-2"},
-		26:        {"new-c-3"},
-		27:        {"old-seq-1", "old-mover-1", "new-seq-1", "registrar"},
+		10:        {"old-b-2"},
+		46:        {"new-lookup-2"},
+		35:        {"new-c-3"},
+		36:        {"old-seq-1", "old-mover-1", "old-witness-1", "new-seq-1", "registrar"},
+		49:        {"mirror-old-seq-1", "mirror-old-witness-1", "mirror-old-a-1"},
 	} {
 		m, err := spec.Prepare(t.TempDir(), index)
 		if err != nil {
@@ -41,20 +42,20 @@ func TestMachinesAgreeWithoutTalking(t *testing.T) {
 		if !slices.Equal(m.Nodes, want) {
 			t.Errorf("machine %d has %v", index, m.Nodes)
 		}
-		if !reflect.DeepEqual(m.Layout(), first.Layout()) || m.Minter().Key().ID != first.Minter().Key().ID {
+		if !reflect.DeepEqual(m.measured.Layout(), first.measured.Layout()) || m.Minter().Key().ID != first.Minter().Key().ID || m.Layout().Logs[0].ID() != first.Layout().Logs[0].ID() {
 			t.Errorf("machine %d has its own layout or keys", index)
 		}
 	}
-	if url := first.Node("old-b-2").URL(); url != "https://machine7:7002" {
+	if url := first.measured.Node("old-b-2").URL(); url != "https://machine10:7002" {
 		t.Errorf("old-b-2 is at %s", url)
 	}
 }
 
 func TestMistakesAreNamed(t *testing.T) {
 	for edit, want := range map[[2]string]string{
-		{"seed", "sead"}:            "line 2",
+		{"seed", "sead"}:            "line 3",
 		{"1.0", "0.0"}:              "scale",
-		{"[0, 17]", "[17, 0]"}:      "[first, last]",
+		{"[0, 26]", "[26, 0]"}:      "[first, last]",
 		{"count = 6", "count = -6"}: "count",
 		{"past_end", "#"}:           "past_end",
 	} {
