@@ -31,6 +31,22 @@ func AppendLadder(dst []Version, greatest Version) []Version {
 	return dst
 }
 
+// climbLadder counts the versions that something holds, by asking about those on the ladder of the greatest.
+func climbLadder(holds func(v uint64) bool) (count uint64) {
+	var missing uint64
+	for holds(missing) {
+		count, missing = missing+1, 2*missing+1
+	}
+	for count < missing {
+		if middle := (count - 1 + missing) / 2; holds(middle) {
+			count = middle + 1
+		} else {
+			missing = middle
+		}
+	}
+	return count
+}
+
 // appendMonitoringLadder appends the steps of a ladder that are no greater than its target (section 8.1).
 func appendMonitoringLadder(dst []Version, target Version) []Version {
 	var buf [maxLadder]Version

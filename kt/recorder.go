@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"math/bits"
 	"slices"
-	"sort"
 )
 
 // ladderPage is the most distinguished entries that one owner-monitoring response covers: more than
@@ -129,8 +128,13 @@ func (r *recorder) fail(reason string) {
 	}
 }
 
+// greatestAt asks the label only about the last version and those on the answer's ladder, which a proof needs anyway.
 func (r *recorder) greatestAt(p Position) Optional[Version] {
-	return greatestOf(sort.Search(r.count, func(v int) bool { return r.label.Position(Version(v)) > p }))
+	holds := func(v uint64) bool { return v < uint64(r.count) && r.label.Position(Version(v)) <= p }
+	if r.count == 0 || holds(uint64(r.count-1)) {
+		return greatestOf(r.count)
+	}
+	return greatestOf(int(climbLadder(holds)))
 }
 
 // appendProof appends the CombinedTreeProof.

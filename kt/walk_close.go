@@ -75,18 +75,7 @@ func (c *closer) inspect(p Position, distinguished bool, bounds versionBounds) u
 // countVersions climbs the binary ladder that an entry's own versions decide, with no lookup for a
 // step that the bounds settle.
 func (w *walk) countVersions(p Position, bounds versionBounds) uint64 {
-	holds := func(v uint64) bool { return v < bounds.least || v < bounds.most && w.proof.lookup(p, Version(v)) }
-	var count, missing uint64
-	for holds(missing) {
-		count, missing = missing+1, 2*missing+1
-	}
-	for count < missing {
-		if middle := (count - 1 + missing) / 2; holds(middle) {
-			count = middle + 1
-		} else {
-			missing = middle
-		}
-	}
+	count := climbLadder(func(v uint64) bool { return v < bounds.least || v < bounds.most && w.proof.lookup(p, Version(v)) })
 	w.proof.endProof()
 	return count
 }

@@ -1,7 +1,6 @@
 package lookup
 
 import (
-	"context"
 	"maps"
 	"slices"
 	"sync/atomic"
@@ -13,8 +12,10 @@ import (
 	"keyferry.example/keyferry/internal/replica/follow"
 	"keyferry.example/keyferry/internal/replica/query"
 	"keyferry.example/keyferry/internal/replica/read"
+	"keyferry.example/keyferry/internal/replica/route"
+	"keyferry.example/keyferry/internal/store/past"
 	"keyferry.example/keyferry/internal/store/present"
-	"keyferry.example/keyferry/internal/transport/protocol"
+	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
 )
@@ -27,8 +28,10 @@ type holdings struct {
 	// every server holds them, with the one step that shows each to be absent.
 	reserved map[epoch.LabelHash]kt.Step
 	shares   atomic.Pointer[shares]
-	// excerpt fetches what closing reads of a query's label.
-	excerpt func(context.Context, *follow.View, *query.Query) (*protocol.Excerpt, error)
+	past     atomic.Pointer[past.Past]
+	// These reach the replicas.
+	router *route.Router
+	net    rpc.Network
 }
 
 // shares is the holders of each partition's records, in one layout.
@@ -87,22 +90,24 @@ func readsPresent(q *query.Query, size kt.Size) bool {
 func storeOf(v *follow.View) *present.Store { return v.Store.(*present.Store) }
 
 func (h *holdings) holds(v *follow.View, q *query.Query) bool {
-	if storeOf(v).IsHollow() {
+	store := storeOf(v)
+	if store.IsHollow() || q.Writes() || q.Labelled && !store.Holds(q.Hash) {
 		return false
 	}
-	return closesFromPast(v, q) || readsPresent(q, v.Size()) && (!q.Labelled || storeOf(v).Holds(q.Hash))
+	return readsPresent(q, v.Size()) || h.past.Load().Of(store)
 }
 
-// holders returns the other lookup servers that can answer a query, and then the replicas.
+// holders returns the other lookup servers that may be able to answer a query, and then the replicas.
+// Whatever a server that holds a query turns out to lack, the others lack too.
 func (h *holdings) holders(v *follow.View, q *query.Query) []*layout.Node {
 	now := h.current()
 	bits := now.place.Log.PartitionBits
 	partition := bits.OfLabel(q.Hash)
-	if !q.NeedsHolder() { // any replica will do, so spread them
+	if !q.NeedsHolder() { // any server will do, so spread them
 		partition = epoch.Partition(uint64(q.Least) % uint64(bits.All().Len()))
 	}
 	replicas := now.place.Holders(partition)
-	if !q.NeedsHolder() || !readsPresent(q, v.Size()) {
+	if q.Writes() || h.holds(v, q) {
 		return replicas
 	}
 	return append(h.peers(partition), replicas...)
@@ -130,41 +135,3 @@ func (h *holdings) IsAbsent(v *follow.View, hash epoch.LabelHash, size kt.Size) 
 }
 
 func (h *holdings) VRF() *kt.VRFKey { return h.vrf }
-
-type session struct {
-	*holdings
-	present.Reader
-	past pastReader
-}
-
-func (s *session) Open(ctx context.Context, q *query.Query, v *follow.View, size kt.Size) (kt.PrefixReader, kt.LabelReader, error) {
-	if v.Head.Final && size < v.Size() {
-		return nil, nil, api.Errorf(api.Behind, "the log has just been sealed")
-	}
-	if q.Op == api.OpHead {
-		return nil, nil, nil
-	}
-	if q.Op == api.OpOwnerClose {
-		return s.openPast(ctx, q, v)
-	}
-	if !q.Labelled {
-		s.OpenTree(storeOf(v), size)
-		return &s.Reader, nil, nil
-	}
-	if err := s.Reader.Open(storeOf(v), q.Hash, size); err != nil {
-		return nil, nil, err
-	}
-	return &s.Reader, &s.Reader, s.Complete(q.Label, func(v kt.Version) kt.Step { return s.evaluate(q, v) })
-}
-
-func (s *session) Close() {
-	s.Reader.Close()
-	s.past.Close()
-}
-
-func (h *holdings) evaluate(q *query.Query, v kt.Version) kt.Step {
-	if step, ok := h.reserved[q.Hash]; ok && v == step.Version {
-		return step
-	}
-	return q.Step(h.vrf, v)
-}

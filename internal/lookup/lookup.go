@@ -1,12 +1,12 @@
-// Package lookup is a server that answers searches for labels' greatest versions from memory.
+// Package lookup is a server that answers searches from memory, and monitoring with the help of its disk.
 //
 // It follows a cell as a follower replica does, under the same leases, and proves by the same read
 // path. But its store is package present, it has no vote, and it keeps nothing that cannot be fetched
-// again. Once the log is sealed it also closes owners' histories. It passes every other request
-// on to the replicas.
+// again. It passes updates on to the replicas, and whatever needs more of the past than package past has.
 package lookup
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -17,6 +17,7 @@ import (
 	"keyferry.example/keyferry/internal/replica/read"
 	"keyferry.example/keyferry/internal/replica/route"
 	"keyferry.example/keyferry/internal/role"
+	"keyferry.example/keyferry/internal/store/past"
 	"keyferry.example/keyferry/internal/store/present"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
@@ -30,8 +31,9 @@ const proofShare, mostProofBytes = 32, 256 << 20
 type Options struct {
 	VRFSeed   [32]byte
 	Placement epoch.PlacementKey
-	Budget    int64 // bytes of memory for the store and the cache
-	Workers   int   // cores
+	Budget    int64      // bytes of memory for the store and the cache
+	Workers   int        // cores
+	Reach     past.Reach // past.UsualReach unless set
 }
 
 // Server is one running lookup server. Its methods are safe for concurrent use.
@@ -39,6 +41,9 @@ type Server struct {
 	env      *role.Env
 	follower *follow.Follower
 	router   *route.Router
+	holdings *holdings
+
+	pastConfig past.Config
 }
 
 // New returns a lookup server and registers its calls. They are refused until Run has caught up.
@@ -64,7 +69,10 @@ func New(env *role.Env, o Options) (*Server, error) {
 		Placement: o.Placement,
 		Peers:     &rpc.Peers{Host: env.Host}, Holds: held.holds, Holders: held.holders,
 	})
-	held.excerpt = s.fetchExcerpt
+	held.router, held.net, s.holdings = s.router, env.Net, held
+	s.pastConfig = past.Config{
+		Host: env.Host, Disk: env.Disk, Scheduler: env.Scheduler, Workers: workers, Window: config.Window, Reach: cmp.Or(o.Reach, past.UsualReach),
+	}
 	protocol.Ask.HandleFrom(env.Mux, s.router.ServeAsk)
 	protocol.ConfirmErasures.Handle(env.Mux, s.serveConfirmErasures)
 	return s, nil

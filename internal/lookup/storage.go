@@ -45,9 +45,17 @@ func newStorage(env *role.Env, held *holdings, config present.Config) *storage {
 			return open.Bytes()
 		}
 	})
+	gauge("past_bytes", "Disk that the hashes of earlier entries take. While it is zero, the server passes monitoring on.", func() int64 {
+		if past := held.past.Load(); past != nil {
+			return past.DiskBytes()
+		}
+		return 0
+	})
 	protocol.ReadRoom.Handle(env.Mux, func(context.Context, *rpc.None) (*protocol.Room, error) {
 		if open := s.open.Load(); open != nil {
-			return open.Room(), nil
+			room := open.Room()
+			room.Monitors = held.past.Load().Of(open)
+			return room, nil
 		}
 		return nil, api.Errorf(api.Unavailable, "this lookup server is loading")
 	})

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 
 	"keyferry.example/keyferry/api"
@@ -28,12 +29,12 @@ func (r *Replica) serveExcerpt(ctx context.Context, request *protocol.Blob) (*pr
 	q.Turn = r.env.Scheduler.Turn(ctx, admission.Peer)
 	defer q.Turn.End()
 	defer s.Close()
-	_, label, err := s.Open(ctx, &q, v, v.Size())
+	readers, err := s.Open(ctx, &q, v, cmp.Or(q.Least, v.Size()))
 	if err == nil {
 		err = q.Turn.Begin()
 	}
 	if err != nil {
 		return nil, err
 	}
-	return protocol.NewExcerpt(label, q.OwnerClose.Start.Value), v.Store.Err()
+	return protocol.NewExcerpt(readers.Label, q.OwnerClose.Start.Value), v.Store.Err()
 }

@@ -55,22 +55,26 @@ type session struct {
 	stored labelReader
 }
 
-func (s *session) Open(ctx context.Context, q *query.Query, v *follow.View, size kt.Size) (kt.PrefixReader, kt.LabelReader, error) {
+func (s *session) Open(ctx context.Context, q *query.Query, v *follow.View, size kt.Size) (readers read.Readers, err error) {
 	s.query = q
 	s.prefix.Reset(ctx, s.cell, v.Store.Log(), v.Disk(), q.Lane, &q.Turn)
 	if err := s.awaitErasures(ctx, q, v, size); err != nil {
-		return nil, nil, err
+		return readers, err
 	}
+	readers = read.Readers{Log: v.Store.Log(), Prefix: &s.prefix}
 	switch {
 	case q.NeedsHolder():
 		s.stored.query, s.stored.vrf = q, s.preparer.VRF
-		return &s.prefix, &s.stored, loadLabel(v, s.bits, q.Hash, size, &s.stored.Record)
+		readers.Label, err = &s.stored, loadLabel(v, s.bits, q.Hash, size, &s.stored.Record)
 	case q.Labelled:
-		reserved, err := s.openReserved(ctx, q.Label, size, &s.prefix)
-		return reserved, reserved, err
+		var reserved *reservedReader
+		reserved, err = s.openReserved(ctx, q.Label, size, &s.prefix)
+		readers.Prefix, readers.Label = reserved, reserved
 	}
-	return &s.prefix, nil, nil
+	return readers, err
 }
+
+func (s *session) Judge(err error) error { return err }
 
 func (s *session) Close() {
 	s.query.Remote = s.query.Remote || s.prefix.Called()

@@ -42,14 +42,14 @@ func (r *Path) Prove(ctx context.Context, q *query.Query, v *follow.View, at kt.
 	p := r.provings.Get().(*proving)
 	defer r.provings.Put(p)
 	defer p.session.Close()
-	prefix, label, err := p.session.Open(ctx, q, v, at.Size)
+	readers, err := p.session.Open(ctx, q, v, at.Size)
 	if err != nil {
 		return api.Reply{}, err
 	}
 	if err := q.Turn.Begin(); err != nil {
 		return api.Reply{}, err
 	}
-	p.source, p.label = kt.Source{Head: at, Window: r.config.Window, Log: v.Store.Log(), Prefix: prefix, Closing: q.Closing, Auditor: audited}, label
+	p.source, p.label = kt.Source{Head: at, Window: r.config.Window, Log: readers.Log, Prefix: readers.Prefix, Closing: q.Closing, Auditor: audited}, readers.Label
 	if q.OwnerClose.Replayed {
 		p.source.Replay = r.follower.Audits.Replay(at.Size)
 	}
@@ -60,7 +60,7 @@ func (r *Path) Prove(ctx context.Context, q *query.Query, v *follow.View, at kt.
 		r.Questions.Add(1)
 	}
 	reply.Body, reply.Absent, err = p.write(q, own, out)
-	if err = cmp.Or(v.Store.Err(), err); err != nil {
+	if err = cmp.Or(v.Store.Err(), p.session.Judge(err)); err != nil {
 		return api.Reply{}, refusal(err)
 	}
 	return reply, nil

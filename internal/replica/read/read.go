@@ -19,6 +19,9 @@ import (
 // ErrNotHeld refuses a query that another server has to answer. A Session may find that out only as it reads.
 var ErrNotHeld = api.Errorf(api.Unavailable, "this server does not hold what that request needs")
 
+// IsNotHeld recognises ErrNotHeld, from another server too.
+func IsNotHeld(err error) bool { return err != nil && *api.AsError(err) == *ErrNotHeld }
+
 // Holdings is the data that a server proves from.
 type Holdings interface {
 	// NewSession returns what reads for one proof at a time.
@@ -33,11 +36,19 @@ type Holdings interface {
 	TopDepth() int
 }
 
+// Readers are what a proof is made from. The label's counts only if the query names one.
+type Readers struct {
+	Log    kt.LogReader
+	Prefix kt.PrefixReader
+	Label  kt.LabelReader
+}
+
 // Session is the memory in which a proof's data is read, kept from one proof to the next.
 type Session interface {
-	// Open returns the readers for a query at a size that v has reached. The label's is nil if the
-	// query names none. The caller must call Close, even after an error.
-	Open(ctx context.Context, q *query.Query, v *follow.View, size kt.Size) (kt.PrefixReader, kt.LabelReader, error)
+	// Open returns the readers for a query at a size that v has reached. The caller must call Close, even after an error.
+	Open(ctx context.Context, q *query.Query, v *follow.View, size kt.Size) (Readers, error)
+	// Judge returns what a proof has come to, given its prover's error. The readers may have failed unknown to that.
+	Judge(err error) error
 	Close()
 }
 

@@ -56,10 +56,6 @@ func (r *Router) answerBatch(ctx context.Context, question *protocol.Question, g
 	if err := b.chooseHead(ctx, valid); err != nil {
 		return api.Reply{}, err
 	}
-	holds := func(i int) bool { return b.Holds(b.view, b.queries[i]) }
-	if question.Here && len(valid) > 0 && !slices.ContainsFunc(valid, holds) { // so that the caller turns to another holder
-		return api.Reply{}, read.ErrNotHeld
-	}
 	var tops [][]byte
 	reply := api.Reply{Sealed: b.view.SealedAt(b.pin.At.Size), Short: b.pin.Request.Short && !question.Here}
 	if reply.Short {
@@ -179,8 +175,8 @@ func (b *batch) answerAll(ctx context.Context, valid []int) error {
 		return nil
 	}
 	return host.All(ctx, b.env.Host, func(ctx context.Context) error {
-		return b.scatter(ctx, b.view, b.queries, others, patience, nil, func(holder string, members []int, limit time.Duration) error {
-			return b.delegate(ctx, holder, members, limit)
+		return b.scatter(ctx, b.view, b.queries, others, patience, nil, func(s *share, limit time.Duration) error {
+			return b.delegate(ctx, s, limit)
 		})
 	}, func(ctx context.Context) error {
 		b.answerHere(ctx, own)
@@ -254,7 +250,8 @@ func (b *batch) keep(result api.BatchResult) api.BatchResult {
 	return result
 }
 
-func (b *batch) delegate(ctx context.Context, holder string, members []int, limit time.Duration) error {
+func (b *batch) delegate(ctx context.Context, s *share, limit time.Duration) error {
+	holder, members := s.holder, s.members
 	requests := make([]api.Request, len(members))
 	for i, member := range members {
 		requests[i] = *b.queries[member].Request
@@ -270,8 +267,14 @@ func (b *batch) delegate(ctx context.Context, holder string, members []int, limi
 	if err != nil || len(results) != len(members) {
 		return api.Errorf(api.Unavailable, "%s did not give %d answers", holder, len(members))
 	}
+	s.members = nil
 	for i, member := range members {
-		b.results[member] = b.keep(results[i])
+		if b.results[member] = b.keep(results[i]); results[i].Err != nil && read.IsNotHeld(results[i].Err) {
+			s.members = append(s.members, member)
+		}
+	}
+	if len(s.members) > 0 {
+		return read.ErrNotHeld
 	}
 	return nil
 }

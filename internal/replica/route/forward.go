@@ -11,6 +11,7 @@ import (
 	"keyferry.example/keyferry/internal/replica/cell"
 	"keyferry.example/keyferry/internal/replica/follow"
 	"keyferry.example/keyferry/internal/replica/query"
+	"keyferry.example/keyferry/internal/replica/read"
 	"keyferry.example/keyferry/internal/transport/protocol"
 )
 
@@ -50,8 +51,8 @@ func (r *Router) forward(ctx context.Context, v *follow.View, q *query.Query, qu
 // CallHolder makes a call on a query's behalf to one of its holders, and to others while that fails for now.
 func (r *Router) CallHolder(ctx context.Context, v *follow.View, q *query.Query, call func(holder string, limit time.Duration) error) error {
 	q.Remote = true
-	return r.scatter(ctx, v, []*query.Query{q}, []int{0}, patienceFor(q), nil, func(holder string, _ []int, limit time.Duration) error {
-		return call(holder, limit)
+	return r.scatter(ctx, v, []*query.Query{q}, []int{0}, patienceFor(q), nil, func(s *share, limit time.Duration) error {
+		return call(s.holder, limit)
 	})
 }
 
@@ -62,9 +63,10 @@ type share struct {
 }
 
 // scatter has each of some queries answered by one of its holders, with one call of ask for each
-// holder. The queries of a call that fails for now are shared out again among those not yet tried.
+// holder. The queries of a call that fails for now are shared out again among those not yet tried. A call that
+// fails may first drop from its share those that were answered.
 func (r *Router) scatter(ctx context.Context, v *follow.View, queries []*query.Query, members []int, patience cell.Patience, tried []string,
-	ask func(holder string, members []int, limit time.Duration) error,
+	ask func(s *share, limit time.Duration) error,
 ) error {
 	var shares []share
 	for _, member := range members {
@@ -76,13 +78,15 @@ func (r *Router) scatter(ctx context.Context, v *follow.View, queries []*query.Q
 		shares[i].members = append(shares[i].members, member)
 	}
 	return host.Each(r.env.Host, len(shares), len(shares), func(i int) error {
-		s := shares[i]
-		call := func() error { return ask(s.holder, s.members, patience[0]) }
+		s := &shares[i]
+		call := func() error { return ask(s, patience[0]) }
 		var err error
 		if len(queries) == 1 && queries[0].Op == api.OpSearch {
 			err = r.Peers.Time(ctx, s.holder, call)
+		} else if err = call(); read.IsNotHeld(err) && !slices.Contains(tried, s.holder) { // it is well, and lost no time
+			return r.scatter(ctx, v, queries, s.members, patience, append(slices.Clip(tried), s.holder), ask)
 		} else {
-			err = r.Peers.Judge(ctx, s.holder, call())
+			err = r.Peers.Judge(ctx, s.holder, err)
 		}
 		if err == nil || len(patience) == 1 || ctx.Err() != nil || !api.AsError(err).Code.Temporary() {
 			return err

@@ -35,6 +35,7 @@ func (s *Store) Apply(e *epoch.Epoch) error {
 		return s.fail(diverged("epoch %d: %v", e.Position, err))
 	}
 	s.pending.Store(&pending{e.Header, s.topAfter(c.tops[len(c.tops)-1], slices.Concat(changed...), stamp(e.Position))})
+	s.showWatchers(e, s.pending.Load().top)
 	return s.fail(s.checkBudget())
 }
 

@@ -77,7 +77,6 @@ func ServeCopies(mux *rpc.Mux, scheduler *admission.Scheduler, current func() *s
 		edge := readEdge(s.Log(), *size)
 		return edge, s.Err()
 	})
-	store.Donate(mux, current, distinguishedCall, copyDistinguished)
 	store.Donate(mux, current, shardsCall, func(s *store.Store, q *shardsRequest) (*shardCopies, error) {
 		copies, err := q.answer(scheduler, s.Bits(), func(shard epoch.Partition) (shardCopy, error) {
 			return copyShard(s, shardBits(s.Bits()), shard, q)

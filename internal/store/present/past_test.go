@@ -2,110 +2,245 @@ package present
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"testing"
+	"time"
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/model/epoch"
-	"keyferry.example/keyferry/internal/platform/wire"
+	"keyferry.example/keyferry/internal/store"
+	"keyferry.example/keyferry/internal/store/past"
 	"keyferry.example/keyferry/internal/transport/admission"
-	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt"
 )
 
-func (m *model) buildPast(s *Store) error {
-	return s.BuildPast(m.Context(), m, "replica", admission.New(host.OS{}, 2, admission.Unlimited))
+// keptFiles is a disk that lets a test reach the files which have no names.
+type keptFiles struct {
+	host.Disk
+	files []host.File
 }
 
-func closeOwner(log kt.LogReader, q kt.OwnerCloseRequest, prefix kt.PrefixReader, label kt.LabelReader) ([]byte, error) {
-	source := &kt.Source{Head: kt.TreeHead{Size: q.Last}, Window: window, Log: log, Prefix: prefix, Closing: true, Replay: []byte("signed")}
-	return new(kt.Prover).OwnerClose(nil, source, q, label)
+func (d *keptFiles) Create(name string) (host.File, error) {
+	file, err := d.Disk.Create(name)
+	d.files = append(d.files, file)
+	return file, err
 }
 
-// compareClosing requires the past to give the replica's very bytes, and reports whether it held the entries.
-func (m *model) compareClosing(s *Store, label int, start kt.Position) (held bool) {
-	r, size := &reference{model: m, label: name(label)}, m.frontier.Size
-	must(0, m.replica.Label(hashOf(label), size, &r.Record))
-	defer r.Release()
-	q := kt.OwnerCloseRequest{Last: size, Label: r.label, Start: kt.Some(start), Replayed: m.IntN(3) == 0}
-	ahead := kt.Position(m.IntN(2) * m.IntN(int(size))) // an owner may know versions from after its start
+// hurried shortens every sleep.
+type hurried struct{ host.OS }
+
+func (h hurried) Wait(ctx context.Context, done <-chan struct{}, limit time.Duration) error {
+	return h.OS.Wait(ctx, done, min(limit, time.Millisecond))
+}
+
+var wholeReach = past.Reach{Distinguished: 1000, Stride: 1}
+
+// buildPast keeps the log going meanwhile, as a past waits for an epoch.
+func (m *model) buildPast(s *Store, reach past.Reach, most int, tamper func(*kt.LogEntry)) (p *past.Past, disk *keptFiles, err error) {
+	disk = &keptFiles{Disk: host.Dir(m.TempDir())}
+	config := past.Config{Host: hurried{}, Disk: disk, Scheduler: admission.New(host.OS{}, 2, admission.Unlimited), Workers: 2, Window: window, Reach: reach}
+	watched, built := make(chan struct{}), make(chan struct{})
+	go func() {
+		defer close(built)
+		p, err = past.Build(m.Context(), watchedStore{s, watched}, config, func(ctx context.Context, size kt.Size, add func(kt.LogEntry) error) error {
+			return store.Donors{Host: host.OS{}, Net: m}.CopyLog(ctx, "replica", 0, size, func(e kt.LogEntry) error { tamper(&e); return add(e) })
+		})
+	}()
+	<-watched
+	m.advance(s, 1, most)
+	<-built
+	m.Cleanup(p.Close)
+	return p, disk, err
+}
+
+// watchedStore tells when it is watched, and has as little of the log tree as a store whose log is long.
+type watchedStore struct {
+	*Store
+	watched chan struct{}
+}
+
+func (w watchedStore) Watch(show func(*epoch.Epoch, past.Nodes)) (stop func()) {
+	defer close(w.watched)
+	return w.Store.Watch(show)
+}
+
+// Leaves overstates them, so that the table has as many levels as in a large log.
+func (w watchedStore) Leaves() int { return 256 << w.bits << (w.Store.Leaves() % 9) / 2 }
+
+func (m *model) advance(s *Store, epochs, most int) {
+	for range epochs {
+		e, head := m.commit(m.writes(most)...)
+		must(0, m.follow(s, e, head))
+	}
+}
+
+// forgetTail leaves a store as little of the log tree as one has whose log is far longer than LogSpan.
+func forgetTail(s *Store) {
+	c := *s.confirmed.Load()
+	c.log = c.log.trimmed(c.head.Size()%256 + c.head.Size()/1024*3)
+	s.confirmed.Store(&c)
+}
+
+// replicaRecord is an Earlier that has everything.
+type replicaRecord struct{ *reference }
+
+func (r replicaRecord) Value(v kt.Version) (kt.Opening, []byte, bool) {
+	opening, value, _ := r.reference.Value(v)
+	return opening, value, true
+}
+
+type question func(*kt.Source, kt.LabelReader) ([]byte, error)
+
+// drawQuestion returns one of any kind that reads the past. A few are ones that the log must refuse.
+func (m *model) drawQuestion(r *reference, size kt.Size) question {
+	p, last := new(kt.Prover), kt.Size(m.Uint64N(uint64(size)+1))
+	distinguished := kt.LastDistinguished(m.replica.Log(), size, window, 1+m.IntN(64))
+	start, greatest, entries := kt.Some(distinguished[0]), kt.Optional[kt.Version]{}, []kt.MapEntry(nil)
+	known := start.Value + kt.Position(m.IntN(2)*m.IntN(int(size))) // an owner may know versions from after its start
 	for v := range kt.Version(r.Count()) {
-		if r.Position(v) <= start+ahead {
-			q.Greatest = kt.Some(v)
+		if r.Position(v) <= known {
+			greatest, entries = kt.Some(v), []kt.MapEntry{{Position: r.Position(v), Version: v}}
 		}
 	}
-	var excerpt protocol.Excerpt
-	must(0, wire.Parse(wire.Append(nil, protocol.NewExcerpt(r, start)), &excerpt))
-	if excerpt.TooLong {
-		return false
+	kind, closing := m.IntN(9), m.IntN(2) == 0
+	return func(s *kt.Source, label kt.LabelReader) ([]byte, error) {
+		s.Closing = closing
+		switch update := (kt.UpdateRequest{Last: last, Label: r.label, Greatest: greatest}); kind {
+		case 0:
+			s.Closing = true
+			return p.OwnerClose(nil, s, kt.OwnerCloseRequest{Last: size, Label: r.label, Start: start, Greatest: greatest}, label)
+		case 1:
+			return p.OwnerInit(nil, s, kt.OwnerInitRequest{Last: last, Label: r.label, Start: start}, label)
+		case 2:
+			return p.OwnerMonitor(nil, s, kt.OwnerMonitorRequest{Last: last, Label: r.label, Start: start, Greatest: greatest, Entries: entries}, label)
+		case 3:
+			return p.ContactMonitor(nil, s, kt.ContactMonitorRequest{Last: last, Label: r.label, Entries: entries}, label)
+		case 4:
+			return p.Update(nil, s, update, label, false)
+		case 5:
+			return p.Recap(nil, s, update, label)
+		case 6:
+			response, _, err := p.Search(nil, s, kt.SearchRequest{Last: last, Label: r.label, Version: greatest}, label)
+			return response, err
+		case 7:
+			return p.Distinguished(nil, s, kt.DistinguishedRequest{Last: last})
+		}
+		return p.Consistency(nil, s, kt.ConsistencyRequest{Size: max(last, 1)})
 	}
-	var past PastReader
-	past.Open(s.Past())
-	defer past.Close()
-	got, err := closeOwner(s.Log(), q, &past, &excerpt)
-	if errors.Is(err, ErrNotHeld) {
-		return false
-	}
-	if want := must(closeOwner(m.replica.Log(), q, r, r)); err != nil || !bytes.Equal(got, want) {
-		m.Fatalf("label %d from entry %d: got %d bytes and %v, not the replica's %d", label, start, len(got), err, len(want))
-	}
-	return true
 }
 
-func TestClosingIsAReplicasByteForByte(t *testing.T) {
+// comparePast requires the replica's very bytes, or its refusal, to some questions. It returns how many were not held.
+func (m *model) comparePast(s *Store, p *past.Past, questions int) (lacked int) {
+	var (
+		now     Reader
+		earlier past.Reader
+		history History
+	)
+	for questions > 0 {
+		label, size := m.IntN(1+m.IntN(len(m.counts)+4)), m.frontier.Size-kt.Size(m.IntN(2))
+		if !s.Holds(hashOf(label)) {
+			continue
+		}
+		r := &reference{model: m, label: name(label)}
+		must(0, m.replica.Label(hashOf(label), size, &r.Record))
+		ask := m.drawQuestion(r, size)
+		want, refusal := ask(&kt.Source{Head: kt.TreeHead{Size: size}, Window: window, Log: m.replica.Log(), Prefix: r}, r)
+		must(0, errors.Join(now.Open(s, hashOf(label), size), now.Complete(r.label, r.Step), earlier.Open(p, size, &now, nil)))
+		history.Open(&now, r.label, replicaRecord{r})
+		got, err := ask(&kt.Source{Head: kt.TreeHead{Size: size}, Window: window, Log: earlier.Log(), Prefix: &earlier}, &history)
+		if errors.Is(err, past.ErrNotHeld) || earlier.Err() != nil {
+			lacked++
+		} else if !bytes.Equal(got, want) || fmt.Sprint(err) != fmt.Sprint(refusal) || history.Lacking() {
+			m.Fatalf("label %d at size %d: got %d bytes and %v, not the replica's %d and %v", label, size, len(got), err, len(want), refusal)
+		}
+		history.Close()
+		earlier.Close()
+		now.Close()
+		r.Release()
+		questions--
+	}
+	return lacked
+}
+
+func honest(*kt.LogEntry) {}
+
+func TestMonitoringIsAReplicasByteForByte(t *testing.T) {
+	partial := past.Reach{Distinguished: 12, Stride: 8, Recent: 40}
 	for seed, c := range []struct {
-		bits          epoch.Bits
-		entries, most int
-		spare         int64
-	}{{0, 70, 2, 1 << 20}, {0, 300, 90, 1 << 20}, {0, 300, 90, 0}, {1, 257, 40, 1 << 20}, {0, 1000, 8, 1 << 20}} {
+		bits                epoch.Bits
+		before, after, most int
+		reach               past.Reach
+	}{
+		{0, 1, 90, 40, partial}, {0, 70, 2, 2, wholeReach}, {0, 300, 60, 60, wholeReach}, {0, 300, 30, 40, partial},
+		{1, 255, 20, 30, wholeReach}, {3, 100, 20, 30, partial}, {0, 1100, 30, 6, partial}, {0, 1100, 30, 4, wholeReach},
+	} {
 		t.Run(fmt.Sprint(c), func(t *testing.T) {
-			m := newModel(t, byte(seed), c.bits).grow(c.entries-20, c.most)
+			m := newModel(t, byte(seed), c.bits).grow(c.before, c.most)
 			s := must(m.load(m.config()))
-			for range 20 {
-				e, head := m.commit(m.writes(c.most)...)
-				must(0, m.follow(s, e, head))
-			}
-			s.config.Budget = s.Bytes() + c.spare
 			forgetTail(s)
-			must(0, m.buildPast(s))
-			held, asked := 0, 0
-			for start := range m.frontier.Size.Last() {
-				for i := 0; i < 4 && s.Past().Covers(start); i++ {
-					if asked++; m.compareClosing(s, m.IntN(len(m.counts)+2), start) {
-						held++
-					}
-				}
-			}
-			if held < asked/3 || held == asked || asked < 20 {
-				t.Errorf("it held %d of %d", held, asked)
+			p, _, err := m.buildPast(s, c.reach, c.most, honest)
+			must(0, err)
+			m.advance(s, c.after, c.most)
+			const questions = 200
+			lacked, lacks := m.comparePast(s, p, questions), c.reach == partial && c.before > int(partial.Recent)
+			if lacks != (lacked > 0) || lacked > questions*2/3 || p.Err() != nil {
+				t.Errorf("it lacked %d of %d, with %v", lacked, questions, p.Err())
 			}
 		})
 	}
 }
 
-// forgetTail leaves a store as little of the log tree as one has whose past is longer than LogSpan.
-func forgetTail(s *Store) {
-	c := *s.confirmed.Load()
-	c.log = c.log.trimmed(0)
-	s.confirmed.Store(&c)
-}
-
-func TestAPastThatDoesNotFitTheFinalHeadIsRefused(t *testing.T) {
-	m := newModel(t, 1, 0).grow(100, 5)
+func TestDamagedFilesGiveNoWrongAnswer(t *testing.T) {
+	m := newModel(t, 1, 0).grow(520, 30)
 	s := must(m.load(m.config()))
 	forgetTail(s)
-	m.tamper = func(_ string, answer []byte) { answer[len(answer)/2] ^= 1 }
-	if err := m.buildPast(s); err == nil || s.Past() != nil {
-		t.Errorf("a damaged entry gave %v", err)
+	for i, file := range []string{"live tiles", "archive", "table", "built tiles"} {
+		p, disk, err := m.buildPast(s, wholeReach, 30, honest)
+		must(0, err)
+		for i == 0 && must(disk.files[i].Size()) < 200<<10 {
+			m.advance(s, 1, 30)
+		}
+		b := make([]byte, 1)
+		for at := int64(0); at < must(disk.files[i].Size()); at += 1 + m.Int64N(400) {
+			must(disk.files[i].ReadAt(b, at))
+			b[0] ^= 1 << m.IntN(8)
+			must(disk.files[i].WriteAt(b, at))
+		}
+		if lacked := m.comparePast(s, p, 100); lacked == 0 || p.Err() == nil {
+			t.Errorf("damage to the %s went unnoticed", file)
+		}
+		p.Close()
 	}
-	m.tamper = nil
+}
+
+func TestAPastThatDoesNotFitTheHeadIsRefused(t *testing.T) {
+	m := newModel(t, 1, 0).grow(300, 5)
+	s := must(m.load(m.config()))
+	if _, _, err := m.buildPast(s, wholeReach, 5, func(e *kt.LogEntry) { e.Timestamp &^= 8 }); err == nil {
+		t.Error("wrong entries were taken")
+	}
 	for i := range s.shards {
 		for j := range s.shards[i].sorted {
 			s.shards[i].sorted[j].added /= 2
 		}
 	}
-	if err := m.buildPast(s); err == nil || s.Past() != nil {
-		t.Errorf("wrong stamps gave %v", err)
+	if _, _, err := m.buildPast(s, wholeReach, 0, honest); err == nil {
+		t.Error("wrong stamps were taken")
+	}
+}
+
+func TestAnEarlierValueMustFitItsLeaf(t *testing.T) {
+	m := newModel(t, 1, 0).grow(60, 20)
+	s, r := must(m.load(m.config())), &reference{model: m, label: name(0)}
+	must(0, m.replica.Label(hashOf(1), m.frontier.Size, &r.Record)) // another label's
+	defer r.Release()
+	var now Reader
+	must(0, errors.Join(now.Open(s, hashOf(0), m.frontier.Size), now.Complete(r.label, r.Step)))
+	var history History
+	history.Open(&now, r.label, replicaRecord{r})
+	if history.Value(0); !history.Lacking() {
+		t.Error("a wrong value was taken")
 	}
 }

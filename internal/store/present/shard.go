@@ -108,12 +108,4 @@ func (s *subtree) loneLeaf(index int, entry stamp) *leaf {
 }
 
 // root returns the shard's root at a kept entry.
-func (s *subtree) root(entry stamp) epoch.Root {
-	switch value, lone := *s.hashAt(1, entry), s.loneLeaf(1, entry); {
-	case lone != nil:
-		return epoch.Root{Population: 1, Hash: value, Lone: lone.Leaf}
-	case value != kt.Hash{}:
-		return epoch.Root{Population: 2, Hash: value}
-	}
-	return epoch.Root{}
-}
+func (s *subtree) root(entry stamp) epoch.Root { return s.rootOf(1, entry) }

@@ -12,6 +12,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -53,12 +54,15 @@ type Store struct {
 	shards []shard
 	tables []table
 	bytes  atomic.Int64
+	lent   atomic.Int64 // bytes that its pasts take
 
 	confirmed atomic.Pointer[confirmed]
 	pending   atomic.Pointer[pending] // nil unless an epoch awaits its head
-	past      atomic.Pointer[Past]
 	// floor is the least size that can be read. It rises before the writer drops anything.
 	floor atomic.Uint64
+
+	watching sync.Mutex
+	watchers []*watcher
 
 	failure atomic.Pointer[error]
 	failed  host.Signal
@@ -103,12 +107,7 @@ func (s *Store) last() *epoch.Header {
 }
 
 // Log returns the log tree, for a client whose head Reaches says that it can prove.
-func (s *Store) Log() kt.LogReader {
-	if past := s.Past(); past != nil {
-		return &past.log
-	}
-	return &s.confirmed.Load().log
-}
+func (s *Store) Log() kt.LogReader { return &s.confirmed.Load().log }
 
 // Reaches reports whether Log can bring a client from its last size, which may be zero, to a later one.
 // It leaves room for the heads that come before the proof is made.
@@ -120,7 +119,7 @@ func (s *Store) Holds(hash epoch.LabelHash) bool { return s.config.Share.Has(s.c
 func (s *Store) shardOf(key *kt.SearchKey) *shard { return &s.shards[s.bits.OfKey(key)] }
 
 // Bytes returns the memory that the leaves, hashes and records take.
-func (s *Store) Bytes() int64 { return s.bytes.Load() }
+func (s *Store) Bytes() int64 { return s.bytes.Load() + s.lent.Load() }
 
 // Err returns the failure that has ended the store's use, if any has.
 func (s *Store) Err() error {

@@ -7,10 +7,13 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client"
+	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/platform/wire"
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/transport/protocol"
+	"keyferry.example/keyferry/kt"
+	"keyferry.example/keyferry/kt/chain"
 )
 
 // sleepThrough returns an owner that asks only lookup servers, and has missed some versions with a pause after each.
@@ -37,9 +40,10 @@ func TestLookupServersCloseTheOwnersThatTheirPastCovers(t *testing.T) {
 	}{
 		{"one version in a window", c.sleepThrough("quiet", 20*time.Second, "a", "b"), []string{"a", "b"}, false},
 		{"erased after the seal", c.sleepThrough("erased", 20*time.Second, "secret"), []string{"", "", ""}, false}, // its copy, and the mark
-		{"several in a window", c.sleepThrough("busy", 0, many...), many, true},
+		{"several in a window", c.sleepThrough("steady", 5*time.Second, many[:3]...), many[:3], false},
+		{"closer together than the past's entries", c.sleepThrough("busy", 0, many...), many, true},
 	}
-	c.Sleep(20 * time.Second)
+	c.Sleep(100 * time.Second)
 	c.migrate("old", move.Pace{})
 	c.mustErase("erased")
 	c.Sleep(5 * time.Second)
@@ -48,7 +52,7 @@ func TestLookupServersCloseTheOwnersThatTheirPastCovers(t *testing.T) {
 		c.must(second(test.owner.Refresh(ctx, 0)))
 		c.Net.Intercept = func(m sim.Message) bool {
 			fetched = fetched || m.Method == protocol.ReadExcerpt.Name
-			passedOn = passedOn || m.Method == protocol.Ask.Name && isClosingOfAUser(m.Body)
+			passedOn = passedOn || m.Method == protocol.Ask.Name && m.To.Role == layout.Replica && isClosingOfAUser(m.Body)
 			return true
 		}
 		report, err := test.owner.Monitor(ctx)
@@ -62,8 +66,17 @@ func TestLookupServersCloseTheOwnersThatTheirPastCovers(t *testing.T) {
 	}
 }
 
-// isClosingOfAUser relies on the router passing such a query on by itself, and the others in a batch.
 func isClosingOfAUser(message []byte) bool {
 	var question protocol.Question
-	return wire.Parse(message, &question) == nil && question.Request.Op == api.OpOwnerClose
+	if wire.Parse(message, &question) != nil {
+		return false
+	}
+	requests := []api.Request{question.Request}
+	if question.Request.Op == api.OpBatch {
+		requests, _ = api.ParseBatch(question.Request.Body)
+	}
+	return slices.ContainsFunc(requests, func(r api.Request) bool {
+		closing, err := kt.ParseOwnerCloseRequest(r.Body)
+		return r.Op == api.OpOwnerClose && err == nil && !chain.IsReserved(closing.Label)
+	})
 }

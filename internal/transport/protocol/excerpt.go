@@ -12,17 +12,17 @@ import (
 	"keyferry.example/keyferry/kt"
 )
 
-// ReadExcerpt takes an encoded kt.OwnerCloseRequest for the final head, and asks the holder of its label.
+// ReadExcerpt takes an encoded kt.OwnerCloseRequest, of which only the label, its last size and its start count. It asks
+// the holder of its label.
 var ReadExcerpt = rpc.Method[Blob, Excerpt]{Name: "excerpt", Callers: []layout.Role{layout.Lookup}}
 
 // An excerpt is not made for more versions or bytes of values than this.
 const (
-	mostExcerptVersions = 64
-	mostExcerptBytes    = 256 << 10
+	MostExcerptVersions = 1024
+	mostExcerptBytes    = 1 << 20
 )
 
-// Excerpt is as much of a label's record as closing from some entry reads. As a kt.LabelReader, it says
-// that entry 0 added all the versions up to that one.
+// Excerpt is the versions that a label has gained since some entry, and the steps of their ladders.
 type Excerpt struct {
 	// TooLong says that the excerpt is empty, and the holder should answer the request itself.
 	TooLong bool
@@ -43,7 +43,7 @@ type excerptVersion struct {
 func NewExcerpt(label kt.LabelReader, start kt.Position) *Excerpt {
 	count := label.Count()
 	first := sort.Search(count, func(v int) bool { return label.Position(kt.Version(v)) > start })
-	if count-first > mostExcerptVersions {
+	if count-first > MostExcerptVersions {
 		return &Excerpt{TooLong: true}
 	}
 	e, size := &Excerpt{first: kt.Version(first)}, 0
@@ -78,30 +78,18 @@ func (e *Excerpt) Code(c *wire.Codec) {
 	wire.Slice(c, &e.steps, epoch.CodeStep)
 }
 
-// Count implements kt.LabelReader.
-func (e *Excerpt) Count() int { return int(e.first) + len(e.versions) }
-
-func (e *Excerpt) version(v kt.Version) excerptVersion {
-	if v < e.first {
-		return excerptVersion{}
+// Value opens a version, if the excerpt has it. The value is empty if it was erased.
+func (e *Excerpt) Value(v kt.Version) (opening kt.Opening, value []byte, known bool) {
+	if v < e.first || uint64(v-e.first) >= uint64(len(e.versions)) {
+		return opening, nil, false
 	}
-	return e.versions[v-e.first]
+	return e.versions[v-e.first].opening, e.versions[v-e.first].value, true
 }
 
-// Position implements kt.LabelReader.
-func (e *Excerpt) Position(v kt.Version) kt.Position { return e.version(v).position }
-
-// Commitment implements kt.LabelReader.
-func (e *Excerpt) Commitment(v kt.Version) kt.Hash { return e.version(v).commitment }
-
-// Value implements kt.LabelReader.
-func (e *Excerpt) Value(v kt.Version) (kt.Opening, []byte, bool) {
-	version := e.version(v)
-	return version.opening, version.value, len(version.value) > 0
-}
-
-// Step implements kt.LabelReader, for the steps of the versions' ladders.
-func (e *Excerpt) Step(v kt.Version) kt.Step {
-	i, _ := slices.BinarySearchFunc(e.steps, v, func(s kt.Step, v kt.Version) int { return cmp.Compare(s.Version, v) })
-	return e.steps[i]
+// Step returns a step, if it is on one of the versions' ladders.
+func (e *Excerpt) Step(v kt.Version) (_ kt.Step, known bool) {
+	if i, found := slices.BinarySearchFunc(e.steps, v, func(s kt.Step, v kt.Version) int { return cmp.Compare(s.Version, v) }); found {
+		return e.steps[i], true
+	}
+	return kt.Step{}, false
 }

@@ -15,6 +15,8 @@ type Room struct {
 	Held   int64 `json:"held_bytes"`
 	// Full says that the log has outgrown the budget. The server then holds nothing, and passes requests on.
 	Full bool `json:"full"`
+	// Monitors says that the server has built its past, and so answers monitoring.
+	Monitors bool `json:"monitors"`
 
 	Leaves      int64 `json:"leaves"`
 	Records     int64 `json:"records"`
@@ -30,6 +32,7 @@ func (r *Room) Code(c *wire.Codec) {
 		wire.Uint(c, n)
 	}
 	c.Bool(&r.Full)
+	c.Bool(&r.Monitors)
 	wire.Uint(c, &r.Share)
 	wire.Uint(c, &r.Partitions)
 	c.Require(r.Partitions > 0)

@@ -62,6 +62,9 @@ func (s *Session) AwaitMove(ctx context.Context) error {
 func (s *Session) Seal(ctx context.Context) error {
 	var final kt.SignedRoot
 	err := s.operate(ctx, "sealing", func(log string) (err error) {
+		if err := s.Site.Operator.AwaitMonitors(ctx, log, func([]string) {}); err != nil {
+			return err
+		}
 		final, err = s.Site.Operator.SealNow(ctx, log) // a drill cannot wait a monitoring window
 		return err
 	})

@@ -1,0 +1,129 @@
+package lookup
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/replica/follow"
+	"keyferry.example/keyferry/internal/replica/query"
+	"keyferry.example/keyferry/internal/replica/read"
+	"keyferry.example/keyferry/internal/store/past"
+	"keyferry.example/keyferry/internal/store/present"
+	"keyferry.example/keyferry/internal/transport/protocol"
+	"keyferry.example/keyferry/kt"
+)
+
+// session is the read.Session of a lookup server.
+type session struct {
+	holdings *holdings
+	query    *query.Query
+	present  present.Reader
+	past     past.Reader
+	history  present.History
+	excerpt  protocol.Excerpt // empty unless the query shows values before the last
+}
+
+func (s *session) Open(ctx context.Context, q *query.Query, v *follow.View, size kt.Size) (read.Readers, error) {
+	if v.Head.Final && size < v.Size() {
+		return read.Readers{}, api.Errorf(api.Behind, "the log has just been sealed")
+	}
+	s.query = q
+	if err := s.openPresent(storeOf(v), size); err != nil {
+		return read.Readers{}, err
+	}
+	readers := read.Readers{Log: v.Store.Log(), Prefix: &s.present, Label: &s.present}
+	if readsPresent(q, v.Size()) {
+		return readers, nil
+	}
+	earlier := s.holdings.past.Load()
+	if !earlier.Of(storeOf(v)) || s.past.Open(earlier, size, &s.present, &q.Turn) != nil {
+		return read.Readers{}, read.ErrNotHeld
+	}
+	s.history.Open(&s.present, q.Label, s)
+	return read.Readers{Log: s.past.Log(), Prefix: &s.past, Label: &s.history}, s.fetchValues(ctx, v)
+}
+
+func (s *session) openPresent(store *present.Store, size kt.Size) error {
+	if !s.query.Labelled {
+		s.present.OpenTree(store, size)
+		return nil
+	}
+	if err := s.present.Open(store, s.query.Hash, size); err != nil {
+		return err
+	}
+	return s.present.Complete(s.query.Label, s.Step)
+}
+
+func (s *session) Judge(err error) error {
+	if s.history.Lacking() || s.past.Err() != nil || errors.Is(err, past.ErrNotHeld) {
+		return read.ErrNotHeld
+	}
+	return err
+}
+
+func (s *session) Close() {
+	s.history.Close()
+	s.past.Close()
+	s.present.Close()
+	s.query, s.excerpt = nil, protocol.Excerpt{}
+}
+
+// firstShown returns the first version whose value a query's answer may show.
+func firstShown(q *query.Query) (v kt.Version, shows bool) {
+	after := func(known kt.Optional[kt.Version]) kt.Version {
+		if known.Set {
+			return known.Value + 1
+		}
+		return 0
+	}
+	switch q.Op {
+	case api.OpUpdate, api.OpOwnerRecap:
+		return after(q.Update.Greatest), true
+	case api.OpOwnerClose:
+		return after(q.OwnerClose.Greatest), true
+	case api.OpSearch:
+		return q.Search.Version.Value, q.Search.Version.Set
+	}
+	return 0, false
+}
+
+// fetchValues asks a replica for those that the answer may show, unless that is only the record's own.
+func (s *session) fetchValues(ctx context.Context, v *follow.View) error {
+	q := s.query
+	first, shows := firstShown(q)
+	if !shows || uint64(first)+1 >= uint64(s.present.Count()) {
+		return nil
+	}
+	request := kt.OwnerCloseRequest{Last: v.Size(), Label: q.Label, Start: q.OwnerClose.Start}
+	if q.Op != api.OpOwnerClose { // the answer shows one entry's versions
+		added := s.history.Position(first)
+		request.Last, request.Start = added.Size(), kt.Some(max(added, 1)-1)
+	} else if s.present.Count()-int(first) > protocol.MostExcerptVersions {
+		return read.ErrNotHeld
+	}
+	q.Turn.End()
+	body := protocol.Blob(request.Encode())
+	return s.holdings.router.CallHolder(ctx, v, q, func(holder string, limit time.Duration) error {
+		excerpt, err := protocol.ReadExcerpt.Call(ctx, s.holdings.net, holder, &body, limit)
+		if err == nil {
+			s.excerpt = *excerpt
+		}
+		return err
+	})
+}
+
+// Step implements present.Earlier. It evaluates the VRF only as a last resort.
+func (s *session) Step(v kt.Version) kt.Step {
+	if step, ok := s.excerpt.Step(v); ok {
+		return step
+	}
+	if step, ok := s.holdings.reserved[s.query.Hash]; ok && v == step.Version {
+		return step
+	}
+	return s.query.Step(s.holdings.vrf, v)
+}
+
+// Value implements present.Earlier.
+func (s *session) Value(v kt.Version) (kt.Opening, []byte, bool) { return s.excerpt.Value(v) }

@@ -1,0 +1,216 @@
+package past
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/transport/admission"
+	"keyferry.example/keyferry/kt"
+)
+
+// build makes all that precedes the live tiles.
+func (p *Past) build(ctx context.Context, copyLog LogCopier) (err error) {
+	for !p.started.Load() {
+		if head := p.tree.Head(); head.Final && !p.started.Load() {
+			p.start = head.Size()
+			break
+		}
+		if err := host.Sleep(ctx, p.Host, startPause); err != nil {
+			return err
+		}
+	}
+	if err := p.copyArchive(ctx, p.start, copyLog); err != nil {
+		return err
+	}
+	log := &logReader{past: p}
+	log.tail, log.first = p.tree.Tail()
+	p.table.plan(log, p.start, p)
+	p.recent = uint32(p.start - min(p.start, max(p.Reach.Recent, 1)))
+	if p.table.file, err = p.create(); err != nil {
+		return err
+	}
+	if p.built, err = p.newTiles(); err != nil {
+		return err
+	}
+	if err := p.hashTree(ctx); err != nil {
+		return err
+	}
+	for i, entry := range p.table.entries {
+		if p.table.tops[i].Root() != log.Entry(kt.Position(entry)).PrefixRoot {
+			return fmt.Errorf("the leaves do not add up to entry %d", entry)
+		}
+	}
+	return log.err
+}
+
+// hashTree fills the table and the tiles, one tile of the middle tier at a time.
+func (p *Past) hashTree(ctx context.Context) error {
+	builders := sync.Pool{New: func() any { return &builder{Past: p} }}
+	upper := &builder{Past: p}
+	middles, shards := make([]series, 1<<p.depths[1]), make([]series, 1<<(p.depths[2]-p.depths[1]))
+	for m := range middles {
+		first := 1<<p.depths[2] + m*len(shards)
+		err := host.Each(p.Host, len(shards), p.Workers, func(i int) error {
+			b := builders.Get().(*builder)
+			defer builders.Put(b)
+			return b.inTurns(ctx, func() error { return b.hashShard(first+i, &shards[i]) })
+		})
+		if err != nil {
+			return err
+		}
+		for i := range shards {
+			sample(shards[i].changes, p.table.entries, func(index int, value *change) {
+				p.table.tops[index].Set(first+i, new(shards[i].root(value)))
+			})
+		}
+		if err := upper.inTurns(ctx, func() error { return upper.joinTile(len(middles)+m, shards, &middles[m]) }); err != nil {
+			return err
+		}
+		if err := p.built.settle(); err != nil {
+			return err
+		}
+	}
+	return upper.inTurns(ctx, func() error { return upper.writeTile(1, middles) })
+}
+
+// settle leaves the system's cache to the table and the archive, whose pages are read far more often.
+func (t *tiles) settle() error {
+	err := t.file.Sync()
+	t.file.Evict(0, 1+int64(t.written.Load())*blockSize)
+	return err
+}
+
+// builder is the memory of one task.
+type builder struct {
+	*Past
+	hasher
+	tileWriter
+	ctx   context.Context
+	turn  admission.Turn
+	slots [mostSlots]series
+	rows  []byte
+	order []uint64
+}
+
+func (b *builder) inTurns(ctx context.Context, job func() error) error {
+	b.ctx = ctx
+	b.requeue()
+	defer b.turn.End()
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	return job()
+}
+
+// requeue lets all that is waiting go first, even monitoring. It is for every millisecond or two.
+func (b *builder) requeue() {
+	for b.turn.End(); ; {
+		b.turn = b.Scheduler.Turn(b.ctx, admission.Monitor)
+		if !api.Is(b.turn.Begin(), api.Overloaded) || host.Sleep(b.ctx, b.Host, startPause) != nil {
+			return
+		}
+	}
+}
+
+// hashShard writes a shard's rows and tile, and returns its root's changes.
+func (b *builder) hashShard(root int, changes *series) error {
+	b.leaves = b.tree.AppendLeaves(b.leaves[:0], root, b.start.Last())
+	for i := range b.leaves {
+		b.leaves[i].Added = b.round(b.leaves[i].Added)
+	}
+	size, shard := b.table.rows()*b.table.rowSize(), root-1<<b.depths[2]
+	b.rows, b.stack = slices.Grow(b.rows[:0], size)[:size], b.stack[:0]
+	b.fill(shard, 1, 0, b.leaves)
+	changes.changes = append(changes.changes[:0], b.stack...)
+	changes.first, _ = earliest(b.leaves)
+	if _, err := b.table.file.WriteAt(b.rows, int64(shard)*int64(size)); err != nil {
+		return err
+	}
+	return b.writeTile(root, b.slots[:])
+}
+
+// leavesPerTurn take a millisecond or two.
+const leavesPerTurn = 512
+
+// fill notes the changes of a node in a shard and of those below it, and leaves its own on the stack.
+func (b *builder) fill(shard, node, level int, leaves []Leaf) {
+	start, depth := len(b.stack), b.depths[2]+level
+	if level >= max(b.table.levels, shardTileHeight) {
+		b.push(leaves, depth)
+	} else {
+		halves := split(leaves, depth)
+		b.fill(shard, 2*node, level+1, halves[0])
+		right := len(b.stack)
+		b.fill(shard, 2*node+1, level+1, halves[1])
+		b.join(start, right)
+	}
+	if level <= b.table.levels {
+		b.table.fill(b.rows, shard, node, b.stack[start:])
+	}
+	if level == shardTileHeight {
+		slot := &b.slots[node-mostSlots]
+		slot.changes = append(slot.changes[:0], b.stack[start:]...)
+		slot.first, _ = earliest(leaves)
+	}
+	if len(leaves) >= leavesPerTurn {
+		b.requeue()
+	} else if len(leaves) >= leavesPerTurn/4 {
+		b.turn.Yield()
+	}
+}
+
+// joinTile writes a tile, and returns its root's changes.
+func (b *builder) joinTile(root int, slots []series, changes *series) error {
+	b.stack = b.stack[:0]
+	b.pushJoined(slots)
+	changes.changes, changes.first = slices.Clone(b.stack), slots[0].first
+	for i := range slots {
+		if slots[i].first.Added < changes.first.Added {
+			changes.first = slots[i].first
+		}
+	}
+	return b.writeTile(root, slots)
+}
+
+func (b *builder) pushJoined(slots []series) {
+	if len(slots) == 1 {
+		b.stack = append(b.stack, slots[0].changes...)
+		return
+	}
+	left := len(b.stack)
+	b.pushJoined(slots[:len(slots)/2])
+	right := len(b.stack)
+	b.pushJoined(slots[len(slots)/2:])
+	b.join(left, right)
+	b.turn.Yield()
+}
+
+func (b *builder) writeTile(root int, slots []series) error {
+	b.order = b.order[:0]
+	for slot := range slots {
+		for i := range slots[slot].changes {
+			b.order = append(b.order, uint64(slots[slot].changes[i].entry)*mostSlots+uint64(slot))
+		}
+	}
+	slices.Sort(b.order)
+	var passed [mostSlots]int
+	tile := &b.built.all[root]
+	for _, next := range b.order {
+		slot := int(next % mostSlots)
+		c := &slots[slot].changes[passed[slot]]
+		passed[slot]++
+		if value := slots[slot].root(c); !tile.add(c.entry, slot, &value) {
+			continue
+		}
+		if err := b.flush(b.built, tile); err != nil {
+			return err
+		}
+		b.turn.Yield()
+	}
+	tile.open = slices.Clone(tile.open)
+	return nil
+}

@@ -1,0 +1,254 @@
+// Package past lets a lookup server prove from earlier entries, which monitoring reads.
+//
+// The server has every leaf in memory, with the entry that added it. So the lower end of any path can be
+// hashed again, and only the upper hashes are kept, on its disk:
+//
+//   - The table has them for the last distinguished entries. An owner reads dozens of those for one
+//     key, so they lie side by side.
+//   - Tiles have them for other entries: all the recent ones, and a regular sample of those before.
+//   - The archive has the log tree.
+//
+// All is derived from the leaves and a signed head, and is checked when it is read. The files have no
+// names, and end with the process.
+package past
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/transport/admission"
+	"keyferry.example/keyferry/kt"
+)
+
+// ErrNotHeld reports that a proof needs something which the past lacks, or has lost.
+var ErrNotHeld = errors.New("this lookup server does not hold that entry")
+
+// Leaf is a leaf with the position of the entry that added it.
+type Leaf struct {
+	kt.Leaf
+	Added uint32
+}
+
+// Tree is the present of a log. Its nodes are numbered as an epoch.Top's are.
+type Tree interface {
+	Head() *epoch.Head
+	// Tail returns the log tree from some entry on.
+	Tail() (log kt.LogReader, first kt.Size)
+	// ShardBits returns the depth of the shards' roots.
+	ShardBits() epoch.Bits
+	// Leaves returns about how many leaves there are.
+	Leaves() int
+	// AppendLeaves appends, in order of key, those that an entry has under a node in a shard.
+	AppendLeaves(to []Leaf, node int, entry kt.Position) []Leaf
+	// Watch has a function called with each further epoch, until stop is.
+	Watch(func(*epoch.Epoch, Nodes)) (stop func())
+	// Hold counts more memory, or less, as the tree's. It fails if there is then too little.
+	Hold(bytes int64) error
+	Err() error
+}
+
+// Nodes returns the value that a node has after an epoch.
+type Nodes func(node int) epoch.Root
+
+// Reach says which entries a past has, beside all that come after its start.
+type Reach struct {
+	Distinguished int     // so many of the last distinguished entries
+	Stride        kt.Size // one entry in so many, a power of two, from the first of those on
+	Recent        kt.Size // so many of the last entries
+	// Life is the entries after which it is due to be built again. The next must be ready before the tree's
+	// Tail has passed this one's start.
+	Life kt.Size
+}
+
+// UsualReach is, at an entry a second and a window of a week, nine and a half months of entries that are half an
+// hour apart, and all those of the last day and a half. It lives for three days.
+var UsualReach = Reach{Distinguished: 48, Stride: 1 << 11, Recent: 1 << 17, Life: 1 << 18}
+
+// Config is what a past is made with.
+type Config struct {
+	Host      host.Host
+	Disk      host.Disk
+	Scheduler *admission.Scheduler
+	Workers   int
+	Window    time.Duration
+	Reach     Reach
+}
+
+// LogCopier shows add the log's entries up to a size. It need not be trusted.
+type LogCopier func(ctx context.Context, size kt.Size, add func(kt.LogEntry) error) error
+
+// Past is the earlier entries of one Tree. It is safe for concurrent use.
+type Past struct {
+	Config
+	tree   Tree
+	depths [tiers + 1]int // of each tier's roots, and of the last one's slots
+
+	// start is the first entry that live has recorded. The rest is built from the leaves.
+	start   kt.Size
+	started atomic.Bool
+	live    *tiles
+
+	ready   atomic.Bool // the fields below are complete, and no longer change
+	archive archive
+	table   table
+	built   *tiles
+	recent  uint32 // the first entry from which built has all
+
+	life  context.Context // whose cause is the failure
+	end   context.CancelCauseFunc
+	ended chan struct{} // closed once keep has returned
+	files []host.File   // only Build adds to them
+}
+
+// Build returns the past of a tree, which keeps up with it until ctx ends or the past fails. It uses the processors
+// that all other work leaves idle. The caller must call Close, unless there is an error.
+func Build(ctx context.Context, tree Tree, config Config, copyLog LogCopier) (_ *Past, err error) {
+	shards := int(tree.ShardBits())
+	p := &Past{Config: config, tree: tree, depths: [...]int{0, shards / 2, shards, shards + shardTileHeight}, ended: make(chan struct{})}
+	if p.live, err = p.newTiles(); err != nil {
+		p.closeFiles()
+		return nil, err
+	}
+	p.life, p.end = context.WithCancelCause(ctx)
+	stop := tree.Watch(p.record)
+	p.Host.Go(func() {
+		defer close(p.ended)
+		defer stop()
+		p.end(p.keep(p.life))
+	})
+	if err := p.build(p.life, copyLog); err != nil {
+		err = cmp.Or(p.Err(), err)
+		p.Close()
+		return nil, err
+	}
+	p.ready.Store(true)
+	return p, nil
+}
+
+// Close ends the use of p, which may be nil, and frees its files.
+func (p *Past) Close() {
+	if p != nil {
+		p.end(nil)
+		_ = p.Host.Wait(context.Background(), p.ended, host.Forever)
+		p.closeFiles()
+	}
+}
+
+// Err returns why p, which may be nil, is of no more use: its tree or a file has failed, or damage was met.
+func (p *Past) Err() error {
+	if p == nil {
+		return nil
+	}
+	return context.Cause(p.life)
+}
+
+// Of reports whether p, which may be nil, can be read as the past of a tree.
+func (p *Past) Of(tree Tree) bool { return p != nil && p.tree == tree && p.life.Err() == nil }
+
+// IsDue reports whether p has reached the end of its Life.
+func (p *Past) IsDue() bool { return p.tree.Head().Size()-p.start >= p.Reach.Life }
+
+// DiskBytes returns the length of the files.
+func (p *Past) DiskBytes() (total int64) {
+	for _, file := range p.files {
+		size, _ := file.Size() // a closed file takes no room
+		total += size
+	}
+	return total
+}
+
+const (
+	flushPause = 500 * time.Millisecond
+	startPause = 100 * time.Millisecond
+)
+
+// keep writes out what has been recorded, so that no epoch waits for the disk, and counts the memory.
+func (p *Past) keep(ctx context.Context) error {
+	var held int64
+	defer func() { _ = p.tree.Hold(-held) }()
+	for w := new(tileWriter); ; {
+		if err := cmp.Or(host.Sleep(ctx, p.Host, flushPause), p.tree.Err(), w.flushAll(p.live)); err != nil {
+			return err
+		}
+		bytes := p.live.bytes()
+		if p.ready.Load() {
+			bytes += p.built.bytes() + p.table.bytes() + p.archive.bytes()
+		}
+		err := p.tree.Hold(bytes - held)
+		if held = bytes; err != nil {
+			return err
+		}
+	}
+}
+
+// record adds an epoch's changes to the live tiles, which start with every node.
+func (p *Past) record(e *epoch.Epoch, nodes Nodes) {
+	entry, first := uint32(e.Position), !p.started.Load()
+	for tier, depth := range p.depths[1:] {
+		height, last := depth-p.depths[tier], 0
+		note := func(node int) {
+			if root := nodes(node); root.Population > 0 {
+				p.live.all[node>>height].add(entry, node&(1<<height-1), &root)
+			}
+		}
+		for node := 1 << depth; first && node < 2<<depth; node++ {
+			note(node)
+		}
+		for i := 0; !first && i < len(e.Slices); i++ {
+			for j := range e.Slices[i].Leaves {
+				if node := nodeOf(&e.Slices[i].Leaves[j].Key, depth); node != last {
+					note(node)
+					last = node
+				}
+			}
+		}
+	}
+	if first {
+		p.start = kt.Size(e.Position)
+		p.started.Store(true)
+	}
+}
+
+// round returns the first entry, from one on, that the past has.
+func (p *Past) round(entry uint32) uint32 {
+	if entry >= p.recent {
+		return entry
+	}
+	next := p.recent
+	if i, _ := slices.BinarySearch(p.table.entries, entry); i < len(p.table.entries) {
+		next = min(next, p.table.entries[i])
+	}
+	if entry > p.table.unbroken {
+		next = min(next, entry|uint32(p.Reach.Stride-1))
+	}
+	return next
+}
+
+// create returns a file that has no name, so that a crash leaves nothing behind.
+func (p *Past) create() (host.File, error) {
+	const name = "past"
+	file, err := p.Disk.Create(name)
+	if err != nil {
+		return nil, err
+	}
+	p.files = append(p.files, file)
+	return file, p.Disk.Remove(name)
+}
+
+func (p *Past) closeFiles() {
+	for _, file := range p.files {
+		_ = file.Close() // nothing in it is wanted
+	}
+}
+
+// fail ends the use of p, and returns what a reader is to report.
+func (p *Past) fail(err error) error {
+	p.end(err)
+	return ErrNotHeld
+}

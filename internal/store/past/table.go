@@ -1,0 +1,134 @@
+package past
+
+import (
+	"cmp"
+	"math/bits"
+	"slices"
+
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/store/checked"
+	"keyferry.example/keyferry/kt"
+)
+
+const (
+	// tableLeaves is the most that a node of the table's lowest level has on average. Half as many would
+	// halve the hashing for a key, and double the file.
+	tableLeaves = 256
+	// skippedLevels are those just above the lowest. Hashing them again costs little, and saves three eighths of the file.
+	skippedLevels = 2
+)
+
+// table is the upper hashes of some distinguished entries. Its file has, for each shard, a row for each node: its
+// values in all the entries, and a checksum. Within a shard, the root is node 1.
+type table struct {
+	entries  []uint32
+	unbroken uint32 // the entry from which no distinguished one is left out
+	levels   int    // below a shard's root
+	file     host.File
+	tops     []*epoch.Top // by entry
+	sparse   []uint8      // by shard and node: in how many of the entries it has fewer than two leaves
+}
+
+// plan chooses the last distinguished entries, and the ancestors that an owner who starts at one of them checks.
+func (t *table) plan(log kt.LogReader, size kt.Size, p *Past) {
+	last := kt.LastDistinguished(log, size, p.Window, p.Reach.Distinguished)
+	if len(last) > 0 {
+		t.unbroken, last = uint32(last[0]), append(kt.Frontier(last[0].Size()), last[1:]...)
+	}
+	shards := 1 << p.tree.ShardBits()
+	for _, entry := range last {
+		t.entries, t.tops = append(t.entries, uint32(entry)), append(t.tops, epoch.EmptyTop(shards))
+	}
+	t.levels = bits.Len(uint(p.tree.Leaves() / shards / tableLeaves))
+	t.sparse = make([]uint8, shards<<(t.levels+1))
+}
+
+func (t *table) bytes() int64 {
+	shards := len(t.sparse) >> (t.levels + 1)
+	return int64(len(t.sparse) + len(t.tops)*2*shards*(hashSize+1))
+}
+
+func (t *table) sparseOf(shard int) []uint8 { return t.sparse[shard<<(t.levels+1):] }
+
+func (t *table) rowSize() int { return len(t.entries)*hashSize + checked.Overhead }
+
+// rows returns how many a shard has room for.
+func (t *table) rows() int { return 1<<t.levels + 1<<t.levels>>skippedLevels }
+
+// rowOf returns a node's row in its shard, unless it is on a skipped level.
+func (t *table) rowOf(node int) (row int, stored bool) {
+	lowest := 1 << t.levels
+	upper := lowest >> skippedLevels
+	if node >= lowest {
+		return node + upper - lowest, true
+	}
+	return node, node < upper
+}
+
+// fill puts a node's values among the rows of its shard.
+func (t *table) fill(rows []byte, shard, node int, changes []change) {
+	row, stored := t.rowOf(node)
+	values := rows[row*t.rowSize()%len(rows):][:0]
+	sample(changes, t.entries, func(_ int, value *change) {
+		if stored {
+			values = append(values, value.hash[:]...)
+		}
+		if !value.many {
+			t.sparseOf(shard)[node]++
+		}
+	})
+	if stored {
+		checked.Seal(values, 0, checked.Tag(shard*t.rows()+row))
+	}
+}
+
+// tableReader reads the paths of one key at a time.
+type tableReader struct {
+	*table
+	shard int
+	first int // of the rows that have been read
+	read  []byte
+}
+
+// load reads and checks a run of rows, unless it has just done so.
+func (r *tableReader) load(first, count int) error {
+	size := r.rowSize()
+	if r.first == first && len(r.read) == count*size {
+		return nil
+	}
+	r.first, r.read = first, slices.Grow(r.read[:0], count*size)[:count*size]
+	row := r.shard*r.rows() + first
+	if err := checked.Read(r.file, "the table", r.read, int64(row)*int64(size)); err != nil {
+		return err
+	}
+	for i := range count {
+		if _, ok := checked.Verify(r.read[i*size:][:size], checked.Tag(row+i)); !ok {
+			return checked.Damaged("row %d of the table has a wrong checksum", row+i)
+		}
+	}
+	return nil
+}
+
+// loadFor reads what gives a node's values. One read serves all the last levels of a path.
+func (r *tableReader) loadFor(node int) error {
+	below := r.levels + 1 - bits.Len(uint(node))
+	if below > skippedLevels {
+		return r.load(node, 1)
+	}
+	count := 1 << min(skippedLevels+1, r.levels)
+	first, _ := r.rowOf(node << below &^ (count - 1))
+	return r.load(first, count)
+}
+
+// hash returns a loaded node's value in the entry with an index.
+func (r *tableReader) hash(node, index int) kt.Hash {
+	if row, stored := r.rowOf(node); stored {
+		return kt.Hash(r.read[(row-r.first)*r.rowSize()+index*hashSize:])
+	}
+	left, right := r.hash(2*node, index), r.hash(2*node+1, index)
+	if index < int(r.sparseOf(r.shard)[node]) {
+		return cmp.Or(left, right)
+	}
+	return kt.PrefixParent(&left, &right)
+}
