@@ -261,20 +261,26 @@ func TestAReplicaTakesNoWrongHeadFromItsAuditor(t *testing.T) {
 	}
 }
 
+// The delays put the seal at different points between two periodic saves.
 func TestReplicasKeepTheAuditorsFinalHeadAtOnce(t *testing.T) {
-	s := audited
-	s.logs = 3
-	c, labels := startAudited(t, 5, s)
-	c.migrate("new", move.Pace{Rate: 10})
-	c.eventually(time.Minute, "the final head is audited", func() bool { return c.auditedSize("new") >= c.oracle.last["new"] })
-	c.Sleep(500 * time.Millisecond)
-	c.Machine(newAuditor).Kill()
-	for _, m := range slices.Concat(c.nodesOf("new"), c.machines(c.Layout.Log("new").Lookups)) {
-		m.PowerCut()
-		m.Restart()
+	for _, delay := range []time.Duration{time.Second, 3 * time.Second} {
+		t.Run(delay.String(), func(t *testing.T) {
+			s := audited
+			s.logs = 3
+			c, labels := startAudited(t, 5, s)
+			c.Sleep(delay)
+			c.migrate("new", move.Pace{Rate: 10})
+			c.eventually(time.Minute, "the final head is audited", func() bool { return c.auditedSize("new") >= c.oracle.last["new"] })
+			c.Sleep(500 * time.Millisecond)
+			c.Machine(newAuditor).Kill()
+			for _, m := range slices.Concat(c.nodesOf("new"), c.machines(c.Layout.Log("new").Lookups)) {
+				m.PowerCut()
+				m.Restart()
+			}
+			c.awaitServing()
+			c.Sleep(2 * time.Second)
+			_, err := c.lookUp(c.newPhone(), labels[0])
+			c.must(err)
+		})
 	}
-	c.awaitServing()
-	c.Sleep(2 * time.Second)
-	_, err := c.lookUp(c.newPhone(), labels[0])
-	c.must(err)
 }
