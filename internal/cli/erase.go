@@ -20,8 +20,8 @@ func (a *app) eraseCommand() *cobra.Command {
 		Long: `Destroy accounts' values, and their commitments' openings, in every log, sealed or not. This
 cannot be undone. The commitments stay, so every other proof still verifies.
 
-It succeeds once each replica has confirmed that it serves none of the values, or is found to be
-stopped. It names those that did neither, and is safe to repeat. Each run is recorded in
+It succeeds once each replica has confirmed that it serves none of the values. It names those that did
+not, stopped ones included, and is safe to repeat. Each run is recorded in
 D/erasures, without the labels: see 'keyferry erasures'.`,
 	}
 	bytesOf := base64Flag(cmd)
@@ -109,11 +109,8 @@ func describeLogErasure(log move.LogErasure) []string {
 	if log.Failure != "" {
 		return []string{fmt.Sprintf("Log %s: NOT ERASED, or only in part.", log.Log)}
 	}
-	replicas := log.Confirmed + len(log.Stopped) + len(log.Unconfirmed)
+	replicas := log.Confirmed + len(log.Unconfirmed)
 	lines := []string{fmt.Sprintf("Log %s: confirmed by %d of %d replicas.", log.Log, log.Confirmed, replicas)}
-	if len(log.Stopped) > 0 {
-		lines = append(lines, "  Stopped, and will erase before answering again: "+strings.Join(log.Stopped, ", "))
-	}
 	if len(log.Unconfirmed) > 0 {
 		lines = append(lines, "  NOT CONFIRMED, and may still serve the values: "+strings.Join(log.Unconfirmed, ", "))
 	}

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"slices"
 	"sort"
-	"syscall"
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/host"
@@ -39,16 +38,16 @@ type LogErasure struct {
 	Size kt.Size `json:"tree_size,omitempty"`
 	// Confirmed counts the replicas that said that they serve none of the values.
 	Confirmed int `json:"confirmed"`
-	// Stopped replicas refused the connection. They withhold the values before they answer again.
+	// Stopped is only in trails from 0.3.0, which took a refused connection for a confirmation.
 	Stopped []string `json:"stopped,omitempty"`
-	// Unconfirmed replicas were silent or behind, and may still serve the values.
+	// Unconfirmed replicas were stopped, out of reach or behind, and may still serve the values.
 	Unconfirmed []string `json:"unconfirmed,omitempty"`
 	// Failure says why the log has not taken the whole erasure.
 	Failure string `json:"failure,omitempty"`
 }
 
 // Erase destroys the labels' values and openings in every log, sealed or not, and asks each replica
-// to confirm that. It does all that it can, and fails if a running replica may still serve one.
+// to confirm that. It does all that it can, and fails unless every replica has confirmed.
 func (o Operator) Erase(ctx context.Context, labels ...[]byte) (Erasure, error) {
 	erasure := Erasure{Known: make([]bool, len(labels))}
 	var errs []error
@@ -183,12 +182,9 @@ func (o Operator) confirmErasure(ctx context.Context, log *layout.Log, report *L
 	})
 	var first error
 	for i, err := range errs {
-		switch {
-		case err == nil:
+		if err == nil {
 			report.Confirmed++
-		case errors.Is(err, errStopped):
-			report.Stopped = append(report.Stopped, replicas[i])
-		default:
+		} else {
 			report.Unconfirmed, first = append(report.Unconfirmed, replicas[i]), cmp.Or(first, err)
 		}
 	}
@@ -198,17 +194,11 @@ func (o Operator) confirmErasure(ctx context.Context, log *layout.Log, report *L
 	return nil
 }
 
-var errStopped = api.Errorf(api.NotFound, "the replica is not running")
-
-// confirmAt takes only a refused connection to mean that a replica is stopped. One that is silent
-// may be cut off from the operator and not from phones.
+// confirmAt takes nothing but a replica's word. One that refuses the connection, or is silent, may be
+// cut off from the operator and not from phones.
 func (o Operator) confirmAt(ctx context.Context, replica string, size kt.Size) error {
 	_, err := insist(ctx, o, func() (*rpc.None, error) {
-		_, err := protocol.ConfirmErasures.Call(ctx, o.Net, replica, &size, readLimit)
-		if errors.Is(err, syscall.ECONNREFUSED) {
-			return nil, errStopped
-		}
-		return nil, err
+		return protocol.ConfirmErasures.Call(ctx, o.Net, replica, &size, readLimit)
 	})
 	return err
 }

@@ -225,8 +225,9 @@ func TestErasureNamesTheReplicasThatItCouldNotReach(t *testing.T) {
 			c.finish()
 			stopped, cutOff := c.Machine("old-c-1"), c.Machine("old-d-1")
 			stopped.Kill()
-			if old := c.mustErase(labels[0]).Logs[0]; !slices.Equal(old.Stopped, []string{stopped.Name}) || old.Confirmed != 4 {
-				t.Errorf("with one replica stopped, the report is %+v", old)
+			erasure, err := c.erase(labels[0])
+			if old := erasure.Logs[0]; !api.Is(err, api.Unfinished) || !slices.Equal(old.Unconfirmed, []string{stopped.Name}) || old.Confirmed != 4 {
+				t.Errorf("with one replica stopped, the report is %+v, %v", old, err)
 			}
 			for stopped.Restart(); status(c, protocol.ReplicaStatus, stopped.Name).Phase != protocol.Serving; {
 				c.checkWithheld(labels[0])
@@ -235,7 +236,7 @@ func TestErasureNamesTheReplicasThatItCouldNotReach(t *testing.T) {
 
 			c.Net.Partition([]*sim.Machine{cutOff}, c.machines(c.Layout.Nodes()))
 			c.Net.Cut(cutOff, c.Machine(c.Operator.Self.Name))
-			erasure, err := c.erase(labels[1])
+			erasure, err = c.erase(labels[1])
 			if !api.Is(err, api.Unfinished) || !slices.Equal(erasure.Logs[0].Unconfirmed, []string{cutOff.Name}) {
 				t.Errorf("with one replica cut off, the report is %+v, %v", erasure.Logs[0], err)
 			}
