@@ -84,10 +84,15 @@ func Up(ctx context.Context, dir string, shape Shape) (*Cluster, error) {
 	return c, nil
 }
 
-// up gives the logs of an older folder their witnesses. It vouches for them that once, since a new
-// witness knows nothing yet.
+// up gives the logs of an older folder their witnesses. That needs the operator's word first, since a
+// new witness would take a restored log's head for its latest.
 func (c *Cluster) up(ctx context.Context, stopped []string, vouch bool) error {
 	upgrading, allStopped := predatesWitnesses(c.Dir), len(stopped) == len(c.names())
+	for _, log := range c.Layout().Logs {
+		if upgrading && !vouch && len(log.Witnesses) == 0 && len(log.Sequencers) > 0 {
+			return fmt.Errorf("log %s is from release 0.2.0 or earlier, and %w", log.Name, ErrUnwitnessed)
+		}
+	}
 	err := c.change(allStopped, func(spec *deploy.Spec) {
 		if upgrading {
 			addWitnesses(spec)
@@ -101,7 +106,7 @@ func (c *Cluster) up(ctx context.Context, stopped []string, vouch bool) error {
 		err = c.Start(ctx)
 	}
 	if err == nil {
-		err = c.awaitLogs(ctx, vouch || upgrading)
+		err = c.awaitLogs(ctx, vouch)
 	}
 	if err != nil {
 		return errors.Join(err, c.each(stopped, c.Kill))

@@ -29,10 +29,15 @@ func TestALogWithNoWitnessRestartsOnlyOnTheOperatorsWord(t *testing.T) {
 	r.must(r.restart(local.Shape{Vouch: true}))
 }
 
-func TestAFolderFromBeforeWitnessesGainsOne(t *testing.T) {
+func TestAFolderFromBeforeWitnessesGainsOneOnTheOperatorsWord(t *testing.T) {
 	r := up(t, local.Shape{Cells: 1, Unwitnessed: true})
 	r.must(os.Remove(filepath.Join(r.Dir, "local.version")))
-	r.must(r.restart(local.Shape{}))
+	for range 2 {
+		if err := r.restart(local.Shape{}); !errors.Is(err, local.ErrUnwitnessed) {
+			t.Fatalf("with no word, a restart gave %v", err)
+		}
+	}
+	r.must(r.restart(local.Shape{Vouch: true}))
 	if witnesses := r.Layout().Logs[0].Witnesses; len(witnesses) != 1 {
 		t.Fatalf("the log has %d witnesses", len(witnesses))
 	}
