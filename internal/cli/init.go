@@ -60,5 +60,10 @@ func (a *app) redeploy(advice string, change func() error) error {
 	if len(removed) > 0 {
 		text += "\nThese bundles are of removed nodes, and still hold keys. Stop the nodes and delete them: " + strings.Join(removed, ", ") + "."
 	}
-	return a.print(map[string]any{"dir": f.Dir, "revision": f.Revision(), "nodes": nodes, "removed": removed}, "%s", text)
+	missing, err := checklist(f)
+	if err != nil {
+		return err
+	}
+	return a.print(map[string]any{"dir": f.Dir, "revision": f.Revision(), "nodes": nodes, "removed": removed, "missing": missing},
+		"%s\n%s", text, describeMissing(missing))
 }

@@ -33,9 +33,30 @@ It exits with 3 if one cannot for now, and with 1 if one has halted.`,
 					writeLog(text, l)
 				}
 			}
-			return errors.Join(a.print(report, "%s", text), report.Err())
+			missing, err := checklist(f)
+			shown := struct {
+				*status.Report
+				Missing []string `json:"missing"`
+			}{report, missing}
+			return errors.Join(err, a.print(shown, "%s%s", text, describeMissing(missing)), report.Err())
 		}),
 	})
+}
+
+// checklist returns what a deployment lacks for its first app. A cluster made by `up` is for no app.
+func checklist(f *deploy.Folder) ([]string, error) {
+	if c, err := local.Open(f.Dir); err == nil {
+		c.Close()
+		return []string{}, nil
+	}
+	return f.Missing()
+}
+
+func describeMissing(missing []string) string {
+	if len(missing) == 0 {
+		return ""
+	}
+	return "\nStill missing, before the first app ships:\n  " + strings.Join(missing, "\n  ")
 }
 
 // withView is withFolder for a command that only watches, and so accepts the viewer's folder too.
@@ -68,6 +89,9 @@ func writeNodes(out io.Writer, nodes []*status.Node) {
 		state, pid, revision := n.State, "-", "-"
 		if n.Leader {
 			state += ", leader"
+		}
+		if n.Memory != nil && n.Memory.Full {
+			state += ", memory full"
 		}
 		if n.Lag > 1 { // one may have been signed while the nodes were being asked
 			state += fmt.Sprintf(", %d heads behind", n.Lag)

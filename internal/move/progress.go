@@ -21,8 +21,8 @@ type Progress struct {
 	Done    bool `json:"done"` // every label has its tombstone
 	Sealed  bool `json:"sealed"`
 
-	// Obstacle is why the move cannot go on. It does so by itself once that is mended. Only Await and
-	// package status look for one.
+	// Obstacle is why the move cannot go on. It does so by itself once that is mended. Only package
+	// status looks for one.
 	Obstacle string `json:"obstacle,omitempty"`
 	// Frozen estimates the labels that take no update until their tombstones are written.
 	Frozen uint64 `json:"frozen"`

@@ -20,7 +20,11 @@ import (
 // RecoveryDir is the part of the operator's folder that has to do with recovery.
 const RecoveryDir = "recovery"
 
-const recoveryFile = RecoveryDir + "/public.json"
+// The Recovery is kept twice, so that a backup of either folder has it. The viewer's folder has the second.
+const (
+	recoveryFile = RecoveryDir + "/public.json"
+	recoveryCopy = configDir + "/recovery.json"
+)
 
 // Recovery is what an app ships in order to outlive a log.
 type Recovery struct {
@@ -30,11 +34,18 @@ type Recovery struct {
 
 func (*Recovery) format() string { return "keyferry recovery keys 1" }
 
-// ReadRecovery returns that of the operator's folder. It is zero if the folder has none.
+// ReadRecovery returns that of the operator's folder or the viewer's. It is zero only if no file there has one,
+// so a folder that was restored in part never makes an app that cannot be recovered.
 func ReadRecovery(dir string) (*Recovery, error) {
 	r := new(Recovery)
-	if err := load(filepath.Join(dir, recoveryFile), r); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
+	if err := load(filepath.Join(dir, recoveryFile), r); !errors.Is(err, fs.ErrNotExist) {
+		return r, err
+	}
+	if public, err := ReadPublic(filepath.Join(dir, PublicFile)); err == nil && public.Recovery != nil {
+		return public.Recovery, nil
+	}
+	if err := load(filepath.Join(dir, recoveryCopy), r); !errors.Is(err, fs.ErrNotExist) {
+		return r, err
 	}
 	return r, nil
 }
@@ -50,23 +61,28 @@ func ChangeRecovery(dir string, edit func(*Recovery)) error {
 		return err
 	}
 	edit(r)
-	public.Recovery = r
-	if err := save(filepath.Join(dir, recoveryFile), encode(r)); err != nil {
-		return err
-	}
-	return save(filepath.Join(dir, PublicFile), encode(public))
+	return publish(dir, public, r)
 }
 
 func (d *deployment) writePublic() error {
-	public := d.public()
 	r, err := ReadRecovery(d.dir)
 	if err != nil {
 		return err
 	}
+	return publish(d.dir, d.public(), r)
+}
+
+// publish writes the PublicFile, after every copy of the Recovery that it holds.
+func publish(dir string, public *Public, r *Recovery) error {
 	if len(r.Keys) > 0 || len(r.Notice) > 0 {
 		public.Recovery = r
+		for _, name := range []string{recoveryFile, recoveryCopy, filepath.Join(ViewerDir, recoveryCopy)} {
+			if err := save(filepath.Join(dir, name), encode(r)); err != nil {
+				return err
+			}
+		}
 	}
-	return save(filepath.Join(d.dir, PublicFile), encode(public))
+	return save(filepath.Join(dir, PublicFile), encode(public))
 }
 
 type recoveryKey struct {

@@ -4,6 +4,8 @@ package status
 import (
 	"context"
 	"encoding/hex"
+	"fmt"
+	"slices"
 	"time"
 
 	"keyferry.example/keyferry/internal/admin/deploy"
@@ -62,6 +64,7 @@ type Node struct {
 
 	// Those that it answered, or nil.
 	Usage     *deploy.Usage            `json:"usage,omitempty"`
+	Memory    *protocol.Room           `json:"memory,omitempty"` // of a lookup server
 	Replica   *protocol.ReplicaState   `json:"-"`
 	Sequencer *protocol.SequencerState `json:"-"`
 }
@@ -83,7 +86,36 @@ func Collect(ctx context.Context, net rpc.Network, cluster *layout.Cluster) *Rep
 		summary.Outage = summary.outage(l, byName, r.Time)
 		r.Logs = append(r.Logs, summary)
 	}
+	for _, l := range r.Logs {
+		if p := l.Move; p != nil && p.Declared && !p.Resting {
+			p.Obstacle = r.Obstacle(cluster.Log(l.Name), cluster.Successor(l.Name))
+		}
+	}
 	return r
+}
+
+// Log returns the log with this name.
+func (r *Report) Log(name string) *Log {
+	return r.Logs[slices.IndexFunc(r.Logs, func(l *Log) bool { return l.Name == name })]
+}
+
+// Obstacle says why no label can move from one log to the next, or is empty.
+func (r *Report) Obstacle(from, to *layout.Log) string {
+	for _, l := range []*Log{r.Log(to.Name), r.Log(from.Name)} {
+		if l.Outage != "" {
+			return fmt.Sprintf("log %s: %s", l.Name, l.Outage)
+		}
+	}
+	survey, attended := move.Survey{}, false
+	for _, n := range r.Nodes {
+		survey[n.Name] = move.Server{State: n.Replica, Room: n.Memory}
+		attended = attended || n.Role == layout.Mover && n.Log == from.Name && n.Usage != nil
+	}
+	if !attended {
+		return fmt.Sprintf("no mover of the %s log is running", from.Name)
+	}
+	_, obstacle := survey.Room(from, to)
+	return obstacle
 }
 
 func ask(ctx context.Context, net rpc.Network, from *layout.Node) *Node {
@@ -99,7 +131,8 @@ func ask(ctx context.Context, net rpc.Network, from *layout.Node) *Node {
 	n.Usage, n.PID, n.Data = usage, usage.PID, usage.Data
 	switch n.Role { // a role that is still opening its disk does not answer
 	case layout.Replica, layout.Lookup:
-		n.Replica, _ = protocol.ReplicaStatus.Call(ctx, net, n.Name, &rpc.None{}, callLimit)
+		server := move.AskServer(ctx, net, from)
+		n.Replica, n.Memory = server.State, server.Room
 	case layout.Sequencer:
 		n.Sequencer, _ = protocol.SequencerStatus.Call(ctx, net, n.Name, &rpc.None{}, callLimit)
 	}
