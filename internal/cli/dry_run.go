@@ -5,14 +5,16 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"slices"
 	"strings"
 	"time"
 
 	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/admin/status"
+	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/transport/retry"
 )
 
 // dryRun is what `migrate start` would do.
@@ -27,19 +29,51 @@ type dryRun struct {
 	Irreversible []string `json:"irreversible"`
 }
 
-func (a *app) previewMove(ctx context.Context, o move.Operator, log string, pace move.Pace) error {
-	p, err := o.Preview(ctx, log, pace)
+// checkPatience lets nodes that have only just started get ready.
+const checkPatience = 5 * time.Second
+
+// rehearse returns what a pace would do, and a refusal if labels must not move now. With any other error, the run is nil.
+func rehearse(ctx context.Context, f *deploy.Folder, log string, pace move.Pace) (*dryRun, error) {
+	p, err := operator(f).Preview(ctx, log, pace)
 	if err != nil {
+		return nil, err
+	}
+	cluster := f.Layout()
+	from, to := cluster.Log(log), cluster.Successor(log)
+	run := &dryRun{DryRun: true, From: log, To: to.Name, Until: p.Until, Limit: p.Limit, Paused: p.Paused, Irreversible: irreversible(from, to, p)}
+	if p.Done {
+		return run, nil
+	}
+	err = awaitReport(ctx, f, func(report *status.Report) error {
+		run.Forecast = report.Forecast(from, to, p)
+		if err := run.Err(); err != nil {
+			return err
+		}
+		if obstacle := report.Obstacle(from, to); obstacle != "" {
+			return api.Errorf(api.Unavailable, "no label can move now: %s", obstacle)
+		}
+		return nil
+	})
+	if err != nil {
+		return run, err
+	}
+	return run, f.TryAsPhone(ctx, to)
+}
+
+// awaitReport collects reports until one passes a check, or checkPatience ends.
+func awaitReport(ctx context.Context, f *deploy.Folder, check func(*status.Report) error) error {
+	policy := retry.Policy{Pause: checkPatience / 20, Patience: checkPatience, If: retry.Passing}
+	return retry.Run(ctx, host.OS{}, policy, func(int) error { return check(status.Collect(ctx, f.Net(), f.Layout())) })
+}
+
+func (a *app) previewMove(ctx context.Context, f *deploy.Folder, log string, pace move.Pace) error {
+	run, err := rehearse(ctx, f, log, pace)
+	if run == nil {
 		return err
 	}
-	cluster := o.Layout()
-	from, to := cluster.Log(log), cluster.Successor(log)
-	run := dryRun{DryRun: true, From: log, To: to.Name, Until: p.Until, Limit: p.Limit, Paused: p.Paused}
-	run.Forecast = status.Collect(ctx, o.Net, cluster).Forecast(from, to, p)
-	run.Irreversible = irreversible(from, to, p)
 	text := new(strings.Builder)
 	run.write(text)
-	return cmp.Or(a.print(run, "%s", text), run.checkRoom())
+	return cmp.Or(a.print(run, "%s", text), err)
 }
 
 func irreversible(from, to *layout.Log, p move.Progress) (facts []string) {
@@ -58,26 +92,31 @@ func (r dryRun) write(out io.Writer) {
 		fmt.Fprintln(out, `The move is paused, and would stay so until "keyferry migrate resume".`)
 	}
 	fmt.Fprintln(out, "Disk, for the replica of each log that would have least to spare:")
-	disks := slices.SortedStableFunc(slices.Values(r.Disks), func(a, b status.Disk) int { return cmp.Compare(a.Spare(), b.Spare()) })
-	for _, log := range []string{r.From, r.To} {
-		i := slices.IndexFunc(disks, func(d status.Disk) bool { return d.Log == log })
-		if i >= 0 {
-			fmt.Fprintf(out, "  %s would grow by about %s, and has %s free.\n", disks[i].Node, gigabytes(disks[i].Growth), gigabytes(disks[i].Free))
-		}
+	for _, d := range tightest(r.Disks, func(d status.Disk) string { return d.Log }) {
+		fmt.Fprintf(out, "  %s would grow by about %s, and has %s free.\n", d.Node, gigabytes(d.Growth), gigabytes(d.Free))
+	}
+	if len(r.Memories) > 0 {
+		fmt.Fprintln(out, "Memory, for the lookup server of each log that would have least to spare:")
+	}
+	for _, m := range tightest(r.Memories, func(m status.Memory) string { return m.Log }) {
+		fmt.Fprintf(out, "  %s would hold about %s, and may hold %s.\n", m.Node, gigabytes(uint64(m.Peak)), gigabytes(uint64(m.Usable)))
 	}
 	if len(r.Silent) > 0 {
-		fmt.Fprintf(out, "  These did not answer: %s.\n", strings.Join(r.Silent, ", "))
+		fmt.Fprintf(out, "These did not answer: %s.\n", strings.Join(r.Silent, ", "))
 	}
 	fmt.Fprintf(out, "What cannot be undone:\n  %s\n", strings.Join(r.Irreversible, "\n  "))
 }
 
-func (r dryRun) checkRoom() error {
-	for _, d := range r.Disks {
-		if d.Spare() < 0 {
-			return api.Errorf(api.Unfinished, "the disk of %s would fill: add room or replicas, or move a smaller share", d.Node)
+// tightest returns the node of each log that has least to spare. A log's nodes must be neighbours.
+func tightest[T interface{ Spare() int64 }](nodes []T, logOf func(T) string) (least []T) {
+	for _, n := range nodes {
+		if last := len(least) - 1; last < 0 || logOf(least[last]) != logOf(n) {
+			least = append(least, n)
+		} else if n.Spare() < least[last].Spare() {
+			least[last] = n
 		}
 	}
-	return nil
+	return least
 }
 
 func gigabytes(n uint64) string { return fmt.Sprintf("%.2f GB", float64(n)/1e9) }

@@ -11,6 +11,7 @@ import (
 
 	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/admin/importer"
+	"keyferry.example/keyferry/internal/move"
 )
 
 func (a *app) importCommand() *cobra.Command {
@@ -46,7 +47,8 @@ func (a *app) importFile(ctx context.Context, f *deploy.Folder, in io.ReadSeeker
 		return err
 	}
 	m := a.progress("importing")
-	result, err := importer.Load(ctx, in, operator(f).Import, func(done int) { m.Set(uint64(done), uint64(total)) })
+	intake := &move.Intake{Operator: operator(f), Waiting: func(obstacle string) { m.Say("waiting, since " + obstacle) }}
+	result, err := importer.Load(ctx, in, intake.Import, func(done int) { m.Set(uint64(done), uint64(total)) })
 	m.Done()
 	if err != nil {
 		return fmt.Errorf("%w (%d of %d records are imported; running the same command again is safe)", err, result.Saved, total)

@@ -7,7 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/admin/deploy"
+	"keyferry.example/keyferry/internal/admin/status"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/move"
@@ -40,7 +42,7 @@ func moving(f *deploy.Folder, name string) (*layout.Log, error) {
 func (a *app) migrateCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "migrate", Short: "Move every label to the new log"}
 	from := cmd.PersistentFlags().String("log", "", "the log to move out of (default the one before the newest)")
-	step := func(use, short string, run func(context.Context, move.Operator, string) error) *cobra.Command {
+	step := func(use, short string, run func(context.Context, *deploy.Folder, string) error) *cobra.Command {
 		sub := &cobra.Command{Use: use + " --dir D", Short: short, Args: cobra.NoArgs}
 		sub.RunE = a.withFolder(func(ctx context.Context, f *deploy.Folder, _ []string) error {
 			log, err := moving(f, *from)
@@ -50,7 +52,7 @@ func (a *app) migrateCommand() *cobra.Command {
 			if len(log.Cells) == 0 {
 				return fmt.Errorf("log %q is retired: to move again, add another log to the cluster file and run init", log.Name)
 			}
-			return run(ctx, operator(f), log.Name)
+			return run(ctx, f, log.Name)
 		})
 		cmd.AddCommand(sub)
 		return sub
@@ -58,24 +60,24 @@ func (a *app) migrateCommand() *cobra.Command {
 
 	var pace move.Pace
 	var dry bool
-	start := step("start", "Start the move, or change its pace", func(ctx context.Context, o move.Operator, log string) error {
+	start := step("start", "Start the move, or change its pace", func(ctx context.Context, f *deploy.Folder, log string) error {
 		if dry {
-			return a.previewMove(ctx, o, log, pace)
+			return a.previewMove(ctx, f, log, pace)
 		}
-		return a.afterStep(ctx, o, log, o.Start(ctx, log, pace))
+		return a.afterStep(ctx, f, log, startMove(ctx, f, log, pace))
 	})
 	addPaceFlags(start, &pace)
-	start.Flags().BoolVar(&dry, "dry-run", false, "change nothing, and show the time, the disk and what cannot be undone")
-	step("pause", "Stop moving labels, leaving none frozen", func(ctx context.Context, o move.Operator, log string) error {
-		return a.afterStep(ctx, o, log, o.Pause(ctx, log))
+	start.Flags().BoolVar(&dry, "dry-run", false, "change nothing, and show the time, the disk, the memory and what cannot be undone")
+	step("pause", "Stop freezing labels, and finish those that are frozen", func(ctx context.Context, f *deploy.Folder, log string) error {
+		return a.afterStep(ctx, f, log, operator(f).Pause(ctx, log))
 	})
-	step("resume", "Carry on after a pause", func(ctx context.Context, o move.Operator, log string) error {
-		return a.afterStep(ctx, o, log, o.Resume(ctx, log))
+	step("resume", "Carry on after a pause", func(ctx context.Context, f *deploy.Folder, log string) error {
+		return a.afterStep(ctx, f, log, resumeMove(ctx, f, log))
 	})
 	step("wait", "Show progress until the move has gone as far as it was told to", a.awaitMove)
 	var now bool
-	seal := step("seal", "End the old log for good, once every label has moved", func(ctx context.Context, o move.Operator, log string) error {
-		return a.seal(ctx, o, log, now)
+	seal := step("seal", "End the old log for good, once every label has moved", func(ctx context.Context, f *deploy.Folder, log string) error {
+		return a.seal(ctx, operator(f), log, now)
 	})
 	seal.Flags().BoolVar(&now, "now", false, "do not wait for a distinguished entry; phones then warn until their app pins the final head")
 	return a.dirFlag(cmd)
@@ -98,15 +100,48 @@ So a trial goes on to the rest of the labels only with --percent 100.`
 	}
 }
 
+// startMove rehearses a step that would send more labels. Nothing keeps an operator from slowing a move.
+func startMove(ctx context.Context, f *deploy.Folder, log string, pace move.Pace) error {
+	const rounding = 1e-6 // of a share to a rank
+	p, err := operator(f).Progress(ctx, log)
+	if err == nil && (!p.Declared || pace.Percent > p.Until+rounding) {
+		_, err = rehearse(ctx, f, log, pace)
+	}
+	if err != nil {
+		return err
+	}
+	return operator(f).Start(ctx, log, pace)
+}
+
+func resumeMove(ctx context.Context, f *deploy.Folder, log string) error {
+	p, err := operator(f).Progress(ctx, log)
+	if err == nil && p.Paused {
+		_, err = rehearse(ctx, f, log, move.Pace{})
+	}
+	if err != nil {
+		return err
+	}
+	return operator(f).Resume(ctx, log)
+}
+
+// obstacle returns what keeps the move out of a log from going on, if anything does.
+func obstacle(ctx context.Context, f *deploy.Folder, log string) string {
+	if p := status.Collect(ctx, f.Net(), f.Layout()).Log(log).Move; p != nil {
+		return p.Obstacle
+	}
+	return ""
+}
+
 // afterStep prints the move's state, unless the step failed.
-func (a *app) afterStep(ctx context.Context, o move.Operator, log string, err error) error {
+func (a *app) afterStep(ctx context.Context, f *deploy.Folder, log string, err error) error {
 	if err != nil {
 		return err
 	}
-	p, err := o.Progress(ctx, log)
+	p, err := operator(f).Progress(ctx, log)
 	if err != nil {
 		return err
 	}
+	p.Obstacle = obstacle(ctx, f, log)
 	shown, note := p, ""
 	shown.Left = 0 // the rate so far says nothing of the new pace
 	switch {
@@ -115,21 +150,45 @@ func (a *app) afterStep(ctx context.Context, o move.Operator, log string, err er
 		note = "\nIt goes on after \"keyferry migrate resume\"."
 	case p.Resting:
 		note = "\nTo move the rest, run \"keyferry migrate start --percent 100\"."
-	case p.Fenced == 0:
-		note = fmt.Sprintf("\nThe leases last up to %v. Follow the move with \"keyferry migrate wait\".", o.Layout().Log(log).IdleLease)
+	case p.Rate == 0:
+		note = fmt.Sprintf("\nAfter a start or a rest, the leases last up to %v. Follow the move with \"keyferry migrate wait\".", f.Layout().Log(log).IdleLease)
 	}
 	return a.print(p, "The move out of the %s log: %s.%s", log, describeMove(shown), note)
 }
 
-func (a *app) awaitMove(ctx context.Context, o move.Operator, log string) error {
+// stallTime is how long `migrate wait` lets a move stand still before it asks the nodes why.
+const stallTime = 3 * time.Second
+
+func (a *app) awaitMove(ctx context.Context, f *deploy.Folder, log string) error {
 	m := a.progress("moving")
 	defer m.Done()
-	p, err := o.Await(ctx, log, func(p move.Progress) { m.Say(describeMove(p)) })
+	var last move.Progress
+	since := time.Now()
+	p, err := operator(f).Await(ctx, log, func(p move.Progress) {
+		switch {
+		case p.Moved != last.Moved:
+			since = time.Now()
+		case time.Since(since) > stallTime:
+			p.Obstacle, since = obstacle(ctx, f, log), time.Now()
+		default:
+			p.Obstacle = last.Obstacle
+		}
+		last = p
+		m.Say(describeMove(p))
+	})
 	m.Done()
 	if err != nil {
 		return err
 	}
-	return a.print(p, "The move out of the %s log: %s.", log, describeMove(p))
+	if err := a.print(p, "The move out of the %s log: %s.", log, describeMove(p)); err != nil {
+		return err
+	}
+	return awaitReport(ctx, f, func(report *status.Report) error {
+		if next := report.Log(f.Layout().Successor(log).Name); next.Outage != "" {
+			return api.Errorf(api.Unavailable, "the labels that have moved depend on log %s, and %s", next.Name, next.Outage)
+		}
+		return nil
+	})
 }
 
 func (a *app) seal(ctx context.Context, o move.Operator, log string, now bool) error {
@@ -149,6 +208,9 @@ func (a *app) seal(ctx context.Context, o move.Operator, log string, now bool) e
 
 func describeMove(p move.Progress) string {
 	moved := fmt.Sprintf("%d of %d labels moved", p.Moved, p.Total)
+	if p.Frozen > 0 {
+		moved += fmt.Sprintf(", about %d frozen until they are copied", p.Frozen)
+	}
 	switch {
 	case p.Sealed:
 		return moved + ", and the log is sealed"
@@ -156,8 +218,12 @@ func describeMove(p move.Progress) string {
 		return "not started"
 	case p.Done:
 		return moved + ", ready to seal"
+	case p.Paused && p.Obstacle != "":
+		return fmt.Sprintf("%s, paused, and held up (%s)", moved, p.Obstacle)
 	case p.Paused:
 		return moved + ", paused"
+	case p.Obstacle != "":
+		return fmt.Sprintf("%s, held up (%s), and will go on by itself once that is mended", moved, p.Obstacle)
 	case p.Resting:
 		return fmt.Sprintf("%s, stopped at %.4g%% as asked", moved, p.Until)
 	case p.Fenced == 0:

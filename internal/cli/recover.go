@@ -33,7 +33,7 @@ type recovering struct {
 	*app
 	to, archive         string
 	copies, heads, lost []string
-	stolen              bool
+	stolen, dry         bool
 
 	folder  *deploy.Folder
 	cluster *local.Cluster // nil unless the nodes are on this machine
@@ -58,6 +58,7 @@ the abandoned logs out of local.toml. If the newest log is the one that died, "-
 	flags.StringArrayVar(&r.heads, "head", nil, "`LOG=SIZE[:ROOT]`: the last head to trust (default the last that survives whole)")
 	flags.StringArrayVar(&r.lost, "lost", nil, "a `log` of which no copy survives; its labels get their values from the log before it")
 	flags.BoolVar(&r.stolen, "stolen", false, "a signing key was stolen; needs --head")
+	flags.BoolVar(&r.dry, "dry-run", false, "change nothing, and show where each log would end and what cannot be undone")
 	flags.StringVar(&r.archive, "out", "", "the `folder` of the archive, which phones poll (default D/"+archiveDir+")")
 	return a.dirFlag(cmd)
 }
@@ -68,34 +69,43 @@ func (r *recovering) path(name string) string {
 
 func (r *recovering) run(ctx context.Context, f *deploy.Folder) error {
 	r.folder = f
+	job, err := r.parse()
+	if err != nil {
+		return err
+	}
+	if c, err := local.Open(f.Dir); err == nil {
+		defer c.Close()
+		r.cluster, r.folder, c.Detach = c, c.Folder, true
+	}
+	logs, shown := r.folder.Layout().Logs, &steps{app: r.app}
+	r.to, job.Operator, job.Progress = cmp.Or(r.to, logs[len(logs)-1].Name), operator(r.folder), shown.set
+	if r.dry {
+		run, err := r.preview(ctx, job)
+		if shown.done(); err != nil {
+			return adviseOnCopies(err)
+		}
+		return r.print(run, "%s", run)
+	}
 	if err := os.MkdirAll(r.path(""), 0o700); err != nil {
 		return err
 	}
 	lock := flock.New(r.path("lock"))
 	defer lock.Close()
-	locked, err := lock.TryLock()
-	if !locked {
+	if locked, err := lock.TryLock(); !locked {
 		return cmp.Or(err, error(api.Errorf(api.Unfinished, "another recovery is running from this folder")))
 	}
-	shown := &steps{app: r.app}
-	defer shown.done()
-	job, err := r.parse()
-	if err != nil {
-		return err
-	}
-	job.Progress = shown.set
-	if c, err := local.Open(f.Dir); err == nil {
-		defer c.Close()
-		r.cluster, r.folder, c.Detach = c, c.Folder, true
-	}
 	outcome, err := r.fill(ctx, job)
-	shown.done()
-	if errors.Is(err, recovery.ErrNoCopy) {
-		return fmt.Errorf("%w\nGive more with --copy, choose an earlier --head, or name the log with --lost", err)
-	} else if err != nil {
-		return err
+	if shown.done(); err != nil {
+		return adviseOnCopies(err)
 	}
 	return r.publish(ctx, job, outcome)
+}
+
+func adviseOnCopies(err error) error {
+	if errors.Is(err, recovery.ErrNoCopy) {
+		return fmt.Errorf("%w\nGive more with --copy, choose an earlier --head, or name the log with --lost", err)
+	}
+	return err
 }
 
 // parse reads the flags, before anything is stopped.
@@ -143,51 +153,57 @@ func parseHeadFlag(text string) (head recovery.Head, ok bool) {
 }
 
 func (r *recovering) fill(ctx context.Context, job *recovery.Recovery) (_ *recovery.Outcome, err error) {
-	logs := r.folder.Layout().Logs
-	r.to = cmp.Or(r.to, logs[len(logs)-1].Name)
 	if r.cluster != nil {
 		if err := r.progress("stopping the old nodes").Wait(func() error { return r.prepareLocal(ctx) }); err != nil {
 			return nil, err
 		}
 	}
-	job.Operator = operator(r.folder)
 	job.Target, err = findLog(r.folder, r.to)
 	if err != nil {
 		return nil, err
 	}
-	locks := r.gatherCopies(job)
-	defer func() {
-		for _, lock := range locks {
-			lock.Close()
-		}
-	}()
+	defer closeAll(r.gatherCopies(job))
 	return job.Fill(ctx)
+}
+
+func closeAll(locks []io.Closer) {
+	for _, lock := range locks {
+		lock.Close()
+	}
 }
 
 // prepareLocal does for a cluster on this machine what an operator does by hand for any other.
 func (r *recovering) prepareLocal(ctx context.Context) error {
+	adding, err := r.checkLocal(ctx)
+	if err == nil && adding {
+		err = r.cluster.AddLog()
+	}
+	if err != nil {
+		return err
+	}
+	return r.cluster.RunFrom(ctx, r.to)
+}
+
+// checkLocal refuses to leave a log that is working, and reports whether the target has to be added.
+func (r *recovering) checkLocal(ctx context.Context) (adding bool, _ error) {
 	c := r.cluster
 	logs, adding := c.Layout().Logs, r.to == c.NextLog() && c.Layout().Log(r.to) == nil
 	before := logs[len(logs)-1]
 	if !adding {
 		target, err := findLog(c.Folder, r.to)
 		if err != nil {
-			return err
+			return false, err
 		}
 		before = c.Layout().Log(target.Predecessor)
 	}
 	switch {
 	case before == nil:
-		return usagef("no log comes before %q", r.to)
+		return false, usagef("no log comes before %q", r.to)
 	case !r.stolen && c.Working(ctx, before):
-		return fmt.Errorf(`log %q is working, so "keyferry migrate" can leave it with no loss. If its key was stolen, say --stolen. If log %q has died, say --to %s`,
+		return false, fmt.Errorf(`log %q is working, so "keyferry migrate" can leave it with no loss. If its key was stolen, say --stolen. If log %q has died, say --to %s`,
 			before.Name, logs[len(logs)-1].Name, c.NextLog())
-	case adding:
-		if err := c.AddLog(); err != nil {
-			return err
-		}
 	}
-	return c.RunFrom(ctx, r.to)
+	return adding, nil
 }
 
 // gatherCopies completes the job's copies from the bundles. A folder that a node is using is left out,
@@ -258,6 +274,9 @@ func (r *recovering) publish(ctx context.Context, job *recovery.Recovery, outcom
 	}
 	notice, err := r.signed(outcome.Notice, shipped.RecoveryKeys)
 	if err != nil {
+		return err
+	}
+	if err := r.folder.TryAsPhone(ctx, job.Target); err != nil {
 		return err
 	}
 	encoded, err := job.Publish(ctx, notice)

@@ -150,7 +150,9 @@ func (f *filler) take(ctx context.Context, v survivor, label []byte, record *sto
 	default:
 		f.mu.Lock()
 		defer f.mu.Unlock()
-		f.progress.Moved++
+		if !f.source.counted(label) {
+			f.progress.Moved++
+		}
 		f.at.labels++
 	}
 }
@@ -213,6 +215,7 @@ func (f *filler) count(b *batch, results *protocol.PutResults) error {
 			return api.Errorf(api.Invalid, "the registrar has already written to it what another log held: recover to a log after it")
 		case b.intent == protocol.Record:
 			continue
+		case (saved || b.tombstoned[i]) && f.source.counted(b.items[i].Label):
 		case saved && bytes.Equal(b.items[i].Value, erasedMark):
 			p.Copied, p.Erased = p.Copied+1, p.Erased+1
 		case saved:

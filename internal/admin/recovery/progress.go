@@ -12,11 +12,11 @@ import (
 	"keyferry.example/keyferry/kt/chain"
 )
 
-// Outcome is what filling a log came to. A label that two logs held counts twice.
+// Outcome is what filling a log came to. A label that two of the sources held counts once, and again only as diverged.
 type Outcome struct {
 	Copied uint64 // labels whose first version in the target is their last in the source
 	Erased uint64 // those of the copied that are marks of erasure
-	Moved  uint64 // labels that a later log already had from a move
+	Moved  uint64 // labels that the target or a lost log already had from a move
 	// Diverged counts labels that had not moved as of the end, and yet have another value in the target.
 	Diverged uint64
 

@@ -80,7 +80,10 @@ func (r *Recovery) Fill(ctx context.Context) (*Outcome, error) {
 // earlier returns the logs before the target, oldest first.
 func (r *Recovery) earlier() []*layout.Log {
 	logs := r.Layout().Logs
-	return logs[:slices.IndexFunc(logs, func(l *layout.Log) bool { return l.Name == r.Target.Name })]
+	if i := slices.IndexFunc(logs, func(l *layout.Log) bool { return l.Name == r.Target.Name }); i >= 0 {
+		return logs[:i]
+	}
+	return logs // of a preview whose target has yet to be added
 }
 
 func (r *Recovery) checkTarget(ctx context.Context) error {
@@ -144,6 +147,7 @@ func (r *Recovery) include(ctx context.Context, p *plan, log *layout.Log) ([]cha
 		return []chain.End{{Log: log.ID()}}, r.checkStopped(ctx, log)
 	}
 	s := r.openCopies(log)
+	s.later = slices.Clone(p.sources)
 	p.sources = append(p.sources, s)
 	if err := s.chooseEnd(r.Heads[log.Name]); err != nil {
 		return nil, err
@@ -194,7 +198,7 @@ const topicFilling chain.Topic = "filling"
 // commitTo records the plan's heads in the target before any copy. A second attempt with other heads
 // would leave a mixture of the two, so it is refused even if the progress is lost.
 func (r *Recovery) commitTo(ctx context.Context, plan *plan, p *progress) error {
-	heads, err := (&chain.Notice{Number: plan.notice.Number, Ends: plan.notice.Ends}).Content()
+	heads, err := plan.heads()
 	if err != nil {
 		return err
 	}
@@ -203,8 +207,16 @@ func (r *Recovery) commitTo(ctx context.Context, plan *plan, p *progress) error 
 		return err
 	}
 	if results.Each[0].Outcome != protocol.Saved {
-		return api.Errorf(api.Invalid, "log %q has been partly filled from other heads: choose those again, or recover to a log after it", r.Target.Name)
+		return r.errOtherHeads()
 	}
 	p.filledBy = max(p.filledBy, results.Size)
 	return nil
+}
+
+func (p *plan) heads() ([]byte, error) {
+	return (&chain.Notice{Number: p.notice.Number, Ends: p.notice.Ends}).Content()
+}
+
+func (r *Recovery) errOtherHeads() error {
+	return api.Errorf(api.Invalid, "log %q has been partly filled from other heads: choose those again, or recover to a log after it", r.Target.Name)
 }

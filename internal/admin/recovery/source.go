@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/maphash"
 	"runtime"
 	"slices"
 	"sync"
@@ -43,10 +44,12 @@ type source struct {
 	end       chain.End
 	survivors []survivor // the latest first
 	problems  []error    // of the copies that are of no use
+	later     []*source  // that are read first
 
 	// check sets the rest.
 	holders  []survivor        // by partition
 	labels   uint64            // users' labels at the end
+	names    []uint64          // their fingerprints, in order, if an earlier log may have them too
 	records  map[string][]byte // what the log says about the chain, by label, in their envelopes
 	erasures []protocol.Item   // its records of sealed logs' erasures, even those after the end
 	withheld protocol.Erasures // if it is sealed, its own labels that the audit trail names
@@ -139,6 +142,7 @@ func (r *Recovery) check(ctx context.Context, s *source) error {
 	var mu sync.Mutex
 	done, partitions := uint64(0), s.log.PartitionBits.All().Len()
 	s.holders = make([]survivor, partitions)
+	defer func() { slices.Sort(s.names) }()
 	return host.Each(r.Host, partitions, runtime.GOMAXPROCS(0), func(i int) error {
 		if err := ctx.Err(); err != nil {
 			return err
@@ -151,6 +155,7 @@ func (r *Recovery) check(ctx context.Context, s *source) error {
 		mu.Lock()
 		defer mu.Unlock()
 		s.holders[i], s.labels, done = holder, s.labels+found.labels, done+1
+		s.names = append(s.names, found.names...)
 		s.erasures, s.withheld = append(s.erasures, found.erasures...), append(s.withheld, found.withheld...)
 		for _, item := range found.records {
 			s.records[string(item.Label)] = item.Value
@@ -175,6 +180,7 @@ func (s *source) soundCopy(p epoch.Partition) (survivor, error) {
 // findings is one partition's share of what check sets.
 type findings struct {
 	labels            uint64
+	names             []uint64
 	records, erasures []protocol.Item
 	withheld          protocol.Erasures
 }
@@ -192,12 +198,27 @@ func (r *Recovery) survey(s *source, v survivor, p epoch.Partition) (found findi
 			found.records = append(found.records, recordItem(label, record))
 		case !chain.IsReserved(label):
 			found.labels++
+			if s.log.Predecessor != "" {
+				found.names = append(found.names, fingerprint(label))
+			}
 			if sealed && r.erased(s, v, label, record.Position(0)) {
 				found.withheld = append(found.withheld, hash)
 			}
 		}
 	})
 	return found, cmp.Or(err, v.Err())
+}
+
+var fingerprintSeed = maphash.MakeSeed()
+
+func fingerprint(label []byte) uint64 { return maphash.Bytes(fingerprintSeed, label) }
+
+// counted reports whether a later log has a label too. It decides only how the label is counted.
+func (s *source) counted(label []byte) bool {
+	return slices.ContainsFunc(s.later, func(later *source) bool {
+		_, found := slices.BinarySearch(later.names, fingerprint(label))
+		return found
+	})
 }
 
 func recordItem(label []byte, record *store.Record) protocol.Item {

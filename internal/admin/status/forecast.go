@@ -3,6 +3,7 @@ package status
 import (
 	"time"
 
+	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/move"
 )
@@ -13,6 +14,7 @@ const (
 	versionBytes   = 426     // beside the value, where labels have several versions
 	copyBytes      = 475     // beside the value, for a label's only version
 	tombstoneBytes = 500     // with its value
+	recordBytes    = 450     // in a lookup server's memory, beside the value
 	deadAllowance  = 9.0 / 8 // files hold dead bytes until they are merged
 )
 
@@ -22,7 +24,9 @@ type Forecast struct {
 	// Least is the time that the leases and the rate impose. Busy replicas make it longer.
 	Least time.Duration `json:"least_ns"`
 	Disks []Disk        `json:"disks"` // of the replicas that answered
-	// Silent are the replicas that did not.
+	// Memories are of the lookup servers that did.
+	Memories []Memory `json:"memories"`
+	// Silent are the replicas and lookup servers that did not.
 	Silent []string `json:"silent"`
 }
 
@@ -37,9 +41,35 @@ type Disk struct {
 // Spare returns the bytes that would be left, which are negative if the disk would fill.
 func (d Disk) Spare() int64 { return int64(d.Free) - int64(d.Growth) }
 
+// Memory is an estimate of the most that one lookup server would hold, and how much it may.
+type Memory struct {
+	Node   string `json:"node"`
+	Log    string `json:"log"`
+	Peak   int64  `json:"peak_bytes"`
+	Usable int64  `json:"usable_bytes"`
+}
+
+// Spare returns the bytes that would be left, which are negative if the server would fill.
+func (m Memory) Spare() int64 { return m.Usable - m.Peak }
+
+// Err refuses a move that would fill a disk or a lookup server.
+func (f *Forecast) Err() error {
+	for _, d := range f.Disks {
+		if d.Spare() < 0 {
+			return api.Errorf(api.Unfinished, "the disk of %s would fill: add room or replicas, or move a smaller share", d.Node)
+		}
+	}
+	for _, m := range f.Memories {
+		if m.Spare() < 0 {
+			return api.Errorf(api.Unfinished, "the memory of %s would fill, by about %d MiB: raise it, add lookup servers, or move a smaller share", m.Node, -m.Spare()>>20+1)
+		}
+	}
+	return nil
+}
+
 // Forecast estimates the move between two logs, given the progress that it would have under its new plan.
 func (r *Report) Forecast(from, to *layout.Log, p move.Progress) Forecast {
-	f := Forecast{Labels: uint64(max(float64(p.Total)*p.Until/100-float64(p.Moved), 0)), Silent: []string{}}
+	f := Forecast{Labels: uint64(max(float64(p.Total)*p.Until/100-float64(p.Moved), 0)), Memories: []Memory{}, Silent: []string{}}
 	if f.Labels > 0 {
 		f.Least = time.Duration(float64(f.Labels) / float64(p.Limit) * float64(time.Second))
 	}
@@ -52,7 +82,35 @@ func (r *Report) Forecast(from, to *layout.Log, p move.Progress) Forecast {
 	}
 	f.addDisks(from, nodes, tombstoneBytes)
 	f.addDisks(to, nodes, copyBytes+meanValue(from, nodes))
+	f.addMemories(from, nodes, 0)
+	f.addMemories(to, nodes, meanRecord(from, nodes))
 	return f
+}
+
+// addMemories gives each server a version for every label that moves, and a record of some bytes for those in its share.
+func (f *Forecast) addMemories(log *layout.Log, nodes map[string]*Node, record int64) {
+	for _, server := range log.Lookups {
+		room := nodes[server.Name].Memory
+		if room == nil {
+			f.Silent = append(f.Silent, server.Name)
+			continue
+		}
+		peak := max(room.Forecast(int64(f.Labels), int64(f.Labels), record), room.Held)
+		if room.Full {
+			peak = max(peak, room.Budget)
+		}
+		f.Memories = append(f.Memories, Memory{server.Name, log.Name, peak, room.Usable()})
+	}
+}
+
+// meanRecord returns what a label of a log would take in a lookup server, by the log's own if it has one.
+func meanRecord(log *layout.Log, nodes map[string]*Node) int64 {
+	for _, server := range log.Lookups {
+		if room := nodes[server.Name].Memory; room != nil && room.Records > 0 {
+			return room.MeanRecord()
+		}
+	}
+	return recordBytes + int64(meanValue(log, nodes))
 }
 
 func (f *Forecast) addDisks(log *layout.Log, nodes map[string]*Node, bytesPerLabel float64) {

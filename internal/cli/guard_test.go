@@ -1,0 +1,145 @@
+package cli_test
+
+import (
+	"bytes"
+	"encoding/base64"
+	"fmt"
+	"os"
+	"os/exec"
+	"strings"
+	"testing"
+	"time"
+
+	"keyferry.example/keyferry/internal/admin/deploy"
+	"keyferry.example/keyferry/internal/admin/local"
+)
+
+// change edits the cluster file, and restarts the nodes that have a prefix.
+func (d *recoveryDrill) change(prefix string, edit func(old, next *deploy.LogSpec)) {
+	d.kill(prefix)
+	spec, err := deploy.ReadSpec(d.path("local.toml"))
+	d.must(err)
+	edit(spec.Logs[0], spec.Logs[1])
+	d.must(deploy.WriteSpec(d.path("local.toml"), spec))
+	d.run(0, "up")
+}
+
+// background starts a command. The result waits until that has said something, and then until it has succeeded.
+func (d *recoveryDrill) background(args ...string) (says func(string), succeeds func()) {
+	out, err := os.CreateTemp(d.TempDir(), "")
+	d.must(err)
+	cmd := exec.CommandContext(d.Context(), "keyferry", append(args, "--dir", d.dir)...)
+	cmd.Stdout, cmd.Stderr = out, out
+	d.must(cmd.Start())
+	d.must(out.Close())
+	return func(text string) {
+		d.eventually(text, func() string { said, _ := os.ReadFile(out.Name()); return string(said) })
+	}, func() { d.must(cmd.Wait()) }
+}
+
+func (d *recoveryDrill) eventually(text string, output func() string) {
+	d.Helper()
+	for deadline := time.Now().Add(time.Minute); ; time.Sleep(100 * time.Millisecond) {
+		if said := output(); strings.Contains(said, text) {
+			return
+		} else if time.Now().After(deadline) {
+			d.Fatalf("%q was never said:\n%s", text, said)
+		}
+	}
+}
+
+// refusesToMove requires the dry run and the start to agree, and to leave no trace.
+func (d *recoveryDrill) refusesToMove(why string) {
+	d.Helper()
+	d.says(3, why, "migrate", "start", "--dry-run")
+	d.says(3, why, "migrate", "start")
+	d.says(3, "no move from", "migrate", "wait")
+}
+
+func TestAMoveIsRefusedIfPhonesCouldNotFollowIt(t *testing.T) {
+	d := startRecoveryDrill(t)
+	var oldLog, newLog string
+	d.each("old-a-1", func(c *local.Cluster, _ string) error {
+		oldLog, newLog = c.Node("old-a-1").URL(), c.Node("new-a-1").URL()
+		return nil
+	})
+	d.change("registrar", func(_, next *deploy.LogSpec) { next.URLs = []string{newLog, oldLog} })
+	d.refusesToMove("a phone could not use the new log at " + oldLog)
+	d.change("registrar", func(_, next *deploy.LogSpec) { next.URLs = []string{newLog} })
+	d.run(0, "migrate", "start", "--dry-run")
+}
+
+func TestAMoveSaysWhatHoldsItUp(t *testing.T) {
+	d := startRecoveryDrill(t, "--lookup-servers=1")
+	d.kill("old-mover")
+	d.says(3, "no mover of the old log is running", "migrate", "start")
+	d.run(0, "up")
+	d.run(0, "migrate", "start", "--rate=5")
+	d.kill("new-lookup")
+	says, succeeds := d.background("migrate", "wait")
+	says("held up (log new: none of its lookup servers is ready")
+	d.says(3, "held up (log new: none", "status")
+	d.run(0, "migrate", "start", "--rate=1000")
+	d.run(0, "up")
+	succeeds()
+	d.kill("new-lookup")
+	d.says(3, "the labels that have moved depend on log new", "migrate", "wait")
+}
+
+func TestStatusCountsFrozenLabels(t *testing.T) {
+	d := startRecoveryDrill(t)
+	d.run(0, "migrate", "start", "--rate=5")
+	d.kill("old-mover")
+	d.eventually("frozen until they are copied, held up (no mover", func() string { return d.run(0, "status") })
+	d.says(0, "paused, and held up", "migrate", "pause")
+	d.run(0, "up")
+	d.eventually(`"frozen":0`, func() string { return d.run(0, "status", "--json") })
+}
+
+func TestNeitherAnImportNorAMoveFillsALookupServer(t *testing.T) {
+	d := startRecoveryDrill(t, "--lookup-servers=1")
+	const small, large = 64 << 20, 1 << 30
+	d.change("old-lookup", func(old, _ *deploy.LogSpec) { old.Lookups[0].Memory = small })
+	var accounts bytes.Buffer
+	for i := range 10_000 {
+		fmt.Fprintf(&accounts, "{\"label\": \"large-%d\", \"value_base64\": %q}\n", i, base64.StdEncoding.EncodeToString(make([]byte, 4000)))
+	}
+	d.must(os.WriteFile(d.path("large"), accounts.Bytes(), 0o600))
+	says, succeeds := d.background("import", d.path("large"))
+	says("waiting, since the memory of old-lookup-1")
+	d.says(0, `"full":false`, "status", "--json")
+	if strings.Contains(d.run(0, "status"), "memory full") {
+		t.Fatal("the import filled the server")
+	}
+	d.change("old-lookup", func(old, _ *deploy.LogSpec) { old.Lookups[0].Memory = large })
+	succeeds()
+
+	d.change("new-lookup", func(_, next *deploy.LogSpec) { next.Lookups[0].Memory = small })
+	d.refusesToMove("the memory of new-lookup-1 would fill")
+	d.says(0, "new-lookup-1 would hold about", "migrate", "start", "--dry-run", "--percent=10")
+}
+
+func TestADryRecoveryChangesNothingAndARealOneCountsEachLabelOnce(t *testing.T) {
+	d := startRecoveryDrill(t)
+	d.run(0, "migrate", "start", "--percent=50")
+	d.run(0, "migrate", "wait")
+	d.says(1, "is working", "recover", "--dry-run")
+	spec := d.read("local.toml")
+	d.kill("new-seq")
+	d.says(0, "would be stopped: old-seq-1", "recover", "--dry-run", "--to=log3")
+	d.says(0, "in the", "lookup", "--device=phone", "account-1")
+	d.run(0, "down")
+	d.says(0, fmt.Sprintf("with %d labels to read", drillAccounts), "recover", "--dry-run", "--to=log3")
+	d.says(1, "no sound copy", "recover", "--dry-run", "--to=log3", "--head=old=999999")
+	if !bytes.Equal(spec, d.read("local.toml")) || !bytes.Equal(d.bundle, d.read(deploy.PublicFile)) {
+		t.Fatal("a dry run changed the folder")
+	}
+	d.says(0, fmt.Sprintf("%d labels copied (0 as erased), 0 moved before", drillAccounts), "recover", "--to=log3")
+}
+
+func TestADryRecoveryLeavesTheChoiceOfHeadOpen(t *testing.T) {
+	d := startRecoveryDrill(t)
+	d.kill("old-")
+	d.says(0, "would end at head 2:", "recover", "--dry-run", "--head=old=2")
+	d.says(0, fmt.Sprintf("%d labels copied", drillAccounts), "recover")
+}

@@ -1,0 +1,109 @@
+package move
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/transport/protocol"
+)
+
+const (
+	// surveyLife is how long an import relies on a survey, unless it has used up the room that was found.
+	surveyLife = 5 * time.Second
+	// valueUnit is how many bytes of a value count as one more version.
+	valueUnit = 256
+)
+
+// Intake is an import that waits while a log that takes its labels cannot answer, or has a lookup
+// server that is nearly full. It is safe for concurrent use.
+type Intake struct {
+	Operator Operator
+	// Waiting is told again and again of what the import is waiting for.
+	Waiting func(obstacle string)
+
+	begun    atomic.Bool  // some batch has been saved
+	underWay atomic.Int64 // versions that no survey can have counted
+
+	mu      sync.Mutex // held while waiting, so that every batch does
+	room    int64      // in versions
+	expires time.Duration
+}
+
+// Import is Operator.Import. A log that cannot answer before anything is saved is refused, not waited for.
+func (in *Intake) Import(ctx context.Context, items []protocol.Item) (all []protocol.Outcome, _ error) {
+	for len(items) > 0 {
+		n, versions, err := in.admit(ctx, items)
+		if err != nil {
+			return nil, err
+		}
+		outcomes, err := in.Operator.Import(ctx, items[:n])
+		in.underWay.Add(-versions)
+		if err != nil {
+			return nil, err
+		}
+		in.begun.Store(true)
+		all, items = append(all, outcomes...), items[n:]
+	}
+	return all, nil
+}
+
+// admit returns how many of the items there is room for, once there is for any.
+func (in *Intake) admit(ctx context.Context, items []protocol.Item) (n int, versions int64, _ error) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	h := in.Operator.Host
+	for in.room <= 0 || h.Uptime() >= in.expires {
+		underWay := in.underWay.Load()
+		room, outage, full := in.survey(ctx)
+		in.room, in.expires = int64(room)-underWay, h.Uptime()+surveyLife
+		if obstacle := cmp.Or(outage, full); obstacle != "" {
+			in.Waiting(obstacle)
+		}
+		if outage != "" && !in.begun.Load() {
+			return 0, 0, api.Errorf(api.Unavailable, "%s", outage)
+		}
+		if in.room > 0 {
+			break
+		}
+		if err := host.Sleep(ctx, h, pause); err != nil {
+			return 0, 0, err
+		}
+	}
+	for ; n < len(items) && versions < in.room; n++ {
+		versions += int64(1 + len(items[n].Value)/valueUnit)
+	}
+	in.room -= versions
+	in.underWay.Add(versions)
+	return n, versions, nil
+}
+
+// survey looks at the first log that is not sealed, and at the next if labels are moving there.
+func (in *Intake) survey(ctx context.Context) (room uint64, outage, full string) {
+	room = math.MaxUint32
+	for _, log := range in.Operator.standing() {
+		s := in.Operator.Survey(ctx, log)
+		some := func(has func(*protocol.ReplicaState) bool) bool {
+			return slices.ContainsFunc(log.Replicas(), func(n *layout.Node) bool { return s[n.Name].State != nil && has(s[n.Name].State) })
+		}
+		if some(func(state *protocol.ReplicaState) bool { return state.Sealed }) {
+			continue
+		}
+		fits, full := s.Memory(log)
+		if outage := s.Outage(log); outage != "" || full != "" {
+			return 0, outage, full
+		}
+		room = min(room, fits)
+		if !some(func(state *protocol.ReplicaState) bool { return state.Marks.Fenced > 0 }) {
+			break
+		}
+	}
+	return room, "", ""
+}
