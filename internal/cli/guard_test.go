@@ -82,6 +82,7 @@ func TestAMoveSaysWhatHoldsItUp(t *testing.T) {
 	d.run(0, "migrate", "start", "--rate=1000")
 	d.run(0, "up")
 	succeeds()
+	d.run(0, "migrate", "seal")
 	d.kill("new-lookup")
 	d.says(3, "the labels that have moved depend on log new", "migrate", "wait")
 }

@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -79,7 +80,7 @@ func (a *app) migrateCommand() *cobra.Command {
 	seal := step("seal", "End the old log for good, once every label has moved", func(ctx context.Context, f *deploy.Folder, log string) error {
 		return a.seal(ctx, operator(f), log, now)
 	})
-	seal.Flags().BoolVar(&now, "now", false, "do not wait for a distinguished entry; phones then warn until their app pins the final head")
+	seal.Flags().BoolVar(&now, "now", false, "wait neither for the lookup servers nor for a distinguished entry; phones may then warn until their app pins the final head")
 	return a.dirFlag(cmd)
 }
 
@@ -195,6 +196,8 @@ func (a *app) seal(ctx context.Context, o move.Operator, log string, now bool) e
 	seal := o.Seal
 	if now {
 		seal = o.SealNow
+	} else if err := a.awaitMonitors(ctx, o, log); err != nil {
+		return err
 	}
 	var final kt.SignedRoot
 	err := a.progress("sealing").Wait(func() (err error) { final, err = seal(ctx, log); return err })
@@ -204,6 +207,18 @@ func (a *app) seal(ctx context.Context, o move.Operator, log string, now bool) e
 	id, root := fmt.Sprintf("%x", o.Layout().Log(log).ID()), fmt.Sprintf("%x", final.Root)
 	return a.print(map[string]any{"log": log, "log_id": id, "sealed": true, "tree_size": final.Size, "root": root},
 		"The %s log is sealed. Its final head has size %d and root %s.\nAn app that pins this head names the log %s.", log, final.Size, root, id)
+}
+
+// awaitMonitors delays only a seal that would be made: not a refusal, nor the end of one that was interrupted.
+func (a *app) awaitMonitors(ctx context.Context, o move.Operator, log string) error {
+	if p, err := o.Progress(ctx, log); err != nil || !p.Done || p.Sealed {
+		return err
+	}
+	m := a.progress("preparing")
+	defer m.Done()
+	return o.AwaitMonitors(ctx, log, func(servers []string) {
+		m.Say("waiting for " + strings.Join(servers, ", ") + " to be ready for monitoring; their logs say why, and --now does not wait")
+	})
 }
 
 func describeMove(p move.Progress) string {
