@@ -87,9 +87,7 @@ func (s *Server) Run(ctx context.Context) error {
 func (s *Server) Router() *route.Router { return s.router }
 
 // Ready reports whether the server has caught up and answers clients.
-func (s *Server) Ready() bool {
-	return s.follower.State().Phase == protocol.Serving && s.follower.Audits.Current()
-}
+func (s *Server) Ready() bool { return s.follower.Ready() }
 
 // serveConfirmErasures implements protocol.ConfirmErasures. A sealed log's erasures are of values
 // that tombstones follow, which a lookup server does not give at the final head.

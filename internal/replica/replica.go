@@ -134,9 +134,7 @@ func (r *Replica) Run(ctx context.Context) error {
 func (r *Replica) State() protocol.ReplicaState { return r.follower.State() }
 
 // Ready reports whether the replica has caught up and answers clients.
-func (r *Replica) Ready() bool {
-	return r.State().Phase == protocol.Serving && r.follower.Audits.Current()
-}
+func (r *Replica) Ready() bool { return r.follower.Ready() }
 
 var errNotHeld = api.Errorf(api.Unavailable, "this replica does not hold that partition")
 

@@ -37,6 +37,11 @@ func (w *writer) update(ctx context.Context, q *query.Query, out []byte) (api.Re
 	if err := admission.TicketOf(ctx).Grow(copies * len(q.Body)); err != nil {
 		return api.Reply{}, err
 	}
+	// An update queues before anything is written, where a refusal is plain. Its proof then keeps that place.
+	if err := q.Turn.Begin(); err != nil {
+		return api.Reply{}, err
+	}
+	q.Turn.End()
 	u := &update{next: q.Update.Next(), values: w.open(q)}
 	c := &change{label: bytes.Clone(q.Label), hash: q.Hash, rule: u.rule}
 	v, err := w.drive(ctx, []*change{c}, q.Least)

@@ -29,6 +29,8 @@ type leases struct {
 	adding sync.Mutex
 	held   atomic.Pointer[[]lease]
 	size   atomic.Uint64 // of the log, as the leader last gave it
+	// failing says that the last renewal failed, and outage that the cells above can get none either.
+	failing, outage atomic.Bool
 }
 
 type lease struct {
@@ -104,6 +106,7 @@ func (f *Follower) startRenewal([]rpc.None) (*renewal, error) {
 	r := &renewal{done: make(chan struct{})}
 	f.env.Host.Go(func() {
 		r.promise, r.err = f.renewLease()
+		f.leases.failing.Store(r.err != nil)
 		close(r.done)
 	})
 	_ = f.env.Host.Wait(context.Background(), r.done, renewalGap) // either way, the next may start
@@ -147,6 +150,10 @@ func (f *Follower) relayLease(ctx context.Context, _ *rpc.None) (*protocol.Promi
 
 // keepLease renews the lease long before it ends. A sealed log needs none.
 func (l *life) keepLease(ctx context.Context) error {
+	return host.All(ctx, l.env.Host, l.keepRenewing, l.watchOutage)
+}
+
+func (l *life) keepRenewing(ctx context.Context) error {
 	for !l.State().Sealed {
 		promise, _ := l.ReadIndex(ctx) // a failure has no duration, and is soon retried
 		if err := host.Sleep(ctx, l.env.Host, max(promise.Duration/renewals, pause)); err != nil {

@@ -145,8 +145,8 @@ func (q *Query) Class() admission.Class {
 	switch {
 	case q.Lane == cell.Background, q.Op == api.OpDistinguished:
 		return admission.Monitor
-	case q.Lane == cell.Owner: // it waits out a stall, since a storm of retries would keep the stall going
-		return admission.Write
+	case q.Lane == cell.Owner:
+		return admission.Owner
 	case q.Lane == cell.Bulk, q.Closing:
 		return admission.Sync
 	case q.Op == api.OpSearch:

@@ -47,6 +47,7 @@ var usual = shape{logs: 2, sequencers: 3, movers: 1, cells: []int{2, 2, 1}, bits
 // cluster is a deployment whose nodes are restarted when they exit.
 type cluster struct {
 	*sim.World
+	ready    map[string]func() bool // of each replica and lookup server
 	t        *testing.T
 	operator move.Operator
 	oracle   *oracle
@@ -69,7 +70,7 @@ func start(t *testing.T, seed uint64, s shape) *cluster {
 var memo = kt.NewMemo(1 << 14)
 
 func newCluster(t *testing.T, w *sim.World, s shape) *cluster {
-	c := &cluster{World: w, t: t, memo: memo, secrets: map[string][32]byte{}, audited: map[headID]kt.Hash{}}
+	c := &cluster{World: w, t: t, memo: memo, ready: map[string]func() bool{}, secrets: map[string][32]byte{}, audited: map[headID]kt.Hash{}}
 	if *showLogs {
 		w.Logs = os.Stdout
 	}
@@ -201,6 +202,7 @@ func (c *cluster) program(ctx context.Context, env *role.Env) error {
 		if err != nil {
 			return err
 		}
+		c.ready[env.Self.Name] = s.Ready
 		return s.Run(ctx)
 	}
 	// The budget is so small that the store merges all the time.
@@ -210,6 +212,7 @@ func (c *cluster) program(ctx context.Context, env *role.Env) error {
 	if err != nil {
 		return err
 	}
+	c.ready[env.Self.Name] = r.Ready
 	return r.Run(ctx)
 }
 

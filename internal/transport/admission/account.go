@@ -31,9 +31,9 @@ type Account struct {
 	requests    atomic.Int64
 	short, bulk atomic.Int64 // apart, so that an edge server's monitoring cannot set back its lookups
 
-	held    atomic.Int64        // bytes
-	backlog atomic.Int64        // the cost of its work that waits at the gate
-	lastKey [Sync]time.Duration // guarded by the class's queue
+	held    atomic.Int64     // bytes
+	backlog atomic.Int64     // the cost of its lookups that wait at the gate
+	lines   [lanes][]*waiter // all its work that waits there, guarded by each lane's queue
 
 	prepare  sync.Once
 	awaiting *host.Slots // see Await

@@ -1,6 +1,7 @@
 package admission_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -208,6 +209,108 @@ func TestOneTokenFillsOnlyHalfOfTheBacklog(t *testing.T) {
 	}
 	if err := c.Backlogged(edgeToken()); err != nil || admitted < 2500 || admitted > 2600 {
 		t.Errorf("after %d of one token's lookups, another's got %v", admitted, err)
+	}
+}
+
+func TestSharesFollowTheTokensRates(t *testing.T) {
+	const cost, capacity, d = 20 * lookupCost, int(time.Second / lookupCost / 20), 4 * time.Second
+	c := newCore(t)
+	lookups := func(rate float64) func() error {
+		account := admission.NewAccount(rate, 0)
+		return func() error { return c.serve(admission.Lookup, account, 1, cost) }
+	}
+	var slow, fast outcome
+	c.run(t, c.offer(capacity/2, d, &slow, lookups(1e6)), c.offer(capacity, d, &fast, lookups(3e6)))
+	if ratio := float64(fast.answered) / float64(slow.answered); ratio < 2.6 || ratio > 3.3 {
+		t.Errorf("a token came to %+v, and one of three times its rate to %+v", slow, fast)
+	}
+}
+
+func TestAnEdgeServerKeepsItsShareAmongPhones(t *testing.T) {
+	const cost, capacity, d = 10 * lookupCost, int(time.Second / lookupCost / 10), 2 * time.Second
+	for _, class := range []admission.Class{admission.Lookup, admission.Handshake, admission.Monitor} {
+		c, token := newCore(t), admission.NewAccount(1e6, 0)
+		var phones, edge outcome
+		c.run(t, c.offer(capacity*3/2, d, &phones, func() error { return c.serve(class, admission.NewAccount(1000, 0), 1, cost) }),
+			c.offer(capacity/10, d, &edge, func() error { return cmp.Or(c.Backlogged(token), c.serve(admission.Lookup, token, 1, cost)) }))
+		if edge.refused > 0 || edge.longest > 50*time.Millisecond || phones.answered < 2*capacity*8/10 {
+			t.Errorf("%v: the phones came to %+v, and the edge server to %+v", class, phones, edge)
+		}
+	}
+}
+
+// The callers try again after 60 ms, as a client does, and that doubles the load for as long as any waits so long.
+func TestABurstOfHandshakesEnds(t *testing.T) {
+	const cost, rate = 2 * time.Millisecond, 375 // three quarters busy
+	c := newCore(t)
+	connect := func() error {
+		done := make(chan struct{})
+		attempt := func() {
+			if c.serve(admission.Handshake, nil, 1, cost) == nil && c.Wait(ctx, done, 0) != nil {
+				close(done)
+			}
+		}
+		c.Go(attempt)
+		if c.Wait(ctx, done, 60*time.Millisecond) != nil {
+			c.Go(attempt)
+		}
+		return c.Wait(ctx, done, time.Second)
+	}
+	var burst, steady, after outcome
+	c.run(t, c.offer(2*rate, time.Second, &burst, connect), c.offer(rate, 3*time.Second, &steady, connect), func(ctx context.Context) error {
+		c.sleep(3 * time.Second)
+		return c.offer(rate, time.Second, &after, connect)(ctx)
+	})
+	if burst.refused == 0 || after.refused > 0 || after.longest > 10*time.Millisecond {
+		t.Errorf("the burst came to %+v, and two seconds later connections came to %+v", burst, after)
+	}
+}
+
+// On one core, the move has a second or two of work waiting at all times.
+func TestUpdatesAndMonitoringGoBeforeTheMove(t *testing.T) {
+	const d, step = 4 * time.Second, time.Millisecond
+	c := newCore(t)
+	var updates, monitoring, writes outcome
+	precomputed, end := 0, c.Uptime()+d
+	mover := func(context.Context) error {
+		for c.Uptime() < end {
+			_ = c.Each(ctx, admission.Precompute, 100, func(int, *admission.Turn) error { c.compute(step); precomputed++; return nil })
+		}
+		return nil
+	}
+	c.run(t, append(slices.Repeat([]func(context.Context) error{mover}, 6),
+		c.offer(300, d, &updates, func() error { return c.serve(admission.Owner, nil, 1, step) }),
+		c.offer(100, d, &monitoring, func() error { return c.serve(admission.Monitor, nil, 2, step) }),
+		c.offer(2, d, &writes, func() error {
+			return c.Each(ctx, admission.Write, 100, func(int, *admission.Turn) error { c.compute(step); return nil })
+		}))...)
+	if updates.refused+monitoring.refused+writes.refused > 0 || updates.longest > 10*step || precomputed < 1000 {
+		t.Errorf("updates came to %+v, monitoring to %+v, the move's writes to %+v, and %d were precomputed", updates, monitoring, writes, precomputed)
+	}
+}
+
+func TestWorkThatHasBegunGoesFirstInAFloodOfItsKind(t *testing.T) {
+	const step = 10 * time.Millisecond
+	c := newCore(t)
+	var o outcome
+	halfDone := 0
+	c.run(t, c.offer(200, 5*time.Second, &o, func() error {
+		turn := c.Turn(ctx, admission.Owner)
+		if err := turn.Begin(); err != nil {
+			return err
+		}
+		turn.End()
+		c.sleep(time.Second) // for its epoch
+		defer turn.End()
+		if err := turn.Begin(); err != nil {
+			halfDone++
+			return err
+		}
+		c.compute(step)
+		return nil
+	}))
+	if halfDone > 0 || o.refused == 0 || o.answered < 500 || o.longest > 7*time.Second {
+		t.Errorf("the updates came to %+v, and %d were left half done", o, halfDone)
 	}
 }
 

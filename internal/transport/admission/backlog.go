@@ -7,9 +7,11 @@ import "time"
 const refusalsPerRound = 128
 
 // Backlogged refuses a lookup that would have a long wait at the gate. That suits a caller whom waiting
-// would not slow down, such as a pipeline. One account may fill half of the backlog.
+// would not slow down, such as a pipeline. One account may fill half of the backlog. Accounts are served
+// side by side, so one with little waiting is not refused for what the others have.
 func (s *Scheduler) Backlogged(account *Account) error {
-	err := s.checkBacklog(Lookup, s.gate.backlog.Load()+account.backlog.Load())
+	own := account.backlog.Load()
+	err := s.checkBacklog(Lookup, own+min(s.gate.awaited(), 8*own))
 	if err != nil && s.stats.refused[Lookup].Load()%refusalsPerRound == 0 {
 		s.host.Yield()
 	}
@@ -18,7 +20,7 @@ func (s *Scheduler) Backlogged(account *Account) error {
 
 // TakesConnections reports whether a new connection would get its handshake in time.
 func (s *Scheduler) TakesConnections() bool {
-	return s.checkBacklog(Handshake, s.gate.backlog.Load()) == nil
+	return s.checkBacklog(Handshake, s.gate.backlog[Handshake].Load()) == nil
 }
 
 func (s *Scheduler) checkBacklog(class Class, backlog int64) error {

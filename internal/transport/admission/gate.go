@@ -26,25 +26,21 @@ const (
 type gate struct {
 	credit  atomic.Int64 // a time.Duration
 	pacing  atomic.Bool
-	backlog atomic.Int64 // the cost of the work that waits
-	queues  [Sync]fairQueue
+	backlog [lanes]atomic.Int64 // the cost of the work that waits
+	queues  [lanes]fairQueue
 }
 
-// fairQueue serves accounts in rotation, by self-clocked fair queueing.
-type fairQueue struct {
-	queue
-	clock time.Duration // the key of the last waiter released
-}
+// Each class of short work has a lane at the gate. Requests for bulk work share the last, since reading one is short work.
+const lanes = Sync + 1
+
+// awaited returns the cost of the work at the gate that somebody is waiting for.
+func (g *gate) awaited() int64 { return g.backlog[Urgent].Load() + g.backlog[Lookup].Load() }
 
 func (s *Scheduler) fullCredit() time.Duration { return creditPerCore * time.Duration(s.cores) }
 
 // Admit returns once short work may start, or refuses it. Work with no account counts as a token of its own.
-// A request for bulk work passes as a lookup does, since reading it is short work.
 func (s *Scheduler) Admit(ctx context.Context, class Class, account *Account) error {
-	if class.bulk() {
-		class = Lookup
-	}
-	left := time.Duration(s.gate.credit.Add(-int64(classes[class].cost)))
+	left := time.Duration(s.gate.credit.Add(-int64(classes[min(class, Sync)].cost)))
 	if left < 0 {
 		return s.queueAtGate(ctx, class, account)
 	}
@@ -56,25 +52,19 @@ func (s *Scheduler) Admit(ctx context.Context, class Class, account *Account) er
 
 func (s *Scheduler) queueAtGate(ctx context.Context, class Class, account *Account) error {
 	if account == nil {
-		account = new(Account)
+		account = NewAccount(usualRate, 0)
 	}
-	cost := int64(classes[class].cost)
-	s.gate.backlog.Add(cost)
-	defer s.gate.backlog.Add(-cost)
-	first := account.backlog.Add(cost) == cost
-	defer account.backlog.Add(-cost)
-
-	q := &s.gate.queues[class]
-	q.Lock()
-	key := q.clock + 1
-	if !first { // an account is not held to the places of requests that gave up
-		key = max(key, account.lastKey[class]+1)
+	lane := min(class, Sync)
+	cost, q := int64(classes[lane].cost), &s.gate.queues[lane]
+	s.gate.backlog[lane].Add(cost)
+	defer s.gate.backlog[lane].Add(-cost)
+	if lane == Lookup {
+		account.backlog.Add(cost)
+		defer account.backlog.Add(-cost)
 	}
-	account.lastKey[class] = key
-	w := q.add(class, account, key)
-	q.Unlock()
+	w := q.join(class, lane, account)
 	s.startPacer()
-	return s.await(ctx, &q.queue, w, classes[class].patience)
+	return s.await(ctx, q.withdraw, w, classes[class].patience)
 }
 
 func (s *Scheduler) startPacer() {
@@ -105,7 +95,7 @@ func (s *Scheduler) pace() {
 func (s *Scheduler) countWaits(since time.Duration) (now time.Duration) {
 	now = s.host.Uptime()
 	for class := range s.gate.queues {
-		s.stats.waited[class].Add(int64(s.gate.queues[class].length()) * int64(now-since))
+		s.stats.waited[class].Add(s.gate.backlog[class].Load() / int64(classes[class].cost) * int64(now-since))
 	}
 	return now
 }
@@ -114,22 +104,11 @@ func (s *Scheduler) countWaits(since time.Duration) (now time.Duration) {
 // no more than three quarters of what those before it left, so a flood of one cannot shut out the rest.
 func (g *gate) release(budget time.Duration) {
 	for class := range g.queues {
-		budget -= g.queues[class].releaseUpTo(budget * 3 / 4)
+		budget -= g.queues[class].releaseUpTo(budget*3/4, classes[class].cost)
 	}
 	for class := range g.queues {
-		budget -= g.queues[class].releaseUpTo(budget)
+		budget -= g.queues[class].releaseUpTo(budget, classes[class].cost)
 	}
-}
-
-func (q *fairQueue) releaseUpTo(budget time.Duration) (spent time.Duration) {
-	q.Lock()
-	defer q.Unlock()
-	for spent < budget && len(q.waiters) > 0 {
-		w := q.release()
-		q.clock = w.key
-		spent += classes[w.class].cost
-	}
-	return spent
 }
 
 func (g *gate) empty() bool {

@@ -15,7 +15,8 @@ type waiter struct {
 	serial    uint64        // breaks ties in order of arrival
 	index     int           // in the heap, or -1 once it has left
 	ready     chan struct{}
-	overdrawn bool // its account was, when it got its turn
+	line      *[]*waiter // its account's, at the gate
+	overdrawn bool       // its account was, when it got its turn
 }
 
 // queue is a priority queue of tasks. The caller of add or release holds the lock.
@@ -26,10 +27,15 @@ type queue struct {
 }
 
 func (q *queue) add(class Class, account *Account, key time.Duration) *waiter {
-	q.serial++
-	w := &waiter{class: class, account: account, key: key, serial: q.serial, ready: make(chan struct{})}
+	w := q.newWaiter(class, account)
+	w.key = key
 	heap.Push(&q.waiters, w)
 	return w
+}
+
+func (q *queue) newWaiter(class Class, account *Account) *waiter {
+	q.serial++
+	return &waiter{class: class, account: account, serial: q.serial, ready: make(chan struct{})}
 }
 
 // release lets the first waiter go on.

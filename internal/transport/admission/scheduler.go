@@ -23,14 +23,15 @@ type Class int
 // Short work passes the gate, and then runs until it ends or waits.
 const (
 	Urgent    Class = iota // heads, updates, closing statements, and what a peer has already admitted
-	Lookup                 // any other request
+	Lookup                 // searches
 	Handshake              // a new connection, which has cost nothing yet
 )
 
 // Bulk work runs in turns, on the processors that short work leaves idle.
 const (
 	Sync       Class = iota + Handshake + 1 // a batch of searches
-	Write                                   // the operator's writes, and owners' catching up before theirs
+	Owner                                   // an update, and the reads of the past that go with it
+	Write                                   // the operator's writes: the move's, and imports
 	Peer                                    // a peer's bulk work that is under way, such as its monitoring or its copy of the store
 	Monitor                                 // monitoring, and closing a sealed log
 	Precompute                              // what nobody waits for yet, such as the move's VRF proofs
@@ -68,11 +69,12 @@ var classes = [classCount]struct {
 	Urgent:     {name: "urgent", patience: 2 * time.Second, cost: 50 * time.Microsecond, refusal: errBusy},
 	Lookup:     {name: "lookup", patience: 500 * time.Millisecond, cost: 50 * time.Microsecond, refusal: errBusy},
 	Handshake:  {name: "handshake", patience: 300 * time.Millisecond, cost: 400 * time.Microsecond, refusal: errBusy},
-	Sync:       {name: "sync", patience: 400 * time.Millisecond, refusal: errBusy},
-	Write:      {name: "write", patience: 5 * time.Second, refusal: errNoSpare},
+	Sync:       {name: "sync", patience: 400 * time.Millisecond, cost: 50 * time.Microsecond, refusal: errBusy},
+	Owner:      {name: "owner", patience: 2 * time.Second, refusal: errNoSpare},
+	Write:      {name: "write", patience: 5 * time.Second, lag: time.Second / 2, refusal: errNoSpare},
 	Peer:       {name: "peer", patience: 5 * time.Second, refusal: errNoSpare},
 	Monitor:    {name: "monitor", patience: time.Second, lag: time.Second, refusal: errNoSpare},
-	Precompute: {name: "precompute", patience: 5 * time.Second, lag: time.Second, refusal: errNoSpare},
+	Precompute: {name: "precompute", patience: 5 * time.Second, lag: 3 * time.Second, refusal: errNoSpare},
 }
 
 var (
@@ -99,16 +101,20 @@ func New(h host.Host, cores int, memory int64) *Scheduler {
 	s := &Scheduler{host: h, cores: max(cores, 1)}
 	s.memory.capacity = memory
 	s.gate.credit.Store(int64(s.fullCredit()))
+	s.gate.queues[Handshake].newestFirst = true
 	return s
 }
+
+// Cores returns the processors that it shares.
+func (s *Scheduler) Cores() int { return s.cores }
 
 // Memory returns the bytes that requests in progress may hold.
 func (s *Scheduler) Memory() int64 { return s.memory.capacity }
 
-// await waits for a waiter's place to come up, and withdraws it from q if it does not.
-func (s *Scheduler) await(ctx context.Context, q *queue, w *waiter, patience time.Duration) error {
+// await waits for a waiter's place to come up, and withdraws it if it does not.
+func (s *Scheduler) await(ctx context.Context, withdraw func(*waiter) bool, w *waiter, patience time.Duration) error {
 	err := s.host.Wait(ctx, w.ready, patience)
-	if err == nil || !q.withdraw(w) {
+	if err == nil || !withdraw(w) {
 		return nil
 	}
 	return s.refuse(w.class, classes[w.class].refusal)

@@ -16,7 +16,7 @@ const (
 	shortSlice, longSlice = 250 * time.Microsecond, 2 * time.Millisecond
 	// A server counts as answering lookups for this long after one.
 	lookupMemory = time.Second
-	// While short work waits at the gate for more than longBacklog, bulk work has one turn.
+	// While lookups wait at the gate for more than longBacklog, bulk work has one turn.
 	longBacklog = 25 * time.Millisecond
 	// resumePatience is the longest wait of work that has begun.
 	resumePatience = 5 * time.Second
@@ -121,7 +121,7 @@ func (t *Turn) take() error {
 			patience = resumePatience
 		}
 		began := t.since
-		err := s.await(t.ctx, &s.turns.queue, w, patience)
+		err := s.await(t.ctx, s.turns.withdraw, w, patience)
 		t.since = s.host.Uptime()
 		s.stats.waited[t.class].Add(int64(t.since - began))
 		if err != nil {
@@ -221,7 +221,7 @@ func (q *turns) count(w *waiter, change int) {
 // page keeps its core and cannot yield, so a quarter of them are kept for lookups while there are any.
 func (s *Scheduler) turnLimit(now time.Duration) int {
 	switch {
-	case time.Duration(s.gate.backlog.Load()) > longBacklog*time.Duration(s.cores):
+	case time.Duration(s.gate.awaited()) > longBacklog*time.Duration(s.cores):
 		return 1
 	case s.turns.applying:
 		return max(s.cores/2, 1)

@@ -22,9 +22,10 @@ const (
 	evictionSample = 32
 	// A connection that has sent no request after firstRequestLimit is the first to be evicted.
 	firstRequestLimit = 2 * time.Second
-	// Accepting and closing a connection costs a tenth as much as serving it, so there is a pause after each.
-	// The kernel drops what does not fit its backlog meanwhile, which costs the server nothing.
-	refusalPause = time.Millisecond
+	// Accepting and closing a connection costs a tenth as much as serving it, so there is a pause after a few.
+	// The kernel drops what does not fit its backlog meanwhile, which costs the server nothing. But fewer would
+	// let twice the capacity fill that backlog, and callers who hedge because of the wait would keep it full.
+	refusalsPerCore, refusalPause = 4, time.Millisecond
 	// backlogPerCore is about a fifth of a second's handshakes.
 	backlogPerCore = 512
 	// writePiece takes about a quarter of a millisecond to encrypt and send.
@@ -44,7 +45,7 @@ type tlsListener struct {
 // Accept outlasts a lack of file descriptors, which would otherwise end the server.
 func (l tlsListener) Accept() (net.Conn, error) {
 	all := l.gateway.connections
-	for {
+	for refused := 0; ; {
 		raw, err := l.Listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
 			return nil, err
@@ -56,7 +57,9 @@ func (l tlsListener) Accept() (net.Conn, error) {
 		}
 		if !l.gateway.scheduler.TakesConnections() {
 			raw.Close()
-			time.Sleep(refusalPause)
+			if refused++; refused%(refusalsPerCore*l.gateway.scheduler.Cores()) == 0 {
+				time.Sleep(refusalPause)
+			}
 			continue
 		}
 		c := &connection{gateway: l.gateway, socket: socket{Conn: raw, opened: all.opened}}

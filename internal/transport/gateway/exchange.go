@@ -88,7 +88,11 @@ func kept(buffer []byte) []byte {
 }
 
 func (g *Gateway) handle(c *fasthttp.RequestCtx) {
-	switch r := g.routes[string(c.Request.Header.RequestURI())]; {
+	target := c.Request.Header.RequestURI()
+	if !bytes.HasPrefix(target, []byte("/")) { // a proxy may send the whole URL
+		target = c.URI().RequestURI()
+	}
+	switch r := g.routes[string(target)]; {
 	case r == nil:
 		g.refuse(c, "", errPath)
 	case !c.IsPost():
@@ -302,6 +306,9 @@ func (g *Gateway) refuse(c *fasthttp.RequestCtx, op api.Op, refusal *api.Error) 
 		if _, err := io.CopyN(io.Discard, body, maxSkipped); !errors.Is(err, io.EOF) {
 			c.SetConnectionClose()
 		}
+	}
+	if g.dismisses(refusal) {
+		c.SetConnectionClose()
 	}
 	if refusal.RetryAfter > 0 {
 		c.Response.Header.Set(fasthttp.HeaderRetryAfter, strconv.Itoa(int(math.Ceil(refusal.RetryAfter.Seconds()))))

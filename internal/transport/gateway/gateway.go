@@ -30,6 +30,8 @@ type Config struct {
 	Backend     Backend
 	Verifier    func() *token.Verifier
 	Certificate func() *tls.Certificate
+	// Ready, if set, reports whether balancers are being told to send phones here.
+	Ready func() bool
 	// Origins, if set, returns those whose web pages may call. "*" stands for all.
 	Origins func() []string
 	// TicketSecret, if set, is shared by the servers that may resume each other's TLS sessions.
@@ -102,6 +104,12 @@ func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
 		DynamicRecordSizingDisabled: true, // a proof is of no use until all of it has arrived
 		GetCertificate:              func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return g.config.Certificate(), nil },
 	}, g.config.TicketSecret)})
+}
+
+// dismisses reports whether a refusal should also end its connection. A balancer that only forwards
+// connections would otherwise keep the caller on a server that it has itself given up.
+func (g *Gateway) dismisses(refusal *api.Error) bool {
+	return (refusal.Code == api.Unavailable || refusal.Code == api.Behind) && g.config.Ready != nil && !g.config.Ready()
 }
 
 // Drain closes the listener, then each connection once its request is answered.

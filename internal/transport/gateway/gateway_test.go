@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -32,6 +33,7 @@ type rig struct {
 	minter      *token.Minter
 	transport   api.Transport
 	calls       atomic.Int64
+	unready     atomic.Bool
 }
 
 func must[T any](v T, err error) T {
@@ -50,6 +52,7 @@ func newRig(t testing.TB, memory int64, backend Backend) *rig {
 	verifier := must(token.NewVerifier(policy))
 	r.Gateway = New(Config{
 		Ops: api.Ops, Memory: memory / 2, Scheduler: admission.New(host.OS{}, 1, memory/2),
+		Ready:       func() bool { return !r.unready.Load() },
 		Verifier:    func() *token.Verifier { return verifier },
 		Certificate: func() *tls.Certificate { return &r.credentials.Certificate },
 		Backend: func(ctx context.Context, q *api.Request, pass *token.Pass, out []byte) (api.Reply, error) {
@@ -148,6 +151,41 @@ func TestBadRequestsNeverReachTheBackend(t *testing.T) {
 				t.Errorf("%s: the next request got %s", name, next.Status)
 			}
 		}
+	}
+}
+
+// head asks for a head with some request target.
+func (r *rig) head(target string) (status int, closed bool) {
+	conn := r.dial()
+	fmt.Fprintf(conn, "POST %s HTTP/1.1\r\nHost: x\r\nContent-Length: 0\r\n\r\n", target)
+	response := must(http.ReadResponse(bufio.NewReader(conn), nil)) //nolint:bodyclose // the connection is closed instead
+	return response.StatusCode, response.Close
+}
+
+func TestATargetMayBeAWholeURL(t *testing.T) {
+	r := newRig(t, 1<<30, mirror)
+	for target, want := range map[string]int{"https://x/v1/head": 200, "HTTPS://x:8443/v1/head": 200, "https://x/v1/tail": 404, "https://x": 404, "*": 400} {
+		if status, _ := r.head(target); status != want {
+			t.Errorf("%s got %d", target, status)
+		}
+	}
+}
+
+func TestAServerThatIsNotReadyClosesAConnectionThatItRefuses(t *testing.T) {
+	r := newRig(t, 1<<30, func(context.Context, *api.Request, *token.Pass, []byte) (api.Reply, error) {
+		return api.Reply{}, api.Errorf(api.Unavailable, "no lease")
+	})
+	for _, unready := range []bool{false, true} {
+		r.unready.Store(unready)
+		if status, closed := r.head("/v1/head"); status != http.StatusServiceUnavailable || closed != unready {
+			t.Errorf("with unready %v, the status is %d and closed is %v", unready, status, closed)
+		}
+	}
+	pipe := r.dialPipe(greeting, frame(request, 1, r.searchPayload("q")))
+	pipe.SetDeadline(time.Now().Add(time.Minute))
+	got, _ := next(pipe)
+	if _, err := next(pipe); !strings.Contains(got, "no lease") || !errors.Is(err, io.EOF) {
+		t.Errorf("a pipeline got %q, and then %v", got, err)
 	}
 }
 

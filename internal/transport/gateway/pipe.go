@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"net"
+	"sync"
 	"time"
 
 	"keyferry.example/keyferry/api"
@@ -15,6 +16,8 @@ import (
 const (
 	// pipeLinger is how long a reply waits for the others in progress, to share their packet.
 	pipeLinger = 2 * time.Millisecond
+	// dismissalDelay lets a refusal reach the caller before its pipeline is closed.
+	dismissalDelay = 100 * time.Millisecond
 	// pipeUnsent is how far a caller may fall behind with its replies before its requests wait.
 	pipeUnsent = 256 << 10
 )
@@ -32,7 +35,8 @@ func (g *Gateway) acceptPipes() {
 		defer context.AfterFunc(g.drained, cancel)()
 		pipe := conn.(*connection)
 		pipe.used.Store(true)
-		return g.pipes.Converse(ctx, pipe.Conn, g.openPipe)
+		dismiss := sync.OnceFunc(func() { time.AfterFunc(dismissalDelay, cancel) })
+		return g.pipes.Converse(ctx, pipe.Conn, func(method string) (rpc.Clerk, error) { return g.openPipe(method, dismiss) })
 	})
 }
 
@@ -53,13 +57,13 @@ func (g *Gateway) checkUnsent(now time.Time) error {
 	return nil
 }
 
-func (g *Gateway) openPipe(method string) (rpc.Clerk, error) {
+func (g *Gateway) openPipe(method string, dismiss func()) (rpc.Clerk, error) {
 	r := g.routes[api.PathPrefix+method]
 	if r == nil || r.op != api.OpSearch {
 		return nil, errPath
 	}
 	return func(request []byte) (rpc.Work, error) {
-		s := pipedSearch{Gateway: g, route: r, began: time.Now()}
+		s := pipedSearch{Gateway: g, route: r, dismiss: dismiss, began: time.Now()}
 		if err := s.admit(request); err != nil {
 			return nil, s.refuse(err)
 		}
@@ -71,6 +75,7 @@ func (g *Gateway) openPipe(method string) (rpc.Clerk, error) {
 type pipedSearch struct {
 	*Gateway
 	*route
+	dismiss func() // ends the pipeline
 	began   time.Time
 	x       *exchange
 	pass    *token.Pass
@@ -135,6 +140,9 @@ func (s *pipedSearch) answer(ctx context.Context, out []byte) ([]byte, error) {
 func (s *pipedSearch) refuse(err error) error {
 	refusal := api.AsError(err)
 	if refusal.Code != api.Overloaded {
+		if s.dismisses(refusal) {
+			s.dismiss()
+		}
 		return s.countRefusal(s.op, refusal)
 	}
 	s.overloaded.Inc()

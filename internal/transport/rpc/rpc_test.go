@@ -297,3 +297,14 @@ func TestAnotherConnectionOpensOnlyWhileTheOthersAreBusy(t *testing.T) {
 		}
 	}
 }
+
+func TestAPatientCallOutlastsItsLimitWhileTheNodeIsHeard(t *testing.T) {
+	const limit = 4 * heartbeat
+	r := newRig(t)
+	c := r.client(r.enrol(peerID))
+	began := time.Now()
+	_, err := hold.Call(WhileHeard(t.Context(), 2*limit), c, "server", new(blob), limit)
+	if took := time.Since(began); !errors.Is(err, host.ErrTimeout) || took < 2*limit {
+		t.Errorf("a call that the node held ended after %v, with %v", took, err)
+	}
+}

@@ -1,0 +1,52 @@
+package follow
+
+import (
+	"context"
+	"time"
+
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/transport/protocol"
+	"keyferry.example/keyferry/internal/transport/rpc"
+)
+
+// Ready reports whether phones should be sent to this server. With no lease it refuses most lookups, so
+// it is ready then only if the others are no better off. They all still prove tombstones and the past.
+func (f *Follower) Ready() bool {
+	state := f.State()
+	return state.Phase == protocol.Serving && f.Audits.Current() && (state.Sealed || f.Leased(epoch.EndRank) || f.leases.outage.Load())
+}
+
+// watchOutage finds out, while the lease cannot be renewed, whether the log has lost its leader or this server the log.
+func (l *life) watchOutage(ctx context.Context) error {
+	for !l.State().Sealed {
+		l.leases.outage.Store(l.leases.failing.Load() && l.mostCellsLackALeader(ctx))
+		if err := host.Sleep(ctx, l.env.Host, 500*time.Millisecond); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// mostCellsLackALeader asks the cells that this server may follow for a lease. Silence is no evidence.
+func (f *Follower) mostCellsLackALeader(ctx context.Context) bool {
+	place := f.Place()
+	_, cells := f.above()
+	errs := make([]error, len(cells))
+	_ = host.Each(f.env.Host, len(cells), len(cells), func(i int) error { // errs has the results
+		_, errs[i] = protocol.Lease.Call(ctx, f.env.Net, cells[i].Holder(place.Self.Partitions.First).Name, &rpc.None{}, relayLimit)
+		return nil
+	})
+	lacking, asked := 0, len(cells)
+	if place.Votes() { // its own cell counts too
+		lacking, asked = 1, asked+1
+	}
+	for _, err := range errs {
+		if err == nil {
+			return false
+		} else if rpc.Answered(err) {
+			lacking++
+		}
+	}
+	return 2*lacking > asked
+}

@@ -1,0 +1,95 @@
+package admission
+
+import (
+	"container/heap"
+	"math"
+	"slices"
+	"time"
+)
+
+// rotation is the virtual time in which an account of the typical rate is served once.
+const rotation = float64(time.Millisecond)
+
+// fairQueue serves the accounts that wait in proportion to their rates, by self-clocked fair queueing.
+// Each account has a line, of which only the first is in the heap. So a request that gives up costs its account nothing.
+type fairQueue struct {
+	queue
+	clock time.Duration // the key of the last waiter released
+	// logRates sums the logarithms of the lines' rates. It is whole, so that it does not drift.
+	logRates int64
+	// newestFirst makes it a stack, for work whose callers soon try elsewhere. In a queue, all of
+	// it would be done late, and then done again, which would keep the queue full.
+	newestFirst bool
+}
+
+const logRateUnit = 1 << 10
+
+func logRate(a *Account) int64 { return int64(math.Log2(a.rate) * logRateUnit) }
+
+// step returns the virtual time between an account's turns. However the rates differ, each account is served
+// in every other rotation, and one account takes about half at most from a crowd.
+func (q *fairQueue) step(a *Account) time.Duration {
+	lines := float64(len(q.waiters) + 1)
+	typical := math.Exp2(float64(q.logRates) / logRateUnit / lines)
+	return time.Duration(rotation / min(max(a.rate/typical, 0.5), max(lines, 4)))
+}
+
+func (q *fairQueue) join(class, lane Class, account *Account) *waiter {
+	q.Lock()
+	defer q.Unlock()
+	w, line := q.newWaiter(class, account), &account.lines[lane]
+	w.line, *line = line, append(*line, w)
+	if len(*line) > 1 {
+		return w
+	}
+	q.logRates += logRate(account)
+	w.key = q.clock + q.step(account)
+	if q.newestFirst {
+		w.key = -time.Duration(w.serial)
+	}
+	heap.Push(&q.waiters, w)
+	return w
+}
+
+// releaseUpTo lets waiters go on until they have spent the budget, at the same cost each.
+func (q *fairQueue) releaseUpTo(budget, cost time.Duration) (spent time.Duration) {
+	q.Lock()
+	defer q.Unlock()
+	for ; spent < budget && len(q.waiters) > 0; spent += cost {
+		w := q.release()
+		q.clock = w.key
+		q.advance(w, w.key+q.step(w.account))
+	}
+	return spent
+}
+
+// advance gives a key to the waiter behind one that has left the heap.
+func (q *fairQueue) advance(first *waiter, key time.Duration) {
+	(*first.line)[0] = nil
+	*first.line = (*first.line)[1:]
+	if len(*first.line) == 0 {
+		*first.line = nil
+		q.logRates -= logRate(first.account)
+		return
+	}
+	next := (*first.line)[0]
+	next.key = key
+	heap.Push(&q.waiters, next)
+}
+
+// withdraw reports false if the waiter has been released after all.
+func (q *fairQueue) withdraw(w *waiter) bool {
+	q.Lock()
+	defer q.Unlock()
+	switch i := slices.Index(*w.line, w); {
+	case i < 0:
+		return false
+	case i == 0:
+		heap.Remove(&q.waiters, w.index)
+		q.advance(w, w.key)
+	default: // timeouts come in order, so those ahead of it are few
+		copy((*w.line)[1:], (*w.line)[:i])
+		*w.line = (*w.line)[1:]
+	}
+	return true
+}
