@@ -266,6 +266,14 @@ func TestABurstOfHandshakesEnds(t *testing.T) {
 	}
 }
 
+func TestAFewCallersWhoKeepConnectingAreNeverRefused(t *testing.T) {
+	const callers = 16
+	c := newCore(t)
+	if err := host.Each(c, 1000, callers, func(int) error { return c.serve(admission.Handshake, nil, 1, time.Millisecond) }); err != nil {
+		t.Error(err)
+	}
+}
+
 // On one core, the move has a second or two of work waiting at all times.
 func TestUpdatesAndMonitoringGoBeforeTheMove(t *testing.T) {
 	const d, step = 4 * time.Second, time.Millisecond

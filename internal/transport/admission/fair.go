@@ -17,9 +17,9 @@ type fairQueue struct {
 	clock time.Duration // the key of the last waiter released
 	// logRates sums the logarithms of the lines' rates. It is whole, so that it does not drift.
 	logRates int64
-	// newestFirst makes it a stack, for work whose callers soon try elsewhere. In a queue, all of
-	// it would be done late, and then done again, which would keep the queue full.
-	newestFirst bool
+	// stackFrom, if it is set, is the length from which the newest go first. That suits work whose callers soon try
+	// again. In a long queue all of it would be done late, and then done again, which would keep the queue long.
+	stackFrom int
 }
 
 const logRateUnit = 1 << 10
@@ -44,7 +44,7 @@ func (q *fairQueue) join(class, lane Class, account *Account) *waiter {
 	}
 	q.logRates += logRate(account)
 	w.key = q.clock + q.step(account)
-	if q.newestFirst {
+	if q.stackFrom > 0 && len(q.waiters) >= q.stackFrom {
 		w.key = -time.Duration(w.serial)
 	}
 	heap.Push(&q.waiters, w)
@@ -57,7 +57,7 @@ func (q *fairQueue) releaseUpTo(budget, cost time.Duration) (spent time.Duration
 	defer q.Unlock()
 	for ; spent < budget && len(q.waiters) > 0; spent += cost {
 		w := q.release()
-		q.clock = w.key
+		q.clock = max(q.clock, w.key)
 		q.advance(w, w.key+q.step(w.account))
 	}
 	return spent

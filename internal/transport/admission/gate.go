@@ -16,6 +16,8 @@ const (
 	// roundPerCore is how much may start while some does wait. It is about as long as an update, or another
 	// token's lookup, is held up by a flood.
 	roundPerCore = 500 * time.Microsecond
+	// promptHandshakes are about as many as a core does in a third of the time after which a client tries again.
+	promptHandshakes = 40
 	// awaitingPerCore is how many of an account's requests one event wakes.
 	awaitingPerCore = 64
 )

@@ -101,7 +101,7 @@ func New(h host.Host, cores int, memory int64) *Scheduler {
 	s := &Scheduler{host: h, cores: max(cores, 1)}
 	s.memory.capacity = memory
 	s.gate.credit.Store(int64(s.fullCredit()))
-	s.gate.queues[Handshake].newestFirst = true
+	s.gate.queues[Handshake].stackFrom = promptHandshakes * s.cores
 	return s
 }
 

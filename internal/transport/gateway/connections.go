@@ -25,7 +25,7 @@ const (
 	// Accepting and closing a connection costs a tenth as much as serving it, so there is a pause after a few.
 	// The kernel drops what does not fit its backlog meanwhile, which costs the server nothing. But fewer would
 	// let twice the capacity fill that backlog, and callers who hedge because of the wait would keep it full.
-	refusalsPerCore, refusalPause = 4, time.Millisecond
+	refusalsPerCore, refusalPause = 2, time.Millisecond
 	// backlogPerCore is about a fifth of a second's handshakes.
 	backlogPerCore = 512
 	// writePiece takes about a quarter of a millisecond to encrypt and send.
