@@ -163,12 +163,16 @@ func (w *world) judge(i int, action Action, at Place) {
 	}
 	history := w.history(d, latest)
 	slot, landed := w.landed(d, latest)
-	erased := slices.ContainsFunc(history, func(v version) bool { return w.at(v.at).wiped && v.author == ThisDevice })
+	base := d.base
+	if d.previous.Set {
+		base = d.previous.Value.at
+	}
+	erased := slices.ContainsFunc(history, func(v version) bool { return w.at(v.at).wiped && v.at.After(base) })
 	switch readable := landed && w.logs[slot.Log].status <= sealed; {
 	case action == Saved:
 		require(w.at(at).value == d.value, "a value is reported saved where the log has another")
 		require(landed && at == slot || d.repeats(history), "an old version passes for this update")
-	case action == Conflict && erased: // monitoring may have met the version too late to know it
+	case action == Conflict && erased: // monitoring may have met a version too late to know it for its own, or for a copy
 	case readable, d.repeats(history):
 		require(false, "a saved value is sent again, or ends in a conflict")
 	case action == Conflict:

@@ -42,6 +42,7 @@ type State struct {
 
 // Seam is the beginning of a log, which is version 0 or an absence. The device cannot tell whether it is a copy of
 // some version after Since, which the app may have read. To such a base it is a conflict unless its value is the same.
+// Since is nowhere if the log does not begin with the last value that the device knew, or with one that it sent.
 type Seam struct {
 	Version
 	Since Place
@@ -93,7 +94,8 @@ func (s *State) Idle() bool {
 // overwritten reports whether another device has written since a version.
 func (s *State) overwritten(since Version) bool {
 	return s.Foreign.After(since.Place) || slices.ContainsFunc(s.Seams, func(seam Seam) bool {
-		return since.After(seam.Since) && seam.After(since.Place) && !seam.Same(since.Content)
+		unread := seam.Since == nowhere || since.After(seam.Since) && since.Log < seam.Log
+		return unread && seam.After(since.Place) && !seam.Same(since.Content)
 	})
 }
 

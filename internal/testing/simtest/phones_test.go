@@ -21,7 +21,8 @@ func (c *cluster) RoundTrip(ctx context.Context, url string, request *api.Reques
 	if request.Op == api.OpUpdate {
 		limit = 10 * time.Second
 	}
-	answer, err := protocol.Ask.Call(ctx, c.Operator.Net, strings.TrimPrefix(url, "https://"), &protocol.Question{Request: *request}, limit)
+	question := &protocol.Question{Request: *request, Current: request.ThenSearch}
+	answer, err := protocol.Ask.Call(ctx, c.Operator.Net, strings.TrimPrefix(url, "https://"), question, limit)
 	return (*api.Reply)(answer), err
 }
 

@@ -305,3 +305,14 @@ func TestNonceReachesTheBackend(t *testing.T) {
 		}
 	}
 }
+
+func TestAnUpdateCanAskForASearch(t *testing.T) {
+	r := newRig(t, 1<<20, func(_ context.Context, q *api.Request, _ *token.Pass, out []byte) (api.Reply, error) {
+		return api.Reply{Body: fmt.Append(out, q.ThenSearch)}, nil
+	})
+	for _, asks := range []bool{true, false} {
+		if got := must(r.send(api.Request{Op: api.OpUpdate, ThenSearch: asks})); string(got.Body) != fmt.Sprint(asks) {
+			t.Errorf("%v arrived as %s", asks, got.Body)
+		}
+	}
+}
