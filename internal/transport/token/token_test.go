@@ -206,7 +206,7 @@ func TestARememberedTokenExpiresAndKeepsItsRate(t *testing.T) {
 	if err := must(v.Verify(token, now)).Spend(now, burst); err != nil {
 		t.Fatal(err)
 	}
-	for i := range generation {
+	for i := range mostPasses - 1 {
 		v.remember(fmt.Sprint(i), new(Pass))
 	}
 	if err := must(v.Verify(token, now)).Spend(now, 5); !api.Is(err, api.RateLimited) || api.AsError(err).RetryAfter != time.Second/2 {

@@ -6,10 +6,11 @@ import (
 	"crypto/subtle"
 	"errors"
 	"strings"
-	"sync"
 	"time"
+	"unsafe"
 
 	"github.com/golang-jwt/jwt/v5"
+	lru "github.com/hashicorp/golang-lru/v2"
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/transport/admission"
@@ -18,8 +19,8 @@ import (
 const (
 	// leeway allows for the difference between the account service's clock and a node's.
 	leeway = 30 * time.Second
-	// generation bounds the memory of verified tokens: between one and two times as many are kept.
-	generation = 1 << 15
+	// mostPasses bounds the memory of verified tokens.
+	mostPasses = 1 << 16
 	// burst lets any token send a few full batches at once.
 	burst = 4 * api.MaxBatch
 )
@@ -63,35 +64,25 @@ type Verifier struct {
 	policy Policy
 	keys   keyring
 	// renew, if set, returns a verifier with later keys, if there are any.
-	renew func() (*Verifier, error)
-
-	mu         sync.RWMutex
-	young, old map[string]*Pass // by signed part
+	renew  func() (*Verifier, error)
+	passes *lru.Cache[string, *Pass] // by signed part
 }
 
 // NewVerifier fails if the policy has keys, but none that it can use.
 func NewVerifier(policy Policy) (*Verifier, error) {
 	keys, err := policy.Keys.parse()
-	return &Verifier{policy: policy, keys: keys, young: map[string]*Pass{}}, err
+	passes, _ := lru.New[string, *Pass](mostPasses) // which fails only for a size below 1
+	return &Verifier{policy: policy, keys: keys, passes: passes}, err
 }
 
 // Recall returns what Verify would if that needs no cryptography, and otherwise nil.
 func (v *Verifier) Recall(token []byte, now time.Time) *Pass {
 	signed, signature := split(token)
-	v.mu.RLock()
-	pass, recent := v.young[string(signed)]
-	if !recent {
-		pass = v.old[string(signed)]
-	}
-	v.mu.RUnlock()
-	switch {
-	case pass == nil, now.After(pass.expires), subtle.ConstantTimeCompare(signature, pass.signature) == 0:
+	pass, _ := v.passes.Get(unsafe.String(unsafe.SliceData(signed), len(signed))) // Get keeps no key, so it needs no copy
+	if pass == nil || now.After(pass.expires) || subtle.ConstantTimeCompare(signature, pass.signature) == 0 {
 		return nil
-	case recent:
-		return pass
-	default:
-		return v.remember(string(signed), pass)
 	}
+	return pass
 }
 
 // Verify returns what a token allows at the given time. It does not keep the slice.
@@ -135,14 +126,8 @@ func split(token []byte) (signed, signature []byte) {
 
 // remember returns the one pass that all requests with the token share.
 func (v *Verifier) remember(signed string, pass *Pass) *Pass {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	pass = cmp.Or(v.young[signed], v.old[signed], pass)
-	if len(v.young) >= generation {
-		v.young, v.old = map[string]*Pass{}, v.young
-	}
-	v.young[signed] = pass
-	return pass
+	first, _, _ := v.passes.PeekOrAdd(signed, pass)
+	return cmp.Or(first, pass)
 }
 
 func (v *Verifier) parse(token string, now time.Time) (*Pass, error) {
