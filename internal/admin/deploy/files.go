@@ -3,12 +3,12 @@ package deploy
 import (
 	"bytes"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 
 	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/platform/durable"
 	"keyferry.example/keyferry/internal/platform/wire/textfile"
 )
 
@@ -95,7 +95,6 @@ func load(path string, d document) error {
 func Save(path string, content []byte) error { return save(path, content) }
 
 // save replaces a private file durably, unless it has that content already.
-// A reader, or a crash, finds the old content or the new.
 func save(path string, content []byte) error {
 	if old, err := os.ReadFile(path); err == nil && bytes.Equal(old, content) {
 		return nil
@@ -103,14 +102,5 @@ func save(path string, content []byte) error {
 	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return err
 	}
-	folder, name := host.Dir(filepath.Dir(path)), filepath.Base(path)
-	f, err := folder.Create(name + ".new")
-	if err != nil {
-		return err
-	}
-	_, err = f.WriteAt(content, 0)
-	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
-		return err
-	}
-	return errors.Join(folder.Rename(name+".new", name), folder.Sync())
+	return durable.Replace(host.Dir(filepath.Dir(path)), filepath.Base(path), content)
 }

@@ -25,16 +25,19 @@ type File struct{ Name, Magic string }
 // Save replaces the file. After a crash it holds either the old message or the new one.
 func (f File) Save(disk host.Disk, m wire.Message) error {
 	content := wire.Append([]byte(f.Magic), m)
-	content = binary.BigEndian.AppendUint32(content, crc32.Checksum(content, Castagnoli))
-	draft, err := disk.Create(f.Name + ".new")
+	return Replace(disk, f.Name, binary.BigEndian.AppendUint32(content, crc32.Checksum(content, Castagnoli)))
+}
+
+// Replace gives a file new content. A reader, or a crash, finds the old content or the new.
+func Replace(disk host.Disk, name string, content []byte) error {
+	draft, err := disk.Create(name + ".new")
 	if err != nil {
 		return err
 	}
-	defer draft.Close()
-	if err := WriteAt(draft, content, 0); err != nil {
+	if err := errors.Join(WriteAt(draft, content, 0), draft.Close()); err != nil {
 		return err
 	}
-	if err := disk.Rename(f.Name+".new", f.Name); err != nil {
+	if err := disk.Rename(name+".new", name); err != nil {
 		return err
 	}
 	return disk.Sync()

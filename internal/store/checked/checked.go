@@ -11,6 +11,8 @@ import (
 	"fmt"
 	"hash/crc32"
 	"runtime/debug"
+
+	"keyferry.example/keyferry/internal/platform/durable"
 )
 
 // ErrDamaged reports that a file does not hold what was written to it.
@@ -24,14 +26,12 @@ func Damaged(format string, args ...any) error {
 // Overhead is the length of a checksum.
 const Overhead = 4
 
-var castagnoli = crc32.MakeTable(crc32.Castagnoli)
-
 // Tag says what a piece is. It seeds the checksum, so that one piece cannot pass for another.
 type Tag uint32
 
 // Seal makes a piece of buf[from:] by appending its checksum.
 func Seal(buf []byte, from int, tag Tag) []byte {
-	return binary.LittleEndian.AppendUint32(buf, crc32.Update(uint32(tag), castagnoli, buf[from:]))
+	return binary.LittleEndian.AppendUint32(buf, crc32.Update(uint32(tag), durable.Castagnoli, buf[from:]))
 }
 
 // Verify returns a piece without its checksum, and whether that was right.
@@ -41,7 +41,7 @@ func Verify(piece []byte, tag Tag) (body []byte, ok bool) {
 		return nil, false
 	}
 	body = piece[:end:end]
-	return body, crc32.Update(uint32(tag), castagnoli, body) == binary.LittleEndian.Uint32(piece[end:])
+	return body, crc32.Update(uint32(tag), durable.Castagnoli, body) == binary.LittleEndian.Uint32(piece[end:])
 }
 
 type damage string

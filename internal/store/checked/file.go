@@ -9,6 +9,7 @@ import (
 	"io"
 
 	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/platform/durable"
 )
 
 // Format is the start of a file: seven bytes of magic and a version.
@@ -70,7 +71,7 @@ func Scrub(file host.File, name string, size int64, pace Pace) error {
 		if err := Read(file, name, part, at); err != nil {
 			return err
 		}
-		sum = crc32.Update(sum, castagnoli, part)
+		sum = crc32.Update(sum, durable.Castagnoli, part)
 		if err := pace(len(part)); err != nil {
 			return err
 		}
@@ -140,14 +141,14 @@ func (w *Writer) Add(b []byte) {
 
 // Sum appends the checksum of all that came before.
 func (w *Writer) Sum() {
-	w.Add(binary.LittleEndian.AppendUint32(nil, crc32.Update(w.sum, castagnoli, w.buf)))
+	w.Add(binary.LittleEndian.AppendUint32(nil, crc32.Update(w.sum, durable.Castagnoli, w.buf)))
 }
 
 func (w *Writer) flush() {
 	if w.err == nil {
 		_, w.err = w.file.WriteAt(w.buf, w.flushed)
 	}
-	w.sum = crc32.Update(w.sum, castagnoli, w.buf)
+	w.sum = crc32.Update(w.sum, durable.Castagnoli, w.buf)
 	w.flushed, w.buf = w.Offset(), w.buf[:0]
 	if w.err == nil && w.flushed%syncEvery == 0 {
 		w.err = w.file.Sync()
