@@ -22,8 +22,6 @@ type HTTPOptions struct {
 	Roots *x509.CertPool
 	// Plain asks for replies as the draft's bytes, which are several times as many.
 	Plain bool
-	// Deprecated: replies are compact unless Plain is set.
-	Compact bool
 	// Timeout is how long a search or a request for a head may go without progress, connecting
 	// included. A reply that keeps arriving is waited for. It defaults to 2 s.
 	Timeout time.Duration

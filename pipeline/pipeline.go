@@ -29,8 +29,6 @@ type Options struct {
 	Roots *x509.CertPool
 	// Plain asks for replies as the draft's bytes, which are several times as many.
 	Plain bool
-	// Deprecated: replies are compact unless Plain is set.
-	Compact bool
 	// Timeout bounds a search, connecting included. It defaults to 2 s.
 	Timeout time.Duration
 	// Gather is the longest that a search waits for others to share its packet. It waits at most
