@@ -75,7 +75,7 @@ func TestABrokenConnectionIsMadeAgain(t *testing.T) {
 		}
 	})
 	reply, err := search(t.Context())
-	for ; api.Is(err, api.Unavailable); time.Sleep(time.Millisecond) {
+	for deadline := time.Now().Add(time.Minute); api.Is(err, api.Unavailable) && time.Now().Before(deadline); time.Sleep(time.Millisecond) {
 		reply, err = search(t.Context())
 	}
 	if err != nil || string(reply.Body) != "proof" || !reply.Sealed || reply.Absent || received.Load() != 6 {

@@ -335,8 +335,10 @@ func TestReadersWriterAndMergesTogether(t *testing.T) {
 		if memory := memoryOf(s); memory > 2*config.Budget {
 			t.Errorf("%d bytes are in memory", memory)
 		}
-		for compared.Load() < int64(size/4) && !t.Failed() {
-			time.Sleep(time.Millisecond)
+		for deadline := time.Now().Add(2 * time.Minute); compared.Load() < int64(size/4) && !t.Failed(); time.Sleep(time.Millisecond) {
+			if time.Now().After(deadline) {
+				t.Error("the readers have stopped")
+			}
 		}
 	}
 	cancel()

@@ -135,7 +135,8 @@ func (b *balanced) survivesEachReplicasTrouble() {
 	defer direct.CloseIdleConnections()
 	answers := func(while string) {
 		for range 4 { // so that each replica is the first choice
-			response := must(direct.Post(b.front+"/old/v1/head", "", strings.NewReader("\x00")))
+			response, err := direct.Post(b.front+"/old/v1/head", "", strings.NewReader("\x00"))
+			b.must(err)
 			if response.Body.Close(); response.StatusCode != http.StatusOK {
 				b.Errorf("while %s, nginx answered %s", while, response.Status)
 			}

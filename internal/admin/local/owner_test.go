@@ -25,10 +25,11 @@ func stoppedCluster(t *testing.T) *rig {
 	r.must(err)
 	t.Cleanup(r.close)
 	for _, log := range c.Layout().Logs {
-		for seen := new(protocol.WitnessState); seen.Head.Size == 0; time.Sleep(10 * time.Millisecond) {
-			seen, err = protocol.WitnessStatus.Call(t.Context(), c.Net(), log.Witnesses[0].Name, &rpc.None{}, time.Minute)
+		r.eventually("the witness holds a head", func() bool {
+			seen, err := protocol.WitnessStatus.Call(t.Context(), c.Net(), log.Witnesses[0].Name, &rpc.None{}, time.Minute)
 			r.must(err)
-		}
+			return seen.Head.Size > 0
+		})
 	}
 	r.must(c.Down(t.Context()))
 	return r

@@ -15,10 +15,12 @@ import (
 	"keyferry.example/keyferry/internal/transport/token"
 )
 
-// until waits for something that must come about. The test's own time-out reports it if it does not.
+// until waits for something that must come about. If it does not, the panic's stack says what it was.
 func until(done func() bool) {
-	for !done() {
-		time.Sleep(time.Millisecond)
+	for deadline := time.Now().Add(time.Minute); !done(); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			panic("gave up waiting")
+		}
 	}
 }
 

@@ -42,9 +42,7 @@ func (r *rig) search(body string) <-chan error {
 
 // awaitRest returns once all that was admitted has been given back.
 func (r *rig) awaitRest() {
-	for r.scheduler.Held() != 0 || r.pipes.Unsent() != 0 {
-		time.Sleep(time.Millisecond)
-	}
+	until(func() bool { return r.scheduler.Held() == 0 && r.pipes.Unsent() == 0 })
 }
 
 // The rest of these helpers are a second client, written from docs/edge.md.

@@ -193,8 +193,10 @@ func TestDeadPeerFailsCallsAndIsFoundAgain(t *testing.T) {
 		t.Error("a dead node answered")
 	}
 	r.serve(r.listener.Addr().String())
-	for r.echo(c, "back?") != nil {
-		time.Sleep(redialPause)
+	for deadline := time.Now().Add(time.Minute); r.echo(c, "back?") != nil; time.Sleep(redialPause) {
+		if time.Now().After(deadline) {
+			t.Fatal("the node that came back was never reached")
+		}
 	}
 }
 
