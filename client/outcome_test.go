@@ -233,3 +233,22 @@ func TestASavedValueCannotVanishByAClaimThatItWasErased(t *testing.T) {
 		}
 	})
 }
+
+// The answer is another device's, and this one's replica is behind it. An earlier version has the very value.
+func TestReplaceDoesNotFollowAnOlderVersionThanItsAnswer(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		d.set("alice", "first")
+		behind := d.fork()
+		d.set("alice", "mine")
+		d.set("alice", "thief")
+		p := d.phone()
+		p.network = func(url string, request *api.Request, deliver func() (*api.Reply, error)) (*api.Reply, error) {
+			if request.Op == api.OpSearch && request.MinSize <= behind.logs[0].Size() && len(p.Heads()[0].Signature) == 0 {
+				return behind.RoundTrip(ctx, url, request)
+			}
+			return deliver()
+		}
+		check(t, second(p.Replace(ctx, d.phone().expect("alice", "thief", 0), []byte("mine"))))
+		d.expectWritten("alice", "first", "mine", "thief", "mine")
+	})
+}

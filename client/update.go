@@ -188,6 +188,9 @@ func (w *writer) search(ctx context.Context, log int) error {
 		}
 		r.claim(w.label)
 		r.minSize = max(r.minSize, w.least, a.writes.Arrival.CopiedBy)
+		if p := w.previous; p != nil && p.Log.ID == r.log.ID { // or a slot before that answer could pass for empty
+			r.minSize = max(r.minSize, p.Size)
+		}
 		if w.doubtsSeal {
 			r.askSeal()
 		}

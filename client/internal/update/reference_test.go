@@ -168,7 +168,7 @@ func (w *world) judge(i int, action Action, at Place) {
 		base = d.previous.Value.at
 	}
 	erased := slices.ContainsFunc(history, func(v version) bool { return w.at(v.at).wiped && v.at.After(base) })
-	switch readable := landed && w.logs[slot.Log].status <= sealed; {
+	switch readable := landed && !w.at(slot).wiped && w.logs[slot.Log].status <= sealed; {
 	case action == Saved:
 		require(w.at(at).value == d.value, "a value is reported saved where the log has another")
 		require(landed && at == slot || d.repeats(history), "an old version passes for this update")

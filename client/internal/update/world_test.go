@@ -295,8 +295,8 @@ func (w *world) mishaps(d *device) []mishap {
 	case step.Action != Search || at.Log != w.current().Log:
 		return nil
 	}
-	// A stale search still shows a tombstone, a copy, and all that the device has seen.
-	if tip := w.tip(at.Log); tip.Versions > state.Latest.Versions && w.at(tip).writer < somebody {
+	// A stale search still shows a tombstone, a copy, and all that the device or its app has seen.
+	if tip := w.tip(at.Log); tip.Versions > state.Latest.Versions && tip.After(d.previous.Value.at) && w.at(tip).writer < somebody {
 		return []mishap{stale}
 	}
 	return nil
