@@ -29,7 +29,7 @@ func (s *Server) keepPast(ctx context.Context) error {
 			continue
 		}
 		began := s.env.Host.Uptime()
-		next, err := past.Build(ctx, storeOf(v), s.pastConfig, s.logCopier(failures))
+		next, err := past.Build(ctx, storeOf(v), s.pastConfig, s.copyLog)
 		s.holdings.past.Swap(next).Close() // even after a failure, since the disk may lack room for two
 		if failures++; err == nil {
 			s.env.Logger.Info("ready for monitoring", "disk_mib", next.DiskBytes()>>20, "took", s.env.Host.Uptime()-began)
@@ -41,12 +41,20 @@ func (s *Server) keepPast(ctx context.Context) error {
 	return nil
 }
 
-// logCopier copies from a replica that differs for each server, and for each attempt.
-func (s *Server) logCopier(attempt int) past.LogCopier {
-	place := s.follower.Place()
-	donors := layout.Names(place.Log.Replicas())
-	donor := donors[(slices.Index(place.Log.Lookups, place.Self)+len(donors)+attempt)%len(donors)]
-	return func(ctx context.Context, size kt.Size, add func(kt.LogEntry) error) error {
-		return store.Donors{Host: s.env.Host, Net: s.env.Net}.CopyLog(ctx, donor, 0, size, add)
+// copyLog implements past.LogCopier. All servers ask one replica for a part, so that it is read from disk only once.
+func (s *Server) copyLog(ctx context.Context, from, to kt.Size, add func(kt.LogEntry) error) (err error) {
+	donors, peers := layout.Names(s.follower.Place().Log.Replicas()), s.router.Peers
+	first := int(to/max(to-from, 1)) % len(donors)
+	donors = slices.Concat(donors[first:], donors[:first])
+	for tried := []string(nil); len(tried) < len(donors); {
+		donor := peers.Choose(donors, tried)
+		err = store.Donors{Host: s.env.Host, Net: s.env.Net}.CopyLog(ctx, donor, from, to, func(entry kt.LogEntry) error {
+			from++
+			return add(entry)
+		})
+		if tried = append(tried, donor); peers.Judge(ctx, donor, err) == nil || ctx.Err() != nil {
+			break
+		}
 	}
+	return err
 }

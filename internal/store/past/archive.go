@@ -55,51 +55,60 @@ func (r *run) hash() {
 	}
 }
 
-// copyArchive copies the whole runs up to a size, and compares their root with the tree's.
-func (p *Past) copyArchive(ctx context.Context, size kt.Size, copyLog LogCopier) (err error) {
-	a, runs := &p.archive, int(size>>runLevel)
+// runsPerCopy are about a megabyte.
+const runsPerCopy = 128
+
+// copyArchive copies the whole runs before the start, and compares their root with the tree's.
+func (p *Past) copyArchive(ctx context.Context, copyLog LogCopier) (err error) {
+	a, runs := &p.archive, int(p.start>>runLevel)
 	if a.file, err = p.create(); err != nil {
 		return err
 	}
-	a.ends = make([]runEnd, 0, runs)
-	for level := range bits.Len(uint(runs)) {
-		a.heads = append(a.heads, make([]kt.Hash, 0, runs>>level))
-	}
-	r, filled := new(run), 0
-	err = copyLog(ctx, kt.Size(runs)<<runLevel, func(entry kt.LogEntry) error {
-		copy(r.encoded[filled*entrySize+8:], entry.PrefixRoot[:])
-		le.PutUint64(r.encoded[filled*entrySize:], uint64(entry.Timestamp))
-		if filled = (filled + 1) % runLength; filled > 0 || len(a.ends) == runs {
-			return nil
-		}
-		p.Host.Yield()
-		return a.add(r)
+	a.ends, a.heads = make([]runEnd, runs), [][]kt.Hash{make([]kt.Hash, runs)}
+	err = p.each(ctx, (runs+runsPerCopy-1)/runsPerCopy, func(i int, b *builder) error {
+		return b.copyRuns(copyLog, i*runsPerCopy, min((i+1)*runsPerCopy, runs))
 	})
 	if err != nil {
 		return err
 	}
+	for level, below := runLevel, a.heads[0]; len(below) > 1; level++ {
+		above := make([]kt.Hash, len(below)/2)
+		for i := range above {
+			above[i] = kt.LogParent(level, &below[2*i], &below[2*i+1])
+		}
+		a.heads, below = append(a.heads, above), above
+	}
 	tail, _ := p.tree.Tail()
-	if len(a.ends) < runs || kt.LogRoot(&logReader{past: p, tail: tail, first: a.size()}, a.size()) != kt.LogRoot(tail, a.size()) {
+	if kt.LogRoot(&logReader{past: p, first: a.size()}, a.size()) != kt.LogRoot(tail, a.size()) {
 		return errors.New("the entries that were copied do not add up to the head")
 	}
 	return a.file.Sync()
 }
 
-func (a *archive) add(r *run) error {
-	r.hash()
-	index, end := len(a.ends), runEnd{entry: r.entry(runLength - 1)}
-	for level := range end.siblings {
-		end.siblings[level] = r.nodes[2*runLength>>level-2]
+func (b *builder) copyRuns(copyLog LogCopier, first, end int) error {
+	b.turn.End()
+	b.encoded = b.encoded[:0]
+	err := copyLog(b.ctx, kt.Size(first)<<runLevel, kt.Size(end)<<runLevel, func(entry kt.LogEntry) error {
+		b.encoded = append(le.AppendUint64(b.encoded, uint64(entry.Timestamp)), entry.PrefixRoot[:]...)
+		return nil
+	})
+	if err != nil {
+		return err
 	}
-	a.ends = append(a.ends, end)
-	for level, head := 0, r.nodes[1]; ; level++ {
-		a.heads[level] = append(a.heads[level], head)
-		if index>>level&1 == 0 {
-			break
+	a, r := &b.archive, new(run)
+	for index, rest := first, b.encoded; index < end; index++ {
+		if index%32 == 0 {
+			b.requeue()
 		}
-		head = kt.LogParent(runLevel+level, &a.heads[level][index>>level-1], &head)
+		rest = rest[copy(r.encoded[:], rest):]
+		r.hash()
+		a.ends[index].entry, a.heads[0][index] = r.entry(runLength-1), r.nodes[1]
+		for level := range runLevel {
+			a.ends[index].siblings[level] = r.nodes[2*runLength>>level-2]
+		}
+		b.turn.Yield()
 	}
-	_, err := a.file.WriteAt(r.encoded[:], int64(index)*int64(runSize))
+	_, err = a.file.WriteAt(b.encoded, int64(first)*int64(runSize))
 	return err
 }
 

@@ -1,6 +1,7 @@
 package past
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -23,20 +24,12 @@ func (p *Past) build(ctx context.Context, copyLog LogCopier) (err error) {
 			return err
 		}
 	}
-	if err := p.copyArchive(ctx, p.start, copyLog); err != nil {
+	if err := p.copyArchive(ctx, copyLog); err != nil {
 		return err
 	}
 	log := &logReader{past: p}
 	log.tail, log.first = p.tree.Tail()
-	p.table.plan(log, p.start, p)
-	p.recent = uint32(p.start - min(p.start, max(p.Reach.Recent, 1)))
-	if p.table.file, err = p.create(); err != nil {
-		return err
-	}
-	if p.built, err = p.newTiles(); err != nil {
-		return err
-	}
-	if err := p.hashTree(ctx); err != nil {
+	if err := p.hashTree(ctx, log); err != nil {
 		return err
 	}
 	for i, entry := range p.table.entries {
@@ -48,16 +41,31 @@ func (p *Past) build(ctx context.Context, copyLog LogCopier) (err error) {
 }
 
 // hashTree fills the table and the tiles, one tile of the middle tier at a time.
-func (p *Past) hashTree(ctx context.Context) error {
-	builders := sync.Pool{New: func() any { return &builder{Past: p} }}
-	upper := &builder{Past: p}
+func (p *Past) hashTree(ctx context.Context, log kt.LogReader) (err error) {
+	p.table.plan(log, p.start, p)
+	p.recent = uint32(p.start - min(p.start, max(p.Reach.Recent, 1)))
+	if p.table.file, err = p.create(); err != nil {
+		return err
+	}
+	if p.built, err = p.newTiles(); err != nil {
+		return err
+	}
 	middles, shards := make([]series, 1<<p.depths[1]), make([]series, 1<<(p.depths[2]-p.depths[1]))
+	last := make([]series, len(shards))
 	for m := range middles {
 		first := 1<<p.depths[2] + m*len(shards)
-		err := host.Each(p.Host, len(shards), p.Workers, func(i int) error {
-			b := builders.Get().(*builder)
-			defer builders.Put(b)
-			return b.inTurns(ctx, func() error { return b.hashShard(first+i, &shards[i]) })
+		// The last tile is joined beside this one's shards, or all but one core would wait for that.
+		err := p.each(ctx, 2+len(shards), func(i int, b *builder) error {
+			switch {
+			case i >= 2:
+				return b.hashShard(first+i-2, &shards[i-2])
+			case m == 0:
+				return nil
+			case i == 0:
+				return b.joinTile(len(middles)+m-1, last, &middles[m-1])
+			}
+			b.turn.End()
+			return p.built.settle()
 		})
 		if err != nil {
 			return err
@@ -67,14 +75,31 @@ func (p *Past) hashTree(ctx context.Context) error {
 				p.table.tops[index].Set(first+i, new(shards[i].root(value)))
 			})
 		}
-		if err := upper.inTurns(ctx, func() error { return upper.joinTile(len(middles)+m, shards, &middles[m]) }); err != nil {
-			return err
-		}
-		if err := p.built.settle(); err != nil {
-			return err
-		}
+		shards, last = last, shards
 	}
-	return upper.inTurns(ctx, func() error { return upper.writeTile(1, middles) })
+	return p.each(ctx, 1, func(_ int, b *builder) error {
+		return cmp.Or(b.joinTile(2*len(middles)-1, last, &middles[len(middles)-1]), b.writeTile(1, middles), p.built.settle())
+	})
+}
+
+// each runs jobs side by side, in turns.
+func (p *Past) each(ctx context.Context, jobs int, job func(int, *builder) error) error {
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	_ = host.Each(p.Host, jobs, p.Workers, func(i int) error { // the first failure is the cause
+		b := builders.Get().(*builder)
+		defer builders.Put(b)
+		defer b.turn.End()
+		b.Past, b.ctx = p, ctx
+		if b.requeue(); ctx.Err() == nil {
+			if err := job(i, b); err != nil {
+				fail(err)
+			}
+		}
+		b.Past, b.ctx = nil, nil
+		return nil
+	})
+	return context.Cause(ctx)
 }
 
 // settle leaves the system's cache to the table and the archive, whose pages are read far more often.
@@ -84,26 +109,18 @@ func (t *tiles) settle() error {
 	return err
 }
 
+var builders = sync.Pool{New: func() any { return new(builder) }}
+
 // builder is the memory of one task.
 type builder struct {
 	*Past
 	hasher
 	tileWriter
-	ctx   context.Context
-	turn  admission.Turn
-	slots [mostSlots]series
-	rows  []byte
-	order []uint64
-}
-
-func (b *builder) inTurns(ctx context.Context, job func() error) error {
-	b.ctx = ctx
-	b.requeue()
-	defer b.turn.End()
-	if ctx.Err() != nil {
-		return ctx.Err()
-	}
-	return job()
+	ctx     context.Context
+	turn    admission.Turn
+	slots   [mostSlots]series
+	encoded []byte // for a file
+	order   []uint64
 }
 
 // requeue lets all that is waiting go first, even monitoring. It is for every millisecond or two.
@@ -123,11 +140,11 @@ func (b *builder) hashShard(root int, changes *series) error {
 		b.leaves[i].Added = b.round(b.leaves[i].Added)
 	}
 	size, shard := b.table.rows()*b.table.rowSize(), root-1<<b.depths[2]
-	b.rows, b.stack = slices.Grow(b.rows[:0], size)[:size], b.stack[:0]
+	b.encoded, b.stack = slices.Grow(b.encoded[:0], size)[:size], b.stack[:0]
 	b.fill(shard, 1, 0, b.leaves)
 	changes.changes = append(changes.changes[:0], b.stack...)
 	changes.first, _ = earliest(b.leaves)
-	if _, err := b.table.file.WriteAt(b.rows, int64(shard)*int64(size)); err != nil {
+	if _, err := b.table.file.WriteAt(b.encoded, int64(shard)*int64(size)); err != nil {
 		return err
 	}
 	return b.writeTile(root, b.slots[:])
@@ -149,7 +166,7 @@ func (b *builder) fill(shard, node, level int, leaves []Leaf) {
 		b.join(start, right)
 	}
 	if level <= b.table.levels {
-		b.table.fill(b.rows, shard, node, b.stack[start:])
+		b.table.fill(b.encoded, shard, node, b.stack[start:])
 	}
 	if level == shardTileHeight {
 		slot := &b.slots[node-mostSlots]

@@ -80,8 +80,8 @@ type Config struct {
 	Reach     Reach
 }
 
-// LogCopier shows add the log's entries up to a size. It need not be trusted.
-type LogCopier func(ctx context.Context, size kt.Size, add func(kt.LogEntry) error) error
+// LogCopier shows add the entries that take the log from one size to another. It need not be trusted.
+type LogCopier func(ctx context.Context, from, to kt.Size, add func(kt.LogEntry) error) error
 
 // Past is the earlier entries of one Tree. It is safe for concurrent use.
 type Past struct {
@@ -109,8 +109,7 @@ type Past struct {
 // Build returns the past of a tree, which keeps up with it until ctx ends or the past fails. It uses the processors
 // that all other work leaves idle. The caller must call Close, unless there is an error.
 func Build(ctx context.Context, tree Tree, config Config, copyLog LogCopier) (_ *Past, err error) {
-	shards := int(tree.ShardBits())
-	p := &Past{Config: config, tree: tree, depths: [...]int{0, shards / 2, shards, shards + shardTileHeight}, ended: make(chan struct{})}
+	p := newPast(tree, config)
 	if p.live, err = p.newTiles(); err != nil {
 		p.closeFiles()
 		return nil, err
@@ -129,6 +128,11 @@ func Build(ctx context.Context, tree Tree, config Config, copyLog LogCopier) (_ 
 	}
 	p.ready.Store(true)
 	return p, nil
+}
+
+func newPast(tree Tree, config Config) *Past {
+	shards := int(tree.ShardBits())
+	return &Past{Config: config, tree: tree, depths: [...]int{0, shards / 2, shards, shards + shardTileHeight}, ended: make(chan struct{})}
 }
 
 // Close ends the use of p, which may be nil, and frees its files.

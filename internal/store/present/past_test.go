@@ -44,8 +44,8 @@ func (m *model) buildPast(s *Store, reach past.Reach, most int, tamper func(*kt.
 	watched, built := make(chan struct{}), make(chan struct{})
 	go func() {
 		defer close(built)
-		p, err = past.Build(m.Context(), watchedStore{s, watched}, config, func(ctx context.Context, size kt.Size, add func(kt.LogEntry) error) error {
-			return store.Donors{Host: host.OS{}, Net: m}.CopyLog(ctx, "replica", 0, size, func(e kt.LogEntry) error { tamper(&e); return add(e) })
+		p, err = past.Build(m.Context(), watchedStore{s, watched}, config, func(ctx context.Context, from, to kt.Size, add func(kt.LogEntry) error) error {
+			return store.Donors{Host: host.OS{}, Net: m}.CopyLog(ctx, "replica", from, to, func(e kt.LogEntry) error { tamper(&e); return add(e) })
 		})
 	}()
 	<-watched
