@@ -20,7 +20,7 @@ const (
 	// renewals is how many times a lease is renewed in its own duration.
 	renewals = 6
 	// renewalGap is how long a renewal that is under way holds up the next.
-	renewalGap = 8 * time.Millisecond
+	renewalGap = 6 * time.Millisecond
 )
 
 // leases is the replica's knowledge of which labels cannot have been tombstoned behind its back.
