@@ -5,6 +5,7 @@ package client_test
 import (
 	"errors"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -250,5 +251,27 @@ func TestReplaceDoesNotFollowAnOlderVersionThanItsAnswer(t *testing.T) {
 		}
 		check(t, second(p.Replace(ctx, d.phone().expect("alice", "thief", 0), []byte("mine"))))
 		d.expectWritten("alice", "first", "mine", "thief", "mine")
+	})
+}
+
+// The log dies with the reply, and another device writes before this one has followed the recovery.
+func TestACallThatARecoveryRestartsKnowsItsValueAmongTheCopies(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		p := d.phone(withRecoveryKey)
+		p.update("alice", "first")
+		var once sync.Once
+		p.onWrite(func(deliver func() (*api.Reply, error)) (*api.Reply, error) {
+			once.Do(func() {
+				deliver()
+				d.postNotice(*d.abandon(), offlineKey)
+				d.set("alice", "theirs")
+			})
+			return nil, errors.New("connection reset")
+		})
+		if saved := p.update("alice", "mine"); saved.Version != 0 || saved.Log.ID != d.logs[1].Config.Hash() {
+			t.Errorf("it is saved as version %d of %v", saved.Version, saved.Log)
+		}
+		p.network = nil
+		expectConflict(t, p.try("mine"), "theirs")
 	})
 }

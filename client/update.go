@@ -39,10 +39,11 @@ type writer struct {
 	stored       []byte
 	nonce        string
 
-	call     update.Call
-	answers  map[update.Place]Answer // what its searches have shown
-	sending  *delivery               // keeps one allowance of time over the offers to a log
-	redirect *api.Error              // the log's refusal of the last offer, if it said that the label lives in another
+	call      update.Call
+	forgotten int                     // how many logs the device had forgotten when the call last started
+	answers   map[update.Place]Answer // what its searches have shown
+	sending   *delivery               // keeps one allowance of time over the offers to a log
+	redirect  *api.Error              // the log's refusal of the last offer, if it said that the label lives in another
 	// least is the size at which the log says that the slot is filled, and doubtsSeal that it has
 	// given cause to look for its seal. Neither is proven, so they only shape the next search.
 	least      kt.Size
@@ -134,19 +135,28 @@ func (w *writer) begin(ctx context.Context) (err error) {
 		c.setAccount(newAccount(w.label, first))
 	}
 	state, value := &c.accounts[string(w.label)].writes, update.ContentOf(w.stored)
-	w.call, w.answers, w.sending, w.least = state.Update(value), map[update.Place]Answer{}, nil, 0
-	if w.previous == nil {
-		return nil
+	switch {
+	case w.answers != nil: // this is the call's new start after a recovery
+		w.call.Forget(len(state.Forgotten) - w.forgotten)
+	case w.previous != nil:
+		w.call = update.Replace(w.base(state), value)
+	default:
+		w.call = state.Update(value)
 	}
-	// The logs may have been renumbered. An answer that was rebuilt without its log's name can only be taken at its index.
-	previous := w.previous.version()
-	if id := w.previous.Log.ID; c.find(id) != nil {
-		previous.Log = c.find(id).Index
-	} else if id != (kt.Hash{}) {
-		previous.Log = state.Recall(id)
-	}
-	w.call = update.Replace(previous, value)
+	w.forgotten, w.answers, w.sending, w.least = len(state.Forgotten), map[update.Place]Answer{}, nil, 0
 	return nil
+}
+
+// base places Replace's answer, which may be from before the logs were renumbered. One that the
+// caller has rebuilt without its log's name can only be taken at its index. Client.mu must be held.
+func (w *writer) base(state *update.State) update.Version {
+	base, id := w.previous.version(), w.previous.Log.ID
+	if l := w.c.find(id); l != nil {
+		base.Log = l.Index
+	} else if id != (kt.Hash{}) {
+		base.Log = state.Recall(id)
+	}
+	return base
 }
 
 // next returns an alarm about the label in place of any step that would act on its value.

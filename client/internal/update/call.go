@@ -55,6 +55,13 @@ func Replace(previous Version, value Content) Call {
 	return Call{value: value, base: previous, replaces: true}
 }
 
+// Forget is State.Forget for a call that a recovery has interrupted. What the call was shown is void. Its base
+// stands, whatever monitoring has told the app since, and a value that it offered may be among the copies.
+func (c *Call) Forget(logs int) {
+	c.base.forget(logs)
+	c.slot.Value, c.first, c.tip, c.sights = nowhere, false, kt.Optional[Sight]{}, nil
+}
+
 // Found takes the answer to a Search.
 func (c *Call) Found(greatest Sight) {
 	c.Fetched(greatest)
@@ -105,7 +112,7 @@ func (c *Call) Next(s *State) Step {
 
 // landing ends a call that saw the slot empty as soon as it sees its value there, whatever has followed.
 func (c *Call) landing(s *State) (_ Step, ok bool) {
-	if !c.slot.Set || s.Landed.Content != c.value {
+	if !c.slot.Set || s.Landed.Content != c.value || s.Landed.Log < 0 {
 		return Step{}, false
 	}
 	sight, seen := c.sight(s.Landed.Place)

@@ -36,10 +36,6 @@ type callMemory struct {
 	doubtful bool    // some request of the call was not refused
 }
 
-func (d *device) began(value byte, previous kt.Optional[shown]) {
-	d.callMemory = callMemory{value: value, previous: previous, base: d.told}
-}
-
 // observe notes two things that a device may just have been shown. One is an absence from the log after one that
 // is gone, so that nothing sent there was saved. The other is its first sight, before which it has read nothing.
 func (d *device) observe(wasUnseen bool) {
@@ -144,9 +140,9 @@ func (d *device) repeats(history []version) bool {
 	return false
 }
 
-// landed returns the version in which the device can see this call's own offer.
+// landed returns the last version in which the device can see this call's own offer.
 func (w *world) landed(d *device, through Place) (Place, bool) {
-	for _, v := range w.history(d, through) {
+	for _, v := range slices.Backward(w.history(d, through)) {
 		if slices.Contains(d.offers, offer{v.at, v.value}) {
 			return v.at, true
 		}
@@ -187,7 +183,8 @@ func (w *world) judge(i int, action Action, at Place) {
 func (w *world) judgeFailure(i int, doubt bool) {
 	d := &w.devices[i]
 	slot, landed := w.landed(d, w.current())
-	require(doubt || !landed || w.at(slot).wiped, "a call denies having saved a value that it did")
+	lost := landed && w.logs[slot.Log].status == abandoned && w.logs[len(w.logs)-1].entries[0].value != d.value
+	require(doubt || !landed || lost || w.at(slot).wiped, "a call denies having saved a value that it did")
 	require(!doubt || slices.ContainsFunc(d.sent, func(o offer) bool { return o.value == d.value }), "a value that was never sent is in doubt")
 }
 

@@ -169,7 +169,7 @@ func (s *State) Forget(logs []kt.Hash) {
 		places = append(places, &s.Duties[i].Place)
 	}
 	for _, p := range places {
-		p.Log = max(p.Log-len(logs), nowhere.Log)
+		p.forget(len(logs))
 	}
 }
 

@@ -36,6 +36,9 @@ func (p Place) Next() Place { return Place{p.Log, p.Versions + 1} }
 // Number returns the log's number for the version at p.
 func (p Place) Number() kt.Version { return kt.Version(p.Versions - 1) }
 
+// forget renumbers a place once the first logs are forgotten.
+func (p *Place) forget(logs int) { p.Log = max(p.Log-logs, nowhere.Log) }
+
 func later(a, b Place) Place {
 	if b.After(a) {
 		return b

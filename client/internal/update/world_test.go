@@ -258,12 +258,7 @@ func (w *world) deliver(r request) {
 func (w *world) begin(i int, value byte, previous kt.Optional[shown]) {
 	w.left.calls--
 	d := &w.devices[i]
-	d.began(value, previous)
-	d.start()
-}
-
-// start is the beginning of a call, and its new beginning after a recovery.
-func (d *device) start() {
+	d.callMemory = callMemory{value: value, previous: previous, base: d.told}
 	d.call = kt.Some(d.state.Update(contentFor(d.value)))
 	if previous := d.previous.Value; d.previous.Set {
 		at := d.own(previous.at)
@@ -397,8 +392,8 @@ func (w *world) reach(d *device, log int) bool {
 		}
 		d.state.Forget(names)
 		if d.forgotten = len(names); d.call.Set {
-			d.began(d.value, d.previous)
-			d.start()
+			d.call.Value.Forget(len(names))
+			d.doubtful = false
 		}
 	}
 	d.read = later(d.read, Place{Log: max(log+1, d.forgotten)})
