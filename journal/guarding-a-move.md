@@ -24,14 +24,17 @@ A hold lapses with its mover, and a new leader has none for a moment. So the pac
 The pacer let five seconds of its opening pace be frozen, which is 21,504 labels whatever the size of the log. It now also allows only 2% of the labels, or 128, beyond eight times those that have lately arrived.
 These figures are from the model of movers in `pace_test.go`, and not from a real move.
 
-| Labels | 0.3.0 | With the batch | And setting off afresh after 2 s |
-| --- | ---: | ---: | ---: |
-| 100,000 | 14 s | 26 s | 17 s |
-| 400,000 | 86 s | 90 s | 88 s |
-| 40 million, at 40,000 a second | 1,014 s | 1,014 s | 1,014 s |
+| Labels | 0.3.0 | With the batch | And setting off afresh after 2 s | And announcing for the climb |
+| --- | ---: | ---: | ---: | ---: |
+| 100,000 | 14 s | 26 s | 17 s | 15 s |
+| 400,000 | 86 s | 90 s | 88 s | 88 s |
+| 40 million, at 40,000 a second | 1,014 s | 1,014 s | 1,014 s | 1,012 s |
 
 We expected the batch to cost one pass. It cost four, because the pacer took the wait for slow movers and fell to its least rate. So a fence that has stood for two seconds with nothing frozen
-now starts again at the opening pace. The model's limit for 100,000 labels went from 15 s to 17, and a new test bounds what is frozen when nothing is copied.
+now starts again at the opening pace. A new test bounds what is frozen when nothing is copied.
+
+At 17 s we loosened the model's limit of 15 for 100,000 labels, and a review put it back. A trace showed that the other two seconds were not the batch's. The fence gains a quarter each second, and
+ran into the end of the 66,000 labels that had been announced a lease before. It now announces 99,000 as it sets off. Those lack a lease meanwhile, against 324,000 at full speed.
 
 ## Long leases at rest
 

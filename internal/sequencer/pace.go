@@ -50,6 +50,8 @@ const (
 	// headroom is the multiple of the movers' pace for which ranks are announced. The fence gets
 	// there a lease later, and will have gained by then.
 	headroom = 2
+	// climbingRate is the least pace for which ranks are announced: that of a fence which sets off and gains for a whole lease.
+	climbingRate = 3 * openingRate
 
 	// driftShare is the part of a lease that is added to the wait for it, for clocks that run at
 	// different speeds. A sixty-fourth is thirty times the most that NTP will slew a clock.
@@ -141,7 +143,7 @@ func (p *pacer) next(now time.Duration, s *state.Snapshot, period, elapsed time.
 	bearable := t.advance(t.cleared(), min(managed*(frozenIntervals*interval(period)).Seconds()+spareLabels, t.proven()))
 	fenced = max(t.fenced, min(reach, bearable, limit, p.unleased(now, s)))
 	lead := outlast(s.Leases.Move) + 2*period
-	return t.advance(fenced, min(allowed, headroom*max(managed, openingRate, p.best/gain))*lead.Seconds()), fenced
+	return t.advance(fenced, min(allowed, max(climbingRate, headroom*max(managed, p.best/gain)))*lead.Seconds()), fenced
 }
 
 // turn is what one choice of marks starts from.

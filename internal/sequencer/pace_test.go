@@ -124,7 +124,7 @@ func TestThePaceOfAMove(t *testing.T) {
 		{40e6, 0, movers{pass: 3 * s, capacity: 40_000}, 18 * time.Minute, 6 * s},
 		{400e3, 0, movers{pass: 3 * s, capacity: 5000}, 100 * s, 6 * s},
 		{400e3, 1000, movers{pass: 3 * s, capacity: 5000}, 410 * s, 3 * s},
-		{100e3, 40_000, movers{pass: 3 * s, capacity: 20_000}, 17 * s, 6 * s},
+		{100e3, 40_000, movers{pass: 3 * s, capacity: 20_000}, 15 * s, 6 * s},
 		{10, 0, movers{pass: 3 * s, capacity: 5000}, 4 * s, 3 * s},
 		{40e6, 40_000, movers{pass: 4 * s, capacity: 60_000, straggle: 3 * s}, 18 * time.Minute, 7 * s},
 		{40e6, 40_000, movers{pass: 3 * s, capacity: 60_000, straggle: 15 * s}, 18 * time.Minute, 18 * s},
