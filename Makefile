@@ -12,7 +12,7 @@ PORTABLE := GOEXPERIMENT=nosimd
 HEAVY := ./kt/... ./internal/store/... ./internal/sequencer/... ./internal/retire/... ./internal/testing/simtest/...
 OTHERS = $(filter-out $(shell go list $(HEAVY)),$(shell go list ./...))
 
-.PHONY: build test test-long test-sdk test-chart test-upgrade lint sim-long
+.PHONY: build test test-long test-sdk test-chart test-upgrade lint sim-long model
 
 build:
 	go build -o bin/ ./cmd/...
@@ -45,6 +45,19 @@ test-chart:
 # Rolls a build through a cluster under load. FROM is the last release's program. See docs/upgrading.md.
 test-upgrade:
 	go test -count=1 -v ./internal/admin/local -run RollingUpgrade -upgrade -from '$(abspath $(FROM))'
+
+MODEL  ?= deploy/fleet/244.toml
+FACTOR ?= 32
+COMMIT ?= HEAD
+
+# The scale model, with the servers of any commit. Their reserves of memory are constants, so those are divided in
+# a copy of the source. It needs root and 25 GB of disk. See cmd/keyferry-fleet/README.md.
+model: build
+	rm -rf bin/model && mkdir bin/model && git archive $(COMMIT) | tar -x -C bin/model
+	sed -i -E 's|[0-9]+ ?<< ?20|(&)/$(FACTOR)|g' bin/model/internal/node/*.go bin/model/internal/lookup/lookup.go
+	go -C bin/model build -o ../keyferry-model ./cmd/keyferry && rm -r bin/model
+	bin/keyferry-fleet drill wave --model $(MODEL) --program bin/keyferry-model --scale $$(awk 'BEGIN { print 1/$(FACTOR) }') \
+		--hurry-move --in-flight $$((16384/$(FACTOR))) --patience 4m --check-share 0.02 $(DRILLFLAGS)
 
 SEEDS ?= 0-9999
 JOBS  ?= $(shell nproc 2>/dev/null || sysctl -n hw.ncpu)

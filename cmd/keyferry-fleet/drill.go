@@ -31,9 +31,9 @@ func (a *app) drillCommands() *cobra.Command {
 
 // defaults are those that differ between scenarios.
 type defaults struct {
-	calm           time.Duration
-	updates        float64 // a second, at the least
-	closingAuditor bool    // --audited gives the old log one
+	calm    time.Duration
+	updates float64 // a second, at the least
+	seals   bool    // so --audited gives the old log a closing auditor
 }
 
 // drillFlags is a drill's command line.
@@ -41,8 +41,8 @@ type drillFlags struct {
 	defaults
 	drill.Config
 	*pflag.FlagSet
-	setting *drill.Setting
-	spec    string
+	setting     *drill.Setting
+	spec, model string
 }
 
 func (a *app) drillCommand(scenario *drill.Scenario, short string, d defaults) *cobra.Command {
@@ -67,13 +67,17 @@ func (a *app) drillCommand(scenario *drill.Scenario, short string, d defaults) *
 	f.Float64Var(&f.CheckShare, "check-share", 1, "the share of unwritten labels that is checked after a move")
 	f.DurationVar(&f.setting.WarmUp, "warm", 2*time.Second, "how long the load climbs from nothing before time zero (20s with --spec)")
 	f.StringVar(&f.spec, "spec", "", "drive the cluster that this `file` spreads over machines; it sets the accounts and the scale")
+	f.StringVar(&f.model, "model", "", "own cluster: the one in this spec `file`, with its memory and processor time divided down to the scale")
 	probe := f.Bool("probe", false, "add phones that each ask one replica for the labels that are moving")
+	if d.seals {
+		f.BoolVar(&f.setting.HurryMove, "hurry-move", false, "with --model: move ten times as fast, and limit the nodes only afterwards")
+	}
 	shardFlags(f.FlagSet, f.setting)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if err := f.complete(); err != nil {
 			return err
 		}
-		f.setting.Shape.ClosingAuditor = f.setting.Shape.Audited && d.closingAuditor
+		f.setting.Shape.ClosingAuditor = f.setting.Shape.Audited && d.seals
 		if *probe {
 			scenario = faulttest.Probed(scenario)
 		}
@@ -109,7 +113,28 @@ func (f *drillFlags) complete() error {
 	fill(f, "move-rate", &f.setting.Pace.Rate, f.moveRate())
 	fill(f, "memory", &f.setting.Shape.LookupMemory, lookupMemory(f.Scale))
 	fill(f, "history-share", &f.setting.HistoryShare, min(1, wholeHistoryScale/f.Scale))
-	return nil
+	return f.readModel()
+}
+
+// modelSpeedUp is how much faster than its scale's pace a model is hurried through the move.
+const modelSpeedUp = 10
+
+func (f *drillFlags) readModel() error {
+	if f.model == "" {
+		return nil
+	}
+	spec, err := site.ReadSpec(f.model)
+	if err != nil {
+		return err
+	}
+	rate := move.DefaultRate * f.Scale
+	if f.setting.HurryMove {
+		rate *= modelSpeedUp
+	}
+	fill(f, "move-rate", &f.setting.Pace.Rate, uint64(math.Ceil(rate)))
+	fill(f, "heads", &f.Heads, spec.Heads)
+	f.setting.Model, err = spec.Model(f.Scale)
+	return err
 }
 
 // lookupMemory is enough for a lookup server that holds every record of the old log, after the move and beside

@@ -37,6 +37,7 @@ func (a *app) settingFlags(flags *pflag.FlagSet) *drill.Setting {
 	flags.IntVar(&s.Shape.Cores, "cores", min(runtime.NumCPU(), 4), "own cluster: cores for each node")
 	flags.DurationVar(&s.Shape.Period, "period", time.Second, "own cluster: time between heads")
 	flags.BoolVar(&s.Shape.Audited, "audited", false, "own cluster: put the new log in third-party auditing mode, and run its auditor")
+	flags.StringVar(&s.Shape.Program, "program", "", "own cluster: run the nodes with this keyferry `program`, such as another release's")
 	suiteFlag(flags, &s.Shape.Suite)
 	memoryFlag(flags, &s.Shape.Memory)
 	return s

@@ -15,7 +15,7 @@ const fullPastScale = 0.01
 
 func (a *app) waveCommand() *cobra.Command {
 	o := new(drill.WaveOptions)
-	cmd := a.drillCommand(drill.Wave(o), "Move and seal under load, then bring back phones that slept for months", defaults{calm: 5 * time.Second, closingAuditor: true})
+	cmd := a.drillCommand(drill.Wave(o), "Move and seal under load, then bring back phones that slept for months", defaults{calm: 5 * time.Second, seals: true})
 	flags := cmd.Flags()
 	flags.UintVar(&o.Sleepers, "sleepers", 0, "phones that return, in all shards together (default 2 million times the scale)")
 	flags.UintVar(&o.InFlight, "in-flight", 0, "sleepers that this shard serves at a time; the others' waits run meanwhile (default one in 120, and at least 32 for each core)")

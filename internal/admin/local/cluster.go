@@ -60,7 +60,7 @@ func found(dir string, shape Shape, write writer) (*Cluster, error) {
 	}
 	c, err := Open(dir)
 	if err == nil {
-		c.Detach, c.seed = shape.Detach, shape.Seed
+		c.Detach, c.Program, c.seed = shape.Detach, shape.Program, shape.Seed
 	}
 	return c, err
 }

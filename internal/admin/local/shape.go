@@ -37,6 +37,10 @@ type Shape struct {
 	Cores                int           // likewise
 	TokenRate            float64
 
+	// Cluster, if set, is the whole cluster with no addresses, in place of the fields above.
+	Cluster *deploy.Spec
+	// Program, if set, is the keyferry that the nodes run, in place of this program.
+	Program string
 	// Detach lets the nodes outlive the process that starts them.
 	Detach bool
 	// Vouch is the operator's word that no log which lacks a witness was restored from a backup.
@@ -53,6 +57,9 @@ const (
 
 // Spec returns the cluster with no addresses.
 func (s Shape) Spec() *deploy.Spec {
+	if s.Cluster != nil {
+		return s.Cluster
+	}
 	spec := &deploy.Spec{Tokens: deploy.TokenSpec{Rate: s.TokenRate}, Registrar: s.node("registrar")}
 	for i, logs := 0, cmp.Or(s.Logs, 2); i < logs; i++ {
 		l := s.log(i)

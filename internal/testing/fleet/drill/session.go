@@ -29,11 +29,15 @@ import (
 type Setting struct {
 	// Dir is a cluster's folder. If it holds none, the run starts its own there, and stops it
 	// afterwards. If it is empty, that happens in a temporary folder.
-	Dir    string
-	Shape  local.Shape
-	Access site.Access
-	Shard  load.Shard
-	Pace   move.Pace
+	Dir   string
+	Shape local.Shape
+	// Model, if set, is that cluster, in place of Shape's numbers.
+	Model *site.Model
+	// HurryMove lifts the model's limits and pace until the labels have moved.
+	HurryMove bool
+	Access    site.Access
+	Shard     load.Shard
+	Pace      move.Pace
 	// Start, if set, is asked when the load begins, once all is ready. Time zero is WarmUp later.
 	Start  func(context.Context) (time.Time, error)
 	WarmUp time.Duration
@@ -143,6 +147,10 @@ func (s *Session) reach(ctx context.Context, plan *past.Plan) (err error) {
 	s.own = !deploy.Exists(s.Dir)
 	if s.own {
 		s.Say("starting a cluster in %s", s.Dir)
+		if s.Model != nil {
+			s.Shape.Cluster = s.Model.Spec
+			s.later(s.Model.Close)
+		}
 		cluster, err = site.Launch(ctx, s.Dir, s.Shape, plan, s.Progress)
 	} else {
 		cluster, err = site.Open(s.Dir)

@@ -123,7 +123,19 @@ func (w *wave) leaveOldLog(ctx context.Context) error {
 	if w.Watch.State().Sealed {
 		return nil
 	}
-	return inTurn(ctx, w.Move, w.Seal)
+	return inTurn(ctx, w.Move, w.settleModel, w.Seal)
+}
+
+// settleModel gives a model that was hurried through the move its limits, and shows it under them before the seal.
+func (w *wave) settleModel(ctx context.Context) error {
+	if w.Model == nil || !w.HurryMove {
+		return nil
+	}
+	if err := w.Model.Limit(w.Site.Cluster); err != nil {
+		return err
+	}
+	w.Say("%4.0f s: the model's limits hold from now", w.Elapsed().Seconds())
+	return w.Sleep(ctx, 4*progressPeriod*time.Second)
 }
 
 // tally is how far a shard's sleepers have come.

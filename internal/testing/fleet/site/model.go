@@ -1,0 +1,109 @@
+package site
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"path/filepath"
+	"strconv"
+	"time"
+
+	"keyferry.example/keyferry/internal/admin/deploy"
+	"keyferry.example/keyferry/internal/admin/local"
+)
+
+// Model is a spec's cluster in miniature, on this machine. Its replicas and lookup servers have the
+// share of their memory and processor time that it has of their data and load.
+//
+// Each replica of the old log needs 2.3 GB for the heads at any scale, so two stand for all of a cell's. Most of what
+// the other nodes do is the same at any scale, so they are not limited.
+type Model struct {
+	Spec *deploy.Spec
+	// pools has the machines, or runs of machines, whose nodes share their cores.
+	pools   map[[2]int]*pool
+	folders []string // of the control groups
+}
+
+type pool struct {
+	cores float64
+	nodes []string
+}
+
+const (
+	modelReplicas = 2
+	// lookupLogTree is the part of a lookup server's memory that does not shrink with the accounts.
+	lookupLogTree = 110 << 20
+)
+
+// Model divides the spec down to a smaller scale. Its groups' cores must be those of their machines.
+func (s *Spec) Model(scale float64) (*Model, error) {
+	small, share := *s, scale/s.Scale
+	small.Old.Replicas.Count, small.New.Replicas.Count = modelReplicas, modelReplicas
+	m := &Model{Spec: small.shape(&small.Old).Spec(), pools: map[[2]int]*pool{}}
+	m.Spec.Logs[1] = small.shape(&small.New).Spec().Logs[1]
+	for i, l := range []*LogSpec{&s.Old, &s.New} {
+		if l.Replicas.Cores == 0 || l.Lookups.Cores == 0 {
+			return nil, errors.New("a model needs the cores of the replicas and the lookup servers")
+		}
+		log, machines := m.Spec.Logs[i], l.Replicas.Machines
+		cores := share * float64(l.Replicas.Cores*(machines[1]-machines[0]+1))
+		for _, cell := range log.Cells {
+			for _, n := range cell.Replicas {
+				n.Memory = deploy.Bytes(share * float64(l.Replicas.Memory) * float64(l.Replicas.Count) / modelReplicas)
+				m.add(n, machines, cores)
+			}
+		}
+		for j, n := range log.Lookups {
+			n.Memory = deploy.Bytes(share*float64(l.Lookups.Memory)) + lookupLogTree
+			m.add(n, [2]int{l.Lookups.Machines[0] + j, l.Lookups.Machines[0] + j}, share*float64(l.Lookups.Cores))
+		}
+	}
+	return m, nil
+}
+
+func (m *Model) add(n *deploy.NodeSpec, machines [2]int, cores float64) {
+	if m.pools[machines] == nil {
+		m.pools[machines] = &pool{cores: cores}
+	}
+	m.pools[machines].nodes = append(m.pools[machines].nodes, n.Name)
+	n.Cores, n.Memory = int(math.Ceil(cores)), n.Memory>>20<<20
+}
+
+const (
+	// controlGroups is the processor controller of Linux's first version of them, which needs root.
+	controlGroups = "/sys/fs/cgroup/cpu"
+	// quotaPeriod is short, since a node that has used its share waits for the next.
+	quotaPeriod = 20 * time.Millisecond
+)
+
+// Limit holds the running nodes to their processor time. Call Close once they have stopped.
+func (m *Model) Limit(cluster *local.Cluster) error {
+	for machines, p := range m.pools {
+		folder := filepath.Join(controlGroups, fmt.Sprintf("keyferry-%d-%d", os.Getpid(), machines[0]))
+		if err := os.Mkdir(folder, 0o700); err != nil {
+			return fmt.Errorf("a model needs a control group for each machine: %w", err)
+		}
+		m.folders = append(m.folders, folder)
+		set := func(name string, value int) error {
+			return os.WriteFile(filepath.Join(folder, name), []byte(strconv.Itoa(value)), 0o600)
+		}
+		period := int(quotaPeriod.Microseconds())
+		err := errors.Join(set("cpu.cfs_period_us", period), set("cpu.cfs_quota_us", int(p.cores*float64(period))))
+		for _, name := range p.nodes {
+			err = errors.Join(err, set("cgroup.procs", cluster.PID(name)))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Close removes the control groups.
+func (m *Model) Close() (err error) {
+	for _, folder := range m.folders {
+		err = errors.Join(err, os.Remove(folder))
+	}
+	return err
+}
