@@ -57,7 +57,7 @@ model: build
 	sed -i -E 's|[0-9]+ ?<< ?20|(&)/$(FACTOR)|g' bin/model/internal/node/*.go bin/model/internal/lookup/lookup.go
 	go -C bin/model build -o ../keyferry-model ./cmd/keyferry && rm -r bin/model
 	bin/keyferry-fleet drill wave --model $(MODEL) --program bin/keyferry-model --scale $$(awk 'BEGIN { print 1/$(FACTOR) }') \
-		--hurry-move --in-flight $$((16384/$(FACTOR))) --patience 4m --check-share 0.02 $(DRILLFLAGS)
+		--hurry-move --calm 40s --warm 10s --in-flight $$((16384/$(FACTOR))) --patience 4m --check-share 0.02 $(DRILLFLAGS)
 
 SEEDS ?= 0-9999
 JOBS  ?= $(shell nproc 2>/dev/null || sysctl -n hw.ncpu)

@@ -102,7 +102,7 @@ moved. Catching up on nine months and a move takes 600 ms (`go test ./client -ru
 
 These are virtual machines 2 to 3 ms apart. Their traffic passes through tunnels that use their own
 cores, about 80 µs a packet, and their processors differ by up to a factor of two. Some lose a third
-of their time to their hosts. A real network should be cheaper. [The fleet](../docs/fleet.md#many-machines) has the commands.
+of their time to their hosts. A real network should be cheaper. [The fleet](../cmd/keyferry-fleet/README.md#many-machines) has the commands.
 
 ### Full size
 

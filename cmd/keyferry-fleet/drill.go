@@ -70,7 +70,7 @@ func (a *app) drillCommand(scenario *drill.Scenario, short string, d defaults) *
 	f.StringVar(&f.model, "model", "", "own cluster: the one in this spec `file`, with its memory and processor time divided down to the scale")
 	probe := f.Bool("probe", false, "add phones that each ask one replica for the labels that are moving")
 	if d.seals {
-		f.BoolVar(&f.setting.HurryMove, "hurry-move", false, "with --model: move ten times as fast, and limit the nodes only afterwards")
+		f.BoolVar(&f.setting.HurryMove, "hurry-move", false, "with --model: move as fast as can be, before the load and the limits begin")
 	}
 	shardFlags(f.FlagSet, f.setting)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
@@ -116,11 +116,9 @@ func (f *drillFlags) complete() error {
 	return f.readModel()
 }
 
-// modelSpeedUp is how much faster than its scale's pace a model is hurried through the move.
-const modelSpeedUp = 10
-
 func (f *drillFlags) readModel() error {
 	if f.model == "" {
+		f.setting.HurryMove = false
 		return nil
 	}
 	spec, err := site.ReadSpec(f.model)
@@ -129,7 +127,7 @@ func (f *drillFlags) readModel() error {
 	}
 	rate := move.DefaultRate * f.Scale
 	if f.setting.HurryMove {
-		rate *= modelSpeedUp
+		rate = move.DefaultRate
 	}
 	fill(f, "move-rate", &f.setting.Pace.Rate, uint64(math.Ceil(rate)))
 	fill(f, "heads", &f.Heads, spec.Heads)

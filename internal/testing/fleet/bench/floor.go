@@ -7,12 +7,13 @@ import (
 	"fmt"
 	"io"
 	"log"
-	"net/http"
 	"os"
 	"os/exec"
 	"strconv"
 	"sync/atomic"
 	"time"
+
+	"github.com/valyala/fasthttp"
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/admin/deploy"
@@ -23,7 +24,7 @@ import (
 // floorVariable names the bundle whose certificate the bare handler shows.
 const floorVariable = "KEYFERRY_BENCH_FLOOR"
 
-// floor is a process on one core that answers every request over net/http and TLS with so many
+// floor is a process on one core that answers every request over TLS and the gateway's HTTP stack with so many
 // bytes, and does nothing else. It prints its address. Then, for each line that gives it a new
 // length, it prints the processor time that it has used.
 type floor struct {
@@ -99,18 +100,21 @@ func serveFloor(bundle string) error {
 	if err != nil {
 		return err
 	}
-	listener, err := tls.Listen("tcp", "127.0.0.1:0", &tls.Config{Certificates: []tls.Certificate{*folder.WebCertificate()}})
+	listener, err := tls.Listen("tcp", "127.0.0.1:0", &tls.Config{
+		Certificates: []tls.Certificate{*folder.WebCertificate()}, MinVersion: tls.VersionTLS13, DynamicRecordSizingDisabled: true,
+	})
 	if err != nil {
 		return err
 	}
 	var body atomic.Pointer[[]byte]
-	go func() {
-		log.Fatal(http.Serve(listener, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-			w.Header().Set("Content-Type", api.ContentType)
-			w.Header().Set("Content-Length", strconv.Itoa(len(*body.Load())))
-			_, _ = w.Write(*body.Load()) // the sender sees any failure
-		})))
-	}()
+	server := &fasthttp.Server{
+		WriteBufferSize: 64 << 10, NoDefaultServerHeader: true, NoDefaultDate: true,
+		Handler: func(exchange *fasthttp.RequestCtx) {
+			exchange.SetContentType(api.ContentType)
+			exchange.Response.SetBodyRaw(*body.Load())
+		},
+	}
+	go func() { log.Fatal(server.Serve(listener)) }()
 	fmt.Println(listener.Addr())
 	for lines := bufio.NewScanner(os.Stdin); lines.Scan(); {
 		length, err := strconv.Atoi(lines.Text())

@@ -38,7 +38,7 @@ func (s *Session) Begin(ctx context.Context) (err error) {
 	if err := s.Site.Connect(); err != nil {
 		s.Say("not every connection could be opened: %v", err)
 	}
-	if s.Model != nil && !s.HurryMove {
+	if s.Model != nil {
 		if err := s.Model.Limit(s.Site.Cluster); err != nil {
 			return err
 		}

@@ -33,7 +33,7 @@ type Setting struct {
 	Shape local.Shape
 	// Model, if set, is that cluster, in place of Shape's numbers.
 	Model *site.Model
-	// HurryMove lifts the model's limits and pace until the labels have moved.
+	// HurryMove has a wave's model move before the load begins.
 	HurryMove bool
 	Access    site.Access
 	Shard     load.Shard
@@ -148,7 +148,7 @@ func (s *Session) reach(ctx context.Context, plan *past.Plan) (err error) {
 	if s.own {
 		s.Say("starting a cluster in %s", s.Dir)
 		if s.Model != nil {
-			s.Shape.Cluster = s.Model.Spec
+			s.Shape.Cluster = s.Model.Cluster(s.HurryMove)
 			s.later(s.Model.Close)
 		}
 		cluster, err = site.Launch(ctx, s.Dir, s.Shape, plan, s.Progress)

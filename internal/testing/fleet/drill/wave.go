@@ -65,6 +65,11 @@ func (w *wave) prepare(ctx context.Context, d *Drill) (err error) {
 	if err != nil {
 		return err
 	}
+	if w.HurryMove {
+		if err := w.hurryMove(ctx); err != nil {
+			return err
+		}
+	}
 	w.process, err = startSleepers(ctx, w.bedroom())
 	if err != nil {
 		return err
@@ -123,19 +128,20 @@ func (w *wave) leaveOldLog(ctx context.Context) error {
 	if w.Watch.State().Sealed {
 		return nil
 	}
-	return inTurn(ctx, w.Move, w.settleModel, w.Seal)
+	if w.moved {
+		return w.Seal(ctx)
+	}
+	return inTurn(ctx, w.Move, w.Seal)
 }
 
-// settleModel gives a model that was hurried through the move its limits, and shows it under them before the seal.
-func (w *wave) settleModel(ctx context.Context) error {
-	if w.Model == nil || !w.HurryMove {
-		return nil
-	}
-	if err := w.Model.Limit(w.Site.Cluster); err != nil {
+// hurryMove takes a model through the move with no load and no limits. Its lookup servers then start afresh, since
+// following so fast a move takes them more memory than a real one would.
+func (w *wave) hurryMove(ctx context.Context) error {
+	if err := w.Move(ctx); err != nil {
 		return err
 	}
-	w.Say("%4.0f s: the model's limits hold from now", w.Elapsed().Seconds())
-	return w.Sleep(ctx, 4*progressPeriod*time.Second)
+	w.Record.Note(func(run *measure.Run) { run.Move, run.Moving = 0, measure.Span{} })
+	return w.Model.RestartLookups(ctx, w.Site.Cluster)
 }
 
 // tally is how far a shard's sleepers have come.

@@ -1,11 +1,14 @@
 package site
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"time"
 
@@ -19,7 +22,8 @@ import (
 // Each replica of the old log needs 2.3 GB for the heads at any scale, so two stand for all of a cell's. Most of what
 // the other nodes do is the same at any scale, so they are not limited.
 type Model struct {
-	Spec *deploy.Spec
+	spec         *deploy.Spec
+	lookupMemory map[string]deploy.Bytes // by node
 	// pools has the machines, or runs of machines, whose nodes share their cores.
 	pools   map[[2]int]*pool
 	folders []string // of the control groups
@@ -40,13 +44,13 @@ const (
 func (s *Spec) Model(scale float64) (*Model, error) {
 	small, share := *s, scale/s.Scale
 	small.Old.Replicas.Count, small.New.Replicas.Count = modelReplicas, modelReplicas
-	m := &Model{Spec: small.shape(&small.Old).Spec(), pools: map[[2]int]*pool{}}
-	m.Spec.Logs[1] = small.shape(&small.New).Spec().Logs[1]
+	m := &Model{lookupMemory: map[string]deploy.Bytes{}, spec: small.shape(&small.Old).Spec(), pools: map[[2]int]*pool{}}
+	m.spec.Logs[1] = small.shape(&small.New).Spec().Logs[1]
 	for i, l := range []*LogSpec{&s.Old, &s.New} {
 		if l.Replicas.Cores == 0 || l.Lookups.Cores == 0 {
 			return nil, errors.New("a model needs the cores of the replicas and the lookup servers")
 		}
-		log, machines := m.Spec.Logs[i], l.Replicas.Machines
+		log, machines := m.spec.Logs[i], l.Replicas.Machines
 		cores := share * float64(l.Replicas.Cores*(machines[1]-machines[0]+1))
 		for _, cell := range log.Cells {
 			for _, n := range cell.Replicas {
@@ -57,6 +61,7 @@ func (s *Spec) Model(scale float64) (*Model, error) {
 		for j, n := range log.Lookups {
 			n.Memory = deploy.Bytes(share*float64(l.Lookups.Memory)) + lookupLogTree
 			m.add(n, [2]int{l.Lookups.Machines[0] + j, l.Lookups.Machines[0] + j}, share*float64(l.Lookups.Cores))
+			m.lookupMemory[n.Name] = n.Memory
 		}
 	}
 	return m, nil
@@ -70,11 +75,42 @@ func (m *Model) add(n *deploy.NodeSpec, machines [2]int, cores float64) {
 	n.Cores, n.Memory = int(math.Ceil(cores)), n.Memory>>20<<20
 }
 
+// Cluster returns the model's nodes. If it is roomy, its lookup servers have memory to spare until RestartLookups.
+func (m *Model) Cluster(roomy bool) *deploy.Spec {
+	if roomy {
+		m.sizeLookups(m.spec, 3)
+	}
+	return m.spec
+}
+
+func (m *Model) sizeLookups(spec *deploy.Spec, times deploy.Bytes) {
+	for _, log := range spec.Logs {
+		for _, n := range log.Lookups {
+			n.Memory = times * m.lookupMemory[n.Name]
+		}
+	}
+}
+
+// RestartLookups has the lookup servers load again, with the model's memory.
+func (m *Model) RestartLookups(ctx context.Context, cluster *local.Cluster) error {
+	names := slices.Collect(maps.Keys(m.lookupMemory))
+	err := errors.Join(cluster.Stop(ctx, names...), cluster.Change(func(spec *deploy.Spec) { m.sizeLookups(spec, 1) }))
+	if err == nil {
+		err = cluster.Start(ctx, names...)
+	}
+	if err != nil {
+		return err
+	}
+	return cluster.WaitReady(ctx, names...)
+}
+
 const (
 	// controlGroups is the processor controller of Linux's first version of them, which needs root.
 	controlGroups = "/sys/fs/cgroup/cpu"
 	// quotaPeriod is short, since a node that has used its share waits for the next.
 	quotaPeriod = 20 * time.Millisecond
+	// quotaWeight is that of eight processes, so that a node gets its share on a busy machine too.
+	quotaWeight = 8 * 1024
 )
 
 // Limit holds the running nodes to their processor time. Call Close once they have stopped.
@@ -89,7 +125,7 @@ func (m *Model) Limit(cluster *local.Cluster) error {
 			return os.WriteFile(filepath.Join(folder, name), []byte(strconv.Itoa(value)), 0o600)
 		}
 		period := int(quotaPeriod.Microseconds())
-		err := errors.Join(set("cpu.cfs_period_us", period), set("cpu.cfs_quota_us", int(p.cores*float64(period))))
+		err := errors.Join(set("cpu.shares", quotaWeight), set("cpu.cfs_period_us", period), set("cpu.cfs_quota_us", int(p.cores*float64(period))))
 		for _, name := range p.nodes {
 			err = errors.Join(err, set("cgroup.procs", cluster.PID(name)))
 		}
