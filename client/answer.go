@@ -1,10 +1,11 @@
 package client
 
 import (
-	"bytes"
 	"fmt"
 	"time"
 
+	"keyferry.example/keyferry/client/internal/monitor"
+	"keyferry.example/keyferry/client/internal/state"
 	"keyferry.example/keyferry/client/internal/update"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
@@ -66,36 +67,14 @@ func (a Answer) version() update.Version {
 	return update.Version{Place: at, Content: update.ContentOf(value.Encode())}
 }
 
-// versionsIn returns how many versions a greatest-version search showed.
-func versionsIn(found *kt.Found) uint64 {
-	if found.Absent {
-		return 0
+func answerOf(s monitor.Sighting) Answer {
+	answer := Answer{Head: Head{Log(s.Log), s.View.Head(), s.View.Timestamp(), s.Sealed}, Label: s.Label}
+	if !s.Absent {
+		answer.Version, answer.Value = s.Version, s.Opened.Bytes
+		answer.Erased, answer.Moved = s.Opened.Kind == chain.KindErased, s.Opened.Kind == chain.KindTombstone
+		answer.Found = !answer.Erased && !answer.Moved
 	}
-	return uint64(found.Version) + 1
+	return answer
 }
 
-// open opens the envelope of a stored value. Records belong under reserved labels, and only there.
-func (l Log) open(label, stored []byte) (chain.Value, error) {
-	value, err := chain.ParseValue(stored)
-	if err != nil || (value.Kind == chain.KindRecord) != chain.IsReserved(label) {
-		return value, l.lied(LieMalformed, label, "a stored value is not of a kind that its label can hold")
-	}
-	if value.Kind == chain.KindTombstone && value.Tombstone.Successor == (kt.Hash{}) {
-		return value, l.lied(LieMalformed, label, "a tombstone names no log")
-	}
-	value.Bytes = bytes.Clone(value.Bytes) // or it would keep a whole reply alive
-	return value, nil
-}
-
-// answer turns a verified search into an answer. The tombstone is set if the answer says Moved.
-func (r *round) answer(label []byte, found *kt.Found) (Answer, chain.Tombstone, error) {
-	answer := Answer{Head: r.log.headAt(found.View, r.basis.Final), Label: label}
-	if found.Absent {
-		return answer, chain.Tombstone{}, nil
-	}
-	value, err := r.log.open(label, found.Value)
-	answer.Version, answer.Value = found.Version, value.Bytes
-	answer.Erased, answer.Moved = value.Kind == chain.KindErased, value.Kind == chain.KindTombstone
-	answer.Found = !answer.Erased && !answer.Moved
-	return answer, value.Tombstone, err
-}
+func headOf(l *state.Log) Head { return Head{Log(l.Name), l.Head(), l.Timestamp(), l.Final != nil} }

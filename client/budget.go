@@ -10,6 +10,8 @@ import (
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client/internal/clock"
 	"keyferry.example/keyferry/client/internal/fetch"
+	"keyferry.example/keyferry/client/internal/monitor"
+	"keyferry.example/keyferry/client/internal/state"
 )
 
 // ErrPaused reports that [Client.MonitorWithin] has used up its budget. Its next call goes on from there.
@@ -39,29 +41,33 @@ type Progress struct {
 // returns [ErrPaused], and the next call goes on from there, even in another process. So does the next call
 // after any other failure. Each call checks the device's own labels afresh, and then the contacts that are left.
 func (c *Client) MonitorWithin(ctx context.Context, budget Budget) (Report, error) {
-	m := &meter{Budget: budget, before: c.ownersProgress(), finished: map[int]bool{}}
+	m := &meter{Budget: budget, before: read(c.d, monitor.OwnersMark), finished: map[int]bool{}}
 	limited, stop := context.WithCancelCause(context.WithValue(ctx, meterKey{}, m))
 	defer stop(nil)
 	if budget.Time != 0 {
 		limited = fetch.WithShare(limited, budget.Time)
-		clock.After(limited, c.options.Runtime, budget.Time, func() { stop(ErrPaused) })
+		clock.After(limited, c.d.options.Runtime, budget.Time, func() { stop(ErrPaused) })
 	}
 	report, err := c.Monitor(limited)
 	if errors.Is(err, context.Canceled) && errors.Is(context.Cause(limited), ErrPaused) {
 		err = ErrPaused
 	}
 	// A log that keeps failing must not leave the others' contacts counted as checked for ever.
-	if err == nil || !m.paused && limited.Err() == nil {
-		c.endPasses(func(l *logState) bool { return err == nil || m.finished[l.Index] })
-	}
+	c.d.edit(func(s *state.State) {
+		for _, l := range s.Logs {
+			if err == nil || !m.paused && limited.Err() == nil && m.finished[l.Index] {
+				monitor.EndPass(s, l)
+			}
+		}
+	})
 	m.announce()
-	return report, worse(err, c.flush(context.WithoutCancel(ctx)))
+	return report, worse(err, c.d.flush(context.WithoutCancel(ctx)))
 }
 
 // meter follows one call of MonitorWithin. A nil one stands for any other call, and does nothing.
 type meter struct {
 	Budget
-	before uint64 // Client.ownersProgress at the start
+	before uint64 // monitor.OwnersMark at the start
 
 	mu       sync.Mutex
 	progress Progress
@@ -77,7 +83,7 @@ func meterOf(ctx context.Context) *meter {
 	return m
 }
 
-// announce must be called without Client.mu, since the app may call the client.
+// announce must be called without the device's lock, since the app may call the client.
 func (m *meter) announce() {
 	if m.Progress == nil {
 		return
@@ -107,62 +113,33 @@ func (m *meter) send(ctx context.Context, d *delivery, request *api.Request) (*a
 	return reply, err
 }
 
-// metered returns p.plan, made to stop at the budget.
-func (m *meter) metered(p *monitorPass) func(*round) error {
+// metered returns p.Plan, made to stop at the budget.
+func (m *meter) metered(p *monitor.Pass) monitor.Task {
 	if m == nil {
-		return p.plan
+		return p.Plan
 	}
 	lastLeft := -1
-	return func(r *round) error {
-		if err := p.plan(r); err != nil {
+	return func(r *monitor.Round) error {
+		if err := p.Plan(r); err != nil {
 			return err
 		}
-		left := p.contacts.left(r.c, r.log)
+		left, owned := p.Left(r.State, r.Log)
 		advanced := left < lastLeft
 		lastLeft = left
-		return m.allow(r, left+p.ownedLeft(r), advanced)
+		return m.allow(r, left+owned, advanced)
 	}
 }
 
 // allow notes what is left before a round that has been planned, and says whether it may be sent.
-func (m *meter) allow(r *round, left int, advanced bool) error {
+func (m *meter) allow(r *monitor.Round, left int, advanced bool) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.progress.Log, m.progress.Left, m.advanced = r.log.Log, left, m.advanced || advanced
-	m.finished[r.log.Index] = len(r.questions) == 0
+	m.progress.Log, m.progress.Left, m.advanced = Log(r.Log.Name), left, m.advanced || advanced
+	m.finished[r.Log.Index] = len(r.Questions) == 0
 	spent := m.Bytes != 0 && m.progress.Bytes >= m.Bytes
-	if len(r.questions) == 0 || !spent || !m.advanced && r.c.ownersMark() == m.before {
+	if len(r.Questions) == 0 || !spent || !m.advanced && monitor.OwnersMark(r.State) == m.before {
 		return nil
 	}
 	m.paused = true
 	return ErrPaused
-}
-
-// ownedLeft counts the user's labels that have yet to be monitored in the round's log.
-func (p *monitorPass) ownedLeft(r *round) (left int) {
-	for label, e := range p.tasks {
-		if a := r.c.accounts[label]; a != nil && !a.reserved() && a.track(r.log.Index) != nil && !e.monitored {
-			left++
-		}
-	}
-	return left
-}
-
-func (c *Client) ownersProgress() uint64 {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.ownersMark()
-}
-
-// ownersMark changes when the device learns of a version of an owned label, or monitors a further entry.
-// Client.mu must be held.
-func (c *Client) ownersMark() (sum uint64) {
-	for _, a := range c.accounts {
-		for _, t := range a.tracks {
-			if t.owner != nil {
-				sum += t.versions() + uint64(t.owner.Verified().Value)
-			}
-		}
-	}
-	return sum
 }

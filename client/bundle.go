@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"strings"
@@ -84,15 +85,15 @@ func (f *bundleFile) options() Options {
 	urls, withdrawn := map[kt.Hash][]string{}, map[kt.Hash][]string{}
 	closingAuditors := map[kt.Hash][]byte{}
 	for _, log := range f.Logs {
-		closingAuditors[digest(log.Configuration)] = log.ClosingAuditor
-		withdrawn[digest(log.Configuration)] = log.Withdrawn
+		closingAuditors[sha256.Sum256(log.Configuration)] = log.ClosingAuditor
+		withdrawn[sha256.Sum256(log.Configuration)] = log.Withdrawn
 	}
 	var auditors [][]byte
 	for _, log := range f.Logs[1:] {
 		if config, err := kt.ParseConfiguration(log.Configuration); err == nil && config.Auditor != nil {
 			auditors = append(auditors, config.Auditor.Key)
 		}
-		urls[digest(log.Configuration)] = log.URLs
+		urls[sha256.Sum256(log.Configuration)] = log.URLs
 	}
 	return Options{
 		RecoveryKeys: f.Recovery.RecoveryKeys, Notice: f.Recovery.Notice,

@@ -2,197 +2,130 @@ package client
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
-	"fmt"
-	"slices"
+	"time"
 
-	"keyferry.example/keyferry/kt"
-	"keyferry.example/keyferry/kt/chain"
+	"keyferry.example/keyferry/client/internal/clock"
+	"keyferry.example/keyferry/client/internal/fetch"
+	"keyferry.example/keyferry/client/internal/monitor"
 )
 
-// How a client gets from one log to the next. Three reserved labels link them: the old log names
-// its successor, then declares itself sealed (seal.go), and the successor records its final head
-// (final.go). docs/security.md says why that leaves a dishonest log nowhere to hide.
+// How a call gets from one log to the next. Package monitor has the reasons.
 
-// ErrUnsupported reports that the directory is moving to a log which this app cannot verify, such as
-// one with a newer cipher suite. It is no alarm. Labels that have moved need a newer app.
-var ErrUnsupported = errors.New("the directory's next log needs a newer app")
+// recordTime is how long after a seal a phone waits for the record of the final head. It usually takes a second
+// or two, and this outlasts an election in the successor.
+const recordTime = 30 * time.Second
 
-// askRecord searches for a reserved label, and acts on it if it is there.
-func (r *round) askRecord(label []byte, answered func()) {
-	known := r.log.contacts[string(label)]
-	r.search(label, greatest, func(found *kt.Found) error {
-		r.stage(answered)
-		switch {
-		case versionsIn(found) < known.versions:
-			return r.log.lied(LieRewritten, label, "a record that it showed before is gone")
-		case found.Absent:
+// reach follows the chain until the device knows the log with this index.
+func (d *device) reach(ctx context.Context, log int) error {
+	for i := 0; ; i++ {
+		switch known := d.logs(); {
+		case log >= 0 && log < known:
 			return nil
+		case i >= known || i >= log:
+			return ErrNoLog
 		}
-		// Until a distinguished entry holds the record, the log could drop it with nobody else the wiser.
-		r.noteContact(label, contact{watch: found.Watch, versions: versionsIn(found)})
-		if found.Watch == nil && r.log.isSuccessorLabel(label) {
-			r.noteAnnounced()
+		if err := ignoreRetired(d.work(ctx, i, fetch.Lookup, monitor.Survey())); err != nil {
+			return err
 		}
-		return r.learnRecord(label, found.Version, found.Value, found.Terminal)
-	})
-}
-
-func (l Log) isSuccessorLabel(label []byte) bool {
-	topic, about := chain.ParseLabel(label)
-	return topic == chain.TopicSuccessor && about == l.ID
-}
-
-// learnRecord acts on a version of a reserved label, which the entry at holds.
-func (r *round) learnRecord(label []byte, version kt.Version, stored []byte, at kt.Position) error {
-	topic, about := chain.ParseLabel(label)
-	if version > 0 {
-		return r.log.lied(lieAbout(topic), label, "a reserved label has a second version")
-	}
-	value, err := r.log.open(label, stored)
-	switch {
-	case err != nil:
-		return err
-	case r.log.isSuccessorLabel(label):
-		return r.learnSuccessor(value.Bytes)
-	case topic == chain.TopicFinal:
-		return r.learnFinal(about, value.Bytes, at)
-	}
-	return nil
-}
-
-func lieAbout(topic chain.Topic) Lie {
-	switch topic {
-	case chain.TopicSuccessor:
-		return LieSuccessor
-	case chain.TopicSealed, chain.TopicFinal:
-		return LieFinalHead
-	default:
-		return LieRewritten
+		if l, _ := d.snapshot(i); l.Final != nil || l.Cache.Unsupported != nil {
+			if err := d.successor(ctx, i); err != nil {
+				return err
+			}
+		}
 	}
 }
 
-// keepRecord holds the directory to a record that Record has read. Its copies in later logs must be
-// the same, and the device monitors it as an owner, as it does those that link the logs in any case.
-func (r *round) keepRecord(label []byte, found *kt.Found) error {
-	if err := r.learnRecord(label, found.Version, found.Value, found.Terminal); err != nil {
-		return err
-	}
-	if topic, _ := chain.ParseLabel(label); lieAbout(topic) != LieRewritten {
+// successor makes sure that the device knows the log after one that has spoken of it.
+func (d *device) successor(ctx context.Context, log int) error {
+	if d.logs() > log+1 {
 		return nil
 	}
-	value := digest(found.Value)
-	r.changes = append(r.changes, change{
-		allow: func() error {
-			if a := r.c.accounts[string(label)]; a != nil && a.last.Digest != value {
-				return r.log.lied(LieRewritten, label, "a record is not the one that was shown before")
-			}
-			return nil
-		},
-		apply: func() {
-			if r.c.accounts[string(label)] == nil && r.log.history == HistoryOpen {
-				a := newAccount(label, r.log.Index)
-				a.last.Digest = value
-				r.c.setAccount(a)
-			}
-		},
-	})
-	return nil
+	return ignoreRetired(d.work(ctx, log, fetch.Lookup, monitor.Successor()))
 }
 
-// learnSuccessor lets the round go on if the successor is unsupported, since the old log still has
-// to be monitored, and still answers for the labels that have not moved.
-func (r *round) learnSuccessor(record []byte) error {
-	successor, err := chain.ParseSuccessor(record)
-	if err != nil {
-		return r.log.lied(LieMalformed, nil, "its successor: "+err.Error())
+// passed reports whether a log no longer needs asking where a label lives.
+//
+// The record of its final head also comes after every copy, so a device that has seen it accepts no lagging
+// replica that would deny one. Until then, tombstones say how new a head must be.
+func (d *device) passed(ctx context.Context, log int) (bool, error) {
+	if l, _ := d.snapshot(log); l.Final == nil {
+		return false, nil
 	}
-	if next, err := r.c.supported(r.log.Index+1, record); err != nil {
-		r.stage(func() { r.log.unsupported = err })
-	} else {
-		r.changes = append(r.changes, r.c.introducing(r.log, next))
-	}
-	return r.nameHeir(sha256.Sum256(successor.Configuration))
+	return d.confirm(ctx, log, false)
 }
 
-// supported returns the endpoint that a successor record describes, or an ErrUnsupported.
-func (c *Client) supported(index int, record []byte) (*endpoint, error) {
-	next, err := c.introduced(index, record)
-	if err != nil {
-		// The cause is not wrapped, since it would read as a malformed answer.
-		return nil, fmt.Errorf("%w: %s", ErrUnsupported, err.Error())
-	}
-	if longest := chain.LongestWindow(c.first.config); next.config.Window > longest {
-		return nil, fmt.Errorf("%w: its monitoring window is %v, and this app allows %v", ErrUnsupported, next.config.Window, longest)
-	}
-	return next, nil
-}
-
-func (c *Client) introducing(l *logState, next *endpoint) change {
-	return change{
-		allow: func() error {
-			if len(c.logs) > next.Index {
-				return l.requireHeir(next.ID, c.logs[next.Index].ID)
-			}
-			if c.find(next.ID) != nil {
-				return l.lied(LieSuccessor, nil, "it names itself or an earlier log")
-			}
-			return l.requireHeir(l.heir, next.ID)
-		},
-		apply: func() {
-			if len(c.logs) == next.Index {
-				c.logs = append(c.logs, &logState{endpoint: next})
-				c.touchLog(c.logs[next.Index])
-			}
-		},
-	}
-}
-
-// find returns the log with this name, or nil. Client.mu must be held.
-func (c *Client) find(id kt.Hash) *logState {
-	if i := slices.IndexFunc(c.logs, func(l *logState) bool { return l.ID == id }); i >= 0 {
-		return c.logs[i]
-	}
-	return nil
-}
-
-// noteAnnounced notes that a distinguished entry holds the log's successor record.
-func (r *round) noteAnnounced() {
-	r.stage(func() {
-		r.log.announced = true
-		r.c.touchLog(r.log)
-	})
-}
-
-// nameHeir compares a round's answers with each other. Its changes are compared only with the state.
-func (r *round) nameHeir(heir kt.Hash) error {
-	earlier := r.heir
-	r.heir = heir
-	return r.log.requireHeir(earlier, heir)
-}
-
-// requireHeir compares the successor that a seal or a tombstone names with the one introduced.
-func (l Log) requireHeir(named, introduced kt.Hash) error {
-	if named != introduced && named != (kt.Hash{}) {
-		return l.lied(LieSuccessor, nil, "it has named two different logs")
-	}
-	return nil
-}
-
-// successor makes sure that the client knows the log after one that has spoken of it.
-func (c *Client) successor(ctx context.Context, log int) error {
-	answered := false
-	return ignoreRetired(c.work(ctx, log, effortLookup, func(r *round) error {
-		switch {
-		case len(c.logs) > log+1:
-		case r.log.unsupported != nil:
-			return r.log.unsupported
-		case answered:
-			return r.log.lied(LieSuccessor, nil, "it sends users on to a log that it has not introduced")
-		default:
-			r.askRecord(chain.TopicSuccessor.Label(r.log.ID), func() { answered = true })
+// firstUnpassed returns the first log that has to be asked where a label lives.
+func (d *device) firstUnpassed(ctx context.Context) (log int, _ error) {
+	for ; ; log++ {
+		if passed, err := d.passed(ctx, log); err != nil || !passed {
+			return log, err
 		}
-		return nil
-	}))
+	}
+}
+
+// confirm looks for the record of a sealed log's final head, and reports whether the seal now
+// stands. If insistent, it asks again for as long as the call's patience lasts, and is then refused.
+//
+// If the successor is retired too, a later log's copy is all that there is. The device goes on even
+// without one, since it reports both histories as unverified.
+func (d *device) confirm(ctx context.Context, log int, insistent bool) (bool, error) {
+	if l, _ := d.snapshot(log); l.Stands() {
+		return true, nil
+	}
+	for in := log + 1; ; in++ {
+		if err := d.successor(ctx, in-1); err != nil {
+			return false, err
+		}
+		if err := d.work(ctx, in, fetch.Lookup, monitor.ReadFinal(log, insistent)); !errors.Is(err, errRetired) {
+			l, _ := d.snapshot(log)
+			return err == nil && (l.Stands() || in > log+1), err
+		}
+	}
+}
+
+// requireRecord is confirm for a call that cannot go on without the record.
+func (d *device) requireRecord(ctx context.Context, log int) error {
+	stands, err := d.awaitRecord(ctx, log, fetch.BatchPatience)
+	if !stands && err == nil {
+		_, err = d.confirm(ctx, log, true)
+	}
+	return err
+}
+
+// awaitRecord is confirm for a phone that may be ahead of the record. It looks again for as long as
+// the seal is recent and its patience lasts, and so is not refused for the operator's last few seconds.
+func (d *device) awaitRecord(ctx context.Context, log int, patience time.Duration) (bool, error) {
+	l, _ := d.snapshot(log)
+	runtime := d.options.Runtime
+	deadline := runtime.Uptime() + min(l.Time().Add(recordTime).Sub(runtime.Now()), recordTime, patience)
+	for {
+		stands, err := d.confirm(ctx, log, false)
+		if stands || err != nil || runtime.Uptime() >= deadline {
+			return stands, err
+		}
+		if err := clock.Pause(ctx, runtime, nil, clock.Jitter(time.Second)); err != nil {
+			return false, err
+		}
+	}
+}
+
+// unconfirmed reports whether a log's answers rest on an unconfirmed seal.
+func (d *device) unconfirmed(ctx context.Context, log int) bool {
+	for before := range log {
+		if l, _ := d.snapshot(before); l.Unconfirmed() {
+			_ = d.work(ctx, before, fetch.Lookup, monitor.ExamineSeal) // if it fails the seal stays unconfirmed, and Monitor says why
+			if l, _ = d.snapshot(before); l.Unconfirmed() {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// answer returns what the app is told of a search.
+func (d *device) answer(ctx context.Context, s monitor.Sighting) Answer {
+	answer := answerOf(s)
+	answer.Unconfirmed = d.unconfirmed(ctx, s.Log.Index)
+	return answer
 }

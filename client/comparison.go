@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"slices"
+	"time"
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client/internal/clock"
 	"keyferry.example/keyferry/client/internal/fetch"
 	"keyferry.example/keyferry/client/internal/fork"
+	"keyferry.example/keyferry/client/internal/monitor"
+	"keyferry.example/keyferry/client/internal/state"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -18,15 +20,12 @@ import (
 // with the device's view. The view commits the log to its root at each frontier entry, so the comparison
 // and its evidence usually need no further help from the log.
 
-var (
-	errOlderHead  = api.Errorf(api.Behind, "an anonymous request was answered at an older head than the one to compare")
-	errUncompared = api.Errorf(api.Unavailable, "the device has heads that it has yet to compare")
-)
+var errOlderHead = api.Errorf(api.Behind, "an anonymous request was answered at an older head than the one to compare")
 
 // comparison is the search for a fork in one log, during one call to Monitor.
 type comparison struct {
-	c   *Client
-	log *endpoint
+	d   *device
+	log *state.Identity
 
 	stranger *fetch.Delivery
 	request  *api.Request
@@ -38,49 +37,23 @@ type comparison struct {
 
 // startComparison sends the anonymous request at once if it is likely to be needed, so that it travels
 // beside the log's other monitoring.
-func (c *Client) startComparison(ctx context.Context, log int) *comparison {
-	l, _ := c.snapshot(log)
-	m := &comparison{c: c, log: l.endpoint}
-	if !l.retired && !l.audited && (l.view == nil || l.owesComparison() || c.expectsDistinguished(&l)) {
+func startComparison(ctx context.Context, d *device, log int) *comparison {
+	l, _ := d.snapshot(log)
+	m := &comparison{d: d, log: l.Identity}
+	if !l.Retired && !l.Audited && (l.View == nil || l.OwesComparison() || expectsDistinguished(&l, d.options.Runtime.Now())) {
 		m.start(ctx, &l)
 	}
 	return m
 }
 
-// owesComparison reports whether the view has a head that has yet to be compared. Closing the log does not
-// end that duty. An audited log has none, since its auditor signs only one branch.
-func (l *logState) owesComparison() bool {
-	return !l.audited && l.view != nil && l.compared < l.toCompare()
+func expectsDistinguished(l *state.Log, now time.Time) bool {
+	_, due := l.Verifier.NextDistinguished(l.View)
+	return l.Final == nil && kt.Timestamp(now.UnixMilli()) >= due
 }
 
-// recallComparisons marks the comparisons that a loaded state owes. The duty is stored, but not why it is undone.
-func (c *Client) recallComparisons() {
-	for _, l := range c.logs {
-		if l.owesComparison() {
-			l.uncompared = errUncompared
-		}
-	}
-}
-
-// toCompare returns the size of the view's last distinguished head. None follows a final head, so that counts as one.
-func (l *logState) toCompare() kt.Size {
-	if l.final != nil {
-		return l.view.Size()
-	}
-	if last := l.verifier.RightmostDistinguished(l.view); last.Set {
-		return last.Value.Size()
-	}
-	return 0
-}
-
-func (c *Client) expectsDistinguished(l *logState) bool {
-	_, due := l.verifier.NextDistinguished(l.view)
-	return l.final == nil && kt.Timestamp(c.options.Runtime.Now().UnixMilli()) >= due
-}
-
-func (m *comparison) start(ctx context.Context, l *logState) {
-	m.stranger, m.request, m.done = m.c.network.Stranger(ctx, l.target), fork.Request(l.final != nil), make(chan struct{})
-	m.c.options.Runtime.Go(func() {
+func (m *comparison) start(ctx context.Context, l *state.Log) {
+	m.stranger, m.request, m.done = m.d.network.Stranger(ctx, *m.d.target(m.log)), fork.Request(l.Final != nil), make(chan struct{})
+	m.d.options.Runtime.Go(func() {
 		defer close(m.done)
 		m.ask(ctx)
 	})
@@ -93,7 +66,7 @@ func (m *comparison) ask(ctx context.Context) {
 		if reply, m.err = m.stranger.Send(ctx, m.request); m.err != nil {
 			return
 		}
-		if m.theirs, m.err = fork.Read(m.log.verifier, m.request.Op, reply.Body); m.err == nil {
+		if m.theirs, m.err = fork.Read(m.log.Verifier, m.request.Op, reply.Body); m.err == nil {
 			return
 		}
 	}
@@ -102,26 +75,26 @@ func (m *comparison) ask(ctx context.Context) {
 // finish compares the view that monitoring has left. It fails only for a lie that the log has signed, or
 // with the context.
 func (m *comparison) finish(ctx context.Context) error {
-	l, _ := m.c.snapshot(m.log.Index)
-	if l.endpoint != m.log || !l.owesComparison() {
+	l, _ := m.d.snapshot(m.log.Index)
+	if !l.OwesComparison() {
 		return m.await(ctx)
 	}
 	size, err := m.conclude(ctx, &l)
-	return worse(m.c.noteComparison(ctx, m.log, size, err), ctx.Err())
+	return worse(m.note(ctx, size, err), ctx.Err())
 }
 
 func (m *comparison) await(ctx context.Context) error {
 	if m.done == nil {
 		return nil
 	}
-	return clock.Pause(ctx, m.c.options.Runtime, m.done, clock.Forever)
+	return clock.Pause(ctx, m.d.options.Runtime, m.done, clock.Forever)
 }
 
 // conclude returns the size up to which the view is proven to be the one that others are shown. For a retired
 // log the archive settles that: its files are the same for everyone, and retiring proves the view against them.
-func (m *comparison) conclude(ctx context.Context, l *logState) (size kt.Size, err error) {
-	if l.retired {
-		return l.view.Size(), nil
+func (m *comparison) conclude(ctx context.Context, l *state.Log) (size kt.Size, err error) {
+	if l.Retired {
+		return l.View.Size(), nil
 	}
 	if m.done == nil {
 		m.start(ctx, l)
@@ -129,23 +102,23 @@ func (m *comparison) conclude(ctx context.Context, l *logState) (size kt.Size, e
 	if err = m.await(ctx); err == nil {
 		size, err = m.compare(ctx, l)
 	}
-	if err != nil && l.history != HistoryOpen { // nothing else asks a closed log, so nothing else would find it gone
-		err = m.c.consultArchive(ctx, l.Index, err)
+	if err != nil && l.History != state.Open { // nothing else asks a closed log, so nothing else would find it gone
+		err = m.d.consultArchive(ctx, l.Index, err)
 	}
 	if errors.Is(err, errRetired) {
-		return l.view.Size(), nil
+		return l.View.Size(), nil
 	}
 	return size, err
 }
 
 // compare returns the size up to which the view is proven to be the stranger's. It asks again for as long as
 // the answer comes from a replica that lags.
-func (m *comparison) compare(ctx context.Context, l *logState) (kt.Size, error) {
+func (m *comparison) compare(ctx context.Context, l *state.Log) (kt.Size, error) {
 	m.stranger.Prolong() // its time ran while the log was monitored
 	for m.err == nil {
-		size, evidence := m.theirs.Agreement(l.view)
-		head, err := m.theirs.View.Head(), l.forked(evidence)
-		if err != nil || size >= l.toCompare() && l.contradicts(head) == nil {
+		size, evidence := m.theirs.Agreement(l.View)
+		head, err := m.theirs.View.Head(), public(monitor.Forked(l, evidence))
+		if err != nil || size >= l.ToCompare() && monitor.Contradicts(l, head) == nil {
 			return size, err
 		}
 		if size < head.Size {
@@ -154,8 +127,8 @@ func (m *comparison) compare(ctx context.Context, l *logState) (kt.Size, error) 
 		if err != nil {
 			return 0, err
 		}
-		if head.Size >= l.toCompare() {
-			return min(head.Size, l.view.Size()), nil
+		if head.Size >= l.ToCompare() {
+			return min(head.Size, l.View.Size()), nil
 		}
 		m.err = m.stranger.Retry(ctx, errOlderHead)
 		if m.err == nil {
@@ -167,59 +140,32 @@ func (m *comparison) compare(ctx context.Context, l *logState) (kt.Size, error) 
 
 // link has the log prove the stranger's head consistent with the view, when the two share no recent root.
 // The log has signed that head already, so it no longer matters that it learns who asked.
-func (m *comparison) link(ctx context.Context, l *logState, head kt.SignedRoot) error {
-	err := l.contradicts(head)
+func (m *comparison) link(ctx context.Context, l *state.Log, head kt.SignedRoot) error {
+	err := public(monitor.Contradicts(l, head))
 	if err == nil {
-		linked := false
-		err = m.c.work(during(ctx, effortBatch), l.Index, effortBatch, func(r *round) error {
-			if !linked {
-				r.askHead()
-				r.askLink(head, func() { linked = true })
-				r.reviews = append(r.reviews, func() error { r.view = nil; return nil }) // monitoring has not covered it
-			}
-			return nil
-		})
+		err = m.d.work(fetch.During(ctx, fetch.Batch), l.Index, fetch.Batch, monitor.Link(head))
 	}
-	if err == nil || head.Size <= l.view.Size() {
+	if err == nil || head.Size <= l.View.Size() {
 		return err
 	}
 	// The shorter branch of a fork can only refuse, but the longer one may answer.
-	own := l.view.Head()
+	own := l.View.Head()
 	request := &api.Request{Op: api.OpConsistency, Body: kt.ConsistencyRequest{Size: own.Size}.Encode(), Anonymous: true}
-	if reply, failure := m.c.network.Stranger(ctx, l.target).Send(ctx, request); failure == nil {
-		_, evidence, _ := fork.Link(l.verifier, kt.Basis{AnyAge: true}, own, reply.Body)
-		return cmp.Or(l.forked(evidence), err)
+	if reply, failure := m.d.network.Stranger(ctx, *m.d.target(m.log)).Send(ctx, request); failure == nil {
+		return cmp.Or(refutes(l, own, reply), err)
 	}
 	return err
 }
 
-// noteComparison records an outcome. An alarm is saved with its evidence, since the log may never show
-// the other branch again.
-func (c *Client) noteComparison(ctx context.Context, log *endpoint, size kt.Size, outcome error) (alarm error) {
-	c.mu.Lock()
-	if l := c.find(log.ID); l != nil {
-		l.compared, l.uncompared = max(l.compared, size), nil
-		c.touchLog(l)
-		switch lie, lied := errors.AsType[*MisbehaviorError](outcome); {
-		case lied && (lie.Lie == LieFork || lie.Lie == LieFinalHead):
-			alarm = lie
-			c.notifyOnce(Change{Log: l.Log, Lie: lie.Lie, Evidence: lie.Evidence})
-		case lied: // it rests on unsigned bytes
-			l.uncompared = api.Errorf(api.Unavailable, "no proof linked the two heads: %s", lie.Detail)
-		default:
-			l.uncompared = outcome
-		}
+// note stores an outcome, and returns it if it is an alarm.
+func (m *comparison) note(ctx context.Context, size kt.Size, outcome error) (alarm error) {
+	var signed *monitor.Alarm
+	switch lie, lied := errors.AsType[*MisbehaviorError](outcome); {
+	case lied && state.Lie(lie.Lie).OfLog():
+		alarm, signed, outcome = lie, &monitor.Alarm{Lie: state.Lie(lie.Lie), Evidence: lie.Evidence}, nil
+	case lied: // it rests on unsigned bytes
+		outcome = api.Errorf(api.Unavailable, "no proof linked the two heads: %s", lie.Detail)
 	}
-	c.mu.Unlock()
-	return worse(alarm, c.flush(context.WithoutCancel(ctx)))
+	m.d.edit(func(s *state.State) { monitor.NoteComparison(s, s.Logs[m.log.Index], size, outcome, signed) })
+	return worse(alarm, m.d.flush(context.WithoutCancel(ctx)))
 }
-
-// notifyOnce reports a lie about a whole log, unless the same report is waiting to be acknowledged.
-func (c *Client) notifyOnce(change Change) {
-	if !slices.ContainsFunc(c.notices, func(n notice) bool { return n.Log == change.Log && n.Lie == change.Lie }) {
-		c.notify(change)
-	}
-}
-
-// OfLog reports whether a change is an alarm about a log's heads, and so has no label, version or value.
-func (c Change) OfLog() bool { return c.Lie == LieFork || c.Lie == LieFinalHead }

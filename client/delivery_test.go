@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"keyferry.example/keyferry/api"
@@ -123,6 +124,7 @@ func TestWaitsAtAMobileRoundTrip(t *testing.T) {
 				t.Errorf("%s should take %d round trips", name, trips)
 			}
 			time.Sleep(time.Second)
+			synctest.Wait() // for the requests that the call left behind
 		}
 		lookUp := func(p *phone) { check(t, second(p.Lookup(ctx, []byte("alice")))) }
 		sleeper, contact := d.phone(), d.phone()

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/client/internal/monitor"
+	"keyferry.example/keyferry/client/internal/state"
 )
 
 var (
@@ -20,6 +22,9 @@ var (
 	ErrNoLog = lasting(api.NotFound, "the chain has no such log")
 	// ErrNotSigned reports a head or a testimony, given by the caller, that the log did not sign.
 	ErrNotSigned = lasting(api.Invalid, "not signed by this log")
+	// ErrUnsupported reports that the directory is moving to a log which this app cannot verify, such as
+	// one with a newer cipher suite. It is no alarm. Labels that have moved need a newer app.
+	ErrUnsupported = state.ErrUnsupported
 	// ErrState reports stored state that is damaged, too new, or for another directory.
 	ErrState = lasting(api.Invalid, "unusable client state")
 )
@@ -66,16 +71,16 @@ type Lie string
 
 // The lies that a client detects.
 const (
-	LieProof          Lie = "an answer that does not verify"
-	LieFork           Lie = "two heads that are not consistent"
-	LieHiddenVersion  Lie = "a version kept from its owner"
-	LieRewritten      Lie = "a version that changed or vanished"
-	LieCopy           Lie = "a copy that is not the old value"
-	LieNoTombstone    Lie = "a value left without a tombstone in a sealed log"
-	LieAfterTombstone Lie = "a version after a tombstone"
-	LieSuccessor      Lie = "no single successor"
-	LieFinalHead      Lie = "no single final head"
-	LieMalformed      Lie = "a malformed value or record"
+	LieProof          = Lie(state.LieProof)          // an answer that does not verify
+	LieFork           = Lie(state.LieFork)           // two heads that are not consistent
+	LieHiddenVersion  = Lie(state.LieHiddenVersion)  // a version kept from its owner
+	LieRewritten      = Lie(state.LieRewritten)      // a version that changed or vanished
+	LieCopy           = Lie(state.LieCopy)           // a copy that is not the old value
+	LieNoTombstone    = Lie(state.LieNoTombstone)    // a value left without a tombstone in a sealed log
+	LieAfterTombstone = Lie(state.LieAfterTombstone) // a version after a tombstone
+	LieSuccessor      = Lie(state.LieSuccessor)      // no single successor
+	LieFinalHead      = Lie(state.LieFinalHead)      // no single final head
+	LieMalformed      = Lie(state.LieMalformed)      // a malformed value or record
 )
 
 // MisbehaviorError reports that a log broke the protocol. Trying again will not help.
@@ -102,4 +107,21 @@ func (l Log) lied(lie Lie, label []byte, detail string) *MisbehaviorError {
 
 func (l Log) refused(retryAfter time.Duration, err error) error {
 	return &RefusedError{Log: l, RetryAfter: retryAfter, Err: err}
+}
+
+// public turns an alarm of package monitor into the error that the app is given. It returns any other as it is.
+func public(err error) error {
+	if a, ok := errors.AsType[*monitor.Alarm](err); ok {
+		return &MisbehaviorError{Log(a.Log), Lie(a.Lie), a.Detail, a.Label, a.Evidence}
+	}
+	return err
+}
+
+// worse returns the error that matters more, or the first of equals.
+func worse(first, second error) error {
+	lie := func(err error) bool { return errors.As(err, new(*MisbehaviorError)) }
+	if first == nil || second != nil && !lie(first) && lie(second) {
+		return second
+	}
+	return first
 }

@@ -34,13 +34,3 @@ func CheckEvidence(encoded []byte) (Fork, error) {
 func RefutationEvidence(config *kt.Configuration, head kt.SignedRoot, answer []byte) []byte {
 	return fork.Refuted(head, answer).Encode(config)
 }
-
-// forked returns the alarm for evidence of a fork, or nil if there is none.
-func (e *endpoint) forked(evidence *fork.Evidence) error {
-	if evidence == nil {
-		return nil
-	}
-	lie := e.lied(LieFork, nil, fmt.Sprintf("it has two roots at size %d", evidence.Size))
-	lie.Evidence = evidence.Encode(e.config)
-	return lie
-}

@@ -6,12 +6,12 @@ import (
 	"slices"
 
 	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/client/internal/fetch"
+	"keyferry.example/keyferry/client/internal/monitor"
+	"keyferry.example/keyferry/client/internal/state"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
 )
-
-// syncPage is how many labels one request of a Sync asks about.
-const syncPage = 500
 
 // Lookup returns a label's current value, or proves that it has none. It follows the label to the
 // log where it lives, and is refused rather than answered from a log that the label has left.
@@ -19,9 +19,23 @@ func (c *Client) Lookup(ctx context.Context, label []byte) (Answer, error) {
 	if err := checkLabel(label); err != nil {
 		return Answer{}, err
 	}
-	q := &query{label: label}
-	c.resolve(ctx, effortLookup, []*query{q})
-	return q.Answer, q.Err
+	return c.lookUp(ctx, label)
+}
+
+// Record returns what the directory has recorded about a log, such as its retirement receipt.
+// It reads the first log that is not sealed, since records are copied forward. A record never
+// changes, so from then on Monitor holds the log to it.
+func (c *Client) Record(ctx context.Context, topic chain.Topic, about kt.Hash) (Answer, error) {
+	return c.lookUp(ctx, topic.Label(about))
+}
+
+func (c *Client) lookUp(ctx context.Context, label []byte) (Answer, error) {
+	answer, err := guarded(ctx, c.d, pollRoutinely, func(ctx context.Context) (Answer, error) {
+		results, err := resolve(ctx, c.d, fetch.Lookup, []*monitor.Query{{Label: label}})
+		return results[0].Answer, err
+	})
+	answer.Label = label
+	return answer, err
 }
 
 // Result is the outcome of looking up one label in a Sync.
@@ -33,61 +47,43 @@ type Result struct {
 // Sync looks up many labels in few requests. It always returns one result for each label, in order.
 // The error is that of a result: the first misbehaviour if there is one, or else the first of any kind.
 func (c *Client) Sync(ctx context.Context, labels [][]byte) ([]Result, error) {
-	queries := make([]*query, len(labels))
-	for i, label := range labels {
-		queries[i] = &query{label: label}
-		if err := checkLabel(label); err != nil {
-			queries[i].fail(err)
+	results, err := guarded(ctx, c.d, pollRoutinely, func(ctx context.Context) ([]Result, error) {
+		queries := make([]*monitor.Query, len(labels))
+		for i, label := range labels {
+			err := checkLabel(label)
+			queries[i] = &monitor.Query{Label: label, Done: err != nil, Err: err}
 		}
-	}
-	c.resolve(during(ctx, effortBatch), effortBatch, slices.Clone(queries))
-	var err error
-	results := make([]Result, len(labels))
-	for i, q := range queries {
-		results[i], err = q.Result, worse(err, q.Err)
+		return resolve(fetch.During(ctx, fetch.Batch), c.d, fetch.Batch, queries)
+	})
+	for _, label := range labels[len(results):] { // the call did not begin
+		results = append(results, Result{Answer{Label: label}, err})
 	}
 	return results, err
-}
-
-// worse returns the error that matters more, or the first of equals.
-func worse(first, second error) error {
-	lie := func(err error) bool { return errors.As(err, new(*MisbehaviorError)) }
-	if first == nil || second != nil && !lie(first) && lie(second) {
-		return second
-	}
-	return first
 }
 
 // LookupVersion returns one version of a label in one log. It says nothing of what is current.
 // The answer is not monitored afterwards if the client has closed that log.
 func (c *Client) LookupVersion(ctx context.Context, log int, label []byte, version kt.Version) (Answer, error) {
-	return guarded(ctx, c, pollRoutinely, func(ctx context.Context) (Answer, error) { return c.lookupVersion(ctx, log, label, version) })
-}
-
-func (c *Client) lookupVersion(ctx context.Context, log int, label []byte, version kt.Version) (Answer, error) {
 	if err := checkLabel(label); err != nil {
 		return Answer{}, err
 	}
-	if err := c.reach(ctx, log); err != nil {
-		return Answer{}, err
-	}
-	var result Answer
-	err := c.work(ctx, log, effortLookup, func(r *round) error {
-		if result.Size > 0 {
-			return nil
+	return guarded(ctx, c.d, pollRoutinely, func(ctx context.Context) (Answer, error) {
+		if err := c.d.reach(ctx, log); err != nil {
+			return Answer{}, err
 		}
-		r.search(label, kt.Some(version), func(found *kt.Found) error {
-			answer, _, err := r.answer(label, found)
-			r.noteContact(label, contact{watch: found.Watch})
-			r.stage(func() { result = answer })
-			return err
-		}).refused = explainVersion
-		return nil
+		var found monitor.Sighting
+		err := c.d.work(ctx, log, fetch.Lookup, monitor.Once(func(r *monitor.Round) {
+			r.Search(label, kt.Some(version), func(s monitor.Sighting) error {
+				r.Note(label, state.Contact{Watch: s.Watch})
+				found = s
+				return nil
+			}).Refused = explainVersion
+		}))
+		if err != nil {
+			return Answer{}, err
+		}
+		return c.d.answer(ctx, found), nil
 	})
-	if err != nil {
-		return Answer{}, err
-	}
-	return c.qualified(ctx, result, nil)
 }
 
 func explainVersion(refusal *api.Error) error {
@@ -101,175 +97,111 @@ func explainVersion(refusal *api.Error) error {
 	}
 }
 
-// query is one label on its way along the chain.
-type query struct {
-	Result
-	label []byte
-	done  bool
-	log   int             // the next to ask
-	left  chain.Tombstone // what sent it there; zero if a seal did
-	// absent is the size at which that log has proven the label absent. It is the answer only if the
-	// log had no seal then, since a label that is made after the seal is absent from it too.
-	absent kt.Size
-	ahead  *ahead // a search that is already on its way to that log
+// resolver takes the labels of one call along the chain.
+type resolver struct {
+	d      *device
+	effort fetch.Effort
+	open   []*monitor.Query // those that are not done
 }
 
-func (q *query) fail(err error) { q.Result, q.done = Result{Answer{Label: q.label}, err}, true }
-
-func (q *query) moveOn(tombstone chain.Tombstone) { q.log, q.left, q.absent = q.log+1, tombstone, 0 }
-
-// resolve finishes every query that is not done.
-func (c *Client) resolve(ctx context.Context, e effort, queries []*query) {
-	queries = slices.DeleteFunc(queries, func(q *query) bool { return q.done })
-	asked := false
-	_, err := guarded(ctx, c, pollRoutinely, func(ctx context.Context) (_ struct{}, err error) {
-		for _, q := range queries {
-			*q = query{label: q.label}
+// resolve finishes every query, and returns the worst of their errors.
+func resolve(ctx context.Context, d *device, e fetch.Effort, queries []*monitor.Query) (results []Result, err error) {
+	(&resolver{d, e, slices.Clone(queries)}).followChain(ctx)
+	results = make([]Result, len(queries))
+	judgeLosses(ctx, d, queries, results)
+	unconfirmed := map[int]bool{} // by log, so that one which does not answer is asked once
+	for i, q := range queries {
+		if q.Err != nil {
+			results[i] = Result{Answer{Label: q.Label}, public(q.Err)}
+			err = worse(err, results[i].Err)
+			continue
 		}
-		c.followChain(ctx, e, slices.Clone(queries))
-		c.compareFormer(ctx, queries)
-		unconfirmed := map[int]bool{0: false} // by log
-		for _, q := range queries {
-			if _, known := unconfirmed[q.Log.Index]; !known {
-				unconfirmed[q.Log.Index] = c.restsOnUnconfirmed(ctx, q.Log.Index)
-			}
-			q.Unconfirmed, err = unconfirmed[q.Log.Index], worse(err, q.Err)
+		if _, known := unconfirmed[q.Log]; !known {
+			unconfirmed[q.Log] = d.unconfirmed(ctx, q.Log)
 		}
-		asked = true
-		return struct{}{}, err
-	})
-	for _, q := range queries {
-		if !asked {
-			q.fail(err)
-		}
+		answer := answerOf(q.Sighting)
+		answer.Reverted, answer.Unconfirmed = results[i].Reverted, unconfirmed[q.Log]
+		results[i].Answer = answer
 	}
+	return results, err
 }
 
-// followChain asks one log after another, and overwrites the slice.
-func (c *Client) followChain(ctx context.Context, e effort, open []*query) {
-	for log := 0; ; log++ {
-		var next *ahead
-		if len(open) == 1 && !open[0].done { // most of a Sync's labels are absent, so it does not guess
-			next = c.searchAhead(ctx, log, open[0].label)
-		}
-		err := c.searchLog(ctx, log, e, open)
-		for _, q := range open {
-			q.ahead = next
-			// An answer that is committed but not saved must not be acted on.
-			if err != nil && (q.log == log && !q.done || errors.Is(err, errNotSaved)) {
-				q.fail(err)
-			}
-		}
-		open = slices.DeleteFunc(open, func(q *query) bool { return q.done })
-		if len(open) == 0 {
+// followChain asks one log after another.
+func (v *resolver) followChain(ctx context.Context) {
+	var ahead *delivery
+	for log := 0; v.prune(); log++ {
+		next := v.searchAhead(ctx, log)
+		err := v.search(ctx, log, ahead)
+		// An answer that is committed but not saved must not be acted on.
+		v.fail(err, func(q *monitor.Query) bool { return q.Log == log && !q.Done || errors.Is(err, errNotSaved) })
+		if ahead = next; !v.prune() {
 			return
 		}
-		if err := c.successor(ctx, log); err != nil {
-			for _, q := range open {
-				q.fail(err)
-			}
-			return
-		}
-		c.confirmFor(ctx, log, open)
-	}
-}
-
-// confirmFor refuses the queries that only a seal has sent on, unless the successor confirms that seal.
-func (c *Client) confirmFor(ctx context.Context, log int, open []*query) {
-	bySeal := func(q *query) bool { return q.left == chain.Tombstone{} }
-	if !slices.ContainsFunc(open, bySeal) {
-		return
-	}
-	err := c.requireRecord(ctx, log)
-	for _, q := range open {
-		if err != nil && bySeal(q) {
-			q.fail(err)
+		v.fail(v.d.successor(ctx, log), func(*monitor.Query) bool { return true })
+		// Those that only a seal has sent on are refused, unless the successor confirms that seal.
+		bySeal := func(q *monitor.Query) bool { return !q.Done && q.Left == chain.Tombstone{} }
+		if slices.ContainsFunc(v.open, bySeal) {
+			v.fail(v.d.requireRecord(ctx, log), bySeal)
 		}
 	}
 }
 
-// searchLog finishes each open query, or moves it on to the next log.
-func (c *Client) searchLog(ctx context.Context, log int, e effort, open []*query) error {
-	passed, err := c.passed(ctx, log)
-	if err != nil {
-		return err
+// prune reports whether any query is still open.
+func (v *resolver) prune() bool {
+	v.open = slices.DeleteFunc(v.open, func(q *monitor.Query) bool { return q.Done })
+	return len(v.open) > 0
+}
+
+// fail ends some queries, unless err is nil.
+func (v *resolver) fail(err error, which func(*monitor.Query) bool) {
+	for _, q := range v.open {
+		if err != nil && which(q) {
+			q.Fail(err)
+		}
 	}
-	err = c.work(ctx, log, e, func(r *round) error {
-		for _, q := range open {
-			if !q.done && q.log == log && len(r.questions) < syncPage {
-				q.plan(r, passed)
-			}
-		}
-		if len(r.questions) > 1 { // in a batch it costs no round trip, and any absence would need it
-			r.askSeal()
-		}
-		return nil
-	})
+}
+
+func (v *resolver) search(ctx context.Context, log int, ahead *delivery) error {
+	passed, err := v.d.passed(ctx, log)
+	if err == nil {
+		err = v.d.resume(ctx, log, v.effort, monitor.LookUp(v.open, passed), ahead)
+	}
 	if errors.Is(err, errRetired) {
-		return c.searchLog(ctx, log, e, open) // which now passes it
+		return v.search(ctx, log, nil) // which now passes it
 	}
 	return err
 }
 
-func (q *query) plan(r *round, passed bool) {
-	known := r.log.contacts[string(q.label)]
-	if err := r.log.requireHeir(q.left.Successor, r.log.ID); err != nil {
-		q.fail(r.c.logs[q.log-1].lied(LieSuccessor, q.label, "a tombstone names another log than the one introduced"))
-		return
-	}
-	switch {
-	case passed || known.moved() || r.log.retired:
-		q.moveOn(known.tombstone)
-		return
-	case q.absent > 0 && (q.absent <= r.log.unsealed || r.basis.Final != nil && q.absent < r.basis.Final.Size):
-		q.done = true
-		return
-	case q.absent > 0 && r.basis.Final != nil:
-		q.moveOn(chain.Tombstone{})
-		return
-	case q.absent > 0:
-		r.askSeal()
-		return
-	}
-	r.minSize = max(r.minSize, q.left.CopiedBy)
-	r.ahead, q.ahead = q.ahead, nil
-	r.search(q.label, greatest, func(found *kt.Found) error {
-		return q.learn(r, found, known)
-	}).refused = func(refusal *api.Error) error {
-		r.stage(func() { q.fail(refusal) })
+// searchAhead asks the next log about a label that has probably moved there, while the log before it is asked
+// whether it has. The search is neither hedged nor retried unless it proves to be needed.
+func (v *resolver) searchAhead(ctx context.Context, log int) *delivery {
+	d, label := v.d, v.open[0].Label
+	if len(v.open) > 1 || chain.IsReserved(label) { // most of a Sync's labels are absent, so it does not guess
 		return nil
 	}
-}
-
-// learn takes a verified search. known is what the client knew before it asked.
-func (q *query) learn(r *round, found *kt.Found, known contact) error {
-	answer, tombstone, err := r.answer(q.label, found)
-	switch {
-	case err != nil:
-		return err
-	case found.View.Size() < r.minSize:
-		return kt.ErrStale
-	case found.Absent && q.left.CopiedBy > 0:
-		return r.log.lied(LieCopy, q.label, "it lacks a label that the previous log says was copied")
-	case versionsIn(found) < known.versions:
-		return r.log.lied(LieRewritten, q.label, "its greatest version is lower than one it showed before")
-	}
-	r.noteContact(q.label, contact{watch: found.Watch, versions: versionsIn(found), tombstone: tombstone, value: r.c.contactValue(found)})
-	r.stage(func() {
-		if r.c.guesses.log == r.log && !found.Absent {
-			r.c.guesses.note(answer.Moved)
-		}
-		switch {
-		case answer.Moved || answer.Sealed:
-			q.moveOn(tombstone)
-		case found.Absent:
-			q.Answer, q.absent = answer, answer.Size
-		default:
-			q.Answer, q.done = answer, true
+	var (
+		here   state.Name
+		next   *state.Identity
+		last   kt.Size
+		likely bool
+	)
+	d.edit(func(s *state.State) {
+		if l := s.Logs[log]; len(s.Logs) > log+1 && l.Final == nil && !l.Contacts[string(label)].Moved() && !s.Logs[log+1].Retired {
+			here, next, last, likely = l.Name, s.Logs[log+1].Identity, s.Logs[log+1].View.Size(), monitor.GuessesMoved(l)
 		}
 	})
-	if answer.Found && chain.IsReserved(q.label) {
-		return r.keepRecord(q.label, found)
+	if next != nil && d.options.Moved != nil {
+		likely = d.options.Moved(Log(here), label)
 	}
-	return nil
+	if !likely {
+		return nil
+	}
+	token, err := d.token(ctx, nil)
+	if err != nil {
+		return nil // the round will meet the error too
+	}
+	via := d.deliver(ctx, next, fetch.Lookup, label)
+	via.ahead = kt.SearchRequest{Last: last, Label: label}.Encode()
+	via.Start(ctx, &api.Request{Op: api.OpSearch, Body: via.ahead, Token: token})
+	return via
 }

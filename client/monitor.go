@@ -2,13 +2,11 @@ package client
 
 import (
 	"context"
-	"maps"
-	"slices"
 	"time"
 
-	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client/internal/fetch"
-	"keyferry.example/keyferry/kt/chain"
+	"keyferry.example/keyferry/client/internal/monitor"
+	"keyferry.example/keyferry/client/internal/state"
 )
 
 // Monitor catches the device up with every log, however long it has slept. It learns what other
@@ -26,207 +24,132 @@ func (c *Client) Monitor(ctx context.Context) (Report, error) {
 	if deadline, limited := ctx.Deadline(); limited {
 		ctx = fetch.WithShare(ctx, time.Until(deadline))
 	}
-	return guarded(ctx, c, pollAlways, func(ctx context.Context) (Report, error) { return c.monitor(ctx) })
+	return guarded(ctx, c.d, pollAlways, func(ctx context.Context) (Report, error) { return (&monitoring{d: c.d}).run(ctx) })
 }
 
-func (c *Client) monitor(ctx context.Context) (Report, error) {
-	for log := range c.Logs() {
-		c.revive(ctx, log)
+// monitoring is one call to Monitor.
+type monitoring struct {
+	d     *device
+	owned []monitor.Sighting // the current values of the owned labels
+}
+
+func (m *monitoring) run(ctx context.Context) (Report, error) {
+	d := m.d
+	for log := range d.logs() {
+		// Whatever has taken over a retired log's address says nothing of the log, so no failure is reported.
+		_ = d.work(ctx, log, fetch.Lookup, monitor.Revive)
 	}
-	ctx = during(ctx, effortCatchUp)
-	owned, err := c.monitorLogs(ctx)
+	ctx = fetch.During(ctx, fetch.CatchUp)
+	err := m.checkLogs(ctx)
 	if err == nil {
-		err = worse(c.checkRecovery(ctx), c.compareCopies(ctx))
+		err = worse(checkRecovery(ctx, d), m.compareFinalHeads(ctx))
 	}
-	if err == nil && c.missedSeal() {
-		owned, err = c.monitorLogs(ctx)
+	if err == nil && read(d, monitor.MissedSeal) {
+		err = m.checkLogs(ctx)
 	}
 	if err == nil {
-		err = worse(c.closeLogs(ctx), c.flush(ctx))
+		err = worse(m.closeLogs(ctx), d.flush(ctx))
 	}
-	for _, current := range owned {
-		err = worse(err, c.tellOf(ctx, current))
+	var owned []Answer
+	for _, current := range m.owned {
+		owned, err = append(owned, d.answer(ctx, current)), worse(err, d.tellOf(ctx, current))
 	}
-	c.mu.Lock()
-	for i := range owned {
-		owned[i].Unconfirmed = c.unconfirmedBefore(owned[i].Log.Index)
-	}
-	c.mu.Unlock()
-	report, alarm := c.report(owned)
+	var report Report
+	alarm := d.decide(func(s *state.State) error {
+		report = reportOf(s, owned)
+		return monitor.Standing(s)
+	})
 	return report, worse(alarm, err)
 }
 
-// monitorLogs goes on after a log that fails, which must not keep the device from watching later ones.
-func (c *Client) monitorLogs(ctx context.Context) (owned []Answer, err error) {
+// checkLogs goes on after a log that fails, which must not keep the device from watching later ones.
+func (m *monitoring) checkLogs(ctx context.Context) (err error) {
 	var comparisons []*comparison
-	for log := 0; log < len(c.Logs()) && ctx.Err() == nil; log++ {
-		comparisons = append(comparisons, c.startComparison(ctx, log))
-		answers, failure := c.monitorLog(ctx, log)
-		owned, err = append(owned, answers...), worse(err, failure)
+	m.owned = nil
+	for log := 0; log < m.d.logs() && ctx.Err() == nil; log++ {
+		comparisons = append(comparisons, startComparison(ctx, m.d, log))
+		err = worse(err, m.checkLog(ctx, log))
 	}
 	for _, comparison := range comparisons { // last, or waiting for one could use up a later log's time
 		err = worse(comparison.finish(ctx), err)
 	}
-	return owned, worse(err, ctx.Err())
+	return worse(err, ctx.Err())
 }
 
-// missedSeal reports whether some log has shown no seal, although a later one has recorded its final
-// head or is sealed itself. It may have been sealed since it was asked.
-func (c *Client) missedSeal() bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return slices.ContainsFunc(c.logs, func(l *logState) bool { return l.recorded != nil && l.final == nil || c.overtaken(l) })
-}
-
-// monitorLog returns the current values of the owned labels that live in the log.
-func (c *Client) monitorLog(ctx context.Context, log int) ([]Answer, error) {
-	if l, _ := c.snapshot(log); l.history != HistoryOpen {
-		return nil, nil
-	}
-	p := &monitorPass{contacts: contactsTask{inParts: meterOf(ctx) != nil}, tasks: map[string]*labelTask{}}
-	if err := ignoreRetired(c.work(ctx, log, effortCatchUp, meterOf(ctx).metered(p))); err != nil {
-		return nil, err
-	}
-	answers, sendsOn := p.outcome(c, log)
-	if sendsOn {
-		return answers, c.successor(ctx, log)
-	}
-	return answers, nil
-}
-
-// monitorPass is all the monitoring of one log. Its tasks share round trips.
-type monitorPass struct {
-	surveyed bool
-	tasks    map[string]*labelTask // by label
-	contacts contactsTask
-}
-
-func (p *monitorPass) plan(r *round) error {
-	if r.log.history != HistoryOpen {
+func (m *monitoring) checkLog(ctx context.Context, log int) error {
+	if l, _ := m.d.snapshot(log); l.History != state.Open {
 		return nil
 	}
-	if p.contacts.pass == 0 {
-		p.contacts.pass = r.log.passes.next(p.contacts.inParts)
+	pass := monitor.NewPass(meterOf(ctx) != nil)
+	if err := ignoreRetired(m.d.work(ctx, log, fetch.CatchUp, meterOf(ctx).metered(pass))); err != nil {
+		return err
 	}
-	if !p.surveyed {
-		r.askSeal()
-		r.stage(func() { p.surveyed = true })
-	}
-	sealFirst := r.asksSeal && r.sleptLong()
-	for _, label := range r.c.monitoredLabels(r.log) {
-		if sealFirst && r.c.accounts[label] != nil { // an ownership can begin meanwhile
-			continue
-		}
-		if p.tasks[label] == nil {
-			p.tasks[label] = &labelTask{label: []byte(label), monitor: true, create: chain.IsReserved([]byte(label))}
-		}
-		if err := p.tasks[label].plan(r); err != nil {
-			return err
-		}
-	}
-	// Had the log been sealed meanwhile, monitoring contacts before knowing it would be done twice.
-	if p.surveyed || r.basis.Closing {
-		p.contacts.plan(r)
+	sendsOn := read(m.d, func(s *state.State) bool {
+		owned, sendsOn := pass.Outcome(s, log)
+		m.owned = append(m.owned, owned...)
+		return sendsOn
+	})
+	if sendsOn {
+		return m.d.successor(ctx, log)
 	}
 	return nil
 }
 
-// sleptLong reports whether the device has so much to monitor that it pays to ask first for the seal alone.
-// Closing a sealed log costs far less than monitoring it as if it ran on.
-func (r *round) sleptLong() bool {
-	return r.basis.View != nil && r.c.options.Runtime.Now().Sub(r.log.head().Time()) > 2*r.log.config.Window
-}
-
-// monitoredLabels returns the device's own labels and the log's links to its neighbours, in order.
-func (c *Client) monitoredLabels(l *logState) []string {
-	labels := append(slices.Collect(maps.Keys(c.accounts)), string(chain.TopicSuccessor.Label(l.ID)))
-	if l.Index > 0 {
-		labels = append(labels, string(chain.TopicFinal.Label(c.logs[l.Index-1].ID)))
+// compareFinalHeads compares the device's view of each earlier log with its final head as copied to the live
+// log, which every phone reads. A fork then cannot heal by way of logs that are gone.
+func (m *monitoring) compareFinalHeads(ctx context.Context) error {
+	logs := read(m.d, logReports)
+	live := len(logs) - 1
+	for live > 0 && !logs[live-1].Sealed {
+		live--
 	}
-	slices.Sort(labels)
-	return slices.Compact(labels)
+	for log := range live - 1 {
+		if err := ignoreRetired(m.d.work(ctx, live, fetch.Lookup, monitor.ReadFinal(log, false))); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
-// outcome returns the values found, and whether the log has pointed to a next one.
-func (p *monitorPass) outcome(c *Client, log int) (answers []Answer, sendsOn bool) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	successor := c.accounts[string(chain.TopicSuccessor.Label(c.logs[log].ID))]
-	sendsOn = c.logs[log].final != nil || successor != nil && successor.settled
-	for _, label := range slices.Sorted(maps.Keys(p.tasks)) {
-		if a, e := c.accounts[label], p.tasks[label]; a != nil {
-			sendsOn = sendsOn || a.track(log+1) != nil && !a.reserved()
-			if a.livesIn(log) && e.current {
-				answers = append(answers, e.answer)
+// closeLogs closes each sealed log that has nothing left to check, and then says what could not be checked.
+func (m *monitoring) closeLogs(ctx context.Context) error {
+	for _, step := range []func(context.Context, int) error{m.closeLog, m.raiseCaveats} {
+		for log := range m.d.logs() {
+			if err := step(ctx, log); err != nil {
+				return err
 			}
 		}
 	}
-	return answers, sendsOn
-}
-
-// closeLogs marks as closed each sealed log that has nothing left to check, and says what could not
-// be checked.
-func (c *Client) closeLogs(ctx context.Context) error {
-	for log := range c.Logs() {
-		if l, _ := c.snapshot(log); l.final == nil {
-			continue
-		}
-		stands, err := c.awaitRecord(ctx, log, c.options.MonitorPatience)
-		if err == nil && stands {
-			err = c.placeRecord(ctx, log)
-		}
-		if err == nil {
-			err = c.closeLog(log, stands)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return c.raiseCaveats(ctx)
-}
-
-func (c *Client) closeLog(log int, sealStands bool) error {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	l := c.logs[log]
-	unfinished := func(why string) error {
-		return &RefusedError{Log: l.Log, RetryAfter: time.Second, Err: api.Errorf(api.Unfinished, "%s", why)}
-	}
-	if sealStands {
-		c.reportLateCopies(l)
-	}
-	switch {
-	case !sealStands:
-		if l.retired { // no log is retired before that record, so there is no receipt either
-			c.warnOnce(l, &l.receiptJudged, CaveatReceipt)
-		}
-		return unfinished("its successor has yet to record its final head")
-	case l.history != HistoryOpen:
-		return nil
-	case c.tracked(log) || len(l.watched()) > 0:
-		return unfinished("it was sealed or used while it was being monitored")
-	case l.confirmed && !l.copyUnchecked:
-		l.history = HistoryClosed
-	default:
-		l.history = HistoryUnverified
-	}
-	c.forgetContacts(l)
-	c.touchLog(l)
 	return nil
 }
 
-// tracked reports whether the device has yet to finish with some label in a log.
-func (c *Client) tracked(log int) bool {
-	return slices.ContainsFunc(slices.Collect(maps.Values(c.accounts)), func(a *account) bool { return a.track(log) != nil })
+func (m *monitoring) closeLog(ctx context.Context, log int) error {
+	d := m.d
+	if l, _ := d.snapshot(log); l.Final == nil {
+		return nil
+	}
+	stands, err := d.awaitRecord(ctx, log, d.options.MonitorPatience)
+	if task := read(d, func(s *state.State) monitor.Task { return monitor.PlaceFinal(s, log) }); stands && task != nil {
+		err = ignoreRetired(d.work(ctx, log+1, fetch.CatchUp, task))
+	}
+	if err != nil {
+		return err
+	}
+	return d.decide(func(s *state.State) error {
+		if unfinished := monitor.Close(s, s.Logs[log], stands); unfinished != nil {
+			return Log(s.Logs[log].Name).refused(time.Second, unfinished)
+		}
+		return nil
+	})
 }
 
-// reportLateCopies raises an alarm for each tombstone that promised its copy for after the record of the
-// final head. Phones that saw the record skip the old log, so they were told that the label is absent.
-func (c *Client) reportLateCopies(l *logState) {
-	for _, label := range slices.Sorted(maps.Keys(l.contacts)) {
-		if l.recordedBy > 0 && l.contacts[label].tombstone.CopiedBy > l.recordedBy {
-			c.notify(Change{Log: c.logs[l.Index+1].Log, Label: []byte(label), Lie: LieCopy})
-			c.setContact(l, label, contact{value: l.contacts[label].value})
-		}
+func (m *monitoring) raiseCaveats(ctx context.Context, log int) error {
+	if needsReceipt := read(m.d, func(s *state.State) bool { return monitor.JudgeSeal(s, s.Logs[log]) }); !needsReceipt {
+		return nil
 	}
+	receipt, err := readReceipt(ctx, m.d, log)
+	if err == nil {
+		m.d.edit(func(s *state.State) { monitor.JudgeReceipt(s, s.Logs[log], receipt != nil) })
+	}
+	return err
 }

@@ -4,10 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"sync"
 	"time"
 
 	"keyferry.example/keyferry/client/internal/clock"
+	"keyferry.example/keyferry/client/internal/state"
+	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/archive"
 	"keyferry.example/keyferry/kt/chain"
 )
@@ -29,6 +32,9 @@ const (
 
 // noticeBoard holds the latest notice that the app or its recovery keys have given.
 type noticeBoard struct {
+	options *Options
+	first   kt.Hash // the app's first log
+
 	mu     sync.Mutex
 	latest *chain.Notice
 	at     clock.Moment // when the last poll began
@@ -36,58 +42,53 @@ type noticeBoard struct {
 	overdue chan struct{}
 }
 
-func (f *family) recoverable() bool {
-	return len(f.options.RecoveryKeys.Keys) > 0 || len(f.options.Notice) > 0
-}
-
-// readShippedNotice needs no signature, since the app could as well have shipped any configuration.
-func (f *family) readShippedNotice() error {
-	if keys := f.options.RecoveryKeys; keys.Threshold != 0 || len(keys.Keys) > 0 {
+// open posts the app's own notice. That needs no signature, since the app could as well have shipped any configuration.
+func (b *noticeBoard) open(options *Options, first kt.Hash) error {
+	b.options, b.first = options, first
+	if keys := options.RecoveryKeys; keys.Threshold != 0 || len(keys.Keys) > 0 {
 		if err := keys.Check(); err != nil {
 			return fmt.Errorf("client: Options.RecoveryKeys: %w", err)
 		}
 	}
-	if len(f.options.Notice) == 0 {
+	if len(options.Notice) == 0 {
 		return nil
 	}
-	notice, err := chain.ParseNotice(f.options.Notice)
+	notice, err := chain.ParseNotice(options.Notice)
 	if err != nil {
 		return fmt.Errorf("client: Options.Notice: %w", err)
 	}
-	f.post(notice)
+	b.post(notice)
 	return nil
 }
 
 // post ignores a notice that does not end the app's first log. It is another directory's, or older than the app.
-func (f *family) post(notice *chain.Notice) {
-	b := &f.board
+func (b *noticeBoard) post(notice *chain.Notice) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if _, ends := notice.End(f.first.ID); ends && (b.latest == nil || notice.Number > b.latest.Number) {
+	if _, ends := notice.End(b.first); ends && (b.latest == nil || notice.Number > b.latest.Number) {
 		b.latest = notice
 	}
 }
 
 // poll returns the latest notice, or nil. Whatever the archive says without enough signatures is no news.
-func (f *family) poll(ctx context.Context, within freshness) *chain.Notice {
-	if f.options.Archive != nil && len(f.options.RecoveryKeys.Keys) > 0 {
-		f.pollIfDue(ctx, within)
+func (b *noticeBoard) poll(ctx context.Context, within freshness) *chain.Notice {
+	if b.options.Archive != nil && len(b.options.RecoveryKeys.Keys) > 0 {
+		b.pollIfDue(ctx, within)
 	}
-	f.board.mu.Lock()
-	defer f.board.mu.Unlock()
-	return f.board.latest
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.latest
 }
 
-func (f *family) pollIfDue(ctx context.Context, within freshness) {
-	b := &f.board
+func (b *noticeBoard) pollIfDue(ctx context.Context, within freshness) {
 	b.mu.Lock()
-	now := clock.Read(f.options.Runtime)
+	now := clock.Read(b.options.Runtime)
 	age, overdue := now.Since(b.at), b.overdue
 	if overdue != nil && age < time.Duration(within) {
 		b.mu.Unlock()
 		// An app that wakes makes many calls at once, and none may go ahead of the poll that the first began.
 		if age < pollLimit {
-			_ = clock.Pause(ctx, f.options.Runtime, overdue, pollLimit-age) // the caller sees to ctx
+			_ = clock.Pause(ctx, b.options.Runtime, overdue, pollLimit-age) // the caller sees to ctx
 		}
 		return
 	}
@@ -102,29 +103,19 @@ func (f *family) pollIfDue(ctx context.Context, within freshness) {
 		ctx, cancel = context.WithTimeout(ctx, pollLimit)
 		defer cancel()
 	}
-	encoded, _ := f.options.Archive(ctx, archive.NoticeName)
-	if notice, err := chain.ParseNotice(encoded); err == nil && f.options.RecoveryKeys.Verify(notice) == nil {
-		f.post(notice)
+	encoded, _ := b.options.Archive(ctx, archive.NoticeName)
+	if notice, err := chain.ParseNotice(encoded); err == nil && b.options.RecoveryKeys.Verify(notice) == nil {
+		b.post(notice)
 	}
 }
-
-// call is one of the client's exported methods under way. Following a notice renumbers the logs, so it
-// first ends every call, and they start again afterwards.
-type call struct {
-	client *Client
-	cancel func()
-	ended  chan struct{}
-}
-
-type runningKey struct{}
 
 // guarded runs the body of an exported method, and runs it again if it failed on a log that a notice ends.
-func guarded[T any](ctx context.Context, c *Client, within freshness, body func(context.Context) (T, error)) (result T, err error) {
-	if outer, _ := ctx.Value(runningKey{}).(*call); !c.recoverable() || outer != nil && outer.client == c {
+func guarded[T any](ctx context.Context, d *device, within freshness, body func(context.Context) (T, error)) (result T, err error) {
+	if !d.trust.Recoverable {
 		return body(ctx)
 	}
-	for notice := c.poll(ctx, within); ; {
-		inner, followed, end, failure := c.begin(ctx, notice, within == pollAlways)
+	for notice := d.board.poll(ctx, within); ; {
+		inner, followed, end, failure := admit(ctx, d, notice, within == pollAlways)
 		if failure != nil {
 			return result, errors.Join(failure, err)
 		}
@@ -133,61 +124,72 @@ func guarded[T any](ctx context.Context, c *Client, within freshness, body func(
 		if err == nil || ctx.Err() != nil {
 			return result, err
 		}
-		within = pollAfterFailure
-		if !blamesLog(err) {
-			within = pollRoutinely
+		within = pollRoutinely
+		if errors.As(err, new(*RefusedError)) || errors.As(err, new(*MisbehaviorError)) {
+			within = pollAfterFailure
 		}
-		notice = c.poll(ctx, within)
-		if notice == nil || notice.Number <= followed {
+		if notice = d.board.poll(ctx, within); notice == nil || notice.Number <= followed {
 			return result, err
 		}
 	}
 }
 
-func blamesLog(err error) bool {
-	return errors.As(err, new(*RefusedError)) || errors.As(err, new(*MisbehaviorError))
-}
-
-// begin follows a notice if it is new, and then admits a call. followed is the number of the last notice.
-func (c *Client) begin(ctx context.Context, notice *chain.Notice, thorough bool) (_ context.Context, followed uint64, end func(), _ error) {
-	leave, err := c.enter(ctx, recoveryKey)
+// admit follows a notice if it is new, and then lets a call begin. followed is the number of the last notice.
+func admit(ctx context.Context, d *device, notice *chain.Notice, thorough bool) (_ context.Context, followed uint64, end func(), _ error) {
+	leave, err := d.enter(ctx, gateRecovery)
 	if err != nil {
 		return nil, 0, nil, err
 	}
 	defer leave()
 	if notice != nil {
-		if err := c.follow(ctx, notice, thorough); err != nil {
+		if err := follow(ctx, d, notice, thorough); err != nil {
 			return nil, 0, nil, err
 		}
 	}
-	running := &call{client: c, ended: make(chan struct{})}
-	ctx, running.cancel = context.WithCancel(context.WithValue(ctx, runningKey{}, running))
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.calls == nil {
-		c.calls = map[*call]struct{}{}
-	}
-	c.calls[running] = struct{}{}
-	return ctx, c.recovery.number(), func() {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		delete(c.calls, running)
-		running.cancel()
-		close(running.ended)
-	}, nil
+	ctx, end = d.calls.begin(ctx)
+	return ctx, read(d, followedNotice), end, nil
 }
 
-// endCalls returns once no call is under way. The caller's gate keeps new ones out.
-func (c *Client) endCalls(ctx context.Context) error {
-	var ended []chan struct{}
+func followedNotice(s *state.State) uint64 { return s.Recovery.Number() }
+
+// calls has the exported methods that are under way. Following a notice renumbers the logs, so it
+// first ends them all, and they start again afterwards.
+type calls struct {
+	// judged says that the archive has been asked about the heads that notices left. gateRecovery guards it.
+	judged bool
+
+	mu      sync.Mutex
+	running map[chan struct{}]func() // how to cancel each, by the channel that its end closes
+}
+
+func (c *calls) begin(ctx context.Context) (_ context.Context, end func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	ended := make(chan struct{})
 	c.mu.Lock()
-	for running := range c.calls {
-		running.cancel()
-		ended = append(ended, running.ended)
+	defer c.mu.Unlock()
+	if c.running == nil {
+		c.running = map[chan struct{}]func(){}
 	}
+	c.running[ended] = cancel
+	return ctx, func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		delete(c.running, ended)
+		cancel()
+		close(ended)
+	}
+}
+
+// endAll returns once no call is under way. The caller's gate keeps new ones out.
+func (c *calls) endAll(ctx context.Context, r Runtime) error {
+	c.mu.Lock()
+	running := maps.Clone(c.running)
 	c.mu.Unlock()
-	for _, done := range ended {
-		if err := clock.Pause(ctx, c.options.Runtime, done, clock.Forever); err != nil {
+	for _, cancel := range running {
+		cancel()
+	}
+	for ended := range running {
+		if err := clock.Pause(ctx, r, ended, clock.Forever); err != nil {
 			return err
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client/internal/clock"
 	"keyferry.example/keyferry/client/internal/fetch"
+	"keyferry.example/keyferry/client/internal/state"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/archive"
 	"keyferry.example/keyferry/kt/chain"
@@ -74,6 +75,29 @@ type Options struct {
 	ReadPatience, WritePatience, MonitorPatience time.Duration
 }
 
+// Pin is a sealed log's final head, as the app ships it. A device then accepts no other end to that
+// log, and so no other successor, whoever holds the log's signing key. A pin also confirms the seal
+// of a log that did not announce its successor. "keyferry migrate seal" prints all three fields.
+type Pin struct {
+	Log  kt.Hash // the hash of its configuration
+	Size kt.Size
+	Root kt.Hash
+}
+
+// Runtime is the client's only source of time and tasks, and its only way to wait. With it and
+// crypto/rand replaced, a client runs deterministically inside a simulator.
+type Runtime interface {
+	// Now reads the wall clock, against which heads' timestamps are checked.
+	Now() time.Time
+	// Uptime reads a clock that never jumps. It may stand still while the device sleeps.
+	Uptime() time.Duration
+	// Go starts a task.
+	Go(task func())
+	// Wait returns nil once done is closed, and an error after limit or when ctx ends.
+	// A nil done is never closed, and a negative limit never passes.
+	Wait(ctx context.Context, done <-chan struct{}, limit time.Duration) error
+}
+
 func (o Options) withDefaults() (Options, error) {
 	if o.Transport == nil {
 		return Options{}, errors.New("client: Options.Transport is required")
@@ -81,11 +105,8 @@ func (o Options) withDefaults() (Options, error) {
 	if len(o.URLs) == 0 && o.Locate == nil && o.Archive == nil { // a retired log has only its archive
 		return Options{}, errors.New("client: Options.URLs must name a replica of the first log")
 	}
-	switch o.Storage {
-	case nil:
+	if o.Storage == nil {
 		return Options{}, errors.New("client: Options.Storage is required; use OpenFile, or NoStorage to forget everything at exit")
-	case NoStorage:
-		o.Storage = nil
 	}
 	if o.Runtime == nil {
 		o.Runtime = clock.System()
@@ -97,4 +118,34 @@ func (o Options) withDefaults() (Options, error) {
 	o.WritePatience = cmp.Or(o.WritePatience, 15*time.Second)
 	o.MonitorPatience = cmp.Or(o.MonitorPatience, 2*time.Minute)
 	return o, nil
+}
+
+func (o *Options) trust() *state.Trust {
+	pins := map[kt.Hash]state.Point{}
+	for _, pin := range o.Pins {
+		pins[pin.Log] = state.Point{Size: pin.Size, Root: pin.Root}
+	}
+	recoverable := len(o.RecoveryKeys.Keys) > 0 || len(o.Notice) > 0
+	return &state.Trust{Pins: pins, Auditors: o.Auditors, ClosingAuditors: o.ClosingAuditors, Memo: o.Memo, Recoverable: recoverable}
+}
+
+func (o *Options) target(l *state.Identity) *fetch.Log {
+	log := Log(l.Name)
+	target := &fetch.Log{ID: l.ID, Config: l.Config, URLs: l.URLs, Refused: log.refused, Health: new(fetch.Health)}
+	if o.Locate != nil {
+		target.Locate = func() []string { return o.Locate(log) }
+	}
+	if o.Route != nil {
+		target.Route = func(label []byte) []string { return o.Route(log, label) }
+	}
+	return target
+}
+
+func (o *Options) network() *fetch.Network {
+	return fetch.New(fetch.Options{
+		Transport: o.Transport, Runtime: o.Runtime, Archive: o.Archive,
+		LaterURLs: o.LaterURLs, WithdrawnURLs: o.WithdrawnURLs, Registrar: o.Registrar,
+		AddressKey: o.AddressKey, AddressRevision: o.AddressRevision,
+		ReadPatience: o.ReadPatience, WritePatience: o.WritePatience, MonitorPatience: o.MonitorPatience,
+	})
 }

@@ -3,6 +3,9 @@ package client
 import (
 	"context"
 
+	"keyferry.example/keyferry/client/internal/fetch"
+	"keyferry.example/keyferry/client/internal/monitor"
+	"keyferry.example/keyferry/client/internal/state"
 	"keyferry.example/keyferry/client/internal/update"
 )
 
@@ -10,24 +13,19 @@ import (
 // From the first call on, Monitor watches the label, and reports each version that this device
 // did not write.
 func (c *Client) Own(ctx context.Context, label []byte) (Answer, error) {
-	return guarded(ctx, c, pollRoutinely, func(ctx context.Context) (Answer, error) { return c.own(ctx, label) })
-}
-
-func (c *Client) own(ctx context.Context, label []byte) (Answer, error) {
 	if err := checkLabel(label); err != nil {
 		return Answer{}, err
 	}
-	answer, err := c.catchUp(during(ctx, effortBatch), label)
-	if err == nil {
-		err = c.tellOf(ctx, answer)
-	}
-	if err != nil {
-		return Answer{}, err
-	}
-	answer, _ = c.qualified(ctx, answer, nil)
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return answer, c.alarmFor(label)
+	return guarded(ctx, c.d, pollRoutinely, func(ctx context.Context) (Answer, error) {
+		current, err := c.d.catchUp(fetch.During(ctx, fetch.Batch), label)
+		if err == nil {
+			err = c.d.tellOf(ctx, current)
+		}
+		if err != nil {
+			return Answer{}, err
+		}
+		return c.d.answer(ctx, current), c.d.decide(func(s *state.State) error { return monitor.StandingFor(s, label) })
+	})
 }
 
 // Disown stops monitoring a label, as when its user signs out of this device.
@@ -35,96 +33,66 @@ func (c *Client) Disown(ctx context.Context, label []byte) error {
 	if err := checkLabel(label); err != nil {
 		return err
 	}
-	c.mu.Lock()
-	delete(c.accounts, string(label))
-	c.touch(func() string { return accountKey(label) })
-	c.mu.Unlock()
-	return c.flush(ctx)
+	c.d.edit(func(s *state.State) { s.Disown(label) })
+	return c.d.flush(ctx)
 }
 
-// tellOf makes an answer that the app is about to be given the base of its next Update.
-func (c *Client) tellOf(ctx context.Context, current Answer) error {
-	return c.tell(ctx, current.Label, func(s *update.State) { s.Tell(current.version().Place) })
+// tellOf makes a value that the app is about to be given the base of its next Update.
+func (d *device) tellOf(ctx context.Context, current monitor.Sighting) error {
+	return d.tell(ctx, current.Label, func(s *update.State) { s.Tell(current.Place().Place) })
 }
 
 // tell stores what the app is about to be told. If that fails the app will not be, so it is taken back.
-func (c *Client) tell(ctx context.Context, label []byte, edit func(*update.State)) error {
+func (d *device) tell(ctx context.Context, label []byte, edit func(*update.State)) error {
 	var before update.State
-	c.amend(label, func(a *account) {
-		before = a.writes
-		edit(&a.writes)
+	d.amend(label, func(a *state.Account) {
+		before = a.Writes
+		edit(&a.Writes)
 	})
-	err := c.flush(context.WithoutCancel(ctx))
+	err := d.flush(context.WithoutCancel(ctx))
 	if err != nil {
-		c.amend(label, func(a *account) { a.writes.Base, a.writes.Landed = before.Base, before.Landed })
+		d.amend(label, func(a *state.Account) { a.Writes.Base, a.Writes.Landed = before.Base, before.Landed })
 	}
 	return err
 }
 
+func (d *device) amend(label []byte, edit func(*state.Account)) (owned bool) {
+	return read(d, func(s *state.State) bool { return s.Amend(label, edit) })
+}
+
 // catchUp follows a label to the log where it lives, and learns every version on the way.
-func (c *Client) catchUp(ctx context.Context, label []byte) (Answer, error) {
-	for {
-		log, owned, err := c.whereToCatchUp(ctx, label)
+func (d *device) catchUp(ctx context.Context, label []byte) (current monitor.Sighting, _ error) {
+	for found := false; !found; {
+		log, owner, err := d.whereToCatchUp(ctx, label)
+		if err == nil {
+			err = ignoreRetired(d.work(ctx, log, fetch.Batch, owner.Plan))
+		}
 		if err != nil {
-			return Answer{}, err
+			return current, err
 		}
-		e := &labelTask{label: label, create: !owned}
-		if err := ignoreRetired(c.work(ctx, log, effortBatch, e.plan)); err != nil {
-			return Answer{}, err
-		}
-		if a := c.account(label); a != nil && a.livesIn(log) && e.current {
-			return e.answer, nil
-		}
+		d.edit(func(s *state.State) { current, found = owner.Current(s, log) })
 	}
+	return current, nil
 }
 
 // whereToCatchUp returns the first log that has something to tell the owner, and makes sure that
-// the client knows it.
-func (c *Client) whereToCatchUp(ctx context.Context, label []byte) (log int, owned bool, err error) {
-	a := c.account(label)
-	if a == nil {
-		log, err = c.firstUnpassed(ctx)
-		return log, false, err
-	}
-	c.mu.Lock()
-	log = c.firstUnfinished(a)
-	awaits := c.awaitsSeal(a, log)
-	c.mu.Unlock()
-	if awaits {
-		err = c.requireRecord(ctx, log-1)
-	} else if log > 0 {
-		err = c.successor(ctx, log-1)
-	}
-	return log, true, err
-}
-
-// firstUnpassed returns the first log that has to be asked where a label lives.
-func (c *Client) firstUnpassed(ctx context.Context) (log int, _ error) {
-	for ; ; log++ {
-		if passed, err := c.passed(ctx, log); err != nil || !passed {
-			return log, err
+// the device knows it.
+func (d *device) whereToCatchUp(ctx context.Context, label []byte) (log int, owner *monitor.Owner, err error) {
+	var owned, awaitsSeal bool
+	d.edit(func(s *state.State) {
+		a := s.Accounts[string(label)]
+		if owned = a != nil; owned {
+			log = monitor.NextLog(s, a)
+			awaitsSeal = monitor.AwaitsSeal(s, a, log)
 		}
+	})
+	switch {
+	case !owned:
+		log, err = d.firstUnpassed(ctx)
+	case awaitsSeal:
+		err = d.requireRecord(ctx, log-1)
+	case log > 0:
+		err = d.successor(ctx, log-1)
 	}
-}
-
-func (c *Client) account(label []byte) *account {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.accounts[string(label)]
-}
-
-// amend edits an account under Client.mu, and reports whether there is one. An edit that
-// changes nothing costs no save, and does not make a round that is under way start again.
-func (c *Client) amend(label []byte, edit func(*account)) (owned bool) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	before := c.accounts[string(label)]
-	if before == nil {
-		return false
-	}
-	a := before.clone()
-	if edit(a); !a.writes.Equal(&before.writes) {
-		c.setAccount(a)
-	}
-	return true
+	return log, monitor.CatchUp(label, !owned), err
 }

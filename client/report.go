@@ -1,11 +1,9 @@
 package client
 
 import (
-	"bytes"
 	"context"
-	"fmt"
-	"slices"
 
+	"keyferry.example/keyferry/client/internal/state"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -84,79 +82,36 @@ type Change struct {
 	Evidence []byte
 }
 
-func (c Change) alarm() error {
-	if c.OfLog() {
-		return &MisbehaviorError{Log: c.Log, Lie: c.Lie, Detail: "an anonymous request was shown another history", Evidence: c.Evidence}
-	}
-	return c.Log.lied(c.Lie, c.Label, fmt.Sprintf("at version %d of a label", c.Version))
-}
-
-// notice is a change that waits to be acknowledged.
-type notice struct {
-	serial uint64
-	Change
-}
-
-func (c *Client) notify(change Change) {
-	c.lastNotice++
-	c.notices = append(c.notices, notice{c.lastNotice, c.explain(change)})
-	c.touch(func() string { return noticeKey(c.lastNotice) })
-}
-
-// alarmFor returns the first alarm about a label that has not been acknowledged.
-func (c *Client) alarmFor(label []byte) error {
-	for _, n := range c.notices {
-		if n.Lie != "" && !n.OfLog() && bytes.Equal(n.Label, label) {
-			return n.alarm()
-		}
-	}
-	return nil
-}
+// OfLog reports whether a change is an alarm about a log's heads, and so has no label, version or value.
+func (c Change) OfLog() bool { return state.Lie(c.Lie).OfLog() }
 
 // Logs returns where the device stands with each log that it knows. It makes no request.
-func (c *Client) Logs() []LogReport {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	logs := make([]LogReport, len(c.logs))
-	for i, l := range c.logs {
-		logs[i] = LogReport{l.head(), c.historyOf(l), l.judgedUnconfirmed(), l.compared, l.uncompared}
+func (c *Client) Logs() []LogReport { return read(c.d, logReports) }
+
+func logReports(s *state.State) (logs []LogReport) {
+	began := false
+	for _, l := range s.Logs {
+		history := History(l.History)
+		if began = began || l.Used(); history == HistoryUnverified && !began { // it was retired before the device began
+			history = HistoryNone
+		}
+		logs = append(logs, LogReport{headOf(l), history, l.History != state.Open && l.Unconfirmed(), l.Compared, l.Cache.Uncompared})
 	}
 	return logs
 }
 
-// historyOf tells a log that was retired before the device began from one that it slept through.
-func (c *Client) historyOf(l *logState) History {
-	began := slices.ContainsFunc(c.logs[:l.Index+1], (*logState).used)
-	if l.history == HistoryUnverified && !began {
-		return HistoryNone
+func reportOf(s *state.State, owned []Answer) Report {
+	report := Report{Logs: logReports(s), Owned: owned}
+	for _, n := range s.Notices {
+		change := Change{Log(n.Log), n.Label, n.Version, n.Value, n.Erased, Lie(n.Lie), Caveat(n.Caveat), n.Evidence}
+		report.Changes, report.through = append(report.Changes, change), n.Serial
 	}
-	return l.history
-}
-
-// report also returns the first alarm, if there is one.
-func (c *Client) report(owned []Answer) (report Report, alarm error) {
-	report = Report{Logs: c.Logs(), Owned: owned}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for _, n := range c.notices {
-		report.Changes, report.through = append(report.Changes, n.Change), n.serial
-		if n.Lie != "" && alarm == nil {
-			alarm = n.alarm()
-		}
-	}
-	return report, alarm
+	return report
 }
 
 // Acknowledge says that the user has been told of a report's changes, so they are not reported
 // again. It also lifts their alarms, which until then stop updates to the label.
 func (c *Client) Acknowledge(ctx context.Context, report Report) error {
-	c.mu.Lock()
-	c.notices = slices.DeleteFunc(c.notices, func(n notice) bool {
-		if n.serial <= report.through {
-			c.touch(func() string { return noticeKey(n.serial) })
-		}
-		return n.serial <= report.through
-	})
-	c.mu.Unlock()
-	return c.flush(ctx)
+	c.d.edit(func(s *state.State) { s.Acknowledge(report.through) })
+	return c.d.flush(ctx)
 }

@@ -7,6 +7,9 @@ import (
 	"fmt"
 
 	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/client/internal/fetch"
+	"keyferry.example/keyferry/client/internal/monitor"
+	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
 	"keyferry.example/keyferry/kt/receipt"
 )
@@ -21,7 +24,7 @@ var ErrNoReceipt = errors.New("no retirement receipt is recorded yet")
 // The key is the one that the device is enrolled with. For a log in whose cohorts it is not,
 // the error has the code api.Forbidden.
 func (c *Client) Attest(ctx context.Context, key ed25519.PrivateKey) (counted int, err error) {
-	return guarded(ctx, c, pollRoutinely, func(ctx context.Context) (int, error) { return c.attest(ctx, key) })
+	return guarded(ctx, c.d, pollRoutinely, func(ctx context.Context) (int, error) { return c.attest(ctx, key) })
 }
 
 func (c *Client) attest(ctx context.Context, key ed25519.PrivateKey) (counted int, err error) {
@@ -42,14 +45,14 @@ func (c *Client) attest(ctx context.Context, key ed25519.PrivateKey) (counted in
 // directory, and the registrar's answer is checked against them. No standings mean that the device
 // was not shown to be in any cohort. A false answer is a receipt.ErrInvalid.
 func (c *Client) Standing(ctx context.Context, device receipt.DeviceKey) (standings []receipt.Standing, err error) {
-	return guarded(ctx, c, pollRoutinely, func(ctx context.Context) ([]receipt.Standing, error) { return c.standing(ctx, device) })
+	return guarded(ctx, c.d, pollRoutinely, func(ctx context.Context) ([]receipt.Standing, error) { return c.standing(ctx, device) })
 }
 
 func (c *Client) standing(ctx context.Context, device receipt.DeviceKey) (standings []receipt.Standing, err error) {
 	receipts := 0
 	// The last log has no receipt, but asking for one is how the logs after it are found.
 	for log, known := 0, 1; log < known; log, known = log+1, len(c.Logs()) {
-		r, err := c.receipt(ctx, log)
+		r, err := readReceipt(ctx, c.d, log)
 		if err != nil {
 			return nil, err
 		} else if r == nil {
@@ -67,27 +70,34 @@ func (c *Client) standing(ctx context.Context, device receipt.DeviceKey) (standi
 	return standings, nil
 }
 
-// receipt returns a log's verified receipt, or nil if it has none.
-func (c *Client) receipt(ctx context.Context, log int) (*receipt.Summary, error) {
-	id := c.Logs()[log].Log.ID
-	recorded, err := c.Record(ctx, chain.TopicReceipt, id)
-	if err != nil || !recorded.Found {
+// readReceipt returns a log's verified receipt, or nil if it has none.
+func readReceipt(ctx context.Context, d *device, log int) (*receipt.Summary, error) {
+	l, _ := d.snapshot(log)
+	recorded, err := readRecord(ctx, d, chain.TopicReceipt, l.ID)
+	if err != nil || recorded.Absent {
 		return nil, err
 	}
-	frozen, err := c.Record(ctx, chain.TopicEnrolment, id)
-	if err != nil || !frozen.Found { // records are not all copied forward in one entry
+	frozen, err := readRecord(ctx, d, chain.TopicEnrolment, l.ID)
+	if err != nil || frozen.Absent { // records are not all copied forward in one entry
 		return nil, err
 	}
-	r, err := receipt.ParseRecord(recorded.Value)
-	if err == nil && r.Log != id {
+	r, err := receipt.ParseRecord(recorded.Opened.Bytes)
+	if l, _ = d.snapshot(log); err == nil && r.Log != l.ID {
 		err = errors.New("it is about another log")
 	} else if err == nil {
-		err = r.Settles(frozen.Value, c.Logs()[log].SignedRoot)
+		err = r.Settles(frozen.Opened.Bytes, l.Head())
 	}
 	if err != nil {
-		return nil, recorded.Log.lied(LieMalformed, nil, fmt.Sprint("a retirement receipt: ", err))
+		return nil, Log(recorded.Log).lied(LieMalformed, nil, fmt.Sprint("a retirement receipt: ", err))
 	}
 	return r, nil
+}
+
+// readRecord is Record as a step of another call.
+func readRecord(ctx context.Context, d *device, topic chain.Topic, about kt.Hash) (monitor.Sighting, error) {
+	q := &monitor.Query{Label: topic.Label(about)}
+	_, err := resolve(ctx, d, fetch.Lookup, []*monitor.Query{q})
+	return q.Sighting, err
 }
 
 func (c *Client) standingIn(ctx context.Context, log Log, r *receipt.Summary, device receipt.DeviceKey) ([]receipt.Standing, error) {
@@ -100,14 +110,14 @@ func (c *Client) standingIn(ctx context.Context, log Log, r *receipt.Summary, de
 
 // askRegistrar is as patient as catching up is, and backs off in the same way.
 func (c *Client) askRegistrar(ctx context.Context, about Log, op api.Op, body []byte) ([]byte, error) {
-	if c.network.Registrar() == "" {
+	if c.d.network.Registrar() == "" {
 		return nil, errors.New("client: Options.Registrar is not set")
 	}
-	token, err := c.token(ctx, nil)
+	token, err := c.d.token(ctx, nil)
 	if err != nil {
 		return nil, err
 	}
-	reply, err := c.network.ToRegistrar(about.refused).Send(ctx, &api.Request{Op: op, Body: body, Token: token})
+	reply, err := c.d.network.ToRegistrar(about.refused).Send(ctx, &api.Request{Op: op, Body: body, Token: token})
 	if err != nil {
 		return nil, fmt.Errorf("the registrar: %w", err)
 	}

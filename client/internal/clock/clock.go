@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"os"
+	"sync"
 	"time"
 )
 
@@ -86,3 +87,35 @@ func Random() uint64 {
 
 // Jitter returns between d and twice d, so that clients refused together do not return together.
 func Jitter(d time.Duration) time.Duration { return d + time.Duration(Random()%uint64(d+1)) }
+
+// Gates lets one task at a time through each name. Unlike a mutex, it waits through a Runtime and gives up
+// with a context. Its zero value is ready for use.
+type Gates struct {
+	mu    sync.Mutex
+	taken map[string]chan struct{}
+}
+
+// Enter waits until no other task is behind the named gate.
+func (g *Gates) Enter(ctx context.Context, r Runtime, name string) (leave func(), err error) {
+	for mine := make(chan struct{}); err == nil; {
+		g.mu.Lock()
+		holder, taken := g.taken[name]
+		if g.taken == nil {
+			g.taken = map[string]chan struct{}{}
+		}
+		if !taken {
+			g.taken[name] = mine
+		}
+		g.mu.Unlock()
+		if !taken {
+			return func() {
+				g.mu.Lock()
+				defer g.mu.Unlock()
+				delete(g.taken, name)
+				close(mine)
+			}, nil
+		}
+		err = Pause(ctx, r, holder, Forever)
+	}
+	return nil, err
+}

@@ -4,29 +4,29 @@ package planted
 // dishonest logs must find a lie that then goes unnoticed.
 var ClientBugs = []Bug{
 	{"unannounced-seal", []Edit{
-		{"client/seal.go", "&& !l.announced &&", "&& false &&"},
+		{"client/internal/state/log.go", "&& !l.Announced &&", "&& false &&"},
 	}},
 	{"remembered-tombstone", []Edit{
-		{"client/contact.go", "range r.c.followed(r.log)", "range r.c.followed(r.log)[:0]"},
+		{"client/internal/monitor/contacts.go", "followed := known.Moved() &&", "followed := false &&"},
 	}},
 	{"waived-freshness", []Edit{
-		{"client/log.go", "Within(trusted.MaxAhead, trusted.MaxBehind)", "Within(trusted.MaxAhead, config.MaxBehind)"},
+		{"client/internal/state/trust.go", "Within(first.MaxAhead, first.MaxBehind)", "Within(first.MaxAhead, config.MaxBehind)"},
 	}},
 	{"archive-without-receipt", []Edit{
-		{"client/caveat.go", "if !recorded {", "if false {"},
+		{"client/internal/monitor/close.go", "if !recorded {", "if false {"},
 	}},
 	{"archive-ends-monitoring", []Edit{
-		{"client/monitor.go", "c.revive(ctx, log)", "_ = log"},
+		{"client/monitor.go", "_ = d.work(ctx, log, fetch.Lookup, monitor.Revive)", "_ = log"},
 	}},
 	{"healed-fork", []Edit{
-		{"client/final.go", "if answered ||", "if answered || in > log+1 ||"},
+		{"client/internal/monitor/final.go", "if answered ||", "if answered || r.Log.Index > log+1 ||"},
 		{"kt/receipt/summary.go", "case s.final.Size != final.Size || s.final.Root != final.Root:", "case false:"},
 	}},
 	{"late-copy", []Edit{
-		{"client/monitor.go", "c.reportLateCopies(l)", ""},
+		{"client/internal/monitor/close.go", "\treportLateCopies(s, l)", ""},
 	}},
 	{"missing-copy", []Edit{
-		{"client/draft.go", "|| t.copy == copyPossible && d.last.Kind == update.Value", ""},
+		{"client/internal/monitor/draft.go", "|| t.Copy == state.CopyPossible && d.Last.Kind == update.Value", ""},
 	}},
 	{"closing-skips-distinguished", []Edit{
 		{"kt/walk_close.go", "parentDistinguished && c.spansWindow(p)", "parentDistinguished && c.size.onFrontier(p) && c.spansWindow(p)"},
@@ -35,6 +35,6 @@ var ClientBugs = []Bug{
 		{"kt/walk_close.go", "return b.most-b.least > 1", "return false"},
 	}},
 	{"shrinking-enrolment", []Edit{
-		{"client/lookup.go", "if answer.Found && chain.IsReserved(q.label) {", "if false {"},
+		{"client/internal/monitor/lookup.go", "if !s.Absent && chain.IsReserved(q.Label) {", "if false {"},
 	}},
 }

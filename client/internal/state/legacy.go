@@ -1,4 +1,4 @@
-package client
+package state
 
 import (
 	"keyferry.example/keyferry/client/internal/update"
@@ -8,7 +8,7 @@ import (
 
 // legacyAccount is an account's record in formats 1 and 2, whose updates went through the ownership.
 type legacyAccount struct {
-	*account
+	*Account
 	foreign   update.Place   // the latest version that the device had not written
 	confirmed kt.Timestamp   // no longer needed
 	pending   []kt.Hash      // sent to follow the ownership's latest version
@@ -17,18 +17,28 @@ type legacyAccount struct {
 	joined    update.Place
 }
 
+func parseAccount(value []byte, a *Account, legacy bool) error {
+	if !legacy {
+		return wire.Parse(value, a)
+	}
+	old := &legacyAccount{Account: a}
+	err := wire.Parse(value, old)
+	old.migrate()
+	return err
+}
+
 func (l *legacyAccount) Code(c *wire.Codec) {
 	codePlace := func(p *update.Place) {
 		wire.Uint(c, &p.Log)
 		wire.Uint(c, &p.Versions)
 	}
-	l.codeOwnership(c, (*track).codeLegacy)
+	l.codeOwnership(c, (*Track).codeLegacy)
 	codePlace(&l.foreign)
 	wire.Uint(c, &l.confirmed)
 	wire.Slice(c, &l.pending, func(value *kt.Hash, c *wire.Codec) { c.Fixed(value[:]) })
 	c.Fixed(l.landed.Digest[:])
 	codePlace(&l.landed.Place)
-	if firstFormatEnds(c) {
+	if ends(c) {
 		return
 	}
 	wire.Slice(c, &l.leaps, func(leap *update.Duty, c *wire.Codec) {
@@ -44,18 +54,18 @@ func (l *legacyAccount) Code(c *wire.Codec) {
 // migrate gives the account the state of its updates. Those formats counted every version that
 // the device had learned of as known to the app.
 func (l *legacyAccount) migrate() {
-	if l.reserved() || len(l.tracks) == 0 {
-		l.writes = update.New(0)
+	if l.Reserved() || len(l.Tracks) == 0 {
+		l.Writes = update.New(0)
 		return
 	}
-	home, s := l.home(), &l.writes
-	*s = update.New(home.log)
-	s.Latest.Versions, s.Arrival = home.versions(), home.arrival
-	if !l.settled {
+	home, s := l.Home(), &l.Writes
+	*s = update.New(home.Log)
+	s.Latest.Versions, s.Arrival = home.Versions(), home.Arrival
+	if !l.Settled {
 		return
 	}
 	s.Join(l.joined)
-	s.Latest.Content, s.Sent, s.Foreign, s.Base = l.last, l.pending, l.foreign, l.foreign
+	s.Latest.Content, s.Sent, s.Foreign, s.Base = l.Last, l.pending, l.foreign, l.foreign
 	if l.landed.Digest != (kt.Hash{}) {
 		s.Landed, s.Landed.Kind = l.landed, update.Value
 	}
@@ -78,7 +88,7 @@ func (l *legacyAccount) migrate() {
 
 // skipTo takes a version that a search had shown ahead of the ownership. Monitoring will still know a pending value in its slot.
 func (l *legacyAccount) skipTo(v update.Version) {
-	s := &l.writes
+	s := &l.Writes
 	if v.Place == s.Latest.Place && v.Kind != update.Unknown {
 		s.Latest = v
 	}

@@ -1,0 +1,86 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/client/internal/fetch"
+	"keyferry.example/keyferry/client/internal/fork"
+	"keyferry.example/keyferry/client/internal/monitor"
+	"keyferry.example/keyferry/client/internal/state"
+	"keyferry.example/keyferry/kt"
+	"keyferry.example/keyferry/kt/archive"
+)
+
+// explain is given the error that ended some work in a log, and returns it or a better account of it.
+func (d *device) explain(ctx context.Context, log int, failure error) error {
+	return d.consultArchive(ctx, log, d.reportRollback(ctx, log, failure))
+}
+
+// reportRollback shows the log this device's head, if a failure could mean that the log has lost it. A log that
+// was restored from a backup, witnesses and all, lacks heads that only phones still hold. At first it refuses those
+// phones as being ahead of it, and later its proofs fail. Once shown such a head, it halts.
+func (d *device) reportRollback(ctx context.Context, log int, failure error) error {
+	lie, lied := errors.AsType[*MisbehaviorError](failure)
+	l, _ := d.snapshot(log)
+	head := l.Head()
+	if head.Size == 0 || !api.Is(failure, api.Behind) && (!lied || lie.Lie != LieProof) {
+		return failure
+	}
+	// One attempt is enough, since the device's next call would fail and report again.
+	reply, err := d.network.Once(ctx, d.target(l.Identity), d.order, &api.Request{Op: api.OpReport, Body: api.EncodeReport(head)})
+	switch {
+	case err == nil:
+		return cmp.Or(refutes(&l, head, reply), failure)
+	case api.Is(err, api.Halted) && !lied:
+		return Log(l.Name).refused(fetch.MostBackoff, err)
+	}
+	return failure
+}
+
+// refutes returns an alarm if the answer to a consistency request gives a signed head another root.
+func refutes(l *state.Log, head kt.SignedRoot, reply *api.Reply) error {
+	_, evidence, _ := fork.Link(l.Verifier, kt.Basis{AnyAge: true}, head, reply.Body)
+	return public(monitor.Forked(l, evidence))
+}
+
+// consultArchive returns errRetired if a failure says that a log is gone, and its archive agrees. The device
+// then goes on without the log.
+func (d *device) consultArchive(ctx context.Context, log int, cause error) error {
+	refused, ok := errors.AsType[*RefusedError](cause)
+	silent := ok && refused.Log.Index == log && api.Is(refused.Err, api.Unavailable)
+	if d.options.Archive == nil || errors.Is(cause, errRetired) || !silent && !api.Is(cause, api.Retired) {
+		return cause
+	}
+	l, _ := d.snapshot(log)
+	if l.Retired {
+		return errRetired
+	}
+	files, err := archive.Open(ctx, d.options.Archive, l.Config)
+	if err != nil {
+		return cause
+	}
+	if l.Head().Size > 0 {
+		err = proveWith(ctx, Log(l.Name), files, l.Head())
+	}
+	if err == nil {
+		err = d.decide(func(s *state.State) error { return monitor.Retire(s, s.Logs[log], files) })
+	}
+	if err == nil {
+		err = d.flush(ctx)
+	}
+	return cmp.Or(err, error(errRetired))
+}
+
+func proveWith(ctx context.Context, log Log, files *archive.Archive, head kt.SignedRoot) error {
+	switch err := files.Prove(ctx, head.Size, head.Root); {
+	case errors.Is(err, archive.ErrFork):
+		return log.lied(LieFork, nil, "its archive does not extend a head that it signed")
+	case err != nil:
+		return log.refused(time.Minute, err)
+	}
+	return nil
+}

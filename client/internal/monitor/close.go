@@ -1,0 +1,136 @@
+package monitor
+
+import (
+	"maps"
+	"slices"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/client/internal/state"
+	"keyferry.example/keyferry/kt/archive"
+)
+
+// How a device finishes with a log: by closing it, or by leaving it to its archive. Either may leave a caveat.
+
+// Close marks a sealed log as closed, or says what is still to be done. stands says that its seal does, or that
+// the device has had to go on without a record of it.
+func Close(s *state.State, l *state.Log, stands bool) *api.Error {
+	if !stands {
+		if l.Retired { // no log is retired before that record, so there is no receipt either
+			warnOnce(s, l, &l.Judged.Receipt, state.CaveatReceipt)
+		}
+		return api.Errorf(api.Unfinished, "its successor has yet to record its final head")
+	}
+	reportLateCopies(s, l)
+	switch {
+	case l.History != state.Open:
+		return nil
+	case tracked(s, l) || watches(l):
+		return api.Errorf(api.Unfinished, "it was sealed or used while it was being monitored")
+	case l.Stands() && !l.CopyUnchecked:
+		l.History = state.Closed
+	default:
+		l.History = state.Unverified
+	}
+	s.ForgetContacts(l)
+	s.TouchLog(l)
+	return nil
+}
+
+// tracked reports whether the device has yet to finish with some owned label in a log.
+func tracked(s *state.State, l *state.Log) bool {
+	return s.AnyAccount(func(a *state.Account) bool { return a.Track(l.Index) != nil })
+}
+
+func watches(l *state.Log) bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(l.Contacts)), func(c state.Contact) bool { return c.Watch != nil })
+}
+
+// reportLateCopies raises an alarm for each tombstone that promised its copy for after the record of the
+// final head. Phones that saw the record skip the old log, so they were told that the label is absent.
+func reportLateCopies(s *state.State, l *state.Log) {
+	for _, label := range slices.Sorted(maps.Keys(l.Contacts)) {
+		if known := l.Contacts[label]; l.RecordedBy > 0 && known.Tombstone.CopiedBy > l.RecordedBy {
+			s.Notify(state.Notice{Log: s.Logs[l.Index+1].Name, Label: []byte(label), Lie: state.LieCopy})
+			s.SetContact(l, label, state.Contact{Value: known.Value})
+		}
+	}
+}
+
+// MissedSeal reports whether some log has shown no seal, although a later one has recorded its final
+// head or is sealed itself. It may have been sealed since it was asked.
+func MissedSeal(s *state.State) bool {
+	return slices.ContainsFunc(s.Logs, func(l *state.Log) bool { return l.Recorded != nil && l.Final == nil || overtaken(s, l) })
+}
+
+func overtaken(s *state.State, l *state.Log) bool {
+	return l.Final == nil && l.Index+1 < len(s.Logs) && s.Logs[l.Index+1].Final != nil
+}
+
+// JudgeSeal raises the caveats about a log's end, once each. It reports whether the device needs the log's receipt.
+func JudgeSeal(s *state.State, l *state.Log) (needsReceipt bool) {
+	if l.History != state.Open && l.Unconfirmed() {
+		warnOnce(s, l, &l.Judged.Seal, state.CaveatSeal)
+	}
+	if overtaken(s, l) {
+		warnOnce(s, l, &l.Judged.Order, state.CaveatOrder)
+	}
+	// If no later log has the record of the final head, the receipt is the only copy that every phone shares.
+	uncompared := l.History == state.Unverified && l.View != nil && !l.Stands()
+	return !l.Judged.Receipt && (uncompared || l.Retired && s.Unfinished(l))
+}
+
+// JudgeReceipt notes whether a log's receipt is recorded.
+func JudgeReceipt(s *state.State, l *state.Log, recorded bool) {
+	if !recorded {
+		warnOnce(s, l, &l.Judged.Receipt, state.CaveatReceipt)
+	}
+	l.Judged.Receipt = true
+	s.TouchLog(l)
+}
+
+func warnOnce(s *state.State, l *state.Log, judged *bool, caveat state.Caveat) {
+	if !*judged {
+		*judged = true
+		s.TouchLog(l)
+		s.Notify(state.Notice{Log: l.Name, Caveat: caveat})
+	}
+}
+
+// Retire takes a log's seal and successor from its archive. What the device had yet to check there it
+// keeps, since a log could publish its archive early and fall silent just to escape those checks.
+func Retire(s *state.State, l *state.Log, files *archive.Archive) error {
+	next, err := s.Trust.Successor(l.Index+1, files.Successor)
+	if err != nil {
+		return err
+	}
+	if err := applyAll([]change{sealing(s, l, new(files.Final), next.ID), introducing(s, l, next)}); err != nil {
+		return err
+	}
+	l.Retired, l.Announced = true, l.Announced || files.Announced
+	if l.History == state.Open {
+		l.History = state.Unverified
+	}
+	for _, a := range s.Accounts {
+		s.SetAccount(a)
+	}
+	return nil
+}
+
+// Revive asks a retired log, with no token, whether it is there after all. If it is, the device takes
+// up the checks that it had to leave.
+func Revive(r *Round) error {
+	s, l := r.State, r.Log
+	if !l.Retired || l.History != state.Unverified || !tracked(s, l) && len(l.Contacts) == 0 {
+		return nil
+	}
+	r.probes, r.MinSize = true, l.Final.Size
+	r.askHead()
+	r.stageIfWhole(func() {
+		skipped := func(a *state.Account) bool {
+			return a.Track(l.Index) != nil && a.Track(l.Index).Copy == state.CopySkipped
+		}
+		l.Retired, l.History, l.CopyUnchecked = false, state.Open, l.CopyUnchecked || s.AnyAccount(skipped)
+		s.TouchLog(l)
+	})
+	return nil
+}

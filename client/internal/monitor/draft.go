@@ -1,0 +1,162 @@
+package monitor
+
+import (
+	"keyferry.example/keyferry/client/internal/state"
+	"keyferry.example/keyferry/client/internal/update"
+	"keyferry.example/keyferry/kt"
+	"keyferry.example/keyferry/kt/chain"
+)
+
+// draft is an account as one round is changing it. It holds the rules for what each version means.
+//
+// A version that is proven but should not exist is an alarm, and not a failed Check: the device
+// takes note of it and goes on, since the owner has to be able to write over it.
+type draft struct {
+	*state.Account
+	r       *Round
+	notices []state.Notice
+}
+
+// here returns the track for the round's log.
+func (d *draft) here() *state.Track { return d.Track(d.r.Log.Index) }
+
+func (d *draft) report(n state.Notice) {
+	n.Log, n.Label = d.r.Log.Name, d.Label
+	if d.Settled || n.Lie != "" {
+		d.notices = append(d.notices, n)
+	}
+}
+
+// learn takes the versions that one entry added.
+func (d *draft) learn(u *kt.Updated) error {
+	t := d.here()
+	t.Owner = u.Owner
+	if !u.Proven {
+		t.Unproven = u.Position.Size()
+	}
+	late := t.Copy == state.CopyDue && u.Position >= kt.Position(t.Arrival.CopiedBy)
+	for i, stored := range u.Values {
+		if err := d.take(u.First+kt.Version(i), stored, u.Position); err != nil {
+			return err
+		}
+	}
+	if late {
+		d.report(state.Notice{Lie: state.LieCopy}) // so phones that followed the tombstone were told it is absent
+	}
+	return nil
+}
+
+// take takes the next version, which the entry at holds. stored is nil if the log says that it was erased.
+func (d *draft) take(version kt.Version, stored []byte, at kt.Position) error {
+	if d.Reserved() {
+		d.Settled = true
+		return d.r.learnRecord(d.Label, version, stored, at)
+	}
+	value := chain.Value{Kind: chain.KindErased}
+	if stored != nil {
+		var err error
+		value, err = open(d.r.Log, d.Label, stored)
+		if err != nil {
+			return err
+		}
+	}
+	news := state.Notice{Version: version, Value: value.Bytes, Erased: value.Kind == chain.KindErased}
+	sight := update.Sight{Commitment: d.here().Owner.CommitmentTo(version), Tombstone: value.Tombstone}
+	sight.Place, sight.Content = update.Place{Log: d.r.Log.Index, Versions: uint64(version) + 1}, update.ContentOf(stored)
+	content := d.Writes.Recognise(sight)
+	verdict := d.Writes.Meet(sight)
+	if verdict == update.Rewritten {
+		d.report(state.Notice{Version: version, Lie: state.LieRewritten})
+	}
+	switch {
+	case d.here().Copy == state.CopySkipped:
+		// The log is back, and tells what the device missed. The account has moved on since.
+		if value.Kind == chain.KindTombstone {
+			d.here().Copy = state.CopyNone
+		} else if verdict != update.Familiar && !content.Same(d.Last) {
+			d.report(news)
+		}
+	case !d.LivesIn(d.r.Log.Index), verdict == update.AfterTombstone:
+		news.Lie = state.LieAfterTombstone
+		d.report(news)
+	case value.Kind == chain.KindTombstone:
+		d.takeTombstone(version, value.Tombstone)
+	default:
+		d.takeValue(news, content, verdict)
+	}
+	return nil
+}
+
+func (d *draft) takeTombstone(version kt.Version, tombstone chain.Tombstone) {
+	lost := d.Last.Kind == update.Value && (tombstone.CopiedBy == 0 || d.here().Copy == state.CopyDue)
+	if lost && d.Settled {
+		d.report(state.Notice{Version: version, Lie: state.LieCopy})
+	}
+	switch {
+	case !d.Settled:
+		d.Leave(tombstone, state.CopyNone)
+	case tombstone.CopiedBy == 0:
+		d.Last = update.Content{Kind: update.Absent}
+		d.Leave(tombstone, state.CopyNone)
+	default:
+		d.Leave(tombstone, state.CopyDue)
+		d.r.Note(d.Label, state.Contact{Versions: uint64(version) + 1, Tombstone: tombstone}) // for reportLateCopies
+	}
+}
+
+func (d *draft) takeValue(news state.Notice, content update.Content, verdict update.Verdict) {
+	t := d.here()
+	if copied := t.Copy != state.CopyNone && content.Same(d.Last); !copied {
+		// If either side has been erased there is nothing to compare, and the user is left to judge.
+		if t.Copy == state.CopyDue && (d.Last.Kind == update.Value || d.Last.Kind == update.Absent) && !news.Erased {
+			news.Lie = state.LieCopy
+		}
+		if verdict != update.Familiar || news.Lie != "" {
+			d.report(news)
+		}
+	}
+	t.Copy, d.Last = state.CopyNone, content
+}
+
+// agree takes a search that shows as many versions as the device knows of.
+func (d *draft) agree(found Sighting) error {
+	t := d.here()
+	if !found.Absent && found.Commitment != t.Owner.Commitment() {
+		return lied(d.r.Log, state.LieRewritten, d.Label, "it shows others another value than it showed the owner")
+	}
+	switch {
+	case d.Reserved() && !found.Absent:
+		return d.take(found.Version, found.Value, found.Terminal)
+	case !d.LivesIn(t.Log):
+		return nil
+	case found.Absent:
+		// After a seal that stands, every copy has been made, and even an erased label has one.
+		if t.Copy == state.CopyDue || t.Copy == state.CopyPossible && d.Last.Kind == update.Value {
+			d.report(state.Notice{Lie: state.LieCopy})
+		}
+		t.Copy, d.Last = state.CopyNone, update.Content{Kind: update.Absent}
+		d.Writes.Meet(update.Sight{Version: update.Absence(t.Log)})
+	case !d.Settled, d.Last.Kind == update.Unknown: // ownership may have begun after this version
+		if err := d.take(found.Version, found.Value, found.Terminal); err != nil || !d.LivesIn(t.Log) {
+			return err
+		}
+	}
+	greatest := update.Place{Log: t.Log, Versions: found.Versions()}
+	if d.Writes.Withholds(greatest, found.View.Size()) {
+		if !found.Sealed {
+			return lied(d.r.Log, state.LieRewritten, d.Label, "a version that it showed this device is gone")
+		}
+		d.report(state.Notice{Version: kt.Version(greatest.Versions), Lie: state.LieRewritten})
+	}
+	if !found.Sealed {
+		d.Settled = true
+		d.Writes.Join(greatest)
+		return nil
+	}
+	d.Writes.End(t.Log)
+	if !found.Absent && d.Last.Kind == update.Value {
+		d.report(state.Notice{Version: found.Version, Lie: state.LieNoTombstone})
+	}
+	d.Leave(chain.Tombstone{}, state.CopyPossible)
+	return nil
+}

@@ -1,0 +1,133 @@
+package monitor
+
+import (
+	"crypto/sha256"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/client/internal/state"
+	"keyferry.example/keyferry/kt"
+	"keyferry.example/keyferry/kt/chain"
+)
+
+// searchPage is how many labels one round looks up.
+const searchPage = 500
+
+// Query is one label on its way along the chain.
+type Query struct {
+	Label []byte
+	Log   int             // the next to ask
+	Left  chain.Tombstone // what sent it there; zero if a seal did
+	// Once Done, it has either an error or the sighting of its current value.
+	Done     bool
+	Err      error
+	Sighting Sighting
+}
+
+// Fail ends a query.
+func (q *Query) Fail(err error) { q.Done, q.Err, q.Sighting = true, err, Sighting{} }
+
+func (q *Query) moveOn(tombstone chain.Tombstone) {
+	q.Log, q.Left, q.Sighting = q.Log+1, tombstone, Sighting{}
+}
+
+// LookUp finishes each query that has come to a log, or moves it on to the next. passed says that the log's seal stands.
+func LookUp(queries []*Query, passed bool) Task {
+	return func(r *Round) error {
+		for _, q := range queries {
+			if !q.Done && q.Log == r.Log.Index && len(r.Questions) < searchPage {
+				q.plan(r, passed)
+			}
+		}
+		if len(r.Questions) > 1 { // in a batch it costs no round trip, and any absence would need it
+			r.AskSeal()
+		}
+		return nil
+	}
+}
+
+func (q *Query) plan(r *Round, passed bool) {
+	known := r.Log.Contacts[string(q.Label)]
+	switch err := r.RequireArrival(q.Label, q.Left); {
+	case err != nil:
+		q.Fail(err)
+	case passed || known.Moved() || r.Log.Retired:
+		q.moveOn(known.Tombstone)
+	case q.Sighting.Found != nil:
+		q.planAbsent(r, q.Sighting.View.Size())
+	default:
+		r.Search(q.Label, Greatest, func(s Sighting) error { return q.learn(r, s, known) }).Refused = func(refusal *api.Error) error {
+			r.Stage(func() { q.Fail(refusal) })
+			return nil
+		}
+	}
+}
+
+// planAbsent is for a label that the log has proven absent at some size. That is the answer only if the
+// log had no seal then, since a label that is made after the seal is absent from it too.
+func (q *Query) planAbsent(r *Round, at kt.Size) {
+	switch final := r.Basis.Final; {
+	case at <= r.Log.Cache.Unsealed || final != nil && at < final.Size:
+		q.Done = true
+	case final != nil:
+		q.moveOn(chain.Tombstone{})
+	default:
+		r.AskSeal()
+	}
+}
+
+// learn takes a verified search. known is what the device knew before it asked.
+func (q *Query) learn(r *Round, s Sighting, known state.Contact) error {
+	switch {
+	case s.Absent && q.Left.CopiedBy > 0:
+		return lied(r.Log, state.LieCopy, q.Label, "it lacks a label that the previous log says was copied")
+	case s.Versions() < known.Versions:
+		return lied(r.Log, state.LieRewritten, q.Label, "its greatest version is lower than one it showed before")
+	}
+	shown := state.Contact{Watch: s.Watch, Versions: s.Versions(), Tombstone: s.Opened.Tombstone}
+	if !s.Absent && r.State.Trust.Recoverable { // any other app saves the space, and after a loss has to doubt every label
+		shown.Value = sha256.Sum256(s.Value)
+	}
+	r.Note(q.Label, shown)
+	r.Stage(func() {
+		if guesses := &r.Log.Cache.Guesses; guesses.Set && !s.Absent {
+			guesses.Value = guessesAfter(guesses.Value, shown.Moved())
+		}
+		if shown.Moved() || s.Sealed {
+			q.moveOn(shown.Tombstone)
+		} else {
+			q.Sighting, q.Done = s, !s.Absent
+		}
+	})
+	if !s.Absent && chain.IsReserved(q.Label) {
+		return r.keepRecord(s)
+	}
+	return nil
+}
+
+// A device that cannot tell which labels have moved goes by the ones that it has met. A tombstone
+// earns it some searches ahead, and each label that is still in the old log uses one up. So it wastes
+// none before a move reaches its contacts, and asks both logs for every label once about a third have moved.
+const (
+	guessesPerTombstone = 2
+	mostGuesses         = 8
+)
+
+// GuessesMoved reports whether a label that the device has yet to look up has probably left a log.
+func GuessesMoved(l *state.Log) bool {
+	if guesses := &l.Cache.Guesses; !guesses.Set {
+		guesses.Set = true
+		for _, known := range l.Contacts {
+			if known.Moved() {
+				guesses.Value = guessesAfter(guesses.Value, true)
+			}
+		}
+	}
+	return l.Cache.Guesses.Value > 0
+}
+
+func guessesAfter(left int, moved bool) int {
+	if moved {
+		return min(left+guessesPerTombstone, mostGuesses)
+	}
+	return max(left-1, 0)
+}

@@ -1,0 +1,135 @@
+package monitor
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"slices"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/client/internal/state"
+	"keyferry.example/keyferry/client/internal/update"
+	"keyferry.example/keyferry/kt"
+	"keyferry.example/keyferry/kt/chain"
+)
+
+// A recovery never hides a loss. A device whose heads all lead to the trusted ends has seen nothing that
+// was lost. Any other compares each label that it knew with the copy, which is version 0 in the new log.
+// A copy does not say how old it is, so one that differs is taken to have gone back. A later version
+// excuses nothing unless it restores the value, since it may come from a device that slept through the loss.
+
+// rememberOwned notes the last value that the device verified of each label that it owns in the first logs.
+func rememberOwned(s *state.State, left int) {
+	for label, a := range s.Accounts {
+		if a.Reserved() || !a.Settled || a.Home().Log >= left && a.Home().Copy == state.CopyNone {
+			continue
+		}
+		last := a.Writes.Latest.Content
+		if a.Writes.Latest.Log >= left && a.Writes.Latest.Versions > 0 { // an update has been quicker than the ownership
+			last = a.Last
+			if unread, ok := a.Writes.Unread(a.Home().Log); ok && a.Home().Log < left {
+				last = unread.Content
+			}
+		}
+		if last.Kind == update.Value || last.Kind == update.Erased {
+			s.SetFormer(label, last.Digest)
+		}
+	}
+}
+
+// rememberContacts notes the values that were carried into the first log from those that a notice has ended.
+func rememberContacts(s *state.State) {
+	for label, known := range s.Logs[0].Contacts {
+		_, noted := s.Recovery.Former[label]
+		if carried := known.Value != (kt.Hash{}) && known.Versions == 0; carried && !noted && !s.VerifiedAfter(s.Logs[0], label) {
+			s.SetFormer(label, known.Value)
+		}
+	}
+}
+
+// tellOwner turns what an owner finds in place of its last value into a loss, if there may have been one.
+// The operator has admitted to that, so it is no alarm.
+func tellOwner(s *state.State, n state.Notice) {
+	_, doubted := s.Recovery.Former[string(n.Label)]
+	if doubted && n.Log.Index == 0 && n.Version == 0 && (n.Lie == "" || n.Lie == state.LieCopy) {
+		n.Lie, n.Caveat = "", state.CaveatReverted
+		s.DropFormer(string(n.Label))
+	}
+	s.Notify(n)
+}
+
+// content returns what a device keeps of the value.
+func (s Sighting) content() update.Content {
+	if s.Absent {
+		return update.Content{Kind: update.Absent}
+	}
+	return update.ContentOf(s.Value)
+}
+
+// Place returns the version found, or the absence.
+func (s Sighting) Place() update.Version {
+	return update.Version{Place: update.Place{Log: s.Log.Index, Versions: s.Versions()}, Content: s.content()}
+}
+
+// TurnsOnCopy reports whether only the copy can tell a lost value from one that the owner has since replaced.
+func TurnsOnCopy(s *state.State, current Sighting) bool {
+	former, doubted := s.Recovery.Former[string(current.Label)]
+	return doubted && current.content().Digest != former && current.Place().After(update.Place{Versions: 1}) && !awaitsCopy(s, current.Label)
+}
+
+// CompareCopies ends the doubt about each label whose copy is the value that the device last verified.
+// It is for the first log. A copy that the log will not show leaves the doubt standing.
+func CompareCopies(queries []*Query) Task {
+	asked := map[*Query]bool{}
+	return func(r *Round) error {
+		for _, q := range queries {
+			if q.Err != nil || asked[q] || !TurnsOnCopy(r.State, q.Sighting) || len(r.Questions) == searchPage {
+				continue
+			}
+			r.Search(q.Label, kt.Some[kt.Version](0), func(s Sighting) error {
+				r.Note(q.Label, state.Contact{Watch: s.Watch})
+				r.Stage(func() {
+					if asked[q] = true; !s.Absent && sha256.Sum256(s.Value) == r.State.Recovery.Former[string(q.Label)] {
+						r.State.DropFormer(string(q.Label))
+					}
+				})
+				return nil
+			}).Refused = func(*api.Error) error {
+				r.Stage(func() { asked[q] = true })
+				return nil
+			}
+		}
+		return nil
+	}
+}
+
+// awaitsCopy reports whether the device owns a label, and has yet to read its version 0.
+func awaitsCopy(s *state.State, label []byte) bool {
+	a := s.Accounts[string(label)]
+	return a != nil && !a.Reserved() && a.Home().Copy != state.CopyNone
+}
+
+// JudgeValue tells the app if a label's current value shows it to have gone back, and reports whether
+// such a caveat is waiting to be acknowledged.
+func JudgeValue(s *state.State, current Sighting) (reverted bool) {
+	label, awaitsCopy := string(current.Label), awaitsCopy(s, current.Label)
+	former, doubted := s.Recovery.Former[label]
+	switch shown := current.content(); {
+	case !doubted, current.Version > 0 && awaitsCopy: // the owner will hear of every version
+	case shown.Kind != update.Absent && shown.Digest == former:
+		s.DropFormer(label)
+	default:
+		s.DropFormer(label)
+		s.Notify(state.Notice{
+			Log: current.Log, Label: []byte(label), Version: current.Version, Value: current.Opened.Bytes,
+			Erased: current.Opened.Kind == chain.KindErased, Caveat: state.CaveatReverted,
+		})
+		if awaitsCopy { // or the owner would be told twice
+			a := s.Accounts[label].Clone()
+			a.Last = shown
+			s.SetAccount(a)
+		}
+	}
+	return slices.ContainsFunc(s.Notices, func(n state.Notice) bool {
+		return n.Caveat == state.CaveatReverted && bytes.Equal(n.Label, current.Label) && bytes.Equal(n.Value, current.Opened.Bytes)
+	})
+}

@@ -1,0 +1,150 @@
+package monitor
+
+import (
+	"slices"
+
+	"keyferry.example/keyferry/client/internal/state"
+	"keyferry.example/keyferry/kt"
+	"keyferry.example/keyferry/kt/chain"
+)
+
+// A log tells an owner of one entry's versions at a time. To save round trips, a round asks what
+// follows the next few versions too, before it knows that they exist.
+const (
+	guessAhead = 4
+	mostAhead  = 64
+)
+
+// Owner brings one owned label up to date in one log. All lasting progress is in the account.
+type Owner struct {
+	label    []byte
+	creates  bool // it starts owning the label, if the device does not
+	thorough bool // it also checks every distinguished entry, and closes a sealed log
+
+	search    Sighting // the latest; it has no Found once the device has learned of more versions
+	refreshed bool     // the view is recent enough to start an ownership from
+	current   bool     // the device knows of every version
+	monitored bool
+	noReplay  bool // the log would not close the label on an auditor's word
+	stalls    int  // rounds in a row in which the log held something back
+}
+
+// CatchUp returns the task of learning every version of a label in a log. With create, it first owns the label.
+func CatchUp(label []byte, create bool) *Owner { return &Owner{label: label, creates: create} }
+
+func monitoring(label []byte) *Owner {
+	return &Owner{label: label, creates: chain.IsReserved(label), thorough: true}
+}
+
+// NextLog returns the first log that has to be asked before an owner has caught up.
+func NextLog(s *state.State, a *state.Account) int {
+	for _, t := range a.Tracks {
+		if t.Unproven > 0 && !s.Logs[t.Log].Retired {
+			return t.Log
+		}
+	}
+	return a.Home().Log
+}
+
+// AwaitsSeal reports whether only a seal has sent the account to a log, and that seal does not stand yet.
+func AwaitsSeal(s *state.State, a *state.Account, log int) bool {
+	return log > 0 && !a.Reserved() && !a.ByTombstone(log) && !s.Logs[log-1].Stands()
+}
+
+// Current returns the label's current value, if the task has shown that it lives in the log.
+func (o *Owner) Current(s *state.State, log int) (Sighting, bool) {
+	a := s.Accounts[string(o.label)]
+	return o.search, a != nil && a.LivesIn(log) && o.current && o.search.Found != nil
+}
+
+// Plan is the owner's Task.
+func (o *Owner) Plan(r *Round) error {
+	log, a := r.Log.Index, r.State.Accounts[string(o.label)]
+	if a == nil && o.creates {
+		a = state.NewAccount(o.label, log)
+		if r.Log.Retired && !a.Reserved() {
+			r.State.SetAccount(a) // which takes it to the next log
+			return nil
+		}
+	}
+	if a == nil || a.Track(log) == nil || AwaitsSeal(r.State, a, log) {
+		return nil
+	}
+	// Only a search at the final head can show that a label was left without a tombstone.
+	if r.Basis.Final != nil && a.LivesIn(log) && (o.current || !o.search.Sealed) {
+		o.search.Found, o.current = nil, false
+	}
+	t := a.Track(log)
+	claimed := t.Unproven > 0
+	learn := !o.current && (o.thorough || a.LivesIn(log) || claimed)
+	monitor := claimed || o.thorough && (!o.monitored || r.Basis.Closing)
+	if err := r.RequireArrival(o.label, t.Arrival); err != nil || !learn && !monitor {
+		return err
+	}
+	o.ask(r, a, learn, monitor)
+	return nil
+}
+
+func (o *Owner) ask(r *Round, a *state.Account, learn, monitor bool) {
+	t := a.Track(r.Log.Index)
+	start, known := o.start(r, a)
+	if !known {
+		r.askHead()
+		r.stageIfWhole(func() { o.refreshed = true })
+		return
+	}
+	if !a.Reserved() && !r.Claim(a.Label) {
+		return
+	}
+	v := o.visit(r, a)
+	if monitor && v.canClose() {
+		v.askClose(t.Owner)
+		return
+	}
+	if learn && o.search.Found == nil && needsSearch(a, t) {
+		v.askSearch()
+	}
+	if t.Owner == nil {
+		v.askInit(start)
+	} else if monitor {
+		v.askMonitor(t.Owner)
+	}
+	// A new owner of a user's label does not know what to ask for until it has been initialised.
+	if learn && (t.Owner != nil || !start.Set || a.Reserved()) {
+		v.askVersions(t.Versions(), o.ahead(a, t))
+	}
+}
+
+// needsSearch reports whether the device has to see a label as others do before it is up to date in a
+// log. That holds where the label lives, and for a record from before the device began to monitor it.
+func needsSearch(a *state.Account, t *state.Track) bool {
+	return a.LivesIn(t.Log) || a.Reserved() && !a.Settled && t.Versions() > 0
+}
+
+// start returns where a new ownership begins. It reports false if that needs a newer view.
+func (o *Owner) start(r *Round, a *state.Account) (start kt.Optional[kt.Position], known bool) {
+	t, view := a.Track(r.Log.Index), r.Basis.View
+	livedBefore := slices.ContainsFunc(r.State.Logs[:t.Log], func(l *state.Log) bool { return l.Lived })
+	switch {
+	case t.Owner != nil, t.FromZero, a.Reserved() && livedBefore:
+		return start, true
+	case t.Start.Set:
+		return t.Start, true
+	case view == nil:
+		return start, false
+	case a.Reserved():
+		return r.Log.Since, true
+	}
+	return r.Log.Verifier.RightmostDistinguished(view), o.refreshed || r.Basis.Final != nil || r.Basis.Now.Sub(r.Log.Time()) < r.Log.Config.Window
+}
+
+// ahead returns how many updates to ask for.
+func (o *Owner) ahead(a *state.Account, t *state.Track) uint64 {
+	switch {
+	case o.search.Found != nil:
+		return min(max(o.search.Versions(), t.Versions())-t.Versions()+1, mostAhead)
+	case a.LivesIn(t.Log):
+		return guessAhead
+	}
+	return 2 // a record or an intruder, and whether anything follows
+}

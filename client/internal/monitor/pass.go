@@ -1,0 +1,109 @@
+package monitor
+
+import (
+	"maps"
+	"slices"
+
+	"keyferry.example/keyferry/client/internal/state"
+	"keyferry.example/keyferry/kt/chain"
+)
+
+// Pass is all the monitoring of one log. Its tasks share round trips.
+type Pass struct {
+	surveyed bool
+	owners   map[string]*Owner // by label
+	contacts contacts
+}
+
+// NewPass returns one that checks every contact or, in parts, those that a paused pass has left.
+func NewPass(inParts bool) *Pass {
+	return &Pass{owners: map[string]*Owner{}, contacts: contacts{inParts: inParts}}
+}
+
+// EndPass makes the next pass in parts check every contact of a log again.
+func EndPass(s *state.State, l *state.Log) {
+	if l.PausedPass > 0 {
+		l.PausedPass = 0
+		s.TouchLog(l)
+	}
+}
+
+// Plan is the pass's Task.
+func (p *Pass) Plan(r *Round) error {
+	if r.Log.History != state.Open {
+		return nil
+	}
+	if p.contacts.pass == 0 {
+		p.contacts.begin(r.Log)
+	}
+	if !p.surveyed {
+		r.AskSeal()
+		r.Stage(func() { p.surveyed = true })
+	}
+	// After a long sleep it pays to ask for the seal first. Closing a log costs far less than monitoring it as if it ran on.
+	sealFirst := r.asksSeal && r.Basis.View != nil && r.Basis.Now.Sub(r.Log.Time()) > 2*r.Log.Config.Window
+	for _, label := range monitoredLabels(r.State, r.Log) {
+		if sealFirst && r.State.Accounts[label] != nil { // an ownership can begin meanwhile
+			continue
+		}
+		if p.owners[label] == nil {
+			p.owners[label] = monitoring([]byte(label))
+		}
+		if err := p.owners[label].Plan(r); err != nil {
+			return err
+		}
+	}
+	// Had the log been sealed meanwhile, monitoring contacts before knowing it would be done twice.
+	if p.surveyed || r.Basis.Closing {
+		p.contacts.plan(r)
+	}
+	return nil
+}
+
+// monitoredLabels returns the device's own labels and the log's links to its neighbours, in order.
+func monitoredLabels(s *state.State, l *state.Log) []string {
+	labels := append(slices.Collect(maps.Keys(s.Accounts)), string(chain.TopicSuccessor.Label(l.ID)))
+	if l.Index > 0 {
+		labels = append(labels, string(chain.TopicFinal.Label(s.Logs[l.Index-1].ID)))
+	}
+	slices.Sort(labels)
+	return slices.Compact(labels)
+}
+
+// Left counts the checks of contacts, and the user's own labels, that the pass has yet to see to.
+func (p *Pass) Left(s *state.State, l *state.Log) (contacts, owned int) {
+	searches, watches := p.contacts.due(s, l)
+	for label, o := range p.owners {
+		if a := s.Accounts[label]; a != nil && !a.Reserved() && a.Track(l.Index) != nil && !o.monitored {
+			owned++
+		}
+	}
+	return len(searches) + len(watches), owned
+}
+
+// Outcome returns the current values of the owned labels that live in the log, and whether it has pointed to a next one.
+func (p *Pass) Outcome(s *state.State, log int) (owned []Sighting, sendsOn bool) {
+	successor := s.Accounts[string(chain.TopicSuccessor.Label(s.Logs[log].ID))]
+	sendsOn = s.Logs[log].Final != nil || successor != nil && successor.Settled
+	for _, label := range slices.Sorted(maps.Keys(p.owners)) {
+		if a := s.Accounts[label]; a != nil && !a.Reserved() && a.Track(log+1) != nil {
+			sendsOn = true
+		}
+		if current, ok := p.owners[label].Current(s, log); ok {
+			owned = append(owned, current)
+		}
+	}
+	return owned, sendsOn
+}
+
+// OwnersMark changes when the device learns of a version of an owned label, or monitors a further entry.
+func OwnersMark(s *state.State) (sum uint64) {
+	for _, a := range s.Accounts {
+		for _, t := range a.Tracks {
+			if t.Owner != nil {
+				sum += t.Versions() + uint64(t.Owner.Verified().Value)
+			}
+		}
+	}
+	return sum
+}

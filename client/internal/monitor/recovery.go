@@ -1,0 +1,100 @@
+package monitor
+
+import (
+	"errors"
+	"maps"
+	"slices"
+
+	"keyferry.example/keyferry/client/internal/state"
+	"keyferry.example/keyferry/kt/archive"
+	"keyferry.example/keyferry/kt/chain"
+)
+
+// Adopt makes a notice's successor the device's first log. Whatever the logs before it have said of
+// their successors no longer counts, since a thief could have said it.
+func Adopt(s *state.State, notice *chain.Notice) error {
+	successor, err := s.Trust.Successor(0, notice.Successor)
+	if err != nil {
+		return err
+	}
+	if s.Find(successor.ID) == nil {
+		s.Logs = append(s.Logs, &state.Log{Identity: successor})
+	}
+	left := s.Logs[:slices.Index(s.Logs, s.Find(successor.ID))]
+	rememberOwned(s, len(left))
+	if err := s.StartFrom(len(left), successor); err != nil {
+		return err
+	}
+	rememberContacts(s)
+	// A record that only those logs have shown may be a thief's.
+	maps.DeleteFunc(s.Accounts, func(_ string, a *state.Account) bool { return len(a.Tracks) == 0 })
+	announce(s, notice, left)
+	s.Recovery.Notice, s.Recovery.First, s.Recovery.Compared = notice, true, false
+	s.TouchRecovery()
+	return nil
+}
+
+// announce tells the user of a notice, and sets aside the device's heads of the logs that it has left.
+// A device that has never used the directory has nothing to be told.
+func announce(s *state.State, notice *chain.Notice, left []*state.Log) {
+	used := s.Logs[0].Used()
+	for _, l := range left {
+		end, _ := notice.End(l.ID) // a log that is not listed is a thief's, and ends at nothing
+		end.Log = l.ID
+		if head := l.Head(); head.Size > 0 {
+			s.Recovery.Heads, used = append(s.Recovery.Heads, state.LeftHead{End: end, Head: head}), true
+		}
+	}
+	switch {
+	case !used:
+	case notice.Stolen:
+		s.Notify(state.Notice{Log: s.Logs[0].Name, Caveat: state.CaveatStolen})
+	default:
+		s.Notify(state.Notice{Log: s.Logs[0].Name, Caveat: state.CaveatRecovered})
+	}
+	// Even a new device could be given a key that was revoked in such a log.
+	for _, end := range notice.Ends {
+		if end.Size == 0 && !s.Recovery.Lists(end.Log) {
+			s.Notify(state.Notice{Log: state.Name{ID: end.Log}, Caveat: state.CaveatRefilled})
+		}
+	}
+}
+
+// JudgeHeads takes a verdict on each head that was left: nil if it leads to the end of its log,
+// archive.ErrFork if it does not, and any other error if that could not be shown.
+func JudgeHeads(s *state.State, verdicts []error) {
+	var kept []state.LeftHead
+	for i, left := range s.Recovery.Heads {
+		fate, caveat := state.InDoubt, state.CaveatUnproven
+		if errors.Is(verdicts[i], archive.ErrFork) {
+			fate, caveat = state.Lost, state.CaveatLost
+		}
+		if verdicts[i] == nil {
+			s.TouchRecovery()
+			continue
+		}
+		if fate > left.Fate {
+			left.Fate = fate
+			s.Notify(state.Notice{Log: state.Name{ID: left.End.Log}, Caveat: caveat})
+			s.TouchRecovery()
+		}
+		kept = append(kept, left)
+	}
+	// The heads of earlier notices count too, since the device may not have looked since.
+	if s.Recovery.Heads = kept; len(kept) == 0 && !s.Recovery.Notice.Diverged {
+		for label := range s.Recovery.Former {
+			s.DropFormer(label)
+		}
+	}
+}
+
+// JudgeNotice holds the directory to the notice that this device followed, given a log's record of it. Were
+// phones given different ones, the record would show it. Once read, it is monitored like any record.
+func JudgeNotice(s *state.State, record Sighting) {
+	recorded, err := chain.ParseNotice(record.Opened.Bytes)
+	if !s.Recovery.Compared && (err != nil || !recorded.Says(s.Recovery.Notice)) {
+		s.Notify(state.Notice{Log: record.Log, Lie: state.LieFinalHead})
+	}
+	s.Recovery.Compared = true
+	s.TouchRecovery()
+}

@@ -1,0 +1,200 @@
+package state
+
+import (
+	"slices"
+
+	"keyferry.example/keyferry/client/internal/update"
+	"keyferry.example/keyferry/kt"
+	"keyferry.example/keyferry/kt/chain"
+)
+
+// Account is what a device knows of a label that it owns, across logs. One that is in
+// State.Accounts is never changed: edit a Clone, and put it in its place.
+type Account struct {
+	Label []byte
+	// Tracks has the logs in which the label is still monitored, in order. A user's label lives in
+	// the last. A reserved label has one track, until its log is closed.
+	Tracks []Track
+
+	// Last is the latest version that the ownership has read, unless that is a tombstone.
+	Last update.Content
+	// Settled says that the device has once seen the current version. For a reserved label, it says that
+	// the device has read the record.
+	Settled bool
+	// Writes is the state of the device's updates. They do not wait for the ownership, so it may be further on.
+	Writes update.State
+}
+
+// Track is the duty to monitor an account in one log. It ends when that log is closed.
+type Track struct {
+	Log   int
+	Owner *kt.Owner // nil until ownership has been initialised
+	// Start is where that is to begin, if an update's first search has fixed it.
+	Start kt.Optional[kt.Position]
+	// FromZero says that it begins before the first entry, as when the label came from the previous log.
+	FromZero bool
+	// Arrival is the tombstone that led here. It is zero if the previous log ended without one.
+	Arrival chain.Tombstone
+	// Copy says what version 0 has to be, until it is seen.
+	Copy CopyRule
+	// Unproven is the size of the log at the latest distinguished entry that claims to add versions, or zero.
+	// They are only claims until owner monitoring gets there.
+	Unproven kt.Size
+}
+
+// CopyRule says what a label's first version in a log has to be.
+type CopyRule uint8
+
+// The rules. Their numbers are stored.
+const (
+	CopyNone     CopyRule = iota // version 0 is an update like any other
+	CopyDue                      // it must be the value before the tombstone
+	CopyPossible                 // it is news unless it is the last value that the device saw
+	CopySkipped                  // the account has left this log unread, so every version in it is only news
+)
+
+// Versions returns how many the ownership knows of in this log.
+func (t *Track) Versions() uint64 {
+	if t.Owner == nil {
+		return 0
+	}
+	return kt.UpdateRequest{Greatest: t.Owner.Greatest()}.Next()
+}
+
+// NewAccount returns one that will first ask the given log.
+func NewAccount(label []byte, log int) *Account {
+	return &Account{Label: append([]byte{}, label...), Tracks: []Track{{Log: log}}, Writes: update.New(log)}
+}
+
+// Clone returns a copy to edit.
+func (a *Account) Clone() *Account {
+	copied := *a
+	copied.Tracks = slices.Clone(a.Tracks)
+	return &copied
+}
+
+// Reserved reports whether the label is that of one of the logs' own records.
+func (a *Account) Reserved() bool { return chain.IsReserved(a.Label) }
+
+// Track returns nil if the account is not monitored in that log.
+func (a *Account) Track(log int) *Track {
+	if i := slices.IndexFunc(a.Tracks, func(t Track) bool { return t.Log == log }); i >= 0 {
+		return &a.Tracks[i]
+	}
+	return nil
+}
+
+// Home returns the last track.
+func (a *Account) Home() *Track { return &a.Tracks[len(a.Tracks)-1] }
+
+// LivesIn reports whether a user's label has yet to leave a log, as far as the ownership knows.
+func (a *Account) LivesIn(log int) bool { return !a.Reserved() && a.Home().Log == log }
+
+// ByTombstone reports whether the account is in a log to which a tombstone has led it.
+func (a *Account) ByTombstone(log int) bool {
+	t := a.Track(log)
+	return t != nil && t.Arrival != chain.Tombstone{}
+}
+
+// Leave moves the account's home to the next log.
+func (a *Account) Leave(tombstone chain.Tombstone, rule CopyRule) {
+	a.Tracks = append(a.Tracks, Track{Log: a.Home().Log + 1, FromZero: a.Settled, Arrival: tombstone, Copy: rule})
+}
+
+// Drop ends the account's duties in a log.
+func (a *Account) Drop(log int) {
+	a.Tracks = slices.DeleteFunc(a.Tracks, func(t Track) bool { return t.Log == log })
+	a.Writes.End(log)
+}
+
+// StartingAt returns the account of a new device, once an update has searched a log. Monitoring will
+// begin the ownership at that head's last distinguished entry, as Own would have.
+func (a *Account) StartingAt(sight update.Sight, distinguished kt.Optional[kt.Position]) *Account {
+	t := a.Track(sight.Log)
+	if t == nil || t.Owner != nil || t.FromZero || t.Start.Set {
+		return a
+	}
+	a = a.Clone()
+	if t = a.Track(sight.Log); sight.Sealed && a.LivesIn(t.Log) { // the device was shown nothing there to rely on
+		*t, a.Writes = Track{Log: t.Log + 1, Arrival: sight.Tombstone}, a.Writes.Skip(sight)
+	} else {
+		t.Start, t.FromZero = distinguished, !distinguished.Set
+	}
+	return a
+}
+
+// Join settles an account whose updates have seen the current version. The ownership may begin after that version.
+func (a *Account) Join() {
+	if !a.Settled && a.Writes.Joined.Set {
+		if a.Settled = true; a.LivesIn(a.Writes.Latest.Log) {
+			a.Last = a.Writes.Latest.Content
+		}
+	}
+}
+
+// Untouched reports whether the device has only looked at the label.
+func (a *Account) Untouched() bool {
+	return a.Writes.Idle() && !slices.ContainsFunc(a.Tracks, func(t Track) bool { return t.Owner != nil })
+}
+
+// past returns the account once a log is gone. If it lived there it keeps its track, in case the
+// log comes back, unless the device had yet to start from anything that the log showed.
+func (a *Account) past(log int) *Account {
+	a = a.Clone()
+	a.Writes.Pass(log)
+	if !a.LivesIn(log) {
+		return a
+	}
+	if unread, ok := a.Writes.Unread(log); ok {
+		if a.Last = unread.Content; unread.Author != update.ThisDevice { // the user has yet to hear of it, so its copy is news
+			a.Last.Digest = kt.Hash{}
+		}
+	}
+	a.Home().Copy = CopySkipped
+	a.Leave(chain.Tombstone{}, CopyPossible)
+	if !a.Settled {
+		a.Drop(log)
+	}
+	return a
+}
+
+// SetAccount puts an account in place, and takes it past any logs that are retired.
+func (s *State) SetAccount(a *Account) {
+	for _, l := range s.Logs {
+		if l.Retired && (a.LivesIn(l.Index) || a.Writes.Latest.Log == l.Index) {
+			a = a.past(l.Index)
+		}
+	}
+	put(&s.Accounts, string(a.Label), a)
+	s.touch(kindAccount, 0, string(a.Label))
+}
+
+// Amend edits the state of an account's updates, and reports whether there is one. An edit that
+// changes nothing costs no save, and does not make a round that is under way start again.
+func (s *State) Amend(label []byte, edit func(*Account)) (owned bool) {
+	before := s.Accounts[string(label)]
+	if before == nil {
+		return false
+	}
+	a := before.Clone()
+	if edit(a); !a.Writes.Equal(&before.Writes) {
+		s.SetAccount(a)
+	}
+	return true
+}
+
+// Disown forgets an account, with its duties.
+func (s *State) Disown(label []byte) {
+	delete(s.Accounts, string(label))
+	s.touch(kindAccount, 0, string(label))
+}
+
+// AnyAccount reports whether some account is as described.
+func (s *State) AnyAccount(is func(*Account) bool) bool {
+	for _, a := range s.Accounts {
+		if is(a) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,104 @@
+package state
+
+import (
+	"slices"
+
+	"keyferry.example/keyferry/kt"
+	"keyferry.example/keyferry/kt/chain"
+)
+
+// Contact is what a device keeps of a label that it has looked up in one log. It holds two duties: to follow
+// Watch up to a distinguished entry, and to see that Tombstone stays the greatest version until the log closes.
+type Contact struct {
+	Watch     *kt.Contact // versions that the owner may not have had to see yet
+	Versions  uint64      // how many the label is known to have
+	Tombstone chain.Tombstone
+	// Value is the digest of the last value that the device verified, or zero if it keeps none. With no
+	// versions, that was in an earlier log.
+	Value   kt.Hash
+	Checked Checked
+}
+
+// Checked says when a contact's duties were last seen to. Nothing else would say what is left of a pass, since
+// a contact that has been checked may still need checking next week.
+type Checked struct {
+	WatchedIn, SearchedIn uint64  // passes
+	SearchedAt            kt.Size // the head of that search for its tombstone
+}
+
+// Moved reports whether the device has followed the label's tombstone.
+func (c Contact) Moved() bool { return c.Tombstone != chain.Tombstone{} }
+
+// unkept stands for a value whose digest the device did not keep. It differs from every digest.
+var unkept = kt.Hash{1}
+
+// verified returns the digest of the last value that the device verified, or zero if it has verified none.
+func (c Contact) verified() kt.Hash {
+	if c.Value == (kt.Hash{}) && c.Versions > 0 && !c.Moved() {
+		return unkept
+	}
+	return c.Value
+}
+
+// Merge adds what a search has shown. It fails if the two give one version different commitments.
+func (c Contact) Merge(shown Contact) (_ Contact, err error) {
+	switch {
+	case shown.Moved():
+		c.Value = c.verified()
+	case shown.Versions >= max(c.Versions, 1):
+		c.Value = shown.Value
+	}
+	if shown.Watch != nil && (c.Watch == nil || shown.Versions == 0 || shown.Versions > c.Versions) {
+		c.Checked.WatchedIn = 0 // there is more to watch than was checked
+	}
+	c.Versions = max(c.Versions, shown.Versions)
+	if !c.Moved() {
+		c.Tombstone = shown.Tombstone
+	}
+	c.Watch, err = c.Watch.Merge(shown.Watch)
+	return c, err
+}
+
+// SetContact puts a contact in place, or deletes one that is empty.
+func (s *State) SetContact(l *Log, label string, known Contact) {
+	if known.Watch == nil {
+		known.Checked.WatchedIn = 0
+	}
+	if known == (Contact{}) {
+		delete(l.Contacts, label)
+	} else {
+		put(&l.Contacts, label, known)
+	}
+	s.touch(kindContact, uint64(l.Index), label)
+}
+
+// ForgetContacts drops all that is known of a closed log's contacts, apart from their values.
+func (s *State) ForgetContacts(l *Log) {
+	later := s.Logs[l.Index+1:]
+	if open := slices.IndexFunc(later, func(l *Log) bool { return l.History == Open }); open >= 0 {
+		s.carryValues(l, later[open])
+	}
+	for label := range l.Contacts {
+		s.SetContact(l, label, Contact{})
+	}
+	l.Contacts = nil
+}
+
+// carryValues keeps with a later log the values that the device last verified in one that it is leaving.
+// A recovery could yet take any of them back.
+func (s *State) carryValues(from, to *Log) {
+	for label, known := range from.Contacts {
+		if value := known.verified(); value != (kt.Hash{}) && !chain.IsReserved([]byte(label)) && !s.VerifiedAfter(from, label) {
+			carried := to.Contacts[label]
+			carried.Value = value
+			s.SetContact(to, label, carried)
+		}
+	}
+}
+
+// VerifiedAfter reports whether the device has a value for a label in some log after this one.
+func (s *State) VerifiedAfter(l *Log, label string) bool {
+	return slices.ContainsFunc(s.Logs[slices.Index(s.Logs, l)+1:], func(later *Log) bool {
+		return later.Contacts[label].verified() != kt.Hash{}
+	})
+}

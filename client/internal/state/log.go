@@ -1,0 +1,167 @@
+package state
+
+import (
+	"slices"
+	"time"
+
+	"keyferry.example/keyferry/kt"
+	"keyferry.example/keyferry/kt/chain"
+)
+
+// Log is one device's knowledge of one log. After a change to Proven or Progress, call [State.TouchLog].
+type Log struct {
+	*Identity
+	Proven
+	Progress
+	Contacts map[string]Contact // by label
+	Cache    Cache
+}
+
+// Proven is what the logs have signed. It is stored, and only ever grows.
+type Proven struct {
+	View      *kt.View       // nil until the first answer; each view extends the one before
+	Final     *kt.SignedRoot // set once the seal is proven
+	Heir      kt.Hash        // the successor that the seal names
+	Announced bool           // a distinguished entry holds the successor record
+	Recorded  *kt.SignedRoot // the final head as a later log records it, which Final must equal
+	// RecordedBy is the least size of the successor that is known to hold that record, or zero.
+	RecordedBy kt.Size
+}
+
+// Progress is how far the device has got with its duties in a log. It is stored.
+type Progress struct {
+	// Since is the last distinguished entry when the log was first seen, and Lived says
+	// that it was not yet sealed then. They say how far back reserved labels are monitored.
+	Since kt.Optional[kt.Position]
+	Lived bool
+
+	History History
+	Retired bool // the archive stands in for the log
+	// CopyUnchecked says that an owned label took its copy in the successor before the log came back and
+	// showed its tombstone. It is too late to tell whether others were shown an absence in between.
+	CopyUnchecked bool
+
+	// Compared is the size up to which the view is known to be what a stranger is shown.
+	Compared kt.Size
+	// A pass is one check of all the contacts, by one call to Monitor or several to MonitorWithin. LatestPass
+	// is the last to have checked any, and PausedPass the one that MonitorWithin has yet to finish, or zero.
+	LatestPass, PausedPass uint64
+	Judged                 Judged
+}
+
+// History says how much of a log's history a device has checked.
+type History uint8
+
+// The states, which package client explains. Their numbers are stored.
+const (
+	Open History = iota
+	Closed
+	Unverified
+)
+
+// Judged has the matters on which the device has made up its mind, and raised any caveat.
+type Judged struct{ Seal, Receipt, Order bool }
+
+// Cache spares requests. It is not stored, so it holds no duty, and only what the device can learn again.
+type Cache struct {
+	Unsealed     kt.Size          // the greatest size at which the log is proven to have no seal
+	ComparedIn   int              // the latest log whose copy of the record of the final head has been read
+	Replayed     bool             // a closing auditor has signed the final head
+	SealExamined bool             // the successor record has been searched for at the final head
+	Unsupported  error            // why the device cannot follow the successor
+	Uncompared   error            // why a comparison is still owed
+	Guesses      kt.Optional[int] // how many searches ahead in the successor may yet be wasted
+
+	recent []Point // some heads that the view is known to extend
+}
+
+// recentHeads is how many of its earlier heads a device remembers for each log.
+const recentHeads = 32
+
+// Head returns the latest head that the device holds. Its size is zero if there is none.
+func (l *Log) Head() kt.SignedRoot {
+	switch {
+	case l.Final != nil:
+		return *l.Final
+	case l.View == nil:
+		return kt.SignedRoot{}
+	}
+	return l.View.Head()
+}
+
+// Timestamp returns that of Head, or zero if that head came from an archive.
+func (l *Log) Timestamp() kt.Timestamp {
+	if l.View == nil || l.View.Size() != l.Head().Size {
+		return 0
+	}
+	return l.View.Timestamp()
+}
+
+// Time is Timestamp as a time.
+func (l *Log) Time() time.Time { return time.UnixMilli(int64(l.Timestamp())) }
+
+// Knows reports whether the view is known to be at head, or to extend it.
+func (l *Log) Knows(head kt.SignedRoot) bool {
+	return l.View != nil && PointOf(l.View.Head()) == PointOf(head) || slices.Contains(l.Cache.recent, PointOf(head))
+}
+
+// Remember notes a head that the view is proven to extend.
+func (l *Log) Remember(head kt.SignedRoot) {
+	if len(l.Cache.recent) == recentHeads {
+		l.Cache.recent = slices.Delete(l.Cache.recent, 0, 1)
+	}
+	l.Cache.recent = append(l.Cache.recent, PointOf(head))
+}
+
+// Advance takes a view that extends the log's.
+func (s *State) Advance(l *Log, view *kt.View) {
+	if l.View != nil {
+		l.Remember(l.View.Head())
+	} else if !l.Lived { // or it has inherited an earlier start
+		l.Since, l.Lived = l.Verifier.RightmostDistinguished(view), l.Final == nil
+	}
+	l.View = view
+	s.TouchLog(l)
+}
+
+// Used reports whether the device has been shown anything in the log, or in forgotten ones before it.
+func (l *Log) Used() bool { return l.View != nil || l.Lived }
+
+// Stands reports whether the log is sealed, and a later log records the same final head.
+func (l *Log) Stands() bool { return l.Final != nil && l.Recorded != nil }
+
+// Unconfirmed reports a seal that other phones may never have had cause to notice.
+func (l *Log) Unconfirmed() bool { return l.Final != nil && !l.Announced && l.Pin.Size == 0 }
+
+// ExpectedFinal returns the size at which the app or a later log says that this log ends, or zero.
+func (l *Log) ExpectedFinal() kt.Size {
+	if l.Pin.Size == 0 && l.Recorded != nil {
+		return l.Recorded.Size
+	}
+	return l.Pin.Size
+}
+
+// ToCompare returns the size of the view's last distinguished head. None follows a final head, so that counts as one.
+func (l *Log) ToCompare() kt.Size {
+	if l.Final != nil {
+		return l.View.Size()
+	}
+	if last := l.Verifier.RightmostDistinguished(l.View); last.Set {
+		return last.Value.Size()
+	}
+	return 0
+}
+
+// OwesComparison reports whether the view has a head that has yet to be compared. Closing the log does not
+// end that duty. An audited log has none, since its auditor signs only one branch.
+func (l *Log) OwesComparison() bool { return !l.Audited && l.View != nil && l.Compared < l.ToCompare() }
+
+// Unfinished reports whether the device has yet to finish with some user's label in a log.
+func (s *State) Unfinished(l *Log) bool {
+	for label, known := range l.Contacts {
+		if !chain.IsReserved([]byte(label)) && (known.Watch != nil || known.Moved()) {
+			return true
+		}
+	}
+	return s.AnyAccount(func(a *Account) bool { return !a.Reserved() && a.Track(l.Index) != nil })
+}

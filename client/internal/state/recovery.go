@@ -1,0 +1,134 @@
+package state
+
+import (
+	"errors"
+	"slices"
+
+	"keyferry.example/keyferry/kt"
+	"keyferry.example/keyferry/kt/chain"
+)
+
+// Recovery is what a device keeps of the notices that it has followed. After a change, call [State.TouchRecovery].
+type Recovery struct {
+	Notice *chain.Notice // the last, or nil
+	// First says that the notice's successor is the first of State.Logs, in place of the app's first log.
+	First bool
+	// Compared says that the notice has been compared with its successor's record of it.
+	Compared bool
+	Heads    []LeftHead
+	// Former has the last value that the device verified of each label, until it is compared with the recovered one.
+	Former map[string]kt.Hash
+}
+
+// LeftHead is the device's last head of a log that a notice ended, unless it is known to lead to that end.
+type LeftHead struct {
+	End  chain.End
+	Head kt.SignedRoot
+	Fate Fate
+}
+
+// Fate is what the app has been told of a head that was left.
+type Fate uint8
+
+// The fates.
+const (
+	Untold  Fate = iota
+	InDoubt      // the archive could not show whether it leads to the end
+	Lost         // it does not
+)
+
+// Number returns that of the last notice, or zero.
+func (r *Recovery) Number() uint64 {
+	if r.Notice == nil {
+		return 0
+	}
+	return r.Notice.Number
+}
+
+// Lists reports whether the last notice ends a log.
+func (r *Recovery) Lists(log kt.Hash) bool {
+	return r.Notice != nil && slices.ContainsFunc(r.Notice.Ends, func(end chain.End) bool { return end.Log == log })
+}
+
+// SetFormer begins the duty to compare a label's recovered value with this one.
+func (s *State) SetFormer(label string, value kt.Hash) {
+	put(&s.Recovery.Former, label, value)
+	s.touch(kindFormer, 0, label)
+}
+
+// DropFormer ends that duty.
+func (s *State) DropFormer(label string) {
+	delete(s.Recovery.Former, label)
+	s.touch(kindFormer, 0, label)
+}
+
+// rebase adapts a state that began at an earlier log than the one that the app now ships. The logs
+// before that one are forgotten, since the device can no longer verify the first of them.
+func (s *State) rebase() error {
+	start := s.Find(s.Trust.First.ID)
+	if start == nil && s.Recovery.First && s.Recovery.Lists(s.Trust.First.ID) { // the device is further on than the app
+		s.touchAll()
+		return nil
+	}
+	if start == nil {
+		return errors.New("it has never seen the log of Options.Configuration; if that is a later log of the same " +
+			"directory, ship the first log's configuration and a pin instead")
+	}
+	for _, l := range s.Logs[:start.Index] {
+		if s.Unfinished(l) {
+			s.Notify(Notice{Log: l.Name, Caveat: CaveatSkipped})
+		}
+	}
+	s.Recovery.First = false
+	return s.StartFrom(start.Index, s.Trust.First)
+}
+
+// StartFrom forgets some logs, gives the next one a new identity as the first, and numbers the rest from there.
+func (s *State) StartFrom(dropped int, first *Identity) error {
+	s.touchAll()
+	defer s.touchAll()
+	left, heir := s.Logs[:dropped], s.Logs[dropped]
+	if slices.ContainsFunc(left, (*Log).Used) { // the device is no new install, so it monitors records from the first entry
+		heir.Lived, heir.Since = true, kt.Optional[kt.Position]{}
+	}
+	names := make([]kt.Hash, dropped)
+	for i, l := range slices.Backward(left) {
+		names[i] = l.ID
+		s.carryValues(l, heir)
+	}
+	for label, a := range s.Accounts {
+		s.Accounts[label] = a.without(names)
+	}
+	for i := range s.Notices {
+		s.Notices[i].Log.Index = max(s.Notices[i].Log.Index-dropped, 0)
+	}
+	s.Logs, heir.Identity = s.Logs[dropped:], first
+	for i, l := range s.Logs[1:] {
+		renumbered, err := s.Trust.introduced(i+1, l.introduction)
+		if err != nil {
+			return err
+		}
+		l.Identity = renumbered
+	}
+	return nil
+}
+
+// without returns the account without the first logs, whose names are given.
+func (a *Account) without(names []kt.Hash) *Account {
+	a = a.Clone()
+	for log := range names {
+		a = a.past(log)
+		a.Drop(log)
+	}
+	a.Writes.Forget(names)
+	for i := range a.Tracks {
+		a.Tracks[i].Log -= len(names)
+	}
+	if t := a.Track(0); t != nil {
+		t.Arrival = chain.Tombstone{}
+		if t.Copy == CopyDue { // nothing says any more by when
+			t.Copy = CopyPossible
+		}
+	}
+	return a
+}

@@ -1,0 +1,142 @@
+// Package state is what a device stores: its logs, the labels that it owns or has looked up, what it has yet to
+// check, and what it has yet to tell the app. It also has the records' formats, and their migrations.
+//
+// It has no I/O, locks or clock. Every change goes through a method that notes which records storage now lacks.
+package state
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+
+	"keyferry.example/keyferry/kt"
+)
+
+// State is one device's.
+type State struct {
+	Trust    *Trust
+	Logs     []*Log              // the chain as far as it is known; during a call it only grows
+	Accounts map[string]*Account // by label
+	Notices  []Notice            // oldest first
+	Recovery Recovery
+	// Addresses is the signed list of addresses. It can be fetched again, so an export leaves it out.
+	Addresses []byte
+
+	lastNotice uint64
+	unsaved    map[string]struct{} // keys of the records that storage lacks; nil if there is no storage
+}
+
+// New returns the state of a new device. Only a stored one notes its changes.
+func New(trust *Trust, stored bool) State {
+	s := State{Trust: trust, Logs: []*Log{{Identity: trust.First}}}
+	if stored {
+		s.unsaved = map[string]struct{}{}
+	}
+	return s
+}
+
+// Clone returns a state that is not stored, and that shares nothing with s that either changes.
+func (s *State) Clone() State {
+	clone := State{
+		Trust: s.Trust, Accounts: maps.Clone(s.Accounts), Notices: slices.Clone(s.Notices), Recovery: s.Recovery, lastNotice: s.lastNotice,
+	}
+	clone.Recovery.Heads, clone.Recovery.Former = slices.Clone(s.Recovery.Heads), maps.Clone(s.Recovery.Former)
+	for _, log := range s.Logs {
+		copied := *log
+		copied.Contacts, copied.Cache.recent = maps.Clone(log.Contacts), nil
+		clone.Logs = append(clone.Logs, &copied)
+	}
+	return clone
+}
+
+// Find returns the log with this name, or nil.
+func (s *State) Find(id kt.Hash) *Log {
+	if i := slices.IndexFunc(s.Logs, func(l *Log) bool { return l.ID == id }); i >= 0 {
+		return s.Logs[i]
+	}
+	return nil
+}
+
+// put stores into a map that is made on first use, since many clients never need it.
+func put[V any](m *map[string]V, key string, value V) {
+	if *m == nil {
+		*m = map[string]V{}
+	}
+	(*m)[key] = value
+}
+
+// Notice is something that the app is told of until it acknowledges it. client.Change describes the fields.
+type Notice struct {
+	Serial   uint64
+	Log      Name
+	Label    []byte
+	Version  kt.Version
+	Value    []byte
+	Erased   bool
+	Lie      Lie
+	Caveat   Caveat
+	Evidence []byte
+}
+
+// Lie names a way in which a log can misbehave.
+type Lie string
+
+// The lies. Their text is stored.
+const (
+	LieProof          Lie = "an answer that does not verify"
+	LieFork           Lie = "two heads that are not consistent"
+	LieHiddenVersion  Lie = "a version kept from its owner"
+	LieRewritten      Lie = "a version that changed or vanished"
+	LieCopy           Lie = "a copy that is not the old value"
+	LieNoTombstone    Lie = "a value left without a tombstone in a sealed log"
+	LieAfterTombstone Lie = "a version after a tombstone"
+	LieSuccessor      Lie = "no single successor"
+	LieFinalHead      Lie = "no single final head"
+	LieMalformed      Lie = "a malformed value or record"
+)
+
+// OfLog reports whether a notice of this lie is about a log's heads, and so has no label.
+func (l Lie) OfLog() bool { return l == LieFork || l == LieFinalHead }
+
+// Caveat names something that a device has had to take on the operator's word.
+type Caveat string
+
+// The caveats, which package client explains. Their text is stored.
+const (
+	CaveatSeal      Caveat = "the move to the next log is unconfirmed"
+	CaveatReceipt   Caveat = "the log is gone without a retirement receipt"
+	CaveatOrder     Caveat = "the log runs on although the next one is sealed"
+	CaveatSkipped   Caveat = "the app left the log before this device had checked it"
+	CaveatRecovered Caveat = "the directory was recovered into this log"
+	CaveatStolen    Caveat = "the directory was recovered into this log, because a signing key was stolen"
+	CaveatLost      Caveat = "entries that this device had seen were lost"
+	CaveatUnproven  Caveat = "entries that this device had seen may have been lost"
+	CaveatRefilled  Caveat = "the log was lost whole, so any key may be one that was replaced in it"
+	CaveatReverted  Caveat = "the recovered value is not the last one that this device verified"
+)
+
+// Notify adds a notice, and gives it its serial.
+func (s *State) Notify(n Notice) {
+	s.lastNotice++
+	n.Serial = s.lastNotice
+	s.Notices = append(s.Notices, n)
+	s.touch(kindNotice, n.Serial, "")
+}
+
+// Acknowledge drops the notices up to a serial.
+func (s *State) Acknowledge(through uint64) {
+	s.Notices = slices.DeleteFunc(s.Notices, func(n Notice) bool {
+		if n.Serial <= through {
+			s.touch(kindNotice, n.Serial, "")
+		}
+		return n.Serial <= through
+	})
+}
+
+// SetAddresses takes the latest list of addresses.
+func (s *State) SetAddresses(file []byte) {
+	if !bytes.Equal(file, s.Addresses) {
+		s.Addresses = file
+		s.touch(kindAddresses, 0, "")
+	}
+}
