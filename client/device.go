@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync"
 
+	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client/internal/clock"
 	"keyferry.example/keyferry/client/internal/fetch"
 	"keyferry.example/keyferry/client/internal/state"
@@ -130,7 +131,10 @@ func (d *device) load(records []Record) (*Client, error) {
 	return &Client{d}, nil
 }
 
-var errNotSaved = errors.New("saving the client's state")
+var (
+	errNotSaved      = lasting(api.Invalid, "saving the client's state") // which is no outage of a log
+	errSaveAbandoned = errors.New("waiting to save the client's state")
+)
 
 // flush returns once storage holds every change made before the call. One task saves at a time, and
 // saves the others' changes too. A round's changes are made under one hold of the mutex, so a crash
@@ -141,7 +145,7 @@ func (d *device) flush(ctx context.Context) error {
 	}
 	leave, err := d.enter(ctx, gateSave)
 	if err != nil {
-		return fmt.Errorf("%w: %w", errNotSaved, err)
+		return fmt.Errorf("%w: %w", errSaveAbandoned, err)
 	}
 	defer leave()
 	var keys []string

@@ -133,7 +133,8 @@ func (v *resolver) followChain(ctx context.Context) {
 		next := v.searchAhead(ctx, log)
 		err := v.search(ctx, log, ahead)
 		// An answer that is committed but not saved must not be acted on.
-		v.fail(err, func(q *monitor.Query) bool { return q.Log == log && !q.Done || errors.Is(err, errNotSaved) })
+		unsaved := errors.Is(err, errNotSaved) || errors.Is(err, errSaveAbandoned)
+		v.fail(err, func(q *monitor.Query) bool { return unsaved || q.Log == log && !q.Done })
 		if ahead = next; !v.prune() {
 			return
 		}

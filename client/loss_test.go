@@ -248,3 +248,36 @@ func TestASleepAgesTheListOfAddresses(t *testing.T) {
 		}
 	})
 }
+
+// The recovery lost the sign-up, and its log has retired by the time the owner wakes.
+func TestALostSignUpIsNoAlarmAfterTheRecoveredLogRetires(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		kept := d.fork()
+		p := d.phone(withRecoveryKey)
+		p.update("alice", "lost")
+		kept.postNotice(*kept.abandon(), offlineKey)
+		kept.migrate()
+		kept.logs[2].record(chain.TopicRecovery, kept.logs[1], kept.files[archive.NoticeName].Data)
+		kept.retire(1)
+		p.d = kept
+		p.cautioned(client.CaveatRecovered, client.CaveatLost, client.CaveatReverted)
+	})
+}
+
+// The new log lacks the label when the notice says that it is filled, and adds the right value later.
+func TestACopyThatComesAfterTheNoticeIsReported(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		owner := d.phone(withRecoveryKey)
+		owner.update("alice", "true")
+		d.logs[0].labels = nil
+		d.postNotice(*d.abandon(), offlineKey)
+		d.phone(withRecoveryKey).expect("alice", "", 0)
+		d.sleep(20)
+		d.set("alice", "true")
+		report, err := owner.Monitor(ctx)
+		check(t, err)
+		if got := valuesOf(report); !slices.Equal(got, []string{"", "", "true"}) || report.Changes[1].Caveat != client.CaveatReverted {
+			t.Fatalf("for 20 days contacts were told that the label is absent, and the owner gets %+v", report.Changes)
+		}
+	})
+}

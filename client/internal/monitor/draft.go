@@ -15,6 +15,8 @@ type draft struct {
 	*state.Account
 	r       *Round
 	notices []state.Notice
+	// recoveredBy is the size by which a recovery promised version 0, until that is read. It is otherwise zero.
+	recoveredBy kt.Size
 }
 
 // here returns the track for the round's log.
@@ -35,6 +37,12 @@ func (d *draft) learn(u *kt.Updated) error {
 		t.Unproven = u.Position.Size()
 	}
 	late := t.Copy == state.CopyDue && u.Position >= kt.Position(t.Arrival.CopiedBy)
+	if d.recoveredBy > 0 && u.Position >= kt.Position(d.recoveredBy) {
+		// Contacts were told that the label is absent. It is no alarm, since another device may have saved a lost value again.
+		d.report(state.Notice{Caveat: state.CaveatReverted})
+		t.Copy, d.Last = state.CopyNone, update.Content{Kind: update.Absent}
+	}
+	d.recoveredBy = 0
 	for i, stored := range u.Values {
 		if err := d.take(u.First+kt.Version(i), stored, u.Position); err != nil {
 			return err

@@ -46,15 +46,25 @@ func rememberContacts(s *state.State) {
 	}
 }
 
-// tellOwner turns what an owner finds in place of its last value into a loss, if there may have been one.
+// tellOwner turns what an owner first finds in place of its last value into a loss, if there may have been one.
 // The operator has admitted to that, so it is no alarm.
-func tellOwner(s *state.State, n state.Notice) {
+func tellOwner(s *state.State, a *state.Account, n state.Notice) {
 	_, doubted := s.Recovery.Former[string(n.Label)]
-	if doubted && n.Log.Index == 0 && n.Version == 0 && (n.Lie == "" || n.Lie == state.LieCopy) {
+	if doubted && n.Version == 0 && (n.Lie == "" || n.Lie == state.LieCopy) && unreadBefore(a, n.Log.Index) {
 		n.Lie, n.Caveat = "", state.CaveatReverted
 		s.DropFormer(string(n.Label))
 	}
 	s.Notify(n)
+}
+
+// unreadBefore reports whether every log before this one retired before the owner had read anything in it.
+func unreadBefore(a *state.Account, log int) bool {
+	for before := range log {
+		if t := a.Track(before); t == nil || t.Copy != state.CopySkipped || t.Versions() > 0 {
+			return false
+		}
+	}
+	return true
 }
 
 // content returns what a device keeps of the value.

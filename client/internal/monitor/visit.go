@@ -5,6 +5,7 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client/internal/state"
+	"keyferry.example/keyferry/client/internal/update"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
 )
@@ -27,6 +28,9 @@ type visit struct {
 // if another round got there first, or if the log would not start a new ownership.
 func (o *Owner) visit(r *Round, a *state.Account) *visit {
 	v, base := &visit{Owner: *o, draft: draft{Account: a.Clone(), r: r}}, r.State.Accounts[string(a.Label)]
+	if r.Log.Index == 0 && r.State.Recovery.First && v.here().Copy == state.CopyPossible && a.Last.Kind == update.Value {
+		v.recoveredBy = r.State.Recovery.Notice.FilledBy
+	}
 	r.reviews = append(r.reviews, v.review)
 	r.Stage(func() {
 		if t := v.here(); r.State.Accounts[string(a.Label)] != base || base == nil && t != nil && t.Owner == nil {
@@ -34,7 +38,7 @@ func (o *Owner) visit(r *Round, a *state.Account) *visit {
 		}
 		r.State.SetAccount(v.Account)
 		for _, n := range v.notices {
-			tellOwner(r.State, n)
+			tellOwner(r.State, v.Account, n)
 		}
 		*o = v.Owner
 	})
@@ -215,11 +219,11 @@ func (v *visit) versionsOp() api.Op {
 }
 
 // needsPosition reports whether the device must learn which entry added the next version, and not only
-// an upper bound. A copy has to be there by the size that its tombstone names, and before the record of
-// the final head.
+// an upper bound. A copy has to be there by the size that its tombstone or a notice names, and before the
+// record of the final head.
 func (v *visit) needsPosition() bool {
 	topic, _ := chain.ParseLabel(v.Label)
-	return v.here().Copy == state.CopyDue || topic == chain.TopicFinal && v.here().Versions() == 0
+	return v.here().Copy == state.CopyDue || v.recoveredBy > 0 || topic == chain.TopicFinal && v.here().Versions() == 0
 }
 
 // pastDistinguished reports whether an owner has verified an entry that only closing distinguishes.
