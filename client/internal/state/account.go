@@ -96,8 +96,9 @@ func (a *Account) ByTombstone(log int) bool {
 	return t != nil && t.Arrival != chain.Tombstone{}
 }
 
-// Leave moves the account's home to the next log.
+// Leave moves the account's home to the next log. Its updates go too, even if they have met versions after the tombstone.
 func (a *Account) Leave(tombstone chain.Tombstone, rule CopyRule) {
+	a.Writes.Pass(a.Home().Log)
 	a.Tracks = append(a.Tracks, Track{Log: a.Home().Log + 1, FromZero: a.Settled, Arrival: tombstone, Copy: rule})
 }
 

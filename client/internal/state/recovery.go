@@ -126,7 +126,10 @@ func (a *Account) without(names []kt.Hash) *Account {
 	}
 	if t := a.Track(0); t != nil {
 		t.Arrival = chain.Tombstone{}
-		if t.Copy == CopyDue { // nothing says any more by when
+		switch {
+		case !a.Settled: // the app was given nothing that could be lost
+			t.Copy = CopyNone
+		case t.Copy == CopyDue: // no tombstone says any more by when
 			t.Copy = CopyPossible
 		}
 	}
