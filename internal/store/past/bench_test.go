@@ -13,6 +13,7 @@ import (
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/store/stamped"
 	"keyferry.example/keyferry/internal/transport/admission"
 	"keyferry.example/keyferry/kt"
 )
@@ -25,7 +26,7 @@ type fullLog struct {
 	name           string
 	size, moving   kt.Size // the last entries are the move's
 	before, during int     // leaves in a shard
-	leaves         []Leaf
+	leaves         []stamped.Leaf
 	roots          map[kt.Position]kt.Hash
 }
 
@@ -46,13 +47,13 @@ func (l *fullLog) Entry(p kt.Position) kt.LogEntry {
 	return kt.LogEntry{Timestamp: kt.Timestamp(1e12 + 1000*p), PrefixRoot: l.roots[p]}
 }
 
-func (l *fullLog) AppendLeaves(to []Leaf, node int, entry kt.Position) []Leaf {
+func (l *fullLog) AppendLeaves(to stamped.Leaves, node int, entry kt.Position) stamped.Leaves {
 	depth := bits.Len(uint(node)) - 1
 	inShard := 1<<(depth-*benchBits) - 1
 	first := sort.Search(len(l.leaves), func(i int) bool { return nodeOf(&l.leaves[i].Key, depth)&inShard >= node&inShard })
 	for i := first; i < len(l.leaves) && nodeOf(&l.leaves[i].Key, depth)&inShard == node&inShard; i++ {
 		if l.leaves[i].Added <= uint32(entry) {
-			to = append(to, l.leaves[i])
+			to = append(to, &l.leaves[i])
 		}
 	}
 	return to
@@ -65,7 +66,7 @@ func (l *fullLog) ReadPaths([]kt.PathQuery, []kt.Path) error { return nil }
 func (l *fullLog) build(b *testing.B) *Past {
 	random := rand.NewChaCha8([32]byte{})
 	draw, began := rand.New(random), float64(l.size-l.moving)
-	l.leaves, l.roots = make([]Leaf, l.before+l.during), map[kt.Position]kt.Hash{}
+	l.leaves, l.roots = make([]stamped.Leaf, l.before+l.during), map[kt.Position]kt.Hash{}
 	for i := range l.leaves {
 		leaf := &l.leaves[i]
 		random.Read(leaf.Key[:])
@@ -76,7 +77,7 @@ func (l *fullLog) build(b *testing.B) *Past {
 			leaf.Added = uint32(began * (1 - draw.Float64()*draw.Float64()))
 		}
 	}
-	slices.SortFunc(l.leaves, func(a, b Leaf) int { return bytes.Compare(a.Key[:], b.Key[:]) })
+	slices.SortFunc(l.leaves, func(a, b stamped.Leaf) int { return bytes.Compare(a.Key[:], b.Key[:]) })
 	workers := runtime.GOMAXPROCS(0)
 	p := newPast(l, Config{
 		Host: host.OS{}, Disk: host.Dir(b.TempDir()), Scheduler: admission.New(host.OS{}, workers, admission.Unlimited),
@@ -125,8 +126,8 @@ func (l *fullLog) benchmarkPaths(b *testing.B, p *Past, entries []uint32) {
 	var r Reader
 	queries, paths := make([]kt.PathQuery, len(entries)), make([]kt.Path, len(entries))
 	for i, entry := range entries {
-		_ = r.tile.load(p.built, 1, p.depths[1], entry, kt.Hash{}) // which finds the root that the log must have
-		queries[i].Entry, l.roots[kt.Position(entry)] = kt.Position(entry), r.tile.hashes[1]
+		_ = r.tile.load(p.built, 1, p.depths[1], entry) // which finds the root that the log must have
+		queries[i].Entry, l.roots[kt.Position(entry)] = kt.Position(entry), r.tile.view.hashes[1]
 	}
 	random := rand.NewChaCha8([32]byte{1})
 	for key := new(kt.SearchKey); b.Loop(); {

@@ -9,6 +9,7 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/store/stamped"
 	"keyferry.example/keyferry/internal/transport/admission"
 	"keyferry.example/keyferry/kt"
 )
@@ -42,9 +43,11 @@ func (p *Past) build(ctx context.Context, copyLog LogCopier) (err error) {
 
 // hashTree fills the table and the tiles, one tile of the middle tier at a time.
 func (p *Past) hashTree(ctx context.Context, log kt.LogReader) (err error) {
-	p.table.plan(log, p.start, p)
-	p.recent = uint32(p.start - min(p.start, max(p.Reach.Recent, 1)))
+	p.plan(log)
 	if p.table.file, err = p.create(); err != nil {
+		return err
+	}
+	if p.table.mapped, err = p.table.file.Map(p.table.rows() * p.table.rowSize() << p.depths[2]); err != nil {
 		return err
 	}
 	if p.built, err = p.newTiles(); err != nil {
@@ -71,7 +74,7 @@ func (p *Past) hashTree(ctx context.Context, log kt.LogReader) (err error) {
 			return err
 		}
 		for i := range shards {
-			sample(shards[i].changes, p.table.entries, func(index int, value *change) {
+			sample(shards[i].changes, p.table.entries, func(index int, value *stamped.Change) {
 				p.table.tops[index].Set(first+i, new(shards[i].root(value)))
 			})
 		}
@@ -114,7 +117,9 @@ var builders = sync.Pool{New: func() any { return new(builder) }}
 // builder is the memory of one task.
 type builder struct {
 	*Past
-	hasher
+	plan   stamped.Plan
+	stack  []stamped.Change // of each node under way
+	leaves stamped.Leaves
 	tileWriter
 	ctx     context.Context
 	turn    admission.Turn
@@ -136,14 +141,12 @@ func (b *builder) requeue() {
 // hashShard writes a shard's rows and tile, and returns its root's changes.
 func (b *builder) hashShard(root int, changes *series) error {
 	b.leaves = b.tree.AppendLeaves(b.leaves[:0], root, b.start.Last())
-	for i := range b.leaves {
-		b.leaves[i].Added = b.round(b.leaves[i].Added)
-	}
+	b.plan.Entries = b.entries
+	defer clear(b.leaves)
 	size, shard := b.table.rows()*b.table.rowSize(), root-1<<b.depths[2]
 	b.encoded, b.stack = slices.Grow(b.encoded[:0], size)[:size], b.stack[:0]
 	b.fill(shard, 1, 0, b.leaves)
-	changes.changes = append(changes.changes[:0], b.stack...)
-	changes.first, _ = earliest(b.leaves)
+	changes.set(b.stack, b.leaves)
 	if _, err := b.table.file.WriteAt(b.encoded, int64(shard)*int64(size)); err != nil {
 		return err
 	}
@@ -154,12 +157,12 @@ func (b *builder) hashShard(root int, changes *series) error {
 const leavesPerTurn = 512
 
 // fill notes the changes of a node in a shard and of those below it, and leaves its own on the stack.
-func (b *builder) fill(shard, node, level int, leaves []Leaf) {
+func (b *builder) fill(shard, node, level int, leaves stamped.Leaves) {
 	start, depth := len(b.stack), b.depths[2]+level
 	if level >= max(b.table.levels, shardTileHeight) {
-		b.push(leaves, depth)
+		b.stack = b.plan.AppendChanges(b.stack, leaves, depth)
 	} else {
-		halves := split(leaves, depth)
+		halves := leaves.Split(depth)
 		b.fill(shard, 2*node, level+1, halves[0])
 		right := len(b.stack)
 		b.fill(shard, 2*node+1, level+1, halves[1])
@@ -169,9 +172,7 @@ func (b *builder) fill(shard, node, level int, leaves []Leaf) {
 		b.table.fill(b.encoded, shard, node, b.stack[start:])
 	}
 	if level == shardTileHeight {
-		slot := &b.slots[node-mostSlots]
-		slot.changes = append(slot.changes[:0], b.stack[start:]...)
-		slot.first, _ = earliest(leaves)
+		b.slots[node-mostSlots].set(b.stack[start:], leaves)
 	}
 	if len(leaves) >= leavesPerTurn {
 		b.requeue()
@@ -184,13 +185,19 @@ func (b *builder) fill(shard, node, level int, leaves []Leaf) {
 func (b *builder) joinTile(root int, slots []series, changes *series) error {
 	b.stack = b.stack[:0]
 	b.pushJoined(slots)
-	changes.changes, changes.first = slices.Clone(b.stack), slots[0].first
+	var firsts stamped.Leaves
 	for i := range slots {
-		if slots[i].first.Added < changes.first.Added {
-			changes.first = slots[i].first
+		if len(slots[i].changes) > 0 {
+			firsts = append(firsts, &slots[i].first)
 		}
 	}
+	changes.set(b.stack, firsts)
 	return b.writeTile(root, slots)
+}
+
+// join replaces the changes of two nodes, which start at left and right, by their parent's.
+func (b *builder) join(left, right int) {
+	b.stack = b.plan.AppendJoined(b.stack[:left], b.stack[left:right], b.stack[right:])
 }
 
 func (b *builder) pushJoined(slots []series) {
@@ -210,7 +217,7 @@ func (b *builder) writeTile(root int, slots []series) error {
 	b.order = b.order[:0]
 	for slot := range slots {
 		for i := range slots[slot].changes {
-			b.order = append(b.order, uint64(slots[slot].changes[i].entry)*mostSlots+uint64(slot))
+			b.order = append(b.order, uint64(slots[slot].changes[i].Entry)*mostSlots+uint64(slot))
 		}
 	}
 	slices.Sort(b.order)
@@ -220,7 +227,7 @@ func (b *builder) writeTile(root int, slots []series) error {
 		slot := int(next % mostSlots)
 		c := &slots[slot].changes[passed[slot]]
 		passed[slot]++
-		if value := slots[slot].root(c); !tile.add(c.entry, slot, &value) {
+		if value := slots[slot].root(c); !tile.add(c.Entry, slot, &value) {
 			continue
 		}
 		if err := b.flush(b.built, tile); err != nil {

@@ -22,18 +22,13 @@ import (
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/store/stamped"
 	"keyferry.example/keyferry/internal/transport/admission"
 	"keyferry.example/keyferry/kt"
 )
 
 // ErrNotHeld reports that a proof needs something which the past lacks, or has lost.
 var ErrNotHeld = errors.New("this lookup server does not hold that entry")
-
-// Leaf is a leaf with the position of the entry that added it.
-type Leaf struct {
-	kt.Leaf
-	Added uint32
-}
 
 // Tree is the present of a log. Its nodes are numbered as an epoch.Top's are.
 type Tree interface {
@@ -45,7 +40,7 @@ type Tree interface {
 	// Leaves returns about how many leaves there are.
 	Leaves() int
 	// AppendLeaves appends, in order of key, those that an entry has under a node in a shard.
-	AppendLeaves(to []Leaf, node int, entry kt.Position) []Leaf
+	AppendLeaves(to stamped.Leaves, node int, entry kt.Position) stamped.Leaves
 	// Watch has a function called with each further epoch, until stop is.
 	Watch(func(*epoch.Epoch, Nodes)) (stop func())
 	// Hold counts more memory, or less, as the tree's. It fails if there is then too little.
@@ -93,12 +88,13 @@ type Past struct {
 	start   kt.Size
 	started atomic.Bool
 	live    *tiles
+	views   viewCache
 
 	ready   atomic.Bool // the fields below are complete, and no longer change
 	archive archive
 	table   table
 	built   *tiles
-	recent  uint32 // the first entry from which built has all
+	entries []uint32 // that built has, in order
 
 	life  context.Context // whose cause is the failure
 	end   context.CancelCauseFunc
@@ -132,7 +128,10 @@ func Build(ctx context.Context, tree Tree, config Config, copyLog LogCopier) (_ 
 
 func newPast(tree Tree, config Config) *Past {
 	shards := int(tree.ShardBits())
-	return &Past{Config: config, tree: tree, depths: [...]int{0, shards / 2, shards, shards + shardTileHeight}, ended: make(chan struct{})}
+	return &Past{
+		Config: config, tree: tree, depths: [...]int{0, shards / 2, shards, shards + shardTileHeight},
+		ended: make(chan struct{}), views: make(viewCache, 1<<shards),
+	}
 }
 
 // Close ends the use of p, which may be nil, and frees its files.
@@ -180,9 +179,9 @@ func (p *Past) keep(ctx context.Context) error {
 		if err := cmp.Or(host.Sleep(ctx, p.Host, flushPause), p.tree.Err(), w.flushAll(p.live)); err != nil {
 			return err
 		}
-		bytes := p.live.bytes()
+		bytes := p.live.bytes() + p.views.bytes()
 		if p.ready.Load() {
-			bytes += p.built.bytes() + p.table.bytes() + p.archive.bytes()
+			bytes += sliceBytes(p.entries) + p.built.bytes() + p.table.bytes() + p.archive.bytes()
 		}
 		err := p.tree.Hold(bytes - held)
 		if held = bytes; err != nil {
@@ -219,19 +218,30 @@ func (p *Past) record(e *epoch.Epoch, nodes Nodes) {
 	}
 }
 
-// round returns the first entry, from one on, that the past has.
-func (p *Past) round(entry uint32) uint32 {
-	if entry >= p.recent {
-		return entry
+// has reports whether the tiles have an entry that the tree has reached.
+func (p *Past) has(entry kt.Position) bool {
+	_, built := slices.BinarySearch(p.entries, uint32(entry))
+	return built || kt.Size(entry) >= p.start
+}
+
+// plan chooses the entries that are to be built. Those of the table are the last distinguished ones, and the
+// ancestors that an owner who starts at one of them checks.
+func (p *Past) plan(log kt.LogReader) {
+	recent := p.start - min(p.start, max(p.Reach.Recent, 1))
+	tabled, from := kt.LastDistinguished(log, p.start, p.Window, p.Reach.Distinguished), recent
+	if len(tabled) > 0 {
+		from, tabled = kt.Size(tabled[0]), append(kt.Frontier(tabled[0].Size()), tabled[1:]...)
 	}
-	next := p.recent
-	if i, _ := slices.BinarySearch(p.table.entries, entry); i < len(p.table.entries) {
-		next = min(next, p.table.entries[i])
+	p.table.plan(tabled, p.tree)
+	p.entries = slices.Clone(p.table.entries)
+	for entry := from | (p.Reach.Stride - 1); entry < recent; entry += p.Reach.Stride {
+		p.entries = append(p.entries, uint32(entry))
 	}
-	if entry > p.table.unbroken {
-		next = min(next, entry|uint32(p.Reach.Stride-1))
+	for entry := recent; entry < p.start; entry++ {
+		p.entries = append(p.entries, uint32(entry))
 	}
-	return next
+	slices.Sort(p.entries)
+	p.entries = slices.Compact(p.entries)
 }
 
 // create returns a file that has no name, so that a crash leaves nothing behind.

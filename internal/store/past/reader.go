@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"keyferry.example/keyferry/internal/store/stamped"
 	"keyferry.example/keyferry/internal/transport/admission"
 	"keyferry.example/keyferry/kt"
 )
@@ -16,28 +17,28 @@ type Reader struct {
 	present kt.PrefixReader
 	turn    *admission.Turn
 
-	hasher hasher
+	plan   stamped.Plan
+	leaves stamped.Leaves
 	table  tableReader
-	tile   tileView
+	tile   tileReader
 
-	// The searches for one key, by where their upper hashes are.
-	tabled, tiled searches
-	queries       []kt.PathQuery
-	found         []kt.Path
+	searches [sources]searches // for one key
 }
+
+// The sources of a path's upper hashes.
+const (
+	fromPresent = iota
+	fromTable
+	fromTiles
+	sources
+)
 
 // searches is some for one key, in order of entry.
 type searches struct {
-	entries []uint32
-	indexes []int // in the table
-	paths   []*kt.Path
+	queries []kt.PathQuery
+	paths   []kt.Path
+	places  []int // among those of all sources
 }
-
-func (s *searches) add(entry uint32, index int, path *kt.Path) {
-	s.entries, s.indexes, s.paths = append(s.entries, entry), append(s.indexes, index), append(s.paths, path)
-}
-
-func (s *searches) reset() { s.entries, s.indexes, s.paths = s.entries[:0], s.indexes[:0], s.paths[:0] }
 
 // Open readies r for a confirmed size. present reads the entries that a search does there. The caller must call Close.
 func (r *Reader) Open(p *Past, size kt.Size, present kt.PrefixReader, turn *admission.Turn) error {
@@ -64,9 +65,18 @@ func (r *Reader) Err() error { return r.log.err }
 // ReadPaths implements kt.PrefixReader. If an entry is not held, it fails before it has hashed anything.
 func (r *Reader) ReadPaths(queries []kt.PathQuery, paths []kt.Path) error {
 	frontier := kt.SearchEntries(&r.log, r.size, r.past.Window)
-	for _, q := range queries {
-		if r.past.round(uint32(q.Entry)) != uint32(q.Entry) && !slices.Contains(frontier, q.Entry) {
-			return ErrNotHeld
+	var prefetched kt.SearchKey
+	for i := range queries {
+		switch q := &queries[i]; r.sourceOf(q.Entry, frontier) {
+		case fromTable:
+			if q.Key != prefetched {
+				prefetched = q.Key
+				r.past.table.prefetch(&q.Key, r.past.depths[2])
+			}
+		case fromTiles:
+			if !r.past.has(q.Entry) {
+				return ErrNotHeld
+			}
 		}
 	}
 	for len(queries) > 0 {
@@ -83,49 +93,71 @@ func (r *Reader) ReadPaths(queries []kt.PathQuery, paths []kt.Path) error {
 	return nil
 }
 
-func (r *Reader) readKey(queries []kt.PathQuery, paths []kt.Path, frontier []kt.Position) error {
-	r.tabled.reset()
-	r.tiled.reset()
-	r.queries, r.found = r.queries[:0], r.found[:0]
-	for i, q := range queries {
-		entry := uint32(q.Entry)
-		if slices.Contains(frontier, q.Entry) {
-			r.queries, r.found = append(r.queries, q), append(r.found, paths[i])
-		} else if index, found := slices.BinarySearch(r.past.table.entries, entry); found {
-			r.tabled.add(entry, index, &paths[i])
-		} else {
-			r.tiled.add(entry, 0, &paths[i])
-		}
+func (r *Reader) sourceOf(entry kt.Position, frontier []kt.Position) int {
+	if entry >= frontier[0] && slices.Contains(frontier, entry) {
+		return fromPresent
 	}
-	if err := r.present.ReadPaths(r.queries, r.found); err != nil {
+	if _, found := slices.BinarySearch(r.past.table.entries, uint32(entry)); found {
+		return fromTable
+	}
+	return fromTiles
+}
+
+func (r *Reader) readKey(queries []kt.PathQuery, paths []kt.Path, frontier []kt.Position) error {
+	for i := range r.searches {
+		s := &r.searches[i]
+		s.queries, s.paths, s.places = s.queries[:0], s.paths[:0], s.places[:0]
+	}
+	for i, q := range queries {
+		s := &r.searches[r.sourceOf(q.Entry, frontier)]
+		s.queries, s.paths, s.places = append(s.queries, q), append(s.paths, kt.Path{Siblings: paths[i].Siblings[:0]}), append(s.places, i)
+	}
+	key, present := &queries[0].Key, &r.searches[fromPresent]
+	if err := r.present.ReadPaths(present.queries, present.paths); err != nil {
 		return err
 	}
-	for i, next := 0, 0; next < len(r.queries); i++ {
-		if queries[i].Entry == r.queries[next].Entry {
-			paths[i], next = r.found[next], next+1
-		}
-	}
-	if err := cmp.Or(r.searchTable(&queries[0].Key), r.searchTiles(&queries[0].Key)); err != nil {
+	if err := cmp.Or(r.searchTable(key, &r.searches[fromTable]), r.searchTiles(key, &r.searches[fromTiles])); err != nil {
 		return r.past.fail(err)
+	}
+	for _, s := range r.searches {
+		for i, place := range s.places {
+			paths[place] = s.paths[i]
+		}
 	}
 	return nil
 }
 
-func (r *Reader) searchTable(key *kt.SearchKey) error {
-	s, t, depth, ended := &r.tabled, &r.table, r.past.depths[2], 0
-	t.table, t.shard, t.read = &r.past.table, nodeOf(key, depth)-1<<depth, t.read[:0]
+// finish ends some of the searches from their key's node at a depth, with the leaves under that.
+func (r *Reader) finish(s *searches, first, end, depth int) {
+	if first == end {
+		return
+	}
+	r.plan.Entries = r.plan.Entries[:0]
+	for _, q := range s.queries[first:end] {
+		r.plan.Entries = append(r.plan.Entries, stamped.Stamp(q.Entry))
+	}
+	last := &s.queries[end-1]
+	r.leaves = r.past.tree.AppendLeaves(r.leaves[:0], nodeOf(&last.Key, depth), last.Entry)
+	r.plan.Descend(r.leaves, &last.Key, depth, s.paths[first:end])
+	clear(r.leaves)
+}
+
+func (r *Reader) searchTable(key *kt.SearchKey, s *searches) error {
+	t, depth, ended := &r.table, r.past.depths[2], 0
+	t.table, t.shard, t.read, t.indexes = &r.past.table, nodeOf(key, depth)-1<<depth, t.read[:0], t.indexes[:0]
 	// Trees only grow, so the searches end in order of entry.
-	for i, index := range s.indexes {
-		if t.tops[index].Descend(key, s.paths[i]) {
+	for i, q := range s.queries {
+		index, _ := slices.BinarySearch(t.entries, uint32(q.Entry))
+		if t.indexes = append(t.indexes, index); t.tops[index].Descend(key, &s.paths[i]) {
 			ended = i + 1
 		}
 	}
 	for node, level := 1, 0; ended < len(s.paths); level++ {
 		end := ended
-		for end < len(s.paths) && (level == t.levels || s.indexes[end] < int(t.sparseOf(t.shard)[node])) {
+		for end < len(s.paths) && (level == t.levels || t.indexes[end] < int(t.sparseOf(t.shard)[node])) {
 			end++
 		}
-		r.hasher.finish(r.past.tree, key, depth+level, s.entries[ended:end], s.paths[ended:end])
+		r.finish(s, ended, end, depth+level)
 		if ended = end; ended == len(s.paths) {
 			break
 		}
@@ -134,30 +166,30 @@ func (r *Reader) searchTable(key *kt.SearchKey) error {
 			return err
 		}
 		for i := ended; i < len(s.paths); i++ {
-			s.paths[i].Siblings = append(s.paths[i].Siblings, t.hash(node^1, s.indexes[i]))
+			s.paths[i].Siblings = append(s.paths[i].Siblings, t.hash(node^1, t.indexes[i]))
 		}
 	}
 	return nil
 }
 
-func (r *Reader) searchTiles(key *kt.SearchKey) error {
-	p, s, ended := r.past, &r.tiled, 0
-	for i, entry := range s.entries {
-		tiles, value, done := p.live, r.log.Entry(kt.Position(entry)).PrefixRoot, false
-		if kt.Size(entry) < p.start {
+func (r *Reader) searchTiles(key *kt.SearchKey, s *searches) error {
+	p, ended := r.past, 0
+	for i, q := range s.queries {
+		tiles, value, done := p.live, r.log.Entry(q.Entry).PrefixRoot, false
+		if kt.Size(q.Entry) < p.start {
 			tiles = p.built
 		}
-		*s.paths[i] = kt.Path{Siblings: s.paths[i].Siblings[:0]}
 		for tier := 0; tier < tiers && !done; tier++ {
-			if err := r.tile.load(tiles, nodeOf(key, p.depths[tier]), p.depths[tier+1]-p.depths[tier], entry, value); err != nil {
+			view, err := r.tile.find(tiles, nodeOf(key, p.depths[tier]), p.depths[tier+1]-p.depths[tier], uint32(q.Entry), value)
+			if err != nil {
 				return err
 			}
-			value, done = r.tile.descend(key, s.paths[i])
+			value, done = view.descend(key, &s.paths[i])
 		}
 		if done {
 			ended = i + 1
 		}
 	}
-	r.hasher.finish(p.tree, key, p.depths[tiers], s.entries[ended:], s.paths[ended:])
+	r.finish(s, ended, len(s.paths), p.depths[tiers])
 	return nil
 }

@@ -8,6 +8,7 @@ import (
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/store/checked"
+	"keyferry.example/keyferry/internal/store/stamped"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -22,25 +23,20 @@ const (
 // table is the upper hashes of some distinguished entries. Its file has, for each shard, a row for each node: its
 // values in all the entries, and a checksum. Within a shard, the root is node 1.
 type table struct {
-	entries  []uint32
-	unbroken uint32 // the entry from which no distinguished one is left out
-	levels   int    // below a shard's root
-	file     host.File
-	tops     []*epoch.Top // by entry
-	sparse   []uint8      // by shard and node: in how many of the entries it has fewer than two leaves
+	entries []uint32
+	levels  int // below a shard's root
+	file    host.File
+	mapped  []byte       // only to prefetch
+	tops    []*epoch.Top // by entry
+	sparse  []uint8      // by shard and node: in how many of the entries it has fewer than two leaves
 }
 
-// plan chooses the last distinguished entries, and the ancestors that an owner who starts at one of them checks.
-func (t *table) plan(log kt.LogReader, size kt.Size, p *Past) {
-	last := kt.LastDistinguished(log, size, p.Window, p.Reach.Distinguished)
-	if len(last) > 0 {
-		t.unbroken, last = uint32(last[0]), append(kt.Frontier(last[0].Size()), last[1:]...)
-	}
-	shards := 1 << p.tree.ShardBits()
-	for _, entry := range last {
+func (t *table) plan(entries []kt.Position, tree Tree) {
+	shards := 1 << tree.ShardBits()
+	for _, entry := range entries {
 		t.entries, t.tops = append(t.entries, uint32(entry)), append(t.tops, epoch.EmptyTop(shards))
 	}
-	t.levels = bits.Len(uint(p.tree.Leaves() / shards / tableLeaves))
+	t.levels = bits.Len(uint(tree.Leaves() / shards / tableLeaves))
 	t.sparse = make([]uint8, shards<<(t.levels+1))
 }
 
@@ -67,14 +63,14 @@ func (t *table) rowOf(node int) (row int, stored bool) {
 }
 
 // fill puts a node's values among the rows of its shard.
-func (t *table) fill(rows []byte, shard, node int, changes []change) {
+func (t *table) fill(rows []byte, shard, node int, changes []stamped.Change) {
 	row, stored := t.rowOf(node)
 	values := rows[row*t.rowSize()%len(rows):][:0]
-	sample(changes, t.entries, func(_ int, value *change) {
+	sample(changes, t.entries, func(_ int, value *stamped.Change) {
 		if stored {
-			values = append(values, value.hash[:]...)
+			values = append(values, value.Hash[:]...)
 		}
-		if !value.many {
+		if !value.Many {
 			t.sparseOf(shard)[node]++
 		}
 	})
@@ -83,12 +79,28 @@ func (t *table) fill(rows []byte, shard, node int, changes []change) {
 	}
 }
 
+// prefetch starts reading the rows that end a key's path, which are the ones that no cache has room for.
+func (t *table) prefetch(key *kt.SearchKey, shardBits int) {
+	node := nodeOf(key, shardBits+t.levels)
+	first, count := t.lastRows(node&(1<<t.levels-1) | 1<<t.levels)
+	first += (node>>t.levels - 1<<shardBits) * t.rows()
+	host.Prefetch(t.mapped[first*t.rowSize():][:count*t.rowSize()])
+}
+
+// lastRows returns those that give all the last levels of a path through a node of the lowest.
+func (t *table) lastRows(node int) (first, count int) {
+	count = 1 << min(skippedLevels+1, t.levels)
+	first, _ = t.rowOf(node &^ (count - 1))
+	return first, count
+}
+
 // tableReader reads the paths of one key at a time.
 type tableReader struct {
 	*table
-	shard int
-	first int // of the rows that have been read
-	read  []byte
+	shard   int
+	first   int // of the rows that have been read
+	read    []byte
+	indexes []int // of the entries that are searched
 }
 
 // load reads and checks a run of rows, unless it has just done so.
@@ -110,15 +122,13 @@ func (r *tableReader) load(first, count int) error {
 	return nil
 }
 
-// loadFor reads what gives a node's values. One read serves all the last levels of a path.
+// loadFor reads what gives a node's values.
 func (r *tableReader) loadFor(node int) error {
 	below := r.levels + 1 - bits.Len(uint(node))
 	if below > skippedLevels {
 		return r.load(node, 1)
 	}
-	count := 1 << min(skippedLevels+1, r.levels)
-	first, _ := r.rowOf(node << below &^ (count - 1))
-	return r.load(first, count)
+	return r.load(r.lastRows(node << below))
 }
 
 // hash returns a loaded node's value in the entry with an index.

@@ -3,10 +3,12 @@ package past
 import (
 	"cmp"
 	"encoding/binary"
+	"math/bits"
 	"slices"
 	"sort"
 	"sync"
 	"sync/atomic"
+	"unsafe"
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/model/epoch"
@@ -66,6 +68,7 @@ type tiles struct {
 	file    host.File
 	written atomic.Uint32 // blocks
 	all     []tile        // by the number of its root
+	views   viewCache
 }
 
 type tile struct {
@@ -78,7 +81,7 @@ type block struct{ first, number uint32 }
 
 func (p *Past) newTiles() (*tiles, error) {
 	file, err := p.create()
-	return &tiles{file: file, all: make([]tile, 2<<p.depths[tiers-1])}, err
+	return &tiles{file: file, all: make([]tile, 2<<p.depths[tiers-1]), views: p.views}, err
 }
 
 func (t *tiles) bytes() int64 {
@@ -166,41 +169,85 @@ func (w *tileWriter) flush(t *tiles, tile *tile) error {
 
 // tileView is one tile at one entry. Its nodes are numbered as an epoch.Top's are.
 type tileView struct {
-	block      []byte
-	slots      [mostSlots]record
-	height     int
-	hashes     [2 * mostSlots]kt.Hash
-	population [2 * mostSlots]uint8 // 2 stands for more too
+	root, height int
+	hashes       [2 * mostSlots]kt.Hash
+	population   [2 * mostSlots]uint8 // 2 stands for more too
+	lone         []kt.Leaf            // by slot, if any has one leaf
 }
 
-// load reads a tile, and requires its root to have a value.
-func (v *tileView) load(t *tiles, root, height int, entry uint32, value kt.Hash) (err error) {
-	if v.block, err = t.read(v.block, root, entry); err != nil {
+// viewCache has views that are in demand, by the value of their root. Many searches pass through each of the
+// upper tiles, above all at the distinguished entries that came after the table was built.
+type viewCache []struct {
+	view   atomic.Pointer[tileView]
+	missed atomic.Uint64 // part of the value that was last wanted here in vain
+}
+
+func (c viewCache) bytes() (total int64) {
+	for i := range c {
+		if v := c[i].view.Load(); v != nil {
+			total += int64(unsafe.Sizeof(*v)) + sliceBytes(v.lone)
+		}
+	}
+	return total
+}
+
+// tileReader reads one tile at a time.
+type tileReader struct {
+	batch kt.PrefixBatch
+	block []byte
+	slots [mostSlots]record
+	view  tileView
+}
+
+// find returns a tile at an entry, where its root must have a value. The view holds until the next call.
+func (r *tileReader) find(t *tiles, root, height int, entry uint32, value kt.Hash) (*tileView, error) {
+	name := le.Uint64(value[:])
+	cached := &t.views[name%uint64(len(t.views))]
+	if v := cached.view.Load(); v != nil && v.root == root && v.hashes[1] == value {
+		return v, nil
+	}
+	if err := r.load(t, root, height, entry); err != nil {
+		return nil, err
+	}
+	if r.view.hashes[1] != value {
+		return nil, checked.Damaged("a tile does not add up to entry %d", entry)
+	}
+	if root < len(t.all)/2 && cached.missed.Swap(name) == name {
+		kept := r.view
+		kept.lone = append([]kt.Leaf(nil), kept.lone...)
+		cached.view.Store(&kept)
+	}
+	return &r.view, nil
+}
+
+func (r *tileReader) load(t *tiles, root, height int, entry uint32) (err error) {
+	if r.block, err = t.read(r.block, root, entry); err != nil {
 		return err
 	}
-	replay(v.block, entry, &v.slots)
-	v.height = height
-	for slot, r := range v.slots[:1<<height] {
+	replay(r.block, entry, &r.slots)
+	v := &r.view
+	v.root, v.height, v.lone = root, height, v.lone[:0]
+	for slot, last := range r.slots[:1<<height] {
 		switch node := 1<<height + slot; {
-		case r == nil:
+		case last == nil:
 			v.hashes[node], v.population[node] = kt.Hash{}, 0
-		case r.lone():
-			v.hashes[node], v.population[node] = new(r.leaf()).Value(), 1
+		case last.lone():
+			v.lone = slices.Grow(v.lone[:0], mostSlots)[:mostSlots]
+			v.lone[slot] = last.leaf()
+			v.hashes[node], v.population[node] = v.lone[slot].Value(), 1
 		default:
-			v.hashes[node], v.population[node] = r.hash(), 2
+			v.hashes[node], v.population[node] = last.hash(), 2
 		}
 	}
 	for node := 1<<height - 1; node > 0; node-- {
 		left, right := &v.hashes[2*node], &v.hashes[2*node+1]
 		if v.population[node] = min(v.population[2*node]+v.population[2*node+1], 2); v.population[node] == 2 {
-			v.hashes[node] = kt.PrefixParent(left, right)
+			r.batch.Parent(height+1-bits.Len(uint(node)), &v.hashes[node], left, right)
 		} else {
 			v.hashes[node] = cmp.Or(*left, *right)
 		}
 	}
-	if v.hashes[1] != value {
-		return checked.Damaged("a tile does not add up to entry %d", entry)
-	}
+	r.batch.Run()
 	return nil
 }
 
@@ -215,7 +262,7 @@ func (v *tileView) descend(key *kt.SearchKey, path *kt.Path) (slot kt.Hash, ende
 		for node < slots {
 			node = 2*node + int(v.population[2*node+1])
 		}
-		path.Leaf, path.HasLeaf = v.slots[node-slots].leaf(), true
+		path.Leaf, path.HasLeaf = v.lone[node-slots], true
 	}
 	return v.hashes[node], v.population[node] < 2
 }

@@ -80,7 +80,7 @@ func (b *benchStore) addLabels(l fullLog) (leaves [filledShards][]leaf) {
 				added = stamp((float64(v) + b.Float64()) / float64(versions) * float64(began))
 			}
 			if shard := b.bits.OfKey(&step.Key); v < r.count {
-				leaves[shard] = append(leaves[shard], leaf{kt.Leaf{Key: step.Key, Commitment: kt.Commit(r.opening, name(i), v, r.value)}, added})
+				leaves[shard] = append(leaves[shard], leaf{Leaf: kt.Leaf{Key: step.Key, Commitment: kt.Commit(r.opening, name(i), v, r.value)}, Added: added})
 			}
 		}
 		b.tables[b.bits.OfLabel(hashOf(i))].set(hashOf(i), item{record: wire.Append(nil, &r)}, space)
@@ -98,10 +98,10 @@ func newBenchStore(l fullLog) *benchStore {
 	began, named := stamp(l.size-l.moving), b.addLabels(l)
 	for shard, leaves := range named {
 		for range l.before >> 12 {
-			leaves = append(leaves, leaf{b.leaf(shard), stamp(b.Uint64N(uint64(began)))})
+			leaves = append(leaves, leaf{Leaf: b.leaf(shard), Added: stamp(b.Uint64N(uint64(began)))})
 		}
 		for range int(l.moving) * moveRate >> 12 {
-			leaves = append(leaves, leaf{b.leaf(shard), began + stamp(b.Uint64N(uint64(l.moving)))})
+			leaves = append(leaves, leaf{Leaf: b.leaf(shard), Added: began + stamp(b.Uint64N(uint64(l.moving)))})
 		}
 		b.fill(shard, leaves, c.kept, max(began, stamp(l.size)*5/6))
 	}
@@ -123,13 +123,13 @@ func newBenchStore(l fullLog) *benchStore {
 // fill lays a shard out with the leaves from before an entry, and inserts the others.
 func (b *benchStore) fill(shard int, leaves []leaf, kept []stamp, laidOut stamp) {
 	slices.SortFunc(leaves, func(a, b leaf) int { return compareLeaves(&a, &b) })
-	sorted := slices.DeleteFunc(slices.Clone(leaves), func(l leaf) bool { return l.added >= laidOut })
+	sorted := slices.DeleteFunc(slices.Clone(leaves), func(l leaf) bool { return l.Added >= laidOut })
 	done, _ := slices.BinarySearch(kept, laidOut)
 	b.shards[shard].subtree = *must(newSubtree(12, b.bucketSize(shard), append(allocate[leaf](0, len(sorted)), sorted...), append(kept[:done:done], laidOut-1)))
 	for from, i := laidOut, done; i < len(kept); from, i = kept[i]+1, i+1 {
 		var late []kt.Leaf
 		for _, l := range leaves {
-			if from <= l.added && l.added <= kept[i] {
+			if from <= l.Added && l.Added <= kept[i] {
 				late = append(late, l.Leaf)
 			}
 		}

@@ -2,14 +2,14 @@ package present
 
 import (
 	"bytes"
-	"math"
 
+	"keyferry.example/keyferry/internal/store/stamped"
 	"keyferry.example/keyferry/kt"
 )
 
 // bucket is the leaves under one node of a shard's lowest level, in order of key. No hash below that
 // level is stored, since a dozen leaves are hashed in about the time that fetching them takes.
-type bucket []*leaf
+type bucket = stamped.Leaves
 
 // usualBucket is room for nearly every bucket.
 const usualBucket = 48
@@ -18,10 +18,10 @@ const usualBucket = 48
 func (s *subtree) gather(room bucket, index int, entry stamp) bucket {
 	b, place := room[:0], s.buckets[index]
 	for i := place.start; i < s.buckets[index+1].start; i++ {
-		b = b.with(&s.sorted[i], entry)
+		b = with(b, &s.sorted[i], entry)
 	}
 	for next := place.late; next != 0; next = s.late[next-1].next {
-		b = b.with(&s.late[next-1].leaf, entry)
+		b = with(b, &s.late[next-1].leaf, entry)
 		for i := len(b) - 1; i > 0 && compareLeaves(b[i], b[i-1]) < 0; i-- {
 			b[i], b[i-1] = b[i-1], b[i]
 		}
@@ -39,8 +39,8 @@ func (s *subtree) each(entry stamp, visit func(*leaf)) {
 	}
 }
 
-func (b bucket) with(l *leaf, entry stamp) bucket {
-	if l.added > entry {
+func with(b bucket, l *leaf, entry stamp) bucket {
+	if l.Added > entry {
 		return b
 	}
 	return append(b, l)
@@ -61,43 +61,11 @@ func compareKeys(a, b *kt.SearchKey) int {
 
 func compareLeaves(a, b *leaf) int { return compareKeys(&a.Key, &b.Key) }
 
-func (b bucket) repeatsKey() bool {
+func repeatsKey(b bucket) bool {
 	for i := 1; i < len(b); i++ {
 		if compareLeaves(b[i], b[i-1]) == 0 {
 			return true
 		}
 	}
 	return false
-}
-
-// split returns the leaves under each child of the node, at a depth, that has those of b.
-// It counts where it might search, since no branch on a key's bit can be guessed.
-func (b bucket) split(depth int) [2]bucket {
-	middle := len(b)
-	for _, l := range b {
-		middle -= l.Key.Bit(depth)
-	}
-	return [2]bucket{b[:middle], b[middle:]}
-}
-
-// earliest returns the leaf that was added first, or nil, and the entry from which there are two.
-func (b bucket) earliest() (first *leaf, second stamp) {
-	least := stamp(math.MaxUint32)
-	second = least
-	for _, l := range b {
-		second = min(second, max(least, l.added))
-		if l.added < least {
-			first, least = l, l.added
-		}
-	}
-	return first, second
-}
-
-// ends ends a search here if its entry has fewer than two of the leaves, and reports whether it did.
-func (b bucket) ends(entry stamp, path *kt.Path) bool {
-	first, second := b.earliest()
-	if first != nil && first.added <= entry && entry < second {
-		path.Leaf, path.HasLeaf = first.Leaf, true
-	}
-	return entry < second
 }

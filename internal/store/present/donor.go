@@ -60,7 +60,7 @@ type shardCopy struct {
 const leafSize = 68
 
 func (c *shardCopy) addLeaf(l *leaf) {
-	c.leaves = le.AppendUint32(append(append(c.leaves, l.Key[:]...), l.Commitment[:]...), uint32(l.added))
+	c.leaves = le.AppendUint32(append(append(c.leaves, l.Key[:]...), l.Commitment[:]...), uint32(l.Added))
 }
 
 func (c *shardCopy) addRecord(hash epoch.LabelHash, record []byte) {
@@ -106,7 +106,7 @@ func (q *shardsRequest) answer(scheduler *admission.Scheduler, bits epoch.Bits, 
 }
 
 func copyShard(s *store.Store, bits epoch.Bits, shard epoch.Partition, q *shardsRequest) (copied shardCopy, err error) {
-	err = s.ScanLeaves(bits, shard, q.size, func(l kt.Leaf, added kt.Position) { copied.addLeaf(&leaf{l, stamp(added)}) })
+	err = s.ScanLeaves(bits, shard, q.size, func(l kt.Leaf, added kt.Position) { copied.addLeaf(&leaf{Leaf: l, Added: stamp(added)}) })
 	if err != nil {
 		return copied, err
 	}

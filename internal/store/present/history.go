@@ -45,7 +45,7 @@ func (h *History) find(v kt.Version) foundRung {
 	}
 	found := foundRung{step: h.earlier.Step(v)}
 	if v < h.count {
-		found.leaf = h.store.shards[h.store.bits.OfKey(&found.step.Key)].find(&found.step.Key)
+		found.leaf = h.store.shardOf(&found.step.Key).find(&found.step.Key)
 		if found.leaf == nil {
 			found.leaf, h.lacking = new(leaf), true
 		}
@@ -58,7 +58,7 @@ func (h *History) find(v kt.Version) foundRung {
 func (h *History) Step(v kt.Version) kt.Step { return h.find(v).step }
 
 // Position implements kt.LabelReader.
-func (h *History) Position(v kt.Version) kt.Position { return kt.Position(h.find(v).leaf.added) }
+func (h *History) Position(v kt.Version) kt.Position { return kt.Position(h.find(v).leaf.Added) }
 
 // Commitment implements kt.LabelReader.
 func (h *History) Commitment(v kt.Version) kt.Hash { return h.find(v).leaf.Commitment }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"keyferry.example/keyferry/internal/store/stamped"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -26,7 +27,7 @@ func newSubtree(depth, bucketSize int, sorted []leaf, kept []stamp) (*subtree, e
 	for i := range sorted {
 		index := s.nodeOf(&sorted[i].Key)
 		s.buckets[s.bucketOf(index)+1].start++
-		first, _ := slices.BinarySearch(kept, sorted[i].added)
+		first, _ := slices.BinarySearch(kept, sorted[i].Added)
 		changed[first] = appendDistinct(changed[first], index)
 	}
 	for i := range 1 << s.levels {
@@ -66,7 +67,7 @@ func (s *shard) insert(entry stamp, leaves []kt.Leaf, kept []stamp) error {
 	for i := range leaves {
 		index := s.nodeOf(&leaves[i].Key)
 		place := &s.buckets[s.bucketOf(index)]
-		s.late[first+i], place.late = lateLeaf{leaf{leaves[i], entry}, place.late}, uint32(first+i+1)
+		s.late[first+i], place.late = lateLeaf{leaf{Leaf: leaves[i], Added: entry}, place.late}, uint32(first+i+1)
 		changed = appendDistinct(changed, index)
 	}
 	return s.rehash(changed, entry, kept)
@@ -74,7 +75,7 @@ func (s *shard) insert(entry stamp, leaves []kt.Leaf, kept []stamp) error {
 
 // rehashing is the memory in which one task hashes nodes again.
 type rehashing struct {
-	plan
+	stamped.Plan
 	leaves bucket
 	values []*kt.Hash
 }
@@ -88,7 +89,7 @@ const rehashedTogether = 16
 // It writes over changed.
 func (s *subtree) rehash(changed []int, entry stamp, kept []stamp) error {
 	r := rehashings.Get().(*rehashing)
-	r.entries = append(r.entries[:0], entry)
+	r.Entries = append(r.Entries[:0], entry)
 	for range s.levels + 1 {
 		for some := range slices.Chunk(changed, rehashedTogether) {
 			r.values = r.values[:0]
@@ -99,7 +100,7 @@ func (s *subtree) rehash(changed []int, entry stamp, kept []stamp) error {
 				}
 				r.values = append(r.values, value)
 			}
-			r.run()
+			r.Run()
 			for i, index := range some {
 				s.older.supersede(&s.nodes[index], *r.values[i], entry, kept)
 			}
@@ -121,11 +122,10 @@ func (s *subtree) rehash(changed []int, entry stamp, kept []stamp) error {
 func (s *subtree) planNode(r *rehashing, index int, entry stamp) *kt.Hash {
 	if s.isBucket(index) {
 		r.leaves = s.gather(r.leaves, s.bucketOf(index), entry)
-		if r.leaves.repeatsKey() {
+		if repeatsKey(r.leaves) {
 			return nil
 		}
-		r.push(r.leaves, s.depth+s.levels)
-		return r.stack[len(r.stack)-1].hash
+		return r.Last(r.leaves, s.depth+s.levels)
 	}
 	children := s.nodes[2*index:][:2]
 	for side := range children {
@@ -133,7 +133,7 @@ func (s *subtree) planNode(r *rehashing, index int, entry stamp) *kt.Hash {
 			return &children[side].hash
 		}
 	}
-	sum := r.sum()
+	sum := r.Sum()
 	r.Parent(1, sum, &children[0].hash, &children[1].hash)
 	return sum
 }

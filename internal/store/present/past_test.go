@@ -223,7 +223,7 @@ func TestAPastThatDoesNotFitTheHeadIsRefused(t *testing.T) {
 	}
 	for i := range s.shards {
 		for j := range s.shards[i].sorted {
-			s.shards[i].sorted[j].added /= 2
+			s.shards[i].sorted[j].Added /= 2
 		}
 	}
 	if _, _, err := m.buildPast(s, wholeReach, 0, honest); err == nil {

@@ -13,12 +13,12 @@ func (r *Reader) paths(s *shard, queries []kt.PathQuery, paths []kt.Path) {
 	defer s.mu.RUnlock()
 	key, floor := &queries[0].Key, s.depth+s.levels
 	bottom, known := s.nodeOf(key), floor
-	r.plan.entries = r.plan.entries[:0]
+	r.plan.Entries = r.plan.Entries[:0]
 	for i := range paths {
 		paths[i].Siblings = slices.Grow(paths[i].Siblings[:min(len(paths[i].Siblings), s.depth)], floor)[:floor]
-		r.plan.entries, known = append(r.plan.entries, stamp(queries[i].Entry)), min(known, queries[i].Known)
+		r.plan.Entries, known = append(r.plan.Entries, stamp(queries[i].Entry)), min(known, queries[i].Known)
 	}
-	entries := r.plan.entries
+	entries := r.plan.Entries
 	for depth := max(known, s.depth); depth < floor; depth++ {
 		sibling := &s.nodes[bottom>>(floor-depth-1)^1]
 		older := s.older.list(sibling.older)
@@ -37,7 +37,7 @@ func (r *Reader) paths(s *shard, queries []kt.PathQuery, paths []kt.Path) {
 		}
 	}
 	r.bucket = s.gather(r.bucket, s.bucketOf(bottom), entries[len(entries)-1])
-	r.plan.descend(r.bucket, key, floor, paths)
+	r.plan.Descend(r.bucket, key, floor, paths)
 	for i := 0; i < len(paths) && len(paths[i].Siblings) == floor; i++ {
 		s.raise(bottom, entries[i], &paths[i])
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/store/stamped"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -16,7 +17,7 @@ type Reader struct {
 
 	found []foundRung // those that Complete has added to the record
 
-	plan    plan
+	plan    stamped.Plan
 	bucket  bucket
 	touched uint32
 }
@@ -119,7 +120,7 @@ func (r *Reader) Complete(label []byte, evaluate func(kt.Version) kt.Step) error
 }
 
 func (r *Reader) fits(label []byte, v kt.Version, l *leaf) bool {
-	if l == nil || kt.Position(l.added).Size() > r.size {
+	if l == nil || kt.Position(l.Added).Size() > r.size {
 		return false
 	}
 	opening, value, opens := r.Value(v)
@@ -134,7 +135,7 @@ func (r *Reader) rungOf(v kt.Version) *foundRung {
 func (r *Reader) Step(v kt.Version) kt.Step { return r.rungOf(v).step }
 
 // Position implements kt.LabelReader.
-func (r *Reader) Position(v kt.Version) kt.Position { return kt.Position(r.rungOf(v).leaf.added) }
+func (r *Reader) Position(v kt.Version) kt.Position { return kt.Position(r.rungOf(v).leaf.Added) }
 
 // Commitment implements kt.LabelReader.
 func (r *Reader) Commitment(v kt.Version) kt.Hash { return r.rungOf(v).leaf.Commitment }

@@ -5,16 +5,14 @@ import (
 	"unsafe"
 
 	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/store/stamped"
 	"keyferry.example/keyferry/kt"
 )
 
-// stamp is a position, in half the space.
-type stamp uint32
-
-type leaf struct {
-	kt.Leaf
-	added stamp
-}
+type (
+	stamp = stamped.Stamp
+	leaf  = stamped.Leaf
+)
 
 // lateLeaf is a leaf that came after its shard was last laid out.
 type lateLeaf struct {

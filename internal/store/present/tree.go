@@ -6,6 +6,7 @@ import (
 
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/store/past"
+	"keyferry.example/keyferry/internal/store/stamped"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -38,15 +39,11 @@ func (s *Store) locate(node int) (_ *shard, index int) {
 }
 
 // AppendLeaves implements past.Tree.
-func (s *Store) AppendLeaves(to []past.Leaf, node int, entry kt.Position) []past.Leaf {
+func (s *Store) AppendLeaves(to stamped.Leaves, node int, entry kt.Position) stamped.Leaves {
 	shard, index := s.locate(node)
 	shard.mu.RLock()
 	defer shard.mu.RUnlock()
-	shard.eachUnder(index, stamp(entry), func(b bucket) {
-		for _, l := range b {
-			to = append(to, past.Leaf{Leaf: l.Leaf, Added: uint32(l.added)})
-		}
-	})
+	shard.eachUnder(index, stamp(entry), func(b bucket) { to = append(to, b...) })
 	return to
 }
 
@@ -61,7 +58,7 @@ func (s *subtree) eachUnder(index int, entry stamp, visit func(bucket)) {
 	}
 	b := s.gather(room, s.bucketOf(index>>below), entry)
 	for level := range below {
-		b = b.split(s.depth + s.levels + level)[index>>(below-1-level)&1]
+		b = b.Split(s.depth + s.levels + level)[index>>(below-1-level)&1]
 	}
 	visit(b)
 }
@@ -69,7 +66,7 @@ func (s *subtree) eachUnder(index int, entry stamp, visit func(bucket)) {
 // rootOf returns the value that a node, which may be below the buckets, has at a kept entry.
 func (s *subtree) rootOf(index int, entry stamp) (root epoch.Root) {
 	if level := bits.Len(uint(index)) - 1; level > s.levels {
-		s.eachUnder(index, entry, func(b bucket) { root = b.root(s.depth + level) })
+		s.eachUnder(index, entry, func(b bucket) { root = rootOver(b, s.depth+level) })
 		return root
 	}
 	switch value, lone := *s.hashAt(index, entry), s.loneLeaf(index, entry); {
@@ -81,15 +78,15 @@ func (s *subtree) rootOf(index int, entry stamp) (root epoch.Root) {
 	return epoch.Root{}
 }
 
-func (b bucket) root(depth int) epoch.Root {
+func rootOver(b bucket, depth int) epoch.Root {
 	switch len(b) {
 	case 0:
 		return epoch.Root{}
 	case 1:
 		return epoch.Root{Population: 1, Hash: b[0].Value(), Lone: b[0].Leaf}
 	}
-	halves := b.split(depth)
-	return epoch.Join(halves[0].root(depth+1), halves[1].root(depth+1))
+	halves := b.Split(depth)
+	return epoch.Join(rootOver(halves[0], depth+1), rootOver(halves[1], depth+1))
 }
 
 type watcher struct {
