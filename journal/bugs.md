@@ -67,7 +67,7 @@ serious ones: those took a reading with one question in mind, the simulation, or
 | | A restored sequencer panicked at a heartbeat from before the restore. | Not recorded | 738025a |
 | | A witness panicked once its log's replicas had left the cluster file. | A test of retirement | Not recorded |
 | Repeat | An update that was refused after it had seen its own version and a later one was saved again by its repeat, over that later one. | 11 of 50,000 seeds | [Repeated update](repeated-update.md#what-the-first-rule-missed) |
-| Stall | **Open.** Some 20 s after the faults had ended, a lookup server was still 20 heads behind, and lookups of old versions were refused. We suspect the limit on a pull, which doubles up to 32 s. | `TestLookupSeeds`, seed 7230626 | |
+| Stall | Some 20 s after the faults had ended, a lookup server was still 20 heads behind. The limit on a pull had doubled up to 32 s. | `TestLookupSeeds`, seed 7230626 | f33d081, [the feed](spreading-the-feed.md) |
 | | A lookup server that restarted late in a full-size move ran out of memory. | That move | [The present](present-in-memory.md#wrong-guesses) |
 | | Owners' catching up, retried in every cell, kept the voters from applying epochs. | A full-size move | 3d6c774, [voters](voters-at-full-size.md) |
 | | Lookups of absent labels failed for a second or two at every seal. | A benchmark | bc981da |
