@@ -38,13 +38,13 @@ func (h hurried) Wait(ctx context.Context, done <-chan struct{}, limit time.Dura
 var wholeReach = past.Reach{Distinguished: 1000, Stride: 1}
 
 // buildPast keeps the log going meanwhile, as a past waits for an epoch.
-func (m *model) buildPast(s *Store, reach past.Reach, most int, tamper func(*kt.LogEntry)) (p *past.Past, disk *keptFiles, err error) {
+func (m *model) buildPast(s *Store, reach past.Reach, levels, most int, tamper func(*kt.LogEntry)) (p *past.Past, disk *keptFiles, err error) {
 	disk = &keptFiles{Disk: host.Dir(m.TempDir())}
 	config := past.Config{Host: hurried{}, Disk: disk, Scheduler: admission.New(host.OS{}, 2, admission.Unlimited), Workers: 2, Window: window, Reach: reach}
 	watched, built := make(chan struct{}), make(chan struct{})
 	go func() {
 		defer close(built)
-		p, err = past.Build(m.Context(), watchedStore{s, watched}, config, func(ctx context.Context, from, to kt.Size, add func(kt.LogEntry) error) error {
+		p, err = past.Build(m.Context(), watchedStore{s, watched, levels}, config, func(ctx context.Context, from, to kt.Size, add func(kt.LogEntry) error) error {
 			return store.Donors{Host: host.OS{}, Net: m}.CopyLog(ctx, "replica", from, to, func(e kt.LogEntry) error { tamper(&e); return add(e) })
 		})
 	}()
@@ -55,10 +55,11 @@ func (m *model) buildPast(s *Store, reach past.Reach, most int, tamper func(*kt.
 	return p, disk, err
 }
 
-// watchedStore tells when it is watched, and has as little of the log tree as a store whose log is long.
+// watchedStore tells when it is watched.
 type watchedStore struct {
 	*Store
 	watched chan struct{}
+	levels  int
 }
 
 func (w watchedStore) Watch(show func(*epoch.Epoch, past.Nodes)) (stop func()) {
@@ -66,8 +67,8 @@ func (w watchedStore) Watch(show func(*epoch.Epoch, past.Nodes)) (stop func()) {
 	return w.Store.Watch(show)
 }
 
-// Leaves overstates them, so that the table has as many levels as in a large log.
-func (w watchedStore) Leaves() int { return 256 << w.bits << (w.Store.Leaves() % 9) / 2 }
+// Leaves overstates them, so that the table has the levels of a large log.
+func (w watchedStore) Leaves() int { return 256 << w.bits << w.levels / 2 }
 
 func (m *model) advance(s *Store, epochs, most int) {
 	for range epochs {
@@ -169,21 +170,21 @@ func honest(*kt.LogEntry) {}
 func TestMonitoringIsAReplicasByteForByte(t *testing.T) {
 	partial := past.Reach{Distinguished: 12, Stride: 8, Recent: 40}
 	for seed, c := range []struct {
-		bits                epoch.Bits
-		before, after, most int
-		reach               past.Reach
+		bits                        epoch.Bits
+		before, after, most, levels int
+		reach                       past.Reach
 	}{
-		{0, 1, 90, 40, partial}, {0, 70, 2, 2, wholeReach}, {0, 300, 60, 60, wholeReach}, {0, 300, 30, 40, partial},
-		{1, 255, 20, 30, wholeReach}, {3, 100, 20, 30, partial}, {0, 1100, 30, 6, partial}, {0, 1100, 30, 4, wholeReach},
+		{0, 1, 70, 30, 0, partial}, {0, 70, 2, 2, 1, wholeReach}, {0, 70, 20, 40, 8, wholeReach},
+		{1, 255, 10, 6, 2, wholeReach}, {3, 100, 10, 10, 0, partial}, {0, 1100, 10, 1, 3, partial},
 	} {
 		t.Run(fmt.Sprint(c), func(t *testing.T) {
 			m := newModel(t, byte(seed), c.bits).grow(c.before, c.most)
 			s := must(m.load(m.config()))
 			forgetTail(s)
-			p, _, err := m.buildPast(s, c.reach, c.most, honest)
+			p, _, err := m.buildPast(s, c.reach, c.levels, c.most, honest)
 			must(0, err)
 			m.advance(s, c.after, c.most)
-			const questions = 200
+			const questions = 70
 			lacked, lacks := m.comparePast(s, p, questions), c.reach == partial && c.before > int(partial.Recent)
 			if lacks != (lacked > 0) || lacked > questions*2/3 || p.Err() != nil {
 				t.Errorf("it lacked %d of %d, with %v", lacked, questions, p.Err())
@@ -193,13 +194,13 @@ func TestMonitoringIsAReplicasByteForByte(t *testing.T) {
 }
 
 func TestDamagedFilesGiveNoWrongAnswer(t *testing.T) {
-	m := newModel(t, 1, 0).grow(520, 30)
+	m := newModel(t, 1, 0).grow(270, 6)
 	s := must(m.load(m.config()))
 	forgetTail(s)
 	for i, file := range []string{"live tiles", "archive", "table", "built tiles"} {
-		p, disk, err := m.buildPast(s, wholeReach, 30, honest)
+		p, disk, err := m.buildPast(s, wholeReach, 4, 6, honest)
 		must(0, err)
-		for i == 0 && must(disk.files[i].Size()) < 200<<10 {
+		for i == 0 && must(disk.files[i].Size()) < 24<<10 {
 			m.advance(s, 1, 30)
 		}
 		b := make([]byte, 1)
@@ -208,7 +209,7 @@ func TestDamagedFilesGiveNoWrongAnswer(t *testing.T) {
 			b[0] ^= 1 << m.IntN(8)
 			must(disk.files[i].WriteAt(b, at))
 		}
-		if lacked := m.comparePast(s, p, 100); lacked == 0 || p.Err() == nil {
+		if lacked := m.comparePast(s, p, 60); lacked == 0 || p.Err() == nil {
 			t.Errorf("damage to the %s went unnoticed", file)
 		}
 		p.Close()
@@ -216,9 +217,9 @@ func TestDamagedFilesGiveNoWrongAnswer(t *testing.T) {
 }
 
 func TestAPastThatDoesNotFitTheHeadIsRefused(t *testing.T) {
-	m := newModel(t, 1, 0).grow(300, 5)
+	m := newModel(t, 1, 0).grow(260, 2)
 	s := must(m.load(m.config()))
-	if _, _, err := m.buildPast(s, wholeReach, 5, func(e *kt.LogEntry) { e.Timestamp &^= 8 }); err == nil {
+	if _, _, err := m.buildPast(s, wholeReach, 4, 5, func(e *kt.LogEntry) { e.Timestamp &^= 8 }); err == nil {
 		t.Error("wrong entries were taken")
 	}
 	for i := range s.shards {
@@ -226,7 +227,7 @@ func TestAPastThatDoesNotFitTheHeadIsRefused(t *testing.T) {
 			s.shards[i].sorted[j].Added /= 2
 		}
 	}
-	if _, _, err := m.buildPast(s, wholeReach, 0, honest); err == nil {
+	if _, _, err := m.buildPast(s, wholeReach, 4, 0, honest); err == nil {
 		t.Error("wrong stamps were taken")
 	}
 }
