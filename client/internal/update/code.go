@@ -16,7 +16,7 @@ func (s *State) Code(c *wire.Codec) {
 	s.Base.code(c)
 	s.Foreign.code(c)
 	wire.Slice(c, &s.Seams, func(seam *Seam, c *wire.Codec) {
-		seam.Version.code(c)
+		seam.code(c)
 		seam.Since.code(c)
 	})
 	c.Bool(&s.Unseen.Set)
@@ -24,7 +24,7 @@ func (s *State) Code(c *wire.Codec) {
 	c.Bool(&s.Joined.Set)
 	s.Joined.Value.code(c)
 	wire.Slice(c, &s.Duties, func(d *Duty, c *wire.Codec) {
-		d.Version.code(c)
+		d.code(c)
 		wire.Uint(c, &d.Author)
 		codeHash(&d.Commitment, c)
 		wire.Uint(c, &d.Size)

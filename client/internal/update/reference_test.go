@@ -185,6 +185,8 @@ func (w *world) judgeFailure(i int, doubt bool) {
 	slot, landed := w.landed(d, w.current())
 	lost := landed && w.logs[slot.Log].status == abandoned && w.logs[len(w.logs)-1].entries[0].value != d.value
 	require(doubt || !landed || lost || w.at(slot).wiped, "a call denies having saved a value that it did")
+	open := slices.Contains(d.sent, offer{d.worldly(d.state.Latest.Place).Next(), d.value})
+	require(doubt || !open, "an earlier call's outcome passes for known, although its slot has not been seen")
 	require(!doubt || slices.ContainsFunc(d.sent, func(o offer) bool { return o.value == d.value }), "a value that was never sent is in doubt")
 }
 

@@ -63,7 +63,7 @@ func TestARevocationDoesNotWaitForMissedVersions(t *testing.T) {
 	}
 }
 
-func TestANewDeviceLeapsAndReportsOnlyWhatFollows(t *testing.T) {
+func TestANewDeviceSkipsThePastAndReportsOnlyWhatFollows(t *testing.T) {
 	run(t, func(t *testing.T, d *directory) {
 		flood(d, 300)
 		p := d.phone()
@@ -76,7 +76,7 @@ func TestANewDeviceLeapsAndReportsOnlyWhatFollows(t *testing.T) {
 	})
 }
 
-func TestALeapWithALostReplyIsSavedOnce(t *testing.T) {
+func TestARevocationWithALostReplyIsSavedOnce(t *testing.T) {
 	for _, delivered := range []bool{false, true} {
 		for _, monitored := range []bool{false, true} {
 			t.Run(fmt.Sprint(delivered, monitored), func(t *testing.T) {
@@ -102,7 +102,7 @@ func TestALeapWithALostReplyIsSavedOnce(t *testing.T) {
 	}
 }
 
-func TestALeapThatLosesARaceIsAConflict(t *testing.T) {
+func TestARevocationThatLosesARaceIsAConflict(t *testing.T) {
 	run(t, func(t *testing.T, d *directory) {
 		p, missed := behind(t, d)
 		p.network = func(_ string, request *api.Request, deliver func() (*api.Reply, error)) (*api.Reply, error) {
@@ -120,7 +120,7 @@ func TestALeapThatLosesARaceIsAConflict(t *testing.T) {
 	})
 }
 
-func TestALeapIsNotSavedOnTheLogsWord(t *testing.T) {
+func TestARevocationIsNotSavedOnTheLogsWord(t *testing.T) {
 	run(t, func(t *testing.T, d *directory) {
 		p, _ := behind(t, d)
 		p.network = func(_ string, request *api.Request, deliver func() (*api.Reply, error)) (*api.Reply, error) {
@@ -135,7 +135,7 @@ func TestALeapIsNotSavedOnTheLogsWord(t *testing.T) {
 	})
 }
 
-func TestAnEarlierVersionWithALeapsValueIsStillNews(t *testing.T) {
+func TestAnEarlierVersionWithARevocationsValueIsStillNews(t *testing.T) {
 	run(t, func(t *testing.T, d *directory) {
 		p, missed := behind(t, d)
 		p.update("alice", missed[50])
@@ -143,8 +143,8 @@ func TestAnEarlierVersionWithALeapsValueIsStillNews(t *testing.T) {
 	})
 }
 
-// The ownership is still before the leap when the log goes, so it is the leap's value that the copy must have.
-func TestALeapIsRememberedPastARetirement(t *testing.T) {
+// The ownership is still before the revocation when the log goes, so it is the revocation's value that the copy must have.
+func TestARevocationIsRememberedPastARetirement(t *testing.T) {
 	for _, honest := range []bool{true, false} {
 		t.Run(fmt.Sprint("honest ", honest), func(t *testing.T) {
 			run(t, func(t *testing.T, d *directory) {
@@ -166,7 +166,7 @@ func TestALeapIsRememberedPastARetirement(t *testing.T) {
 	}
 }
 
-func TestALeapLeftOpenInARetiredLogStopsNoUpdate(t *testing.T) {
+func TestAnIntentLeftOpenInARetiredLogStopsNoUpdate(t *testing.T) {
 	run(t, func(t *testing.T, d *directory) {
 		p, _ := behind(t, d)
 		p.loseReplies(1000, false)
@@ -183,7 +183,7 @@ func TestALeapLeftOpenInARetiredLogStopsNoUpdate(t *testing.T) {
 	})
 }
 
-func TestALeapThatIsTakenBackIsAnAlarm(t *testing.T) {
+func TestARevocationThatIsTakenBackIsAnAlarm(t *testing.T) {
 	lies := map[string]func(*directory){
 		"dropped":            func(d *directory) { d.logs[0].retract("alice") },
 		"replaced":           func(d *directory) { d.logs[0].retract("alice"); d.set("alice", "forged") },
@@ -198,7 +198,7 @@ func TestALeapThatIsTakenBackIsAnAlarm(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			run(t, func(t *testing.T, d *directory) {
 				p, _ := behind(t, d)
-				d.logs[0].padTo(130) // so that the leap's entry is not distinguished
+				d.logs[0].padTo(130) // so that the revocation's entry is not distinguished
 				p.update("alice", "revoked")
 				takeBack(d)
 				d.sleep(20)
