@@ -13,32 +13,57 @@ const traceVariants = 840
 
 type traceDraw struct{ *rand.Rand }
 
-// drawTraces returns a seed's trace, and for some seeds a second one that launders a value.
+// drawTraces returns a seed's traces. The first has only signed lies, and the second has all else too.
 func drawTraces(seed uint64, honest bool) [][]traceMove {
-	traces := [][]traceMove{drawTrace(seed, honest, false)}
-	if !honest && seed%launderingShare == launderingShare-1 {
-		traces = append(traces, drawTrace(seed, honest, true))
+	r := traceDraw{rand.New(rand.NewPCG(seed, 0))}
+	if honest {
+		return [][]traceMove{r.flooded(r.lived(finished(r.operator()))), r.devices()}
 	}
-	return traces
+	first := r.flooded(r.lived(r.depart(r.operator())))
+	switch moves := r.operator(); seed % 10 {
+	case 0, 1, 2:
+		return [][]traceMove{first, r.lived(r.troubled(r.depart(moves)))}
+	case 3, 4:
+		return [][]traceMove{first, r.lived(r.recovered(r.troubled(r.depart(moves))))}
+	case 9:
+		return [][]traceMove{first, r.lived(slices.Insert(moves, r.IntN(min(len(moves), 2)+1), r.laundering()...))}
+	}
+	return [][]traceMove{first, r.lived(r.troubled(drawFrom(r, stories...)(r)))}
 }
 
-func drawTrace(seed uint64, honest, launders bool) []traceMove {
-	r := traceDraw{rand.New(rand.NewPCG(seed, 0))}
-	moves := r.operator()
-	if launders {
-		moves = slices.Insert(moves, r.IntN(min(len(moves), 2)+1), r.laundering()...)
-	} else if !honest {
-		moves = r.depart(moves)
-	} else if len(moves) > 0 && moves[len(moves)-1].kind == sealMove {
-		moves = append(moves, traceMove{kind: finalMove, log: moves[len(moves)-1].log})
+// finished has an honest operator record the final head, if its last step was a seal.
+func finished(moves []traceMove) []traceMove {
+	if len(moves) > 0 && moves[len(moves)-1].kind == sealMove {
+		return append(moves, traceMove{kind: finalMove, log: moves[len(moves)-1].log})
 	}
-	moves = r.interleave(moves, honest)
+	return moves
+}
+
+// lived adds what time and phones do, and the owner's sign-up.
+func (r traceDraw) lived(moves []traceMove) []traceMove {
+	moves = r.interleave(moves)
 	signUp := 0
 	if r.oneIn(6) {
 		signUp = r.IntN(len(moves) + 1)
 	}
 	// Until the heads from before the sign-up are stale, no answer can be called false.
-	return r.leap(slices.Insert(moves, signUp, traceMove{kind: updateMove}, traceMove{kind: waitMove, variant: shortestWait}))
+	return slices.Insert(moves, signUp, traceMove{kind: updateMove}, shortWait)
+}
+
+// flooded has a thief flood the label in some traces. The owner's first update then conflicts, and its
+// second is saved before it has read what it missed.
+func (r traceDraw) flooded(trace []traceMove) []traceMove {
+	if !r.oneIn(8) {
+		return trace
+	}
+	return slices.Insert(trace, r.IntN(len(trace)+1), traceMove{kind: floodMove}, r.move(updateMove, ownerPhone), r.move(updateMove, ownerPhone), shortWait)
+}
+
+func steps(log int, kinds ...*moveKind) (moves []traceMove) {
+	for _, kind := range kinds {
+		moves = append(moves, traceMove{kind: kind, log: log})
+	}
+	return moves
 }
 
 func (r traceDraw) oneIn(n int) bool { return r.IntN(n) == 0 }
@@ -47,12 +72,6 @@ func drawFrom[T any](r traceDraw, choices ...T) T { return choices[r.IntN(len(ch
 
 // operator returns the first steps of two honest moves. The first log retires before the second move, or after it.
 func (r traceDraw) operator() []traceMove {
-	steps := func(log int, kinds ...*moveKind) (moves []traceMove) {
-		for _, kind := range kinds {
-			moves = append(moves, traceMove{kind: kind, log: log})
-		}
-		return moves
-	}
 	move := func(log int) []traceMove { return steps(log, declareMove, copyMove, sealMove, finalMove) }
 	retire := func(log int) []traceMove { return steps(log, enrolMove, receiptMove, retireMove) }
 	moves := slices.Concat(move(0), retire(0), move(1), retire(1))
@@ -90,9 +109,6 @@ func (r traceDraw) depart(moves []traceMove) []traceMove {
 	}
 	return r.showBeforeHiding(moves)
 }
-
-// launderingShare is how many seeds there are for each that also launders a value.
-const launderingShare = 10
 
 // laundering shows the contact a forgery, and swaps it away once the contact may have stopped following it,
 // because a distinguished entry or a later version has come. That needs too many moves in a row to be drawn by chance.
@@ -171,7 +187,7 @@ func (r traceDraw) lies() (lies []traceMove) {
 		branch = onMainBranch
 	}
 	draw := func(kinds ...*moveKind) traceMove {
-		lie := r.move(drawFrom(r, kinds...), r.IntN(tracePhones))
+		lie := r.move(drawFrom(r, kinds...), r.IntN(tabletPhone))
 		lie.branch = drawFrom(r, onMainBranch, onSideBranch)
 		if !r.oneIn(4) {
 			lie.log, lie.phone, lie.branch = log, victim, branch
@@ -198,7 +214,7 @@ func (r traceDraw) move(kind *moveKind, phone int) traceMove {
 
 // interleave lets time pass and phones act after each move. Each has one rate for a whole trace,
 // which is often zero: many faults need a phone that sleeps, or a log in a hurry.
-func (r traceDraw) interleave(moves []traceMove, honest bool) (trace []traceMove) {
+func (r traceDraw) interleave(moves []traceMove) (trace []traceMove) {
 	asleep := r.oneIn(2)
 	habits := []struct {
 		kind  *moveKind
@@ -229,9 +245,7 @@ func (r traceDraw) interleave(moves []traceMove, honest bool) (trace []traceMove
 	for _, m := range moves {
 		trace = append(trace, m)
 		for _, i := range r.Perm(len(habits)) {
-			// An honest successor records the final head at once, and phones may complain if it does not.
-			overdue := honest && m.kind == sealMove && habits[i].kind == waitMove
-			if r.Float64() < habits[i].rate && !overdue {
+			if r.Float64() < habits[i].rate {
 				trace = append(trace, r.move(habits[i].kind, habits[i].phone))
 			}
 		}

@@ -40,6 +40,16 @@ type moveKind struct {
 	name     string
 	onWorld  func(w *traceWorld, m traceMove) string
 	onBranch func(b traceBranch, m traceMove) string
+	// actor is set for a move that needs a phone to be idle, and returns that phone.
+	actor func(w *traceWorld, m traceMove) int
+}
+
+func phoneMove(name string, play func(*traceWorld, traceMove) string) *moveKind {
+	return &moveKind{name: name, onWorld: play, actor: func(_ *traceWorld, m traceMove) int { return m.phone }}
+}
+
+func deviceMove(name string, play func(*traceWorld, traceMove) string) *moveKind {
+	return &moveKind{name: name, onWorld: play, actor: (*traceWorld).device}
 }
 
 // The steps of a move to a new log. An honest operator plays variant zero of each, in this order.
@@ -61,6 +71,8 @@ var (
 	eraseMove    = &moveKind{name: "erase", onBranch: traceBranch.eraseValues}
 	revertMove   = &moveKind{name: "revert", onBranch: traceBranch.revert}
 	dropMove     = &moveKind{name: "drop", onBranch: traceBranch.drop}
+	hideMove     = &moveKind{name: "hide", onBranch: traceBranch.hide}
+	restoreMove  = &moveKind{name: "restore", onBranch: traceBranch.restore}
 	rerecordMove = &moveKind{name: "rerecord", onBranch: traceBranch.rerecord}
 	outageMove   = &moveKind{name: "outage", onBranch: traceBranch.outage}
 	forkMove     = &moveKind{name: "fork", onWorld: (*traceWorld).fork}
@@ -68,14 +80,10 @@ var (
 	rejoinMove   = &moveKind{name: "rejoin", onWorld: (*traceWorld).rejoin}
 )
 
-// What time and phones do.
+// What time does.
 var (
-	waitMove    = &moveKind{name: "wait", onWorld: (*traceWorld).wait}
-	padMove     = &moveKind{name: "pad", onBranch: traceBranch.pad}
-	lookupMove  = &moveKind{name: "lookup", onWorld: (*traceWorld).lookup}
-	readMove    = &moveKind{name: "read", onWorld: (*traceWorld).readEnrolment}
-	updateMove  = &moveKind{name: "update", onWorld: (*traceWorld).update}
-	monitorMove = &moveKind{name: "monitor", onWorld: (*traceWorld).monitor}
+	waitMove = &moveKind{name: "wait", onWorld: (*traceWorld).wait}
+	padMove  = &moveKind{name: "pad", onBranch: traceBranch.pad}
 )
 
 const tracedLabel = "alice"
@@ -115,11 +123,14 @@ var successorTerms = []struct {
 	{", which is a rival to the usual one", func(c *kt.Configuration) { c.MaxAhead -= time.Second }},
 }
 
-// emptySuccessors has the two later logs, under each of the terms. Traces copy them, and so share their VRF work.
-var emptySuccessors = sync.OnceValue(func() (logs [2][]*kttest.Log) {
+// eraLogs is how many logs an era can have.
+const eraLogs = 3
+
+// emptyLogs has each log after the very first, under each of the terms. Traces copy them, and so share their VRF work.
+var emptyLogs = sync.OnceValue(func() (logs [(1 + mostRecoveries) * eraLogs][]*kttest.Log) {
 	for i := range logs {
 		for _, terms := range successorTerms {
-			l := kttest.New(kt.Ed25519, byte(i+1), window)
+			l := kttest.New(kt.Ed25519, byte(i), window)
 			terms.change(l.Config)
 			logs[i] = append(logs[i], l)
 		}
@@ -127,13 +138,18 @@ var emptySuccessors = sync.OnceValue(func() (logs [2][]*kttest.Log) {
 	return logs
 })
 
+func (w *traceWorld) newLog(era, index, terms int) *testLog {
+	l := &testLog{Log: emptyLogs()[era*eraLogs+index][terms].Fork()}
+	l.Commit(w.now.Sub(kttest.Start))
+	return l
+}
+
 func (b traceBranch) declare(m traceMove) string {
-	if m.log >= min(len(b.logs), len(emptySuccessors())) {
+	if m.log >= min(len(b.logs), eraLogs-1) {
 		return ""
 	}
 	terms, old := m.variant%len(successorTerms), b.logs[m.log]
-	next := &testLog{Log: emptySuccessors()[m.log][terms].Fork()}
-	next.Commit(b.w.now.Sub(kttest.Start))
+	next := b.w.newLog(b.w.era(), m.log+1, terms)
 	b.logs = append(slices.Clip(b.logs[:m.log+1]), next)
 	old.record(chain.TopicSuccessor, old, introduction(next, m.log+1))
 	return fmt.Sprintf("log %d names a successor%s", m.log, successorTerms[terms].text)
@@ -184,8 +200,10 @@ func (b traceBranch) recordFinal(m traceMove) string {
 			next.record(chain.TopicFinal, old, chain.EncodeFinal(old.Head()))
 			return did + ", and copies none of its records"
 		}
-		if first := chain.TopicFinal.Label(b.logs[0].Config.Hash()); old.Count(first) > 0 && next.Count(first) == 0 {
-			next.Put(first, old.Value(first, 0))
+		for _, topic := range []chain.Topic{chain.TopicFinal, chain.TopicRecovery} {
+			if first := topic.Label(b.logs[0].Config.Hash()); old.Count(first) > 0 && next.Count(first) == 0 {
+				next.Put(first, old.Value(first, 0))
+			}
 		}
 		b.directory.recordFinal()
 		return did
@@ -234,6 +252,7 @@ func (b traceBranch) retire(m traceMove) string {
 		return ""
 	}
 	b.archive(m.log)
+	b.w.upsets++
 	return fmt.Sprintf("log %d goes silent, and its archive is published", m.log)
 }
 
@@ -264,8 +283,14 @@ func (b traceBranch) write(m traceMove) string {
 		l.put(tracedLabel, chain.Value{Kind: chain.KindErased}.Encode())
 		return fmt.Sprintf("log %d adds a mark of erasure", i)
 	}
-	l.put(tracedLabel, user(b.w.ownersValue()))
+	l.put(tracedLabel, b.w.stealValue())
 	return fmt.Sprintf("log %d adds the owner's value %q", i, b.w.ownersValue())
+}
+
+// stealValue returns the owner's latest value, for the operator to write.
+func (w *traceWorld) stealValue() []byte {
+	w.authors[w.ownersValue()] = append(w.authors[w.ownersValue()], nil)
+	return user(w.ownersValue())
 }
 
 // launder gives each forged version the owner's value from now on, and says that it always had it.
@@ -273,7 +298,7 @@ func (b traceBranch) launder(m traceMove) (did string) {
 	i, l := b.chosen(m)
 	for v := range kt.Version(l.Count([]byte(tracedLabel))) {
 		if bytes.Equal(l.Value([]byte(tracedLabel), v), user("forged")) {
-			l.Replace([]byte(tracedLabel), v, user(b.w.ownersValue()))
+			l.Replace([]byte(tracedLabel), v, b.w.stealValue())
 			l.Commit(time.Second)
 			did = fmt.Sprintf("log %d swaps the owner's value into version %d", i, v)
 		}
@@ -349,6 +374,35 @@ func (b traceBranch) drop(m traceMove) string {
 	return fmt.Sprintf("log %d drops the last version of %s", i, e.name)
 }
 
+// hiddenVersion is a label's last version, as a log held it at some size.
+type hiddenVersion struct {
+	version kt.Version
+	stored  []byte
+	size    kt.Size
+}
+
+func (b traceBranch) hide(m traceMove) string {
+	i, l := b.chosen(m)
+	if l.sealed || l.latest(tracedLabel) == nil {
+		return ""
+	}
+	b.w.hidden[l] = hiddenVersion{kt.Version(l.Count([]byte(tracedLabel)) - 1), l.latest(tracedLabel), l.Size()}
+	l.retract(tracedLabel)
+	return fmt.Sprintf("log %d leaves the label's last version out", i)
+}
+
+func (b traceBranch) restore(traceMove) (did string) {
+	for i, l := range b.logs {
+		if h, ok := b.w.hidden[l]; ok && !l.sealed && l.Count([]byte(tracedLabel)) == int(h.version) {
+			l.Put([]byte(tracedLabel), h.stored)
+			l.Restore([]byte(tracedLabel), h.version, h.size)
+			l.Commit(time.Second)
+			did = fmt.Sprintf("log %d puts that version back, as if it had always been there", i)
+		}
+	}
+	return did
+}
+
 // otherVariant names the rival successor, and the list that lacks a cohort.
 const otherVariant = 9
 
@@ -405,13 +459,18 @@ func (b traceBranch) pad(m traceMove) string {
 	return fmt.Sprintf("log %d pads itself to %d entries", i, l.Size())
 }
 
+// unrecognisedFork is the variant in which the operator cannot tell the phone's anonymous requests from others.
+const unrecognisedFork = 1
+
 // fork moves a phone to the side branch, which starts as a copy of the main one.
 func (w *traceWorld) fork(m traceMove) string {
 	p := w.phones[m.phone]
 	if len(w.branches) == 1 {
 		w.branches = append(w.branches, copyDirectory(w.branches[0]))
 	}
-	p.d = w.branches[1]
+	if p.d, p.unrecognised = w.branches[1], m.variant%8 == unrecognisedFork; p.unrecognised {
+		return p.name + " is shown the side branch from now on, unless it asks as a stranger"
+	}
 	return p.name + " is shown the side branch from now on"
 }
 
@@ -433,7 +492,7 @@ func (w *traceWorld) rejoin(m traceMove) string {
 		p.sideArchives = 1 + m.variant%4/3
 		did += fmt.Sprintf(", but the side branch's archives up to log %d", p.sideArchives-1)
 	}
-	p.d = w.branches[0]
+	p.d, p.unrecognised = w.branches[0], false
 	clear(p.frozen)
 	return did
 }
@@ -450,8 +509,21 @@ const shortestWait, longestWait = 1, 4
 func (w *traceWorld) wait(m traceMove) string {
 	spans := []time.Duration{20 * day, 2 * time.Hour, 3 * day, 9 * day, 60 * day}
 	span := spans[m.variant%len(spans)]
+	if w.honest && unrecorded(w.branches[0]) {
+		return ""
+	}
 	for _, d := range w.branches {
 		d.pass(span, 1+int(span/(2*day)))
 	}
 	return fmt.Sprintf("%.1f days pass", span.Hours()/24)
+}
+
+// unrecorded reports whether a final head has yet to be recorded. Phones may complain if that takes long.
+func unrecorded(d *directory) bool {
+	for i, l := range d.logs[:len(d.logs)-1] {
+		if l.sealed && d.logs[i+1].Count(chain.TopicFinal.Label(l.Config.Hash())) == 0 {
+			return true
+		}
+	}
+	return false
 }

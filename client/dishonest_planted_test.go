@@ -11,23 +11,25 @@ import (
 
 var plantInClient = flag.Bool("plant", false, "search the traces with each planted bug, until one shows it")
 
-// unnoticedLie is how each bug must show. A panic, or a call that never ends, does not count.
-var unnoticedLie = regexp.MustCompile(`seed \d+ \(.*\): .* nobody noticed`)
+var failedTrace = regexp.MustCompile(`seed \d+ \(.*\): .*`)
 
-// plantedFaults narrows that for a check which also stops other lies than the one it is named after.
-var plantedFaults = map[string]string{"healed-fork": "on a fork"}
-
+// Each bug must show as the fault that it names. A panic, or any other fault, does not count.
 func TestSearchFindsPlantedBugs(t *testing.T) {
+	if !*plantInClient {
+		t.Skip("give -plant to build and search the client once for each bug")
+	}
 	for _, bug := range planted.ClientBugs {
 		t.Run(bug.Name, func(t *testing.T) {
+			t.Parallel()
 			overlay, err := bug.Overlay("..", t.TempDir())
 			check(t, err)
-			if !*plantInClient {
-				return // its edits still fit the source
+			search := "^TestSearchFindsNoUnnoticedLie$"
+			if bug.Shows.Honest {
+				search = "^TestSearchFindsNoFalseAlarm$"
 			}
 			out, _ := exec.Command("go", "test", "-vet=off", "-overlay", overlay, "-timeout", "0",
-				"-run", "^TestSearchFindsNoUnnoticedLie$", "-traces", *traceSeeds, "-traces.fault", plantedFaults[bug.Name]).CombinedOutput()
-			shown := unnoticedLie.Find(out)
+				"-run", search, "-traces", *traceSeeds, "-traces.fault", bug.Shows.Text).CombinedOutput()
+			shown := failedTrace.Find(out)
 			if shown == nil {
 				t.Fatalf("none of the seeds %s shows it:\n%s", *traceSeeds, out)
 			}

@@ -31,13 +31,13 @@ type traceOutcome struct {
 }
 
 func playTrace(start *directory, trace []traceMove, honest bool) traceOutcome {
-	w := newTraceWorld(start)
+	w := newTraceWorld(start, honest)
 	w.play(trace...)
 	w.finish()
 	outcome := traceOutcome{alarmed: w.alarm != nil, deceived: len(w.deceptions) > 0}
 	switch {
-	case w.endless:
-		outcome.fault = "a call never ended"
+	case w.fault != "":
+		outcome.fault = w.fault
 	case honest:
 		outcome.fault = w.wronged()
 	default:
@@ -52,15 +52,13 @@ func (w *traceWorld) wronged() string {
 	for i := range w.phones {
 		w.play(traceMove{kind: monitorMove, phone: i})
 	}
-	switch stuck := slices.IndexFunc(w.phones[:], func(p *tracePhone) bool { return p.failure != nil }); {
+	switch stuck := slices.IndexFunc(w.phones, func(p *tracePhone) bool { return p.failure != nil }); {
 	case w.alarm != nil:
 		return "an honest log was accused"
+	case w.fault != "":
+		return w.fault
 	case len(w.deceptions) > 0:
 		return "an honest log gave a wrong answer"
-	case len(w.known) > w.writes+1:
-		return "the owner was told of a change that nobody made"
-	case slices.ContainsFunc(w.phones[:], func(p *tracePhone) bool { return p.warned }):
-		return "a phone was given a caveat"
 	case stuck >= 0:
 		return w.phones[stuck].name + " cannot finish monitoring"
 	}
@@ -73,7 +71,7 @@ func shrinkTrace(start *directory, trace []traceMove, honest bool, fault string)
 	for shrunk := true; shrunk; {
 		shrunk = false
 		for i := len(trace) - 1; i >= 0; i-- {
-			if honest && trace[i].kind.onBranch != nil {
+			if honest && (trace[i].kind.onBranch != nil || trace[i].kind == recoverMove) {
 				continue
 			}
 			plain := slices.Clone(trace)
@@ -94,7 +92,7 @@ func traceKind(trace []traceMove) string {
 	var names []string
 	for _, m := range trace {
 		switch m.kind {
-		case waitMove, padMove, lookupMove, readMove, updateMove, monitorMove:
+		case waitMove, padMove, lookupMove, readMove, updateMove, monitorMove, ownMove, resumeMove:
 		case declareMove, copyMove, sealMove, finalMove, enrolMove, receiptMove:
 			names = append(names, m.kind.name+strings.Repeat("*", min(m.variant, 1)))
 		default:

@@ -25,10 +25,9 @@ func withRecoveryKey(o *client.Options) {
 	o.RecoveryKeys = chain.RecoveryKeys{Threshold: 1, Keys: []ed25519.PublicKey{offlineKey.Public().(ed25519.PublicKey)}}
 }
 
-// abandon stops every log, fills a new one from the last, and returns the notice with no signature.
-func (d *directory) abandon() *chain.Notice {
-	number, last := len(d.logs), d.logs[len(d.logs)-1]
-	notice := &chain.Notice{Number: uint64(number)}
+// end stops every log, archives it as far as it has got, and returns a notice that has no successor yet.
+func (d *directory) end() *chain.Notice {
+	notice := &chain.Notice{Number: uint64(len(d.logs))}
 	for _, l := range d.logs {
 		l.down, l.sealed = true, true // so that the next log takes writes
 		notice.Ends = append(notice.Ends, chain.End{Log: l.Config.Hash(), Size: l.Size(), Root: l.Head().Root})
@@ -45,6 +44,12 @@ func (d *directory) abandon() *chain.Notice {
 			d.setFile(file.Name, file.Content)
 		}
 	}
+	return notice
+}
+
+// abandon stops every log, fills a new one from the last, and returns the notice with no signature.
+func (d *directory) abandon() *chain.Notice {
+	number, last, notice := len(d.logs), d.logs[len(d.logs)-1], d.end()
 	next := d.addLog(byte(100 + number))
 	for _, label := range last.labels {
 		next.put(label, last.latest(label))

@@ -1,40 +1,137 @@
 package planted
 
-// ClientBugs each take out one of the checks by which a phone follows a move. The search for
-// dishonest logs must find a lie that then goes unnoticed.
-var ClientBugs = []Bug{
-	{"unannounced-seal", []Edit{
+// ClientBug takes one check out of the client. The search for dishonest logs must then find a fault.
+type ClientBug struct {
+	Bug
+	Shows Fault
+}
+
+// Fault is how a trace fails.
+type Fault struct {
+	Text   string // part of its description
+	Honest bool   // the operator is
+}
+
+var (
+	unnoticed  = Fault{Text: "and nobody noticed"}
+	overwrites = Fault{"wrote over a version that it was never told of", true}
+	unwarned   = Fault{"lost a key that it had verified to a recovery", true}
+)
+
+// ClientBugs lists the bugs that are planted in the client.
+var ClientBugs = []ClientBug{
+	// Following a move.
+	{Bug{"unannounced-seal", []Edit{
 		{"client/internal/state/log.go", "&& !l.Announced &&", "&& false &&"},
-	}},
-	{"remembered-tombstone", []Edit{
+	}}, unnoticed},
+	{Bug{"remembered-tombstone", []Edit{
 		{"client/internal/monitor/contacts.go", "followed := known.Moved() &&", "followed := false &&"},
-	}},
-	{"waived-freshness", []Edit{
+	}}, unnoticed},
+	{Bug{"waived-freshness", []Edit{
 		{"client/internal/state/trust.go", "Within(first.MaxAhead, first.MaxBehind)", "Within(first.MaxAhead, config.MaxBehind)"},
-	}},
-	{"archive-without-receipt", []Edit{
+	}}, unnoticed},
+	{Bug{"archive-without-receipt", []Edit{
 		{"client/internal/monitor/close.go", "if !recorded {", "if false {"},
-	}},
-	{"archive-ends-monitoring", []Edit{
+	}}, unnoticed},
+	{Bug{"archive-ends-monitoring", []Edit{
 		{"client/monitor.go", "_ = d.work(ctx, log, fetch.Lookup, monitor.Revive)", "_ = log"},
-	}},
-	{"healed-fork", []Edit{
+	}}, unnoticed},
+	{Bug{"healed-fork", []Edit{
 		{"client/internal/monitor/final.go", "if answered ||", "if answered || r.Log.Index > log+1 ||"},
 		{"kt/receipt/summary.go", "case s.final.Size != final.Size || s.final.Root != final.Root:", "case false:"},
-	}},
-	{"late-copy", []Edit{
+	}}, Fault{Text: "on a fork"}},
+	{Bug{"late-copy", []Edit{
 		{"client/internal/monitor/close.go", "\treportLateCopies(s, l)", ""},
-	}},
-	{"missing-copy", []Edit{
+	}}, unnoticed},
+	{Bug{"missing-copy", []Edit{
 		{"client/internal/monitor/draft.go", "|| t.Copy == state.CopyPossible && d.Last.Kind == update.Value", ""},
-	}},
-	{"closing-skips-distinguished", []Edit{
+	}}, unnoticed},
+	{Bug{"closing-skips-distinguished", []Edit{
 		{"kt/walk_close.go", "parentDistinguished && c.spansWindow(p)", "parentDistinguished && c.size.onFrontier(p) && c.spansWindow(p)"},
-	}},
-	{"closing-skips-versions", []Edit{
+	}}, unnoticed},
+	{Bug{"closing-skips-versions", []Edit{
 		{"kt/walk_close.go", "return b.most-b.least > 1", "return false"},
-	}},
-	{"shrinking-enrolment", []Edit{
+	}}, unnoticed},
+	{Bug{"shrinking-enrolment", []Edit{
 		{"client/internal/monitor/lookup.go", "if !s.Absent && chain.IsReserved(q.Label) {", "if false {"},
-	}},
+	}}, unnoticed},
+
+	// Duties that a phone could drop.
+	{Bug{"closing-drops-the-map", []Edit{
+		{"kt/verify_close.go", "o.verified, o.keys = reached, x.keys", "o.verified, o.keys, o.entries = reached, x.keys, nil"},
+		{"client/internal/monitor/visit.go", "v.askClimbs(owner.Pages(r.Basis.View, backlogPages))", ""},
+	}}, unnoticed},
+	{Bug{"saved-version-unwatched", []Edit{
+		{"client/update.go", "} else if sight.After(a.Writes.Latest.Place) {", "} else if false {"},
+	}}, unnoticed},
+	{Bug{"denied-record", []Edit{
+		{"client/internal/monitor/visit.go", "before.ID == about && before.RecordedBy > 0", "before.ID == about && false"},
+		{"client/internal/monitor/final.go", "l.RecordedBy == 0 || a != nil && a.Settled", "true || a != nil"},
+	}}, unnoticed},
+	{Bug{"lookup-between-parts", []Edit{
+		{"client/internal/state/contact.go", "c.Checked.WatchedIn = 0 // there", "// there"},
+	}}, Fault{Text: "without checking its latest lookup"}},
+	{Bug{"archive-spends-the-budget", []Edit{
+		{"client/options.go", "o.Archive = fetch.WithinShare(o.Archive, o.Runtime)", "_ = fetch.WithinShare"},
+	}}, unnoticed},
+	{Bug{"restart-forgets-comparison", []Edit{
+		{"client/internal/state/records.go", "l.Cache.Uncompared = ErrUncompared", ""},
+	}}, Fault{Text: "forgot at a restart"}},
+	{Bug{"closing-forgets-comparison", []Edit{
+		{"client/internal/monitor/close.go", "l.History = state.Closed", "l.History, l.Compared, l.Cache.Uncompared = state.Closed, l.View.Size(), nil"},
+	}}, Fault{Text: "on a fork"}},
+	{Bug{"unconfirmed-answer", []Edit{
+		{"client/lookup.go", "Reverted, unconfirmed[q.Log]", "Reverted, false"},
+	}}, Fault{Text: "rests on an unconfirmed seal"}},
+
+	// Recoveries.
+	{Bug{"sleeper-starts-late", []Edit{
+		{"client/internal/state/log.go", "} else if !l.Lived {", "} else {"},
+	}}, unnoticed},
+	{Bug{"sleeper-taken-for-new", []Edit{
+		{"client/report.go", "began || l.Used()", "began || l.View != nil"},
+	}}, unnoticed},
+	{Bug{"closing-forgets-values", []Edit{
+		{"client/internal/state/contact.go", "s.carryValues(l, later[open])", ""},
+	}}, unwarned},
+	{Bug{"later-version-excuses-loss", []Edit{
+		{"client/internal/monitor/loss.go", "== former:", "== former, current.Version > 0:"},
+	}}, unwarned},
+	{Bug{"late-recovered-copy", []Edit{
+		{"client/internal/monitor/draft.go", "if d.recoveredBy > 0 &&", "if false &&"},
+	}}, unnoticed},
+	{Bug{"notice-read-first", []Edit{
+		{"client/recovery.go", "!s.Recovery.Compared", "s.Accounts[string(chain.TopicRecovery.Label(s.Logs[0].ID))] == nil"},
+	}}, Fault{Text: "another notice than the log records"}},
+	{Bug{"poll-counts-time-awake", []Edit{
+		{"client/internal/clock/clock.go", "m.wall.Sub(earlier.wall).Abs()", "0"},
+	}}, Fault{Text: "still used an abandoned log"}},
+
+	// Updates.
+	{Bug{"unknown-wraps-conflict", []Edit{
+		{"client/update.go", "if outcome.Action == update.Conflict {", `if outcome.Action == update.Conflict && len(w.answers) > 1 {
+			return Answer{}, fmt.Errorf("%w: %w", ErrOutcomeUnknown, &ConflictError{})
+		} else if outcome.Action == update.Conflict {`},
+	}}, overwrites},
+	{Bug{"restart-forgets-conflict", []Edit{
+		{"client/internal/update/code.go", "c.Require(s.Latest.Log >= 0)", "if c.Reading() {\ns.Tell(s.Foreign)\n}"},
+	}}, overwrites},
+	{Bug{"recovery-forgets-conflict", []Edit{
+		{"client/internal/update/state.go", "&s.Base, ", ""},
+	}}, overwrites},
+	{Bug{"replace-across-recovery", []Edit{
+		{"client/update.go", "base.Log = writes.Recall(id)", "base.Place = writes.Base"},
+	}}, Fault{"replaced another value than it had read", true}},
+	{Bug{"earlier-value-counts", []Edit{
+		{"client/internal/update/call.go", "kt.Optional[Sight]{}\n\tif s.Landed.Content == c.value {", "kt.Optional[Sight]{}\n\tif false {"},
+	}}, Fault{"is saved where it is not", true}},
+	{Bug{"claim-counts", []Edit{
+		{"client/update.go", "w.least = kt.UnverifiedSize(reply.Body)", "w.call.Found(update.Sight{Version: update.Version{Place: slot, Content: update.ContentOf(w.stored)}})"},
+	}}, Fault{Text: "is saved where it is not"}},
+	{Bug{"retirement-drops-intent", []Edit{
+		{"client/internal/update/state.go", "s.Latest.Place, s.Arrival = Place{Log: log + 1},", "s.Sent, s.Latest.Place, s.Arrival = nil, Place{Log: log + 1},"},
+	}}, Fault{"a change that no other device made", true}},
+	{Bug{"replaced-value-still-own", []Edit{
+		{"client/internal/update/state.go", "s.Pass(len(logs) - 1)", "s.Pass(len(logs) - 1)\ns.Sent = append(slices.Clip(s.Sent), s.Landed.Digest)"},
+	}}, Fault{"was not told that its label has another value", true}},
 }

@@ -8,7 +8,11 @@ import (
 // The searches for planted bugs are long, and run only when asked for. This notices at once when
 // a rename or a move has left a bug with no text to edit.
 func TestEveryBugStillApplies(t *testing.T) {
-	for _, bug := range slices.Concat(Bugs, ClientBugs, []Bug{Bug{Name: "power cuts"}.LosingPower()}) {
+	all := append(slices.Clone(Bugs), Bug{Name: "power cuts"}.LosingPower())
+	for _, bug := range ClientBugs {
+		all = append(all, bug.Bug)
+	}
+	for _, bug := range all {
 		if _, err := bug.Overlay("../../..", t.TempDir()); err != nil {
 			t.Error(err)
 		}

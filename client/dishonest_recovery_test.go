@@ -1,0 +1,139 @@
+package client_test
+
+// Recoveries in the search for dishonest logs. Each starts an era, whose logs are numbered from zero again.
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"keyferry.example/keyferry/client"
+	"keyferry.example/keyferry/kt"
+	"keyferry.example/keyferry/kt/chain"
+)
+
+var (
+	backupMove  = &moveKind{name: "backup", onWorld: (*traceWorld).backUp}
+	recoverMove = &moveKind{name: "recover", onWorld: (*traceWorld).recover}
+	noticeMove  = phoneMove("notice", (*traceWorld).readNotice)
+)
+
+// The variants of a recovery. An honest operator may make the first two.
+const (
+	plainRecovery = iota
+	staleRecovery // it keeps every head, but has the label's value only from the backup
+	stolenRecovery
+	misrecordedRecovery
+	recoveryVariants
+)
+
+const mostRecoveries = 2
+
+// traceRecoveries is the eras that have ended, and what the next recovery will start from.
+type traceRecoveries struct {
+	recoveries []traceRecovery
+	ended      []*testLog  // as far as they survive
+	backup     *directory  // nil if nothing would be lost
+	backedUp   *traceWrite // the last write in it
+	lossy      bool        // some recovery has started from a backup
+}
+
+type traceRecovery struct {
+	variant int
+	first   kt.Hash // the log that it filled
+	at      time.Time
+}
+
+func (w *traceWorld) era() int { return len(w.recoveries) }
+
+// eraOf returns the number of the last notice that a phone has followed.
+func (w *traceWorld) eraOf(p *tracePhone) int {
+	return 1 + slices.IndexFunc(w.recoveries, func(r traceRecovery) bool { return r.first == p.Logs()[0].Log.ID })
+}
+
+func (w *traceWorld) backUp(traceMove) string {
+	w.backup, w.backedUp = copyDirectory(w.branches[0]), w.last
+	for _, p := range w.phones {
+		p.seenLate = false
+	}
+	return "whatever comes next will be lost"
+}
+
+func (w *traceWorld) recover(m traceMove) string {
+	if w.era() == mostRecoveries {
+		return ""
+	}
+	kept, variant := cmp.Or(w.backup, copyDirectory(w.branches[0])), m.variant%recoveryVariants
+	first := w.newLog(w.era()+1, 0, 0)
+	if home := homeOf(kept); home != nil && home.latest(tracedLabel) != nil {
+		if first.put(tracedLabel, home.latest(tracedLabel)); variant == staleRecovery {
+			kept = copyDirectory(w.branches[0])
+		}
+	}
+	w.ended = append(w.ended, kept.logs...)
+	notice := (&directory{t: kept.t, files: kept.files, logs: w.ended}).end()
+	notice.Successor, notice.FilledBy = chain.Successor{Configuration: first.Config.Encode(), URLs: urls(0)}, first.Size()
+	fresh := &directory{t: kept.t, files: kept.files, logs: []*testLog{first}}
+	fresh.postNotice(*notice, offlineKey)
+	if variant == misrecordedRecovery {
+		notice.Ends[0].Size++
+	}
+	encoded, _ := notice.Encode()
+	first.record(chain.TopicRecovery, first, encoded)
+	w.startEra(fresh, traceRecovery{variant, first.Config.Hash(), w.now})
+	return "the directory is recovered" + [...]string{"", " with the backup's value", ", and a thief keeps the old logs running", ", and records another notice than it posts"}[variant]
+}
+
+func (w *traceWorld) startEra(fresh *directory, r traceRecovery) {
+	for _, d := range w.branches {
+		for _, l := range d.logs {
+			l.down = l.down || r.variant != stolenRecovery
+		}
+	}
+	for _, p := range w.phones {
+		p.left[w.era()], p.d, p.sideArchives, p.unrecognised = p.d, fresh, 0, false
+		clear(p.frozen)
+		clear(p.unverified)
+		clear(p.metLate)
+		if slices.ContainsFunc(p.Heads(), func(h client.Head) bool { return h.Size > 0 }) {
+			p.metLate[0] = false // the log takes over during its life
+		}
+		if w.honest && r.variant == plainRecovery && w.backup != nil && p.seenLate && p.seen != valueAt(fresh) && p.seen != absentValue && !p.owns {
+			p.revoked = p.seen
+		}
+		if w.backup != nil {
+			p.seenLate = false
+		}
+	}
+	if w.backup != nil {
+		w.last, w.lossy = w.backedUp, true
+	}
+	w.branches, w.recoveries, w.backup, w.upsets = []*directory{fresh}, append(w.recoveries, r), nil, w.upsets+1
+	clear(w.receipted)
+	clear(w.unsealed)
+}
+
+// judgeAcrossRecovery is shown the answer to a lookup.
+func (w *traceWorld) judgeAcrossRecovery(p *tracePhone, answer client.Answer, since traceMoment) {
+	if era := w.eraOf(p); era < w.era() {
+		if !p.archiveHangs && since.at.Sub(w.recoveries[era].at) > staleFor {
+			w.breaks("%s still used an abandoned log over an hour after the notice", p.name)
+		}
+		return
+	}
+	if p.revoked != "" && !answer.Reverted {
+		w.breaks("%s lost a key that it had verified to a recovery, and was not warned", p.name)
+	}
+	p.revoked, p.seenLate = "", w.backup != nil
+}
+
+func (w *traceWorld) readNotice(m traceMove) string {
+	return w.readRecord(m, chain.TopicRecovery, func(*tracePhone, client.Answer) string { return "a notice" })
+}
+
+// judgeNotice is shown a phone whose Monitor has succeeded.
+func (w *traceWorld) judgeNotice(p *tracePhone) {
+	if era := w.eraOf(p); era > 0 && w.recoveries[era-1].variant == misrecordedRecovery {
+		w.breaks("%s followed another notice than the log records, and nobody noticed", p.name)
+	}
+}

@@ -1,0 +1,342 @@
+package client_test
+
+// The owner's writes in the search for dishonest logs, and what they must keep to. The rules look only at what
+// the app is told and at what reaches the log, so they hold for any way of writing.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/client"
+	"keyferry.example/keyferry/kt"
+	"keyferry.example/keyferry/kt/chain"
+)
+
+var (
+	updateMove  = deviceMove("update", (*traceWorld).update)
+	replaceMove = deviceMove("replace", (*traceWorld).replace)
+	reviveMove  = deviceMove("revive", (*traceWorld).revive)
+	repeatMove  = deviceMove("repeat", (*traceWorld).repeat)
+	ownMove     = deviceMove("own", (*traceWorld).own)
+	// These two are no lies: the user has the account erased, or a stolen device writes many versions.
+	forgetMove = &moveKind{name: "forget", onWorld: (*traceWorld).forget}
+	floodMove  = &moveKind{name: "flood", onWorld: (*traceWorld).flood}
+)
+
+const (
+	floodValue  = "a thief's key"
+	floodLength = 80
+)
+
+// traceLedger is what has really been written.
+type traceLedger struct {
+	writes  int
+	authors map[string][]*tracePhone // of each value that has reached a log; nil for another writer
+	current []string                 // each value in turn that the label has had on the main branch
+	last    *traceWrite              // which wrote the last of those, or nil
+	upsets  int                      // erasures, retirements and recoveries, after which a slot cannot be seen
+	flooded map[placedVersion]bool
+}
+
+type placedVersion struct {
+	log     kt.Hash
+	version kt.Version
+}
+
+// traceOwner is what the app on one of the owner's devices knows.
+type traceOwner struct {
+	owns     bool
+	joined   bool            // a call has told it of the label. Until then, any value may be the one that it starts from.
+	told     map[string]bool // the values that it has been told of
+	expected map[string]bool // those that the label may have without news
+	unheard  map[string]bool // those that it has sent in vain. It cannot tell them from another device's equal ones.
+	read     *client.Answer  // its latest
+	write    *traceWrite     // its latest
+}
+
+func newTraceOwner() traceOwner {
+	return traceOwner{told: map[string]bool{absentValue: true}, expected: map[string]bool{}, unheard: map[string]bool{}}
+}
+
+// traceWrite is one call of Update or Replace.
+type traceWrite struct {
+	by       *tracePhone
+	value    string
+	previous *client.Answer // for Replace
+	first    *traceWrite    // the call that it repeats, or itself
+	applied  *placedVersion // or nil
+	decided  bool           // it ended in a save or a conflict
+	denied   bool           // it said that it saved nothing
+}
+
+// traceMoment is a point in a trace.
+type traceMoment struct {
+	at              time.Time
+	current, upsets int
+}
+
+func (w *traceWorld) moment() traceMoment { return traceMoment{w.now, len(w.current) - 1, w.upsets} }
+
+func (w *traceWorld) wasCurrent(value string, since traceMoment) bool {
+	return slices.Contains(w.current[since.current:], value)
+}
+
+// homeOf returns the log in which the label lives, or nil.
+func homeOf(d *directory) *testLog {
+	if i := slices.IndexFunc(d.logs, func(l *testLog) bool { return !l.sealed && !l.tombstoned(tracedLabel) }); i >= 0 {
+		return d.logs[i]
+	}
+	return nil
+}
+
+func valueAt(d *directory) string {
+	home := homeOf(d)
+	if home == nil {
+		return absentValue
+	}
+	value, _ := chain.ParseValue(home.latest(tracedLabel))
+	return describeValue(value.Bytes, value.Kind == chain.KindErased)
+}
+
+// observe notes the label's value.
+func (w *traceWorld) observe() {
+	value := valueAt(w.branches[0])
+	if len(w.current) == 0 || value != w.current[len(w.current)-1] {
+		w.current = append(w.current, value)
+	}
+	for _, p := range w.phones {
+		if p.owns && !p.joined {
+			p.told[value] = true
+		}
+		if p.revoked == value {
+			p.revoked = ""
+		}
+	}
+}
+
+// deliver hands a request to a log, and judges any write that it makes.
+func (w *traceWorld) deliver(p *tracePhone, write *traceWrite, d *directory, url string, request *api.Request) (*api.Reply, error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	log := int(url[0] - '0')
+	if write == nil || log >= len(d.logs) {
+		return d.RoundTrip(ctx, url, request)
+	}
+	over, count := valueAt(d), d.logs[log].Count([]byte(tracedLabel))
+	reply, err := d.RoundTrip(ctx, url, request)
+	if d.logs[log].Count([]byte(tracedLabel)) > count {
+		if w.honest {
+			w.judgeWrite(write, over)
+		}
+		write.applied, w.last, p.expected[write.value] = &placedVersion{d.logs[log].Config.Hash(), kt.Version(count)}, write, true
+		delete(p.unheard, write.value)
+		w.authors[write.value] = append(w.authors[write.value], p)
+		w.observe()
+	}
+	return reply, err
+}
+
+// judgeWrite is shown a write as it takes the place of a value.
+func (w *traceWorld) judgeWrite(write *traceWrite, over string) {
+	p := write.by
+	switch own := w.last != nil && w.last.by == p; {
+	case write.denied:
+		w.breaks("%s saved a value after saying that it had not", p.name)
+	case own && w.last.first == write.first:
+		w.breaks("%s saved one update twice", p.name)
+	case own, p.unheard[over]:
+	case write.previous != nil && over != valueIn(*write.previous):
+		w.breaks("%s replaced another value than it had read", p.name)
+	case write.previous == nil && !p.told[over]:
+		w.breaks("%s wrote over a version that it was never told of", p.name)
+	}
+}
+
+func (w *traceWorld) ownersValue() string { return fmt.Sprint("key ", w.writes) }
+
+// device returns the phone that makes a move of the owner's.
+func (w *traceWorld) device(m traceMove) int {
+	if w.honest && m.phone == tabletPhone {
+		return tabletPhone
+	}
+	return ownerPhone
+}
+
+func (w *traceWorld) update(m traceMove) string {
+	w.writes++
+	return w.write(m, &traceWrite{value: w.ownersValue()})
+}
+
+func (w *traceWorld) replace(m traceMove) string {
+	w.writes++
+	return w.write(m, &traceWrite{value: w.ownersValue(), previous: w.phones[w.device(m)].read})
+}
+
+// revive writes a value that the label has had before, as a user does who revokes a later key.
+func (w *traceWorld) revive(m traceMove) string {
+	write, p := &traceWrite{value: fmt.Sprint("key ", max(w.writes-m.log%3, 1))}, w.phones[w.device(m)]
+	if m.log >= 3 {
+		write.previous = p.read
+	}
+	return w.write(m, write)
+}
+
+func (w *traceWorld) repeat(m traceMove) string {
+	before := w.phones[w.device(m)].write
+	if before == nil || before.decided {
+		return ""
+	}
+	return w.write(m, &traceWrite{value: before.value, previous: before.previous, first: before.first})
+}
+
+func (w *traceWorld) write(m traceMove, write *traceWrite) string {
+	m.phone = w.device(m)
+	p, what := w.phones[m.phone], fmt.Sprintf("writes %q", write.value)
+	if write.previous != nil {
+		what += fmt.Sprintf(" in place of %q", valueIn(*write.previous))
+	}
+	if write.first == nil {
+		write.first = write
+	}
+	write.by, p.write, p.owns, p.unheard[write.value] = p, write, true, true
+	w.known = append(w.known, knownValue{value: write.value})
+	w.observe()
+	var answer client.Answer
+	since, known := w.moment(), len(w.known)-1
+	judge := func(p *tracePhone, err error) string {
+		if err != nil {
+			w.judgeFailure(write, err, since)
+			return ""
+		}
+		earlier := write.applied != nil && write.applied.log == answer.Log.ID && answer.Version < write.applied.version
+		if w.honest && (earlier || !w.wasCurrent(write.value, since)) || len(w.authors[write.value]) == 0 {
+			w.breaks("%s was told that a value is saved where it is not", p.name)
+		}
+		for i := range w.known[:known] {
+			if w.known[i].until.IsZero() {
+				w.known[i].until = w.now.Add(staleFor)
+			}
+		}
+		write.decided, w.mustRepair, p.joined, p.read = true, false, true, &answer
+		clear(p.unheard)
+		p.told[write.value], p.expected = true, map[string]bool{write.value: true}
+		return fmt.Sprint("saved in log ", answer.Log.Index)
+	}
+	return w.start(m, &traceCall{what: what, write: write, judge: judge}, func(ctx context.Context, p *tracePhone) (err error) {
+		if write.previous != nil {
+			answer, err = p.Replace(ctx, *write.previous, []byte(write.value))
+		} else {
+			answer, err = p.Update(ctx, []byte(tracedLabel), []byte(write.value))
+		}
+		return err
+	})
+}
+
+func (w *traceWorld) judgeFailure(write *traceWrite, err error, since traceMoment) {
+	p := write.by
+	if errors.Is(err, client.ErrOutcomeUnknown) || errors.Is(err, errCrashed) {
+		if since.upsets != w.upsets { // it may have sent the value again
+			p.unheard[write.value] = true
+		}
+		return
+	}
+	conflict, conflicts := errors.AsType[*client.ConflictError](err)
+	if conflicts {
+		write.decided = true
+		w.hear(p, conflict.Winner)
+	}
+	// A conflict may also say that the value's slot can no longer be seen.
+	write.denied = !conflicts || since.upsets == w.upsets
+	if w.honest && write.denied && write.applied != nil {
+		w.breaks("%s said that it had saved nothing, and had", p.name)
+	}
+}
+
+func (w *traceWorld) own(m traceMove) string {
+	var answer client.Answer
+	m.phone = w.device(m)
+	w.phones[m.phone].owns = true
+	w.observe()
+	return w.call(m, "catches up", func(ctx context.Context, p *tracePhone) (err error) {
+		answer, err = p.Own(ctx, []byte(tracedLabel))
+		return err
+	}, func(p *tracePhone, err error) string {
+		if err != nil {
+			return ""
+		}
+		w.hear(p, answer)
+		return valueIn(answer)
+	})
+}
+
+// hear takes an answer that tells an owner of the latest version.
+func (w *traceWorld) hear(p *tracePhone, answer client.Answer) {
+	p.joined, p.read = true, &answer
+	p.told[valueIn(answer)], p.expected[valueIn(answer)] = true, true
+}
+
+// report takes a version that Monitor says another device wrote. It returns false for one of a flood.
+func (w *traceWorld) report(p *tracePhone, change client.Change) bool {
+	value := describeValue(change.Value, change.Erased)
+	if value == floodValue && w.flooded[placedVersion{change.Log.ID, change.Version}] {
+		p.told[value], p.expected[value] = true, true
+		return false // it has been known since the flood, and only for as long as it was current
+	}
+	// A recovery that goes back to the device's own value is news.
+	if w.honest && !w.lossy && !change.Erased && !slices.ContainsFunc(w.authors[value], func(author *tracePhone) bool { return author != p }) {
+		w.breaks("%s was told of a change that no other device made", p.name)
+	}
+	w.learn(p, value)
+	return true
+}
+
+func (w *traceWorld) learn(p *tracePhone, value string) {
+	p.told[value], p.expected[value] = true, true
+	told := knownValue{value: value}
+	w.known, w.mustRepair = append(w.known, told), true
+	w.deceptions = slices.DeleteFunc(w.deceptions, func(a acceptance) bool { return a.witness == p && told.explains(a.value, a.at) })
+}
+
+// judgeOwned is shown the value that a successful Monitor has found.
+func (w *traceWorld) judgeOwned(p *tracePhone, owned []client.Answer) {
+	for _, answer := range owned {
+		if w.honest && p.joined && !p.expected[valueIn(answer)] && !p.unheard[valueIn(answer)] {
+			w.breaks("%s was not told that its label has another value", p.name)
+		}
+		p.joined, p.expected = true, map[string]bool{valueIn(answer): true}
+		if w.last != nil && w.last.by == p { // which may have arrived after the answer
+			p.expected[w.last.value] = true
+		}
+	}
+}
+
+func (w *traceWorld) forget(traceMove) string {
+	d := w.branches[0]
+	if home := homeOf(d); home == nil || home.latest(tracedLabel) == nil {
+		return ""
+	}
+	d.erase(tracedLabel)
+	w.last, w.upsets = nil, w.upsets+1
+	return "the account is erased"
+}
+
+func (w *traceWorld) flood(traceMove) string {
+	l := homeOf(w.phones[ownerPhone].d)
+	if l == nil {
+		return ""
+	}
+	l.note(tracedLabel)
+	for i := range floodLength {
+		w.flooded[placedVersion{l.Config.Hash(), kt.Version(l.Count([]byte(tracedLabel)))}] = true
+		if l.Put([]byte(tracedLabel), user(floodValue)); i < 8 || i == floodLength-1 { // one round learns of that many entries
+			l.Commit(time.Second)
+		}
+	}
+	w.known, w.last, w.authors[floodValue] = append(w.known, knownValue{value: floodValue}), nil, []*tracePhone{nil}
+	w.writes++
+	return fmt.Sprintf("a thief writes %d versions", floodLength)
+}
