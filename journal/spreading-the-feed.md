@@ -30,7 +30,7 @@ one cell's and half of the lookup servers', which comes out even.
 A server that has left its sequencer probes it beside its pulls, and returns once it has the latest head. Returning blindly would stall a lookup server's
 heads for 0.7 s in every few, for as long as a sequencer was cut off. A sequencer that lacks a head which a lease has named is left at once.
 
-A pull's limit now counts silence. A node that owes an answer sends heartbeats, so a slow one is waited for, and a dead one is left after 0.7 s.
+A pull's limit now counts silence. A node that owes an answer sends heartbeats, so a slow one is waited for, and left only once it has answered. A dead one is left after 0.7 s.
 That also removed the doubling of the limit, which seed 7230626 had caught at 32 s. That seed no longer drew the same run, so
 `TestACutOffSequencerHoldsNobodyUpAfterALongStall` stages it, and fails on the code before.
 

@@ -67,11 +67,13 @@ type puller struct {
 
 func (p *puller) pullOnce(ctx context.Context) error {
 	p.choose(ctx)
-	before, known := p.store.Cursor(), kt.Size(p.leases.size.Load())
+	before, known, began := p.store.Cursor(), kt.Size(p.leases.size.Load()), p.env.Host.Uptime()
 	feed, err := p.pull(ctx, p.from, before)
 	p.hear(p.from.cell, err)
-	// A sequencer lags if it lacks a head that the leader had before the call.
-	lags := err == nil && p.from.sequencer != nil && known > before.Heads && len(feed.Heads) == 0
+	// A source lags if it sends more slowly than the log grows. So does a sequencer that lacks a head
+	// which the leader had before the call.
+	lags := p.env.Host.Uptime()-began > pullLimit+p.Place().Log.Period ||
+		err == nil && p.from.sequencer != nil && known > before.Heads && len(feed.Heads) == 0
 	if err == nil {
 		p.screen(p.from, feed)
 		if err = p.absorb(feed); errors.Is(err, store.ErrForked) {

@@ -95,3 +95,15 @@ func TestACutOffSequencerHoldsNobodyUpAfterALongStall(t *testing.T) {
 		return true
 	})
 }
+
+// Its entries are lost for most of every three seconds, while the leader's heartbeats keep it following.
+func TestALookupServerLeavesASequencerThatLags(t *testing.T) {
+	c := start(t, 3, shape{logs: 1, sequencers: 3, lookups: 2, cells: []int{1, 1, 1}, bits: 2})
+	c.Sleep(5 * time.Second)
+	slow := c.feeders()["old-lookup-1"]
+	c.Net.Intercept = func(m sim.Message) bool {
+		return m.Method != "raft-replicate" || m.To.Name != slow || c.Elapsed()%(3*time.Second) > 2500*time.Millisecond
+	}
+	c.Sleep(6 * time.Second)
+	atMost(c, "the oldest head", c.oldestHead(c.Layout.Log("old").Lookups, 20*time.Second), 3*time.Second)
+}
