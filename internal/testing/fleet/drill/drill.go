@@ -88,6 +88,9 @@ func (d *Drill) run(ctx context.Context, scenario *Scenario) error {
 	if err == nil && d.Mirror != "" {
 		err = d.checkPopulation(ctx, traffic.Readers.Template.Clone())
 	}
+	if err == nil {
+		err = d.awaitMonitors(ctx)
+	}
 	if err != nil {
 		return err
 	}

@@ -62,7 +62,7 @@ func (s *Session) AwaitMove(ctx context.Context) error {
 func (s *Session) Seal(ctx context.Context) error {
 	var final kt.SignedRoot
 	err := s.operate(ctx, "sealing", func(log string) (err error) {
-		if err := s.Site.Operator.AwaitMonitors(ctx, log, func([]string) {}); err != nil {
+		if err := s.awaitMonitors(ctx); err != nil {
 			return err
 		}
 		final, err = s.Site.Operator.SealNow(ctx, log) // a drill cannot wait a monitoring window
@@ -76,6 +76,26 @@ func (s *Session) Seal(ctx context.Context) error {
 	}
 	if seen := s.Watch.State().Head; s.Leads() && (seen.Size != final.Size || seen.Root != final.Root) {
 		s.Record.Violate("P4: the old log was sealed at size %d, but a replica's final head has size %d or another root", final.Size, seen.Size)
+	}
+	return nil
+}
+
+// awaitMonitors has the leading shard wait until the lookup servers answer monitoring themselves.
+func (s *Session) awaitMonitors(ctx context.Context) error {
+	if !s.Leads() || len(s.Site.Logs()) == 1 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, s.StallLimit)
+	defer cancel()
+	said := time.Now()
+	err := s.Site.Operator.AwaitMonitors(ctx, s.Site.Logs()[0], func(servers []string) {
+		if time.Since(said) > progressPeriod*time.Second {
+			said = time.Now()
+			s.Say("waiting for %v to be ready for monitoring", servers)
+		}
+	})
+	if err != nil {
+		return fmt.Errorf("waiting for the lookup servers to be ready for monitoring: %w", err)
 	}
 	return nil
 }

@@ -15,7 +15,7 @@ const longestCalm = 5 * time.Second
 type cost struct {
 	usage site.Usage
 	read  time.Time
-	used  float64
+	used  map[string]float64 // by kind of node
 }
 
 func (w *wave) startCost(ctx context.Context) *cost {
@@ -24,25 +24,31 @@ func (w *wave) startCost(ctx context.Context) *cost {
 	return c
 }
 
-// lap returns the seconds of processor time used since the last call, and the seconds that have passed.
-func (c *cost) lap(ctx context.Context) (used, elapsed float64) {
+// lap returns the cores that each kind of node has used since the last call, and the seconds that have passed.
+func (c *cost) lap(ctx context.Context) (cores map[string]float64, elapsed float64) {
 	before := *c
 	c.usage.Sample(ctx)
-	c.read, c.used = time.Now(), 0
-	for _, node := range c.usage.Nodes {
-		c.used += node.CPU
+	c.read, c.used, cores = time.Now(), measure.CPUByKind(c.usage.Nodes), map[string]float64{}
+	elapsed = c.read.Sub(before.read).Seconds()
+	for kind, used := range c.used {
+		cores[kind] = (used - before.used[kind]) / elapsed
 	}
-	return c.used - before.used, c.read.Sub(before.read).Seconds()
+	return cores, elapsed
 }
 
 // finish records what the wave cost the servers. The load went on during it, so that is measured alone afterwards.
 func (w *wave) finish(ctx context.Context) error {
-	used, elapsed := w.cost.lap(ctx)
+	cores, elapsed := w.cost.lap(ctx)
 	calm := min(w.Calm, longestCalm)
 	if err := w.Sleep(ctx, calm); err != nil {
 		return err
 	}
-	load, loadElapsed := w.cost.lap(ctx)
-	w.Record.Note(func(run *measure.Run) { run.Wave.CPU, run.Wave.LoadCPU = used, min(load/loadElapsed*elapsed, used) })
+	load, _ := w.cost.lap(ctx)
+	w.Record.Note(func(run *measure.Run) {
+		run.Wave.Cores, run.Wave.LoadCores = cores, load
+		for kind := range cores {
+			run.Wave.CPU, run.Wave.LoadCPU = run.Wave.CPU+cores[kind]*elapsed, run.Wave.LoadCPU+min(load[kind], cores[kind])*elapsed
+		}
+	})
 	return w.Sleep(ctx, calm/4) // for the shards that began to measure a little later
 }

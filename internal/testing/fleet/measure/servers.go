@@ -1,10 +1,17 @@
 package measure
 
-import "math"
+import (
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+)
 
 // Node is what one server used and did while operations were being scheduled.
 type Node struct {
 	Machine string  `json:"machine"`
+	Log     string  `json:"log,omitempty"`
 	Role    string  `json:"role"`
 	CPU     float64 `json:"cpu_s"`
 	RSS     int64   `json:"rss"` // at the end
@@ -16,6 +23,35 @@ type Node struct {
 	Updates   uint64 `json:"updates,omitempty"`
 	Questions uint64 `json:"monitor_questions,omitempty"`
 	Down      bool   `json:"down,omitempty"` // at the end
+}
+
+// CPUByKind adds up the nodes' processor time by their log and role.
+func CPUByKind(nodes map[string]Node) map[string]float64 {
+	used := map[string]float64{}
+	for _, node := range nodes {
+		used[strings.TrimSpace(node.Log+" "+node.Role)] += node.CPU
+	}
+	return used
+}
+
+// addByKind returns a with b added to it.
+func addByKind(a, b map[string]float64) map[string]float64 {
+	sum := union(a, nil)
+	for kind, n := range b {
+		sum[kind] += n
+	}
+	return sum
+}
+
+// describeByKind divides each figure by per, and leaves out those that come to next to nothing.
+func describeByKind(figures map[string]float64, per float64) string {
+	var parts []string
+	for _, kind := range slices.Sorted(maps.Keys(figures)) {
+		if n := ratio(figures[kind], per); n >= 0.05 {
+			parts = append(parts, fmt.Sprintf("%s %.2f", kind, n))
+		}
+	}
+	return strings.Join(parts, ", ")
 }
 
 func (r *Run) reportServers(report *Report) {

@@ -53,6 +53,7 @@ func (r *Report) printTraffic(line printLine) {
 
 func (r *Report) printCosts(line printLine) {
 	line("servers", "%.2f cores for %.1f s (their machines: %.2f), %d MB on disk", r.ServerCores, r.Seconds, r.MachineCores, r.DiskBytes/1e6)
+	line("", "%s", describeByKind(CPUByKind(r.Nodes), r.Seconds))
 	line("", "voters took %d updates and %d monitoring questions; lookup servers took %d such questions", r.VoterUpdates, r.VoterQuestions, r.LookupQuestions)
 	for _, machine := range slices.Sorted(maps.Keys(r.Machines)) {
 		if len(r.Machines) > 1 {
@@ -92,6 +93,8 @@ func (r *Report) printEvents(line printLine) {
 	}
 	if r.Wave != nil {
 		line("sleepers", "%v", r.Wave)
+		line("", "cores meanwhile: %s", describeByKind(r.Wave.Cores, 1))
+		line("", "cores afterwards: %s", describeByKind(r.Wave.LoadCores, 1))
 	}
 	for _, f := range r.Faults {
 		line("fault", "%s at %.0f s: write gap %.1f s, lookup p99 %.1f ms, missed %d lookups and %d updates",

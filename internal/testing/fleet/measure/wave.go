@@ -19,6 +19,9 @@ type Wave struct {
 	// that as the usual load would have taken alone.
 	CPU     float64 `json:"cpu_s"`
 	LoadCPU float64 `json:"load_cpu_s"`
+	// Cores is what each kind of node used meanwhile, and LoadCores what it used afterwards.
+	Cores     map[string]float64 `json:"cores"`
+	LoadCores map[string]float64 `json:"load_cores"`
 	// OwnCPU is what the sleepers themselves used, and Repeats how many of their calls were refused.
 	OwnCPU  time.Duration `json:"own_cpu"`
 	Repeats uint64        `json:"repeats"`
@@ -49,6 +52,7 @@ func (w *Wave) merge(other *Wave) {
 	w.Changes += other.Changes
 	w.Bytes += other.Bytes
 	w.Heavy += other.Heavy
+	w.Cores, w.LoadCores = addByKind(w.Cores, other.Cores), addByKind(w.LoadCores, other.LoadCores)
 	w.OwnCPU += other.OwnCPU
 	w.Repeats += other.Repeats
 	w.CPU += other.CPU
@@ -59,21 +63,23 @@ func (w *Wave) merge(other *Wave) {
 
 // WaveReport describes a wave. Its bytes are those of the replies' bodies.
 type WaveReport struct {
-	Sleepers          uint64  `json:"sleepers"`
-	Closed            uint64  `json:"closed"`
-	Prepared          float64 `json:"prepared_s"`
-	ChangesPerSleeper float64 `json:"changes_per_sleeper"`
-	BytesPerSleeper   float64 `json:"bytes_per_sleeper"`
-	P50               float64 `json:"p50_kb"`
-	P99               float64 `json:"p99_kb"`
-	Max               float64 `json:"max_kb"`
-	Heavy             uint64  `json:"over_500_kb"`
-	ServerCPU         float64 `json:"server_cpu_s"`
-	LoadCPU           float64 `json:"load_cpu_s"`
-	PhoneCPU          float64 `json:"phone_cpu_ms"` // for each sleeper
-	PhoneCores        float64 `json:"phone_cores"`
-	Repeats           uint64  `json:"calls_repeated"`
-	FinalFrontier     int     `json:"final_frontier"` // how many entries it has
+	Sleepers          uint64             `json:"sleepers"`
+	Closed            uint64             `json:"closed"`
+	Prepared          float64            `json:"prepared_s"`
+	ChangesPerSleeper float64            `json:"changes_per_sleeper"`
+	BytesPerSleeper   float64            `json:"bytes_per_sleeper"`
+	P50               float64            `json:"p50_kb"`
+	P99               float64            `json:"p99_kb"`
+	Max               float64            `json:"max_kb"`
+	Heavy             uint64             `json:"over_500_kb"`
+	ServerCPU         float64            `json:"server_cpu_s"`
+	LoadCPU           float64            `json:"load_cpu_s"`
+	Cores             map[string]float64 `json:"server_cores"`
+	LoadCores         map[string]float64 `json:"load_cores"`
+	PhoneCPU          float64            `json:"phone_cpu_ms"` // for each sleeper
+	PhoneCores        float64            `json:"phone_cores"`
+	Repeats           uint64             `json:"calls_repeated"`
+	FinalFrontier     int                `json:"final_frontier"` // how many entries it has
 }
 
 // report returns nil if there was no wave.
@@ -84,6 +90,7 @@ func (w *Wave) report(length time.Duration) *WaveReport {
 	return &WaveReport{
 		Sleepers: w.Sleepers, Closed: w.Closed, Prepared: seconds(w.Prepared), Heavy: w.Heavy,
 		ServerCPU: ratio(w.CPU, 1), LoadCPU: ratio(w.LoadCPU, 1), FinalFrontier: bits.OnesCount64(w.FinalSize),
+		Cores: w.Cores, LoadCores: w.LoadCores,
 		PhoneCPU: ratio(1000*w.OwnCPU.Seconds(), float64(w.Sleepers)), PhoneCores: ratio(w.OwnCPU.Seconds(), length.Seconds()), Repeats: w.Repeats,
 		ChangesPerSleeper: ratio(float64(w.Changes), float64(w.Closed)),
 		BytesPerSleeper:   ratio(float64(w.Bytes), float64(w.Closed)),

@@ -139,7 +139,13 @@ func (m *Model) Limit(cluster *local.Cluster) error {
 // Close removes the control groups.
 func (m *Model) Close() (err error) {
 	for _, folder := range m.folders {
-		err = errors.Join(err, os.Remove(folder))
+		// A node gives up its data folder, and so counts as stopped, a moment before its process has gone.
+		failure := os.Remove(folder)
+		for tries := 0; failure != nil && tries < 100; tries++ {
+			time.Sleep(100 * time.Millisecond)
+			failure = os.Remove(folder)
+		}
+		err = errors.Join(err, failure)
 	}
 	return err
 }

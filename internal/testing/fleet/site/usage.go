@@ -53,7 +53,8 @@ func (u *Usage) Sample(ctx context.Context) {
 	}
 	for name, now := range askAll(ctx, u.Site, deploy.Vitals, u.Site.Watched()) {
 		node := u.Nodes[name]
-		node.Machine, node.Role, node.Down = hostOf(u.Site.Node(name)), string(u.Site.Node(name).Role), now == nil
+		self := u.Site.Node(name)
+		node.Machine, node.Log, node.Role, node.Down = hostOf(self), self.Log, string(self.Role), now == nil
 		if !node.Down {
 			before := cmp.Or(u.last[name], now)
 			addUse(&node, before, now)
