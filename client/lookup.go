@@ -129,27 +129,20 @@ func resolve(ctx context.Context, d *device, e fetch.Effort, queries []*monitor.
 // followChain asks one log after another.
 func (v *resolver) followChain(ctx context.Context) {
 	var ahead *delivery
-	var unrecorded []*monitor.Query
 	for log := 0; v.prune(); log++ {
 		next := v.searchAhead(ctx, log)
 		err := v.search(ctx, log, ahead)
 		// An answer that is committed but not saved must not be acted on.
 		unsaved := errors.Is(err, errNotSaved) || errors.Is(err, errSaveAbandoned)
 		v.fail(err, func(q *monitor.Query) bool { return unsaved || q.Log == log && !q.Done })
-		// A trial: this stands for a proof that the successor would attach, at the head of its answer.
-		for _, q := range unrecorded {
-			if err := v.d.requireRecord(ctx, log-1); err != nil {
-				q.Fail(err)
-			}
-		}
-		if ahead, unrecorded = next, nil; !v.prune() {
+		if ahead = next; !v.prune() {
 			return
 		}
 		v.fail(v.d.successor(ctx, log), func(*monitor.Query) bool { return true })
 		// Those that only a seal has sent on are refused, unless the successor confirms that seal.
 		bySeal := func(q *monitor.Query) bool { return !q.Done && q.Left == chain.Tombstone{} }
 		if slices.ContainsFunc(v.open, bySeal) {
-			unrecorded = slices.DeleteFunc(slices.Clone(v.open), func(q *monitor.Query) bool { return !bySeal(q) })
+			v.fail(v.d.requireRecord(ctx, log), bySeal)
 		}
 	}
 }

@@ -59,25 +59,6 @@ func (q *Query) plan(r *Round, passed bool) {
 			r.Stage(func() { q.Fail(refusal) })
 			return nil
 		}
-		q.takeSeal(r)
-	}
-}
-
-// takeSeal lets a log answer the round's one search with the proof of its seal.
-func (q *Query) takeSeal(r *Round) {
-	if r.takesSeal = len(r.Questions) == 1 && !chain.IsReserved(q.Label); !r.takesSeal {
-		return
-	}
-	search := r.Questions[0].Check
-	r.Questions[0].Check = func(reply *api.Reply) (*kt.View, error) {
-		label := chain.TopicSealed.Label(r.Log.ID)
-		if reply.Sealed {
-			if found, err := r.Log.Verifier.Final(r.Basis, label, reply.Body); err == nil {
-				r.Stage(func() { q.moveOn(chain.Tombstone{}) })
-				return found.View, r.learnSeal(label, found)
-			}
-		}
-		return search(reply)
 	}
 }
 

@@ -50,7 +50,6 @@ type Round struct {
 	Deferred *api.Error // why some question has to be asked again
 
 	asksSeal    bool    // the first question is the search for the seal
-	takesSeal   bool    // its only question may be answered with that
 	indivisible bool    // it must change nothing unless every question is answered
 	probes      bool    // it may go to a retired log
 	heir        kt.Hash // the successor that the answers name, if any does

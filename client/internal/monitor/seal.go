@@ -36,7 +36,7 @@ func ExamineSeal(r *Round) error {
 // HintsAtSeal reports whether a reply speaks of a seal that the round neither knows nor asks for. The hint is
 // unsigned, so it only saves time: without it, an old head or an absence makes the device look all the same.
 func (r *Round) HintsAtSeal(results []api.BatchResult) bool {
-	return r.Basis.Final == nil && !r.asksSeal && !r.takesSeal && !r.Basis.AnyAge &&
+	return r.Basis.Final == nil && !r.asksSeal && !r.Basis.AnyAge &&
 		slices.ContainsFunc(results, func(result api.BatchResult) bool { return result.Sealed })
 }
 

@@ -13,14 +13,6 @@ import (
 // answerRecent answers a query that came alone, at a recent head. A phone takes an absence only with
 // proof that the log had no seal at that head, so it gets that proof without having to ask.
 func (r *Router) answerRecent(ctx context.Context, q *query.Query, latest *follow.View, out []byte) (api.Reply, error) {
-	if latest.Head.Final && q.AsksCurrent() && q.Short { // a trial: nothing yet says that the phone can read this
-		seal := *q.Request
-		seal.Body, seal.Tops = kt.SearchRequest{Last: q.Search.Last, Label: chain.TopicSealed.Label(r.Configuration.Hash())}.Encode(), q.Tops
-		q = new(query.Query)
-		if err := q.Parse(&seal, nil, &r.Placement); err != nil {
-			return api.Reply{}, err
-		}
-	}
 	v, err := r.Read.Recent(ctx, q, latest)
 	if err != nil {
 		return api.Reply{}, err

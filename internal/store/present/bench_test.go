@@ -68,7 +68,7 @@ func (b *benchStore) step(v kt.Version) kt.Step {
 func (b *benchStore) addLabels(l fullLog) (leaves [filledShards][]leaf) {
 	space, began := new(workspace), l.size-l.moving
 	for i := range b.labels {
-		versions := l.versions(b.Rand) * min(i, 1)
+		versions := l.versions(b.Rand)
 		r := Record{count: kt.Version(versions + 1), value: make([]byte, 40)}
 		r.layOutRungs()
 		for k := range r.rungs {
@@ -78,9 +78,6 @@ func (b *benchStore) addLabels(l fullLog) (leaves [filledShards][]leaf) {
 			added := stamp(began) + stamp(b.Uint64N(uint64(l.moving)))
 			if int(v) < versions {
 				added = stamp((float64(v) + b.Float64()) / float64(versions) * float64(began))
-			}
-			if i == 0 {
-				added = stamp(l.size - 1)
 			}
 			if shard := b.bits.OfKey(&step.Key); v < r.count {
 				leaves[shard] = append(leaves[shard], leaf{Leaf: kt.Leaf{Key: step.Key, Commitment: kt.Commit(r.opening, name(i), v, r.value)}, Added: added})
@@ -186,14 +183,6 @@ func BenchmarkFullSize(b *testing.B) {
 			}{{"edge", kt.ListTops(s.edgeTops(source, kt.NewTopCache(kt.MaxTopDepth)))}, {"phone", nil}} {
 				b.Run(to.name, func(b *testing.B) { s.search(b, source, &r, to.held) })
 			}
-			r.OpenTree(s.Store, l.size)
-			held := kt.ListTops(s.edgeTops(source, kt.NewTopCache(kt.MaxTopDepth)))
-			b.Run("record", func(b *testing.B) { // the seal or the final head, which every phone asks for
-				labels := s.labels
-				s.labels, source.Cache = 1, kt.NewProofCache(1<<20)
-				s.search(b, source, &r, held)
-				s.labels, source.Cache = labels, nil
-			})
 			b.Run("apply", s.apply)
 		})
 	}
