@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -74,8 +75,12 @@ func Up(ctx context.Context, dir string, shape Shape) (*Cluster, error) {
 	}
 	stopped := c.stopped()
 	err = c.up(ctx, stopped, shape.Vouch)
-	if errors.Is(err, errPortTaken) { // between our look and the node's listening
-		err = c.up(ctx, stopped, shape.Vouch)
+	// A port may be taken between our look and the node's listening. If that was by another cluster's start, it has
+	// failed too and freed the ports, so the two must not look again at one moment.
+	for retries := 3; retries > 0 && errors.Is(err, errPortTaken); retries-- {
+		if err = host.Sleep(ctx, host.OS{}, rand.N(time.Second)); err == nil {
+			err = c.up(ctx, stopped, shape.Vouch)
+		}
 	}
 	if err != nil {
 		c.Close()
