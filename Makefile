@@ -12,18 +12,24 @@ PORTABLE := GOEXPERIMENT=nosimd
 HEAVY := ./kt/... ./internal/store/... ./internal/sequencer/... ./internal/retire/... ./internal/testing/simtest/...
 OTHERS = $(filter-out $(shell go list $(HEAVY)),$(shell go list ./...))
 
-.PHONY: build test test-long test-sdk test-chart test-upgrade lint sim-long model
+.PHONY: build test test-others test-heavy test-long test-sdk test-chart test-upgrade lint sim-long model
 
 build:
 	go build -o bin/ ./cmd/...
 
+# Real clusters mostly wait, so the heavy packages take the processors that those leave idle.
 test:
-	go test -race -short $(TESTFLAGS) $(OTHERS)
-	go test $(TESTFLAGS) $(HEAVY)
-	$(PORTABLE) go test $(TESTFLAGS) ./kt/...
+	@$(MAKE) --no-print-directory -j 2 test-others test-heavy
+
+test-others:
+	go test -race -short -timeout 20m $(TESTFLAGS) $(OTHERS)
 	for m in $(filter-out .,$(MODULES)); do go -C $$m test -race $(TESTFLAGS) ./... || exit; done
 
-# The last line has the only test that -short leaves out above.
+test-heavy:
+	nice go test -timeout 20m $(TESTFLAGS) $(HEAVY)
+	$(PORTABLE) nice go test $(TESTFLAGS) ./kt/...
+
+# The last line has the only test that -short leaves out of `make test`.
 test-long:
 	go test -race -timeout 60m $(TESTFLAGS) $(HEAVY)
 	$(PORTABLE) go test -race $(TESTFLAGS) ./kt/...

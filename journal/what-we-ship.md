@@ -32,3 +32,6 @@ that a channel has closed without looking, so it looks at every waiting task at 
 
 No test was shortened. `make test` runs those packages without the detector, and `make test-long` with it. The one admission test
 runs only there, and without the detector, which can find nothing in a simulator that runs one task at a time.
+
+The tests then used 667 s of processor time, and 958 s with compiling, although more had been added. The wall time of 7 min 48 s says little, since
+the machine had three to four times as much work as cores. After that run we also put the heavy packages beside the clusters' tests, at a lower priority, which is not measured.
