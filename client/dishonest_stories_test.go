@@ -155,7 +155,7 @@ func (r traceDraw) accident(phone int) traceMove {
 func (r traceDraw) devices() []traceMove {
 	scenes, acts := r.eras(), 2+r.IntN(12)
 	if r.oneIn(5) {
-		scenes, acts = drawFrom(r, traceDraw.lostKey, traceDraw.ownKeyRevived)(r), r.IntN(4)
+		scenes, acts = drawFrom(r, traceDraw.lostKey, traceDraw.ownKeyRevived, traceDraw.untoldConflict)(r), r.IntN(4)
 	}
 	for range acts {
 		scenes = slices.Insert(scenes, r.IntN(len(scenes)+1), r.act())
@@ -195,6 +195,15 @@ func (r traceDraw) ownKeyRevived() [][]traceMove {
 	return [][]traceMove{
 		append(r.maybe(unanswered), play(updateMove, ownerPhone)), {{kind: backupMove}}, {play(ownMove, tabletPhone), play(updateMove, tabletPhone)},
 		{play(monitorMove, ownerPhone)}, {{kind: recoverMove, variant: drawFrom(r, plainRecovery, staleRecovery)}},
+	}
+}
+
+// untoldConflict cuts a call off once it may have met the tablet's version, and then repeats it.
+func (r traceDraw) untoldConflict() [][]traceMove {
+	cut := traceMove{kind: troubleMove, log: 1 + r.IntN(5), variant: int(lostRequest + accidents)}
+	return [][]traceMove{
+		{play(updateMove, ownerPhone)}, {play(updateMove, tabletPhone)}, firstMove[:drawFrom(r, 2, 4)],
+		{cut, play(updateMove, ownerPhone)}, r.maybe(play(recoverMove, 0)), {r.move(repeatMove, ownerPhone)},
 	}
 }
 

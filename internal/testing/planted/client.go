@@ -126,7 +126,8 @@ var ClientBugs = []ClientBug{
 		{"client/internal/update/call.go", "kt.Optional[Sight]{}\n\tif s.Landed.Content == c.value {", "kt.Optional[Sight]{}\n\tif false {"},
 	}}, Fault{"is saved where it is not", true}},
 	{Bug{"claim-counts", []Edit{
-		{"client/update.go", "w.least = kt.UnverifiedSize(reply.Body)", "w.call.Found(update.Sight{Version: update.Version{Place: slot, Content: update.ContentOf(w.stored)}})"},
+		{"client/update.go", "w.least = kt.UnverifiedSize(reply.Body)", `w.answers[slot] = w.answers[a.Writes.Latest.Place]
+			w.call.Found(update.Sight{Version: update.Version{Place: slot, Content: update.ContentOf(w.stored)}})`},
 	}}, Fault{Text: "is saved where it is not"}},
 	{Bug{"retirement-drops-intent", []Edit{
 		{"client/internal/update/state.go", "s.Latest.Place, s.Arrival = Place{Log: log + 1},", "s.Sent, s.Latest.Place, s.Arrival = nil, Place{Log: log + 1},"},
