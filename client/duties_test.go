@@ -164,3 +164,47 @@ func TestASilentServerLeavesTimeToCheckTheOthers(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOldReportAcknowledgesNoLaterChange(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		p := d.phone()
+		p.update("alice", "mine")
+		d.set("alice", "tablet")
+		old := p.monitor("tablet")
+		p.restart()
+		d.set("alice", "forged")
+		check(t, second(p.Monitor(ctx)))
+		check(t, p.Acknowledge(ctx, old))
+		p.restart()
+		p.monitor("forged")
+	})
+}
+
+func TestStorageHoldsTheWholeStateAfterEveryCall(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		p := phoneWithContacts(d)
+		p.tune = append(p.tune, withRecoveryKey)
+		p.restart()
+		steps := append(life(d), func() []string { d.retire(0); return nil }, func() []string {
+			d.postNotice(*d.abandon(), offlineKey)
+			return nil
+		})
+		for i, step := range steps {
+			step()
+			for j, call := range []func() error{
+				func() error { return second(p.Lookup(ctx, []byte(contactLabel(i)))) },
+				func() error { return second(p.MonitorWithin(ctx, client.Budget{Bytes: 1})) },
+				func() error { return second(p.Own(ctx, []byte("alice"))) },
+				func() error { return second(p.Monitor(ctx)) },
+			} {
+				if err := call(); err != nil && !errors.Is(err, client.ErrPaused) {
+					t.Fatalf("call %d after step %d: %v", j, i, err)
+				}
+				inMemory := p.Export()
+				if p.restart(); !bytes.Equal(p.Export(), inMemory) {
+					t.Fatalf("a restart after call %d of step %d changed the state", j, i)
+				}
+			}
+		}
+	})
+}

@@ -48,8 +48,9 @@ func (m *monitoring) run(ctx context.Context) (Report, error) {
 		err = m.checkLogs(ctx)
 	}
 	if err == nil {
-		err = worse(m.closeLogs(ctx), d.flush(ctx))
+		err = m.closeLogs(ctx)
 	}
+	err = worse(err, d.flush(context.WithoutCancel(ctx)))
 	var owned []Answer
 	for _, current := range m.owned {
 		owned, err = append(owned, d.answer(ctx, current)), worse(err, d.tellOf(ctx, current))

@@ -28,6 +28,8 @@ We built only the last. Plain `Monitor` ignores the bookmark, so what its succes
 
 With a budget of one byte and a restart before each call, the tests see each of 350 contacts asked about exactly once in a pass.
 
+The bookmark was later found to skip a contact that was looked up between two calls, and the third option [replaced it](client-in-parts.md#what-is-left-of-a-pass).
+
 ## A new install
 
 A device installed after a retirement reported that log as "history unverified", which an app would show as a warning about a past that it never had.

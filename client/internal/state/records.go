@@ -19,7 +19,7 @@ import (
 
 // A record's key starts with its kind. They are loaded in this order.
 const (
-	kindFormat    = "0" // the format, and the first log's ID; with recoveryLabel, the Recovery
+	kindFormat    = "0" // the format, and the first log's ID; or one of the labels below
 	kindLog       = "1" // then the index
 	kindContact   = "2" // then the log's index and the label
 	kindAccount   = "3" // then the label
@@ -27,6 +27,7 @@ const (
 	kindFormer    = "5" // then the label
 	kindAddresses = "a"
 
+	serialLabel   = "n" // the last notice's serial, so that an old report never acknowledges a new notice
 	recoveryLabel = "r"
 	numberSize    = 8
 )
@@ -107,6 +108,9 @@ func (s *State) Keys() []string {
 	for _, n := range s.Notices {
 		keys = append(keys, keyOf(kindNotice, n.Serial, ""))
 	}
+	if s.lastNotice > 0 {
+		keys = append(keys, kindFormat+serialLabel)
+	}
 	if s.Recovery.Notice != nil {
 		keys = append(keys, kindFormat+recoveryLabel)
 	}
@@ -122,6 +126,8 @@ func (s *State) Encode(key string) []byte {
 	switch kind, n, label := splitKey(key); {
 	case key == kindFormat:
 		return append([]byte(formats[len(formats)-1]), s.Trust.First.ID[:]...)
+	case kind == kindFormat && label == serialLabel:
+		return binary.BigEndian.AppendUint64(nil, s.lastNotice)
 	case kind == kindFormat:
 		return wire.Append(nil, &s.Recovery)
 	case kind == kindLog && n < uint64(len(s.Logs)):
@@ -189,6 +195,9 @@ func (s *State) Load(records iter.Seq2[string, []byte]) error {
 func (s *State) decode(key string, value []byte, legacy bool) bool {
 	switch kind, n, label := splitKey(key); {
 	case len(label) > api.MaxLabel:
+	case kind == kindFormat && label == serialLabel && len(value) == numberSize:
+		s.lastNotice = binary.BigEndian.Uint64(value)
+		return true
 	case kind == kindFormat && label == recoveryLabel:
 		return s.decodeRecovery(value)
 	case kind == kindLog && label == "":
@@ -203,7 +212,7 @@ func (s *State) decode(key string, value []byte, legacy bool) bool {
 		put(&s.Accounts, label, a)
 		return parseAccount(value, a, legacy) == nil && s.plausible(a)
 	case kind == kindNotice && label == "":
-		s.Notices, s.lastNotice = append(s.Notices, Notice{Serial: n}), n
+		s.Notices, s.lastNotice = append(s.Notices, Notice{Serial: n}), max(s.lastNotice, n)
 		return wire.Parse(value, &s.Notices[len(s.Notices)-1]) == nil
 	case kind == kindFormer && len(value) == len(kt.Hash{}):
 		put(&s.Recovery.Former, label, kt.Hash(value))

@@ -121,6 +121,7 @@ func (s *State) Notify(n Notice) {
 	n.Serial = s.lastNotice
 	s.Notices = append(s.Notices, n)
 	s.touch(kindNotice, n.Serial, "")
+	s.touch(kindFormat, 0, serialLabel)
 }
 
 // Acknowledge drops the notices up to a serial.
