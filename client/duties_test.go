@@ -208,3 +208,45 @@ func TestStorageHoldsTheWholeStateAfterEveryCall(t *testing.T) {
 		}
 	})
 }
+
+// The log answers a lookup with a forged key, and holds that reply back. Meanwhile it drops the key and seals
+// itself, and the phone's Monitor closes it. Nothing would follow the forged version up to the owner.
+func TestAnAnswerThatArrivesAfterItsLogClosedIsNotUsedUnwatched(t *testing.T) {
+	lie(t, func(t *testing.T, d *directory, owner *phone) {
+		contact := d.phone()
+		contact.monitor()
+		d.logs[0].padTo(36)
+		d.set("alice", "forged")
+		contact.network = func(_ string, _ *api.Request, deliver func() (*api.Reply, error)) (*api.Reply, error) {
+			reply, err := deliver()
+			contact.network = nil
+			d.logs[0].retract("alice")
+			d.logs[0].padTo(64)
+			d.migrate()
+			expectClosed(t, d, contact.monitor())
+			return reply, err
+		}
+		answer, lookupErr := contact.Lookup(ctx, []byte("alice"))
+		d.sleep(20)
+		err := errors.Join(lookupErr, second(contact.Monitor(ctx)), second(owner.Monitor(ctx)))
+		if string(answer.Value) == "forged" && !errors.As(err, new(*client.MisbehaviorError)) {
+			t.Fatalf("the contact accepted a forged key, and nobody noticed: %v", err)
+		}
+	})
+}
+
+func TestAnAppThatLeavesALogSaysThatItsForkCheckWasStillOwed(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		p := d.phone()
+		p.update("alice", "mine")
+		d.migrate()
+		p.network = byAnonymity(d.serves, func(string, *api.Request, func() (*api.Reply, error)) (*api.Reply, error) {
+			return nil, api.Errorf(api.Forbidden, "no strangers")
+		})
+		expectClosed(t, d, p.monitor())
+		p.network = nil
+		p.tune = append(p.tune, func(o *client.Options) { o.Configuration, o.URLs = *d.logs[1].Config, urls(1) })
+		p.restart()
+		p.warned(client.CaveatSkipped)
+	})
+}

@@ -281,3 +281,43 @@ func TestACopyThatComesAfterTheNoticeIsReported(t *testing.T) {
 		}
 	})
 }
+
+// The recovery lost the sign-up. Two moves later another device signs up again, and the owner looks before it monitors.
+func TestALookupAheadOfTheOwnershipLeavesALossToIt(t *testing.T) {
+	for _, value := range []string{"another", "lost"} {
+		t.Run(value, func(t *testing.T) {
+			run(t, func(t *testing.T, d *directory) {
+				kept := d.fork()
+				p := d.phone(withRecoveryKey)
+				p.update("alice", "lost")
+				kept.postNotice(*kept.abandon(), offlineKey)
+				kept.migrate()
+				kept.logs[2].record(chain.TopicRecovery, kept.logs[1], kept.files[archive.NoticeName].Data)
+				kept.retire(1)
+				kept.declare()
+				kept.move("alice")
+				kept.set("alice", value)
+				p.d = kept
+				p.restart()
+				p.expect("alice", value, 2)
+				p.cautioned(client.CaveatRecovered, client.CaveatLost, client.CaveatReverted, "") // and the version itself
+			})
+		})
+	}
+}
+
+func TestALateRecoveredCopyIsReportedByAnAppThatShipsTheNewLog(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		owner := d.phone(withRecoveryKey)
+		owner.update("alice", "true")
+		d.logs[0].labels = nil
+		d.postNotice(*d.abandon(), offlineKey)
+		owner.restart()
+		check(t, second(owner.Refresh(ctx, 0)))
+		d.sleep(20)
+		d.set("alice", "true")
+		owner.tune = append(owner.tune, func(o *client.Options) { o.Configuration, o.URLs = *d.logs[1].Config, urls(1) })
+		owner.restart()
+		owner.cautioned(client.CaveatRecovered, client.CaveatReverted, "") // and the version itself
+	})
+}

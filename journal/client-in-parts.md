@@ -46,6 +46,9 @@ We had expected the split to uncover much that was dead. Apart from the load gen
   found this. A late copy is a caveat and no alarm, because another device may honestly save a lost value again.
 - **A loss that looked like a lie.** If the recovered log had retired before the owner woke, the missing value was first met in the next log, and was an alarm.
   It is a caveat if the owner read nothing in any log between. If it did read one, it has met the recovered value there, and a later loss is a lie.
+- **A reply that outlived its log.** A log could hold back a forged answer, seal, let a concurrent `Monitor` close it, and then deliver. The lookup returned the value, and its duty had
+  nowhere to go. A review of the rebuild found it, and 0.3.0 has it too. A round now changes nothing if its log has closed or retired since it was planned.
+- **An app that ships a later log** dropped a fork check that was still owed. That is now a caveat. The old log's configuration is gone by then, so if the shipped log is audited, we assume that the old one was.
 - **A notice's serial** began again after a restart, so acknowledging an old report could drop a change that nobody had seen. We found that by reading. The last serial is now stored.
 
 ## What is left of a pass

@@ -124,7 +124,7 @@ func JudgeValue(s *state.State, current Sighting) (reverted bool) {
 	label, awaitsCopy := string(current.Label), awaitsCopy(s, current.Label)
 	former, doubted := s.Recovery.Former[label]
 	switch shown := current.content(); {
-	case !doubted, current.Version > 0 && awaitsCopy: // the owner will hear of every version
+	case !doubted, awaitsCopy && (current.Version > 0 || current.Log.Index != s.Accounts[label].Home().Log): // the owner will hear of every version
 	case shown.Kind != update.Absent && shown.Digest == former:
 		s.DropFormer(label)
 	default:

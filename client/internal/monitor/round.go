@@ -49,6 +49,7 @@ type Round struct {
 	View     *kt.View   // the head of the answers
 	Deferred *api.Error // why some question has to be asked again
 
+	wasOpen     bool    // the log's history was, when the round was planned
 	asksSeal    bool    // the first question is the search for the seal
 	indivisible bool    // it must change nothing unless every question is answered
 	probes      bool    // it may go to a retired log
@@ -79,7 +80,7 @@ var ErrRetired = api.Errorf(api.Retired, "the log is retired, and its archive ho
 // Plan returns a task's next round in a log. behind says that the last one's head was too old, as a sealed log's soon is.
 func Plan(s *state.State, log int, now time.Time, task Task, behind bool) (*Round, error) {
 	l := s.Logs[log]
-	r := &Round{State: s, Log: l, Basis: kt.Basis{View: l.View, Final: l.Final, Closing: l.Final != nil, Now: now}}
+	r := &Round{State: s, Log: l, Basis: kt.Basis{View: l.View, Final: l.Final, Closing: l.Final != nil, Now: now}, wasOpen: l.History == state.Open}
 	if log == 0 && s.Recovery.First { // below that size it may lack copies
 		r.MinSize = s.Recovery.Notice.FilledBy
 	}
@@ -198,6 +199,9 @@ func (r *Round) Commit(ancestor *kt.View) (done bool, err error) {
 		if l.Final != nil && r.View.Size() > l.Final.Size {
 			return false, lied(l, state.LieFinalHead, nil, "it signed a head after its final one")
 		}
+	}
+	if r.wasOpen && l.History != state.Open { // nothing would see to the duties that its answers bring, so they are not used
+		r.Abandon(nil)
 	}
 	if err := applyAll(r.changes); err != nil {
 		return false, err

@@ -28,8 +28,8 @@ type visit struct {
 // if another round got there first, or if the log would not start a new ownership.
 func (o *Owner) visit(r *Round, a *state.Account) *visit {
 	v, base := &visit{Owner: *o, draft: draft{Account: a.Clone(), r: r}}, r.State.Accounts[string(a.Label)]
-	if r.Log.Index == 0 && r.State.Recovery.First && v.here().Copy == state.CopyPossible && a.Last.Kind == update.Value {
-		v.recoveredBy = r.State.Recovery.Notice.FilledBy
+	if v.here().Copy == state.CopyPossible && a.Last.Kind == update.Value {
+		v.recoveredBy = r.State.Recovery.FilledBy(r.Log.ID)
 	}
 	r.reviews = append(r.reviews, v.review)
 	r.Stage(func() {

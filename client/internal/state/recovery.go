@@ -1,6 +1,7 @@
 package state
 
 import (
+	"crypto/sha256"
 	"errors"
 	"slices"
 
@@ -50,6 +51,14 @@ func (r *Recovery) Lists(log kt.Hash) bool {
 	return r.Notice != nil && slices.ContainsFunc(r.Notice.Ends, func(end chain.End) bool { return end.Log == log })
 }
 
+// FilledBy returns the size by which the last notice promised a log its copies, or zero if it is not that notice's successor.
+func (r *Recovery) FilledBy(log kt.Hash) kt.Size {
+	if r.Notice == nil || sha256.Sum256(r.Notice.Successor.Configuration) != log {
+		return 0
+	}
+	return r.Notice.FilledBy
+}
+
 // SetFormer begins the duty to compare a label's recovered value with this one.
 func (s *State) SetFormer(label string, value kt.Hash) {
 	put(&s.Recovery.Former, label, value)
@@ -75,7 +84,9 @@ func (s *State) rebase() error {
 			"directory, ship the first log's configuration and a pin instead")
 	}
 	for _, l := range s.Logs[:start.Index] {
-		if s.Unfinished(l) {
+		// The first of them has no configuration any more, so the app's has to say whether comparisons are owed at all.
+		uncompared := l.Final != nil && !l.Retired && l.Compared < l.View.Size() && !l.Audited && !s.Trust.First.Audited
+		if uncompared || s.Unfinished(l) {
 			s.Notify(Notice{Log: l.Name, Caveat: CaveatSkipped})
 		}
 	}
