@@ -130,9 +130,6 @@ func (r *Replica) Run(ctx context.Context) error {
 	return err
 }
 
-// State returns the replica's view of itself.
-func (r *Replica) State() protocol.ReplicaState { return r.follower.State() }
-
 // Ready reports whether the replica has caught up and answers clients.
 func (r *Replica) Ready() bool { return r.follower.Ready() }
 
