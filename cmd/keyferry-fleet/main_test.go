@@ -39,7 +39,7 @@ const small = " --sequencers 1 --cells 1 --period 250ms --cores 2"
 func TestAMoveUnderLoadEndsWithEveryLabelChecked(t *testing.T) {
 	r := fleet(t, 0, "drill move --scale 0.000001 --lookups 50 --updates 3 --monitors 6 --monitor-turn 2s --aim --calm 1s --move-rate 50"+small)
 	if r.LabelsChecked < 40 || r.Lookups == r.LookupsMissed || r.Updates == r.UpdatesMissed || r.Move == 0 || r.ServerCPU == 0 || r.BytesPerLookup == 0 || r.TwoLogShare == 0 || r.TwoLogShare == 1 || len(r.Machines) != 1 ||
-		r.MonitorsMoved == 0 || r.MonitorsMoved == r.Monitors || r.VoterUpdates == 0 || r.VoterQuestions == 0 || r.InMove == nil || r.InWave != nil {
+		r.MonitorsMoved == 0 || r.MonitorsMoved == r.Monitors || r.VoterUpdates == 0 || r.LookupQuestions == 0 || r.InMove == nil || r.InWave != nil {
 		t.Errorf("report:\n%v", r)
 	}
 }
