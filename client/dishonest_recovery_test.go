@@ -133,7 +133,7 @@ func (w *traceWorld) readNotice(m traceMove) string {
 
 // judgeNotice is shown a phone whose Monitor has succeeded.
 func (w *traceWorld) judgeNotice(p *tracePhone) {
-	if era := w.eraOf(p); era > 0 && w.recoveries[era-1].variant == misrecordedRecovery {
+	if era := w.eraOf(p); era > 0 && w.recoveries[era-1].variant == misrecordedRecovery && w.alarm == nil {
 		w.breaks("%s followed another notice than the log records, and nobody noticed", p.name)
 	}
 }

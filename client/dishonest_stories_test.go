@@ -7,7 +7,7 @@ import "slices"
 
 var stories = []func(traceDraw) []traceMove{
 	traceDraw.hiding, traceDraw.lateCopy, traceDraw.takenBack, traceDraw.missedLog, traceDraw.feigning,
-	traceDraw.strangers, traceDraw.stalling, traceDraw.inParts, traceDraw.falseRecovery,
+	traceDraw.strangers, traceDraw.stalling, traceDraw.inParts, traceDraw.overtaken, traceDraw.falseRecovery,
 }
 
 func play(kind *moveKind, phone int) traceMove { return traceMove{kind: kind, phone: phone} }
@@ -109,6 +109,22 @@ func (r traceDraw) inParts() []traceMove {
 		[]traceMove{{kind: forgeMove}, glance, {kind: revertMove}, {kind: padMove, variant: r.IntN(3)}, play(partMove, contactPhone)})
 }
 
+// overtaken holds a forged answer back until the contact has monitored a log that no longer shows it.
+func (r traceDraw) overtaken() []traceMove {
+	return slices.Concat([]traceMove{
+		r.widePad(0), {kind: forgeMove}, {kind: troubleMove, phone: contactPhone, log: 1, variant: int(heldReply)}, glance, {kind: revertMove}, r.pad(0),
+	}, drawFrom(r, firstMove, r.operator()), []traceMove{overlapping(monitorMove, contactPhone), play(resumeMove, contactPhone)})
+}
+
+// hold keeps an early request of a phone's next call waiting, or its reply.
+func (r traceDraw) hold(phone int) traceMove {
+	return traceMove{kind: troubleMove, phone: phone, log: r.IntN(4), variant: int(drawFrom(r, heldRequest, heldReply))}
+}
+
+func overlapping(kind *moveKind, phone int) traceMove {
+	return traceMove{kind: kind, phone: phone, variant: 2}
+}
+
 // falseRecovery leaves the old logs to a thief, records another notice, or makes a copy late.
 func (r traceDraw) falseRecovery() []traceMove {
 	if r.oneIn(4) {
@@ -131,7 +147,12 @@ func (r traceDraw) troubled(trace []traceMove) []traceMove {
 			[]traceMove{r.move(partMove, phone)},
 			[]traceMove{r.move(backgroundMove, phone)},
 			[]traceMove{r.move(hideMove, phone), shortWait, glance, r.move(restoreMove, phone)})
-		trace = slices.Insert(trace, r.IntN(len(trace)+1), mishap...)
+		at := r.IntN(len(trace) + 1)
+		if r.oneIn(8) { // a call that lasts through some of the operator's moves
+			mishap = []traceMove{r.hold(phone), play(drawFrom(r, lookupMove, monitorMove), phone)}
+			trace = slices.Insert(trace, at+r.IntN(len(trace)-at+1), overlapping(monitorMove, phone))
+		}
+		trace = slices.Insert(trace, at, mishap...)
 	}
 	return trace
 }
@@ -213,14 +234,13 @@ func (r traceDraw) act() []traceMove {
 	write := r.move(drawFrom(r, updateMove, updateMove, replaceMove, reviveMove), device)
 	read := r.move(drawFrom(r, ownMove, monitorMove, monitorMove, lookupMove), device)
 	repeat := r.move(repeatMove, device)
-	hold := traceMove{kind: troubleMove, phone: device, log: r.IntN(4), variant: int(drawFrom(r, heldRequest, heldReply))}
-	overlapping := []traceMove{{kind: monitorMove, phone: device, variant: 2}, {kind: updateMove, phone: device, variant: 2}}
 	return drawFrom(r,
 		[]traceMove{write}, []traceMove{read}, []traceMove{read, write},
 		[]traceMove{play(ownMove, tabletPhone), play(updateMove, tabletPhone)},
 		[]traceMove{r.accident(device), write}, []traceMove{r.accident(device), write},
 		[]traceMove{repeat}, []traceMove{r.move(troubleMove, device), repeat}, []traceMove{r.move(troubleMove, device), repeat, repeat},
-		[]traceMove{r.move(troubleMove, device), read}, []traceMove{hold, drawFrom(r, read, write), drawFrom(r, overlapping...)},
+		[]traceMove{r.move(troubleMove, device), read},
+		[]traceMove{r.hold(device), drawFrom(r, read, write), overlapping(drawFrom(r, monitorMove, updateMove), device)},
 		[]traceMove{r.move(lookupMove, contactPhone)}, []traceMove{r.move(lookupMove, contactPhone), r.move(monitorMove, contactPhone)},
 		[]traceMove{drawFrom(r, r.move(resumeMove, device), r.move(resumeMove, device), r.move(waitMove, 0), r.move(waitMove, 0), play(forgetMove, 0))})
 }

@@ -64,6 +64,9 @@ var ClientBugs = []ClientBug{
 	{Bug{"saved-version-unwatched", []Edit{
 		{"client/update.go", "} else if sight.After(a.Writes.Latest.Place) {", "} else if false {"},
 	}}, unnoticed},
+	{Bug{"answer-outlives-its-log", []Edit{
+		{"client/internal/monitor/round.go", "if r.wasOpen &&", "if false &&"},
+	}}, unnoticed},
 	{Bug{"denied-record", []Edit{
 		{"client/internal/monitor/visit.go", "before.ID == about && before.RecordedBy > 0", "before.ID == about && false"},
 		{"client/internal/monitor/final.go", "l.RecordedBy == 0 || a != nil && a.Settled", "true || a != nil"},
