@@ -42,7 +42,10 @@ type Checker struct {
 	heads  []heads // by log
 	labels map[string]*label
 	steps  []step // of the first log's retirement
-	result Result
+	audits []step
+	// recovery is that of the first log, if it had one.
+	recovery step
+	result   Result
 }
 
 // New returns a checker that has read nothing.
@@ -100,6 +103,11 @@ func (c *Checker) add(r *Record, at place) error {
 	case Lookup, Update:
 		return c.addCall(r, at)
 	case Monitor:
+		c.addMonitoring(r, at)
+	case Recover:
+		c.recovery = step{r, at}
+	case Audit, AwaitAudit:
+		c.audits = append(c.audits, step{r, at})
 	case Erase:
 		c.addErasure(r, at)
 	case Enrol, Attest, Except, Freeze, List, Receipt, Retire:
@@ -119,6 +127,7 @@ func (c *Checker) addCall(r *Record, at place) error {
 	case r.Outcome == OK || r.Outcome == Absent || r.Outcome == Erased:
 		return c.addAnswer(r, at)
 	case r.Op == Update:
+		c.checkConflict(r, at)
 		c.label(r.Label).send(r, version{}, at)
 	}
 	return nil
@@ -159,6 +168,7 @@ func (c *Checker) label(name string) *label {
 func (c *Checker) Finish() (*Result, error) {
 	for log := range c.heads {
 		c.finishHeads(log)
+		c.checkAudits(log)
 	}
 	c.checkRetirement()
 	var undecided error
@@ -167,7 +177,10 @@ func (c *Checker) Finish() (*Result, error) {
 		c.checkGrowth(l)
 		c.checkLeaving(l)
 		c.checkErasures(l)
+		c.dropLost(l)
 		c.checkOrigins(l)
+		c.checkSlots(l)
+		c.checkOwners(l)
 		undecided = errors.Join(undecided, c.checkOrder(l))
 	}
 	c.result.Labels = len(c.labels)

@@ -24,10 +24,15 @@ type Op string
 const (
 	Lookup Op = "lookup"
 	Update Op = "update"
-	// Monitor is recorded for its outcome. What it found is recorded as lookups.
+	// Monitor is recorded for its outcome and its news. What it found is recorded as lookups.
 	Monitor Op = "monitor"
 	// Erase is the operator's. It is OK if the command said that no replica serves the label's values.
 	Erase Op = "erase"
+	// Recover is the operator's too. It has the first log's last head that the recovery keeps.
+	Recover Op = "recover"
+	// Audit is a head that a log's auditor has signed. AwaitAudit gave it time to reach all that came before.
+	Audit      Op = "audit"
+	AwaitAudit Op = "await-audit"
 )
 
 // The steps of a retirement, which are about Cohorts. Attest is a device's, and the rest the operator's.
@@ -79,6 +84,12 @@ type Record struct {
 	// Value is the user's bytes: those sent by an update, whatever its outcome, or those found.
 	Value   []byte   `json:"value"`
 	Cohorts []Cohort `json:"cohorts,omitempty"`
+	// Base is the value that an update was to follow, and Winner the one that it lost to.
+	Base   []byte `json:"base,omitempty"`
+	Winner []byte `json:"winner,omitempty"`
+	// Told has the values that Monitor said the device did not write. If it has a Value, that is how far it had read.
+	Told    [][]byte `json:"told,omitempty"`
+	Caveats []string `json:"caveats,omitempty"`
 
 	// The rest describe the verified answer, and are zero without one.
 	Log       string       `json:"log"`

@@ -19,7 +19,11 @@ func valueIn(r *Record) digest {
 	if r.Op == Erase || r.Outcome == Erased {
 		return erasureMark
 	}
-	sum := sha256.Sum256(r.Value)
+	return digestOf(r.Value)
+}
+
+func digestOf(value []byte) digest {
+	sum := sha256.Sum256(value)
 	return digest(sum[:])
 }
 
@@ -74,10 +78,12 @@ type sighting struct {
 type send struct {
 	client     string
 	value      digest
+	base       *digest // if the device gave it
 	outcome    Outcome
 	start, end float64
 	saved      version // if the outcome is OK
 	at         place
+	repeats    bool // it follows a call that ended in doubt
 	spent      bool // a version is put down to it
 }
 
@@ -87,6 +93,7 @@ type label struct {
 	sightings []*sighting // in the order of their versions
 	sends     []*send
 	erasures  []step
+	owners    map[string]*owner // by device
 	// denied is the earliest end of an answer which said that the label was erased.
 	denied bound[float64]
 }
@@ -120,6 +127,9 @@ func (l *label) see(r *Record, v version, at place) *sighting {
 
 func (l *label) send(r *Record, saved version, at place) {
 	s := &send{client: r.Client, value: valueIn(r), outcome: r.Outcome, start: r.Start, end: r.End, saved: saved, at: at}
+	if len(r.Base) > 0 {
+		s.base = new(digestOf(r.Base))
+	}
 	if r.Start < 0 {
 		s.start = math.Inf(-1) // the past was loaded, and its times only choose a head
 	}

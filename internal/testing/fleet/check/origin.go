@@ -42,6 +42,7 @@ func (l *label) joinRepeats() {
 				continue
 			}
 			u.start, earlier.spent = min(u.start, earlier.start), true
+			u.repeats = true
 		}
 		last[u.client] = u
 	}
@@ -58,6 +59,9 @@ func (c *Checker) assignSaved(l *label) {
 				i-- // the label moved before the device learned that its value was saved
 			}
 			l.sightings[i].origin, u.spent = cmp.Or(l.sightings[i].origin, u), true
+			if u.repeats {
+				c.result.Repeats++
+			}
 		}
 	}
 }
@@ -91,7 +95,7 @@ func (t *trail) follow(s *sighting) {
 	arrived := t.last != nil && t.last.log < s.log
 	switch {
 	case s.count == 0 && arrived && s.seen.set():
-		t.violate(Copied, "label %q: it had a value at %v, and is absent from the next log at %v", t.label.name, t.last.first, s.first)
+		t.violate(t.copyRule(), "label %q: it had a value at %v, and is absent from the next log at %v", t.label.name, t.last.first, s.first)
 	case s.count == 0:
 	case s.count == 1 && arrived:
 		t.followCopy(s)
@@ -106,14 +110,22 @@ func (t *trail) follow(s *sighting) {
 	t.whole = t.whole || s.origin != nil || live
 }
 
+// copyRule is the one that a wrong copy breaks.
+func (c *Checker) copyRule() Rule {
+	if c.recovered() {
+		return Recovered
+	}
+	return Copied
+}
+
 func (t *trail) followCopy(s *sighting) {
 	switch {
 	case s.origin != nil:
-		t.violate(Copied, "label %q: the update at %v took the place of the copy of the value at %v", t.label.name, s.origin.at, t.last.first)
+		t.violate(t.copyRule(), "label %q: the update at %v took the place of the copy of the value at %v", t.label.name, s.origin.at, t.last.first)
 	case s.value == t.last.value:
 	case t.claim(s): // it made the last version in the earlier log, where nobody saw it
 	case t.whole:
-		t.violate(Copied, "label %q: the copy at %v is not its last value, which is at %v", t.label.name, s.first, t.last.first)
+		t.violate(t.copyRule(), "label %q: the copy at %v is not its last value, which is at %v", t.label.name, s.first, t.last.first)
 	}
 }
 
@@ -139,7 +151,7 @@ func (t *trail) followUpdate(s *sighting) {
 	})
 	switch used := t.label.first(s.value, func(u *send) bool { return u.spent }); {
 	case used != nil && t.whole:
-		t.violate(Sent, "label %q: the update at %v was applied again, as %s at %v", t.label.name, used.at, t.name(s.version), s.first)
+		t.violate(Once, "label %q: the update at %v was applied again, as %s at %v", t.label.name, used.at, t.name(s.version), s.first)
 	case used == nil && refused != nil:
 		t.violate(Sent, "label %q: the update at %v was refused, but its value shows at %v", t.label.name, refused.at, s.first)
 	case t.whole:

@@ -33,6 +33,9 @@ const (
 // lacks after patience is a violation. One for which no replica could be reached is an error.
 func (c *Checker) Prove(ctx context.Context, transport api.Transport, logs []Public, patience time.Duration) (err error) {
 	for index, log := range logs {
+		if index == 0 && c.recovered() {
+			continue // only its archive is left
+		}
 		p := &prover{Checker: c, Public: log, log: index, transport: transport, patience: patience}
 		if failure := p.run(ctx); failure != nil {
 			err = errors.Join(err, fmt.Errorf("proving the heads of log %s: %w", c.Logs[index], failure))

@@ -14,8 +14,14 @@ const (
 	Kept Rule = "P1/kept"
 	// Copied: a label's first version in the next log is its last value in the one before.
 	Copied Rule = "P1/copied"
-	// Sent: each version comes from one update that was not refused, and no update makes two.
+	// Sent: each version comes from one update that was not refused.
 	Sent Rule = "P1/sent"
+	// Once: no update makes two versions, however often its device or the network repeats it.
+	Once Rule = "update/once"
+	// Slot: an update is saved right after its base, and conflicts only with another device's value.
+	Slot Rule = "update/slot"
+	// Told: Monitor reports every version that the device did not write, and no other.
+	Told Rule = "owner/told"
 	// OneOrder: a label's versions are in one order, and it agrees with real time.
 	OneOrder Rule = "P1/one-order"
 	// OneHead: a size has one root and one timestamp.
@@ -36,6 +42,14 @@ const (
 	Gone Rule = "erasure/gone"
 	// Asked: a label is said to be erased only after the operator has asked for that.
 	Asked Rule = "erasure/asked"
+	// Recovered: after a recovery, a label has its value as of the chosen head, or a later one.
+	Recovered Rule = "recovery/kept"
+	// Warned: a device whose saved update a recovery has lost is told so.
+	Warned Rule = "recovery/warned"
+	// Audited: each head that an auditor signs is the log's.
+	Audited Rule = "auditor/one-head"
+	// CaughtUp: once the faults are over, the auditor reaches every head.
+	CaughtUp Rule = "auditor/caught-up"
 	// Dated: every answer has a head with a timestamp, and timestamps never go back.
 	Dated Rule = "P5/dated"
 )
@@ -53,8 +67,14 @@ type Result struct {
 	// Archived counts the heads that a retired log's archive proved.
 	Archived int `json:"heads_archived,omitempty"`
 	// Erasures counts those that succeeded, and Receipts likewise.
-	Erasures   int             `json:"erasures,omitempty"`
-	Receipts   int             `json:"receipts,omitempty"`
+	Erasures int `json:"erasures,omitempty"`
+	Receipts int `json:"receipts,omitempty"`
+	// Repeats counts the updates that were saved after a call had ended in doubt, and Audited the auditors' heads that phones held too.
+	Repeats int `json:"repeats,omitempty"`
+	Audited int `json:"heads_audited,omitempty"`
+	// Lost counts the saved updates that a recovery lost, and Warned those whose devices monitored afterwards.
+	Lost       int             `json:"updates_lost,omitempty"`
+	Warned     int             `json:"updates_lost_monitored,omitempty"`
 	Violations uint64          `json:"violations"`
 	Broken     map[Rule]uint64 `json:"broken"`
 	Examples   []string        `json:"examples,omitempty"`
@@ -74,6 +94,12 @@ func (r *Result) Summary() string {
 	text := fmt.Sprintf("%d records, %d labels, %d heads of which %d proven consistent", r.Records, r.Labels, r.Heads, r.Proven)
 	if r.Erasures+r.Receipts > 0 {
 		text += fmt.Sprintf(" and %d from the archive, %d erasures, %d receipts", r.Archived, r.Erasures, r.Receipts)
+	}
+	if r.Repeats+r.Audited > 0 {
+		text += fmt.Sprintf(", %d repeats saved, %d heads audited", r.Repeats, r.Audited)
+	}
+	if r.Lost > 0 {
+		text += fmt.Sprintf(", %d updates lost to a recovery of which %d monitored", r.Lost, r.Warned)
 	}
 	return fmt.Sprintf("%s: %d violations", text, r.Violations)
 }

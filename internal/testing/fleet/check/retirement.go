@@ -46,9 +46,9 @@ func senders(steps []step, cohort string) uint32 {
 	return uint32(len(clients))
 }
 
-// Retired reports whether the histories say that the first log has retired.
+// Retired reports whether the histories say that the first log has retired, or was recovered from.
 func (c *Checker) Retired() bool {
-	return slices.ContainsFunc(c.steps, func(s step) bool { return s.Op == Retire && s.Outcome == OK })
+	return c.recovered() || slices.ContainsFunc(c.steps, func(s step) bool { return s.Op == Retire && s.Outcome == OK })
 }
 
 func (c *Checker) checkRetirement() {
