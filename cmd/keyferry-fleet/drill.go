@@ -26,6 +26,7 @@ func (a *app) drillCommands() *cobra.Command {
 		a.drillCommand(drill.Failover, "Lose leaders, replicas, lookup servers and a mover, before a move and during it", defaults{calm: 5 * time.Second, updates: 20}),
 		a.waveCommand(),
 		a.faultsCommand(),
+		a.recoveryCommand(),
 	)
 }
 

@@ -30,6 +30,8 @@ type Scenario struct {
 	Finish func(context.Context) error
 	// Retires says that the old log is retired under the load.
 	Retires bool
+	// Abandons says that it is recovered from instead. The load cannot follow that, so Play checks the labels.
+	Abandons bool
 }
 
 // Config describes a drill.
@@ -111,7 +113,7 @@ func (d *Drill) run(ctx context.Context, scenario *Scenario) error {
 		return scenario.Finish(ctx)
 	})
 	drain()
-	if err != nil {
+	if err != nil || scenario.Abandons {
 		return err
 	}
 	var unwritten float64

@@ -17,11 +17,13 @@ import (
 	"keyferry.example/keyferry/client"
 	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/testing/fleet/check"
 	"keyferry.example/keyferry/internal/testing/fleet/drill"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/archive"
+	"keyferry.example/keyferry/kt/chain"
 )
 
 // account is one that the load leaves alone, with its one device, which sleeps through the move.
@@ -36,6 +38,8 @@ type account struct {
 // calls go to the history alone.
 type accounts struct {
 	*drill.Drill
+	// options are those of an app, which asks the lookup servers and can follow a recovery.
+	options  client.Options
 	all      []*account
 	stubborn []*client.Client // one for each server of either log
 
@@ -49,6 +53,9 @@ const accountCount, versionsEach = 400, 2
 
 func newAccounts(ctx context.Context, d *drill.Drill) (*accounts, error) {
 	as := &accounts{Drill: d, all: make([]*account, accountCount), random: rand.New(rand.NewPCG(d.Seed, 1<<60))}
+	as.options = d.Site.ClientOptions()
+	as.options.Archive, as.options.Memo = archive.FS(os.DirFS(as.archiveDir())), d.Site.Options().Memo
+	as.options.RecoveryKeys = chain.RecoveryKeys{Threshold: 1, Keys: []ed25519.PublicKey{recoveryKey.Public().(ed25519.PublicKey)}}
 	for i, log := range d.Site.Layout().Logs {
 		for _, server := range slices.Concat(log.Replicas(), log.Lookups) {
 			stubborn, err := client.New(pinned(d.Site.Options(), i, server.URL()))
@@ -72,8 +79,10 @@ func newAccounts(ctx context.Context, d *drill.Drill) (*accounts, error) {
 func (as *accounts) archiveDir() string { return filepath.Join(as.Dir, deploy.ArchiveDir) }
 
 func (as *accounts) signUp(ctx context.Context, label []byte) (*account, error) {
-	options := as.Site.Options()
-	options.Archive = archive.FS(os.DirFS(as.archiveDir()))
+	options, seed := as.options, sha256.Sum256(label)
+	if seed[0]%2 == 0 { // so that some close in full
+		options.ClosingAuditors = nil
+	}
 	device, err := client.New(options)
 	for v := 0; v < versionsEach && err == nil; v++ {
 		r := as.begin(check.Update, string(label), label)
@@ -82,7 +91,6 @@ func (as *accounts) signUp(ctx context.Context, label []byte) (*account, error) 
 		answer, err = device.Update(ctx, label, r.Value)
 		as.answered(r, &answer, err)
 	}
-	seed := sha256.Sum256(label)
 	return &account{label, as.Site.Router.Rank(label), device, ed25519.NewKeyFromSeed(seed[:])}, err
 }
 
@@ -126,9 +134,7 @@ func (as *accounts) monitor(ctx context.Context, a *account) (client.Report, err
 	report, err := a.device.Monitor(ctx)
 	as.end(r, err)
 	for _, owned := range report.Owned {
-		found := *r
-		found.Op = check.Lookup
-		as.answered(&found, &owned, nil)
+		as.found(r, &owned)
 	}
 	for _, change := range report.Changes {
 		if change.Caveat == client.CaveatSeal { // a drill cannot wait for a distinguished entry
@@ -142,6 +148,11 @@ func (as *accounts) monitor(ctx context.Context, a *account) (client.Report, err
 		as.Phones.History.Add(&news)
 	}
 	return report, err
+}
+
+// found records, as a lookup, a current value that another call has returned.
+func (as *accounts) found(call *check.Record, a *client.Answer) {
+	as.answered(&check.Record{Op: check.Lookup, Client: call.Client, Label: call.Label, Start: call.Start}, a, nil)
 }
 
 func (as *accounts) begin(op check.Op, caller string, label []byte) *check.Record {
@@ -170,7 +181,9 @@ func (as *accounts) end(r *check.Record, err error) {
 
 func (as *accounts) answered(r *check.Record, a *client.Answer, err error) {
 	if err == nil {
-		r.Log, r.Version, r.Value = as.Site.Logs()[a.Log.Index], a.Version, a.Value
+		logs := as.Site.Layout().Logs // a recovery changes their numbers
+		r.Log = logs[slices.IndexFunc(logs, func(l *layout.Log) bool { return l.ID() == a.Log.ID })].Name
+		r.Version, r.Value = a.Version, a.Value
 		r.TreeSize, r.Root, r.Timestamp, r.Signature = a.Size, hex.EncodeToString(a.Root[:]), a.Timestamp, a.Signature
 		switch {
 		case a.Erased:

@@ -2,6 +2,7 @@ package faulttest
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sort"
 	"sync"
@@ -70,8 +71,13 @@ func (as *accounts) draw() *account {
 func (as *accounts) erase(ctx context.Context, a *account) error {
 	as.askAll(ctx, a)
 	r := as.begin(check.Erase, operator, a.label)
-	_, err := as.Site.Operator.Erase(ctx, a.label)
+	entry, err := as.Site.StartErasure([][]byte{a.label}, "")
+	if err != nil {
+		return err
+	}
+	erasure, err := as.Site.Operator.Erase(ctx, a.label)
 	as.end(r, err)
+	err = errors.Join(err, as.Site.FinishErasure(entry, erasure, err == nil))
 	as.askAll(ctx, a)
 	return err
 }

@@ -1,9 +1,11 @@
 package faulttest
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
+	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/admin/local"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/store"
@@ -59,6 +61,9 @@ var faults = []fault{
 	{"kill-lookups", moving, func(t *trial) { t.kill(t.lookupServers()...); t.sleep(outage) }},
 	{"pause-lookups", moving, func(t *trial) { t.pause(2*outage, t.lookupServers()...) }},
 	{"strand-lookups", moving, func(t *trial) { t.cut(cutOff, 3*outage, t.lookupServers()...) }},
+	{"fill-lookups", prepared, (*trial).fillLookups},
+	{"old-auditors", prepared, (*trial).oldAuditors},
+	{"empty-auditors", prepared, func(t *trial) { t.wipe(t.auditors()...); t.sleep(outage) }},
 	{"old-registrar", prepared, (*trial).oldRegistrar},
 	{"empty-registrar", prepared, (*trial).emptyRegistrar},
 	{"rewind-cell", moving, (*trial).rewindCell},
@@ -162,6 +167,25 @@ func (t *trial) lookupServers() (names []string) {
 		}
 	}
 	return names
+}
+
+// fillLookups gives lookup servers too little memory for their labels, and then gives it back.
+func (t *trial) fillLookups() {
+	names, memory := t.lookupServers(), map[string]deploy.Bytes{}
+	for range 2 {
+		t.step(func() error {
+			return t.Site.Change(func(spec *deploy.Spec) {
+				for _, n := range slices.Concat(spec.Logs[0].Lookups, spec.Logs[1].Lookups) {
+					if slices.Contains(names, n.Name) {
+						n.Memory, memory[n.Name] = cmp.Or(memory[n.Name], 64<<20), n.Memory
+					}
+				}
+			})
+		})
+		t.kill(names...)
+		t.start()
+		t.sleep(2 * outage)
+	}
 }
 
 func (t *trial) flip(node, pattern string) {

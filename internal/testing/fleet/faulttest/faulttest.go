@@ -29,6 +29,8 @@ type Options struct {
 	Faults []string
 	// AtSeal strikes as the log is being sealed. If it is empty, the seed chooses.
 	AtSeal string
+	// Outside says that faults come from outside, as on separate machines. The drill then makes none.
+	Outside bool
 }
 
 // Check refuses a name that is not a fault's.
@@ -74,8 +76,9 @@ func (o *faultTest) prepare(ctx context.Context, d *drill.Drill) (err error) {
 	if d.Shard.Count > 1 || len(logs) != 2 || len(logs[0].Sequencers) < 3 || len(logs[0].Cells) < 3 || d.Site.Layout().Registrar == nil {
 		return errors.New("this drill needs one generator, a registrar, and two logs of at least three sequencers and three cells")
 	}
-	if err := o.addWitnesses(ctx); err != nil {
-		return err
+	t := &trial{faultTest: o, ctx: ctx}
+	if t.strike(func() error { return o.addWitnesses(ctx) }); t.err != nil {
+		return t.err
 	}
 	o.old, o.new = d.Site.Layout().Logs[0], d.Site.Layout().Logs[1]
 	o.probes, err = newProbes(d)
@@ -98,14 +101,42 @@ func (o *faultTest) addWitnesses(ctx context.Context) error {
 
 func (o *faultTest) play(ctx context.Context, d *drill.Drill) error {
 	defer o.probes.start(ctx, d.Seed)()
-	before, during, after := o.schedule()
-	if err := o.signUp(ctx); err != nil {
+	if err := o.signUp(ctx, firstCohorts); err != nil {
 		return err
 	}
 	defer o.accounts.startErasing(ctx)()
-	if err := d.At(ctx, d.Calm); err != nil {
+	return o.amidRivals(ctx, func([]*rival) error {
+		return o.amidAudits(ctx, func() error {
+			t := &trial{faultTest: o, ctx: ctx, err: d.At(ctx, d.Calm)}
+			t.strike(func() error { return o.endureLife(ctx) })
+			if o.Outside {
+				t.step(func() error { return o.Move(ctx) })
+				t.step(func() error { return o.Seal(ctx) })
+				t.sleep(d.Calm)
+				t.retire()
+			}
+			return t.err
+		})
+	})
+}
+
+// amidRivals tells a story while the contested labels are being written.
+func (o *faultTest) amidRivals(ctx context.Context, story func([]*rival) error) error {
+	rivals, err := o.accounts.newRivals(ctx)
+	if err != nil {
 		return err
 	}
+	var contending errgroup.Group
+	going, stop := context.WithCancel(ctx)
+	contending.Go(func() error { return contend(ctx, going, rivals) })
+	err = story(rivals)
+	stop()
+	return errors.Join(err, contending.Wait())
+}
+
+// endureLife takes the old log from before its move to its retirement, through the faults.
+func (o *faultTest) endureLife(ctx context.Context) error {
+	before, during, after := o.schedule()
 	if err := o.endureAll(ctx, before, "before the move"); err != nil {
 		return err
 	}
@@ -118,10 +149,10 @@ func (o *faultTest) play(ctx context.Context, d *drill.Drill) error {
 	return o.endureAll(ctx, append(after, fault{"retirement", sealed, (*trial).retire}), "after the seal")
 }
 
-func (o *faultTest) signUp(ctx context.Context) (err error) {
+func (o *faultTest) signUp(ctx context.Context, cohorts int) (err error) {
 	o.accounts, err = newAccounts(ctx, o.Drill)
 	t := &trial{faultTest: o, ctx: ctx, err: err}
-	for range firstCohorts {
+	for range cohorts {
 		t.enrol()
 	}
 	return t.err

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"keyferry.example/keyferry/internal/testing/fleet/check"
 	"keyferry.example/keyferry/internal/testing/fleet/measure"
 	"keyferry.example/keyferry/internal/testing/planted"
 )
@@ -41,6 +42,36 @@ type exposure struct {
 func TestPlantedBugsAreCaught(t *testing.T) {
 	for _, bug := range planted.Bugs {
 		t.Run(bug.Name, func(t *testing.T) { exposures[bug.Name].try(t, bug) })
+	}
+}
+
+// The rules for owners, recoveries and auditors each have a bug of their own, which only this drill looks for.
+func TestEachRuleCatchesItsBug(t *testing.T) {
+	const (
+		recovers = "drill recovery --scale 0.0001 --lookup-servers 1"
+		audits   = strike + "empty-auditors --audited --lookup-servers 1"
+	)
+	edit := func(file, before, after string) []planted.Edit {
+		return []planted.Edit{{File: file, Old: before, New: after}}
+	}
+	for rule, c := range map[check.Rule]struct {
+		command string
+		edits   []planted.Edit
+	}{
+		check.Once:      {recovers, edit("client/internal/update/call.go", "case c.repeats(s):", "case false:")},
+		check.Slot:      {recovers, edit("client/internal/update/call.go", "case s.overwritten(c.base):", "case false:")},
+		check.Told:      {recovers, edit("client/internal/monitor/draft.go", "if verdict != update.Familiar || ", "if ")},
+		check.Warned:    {recovers, edit("client/internal/monitor/loss.go", "s.SetFormer(label, last.Digest)", "_ = label")},
+		check.Recovered: {recovers, edit("internal/admin/recovery/fill.go", "opens := record.Value(last)", "opens := record.Value(last / 2)")},
+		check.CaughtUp:  {audits, edit("internal/auditor/auditor.go", "head.Size < a.state.Recalled.Size:", "a.config.Auditor == nil && a.state.Recalled.Size > 0:")},
+		check.Audited: {audits, slices.Concat(
+			edit("internal/auditor/auditor.go", "{Timestamp: at,", "{Timestamp: at - 1,"),
+			edit("internal/replica/follow/audited.go", "head.Root || log.Entry(head.Size.Last()).Timestamp != head.Timestamp", "head.Root"),
+		)},
+	} {
+		t.Run(string(rule), func(t *testing.T) {
+			exposure{command: c.command, symptom: string(rule)}.try(t, planted.Bug{Name: string(rule), Edits: c.edits})
+		})
 	}
 }
 

@@ -120,6 +120,9 @@ func (t *trial) retire() {
 	t.step(func() error { _ = t.exportArchive(); return nil }) // there is no receipt yet
 	t.insist("the receipt", t.recordReceipt)
 	t.insist("the retirement", t.exportArchive)
+	if t.Outside {
+		return
+	}
 	t.kill(layout.Names(slices.Concat(t.old.Sequencers, t.old.Replicas(), t.old.Lookups))...)
 	t.returnTooLate(lost.members[cohortSize/2:])
 }

@@ -30,9 +30,16 @@ func (t *trial) step(take func() error) {
 	}
 }
 
+// strike takes a step that breaks or mends nodes, unless that is done from outside.
+func (t *trial) strike(take func() error) {
+	if !t.Outside {
+		t.step(take)
+	}
+}
+
 // each acts on all the nodes at once.
 func (t *trial) each(nodes []string, act func(node string) error) {
-	t.step(func() error {
+	t.strike(func() error {
 		return host.Each(host.OS{}, len(nodes), len(nodes), func(i int) error { return act(nodes[i]) })
 	})
 }
@@ -43,7 +50,7 @@ func (t *trial) wipe(nodes ...string)  { t.each(nodes, t.Site.Wipe) }
 
 // start starts the named nodes, or all that are stopped.
 func (t *trial) start(nodes ...string) {
-	t.step(func() error { return t.Site.Start(t.ctx, nodes...) })
+	t.strike(func() error { return t.Site.Start(t.ctx, nodes...) })
 }
 
 func (t *trial) pause(d time.Duration, nodes ...string) {
@@ -106,7 +113,7 @@ func (t *trial) snapshot(suffix string, nodes ...string) {
 	t.sleep(pollPeriod) // a signal takes a moment to stop every thread
 	t.each(nodes, func(node string) error { return os.CopyFS(t.data(node)+suffix, os.DirFS(t.data(node))) })
 	t.each(nodes, t.Site.Resume)
-	t.step(func() error { return t.awaitRecovery(t.ctx) })
+	t.strike(func() error { return t.awaitRecovery(t.ctx) })
 }
 
 // swap kills the nodes, and gives each the disk with a suffix. The one it had is set aside.
