@@ -74,7 +74,7 @@ func (p *plane) furnish() {
 		// The first zone is the emptiest, so it would draw most pods if nothing spread them.
 		name, size := fmt.Sprintf("zone%d-%d", i/3, i%3), 64<<(6-i/3*3)
 		p.must(p.call(http.MethodPost, "/api/v1/nodes", fmt.Sprintf(`{"metadata": {"name": %q, "labels": {"kubernetes.io/hostname": %[1]q, %q: %q}},
-			"status": {"capacity": {"pods": "100", "cpu": "%d", "memory": "%[4]dGi"}}}`, name, zoneLabel, zoneOf(name), size), nil))
+			"status": {"capacity": {"pods": "100", "cpu": "%d", "memory": "%[4]dGi", "ephemeral-storage": "1Ti"}}}`, name, zoneLabel, zoneOf(name), size), nil))
 	}
 	for i := range 20 {
 		p.must(p.call(http.MethodPost, "/api/v1/persistentvolumes", fmt.Sprintf(`{"metadata": {"name": "v%d"}, "spec": {"capacity": {"storage": "1Ti"},
