@@ -3,19 +3,21 @@ package past
 import (
 	"context"
 	"errors"
-	"math/bits"
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/store/checked"
 	"keyferry.example/keyferry/kt"
 )
 
-// A run is the entries under one subtree of the log tree.
+// A run is the entries under one subtree of the log tree. In the file they are followed by the heads of their
+// groups, so that a reader need hash only the groups that it uses.
 const (
-	runLevel  = 8
-	runLength = 1 << runLevel
-	entrySize = 8 + hashSize
-	runSize   = runLength * entrySize
+	runLevel   = 8
+	runLength  = 1 << runLevel
+	groupLevel = 4
+	groups     = runLength >> groupLevel
+	entrySize  = 8 + hashSize
+	runSize    = runLength*entrySize + groups*hashSize
 )
 
 // archive is the log tree. Its file has the entries, and all above the runs is in memory. The proof from an old
@@ -35,7 +37,7 @@ func (a *archive) size() kt.Size { return kt.Size(len(a.ends)) << runLevel }
 
 func (a *archive) bytes() int64 { return sliceBytes(a.ends) + int64(2*len(a.ends)*hashSize) }
 
-// run is one that has been hashed. Its root is node 1.
+// run is one that is being hashed. Its root is node 1.
 type run struct {
 	encoded [runSize]byte
 	nodes   [2 * runLength]kt.Hash
@@ -46,13 +48,21 @@ func (r *run) entry(i int) kt.LogEntry {
 	return kt.LogEntry{Timestamp: kt.Timestamp(le.Uint64(b)), PrefixRoot: kt.Hash(b[8:])}
 }
 
-func (r *run) hash() {
-	for i := range runLength {
-		r.nodes[runLength+i] = r.entry(i).Value()
+func (r *run) storedHead(group int) *kt.Hash {
+	return (*kt.Hash)(r.encoded[runLength*entrySize+group*hashSize:])
+}
+
+// hash works out a node at a level, from the entries or from the groups' stored heads.
+func (r *run) hash(node, level int, fromGroups bool) *kt.Hash {
+	switch {
+	case fromGroups && level == groupLevel:
+		r.nodes[node] = *r.storedHead(node - groups)
+	case level == 0:
+		r.nodes[node] = r.entry(node - runLength).Value()
+	default:
+		r.nodes[node] = kt.LogParent(level-1, r.hash(2*node, level-1, fromGroups), r.hash(2*node+1, level-1, fromGroups))
 	}
-	for node := runLength - 1; node > 0; node-- {
-		r.nodes[node] = kt.LogParent(runLevel-bits.Len(uint(node)), &r.nodes[2*node], &r.nodes[2*node+1])
-	}
+	return &r.nodes[node]
 }
 
 // runsPerCopy are about a megabyte.
@@ -87,21 +97,26 @@ func (p *Past) copyArchive(ctx context.Context, copyLog LogCopier) (err error) {
 
 func (b *builder) copyRuns(copyLog LogCopier, first, end int) error {
 	b.turn.End()
-	b.encoded = b.encoded[:0]
+	entries := make([]byte, 0, (end-first)*runLength*entrySize)
 	err := copyLog(b.ctx, kt.Size(first)<<runLevel, kt.Size(end)<<runLevel, func(entry kt.LogEntry) error {
-		b.encoded = append(le.AppendUint64(b.encoded, uint64(entry.Timestamp)), entry.PrefixRoot[:]...)
+		entries = append(le.AppendUint64(entries, uint64(entry.Timestamp)), entry.PrefixRoot[:]...)
 		return nil
 	})
 	if err != nil {
 		return err
 	}
 	a, r := &b.archive, new(run)
-	for index, rest := first, b.encoded; index < end; index++ {
+	b.encoded = b.encoded[:0]
+	for index := first; index < end; index++ {
 		if index%32 == 0 {
 			b.requeue()
 		}
-		rest = rest[copy(r.encoded[:], rest):]
-		r.hash()
+		entries = entries[copy(r.encoded[:runLength*entrySize], entries):]
+		r.hash(1, runLevel, false)
+		for group := range groups {
+			*r.storedHead(group) = r.nodes[groups+group]
+		}
+		b.encoded = append(b.encoded, r.encoded[:]...)
 		a.ends[index].entry, a.heads[0][index] = r.entry(runLength-1), r.nodes[1]
 		for level := range runLevel {
 			a.ends[index].siblings[level] = r.nodes[2*runLength>>level-2]
@@ -121,22 +136,32 @@ type logReader struct {
 
 	run    *run
 	loaded int // one more than the index of the run
+	hashed [groups]bool
 }
 
-func (l *logReader) load(index int) *run {
+// load returns an entry's run, in which its ancestors from a level up have been hashed and checked.
+func (l *logReader) load(entry uint64, level int) *run {
 	if l.run == nil {
 		l.run = new(run)
 	}
-	if a := &l.past.archive; l.loaded != index+1 {
-		err := checked.Read(a.file, "the archive", l.run.encoded[:], int64(index)*int64(runSize))
-		if l.run.hash(); err == nil && l.run.nodes[1] != a.heads[0][index] {
-			err = checked.Damaged("run %d of the archive does not add up", index)
-		}
-		if l.loaded = index + 1; err != nil {
-			*l.run, l.err = run{}, l.past.fail(err)
-		}
+	a, r, index, group := &l.past.archive, l.run, int(entry>>runLevel), int(entry>>groupLevel%groups)
+	var err error
+	fits := true
+	if l.loaded != index+1 {
+		l.loaded, l.hashed = index+1, [groups]bool{}
+		err = checked.Read(a.file, "the archive", r.encoded[:], int64(index)*int64(runSize))
+		fits = *r.hash(1, runLevel, true) == a.heads[0][index]
 	}
-	return l.run
+	if level < groupLevel && !l.hashed[group] {
+		l.hashed[group], fits = true, fits && *r.hash(groups+group, groupLevel, false) == *r.storedHead(group)
+	}
+	if err == nil && !fits {
+		err = checked.Damaged("run %d of the archive does not add up", index)
+	}
+	if err != nil {
+		*r, l.err = run{}, l.past.fail(err)
+	}
+	return r
 }
 
 // Entry implements kt.LogReader.
@@ -147,7 +172,7 @@ func (l *logReader) Entry(p kt.Position) kt.LogEntry {
 	case p%runLength == runLength-1:
 		return l.past.archive.ends[p>>runLevel].entry
 	}
-	return l.load(int(p >> runLevel)).entry(int(p % runLength))
+	return l.load(uint64(p), 0).entry(int(p % runLength))
 }
 
 // Subtree implements kt.LogReader.
@@ -160,13 +185,13 @@ func (l *logReader) Subtree(level int, index uint64) kt.Hash {
 		return a.heads[level-runLevel][index]
 	}
 	width := uint64(runLength >> level)
-	switch run, place := int(index/width), index%width; {
-	case place == width-2:
+	switch run, place := int(index/width), index%width; place {
+	case width - 2:
 		return a.ends[run].siblings[level]
-	case place == width-1:
+	case width - 1:
 		return a.ends[run].head(level)
 	default:
-		return l.load(run).nodes[width+place]
+		return l.load(index<<level, level).nodes[width+place]
 	}
 }
 

@@ -2,6 +2,7 @@ package past
 
 import (
 	"bytes"
+	"context"
 	"flag"
 	"math/bits"
 	"math/rand/v2"
@@ -62,6 +63,14 @@ func (l *fullLog) AppendLeaves(to stamped.Leaves, node int, entry kt.Position) s
 // ReadPaths stands for the present, which has its own benchmarks.
 func (l *fullLog) ReadPaths([]kt.PathQuery, []kt.Path) error { return nil }
 
+func (l *fullLog) config(b *testing.B) Config {
+	workers := runtime.GOMAXPROCS(0)
+	return Config{
+		Host: host.OS{}, Disk: host.Dir(b.TempDir()), Scheduler: admission.New(host.OS{}, workers, admission.Unlimited),
+		Workers: workers, Window: 7 * 24 * time.Hour, Reach: UsualReach,
+	}
+}
+
 // build spreads each account's versions evenly from its birth on, as the fleet does.
 func (l *fullLog) build(b *testing.B) *Past {
 	random := rand.NewChaCha8([32]byte{})
@@ -78,11 +87,7 @@ func (l *fullLog) build(b *testing.B) *Past {
 		}
 	}
 	slices.SortFunc(l.leaves, func(a, b stamped.Leaf) int { return bytes.Compare(a.Key[:], b.Key[:]) })
-	workers := runtime.GOMAXPROCS(0)
-	p := newPast(l, Config{
-		Host: host.OS{}, Disk: host.Dir(b.TempDir()), Scheduler: admission.New(host.OS{}, workers, admission.Unlimited),
-		Workers: workers, Window: 7 * 24 * time.Hour, Reach: UsualReach,
-	})
+	p := newPast(l, l.config(b))
 	b.Cleanup(p.closeFiles)
 	p.start, p.end = l.size, func(err error) { b.Fatal(err) }
 	if err := p.hashTree(b.Context(), l); err != nil {
@@ -137,6 +142,33 @@ func (l *fullLog) benchmarkPaths(b *testing.B, p *Past, entries []uint32) {
 		}
 		if err := r.Open(p, l.size, l, nil); err != nil || r.ReadPaths(queries, paths) != nil {
 			b.Fatal(err)
+		}
+	}
+}
+
+// BenchmarkOldHead proves the latest head to a phone that holds one from before the tail.
+func BenchmarkOldHead(b *testing.B) {
+	const size = 1<<21 - 1
+	l := &fullLog{size: size}
+	p := newPast(l, l.config(b))
+	b.Cleanup(p.closeFiles)
+	p.start = size
+	_ = p.copyArchive(b.Context(), func(_ context.Context, from, to kt.Size, add func(kt.LogEntry) error) error {
+		for ; from < to; from++ {
+			_ = add(l.Entry(kt.Position(from)))
+		}
+		return nil
+	}) // it is whole, though l has no root to match
+	var (
+		prover kt.Prover
+		out    []byte
+		err    error
+	)
+	log := &logReader{past: p, tail: l, first: p.archive.size()}
+	for random := rand.New(rand.NewPCG(1, 2)); b.Loop(); {
+		source := kt.Source{Head: kt.TreeHead{Size: size}, Log: log}
+		if out, err = prover.Head(out[:0], &source, kt.HeadRequest{Last: 1 + kt.Size(random.IntN(size))}); err != nil || log.err != nil {
+			b.Fatal(err, log.err)
 		}
 	}
 }

@@ -60,7 +60,7 @@ type shardCopy struct {
 const leafSize = 68
 
 func (c *shardCopy) addLeaf(l *leaf) {
-	c.leaves = le.AppendUint32(append(append(c.leaves, l.Key[:]...), l.Commitment[:]...), uint32(l.Added))
+	c.leaves = le.AppendUint32(append(append(c.leaves, l.Key[:]...), l.Commitment[:]...), l.Added)
 }
 
 func (c *shardCopy) addRecord(hash epoch.LabelHash, record []byte) {

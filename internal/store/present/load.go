@@ -149,7 +149,7 @@ func (l *loader) loadLeaves(shard epoch.Partition, encoded []byte, kept []stamp)
 	sorted := allocate[leaf](len(encoded)/leafSize, len(encoded)/leafSize)
 	for i := range sorted {
 		b := encoded[i*leafSize:]
-		sorted[i] = leaf{Leaf: kt.Leaf{Key: kt.SearchKey(b), Commitment: kt.Hash(b[32:])}, Added: stamp(le.Uint32(b[64:]))}
+		sorted[i] = leaf{Leaf: kt.Leaf{Key: kt.SearchKey(b), Commitment: kt.Hash(b[32:])}, Added: le.Uint32(b[64:])}
 		inOrder := i == 0 || compareLeaves(&sorted[i-1], &sorted[i]) < 0
 		if !inOrder || l.bits.OfKey(&sorted[i].Key) != shard || sorted[i].Added > kept[len(kept)-1] {
 			return errMisplaced

@@ -33,7 +33,7 @@ func touch(spots []spot, side int) (sum uint32) {
 		s := &spots[i]
 		place := s.buckets[s.bucketOf(s.node):][:2]
 		for k := place[0].start; k < place[1].start; k++ {
-			sum += uint32(s.sorted[k].Key[0]) + uint32(s.sorted[k].Added)
+			sum += uint32(s.sorted[k].Key[0]) + s.sorted[k].Added
 		}
 		for level := range min(s.levels, touchedLevels) {
 			older := s.older.list(s.nodes[s.node>>level^side].older)
