@@ -2,7 +2,9 @@ package lookup
 
 import (
 	"context"
+	"errors"
 	"slices"
+	"syscall"
 	"time"
 
 	"keyferry.example/keyferry/internal/host"
@@ -12,34 +14,44 @@ import (
 	"keyferry.example/keyferry/kt"
 )
 
-// pastPause is the time between looks at whether the store needs a past. It doubles with each failure.
-const pastPause, longestPastPause = time.Second, 5 * time.Minute
+const (
+	// pastPause is the time between looks at whether the store needs a past.
+	pastPause = time.Second
+	// After building a past, or failing to, the server rests for this long and for twice as long as that took.
+	pastRest = 20 * time.Second
+)
 
 // keepPast gives each store a past, and renews that, until ctx ends.
 func (s *Server) keepPast(ctx context.Context) error {
-	defer func() { s.holdings.past.Swap(nil).Close() }()
-	for failures := 0; host.Sleep(ctx, s.env.Host, min(pastPause<<min(failures, 16), longestPastPause)) == nil; {
-		current := s.holdings.past.Load()
+	defer s.replacePast(nil)
+	for rested := time.Duration(0); host.Sleep(ctx, s.env.Host, pastPause) == nil; {
+		current, began := s.holdings.past.Load(), s.env.Host.Uptime()
 		if err := current.Err(); err != nil {
 			s.env.Logger.Warn("passing monitoring on until the past is built again", "cause", err)
-			s.holdings.past.Swap(nil).Close() // or it would keep the last store in memory beside the next
+			s.replacePast(nil) // or it would keep the last store in memory beside the next
 		}
 		v, err := s.follower.Await(ctx, 0, 0)
-		if err != nil || storeOf(v).IsHollow() || current.Of(storeOf(v)) && !current.IsDue() {
+		if err != nil || began < rested || storeOf(v).IsHollow() || current.Of(storeOf(v)) && !current.IsDue() {
 			continue
 		}
-		began := s.env.Host.Uptime()
 		next, err := past.Build(ctx, storeOf(v), s.pastConfig, s.copyLog)
-		s.holdings.past.Swap(next).Close() // even after a failure, since the disk may lack room for two
-		if failures++; err == nil {
-			s.env.Logger.Info("ready for monitoring", "disk_mib", next.DiskBytes()>>20, "took", s.env.Host.Uptime()-began)
-			failures = 0
-		} else if ctx.Err() == nil {
-			s.env.Logger.Warn("passing monitoring on, since the past could not be built", "err", err)
+		took := s.env.Host.Uptime() - began
+		rested = began + took + pastRest + 2*took
+		switch {
+		case err == nil:
+			s.replacePast(next)
+			s.env.Logger.Info("ready for monitoring", "disk_mib", next.DiskBytes()>>20, "took", took)
+		case errors.Is(err, syscall.ENOSPC) && s.holdings.past.Load() != nil: // there may be room for one
+			s.replacePast(nil)
+			rested = 0
+		case ctx.Err() == nil:
+			s.env.Logger.Warn("the past could not be built", "err", err)
 		}
 	}
 	return nil
 }
+
+func (s *Server) replacePast(next *past.Past) { s.holdings.past.Swap(next).Close() }
 
 // copyLog implements past.LogCopier. All servers ask one replica for a part, so that it is read from disk only once.
 func (s *Server) copyLog(ctx context.Context, from, to kt.Size, add func(kt.LogEntry) error) (err error) {

@@ -1,6 +1,7 @@
 package simtest
 
 import (
+	"context"
 	"slices"
 	"testing"
 	"time"
@@ -79,4 +80,46 @@ func isClosingOfAUser(message []byte) bool {
 		closing, err := kt.ParseOwnerCloseRequest(r.Body)
 		return r.Op == api.OpOwnerClose && err == nil && !chain.IsReserved(closing.Label)
 	})
+}
+
+// monitorsOnReplicas has an owner monitor, and counts the questions that lookup servers pass on to replicas meanwhile.
+func (c *cluster) monitorsOnReplicas(owner *client.Client) (asked int) {
+	c.Net.Intercept = func(m sim.Message) bool {
+		if m.From.Role == layout.Lookup && m.To.Role == layout.Replica && (m.Method == protocol.Ask.Name || m.Method == protocol.ReadExcerpt.Name) {
+			asked++
+		}
+		return true
+	}
+	defer func() { c.Net.Intercept = nil }()
+	c.must(second(owner.Monitor(ctx)))
+	return asked
+}
+
+func TestMonitoringOutlastsLookupServersDisks(t *testing.T) {
+	c := start(t, 9, withLookups)
+	owner := c.sleepThrough("steady", 5*time.Second, "a")
+	servers := c.machines(c.Layout.Logs[0].Lookups)
+	awaited := func() (names []string) {
+		brief, stop := context.WithCancel(ctx)
+		defer stop()
+		_ = c.operator.AwaitMonitors(brief, "old", func(building []string) { names = building; stop() })
+		return names
+	}
+	for failed := 0; ; failed++ {
+		c.Sleep(70 * time.Second) // in which each has to build its past again
+		if asked, waits := c.monitorsOnReplicas(owner), awaited(); len(waits) != failed || failed < 2 && asked > 0 || failed == len(servers) && asked == 0 {
+			t.Errorf("with %d failed disks replicas were asked %d times, and a seal waits for %v", failed, asked, waits)
+		}
+		if failed == len(servers) {
+			break
+		}
+		servers[failed].Disk.Fill(0)
+	}
+	for _, m := range servers {
+		m.Disk.Mend()
+	}
+	c.must(c.operator.AwaitMonitors(ctx, "old", func([]string) {}))
+	if asked := c.monitorsOnReplicas(owner); asked > 0 {
+		t.Errorf("afterwards replicas were asked %d times", asked)
+	}
 }
