@@ -38,7 +38,8 @@ under an old `kid` was refused for five minutes. And we gave it Go's default tra
 connection that a firewall had forgotten, so every later fetch timed out.
 
 Doing without it turned out to be less code: one goroutine that fetches on a timer or on demand, each time on a new
-connection. Fetches no longer overlap, so the code that put their answers in order went too. A wrong signature now
+connection. Fetches no longer overlap, so the code that put their answers in order went too. At first a demand then queued
+behind a stalled periodic fetch, which a review caught, so the demand now cancels that fetch. A wrong signature now
 asks for a fetch just as an unknown `kid` does, under the same limit of one in ten seconds.
 
 go-jose was left only to turn a JSON Web Key into a Go key, which the standard library does in a few lines. We kept its

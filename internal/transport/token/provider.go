@@ -67,6 +67,7 @@ type provider struct {
 	fetchedAt time.Time     // of the keys
 	demanded  time.Time     // when the latest fetch was asked for, leaving aside the periodic ones
 	fetching  chan struct{} // closed when that has ended
+	giveWay   func()        // ends the periodic fetch, if one is under way
 }
 
 // savedKeys is the last good key set on disk.
@@ -119,7 +120,7 @@ func (s *Source) Follow(ctx context.Context, policy Policy) error {
 }
 
 func (s *Source) start(ctx context.Context, url string) *provider {
-	p := &provider{url: url, demands: make(chan chan struct{}, 1)}
+	p := &provider{url: url, demands: make(chan chan struct{}, 1), giveWay: func() {}}
 	ctx, p.cancel = context.WithCancel(ctx)
 	saved, err := s.load()
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -136,23 +137,39 @@ func (s *Source) start(ctx context.Context, url string) *provider {
 // track fetches a provider's keys at intervals and on demand. It makes one fetch at a time, so that
 // a slow one cannot bring back a key that a later one saw withdrawn.
 func (s *Source) track(ctx context.Context, p *provider) {
-	for {
-		ended := make(chan struct{})
+	for ctx.Err() == nil {
 		select {
-		case ended = <-p.demands:
+		case ended := <-p.demands:
+			s.refetch(ctx, p)
+			close(ended)
 		case <-time.After(s.refresh):
+			s.refetchUnlessDemanded(ctx, p)
 		case <-ctx.Done():
-			return
 		}
-		keys, err := fetch(ctx, p.url, s.options.Roots)
-		if err == nil {
-			err = s.adopt(p, keys)
-		}
-		if err != nil && ctx.Err() == nil {
-			s.failures.Inc()
-			s.options.Logger.Warn("cannot refresh the identity provider's keys, so the last good ones stay in force", "error", err)
-		}
-		close(ended)
+	}
+}
+
+// refetchUnlessDemanded gives way to a demand, which a stalled fetch would otherwise hold up.
+func (s *Source) refetchUnlessDemanded(ctx context.Context, p *provider) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	s.mu.Lock()
+	p.giveWay = cancel
+	idle := p.idle()
+	s.mu.Unlock()
+	if idle {
+		s.refetch(ctx, p)
+	}
+}
+
+func (s *Source) refetch(ctx context.Context, p *provider) {
+	keys, err := fetch(ctx, p.url, s.options.Roots)
+	if err == nil {
+		err = s.adopt(p, keys)
+	}
+	if err != nil && ctx.Err() == nil {
+		s.failures.Inc()
+		s.options.Logger.Warn("cannot refresh the identity provider's keys, so the last good ones stay in force", "error", err)
 	}
 }
 
@@ -167,6 +184,7 @@ func (s *Source) load() (saved savedKeys, err error) {
 func (p *provider) demand() {
 	p.demanded, p.fetching = time.Now(), make(chan struct{})
 	p.demands <- p.fetching
+	p.giveWay()
 }
 
 func (p *provider) idle() bool {

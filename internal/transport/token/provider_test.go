@@ -287,19 +287,22 @@ func TestSlowFetchDoesNotUndoALaterOne(t *testing.T) {
 	second, secondToken := signer(2)
 	i := newIssuer(t, first)
 	s := i.node(10*time.Millisecond, 0)
-	before, arrived, release := *i.answer.Load(), make(chan struct{}), make(chan struct{})
+	before, arrived, release, ended := *i.answer.Load(), make(chan struct{}), make(chan struct{}), make(chan struct{})
 	i.serve(func(w http.ResponseWriter, r *http.Request) { // holds up a periodic fetch
+		defer close(ended)
 		close(arrived)
 		<-release
 		before(w, r)
 	})
 	<-arrived
 	i.publish(second)
-	if _, err := s.Verifier().Verify([]byte(secondToken), time.Now()); !api.Is(err, api.Unavailable) {
-		t.Errorf("while the keys were on their way, got %v", err)
+	i.check(verdict(s, secondToken))
+	var failures dto.Metric
+	if i.check(s.failures.Write(&failures)); failures.GetCounter().GetValue() > 0 {
+		t.Error("the new key had to wait until the stalled fetch failed")
 	}
 	close(release)
-	i.check(verdict(s, secondToken))
+	<-ended
 	i.refuses(s, firstToken, api.Unauthenticated)
 }
 
