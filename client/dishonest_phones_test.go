@@ -43,17 +43,17 @@ type tracePhone struct {
 	name string
 	busy *traceCall // a call that the network is holding up
 
-	backgrounded bool              // it monitors only in short background tasks
-	metLate      map[int]bool      // for each log that it has asked, whether that had taken a seal back by then
-	reads        bool              // it has read the enrolment
-	seen         string            // by its latest lookup
-	seenNews     bool              // that was another value than before, and it has not monitored since
-	seenLate     bool              // that was after the backup
-	revoked      string            // a value that it has seen and a recovery has lost, until it is warned
-	trusted      map[kt.Hash]bool  // the seals on which it was given an answer with no warning
-	warned       map[int]bool      // the eras for which it has reported a caveat
-	failure      error             // of its latest Monitor
-	unverified   map[int]time.Time // when it first said so of each log
+	budget     *client.Budget    // if it monitors only in short background tasks
+	metLate    map[int]bool      // for each log that it has asked, whether that had taken a seal back by then
+	reads      bool              // it has read the enrolment
+	seen       string            // by its latest lookup
+	seenNews   bool              // that was another value than before, and it has not monitored since
+	seenLate   bool              // that was after the backup
+	revoked    string            // a value that it has seen and a recovery has lost, until it is warned
+	trusted    map[kt.Hash]bool  // the seals on which it was given an answer with no warning
+	warned     map[int]bool      // the eras for which it has reported a caveat
+	failure    error             // of its latest Monitor
+	unverified map[int]time.Time // when it first said so of each log
 }
 
 func (w *traceWorld) addPhone(name string) *tracePhone {
@@ -242,19 +242,18 @@ func (w *traceWorld) readRecord(m traceMove, topic chain.Topic, judge func(*trac
 
 func (w *traceWorld) background(m traceMove) string {
 	p := w.phones[m.phone]
-	p.backgrounded = true
-	return p.name + " monitors only in the background from now on"
+	p.budget = &client.Budget{Time: 20 * time.Second, Bytes: int64(m.variant % 2)}
+	return fmt.Sprintf("%s monitors only in the background from now on, within %d bytes", p.name, p.budget.Bytes)
 }
 
 func (w *traceWorld) monitor(m traceMove) string {
 	return w.monitorBy(m, "monitors", func(ctx context.Context, p *tracePhone) (report client.Report, err error) {
-		if !p.backgrounded {
+		if p.budget == nil {
 			return p.Monitor(ctx)
 		}
-		for range 5 {
-			if report, err = p.MonitorWithin(ctx, client.Budget{Time: 20 * time.Second}); !errors.Is(err, client.ErrPaused) {
-				break
-			}
+		err = client.ErrPaused
+		for calls := 0; calls < 50 && errors.Is(err, client.ErrPaused); calls++ {
+			report, err = p.MonitorWithin(ctx, *p.budget)
 		}
 		return report, err
 	})

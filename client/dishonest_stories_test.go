@@ -181,6 +181,9 @@ func (r traceDraw) devices() []traceMove {
 	for range acts {
 		scenes = slices.Insert(scenes, r.IntN(len(scenes)+1), r.act())
 	}
+	if r.oneIn(4) {
+		scenes = slices.Insert(scenes, 0, []traceMove{r.move(backgroundMove, drawFrom(r, ownerPhone, contactPhone))})
+	}
 	if r.oneIn(12) {
 		scenes = slices.Insert(scenes, r.IntN(len(scenes)+1), []traceMove{{kind: floodMove}})
 	}
