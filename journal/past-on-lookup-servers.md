@@ -71,4 +71,7 @@ process peaked at 0.5 GB. The log tree took another 16 to 25 s in drills. Our fi
 In a drill of 80,000 accounts, 47.3 million entries and 20,000 sleepers, lookup servers answered 150,411 monitoring questions and the voters 29. A sleeper cost the servers 2.9 ms: 1.8 on the old log's lookup servers, 0.9 on
 the new log's, and 0.2 on the old voters, who sent values. It received 114 kB, and 244 at p99. No part of that profile was over a fifth. Checking tokens was 8% of the old log's servers, and 20% of the new log's.
 
-That drill's tree is small. From the table above we expect a sleeper to cost about 1.3 ms more at full size, before any wait for the disk, so the target of 3 ms is probably missed. We did not measure with a cold page cache.
+That drill's tree is small. From the table above we expect a sleeper to cost about 1.3 ms more at full size, before any wait for the disk, so the target of 3 ms is probably missed.
+
+With nothing in the system's cache, a key's 24 distinguished entries took 800 µs, which was seven reads in a row. A proof now asks for all its rows of the table at once, and one key then takes 300 µs.
+A table twice as large took a cached key from 142 to 90 µs. We left it, since the disk has no room.

@@ -113,6 +113,7 @@ func BenchmarkBuild(b *testing.B) {
 }
 
 // BenchmarkPaths reads one key's: through the later half of the distinguished entries, and in four others.
+// A cold one finds nothing in the system's cache.
 func BenchmarkPaths(b *testing.B) {
 	for _, l := range fullLogs() {
 		p := l.build(b)
@@ -122,12 +123,13 @@ func BenchmarkPaths(b *testing.B) {
 			name    string
 			entries []uint32
 		}{{"distinguished", distinguished}, {"other", []uint32{other + 2, other + 3, other + 5, other + 6}}} {
-			b.Run(l.name+"/"+c.name, func(b *testing.B) { l.benchmarkPaths(b, p, c.entries) })
+			b.Run(l.name+"/"+c.name, func(b *testing.B) { l.benchmarkPaths(b, p, c.entries, false) })
+			b.Run(l.name+"/"+c.name+"/cold", func(b *testing.B) { l.benchmarkPaths(b, p, c.entries, true) })
 		}
 	}
 }
 
-func (l *fullLog) benchmarkPaths(b *testing.B, p *Past, entries []uint32) {
+func (l *fullLog) benchmarkPaths(b *testing.B, p *Past, entries []uint32, cold bool) {
 	var r Reader
 	queries, paths := make([]kt.PathQuery, len(entries)), make([]kt.Path, len(entries))
 	for i, entry := range entries {
@@ -136,6 +138,12 @@ func (l *fullLog) benchmarkPaths(b *testing.B, p *Past, entries []uint32) {
 	}
 	random := rand.NewChaCha8([32]byte{1})
 	for key := new(kt.SearchKey); b.Loop(); {
+		if cold {
+			b.StopTimer()
+			p.table.file.Evict(0, p.DiskBytes())
+			p.built.file.Evict(0, p.DiskBytes())
+			b.StartTimer()
+		}
 		random.Read(key[:])
 		for i := range queries {
 			queries[i].Key = *key

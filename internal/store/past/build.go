@@ -81,7 +81,7 @@ func (p *Past) hashTree(ctx context.Context, log kt.LogReader) (err error) {
 		shards, last = last, shards
 	}
 	return p.each(ctx, 1, func(_ int, b *builder) error {
-		return cmp.Or(b.joinTile(2*len(middles)-1, last, &middles[len(middles)-1]), b.writeTile(1, middles), p.built.settle())
+		return cmp.Or(b.joinTile(2*len(middles)-1, last, &middles[len(middles)-1]), b.writeTile(1, middles), p.built.settle(), p.table.file.Sync())
 	})
 }
 

@@ -162,7 +162,7 @@ func (r *Reader) searchTable(key *kt.SearchKey, s *searches) error {
 			break
 		}
 		node += node + key.Bit(depth+level)
-		if err := t.loadFor(node ^ 1); err != nil {
+		if err := t.load(t.rowsFor(node ^ 1)); err != nil {
 			return err
 		}
 		for i := ended; i < len(s.paths); i++ {

@@ -79,19 +79,25 @@ func (t *table) fill(rows []byte, shard, node int, changes []stamped.Change) {
 	}
 }
 
-// prefetch starts reading the rows that end a key's path, which are the ones that no cache has room for.
-func (t *table) prefetch(key *kt.SearchKey, shardBits int) {
-	node := nodeOf(key, shardBits+t.levels)
-	first, count := t.lastRows(node&(1<<t.levels-1) | 1<<t.levels)
-	first += (node>>t.levels - 1<<shardBits) * t.rows()
-	host.Prefetch(t.mapped[first*t.rowSize():][:count*t.rowSize()])
+// rowsFor returns those that give a node's values. One run serves all the last levels of a path.
+func (t *table) rowsFor(node int) (first, count int) {
+	below := t.levels + 1 - bits.Len(uint(node))
+	if below > skippedLevels {
+		return node, 1
+	}
+	count = 1 << min(skippedLevels+1, t.levels)
+	first, _ = t.rowOf(node << below &^ (count - 1))
+	return first, count
 }
 
-// lastRows returns those that give all the last levels of a path through a node of the lowest.
-func (t *table) lastRows(node int) (first, count int) {
-	count = 1 << min(skippedLevels+1, t.levels)
-	first, _ = t.rowOf(node &^ (count - 1))
-	return first, count
+// prefetch starts reading the rows of a key's path, so that the waits for the disk overlap.
+func (t *table) prefetch(key *kt.SearchKey, shardBits int) {
+	lowest := nodeOf(key, shardBits+t.levels)
+	rows := t.mapped[(lowest>>t.levels-1<<shardBits)*t.rows()*t.rowSize():]
+	for node := (lowest&(1<<t.levels-1) | 1<<t.levels) >> min(skippedLevels, max(t.levels-1, 0)); node > 1; node /= 2 {
+		first, count := t.rowsFor(node ^ 1)
+		host.Prefetch(rows[first*t.rowSize():][:count*t.rowSize()])
+	}
 }
 
 // tableReader reads the paths of one key at a time.
@@ -120,15 +126,6 @@ func (r *tableReader) load(first, count int) error {
 		}
 	}
 	return nil
-}
-
-// loadFor reads what gives a node's values.
-func (r *tableReader) loadFor(node int) error {
-	below := r.levels + 1 - bits.Len(uint(node))
-	if below > skippedLevels {
-		return r.load(node, 1)
-	}
-	return r.load(r.lastRows(node << below))
 }
 
 // hash returns a loaded node's value in the entry with an index.
