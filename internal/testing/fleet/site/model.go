@@ -34,14 +34,11 @@ type pool struct {
 	nodes []string
 }
 
-const (
-	modelReplicas = 2
-	// lookupLogTree is the part of a lookup server's memory that does not shrink with the accounts.
-	lookupLogTree = 110 << 20
-)
+const modelReplicas = 2
 
 // Model divides the spec down to a smaller scale. Its groups' cores must be those of their machines.
-func (s *Spec) Model(scale float64) (*Model, error) {
+// Each lookup server gets some more memory for what it holds at any scale.
+func (s *Spec) Model(scale float64, fixed deploy.Bytes) (*Model, error) {
 	small, share := *s, scale/s.Scale
 	small.Old.Replicas.Count, small.New.Replicas.Count = modelReplicas, modelReplicas
 	m := &Model{lookupMemory: map[string]deploy.Bytes{}, spec: small.shape(&small.Old).Spec(), pools: map[[2]int]*pool{}}
@@ -59,7 +56,7 @@ func (s *Spec) Model(scale float64) (*Model, error) {
 			}
 		}
 		for j, n := range log.Lookups {
-			n.Memory = deploy.Bytes(share*float64(l.Lookups.Memory)) + lookupLogTree
+			n.Memory = deploy.Bytes(share*float64(l.Lookups.Memory)) + fixed
 			m.add(n, [2]int{l.Lookups.Machines[0] + j, l.Lookups.Machines[0] + j}, share*float64(l.Lookups.Cores))
 			m.lookupMemory[n.Name] = n.Memory
 		}
