@@ -275,3 +275,28 @@ func TestACallThatARecoveryRestartsKnowsItsValueAmongTheCopies(t *testing.T) {
 		expectConflict(t, p.try("mine"), "theirs")
 	})
 }
+
+// The value is saved and replaced, and its log retires. Monitor meets the copy first, and then the network fails.
+func TestACallWhoseSlotIsGoneDoesNotDenyHavingSaved(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		p := d.phone()
+		p.update("alice", "first")
+		var began atomic.Bool
+		p.network = func(_ string, request *api.Request, deliver func() (*api.Reply, error)) (*api.Reply, error) {
+			if request.ThenSearch && !began.Swap(true) {
+				deliver()
+				d.set("alice", "theirs")
+				d.migrate()
+				d.retire(0)
+				_, _ = p.Monitor(ctx)
+			}
+			if began.Load() && request.Op != api.OpBatch && request.Token == "owner of alice" {
+				return nil, errors.New("connection reset")
+			}
+			return deliver()
+		}
+		if err := p.try("mine"); !errors.Is(err, client.ErrOutcomeUnknown) {
+			t.Errorf("got %v, and the logs hold %q", err, d.written("alice"))
+		}
+	})
+}

@@ -205,6 +205,7 @@ func (c *Call) Offer(s *State) {
 // of the intent, unless an earlier call put it there.
 func (c *Call) Withdraw(s *State) {
 	if c.first {
+		c.slot = kt.Optional[Place]{}
 		s.Sent = slices.DeleteFunc(slices.Clone(s.Sent), func(digest kt.Hash) bool { return digest == c.value.Digest })
 	}
 }
@@ -217,7 +218,12 @@ func (c *Call) Conclude(s *State, outcome Step) {
 	}
 }
 
-// InDoubt reports whether a call that ends with no outcome may have its value saved.
+// InDoubt reports whether a call that ends with no outcome may have its value saved. One that has offered
+// it must itself have seen something else in the slot, since the intent also ends when the slot's log is gone.
 func (c *Call) InDoubt(s *State) bool {
-	return slices.Contains(s.Sent, c.value.Digest) || c.slot.Set && s.Landed.Content == c.value || c.repeats(s)
+	slot := c.slot.Value
+	ruledOut := slices.ContainsFunc(c.sights, func(sight Sight) bool {
+		return sight.Place == slot && sight.differs(c.value) || sight.Sealed && sight.Next() == slot
+	})
+	return c.slot.Set && !ruledOut || slices.Contains(s.Sent, c.value.Digest) || c.repeats(s)
 }

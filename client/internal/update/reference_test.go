@@ -31,9 +31,10 @@ type memory struct {
 type callMemory struct {
 	value    byte
 	previous kt.Optional[shown]
-	base     Place   // told, when the call began
-	offers   []offer // its own
-	doubtful bool    // some request of the call was not refused
+	base     Place              // told, when the call began
+	offers   []offer            // its own
+	last     kt.Optional[Place] // the slot of its last offer, unless that was refused
+	doubtful bool               // some request of the call was not refused
 }
 
 // observe notes two things that a device may just have been shown. One is an absence from the log after one that
@@ -53,7 +54,8 @@ func (d *device) observe(wasUnseen bool) {
 
 func (d *device) offering(o offer, mayArrive bool) {
 	d.ended[o.value-'x'] = Place{o.slot.Log, o.slot.Versions - 1}
-	if mayArrive {
+	if d.last = (kt.Optional[Place]{}); mayArrive {
+		d.last = kt.Some(o.slot)
 		d.sent, d.offers, d.doubtful = append(slices.Clip(d.sent), o), append(slices.Clip(d.offers), o), true
 	}
 }
@@ -182,9 +184,9 @@ func (w *world) judge(i int, action Action, at Place) {
 // judgeFailure holds a call that ends with no outcome to saying whether it may have saved its value.
 func (w *world) judgeFailure(i int, doubt bool) {
 	d := &w.devices[i]
-	slot, landed := w.landed(d, w.current())
-	lost := landed && w.logs[slot.Log].status == abandoned && w.logs[len(w.logs)-1].entries[0].value != d.value
-	require(doubt || !landed || lost || w.at(slot).wiped, "a call denies having saved a value that it did")
+	slot := d.last.Value
+	saved := d.last.Set && !slot.After(w.tip(slot.Log)) && w.at(slot).value == d.value
+	require(doubt || !saved, "a call denies having saved a value that it did")
 	open := slices.Contains(d.sent, offer{d.worldly(d.state.Latest.Place).Next(), d.value})
 	require(doubt || !open, "an earlier call's outcome passes for known, although its slot has not been seen")
 	require(!doubt || slices.ContainsFunc(d.sent, func(o offer) bool { return o.value == d.value }), "a value that was never sent is in doubt")

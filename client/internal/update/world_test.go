@@ -467,8 +467,8 @@ func (w *world) key(out []byte) []byte {
 	for i := range w.devices {
 		d, c := &w.devices[i], &w.devices[i].call.Value
 		out = wire.Append(append(out, 0xff), &d.state)
-		number(d.forgotten, int(d.value), len(c.sights), int(bits(d.call.Set, d.previous.Set, d.doubtful, c.first, c.slot.Set, c.tip.Set, d.joined.Set)))
-		for _, p := range []Place{d.read, d.told, d.base, d.joined.Value, d.ended[0], d.ended[1], d.previous.Value.at, c.base.Place, c.slot.Value, c.tip.Value.Place} {
+		number(d.forgotten, int(d.value), len(c.sights), int(bits(d.call.Set, d.previous.Set, d.doubtful, c.first, c.slot.Set, c.tip.Set, d.joined.Set, d.last.Set)))
+		for _, p := range []Place{d.read, d.last.Value, d.told, d.base, d.joined.Value, d.ended[0], d.ended[1], d.previous.Value.at, c.base.Place, c.slot.Value, c.tip.Value.Place} {
 			place(p, 0)
 		}
 		for _, sight := range c.sights {
