@@ -75,3 +75,5 @@ is not seen.
 
 Some things are outside the model: altered bytes and unsigned flags, a log that answers one phone from records that it has disowned to
 another, a third branch, several labels in one `Sync`, an owner's second device, pins, wrong clocks, lost state, and an auditor.
+
+Accidents, unsigned lies, a second device and recoveries [came later](search-with-accidents.md).
