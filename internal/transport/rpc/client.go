@@ -118,11 +118,16 @@ func (e *UnansweredError) Error() string { return fmt.Sprintf("%s on %s: %v", e.
 
 func (e *UnansweredError) Unwrap() error { return e.Err }
 
-// leastBusy returns the first link that has room, or else the one with the fewest calls.
+// leastBusy returns the first link that has room, or else the one with the fewest calls. A further link gets none
+// until it is connected, since a busy server is just the one that is slow to shake hands, or refuses to.
 func (c *Client) leastBusy(node, method string) *link {
 	best := c.link(destination{node, method, 0})
 	for i := 1; i < c.Connections && best.calls.Load() >= busyCalls; i++ {
-		if l := c.link(destination{node, method, i}); l.calls.Load() < best.calls.Load() {
+		l := c.link(destination{node, method, i})
+		if s, _, _ := l.state(); s == nil {
+			break
+		}
+		if l.calls.Load() < best.calls.Load() {
 			best = l
 		}
 	}

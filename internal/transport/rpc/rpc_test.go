@@ -310,3 +310,35 @@ func TestAPatientCallOutlastsItsLimitWhileTheNodeIsHeard(t *testing.T) {
 		t.Errorf("a call that the node held ended after %v, with %v", took, err)
 	}
 }
+
+func TestNoCallIsLostToAFurtherConnectionThatIsRefused(t *testing.T) {
+	const calls = 2 * busyCalls
+	r := newRig(t)
+	c := r.client(r.enrol(peerID))
+	var dials atomic.Int64
+	dial := c.Dial
+	c.Connections, c.Dial = 4, func(ctx context.Context, network, address string) (net.Conn, error) {
+		if dials.Add(1) > 1 {
+			return nil, errors.New("no room for a handshake")
+		}
+		return dial(ctx, network, address)
+	}
+	results := make(chan error, calls)
+	for range calls {
+		go func() {
+			_, err := hold.Call(t.Context(), c, "server", new(blob), patience)
+			results <- err
+		}()
+		select {
+		case <-r.held:
+		case err := <-results:
+			t.Fatalf("a call ended with %v", err)
+		}
+	}
+	close(r.release)
+	for range calls {
+		if err := <-results; err != nil {
+			t.Error(err)
+		}
+	}
+}
