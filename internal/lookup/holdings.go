@@ -26,9 +26,10 @@ type holdings struct {
 	vrf     *kt.VRFKey
 	// reserved has the labels about this log and those before it. Every phone asks for them, so
 	// every server holds them, with the one step that shows each to be absent.
-	reserved map[epoch.LabelHash]kt.Step
-	shares   atomic.Pointer[shares]
-	past     atomic.Pointer[past.Past]
+	reserved    map[epoch.LabelHash]kt.Step
+	shares      atomic.Pointer[shares]
+	past        atomic.Pointer[past.Past]
+	pastFailure atomic.Pointer[string]
 	// These reach the replicas.
 	router *route.Router
 	net    rpc.Network

@@ -27,7 +27,7 @@ func (s *Server) keepPast(ctx context.Context) error {
 	for rested := time.Duration(0); host.Sleep(ctx, s.env.Host, pastPause) == nil; {
 		current, began := s.holdings.past.Load(), s.env.Host.Uptime()
 		if err := current.Err(); err != nil {
-			s.env.Logger.Warn("passing monitoring on until the past is built again", "cause", err)
+			s.notePastFailure(err)
 			s.replacePast(nil) // or it would keep the last store in memory beside the next
 		}
 		v, err := s.follower.Await(ctx, 0, 0)
@@ -40,15 +40,21 @@ func (s *Server) keepPast(ctx context.Context) error {
 		switch {
 		case err == nil:
 			s.replacePast(next)
+			s.holdings.pastFailure.Store(nil)
 			s.env.Logger.Info("ready for monitoring", "disk_mib", next.DiskBytes()>>20, "took", took)
 		case errors.Is(err, syscall.ENOSPC) && s.holdings.past.Load() != nil: // there may be room for one
 			s.replacePast(nil)
 			rested = 0
 		case ctx.Err() == nil:
-			s.env.Logger.Warn("the past could not be built", "err", err)
+			s.notePastFailure(err)
 		}
 	}
 	return nil
+}
+
+func (s *Server) notePastFailure(err error) {
+	s.env.Logger.Warn("the past has to be built again", "cause", err)
+	s.holdings.pastFailure.Store(new(err.Error()))
 }
 
 func (s *Server) replacePast(next *past.Past) { s.holdings.past.Swap(next).Close() }

@@ -55,6 +55,9 @@ func newStorage(env *role.Env, held *holdings, config present.Config) *storage {
 		if open := s.open.Load(); open != nil {
 			room := open.Room()
 			room.Monitors = held.past.Load().Of(open)
+			if failure := held.pastFailure.Load(); failure != nil {
+				room.PastFailure = *failure
+			}
 			return room, nil
 		}
 		return nil, api.Errorf(api.Unavailable, "this lookup server is loading")

@@ -2,27 +2,34 @@ package move
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"time"
 
+	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/host"
 )
 
 // AwaitMonitors waits until the running lookup servers of a log and its successor answer monitoring, since
 // after a seal that is far more than the replicas can take. Until then it shows waiting those that do not.
+// It is refused if one of those has failed to get ready, as it does for lack of memory or disk.
 func (o Operator) AwaitMonitors(ctx context.Context, log string, waiting func(servers []string)) error {
 	logs, err := findPair(o.Layout(), log)
 	for err == nil {
 		var building []string
-		for name, server := range o.Survey(ctx, logs.from, logs.to) {
-			if room := server.Room; room != nil && !room.Full && !room.Monitors {
+		survey := o.Survey(ctx, logs.from, logs.to)
+		for _, name := range slices.Sorted(maps.Keys(survey)) {
+			switch room := survey[name].Room; {
+			case room == nil || room.Full || room.Monitors:
+			case room.PastFailure != "":
+				return api.Errorf(api.Unavailable, "%s is not ready for monitoring, and keeps trying: %s", name, room.PastFailure)
+			default:
 				building = append(building, name)
 			}
 		}
 		if len(building) == 0 {
 			return ctx.Err()
 		}
-		slices.Sort(building)
 		waiting(building)
 		err = host.Sleep(ctx, o.Host, time.Second)
 	}

@@ -3,6 +3,7 @@ package past
 import (
 	"context"
 	"errors"
+	"unsafe"
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/store/checked"
@@ -35,7 +36,10 @@ type runEnd struct {
 
 func (a *archive) size() kt.Size { return kt.Size(len(a.ends)) << runLevel }
 
-func (a *archive) bytes() int64 { return sliceBytes(a.ends) + int64(2*len(a.ends)*hashSize) }
+// runBytes is the memory for one run: its end, and two heads.
+const runBytes = int64(unsafe.Sizeof(runEnd{})) + int64(2*hashSize)
+
+func (a *archive) bytes() int64 { return int64(len(a.ends)) * runBytes }
 
 // run is one that is being hashed. Its root is node 1.
 type run struct {

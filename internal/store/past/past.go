@@ -19,6 +19,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
+	"unsafe"
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/model/epoch"
@@ -175,19 +176,25 @@ const (
 func (p *Past) keep(ctx context.Context) error {
 	var held int64
 	defer func() { _ = p.tree.Hold(-held) }()
-	for w := new(tileWriter); ; {
-		if err := cmp.Or(host.Sleep(ctx, p.Host, flushPause), p.tree.Err(), w.flushAll(p.live)); err != nil {
-			return err
-		}
-		bytes := p.live.bytes() + p.views.bytes()
+	for w, bytes := new(tileWriter), p.foreseenBytes(); ; {
 		if p.ready.Load() {
-			bytes += sliceBytes(p.entries) + p.built.bytes() + p.table.bytes() + p.archive.bytes()
+			bytes = sliceBytes(p.entries) + p.built.bytes() + p.table.bytes() + p.archive.bytes() + p.live.bytes() + p.views.bytes()
 		}
 		err := p.tree.Hold(bytes - held)
 		if held = bytes; err != nil {
 			return err
 		}
+		if err := cmp.Or(host.Sleep(ctx, p.Host, flushPause), p.tree.Err(), w.flushAll(p.live)); err != nil {
+			return err
+		}
 	}
+}
+
+// foreseenBytes is about the memory that p will take, so that no time is spent on a past that cannot be kept.
+func (p *Past) foreseenBytes() int64 {
+	changes := int64(p.tree.Leaves()) * tiers * int64(recordHeader+hashSize)
+	open := 2 * min(changes, blockSize<<p.tree.ShardBits())
+	return int64(p.tree.Head().Size()>>runLevel)*runBytes + open + changes/blockSize*int64(unsafe.Sizeof(block{}))
 }
 
 // record adds an epoch's changes to the live tiles, which start with every node.

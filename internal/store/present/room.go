@@ -34,7 +34,7 @@ func (s *Store) IsHollow() bool { return s.shards == nil }
 // Room returns what the store holds.
 func (s *Store) Room() *protocol.Room {
 	room := &protocol.Room{
-		Budget: s.config.Budget, Held: s.Bytes(), Full: s.IsHollow(),
+		Budget: s.config.Budget, Held: s.Bytes(), PastBytes: s.lent.Load(), Full: s.IsHollow(),
 		Share: len(s.config.Share.Partitions), Partitions: s.config.Bits.All().Len(),
 	}
 	for i := range s.shards {

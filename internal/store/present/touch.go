@@ -38,7 +38,7 @@ func touch(spots []spot, side int) (sum uint32) {
 		for level := range min(s.levels, touchedLevels) {
 			older := s.older.list(s.nodes[s.node>>level^side].older)
 			for k := range min(len(older), s.versions) {
-				sum += uint32(older[k].until)
+				sum += older[k].until
 			}
 		}
 	}

@@ -1,7 +1,6 @@
 package simtest
 
 import (
-	"context"
 	"slices"
 	"testing"
 	"time"
@@ -99,16 +98,11 @@ func TestMonitoringOutlastsLookupServersDisks(t *testing.T) {
 	c := start(t, 9, withLookups)
 	owner := c.sleepThrough("steady", 5*time.Second, "a")
 	servers := c.machines(c.Layout.Logs[0].Lookups)
-	awaited := func() (names []string) {
-		brief, stop := context.WithCancel(ctx)
-		defer stop()
-		_ = c.operator.AwaitMonitors(brief, "old", func(building []string) { names = building; stop() })
-		return names
-	}
+	await := func() error { return c.operator.AwaitMonitors(ctx, "old", func([]string) {}) }
 	for failed := 0; ; failed++ {
 		c.Sleep(70 * time.Second) // in which each has to build its past again
-		if asked, waits := c.monitorsOnReplicas(owner), awaited(); len(waits) != failed || failed < 2 && asked > 0 || failed == len(servers) && asked == 0 {
-			t.Errorf("with %d failed disks replicas were asked %d times, and a seal waits for %v", failed, asked, waits)
+		if asked, err := c.monitorsOnReplicas(owner), await(); (err != nil) != (failed > 0) || failed < 2 && asked > 0 || failed == len(servers) && asked == 0 {
+			t.Errorf("with %d failed disks replicas were asked %d times, and a seal gets %v", failed, asked, err)
 		}
 		if failed == len(servers) {
 			break
@@ -118,8 +112,29 @@ func TestMonitoringOutlastsLookupServersDisks(t *testing.T) {
 	for _, m := range servers {
 		m.Disk.Mend()
 	}
-	c.must(c.operator.AwaitMonitors(ctx, "old", func([]string) {}))
+	c.eventually(time.Minute, "they are ready again", func() bool { return await() == nil })
 	if asked := c.monitorsOnReplicas(owner); asked > 0 {
 		t.Errorf("afterwards replicas were asked %d times", asked)
 	}
+}
+
+func TestALookupServerWithNoMemoryForItsPastGoesOnSearching(t *testing.T) {
+	c := start(t, 9, withLookups)
+	labels := c.accounts(200)
+	c.Sleep(5 * time.Second)
+	restart := func(budget int64) *protocol.Room {
+		c.lookupBudget = budget
+		c.Machine("old-lookup-1").Kill()
+		c.revive(c.Machine("old-lookup-1"))
+		c.awaitServing()
+		c.Sleep(5 * time.Second)
+		return status(c, protocol.ReadRoom, "old-lookup-1")
+	}
+	ample := restart(0)
+	room := restart((ample.Held - ample.PastBytes) * 11 / 10)
+	err := c.operator.AwaitMonitors(ctx, "old", func([]string) { t.Fatal("a seal waits for it") })
+	if !ample.Monitors || room.Full || room.Monitors || !api.Is(err, api.Unavailable) {
+		t.Errorf("it went from %+v to %+v, and a seal gets %v", ample, room, err)
+	}
+	c.must(second(c.lookUp(c.newPhone("old-lookup-1"), labels[0])))
 }

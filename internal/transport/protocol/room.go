@@ -17,10 +17,13 @@ type Room struct {
 	Full bool `json:"full"`
 	// Monitors says that the server has built its past, and so answers monitoring.
 	Monitors bool `json:"monitors"`
+	// PastFailure says why it last failed to build or keep its past, unless it has built one since.
+	PastFailure string `json:"past_failure,omitempty"`
 
 	Leaves      int64 `json:"leaves"`
 	Records     int64 `json:"records"`
 	RecordBytes int64 `json:"record_bytes"` // of Held
+	PastBytes   int64 `json:"past_bytes"`   // likewise
 	// The server holds the records of Share partitions, out of Partitions.
 	Share      int `json:"share"`
 	Partitions int `json:"partitions"`
@@ -28,11 +31,12 @@ type Room struct {
 
 // Code implements wire.Message.
 func (r *Room) Code(c *wire.Codec) {
-	for _, n := range []*int64{&r.Budget, &r.Held, &r.Leaves, &r.Records, &r.RecordBytes} {
+	for _, n := range []*int64{&r.Budget, &r.Held, &r.Leaves, &r.Records, &r.RecordBytes, &r.PastBytes} {
 		wire.Uint(c, n)
 	}
 	c.Bool(&r.Full)
 	c.Bool(&r.Monitors)
+	wire.String(c, &r.PastFailure)
 	wire.Uint(c, &r.Share)
 	wire.Uint(c, &r.Partitions)
 	c.Require(r.Partitions > 0)
@@ -47,7 +51,7 @@ func (r *Room) MeanRecord() int64 { return r.RecordBytes / max(r.Records, 1) }
 // Forecast returns the most that the server will hold while its log quickly gains some versions.
 // Some of those are the first of new labels, whose records take recordBytes each.
 func (r *Room) Forecast(versions, labels, recordBytes int64) int64 {
-	return (r.Leaves+versions)*movingLeafBytes + r.RecordBytes + labels*recordBytes*int64(r.Share)/int64(r.Partitions)
+	return (r.Leaves+versions)*movingLeafBytes + r.RecordBytes + r.PastBytes + labels*recordBytes*int64(r.Share)/int64(r.Partitions)
 }
 
 // Usable returns the part of the budget that a move or an import may fill. A hundredth is left for users' updates.
