@@ -44,11 +44,11 @@ lint:
 test-sdk: build
 	cd sdk/js && npm install --no-audit --no-fund && npm run lint && npm test
 
-# Needs helm, kubectl, etcd, and Kubernetes' API server, scheduler and controller manager. See docs/kubernetes.md.
+# Needs helm, kubectl, etcd, and Kubernetes' API server, scheduler and controller manager. See deploy/chart/README.md.
 test-chart:
 	go test -count=1 ./internal/admin/deploy/kube -run Chart -chart
 
-# Rolls a build through a cluster under load. FROM is the last release's program. See docs/upgrading.md.
+# Rolls a build through a cluster under load. FROM is the last release's program. See internal/transport/protocol/README.md.
 test-upgrade:
 	go test -count=1 -v ./internal/admin/local -run RollingUpgrade -upgrade -from '$(abspath $(FROM))'
 

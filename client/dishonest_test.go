@@ -1,6 +1,6 @@
 package client_test
 
-// A seeded search for a dishonest log that nobody catches. docs/faults.md describes it.
+// A seeded search for a dishonest log that nobody catches. internal/testing/README.md describes it.
 
 import (
 	"flag"

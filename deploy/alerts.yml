@@ -1,6 +1,6 @@
 # Example Prometheus rules. They assume the default period of one second, and a scrape job
 # named keyferry. Deployments that share a Prometheus must differ in the label namespace.
-# docs/monitoring.md says what to do about each alert.
+# docs/operations.md says what to do about each alert.
 groups:
   - name: keyferry
     rules:

@@ -10,6 +10,7 @@ the current ones. Start with [the main job](main-job.md), [the move protocol](mo
 | Aims | [The main job](main-job.md) | Which one job ranks the designs? |
 | | [The baseline](baseline.md) | Against which commit and figures is speed compared? |
 | | [Names and folders](names-and-folders.md) | What did the private words become, and how are the packages grouped? |
+| | [Caches and files](caches-and-files.md) | Which caches and append-only files could be merged? |
 | | [The figures of 0.2.0](figures-of-0.2.0.md) | What did that release measure? |
 | The protocol | [One walk, two roles](one-walk.md) | How do the prover and the verifier share each algorithm? |
 | | [The draft's gaps](draft-gaps.md) | Where can the draft be read in two ways? |
@@ -20,6 +21,8 @@ the current ones. Start with [the main job](main-job.md), [the move protocol](mo
 | One log | [Sign only what is committed](sign-after-commit.md) | Why can a deposed leader not fork the log? |
 | | [Restart and recovery](restart-recovery.md) | What if a sequencer's disk has gone back? |
 | | [A cold start](cold-start.md) | How does a log rule out a later head than the one that it has? |
+| | [Spreading the feed](spreading-the-feed.md) | How does a leader keep its lead through a full-size move? |
+| | [Leases and readiness](leases-and-readiness.md) | When does a frozen machine's lease end, and what should a balancer be told? |
 | | [Storage layout](storage-layout.md) | How does the prefix tree of every entry fit in 500 bytes a version? |
 | | [Labels' fronts, and the upgrade](label-fronts.md) | How do records get smaller, without losing the data of 0.1.0? |
 | | [The page cache](page-cache.md) | Why did lookups wait for the disk when their pages would have fitted? |
@@ -29,9 +32,14 @@ the current ones. Start with [the main job](main-job.md), [the move protocol](mo
 | | [A lookup across machines](lookups-across-machines.md) | How few packets and bytes can a lookup take? |
 | | [One core](one-core.md) | Where does a lookup's time go? |
 | | [One admission scheduler](admission.md) | How does a server order work that waits where Go cannot see it? |
+| | [The order of work](order-of-work.md) | Who goes first when a crowd of phones does nothing wrong? |
 | | [Choosing a peer](choosing-a-peer.md) | How does a slow replica lose its share, and win it back? |
 | Lookups | [Lookup servers](lookup-servers.md) | Why does a lookup get servers of its own? |
 | | [The present in memory](present-in-memory.md) | How do 240 million leaves fit on a machine of 32 GiB? |
+| | [The past on disk](past-on-lookup-servers.md) | How does a lookup server answer monitoring at any time? |
+| | [A full server](a-full-server.md) | What should a lookup server do when its log outgrows it? |
+| | [A cheaper search](cheaper-search.md) | Where could a search save time and bytes? |
+| | [Lookups in a sealed log](lookups-in-a-sealed-log.md) | Should the proof of the seal replace the search for a tombstone? |
 | | [Reply lengths](reply-lengths.md) | Why were packed answers given up? |
 | | [A pipeline's packets](pipeline-packets.md) | How are packets spaced, and when is one connection too few? |
 | | [Both logs at once](both-logs-at-once.md) | How does a moved or an absent label take one round trip? |
@@ -39,8 +47,10 @@ the current ones. Start with [the main job](main-job.md), [the move protocol](mo
 | The move | [The move protocol](move-protocol.md) | How does a label change logs while its owner writes? |
 | | [Fence pacing](fence-pacing.md) | How is the move fast, with no label frozen for long? |
 | | [A move in twenty minutes](faster-move.md) | Why did the first full-size move take 28, and what made its successors collapse? |
+| | [Guarding a move](guarding-a-move.md) | Who stops the fence, and how long are the leases at rest? |
 | | [Why closing is sound](closing.md) | How does monitoring end in a log that has stopped? |
 | | [Closing as an owner](owner-close.md) | Must an owner be shown where each version was added? |
+| | [Closing climbs the map](closing-climbs-the-map.md) | Why can an owner not drop its own monitoring when it closes? |
 | | [Closing on an auditor's word](closing-on-an-auditors-word.md) | What does a sleeper save by trusting one? |
 | | [When a phone may stop watching](when-a-phone-stops-watching.md) | What does it need before it leaves a log, and what does it say when it lacks that? |
 | | [Announcing the successor](announcing-the-successor.md) | Should a seal pad the log, or wait for a distinguished entry? |
@@ -49,6 +59,7 @@ the current ones. Start with [the main job](main-job.md), [the move protocol](mo
 | | [A receipt that counts](receipt-counts.md) | What does an exception commit to, and how does a receipt pass 128 cohorts? |
 | | [Erasure after the seal](erasure-after-the-seal.md) | Where does a log that takes no entry keep its erasures? |
 | | [A way out of a dead log](recovery.md) | Who may say where a log ends, when the log cannot? |
+| | [What outlasts a log](what-outlasts-a-log.md) | What must a phone keep when it forgets a log? |
 | The client | [Catching up](catching-up.md) | How few round trips does a sleeping phone need? |
 | | [Recaps](recap.md) | When need an owner not be shown where a version was added? |
 | | [Concurrency](client-concurrency.md) | How do lookups overlap and fail over safely? |
@@ -56,6 +67,8 @@ the current ones. Start with [the main job](main-job.md), [the move protocol](mo
 | | [Two lost writes](repeated-update.md) | Is it a repeat or a revocation, and a cut file or a torn save? |
 | | [Saving first](saving-first.md) | How does a device that is far behind revoke a key? |
 | | [A review of saving first](review-of-leaps.md) | Does it hold against a dishonest log, and through a retirement? |
+| | [One slot](one-slot.md) | How did two write paths and eight flags become one compare-and-set? |
+| | [The client, in parts](client-in-parts.md) | How is it built so that no check is forgotten? |
 | | [Forks, by default](forks-by-default.md) | How does a phone look for a fork with no other phone's help? |
 | | [Monitoring within a budget](monitor-budget.md) | How does a long list finish in a background task? |
 | | [Slow links](slow-links.md) | How is a slow reply told from a dead one? |
@@ -69,6 +82,7 @@ the current ones. Start with [the main job](main-job.md), [the move protocol](mo
 | | [Limited tokens](limited-tokens.md) | How are lookups limited without limiting monitoring? |
 | | [Kubernetes](kubernetes.md) | How does a new log get its first data exactly once, on a system that puts everything back? |
 | | [Rolling upgrades](rolling-upgrades.md) | What must this release tolerate, so that the next needs no outage? |
+| | [What we ship](what-we-ship.md) | Why are the example balancer, the alerts and `make test` as they are? |
 | Testing | [Bugs](bugs.md) | What was wrong, and what found it? |
 | | [The fleet](fleet.md) | How does a load generator know a right answer? |
 | | [An honest load](honest-load.md) | What changes when each phone has its own state? |
@@ -76,6 +90,8 @@ the current ones. Start with [the main job](main-job.md), [the move protocol](mo
 | | [The independent check](independent-check.md) | Do the promises hold from outside, and can the tests fail? |
 | | [Checking restores, erasure and retirement](checking-restores-and-erasure.md) | Do those promises hold under load, and would the check notice if not? |
 | | [Searching for a dishonest log](dishonest-search.md) | Is there a lie that no phone catches? |
+| | [A search with accidents](search-with-accidents.md) | Why did that search miss twenty faults, and what does it find now? |
+| | [Every interleaving](every-interleaving.md) | Is there an order of events in which an update goes wrong? |
 | | [A second look at forks and stalls](review-of-safety.md) | What did reading find that seeds had not? |
 | | [The first deployment](first-deployment.md) | Is the manual enough? |
 | Scale | [The wave](wave.md) | What does a returning phone cost the servers? |

@@ -60,7 +60,7 @@ and that head alone was named. Then we took four of the new safeguards out, one 
 | A sealed replica's wait for its erasures | `restore-erased` | `erasure/gone` |
 | The registrar's taking of cohorts from the logs | `old-registrar` | `P4/counted` |
 
-Of the four [planted bugs](../docs/faults.md#planted-bugs), the missing sync was no longer caught on real processes. Its replay relied on having
+Of the four [planted bugs](../internal/testing/README.md#planted-bugs), the missing sync was no longer caught on real processes. Its replay relied on having
 no witness, so that phones would see the loss. Now every log has one, and the run ended in refusals and an error, with no
 violation. We replaced that replay with the drill's `blackout`, which reports the halt. Without the bug it passes.
 

@@ -4,7 +4,7 @@
 
 Release 0.2.0 passed its tests of single lies, and yet had seven kinds of lie that lasted for weeks with no alarm.
 Each combined a few steps that are sound alone. Fixing those seven would say nothing of an eighth, so we built a
-search, which [the manual](../docs/faults.md#the-search-for-dishonest-logs) describes. It plays the real client
+search, which [the manual](../internal/testing/README.md#the-search-for-dishonest-logs) describes. It plays the real client
 against logs in memory that answer with the real prover, because the faults lay in what the client stops checking, and
 a model of the client would have had our own blind spots.
 

@@ -96,7 +96,7 @@ A replica passed an epoch on only from its journal, after applying and syncing i
 upstream had finished. An epoch is committed before any replica sees it, so it is now passed on at once (3da1f87).
 With this and the rehearsals, the next full-size run had a head age p99 of 1.7 s, on saturated machines.
 
-Reading the change against [reseeding](../docs/sequencers.md#when-every-sequencer-is-lost) found a hole. A follower can
+Reading the change against [reseeding](../docs/operations.md#when-every-sequencer-is-lost) found a hole. A follower can
 now hold an epoch that no voting cell has, and reseeding would have waited for ever for the voters to get it. It
 now counts only voting cells as holders, and takes such an epoch back.
 

@@ -153,7 +153,7 @@ During a move, 100,000 lookups a second are too many. In its third and fourth mi
 ### Many machines
 
 Machines of one core, with release 0.1.0. Half are servers, each with a whole copy of both logs in a
-[tree of followers](../docs/followers.md), and half run 1,300 lookups a second each. **The data is small:**
+[tree of followers](../internal/replica/README.md#follower-cells), and half run 1,300 lookups a second each. **The data is small:**
 80,000 accounts and 1.4 million heads. We could not get 1,000 machines, and did not look for the most
 that these would carry.
 
@@ -182,7 +182,7 @@ The last row's costs are those of its whole run, which went on as follows.
 [80 TB a copy](past-the-test.md).
 
 1. **A copy** is versions × (475 bytes + a value). Each replica also has 49 bytes for each head, and up to 2 GiB of journal.
-2. **A cell** should have as few machines as possible, with [half of a copy](../docs/storage.md#the-page-cache) in their page caches.
+2. **A cell** should have as few machines as possible, with [half of a copy](../internal/store/README.md#the-page-cache) in their page caches.
    Give each replica a `memory` of 150 MiB for each of its partitions during a move.
 3. **Cells:** at least three, and then as many as the lookups need.
 

@@ -44,4 +44,4 @@ store's rule for the page cache does read the group, since the lesser of two upp
 
 No container engine was to be had. A real API server, scheduler and controllers run without one, so only the kubelet had to be
 imitated, in about 200 lines. That tests far more than rendering does, and nothing about containers, DNS or volumes.
-[The manual](../docs/kubernetes.md#what-is-tested) has the list.
+[The manual](../deploy/chart/README.md#what-is-tested) has the list.

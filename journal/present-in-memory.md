@@ -2,7 +2,7 @@
 
 ## The problem
 
-A [lookup server](../docs/lookup-servers.md) must hold every leaf of the old log's prefix tree, 240 million after
+A [lookup server](../docs/deploy.md#lookup-servers) must hold every leaf of the old log's prefix tree, 240 million after
 the move, on a machine of 32 GiB. It also needs a third of the records. The leaves alone are 16.3 GB at
 68 bytes each, and the records about 8 GB, so the tree's inner hashes may take some 15 bytes a leaf.
 A full binary tree takes 32, and a lookup reads the tree at several entries of the frontier, not at one.

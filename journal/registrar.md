@@ -114,5 +114,5 @@ would take away, while they still run, the only means by which a late phone can 
   opening, of a roster, and of the folder before the manifest lists a cohort. It missed the folder's sync at
   start-up, since every repeated step syncs the folder again, and the truncation after a failed sync.
   Both stay, on reasoning alone.
-- A short JavaScript program, following `docs/retirement.md`, reproduced both commitments of the
+- A short JavaScript program, following `docs/extensions.md`, reproduced both commitments of the
   3-million receipt, a statement's signature, and the final root from the tiles. It did not cover kept proofs.

@@ -2,7 +2,7 @@
 
 Follower cells already pulled from a tree, so a healthy log had nothing that grew with the fleet.
 Nearly everything that did grow was a fallback. Each was sensible for one cell, and a stampede when
-all cells took it at once, as they do when a leader dies. `docs/followers.md` has the design that
+all cells took it at once, as they do when a leader dies. `internal/replica/README.md` has the design that
 came of this. All real-process figures here are from one busy, shared machine of 32 cores.
 
 ## In the simulator

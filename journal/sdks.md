@@ -21,7 +21,7 @@ wanted under 2 MB, and no second verifier: each rule that the search for dishone
 | No ECDSA signing, which the table of suites had pulled in | 1.93 MB | yes |
 | One data segment in place of 100,000 | 1.78 MB | yes |
 
-The client has grown since these were measured, and [the manual](../docs/sdk.md#size-and-speed) has today's size.
+The client has grown since these were measured, and [the manual](../sdk/README.md#size-and-speed) has today's size.
 
 We expected `net/http` to be the whole story, and it was two thirds of it. We expected `wasm-opt` to finish the job. It made the
 file 8% shorter and the download no smaller.

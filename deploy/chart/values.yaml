@@ -1,9 +1,9 @@
-# docs/kubernetes.md explains these.
+# deploy/chart/README.md explains these.
 
 # Written by `keyferry kubernetes values`, from the cluster file.
 nodes: []
 
-# Built from deploy/Dockerfile, such as registry.example/keyferry:0.3.0.
+# Built from deploy/Dockerfile, such as registry.example/keyferry:0.4.0.
 image: ""
 imagePullSecrets: []
 

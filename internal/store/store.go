@@ -1,5 +1,5 @@
 // Package store is a replica's storage: a range of partitions, the log tree, and a journal of the
-// feed. docs/storage.md describes the files.
+// feed. internal/store/README.md describes the files.
 //
 // A partition is a stack of immutable mapped files plus its later changes, which are in memory and
 // in the journal. Run merges them into a new file when memory or the journal calls for it.

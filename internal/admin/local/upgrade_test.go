@@ -28,7 +28,7 @@ var (
 	upgradeFrom = flag.String("from", "", "the last release's `program`, to upgrade to this tree; by default this tree is upgraded to an imagined next release")
 )
 
-// nextRelease makes every change to the calls that docs/upgrading.md allows, and makes it to every call:
+// nextRelease makes every change to the calls that internal/transport/protocol/README.md allows, and makes it to every call:
 // a further field in each request and answer, a new call that is tried first, and a newer protocol on offer.
 var nextRelease = map[string][]string{
 	"method.go": {

@@ -55,7 +55,7 @@ func testMetrics(t *testing.T, c *local.Cluster) {
 	for _, n := range c.Layout().Nodes() {
 		served += fetch(t, "http://"+n.Metrics+"/metrics")
 	}
-	for _, file := range []string{"deploy/alerts.yml", "deploy/grafana.json", "docs/monitoring.md"} {
+	for _, file := range []string{"deploy/alerts.yml", "deploy/grafana.json", "deploy/README.md"} {
 		text, err := os.ReadFile("../../../" + file)
 		names := regexp.MustCompile(`\b(keyferry|process)_[a-z_]*[a-z]\b`).FindAllString(string(text), -1)
 		if len(names) < 10 {

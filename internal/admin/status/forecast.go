@@ -8,7 +8,7 @@ import (
 	"keyferry.example/keyferry/internal/move"
 )
 
-// What a store takes, as docs/performance.md and docs/storage.md give it.
+// What a store takes, as docs/performance.md and internal/store/README.md give it.
 const (
 	entryBytes     = 48.5    // of the log tree, on every replica
 	versionBytes   = 426     // beside the value, where labels have several versions

@@ -51,7 +51,7 @@ func (m Method[Q, A]) Call(ctx context.Context, net Network, node string, q *Q, 
 }
 
 // Unknown reports whether a node refused the call because it has no such method. It then did nothing,
-// so a release that adds a call can safely fall back on the one before. See docs/upgrading.md.
+// so a release that adds a call can safely fall back on the one before. See internal/transport/protocol/README.md.
 func (m Method[Q, A]) Unknown(err error) bool {
 	refusal, refused := errors.AsType[*api.Error](err)
 	return refused && *refusal == *api.AsError(errUnknown(m.Name))

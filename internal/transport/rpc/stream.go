@@ -12,7 +12,7 @@ import (
 
 const (
 	// protocolName carries the version of the calls between nodes, and is agreed in the TLS handshake.
-	// Each release must speak that of the one before, within the rules in docs/upgrading.md.
+	// Each release must speak that of the one before, within the rules in internal/transport/protocol/README.md.
 	// The framing is also that of api.PipelineProtocol, which programs outside the cluster speak.
 	protocolName = "keyferry-rpc/3"
 	// A server that owes an answer sends something in every heartbeat. A client that is owed one and

@@ -26,7 +26,7 @@ var testChart = flag.Bool("chart", false, "test the Helm chart, which needs helm
 
 const chart = "../../../../deploy/chart"
 
-// release is the chart, installed as docs/kubernetes.md says.
+// release is the chart, installed as deploy/chart/README.md says.
 type release struct {
 	*kubelet
 	*deploy.Folder
