@@ -387,3 +387,44 @@ The run does not cover:
 - Retirement and its receipt, erasure, several shards of load, or full scale.
 - A lying log, so no history rule tests recaps. Since adf517b package `kt` plays that attack, in
   `TestRecapLeavesThePreviousVersionToBeFollowedAllTheWay`.
+
+## Rules for repeats, owners, recoveries and auditors
+
+Up to 0.3.0 the check took monitoring on the client's word, and had no rule for a recovery or an auditor. `P1/sent` did forbid saving a value twice,
+but the load's phones never repeat a call after a doubt. For 0.4.0 the client got a new write path, and lookup servers began to answer monitoring.
+
+So 48 accounts now each have two devices that write over each other, one with `Update` and one with `Replace`. A third of their calls lose the reply or arrive up to 3 s late,
+and a sixth are delivered twice. They restart from their files between repeats, and monitor through the lookup servers. No value is chosen twice, so the check can tell whose each version is.
+
+| Promise | Rule | Planted bug | Violations of any rule |
+| --- | --- | --- | ---: |
+| A repeat is saved once | `update/once` | The client does not know its own earlier write. | 323 |
+| An update is a compare-and-set | `update/slot` | It does not compare with its base. | 836 |
+| An owner hears of every other version | `owner/told` | It reports only lies. | 352 |
+| A recovery keeps the chosen head | `recovery/kept` | It copies an earlier version. | 548 |
+| A recovery never hides a loss | `recovery/warned` | An owner forgets its last value. | 41 |
+| An auditor signs only the log's heads | `auditor/one-head` | It signs a wrong time, and replicas do not check that. | 61 |
+| An auditor recovers from a lost disk | `auditor/caught-up` | It never signs again. | 1 |
+
+Each was caught by its own rule on real processes, and the same drill passed without it. Lookup servers and restores got no new rule, since they make no promise of
+their own. Phones tied to one server hold them to `P3/left` and `erasure/gone`, and a restore must halt the log and leave `P1/kept` and `P2/one-head` whole.
+
+**A recovery is a drill of its own.** At the end of the faults drill it would need a third log. The old log dying in its move needs none, and is the harder case, since some labels are in both.
+The copy is of a cell that died 8 s earlier. The check drops the versions that the recovery was allowed to lose, and applies the usual rules to the rest.
+
+**The first run reported 9 violations, and the rule was wrong.** It called a version lost if it came after the chosen head and nobody had seen its copy. But the move had copied those
+before the log died, and their devices had gone on from the copy without reading it. The drill now reads each contested label's copy, and the rule leaves alone a label whose copy nobody saw.
+
+These runs were on one shared machine at a load of up to 115, each with a fresh seed and made once, on commits between c7e746f and 0bf46b3. None broke a rule.
+
+| Drill | Records | Heads | Repeats saved | Heads audited | Also |
+| --- | ---: | ---: | ---: | ---: | --- |
+| `faults --audited`, before the new rules | 221,461 | 669 | | | 74 erasures |
+| `faults --audited` | 244,186 | 739 | 1,610 | 559 | 77 erasures, and a full lookup server |
+| `recovery --audited` | 84,327 | 156 | 426 | | 146 saved updates lost, of which 35 by devices that then monitored |
+| `faults --outside`, on loopback | 445,732 | 656 | 1,465 | 356 | |
+| `recovery`, on loopback with faults from outside | 170,495 | 215 | 570 | | 512 lost, 115 monitored |
+| `faults --outside`, in 16 network namespaces with real partitions | 492,520 | 682 | 1,487 | 363 | |
+
+We also read the idle lease of a resting move, the lease by two clocks and the lookup servers' reading of the past, and found no way to break P3 or to serve an erased value.
+One limit remains: a sequencer that is rolled back to 0.3.0 while a move rests does not wait out the long leases that are already granted.
