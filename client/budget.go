@@ -135,9 +135,9 @@ func (m *meter) allow(r *monitor.Round, left int, advanced bool) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.progress.Log, m.progress.Left, m.advanced = Log(r.Log.Name), left, m.advanced || advanced
-	m.finished[r.Log.Index] = len(r.Questions) == 0
+	m.finished[r.Log.Index] = r.Empty()
 	spent := m.Bytes != 0 && m.progress.Bytes >= m.Bytes
-	if len(r.Questions) == 0 || !spent || !m.advanced && monitor.OwnersMark(r.State) == m.before {
+	if r.Empty() || !spent || !m.advanced && monitor.OwnersMark(r.State) == m.before {
 		return nil
 	}
 	m.paused = true

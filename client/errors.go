@@ -109,10 +109,15 @@ func (l Log) refused(retryAfter time.Duration, err error) error {
 	return &RefusedError{Log: l, RetryAfter: retryAfter, Err: err}
 }
 
-// public turns an alarm of package monitor into the error that the app is given. It returns any other as it is.
+// public turns an error of package monitor into the one that the app is given. It returns any other as it is.
 func public(err error) error {
-	if a, ok := errors.AsType[*monitor.Alarm](err); ok {
+	switch a, alarm := errors.AsType[*monitor.Alarm](err); {
+	case alarm:
 		return &MisbehaviorError{Log(a.Log), Lie(a.Lie), a.Detail, a.Label, a.Evidence}
+	case errors.Is(err, monitor.ErrNoVersion):
+		return ErrNoVersion
+	case errors.Is(err, monitor.ErrErased):
+		return ErrErased
 	}
 	return err
 }

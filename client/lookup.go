@@ -72,29 +72,11 @@ func (c *Client) LookupVersion(ctx context.Context, log int, label []byte, versi
 			return Answer{}, err
 		}
 		var found monitor.Sighting
-		err := c.d.work(ctx, log, fetch.Lookup, monitor.Once(func(r *monitor.Round) {
-			r.Search(label, kt.Some(version), func(s monitor.Sighting) error {
-				r.Note(label, state.Contact{Watch: s.Watch})
-				found = s
-				return nil
-			}).Refused = explainVersion
-		}))
-		if err != nil {
+		if err := c.d.work(ctx, log, fetch.Lookup, monitor.LookUpVersion(label, version, &found)); err != nil {
 			return Answer{}, err
 		}
 		return c.d.answer(ctx, found), nil
 	})
-}
-
-func explainVersion(refusal *api.Error) error {
-	switch refusal.Code {
-	case api.NotFound:
-		return ErrNoVersion
-	case api.Erased:
-		return ErrErased
-	default:
-		return refusal
-	}
 }
 
 // resolver takes the labels of one call along the chain.

@@ -39,7 +39,7 @@ func (c *Client) Disown(ctx context.Context, label []byte) error {
 
 // tellOf makes a value that the app is about to be given the base of its next Update.
 func (d *device) tellOf(ctx context.Context, current monitor.Sighting) error {
-	return d.tell(ctx, current.Label, func(s *update.State) { s.Tell(current.Place().Place) })
+	return d.tell(ctx, current.Label, func(s *update.State) { s.Tell(current.Place()) })
 }
 
 // tell stores what the app is about to be told. If that fails the app will not be, so it is taken back.

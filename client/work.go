@@ -45,12 +45,12 @@ func (d *device) work(ctx context.Context, log int, e fetch.Effort, task monitor
 func (d *device) resume(ctx context.Context, log int, e fetch.Effort, task monitor.Task, via *delivery) error {
 	for behind := false; ; {
 		r, err := d.plan(log, task, behind)
-		if err != nil || len(r.Questions) == 0 {
+		if err != nil || r.Empty() {
 			return err
 		}
 		if via != nil && via.ahead != nil {
 			via.Prolong()
-			if request := &r.Questions[0].Request; len(r.Questions) > 1 || request.Op != api.OpSearch || !bytes.Equal(request.Body, via.ahead) {
+			if request := &r.Requests[0]; len(r.Requests) > 1 || request.Op != api.OpSearch || !bytes.Equal(request.Body, via.ahead) {
 				via = nil
 			}
 		}
@@ -101,11 +101,7 @@ func (d *device) run(ctx context.Context, r *monitor.Round, via *delivery) error
 }
 
 func (d *device) send(ctx context.Context, r *monitor.Round, via *delivery) (_ []api.BatchResult, err error) {
-	requests := make([]api.Request, 0, 1)
-	for _, q := range r.Questions {
-		requests = append(requests, q.Request)
-	}
-	request := fetch.Join(requests)
+	request := fetch.Join(r.Requests)
 	request.MinSize = r.MinSize
 	if !request.Op.Public() {
 		if request.Token, err = d.token(ctx, r.Owner); err != nil {
@@ -113,7 +109,7 @@ func (d *device) send(ctx context.Context, r *monitor.Round, via *delivery) (_ [
 		}
 	}
 	reply, err := meterOf(ctx).send(ctx, via, &request)
-	return fetch.Split(len(requests), reply, err)
+	return fetch.Split(len(r.Requests), reply, err)
 }
 
 func (d *device) commit(ctx context.Context, r *monitor.Round) error {

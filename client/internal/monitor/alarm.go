@@ -42,13 +42,11 @@ func (s Suspicion) Error() string { return s.Alarm.Error() }
 
 // disowned handles the refusal of a request that states only what the log has proven before.
 // If that were no alarm, a log could get out of any proof by calling the request invalid.
-func disowned(l *state.Log, label []byte) func(*api.Error) error {
-	return func(refusal *api.Error) error {
-		if refusal.Code == api.Invalid || refusal.Code == api.NotFound || refusal.Code == api.Erased {
-			return Suspicion{lied(l, state.LieRewritten, label, "it denies a version that it has shown: "+strconv.Quote(refusal.Message))}
-		}
-		return refusal
+func disowned(l *state.Log, label []byte, refusal *api.Error) error {
+	if refusal.Code == api.Invalid || refusal.Code == api.NotFound || refusal.Code == api.Erased {
+		return Suspicion{lied(l, state.LieRewritten, label, "it denies a version that it has shown: "+strconv.Quote(refusal.Message))}
 	}
+	return refusal
 }
 
 // Standing returns the first alarm that the app has not acknowledged, or nil.

@@ -14,24 +14,23 @@ import (
 
 // Successor makes sure that the device knows the log after one that has spoken of it.
 func Successor() Task {
-	answered := false
+	ask := once(func(r *Round) { r.ask(new(successorRecord(r.Log))) })
 	return func(r *Round) error {
 		switch {
 		case len(r.State.Logs) > r.Log.Index+1:
+			return nil
 		case r.Log.Cache.Unsupported != nil:
 			return r.Log.Cache.Unsupported
-		case answered:
-			return lied(r.Log, state.LieSuccessor, nil, "it sends users on to a log that it has not introduced")
-		default:
-			r.askRecord(chain.TopicSuccessor.Label(r.Log.ID), nil)
-			r.stageIfWhole(func() { answered = true })
 		}
-		return nil
+		if err := ask(r); err != nil || !r.Empty() {
+			return err
+		}
+		return lied(r.Log, state.LieSuccessor, nil, "it sends users on to a log that it has not introduced")
 	}
 }
 
-// RequireArrival checks that a tombstone, unless it is zero, names the round's log.
-func (r *Round) RequireArrival(label []byte, tombstone chain.Tombstone) error {
+// requireArrival checks that a tombstone, unless it is zero, names the round's log.
+func (r *Round) requireArrival(label []byte, tombstone chain.Tombstone) error {
 	if requireHeir(r.Log, tombstone.Successor, r.Log.ID) != nil {
 		return lied(r.State.Logs[r.Log.Index-1], state.LieSuccessor, label, "a tombstone names another log than the one introduced")
 	}
@@ -39,28 +38,32 @@ func (r *Round) RequireArrival(label []byte, tombstone chain.Tombstone) error {
 	return nil
 }
 
-// askRecord searches for a reserved label, and acts on it if it is there. Any seen is shown the answer first.
-func (r *Round) askRecord(label []byte, seen func(Sighting) error) {
-	known := r.Log.Contacts[string(label)]
-	r.Search(label, Greatest, func(s Sighting) error {
-		if s.Versions() < known.Versions {
-			return lied(r.Log, state.LieRewritten, label, "a record that it showed before is gone")
-		}
-		if seen != nil {
-			if err := seen(s); err != nil {
-				return err
-			}
-		}
-		if s.Absent {
-			return nil
-		}
-		// Until a distinguished entry holds the record, the log could drop it with nobody else the wiser.
-		r.Note(label, state.Contact{Watch: s.Watch, Versions: s.Versions()})
-		if s.Watch == nil && namesSuccessor(r.Log, label) {
-			r.noteAnnounced()
-		}
-		return r.learnRecord(label, s.Version, s.Value, s.Terminal)
-	})
+// recordSearch looks for a reserved label, and acts on it if it is there.
+type recordSearch struct {
+	search
+	known uint64 // how many versions the log has shown before
+}
+
+func record(l *state.Log, label []byte) recordSearch {
+	return recordSearch{greatest(label), l.Contacts[string(label)].Versions}
+}
+
+func successorRecord(l *state.Log) recordSearch { return record(l, chain.TopicSuccessor.Label(l.ID)) }
+
+func (q *recordSearch) judge(r *Round) error {
+	s := q.found
+	if s.Versions() < q.known {
+		return lied(r.Log, state.LieRewritten, q.label, "a record that it showed before is gone")
+	}
+	if s.Absent {
+		return nil
+	}
+	// Until a distinguished entry holds the record, the log could drop it with nobody else the wiser.
+	r.note(q.label, state.Contact{Watch: s.Watch, Versions: s.Versions()})
+	if s.Watch == nil && namesSuccessor(r.Log, q.label) {
+		r.find(announced{})
+	}
+	return r.learnRecord(q.label, s.Version, s.Value, s.Terminal)
 }
 
 func namesSuccessor(l *state.Log, label []byte) bool {
@@ -103,26 +106,31 @@ func (r *Round) keepRecord(s Sighting) error {
 	if err := r.learnRecord(s.Label, s.Version, s.Value, s.Terminal); err != nil {
 		return err
 	}
-	if topic, _ := chain.ParseLabel(s.Label); lieAbout(topic) != state.LieRewritten {
-		return nil
+	if topic, _ := chain.ParseLabel(s.Label); lieAbout(topic) == state.LieRewritten {
+		r.find(recordRead{s.Label, sha256.Sum256(s.Value)})
 	}
-	value := kt.Hash(sha256.Sum256(s.Value))
-	r.changes = append(r.changes, change{
-		allow: func() error {
-			if a := r.State.Accounts[string(s.Label)]; a != nil && a.Last.Digest != value {
-				return lied(r.Log, state.LieRewritten, s.Label, "a record is not the one that was shown before")
-			}
-			return nil
-		},
-		apply: func() {
-			if r.State.Accounts[string(s.Label)] == nil && r.Log.History == state.Open {
-				a := state.NewAccount(s.Label, r.Log.Index)
-				a.Last.Digest = value
-				r.State.SetAccount(a)
-			}
-		},
-	})
 	return nil
+}
+
+// recordRead is the claim that a record has some value.
+type recordRead struct {
+	label  []byte
+	digest kt.Hash
+}
+
+func (f recordRead) admit(s *state.State, l *state.Log) error {
+	if a := s.Accounts[string(f.label)]; a != nil && a.Last.Digest != f.digest {
+		return lied(l, state.LieRewritten, f.label, "a record is not the one that was shown before")
+	}
+	return nil
+}
+
+func (f recordRead) apply(s *state.State, l *state.Log) {
+	if s.Accounts[string(f.label)] == nil && l.History == state.Open {
+		a := state.NewAccount(f.label, l.Index)
+		a.Last.Digest = f.digest
+		s.SetAccount(a)
+	}
 }
 
 // learnSuccessor lets the round go on if the successor is unsupported, since the old log still has
@@ -133,42 +141,47 @@ func (r *Round) learnSuccessor(record []byte) error {
 		return lied(r.Log, state.LieMalformed, nil, "its successor: "+err.Error())
 	}
 	if next, err := r.State.Trust.Successor(r.Log.Index+1, successor); err != nil {
-		r.Stage(func() { r.Log.Cache.Unsupported = err })
+		r.find(unsupported{err})
 	} else {
-		r.changes = append(r.changes, introducing(r.State, r.Log, next))
+		r.find(introduced{next})
 	}
 	return r.nameHeir(sha256.Sum256(successor.Configuration))
 }
 
-func introducing(s *state.State, l *state.Log, next *state.Identity) change {
-	return change{
-		allow: func() error {
-			if len(s.Logs) > next.Index {
-				return requireHeir(l, next.ID, s.Logs[next.Index].ID)
-			}
-			if s.Find(next.ID) != nil {
-				return lied(l, state.LieSuccessor, nil, "it names itself or an earlier log")
-			}
-			return requireHeir(l, l.Heir, next.ID)
-		},
-		apply: func() {
-			if len(s.Logs) == next.Index {
-				s.Logs = append(s.Logs, &state.Log{Identity: next})
-				s.TouchLog(s.Logs[next.Index])
-			}
-		},
+// unsupported is the finding that this app cannot follow a log's successor.
+type unsupported struct{ why error }
+
+func (f unsupported) apply(_ *state.State, l *state.Log) { l.Cache.Unsupported = f.why }
+
+// introduced is the claim that a log has this successor.
+type introduced struct{ next *state.Identity }
+
+func (f introduced) admit(s *state.State, l *state.Log) error {
+	if len(s.Logs) > f.next.Index {
+		return requireHeir(l, f.next.ID, s.Logs[f.next.Index].ID)
+	}
+	if s.Find(f.next.ID) != nil {
+		return lied(l, state.LieSuccessor, nil, "it names itself or an earlier log")
+	}
+	return requireHeir(l, l.Heir, f.next.ID)
+}
+
+func (f introduced) apply(s *state.State, _ *state.Log) {
+	if len(s.Logs) == f.next.Index {
+		s.Logs = append(s.Logs, &state.Log{Identity: f.next})
+		s.TouchLog(s.Logs[f.next.Index])
 	}
 }
 
-// noteAnnounced notes that a distinguished entry holds the log's successor record.
-func (r *Round) noteAnnounced() {
-	r.Stage(func() {
-		r.Log.Announced = true
-		r.State.TouchLog(r.Log)
-	})
+// announced is the finding that a distinguished entry holds a log's successor record.
+type announced struct{}
+
+func (announced) apply(s *state.State, l *state.Log) {
+	l.Announced = true
+	s.TouchLog(l)
 }
 
-// nameHeir compares a round's answers with each other. Its changes are compared only with the state.
+// nameHeir compares a round's answers with each other. Its claims are compared only with the state.
 func (r *Round) nameHeir(heir kt.Hash) error {
 	earlier := r.heir
 	r.heir = heir

@@ -103,7 +103,7 @@ func Retire(s *state.State, l *state.Log, files *archive.Archive) error {
 	if err != nil {
 		return err
 	}
-	if err := applyAll([]change{sealing(s, l, new(files.Final), next.ID), introducing(s, l, next)}); err != nil {
+	if err := applyAll(s, l, sealed{new(files.Final), next.ID}, introduced{next}); err != nil {
 		return err
 	}
 	l.Retired, l.Announced = true, l.Announced || files.Announced
@@ -123,14 +123,23 @@ func Revive(r *Round) error {
 	if !l.Retired || l.History != state.Unverified || !tracked(s, l) && len(l.Contacts) == 0 {
 		return nil
 	}
-	r.probes, r.MinSize = true, l.Final.Size
-	r.askHead()
-	r.stageIfWhole(func() {
-		skipped := func(a *state.Account) bool {
-			return a.Track(l.Index) != nil && a.Track(l.Index).Copy == state.CopySkipped
-		}
-		l.Retired, l.History, l.CopyUnchecked = false, state.Open, l.CopyUnchecked || s.AnyAccount(skipped)
-		s.TouchLog(l)
-	})
+	r.MinSize, r.indivisible = l.Final.Size, true
+	r.ask(new(probe))
 	return nil
+}
+
+// probe is the only question that may go to a retired log.
+type probe struct{ latestHead }
+
+func (q *probe) judge(r *Round) error {
+	r.find(q)
+	return nil
+}
+
+func (*probe) apply(s *state.State, l *state.Log) {
+	skipped := func(a *state.Account) bool {
+		return a.Track(l.Index) != nil && a.Track(l.Index).Copy == state.CopySkipped
+	}
+	l.Retired, l.History, l.CopyUnchecked = false, state.Open, l.CopyUnchecked || s.AnyAccount(skipped)
+	s.TouchLog(l)
 }

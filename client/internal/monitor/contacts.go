@@ -13,35 +13,42 @@ import (
 // contactPage is how many contacts one round of monitoring asks about.
 const contactPage = 100
 
-// Note adds what a search showed, with its duties, to whatever is known by the time the round commits.
-func (r *Round) Note(label []byte, shown state.Contact) {
+// note adds what a search showed, with its duties, to whatever is known by the time the round commits.
+func (r *Round) note(label []byte, shown state.Contact) {
 	// The auditor sees to it that the version stays. The logs' own records, and tombstones, are watched all the same.
 	if r.Log.Audited && !chain.IsReserved(label) && !shown.Moved() {
 		shown.Watch = nil
 	}
-	if shown == (state.Contact{}) {
-		return
+	if shown != (state.Contact{}) {
+		r.find(&noted{label: label, shown: shown})
 	}
-	var before, merged state.Contact
-	r.changes = append(r.changes, change{
-		allow: func() (err error) {
-			before = r.Log.Contacts[string(label)]
-			if merged, err = before.Merge(shown); err != nil {
-				return lied(r.Log, state.LieRewritten, label, err.Error())
-			}
-			return nil
-		},
-		apply: func() {
-			if now := r.Log.Contacts[string(label)]; now != before { // an earlier answer of this round was about it too
-				if both, err := now.Merge(shown); err == nil {
-					merged = both
-				}
-			}
-			if r.Log.History == state.Open {
-				r.State.SetContact(r.Log, string(label), merged)
-			}
-		},
-	})
+}
+
+// noted is the claim that a search has shown something of a label.
+type noted struct {
+	label []byte
+	shown state.Contact
+
+	before, merged state.Contact // as admit found them
+}
+
+func (f *noted) admit(_ *state.State, l *state.Log) (err error) {
+	f.before = l.Contacts[string(f.label)]
+	if f.merged, err = f.before.Merge(f.shown); err != nil {
+		return lied(l, state.LieRewritten, f.label, err.Error())
+	}
+	return nil
+}
+
+func (f *noted) apply(s *state.State, l *state.Log) {
+	if now := l.Contacts[string(f.label)]; now != f.before { // an earlier answer of this round was about it too
+		if both, err := now.Merge(f.shown); err == nil {
+			f.merged = both
+		}
+	}
+	if l.History == state.Open {
+		s.SetContact(l, string(f.label), f.merged)
+	}
 }
 
 // contacts checks every contact in a log once in a pass or, in a sealed log, until none is left.
@@ -75,12 +82,15 @@ func (c *contacts) due(s *state.State, l *state.Log) (searches, watches []string
 func (c *contacts) plan(r *Round) {
 	searches, watches := c.due(r.State, r.Log)
 	for _, label := range searches[:min(len(searches), contactPage)] {
-		c.askTombstone(r, label, r.Log.Contacts[label])
+		if r.Basis.Final != nil {
+			r.MinSize = max(r.MinSize, r.Basis.Final.Size)
+		}
+		r.ask(&tombstoneSearch{greatest([]byte(label)), c, r.Log.Contacts[label]})
 	}
 	if len(searches) > 0 {
 		return // the searches may add to what there is to watch
 	}
-	asked, awaitsWord := 0, slices.ContainsFunc(r.Questions, r.leadsToReplay)
+	asked, awaitsWord := 0, r.leadsToReplay()
 	for _, label := range watches {
 		switch known, users := r.Log.Contacts[label], !chain.IsReserved([]byte(label)); {
 		case users && r.Log.Cache.Replayed: // so the version is still there for its owner to find
@@ -88,69 +98,92 @@ func (c *contacts) plan(r *Round) {
 			r.State.SetContact(r.Log, label, known)
 		case users && awaitsWord: // the next round will know
 		case asked < contactPage:
-			c.askWatch(r, label, known.Watch)
+			r.ask(&contactWatch{watching(known.Watch), c})
 			asked++
 		}
 	}
 }
 
-// askTombstone checks that a tombstone is still its label's greatest version. Watching it would not
-// show a later one, with which the log could keep the owner at home while contacts follow the tombstone.
-func (c *contacts) askTombstone(r *Round, label string, known state.Contact) {
-	if r.Basis.Final != nil {
-		r.MinSize = max(r.MinSize, r.Basis.Final.Size)
-	}
-	r.Search([]byte(label), Greatest, func(s Sighting) error {
-		switch {
-		case s.Versions() > known.Versions:
-			return lied(r.Log, state.LieAfterTombstone, s.Label, "a label that this device followed to the next log has a later version here")
-		case s.Versions() < known.Versions || s.Opened.Tombstone != known.Tombstone:
-			return lied(r.Log, state.LieRewritten, s.Label, "a tombstone that it showed before is gone")
-		}
-		r.Note(s.Label, state.Contact{Watch: s.Watch})
-		r.Stage(func() {
-			now := r.Log.Contacts[label]
-			now.Checked.SearchedIn, now.Checked.SearchedAt = max(now.Checked.SearchedIn, c.pass), max(now.Checked.SearchedAt, s.View.Size())
-			c.checked(r, label, now)
-		})
-		return nil
-	})
-}
-
-func (c *contacts) askWatch(r *Round, label string, watch *kt.Contact) {
-	r.watch(watch, func(page *kt.Watched) error {
-		r.Stage(func() {
-			// A lookup may have added to the contact meanwhile. It is then asked about again.
-			if known := r.Log.Contacts[label]; known.Watch == watch {
-				if known.Watch = page.Contact; page.Complete {
-					known.Checked.WatchedIn = max(known.Checked.WatchedIn, c.pass)
-				}
-				c.checked(r, label, known)
-			}
-		})
-		return nil
-	})
-}
-
 // checked stores a contact that the pass has checked, and with the first of them the pass itself.
-func (c *contacts) checked(r *Round, label string, known state.Contact) {
-	if l := r.Log; c.pass > l.LatestPass || c.inParts && l.PausedPass == 0 {
+func (c *contacts) checked(s *state.State, l *state.Log, label []byte, known state.Contact) {
+	if c.pass > l.LatestPass || c.inParts && l.PausedPass == 0 {
 		if l.LatestPass = max(l.LatestPass, c.pass); c.inParts {
 			l.PausedPass = c.pass
 		}
-		r.State.TouchLog(l)
+		s.TouchLog(l)
 	}
-	r.State.SetContact(r.Log, label, known)
+	s.SetContact(l, string(label), known)
 }
 
-// watch asks for a page of contact monitoring.
-func (r *Round) watch(watch *kt.Contact, use func(*kt.Watched) error) {
-	request := api.Request{Op: api.OpContactMonitor, Body: watch.Request(r.Basis.View).Encode(), Closing: r.Basis.Closing}
-	r.Ask(Question{Request: request, Label: watch.Label(), Refused: disowned(r.Log, watch.Label()), Check: func(reply *api.Reply) (*kt.View, error) {
-		page, err := r.Log.Verifier.ContactMonitor(r.Basis, watch, reply.Body)
-		if err != nil {
-			return nil, err
-		}
-		return page.View, use(page)
-	}})
+// tombstoneSearch checks that a tombstone is still its label's greatest version. Watching it would not
+// show a later one, with which the log could keep the owner at home while contacts follow the tombstone.
+type tombstoneSearch struct {
+	search
+	by    *contacts
+	known state.Contact
+}
+
+func (q *tombstoneSearch) judge(r *Round) error {
+	switch s := q.found; {
+	case s.Versions() > q.known.Versions:
+		return lied(r.Log, state.LieAfterTombstone, q.label, "a label that this device followed to the next log has a later version here")
+	case s.Versions() < q.known.Versions || s.Opened.Tombstone != q.known.Tombstone:
+		return lied(r.Log, state.LieRewritten, q.label, "a tombstone that it showed before is gone")
+	}
+	r.note(q.label, state.Contact{Watch: q.found.Watch})
+	r.find(q)
+	return nil
+}
+
+func (q *tombstoneSearch) apply(s *state.State, l *state.Log) {
+	known := l.Contacts[string(q.label)]
+	known.Checked.SearchedIn = max(known.Checked.SearchedIn, q.by.pass)
+	known.Checked.SearchedAt = max(known.Checked.SearchedAt, q.found.View.Size())
+	q.by.checked(s, l, q.label, known)
+}
+
+// watch asks for a page of contact monitoring. Other questions embed it, and judge the page.
+type watch struct {
+	about
+	contact *kt.Contact
+	page    *kt.Watched
+}
+
+func watching(contact *kt.Contact) watch {
+	return watch{about: about{contact.Label()}, contact: contact}
+}
+
+func (q *watch) request(r *Round) api.Request {
+	return api.Request{Op: api.OpContactMonitor, Body: q.contact.Request(r.Basis.View).Encode(), Closing: r.Basis.Closing}
+}
+
+func (q *watch) verify(r *Round, reply *api.Reply) (_ *kt.View, err error) {
+	if q.page, err = r.Log.Verifier.ContactMonitor(r.Basis, q.contact, reply.Body); err != nil {
+		return nil, err
+	}
+	return q.page.View, nil
+}
+
+func (q *watch) refused(r *Round, refusal *api.Error) error { return disowned(r.Log, q.label, refusal) }
+
+// contactWatch follows a version that a lookup returned towards a distinguished entry.
+type contactWatch struct {
+	watch
+	by *contacts
+}
+
+func (q *contactWatch) judge(r *Round) error {
+	r.find(q)
+	return nil
+}
+
+func (q *contactWatch) apply(s *state.State, l *state.Log) {
+	known := l.Contacts[string(q.label)]
+	if known.Watch != q.contact { // a lookup has added to it meanwhile, so it is asked about again
+		return
+	}
+	if known.Watch = q.page.Contact; q.page.Complete {
+		known.Checked.WatchedIn = max(known.Checked.WatchedIn, q.by.pass)
+	}
+	q.by.checked(s, l, q.label, known)
 }

@@ -108,7 +108,7 @@ func (d *draft) takeTombstone(version kt.Version, tombstone chain.Tombstone) {
 		d.Leave(tombstone, state.CopyNone)
 	default:
 		d.Leave(tombstone, state.CopyDue)
-		d.r.Note(d.Label, state.Contact{Versions: uint64(version) + 1, Tombstone: tombstone}) // for reportLateCopies
+		d.r.note(d.Label, state.Contact{Versions: uint64(version) + 1, Tombstone: tombstone}) // for reportLateCopies
 	}
 }
 

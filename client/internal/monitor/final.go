@@ -22,26 +22,34 @@ var errUnrecorded = api.Errorf(api.Behind, "it has yet to record the final head 
 
 // ReadFinal searches a log for the final head of an earlier one. If insistent, the successor's lack of it is a refusal.
 func ReadFinal(log int, insistent bool) Task {
-	answered := false
+	var last *Round
 	return func(r *Round) error {
-		l := r.State.Logs[log]
-		if answered || l.Cache.ComparedIn >= r.Log.Index {
-			return nil
+		if l := r.State.Logs[log]; !last.whole() && l.Cache.ComparedIn < r.Log.Index {
+			last = r
+			r.ask(&finalSearch{record(r.Log, chain.TopicFinal.Label(l.ID)), log, l.Timestamp(), insistent})
 		}
-		sealedAt := l.Timestamp()
-		r.askRecord(chain.TopicFinal.Label(l.ID), func(s Sighting) error {
-			switch {
-			case !s.Absent || r.Log.Index > log+1:
-			case sealedAt > 0 && s.View.Timestamp() > sealedAt+kt.Timestamp(overdueAfter.Milliseconds()):
-				return lied(r.Log, state.LieFinalHead, nil, "it has run for months without recording the final head of the log before it")
-			case insistent:
-				r.Deferred, r.indivisible = errUnrecorded, true
-			}
-			r.Stage(func() { answered = true })
-			return nil
-		})
 		return nil
 	}
+}
+
+// finalSearch looks for the record of an earlier log's final head.
+type finalSearch struct {
+	recordSearch
+	log       int
+	sealedAt  kt.Timestamp // zero if that head came from an archive
+	insistent bool
+}
+
+func (q *finalSearch) judge(r *Round) error {
+	switch err := q.recordSearch.judge(r); {
+	case err != nil, !q.found.Absent, r.Log.Index > q.log+1:
+		return err
+	case q.sealedAt > 0 && q.found.View.Timestamp() > q.sealedAt+kt.Timestamp(overdueAfter.Milliseconds()):
+		return lied(r.Log, state.LieFinalHead, nil, "it has run for months without recording the final head of the log before it")
+	case q.insistent:
+		r.Deferred, r.indivisible = errUnrecorded, true
+	}
+	return nil
 }
 
 // PlaceFinal makes sure that the device knows which entry of a successor added the record of the final head, as
@@ -55,36 +63,44 @@ func PlaceFinal(s *state.State, log int) Task {
 	return monitoring(label).Plan
 }
 
-// learnFinal compares a recorded final head with what this device has been shown of that log.
-// If the device has yet to see the seal, it accepts nothing else from that log from now on.
 func (r *Round) learnFinal(about kt.Hash, record []byte, at kt.Position) error {
-	recorded, err := chain.ParseFinal(record)
+	head, err := chain.ParseFinal(record)
 	if err != nil {
 		return lied(r.Log, state.LieMalformed, nil, "an earlier log's final head: "+err.Error())
 	}
-	var l *state.Log
-	r.changes = append(r.changes, change{
-		allow: func() error {
-			if l = r.State.Find(about); l == nil { // it came before the first log that the app ships
-				return nil
-			}
-			if l.Index >= r.Log.Index {
-				return lied(r.Log, state.LieFinalHead, nil, "it records the end of a log that does not come before it")
-			}
-			return requireFinal(l, recorded)
-		},
-		apply: func() {
-			if l == nil {
-				return
-			}
-			l.Recorded, l.Cache.ComparedIn = &recorded, max(l.Cache.ComparedIn, r.Log.Index)
-			if r.Log.Index == l.Index+1 && (l.RecordedBy == 0 || at.Size() < l.RecordedBy) {
-				l.RecordedBy = at.Size()
-			}
-			r.State.TouchLog(l)
-		},
-	})
+	r.find(finalRecorded{about, head, at})
 	return nil
+}
+
+// finalRecorded is the claim that an earlier log ended at some head. If the device has yet to see
+// that log's seal, it accepts nothing else from it from now on.
+type finalRecorded struct {
+	log  kt.Hash
+	head kt.SignedRoot
+	at   kt.Position // an entry that holds the record
+}
+
+func (f finalRecorded) admit(s *state.State, in *state.Log) error {
+	l := s.Find(f.log)
+	switch {
+	case l == nil: // it came before the first log that the app ships
+		return nil
+	case l.Index >= in.Index:
+		return lied(in, state.LieFinalHead, nil, "it records the end of a log that does not come before it")
+	}
+	return requireFinal(l, f.head)
+}
+
+func (f finalRecorded) apply(s *state.State, in *state.Log) {
+	l := s.Find(f.log)
+	if l == nil || l.Index >= in.Index { // the second is a successor that this round has only just introduced
+		return
+	}
+	l.Recorded, l.Cache.ComparedIn = &f.head, max(l.Cache.ComparedIn, in.Index)
+	if in.Index == l.Index+1 && (l.RecordedBy == 0 || f.at.Size() < l.RecordedBy) {
+		l.RecordedBy = f.at.Size()
+	}
+	s.TouchLog(l)
 }
 
 func requireFinal(l *state.Log, recorded kt.SignedRoot) error {

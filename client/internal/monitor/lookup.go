@@ -21,6 +21,8 @@ type Query struct {
 	Done     bool
 	Err      error
 	Sighting Sighting
+
+	copyAsked bool // see CompareCopies
 }
 
 // Fail ends a query.
@@ -34,12 +36,12 @@ func (q *Query) moveOn(tombstone chain.Tombstone) {
 func LookUp(queries []*Query, passed bool) Task {
 	return func(r *Round) error {
 		for _, q := range queries {
-			if !q.Done && q.Log == r.Log.Index && len(r.Questions) < searchPage {
+			if !q.Done && q.Log == r.Log.Index && len(r.questions) < searchPage {
 				q.plan(r, passed)
 			}
 		}
-		if len(r.Questions) > 1 { // in a batch it costs no round trip, and any absence would need it
-			r.AskSeal()
+		if len(r.questions) > 1 { // in a batch it costs no round trip, and any absence would need it
+			r.askSeal()
 		}
 		return nil
 	}
@@ -47,7 +49,7 @@ func LookUp(queries []*Query, passed bool) Task {
 
 func (q *Query) plan(r *Round, passed bool) {
 	known := r.Log.Contacts[string(q.Label)]
-	switch err := r.RequireArrival(q.Label, q.Left); {
+	switch err := r.requireArrival(q.Label, q.Left); {
 	case err != nil:
 		q.Fail(err)
 	case passed || known.Moved() || r.Log.Retired:
@@ -55,10 +57,7 @@ func (q *Query) plan(r *Round, passed bool) {
 	case q.Sighting.Found != nil:
 		q.planAbsent(r, q.Sighting.View.Size())
 	default:
-		r.Search(q.Label, Greatest, func(s Sighting) error { return q.learn(r, s, known) }).Refused = func(refusal *api.Error) error {
-			r.Stage(func() { q.Fail(refusal) })
-			return nil
-		}
+		r.ask(&lookup{greatest(q.Label), q, known.Versions})
 	}
 }
 
@@ -71,36 +70,75 @@ func (q *Query) planAbsent(r *Round, at kt.Size) {
 	case final != nil:
 		q.moveOn(chain.Tombstone{})
 	default:
-		r.AskSeal()
+		r.askSeal()
 	}
 }
 
-// learn takes a verified search. known is what the device knew before it asked.
-func (q *Query) learn(r *Round, s Sighting, known state.Contact) error {
+// lookup is a query's search in one log.
+type lookup struct {
+	search
+	query *Query
+	known uint64 // how many versions the log has shown before
+}
+
+func (q *lookup) judge(r *Round) error {
+	s := q.found
 	switch {
-	case s.Absent && q.Left.CopiedBy > 0:
-		return lied(r.Log, state.LieCopy, q.Label, "it lacks a label that the previous log says was copied")
-	case s.Versions() < known.Versions:
-		return lied(r.Log, state.LieRewritten, q.Label, "its greatest version is lower than one it showed before")
+	case s.Absent && q.query.Left.CopiedBy > 0:
+		return lied(r.Log, state.LieCopy, q.label, "it lacks a label that the previous log says was copied")
+	case s.Versions() < q.known:
+		return lied(r.Log, state.LieRewritten, q.label, "its greatest version is lower than one it showed before")
 	}
 	shown := state.Contact{Watch: s.Watch, Versions: s.Versions(), Tombstone: s.Opened.Tombstone}
 	if !s.Absent && r.State.Trust.Recoverable { // any other app saves the space, and after a loss has to doubt every label
 		shown.Value = sha256.Sum256(s.Value)
 	}
-	r.Note(q.Label, shown)
-	r.Stage(func() {
-		if guesses := &r.Log.Cache.Guesses; guesses.Set && !s.Absent {
-			guesses.Value = guessesAfter(guesses.Value, shown.Moved())
-		}
-		if shown.Moved() || s.Sealed {
-			q.moveOn(shown.Tombstone)
-		} else {
-			q.Sighting, q.Done = s, !s.Absent
-		}
-	})
-	if !s.Absent && chain.IsReserved(q.Label) {
+	r.note(q.label, shown)
+	r.find(q)
+	if !s.Absent && chain.IsReserved(q.label) {
 		return r.keepRecord(s)
 	}
+	return nil
+}
+
+func (q *lookup) apply(_ *state.State, l *state.Log) {
+	s, moved := q.found, q.found.Opened.Tombstone != chain.Tombstone{}
+	if guesses := &l.Cache.Guesses; guesses.Set && !s.Absent {
+		guesses.Value = guessesAfter(guesses.Value, moved)
+	}
+	if moved || s.Sealed {
+		q.query.moveOn(s.Opened.Tombstone)
+	} else {
+		q.query.Sighting, q.query.Done = s, !s.Absent
+	}
+}
+
+func (q *lookup) refused(r *Round, refusal *api.Error) error {
+	r.find(failed{q.query, refusal})
+	return nil
+}
+
+// failed is the finding that a log will not answer one query. The others of its round go on.
+type failed struct {
+	query   *Query
+	refusal *api.Error
+}
+
+func (f failed) apply(*state.State, *state.Log) { f.query.Fail(f.refusal) }
+
+// LookUpVersion puts one version of a label in found.
+func LookUpVersion(label []byte, version kt.Version, found *Sighting) Task {
+	return once(func(r *Round) { r.ask(&versionSearch{exactly(label, version), found}) })
+}
+
+type versionSearch struct {
+	search
+	into *Sighting
+}
+
+func (q *versionSearch) judge(r *Round) error {
+	r.note(q.label, state.Contact{Watch: q.found.Watch})
+	*q.into = q.found
 	return nil
 }
 

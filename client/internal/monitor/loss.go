@@ -67,19 +67,6 @@ func unreadBefore(a *state.Account, log int) bool {
 	return true
 }
 
-// content returns what a device keeps of the value.
-func (s Sighting) content() update.Content {
-	if s.Absent {
-		return update.Content{Kind: update.Absent}
-	}
-	return update.ContentOf(s.Value)
-}
-
-// Place returns the version found, or the absence.
-func (s Sighting) Place() update.Version {
-	return update.Version{Place: update.Place{Log: s.Log.Index, Versions: s.Versions()}, Content: s.content()}
-}
-
 // TurnsOnCopy reports whether only the copy can tell a lost value from one that the owner has since replaced.
 func TurnsOnCopy(s *state.State, current Sighting) bool {
 	former, doubted := s.Recovery.Former[string(current.Label)]
@@ -89,26 +76,37 @@ func TurnsOnCopy(s *state.State, current Sighting) bool {
 // CompareCopies ends the doubt about each label whose copy is the value that the device last verified.
 // It is for the first log. A copy that the log will not show leaves the doubt standing.
 func CompareCopies(queries []*Query) Task {
-	asked := map[*Query]bool{}
 	return func(r *Round) error {
 		for _, q := range queries {
-			if q.Err != nil || asked[q] || !TurnsOnCopy(r.State, q.Sighting) || len(r.Questions) == searchPage {
-				continue
-			}
-			r.Search(q.Label, kt.Some[kt.Version](0), func(s Sighting) error {
-				r.Note(q.Label, state.Contact{Watch: s.Watch})
-				r.Stage(func() {
-					if asked[q] = true; !s.Absent && sha256.Sum256(s.Value) == r.State.Recovery.Former[string(q.Label)] {
-						r.State.DropFormer(string(q.Label))
-					}
-				})
-				return nil
-			}).Refused = func(*api.Error) error {
-				r.Stage(func() { asked[q] = true })
-				return nil
+			if q.Err == nil && !q.copyAsked && TurnsOnCopy(r.State, q.Sighting) && len(r.questions) < searchPage {
+				r.ask(&copySearch{exactly(q.Label, 0), q})
 			}
 		}
 		return nil
+	}
+}
+
+// copySearch reads a label's version 0 in a recovered log.
+type copySearch struct {
+	search
+	query *Query
+}
+
+func (q *copySearch) judge(r *Round) error {
+	r.note(q.label, state.Contact{Watch: q.found.Watch})
+	r.find(q)
+	return nil
+}
+
+func (q *copySearch) refused(r *Round, _ *api.Error) error {
+	r.find(q)
+	return nil
+}
+
+func (q *copySearch) apply(s *state.State, _ *state.Log) {
+	q.query.copyAsked = true
+	if shown := q.found.Found != nil && !q.found.Absent; shown && sha256.Sum256(q.found.Value) == s.Recovery.Former[string(q.label)] {
+		s.DropFormer(string(q.label))
 	}
 }
 

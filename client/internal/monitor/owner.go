@@ -17,23 +17,43 @@ const (
 
 // Owner brings one owned label up to date in one log. All lasting progress is in the account.
 type Owner struct {
-	label    []byte
-	creates  bool // it starts owning the label, if the device does not
-	thorough bool // it also checks every distinguished entry, and closes a sealed log
+	label []byte
+	goal  goal
+	progress
+}
 
+// goal is how far an Owner has to get.
+type goal uint8
+
+const (
+	learnVersions goal = iota // know of every version
+	beginOwning               // the same, but first own the label if the device does not
+	checkEntries              // also check every distinguished entry, and close a sealed log
+)
+
+// progress is what an Owner has learned during its call. The facts are independent of each other.
+type progress struct {
 	search    Sighting // the latest; it has no Found once the device has learned of more versions
 	refreshed bool     // the view is recent enough to start an ownership from
 	current   bool     // the device knows of every version
-	monitored bool
-	noReplay  bool // the log would not close the label on an auditor's word
-	stalls    int  // rounds in a row in which the log held something back
+	monitored bool     // it has checked every distinguished entry
+	noReplay  bool     // the log would not close the label on an auditor's word
+	stalls    int      // rounds in a row in which the log held something back
 }
 
 // CatchUp returns the task of learning every version of a label in a log. With create, it first owns the label.
-func CatchUp(label []byte, create bool) *Owner { return &Owner{label: label, creates: create} }
+func CatchUp(label []byte, create bool) *Owner {
+	if create {
+		return &Owner{label: label, goal: beginOwning}
+	}
+	return &Owner{label: label, goal: learnVersions}
+}
 
-func monitoring(label []byte) *Owner {
-	return &Owner{label: label, creates: chain.IsReserved(label), thorough: true}
+func monitoring(label []byte) *Owner { return &Owner{label: label, goal: checkEntries} }
+
+// creates reports whether the task owns a label that the device does not. Monitoring does, for the records that link logs.
+func (o *Owner) creates() bool {
+	return o.goal == beginOwning || o.goal == checkEntries && chain.IsReserved(o.label)
 }
 
 // NextLog returns the first log that has to be asked before an owner has caught up.
@@ -60,7 +80,7 @@ func (o *Owner) Current(s *state.State, log int) (Sighting, bool) {
 // Plan is the owner's Task.
 func (o *Owner) Plan(r *Round) error {
 	log, a := r.Log.Index, r.State.Accounts[string(o.label)]
-	if a == nil && o.creates {
+	if a == nil && o.creates() {
 		a = state.NewAccount(o.label, log)
 		if r.Log.Retired && !a.Reserved() {
 			r.State.SetAccount(a) // which takes it to the next log
@@ -75,10 +95,10 @@ func (o *Owner) Plan(r *Round) error {
 		o.search.Found, o.current = nil, false
 	}
 	t := a.Track(log)
-	claimed := t.Unproven > 0
-	learn := !o.current && (o.thorough || a.LivesIn(log) || claimed)
-	monitor := claimed || o.thorough && (!o.monitored || r.Basis.Closing)
-	if err := r.RequireArrival(o.label, t.Arrival); err != nil || !learn && !monitor {
+	claimed, thorough := t.Unproven > 0, o.goal == checkEntries
+	learn := !o.current && (thorough || a.LivesIn(log) || claimed)
+	monitor := claimed || thorough && (!o.monitored || r.Basis.Closing)
+	if err := r.requireArrival(o.label, t.Arrival); err != nil || !learn && !monitor {
 		return err
 	}
 	o.ask(r, a, learn, monitor)
@@ -89,11 +109,11 @@ func (o *Owner) ask(r *Round, a *state.Account, learn, monitor bool) {
 	t := a.Track(r.Log.Index)
 	start, known := o.start(r, a)
 	if !known {
-		r.askHead()
-		r.stageIfWhole(func() { o.refreshed = true })
+		r.indivisible = true
+		r.ask(&freshHead{owner: o})
 		return
 	}
-	if !a.Reserved() && !r.Claim(a.Label) {
+	if !a.Reserved() && !r.claimToken(a.Label) {
 		return
 	}
 	v := o.visit(r, a)
@@ -105,7 +125,7 @@ func (o *Owner) ask(r *Round, a *state.Account, learn, monitor bool) {
 		v.askSearch()
 	}
 	if t.Owner == nil {
-		v.askInit(start)
+		r.ask(&ownerInit{owned: v.owned(), start: start})
 	} else if monitor {
 		v.askMonitor(t.Owner)
 	}
@@ -114,6 +134,19 @@ func (o *Owner) ask(r *Round, a *state.Account, learn, monitor bool) {
 		v.askVersions(t.Versions(), o.ahead(a, t))
 	}
 }
+
+// freshHead asks for a view from which an ownership can start.
+type freshHead struct {
+	latestHead
+	owner *Owner
+}
+
+func (q *freshHead) judge(r *Round) error {
+	r.find(q)
+	return nil
+}
+
+func (q *freshHead) apply(*state.State, *state.Log) { q.owner.refreshed = true }
 
 // needsSearch reports whether the device has to see a label as others do before it is up to date in a
 // log. That holds where the label lives, and for a record from before the device began to monitor it.

@@ -10,7 +10,7 @@ import (
 
 // Pass is all the monitoring of one log. Its tasks share round trips.
 type Pass struct {
-	surveyed bool
+	survey   *Round            // the last that began by asking for the seal
 	owners   map[string]*Owner // by label
 	contacts contacts
 }
@@ -36,12 +36,12 @@ func (p *Pass) Plan(r *Round) error {
 	if p.contacts.pass == 0 {
 		p.contacts.begin(r.Log)
 	}
-	if !p.surveyed {
-		r.AskSeal()
-		r.Stage(func() { p.surveyed = true })
+	if !p.survey.committed() {
+		p.survey = r
+		r.askSeal()
 	}
 	// After a long sleep it pays to ask for the seal first. Closing a log costs far less than monitoring it as if it ran on.
-	sealFirst := r.asksSeal && r.Basis.View != nil && r.Basis.Now.Sub(r.Log.Time()) > 2*r.Log.Config.Window
+	sealFirst := asks[*sealSearch](r) && r.Basis.View != nil && r.Basis.Now.Sub(r.Log.Time()) > 2*r.Log.Config.Window
 	for _, label := range monitoredLabels(r.State, r.Log) {
 		if sealFirst && r.State.Accounts[label] != nil { // an ownership can begin meanwhile
 			continue
@@ -54,7 +54,7 @@ func (p *Pass) Plan(r *Round) error {
 		}
 	}
 	// Had the log been sealed meanwhile, monitoring contacts before knowing it would be done twice.
-	if p.surveyed || r.Basis.Closing {
+	if p.survey != r || r.Basis.Closing {
 		p.contacts.plan(r)
 	}
 	return nil

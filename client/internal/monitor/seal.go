@@ -11,13 +11,13 @@ import (
 
 // Refresh asks a log whether it is sealed, unless that is already proven. That is one search, and most of
 // its answer is the same for every phone.
-func Refresh() Task { return Once((*Round).AskSeal) }
+func Refresh() Task { return once((*Round).askSeal) }
 
 // Survey is Refresh, and also asks whom the log has named, unless that is known and announced.
 func Survey() Task {
-	return Once(func(r *Round) {
-		if r.AskSeal(); r.asksSeal && (len(r.State.Logs) == r.Log.Index+1 || !r.Log.Announced) {
-			r.askRecord(chain.TopicSuccessor.Label(r.Log.ID), nil)
+	return once(func(r *Round) {
+		if r.askSeal(); r.Basis.Final == nil && (len(r.State.Logs) == r.Log.Index+1 || !r.Log.Announced) {
+			r.ask(new(successorRecord(r.Log)))
 		}
 	})
 }
@@ -26,50 +26,73 @@ func Survey() Task {
 // before a distinguished entry held it.
 func ExamineSeal(r *Round) error {
 	if l := r.Log; l.Unconfirmed() && l.History == state.Open && !l.Cache.SealExamined {
-		r.MinSize = max(r.MinSize, l.Final.Size)
-		r.askRecord(chain.TopicSuccessor.Label(l.ID), nil)
-		r.stageIfWhole(func() { l.Cache.SealExamined = true })
+		r.MinSize, r.indivisible = max(r.MinSize, l.Final.Size), true
+		r.ask(&examination{successorRecord(l)})
 	}
 	return nil
 }
 
+// examination is the search for the successor record at the final head.
+type examination struct{ recordSearch }
+
+func (q *examination) judge(r *Round) error {
+	r.find(q)
+	return q.recordSearch.judge(r)
+}
+
+func (*examination) apply(_ *state.State, l *state.Log) { l.Cache.SealExamined = true }
+
 // HintsAtSeal reports whether a reply speaks of a seal that the round neither knows nor asks for. The hint is
 // unsigned, so it only saves time: without it, an old head or an absence makes the device look all the same.
 func (r *Round) HintsAtSeal(results []api.BatchResult) bool {
-	return r.Basis.Final == nil && !r.asksSeal && !r.Basis.AnyAge &&
+	return r.Basis.Final == nil && !asks[*sealSearch](r) && !r.Basis.AnyAge &&
 		slices.ContainsFunc(results, func(result api.BatchResult) bool { return result.Sealed })
 }
 
-// AskSeal searches for the seal, unless it is already proven. It becomes the round's first
+// askSeal searches for the seal, unless it is already proven. It becomes the round's first
 // question: the answers after it may then be at the final head, however old that is.
-func (r *Round) AskSeal() {
-	if r.Basis.Final != nil || r.asksSeal {
+func (r *Round) askSeal() {
+	if r.Basis.Final != nil || asks[*sealSearch](r) {
 		return
 	}
-	label, expected := chain.TopicSealed.Label(r.Log.ID), r.Log.ExpectedFinal()
-	request := kt.SearchRequest{Last: r.Basis.View.Size(), Label: label}
-	r.asksSeal, r.MinSize = true, max(r.MinSize, expected)
-	r.Questions = slices.Insert(r.Questions, 0, Question{
-		Request: api.Request{Op: api.OpSearch, Body: request.Encode()}, Label: label,
-		Check: func(reply *api.Reply) (*kt.View, error) {
-			found, err := readSearch(reply, func(absent bool) (*kt.Found, error) {
-				if absent {
-					return r.Log.Verifier.Search(r.Basis, request, reply.Body, true)
-				}
-				return r.Log.Verifier.Final(r.Basis, label, reply.Body)
-			})
-			switch {
-			case err != nil:
-				return nil, err
-			case !found.Absent:
-				return found.View, r.learnSeal(label, found)
-			case expected > 0:
-				return found.View, lied(r.Log, state.LieFinalHead, nil, "it runs on past the final head that is known of it")
-			}
-			r.Stage(func() { r.Log.Cache.Unsealed = max(r.Log.Cache.Unsealed, found.View.Size()) })
-			return found.View, nil
-		},
+	q := &sealSearch{greatest(chain.TopicSealed.Label(r.Log.ID)), r.Log.ExpectedFinal()}
+	r.MinSize = max(r.MinSize, q.expected)
+	r.questions, r.Requests = slices.Insert(r.questions, 0, question(q)), slices.Insert(r.Requests, 0, q.request(r))
+}
+
+type sealSearch struct {
+	search
+	expected kt.Size // at which the log is known to end, or zero
+}
+
+func (q *sealSearch) verify(r *Round, reply *api.Reply) (_ *kt.View, err error) {
+	q.found.Found, err = readSearch(reply, func(absent bool) (*kt.Found, error) {
+		if absent {
+			return r.Log.Verifier.Search(r.Basis, q.body(r), reply.Body, true)
+		}
+		return r.Log.Verifier.Final(r.Basis, q.label, reply.Body)
 	})
+	if err != nil {
+		return nil, err
+	}
+	return q.found.View, nil
+}
+
+func (q *sealSearch) judge(r *Round) error {
+	switch {
+	case q.found.Absent && q.expected > 0:
+		return lied(r.Log, state.LieFinalHead, nil, "it runs on past the final head that is known of it")
+	case q.found.Absent:
+		r.find(unsealed{q.found.View.Size()})
+		return nil
+	}
+	value, err := open(r.Log, q.label, q.found.Value)
+	if err != nil || len(value.Bytes) != len(kt.Hash{}) || kt.Hash(value.Bytes) == (kt.Hash{}) {
+		return lied(r.Log, state.LieMalformed, q.label, "the seal does not name a successor")
+	}
+	r.Basis.Final = new(q.found.View.Head())
+	r.find(sealed{r.Basis.Final, kt.Hash(value.Bytes)})
+	return r.nameHeir(kt.Hash(value.Bytes))
 }
 
 // acceptUnsealed takes a proof that a log had no seal at a head, if one came with an absence.
@@ -86,43 +109,45 @@ func (r *Round) acceptUnsealed(view *kt.View, short []byte) {
 	basis.View = view
 	found, err := r.Log.Verifier.Search(basis, request, response, true)
 	if err == nil && found.Absent && state.PointOf(found.View.Head()) == state.PointOf(view.Head()) {
-		r.Stage(func() {
-			if r.Log.ExpectedFinal() == 0 {
-				r.Log.Cache.Unsealed = max(r.Log.Cache.Unsealed, view.Size())
-			}
-		})
+		r.find(volunteered{unsealed{view.Size()}})
 	}
 }
 
-func (r *Round) learnSeal(label []byte, found *kt.Found) error {
-	value, err := open(r.Log, label, found.Value)
-	if err != nil || len(value.Bytes) != len(kt.Hash{}) || kt.Hash(value.Bytes) == (kt.Hash{}) {
-		return lied(r.Log, state.LieMalformed, label, "the seal does not name a successor")
+// unsealed is the finding that a log had no seal at some size.
+type unsealed struct{ at kt.Size }
+
+func (f unsealed) apply(_ *state.State, l *state.Log) { l.Cache.Unsealed = max(l.Cache.Unsealed, f.at) }
+
+// volunteered is such a finding that the device did not ask for. It is no reason not to ask a log that is known to end.
+type volunteered struct{ unsealed }
+
+func (f volunteered) apply(s *state.State, l *state.Log) {
+	if l.ExpectedFinal() == 0 {
+		f.unsealed.apply(s, l)
 	}
-	final := found.View.Head()
-	r.Basis.Final = &final
-	r.changes = append(r.changes, sealing(r.State, r.Log, &final, kt.Hash(value.Bytes)))
-	return r.nameHeir(kt.Hash(value.Bytes))
 }
 
-func sealing(s *state.State, l *state.Log, final *kt.SignedRoot, heir kt.Hash) change {
-	return change{
-		allow: func() error {
-			switch end := state.PointOf(*final); {
-			case l.View.Size() > end.Size || l.Final != nil && state.PointOf(*l.Final) != end:
-				return lied(l, state.LieFinalHead, nil, "it signed a head after its final one")
-			case l.Pin.Size > 0 && l.Pin != end:
-				return lied(l, state.LieFinalHead, nil, "its final head is not the one that the app ships")
-			case l.Recorded != nil && state.PointOf(*l.Recorded) != end:
-				return twoFinalHeads(l, *final, *l.Recorded)
-			case len(s.Logs) > l.Index+1:
-				return requireHeir(l, heir, s.Logs[l.Index+1].ID)
-			}
-			return nil
-		},
-		apply: func() {
-			l.Final, l.Heir = final, heir
-			s.TouchLog(l)
-		},
+// sealed is the claim that a log has ended at a head, and has named its successor.
+type sealed struct {
+	final *kt.SignedRoot
+	heir  kt.Hash
+}
+
+func (f sealed) admit(s *state.State, l *state.Log) error {
+	switch end := state.PointOf(*f.final); {
+	case l.View.Size() > end.Size || l.Final != nil && state.PointOf(*l.Final) != end:
+		return lied(l, state.LieFinalHead, nil, "it signed a head after its final one")
+	case l.Pin.Size > 0 && l.Pin != end:
+		return lied(l, state.LieFinalHead, nil, "its final head is not the one that the app ships")
+	case l.Recorded != nil && state.PointOf(*l.Recorded) != end:
+		return twoFinalHeads(l, *f.final, *l.Recorded)
+	case len(s.Logs) > l.Index+1:
+		return requireHeir(l, f.heir, s.Logs[l.Index+1].ID)
 	}
+	return nil
+}
+
+func (f sealed) apply(s *state.State, l *state.Log) {
+	l.Final, l.Heir = f.final, f.heir
+	s.TouchLog(l)
 }

@@ -6,12 +6,16 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client/internal/state"
+	"keyferry.example/keyferry/client/internal/update"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
 )
 
-// Greatest is the version that asks a search for the greatest.
-var Greatest kt.Optional[kt.Version]
+// The log's refusals of a search for one version. It proves neither.
+var (
+	ErrNoVersion = errors.New("no such version")
+	ErrErased    = errors.New("erased")
+)
 
 // Sighting is a verified search.
 type Sighting struct {
@@ -30,35 +34,66 @@ func (s Sighting) Versions() uint64 {
 	return uint64(s.Version) + 1
 }
 
-// Search asks for a version of a label, or for its greatest.
-func (r *Round) Search(label []byte, version kt.Optional[kt.Version], use func(Sighting) error) *Question {
-	request := kt.SearchRequest{Last: r.Basis.View.Size(), Label: label, Version: version}
-	r.Ask(Question{Request: api.Request{Op: api.OpSearch, Body: request.Encode()}, Label: label,
-		Check: func(reply *api.Reply) (*kt.View, error) {
-			found, err := readSearch(reply, func(absent bool) (*kt.Found, error) {
-				return r.Log.Verifier.Search(r.Basis, request, reply.Body, absent)
-			})
-			if err != nil {
-				return nil, err
-			}
-			r.acceptUnsealed(found.View, reply.Unsealed)
-			return found.View, r.Sight(label, found, use)
-		}})
-	return &r.Questions[len(r.Questions)-1]
+// content returns what a device keeps of the value.
+func (s Sighting) content() update.Content {
+	if s.Absent {
+		return update.Content{Kind: update.Absent}
+	}
+	return update.ContentOf(s.Value)
 }
 
-// Sight passes on a search that has been verified.
-func (r *Round) Sight(label []byte, found *kt.Found, use func(Sighting) error) (err error) {
-	s := Sighting{Found: found, Log: r.Log.Name, Label: label, Sealed: r.Basis.Final != nil && r.Basis.Final.Size == found.View.Size()}
-	if found.View.Size() < r.MinSize {
-		return kt.ErrStale
+// Place returns where the version found is, or the absence.
+func (s Sighting) Place() update.Place { return update.Place{Log: s.Log.Index, Versions: s.Versions()} }
+
+// search asks for a version of a label or, if none is set, for its greatest. Other questions embed it, and judge what it found.
+type search struct {
+	about
+	version kt.Optional[kt.Version]
+	found   Sighting
+}
+
+func greatest(label []byte) search { return search{about: about{label}} }
+
+func exactly(label []byte, version kt.Version) search {
+	return search{about: about{label}, version: kt.Some(version)}
+}
+
+func (q *search) body(r *Round) kt.SearchRequest {
+	return kt.SearchRequest{Last: r.Basis.View.Size(), Label: q.label, Version: q.version}
+}
+
+func (q *search) request(r *Round) api.Request {
+	return api.Request{Op: api.OpSearch, Body: q.body(r).Encode()}
+}
+
+func (q *search) verify(r *Round, reply *api.Reply) (*kt.View, error) {
+	found, err := readSearch(reply, func(absent bool) (*kt.Found, error) {
+		return r.Log.Verifier.Search(r.Basis, q.body(r), reply.Body, absent)
+	})
+	if err != nil {
+		return nil, err
 	}
+	r.acceptUnsealed(found.View, reply.Unsealed)
+	return found.View, q.keep(r, found)
+}
+
+// keep takes a search that has been verified.
+func (q *search) keep(r *Round, found *kt.Found) (err error) {
+	q.found = Sighting{Found: found, Log: r.Log.Name, Label: q.label, Sealed: r.Basis.Final != nil && r.Basis.Final.Size == found.View.Size()}
 	if !found.Absent {
-		if s.Opened, err = open(r.Log, label, found.Value); err != nil {
-			return err
-		}
+		q.found.Opened, err = open(r.Log, q.label, found.Value)
 	}
-	return use(s)
+	return err
+}
+
+func (q *search) refused(_ *Round, refusal *api.Error) error {
+	switch {
+	case q.version.Set && refusal.Code == api.NotFound:
+		return ErrNoVersion
+	case q.version.Set && refusal.Code == api.Erased:
+		return ErrErased
+	}
+	return refusal
 }
 
 // readSearch checks a reply as a proof of absence or of a version. The flag that says which is

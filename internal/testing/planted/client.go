@@ -37,7 +37,7 @@ var ClientBugs = []ClientBug{
 		{"client/monitor.go", "_ = d.work(ctx, log, fetch.Lookup, monitor.Revive)", "_ = log"},
 	}}, unnoticed},
 	{Bug{"healed-fork", []Edit{
-		{"client/internal/monitor/final.go", "if answered ||", "if answered || r.Log.Index > log+1 ||"},
+		{"client/internal/monitor/final.go", "!last.whole() &&", "!last.whole() && r.Log.Index <= log+1 &&"},
 		{"kt/receipt/summary.go", "case s.final.Size != final.Size || s.final.Root != final.Root:", "case false:"},
 	}}, Fault{Text: "on a fork"}},
 	{Bug{"late-copy", []Edit{
@@ -53,7 +53,7 @@ var ClientBugs = []ClientBug{
 		{"kt/walk_close.go", "return b.most-b.least > 1", "return false"},
 	}}, unnoticed},
 	{Bug{"shrinking-enrolment", []Edit{
-		{"client/internal/monitor/lookup.go", "if !s.Absent && chain.IsReserved(q.Label) {", "if false {"},
+		{"client/internal/monitor/lookup.go", "if !s.Absent && chain.IsReserved(q.label) {", "if false {"},
 	}}, unnoticed},
 
 	// Duties that a phone could drop.
@@ -62,10 +62,10 @@ var ClientBugs = []ClientBug{
 		{"client/internal/monitor/visit.go", "v.askClimbs(owner.Pages(r.Basis.View, backlogPages))", ""},
 	}}, unnoticed},
 	{Bug{"saved-version-unwatched", []Edit{
-		{"client/update.go", "} else if sight.After(a.Writes.Latest.Place) {", "} else if false {"},
+		{"client/internal/monitor/write.go", "} else if sight.After(q.known) {", "} else if false {"},
 	}}, unnoticed},
 	{Bug{"answer-outlives-its-log", []Edit{
-		{"client/internal/monitor/round.go", "if r.wasOpen &&", "if false &&"},
+		{"client/internal/monitor/round.go", "if r.history == state.Open &&", "if false &&"},
 	}}, unnoticed},
 	{Bug{"denied-record", []Edit{
 		{"client/internal/monitor/visit.go", "before.ID == about && before.RecordedBy > 0", "before.ID == about && false"},
@@ -112,7 +112,7 @@ var ClientBugs = []ClientBug{
 
 	// Updates.
 	{Bug{"unknown-wraps-conflict", []Edit{
-		{"client/update.go", "if outcome.Action == update.Conflict {", `if outcome.Action == update.Conflict && len(w.answers) > 1 {
+		{"client/update.go", "if outcome.Action == update.Conflict {", `if outcome.Action == update.Conflict && len(w.Answers) > 1 {
 			return Answer{}, fmt.Errorf("%w: %w", ErrOutcomeUnknown, &ConflictError{})
 		} else if outcome.Action == update.Conflict {`},
 	}}, overwrites},
@@ -129,8 +129,8 @@ var ClientBugs = []ClientBug{
 		{"client/internal/update/call.go", "kt.Optional[Sight]{}\n\tif s.Landed.Content == c.value {", "kt.Optional[Sight]{}\n\tif false {"},
 	}}, Fault{"is saved where it is not", true}},
 	{Bug{"claim-counts", []Edit{
-		{"client/update.go", "w.least = kt.UnverifiedSize(reply.Body)", `w.answers[slot] = w.answers[a.Writes.Latest.Place]
-			w.call.Found(update.Sight{Version: update.Version{Place: slot, Content: update.ContentOf(w.stored)}})`},
+		{"client/internal/monitor/write.go", "q.w.Least = kt.UnverifiedSize(reply.Body)", `q.w.Answers[q.known.Next()] = q.w.Answers[q.known]
+			q.w.Call.Found(update.Sight{Version: update.Version{Place: q.known.Next(), Content: update.ContentOf(q.stored)}})`},
 	}}, Fault{Text: "is saved where it is not"}},
 	{Bug{"retirement-drops-intent", []Edit{
 		{"client/internal/update/state.go", "s.Latest.Place, s.Arrival = Place{Log: log + 1},", "s.Sent, s.Latest.Place, s.Arrival = nil, Place{Log: log + 1},"},

@@ -1,0 +1,173 @@
+package monitor
+
+import (
+	"errors"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/client/internal/state"
+	"keyferry.example/keyferry/client/internal/update"
+	"keyferry.example/keyferry/kt"
+)
+
+// Writer has a task for each step of an update.Call that asks a log, and shows the call what they find.
+type Writer struct {
+	Label   []byte
+	Call    update.Call
+	Answers map[update.Place]Sighting // what its searches have shown
+
+	// Least is the size at which the log says that the slot is filled, and DoubtsSeal that it has
+	// given cause to look for its seal. Neither is proven, so they only shape the next search.
+	Least      kt.Size
+	DoubtsSeal bool
+}
+
+// Search finds the label's greatest version. If the call follows an answer from the same log, given by its
+// name and size, it searches no earlier head, where a slot before that answer could pass for empty.
+func (w *Writer) Search(log kt.Hash, size kt.Size) Task {
+	var answered kt.Size
+	return func(r *Round) error {
+		a := r.State.Accounts[string(w.Label)]
+		// An absence means that the label lives here only if the log had no seal then.
+		unsure := w.DoubtsSeal && r.Basis.Final == nil && r.Log.Cache.Unsealed < answered
+		if a == nil || a.Writes.Latest.Log != r.Log.Index || answered > 0 && !unsure {
+			w.DoubtsSeal = false
+			return nil
+		}
+		if err := r.requireArrival(w.Label, a.Writes.Arrival); err != nil {
+			return err
+		}
+		if r.MinSize = max(r.MinSize, w.Least); log == r.Log.ID {
+			r.MinSize = max(r.MinSize, size)
+		}
+		if w.DoubtsSeal {
+			r.askSeal()
+		}
+		r.ask(&tipSearch{w.look(r, a, greatest(w.Label)), &answered})
+		return nil
+	}
+}
+
+// Read puts one version in sight.
+func (w *Writer) Read(at update.Place, sight *update.Sight) Task {
+	var last *Round
+	return func(r *Round) error {
+		if a := r.State.Accounts[string(w.Label)]; a != nil && !last.whole() {
+			last = r
+			r.ask(&slotSearch{w.look(r, a, exactly(w.Label, at.Number())), sight})
+		}
+		return nil
+	}
+}
+
+// Offer plans one round, which offers a value for a slot unless Monitor has been quicker. It adds the value to
+// the intent, which the caller must store before it sends that round.
+func (w *Writer) Offer(slot update.Place, stored []byte, nonce string) Task {
+	return func(r *Round) error {
+		if a := r.State.Accounts[string(w.Label)]; a != nil && a.Writes.Latest.Next() == slot && !r.Log.Retired {
+			a = a.Clone()
+			w.Call.Offer(&a.Writes)
+			r.State.SetAccount(a)
+			r.ask(&offer{w.look(r, a, greatest(w.Label)), stored, nonce})
+		}
+		return nil
+	}
+}
+
+// look is a search by a Writer.
+type look struct {
+	search
+	w     *Writer
+	known update.Place // the latest version before the request
+}
+
+func (w *Writer) look(r *Round, a *state.Account, s search) look {
+	r.claimToken(w.Label)
+	return look{s, w, a.Writes.Latest.Place}
+}
+
+func (q *look) sight() update.Sight {
+	s := q.found
+	return update.Sight{
+		Version:    update.Version{Place: s.Place(), Content: s.content()},
+		Commitment: s.Commitment, Size: s.View.Size(), Sealed: s.Sealed, Tombstone: s.Opened.Tombstone,
+	}
+}
+
+// take notes the duties that come with an answer. The ownership has yet to reach a version that is new to the device, so
+// until then it is watched as a contact's would be: from the entry at which the search ended, up to a distinguished one.
+func (q *look) take(r *Round, then finding) error {
+	sight := q.sight()
+	if !q.version.Set && q.known.Log == sight.Log && q.known.After(sight.Place) {
+		return lied(r.Log, state.LieRewritten, q.label, "its greatest version is lower than one it showed before")
+	}
+	if sight.Kind == update.Tombstone {
+		r.note(q.label, state.Contact{Watch: q.found.Watch, Versions: sight.Versions, Tombstone: sight.Tombstone})
+	} else if sight.After(q.known) {
+		r.note(q.label, state.Contact{Watch: q.found.Watch})
+	}
+	r.find(then)
+	return nil
+}
+
+// apply is for a search for the greatest version.
+func (q *look) apply(s *state.State, l *state.Log) {
+	w, sight := q.w, q.sight()
+	w.Answers[sight.Place], w.Least = q.found, 0
+	w.Call.Found(sight)
+	if a := s.Accounts[string(q.label)]; a != nil && !a.Settled {
+		s.SetAccount(a.StartingAt(sight, l.Verifier.RightmostDistinguished(q.found.View)))
+	}
+}
+
+// tipSearch asks for the greatest version.
+type tipSearch struct {
+	look
+	answered *kt.Size
+}
+
+func (q *tipSearch) judge(r *Round) error { return q.take(r, q) }
+
+func (q *tipSearch) apply(s *state.State, l *state.Log) {
+	*q.answered, q.w.DoubtsSeal = q.found.View.Size(), q.found.Absent
+	q.look.apply(s, l)
+}
+
+// slotSearch asks for one version.
+type slotSearch struct {
+	look
+	into *update.Sight
+}
+
+func (q *slotSearch) judge(r *Round) error { return q.take(r, q) }
+
+func (q *slotSearch) apply(*state.State, *state.Log) {
+	q.w.Answers[q.found.Place()], *q.into = q.found, q.sight()
+}
+
+// offer asks the log to add a value after the known version, and to answer with the search that follows. Any other
+// answer, such as the draft's from an earlier release, only says which head to search.
+type offer struct {
+	look
+	stored []byte
+	nonce  string
+}
+
+func (q *offer) request(r *Round) api.Request {
+	body := updateAfter(r, q.label, q.known.Versions)
+	body.Values = [][]byte{q.stored}
+	return api.Request{Op: api.OpUpdate, Body: body.Encode(), Nonce: q.nonce, ThenSearch: true}
+}
+
+func (q *offer) verify(r *Round, reply *api.Reply) (*kt.View, error) {
+	found, err := r.Log.Verifier.Search(r.Basis, q.body(r), reply.Body, false)
+	switch {
+	case errors.Is(err, kt.ErrFork):
+		return nil, err
+	case err != nil:
+		q.w.Least = kt.UnverifiedSize(reply.Body)
+		return nil, nil
+	}
+	return found.View, q.keep(r, found)
+}
+
+func (q *offer) judge(r *Round) error { return q.take(r, q) }
