@@ -64,7 +64,7 @@ func firstAlarm(s *state.State, counts func(*state.Notice) bool) error {
 		switch n := &s.Notices[i]; {
 		case n.Lie == "" || !counts(n):
 		case n.Lie.OfLog():
-			return &Alarm{Log: n.Log, Lie: n.Lie, Detail: "an anonymous request was shown another history", Evidence: n.Evidence}
+			return &Alarm{Log: n.Log, Lie: n.Lie, Detail: "others are shown another history", Evidence: n.Evidence}
 		default:
 			return &Alarm{Log: n.Log, Lie: n.Lie, Detail: fmt.Sprintf("at version %d of a label", n.Version), Label: n.Label}
 		}
