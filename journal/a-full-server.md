@@ -21,7 +21,16 @@ keeps the heap's goal 3% below the memory limit. At 30 GB that is 900 MB, and no
 The limit now rises past the node's memory if an estimate is wrong, so such a node uses more than it was given, where it used to stall. We prefer
 that, since the budgets bound what is alive, and a stalled server never recovers. Every role gets the same rule.
 
-A test fills a heap to its limit, makes twenty times the room in garbage, and counts the collections.
+To see it at full size, we gave a process the limits of a 30 GiB server, filled its heap with arrays that hold no pointers, and made 2.5 GB of garbage
+in about ten seconds. Each figure is from one run on a busy machine.
+
+| Alive | 0.3.0's limit: collections | Processor, s | Now: collections | Processor, s |
+| ---: | ---: | ---: | ---: | ---: |
+| 14.4 GiB | 0 | 0.3 | 0 | 0.3 |
+| 28.8 GiB | 850 | 109 | 4 | 1.1 |
+
+A small copy of that is a test. Two real lookup servers of a log of 200,000 accounts, side by side under 6,000 lookups a second, took 103 µs a search at 98% of the
+budget and 97 µs at 49%. The machine was too busy for their waits to mean anything.
 
 ## What a full server does
 
