@@ -43,3 +43,14 @@ In the chosen run the p99 after the burst was still 211 ms, against 14 before, a
   waited behind its whole backlog. Now updates go before both, and precomputation last. The fence waits for that, so the move slows with its labels still writable.
 
 These last two have tests on a simulated core, and no measurement before and after.
+
+## A whole wave on nodes of one core
+
+`drill wave --cores 1` with two lookup servers a log, at 3,000 lookups a second, kept the lookup servers nearly full for the length of the wave.
+
+- With 1,000 updates a second throughout, no lookup or update was missed. Updates had a p99 of 1.9 s and heads were 1.1 s old, through the move and the wave.
+- With 16,000 sleepers, the wave's steady part had a lookup p99 of 18 ms. But its first seconds had 242 ms, and 72 lookups failed with a reset connection.
+  A pipeline that grew busy had put searches on a further connection that was still among the wave's handshakes. Now a further connection gets no call until it is up (b54a527).
+
+Two more runs then missed nothing. Their p99s were 112 and 262 ms, but the machine's load average had risen to 56 and 75, and the generator's own lag to 8 and 42 ms.
+So a p99 of 50 ms over a whole wave has not been shown.
