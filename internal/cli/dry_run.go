@@ -91,7 +91,7 @@ func (r dryRun) write(out io.Writer) {
 	if r.Paused {
 		fmt.Fprintln(out, `The move is paused, and would stay so until "keyferry migrate resume".`)
 	}
-	fmt.Fprintln(out, "Disk, for the replica of each log that would have least to spare:")
+	fmt.Fprintln(out, "Disk, for the server of each log that would have least to spare:")
 	for _, d := range tightest(r.Disks, func(d status.Disk) string { return d.Log }) {
 		fmt.Fprintf(out, "  %s would grow by about %s, and has %s free.\n", d.Node, gigabytes(d.Growth), gigabytes(d.Free))
 	}

@@ -83,7 +83,6 @@ func collect(ctx context.Context, f *deploy.Folder) *status.Report {
 
 func writeNodes(out io.Writer, nodes []*status.Node) {
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
-	defer table.Flush()
 	fmt.Fprintln(table, "NODE\tROLE\tLOG\tSTATE\tPID\tREVISION\tADDRESS\tDATA")
 	for _, n := range nodes {
 		state, pid, revision := n.State, "-", "-"
@@ -103,6 +102,12 @@ func writeNodes(out io.Writer, nodes []*status.Node) {
 			revision = fmt.Sprint(n.Usage.Revision)
 		}
 		fmt.Fprintln(table, strings.Join([]string{n.Name, string(n.Role), cmp.Or(n.Log, "-"), state, pid, revision, n.Address, cmp.Or(n.Data, "-")}, "\t"))
+	}
+	_ = table.Flush() // as with the other writes, the caller sees out fail
+	for _, n := range nodes {
+		if trouble := n.Memory.Trouble(); trouble != "" {
+			fmt.Fprintf(out, "\n%s is %s.\n", n.Name, trouble)
+		}
 	}
 }
 

@@ -21,8 +21,8 @@ func (o Operator) AwaitMonitors(ctx context.Context, log string, waiting func(se
 		for _, name := range slices.Sorted(maps.Keys(survey)) {
 			switch room := survey[name].Room; {
 			case room == nil || room.Full || room.Monitors:
-			case room.PastFailure != "":
-				return api.Errorf(api.Unavailable, "%s is not ready for monitoring, and keeps trying: %s", name, room.PastFailure)
+			case room.Trouble() != "":
+				return api.Errorf(api.Unavailable, "%s is %s", name, room.Trouble())
 			default:
 				building = append(building, name)
 			}

@@ -15,6 +15,7 @@ const (
 	copyBytes      = 475     // beside the value, for a label's only version
 	tombstoneBytes = 500     // with its value
 	recordBytes    = 450     // in a lookup server's memory, beside the value
+	pastBytes      = 64      // on a lookup server's disk, for a version that it follows
 	deadAllowance  = 9.0 / 8 // files hold dead bytes until they are merged
 )
 
@@ -23,14 +24,14 @@ type Forecast struct {
 	Labels uint64 `json:"labels"`
 	// Least is the time that the leases and the rate impose. Busy replicas make it longer.
 	Least time.Duration `json:"least_ns"`
-	Disks []Disk        `json:"disks"` // of the replicas that answered
+	Disks []Disk        `json:"disks"` // of the replicas and lookup servers that answered
 	// Memories are of the lookup servers that did.
 	Memories []Memory `json:"memories"`
 	// Silent are the replicas and lookup servers that did not.
 	Silent []string `json:"silent"`
 }
 
-// Disk is an estimate of how much one replica's files would grow, and the room that they have.
+// Disk is an estimate of how much one server's files would grow, and the room that they have.
 type Disk struct {
 	Node   string `json:"node"`
 	Log    string `json:"log"`
@@ -47,12 +48,14 @@ type Memory struct {
 	Log    string `json:"log"`
 	Peak   int64  `json:"peak_bytes"`
 	Usable int64  `json:"usable_bytes"`
+	// Trouble says why it cannot answer monitoring, which a move adds to.
+	Trouble string `json:"trouble,omitempty"`
 }
 
 // Spare returns the bytes that would be left, which are negative if the server would fill.
 func (m Memory) Spare() int64 { return m.Usable - m.Peak }
 
-// Err refuses a move that would fill a disk or a lookup server.
+// Err refuses a move that would fill a disk or a lookup server, or leave its monitoring to the replicas.
 func (f *Forecast) Err() error {
 	for _, d := range f.Disks {
 		if d.Spare() < 0 {
@@ -60,6 +63,9 @@ func (f *Forecast) Err() error {
 		}
 	}
 	for _, m := range f.Memories {
+		if m.Trouble != "" {
+			return api.Errorf(api.Unfinished, "%s is %s", m.Node, m.Trouble)
+		}
 		if m.Spare() < 0 {
 			return api.Errorf(api.Unfinished, "the memory of %s would fill, by about %d MiB: raise it, add lookup servers, or move a smaller share", m.Node, -m.Spare()>>20+1)
 		}
@@ -99,7 +105,7 @@ func (f *Forecast) addMemories(log *layout.Log, nodes map[string]*Node, record i
 		if room.Full {
 			peak = max(peak, room.Budget)
 		}
-		f.Memories = append(f.Memories, Memory{server.Name, log.Name, peak, room.Usable()})
+		f.Memories = append(f.Memories, Memory{server.Name, log.Name, peak, room.Usable(), room.Trouble()})
 	}
 }
 
@@ -122,6 +128,11 @@ func (f *Forecast) addDisks(log *layout.Log, nodes map[string]*Node, bytesPerLab
 		}
 		growth := float64(f.Labels) * share(log, replica) * bytesPerLabel * deadAllowance
 		f.Disks = append(f.Disks, Disk{replica.Name, log.Name, uint64(growth), usage.DiskFree})
+	}
+	for _, server := range log.Lookups {
+		if usage := nodes[server.Name].Usage; usage != nil {
+			f.Disks = append(f.Disks, Disk{server.Name, log.Name, f.Labels * pastBytes, usage.DiskFree})
+		}
 	}
 }
 

@@ -2,6 +2,7 @@ package status
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -43,6 +44,25 @@ func TestForecastCoversARealMove(t *testing.T) {
 		p := move.Progress{Total: labels, Moved: labels / 10, Fenced: 10, Until: until, Limit: 10_000}
 		if f := report.Forecast(from, to, p); f.Least != want {
 			t.Errorf("from 10%% to %v%%: %+v", until, f)
+		}
+	}
+}
+
+func TestAMoveIsRefusedIfALookupServerCouldNotKeepItsPast(t *testing.T) {
+	from, to := logOfOneCell("old", "old"), logOfOneCell("new", "new")
+	to.Lookups = []*layout.Node{{Identity: layout.Identity{Name: "lookup"}}}
+	for why, lack := range map[string]func(*Node){
+		"":                     func(*Node) {},
+		"no space left":        func(n *Node) { n.Memory.PastFailure = "no space left" },
+		"the disk of lookup":   func(n *Node) { n.Usage.DiskFree = 1 << 20 },
+		"the memory of lookup": func(n *Node) { n.Memory.PastBytes = 30 << 20 },
+	} {
+		server := &Node{Name: "lookup", Usage: &deploy.Usage{DiskFree: 1 << 30}, Memory: &protocol.Room{Budget: 40 << 20, Partitions: 1}}
+		lack(server)
+		report := &Report{Nodes: []*Node{{Name: "old"}, {Name: "new"}, server}}
+		f := report.Forecast(from, to, move.Progress{Total: 100_000, Until: 100, Limit: 10_000})
+		if err := f.Err(); (err == nil) != (why == "") || err != nil && !strings.Contains(err.Error(), why) {
+			t.Errorf("wanted %q, and got %v", why, err)
 		}
 	}
 }

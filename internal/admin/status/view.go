@@ -153,7 +153,7 @@ func (n *Node) trouble() string {
 	} else if n.Lag > lagLimit {
 		return fmt.Sprintf("%d heads behind", n.Lag)
 	}
-	return ""
+	return n.Memory.Trouble()
 }
 
 // groups relies on the layout's order, in which a group's nodes are neighbours.

@@ -45,13 +45,25 @@ func (r *Room) Code(c *wire.Codec) {
 // movingLeafBytes is a leaf and its part of the hashes at the height of a move, when the entries that lookups read differ most.
 const movingLeafBytes = 90
 
+// A past buffers each new version's changes, until it has about a block for each shard.
+const pastVersionBytes, mostPastGrowth = 111, 48 << 20
+
 // MeanRecord returns the bytes that a label's record takes on average.
 func (r *Room) MeanRecord() int64 { return r.RecordBytes / max(r.Records, 1) }
 
 // Forecast returns the most that the server will hold while its log quickly gains some versions.
 // Some of those are the first of new labels, whose records take recordBytes each.
 func (r *Room) Forecast(versions, labels, recordBytes int64) int64 {
-	return (r.Leaves+versions)*movingLeafBytes + r.RecordBytes + r.PastBytes + labels*recordBytes*int64(r.Share)/int64(r.Partitions)
+	past := r.PastBytes + min(versions*pastVersionBytes, mostPastGrowth)
+	return (r.Leaves+versions)*movingLeafBytes + past + r.RecordBytes + labels*recordBytes*int64(r.Share)/int64(r.Partitions)
+}
+
+// Trouble says why the server cannot answer monitoring, and what to do, if it has failed to. A nil Room has none.
+func (r *Room) Trouble() string {
+	if r == nil || r.Full || r.PastFailure == "" {
+		return ""
+	}
+	return "not ready for monitoring (" + r.PastFailure + "): it keeps trying, and needs spare memory and about as much free disk as memory"
 }
 
 // Usable returns the part of the budget that a move or an import may fill. A hundredth is left for users' updates.
