@@ -9,7 +9,6 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/testing/fleet/drill"
 	"keyferry.example/keyferry/internal/testing/fleet/faulttest"
@@ -44,7 +43,6 @@ type drillFlags struct {
 	drill.Config
 	*pflag.FlagSet
 	setting     *drill.Setting
-	fixed       deploy.Bytes
 	spec, model string
 }
 
@@ -71,7 +69,6 @@ func (a *app) drillCommand(scenario *drill.Scenario, short string, d defaults) *
 	f.DurationVar(&f.setting.WarmUp, "warm", 2*time.Second, "how long the load climbs from nothing before time zero (20s with --spec)")
 	f.StringVar(&f.spec, "spec", "", "drive the cluster that this `file` spreads over machines; it sets the accounts and the scale")
 	f.StringVar(&f.model, "model", "", "own cluster: the one in this spec `file`, with its memory and processor time divided down to the scale")
-	f.TextVar(&f.fixed, "model-fixed", deploy.Bytes(310<<20), "with --model: the `size` of what a lookup server holds at any scale: its log tree, and the index of its files, which 0.3.0 lacks (110MiB)")
 	probe := f.Bool("probe", false, "add phones that each ask one replica for the labels that are moving")
 	if d.seals {
 		f.BoolVar(&f.setting.HurryMove, "hurry-move", false, "with --model: move as fast as can be, before the load and the limits begin")
@@ -135,7 +132,7 @@ func (f *drillFlags) readModel() error {
 	}
 	fill(f, "move-rate", &f.setting.Pace.Rate, uint64(math.Ceil(rate)))
 	fill(f, "heads", &f.Heads, spec.Heads)
-	f.setting.Model, err = spec.Model(f.Scale, f.fixed)
+	f.setting.Model, err = spec.Model(f.Scale)
 	return err
 }
 

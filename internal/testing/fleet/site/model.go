@@ -34,11 +34,15 @@ type pool struct {
 	nodes []string
 }
 
-const modelReplicas = 2
+const (
+	modelReplicas = 2
+	// lookupFixed is the part of a lookup server's memory that does not shrink with the accounts: its log tree, the
+	// index of its files, and the program's own.
+	lookupFixed = 310 << 20
+)
 
 // Model divides the spec down to a smaller scale. Its groups' cores must be those of their machines.
-// Each lookup server gets some more memory for what it holds at any scale.
-func (s *Spec) Model(scale float64, fixed deploy.Bytes) (*Model, error) {
+func (s *Spec) Model(scale float64) (*Model, error) {
 	small, share := *s, scale/s.Scale
 	small.Old.Replicas.Count, small.New.Replicas.Count = modelReplicas, modelReplicas
 	m := &Model{lookupMemory: map[string]deploy.Bytes{}, spec: small.shape(&small.Old).Spec(), pools: map[[2]int]*pool{}}
@@ -56,7 +60,7 @@ func (s *Spec) Model(scale float64, fixed deploy.Bytes) (*Model, error) {
 			}
 		}
 		for j, n := range log.Lookups {
-			n.Memory = deploy.Bytes(share*float64(l.Lookups.Memory)) + fixed
+			n.Memory = deploy.Bytes(share*float64(l.Lookups.Memory)) + lookupFixed
 			m.add(n, [2]int{l.Lookups.Machines[0] + j, l.Lookups.Machines[0] + j}, share*float64(l.Lookups.Cores))
 			m.lookupMemory[n.Name] = n.Memory
 		}
