@@ -105,13 +105,13 @@ func (m *model) drawQuestion(r *reference, size kt.Size) question {
 			greatest, entries = kt.Some(v), []kt.MapEntry{{Position: r.Position(v), Version: v}}
 		}
 	}
-	kind, closing := m.IntN(9), m.IntN(2) == 0
+	kind, closing := m.IntN(10), m.IntN(2) == 0
 	return func(s *kt.Source, label kt.LabelReader) ([]byte, error) {
 		s.Closing = closing
 		switch update := (kt.UpdateRequest{Last: last, Label: r.label, Greatest: greatest}); kind {
-		case 0:
-			s.Closing = true
-			return p.OwnerClose(nil, s, kt.OwnerCloseRequest{Last: size, Label: r.label, Start: start, Greatest: greatest}, label)
+		case 0, 9:
+			s.Closing, s.Replay = true, []byte("signed")
+			return p.OwnerClose(nil, s, kt.OwnerCloseRequest{Last: size, Label: r.label, Start: start, Greatest: greatest, Replayed: kind == 9}, label)
 		case 1:
 			return p.OwnerInit(nil, s, kt.OwnerInitRequest{Last: last, Label: r.label, Start: start}, label)
 		case 2:
