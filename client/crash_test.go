@@ -5,6 +5,7 @@ import (
 	"maps"
 	"testing"
 
+	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client"
 )
 
@@ -23,7 +24,7 @@ func atEverySave(t *testing.T, original *phone, call func(*phone) error, recover
 				}
 				break
 			}
-			if !errors.Is(err, errCrashed) {
+			if !isFailedSave(err) {
 				t.Fatalf("save %d failed, and the call returned %v", failAt, err)
 			}
 			p.disk.failAt = 0
@@ -31,6 +32,47 @@ func atEverySave(t *testing.T, original *phone, call func(*phone) error, recover
 			recovers(p)
 		}
 	}
+}
+
+// isFailedSave reports whether an error names the storage's failure, and cannot be taken for an outage.
+func isFailedSave(err error) bool {
+	return errors.Is(err, errCrashed) && errors.Is(err, client.ErrNotSaved) &&
+		!errors.As(err, new(*client.RefusedError)) && !api.AsError(err).Code.Temporary()
+}
+
+func TestEveryCallNamesAFailedSave(t *testing.T) {
+	alice := []byte("alice")
+	calls := map[string]func(*phone) error{
+		"Lookup":        func(p *phone) error { return second(p.Lookup(ctx, alice)) },
+		"LookupVersion": func(p *phone) error { return second(p.LookupVersion(ctx, 0, alice, 0)) },
+		"Sync":          func(p *phone) error { return second(p.Sync(ctx, strangers(3))) },
+		"Own":           func(p *phone) error { return second(p.Own(ctx, alice)) },
+		"Disown":        func(p *phone) error { return p.Disown(ctx, alice) },
+		"Update":        func(p *phone) error { return second(p.Update(ctx, alice, []byte("b"))) },
+		"Refresh":       func(p *phone) error { return second(p.Refresh(ctx, 0)) },
+		"Testify":       func(p *phone) error { return second(p.Testify(ctx)) },
+		"Monitor":       func(p *phone) error { return second(p.Monitor(ctx)) },
+		"MonitorWithin": func(p *phone) error { return second(p.MonitorWithin(ctx, client.Budget{Bytes: 1})) },
+		// Waiting for the old log would not help the app to keep what the new one shows.
+		"Monitor in an outage": func(p *phone) error {
+			p.d.logs[0].down = true
+			return second(p.Monitor(ctx))
+		},
+	}
+	run(t, func(t *testing.T, d *directory) {
+		d.set("alice", "a")
+		d.declare()
+		for name, call := range calls {
+			p := d.fork().phone()
+			p.own("alice")
+			p.monitor()
+			p.d.sleep(1)
+			p.disk.failAt = 1
+			if err := call(p); !isFailedSave(err) {
+				t.Errorf("%s returned %v", name, err)
+			}
+		}
+	})
 }
 
 func TestCatchUpResumesAfterACrashAtEverySave(t *testing.T) {

@@ -8,7 +8,6 @@ import (
 	"strings"
 	"sync"
 
-	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client/internal/clock"
 	"keyferry.example/keyferry/client/internal/fetch"
 	"keyferry.example/keyferry/client/internal/state"
@@ -131,10 +130,7 @@ func (d *device) load(records []Record) (*Client, error) {
 	return &Client{d}, nil
 }
 
-var (
-	errNotSaved      = lasting(api.Invalid, "saving the client's state") // which is no outage of a log
-	errSaveAbandoned = errors.New("waiting to save the client's state")
-)
+var errSaveAbandoned = errors.New("waiting to save the client's state")
 
 // flush returns once storage holds every change made before the call. One task saves at a time, and
 // saves the others' changes too. A round's changes are made under one hold of the mutex, so a crash
@@ -159,7 +155,7 @@ func (d *device) flush(ctx context.Context) error {
 	}
 	if err := d.storage.Save(changes); err != nil {
 		d.edit(func(s *state.State) { s.Unsave(keys) })
-		return fmt.Errorf("%w: %w", errNotSaved, err)
+		return fmt.Errorf("%w: %w", ErrNotSaved, err)
 	}
 	return nil
 }

@@ -27,6 +27,9 @@ var (
 	ErrUnsupported = state.ErrUnsupported
 	// ErrState reports stored state that is damaged, too new, or for another directory.
 	ErrState = lasting(api.Invalid, "unusable client state")
+	// ErrNotSaved reports that the device's own Storage has failed, as when it is full, and wraps that error.
+	// It is no outage of a log, so waiting does not mend it. The next save that works makes up for it.
+	ErrNotSaved = lasting(api.Invalid, "the client's state could not be saved")
 )
 
 // verdict is an [api.Verdict], so that [api.AsError] does not take it for an outage.
@@ -122,10 +125,16 @@ func public(err error) error {
 	return err
 }
 
-// worse returns the error that matters more, or the first of equals.
+// worse returns the error that matters more, or the first of equals. A lie matters most. A failed save
+// matters more than an error that tells the app only to try again.
 func worse(first, second error) error {
 	lie := func(err error) bool { return errors.As(err, new(*MisbehaviorError)) }
-	if first == nil || second != nil && !lie(first) && lie(second) {
+	switch {
+	case second == nil:
+		return first
+	case first == nil, !lie(first) && lie(second):
+		return second
+	case errors.Is(second, ErrNotSaved) && (errors.As(first, new(*RefusedError)) || errors.Is(first, ErrPaused)):
 		return second
 	}
 	return first

@@ -46,6 +46,7 @@ type Result struct {
 
 // Sync looks up many labels in few requests. It always returns one result for each label, in order.
 // The error is that of a result: the first misbehaviour if there is one, or else the first of any kind.
+// A failed save comes before a refusal.
 func (c *Client) Sync(ctx context.Context, labels [][]byte) ([]Result, error) {
 	results, err := guarded(ctx, c.d, pollRoutinely, func(ctx context.Context) ([]Result, error) {
 		queries := make([]*monitor.Query, len(labels))
@@ -115,7 +116,7 @@ func (v *resolver) followChain(ctx context.Context) {
 		next := v.searchAhead(ctx, log)
 		err := v.search(ctx, log, ahead)
 		// An answer that is committed but not saved must not be acted on.
-		unsaved := errors.Is(err, errNotSaved) || errors.Is(err, errSaveAbandoned)
+		unsaved := errors.Is(err, ErrNotSaved) || errors.Is(err, errSaveAbandoned)
 		v.fail(err, func(q *monitor.Query) bool { return unsaved || q.Log == log && !q.Done })
 		if ahead = next; !v.prune() {
 			return

@@ -5,7 +5,6 @@ import (
 	"sync"
 
 	"keyferry.example/keyferry/client"
-	"keyferry.example/keyferry/sdk/internal/facade"
 )
 
 var errClosed = fmt.Errorf("%w: the client is closed", client.ErrState)
@@ -31,7 +30,7 @@ func (s *state) Save(changes []client.Record) error {
 	if s.closed {
 		return errClosed
 	}
-	return facade.Unsaved(s.File.Save(changes))
+	return s.File.Save(changes)
 }
 
 func (s *state) Close() error {

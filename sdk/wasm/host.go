@@ -10,7 +10,6 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client"
-	"keyferry.example/keyferry/sdk/internal/facade"
 )
 
 // host is the app's network, storage and tokens. None of its functions throws: each returns a promise.
@@ -74,7 +73,7 @@ func (h host) Save(changes []client.Record) error {
 	_, err := await(context.Background(), h.Call("save", convert(changes, func(r client.Record) any {
 		return object{"key": array([]byte(r.Key)), "value": array(r.Value)}
 	})))
-	return facade.Unsaved(err)
+	return err
 }
 
 // send is an api.Sender.

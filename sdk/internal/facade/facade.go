@@ -7,7 +7,6 @@ import (
 	"crypto/ed25519"
 	"encoding/hex"
 	"errors"
-	"fmt"
 	"math"
 	"time"
 
@@ -29,8 +28,6 @@ const (
 	Rejected       = "rejected"
 )
 
-var errUnsaved = errors.New("the storage failed")
-
 // Failure is an error taken apart, for languages that cannot unwrap Go's.
 type Failure struct {
 	Kind, Code, Message string
@@ -44,7 +41,7 @@ type Failure struct {
 func Explain(err error) Failure {
 	refusal := api.AsError(err)
 	f := Failure{Kind: kindOf(err, refusal.Code), Code: string(refusal.Code), Message: err.Error(), RetryAfterMs: refusal.RetryAfter.Milliseconds()}
-	if errors.Is(err, errUnsaved) {
+	if errors.Is(err, client.ErrNotSaved) && !errors.Is(err, client.ErrState) { // a closed client is not out of room
 		f.Code = "not-saved"
 	}
 	if refused, ok := errors.AsType[*client.RefusedError](err); ok {
@@ -70,7 +67,7 @@ func kindOf(err error, code api.Code) string {
 		return Conflict
 	case errors.Is(err, client.ErrUnsupported):
 		return Unsupported
-	case errors.Is(err, client.ErrState), errors.Is(err, client.ErrLocked), errors.Is(err, errUnsaved):
+	case errors.Is(err, client.ErrState), errors.Is(err, client.ErrLocked), errors.Is(err, client.ErrNotSaved):
 		return State
 	case errors.Is(err, client.ErrPaused):
 		return Paused
@@ -81,14 +78,6 @@ func kindOf(err error, code api.Code) string {
 	default:
 		return Rejected
 	}
-}
-
-// Unsaved marks an error as the failure of the device's own storage, which would otherwise pass for an outage.
-func Unsaved(err error) error {
-	if err == nil {
-		return nil
-	}
-	return fmt.Errorf("%w: %w", errUnsaved, err)
 }
 
 // Invalid marks an error as the caller's mistake, which would otherwise pass for an outage.
