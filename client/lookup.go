@@ -90,8 +90,8 @@ type resolver struct {
 // resolve finishes every query, and returns the worst of their errors.
 func resolve(ctx context.Context, d *device, e fetch.Effort, queries []*monitor.Query) (results []Result, err error) {
 	(&resolver{d, e, slices.Clone(queries)}).followChain(ctx)
+	judgeLosses(ctx, d, queries)
 	results = make([]Result, len(queries))
-	judgeLosses(ctx, d, queries, results)
 	unconfirmed := map[int]bool{} // by log, so that one which does not answer is asked once
 	for i, q := range queries {
 		if q.Err != nil {
@@ -103,7 +103,7 @@ func resolve(ctx context.Context, d *device, e fetch.Effort, queries []*monitor.
 			unconfirmed[q.Log] = d.unconfirmed(ctx, q.Log)
 		}
 		answer := answerOf(q.Sighting)
-		answer.Reverted, answer.Unconfirmed = results[i].Reverted, unconfirmed[q.Log]
+		answer.Reverted, answer.Unconfirmed = q.Reverted, unconfirmed[q.Log]
 		results[i].Answer = answer
 	}
 	return results, err

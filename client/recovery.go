@@ -64,23 +64,13 @@ func leadsToEnd(ctx context.Context, files archive.Fetch, left state.LeftHead) e
 	}
 }
 
-// judgeLosses sets Reverted in the result of each query that shows its label to have gone back.
-func judgeLosses(ctx context.Context, d *device, queries []*monitor.Query, results []Result) {
+// judgeLosses sets Reverted in each query that shows its label to have gone back.
+func judgeLosses(ctx context.Context, d *device, queries []*monitor.Query) {
 	if !read(d, func(s *state.State) bool { return s.Recovery.Notice != nil }) {
 		return
 	}
 	err := ignoreRetired(d.work(ctx, 0, fetch.Batch, monitor.CompareCopies(queries)))
-	d.edit(func(s *state.State) {
-		for i, q := range queries {
-			switch {
-			case q.Err != nil:
-			case err != nil && monitor.TurnsOnCopy(s, q.Sighting):
-				q.Fail(err)
-			default:
-				results[i].Reverted = monitor.JudgeValue(s, q.Sighting)
-			}
-		}
-	})
+	d.edit(func(s *state.State) { monitor.JudgeLosses(s, queries, err) })
 	if err := d.flush(ctx); err != nil {
 		for _, q := range queries {
 			q.Fail(worse(public(q.Err), err))

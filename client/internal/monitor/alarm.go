@@ -3,9 +3,7 @@ package monitor
 import (
 	"bytes"
 	"fmt"
-	"strconv"
 
-	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client/internal/fork"
 	"keyferry.example/keyferry/client/internal/state"
 )
@@ -25,6 +23,10 @@ func lied(l *state.Log, lie state.Lie, label []byte, detail string) *Alarm {
 	return &Alarm{Log: l.Name, Lie: lie, Label: label, Detail: detail}
 }
 
+func ranOn(l *state.Log) *Alarm {
+	return lied(l, state.LieFinalHead, nil, "it signed a head after its final one")
+}
+
 // Forked returns the alarm for evidence of a fork, or nil if there is none.
 func Forked(l *state.Log, evidence *fork.Evidence) error {
 	if evidence == nil {
@@ -39,15 +41,6 @@ func Forked(l *state.Log, evidence *fork.Evidence) error {
 type Suspicion struct{ Alarm *Alarm }
 
 func (s Suspicion) Error() string { return s.Alarm.Error() }
-
-// disowned handles the refusal of a request that states only what the log has proven before.
-// If that were no alarm, a log could get out of any proof by calling the request invalid.
-func disowned(l *state.Log, label []byte, refusal *api.Error) error {
-	if refusal.Code == api.Invalid || refusal.Code == api.NotFound || refusal.Code == api.Erased {
-		return Suspicion{lied(l, state.LieRewritten, label, "it denies a version that it has shown: "+strconv.Quote(refusal.Message))}
-	}
-	return refusal
-}
 
 // Standing returns the first alarm that the app has not acknowledged, or nil.
 func Standing(s *state.State) error {

@@ -42,7 +42,12 @@ func tracked(s *state.State, l *state.Log) bool {
 }
 
 func watches(l *state.Log) bool {
-	return slices.ContainsFunc(slices.Collect(maps.Values(l.Contacts)), func(c state.Contact) bool { return c.Watch != nil })
+	for _, known := range l.Contacts {
+		if known.Watch != nil {
+			return true
+		}
+	}
+	return false
 }
 
 // reportLateCopies raises an alarm for each tombstone that promised its copy for after the record of the
@@ -130,11 +135,6 @@ func Revive(r *Round) error {
 
 // probe is the only question that may go to a retired log.
 type probe struct{ latestHead }
-
-func (q *probe) judge(r *Round) error {
-	r.find(q)
-	return nil
-}
 
 func (*probe) apply(s *state.State, l *state.Log) {
 	skipped := func(a *state.Account) bool {

@@ -131,7 +131,6 @@ func (q *tombstoneSearch) judge(r *Round) error {
 		return lied(r.Log, state.LieRewritten, q.label, "a tombstone that it showed before is gone")
 	}
 	r.note(q.label, state.Contact{Watch: q.found.Watch})
-	r.find(q)
 	return nil
 }
 
@@ -144,13 +143,13 @@ func (q *tombstoneSearch) apply(s *state.State, l *state.Log) {
 
 // watch asks for a page of contact monitoring. Other questions embed it, and judge the page.
 type watch struct {
-	about
+	proven
 	contact *kt.Contact
 	page    *kt.Watched
 }
 
 func watching(contact *kt.Contact) watch {
-	return watch{about: about{contact.Label()}, contact: contact}
+	return watch{proven: proven{about{contact.Label()}}, contact: contact}
 }
 
 func (q *watch) request(r *Round) api.Request {
@@ -164,17 +163,10 @@ func (q *watch) verify(r *Round, reply *api.Reply) (_ *kt.View, err error) {
 	return q.page.View, nil
 }
 
-func (q *watch) refused(r *Round, refusal *api.Error) error { return disowned(r.Log, q.label, refusal) }
-
 // contactWatch follows a version that a lookup returned towards a distinguished entry.
 type contactWatch struct {
 	watch
 	by *contacts
-}
-
-func (q *contactWatch) judge(r *Round) error {
-	r.find(q)
-	return nil
 }
 
 func (q *contactWatch) apply(s *state.State, l *state.Log) {

@@ -46,7 +46,7 @@ func (r *Round) askPassingLink(head kt.SignedRoot) {
 // Contradicts reports a signed head that no proof could reconcile with the device's.
 func Contradicts(l *state.Log, head kt.SignedRoot) error {
 	if l.Final != nil && head.Size > l.Final.Size {
-		return lied(l, state.LieFinalHead, nil, "it signed a head after its final one")
+		return ranOn(l)
 	}
 	return Forked(l, fork.TwoHeads(l.Head(), head))
 }
@@ -121,11 +121,6 @@ func (q *deposition) verify(r *Round, reply *api.Reply) (*kt.View, error) {
 	shown, err := fork.Read(r.Log.Verifier, api.OpDistinguished, reply.Body)
 	q.response = reply.Body
 	return shown.View, err
-}
-
-func (q *deposition) judge(r *Round) error {
-	r.find(q)
-	return nil
 }
 
 func (q *deposition) apply(*state.State, *state.Log) { *q.into = q.response }

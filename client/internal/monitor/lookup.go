@@ -21,6 +21,7 @@ type Query struct {
 	Done     bool
 	Err      error
 	Sighting Sighting
+	Reverted bool // see JudgeLosses
 
 	copyAsked bool // see CompareCopies
 }
@@ -94,7 +95,6 @@ func (q *lookup) judge(r *Round) error {
 		shown.Value = sha256.Sum256(s.Value)
 	}
 	r.note(q.label, shown)
-	r.find(q)
 	if !s.Absent && chain.IsReserved(q.label) {
 		return r.keepRecord(s)
 	}
@@ -138,9 +138,10 @@ type versionSearch struct {
 
 func (q *versionSearch) judge(r *Round) error {
 	r.note(q.label, state.Contact{Watch: q.found.Watch})
-	*q.into = q.found
 	return nil
 }
+
+func (q *versionSearch) apply(*state.State, *state.Log) { *q.into = q.found }
 
 // A device that cannot tell which labels have moved goes by the ones that it has met. A tombstone
 // earns it some searches ahead, and each label that is still in the old log uses one up. So it wastes

@@ -67,8 +67,8 @@ func unreadBefore(a *state.Account, log int) bool {
 	return true
 }
 
-// TurnsOnCopy reports whether only the copy can tell a lost value from one that the owner has since replaced.
-func TurnsOnCopy(s *state.State, current Sighting) bool {
+// turnsOnCopy reports whether only the copy can tell a lost value from one that the owner has since replaced.
+func turnsOnCopy(s *state.State, current Sighting) bool {
 	former, doubted := s.Recovery.Former[string(current.Label)]
 	return doubted && current.content().Digest != former && current.Place().After(update.Place{Versions: 1}) && !awaitsCopy(s, current.Label)
 }
@@ -78,7 +78,7 @@ func TurnsOnCopy(s *state.State, current Sighting) bool {
 func CompareCopies(queries []*Query) Task {
 	return func(r *Round) error {
 		for _, q := range queries {
-			if q.Err == nil && !q.copyAsked && TurnsOnCopy(r.State, q.Sighting) && len(r.questions) < searchPage {
+			if q.Err == nil && !q.copyAsked && turnsOnCopy(r.State, q.Sighting) && len(r.questions) < searchPage {
 				r.ask(&copySearch{exactly(q.Label, 0), q})
 			}
 		}
@@ -94,7 +94,6 @@ type copySearch struct {
 
 func (q *copySearch) judge(r *Round) error {
 	r.note(q.label, state.Contact{Watch: q.found.Watch})
-	r.find(q)
 	return nil
 }
 
@@ -116,9 +115,23 @@ func awaitsCopy(s *state.State, label []byte) bool {
 	return a != nil && !a.Reserved() && a.Home().Copy != state.CopyNone
 }
 
-// JudgeValue tells the app if a label's current value shows it to have gone back, and reports whether
+// JudgeLosses sets Reverted in each query that shows its label to have gone back. If CompareCopies has
+// failed, so do the queries that needed it.
+func JudgeLosses(s *state.State, queries []*Query, failure error) {
+	for _, q := range queries {
+		switch {
+		case q.Err != nil:
+		case failure != nil && turnsOnCopy(s, q.Sighting):
+			q.Fail(failure)
+		default:
+			q.Reverted = judgeValue(s, q.Sighting)
+		}
+	}
+}
+
+// judgeValue tells the app if a label's current value shows it to have gone back, and reports whether
 // such a caveat is waiting to be acknowledged.
-func JudgeValue(s *state.State, current Sighting) (reverted bool) {
+func judgeValue(s *state.State, current Sighting) (reverted bool) {
 	label, awaitsCopy := string(current.Label), awaitsCopy(s, current.Label)
 	former, doubted := s.Recovery.Former[label]
 	switch shown := current.content(); {

@@ -59,7 +59,7 @@ func (o *Owner) creates() bool {
 // NextLog returns the first log that has to be asked before an owner has caught up.
 func NextLog(s *state.State, a *state.Account) int {
 	for _, t := range a.Tracks {
-		if t.Unproven > 0 && !s.Logs[t.Log].Retired {
+		if t.Claimed() && !s.Logs[t.Log].Retired {
 			return t.Log
 		}
 	}
@@ -94,15 +94,24 @@ func (o *Owner) Plan(r *Round) error {
 	if r.Basis.Final != nil && a.LivesIn(log) && (o.current || !o.search.Sealed) {
 		o.search.Found, o.current = nil, false
 	}
-	t := a.Track(log)
-	claimed, thorough := t.Unproven > 0, o.goal == checkEntries
-	learn := !o.current && (thorough || a.LivesIn(log) || claimed)
-	monitor := claimed || thorough && (!o.monitored || r.Basis.Closing)
-	if err := r.requireArrival(o.label, t.Arrival); err != nil || !learn && !monitor {
+	if err := r.requireArrival(o.label, a.Track(log).Arrival); err != nil {
 		return err
 	}
-	o.ask(r, a, learn, monitor)
+	if learn, monitor := o.mustLearn(r, a), o.mustMonitor(r, a); learn || monitor {
+		o.ask(r, a, learn, monitor)
+	}
 	return nil
+}
+
+// mustLearn reports whether the owner has to ask for new versions. In a log that the label has left, only
+// monitoring does, or an owner who holds claims.
+func (o *Owner) mustLearn(r *Round, a *state.Account) bool {
+	return !o.current && (o.goal == checkEntries || a.LivesIn(r.Log.Index) || a.Track(r.Log.Index).Claimed())
+}
+
+// mustMonitor reports whether the owner has to ask about entries. In a sealed log that lasts until the track is dropped.
+func (o *Owner) mustMonitor(r *Round, a *state.Account) bool {
+	return a.Track(r.Log.Index).Claimed() || o.goal == checkEntries && (!o.monitored || r.Basis.Closing)
 }
 
 func (o *Owner) ask(r *Round, a *state.Account, learn, monitor bool) {
@@ -125,7 +134,7 @@ func (o *Owner) ask(r *Round, a *state.Account, learn, monitor bool) {
 		v.askSearch()
 	}
 	if t.Owner == nil {
-		r.ask(&ownerInit{owned: v.owned(), start: start})
+		r.ask(&ownerInit{about: about{v.Label}, v: v, start: start})
 	} else if monitor {
 		v.askMonitor(t.Owner)
 	}
@@ -139,11 +148,6 @@ func (o *Owner) ask(r *Round, a *state.Account, learn, monitor bool) {
 type freshHead struct {
 	latestHead
 	owner *Owner
-}
-
-func (q *freshHead) judge(r *Round) error {
-	r.find(q)
-	return nil
 }
 
 func (q *freshHead) apply(*state.State, *state.Log) { q.owner.refreshed = true }
@@ -168,7 +172,8 @@ func (o *Owner) start(r *Round, a *state.Account) (start kt.Optional[kt.Position
 	case a.Reserved():
 		return r.Log.Since, true
 	}
-	return r.Log.Verifier.RightmostDistinguished(view), o.refreshed || r.Basis.Final != nil || r.Basis.Now.Sub(r.Log.Time()) < r.Log.Config.Window
+	recent := o.refreshed || r.Basis.Final != nil || r.age() < r.Log.Config.Window
+	return r.Log.Verifier.RightmostDistinguished(view), recent
 }
 
 // ahead returns how many updates to ask for.

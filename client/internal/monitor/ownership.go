@@ -10,13 +10,13 @@ import (
 
 // The questions of a visit. They are checked in order, each against the ownership as the one before has left it.
 
-// owned begins those that only a label's owner may ask.
+// owned begins those that follow on from an ownership.
 type owned struct {
-	about
+	proven
 	v *visit
 }
 
-func (v *visit) owned() owned { return owned{about{v.Label}, v} }
+func (v *visit) owned() owned { return owned{proven{about{v.Label}}, v} }
 
 // ownerSearch asks for the label as anyone would.
 type ownerSearch struct {
@@ -35,7 +35,8 @@ func (q *ownerSearch) judge(r *Round) error {
 
 // ownerInit begins an ownership.
 type ownerInit struct {
-	owned
+	about
+	v     *visit
 	start kt.Optional[kt.Position]
 	owner *kt.Owner
 }
@@ -91,10 +92,6 @@ func (q *ownerMonitor) judge(r *Round) error {
 	return nil
 }
 
-func (q *ownerMonitor) refused(r *Round, refusal *api.Error) error {
-	return disowned(r.Log, q.label, refusal)
-}
-
 // climb monitors a page of the owner's map as a contact would.
 type climb struct {
 	watch
@@ -138,10 +135,6 @@ func (q *ownerClose) judge(*Round) error {
 	return v.learn(q.page)
 }
 
-func (q *ownerClose) refused(r *Round, refusal *api.Error) error {
-	return disowned(r.Log, q.label, refusal)
-}
-
 // replayedClose asks for all of closing in one proof. If the log has no auditor's word to give, the next round closes without.
 type replayedClose struct{ ownerClose }
 
@@ -159,11 +152,6 @@ func (q *replayedClose) verify(r *Round, reply *api.Reply) (_ *kt.View, err erro
 		return nil, err
 	}
 	return q.page.View, nil
-}
-
-func (q *replayedClose) judge(r *Round) error {
-	r.find(q)
-	return q.ownerClose.judge(r)
 }
 
 func (*replayedClose) apply(_ *state.State, l *state.Log) { l.Cache.Replayed = true }
@@ -232,7 +220,7 @@ func (q *nextVersions) refused(r *Round, refusal *api.Error) error {
 	case refusal.Code == api.NotFound:
 		q.v.exhausted = true
 	default:
-		return disowned(r.Log, q.label, refusal)
+		return q.proven.refused(r, refusal)
 	}
 	return nil
 }

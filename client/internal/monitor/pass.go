@@ -41,7 +41,7 @@ func (p *Pass) Plan(r *Round) error {
 		r.askSeal()
 	}
 	// After a long sleep it pays to ask for the seal first. Closing a log costs far less than monitoring it as if it ran on.
-	sealFirst := asks[*sealSearch](r) && r.Basis.View != nil && r.Basis.Now.Sub(r.Log.Time()) > 2*r.Log.Config.Window
+	sealFirst := asks[*sealSearch](r) && r.Basis.View != nil && r.age() > 2*r.Log.Config.Window
 	for _, label := range monitoredLabels(r.State, r.Log) {
 		if sealFirst && r.State.Accounts[label] != nil { // an ownership can begin meanwhile
 			continue

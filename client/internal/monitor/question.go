@@ -1,13 +1,15 @@
 package monitor
 
 import (
+	"strconv"
+
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client/internal/state"
 	"keyferry.example/keyferry/kt"
 )
 
 // question is a record of what a device wants to know, of what it knew when it asked, and then of the answer.
-// Each kind is a type, declared beside its rule. None of these methods may touch the state.
+// Each kind is a type, declared beside its rule. Only request may read the state, and none of these may change it.
 type question interface {
 	request(r *Round) api.Request
 	// subject returns the label that it is about, or nil.
@@ -27,8 +29,19 @@ func (q *about) subject() []byte                          { return q.label }
 func (*about) judge(*Round) error                         { return nil }
 func (*about) refused(_ *Round, refusal *api.Error) error { return refusal }
 
-// finding is a change that a verified answer justifies. A question that holds its answer is often its own finding.
-// l is the log that was asked.
+// proven begins a question that states only what the log has proven before. If its refusal were
+// no alarm, a log could get out of any proof by calling the request invalid.
+type proven struct{ about }
+
+func (q *proven) refused(r *Round, refusal *api.Error) error {
+	if refusal.Code == api.Invalid || refusal.Code == api.NotFound || refusal.Code == api.Erased {
+		return Suspicion{lied(r.Log, state.LieRewritten, q.label, "it denies a version that it has shown: "+strconv.Quote(refusal.Message))}
+	}
+	return refusal
+}
+
+// finding is a change that a verified answer justifies. l is the log that was asked. A question that has this
+// method is itself a finding, once it has been answered and judged.
 type finding interface {
 	apply(s *state.State, l *state.Log)
 }

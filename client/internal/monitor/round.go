@@ -108,6 +108,9 @@ func Plan(s *state.State, log int, now time.Time, task Task, behind bool) (*Roun
 // Empty reports whether the round asks nothing, which means that its task is done.
 func (r *Round) Empty() bool { return len(r.questions) == 0 }
 
+// age returns how old the device's head of the log is.
+func (r *Round) age() time.Duration { return r.Basis.Now.Sub(r.Log.Time()) }
+
 func (r *Round) ask(q question) {
 	r.questions, r.Requests = append(r.questions, q), append(r.Requests, q.request(r))
 }
@@ -193,7 +196,11 @@ func (r *Round) check(q question, result *api.BatchResult) error {
 		return err
 	}
 	r.View = view
-	return q.judge(r)
+	err = q.judge(r)
+	if f, ok := q.(finding); ok {
+		r.find(f)
+	}
+	return err
 }
 
 func (r *Round) find(f finding) { r.findings = append(r.findings, f) }
@@ -213,7 +220,7 @@ func (r *Round) Commit(ancestor *kt.View) (done bool, err error) {
 			return false, nil
 		}
 		if l.Final != nil && r.View.Size() > l.Final.Size {
-			return false, lied(l, state.LieFinalHead, nil, "it signed a head after its final one")
+			return false, ranOn(l)
 		}
 	}
 	if r.history == state.Open && l.History != state.Open { // nothing would see to the duties that its answers bring, so they are not used

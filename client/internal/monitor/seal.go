@@ -35,11 +35,6 @@ func ExamineSeal(r *Round) error {
 // examination is the search for the successor record at the final head.
 type examination struct{ recordSearch }
 
-func (q *examination) judge(r *Round) error {
-	r.find(q)
-	return q.recordSearch.judge(r)
-}
-
 func (*examination) apply(_ *state.State, l *state.Log) { l.Cache.SealExamined = true }
 
 // HintsAtSeal reports whether a reply speaks of a seal that the round neither knows nor asks for. The hint is
@@ -136,7 +131,7 @@ type sealed struct {
 func (f sealed) admit(s *state.State, l *state.Log) error {
 	switch end := state.PointOf(*f.final); {
 	case l.View.Size() > end.Size || l.Final != nil && state.PointOf(*l.Final) != end:
-		return lied(l, state.LieFinalHead, nil, "it signed a head after its final one")
+		return ranOn(l)
 	case l.Pin.Size > 0 && l.Pin != end:
 		return lied(l, state.LieFinalHead, nil, "its final head is not the one that the app ships")
 	case l.Recorded != nil && state.PointOf(*l.Recorded) != end:

@@ -112,7 +112,7 @@ func (v *visit) versionsOp() api.Op {
 	switch t := v.here(); {
 	case v.needsPosition():
 		return api.OpUpdate
-	case v.task.goal == checkEntries, t.Unproven > 0, v.r.Basis.Closing && t.Owner != nil && v.pastDistinguished(t.Owner):
+	case v.task.goal == checkEntries, t.Claimed(), v.r.Basis.Closing && t.Owner != nil && v.pastDistinguished(t.Owner):
 		return api.OpOwnerRecap
 	}
 	return api.OpUpdate
@@ -193,8 +193,10 @@ func (v *visit) conclude(t *state.Track) error {
 	case v.search.Found != nil && v.search.Versions() == t.Versions():
 		v.current = true
 		return v.agree(v.search)
-	default:
-		v.current = !needsSearch(v.Account, t) && (v.current || v.exhausted && v.search.Found == nil)
+	case needsSearch(v.Account, t):
+		v.current = false
+	case v.exhausted && v.search.Found == nil: // the log's word will do where the label no longer lives
+		v.current = true
 	}
 	return nil
 }

@@ -19,17 +19,19 @@ type Writer struct {
 	// given cause to look for its seal. Neither is proven, so they only shape the next search.
 	Least      kt.Size
 	DoubtsSeal bool
+
+	answered kt.Size // the head at which the current Search has had an answer, or zero
 }
 
 // Search finds the label's greatest version. If the call follows an answer from the same log, given by its
 // name and size, it searches no earlier head, where a slot before that answer could pass for empty.
 func (w *Writer) Search(log kt.Hash, size kt.Size) Task {
-	var answered kt.Size
+	w.answered = 0
 	return func(r *Round) error {
 		a := r.State.Accounts[string(w.Label)]
 		// An absence means that the label lives here only if the log had no seal then.
-		unsure := w.DoubtsSeal && r.Basis.Final == nil && r.Log.Cache.Unsealed < answered
-		if a == nil || a.Writes.Latest.Log != r.Log.Index || answered > 0 && !unsure {
+		unsure := w.DoubtsSeal && r.Basis.Final == nil && r.Log.Cache.Unsealed < w.answered
+		if a == nil || a.Writes.Latest.Log != r.Log.Index || w.answered > 0 && !unsure {
 			w.DoubtsSeal = false
 			return nil
 		}
@@ -42,7 +44,7 @@ func (w *Writer) Search(log kt.Hash, size kt.Size) Task {
 		if w.DoubtsSeal {
 			r.askSeal()
 		}
-		r.ask(&tipSearch{w.look(r, a, greatest(w.Label)), &answered})
+		r.ask(new(w.look(r, a, greatest(w.Label))))
 		return nil
 	}
 }
@@ -73,7 +75,7 @@ func (w *Writer) Offer(slot update.Place, stored []byte, nonce string) Task {
 	}
 }
 
-// look is a search by a Writer.
+// look is a Writer's search for the greatest version.
 type look struct {
 	search
 	w     *Writer
@@ -93,9 +95,9 @@ func (q *look) sight() update.Sight {
 	}
 }
 
-// take notes the duties that come with an answer. The ownership has yet to reach a version that is new to the device, so
+// judge notes the duties that come with an answer. The ownership has yet to reach a version that is new to the device, so
 // until then it is watched as a contact's would be: from the entry at which the search ended, up to a distinguished one.
-func (q *look) take(r *Round, then finding) error {
+func (q *look) judge(r *Round) error {
 	sight := q.sight()
 	if !q.version.Set && q.known.Log == sight.Log && q.known.After(sight.Place) {
 		return lied(r.Log, state.LieRewritten, q.label, "its greatest version is lower than one it showed before")
@@ -105,40 +107,24 @@ func (q *look) take(r *Round, then finding) error {
 	} else if sight.After(q.known) {
 		r.note(q.label, state.Contact{Watch: q.found.Watch})
 	}
-	r.find(then)
 	return nil
 }
 
-// apply is for a search for the greatest version.
 func (q *look) apply(s *state.State, l *state.Log) {
 	w, sight := q.w, q.sight()
 	w.Answers[sight.Place], w.Least = q.found, 0
+	w.answered, w.DoubtsSeal = sight.Size, q.found.Absent
 	w.Call.Found(sight)
 	if a := s.Accounts[string(q.label)]; a != nil && !a.Settled {
 		s.SetAccount(a.StartingAt(sight, l.Verifier.RightmostDistinguished(q.found.View)))
 	}
 }
 
-// tipSearch asks for the greatest version.
-type tipSearch struct {
-	look
-	answered *kt.Size
-}
-
-func (q *tipSearch) judge(r *Round) error { return q.take(r, q) }
-
-func (q *tipSearch) apply(s *state.State, l *state.Log) {
-	*q.answered, q.w.DoubtsSeal = q.found.View.Size(), q.found.Absent
-	q.look.apply(s, l)
-}
-
-// slotSearch asks for one version.
+// slotSearch is a look at one version.
 type slotSearch struct {
 	look
 	into *update.Sight
 }
-
-func (q *slotSearch) judge(r *Round) error { return q.take(r, q) }
 
 func (q *slotSearch) apply(*state.State, *state.Log) {
 	q.w.Answers[q.found.Place()], *q.into = q.found, q.sight()
@@ -169,5 +155,3 @@ func (q *offer) verify(r *Round, reply *api.Reply) (*kt.View, error) {
 	}
 	return found.View, q.keep(r, found)
 }
-
-func (q *offer) judge(r *Round) error { return q.take(r, q) }

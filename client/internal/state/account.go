@@ -61,6 +61,9 @@ func (t *Track) Versions() uint64 {
 	return kt.UpdateRequest{Greatest: t.Owner.Greatest()}.Next()
 }
 
+// Claimed reports whether some versions are only the log's claims so far.
+func (t *Track) Claimed() bool { return t.Unproven > 0 }
+
 // NewAccount returns one that will first ask the given log.
 func NewAccount(label []byte, log int) *Account {
 	return &Account{Label: append([]byte{}, label...), Tracks: []Track{{Log: log}}, Writes: update.New(log)}

@@ -253,7 +253,7 @@ func (s *State) plausible(a *Account) bool {
 	for i, t := range a.Tracks {
 		known := t.Log < len(s.Logs)
 		if t.Log > len(s.Logs) || i > 0 && t.Log <= a.Tracks[i-1].Log || t.Owner != nil && !known ||
-			t.Log == 0 && t.Arrival != (chain.Tombstone{}) || t.Owner == nil && t.Unproven > 0 {
+			t.Log == 0 && t.Arrival != (chain.Tombstone{}) || t.Owner == nil && t.Claimed() {
 			return false
 		}
 	}
