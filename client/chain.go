@@ -44,6 +44,18 @@ func (d *device) successor(ctx context.Context, log int) error {
 	return ignoreRetired(d.work(ctx, log, fetch.Lookup, monitor.Successor()))
 }
 
+// arrive makes sure that the device knows the log to which an owned label has gone, and that any seal
+// which has sent it there stands.
+func (d *device) arrive(ctx context.Context, log int, byTombstone bool) error {
+	switch before, ok := d.snapshot(log - 1); {
+	case !ok:
+		return nil
+	case !byTombstone && !before.Stands():
+		return d.requireRecord(ctx, log-1)
+	}
+	return d.successor(ctx, log-1)
+}
+
 // passed reports whether a log no longer needs asking where a label lives.
 //
 // The record of its final head also comes after every copy, so a device that has seen it accepts no lagging

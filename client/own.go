@@ -78,21 +78,16 @@ func (d *device) catchUp(ctx context.Context, label []byte) (current monitor.Sig
 // whereToCatchUp returns the first log that has something to tell the owner, and makes sure that
 // the device knows it.
 func (d *device) whereToCatchUp(ctx context.Context, label []byte) (log int, owner *monitor.Owner, err error) {
-	var owned, awaitsSeal bool
+	var a *state.Account
 	d.edit(func(s *state.State) {
-		a := s.Accounts[string(label)]
-		if owned = a != nil; owned {
+		if a = s.Accounts[string(label)]; a != nil {
 			log = monitor.NextLog(s, a)
-			awaitsSeal = monitor.AwaitsSeal(s, a, log)
 		}
 	})
-	switch {
-	case !owned:
+	if a == nil {
 		log, err = d.firstUnpassed(ctx)
-	case awaitsSeal:
-		err = d.requireRecord(ctx, log-1)
-	case log > 0:
-		err = d.successor(ctx, log-1)
+	} else {
+		err = d.arrive(ctx, log, a.ByTombstone(log))
 	}
-	return log, monitor.CatchUp(label, !owned), err
+	return log, monitor.CatchUp(label, a == nil), err
 }

@@ -181,24 +181,13 @@ func (w *writer) lied(at update.Place, lie Lie, detail string) error {
 
 // search finds the label's greatest version in a log, unless that log turns out to be retired.
 func (w *writer) search(ctx context.Context, log int) error {
-	if err := w.reach(ctx, log); err != nil {
-		return err
+	if a := w.d.account(w.Label); a != nil {
+		if err := w.d.arrive(ctx, log, a.Writes.Arrival != chain.Tombstone{}); err != nil {
+			return err
+		}
 	}
 	previous := cmp.Or(w.previous, new(Answer))
 	return ignoreRetired(w.d.work(ctx, log, fetch.Lookup, w.Search(previous.Log.ID, previous.Size)))
-}
-
-// reach makes sure that the client knows a log, and that any seal which has sent the label there stands.
-func (w *writer) reach(ctx context.Context, log int) error {
-	a := w.d.account(w.Label)
-	before, known := w.d.snapshot(log - 1)
-	switch {
-	case a == nil || !known:
-		return nil
-	case a.Writes.Arrival == chain.Tombstone{} && !before.Stands():
-		return w.d.requireRecord(ctx, log-1)
-	}
-	return w.d.successor(ctx, log-1)
 }
 
 // read finds one version. If it is erased or its log is gone, the call is told that it cannot be seen.

@@ -66,8 +66,8 @@ func NextLog(s *state.State, a *state.Account) int {
 	return a.Home().Log
 }
 
-// AwaitsSeal reports whether only a seal has sent the account to a log, and that seal does not stand yet.
-func AwaitsSeal(s *state.State, a *state.Account, log int) bool {
+// awaitsSeal reports whether only a seal has sent the account to a log, and that seal does not stand yet.
+func awaitsSeal(s *state.State, a *state.Account, log int) bool {
 	return log > 0 && !a.Reserved() && !a.ByTombstone(log) && !s.Logs[log-1].Stands()
 }
 
@@ -87,7 +87,7 @@ func (o *Owner) Plan(r *Round) error {
 			return nil
 		}
 	}
-	if a == nil || a.Track(log) == nil || AwaitsSeal(r.State, a, log) {
+	if a == nil || a.Track(log) == nil || awaitsSeal(r.State, a, log) {
 		return nil
 	}
 	// Only a search at the final head can show that a label was left without a tombstone.
