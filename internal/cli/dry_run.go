@@ -34,6 +34,9 @@ const checkPatience = 5 * time.Second
 
 // rehearse returns what a pace would do, and a refusal if labels must not move now. With any other error, the run is nil.
 func rehearse(ctx context.Context, f *deploy.Folder, log string, pace move.Pace) (*dryRun, error) {
+	if err := f.CheckCurrent(ctx); err != nil {
+		return nil, err
+	}
 	p, err := operator(f).Preview(ctx, log, pace)
 	if err != nil {
 		return nil, err

@@ -75,8 +75,10 @@ func (a *app) erase(ctx context.Context, f *deploy.Folder, labels [][]byte, subj
 	}
 	var erasure move.Erasure
 	failure := a.progress("erasing").Wait(func() (err error) {
-		erasure, err = operator(f).Erase(ctx, labels...)
-		return err
+		if erasure, err = operator(f).Erase(ctx, labels...); err != nil {
+			return err
+		}
+		return f.CheckCurrent(ctx) // last, when every server that the folder knows has just answered
 	})
 	if err := f.FinishErasure(entry, erasure, failure == nil); err != nil {
 		return errors.Join(failure, fmt.Errorf("the audit trail lacks the outcome: %w", err))

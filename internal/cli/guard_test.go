@@ -69,6 +69,26 @@ func TestAMoveIsRefusedIfPhonesCouldNotFollowIt(t *testing.T) {
 	d.run(0, "migrate", "start", "--dry-run")
 }
 
+func TestAFolderThatMissedAChangeTakesNoLastingStep(t *testing.T) {
+	d := startRecoveryDrill(t)
+	stale := &recoveryDrill{T: t, dir: t.TempDir()}
+	d.must(os.CopyFS(stale.path("config"), os.DirFS(d.path("config"))))
+	d.change("registrar", func(old, _ *deploy.LogSpec) { old.Lookups = append(old.Lookups, &deploy.NodeSpec{Name: "added"}) })
+	d.eventually("copy the latest config/", func() string {
+		said, _ := exec.CommandContext(t.Context(), "keyferry", "migrate", "start", "--dry-run", "--dir", stale.dir).CombinedOutput()
+		return string(said)
+	})
+	for _, step := range [][]string{{"erase", "account-1"}, {"import", d.path("accounts")}, {"migrate", "start"}, {"migrate", "seal"}} {
+		stale.says(1, "copy the latest config/", step...)
+	}
+	stale.says(0, "incomplete", "erasures")
+	d.says(3, "no move from", "migrate", "wait")
+	d.run(0, "migrate", "start", "--rate=5")
+	stale.says(0, "paused", "migrate", "pause")
+	stale.says(1, "copy the latest config/", "migrate", "resume")
+	d.says(0, "No log serves", "erase", "account-1")
+}
+
 func TestAMoveSaysWhatHoldsItUp(t *testing.T) {
 	d := startRecoveryDrill(t, "--lookup-servers=1")
 	d.kill("old-mover")

@@ -39,6 +39,9 @@ first version. A label that exists is never changed, so an interrupted import ca
 }
 
 func (a *app) importFile(ctx context.Context, f *deploy.Folder, in io.ReadSeeker) error {
+	if err := f.CheckCurrent(ctx); err != nil {
+		return fmt.Errorf("%w (nothing was imported)", err)
+	}
 	var total int
 	if err := a.progress("checking").Wait(func() (err error) { total, err = importer.Check(ctx, in); return err }); err != nil {
 		return fmt.Errorf("%w (nothing was imported)", err)

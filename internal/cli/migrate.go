@@ -78,6 +78,9 @@ func (a *app) migrateCommand() *cobra.Command {
 	step("wait", "Show progress until the move has gone as far as it was told to", a.awaitMove)
 	var now bool
 	seal := step("seal", "End the old log for good, once every label has moved", func(ctx context.Context, f *deploy.Folder, log string) error {
+		if err := f.CheckCurrent(ctx); err != nil {
+			return err
+		}
 		return a.seal(ctx, operator(f), log, now)
 	})
 	seal.Flags().BoolVar(&now, "now", false, "wait neither for the lookup servers nor for a distinguished entry; phones may then warn until their app pins the final head")

@@ -49,7 +49,6 @@ func (d *deployment) refuseLaterBundles() error {
 	return nil
 }
 
-// refuseLaterNodes asks the nodes that the folder knows. Any may be down, or not yet started.
 func (d *deployment) refuseLaterNodes() error {
 	if !d.options.AskNodes {
 		return nil
@@ -59,12 +58,29 @@ func (d *deployment) refuseLaterNodes() error {
 		return nil //nolint:nilerr // a folder that is new, or whose certificate has expired, cannot ask
 	}
 	defer f.Close()
+	return f.eachRevision(context.Background(), d.refuseLater)
+}
+
+// CheckCurrent fails if a running node has a later revision. The cluster may then have logs, servers and
+// URLs that this folder does not know of, as a colleague's copy of config/ will after any change.
+func (f *Folder) CheckCurrent(ctx context.Context) error {
+	return f.eachRevision(ctx, func(holder string, revision uint64) error {
+		if revision <= f.Revision() {
+			return nil
+		}
+		return fmt.Errorf("%s has revision %d, but %s has only %d, so it may not know every log and server: copy the latest config/ into it, and run this again",
+			holder, revision, f.Dir, f.Revision())
+	})
+}
+
+// eachRevision asks the nodes that the folder knows. Any may be down, or not yet started.
+func (f *Folder) eachRevision(ctx context.Context, check func(holder string, revision uint64) error) error {
 	return eachNode(f.Layout().Nodes(), func(n *layout.Node) error {
-		usage, _ := Vitals.Call(context.Background(), f.Net(), n.Name, &rpc.None{}, askLimit)
+		usage, _ := Vitals.Call(ctx, f.Net(), n.Name, &rpc.None{}, askLimit)
 		if usage == nil {
 			return nil
 		}
-		return d.refuseLater("the running node "+n.Name, usage.Revision)
+		return check("the running node "+n.Name, usage.Revision)
 	})
 }
 
