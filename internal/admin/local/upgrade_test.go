@@ -96,6 +96,9 @@ func TestRollingUpgrade(t *testing.T) {
 	r.must(operator.Start(t.Context(), "old", move.Pace{Rate: 40}))
 	r.roll(later, earlier)
 	r.roll(earlier, later)
+	if p := must(operator.Progress(t.Context(), "old")); p.Moved == 0 || p.Done {
+		t.Errorf("the rolls ended with %d of %d labels moved, which is not the middle of a move", p.Moved, p.Total)
+	}
 	r.must(operator.Start(t.Context(), "old", move.Pace{Rate: move.DefaultRate}))
 	must(operator.Await(t.Context(), "old", func(move.Progress) {}))
 	stop()
@@ -109,7 +112,8 @@ func TestRollingUpgrade(t *testing.T) {
 	}
 }
 
-const idleAccounts = 4000
+// idleAccounts keep the move going for five minutes, which outlasts the rolls.
+const idleAccounts = 12_000
 
 // startWith has a program make a deployment with every role, run it and import some accounts.
 func startWith(t *testing.T, program string) *rig {
@@ -157,11 +161,11 @@ func (r *rig) roll(program, other string) {
 	}
 }
 
-// keepBusy has each of some owners change its key over and over, and look each new one up.
+// keepBusy has each of some owners change its key over and over, monitor it, and look each new one up.
 func (r *rig) keepBusy(owners int) (stop func()) {
 	ctx, cancel := context.WithCancel(r.Context())
 	var phones sync.WaitGroup
-	updates, lookups := make([][]time.Duration, owners), make([][]time.Duration, owners)
+	updates, monitors, lookups := make([][]time.Duration, owners), make([][]time.Duration, owners), make([][]time.Duration, owners)
 	for i := range owners {
 		owner, label := must(client.New(r.ClientOptions())), fmt.Append(nil, "busy-", i)
 		phones.Go(func() {
@@ -174,6 +178,12 @@ func (r *rig) keepBusy(owners int) (stop func()) {
 					return
 				}
 				last, updates[i] = saved, append(updates[i], time.Since(began))
+				began = time.Now()
+				if report, err := owner.Monitor(r.Context()); err != nil || len(report.Changes) > 0 {
+					r.Errorf("after update %d of %s, its owner was told of %v (%v)", n, label, report.Changes, err)
+					return
+				}
+				monitors[i] = append(monitors[i], time.Since(began))
 				for range 20 {
 					began = time.Now()
 					found, err := owner.Clone().Lookup(r.Context(), label)
@@ -190,6 +200,7 @@ func (r *rig) keepBusy(owners int) (stop func()) {
 		cancel()
 		phones.Wait()
 		r.summarise("updates", slices.Concat(updates...))
+		r.summarise("monitors", slices.Concat(monitors...))
 		r.summarise("lookups", slices.Concat(lookups...))
 	})
 }
