@@ -28,8 +28,8 @@ that chance would. Our first traces still missed five of them:
 | Closing forgets a contact's value | Too many steps in order, with no story. |
 | A recovery revives the device's own value | It needs a recovery that keeps every head and yet copies an older value, and a story. |
 
-Each fault of 0.3.0 is now a planted bug that must show as the fault it names. Of the 35, the rarest first shows at seed 4,669. Running them all took 42 minutes of processor time on a
-busy shared machine, which would be about 80 s on 32 idle cores.
+Each fault of 0.3.0 is now a planted bug that must show as the fault it names. Of the 35, the rarest first shows at seed 4,669. Running them all took 32 minutes of processor time, and 266 s on a
+shared machine at a load of over 100. That would be about a minute on 32 idle cores, which we did not measure.
 
 ## The review
 
@@ -62,6 +62,9 @@ already acted or forgotten: it had dropped a contact's value on closing a log, t
 
 **Changed tests.** We read every test of the client that the rebuilding changed. One and a half were removed, with the load generator's switch that they tested. Two allow an update or a first `Monitor` the
 round trip that the new path costs. The others were only re-aimed at the write, or renamed.
+
+**Afterwards** monitoring's questions were rewritten as data (5707b94). Reading that change found no difference in the rules. Seeds 0 to 11,999 then passed with both kinds of operator,
+which is 48,000 traces, and every planted bug showed.
 
 ## What it still cannot find
 
