@@ -25,6 +25,7 @@ func (a *app) drillCommands() *cobra.Command {
 		a.drillCommand(drill.Move, "Move every label under load, then check each one", defaults{calm: 10 * time.Second}),
 		a.drillCommand(drill.Failover, "Lose leaders, replicas, lookup servers and a mover, before a move and during it", defaults{calm: 5 * time.Second, updates: 20}),
 		a.waveCommand(),
+		a.ownersCommand(),
 		a.faultsCommand(),
 		a.recoveryCommand(),
 	)

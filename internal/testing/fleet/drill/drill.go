@@ -58,8 +58,9 @@ type Drill struct {
 	// Past is the old log's entries from before it served.
 	Past past.Timeline
 
-	source *dormant.Source
-	daily  load.Daily
+	source  *dormant.Source
+	daily   load.Daily
+	traffic *load.Load
 }
 
 // Run runs a scenario, and then checks the labels. It may return both a report and an error.
@@ -82,7 +83,7 @@ func (d *Drill) run(ctx context.Context, scenario *Scenario) error {
 		return err
 	}
 	d.daily.Judge = &dormant.Judge{People: d.People, Ledger: d.Phones.Ledger, Retires: scenario.Retires}
-	d.backlog = d.daily.Waiting
+	d.traffic, d.backlog = traffic, d.daily.Waiting
 	err = inTurn(ctx, d.openPast, d.prepareDaily)
 	if err == nil && scenario.Prepare != nil {
 		err = scenario.Prepare(ctx, d)

@@ -56,6 +56,10 @@ func (l *Load) updateThenMonitor(ctx context.Context) job {
 		return nil
 	}
 	l.claim(t.Account)
+	return l.saveAndCatchUp(ctx, t)
+}
+
+func (l *Load) saveAndCatchUp(ctx context.Context, t turn) job {
 	return func(scheduled time.Time) {
 		device := l.wake(t)
 		l.save(ctx, t.Account, scheduled, device)
