@@ -56,9 +56,8 @@ func (f *feed) reset(start epoch.Cursor) {
 	f.change(func() { f.start, f.ended, f.heads = start, nil, nil })
 }
 
-func (f *feed) addEpoch(e *epoch.Epoch, bytes int, after *checkpoint) {
-	encoded := encodeEpoch(e)
-	f.change(func() { f.ended = append(f.ended, ended{encoded, bytes, after}) })
+func (f *feed) addEpoch(e *encodedEpoch, bytes int, after *checkpoint) {
+	f.change(func() { f.ended = append(f.ended, ended{e, bytes, after}) })
 }
 
 func (f *feed) addHead(head *epoch.Head) { f.change(func() { f.heads = append(f.heads, head) }) }
@@ -99,13 +98,13 @@ func (f *feed) bytes() int {
 }
 
 // read returns a page of what a request asks for.
-func (f *feed) read(q *protocol.PullRequest) (*page, error) {
+func (f *feed) read(q *protocol.PullRequest, yield func()) (*page, error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if q.After.Epochs < f.start.Epochs || q.After.Heads < f.start.Heads {
 		return nil, api.Errorf(api.NotFound, "the sequencers have trimmed what precedes epoch %d", f.start.Epochs)
 	}
-	p := &page{}
+	p := &page{yield: yield}
 	for _, e := range from(f.ended, q.After.Epochs-f.start.Epochs) {
 		part := e.part(q)
 		if p.bytes > 0 && p.bytes+part.size() > pageBytes {

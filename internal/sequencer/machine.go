@@ -15,13 +15,14 @@ import (
 // machine applies committed commands to the state, and signs and publishes what comes of them.
 // It is the only user of the signing key.
 type machine struct {
-	env    *role.Env
-	config *kt.Configuration
-	signer Signer
-	state  *state.State // used only by the task that applies
-	feed   feed
-	pacer  pacer
-	latest atomic.Pointer[view]
+	env     *role.Env
+	config  *kt.Configuration
+	signer  Signer
+	state   *state.State // used only by the task that applies
+	encoder encoder      // likewise
+	feed    feed
+	pacer   pacer
+	latest  atomic.Pointer[view]
 }
 
 // view is the state after some command, without the open epoch's writes.
@@ -67,7 +68,7 @@ func (m *machine) Restore(encoded []byte) error {
 	if log := m.env.Log(); snapshot.Log != log.ID() || snapshot.Bits != log.PartitionBits {
 		return fmt.Errorf("the folder holds a log with another configuration or other partition bits than %s has", log.Name)
 	}
-	m.state = state.Restore(&snapshot)
+	m.state, m.encoder = state.Restore(&snapshot), encoder{}
 	m.latest.Store(&view{Snapshot: snapshot, warm: m.view().warm})
 	m.feed.reset(snapshot.Cursor())
 	return nil
@@ -89,7 +90,7 @@ func (m *machine) Apply(at consensus.Entry, encoded []byte) (state.Outcome, erro
 	case outcome.Epoch != nil:
 		after.openBytes, after.warm = 0, before.warm || at.Fresh
 		m.latest.Store(after)
-		m.feed.addEpoch(outcome.Epoch, before.openBytes, &checkpoint{at.ID, after.Snapshot})
+		m.feed.addEpoch(m.encoder.finish(outcome.Epoch), before.openBytes, &checkpoint{at.ID, after.Snapshot})
 		m.noteMove()
 	case outcome.Head != nil:
 		head := outcome.Head
@@ -98,6 +99,7 @@ func (m *machine) Apply(at consensus.Entry, encoded []byte) (state.Outcome, erro
 		m.feed.addHead(head)
 	default:
 		m.latest.Store(after)
+		m.encoder.catchUp(m.state.Admitted())
 	}
 	return outcome, nil
 }

@@ -1,11 +1,13 @@
 package sequencer
 
 import (
+	"encoding/binary"
 	"slices"
 
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/platform/wire"
 	"keyferry.example/keyferry/internal/transport/protocol"
+	"keyferry.example/keyferry/kt"
 )
 
 // encodedEpoch is an epoch.Epoch whose slices are in their wire format. Dozens of servers pull each
@@ -17,26 +19,66 @@ type encodedEpoch struct {
 }
 
 type encodedSlice struct {
-	writes, leaves []byte
+	writes, leaves encodedList
 	reserved       []epoch.Write // those of the writes that a share may name
 }
 
-var noWrites = wire.Append(nil, new(protocol.Writes))
+// encodedList is what wire.Slice writes, in a form that can grow.
+type encodedList struct {
+	count int
+	items []byte
+	room  int // to allocate for the first item
+}
 
-func encodeEpoch(e *epoch.Epoch) *encodedEpoch {
-	encoded := &encodedEpoch{e.Header, e.Range, make([]encodedSlice, len(e.Slices))}
-	var scratch []byte
-	for p, slice := range e.Slices {
-		into := &encoded.slices[p]
-		scratch = wire.Append(scratch[:0], (*protocol.Writes)(&slice.Writes))
-		into.writes = slices.Clone(scratch)
-		scratch = wire.Append(scratch[:0], &epoch.Slice{Leaves: slice.Leaves})
-		into.leaves = slices.Clone(scratch[len(noWrites):])
-		for i := range slice.Writes {
-			if w := &slice.Writes[i]; w.Kind != epoch.Value && w.Kind != epoch.Tombstone {
+func (l *encodedList) add(item wire.Message) {
+	if l.count++; l.count == 1 {
+		l.items = make([]byte, 0, l.room)
+	}
+	l.items = wire.Append(l.items, item)
+}
+
+// next returns an empty list with room for a little more than this one holds.
+func (l *encodedList) next() encodedList { return encodedList{room: len(l.items) * 9 / 8} }
+
+func (l *encodedList) write(c *wire.Codec) {
+	wire.Uint(c, &l.count)
+	c.Fixed(l.items)
+}
+
+type leaf kt.Leaf
+
+func (l *leaf) Code(c *wire.Codec) { epoch.CodeLeaf((*kt.Leaf)(l), c) }
+
+// encoder encodes the open epoch as it fills. Doing it all at the end would take tens of milliseconds,
+// for which every lease and the next head would wait.
+type encoder struct{ slices []encodedSlice }
+
+// catchUp encodes what the open epoch has gained since the last call.
+func (e *encoder) catchUp(open []epoch.Slice) {
+	if e.slices == nil {
+		e.slices = make([]encodedSlice, len(open))
+	}
+	for p := range open {
+		slice, into := &open[p], &e.slices[p]
+		for into.writes.count < len(slice.Writes) {
+			w := &slice.Writes[into.writes.count]
+			if into.writes.add(w); w.Kind != epoch.Value && w.Kind != epoch.Tombstone {
 				into.reserved = append(into.reserved, *w)
 			}
 		}
+		for into.leaves.count < len(slice.Leaves) {
+			into.leaves.add((*leaf)(&slice.Leaves[into.leaves.count]))
+		}
+	}
+}
+
+// finish returns the epoch that has just ended, and starts on the next.
+func (e *encoder) finish(ended *epoch.Epoch) *encodedEpoch {
+	e.catchUp(ended.Slices)
+	encoded := &encodedEpoch{ended.Header, ended.Range, e.slices}
+	e.slices = make([]encodedSlice, len(encoded.slices))
+	for p, last := range encoded.slices {
+		e.slices[p] = encodedSlice{writes: last.writes.next(), leaves: last.leaves.next()}
 	}
 	return encoded
 }
@@ -46,34 +88,39 @@ func (e *encodedEpoch) part(q *protocol.PullRequest) encodedEpoch {
 	part := encodedEpoch{e.header, q.Range, slices.Clone(e.slices[q.Range.First:q.Range.End])}
 	for i := range part.slices {
 		if slice := &part.slices[i]; q.Share != nil && !q.Share.HasAll(q.Range.First+epoch.Partition(i)) {
-			named := slices.DeleteFunc(slices.Clone(slice.reserved), func(w epoch.Write) bool { return !slices.Contains(q.Share.Labels, w.Hash) })
-			slice.writes = wire.Append(nil, (*protocol.Writes)(&named))
+			slice.writes = encodedList{}
+			for j := range slice.reserved {
+				if w := &slice.reserved[j]; slices.Contains(q.Share.Labels, w.Hash) {
+					slice.writes.add(w)
+				}
+			}
 		}
 	}
 	return part
 }
 
 func (e *encodedEpoch) size() (bytes int) {
-	for _, slice := range e.slices {
-		bytes += len(slice.writes) + len(slice.leaves)
+	for i := range e.slices {
+		bytes += e.slices[i].size()
 	}
 	return bytes
 }
 
-func (e *encodedEpoch) write(c *wire.Codec) {
-	e.header.Code(c)
-	e.within.Code(c)
-	wire.Slice(c, &e.slices, func(slice *encodedSlice, c *wire.Codec) {
-		c.Fixed(slice.writes)
-		c.Fixed(slice.leaves)
-	})
+// size allows for the two counts.
+func (s *encodedSlice) size() int {
+	return len(s.writes.items) + len(s.leaves.items) + 2*binary.MaxVarintLen32
 }
+
+// copiedPiece takes about a quarter of a millisecond to copy into new memory.
+const copiedPiece = 256 << 10
 
 // page is the answer to a Pull. It is only written, and is read as an epoch.Feed.
 type page struct {
 	epochs []encodedEpoch
 	heads  []epoch.Head
 	bytes  int // of the epochs' slices
+	// yield lets other calls go first. All pulls are answered in the same instant, and each copies megabytes.
+	yield func()
 }
 
 func (p *page) empty() bool { return len(p.epochs)+len(p.heads) == 0 }
@@ -86,6 +133,19 @@ func (p *page) Code(c *wire.Codec) {
 		room += headerRoom + stateRoom*len(p.heads[i].States)
 	}
 	c.Reserve(room)
-	wire.Slice(c, &p.epochs, (*encodedEpoch).write)
+	copied := 0
+	wire.Slice(c, &p.epochs, func(e *encodedEpoch, c *wire.Codec) {
+		e.header.Code(c)
+		e.within.Code(c)
+		wire.Slice(c, &e.slices, func(slice *encodedSlice, c *wire.Codec) {
+			if copied >= copiedPiece {
+				p.yield()
+				copied = 0
+			}
+			slice.writes.write(c)
+			slice.leaves.write(c)
+			copied += slice.size()
+		})
+	})
 	wire.Slice(c, &p.heads, (*epoch.Head).Code)
 }

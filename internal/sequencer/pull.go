@@ -19,7 +19,7 @@ func (s *sequencer) pull(ctx context.Context, q *protocol.PullRequest) (answer *
 		return nil, api.Errorf(api.Unavailable, "%s is recovering", s.env.Self.Name)
 	}
 	waited := s.machine.feed.grown.Until(ctx, s.env.Host, protocol.PullWait, func() bool {
-		answer, err = s.machine.feed.read(q)
+		answer, err = s.machine.feed.read(q, s.env.Host.Yield)
 		return err != nil || !answer.empty()
 	})
 	if waited != nil && s.node.Status().Leader == "" && !s.node.Electing() {

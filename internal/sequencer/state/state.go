@@ -105,6 +105,9 @@ func (s *State) openNext() {
 	}
 }
 
+// Admitted returns the open epoch's slices, which only grow until it ends.
+func (s *State) Admitted() []epoch.Slice { return s.open.slices }
+
 // Last returns the header of the last epoch that ended, which is all zero if none has.
 func (s *Snapshot) Last() *epoch.Header {
 	switch {

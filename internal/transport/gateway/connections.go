@@ -5,13 +5,11 @@ import (
 	"errors"
 	"io"
 	"net"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
 
-	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/transport/admission"
 	"keyferry.example/keyferry/internal/transport/tlsconn"
 )
@@ -28,8 +26,6 @@ const (
 	refusalsPerCore, refusalPause = 2, time.Millisecond
 	// backlogPerCore is about a fifth of a second's handshakes.
 	backlogPerCore = 512
-	// writePiece takes about a quarter of a millisecond to encrypt and send.
-	writePiece = 256 << 10
 	// A write has stalled once it has waited this long for the caller to read.
 	stalledWrite = 250 * time.Millisecond
 )
@@ -102,21 +98,6 @@ func (c *connection) Handshake() error {
 		return err
 	}
 	return c.Conn.Handshake()
-}
-
-// Write lets other requests go between the pieces of a long reply.
-func (c *connection) Write(p []byte) (written int, err error) {
-	for piece := range slices.Chunk(p, writePiece) {
-		if written > 0 {
-			host.OS{}.Yield()
-		}
-		n, err := c.Conn.Write(piece)
-		written += n
-		if err != nil {
-			return written, err
-		}
-	}
-	return written, nil
 }
 
 // Read implements net.Conn.

@@ -30,10 +30,12 @@ type frame struct {
 	payload []byte
 }
 
-func (f frame) append(out []byte) []byte {
+func (f frame) append(out []byte) []byte { return append(f.appendHeader(out), f.payload...) }
+
+func (f frame) appendHeader(out []byte) []byte {
 	out = binary.BigEndian.AppendUint32(out, uint32(len(f.payload)))
 	out = binary.BigEndian.AppendUint32(out, f.call)
-	return append(append(out, byte(f.kind)), f.payload...)
+	return append(out, byte(f.kind))
 }
 
 // readFrame returns the next frame, whose payload the caller owns.

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -140,6 +141,22 @@ func TestConcurrentCallsGetTheirOwnAnswers(t *testing.T) {
 				// A call that is given up must not leave its answer to the next.
 				echo.Call(t.Context(), c, "server", new(blob("abandoned")), time.Duration(i)*20*time.Microsecond)
 				if err := r.echo(c, text); err != nil {
+					t.Error(err)
+				}
+			}
+		})
+	}
+	callers.Wait()
+}
+
+func TestAnswersTooLongToCopyArriveWholeAmongShortOnes(t *testing.T) {
+	r := newRig(t)
+	c := r.client(r.enrol(peerID))
+	var callers sync.WaitGroup
+	for caller := range 8 {
+		callers.Go(func() {
+			for _, length := range []int{1, keptBuffer - caller, 3 * keptBuffer, 1, 2 * keptBuffer} {
+				if err := r.echo(c, strings.Repeat(fmt.Sprint(caller), length)); err != nil {
 					t.Error(err)
 				}
 			}

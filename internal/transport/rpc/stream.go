@@ -51,8 +51,9 @@ type stream struct {
 	writeLimit time.Duration // zero for none
 
 	mu    sync.Mutex
-	queue *[]byte // nil while it is empty
-	ended bool    // the writer has gone
+	queue *[]byte   // nil while it is empty
+	ahead []*[]byte // to be written before it: long answers, and what was queued before each
+	ended bool      // the writer has gone
 	// Either of these sets the writer going.
 	urgent chan struct{}
 	due    *time.Timer
@@ -127,7 +128,14 @@ func (s *stream) enqueue(f frame, hold time.Duration) {
 			s.due.Reset(hold)
 		}
 	}
-	*s.queue = f.append(*s.queue)
+	if f.kind != kindAnswer || len(f.payload) <= keptBuffer {
+		*s.queue = f.append(*s.queue)
+		return
+	}
+	// Nobody uses so long a buffer again, and copying it would hold a processor for milliseconds.
+	*s.queue = f.appendHeader(*s.queue)
+	s.ahead, s.queue = append(s.ahead, s.queue, new(f.payload)), nil
+	nudge(s.urgent)
 }
 
 func (s *stream) count(unsent int) {
@@ -144,30 +152,35 @@ func (s *stream) write() {
 		case <-s.due.C:
 		}
 		runtime.Gosched() // lets the other runnable callers join the batch
-		if batch := s.take(last); batch != nil {
-			s.flush(*batch)
-			giveBack(batch)
+		ahead, queue := s.take(last)
+		for _, batch := range ahead {
+			s.flush(batch)
+		}
+		if queue != nil {
+			s.flush(queue)
 		}
 	}
 }
 
-func (s *stream) flush(batch []byte) {
+func (s *stream) flush(batch *[]byte) {
+	defer giveBack(batch)
 	if s.writeLimit > 0 {
 		_ = s.conn.SetWriteDeadline(time.Now().Add(s.writeLimit)) // if this fails, so does the write
 	}
-	if _, err := s.conn.Write(batch); err != nil {
+	if _, err := s.conn.Write(*batch); err != nil {
 		s.close(err)
 	}
-	s.count(-len(batch))
+	s.count(-len(*batch))
 	nudge(s.wrote)
 }
 
-func (s *stream) take(last bool) (batch *[]byte) {
+func (s *stream) take(last bool) (ahead []*[]byte, queue *[]byte) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.due.Stop()
-	batch, s.queue, s.ended = s.queue, nil, last
-	return batch
+	ahead, queue = s.ahead, s.queue
+	s.ahead, s.queue, s.ended = nil, nil, last
+	return ahead, queue
 }
 
 var firstHeartbeat = time.Now()

@@ -7,11 +7,13 @@ import (
 	"net"
 	"slices"
 	"sync"
+
+	"keyferry.example/keyferry/internal/host"
 )
 
 const (
 	recordSize = 16 << 10
-	burstSize  = 16 * recordSize // bounds the memory that a write borrows
+	burstSize  = 16 * recordSize // bounds the memory that a write borrows, and takes about a quarter of a millisecond
 )
 
 var bursts = sync.Pool{New: func() any { return new([]byte) }}
@@ -34,7 +36,7 @@ func Server(raw net.Conn, config *tls.Config) *Conn {
 	return &Conn{tls.Server(s, config), s}
 }
 
-// Write implements net.Conn.
+// Write lets other connections be served between the bursts of a long write.
 func (c *Conn) Write(p []byte) (int, error) {
 	if len(p) <= recordSize {
 		return c.Conn.Write(p)
@@ -44,6 +46,9 @@ func (c *Conn) Write(p []byte) (int, error) {
 	}
 	written := 0
 	for burst := range slices.Chunk(p, burstSize) {
+		if written > 0 {
+			host.OS{}.Yield()
+		}
 		c.socket.hold()
 		n, err := c.Conn.Write(burst)
 		if failed := c.socket.release(); failed != nil {
