@@ -155,6 +155,20 @@ func TestWorkThatCanWaitGivesWayToAFloodButEnds(t *testing.T) {
 	}
 }
 
+// A proof's steps can be far longer than a slice, and a wave brings handshakes too.
+func TestLookupsKeepUpBesideLongStepsOfBulkWork(t *testing.T) {
+	const d, step = 500 * time.Millisecond, 4 * time.Millisecond
+	c := newCore(t)
+	var lookups, handshakes, monitoring outcome
+	c.run(t,
+		c.offer(6000, d, &lookups, c.lookups(edgeToken())),
+		c.offer(400, d, &handshakes, func() error { return c.serve(admission.Handshake, nil, 1, 400*time.Microsecond) }),
+		c.offer(40, d, &monitoring, func() error { return c.serve(admission.Monitor, nil, 10, step) }))
+	if lookups.refused > 0 || lookups.longest > 3*step || monitoring.refused > 0 {
+		t.Errorf("lookups came to %+v, and monitoring to %+v", lookups, monitoring)
+	}
+}
+
 func TestAStallRefusesNothing(t *testing.T) {
 	c := newCore(t)
 	var o outcome

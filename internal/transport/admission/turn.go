@@ -14,6 +14,8 @@ const (
 	// A slice is how long bulk work computes between two polls of the network, and so about the longest
 	// that it holds up a lookup. A poll costs some tens of microseconds.
 	shortSlice, longSlice = 250 * time.Microsecond, 2 * time.Millisecond
+	// Lookups that wait may have up to shortShare times as long as bulk work has just had.
+	shortShare = 3
 	// A server counts as answering lookups for this long after one.
 	lookupMemory = time.Second
 	// While lookups wait at the gate for more than longBacklog, bulk work has one turn.
@@ -145,10 +147,20 @@ func (t *Turn) Yield() {
 	if s.turns.lookupsAt(t.since) {
 		slice = shortSlice
 	}
-	if time.Duration(s.turns.unpolled.Add(int64(used))) >= slice {
+	if unpolled := time.Duration(s.turns.unpolled.Add(int64(used))); unpolled >= slice {
 		s.turns.unpolled.Store(0)
+		t.since = s.standBack(t.since + shortShare*unpolled)
+	}
+}
+
+// standBack yields until no lookup waits at the gate, or until an uptime, and returns the uptime. One yield
+// lets only one round through, which is too few if the steps of bulk work are much longer than a slice.
+func (s *Scheduler) standBack(until time.Duration) time.Duration {
+	for {
 		s.host.Yield()
-		t.since = s.host.Uptime()
+		if now := s.host.Uptime(); now >= until || s.gate.awaited() == 0 {
+			return now
+		}
 	}
 }
 
