@@ -117,7 +117,7 @@ func TestStatusCountsFrozenLabels(t *testing.T) {
 	d.eventually(`"frozen":0`, func() string { return d.run(0, "status", "--json") })
 }
 
-func TestNeitherAnImportNorAMoveFillsALookupServer(t *testing.T) {
+func TestALookupServersMemoryHoldsBackAnImportAMoveAndASeal(t *testing.T) {
 	d := startRecoveryDrill(t, "--lookup-servers=1")
 	const small, large = 64 << 20, 1 << 30
 	d.change("old-lookup", func(old, _ *deploy.LogSpec) { old.Lookups[0].Memory = small })
@@ -138,6 +138,13 @@ func TestNeitherAnImportNorAMoveFillsALookupServer(t *testing.T) {
 	d.change("new-lookup", func(_, next *deploy.LogSpec) { next.Lookups[0].Memory = small })
 	d.refusesToMove("the memory of new-lookup-1 would fill")
 	d.says(0, "new-lookup-1 would hold about", "migrate", "start", "--dry-run", "--percent=10")
+
+	d.change("new-lookup", func(_, next *deploy.LogSpec) { next.Lookups[0].Memory = large })
+	d.run(0, "migrate", "start")
+	d.run(0, "migrate", "wait")
+	d.change("new-lookup", func(_, next *deploy.LogSpec) { next.Lookups[0].Memory = small })
+	d.says(3, "the memory of new-lookup-1 is full", "migrate", "seal")
+	d.run(0, "migrate", "seal", "--now")
 }
 
 func TestADryRecoveryChangesNothingAndARealOneCountsEachLabelOnce(t *testing.T) {
