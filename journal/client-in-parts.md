@@ -19,7 +19,7 @@ what was proven, what was saved and what lasted until the process ended. Nothing
 
 The largest types now have 32 methods. A test holds them to 40, and keeps locks, clocks and I/O out of the rules.
 
-We moved the rules, and did not rewrite them. A question still carries a closure that checks its answer, and the owner's task still has its flags. Plain
+At first we moved the rules, and did not rewrite them. A question still carried a closure that checked its answer. Plain
 data would be easier to walk exhaustively. But it would have changed what a phone checks while the write path was changing too, and a move can be checked
 by the old tests. They passed, all but one, which caught an edit that we had failed to carry over. The search still found each of the 11 planted bugs.
 
@@ -35,8 +35,36 @@ The price is that every alarm passes through `public`.
 | One write path, with its migration (4e9f04c) | 8,588 | 6,358 |
 | `fetch` and `fork` (272591a) | 8,895 | 6,502 |
 | `state` and `monitor` | 9,180 | 6,569 |
+| Questions as data (acf6bd0) | 9,671 | 241 more than just before |
 
-We had expected the split to uncover much that was dead. Apart from the load generator's switches it found almost none. It added 211 lines of code, and more of comments and imports.
+We had expected the split to uncover much that was dead. Apart from the load generator's switches it found almost none. The split added 211 lines of code, and more of comments and imports.
+
+## Questions as data
+
+A second pass (5707b94, 0af74c0) took the closures out. Each kind of question is now a type that holds what the device knew when it asked, with one method
+to verify a reply and another to judge it. Each change is a *finding*, also a type, and one that the state may contradict is a *claim*. So the methods named `apply` are all that
+a commit can do. An update's three questions moved beside the others, and no other package can make one up. A task is still a function, which looks at whether its last round committed.
+
+We hoped to end under 7,900 lines, and went the other way: this added 459 lines to 9,212, of which 241 are code. A type and its methods are longer than a closure. We looked again for dead or
+doubled code and found only scraps, such as two copies of when an owner waits for the record of a seal. We saw no way to lose 1,300 lines but to drop a feature or an old format.
+
+We thought of two other shapes, and built neither:
+
+- **One struct for all questions, and a switch, as etcd's raft has.** Every question would carry the fields of some twenty kinds, and a rule would be far from its facts.
+- **Verify the whole batch, and judge only at the commit.** That is purer, but a log could then follow a signed lie with garbage, and turn an alarm into a retry. So each answer is judged before the next is read.
+
+For the same reason an owner's answers still change a copy of the account, in order. Its task now has a named goal, and a round a named reach. The facts that it has learned stay
+as four booleans, since they are independent, and one list of states would be their product.
+
+To see that no rule had changed, we ran seeds 0 to 999 of the search for dishonest logs three times on each side, and hashed each trace's requests (operation, length, least size and token),
+saves (kind and length) and results. Of 3,903 traces, 3,894 had a hash in common. Eight of the rest differed between runs of the old code too, and the ninth matched on a fourth run. Both that we
+read had two calls of one phone side by side. That comparison ran from a75cf26. The first commit had the same test on seeds 0 to 299, where 1,179 of 1,180 matched, and a review. The search still finds all 35 planted bugs.
+A lookup with the generator's memo makes 49 allocations where it made 55. It took 52 to 56 µs against 53 to 61, on a busy machine.
+
+## A failed save
+
+It had a code that was no outage's, but no name, so each SDK wrapped its own storage to recognise it. And `Monitor` returned the first of its errors, so a log's refusal or `ErrPaused` hid it, and told the app to try again while
+nothing was kept. `ErrNotSaved` now outranks those two. It does not outrank every error: a conflict that has moved the base must reach the app, or the next update would overwrite a version that it never heard of.
 
 ## Duties that were dropped
 
