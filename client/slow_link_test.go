@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"io"
@@ -58,37 +59,55 @@ func TestASyncOnASlowLinkIsWaitedForAndSentOnce(t *testing.T) {
 	})
 }
 
-// throttled writes 4 KiB every 10 ms.
-type throttled struct{ http.ResponseWriter }
+// throttled reads 4 KiB every 200 ms.
+type throttled struct{ io.Reader }
 
-func (w throttled) Write(p []byte) (int, error) {
-	for rest := p; len(rest) > 0; rest = rest[min(len(rest), 4096):] {
-		time.Sleep(10 * time.Millisecond)
-		w.ResponseWriter.Write(rest[:min(len(rest), 4096)])
-		w.ResponseWriter.(http.Flusher).Flush()
-	}
-	return len(p), nil
+func (r throttled) Read(p []byte) (int, error) {
+	time.Sleep(200 * time.Millisecond)
+	return r.Reader.Read(p[:min(len(p), 4096)])
 }
 
 func TestASyncOutlastsTheTransportsTimeoutOnAThrottledConnection(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		const timeout = 20 * time.Second // the transport's default
+		for i := range 12 {
+			d.set(fmt.Sprint("stranger ", i), strings.Repeat("k", api.MaxValue))
+		}
+		logs := d.phone()
+		send := func(ctx context.Context, r *api.HTTPRequest) (*api.HTTPResponse, error) {
+			reply, err := logs.RoundTrip(ctx, "0/a", &api.Request{Op: api.OpBatch, Body: r.Body})
+			if err != nil {
+				return nil, err
+			}
+			body, w := io.Pipe()
+			context.AfterFunc(ctx, func() { w.CloseWithError(ctx.Err()) })
+			go func() { w.CloseWithError(second(io.Copy(w, throttled{bytes.NewReader(reply.Body)}))) }()
+			header := http.Header{"Content-Type": {api.ContentType}}
+			return &api.HTTPResponse{Status: http.StatusOK, Header: header.Get, Length: -1, Body: body}, nil
+		}
+		p := d.phone(func(o *client.Options) { o.Transport = api.TransportOver(send) })
+		if took := timed(func() { check(t, second(p.Sync(ctx, strangers(20)))) }); took < timeout*3/2 {
+			t.Errorf("it took %v, which does not test a time-out of %v", took, timeout)
+		}
+	})
+}
+
+func TestProgressIsReportedWhileAReplyArrivesOverHTTP(t *testing.T) {
 	t.Parallel()
-	d := newDirectory(t)
-	for i := range 12 { // which take about twice the time-out
-		d.set(fmt.Sprint("stranger ", i), strings.Repeat("k", api.MaxValue))
-	}
-	var logs api.Transport
+	const steps = 3
+	progress := make(chan struct{}, steps)
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		body, _ := io.ReadAll(r.Body)
-		reply, err := logs.RoundTrip(context.Background(), "0/a", &api.Request{Op: api.OpBatch, Body: body})
-		if err == nil {
-			w.Header().Set("Content-Type", api.ContentType)
-			throttled{w}.Write(reply.Body)
+		w.Header().Set("Content-Type", api.ContentType)
+		for range steps {
+			w.Write(make([]byte, api.ProgressStep))
+			w.(http.Flusher).Flush()
+			select {
+			case <-progress:
+			case <-r.Context().Done():
+			}
 		}
 	}))
 	defer server.Close()
-	p := d.phone(func(o *client.Options) {
-		logs, o.URLs = o.Transport, []string{server.URL}
-		o.Transport = api.NewHTTPTransport(api.HTTPOptions{SlowTimeout: time.Second})
-	})
-	check(t, second(p.Sync(ctx, strangers(20))))
+	request := &api.Request{Op: api.OpBatch, Progress: func() { progress <- struct{}{} }}
+	check(t, second(api.NewHTTPTransport(api.HTTPOptions{}).RoundTrip(ctx, server.URL, request)))
 }
