@@ -10,13 +10,13 @@ import (
 // server's data holds no pointers, so one collection a second costs it little.
 func collectorsRoom(memory int64) int64 { return min(memory/8, 768<<20) }
 
-// keepCollectorsRoom holds the runtime to a limit, except that the heap always gets some room beyond what is alive.
+// keepCollectorsRoom holds the runtime to a limit, except that the heap's room beyond what is alive is always between least and most.
 //
 // Under a fixed limit, a heap that comes close to it is collected without a pause, and the process does little else.
 // Budgets should prevent that, but each is an estimate. So the limit is set again after every collection.
-func keepCollectorsRoom(limit, room int64) {
-	debug.SetMemoryLimit(max(limit, limitWithRoom(room)))
-	runtime.AddCleanup(new([32]byte), func(room int64) { keepCollectorsRoom(limit, room) }, room)
+func keepCollectorsRoom(limit, least, most int64) {
+	debug.SetMemoryLimit(min(max(limit, limitWithRoom(least)), limitWithRoom(most)))
+	runtime.AddCleanup(new([32]byte), func(limit int64) { keepCollectorsRoom(limit, least, most) }, limit)
 }
 
 // limitWithRoom returns the least limit under which the heap's goal is some room above what was last alive.

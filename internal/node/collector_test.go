@@ -22,7 +22,7 @@ func TestAFullHeapIsNotCollectedWithoutAPause(t *testing.T) {
 	}
 	const limit, room, piece = 128 << 20, 16 << 20, 64 << 10
 	debug.SetGCPercent(400)
-	keepCollectorsRoom(limit, room)
+	keepCollectorsRoom(limit, room, limit)
 	alive := make([]byte, limit)
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)

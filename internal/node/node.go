@@ -88,7 +88,7 @@ func Run(ctx context.Context, bundle string, o Options) error {
 	if err := deploy.Flush(n.Data); err != nil { // a new log's first files were copied here, not written
 		return err
 	}
-	limitRuntime(folder.Resources(n.self.Name))
+	limitRuntime(folder.Resources(n.self.Name), n.self.Role)
 	if err := n.assemble(); err != nil {
 		return err
 	}
@@ -207,7 +207,7 @@ func (n *node) reload(ctx context.Context) {
 
 func (n *node) adopt(ctx context.Context) {
 	n.Logger.Info("reloaded the configuration", "revision", n.folder.Revision())
-	limitRuntime(n.folder.Resources(n.self.Name))
+	limitRuntime(n.folder.Resources(n.self.Name), n.self.Role)
 	if err := n.followTokens(ctx); err != nil {
 		n.Logger.Error("keeping the earlier policy for tokens", "error", err)
 	}
