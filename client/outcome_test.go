@@ -300,3 +300,21 @@ func TestACallWhoseSlotIsGoneDoesNotDenyHavingSaved(t *testing.T) {
 		}
 	})
 }
+
+// The draft's answer names the size at which to search. That says nothing of the next log, which is shorter.
+func TestAnUpdateIsFoundInTheNextLogIfItsOwnRetiresAfterTheReply(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		p := d.phone()
+		p.update("alice", "first")
+		d.logs[0].padTo(200)
+		d.draftOnly = true
+		p.onWrite(func(deliver func() (*api.Reply, error)) (*api.Reply, error) {
+			reply, err := deliver()
+			d.migrate()
+			d.retire(0)
+			return reply, err
+		})
+		expectAnswer(t, p.update("alice", "second"), "second", 1)
+		d.expectWritten("alice", "first", "second")
+	})
+}

@@ -143,7 +143,7 @@ func (w *writer) begin(ctx context.Context) (err error) {
 	default:
 		w.Call = writes.Update(value)
 	}
-	w.forgotten, w.Answers, w.sending, w.Least = len(writes.Forgotten), map[update.Place]monitor.Sighting{}, nil, 0
+	w.forgotten, w.Answers, w.sending = len(writes.Forgotten), map[update.Place]monitor.Sighting{}, nil
 	return nil
 }
 

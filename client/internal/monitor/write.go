@@ -15,12 +15,18 @@ type Writer struct {
 	Call    update.Call
 	Answers map[update.Place]Sighting // what its searches have shown
 
-	// Least is the size at which the log says that the slot is filled, and DoubtsSeal that it has
+	// filledAt is the size at which a log says that the slot is filled, and DoubtsSeal that it has
 	// given cause to look for its seal. Neither is proven, so they only shape the next search.
-	Least      kt.Size
+	filledAt   sizeOf
 	DoubtsSeal bool
 
 	answered kt.Size // the head at which the current Search has had an answer, or zero
+}
+
+// sizeOf is a size of one log, which says nothing of any other.
+type sizeOf struct {
+	log  kt.Hash
+	size kt.Size
 }
 
 // Search finds the label's greatest version. If the call follows an answer from the same log, given by its
@@ -38,8 +44,10 @@ func (w *Writer) Search(log kt.Hash, size kt.Size) Task {
 		if err := r.requireArrival(w.Label, a.Writes.Arrival); err != nil {
 			return err
 		}
-		if r.MinSize = max(r.MinSize, w.Least); log == r.Log.ID {
-			r.MinSize = max(r.MinSize, size)
+		for _, least := range []sizeOf{{log, size}, w.filledAt} {
+			if least.log == r.Log.ID {
+				r.MinSize = max(r.MinSize, least.size)
+			}
 		}
 		if w.DoubtsSeal {
 			r.askSeal()
@@ -112,7 +120,7 @@ func (q *look) judge(r *Round) error {
 
 func (q *look) apply(s *state.State, l *state.Log) {
 	w, sight := q.w, q.sight()
-	w.Answers[sight.Place], w.Least = q.found, 0
+	w.Answers[sight.Place], w.filledAt = q.found, sizeOf{}
 	w.answered, w.DoubtsSeal = sight.Size, q.found.Absent
 	w.Call.Found(sight)
 	if a := s.Accounts[string(q.label)]; a != nil && !a.Settled {
@@ -150,7 +158,7 @@ func (q *offer) verify(r *Round, reply *api.Reply) (*kt.View, error) {
 	case errors.Is(err, kt.ErrFork):
 		return nil, err
 	case err != nil:
-		q.w.Least = kt.UnverifiedSize(reply.Body)
+		q.w.filledAt = sizeOf{r.Log.ID, kt.UnverifiedSize(reply.Body)}
 		return nil, nil
 	}
 	return found.View, q.keep(r, found)

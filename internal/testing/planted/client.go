@@ -129,7 +129,7 @@ var ClientBugs = []ClientBug{
 		{"client/internal/update/call.go", "kt.Optional[Sight]{}\n\tif s.Landed.Content == c.value {", "kt.Optional[Sight]{}\n\tif false {"},
 	}}, Fault{"is saved where it is not", true}},
 	{Bug{"claim-counts", []Edit{
-		{"client/internal/monitor/write.go", "q.w.Least = kt.UnverifiedSize(reply.Body)", `q.w.Answers[q.known.Next()] = q.w.Answers[q.known]
+		{"client/internal/monitor/write.go", "q.w.filledAt = sizeOf{r.Log.ID, kt.UnverifiedSize(reply.Body)}", `q.w.Answers[q.known.Next()] = q.w.Answers[q.known]
 			q.w.Call.Found(update.Sight{Version: update.Version{Place: q.known.Next(), Content: update.ContentOf(q.stored)}})`},
 	}}, Fault{Text: "is saved where it is not"}},
 	{Bug{"retirement-drops-intent", []Edit{
