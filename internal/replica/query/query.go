@@ -145,7 +145,7 @@ func (q *Query) Class() admission.Class {
 	switch {
 	case q.Lane == cell.Background, q.Op == api.OpDistinguished:
 		return admission.Monitor
-	case q.Lane == cell.Owner:
+	case q.Lane == cell.Owner, q.Op == api.OpSearch && q.ThenSearch: // one head ends a whole epoch's updates at once
 		return admission.Owner
 	case q.Lane == cell.Bulk, q.Closing:
 		return admission.Sync

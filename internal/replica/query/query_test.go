@@ -6,6 +6,7 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/transport/admission"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
@@ -53,6 +54,15 @@ func TestRequestsAreCheckedBeforeAnyWork(t *testing.T) {
 		err := new(Query).Parse(&c.request, &c.grant, new(epoch.PlacementKey))
 		if c.want == "" && err != nil || c.want != "" && !api.Is(err, c.want) {
 			t.Errorf("%s: got %v, want %q", name, err, c.want)
+		}
+	}
+}
+
+func TestTheSearchThatEndsAnUpdateGoesBehindLookups(t *testing.T) {
+	for ends, want := range map[bool]admission.Class{false: admission.Lookup, true: admission.Owner} {
+		q := Query{Request: &api.Request{Op: api.OpSearch, ThenSearch: ends}}
+		if got := q.Class(); got != want {
+			t.Errorf("ending an update: %t: its class is %v, not %v", ends, got, want)
 		}
 	}
 }

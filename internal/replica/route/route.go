@@ -133,7 +133,7 @@ func (r *Router) writeThenSearch(ctx context.Context, q *query.Query, question *
 	if !question.Here {
 		search := api.Request{
 			Op: api.OpSearch, Body: kt.SearchRequest{Last: q.Update.Last, Label: q.Label}.Encode(),
-			MinSize: kt.UnverifiedSize(written.Body), Short: q.Short,
+			MinSize: kt.UnverifiedSize(written.Body), Short: q.Short, ThenSearch: true,
 		}
 		if found, err := r.answer(ctx, &protocol.Question{Request: search}, nil, out); err == nil {
 			return found, nil
