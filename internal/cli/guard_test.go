@@ -153,9 +153,15 @@ func TestADryRecoveryChangesNothingAndARealOneCountsEachLabelOnce(t *testing.T) 
 	d.run(0, "migrate", "wait")
 	d.says(1, "is working", "recover", "--dry-run")
 	spec := d.read("local.toml")
+	stayed := 0 // a label that has moved can be read only until the new log's last lease ends
+	for !strings.Contains(d.run(0, "lookup", "--device=scout", fmt.Sprint("account-", stayed)), "in the old log") {
+		if stayed++; stayed == drillAccounts {
+			t.Fatal("every label has moved")
+		}
+	}
 	d.kill("new-seq")
 	d.says(0, "would be stopped: old-seq-1", "recover", "--dry-run", "--to=log3")
-	d.says(0, "in the", "lookup", "--device=phone", "account-1")
+	d.says(0, "in the old log", "lookup", "--device=phone", fmt.Sprint("account-", stayed))
 	d.run(0, "down")
 	d.says(0, fmt.Sprintf("with %d labels to read", drillAccounts), "recover", "--dry-run", "--to=log3")
 	d.says(1, "no sound copy", "recover", "--dry-run", "--to=log3", "--head=old=999999")
