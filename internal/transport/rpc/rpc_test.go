@@ -149,20 +149,33 @@ func TestConcurrentCallsGetTheirOwnAnswers(t *testing.T) {
 	callers.Wait()
 }
 
+// The requests are short. Under the race detector, queueing as many long ones can take the caller
+// so long that it gives the server up, which has not heard of them yet.
 func TestAnswersTooLongToCopyArriveWholeAmongShortOnes(t *testing.T) {
 	r := newRig(t)
+	answer := func(caller, turn byte) blob {
+		lengths := []int{1, keptBuffer - int(caller), 3 * keptBuffer, 1, 2 * keptBuffer}
+		return bytes.Repeat([]byte{caller}, lengths[turn])
+	}
+	fetch := Method[blob, blob]{Name: "fetch", Callers: echo.Callers}
+	fetch.Handle(r.server.Mux, func(_ context.Context, b *blob) (*blob, error) { return new(answer((*b)[0], (*b)[1])), nil })
 	c := r.client(r.enrol(peerID))
 	var callers sync.WaitGroup
-	for caller := range 8 {
+	for caller := range byte(8) {
 		callers.Go(func() {
-			for _, length := range []int{1, keptBuffer - caller, 3 * keptBuffer, 1, 2 * keptBuffer} {
-				if err := r.echo(c, strings.Repeat(fmt.Sprint(caller), length)); err != nil {
+			for turn := range byte(5) {
+				if got, err := fetch.Call(t.Context(), c, "server", &blob{caller, turn}, patience); err != nil {
 					t.Error(err)
+				} else if !bytes.Equal(*got, answer(caller, turn)) {
+					t.Errorf("caller %d got %d wrong bytes in turn %d", caller, len(*got), turn)
 				}
 			}
 		})
 	}
 	callers.Wait()
+	if err := r.echo(c, strings.Repeat("a long request", keptBuffer/8)); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestRefusalArrivesWhole(t *testing.T) {
