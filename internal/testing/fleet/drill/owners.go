@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/testing/fleet/measure"
 	"keyferry.example/keyferry/internal/transport/protocol"
 )
@@ -17,7 +18,7 @@ type Crowd struct {
 // Owners brings a crowd back in the middle of a move. Each was away for 2 to 8 weeks, saves an update, and then monitors.
 // The time from the first one's coming to the last one's end is reported as a fault's period.
 func Owners(c *Crowd) *Scenario {
-	const week, runUp = 7 * 24 * time.Hour, 5 * time.Second
+	const week = 7 * 24 * time.Hour
 	var bringBack func(context.Context)
 	return &Scenario{
 		Name: "owners",
@@ -27,18 +28,17 @@ func Owners(c *Crowd) *Scenario {
 			return err
 		},
 		Play: func(ctx context.Context, d *Drill) error {
-			return inTurn(ctx, d.calm, d.StartMove, d.awaitFence, func(ctx context.Context) error {
-				if err := d.Sleep(ctx, runUp); err != nil {
-					return err
-				}
+			crowd := func(ctx context.Context) error {
 				from := d.Elapsed()
 				d.Say("%4.0f s: %.0f owners a second return for %v", from.Seconds(), c.Rate, c.Length)
 				bringBack(ctx)
 				d.Say("%4.0f s: the last owner has finished", d.Elapsed().Seconds())
 				period := measure.Fault{Span: measure.Span{From: from, To: d.Elapsed()}, What: "owners return"}
 				d.Record.Note(func(run *measure.Run) { run.Faults = append(run.Faults, period) })
-				return d.Sleep(ctx, runUp)
-			}, d.AwaitMove, d.rest)
+				return nil
+			}
+			both := func(ctx context.Context) error { return host.All(ctx, host.OS{}, crowd, d.AwaitMove) }
+			return inTurn(ctx, d.calm, d.StartMove, d.awaitFence, d.rest, d.rest, both, d.rest, d.rest)
 		},
 	}
 }
