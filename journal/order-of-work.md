@@ -53,4 +53,4 @@ These last two have tests on a simulated core, and no measurement before and aft
   A pipeline that grew busy had put searches on a further connection that was still among the wave's handshakes. Now a further connection gets no call until it is up (b54a527).
 
 Two more runs then missed nothing. Their p99s were 112 and 262 ms, but the machine's load average had risen to 56 and 75, and the generator's own lag to 8 and 42 ms.
-So a p99 of 50 ms over a whole wave has not been shown.
+So a p99 of 50 ms over a whole wave has not been shown. [The tail of lookups](the-tail-of-lookups.md) goes on from here.

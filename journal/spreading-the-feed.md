@@ -57,7 +57,7 @@ It offers 3,000 updates and 40,000 labels a second, and 100,000 labels in the la
 
 We expected two cores each to show the elections. They did not: loopback has no tunnel to pay for, and no second log or movers shared those cores. Only the last pair shows them.
 
-A lease still waits for the leader to apply what was committed before it. That took about 230 ms at p99 with two cores each, before and after.
+A lease still waits for the leader to apply what was committed before it. That took about 230 ms at p99 with two cores each, before and after. [The tail of lookups](the-tail-of-lookups.md) has the causes.
 
 ## Replacing a leader
 
