@@ -33,6 +33,7 @@ the current ones. Start with [the main job](main-job.md), [the move protocol](mo
 | | [One core](one-core.md) | Where does a lookup's time go? |
 | | [One admission scheduler](admission.md) | How does a server order work that waits where Go cannot see it? |
 | | [The order of work](order-of-work.md) | Who goes first when a crowd of phones does nothing wrong? |
+| | [The tail of lookups](the-tail-of-lookups.md) | What did lookups and leases still wait behind? |
 | | [Choosing a peer](choosing-a-peer.md) | How does a slow replica lose its share, and win it back? |
 | Lookups | [Lookup servers](lookup-servers.md) | Why does a lookup get servers of its own? |
 | | [The present in memory](present-in-memory.md) | How do 240 million leaves fit on a machine of 32 GiB? |
