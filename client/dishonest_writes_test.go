@@ -69,6 +69,7 @@ type traceWrite struct {
 	previous *client.Answer // for Replace
 	first    *traceWrite    // the call that it repeats, or itself
 	applied  *placedVersion // or nil
+	next     *traceWrite    // which wrote over it, or nil
 	decided  bool           // it ended in a save or a conflict
 	denied   bool           // it said that it saved nothing
 }
@@ -132,6 +133,9 @@ func (w *traceWorld) deliver(p *tracePhone, write *traceWrite, d *directory, url
 		if w.honest {
 			w.judgeWrite(write, over)
 		}
+		if p.told[write.value] = true; w.last != nil {
+			w.last.next = write
+		}
 		write.applied, w.last, p.expected[write.value] = &placedVersion{d.logs[log].Config.Hash(), kt.Version(count)}, write, true
 		delete(p.unheard, write.value)
 		w.authors[write.value] = append(w.authors[write.value], p)
@@ -146,6 +150,7 @@ func (w *traceWorld) judgeWrite(write *traceWrite, over string) {
 	switch own := w.last != nil && w.last.by == p; {
 	case write.denied:
 		w.breaks("%s saved a value after saying that it had not", p.name)
+	case own && w.last.next != nil && p.told[w.last.next.value]: // a recovery has revived it, so even its value is a new update
 	case own && w.last.first == write.first:
 		w.breaks("%s saved one update twice", p.name)
 	case own, p.unheard[over]:

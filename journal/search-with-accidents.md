@@ -28,7 +28,7 @@ that chance would. Our first traces still missed five of them:
 | Closing forgets a contact's value | Too many steps in order, with no story. |
 | A recovery revives the device's own value | It needs a recovery that keeps every head and yet copies an older value, and a story. |
 
-Each fault of 0.3.0 is now a planted bug that must show as the fault it names. Of the 35, the rarest first shows at seed 4,669. Running them all took 32 minutes of processor time, and 266 s on a
+Each fault of 0.3.0 is now a planted bug that must show as the fault it names. Of the 35, the rarest first shows at seed 4,669. Running them all took 32 minutes of processor time, and 266 and 134 s in two runs on a
 shared machine at a load of over 100. That would be about a minute on 32 idle cores, which we did not measure.
 
 ## The review
@@ -65,6 +65,10 @@ round trip that the new path costs. The others were only re-aimed at the write, 
 
 **Afterwards** monitoring's questions were rewritten as data (5707b94). Reading that change found no difference in the rules. Seeds 0 to 11,999 then passed with both kinds of operator,
 which is 48,000 traces, and every planted bug showed.
+
+At 240c08e, the fresh seeds 100,000 to 119,999 found no unnoticed lie in 40,000 traces, of which 8,842 deceived a phone. Three of 40,000 honest traces failed, in two ways, and both times the rule was
+wrong. One took a new update for a repeat, after a recovery had revived a value that the app knew to be replaced. The other missed that a device had itself sent the same bytes as another. The manual
+allows both. With those rules corrected the seeds pass, and the planted bugs of honest traces still show. The two walks of [every interleaving](every-interleaving.md) with 24 and 53 million worlds passed again at that commit.
 
 ## What it still cannot find
 
