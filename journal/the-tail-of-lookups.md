@@ -57,7 +57,7 @@ The whole crowd of 1,000 a second for 10 s:
 Nothing was left half done, and lookups were back at a p99 of 12 ms by themselves. Two syncs were missed. But a p99 of 324 ms is far from 25, and the generator's own lag of 77 ms explains only part.
 The servers were full: checking new tokens took 9 to 14% of one, and on a pipeline that is done before the gate.
 
-Monitoring ends later, with a p99 of 49 s against 11. It gives way, and two lookup servers now do what three voters did. All but a few owners had finished after 55 s, and we did not find out what held those few.
+Monitoring ends later, with a p99 of 49 s against 11. It gives way, and two lookup servers now do what three voters did. All but a few owners had finished within a minute, and we did not find out what held those few.
 The move kept its 2,000 labels a second. Its work is on the voters, and the crowd's mostly on the lookup servers.
 
 A wave's first seconds have the same handshakes, new tokens and long steps, so the first and third changes should shorten them. We did not run a wave again.
