@@ -61,12 +61,13 @@ func CheckFinal(head *client.Head, final kt.SignedRoot) error {
 	return nil
 }
 
-// checkChanges requires each past version that a device slept through, once, and otherwise only what drills wrote.
+// checkChanges requires each past version that a device slept through, first and in order, and otherwise only what drills wrote.
 func (j *Judge) checkChanges(d *Device, report *client.Report) error {
 	var learned, missed []kt.Version
 	for v := d.Known; int(v) < j.People.Versions(d.Account); v++ {
 		missed = append(missed, v)
 	}
+	isLater := func(c client.Change) bool { return c.Log.Index > 0 || !slices.Contains(missed, c.Version) }
 	for _, change := range report.Changes {
 		var err error
 		switch {
@@ -84,8 +85,8 @@ func (j *Judge) checkChanges(d *Device, report *client.Report) error {
 			return fmt.Errorf("version %d in log %d: %w", change.Version, change.Log.Index, err)
 		}
 	}
-	if slices.Sort(learned); !slices.Equal(learned, missed) {
-		return fmt.Errorf("it slept through %d versions from number %d, and learned of %d", len(missed), d.Known, len(learned))
+	if !slices.Equal(learned, missed) || slices.ContainsFunc(report.Changes[:len(missed)], isLater) {
+		return fmt.Errorf("it slept through %d versions from number %d, and did not learn of them first and in order: %v", len(missed), d.Known, learned)
 	}
 	return nil
 }

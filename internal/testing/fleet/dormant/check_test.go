@@ -57,6 +57,8 @@ func TestOnlyATrueReportPasses(t *testing.T) {
 		"no news":               func(r *client.Report) { r.Changes = nil },
 		"a skipped version":     func(r *client.Report) { r.Changes = slices.Delete(r.Changes, 0, 1) },
 		"a repeated version":    func(r *client.Report) { r.Changes[0] = r.Changes[1] },
+		"versions out of order": func(r *client.Report) { slices.Reverse(r.Changes[:2]) },
+		"the latest first":      func(r *client.Report) { r.Changes = slices.Concat(r.Changes[2:], r.Changes[:2]) },
 		"a caveat":              func(r *client.Report) { r.Changes[2].Caveat = client.CaveatSeal },
 		"a wrong past version":  func(r *client.Report) { r.Changes[1].Value[9]++ },
 		"a wrong live version":  func(r *client.Report) { r.Changes[2].Value = []byte("forged") },
