@@ -59,9 +59,9 @@ func New(env *role.Env, o Options) (*Server, error) {
 	}
 	workers, proofBytes := max(o.Workers, 1), min(o.Budget/proofShare, mostProofBytes)
 	held := newHoldings(locator, key, &o.Placement)
-	// An epoch's work comes all at once. It gets only some of the cores, so that lookups go on.
+	// An epoch's work comes all at once, and updates and lookups near the fence wait for it. It gets half of the cores.
 	storage := newStorage(env, held, present.Config{
-		Bits: log.PartitionBits, Window: config.Window, Budget: o.Budget - proofBytes, Workers: (workers + 3) / 4, Loaders: workers,
+		Bits: log.PartitionBits, Window: config.Window, Budget: o.Budget - proofBytes, Workers: (workers + 1) / 2, Loaders: workers,
 	})
 	s := &Server{env: env, follower: follow.New(env, locator, follow.Options{Configuration: config, Storage: storage})}
 	s.router = route.New(env, route.Options{
