@@ -88,6 +88,7 @@ the current ones. Start with [the main job](main-job.md), [the move protocol](mo
 | | [The fleet](fleet.md) | How does a load generator know a right answer? |
 | | [An honest load](honest-load.md) | What changes when each phone has its own state? |
 | | [Building the past](building-the-past.md) | How is a history of 18 months made offline? |
+| | [Making devices](making-devices.md) | How do a drill's millions of phones get their states? |
 | | [The independent check](independent-check.md) | Do the promises hold from outside, and can the tests fail? |
 | | [Checking restores, erasure and retirement](checking-restores-and-erasure.md) | Do those promises hold under load, and would the check notice if not? |
 | | [Searching for a dishonest log](dishonest-search.md) | Is there a lie that no phone catches? |
@@ -98,6 +99,7 @@ the current ones. Start with [the main job](main-job.md), [the move protocol](mo
 | Scale | [The wave](wave.md) | What does a returning phone cost the servers? |
 | | [The wave on lookup servers](wave-on-lookup-servers.md) | How does a server that holds the present prove the past? |
 | | [Scaling out](scaling-out.md) | What grew with the number of cells? |
+| | [The scale model](scale-model.md) | What can one machine show of a full-size cluster? |
 | | [Full size](full-size.md) | What happened with 40 million accounts? |
 | | [Full size, again](full-size-again.md) | What did it take to carry the whole load, and why not on 128 cores? |
 | | [Voters at full size](voters-at-full-size.md) | What held up the voting replicas in a full-size move? |
