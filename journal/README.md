@@ -12,6 +12,8 @@ the current ones. Start with [the main job](main-job.md), [the move protocol](mo
 | | [Names and folders](names-and-folders.md) | What did the private words become, and how are the packages grouped? |
 | | [Caches and files](caches-and-files.md) | Which caches and append-only files could be merged? |
 | | [The figures of 0.2.0](figures-of-0.2.0.md) | What did that release measure? |
+| | [The figures of 0.3.0](figures-of-0.3.0.md) | And that one? |
+| | [The whole story](the-whole-story.md) | What limits the move and the wave at full size? |
 | The protocol | [One walk, two roles](one-walk.md) | How do the prover and the verifier share each algorithm? |
 | | [The draft's gaps](draft-gaps.md) | Where can the draft be read in two ways? |
 | | [A cheaper VRF](vrf.md) | What can be saved without field arithmetic of our own? |

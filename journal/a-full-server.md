@@ -32,6 +32,9 @@ in about ten seconds. Each figure is from one run on a busy machine.
 A small copy of that is a test. Two real lookup servers of a log of 200,000 accounts, side by side under 6,000 lookups a second, took 103 µs a search at 98% of the
 budget and 97 µs at 49%. The machine was too busy for their waits to mean anything.
 
+The first full-size start showed the opposite fault. A server that held 20 GB let garbage fill its heap to 29, and left under 3 GB to cache
+[the files that monitoring reads](past-on-lookup-servers.md). So a lookup server's room now also has a ceiling, of three times the floor (42b8baf). That freed 7 GB.
+
 ## What a full server does
 
 | Option | Verdict |

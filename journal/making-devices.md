@@ -25,7 +25,7 @@ forks from the real log at the end of the past. Devices take only heads from bef
 On a busy shared machine, at scale 0.01, a device cost the mirror and the generator together 8.8 ms with three replicas. We expected far more
 with 24, since each replica that is asked about a head gathers its trees from all the others. So a head's hundred devices now own labels of one
 replica (c4b11c3), and then cost 11.4 ms. We did not measure 24 without that. On paper 2.4 million take two minutes of 256 cores.
-When this was written we had not run it at full size.
+At full size, 27 generators built the past in 3 minutes, and took a little over five more for the sleepers.
 
 ## Using a state twice
 

@@ -48,7 +48,7 @@ first catch up on every version that earlier drills wrote, and by then there had
 
 An update takes several round trips. When owners ask for more than the voters can give, every trip is slow, nearly every update runs out of
 time on the way, and the work done for it is lost. Updates should be admitted whole, or the cheap ones first, and they are not. The move does not give way
-to them either. A fresh cluster of 128 cores reached that point in three minutes: see [the figures](../docs/performance.md).
+to them either. A fresh cluster of 128 cores reached that point in three minutes: see [the figures](figures-of-0.3.0.md#the-move-on-128-cores).
 
 Serving owners in turns may have cost capacity. Before it, a cluster with the same voters saved nine updates in ten while moving 12,000 to 25,000 labels a second. After it, the busiest
 voters' turns were full while others were 40% idle. The two ran on different hosts, so we cannot say. We kept the turns because without them an overload stops the heads too.

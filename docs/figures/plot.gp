@@ -17,8 +17,8 @@ set y2label "labels moved (millions)"
 set y2tics
 set y2range [0:45]
 set key above
-do for [t in "120 180 240 330 420"] { set arrow from t/60.0, graph 0 to t/60.0, graph 1 nohead lc "#888888" dt 2 }
-plot [0:18][2:30000] "move.csv" using ($1/60):5 with lines title "lookup p50", \
+do for [t in "90 360 430 500 680 1435"] { set arrow from t/60.0, graph 0 to t/60.0, graph 1 nohead lc "#888888" dt 2 }
+plot [0:33][2:30000] "move.csv" using ($1/60):5 with lines title "lookup p50", \
      "" using ($1/60):6 with lines title "lookup p99", \
      "" using ($1/60):7 with lines title "update p99", \
      "" using ($1/60):($2/1e6) axes x1y2 with lines lc "black" lw 2 title "moved"
