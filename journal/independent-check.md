@@ -428,3 +428,48 @@ These runs were on one shared machine at a load of up to 115, each with a fresh 
 
 We also read the idle lease of a resting move, the lease by two clocks and the lookup servers' reading of the past, and found no way to break P3 or to serve an erased value.
 One limit remains: a sequencer that is rolled back to 0.3.0 while a move rests does not wait out the long leases that are already granted.
+
+## The check of 0.4.0, on separate machines
+
+We ran two drills at f685e88, each once with a fresh seed, and found no violation.
+
+Each log had 3 sequencers, 3 cells of 2 replicas, 2 lookup servers, a witness and an auditor, for 200,000 accounts and as many past heads. The two logs shared 15 virtual machines
+of 2 cores, and the load had one of 8. The leases were 20 s at rest and 4 s in the move. Every label was recorded.
+
+```sh
+keyferry-fleet drill faults --outside --spec life.toml --dir D --calm 45s --move-rate 1300 --lookups 1500 --updates 150 \
+    --syncs 0.2 --monitor-turn 1m --history-share 1 --seed 10414
+```
+
+The move began at 45 s, the seal was asked for at 304 s, and the old log was retired after the last fault. Times are good to a few seconds. The misses are from the progress lines, and include the right refusals to phones tied to one server.
+
+| Seconds | Fault | Requests missed |
+| --- | --- | ---: |
+| 22 to 50 | Power lost on every sequencer, one then cut off, power lost on the auditors, and both leaders killed | 0 |
+| 56 to 102 | A cell paused. Then it and a lookup server cut off while phones reached them, and the leaders paused. One sequencer mute, and another deaf. | 283 |
+| 104 to 140 | The move paused. A cell and a lookup server cut off under long leases, the move resumed, and the old leader killed. The fence stood until after 130 s. | 211 |
+| 146 | Power lost on every server | 15,401 |
+| 171 to 202 | Sequencers, replicas, the auditors and the registrar back with disks over 150 s old, and both leaders killed. Then others of the first two kinds and the auditors back with empty disks, and power lost on the replicas 3 s later. | 60 |
+| 210 to 223 | Every lookup server paused for 7 s, and power lost on the movers and the registrar | 10,783 |
+| 228 to 240 | All the old log's sequencers restored from before the move. It halted, and went on with its true disks. | 6,269 |
+| 252 to 318 | Power lost on each cell in turn, two cells of the new log killed, and a cell cut off twice. Power lost on every sequencer a few seconds after the seal was asked for. | 374 |
+| 322 to 346 | Power lost on every server. Then on a replica, a cell cut off, and power lost on the registrar. | Most of the other 13,801 |
+
+| Promise | Evidence |
+| --- | --- |
+| P1, P3, P5, and one head for a size | 958,320 records of 252,420 labels break no rule. The ledger read 205,743 labels at the end, and found nothing. |
+| P2, P4 | The cluster proved all 644 heads, and the archive the old log's 274. The receipt counted every statement. |
+| Repeats and owners | 1,507 updates were saved after a call had ended in doubt, each once and after its base. |
+| Erasure | 60 succeeded, and no server gave one of their values afterwards. |
+| Auditors | 369 of their heads were compared with phones', and both reached the last. Both noticed their old disks and their empty ones. |
+| Old and empty disks | Each such sequencer and replica logged that it had recovered or caught up. The only errors in any node's log were the restored sequencers' halts. |
+
+The second was `drill recovery`, with seed 1087, 40,000 accounts and 400 lookups a second, and cells of one replica in the old log. Power was lost on every sequencer and then on a cell of the new log,
+and both leaders were killed. One old cell died at 56 s, the rest of that log about 20 s later, and the recovery from that cell was published at 80 s. Its 130,824 records break no rule. It lost 846 saved updates,
+all from after the chosen head. Of those, 150 were by devices that monitored afterwards, and each of them was warned. The archive proved the 55 heads up to the chosen one.
+
+These runs do not cover:
+
+- A fault during the retirement itself, a restore of the replicas too, or a full lookup server. Those were tested on one machine only, at earlier commits.
+- Votes. A history shows a node that voted too early only if a wrong answer follows.
+- Wrong or stopped clocks, full or lying disks, a stolen key, a lying log or auditor, mixed releases, or full scale.
