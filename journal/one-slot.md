@@ -69,3 +69,14 @@ cost the voters 2.7 to 3.0 s and the lookup servers 1.2 s, and that is taken off
 These leave out the monitoring that is put off. We expected the bare head to show, but at this size the draft's one proof is lost in the noise: nearly all the gain is from the
 reads that the phone no longer asks for. An update within a minute of `Own` took one round trip, and now takes two. A new device's first `Monitor` takes one more, for `owner-init`.
 In a small `drill move` with updates aimed at the moving labels, the p99 was 1.9 s, and 2.0 s for those that met the move.
+
+## A hundred thousand seeds
+
+At f685e88, nine of the simulation's seeds 20270000 to 20369999 failed, all with a value saved twice. We traced eight, and each was the same story. An update was saved
+but heard nothing, another device wrote over it, and a `Monitor` beside the call returned that version. The app then repeated its call, and the value was saved again.
+
+That is the rule that we chose: the base follows what the app has been given, since the user may be revoking the later key. The oracle did not know what `Monitor` had
+returned. It now accepts a second version only directly after the very one that `Monitor` gave that phone, and a second reader checked the change. The nine then pass.
+
+The price of the rule is real. An app that repeats by itself, beside a `Monitor`, can put back a key that another device has just revoked, and the manual now says to ask first.
+A client that writes over a version which the app was never given fails only about one seed in 3,200, so it is [the walk](every-interleaving.md) that guards that.
