@@ -4,6 +4,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"sync/atomic"
 )
 
 // collectorsRoom is the garbage that a node can always make between two collections. A lookup
@@ -14,9 +15,21 @@ func collectorsRoom(memory int64) int64 { return min(memory/8, 768<<20) }
 //
 // Under a fixed limit, a heap that comes close to it is collected without a pause, and the process does little else.
 // Budgets should prevent that, but each is an estimate. So the limit is set again after every collection.
+// A later call replaces an earlier one.
 func keepCollectorsRoom(limit, least, most int64) {
-	debug.SetMemoryLimit(min(max(limit, limitWithRoom(least)), limitWithRoom(most)))
-	runtime.AddCleanup(new([32]byte), func(limit int64) { keepCollectorsRoom(limit, least, most) }, limit)
+	set := func() { debug.SetMemoryLimit(min(max(limit, limitWithRoom(least)), limitWithRoom(most))) }
+	setLimit.Store(&set)
+	keepSetting(&set)
+}
+
+// setLimit is the function of the latest call to keepCollectorsRoom.
+var setLimit atomic.Pointer[func()]
+
+func keepSetting(set *func()) {
+	if setLimit.Load() == set {
+		(*set)()
+		runtime.AddCleanup(new([32]byte), keepSetting, set)
+	}
 }
 
 // limitWithRoom returns the least limit under which the heap's goal is some room above what was last alive.

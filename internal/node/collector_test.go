@@ -10,14 +10,37 @@ import (
 
 var garbage []byte
 
-// It runs in a process of its own, since the limit lasts.
-func TestAFullHeapIsNotCollectedWithoutAPause(t *testing.T) {
-	if os.Getenv("KEYFERRY_TEST_CHILD") == "" {
-		child := exec.Command(os.Args[0], "-test.run=^"+t.Name()+"$")
-		child.Env = append(os.Environ(), "KEYFERRY_TEST_CHILD=1")
-		if out, err := child.CombinedOutput(); err != nil {
-			t.Fatalf("%v: %s", err, out)
+// ranInChild runs a test in a process of its own, since the limit lasts. It returns false in that process.
+func ranInChild(t *testing.T) bool {
+	if os.Getenv("KEYFERRY_TEST_CHILD") != "" {
+		return false
+	}
+	child := exec.Command(os.Args[0], "-test.run=^"+t.Name()+"$")
+	child.Env = append(os.Environ(), "KEYFERRY_TEST_CHILD=1")
+	if out, err := child.CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+	return true
+}
+
+func TestALaterLimitReplacesTheEarlierForGood(t *testing.T) {
+	if ranInChild(t) {
+		return
+	}
+	const earlier, later, room = 1 << 30, 2 << 30, 16 << 20
+	keepCollectorsRoom(earlier, room, later)
+	keepCollectorsRoom(later, room, later)
+	for range 50 {
+		runtime.GC()
+		runtime.Gosched()
+		if limit := debug.SetMemoryLimit(-1); limit != later {
+			t.Fatalf("after a collection the limit is %d, not %d", limit, later)
 		}
+	}
+}
+
+func TestAFullHeapIsNotCollectedWithoutAPause(t *testing.T) {
+	if ranInChild(t) {
 		return
 	}
 	const limit, room, piece = 128 << 20, 16 << 20, 64 << 10
