@@ -35,6 +35,9 @@ budget and 97 µs at 49%. The machine was too busy for their waits to mean anyth
 The first full-size start showed the opposite fault. A server that held 20 GB let garbage fill its heap to 29, and left under 3 GB to cache
 [the files that monitoring reads](past-on-lookup-servers.md). So a lookup server's room now also has a ceiling, of three times the floor (42b8baf). That freed 7 GB.
 
+To pay for the room, we cut a lookup server's memory for requests from 768 to 512 MB, without measuring the effect. In [the full-size wave](the-whole-story.md) two thirds
+of the missed lookups were refused for lack of that memory, so the cut may have made them more.
+
 ## What a full server does
 
 | Option | Verdict |

@@ -101,3 +101,8 @@ size. So that is the machines. On one busy machine (family 26), single runs of t
   profile. [wave.md](wave.md) has the remedy that we did not build.
 - A label with one version takes about 600 bytes beyond its value here, against a target of 500 for a
   full-size log's five versions a label. It stores two VRF proofs, so that a lookup needs none.
+
+## Release 0.4.0
+
+dd8c410 and f685e88 ran alternately, three times each, at 400,000 labels. [Performance](../docs/performance.md#one-core) has the table. Three cases got slower beyond their
+ranges: a new connection by 24%, a new token by 13%, and an update by 20%. An update now includes two searches. We have not profiled the other two.

@@ -55,7 +55,7 @@ Single lookup machines were 65 to 90% busy when we looked, tunnels included. On 
 
 By these figures the move needs about 110 busy cores, so 160 might hold it and 128 would not. A wave of two minutes needs 130 more than that. In order of likely gain:
 
-1. Find why lookups are refused for memory while sleepers are served, since they should go first.
+1. Find why lookups are refused for memory while sleepers are served, since they should go first. We had [cut that memory by a third](a-full-server.md).
 2. Send the record of the final head with the answer, so that a lookup in a sealed log is not four searches.
 3. Let the idle replicas take sleepers that the lookup servers refuse. In the model 0.3.0 closed more in its first minutes, by using them.
 4. Make tiles cheaper. A key at four entries costs three times what it does at 24 distinguished ones.
