@@ -78,7 +78,7 @@ func execute(t *testing.T, program string, args ...string) {
 	}
 }
 
-// TestRollingUpgrade replaces every node, and then puts the earlier build back, in the middle of a move.
+// TestRollingUpgrade replaces every node, and then puts the earlier build back, in the middle of a move and after the seal.
 // No phone may see an error, with the patience that it has by default.
 func TestRollingUpgrade(t *testing.T) {
 	if !*testUpgrade {
@@ -95,6 +95,7 @@ func TestRollingUpgrade(t *testing.T) {
 	operator := move.Operator{Host: host.OS{}, Net: r.Net(), Layout: r.Layout}
 	r.must(operator.Start(t.Context(), "old", move.Pace{Rate: 40}))
 	r.roll(later, earlier)
+	r.operate(later)
 	r.roll(earlier, later)
 	if p := must(operator.Progress(t.Context(), "old")); p.Moved == 0 || p.Done {
 		t.Errorf("the rolls ended with %d of %d labels moved, which is not the middle of a move", p.Moved, p.Total)
@@ -103,7 +104,22 @@ func TestRollingUpgrade(t *testing.T) {
 	must(operator.Await(t.Context(), "old", func(move.Progress) {}))
 	stop()
 
+	// The later build ends the log, and the earlier one must serve what that leaves.
+	r.roll(later, earlier)
+	r.command(later, "migrate", "seal", "--now")
+	r.command(later, "erase", "erased-after-the-seal")
+	r.command(later, "monitor", "--device=closer")
+	r.roll(earlier, later)
+	for _, args := range [][]string{{"cohort", "freeze"}, {"receipt", "record"}, {"receipt", "verify"}, {"retire"}} {
+		r.command(earlier, args...)
+	}
+
 	phone := r.phone()
+	for _, label := range erased {
+		if found, err := phone.Lookup(t.Context(), []byte(label)); err != nil || !found.Erased {
+			t.Errorf("%s is %q (%v)", label, found.Value, err)
+		}
+	}
 	for i := range idleAccounts {
 		found, err := phone.Lookup(t.Context(), fmt.Append(nil, "idle-", i))
 		if err != nil || string(found.Value) != "key" || found.Log.Index != 1 {
@@ -112,12 +128,33 @@ func TestRollingUpgrade(t *testing.T) {
 	}
 }
 
+var erased = []string{"erased-in-the-move", "erased-after-the-seal"}
+
+// operate does what an operator does after an upgrade, so that every role holds something that a program wrote.
+func (r *rig) operate(program string) {
+	r.command(program, "init", filepath.Join(r.Dir, "cluster.toml"))
+	recoveryKey := must(exec.CommandContext(r.Context(), program, "notice", "keygen", filepath.Join(r.Dir, "recovery.key")).Output())
+	r.command(program, "notice", "trust", "--threshold=1", string(recoveryKey))
+	for _, label := range erased {
+		r.command(program, "update", "--device=leaver", label, "key")
+	}
+	r.command(program, "erase", erased[0])
+	roster := must(exec.CommandContext(r.Context(), program, "cohort", "key", "--device=closer", "--dir", r.Dir).Output())
+	r.must(os.WriteFile(filepath.Join(r.Dir, "roster"), roster, 0o600))
+	r.command(program, "cohort", "enrol", "phones", filepath.Join(r.Dir, "roster"))
+}
+
+func (r *rig) command(program string, args ...string) {
+	r.Helper()
+	execute(r.T, program, append(args, "--dir", r.Dir)...)
+}
+
 // idleAccounts keep the move going for five minutes, which outlasts the rolls.
 const idleAccounts = 12_000
 
 // startWith has a program make a deployment with every role, run it and import some accounts.
 func startWith(t *testing.T, program string) *rig {
-	shape := local.Shape{Replicas: 2, Lookups: 2, PartitionBits: 4, Cores: 2, Period: 200 * time.Millisecond, MoveLease: 6 * time.Second, TokenRate: 1e6}
+	shape := local.Shape{Replicas: 2, Lookups: 2, PartitionBits: 4, Cores: 2, Period: 200 * time.Millisecond, MoveLease: 6 * time.Second, TokenRate: 1e6, Audited: true, ClosingAuditor: true}
 	spec, draft := shape.Spec(), must(local.Prepare(t.TempDir(), shape)) // for its free ports
 	defer draft.Close()
 	for _, m := range spec.Members() {
@@ -125,6 +162,7 @@ func startWith(t *testing.T, program string) *rig {
 		m.Address, m.Public, m.Metrics = n.Address, n.Public, n.Metrics
 	}
 	dir := t.TempDir()
+	must(0, deploy.AppointAuditors(dir, spec, deploy.Options{}))
 	must(0, deploy.WriteSpec(filepath.Join(dir, "cluster.toml"), spec))
 	execute(t, program, "init", "--dir", dir, filepath.Join(dir, "cluster.toml"))
 	r := &rig{T: t, Cluster: &local.Cluster{Folder: must(deploy.Open(dir)), Program: program}}
