@@ -40,3 +40,19 @@ replaces a lost one does not know the authority. A false answer can only make `i
 Requiring an answer from the running nodes was rejected: a first deployment has none, and `secrets/` may
 be on a machine with no network. So with nothing in reach `init` still makes new keys, and the nodes are the
 last defence. They refuse files that change a known log's keys, and a data folder marked with other keys.
+
+## The recovery keys
+
+`notice trust` changed no revision, so nothing could tell a backup from before it, and `init` on that backup put the
+earlier keys in `public.json`. The keys and the notice are now part of `config/cluster.json`. A change to them is a
+revision like any other, and the check above covers it. It still needs no secrets, since only that file is rewritten.
+
+Raising the revision alone would not have been enough. The refusal tells the operator to restore the latest `config/`,
+and the `recovery/public.json` that was left from the backup had precedence over it. So each copy now names the revision
+that last changed it, and the latest wins. Release 0.3.0 writes no such date. If its file disagrees with the manifest,
+it may be a restore or a later `notice trust` after going back, so `init` refuses until the keys are given again.
+Recording the keys in the log was weighed and not built: the first `notice trust` usually comes before any node runs.
+
+The check had been added command by command, and `recover`, the retirement commands, `rotate`, `reseed`, `vouch` and
+`kubernetes` had been missed. They all make it now, and it reads the bundles too, for a cluster that is down. Slowing or
+pausing a move is left out on purpose.

@@ -73,14 +73,22 @@ func TestAFolderThatMissedAChangeTakesNoLastingStep(t *testing.T) {
 	d := startRecoveryDrill(t)
 	stale := &recoveryDrill{T: t, dir: t.TempDir()}
 	d.must(os.CopyFS(stale.path("config"), os.DirFS(d.path("config"))))
+	d.must(os.CopyFS(stale.path("secrets"), os.DirFS(d.path("secrets"))))
 	d.change("registrar", func(old, _ *deploy.LogSpec) { old.Lookups = append(old.Lookups, &deploy.NodeSpec{Name: "added"}) })
 	d.eventually("copy the latest config/", func() string {
 		said, _ := exec.CommandContext(t.Context(), "keyferry", "migrate", "start", "--dry-run", "--dir", stale.dir).CombinedOutput()
 		return string(said)
 	})
-	for _, step := range [][]string{{"erase", "account-1"}, {"import", d.path("accounts")}, {"migrate", "start"}, {"migrate", "seal"}} {
+	for _, step := range [][]string{
+		{"erase", "account-1"}, {"import", d.path("accounts")}, {"migrate", "start"}, {"migrate", "seal"},
+		{"recover"}, {"recover", "--dry-run"}, {"notice", "trust", "--threshold=1", base64.StdEncoding.EncodeToString(make([]byte, 32))},
+		{"cohort", "enrol", "phones", "-"}, {"cohort", "except", "phones", "--reason=lost"}, {"cohort", "freeze"}, {"cohort", "list"},
+		{"receipt", "record"}, {"retire"}, {"vouch", "old", "1"}, {"reseed", "old-seq-1"},
+		{"kubernetes", "values"}, {"kubernetes", "secrets"}, {"kubernetes", "first-start", "new"},
+	} {
 		stale.says(1, "copy the latest config/", step...)
 	}
+	stale.says(1, "is out of date", "rotate", "certificates")
 	stale.says(0, "incomplete", "erasures")
 	d.says(3, "no move from", "migrate", "wait")
 	d.run(0, "migrate", "start", "--rate=5")
@@ -176,4 +184,46 @@ func TestADryRecoveryLeavesTheChoiceOfHeadOpen(t *testing.T) {
 	d.kill("old-")
 	d.says(0, "would end at head 2:", "recover", "--dry-run", "--head=old=2")
 	d.says(0, fmt.Sprintf("%d labels copied", drillAccounts), "recover")
+}
+
+func TestABackupFromBeforeNewRecoveryKeysNeverPublishesTheEarlierOnes(t *testing.T) {
+	d := startRecoveryDrill(t)
+	backup := &recoveryDrill{T: t, dir: t.TempDir()}
+	replace := func(to, from *recoveryDrill, folders ...string) {
+		for _, folder := range folders {
+			d.must(os.RemoveAll(to.path(folder)))
+			d.must(os.CopyFS(to.path(folder), os.DirFS(from.path(folder))))
+		}
+	}
+	replace(backup, d, "config", "secrets", "recovery")
+	d.must(os.WriteFile(backup.path(deploy.PublicFile), d.bundle, 0o600))
+	key := strings.TrimSpace(d.exec(0, "notice", "keygen", d.path("ada.key")))
+	d.run(0, "notice", "trust", "--threshold=1", key)
+
+	// Elsewhere, the running nodes tell.
+	d.eventually("copy the latest config/", func() string {
+		said, _ := exec.CommandContext(t.Context(), "keyferry", "cohort", "list", "--dir", backup.dir).CombinedOutput()
+		return string(said)
+	})
+	backup.says(1, "is out of date", "init", d.path("local.toml"))
+
+	// In place, and with every node down, the bundles do.
+	d.run(0, "down")
+	latest := &recoveryDrill{T: t, dir: t.TempDir()}
+	replace(latest, d, "config")
+	replace(d, backup, "config", "recovery")
+	d.must(os.WriteFile(d.path(deploy.PublicFile), d.bundle, 0o600))
+	d.says(1, "is out of date", "init", d.path("local.toml"))
+	d.says(1, "copy the latest config/", "recover")
+
+	// The latest config/ outranks the files that are left from the backup, and the other way round.
+	replace(d, latest, "config")
+	d.run(0, "init", d.path("local.toml"))
+	replace(backup, d, "recovery")
+	backup.run(0, "init", d.path("local.toml"))
+	for _, folder := range []*recoveryDrill{d, backup} {
+		if public := folder.read(deploy.PublicFile); !bytes.Contains(public, []byte(key)) {
+			t.Errorf("the new key is not in %s", public)
+		}
+	}
 }

@@ -45,7 +45,7 @@ func (a *app) trustCommand() *cobra.Command {
 	}
 	threshold := cmd.Flags().Int("threshold", 0, "how many of the keys must sign a notice")
 	cobra.CheckErr(cmd.MarkFlagRequired("threshold"))
-	cmd.RunE = a.withFolder(func(_ context.Context, f *deploy.Folder, args []string) error {
+	cmd.RunE = a.withCurrent(func(_ context.Context, f *deploy.Folder, args []string) error {
 		keys := chain.RecoveryKeys{Threshold: *threshold}
 		for i, arg := range args {
 			key, err := base64.StdEncoding.DecodeString(strings.TrimSpace(arg))
@@ -57,10 +57,12 @@ func (a *app) trustCommand() *cobra.Command {
 		if err := keys.Check(); err != nil {
 			return usageError{err}
 		}
-		if err := deploy.ChangeRecovery(f.Dir, func(r *deploy.Recovery) { r.RecoveryKeys = keys }); err != nil {
+		if err := f.ChangeRecovery(func(r *deploy.Recovery) { r.RecoveryKeys = keys }); err != nil {
 			return err
 		}
-		return a.print(keys, "An app built from %s now accepts a notice that %d of these %d keys have signed.", deploy.PublicFile, keys.Threshold, len(keys.Keys))
+		return a.print(keys, "An app built from %s now accepts a notice that %d of these %d keys have signed.\n"+
+			"This is revision %d. Copy each node's config/ to it, so that a folder from before now cannot publish the earlier keys.",
+			deploy.PublicFile, keys.Threshold, len(keys.Keys), f.Revision())
 	})
 	return a.dirFlag(cmd)
 }

@@ -50,7 +50,7 @@ If it is interrupted, or waits for the recovery keys to sign, run it again.
 
 In a cluster on this machine it also stops the old nodes, signs with the keys that "up" made, and takes
 the abandoned logs out of local.toml. If the newest log is the one that died, "--to log3" adds another.`,
-		RunE: a.withFolder(func(ctx context.Context, f *deploy.Folder, _ []string) error { return r.run(ctx, f) }),
+		RunE: a.withCurrent(func(ctx context.Context, f *deploy.Folder, _ []string) error { return r.run(ctx, f) }),
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&r.to, "to", "", "the `log` to fill (default the newest)")
@@ -283,7 +283,7 @@ func (r *recovering) publish(ctx context.Context, job *recovery.Recovery, outcom
 	if err != nil {
 		return err
 	}
-	if err := deploy.ChangeRecovery(r.folder.Dir, func(shipped *deploy.Recovery) { shipped.Notice = encoded }); err != nil {
+	if err := r.folder.ChangeRecovery(func(shipped *deploy.Recovery) { shipped.Notice = encoded }); err != nil {
 		return err
 	}
 	next := fmt.Sprintf("Publish %s, with its file \"notice\" last, and ship %s in the next release of the app.", job.Archive, deploy.PublicFile)

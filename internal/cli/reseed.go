@@ -31,6 +31,9 @@ Never use this if the replicas were restored too. Without a witness, nothing can
 		if err != nil {
 			return err
 		}
+		if err := f.CheckCurrent(ctx); err != nil { // it might not ask every replica and witness
+			return err
+		}
 		return a.reseed(ctx, f, f.Layout().Log(f.Node(names[0]).Log), chosen)
 	})
 	return a.describedDirFlag(cmd, "a sequencer's bundle, or the operator's `folder`")

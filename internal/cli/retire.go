@@ -27,7 +27,7 @@ func (r retirement) flag(name string) string { return r.cmd.Flag(name).Value.Str
 // retiring completes a command about the log that --log names.
 func (a *app) retiring(cmd *cobra.Command, run func(context.Context, retirement) error) *cobra.Command {
 	name := cmd.Flags().String("log", "", "the log that is to retire (default the one before the newest)")
-	cmd.RunE = a.withFolder(func(ctx context.Context, f *deploy.Folder, args []string) error {
+	cmd.RunE = a.withCurrent(func(ctx context.Context, f *deploy.Folder, args []string) error {
 		log, err := moving(f, *name)
 		if err != nil {
 			return err

@@ -123,6 +123,16 @@ func (a *app) withFolder(run func(ctx context.Context, f *deploy.Folder, args []
 	})
 }
 
+// withCurrent is withFolder for a command whose effect lasts, and so must not rest on an outdated folder.
+func (a *app) withCurrent(run func(ctx context.Context, f *deploy.Folder, args []string) error) runE {
+	return a.withFolder(func(ctx context.Context, f *deploy.Folder, args []string) error {
+		if err := f.CheckCurrent(ctx); err != nil {
+			return err
+		}
+		return run(ctx, f, args)
+	})
+}
+
 // withBundle is like withFolder, but accepts a node's bundle too.
 func (a *app) withBundle(run func(ctx context.Context, f *deploy.Folder, args []string) error) runE {
 	return func(cmd *cobra.Command, args []string) error {

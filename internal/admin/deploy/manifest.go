@@ -24,6 +24,7 @@ type manifest struct {
 	// Accounts has the account service's keys, and OperatorKeys those of `keyferry token`.
 	Accounts     token.Policy `json:"accounts"`
 	OperatorKeys []token.Key  `json:"operator_keys"`
+	Recovery     *Recovery    `json:"recovery,omitempty"`
 }
 
 func (*manifest) format() string { return "keyferry cluster 1" }

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -74,8 +75,8 @@ func edit(dir string, o Options, change func(*deployment) error) error {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
-	lock := flock.New(filepath.Join(dir, "init.lock"))
-	if err := lock.Lock(); err != nil {
+	lock, err := lockFolder(dir)
+	if err != nil {
 		return err
 	}
 	defer lock.Close()
@@ -83,7 +84,7 @@ func edit(dir string, o Options, change func(*deployment) error) error {
 	if err := d.read(); err != nil {
 		return err
 	}
-	if err := cmp.Or(d.refuseLaterBundles(), d.refuseLaterNodes()); err != nil {
+	if err := cmp.Or(eachBundle(dir, d.refuseLater), d.refuseLaterNodes()); err != nil {
 		return err
 	}
 	before := *d.manifest
@@ -94,6 +95,11 @@ func edit(dir string, o Options, change func(*deployment) error) error {
 		return err
 	}
 	return d.write()
+}
+
+func lockFolder(dir string) (io.Closer, error) {
+	lock := flock.New(filepath.Join(dir, "init.lock"))
+	return lock, lock.Lock()
 }
 
 func (d *deployment) read() (err error) {
@@ -135,6 +141,9 @@ func (d *deployment) derive(before *manifest) error {
 	for _, seed := range d.secrets.Token.trusted() {
 		d.manifest.OperatorKeys = append(d.manifest.OperatorKeys, token.NewMinter(seed, d.manifest.Accounts).Key())
 	}
+	if err := d.carryRecovery(before); err != nil {
+		return err
+	}
 	if d.renew || !bytes.Equal(encode(d.manifest), encode(before)) {
 		d.manifest.Revision++
 	}
@@ -160,7 +169,7 @@ func (d *deployment) write() error {
 			return err
 		}
 	}
-	if err := d.writePublic(); err != nil {
+	if err := publish(d.dir, d.public(), d.manifest.Recovery); err != nil {
 		return err
 	}
 	if err := d.writeAddresses(); err != nil {

@@ -2,6 +2,7 @@ package deploy
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/ed25519"
 	"crypto/rand"
 	"errors"
@@ -9,6 +10,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"time"
 
@@ -20,66 +22,104 @@ import (
 // RecoveryDir is the part of the operator's folder that has to do with recovery.
 const RecoveryDir = "recovery"
 
-// The Recovery is kept twice, so that a backup of either folder has it. The viewer's folder has the second.
 const (
 	recoveryFile = RecoveryDir + "/public.json"
-	recoveryCopy = configDir + "/recovery.json"
+	recoveryCopy = configDir + "/recovery.json" // from before the manifest had it, and only read
 )
 
-// Recovery is what an app ships in order to outlive a log.
+// Recovery is what an app ships in order to outlive a log. The manifest has it, so a change is a new
+// revision, by which a folder from before is known. The recoveryFile and the PublicFile have it too.
 type Recovery struct {
 	chain.RecoveryKeys
-	Notice []byte `json:"notice,omitempty"` // the latest that was published
+	Notice   []byte `json:"notice,omitempty"`   // the latest that was published
+	Revision uint64 `json:"revision,omitempty"` // the one that last changed it
 }
 
 func (*Recovery) format() string { return "keyferry recovery keys 1" }
 
-// ReadRecovery returns that of the operator's folder or the viewer's. It is zero only if no file there has one,
-// so a folder that was restored in part never makes an app that cannot be recovered.
+// ReadRecovery returns the latest that any file of the operator's folder or the viewer's has, since
+// each may have been restored from another backup. It is zero if none has one.
 func ReadRecovery(dir string) (*Recovery, error) {
-	r := new(Recovery)
-	if err := load(filepath.Join(dir, recoveryFile), r); !errors.Is(err, fs.ErrNotExist) {
-		return r, err
+	var (
+		m          manifest
+		public     Public
+		file, last Recovery
+	)
+	for name, d := range map[string]document{manifestFile: &m, recoveryFile: &file, recoveryCopy: &last} {
+		if err := load(filepath.Join(dir, name), d); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
 	}
-	if public, err := ReadPublic(filepath.Join(dir, PublicFile)); err == nil && public.Recovery != nil {
-		return public.Recovery, nil
-	}
-	if err := load(filepath.Join(dir, recoveryCopy), r); !errors.Is(err, fs.ErrNotExist) {
-		return r, err
-	}
-	return r, nil
+	_ = load(filepath.Join(dir, PublicFile), &public) // init is how a damaged one is replaced
+	copies := slices.DeleteFunc([]*Recovery{m.Recovery, &file, public.Recovery, &last}, (*Recovery).isZero)
+	return slices.MaxFunc(append(copies, new(Recovery)), func(a, b *Recovery) int { return cmp.Compare(a.Revision, b.Revision) }), nil
 }
 
-// ChangeRecovery edits the folder's Recovery, and the PublicFile with it.
-func ChangeRecovery(dir string, edit func(*Recovery)) error {
-	r, err := ReadRecovery(dir)
+func (r *Recovery) isZero() bool { return r == nil || len(r.Keys) == 0 && len(r.Notice) == 0 }
+
+// ChangeRecovery edits the Recovery of the operator's folder, as a new revision. It needs no secrets.
+func (f *Folder) ChangeRecovery(edit func(*Recovery)) error {
+	lock, err := lockFolder(f.Dir)
 	if err != nil {
 		return err
 	}
-	public, err := ReadPublic(filepath.Join(dir, PublicFile))
-	if err != nil {
+	defer lock.Close()
+	var m manifest
+	r, errRecovery := ReadRecovery(f.Dir)
+	public, errPublic := ReadPublic(filepath.Join(f.Dir, PublicFile))
+	if err := cmp.Or(errRecovery, errPublic, load(filepath.Join(f.Dir, manifestFile), &m)); err != nil {
 		return err
 	}
-	edit(r)
-	return publish(dir, public, r)
+	if edit(r); !reflect.DeepEqual(r, m.Recovery) {
+		m.Revision++
+		m.Recovery, r.Revision = r, m.Revision
+	}
+	if err := spread(f.Dir, &m); err != nil {
+		return err
+	}
+	if err := publish(f.Dir, public, r); err != nil {
+		return err
+	}
+	_, err = f.Reload()
+	return err
 }
 
-func (d *deployment) writePublic() error {
+// spread saves a manifest whose latest change is to its Recovery. The operator's goes first, so that no
+// bundle is ever ahead of it. A bundle that is gone, or that lacks more than this change, is left to init.
+func spread(dir string, m *manifest) error {
+	folders, encoded := []string{filepath.Join(dir, ViewerDir)}, encode(m)
+	for _, n := range m.Layout.Nodes() {
+		folders = append(folders, Bundle(dir, n.Name))
+	}
+	err := save(filepath.Join(dir, manifestFile), encoded)
+	for _, folder := range folders {
+		if err == nil && m.Recovery.Revision == m.Revision && revisionOf(folder) == m.Revision-1 {
+			err = save(filepath.Join(folder, manifestFile), encoded)
+		}
+	}
+	return err
+}
+
+// carryRecovery puts the folder's Recovery in the new manifest. Release 0.3.0 changes only the recoveryFile,
+// and dates nothing, so such a file may be later than the manifest as well as earlier.
+func (d *deployment) carryRecovery(before *manifest) error {
+	var file Recovery
+	undated := load(filepath.Join(d.dir, recoveryFile), &file) == nil && file.Revision == 0
+	if held := before.Recovery; undated && held != nil && !reflect.DeepEqual(file.RecoveryKeys, held.RecoveryKeys) {
+		return fmt.Errorf("%s and %s in %s have different recovery keys: say which are right with `keyferry notice trust`", recoveryFile, manifestFile, d.dir)
+	}
 	r, err := ReadRecovery(d.dir)
-	if err != nil {
-		return err
+	if !r.isZero() {
+		d.manifest.Recovery = r
 	}
-	return publish(d.dir, d.public(), r)
+	return err
 }
 
-// publish writes the PublicFile, after every copy of the Recovery that it holds.
+// publish writes the PublicFile, after the copy of the Recovery that it holds.
 func publish(dir string, public *Public, r *Recovery) error {
-	if len(r.Keys) > 0 || len(r.Notice) > 0 {
-		public.Recovery = r
-		for _, name := range []string{recoveryFile, recoveryCopy, filepath.Join(ViewerDir, recoveryCopy)} {
-			if err := save(filepath.Join(dir, name), encode(r)); err != nil {
-				return err
-			}
+	if public.Recovery = r; r != nil {
+		if err := save(filepath.Join(dir, recoveryFile), encode(r)); err != nil {
+			return err
 		}
 	}
 	return save(filepath.Join(dir, PublicFile), encode(public))

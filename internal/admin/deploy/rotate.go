@@ -80,7 +80,7 @@ func rotate(dir string, change func(*deployment) error) error {
 	if !Exists(dir) {
 		return errNoDeployment(dir)
 	}
-	return edit(dir, Options{}, func(d *deployment) error {
+	return edit(dir, Options{AskNodes: true}, func(d *deployment) error {
 		d.renew = true
 		return change(d)
 	})

@@ -1,11 +1,13 @@
 package deploy
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
 	"path/filepath"
+	"runtime"
 	"time"
 
 	"keyferry.example/keyferry/internal/host"
@@ -35,18 +37,21 @@ func (d *deployment) refuseLater(holder string, revision uint64) error {
 		holder, revision, d.dir, d.latestRevision(), restoreAdvice)
 }
 
-// refuseLaterBundles passes over what it cannot read, since init is how a damaged bundle is replaced.
-func (d *deployment) refuseLaterBundles() error {
-	names, _ := Bundles(d.dir)
-	for _, name := range names {
-		var m manifest
-		if bundle := Bundle(d.dir, name); load(filepath.Join(bundle, manifestFile), &m) == nil {
-			if err := d.refuseLater(bundle, m.Revision); err != nil {
-				return err
-			}
-		}
+// eachBundle checks the revision of every bundle under dir.
+func eachBundle(dir string, check func(holder string, revision uint64) error) error {
+	names, _ := Bundles(dir)
+	return host.Each(host.OS{}, len(names), runtime.GOMAXPROCS(0), func(i int) error {
+		return check(Bundle(dir, names[i]), revisionOf(Bundle(dir, names[i])))
+	})
+}
+
+// revisionOf is zero for a folder that cannot be read, since init is how a damaged bundle is replaced.
+func revisionOf(folder string) uint64 {
+	var m manifest
+	if load(filepath.Join(folder, manifestFile), &m) != nil {
+		return 0
 	}
-	return nil
+	return m.Revision
 }
 
 func (d *deployment) refuseLaterNodes() error {
@@ -61,16 +66,17 @@ func (d *deployment) refuseLaterNodes() error {
 	return f.eachRevision(context.Background(), d.refuseLater)
 }
 
-// CheckCurrent fails if a running node has a later revision. The cluster may then have logs, servers and
-// URLs that this folder does not know of, as a colleague's copy of config/ will after any change.
+// CheckCurrent fails if a running node or a bundle has a later revision. The cluster may then have logs, servers,
+// URLs and recovery keys that this folder does not know of, as a colleague's copy of config/ will after any change.
 func (f *Folder) CheckCurrent(ctx context.Context) error {
-	return f.eachRevision(ctx, func(holder string, revision uint64) error {
+	refuseLater := func(holder string, revision uint64) error {
 		if revision <= f.Revision() {
 			return nil
 		}
 		return fmt.Errorf("%s has revision %d, but %s has only %d, so it may not know every log and server: copy the latest config/ into it, and run this again",
 			holder, revision, f.Dir, f.Revision())
-	})
+	}
+	return cmp.Or(f.eachRevision(ctx, refuseLater), eachBundle(f.Dir, refuseLater))
 }
 
 // eachRevision asks the nodes that the folder knows. Any may be down, or not yet started.

@@ -43,7 +43,7 @@ func (c *Cluster) ensureRecoveryKeys() error {
 	for _, key := range keys {
 		trusted.Keys = append(trusted.Keys, key.Public().(ed25519.PublicKey))
 	}
-	return deploy.ChangeRecovery(c.Dir, func(r *deploy.Recovery) { r.RecoveryKeys = trusted })
+	return c.ChangeRecovery(func(r *deploy.Recovery) { r.RecoveryKeys = trusted })
 }
 
 // RecoveryKeys returns those of the keys that Up made which are still in the folder.
