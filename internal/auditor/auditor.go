@@ -59,15 +59,12 @@ type Auditor struct {
 
 // New returns the auditor of the node's log, with the state that its disk holds.
 func New(env *role.Env, signer Signer) (*Auditor, error) {
-	config, err := kt.ParseConfiguration(env.Log().Configuration)
-	if err != nil {
-		return nil, err
-	}
+	config := env.Log().Config()
 	if !bytes.Equal(protocol.AuditorKey(env.Log(), config), signer.Public()) {
 		return nil, fmt.Errorf("log %q does not name this auditor's key", env.Self.Log)
 	}
-	a := &Auditor{env: env, config: config, signer: signer}
-	a.state, err = Check(env.Disk, config)
+	state, err := Check(env.Disk, config)
+	a := &Auditor{env: env, config: config, signer: signer, state: state}
 	a.observe()
 	return a, err
 }

@@ -78,10 +78,7 @@ func chooseDisks(f *deploy.Folder, names []string, data string) (disks []*checke
 			continue
 		}
 		if log := f.Layout().Log(n.Log); log != nil {
-			d.config, err = kt.ParseConfiguration(log.Configuration)
-			if err != nil {
-				return nil, err
-			}
+			d.config = log.Config()
 		}
 		disks = append(disks, d)
 	}

@@ -104,13 +104,14 @@ func (a *app) keepEvidence(f *deploy.Folder, device string, failure error) error
 	return fmt.Errorf("%w\nAnyone can check this with: keyferry evidence %s", failure, path)
 }
 
-func (h handset) logName(log client.Log) string {
-	for _, known := range h.folder.Layout().Logs {
-		if known.ID() == log.ID {
-			return known.Name
-		}
+func (h handset) logName(log client.Log) string { return h.nameOf(log.ID, log.String()) }
+
+// nameOf returns a log's name in the cluster file, if it is there.
+func (h handset) nameOf(log kt.Hash, otherwise string) string {
+	if known := h.folder.Layout().LogWithID(log); known != nil {
+		return known.Name
 	}
-	return log.String()
+	return otherwise
 }
 
 // base64Flag adds --base64, and returns a function that gives an argument's bytes.

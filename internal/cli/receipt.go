@@ -13,7 +13,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"keyferry.example/keyferry/internal/admin/deploy"
-	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/receipt"
@@ -130,14 +129,4 @@ func (a *app) verify(folder string, configs []*kt.Configuration) error {
 		text += "Warning: this folder does not show that the list of cohorts never changed. Run \"keyferry receipt record\" again for one that does.\n"
 	}
 	return a.print(j, "%sThe receipt verifies. It is recorded in log %x\nat size %d with root %x.", text, recorded.In, recorded.Head.Size, recorded.Head.Root)
-}
-
-// logNamed returns the name of the log with the given hash, or else the hash.
-func logNamed(cluster *layout.Cluster, id kt.Hash) string {
-	for _, log := range cluster.Logs {
-		if log.ID() == id {
-			return log.Name
-		}
-	}
-	return fmt.Sprintf("%x", id)
 }

@@ -95,7 +95,7 @@ func (a *app) standingCommand() *cobra.Command {
 func (a *app) printStandings(h handset, standings []receipt.Standing) error {
 	listed, text := []map[string]any{}, new(strings.Builder)
 	for _, s := range standings {
-		log := logNamed(h.folder.Layout(), s.Log)
+		log := h.nameOf(s.Log, fmt.Sprintf("%x", s.Log))
 		listed = append(listed, map[string]any{"log": log, "cohort": s.Cohort, "counted": s.Exception == "", "exception": s.Exception})
 		fmt.Fprintf(text, "The receipt for the %s log has this device in cohort %q, ", log, s.Cohort)
 		if s.Exception == "" {

@@ -5,6 +5,7 @@ import (
 	"sort"
 
 	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/kt"
 )
 
 func find[T any](items []*T, match func(*T) bool) *T {
@@ -17,6 +18,19 @@ func find[T any](items []*T, match func(*T) bool) *T {
 // Log returns the log with that name, or nil.
 func (c *Cluster) Log(name string) *Log {
 	return find(c.Logs, func(l *Log) bool { return l.Name == name })
+}
+
+// LogWithID returns the log whose configuration has that hash, or nil.
+func (c *Cluster) LogWithID(id kt.Hash) *Log {
+	return find(c.Logs, func(l *Log) bool { return l.ID() == id })
+}
+
+// Configs returns the configuration of each log.
+func (c *Cluster) Configs() (configs []*kt.Configuration) {
+	for _, l := range c.Logs {
+		configs = append(configs, l.Config())
+	}
+	return configs
 }
 
 // Successor returns the log that follows the named one, or nil.

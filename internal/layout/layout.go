@@ -90,12 +90,18 @@ type Log struct {
 // ID returns the hash of the log's configuration, which names it in other logs.
 func (l *Log) ID() kt.Hash { return sha256.Sum256(l.Configuration) }
 
-// OpenVRF returns the log's configuration, and its VRF key if the seed is that key's.
-func (l *Log) OpenVRF(seed [32]byte) (*kt.Configuration, *kt.VRFKey, error) {
+// Config returns the log's configuration. A layout is refused when it is read unless each of these parses.
+func (l *Log) Config() *kt.Configuration {
 	config, err := kt.ParseConfiguration(l.Configuration)
 	if err != nil {
-		return nil, nil, err
+		panic(err)
 	}
+	return config
+}
+
+// OpenVRF returns the log's configuration, and its VRF key if the seed is that key's.
+func (l *Log) OpenVRF(seed [32]byte) (*kt.Configuration, *kt.VRFKey, error) {
+	config := l.Config()
 	key := kt.NewVRFKey(config.Suite, seed)
 	if !bytes.Equal(key.Public(), config.VRFKey) {
 		return nil, nil, fmt.Errorf("this VRF key does not belong to log %q", l.Name)

@@ -31,10 +31,7 @@ var ErrUnannounced = errors.New("no distinguished entry holds the successor reco
 
 // announce pads a log with at most so many entries, until a distinguished one holds its successor record.
 func (o Operator) announce(ctx context.Context, log *layout.Log, most kt.Size) error {
-	config, err := kt.ParseConfiguration(log.Configuration)
-	if err != nil {
-		return err
-	}
+	config := log.Config()
 	verifier, err := kt.NewVerifier(config, nil)
 	if err != nil {
 		return err
@@ -81,11 +78,7 @@ func (o Operator) findSuccessor(ctx context.Context, log *layout.Log, verifier *
 
 // checkBounds refuses a successor that phones would not follow. They hold it to the old log's bounds.
 func checkBounds(logs pair) error {
-	from, fromErr := kt.ParseConfiguration(logs.from.Configuration)
-	to, toErr := kt.ParseConfiguration(logs.to.Configuration)
-	switch err := errors.Join(fromErr, toErr); {
-	case err != nil:
-		return err
+	switch from, to := logs.from.Config(), logs.to.Config(); {
 	case to.Window > chain.LongestWindow(from):
 		return api.Errorf(api.Invalid, "phones accept a window of at most %v in log %q", chain.LongestWindow(from), logs.to.Name)
 	case logs.to.Period > from.MaxBehind/2:

@@ -95,10 +95,7 @@ func (f *ferry) drain(ctx context.Context, source string, scan protocol.Scan) er
 // copy writes the items to the new log. It returns their tombstone only once it has checked
 // them against a signed head, since nothing can take a tombstone back.
 func (f *ferry) copy(ctx context.Context, items []protocol.Item) (chain.Tombstone, error) {
-	config, err := kt.ParseConfiguration(f.to.Configuration)
-	if err != nil {
-		return chain.Tombstone{}, err
-	}
+	config := f.to.Config()
 	target := f.target()
 	copies, err := f.put(ctx, target, protocol.Copy, items)
 	if err != nil {

@@ -161,6 +161,5 @@ func holdsAnotherLog(disk host.Disk, cluster *layout.Cluster, node *layout.Node)
 }
 
 func signedBy(log *layout.Log, head kt.SignedRoot) bool {
-	config, err := kt.ParseConfiguration(log.Configuration)
-	return err == nil && config.VerifyHead(head) == nil
+	return log.Config().VerifyHead(head) == nil
 }

@@ -62,11 +62,7 @@ func newService(folder *deploy.Folder, env *role.Env) (*service, error) {
 }
 
 func sequencerService(folder *deploy.Folder, env *role.Env) (*service, error) {
-	config, err := kt.ParseConfiguration(env.Log().Configuration)
-	if err != nil {
-		return nil, err
-	}
-	signer := kt.NewSigningKey(config.Suite, folder.Keys().Signing)
+	signer := kt.NewSigningKey(env.Log().Config().Suite, folder.Keys().Signing)
 	return &service{
 		run: func(ctx context.Context) error { return sequencer.Run(ctx, env, signer) },
 		handOver: func(ctx context.Context) error {

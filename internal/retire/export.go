@@ -78,15 +78,11 @@ func (d *retirement) export(ctx context.Context, out folder) error {
 }
 
 func (d *retirement) newWriter(ctx context.Context) (*archive.Writer, error) {
-	config, err := kt.ParseConfiguration(d.log.Configuration)
-	if err != nil {
-		return nil, err
-	}
 	proofs, err := d.prove(ctx, d.log, d.log, chain.TopicSealed, chain.TopicSuccessor)
 	if err != nil {
 		return nil, err
 	}
-	return archive.NewWriter(config, archive.Index{Sealed: proofs[0], Successor: proofs[1]})
+	return archive.NewWriter(d.log.Config(), archive.Index{Sealed: proofs[0], Successor: proofs[1]})
 }
 
 // Publish puts files in an archive's folder, each whole or not at all.

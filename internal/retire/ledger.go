@@ -10,7 +10,6 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/host"
-	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/receipt"
@@ -32,21 +31,13 @@ type ledger struct {
 
 var errReconciling = &api.Error{Code: api.Unavailable, Message: "the registrar is still reading its records from the logs", RetryAfter: retryAfter}
 
-func (r *Registrar) findLog(id kt.Hash) *layout.Log {
-	logs := r.env.Layout().Logs
-	if i := slices.IndexFunc(logs, func(log *layout.Log) bool { return log.ID() == id }); i >= 0 {
-		return logs[i]
-	}
-	return nil
-}
-
 var errUnknownLog = api.Errorf(api.NotFound, "the registrar's cluster file has no such log")
 
 func (r *Registrar) ledger(id kt.Hash) (*ledger, error) {
 	if l, ok := r.ledgers.Load(id); ok {
 		return l.(*ledger), nil
 	}
-	if r.findLog(id) == nil {
+	if r.env.Layout().LogWithID(id) == nil {
 		return nil, errUnknownLog
 	}
 	l := &ledger{id: id}
@@ -84,7 +75,7 @@ func (r *Registrar) alone(ctx context.Context, run func() error) error {
 // reconcile gives the disk all that the logs have, and the logs all that only the disk has, which
 // is what release 0.2.0 was told. It must run alone. It may be cut short and repeated.
 func (r *Registrar) reconcile(l *ledger) error {
-	log := r.findLog(l.id)
+	log := r.env.Layout().LogWithID(l.id)
 	if log == nil {
 		return errUnknownLog
 	} else if l.reconciled.Load() {

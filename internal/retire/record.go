@@ -118,24 +118,16 @@ func (d *retirement) proofs(ctx context.Context, r *receipt.Receipt) ([]byte, er
 		}
 		proofs.Seals = append(proofs.Seals, seal...)
 	}
-	configs, err := configurations(d.Layout())
-	if err != nil {
-		return nil, err
-	}
 	proofs.Frozen, err = d.proveFrozen(ctx, proofs.Enrolment)
 	if err != nil {
 		return nil, err
 	}
-	_, err = receipt.VerifyRecorded(r.Encode(), proofs.Encode(), configs)
+	_, err = receipt.VerifyRecorded(r.Encode(), proofs.Encode(), d.Layout().Configs())
 	return proofs.Encode(), err
 }
 
 func (d *retirement) proveFrozen(ctx context.Context, enrolment []byte) ([][]byte, error) {
-	config, err := kt.ParseConfiguration(d.home.Configuration)
-	if err != nil {
-		return nil, err
-	}
-	recorder, err := kt.NewVerifier(config, nil)
+	recorder, err := kt.NewVerifier(d.home.Config(), nil)
 	if err != nil {
 		return nil, err
 	}

@@ -104,7 +104,7 @@ func newRecordedReceipt(r *receipt.Receipt) recordedReceipt {
 var errNoReceiptSeen = &api.Error{Code: api.Unavailable, Message: "the registrar has not seen the log's receipt", RetryAfter: retryAfter}
 
 func (r *Registrar) readReceipt(l *ledger) (recordedReceipt, error) {
-	log := r.findLog(l.id)
+	log := r.env.Layout().LogWithID(l.id)
 	if log == nil {
 		return recordedReceipt{}, errUnknownLog
 	}

@@ -11,7 +11,6 @@ import (
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/retry"
 	"keyferry.example/keyferry/internal/transport/rpc"
-	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
 	"keyferry.example/keyferry/kt/receipt"
 )
@@ -151,15 +150,4 @@ func (o Operator) tryToProve(ctx context.Context, in *layout.Log, question *prot
 		return nil, api.Errorf(api.Behind, "log %q does not show its records yet", in.Name)
 	}
 	return responses, err
-}
-
-func configurations(cluster *layout.Cluster) (configs []*kt.Configuration, err error) {
-	for _, log := range cluster.Logs {
-		config, err := kt.ParseConfiguration(log.Configuration)
-		if err != nil {
-			return nil, err
-		}
-		configs = append(configs, config)
-	}
-	return configs, nil
 }

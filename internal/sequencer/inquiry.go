@@ -39,11 +39,7 @@ func (q inquiry) tip(ctx context.Context) (*protocol.Tip, error) {
 	if err != nil {
 		return nil, err
 	}
-	config, err := kt.ParseConfiguration(q.log.Configuration)
-	if err != nil {
-		return nil, err
-	}
-	if err := config.VerifyHead(tip.Head.Signed()); err != nil {
+	if err := q.log.Config().VerifyHead(tip.Head.Signed()); err != nil {
 		return nil, fmt.Errorf("the replicas hold another log than %q: %w", q.log.Name, err)
 	}
 	return tip, q.askWitnesses(ctx, tip.Head.Signed())

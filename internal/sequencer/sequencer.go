@@ -59,14 +59,12 @@ func Run(ctx context.Context, env *role.Env, signer Signer) error {
 }
 
 func open(env *role.Env, signer Signer) (*sequencer, error) {
-	config, err := kt.ParseConfiguration(env.Log().Configuration)
-	if err != nil {
-		return nil, err
-	}
+	config := env.Log().Config()
 	if !bytes.Equal(signer.Public(), config.SignatureKey) {
 		return nil, fmt.Errorf("the signing key is not that of log %s", env.Self.Log)
 	}
 	s := &sequencer{env: env, config: config, machine: newMachine(env, config, signer)}
+	var err error
 	s.auditor, err = audit.New(env, config)
 	if err != nil {
 		return nil, err

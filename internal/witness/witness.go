@@ -22,7 +22,6 @@ import (
 	"keyferry.example/keyferry/internal/role"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
-	"keyferry.example/keyferry/kt"
 )
 
 const callLimit = 500 * time.Millisecond
@@ -54,10 +53,7 @@ func Run(ctx context.Context, env *role.Env) error {
 }
 
 func open(env *role.Env) (*witness, error) {
-	config, err := kt.ParseConfiguration(env.Log().Configuration)
-	if err != nil {
-		return nil, err
-	}
+	config := env.Log().Config()
 	seen, err := Check(env.Disk)
 	if err != nil {
 		return nil, err

@@ -12,7 +12,6 @@ import (
 	"keyferry.example/keyferry/client"
 	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/retire"
-	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/receipt"
 )
 
@@ -221,7 +220,7 @@ func (s *stage) retire(ctx context.Context) error {
 	if _, err := s.retirer.Record(ctx, oldLog, s.path("receipt")); err != nil {
 		return err
 	}
-	if err := s.verifyReceipt(); err != nil {
+	if _, err := receipt.Verify(os.DirFS(s.path("receipt")), s.cluster.Layout().Configs(), nil); err != nil {
 		return err
 	}
 	s.say("A receipt, saying that every cohort has finished, goes into the new log. We verify it offline, as anyone can.")
@@ -243,19 +242,6 @@ func (s *stage) retire(ctx context.Context) error {
 	if err == nil {
 		s.say("Bob reinstalls an app that knows only the old log. The archive leads it to the new one, and to %q.", found.Value)
 	}
-	return err
-}
-
-func (s *stage) verifyReceipt() error {
-	var configs []*kt.Configuration
-	for _, l := range s.cluster.Layout().Logs {
-		config, err := kt.ParseConfiguration(l.Configuration)
-		if err != nil {
-			return err
-		}
-		configs = append(configs, config)
-	}
-	_, err := receipt.Verify(os.DirFS(s.path("receipt")), configs, nil)
 	return err
 }
 

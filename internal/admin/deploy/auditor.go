@@ -116,8 +116,8 @@ func (r *review) auditor(at place, l *LogSpec) {
 func nameAuditors(o *client.Options, c *layout.Cluster) {
 	o.ClosingAuditors = map[kt.Hash][]byte{}
 	for _, l := range c.Logs {
-		if config, err := kt.ParseConfiguration(l.Configuration); err == nil && config.Auditor != nil {
-			o.Auditors = append(o.Auditors, config.Auditor.Key)
+		if auditor := l.Config().Auditor; auditor != nil {
+			o.Auditors = append(o.Auditors, auditor.Key)
 		}
 		o.ClosingAuditors[l.ID()] = l.ClosingAuditor
 	}

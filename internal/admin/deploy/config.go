@@ -18,7 +18,6 @@ import (
 type config struct {
 	manifest
 	nodes       map[string]*layout.Node
-	first       *kt.Configuration
 	urls        map[kt.Hash][]string // of each log's entrances, since the operator's commands go past any balancer
 	credentials *pki.Credentials
 	web         *tls.Certificate
@@ -53,16 +52,18 @@ func readConfig(dir string) (c *config, err error) {
 	return c, err
 }
 
-func (c *config) index() (err error) {
+func (c *config) index() error {
 	if c.Layout == nil || len(c.Layout.Logs) == 0 {
 		return errors.New("it lists no log")
 	}
 	c.nodes, c.urls = byName(c.Layout), map[kt.Hash][]string{}
 	for _, l := range c.Layout.Logs {
+		if _, err := kt.ParseConfiguration(l.Configuration); err != nil {
+			return err
+		}
 		c.urls[l.ID()] = layout.URLs(l.Entrances())
 	}
-	c.first, err = kt.ParseConfiguration(c.Layout.Logs[0].Configuration)
-	return err
+	return nil
 }
 
 func readWebCertificate(dir string, own *pki.Credentials) (*tls.Certificate, error) {
@@ -79,7 +80,7 @@ func (c *config) mayFollow(now *config) error {
 	switch {
 	case c.credentials.Identity != now.credentials.Identity || c.keys.LogKeys != now.keys.LogKeys:
 		return fmt.Errorf("these are the files of another node, not of %s", now.credentials.Identity.Name)
-	case c.first.Hash() != now.first.Hash():
+	case c.Layout.Logs[0].ID() != now.Layout.Logs[0].ID():
 		return errors.New("these are the files of another deployment")
 	case c.Revision < now.Revision:
 		return fmt.Errorf("revision %d is older than %d, which is in force", c.Revision, now.Revision)

@@ -15,7 +15,7 @@ import (
 func (f *Folder) ClientOptions() client.Options {
 	c := f.config.Load()
 	o := client.Options{
-		Configuration: *c.first,
+		Configuration: *c.Layout.Logs[0].Config(),
 		Transport:     api.NewHTTPTransport(api.HTTPOptions{Roots: c.credentials.Roots()}),
 		Storage:       client.NoStorage,
 		Tokens:        (&wallet{minter: f.Minter}).token,

@@ -13,7 +13,6 @@ import (
 	"keyferry.example/keyferry/client"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
-	"keyferry.example/keyferry/kt"
 )
 
 // probePatience outlasts an election, and a server that has only just started.
@@ -22,10 +21,6 @@ const probePatience = 5 * time.Second
 // TryAsPhone looks a label up at the URLs that phones will be given for a log, and verifies the answers.
 // Each of the cluster file's urls must work. Of the servers' own addresses, any one is enough.
 func (f *Folder) TryAsPhone(ctx context.Context, log *layout.Log) error {
-	config, err := kt.ParseConfiguration(log.Configuration)
-	if err != nil {
-		return err
-	}
 	roots, err := f.phoneRoots()
 	if err != nil {
 		return err
@@ -34,7 +29,7 @@ func (f *Folder) TryAsPhone(ctx context.Context, log *layout.Log) error {
 	failures := make([]error, len(urls))
 	_ = host.Each(host.OS{}, len(urls), len(urls), func(i int) error { // each has its own failure
 		phone, err := client.New(client.Options{
-			Configuration: *config, URLs: urls[i : i+1], Transport: api.NewHTTPTransport(api.HTTPOptions{Roots: roots}),
+			Configuration: *log.Config(), URLs: urls[i : i+1], Transport: api.NewHTTPTransport(api.HTTPOptions{Roots: roots}),
 			Storage: client.NoStorage, Tokens: (&wallet{minter: f.Minter}).token, ReadPatience: probePatience,
 		})
 		if err == nil {

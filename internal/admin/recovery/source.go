@@ -67,15 +67,11 @@ func (r *Recovery) openCopies(log *layout.Log) *source {
 }
 
 func (s *source) open(h host.Host, c Copy) error {
-	config, err := kt.ParseConfiguration(s.log.Configuration)
-	if err != nil {
-		return err
-	}
 	v, err := store.OpenSurvivor(h, c.Disk, runtime.GOMAXPROCS(0))
 	if err != nil {
 		return err
 	}
-	if config.VerifyHead(v.Head().Signed()) != nil {
+	if s.log.Config().VerifyHead(v.Head().Signed()) != nil {
 		return errors.Join(fmt.Errorf("log %q did not sign its last head", s.log.Name), v.Close())
 	}
 	s.survivors = append(s.survivors, survivor{v, c.Name})
