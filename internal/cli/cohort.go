@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"os"
 	"strings"
 	"text/tabwriter"
 
@@ -63,7 +62,7 @@ func (a *app) enrol(ctx context.Context, r retirement) error {
 			}
 		}
 	})
-	r.done()
+	r.Done()
 	if err != nil {
 		return err
 	}
@@ -72,14 +71,6 @@ func (a *app) enrol(ctx context.Context, r retirement) error {
 		text += fmt.Sprintf(" Repeated keys, counted once: %d.", repeats)
 	}
 	return a.print(cohort, "%s", text)
-}
-
-// openInput opens a file, or standard input for "-".
-func openInput(path string) (*os.File, error) {
-	if path == "-" {
-		return os.Stdin, nil
-	}
-	return os.Open(path)
 }
 
 func (a *app) except(ctx context.Context, r retirement) error {

@@ -24,7 +24,7 @@ only on 127.0.0.1, and its address holds a secret that is new on every run. From
 port with ssh -L.`,
 	}
 	port := cmd.Flags().Uint16("port", 0, "the port to listen on (default any free one)")
-	cmd.RunE = a.withView(func(ctx context.Context, f *deploy.Folder, _ []string) error {
+	cmd.RunE = a.with(viewersFolder, func(ctx context.Context, f *deploy.Folder, _ []string) error {
 		listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", *port))
 		if err != nil {
 			return err

@@ -27,7 +27,7 @@ D/erasures, without the labels: see 'keyferry erasures'.`,
 	bytesOf := base64Flag(cmd)
 	file := cmd.Flags().String("file", "", `erase the labels in a file of JSON Lines of {"label": text}, or "-" for standard input`)
 	reference := cmd.Flags().String("reference", "", "a note for the audit trail, such as a ticket's number")
-	cmd.RunE = a.withFolder(func(ctx context.Context, f *deploy.Folder, args []string) error {
+	cmd.RunE = a.with(operatorsFolder, func(ctx context.Context, f *deploy.Folder, args []string) error {
 		if (*file == "") == (len(args) == 0) {
 			return usageError{errors.New("give either one label or --file")}
 		}
@@ -74,7 +74,7 @@ func (a *app) erase(ctx context.Context, f *deploy.Folder, labels [][]byte, subj
 		return fmt.Errorf("the audit trail: %w (nothing was erased)", err)
 	}
 	var erasure move.Erasure
-	failure := a.progress("erasing").Wait(func() (err error) {
+	failure := a.during("erasing", func() (err error) {
 		if erasure, err = operator(f).Erase(ctx, labels...); err != nil {
 			return err
 		}

@@ -20,7 +20,7 @@ The audit trail holds no label, only a keyed fingerprint of each. So it can tell
 label was erased, and cannot list the labels that were.`,
 	}
 	bytesOf := base64Flag(cmd)
-	cmd.RunE = a.withFolder(func(_ context.Context, f *deploy.Folder, args []string) error {
+	cmd.RunE = a.with(operatorsFolder, func(_ context.Context, f *deploy.Folder, args []string) error {
 		list := f.Erasures
 		if len(args) > 0 {
 			label, err := bytesOf(args[0])

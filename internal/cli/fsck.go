@@ -37,7 +37,7 @@ it: it copies from its peers. The registrar has none, so restore it from a backu
 A witness that holds a fork gets its evidence written to the bundle.`,
 	}
 	data := cmd.Flags().String("data", "", "the data `folder` of one node, if it is not in its bundle")
-	cmd.RunE = a.withBundle(func(_ context.Context, f *deploy.Folder, names []string) error {
+	cmd.RunE = a.with(anyFolder, func(_ context.Context, f *deploy.Folder, names []string) error {
 		disks, err := chooseDisks(f, names, *data)
 		if err != nil {
 			return err
@@ -94,15 +94,12 @@ func (a *app) fsck(disks []*checkedDisk) error {
 		failures []error
 	)
 	for _, d := range disks {
-		err := a.progress("checking " + d.Name).Wait(d.run)
-		d.Sound = err == nil
-		if err != nil {
-			d.Finding, failures = "FAILED", append(failures, fmt.Errorf("%s: %w", d.Name, err))
+		err := a.during("checking "+d.Name, d.run)
+		shown := d.Finding
+		if d.Sound = err == nil; !d.Sound {
+			shown, d.Finding, failures = "FAILED", err.Error(), append(failures, fmt.Errorf("%s: %w", d.Name, err))
 		}
-		fmt.Fprintf(&text, "%s: %s\n", d.Name, d.Finding)
-		if err != nil {
-			d.Finding = err.Error()
-		}
+		fmt.Fprintf(&text, "%s: %s\n", d.Name, shown)
 	}
 	return errors.Join(append(failures, a.print(map[string]any{"sound": failures == nil, "nodes": disks}, "%s", &text))...)
 }

@@ -24,7 +24,7 @@ For a label that is not text, write "label_base64" or "label_hex". For a value i
 
 The whole file is checked first, so a bad record changes nothing. Each record becomes its label's
 first version. A label that exists is never changed, so an interrupted import can be run again.`,
-		RunE: a.withFolder(func(ctx context.Context, f *deploy.Folder, args []string) error {
+		RunE: a.with(operatorsFolder, func(ctx context.Context, f *deploy.Folder, args []string) error {
 			in, err := openTwice(args[0], f.Dir)
 			if err != nil {
 				return err
@@ -43,7 +43,7 @@ func (a *app) importFile(ctx context.Context, f *deploy.Folder, in io.ReadSeeker
 		return fmt.Errorf("%w (nothing was imported)", err)
 	}
 	var total int
-	if err := a.progress("checking").Wait(func() (err error) { total, err = importer.Check(ctx, in); return err }); err != nil {
+	if err := a.during("checking", func() (err error) { total, err = importer.Check(ctx, in); return err }); err != nil {
 		return fmt.Errorf("%w (nothing was imported)", err)
 	}
 	if _, err := in.Seek(0, io.SeekStart); err != nil {
@@ -66,14 +66,19 @@ func (a *app) importFile(ctx context.Context, f *deploy.Folder, in io.ReadSeeker
 	return fmt.Errorf("line %d: the label exists with another value, and was left alone (%d such records in all)", result.FirstSkip, result.Skipped)
 }
 
+// openInput opens a file, or standard input for "-".
+func openInput(path string) (*os.File, error) {
+	if path == "-" {
+		return os.Stdin, nil
+	}
+	return os.Open(path)
+}
+
 // openTwice opens a file that can be read again. What comes from a pipe is copied to a nameless file in spool.
-func openTwice(path, spool string) (in *os.File, err error) {
-	in = os.Stdin
-	if path != "-" {
-		in, err = os.Open(path)
-		if err != nil {
-			return nil, err
-		}
+func openTwice(path, spool string) (*os.File, error) {
+	in, err := openInput(path)
+	if err != nil {
+		return nil, err
 	}
 	if _, err := in.Seek(0, io.SeekStart); err == nil {
 		return in, nil

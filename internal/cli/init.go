@@ -41,7 +41,7 @@ If an address for phones has changed, also publish %[1]s/` + deploy.AddressesFil
 
 // redeploy makes a change to the operator's folder, and says what to do next.
 func (a *app) redeploy(advice string, change func() error) error {
-	if err := a.progress("writing bundles").Wait(change); err != nil {
+	if err := a.during("writing bundles", change); err != nil {
 		return err
 	}
 	f, err := deploy.Open(a.dir)

@@ -45,7 +45,7 @@ func (a *app) migrateCommand() *cobra.Command {
 	from := cmd.PersistentFlags().String("log", "", "the log to move out of (default the one before the newest)")
 	step := func(use, short string, run func(context.Context, *deploy.Folder, string) error) *cobra.Command {
 		sub := &cobra.Command{Use: use + " --dir D", Short: short, Args: cobra.NoArgs}
-		sub.RunE = a.withFolder(func(ctx context.Context, f *deploy.Folder, _ []string) error {
+		sub.RunE = a.with(operatorsFolder, func(ctx context.Context, f *deploy.Folder, _ []string) error {
 			log, err := moving(f, *from)
 			if err != nil {
 				return err
@@ -203,7 +203,7 @@ func (a *app) seal(ctx context.Context, o move.Operator, log string, now bool) e
 		return err
 	}
 	var final kt.SignedRoot
-	err := a.progress("sealing").Wait(func() (err error) { final, err = seal(ctx, log); return err })
+	err := a.during("sealing", func() (err error) { final, err = seal(ctx, log); return err })
 	if err != nil {
 		return err
 	}

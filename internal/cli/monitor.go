@@ -23,13 +23,13 @@ a sealed log's history, it says so to the registrar. An alarm is repeated until 
 	acknowledge := cmd.Flags().Bool("acknowledge", false, "lift the alarms that this run reports")
 	return a.asPhone(cmd, func(ctx context.Context, h handset, _ []string) error {
 		var report client.Report
-		failure := a.progress("monitoring").Wait(func() (err error) { report, err = h.Monitor(ctx); return err })
+		failure := a.during("monitoring", func() (err error) { report, err = h.Monitor(ctx); return err })
 		if failure != nil && !has[*client.MisbehaviorError](failure) {
 			return failure
 		}
 		r := h.summarise(report)
 		if failure == nil {
-			r.Statement, failure = a.attest(ctx, h.folder, h.Client, h.name)
+			r.Statement, failure = h.attest(ctx)
 		}
 		if failure != nil {
 			r.Error = failure.Error()

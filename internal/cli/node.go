@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"fmt"
 	"log/slog"
 
@@ -60,20 +61,10 @@ List it under "witnesses" in the cluster file.`
 }
 
 func (a *app) requireRole(role layout.Role, called string) func(*cobra.Command, []string) error {
-	return func(*cobra.Command, []string) error {
-		id, err := identify(a.dir)
-		if err == nil && id.Role != role {
-			err = fmt.Errorf("%s is the folder of the %s %q, not of %s", a.dir, id.Role, id.Name, called)
+	return a.with(anyFolder, func(_ context.Context, f *deploy.Folder, _ []string) error {
+		if id := f.Credentials().Identity; id.Role != role {
+			return fmt.Errorf("%s is the folder of the %s %q, not of %s", a.dir, id.Role, id.Name, called)
 		}
-		return err
-	}
-}
-
-func identify(dir string) (layout.Identity, error) {
-	f, err := deploy.Open(dir)
-	if err != nil {
-		return layout.Identity{}, err
-	}
-	defer f.Close()
-	return f.Credentials().Identity, nil
+		return nil
+	})
 }

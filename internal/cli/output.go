@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -10,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -37,6 +39,7 @@ type meter struct {
 	title    string
 	terminal bool
 	start    time.Time
+	stop     func() // ends the showing of the time that passes, or is nil
 
 	mu    sync.Mutex
 	shown time.Time
@@ -82,6 +85,10 @@ func (m *meter) Say(text string) {
 
 // Done clears the line.
 func (m *meter) Done() {
+	if m.stop != nil {
+		m.stop()
+		m.stop = nil
+	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.dirty {
@@ -90,17 +97,34 @@ func (m *meter) Done() {
 	}
 }
 
-// Wait shows the time that passes while a step with no measure of its own runs.
-func (m *meter) Wait(step func() error) error {
-	defer m.Done()
-	result := make(chan error)
-	go func() { result <- step() }()
-	for {
-		select {
-		case err := <-result:
-			return err
-		case <-time.After(time.Second):
-			m.Say(time.Since(m.start).Round(time.Second).String())
+// Step is Set for one step after another. One that starts with two zeros has no measure of its own.
+func (m *meter) Step(title string, done, total uint64) {
+	if title != m.title {
+		m.Done()
+		m.title, m.text, m.start, m.shown = title, "", time.Now(), time.Now()
+		if done == 0 && total == 0 {
+			m.showTime()
 		}
 	}
+	m.Set(done, total)
+}
+
+// showTime shows the time that passes, until Done.
+func (m *meter) showTime() {
+	var showing sync.WaitGroup
+	ctx, cancel := context.WithCancel(context.Background())
+	m.stop = func() { cancel(); showing.Wait() }
+	showing.Go(func() {
+		for host.Sleep(ctx, host.OS{}, time.Second) == nil {
+			m.Say(time.Since(m.start).Round(time.Second).String())
+		}
+	})
+}
+
+// during shows the time that passes while a step with no measure of its own runs.
+func (a *app) during(title string, step func() error) error {
+	m := a.progress(title)
+	defer m.Done()
+	m.showTime()
+	return step()
 }

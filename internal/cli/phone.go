@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"encoding/base64"
 	"errors"
@@ -23,82 +22,69 @@ const (
 	maxDeviceName = 64
 	// lockPatience is how long a command waits for another that is using the same device.
 	lockPatience = 20 * time.Second
-	// archiveDir is where `retire` puts a log's archive unless told otherwise.
-	archiveDir = deploy.ArchiveDir
 )
 
 // handset is a device that a command acts as.
 type handset struct {
 	*client.Client
-	folder *deploy.Folder
-	name   string
+	folder    *deploy.Folder
+	name, dir string
 }
 
 // asPhone completes a command that acts as the device named by --device.
 func (a *app) asPhone(cmd *cobra.Command, run func(ctx context.Context, h handset, args []string) error) *cobra.Command {
 	device := cmd.Flags().String("device", "", "the `name` of a phone, whose state is kept under the folder")
 	cobra.CheckErr(cmd.MarkFlagRequired("device"))
-	cmd.RunE = a.withFolder(func(ctx context.Context, f *deploy.Folder, args []string) error {
-		phone, closePhone, err := a.phone(f, *device)
+	cmd.RunE = a.with(operatorsFolder, func(ctx context.Context, f *deploy.Folder, args []string) error {
+		if name := *device; name == "" || name[0] == '.' || len(name) > maxDeviceName {
+			return usagef("a device's name has 1 to %d bytes, and does not start with a dot", maxDeviceName)
+		}
+		h := handset{folder: f, name: *device, dir: filepath.Join(f.Dir, "devices", url.PathEscape(*device))}
+		state, err := h.openState()
 		if err != nil {
 			return err
 		}
-		defer closePhone()
-		return a.keepEvidence(f, *device, run(ctx, handset{phone, f, *device}, args))
+		defer state.Close()
+		if err := h.start(state); err != nil {
+			return err
+		}
+		return h.keepEvidence(run(ctx, h, args))
 	})
 	return a.dirFlag(cmd)
 }
 
-// deviceDir returns a device's folder, which it makes on first use.
-func (*app) deviceDir(f *deploy.Folder, device string) (string, error) {
-	if device == "" || device[0] == '.' || len(device) > maxDeviceName {
-		return "", usagef("a device's name has 1 to %d bytes, and does not start with a dot", maxDeviceName)
-	}
-	dir := filepath.Join(f.Dir, "devices", url.PathEscape(device))
-	return dir, os.MkdirAll(dir, 0o700)
-}
-
-// phone opens a device's state, and keeps other commands from it until the function is called.
-func (a *app) phone(f *deploy.Folder, device string) (*client.Client, func(), error) {
-	dir, err := a.deviceDir(f, device)
+func (h *handset) start(state client.Storage) error {
+	recovery, err := deploy.ReadRecovery(h.folder.Dir)
 	if err != nil {
-		return nil, nil, err
+		return err
 	}
-	recovery, err := deploy.ReadRecovery(f.Dir)
-	if err != nil {
-		return nil, nil, err
-	}
-	state, err := openState(filepath.Join(dir, "state"))
-	if err != nil {
-		return nil, nil, err
-	}
-	o := f.ClientOptions()
-	o.Storage, o.Archive = state, archive.FS(os.DirFS(filepath.Join(f.Dir, archiveDir)))
+	o := h.folder.ClientOptions()
+	o.Storage, o.Archive = state, archive.FS(os.DirFS(filepath.Join(h.folder.Dir, deploy.ArchiveDir)))
 	o.RecoveryKeys, o.Notice = recovery.RecoveryKeys, recovery.Notice
-	phone, err := client.New(o)
-	if err != nil {
-		return nil, nil, errors.Join(err, state.Close())
-	}
-	return phone, func() { state.Close() }, nil
+	h.Client, err = client.New(o)
+	return err
 }
 
-func openState(path string) (*client.File, error) {
+// openState makes the device's folder on first use, and keeps other commands from it until the state is closed.
+func (h handset) openState() (*client.File, error) {
+	if err := os.MkdirAll(h.dir, 0o700); err != nil {
+		return nil, err
+	}
 	for start := time.Now(); ; time.Sleep(20 * time.Millisecond) {
-		if state, err := client.OpenFile(path); !errors.Is(err, client.ErrLocked) || time.Since(start) > lockPatience {
+		if state, err := client.OpenFile(filepath.Join(h.dir, "state")); !errors.Is(err, client.ErrLocked) || time.Since(start) > lockPatience {
 			return state, err
 		}
 	}
 }
 
 // keepEvidence saves the proof of a fork, if that is what failure is.
-func (a *app) keepEvidence(f *deploy.Folder, device string, failure error) error {
+func (h handset) keepEvidence(failure error) error {
 	lie, ok := errors.AsType[*client.MisbehaviorError](failure)
 	if !ok || lie.Evidence == nil {
 		return failure
 	}
-	dir, err := a.deviceDir(f, device)
-	path := filepath.Join(dir, fmt.Sprint("evidence-", time.Now().UnixMilli()))
-	if err = cmp.Or(err, os.WriteFile(path, lie.Evidence, 0o600)); err != nil {
+	path := filepath.Join(h.dir, fmt.Sprint("evidence-", time.Now().UnixMilli()))
+	if err := os.WriteFile(path, lie.Evidence, 0o600); err != nil {
 		return errors.Join(failure, err)
 	}
 	return fmt.Errorf("%w\nAnyone can check this with: keyferry evidence %s", failure, path)

@@ -37,7 +37,7 @@ this again only writes the folder anew.`,
 func (a *app) record(ctx context.Context, r retirement) error {
 	out := cmp.Or(r.flag("out"), a.receiptDir(r.log))
 	recorded, err := r.Record(ctx, r.log, out)
-	r.done()
+	r.Done()
 	if err != nil {
 		return err
 	}

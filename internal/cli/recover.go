@@ -50,7 +50,7 @@ If it is interrupted, or waits for the recovery keys to sign, run it again.
 
 In a cluster on this machine it also stops the old nodes, signs with the keys that "up" made, and takes
 the abandoned logs out of local.toml. If the newest log is the one that died, "--to log3" adds another.`,
-		RunE: a.withCurrent(func(ctx context.Context, f *deploy.Folder, _ []string) error { return r.run(ctx, f) }),
+		RunE: a.with(currentFolder, r.run),
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&r.to, "to", "", "the `log` to fill (default the newest)")
@@ -59,7 +59,7 @@ the abandoned logs out of local.toml. If the newest log is the one that died, "-
 	flags.StringArrayVar(&r.lost, "lost", nil, "a `log` of which no copy survives; its labels get their values from the log before it")
 	flags.BoolVar(&r.stolen, "stolen", false, "a signing key was stolen; needs --head")
 	flags.BoolVar(&r.dry, "dry-run", false, "change nothing, and show where each log would end and what cannot be undone")
-	flags.StringVar(&r.archive, "out", "", "the `folder` of the archive, which phones poll (default D/"+archiveDir+")")
+	flags.StringVar(&r.archive, "out", "", "the `folder` of the archive, which phones poll (default D/"+deploy.ArchiveDir+")")
 	return a.dirFlag(cmd)
 }
 
@@ -67,21 +67,20 @@ func (r *recovering) path(name string) string {
 	return filepath.Join(r.folder.Dir, deploy.RecoveryDir, name)
 }
 
-func (r *recovering) run(ctx context.Context, f *deploy.Folder) error {
+func (r *recovering) run(ctx context.Context, f *deploy.Folder, _ []string) error {
 	r.folder = f
 	job, err := r.parse()
 	if err != nil {
 		return err
 	}
-	if c, err := local.Open(f.Dir); err == nil {
-		defer c.Close()
-		r.cluster, r.folder, c.Detach = c, c.Folder, true
+	if local.Is(f.Dir) {
+		r.cluster = &local.Cluster{Folder: f, Detach: true}
 	}
-	logs, shown := r.folder.Layout().Logs, &steps{app: r.app}
-	r.to, job.Operator, job.Progress = cmp.Or(r.to, logs[len(logs)-1].Name), operator(r.folder), shown.set
+	logs, shown := r.folder.Layout().Logs, r.progress("")
+	r.to, job.Operator, job.Progress = cmp.Or(r.to, logs[len(logs)-1].Name), operator(r.folder), shown.Step
 	if r.dry {
 		run, err := r.preview(ctx, job)
-		if shown.done(); err != nil {
+		if shown.Done(); err != nil {
 			return adviseOnCopies(err)
 		}
 		return r.print(run, "%s", run)
@@ -95,7 +94,7 @@ func (r *recovering) run(ctx context.Context, f *deploy.Folder) error {
 		return cmp.Or(err, error(api.Errorf(api.Unfinished, "another recovery is running from this folder")))
 	}
 	outcome, err := r.fill(ctx, job)
-	if shown.done(); err != nil {
+	if shown.Done(); err != nil {
 		return adviseOnCopies(err)
 	}
 	return r.publish(ctx, job, outcome)
@@ -112,7 +111,7 @@ func adviseOnCopies(err error) error {
 func (r *recovering) parse() (*recovery.Recovery, error) {
 	job := &recovery.Recovery{
 		Stolen: r.stolen, Lost: r.lost, Copies: map[string][]recovery.Copy{}, Heads: map[string]recovery.Head{},
-		State: host.Dir(r.path("")), Archive: cmp.Or(r.archive, filepath.Join(r.folder.Dir, archiveDir)),
+		State: host.Dir(r.path("")), Archive: cmp.Or(r.archive, filepath.Join(r.folder.Dir, deploy.ArchiveDir)),
 	}
 	named := r.lost
 	for _, flag := range r.copies {
@@ -154,7 +153,7 @@ func parseHeadFlag(text string) (head recovery.Head, ok bool) {
 
 func (r *recovering) fill(ctx context.Context, job *recovery.Recovery) (_ *recovery.Outcome, err error) {
 	if r.cluster != nil {
-		if err := r.progress("stopping the old nodes").Wait(func() error { return r.prepareLocal(ctx) }); err != nil {
+		if err := r.during("stopping the old nodes", func() error { return r.prepareLocal(ctx) }); err != nil {
 			return nil, err
 		}
 	}
@@ -292,7 +291,7 @@ func (r *recovering) publish(ctx context.Context, job *recovery.Recovery, outcom
 	}
 	if r.cluster == nil {
 		next += fmt.Sprintf("\nThen set sealed = true for %q in the cluster file, remove their nodes, and run init.", outcome.Abandoned)
-	} else if err := r.progress("starting").Wait(func() error { return r.cluster.Abandon(ctx, outcome.Abandoned) }); err != nil {
+	} else if err := r.during("starting", func() error { return r.cluster.Abandon(ctx, outcome.Abandoned) }); err != nil {
 		return err
 	}
 	summary := summariseNotice(notice)

@@ -26,7 +26,7 @@ unless they all answer and agree. Reseed every sequencer before starting any: wi
 Never use this if the replicas were restored too. Without a witness, nothing can tell that they were.`,
 	}
 	data := cmd.Flags().String("data", "", "the data `folder` of one sequencer, if it is not in its bundle")
-	cmd.RunE = a.withBundle(func(ctx context.Context, f *deploy.Folder, names []string) error {
+	cmd.RunE = a.with(anyFolder, func(ctx context.Context, f *deploy.Folder, names []string) error {
 		chosen, err := chooseDisks(f, names, *data)
 		if err != nil {
 			return err

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"path/filepath"
-	"sync"
 
 	"github.com/spf13/cobra"
 
@@ -16,7 +15,7 @@ import (
 // retirement is what a command about a log's retirement works with.
 type retirement struct {
 	retire.Operator
-	*steps
+	*meter
 	cmd  *cobra.Command
 	log  string
 	args []string
@@ -27,7 +26,7 @@ func (r retirement) flag(name string) string { return r.cmd.Flag(name).Value.Str
 // retiring completes a command about the log that --log names.
 func (a *app) retiring(cmd *cobra.Command, run func(context.Context, retirement) error) *cobra.Command {
 	name := cmd.Flags().String("log", "", "the log that is to retire (default the one before the newest)")
-	cmd.RunE = a.withCurrent(func(ctx context.Context, f *deploy.Folder, args []string) error {
+	cmd.RunE = a.with(currentFolder, func(ctx context.Context, f *deploy.Folder, args []string) error {
 		log, err := moving(f, *name)
 		if err != nil {
 			return err
@@ -36,49 +35,12 @@ func (a *app) retiring(cmd *cobra.Command, run func(context.Context, retirement)
 		if err != nil {
 			return err
 		}
-		shown := &steps{app: a}
-		defer shown.done()
-		o := retire.Operator{Host: host.OS{}, Net: f.Net(), Layout: f.Layout, Key: key, Progress: shown.set}
+		shown := a.progress("")
+		defer shown.Done()
+		o := retire.Operator{Host: host.OS{}, Net: f.Net(), Layout: f.Layout, Key: key, Progress: shown.Step}
 		return run(ctx, retirement{o, shown, cmd, log.Name, args})
 	})
 	return a.dirFlag(cmd)
-}
-
-// steps shows the progress of one step after another.
-type steps struct {
-	app   *app
-	meter *meter
-	end   func() // of the step being shown, or nil
-}
-
-func (s *steps) set(step string, done, total uint64) {
-	if s.end == nil || s.meter.title != step {
-		s.done()
-		s.meter = s.app.progress(step)
-		s.end = s.meter.Done
-		if done == 0 && total == 0 {
-			s.end = showTime(s.meter)
-		}
-	}
-	s.meter.Set(done, total)
-}
-
-// showTime makes a meter show the time that passes, until the function is called.
-func showTime(m *meter) (end func()) {
-	var showing sync.WaitGroup
-	ended := make(chan error)
-	showing.Go(func() { _ = m.Wait(func() error { return <-ended }) })
-	return func() {
-		close(ended)
-		showing.Wait()
-	}
-}
-
-func (s *steps) done() {
-	if s.end != nil {
-		s.end()
-		s.end = nil
-	}
 }
 
 func (a *app) retireCommand() *cobra.Command {
@@ -91,15 +53,15 @@ Logs retire oldest first, so it is also refused until the log before this one ha
 It stops no node and deletes nothing. Publish the archive on any file server, then stop the
 log's nodes: a phone that returns later proves its head from the archive and finds the new log.`,
 	}, func(ctx context.Context, r retirement) error {
-		out := cmp.Or(r.flag("out"), filepath.Join(a.dir, archiveDir))
+		out := cmp.Or(r.flag("out"), filepath.Join(a.dir, deploy.ArchiveDir))
 		err := r.Retire(ctx, r.log, out)
-		r.done()
+		r.Done()
 		if err != nil {
 			return err
 		}
 		return a.print(map[string]any{"log": r.log, "retired": true, "archive": out},
 			"The %s log is retired, and its archive is in %s.\nPublish that folder, and then stop the log's nodes. Nothing was deleted.", r.log, out)
 	})
-	cmd.Flags().String("out", "", "the `folder` for the archive (default D/"+archiveDir+")")
+	cmd.Flags().String("out", "", "the `folder` for the archive (default D/"+deploy.ArchiveDir+")")
 	return cmd
 }

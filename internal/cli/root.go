@@ -4,6 +4,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"io"
 	"os"
 	"os/signal"
@@ -111,36 +112,43 @@ func (a *app) describedDirFlag(cmd *cobra.Command, usage string) *cobra.Command 
 	return cmd
 }
 
-type runE = func(*cobra.Command, []string) error
+// A need refuses a folder that a command cannot run from.
+type need func(context.Context, *deploy.Folder) error
 
-// withFolder runs a command on the operator's folder that --dir names.
-func (a *app) withFolder(run func(ctx context.Context, f *deploy.Folder, args []string) error) runE {
-	return a.withBundle(func(ctx context.Context, f *deploy.Folder, args []string) error {
-		if _, err := f.OperatorKey(); err != nil {
-			return err
-		}
-		return run(ctx, f, args)
-	})
+func anyFolder(context.Context, *deploy.Folder) error { return nil }
+
+func operatorsFolder(_ context.Context, f *deploy.Folder) error {
+	_, err := f.OperatorKey()
+	return err
 }
 
-// withCurrent is withFolder for a command whose effect lasts, and so must not rest on an outdated folder.
-func (a *app) withCurrent(run func(ctx context.Context, f *deploy.Folder, args []string) error) runE {
-	return a.withFolder(func(ctx context.Context, f *deploy.Folder, args []string) error {
-		if err := f.CheckCurrent(ctx); err != nil {
-			return err
-		}
-		return run(ctx, f, args)
-	})
+// currentFolder is for a command whose effect lasts, and so must not rest on an outdated folder.
+func currentFolder(ctx context.Context, f *deploy.Folder) error {
+	if err := operatorsFolder(ctx, f); err != nil {
+		return err
+	}
+	return f.CheckCurrent(ctx)
 }
 
-// withBundle is like withFolder, but accepts a node's bundle too.
-func (a *app) withBundle(run func(ctx context.Context, f *deploy.Folder, args []string) error) runE {
+// viewersFolder is for a command that only watches. The operator's will do too.
+func viewersFolder(_ context.Context, f *deploy.Folder) error {
+	if !f.Credentials().Identity.Role.IsPerson() {
+		return fmt.Errorf("%s is a node's bundle, not the operator's folder or the viewer's", f.Dir)
+	}
+	return nil
+}
+
+// with runs a command on the folder that --dir names.
+func (a *app) with(check need, run func(ctx context.Context, f *deploy.Folder, args []string) error) func(*cobra.Command, []string) error {
 	return func(cmd *cobra.Command, args []string) error {
 		f, err := deploy.Open(a.dir)
 		if err != nil {
 			return err
 		}
 		defer f.Close()
+		if err := check(cmd.Context(), f); err != nil {
+			return err
+		}
 		return run(cmd.Context(), f, args)
 	}
 }

@@ -15,18 +15,12 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client"
-	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/kt/receipt"
 )
 
 // deviceKey returns the key that signs a device's statements, which it makes on first use.
-// The caller must have the device open, so that no other command makes one too.
-func (a *app) deviceKey(f *deploy.Folder, device string) (ed25519.PrivateKey, error) {
-	dir, err := a.deviceDir(f, device)
-	if err != nil {
-		return nil, err
-	}
-	path := filepath.Join(dir, "key")
+func (h handset) deviceKey() (ed25519.PrivateKey, error) {
+	path := filepath.Join(h.dir, "key")
 	seed, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		seed = make([]byte, ed25519.SeedSize)
@@ -44,7 +38,7 @@ func (a *app) deviceKey(f *deploy.Folder, device string) (ed25519.PrivateKey, er
 func (a *app) deviceKeyCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "key --dir D --device NAME", Short: "Print a phone's public key, as a line for a roster", Args: cobra.NoArgs}
 	return a.asPhone(cmd, func(_ context.Context, h handset, _ []string) error {
-		key, err := a.deviceKey(h.folder, h.name)
+		key, err := h.deviceKey()
 		if err != nil {
 			return err
 		}
@@ -53,15 +47,15 @@ func (a *app) deviceKeyCommand() *cobra.Command {
 }
 
 // attest sends a device's closing statements, and says what became of them.
-func (a *app) attest(ctx context.Context, f *deploy.Folder, phone *client.Client, device string) (text string, err error) {
-	if f.Layout().Registrar == nil {
+func (h handset) attest(ctx context.Context) (text string, err error) {
+	if h.folder.Layout().Registrar == nil {
 		return "", nil
 	}
-	key, err := a.deviceKey(f, device)
+	key, err := h.deviceKey()
 	if err != nil {
 		return "", err
 	}
-	switch counted, err := phone.Attest(ctx, key); {
+	switch counted, err := h.Attest(ctx, key); {
 	case err != nil && !api.Is(err, api.Forbidden):
 		return "", err
 	case counted > 0:
@@ -75,7 +69,7 @@ func (a *app) attest(ctx context.Context, f *deploy.Folder, phone *client.Client
 func (a *app) standingCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "check --dir D --device NAME", Short: "Check, as a phone, how the receipt counted it", Args: cobra.NoArgs}
 	return a.asPhone(cmd, func(ctx context.Context, h handset, _ []string) error {
-		key, err := a.deviceKey(h.folder, h.name)
+		key, err := h.deviceKey()
 		if err != nil {
 			return err
 		}

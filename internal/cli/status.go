@@ -23,7 +23,7 @@ func (a *app) statusCommand() *cobra.Command {
 
 It exits with 0 if every log can answer lookups and save updates, even with some nodes down.
 It exits with 3 if one cannot for now, and with 1 if one has halted.`,
-		RunE: a.withView(func(ctx context.Context, f *deploy.Folder, _ []string) error {
+		RunE: a.with(viewersFolder, func(ctx context.Context, f *deploy.Folder, _ []string) error {
 			report, text := collect(ctx, f), new(strings.Builder)
 			writeNodes(text, report.Nodes)
 			for _, l := range report.Logs {
@@ -45,8 +45,7 @@ It exits with 3 if one cannot for now, and with 1 if one has halted.`,
 
 // checklist returns what a deployment lacks for its first app. A cluster made by `up` is for no app.
 func checklist(f *deploy.Folder) ([]string, error) {
-	if c, err := local.Open(f.Dir); err == nil {
-		c.Close()
+	if local.Is(f.Dir) {
 		return []string{}, nil
 	}
 	return f.Missing()
@@ -59,21 +58,10 @@ func describeMissing(missing []string) string {
 	return "\nStill missing, before the first app ships:\n  " + strings.Join(missing, "\n  ")
 }
 
-// withView is withFolder for a command that only watches, and so accepts the viewer's folder too.
-func (a *app) withView(run func(ctx context.Context, f *deploy.Folder, args []string) error) runE {
-	return a.withBundle(func(ctx context.Context, f *deploy.Folder, args []string) error {
-		if !f.Credentials().Identity.Role.IsPerson() {
-			return fmt.Errorf("%s is a node's bundle, not the operator's folder or the viewer's", f.Dir)
-		}
-		return run(ctx, f, args)
-	})
-}
-
 // collect asks the nodes. For those on this machine that do not answer, it still finds the process and the data.
 func collect(ctx context.Context, f *deploy.Folder) *status.Report {
 	report := status.Collect(ctx, f.Net(), f.Layout())
-	if c, err := local.Open(f.Dir); err == nil {
-		defer c.Close()
+	if c := (local.Cluster{Folder: f}); local.Is(f.Dir) {
 		for _, n := range report.Nodes {
 			n.PID, n.Data = cmp.Or(n.PID, c.PID(n.Name)), cmp.Or(n.Data, deploy.Data(deploy.Bundle(c.Dir, n.Name)))
 		}

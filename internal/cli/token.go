@@ -19,7 +19,7 @@ func (a *app) tokenCommand() *cobra.Command {
 	rate := cmd.Flags().Float64("rate", 0, "a lookup token's requests a second at each replica (default the cluster file's)")
 	only := cmd.Flags().StringArray("only", nil, "let it look up this `label`, and no other but its own; repeat for more")
 	bytesOf := base64Flag(cmd)
-	cmd.RunE = a.withFolder(func(_ context.Context, f *deploy.Folder, args []string) error {
+	cmd.RunE = a.with(operatorsFolder, func(_ context.Context, f *deploy.Folder, args []string) error {
 		if *life <= 0 || !(*rate >= 0) || math.IsInf(*rate, 0) || *rate > 0 && len(args) > 0 {
 			return usagef("--life and --rate must be positive, and --rate is only for a lookup token")
 		}

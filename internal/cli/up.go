@@ -71,7 +71,7 @@ func (a *app) checkShape(cmd *cobra.Command, s local.Shape) error {
 
 func (a *app) up(ctx context.Context, shape local.Shape) error {
 	var c *local.Cluster
-	err := a.progress("starting").Wait(func() (err error) { c, err = local.Up(ctx, a.dir, shape); return err })
+	err := a.during("starting", func() (err error) { c, err = local.Up(ctx, a.dir, shape); return err })
 	if errors.Is(err, local.ErrUnwitnessed) {
 		return fmt.Errorf("%w; if it was not, run up again with --vouch", err)
 	} else if err != nil {
@@ -92,7 +92,7 @@ func (a *app) downCommand() *cobra.Command {
 				return err
 			}
 			defer c.Close()
-			if err := a.progress("stopping").Wait(func() error { return c.Down(cmd.Context()) }); err != nil {
+			if err := a.during("stopping", func() error { return c.Down(cmd.Context()) }); err != nil {
 				return err
 			}
 			return a.print(map[string]bool{"stopped": true}, "Every node has stopped. The data stays in %s.", a.dir)

@@ -23,7 +23,7 @@ When most of its sequencers have restarted together, a log cannot tell whether i
 a backup. It waits for its witnesses to say so, or for this command. "keyferry status" gives the size
 that the sequencers have. Compare it with the last size in your monitoring first: if the log has gone
 back, vouching for it forks it and loses updates. Never run this from a start-up script.`,
-		RunE: a.withCurrent(a.vouch),
+		RunE: a.with(currentFolder, a.vouch),
 	})
 }
 

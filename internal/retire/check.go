@@ -6,6 +6,7 @@ import (
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/platform/durable"
+	"keyferry.example/keyferry/kt"
 )
 
 // Summary is what a registrar's folder holds.
@@ -46,4 +47,16 @@ func Check(disk host.Disk) (s Summary, err error) {
 		return s, fmt.Errorf("%d stored statements are torn or %w; the registrar fetches them from the logs when it starts", dropped, durable.ErrDamaged)
 	}
 	return s, nil
+}
+
+// Identify returns the ID of each cohort's log in a stopped registrar's folder, if its manifest is readable.
+func Identify(disk host.Disk) (logs []kt.Hash) {
+	var m manifest
+	if manifestFile.Load(disk, &m) != nil {
+		return nil
+	}
+	for _, e := range m.Entries {
+		logs = append(logs, e.Log)
+	}
+	return logs
 }

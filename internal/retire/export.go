@@ -1,6 +1,7 @@
 package retire
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"path"
@@ -43,55 +44,57 @@ func (o Operator) Retire(ctx context.Context, log, dir string) error {
 	if err != nil {
 		return fmt.Errorf("the recorded receipt: %w", err)
 	}
-	if err := d.export(ctx, folder(dir)); err != nil {
+	if err := d.export(ctx, dir); err != nil {
 		return err
 	}
 	return d.noteRetired(ctx)
 }
 
-func (d *retirement) export(ctx context.Context, out folder) error {
-	w, err := d.newWriter(ctx)
+func (d *retirement) export(ctx context.Context, dir string) error {
+	proofs, err := d.prove(ctx, d.log, d.log, chain.TopicSealed, chain.TopicSuccessor)
 	if err != nil {
 		return err
 	}
-	for done := kt.Size(0); done < w.Size(); {
-		span := protocol.Span{First: kt.Position(done), End: min(done+protocol.MaxLeaves, w.Size())}
+	w, err := archive.NewWriter(d.log.Config(), archive.Index{Sealed: proofs[0], Successor: proofs[1]})
+	if err != nil {
+		return err
+	}
+	index, err := d.PublishTree(dir, "exporting the log tree", w, func(span protocol.Span) ([]byte, error) {
 		leaves, err := askReplicas(ctx, d.Operator, d.log, protocol.Leaves, &span)
 		if err != nil {
-			return err
+			return nil, err
 		}
-		if err := d.store(out, w.Add(*leaves)...); err != nil {
-			return err
-		}
-		done = span.End
-		d.report("exporting the log tree", uint64(done), uint64(w.Size()))
-	}
-	tiles, index, err := w.Finish()
+		return *leaves, nil
+	})
 	if err != nil {
-		return err
-	}
-	if err := d.store(out, tiles...); err != nil {
 		return err
 	}
 	// A crash before this leaves tiles with no index, which no phone reads.
-	return d.store(out, index)
+	return d.Publish(dir, index)
 }
 
-func (d *retirement) newWriter(ctx context.Context) (*archive.Writer, error) {
-	proofs, err := d.prove(ctx, d.log, d.log, chain.TopicSealed, chain.TopicSuccessor)
-	if err != nil {
-		return nil, err
+// PublishTree puts the tiles of a log's tree in an archive's folder, and returns the index that may follow them.
+func (o Operator) PublishTree(dir, step string, w *archive.Writer, read func(protocol.Span) (leaves []byte, err error)) (index archive.File, _ error) {
+	for done := kt.Size(0); done < w.Size(); {
+		span := protocol.Span{First: kt.Position(done), End: min(done+protocol.MaxLeaves, w.Size())}
+		leaves, err := read(span)
+		if err == nil {
+			err = o.Publish(dir, w.Add(leaves)...)
+		}
+		if err != nil {
+			return index, err
+		}
+		done = span.End
+		o.report(step, uint64(done), uint64(w.Size()))
 	}
-	return archive.NewWriter(d.log.Config(), archive.Index{Sealed: proofs[0], Successor: proofs[1]})
+	tiles, index, err := w.Finish()
+	return index, cmp.Or(err, o.Publish(dir, tiles...))
 }
 
-// Publish puts files in an archive's folder, each whole or not at all.
+// Publish puts files in an archive's folder, each whole or not at all. It returns once they, and the
+// folders that lead to them, are on disk.
 func (o Operator) Publish(dir string, files ...archive.File) error {
-	return o.store(folder(dir), files...)
-}
-
-// store returns once the files, and the folders that lead to them, are on disk.
-func (o Operator) store(out folder, files ...archive.File) error {
+	out := folder(dir)
 	err := host.Each(o.Host, len(files), syncers, func(i int) error { return out.put(files[i].Name, files[i].Content) })
 	for i := 0; i < len(files) && err == nil; i++ {
 		if dir := path.Dir(files[i].Name); i == 0 || dir != path.Dir(files[i-1].Name) {

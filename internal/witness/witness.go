@@ -136,9 +136,7 @@ var file = durable.File{Name: "witnessed", Magic: "keyferry witness 1\n"}
 type record protocol.WitnessState
 
 func (r *record) Code(c *wire.Codec) {
-	wire.Uint(c, &r.Head.Size)
-	c.Fixed(r.Head.Root[:])
-	c.Bytes(&r.Head.Signature)
+	protocol.CodeSignedRoot(&r.Head, c)
 	c.Bytes(&r.Fork)
 }
 

@@ -46,7 +46,7 @@ func MakeAuditorKey(dir string, suite kt.Suite, o Options) (string, error) {
 	err := load(path, key)
 	if errors.Is(err, fs.ErrNotExist) {
 		key = &auditorKey{suite, o.draw(filepath.Base(dir) + " auditor")}
-		err = save(path, encode(key))
+		err = Save(path, encode(key))
 	}
 	if err != nil {
 		return "", err

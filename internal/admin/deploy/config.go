@@ -1,6 +1,7 @@
 package deploy
 
 import (
+	"cmp"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -44,12 +45,8 @@ func readConfig(dir string) (c *config, err error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", webFile, err)
 	}
-	c.tickets, err = readTickets(dir)
-	if err != nil {
-		return nil, err
-	}
 	_, err = token.NewVerifier(c.tokens())
-	return c, err
+	return c, cmp.Or(loadIfThere(filepath.Join(dir, ticketsFile), &c.tickets), err)
 }
 
 func (c *config) index() error {

@@ -224,7 +224,7 @@ func TestReloadKeepsTheLastGoodReading(t *testing.T) {
 			if !replaced {
 				content = good[path]
 			}
-			save(filepath.Join(bundle, path), []byte(content))
+			Save(filepath.Join(bundle, path), []byte(content))
 		}
 		f.stamp = "" // the file system's clock is too coarse for changes this quick
 		_, err := f.Reload()
@@ -279,7 +279,7 @@ func TestMachinesWithOneSeedAgree(t *testing.T) {
 
 func TestFilesAsPeopleSaveThem(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "c.toml")
-	save(path, []byte("\uFEFF"+strings.ReplaceAll(strings.TrimSpace(small), "\n", "\r\n")))
+	Save(path, []byte("\uFEFF"+strings.ReplaceAll(strings.TrimSpace(small), "\n", "\r\n")))
 	if spec := must(ReadSpec(path)); spec.Logs[0].Cells[1].Replicas[0].Public != "b:2" {
 		t.Errorf("read %+v", spec)
 	}

@@ -3,7 +3,9 @@ package deploy
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 
@@ -91,11 +93,16 @@ func load(path string, d document) error {
 	return nil
 }
 
-// Save is save for a node that keeps a file of its own.
-func Save(path string, content []byte) error { return save(path, content) }
+// loadIfThere is load, but leaves d as it is if there is no such file.
+func loadIfThere(path string, d document) error {
+	if err := load(path, d); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
 
-// save replaces a private file durably, unless it has that content already.
-func save(path string, content []byte) error {
+// Save replaces a private file durably, unless it has that content already.
+func Save(path string, content []byte) error {
 	if old, err := os.ReadFile(path); err == nil && bytes.Equal(old, content) {
 		return nil
 	}

@@ -182,7 +182,7 @@ func (d *deployment) write() error {
 }
 
 func (d *deployment) saveSecrets() error {
-	return save(filepath.Join(d.dir, secretsFile), encode(d.secrets))
+	return Save(filepath.Join(d.dir, secretsFile), encode(d.secrets))
 }
 
 func (d *deployment) writeConfig(folder string, n *layout.Node) error {
@@ -197,7 +197,7 @@ func (d *deployment) writeConfig(folder string, n *layout.Node) error {
 		name    string
 		content []byte
 	}{{authoritiesFile, d.authorities}, {identityFile, identity}, {keysFile, encode(d.secrets.heldBy(n.Identity))}, {manifestFile, d.encoded}} {
-		if err := save(filepath.Join(folder, file.name), file.content); err != nil {
+		if err := Save(filepath.Join(folder, file.name), file.content); err != nil {
 			return err
 		}
 	}

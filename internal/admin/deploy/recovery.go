@@ -1,21 +1,16 @@
 package deploy
 
 import (
-	"bytes"
 	"cmp"
 	"crypto/ed25519"
 	"crypto/rand"
-	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"reflect"
 	"slices"
-	"time"
 
-	"keyferry.example/keyferry/internal/move"
-	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
 )
 
@@ -46,7 +41,7 @@ func ReadRecovery(dir string) (*Recovery, error) {
 		file, last Recovery
 	)
 	for name, d := range map[string]document{manifestFile: &m, recoveryFile: &file, recoveryCopy: &last} {
-		if err := load(filepath.Join(dir, name), d); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if err := loadIfThere(filepath.Join(dir, name), d); err != nil {
 			return nil, err
 		}
 	}
@@ -91,10 +86,10 @@ func spread(dir string, m *manifest) error {
 	for _, n := range m.Layout.Nodes() {
 		folders = append(folders, Bundle(dir, n.Name))
 	}
-	err := save(filepath.Join(dir, manifestFile), encoded)
+	err := Save(filepath.Join(dir, manifestFile), encoded)
 	for _, folder := range folders {
 		if err == nil && m.Recovery.Revision == m.Revision && revisionOf(folder) == m.Revision-1 {
-			err = save(filepath.Join(folder, manifestFile), encoded)
+			err = Save(filepath.Join(folder, manifestFile), encoded)
 		}
 	}
 	return err
@@ -118,11 +113,11 @@ func (d *deployment) carryRecovery(before *manifest) error {
 // publish writes the PublicFile, after the copy of the Recovery that it holds.
 func publish(dir string, public *Public, r *Recovery) error {
 	if public.Recovery = r; r != nil {
-		if err := save(filepath.Join(dir, recoveryFile), encode(r)); err != nil {
+		if err := Save(filepath.Join(dir, recoveryFile), encode(r)); err != nil {
 			return err
 		}
 	}
-	return save(filepath.Join(dir, PublicFile), encode(public))
+	return Save(filepath.Join(dir, PublicFile), encode(public))
 }
 
 type recoveryKey struct {
@@ -138,7 +133,7 @@ func NewRecoveryKey(path string) (ed25519.PublicKey, error) {
 	}
 	var key recoveryKey
 	rand.Read(key.Seed[:])
-	return ed25519.NewKeyFromSeed(key.Seed[:]).Public().(ed25519.PublicKey), save(path, encode(&key))
+	return ed25519.NewKeyFromSeed(key.Seed[:]).Public().(ed25519.PublicKey), Save(path, encode(&key))
 }
 
 // ReadRecoveryKey reads what NewRecoveryKey wrote.
@@ -172,50 +167,5 @@ func WriteNotice(path string, notice *chain.Notice) error {
 	if err != nil {
 		return err
 	}
-	return save(path, encoded)
-}
-
-// TrailIndex finds labels in the audit trail of erasures.
-type TrailIndex struct {
-	key     trailKey
-	entries map[[fingerprintSize]byte][]*TrailEntry
-}
-
-// IndexErasures reads the whole audit trail.
-func (f *Folder) IndexErasures() (*TrailIndex, error) {
-	key, err := os.ReadFile(filepath.Join(f.Dir, trailKeyFile))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
-	}
-	x := &TrailIndex{key, map[[fingerprintSize]byte][]*TrailEntry{}}
-	_, err = f.readTrail(func(e *TrailEntry) (bool, error) {
-		if !bytes.Equal(e.KeyID, x.key.id()) {
-			return false, fmt.Errorf("its labels cannot be kept erased without the %s that it was made with: restore that file", trailKeyFile)
-		}
-		summary := e.Summary()
-		for _, fingerprint := range e.Fingerprints {
-			var short [fingerprintSize]byte
-			copy(short[:], fingerprint)
-			x.entries[short] = append(x.entries[short], &summary)
-		}
-		return false, nil
-	})
-	return x, err
-}
-
-// clockSlack is how far a log's clock may be ahead of the operator's. When in doubt, a value is erased.
-const clockSlack = time.Minute
-
-// Covers reports whether an erasure was meant for the version of a label that an entry of a log added.
-// If the log never took that erasure, the time of the entry decides.
-func (x *TrailIndex) Covers(log string, label []byte, entry kt.Position, added func() time.Time) bool {
-	if len(x.entries) == 0 {
-		return false
-	}
-	return slices.ContainsFunc(x.entries[[fingerprintSize]byte(x.key.fingerprint(label))], func(e *TrailEntry) bool {
-		if i := slices.IndexFunc(e.Logs, func(l move.LogErasure) bool { return l.Log == log && l.Size > 0 }); i >= 0 {
-			return entry.Size() <= e.Logs[i].Size
-		}
-		return added().Before(e.Started.Add(clockSlack))
-	})
+	return Save(path, encoded)
 }

@@ -32,7 +32,7 @@ func WriteSpec(path string, spec *Spec) error {
 	if err != nil {
 		return err
 	}
-	return save(path, text)
+	return Save(path, text)
 }
 
 // ReplaceInSpec replaces whole quoted strings in a cluster file, and keeps the rest of its text.
@@ -48,7 +48,7 @@ func ReplaceInSpec(path string, replacements map[string]string) error {
 	for from, to := range replacements {
 		pairs = append(pairs, `"`+from+`"`, `"`+to+`"`, `'`+from+`'`, `'`+to+`'`)
 	}
-	return save(path, []byte(strings.NewReplacer(pairs...).Replace(string(text))))
+	return Save(path, []byte(strings.NewReplacer(pairs...).Replace(string(text))))
 }
 
 // readText reads a file that a person saved, which may start with a byte order mark.

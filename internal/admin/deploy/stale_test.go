@@ -65,7 +65,7 @@ func TestAnOldBackupDoesNotOverwriteLaterBundles(t *testing.T) {
 			t.Fatal(err)
 		}
 		for _, path := range []string{secretsFile, manifestFile} {
-			save(filepath.Join(dir, path), []byte(backup[path]))
+			Save(filepath.Join(dir, path), []byte(backup[path]))
 		}
 		before := files(dir)
 		wantError(t, initText(dir, Options{}, addSuccessor...), "out of date")
@@ -129,7 +129,7 @@ func TestANodeRefusesOtherKeysForALogThatItKnows(t *testing.T) {
 		}
 	}
 	f := open(t, Bundle(dir, "a-1"))
-	save(filepath.Join(f.Dir, manifestFile), []byte(files(backup)[manifestFile]))
+	Save(filepath.Join(f.Dir, manifestFile), []byte(files(backup)[manifestFile]))
 	f.stamp = ""
 	_, err := f.Reload()
 	wantError(t, err, `give log "new" other keys`)

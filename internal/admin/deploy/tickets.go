@@ -1,8 +1,6 @@
 package deploy
 
 import (
-	"errors"
-	"io/fs"
 	"path/filepath"
 
 	"keyferry.example/keyferry/internal/layout"
@@ -23,16 +21,7 @@ func (d *deployment) writeTickets(folder string, id layout.Identity) error {
 		return nil
 	}
 	secret := Options{Seed: []byte(d.secrets.Authority.Current)}.draw("tickets " + id.Log)
-	return save(filepath.Join(folder, ticketsFile), encode(&tickets{secret}))
-}
-
-// readTickets returns a zero secret for a bundle that has none.
-func readTickets(dir string) (t tickets, err error) {
-	err = load(filepath.Join(dir, ticketsFile), &t)
-	if errors.Is(err, fs.ErrNotExist) {
-		return t, nil
-	}
-	return t, err
+	return Save(filepath.Join(folder, ticketsFile), encode(&tickets{secret}))
 }
 
 // TicketSecret returns the secret that a log's servers share for TLS session tickets, or zeros.

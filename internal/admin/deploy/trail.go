@@ -18,6 +18,7 @@ import (
 	"github.com/gofrs/flock"
 
 	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/kt"
 )
 
 // The audit trail of erasures is a folder with a file for each. A label appears there only as a
@@ -81,7 +82,7 @@ func (f *Folder) saveTrailEntry(e *TrailEntry) error {
 	if err != nil {
 		return err
 	}
-	return save(filepath.Join(f.Dir, trailFolder, e.ID+".json"), append(content, '\n'))
+	return Save(filepath.Join(f.Dir, trailFolder, e.ID+".json"), append(content, '\n'))
 }
 
 // Summary returns the entry without its fingerprints.
@@ -98,16 +99,23 @@ func (f *Folder) Erasures() ([]TrailEntry, error) {
 
 // ErasuresOf is like Erasures, for those that named a label.
 func (f *Folder) ErasuresOf(label []byte) ([]TrailEntry, error) {
+	return f.readKeyedTrail("matched", func(key trailKey, e *TrailEntry) bool {
+		fingerprint := key.fingerprint(label)
+		return slices.ContainsFunc(e.Fingerprints, func(other []byte) bool { return bytes.Equal(other, fingerprint) })
+	})
+}
+
+// readKeyedTrail is readTrail for a purpose that needs the key which each entry was made with.
+func (f *Folder) readKeyedTrail(purpose string, wanted func(trailKey, *TrailEntry) bool) ([]TrailEntry, error) {
 	key, err := os.ReadFile(filepath.Join(f.Dir, trailKeyFile))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	id, fingerprint := trailKey(key).id(), trailKey(key).fingerprint(label)
 	return f.readTrail(func(e *TrailEntry) (bool, error) {
-		if !bytes.Equal(e.KeyID, id) {
-			return false, fmt.Errorf("its labels cannot be matched without the %s that it was made with: restore that file", trailKeyFile)
+		if !bytes.Equal(e.KeyID, trailKey(key).id()) {
+			return false, fmt.Errorf("its labels cannot be %s without the %s that it was made with: restore that file", purpose, trailKeyFile)
 		}
-		return slices.ContainsFunc(e.Fingerprints, func(other []byte) bool { return bytes.Equal(other, fingerprint) }), nil
+		return wanted(key, e), nil
 	})
 }
 
@@ -165,7 +173,7 @@ func (f *Folder) ensureTrailKey() (trailKey, error) {
 	key, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		key = []byte(rand.Text())
-		return key, save(path, key)
+		return key, Save(path, key)
 	}
 	if err == nil && len(key) < fingerprintSize {
 		return nil, fmt.Errorf("%s is cut short: restore it, or remove it to start a new key", path)
@@ -181,4 +189,42 @@ func (k trailKey) sum(purpose string, data []byte) []byte {
 	mac := hmac.New(sha256.New, k)
 	mac.Write(append([]byte(purpose), data...))
 	return mac.Sum(nil)[:fingerprintSize]
+}
+
+// TrailIndex finds labels in the audit trail of erasures.
+type TrailIndex struct {
+	key     trailKey
+	entries map[[fingerprintSize]byte][]*TrailEntry
+}
+
+// IndexErasures reads the whole audit trail.
+func (f *Folder) IndexErasures() (*TrailIndex, error) {
+	x := &TrailIndex{entries: map[[fingerprintSize]byte][]*TrailEntry{}}
+	_, err := f.readKeyedTrail("kept erased", func(key trailKey, e *TrailEntry) bool {
+		summary := e.Summary()
+		for _, fingerprint := range e.Fingerprints {
+			var short [fingerprintSize]byte
+			copy(short[:], fingerprint)
+			x.key, x.entries[short] = key, append(x.entries[short], &summary)
+		}
+		return false
+	})
+	return x, err
+}
+
+// clockSlack is how far a log's clock may be ahead of the operator's. When in doubt, a value is erased.
+const clockSlack = time.Minute
+
+// Covers reports whether an erasure was meant for the version of a label that an entry of a log added.
+// If the log never took that erasure, the time of the entry decides.
+func (x *TrailIndex) Covers(log string, label []byte, entry kt.Position, added func() time.Time) bool {
+	if len(x.entries) == 0 {
+		return false
+	}
+	return slices.ContainsFunc(x.entries[[fingerprintSize]byte(x.key.fingerprint(label))], func(e *TrailEntry) bool {
+		if i := slices.IndexFunc(e.Logs, func(l move.LogErasure) bool { return l.Log == log && l.Size > 0 }); i >= 0 {
+			return entry.Size() <= e.Logs[i].Size
+		}
+		return added().Before(e.Started.Add(clockSlack))
+	})
 }

@@ -111,5 +111,5 @@ func (d *deployment) writeAddresses() error {
 	if err != nil {
 		return err
 	}
-	return save(filepath.Join(d.dir, AddressesFile), file)
+	return Save(filepath.Join(d.dir, AddressesFile), file)
 }

@@ -27,7 +27,6 @@ type Cluster struct {
 	Detach bool
 	// Program, if set, is the keyferry that those nodes run, in place of this program.
 	Program string
-	seed    []byte
 }
 
 // Open opens a folder that Up or Prepare made.
@@ -36,11 +35,17 @@ func Open(dir string) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	if _, err := os.Stat(filepath.Join(dir, specFile)); errors.Is(err, fs.ErrNotExist) {
+	if !Is(dir) {
 		folder.Close()
 		return nil, fmt.Errorf("%s was made by `keyferry init`: start and stop its nodes on their own machines", dir)
 	}
 	return &Cluster{Folder: folder}, nil
+}
+
+// Is reports whether a deployment's nodes are on this machine.
+func Is(dir string) bool {
+	_, err := os.Stat(filepath.Join(dir, specFile))
+	return !errors.Is(err, fs.ErrNotExist)
 }
 
 // Prepare makes a deployment in a new folder, but creates no log and starts no node.
@@ -61,7 +66,7 @@ func found(dir string, shape Shape, write writer) (*Cluster, error) {
 	}
 	c, err := Open(dir)
 	if err == nil {
-		c.Detach, c.Program, c.seed = shape.Detach, shape.Program, shape.Seed
+		c.Detach, c.Program = shape.Detach, shape.Program
 	}
 	return c, err
 }

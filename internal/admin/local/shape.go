@@ -45,8 +45,6 @@ type Shape struct {
 	Detach bool
 	// Vouch is the operator's word that no log which lacks a witness was restored from a backup.
 	Vouch bool
-	// Seed is deploy.Options.Seed.
-	Seed []byte
 }
 
 const (

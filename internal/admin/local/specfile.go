@@ -29,7 +29,7 @@ func create(dir string, shape Shape, write writer) error {
 		return err
 	}
 	if generated {
-		if err := deploy.AppointAuditors(dir, spec, deploy.Options{Seed: shape.Seed}); err != nil {
+		if err := deploy.AppointAuditors(dir, spec, deploy.Options{}); err != nil {
 			return err
 		}
 		if err := deploy.WriteSpec(path, spec); err != nil {
@@ -39,7 +39,7 @@ func create(dir string, shape Shape, write writer) error {
 	if err := markVersion(dir); err != nil {
 		return err
 	}
-	err = write(dir, spec, deploy.Options{Seed: shape.Seed})
+	err = write(dir, spec, deploy.Options{})
 	if err != nil && generated { // or the next run would ignore its corrected flags
 		return errors.Join(err, os.Remove(path))
 	}
@@ -61,7 +61,7 @@ func (c *Cluster) change(stopped bool, edit func(*deploy.Spec)) error {
 	if err != nil {
 		return err
 	}
-	if err := deploy.Init(c.Dir, spec, deploy.Options{Seed: c.seed}); err != nil {
+	if err := deploy.Init(c.Dir, spec, deploy.Options{}); err != nil {
 		return err
 	}
 	if edited {

@@ -11,11 +11,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"keyferry.example/keyferry/api"
-	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/platform/wire"
 	"keyferry.example/keyferry/internal/store"
 	"keyferry.example/keyferry/internal/transport/protocol"
+	"keyferry.example/keyferry/internal/transport/retry"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
 )
@@ -34,15 +34,8 @@ const (
 var erasedMark = chain.Value{Kind: chain.KindErased}.Encode()
 
 func (r *Recovery) put(ctx context.Context, intent protocol.Intent, items []protocol.Item) (*protocol.PutResults, error) {
-	for deadline := r.Host.Uptime() + patience; ; {
-		results, err := r.Put(ctx, r.Target.Name, intent, items)
-		if err == nil || !api.AsError(err).Code.Temporary() || api.Is(err, api.Halted) || r.Host.Uptime() > deadline {
-			return results, err
-		}
-		if err := host.Sleep(ctx, r.Host, r.Target.Period); err != nil {
-			return nil, err
-		}
-	}
+	policy := retry.Policy{Pause: r.Target.Period, Patience: patience, If: retry.Passing}
+	return retry.Do(ctx, r.Host, policy, func(int) (*protocol.PutResults, error) { return r.Put(ctx, r.Target.Name, intent, items) })
 }
 
 func (r *Recovery) fillFrom(ctx context.Context, s *source, p *progress) error {

@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -13,8 +14,8 @@ import (
 	"keyferry.example/keyferry/kt/chain"
 )
 
-func (r *Recovery) store(files ...archive.File) error {
-	return retire.Operator{Host: r.Host}.Publish(r.Archive, files...)
+func (r *Recovery) publisher() retire.Operator {
+	return retire.Operator{Host: r.Host, Progress: r.Progress}
 }
 
 // exportTrees publishes the log tree of each log that has a copy, by which a phone tells whether its head
@@ -42,22 +43,17 @@ func (r *Recovery) exportTrees(p *plan) error {
 
 func (r *Recovery) exportTree(s *source, v survivor) error {
 	w := archive.NewEndedWriter(s.end.Log, s.end.Size, s.end.Root)
-	for done := kt.Size(0); done < s.end.Size; {
-		var leaves []byte
-		for end := min(done+protocol.MaxLeaves, s.end.Size); done < end; done++ {
-			leaf := v.Log().Subtree(0, uint64(done))
+	_, err := r.publisher().PublishTree(r.Archive, "exporting the log tree of "+s.log.Name, w, func(span protocol.Span) (leaves []byte, _ error) {
+		for i := uint64(span.First); i < uint64(span.End); i++ {
+			leaf := v.Log().Subtree(0, i)
 			leaves = append(leaves, leaf[:]...)
 		}
-		if err := r.store(w.Add(leaves)...); err != nil {
-			return err
-		}
-		r.Progress("exporting the log tree of "+s.log.Name, uint64(done), uint64(s.end.Size))
-	}
-	tiles, _, err := w.Finish()
-	if err != nil {
+		return leaves, nil
+	})
+	if errors.Is(err, kt.ErrProof) {
 		return fmt.Errorf("%s: %w", v.name, err)
 	}
-	return r.store(tiles...)
+	return err
 }
 
 // Publish records a notice in the target, which then takes users' writes, and puts it in the archive.
@@ -80,5 +76,5 @@ func (r *Recovery) Publish(ctx context.Context, notice *chain.Notice) ([]byte, e
 	if err != nil || !recorded.Says(notice) {
 		return nil, api.Errorf(api.Invalid, "log %q already records another notice", r.Target.Name)
 	}
-	return encoded, r.store(archive.File{Name: archive.NoticeName, Content: encoded})
+	return encoded, r.publisher().Publish(r.Archive, archive.File{Name: archive.NoticeName, Content: encoded})
 }

@@ -77,10 +77,7 @@ func Collect(ctx context.Context, net rpc.Network, cluster *layout.Cluster) *Rep
 		r.Nodes[i] = ask(ctx, net, nodes[i])
 		return nil
 	})
-	byName := map[string]*Node{}
-	for _, n := range r.Nodes {
-		byName[n.Name] = n
-	}
+	byName := r.byName()
 	for _, l := range cluster.Logs {
 		summary := summarise(l, byName, cluster.Successor(l.Name) != nil)
 		summary.Outage = summary.outage(l, byName, r.Time)
@@ -92,6 +89,14 @@ func Collect(ctx context.Context, net rpc.Network, cluster *layout.Cluster) *Rep
 		}
 	}
 	return r
+}
+
+func (r *Report) byName() map[string]*Node {
+	nodes := map[string]*Node{}
+	for _, n := range r.Nodes {
+		nodes[n.Name] = n
+	}
+	return nodes
 }
 
 // Log returns the log with this name.

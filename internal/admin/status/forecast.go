@@ -82,10 +82,7 @@ func (r *Report) Forecast(from, to *layout.Log, p move.Progress) Forecast {
 	if p.Fenced == 0 {
 		f.Least += from.IdleLease
 	}
-	nodes := map[string]*Node{}
-	for _, n := range r.Nodes {
-		nodes[n.Name] = n
-	}
+	nodes := r.byName()
 	f.addDisks(from, nodes, tombstoneBytes)
 	f.addDisks(to, nodes, copyBytes+meanValue(from, nodes))
 	f.addMemories(from, nodes, 0)

@@ -24,17 +24,13 @@ type sample struct {
 
 // measure compares two reports. A node that restarted, or missed either, counts for nothing.
 func measure(before, now *Report) sample {
-	earlier := make(map[string]*deploy.Usage, len(before.Nodes))
-	for _, n := range before.Nodes {
-		earlier[n.Name] = n.Usage
-	}
-	used := make(map[string]*deploy.Usage)
+	earlier, used := before.byName(), make(map[string]*deploy.Usage)
 	for _, l := range now.Logs {
 		used[l.Name] = new(deploy.Usage)
 	}
 	for _, n := range now.Nodes {
-		if was := earlier[n.Name]; was != nil && n.Usage != nil && was.Started.Equal(n.Usage.Started) && used[n.Log] != nil {
-			addGrowth(used[n.Log], was, n.Usage)
+		if was := earlier[n.Name]; was != nil && was.Usage != nil && n.Usage != nil && was.Usage.Started.Equal(n.Usage.Started) && used[n.Log] != nil {
+			addGrowth(used[n.Log], was.Usage, n.Usage)
 		}
 	}
 	s := sample{now.Time, make(map[string]load)}

@@ -64,10 +64,7 @@ type retirement struct {
 
 func newView(cluster *layout.Cluster, r *Report, history []sample, retirements []retirement) *view {
 	v := &view{Time: r.Time, Charts: charts(r.Logs, history)}
-	nodes, retired := map[string]*Node{}, map[string]bool{}
-	for _, n := range r.Nodes {
-		nodes[n.Name] = n
-	}
+	nodes, retired := r.byName(), map[string]bool{}
 	for _, l := range cluster.Logs {
 		retired[l.Name] = len(l.Cells) == 0 ||
 			slices.ContainsFunc(retirements, func(r retirement) bool { return r.Log == l.Name && r.Status != nil && r.Status.Retired })
