@@ -11,78 +11,92 @@ import (
 const (
 	// PipelineProtocol is what a caller offers in the TLS handshake, in place of HTTP, to get a pipeline.
 	PipelineProtocol = "keyferry-pipeline/1"
-	// MaxPipedRequest bounds a search on a pipeline, its token included.
+	// MaxPipedRequest bounds a request on a pipeline, its token included.
 	MaxPipedRequest = 8 << 10
 )
 
 const (
-	flagCompact = 8   // asks for the compact encoding, or says that a reply is in it
-	flagPacked  = 16  // is accepted from edge servers of 0.2.0, and means nothing
-	flagAbsence = 128 // says that a reply is as AppendAbsence writes it
+	flagThenSearch = 2   // of a request
+	flagCompact    = 8   // asks for the compact encoding, or says that a reply is in it
+	flagPacked     = 16  // is accepted from edge servers of 0.2.0, and means nothing
+	flagOperation  = 64  // says that a request names its operation, and so need not be a search
+	flagAbsence    = 128 // says that a reply is as AppendAbsence writes it
 )
 
-var errMalformedPiped = Errorf(Invalid, "malformed search on a pipeline")
+// ErrMalformedPiped is also how a server of a release before 0.4.0 refuses any piped request but a plain search.
+var ErrMalformedPiped = Errorf(Invalid, "malformed search on a pipeline")
 
-// PipedSearch is a search as it travels on a pipeline.
-type PipedSearch struct {
-	Body, Token []byte
-	MinSize     uint64
-	Compact     bool
+// PipedRequest is a Request as it travels on a pipeline.
+type PipedRequest struct {
+	Op                  Op
+	Body, Token         []byte
+	Nonce               string
+	MinSize             uint64
+	Closing, ThenSearch bool
+	Compact             bool
 	// Short asks for the short form, without the hashes in Tops.
 	Short bool
 	Tops  kt.HeldTops
 }
 
-// Len returns the length of the encoded search.
-func (s *PipedSearch) Len() int {
-	length := 1 + 8 + 4 + len(s.Token) + len(s.Body)
-	if s.Short {
-		length += 4 + len(s.Tops)
+// Slow reports whether the request may take much longer than a round trip.
+func (q *PipedRequest) Slow() bool { return q.Closing || q.Op != OpSearch && q.Op != OpHead }
+
+// Append appends the encoded request.
+func (q *PipedRequest) Append(out []byte) []byte {
+	flags := flagIf(q.Closing, flagClosing) | flagIf(q.ThenSearch, flagThenSearch)
+	named := q.Op != OpSearch || q.Nonce != "" || flags != 0
+	flags |= flagIf(q.Compact, flagCompact) | flagIf(q.Short, flagShort) | flagIf(named, flagOperation)
+	out = appendBody(binary.BigEndian.AppendUint64(append(out, flags), q.MinSize), q.Token)
+	if q.Short {
+		out = appendBody(out, q.Tops)
 	}
-	return length
+	if named {
+		out = appendBody(appendBody(out, []byte(q.Op)), []byte(q.Nonce))
+	}
+	return append(out, q.Body...)
 }
 
-// Append appends the encoded search.
-func (s *PipedSearch) Append(out []byte) []byte {
-	out = binary.BigEndian.AppendUint64(append(out, flagIf(s.Compact, flagCompact)|flagIf(s.Short, flagShort)), s.MinSize)
-	out = appendBody(out, s.Token)
-	if s.Short {
-		out = appendBody(out, s.Tops)
-	}
-	return append(out, s.Body...)
-}
-
-// ParsePipedSearch is the inverse of Append. The search shares memory with in.
-func ParsePipedSearch(in []byte) (s PipedSearch, err error) {
+// ParsePipedRequest is the inverse of Append. The request shares memory with in.
+func ParsePipedRequest(in []byte) (q PipedRequest, err error) {
 	var flags uint8
-	rest := cryptobyte.String(in)
-	if !rest.ReadUint8(&flags) || flags&^(flagCompact|flagPacked|flagShort) != 0 || !rest.ReadUint64(&s.MinSize) || !readBody(&rest, &s.Token) {
-		return s, errMalformedPiped
+	rest, known := cryptobyte.String(in), uint8(flagCompact|flagPacked|flagShort)
+	ok := rest.ReadUint8(&flags) && rest.ReadUint64(&q.MinSize) && readBody(&rest, &q.Token)
+	q.Op, q.Closing, q.ThenSearch = OpSearch, flags&flagClosing != 0, flags&flagThenSearch != 0
+	q.Compact, q.Short = flags&flagCompact != 0, flags&flagShort != 0
+	if q.Short {
+		ok = ok && readBody(&rest, (*[]byte)(&q.Tops))
 	}
-	s.Compact, s.Short = flags&flagCompact != 0, flags&flagShort != 0
-	if s.Short && !readBody(&rest, (*[]byte)(&s.Tops)) {
-		return s, errMalformedPiped
+	if flags&flagOperation != 0 {
+		var op, nonce []byte
+		ok = ok && readBody(&rest, &op) && readBody(&rest, &nonce)
+		q.Op, q.Nonce, known = Op(op), string(nonce), known|flagOperation|flagClosing|flagThenSearch
 	}
-	s.Body = rest
-	return s, nil
+	if q.Body = rest; !ok || flags&^known != 0 {
+		return q, ErrMalformedPiped
+	}
+	return q, nil
 }
 
-// AppendPipedReply appends the answer to a PipedSearch.
-func AppendPipedReply(out []byte, reply Reply, compact bool) []byte {
-	if len(reply.Unsealed) > 0 {
-		return AppendAbsence(append(out, reply.flags()|flagAbsence), reply)
+// PipedReply returns the flags with which the answer to a PipedRequest starts, and the body that follows them.
+// That is the reply's own, or else is appended to spare, which is empty.
+func PipedReply(spare *[]byte, reply Reply, compact bool) (flags byte, body []byte) {
+	switch {
+	case len(reply.Unsealed) > 0:
+		*spare = AppendAbsence(*spare, reply)
+		return reply.flags() | flagAbsence, *spare
+	case compact && !reply.Short:
+		*spare = AppendCompact(*spare, reply.Body)
+		return reply.flags() | flagCompact, *spare
 	}
-	if compact && !reply.Short {
-		return AppendCompact(append(out, reply.flags()|flagCompact), reply.Body)
-	}
-	return append(append(out, reply.flags()), reply.Body...)
+	return reply.flags(), reply.Body
 }
 
-// ParsePipedReply is the inverse of AppendPipedReply. The reply may be Short, and share memory with in.
+// ParsePipedReply reads the flags and the body of PipedReply. The reply may be Short, and share memory with in.
 func ParsePipedReply(in []byte) (reply *Reply, err error) {
 	reply = new(Reply)
 	if len(in) == 0 || !reply.setFlags(in[0]&^(flagCompact|flagAbsence)) {
-		return nil, errMalformedPiped
+		return nil, ErrMalformedPiped
 	}
 	reply.Body = in[1:]
 	switch in[0] & (flagCompact | flagAbsence) {
@@ -91,7 +105,7 @@ func ParsePipedReply(in []byte) (reply *Reply, err error) {
 	case flagAbsence:
 		err = reply.readAbsence(reply.Body)
 	case flagCompact | flagAbsence:
-		err = errMalformedPiped
+		err = ErrMalformedPiped
 	}
 	return reply, err
 }

@@ -2,19 +2,30 @@ package api
 
 import (
 	"bytes"
+	"reflect"
 	"testing"
 )
 
+func pipedReply(reply Reply, compact bool) []byte {
+	flags, body := PipedReply(new([]byte), reply, compact)
+	return append([]byte{flags}, body...)
+}
+
 func FuzzPipedMessages(f *testing.F) {
-	f.Add((&PipedSearch{Body: []byte("search"), Token: []byte("token"), MinSize: 7, Compact: true}).Append(nil))
-	f.Add((&PipedSearch{Body: []byte("search"), Short: true, Tops: []byte("tops")}).Append(nil))
-	f.Add(AppendPipedReply(nil, Reply{Body: []byte("proof"), Absent: true, Sealed: true}, false))
-	f.Add(AppendPipedReply(nil, Reply{Body: []byte("proof")}, true))
+	f.Add((&PipedRequest{Op: OpSearch, Body: []byte("search"), Token: []byte("token"), MinSize: 7, Compact: true}).Append(nil))
+	f.Add((&PipedRequest{Op: OpSearch, Body: []byte("search"), Short: true, Tops: []byte("tops")}).Append(nil))
+	f.Add((&PipedRequest{Op: OpUpdate, Body: []byte("update"), Nonce: "nonce", ThenSearch: true, Closing: true}).Append(nil))
+	f.Add(pipedReply(Reply{Body: []byte("proof"), Absent: true, Sealed: true}, false))
+	f.Add(pipedReply(Reply{Body: []byte("proof")}, true))
 	f.Fuzz(func(t *testing.T, in []byte) {
-		if s, err := ParsePipedSearch(in); err == nil && in[0]&flagPacked == 0 && (s.Len() != len(in) || !bytes.Equal(s.Append(nil), in)) {
-			t.Errorf("%x was read as the search %+v", in, s)
+		if q, err := ParsePipedRequest(in); err == nil {
+			out := q.Append(nil)
+			needless := in[0]&flagPacked != 0 || in[0]&flagOperation > out[0]&flagOperation
+			if again, _ := ParsePipedRequest(out); !reflect.DeepEqual(again, q) || !needless && !bytes.Equal(out, in) {
+				t.Errorf("%x was read as the request %+v", in, q)
+			}
 		}
-		if r, err := ParsePipedReply(in); err == nil && in[0]&flagCompact == 0 && !bytes.Equal(AppendPipedReply(nil, *r, false), in) {
+		if r, err := ParsePipedReply(in); err == nil && in[0]&flagCompact == 0 && !bytes.Equal(pipedReply(*r, false), in) {
 			t.Errorf("%x was read as the reply %+v", in, r)
 		}
 	})

@@ -1,7 +1,7 @@
 // Package pipeline is a transport for an edge server, which looks labels up for many phones.
 //
-// It keeps a few connections to each replica, with any number of searches in progress on each. They
-// share packets and system calls, which cost both ends more than a proof does. Each search still
+// It keeps a few connections to each replica, with any number of requests in progress on each. They
+// share packets and system calls, which cost both ends more than a proof does. Each request still
 // carries its own token, and is admitted, charged and answered by itself, in any order.
 package pipeline
 
@@ -13,6 +13,7 @@ import (
 	"errors"
 	"net"
 	"net/url"
+	"slices"
 	"time"
 
 	"keyferry.example/keyferry/api"
@@ -20,8 +21,13 @@ import (
 	"keyferry.example/keyferry/kt"
 )
 
-// mostConnections is how many a busy replica gets. One reads about 10,000 new tokens a second.
-const mostConnections = 4
+const (
+	// mostConnections is how many a busy replica gets. One reads about 10,000 new tokens a second.
+	mostConnections = 4
+	// slowTimeout bounds an update, or monitoring.
+	slowTimeout = 20 * time.Second
+	hello       = string(api.OpSearch)
+)
 
 // Options configures a Transport.
 type Options struct {
@@ -31,12 +37,14 @@ type Options struct {
 	Plain bool
 	// Timeout bounds a search, connecting included. It defaults to 2 s.
 	Timeout time.Duration
-	// Gather is the longest that a search waits for others to share its packet. It waits at most
-	// four round trips, and not at all on a quiet connection. It defaults to 4 ms.
+	// Gather is the longest that a search waits for others to share its packet. It waits less for a replica that
+	// answers quickly, and not at all on a quiet connection. It defaults to 8 ms.
+	// An update or monitoring may wait four times as long.
 	Gather time.Duration
-	// Others carries every request but a search. It defaults to an api.HTTPTransport with the options above.
+	// Others carries the requests that are anonymous, are over 8 KiB, fetch a top or go to the registrar.
+	// It defaults to an api.HTTPTransport with the options above.
 	Others api.Transport
-	// Received, if set, is told the length of each answer to a search, as it was sent.
+	// Received, if set, is told the length of each answer on a pipeline, as it was sent.
 	Received func(ctx context.Context, bytes int)
 }
 
@@ -56,8 +64,8 @@ func New(o Options) *Transport {
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	o.Timeout, o.Others = cmp.Or(o.Timeout, 2*time.Second), cmp.Or(o.Others, api.Transport(t.http))
 	t.options, t.pipes = o, rpc.Reaching(t.reach)
-	t.pipes.Gather, t.pipes.MaxAnswer = cmp.Or(o.Gather, 4*time.Millisecond), api.MaxReply
-	t.pipes.Received, t.pipes.Connections = o.Received, mostConnections
+	t.pipes.Gather, t.pipes.MaxAnswer = cmp.Or(o.Gather, 8*time.Millisecond), api.MaxReply
+	t.pipes.Connections = mostConnections
 	return t
 }
 
@@ -72,7 +80,7 @@ func (t *Transport) reach(replica string) (string, *tls.Config) {
 	}
 }
 
-// Close ends the connections, and the searches in progress. The transport cannot be used again.
+// Close ends the connections, and the requests in progress. The transport cannot be used again.
 func (t *Transport) Close() {
 	t.cancel()
 	t.pipes.Close()
@@ -81,22 +89,43 @@ func (t *Transport) Close() {
 
 // RoundTrip implements api.Transport.
 func (t *Transport) RoundTrip(ctx context.Context, replica string, request *api.Request) (*api.Reply, error) {
-	search := api.PipedSearch{Body: request.Body, Token: []byte(request.Token), MinSize: uint64(request.MinSize)}
-	held := t.tops.at(replica)
-	search.Compact, search.Short, search.Tops = !t.options.Plain, !t.options.Plain, held.list
-	// A search that is too long would cost the others their connection.
-	if request.Op != api.OpSearch || request.Closing || search.Len() > api.MaxPipedRequest {
+	q := api.PipedRequest{
+		Op: request.Op, Body: request.Body, Token: []byte(request.Token), Nonce: request.Nonce, MinSize: uint64(request.MinSize),
+		Closing: request.Closing, ThenSearch: request.ThenSearch, Compact: !t.options.Plain, Short: !t.options.Plain,
+	}
+	held := noFrontier
+	if q.Op == api.OpSearch {
+		held = t.tops.at(replica)
+		q.Tops = held.list
+	}
+	const framing = 64
+	encoded := q.Append(make([]byte, 0, framing+len(q.Body)+len(q.Token)+len(q.Tops)))
+	// A request that is too long would cost the others their connection, and a top would hold them up.
+	if len(encoded) > api.MaxPipedRequest || request.Anonymous || q.Op == api.OpTop || !slices.Contains(api.Ops, q.Op) {
 		return t.options.Others.RoundTrip(ctx, replica, request)
 	}
-	answer, err := t.pipes.Call(ctx, replica, string(api.OpSearch), search.Append(make([]byte, 0, search.Len())), t.options.Timeout)
-	if refusal, ok := errors.AsType[*api.Error](err); ok {
+	call, limit := t.pipes.Call, t.options.Timeout
+	if q.Slow() {
+		call, limit = t.pipes.CallSlow, slowTimeout
+	}
+	answer, err := call(ctx, replica, hello, encoded, limit)
+	switch refusal, refused := errors.AsType[*api.Error](err); {
+	case refused && mayPassAlone(q.Op, refusal):
+		return t.options.Others.RoundTrip(ctx, replica, request)
+	case refused:
 		return nil, refusal
-	} else if err != nil {
+	case err != nil:
 		return nil, cmp.Or(ctx.Err(), error(api.Errorf(api.Unavailable, "%v", err)))
+	}
+	if t.options.Received != nil {
+		t.options.Received(ctx, len(answer))
+	}
+	if request.Received != nil {
+		request.Received(len(answer))
 	}
 	reply, err := api.ParsePipedReply(answer)
 	if err == nil && reply.Short {
-		err = t.expand(replica, request.Token, reply, held)
+		err = t.expand(replica, request, reply, held)
 	}
 	if err != nil { // not a refusal, since another replica may do better
 		return nil, api.Errorf(api.Unavailable, "%s: %v", replica, err)
@@ -104,16 +133,26 @@ func (t *Transport) RoundTrip(ctx context.Context, replica string, request *api.
 	return reply, nil
 }
 
+// mayPassAlone reports whether HTTP might not meet a refusal. An earlier release pipes only searches,
+// and on pipelines any stranger can use up the share of the requests that have no token.
+func mayPassAlone(op api.Op, refusal *api.Error) bool {
+	return *refusal == *api.ErrMalformedPiped || op.Public() && refusal.Code == api.Overloaded
+}
+
 // expand restores the draft's bytes, and starts to fetch the tops that have now been named often enough.
-func (t *Transport) expand(replica, token string, reply *api.Reply, held *frontier) error {
+func (t *Transport) expand(replica string, request *api.Request, reply *api.Reply, held *frontier) error {
+	reply.Short = false
+	if request.Op != api.OpSearch {
+		return reply.Decode(request.Op, api.ShortEncoding, reply.Body)
+	}
 	body, err := kt.ExpandSearch(reply.Body, held.held, api.MaxReply)
 	if err != nil {
 		return err
 	}
 	if wanted := t.tops.use(replica, kt.TopNames(make([]kt.TopName, 0, 64), reply.Body)); wanted != nil {
-		go t.fetch(replica, token, wanted)
+		go t.fetch(replica, request.Token, wanted)
 	}
-	reply.Body, reply.Short = body, false
+	reply.Body = body
 	return nil
 }
 

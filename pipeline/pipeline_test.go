@@ -23,7 +23,7 @@ func replica(t *testing.T, o Options, respond func(conn io.ReadWriter)) (search 
 	server.TLS = &tls.Config{NextProtos: []string{api.PipelineProtocol}}
 	server.Config.TLSNextProto = map[string]func(*http.Server, *tls.Conn, http.Handler){
 		api.PipelineProtocol: func(_ *http.Server, conn *tls.Conn, _ http.Handler) {
-			io.CopyN(io.Discard, conn, int64(9+len("search")+9+(&api.PipedSearch{Short: true, Tops: noFrontier.list}).Len()))
+			io.CopyN(io.Discard, conn, int64(9+len("search")+9+len((&api.PipedRequest{Op: api.OpSearch, Short: true, Tops: noFrontier.list}).Append(nil))))
 			respond(conn)
 		},
 	}

@@ -16,12 +16,13 @@ import (
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/transport/admission"
+	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/internal/transport/token"
 	"keyferry.example/keyferry/kt"
 )
 
 const (
-	keptBuffer = 256 << 10
+	keptBuffer = rpc.KeptBuffer / 4 // so none is kept that a pipeline has yet to send
 	// largeBody is the size from which even an update counts as bulk work, so that it leaves memory for lookups.
 	largeBody = 32 << 10
 	// refusalDelay slows a caller that is past its share. A refusal costs a third as much as a lookup,
@@ -58,6 +59,7 @@ type exchange struct {
 	out, compact []byte
 	ticket       *admission.Ticket
 	home         *sync.Pool
+	piped        piped // if it came on a pipeline
 }
 
 type exchangeKey struct{}
@@ -74,7 +76,9 @@ func newExchange(r *route, ticket *admission.Ticket) *exchange {
 
 // Close is called once there is no more use for the reply, by fasthttp if it sent that.
 func (x *exchange) Close() error {
-	x.ticket.Close()
+	if x.ticket != nil {
+		x.ticket.Close()
+	}
 	*x = exchange{request: api.Request{Body: kept(x.request.Body)}, out: kept(x.out), compact: kept(x.compact), home: x.home}
 	x.home.Put(x)
 	return nil
@@ -253,15 +257,20 @@ func (x *exchange) charge(pass *token.Pass, now time.Time) error {
 	return pass.Spend(now, len(items))
 }
 
-// holdReply sets the request's memory to what it takes until the caller has read the reply. A reply of the
-// usual size was allowed for, and an update has been saved by now, so those are sent in any case.
+// refusable reports whether a reply may be refused for lack of memory. One of the usual size was allowed for,
+// and an update has been saved by now.
+func (x *exchange) refusable(reply api.Reply) bool {
+	return len(reply.Body) > admission.RequestCost && x.request.Op != api.OpUpdate
+}
+
+// holdReply sets the request's memory to what it takes until the caller has read the reply.
 func (x *exchange) holdReply(c *fasthttp.RequestCtx, reply api.Reply) error {
 	needed := admission.RequestCost + len(x.request.Body) + cap(reply.Body) + min(len(reply.Body), writeBuffer)
 	if len(c.Request.Header.Peek(fasthttp.HeaderAcceptEncoding)) > 0 {
 		needed += len(reply.Body)
 	}
 	more := needed - x.ticket.Held()
-	if more > 0 && len(reply.Body) > admission.RequestCost && x.request.Op != api.OpUpdate {
+	if more > 0 && x.refusable(reply) {
 		return x.ticket.Grow(more)
 	}
 	x.ticket.Force(more)

@@ -61,8 +61,9 @@ type Gateway struct {
 	metrics     *metrics
 	server      *fasthttp.Server
 	pipes       *rpc.Dispatcher
-	ctx         context.Context // of the backend's calls
-	drained     context.Context // ends when the pipes have nothing left to answer
+	strangers   *admission.Account // of all the piped requests that have no token
+	ctx         context.Context    // of the backend's calls
+	drained     context.Context    // ends when the pipes have nothing left to answer
 	endPipes    context.CancelFunc
 }
 

@@ -84,6 +84,9 @@ func mirror(_ context.Context, q *api.Request, pass *token.Pass, out []byte) (ap
 	if string(q.Body) == "moved" {
 		return api.Reply{}, api.Errorf(api.Moved, "gone")
 	}
+	if string(q.Body) == "options" {
+		out = fmt.Appendf(out, "%q %v ", q.Nonce, q.ThenSearch)
+	}
 	out = fmt.Appendf(out, "%s %d %q ", q.Op, q.MinSize, cmp.Or(pass, &token.Pass{Label: []byte("anyone")}).Label)
 	return api.Reply{Body: append(out, q.Body...), Absent: len(q.Body) == 0, Sealed: q.Closing}, nil
 }

@@ -14,20 +14,23 @@ import (
 )
 
 const (
-	// pipeLinger is how long a reply waits for the others in progress, to share their packet.
+	// pipeLinger is how long a reply waits for those to the other requests of its packet.
 	pipeLinger = 2 * time.Millisecond
 	// dismissalDelay lets a refusal reach the caller before its pipeline is closed.
 	dismissalDelay = 100 * time.Millisecond
 	// pipeUnsent is how far a caller may fall behind with its replies before its requests wait.
 	pipeUnsent = 256 << 10
+	// strangersRate, for each core, gives the requests with no token a quarter of the server before they fall behind others.
+	strangersRate = 2500
 )
 
-// acceptPipes lets a caller choose, in the TLS handshake, to have many searches in progress on
+// acceptPipes lets a caller choose, in the TLS handshake, to have many requests in progress on
 // one connection. Each is admitted, authenticated and charged as if it had come alone.
 func (g *Gateway) acceptPipes() {
 	g.pipes = &rpc.Dispatcher{Linger: pipeLinger, Limits: &rpc.Limits{
 		Unsent: pipeUnsent, AllUnsent: g.allUnsent(), Request: api.MaxPipedRequest, Write: transferLimit, Idle: idleLimit,
 	}}
+	g.strangers = admission.NewAccount(float64(strangersRate*g.scheduler.Cores()), 0)
 	g.drained, g.endPipes = context.WithCancel(context.Background())
 	g.server.NextProto(api.PipelineProtocol, func(conn net.Conn) error {
 		ctx, cancel := context.WithCancel(g.ctx)
@@ -41,7 +44,7 @@ func (g *Gateway) acceptPipes() {
 }
 
 // allUnsent is how many bytes of replies may wait on all pipelines before those that do not read are
-// closed. At twice as many, searches are refused.
+// closed. At twice as many, requests are refused.
 func (g *Gateway) allUnsent() int64 { return g.scheduler.Memory() / 4 }
 
 var errUnsent = &api.Error{Code: api.Overloaded, Message: "too many replies wait for their callers", RetryAfter: 100 * time.Millisecond}
@@ -57,94 +60,128 @@ func (g *Gateway) checkUnsent(now time.Time) error {
 	return nil
 }
 
-func (g *Gateway) openPipe(method string, dismiss func()) (rpc.Clerk, error) {
-	r := g.routes[api.PathPrefix+method]
-	if r == nil || r.op != api.OpSearch {
+func (g *Gateway) openPipe(hello string, dismiss func()) (rpc.Clerk, error) {
+	search := g.routes[api.PathPrefix+hello]
+	if search == nil || search.op != api.OpSearch {
 		return nil, errPath
 	}
 	return func(request []byte) (rpc.Work, error) {
-		s := pipedSearch{Gateway: g, route: r, dismiss: dismiss, began: time.Now()}
-		if err := s.admit(request); err != nil {
-			return nil, s.refuse(err)
+		q, err := api.ParsePipedRequest(request)
+		r := search
+		if err == nil && q.Op != api.OpSearch {
+			r = g.routes[api.PathPrefix+string(q.Op)]
 		}
-		return new(s).answer, nil // only a search that is admitted goes on the heap
+		if r == nil {
+			return nil, g.countRefusal("", errPath)
+		}
+		x := newExchange(r, nil)
+		x.piped = piped{Gateway: g, route: r, exchange: x, dismiss: dismiss, began: time.Now()}
+		if err == nil {
+			err = x.piped.admit(&q, len(request))
+		}
+		if err != nil {
+			defer x.Close()
+			return nil, x.piped.refuse(err)
+		}
+		return &x.piped, nil
 	}, nil
 }
 
-// pipedSearch is one search on a pipeline, from when it is read until it is answered.
-type pipedSearch struct {
+// piped is one request on a pipeline, from when it is read until it is answered.
+type piped struct {
 	*Gateway
 	*route
-	dismiss func() // ends the pipeline
-	began   time.Time
-	x       *exchange
-	pass    *token.Pass
-	compact bool
+	*exchange
+	dismiss     func() // ends the pipeline
+	began       time.Time
+	pass        *token.Pass
+	class       admission.Class
+	slow, terse bool    // terse accepts the compact encoding
+	flags       [1]byte // of its reply
 }
 
 // admit runs before the next request is read, so a refusal starts no task, and a connection with no
 // token can take no more than a core.
-func (s *pipedSearch) admit(request []byte) error {
-	search, err := api.ParsePipedSearch(request)
-	if err != nil {
-		return err
+func (p *piped) admit(q *api.PipedRequest, bytes int) (err error) {
+	p.slow, p.terse, p.class = q.Slow(), q.Compact, admission.Classify(q.Op, q.Closing)
+	account := p.strangers
+	switch {
+	case len(q.Body) > maxBody(q.Op):
+		return tooLarge(q.Op)
+	case q.Op.Public():
+		// One connection can ask for thousands of heads. So together these count as one token's lookups.
+		p.class = max(p.class, admission.Lookup)
+	default:
+		if p.pass, err = p.config.Verifier().Verify(q.Token, p.began); err != nil {
+			return err
+		}
+		account = p.pass.Account()
 	}
-	s.pass, err = s.config.Verifier().Verify(search.Token, s.began)
-	if err != nil {
-		return err
+	p.request = api.Request{
+		Op: p.op, Body: q.Body, MinSize: kt.Size(q.MinSize), Nonce: q.Nonce,
+		Closing: q.Closing, ThenSearch: q.ThenSearch && q.Op == api.OpUpdate, Short: q.Short,
 	}
-	ticket, err := s.reserve(len(request))
-	if err != nil {
-		return err
+	if q.Op == api.OpSearch {
+		p.request.Tops = q.Tops
 	}
-	s.x = newExchange(s.route, ticket)
-	s.x.request.Body, s.x.request.MinSize = append(s.x.request.Body, search.Body...), kt.Size(search.MinSize)
-	s.compact, s.x.request.Short, s.x.request.Tops = search.Compact, search.Short, search.Tops
-	return nil
+	return p.reserve(account, bytes)
 }
 
-// reserve counts the search against the server's backlog, and its token's rate and memory.
-func (s *pipedSearch) reserve(bytes int) (*admission.Ticket, error) {
-	if err := s.scheduler.Backlogged(s.pass.Account()); err != nil {
-		return nil, err
+// reserve counts the request against the server's backlog, and its token's rate and memory.
+func (p *piped) reserve(account *admission.Account, bytes int) error {
+	if p.class == admission.Lookup {
+		if err := p.scheduler.Backlogged(account); err != nil {
+			return err
+		}
 	}
-	if err := s.checkUnsent(s.began); err != nil {
-		return nil, err
+	if err := p.checkUnsent(p.began); err != nil {
+		return err
 	}
-	if err := s.pass.Spend(s.began, 1); err != nil {
-		return nil, err
+	if err := p.charge(p.pass, p.began); err != nil {
+		return err
 	}
-	ticket := s.scheduler.Open(admission.Lookup, s.pass.Account())
-	return ticket, ticket.Hold(admission.RequestCost + bytes)
+	p.ticket = p.scheduler.Open(p.class, account)
+	return p.ticket.Hold(admission.RequestCost + bytes)
 }
 
-func (s *pipedSearch) answer(ctx context.Context, out []byte) ([]byte, error) {
-	defer s.x.Close()
-	if err := s.scheduler.Admit(ctx, admission.Lookup, s.pass.Account()); err != nil {
-		return nil, s.refuse(err)
-	}
-	reply, err := s.config.Backend(s.x.ticket.Context(ctx), &s.x.request, s.pass, s.x.out)
-	if err == nil && len(reply.Body) > admission.RequestCost {
-		err = s.checkUnsent(time.Now())
-	}
+// Slow implements rpc.Work.
+func (p *piped) Slow() bool { return p.slow }
+
+// Do implements rpc.Work.
+func (p *piped) Do(ctx context.Context, call rpc.Call) {
+	defer p.Close()
+	reply, err := p.ask(ctx)
 	if err != nil {
-		return nil, s.refuse(err)
+		call.Refuse(p.refuse(err))
+		return
 	}
-	s.x.out = reply.Body
-	out = api.AppendPipedReply(out, reply, s.compact)
-	s.count(len(out), time.Since(s.began))
-	return out, nil
+	p.out = reply.Body
+	flags, body := api.PipedReply(&p.compact, reply, p.terse)
+	p.flags[0] = flags
+	p.count(len(p.flags)+len(body), time.Since(p.began))
+	call.Answer(p.flags[:], body)
+}
+
+func (p *piped) ask(ctx context.Context) (api.Reply, error) {
+	if err := p.scheduler.Admit(ctx, p.class, p.ticket.Account()); err != nil {
+		return api.Reply{}, err
+	}
+	reply, err := p.config.Backend(p.ticket.Context(ctx), &p.request, p.pass, p.out)
+	if err == nil && p.refusable(reply) {
+		err = p.checkUnsent(time.Now())
+	}
+	return reply, err
 }
 
 // refuse counts a refusal. In a flood there are several for each answer, so that kind needs no lookup.
-func (s *pipedSearch) refuse(err error) error {
+func (p *piped) refuse(err error) error {
 	refusal := api.AsError(err)
 	if refusal.Code != api.Overloaded {
-		if s.dismisses(refusal) {
-			s.dismiss()
+		if p.dismisses(refusal) {
+			p.dismiss()
 		}
-		return s.countRefusal(s.op, refusal)
+		return p.countRefusal(p.op, refusal)
 	}
-	s.overloaded.Inc()
+	p.overloaded.Inc()
 	return refusal
 }

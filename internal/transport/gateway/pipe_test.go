@@ -6,11 +6,13 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/binary"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"net"
 	"os"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -58,6 +60,11 @@ func (r *rig) searchPayload(body string) []byte {
 	return append(binary.BigEndian.AppendUint32(make([]byte, 1+8), uint32(len(token))), token+body...)
 }
 
+func (r *rig) namedPayload(op, nonce, body string) []byte {
+	sized := func(text string) string { return string(binary.BigEndian.AppendUint32(nil, uint32(len(text)))) + text }
+	return append([]byte{64}, r.searchPayload(sized(op) + sized(nonce) + body)[1:]...)
+}
+
 func (r *rig) dialPipe(frames ...[]byte) *tls.Conn {
 	conn := must(tls.Dial("tcp", r.address, &tls.Config{RootCAs: r.credentials.Roots(), NextProtos: []string{"keyferry-pipeline/1"}}))
 	r.Cleanup(func() { conn.Close() })
@@ -92,6 +99,8 @@ func TestAPipelineSpeaksTheDocumentedBytes(t *testing.T) {
 		{r.searchPayload("")[:20], "7 3 " + invalid},
 		{append([]byte{1}, r.searchPayload("")[1:]...), "7 3 " + invalid},
 		{r.searchPayload("moved"), `7 3 {"code":"moved","message":"gone"}`},
+		{r.namedPayload("update", "n", "options"), "7 2 \x00" + `"n" false update 0 "" options`},
+		{r.namedPayload("paths", "", "q"), "7 3 " + string(must(json.Marshal(errPath)))},
 		{r.searchPayload(""), "7 2 \x01" + `search 0 "" `},
 	} {
 		must(conn.Write(frame(request, 7, test.payload)))
@@ -137,6 +146,15 @@ func TestAPipelineAnswersAsHTTPDoes(t *testing.T) {
 			{Op: api.OpSearch, Token: stranger.Lookup(time.Hour, 0)},
 			{Op: api.OpSearch, Token: "nonsense"},
 			{Op: api.OpUpdate, Token: good},
+			{Op: api.OpUpdate, Token: good, Body: []byte("options"), Nonce: "once", ThenSearch: true},
+			{Op: api.OpSearch, Token: good, Body: []byte("options"), Nonce: "once", ThenSearch: true},
+			{Op: api.OpUpdate, Token: "nonsense"},
+			{Op: api.OpOwnerClose, Token: good, Closing: true, MinSize: 9},
+			{Op: api.OpBatch, Token: good, Body: api.EncodeBatch([]api.Request{{Op: api.OpHead}})},
+			{Op: api.OpBatch, Token: good, Body: []byte("no batch")},
+			{Op: api.OpHead, Token: "ignored"},
+			{Op: api.OpConsistency, Body: make([]byte, 1<<10+1)},
+			{Op: api.OpStatement, Token: good},
 		} {
 			want := fmt.Sprint(plain.RoundTrip(t.Context(), "https://"+r.address, &q))
 			if got := fmt.Sprint(transport.RoundTrip(t.Context(), "https://"+r.address, &q)); got != want {
@@ -194,6 +212,44 @@ func TestASlowSearchHoldsUpNoOther(t *testing.T) {
 	}
 	release()
 	must(0, <-slow)
+}
+
+func TestUpdatesAndMonitoringShareTheSearchesConnection(t *testing.T) {
+	r, held, release := stalledRig(t, 1<<30)
+	r.piped(false)
+	var slow sync.WaitGroup
+	for i := range 200 {
+		slow.Go(func() {
+			must(r.send(api.Request{Op: []api.Op{api.OpUpdate, api.OpOwnerMonitor}[i%2], Body: []byte("slow")}))
+		})
+	}
+	for range 200 {
+		<-held
+	}
+	must(0, <-r.search(""))
+	if open := r.server.GetOpenConnectionsCount(); open != 1 {
+		t.Errorf("they took %d connections", open)
+	}
+	release()
+	slow.Wait()
+	r.awaitRest()
+}
+
+func TestStrangersShareOneTokensMemory(t *testing.T) {
+	const memory, requests = 4 << 20, 200
+	r, _, release := stalledRig(t, memory)
+	defer release()
+	head := frame(request, 1, r.namedPayload("head", "", "slow"))
+	for range 4 {
+		if got := must(next(r.dialPipe(greeting, bytes.Repeat(head, requests)))); !strings.Contains(got, "overloaded") {
+			t.Fatalf("a stranger got %q", got)
+		}
+	}
+	if held := r.scheduler.Held(); held > r.scheduler.Memory()*5/8 {
+		t.Errorf("they hold %d bytes of %d", held, r.scheduler.Memory())
+	}
+	must(0, <-r.piped(false).search(""))
+	must(r.send(api.Request{Op: api.OpHead})) // which an edge then asks for by itself
 }
 
 func TestPipedSearchesAreAdmittedLikeOthers(t *testing.T) {

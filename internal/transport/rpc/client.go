@@ -21,7 +21,7 @@ const (
 	redialPause = 50 * time.Millisecond
 	// interest is how long after the last call a node that is down is still redialled.
 	interest = time.Second
-	// busyCalls is how many calls in progress fill a connection's packets, so that another loses nothing.
+	// busyCalls is how many quick calls in progress fill a connection's packets, so that another loses nothing.
 	busyCalls = 64
 )
 
@@ -40,8 +40,6 @@ type Client struct {
 	Connections int
 	// MaxAnswer is the length past which an answer ends its connection. It may be lowered likewise.
 	MaxAnswer uint32
-	// Received, if it is set likewise, is told the length of each answer as it was sent.
-	Received func(ctx context.Context, bytes int)
 
 	reach  Reach
 	links  sync.Map // of *link, by destination
@@ -82,12 +80,23 @@ type waiter struct {
 	answer chan frame
 	timer  *time.Timer
 	limit  time.Duration
+	slow   bool
 }
 
 var waiters = sync.Pool{New: func() any { return &waiter{answer: make(chan frame, 1), timer: time.NewTimer(time.Hour)} }}
 
 // Call implements Network.
 func (c *Client) Call(ctx context.Context, node, method string, request []byte, limit time.Duration) ([]byte, error) {
+	return c.call(ctx, node, method, request, limit, false)
+}
+
+// CallSlow is Call for one that may take much longer than a round trip. It leaves with the next quick call,
+// or else after up to slowHold times as long as one of those would wait.
+func (c *Client) CallSlow(ctx context.Context, node, method string, request []byte, limit time.Duration) ([]byte, error) {
+	return c.call(ctx, node, method, request, limit, true)
+}
+
+func (c *Client) call(ctx context.Context, node, method string, request []byte, limit time.Duration, slow bool) ([]byte, error) {
 	if len(request) > MaxFrame {
 		return nil, api.Errorf(api.TooLarge, "a request to %s exceeds %d bytes", method, MaxFrame)
 	}
@@ -95,13 +104,15 @@ func (c *Client) Call(ctx context.Context, node, method string, request []byte, 
 	defer waiters.Put(w)
 	defer w.timer.Stop()
 	w.timer.Stop()
-	if w.limit = limit; limit != host.Forever {
+	if w.limit, w.slow = limit, slow; limit != host.Forever {
 		w.timer.Reset(limit)
 	}
 	l := c.leastBusy(node, method)
-	l.calls.Add(1)
+	if !slow {
+		l.calls.Add(1)
+		defer l.calls.Add(-1)
+	}
 	answer, err := l.call(ctx, w, request)
-	l.calls.Add(-1)
 	if !Answered(err) {
 		err = &UnansweredError{node, method, err}
 	}
@@ -158,7 +169,8 @@ func (c *Client) dial(to destination) (*session, error) {
 		conn.Abort()
 		return nil, describe(err)
 	}
-	s := &session{stream: newStream(conn, new(tally), 0), pace: newPace(c.Gather), client: c, calls: map[uint32]chan<- frame{}}
+	s := &session{stream: newStream(conn, new(tally), 0, c.Gather > 0), client: c, calls: map[uint32]chan<- frame{}}
+	s.quick, s.slow = newPace(c.Gather), newPace(slowHold*c.Gather)
 	s.send(frame{kind: kindHello, payload: []byte(to.method)}, 0)
 	return s, nil
 }

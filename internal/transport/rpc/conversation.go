@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -17,20 +16,27 @@ type conversation struct {
 	dispatcher *Dispatcher
 	clerk      Clerk
 	ctx        context.Context
-	// One method's answers are of like lengths. In a wider pool, every buffer would grow to the longest.
-	answers sync.Pool
 
 	admitted bool // some call has been
 	inFlight atomic.Int64
-	unread   atomic.Bool                    // more requests came with the last, so its answer should wait for theirs
 	refusal  atomic.Pointer[encodedRefusal] // the last
 	answered atomic.Bool                    // since the last heartbeat
 	quiet    time.Duration                  // the heartbeats since the caller was last heard
 }
 
+// packet counts the quick calls that arrived together and are not yet answered, and one more while it is being
+// read. Their answers leave when it falls to zero. So one packet answers another, and acknowledges it too.
+type packet struct{ open atomic.Int64 }
+
+// Call is the server's end of one call.
+type Call struct {
+	on     *conversation
+	number uint32
+	packet *packet // nil for a slow call
+}
+
 type job struct {
-	*conversation
-	call uint32
+	Call
 	work Work
 }
 
@@ -56,16 +62,27 @@ func (c *conversation) reassure() {
 
 func (c *conversation) receive() error {
 	for {
-		f, err := readFrame(c.in, c.dispatcher.limits().Request)
-		if err != nil || f.kind != kindRequest {
-			return errors.Join(errFrame, err)
+		p := new(packet)
+		p.open.Store(1)
+		for more := true; more; more = c.in.Buffered() > 0 {
+			f, err := readFrame(c.in, c.dispatcher.limits().Request)
+			if err != nil || f.kind != kindRequest {
+				return errors.Join(errFrame, err)
+			}
+			if err := c.awaitRoom(c.room()); err != nil {
+				return err
+			}
+			if err := c.dispatch(f, p); err != nil {
+				return err
+			}
 		}
-		if err := c.awaitRoom(c.room()); err != nil {
-			return err
-		}
-		if err := c.dispatch(f); err != nil {
-			return err
-		}
+		c.settle(p)
+	}
+}
+
+func (c *conversation) settle(p *packet) {
+	if p.open.Add(-1) == 0 {
+		nudge(c.urgent)
 	}
 }
 
@@ -78,20 +95,24 @@ func (c *conversation) room() int64 {
 	return limits.Unsent
 }
 
-func (c *conversation) dispatch(f frame) error {
+func (c *conversation) dispatch(f frame, p *packet) error {
 	c.dispatcher.inFlight.Add(1)
-	inFlight := c.inFlight.Add(1)
-	c.unread.Store(c.in.Buffered() > 0)
-	switch work, err := c.admit(f, inFlight); {
-	case err == nil:
-		c.admitted = true
-		c.dispatcher.assign(job{c, f.call, work})
-	case errors.As(err, new(*api.Error)):
-		c.answer(f.call, nil, err)
-	default:
+	work, err := c.admit(f, c.inFlight.Add(1))
+	if _, refusal := errors.AsType[*api.Error](err); err != nil && !refusal {
 		c.dispatcher.inFlight.Add(-1)
 		return err
 	}
+	call := Call{on: c, number: f.call}
+	if err != nil || !work.Slow() {
+		call.packet = p
+		p.open.Add(1)
+	}
+	if err != nil {
+		call.Refuse(err)
+		return nil
+	}
+	c.admitted = true
+	c.dispatcher.assign(job{call, work})
 	return nil
 }
 
@@ -105,31 +126,33 @@ func (c *conversation) admit(f frame, inFlight int64) (Work, error) {
 	return c.clerk(f.payload)
 }
 
-func (j job) do() {
-	buffer, ok := j.answers.Get().(*[]byte)
-	if !ok {
-		buffer = new([]byte)
+// Answer sends lead and then body as the answer. It keeps neither, unless body is longer than KeptBuffer.
+func (call Call) Answer(lead, body []byte) {
+	f := frame{kind: kindAnswer, lead: lead, payload: body}
+	if f.length() > MaxFrame {
+		call.Refuse(api.Errorf(api.TooLarge, "an answer exceeds %d bytes", MaxFrame))
+		return
 	}
-	answer, err := j.work(j.ctx, (*buffer)[:0])
-	j.answer(j.call, answer, err)
-	if err == nil && cap(answer) <= keptBuffer {
-		*buffer = answer
-	}
-	j.answers.Put(buffer)
+	call.end(f)
 }
 
-func (c *conversation) answer(call uint32, answer []byte, err error) {
-	if err == nil && len(answer) > MaxFrame {
-		err = api.Errorf(api.TooLarge, "an answer exceeds %d bytes", MaxFrame)
+// Refuse sends the *api.Error that api.AsError makes of err.
+func (call Call) Refuse(err error) {
+	call.end(frame{kind: kindRefusal, payload: call.on.encode(api.AsError(err))})
+}
+
+func (call Call) end(f frame) {
+	c := call.on
+	f.call = call.number
+	switch others := c.inFlight.Add(-1); {
+	case call.packet != nil:
+		c.send(f, c.dispatcher.Linger)
+		c.settle(call.packet)
+	case others > 0:
+		c.send(f, slowHold*c.dispatcher.Linger)
+	default:
+		c.send(f, 0)
 	}
-	f, hold := frame{kind: kindAnswer, call: call, payload: answer}, c.dispatcher.Linger
-	if err != nil {
-		f.kind, f.payload = kindRefusal, c.encode(api.AsError(err))
-	}
-	if c.inFlight.Add(-1) == 0 && !c.unread.Load() {
-		hold = 0
-	}
-	c.send(f, hold)
 	c.answered.Store(true)
 	c.dispatcher.inFlight.Add(-1)
 }

@@ -24,13 +24,19 @@ const (
 // refuses the call, and any other error ends the connection. Work that it returns is done once.
 type Clerk func(request []byte) (Work, error)
 
-// Work answers a call by appending to out, of which it keeps nothing.
-type Work func(ctx context.Context, out []byte) ([]byte, error)
+// Work is a call that has been admitted.
+type Work interface {
+	// Do ends the call with one Answer or one Refuse.
+	Do(ctx context.Context, call Call)
+	// Slow reports whether the call may take much longer than a round trip. No other answer waits for its own.
+	Slow() bool
+}
 
 // Dispatcher is the server's end of any number of connections. It works on their calls side by side,
 // and answers each when it is ready. Its zero value suits callers that are trusted.
 type Dispatcher struct {
-	// Linger is how long an answer may wait for the others in progress on its connection.
+	// Linger is how long an answer may wait for those to the other requests of its packet.
+	// That of a slow call may wait slowHold times as long, for any other.
 	Linger time.Duration
 	// Limits, if set, makes the dispatcher fit for strangers.
 	Limits *Limits
@@ -81,7 +87,7 @@ func (d *Dispatcher) Converse(ctx context.Context, conn *tlsconn.Conn, open func
 	d.prepare.Do(func() { d.work = make(chan job) })
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	c := &conversation{stream: newStream(conn, &d.unsent, d.limits().Write), dispatcher: d, ctx: ctx}
+	c := &conversation{stream: newStream(conn, &d.unsent, d.limits().Write, d.Linger > 0), dispatcher: d, ctx: ctx}
 	context.AfterFunc(ctx, func() { c.close(net.ErrClosed) })
 
 	impatient := time.AfterFunc(dialLimit, cancel)
@@ -109,12 +115,12 @@ func (d *Dispatcher) assign(j job) {
 // serve does one job, and then others if few workers are idle.
 func (d *Dispatcher) serve(j job) {
 	for more := true; more; d.idle.Add(-1) {
-		j.do()
+		j.work.Do(j.on.ctx, j.Call)
 		more = d.idle.Add(1) <= maxIdleWorkers
 		if more {
 			select {
 			case j = <-d.work:
-			case <-j.closed:
+			case <-j.on.closed:
 				more = false
 			}
 		}

@@ -27,15 +27,18 @@ var errFrame = errors.New("malformed frame")
 type frame struct {
 	kind    kind
 	call    uint32
+	lead    []byte // if any, is sent as the start of the payload
 	payload []byte
 }
+
+func (f frame) length() int { return len(f.lead) + len(f.payload) }
 
 func (f frame) append(out []byte) []byte { return append(f.appendHeader(out), f.payload...) }
 
 func (f frame) appendHeader(out []byte) []byte {
-	out = binary.BigEndian.AppendUint32(out, uint32(len(f.payload)))
+	out = binary.BigEndian.AppendUint32(out, uint32(f.length()))
 	out = binary.BigEndian.AppendUint32(out, f.call)
-	return append(out, byte(f.kind))
+	return append(append(out, byte(f.kind)), f.lead...)
 }
 
 // readFrame returns the next frame, whose payload the caller owns.

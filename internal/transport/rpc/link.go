@@ -16,7 +16,7 @@ import (
 type link struct {
 	client *Client
 	to     destination
-	calls  atomic.Int64 // in progress
+	calls  atomic.Int64 // the quick ones in progress
 
 	mu       sync.Mutex
 	session  *session

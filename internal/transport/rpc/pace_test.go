@@ -1,30 +1,35 @@
 package rpc
 
 import (
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 )
 
 func TestOnlyACallSoonAfterAnotherWaitsForCompany(t *testing.T) {
-	for took, want := range map[time.Duration]time.Duration{time.Millisecond / 2: 2 * time.Millisecond, time.Second: 4 * time.Millisecond} {
+	const ms = time.Millisecond
+	for _, test := range []struct{ quickest, usual, want time.Duration }{
+		{2 * ms, 2 * ms, 3 * ms}, {2 * ms, 4 * ms, 6 * ms}, {ms / 2, 3 * ms, 2 * ms}, {ms / 2, 10 * ms, 5 * ms}, {ms, time.Second, 8 * ms},
+	} {
 		synctest.Test(t, func(t *testing.T) {
-			p := newPace(4 * time.Millisecond)
-			for range 200 {
-				leaves, hold := p.book(1)
+			p := newPace(8 * ms)
+			for _, took := range append([]time.Duration{test.quickest}, slices.Repeat([]time.Duration{test.usual}, 200)...) {
+				leaves, hold := p.book()
 				if time.Sleep(took); hold != 0 {
 					t.Fatalf("a lone call waited %v", hold)
 				}
-				p.answered(leaves, hold)
+				p.ended(leaves, hold)
 			}
-			p.book(1)
+			first, _ := p.book()
 			time.Sleep(time.Microsecond)
-			second, hold := p.book(2)
+			second, hold := p.book()
 			time.Sleep(hold / 2)
-			if third, _ := p.book(3); third != second || hold > want || hold < want*9/10 {
-				t.Errorf("with answers after %v, a call waited %v, and the next left %v later", took, hold, third.Sub(second))
+			if third, _ := p.book(); third != second || hold > test.want || hold < test.want*9/10 {
+				t.Errorf("%v: a call waited %v, and the next left %v later", test, hold, third.Sub(second))
 			}
-			if _, hold := p.book(3); hold != 0 {
+			p.ended(first, 0)
+			if _, hold := p.book(); hold != 0 {
 				t.Errorf("the last of three callers waited %v for a fourth", hold)
 			}
 		})

@@ -154,7 +154,7 @@ func TestConcurrentCallsGetTheirOwnAnswers(t *testing.T) {
 func TestAnswersTooLongToCopyArriveWholeAmongShortOnes(t *testing.T) {
 	r := newRig(t)
 	answer := func(caller, turn byte) blob {
-		lengths := []int{1, keptBuffer - int(caller), 3 * keptBuffer, 1, 2 * keptBuffer}
+		lengths := []int{1, KeptBuffer - int(caller), 3 * KeptBuffer, 1, 2 * KeptBuffer}
 		return bytes.Repeat([]byte{caller}, lengths[turn])
 	}
 	fetch := Method[blob, blob]{Name: "fetch", Callers: echo.Callers}
@@ -173,7 +173,7 @@ func TestAnswersTooLongToCopyArriveWholeAmongShortOnes(t *testing.T) {
 		})
 	}
 	callers.Wait()
-	if err := r.echo(c, strings.Repeat("a long request", keptBuffer/8)); err != nil {
+	if err := r.echo(c, strings.Repeat("a long request", KeptBuffer/8)); err != nil {
 		t.Error(err)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"sync"
 	"time"
 
 	"keyferry.example/keyferry/internal/layout"
@@ -59,12 +60,44 @@ var errStranger = errors.New("not in the layout")
 
 // clerk answers one method for another node, or an operator.
 func (s *Server) clerk(caller layout.Identity, method string) Clerk {
+	c := &desk{mux: s.Mux, caller: caller, method: method}
 	return func(request []byte) (Work, error) {
 		if n := s.Node(caller.Name); !caller.Role.IsPerson() && (n == nil || n.Identity != caller) {
 			return nil, fmt.Errorf("%s is %w", caller.Name, errStranger)
 		}
-		return func(ctx context.Context, out []byte) ([]byte, error) {
-			return s.Mux.serve(ctx, caller, method, request, out)
-		}, nil
+		return nodeCall{c, request}, nil
+	}
+}
+
+// desk is what the calls on one connection share.
+type desk struct {
+	mux    *Mux
+	caller layout.Identity
+	method string
+	// One method's answers are of like lengths. In a wider pool, every buffer would grow to the longest.
+	answers sync.Pool
+}
+
+type nodeCall struct {
+	*desk
+	request []byte
+}
+
+func (nodeCall) Slow() bool { return false }
+
+func (c nodeCall) Do(ctx context.Context, call Call) {
+	buffer, ok := c.answers.Get().(*[]byte)
+	if !ok {
+		buffer = new([]byte)
+	}
+	defer c.answers.Put(buffer)
+	answer, err := c.mux.serve(ctx, c.caller, c.method, c.request, (*buffer)[:0])
+	if err != nil {
+		call.Refuse(err)
+		return
+	}
+	call.Answer(nil, answer)
+	if cap(answer) <= KeptBuffer {
+		*buffer = answer
 	}
 }

@@ -22,8 +22,8 @@ type session struct {
 	*stream
 	client *Client
 
-	owed atomic.Int64 // answers, including those to calls that were given up
-	pace *pace        // nil if every call leaves at once
+	owed        atomic.Int64 // answers, including those to calls that were given up
+	quick, slow *pace        // nil if every call leaves at once
 
 	callsMu  sync.Mutex
 	lastCall uint32
@@ -97,15 +97,20 @@ func (s *session) call(ctx context.Context, w *waiter, request []byte) ([]byte, 
 	if !open {
 		return nil, s.cause
 	}
-	leaves, hold := s.pace.book(s.owed.Add(1))
-	s.send(frame{kind: kindRequest, call: call, payload: request}, hold)
+	pace, ride := s.quick, time.Duration(0)
+	if w.slow {
+		pace, ride = s.slow, s.quick.next()
+	}
+	s.owed.Add(1)
+	leaves, hold := pace.book()
+	s.send(frame{kind: kindRequest, call: call, payload: request}, max(hold, ride))
 	f, err := s.await(ctx, w)
+	pace.ended(leaves, hold)
 	if err == nil {
-		s.pace.answered(leaves, hold)
-		return s.open(ctx, f)
+		return s.open(f)
 	}
 	if s.claim(call) == nil { // the answer is on its way, and must not reach the waiter's next user
-		return s.open(ctx, <-w.answer)
+		return s.open(<-w.answer)
 	}
 	return nil, err
 }
@@ -136,12 +141,9 @@ func WhileHeard(ctx context.Context, most time.Duration) context.Context {
 	return context.WithValue(ctx, patienceKey{}, most)
 }
 
-func (s *session) open(ctx context.Context, f frame) ([]byte, error) {
+func (s *session) open(f frame) ([]byte, error) {
 	switch f.kind {
 	case kindAnswer:
-		if s.client.Received != nil {
-			s.client.Received(ctx, len(f.payload))
-		}
 		return f.payload, nil
 	case kindRefusal:
 		refusal := new(api.Error)

@@ -21,14 +21,15 @@ const (
 	heartbeat        = 250 * time.Millisecond
 	silentHeartbeats = 8
 
-	keptBuffer = 1 << 20
+	// KeptBuffer is the longest buffer that is used again.
+	KeptBuffer = 1 << 20
 )
 
 // queues keeps an idle connection from holding one.
 var queues = sync.Pool{New: func() any { return new([]byte) }}
 
 func giveBack(queue *[]byte) {
-	if cap(*queue) <= keptBuffer {
+	if cap(*queue) <= KeptBuffer {
 		*queue = (*queue)[:0]
 		queues.Put(queue)
 	}
@@ -49,6 +50,7 @@ type stream struct {
 	total      *tally        // of this stream and others
 	wrote      chan struct{} // holds a token once unsent has fallen
 	writeLimit time.Duration // zero for none
+	paced      bool          // its senders say when a packet is complete
 
 	mu    sync.Mutex
 	queue *[]byte   // nil while it is empty
@@ -57,14 +59,15 @@ type stream struct {
 	// Either of these sets the writer going.
 	urgent chan struct{}
 	due    *time.Timer
+	leaves time.Duration // the time since firstHeartbeat at which due fires, or zero
 
 	closing sync.Once
 	closed  chan struct{}
 	cause   error // set before closed is closed
 }
 
-func newStream(conn *tlsconn.Conn, total *tally, writeLimit time.Duration) *stream {
-	s := &stream{conn: conn, total: total, writeLimit: writeLimit, due: time.NewTimer(0), closed: make(chan struct{})}
+func newStream(conn *tlsconn.Conn, total *tally, writeLimit time.Duration, paced bool) *stream {
+	s := &stream{conn: conn, total: total, writeLimit: writeLimit, paced: paced, due: time.NewTimer(0), closed: make(chan struct{})}
 	s.urgent, s.wrote = make(chan struct{}, 1), make(chan struct{}, 1)
 	s.in = bufio.NewReaderSize(s, 16<<10)
 	go s.write()
@@ -83,8 +86,7 @@ func (s *stream) sinceRead() time.Duration {
 	return time.Since(firstHeartbeat) - time.Duration(s.lastRead.Load())
 }
 
-// send queues a frame. If hold is zero the queue leaves at once. Otherwise the first frame in it
-// says how long it waits for company.
+// send queues a frame. The queue waits for company no longer than any frame in it may.
 func (s *stream) send(f frame, hold time.Duration) {
 	s.enqueue(f, hold)
 	if hold <= 0 {
@@ -114,7 +116,7 @@ func (s *stream) awaitRoom(unsent int64) error {
 
 // enqueue counts a frame before it waits for the lock, or those that wait would escape every limit.
 func (s *stream) enqueue(f frame, hold time.Duration) {
-	size := headerSize + len(f.payload)
+	size := headerSize + f.length()
 	s.count(size)
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -124,11 +126,12 @@ func (s *stream) enqueue(f frame, hold time.Duration) {
 	}
 	if s.queue == nil {
 		s.queue = queues.Get().(*[]byte)
-		if hold > 0 {
-			s.due.Reset(hold)
-		}
 	}
-	if f.kind != kindAnswer || len(f.payload) <= keptBuffer {
+	if leaves := time.Since(firstHeartbeat) + hold; hold > 0 && (s.leaves == 0 || leaves < s.leaves) {
+		s.leaves = leaves
+		s.due.Reset(hold)
+	}
+	if f.kind != kindAnswer || len(f.payload) <= KeptBuffer {
 		*s.queue = f.append(*s.queue)
 		return
 	}
@@ -151,7 +154,9 @@ func (s *stream) write() {
 		case <-s.urgent:
 		case <-s.due.C:
 		}
-		runtime.Gosched() // lets the other runnable callers join the batch
+		if !s.paced {
+			runtime.Gosched() // lets the other runnable callers join the batch
+		}
 		ahead, queue := s.take(last)
 		for _, batch := range ahead {
 			s.flush(batch)
@@ -179,7 +184,7 @@ func (s *stream) take(last bool) (ahead []*[]byte, queue *[]byte) {
 	defer s.mu.Unlock()
 	s.due.Stop()
 	ahead, queue = s.ahead, s.queue
-	s.ahead, s.queue, s.ended = nil, nil, last
+	s.ahead, s.queue, s.leaves, s.ended = nil, nil, 0, last
 	return ahead, queue
 }
 

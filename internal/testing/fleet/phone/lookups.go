@@ -1,7 +1,6 @@
 package phone
 
 import (
-	"math/rand/v2"
 	"slices"
 
 	"keyferry.example/keyferry/client"
@@ -42,8 +41,10 @@ func (r *Router) RouteLookup(log client.Log, label []byte) []string {
 	if len(l.Lookups) == 0 {
 		return r.Route(log, label)
 	}
-	orders := r.lookupRoutes(l).byPartition[l.PartitionBits.OfLabel(r.Keys[log.Index].Hash(label))]
-	return orders[rand.IntN(len(orders))]
+	hash := r.Keys[log.Index].Hash(label)
+	orders := r.lookupRoutes(l).byPartition[l.PartitionBits.OfLabel(hash)]
+	// One edge keeps to one holder, which then checks an owner's token once. Edges differ, so a popular label has all.
+	return orders[(int(hash[len(hash)-1])+r.Index)%len(orders)]
 }
 
 // LocateLookup is the client.Options.Locate that goes with RouteLookup.

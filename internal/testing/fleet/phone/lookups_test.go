@@ -18,12 +18,15 @@ func TestLookupsGoToEachHolderOfTheLabelAndUpdatesToItsReplica(t *testing.T) {
 		log.Lookups = append(log.Lookups, &layout.Node{Identity: layout.Identity{Name: fmt.Sprint(i)}, Public: fmt.Sprint(i)})
 	}
 	cluster := &layout.Cluster{Logs: []*layout.Log{log}}
-	r := Router{Layout: func() *layout.Cluster { return cluster }, Keys: make([]epoch.PlacementKey, 1), Count: 1}
+	r := Router{Layout: func() *layout.Cluster { return cluster }, Keys: make([]epoch.PlacementKey, 1), Count: 2}
 	for i := range 50 {
 		label, first := fmt.Append(nil, i), map[string]bool{}
 		holders := slices.Sorted(slices.Values(layout.URLs(log.LookupHolders()[log.PartitionBits.OfLabel(r.Keys[0].Hash(label))])))
-		for range 100 {
+		for r.Index = range r.Count {
 			route := r.RouteLookup(client.Log{}, label)
+			if again := r.RouteLookup(client.Log{}, label); !slices.Equal(route, again) {
+				t.Fatalf("one edge sends label %s to %v, and then to %v", label, route, again)
+			}
 			first[route[0]] = true
 			if !slices.Equal(slices.Sorted(slices.Values(route)), holders) {
 				t.Fatalf("label %s goes to %v, but %v hold it", label, route, holders)

@@ -102,7 +102,7 @@ func wasClosed(err error) bool {
 func (t *Transport) Connect(url string, spare bool) (err error) {
 	for l := range lanes {
 		usual, _ := t.Demand.connections(l)
-		if spare || l == lookupLane && t.pipes != nil {
+		if spare || t.pipes != nil {
 			usual = min(usual, 2)
 		}
 		err = cmp.Or(err, t.open(url, t.pool(url, l), usual))

@@ -31,7 +31,7 @@ type Transport struct {
 	pipes *pipeline.Transport
 }
 
-// Pipeline makes searches share one connection to each replica. Call it before any request.
+// Pipeline makes short requests share one connection to each replica. Call it before any request.
 func (t *Transport) Pipeline() {
 	t.pipes = pipeline.New(pipeline.Options{Roots: t.Roots, Plain: !t.Compact, Received: count, Others: unpiped{t}})
 }
@@ -41,7 +41,7 @@ var errNoConnection = &api.Error{Code: api.Overloaded, Message: "all of the edge
 
 // RoundTrip implements api.Transport. It feeds Meter's counter.
 func (t *Transport) RoundTrip(ctx context.Context, url string, request *api.Request) (*api.Reply, error) {
-	if t.pipes != nil && request.Op == api.OpSearch {
+	if t.pipes != nil {
 		return t.pipes.RoundTrip(ctx, url, request)
 	}
 	return unpiped{t}.RoundTrip(ctx, url, request)

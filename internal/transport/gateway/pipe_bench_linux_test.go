@@ -9,8 +9,11 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/transport/token"
@@ -28,22 +31,45 @@ func proveFor(work time.Duration) Backend {
 	}
 }
 
-// distance puts a relay before the rig that delays all bytes, and returns the count of its reads.
-func (r *rig) distance(oneWay time.Duration) *atomic.Int64 {
-	listener, server, reads := must(net.Listen("tcp", "127.0.0.1:0")), r.address, new(atomic.Int64)
+// mixed is proveFor, except that one search in 40 also waits for a lease, and an update for its head.
+func mixed(work time.Duration) Backend {
+	prove := proveFor(work)
+	return func(ctx context.Context, q *api.Request, pass *token.Pass, out []byte) (api.Reply, error) {
+		if q.Op == api.OpUpdate {
+			time.Sleep(rand.N(time.Second))
+		} else if rand.N(40) == 0 {
+			time.Sleep(4 * time.Millisecond)
+		}
+		return prove(ctx, q, pass, out)
+	}
+}
+
+// distance puts a relay before the rig that delays all bytes. It returns the count of the
+// segments that the rig has sent and received, bare acknowledgements included.
+func (r *rig) distance(oneWay time.Duration) (segments func() uint32) {
+	listener, server, sockets := must(net.Listen("tcp", "127.0.0.1:0")), r.address, new(sync.Map)
 	r.Cleanup(func() { listener.Close() })
 	r.address = listener.Addr().String()
 	go func() {
 		for near, err := listener.Accept(); err == nil; near, err = listener.Accept() {
 			far := must(net.Dial("tcp", server))
-			go delay(near, far, oneWay, reads)
-			go delay(far, near, oneWay, reads)
+			sockets.Store(must(far.(*net.TCPConn).SyscallConn()), nil)
+			go delay(near, far, oneWay)
+			go delay(far, near, oneWay)
 		}
 	}()
-	return reads
+	return func() (count uint32) {
+		for socket := range sockets.Range {
+			socket.(syscall.RawConn).Control(func(fd uintptr) {
+				info := must(unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO))
+				count += info.Segs_in + info.Segs_out
+			})
+		}
+		return count
+	}
 }
 
-func delay(from, to net.Conn, by time.Duration, reads *atomic.Int64) {
+func delay(from, to net.Conn, by time.Duration) {
 	type packet struct {
 		due   time.Time
 		bytes []byte
@@ -59,24 +85,25 @@ func delay(from, to net.Conn, by time.Duration, reads *atomic.Int64) {
 	}()
 	buffer := make([]byte, 60000)
 	for n, err := from.Read(buffer); err == nil; n, err = from.Read(buffer) {
-		reads.Add(1)
 		packets <- packet{time.Now().Add(by), bytes.Clone(buffer[:n])}
 	}
 }
 
-// BenchmarkPipelinePackets sends searches at random times to a server 2 ms away, and reports the
-// packets of both directions for each search, and its wait.
+// BenchmarkPipelinePackets sends searches at random times to a server 2 ms away, with an update for every 25.
+// It reports the packets of both directions for each search, and its wait.
 func BenchmarkPipelinePackets(b *testing.B) {
 	for _, rate := range []float64{550, 1100, 5000} {
-		for _, gather := range []time.Duration{time.Nanosecond, 2 * time.Millisecond, 4 * time.Millisecond, 8 * time.Millisecond} {
+		for _, gather := range []time.Duration{time.Nanosecond, 4 * time.Millisecond, 8 * time.Millisecond} {
 			b.Run(fmt.Sprintf("rate=%v/gather=%v", rate, gather), func(b *testing.B) {
-				r := newRig(b, 1<<30, proveFor(60*time.Microsecond))
-				packets := r.distance(time.Millisecond)
+				r := newRig(b, 1<<30, mixed(60*time.Microsecond))
+				segments := r.distance(time.Millisecond)
 				transport := pipeline.New(pipeline.Options{Roots: r.credentials.Roots(), Gather: gather})
 				defer transport.Close()
 				r.transport = transport
+				r.searchAtRandom(int(rate), rate) // which opens the connections
+				before := segments()
 				waits := r.searchAtRandom(b.N, rate)
-				b.ReportMetric(float64(packets.Load())/float64(b.N), "packets")
+				b.ReportMetric(float64(segments()-before)/float64(b.N), "packets")
 				b.ReportMetric(waits[b.N/2].Seconds()*1000, "p50-ms")
 				b.ReportMetric(waits[b.N*99/100].Seconds()*1000, "p99-ms")
 			})
@@ -93,6 +120,9 @@ func (r *rig) searchAtRandom(n int, rate float64) []time.Duration {
 	for i := range waits {
 		next = next.Add(time.Duration(random.ExpFloat64() / rate * float64(time.Second)))
 		time.Sleep(time.Until(next))
+		if i%25 == 0 {
+			searches.Go(func() { must(r.send(api.Request{Op: api.OpUpdate, Token: q.Token})) })
+		}
 		searches.Go(func() {
 			began := time.Now()
 			must(r.transport.RoundTrip(r.Context(), "https://"+r.address, &q))
