@@ -1,4 +1,4 @@
-// Package cli is the keyferry command line, one file for each command.
+// Package cli is the keyferry command line, one file for each command or family of commands.
 package cli
 
 import (

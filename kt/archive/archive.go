@@ -166,3 +166,13 @@ func (a *Archive) tile(ctx context.Context, p tile.Place) (hashes []kt.Hash, err
 	}
 	return hashes, nil
 }
+
+// NoticeName is the file that holds a directory's latest recovery notice, if it has ever had one.
+const NoticeName = "notice"
+
+// A log that was abandoned has no seal, so its archive has no index. A notice says where it ends.
+
+// Ended returns the archive of a log whose last head the caller trusts. It knows no successor.
+func Ended(fetch Fetch, log kt.Hash, size kt.Size, root kt.Hash) *Archive {
+	return &Archive{fetch: fetch, log: log, Final: kt.SignedRoot{TreeHead: kt.TreeHead{Size: size}, Root: root}}
+}

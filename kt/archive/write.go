@@ -61,3 +61,10 @@ func (w *Writer) Finish() (tiles []File, index File, err error) {
 	}
 	return w.ready, w.index, nil
 }
+
+// NewEndedWriter returns a writer of the tiles that Ended reads. Its Finish returns no index.
+func NewEndedWriter(log kt.Hash, size kt.Size, root kt.Hash) *Writer {
+	w := &Writer{archive: *Ended(nil, log, size, root)}
+	w.tree.Emit = w.collect
+	return w
+}

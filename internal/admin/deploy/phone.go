@@ -1,12 +1,19 @@
 package deploy
 
 import (
+	"cmp"
 	"context"
+	"crypto/x509"
+	"os"
+	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client"
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/transport/token"
 )
 
@@ -58,4 +65,46 @@ func (w *wallet) token(_ context.Context, label []byte) (string, error) {
 		w.owners[string(label)] = w.minter().Owner(label, tokenLife)
 	}
 	return w.owners[string(label)], nil
+}
+
+// probePatience outlasts an election, and a server that has only just started.
+const probePatience = 5 * time.Second
+
+// TryAsPhone looks a label up at the URLs that phones will be given for a log, and verifies the answers.
+// Each of the cluster file's urls must work. Of the servers' own addresses, any one is enough.
+func (f *Folder) TryAsPhone(ctx context.Context, log *layout.Log) error {
+	roots, err := f.phoneRoots()
+	if err != nil {
+		return err
+	}
+	urls := log.IntroducedURLs()
+	failures := make([]error, len(urls))
+	_ = host.Each(host.OS{}, len(urls), len(urls), func(i int) error { // each has its own failure
+		phone, err := client.New(client.Options{
+			Configuration: *log.Config(), URLs: urls[i : i+1], Transport: api.NewHTTPTransport(api.HTTPOptions{Roots: roots}),
+			Storage: client.NoStorage, Tokens: (&wallet{minter: f.Minter}).token, ReadPatience: probePatience,
+		})
+		if err == nil {
+			_, err = phone.Lookup(ctx, []byte("probe"))
+		}
+		if err != nil { // not wrapped: a URL that leads to another log is the operator's mistake, and no lie
+			failures[i] = api.Errorf(api.Unfinished, "a phone could not use the %s log at %s: %v", log.Name, urls[i], err)
+		}
+		return nil
+	})
+	if len(log.URLs) == 0 && slices.Contains(failures, nil) {
+		return nil
+	}
+	return cmp.Or(ctx.Err(), cmp.Or(failures...))
+}
+
+// phoneRoots returns the authorities that an app trusts: the system's and the deployment's own.
+func (f *Folder) phoneRoots() (*x509.CertPool, error) {
+	roots, err := x509.SystemCertPool()
+	if err != nil {
+		return nil, err
+	}
+	own, err := os.ReadFile(filepath.Join(f.Dir, authoritiesFile))
+	roots.AppendCertsFromPEM(own)
+	return roots, err
 }
