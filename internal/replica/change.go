@@ -33,9 +33,9 @@ type change struct {
 	settled  bool
 	cleared  bool // the label is known to have left the previous log, or need not have
 	notMoved bool // it was stopped because the label has not
-	// prepared is kept from round to round, which saves evaluating the VRF again.
-	prepared *epoch.Write
-	due      bool // prepared is to be submitted in this round
+	// proposal is kept from round to round, so that its openings stay the same.
+	proposal *proposal
+	due      bool // proposal is to be submitted in this round
 }
 
 // standing is a label as one head shows it.
@@ -113,10 +113,26 @@ func (w *writer) awaitOrFinal(ctx context.Context, size kt.Size, deadline time.D
 // decideAll has bulk work wait for processors that updates and lookups leave idle.
 func (w *writer) decideAll(ctx context.Context, v *follow.View, changes []*change) error {
 	if len(changes) == 1 {
-		return w.decideTogether(v, changes, func() {})
+		c := changes[0]
+		err := w.decide(v, c, new(standing))
+		// One value's proofs are far cheaper with those of its round of submissions. Many would hold that up.
+		if err == nil && c.due && len(c.proposal.Values) > 1 {
+			w.prepare([]*proposal{c.proposal}, nil)
+		}
+		return err
 	}
 	return inTurns(ctx, w.env.Scheduler, admission.Write, changes, func(chunk []*change, yield func()) error {
-		return w.decideTogether(v, chunk, yield)
+		s, due := new(standing), make([]*proposal, 0, len(chunk))
+		for _, c := range chunk {
+			if err := w.decide(v, c, s); err != nil {
+				return err
+			}
+			if c.due {
+				due = append(due, c.proposal)
+			}
+		}
+		w.prepare(due, yield)
+		return nil
 	})
 }
 
@@ -130,66 +146,20 @@ func inTurns[T any](ctx context.Context, s *admission.Scheduler, class admission
 	return s.Each(ctx, class, len(chunks), func(i int, turn *admission.Turn) error { return job(chunks[i], turn.Yield) })
 }
 
-// unprepared is a change's new draft, with what its write needs from the label's record.
-type unprepared struct {
-	*change
-	draft write.Draft
-	keys  []kt.SearchKey // of the draft's versions, where the record has them
-}
-
-func (u *unprepared) stored(v kt.Version) (kt.Step, bool) {
-	key := u.keys[v-u.draft.First]
-	return kt.Step{Version: v, Key: key}, key != kt.SearchKey{}
-}
-
-// decideTogether decides each change, and prepares the writes that are new.
-func (w *writer) decideTogether(v *follow.View, changes []*change, yield func()) error {
-	var (
-		drafts  []*unprepared
-		growths []write.Growth
-	)
-	for _, c := range changes {
-		u, err := w.decide(v, c)
-		if err != nil {
-			return err
-		}
-		if u != nil {
-			drafts, growths = append(drafts, u), append(growths, u.draft.Growth(w.precomputations.find(c.hash)))
-		}
-		yield()
-	}
-	for i, steps := range w.preparer.Steps(growths, yield) {
-		u := drafts[i]
-		u.prepared = new(w.preparer.Prepare(u.draft, u.stored, steps...))
-		u.prepared.Checked = v.Size()
-		if w.precomputations.haveRoom(w.env.Host.Uptime()) { // for a retry
-			w.precomputations.put(u.hash, steps)
-		}
-	}
-	return nil
-}
-
-// decide applies a change's rule to the label as v shows it. It returns nil unless that takes a write
-// which is not yet prepared.
-func (w *writer) decide(v *follow.View, c *change) (u *unprepared, err error) {
-	s := standing{change: c, head: v.Head, frozen: w.bits.Rank(c.hash) < v.Head.Marks.Fenced}
+// decide applies a change's rule to the label as v shows it. It overwrites s, which is too large to make for each label.
+func (w *writer) decide(v *follow.View, c *change, s *standing) error {
+	s.change, s.head, s.frozen = c, v.Head, w.bits.Rank(c.hash) < v.Head.Marks.Fenced
 	if err := loadLabel(v, w.bits, c.hash, v.Size(), &s.Record); err != nil {
-		return nil, err
+		return err
 	}
 	defer s.Release()
-	draft := c.rule(&s)
+	draft := c.rule(s)
 	c.due = draft != nil
 	switch {
-	case c.due && c.prepared != nil && c.prepared.Kind == draft.Kind && c.prepared.First == draft.First:
-		c.prepared.Checked = v.Size()
-	case c.due:
-		u = &unprepared{c, *draft, make([]kt.SearchKey, len(draft.Values))}
-		for i := range u.keys {
-			step, _ := s.StoredStep(draft.First + kt.Version(i))
-			u.keys[i] = step.Key
-		}
+	case c.due && (c.proposal == nil || c.proposal.Kind != draft.Kind || c.proposal.First != draft.First):
+		c.proposal = propose(draft, c.hash, &s.Record)
 	case c.settled: // not sooner, or a mover's retry would cost the VRF just when the log is slow
 		w.precomputations.drop(c.hash)
 	}
-	return u, v.Store.Err()
+	return v.Store.Err()
 }

@@ -41,15 +41,14 @@ func (w *writer) precompute(ctx context.Context, items []protocol.Item) error {
 
 func (w *writer) precomputeTogether(v *follow.View, items []protocol.Item, yield func()) error {
 	hashes, growths := make([]epoch.LabelHash, len(items)), make([]write.Growth, len(items))
+	var record store.Record
 	for i, item := range items {
-		var record store.Record
 		hashes[i] = w.preparer.Placement.Hash(item.Label)
 		if err := loadLabel(v, w.bits, hashes[i], v.Size(), &record); err != nil {
 			return err
 		}
 		growths[i] = write.Growth{Label: item.Label, First: kt.Version(record.Count()), Adding: 1, Ready: w.precomputations.find(hashes[i])}
 		record.Release()
-		yield()
 	}
 	for i, steps := range w.preparer.Steps(growths, yield) {
 		if len(steps) > 0 {

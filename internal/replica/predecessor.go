@@ -22,8 +22,8 @@ const (
 
 // gated reports whether a change needs that word. A label with two versions has had it.
 func (c *change) gated() bool {
-	w := c.prepared
-	return c.due && !c.cleared && w.First <= 1 && len(w.Values) > 0 && (w.Kind == epoch.Value || w.Kind == epoch.Erase)
+	p := c.proposal
+	return c.due && !c.cleared && p.First <= 1 && len(p.Values) > 0 && (p.Kind == epoch.Value || p.Kind == epoch.Erase)
 }
 
 // gate stops the changes to labels that still live in the previous log.

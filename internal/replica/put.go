@@ -154,7 +154,7 @@ func (p put) compare(s *standing) *write.Draft {
 		return p.end(s, protocol.Refused)
 	case !bytes.Equal(value, p.value):
 		return p.end(s, protocol.Differs)
-	case p.intent == protocol.Create && s.prepared == nil:
+	case p.intent == protocol.Create && s.proposal == nil:
 		return p.end(s, protocol.Present)
 	case p.intent == protocol.Copy:
 		step, _ := s.StoredStep(0)

@@ -2,8 +2,10 @@ package replica
 
 import (
 	"context"
+	"slices"
 	"time"
 
+	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/platform/wire"
 	"keyferry.example/keyferry/internal/replica/follow"
@@ -22,34 +24,42 @@ const submitsPerEpoch = 12
 
 // submit sends the writes that are due, and returns the size at which to look again.
 func (w *writer) submit(ctx context.Context, v *follow.View, changes []*change) (kt.Size, error) {
-	var writes []epoch.Write
+	var due []*proposal
 	for _, c := range changes {
 		if c.due {
-			writes = append(writes, *c.prepared)
+			c.proposal.checked = v.Size()
+			due = append(due, c.proposal)
 		}
 	}
-	switch len(writes) {
+	switch len(due) {
 	case 0:
 		return v.Size() + 1, nil
-	case 1: // shares a call with the other updates of the moment
-		size, _, err := w.updates.Join(ctx, writes[0], protocol.WriteLimit)
+	case 1: // shares a call with the other updates of the moment, which may outlive this one and so gets a copy
+		size, _, err := w.updates.Join(ctx, new(*due[0]), protocol.WriteLimit)
 		return size, err
 	default:
-		return submitAll(writes, func(chunk *protocol.Writes) (*protocol.Verdicts, error) {
+		return submitAll(due, func(chunk *protocol.Writes) (*protocol.Verdicts, error) {
 			return follow.ToLeader(ctx, w.follower, protocol.Submit, chunk, bulkSubmitLimit)
 		})
 	}
 }
 
 // submitRound outlives any one update's context, since they share it. Its limits end it.
-func (w *writer) submitRound(writes []epoch.Write) (kt.Size, error) {
-	return submitAll(writes, func(chunk *protocol.Writes) (*protocol.Verdicts, error) {
+func (w *writer) submitRound(due []*proposal) (kt.Size, error) {
+	chunks := slices.Collect(slices.Chunk(due, labelsPerTurn))
+	_ = host.Each(w.env.Host, len(chunks), w.env.Scheduler.Cores(), func(i int) error { w.prepare(chunks[i], nil); return nil })
+	return submitAll(due, func(chunk *protocol.Writes) (*protocol.Verdicts, error) {
 		return w.follower.Submit(context.Background(), chunk, updateSubmitLimit)
 	})
 }
 
-// submitAll returns the size of the first head that shows the fate of every write.
-func submitAll(writes protocol.Writes, send func(*protocol.Writes) (*protocol.Verdicts, error)) (size kt.Size, err error) {
+// submitAll sends prepared proposals, and returns the size of the first head that shows the fate of each.
+func submitAll(due []*proposal, send func(*protocol.Writes) (*protocol.Verdicts, error)) (size kt.Size, err error) {
+	writes := make(protocol.Writes, len(due))
+	for i, p := range due {
+		writes[i] = *p.prepared
+		writes[i].Checked = p.checked
+	}
 	for len(writes) > 0 {
 		chunk := writes[:fitting(writes)]
 		verdicts, err := send(&chunk)

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/internal/host"
-	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/replica/read"
 	"keyferry.example/keyferry/kt"
 )
@@ -18,7 +17,7 @@ type writer struct {
 	reads      *read.Path
 	openingKey []byte
 
-	updates         *host.Rounds[epoch.Write, kt.Size]
+	updates         *host.Rounds[*proposal, kt.Size]
 	precomputations precomputations
 
 	predecessorSealed atomic.Bool
