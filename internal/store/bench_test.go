@@ -9,6 +9,7 @@ import (
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/store/checked"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -140,7 +141,7 @@ func (w *workload) benchMove(b *testing.B, c *content, from kt.Size, labels int)
 	w.benchPaths(b, "update-proof", serving(c, size), func() []kt.Position { return frontier(size - kt.Size(w.pick.IntN(moveEpochs))) })
 	b.Run("verify-tree", func(b *testing.B) {
 		for b.Loop() {
-			must(b, scrubLayers(c.layers))
+			must(b, scrubLayers(c.layers, checked.Unpaced))
 			c.tree.Verify(func(*kt.SearchKey, kt.Position) {})
 		}
 	})

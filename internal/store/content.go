@@ -88,9 +88,6 @@ func (c *content) apply(entry kt.Position, s *epoch.Slice) (err error) {
 // the disk answers, so one at a time they would set the pace. It does not ask what is cached, which
 // depends on all else that the machine runs.
 func (c *content) prefetch(s *epoch.Slice) (err error) {
-	if len(c.layers) == 0 {
-		return nil
-	}
 	defer c.blame(&err)
 	defer checked.Catch(checked.Watch(), &err)
 	c.labels.Prefetch(s.Writes)
@@ -115,7 +112,7 @@ func (c *content) admit(entry kt.Position, s *epoch.Slice) error {
 // verify recomputes the partition's state, and every hash that it stores, from its leaves and
 // records. No write may be under way.
 func (c *content) verify() (err error) {
-	if err := scrubLayers(c.layers); err != nil {
+	if err := scrubLayers(c.layers, checked.Unpaced); err != nil {
 		return err
 	}
 	defer c.blame(&err)

@@ -17,13 +17,14 @@ type draft struct {
 	from       *content
 	treeCopy   *prefix.Snapshot
 	labelsCopy *labels.Table
+	pace       checked.Pace
 }
 
 // draft captures the content as it is, which must be as of the given size.
 func (c *content) draft(size kt.Size, depth int) *draft {
 	d := &draft{
 		footer: footer{depth: depth, bits: c.bits, partition: c.partition, size: size, state: c.state()},
-		from:   c, treeCopy: c.tree.Snapshot(), labelsCopy: c.labels.Snapshot(),
+		from:   c, treeCopy: c.tree.Snapshot(), labelsCopy: c.labels.Snapshot(), pace: checked.Unpaced,
 	}
 	if depth > 0 {
 		d.below = c.layers[depth-1].id
@@ -39,7 +40,7 @@ func (d *draft) write(disk host.Disk) (err error) {
 	merged := d.from.layers[d.depth:]
 	// Damage must not be copied under a new checksum. This also reads the old files in order,
 	// which is far quicker than the page faults that would otherwise fetch them.
-	if err := scrubLayers(merged); err != nil {
+	if err := scrubLayers(merged, d.pace); err != nil {
 		return err
 	}
 	if d.from.outdated() {
@@ -58,6 +59,7 @@ func (d *draft) write(disk host.Disk) (err error) {
 func (d *draft) fill(w *checked.Writer) (err error) {
 	defer d.from.blame(&err)
 	defer checked.Catch(checked.Watch(), &err)
+	w.Pace = d.pace
 	w.Add([]byte(d.format()))
 	d.tree, err = d.treeCopy.Write(w, d.size, d.depth)
 	if err != nil {

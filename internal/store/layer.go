@@ -82,6 +82,7 @@ type layer struct {
 	file   host.File
 	mapped []byte
 	parts  [allParts]stretch
+	guide  labels.Guide
 
 	users    users       // the last one closes the file
 	replaced atomic.Bool // by a merge

@@ -35,6 +35,8 @@ func drafts(chosen []plan, size kt.Size) []*draft {
 func (s *shelf) merge(chosen []plan, drafts []*draft, asWriter func(func() error) error) error {
 	return host.Each(s.host, len(chosen), s.mergers(), func(i int) error {
 		d := drafts[i]
+		// A head waits for each epoch and nothing waits for this, so it pauses while the writer is at work.
+		d.pace = func(int) error { return asWriter(func() error { return nil }) }
 		if err := d.write(s.disk); err != nil {
 			return err
 		}

@@ -52,7 +52,7 @@ func (c *content) share(layers []*layer) (err error) {
 		checked.Require(l.depth == len(c.layers) && (l.depth == 0 || l.below == c.top().id), "a delta does not fit the file below it")
 		c.root, c.tally = l.state.Root, labels.Tally{Digest: checked.Digest(l.state.Digest), Census: l.state.Census}
 		c.tree.Stack(l.mapped, &l.tree, l.size)
-		c.labels.Stack(l.mapped, &l.labels)
+		c.labels.Stack(l.mapped, &l.labels, &l.guide)
 		l.users.Add(1)
 		c.layers = append(c.layers, l)
 	}
@@ -83,9 +83,9 @@ func (c *content) deadBytes() (total int64) {
 }
 
 // scrubLayers verifies every byte of some layers.
-func scrubLayers(layers []*layer) error {
+func scrubLayers(layers []*layer, pace checked.Pace) error {
 	for _, l := range layers {
-		if err := l.scrub(checked.Unpaced); err != nil {
+		if err := l.scrub(pace); err != nil {
 			return err
 		}
 	}

@@ -104,7 +104,7 @@ func TestRunUpgradesEveryBaseWhileEpochsArrive(t *testing.T) {
 func TestAnUpgradedBaseIsTheOneThatAMergeWrites(t *testing.T) {
 	m, disk, fresh := fixtureModel(), fixtureDisk(t, 1), sim.NewDisk(1)
 	s := open(t, fresh, m.config(0))
-	must(t, errors.Join(m.upgradeAll(disk), m.feed(s, 30), s.relieve(t.Context(), 0), m.feed(s, fixtureEnd.Epochs), s.relieve(t.Context(), 0)))
+	must(t, errors.Join(m.upgradeAll(disk), m.feed(s, 30), s.relieve(t.Context(), 0), m.feed(s, fixtureEnd.Epochs), mergeAt(s, 0)))
 	for p := range m.bits.All().End {
 		if !bytes.Equal(disk.Snapshot()[PartitionFile(p)], fresh.Snapshot()[PartitionFile(p)]) {
 			t.Errorf("partition %d differs", p)

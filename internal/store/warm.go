@@ -121,6 +121,15 @@ func (s *Store) warmPart(ctx context.Context, l *layer, part int) error {
 			return err
 		}
 	}
+	if part == labelIndex && !l.replaced.Load() {
+		return s.fail(l.makeGuide())
+	}
+	return nil
+}
+
+func (l *layer) makeGuide() (err error) {
+	defer checked.Catch(checked.Watch(), &err)
+	l.guide.Make(l.bits, l.mapped, &l.labels)
 	return nil
 }
 
@@ -133,7 +142,10 @@ func (s *shelf) warmNew(l *layer) (err error) {
 			err = l.cache(buf[:], at, true)
 		}
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return l.makeGuide()
 }
 
 // cache brings as much of a stretch as fits in buf into the system's cache.

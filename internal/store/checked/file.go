@@ -51,7 +51,7 @@ func ReadAll(file host.File, name string) ([]byte, error) {
 	return buf, Read(file, name, buf, 0)
 }
 
-// Pace is told of each stretch that a long read has covered. It may wait, or stop the read.
+// Pace is told of each stretch that a long read or write has covered. It may wait, or stop the work.
 type Pace func(bytes int) error
 
 // Unpaced is the Pace that never waits.
@@ -93,6 +93,9 @@ const syncEvery = 8 * Stretch
 
 // Writer writes a file that appears whole or not at all. Commit reports its first error.
 type Writer struct {
+	// Pace is told of each stretch that has been written.
+	Pace Pace
+
 	disk host.Disk
 	name string
 	file host.File
@@ -120,7 +123,7 @@ func Replace(disk host.Disk, name string, fill func(*Writer) error) error {
 func Create(disk host.Disk, name string) (*Writer, error) {
 	file, err := disk.Create(name + Unfinished)
 	room := Borrow()
-	return &Writer{disk: disk, name: name, file: file, room: room, buf: room[:0]}, err
+	return &Writer{Pace: Unpaced, disk: disk, name: name, file: file, room: room, buf: room[:0]}, err
 }
 
 // Offset returns the length of the file so far.
@@ -135,6 +138,9 @@ func (w *Writer) Add(b []byte) {
 		room := Stretch - len(w.buf)
 		w.buf, b = append(w.buf, b[:room]...), b[room:]
 		w.flush()
+		if w.err == nil {
+			w.err = w.Pace(Stretch)
+		}
 	}
 	w.buf = append(w.buf, b...)
 }

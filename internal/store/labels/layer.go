@@ -13,6 +13,7 @@ type layer struct {
 	bits                 epoch.Bits
 	pasts, fronts, index []byte
 	outdated, delta      bool
+	guide                *Guide
 }
 
 func (b *layer) stride() int {
@@ -32,14 +33,23 @@ func (b *layer) entry(i int) (*epoch.LabelHash, int) {
 
 func compare(a, b *epoch.LabelHash) int { return bytes.Compare(a[:], b[:]) }
 
-// find returns the number of labels whose hash is below the given one, and whether it is next.
-// It verifies only the entries that prove its answer.
+// rank returns the i-th label's rank, unverified.
+func (b *layer) rank(i int) uint32 { return uint32(b.bits.Rank(*b.unverified(i))) }
+
+func (b *layer) unverified(i int) *epoch.LabelHash { return (*epoch.LabelHash)(b.index[i*b.stride():]) }
+
+// find returns a label's place in the index, if it has one. It verifies only the entries that prove its answer.
 func (b *layer) find(hash *epoch.LabelHash) (i int, found bool) {
-	n := b.len()
-	if n == 0 {
+	n, g := b.len(), b.guide.made.Load()
+	if n == 0 || g != nil && !g.mayHave(hash) {
 		return 0, false
 	}
-	i = b.locate(hash)
+	rank := b.bits.Rank(*hash)
+	guess := int(uint64(rank) * uint64(n) / uint64(epoch.EndRank))
+	if g != nil {
+		guess = g.ranks.Guess(n, uint32(rank), b.rank)
+	}
+	i = search.Near(n, guess, func(i int) bool { return compare(b.unverified(i), hash) >= 0 })
 	if i < n {
 		next, _ := b.entry(i)
 		if *next == *hash {
@@ -51,15 +61,7 @@ func (b *layer) find(hash *epoch.LabelHash) (i int, found bool) {
 		before, _ := b.entry(i - 1)
 		checked.Require(compare(before, hash) < 0, "the index of labels is out of order")
 	}
-	return i, false
-}
-
-// locate finds the first entry that is not below hash, without verifying any.
-func (b *layer) locate(hash *epoch.LabelHash) int {
-	at := func(i int) *epoch.LabelHash { return (*epoch.LabelHash)(b.index[i*b.stride():]) }
-	rank, perRank := b.bits.Rank(*hash), float64(b.len())/float64(epoch.EndRank)
-	guess := search.Guess(b.len(), float64(rank)*perRank, perRank, uint64(rank), func(i int) uint64 { return uint64(b.bits.Rank(*at(i))) })
-	return search.Near(b.len(), guess, func(i int) bool { return compare(at(i), hash) >= 0 })
+	return 0, false
 }
 
 // front returns the i-th label's hash, and its front without the checksum.

@@ -13,10 +13,13 @@ import (
 // label is where one label's record is: in any of the layers, and in memory.
 type label struct {
 	hash    *epoch.LabelHash
-	places  [1 + MostDeltas]int32 // for each layer, one more than its place in the index, or zero
+	places  places
 	id      changeID
 	changed bool
 }
+
+// places has, for each layer, one more than a label's place in the index, or zero.
+type places [1 + MostDeltas]int32
 
 // run is what a scan has left of one layer's index.
 type run struct {

@@ -25,8 +25,8 @@ type Table struct {
 	ids     map[epoch.LabelHash]changeID
 	changes []change
 	bands   [bandCount][]member // only appended to
-	pieces  map[pieceKey]extent
-	arena   arena.Arena // never freed, so a piece stays valid after the lock is released
+	pieces  map[pieceKey]extent // those that their change has no slot for
+	arena   arena.Arena         // never freed, so a piece stays valid after the lock is released
 
 	scratch piece
 }
@@ -39,6 +39,16 @@ type change struct {
 	summary
 	label extent     // unless a layer has it
 	first kt.Version // the lowest that gained a piece
+	slots [usualPieces]slot
+}
+
+// usualPieces is what one write brings as a rule: a version, and two steps.
+const usualPieces = 3
+
+// slot is unused while its extent is empty.
+type slot struct {
+	key pieceKey
+	extent
 }
 
 // The changes are listed by band of ranks, so that a mover's scan of a few need not look at all.
@@ -62,6 +72,8 @@ func (id changeID) key(v kt.Version, of parts) pieceKey {
 	}
 	return pieceKey(id)<<33 | pieceKey(v)
 }
+
+func (k pieceKey) change() changeID { return changeID(k >> 33) }
 
 type extent struct {
 	ref  arena.Ref
@@ -97,19 +109,25 @@ func (l *Layout) Offsets() (pasts, fronts, index, end int64) {
 	return l.pasts, l.fronts, l.index, l.end
 }
 
-// Stack adds the layer that Write put in a file. The first is the base. The table must not be in use yet.
-func (t *Table) Stack(file []byte, l *Layout) {
-	checked.Require(len(t.layers) <= MostDeltas, "it has too many deltas")
+func (l *Layout) layer(bits epoch.Bits, file []byte) layer {
 	section := func(from, to int64) []byte { return checked.Cut(file, int(from), int(to)) }
-	t.layers = append(t.layers, layer{
-		bits: t.bits, outdated: l.Outdated, delta: len(t.layers) > 0,
+	return layer{
+		bits: bits, outdated: l.Outdated,
 		pasts: section(l.pasts, l.fronts), fronts: section(l.fronts, l.index), index: section(l.index, l.end),
-	})
+	}
+}
+
+// Stack adds the layer that Write put in a file. The first is the base. The table must not be in use yet.
+func (t *Table) Stack(file []byte, l *Layout, guide *Guide) {
+	checked.Require(len(t.layers) <= MostDeltas, "it has too many deltas")
+	b := l.layer(t.bits, file)
+	b.delta, b.guide = len(t.layers) > 0, guide
+	t.layers = append(t.layers, b)
 }
 
 // Memory returns about the bytes held for changes since the top layer. Only the writer may call it.
 func (t *Table) Memory() int64 {
-	const perLabel, perPiece = 90, 28 // in maps of average fullness
+	const perLabel, perPiece = 140, 28 // in maps of average fullness
 	return t.arena.Bytes() + int64(len(t.changes)*perLabel+len(t.pieces)*perPiece)
 }
 
@@ -136,11 +154,11 @@ func (t *Table) Apply(entry kt.Position, w *epoch.Write, tally *Tally) error {
 		return nil
 	}
 	if !r.changed {
-		r.id = changeID(len(t.changes))
+		r.id = t.addChange(&r, w)
 	}
 	t.addVersions(r.id, entry, w, tally)
 	first := t.addSteps(&r, after, w, tally)
-	t.publish(&r, w, after, first)
+	t.publish(r.id, after, first)
 	tally.replace(&w.Hash, w.Label, r.summary, after)
 	return nil
 }
@@ -167,7 +185,7 @@ func (t *Table) addSteps(r *Record, after summary, w *epoch.Write, tally *Tally)
 	for i := range w.Steps {
 		s := &w.Steps[i]
 		key := r.id.key(s.Version, stepParts)
-		if _, held := t.pieces[key]; held || r.find(s.Version, proofPart) != nil {
+		if t.piece(key) != nil || r.find(s.Version, proofPart) != nil {
 			continue
 		}
 		if len(s.Proof) <= math.MaxUint8 && (s.Version < after.count || slices.Contains(ladder, s.Version)) {
@@ -194,25 +212,35 @@ func (r *Record) after(w *epoch.Write) (s summary, ok bool) {
 	return s, ok && sameLabel && len(w.Label) <= math.MaxUint8 && len(w.Leaves) == len(w.Values)
 }
 
+// addChange starts a label's change, which adds nothing to its record until publish.
+func (t *Table) addChange(r *Record, w *epoch.Write) changeID {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	id, rank, c := changeID(len(t.changes)), t.bits.Rank(w.Hash), change{hash: w.Hash, summary: r.summary, first: r.count}
+	if r.count == 0 {
+		c.label = t.put(w.Label)
+	}
+	t.ids[w.Hash], t.changes = id, append(t.changes, c)
+	t.bands[rank/bandWidth] = append(t.bands[rank/bandWidth], member{uint32(rank), id})
+	return id
+}
+
 // addPiece stores t.scratch.
 func (t *Table) addPiece(key pieceKey) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.pieces[key] = t.put(t.scratch)
+	slots := t.changes[key.change()].slots[:]
+	if free := slices.Index(slots, slot{}); free >= 0 {
+		slots[free] = slot{key, t.put(t.scratch)}
+	} else {
+		t.pieces[key] = t.put(t.scratch)
+	}
 }
 
-func (t *Table) publish(r *Record, w *epoch.Write, s summary, first kt.Version) {
+func (t *Table) publish(id changeID, s summary, first kt.Version) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if !r.changed {
-		rank := t.bits.Rank(w.Hash)
-		t.ids[w.Hash], t.changes = r.id, append(t.changes, change{hash: w.Hash, first: first})
-		t.bands[rank/bandWidth] = append(t.bands[rank/bandWidth], member{uint32(rank), r.id})
-	}
-	if r.count == 0 {
-		t.changes[r.id].label = t.put(w.Label)
-	}
-	c := &t.changes[r.id]
+	c := &t.changes[id]
 	c.summary, c.first = s, min(c.first, first)
 }
 
@@ -234,5 +262,10 @@ func (t *Table) get(e extent) []byte {
 func (t *Table) piece(key pieceKey) piece {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
+	for _, s := range &t.changes[key.change()].slots {
+		if s.key == key || s.size == 0 {
+			return t.get(s.extent)
+		}
+	}
 	return t.get(t.pieces[key])
 }

@@ -20,11 +20,11 @@ func (t *Table) Withhold(hash epoch.LabelHash) (tombstone kt.Version, dropped bo
 	}
 	if dropped {
 		if !r.changed {
-			r.id = changeID(len(t.changes))
+			r.id = t.addChange(&r, &epoch.Write{Hash: hash})
 		}
 		after := r.summary
 		after.withheld = tombstone
-		t.publish(&r, &epoch.Write{Hash: hash}, after, r.count)
+		t.publish(r.id, after, r.count)
 	}
 	return tombstone, dropped
 }

@@ -17,9 +17,9 @@ func (t *Table) Write(out *checked.Writer, keep int) Layout {
 	labels := above.storedLabels() + len(t.changes)
 	w := &tableWriter{table: above, out: out, delta: keep > 0, tables: make([]int64, 0, labels), index: make([]byte, 0, labels*entrySize)}
 	w.layout.pasts = out.Offset()
-	w.eachRecord(w.writePast)
+	w.eachRecord(w.writePast, func(*epoch.LabelHash, []byte) {})
 	w.layout.fronts = out.Offset()
-	w.eachRecord(w.writeFront)
+	w.eachRecord(w.writeFront, w.addFront)
 	w.layout.index = out.Offset()
 	out.Add(w.index)
 	w.layout.end = out.Offset()
@@ -39,13 +39,32 @@ type tableWriter struct {
 	scratch []byte
 }
 
-func (w *tableWriter) eachRecord(write func(*epoch.LabelHash, *Record)) {
+// eachRecord gives copyFront the records that are no more than a front of the base, and write the others.
+// Those are most of a log that has just been moved to, and are copied with their checksums, unread.
+func (w *tableWriter) eachRecord(write func(*epoch.LabelHash, *Record), copyFront func(*epoch.LabelHash, []byte)) {
 	var r Record
 	w.table.each(0, epoch.EndRank, func(l label) bool {
-		w.table.loadLabel(&r, l)
-		write(l.hash, &r)
+		if sealed := w.table.loneFront(&l); sealed != nil {
+			copyFront(l.hash, sealed)
+		} else {
+			w.table.loadLabel(&r, l)
+			write(l.hash, &r)
+		}
 		return w.out.Err() == nil
 	})
+}
+
+// loneFront returns a label's front, unverified, if that is in the base and is all of its record.
+func (t *Table) loneFront(l *label) []byte {
+	if l.changed || l.places != (places{l.places[0]}) || t.layers[0].delta || t.layers[0].outdated {
+		return nil
+	}
+	_, sealed := t.layers[0].sealedFront(int(l.places[0]) - 1)
+	rest := cursor(sealed)
+	if rest.take(int(rest.take(1)[0])); rest.summary().hasPast(0) {
+		return nil
+	}
+	return sealed
 }
 
 // rewritten reports whether a new base cannot simply copy the record.
@@ -87,9 +106,6 @@ func (w *tableWriter) writePieces(hash *epoch.LabelHash, r *Record) []byte {
 }
 
 func (w *tableWriter) writeFront(hash *epoch.LabelHash, r *Record) {
-	entry := len(w.index)
-	w.index = appendOffset(append(w.index, hash[:]...), w.out.Offset()-w.layout.fronts)
-	w.index = checked.Seal(w.index, entry, checked.Tag(entry/entrySize))
 	switch {
 	case w.delta:
 		w.scratch = w.appendAdded(w.scratch[:0], r)
@@ -102,7 +118,14 @@ func (w *tableWriter) writeFront(hash *epoch.LabelHash, r *Record) {
 		w.scratch, w.tables = appendOffset(w.scratch, w.tables[0]), w.tables[1:]
 	}
 	w.scratch = checked.Seal(w.scratch, 0, frontTag(hash))
-	w.out.Add(w.scratch)
+	w.addFront(hash, w.scratch)
+}
+
+func (w *tableWriter) addFront(hash *epoch.LabelHash, sealed []byte) {
+	entry := len(w.index)
+	w.index = appendOffset(append(w.index, hash[:]...), w.out.Offset()-w.layout.fronts)
+	w.index = checked.Seal(w.index, entry, checked.Tag(entry/entrySize))
+	w.out.Add(sealed)
 }
 
 func (w *tableWriter) appendFront(out []byte, r *Record) []byte {

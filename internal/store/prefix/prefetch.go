@@ -5,50 +5,107 @@ import (
 	"keyferry.example/keyferry/kt"
 )
 
-// bytesPerLeaf is about the most that a small subtree takes in a file, for each of its leaves.
-const bytesPerLeaf = 112
+// An insertion would spend most of its time waiting for the disk and for memory, one record after another.
+// So all of an entry's keys first go down the tree side by side, where their waits overlap. That is only
+// advice, so it verifies nothing, and a descent that meets nonsense just ends.
 
-// Prefetch has the disk read, all at once, the pages that inserting some leaves would fault in one
-// at a time. Only the writer may call it.
+const (
+	// bytesPerLeaf is about the most that a small subtree takes in a file, for each of its leaves.
+	bytesPerLeaf = 112
+	// usualFork is the length of a fork with five spans.
+	usualFork = 2*edgeSize + 5*spanSize
+	cacheLine = 64
+)
+
+// descent is how far one key has come.
+type descent struct {
+	key     *kt.SearchKey
+	depth   int
+	ref     ref
+	count   uint32
+	patched uint8
+	record  []byte // about as long as it is, once it has been found
+}
+
+// Prefetch brings in the records that inserting some leaves will read. Only the writer may call it.
 func (t *Tree) Prefetch(leaves []kt.Leaf) {
-	type descent struct {
-		node
-		key *kt.SearchKey
+	if t.root.count == 0 {
+		return
 	}
-	waiting := make([]descent, len(leaves))
+	ready, cold := make([]descent, len(leaves)), make([]descent, 0, len(leaves))
 	for i := range leaves {
-		waiting[i] = descent{t.root, &leaves[i].Key}
+		ready[i] = descent{key: &leaves[i].Key, depth: t.root.depth, ref: t.root.ref, count: t.root.count, patched: t.root.patched}
 	}
 	// A path may go through several layers, and each tells where it goes on in the next.
-	for len(waiting) > 0 {
-		still := waiting[:0]
-		for _, d := range waiting {
-			if t.descendToCold(&d.node, d.key) {
-				host.Prefetch(t.subtree(&d.node))
-				still = append(still, d)
-			}
+	for len(ready) > 0 {
+		for len(ready) > 0 {
+			ready, cold = t.stepAll(ready, cold)
 		}
-		waiting = still
+		for i := range cold {
+			host.Prefetch(t.subtree(&cold[i]))
+		}
+		ready, cold = cold, ready
 	}
 }
 
-// descendToCold moves n down the path to a key, as far as the next small subtree that lies apart
-// from the records before it. It reports whether there is one.
-func (v *view) descendToCold(n *node, key *kt.SearchKey) bool {
-	var children [2]node
-	for n.isFork() {
-		parent := n.ref
-		v.split(n, &children)
-		*n = children[key.Bit(n.depth)]
-		if n.count > 0 && n.ref.region().isLower() && !n.ref.justBefore(parent) {
-			return true
+// stepAll takes each descent one record further. It moves to cold those that come to a small subtree
+// which lies apart from the records before it, and so may not be in the system's cache.
+func (t *Tree) stepAll(ready, cold []descent) (stillReady, nowCold []descent) {
+	for i := range ready {
+		d := &ready[i]
+		d.record = t.unverified(d.ref)
+		d.record = d.record[:min(d.size(), len(d.record))]
+	}
+	t.touched += touch(ready)
+	stillReady = ready[:0]
+	for i := range ready {
+		switch d, parent := &ready[i], ready[i].ref; {
+		case !d.step():
+		case d.ref.region().isLower() && !d.ref.justBefore(parent):
+			cold = append(cold, *d)
+		default:
+			stillReady = append(stillReady, *d)
 		}
 	}
-	if n.patched == 0 {
+	return stillReady, cold
+}
+
+// touch reads the descents' records. The result means nothing, but keeps the reads from being compiled away.
+func touch(descents []descent) (sum byte) {
+	for i := range descents {
+		record := descents[i].record
+		for at := len(record) - 1; at > -cacheLine && len(record) > 0; at -= cacheLine {
+			sum += record[max(at, 0)]
+		}
+	}
+	return sum
+}
+
+func (d *descent) size() int {
+	switch {
+	case d.count > bucketSize:
+		return usualFork
+	case d.patched > 0:
+		return refSize + int(d.patched)*leafSize
+	}
+	return int(d.count) * leafSize
+}
+
+// step goes from a fork to its child, or from a patch to its bucket, and reports whether there is one.
+func (d *descent) step() bool {
+	switch {
+	case len(d.record) < 2*edgeSize || d.depth >= keyBits:
+		return false
+	case d.count > bucketSize:
+		var child node
+		child.decode(d.record[d.key.Bit(d.depth)*edgeSize:], nil)
+		d.depth, d.ref, d.count, d.patched = d.depth+1, child.ref, child.count, child.patched
+	case d.patched > 0:
+		d.ref, d.count, d.patched = ref(le.Uint32(d.record)), d.count-uint32(d.patched), 0
+	default:
 		return false
 	}
-	*n, _ = v.unpatch(n)
-	return true
+	return d.count > 0
 }
 
 // justBefore reports whether a record may be in the stretch of file that ends with another.
@@ -57,10 +114,10 @@ func (r ref) justBefore(other ref) bool {
 }
 
 // subtree returns about the stretch of a file that has a small subtree. Children come before their parent.
-func (v *view) subtree(n *node) []byte {
-	nodes, at := v.section(n.ref)
-	size := int(n.count) * bytesPerLeaf
-	if !n.isFork() {
+func (v *view) subtree(d *descent) []byte {
+	nodes, at := v.section(d.ref)
+	size := int(min(d.count, upperLeaves)) * bytesPerLeaf
+	if d.count <= bucketSize {
 		return nodes[at:min(at+size, len(nodes))]
 	}
 	return nodes[max(at-size, 0):min(at+2*bytesPerLeaf, len(nodes))]

@@ -37,6 +37,7 @@ type Tree struct {
 	arena        arena.Arena
 	historyBytes int64
 	shared       bool // with a snapshot
+	touched      byte // see touch
 }
 
 // view is all that a reader needs.

@@ -1,17 +1,38 @@
-// Package search finds a place in a sorted array whose keys are spread about evenly, in a few
+// Package search finds a place in a sorted array whose keys are spread smoothly, in a few
 // reads where bisecting takes twenty. In a large mapped file each read misses a cache.
 package search
 
 import "sort"
 
-// rounds of interpolation. Among random keys each leaves the square root of the error.
-const rounds = 3
+const (
+	parts = 64
+	// rounds of interpolation. Among random keys each leaves the square root of the error.
+	rounds = 3
+)
 
-// Guess returns an index below n, which must be positive, at which the key is probably near target.
-// perKey is the number of elements for each unit of key. It starts from the first guess given.
-func Guess(n int, first, perKey float64, target uint64, key func(i int) uint64) int {
+// Quantiles has the keys that cut an array into equal parts, from its first key to its last.
+type Quantiles [parts + 1]uint32
+
+// Sample returns the quantiles of n keys, which must be at least one.
+func Sample(n int, key func(i int) uint32) *Quantiles {
+	q := new(Quantiles)
+	for i := range q {
+		q[i] = key((n - 1) * i / parts)
+	}
+	return q
+}
+
+// Last returns the greatest key.
+func (q *Quantiles) Last() uint32 { return q[parts] }
+
+// Guess returns an index at which the key is probably near target, in an array of n keys that are
+// spread as these were.
+func (q *Quantiles) Guess(n int, target uint32, key func(i int) uint32) int {
+	part := sort.Search(parts-1, func(i int) bool { return target < q[i+1] })
+	perPart := float64(n) / parts
+	perKey := perPart / max(float64(q[part+1])-float64(q[part]), 1)
 	clamp := func(i float64) int { return int(min(max(i, 0), float64(n-1))) }
-	i := clamp(first)
+	i := clamp(float64(part)*perPart + (float64(target)-float64(q[part]))*perKey)
 	for range rounds {
 		step := (float64(target) - float64(key(i))) * perKey
 		i = clamp(float64(i) + step)
