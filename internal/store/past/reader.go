@@ -4,23 +4,30 @@ import (
 	"cmp"
 	"slices"
 
-	"keyferry.example/keyferry/internal/store/stamped"
 	"keyferry.example/keyferry/internal/transport/admission"
 	"keyferry.example/keyferry/kt"
 )
+
+// Present reads the tree at the size that a proof is for.
+type Present interface {
+	// PrefixReader reads the frontier: the entries that a search does.
+	kt.PrefixReader
+	// FinishPaths ends some searches for one key, in order of entry, that have all come down to one depth in a shard.
+	FinishPaths(queries []kt.PathQuery, paths []kt.Path, frontier []kt.Position) error
+}
 
 // Reader reads for one proof at a time, and keeps its buffers for the next.
 type Reader struct {
 	past    *Past
 	log     logReader
 	size    kt.Size
-	present kt.PrefixReader
+	present Present
 	turn    *admission.Turn
+	// frontier is the entries that present reads.
+	frontier []kt.Position
 
-	plan   stamped.Plan
-	leaves stamped.Leaves
-	table  tableReader
-	tile   tileReader
+	table tableReader
+	tile  tileReader
 
 	searches [sources]searches // for one key
 }
@@ -40,8 +47,8 @@ type searches struct {
 	places  []int // among those of all sources
 }
 
-// Open readies r for a confirmed size. present reads the entries that a search does there. The caller must call Close.
-func (r *Reader) Open(p *Past, size kt.Size, present kt.PrefixReader, turn *admission.Turn) error {
+// Open readies r for a confirmed size. The caller must call Close.
+func (r *Reader) Open(p *Past, size kt.Size, present Present, turn *admission.Turn) error {
 	r.past, r.size, r.present, r.turn = p, size, present, turn
 	r.log = logReader{past: p, run: r.log.run}
 	r.log.tail, r.log.first = p.tree.Tail()
@@ -64,10 +71,10 @@ func (r *Reader) Err() error { return r.log.err }
 
 // ReadPaths implements kt.PrefixReader. If an entry is not held, it fails before it has hashed anything.
 func (r *Reader) ReadPaths(queries []kt.PathQuery, paths []kt.Path) error {
-	frontier := kt.SearchEntries(&r.log, r.size, r.past.Window)
+	r.frontier = kt.SearchEntries(&r.log, r.size, r.past.Window)
 	var prefetched kt.SearchKey
 	for i := range queries {
-		switch q := &queries[i]; r.sourceOf(q.Entry, frontier) {
+		switch q := &queries[i]; r.sourceOf(q.Entry) {
 		case fromTable:
 			if q.Key != prefetched {
 				prefetched = q.Key
@@ -84,7 +91,7 @@ func (r *Reader) ReadPaths(queries []kt.PathQuery, paths []kt.Path) error {
 		for count < len(queries) && queries[count].Key == queries[0].Key {
 			count++
 		}
-		if err := r.readKey(queries[:count], paths, frontier); err != nil {
+		if err := r.readKey(queries[:count], paths); err != nil {
 			return err
 		}
 		queries, paths = queries[count:], paths[count:]
@@ -93,8 +100,8 @@ func (r *Reader) ReadPaths(queries []kt.PathQuery, paths []kt.Path) error {
 	return nil
 }
 
-func (r *Reader) sourceOf(entry kt.Position, frontier []kt.Position) int {
-	if entry >= frontier[0] && slices.Contains(frontier, entry) {
+func (r *Reader) sourceOf(entry kt.Position) int {
+	if entry >= r.frontier[0] && slices.Contains(r.frontier, entry) {
 		return fromPresent
 	}
 	if _, found := slices.BinarySearch(r.past.table.entries, uint32(entry)); found {
@@ -103,13 +110,13 @@ func (r *Reader) sourceOf(entry kt.Position, frontier []kt.Position) int {
 	return fromTiles
 }
 
-func (r *Reader) readKey(queries []kt.PathQuery, paths []kt.Path, frontier []kt.Position) error {
+func (r *Reader) readKey(queries []kt.PathQuery, paths []kt.Path) error {
 	for i := range r.searches {
 		s := &r.searches[i]
 		s.queries, s.paths, s.places = s.queries[:0], s.paths[:0], s.places[:0]
 	}
 	for i, q := range queries {
-		s := &r.searches[r.sourceOf(q.Entry, frontier)]
+		s := &r.searches[r.sourceOf(q.Entry)]
 		s.queries, s.paths, s.places = append(s.queries, q), append(s.paths, kt.Path{Siblings: paths[i].Siblings[:0]}), append(s.places, i)
 	}
 	key, present := &queries[0].Key, &r.searches[fromPresent]
@@ -117,7 +124,7 @@ func (r *Reader) readKey(queries []kt.PathQuery, paths []kt.Path, frontier []kt.
 		return err
 	}
 	if err := cmp.Or(r.searchTable(key, &r.searches[fromTable]), r.searchTiles(key, &r.searches[fromTiles])); err != nil {
-		return r.past.fail(err)
+		return err
 	}
 	for _, s := range r.searches {
 		for i, place := range s.places {
@@ -127,19 +134,11 @@ func (r *Reader) readKey(queries []kt.PathQuery, paths []kt.Path, frontier []kt.
 	return nil
 }
 
-// finish ends some of the searches from their key's node at a depth, with the leaves under that.
-func (r *Reader) finish(s *searches, first, end, depth int) {
+func (r *Reader) finish(s *searches, first, end int) error {
 	if first == end {
-		return
+		return nil
 	}
-	r.plan.Entries = r.plan.Entries[:0]
-	for _, q := range s.queries[first:end] {
-		r.plan.Entries = append(r.plan.Entries, stamped.Stamp(q.Entry))
-	}
-	last := &s.queries[end-1]
-	r.leaves = r.past.tree.AppendLeaves(r.leaves[:0], nodeOf(&last.Key, depth), last.Entry)
-	r.plan.Descend(r.leaves, &last.Key, depth, s.paths[first:end])
-	clear(r.leaves)
+	return r.present.FinishPaths(s.queries[first:end], s.paths[first:end], r.frontier)
 }
 
 func (r *Reader) searchTable(key *kt.SearchKey, s *searches) error {
@@ -157,13 +156,15 @@ func (r *Reader) searchTable(key *kt.SearchKey, s *searches) error {
 		for end < len(s.paths) && (level == t.levels || t.indexes[end] < int(t.sparseOf(t.shard)[node])) {
 			end++
 		}
-		r.finish(s, ended, end, depth+level)
+		if err := r.finish(s, ended, end); err != nil {
+			return err
+		}
 		if ended = end; ended == len(s.paths) {
 			break
 		}
 		node += node + key.Bit(depth+level)
 		if err := t.load(t.rowsFor(node ^ 1)); err != nil {
-			return err
+			return r.past.fail(err)
 		}
 		for i := ended; i < len(s.paths); i++ {
 			s.paths[i].Siblings = append(s.paths[i].Siblings, t.hash(node^1, t.indexes[i]))
@@ -182,7 +183,7 @@ func (r *Reader) searchTiles(key *kt.SearchKey, s *searches) error {
 		for tier := 0; tier < tiers && !done; tier++ {
 			view, err := r.tile.find(tiles, nodeOf(key, p.depths[tier]), p.depths[tier+1]-p.depths[tier], uint32(q.Entry), value)
 			if err != nil {
-				return err
+				return p.fail(err)
 			}
 			value, done = view.descend(key, &s.paths[i])
 		}
@@ -190,6 +191,5 @@ func (r *Reader) searchTiles(key *kt.SearchKey, s *searches) error {
 			ended = i + 1
 		}
 	}
-	r.finish(s, ended, len(s.paths), p.depths[tiers])
-	return nil
+	return r.finish(s, ended, len(s.paths))
 }

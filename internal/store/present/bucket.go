@@ -20,13 +20,21 @@ func (s *subtree) gather(room bucket, index int, entry stamp) bucket {
 	for i := place.start; i < s.buckets[index+1].start; i++ {
 		b = with(b, &s.sorted[i], entry)
 	}
-	for next := place.late; next != 0; next = s.late[next-1].next {
+	for next := s.lateBy(&place, entry); next != 0; next = s.late[next-1].next {
 		b = with(b, &s.late[next-1].leaf, entry)
 		for i := len(b) - 1; i > 0 && compareLeaves(b[i], b[i-1]) < 0; i-- {
 			b[i], b[i-1] = b[i-1], b[i]
 		}
 	}
 	return b
+}
+
+// lateBy returns the start of a bucket's late leaves, or zero if the shard had none by an entry.
+func (s *subtree) lateBy(place *bucketPlace, entry stamp) uint32 {
+	if place.late == 0 || entry < s.late[0].Added {
+		return 0
+	}
+	return place.late
 }
 
 // each shows visit the leaves that were added by an entry, in order of key.

@@ -54,7 +54,9 @@ func (l movedLog) fill(s *Store, shard int, kept []stamp) []stamped.Change {
 			leaves[i].Added = stamp(float64(l.began-1) * (1 - draw.Float64()*draw.Float64()))
 		}
 	}
-	slices.SortFunc(leaves, func(a, b leaf) int { return cmp.Or(cmp.Compare(max(a.Added+1, l.began), max(b.Added+1, l.began)), compareLeaves(&a, &b)) })
+	slices.SortFunc(leaves, func(a, b leaf) int {
+		return cmp.Or(cmp.Compare(max(a.Added+1, l.began), max(b.Added+1, l.began)), compareLeaves(&a, &b))
+	})
 	done, _ := slices.BinarySearch(kept, l.began)
 	sorted := append(allocate[leaf](0, l.before), leaves[:l.before]...)
 	s.shards[shard].subtree = *must(newSubtree(*pastBits, s.bucketSize(shard), sorted, append(kept[:done:done], l.began-1)))

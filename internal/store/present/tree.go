@@ -43,7 +43,11 @@ func (s *Store) AppendLeaves(to stamped.Leaves, node int, entry kt.Position) sta
 	shard, index := s.locate(node)
 	shard.mu.RLock()
 	defer shard.mu.RUnlock()
-	shard.eachUnder(index, stamp(entry), func(b bucket) { to = append(to, b...) })
+	return shard.appendLeaves(to, index, stamp(entry))
+}
+
+func (s *subtree) appendLeaves(to bucket, index int, entry stamp) bucket {
+	s.eachUnder(index, entry, func(b bucket) { to = append(to, b...) })
 	return to
 }
 

@@ -26,8 +26,9 @@ type planned struct {
 }
 
 type plannedSibling struct {
-	hash        *kt.Hash
-	path, depth int32
+	hash  *kt.Hash
+	path  *kt.Path
+	depth int
 }
 
 var noLeaves = planned{hash: new(kt.Hash)}
@@ -58,13 +59,13 @@ func (p *Plan) firstWith(l *Leaf) Stamp {
 
 // Last plans the value, at the last entry, of the node at a depth that has some leaves.
 func (p *Plan) Last(b Leaves, depth int) *kt.Hash {
-	p.push(b, depth)
+	p.Push(b, depth)
 	return p.stack[len(p.stack)-1].hash
 }
 
 // AppendChanges appends those of the node, at a depth, that has some leaves. Nothing else may be planned.
 func (p *Plan) AppendChanges(to []Change, b Leaves, depth int) []Change {
-	p.push(b, depth)
+	p.Push(b, depth)
 	return p.collect(to)
 }
 
@@ -79,7 +80,7 @@ func (p *Plan) AppendJoined(to, left, right []Change) []Change {
 			p.stack = append(p.stack, value)
 		}
 	}
-	p.join(0, len(left))
+	p.Join(0, len(left))
 	return p.collect(to)
 }
 
@@ -92,8 +93,8 @@ func (p *Plan) collect(to []Change) []Change {
 	return to
 }
 
-// push adds the series of the node, at a depth, that has these leaves.
-func (p *Plan) push(b Leaves, depth int) {
+// Push adds the series of the node, at a depth, that has these leaves.
+func (p *Plan) Push(b Leaves, depth int) {
 	switch len(b) {
 	case 0:
 	case 1:
@@ -102,15 +103,29 @@ func (p *Plan) push(b Leaves, depth int) {
 		p.stack = append(p.stack, value)
 	default:
 		halves, left := b.Split(depth), len(p.stack)
-		p.push(halves[0], depth+1)
+		p.Push(halves[0], depth+1)
 		right := len(p.stack)
-		p.push(halves[1], depth+1)
-		p.join(left, right)
+		p.Push(halves[1], depth+1)
+		p.Join(left, right)
 	}
 }
 
-// join replaces the two series that start at left and right by their parent's.
-func (p *Plan) join(left, right int) {
+// PushKnown adds the series of a node that has one value in all the entries, which must hold until Run.
+func (p *Plan) PushKnown(value *kt.Hash, manyLeaves bool) {
+	known := planned{hash: value, entry: p.Entries[0]}
+	if manyLeaves {
+		known.height = 1
+	}
+	if *value != (kt.Hash{}) {
+		p.stack = append(p.stack, known)
+	}
+}
+
+// Mark returns where the next series will start.
+func (p *Plan) Mark() int { return len(p.stack) }
+
+// Join replaces the two series that start at left and right by their parent's.
+func (p *Plan) Join(left, right int) {
 	end, l, r := len(p.stack), noLeaves, noLeaves
 	for i, j := left, right; i < right || j < end; {
 		entry := Stamp(math.MaxUint32)
@@ -142,7 +157,6 @@ func (p *Plan) join(left, right int) {
 
 // Descend finishes the searches for a key in each of the entries, from the node at a depth that has these leaves.
 func (p *Plan) Descend(b Leaves, key *kt.SearchKey, depth int, paths []kt.Path) {
-	p.siblings = p.siblings[:0]
 	for ended := 0; ; depth++ {
 		// Trees only grow, so the searches end in order of entry.
 		first, second := b.Earliest()
@@ -155,20 +169,28 @@ func (p *Plan) Descend(b Leaves, key *kt.SearchKey, depth int, paths []kt.Path) 
 			break
 		}
 		halves, side := b.Split(depth), key.Bit(depth)
-		p.stack = p.stack[:0]
-		p.push(halves[1-side], depth+1)
-		series, sibling := p.stack, noLeaves
-		for i := ended; i < len(paths); i++ {
-			for len(series) > 0 && series[0].entry <= p.Entries[i] {
-				sibling, series = series[0], series[1:]
-			}
-			paths[i].Siblings = slices.Grow(paths[i].Siblings, 1)[:depth+1]
-			p.siblings = append(p.siblings, plannedSibling{sibling.hash, int32(i), int32(depth)})
-		}
+		p.Push(halves[1-side], depth+1)
+		p.PopSiblings(paths[ended:], depth)
 		b = halves[side]
 	}
 	p.Run()
 	for _, s := range p.siblings {
-		paths[s.path].Siblings[s.depth] = *s.hash
+		s.path.Siblings[s.depth] = *s.hash
 	}
+	clear(p.siblings)
+	p.siblings = p.siblings[:0]
+}
+
+// PopSiblings takes the only series as the siblings, at a depth, of the paths in the last entries.
+// Descend must follow, and fills them in.
+func (p *Plan) PopSiblings(paths []kt.Path, depth int) {
+	series, sibling := p.stack, noLeaves
+	for i, entry := range p.Entries[len(p.Entries)-len(paths):] {
+		for len(series) > 0 && series[0].entry <= entry {
+			sibling, series = series[0], series[1:]
+		}
+		paths[i].Siblings = slices.Grow(paths[i].Siblings, 1)[:depth+1]
+		p.siblings = append(p.siblings, plannedSibling{sibling.hash, &paths[i], depth})
+	}
+	p.stack = p.stack[:0]
 }

@@ -1,0 +1,141 @@
+package present
+
+import (
+	"slices"
+
+	"keyferry.example/keyferry/internal/store/stamped"
+	"keyferry.example/keyferry/kt"
+)
+
+// FinishPaths implements past.Present.
+func (r *Reader) FinishPaths(queries []kt.PathQuery, paths []kt.Path, frontier []kt.Position) error {
+	key, depth := &queries[0].Key, len(paths[0].Siblings)
+	r.plan.Entries = r.plan.Entries[:0]
+	for i := range queries {
+		r.plan.Entries = append(r.plan.Entries, stamp(queries[i].Entry))
+	}
+	s := r.store.shardOf(key)
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	w := rewinder{subtree: &s.subtree, plan: &r.plan, leaves: r.bucket}
+	w.bracket(frontier, queries[0].Entry, queries[len(queries)-1].Entry)
+	w.descend(key, depth, paths)
+	r.bucket, r.touched = w.leaves, r.touched+w.touched
+	return r.store.keeps(r.size)
+}
+
+// rewinder works out a shard's nodes at some entries that are not kept. A node that gained no leaf
+// between them and a kept entry has the value that is stored for that one. Only the rest are hashed again.
+type rewinder struct {
+	*subtree
+	plan    *stamped.Plan
+	leaves  bucket
+	touched uint32
+	// before and after are the nearest kept entries, or the plan's own. There is none before unless bracketed.
+	before, after stamp
+	bracketed     bool
+}
+
+func (w *rewinder) bracket(kept []kt.Position, first, last kt.Position) {
+	i, _ := slices.BinarySearch(kept, last)
+	w.after = stamp(kept[i])
+	if i, _ = slices.BinarySearch(kept, first+1); i > 0 {
+		w.before, w.bracketed = stamp(kept[i-1]), true
+	}
+}
+
+// descend finishes the searches for a key from its node at a depth.
+func (w *rewinder) descend(key *kt.SearchKey, depth int, paths []kt.Path) {
+	// No search ends at or above the lowest stored node that has two leaves in the first entry.
+	entries, floor := w.plan.Entries, w.depth+w.levels
+	bottom, lowest := w.nodeOf(key), floor
+	for w.leaves = w.gather(w.leaves, w.bucketOf(bottom), entries[len(entries)-1]); lowest > depth; lowest-- {
+		if _, second := w.leaves.Earliest(); second <= entries[0] {
+			break
+		}
+		w.leaves = w.appendLeaves(w.leaves[:0], bottom>>(floor-lowest+1), entries[len(entries)-1])
+	}
+	own := len(w.leaves)
+	for ; depth < lowest; depth++ {
+		w.push(bottom>>(floor-depth-1)^1, false)
+		w.plan.PopSiblings(paths, depth)
+	}
+	b := w.leaves[:own]
+	for ; lowest < depth; lowest++ {
+		b = b.Split(lowest)[key.Bit(lowest)]
+	}
+	w.plan.Descend(b, key, depth, paths)
+}
+
+// push plans a stored node's values. Its memory may have been touched.
+func (w *rewinder) push(index int, touched bool) {
+	if w.bracketed {
+		if value := w.hashAt(index, w.after); *value == *w.hashAt(index, w.before) {
+			w.plan.PushKnown(value, *value != kt.Hash{} && w.loneLeaf(index, w.after) == nil)
+			return
+		}
+	}
+	if !touched && w.isBucket(index<<touchedHeight) {
+		w.touched, touched = w.touched+w.touchUnder(index, w.plan.Entries[len(w.plan.Entries)-1]), true
+	}
+	if w.isBucket(index) {
+		w.pushBucket(index)
+		return
+	}
+	left := w.plan.Mark()
+	w.push(2*index, touched)
+	right := w.plan.Mark()
+	w.push(2*index+1, touched)
+	w.plan.Join(left, right)
+}
+
+func (w *rewinder) pushBucket(index int) {
+	entries, latest := w.plan.Entries, stamp(0)
+	b := w.gather(make(bucket, 0, usualBucket), w.bucketOf(index), entries[len(entries)-1])
+	for _, l := range b {
+		latest = max(latest, l.Added)
+	}
+	switch {
+	case len(b) == 0:
+	case w.bracketed && latest <= w.before:
+		w.plan.PushKnown(w.hashAt(index, w.before), len(b) > 1)
+	case latest <= entries[0] && len(w.gather(b[len(b):], w.bucketOf(index), w.after)) == len(b):
+		w.plan.PushKnown(w.hashAt(index, w.after), len(b) > 1)
+	default:
+		w.plan.Push(b, w.depth+w.levels)
+	}
+}
+
+// touchedHeight is that of the subtrees whose waits for memory overlap.
+const touchedHeight = 4
+
+// touchUnder reads what a low node's descendants have at an entry. The result means nothing.
+func (s *subtree) touchUnder(index int, entry stamp) (sum uint32) {
+	count := 1
+	for ; ; index, count = 2*index, 2*count {
+		for i := range count {
+			if older := s.older.list(s.nodes[index+i].older); len(older) > 0 {
+				sum += older[0].until + older[len(older)-1].until
+			}
+		}
+		if s.isBucket(index) {
+			break
+		}
+	}
+	places := s.buckets[s.bucketOf(index):][:count+1]
+	for i := places[0].start; i < places[count].start; i++ {
+		sum += s.sorted[i].Added
+	}
+	var chains [1 << touchedHeight]uint32
+	for i := range count {
+		chains[i] = s.lateBy(&places[i], entry)
+	}
+	for chains != [len(chains)]uint32{} {
+		for i, next := range chains[:count] {
+			if next != 0 {
+				sum, chains[i] = sum+uint32(s.late[next-1].Key[0]), s.late[next-1].next
+			}
+		}
+	}
+	return sum
+}
