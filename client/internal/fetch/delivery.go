@@ -312,7 +312,7 @@ func (d *Delivery) barred() []string {
 
 // untried returns the next replica of this pass, if there is one.
 func (d *Delivery) untried() string {
-	return d.pick(d.log, d.replicas, append(d.barred(), d.tried...))
+	return d.pick(d.log, d.effort, d.replicas, append(d.barred(), d.tried...))
 }
 
 func (d *Delivery) note(refusal *api.Error) {
@@ -396,16 +396,20 @@ func (d *Delivery) attempt(ctx context.Context, url string, own *api.Request, bo
 // roundTrip tells the table of peers how a request went. Only lookups are alike enough to be timed,
 // and an update that fails says more about the log's leader than about the replica.
 func (d *Delivery) roundTrip(ctx context.Context, url string, request *api.Request) (*api.Reply, error) {
-	peers := &d.peers
-	if d.effort == Lookup {
-		call := peers.Begin(url, d.now())
-		reply, err := d.options.Transport.RoundTrip(ctx, url, request)
-		call.End(d.now(), peer.OutcomeOf(err))
-		return reply, err
+	var call interface {
+		End(time.Duration, peer.Outcome)
+	}
+	switch {
+	case d.effort == Lookup:
+		call = d.peers.Begin(url, d.now())
+	case d.effort.bulk():
+		call = d.peers.BeginBulk(url)
 	}
 	reply, err := d.options.Transport.RoundTrip(ctx, url, request)
-	if err == nil || d.effort != Update {
-		peers.Report(url, d.now(), peer.OutcomeOf(err))
+	if call != nil {
+		call.End(d.now(), peer.OutcomeOf(err))
+	} else if err == nil {
+		d.peers.Report(url, d.now(), peer.Answered)
 	}
 	return reply, err
 }

@@ -24,6 +24,8 @@ const (
 	efforts
 )
 
+func (e Effort) bulk() bool { return e == Batch || e == CatchUp }
+
 // hedges says when a second replica is asked: after first while nothing is known of the network,
 // and never before least. An update waits for its epoch, and catching up is costly to do twice.
 var hedges = [efforts]struct{ first, least time.Duration }{
@@ -50,8 +52,12 @@ func (h *Health) begin(e Effort) (usual, hedge time.Duration) {
 }
 
 // pick chooses among the candidates that are not excluded. It returns "" if there is none.
-func (n *Network) pick(log *Log, candidates iter.Seq[string], excluded []string) (url string) {
-	return n.peers.Choose(n.options.Runtime.Uptime(), log.Health.trips[Lookup].Usual(), func(yield func(string) bool) {
+func (n *Network) pick(log *Log, e Effort, candidates iter.Seq[string], excluded []string) (url string) {
+	choose := n.peers.Choose
+	if e.bulk() {
+		choose = n.peers.ChooseForBulk
+	}
+	return choose(n.options.Runtime.Uptime(), log.Health.trips[Lookup].Usual(), func(yield func(string) bool) {
 		for url := range candidates {
 			if !slices.Contains(excluded, url) && !yield(url) {
 				return
@@ -110,7 +116,7 @@ func (n *Network) locate(log *Log) []string {
 
 // Once asks one replica, and neither hedges nor retries.
 func (n *Network) Once(ctx context.Context, log *Log, order Order, request *api.Request) (*api.Reply, error) {
-	url := n.pick(log, n.replicas(log, nil, order), nil)
+	url := n.pick(log, Lookup, n.replicas(log, nil, order), nil)
 	if url == "" {
 		return nil, errNoAnswer
 	}

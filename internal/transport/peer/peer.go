@@ -28,6 +28,16 @@ const (
 	probeEvery = 64
 	probeAfter = 2 * time.Second
 
+	// A busy caller also sees small differences, in the mean over about levelCalls of its choices. A peer then
+	// starts to lose calls when it takes leastExcess longer than the next, and has lost all at mostExcess.
+	levelCalls              = 512
+	leastExcess, mostExcess = 0.03, 0.3
+
+	// A peer loses bulk calls while it has leastRatio times as many in progress as the next, and fewCalls more.
+	// It also does for restAfter once it has refused one.
+	fewCalls  = 4
+	restAfter = 100 * time.Millisecond
+
 	down time.Duration = math.MaxInt64 / 8 // the wait expected of a peer whose last call failed
 )
 
@@ -40,9 +50,12 @@ type state struct {
 	wait    atomic.Int64 // the mean, or zero before any sample
 	sampled atomic.Int64 // when the last sample was taken
 	failed  atomic.Bool
-	pending atomic.Int64 // timed calls in progress
-	heard   atomic.Int64 // when a call last ended, or a timed one began with none in progress
-	missed  atomic.Int64 // calls that it has lost since its last probe
+	pending atomic.Int64  // timed calls in progress
+	heard   atomic.Int64  // when a call last ended, or a timed one began with none in progress
+	missed  atomic.Int64  // calls that it has lost since its last probe
+	excess  atomic.Uint64 // a float64: by what share it has lately been slower than the next candidate
+	queued  atomic.Int64  // bulk calls in progress
+	rested  atomic.Int64  // when it may have room for those again
 }
 
 func (t *Table) state(name string) *state {
@@ -78,7 +91,16 @@ func (s *state) dueProbe(now time.Duration) bool {
 // Choose returns the first candidate that is not clearly slower than another, or "" if there is none.
 // So the order is the caller's preference: a fixed one keeps a connection warm, and a shuffled one
 // spreads load. A candidate that has never been timed is expected to take the usual wait.
-func (t *Table) Choose(now, usual time.Duration, candidates iter.Seq[string]) (chosen string) {
+func (t *Table) Choose(now, usual time.Duration, candidates iter.Seq[string]) string {
+	return t.choose(now, usual, candidates, (*state).slowerThan)
+}
+
+// ChooseForBulk is Choose for a call that will be begun with BeginBulk. It also passes over a peer that has many of those.
+func (t *Table) ChooseForBulk(now, usual time.Duration, candidates iter.Seq[string]) string {
+	return t.choose(now, usual, candidates, (*state).fullerThan)
+}
+
+func (t *Table) choose(now, usual time.Duration, candidates iter.Seq[string], yields func(first, next *state, now time.Duration) bool) string {
 	const compared = 4 // candidates that are up; a log may have a thousand
 	type option struct {
 		*state
@@ -100,7 +122,10 @@ func (t *Table) Choose(now, usual time.Duration, candidates iter.Seq[string]) (c
 			break
 		}
 	}
-	limit := time.Duration(float64(best)*tolerance(now)) + slack
+	limit := time.Duration(float64(best)*between(leastRatio, mostRatio, now)) + slack
+	if len(options) > 1 && yields(options[0].state, options[1].state, now) {
+		options[0], options[1] = options[1], options[0]
+	}
 	for _, o := range options {
 		if o.wait <= limit || o.dueProbe(now) {
 			return o.name
@@ -124,10 +149,32 @@ func (t *Table) Avoid(name string, now, limit time.Duration) bool {
 	return s.expected(now) > limit && !s.dueProbe(now)
 }
 
-// tolerance returns a ratio from leastRatio to mostRatio. It hashes the time, so simulations repeat.
-func tolerance(now time.Duration) float64 {
+// slowerThan reports whether a call should try the next candidate first, to level their loads. Otherwise a
+// slower machine would keep its share until it was full, and have no time left for its epochs or for monitoring.
+func (s *state) slowerThan(next *state, now time.Duration) bool {
+	excess := math.Float64frombits(s.excess.Load())
+	own, other := float64(s.wait.Load()), float64(next.wait.Load())
+	if own == 0 || other == 0 || now-time.Duration(min(s.sampled.Load(), next.sampled.Load())) > 5*memory {
+		return false // so a phone keeps its warm connection
+	}
+	excess = min(excess+(2*(own-other)/(own+other)-excess)/levelCalls, mostExcess) // so a stall is soon forgiven
+	s.excess.Store(math.Float64bits(excess))
+	return excess > between(leastExcess, mostExcess, now+now>>7)
+}
+
+// fullerThan is slowerThan for bulk calls, whose waits differ too much to compare. With as many in progress
+// on each, a quicker machine ends more, and so gets more.
+func (s *state) fullerThan(next *state, now time.Duration) bool {
+	if resting := int64(now) < s.rested.Load(); resting != (int64(now) < next.rested.Load()) {
+		return resting
+	}
+	return float64(s.queued.Load()) > leastRatio*float64(next.queued.Load())+fewCalls
+}
+
+// between returns a number in a range. It hashes the time, so simulations repeat.
+func between(least, most float64, now time.Duration) float64 {
 	const golden = 0x9e3779b97f4a7c15
-	return leastRatio + (mostRatio-leastRatio)*float64(uint64(now)*golden>>48)/(1<<16)
+	return least + (most-least)*float64(uint64(now)*golden>>48)/(1<<16)
 }
 
 // Outcome is what a call showed of its peer.
@@ -175,7 +222,26 @@ func (c Call) End(now time.Duration, outcome Outcome) {
 	}
 }
 
-// Report records the outcome of a call that was not timed.
+// BulkCall is a call in progress that is counted, and not timed.
+type BulkCall struct{ peer *state }
+
+// BeginBulk starts to count a call, which the caller must End.
+func (t *Table) BeginBulk(name string) BulkCall {
+	s := t.state(name)
+	s.queued.Add(1)
+	return BulkCall{s}
+}
+
+// End records how a call went.
+func (c BulkCall) End(now time.Duration, outcome Outcome) {
+	c.peer.report(now, outcome)
+	c.peer.queued.Add(-1)
+	if outcome == Busy {
+		c.peer.rested.Store(int64(now + restAfter))
+	}
+}
+
+// Report records the outcome of any other call.
 func (t *Table) Report(name string, now time.Duration, outcome Outcome) {
 	t.state(name).report(now, outcome)
 }

@@ -14,8 +14,7 @@ const ms = time.Millisecond
 
 // world is one caller and nine servers on a simulated clock. Each call may go to two of them.
 type world struct {
-	now    time.Duration
-	events events
+	clock
 	random *rand.Rand
 	// serve returns how long a server takes over a call that is sent now, and how that ends.
 	serve func(server string) (time.Duration, peer.Outcome)
@@ -27,6 +26,23 @@ type world struct {
 	waits  []time.Duration
 	calls  map[string]int // first choices, by server
 	extras int
+}
+
+type clock struct {
+	now    time.Duration
+	events events
+}
+
+func (c *clock) after(d time.Duration, do func()) { heap.Push(&c.events, event{c.now + d, do}) }
+
+func (c *clock) advance(d time.Duration) {
+	next := c.now + d
+	for len(c.events) > 0 && c.events[0].at <= next {
+		e := heap.Pop(&c.events).(event)
+		c.now = e.at
+		e.do()
+	}
+	c.now = next
 }
 
 type event struct {
@@ -68,19 +84,11 @@ func (w *world) anyTwo() []string {
 	return []string{string(rune('a' + order[0])), string(rune('a' + order[1]))}
 }
 
-func (w *world) after(d time.Duration, do func()) { heap.Push(&w.events, event{w.now + d, do}) }
-
 // run makes 10,000 lookups a second for a while, and forgets the results of any run before.
 func (w *world) run(span time.Duration, holders func() []string) {
 	w.waits, w.calls, w.extras = nil, map[string]int{}, 0
 	for end := w.now + span; w.now < end; {
-		next := w.now + time.Duration(w.random.ExpFloat64()*float64(ms/10))
-		for len(w.events) > 0 && w.events[0].at <= next {
-			e := heap.Pop(&w.events).(event)
-			w.now = e.at
-			e.do()
-		}
-		w.now = next
+		w.advance(time.Duration(w.random.ExpFloat64() * float64(ms/10)))
 		w.lookUp(holders())
 	}
 	slices.Sort(w.waits)
