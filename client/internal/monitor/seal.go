@@ -40,6 +40,11 @@ func (*examination) apply(_ *state.State, l *state.Log) { l.Cache.SealExamined =
 // HintsAtSeal reports whether a reply speaks of a seal that the round neither knows nor asks for. The hint is
 // unsigned, so it only saves time: without it, an old head or an absence makes the device look all the same.
 func (r *Round) HintsAtSeal(results []api.BatchResult) bool {
+	if len(results) == 1 && asks[*lookup](r) { // a tombstone sends its label on by itself, and Monitor always asks for the seal
+		if value, _ := chain.ParseValue(r.Log.Config.UnverifiedValue(results[0].Body)); value.Kind == chain.KindTombstone {
+			return false
+		}
+	}
 	return r.Basis.Final == nil && !asks[*sealSearch](r) && !r.Basis.AnyAge &&
 		slices.ContainsFunc(results, func(result api.BatchResult) bool { return result.Sealed })
 }
