@@ -53,6 +53,10 @@ type Request struct {
 	// ThenSearch asks for an update to be answered as a search for the label's greatest version would be, at a head
 	// that has the next version. A Transport or a server may ignore it, and a server may answer with only that head.
 	ThenSearch bool
+	// Crossing says that the client has yet to see the end of a move to or from this log. A sealed log may then answer
+	// a search for a user's greatest version with the search for its seal, or refuse it as Moved in a batch. Its successor
+	// may attach the record of the final head. A Transport or a server may ignore it.
+	Crossing bool
 	// Anonymous asks a Transport to send the request so that the replica cannot tell whose it is: with no
 	// cookie, on a connection of its own, and through a relay if there is one. It has no token.
 	Anonymous bool
@@ -80,11 +84,11 @@ type Reply struct {
 	Absent bool
 	// Sealed says that the head is the log's final one.
 	Sealed bool
-	// Short says that Body is in the short form. A Transport expands it, and so never sets this.
+	// Short says that Body and Attached are in the short form. A Transport expands them, and so never sets this.
 	Short bool
-	// Unsealed may come with a proof of absence. It is the short form of a search for the log's seal,
-	// by a client that holds Body's head, and spares it the round trip in which it would ask for that.
-	Unsealed []byte
+	// Attached may come with a search. It answers the one that a client which holds Body's head would make next: for the
+	// record of the previous log's final head if the request was Crossing, or else for the seal after an absence.
+	Attached []byte
 }
 
 // ProgressStep is the least that counts as progress, so that a trickle cannot keep a request alive.

@@ -125,8 +125,8 @@ func (t senderTransport) header(request *Request) map[string]string {
 	if request.Nonce != "" {
 		header[HeaderNonce] = request.Nonce
 	}
-	if request.ThenSearch {
-		header["Accept"] = SearchType
+	if accept := request.Accept(); accept != "" {
+		header["Accept"] = accept
 	}
 	if !t.plain {
 		header["Accept-Encoding"] = AcceptEncodings

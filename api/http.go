@@ -14,6 +14,8 @@ const (
 
 	// SearchType is the Accept header of a Request with ThenSearch.
 	SearchType = "application/x-keyferry-search"
+	// CrossingType is that of a Request that is Crossing.
+	CrossingType = "application/x-keyferry-crossing"
 
 	HeaderMinSize = "Keyferry-Min-Size" // Request.MinSize, in decimal
 	HeaderClosing = "Keyferry-Closing"  // Request.Closing
@@ -32,11 +34,22 @@ const (
 	CompactEncoding = "keyferry-compact"
 	// ShortEncoding names that of a Reply that is Short.
 	ShortEncoding = "keyferry-short"
-	// AbsenceEncoding names that of AppendAbsence.
+	// AbsenceEncoding names that of AppendAttached.
 	AbsenceEncoding = "keyferry-absence"
 	// AcceptEncodings is the Accept-Encoding header of a client that has Reply.Decode.
 	AcceptEncodings = ShortEncoding + ", " + AbsenceEncoding + ", " + CompactEncoding
 )
+
+// Accept returns the request's Accept header, or "" if it needs none.
+func (r *Request) Accept() string {
+	switch {
+	case r.ThenSearch:
+		return SearchType
+	case r.Crossing:
+		return CrossingType
+	}
+	return ""
+}
 
 // Ops lists every operation of a replica.
 var Ops = []Op{

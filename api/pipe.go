@@ -18,9 +18,9 @@ const (
 const (
 	flagThenSearch = 2   // of a request
 	flagCompact    = 8   // asks for the compact encoding, or says that a reply is in it
-	flagPacked     = 16  // is accepted from edge servers of 0.2.0, and means nothing
+	flagCrossing   = 16  // counts only with flagShort, since edge servers of 0.2.0 set it for another purpose
 	flagOperation  = 64  // says that a request names its operation, and so need not be a search
-	flagAbsence    = 128 // says that a reply is as AppendAbsence writes it
+	flagAttached   = 128 // says that a reply is as AppendAttached writes it
 )
 
 // ErrMalformedPiped is also how a server of a release before 0.4.0 refuses any piped request but a plain search.
@@ -34,6 +34,7 @@ type PipedRequest struct {
 	MinSize             uint64
 	Closing, ThenSearch bool
 	Compact             bool
+	Crossing            bool // only if Short
 	// Short asks for the short form, without the hashes in Tops.
 	Short bool
 	Tops  kt.HeldTops
@@ -46,7 +47,7 @@ func (q *PipedRequest) Slow() bool { return q.Closing || q.Op != OpSearch && q.O
 func (q *PipedRequest) Append(out []byte) []byte {
 	flags := flagIf(q.Closing, flagClosing) | flagIf(q.ThenSearch, flagThenSearch)
 	named := q.Op != OpSearch || q.Nonce != "" || flags != 0
-	flags |= flagIf(q.Compact, flagCompact) | flagIf(q.Short, flagShort) | flagIf(named, flagOperation)
+	flags |= flagIf(q.Compact, flagCompact) | flagIf(q.Short, flagShort) | flagIf(q.Short && q.Crossing, flagCrossing) | flagIf(named, flagOperation)
 	out = appendBody(binary.BigEndian.AppendUint64(append(out, flags), q.MinSize), q.Token)
 	if q.Short {
 		out = appendBody(out, q.Tops)
@@ -60,11 +61,12 @@ func (q *PipedRequest) Append(out []byte) []byte {
 // ParsePipedRequest is the inverse of Append. The request shares memory with in.
 func ParsePipedRequest(in []byte) (q PipedRequest, err error) {
 	var flags uint8
-	rest, known := cryptobyte.String(in), uint8(flagCompact|flagPacked|flagShort)
+	rest, known := cryptobyte.String(in), uint8(flagCompact|flagCrossing|flagShort)
 	ok := rest.ReadUint8(&flags) && rest.ReadUint64(&q.MinSize) && readBody(&rest, &q.Token)
 	q.Op, q.Closing, q.ThenSearch = OpSearch, flags&flagClosing != 0, flags&flagThenSearch != 0
 	q.Compact, q.Short = flags&flagCompact != 0, flags&flagShort != 0
 	if q.Short {
+		q.Crossing = flags&flagCrossing != 0
 		ok = ok && readBody(&rest, (*[]byte)(&q.Tops))
 	}
 	if flags&flagOperation != 0 {
@@ -82,9 +84,9 @@ func ParsePipedRequest(in []byte) (q PipedRequest, err error) {
 // That is the reply's own, or else is appended to spare, which is empty.
 func PipedReply(spare *[]byte, reply Reply, compact bool) (flags byte, body []byte) {
 	switch {
-	case len(reply.Unsealed) > 0:
-		*spare = AppendAbsence(*spare, reply)
-		return reply.flags() | flagAbsence, *spare
+	case len(reply.Attached) > 0:
+		*spare = AppendAttached(*spare, reply)
+		return reply.flags() | flagAttached, *spare
 	case compact && !reply.Short:
 		*spare = AppendCompact(*spare, reply.Body)
 		return reply.flags() | flagCompact, *spare
@@ -95,16 +97,16 @@ func PipedReply(spare *[]byte, reply Reply, compact bool) (flags byte, body []by
 // ParsePipedReply reads the flags and the body of PipedReply. The reply may be Short, and share memory with in.
 func ParsePipedReply(in []byte) (reply *Reply, err error) {
 	reply = new(Reply)
-	if len(in) == 0 || !reply.setFlags(in[0]&^(flagCompact|flagAbsence)) {
+	if len(in) == 0 || !reply.setFlags(in[0]&^(flagCompact|flagAttached)) {
 		return nil, ErrMalformedPiped
 	}
 	reply.Body = in[1:]
-	switch in[0] & (flagCompact | flagAbsence) {
+	switch in[0] & (flagCompact | flagAttached) {
 	case flagCompact:
 		reply.Body, err = Expand(reply.Body, MaxReply)
-	case flagAbsence:
-		err = reply.readAbsence(reply.Body)
-	case flagCompact | flagAbsence:
+	case flagAttached:
+		err = reply.readAttached(reply.Body)
+	case flagCompact | flagAttached:
 		err = ErrMalformedPiped
 	}
 	return reply, err

@@ -13,14 +13,14 @@ func pipedReply(reply Reply, compact bool) []byte {
 
 func FuzzPipedMessages(f *testing.F) {
 	f.Add((&PipedRequest{Op: OpSearch, Body: []byte("search"), Token: []byte("token"), MinSize: 7, Compact: true}).Append(nil))
-	f.Add((&PipedRequest{Op: OpSearch, Body: []byte("search"), Short: true, Tops: []byte("tops")}).Append(nil))
+	f.Add((&PipedRequest{Op: OpSearch, Body: []byte("search"), Short: true, Crossing: true, Tops: []byte("tops")}).Append(nil))
 	f.Add((&PipedRequest{Op: OpUpdate, Body: []byte("update"), Nonce: "nonce", ThenSearch: true, Closing: true}).Append(nil))
 	f.Add(pipedReply(Reply{Body: []byte("proof"), Absent: true, Sealed: true}, false))
 	f.Add(pipedReply(Reply{Body: []byte("proof")}, true))
 	f.Fuzz(func(t *testing.T, in []byte) {
 		if q, err := ParsePipedRequest(in); err == nil {
 			out := q.Append(nil)
-			needless := in[0]&flagPacked != 0 || in[0]&flagOperation > out[0]&flagOperation
+			needless := in[0]&(flagCrossing|flagShort) == flagCrossing || in[0]&flagOperation > out[0]&flagOperation
 			if again, _ := ParsePipedRequest(out); !reflect.DeepEqual(again, q) || !needless && !bytes.Equal(out, in) {
 				t.Errorf("%x was read as the request %+v", in, q)
 			}

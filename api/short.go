@@ -1,8 +1,6 @@
 package api
 
 import (
-	"bytes"
-
 	"golang.org/x/crypto/cryptobyte"
 
 	"keyferry.example/keyferry/kt"
@@ -10,36 +8,47 @@ import (
 
 var errMalformedShort = Errorf(Invalid, "malformed body in the short form")
 
-// Decode sets Body and Unsealed from the body of an HTTP reply to op, given its Content-Encoding.
-// Body shares memory with body only if that has no encoding, and Unsealed never does.
+// Decode sets Body and Attached from the body of an HTTP reply to op, given its Content-Encoding.
+// They share memory with body only if that has no encoding.
 func (r *Reply) Decode(op Op, encoding string, body []byte) (err error) {
 	switch {
 	case encoding == CompactEncoding:
 		r.Body, err = Expand(body, MaxReply)
 	case encoding == AbsenceEncoding:
-		if err = r.readAbsence(body); err == nil {
-			r.Body, err = kt.ExpandSearch(r.Body, nil, MaxReply)
+		if err = r.readAttached(body); err == nil {
+			err = r.ExpandSearch(nil)
 		}
 	case encoding != ShortEncoding:
 		r.Body = body
 	case op == OpBatch:
 		r.Body, err = expandBatch(body, MaxReply)
 	default:
-		r.Body, err = kt.ExpandSearch(body, nil, MaxReply)
+		r.Body = body
+		err = r.ExpandSearch(nil)
 	}
 	return err
 }
 
-// AppendAbsence appends a Short reply's Unsealed and its Body.
-func AppendAbsence(out []byte, reply Reply) []byte {
-	return append(appendBody(out, reply.Unsealed), reply.Body...)
+// ExpandSearch restores the draft's bytes of a search in the short form, given the tops that its request listed.
+func (r *Reply) ExpandSearch(tops []*kt.Top) (err error) {
+	if len(r.Attached) > 0 {
+		r.Attached, _ = kt.ExpandSearch(r.Attached, tops, MaxRequest) // a client that lacks it asks for itself
+	}
+	r.Body, err = kt.ExpandSearch(r.Body, tops, MaxReply)
+	r.Short = false
+	return err
 }
 
-func (r *Reply) readAbsence(in cryptobyte.String) error {
-	if !readBody(&in, &r.Unsealed) {
+// AppendAttached appends a Short reply's Attached and its Body.
+func AppendAttached(out []byte, reply Reply) []byte {
+	return append(appendBody(out, reply.Attached), reply.Body...)
+}
+
+func (r *Reply) readAttached(in cryptobyte.String) error {
+	if !readBody(&in, &r.Attached) {
 		return errMalformedShort
 	}
-	r.Body, r.Unsealed = in, bytes.Clone(r.Unsealed)
+	r.Body = in
 	return nil
 }
 

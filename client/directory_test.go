@@ -32,7 +32,7 @@ type directory struct {
 	mu    sync.Mutex
 	logs  []*testLog
 	files fstest.MapFS // the archives
-	// draftOnly has an update answered as the draft says, and as release 0.3.0 does whatever it is asked.
+	// draftOnly has updates and lookups answered as the draft says, and as release 0.3.0 does whatever it is asked.
 	draftOnly bool
 
 	trips, questions, bytes int
@@ -306,13 +306,20 @@ func (d *directory) answer(log int, request *api.Request, token string) api.Batc
 		}
 		var body []byte
 		for i := range requests {
-			body = api.AppendBatchResult(body, d.answer(log, &requests[i], token))
+			result := api.BatchResult{Err: api.Errorf(api.Moved, "sealed")}
+			if !l.sealed || !d.crosses(request, &requests[i]) {
+				result = d.answer(log, &requests[i], token)
+			}
+			body = api.AppendBatchResult(body, result)
 		}
 		return api.BatchResult{Reply: api.Reply{Body: body, Sealed: l.sealed}}
 	}
 	d.questions++
 	if refusal := d.admit(log, request, token); refusal != nil {
 		return api.BatchResult{Err: refusal}
+	}
+	if d.crosses(request, request) {
+		return d.answerCrossing(log, request)
 	}
 	body, absent, err := l.Answer(string(request.Op), request.Body, request.Closing)
 	if update, _ := kt.ParseUpdateRequest(request.Body); err == nil && request.ThenSearch && !d.draftOnly {
@@ -322,6 +329,30 @@ func (d *directory) answer(log int, request *api.Request, token string) api.Batc
 		return api.BatchResult{Err: refusalFor(err)}
 	}
 	return api.BatchResult{Reply: api.Reply{Body: body, Absent: absent, Sealed: l.sealed}}
+}
+
+// crosses reports whether a part of a request is a lookup that may be answered with a link between logs.
+func (d *directory) crosses(whole, part *api.Request) bool {
+	search, err := kt.ParseSearchRequest(part.Body)
+	return whole.Crossing && !d.draftOnly && part.Op == api.OpSearch && err == nil && !chain.IsReserved(search.Label)
+}
+
+// answerCrossing takes every chance that the flag gives, even where a server would know that it is no use.
+func (d *directory) answerCrossing(log int, request *api.Request) (result api.BatchResult) {
+	l := d.logs[log]
+	search, _ := kt.ParseSearchRequest(request.Body)
+	if l.sealed {
+		search.Label = chain.TopicSealed.Label(l.Config.Hash())
+	} else if log > 0 {
+		record := kt.SearchRequest{Last: l.Size(), Label: chain.TopicFinal.Label(d.logs[log-1].Config.Hash())}
+		result.Attached, _, _ = l.Answer("search", record.Encode(), false)
+	}
+	var err error
+	if result.Body, result.Absent, err = l.Answer("search", search.Encode(), false); err != nil {
+		return api.BatchResult{Err: refusalFor(err)}
+	}
+	result.Sealed = l.sealed
+	return result
 }
 
 func (d *directory) admit(log int, request *api.Request, token string) *api.Error {

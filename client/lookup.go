@@ -85,11 +85,12 @@ type resolver struct {
 	d      *device
 	effort fetch.Effort
 	open   []*monitor.Query // those that are not done
+	ahead  *delivery        // a search that is on its way to the next log, or nil
 }
 
 // resolve finishes every query, and returns the worst of their errors.
 func resolve(ctx context.Context, d *device, e fetch.Effort, queries []*monitor.Query) (results []Result, err error) {
-	(&resolver{d, e, slices.Clone(queries)}).followChain(ctx)
+	(&resolver{d: d, effort: e, open: slices.Clone(queries)}).followChain(ctx)
 	judgeLosses(ctx, d, queries)
 	results = make([]Result, len(queries))
 	unconfirmed := map[int]bool{} // by log, so that one which does not answer is asked once
@@ -111,14 +112,14 @@ func resolve(ctx context.Context, d *device, e fetch.Effort, queries []*monitor.
 
 // followChain asks one log after another.
 func (v *resolver) followChain(ctx context.Context) {
-	var ahead *delivery
 	for log := 0; v.prune(); log++ {
-		next := v.searchAhead(ctx, log)
-		err := v.search(ctx, log, ahead)
+		arrived := v.ahead
+		v.ahead = v.searchAhead(ctx, log)
+		err := v.search(ctx, log, arrived)
 		// An answer that is committed but not saved must not be acted on.
 		unsaved := errors.Is(err, ErrNotSaved) || errors.Is(err, errSaveAbandoned)
-		v.fail(err, func(q *monitor.Query) bool { return unsaved || q.Log == log && !q.Done })
-		if ahead = next; !v.prune() {
+		v.fail(err, func(q *monitor.Query) bool { return unsaved || q.At(log) })
+		if !v.prune() {
 			return
 		}
 		v.fail(v.d.successor(ctx, log), func(*monitor.Query) bool { return true })
@@ -145,15 +146,36 @@ func (v *resolver) fail(err error, which func(*monitor.Query) bool) {
 	}
 }
 
-func (v *resolver) search(ctx context.Context, log int, ahead *delivery) error {
-	passed, err := v.d.passed(ctx, log)
-	if err == nil {
-		err = v.d.resume(ctx, log, v.effort, monitor.LookUp(v.open, passed), ahead)
+// search sees to every query that is at a log. If via is set, it has sent the first search already.
+func (v *resolver) search(ctx context.Context, log int, via *delivery) error {
+	for ; slices.ContainsFunc(v.open, func(q *monitor.Query) bool { return q.At(log) }); via = nil {
+		stage, err := v.stage(ctx, log)
+		if err == nil {
+			err = v.d.resume(ctx, log, v.effort, monitor.LookUp(v.open, stage), via)
+		}
+		if ignoreRetired(err) != nil { // the next turn passes a retired log
+			return err
+		}
 	}
-	if errors.Is(err, errRetired) {
-		return v.search(ctx, log, nil) // which now passes it
+	return nil
+}
+
+// stage looks for the record of a sealed log's final head. It tries to have that come with a lone label's answer.
+func (v *resolver) stage(ctx context.Context, log int) (monitor.Stage, error) {
+	l, _ := v.d.snapshot(log)
+	if l.Final == nil {
+		return monitor.Running, nil
 	}
-	return err
+	if q, via := v.open[0], v.ahead; !l.Stands() && len(v.open) == 1 && !chain.IsReserved(q.Label) && v.d.logs() > log+1 {
+		v.ahead = nil
+		if err := ignoreRetired(v.d.resume(ctx, log+1, v.effort, monitor.Cross(q), via)); err != nil {
+			return 0, err
+		}
+	}
+	if passed, err := v.d.passed(ctx, log); !passed {
+		return monitor.Sealed, err
+	}
+	return monitor.Passed, nil
 }
 
 // searchAhead asks the next log about a label that has probably moved there, while the log before it is asked
@@ -170,7 +192,7 @@ func (v *resolver) searchAhead(ctx context.Context, log int) *delivery {
 		likely bool
 	)
 	d.edit(func(s *state.State) {
-		if l := s.Logs[log]; len(s.Logs) > log+1 && l.Final == nil && !l.Contacts[string(label)].Moved() && !s.Logs[log+1].Retired {
+		if l := s.Logs[log]; len(s.Logs) > log+1 && l.Final == nil && !l.Contacts[string(label)].Moved() && s.Logs[log+1].Final == nil {
 			here, next, last, likely = l.Name, s.Logs[log+1].Identity, s.Logs[log+1].View.Size(), monitor.GuessesMoved(l)
 		}
 	})
@@ -186,6 +208,6 @@ func (v *resolver) searchAhead(ctx context.Context, log int) *delivery {
 	}
 	via := d.deliver(ctx, next, fetch.Lookup, label)
 	via.ahead = kt.SearchRequest{Last: last, Label: label}.Encode()
-	via.Start(ctx, &api.Request{Op: api.OpSearch, Body: via.ahead, Token: token})
+	via.Start(ctx, &api.Request{Op: api.OpSearch, Body: via.ahead, Token: token, Crossing: true})
 	return via
 }

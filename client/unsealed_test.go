@@ -8,12 +8,11 @@ import (
 	"keyferry.example/keyferry/kt/chain"
 )
 
-// shortSearch returns the short form of a search at a log's latest head, by a client that holds it.
-func shortSearch(t *testing.T, l *testLog, label []byte) []byte {
-	source, reader := l.Readers(label)
-	short, _, err := new(kt.Prover).SearchShort(nil, source, kt.SearchRequest{Last: source.Head.Size, Label: label}, reader, nil)
+// heldSearch returns a search at a log's latest head, by a client that holds it.
+func heldSearch(t *testing.T, l *testLog, label []byte) []byte {
+	response, _, err := l.Answer("search", kt.SearchRequest{Last: l.Size(), Label: label}.Encode(), false)
 	check(t, err)
-	return short
+	return response
 }
 
 // attaching adds a proof to each absence, and drops the unsigned word that a log is sealed.
@@ -21,7 +20,7 @@ func attaching(unsealed []byte) network {
 	return func(_ string, _ *api.Request, deliver func() (*api.Reply, error)) (*api.Reply, error) {
 		reply, err := deliver()
 		if err == nil && reply.Absent {
-			reply.Unsealed, reply.Sealed = unsealed, false
+			reply.Attached, reply.Sealed = unsealed, false
 		}
 		return reply, err
 	}
@@ -31,15 +30,15 @@ func TestOnlyTheRightProofSparesAnAbsenceItsSecondTrip(t *testing.T) {
 	run(t, func(t *testing.T, d *directory) {
 		l := d.logs[0]
 		seal := chain.TopicSealed.Label(l.Config.Hash())
-		older := shortSearch(t, l, seal)
+		older := heldSearch(t, l, seal)
 		d.set("alice", "a")
 		for name, test := range map[string]struct {
 			proof []byte
 			trips int
 		}{
-			"the right one":   {shortSearch(t, l, seal), 1},
+			"the right one":   {heldSearch(t, l, seal), 1},
 			"an older head":   {older, 2},
-			"another label":   {shortSearch(t, l, []byte("nobody")), 2},
+			"another label":   {heldSearch(t, l, []byte("nobody")), 2},
 			"no proof at all": {[]byte("trust me"), 2},
 		} {
 			p := d.phone()
@@ -55,10 +54,10 @@ func TestNoAttachedProofHidesASeal(t *testing.T) {
 	run(t, func(t *testing.T, d *directory) {
 		seal := chain.TopicSealed.Label(d.logs[0].Config.Hash())
 		d.declare()
-		before := shortSearch(t, d.logs[0], seal)
+		before := heldSearch(t, d.logs[0], seal)
 		d.finish()
 		d.set("newcomer", "n")
-		for _, proof := range [][]byte{before, shortSearch(t, d.logs[0], seal)} {
+		for _, proof := range [][]byte{before, heldSearch(t, d.logs[0], seal)} {
 			p := d.phone()
 			p.network = attaching(proof)
 			p.expect("newcomer", "n", 1)

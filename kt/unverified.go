@@ -1,7 +1,7 @@
 package kt
 
 // UnverifiedValue returns the value in a SearchResponse for the greatest version, or nil if that is cut short.
-// It checks no proof, and so is only for the log's own servers.
+// It checks no proof, so a client may use it only to choose how to verify the response.
 func (c *Configuration) UnverifiedValue(response []byte) []byte {
 	in := reader{rest: response}
 	if readNumber[uint8](&in) == headUpdated {

@@ -91,7 +91,8 @@ func (t *Transport) Close() {
 func (t *Transport) RoundTrip(ctx context.Context, replica string, request *api.Request) (*api.Reply, error) {
 	q := api.PipedRequest{
 		Op: request.Op, Body: request.Body, Token: []byte(request.Token), Nonce: request.Nonce, MinSize: uint64(request.MinSize),
-		Closing: request.Closing, ThenSearch: request.ThenSearch, Compact: !t.options.Plain, Short: !t.options.Plain,
+		Closing: request.Closing, ThenSearch: request.ThenSearch, Crossing: request.Crossing,
+		Compact: !t.options.Plain, Short: !t.options.Plain,
 	}
 	held := noFrontier
 	if q.Op == api.OpSearch {
@@ -145,14 +146,13 @@ func (t *Transport) expand(replica string, request *api.Request, reply *api.Repl
 	if request.Op != api.OpSearch {
 		return reply.Decode(request.Op, api.ShortEncoding, reply.Body)
 	}
-	body, err := kt.ExpandSearch(reply.Body, held.held, api.MaxReply)
-	if err != nil {
+	short := reply.Body
+	if err := reply.ExpandSearch(held.held); err != nil {
 		return err
 	}
-	if wanted := t.tops.use(replica, kt.TopNames(make([]kt.TopName, 0, 64), reply.Body)); wanted != nil {
+	if wanted := t.tops.use(replica, kt.TopNames(make([]kt.TopName, 0, 64), short)); wanted != nil {
 		go t.fetch(replica, request.Token, wanted)
 	}
-	reply.Body = body
 	return nil
 }
 

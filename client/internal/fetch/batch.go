@@ -1,6 +1,8 @@
 package fetch
 
 import (
+	"slices"
+
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/kt"
 )
@@ -10,7 +12,8 @@ func Join(requests []api.Request) api.Request {
 	if len(requests) == 1 {
 		return requests[0]
 	}
-	return api.Request{Op: api.OpBatch, Body: api.EncodeBatch(requests)}
+	crossing := slices.ContainsFunc(requests, func(r api.Request) bool { return r.Crossing })
+	return api.Request{Op: api.OpBatch, Body: api.EncodeBatch(requests), Crossing: crossing}
 }
 
 // Split turns the outcome of sending a joined request into a result for each of its n parts.

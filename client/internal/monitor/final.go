@@ -1,6 +1,7 @@
 package monitor
 
 import (
+	"cmp"
 	"time"
 
 	"keyferry.example/keyferry/api"
@@ -30,6 +31,47 @@ func ReadFinal(log int, insistent bool) Task {
 		}
 		return nil
 	}
+}
+
+// Cross is ReadFinal and LookUp in one request, for a query that is still at the sealed log before the round's.
+// It changes nothing unless the record comes with the label's answer, at the same head.
+func Cross(q *Query) Task {
+	return once(func(r *Round) {
+		before, label := r.State.Logs[r.Log.Index-1], string(q.Label)
+		onward := &Query{Label: q.Label, Log: r.Log.Index, Left: before.Contacts[label].Tombstone}
+		known := r.Log.Contacts[label]
+		if r.Basis.Final == nil && !known.Moved() && r.requireArrival(q.Label, onward.Left) == nil {
+			r.ask(&crossing{lookup{greatest(q.Label), onward, known.Versions, true}, record(r.Log, chain.TopicFinal.Label(before.ID)), q})
+		}
+	})
+}
+
+// crossing is a lookup that counts only with the record of the previous log's final head.
+type crossing struct {
+	lookup
+	record recordSearch
+	into   *Query
+}
+
+func (q *crossing) verify(r *Round, reply *api.Reply) (*kt.View, error) {
+	if len(reply.Attached) == 0 {
+		return nil, nil
+	}
+	view, err := q.lookup.verify(r, reply)
+	if err != nil {
+		return view, err
+	}
+	if found := r.attached(view, reply, q.record.label, false); found != nil {
+		return view, q.record.keep(r, found)
+	}
+	return nil, nil
+}
+
+func (q *crossing) judge(r *Round) error { return cmp.Or(q.record.judge(r), q.lookup.judge(r)) }
+
+func (q *crossing) apply(s *state.State, l *state.Log) {
+	q.lookup.apply(s, l)
+	*q.into = *q.query
 }
 
 // finalSearch looks for the record of an earlier log's final head.

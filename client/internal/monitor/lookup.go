@@ -33,12 +33,26 @@ func (q *Query) moveOn(tombstone chain.Tombstone) {
 	q.Log, q.Left, q.Sighting = q.Log+1, tombstone, Sighting{}
 }
 
-// LookUp finishes each query that has come to a log, or moves it on to the next. passed says that the log's seal stands.
-func LookUp(queries []*Query, passed bool) Task {
+// At reports whether a query has yet to be answered or sent on by a log.
+func (q *Query) At(log int) bool { return !q.Done && q.Log == log }
+
+// Stage is what a device knows of a log's end.
+type Stage uint8
+
+// The stages.
+const (
+	Running Stage = iota // it has seen no seal
+	Sealed               // it has looked in vain for the record of the final head
+	Passed               // the seal stands
+)
+
+// LookUp finishes each query that has come to a log, or moves it on to the next. If a running log turns out to
+// be sealed it leaves the rest, since the record of the final head would spare them their searches.
+func LookUp(queries []*Query, stage Stage) Task {
 	return func(r *Round) error {
 		for _, q := range queries {
-			if !q.Done && q.Log == r.Log.Index && len(r.questions) < searchPage {
-				q.plan(r, passed)
+			if q.At(r.Log.Index) && len(r.questions) < searchPage {
+				q.plan(r, stage)
 			}
 		}
 		if len(r.questions) > 1 { // in a batch it costs no round trip, and any absence would need it
@@ -48,17 +62,18 @@ func LookUp(queries []*Query, passed bool) Task {
 	}
 }
 
-func (q *Query) plan(r *Round, passed bool) {
+func (q *Query) plan(r *Round, stage Stage) {
 	known := r.Log.Contacts[string(q.Label)]
 	switch err := r.requireArrival(q.Label, q.Left); {
 	case err != nil:
 		q.Fail(err)
-	case passed || known.Moved() || r.Log.Retired:
+	case stage == Passed || known.Moved() || r.Log.Retired:
 		q.moveOn(known.Tombstone)
 	case q.Sighting.Found != nil:
 		q.planAbsent(r, q.Sighting.View.Size())
-	default:
-		r.ask(&lookup{greatest(q.Label), q, known.Versions})
+	case stage == Sealed || r.Basis.Final == nil:
+		crossing := r.Basis.Final == nil && len(r.State.Logs) > r.Log.Index+1 && !chain.IsReserved(q.Label)
+		r.ask(&lookup{greatest(q.Label), q, known.Versions, crossing})
 	}
 }
 
@@ -78,8 +93,15 @@ func (q *Query) planAbsent(r *Round, at kt.Size) {
 // lookup is a query's search in one log.
 type lookup struct {
 	search
-	query *Query
-	known uint64 // how many versions the log has shown before
+	query    *Query
+	known    uint64 // how many versions the log has shown before
+	crossing bool   // see api.Request
+}
+
+func (q *lookup) request(r *Round) api.Request {
+	request := q.search.request(r)
+	request.Crossing = q.crossing
+	return request
 }
 
 func (q *lookup) judge(r *Round) error {
@@ -114,7 +136,9 @@ func (q *lookup) apply(_ *state.State, l *state.Log) {
 }
 
 func (q *lookup) refused(r *Round, refusal *api.Error) error {
-	r.find(failed{q.query, refusal})
+	if bySeal := q.crossing && refusal.Code == api.Moved && r.Basis.Final != nil; !bySeal {
+		r.find(failed{q.query, refusal})
+	}
 	return nil
 }
 

@@ -146,7 +146,9 @@ func (r *Round) Subject() []byte {
 // Check verifies the answers and judges them. A failure that the log has signed is an [*Alarm], and one that it
 // has not is a [Suspicion]. The errors of package kt that remain are ErrMalformed, ErrStale and ErrAhead.
 func (r *Round) Check(results []api.BatchResult, now time.Time) error {
-	r.Basis.Now = now
+	if r.Basis.Now = now; r.answeredBySeal(results) {
+		r.questions[0] = &sealSearch{search: greatest(chain.TopicSealed.Label(r.Log.ID))}
+	}
 	for i, q := range r.questions {
 		switch err := r.check(q, &results[i]); {
 		case errors.Is(err, kt.ErrFork):

@@ -103,7 +103,7 @@ func lookUp(labels ...string) (queries []*monitor.Query, task monitor.Task) {
 	for _, label := range labels {
 		queries = append(queries, &monitor.Query{Label: []byte(label)})
 	}
-	return queries, monitor.LookUp(queries, false)
+	return queries, monitor.LookUp(queries, monitor.Running)
 }
 
 func second[T any](_ any, value T) T { return value }

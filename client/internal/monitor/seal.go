@@ -40,13 +40,18 @@ func (*examination) apply(_ *state.State, l *state.Log) { l.Cache.SealExamined =
 // HintsAtSeal reports whether a reply speaks of a seal that the round neither knows nor asks for. The hint is
 // unsigned, so it only saves time: without it, an old head or an absence makes the device look all the same.
 func (r *Round) HintsAtSeal(results []api.BatchResult) bool {
-	if len(results) == 1 && asks[*lookup](r) { // a tombstone sends its label on by itself, and Monitor always asks for the seal
-		if value, _ := chain.ParseValue(r.Log.Config.UnverifiedValue(results[0].Body)); value.Kind == chain.KindTombstone {
-			return false
-		}
-	}
-	return r.Basis.Final == nil && !asks[*sealSearch](r) && !r.Basis.AnyAge &&
+	return r.Basis.Final == nil && !asks[*sealSearch](r) && !r.Basis.AnyAge && !r.answeredBySeal(results) &&
 		slices.ContainsFunc(results, func(result api.BatchResult) bool { return result.Sealed })
+}
+
+// answeredBySeal reports whether a log seems to have sent its seal in place of a user's label, which can hold no record.
+// The reply is then checked as if the round had asked for the seal, and for nothing else.
+func (r *Round) answeredBySeal(results []api.BatchResult) bool {
+	if len(results) != 1 || !r.Requests[0].Crossing || r.Basis.Final != nil || results[0].Absent {
+		return false
+	}
+	value, err := chain.ParseValue(r.Log.Config.UnverifiedValue(results[0].Body))
+	return err == nil && value.Kind == chain.KindRecord
 }
 
 // askSeal searches for the seal, unless it is already proven. It becomes the round's first
@@ -96,20 +101,9 @@ func (q *sealSearch) judge(r *Round) error {
 }
 
 // acceptUnsealed takes a proof that a log had no seal at a head, if one came with an absence.
-// It is only a shortcut: given anything else, the device asks for the seal itself.
-func (r *Round) acceptUnsealed(view *kt.View, short []byte) {
-	if len(short) == 0 || r.Basis.Final != nil {
-		return
-	}
-	response, err := kt.ExpandSearch(short, nil, api.MaxRequest)
-	if err != nil {
-		return
-	}
-	basis, request := r.Basis, kt.SearchRequest{Last: view.Size(), Label: chain.TopicSealed.Label(r.Log.ID)}
-	basis.View = view
-	found, err := r.Log.Verifier.Search(basis, request, response, true)
-	if err == nil && found.Absent && state.PointOf(found.View.Head()) == state.PointOf(view.Head()) {
-		r.find(volunteered{unsealed{view.Size()}})
+func (r *Round) acceptUnsealed(found *kt.Found, reply *api.Reply) {
+	if found.Absent && r.Basis.Final == nil && r.attached(found.View, reply, chain.TopicSealed.Label(r.Log.ID), true) != nil {
+		r.find(volunteered{unsealed{found.View.Size()}})
 	}
 }
 

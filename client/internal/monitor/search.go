@@ -73,8 +73,20 @@ func (q *search) verify(r *Round, reply *api.Reply) (*kt.View, error) {
 	if err != nil {
 		return nil, err
 	}
-	r.acceptUnsealed(found.View, reply.Unsealed)
+	r.acceptUnsealed(found, reply)
 	return found.View, q.keep(r, found)
+}
+
+// attached verifies what came with a reply as a search for a reserved label, at the head of the reply itself. That is
+// only a shortcut, so it returns nil for anything else, and the device then asks.
+func (r *Round) attached(view *kt.View, reply *api.Reply, label []byte, absent bool) *kt.Found {
+	basis := r.Basis
+	basis.View = view
+	found, err := r.Log.Verifier.Search(basis, kt.SearchRequest{Last: view.Size(), Label: label}, reply.Attached, absent)
+	if err != nil || found.View != view {
+		return nil
+	}
+	return found
 }
 
 // keep takes a search that has been verified.

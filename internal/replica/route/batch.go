@@ -56,6 +56,9 @@ func (r *Router) answerBatch(ctx context.Context, question *protocol.Question, g
 	if err := b.chooseHead(ctx, valid); err != nil {
 		return api.Reply{}, err
 	}
+	if question.Request.Crossing && b.showsSeal(b.view) {
+		valid = slices.DeleteFunc(valid, b.refuseAsMoved)
+	}
 	var tops [][]byte
 	reply := api.Reply{Sealed: b.view.SealedAt(b.pin.At.Size), Short: b.pin.Request.Short && !question.Here}
 	if reply.Short {

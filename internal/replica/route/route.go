@@ -43,6 +43,7 @@ type Router struct {
 	Options
 	env    *role.Env
 	shared sharedAnswers
+	links  links
 
 	local, remote prometheus.Counter // searches
 	updates       prometheus.Counter
@@ -63,6 +64,7 @@ func New(env *role.Env, o Options) *Router {
 	promauto.With(env.Metrics).NewCounterFunc(prometheus.CounterOpts{Name: Questions, Help: "Proofs made here for phones that monitor."},
 		func() float64 { return float64(o.Read.Questions.Load()) })
 	return &Router{
+		links:   linksOf(o.Follower.Place()),
 		updates: promauto.With(env.Metrics).NewCounter(prometheus.CounterOpts{Name: Updates, Help: "Phones' writes taken here."}),
 		Options: o, env: env, local: searches.WithLabelValues("true"), remote: searches.WithLabelValues("false"),
 	}
@@ -159,6 +161,14 @@ func (r *Router) answerQuery(ctx context.Context, q *query.Query, question *prot
 	if err != nil {
 		return api.Reply{}, err
 	}
+	if q.Crossing && q.AsksCurrent() && !q.Unlisted {
+		return r.answerCrossing(ctx, v, q, question, out)
+	}
+	return r.answerFrom(ctx, v, q, question, out)
+}
+
+// answerFrom answers a query from a view that is large enough, or has a holder answer it.
+func (r *Router) answerFrom(ctx context.Context, v *follow.View, q *query.Query, question *protocol.Question, out []byte) (api.Reply, error) {
 	q.Turn = r.env.Scheduler.Turn(ctx, q.Class())
 	reply, err := r.answerIfHeld(ctx, v, q, question, out)
 	if errors.Is(err, read.ErrNotHeld) && !question.Here {

@@ -2,16 +2,41 @@ package route
 
 import (
 	"context"
+	"sync/atomic"
+	"time"
 
 	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/replica/cell"
 	"keyferry.example/keyferry/internal/replica/follow"
 	"keyferry.example/keyferry/internal/replica/query"
+	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
 )
 
+// A phone must see the records that link two logs before it can use some answers. They are the same for
+// every phone, so their paths come from the cache, and they are sent without being asked for.
+
+// recordTime is how long after its seal a log goes on searching for tombstones. The seal is of no use to a
+// lookup until the next log has recorded the final head, which takes a second or two.
+const recordTime = 5 * time.Second
+
+// links has the labels of a log's seal, and of the record of its predecessor's final head if it has one.
+type links struct {
+	seal, final []byte
+	unrecorded  *atomic.Uint64 // the latest size at which that record was found absent
+}
+
+func linksOf(place *cell.Place) links {
+	l := links{seal: chain.TopicSealed.Label(place.Log.ID()), unrecorded: new(atomic.Uint64)}
+	if before := place.Cluster.Log(place.Log.Predecessor); before != nil {
+		l.final = chain.TopicFinal.Label(before.ID())
+	}
+	return l
+}
+
 // answerRecent answers a query that came alone, at a recent head. A phone takes an absence only with
-// proof that the log had no seal at that head, so it gets that proof without having to ask.
+// proof that the log had no seal at that head.
 func (r *Router) answerRecent(ctx context.Context, q *query.Query, latest *follow.View, out []byte) (api.Reply, error) {
 	v, err := r.Read.Recent(ctx, q, latest)
 	if err != nil {
@@ -19,19 +44,65 @@ func (r *Router) answerRecent(ctx context.Context, q *query.Query, latest *follo
 	}
 	reply, err := r.Read.Prove(ctx, q, v, v.Head.Signed().TreeHead, false, out)
 	if reply.Absent && reply.Short && !reply.Sealed && q.AsksCurrent() {
-		reply.Unsealed = r.proveUnsealed(ctx, v)
+		reply.Attached = r.proveLink(ctx, v, r.links.seal, nil).Body // edges of 0.3.0 expand it without their tops
 	}
 	return reply, err
 }
 
-// proveUnsealed returns nil if it fails, and the phone then asks. The proof is the same for every
-// phone at one head, so its paths come from the cache.
-func (r *Router) proveUnsealed(ctx context.Context, v *follow.View) []byte {
-	search := kt.SearchRequest{Last: v.Size(), Label: chain.TopicSealed.Label(r.Configuration.Hash())}
-	var q query.Query
-	if q.Parse(&api.Request{Op: api.OpSearch, Body: search.Encode(), Short: true}, nil, &r.Placement) != nil {
+// answerCrossing answers a lookup by a phone that has yet to see the end of a move.
+func (r *Router) answerCrossing(ctx context.Context, v *follow.View, q *query.Query, question *protocol.Question, out []byte) (api.Reply, error) {
+	if r.showsSeal(v) {
+		question.Request.Body = kt.SearchRequest{Last: q.Search.Last, Label: r.links.seal}.Encode()
+		if err := q.Parse(&question.Request, nil, &r.Placement); err != nil {
+			return api.Reply{}, err
+		}
+		return r.answerFrom(ctx, v, q, question, out)
+	}
+	record := r.proveFinal(ctx, v, q)
+	if record == nil {
+		return r.answerFrom(ctx, v, q, question, out)
+	}
+	question.At, question.Current = v.Head.Signed().TreeHead, true
+	reply, err := r.answerFrom(ctx, v, q, question, out)
+	reply.Attached = record
+	return reply, err
+}
+
+func (r *Router) showsSeal(v *follow.View) bool {
+	return v.Head.Final && r.env.Host.Now().Sub(time.UnixMilli(int64(v.Head.Timestamp))) >= recordTime
+}
+
+// refuseAsMoved spares a sealed log one of a batch's searches, if it is a lookup. The batch asks for the seal too.
+func (b *batch) refuseAsMoved(i int) bool {
+	if b.queries[i].AsksCurrent() {
+		b.results[i].Err = errSealed
+	}
+	return b.queries[i].AsksCurrent()
+}
+
+var errSealed = api.Errorf(api.Moved, "sealed")
+
+// proveFinal returns nil unless the record is there. Once the log has named a successor, most phones that
+// are crossing are on their way out of it, and have the record already.
+func (r *Router) proveFinal(ctx context.Context, v *follow.View, q *query.Query) []byte {
+	if r.links.final == nil || !q.Short || v.Head.Marks.Successor != (kt.Hash{}) || r.links.unrecorded.Load() >= uint64(v.Size()) {
 		return nil
 	}
-	reply, _ := r.Read.Prove(ctx, &q, v, v.Head.Signed().TreeHead, false, nil)
+	reply := r.proveLink(ctx, v, r.links.final, q.Tops)
+	if reply.Absent {
+		r.links.unrecorded.Store(uint64(v.Size()))
+		return nil
+	}
 	return reply.Body
+}
+
+// proveLink answers a search by a phone that holds v's head. If it fails the reply is empty, and the phone then asks.
+func (r *Router) proveLink(ctx context.Context, v *follow.View, label []byte, tops kt.HeldTops) api.Reply {
+	var q query.Query
+	request := api.Request{Op: api.OpSearch, Body: kt.SearchRequest{Last: v.Size(), Label: label}.Encode(), Short: true, Tops: tops}
+	if q.Parse(&request, nil, &r.Placement) != nil {
+		return api.Reply{}
+	}
+	reply, _ := r.Read.Prove(ctx, &q, v, v.Head.Signed().TreeHead, false, nil)
+	return reply
 }

@@ -187,7 +187,9 @@ func (x *exchange) read(c *fasthttp.RequestCtx, pass *token.Pass) error {
 		return err
 	}
 	x.request.Nonce = string(c.Request.Header.Peek(api.HeaderNonce))
-	x.request.ThenSearch = x.request.Op == api.OpUpdate && string(c.Request.Header.Peek(fasthttp.HeaderAccept)) == api.SearchType
+	accept := c.Request.Header.Peek(fasthttp.HeaderAccept)
+	x.request.ThenSearch = x.request.Op == api.OpUpdate && string(accept) == api.SearchType
+	x.request.Crossing = string(accept) == api.CrossingType
 	if header := c.Request.Header.Peek(api.HeaderMinSize); len(header) > 0 {
 		size, err := fasthttp.ParseUint(header)
 		if err != nil {
@@ -281,8 +283,8 @@ func (x *exchange) holdReply(c *fasthttp.RequestCtx, reply api.Reply) error {
 func (x *exchange) write(c *fasthttp.RequestCtx, reply api.Reply) int {
 	header, body := &c.Response.Header, reply.Body
 	x.out = body
-	if len(reply.Unsealed) > 0 && c.Request.Header.HasAcceptEncoding(api.AbsenceEncoding) {
-		x.compact = api.AppendAbsence(x.compact, reply)
+	if len(reply.Attached) > 0 && c.Request.Header.HasAcceptEncoding(api.AbsenceEncoding) {
+		x.compact = api.AppendAttached(x.compact, reply)
 		body = x.compact
 		header.SetContentEncoding(api.AbsenceEncoding)
 	} else if reply.Short {

@@ -119,7 +119,7 @@ func (p *piped) admit(q *api.PipedRequest, bytes int) (err error) {
 	}
 	p.request = api.Request{
 		Op: p.op, Body: q.Body, MinSize: kt.Size(q.MinSize), Nonce: q.Nonce,
-		Closing: q.Closing, ThenSearch: q.ThenSearch && q.Op == api.OpUpdate, Short: q.Short,
+		Closing: q.Closing, ThenSearch: q.ThenSearch && q.Op == api.OpUpdate, Short: q.Short, Crossing: q.Crossing,
 	}
 	if q.Op == api.OpSearch {
 		p.request.Tops = q.Tops

@@ -81,7 +81,7 @@ func (a *Answer) Code(c *wire.Codec) {
 	c.Bool(&a.Absent)
 	c.Bool(&a.Sealed)
 	c.Bool(&a.Short)
-	c.Bytes(&a.Unsealed)
+	c.Bytes(&a.Attached)
 }
 
 // Intent is the reason for an operator's write.

@@ -85,8 +85,8 @@ func (t *Transport) describe(post *fasthttp.Request, url string, request *api.Re
 	if request.Nonce != "" {
 		header.Set(api.HeaderNonce, request.Nonce)
 	}
-	if request.ThenSearch {
-		header.Set("Accept", api.SearchType)
+	if accept := request.Accept(); accept != "" {
+		header.Set("Accept", accept)
 	}
 	if t.Compact {
 		header.Set("Accept-Encoding", api.AcceptEncodings)
