@@ -72,7 +72,9 @@ const (
 	// headsPerCore is how many heads are visited at a time, and devicesPerHead how many devices at each.
 	// Devices at one head share the calls between replicas.
 	headsPerCore, devicesPerHead = 2, 32
-	patience                     = 5 * time.Minute
+	// exchangeTries is how many accounts are drawn in search of a contact that a given replica holds.
+	exchangeTries = 5000
+	patience      = 5 * time.Minute
 )
 
 // Open reads how far the log has come. Call it first.
@@ -134,8 +136,10 @@ type evening struct {
 
 	moment *past.Moment
 	fresh  *client.Client // sees no later head, and owns nothing
-	// holder has all of their accounts, so that only one replica of a cell works out the head's trees.
-	holder *layout.Node
+	// holders has the replica that holds all of their own accounts, and then the one for every first contact,
+	// every second and so on. So only a few of a cell's replicas work out the head's trees. Each is drawn by
+	// itself, so one device's labels have no more to do with each other than any others do.
+	holders []*layout.Node
 }
 
 func (e *evening) spend(ctx context.Context, size kt.Size, devices []Device) (err error) {
@@ -149,11 +153,14 @@ func (e *evening) spend(ctx context.Context, size kt.Size, devices []Device) (er
 	if err != nil {
 		return fmt.Errorf("at head %d: %w", size, err)
 	}
-	first, err := e.drawOwner(rand.New(rand.NewPCG(e.seed, math.MaxUint64)))
-	if err != nil {
-		return err
+	random := rand.New(rand.NewPCG(e.seed, math.MaxUint64))
+	for i := range 1 + e.contacts {
+		first, err := e.draw(random, func(a population.Account) bool { return i > 0 || e.mayOwn(a) })
+		if err != nil {
+			return err
+		}
+		e.holders = append(e.holders, e.holder(first))
 	}
-	e.holder = e.Archive.Holder(e.people.Label(first))
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.SetLimit(devicesPerHead)
 	for i := range devices {
@@ -170,7 +177,7 @@ func (e *evening) spend(ctx context.Context, size kt.Size, devices []Device) (er
 
 // lull gives a device an account, and the state of a phone that then went offline.
 func (e *evening) lull(ctx context.Context, d *Device, random *rand.Rand) (err error) {
-	d.Account, err = e.drawOwner(random)
+	d.Account, err = e.draw(random, func(a population.Account) bool { return e.mayOwn(a) && e.holder(a) == e.holders[0] })
 	if err != nil {
 		return err
 	}
@@ -198,9 +205,16 @@ func (e *evening) drawAccount(random *rand.Rand) population.Account {
 	return population.Account(random.Uint64N(uint64(e.people.Accounts)))
 }
 
-func (e *evening) drawOwner(random *rand.Rand) (population.Account, error) {
+func (e *evening) holder(a population.Account) *layout.Node {
+	return e.Archive.Holder(e.people.Label(a))
+}
+
+func (e *evening) mayOwn(a population.Account) bool { return e.Owns(a) && e.known(a) > 0 }
+
+// draw returns one of the accounts that fit.
+func (e *evening) draw(random *rand.Rand, fits func(population.Account) bool) (population.Account, error) {
 	for range 1_000_000 {
-		if a := e.drawAccount(random); e.Owns(a) && e.known(a) > 0 && (e.holder == nil || e.holder == e.Archive.Holder(e.people.Label(a))) {
+		if a := e.drawAccount(random); fits(a) {
 			return a, nil
 		}
 	}
@@ -210,10 +224,19 @@ func (e *evening) drawOwner(random *rand.Rand) (population.Account, error) {
 // drawContacts leaves out those whose lookup would leave nothing to monitor. The device asks
 // the same on its return without them, and they were most of the cost of preparing it.
 func (e *evening) drawContacts(random *rand.Rand) (labels [][]byte) {
+	watched := func(a population.Account) bool { return e.imported || e.changedLately(a, e.moment.Timestamp) }
 	for range e.contacts {
-		if a := e.drawAccount(random); e.imported || e.changedLately(a, e.moment.Timestamp) {
-			labels = append(labels, e.people.Label(a))
+		a, holder := e.drawAccount(random), e.holders[1+len(labels)]
+		if !watched(a) {
+			continue
 		}
+		// In a small directory the holder may have no such account.
+		for tries, found := 0, false; tries < exchangeTries && !found; tries++ {
+			if other := e.drawAccount(random); watched(other) {
+				a, found = other, e.holder(other) == holder
+			}
+		}
+		labels = append(labels, e.people.Label(a))
 	}
 	return labels
 }
