@@ -28,10 +28,7 @@ import (
 // bedroom and then the final head, and writes an outcome for each step of each sleeper. The shard
 // judges those, since it alone knows what was written.
 
-const (
-	sleepersVariable = "KEYFERRY_FLEET_SLEEPERS"
-	sleepersNiceness = 10
-)
+const sleepersVariable = "KEYFERRY_FLEET_SLEEPERS"
 
 // bedroom is all that the process is told beforehand.
 type bedroom struct {
@@ -70,14 +67,14 @@ func startSleepers(ctx context.Context, room *bedroom) (*sleepers, error) {
 	}
 	s := &sleepers{process: exec.CommandContext(ctx, program, "sleepers")}
 	s.process.Env, s.process.Stderr = append(os.Environ(), sleepersVariable+"=1"), os.Stderr
-	s.process.SysProcAttr = &syscall.SysProcAttr{Setpgid: true} // since only a group names all of its threads
+	s.process.SysProcAttr = &syscall.SysProcAttr{Setpgid: true} // so that an interrupt reaches only the shard
 	s.in, err = s.process.StdinPipe()
 	if err != nil {
 		return nil, err
 	}
 	out, err := s.process.StdoutPipe()
 	if err == nil {
-		err = s.process.Start()
+		err = startIdle(s.process)
 	}
 	if err != nil {
 		return nil, err
@@ -110,7 +107,7 @@ func RunIfSleepers() {
 
 func runSleepers(orders *gob.Decoder, outcomes *gob.Encoder) error {
 	m := &morning{outcomes: outcomes}
-	if err := errors.Join(syscall.Setpriority(syscall.PRIO_PGRP, 0, sleepersNiceness), orders.Decode(&m.bedroom)); err != nil {
+	if err := orders.Decode(&m.bedroom); err != nil {
 		return err
 	}
 	if err := m.connect(); err != nil {
@@ -152,7 +149,7 @@ func (m *morning) connect() error {
 	if err != nil {
 		return err
 	}
-	options := edge.LookupOptions()
+	options := phone.Balanced(edge.LookupOptions())
 	options.Transport, options.Moved = lastMile{options.Transport}, nil
 	m.template, err = client.New(options)
 	return err
