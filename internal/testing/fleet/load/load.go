@@ -48,6 +48,9 @@ func New(c Config) *Load {
 
 func (l *Load) share(rate float64) float64 { return rate / float64(l.Count) }
 
+// lookupBacklog is how long lookups may take on average before any goes unsent. A phone gives up sooner.
+const lookupBacklog = 3 * time.Second
+
 // Run schedules operations from warmUp before the recorder's start until stop ends, then waits for those in
 // flight. Only ctx interrupts them.
 func (l *Load) Run(ctx, stop context.Context, warmUp time.Duration) {
@@ -66,7 +69,7 @@ func (l *Load) Run(ctx, stop context.Context, warmUp time.Duration) {
 		random := rand.New(rand.NewPCG(l.Seed, uint64(l.Index)<<8|uint64(kind)))
 		streams.Go(func() { s.run(stop, l.Observer.Record.Start, warmUp, random) })
 	}
-	start(measure.Lookup, l.Lookups, 2048+int(l.share(l.Lookups)/4), l.lookup)
+	start(measure.Lookup, l.Lookups, 2048+int(lookupBacklog.Seconds()*l.share(l.Lookups)), l.lookup)
 	start(measure.Sync, l.Syncs, 32, l.sync)
 	start(measure.Update, l.Updates, 32_768, l.update)
 	start(measure.Monitor, l.Monitors-l.updatersFirst(), 32_768, l.monitor)

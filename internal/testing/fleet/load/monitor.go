@@ -37,11 +37,7 @@ func (d *Daily) next() turn {
 func (m Mix) updatersFirst() float64 { return min(updatedShare*m.Monitors, m.Updates) }
 
 func (l *Load) wake(t turn) phone.Phone {
-	device, err := l.Readers.Template.Restore(t.State)
-	if err != nil {
-		panic(err) // the same client has just exported it
-	}
-	return phone.Phone{Name: fmt.Sprintf("d%d.%d", l.Index, t.number), Client: device}
+	return l.restore(fmt.Sprintf("d%d.%d", l.Index, t.number), t.State)
 }
 
 func (l *Load) monitor(ctx context.Context, _ *rand.Rand) job {
@@ -63,6 +59,7 @@ func (l *Load) saveAndCatchUp(ctx context.Context, t turn) job {
 	return func(scheduled time.Time) {
 		device := l.wake(t)
 		l.save(ctx, t.Account, scheduled, device)
+		l.busy.Delete(t.Account)
 		l.catchUp(ctx, t, device, time.Now())
 	}
 }

@@ -8,15 +8,15 @@ import (
 	"slices"
 	"sort"
 	"sync"
+	"sync/atomic"
 	"time"
 
-	"keyferry.example/keyferry/client"
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/testing/fleet/phone"
 	"keyferry.example/keyferry/internal/testing/fleet/population"
 )
 
-// writers is the state of the updates. But for busy, only their stream touches it while it runs.
+// writers is the state of the updates. But for busy and kept, only their stream touches it while it runs.
 type writers struct {
 	// own is how many of the shard's accounts there were at the start, and next the number of the
 	// next one to sign up.
@@ -31,7 +31,7 @@ type writers struct {
 	claimed population.Account // the last one drawn
 	// kept has the busiest accounts' devices, and then some recent ones. Any other is set up anew,
 	// and so must check every version since the last distinguished entry.
-	kept    [busiestDevices + recentDevices]device
+	kept    [busiestDevices + recentDevices]atomic.Pointer[keptDevice]
 	devices int
 }
 
@@ -46,9 +46,11 @@ type ranked struct {
 	account population.Account
 }
 
-type device struct {
-	phone.Phone
-	id population.Account // devicesPerAccount times the account, plus its own number
+// keptDevice is one between its updates. Its state is exported, so that the collector need not trace it.
+type keptDevice struct {
+	id    population.Account // devicesPerAccount times the account, plus its own number
+	name  string
+	state []byte
 }
 
 func (l *Load) prepareWriters() {
@@ -70,11 +72,26 @@ func (l *Load) update(ctx context.Context, r *rand.Rand) job {
 		}
 	}
 	account, first := l.claim(l.idle(r)), r.IntN(devicesPerAccount)
-	phones := []phone.Phone{l.device(r, account, first)}
+	devices := []keptDevice{l.device(account, first)}
 	if r.Float64() < raceShare {
-		phones = append(phones, l.device(r, account, (first+1)%devicesPerAccount))
+		devices = append(devices, l.device(account, (first+1)%devicesPerAccount))
 	}
-	return func(scheduled time.Time) { l.save(ctx, account, scheduled, phones...) }
+	away := absence(r.Float64())
+	return func(scheduled time.Time) {
+		defer l.busy.Delete(account)
+		phones := make([]phone.Phone, len(devices))
+		for i, d := range devices {
+			if d.state != nil {
+				phones[i] = l.restore(d.name, d.state)
+			} else { // it holds the heads of any other phone, and owns nothing yet
+				phones[i] = phone.Phone{Name: d.name, Client: l.Readers.at(scheduled.Add(-away)).client.Clone()}
+			}
+		}
+		l.save(ctx, account, scheduled, phones...)
+		for i, d := range devices {
+			l.kept[keptAt(d.id)].Store(&keptDevice{d.id, d.name, phones[i].Export()})
+		}
+	}
 }
 
 // save has one or more of a claimed account's devices each send a value at once.
@@ -83,7 +100,6 @@ func (l *Load) save(ctx context.Context, account population.Account, scheduled t
 		value := l.People.Value(account, population.SerialAt(scheduled)+population.Serial(i))
 		l.Observer.Update(ctx, phones[i], l.People.Label(account), value, scheduled)
 	}
-	defer l.busy.Delete(account)
 	var rivals sync.WaitGroup
 	for i := 1; i < len(phones); i++ {
 		rivals.Go(func() { send(i) })
@@ -130,18 +146,20 @@ func (l *Load) existing(r *rand.Rand) population.Account {
 	return l.byRank[from+r.IntN(to-from)].account
 }
 
-// device returns one of an account's devices: as it was left, or else newly set up.
-func (l *Load) device(r *rand.Rand, account population.Account, number int) phone.Phone {
+// device returns one of an account's devices: as it was left, or else a new one with no state.
+func (l *Load) device(account population.Account, number int) keptDevice {
 	id := account/population.Account(l.Count)*devicesPerAccount + population.Account(number)
-	d := &l.kept[keptAt(id)]
-	if d.Client == nil || d.id != id {
-		l.devices++
-		*d = device{phone.Phone{Name: fmt.Sprintf("w%d.%d", l.Index, l.devices), Client: l.newDevice(r)}, id}
+	if d := l.kept[keptAt(id)].Load(); d != nil && d.id == id {
+		return *d
 	}
-	return d.Phone
+	l.devices++
+	return keptDevice{id: id, name: fmt.Sprintf("w%d.%d", l.Index, l.devices)}
 }
 
-// newDevice returns one that holds the heads of any other phone, and owns nothing yet.
-func (l *Load) newDevice(r *rand.Rand) *client.Client {
-	return l.Readers.at(time.Now().Add(-absence(r.Float64()))).client.Clone()
+func (l *Load) restore(name string, state []byte) phone.Phone {
+	device, err := l.Readers.Template.Restore(state)
+	if err != nil {
+		panic(err) // the same client has exported it
+	}
+	return phone.Phone{Name: name, Client: device}
 }
