@@ -105,6 +105,7 @@ func (d *Drill) run(ctx context.Context, scenario *Scenario) error {
 	if err := d.Begin(ctx); err != nil {
 		return err
 	}
+	defer background(ctx, collectEarly)()
 	drain := background(ctx, func(stop context.Context) { traffic.Run(ctx, stop, d.WarmUp) })
 	err = d.Measure(ctx, func() error {
 		err := d.together(ctx, func() error { return scenario.Play(ctx, d) })
@@ -121,7 +122,7 @@ func (d *Drill) run(ctx context.Context, scenario *Scenario) error {
 	if d.moved {
 		unwritten = d.CheckShare
 	}
-	return d.Audit(ctx, d.Phones, traffic.Readers.Template, traffic.Labels(unwritten))
+	return d.Audit(ctx, d.Phones, traffic.Labels(unwritten))
 }
 
 func (d *Drill) prepareLoad(ctx context.Context) (*load.Load, error) {

@@ -1,6 +1,7 @@
 package drill
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"iter"
@@ -10,7 +11,6 @@ import (
 	"slices"
 	"time"
 
-	"keyferry.example/keyferry/client"
 	"keyferry.example/keyferry/internal/testing/fleet/load"
 	"keyferry.example/keyferry/internal/testing/fleet/measure"
 	"keyferry.example/keyferry/internal/testing/fleet/phone"
@@ -54,7 +54,7 @@ func (s *Session) Begin(ctx context.Context) (err error) {
 
 // Measure waits for time zero, calls play, and records what the servers and the generator used.
 func (s *Session) Measure(ctx context.Context, play func() error) error {
-	usage := &site.Usage{Site: s.Site}
+	usage := &meter{Usage: site.Usage{Site: s.Site}, record: s.Record}
 	if err := s.At(ctx, 0); err != nil {
 		return err
 	}
@@ -67,11 +67,11 @@ func (s *Session) Measure(ctx context.Context, play func() error) error {
 	length, used := time.Since(s.Record.Start), site.OwnCPU()-before
 	stop()
 	pprof.StopCPUProfile()
-	usage.Sample(ctx)
+	usage.sample(ctx)
 	disk := s.Site.DiskBytes(ctx)
 	s.Record.Note(func(run *measure.Run) {
 		run.Length, run.GeneratorCPU = length, used
-		run.Nodes, run.MachineCPU, run.DiskBytes = usage.Nodes, usage.MachineCPU(), disk
+		run.Nodes, run.MachineCPU, run.DiskBytes = usage.Nodes, usage.Total().Machines, disk
 	})
 	return err
 }
@@ -88,18 +88,17 @@ func (s *Session) startProfile() error {
 	return pprof.StartCPUProfile(file)
 }
 
-func (s *Session) eachSecond(ctx context.Context, usage *site.Usage) {
+func (s *Session) eachSecond(ctx context.Context, usage *meter) {
 	samplePeriod := 1 + len(s.Site.Watched())/nodesPerSecond
-	var cores coreMeter
-	cores.describe(usage)
+	usage.describe()
 	for t := 0; s.At(ctx, time.Duration(t)*time.Second) == nil; t++ {
 		census := s.Watch.State().Census
 		s.Record.Moved(measure.Progress{Moved: census.Labels - census.Live, Labels: census.Labels})
 		if t%samplePeriod == 0 {
-			usage.Sample(ctx)
+			usage.sample(context.WithoutCancel(ctx)) // or the end of the run would make every node look down
 		}
 		if end := t - progressDelay; end > 0 && end%progressPeriod == 0 {
-			s.Say("%s%s; cores:%s", s.Record.Describe(end-progressPeriod, end), s.describeBacklog(), cores.describe(usage))
+			s.Say("%s%s; cores:%s", s.Record.Describe(end-progressPeriod, end), s.describeBacklog(), usage.describe())
 			for _, trouble := range slices.Concat(s.Record.Troubles(), usage.Troubles()) {
 				s.Say("    ! %s", trouble)
 			}
@@ -114,25 +113,36 @@ func (s *Session) describeBacklog() string {
 	return fmt.Sprintf("; %d devices monitoring", s.backlog())
 }
 
-// coreMeter follows the processor time of a generator, and of the machines that it watches.
-type coreMeter struct {
-	read time.Time
-	used map[string]float64
+// meter follows the processor time of a generator, and of the machines that it watches.
+type meter struct {
+	site.Usage
+	record *measure.Recorder
+
+	sampled, described time.Time
+	atDescribed        map[string]float64
+}
+
+// sample records what the servers have used since the last call.
+func (m *meter) sample(ctx context.Context) {
+	before, now := m.Total(), time.Now()
+	m.Sample(ctx)
+	m.record.Used(now.Add(-now.Sub(cmp.Or(m.sampled, now))/2), m.Total().Since(before))
+	m.sampled = now
 }
 
 // describe returns the cores that each has used since the last call.
-func (m *coreMeter) describe(usage *site.Usage) (text string) {
-	used, elapsed := usage.MachineCPU(), time.Since(m.read).Seconds()
+func (m *meter) describe() (text string) {
+	used, elapsed := m.Total().Machines, time.Since(m.described).Seconds()
 	used["generator"] = site.OwnCPU().Seconds()
 	for _, name := range slices.Sorted(maps.Keys(used)) {
-		text += fmt.Sprintf(" %s %.1f", name, (used[name]-m.used[name])/elapsed)
+		text += fmt.Sprintf(" %s %.1f", name, (used[name]-m.atDescribed[name])/elapsed)
 	}
-	m.read, m.used = time.Now(), used
+	m.described, m.atDescribed = time.Now(), used
 	return text
 }
 
 // Audit makes the final check of the labels, and says how far it has come.
-func (s *Session) Audit(ctx context.Context, o *phone.Observer, template *client.Client, labels iter.Seq[[]byte]) error {
+func (s *Session) Audit(ctx context.Context, o *phone.Observer, labels iter.Seq[[]byte]) error {
 	s.Say("checking the labels")
 	s.Site.HangUp() // a backlog of updates can leave the process with no file descriptor to spare
 	began := time.Now()
@@ -141,7 +151,7 @@ func (s *Session) Audit(ctx context.Context, o *phone.Observer, template *client
 		s.Record.Note(func(run *measure.Run) { checked, violations = run.Checked, run.Violations })
 		s.Say("%d labels checked, %d violations", checked, violations)
 	})()
-	err := o.Audit(ctx, template, labels, s.moved)
+	err := o.Audit(ctx, s.Site.LookupOptions(), labels, s.moved)
 	s.Record.Note(func(run *measure.Run) { run.CheckTook = time.Since(began) })
 	return err
 }

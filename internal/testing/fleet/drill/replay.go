@@ -129,5 +129,5 @@ func (p *player) audit(ctx context.Context, trace Trace) error {
 	}
 	quiet := *p.Phones
 	quiet.History = nil
-	return p.Audit(ctx, &quiet, p.fresh, maps.Values(written))
+	return p.Audit(ctx, &quiet, maps.Values(written))
 }

@@ -27,6 +27,7 @@ const (
 	// The sleepers were last online between these two times ago.
 	shortestSleep, longestSleep = 14 * 24 * time.Hour, 274 * 24 * time.Hour
 	waveProgressPeriod          = 5 * time.Second
+	longestCalm                 = 6 * time.Second // after the wave
 )
 
 // WaveOptions describe a wave.
@@ -52,7 +53,6 @@ type wave struct {
 	*Drill
 	devices []dormant.Device
 	process *sleepers
-	cost    *cost
 }
 
 func (w *wave) prepare(ctx context.Context, d *Drill) (err error) {
@@ -97,6 +97,9 @@ func (w *wave) bedroom() *bedroom {
 func (w *wave) play(ctx context.Context, d *Drill) error {
 	return inTurn(ctx, d.calm, w.leaveOldLog, w.awaitAuditor, w.wake)
 }
+
+// finish lets the load go on alone for a while, so that its part of what the servers used is known.
+func (w *wave) finish(ctx context.Context) error { return w.Sleep(ctx, min(w.Calm, longestCalm)) }
 
 // awaitAuditor returns once every replica of the old log holds its closing auditor's word on the final
 // head, if it has such an auditor. Sleepers that came sooner would close without.
@@ -171,7 +174,6 @@ func (t *tally) describe() string {
 // wake brings every sleeper back now, and judges each as it closes.
 func (w *wave) wake(ctx context.Context) error {
 	final, began, t := w.Watch.State().Head, w.Elapsed(), new(tally)
-	w.cost = w.startCost(ctx)
 	w.Say("%4.0f s: %d sleepers return", began.Seconds(), len(w.devices))
 	if err := w.process.orders.Encode(final); err != nil {
 		return err

@@ -107,6 +107,27 @@ func TestAMergeNamesShardsThatFailedOrAreMissing(t *testing.T) {
 	}
 }
 
+func TestTheMoveAndTheWaveEachHaveTheirOwnCores(t *testing.T) {
+	r := recorder(0, 1, 30*time.Second)
+	r.Note(func(run *Run) {
+		run.Moving, run.Waving = Span{0, 10 * time.Second}, Span{10 * time.Second, 20 * time.Second}
+		run.Wave.Sleepers, run.Wave.Closed = 1000, 1000
+		run.Nodes = map[string]Node{"a": {Machine: "m1", Log: "old", Role: "lookup"}, "b": {Machine: "m2", Log: "old", Role: "lookup"}}
+	})
+	for i := range 30 {
+		at, cores := time.Duration(i)*time.Second, []float64{2, 4, 1}[i/10]
+		lookup := sample(Lookup, at, 0)
+		lookup.Searches = [2]uint64{1, uint64(i / 10)}
+		r.Add(lookup)
+		r.Used(start.Add(at), Use{Kinds: map[string]float64{"old lookup": cores}, Machines: map[string]float64{"m1": cores, "m2": 1}})
+	}
+	got := r.Report()
+	if m, w := got.InMove, got.InWave; m.Machines["old lookup"] != (Machines{2, 3, 2}) || w.Machines["old lookup"] != (Machines{2, 5, 4}) ||
+		m.Searches["old"] != 1 || m.Searches["new"] != 0 || w.Searches["new"] != 1 || got.SleeperCPU != 30 {
+		t.Errorf("report:\n%v", got)
+	}
+}
+
 func TestFaultsAreReportedApart(t *testing.T) {
 	r := recorder(0, 1, 30*time.Second)
 	fault := Fault{Span: Span{10 * time.Second, 15 * time.Second}, What: "kill old-leader", Leader: "old"}

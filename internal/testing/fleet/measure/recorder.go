@@ -39,11 +39,14 @@ type Sample struct {
 	Missed    string    // the cause, if there was no verified answer
 	Bytes     uint64    // of the replies' bodies
 	Head      time.Time // the timestamp of the answer's head, if it has one
-	TwoLogs   bool      // it was a lookup that was answered, and asked more than one log
+	Searches  [2]uint64 // that a lookup sent to the old log and to the new
 	// Followed and Closed say that a device which monitored has its label in a later log, and has closed the first.
 	Followed, Closed bool
 	SavedIn          string // the log that saved an update
 }
+
+// TwoLogs reports whether it was a lookup that was answered, and asked both logs.
+func (s *Sample) TwoLogs() bool { return s.Missed == "" && s.Searches[0] > 0 && s.Searches[1] > 0 }
 
 // Add records an operation under the second in which it was scheduled.
 func (r *Recorder) Add(s *Sample) {
@@ -62,7 +65,9 @@ func (r *Recorder) Add(s *Sample) {
 	} else {
 		second.Lag.Add(s.Sent.Sub(s.Scheduled))
 	}
-	if s.TwoLogs {
+	second.Searches[0] += s.Searches[0]
+	second.Searches[1] += s.Searches[1]
+	if s.TwoLogs() {
 		second.TwoLogs++
 	}
 	if s.Followed {
@@ -124,6 +129,11 @@ func (r *Recorder) Violate(format string, args ...any) {
 // Moved records the move's progress as of now.
 func (r *Recorder) Moved(p Progress) {
 	r.Note(func(*Run) { r.at(time.Now()).Progress = p })
+}
+
+// Used records what the servers have used around a time.
+func (r *Recorder) Used(at time.Time, u Use) {
+	r.Note(func(*Run) { r.at(at).Use.merge(u) })
 }
 
 // Note lets f read or change the run while nothing else does.

@@ -44,9 +44,11 @@ type Report struct {
 
 	Wave   *WaveReport `json:"wave,omitempty"`
 	WarmUp *Summary    `json:"warm_up,omitempty"`
-	// InMove and InWave leave out the faults' periods.
-	InMove      *Summary      `json:"during_move,omitempty"`
-	InWave      *Summary      `json:"during_wave,omitempty"`
+	// The periods leave out the faults'. AfterWave is the load alone, once the last sleeper has closed.
+	BeforeMove  *Period       `json:"before_move,omitempty"`
+	InMove      *Period       `json:"during_move,omitempty"`
+	InWave      *Period       `json:"during_wave,omitempty"`
+	AfterWave   *Period       `json:"after_wave,omitempty"`
 	Calm        *Summary      `json:"calm,omitempty"`
 	InFaults    *Summary      `json:"during_faults,omitempty"`
 	ReplicaLost *Summary      `json:"replica_lost,omitempty"`
@@ -124,12 +126,15 @@ func (r *Run) Report() *Report {
 		GeneratorCores: ratio(r.GeneratorCPU.Seconds(), r.Length.Seconds()),
 		DiskBytes:      r.DiskBytes,
 		Move:           seconds(r.Move), WaveProof: seconds(r.WaveProof), WaveClosed: seconds(r.WaveClosed),
-		SleeperCPU:   ratio(1000*(r.Wave.CPU-r.Wave.LoadCPU), float64(r.Wave.Closed)),
 		SleeperBytes: ratio(float64(r.Wave.Bytes), float64(r.Wave.Closed)),
 		Wave:         r.Wave.report(r.WaveClosed),
-		InMove:       r.apart(r.Moving), InWave: r.apart(r.Waving),
+		InMove:       r.period(r.Moving.covers), InWave: r.period(r.Waving.covers),
+		BeforeMove: r.period(func(i int) bool { return time.Duration(i+1)*time.Second <= r.Moving.From }),
 	}
 	r.reportServers(report)
+	if report.InWave != nil {
+		r.reportWaveCost(report)
+	}
 	report.GeneratorCPU = ratio(float64(r.GeneratorCPU.Microseconds()), float64(report.Lookups))
 	for i := range r.Seconds {
 		// A busy generator can miss a second's reading.
@@ -160,15 +165,6 @@ func (r *Run) reportFaults(report *Report) {
 		report.WriteGap = max(report.WriteGap, gap)
 		report.Faults = append(report.Faults, FaultReport{f.What, seconds(f.From), gap, *r.summary(f.covers)})
 	}
-}
-
-// apart returns nil for a span that never was.
-func (r *Run) apart(span Span) *Summary {
-	if span == (Span{}) {
-		return nil
-	}
-	faulty := r.during(anyFault)
-	return r.summary(func(i int) bool { return span.covers(i) && !faulty(i) })
 }
 
 func anyFault(Fault) bool { return true }

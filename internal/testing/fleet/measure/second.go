@@ -63,6 +63,9 @@ type Second struct {
 	Saves map[string]Saves `json:"saves,omitempty"`
 	// TwoLogs counts the answered lookups that asked more than one log.
 	TwoLogs uint64 `json:"two_logs,omitempty"`
+	// Searches counts those that lookups sent to the old log and to the new.
+	Searches [2]uint64 `json:"searches,omitzero"`
+	Use      Use       `json:"use,omitzero"`
 	// Followed and Closed count the samples that say so.
 	Followed uint64 `json:"followed,omitempty"`
 	Closed   uint64 `json:"closed,omitempty"`
@@ -89,6 +92,9 @@ func (s *Second) merge(other *Second) {
 	s.Lag.Merge(other.Lag)
 	s.Dropped += other.Dropped
 	s.TwoLogs += other.TwoLogs
+	s.Searches[0] += other.Searches[0]
+	s.Searches[1] += other.Searches[1]
+	s.Use.merge(other.Use)
 	s.Followed += other.Followed
 	s.Closed += other.Closed
 	s.Progress.merge(other.Progress)

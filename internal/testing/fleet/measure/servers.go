@@ -34,15 +34,6 @@ func CPUByKind(nodes map[string]Node) map[string]float64 {
 	return used
 }
 
-// addByKind returns a with b added to it.
-func addByKind(a, b map[string]float64) map[string]float64 {
-	sum := union(a, nil)
-	for kind, n := range b {
-		sum[kind] += n
-	}
-	return sum
-}
-
 // describeByKind divides each figure by per, and leaves out those that come to next to nothing.
 func describeByKind(figures map[string]float64, per float64) string {
 	var parts []string
@@ -55,24 +46,18 @@ func describeByKind(figures map[string]float64, per float64) string {
 }
 
 func (r *Run) reportServers(report *Report) {
-	var (
-		total    Node
-		machines float64
-	)
+	var sum Node
 	for _, node := range r.Nodes {
-		total.CPU, total.Searches, total.Local = total.CPU+node.CPU, total.Searches+node.Searches, total.Local+node.Local
+		sum.CPU, sum.Searches, sum.Local = sum.CPU+node.CPU, sum.Searches+node.Searches, sum.Local+node.Local
 		if node.Role == "replica" {
 			report.VoterUpdates, report.VoterQuestions = report.VoterUpdates+node.Updates, report.VoterQuestions+node.Questions
 		} else {
 			report.LookupQuestions += node.Questions
 		}
 	}
-	report.Nodes, report.Machines = r.Nodes, map[string]float64{}
-	for name, used := range r.MachineCPU {
-		machines, report.Machines[name] = machines+used, ratio(used, r.Length.Seconds())
-	}
-	report.ServerCPU, report.ServerCores = ratio(total.CPU, 1), ratio(total.CPU, r.Length.Seconds())
-	report.MachineCores, report.LocalShare = ratio(machines, r.Length.Seconds()), share(total.Local, total.Searches)
+	report.Nodes, report.Machines = r.Nodes, each(r.MachineCPU, r.Length.Seconds())
+	report.ServerCPU, report.ServerCores = ratio(sum.CPU, 1), ratio(sum.CPU, r.Length.Seconds())
+	report.MachineCores, report.LocalShare = ratio(total(r.MachineCPU), r.Length.Seconds()), share(sum.Local, sum.Searches)
 }
 
 // share returns part/whole to four decimals, or zero if the whole is.

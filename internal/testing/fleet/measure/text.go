@@ -79,27 +79,38 @@ func (r *Report) describeNodes(machine string) string {
 }
 
 func (r *Report) printEvents(line printLine) {
+	r.BeforeMove.print(line, "before")
 	if r.Move > 0 {
 		line("move", "%.1f s", r.Move)
 	}
-	if r.InMove != nil {
-		line("", "%v; worst 10 s %.1f ms", r.InMove.describe(), r.InMove.WorstWindowP99)
-	}
+	r.InMove.print(line, "")
 	if r.WaveClosed > 0 {
 		line("wave", "proven in %.1f s, closed in %.1f s, at %.2f ms of the servers each", r.WaveProof, r.WaveClosed, r.SleeperCPU)
 	}
-	if r.InWave != nil {
-		line("", "%v; worst 10 s %.1f ms", r.InWave.describe(), r.InWave.WorstWindowP99)
-	}
+	r.InWave.print(line, "")
 	if r.Wave != nil {
 		line("sleepers", "%v", r.Wave)
-		line("", "cores meanwhile: %s", describeByKind(r.Wave.Cores, 1))
-		line("", "cores afterwards: %s", describeByKind(r.Wave.LoadCores, 1))
 	}
+	r.AfterWave.print(line, "afterwards")
 	for _, f := range r.Faults {
 		line("fault", "%s at %.0f s: write gap %.1f s, lookup p99 %.1f ms, missed %d lookups and %d updates",
 			f.What, f.At, f.WriteGap, f.LookupP99, f.LookupsMissed, f.UpdatesMissed)
 	}
+}
+
+func (p *Period) print(line printLine, name string) {
+	if p == nil {
+		return
+	}
+	var roles []string
+	for _, role := range slices.Sorted(maps.Keys(p.Machines)) {
+		m := p.Machines[role]
+		roles = append(roles, fmt.Sprintf("%s %.1f on %d (busiest %.1f)", role, m.Cores, m.Count, m.Busiest))
+	}
+	line(name, "%v; worst 10 s %.1f ms", p.describe(), p.WorstWindowP99)
+	line("", "searches a lookup: %s", describeByKind(p.Searches, 1))
+	line("", "cores of the processes: %s", describeByKind(p.Cores, 1))
+	line("", "cores of the machines: %.1f in all; %s", p.MachineCores, strings.Join(roles, ", "))
 }
 
 // describe returns some seconds as one line of progress.

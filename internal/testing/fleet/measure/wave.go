@@ -1,6 +1,7 @@
 package measure
 
 import (
+	"cmp"
 	"fmt"
 	"math/bits"
 	"time"
@@ -15,13 +16,6 @@ type Wave struct {
 	Changes  uint64        `json:"changes"` // versions that they learned of
 	Bytes    uint64        `json:"bytes"`
 	Heavy    uint64        `json:"heavy"` // sleepers that were sent more than sleeperBudget
-	// CPU is the seconds of processor time that the servers used until all had closed, and LoadCPU as much of
-	// that as the usual load would have taken alone.
-	CPU     float64 `json:"cpu_s"`
-	LoadCPU float64 `json:"load_cpu_s"`
-	// Cores is what each kind of node used meanwhile, and LoadCores what it used afterwards.
-	Cores     map[string]float64 `json:"cores"`
-	LoadCores map[string]float64 `json:"load_cores"`
 	// OwnCPU is what the sleepers themselves used, and Repeats how many of their calls were refused.
 	OwnCPU  time.Duration `json:"own_cpu"`
 	Repeats uint64        `json:"repeats"`
@@ -52,34 +46,29 @@ func (w *Wave) merge(other *Wave) {
 	w.Changes += other.Changes
 	w.Bytes += other.Bytes
 	w.Heavy += other.Heavy
-	w.Cores, w.LoadCores = addByKind(w.Cores, other.Cores), addByKind(w.LoadCores, other.LoadCores)
 	w.OwnCPU += other.OwnCPU
 	w.Repeats += other.Repeats
-	w.CPU += other.CPU
-	w.LoadCPU += other.LoadCPU
 	w.FinalSize = max(w.FinalSize, other.FinalSize)
 	w.Sizes.Merge(other.Sizes)
 }
 
 // WaveReport describes a wave. Its bytes are those of the replies' bodies.
 type WaveReport struct {
-	Sleepers          uint64             `json:"sleepers"`
-	Closed            uint64             `json:"closed"`
-	Prepared          float64            `json:"prepared_s"`
-	ChangesPerSleeper float64            `json:"changes_per_sleeper"`
-	BytesPerSleeper   float64            `json:"bytes_per_sleeper"`
-	P50               float64            `json:"p50_kb"`
-	P99               float64            `json:"p99_kb"`
-	Max               float64            `json:"max_kb"`
-	Heavy             uint64             `json:"over_500_kb"`
-	ServerCPU         float64            `json:"server_cpu_s"`
-	LoadCPU           float64            `json:"load_cpu_s"`
-	Cores             map[string]float64 `json:"server_cores"`
-	LoadCores         map[string]float64 `json:"load_cores"`
-	PhoneCPU          float64            `json:"phone_cpu_ms"` // for each sleeper
-	PhoneCores        float64            `json:"phone_cores"`
-	Repeats           uint64             `json:"calls_repeated"`
-	FinalFrontier     int                `json:"final_frontier"` // how many entries it has
+	Sleepers          uint64  `json:"sleepers"`
+	Closed            uint64  `json:"closed"`
+	Prepared          float64 `json:"prepared_s"`
+	ChangesPerSleeper float64 `json:"changes_per_sleeper"`
+	BytesPerSleeper   float64 `json:"bytes_per_sleeper"`
+	P50               float64 `json:"p50_kb"`
+	P99               float64 `json:"p99_kb"`
+	Max               float64 `json:"max_kb"`
+	Heavy             uint64  `json:"over_500_kb"`
+	ServerCPU         float64 `json:"server_cpu_s"`
+	LoadCPU           float64 `json:"load_cpu_s"`
+	PhoneCPU          float64 `json:"phone_cpu_ms"` // for each sleeper
+	PhoneCores        float64 `json:"phone_cores"`
+	Repeats           uint64  `json:"calls_repeated"`
+	FinalFrontier     int     `json:"final_frontier"` // how many entries it has
 }
 
 // report returns nil if there was no wave.
@@ -89,13 +78,25 @@ func (w *Wave) report(length time.Duration) *WaveReport {
 	}
 	return &WaveReport{
 		Sleepers: w.Sleepers, Closed: w.Closed, Prepared: seconds(w.Prepared), Heavy: w.Heavy,
-		ServerCPU: ratio(w.CPU, 1), LoadCPU: ratio(w.LoadCPU, 1), FinalFrontier: bits.OnesCount64(w.FinalSize),
-		Cores: w.Cores, LoadCores: w.LoadCores,
-		PhoneCPU: ratio(1000*w.OwnCPU.Seconds(), float64(w.Sleepers)), PhoneCores: ratio(w.OwnCPU.Seconds(), length.Seconds()), Repeats: w.Repeats,
+		FinalFrontier: bits.OnesCount64(w.FinalSize),
+		PhoneCPU:      ratio(1000*w.OwnCPU.Seconds(), float64(w.Sleepers)), PhoneCores: ratio(w.OwnCPU.Seconds(), length.Seconds()), Repeats: w.Repeats,
 		ChangesPerSleeper: ratio(float64(w.Changes), float64(w.Closed)),
 		BytesPerSleeper:   ratio(float64(w.Bytes), float64(w.Closed)),
 		P50:               w.Sizes.Millis(0.5), P99: w.Sizes.Millis(0.99), Max: w.Sizes.Millis(1),
 	}
+}
+
+// reportWaveCost works out what the sleepers cost the servers. The load went on during the wave, so what
+// that takes alone is known from the seconds afterwards.
+func (r *Run) reportWaveCost(report *Report) {
+	report.AfterWave = r.period(func(i int) bool { return time.Duration(i)*time.Second >= r.Waving.To })
+	var load float64
+	used, length := sum(r.Seconds, r.Waving.covers).Use.Kinds, r.summary(r.Waving.covers).Seconds
+	for kind, cores := range cmp.Or(report.AfterWave, new(Period)).Cores {
+		load += min(cores*length, used[kind])
+	}
+	report.Wave.ServerCPU, report.Wave.LoadCPU = ratio(total(used), 1), ratio(load, 1)
+	report.SleeperCPU = ratio(1000*(total(used)-load), float64(r.Wave.Closed))
 }
 
 func (w *WaveReport) String() string {

@@ -2,7 +2,6 @@ package phone
 
 import (
 	"context"
-	"math/bits"
 	"sync/atomic"
 
 	"keyferry.example/keyferry/api"
@@ -11,8 +10,8 @@ import (
 // meter is a context that keeps count of its requests.
 type meter struct {
 	context.Context
-	bytes atomic.Uint64
-	logs  atomic.Uint32 // a bit for each log that was asked
+	bytes    atomic.Uint64
+	searches [2]atomic.Uint64 // sent to the old log and to the new
 }
 
 type meterKey struct{}
@@ -53,7 +52,7 @@ func (m Metered) RoundTrip(ctx context.Context, url string, request *api.Request
 	return reply, err
 }
 
-// LogCounter makes another transport feed LogsAsked.
+// LogCounter makes another transport feed Searches.
 type LogCounter struct {
 	api.Transport
 	Logs map[string]int // by URL
@@ -61,9 +60,18 @@ type LogCounter struct {
 
 // RoundTrip implements api.Transport.
 func (c *LogCounter) RoundTrip(ctx context.Context, url string, request *api.Request) (*api.Reply, error) {
-	meterOf(ctx).logs.Or(1 << c.Logs[url])
+	searches := 1
+	if request.Op == api.OpBatch {
+		batch, _ := api.ParseBatch(request.Body) // the client has just encoded it
+		searches = len(batch)
+	}
+	meterOf(ctx).searches[min(c.Logs[url], 1)].Add(uint64(searches))
 	return c.Transport.RoundTrip(ctx, url, request)
 }
 
-// LogsAsked returns how many logs were sent a request with a context from Meter.
-func LogsAsked(ctx context.Context) int { return bits.OnesCount32(meterOf(ctx).logs.Load()) }
+// Searches returns how many requests the old log and the new were sent with a context from Meter.
+// Each part of a batch counts.
+func Searches(ctx context.Context) [2]uint64 {
+	m := meterOf(ctx)
+	return [2]uint64{m.searches[0].Load(), m.searches[1].Load()}
+}

@@ -44,10 +44,11 @@ func (o *Observer) Lookup(ctx context.Context, p Phone, label []byte, scheduled 
 	floor := o.Ledger.Floor(label)
 	answer, err := p.Lookup(ctx, label)
 	c.end(err)
+	c.Searches = Searches(ctx)
 	if err == nil {
-		c.Head, c.TwoLogs = time.UnixMilli(int64(answer.Timestamp)), LogsAsked(ctx) > 1
+		c.Head = time.UnixMilli(int64(answer.Timestamp))
 	}
-	if c.TwoLogs && answer.Log.Index > 0 && o.Moved != nil {
+	if c.TwoLogs() && answer.Log.Index > 0 && o.Moved != nil {
 		o.Moved(label)
 	}
 	c.current(label, &answer, floor, err)

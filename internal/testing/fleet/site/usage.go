@@ -89,14 +89,14 @@ func (u *Usage) Troubles() (lines []string) {
 	return lines
 }
 
-// MachineCPU returns the seconds of processor time that each of the nodes' machines has used, for anything.
-func (u *Usage) MachineCPU() map[string]float64 {
+// Total returns what has been used so far.
+func (u *Usage) Total() measure.Use {
 	byHost := map[string]float64{}
 	for name, used := range u.machine {
 		host := u.Nodes[name].Machine
 		byHost[host] = max(byHost[host], used)
 	}
-	return byHost
+	return measure.Use{Kinds: measure.CPUByKind(u.Nodes), Machines: byHost}
 }
 
 // DiskBytes returns the size of the stores of the watched replicas that answer.
