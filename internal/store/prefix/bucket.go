@@ -63,6 +63,44 @@ func splitList(leaves []byte, depth int) (left, right []byte) {
 	return leaves[:middle], leaves[middle:]
 }
 
+// spanAt sets s to the span that covers an entry, for the node at a depth that has these leaves.
+// It hashes the leaves first, since the processor overlaps hashes that do not depend on each other.
+func (b bucket) spanAt(s *span, depth int, entry stamp) {
+	present := make([]hashedLeaf, 0, bucketSize)
+	for *s = (span{until: never}); b.len() > 0; {
+		stored := b.take()
+		if added := stampOf(stored); added > entry {
+			s.until = min(s.until, added)
+		} else {
+			leaf := leafOf(stored)
+			s.from, present = max(s.from, added), append(present, hashedLeaf{keyOf(stored), leaf.Value()})
+		}
+	}
+	s.hash = hashOf(present, depth)
+}
+
+type hashedLeaf struct {
+	key  *kt.SearchKey
+	hash kt.Hash
+}
+
+// hashOf returns the hash of the node at a depth that has some leaves, which are in order.
+func hashOf(leaves []hashedLeaf, depth int) kt.Hash {
+	switch len(leaves) {
+	case 0:
+		return kt.Hash{}
+	case 1:
+		return leaves[0].hash
+	}
+	checked.Require(depth < keyBits, "two leaves have one key")
+	middle := len(leaves)
+	for i := range leaves {
+		middle -= leaves[i].key.Bit(depth)
+	}
+	left, right := hashOf(leaves[:middle], depth+1), hashOf(leaves[middle:], depth+1)
+	return kt.PrefixParent(&left, &right)
+}
+
 // leavesOf returns the leaves of a node that is not a fork.
 func (v *view) leavesOf(n *node) bucket {
 	switch {

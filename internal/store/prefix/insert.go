@@ -154,7 +154,7 @@ func (in *insertion) fillBucket(n *node, leaves []kt.Leaf, current *span) {
 		all = bucket{whole: in.record}
 	}
 	n.hold(all)
-	in.spanAt(current, n, in.now, nil)
+	all.spanAt(current, n.depth, in.now)
 	n.patched = uint8(len(all.patch) / leafSize)
 }
 

@@ -101,6 +101,8 @@ func (v *view) spanAt(s *span, n *node, entry stamp, m *memo) {
 // derive finds a span in a history, or else computes it.
 func (v *view) derive(s *span, n *node, entry stamp, m *memo) {
 	switch {
+	case !n.isFork():
+		v.leavesOf(n).spanAt(s, n.depth, entry)
 	case entry < n.second:
 		lone := v.firstLeaf(*n)
 		*s = span{n.first, n.second, lone.Value()}
