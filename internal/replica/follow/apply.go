@@ -44,6 +44,12 @@ func (l *life) step(feed *epoch.Feed) (more bool, err error) {
 		return false, fmt.Errorf("%w: epoch %d was not asked for", errBadFeed, next.Position)
 	}
 	l.passOn(next)
+	// A server that is a little behind gets a head with the next epoch, and must not hide it while it applies that.
+	if len(feed.Epochs) == 0 && cursor.Heads > l.State().Cursor.Heads {
+		if err := l.commit(); err != nil {
+			return false, err
+		}
+	}
 	return true, l.env.Scheduler.Apply(func() error { return l.store.Apply(next) })
 }
 
