@@ -76,9 +76,14 @@ func (r *Replica) serveInclude(ctx context.Context, keys *protocol.Keys) (*proto
 	for i, key := range keys.Keys {
 		queries[i], searches[i] = kt.PathQuery{Key: key, Entry: v.Head.Position}, kt.KeyPath{Key: key, Path: &paths[i]}
 	}
+	// The movers all ask just after a head. In turns, that goes before the VRF, and is not asked again of another cell.
 	var reader cell.Reader
-	log := v.Store.Log()
-	reader.Reset(ctx, r.cell, log, v.Disk(), cell.Bulk, new(admission.Turn))
+	log, turn := v.Store.Log(), r.env.Scheduler.Turn(ctx, admission.Peer)
+	defer turn.End()
+	if err := turn.Begin(); err != nil {
+		return nil, err
+	}
+	reader.Reset(ctx, r.cell, log, v.Disk(), cell.Owner, &turn)
 	if err := reader.ReadPaths(queries, paths); err != nil {
 		return nil, err
 	}

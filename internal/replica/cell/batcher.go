@@ -20,7 +20,7 @@ type Lane int
 const (
 	Urgent Lane = iota
 	Bulk
-	Owner      // an owner's catching up, for which a user waits
+	Owner      // an owner's catching up, or the proof of a frozen label's copy: a user waits for both
 	Background // monitoring
 )
 
