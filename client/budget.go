@@ -20,7 +20,7 @@ var ErrPaused = lasting(api.Unfinished, "monitoring has used up its budget; call
 // Budget bounds one call of [Client.MonitorWithin]. A zero field sets no bound.
 type Budget struct {
 	// Time ends the call, even in the middle of a round trip, which is then lost. A log or an archive that
-	// does not answer is given up after a third of it, so that the others are still checked.
+	// does not answer is given up after a third of it, and one that is slow has the later logs checked beside it.
 	Time time.Duration
 	// Bytes ends the call between round trips, once their bodies add up to this much. A call that has saved
 	// nothing new goes on until it has, so that any budget finishes in the end.
@@ -41,21 +41,22 @@ type Progress struct {
 // returns [ErrPaused], and the next call goes on from there, even in another process. So does the next call
 // after any other failure. Each call checks the device's own labels afresh, and then the contacts that are left.
 func (c *Client) MonitorWithin(ctx context.Context, budget Budget) (Report, error) {
-	m := &meter{Budget: budget, before: read(c.d, monitor.OwnersMark), finished: map[int]bool{}}
+	m := &meter{Budget: budget, before: read(c.d, monitor.OwnersMark), finished: map[int]bool{}, advanced: map[int]bool{}}
 	limited, stop := context.WithCancelCause(context.WithValue(ctx, meterKey{}, m))
 	defer stop(nil)
 	if budget.Time != 0 {
-		limited = fetch.WithShare(limited, budget.Time)
+		limited = fetch.WithShare(limited, c.d.options.Runtime, budget.Time)
 		clock.After(limited, c.d.options.Runtime, budget.Time, func() { stop(ErrPaused) })
 	}
 	report, err := c.Monitor(limited)
 	if errors.Is(err, context.Canceled) && errors.Is(context.Cause(limited), ErrPaused) {
 		err = ErrPaused
 	}
-	// A log that keeps failing must not leave the others' contacts counted as checked for ever.
+	// A log that keeps failing, or using up the time, must not leave the others' contacts counted as checked for ever.
+	failed := !m.paused && (limited.Err() == nil || !m.advancing())
 	c.d.edit(func(s *state.State) {
 		for _, l := range s.Logs {
-			if err == nil || !m.paused && limited.Err() == nil && m.finished[l.Index] {
+			if err == nil || failed && m.finished[l.Index] {
 				monitor.EndPass(s, l)
 			}
 		}
@@ -71,9 +72,21 @@ type meter struct {
 
 	mu       sync.Mutex
 	progress Progress
-	advanced bool // this call has checked some contact
 	paused   bool
-	finished map[int]bool // by log
+	// By log: this call has checked some contact there, and it has checked them all.
+	advanced, finished map[int]bool
+
+	announcing sync.Mutex // since two logs may be checked at once
+}
+
+// advancing reports whether the call has checked a contact in a log that has more.
+func (m *meter) advancing() bool {
+	for log := range m.advanced {
+		if !m.finished[log] {
+			return true
+		}
+	}
+	return false
 }
 
 type meterKey struct{}
@@ -88,6 +101,8 @@ func (m *meter) announce() {
 	if m.Progress == nil {
 		return
 	}
+	m.announcing.Lock()
+	defer m.announcing.Unlock()
 	m.mu.Lock()
 	progress := m.progress
 	m.mu.Unlock()
@@ -134,10 +149,12 @@ func (m *meter) metered(p *monitor.Pass) monitor.Task {
 func (m *meter) allow(r *monitor.Round, left int, advanced bool) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.progress.Log, m.progress.Left, m.advanced = Log(r.Log.Name), left, m.advanced || advanced
-	m.finished[r.Log.Index] = r.Empty()
+	m.progress.Log, m.progress.Left, m.finished[r.Log.Index] = Log(r.Log.Name), left, r.Empty()
+	if advanced {
+		m.advanced[r.Log.Index] = true
+	}
 	spent := m.Bytes != 0 && m.progress.Bytes >= m.Bytes
-	if r.Empty() || !spent || !m.advanced && monitor.OwnersMark(r.State) == m.before {
+	if r.Empty() || !spent || len(m.advanced) == 0 && monitor.OwnersMark(r.State) == m.before {
 		return nil
 	}
 	m.paused = true

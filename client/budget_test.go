@@ -156,6 +156,97 @@ func TestAFailingLogLeavesNoOtherBookmarked(t *testing.T) {
 	})
 }
 
+// dribbling keeps every reply from some addresses arriving for a quarter of an hour.
+func dribbling(slow func(url string, request *api.Request) bool, others network) network {
+	return func(url string, request *api.Request, deliver func() (*api.Reply, error)) (*api.Reply, error) {
+		if !slow(url, request) {
+			return others(url, request, deliver)
+		}
+		for range 5000 {
+			time.Sleep(200 * time.Millisecond)
+			request.Progress()
+		}
+		return deliver()
+	}
+}
+
+func TestALogThatTricklesKeepsNoOtherFromBeingChecked(t *testing.T) {
+	for slow, op := range []api.Op{api.OpContactMonitor, api.OpSearch} { // with which the other log's contacts are checked
+		t.Run(fmt.Sprint(slow), func(t *testing.T) {
+			run(t, func(t *testing.T, d *directory) {
+				p := phoneWithContacts(d)
+				d.declare()
+				d.pass(time.Minute, 520)
+				for i := range manyContacts {
+					d.move(contactLabel(i))
+				}
+				d.move("alice")
+				p.monitor()
+				p.syncContacts()
+				d.set("alice", "forged")
+				asked := p.countAsked(1-slow, op)
+				p.network = dribbling(func(url string, _ *api.Request) bool { return slices.Contains(urls(slow), url) }, p.network)
+				for pass := 1; pass <= 2; pass++ {
+					p.restart()
+					report, err := p.MonitorWithin(ctx, client.Budget{Time: 20 * time.Second})
+					if !errors.Is(err, client.ErrPaused) || slow == 0 && !slices.Equal(valuesOf(report), []string{"forged"}) {
+						t.Fatalf("it found %q, and ended with %v", valuesOf(report), err)
+					}
+					expectEachAsked(t, asked, pass)
+				}
+			})
+		})
+	}
+}
+
+func TestASlowLogStillSendsItsLabelsOn(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		p := d.phone()
+		p.update("alice", "mine")
+		d.declare()
+		p.monitor()
+		d.moveAs("alice", user("forged"))
+		p.network = func(url string, request *api.Request, deliver func() (*api.Reply, error)) (*api.Reply, error) {
+			for i := 0; i < 20 && request.Op == api.OpBatch && slices.Contains(urls(0), url); i++ {
+				time.Sleep(200 * time.Millisecond)
+				request.Progress()
+			}
+			return deliver()
+		}
+		expectLie(t, second(p.MonitorWithin(ctx, client.Budget{Time: 12 * time.Second})), client.LieCopy)
+	})
+}
+
+func TestAComparisonThatTricklesHoldsUpNoOther(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		d.declare()
+		p := d.phone()
+		p.network = dribbling(func(url string, request *api.Request) bool {
+			return request.Anonymous && slices.Contains(urls(0), url)
+		}, new(requests).over(0, healthy))
+		report, err := p.MonitorWithin(ctx, client.Budget{Time: 20 * time.Second})
+		if check(t, err); report.Logs[0].Uncompared == nil || report.Logs[1].Compared == 0 {
+			t.Errorf("the logs are %+v", report.Logs)
+		}
+	})
+}
+
+func TestWhatTricklesFromARetiredLogsAddressIsGivenUp(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		p := d.phone()
+		p.update("alice", "mine")
+		d.migrate()
+		d.retire(0)
+		p.monitor()
+		d.set("alice", "forged")
+		p.network = dribbling(func(url string, _ *api.Request) bool { return slices.Contains(urls(0), url) }, new(requests).over(0, healthy))
+		report, err := p.MonitorWithin(ctx, client.Budget{Time: 20 * time.Second})
+		if check(t, err); !slices.Equal(valuesOf(report), []string{"forged"}) {
+			t.Errorf("it found %q", valuesOf(report))
+		}
+	})
+}
+
 func TestABudgetOfTimeEndsACallAndKeepsItsWork(t *testing.T) {
 	run(t, func(t *testing.T, d *directory) {
 		p := phoneWithContacts(d)

@@ -59,8 +59,10 @@ func (m *comparison) start(ctx context.Context, l *state.Log) {
 	})
 }
 
-// ask asks again while the answer is not the log's.
+// ask asks again while the answer is not the log's. That is short, so a limited call does not wait while one trickles in.
 func (m *comparison) ask(ctx context.Context) {
+	ctx, stop := fetch.Limit(ctx, m.d.options.Runtime)
+	defer stop()
 	for m.err = nil; m.err == nil; m.err = m.stranger.Retry(ctx, errGarbled) {
 		var reply *api.Reply
 		if reply, m.err = m.stranger.Send(ctx, m.request); m.err != nil {

@@ -22,38 +22,40 @@ import (
 // it is acknowledged.
 func (c *Client) Monitor(ctx context.Context) (Report, error) {
 	if deadline, limited := ctx.Deadline(); limited {
-		ctx = fetch.WithShare(ctx, time.Until(deadline))
+		ctx = fetch.WithShare(ctx, c.d.options.Runtime, time.Until(deadline))
 	}
-	return guarded(ctx, c.d, pollAlways, func(ctx context.Context) (Report, error) { return (&monitoring{d: c.d}).run(ctx) })
+	return guarded(ctx, c.d, pollAlways, func(ctx context.Context) (Report, error) {
+		return (&monitoring{c.d, map[int][]monitor.Sighting{}}).run(ctx)
+	})
 }
 
 // monitoring is one call to Monitor.
 type monitoring struct {
 	d     *device
-	owned []monitor.Sighting // the current values of the owned labels
+	owned map[int][]monitor.Sighting // by log, the current values of the owned labels; under the device's lock
 }
 
 func (m *monitoring) run(ctx context.Context) (Report, error) {
 	d := m.d
-	for log := range d.logs() {
-		// Whatever has taken over a retired log's address says nothing of the log, so no failure is reported.
-		_ = d.work(ctx, log, fetch.Lookup, monitor.Revive)
-	}
+	m.revive(ctx)
 	ctx = fetch.During(ctx, fetch.CatchUp)
-	err := m.checkLogs(ctx)
+	err := m.checkLogs(ctx, 0)
 	if err == nil {
 		err = worse(checkRecovery(ctx, d), m.compareFinalHeads(ctx))
 	}
 	if err == nil && read(d, monitor.MissedSeal) {
-		err = m.checkLogs(ctx)
+		clear(m.owned)
+		err = m.checkLogs(ctx, 0)
 	}
 	if err == nil {
 		err = m.closeLogs(ctx)
 	}
 	err = worse(err, d.flush(context.WithoutCancel(ctx)))
 	var owned []Answer
-	for _, current := range m.owned {
-		owned, err = append(owned, d.answer(ctx, current)), worse(err, d.tellOf(ctx, current))
+	for log := range d.logs() {
+		for _, current := range m.owned[log] {
+			owned, err = append(owned, d.answer(ctx, current)), worse(err, d.tellOf(ctx, current))
+		}
 	}
 	var report Report
 	alarm := d.decide(func(s *state.State) error {
@@ -63,13 +65,25 @@ func (m *monitoring) run(ctx context.Context) (Report, error) {
 	return report, worse(alarm, err)
 }
 
-// checkLogs goes on after a log that fails, which must not keep the device from watching later ones.
-func (m *monitoring) checkLogs(ctx context.Context) (err error) {
+// revive reports no failure, since whatever has taken over a retired log's address says nothing of the log.
+func (m *monitoring) revive(ctx context.Context) {
+	d := m.d
+	ctx, stop := fetch.Limit(ctx, d.options.Runtime)
+	defer stop()
+	for log := range d.logs() {
+		_ = d.work(ctx, log, fetch.Lookup, monitor.Revive)
+	}
+}
+
+// checkLogs checks a log and those after it. One that fails or is slow must not keep the device from watching the
+// others. They are checked after it in any case, since it may send labels on to them.
+func (m *monitoring) checkLogs(ctx context.Context, first int) (err error) {
 	var comparisons []*comparison
-	m.owned = nil
-	for log := 0; log < m.d.logs() && ctx.Err() == nil; log++ {
+	for log := first; log < m.d.logs() && ctx.Err() == nil; log++ {
 		comparisons = append(comparisons, startComparison(ctx, m.d, log))
-		err = worse(err, m.checkLog(ctx, log))
+		var own, meanwhile error
+		fetch.Overtake(ctx, m.d.options.Runtime, func() { own = m.checkLog(ctx, log) }, func() { meanwhile = m.checkLogs(ctx, log+1) })
+		err = worse(err, worse(own, meanwhile))
 	}
 	for _, comparison := range comparisons { // last, or waiting for one could use up a later log's time
 		err = worse(comparison.finish(ctx), err)
@@ -87,7 +101,7 @@ func (m *monitoring) checkLog(ctx context.Context, log int) error {
 	}
 	sendsOn := read(m.d, func(s *state.State) bool {
 		owned, sendsOn := pass.Outcome(s, log)
-		m.owned = append(m.owned, owned...)
+		m.owned[log] = owned
 		return sendsOn
 	})
 	if sendsOn {

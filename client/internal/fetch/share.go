@@ -14,6 +14,7 @@ import (
 // never answers would keep the device from ever checking the others.
 type share struct {
 	limit        time.Duration
+	ends         time.Duration // the uptime at which the whole call does
 	archiveSpent atomic.Bool
 }
 
@@ -22,17 +23,47 @@ type shareKey struct{}
 var errArchiveSilent = api.Errorf(api.Unavailable, "the archive did not answer in time")
 
 // WithShare gives a call that has only so much time a share of it for each server.
-func WithShare(ctx context.Context, whole time.Duration) context.Context {
+func WithShare(ctx context.Context, r clock.Runtime, whole time.Duration) context.Context {
 	if s := shareOf(ctx); s != nil && s.limit <= whole/3 {
 		return ctx
 	}
-	return context.WithValue(ctx, shareKey{}, &share{limit: whole / 3})
+	return context.WithValue(ctx, shareKey{}, &share{limit: whole / 3, ends: r.Uptime() + whole})
 }
 
 // shareOf returns nil for a call that is not limited.
 func shareOf(ctx context.Context) *share {
 	s, _ := ctx.Value(shareKey{}).(*share)
 	return s
+}
+
+// Limit returns a context that ends with the share, even while a reply is arriving.
+func Limit(ctx context.Context, r clock.Runtime) (context.Context, context.CancelFunc) {
+	limited, stop := context.WithCancel(ctx)
+	if s := shareOf(ctx); s != nil {
+		clock.After(limited, r, s.limit, stop)
+	}
+	return limited, stop
+}
+
+// Overtake runs slow. If that takes half of the time that a limited call has left, it runs others beside it, and
+// waits for both. A reply that keeps arriving is not given up, since the link may be that slow, so this is what keeps
+// one log from taking the time of all.
+func Overtake(ctx context.Context, r clock.Runtime, slow, others func()) {
+	s := shareOf(ctx)
+	if s == nil {
+		slow()
+		return
+	}
+	ended, overtaken := make(chan struct{}), make(chan struct{})
+	r.Go(func() {
+		defer close(overtaken)
+		if r.Wait(ctx, ended, max(s.ends-r.Uptime(), 0)/2) != nil {
+			others()
+		}
+	})
+	slow()
+	close(ended)
+	_ = r.Wait(context.WithoutCancel(ctx), overtaken, clock.Forever)
 }
 
 // WithinShare returns an archive that is not asked again during a call whose share it has outlasted.
@@ -45,14 +76,11 @@ func WithinShare(read archive.Fetch, r clock.Runtime) archive.Fetch {
 		if s.archiveSpent.Load() {
 			return nil, errArchiveSilent
 		}
-		limited, stop := context.WithCancel(ctx)
+		limited, stop := Limit(ctx, r)
 		defer stop()
-		clock.After(limited, r, s.limit, func() {
-			s.archiveSpent.Store(true)
-			stop()
-		})
 		file, err := read(limited, name)
-		if err != nil && s.archiveSpent.Load() {
+		if err != nil && limited.Err() != nil && ctx.Err() == nil {
+			s.archiveSpent.Store(true)
 			err = errArchiveSilent
 		}
 		return file, err
