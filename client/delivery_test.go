@@ -221,6 +221,24 @@ func TestRetryAfterIsFollowedWithJitter(t *testing.T) {
 	})
 }
 
+func TestASleeperAsksABusyLogLessAndLessOften(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		const busyFor = 100 * time.Second
+		p, own, anonymous, began := d.phone(), new(requests), new(requests), time.Now()
+		busy := func(string) error {
+			if time.Since(began) < busyFor {
+				return &api.Error{Code: api.Overloaded, RetryAfter: 100 * time.Millisecond}
+			}
+			return nil
+		}
+		p.network = byAnonymity(own.over(0, busy), anonymous.over(0, busy))
+		took := timed(func() { p.monitor() })
+		if t.Logf("%d and %d requests in %v", own.count(), anonymous.count(), took); own.count() > 30 || anonymous.count() > 12 || took > busyFor+16*time.Second {
+			t.Error("that is too many, or too long")
+		}
+	})
+}
+
 func TestHintBeyondThePatienceIsPassedOn(t *testing.T) {
 	run(t, func(t *testing.T, d *directory) {
 		p, sent := d.phone(), new(requests)

@@ -23,6 +23,8 @@ const (
 	// MostBackoff is the longest wait between passes, unless a replica asks for more.
 	MostBackoff = 500 * time.Millisecond
 	mostHint    = time.Hour
+	// mostRest is the longest wait of work that nobody waits for, after a busy log has refused it.
+	mostRest = 8 * time.Second
 	// BatchPatience is the least time that a batch is waited for, however impatient lookups are.
 	BatchPatience = 5 * time.Second
 	// leastStall is the least time that a reply which has begun may stand still before it is hedged.
@@ -44,6 +46,8 @@ type Delivery struct {
 	*Network
 	log      *Log
 	effort   Effort
+	call     Effort // of the call that it is a step of, or its own if that is greater
+	began    time.Duration
 	replicas iter.Seq[string]
 
 	listed *addresses.List // the latest that the delivery has had time to use
@@ -110,7 +114,8 @@ func (n *Network) Begin(ctx context.Context, log *Log, e Effort, label []byte, o
 	retrying := max(n.options.ReadPatience, 4*usual)
 	waiting := retrying
 	call, _ := ctx.Value(callKey{}).(Effort)
-	switch max(e, call) {
+	call = max(e, call)
+	switch call {
 	case Batch:
 		waiting = max(retrying, BatchPatience)
 	case Update:
@@ -126,7 +131,7 @@ func (n *Network) Begin(ctx context.Context, log *Log, e Effort, label []byte, o
 	now := n.options.Runtime.Uptime()
 	listed, _ := n.book.latest()
 	return &Delivery{
-		Network: n, log: log, effort: e, replicas: n.replicas(log, label, order), listed: listed, last: errNoAnswer,
+		Network: n, log: log, effort: e, call: call, began: now, replicas: n.replicas(log, label, order), listed: listed, last: errNoAnswer,
 		hedge: hedge, waiting: waiting, deadline: now + waiting, hopeless: now + retrying, retrying: retrying, backoff: leastBackoff,
 		silentAt: now + max(leastSilence, hedges[e].first),
 	}
@@ -322,16 +327,22 @@ func (d *Delivery) note(refusal *api.Error) {
 	if refusal.Code == api.Overloaded || refusal.Code == api.RateLimited {
 		d.hopeless = d.now() + 2*d.hint + d.retrying
 	}
-	if refusal.Code == api.RateLimited || refusal.Code == api.Overloaded && d.effort == CatchUp {
+	if refusal.Code == api.RateLimited {
 		d.refusals = passLength // asking elsewhere would only spread the load
 	}
 }
 
 // nextAttempt returns the uptime at which to ask again after a refusal.
 func (d *Delivery) nextAttempt() time.Duration {
-	if !d.log.Health.extras.Spend(d.now()) {
+	switch {
+	case d.call == CatchUp && d.last.Code == api.Overloaded:
+		// After a seal millions are refused together. Each waits the longer, the longer it has waited, so that
+		// refusing them costs less and less. Asking elsewhere at once would only spread the load.
+		d.hint = max(d.hint, MostBackoff, min((d.now()-d.began)/4, mostRest))
+		d.hopeless = d.now() + 2*d.hint + d.retrying
+	case !d.log.Health.extras.Spend(d.now()):
 		d.backoff = MostBackoff
-	} else if d.refusals < passLength && d.anyBut(append(d.barred(), d.tried...)) {
+	case d.refusals < passLength && d.anyBut(append(d.barred(), d.tried...)):
 		return d.now()
 	}
 	wait := clock.Jitter(max(d.hint, d.backoff))

@@ -56,5 +56,7 @@ type Log struct {
 func (n *Network) Stranger(ctx context.Context, log Log) *Delivery {
 	log.Health = new(Health)
 	stranger := &Network{options: n.options, book: n.book}
-	return stranger.Begin(During(ctx, Batch), &log, Batch, nil, NewOrder())
+	d := stranger.Begin(During(ctx, Batch), &log, Batch, nil, NewOrder())
+	d.call = CatchUp // for its retries, each of which is a handshake
+	return d
 }
