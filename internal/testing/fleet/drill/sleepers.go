@@ -119,6 +119,7 @@ func runSleepers(orders *gob.Decoder, outcomes *gob.Encoder) error {
 	if err := orders.Decode(&m.final); err != nil {
 		return err
 	}
+	go collectEarly(context.Background())
 	go m.wake(context.Background())
 	return orders.Decode(new(bool)) // which ends when the shard hangs up
 }
