@@ -1,11 +1,11 @@
 package present
 
 import (
-	"bytes"
 	"math"
 	"math/bits"
 	"math/rand/v2"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -18,10 +18,13 @@ import (
 
 const (
 	week = 7 * 24 * time.Hour
-	// The benchmarks fill a sixteenth of a full-size store's shards, which is far more than any cache holds.
+	// The benchmarks fill a quarter of a full-size store's shards, which is far more than any cache holds.
 	// The others repeat those.
-	filledShards = 256
+	filledShards = 1024
 	moveRate     = 40_000 // leaves an entry
+	searchRate   = 37_000 // an entry
+	// A server holds a third of the accounts. The benchmarks have records for the most popular of those.
+	heldAccounts, benchLabels = 40_000_000 / 3, 500_000
 )
 
 // fullLog is a log late in the move of 40 million labels.
@@ -31,21 +34,33 @@ type fullLog struct {
 	before       int                  // leaves
 	held         int64                // of a budget of 29 GiB
 	versions     func(*rand.Rand) int // that a label had before the move
+	updated      float64              // for how many seconds its owner has sent updates here
 }
 
 // Both sizes have a frontier of the average length.
 var fullLogs = []fullLog{
 	{"old", 45<<20 | 0b1010_0101_1010_0101_1010, 900, 200_000_000, 26 << 30, func(r *rand.Rand) int {
 		return 1 + int(min(2.26*(math.Pow(1-r.Float64(), -1/1.5)-1), 7999))
-	}},
-	{"new", 0b11_1001_1010, 922, 0, 12 << 30, func(*rand.Rand) int { return 0 }},
+	}, 30},
+	{"new", 0b11_1001_1010, 922, 0, 12 << 30, func(*rand.Rand) int { return 0 }, 600},
 }
 
 type benchStore struct {
 	*Store
 	*rand.Rand
 	random *rand.ChaCha8
-	labels int
+	roots  map[kt.Position]kt.Hash
+}
+
+func (b *benchStore) seeded(seed int) *benchStore {
+	random := rand.NewChaCha8([32]byte{byte(seed), byte(seed >> 8)})
+	return &benchStore{b.Store, rand.New(random), random, b.roots}
+}
+
+// popular draws a label by a Zipf law of exponent 0.9. The rarer half of the records stand in for all rarer labels.
+func (b *benchStore) popular() int {
+	rank := int(math.Pow(1+b.Float64()*(math.Pow(3*heldAccounts, 0.1)-1), 10) / 3)
+	return min(rank, benchLabels/2+rank%(benchLabels/2))
 }
 
 func (b *benchStore) leaf(shard int) (l kt.Leaf) {
@@ -67,15 +82,15 @@ func (b *benchStore) step(v kt.Version) kt.Step {
 // addLabels writes records, and returns the leaves of their ladders by shard.
 func (b *benchStore) addLabels(l fullLog) (leaves [filledShards][]leaf) {
 	space, began := new(workspace), l.size-l.moving
-	for i := range b.labels {
-		versions := l.versions(b.Rand)
-		r := Record{count: kt.Version(versions + 1), value: make([]byte, 40)}
+	for i := range benchLabels {
+		versions, updates := l.versions(b.Rand), int(l.updated*min(0.5, 80*math.Pow(float64(3*i+1), -0.9)))
+		r := Record{count: kt.Version(versions + updates + 1), value: make([]byte, 40)}
 		r.layOutRungs()
 		for k := range r.rungs {
 			v := r.rungs[k].version
 			step := b.step(v)
 			r.rungs[k].setStep(&step)
-			added := stamp(began) + stamp(b.Uint64N(uint64(l.moving)))
+			added := stamp(began) + stamp((float64(int(v)-versions)+b.Float64())/float64(updates+1)*float64(l.moving))
 			if int(v) < versions {
 				added = stamp((float64(v) + b.Float64()) / float64(versions) * float64(began))
 			}
@@ -89,35 +104,39 @@ func (b *benchStore) addLabels(l fullLog) (leaves [filledShards][]leaf) {
 }
 
 func newBenchStore(l fullLog) *benchStore {
-	b := &benchStore{Store: newStore(host.OS{}, Config{Bits: 8, Window: week, Budget: 29 << 30}), random: rand.NewChaCha8([32]byte{}), labels: 200_000}
-	b.Rand = rand.New(b.random)
+	b := (&benchStore{Store: newStore(host.OS{}, Config{Bits: 8, Window: week, Budget: 29 << 30}), roots: map[kt.Position]kt.Hash{}}).seeded(filledShards)
 	b.bytes.Store(l.held)
-	roots := map[kt.Position]kt.Hash{}
-	c := &confirmed{head: new(epoch.Head), log: l.log(roots)}
+	c := &confirmed{head: new(epoch.Head), log: l.log(b.roots)}
 	c.kept = b.keptAt(&c.log, l.size)
 	began, named := stamp(l.size-l.moving), b.addLabels(l)
-	for shard, leaves := range named {
+	must(0, host.Each(b.host, filledShards, 8, func(shard int) error {
+		b, leaves := b.seeded(shard), named[shard]
 		for range l.before >> 12 {
 			leaves = append(leaves, leaf{Leaf: b.leaf(shard), Added: stamp(b.Uint64N(uint64(began)))})
 		}
-		for range int(l.moving) * moveRate >> 12 {
+		for range int(l.moving)*moveRate>>12 - len(named[shard])/2 {
 			leaves = append(leaves, leaf{Leaf: b.leaf(shard), Added: began + stamp(b.Uint64N(uint64(l.moving)))})
 		}
 		b.fill(shard, leaves, c.kept, max(began, stamp(l.size)*5/6))
-	}
-	for shard := range b.shards {
-		b.shards[shard].subtree = b.shards[shard%filledShards].subtree
-	}
+		return nil
+	}))
 	for _, entry := range c.kept {
-		top := epoch.EmptyTop(len(b.shards))
-		for i := range b.shards {
-			top.Set(len(b.shards)+i, new(b.shards[i].root(entry)))
-		}
-		roots[kt.Position(entry)], c.tops = top.Root(), append(c.tops, top)
+		c.tops = append(c.tops, b.topAt(entry))
 	}
-	c.log = l.log(roots)
+	c.log = l.log(b.roots)
+	b.floor.Store(uint64(l.size))
 	b.confirmed.Store(c)
 	return b
+}
+
+func (b *benchStore) topAt(entry stamp) *epoch.Top {
+	top := epoch.EmptyTop(len(b.shards))
+	for i := range b.shards {
+		b.shards[i].subtree = b.shards[i%filledShards].subtree
+		top.Set(len(b.shards)+i, new(b.shards[i].root(entry)))
+	}
+	b.roots[kt.Position(entry)] = top.Root()
+	return top
 }
 
 // fill lays a shard out with the leaves from before an entry, and inserts the others.
@@ -152,78 +171,122 @@ func (l fullLog) log(roots map[kt.Position]kt.Hash) logTail {
 	return log
 }
 
+// move adds an entry of the move, and returns its leaves' number and the processor time that inserting them took.
+func (b *benchStore) move() (count int, took time.Duration) {
+	before := b.confirmed.Load()
+	entry, leaves := stamp(before.log.size()), make([]kt.Leaf, filledShards*moveRate>>12)
+	for i := range leaves {
+		leaves[i] = b.leaf(b.IntN(filledShards))
+	}
+	e, began := &epoch.Epoch{Header: epoch.Header{Position: kt.Position(entry)}, Slices: make([]epoch.Slice, 256)}, processorTime()
+	for _, l := range leaves {
+		e.Slices[l.Key[0]].Leaves = append(e.Slices[l.Key[0]].Leaves, l)
+	}
+	for p := range e.Slices {
+		must(b.applyLeaves(epoch.Partition(p), e, before.kept))
+	}
+	took = processorTime() - began
+	c, top := &confirmed{head: before.head, log: before.log}, b.topAt(entry)
+	c.log.append(kt.LogEntry{Timestamp: kt.Timestamp(1e12 + 1000*uint64(entry)), PrefixRoot: top.Root()})
+	b.floor.Store(max(b.floor.Load(), uint64(c.log.size()-lag+1)))
+	c.kept = b.keptAt(&c.log, kt.Size(b.floor.Load()))
+	for _, entry := range c.kept[:len(c.kept)-1] {
+		c.tops = append(c.tops, before.top(entry))
+	}
+	c.tops = append(c.tops, top)
+	b.confirmed.Store(c)
+	return len(leaves), took
+}
+
+// processorTime is what the benchmarks report, since it counts the collector and not other programs.
+func processorTime() time.Duration {
+	var used syscall.Rusage
+	must(0, syscall.Getrusage(syscall.RUSAGE_SELF, &used))
+	return time.Duration(used.Utime.Nano() + used.Stime.Nano())
+}
+
+func (b *benchStore) source(r *Reader) *kt.Source {
+	log := &b.confirmed.Load().log
+	return &kt.Source{Head: kt.TreeHead{Size: log.size(), Signature: make([]byte, 64)}, Window: week, Log: log, Prefix: r}
+}
+
 // edgeTops returns the tops that an edge server holds if it makes 5,000 searches a second.
-func (b *benchStore) edgeTops(source *kt.Source, cache *kt.TopCache) (tops []*kt.Top) {
+func edgeTops(source *kt.Source) (tops []kt.TopRequest) {
 	frontier := kt.Frontier(source.Head.Size)
 	for i, name := range kt.TopNamesAt(source.Log, source.Head.Size) {
 		uses := 5000*uint64(source.Head.Size-frontier[i].Size()) + 2500
 		depth := uint8(min(bits.Len64(uses)&^1, kt.MaxTopDepth))
-		q := kt.TopRequest{Name: name, TopShape: kt.TopShape{Depth: depth, Span: min(depth+1, kt.MaxTopSpan)}}
-		tops = append(tops, must(kt.ParseTop(must(new(kt.Prover).Top(nil, source, q, cache)))))
+		tops = append(tops, kt.TopRequest{Name: name, TopShape: kt.TopShape{Depth: depth, Span: min(depth+1, kt.MaxTopSpan, uint8(bits.TrailingZeros64(uint64(frontier[i].Size()))))}})
 	}
 	return tops
 }
 
-// BenchmarkFullSize searches for labels that have just moved, none of them twice in a while, from heads up to a day old.
+// BenchmarkFullSize goes on with the move. Give it a number of operations, such as -benchtime 300000x.
 func BenchmarkFullSize(b *testing.B) {
 	for _, l := range fullLogs {
 		b.Run(l.name, func(b *testing.B) {
 			s := newBenchStore(l)
-			var r Reader
-			source := &kt.Source{Head: kt.TreeHead{Size: l.size, Signature: make([]byte, 64)}, Window: week, Log: s.Log(), Prefix: &r}
-			r.OpenTree(s.Store, l.size)
-			b.Run("tops", func(b *testing.B) {
-				for b.Loop() {
-					s.edgeTops(source, kt.NewTopCache(kt.MaxTopDepth))
-				}
-			})
-			for _, to := range []struct {
-				name string
-				held kt.HeldTops
-			}{{"edge", kt.ListTops(s.edgeTops(source, kt.NewTopCache(kt.MaxTopDepth)))}, {"phone", nil}} {
-				b.Run(to.name, func(b *testing.B) { s.search(b, source, &r, to.held) })
-			}
+			b.Run("edge", func(b *testing.B) { s.search(b, true) })
+			b.Run("phone", func(b *testing.B) { s.search(b, false) })
 			b.Run("apply", s.apply)
 		})
 	}
 }
 
-func (s *benchStore) search(b *testing.B, source *kt.Source, r *Reader, held kt.HeldTops) {
+// search looks up labels that have moved, from heads up to a day old.
+func (s *benchStore) search(b *testing.B, holdsTops bool) {
 	var (
 		prover kt.Prover
+		r      Reader
+		source *kt.Source
+		held   kt.HeldTops
 		out    []byte
 		sent   int
+		began  time.Duration
+		cache  = kt.NewProofCache(256 << 20)
 	)
 	for i := 0; b.Loop(); i++ {
-		label, size := name(i%s.labels), source.Head.Size
+		if i%searchRate == 0 {
+			began -= processorTime()
+			s.move()
+			source = s.source(&r)
+			if source.Cache = cache; holdsTops {
+				held = kt.HeldTops{0}
+				for _, top := range edgeTops(source) {
+					held[0]++
+					held = append(held, top.Encode()...)
+				}
+			}
+			began += processorTime()
+		}
+		if i == 0 {
+			began = processorTime()
+		}
+		label, size := name(s.popular()), source.Head.Size
 		must(0, r.Open(s.Store, new(epoch.PlacementKey).Hash(label), size))
 		must(0, r.Complete(label, nil))
 		q := kt.SearchRequest{Label: label, Last: size - min(size, kt.Size(2*math.Pow(43200, s.Float64())))}
 		var err error
-		out, _, err = prover.SearchShort(out[:0], source, q, r, held)
+		out, _, err = prover.SearchShort(out[:0], source, q, &r, held)
 		sent += len(must(out, err))
 		r.Close()
 	}
+	b.ReportMetric(float64(processorTime()-began)/float64(b.N), "ns/op")
 	b.ReportMetric(float64(sent)/float64(b.N), "bytes/op")
 }
 
-// apply goes on with the move. An operation is one leaf.
+// apply counts a leaf as an operation.
 func (s *benchStore) apply(b *testing.B) {
-	const perShard = moveRate>>12 + 1
-	c := s.confirmed.Load()
-	kept, leaves := c.kept, make([]kt.Leaf, 0, perShard)
-	for i, size := 0, c.log.size(); b.Loop(); i++ {
-		shard := i / perShard % filledShards
-		if leaves = append(leaves, s.leaf(shard)); len(leaves) < perShard {
-			continue
-		}
-		slices.SortFunc(leaves, func(a, b kt.Leaf) int { return bytes.Compare(a.Key[:], b.Key[:]) })
-		must(0, s.insert(shard, stamp(size), leaves, kept))
-		if leaves = leaves[:0]; shard == filledShards-1 {
-			c.log.append(kt.LogEntry{Timestamp: kt.Timestamp(1e12 + 1000*size)})
-			size++
-			kept = s.keptAt(&c.log, size-lag+1)
+	var (
+		applied int
+		total   time.Duration
+	)
+	for i := 0; b.Loop(); i++ {
+		if i == applied {
+			count, took := s.move()
+			applied, total = applied+count, total+took
 		}
 	}
+	b.ReportMetric(float64(total)/float64(applied), "ns/op")
 	b.ReportMetric(float64(s.shards[0].bytes())/float64(s.shards[0].leaves()), "bytes/leaf")
 }
