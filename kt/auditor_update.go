@@ -35,7 +35,7 @@ func partsFrom(leaves []Leaf, i, other int) int {
 	if other < 0 || other == len(leaves) {
 		return 0
 	}
-	return sharedBits(&leaves[i].Key, &leaves[other].Key) + 1
+	return SharedBits(&leaves[i].Key, &leaves[other].Key) + 1
 }
 
 // EncodeAuditorUpdate returns the AuditorUpdate (section 15.2) for an entry that removes nothing.

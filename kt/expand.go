@@ -115,7 +115,7 @@ func (x *expander) inOneTree() bool {
 	for i := 1; i < len(x.sorted); i++ {
 		a, b := x.sorted[i-1], x.sorted[i]
 		depthA, depthB := len(a.Path.Siblings), len(b.Path.Siblings)
-		if a.Key == b.Key || depthA != depthB && min(depthA, depthB) <= sharedBits(&a.Key, &b.Key) {
+		if a.Key == b.Key || depthA != depthB && min(depthA, depthB) <= SharedBits(&a.Key, &b.Key) {
 			return false
 		}
 	}

@@ -116,7 +116,7 @@ func newSearchEnd(lookup *PrefixLookup, result []byte) (searchEnd, error) {
 		end.value = lookup.Value()
 	case kind == resultOtherLeaf:
 		leaf := Leaf{SearchKey(result[1:]), Hash(result[1+hashSize:])}
-		if leaf.Key == lookup.Key || sharedBits(&leaf.Key, &lookup.Key) < end.depth {
+		if leaf.Key == lookup.Key || SharedBits(&leaf.Key, &lookup.Key) < end.depth {
 			return end, badProof("search cannot end at the leaf given")
 		}
 		end.value = leaf.Value()
@@ -124,8 +124,8 @@ func newSearchEnd(lookup *PrefixLookup, result []byte) (searchEnd, error) {
 	return end, nil
 }
 
-// sharedBits returns the length of the longest prefix of both keys.
-func sharedBits(a, b *SearchKey) int {
+// SharedBits returns the length of the longest prefix of both keys.
+func SharedBits(a, b *SearchKey) int {
 	for i := 0; i < len(a); i += 8 {
 		if diff := binary.BigEndian.Uint64(a[i:]) ^ binary.BigEndian.Uint64(b[i:]); diff != 0 {
 			return 8*i + bits.LeadingZeros64(diff)

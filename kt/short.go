@@ -122,7 +122,7 @@ func (r *recorder) appendKeys(out []byte) []byte {
 	}
 	for i := range r.versions {
 		for j := range i {
-			length = max(length, sharedBits(&r.versions[i].Key, &r.versions[j].Key)+1)
+			length = max(length, SharedBits(&r.versions[i].Key, &r.versions[j].Key)+1)
 		}
 	}
 	length = min((length+7)/8, hashSize)
@@ -148,7 +148,7 @@ func (s *depthSet) has(depth int) bool {
 func (r *recorder) needs(key *SearchKey, lookups []plannedLookup) (depths depthSet) {
 	for _, l := range lookups {
 		other := &r.versions[l.version].Key
-		if fork := sharedBits(key, other); bytes.Compare(other[:], key[:]) < 0 {
+		if fork := SharedBits(key, other); bytes.Compare(other[:], key[:]) < 0 {
 			depths.from = max(depths.from, fork+1)
 		} else {
 			depths.except[fork/64] |= 1 << (fork % 64)

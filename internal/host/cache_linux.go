@@ -29,12 +29,15 @@ func (f *osFile) Evict(offset, length int64) {
 
 const hugePage = 2 << 20
 
-// PreferHugePages advises the system to back some of the heap with huge pages. Call it before the
-// memory is first written. The advice extends to whole huge pages, which the heap is made of.
+// PreferHugePages advises the system to back some of the heap with huge pages. The memory must be
+// all zeros. The advice extends to whole huge pages, which the heap is made of.
 func PreferHugePages(start unsafe.Pointer, length int64) {
 	from, to := uintptr(start)&^(hugePage-1), (uintptr(start)+uintptr(length)+hugePage-1)&^(hugePage-1)
 	if length >= hugePage/32 {
 		_, _, _ = unix.Syscall(unix.SYS_MADVISE, from, to-from, unix.MADV_HUGEPAGE) // only advice
+	}
+	if to-from > 2*hugePage { // small pages that the heap has used before would stay small
+		_, _, _ = unix.Syscall(unix.SYS_MADVISE, from+hugePage, to-from-2*hugePage, unix.MADV_DONTNEED)
 	}
 }
 

@@ -24,7 +24,7 @@ import (
 	"keyferry.example/keyferry/kt"
 )
 
-// The parts of the budget that go to popular labels' proofs, and at most how many bytes that is.
+// The parts of the budget that go to popular labels' proofs, and at most how many bytes that is. Their trails get as much.
 const proofShare, mostProofBytes = 32, 256 << 20
 
 // Options are a lookup server's secrets and resources.
@@ -61,7 +61,8 @@ func New(env *role.Env, o Options) (*Server, error) {
 	held := newHoldings(locator, key, &o.Placement)
 	// An epoch's work comes all at once, and updates and lookups near the fence wait for it. It gets half of the cores.
 	storage := newStorage(env, held, present.Config{
-		Bits: log.PartitionBits, Window: config.Window, Budget: o.Budget - proofBytes, Workers: (workers + 1) / 2, Loaders: workers,
+		Bits: log.PartitionBits, Window: config.Window, Budget: o.Budget - 2*proofBytes, TrailBytes: proofBytes,
+		Workers: (workers + 1) / 2, Loaders: workers,
 	})
 	s := &Server{env: env, follower: follow.New(env, locator, follow.Options{Configuration: config, Storage: storage})}
 	s.router = route.New(env, route.Options{

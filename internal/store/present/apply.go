@@ -87,8 +87,12 @@ func (s *Store) insert(index int, entry stamp, leaves []kt.Leaf, kept []stamp) e
 	before := shard.bytes()
 	err := shard.insert(entry, leaves, kept)
 	size := s.bucketSize(index)
-	if err == nil && (shard.crowded(slack(index)) || size != shard.bucketSize && (int(entry)+index)%resizeEpochs == 0) {
+	switch {
+	case err != nil:
+	case shard.crowded(slack(index)) || size != shard.bucketSize && (int(entry)+index)%resizeEpochs == 0:
 		err = shard.layOut(size, append(slices.Clip(kept), entry))
+	case shard.littered(slack(index)):
+		shard.pack(horizonOf(kept))
 	}
 	s.bytes.Add(shard.bytes() - before)
 	return err

@@ -104,7 +104,7 @@ func (b *benchStore) addLabels(l fullLog) (leaves [filledShards][]leaf) {
 }
 
 func newBenchStore(l fullLog) *benchStore {
-	b := (&benchStore{Store: newStore(host.OS{}, Config{Bits: 8, Window: week, Budget: 29 << 30}), roots: map[kt.Position]kt.Hash{}}).seeded(filledShards)
+	b := (&benchStore{Store: newStore(host.OS{}, Config{Bits: 8, Window: week, Budget: 29 << 30, TrailBytes: 256 << 20}), roots: map[kt.Position]kt.Hash{}}).seeded(filledShards)
 	b.bytes.Store(l.held)
 	c := &confirmed{head: new(epoch.Head), log: l.log(b.roots)}
 	c.kept = b.keptAt(&c.log, l.size)
@@ -144,7 +144,7 @@ func (b *benchStore) fill(shard int, leaves []leaf, kept []stamp, laidOut stamp)
 	slices.SortFunc(leaves, func(a, b leaf) int { return compareLeaves(&a, &b) })
 	sorted := slices.DeleteFunc(slices.Clone(leaves), func(l leaf) bool { return l.Added >= laidOut })
 	done, _ := slices.BinarySearch(kept, laidOut)
-	b.shards[shard].subtree = *must(newSubtree(12, b.bucketSize(shard), append(allocate[leaf](0, len(sorted)), sorted...), append(kept[:done:done], laidOut-1)))
+	b.shards[shard].replace(must(newSubtree(&b.cells, 12, b.bucketSize(shard), append(allocate[leaf](0, len(sorted)), sorted...), append(kept[:done:done], laidOut-1))))
 	for from, i := laidOut, done; i < len(kept); from, i = kept[i]+1, i+1 {
 		var late []kt.Leaf
 		for _, l := range leaves {
@@ -154,6 +154,8 @@ func (b *benchStore) fill(shard int, leaves []leaf, kept []stamp, laidOut stamp)
 		}
 		must(0, b.shards[shard].insert(kept[i], late, kept[:i]))
 	}
+	b.shards[shard].pack(horizonOf(kept))
+	b.shards[shard].older.packed -= b.IntN(b.shards[shard].older.packed / 6) // as if each had been packed at a time of its own
 }
 
 func (l fullLog) log(roots map[kt.Position]kt.Hash) logTail {
@@ -226,6 +228,7 @@ func BenchmarkFullSize(b *testing.B) {
 	for _, l := range fullLogs {
 		b.Run(l.name, func(b *testing.B) {
 			s := newBenchStore(l)
+			b.Run("warm", func(b *testing.B) { s.search(b, true) })
 			b.Run("edge", func(b *testing.B) { s.search(b, true) })
 			b.Run("phone", func(b *testing.B) { s.search(b, false) })
 			b.Run("apply", s.apply)

@@ -19,8 +19,13 @@ func (r *Reader) FinishPaths(queries []kt.PathQuery, paths []kt.Path, frontier [
 	defer s.mu.RUnlock()
 	w := rewinder{subtree: &s.subtree, plan: &r.plan, leaves: r.bucket}
 	w.bracket(frontier, queries[0].Entry, queries[len(queries)-1].Entry)
-	w.descend(key, depth, paths)
-	r.bucket, r.touched = w.leaves, r.touched+w.touched
+	t := &r.trails[0]
+	t.Reset()
+	w.trace(t, key, depth)
+	r.plan.Run()
+	t.SetEnds(r.plan.Entries, paths, depth)
+	t.SetSiblings(r.plan.Entries, paths)
+	r.bucket, r.lines.sum = w.leaves, r.lines.sum+byte(w.touched)
 	return r.store.keeps(r.size)
 }
 
@@ -44,8 +49,8 @@ func (w *rewinder) bracket(kept []kt.Position, first, last kt.Position) {
 	}
 }
 
-// descend finishes the searches for a key from its node at a depth.
-func (w *rewinder) descend(key *kt.SearchKey, depth int, paths []kt.Path) {
+// trace plans a key's trail from its node at a depth.
+func (w *rewinder) trace(t *stamped.Trail, key *kt.SearchKey, depth int) {
 	// No search ends at or above the lowest stored node that has two leaves in the first entry.
 	entries, floor := w.plan.Entries, w.depth+w.levels
 	bottom, lowest := w.nodeOf(key), floor
@@ -58,13 +63,13 @@ func (w *rewinder) descend(key *kt.SearchKey, depth int, paths []kt.Path) {
 	own := len(w.leaves)
 	for ; depth < lowest; depth++ {
 		w.push(bottom>>(floor-depth-1)^1, false)
-		w.plan.PopSiblings(paths, depth)
+		w.plan.PopSibling(t, depth)
 	}
 	b := w.leaves[:own]
 	for ; lowest < depth; lowest++ {
 		b = b.Split(lowest)[key.Bit(lowest)]
 	}
-	w.plan.Descend(b, key, depth, paths)
+	w.plan.Trace(t, b, key, depth)
 }
 
 // push plans a stored node's values. Its memory may have been touched.
@@ -114,8 +119,8 @@ func (s *subtree) touchUnder(index int, entry stamp) (sum uint32) {
 	count := 1
 	for ; ; index, count = 2*index, 2*count {
 		for i := range count {
-			if older := s.older.list(s.nodes[index+i].older); len(older) > 0 {
-				sum += older[0].until + older[len(older)-1].until
+			if older := s.older.list(s.nodes[index+i].link); len(older) > 0 {
+				sum += older[0].link + older[len(older)-1].link
 			}
 		}
 		if s.isBucket(index) {

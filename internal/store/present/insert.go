@@ -20,9 +20,12 @@ func levelsFor(leaves, bucketSize int) int { return bits.Len(uint(leaves / bucke
 
 // newSubtree lays out leaves, which are in order of key, so that each of the kept entries can be read.
 // The last of those must have them all.
-func newSubtree(depth, bucketSize int, sorted []leaf, kept []stamp) (*subtree, error) {
+func newSubtree(p *pool, depth, bucketSize int, sorted []leaf, kept []stamp) (*subtree, error) {
 	s := &subtree{depth: depth, bucketSize: bucketSize, levels: levelsFor(len(sorted), bucketSize), sorted: sorted}
-	s.nodes, s.buckets = allocate[node](2<<s.levels, 2<<s.levels), allocate[bucketPlace](1<<s.levels+1, 1<<s.levels+1)
+	s.layout, s.laidOut = 1, kept[len(kept)-1]
+	s.takeCells(p)
+	clear(s.nodes)
+	s.buckets = make([]bucketPlace, 1<<s.levels+1)
 	changed := make([][]int, len(kept)) // the buckets' nodes, by the first kept entry that has a leaf
 	for i := range sorted {
 		index := s.nodeOf(&sorted[i].Key)
@@ -33,8 +36,10 @@ func newSubtree(depth, bucketSize int, sorted []leaf, kept []stamp) (*subtree, e
 	for i := range 1 << s.levels {
 		s.buckets[i+1].start += s.buckets[i].start
 	}
+	r := rehashings.Get().(*rehashing)
+	defer r.close()
 	for i, entry := range kept {
-		if err := s.rehash(changed[i], entry, kept); err != nil {
+		if err := s.rehash(r, changed[i], entry, horizonOf(kept)); err != nil {
 			return nil, err
 		}
 	}
@@ -50,18 +55,17 @@ func appendDistinct(ascending []int, next int) []int {
 
 // insert adds an entry's leaves, which are in order of key. The kept entries are all before it.
 func (s *shard) insert(entry stamp, leaves []kt.Leaf, kept []stamp) error {
-	for some := range slices.Chunk(leaves, 16) {
-		spots := make([]spot, 0, 16)
+	r := rehashings.Get().(*rehashing)
+	defer r.close()
+	for some := range slices.Chunk(leaves, 32) {
+		spots := make([]spot, 0, 32)
 		for i := range some {
-			spots = append(spots, spot{subtree: &s.subtree, node: s.nodeOf(&some[i].Key), versions: mostVersions})
+			spots = append(spots, spot{shard: s, node: s.nodeOf(&some[i].Key)})
 		}
-		s.touched += touch(spots, inserting)
+		r.lines.touchInsertions(spots)
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.older.nearlyFull() {
-		s.older.repack(s.nodes, kept)
-	}
 	changed, first := make([]int, 0, 64), len(s.late)
 	s.late = grow(s.late, len(leaves))
 	for i := range leaves {
@@ -70,7 +74,7 @@ func (s *shard) insert(entry stamp, leaves []kt.Leaf, kept []stamp) error {
 		s.late[first+i], place.late = lateLeaf{leaf{Leaf: leaves[i], Added: entry}, place.late}, uint32(first+i+1)
 		changed = appendDistinct(changed, index)
 	}
-	return s.rehash(changed, entry, kept)
+	return s.rehash(r, changed, entry, horizonOf(kept))
 }
 
 // rehashing is the memory in which one task hashes nodes again.
@@ -78,6 +82,13 @@ type rehashing struct {
 	stamped.Plan
 	leaves bucket
 	values []*kt.Hash
+	lines  lines
+}
+
+func (r *rehashing) close() {
+	clear(r.leaves[:cap(r.leaves)])
+	clear(r.values[:cap(r.values)])
+	rehashings.Put(r)
 }
 
 var rehashings = sync.Pool{New: func() any { return new(rehashing) }}
@@ -87,8 +98,7 @@ const rehashedTogether = 16
 
 // rehash gives some nodes of the lowest level, in order, and all above them their values at an entry.
 // It writes over changed.
-func (s *subtree) rehash(changed []int, entry stamp, kept []stamp) error {
-	r := rehashings.Get().(*rehashing)
+func (s *subtree) rehash(r *rehashing, changed []int, entry stamp, h horizon) error {
 	r.Entries = append(r.Entries[:0], entry)
 	for range s.levels + 1 {
 		for some := range slices.Chunk(changed, rehashedTogether) {
@@ -102,7 +112,7 @@ func (s *subtree) rehash(changed []int, entry stamp, kept []stamp) error {
 			}
 			r.Run()
 			for i, index := range some {
-				s.older.supersede(&s.nodes[index], *r.values[i], entry, kept)
+				s.older.supersede(&s.nodes[index], r.values[i], entry, h)
 			}
 		}
 		parents := changed[:0]
@@ -111,9 +121,6 @@ func (s *subtree) rehash(changed []int, entry stamp, kept []stamp) error {
 		}
 		changed = parents
 	}
-	clear(r.leaves[:cap(r.leaves)])
-	clear(r.values[:cap(r.values)])
-	rehashings.Put(r)
 	return nil
 }
 
@@ -148,12 +155,10 @@ func (s *subtree) crowded(slack float64) bool {
 func (s *shard) layOut(bucketSize int, kept []stamp) error {
 	sorted := allocate[leaf](0, s.leaves())
 	s.each(kept[len(kept)-1], func(l *leaf) { sorted = append(sorted, *l) })
-	fresh, err := newSubtree(s.depth, bucketSize, sorted, kept)
-	if err != nil {
-		return err
+	fresh, err := newSubtree(s.older.pool, s.depth, bucketSize, sorted, kept)
+	if err == nil {
+		fresh.layout += s.layout
+		s.replace(fresh)
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.subtree = *fresh
-	return nil
+	return err
 }

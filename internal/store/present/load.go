@@ -155,9 +155,9 @@ func (l *loader) loadLeaves(shard epoch.Partition, encoded []byte, kept []stamp)
 			return errMisplaced
 		}
 	}
-	built, err := newSubtree(int(l.bits), largeBuckets, sorted, kept)
+	built, err := newSubtree(&l.cells, int(l.bits), largeBuckets, sorted, kept)
 	if err == nil {
-		l.shards[shard].subtree = *built
+		l.shards[shard].replace(built)
 	}
 	return err
 }

@@ -137,7 +137,7 @@ func (m *model) grow(epochs, most int) *model {
 
 // config holds every other partition's records, and the first few labels'.
 func (m *model) config() Config {
-	c := Config{Bits: m.bits, Window: window, Budget: 1 << 30, Workers: 2, Loaders: 2}
+	c := Config{Bits: m.bits, Window: window, Budget: 1 << 30, TrailBytes: 1 << 18, Workers: 2, Loaders: 2}
 	for p := epoch.Partition(0); p < m.bits.All().End; p += 2 {
 		c.Share.Partitions = append(c.Share.Partitions, p)
 	}
@@ -208,17 +208,20 @@ func prove(s *Store, label int, first kt.Step, size, last kt.Size) ([]byte, erro
 func (m *model) compare(s *Store, size kt.Size, samples int) {
 	m.Helper()
 	for range samples {
-		label, last := m.IntN(1+m.IntN(len(m.counts)+len(m.counts)/2+4)), kt.Size(m.Uint64N(uint64(size)+1))
-		if !s.Holds(hashOf(label)) {
-			continue
+		if label := m.IntN(1 + m.IntN(len(m.counts)+len(m.counts)/2+4)); s.Holds(hashOf(label)) {
+			m.compareLabel(s, label, size)
 		}
-		r := &reference{model: m, label: name(label)}
-		must(0, m.replica.Label(hashOf(label), size, &r.Record))
-		want := must(search(m.replica.Log(), size, last, r.label, r, r))
-		r.Release()
-		if got, err := m.prove(s, label, size, last); err != nil || !bytes.Equal(got, want) {
-			m.Fatalf("label %d at size %d, from %d: got %d bytes and %v, not the replica's %d", label, size, last, len(got), err, len(want))
-		}
+	}
+}
+
+func (m *model) compareLabel(s *Store, label int, size kt.Size) {
+	m.Helper()
+	r, last := &reference{model: m, label: name(label)}, kt.Size(m.Uint64N(uint64(size)+1))
+	must(0, m.replica.Label(hashOf(label), size, &r.Record))
+	want := must(search(m.replica.Log(), size, last, r.label, r, r))
+	r.Release()
+	if got, err := m.prove(s, label, size, last); err != nil || !bytes.Equal(got, want) {
+		m.Fatalf("label %d at size %d, from %d: got %d bytes and %v, not the replica's %d", label, size, last, len(got), err, len(want))
 	}
 }
 

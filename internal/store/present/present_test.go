@@ -249,3 +249,26 @@ func TestTopsAndShortProofsAreAReplicas(t *testing.T) {
 		}
 	}
 }
+
+// The same few labels are asked for again and again, while their buckets fill and their shards are laid out again.
+func TestARememberedTrailIsNeverOutOfDate(t *testing.T) {
+	for _, room := range []int64{0, 1 << 20} {
+		m := newModel(t, 4, 0).grow(9, 30)
+		config := m.config()
+		config.TrailBytes = room
+		s := must(m.load(config))
+		loaded := m.frontier.Size
+		for range 100 {
+			size := m.frontier.Size
+			e, head := m.commit(m.writes(12)...)
+			must(0, s.Apply(new(s.config.Share.Of(*e))))
+			for i := range 24 {
+				m.compareLabel(s, i/3, max(loaded, size-kt.Size(m.IntN(lag))))
+			}
+			must(0, s.Confirm(head))
+		}
+		if key := m.step(name(0), 0).Key; room > 0 && s.trails.slotOf(&key).key != start(&key) {
+			t.Error("the trail of a key in demand was not kept")
+		}
+	}
+}

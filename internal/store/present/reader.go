@@ -15,11 +15,17 @@ type Reader struct {
 	store *Store
 	size  kt.Size
 
-	found []foundRung // those that Complete has added to the record
+	found  []foundRung // those that Complete has added to the record
+	leaves []leaf      // room for theirs
 
-	plan    stamped.Plan
-	bucket  bucket
-	touched uint32
+	plan     stamped.Plan
+	bucket   bucket
+	descents []descent
+	entries  []stamp
+	ranks    []int
+	trails   [keysTogether]stamped.Trail
+	spots    []spot
+	lines    lines
 }
 
 type foundRung struct {
@@ -49,16 +55,24 @@ func (r *Reader) Close() {
 	r.store = nil
 }
 
+// keysTogether bounds a batch, so that it stays in the cache.
+const keysTogether = 16
+
 // ReadPaths implements kt.PrefixReader, for the entries of kt.SearchEntries.
 func (r *Reader) ReadPaths(queries []kt.PathQuery, paths []kt.Path) error {
 	c, bits := r.store.confirmed.Load(), r.store.bits
+	r.entries, r.ranks = r.entries[:0], r.ranks[:0]
+	for i := range queries {
+		rank, kept := slices.BinarySearch(c.kept, stamp(queries[i].Entry))
+		if !kept {
+			return errPassed
+		}
+		r.entries, r.ranks = append(r.entries, c.kept[rank]), append(r.ranks, rank)
+	}
 	from := 0 // the first query of the key at hand that goes on into a shard
 	for i := range queries {
-		q := &queries[i]
-		top := c.top(stamp(q.Entry))
+		q, top := &queries[i], c.tops[r.ranks[i]]
 		switch {
-		case top == nil:
-			return errPassed
 		case q.Known >= int(bits) && top.Continues(bits.OfKey(&q.Key)):
 			paths[i] = kt.Path{Siblings: paths[i].Siblings[:0]}
 		case top.Descend(&q.Key, &paths[i]):
@@ -66,10 +80,15 @@ func (r *Reader) ReadPaths(queries []kt.PathQuery, paths []kt.Path) error {
 			continue
 		}
 		if i+1 == len(queries) || compareKeys(&queries[i+1].Key, &q.Key) != 0 {
-			r.paths(r.store.shardOf(&q.Key), queries[from:i+1], paths[from:i+1])
-			from = i + 1
+			r.descents = append(r.descents, descent{
+				shard: r.store.shardOf(&q.Key), queries: queries[from : i+1], paths: paths[from : i+1], entries: r.entries[from : i+1], ranks: r.ranks[from : i+1],
+			})
+			if from = i + 1; len(r.descents) == keysTogether {
+				r.descend(c.kept)
+			}
 		}
 	}
+	r.descend(c.kept)
 	return r.store.keeps(r.size)
 }
 
@@ -108,15 +127,29 @@ func (r *Reader) Complete(label []byte, evaluate func(kt.Version) kt.Step) error
 		r.found = append(r.found, foundRung{step: step})
 	}
 	r.touchLadder()
+	r.leaves = slices.Grow(r.leaves[:0], len(r.found))[:len(r.found)]
 	for i := range r.found {
 		if found := &r.found[i]; found.step.Version < r.count {
-			found.leaf = r.store.shardOf(&found.step.Key).find(&found.step.Key)
+			found.leaf = r.store.find(&found.step.Key, &r.leaves[i])
 			if !r.fits(label, found.step.Version, found.leaf) {
 				return r.store.fail(diverged("a label's record does not fit the tree at size %d", r.size))
 			}
 		}
 	}
 	return nil
+}
+
+// touchLadder readies the buckets of the keys that Complete has found.
+func (r *Reader) touchLadder() {
+	for i := range r.found {
+		r.lines.wantHeads(r.store, &r.found[i].step.Key)
+	}
+	r.lines.touch()
+	defer r.letGo()
+	for i := range r.found {
+		r.hold(&r.found[i].step.Key)
+	}
+	r.lines.touchBuckets(r.spots, func() {})
 }
 
 func (r *Reader) fits(label []byte, v kt.Version, l *leaf) bool {

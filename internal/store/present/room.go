@@ -12,7 +12,7 @@ import (
 var ErrFull = errors.New("the log has outgrown this lookup server: raise its memory, or add lookup servers")
 
 func (s *Store) checkBudget() error {
-	if held := s.bytes.Load(); held > s.config.Budget {
+	if held := s.Bytes() - s.lent.Load(); held > s.config.Budget {
 		return fmt.Errorf("%w: it holds %d MiB, and has room for %d", ErrFull, held>>20, s.config.Budget>>20)
 	}
 	return nil

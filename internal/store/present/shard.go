@@ -28,7 +28,7 @@ type bucketPlace struct {
 // shard is one subtree of the prefix tree, small enough to be laid out again within an epoch.
 //
 // Its upper levels are complete and lie in an array, so a path's addresses all follow from the key,
-// and the waits for memory overlap. It holds no pointers for the collector to follow.
+// and the waits for memory overlap.
 type shard struct {
 	mu sync.RWMutex // the one writer reads without it
 	subtree
@@ -36,21 +36,35 @@ type shard struct {
 }
 
 type subtree struct {
-	depth      int // of its root, in the whole tree
-	levels     int // below its root, down to the buckets
-	bucketSize int // for which they were chosen
+	depth      int    // of its root, in the whole tree
+	levels     int    // below its root, down to the buckets
+	bucketSize int    // for which they were chosen
+	layout     uint32 // counts those that the shard has had
+	laidOut    stamp  // the last entry of the sorted leaves
 	// nodes has the root at 1, and the children of node i at 2i and 2i+1.
-	nodes   []node
-	older   versions
+	nodes   []cell
 	buckets []bucketPlace // and one more, at which the last ends
 	sorted  []leaf
 	late    []lateLeaf
+	older   versions // the values that the nodes had at the entries which lookups still read
+	block   block    // the nodes, as the pool knows them
 }
 
-// node is a subtree's value by now, and those that it had at the entries which lookups still read.
-type node struct {
-	hash  kt.Hash
-	older versionList
+// takeCells gives s nodes that hold anything, and no versions.
+func (s *subtree) takeCells(p *pool) {
+	s.block = p.take(2 << s.levels)
+	s.nodes, s.older = s.block.cells, newVersions(p, 2<<s.levels)
+}
+
+// replace makes the shard a copy that has just been given cells of its own.
+func (s *shard) replace(fresh *subtree) {
+	fresh.older.packed = fresh.older.end
+	s.mu.Lock()
+	s.subtree, *fresh = *fresh, s.subtree
+	s.mu.Unlock()
+	if fresh.nodes != nil {
+		s.older.pool.giveBack(append(fresh.older.blocks, fresh.block)...)
+	}
 }
 
 // nodeOf returns the node of the lowest level that a key lies under.
@@ -65,7 +79,7 @@ func (s *subtree) bucketOf(index int) int { return index - 1<<s.levels }
 func (s *subtree) leaves() int { return len(s.sorted) + len(s.late) }
 
 func (s *subtree) bytes() int64 {
-	return sliceBytes(s.nodes) + sliceBytes(s.older.all) + sliceBytes(s.buckets) + sliceBytes(s.sorted) + sliceBytes(s.late)
+	return int64(len(s.nodes))*cellBytes + s.older.bytes() + sliceBytes(s.buckets) + sliceBytes(s.sorted) + sliceBytes(s.late)
 }
 
 func sliceBytes[T any](s []T) int64 { return int64(cap(s)) * int64(unsafe.Sizeof(*new(T))) }
@@ -73,9 +87,9 @@ func sliceBytes[T any](s []T) int64 { return int64(cap(s)) * int64(unsafe.Sizeof
 // hashAt returns a node's value at a kept entry.
 func (s *subtree) hashAt(index int, entry stamp) *kt.Hash {
 	n := &s.nodes[index]
-	older := s.older.list(n.older)
+	older := s.older.list(n.link)
 	for i := range older {
-		if entry < older[i].until {
+		if entry < older[i].link {
 			return &older[i].hash
 		}
 	}

@@ -39,6 +39,8 @@ type Config struct {
 	Share  epoch.Share // of the records
 	// Budget is the memory, in bytes, past which the store fails with ErrFull.
 	Budget int64
+	// TrailBytes is memory, beside that, for the ends of the paths that are in demand.
+	TrailBytes int64
 	// Workers is how many cores one epoch may keep busy, and Loaders how many Load may.
 	Workers, Loaders int
 }
@@ -53,6 +55,8 @@ type Store struct {
 	bits   epoch.Bits // that choose a shard
 	shards []shard
 	tables []table
+	cells  pool
+	trails trails
 	bytes  atomic.Int64
 	lent   atomic.Int64 // bytes that its pasts take
 
@@ -85,7 +89,7 @@ type pending struct {
 
 func newStore(h host.Host, config Config) *Store {
 	bits := shardBits(config.Bits)
-	return &Store{host: h, config: config, bits: bits, shards: make([]shard, 1<<bits), tables: make([]table, 1<<bits)}
+	return &Store{host: h, config: config, bits: bits, shards: make([]shard, 1<<bits), tables: make([]table, 1<<bits), trails: newTrails(config.TrailBytes)}
 }
 
 // Head returns the last confirmed head.
@@ -119,7 +123,7 @@ func (s *Store) Holds(hash epoch.LabelHash) bool { return s.config.Share.Has(s.c
 func (s *Store) shardOf(key *kt.SearchKey) *shard { return &s.shards[s.bits.OfKey(key)] }
 
 // Bytes returns the memory that the leaves, hashes and records take.
-func (s *Store) Bytes() int64 { return s.bytes.Load() + s.lent.Load() }
+func (s *Store) Bytes() int64 { return s.bytes.Load() + s.cells.idleBytes() + s.lent.Load() }
 
 // Err returns the failure that has ended the store's use, if any has.
 func (s *Store) Err() error {

@@ -1,77 +1,117 @@
 package present
 
+import (
+	"unsafe"
+
+	"keyferry.example/keyferry/kt"
+)
+
 // Most of the time that a path takes would be spent waiting for memory, one address after another. So
 // before several keys are read or inserted, their memory is touched in loops whose waits overlap.
 
-// touchedLevels is how many levels above a bucket are touched. Those higher up are mostly in a cache, or
-// in the asker's top.
-const touchedLevels = 8
+const lineBytes = 64
 
-// spot is a bucket that is about to be used.
-type spot struct {
-	*subtree
-	node int
-	next uint32 // of its late leaves to touch
-	// versions is the most that will be read of each node's older values.
-	versions int
+// lines is memory that is about to be used, by a byte of each line of the processor's cache.
+type lines struct {
+	bytes []*byte
+	sum   byte // means nothing, but keeps the reads from being compiled away
 }
 
-// A search reads the older values of the siblings on its path, and an insertion those of the path itself.
-const searching, inserting = 1, 0
+// want adds the lines of some elements.
+func want[T any](l *lines, s []T) {
+	if len(s) == 0 {
+		return
+	}
+	start, bytes := unsafe.Pointer(&s[0]), append(l.bytes, (*byte)(unsafe.Pointer(&s[0])))
+	for at := lineBytes - uintptr(start)%lineBytes; at < uintptr(len(s))*unsafe.Sizeof(s[0]); at += lineBytes {
+		bytes = append(bytes, (*byte)(unsafe.Add(start, at)))
+	}
+	l.bytes = bytes
+}
 
-// touch reads what the spots' keys will. Each pass finds the addresses for the next.
-// The result means nothing, but keeps the reads from being compiled away.
-func touch(spots []spot, side int) (sum uint32) {
-	for i := range spots {
-		s := &spots[i]
-		s.next = s.buckets[s.bucketOf(s.node)].late
-		for level := range min(s.levels, touchedLevels) {
-			sum += uint32(s.nodes[s.node>>level^side].older) + uint32(s.nodes[s.node>>level^1].hash[0])
-		}
+// touch reads the lines, and forgets them. It needs no lock, since it makes nothing of what it reads.
+//
+//go:norace
+func (l *lines) touch() {
+	sum := l.sum
+	for _, b := range l.bytes {
+		sum += *b
 	}
-	for i := range spots {
-		s := &spots[i]
-		place := s.buckets[s.bucketOf(s.node):][:2]
-		for k := place[0].start; k < place[1].start; k++ {
-			sum += uint32(s.sorted[k].Key[0]) + s.sorted[k].Added
-		}
-		for level := range min(s.levels, touchedLevels) {
-			older := s.older.list(s.nodes[s.node>>level^side].older)
-			for k := range min(len(older), s.versions) {
-				sum += older[k].until
-			}
-		}
-	}
-	for more := true; more; {
-		more = false
-		for i := range spots {
-			if s := &spots[i]; s.next != 0 {
-				l := &s.late[s.next-1]
-				sum, s.next, more = sum+uint32(l.Key[0]), l.next, true
-			}
-		}
+	clear(l.bytes)
+	l.bytes, l.sum = l.bytes[:0], sum
+}
+
+func touchAll(cells []cell) (sum uint32) {
+	for i := range cells {
+		sum += cells[i].link
 	}
 	return sum
 }
 
-// touchLadder readies the memory of the keys that Complete has found. It passes over a shard that
-// is being written, so that it never waits for one lock while it holds another.
-func (r *Reader) touchLadder() {
-	var (
-		locked = make([]*shard, 0, 16)
-		spots  = make([]spot, 0, 16)
-	)
-	for i := range r.found {
-		key, versions := &r.found[i].step.Key, mostVersions
-		if r.found[i].step.Version+1 < r.count { // as a rule the first entry has it, and no other is asked
-			versions = 1
+// spot is a key's bucket, which is about to be used.
+type spot struct {
+	*shard
+	node   int
+	traced bool   // its trail is remembered, so its leaves will hardly be read
+	next   uint32 // of its late leaves to touch
+}
+
+// wantHeads adds the lock of a key's shard and the heads of its arrays, and the start of the key's slot for a trail.
+func (l *lines) wantHeads(store *Store, key *kt.SearchKey) {
+	s := store.shardOf(key)
+	l.bytes = append(l.bytes, (*byte)(unsafe.Pointer(store.trails.slotOf(key))))
+	want(l, unsafe.Slice((*byte)(unsafe.Pointer(s)), unsafe.Offsetof(s.subtree)+unsafe.Offsetof(s.older)+unsafe.Offsetof(s.older.end)))
+}
+
+// touchBuckets touches the spots' leaves. It takes several rounds, since each finds the addresses for
+// the next. Whatever has been wanted goes with the first, and second may add to the second.
+func (l *lines) touchBuckets(spots []spot, second func()) {
+	for _, s := range spots {
+		want(l, s.buckets[s.bucketOf(s.node):][:2])
+	}
+	l.touch()
+	for i := range spots {
+		s := &spots[i]
+		if s.traced {
+			continue
 		}
-		if s := r.store.shardOf(key); s.mu.TryRLock() {
-			locked, spots = append(locked, s), append(spots, spot{subtree: &s.subtree, node: s.nodeOf(key), versions: versions})
+		place := s.buckets[s.bucketOf(s.node):][:2]
+		want(l, s.sorted[place[0].start:place[1].start])
+		if s.next = place[0].late; s.next != 0 {
+			want(l, s.late[s.next-1:s.next])
 		}
 	}
-	r.touched += touch(spots, searching)
-	for _, s := range locked {
-		s.mu.RUnlock()
+	for second(); len(l.bytes) > 0; {
+		l.touch()
+		for i := range spots {
+			if s := &spots[i]; s.next != 0 {
+				if s.next = s.late[s.next-1].next; s.next != 0 {
+					want(l, s.late[s.next-1:s.next])
+				}
+			}
+		}
 	}
+}
+
+// touchInsertions readies the buckets of some keys in order, and the nodes above them.
+func (l *lines) touchInsertions(spots []spot) {
+	s := spots[0].shard
+	each := func(visit func(node int)) {
+		before := 0
+		for _, at := range spots {
+			for node := at.node; node != before; node, before = node/2, before/2 {
+				visit(node)
+			}
+			before = at.node
+		}
+	}
+	want(l, s.older.chunks)
+	want(l, s.older.free[:])
+	each(func(node int) { want(l, s.nodes[node&^1:][:2]) })
+	l.touchBuckets(spots, func() {
+		each(func(node int) { want(l, s.older.list(s.nodes[node].link)) })
+		for _, free := range s.older.free[:16] {
+			want(l, s.older.list(free))
+		}
+	})
 }

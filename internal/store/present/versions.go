@@ -1,17 +1,14 @@
 package present
 
 import (
+	"math/bits"
+
 	"keyferry.example/keyferry/kt"
 )
 
-// version is a value that a node had until some entry, since the one at which its previous version ended.
-type version struct {
-	hash  kt.Hash
-	until stamp
-}
-
-// versionList locates a node's versions, oldest first. Its low bits count them.
-type versionList uint32
+// versionList locates the values that a node had before its latest, oldest first. Its low bits count them.
+// Each held from the entry that replaced the one before, until its own link.
+type versionList = uint32
 
 const (
 	countBits = 6
@@ -19,96 +16,131 @@ const (
 	mostVersions = 1<<countBits - 1
 )
 
-// versions holds the lists of one shard.
+// versions holds the lists of one shard. They lie in chunks, so that adding one moves no other.
 type versions struct {
-	all []version
-	// free has a chain of unused lists for each length, linked through their first versions.
+	chunks    [][]cell
+	chunkBits int
+	end       int // of the lists, counted through all the chunks
+	packed    int // the end when they last had no gaps
+	pool      *pool
+	blocks    []block // the chunks, as the pool knows them
+	// free has a chain of unused lists for each length, linked through their first cells.
 	free [mostVersions + 1]versionList
 }
 
-func (v *versions) list(l versionList) []version {
-	return v.all[l>>countBits:][:l&mostVersions]
+// newVersions returns empty lists for so many nodes.
+func newVersions(p *pool, nodes int) versions {
+	return versions{pool: p, chunkBits: max(bits.Len(uint(nodes/8)), countBits)}
 }
 
-// supersede gives a node a new value from an entry on. Of its earlier values it keeps those that
-// it had at a kept entry.
-func (v *versions) supersede(n *node, hash kt.Hash, entry stamp, kept []stamp) {
-	needed := prune(v.list(n.older), &kept)
-	count := len(needed)
-	if covers(&kept, entry) {
-		count++
+func (v *versions) bytes() int64 { return int64(len(v.chunks)) << v.chunkBits * cellBytes }
+
+func (v *versions) list(l versionList) []cell {
+	if l == 0 {
+		return nil
 	}
-	n.older = v.resize(n.older, count, len(needed))
-	if count > len(needed) {
-		v.list(n.older)[count-1] = version{n.hash, entry}
-	}
-	n.hash = hash
+	at := l >> countBits
+	return v.chunks[at>>v.chunkBits][at&(1<<v.chunkBits-1):][:l&mostVersions]
 }
 
-// prune moves the versions that cover a kept entry to the start of their list, and returns them.
-func prune(list []version, kept *[]stamp) []version {
-	needed := list[:0]
+// horizon is the entries that searches read: the frontier of one size from some entry on, and all after it up to another.
+type horizon struct{ oldest, size, end stamp }
+
+func horizonOf(kept []stamp) horizon {
+	last := len(kept) - 1
+	for last > 0 && kept[last-1]+1 == kept[last] {
+		last--
+	}
+	return horizon{kept[0], kept[last] + 1, kept[len(kept)-1] + 1}
+}
+
+// reads reports whether searches read any of the entries from one up to another. The frontier's entries
+// end the logs whose sizes are the first bits of its own.
+func (h horizon) reads(from, until stamp) bool {
+	rest := bits.Len32(min(until, h.size) ^ h.size)
+	return min(until>>rest<<rest, h.end) > max(from, h.oldest)
+}
+
+// prune copies those of a node's versions that searches read, and counts them. It may do so in place.
+func (h horizon) prune(to, list []cell) (count int, until stamp) {
 	for i := range list {
-		if covers(kept, list[i].until) {
-			needed = append(needed, list[i])
+		from := until
+		to[count], until = list[i], list[i].link
+		if h.reads(from, until) {
+			count++
 		}
 	}
-	return needed
+	return count, until
 }
 
-// covers drops the kept entries before until, and reports whether there were any.
-func covers(kept *[]stamp, until stamp) bool {
-	had := len(*kept)
-	for len(*kept) > 0 && (*kept)[0] < until {
-		*kept = (*kept)[1:]
+// supersede gives a node a new value from an entry on. Of its earlier values it keeps those that searches read.
+func (v *versions) supersede(n *cell, hash *kt.Hash, entry stamp, h horizon) {
+	list := v.list(n.link)
+	count, from := h.prune(list, list)
+	needed := list[:count]
+	if h.reads(from, entry) {
+		count++
 	}
-	return len(*kept) < had
-}
-
-// resize returns a list of another length that starts with some of the versions of l.
-func (v *versions) resize(l versionList, count, carried int) versionList {
-	had := int(l & mostVersions)
-	if had == count {
-		return l
+	if count != len(list) {
+		resized := v.allocate(count)
+		copy(v.list(resized), needed)
+		if len(list) > 0 {
+			list[0].link, v.free[len(list)] = v.free[len(list)], n.link
+		}
+		n.link = resized
 	}
-	resized := v.allocate(count)
-	if had > 0 {
-		copy(v.list(resized), v.list(l)[:carried])
-		v.list(l)[0].until, v.free[had] = stamp(v.free[had]), l
+	if count > len(needed) {
+		v.list(n.link)[count-1] = cell{n.hash, entry}
 	}
-	return resized
+	n.hash = *hash
 }
 
 func (v *versions) allocate(count int) versionList {
-	switch l := v.free[count]; {
-	case count == 0:
-		return 0
-	case l != 0:
-		v.free[count] = versionList(v.list(l)[0].until)
+	if l := v.free[count]; l != 0 {
+		v.free[count] = v.list(l)[0].link
 		return l
 	}
-	l := versionList(len(v.all)<<countBits | count)
-	v.all = grow(v.all, count)
+	v.room(count)
+	return v.claim(count)
+}
+
+// room returns so many cells at the end of the lists.
+func (v *versions) room(count int) []cell {
+	if limit := len(v.chunks) << v.chunkBits; v.end+count > limit {
+		b := v.pool.take(1 << v.chunkBits)
+		v.blocks, v.chunks, v.end = append(v.blocks, b), append(v.chunks, b.cells), limit
+	}
+	return v.list(v.next(count))
+}
+
+func (v *versions) next(count int) versionList {
+	return versionList(v.end<<countBits|count) * versionList(min(count, 1))
+}
+
+// claim makes a list of the first cells of the room.
+func (v *versions) claim(count int) versionList {
+	l := v.next(count)
+	v.end += count
 	return l
 }
 
-// nearlyFull reports whether the lists are about to outgrow their memory.
-func (v *versions) nearlyFull() bool { return cap(v.all)-len(v.all) < cap(v.all)/64 }
+// littered reports whether the lists have grown enough to be packed again. A node drops the versions that
+// nobody reads only when it changes, and most seldom do. The slack is as for a crowded shard.
+func (s *subtree) littered(slack float64) bool {
+	return float64(s.older.end-s.older.packed) > float64(max(s.older.packed, len(s.nodes)))*(1+slack)/6
+}
 
-// repack moves the lists to new memory, as growing would. It drops those that are unused, and the
-// versions that cover no kept entry. A node drops its own only when it changes, and most seldom do.
-func (v *versions) repack(nodes []node, kept []stamp) {
-	total := 0
-	for i := range nodes {
-		older := &nodes[i].older
-		count := len(prune(v.list(*older), new(kept)))
-		*older, total = *older&^mostVersions|versionList(count), total+count
+// pack copies the nodes and the versions that searches read, so that readers wait only for the exchange.
+func (s *shard) pack(h horizon) {
+	fresh := s.subtree
+	fresh.takeCells(s.older.pool)
+	for _, chunk := range s.older.chunks { // in order, which is several times quicker than as they are needed
+		s.touched += touchAll(chunk)
 	}
-	fresh := versions{all: allocate[version](0, total+max(total/5, len(nodes)/4))}
-	for i := range nodes {
-		list := v.list(nodes[i].older)
-		nodes[i].older = fresh.allocate(len(list))
-		copy(fresh.list(nodes[i].older), list)
+	for i := range s.nodes {
+		list := s.older.list(s.nodes[i].link)
+		count, _ := h.prune(fresh.older.room(len(list)), list)
+		fresh.nodes[i] = cell{s.nodes[i].hash, fresh.older.claim(count)}
 	}
-	*v = fresh
+	s.replace(&fresh)
 }

@@ -2,7 +2,6 @@ package stamped
 
 import (
 	"math"
-	"slices"
 
 	"keyferry.example/keyferry/kt"
 )
@@ -13,9 +12,10 @@ type Plan struct {
 	kt.PrefixBatch
 	Entries []Stamp // ascending, and the last has every leaf
 	// stack has a series for each node under way: its values, in order of entry.
-	stack    []planned
-	sums     []kt.Hash
-	siblings []plannedSibling
+	stack  []planned
+	sums   []kt.Hash
+	forks  []fork
+	traced []tracedSibling
 }
 
 // planned is the value that a node has from one of the entries on, until its next.
@@ -25,10 +25,13 @@ type planned struct {
 	height int32 // zero if the node has one leaf
 }
 
-type plannedSibling struct {
+// fork is a node whose left child's series is on the stack, while its right child's is under way.
+type fork struct{ depth, left int }
+
+type tracedSibling struct {
 	hash  *kt.Hash
-	path  *kt.Path
-	depth int
+	trail *Trail
+	index int
 }
 
 var noLeaves = planned{hash: new(kt.Hash)}
@@ -45,7 +48,10 @@ func (p *Plan) Sum() *kt.Hash {
 // Run computes all that has been planned. The hashes hold until more is.
 func (p *Plan) Run() {
 	p.PrefixBatch.Run()
-	p.sums, p.stack = p.sums[:0], p.stack[:0]
+	for _, s := range p.traced {
+		s.trail.Siblings[s.index].Hash = *s.hash
+	}
+	p.sums, p.stack, p.traced = p.sums[:0], p.stack[:0], p.traced[:0]
 }
 
 // firstWith returns the first of the entries that has a leaf. It has no branch to guess.
@@ -93,20 +99,43 @@ func (p *Plan) collect(to []Change) []Change {
 	return to
 }
 
-// Push adds the series of the node, at a depth, that has these leaves.
+// Push adds the series of the node, at a depth, that has these leaves. It takes them in order, since
+// each two neighbours' keys part at one of the forks.
 func (p *Plan) Push(b Leaves, depth int) {
-	switch len(b) {
-	case 0:
-	case 1:
-		value := planned{hash: p.Sum(), entry: p.firstWith(b[0])}
-		p.Leaf(value.hash, &b[0].Leaf)
-		p.stack = append(p.stack, value)
-	default:
-		halves, left := b.Split(depth), len(p.stack)
-		p.Push(halves[0], depth+1)
-		right := len(p.stack)
-		p.Push(halves[1], depth+1)
-		p.Join(left, right)
+	forks := p.forks[:0]
+	for i, l := range b {
+		next := fork{depth - 1, len(p.stack)}
+		if i+1 < len(b) {
+			next.depth = kt.SharedBits(&l.Key, &b[i+1].Key)
+		}
+		sum := p.Sum()
+		p.Leaf(sum, &l.Leaf)
+		p.stack = append(p.stack, planned{hash: sum, entry: p.firstWith(l)})
+		for len(forks) > 0 && forks[len(forks)-1].depth > next.depth {
+			done, above := forks[len(forks)-1], next.depth
+			if forks = forks[:len(forks)-1]; len(forks) > 0 {
+				above = max(above, forks[len(forks)-1].depth)
+			}
+			p.Join(done.left, next.left)
+			next.left = done.left
+			for d := done.depth - 1; d > above; d-- {
+				p.lift(done.left, l.Key.Bit(d))
+			}
+		}
+		forks = append(forks, next)
+	}
+	p.forks = forks
+}
+
+// lift replaces the last series by that of a parent which has no other child.
+func (p *Plan) lift(series, side int) {
+	for i := series; i < len(p.stack); i++ {
+		if value := &p.stack[i]; value.height > 0 {
+			children := [2]*kt.Hash{noLeaves.hash, noLeaves.hash}
+			children[side&1], value.hash = value.hash, p.Sum()
+			value.height++
+			p.Parent(int(value.height), value.hash, children[0], children[1])
+		}
 	}
 }
 
@@ -127,6 +156,10 @@ func (p *Plan) Mark() int { return len(p.stack) }
 // Join replaces the two series that start at left and right by their parent's.
 func (p *Plan) Join(left, right int) {
 	end, l, r := len(p.stack), noLeaves, noLeaves
+	if both := p.stack[left:]; len(both) == 2 && right == left+1 && both[0].entry == both[1].entry {
+		both[0], p.stack = p.parent(both[0].entry, both[0], both[1]), p.stack[:right]
+		return
+	}
 	for i, j := left, right; i < right || j < end; {
 		entry := Stamp(math.MaxUint32)
 		if i < right {
@@ -144,9 +177,7 @@ func (p *Plan) Join(left, right int) {
 		case i == left && r.height == 0:
 			p.stack = append(p.stack, r)
 		default:
-			parent := planned{p.Sum(), entry, max(l.height, r.height) + 1}
-			p.Parent(int(parent.height), parent.hash, l.hash, r.hash)
-			p.stack = append(p.stack, parent)
+			p.stack = append(p.stack, p.parent(entry, l, r))
 		}
 	}
 	for i, value := range p.stack[end:] {
@@ -155,42 +186,8 @@ func (p *Plan) Join(left, right int) {
 	p.stack = p.stack[:left+len(p.stack)-end]
 }
 
-// Descend finishes the searches for a key in each of the entries, from the node at a depth that has these leaves.
-func (p *Plan) Descend(b Leaves, key *kt.SearchKey, depth int, paths []kt.Path) {
-	for ended := 0; ; depth++ {
-		// Trees only grow, so the searches end in order of entry.
-		first, second := b.Earliest()
-		for ; ended < len(paths) && p.Entries[ended] < second; ended++ {
-			if first != nil && first.Added <= p.Entries[ended] {
-				paths[ended].Leaf, paths[ended].HasLeaf = first.Leaf, true
-			}
-		}
-		if ended == len(paths) {
-			break
-		}
-		halves, side := b.Split(depth), key.Bit(depth)
-		p.Push(halves[1-side], depth+1)
-		p.PopSiblings(paths[ended:], depth)
-		b = halves[side]
-	}
-	p.Run()
-	for _, s := range p.siblings {
-		s.path.Siblings[s.depth] = *s.hash
-	}
-	clear(p.siblings)
-	p.siblings = p.siblings[:0]
-}
-
-// PopSiblings takes the only series as the siblings, at a depth, of the paths in the last entries.
-// Descend must follow, and fills them in.
-func (p *Plan) PopSiblings(paths []kt.Path, depth int) {
-	series, sibling := p.stack, noLeaves
-	for i, entry := range p.Entries[len(p.Entries)-len(paths):] {
-		for len(series) > 0 && series[0].entry <= entry {
-			sibling, series = series[0], series[1:]
-		}
-		paths[i].Siblings = slices.Grow(paths[i].Siblings, 1)[:depth+1]
-		p.siblings = append(p.siblings, plannedSibling{sibling.hash, &paths[i], depth})
-	}
-	p.stack = p.stack[:0]
+func (p *Plan) parent(entry Stamp, l, r planned) planned {
+	parent := planned{p.Sum(), entry, max(l.height, r.height) + 1}
+	p.Parent(int(parent.height), parent.hash, l.hash, r.hash)
+	return parent
 }
