@@ -9,6 +9,7 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/store/stamped"
 	"keyferry.example/keyferry/internal/transport/admission"
 	"keyferry.example/keyferry/kt"
@@ -30,24 +31,29 @@ func (p *Past) build(ctx context.Context, copyLog LogCopier) (err error) {
 	}
 	log := &logReader{past: p}
 	log.tail, log.first = p.tree.Tail()
-	if err := p.hashTree(ctx, log); err != nil {
+	p.plan(log)
+	tops := make([]*epoch.Top, len(p.table.entries))
+	for i := range tops {
+		tops[i] = epoch.EmptyTop(1 << p.depths[2])
+	}
+	if err := p.hashTree(ctx, tops); err != nil {
 		return err
 	}
 	for i, entry := range p.table.entries {
-		if p.table.tops[i].Root() != log.Entry(kt.Position(entry)).PrefixRoot {
+		if tops[i].Root() != log.Entry(kt.Position(entry)).PrefixRoot {
 			return fmt.Errorf("the leaves do not add up to entry %d", entry)
 		}
+		p.table.setTop(i, tops[i])
 	}
 	return log.err
 }
 
-// hashTree fills the table and the tiles, one tile of the middle tier at a time.
-func (p *Past) hashTree(ctx context.Context, log kt.LogReader) (err error) {
-	p.plan(log)
+// hashTree fills the tiles, the table's file and its entries' tops, one tile of the middle tier at a time.
+func (p *Past) hashTree(ctx context.Context, tops []*epoch.Top) (err error) {
 	if p.table.file, err = p.create(); err != nil {
 		return err
 	}
-	if p.table.mapped, err = p.table.file.Map(p.table.rows() * p.table.rowSize() << p.depths[2]); err != nil {
+	if p.table.mapped, err = p.table.file.Map(max(p.table.shardCells()*p.table.cellSize()<<p.depths[2], 1)); err != nil {
 		return err
 	}
 	if p.built, err = p.newTiles(); err != nil {
@@ -75,7 +81,7 @@ func (p *Past) hashTree(ctx context.Context, log kt.LogReader) (err error) {
 		}
 		for i := range shards {
 			sample(shards[i].changes, p.table.entries, func(index int, value *stamped.Change) {
-				p.table.tops[index].Set(first+i, new(shards[i].root(value)))
+				tops[index].Set(first+i, new(shards[i].root(value)))
 			})
 		}
 		shards, last = last, shards
@@ -138,16 +144,16 @@ func (b *builder) requeue() {
 	}
 }
 
-// hashShard writes a shard's rows and tile, and returns its root's changes.
+// hashShard writes a shard's cells and tile, and returns its root's changes.
 func (b *builder) hashShard(root int, changes *series) error {
 	b.leaves = b.tree.AppendLeaves(b.leaves[:0], root, b.start.Last())
 	b.plan.Entries = b.entries
 	defer clear(b.leaves)
-	size, shard := b.table.rows()*b.table.rowSize(), root-1<<b.depths[2]
+	size := b.table.shardCells() * b.table.cellSize()
 	b.encoded, b.stack = slices.Grow(b.encoded[:0], size)[:size], b.stack[:0]
-	b.fill(shard, 1, 0, b.leaves)
+	b.fill(root, b.depths[2], b.leaves)
 	changes.set(b.stack, b.leaves)
-	if _, err := b.table.file.WriteAt(b.encoded, int64(shard)*int64(size)); err != nil {
+	if err := b.table.write(b.encoded, root-1<<b.depths[2]); err != nil {
 		return err
 	}
 	return b.writeTile(root, b.slots[:])
@@ -157,22 +163,20 @@ func (b *builder) hashShard(root int, changes *series) error {
 const leavesPerTurn = 512
 
 // fill notes the changes of a node in a shard and of those below it, and leaves its own on the stack.
-func (b *builder) fill(shard, node, level int, leaves stamped.Leaves) {
-	start, depth := len(b.stack), b.depths[2]+level
-	if level >= max(b.table.levels, shardTileHeight) {
+func (b *builder) fill(node, depth int, leaves stamped.Leaves) {
+	start := len(b.stack)
+	if depth >= max(b.table.lowest, b.depths[tiers]) {
 		b.stack = b.plan.AppendChanges(b.stack, leaves, depth)
 	} else {
 		halves := leaves.Split(depth)
-		b.fill(shard, 2*node, level+1, halves[0])
+		b.fill(2*node, depth+1, halves[0])
 		right := len(b.stack)
-		b.fill(shard, 2*node+1, level+1, halves[1])
+		b.fill(2*node+1, depth+1, halves[1])
 		b.join(start, right)
 	}
-	if level <= b.table.levels {
-		b.table.fill(b.encoded, shard, node, b.stack[start:])
-	}
-	if level == shardTileHeight {
-		b.slots[node-mostSlots].set(b.stack[start:], leaves)
+	b.table.fill(b.encoded, node, depth, b.stack[start:])
+	if depth == b.depths[tiers] {
+		b.slots[node%mostSlots].set(b.stack[start:], leaves)
 	}
 	if len(leaves) >= leavesPerTurn {
 		b.requeue()

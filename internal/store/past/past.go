@@ -46,6 +46,8 @@ type Tree interface {
 	Watch(func(*epoch.Epoch, Nodes)) (stop func())
 	// Hold counts more memory, or less, as the tree's. It fails if there is then too little.
 	Hold(bytes int64) error
+	// Spare returns the memory that the tree may yet take.
+	Spare() int64
 	Err() error
 }
 
@@ -89,7 +91,7 @@ type Past struct {
 	start   kt.Size
 	started atomic.Bool
 	live    *tiles
-	views   viewCache
+	views   *viewCache
 
 	ready   atomic.Bool // the fields below are complete, and no longer change
 	archive archive
@@ -131,7 +133,7 @@ func newPast(tree Tree, config Config) *Past {
 	shards := int(tree.ShardBits())
 	return &Past{
 		Config: config, tree: tree, depths: [...]int{0, shards / 2, shards, shards + shardTileHeight},
-		ended: make(chan struct{}), views: make(viewCache, 1<<shards),
+		ended: make(chan struct{}), views: newViewCache(1 << shards),
 	}
 }
 
@@ -178,7 +180,7 @@ func (p *Past) keep(ctx context.Context) error {
 	defer func() { _ = p.tree.Hold(-held) }()
 	for w, bytes := new(tileWriter), p.foreseenBytes(); ; {
 		if p.ready.Load() {
-			bytes = sliceBytes(p.entries) + p.built.bytes() + p.table.bytes() + p.archive.bytes() + p.live.bytes() + p.views.bytes()
+			bytes = sliceBytes(p.entries) + p.built.bytes() + p.table.bytes() + p.archive.bytes() + p.live.bytes() + p.views.fit(p.tree.Spare())
 		}
 		err := p.tree.Hold(bytes - held)
 		if held = bytes; err != nil {

@@ -1,7 +1,7 @@
 package past
 
 import (
-	"cmp"
+	"iter"
 	"slices"
 
 	"keyferry.example/keyferry/internal/transport/admission"
@@ -26,26 +26,13 @@ type Reader struct {
 	// frontier is the entries that present reads.
 	frontier []kt.Position
 
-	table tableReader
-	tile  tileReader
-
-	searches [sources]searches // for one key
+	table   tableReader
+	tiles   [tiers]tileReader
+	columns []int // by query: that of the table, or another source
 }
 
-// The sources of a path's upper hashes.
-const (
-	fromPresent = iota
-	fromTable
-	fromTiles
-	sources
-)
-
-// searches is some for one key, in order of entry.
-type searches struct {
-	queries []kt.PathQuery
-	paths   []kt.Path
-	places  []int // among those of all sources
-}
+// The other sources of a path's upper hashes.
+const fromPresent, fromTiles = -1, -2
 
 // Open readies r for a confirmed size. The caller must call Close.
 func (r *Reader) Open(p *Past, size kt.Size, present Present, turn *admission.Turn) error {
@@ -60,7 +47,10 @@ func (r *Reader) Open(p *Past, size kt.Size, present Present, turn *admission.Tu
 
 // Close drops what r holds of the past.
 func (r *Reader) Close() {
-	r.past, r.present, r.turn, r.table.table, r.log = nil, nil, nil, nil, logReader{run: r.log.run}
+	r.past, r.present, r.turn, r.log = nil, nil, nil, logReader{run: r.log.run}
+	for i := range r.tiles {
+		r.tiles[i].block.from = nil
+	}
 }
 
 // Log returns the whole log tree. What it gave is void unless Err then returns nil.
@@ -71,125 +61,90 @@ func (r *Reader) Err() error { return r.log.err }
 
 // ReadPaths implements kt.PrefixReader. If an entry is not held, it fails before it has hashed anything.
 func (r *Reader) ReadPaths(queries []kt.PathQuery, paths []kt.Path) error {
-	r.frontier = kt.SearchEntries(&r.log, r.size, r.past.Window)
-	var prefetched kt.SearchKey
+	r.frontier, r.columns = kt.SearchEntries(&r.log, r.size, r.past.Window), r.columns[:0]
+	table := &r.past.table
 	for i := range queries {
-		switch q := &queries[i]; r.sourceOf(q.Entry) {
-		case fromTable:
-			if q.Key != prefetched {
-				prefetched = q.Key
-				r.past.table.prefetch(&q.Key, r.past.depths[2])
-			}
-		case fromTiles:
-			if !r.past.has(q.Entry) {
-				return ErrNotHeld
-			}
+		column, found := table.column(table.rowOf(&queries[i].Key), queries[i].Entry)
+		switch entry := queries[i].Entry; {
+		case entry >= r.frontier[0] && slices.Contains(r.frontier, entry):
+			column = fromPresent
+		case found:
+		case r.past.has(entry):
+			column = fromTiles
+		default:
+			return ErrNotHeld
+		}
+		r.columns, paths[i] = append(r.columns, column), kt.Path{Siblings: paths[i].Siblings[:0]}
+	}
+	for first, end := range r.runs(queries) {
+		if first > 0 && r.columns[first] >= 0 { // so that the waits for the disk overlap
+			table.prefetch(table.rowOf(&queries[first].Key), r.columns[first], r.columns[end-1])
 		}
 	}
-	for len(queries) > 0 {
-		count := 1
-		for count < len(queries) && queries[count].Key == queries[0].Key {
-			count++
-		}
-		if err := r.readKey(queries[:count], paths); err != nil {
+	for first, end := range r.runs(queries) {
+		if err := r.readRun(queries[first:end], paths[first:end], r.columns[first:end]); err != nil {
 			return err
 		}
-		queries, paths = queries[count:], paths[count:]
-		r.turn.Yield()
-	}
-	return nil
-}
-
-func (r *Reader) sourceOf(entry kt.Position) int {
-	if entry >= r.frontier[0] && slices.Contains(r.frontier, entry) {
-		return fromPresent
-	}
-	if _, found := slices.BinarySearch(r.past.table.entries, uint32(entry)); found {
-		return fromTable
-	}
-	return fromTiles
-}
-
-func (r *Reader) readKey(queries []kt.PathQuery, paths []kt.Path) error {
-	for i := range r.searches {
-		s := &r.searches[i]
-		s.queries, s.paths, s.places = s.queries[:0], s.paths[:0], s.places[:0]
-	}
-	for i, q := range queries {
-		s := &r.searches[r.sourceOf(q.Entry)]
-		s.queries, s.paths, s.places = append(s.queries, q), append(s.paths, kt.Path{Siblings: paths[i].Siblings[:0]}), append(s.places, i)
-	}
-	key, present := &queries[0].Key, &r.searches[fromPresent]
-	if err := r.present.ReadPaths(present.queries, present.paths); err != nil {
-		return err
-	}
-	if err := cmp.Or(r.searchTable(key, &r.searches[fromTable]), r.searchTiles(key, &r.searches[fromTiles])); err != nil {
-		return err
-	}
-	for _, s := range r.searches {
-		for i, place := range s.places {
-			paths[place] = s.paths[i]
+		if end < len(queries) && queries[end].Key != queries[first].Key {
+			r.turn.Yield()
 		}
 	}
 	return nil
 }
 
-func (r *Reader) finish(s *searches, first, end int) error {
-	if first == end {
+// runs yields the bounds of those queries that have one key and one source.
+func (r *Reader) runs(queries []kt.PathQuery) iter.Seq2[int, int] {
+	return func(yield func(first, end int) bool) {
+		for first, end := 0, 1; first < len(queries); end++ {
+			if end < len(queries) && min(r.columns[end], 0) == min(r.columns[first], 0) && queries[end].Key == queries[first].Key {
+				continue
+			}
+			if !yield(first, end) {
+				return
+			}
+			first = end
+		}
+	}
+}
+
+func (r *Reader) readRun(queries []kt.PathQuery, paths []kt.Path, columns []int) (err error) {
+	ended := 0
+	switch columns[0] {
+	case fromPresent:
+		return r.present.ReadPaths(queries, paths)
+	case fromTiles:
+		ended, err = r.descendTiles(queries, paths)
+	default:
+		err = r.table.descend(&r.past.table, &queries[0].Key, columns, paths)
+	}
+	switch {
+	case err != nil:
+		return r.past.fail(err)
+	case ended == len(paths):
 		return nil
 	}
-	return r.present.FinishPaths(s.queries[first:end], s.paths[first:end], r.frontier)
+	return r.present.FinishPaths(queries[ended:], paths[ended:], r.frontier)
 }
 
-func (r *Reader) searchTable(key *kt.SearchKey, s *searches) error {
-	t, depth, ended := &r.table, r.past.depths[2], 0
-	t.table, t.shard, t.read, t.indexes = &r.past.table, nodeOf(key, depth)-1<<depth, t.read[:0], t.indexes[:0]
-	// Trees only grow, so the searches end in order of entry.
-	for i, q := range s.queries {
-		index, _ := slices.BinarySearch(t.entries, uint32(q.Entry))
-		if t.indexes = append(t.indexes, index); t.tops[index].Descend(key, &s.paths[i]) {
-			ended = i + 1
-		}
-	}
-	for node, level := 1, 0; ended < len(s.paths); level++ {
-		end := ended
-		for end < len(s.paths) && (level == t.levels || t.indexes[end] < int(t.sparseOf(t.shard)[node])) {
-			end++
-		}
-		if err := r.finish(s, ended, end); err != nil {
-			return err
-		}
-		if ended = end; ended == len(s.paths) {
-			break
-		}
-		node += node + key.Bit(depth+level)
-		if err := t.load(t.rowsFor(node ^ 1)); err != nil {
-			return r.past.fail(err)
-		}
-		for i := ended; i < len(s.paths); i++ {
-			s.paths[i].Siblings = append(s.paths[i].Siblings, t.hash(node^1, t.indexes[i]))
-		}
-	}
-	return nil
-}
-
-func (r *Reader) searchTiles(key *kt.SearchKey, s *searches) error {
-	p, ended := r.past, 0
-	for i, q := range s.queries {
+// descendTiles returns how many of the searches end in the tiles. Trees only grow, so those are the first.
+func (r *Reader) descendTiles(queries []kt.PathQuery, paths []kt.Path) (ended int, err error) {
+	p := r.past
+	for i := range queries {
+		q := &queries[i]
 		tiles, value, done := p.live, r.log.Entry(q.Entry).PrefixRoot, false
 		if kt.Size(q.Entry) < p.start {
 			tiles = p.built
 		}
 		for tier := 0; tier < tiers && !done; tier++ {
-			view, err := r.tile.find(tiles, nodeOf(key, p.depths[tier]), p.depths[tier+1]-p.depths[tier], uint32(q.Entry), value)
+			view, err := r.tiles[tier].find(tiles, viewName{nodeOf(&q.Key, p.depths[tier]), value}, p.depths[tier+1]-p.depths[tier], uint32(q.Entry))
 			if err != nil {
-				return p.fail(err)
+				return 0, err
 			}
-			value, done = view.descend(key, &s.paths[i])
+			value, done = view.descend(&q.Key, &paths[i])
 		}
 		if done {
 			ended = i + 1
 		}
 	}
-	return r.finish(s, ended, len(s.paths))
+	return ended, nil
 }

@@ -1,7 +1,6 @@
 package past
 
 import (
-	"cmp"
 	"math/bits"
 	"slices"
 
@@ -14,128 +13,147 @@ import (
 
 const (
 	// tableLeaves is the most that a node of the table's lowest level has on average. Half as many would
-	// halve the hashing for a key, and double the file.
-	tableLeaves = 256
-	// skippedLevels are those just above the lowest. Hashing them again costs little, and saves three eighths of the file.
-	skippedLevels = 2
+	// halve the hashing below it, and double the file.
+	tableLeaves = 128
+	// rowHeight is that of the subtree which a row covers.
+	rowHeight = 4
 )
 
-// table is the upper hashes of some distinguished entries. Its file has, for each shard, a row for each node: its
-// values in all the entries, and a checksum. Within a shard, the root is node 1.
+// table is the upper hashes of some distinguished entries, which are its columns. Those down to the shards are in memory.
+// Its file has a row for each low subtree, so that one read serves a key in all the entries. A cell has the
+// siblings on the way from the shard's root to that subtree, then the subtree's lowest level, then a checksum.
 type table struct {
 	entries []uint32
-	levels  int // below a shard's root
-	file    host.File
-	mapped  []byte       // only to prefetch
-	tops    []*epoch.Top // by entry
-	sparse  []uint8      // by shard and node: in how many of the entries it has fewer than two leaves
+	// The depths of the shards' roots, of the rows' roots, and of the lowest level.
+	shards, rows, lowest int
+
+	upper  []kt.Hash // by node and column
+	sparse []uint16  // by row: its first columns, in which a lowest node has fewer than two leaves. Tiles serve those.
+	file   host.File
+	mapped []byte // only to prefetch
 }
 
 func (t *table) plan(entries []kt.Position, tree Tree) {
-	shards := 1 << tree.ShardBits()
 	for _, entry := range entries {
-		t.entries, t.tops = append(t.entries, uint32(entry)), append(t.tops, epoch.EmptyTop(shards))
+		t.entries = append(t.entries, uint32(entry))
 	}
-	t.levels = bits.Len(uint(tree.Leaves() / shards / tableLeaves))
-	t.sparse = make([]uint8, shards<<(t.levels+1))
+	t.shards = int(tree.ShardBits())
+	t.lowest = t.shards + bits.Len(uint(tree.Leaves()>>t.shards/tableLeaves))
+	t.rows = max(t.lowest-rowHeight, t.shards)
+	t.upper, t.sparse = make([]kt.Hash, len(entries)*2<<t.shards), make([]uint16, 1<<t.rows)
 }
 
-func (t *table) bytes() int64 {
-	shards := len(t.sparse) >> (t.levels + 1)
-	return int64(len(t.sparse) + len(t.tops)*2*shards*(hashSize+1))
+func (t *table) bytes() int64 { return sliceBytes(t.upper) + sliceBytes(t.sparse) }
+
+func (t *table) cellSize() int {
+	return (t.rows-t.shards+1<<(t.lowest-t.rows))*hashSize + checked.Overhead
 }
 
-func (t *table) sparseOf(shard int) []uint8 { return t.sparse[shard<<(t.levels+1):] }
+// shardCells returns how many each shard has.
+func (t *table) shardCells() int { return len(t.entries) << (t.rows - t.shards) }
 
-func (t *table) rowSize() int { return len(t.entries)*hashSize + checked.Overhead }
+func (t *table) rowOf(key *kt.SearchKey) int { return nodeOf(key, t.rows) - 1<<t.rows }
 
-// rows returns how many a shard has room for.
-func (t *table) rows() int { return 1<<t.levels + 1<<t.levels>>skippedLevels }
+// column returns that of an entry, if it serves a row.
+func (t *table) column(row int, entry kt.Position) (column int, found bool) {
+	column, found = slices.BinarySearch(t.entries, uint32(entry))
+	return column, found && column >= int(t.sparse[row])
+}
 
-// rowOf returns a node's row in its shard, unless it is on a skipped level.
-func (t *table) rowOf(node int) (row int, stored bool) {
-	lowest := 1 << t.levels
-	upper := lowest >> skippedLevels
-	if node >= lowest {
-		return node + upper - lowest, true
+func (t *table) setTop(column int, top *epoch.Top) {
+	for node := 1; node < 2<<t.shards; node++ {
+		t.upper[node*len(t.entries)+column] = top.Node(node).Hash
 	}
-	return node, node < upper
 }
 
-// fill puts a node's values among the rows of its shard.
-func (t *table) fill(rows []byte, shard, node int, changes []stamped.Change) {
-	row, stored := t.rowOf(node)
-	values := rows[row*t.rowSize()%len(rows):][:0]
-	sample(changes, t.entries, func(_ int, value *stamped.Change) {
-		if stored {
-			values = append(values, value.Hash[:]...)
+// fill puts the values of a node, at a depth, among the cells of its shard.
+func (t *table) fill(cells []byte, node, depth int, changes []stamped.Change) {
+	put := func(row, place int) {
+		first := row % (1 << (t.rows - t.shards)) * len(t.entries)
+		sample(changes, t.entries, func(column int, value *stamped.Change) {
+			copy(cells[(first+column)*t.cellSize()+place*hashSize:], value.Hash[:])
+			if depth == t.lowest && !value.Many {
+				t.sparse[row] = max(t.sparse[row], uint16(column+1))
+			}
+		})
+	}
+	if height := t.lowest - t.rows; depth == t.lowest {
+		put(node>>height-1<<t.rows, t.rows-t.shards+node&(1<<height-1))
+	} else if below := t.rows - depth; below >= 0 && depth > t.shards {
+		for i := range 1 << below {
+			put((node^1)<<below+i-1<<t.rows, depth-t.shards-1)
 		}
-		if !value.Many {
-			t.sparseOf(shard)[node]++
-		}
-	})
-	if stored {
-		checked.Seal(values, 0, checked.Tag(shard*t.rows()+row))
 	}
 }
 
-// rowsFor returns those that give a node's values. One run serves all the last levels of a path.
-func (t *table) rowsFor(node int) (first, count int) {
-	below := t.levels + 1 - bits.Len(uint(node))
-	if below > skippedLevels {
-		return node, 1
+// write writes the cells of a shard, which have been filled.
+func (t *table) write(cells []byte, shard int) error {
+	first, size := shard*t.shardCells(), t.cellSize()
+	for i := range t.shardCells() {
+		checked.Seal(cells[i*size:][:size-checked.Overhead], 0, checked.Tag(first+i))
 	}
-	count = 1 << min(skippedLevels+1, t.levels)
-	first, _ = t.rowOf(node << below &^ (count - 1))
-	return first, count
+	_, err := t.file.WriteAt(cells, int64(first)*int64(size))
+	return err
 }
 
-// prefetch starts reading the rows of a key's path, so that the waits for the disk overlap.
-func (t *table) prefetch(key *kt.SearchKey, shardBits int) {
-	lowest := nodeOf(key, shardBits+t.levels)
-	rows := t.mapped[(lowest>>t.levels-1<<shardBits)*t.rows()*t.rowSize():]
-	for node := (lowest&(1<<t.levels-1) | 1<<t.levels) >> min(skippedLevels, max(t.levels-1, 0)); node > 1; node /= 2 {
-		first, count := t.rowsFor(node ^ 1)
-		host.Prefetch(rows[first*t.rowSize():][:count*t.rowSize()])
-	}
+// prefetch starts reading the cells of a row from one column to another.
+func (t *table) prefetch(row, first, last int) {
+	host.Prefetch(t.mapped[(row*len(t.entries)+first)*t.cellSize():][:(last+1-first)*t.cellSize()])
 }
 
 // tableReader reads the paths of one key at a time.
 type tableReader struct {
-	*table
-	shard   int
-	first   int // of the rows that have been read
-	read    []byte
-	indexes []int // of the entries that are searched
+	plan  stamped.Plan
+	cells []byte
 }
 
-// load reads and checks a run of rows, unless it has just done so.
-func (r *tableReader) load(first, count int) error {
-	size := r.rowSize()
-	if r.first == first && len(r.read) == count*size {
-		return nil
-	}
-	r.first, r.read = first, slices.Grow(r.read[:0], count*size)[:count*size]
-	row := r.shard*r.rows() + first
-	if err := checked.Read(r.file, "the table", r.read, int64(row)*int64(size)); err != nil {
+// descend starts the searches for a key in some columns, which ascend, and takes them to the lowest level.
+func (r *tableReader) descend(t *table, key *kt.SearchKey, columns []int, paths []kt.Path) error {
+	size, first := t.cellSize(), t.rowOf(key)*len(t.entries)+columns[0]
+	length := (columns[len(columns)-1] + 1 - columns[0]) * size
+	r.cells = slices.Grow(r.cells[:0], length)[:length]
+	if err := checked.Read(t.file, "the table", r.cells, int64(first)*int64(size)); err != nil {
 		return err
 	}
-	for i := range count {
-		if _, ok := checked.Verify(r.read[i*size:][:size], checked.Tag(row+i)); !ok {
-			return checked.Damaged("row %d of the table has a wrong checksum", row+i)
+	for i := range paths {
+		paths[i].Siblings = slices.Grow(paths[i].Siblings, t.lowest)[:t.lowest]
+	}
+	for depth := range t.shards {
+		values := t.upper[(nodeOf(key, depth+1)^1)*len(t.entries):]
+		for i, column := range columns {
+			paths[i].Siblings[depth] = values[column]
+		}
+	}
+	defer r.plan.Run()
+	for i, column := range columns {
+		cell, ok := checked.Verify(r.cells[(column-columns[0])*size:][:size], checked.Tag(first+column-columns[0]))
+		if !ok {
+			return checked.Damaged("row %d of the table has a wrong checksum", t.rowOf(key))
+		}
+		for depth := t.shards; depth < t.rows; depth++ {
+			paths[i].Siblings[depth], cell = kt.Hash(cell), cell[hashSize:]
+		}
+		for depth := t.rows; depth < t.lowest; depth++ {
+			halves := [...][]byte{cell[:len(cell)/2], cell[len(cell)/2:]}
+			r.join(&paths[i].Siblings[depth], halves[1-key.Bit(depth)])
+			cell = halves[key.Bit(depth)]
 		}
 	}
 	return nil
 }
 
-// hash returns a loaded node's value in the entry with an index.
-func (r *tableReader) hash(node, index int) kt.Hash {
-	if row, stored := r.rowOf(node); stored {
-		return kt.Hash(r.read[(row-r.first)*r.rowSize()+index*hashSize:])
+// join plans the value of the node that has these at the lowest level.
+func (r *tableReader) join(sum *kt.Hash, lowest []byte) {
+	half := len(lowest) / 2
+	switch {
+	case half < hashSize:
+		*sum = kt.Hash(lowest)
+	case half == hashSize:
+		r.plan.Parent(1, sum, (*kt.Hash)(lowest), (*kt.Hash)(lowest[half:]))
+	default:
+		left, right := r.plan.Sum(), r.plan.Sum()
+		r.join(left, lowest[:half])
+		r.join(right, lowest[half:])
+		r.plan.Parent(bits.Len(uint(half/hashSize)), sum, left, right)
 	}
-	left, right := r.hash(2*node, index), r.hash(2*node+1, index)
-	if index < int(r.sparseOf(r.shard)[node]) {
-		return cmp.Or(left, right)
-	}
-	return kt.PrefixParent(&left, &right)
 }

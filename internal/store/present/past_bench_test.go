@@ -115,10 +115,10 @@ func (l movedLog) store() *Store {
 }
 
 // build returns the store's past, and reports what that of the whole tree would take.
-func (l movedLog) build(b *testing.B, s *Store) *past.Past {
+func (l movedLog) build(b *testing.B, s *Store, disk host.Disk) *past.Past {
 	workers, began := runtime.GOMAXPROCS(0), time.Now()
 	config := past.Config{
-		Host: host.OS{}, Disk: host.Dir(b.TempDir()), Scheduler: admission.New(host.OS{}, workers, admission.Unlimited),
+		Host: host.OS{}, Disk: disk, Scheduler: admission.New(host.OS{}, workers, admission.Unlimited),
 		Workers: workers, Window: pastWindow, Reach: l.reach,
 	}
 	p := must(past.Build(b.Context(), s, config, func(_ context.Context, from, to kt.Size, add func(kt.LogEntry) error) error {
@@ -189,7 +189,7 @@ func (a *asker) copied() {
 	a.ask(entries...)
 }
 
-// BenchmarkPast reads the earlier paths that one phone asks for. The files are in the system's cache if it has room.
+// BenchmarkPast reads the earlier paths that one phone asks for. A cold one finds nothing in the system's cache.
 func BenchmarkPast(b *testing.B) {
 	shapes := map[string][]struct {
 		name string
@@ -200,8 +200,8 @@ func BenchmarkPast(b *testing.B) {
 	}
 	for _, l := range movedLogs {
 		b.Run(l.name, func(b *testing.B) {
-			s := l.store()
-			p, size := l.build(b, s), s.Head().Size()
+			s, disk := l.store(), &keptFiles{Disk: host.Dir(b.TempDir())}
+			p, size := l.build(b, s, disk), s.Head().Size()
 			a := &asker{
 				Rand: rand.New(rand.NewPCG(1, 2)), movedLog: l, size: size,
 				distinguished: kt.LastDistinguished(s.Log(), size, pastWindow, 48), frontier: kt.SearchEntries(s.Log(), size, pastWindow),
@@ -212,12 +212,28 @@ func BenchmarkPast(b *testing.B) {
 				paths   [256]kt.Path
 			)
 			now.OpenTree(s, size)
+			read := func(ask func(*asker)) {
+				a.queries = a.queries[:0]
+				ask(a)
+				must(0, cmp.Or(earlier.Open(p, size, &now, nil), earlier.ReadPaths(a.queries, paths[:len(a.queries)])))
+			}
 			for _, shape := range shapes[l.name] {
-				b.Run(shape.name, func(b *testing.B) {
+				b.Run(shape.name+"/warm", func(b *testing.B) {
+					for range 10 << *pastBits {
+						read(shape.ask)
+					}
 					for b.Loop() {
-						a.queries = a.queries[:0]
-						shape.ask(a)
-						must(0, cmp.Or(earlier.Open(p, size, &now, nil), earlier.ReadPaths(a.queries, paths[:len(a.queries)]), p.Err()))
+						read(shape.ask)
+					}
+				})
+				b.Run(shape.name+"/cold", func(b *testing.B) {
+					for b.Loop() {
+						b.StopTimer()
+						for _, file := range disk.files {
+							file.Evict(0, p.DiskBytes())
+						}
+						b.StartTimer()
+						read(shape.ask)
 					}
 				})
 			}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -40,7 +41,7 @@ var wholeReach = past.Reach{Distinguished: 1000, Stride: 1}
 // buildPast keeps the log going meanwhile, as a past waits for an epoch.
 func (m *model) buildPast(s *Store, reach past.Reach, levels, most int, tamper func(*kt.LogEntry)) (p *past.Past, disk *keptFiles, err error) {
 	disk = &keptFiles{Disk: host.Dir(m.TempDir())}
-	config := past.Config{Host: hurried{}, Disk: disk, Scheduler: admission.New(host.OS{}, 2, admission.Unlimited), Workers: 2, Window: window, Reach: reach}
+	config := past.Config{Host: hurried{}, Disk: disk, Scheduler: admission.New(host.OS{}, 2, admission.Unlimited), Workers: 2, Window: s.config.Window, Reach: reach}
 	watched, built := make(chan struct{}), make(chan struct{})
 	go func() {
 		defer close(built)
@@ -68,7 +69,7 @@ func (w watchedStore) Watch(show func(*epoch.Epoch, past.Nodes)) (stop func()) {
 }
 
 // Leaves overstates them, so that the table has the levels of a large log.
-func (w watchedStore) Leaves() int { return 256 << w.bits << w.levels / 2 }
+func (w watchedStore) Leaves() int { return 128 << w.bits << w.levels / 2 }
 
 func (m *model) advance(s *Store, epochs, most int) {
 	for range epochs {
@@ -190,6 +191,39 @@ func TestMonitoringIsAReplicasByteForByte(t *testing.T) {
 				t.Errorf("it lacked %d of %d, with %v", lacked, questions, p.Err())
 			}
 		})
+	}
+}
+
+// The longer the window, the more entries the present keeps, and the more of an earlier path is taken from those.
+func TestEarlierPathsAreAReplicas(t *testing.T) {
+	m := newModel(t, 2, 0).grow(85, 100)
+	for i, window := range []time.Duration{4 * time.Second, 20 * time.Second, time.Hour} {
+		config := m.config()
+		config.Window = window
+		s := must(m.load(config))
+		p, _, err := m.buildPast(s, wholeReach, 2*i+1, 100, honest)
+		must(0, err)
+		m.advance(s, 5, 20<<i)
+		var (
+			now     Reader
+			earlier past.Reader
+		)
+		for range 400 {
+			size, key := m.frontier.Size-kt.Size(m.IntN(2)), m.step(name(m.IntN(len(m.counts))), kt.Version(m.IntN(2))).Key
+			var queries []kt.PathQuery
+			for entry := kt.Position(m.Uint64N(uint64(size))); entry < kt.Position(size) && len(queries) < 6; entry += 1 << m.IntN(5) {
+				queries = append(queries, kt.PathQuery{Key: key, Entry: entry})
+				entry |= kt.Position(m.IntN(2) * 7) // distinguished entries end in ones
+			}
+			got, want := make([]kt.Path, len(queries)), make([]kt.Path, len(queries))
+			now.OpenTree(s, size)
+			must(0, errors.Join(earlier.Open(p, size, &now, nil), earlier.ReadPaths(queries, got), (&reference{model: m}).ReadPaths(queries, want)))
+			for i := range got {
+				if !slices.Equal(got[i].Siblings, want[i].Siblings) || got[i].HasLeaf != want[i].HasLeaf || got[i].Leaf != want[i].Leaf {
+					t.Fatalf("with a window of %v, the path at entry %d of %d is wrong", window, queries[i].Entry, size)
+				}
+			}
+		}
 	}
 }
 

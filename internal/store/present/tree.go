@@ -32,6 +32,9 @@ func (s *Store) Hold(bytes int64) error {
 	return nil
 }
 
+// Spare implements past.Tree.
+func (s *Store) Spare() int64 { return s.config.Budget - s.Bytes() }
+
 // locate returns the shard of a node of the whole tree, and the node's number there.
 func (s *Store) locate(node int) (_ *shard, index int) {
 	level := bits.Len(uint(node)) - 1 - int(s.bits)
