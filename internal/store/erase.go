@@ -15,7 +15,7 @@ import (
 // The values cannot be read once it returns, and they leave the files at the next purge. A crash
 // before then brings them back, so the caller must repeat every erasure after each Open.
 func (s *Store) Withhold(ctx context.Context, hashes []epoch.LabelHash) error {
-	if !s.sealed.Load() {
+	if head := s.Head(); head == nil || !head.Final {
 		return errors.New("a running log is erased through its epochs")
 	}
 	// A merge that is under way would install a layer without these changes.

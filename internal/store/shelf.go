@@ -15,7 +15,6 @@ type shelf struct {
 	disk       host.Disk
 	config     Config
 	partitions []*partition
-	sealed     atomic.Bool // it has the log's final head
 }
 
 // partition is the place of a content, which each merge replaces.

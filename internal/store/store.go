@@ -74,7 +74,6 @@ type Store struct {
 	tip     atomic.Pointer[tip]
 	failure atomic.Pointer[error]
 	failed  host.Signal
-	sealing host.Signal
 	// keepUntil is the uptime until which the journal is kept whole for a peer that is cloning.
 	keepUntil atomic.Int64
 

@@ -24,7 +24,7 @@ const (
 // Run warms the cache, merges, upgrades, trims the journal, purges erased values and scrubs. It
 // returns when ctx ends, or with the store's failure, which is ErrDamaged once anything has met damage.
 func (s *Store) Run(ctx context.Context) error {
-	return host.All(ctx, s.host, s.watch, s.keepWarm, s.keepUp, s.keepScrubbing)
+	return host.All(ctx, s.host, s.watch, s.warm, s.keepUp, s.keepScrubbing)
 }
 
 func (s *Store) watch(ctx context.Context) error {

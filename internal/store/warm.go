@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"context"
 	"os"
 
@@ -40,8 +39,6 @@ func (s *shelf) caches(l *layer, part int) bool {
 		return true
 	case l.depth > 0 && (part == deepHistories || part == shallowHistories): // they are short and recent
 		return true
-	case s.sealed.Load(): // a returning phone reads one label, and hundreds of histories
-		return part != labelFronts && part != labelPasts
 	}
 	return part <= labelIndex || part < busyParts && s.bytesUpTo(part) <= s.config.Cache
 }
@@ -67,32 +64,8 @@ func (s *shelf) shed(l *layer) {
 	}
 }
 
-// keepWarm warms the cache at the start, and again for the phones that return once the log is sealed.
-func (s *Store) keepWarm(ctx context.Context) error {
-	if !s.sealed.Load() {
-		if err := s.warm(ctx); err != nil {
-			return err
-		}
-	}
-	if err := s.sealing.Until(ctx, s.host, host.Forever, s.sealed.Load); err != nil {
-		return err
-	}
-	return s.warmSealed(ctx)
-}
-
-// warmSealed starts with the oldest of the log tree, which is then the first to be pushed out.
-func (s *Store) warmSealed(ctx context.Context) error {
-	if err := s.eachLayer(func(l *layer) error { s.shed(l); return nil }); err != nil {
-		return err
-	}
-	if err := cmp.Or(s.fail(s.log.Warm(ctx)), ctx.Err()); err != nil {
-		return err
-	}
-	return s.warm(ctx)
-}
-
-// warm reads the layers, so that their readers need not fetch them a page at a time. Until the log
-// is sealed it leaves the disk to others for half of the time.
+// warm reads the layers, so that their readers need not fetch them a page at a time.
+// It leaves the disk to others for half of the time.
 func (s *Store) warm(ctx context.Context) error {
 	for part := range allParts {
 		if err := s.eachLayer(func(l *layer) error { return s.warmPart(ctx, l, part) }); err != nil {
@@ -113,9 +86,6 @@ func (s *Store) warmPart(ctx context.Context, l *layer, part int) error {
 		start := s.host.Uptime()
 		if err := l.cache(buf[:], at, part < busyParts); err != nil {
 			return s.fail(err)
-		}
-		if s.sealed.Load() {
-			start = s.host.Uptime()
 		}
 		if err := host.Sleep(ctx, s.host, s.host.Uptime()-start); err != nil {
 			return err

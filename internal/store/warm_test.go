@@ -3,7 +3,6 @@ package store
 import (
 	"errors"
 	"testing"
-	"time"
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/sim"
@@ -84,18 +83,15 @@ func TestOnlyWhatLookupsReadIsCachedIfAllWouldNotFit(t *testing.T) {
 	}
 }
 
-func TestASealSwapsLabelsForHistoriesInTheCache(t *testing.T) {
-	m, w := newModel(17, 0).grow(21, 8), sim.New(t, 1)
+// Lookup servers answer the phones that return, and ask a replica only for labels' versions.
+func TestASealLeavesTheLabelsInTheCache(t *testing.T) {
+	m := newModel(17, 0).grow(21, 8)
 	m.epochs[20].Final, m.heads[20].Final = true, true
 	config := m.config(0)
-	config.Cache = 1000
-	s, err := Open(w.Operator.Host, countingDisk{sim.NewDisk(1)}, config)
-	must(t, errors.Join(err, m.feed(s, 20), s.relieve(t.Context(), 0)))
-	w.After(time.Minute, func() { must(t, m.feed(s, 21)) })
-	must(t, s.keepWarm(t.Context()))
-	b := s.partitions[0].content.Load().top()
-	reads := b.file.(countingFile).reads
-	if fronts, histories := reads[b.parts[labelFronts].from], reads[b.parts[shallowHistories].from]; fronts != evicted || histories <= evicted {
-		t.Fatalf("the fronts were read %d times since their eviction, and the histories %d", fronts, histories)
-	}
+	sample := open(t, sim.NewDisk(1), config)
+	must(t, errors.Join(m.feed(sample, 21), mergeAt(sample, 0)))
+	config.Cache = sample.bytesUpTo(labelFronts)
+	s := open(t, countingDisk{sim.NewDisk(1)}, config)
+	must(t, errors.Join(m.feed(s, 21), mergeAt(s, 0), mergeAt(s, 0)))
+	wantReads(t, s, busyParts, 2, evicted)
 }

@@ -114,10 +114,6 @@ func (s *Store) acceptHead(head *epoch.Head) error {
 		return diverged("the log tree differs from head %d", head.Size())
 	}
 	s.tip.Store(&tip{last: &head.Header, head: head})
-	if head.Final {
-		s.sealed.Store(true)
-		s.sealing.Fire()
-	}
 	return nil
 }
 

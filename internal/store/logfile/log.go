@@ -2,7 +2,6 @@ package logfile
 
 import (
 	"bytes"
-	"context"
 	"encoding/binary"
 	"errors"
 	"io/fs"
@@ -184,15 +183,6 @@ func headOf(entries []kt.LogEntry, level int) kt.Hash {
 	}
 	left, right := headOf(entries, level-1), headOf(entries[1<<(level-1):], level-1)
 	return kt.LogParent(level-1, &left, &right)
-}
-
-// Warm reads the file from its end, so that the system caches first what most phones need. It stops early if ctx ends.
-func (l *Log) Warm(ctx context.Context) (err error) {
-	for end := l.DiskBytes(); end > 0 && err == nil && ctx.Err() == nil; end -= checked.Stretch {
-		length := min(end, checked.Stretch)
-		_, err = l.read(end-length, int(length))
-	}
-	return err
 }
 
 // Verify recomputes the file, up to a size, from its entries, and returns the root there.
