@@ -11,12 +11,15 @@ import (
 
 // limitRuntime fits the Go runtime to a node's resources, where the environment does not say otherwise.
 // The heap may grow freely to nearly all of the memory. A replica's budgets can keep two thirds of
-// that alive, and under a lower limit the collector would run without a pause.
+// that alive, and under a fixed lower limit the collector would run without a pause.
 func limitRuntime(r deploy.Resources, role layout.Role) {
 	if os.Getenv("GOMEMLIMIT") == "" {
 		least, most := collectorsRoom(r.Memory), r.Memory
-		if role == layout.Lookup { // its past is better off in the system's cache than garbage is in the heap
+		switch role { // their files are better off in the system's cache than garbage is in the heap
+		case layout.Lookup:
 			most = 3 * least
+		case layout.Replica:
+			most = 2 * least
 		}
 		keepCollectorsRoom(heapLimit(r.Memory), least, most)
 	}
