@@ -67,9 +67,7 @@ func (s *session) Open(ctx context.Context, q *query.Query, v *follow.View, size
 		s.stored.query, s.stored.vrf = q, s.preparer.VRF
 		readers.Label, err = &s.stored, loadLabel(v, s.bits, q.Hash, size, &s.stored.Record)
 	case q.Labelled:
-		var reserved *reservedReader
-		reserved, err = s.openReserved(ctx, q.Label, size, &s.prefix)
-		readers.Prefix, readers.Label = reserved, reserved
+		readers.Label, err = s.openReserved(ctx, q.Label, size)
 	}
 	return readers, err
 }

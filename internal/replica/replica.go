@@ -25,9 +25,9 @@ import (
 	"keyferry.example/keyferry/kt"
 )
 
-// cacheShare is the part of the budget that goes to paths from peers, and proofShare the part of
-// that which goes to popular labels' proofs instead.
-const cacheShare, proofShare = 8, 4
+// topShare is the part of the budget that goes to the tops of past entries, and proofShare the part that goes to
+// popular labels' proofs.
+const topShare, proofShare = 16, 32
 
 // auditShare is the part of the budget that an auditor which is catching up may take beyond it.
 const auditShare = 16
@@ -80,17 +80,17 @@ func New(env *role.Env, options Options) (*Replica, error) {
 
 // assemble makes the parts that share the budget and the cores.
 func (r *Replica) assemble(locator *cell.Locator, config *kt.Configuration, o Options) (err error) {
-	caches := o.Budget / cacheShare
-	r.cell = cell.New(r.env, locator, r.ownPartitions, caches-caches/proofShare)
+	tops, proofs := o.Budget/topShare, o.Budget/proofShare
+	r.cell = cell.New(r.env, locator, r.ownPartitions, tops)
 	// An epoch's work comes all at once. It gets only some of the cores, so that lookups go on.
 	r.follower = follow.New(r.env, locator, follow.Options{
 		Configuration: config, Confirmed: r.cell.Remember,
-		Storage: follow.Files{Env: r.env, Locator: locator, Budget: o.Budget - caches, Workers: (o.Workers + 1) / 2},
+		Storage: follow.Files{Env: r.env, Locator: locator, Budget: o.Budget - tops - proofs, Workers: (o.Workers + 1) / 2},
 	})
 	if r.follower.Audits.Enabled() {
 		auditfeed.Serve(r.env, r.cell, r.follower, o.Budget/auditShare)
 	}
-	reads := read.New(config, r.follower, r.holdings, caches/proofShare)
+	reads := read.New(config, r.follower, r.holdings, proofs)
 	r.writer, err = newWriter(r.node, reads, o)
 	if err != nil {
 		return err

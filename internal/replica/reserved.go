@@ -22,11 +22,7 @@ import (
 // treated so: a quicker answer would tell who has lately been looked for.
 
 // Anyone can ask about a reserved label that does not exist, so a full cache drops those alone.
-// A label's paths start again when they are too many, which only old frontiers make them.
-const (
-	mostReserved      = 64
-	mostReservedPaths = 1024
-)
+const mostReserved = 64
 
 // reservedLabel is what a replica has learned of one. None of it can go out of date.
 type reservedLabel struct {
@@ -35,7 +31,6 @@ type reservedLabel struct {
 
 	mu     sync.RWMutex
 	record reservedRecord
-	paths  map[kt.PathQuery]kt.Path
 }
 
 // reservedRecord is a reserved label in the log of some size. It has one version or none.
@@ -86,11 +81,11 @@ func (l *reservedLabel) absent() bool {
 	return len(l.record.value) == 0
 }
 
-// openReserved returns a reader for a reserved label at a size. It reads other paths from prefix.
-func (h *holdings) openReserved(ctx context.Context, name []byte, size kt.Size, prefix kt.PrefixReader) (*reservedReader, error) {
+// openReserved returns a reader for a reserved label at a size.
+func (h *holdings) openReserved(ctx context.Context, name []byte, size kt.Size) (*reservedReader, error) {
 	l := h.reserved.find(name, h.preparer.VRF)
 	l.mu.RLock()
-	reader := &reservedReader{l, l.record, size, h.preparer.VRF, prefix}
+	reader := &reservedReader{l, l.record, size, h.preparer.VRF}
 	l.mu.RUnlock()
 	if reader.record.covers(size) {
 		return reader, nil
@@ -106,6 +101,38 @@ func (h *holdings) openReserved(ctx context.Context, name []byte, size kt.Size, 
 		l.record = *record
 	}
 	return reader, nil
+}
+
+// reservedReader is the kt.LabelReader for one answer about a reserved label.
+type reservedReader struct {
+	label  *reservedLabel
+	record reservedRecord
+	size   kt.Size
+	vrf    *kt.VRFKey
+}
+
+func (r *reservedReader) Count() int {
+	if len(r.record.value) == 0 || r.record.position.Size() > r.size {
+		return 0
+	}
+	return 1
+}
+
+func (r *reservedReader) Position(kt.Version) kt.Position { return r.record.position }
+
+func (r *reservedReader) Commitment(v kt.Version) kt.Hash {
+	return kt.Commit(r.record.opening, r.label.name, v, r.record.value)
+}
+
+func (r *reservedReader) Value(kt.Version) (kt.Opening, []byte, bool) {
+	return r.record.opening, r.record.value, true
+}
+
+func (r *reservedReader) Step(v kt.Version) kt.Step {
+	if steps := &r.label.steps; uint64(v) < uint64(len(steps)) {
+		return steps[v]
+	}
+	return r.vrf.Step(r.label.name, v)
 }
 
 // reservedCall returns the record at its holder's latest size, which is at least the one asked for.

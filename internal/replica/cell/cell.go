@@ -32,15 +32,13 @@ type Cell struct {
 	local    Local
 	peers    *rpc.Peers
 	tops     *topCache
-	bottoms  *bottomCache
 	batchers sync.Map // a route to its *batcher
 }
 
-// New returns a replica's Cell, and starts answering its peers. It caches about budget bytes of their answers.
+// New returns a replica's Cell, and starts answering its peers. It caches about budget bytes of tops.
 func New(env *role.Env, locator *Locator, local Local, budget int64) *Cell {
 	c := &Cell{Locator: locator, env: env, local: local, peers: &rpc.Peers{Host: env.Host}}
-	tops, topBytes := topsWithin(budget/3*2, locator.Place().Log.PartitionBits.All().Len())
-	c.tops, c.bottoms = newTopCache(tops), newBottomCache(budget-topBytes)
+	c.tops = newTopCache(budget, locator.Place().Log.PartitionBits.All().Len())
 	for _, lane := range []Lane{Urgent, Background} {
 		for _, tops := range []bool{false, true} {
 			call, serve := c.method(route{lane: lane, tops: tops})

@@ -55,7 +55,7 @@ func (r *Reader) probe(g Group) {
 func (r *Reader) send(g Group) pendingRead {
 	asked := make(blobs, len(g.Members))
 	for i, member := range g.Members {
-		asked[i] = wire.Append(make([]byte, 0, 96), r.searches[member].rest())
+		asked[i] = wire.Append(make([]byte, 0, 96), &r.searches[member])
 	}
 	return pendingRead{g, r.cell.batcher(route{peer: g.Holder.Name, lane: r.lane}).Enter(asked)}
 }
@@ -66,12 +66,8 @@ func (r *Reader) receive(e pendingRead, bits epoch.Bits, limit time.Duration) er
 		return r.cell.peers.Judge(r.ctx, e.Holder.Name, err)
 	}
 	for i, answer := range answers[index] {
-		s := &r.searches[e.Members[i]]
-		if err := wire.Parse(answer, &bottom{s.paths, int(bits), s.known}); err != nil {
+		if err := wire.Parse(answer, &bottom{paths: r.searches[e.Members[i]].paths, depth: int(bits)}); err != nil {
 			return err
-		}
-		if r.lane == Urgent {
-			r.cell.bottoms.keep(s, int(bits))
 		}
 	}
 	return nil

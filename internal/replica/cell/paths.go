@@ -34,7 +34,7 @@ type search struct {
 	key     kt.SearchKey
 	entries []kt.Position
 	paths   []kt.Path
-	known   int // how many of the paths, from the first, the asker has
+	known   int // how many of the paths, from the first, the asker has: none, unless it runs 0.3.0
 }
 
 // Code is the format of what is asked.
@@ -43,12 +43,6 @@ func (s *search) Code(c *wire.Codec) {
 	wire.Slice(c, &s.entries, func(e *kt.Position, c *wire.Codec) { wire.Uint(c, e) })
 	wire.Uint(c, &s.known)
 	c.Require(s.known < len(s.entries))
-}
-
-// rest leaves out the known paths but the last, from which the others are told as differences.
-func (s *search) rest() *search {
-	from := max(s.known-1, 0)
-	return &search{s.key, s.entries[from:], s.paths[from:], s.known - from}
 }
 
 // bottom is the format of a search's paths below a depth. The path in one entry is sent as its
@@ -105,9 +99,6 @@ func codeEnd(c *wire.Codec, path, before *kt.Path) {
 		path.Leaf = before.Leaf
 	}
 }
-
-// usualBottom is room for most encoded bottoms.
-const usualBottom = 1024
 
 // workbench is the memory in which a peer's searches are answered, one after another.
 type workbench struct {

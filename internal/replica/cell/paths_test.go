@@ -53,62 +53,19 @@ func versioned(key byte, entries ...kt.Position) *search {
 	return s
 }
 
-func blank(s *search) *search {
-	return &search{key: s.key, entries: s.entries, paths: make([]kt.Path, len(s.paths))}
-}
-
 func samePaths(a, b []kt.Path) bool {
 	return slices.EqualFunc(a, b, func(a, b kt.Path) bool {
 		return slices.Equal(a.Siblings, b.Siblings) && a.Leaf == b.Leaf && a.HasLeaf == b.HasLeaf
 	})
 }
 
-func TestCacheKnowsTheEntriesThatASearchStartsWith(t *testing.T) {
-	cache := newBottomCache(0)
-	cache.keep(versioned(1, 3, 5, 6), 0)
-	for want, asked := range map[*search]int{
-		versioned(1, 3, 5, 6): 3, versioned(1, 3, 5): 2, versioned(1, 3, 5, 6, 7): 3, versioned(1, 3, 4, 6): 1,
-		versioned(1, 5, 6): 0, versioned(1+32, 3, 5, 6): 0,
-	} {
-		s := blank(want)
-		if err := cache.recall(s, 0); err != nil || s.known != asked || !samePaths(s.paths[:asked], want.paths[:asked]) {
-			t.Errorf("of entries %v it knew %d, not %d: %v", want.entries, s.known, asked, err)
-		}
-	}
-}
-
-// A search that one peer has answered is sent again when another part of its group fails.
-func TestAKeptSearchCanBeAskedAgain(t *testing.T) {
-	s := versioned(1, 3, 5, 6)
-	newBottomCache(0).keep(s, 0)
-	if err := wire.Parse(wire.Append(nil, s.rest()), new(search)); err != nil {
-		t.Errorf("a peer would refuse it, and all that shares its call: %v", err)
-	}
-}
-
-// The ring is so small that it wraps around hundreds of times.
-func TestRecalledAndFetchedPathsMakeTheWholeSearch(t *testing.T) {
-	r, cache, recalled := rand.New(rand.NewPCG(2, 2)), newBottomCache(0), 0
-	for range 5000 {
-		entries := []kt.Position{0}
-		for r.IntN(4) > 0 && len(entries) < 6 {
-			entries = append(entries, entries[len(entries)-1]+1+kt.Position(r.IntN(2)))
-		}
-		want := versioned(byte(r.IntN(40)), entries...)
-		s := blank(want)
-		err := cache.recall(s, 0)
-		if recalled += s.known; err == nil && s.known < len(entries) {
-			asked := s.rest()
-			answer := wire.Append(nil, &bottom{paths: versioned(s.key[15], asked.entries...).paths, known: asked.known})
-			err = wire.Parse(answer, &bottom{paths: s.paths, known: s.known})
-			cache.keep(s, 0)
-		}
-		if err != nil || !samePaths(s.paths, want.paths) {
-			t.Fatalf("entries %v came out wrong: %v", entries, err)
-		}
-	}
-	if recalled < 1000 {
-		t.Errorf("only %d paths were recalled", recalled)
+// A replica of 0.3.0 names the last path that it has cached, and gets the others as differences from it.
+func TestPathsThatTheAskerKnowsAreNotSent(t *testing.T) {
+	want := versioned(1, 3, 5, 6)
+	got := []kt.Path{want.paths[0], {}, {}}
+	answer, whole := wire.Append(nil, &bottom{paths: want.paths, known: 1}), wire.Append(nil, &bottom{paths: want.paths})
+	if err := wire.Parse(answer, &bottom{paths: got, known: 1}); err != nil || !samePaths(got, want.paths) || len(answer) >= len(whole) {
+		t.Errorf("%d bytes of %d gave %v: %v", len(answer), len(whole), got, err)
 	}
 }
 

@@ -63,13 +63,9 @@ func (r *Reader) ReadPaths(queries []kt.PathQuery, paths []kt.Path) error {
 	r.remote = r.remote[:0]
 	for i := range r.searches {
 		r.turn.Yield()
-		var err error
-		if s := &r.searches[i]; place.Holds(bits.OfKey(&s.key)) {
-			err = r.held.Paths(&s.key, s.entries, s.paths)
-		} else if err = r.cell.bottoms.recall(s, int(bits)); s.known < len(s.paths) {
+		if s := &r.searches[i]; !place.Holds(bits.OfKey(&s.key)) {
 			r.remote = append(r.remote, i)
-		}
-		if err != nil {
+		} else if err := r.held.Paths(&s.key, s.entries, s.paths); err != nil {
 			return err
 		}
 	}

@@ -32,20 +32,14 @@ const (
 	topBytesPerPartition = 68
 )
 
-// newTopCache returns a cache of some number of tops.
-func newTopCache(tops int) *topCache {
+// newTopCache returns a cache of as many tops as fit in a budget.
+func newTopCache(budget int64, partitions int) *topCache {
+	tops := min(max(budget/int64(partitions*topBytesPerPartition), fewestTops), mostTops)
 	t := &topCache{levels: make([][]levelSlot, levelCount), recent: make([]topSlot, tops/2), high: make([]topSlot, tops/4)}
 	for level := range t.levels {
 		t.levels[level] = make([]levelSlot, tops/4/levelCount)
 	}
 	return t
-}
-
-// topsWithin returns how many tops to keep in a budget, and the bytes that they take.
-func topsWithin(budget int64, partitions int) (tops int, bytes int64) {
-	each := int64(partitions) * topBytesPerPartition
-	count := min(max(budget/each, fewestTops), mostTops)
-	return int(count), count * each
 }
 
 type topSlot = atomic.Pointer[entryTop]

@@ -13,7 +13,7 @@ import (
 
 func TestOldTopsDoNotEvictThoseOfTheLastHour(t *testing.T) {
 	const last, hour = 1_000_000, 3600
-	cache, tops := newTopCache(mostTops), map[kt.Position]*epoch.Top{}
+	cache, tops := newTopCache(mostTops*topBytesPerPartition, 1), map[kt.Position]*epoch.Top{}
 	cache.remember(last, new(epoch.Top))
 	for _, first := range []kt.Position{last - hour, 0} {
 		for entry := first; entry < first+hour; entry++ {
@@ -31,8 +31,7 @@ func TestOldTopsDoNotEvictThoseOfTheLastHour(t *testing.T) {
 func TestTheCacheOfTopsKeepsToItsBudget(t *testing.T) {
 	const budget, last = 32 << 20, 40_000
 	for _, partitions := range []int{2, 256, 1024} {
-		tops, _ := topsWithin(budget, partitions)
-		cache, top, kept := newTopCache(tops), new(epoch.Top), 0
+		cache, top, kept := newTopCache(budget, partitions), new(epoch.Top), 0
 		for entry := range kt.Position(last) {
 			cache.remember(entry, top)
 			cache.add(entry, top)
@@ -62,7 +61,7 @@ func FuzzRoots(f *testing.F) {
 
 func TestOnlyTopsThatAreLikelyToBeWantedAgainAreAdmitted(t *testing.T) {
 	const last, old, high = 10_000_000, 1_000_000, 5<<highLevel - 1
-	cache := newTopCache(mostTops)
+	cache := newTopCache(mostTops*topBytesPerPartition, 1)
 	cache.remember(last, new(epoch.Top))
 	if cache.admit(old) || !cache.admit(old) || !cache.admit(last-100) || !cache.admit(high) {
 		t.Error("an old entry must be admitted the second time, and a recent or high one the first")
