@@ -53,6 +53,9 @@ func (r *Router) answerBatch(ctx context.Context, question *protocol.Question, g
 	if err != nil {
 		return api.Reply{}, err
 	}
+	if err := b.enter(ctx, valid, question.Here); err != nil {
+		return api.Reply{}, err
+	}
 	if err := b.chooseHead(ctx, valid); err != nil {
 		return api.Reply{}, err
 	}
@@ -86,7 +89,7 @@ func (b *batch) parseAll(whole *api.Request, grant *query.Grant) (valid []int, e
 	if err != nil {
 		return nil, err
 	}
-	if err := b.ticket.Hold(len(requests)*queryCost + min(len(requests), batchTasks)*taskCost); err != nil {
+	if err := b.ticket.Hold(len(requests) * queryCost); err != nil {
 		return nil, err
 	}
 	b.queries, b.results = make([]*query.Query, len(requests)), make([]api.BatchResult, len(requests))
@@ -110,6 +113,21 @@ func (b *batch) parseAll(whole *api.Request, grant *query.Grant) (valid []int, e
 		q.Lane, q.Short = b.lane, b.pin.Request.Short
 	}
 	return valid, nil
+}
+
+// enter waits for the batch's first turn, and only then holds the memory of its tasks.
+func (b *batch) enter(ctx context.Context, valid []int, delegated bool) error {
+	if len(valid) == 0 {
+		return nil
+	}
+	enter := b.env.Scheduler.Enter
+	if delegated {
+		enter = b.env.Scheduler.Continue
+	}
+	if err := enter(ctx, b.queries[valid[0]].Class()); err != nil {
+		return err
+	}
+	return b.ticket.Grow(min(len(valid), batchTasks) * taskCost)
 }
 
 // screenUnlisted withholds what the token may not see.

@@ -344,7 +344,7 @@ func TestATokensCostlyWorkGoesAfterEveryoneElses(t *testing.T) {
 			return func(context.Context) error { c.sleep(time.Second); return task(ctx) }
 		}
 		c.run(t,
-			c.offer(200, 2*time.Second, &costly, func() error { return c.serve(class, greedy, 50, 4*lookupCost) }),
+			c.offer(200, 3*time.Second, &costly, func() error { return c.serve(class, greedy, 50, 4*lookupCost) }),
 			afterAWhile(c.offer(500, time.Second, &lookups, c.lookups(edgeToken()))),
 			afterAWhile(c.offer(2, time.Second, &syncs, func() error { return c.serve(admission.Sync, nil, 450, 2*lookupCost) })))
 		if costly.answered < 100 || costly.refused == 0 {
@@ -448,7 +448,7 @@ func TestNoTokenOrBulkWorkTakesAllTheMemory(t *testing.T) {
 		fill(admission.Monitor, edgeToken), fill(admission.Sync, edgeToken),
 		fill(admission.Lookup, func() *admission.Account { return one }), fill(admission.Lookup, edgeToken),
 	}
-	if want := []int64{memory/2 - piece, memory*5/8 - piece, memory*3/4 - piece, memory*7/8 - piece}; !slices.Equal(held, want) {
+	if want := []int64{memory*3/8 - piece, memory*7/16 - piece, memory*11/16 - piece, memory*15/16 - piece}; !slices.Equal(held, want) {
 		t.Errorf("the memory filled to %v, not %v", held, want)
 	}
 	if err := s.Open(admission.Urgent, nil).Hold(piece); !api.Is(err, api.Overloaded) || api.AsError(err).RetryAfter == 0 {
@@ -465,6 +465,101 @@ func TestNoTokenOrBulkWorkTakesAllTheMemory(t *testing.T) {
 	}
 	if s.Held() != 0 {
 		t.Errorf("%d bytes are still held", s.Held())
+	}
+}
+
+func TestAnEdgeServersMonitoringTakesNoneOfItsLookupsMemory(t *testing.T) {
+	const memory, piece = 1 << 20, 1 << 10
+	lookupsBeside := func(monitoring, own *admission.Account) (n int) {
+		s := admission.New(host.OS{}, 1, memory)
+		s.Open(admission.Monitor, monitoring).Force(memory / 2)
+		for s.Open(admission.Lookup, own).Hold(piece) == nil {
+			n++
+		}
+		return n
+	}
+	edge := edgeToken()
+	if own, others := lookupsBeside(edge, edge), lookupsBeside(edgeToken(), edgeToken()); own != others || own < memory/piece/5 {
+		t.Errorf("%d lookups fit beside the token's own monitoring, and %d beside another's", own, others)
+	}
+}
+
+// Each batch has eight proofs, and the crowd is two seconds of work.
+func TestACrowdOfBatchesWaitsWithFewUnderWay(t *testing.T) {
+	const crowd, proofs, proof = 500, 8, 500 * time.Microsecond
+	c := newCore(t)
+	underWay, most := 0, 0
+	batch := func(enter func(context.Context, admission.Class) error) error {
+		ctx := c.Open(admission.Monitor, nil).Context(ctx)
+		if err := enter(ctx, admission.Monitor); err != nil {
+			return err
+		}
+		underWay++
+		most = max(most, underWay)
+		defer func() { underWay-- }()
+		return c.Each(ctx, admission.Monitor, proofs, func(int, *admission.Turn) error { c.compute(proof); return nil })
+	}
+	var phones, peers, syncs outcome
+	c.run(t, c.offer(10*crowd, time.Second/10, &phones, func() error { return batch(c.Enter) }),
+		c.offer(10, time.Second, &peers, func() error { return batch(c.Continue) }),
+		c.offer(10, 2*time.Second, &syncs, func() error { return c.serve(admission.Sync, nil, 1, proof) }))
+	if phones.refused+peers.refused+syncs.refused > 0 || most > 8 || max(peers.longest, syncs.longest) > 20*time.Millisecond {
+		t.Errorf("%d were under way at once; phones came to %+v, peers to %+v, and syncs to %+v", most, phones, peers, syncs)
+	}
+}
+
+// stalled is a machine whose gate makes no round until it is let go.
+type stalled struct {
+	host.Host
+	next chan struct{} // the next task to start waits for it
+}
+
+func (s *stalled) Go(task func()) {
+	wait := s.next
+	s.next = nil
+	s.Host.Go(func() {
+		if wait != nil {
+			_ = s.Wait(ctx, wait, host.Forever)
+		}
+		task()
+	})
+}
+
+func TestWhileLookupsWaitAllBulkWorkHasAQuarterOfOneCore(t *testing.T) {
+	const cores, step, stall = 8, 500 * time.Microsecond, 400 * time.Millisecond
+	base, resume := sim.New(t, 1).Operator.Host, make(chan struct{})
+	s := admission.New(&stalled{base, resume}, cores, admission.Unlimited)
+	for range 100 * cores {
+		base.Go(func() { _ = s.Admit(ctx, admission.Lookup, nil) })
+	}
+	var computed time.Duration
+	over := func(d time.Duration) (cores float64) {
+		before := computed
+		_ = host.Sleep(ctx, base, d)
+		return float64(computed-before) / float64(d)
+	}
+	over(time.Millisecond)
+	base.Go(func() {
+		_ = s.Each(ctx, admission.Monitor, 4000, func(int, *admission.Turn) error { computed += step; return host.Sleep(ctx, base, step) })
+	})
+	waiting := over(stall)
+	close(resume)
+	if after := over(stall / 10); waiting < 0.2 || waiting > 0.3 || after < cores*0.8 {
+		t.Errorf("bulk work had %.2f cores while lookups waited, and %.2f once they had started", waiting, after)
+	}
+}
+
+func TestOnOneCoreOnlyUpdatesStartWhileAnEpochIsApplied(t *testing.T) {
+	const applying = 200 * time.Millisecond
+	c := newCore(t)
+	var updates, writes outcome
+	c.run(t, func(context.Context) error { return c.Apply(func() error { c.sleep(applying); return nil }) }, func(ctx context.Context) error {
+		c.sleep(time.Millisecond)
+		return host.All(ctx, c, c.offer(20, applying, &updates, func() error { return c.serve(admission.Owner, nil, 1, lookupCost) }),
+			c.offer(20, applying, &writes, func() error { return c.serve(admission.Write, nil, 1, lookupCost) }))
+	})
+	if updates.refused+writes.refused > 0 || updates.longest > time.Millisecond || writes.longest < applying*9/10 {
+		t.Errorf("updates came to %+v, and the move's writes to %+v", updates, writes)
 	}
 }
 

@@ -30,6 +30,7 @@ type gate struct {
 	pacing  atomic.Bool
 	backlog [lanes]atomic.Int64 // the cost of the work that waits
 	queues  [lanes]fairQueue
+	cleared host.Signal // fires when nothing is awaited any more
 }
 
 // Each class of short work has a lane at the gate. Requests for bulk work share the last, since reading one is short work.
@@ -59,7 +60,11 @@ func (s *Scheduler) queueAtGate(ctx context.Context, class Class, account *Accou
 	lane := min(class, Sync)
 	cost, q := int64(classes[lane].cost), &s.gate.queues[lane]
 	s.gate.backlog[lane].Add(cost)
-	defer s.gate.backlog[lane].Add(-cost)
+	defer func() {
+		if s.gate.backlog[lane].Add(-cost); lane <= Lookup && s.gate.awaited() == 0 {
+			s.gate.cleared.Fire()
+		}
+	}()
 	if lane == Lookup {
 		account.backlog.Add(cost)
 		defer account.backlog.Add(-cost)

@@ -16,12 +16,12 @@ type memory struct {
 	bulk     atomic.Int64 // the part of held that bulk work has
 }
 
-// bulkLimit leaves memory for lookups whatever bulk work wants, and for syncs whatever monitoring does.
+// bulkLimit leaves half of the memory to short work whatever bulk work wants, and some to syncs whatever monitoring does.
 func (m *memory) bulkLimit(class Class) int64 {
 	if class == Sync {
-		return m.capacity / 4 * 3
+		return m.capacity / 2
 	}
-	return m.capacity / 8 * 5
+	return m.capacity / 16 * 7
 }
 
 // Ticket is one request's claim on a server, from when it is read until its reply has been sent.
@@ -31,6 +31,7 @@ type Ticket struct {
 	account   *Account
 	class     Class
 	arrived   atomic.Int64 // the uptime of its first turn
+	begun     atomic.Bool  // it has had that turn
 	held      atomic.Int64
 }
 
@@ -58,10 +59,10 @@ func TicketOf(ctx context.Context) *Ticket {
 
 // Hold adds to the memory of a request whose work has not begun, or refuses. An account may hold no more
 // than remains free, so one alone gets about half and there is always some for the next. Bulk work shares
-// a part of the memory by the same rule.
+// a part of the memory by the same rule, and an account's does not count against its lookups.
 func (t *Ticket) Hold(bytes int) error { return t.reserve(bytes, false) }
 
-// Grow is Hold for a request that is under way. An eighth of the memory is kept for those. Otherwise
+// Grow is Hold for a request that is under way. A sixteenth of the memory is kept for those. Otherwise
 // the requests that wait would take it all, and none could finish.
 func (t *Ticket) Grow(bytes int) error { return t.reserve(bytes, true) }
 
@@ -70,7 +71,7 @@ func (t *Ticket) reserve(bytes int, underWay bool) error {
 		return nil
 	}
 	m, n := &t.scheduler.memory, int64(bytes)
-	kept := m.capacity / 8
+	kept := m.capacity / 16
 	if underWay {
 		kept = 0
 	}
@@ -111,8 +112,16 @@ func (t *Ticket) add(n int64) (all, bulk, own int64) {
 	if t.class.bulk() {
 		bulk = m.bulk.Add(n)
 	}
-	return m.held.Add(n), bulk, t.account.held.Add(n)
+	return m.held.Add(n), bulk, t.account.held(t.class).Add(n)
 }
+
+func (t *Ticket) begin() {
+	if t != nil {
+		t.begun.Store(true)
+	}
+}
+
+func (t *Ticket) hasBegun() bool { return t != nil && t.begun.Load() }
 
 // arrival returns the time by which all of a request's turns queue, so that requests finish one after
 // another. If they shared the processors, a backlog would have them all run out of time together.

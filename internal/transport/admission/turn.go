@@ -14,12 +14,10 @@ const (
 	// A slice is how long bulk work computes between two polls of the network, and so about the longest
 	// that it holds up a lookup. A poll costs some tens of microseconds.
 	shortSlice, longSlice = 250 * time.Microsecond, 2 * time.Millisecond
-	// Lookups that wait may have up to shortShare times as long as bulk work has just had.
-	shortShare = 3
+	// While lookups wait, bulk work has one part in keptPart of one core.
+	keptPart = 4
 	// A server counts as answering lookups for this long after one.
 	lookupMemory = time.Second
-	// While lookups wait at the gate for more than longBacklog, bulk work has one turn.
-	longBacklog = 25 * time.Millisecond
 	// resumePatience is the longest wait of work that has begun.
 	resumePatience = 5 * time.Second
 )
@@ -59,6 +57,23 @@ func (s *Scheduler) Turn(ctx context.Context, class Class) Turn {
 		t.account = t.ticket.account
 	}
 	return t
+}
+
+// Enter waits until a request of many turns may have its first. Until then it needs no tasks, and no memory for
+// its results. Its turns go before those of later requests, so few are under way at once however many wait.
+func (s *Scheduler) Enter(ctx context.Context, class Class) error {
+	turn := s.Turn(ctx, class)
+	defer turn.End()
+	return turn.Begin()
+}
+
+// Continue is Enter for a part of a request that has entered at another server, which holds its memory meanwhile.
+// It goes before the requests of its class that wait here.
+func (s *Scheduler) Continue(ctx context.Context, class Class) error {
+	if ticket := TicketOf(ctx); ticket != nil {
+		ticket.arrival(s.host.Uptime() - min(classes[class].patience, classes[class].lag))
+	}
+	return s.Enter(ctx, class)
 }
 
 // Each runs job(0) to job(n-1) side by side, each in a turn, and returns the first error in their order.
@@ -119,7 +134,7 @@ func (t *Turn) take() error {
 	s.turns.Unlock()
 	if queued {
 		patience := class.patience
-		if t.resumed {
+		if t.resumed || t.ticket.hasBegun() {
 			patience = resumePatience
 		}
 		began := t.since
@@ -131,6 +146,7 @@ func (t *Turn) take() error {
 		}
 	}
 	t.held = w
+	t.ticket.begin()
 	return nil
 }
 
@@ -147,21 +163,23 @@ func (t *Turn) Yield() {
 	if s.turns.lookupsAt(t.since) {
 		slice = shortSlice
 	}
-	if unpolled := time.Duration(s.turns.unpolled.Add(int64(used))); unpolled >= slice {
+	if time.Duration(s.turns.unpolled.Add(int64(used))) >= slice {
 		s.turns.unpolled.Store(0)
-		t.since = s.standBack(t.since + shortShare*unpolled)
+		s.host.Yield()
+		t.since = s.host.Uptime()
+	}
+	if s.gate.awaited() > 0 {
+		s.standBack(min(used, longestCharge))
+		t.since = s.host.Uptime()
 	}
 }
 
-// standBack yields until no lookup waits at the gate, or until an uptime, and returns the uptime. One yield
-// lets only one round through, which is too few if the steps of bulk work are much longer than a slice.
-func (s *Scheduler) standBack(until time.Duration) time.Duration {
-	for {
-		s.host.Yield()
-		if now := s.host.Uptime(); now >= until || s.gate.awaited() == 0 {
-			return now
-		}
-	}
+// standBack sleeps until no lookup waits at the gate. To yield instead would keep the processor: the runtime
+// takes tasks from a busy one's queue only if the network has none for it, and a task that yields is always there.
+// So that a flood of lookups stops nothing for good, all turns together keep a part of one core.
+func (s *Scheduler) standBack(used time.Duration) {
+	limit := used * time.Duration(keptPart*s.cores-1)
+	_ = s.gate.cleared.Until(context.Background(), s.host, limit, func() bool { return s.gate.awaited() == 0 }) // either way it goes on
 }
 
 // End lets another task compute. It does nothing to a turn that has not begun.
@@ -213,6 +231,9 @@ func (s *Scheduler) dispatch(now time.Duration) {
 			heap.Fix(&q.waiters, 0)
 			continue
 		}
+		if q.applying && s.cores == 1 && classes[first.class].lag > 0 { // half of one core would double the epoch's time
+			return
+		}
 		// Costly work makes garbage and has long steps, which lookups feel even though it yields.
 		first.overdrawn = until > 0
 		if first.overdrawn && q.overdrawn >= max(s.cores/4, 1) && q.lookupsAt(now) {
@@ -233,8 +254,6 @@ func (q *turns) count(w *waiter, change int) {
 // page keeps its core and cannot yield, so a quarter of them are kept for lookups while there are any.
 func (s *Scheduler) turnLimit(now time.Duration) int {
 	switch {
-	case time.Duration(s.gate.awaited()) > longBacklog*time.Duration(s.cores):
-		return 1
 	case s.turns.applying:
 		return max(s.cores/2, 1)
 	case s.turns.lookupsAt(now):

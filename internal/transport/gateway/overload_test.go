@@ -137,12 +137,12 @@ func TestABatchTakesOnlyTheMemoryOfBulkWork(t *testing.T) {
 	r := newRig(t, 4<<20, mirror)
 	search := api.Request{Op: api.OpSearch}
 	batch := api.Request{Op: api.OpBatch, Body: api.EncodeBatch([]api.Request{search, search})}
-	r.occupy(admission.Monitor, r.scheduler.Memory()/2)
+	r.occupy(admission.Monitor, r.scheduler.Memory()/8*3)
 	if _, err := r.send(api.Request{Op: api.OpContactMonitor}); !api.Is(err, api.Overloaded) {
 		t.Errorf("with its share full, monitoring got %v", err)
 	}
 	must(r.send(batch))
-	r.occupy(admission.Sync, r.scheduler.Memory()/8)
+	r.occupy(admission.Sync, r.scheduler.Memory()/16)
 	if _, err := r.send(batch); !api.Is(err, api.Overloaded) {
 		t.Errorf("with its share full, a batch got %v", err)
 	}
