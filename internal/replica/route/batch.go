@@ -54,7 +54,13 @@ func (r *Router) answerBatch(ctx context.Context, question *protocol.Question, g
 		return api.Reply{}, err
 	}
 	if err := b.enter(ctx, valid, question.Here); err != nil {
-		return api.Reply{}, err
+		if !question.Here {
+			return api.Reply{}, err
+		}
+		for _, i := range valid { // refusing the call would cost the caller the rest of its batch
+			b.results[i].Err = api.AsError(err)
+		}
+		valid = nil
 	}
 	if err := b.chooseHead(ctx, valid); err != nil {
 		return api.Reply{}, err
