@@ -19,10 +19,11 @@ func (l *Leaf) Value() Hash {
 
 func (h *Hash) raw() *[hashSize]byte { return (*[hashSize]byte)(h) }
 
-// differs is !=, without the call that the compiler would make.
-func (h *Hash) differs(other *Hash) bool {
+// difference is 1 if two hashes differ, and otherwise 0. It makes no call, and has no branch.
+func (h *Hash) difference(other *Hash) int {
 	word := func(h *Hash, i int) uint64 { return binary.LittleEndian.Uint64(h[8*i:]) }
-	return word(h, 0)^word(other, 0)|(word(h, 1)^word(other, 1))|(word(h, 2)^word(other, 2))|(word(h, 3)^word(other, 3)) != 0
+	bits := word(h, 0) ^ word(other, 0) | (word(h, 1) ^ word(other, 1)) | (word(h, 2) ^ word(other, 2)) | (word(h, 3) ^ word(other, 3))
+	return int((bits | -bits) >> 63)
 }
 
 // PrefixBatch computes many nodes of prefix trees together, which is quicker than one by one.

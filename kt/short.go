@@ -97,7 +97,7 @@ func (r *recorder) markKnown() {
 }
 
 func (r *recorder) shortenPrefixes(out []byte) []byte {
-	out = r.appendKeys(out)
+	out, parted := r.appendKeys(out)
 	r.short.trails = resetTrails(r.short.trails, len(r.versions))
 	start := 0
 	for _, end := range r.proofEnds {
@@ -107,7 +107,10 @@ func (r *recorder) shortenPrefixes(out []byte) []byte {
 		for _, l := range lookups {
 			key, path, t := &r.versions[l.version].Key, &r.paths[l.query], &r.short.trails[l.version]
 			out = t.appendEnd(append(out, byte(l.version)), key, path)
-			needs := r.needs(key, lookups)
+			var needs depthSet
+			if known < parted {
+				needs = r.needs(key, lookups)
+			}
 			out = t.appendChanges(out, path.Siblings, r.queries[l.query].Known, min(known, len(path.Siblings)), &needs)
 		}
 	}
@@ -115,22 +118,23 @@ func (r *recorder) shortenPrefixes(out []byte) []byte {
 }
 
 // appendKeys appends as much of the search keys as steers their paths and tells them apart.
-func (r *recorder) appendKeys(out []byte) []byte {
-	length := 0
-	for i := range r.paths {
-		length = max(length, len(r.paths[i].Siblings))
-	}
+// It also returns the depth by which all their paths have parted.
+func (r *recorder) appendKeys(out []byte) (_ []byte, parted int) {
 	for i := range r.versions {
 		for j := range i {
-			length = max(length, SharedBits(&r.versions[i].Key, &r.versions[j].Key)+1)
+			parted = max(parted, SharedBits(&r.versions[i].Key, &r.versions[j].Key)+1)
 		}
+	}
+	length := parted
+	for i := range r.paths {
+		length = max(length, len(r.paths[i].Siblings))
 	}
 	length = min((length+7)/8, hashSize)
 	out = append(out, byte(len(r.versions)), byte(length))
 	for i := range r.versions {
 		out = append(out, r.versions[i].Key[:length]...)
 	}
-	return out
+	return out, parted
 }
 
 // depthSet is a set of depths in a prefix tree.
@@ -140,7 +144,7 @@ type depthSet struct {
 }
 
 func (s *depthSet) has(depth int) bool {
-	return depth >= s.from && s.except[depth/64]>>(depth%64)&1 == 0
+	return depth >= s.from && s.except[uint(depth)/64]>>(uint(depth)%64)&1 == 0
 }
 
 // needs returns the depths at which a PrefixProof takes its element from this key's path. Where paths
@@ -173,16 +177,21 @@ func (t *trail) appendChanges(out []byte, siblings []Hash, unread, known int, ne
 	had := t.reach(len(siblings))
 	unread = min(unread, known)
 	copy(had[unread:], siblings[unread:known])
-	marks := len(out)
-	out = append(out, make([]byte, (len(siblings)-known+7)/8)...)
+	marks, end := len(out), len(out)+(len(siblings)-known+7)/8
+	out = slices.Grow(out, end-marks+(len(siblings)-known)*hashSize)
+	out = out[:cap(out)]
+	clear(out[marks:end])
+	// No branch could guess which differ. So each is written, and only those are not written over.
 	for depth := known; depth < len(siblings); depth++ {
-		if had[depth].differs(&siblings[depth]) && needs.has(depth) {
+		if needs.has(depth) {
+			at, differs := uint(depth-known), had[depth].difference(&siblings[depth])
 			had[depth] = siblings[depth]
-			out[marks+(depth-known)/8] |= 0x80 >> ((depth - known) % 8)
-			out = append(out, had[depth][:]...)
+			*(*Hash)(out[end:]) = siblings[depth]
+			out[marks+int(at/8)] |= byte(differs << 7 >> (at % 8))
+			end += differs * hashSize
 		}
 	}
-	return out
+	return out[:end]
 }
 
 // shortenLog appends what the InclusionProof is about, and then the elements that no held top has.

@@ -98,7 +98,7 @@ func (b *benchStore) addLabels(l fullLog) (leaves [filledShards][]leaf) {
 				leaves[shard] = append(leaves[shard], leaf{Leaf: kt.Leaf{Key: step.Key, Commitment: kt.Commit(r.opening, name(i), v, r.value)}, Added: added})
 			}
 		}
-		b.tables[b.bits.OfLabel(hashOf(i))].set(hashOf(i), item{record: wire.Append(nil, &r)}, space)
+		b.tables[b.bits.OfLabel(hashOf(i))].set(item{hash: hashOf(i), record: wire.Append(nil, &r)}, space)
 	}
 	return leaves
 }

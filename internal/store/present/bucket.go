@@ -31,7 +31,7 @@ func (s *subtree) gather(room bucket, index int, entry stamp) bucket {
 
 // lateBy returns the start of a bucket's late leaves, or zero if the shard had none by an entry.
 func (s *subtree) lateBy(place *bucketPlace, entry stamp) uint32 {
-	if place.late == 0 || entry < s.late[0].Added {
+	if entry <= s.laidOut {
 		return 0
 	}
 	return place.late

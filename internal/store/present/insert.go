@@ -21,20 +21,14 @@ func levelsFor(leaves, bucketSize int) int { return bits.Len(uint(leaves / bucke
 // newSubtree lays out leaves, which are in order of key, so that each of the kept entries can be read.
 // The last of those must have them all.
 func newSubtree(p *pool, depth, bucketSize int, sorted []leaf, kept []stamp) (*subtree, error) {
-	s := &subtree{depth: depth, bucketSize: bucketSize, levels: levelsFor(len(sorted), bucketSize), sorted: sorted}
-	s.layout, s.laidOut = 1, kept[len(kept)-1]
+	s := &subtree{depth: depth, bucketSize: bucketSize, levels: levelsFor(len(sorted), bucketSize)}
+	s.setLeaves(sorted, kept[len(kept)-1])
 	s.takeCells(p)
 	clear(s.nodes)
-	s.buckets = make([]bucketPlace, 1<<s.levels+1)
 	changed := make([][]int, len(kept)) // the buckets' nodes, by the first kept entry that has a leaf
 	for i := range sorted {
-		index := s.nodeOf(&sorted[i].Key)
-		s.buckets[s.bucketOf(index)+1].start++
 		first, _ := slices.BinarySearch(kept, sorted[i].Added)
-		changed[first] = appendDistinct(changed[first], index)
-	}
-	for i := range 1 << s.levels {
-		s.buckets[i+1].start += s.buckets[i].start
+		changed[first] = appendDistinct(changed[first], s.nodeOf(&sorted[i].Key))
 	}
 	r := rehashings.Get().(*rehashing)
 	defer r.close()
@@ -44,6 +38,18 @@ func newSubtree(p *pool, depth, bucketSize int, sorted []leaf, kept []stamp) (*s
 		}
 	}
 	return s, nil
+}
+
+// setLeaves puts all the leaves of an entry in their buckets.
+func (s *subtree) setLeaves(sorted []leaf, entry stamp) {
+	s.sorted, s.late, s.buckets = sorted, nil, make([]bucketPlace, 1<<s.levels+1)
+	s.layout, s.laidOut = s.layout+1, entry
+	for i := range sorted {
+		s.buckets[s.bucketOf(s.nodeOf(&sorted[i].Key))+1].start++
+	}
+	for i := range 1 << s.levels {
+		s.buckets[i+1].start += s.buckets[i].start
+	}
 }
 
 func appendDistinct(ascending []int, next int) []int {
@@ -155,6 +161,15 @@ func (s *subtree) crowded(slack float64) bool {
 func (s *shard) layOut(bucketSize int, kept []stamp) error {
 	sorted := allocate[leaf](0, s.leaves())
 	s.each(kept[len(kept)-1], func(l *leaf) { sorted = append(sorted, *l) })
+	if levelsFor(len(sorted), bucketSize) == s.levels { // so no hash changes
+		same := s.subtree
+		same.bucketSize = bucketSize
+		same.setLeaves(sorted, kept[len(kept)-1])
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.subtree = same
+		return nil
+	}
 	fresh, err := newSubtree(s.older.pool, s.depth, bucketSize, sorted, kept)
 	if err == nil {
 		fresh.layout += s.layout

@@ -176,7 +176,7 @@ func (l *loader) loadRecords(shard epoch.Partition, copied *shardCopy) error {
 		if l.bits.OfLabel(hash) != shard {
 			return errMisplaced
 		}
-		l.tables[shard].set(hash, item{record: encoded[header:end]}, space)
+		l.tables[shard].set(item{hash: hash, record: encoded[header:end]}, space)
 		encoded = encoded[end:]
 	}
 	return nil

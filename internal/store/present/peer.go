@@ -47,24 +47,22 @@ func (s *shard) copyLeaves(to *shardCopy, entry stamp) {
 	s.each(entry, to.addLeaf)
 }
 
-// copyRecords goes in order of hash, so that a simulated run does not depend on a map's.
 func (t *table) copyRecords(to *shardCopy, wanted func(epoch.LabelHash) bool) error {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
-	var hashes []epoch.LabelHash
-	for hash := range t.refs {
-		if wanted(hash) {
-			hashes = append(hashes, hash)
+	var l lines
+	for _, s := range t.slots {
+		if s.after == 0 {
+			continue
 		}
-	}
-	slices.SortFunc(hashes, epoch.LabelHash.Compare)
-	for _, hash := range hashes {
-		record, err := t.at(hash, to.recordsAt)
-		if err != nil {
-			return err
-		}
-		if record != nil {
-			to.addRecord(hash, record)
+		if hash := t.get(s.after - 1).hash; wanted(hash) {
+			record, err := t.at(hash, to.recordsAt, &l)
+			if err != nil {
+				return err
+			}
+			if record != nil {
+				to.addRecord(hash, record)
+			}
 		}
 	}
 	return nil

@@ -36,7 +36,7 @@ type foundRung struct {
 // Open readies r for a confirmed size, and a label that the store holds. The caller must call Close.
 func (r *Reader) Open(s *Store, hash epoch.LabelHash, size kt.Size) error {
 	r.OpenTree(s, size)
-	if err := s.tables[s.bits.OfLabel(hash)].find(&r.Record, hash, size); err != nil {
+	if err := s.tables[s.bits.OfLabel(hash)].find(&r.Record, hash, size, &r.lines); err != nil {
 		return err
 	}
 	return r.store.keeps(r.size)

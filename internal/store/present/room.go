@@ -43,7 +43,7 @@ func (s *Store) Room() *protocol.Room {
 		room.Leaves += int64(shard.leaves())
 		shard.mu.RUnlock()
 		table.mu.RLock()
-		room.Records, room.RecordBytes = room.Records+int64(len(table.refs)), room.RecordBytes+table.bytes()
+		room.Records, room.RecordBytes = room.Records+int64(table.labels), room.RecordBytes+table.bytes()
 		table.mu.RUnlock()
 	}
 	return room

@@ -32,7 +32,6 @@ type bucketPlace struct {
 type shard struct {
 	mu sync.RWMutex // the one writer reads without it
 	subtree
-	touched uint32
 }
 
 type subtree struct {

@@ -41,19 +41,12 @@ func (l *lines) touch() {
 	l.bytes, l.sum = l.bytes[:0], sum
 }
 
-func touchAll(cells []cell) (sum uint32) {
-	for i := range cells {
-		sum += cells[i].link
-	}
-	return sum
-}
-
 // spot is a key's bucket, which is about to be used.
 type spot struct {
 	*shard
 	node   int
-	traced bool   // its trail is remembered, so its leaves will hardly be read
-	next   uint32 // of its late leaves to touch
+	traced bucketState // that a remembered trail is for. If it is still so, the leaves will not be read
+	next   uint32      // of its late leaves to touch
 }
 
 // wantHeads adds the lock of a key's shard and the heads of its arrays, and the start of the key's slot for a trail.
@@ -72,7 +65,7 @@ func (l *lines) touchBuckets(spots []spot, second func()) {
 	l.touch()
 	for i := range spots {
 		s := &spots[i]
-		if s.traced {
+		if s.traced == s.stateOf(s.node) {
 			continue
 		}
 		place := s.buckets[s.bucketOf(s.node):][:2]

@@ -45,16 +45,16 @@ func (t trails) slotOf(key *kt.SearchKey) *trailSlot {
 	return &t[uint64(be.Uint32(key[8:]))*uint64(len(t))>>32] // a key is random
 }
 
-// wantTrail adds a key's trail, and reports whether there is one. It may be out of date.
-func (l *lines) wantTrail(s *trailSlot, key *kt.SearchKey) bool {
+// wantTrail adds a key's trail, if there is one, and returns what it is for.
+func (l *lines) wantTrail(s *trailSlot, key *kt.SearchKey) bucketState {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.key != start(key) {
-		return false
+		return bucketState{}
 	}
 	want(l, s.ends[:s.endCount])
 	want(l, s.siblings[:s.siblingCount])
-	return true
+	return s.bucket
 }
 
 // find sets l to a key's leaf, if its trail ends there.

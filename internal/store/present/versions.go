@@ -61,14 +61,18 @@ func (h horizon) reads(from, until stamp) bool {
 	return min(until>>rest<<rest, h.end) > max(from, h.oldest)
 }
 
-// prune copies those of a node's versions that searches read, and counts them. It may do so in place.
-func (h horizon) prune(to, list []cell) (count int, until stamp) {
+// prune moves those of a node's versions that searches read to the start, and counts them.
+// It also returns the entry since which the node has had its latest value.
+func (h horizon) prune(list []cell) (count int, until stamp) {
 	for i := range list {
 		from := until
-		to[count], until = list[i], list[i].link
-		if h.reads(from, until) {
-			count++
+		if until = list[i].link; !h.reads(from, until) {
+			continue
 		}
+		if count < i {
+			list[count] = list[i]
+		}
+		count++
 	}
 	return count, until
 }
@@ -76,7 +80,7 @@ func (h horizon) prune(to, list []cell) (count int, until stamp) {
 // supersede gives a node a new value from an entry on. Of its earlier values it keeps those that searches read.
 func (v *versions) supersede(n *cell, hash *kt.Hash, entry stamp, h horizon) {
 	list := v.list(n.link)
-	count, from := h.prune(list, list)
+	count, from := h.prune(list)
 	needed := list[:count]
 	if h.reads(from, entry) {
 		count++
@@ -132,14 +136,17 @@ func (s *subtree) littered(slack float64) bool {
 
 // pack copies the nodes and the versions that searches read, so that readers wait only for the exchange.
 func (s *shard) pack(h horizon) {
-	fresh := s.subtree
+	fresh, r := s.subtree, rehashings.Get().(*rehashing)
+	defer r.close()
 	fresh.takeCells(s.older.pool)
 	for _, chunk := range s.older.chunks { // in order, which is several times quicker than as they are needed
-		s.touched += touchAll(chunk)
+		want(&r.lines, chunk)
+		r.lines.touch()
 	}
 	for i := range s.nodes {
 		list := s.older.list(s.nodes[i].link)
-		count, _ := h.prune(fresh.older.room(len(list)), list)
+		room := fresh.older.room(len(list))
+		count, _ := h.prune(room[:copy(room, list)])
 		fresh.nodes[i] = cell{s.nodes[i].hash, fresh.older.claim(count)}
 	}
 	s.replace(&fresh)
