@@ -7,6 +7,8 @@ import (
 )
 
 const (
+	// WholeTopDepth is the most that is worth sending in one reply. A deeper top comes in branches.
+	WholeTopDepth = 16
 	// quickTopDepth is a depth that is cheap enough to read twice at once.
 	quickTopDepth = 8
 	// newestTopDepth is the most for an entry that is on the frontier for one head. One that stays
@@ -22,7 +24,7 @@ const (
 type TopCache struct {
 	depth   int
 	kept    [64]atomic.Pointer[prefixTop] // by the entry's place on the frontier
-	reading atomic.Bool                   // a deep one
+	reading atomic.Bool                   // a deep one, by its paths
 }
 
 type prefixTop struct {
@@ -44,7 +46,11 @@ func TopNamesAt(log LogReader, size Size) (names []TopName) {
 // Top answers with a top of the frontier, or ErrNotFound if none has that name.
 func (p *Prover) Top(out []byte, source *Source, q TopRequest, cache *TopCache) ([]byte, error) {
 	for full := range fullSubtrees(source.Head.Size) {
-		if nameOf(source.Log.Subtree(full.level, full.index)) == q.Name {
+		switch {
+		case nameOf(source.Log.Subtree(full.level, full.index)) != q.Name:
+		case q.Branch > 0:
+			return appendBranch(out, source.Prefix, full.end().Last(), q), nil
+		default:
 			return p.appendTop(out, source, full, q.TopShape, cache)
 		}
 	}
@@ -68,10 +74,7 @@ func (p *Prover) appendTop(out []byte, source *Source, full subtree, most TopSha
 		return out, err
 	}
 	out = append(out, byte(bits.Len(uint(len(lowest)))-1), byte(span), byte(full.level))
-	out = appendNumber(out, source.Log.Entry(entry).Timestamp)
-	for i := range lowest {
-		out = append(out, lowest[i][:]...)
-	}
+	out = appendHashes(appendNumber(out, source.Log.Entry(entry).Timestamp), lowest)
 	for leaf := uint64(full.end()) - 1<<span; leaf < uint64(entry); leaf++ {
 		out = appendHash(out, source.Log.Subtree(0, leaf))
 	}
@@ -89,7 +92,7 @@ func (c *TopCache) level(source *Source, entry Position, depth int) ([]Hash, err
 		top = &prefixTop{nodes: []Hash{1: root}}
 	}
 	depth = min(depth, c.depth)
-	if depth > max(top.asked, quickTopDepth) {
+	if _, quick := source.Prefix.(LevelReader); !quick && depth > max(top.asked, quickTopDepth) {
 		if c.reading.CompareAndSwap(false, true) {
 			defer c.reading.Store(false)
 		} else {
@@ -115,7 +118,7 @@ func readPrefixTop(tree PrefixReader, entry Position, root Hash, depth int) ([]H
 		return []Hash{1: root}, nil
 	}
 	nodes := make([]Hash, 1<<depth, 2<<depth)
-	if levels, ok := tree.(LevelReader); ok && levels.ReadLevel(entry, nodes[1<<depth:2<<depth]) {
+	if levels, ok := tree.(LevelReader); ok && levels.ReadLevel(entry, 1, nodes[1<<depth:2<<depth]) {
 		nodes = nodes[:2<<depth]
 	}
 	reads := min(topReads, 1<<depth/2)
@@ -135,7 +138,7 @@ func readPrefixTop(tree PrefixReader, entry Position, root Hash, depth int) ([]H
 			nodes = append(nodes, paths[i].leftmostAt(depth), paths[i].Siblings[depth-1])
 		}
 	}
-	if joinPrefix(nodes)[1] != root {
+	if joinPrefix(nodes, 1, depth); nodes[1] != root {
 		return nil, ErrInconsistent
 	}
 	return nodes, nil

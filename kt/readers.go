@@ -51,7 +51,7 @@ type PrefixReader interface {
 
 // LevelReader is a PrefixReader that can often give a whole level quicker than by its paths.
 type LevelReader interface {
-	// ReadLevel sets nodes to the level of an entry's tree that has so many. It must report false if
-	// a search ends above that level, and may for any other reason.
-	ReadLevel(entry Position, nodes []Hash) bool
+	// ReadLevel sets nodes to the level that has so many under a node, numbered as a TopRequest's Branch is.
+	// It must report false if a search ends above that level, and may for any other reason.
+	ReadLevel(entry Position, under int, nodes []Hash) bool
 }

@@ -1,9 +1,9 @@
 package kt
 
-// MaxTopDepth and MaxTopSpan bound a TopShape, to 8 and 4 MiB of hashes. At an entry a second,
+// MaxTopDepth and MaxTopSpan bound a TopShape, to 128 and 4 MiB of hashes. At an entry a second,
 // the span covers a head that is a day and a half old.
 const (
-	MaxTopDepth = 18
+	MaxTopDepth = 22
 	MaxTopSpan  = 17
 )
 
@@ -47,12 +47,20 @@ func (t *Top) Shape() TopShape { return t.shape }
 type TopRequest struct {
 	Name TopName
 	TopShape
+	// Branch, unless it is zero, asks only for the nodes at exactly Depth under one node of the prefix tree.
+	// The root is node 1, and the children of node i are 2i and 2i+1.
+	Branch uint32
 }
 
 const topRequestSize = len(TopName{}) + 2
 
 // Encode returns the request's bytes.
-func (q TopRequest) Encode() []byte { return q.append(nil) }
+func (q TopRequest) Encode() []byte {
+	if q.Branch == 0 {
+		return q.append(nil)
+	}
+	return appendNumber(q.append(nil), q.Branch)
+}
 
 func (q TopRequest) append(out []byte) []byte {
 	return append(append(out, q.Name[:]...), q.Depth, q.Span)
@@ -61,7 +69,12 @@ func (q TopRequest) append(out []byte) []byte {
 // ParseTopRequest is the inverse of Encode.
 func ParseTopRequest(in []byte) (TopRequest, error) {
 	r := reader{rest: in}
-	q := TopRequest{readTopName(&r), readTopShape(&r)}
+	q := TopRequest{Name: readTopName(&r), TopShape: readTopShape(&r)}
+	if len(r.rest) > 0 {
+		q.Branch = readNumber[uint32](&r)
+		levels := branchLevels(int(q.Branch), q.Depth)
+		r.require(q.Branch > 0 && levels >= 0 && levels <= BranchLevels)
+	}
 	return q, r.end()
 }
 
@@ -80,7 +93,7 @@ type HeldTops []byte
 func ListTops(tops []*Top) HeldTops {
 	list := append(make([]byte, 0, 1+len(tops)*topRequestSize), byte(len(tops)))
 	for _, t := range tops {
-		list = TopRequest{t.name, t.shape}.append(list)
+		list = TopRequest{Name: t.name, TopShape: t.shape}.append(list)
 	}
 	return list
 }
@@ -132,7 +145,8 @@ func ParseTop(response []byte) (*Top, error) {
 	if r.failed {
 		return nil, ErrMalformed
 	}
-	t.prefix = joinPrefix(readHashes(&r, make([]Hash, 1<<depth, 2<<depth), 1<<depth))
+	t.prefix = readHashes(&r, make([]Hash, 1<<depth, 2<<depth), 1<<depth)
+	joinPrefix(t.prefix, 1, depth)
 	heads := append(readHashes(&r, make([]Hash, 0, 1<<span), 1<<span-1), LogEntry{timestamp, t.prefix[1]}.Value())
 	for l := range level {
 		if l >= span {
@@ -151,16 +165,17 @@ func readHashes(r *reader, hashes []Hash, n int) []Hash {
 	return hashes
 }
 
-// joinPrefix computes the first half of a prefix tree's nodes from the second, its lowest level.
-func joinPrefix(nodes []Hash) []Hash {
+// joinPrefix computes a node of a prefix tree, and those under it, from the ones that are some levels lower.
+func joinPrefix(nodes []Hash, root, levels int) {
 	var batch PrefixBatch
-	for i := len(nodes)/2 - 1; i > 0; i-- {
-		batch.Parent(1, &nodes[i], &nodes[2*i], &nodes[2*i+1])
-		if i%64 == 0 || i&(i-1) == 0 { // a level ends at a power of two
-			batch.Run()
+	for level := levels - 1; level >= 0; level-- {
+		for i := (root+1)<<level - 1; i >= root<<level; i-- {
+			batch.Parent(1, &nodes[i], &nodes[2*i], &nodes[2*i+1])
+			if i%64 == 0 || i == root<<level {
+				batch.Run()
+			}
 		}
 	}
-	return nodes
 }
 
 func joinLog(level int, heads []Hash) []Hash {

@@ -41,6 +41,9 @@ type Options struct {
 	// answers quickly, and not at all on a quiet connection. It defaults to 8 ms.
 	// An update or monitoring may wait four times as long.
 	Gather time.Duration
+	// Memory is about the most bytes of upper hashes to keep, which answers then leave out. Only a busy transport
+	// comes to need it. It defaults to 1 GiB. With 4 GiB, a large log's answers are a quarter shorter still.
+	Memory int64
 	// Others carries the requests that are anonymous, are over 8 KiB, fetch a top or go to the registrar.
 	// It defaults to an api.HTTPTransport with the options above.
 	Others api.Transport
@@ -60,7 +63,7 @@ type Transport struct {
 
 // New returns a transport that has no connections yet.
 func New(o Options) *Transport {
-	t := &Transport{http: api.NewHTTPTransport(api.HTTPOptions{Roots: o.Roots, Plain: o.Plain, Timeout: o.Timeout}), tops: newTops()}
+	t := &Transport{http: api.NewHTTPTransport(api.HTTPOptions{Roots: o.Roots, Plain: o.Plain, Timeout: o.Timeout}), tops: newTops(cmp.Or(o.Memory, 1<<30))}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	o.Timeout, o.Others = cmp.Or(o.Timeout, 2*time.Second), cmp.Or(o.Others, api.Transport(t.http))
 	t.options, t.pipes = o, rpc.Reaching(t.reach)
@@ -150,21 +153,14 @@ func (t *Transport) expand(replica string, request *api.Request, reply *api.Repl
 	if err := reply.ExpandSearch(held.held); err != nil {
 		return err
 	}
-	if wanted := t.tops.use(replica, kt.TopNames(make([]kt.TopName, 0, 64), short)); wanted != nil {
+	for _, wanted := range t.tops.use(replica, kt.TopNames(make([]kt.TopName, 0, 64), short)) {
 		go t.fetch(replica, request.Token, wanted)
 	}
 	return nil
 }
 
 // fetch reports no failure, since a missing top only makes answers longer.
-func (t *Transport) fetch(replica, token string, wanted []kt.TopRequest) {
-	for _, q := range wanted {
-		reply, err := t.options.Others.RoundTrip(t.ctx, replica, &api.Request{Op: api.OpTop, Body: q.Encode(), Token: token})
-		if err != nil {
-			continue
-		}
-		if top, err := kt.ParseTop(reply.Body); err == nil {
-			t.tops.keep(top)
-		}
-	}
+func (t *Transport) fetch(replica, token string, wanted fetch) {
+	reply, _ := t.options.Others.RoundTrip(t.ctx, replica, &api.Request{Op: api.OpTop, Body: wanted.request().Encode(), Token: token})
+	t.tops.keep(wanted, reply)
 }

@@ -1,20 +1,29 @@
 package pipeline
 
 import (
+	"cmp"
+	"errors"
 	"math/bits"
 	"slices"
 	"sync"
 	"time"
 
+	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/kt"
 )
 
 const (
-	// A top is first fetched once this many answers have named it, and deeper each time that count
-	// has grown fourfold. So no fetch costs more than it would have saved had it come first.
-	// The count is the same whichever labels were looked up.
+	// A top is worth about as many nodes as answers will name it. It is first fetched once this many have, or are
+	// expected to, and again each time that count has grown fourfold. The count is the same whichever labels were looked up.
 	firstFetch  = 128
 	fetchGrowth = 4
+	// A top grows by branches once it is too long for one reply. One is fetched for every branchUses answers, which adds
+	// a tenth to their bytes meanwhile. At once, all edges would ask for 128 MiB in the same second.
+	branchUses = 512
+	// deepening is the most levels that a top grows by at once, since none is of use until all have come.
+	deepening = 4
+	// deepTops is about how many of two logs' tops last long enough to be as deep as any.
+	deepTops = 16
 	// A top that no answer has named in a whole period is dropped.
 	sweepPeriod = 10 * time.Second
 	mostTops    = 1 << 12
@@ -22,6 +31,8 @@ const (
 
 // tops is the tops that a transport keeps. All of a log's servers name the same ones.
 type tops struct {
+	memory int64
+
 	mu        sync.Mutex
 	byName    map[kt.TopName]*namedTop
 	frontiers map[string]*frontier // by replica, as of its last answer
@@ -29,11 +40,33 @@ type tops struct {
 }
 
 type namedTop struct {
-	name  kt.TopName
-	top   *kt.Top // nil until it is fetched
-	uses  uint64
-	due   uint64 // the uses at which it is next fetched
-	swept uint64 // the uses at the last sweep
+	name     kt.TopName
+	top      *kt.Top // nil until it is fetched
+	uses     uint64
+	expected uint64 // the uses that it will have, if that is known
+	due      uint64 // the uses at which it is next fetched
+	swept    uint64 // the uses at the last sweep
+	deepest  uint8  // the most depth that it may come to have
+	held     int64  // bytes
+	fetching bool
+	deeper   *kt.Deepening // in progress; only the fetch uses it
+}
+
+// fetch is one request for a top. Its maker must end it with keep.
+type fetch struct {
+	*namedTop
+	kt.TopShape
+}
+
+// request may take a while over the memory of a deeper top, so no search should wait for it.
+func (f fetch) request() kt.TopRequest {
+	if f.Depth <= kt.WholeTopDepth {
+		return kt.TopRequest{Name: f.name, TopShape: f.TopShape}
+	}
+	if f.deeper == nil {
+		f.deeper = f.top.Deepen(f.Depth)
+	}
+	return f.deeper.Next()
 }
 
 // frontier is the tops that one replica names. It is never changed.
@@ -70,8 +103,8 @@ func (f *frontier) current(names []kt.TopName) bool {
 	return slices.EqualFunc(f.named, names, func(n *namedTop, name kt.TopName) bool { return n.name == name })
 }
 
-func newTops() *tops {
-	return &tops{byName: map[kt.TopName]*namedTop{}, frontiers: map[string]*frontier{}, swept: time.Now()}
+func newTops(memory int64) *tops {
+	return &tops{memory: memory, byName: map[kt.TopName]*namedTop{}, frontiers: map[string]*frontier{}, swept: time.Now()}
 }
 
 // at returns the tops to offer a replica.
@@ -85,43 +118,85 @@ func (t *tops) at(replica string) *frontier {
 }
 
 // use counts the names in a replica's answer, and returns what is now worth fetching.
-func (t *tops) use(replica string, names []kt.TopName) (wanted []kt.TopRequest) {
+func (t *tops) use(replica string, names []kt.TopName) (wanted []fetch) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	f := t.frontiers[replica]
 	if f == nil || !f.current(names) {
 		t.sweep()
-		f = newFrontier(t.find(names))
+		f = newFrontier(t.find(names, cmp.Or(f, noFrontier).named))
 		t.frontiers[replica] = f
 	}
 	for _, n := range f.named {
 		n.uses++
-		if n.uses == n.due {
-			n.due *= fetchGrowth
-			wanted = n.appendRequest(wanted)
+		if n.uses < n.due || n.fetching {
+			continue
+		}
+		if depth := t.plan(n); depth > 0 {
+			n.fetching, wanted = true, append(wanted, fetch{n, kt.TopShape{Depth: depth, Span: min(depth+1, kt.MaxTopSpan)}})
 		}
 	}
 	return wanted
 }
 
-func (n *namedTop) appendRequest(wanted []kt.TopRequest) []kt.TopRequest {
-	if n.top != nil && n.top.Shape().Depth == kt.MaxTopDepth {
-		return wanted
+// plan returns the depth to ask for, or zero if a top is as deep as it is worth for now.
+func (t *tops) plan(n *namedTop) (depth uint8) {
+	var has uint8
+	if n.top != nil {
+		has = n.top.Shape().Depth
 	}
-	depth := uint8(min(bits.Len64(n.uses), kt.MaxTopDepth))
-	return append(wanted, kt.TopRequest{Name: n.name, TopShape: kt.TopShape{Depth: depth, Span: min(depth+1, kt.MaxTopSpan)}})
+	worth := min(uint8(bits.Len64(max(n.uses, n.expected))), n.deepest)
+	n.due = firstFetch
+	for n.due <= n.uses {
+		n.due *= fetchGrowth
+	}
+	switch depth = min(worth, has+deepening); {
+	case n.deeper != nil:
+		depth = n.deeper.Next().Depth
+	case worth <= has || worth == has+1 && worth < n.deepest:
+		return 0
+	case has < kt.WholeTopDepth:
+		return min(worth, kt.WholeTopDepth)
+	case t.held()+nodeBytes<<depth > t.memory:
+		return 0
+	}
+	n.due, n.held = n.uses+branchUses, nodeBytes<<depth
+	return depth
 }
 
-func (t *tops) find(names []kt.TopName) []*namedTop {
+// nodeBytes is the memory for each node of a top's lowest level.
+const nodeBytes = 64
+
+func (t *tops) held() (bytes int64) {
+	for _, n := range t.byName {
+		bytes += n.held
+	}
+	return bytes
+}
+
+// find takes a replica's names, and the tops that it named before.
+//
+// A subtree of the log stays on the frontier for as many heads as it has entries. So a new one lasts as long as those
+// that it replaces have all together, and one head more, which is how long the last of them has.
+func (t *tops) find(names []kt.TopName, before []*namedTop) []*namedTop {
 	named := make([]*namedTop, len(names))
 	for i, name := range names {
 		named[i] = t.byName[name]
 		if named[i] != nil {
 			continue
 		}
-		named[i] = &namedTop{name: name, due: firstFetch}
-		if len(t.byName) < mostTops {
-			t.byName[name] = named[i]
+		n := &namedTop{name: name, due: firstFetch, deepest: min(uint8(bits.Len64(uint64(t.memory/deepTops/nodeBytes/2))), kt.MaxTopDepth)}
+		if len(before) > 0 {
+			n.expected = before[len(before)-1].uses
+		}
+		for _, replaced := range before[min(i, len(before)):] {
+			n.expected += replaced.uses
+		}
+		if n.expected >= firstFetch {
+			n.due = 1
+		}
+		if named[i] = n; len(t.byName) < mostTops {
+			t.byName[name] = n
 		}
 	}
 	return named
@@ -145,12 +220,30 @@ func (t *tops) sweep() {
 	}
 }
 
-// keep takes a top under the name that its own hashes give, so a wrong one is never used.
-func (t *tops) keep(top *kt.Top) {
+// keep ends a fetch with its reply, which is nil if it failed. A top is taken only if its own hashes give its name.
+func (t *tops) keep(f fetch, reply *api.Reply) {
+	var top *kt.Top
+	var err error
+	switch {
+	case reply == nil:
+	case f.deeper != nil:
+		top, err = f.deeper.Add(reply.Body)
+	default:
+		top, _ = kt.ParseTop(reply.Body)
+	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	n := t.byName[top.Name()]
-	if n != nil && (n.top == nil || top.Shape().Depth >= n.top.Shape().Depth) {
-		n.top = top
+	f.fetching = false
+	switch {
+	case errors.Is(err, kt.ErrNotFound):
+		f.deeper, f.deepest, f.held = nil, f.Depth-1, nodeBytes<<f.top.Shape().Depth
+	case top == nil || top.Name() != f.name:
+	case f.top != nil && top.Shape().Depth <= f.top.Shape().Depth && top.Shape().Span <= f.top.Shape().Span:
+		f.deepest = f.top.Shape().Depth // the server gives no more
+	case f.top == nil || top.Shape().Depth >= f.top.Shape().Depth:
+		f.top, f.deeper, f.held = top, nil, nodeBytes<<top.Shape().Depth
+		if top.Shape().Depth >= kt.WholeTopDepth {
+			f.due = min(f.due, f.uses+branchUses)
+		}
 	}
 }

@@ -6,25 +6,22 @@ import (
 	"testing/synctest"
 	"time"
 
+	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/kttest"
 )
 
 func TestTopsAreFetchedOnceForAllReplicasAndDroppedWhenUnused(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		log, kept := kttest.New(kt.Ed25519, 1, time.Hour), newTops()
+		log, kept := kttest.New(kt.Ed25519, 1, time.Hour), newTops(1<<30)
 		log.Advance(3, time.Second)
 		source, _ := log.Readers(nil)
 		names := kt.TopNamesAt(source.Log, 3)
 		var depths []int
 		for i := range 4 * firstFetch {
 			for _, q := range kept.use(fmt.Sprint("replica", i%3), names) {
-				encoded, _ := new(kt.Prover).Top(nil, source, q, kt.NewTopCache(8))
-				top, err := kt.ParseTop(encoded)
-				if err != nil {
-					t.Fatal(err)
-				}
-				kept.keep(top)
+				encoded, _ := new(kt.Prover).Top(nil, source, q.request(), kt.NewTopCache(8))
+				kept.keep(q, &api.Reply{Body: encoded})
 				depths = append(depths, int(q.Depth))
 			}
 		}
@@ -39,4 +36,87 @@ func TestTopsAreFetchedOnceForAllReplicasAndDroppedWhenUnused(t *testing.T) {
 			t.Errorf("%d tops and %d frontiers are left", len(kept.byName), len(kept.frontiers))
 		}
 	})
+}
+
+func TestANewTopIsFetchedAtOnceAsDeepAsItWillLast(t *testing.T) {
+	const usesAHead = 1000
+	kept, depths := newTops(1<<30), map[kt.TopName]uint8{}
+	for size := byte(1); size <= 32; size++ {
+		var names []kt.TopName
+		for level := 7; level >= 0; level-- {
+			if size>>level&1 == 1 {
+				names = append(names, kt.TopName{byte(level), size >> level})
+			}
+		}
+		for _, q := range kept.use("replica", names) {
+			depths[q.name] = q.Depth
+		}
+		for range usesAHead - 1 {
+			kept.use("replica", names)
+		}
+	}
+	for level := range byte(6) {
+		if got := depths[kt.TopName{level, 31>>level | 1}]; got != 10+level {
+			t.Errorf("a top that lasts %d heads was first asked for at depth %d", 1<<level, got)
+		}
+	}
+}
+
+// fullTree is a log of one entry, whose prefix tree has every node down to some depth.
+type fullTree []kt.Hash
+
+func newFullTree(depth int) fullTree {
+	tree := make(fullTree, 2<<depth)
+	for i := len(tree) - 1; i > 0; i-- {
+		if tree[i] = (kt.Hash{1, byte(i), byte(i >> 8), byte(i >> 16)}); 2*i < len(tree) {
+			tree[i] = kt.PrefixParent(&tree[2*i], &tree[2*i+1])
+		}
+	}
+	return tree
+}
+
+func (f fullTree) Entry(kt.Position) kt.LogEntry             { return kt.LogEntry{Timestamp: 1, PrefixRoot: f[1]} }
+func (f fullTree) Subtree(int, uint64) kt.Hash               { return f.Entry(0).Value() }
+func (f fullTree) ReadPaths([]kt.PathQuery, []kt.Path) error { return kt.ErrNotFound }
+
+func (f fullTree) ReadLevel(_ kt.Position, under int, nodes []kt.Hash) bool {
+	return copy(nodes, f[min(under*len(nodes), len(f)):]) > 0
+}
+
+func TestATopGrowsByBranchesAsFarAsTheTreeAndTheMemoryAllow(t *testing.T) {
+	tree := newFullTree(17)
+	source := &kt.Source{Head: kt.TreeHead{Size: 1}, Window: 1, Log: tree, Prefix: tree}
+	names := kt.TopNamesAt(tree, 1)
+	for memory, want := range map[int64]uint8{4 << 30: 17, 64 << 20: 16} {
+		kept, branches := newTops(memory), 0
+		for range 1 << 19 {
+			for _, q := range kept.use("replica", names) {
+				var encoded []byte
+				asked, err := kt.ParseTopRequest(q.request().Encode())
+				if asked.Branch > 0 {
+					encoded, err = new(kt.Prover).Top(nil, source, asked, nil)
+					if branches++; branches%5 == 0 { // a wrong branch is asked for again
+						encoded[branches]++
+					}
+				} else {
+					encoded = tree.whole(int(asked.Depth))
+				}
+				if err != nil {
+					t.Fatal(err)
+				}
+				kept.keep(q, &api.Reply{Body: encoded})
+			}
+		}
+		if held := kept.at("replica").held; len(held) != 1 || held[0].Shape().Depth != want || branches > 21 {
+			t.Errorf("with %d bytes, it holds %v after %d branches", memory, kept.at("replica").list, branches)
+		}
+	}
+}
+
+func (f fullTree) whole(depth int) []byte {
+	encoded := []byte{byte(depth), 0, 0, 0, 0, 0, 0, 0, 0, 0, 1}
+	for _, node := range f[1<<depth : 2<<depth] {
+		encoded = append(encoded, node[:]...)
+	}
+	return encoded
 }

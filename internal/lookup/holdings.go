@@ -122,7 +122,7 @@ func (h *holdings) peers(p epoch.Partition) []*layout.Node {
 
 func (h *holdings) NewSession() read.Session { return &session{holdings: h} }
 
-func (h *holdings) TopDepth() int { return kt.MaxTopDepth }
+func (h *holdings) TopDepth() int { return kt.WholeTopDepth }
 
 func (h *holdings) HasLeft(v *follow.View, hash epoch.LabelHash, size kt.Size) (bool, error) {
 	var record present.Reader

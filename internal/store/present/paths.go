@@ -197,16 +197,16 @@ func (s *shard) find(key *kt.SearchKey) *leaf {
 	return nil
 }
 
-// readLevel sets nodes to a whole level of the shard at a kept entry. It reports false if it stores no
+// readLevel sets nodes to those of the shard from an index on, at a kept entry. It reports false if it stores no
 // such level, or if one of the nodes is empty, since a search might then end above it.
-func (s *shard) readLevel(entry stamp, nodes []kt.Hash) bool {
+func (s *shard) readLevel(entry stamp, first int, nodes []kt.Hash) bool {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	if len(nodes) > 1<<s.levels {
+	if first >= 2<<s.levels {
 		return false
 	}
 	for i := range nodes {
-		nodes[i] = *s.hashAt(len(nodes)+i, entry)
+		nodes[i] = *s.hashAt(first+i, entry)
 	}
 	return !slices.Contains(nodes, kt.Hash{})
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"math/bits"
 	"slices"
 	"sync"
 	"testing"
@@ -227,8 +228,15 @@ func TestTopsAndShortProofsAreAReplicas(t *testing.T) {
 	source := func(prefix kt.PrefixReader) *kt.Source {
 		return &kt.Source{Head: kt.TreeHead{Size: head.Size()}, Window: window, Log: s.Log(), Prefix: prefix}
 	}
-	if !present.ReadLevel(head.Position, make([]kt.Hash, 64)) {
+	level := make([]kt.Hash, 64)
+	if !present.ReadLevel(head.Position, 1, level) {
 		t.Fatal("the tree is too small for a level within the shards")
+	}
+	for under := 2; under < 128; under++ {
+		branch := make([]kt.Hash, 128>>bits.Len(uint(under)))
+		if !present.ReadLevel(head.Position, under, branch) || !slices.Equal(branch, level[under*len(branch)-64:][:len(branch)]) {
+			t.Fatalf("the branch under node %d is not part of the level", under)
+		}
 	}
 	for label := range 60 {
 		var tops []*kt.Top

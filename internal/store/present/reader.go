@@ -1,6 +1,7 @@
 package present
 
 import (
+	"math/bits"
 	"slices"
 
 	"keyferry.example/keyferry/internal/model/epoch"
@@ -93,19 +94,21 @@ func (r *Reader) ReadPaths(queries []kt.PathQuery, paths []kt.Path) error {
 }
 
 // ReadLevel implements kt.LevelReader.
-func (r *Reader) ReadLevel(entry kt.Position, nodes []kt.Hash) bool {
+func (r *Reader) ReadLevel(entry kt.Position, under int, nodes []kt.Hash) bool {
 	top, shards := r.store.confirmed.Load().top(stamp(entry)), r.store.shards
 	if top == nil {
 		return false
 	}
-	if len(nodes) <= len(shards) {
-		return top.ReadLevel(nodes)
+	width := len(nodes) << (bits.Len(uint(under)) - 1)
+	if width <= len(shards) {
+		return under == 1 && top.ReadLevel(nodes)
 	}
-	each := len(nodes) / len(shards)
-	for i := range shards {
-		if !shards[i].readLevel(stamp(entry), nodes[i*each:][:each]) {
+	each, at := width/len(shards), under*len(nodes)-width
+	for part := range slices.Chunk(nodes, each) {
+		if !shards[at/each].readLevel(stamp(entry), each+at%each, part) {
 			return false
 		}
+		at += each
 	}
 	return r.store.keeps(r.size) == nil
 }

@@ -289,7 +289,7 @@ func (x *exchange) write(c *fasthttp.RequestCtx, reply api.Reply) int {
 		header.SetContentEncoding(api.AbsenceEncoding)
 	} else if reply.Short {
 		header.SetContentEncoding(api.ShortEncoding)
-	} else if c.Request.Header.HasAcceptEncoding(api.CompactEncoding) {
+	} else if x.request.Op != api.OpTop && c.Request.Header.HasAcceptEncoding(api.CompactEncoding) { // a top is all hashes
 		x.compact = api.AppendCompact(x.compact, body)
 		body = x.compact
 		header.SetContentEncoding(api.CompactEncoding)

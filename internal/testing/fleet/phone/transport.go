@@ -33,7 +33,7 @@ type Transport struct {
 
 // Pipeline makes short requests share one connection to each replica. Call it before any request.
 func (t *Transport) Pipeline() {
-	t.pipes = pipeline.New(pipeline.Options{Roots: t.Roots, Plain: !t.Compact, Received: count, Others: unpiped{t}})
+	t.pipes = pipeline.New(pipeline.Options{Roots: t.Roots, Plain: !t.Compact, Memory: 4 << 30, Received: count, Others: unpiped{t}})
 }
 
 // errNoConnection tells the client that nothing was sent, and not to hurry.
