@@ -67,4 +67,18 @@ func BenchmarkArrival(b *testing.B) {
 			"peak-MB/partition": float64(peak) / 1e6 / float64(len(a.loads)),
 		})
 	}
+	lookups(b, a)
+}
+
+// lookups shows what one key's paths through the frontier then cost.
+func lookups(b *testing.B, a arriving) {
+	s, entries, start := serving(a.partitions[0].content.Load(), a.size), frontier(a.size-1), processorTime(b)
+	keys, paths := a.loads[0].keys, make([]kt.Path, len(entries))
+	for i := range keys {
+		for k := range paths {
+			paths[k].Siblings = paths[k].Siblings[:0]
+		}
+		must(b, s.Paths(&keys[i], entries, paths))
+	}
+	report(b, "lookup", map[string]float64{"cpu-ns/key": float64(processorTime(b)-start) / float64(len(keys)), "entries": float64(len(entries))})
 }

@@ -125,6 +125,25 @@ func (m *model) stack(disk host.Disk) (synced epoch.Cursor, err error) {
 	return s.Cursor(), tend(s)
 }
 
+func TestALeanStoreGivesTheSameAnswersFromFewerBytes(t *testing.T) {
+	m := newModel(5, 0).growWithoutErasing(100, 12)
+	var stored [2]int64
+	for run, lean := range []func() bool{func() bool { return false }, func() bool { return true }, func() bool { return m.rand.IntN(2) == 0 }} {
+		disk, config := sim.NewDisk(1), m.config(0)
+		for size := kt.Size(20); size <= 100; size += 16 {
+			config.Lean = lean()
+			s := open(t, disk, config)
+			must(t, errors.Join(m.feed(s, size), m.compare(t, s, 1), mergeAt(s, mostLayers), m.compare(t, s, 1), s.verify()))
+			if run < len(stored) {
+				stored[run] = s.fileBytes()
+			}
+		}
+	}
+	if stored[1] >= stored[0] {
+		t.Errorf("the lean store has %d bytes, and the other %d", stored[1], stored[0])
+	}
+}
+
 func TestDeltasSurviveAFailureOfEachOperation(t *testing.T) {
 	m := stackedLife()
 	finish := func(disk *sim.Disk, synced epoch.Cursor) {

@@ -75,6 +75,7 @@ func (d *draft) fill(w *checked.Writer) (err error) {
 // open returns the content that has the new layer, from the file with the given name, on top.
 func (d *draft) open(disk host.Disk, name string) (*content, error) {
 	c := newContent(d.bits, d.partition)
+	c.tree.Lean = d.from.tree.Lean
 	err := c.share(d.from.layers[:d.depth])
 	if err == nil {
 		err = c.openLayer(disk, name, d.depth)

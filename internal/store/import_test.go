@@ -23,7 +23,7 @@ type importing struct {
 func newImporting(t testing.TB, disk host.Disk, partitions int, budget int64) *importing {
 	im := &importing{written: new(atomic.Int64)}
 	im.host, im.disk = host.OS{}, meter{disk, im.written}
-	im.config = Config{Bits: benchBits, Range: epoch.Range{End: epoch.Partition(partitions)}, Budget: budget}.withDefaults()
+	im.config = Config{Bits: benchBits, Range: epoch.Range{End: epoch.Partition(partitions)}, Budget: budget, Lean: *benchLean}.withDefaults()
 	must(t, im.openPartitions(nil))
 	t.Cleanup(im.closePartitions)
 	for p := range partitions {

@@ -38,6 +38,7 @@ func (s *shelf) openPartitions(names []string) error {
 		if err != nil {
 			return err
 		}
+		c.tree.Lean = s.config.Lean
 		held := new(partition)
 		held.content.Store(c)
 		s.partitions = append(s.partitions, held)

@@ -49,6 +49,8 @@ type Config struct {
 	// Cache is how many bytes of partitions the system's cache is thought to have room for. Beyond that,
 	// the store keeps only their busy parts in it. Zero means half of host.UsableMemory.
 	Cache int64
+	// Lean is for a log whose lookups other servers answer. The store then keeps fewer hashes for them.
+	Lean bool
 	// Workers is how many cores one epoch may keep busy.
 	Workers int
 }

@@ -19,6 +19,7 @@ import (
 var (
 	benchPartitions = flag.Int("partitions", 4, "partitions that BenchmarkReplica and BenchmarkCache hold")
 	benchBudget     = flag.Int64("budget", 25, "MiB of budget for each of them")
+	benchLean       = flag.Bool("lean", false, "whether the store is that of a log with lookup servers")
 	benchPeriod     = flag.Duration("period", 50*time.Millisecond, "its time between epochs")
 )
 
@@ -71,7 +72,7 @@ func buildPast(disk host.Disk, p epoch.Partition, w *workload) (epoch.State, err
 func newSustainedLoad(b *testing.B, disk host.Disk) *sustainedLoad {
 	n := *benchPartitions
 	r := &sustainedLoad{
-		config: Config{Bits: benchBits, Range: epoch.Range{End: epoch.Partition(n)}, Budget: int64(n) * *benchBudget << 20, Workers: 2},
+		config: Config{Bits: benchBits, Range: epoch.Range{End: epoch.Partition(n)}, Budget: int64(n) * *benchBudget << 20, Workers: 2, Lean: *benchLean},
 		loads:  make([]*workload, n),
 		head:   &epoch.Head{Header: epoch.Header{Position: benchSize.Last()}, States: make([]epoch.State, benchBits.All().Len())},
 	}

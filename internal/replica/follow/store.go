@@ -51,7 +51,10 @@ type Files struct {
 
 func (f Files) config() store.Config {
 	place := f.Locator.Place()
-	return store.Config{Bits: place.Log.PartitionBits, Range: place.Self.Partitions, Budget: f.Budget, Workers: f.Workers}
+	return store.Config{
+		Bits: place.Log.PartitionBits, Range: place.Self.Partitions,
+		Budget: f.Budget, Workers: f.Workers, Lean: len(place.Log.Lookups) > 0,
+	}
 }
 
 // Open implements Storage.

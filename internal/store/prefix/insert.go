@@ -129,7 +129,7 @@ func (in *insertion) endSpan(n *node, out []byte) []byte {
 	if n.keepsCheckpoints() && coversCheckpoint(s.from, s.until, in.size) {
 		in.ended = append(in.ended, endedSpan{s, n.history(checkpoints)})
 	}
-	return s.appendTo(appendRecent(out, n.spans[:last], in.size))
+	return s.appendTo(in.appendRecent(out, n.spans[:last], n.count))
 }
 
 // fillBucket patches a bucket that is in a file, and rewrites any other.

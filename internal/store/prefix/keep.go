@@ -9,13 +9,14 @@ import (
 // Three kinds of span are kept, one for each kind of read. journal/storage-layout.md has the
 // measurements behind the numbers.
 //
-//   - Lookups: every node keeps its spans at the frontier, in its parent's record.
+//   - Lookups: every node keeps its spans at the frontier, in its parent's record. In a lean tree small
+//     nodes do not, since those spans make merges write nearly half as much again.
 //   - Monitoring: large nodes keep their spans at checkpoints.
 //   - Any other entry: the nodes of every fourth level keep all their spans, so a path rehashes
 //     at most 16 of them for each such level.
 const (
-	checkpointedLeaves = 256
-	completeEvery      = 4
+	largeLeaves   = 256
+	completeEvery = 4
 	// deepestComplete suits partitions of about a million leaves. Changing it or completeEvery
 	// changes the file format, since a complete history may have no gap.
 	deepestComplete = 12
@@ -31,7 +32,7 @@ func (n *node) keepsAll() bool {
 	return n.mayHaveHistory() && n.level()%completeEvery == 0 && n.level() <= deepestComplete
 }
 
-func (n *node) keepsCheckpoints() bool { return n.mayHaveHistory() && n.count >= checkpointedLeaves }
+func (n *node) keepsCheckpoints() bool { return n.mayHaveHistory() && n.count >= largeLeaves }
 
 // weekLevel is the lowest level of the implicit search tree whose entries are distinguished,
 // with an entry a second and a monitoring window of a week.
@@ -59,10 +60,11 @@ func isRecent(from, until stamp, size kt.Size) bool {
 	return leavesFrontier+lag > size
 }
 
-// appendRecent appends those of the spans that are still recent.
-func appendRecent(out, spans []byte, size kt.Size) []byte {
+// appendRecent appends those of a node's spans that it keeps in its parent's record.
+func (v *view) appendRecent(out, spans []byte, leaves uint32) []byte {
+	lookups := !v.Lean || leaves >= largeLeaves
 	for ; len(spans) > 0; spans = spans[spanSize:] {
-		if isRecent(fromOf(spans), untilOf(spans), size) {
+		if until := untilOf(spans); kt.Size(until)+lag > v.size || lookups && isRecent(fromOf(spans), until, v.size) {
 			out = append(out, spans[:spanSize]...)
 		}
 	}

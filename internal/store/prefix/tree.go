@@ -42,6 +42,9 @@ type Tree struct {
 
 // view is all that a reader needs.
 type view struct {
+	// Lean makes writes cheaper and lookups dearer. Set it before the tree is in use.
+	Lean bool
+
 	root    node
 	size    kt.Size                  // at least that of the last entry with a leaf
 	regions [deltaUpper + 1][][]byte // a section of each layer that has the region

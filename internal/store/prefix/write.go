@@ -99,7 +99,7 @@ func (w *treeWriter) write(n *node, spans *[]byte) {
 	case n.count == 0:
 		return
 	case w.keeps(n.ref):
-		*spans = appendRecent((*spans)[:0], n.spans, w.size)
+		*spans = w.appendRecent((*spans)[:0], n.spans, n.count)
 		n.spans = *spans
 		return
 	case n.isFork():
@@ -112,7 +112,7 @@ func (w *treeWriter) write(n *node, spans *[]byte) {
 	default:
 		w.copyBucket(n)
 	}
-	*spans = appendRecent((*spans)[:0], n.spans, w.size)
+	*spans = w.appendRecent((*spans)[:0], n.spans, n.count)
 	n.spans, n.ref = *spans, w.place(n.count)
 }
 
