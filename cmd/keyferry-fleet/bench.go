@@ -29,6 +29,6 @@ func (a *app) benchCommand(use, short string, cases ...bench.Case) *cobra.Comman
 	cmd.Flags().Uint64Var(&c.Seed, "seed", 1, "the seed of the labels")
 	suiteFlag(cmd.Flags(), &c.Suite)
 	memoryFlag(cmd.Flags(), &c.Memory)
-	accessFlags(cmd.Flags(), &c.Access)
+	compactFlag(cmd.Flags(), &c.Compact)
 	return cmd
 }

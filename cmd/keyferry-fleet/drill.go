@@ -64,8 +64,6 @@ func (a *app) drillCommand(scenario *drill.Scenario, short string, d defaults) *
 	f.DurationVar(&f.setting.StallLimit, "stall-limit", 2*time.Minute, "how long the move or the seal may make no progress (15m with --spec)")
 	f.Float64Var(&f.Mix.Skew, "skew", load.Usual(1).Skew, "the exponent of the Zipf law, below 1")
 	f.BoolVar(&f.Mix.Aim, "aim", false, "aim the updates at the labels that are being moved")
-	f.BoolVar(&f.Mix.Mingle, "mingle", false, "make every shard look up every account, which costs the generators more")
-	f.BoolVar(&f.Mix.Forget, "forget", false, "make every lookup, not half, come from a phone that has never seen the label")
 	f.Float64Var(&f.CheckShare, "check-share", 1, "the share of unwritten labels that is checked after a move")
 	f.DurationVar(&f.setting.WarmUp, "warm", 2*time.Second, "how long the load climbs from nothing before time zero (20s with --spec)")
 	f.StringVar(&f.spec, "spec", "", "drive the cluster that this `file` spreads over machines; it sets the accounts and the scale")

@@ -11,7 +11,6 @@ import (
 
 	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/testing/fleet/drill"
-	"keyferry.example/keyferry/internal/testing/fleet/site"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -24,8 +23,7 @@ func (a *app) settingFlags(flags *pflag.FlagSet) *drill.Setting {
 	flags.StringVar(&s.Profile, "profile", "", "write a CPU profile of the generator to this `file`")
 	flags.Uint64Var(&s.Pace.Rate, "move-rate", 0, "labels moved a second, at most")
 	flags.IntVar(&s.Access.MemoEntries, "memo", 1<<22, "how many VRF and signature checks the phones remember")
-	accessFlags(flags, &s.Access)
-	flags.BoolVar(&s.Access.Pipeline, "pipeline", true, "send all lookups for a replica over one connection, on which they share packets")
+	compactFlag(flags, &s.Access.Compact)
 	flags.BoolVar(&s.Access.Scatter, "scatter", false, "send each request to any replica, not to the one that holds its label")
 
 	flags.IntVar(&s.Shape.Sequencers, "sequencers", 3, "own cluster: sequencers in each log")
@@ -43,9 +41,8 @@ func (a *app) settingFlags(flags *pflag.FlagSet) *drill.Setting {
 	return s
 }
 
-func accessFlags(flags *pflag.FlagSet, access *site.Access) {
-	flags.BoolVar(&access.Compact, "compact", true, "ask for the short form and the compact encoding, as clients do")
-	flags.BoolVar(&access.NetHTTP, "net-http", false, "use the phones' own transport, which costs the generator more")
+func compactFlag(flags *pflag.FlagSet, compact *bool) {
+	flags.BoolVar(compact, "compact", true, "ask for the short form and the compact encoding, as clients do")
 }
 
 func suiteFlag(flags *pflag.FlagSet, suite *kt.Suite) {

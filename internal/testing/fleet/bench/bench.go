@@ -28,7 +28,7 @@ type Config struct {
 	// Requests is how many lookups of one-version labels are timed. Dearer cases take fewer.
 	Requests int
 	Memory   int64 // of the replica
-	Access   site.Access
+	Compact  bool
 	Progress io.Writer
 }
 
@@ -74,7 +74,7 @@ func Run(ctx context.Context, c Config, cases ...Case) (report *Report, err erro
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, cluster.Down(context.WithoutCancel(ctx))) }()
-	b.site, err = site.New(cluster, c.Access)
+	b.site, err = site.New(cluster, site.Access{Compact: c.Compact, Unpiped: true})
 	if err != nil {
 		return nil, err
 	}

@@ -17,10 +17,10 @@ import (
 
 // calls measures n calls that the real client makes and verifies.
 func (b *bench) calls(ctx context.Context, name string, n, inFlight int, call func(ctx context.Context, i int) error) ([]Cost, error) {
-	metered, size := phone.Meter(ctx)
+	meter := new(phone.Meter)
 	before := site.OwnCPU()
-	server, err := b.serverCPU(ctx, n, inFlight, func(i int) error { return call(metered, i) })
-	return []Cost{{Name: name, Count: n, CPU: micros(server, n), ClientCPU: micros(site.OwnCPU()-before, n), Bytes: int(size.Load()) / n}}, err
+	server, err := b.serverCPU(ctx, n, inFlight, func(i int) error { return call(meter.On(ctx), i) })
+	return []Cost{{Name: name, Count: n, CPU: micros(server, n), ClientCPU: micros(site.OwnCPU()-before, n), Bytes: int(meter.Bytes.Load()) / n}}, err
 }
 
 // scaled returns how many calls to make of a kind that costs as much as weight lookups.
@@ -53,7 +53,7 @@ func (b *bench) syncs(ctx context.Context) ([]Cost, error) {
 
 // visit calls f for n heads of the past, which size chooses.
 func (b *bench) visit(ctx context.Context, n int, size func(i int) kt.Size, f func(i int, then *past.Moment) error) error {
-	archive, err := past.NewArchive(b.site.Folder)
+	archive, err := past.NewArchive(b.site.Folder, 0)
 	if err != nil {
 		return err
 	}

@@ -23,7 +23,7 @@ type session struct {
 
 // connects measures the same lookup with one more cost at a time, and then a whole session.
 func (b *bench) connects(ctx context.Context) (costs []Cost, err error) {
-	options := api.HTTPOptions{Roots: b.site.Credentials().Roots(), Plain: !b.Access.Compact}
+	options := api.HTTPOptions{Roots: b.site.Credentials().Roots(), Plain: !b.Compact}
 	kept := func() (api.Transport, func()) { return b.site.Options().Transport, func() {} }
 	fresh := func() (api.Transport, func()) {
 		transport := api.NewHTTPTransport(options)

@@ -100,15 +100,15 @@ func (p *prober) round(ctx context.Context, c class, first, n int) (Cost, error)
 		return p.transport.RoundTrip(ctx, url, &api.Request{Op: api.OpSearch, Body: search(i).Encode(), Token: p.token})
 	}
 	replies := make([]*api.Reply, n)
-	metered, sent := phone.Meter(ctx)
+	meter := new(phone.Meter)
 	server, err := p.serverCPU(ctx, n, connections, func(i int) (err error) {
-		replies[i], err = send(metered, p.replica().URL(), i)
+		replies[i], err = send(meter.On(ctx), p.replica().URL(), i)
 		return err
 	})
 	if err != nil {
 		return Cost{}, err
 	}
-	size := int(sent.Load())
+	size := int(meter.Bytes.Load())
 	bare, errBare := p.floor.measure(size/n, func(url string) error {
 		return host.Each(host.OS{}, n, connections, func(i int) error { _, err := send(ctx, url, i); return err })
 	})

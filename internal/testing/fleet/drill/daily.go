@@ -29,17 +29,16 @@ func (d *Drill) openPast(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		from, err = site.New(cluster, site.Access{Index: d.Shard.Index, Count: d.Shard.Count})
+		from, err = site.New(cluster, site.Access{})
 		if err != nil {
 			return err
 		}
 		d.later(func() error { from.Close(); return nil })
 	}
-	archive, err := past.NewArchive(from.Folder)
+	archive, err := past.NewArchive(from.Folder, 0)
 	if err != nil {
 		return err
 	}
-	archive.Replicas = from.Near(from.Layout().Logs[0])
 	d.source = &dormant.Source{Archive: archive, Options: from.Options(), People: d.People, Owns: d.Shard.Owns, Violate: d.Record.Violate}
 	d.source.Options.Memo = d.Site.Options().Memo
 	return d.source.Open(ctx)

@@ -69,9 +69,7 @@ func Run(ctx context.Context, scenario *Scenario, setting Setting, c Config) (*m
 		return nil, err
 	}
 	plan := past.Generated(c.People, c.Heads, cmp.Or(c.PastEnd, time.Now()))
-	setup := measure.Setup{Drill: scenario.Name, Scale: c.Scale, Seed: c.Seed, Remembers: !c.Mix.Forget}
-	shards := float64(max(setting.Shard.Count, 1))
-	setting.Access.Demand = phone.Demand{Lookups: c.Mix.Lookups / shards, Updates: c.Mix.Updates / shards}
+	setup := measure.Setup{Drill: scenario.Name, Scale: c.Scale, Seed: c.Seed}
 	return Conduct(ctx, setting, setup, &plan, func(s *Session) error {
 		return (&Drill{Session: s, Config: c, Past: plan.Timeline}).run(ctx, scenario)
 	})

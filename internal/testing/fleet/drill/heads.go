@@ -61,14 +61,12 @@ func is[E error](err error) bool {
 }
 
 // holdPastHeads runs a new phone at each of many heads before the latest.
-func (d *Drill) holdPastHeads(ctx context.Context, readers *load.Readers, latest []client.Head) error {
+func (d *Drill) holdPastHeads(ctx context.Context, readers *load.Readers, latest []client.Head) (err error) {
 	began, archives := time.Now(), make([]*past.Archive, len(latest))
 	for i := range archives {
-		archive, err := past.NewArchiveOf(d.Site.Folder, i)
-		if err != nil {
+		if archives[i], err = past.NewArchive(d.Site.Folder, i); err != nil {
 			return err
 		}
-		archive.Replicas, archives[i] = d.Site.Near(d.Site.Layout().Logs[i]), archive
 	}
 	earliest, err := archives[0].SizeAt(ctx, began.Add(-load.LongestAbsence), latest[0].Size)
 	if err != nil {

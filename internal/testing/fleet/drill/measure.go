@@ -26,7 +26,7 @@ const (
 	nodesPerSecond = 100
 )
 
-// Begin opens the connections, and fixes time zero.
+// Begin fixes time zero.
 func (s *Session) Begin(ctx context.Context) (err error) {
 	var start time.Time
 	if s.Start != nil {
@@ -34,9 +34,6 @@ func (s *Session) Begin(ctx context.Context) (err error) {
 		if err != nil {
 			return err
 		}
-	}
-	if err := s.Site.Connect(); err != nil {
-		s.Say("not every connection could be opened: %v", err)
 	}
 	if s.Model != nil {
 		if err := s.Model.Limit(s.Site.Cluster); err != nil {
@@ -71,7 +68,7 @@ func (s *Session) Measure(ctx context.Context, play func() error) error {
 	disk := s.Site.DiskBytes(ctx)
 	s.Record.Note(func(run *measure.Run) {
 		run.Length, run.GeneratorCPU = length, used
-		run.Nodes, run.MachineCPU, run.DiskBytes = usage.Nodes, usage.Total().Machines, disk
+		run.Nodes, run.DiskBytes = usage.Nodes, disk
 	})
 	return err
 }
@@ -144,7 +141,6 @@ func (m *meter) describe() (text string) {
 // Audit makes the final check of the labels, and says how far it has come.
 func (s *Session) Audit(ctx context.Context, o *phone.Observer, labels iter.Seq[[]byte]) error {
 	s.Say("checking the labels")
-	s.Site.HangUp() // a backlog of updates can leave the process with no file descriptor to spare
 	began := time.Now()
 	defer s.every(ctx, progressPeriod*time.Second, func() {
 		var checked, violations uint64

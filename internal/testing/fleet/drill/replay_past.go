@@ -59,7 +59,7 @@ func (l *loader) visit(ctx context.Context, p *player) (err error) {
 		return nil
 	}
 	p.Say("visiting %d events of the past", len(l.events))
-	l.archive, err = past.NewArchive(p.Site.Folder)
+	l.archive, err = past.NewArchive(p.Site.Folder, 0)
 	if err != nil {
 		return err
 	}

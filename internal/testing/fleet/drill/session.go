@@ -73,7 +73,6 @@ type Session struct {
 func Conduct(ctx context.Context, setting Setting, setup measure.Setup, plan *past.Plan, run func(*Session) error) (report *measure.Report, err error) {
 	setting.Shard.Count, setting.StallLimit = max(setting.Shard.Count, 1), cmp.Or(setting.StallLimit, 2*time.Minute)
 	setup.Shards, setup.Routed, setup.Compact = setting.Shard.Count, !setting.Access.Scatter, setting.Access.Compact
-	setup.Pipelined = setting.Access.Pipeline && !setting.Access.NetHTTP
 	s := &Session{Setting: setting, Record: measure.NewRecorder(setup, setting.Shard.Index)}
 	defer func() { err = errors.Join(err, s.close()) }()
 	if err := s.open(ctx, plan); err != nil {
@@ -164,7 +163,7 @@ func (s *Session) reach(ctx context.Context, plan *past.Plan) (err error) {
 	s.Access.Index, s.Access.Count = s.Shard.Index, s.Shard.Count
 	s.Site, err = site.New(cluster, s.Access)
 	if err == nil {
-		s.Site.CountTops(s.Record.AddTops)
+		s.Site.Edge.Tops = s.Record.AddTops
 		s.later(func() error { s.Site.Close(); return nil })
 	}
 	return err

@@ -151,7 +151,7 @@ func (m *morning) connect() error {
 		return err
 	}
 	options := phone.Balanced(edge.LookupOptions())
-	options.Transport, options.Moved = lastMile{options.Transport}, nil
+	options.Moved = nil
 	m.template, err = client.New(options)
 	return err
 }
@@ -187,10 +187,10 @@ func (m *morning) tell(s *sleeper, failure error) {
 
 // ask makes one of a sleeper's calls until it is not refused, and counts its bytes.
 func (m *morning) ask(ctx context.Context, s *sleeper, call func(context.Context) error) error {
-	ctx, bytes := phone.Meter(ctx)
-	defer func() { s.Bytes += bytes.Load() }()
+	meter := &phone.Meter{LastMile: true}
+	defer func() { s.Bytes += meter.Bytes.Load() }()
 	return phone.Persist(ctx, m.began.Add(m.Patience), func() error {
-		err := call(ctx)
+		err := call(meter.On(ctx))
 		if err != nil {
 			s.Refusals, s.Refusal = s.Refusals+1, err.Error()
 		}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/internal/admin/deploy"
+	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/testing/fleet/check"
 	"keyferry.example/keyferry/internal/testing/fleet/measure"
 	"keyferry.example/keyferry/kt/archive"
@@ -29,7 +30,7 @@ func (s *Session) verify(ctx context.Context, setup measure.Setup) error {
 	}
 	var logs []check.Public
 	for _, log := range s.Site.Layout().Logs {
-		logs = append(logs, check.Public{Configuration: log.Configuration, URLs: s.Site.NearURLs(log)})
+		logs = append(logs, check.Public{Configuration: log.Configuration, URLs: layout.URLs(log.Replicas())})
 	}
 	unproven := checker.Prove(ctx, s.Site.Options().Transport, logs, proofPatience)
 	if checker.Retired() {

@@ -13,7 +13,6 @@ import (
 	"keyferry.example/keyferry/internal/testing/fleet/dormant"
 	"keyferry.example/keyferry/internal/testing/fleet/load"
 	"keyferry.example/keyferry/internal/testing/fleet/measure"
-	"keyferry.example/keyferry/internal/testing/fleet/phone"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt"
 )
@@ -86,7 +85,6 @@ func (w *wave) bedroom() *bedroom {
 	// One in 120 can each take a second, and all will still have closed in two minutes.
 	inFlight := cmp.Or(int(w.InFlight), max(len(w.devices)/120, 32*runtime.GOMAXPROCS(0)))
 	room := &bedroom{Dir: w.Dir, Access: w.Access, InFlight: inFlight, Patience: w.Patience}
-	room.Access.Demand = phone.Demand{Sleepers: float64(inFlight)}
 	room.Access.MemoEntries = min(w.Access.MemoEntries, 1<<16+16*len(w.devices))
 	for i := range w.devices {
 		room.States, w.devices[i].State = append(room.States, w.devices[i].State), nil

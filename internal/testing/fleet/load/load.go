@@ -90,7 +90,7 @@ const monitoringPeriod = 24 * time.Hour
 func (l *Load) drawReader(r *rand.Rand) reader {
 	away := absence(r.Float64())
 	firstSight, due := r.Float64() < firstSightShare, r.Float64() < away.Seconds()/monitoringPeriod.Seconds()
-	return reader{away, firstSight || due || l.Forget}
+	return reader{away, firstSight || due}
 }
 
 // phone sets a reader up. It lives for one call.
@@ -125,7 +125,7 @@ const sharedEach = 100
 // sooner, and knows of every update.
 func (l *Load) wanted(r *rand.Rand) population.Account {
 	account := l.popular.At(r.Float64())
-	if n := account / population.Account(l.Count); !l.Mingle && n >= sharedEach && n < l.own {
+	if n := account / population.Account(l.Count); n >= sharedEach && n < l.own {
 		return l.nth(n)
 	}
 	return account

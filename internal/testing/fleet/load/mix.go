@@ -16,10 +16,6 @@ type Mix struct {
 	Skew float64
 	// Aim sends the updates to the labels that the move is passing, or will pass first.
 	Aim bool
-	// Mingle makes every shard look up every account. Otherwise only the popular ones are shared.
-	Mingle bool
-	// Forget makes every lookup come from a phone that has never seen the label.
-	Forget bool
 }
 
 // Usual returns the traffic of a directory at a fraction of full size.

@@ -20,10 +20,6 @@ type Setup struct {
 	// Routed says that requests went straight to the replicas that hold their labels.
 	Routed  bool `json:"routed"`
 	Compact bool `json:"compact"`
-	// Pipelined says that lookups shared one connection to each replica, and its packets.
-	Pipelined bool `json:"pipelined"`
-	// Remembers says that half of the lookups came from phones that may have known the label's tombstone.
-	Remembers bool `json:"remembers_tombstones"`
 }
 
 // Fault is a stretch of a run in which something was broken on purpose, or was recovering.
@@ -60,12 +56,11 @@ type Run struct {
 
 	GeneratorCPU time.Duration `json:"generator_cpu"`
 	// Each generator records the use of its own share of the servers' machines.
-	Nodes      map[string]Node    `json:"nodes,omitempty"`
-	MachineCPU map[string]float64 `json:"machine_cpu_s"` // by machine, for anything
-	DiskBytes  int64              `json:"disk_bytes"`
-	Move       time.Duration      `json:"move,omitempty"`
-	WaveProof  time.Duration      `json:"wave_proof,omitempty"`
-	WaveClosed time.Duration      `json:"wave_closed,omitempty"`
+	Nodes      map[string]Node `json:"nodes,omitempty"`
+	DiskBytes  int64           `json:"disk_bytes"`
+	Move       time.Duration   `json:"move,omitempty"`
+	WaveProof  time.Duration   `json:"wave_proof,omitempty"`
+	WaveClosed time.Duration   `json:"wave_closed,omitempty"`
 }
 
 // Merge adds what other generators recorded in the same run.
@@ -93,7 +88,7 @@ func (r *Run) Merge(other *Run) error {
 	r.Wave.merge(&other.Wave)
 	r.GeneratorCPU += other.GeneratorCPU
 	r.Length = max(r.Length, other.Length)
-	r.Nodes, r.MachineCPU = union(r.Nodes, other.Nodes), union(r.MachineCPU, other.MachineCPU)
+	r.Nodes = union(r.Nodes, other.Nodes)
 	r.DiskBytes += other.DiskBytes
 	r.Move = max(r.Move, other.Move)
 	r.WaveProof = max(r.WaveProof, other.WaveProof)

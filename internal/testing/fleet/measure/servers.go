@@ -46,18 +46,19 @@ func describeByKind(figures map[string]float64, per float64) string {
 }
 
 func (r *Run) reportServers(report *Report) {
-	var sum Node
+	var used Node
+	machines := sum(r.Seconds, all).Use.Machines
 	for _, node := range r.Nodes {
-		sum.CPU, sum.Searches, sum.Local = sum.CPU+node.CPU, sum.Searches+node.Searches, sum.Local+node.Local
+		used.CPU, used.Searches, used.Local = used.CPU+node.CPU, used.Searches+node.Searches, used.Local+node.Local
 		if node.Role == "replica" {
 			report.VoterUpdates, report.VoterQuestions = report.VoterUpdates+node.Updates, report.VoterQuestions+node.Questions
 		} else {
 			report.LookupQuestions += node.Questions
 		}
 	}
-	report.Nodes, report.Machines = r.Nodes, each(r.MachineCPU, r.Length.Seconds())
-	report.ServerCPU, report.ServerCores = ratio(sum.CPU, 1), ratio(sum.CPU, r.Length.Seconds())
-	report.MachineCores, report.LocalShare = ratio(total(r.MachineCPU), r.Length.Seconds()), share(sum.Local, sum.Searches)
+	report.Nodes, report.Machines = r.Nodes, each(machines, r.Length.Seconds())
+	report.ServerCPU, report.ServerCores = ratio(used.CPU, 1), ratio(used.CPU, r.Length.Seconds())
+	report.MachineCores, report.LocalShare = ratio(total(machines), r.Length.Seconds()), share(used.Local, used.Searches)
 }
 
 // share returns part/whole to four decimals, or zero if the whole is.

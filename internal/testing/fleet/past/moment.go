@@ -3,6 +3,7 @@ package past
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sort"
 	"time"
 
@@ -21,29 +22,21 @@ const askLimit = 20 * time.Second
 
 // Archive reaches the past heads of one log of a running deployment. It is safe for concurrent use.
 type Archive struct {
-	// Replicas are those that Head asks. At first that is all of them.
-	Replicas []*layout.Node
-
 	*keys
-	net   rpc.Network
-	names map[string]string // of the replicas, by URL
+	replicas []*layout.Node
+	net      rpc.Network
+	names    map[string]string // of the replicas, by URL
 }
 
-// NewArchive returns that of the first log. It takes the operator's folder.
-func NewArchive(folder *deploy.Folder) (*Archive, error) { return NewArchiveOf(folder, 0) }
-
-// NewArchiveOf returns that of the log with the given index.
-func NewArchiveOf(folder *deploy.Folder, log int) (*Archive, error) {
+// NewArchive returns that of the log with the given index. It takes the operator's folder.
+func NewArchive(folder *deploy.Folder, log int) (*Archive, error) {
 	keys, err := readKeys(folder, log)
 	if err != nil {
 		return nil, err
 	}
-	a := &Archive{keys.log.Replicas(), keys, folder.Net(), map[string]string{}}
-	for _, n := range keys.log.Replicas() {
-		a.names[n.URL()] = n.Name
-	}
-	for i, n := range keys.log.Lookups { // which keep no past
-		a.names[n.URL()] = a.Replicas[i%len(a.Replicas)].Name
+	a := &Archive{keys, keys.log.Replicas(), folder.Net(), map[string]string{}}
+	for i, n := range slices.Concat(a.replicas, keys.log.Lookups) { // the latter keep no past
+		a.names[n.URL()] = a.replicas[i%len(a.replicas)].Name
 	}
 	return a, nil
 }
@@ -51,7 +44,7 @@ func NewArchiveOf(folder *deploy.Folder, log int) (*Archive, error) {
 // Head returns the log as it was at a size that it has reached. Signing is deterministic, so the
 // head is byte for byte the one that the log signed at that size, or would have.
 func (a *Archive) Head(ctx context.Context, size kt.Size) (*Moment, error) {
-	head, err := call(ctx, a.net, protocol.RootAt, a.Replicas[size%kt.Size(len(a.Replicas))], &size)
+	head, err := call(ctx, a.net, protocol.RootAt, a.replicas[size%kt.Size(len(a.replicas))], &size)
 	if err != nil {
 		return nil, fmt.Errorf("the head of size %d: %w", size, err)
 	}

@@ -5,7 +5,6 @@ import (
 	"encoding/hex"
 	"errors"
 	"regexp"
-	"sync/atomic"
 	"time"
 
 	"keyferry.example/keyferry/api"
@@ -29,16 +28,16 @@ type call struct {
 	measure.Sample
 	*Observer
 	phone Phone
-	bytes *atomic.Uint64
+	meter Meter
 }
 
 func (o *Observer) begin(ctx context.Context, p Phone, kind measure.Kind, scheduled time.Time) (context.Context, *call) {
-	ctx, bytes := Meter(ctx)
-	return ctx, &call{measure.Sample{Kind: kind, Scheduled: scheduled, Sent: time.Now(), Timeout: missCosts[kind]}, o, p, bytes}
+	c := &call{Sample: measure.Sample{Kind: kind, Scheduled: scheduled, Sent: time.Now(), Timeout: missCosts[kind]}, Observer: o, phone: p}
+	return c.meter.On(ctx), c
 }
 
 func (c *call) end(err error) {
-	c.Ended, c.Bytes = time.Now(), c.bytes.Load()
+	c.Ended, c.Bytes = time.Now(), c.meter.Bytes.Load()
 	if err != nil {
 		c.Missed = cause(err)
 	}

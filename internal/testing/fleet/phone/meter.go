@@ -7,71 +7,52 @@ import (
 	"keyferry.example/keyferry/api"
 )
 
-// meter is a context that keeps count of its requests.
-type meter struct {
-	context.Context
-	bytes    atomic.Uint64
-	searches [2]atomic.Uint64 // sent to the old log and to the new
+// Meter counts what is asked with its context, through a [Metered] transport.
+type Meter struct {
+	// LastMile counts a lone search at its whole length. An edge's pipeline leaves out the hashes that
+	// it holds, but the edge must pass them all on to a phone.
+	LastMile bool
+	// Bytes is the replies' bodies, as they were sent.
+	Bytes atomic.Uint64
+
+	searches [2]atomic.Uint64
 }
 
 type meterKey struct{}
 
-func (m *meter) Value(key any) any {
-	if key == (meterKey{}) {
-		return m
-	}
-	return m.Context.Value(key)
-}
+// On returns a context whose requests the meter counts.
+func (m *Meter) On(ctx context.Context) context.Context { return context.WithValue(ctx, meterKey{}, m) }
 
-// meterOf returns a context's meter, or one that nobody reads.
-func meterOf(ctx context.Context) *meter {
-	if m, ok := ctx.Value(meterKey{}).(*meter); ok {
-		return m
-	}
-	return new(meter)
-}
+// Searches returns how many requests the old log and the new were sent. Each part of a batch counts.
+func (m *Meter) Searches() [2]uint64 { return [2]uint64{m.searches[0].Load(), m.searches[1].Load()} }
 
-// Meter returns a context whose requests add the bytes of their replies' bodies to a counter,
-// if they go through a Transport or a Metered one.
-func Meter(ctx context.Context) (context.Context, *atomic.Uint64) {
-	m := &meter{Context: ctx}
-	return m, &m.bytes
-}
-
-func count(ctx context.Context, length int) { meterOf(ctx).bytes.Add(uint64(length)) }
-
-// Metered makes another transport feed Meter's counter. It sees a compact body only once expanded.
-type Metered struct{ api.Transport }
-
-// RoundTrip implements api.Transport.
-func (m Metered) RoundTrip(ctx context.Context, url string, request *api.Request) (*api.Reply, error) {
-	reply, err := m.Transport.RoundTrip(ctx, url, request)
-	if err == nil {
-		count(ctx, len(reply.Body))
-	}
-	return reply, err
-}
-
-// LogCounter makes another transport feed Searches.
-type LogCounter struct {
+// Metered makes a transport feed the meters of its requests.
+type Metered struct {
 	api.Transport
 	Logs map[string]int // by URL
 }
 
 // RoundTrip implements api.Transport.
-func (c *LogCounter) RoundTrip(ctx context.Context, url string, request *api.Request) (*api.Reply, error) {
-	searches := 1
-	if request.Op == api.OpBatch {
-		batch, _ := api.ParseBatch(request.Body) // the client has just encoded it
-		searches = len(batch)
+func (t Metered) RoundTrip(ctx context.Context, url string, request *api.Request) (*api.Reply, error) {
+	m, metered := ctx.Value(meterKey{}).(*Meter)
+	if !metered {
+		return t.Transport.RoundTrip(ctx, url, request)
 	}
-	meterOf(ctx).searches[min(c.Logs[url], 1)].Add(uint64(searches))
-	return c.Transport.RoundTrip(ctx, url, request)
-}
-
-// Searches returns how many requests the old log and the new were sent with a context from Meter.
-// Each part of a batch counts.
-func Searches(ctx context.Context) [2]uint64 {
-	m := meterOf(ctx)
-	return [2]uint64{m.searches[0].Load(), m.searches[1].Load()}
+	own, parts, length := *request, 1, 0
+	if own.Op == api.OpBatch {
+		batch, _ := api.ParseBatch(own.Body) // the client has just encoded it
+		parts = len(batch)
+	}
+	m.searches[min(t.Logs[url], 1)].Add(uint64(parts))
+	own.Received = func(bytes int) {
+		if length += bytes; request.Received != nil {
+			request.Received(bytes)
+		}
+	}
+	reply, err := t.Transport.RoundTrip(ctx, url, &own)
+	if err == nil && m.LastMile && own.Op == api.OpSearch {
+		length = len(reply.Body)
+	}
+	m.Bytes.Add(uint64(length))
+	return reply, err
 }

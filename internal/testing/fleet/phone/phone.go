@@ -1,6 +1,6 @@
 // Package phone makes a simulated phone's calls through the real client. Each call is timed from
 // when it was scheduled, judged by the ledger, and written to the history. The phones share
-// one [Transport], as they would an edge server.
+// one [Edge], as they would an edge server.
 package phone
 
 import (
@@ -44,7 +44,7 @@ func (o *Observer) Lookup(ctx context.Context, p Phone, label []byte, scheduled 
 	floor := o.Ledger.Floor(label)
 	answer, err := p.Lookup(ctx, label)
 	c.end(err)
-	c.Searches = Searches(ctx)
+	c.Searches = c.meter.Searches()
 	if err == nil {
 		c.Head = time.UnixMilli(int64(answer.Timestamp))
 	}

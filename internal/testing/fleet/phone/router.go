@@ -1,7 +1,6 @@
 package phone
 
 import (
-	"iter"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -11,74 +10,54 @@ import (
 	"keyferry.example/keyferry/internal/model/epoch"
 )
 
-// routeLength is how many cells' holders a route names, at most.
+// routeLength is how many holders a route names, at most.
 const routeLength = 3
 
-// Router sends requests straight to the replicas that hold their labels.
+// Router sends requests straight to the servers that hold their labels.
 type Router struct {
 	Layout layout.Source
 	Keys   []epoch.PlacementKey // by log
-	// This edge is number Index of Count. Each takes its own stretch of every log's cells, so the
-	// cells' loads are even, and no edge needs a connection to every replica.
-	Index, Count int
+	// Index is the number of this edge among several.
+	Index int
 
-	lookups sync.Map // *lookupRoutes by *layout.Log
+	lookups sync.Map // by *layout.Log, for each partition, a route that starts with each of its lookup servers
 }
 
-// Route is a client.Options.Route.
-func (r *Router) Route(log client.Log, label []byte) []string {
+// Route is a client.Options.Route that names a label's replicas, in a few cells chosen at random.
+func (r *Router) Route(log client.Log, label []byte) (urls []string) {
 	l := r.Layout().Logs[log.Index]
-	cells := serving(l)
-	if len(cells) == 0 {
-		return nil
-	}
 	partition := l.PartitionBits.OfLabel(r.Keys[log.Index].Hash(label))
-	urls := make([]string, 0, routeLength)
-	for cell := range r.cells(cells, rand.IntN(len(cells))) {
-		urls = append(urls, cell.Holder(partition).URL())
+	for _, cell := range rand.Perm(len(l.Cells))[:min(len(l.Cells), routeLength)] {
+		urls = append(urls, l.Cells[cell].Holder(partition).URL())
 	}
-	// The fallbacks share a lost cell's load, which would otherwise double that of the first.
-	rand.Shuffle(len(urls)-1, func(i, j int) { urls[1+i], urls[1+j] = urls[1+j], urls[1+i] })
 	return urls
 }
 
-// serving leaves out the leading voting cells of a log in which they are a tenth of the cells or
-// less. They would add little, and every head and lease waits for them.
-func serving(l *layout.Log) []*layout.Cell {
-	voting := slices.IndexFunc(l.Cells, func(c *layout.Cell) bool { return c.Upstream != "" })
-	if voting > 0 && 10*voting <= len(l.Cells) {
-		return l.Cells[voting:]
+// RouteLookup names the lookup servers that hold a label's record, or else its replicas if the log has no lookup server.
+func (r *Router) RouteLookup(log client.Log, label []byte) []string {
+	l := r.Layout().Logs[log.Index]
+	if len(l.Lookups) == 0 {
+		return r.Route(log, label)
 	}
-	return l.Cells
+	all, known := r.lookups.Load(l)
+	if !known {
+		all, _ = r.lookups.LoadOrStore(l, lookupRoutes(l))
+	}
+	hash := r.Keys[log.Index].Hash(label)
+	routes := all.([][][]string)[l.PartitionBits.OfLabel(hash)]
+	// One edge keeps to one holder, which then checks an owner's token once. Edges differ, so a popular label has all.
+	return routes[(int(hash[len(hash)-1])+r.Index)%len(routes)]
 }
 
-// cells yields one of this edge's own cells, which n chooses, and then its fallbacks.
-// Those are far from it in the layout, since neighbours tend to fail together.
-func (r *Router) cells(all []*layout.Cell, n int) iter.Seq[*layout.Cell] {
-	return func(yield func(*layout.Cell) bool) {
-		count := len(all)
-		first, length := (r.Index*count+n)/r.Count, min(routeLength, count)
-		for i := 0; i < length && yield(all[(first+i*count/length)%count]); i++ {
+func lookupRoutes(l *layout.Log) (byPartition [][][]string) {
+	for _, holders := range l.LookupHolders() {
+		urls, routes := layout.URLs(holders), make([][]string, len(holders))
+		for i := range routes {
+			routes[i] = slices.Concat(urls[i:], urls[:i])[:min(len(urls), routeLength)]
 		}
+		byPartition = append(byPartition, routes)
 	}
-}
-
-// Replicas returns those of a log that routes name first, and those that they only fall back on.
-func (r *Router) Replicas(l *layout.Log) (home, spare []*layout.Node) {
-	cells, isHome := serving(l), map[*layout.Cell]bool{}
-	for n := range cells {
-		for i, cell := range slices.Collect(r.cells(cells, n)) {
-			isHome[cell] = isHome[cell] || i == 0
-		}
-	}
-	for _, cell := range cells {
-		if own, used := isHome[cell]; own {
-			home = append(home, cell.Replicas...)
-		} else if used {
-			spare = append(spare, cell.Replicas...)
-		}
-	}
-	return home, spare
+	return byPartition
 }
 
 // Rank returns a label's place in the move out of the first log.

@@ -2,6 +2,8 @@ package phone
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"testing"
 
 	"keyferry.example/keyferry/client"
@@ -9,24 +11,32 @@ import (
 	"keyferry.example/keyferry/internal/model/epoch"
 )
 
-func TestEdgesKeepToTheirOwnCellsAndCoverThemAll(t *testing.T) {
-	const cells, edges = 5, 3
-	log := &layout.Log{PartitionBits: 1}
-	for i := range cells {
-		log.Cells = append(log.Cells, &layout.Cell{Replicas: []*layout.Node{{Public: fmt.Sprint(i), Partitions: log.PartitionBits.All()}}})
+func TestLookupsGoToEachHolderOfTheLabelAndUpdatesToItsReplica(t *testing.T) {
+	log := &layout.Log{PartitionBits: 4}
+	log.Cells = []*layout.Cell{{Replicas: []*layout.Node{{Public: "replica", Partitions: log.PartitionBits.All()}}}}
+	for i := range 5 {
+		log.Lookups = append(log.Lookups, &layout.Node{Identity: layout.Identity{Name: fmt.Sprint(i)}, Public: fmt.Sprint(i)})
 	}
 	cluster := &layout.Cluster{Logs: []*layout.Log{log}}
-	for index, want := range []string{"map[https://0:true https://1:true]", "map[https://1:true https://2:true https://3:true]", "map[https://3:true https://4:true]"} {
-		r := Router{Layout: func() *layout.Cluster { return cluster }, Keys: make([]epoch.PlacementKey, 1), Index: index, Count: edges}
-		first := map[string]bool{}
-		for range 1000 {
-			first[r.Route(client.Log{}, []byte("a"))[0]] = true
+	r := Router{Layout: func() *layout.Cluster { return cluster }, Keys: make([]epoch.PlacementKey, 1)}
+	for i := range 50 {
+		label, first := fmt.Append(nil, i), map[string]bool{}
+		holders := slices.Sorted(slices.Values(layout.URLs(log.LookupHolders()[log.PartitionBits.OfLabel(r.Keys[0].Hash(label))])))
+		for r.Index = range 2 {
+			route := r.RouteLookup(client.Log{}, label)
+			if again := r.RouteLookup(client.Log{}, label); !slices.Equal(route, again) {
+				t.Fatalf("one edge sends label %s to %v, and then to %v", label, route, again)
+			}
+			first[route[0]] = true
+			if !slices.Equal(slices.Sorted(slices.Values(route)), holders) {
+				t.Fatalf("label %s goes to %v, but %v hold it", label, route, holders)
+			}
 		}
-		if got := fmt.Sprint(first); got != want {
-			t.Errorf("edge %d goes first to %s", index, got)
+		if got := slices.Sorted(maps.Keys(first)); !slices.Equal(got, holders) {
+			t.Errorf("label %s goes first to %v, of %v", label, got, holders)
 		}
-		if home, spare := r.Replicas(log); len(home) != len(first) || len(spare) == 0 {
-			t.Errorf("edge %d connects to %d replicas and %d spares", index, len(home), len(spare))
+		if route := r.Route(client.Log{}, label); !slices.Equal(route, []string{"https://replica"}) {
+			t.Errorf("an update of label %s goes to %v", label, route)
 		}
 	}
 }

@@ -6,11 +6,13 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 
 	"keyferry.example/keyferry/client"
 	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/admin/local"
 	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/testing/fleet/past"
 	"keyferry.example/keyferry/internal/testing/fleet/phone"
@@ -21,15 +23,11 @@ import (
 type Access struct {
 	// Scatter sends each request to any replica, as a phone on its own would.
 	Scatter bool
-	// NetHTTP uses the transport that phones use, in place of the edge's cheaper one.
-	NetHTTP bool
 	Compact bool
-	// Pipeline sends all lookups for a replica over one connection, unless NetHTTP is set.
-	Pipeline bool
+	// Unpiped sends each request over HTTP, as a phone on its own does.
+	Unpiped bool
 	// MemoEntries is how many VRF and signature checks are remembered. Zero means none.
 	MemoEntries int
-	// Demand is all that this generator will send. If it is zero, connections are not planned.
-	Demand phone.Demand
 	// This generator is number Index of Count.
 	Index, Count int
 }
@@ -40,11 +38,10 @@ type Site struct {
 	Operator move.Operator
 	Router   *phone.Router
 	Moves    *phone.Moves
+	Edge     *phone.Edge
 
 	options client.Options
 	access  Access
-	edge    *phone.Transport // unless Access.NetHTTP
-	hangUp  func()
 }
 
 // Launch makes a cluster in dir, gives its first log a past unless plan is nil, and starts it.
@@ -82,7 +79,8 @@ func New(cluster *local.Cluster, access Access) (*Site, error) {
 	s := &Site{
 		Cluster:  cluster,
 		Operator: move.Operator{Host: host.OS{}, Net: cluster.Net(), Layout: cluster.Layout},
-		Router:   &phone.Router{Layout: cluster.Layout, Index: access.Index, Count: max(access.Count, 1)},
+		Router:   &phone.Router{Layout: cluster.Layout, Index: access.Index},
+		Edge:     phone.NewEdge(cluster.Credentials().Roots(), access.Compact),
 		options:  cluster.ClientOptions(),
 		access:   access,
 	}
@@ -97,14 +95,19 @@ func New(cluster *local.Cluster, access Access) (*Site, error) {
 	s.options.Moved = s.Moves.Likely
 	if !access.Scatter {
 		s.options.Route = s.Router.Route
-		s.options.Locate = func(log client.Log) []string { return s.NearURLs(s.Layout().Logs[log.Index]) }
+		s.options.Locate = func(log client.Log) []string { return layout.URLs(s.Layout().Logs[log.Index].Replicas()) }
 	}
 	if access.MemoEntries > 0 {
 		s.options.Memo = kt.NewMemo(access.MemoEntries)
 	}
-	s.chooseTransport()
-	s.countLogs()
-	s.options.Tokens = newTokens(cluster.Minter()).token
+	metered := phone.Metered{Transport: s.Edge, Logs: map[string]int{}}
+	if access.Unpiped {
+		metered.Transport = s.Edge.HTTP
+	}
+	for _, n := range s.Layout().Nodes() {
+		metered.Logs[n.URL()] = max(slices.Index(s.Logs(), n.Log), 0)
+	}
+	s.options.Transport, s.options.Tokens = metered, newTokens(cluster.Minter()).token
 	return s, nil
 }
 
@@ -116,7 +119,8 @@ func (s *Site) Options() client.Options { return s.options }
 func (s *Site) LookupOptions() client.Options {
 	options := s.options
 	if !s.access.Scatter {
-		options.Route, options.Locate = s.Router.RouteLookup, s.Router.LocateLookup
+		options.Route = s.Router.RouteLookup
+		options.Locate = func(log client.Log) []string { return layout.URLs(s.Layout().Logs[log.Index].Entrances()) }
 	}
 	return options
 }
@@ -129,14 +133,8 @@ func (s *Site) Logs() (names []string) {
 	return names
 }
 
-// HangUp closes phones' idle connections. They are opened again as needed.
-func (s *Site) HangUp() { s.hangUp() }
-
 // Close ends the connections, and leaves the nodes running.
 func (s *Site) Close() {
-	s.hangUp()
-	if s.edge != nil {
-		s.edge.Close()
-	}
+	s.Edge.Close()
 	s.Cluster.Close()
 }

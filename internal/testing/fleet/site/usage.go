@@ -37,7 +37,7 @@ func (s *Site) Watched() []*layout.Node {
 		if _, known := numbers[host]; !known {
 			numbers[host] = len(numbers)
 		}
-		return numbers[host]%s.Router.Count != s.Router.Index
+		return numbers[host]%max(s.access.Count, 1) != s.access.Index
 	})
 }
 

@@ -22,8 +22,8 @@ type Watch struct {
 
 // Run polls until ctx ends. It moves on from a replica that has nothing new.
 func (w *Watch) Run(ctx context.Context, s *Site) {
-	for i := 0; host.Sleep(ctx, host.OS{}, watchPeriod) == nil; {
-		replicas := s.Near(s.Layout().Logs[0])
+	for i := s.access.Index; host.Sleep(ctx, host.OS{}, watchPeriod) == nil; {
+		replicas := s.Layout().Logs[0].Replicas()
 		state, err := protocol.ReplicaStatus.Call(ctx, s.Net(), replicas[i%len(replicas)].Name, &rpc.None{}, askLimit)
 		if err == nil && state.Head.Size > w.State().Head.Size {
 			w.latest.Store(state)

@@ -1,0 +1,31 @@
+package phone
+
+import (
+	"context"
+	"testing"
+
+	"keyferry.example/keyferry/api"
+)
+
+// packer's answers of a hundred bytes travel as one.
+type packer struct{}
+
+func (packer) RoundTrip(_ context.Context, _ string, request *api.Request) (*api.Reply, error) {
+	request.Received(1)
+	return &api.Reply{Body: make([]byte, 100)}, nil
+}
+
+func TestOnlyASleepersSearchCountsInFull(t *testing.T) {
+	batch := api.EncodeBatch([]api.Request{{Op: api.OpSearch}, {Op: api.OpSearch}})
+	for _, c := range []struct {
+		lastMile        bool
+		op              api.Op
+		bytes, searches uint64
+	}{{true, api.OpSearch, 100, 1}, {true, api.OpBatch, 1, 2}, {false, api.OpSearch, 1, 1}} {
+		m := &Meter{LastMile: c.lastMile}
+		_, err := Metered{packer{}, map[string]int{"new": 1}}.RoundTrip(m.On(t.Context()), "new", &api.Request{Op: c.op, Body: batch})
+		if err != nil || m.Bytes.Load() != c.bytes || m.Searches() != [2]uint64{0, c.searches} {
+			t.Errorf("%+v: %d bytes and %v searches, with the error %v", c, m.Bytes.Load(), m.Searches(), err)
+		}
+	}
+}
