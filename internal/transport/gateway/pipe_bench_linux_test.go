@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"net"
 	"slices"
@@ -160,4 +161,34 @@ func BenchmarkPipelineLimit(b *testing.B) {
 			b.ReportMetric(float64(refused.Load()), "refused")
 		})
 	}
+}
+
+// BenchmarkPipelineOverhead has 32 edges each send a packet of nine searches every 8 ms. It reports the processor time
+// of a search beyond its 60 µs of proving, which includes the edge's system calls and decryption.
+func BenchmarkPipelineOverhead(b *testing.B) {
+	const edges, searches, work = 32, 9, 60 * time.Microsecond
+	r := newRigOf(b, 8, 1<<30, proveFor(work))
+	packet := bytes.Repeat(frame(request, 1, r.searchPayload("label")), searches)
+	cpu := func() time.Duration {
+		var usage syscall.Rusage
+		must(0, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+		return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+	}
+	var all sync.WaitGroup
+	rounds, before := b.N/edges/searches+1, cpu()
+	b.ReportAllocs()
+	for i := range edges {
+		all.Go(func() {
+			conn, answers := r.dialPipe(greeting), make([]byte, searches*(9+1+4<<10))
+			time.Sleep(time.Duration(i) * 8 * time.Millisecond / edges)
+			ticks := time.Tick(8 * time.Millisecond)
+			for range rounds {
+				must(conn.Write(packet))
+				must(io.ReadFull(conn, answers))
+				<-ticks
+			}
+		})
+	}
+	all.Wait()
+	b.ReportMetric(float64((cpu()-before)/time.Duration(rounds*edges*searches)-work), "cpu-ns")
 }

@@ -192,7 +192,10 @@ func stalledRig(t *testing.T, memory int64) (r *rig, held <-chan struct{}, relea
 	holding, released := make(chan struct{}), make(chan struct{})
 	return newRig(t, memory, func(ctx context.Context, q *api.Request, _ *token.Pass, out []byte) (api.Reply, error) {
 		if len(q.Body) > 0 {
-			holding <- struct{}{}
+			select {
+			case holding <- struct{}{}:
+			case <-ctx.Done():
+			}
 			select {
 			case <-released:
 			case <-ctx.Done():
@@ -212,6 +215,14 @@ func TestASlowSearchHoldsUpNoOther(t *testing.T) {
 	}
 	release()
 	must(0, <-slow)
+}
+
+func TestASearchThatWaitsHoldsUpNoOtherOfItsPacket(t *testing.T) {
+	r, _, _ := stalledRig(t, 1<<30)
+	slow, quick := frame(request, 1, r.searchPayload("slow")), frame(request, 2, r.searchPayload(""))
+	if got := must(next(r.dialPipe(greeting, slow, slow, quick, slow[:20]))); got != "2 2 \x00" {
+		t.Errorf("got %q", got)
+	}
 }
 
 func TestUpdatesAndMonitoringShareTheSearchesConnection(t *testing.T) {
