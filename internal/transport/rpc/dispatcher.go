@@ -28,7 +28,8 @@ type Clerk func(request []byte) (Work, error)
 type Work interface {
 	// Do ends the call with one Answer or one Refuse.
 	Do(ctx context.Context, call Call)
-	// Slow reports whether the call may take much longer than a round trip. No other answer waits for its own.
+	// Slow reports whether the call may take much longer than a round trip. No other call then waits for it.
+	// A quick one must ask its context for Done before it waits for anything, as a select does.
 	Slow() bool
 }
 
@@ -42,7 +43,7 @@ type Dispatcher struct {
 	Limits *Limits
 
 	prepare  sync.Once
-	work     chan job // to an idle worker
+	work     chan *run // to an idle worker
 	idle     atomic.Int64
 	draining atomic.Bool
 	inFlight atomic.Int64
@@ -84,7 +85,7 @@ func (d *Dispatcher) Drain(ctx context.Context) {
 // Converse serves a connection until it fails or ctx ends, and closes it. The caller's first frame
 // names the method, for which open returns the clerk. An answer's context ends with the connection.
 func (d *Dispatcher) Converse(ctx context.Context, conn *tlsconn.Conn, open func(method string) (Clerk, error)) error {
-	d.prepare.Do(func() { d.work = make(chan job) })
+	d.prepare.Do(func() { d.work = make(chan *run) })
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	c := &conversation{stream: newStream(conn, &d.unsent, d.limits().Write, d.Linger > 0), dispatcher: d, ctx: ctx}
@@ -104,23 +105,23 @@ func (d *Dispatcher) Converse(ctx context.Context, conn *tlsconn.Conn, open func
 	return c.receive()
 }
 
-func (d *Dispatcher) assign(j job) {
+func (d *Dispatcher) assign(r *run) {
 	select {
-	case d.work <- j:
+	case d.work <- r:
 	default:
-		go d.serve(j)
+		go d.serve(r)
 	}
 }
 
-// serve does one job, and then others if few workers are idle.
-func (d *Dispatcher) serve(j job) {
+// serve does one run, and then others if few workers are idle.
+func (d *Dispatcher) serve(r *run) {
 	for more := true; more; d.idle.Add(-1) {
-		j.work.Do(j.on.ctx, j.Call)
+		r.do()
 		more = d.idle.Add(1) <= maxIdleWorkers
 		if more {
 			select {
-			case j = <-d.work:
-			case <-j.on.closed:
+			case r = <-d.work:
+			case <-r.closed:
 				more = false
 			}
 		}
