@@ -17,7 +17,6 @@ type conversation struct {
 	clerk      Clerk
 	ctx        context.Context
 
-	forming  *run // of the quick calls that have been read
 	admitted bool // some call has been
 	inFlight atomic.Int64
 	refusal  atomic.Pointer[encodedRefusal] // the last
@@ -34,6 +33,11 @@ type Call struct {
 	on     *conversation
 	number uint32
 	packet *packet // nil for a slow call
+}
+
+type job struct {
+	Call
+	work Work
 }
 
 var (
@@ -57,35 +61,22 @@ func (c *conversation) reassure() {
 }
 
 func (c *conversation) receive() error {
-	defer c.start() // what was admitted must end, to give back what it holds
 	for {
 		p := new(packet)
 		p.open.Store(1)
-		for more := true; more; more = frameWaits(c.in) {
+		for more := true; more; more = c.in.Buffered() > 0 {
 			f, err := readFrame(c.in, c.dispatcher.limits().Request)
 			if err != nil || f.kind != kindRequest {
 				return errors.Join(errFrame, err)
 			}
-			if room := c.room(); c.unsent.Load() > room {
-				c.start()
-				if err := c.awaitRoom(room); err != nil {
-					return err
-				}
+			if err := c.awaitRoom(c.room()); err != nil {
+				return err
 			}
 			if err := c.dispatch(f, p); err != nil {
 				return err
 			}
 		}
-		c.start()
 		c.settle(p)
-	}
-}
-
-// start hands the quick calls that have been read to a worker.
-func (c *conversation) start() {
-	if c.forming != nil {
-		c.dispatcher.assign(c.forming)
-		c.forming = nil
 	}
 }
 
@@ -121,16 +112,7 @@ func (c *conversation) dispatch(f frame, p *packet) error {
 		return nil
 	}
 	c.admitted = true
-	if call.packet == nil {
-		c.dispatcher.assign(newRun(c, 1).add(call, work))
-		return nil
-	}
-	if c.forming == nil {
-		c.forming = newRun(c, longestRun)
-	}
-	if len(c.forming.add(call, work).jobs) == longestRun {
-		c.start()
-	}
+	c.dispatcher.assign(job{call, work})
 	return nil
 }
 

@@ -28,8 +28,7 @@ type Clerk func(request []byte) (Work, error)
 type Work interface {
 	// Do ends the call with one Answer or one Refuse.
 	Do(ctx context.Context, call Call)
-	// Slow reports whether the call may take much longer than a round trip. No other call then waits for it.
-	// A quick one must ask its context for Done before it waits for anything, as a select does.
+	// Slow reports whether the call may take much longer than a round trip. No other answer waits for its own.
 	Slow() bool
 }
 
@@ -43,7 +42,7 @@ type Dispatcher struct {
 	Limits *Limits
 
 	prepare  sync.Once
-	work     chan *run // to an idle worker
+	work     chan job // to an idle worker
 	idle     atomic.Int64
 	draining atomic.Bool
 	inFlight atomic.Int64
@@ -85,7 +84,7 @@ func (d *Dispatcher) Drain(ctx context.Context) {
 // Converse serves a connection until it fails or ctx ends, and closes it. The caller's first frame
 // names the method, for which open returns the clerk. An answer's context ends with the connection.
 func (d *Dispatcher) Converse(ctx context.Context, conn *tlsconn.Conn, open func(method string) (Clerk, error)) error {
-	d.prepare.Do(func() { d.work = make(chan *run) })
+	d.prepare.Do(func() { d.work = make(chan job) })
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	c := &conversation{stream: newStream(conn, &d.unsent, d.limits().Write, d.Linger > 0), dispatcher: d, ctx: ctx}
@@ -105,23 +104,23 @@ func (d *Dispatcher) Converse(ctx context.Context, conn *tlsconn.Conn, open func
 	return c.receive()
 }
 
-func (d *Dispatcher) assign(r *run) {
+func (d *Dispatcher) assign(j job) {
 	select {
-	case d.work <- r:
+	case d.work <- j:
 	default:
-		go d.serve(r)
+		go d.serve(j)
 	}
 }
 
-// serve does one run, and then others if few workers are idle.
-func (d *Dispatcher) serve(r *run) {
+// serve does one job, and then others if few workers are idle.
+func (d *Dispatcher) serve(j job) {
 	for more := true; more; d.idle.Add(-1) {
-		r.do()
+		j.work.Do(j.on.ctx, j.Call)
 		more = d.idle.Add(1) <= maxIdleWorkers
 		if more {
 			select {
-			case r = <-d.work:
-			case <-r.closed:
+			case j = <-d.work:
+			case <-j.on.closed:
 				more = false
 			}
 		}

@@ -41,15 +41,6 @@ func (f frame) appendHeader(out []byte) []byte {
 	return append(append(out, byte(f.kind)), f.lead...)
 }
 
-// frameWaits reports whether a whole frame can be read without waiting.
-func frameWaits(in *bufio.Reader) bool {
-	if in.Buffered() < headerSize {
-		return false
-	}
-	header, _ := in.Peek(headerSize)
-	return int64(binary.BigEndian.Uint32(header)) <= int64(in.Buffered()-headerSize)
-}
-
 // readFrame returns the next frame, whose payload the caller owns.
 func readFrame(in *bufio.Reader, limit uint32) (frame, error) {
 	header, err := in.Peek(headerSize)

@@ -83,7 +83,7 @@ type nodeCall struct {
 	request []byte
 }
 
-func (nodeCall) Slow() bool { return true }
+func (nodeCall) Slow() bool { return false }
 
 func (c nodeCall) Do(ctx context.Context, call Call) {
 	buffer, ok := c.answers.Get().(*[]byte)
