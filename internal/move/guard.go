@@ -1,6 +1,7 @@
 package move
 
 import (
+	"cmp"
 	"context"
 	"sync/atomic"
 
@@ -9,8 +10,11 @@ import (
 	"keyferry.example/keyferry/internal/transport/protocol"
 )
 
-// guard keeps the fence from freezing labels that the next log could not serve, or that would fill a
-// lookup server. It works through the movers' holds, so the move goes on by itself when the cause has gone.
+// crawlRoom is all that a move freezes while a server is strained. So it ends even if the cause is some other.
+const crawlRoom = 1024
+
+// guard keeps the fence from freezing labels that the next log could not serve, that would fill a lookup server, or
+// that would keep lookups and updates waiting. It works through the movers' holds, so the move goes on by itself when the cause has gone.
 type guard struct {
 	move     atomic.Pointer[protocol.Move] // as the leader last gave it
 	limit    atomic.Uint64                 // the rank that the fence may reach
@@ -35,7 +39,11 @@ func (m *mover) keepGuard(ctx context.Context) error {
 
 // safeRank counts from the sweep, since the servers' memory may not yet show any label above it.
 func (m *mover) safeRank(ctx context.Context, logs pair, state *protocol.Move) epoch.Rank {
-	room, obstacle := Operator{Host: m.Host, Net: m.Net}.Survey(ctx, logs.from, logs.to).Room(logs.from, logs.to)
+	survey := Operator{Host: m.Host, Net: m.Net}.Survey(ctx, logs.from, logs.to)
+	room, obstacle := survey.Room(logs.from, logs.to)
+	if strain := cmp.Or(survey.strain(logs.from), survey.strain(logs.to)); strain != "" && room > crawlRoom {
+		room, obstacle = crawlRoom, strain
+	}
 	if obstacle != m.guard.obstacle && obstacle != "" {
 		m.Logger.Warn("holding the move", "cause", obstacle)
 	}

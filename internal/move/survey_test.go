@@ -3,15 +3,18 @@ package move
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/transport/protocol"
+	"keyferry.example/keyferry/kt"
 )
 
 func surveyedLog(name string, s Survey) *layout.Log {
-	log := &layout.Log{Name: name, PartitionBits: 1}
+	log := &layout.Log{Name: name, PartitionBits: 1, Period: time.Second}
 	node := func(suffix string) *layout.Node {
 		s[name+suffix] = Server{State: &protocol.ReplicaState{Phase: protocol.Serving, Timestamp: 1e6}}
+		s[name+suffix].State.Head.Size = 1000
 		return &layout.Node{Identity: layout.Identity{Name: name + suffix}, Partitions: log.PartitionBits.All()}
 	}
 	for _, cell := range []string{"-a", "-b", "-c"} {
@@ -46,6 +49,31 @@ func TestRoomForAMove(t *testing.T) {
 		room, obstacle := s.Room(from, to)
 		if room != c.room || !strings.Contains(obstacle, c.obstacle) || (obstacle == "") != (room > 0) {
 			t.Errorf("%s: got %d, %q", name, room, obstacle)
+		}
+	}
+}
+
+func TestWhichServersSlowAMove(t *testing.T) {
+	lags := func(server string, heads kt.Size, by kt.Timestamp) func(Survey) {
+		return func(s Survey) { s[server].State.Head.Size -= heads; s[server].State.Timestamp -= by }
+	}
+	for name, c := range map[string]struct {
+		change func(Survey)
+		strain string
+	}{
+		"short of processors":       {func(s Survey) { s["old-2"].State.Strained = true }, "old-2 is short"},
+		"a head on its way":         {lags("old-b", 1, 1100), ""},
+		"a few short epochs":        {lags("old-b", 5, 500), ""},
+		"a voter that lags":         {lags("old-b", 2, 2000), "old-b cannot keep up"},
+		"a lookup server that lags": {lags("old-1", 9, 9000), "old-1 cannot keep up"},
+		"cut off":                   {lags("old-1", 12, 12000), ""},
+		"down, and loading":         {func(s Survey) { s["old-a"] = Server{}; *s["old-1"].State = protocol.ReplicaState{Strained: true} }, ""},
+	} {
+		s := Survey{}
+		log := surveyedLog("old", s)
+		c.change(s)
+		if strain := s.strain(log); !strings.Contains(strain, c.strain) || (strain == "") != (c.strain == "") {
+			t.Errorf("%s: got %q", name, strain)
 		}
 	}
 }

@@ -67,7 +67,7 @@ func New(env *role.Env, locator *cell.Locator, options Options) *Follower {
 	f.leases.rounds = host.NewRounds(env.Host, f.startRenewal)
 	protocol.ReplicaStatus.Handle(env.Mux, func(context.Context, *rpc.None) (*protocol.ReplicaState, error) {
 		state := f.State()
-		state.Unaudited = !f.Audits.Current()
+		state.Unaudited, state.Strained = !f.Audits.Current(), env.Scheduler.Strained()
 		return &state, nil
 	})
 	f.measure(env.Metrics)

@@ -171,7 +171,9 @@ func (r *Router) answerQuery(ctx context.Context, q *query.Query, question *prot
 func (r *Router) answerFrom(ctx context.Context, v *follow.View, q *query.Query, question *protocol.Question, out []byte) (api.Reply, error) {
 	q.Turn = r.env.Scheduler.Turn(ctx, q.Class())
 	reply, err := r.answerIfHeld(ctx, v, q, question, out)
-	if errors.Is(err, read.ErrNotHeld) && !question.Here {
+	// A label at the fence needs the very latest head. The replicas have voted for that, however slow this server is.
+	late := q.Remote && q.AsksCurrent() && api.Is(err, api.Behind) && r.env.Self.Role == layout.Lookup
+	if (late || errors.Is(err, read.ErrNotHeld)) && !question.Here {
 		return r.forward(ctx, v, q, *question, out)
 	}
 	return reply, err

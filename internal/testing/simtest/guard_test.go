@@ -4,9 +4,13 @@ import (
 	"testing"
 	"time"
 
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/transport/protocol"
+	"keyferry.example/keyferry/kt"
 )
 
 func TestAMoveWaitsWhileTheNewLogCannotAnswer(t *testing.T) {
@@ -34,6 +38,22 @@ func TestAMoveWaitsWhileTheNewLogCannotAnswer(t *testing.T) {
 			c.finish()
 		})
 	}
+}
+
+// One lookup server gets no heads for some seconds. It must still answer for the labels that move meanwhile.
+func TestALookupServerThatLagsAnswersForLabelsAtTheFence(t *testing.T) {
+	const rate, lag = 20, 4 * time.Second
+	c := start(t, 2, withLookups)
+	labels := c.accounts(200)
+	c.must(c.operator.Start(ctx, "old", move.Pace{Rate: rate}))
+	c.eventually(time.Minute, "some have moved", func() bool { return c.progress().Moved > 0 })
+	c.Net.Intercept = func(m sim.Message) bool { return m.Method != protocol.Pull.Name || m.To.Name != "old-lookup-1" }
+	c.Sleep(lag)
+	c.must(host.Each(c.Operator.Host, len(labels), len(labels), func(i int) error {
+		request := api.Request{Op: api.OpSearch, Body: kt.SearchRequest{Label: []byte(labels[i])}.Encode()}
+		_, err := protocol.Ask.Call(ctx, c.Operator.Net, "old-lookup-1", &protocol.Question{Request: request}, time.Second)
+		return err
+	}))
 }
 
 func TestATrialAtRestOutlivesItsSequencers(t *testing.T) {

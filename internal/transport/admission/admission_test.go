@@ -563,6 +563,30 @@ func TestOnOneCoreOnlyUpdatesStartWhileAnEpochIsApplied(t *testing.T) {
 	}
 }
 
+func TestAServerIsStrainedOnlyWhileLookupsOrUpdatesQueue(t *testing.T) {
+	const cost, capacity, d = 20 * lookupCost, int(time.Second / lookupCost / 20), 2 * time.Second
+	greedy := admission.NewAccount(10, 0)
+	for _, load := range []struct {
+		class    admission.Class
+		account  *admission.Account
+		rate     int
+		strained bool
+	}{
+		{admission.Lookup, edgeToken(), capacity * 9 / 10, false},
+		{admission.Lookup, edgeToken(), capacity * 3 / 2, true},
+		{admission.Owner, nil, capacity * 3 / 2, true},
+		{admission.Owner, greedy, capacity * 3 / 2, false},
+		{admission.Monitor, nil, capacity * 3 / 2, false},
+	} {
+		c, during := newCore(t), false
+		c.Go(func() { c.sleep(d); during = c.Strained() })
+		c.run(t, c.offer(load.rate, d, new(outcome), func() error { return c.serve(load.class, load.account, 1, cost) }))
+		if c.sleep(d); during != load.strained || c.Strained() {
+			t.Errorf("%d a second of %v: strained was %t, and then %t", load.rate, load.class, during, c.Strained())
+		}
+	}
+}
+
 // BenchmarkFastPath is all that the scheduler does for a lookup that need not wait.
 func BenchmarkFastPath(b *testing.B) {
 	for name, rate := range map[string]float64{"edge": 1e8, "metered": 50_000} {

@@ -82,10 +82,15 @@ func (s *Scheduler) startPacer() {
 
 // pace runs rounds until nothing waits.
 func (s *Scheduler) pace() {
-	for last := s.host.Uptime(); ; {
+	last := s.host.Uptime()
+	for unqueued := last; ; { // when a round last left no lookup waiting
 		s.host.Yield()
 		last = s.countWaits(last)
 		s.gate.release(roundPerCore * time.Duration(s.cores))
+		if s.gate.queues[Lookup].length() == 0 {
+			unqueued = last
+		}
+		s.noteQueue(unqueued, last)
 		if !s.gate.empty() {
 			continue
 		}

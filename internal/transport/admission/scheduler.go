@@ -11,6 +11,7 @@ package admission
 import (
 	"context"
 	"math"
+	"sync/atomic"
 	"time"
 
 	"keyferry.example/keyferry/api"
@@ -92,6 +93,8 @@ type Scheduler struct {
 	turns  turns
 	memory memory
 	stats  stats
+
+	strainedUntil atomic.Int64 // an uptime
 }
 
 // Unlimited is a memory that never runs out.

@@ -141,6 +141,9 @@ func (t *Turn) take() error {
 		err := s.await(t.ctx, s.turns.withdraw, w, patience)
 		t.since = s.host.Uptime()
 		s.stats.waited[t.class].Add(int64(t.since - began))
+		if t.class == Owner && t.account.overdrawn(t.class, began) == 0 {
+			s.noteQueue(began, t.since)
+		}
 		if err != nil {
 			return err
 		}

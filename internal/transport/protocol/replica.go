@@ -206,6 +206,8 @@ type ReplicaState struct {
 	Rebuilds  uint64        `json:"rebuilds"` // after damage or a root mismatch, since it started
 	// Unaudited says that it can answer no phone, for want of a head from the log's auditor.
 	Unaudited bool `json:"unaudited,omitempty"`
+	// Strained says that lookups or updates have lately waited long for its processors.
+	Strained bool `json:"strained,omitempty"`
 }
 
 // Within reports whether the replica holds no epoch that another node lacks, given how many heads
