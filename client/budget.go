@@ -41,7 +41,8 @@ type Progress struct {
 // returns [ErrPaused], and the next call goes on from there, even in another process. So does the next call
 // after any other failure. Each call checks the device's own labels afresh, and then the contacts that are left.
 func (c *Client) MonitorWithin(ctx context.Context, budget Budget) (Report, error) {
-	m := &meter{Budget: budget, before: read(c.d, monitor.OwnersMark), finished: map[int]bool{}, advanced: map[int]bool{}}
+	m := &meter{Budget: budget, uptime: c.d.options.Runtime.Uptime, before: read(c.d, monitor.OwnersMark), finished: map[int]bool{}}
+	began := m.uptime()
 	limited, stop := context.WithCancelCause(context.WithValue(ctx, meterKey{}, m))
 	defer stop(nil)
 	if budget.Time != 0 {
@@ -53,7 +54,8 @@ func (c *Client) MonitorWithin(ctx context.Context, budget Budget) (Report, erro
 		err = ErrPaused
 	}
 	// A log that keeps failing, or using up the time, must not leave the others' contacts counted as checked for ever.
-	failed := !m.paused && (limited.Err() == nil || !m.advancing())
+	// But if contacts took a good part of that time, the next call may finish without them.
+	failed := !m.paused && (limited.Err() == nil || m.onContacts < (m.uptime()-began)/3)
 	c.d.edit(func(s *state.State) {
 		for _, l := range s.Logs {
 			if err == nil || failed && m.finished[l.Index] {
@@ -68,25 +70,17 @@ func (c *Client) MonitorWithin(ctx context.Context, budget Budget) (Report, erro
 // meter follows one call of MonitorWithin. A nil one stands for any other call, and does nothing.
 type meter struct {
 	Budget
+	uptime func() time.Duration
 	before uint64 // monitor.OwnersMark at the start
 
-	mu       sync.Mutex
-	progress Progress
-	paused   bool
-	// By log: this call has checked some contact there, and it has checked them all.
-	advanced, finished map[int]bool
+	mu         sync.Mutex
+	progress   Progress
+	paused     bool
+	advanced   bool          // this call has checked some contact
+	onContacts time.Duration // how long the rounds took in which it did
+	finished   map[int]bool  // by log
 
 	announcing sync.Mutex // since two logs may be checked at once
-}
-
-// advancing reports whether the call has checked a contact in a log that has more.
-func (m *meter) advancing() bool {
-	for log := range m.advanced {
-		if !m.finished[log] {
-			return true
-		}
-	}
-	return false
 }
 
 type meterKey struct{}
@@ -133,28 +127,34 @@ func (m *meter) metered(p *monitor.Pass) monitor.Task {
 	if m == nil {
 		return p.Plan
 	}
-	lastLeft := -1
+	lastLeft, planned := -1, m.uptime()
 	return func(r *monitor.Round) error {
 		if err := p.Plan(r); err != nil {
 			return err
 		}
 		left, owned := p.Left(r.State, r.Log)
-		advanced := left < lastLeft
-		lastLeft = left
-		return m.allow(r, left+owned, advanced)
+		if left < lastLeft {
+			m.advance(m.uptime() - planned)
+		}
+		lastLeft, planned = left, m.uptime()
+		return m.allow(r, left+owned)
 	}
 }
 
+// advance notes a round that has checked contacts.
+func (m *meter) advance(took time.Duration) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.advanced, m.onContacts = true, m.onContacts+took
+}
+
 // allow notes what is left before a round that has been planned, and says whether it may be sent.
-func (m *meter) allow(r *monitor.Round, left int, advanced bool) error {
+func (m *meter) allow(r *monitor.Round, left int) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.progress.Log, m.progress.Left, m.finished[r.Log.Index] = Log(r.Log.Name), left, r.Empty()
-	if advanced {
-		m.advanced[r.Log.Index] = true
-	}
 	spent := m.Bytes != 0 && m.progress.Bytes >= m.Bytes
-	if r.Empty() || !spent || len(m.advanced) == 0 && monitor.OwnersMark(r.State) == m.before {
+	if r.Empty() || !spent || !m.advanced && monitor.OwnersMark(r.State) == m.before {
 		return nil
 	}
 	m.paused = true

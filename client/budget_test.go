@@ -314,3 +314,17 @@ func TestANewInstallHasNoHistoryInARetiredLog(t *testing.T) {
 		}
 	})
 }
+
+// With one of these budgets, some call checks the last contact and has no time left for the rest.
+func TestACallThatEndsAfterTheLastContactKeepsThePass(t *testing.T) {
+	const trip = 10 * time.Millisecond
+	run(t, func(t *testing.T, d *directory) {
+		p := phoneWithContacts(d)
+		d.declare()
+		p.monitor()
+		p.network = new(requests).over(trip, healthy)
+		for trips := 4; trips < 9; trips++ {
+			p.monitorInParts(client.Budget{Time: time.Duration(trips)*trip + trip/2})
+		}
+	})
+}
