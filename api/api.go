@@ -54,8 +54,8 @@ type Request struct {
 	// that has the next version. A Transport or a server may ignore it, and a server may answer with only that head.
 	ThenSearch bool
 	// Crossing says that the client has yet to see the end of a move to or from this log. A sealed log may then answer
-	// a search for a user's greatest version with the search for its seal, or refuse it as Moved in a batch. Its successor
-	// may attach the record of the final head. A Transport or a server may ignore it.
+	// a search for a user's greatest version with the search for its seal, and in a batch refuse all else as Moved. Its
+	// successor may attach the record of the final head. A Transport or a server may ignore it.
 	Crossing bool
 	// Anonymous asks a Transport to send the request so that the replica cannot tell whose it is: with no
 	// cookie, on a connection of its own, and through a relay if there is one. It has no token.

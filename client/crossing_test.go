@@ -71,6 +71,37 @@ func TestASyncSearchesASealedLogOnlyForItsSeal(t *testing.T) {
 	})
 }
 
+func TestADailyMonitorClosesASealedLogWithoutMonitoringItFirst(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		p := d.phone()
+		p.update("alice", "mine")
+		p.monitor()
+		d.set("alice", "another device's")
+		d.migrate()
+		p.network = tamper(func(question *api.Request, result *api.BatchResult) {
+			if result.Err == nil && result.Sealed && question.Op.Monitors() && !question.Closing {
+				t.Errorf("the sealed log had to answer %s", question.Op)
+			}
+		})
+		expectClosed(t, d, p.monitor("another device's"))
+	})
+}
+
+func TestALogThatRefusesAsMovedMustShowItsSeal(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		p := d.phone()
+		p.update("alice", "mine")
+		p.network = tamper(func(question *api.Request, result *api.BatchResult) {
+			if !bytes.Contains(question.Body, chain.TopicSealed.Label(d.logs[0].Config.Hash())) {
+				*result = api.BatchResult{Err: api.Errorf(api.Moved, "sealed")}
+			}
+		})
+		if err := second(p.Monitor(ctx)); !api.Is(err, api.Moved) {
+			t.Errorf("it ended with %v", err)
+		}
+	})
+}
+
 func TestWithoutTheRecordOnlyATombstoneSendsALabelOn(t *testing.T) {
 	run(t, func(t *testing.T, d *directory) {
 		p := unaware(t, d, guessing(true))

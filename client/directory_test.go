@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"bytes"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -307,7 +308,7 @@ func (d *directory) answer(log int, request *api.Request, token string) api.Batc
 		var body []byte
 		for i := range requests {
 			result := api.BatchResult{Err: api.Errorf(api.Moved, "sealed")}
-			if !l.sealed || !d.crosses(request, &requests[i]) {
+			if !l.sealed || !request.Crossing || d.draftOnly || bytes.Contains(requests[i].Body, chain.TopicSealed.Label(l.Config.Hash())) {
 				result = d.answer(log, &requests[i], token)
 			}
 			body = api.AppendBatchResult(body, result)
@@ -318,7 +319,7 @@ func (d *directory) answer(log int, request *api.Request, token string) api.Batc
 	if refusal := d.admit(log, request, token); refusal != nil {
 		return api.BatchResult{Err: refusal}
 	}
-	if d.crosses(request, request) {
+	if d.crosses(request) {
 		return d.answerCrossing(log, request)
 	}
 	body, absent, err := l.Answer(string(request.Op), request.Body, request.Closing)
@@ -331,10 +332,10 @@ func (d *directory) answer(log int, request *api.Request, token string) api.Batc
 	return api.BatchResult{Reply: api.Reply{Body: body, Absent: absent, Sealed: l.sealed}}
 }
 
-// crosses reports whether a part of a request is a lookup that may be answered with a link between logs.
-func (d *directory) crosses(whole, part *api.Request) bool {
-	search, err := kt.ParseSearchRequest(part.Body)
-	return whole.Crossing && !d.draftOnly && part.Op == api.OpSearch && err == nil && !chain.IsReserved(search.Label)
+// crosses reports whether a request is a lookup that may be answered with a link between logs.
+func (d *directory) crosses(request *api.Request) bool {
+	search, err := kt.ParseSearchRequest(request.Body)
+	return request.Crossing && !d.draftOnly && request.Op == api.OpSearch && err == nil && !chain.IsReserved(search.Label)
 }
 
 // answerCrossing takes every chance that the flag gives, even where a server would know that it is no use.

@@ -1,8 +1,6 @@
 package fetch
 
 import (
-	"slices"
-
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/kt"
 )
@@ -12,8 +10,7 @@ func Join(requests []api.Request) api.Request {
 	if len(requests) == 1 {
 		return requests[0]
 	}
-	crossing := slices.ContainsFunc(requests, func(r api.Request) bool { return r.Crossing })
-	return api.Request{Op: api.OpBatch, Body: api.EncodeBatch(requests), Crossing: crossing}
+	return api.Request{Op: api.OpBatch, Body: api.EncodeBatch(requests)}
 }
 
 // Split turns the outcome of sending a joined request into a result for each of its n parts.

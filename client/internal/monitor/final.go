@@ -41,7 +41,8 @@ func Cross(q *Query) Task {
 		onward := &Query{Label: q.Label, Log: r.Log.Index, Left: before.Contacts[label].Tombstone}
 		known := r.Log.Contacts[label]
 		if r.Basis.Final == nil && !known.Moved() && r.requireArrival(q.Label, onward.Left) == nil {
-			r.ask(&crossing{lookup{greatest(q.Label), onward, known.Versions, true}, record(r.Log, chain.TopicFinal.Label(before.ID)), q})
+			r.Crossing = true
+			r.ask(&crossing{lookup{greatest(q.Label), onward, known.Versions}, record(r.Log, chain.TopicFinal.Label(before.ID)), q})
 		}
 	})
 }

@@ -72,8 +72,8 @@ func (q *Query) plan(r *Round, stage Stage) {
 	case q.Sighting.Found != nil:
 		q.planAbsent(r, q.Sighting.View.Size())
 	case stage == Sealed || r.Basis.Final == nil:
-		crossing := r.Basis.Final == nil && len(r.State.Logs) > r.Log.Index+1 && !chain.IsReserved(q.Label)
-		r.ask(&lookup{greatest(q.Label), q, known.Versions, crossing})
+		r.Crossing = r.Basis.Final == nil && len(r.State.Logs) > r.Log.Index+1 && !chain.IsReserved(q.Label)
+		r.ask(&lookup{greatest(q.Label), q, known.Versions})
 	}
 }
 
@@ -93,15 +93,8 @@ func (q *Query) planAbsent(r *Round, at kt.Size) {
 // lookup is a query's search in one log.
 type lookup struct {
 	search
-	query    *Query
-	known    uint64 // how many versions the log has shown before
-	crossing bool   // see api.Request
-}
-
-func (q *lookup) request(r *Round) api.Request {
-	request := q.search.request(r)
-	request.Crossing = q.crossing
-	return request
+	query *Query
+	known uint64 // how many versions the log has shown before
 }
 
 func (q *lookup) judge(r *Round) error {
@@ -136,9 +129,7 @@ func (q *lookup) apply(_ *state.State, l *state.Log) {
 }
 
 func (q *lookup) refused(r *Round, refusal *api.Error) error {
-	if bySeal := q.crossing && refusal.Code == api.Moved && r.Basis.Final != nil; !bySeal {
-		r.find(failed{q.query, refusal})
-	}
+	r.find(failed{q.query, refusal})
 	return nil
 }
 

@@ -40,8 +40,10 @@ func (p *Pass) Plan(r *Round) error {
 		p.survey = r
 		r.askSeal()
 	}
-	// After a long sleep it pays to ask for the seal first. Closing a log costs far less than monitoring it as if it ran on.
+	// Closing a log costs far less than monitoring it as if it ran on. A sealed log may say so itself, but after a long
+	// sleep it pays to make sure.
 	sealFirst := asks[*sealSearch](r) && r.Basis.View != nil && r.age() > 2*r.Log.Config.Window
+	r.Crossing = asks[*sealSearch](r) && !sealFirst
 	for _, label := range monitoredLabels(r.State, r.Log) {
 		if sealFirst && r.State.Accounts[label] != nil { // an ownership can begin meanwhile
 			continue

@@ -50,6 +50,7 @@ type Round struct {
 
 	Requests []api.Request // one for each question
 	MinSize  kt.Size
+	Crossing bool   // see api.Request
 	Owner    []byte // the label whose token is needed, or nil
 
 	View     *kt.View   // the head of the answers
@@ -147,7 +148,7 @@ func (r *Round) Subject() []byte {
 // has not is a [Suspicion]. The errors of package kt that remain are ErrMalformed, ErrStale and ErrAhead.
 func (r *Round) Check(results []api.BatchResult, now time.Time) error {
 	if r.Basis.Now = now; r.answeredBySeal(results) {
-		r.questions[0] = &sealSearch{search: greatest(chain.TopicSealed.Label(r.Log.ID))}
+		r.questions, r.visits, r.findings = []question{&sealSearch{search: greatest(chain.TopicSealed.Label(r.Log.ID))}}, nil, nil
 	}
 	for i, q := range r.questions {
 		switch err := r.check(q, &results[i]); {

@@ -44,10 +44,11 @@ func (r *Round) HintsAtSeal(results []api.BatchResult) bool {
 		slices.ContainsFunc(results, func(result api.BatchResult) bool { return result.Sealed })
 }
 
-// answeredBySeal reports whether a log seems to have sent its seal in place of a user's label, which can hold no record.
-// The reply is then checked as if the round had asked for the seal, and for nothing else.
+// answeredBySeal reports whether a log seems to have sent only its seal: in place of a user's label, which can hold no
+// record, or at the head of a batch. The round is then checked as if it had asked for the seal and for nothing else.
 func (r *Round) answeredBySeal(results []api.BatchResult) bool {
-	if len(results) != 1 || !r.Requests[0].Crossing || r.Basis.Final != nil || results[0].Absent {
+	moved := func(result api.BatchResult) bool { return result.Err != nil && result.Err.Code == api.Moved }
+	if !r.Crossing || results[0].Absent || len(results) > 1 && !slices.ContainsFunc(results, moved) {
 		return false
 	}
 	value, err := chain.ParseValue(r.Log.Config.UnverifiedValue(results[0].Body))

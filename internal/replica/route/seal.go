@@ -1,6 +1,7 @@
 package route
 
 import (
+	"bytes"
 	"context"
 	"sync/atomic"
 	"time"
@@ -72,12 +73,12 @@ func (r *Router) showsSeal(v *follow.View) bool {
 	return v.Head.Final && r.env.Host.Now().Sub(time.UnixMilli(int64(v.Head.Timestamp))) >= recordTime
 }
 
-// refuseAsMoved spares a sealed log one of a batch's searches, if it is a lookup. The batch asks for the seal too.
-func (b *batch) refuseAsMoved(i int) bool {
-	if b.queries[i].AsksCurrent() {
+// refuseAsMoved spares a sealed log each of a batch's queries but that for the seal, after which the phone asks less.
+func (b *batch) refuseAsMoved(i int) (refused bool) {
+	if refused = !bytes.Equal(b.queries[i].Label, b.links.seal); refused {
 		b.results[i].Err = errSealed
 	}
-	return b.queries[i].AsksCurrent()
+	return refused
 }
 
 var errSealed = api.Errorf(api.Moved, "sealed")
