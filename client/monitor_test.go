@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"bytes"
 	"errors"
 	"flag"
 	"fmt"
@@ -106,6 +107,40 @@ func TestChangesAreReportedUntilAcknowledged(t *testing.T) {
 		p.restart()
 		p.monitor()
 	})
+}
+
+func TestASleeperAsksTheNewLogOnlyWhatItNeeds(t *testing.T) {
+	for _, later := range [][]string{nil, {"one", "two", "three"}} {
+		t.Run(fmt.Sprint(later), func(t *testing.T) {
+			run(t, func(t *testing.T, d *directory) {
+				p := d.phone()
+				p.update("alice", "mine")
+				p.monitor()
+				d.sleep(60)
+				d.migrate()
+				for _, value := range later {
+					d.set("alice", value)
+				}
+				var asked [][]api.Op
+				p.network = func(url string, request *api.Request, deliver func() (*api.Reply, error)) (*api.Reply, error) {
+					if !request.Anonymous && slices.Contains(urls(1), url) {
+						var own []api.Op
+						for _, question := range questionsOf(request) {
+							if bytes.Contains(question.Body, []byte("alice")) {
+								own = append(own, question.Op)
+							}
+						}
+						asked = append(asked, own)
+					}
+					return deliver()
+				}
+				expectClosed(t, d, p.monitor(later...))
+				if len(asked) > 3 || later == nil && fmt.Sprint(asked) != "[[search update] [owner-monitor]]" {
+					t.Errorf("it asked %v", asked)
+				}
+			})
+		})
+	}
 }
 
 func TestLongSleepIsPaged(t *testing.T) {

@@ -130,12 +130,15 @@ func (o *Owner) ask(r *Round, a *state.Account, learn, monitor bool) {
 		v.askClose(t.Owner)
 		return
 	}
-	if learn && o.search.Found == nil && needsSearch(a, t) {
-		v.askSearch()
+	searches := learn && o.search.Found == nil && needsSearch(a, t)
+	// A search holds all that an ownership from the first entry begins with.
+	begins := searches && t.Owner == nil && !start.Set && !r.Basis.Closing
+	if searches {
+		v.askSearch(begins)
 	}
-	if t.Owner == nil {
+	if t.Owner == nil && !begins {
 		r.ask(&ownerInit{about: about{v.Label}, v: v, start: start})
-	} else if monitor {
+	} else if t.Owner != nil && monitor {
 		v.askMonitor(t.Owner)
 	}
 	// A new owner of a user's label does not know what to ask for until it has been initialised.
@@ -181,6 +184,8 @@ func (o *Owner) ahead(a *state.Account, t *state.Track) uint64 {
 	switch {
 	case o.search.Found != nil:
 		return min(max(o.search.Versions(), t.Versions())-t.Versions()+1, mostAhead)
+	case a.LivesIn(t.Log) && t.Owner == nil && o.goal == checkEntries:
+		return 1 // the copy, which few labels are past; monitoring takes another round in any case
 	case a.LivesIn(t.Log):
 		return guessAhead
 	}

@@ -21,15 +21,18 @@ func (v *visit) owned() owned { return owned{proven{about{v.Label}}, v} }
 // ownerSearch asks for the label as anyone would.
 type ownerSearch struct {
 	search
-	v     *visit
-	known uint64 // how many versions the owner knows of
+	v      *visit
+	known  uint64 // how many versions the owner knows of
+	begins bool   // it stands in for an ownerInit with no start
 }
 
 func (q *ownerSearch) judge(r *Round) error {
 	if q.found.Versions() < q.known {
 		return lied(r.Log, state.LieRewritten, q.label, "its greatest version is lower than the owner's")
 	}
-	q.v.search = q.found
+	if q.v.search = q.found; q.begins {
+		q.v.here().Owner = q.found.Owner()
+	}
 	return nil
 }
 

@@ -57,12 +57,12 @@ func (v *visit) apply(s *state.State, _ *state.Log) {
 	v.task.progress = v.progress
 }
 
-func (v *visit) askSearch() {
+func (v *visit) askSearch(begins bool) {
 	known := v.here().Versions()
 	if known == 0 && v.LivesIn(v.r.Log.Index) {
 		v.r.askSeal() // an absence means that the label lives here only if there is no seal
 	}
-	v.r.ask(&ownerSearch{greatest(v.Label), v, known})
+	v.r.ask(&ownerSearch{greatest(v.Label), v, known, begins})
 }
 
 func (v *visit) askMonitor(owner *kt.Owner) {
