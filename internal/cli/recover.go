@@ -70,7 +70,7 @@ func (r *recovering) path(name string) string {
 func (r *recovering) run(ctx context.Context, f *deploy.Folder, _ []string) error {
 	r.folder = f
 	job, err := r.parse()
-	if err != nil {
+	if err := cmp.Or(err, deploy.CheckRecoveryKeys(f.Dir)); err != nil {
 		return err
 	}
 	if local.Is(f.Dir) {

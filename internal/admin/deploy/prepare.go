@@ -141,7 +141,7 @@ func (d *deployment) derive(before *manifest) error {
 	for _, seed := range d.secrets.Token.trusted() {
 		d.manifest.OperatorKeys = append(d.manifest.OperatorKeys, token.NewMinter(seed, d.manifest.Accounts).Key())
 	}
-	if err := d.carryRecovery(before); err != nil {
+	if err := d.carryRecovery(); err != nil {
 		return err
 	}
 	if d.renew || !bytes.Equal(encode(d.manifest), encode(before)) {

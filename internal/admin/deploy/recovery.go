@@ -47,7 +47,34 @@ func ReadRecovery(dir string) (*Recovery, error) {
 	}
 	_ = load(filepath.Join(dir, PublicFile), &public) // init is how a damaged one is replaced
 	copies := slices.DeleteFunc([]*Recovery{m.Recovery, &file, public.Recovery, &last}, (*Recovery).isZero)
-	return slices.MaxFunc(append(copies, new(Recovery)), func(a, b *Recovery) int { return cmp.Compare(a.Revision, b.Revision) }), nil
+	latest := slices.MaxFunc(append(copies, new(Recovery)), func(a, b *Recovery) int { return cmp.Compare(a.Revision, b.Revision) })
+	for _, r := range copies { // a notice dates itself, which is all that release 0.3.0 does
+		if r.noticeNumber() > latest.noticeNumber() {
+			latest.Notice = r.Notice
+		}
+	}
+	return latest, nil
+}
+
+func (r *Recovery) noticeNumber() uint64 {
+	if notice, err := chain.ParseNotice(r.Notice); err == nil {
+		return notice.Number
+	}
+	return 0
+}
+
+// CheckRecoveryKeys fails if the folder cannot tell which keys are the latest. Release 0.3.0 changes only
+// the recoveryFile, and dates nothing, so such a file may be later than the manifest as well as earlier.
+func CheckRecoveryKeys(dir string) error {
+	var (
+		m    manifest
+		file Recovery
+	)
+	undated := cmp.Or(load(filepath.Join(dir, recoveryFile), &file), load(filepath.Join(dir, manifestFile), &m)) == nil && file.Revision == 0
+	if undated && m.Recovery != nil && !reflect.DeepEqual(file.RecoveryKeys, m.Recovery.RecoveryKeys) {
+		return fmt.Errorf("%s and %s in %s have different recovery keys: say which are right with `keyferry notice trust`", recoveryFile, manifestFile, dir)
+	}
+	return nil
 }
 
 func (r *Recovery) isZero() bool { return r == nil || len(r.Keys) == 0 && len(r.Notice) == 0 }
@@ -95,19 +122,13 @@ func spread(dir string, m *manifest) error {
 	return err
 }
 
-// carryRecovery puts the folder's Recovery in the new manifest. Release 0.3.0 changes only the recoveryFile,
-// and dates nothing, so such a file may be later than the manifest as well as earlier.
-func (d *deployment) carryRecovery(before *manifest) error {
-	var file Recovery
-	undated := load(filepath.Join(d.dir, recoveryFile), &file) == nil && file.Revision == 0
-	if held := before.Recovery; undated && held != nil && !reflect.DeepEqual(file.RecoveryKeys, held.RecoveryKeys) {
-		return fmt.Errorf("%s and %s in %s have different recovery keys: say which are right with `keyferry notice trust`", recoveryFile, manifestFile, d.dir)
-	}
+// carryRecovery puts the folder's Recovery in the new manifest.
+func (d *deployment) carryRecovery() error {
 	r, err := ReadRecovery(d.dir)
 	if !r.isZero() {
 		d.manifest.Recovery = r
 	}
-	return err
+	return cmp.Or(err, CheckRecoveryKeys(d.dir))
 }
 
 // publish writes the PublicFile, after the copy of the Recovery that it holds.

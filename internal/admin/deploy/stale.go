@@ -73,8 +73,8 @@ func (f *Folder) CheckCurrent(ctx context.Context) error {
 		if revision <= f.Revision() {
 			return nil
 		}
-		return fmt.Errorf("%s has revision %d, but %s has only %d, so it may not know every log and server: copy the latest config/ into it, and run this again",
-			holder, revision, f.Dir, f.Revision())
+		return fmt.Errorf("%s has revision %d, but %s has only %d, so it may not know every log and server: copy the latest config/ into it, and run this again. "+
+			"If that is lost, take only that node's %s", holder, revision, f.Dir, f.Revision(), manifestFile)
 	}
 	return cmp.Or(f.eachRevision(ctx, refuseLater), eachBundle(f.Dir, refuseLater))
 }
