@@ -50,7 +50,10 @@ func (d *device) resume(ctx context.Context, log int, e fetch.Effort, task monit
 		}
 		if via != nil && via.ahead != nil {
 			via.Prolong()
-			if request := &r.Requests[0]; len(r.Requests) > 1 || request.Op != api.OpSearch || !bytes.Equal(request.Body, via.ahead) {
+			request := &r.Requests[0]
+			if len(r.Requests) == 1 && request.Op == api.OpSearch && bytes.Equal(request.Body, via.ahead) && r.Basis.Final == nil {
+				r.Crossing = true // as a search ahead is
+			} else {
 				via = nil
 			}
 		}

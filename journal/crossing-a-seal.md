@@ -12,7 +12,7 @@ answer, with the same stored duties, had its app called `Refresh` first.
 3. **The record with the label.** It is verified as a greatest-version search, against the view that the label's answer has just produced, and counts only if it keeps that head. It is judged, noted for
    monitoring and compared with the seal by the code that judges a search for it. The label's answer is judged by the code of any lookup, and both commit together or not at all. That is the old order, record and then label,
    when the log happens to answer both at one head. In particular the label's head has the record, and so every copy.
-4. **Without the record** the label's answer is dropped before it is judged, and its head is not kept. The call goes on as it did: it searches for the record, and if there is none, for the tombstone.
+4. **Without the record** the label's answer is dropped before it is judged, with its head and anything else that came with it. The call goes on as it did: it searches for the record, and if there is none, for the tombstone.
 5. **It ends.** A seal is taken in place of other answers only by a round that did not know of it, so once for each log. After that the same reply is a proof that fails.
 
 The phone no longer sees that label's tombstone, so it does not check `copied_by` for it. No phone that knew of the seal ever did, and a log could always tell a phone of its seal. The owner checks that

@@ -40,7 +40,8 @@ func Cross(q *Query) Task {
 		before, label := r.State.Logs[r.Log.Index-1], string(q.Label)
 		onward := &Query{Label: q.Label, Log: r.Log.Index, Left: before.Contacts[label].Tombstone}
 		known := r.Log.Contacts[label]
-		if r.Basis.Final == nil && !known.Moved() && r.requireArrival(q.Label, onward.Left) == nil {
+		strayed := cmp.Or(requireHeir(before, q.Left.Successor, before.ID), r.requireArrival(q.Label, onward.Left)) // which LookUp reports
+		if r.Basis.Final == nil && !known.Moved() && strayed == nil {
 			r.Crossing = true
 			r.ask(&crossing{lookup{greatest(q.Label), onward, known.Versions}, record(r.Log, chain.TopicFinal.Label(before.ID)), q})
 		}

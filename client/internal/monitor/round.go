@@ -62,7 +62,8 @@ type Round struct {
 	history     state.History // the log's, when the round was planned
 
 	findings []finding
-	heir     kt.Hash // the successor that the answers name, if any does
+	unsealed *kt.View // a head at which the log has volunteered that it has no seal
+	heir     kt.Hash  // the successor that the answers name, if any does
 	fate     fate
 }
 
@@ -172,6 +173,9 @@ func (r *Round) Check(results []api.BatchResult, now time.Time) error {
 	}
 	if asks[*passingLink](r) {
 		r.View = nil
+	}
+	if r.unsealed != nil && r.unsealed == r.View {
+		r.find(volunteered{unsealed{r.View.Size()}})
 	}
 	return nil
 }

@@ -101,10 +101,11 @@ func (q *sealSearch) judge(r *Round) error {
 	return r.nameHeir(kt.Hash(value.Bytes))
 }
 
-// acceptUnsealed takes a proof that a log had no seal at a head, if one came with an absence.
+// acceptUnsealed takes a proof that a log had no seal at a head, if one came with an absence. It counts only if the
+// round keeps that head, since any other could be on a branch that the log will throw away.
 func (r *Round) acceptUnsealed(found *kt.Found, reply *api.Reply) {
 	if found.Absent && r.Basis.Final == nil && r.attached(found.View, reply, chain.TopicSealed.Label(r.Log.ID), true) != nil {
-		r.find(volunteered{unsealed{found.View.Size()}})
+		r.unsealed = found.View
 	}
 }
 

@@ -53,6 +53,7 @@ func (r *Router) answerRecent(ctx context.Context, q *query.Query, latest *follo
 // answerCrossing answers a lookup by a phone that has yet to see the end of a move.
 func (r *Router) answerCrossing(ctx context.Context, v *follow.View, q *query.Query, question *protocol.Question, out []byte) (api.Reply, error) {
 	if r.showsSeal(v) {
+		question.Request.MinSize = v.Size() // at the head before, the seal's absence would pass for the label's
 		question.Request.Body = kt.SearchRequest{Last: q.Search.Last, Label: r.links.seal}.Encode()
 		if err := q.Parse(&question.Request, nil, &r.Placement); err != nil {
 			return api.Reply{}, err
