@@ -90,7 +90,7 @@ func (s *Store) insert(index int, entry stamp, leaves []kt.Leaf, kept []stamp) e
 	switch {
 	case err != nil:
 	case shard.crowded(slack(index)) || size != shard.bucketSize && (int(entry)+index)%resizeEpochs == 0:
-		err = shard.layOut(size, append(slices.Clip(kept), entry))
+		shard.layOut(size, append(slices.Clip(kept), entry))
 	case shard.littered(slack(index)):
 		shard.pack(horizonOf(kept))
 	}

@@ -144,7 +144,7 @@ func (b *benchStore) fill(shard int, leaves []leaf, kept []stamp, laidOut stamp)
 	slices.SortFunc(leaves, func(a, b leaf) int { return compareLeaves(&a, &b) })
 	sorted := slices.DeleteFunc(slices.Clone(leaves), func(l leaf) bool { return l.Added >= laidOut })
 	done, _ := slices.BinarySearch(kept, laidOut)
-	b.shards[shard].replace(must(newSubtree(&b.cells, 12, b.bucketSize(shard), append(allocate[leaf](0, len(sorted)), sorted...), append(kept[:done:done], laidOut-1))))
+	b.shards[shard].replace(newSubtree(&b.cells, 12, b.bucketSize(shard), append(allocate[leaf](0, len(sorted)), sorted...), append(kept[:done:done], laidOut-1)))
 	for from, i := laidOut, done; i < len(kept); from, i = kept[i]+1, i+1 {
 		var late []kt.Leaf
 		for _, l := range leaves {
@@ -232,6 +232,7 @@ func BenchmarkFullSize(b *testing.B) {
 			b.Run("edge", func(b *testing.B) { s.search(b, true) })
 			b.Run("phone", func(b *testing.B) { s.search(b, false) })
 			b.Run("apply", s.apply)
+			b.Run("load", s.load)
 		})
 	}
 }
@@ -292,4 +293,19 @@ func (s *benchStore) apply(b *testing.B) {
 	}
 	b.ReportMetric(float64(total)/float64(applied), "ns/op")
 	b.ReportMetric(float64(s.shards[0].bytes())/float64(s.shards[0].leaves()), "bytes/leaf")
+}
+
+// load copies shards, as a server that starts does from another. An operation is one leaf.
+func (s *benchStore) load(b *testing.B) {
+	l, kept := &loader{Store: newStore(s.host, s.config)}, s.confirmed.Load().kept
+	began, loaded, shard := processorTime(), 0, epoch.Partition(0)
+	for i := 0; b.Loop(); i++ {
+		if i == loaded {
+			var copied shardCopy
+			s.shards[shard].copyLeaves(&copied, kept[len(kept)-1])
+			must(0, l.loadLeaves(shard, copied.leaves, kept))
+			loaded, shard = loaded+len(copied.leaves)/leafSize, (shard+1)%filledShards
+		}
+	}
+	b.ReportMetric(float64(processorTime()-began)/float64(loaded), "ns/op")
 }

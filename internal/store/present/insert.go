@@ -2,7 +2,6 @@ package present
 
 import (
 	"errors"
-	"math/bits"
 	"slices"
 	"sync"
 
@@ -11,46 +10,6 @@ import (
 )
 
 var errRepeatedKey = errors.New("two leaves have one key")
-
-// These are the most leaves that a shard's buckets hold on average when it is laid out. Small buckets
-// halve the work of a search, and of a move. They take two thirds more memory, so they are for when there is some to spare.
-const smallBuckets, largeBuckets = 4, 16
-
-func levelsFor(leaves, bucketSize int) int { return bits.Len(uint(leaves / bucketSize)) }
-
-// newSubtree lays out leaves, which are in order of key, so that each of the kept entries can be read.
-// The last of those must have them all.
-func newSubtree(p *pool, depth, bucketSize int, sorted []leaf, kept []stamp) (*subtree, error) {
-	s := &subtree{depth: depth, bucketSize: bucketSize, levels: levelsFor(len(sorted), bucketSize)}
-	s.setLeaves(sorted, kept[len(kept)-1])
-	s.takeCells(p)
-	clear(s.nodes)
-	changed := make([][]int, len(kept)) // the buckets' nodes, by the first kept entry that has a leaf
-	for i := range sorted {
-		first, _ := slices.BinarySearch(kept, sorted[i].Added)
-		changed[first] = appendDistinct(changed[first], s.nodeOf(&sorted[i].Key))
-	}
-	r := rehashings.Get().(*rehashing)
-	defer r.close()
-	for i, entry := range kept {
-		if err := s.rehash(r, changed[i], entry, horizonOf(kept)); err != nil {
-			return nil, err
-		}
-	}
-	return s, nil
-}
-
-// setLeaves puts all the leaves of an entry in their buckets.
-func (s *subtree) setLeaves(sorted []leaf, entry stamp) {
-	s.sorted, s.late, s.buckets = sorted, nil, make([]bucketPlace, 1<<s.levels+1)
-	s.layout, s.laidOut = s.layout+1, entry
-	for i := range sorted {
-		s.buckets[s.bucketOf(s.nodeOf(&sorted[i].Key))+1].start++
-	}
-	for i := range 1 << s.levels {
-		s.buckets[i+1].start += s.buckets[i].start
-	}
-}
 
 func appendDistinct(ascending []int, next int) []int {
 	if len(ascending) > 0 && ascending[len(ascending)-1] == next {
@@ -149,31 +108,4 @@ func (s *subtree) planNode(r *rehashing, index int, entry stamp) *kt.Hash {
 	sum := r.Sum()
 	r.Parent(1, sum, &children[0].hash, &children[1].hash)
 	return sum
-}
-
-// crowded reports whether the shard has grown enough to be laid out again. All shards grow alike,
-// so each is given a slack of its own, from 0 to 1, or one epoch would pay for them all.
-func (s *subtree) crowded(slack float64) bool {
-	return float64(len(s.late)) > largeBuckets+float64(len(s.sorted))*(1+slack)/4
-}
-
-// layOut lays the shard out again beside the old copy, so that readers wait only for the exchange.
-func (s *shard) layOut(bucketSize int, kept []stamp) error {
-	sorted := allocate[leaf](0, s.leaves())
-	s.each(kept[len(kept)-1], func(l *leaf) { sorted = append(sorted, *l) })
-	if levelsFor(len(sorted), bucketSize) == s.levels { // so no hash changes
-		same := s.subtree
-		same.bucketSize = bucketSize
-		same.setLeaves(sorted, kept[len(kept)-1])
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		s.subtree = same
-		return nil
-	}
-	fresh, err := newSubtree(s.older.pool, s.depth, bucketSize, sorted, kept)
-	if err == nil {
-		fresh.layout += s.layout
-		s.replace(fresh)
-	}
-	return err
 }

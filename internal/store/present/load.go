@@ -155,11 +155,8 @@ func (l *loader) loadLeaves(shard epoch.Partition, encoded []byte, kept []stamp)
 			return errMisplaced
 		}
 	}
-	built, err := newSubtree(&l.cells, int(l.bits), largeBuckets, sorted, kept)
-	if err == nil {
-		l.shards[shard].replace(built)
-	}
-	return err
+	l.shards[shard].replace(newSubtree(&l.cells, int(l.bits), largeBuckets, sorted, kept))
+	return nil
 }
 
 func (l *loader) loadRecords(shard epoch.Partition, copied *shardCopy) error {

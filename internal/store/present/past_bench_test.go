@@ -59,7 +59,7 @@ func (l movedLog) fill(s *Store, shard int, kept []stamp) []stamped.Change {
 	})
 	done, _ := slices.BinarySearch(kept, l.began)
 	sorted := append(allocate[leaf](0, l.before), leaves[:l.before]...)
-	s.shards[shard].subtree = *must(newSubtree(&s.cells, *pastBits, s.bucketSize(shard), sorted, append(kept[:done:done], l.began-1)))
+	s.shards[shard].subtree = *newSubtree(&s.cells, *pastBits, s.bucketSize(shard), sorted, append(kept[:done:done], l.began-1))
 	for late := leaves[l.before:]; len(late) > 0; {
 		entry, added := late[0].Added, []kt.Leaf(nil)
 		for ; len(late) > 0 && late[0].Added == entry; late = late[1:] {

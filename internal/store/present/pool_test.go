@@ -1,6 +1,8 @@
 package present
 
 import (
+	"math"
+	"math/bits"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -52,6 +54,36 @@ func TestAHorizonReadsJustTheKeptEntries(t *testing.T) {
 					if horizonOf(kept).reads(from, until) != want {
 						t.Fatalf("of %v, whether any is from %d up to %d is %t", kept, from, until, want)
 					}
+				}
+			}
+		}
+	}
+}
+
+// Whatever cells held before, a shard has the values of its leaves at each kept entry, and still when it is packed.
+func TestAShardMayBeGivenUsedCells(t *testing.T) {
+	var p pool
+	used := p.take(1 << 14)
+	p.take(1)
+	for i := range used.cells {
+		used.cells[i] = cell{kt.Hash{1}, math.MaxUint32}
+	}
+	p.giveBack(used)
+	random, sorted, kept := rand.NewChaCha8([32]byte{}), make([]leaf, 300), []stamp{63, 95, 97, 98}
+	for i := range sorted {
+		random.Read(sorted[i].Key[:])
+		sorted[i].Added = 60 + stamp(random.Uint64()%39)
+	}
+	slices.SortFunc(sorted, func(a, b leaf) int { return compareLeaves(&a, &b) })
+	var s shard
+	s.replace(newSubtree(&p, 0, smallBuckets, sorted, kept))
+	for ; len(kept) > 0; kept = kept[1:] {
+		s.pack(horizonOf(kept))
+		for _, entry := range kept {
+			for node := 1; node < len(s.nodes); node++ {
+				want := rootOver(s.appendLeaves(nil, node, entry), bits.Len(uint(node))-1).Hash
+				if *s.hashAt(node, entry) != want {
+					t.Fatalf("keeping %v, node %d is wrong at entry %d", kept, node, entry)
 				}
 			}
 		}
