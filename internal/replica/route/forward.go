@@ -48,6 +48,26 @@ func (r *Router) forward(ctx context.Context, v *follow.View, q *query.Query, qu
 	return reply, err
 }
 
+// A lookup server that falls far behind must not pass its whole load to the replicas.
+const mostLate, mostLateWaiting = 8, 64
+
+// forwardLate passes on a search that a lookup server is too far behind for, or else returns its refusal. The
+// replicas have voted for every head. But they must not be judged slow for lacking one that a client made up.
+func (r *Router) forwardLate(ctx context.Context, q *query.Query, question protocol.Question, out []byte, refusal error) (api.Reply, error) {
+	v, err := r.Follower.Await(ctx, 0, 0)
+	if err != nil || v.Head.Final {
+		return api.Reply{}, refusal
+	}
+	if latest, err := r.Follower.ReadIndex(ctx); err != nil || latest.Size < q.Least || r.late.Take(ctx, LookupPatience[0]) != nil {
+		return api.Reply{}, refusal
+	}
+	defer r.late.Release()
+	if reply, err := r.forward(ctx, v, q, question, out); err == nil {
+		return reply, nil
+	}
+	return api.Reply{}, refusal
+}
+
 // CallHolder makes a call on a query's behalf to one of its holders, and to others while that fails for now.
 func (r *Router) CallHolder(ctx context.Context, v *follow.View, q *query.Query, call func(holder string, limit time.Duration) error) error {
 	q.Remote = true

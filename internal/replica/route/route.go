@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/replica/follow"
@@ -43,6 +44,7 @@ type Router struct {
 	Options
 	env    *role.Env
 	shared sharedAnswers
+	late   *host.Slots // for searches that are passed on because this server is behind
 	links  links
 
 	local, remote prometheus.Counter // searches
@@ -64,6 +66,7 @@ func New(env *role.Env, o Options) *Router {
 	promauto.With(env.Metrics).NewCounterFunc(prometheus.CounterOpts{Name: Questions, Help: "Proofs made here for phones that monitor."},
 		func() float64 { return float64(o.Read.Questions.Load()) })
 	return &Router{
+		late:    host.NewSlots(env.Host, mostLate, mostLateWaiting),
 		links:   linksOf(o.Follower.Place()),
 		updates: promauto.With(env.Metrics).NewCounter(prometheus.CounterOpts{Name: Updates, Help: "Phones' writes taken here."}),
 		Options: o, env: env, local: searches.WithLabelValues("true"), remote: searches.WithLabelValues("false"),
@@ -156,6 +159,15 @@ func (r *Router) answerUnlisted(ctx context.Context, q *query.Query, question *p
 }
 
 func (r *Router) answerQuery(ctx context.Context, q *query.Query, question *protocol.Question, out []byte) (api.Reply, error) {
+	reply, err := r.answerInTime(ctx, q, question, out)
+	if api.Is(err, api.Behind) && q.Op == api.OpSearch && !question.Here && r.env.Self.Role == layout.Lookup {
+		return r.forwardLate(ctx, q, *question, out, err)
+	}
+	return reply, err
+}
+
+// answerInTime refuses a query if this server does not reach its head in time.
+func (r *Router) answerInTime(ctx context.Context, q *query.Query, question *protocol.Question, out []byte) (api.Reply, error) {
 	// Waiting here first means that a client which is far ahead cannot make a peer look slow.
 	v, err := r.awaitHead(ctx, q, max(q.Least, question.At.Size))
 	if err != nil {
@@ -187,6 +199,7 @@ func (r *Router) answerIfHeld(ctx context.Context, v *follow.View, q *query.Quer
 		r.updates.Inc()
 		return r.Update(ctx, q, out)
 	case question.At.Size > 0:
+		defer q.Turn.End()
 		return r.Read.At(ctx, q, v, question, out)
 	default:
 		return r.answerRecent(ctx, q, v, out)

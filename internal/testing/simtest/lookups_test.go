@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/transport/protocol"
@@ -43,6 +45,29 @@ func TestAStaleLookupServerIsNoLaterThanTheFirstTombstone(t *testing.T) {
 			c.eventually(time.Minute, "all have moved", func() bool { return c.progress().Done })
 			load.stop()
 		})
+	}
+}
+
+func TestALookupServerThatIsBehindPassesOnSearchesAtRealHeads(t *testing.T) {
+	c, passed := start(t, 5, withLookups), 0
+	labels := c.accounts(6)
+	c.Net.Intercept = func(m sim.Message) bool {
+		if m.Method == protocol.Ask.Name && m.From.Name == "old-lookup-1" && m.To.Role != layout.Operator {
+			passed++
+		}
+		return m.Method != protocol.Pull.Name || m.To.Name != "old-lookup-1"
+	}
+	c.Sleep(3 * time.Second)
+	size := status(c, protocol.ReplicaStatus, "old-lookup-2").Head.Size
+	for _, label := range labels {
+		search := api.Request{Op: api.OpSearch, Body: kt.SearchRequest{Label: []byte(label), Last: size}.Encode()}
+		if _, err := c.RoundTrip(ctx, "old-lookup-1", &search); err != nil {
+			t.Errorf("%s at a head that the others have: %v", label, err)
+		}
+		search.MinSize, passed = size+1000, 0
+		if _, err := c.RoundTrip(ctx, "old-lookup-1", &search); !api.Is(err, api.Behind) || passed > 0 {
+			t.Errorf("%s at a made-up head was passed on %d times, with %v", label, passed, err)
+		}
 	}
 }
 
