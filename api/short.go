@@ -1,6 +1,8 @@
 package api
 
 import (
+	"sync"
+
 	"golang.org/x/crypto/cryptobyte"
 
 	"keyferry.example/keyferry/kt"
@@ -55,16 +57,17 @@ func (r *Reply) readAttached(in cryptobyte.String) error {
 // AppendShortBatch appends the short form of the answer to a batch. The tops are responses to OpTop,
 // and the results are the plain answer, except that any of them may be short, and rely on the tops.
 func AppendShortBatch(out []byte, tops [][]byte, results []BatchResult) []byte {
-	size := 1
-	for _, top := range tops {
-		size += 4 + len(top)
-	}
-	body := append(make([]byte, 0, size+resultsLen(results)), byte(len(tops)))
+	room := shortBatches.Get().(*[]byte)
+	defer shortBatches.Put(room)
+	body := append((*room)[:0], byte(len(tops)))
 	for _, top := range tops {
 		body = appendBody(body, top)
 	}
-	return AppendCompact(out, AppendBatchResults(body, results))
+	*room = AppendBatchResults(body, results)
+	return AppendCompact(out, *room)
 }
+
+var shortBatches = sync.Pool{New: func() any { return new([]byte) }}
 
 func expandBatch(short []byte, limit int) ([]byte, error) {
 	body, err := Expand(short, limit)

@@ -122,6 +122,10 @@ func (s *session) Step(v kt.Version) kt.Step {
 	if step, ok := s.holdings.reserved[s.query.Hash]; ok && v == step.Version {
 		return step
 	}
+	if op := s.query.Op; op == api.OpContactMonitor || op == api.OpOwnerMonitor { // their answers have no VRF proofs
+		s.query.Turn.Yield()
+		return kt.Step{Version: v, Key: s.holdings.vrf.Key(s.query.Label, v)}
+	}
 	return s.query.Step(s.holdings.vrf, v)
 }
 

@@ -25,11 +25,15 @@ type proving struct {
 
 // Prove answers a query at a head that v has reached. An update is own if it added the versions shown.
 func (r *Path) Prove(ctx context.Context, q *query.Query, v *follow.View, at kt.TreeHead, own bool, out []byte) (api.Reply, error) {
+	defer q.Turn.End()
+	return r.prove(ctx, q, v, at, own, out)
+}
+
+func (r *Path) prove(ctx context.Context, q *query.Query, v *follow.View, at kt.TreeHead, own bool, out []byte) (api.Reply, error) {
 	reply := api.Reply{Sealed: v.SealedAt(at.Size), Short: q.Short && q.Op == api.OpSearch}
 	if q.Closing && !reply.Sealed {
 		return api.Reply{}, api.Errorf(api.Behind, "this server has not seen the log sealed")
 	}
-	defer q.Turn.End()
 	audited, err := r.follower.Audits.For(ctx, v, at.Size)
 	if err != nil {
 		return api.Reply{}, err

@@ -82,7 +82,7 @@ func (r *Path) Recent(ctx context.Context, q *query.Query, latest *follow.View) 
 	return cmp.Or(newer, v), err
 }
 
-// At answers a query at the head that the question names.
+// At answers a query at the head that the question names. The caller must end the query's turn.
 func (r *Path) At(ctx context.Context, q *query.Query, v *follow.View, question *protocol.Question, out []byte) (api.Reply, error) {
 	if question.Current {
 		newer, err := r.outdated(ctx, q, v, question.At.Size)
@@ -93,7 +93,7 @@ func (r *Path) At(ctx context.Context, q *query.Query, v *follow.View, question 
 			return api.Reply{}, api.Errorf(api.Behind, "that label has just moved")
 		}
 	}
-	return r.Prove(ctx, q, v, question.At, false, out)
+	return r.prove(ctx, q, v, question.At, false, out)
 }
 
 // outdated keeps promise P3. It returns nil if answering at the given size cannot pass off as
@@ -107,6 +107,7 @@ func (r *Path) outdated(ctx context.Context, q *query.Query, v *follow.View, siz
 		return nil, err
 	}
 	q.Remote = true
+	q.Turn.End()
 	v, err := r.follower.FreshFor(ctx, v, r.bits.Rank(q.Hash))
 	if err != nil || v.Size() == size {
 		return nil, err

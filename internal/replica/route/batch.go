@@ -9,6 +9,7 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/replica/cell"
 	"keyferry.example/keyferry/internal/replica/follow"
 	"keyferry.example/keyferry/internal/replica/query"
@@ -22,6 +23,8 @@ const (
 	// batchTasks is how many of a batch's queries a server works on at once, so that their
 	// waits for peers overlap. Each of those lasts up to a batch interval, or twenty times the work.
 	batchTasks = 16
+	// A lookup server answers up to queriesPerRun in one turn, but queues again after runSlice.
+	queriesPerRun, runSlice = 16, 2 * time.Millisecond
 	// searchesPerTurn is how many labels are checked for absence, and proved absent, in one turn.
 	searchesPerTurn = 64
 	// batchBytes bounds what one server adds to a batch's answer. It refuses the rest for now.
@@ -133,7 +136,7 @@ func (b *batch) enter(ctx context.Context, valid []int, delegated bool) error {
 	if err := enter(ctx, b.queries[valid[0]].Class()); err != nil {
 		return err
 	}
-	return b.ticket.Grow(min(len(valid), batchTasks) * taskCost)
+	return b.ticket.Grow(min(1+(len(valid)-1)/b.runLength(), batchTasks) * taskCost)
 }
 
 // screenUnlisted withholds what the token may not see.
@@ -213,10 +216,36 @@ func (b *batch) answerAll(ctx context.Context, valid []int) error {
 
 func (b *batch) answerHere(ctx context.Context, members []int) {
 	b.proveAbsent(ctx, members)
-	_ = host.Each(b.env.Host, len(members), batchTasks, func(i int) error { // each result holds its own error
-		b.results[members[i]] = b.answerOne(ctx, b.queries[members[i]])
+	runs := slices.Collect(slices.Chunk(members, b.runLength()))
+	_ = host.Each(b.env.Host, len(runs), batchTasks, func(i int) error { // each result holds its own error
+		b.answerRun(ctx, runs[i])
 		return nil
 	})
+}
+
+// runLength is how many queries one task answers in a row. Only a replica waits for peers as a rule.
+func (b *batch) runLength() int {
+	if b.env.Self.Role == layout.Lookup {
+		return queriesPerRun
+	}
+	return 1
+}
+
+// answerRun passes a turn from each query to the next, since most take less time than queueing for one does.
+func (b *batch) answerRun(ctx context.Context, members []int) {
+	last, began := new(admission.Turn), time.Duration(0)
+	defer func() { last.End() }()
+	for i, member := range members {
+		q := b.queries[member]
+		if now := b.env.Host.Uptime(); i == 0 || now-began > runSlice || q.Class() != b.queries[members[i-1]].Class() {
+			last.End()
+			*last, began = b.env.Scheduler.Turn(ctx, q.Class()), now
+		}
+		last.Yield()
+		q.Turn = *last
+		last = &q.Turn
+		b.results[member] = b.answerOne(ctx, q)
+	}
 }
 
 // proveAbsent evaluates the VRF for the absent labels ahead of their answers, many at a time.
@@ -251,9 +280,9 @@ func (b *batch) answerOne(ctx context.Context, q *query.Query) api.BatchResult {
 	if refusal != nil {
 		return api.BatchResult{Err: refusal}
 	}
-	q.Turn = b.env.Scheduler.Turn(ctx, q.Class())
 	reply, err := b.Read.At(ctx, q, b.view, &b.pin, nil)
 	if errors.Is(err, read.ErrNotHeld) && !b.pin.Here {
+		q.Turn.End()
 		question := b.pin
 		question.Request = *q.Request
 		reply, err = b.forward(ctx, b.view, q, question, nil)
