@@ -1,6 +1,7 @@
 package api
 
 import (
+	"slices"
 	"sync"
 
 	"golang.org/x/crypto/cryptobyte"
@@ -82,6 +83,9 @@ func expandBatch(short []byte, limit int) ([]byte, error) {
 	results, err := ParseBatchResults(in)
 	if err != nil {
 		return nil, err
+	}
+	if !slices.ContainsFunc(results, func(r BatchResult) bool { return r.Short }) { // as in monitoring, whose answers are the longest
+		return in, nil
 	}
 	for i := range results {
 		r := &results[i]

@@ -37,9 +37,9 @@ func ReadFinal(log int, insistent bool) Task {
 // It changes nothing unless the record comes with the label's answer, at the same head.
 func Cross(q *Query) Task {
 	return once(func(r *Round) {
-		before, label := r.State.Logs[r.Log.Index-1], string(q.Label)
-		onward := &Query{Label: q.Label, Log: r.Log.Index, Left: before.Contacts[label].Tombstone}
-		known := r.Log.Contacts[label]
+		before := r.State.Logs[r.Log.Index-1]
+		onward := &Query{Label: q.Label, Log: r.Log.Index, Left: before.Contacts[string(q.Label)].Tombstone}
+		known := r.Log.Contacts[string(q.Label)]
 		strayed := cmp.Or(requireHeir(before, q.Left.Successor, before.ID), r.requireArrival(q.Label, onward.Left)) // which LookUp reports
 		if r.Basis.Final == nil && !known.Moved() && strayed == nil {
 			r.Crossing = true
