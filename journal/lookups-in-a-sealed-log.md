@@ -30,3 +30,5 @@ At 125,000 such lookups a second, the seal would save about nine cores of provin
 
 We kept the tombstone, although the seal is cheaper. The gain is 4 to 7% of a cluster of 128 cores, for a few minutes in a log's life, since each real phone learns of the seal from its first lookup. It would cost
 an extension of every transport and a new path through the client's checks. If the old log's lookup servers turn out to limit the wave, this is the largest saving that we know of there.
+
+They did, and [we built it](crossing-a-seal.md).
