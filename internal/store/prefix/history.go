@@ -2,6 +2,7 @@ package prefix
 
 import (
 	"iter"
+	"slices"
 
 	"keyferry.example/keyferry/internal/store/checked"
 	"keyferry.example/keyferry/kt"
@@ -65,7 +66,7 @@ func (h history) read(s *span, i int) {
 
 // with returns the history's data with one more span. It changes none of the bytes that it had.
 func (h history) with(s *span) []byte {
-	data := h.data
+	data := slices.Grow(h.data, listedSize)
 	if len(data) == 0 || !h.id.isComplete() {
 		data = le.AppendUint32(data, uint32(s.from))
 	}
