@@ -37,3 +37,10 @@ Stored data must open unchanged, and each file's format holds its own answer to 
 
 One type for all five would be five strategies behind an interface, or a migration of every node's data and every phone's. We built neither.
 They do share the checksum's table now, except for the phone's, and the operator's files are replaced by the same function as the nodes' small ones.
+
+## Once lookup servers had taken the wave
+
+We looked again for 0.4.0, and the five files still differ in just that question. Three of the caches no longer had a job.
+
+- Peers' paths, and reserved labels' paths, are no longer cached (83bd0b0). A cell of four with no lookup servers then took 1.15 and 1.17 cores for 3,000 lookups a second, against 1.09 and 1.13, side by side on a busy machine.
+- A sealed replica no longer swaps its labels for its histories in the page cache (16e8815). Lookup servers ask it only for labels' versions, so the swap evicted the one part still in use.
