@@ -125,14 +125,13 @@ func (h *holdings) NewSession() read.Session { return &session{holdings: h} }
 func (h *holdings) TopDepth() int { return kt.WholeTopDepth }
 
 func (h *holdings) HasLeft(v *follow.View, hash epoch.LabelHash, size kt.Size) (bool, error) {
-	var record present.Reader
-	err := record.Open(storeOf(v), hash, size)
-	return record.Tombstoned() || v.SealedAt(size), err
+	_, tombstoned, err := storeOf(v).Outline(hash, size)
+	return tombstoned || v.SealedAt(size), err
 }
 
 func (h *holdings) IsAbsent(v *follow.View, hash epoch.LabelHash, size kt.Size) bool {
-	var record present.Reader
-	return record.Open(storeOf(v), hash, size) == nil && record.Count() == 0
+	count, _, err := storeOf(v).Outline(hash, size)
+	return err == nil && count == 0
 }
 
 func (h *holdings) VRF() *kt.VRFKey { return h.vrf }

@@ -120,19 +120,27 @@ func (s *Store) applyWrites(p epoch.Partition, e *epoch.Epoch) error {
 		if s.config.Bits.OfLabel(w.Hash) != p || !s.Holds(w.Hash) {
 			return errMisplaced
 		}
-		index := int(s.bits.OfLabel(w.Hash))
-		table := &s.tables[index]
+		table := &s.tables[s.bits.OfLabel(w.Hash)]
 		before := table.bytes()
 		if err := table.apply(e.Position, w, space); err != nil {
 			return err
 		}
-		if table.littered(slack(index)) {
-			table.compact(kt.Size(s.floor.Load()), space)
-		}
 		s.bytes.Add(table.bytes() - before)
+	}
+	extra := s.bits - s.config.Bits
+	for index := int(p) << extra; index < int(p+1)<<extra; index++ {
+		if table := &s.tables[index]; table.littered(slack(index), (int(e.Position)+int(p)+index)%compactEpochs == 0) {
+			before := table.bytes()
+			table.compact(kt.Size(s.floor.Load()), space)
+			s.bytes.Add(table.bytes() - before)
+		}
 	}
 	return nil
 }
+
+// A table has its turn to be compacted in one of compactEpochs. A move goes through a few tables at a
+// time, and would otherwise have each copied at every other epoch.
+const compactEpochs = 31
 
 // topAfter returns an entry's top, given the one before and the shards that have changed since.
 func (s *Store) topAfter(before *epoch.Top, changed []int, entry stamp) *epoch.Top {

@@ -217,7 +217,7 @@ func edgeTops(source *kt.Source) (tops []kt.TopRequest) {
 	frontier := kt.Frontier(source.Head.Size)
 	for i, name := range kt.TopNamesAt(source.Log, source.Head.Size) {
 		uses := 5000*uint64(source.Head.Size-frontier[i].Size()) + 2500
-		depth := uint8(min(bits.Len64(uses)&^1, kt.MaxTopDepth))
+		depth := uint8(min(bits.Len64(uses), kt.MaxTopDepth))
 		tops = append(tops, kt.TopRequest{Name: name, TopShape: kt.TopShape{Depth: depth, Span: min(depth+1, kt.MaxTopSpan, uint8(bits.TrailingZeros64(uint64(frontier[i].Size()))))}})
 	}
 	return tops

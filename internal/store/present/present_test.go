@@ -280,3 +280,26 @@ func TestARememberedTrailIsNeverOutOfDate(t *testing.T) {
 		}
 	}
 }
+
+func TestReplacedRecordsLeaveATableThatIsNoLongerWritten(t *testing.T) {
+	m := newModel(t, 6, 0).grow(20, 100)
+	s := must(m.load(m.config()))
+	var writes []epoch.Write
+	for label := 0; label < len(m.counts); label += 3 {
+		writes = append(writes, m.write(label, epoch.Tombstone, 1))
+	}
+	e, head := m.commit(writes...)
+	must(0, m.follow(s, e, head))
+	m.advance(s, lag+compactEpochs, 0)
+	for i := range s.tables {
+		if table := &s.tables[i]; table.garbage > table.arena.Bytes()/8 {
+			t.Errorf("table %d has %d bytes of garbage in %d", i, table.garbage, table.arena.Bytes())
+		}
+	}
+	for label := range 2 {
+		if count, tombstoned, err := s.Outline(hashOf(label), m.frontier.Size); count != int(m.counts[label]) || tombstoned != (label == 0) || err != nil {
+			t.Errorf("label %d has %d versions, tombstoned %t, and %v", label, count, tombstoned, err)
+		}
+	}
+	m.compare(s, m.frontier.Size, 50)
+}

@@ -2,6 +2,7 @@ package present
 
 import (
 	"math/bits"
+	"cmp"
 	"slices"
 
 	"keyferry.example/keyferry/internal/model/epoch"
@@ -41,6 +42,14 @@ func (r *Reader) Open(s *Store, hash epoch.LabelHash, size kt.Size) error {
 		return err
 	}
 	return r.store.keeps(r.size)
+}
+
+// Outline returns how many versions a label that the store holds has at a confirmed size, and whether the last is a tombstone.
+func (s *Store) Outline(hash epoch.LabelHash, size kt.Size) (count int, tombstoned bool, err error) {
+	space := workspaces.Get().(*workspace)
+	defer workspaces.Put(space)
+	err = s.tables[s.bits.OfLabel(hash)].find(&space.before, hash, size, &space.lines)
+	return space.before.Count(), space.before.tombstoned, cmp.Or(err, s.keeps(size))
 }
 
 // OpenTree is Open for paths alone.

@@ -89,9 +89,6 @@ func (r *Record) follow(before *Record, w *epoch.Write) {
 // Count returns how many versions exist.
 func (r *Record) Count() int { return int(r.count) }
 
-// Tombstoned reports whether the last version is a tombstone.
-func (r *Record) Tombstoned() bool { return r.tombstoned }
-
 // Value opens the last version. It reports false for any other, and if the value was erased.
 func (r *Record) Value(v kt.Version) (opening kt.Opening, value []byte, ok bool) {
 	return r.opening, r.value, v+1 == r.count && len(r.value) > 0

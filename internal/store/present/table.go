@@ -3,6 +3,7 @@ package present
 import (
 	"encoding/binary"
 	"errors"
+	"math"
 	"slices"
 	"sync"
 
@@ -160,7 +161,7 @@ func (t *table) apply(entry kt.Position, w *epoch.Write, space *workspace) error
 		t.garbage += int64(itemHeader + len(t.get(ref).record))
 	}
 	if w.Kind == epoch.Erase {
-		next.previous, t.garbage = gonePrevious, t.arena.Bytes() // so that the erased values go at once
+		next.previous, t.garbage = gonePrevious, math.MaxInt64/2 // so that the erased values go at once
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -186,9 +187,10 @@ func (t *records) set(it item, space *workspace) {
 	*s = slot{tagOf(it.hash), t.put(it, space) + 1}
 }
 
-// littered reports whether the table is worth compacting. The slack is as for a crowded shard.
-func (t *records) littered(slack float64) bool {
-	return float64(t.garbage) > float64(t.arena.Bytes())*(1+slack)/16
+// littered reports whether the table is worth compacting, in its turn or out of it. The slack is as for a crowded shard.
+func (t *records) littered(slack float64, inTurn bool) bool {
+	held := float64(t.arena.Bytes())
+	return float64(t.garbage) > held/2 || inTurn && float64(t.garbage) > held*(1+slack)/16
 }
 
 // compact copies the records that readers from a size on can meet, and drops the others.
@@ -215,6 +217,7 @@ func (t *records) copyTo(fresh *records, ref arena.Ref, floor kt.Size, space *wo
 		it.previous = gonePrevious
 	case it.previous != noPrevious && it.previous != gonePrevious:
 		it.previous = t.copyTo(fresh, it.previous-1, floor, space) + 1
+		fresh.garbage += int64(itemHeader + len(fresh.get(it.previous-1).record))
 	}
 	return fresh.put(it, space)
 }
