@@ -13,9 +13,24 @@ const traceVariants = 840
 
 type traceDraw struct{ *rand.Rand }
 
-// drawTraces returns a seed's traces. The first has only signed lies, and the second has all else too.
+// drawTraces returns a seed's traces. One seed in three also has one about crossing a seal, and in another the
+// servers are of a release that knows nothing of that.
 func drawTraces(seed uint64, honest bool) [][]traceMove {
 	r := traceDraw{rand.New(rand.NewPCG(seed, 0))}
+	traces := r.traces(seed, honest)
+	switch seed % 3 {
+	case 0:
+		traces = append(traces, r.crossing(honest))
+	case 1:
+		for i := range traces {
+			traces[i] = slices.Concat(steps(0, ignoreMove), steps(1, ignoreMove), traces[i])
+		}
+	}
+	return traces
+}
+
+// traces returns two. The first has only signed lies, and the second has all else too.
+func (r traceDraw) traces(seed uint64, honest bool) [][]traceMove {
 	if honest {
 		return [][]traceMove{r.flooded(r.lived(finished(r.operator()))), r.devices()}
 	}

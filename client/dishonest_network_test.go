@@ -38,6 +38,7 @@ type traceLink struct {
 	sideArchives int                // for how many logs it is given the side branch's archive, whatever its own branch
 	unrecognised bool               // the operator cannot tell its anonymous requests from anyone's
 	archiveHangs bool
+	crossings
 
 	next mishaps
 	late []func() // requests that are still on their way
@@ -150,7 +151,10 @@ func (w *traceWorld) carry(p *tracePhone, c *traceCall, url string, request *api
 		p.metLate[log] = w.unsealed[log]
 	}
 	writes := slices.ContainsFunc(questionsOf(request), isWrite)
-	deliver := func() (*api.Reply, error) { return w.deliver(p, write, d, url, request) }
+	request, deliver := p.cross(d, url, request)
+	if deliver == nil {
+		deliver = func() (*api.Reply, error) { return w.deliver(p, write, d, url, request) }
+	}
 	if c.feigned && writes {
 		deliver = func() (*api.Reply, error) { return d.feignWrite(url, request) }
 	}

@@ -64,7 +64,7 @@ func (w *traceWorld) addPhone(name string) *tracePhone {
 	shipped := *w.branches[0].logs[0].Config
 	p.phone = w.branches[0].phone(withRecoveryKey, func(o *client.Options) {
 		o.Configuration, o.Runtime = shipped, dated{client.SystemRuntime(), func() time.Time { return w.now }}
-		o.Transport = traceTransport{w, p}
+		o.Transport, o.Moved = traceTransport{w, p}, func(client.Log, []byte) bool { return p.guesses }
 		o.Archive = func(ctx context.Context, name string) ([]byte, error) { return w.fetchFile(ctx, p, name) }
 	})
 	return p
@@ -185,10 +185,16 @@ func describeValue(value []byte, erased bool) string {
 func valueIn(answer client.Answer) string { return describeValue(answer.Value, answer.Erased) }
 
 func (w *traceWorld) lookup(m traceMove) string {
+	return w.lookUpBy(m, "looks the label up", func(ctx context.Context, p *tracePhone) (client.Answer, error) {
+		return p.Lookup(ctx, []byte(tracedLabel))
+	})
+}
+
+func (w *traceWorld) lookUpBy(m traceMove, what string, lookUp func(context.Context, *tracePhone) (client.Answer, error)) string {
 	var answer client.Answer
 	since := w.moment()
-	return w.call(m, "looks the label up", func(ctx context.Context, p *tracePhone) (err error) {
-		answer, err = p.Lookup(ctx, []byte(tracedLabel))
+	return w.call(m, what, func(ctx context.Context, p *tracePhone) (err error) {
+		answer, err = lookUp(ctx, p)
 		return err
 	}, func(p *tracePhone, err error) string {
 		if err != nil {

@@ -55,6 +55,13 @@ var ClientBugs = []ClientBug{
 	{Bug{"shrinking-enrolment", []Edit{
 		{"client/internal/monitor/lookup.go", "if !s.Absent && chain.IsReserved(q.label) {", "if false {"},
 	}}, unnoticed},
+	{Bug{"record-at-another-head", []Edit{
+		{"client/internal/monitor/search.go", "err != nil || found.View != view", "err != nil"},
+	}}, unnoticed},
+	{Bug{"answer-without-record", []Edit{
+		{"client/internal/monitor/final.go", "record.keep(r, found)\n\t}\n\treturn nil, nil", "record.keep(r, found)\n\t}\n\treturn view, nil"},
+		{"client/internal/monitor/final.go", "{ return cmp.Or(q.record.judge(r),", "{\nif q.record.found.Found == nil {\nreturn q.lookup.judge(r)\n}\nreturn cmp.Or(q.record.judge(r),"},
+	}}, Fault{"an honest log gave a wrong answer", true}},
 
 	// Duties that a phone could drop.
 	{Bug{"closing-drops-the-map", []Edit{
