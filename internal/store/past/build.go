@@ -39,6 +39,9 @@ func (p *Past) build(ctx context.Context, copyLog LogCopier) (err error) {
 	if err := p.hashTree(ctx, tops); err != nil {
 		return err
 	}
+	if p.built.mapped, err = p.built.file.Map(max(int(p.built.written.Load())*blockSize, 1)); err != nil {
+		return err
+	}
 	for i, entry := range p.table.entries {
 		if tops[i].Root() != log.Entry(kt.Position(entry)).PrefixRoot {
 			return fmt.Errorf("the leaves do not add up to entry %d", entry)

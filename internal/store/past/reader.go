@@ -77,9 +77,7 @@ func (r *Reader) ReadPaths(queries []kt.PathQuery, paths []kt.Path) error {
 		r.columns, paths[i] = append(r.columns, column), kt.Path{Siblings: paths[i].Siblings[:0]}
 	}
 	for first, end := range r.runs(queries) {
-		if first > 0 && r.columns[first] >= 0 { // so that the waits for the disk overlap
-			table.prefetch(table.rowOf(&queries[first].Key), r.columns[first], r.columns[end-1])
-		}
+		r.prefetch(queries[first:end], r.columns[first:end])
 	}
 	for first, end := range r.runs(queries) {
 		if err := r.readRun(queries[first:end], paths[first:end], r.columns[first:end]); err != nil {
@@ -103,6 +101,20 @@ func (r *Reader) runs(queries []kt.PathQuery) iter.Seq2[int, int] {
 				return
 			}
 			first = end
+		}
+	}
+}
+
+// prefetch makes a proof's waits for the disk overlap. It leaves out recent entries and the first tier, which
+// are mostly in the system's cache.
+func (r *Reader) prefetch(queries []kt.PathQuery, columns []int) {
+	p, key := r.past, &queries[0].Key
+	if columns[0] >= 0 {
+		p.table.prefetch(p.table.rowOf(key), columns[0], columns[len(columns)-1])
+	}
+	for i := 0; columns[0] == fromTiles && i < len(queries) && kt.Size(queries[i].Entry)+p.Reach.Recent < p.start; i++ {
+		for _, depth := range p.depths[1:tiers] {
+			p.built.prefetch(nodeOf(key, depth), uint32(queries[i].Entry))
 		}
 	}
 }

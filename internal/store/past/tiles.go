@@ -77,6 +77,7 @@ func (l *lastRecords) of(block []byte, slot int) record {
 // tiles is the history of every tile over some entries.
 type tiles struct {
 	file    host.File
+	mapped  []byte        // once they are complete, and only to prefetch
 	written atomic.Uint32 // blocks
 	all     []tile        // by the number of its root
 	cache   *viewCache
@@ -119,6 +120,22 @@ func (t *tile) add(entry uint32, slot int, value *epoch.Root) (full bool) {
 	return len(t.open) > blockSize
 }
 
+// blockOf returns the block that has an entry, unless the open one does, or none.
+func (t *tile) blockOf(entry uint32) (number uint32, written bool) {
+	after := sort.Search(len(t.blocks), func(i int) bool { return t.blocks[i].first > entry })
+	if after == 0 || len(t.open) > 0 && record(t.open).entry() <= entry {
+		return 0, false
+	}
+	return t.blocks[after-1].number, true
+}
+
+// prefetch starts reading the block of a tile that has an entry. The tiles must be complete.
+func (t *tiles) prefetch(root int, entry uint32) {
+	if number, written := t.all[root].blockOf(entry); written {
+		host.Prefetch(t.mapped[int(number)*blockSize:][:blockSize])
+	}
+}
+
 // blockReader has the block that it last read.
 type blockReader struct {
 	bytes  []byte
@@ -130,19 +147,12 @@ type blockReader struct {
 func (r *blockReader) read(t *tiles, root int, entry uint32) ([]byte, error) {
 	tile := &t.all[root]
 	tile.mu.RLock()
-	blocks, open := tile.blocks, len(tile.open) > 0 && record(tile.open).entry() <= entry
-	if open {
+	number, written := tile.blockOf(entry)
+	if !written {
 		r.bytes, r.from = append(r.bytes[:0], tile.open...), nil
 	}
 	tile.mu.RUnlock()
-	if open {
-		return r.bytes, nil
-	}
-	after := sort.Search(len(blocks), func(i int) bool { return blocks[i].first > entry })
-	if after == 0 {
-		return nil, nil
-	}
-	if number := blocks[after-1].number; r.from != t || r.number != number {
+	if written && (r.from != t || r.number != number) {
 		r.bytes, r.from = slices.Grow(r.bytes[:0], blockSize)[:blockSize], nil
 		if err := checked.Read(t.file, "a file of tiles", r.bytes, int64(number)*blockSize); err != nil {
 			return nil, err

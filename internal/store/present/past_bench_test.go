@@ -162,6 +162,14 @@ func (a *asker) closing() {
 	}
 }
 
+// missed tells apart two versions that were added months ago, within a window. A sleeper needs about a fifth of this.
+func (a *asker) missed() {
+	entry := a.distinguished[len(a.distinguished)-3-a.IntN(30)]
+	for range 4 {
+		a.ask(entry-2048, entry-4096)
+	}
+}
+
 // contact climbs from a head of the day before the move.
 func (a *asker) contact() {
 	entry := kt.Position(a.began-64-a.Uint32N(1300)) | 31
@@ -195,7 +203,7 @@ func BenchmarkPast(b *testing.B) {
 		name string
 		ask  func(*asker)
 	}{
-		"old": {{"closing", (*asker).closing}, {"contact", (*asker).contact}, {"tombstone", func(a *asker) { a.update() }}},
+		"old": {{"closing", (*asker).closing}, {"missed", (*asker).missed}, {"contact", (*asker).contact}, {"tombstone", func(a *asker) { a.update() }}},
 		"new": {{"copy", (*asker).copied}},
 	}
 	for _, l := range movedLogs {
