@@ -65,7 +65,7 @@ its copy came before the record, and [that is what protects the contact](../docs
 Two smaller changes leave out questions whose answers the phone has anyway. An ownership from the first entry begins with the VRF proof of version 0, which `owner-init` returned and the search in the same round
 also holds. And in that round the phone asks for one next version and not four. It is current only once it knows of as many versions as the search shows, as before, and asks for the rest in the round that follows.
 
-The directory in the client's tests now takes every chance that the mark gives, so the search for dishonest logs covers these paths.
+The directory in the client's tests takes every chance that the mark gives, and [the review](#the-review) says what the search for dishonest logs needed besides.
 
 ## What else we counted
 
@@ -93,3 +93,27 @@ at 32,768 answers. The next round falls in that drill's wave, where it would add
 
 **An update's p99** had gone from 2.0 s to 3.2, and we suspected the client's back-off. In two drills the slowest 2% spent 94% of their time waiting for writes, and 0.5% in searches. One update in fifty races another device, so the
 p99 is two writes in a row, and each now waits until a lookup server has applied its epoch. In the full-size run the same client had 2.0 s after the move, when the heads' age had fallen from 2.1 s to 1.3.
+
+## The review
+
+Someone who wrote none of this read e9ad967, c7d48a7 and a261b22 against the argument. The design held, but the code broke the argument in four places, which 42b1e3d mends.
+
+| Fault | What it did | How it was shown |
+| --- | --- | --- |
+| A dropped answer left behind its proof that the log had no seal. | A branch that no phone kept could vouch for any size. So after that log's own seal, and for up to `max_behind`, an absence at its final head passed as current. | A test |
+| A replica that had only just received a seal 5 s old answered at the head before it. | The seal's absence came in answer to a user's label. Three such replies accuse an honest log. | By reading. It has no test, since the simulator's transport does not carry the mark. |
+| Crossing a log skipped the check of the tombstone that led there. | An alarm of 9e9f646 was lost. | A test |
+| A search ahead was marked, and the round that took its answer was not. | In a chain of three logs, an honest seal counted as one false proof. | A test |
+
+**The search did not cover these paths**, although it ran through them. No phone in it guessed or synced the label, no server lagged, and none ignored the mark any more. We planted two bugs: a record
+that counts at any head, and an answer that counts with no record. Seeds 0 to 2,999 found neither. With the traces of b0aa0ee, seeds 240 and 189 find them, and 56,000 traces find no fault in the real client. The search
+still cannot see the first fault above, since its rule excuses any answer that was true within `max_behind`.
+
+The programs of 0.3.0 and of 9e9f646 were run as phones against these servers through a seal, and as servers for this phone. Each lookup was right, and each phone closed the log. The rest was only read. Every request is a
+`POST`, which no cache keeps, and a browser sends this `Accept` without asking. An update is never marked. A restart between the two answers leaves only a proven seal, as `Refresh` does.
+
+**Point 5 has a gap, which we left.** A proof of absence has VRF output where a value would be, and by our estimate one in 2^27 reads as a record. An operator who searched for such a key could keep a lookup asking until
+its context ends, as a trickle can. And behind a proxy that drops `Keyferry-Absent`, one absent label in as many would fail to verify during a move.
+
+The other changes to `client`, `api` and `kt` since 9e9f646 were read too. One had a fault. After c79b850, a limited `Monitor` that checked its last contact and then ran out of time began its pass again, so with some budgets
+it never finished. Since ace64f1 the pass is kept if contacts took a third of the call. So it finishes whenever the other work fits in two thirds of the budget.

@@ -56,3 +56,6 @@ Recording the keys in the log was weighed and not built: the first `notice trust
 The check had been added command by command, and `recover`, the retirement commands, `rotate`, `reseed`, `vouch` and
 `kubernetes` had been missed. They all make it now, and it reads the bundles too, for a cluster that is down. Slowing or
 pausing a move is left out on purpose.
+
+A review found two ways to lose what 0.3.0 writes after going back. Its notice lost to the manifest's, so the notice with
+the highest number now wins, wherever it is. And `recover` would have overwritten its keys, so that makes `init`'s check too.
