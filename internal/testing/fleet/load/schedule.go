@@ -6,8 +6,9 @@ import (
 	"fmt"
 	"iter"
 	"math/rand/v2"
-	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 )
 
 // job is one operation. It is told when it should have been sent.
@@ -26,13 +27,15 @@ type stream struct {
 
 // run schedules operations until stop ends, then waits for those in flight.
 func (s stream) run(stop context.Context, start time.Time, warmUp time.Duration, random *rand.Rand) {
-	pool := workerPool{spare: s.inFlight}
-	defer pool.close()
+	var running errgroup.Group
+	running.SetLimit(s.inFlight)
 	for scheduled := range Arrivals(stop, s.rate, start, warmUp, random) {
-		if !pool.try(task{s.draw(random), scheduled}) {
+		do := s.draw(random)
+		if !running.TryGo(func() error { do(scheduled); return nil }) {
 			s.drop(scheduled)
 		}
 	}
+	_ = running.Wait() // a job records its own failure
 }
 
 // Arrivals yields random times at an average rate a second, each once it has come, until stop ends.
@@ -71,60 +74,4 @@ func SleepUntil(ctx context.Context, t time.Time) error {
 		}
 	}
 	return ctx.Err()
-}
-
-type task struct {
-	do        job
-	scheduled time.Time
-}
-
-// workerPool runs tasks on goroutines that it keeps, since a new one would grow its stack again for
-// every proof. It takes the one that finished last, whose stack is still in the processor's cache.
-// Only one goroutine may call try and close.
-type workerPool struct {
-	spare   int
-	workers []chan task
-	running sync.WaitGroup
-
-	mu   sync.Mutex
-	idle []chan task
-}
-
-// try starts a task, unless the pool is at its full size and all of it is busy.
-func (p *workerPool) try(t task) bool {
-	worker := p.takeIdle()
-	if worker == nil && p.spare > 0 {
-		worker = make(chan task, 1)
-		p.spare, p.workers = p.spare-1, append(p.workers, worker)
-		p.running.Go(func() { p.work(worker) })
-	}
-	if worker != nil {
-		worker <- t
-	}
-	return worker != nil
-}
-
-func (p *workerPool) takeIdle() (worker chan task) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if last := len(p.idle) - 1; last >= 0 {
-		worker, p.idle = p.idle[last], p.idle[:last]
-	}
-	return worker
-}
-
-func (p *workerPool) work(tasks chan task) {
-	for t := range tasks {
-		t.do(t.scheduled)
-		p.mu.Lock()
-		p.idle = append(p.idle, tasks)
-		p.mu.Unlock()
-	}
-}
-
-func (p *workerPool) close() {
-	for _, worker := range p.workers {
-		close(worker)
-	}
-	p.running.Wait()
 }
