@@ -8,13 +8,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"time"
 
 	"keyferry.example/keyferry/client"
 	"keyferry.example/keyferry/internal/admin/local"
 	"keyferry.example/keyferry/internal/host"
-	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/testing/fleet/population"
 	"keyferry.example/keyferry/internal/testing/fleet/site"
 	"keyferry.example/keyferry/kt"
@@ -53,7 +51,7 @@ var Cases = []Case{
 type bench struct {
 	Config
 	directory
-	site  *site.Site
+	rig
 	phone *client.Client // has a recent head
 }
 
@@ -62,24 +60,13 @@ func Run(ctx context.Context, c Config, cases ...Case) (report *Report, err erro
 	if c.Labels < 1 || c.Requests < 1 {
 		return nil, errors.New("it takes at least one label and one request")
 	}
-	dir, err := os.MkdirTemp("", "keyferry-bench-")
-	if err != nil {
-		return nil, err
-	}
-	defer os.RemoveAll(dir)
-	b := &bench{Config: c, directory: newDirectory(population.Population{Seed: c.Seed}, c.Labels, time.Now())}
-	shape := local.Shape{Logs: 1, Sequencers: 1, Cells: 1, Unwitnessed: true, Suite: c.Suite, Cores: 1, Memory: c.Memory}
-	cluster, err := site.Launch(ctx, dir, shape, new(b.plan()), c.Progress)
-	if err != nil {
-		return nil, err
-	}
-	defer func() { err = errors.Join(err, cluster.Down(context.WithoutCancel(ctx))) }()
-	b.site, err = site.New(cluster, site.Access{Compact: c.Compact, Unpiped: true})
-	if err != nil {
-		return nil, err
-	}
-	defer b.site.Close()
-	return b.run(ctx, cases)
+	b := &bench{Config: c, directory: newDirectory(population.Population{Seed: c.Seed}, c.Labels)}
+	err = withRig(ctx, local.Shape{Suite: c.Suite, Cores: 1, Memory: c.Memory}, b.plan(), c.Compact, c.Progress, func(r rig) (err error) {
+		b.rig = r
+		report, err = b.run(ctx, cases)
+		return err
+	})
+	return report, err
 }
 
 func (b *bench) run(ctx context.Context, cases []Case) (report *Report, err error) {
@@ -100,13 +87,9 @@ func (b *bench) run(ctx context.Context, cases []Case) (report *Report, err erro
 		}
 		report.Cases = append(report.Cases, costs...)
 	}
-	usage := site.Usage{Site: b.site}
-	usage.Sample(ctx)
-	report.Cost, report.PeakRSS = report.Cases[0], usage.Nodes[b.replica().Name].PeakRSS
+	report.Cost, report.PeakRSS = report.Cases[0], b.peakRSS(ctx, b.replica())
 	return report, nil
 }
-
-func (b *bench) replica() *layout.Node { return b.site.Layout().Logs[0].Replicas()[0] }
 
 // connections is how many requests are in flight, which is enough that a server never idles.
 const connections = 16

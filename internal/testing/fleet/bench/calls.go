@@ -105,9 +105,7 @@ func (b *bench) monitorAfter(ctx context.Context, name string, n int, slept kt.S
 
 // sleeper returns a phone that owned the first label at a past head, and looked up the rest.
 func (b *bench) sleeper(ctx context.Context, then *past.Moment, labels [][]byte) (*client.Client, error) {
-	options := b.site.Options()
-	options.Transport, options.Runtime = then, then
-	phone, err := client.New(options)
+	phone, err := then.Phone(b.site.Options())
 	if err != nil {
 		return nil, err
 	}

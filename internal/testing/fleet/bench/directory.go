@@ -34,11 +34,10 @@ func (c class) account(i int) population.Account { return c.first + population.A
 type directory struct {
 	people                    population.Population
 	plain, busy, huge, absent class
-	end                       kt.Timestamp
 }
 
-func newDirectory(people population.Population, labels int, end time.Time) directory {
-	d := directory{people: people, end: kt.Timestamp(end.UnixMilli())}
+func newDirectory(people population.Population, labels int) directory {
+	d := directory{people: people}
 	next := population.Account(0)
 	add := func(name string, versions, count, weight int) class {
 		next += population.Account(count)
@@ -56,30 +55,16 @@ func (d directory) versions() int {
 }
 
 func (d directory) plan() past.Plan {
-	return past.Plan{Timeline: d, Labels: int(d.absent.first), History: d.history}
-}
-
-// Size implements past.Timeline.
-func (directory) Size() kt.Size { return heads }
-
-// Timestamp implements past.Timeline.
-func (d directory) Timestamp(p kt.Position) kt.Timestamp {
-	return d.end - 1000*kt.Timestamp(heads.Last()-p)
-}
-
-func (d directory) history(i int) past.History {
-	account, c := population.Account(i), d.plain
-	if account >= d.huge.first {
-		c = d.huge
-	} else if account >= d.busy.first {
-		c = d.busy
-	}
-	h := past.History{Label: d.people.Label(account), Versions: make([]past.Version, c.versions)}
-	gap := int(heads) / c.versions
-	for v := range h.Versions {
-		h.Versions[v] = past.Version{Time: d.Timestamp(kt.Position(v*gap + i*stride%gap)), Value: d.value(account, v)}
-	}
-	return h
+	timeline := past.EverySecond(heads, time.Now())
+	return past.Plan{Timeline: timeline, Labels: int(d.absent.first), History: func(i int) past.History {
+		account, c := population.Account(i), d.plain
+		if account >= d.huge.first {
+			c = d.huge
+		} else if account >= d.busy.first {
+			c = d.busy
+		}
+		return spread(timeline, d.people.Label(account), c.versions, i*stride, func(v int) []byte { return d.value(account, v) })
+	}}
 }
 
 // writtenBetween returns the accounts of one version that some entries added.

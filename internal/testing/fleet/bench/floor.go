@@ -1,15 +1,10 @@
 package bench
 
 import (
-	"bufio"
-	"context"
 	"crypto/tls"
-	"fmt"
-	"io"
+	"errors"
 	"log"
-	"os"
-	"os/exec"
-	"strconv"
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -17,85 +12,39 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/admin/deploy"
-	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/testing/fleet/site"
 )
 
-// floorVariable names the bundle whose certificate the bare handler shows.
-const floorVariable = "KEYFERRY_BENCH_FLOOR"
+const floorRole = "floor"
 
 // floor is a process on one core that answers every request over TLS and the gateway's HTTP stack with so many
-// bytes, and does nothing else. It prints its address. Then, for each line that gives it a new
-// length, it prints the processor time that it has used.
+// bytes, and does nothing else. Given a node's bundle, it tells its address. Then, for each new length,
+// it tells the processor time that it has used.
 type floor struct {
-	process *exec.Cmd
-	in      io.WriteCloser
-	out     io.Reader
+	*site.Child
 	address string
-}
-
-func startFloor(ctx context.Context, dir string, replica *layout.Node) (*floor, error) {
-	program, err := os.Executable()
-	if err != nil {
-		return nil, err
-	}
-	f := &floor{process: exec.CommandContext(ctx, program)}
-	f.process.Env, f.process.Stderr = append(os.Environ(), "GOMAXPROCS=1", floorVariable+"="+deploy.Bundle(dir, replica.Name)), os.Stderr
-	f.in, err = f.process.StdinPipe()
-	if err != nil {
-		return nil, err
-	}
-	f.out, err = f.process.StdoutPipe()
-	if err != nil {
-		return nil, err
-	}
-	if err := f.process.Start(); err != nil {
-		return nil, err
-	}
-	if _, err := fmt.Fscanln(f.out, &f.address); err != nil {
-		f.stop()
-		return nil, fmt.Errorf("the bare handler did not start: %w", err)
-	}
-	return f, nil
-}
-
-func (f *floor) stop() {
-	f.in.Close()
-	_ = f.process.Wait() // it has said what went wrong, if anything did
 }
 
 // measure returns the processor time that the handler used on the requests of send.
 func (f *floor) measure(length int, send func(url string) error) (time.Duration, error) {
-	before, err := f.tell(length)
-	if err == nil {
-		err = send("https://" + f.address)
-	}
-	if err != nil {
+	var before, after time.Duration
+	if err := f.Ask(length, &before); err != nil {
 		return 0, err
 	}
-	after, err := f.tell(length)
+	err := errors.Join(send("https://"+f.address), f.Ask(length, &after))
 	return after - before, err
-}
-
-func (f *floor) tell(length int) (used time.Duration, err error) {
-	if _, err = fmt.Fprintln(f.in, length); err == nil {
-		_, err = fmt.Fscanln(f.out, &used)
-	}
-	return used, err
 }
 
 // RunIfFloor is to be called first in main. In the process that a bench starts for its bare
 // handler, it serves until standard input ends, and exits.
-func RunIfFloor() {
-	if bundle := os.Getenv(floorVariable); bundle != "" {
-		if err := serveFloor(bundle); err != nil {
-			log.Fatal(err)
-		}
-		os.Exit(0)
-	}
-}
+func RunIfFloor() { site.RunIfChild(floorRole, serveFloor) }
 
-func serveFloor(bundle string) error {
+func serveFloor(bench site.Talk) error {
+	runtime.GOMAXPROCS(1)
+	var bundle string
+	if err := bench.Decode(&bundle); err != nil {
+		return err
+	}
 	folder, err := deploy.Open(bundle)
 	if err != nil {
 		return err
@@ -115,14 +64,9 @@ func serveFloor(bundle string) error {
 		},
 	}
 	go func() { log.Fatal(server.Serve(listener)) }()
-	fmt.Println(listener.Addr())
-	for lines := bufio.NewScanner(os.Stdin); lines.Scan(); {
-		length, err := strconv.Atoi(lines.Text())
-		if err != nil {
-			return err
-		}
+	var length int
+	for err = bench.Ask(listener.Addr().String(), &length); err == nil; err = bench.Ask(site.OwnCPU(), &length) {
 		body.Store(new(make([]byte, length)))
-		fmt.Println(int64(site.OwnCPU()))
 	}
-	return nil
+	return err
 }

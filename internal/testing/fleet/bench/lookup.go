@@ -5,11 +5,14 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"os/exec"
 	"runtime"
 	"slices"
 	"time"
 
 	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/testing/fleet/phone"
 	"keyferry.example/keyferry/internal/testing/fleet/site"
@@ -28,7 +31,7 @@ type prober struct {
 	token     string
 	verifier  *kt.Verifier
 	view      *kt.View // older than any answer's head
-	floor     *floor
+	floor     floor
 }
 
 func (b *bench) lookups(ctx context.Context) (costs []Cost, err error) {
@@ -36,11 +39,14 @@ func (b *bench) lookups(ctx context.Context) (costs []Cost, err error) {
 	if err != nil {
 		return nil, err
 	}
-	p.floor, err = startFloor(ctx, b.site.Dir, b.replica())
+	p.floor.Child, err = site.StartChild(ctx, floorRole, (*exec.Cmd).Start)
 	if err != nil {
 		return nil, err
 	}
-	defer p.floor.stop()
+	defer func() { err = errors.Join(err, p.floor.Stop()) }()
+	if err := p.floor.Ask(deploy.Bundle(b.site.Dir, b.replica().Name), &p.floor.address); err != nil {
+		return nil, fmt.Errorf("the bare handler did not start: %w", err)
+	}
 	for _, c := range []class{b.plain, b.busy, b.huge, b.absent} {
 		cost, err := p.measure(ctx, c)
 		if err != nil {

@@ -2,11 +2,9 @@ package bench
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
-	"os"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -15,7 +13,6 @@ import (
 	"keyferry.example/keyferry/internal/admin/local"
 	"keyferry.example/keyferry/internal/testing/fleet/past"
 	"keyferry.example/keyferry/internal/testing/fleet/population"
-	"keyferry.example/keyferry/internal/testing/fleet/site"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -109,37 +106,18 @@ func Overload(ctx context.Context, c OverloadConfig, loads ...Load) (*OverloadRe
 // target is a replica under test.
 type target struct {
 	OverloadConfig
-	site    *site.Site
+	rig
 	address string
 	size    kt.Size // of a head that every request's sender has seen
 }
 
 func runOne(ctx context.Context, c OverloadConfig, load Load) (result LoadResult, err error) {
-	dir, err := os.MkdirTemp("", "keyferry-overload-")
-	if err != nil {
-		return result, err
-	}
-	defer os.RemoveAll(dir)
-	d := overloadTimeline{end: kt.Timestamp(time.Now().UnixMilli())}
-	shape := local.Shape{Logs: 1, Sequencers: 1, Cells: 1, Unwitnessed: true, Window: time.Hour, Cores: c.Cores, Memory: c.Memory}
-	cluster, err := site.Launch(ctx, dir, shape, &past.Plan{Timeline: d, Labels: firstAbsent, History: d.history}, io.Discard)
-	if err != nil {
-		return result, err
-	}
-	defer func() { err = errors.Join(err, cluster.Down(context.WithoutCancel(ctx))) }()
-	t := &target{OverloadConfig: c, size: overloadHeads}
-	t.site, err = site.New(cluster, site.Access{})
-	if err != nil {
-		return result, err
-	}
-	defer t.site.Close()
-	replica := t.site.Layout().Logs[0].Replicas()[0]
-	t.address = strings.TrimPrefix(replica.URL(), "https://")
-	result, err = load.run(t, ctx)
-	usage := site.Usage{Site: t.site}
-	usage.Sample(ctx)
-	result.Load, result.PeakRSS = load.Name, usage.Nodes[replica.Name].PeakRSS
-	result.SequencerPeakRSS = usage.Nodes[t.site.Layout().Logs[0].Sequencers[0].Name].PeakRSS
+	err = withRig(ctx, local.Shape{Window: time.Hour, Cores: c.Cores, Memory: c.Memory}, overloadPlan(), false, io.Discard, func(r rig) (err error) {
+		result, err = load.run(&target{c, r, strings.TrimPrefix(r.replica().URL(), "https://"), overloadHeads}, ctx)
+		result.Load, result.PeakRSS = load.Name, r.peakRSS(ctx, r.replica())
+		result.SequencerPeakRSS = r.peakRSS(ctx, r.site.Layout().Logs[0].Sequencers[0])
+		return err
+	})
 	return result, err
 }
 
@@ -157,30 +135,17 @@ var people = population.Population{Seed: 1}
 
 func label(account int) []byte { return people.Label(population.Account(account)) }
 
-// overloadTimeline is a past of one head a second.
-type overloadTimeline struct{ end kt.Timestamp }
-
-// Size implements past.Timeline.
-func (overloadTimeline) Size() kt.Size { return overloadHeads }
-
-// Timestamp implements past.Timeline.
-func (d overloadTimeline) Timestamp(p kt.Position) kt.Timestamp {
-	return d.end - 1000*kt.Timestamp(overloadHeads.Last()-p)
-}
-
-func (d overloadTimeline) history(account int) past.History {
-	h := past.History{Label: label(account), Versions: make([]past.Version, 1)}
-	if account == longAccount {
-		h.Versions = make([]past.Version, longVersions)
-	}
-	gap := int(overloadHeads) / len(h.Versions)
-	for v := range h.Versions {
-		value := people.Value(population.Account(account), population.Serial(v))
-		if account == largeAccount {
-			value = make([]byte, api.MaxValue)
-			_, _ = rand.NewChaCha8([32]byte{}).Read(value) // it never fails
+func overloadPlan() past.Plan {
+	timeline, large := past.EverySecond(overloadHeads, time.Now()), make([]byte, api.MaxValue)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(large) // it never fails
+	return past.Plan{Timeline: timeline, Labels: firstAbsent, History: func(account int) past.History {
+		versions, value := 1, func(v int) []byte { return people.Value(population.Account(account), population.Serial(v)) }
+		switch account {
+		case longAccount:
+			versions = longVersions
+		case largeAccount:
+			value = func(int) []byte { return large }
 		}
-		h.Versions[v] = past.Version{Time: d.Timestamp(kt.Position(v*gap + account%gap)), Value: value}
-	}
-	return h
+		return spread(timeline, label(account), versions, account, value)
+	}}
 }

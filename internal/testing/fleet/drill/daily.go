@@ -22,15 +22,10 @@ type Devices struct {
 }
 
 // openPast chooses the log in whose past devices are made.
-func (d *Drill) openPast(ctx context.Context) error {
+func (d *Drill) openPast(ctx context.Context) (err error) {
 	from := d.Site
 	if d.Mirror != "" {
-		cluster, err := site.Open(d.Mirror)
-		if err != nil {
-			return err
-		}
-		from, err = site.New(cluster, site.Access{})
-		if err != nil {
+		if from, err = site.Reach(d.Mirror, site.Access{}); err != nil {
 			return err
 		}
 		d.later(func() error { from.Close(); return nil })

@@ -103,8 +103,8 @@ func (d *Drill) run(ctx context.Context, scenario *Scenario) error {
 	if err := d.Begin(ctx); err != nil {
 		return err
 	}
-	defer background(ctx, collectEarly)()
-	drain := background(ctx, func(stop context.Context) { traffic.Run(ctx, stop, d.WarmUp) })
+	defer Background(ctx, collectEarly)()
+	drain := Background(ctx, func(stop context.Context) { traffic.Run(ctx, stop, d.WarmUp) })
 	err = d.Measure(ctx, func() error {
 		err := d.together(ctx, func() error { return scenario.Play(ctx, d) })
 		if err != nil || scenario.Finish == nil {

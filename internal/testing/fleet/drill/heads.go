@@ -33,7 +33,7 @@ func (d *Drill) holdHeads(ctx context.Context, readers *load.Readers) (stop func
 	if err != nil {
 		return nil, fmt.Errorf("giving phones the last day's heads: %w", err)
 	}
-	return background(ctx, func(ctx context.Context) {
+	return Background(ctx, func(ctx context.Context) {
 		for ok := true; ok; ok = host.Sleep(ctx, host.OS{}, time.Second) == nil {
 			// During a fault a phone keeps the heads that it had.
 			if err := errors.Join(refresh(ctx, online), readers.Add(time.Now(), online.Export())); is[*client.MisbehaviorError](err) {

@@ -38,7 +38,7 @@ func (d *Drill) together(ctx context.Context, play func() error) error {
 			conflict = is[*client.ConflictError](err)
 		}
 	}
-	stop := background(ctx, func(stop context.Context) {
+	stop := Background(ctx, func(stop context.Context) {
 		for ok := true; ok; ok = host.Sleep(stop, host.OS{}, playingRenewal) == nil {
 			announce(ctx, time.Now().Add(playingAhead))
 		}

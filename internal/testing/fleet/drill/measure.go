@@ -59,7 +59,7 @@ func (s *Session) Measure(ctx context.Context, play func() error) error {
 		return err
 	}
 	before := site.OwnCPU()
-	stop := background(ctx, func(ctx context.Context) { s.eachSecond(ctx, usage) })
+	stop := Background(ctx, func(ctx context.Context) { s.eachSecond(ctx, usage) })
 	err := play()
 	length, used := time.Since(s.Record.Start), site.OwnCPU()-before
 	stop()

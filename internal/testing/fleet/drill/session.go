@@ -15,7 +15,6 @@ import (
 
 	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/admin/local"
-	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/testing/fleet/check"
 	"keyferry.example/keyferry/internal/testing/fleet/load"
@@ -109,14 +108,12 @@ func (s *Session) open(ctx context.Context, plan *past.Plan) error {
 	if err := s.reach(ctx, plan); err != nil {
 		return err
 	}
-	s.Site.Moves.Swept = func() epoch.Rank { return s.Watch.Marks().Swept }
+	s.Site.Moves.Unswept = func(label []byte) bool { return s.Site.Router.Rank(label) >= s.Watch.Marks().Swept }
 	s.Phones = &phone.Observer{
-		Moved:  s.Site.Moves.Note,
-		Record: s.Record, Ledger: new(phone.Ledger), History: check.NewRecorder(file), Logs: s.Site.Logs(),
-		Keep:    func(label []byte) bool { return float64(crc32.ChecksumIEEE(label)) < s.HistoryShare*(1<<32) },
-		Unswept: func(label []byte) bool { return s.Site.Router.Rank(label) >= s.Watch.Marks().Swept },
+		Record: s.Record, Ledger: new(phone.Ledger), History: check.NewRecorder(file), Logs: s.Site.Logs(), Moves: s.Site.Moves,
+		Keep: func(label []byte) bool { return float64(crc32.ChecksumIEEE(label)) < s.HistoryShare*(1<<32) },
 	}
-	stop := background(ctx, func(ctx context.Context) { s.Watch.Run(ctx, s.Site) })
+	stop := Background(ctx, func(ctx context.Context) { s.Watch.Run(ctx, s.Site) })
 	s.later(func() error { stop(); return nil })
 	return s.awaitLiveHead(ctx)
 }
@@ -177,18 +174,20 @@ func (s *Session) Leads() bool { return s.Shard.Index == 0 }
 
 // every calls a task once in each period, until it is stopped.
 func (s *Session) every(ctx context.Context, period time.Duration, task func()) (stop func()) {
-	return background(ctx, func(ctx context.Context) {
+	return Background(ctx, func(ctx context.Context) {
 		for s.Sleep(ctx, period) == nil {
 			task()
 		}
 	})
 }
 
-// background starts a task, and returns a function that ends it and waits for it.
-func background(ctx context.Context, task func(context.Context)) (stop func()) {
+// Background starts some tasks, and returns a function that ends them and waits for them.
+func Background(ctx context.Context, tasks ...func(context.Context)) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	var running sync.WaitGroup
-	running.Go(func() { task(ctx) })
+	for _, task := range tasks {
+		running.Go(func() { task(ctx) })
+	}
 	return func() {
 		cancel()
 		running.Wait()

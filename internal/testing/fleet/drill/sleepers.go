@@ -1,17 +1,10 @@
 package drill
 
 import (
-	"bufio"
 	"context"
 	"encoding/gob"
-	"errors"
-	"fmt"
-	"io"
 	"log"
-	"os"
-	"os/exec"
 	"sync"
-	"syscall"
 	"time"
 
 	"keyferry.example/keyferry/api"
@@ -28,7 +21,7 @@ import (
 // bedroom and then the final head, and writes an outcome for each step of each sleeper. The shard
 // judges those, since it alone knows what was written.
 
-const sleepersVariable = "KEYFERRY_FLEET_SLEEPERS"
+const sleepersRole = "sleepers"
 
 // bedroom is all that the process is told beforehand.
 type bedroom struct {
@@ -52,76 +45,24 @@ type outcome struct {
 	CPU      time.Duration // of the process, since the return
 }
 
-// sleepers is the shard's end of the process.
-type sleepers struct {
-	process  *exec.Cmd
-	in       io.WriteCloser
-	orders   *gob.Encoder
-	outcomes *gob.Decoder
-}
-
-func startSleepers(ctx context.Context, room *bedroom) (*sleepers, error) {
-	program, err := os.Executable()
-	if err != nil {
-		return nil, err
-	}
-	s := &sleepers{process: exec.CommandContext(ctx, program, "sleepers")}
-	s.process.Env, s.process.Stderr = append(os.Environ(), sleepersVariable+"=1"), os.Stderr
-	s.process.SysProcAttr = &syscall.SysProcAttr{Setpgid: true} // so that an interrupt reaches only the shard
-	s.in, err = s.process.StdinPipe()
-	if err != nil {
-		return nil, err
-	}
-	out, err := s.process.StdoutPipe()
-	if err == nil {
-		err = startIdle(s.process)
-	}
-	if err != nil {
-		return nil, err
-	}
-	s.orders, s.outcomes = gob.NewEncoder(s.in), gob.NewDecoder(bufio.NewReaderSize(out, 1<<16))
-	var ready bool
-	if err := errors.Join(s.orders.Encode(room), s.outcomes.Decode(&ready)); err != nil {
-		return nil, errors.Join(fmt.Errorf("starting the sleepers' process: %w", err), s.stop())
-	}
-	return s, nil
-}
-
-// stop ends the process, as the end of the shard's own would.
-func (s *sleepers) stop() error {
-	s.in.Close()
-	return s.process.Wait()
-}
-
 // RunIfSleepers is to be called early in main. In the process that a wave starts for its sleepers,
 // it runs them and exits.
-func RunIfSleepers() {
-	if os.Getenv(sleepersVariable) == "" {
-		return
-	}
-	if err := runSleepers(gob.NewDecoder(os.Stdin), gob.NewEncoder(os.Stdout)); err != nil && !errors.Is(err, io.EOF) {
-		log.Fatal("the sleepers' process: ", err)
-	}
-	os.Exit(0)
-}
+func RunIfSleepers() { site.RunIfChild(sleepersRole, runSleepers) }
 
-func runSleepers(orders *gob.Decoder, outcomes *gob.Encoder) error {
-	m := &morning{outcomes: outcomes}
-	if err := orders.Decode(&m.bedroom); err != nil {
+func runSleepers(shard site.Talk) error {
+	m := &morning{outcomes: shard.Encoder}
+	if err := shard.Decode(&m.bedroom); err != nil {
 		return err
 	}
 	if err := m.connect(); err != nil {
 		return err
 	}
-	if err := outcomes.Encode(true); err != nil {
-		return err
-	}
-	if err := orders.Decode(&m.final); err != nil {
+	if err := shard.Ask(true, &m.final); err != nil {
 		return err
 	}
 	go collectEarly(context.Background())
 	go m.wake(context.Background())
-	return orders.Decode(new(bool)) // which ends when the shard hangs up
+	return shard.Decode(new(bool)) // which ends when the shard hangs up
 }
 
 // morning is the sleepers' return to a sealed log.
@@ -142,11 +83,7 @@ type sleeper struct {
 }
 
 func (m *morning) connect() error {
-	cluster, err := site.Open(m.Dir)
-	if err != nil {
-		return err
-	}
-	edge, err := site.New(cluster, m.Access)
+	edge, err := site.Reach(m.Dir, m.Access)
 	if err != nil {
 		return err
 	}

@@ -13,6 +13,7 @@ import (
 	"keyferry.example/keyferry/internal/testing/fleet/dormant"
 	"keyferry.example/keyferry/internal/testing/fleet/load"
 	"keyferry.example/keyferry/internal/testing/fleet/measure"
+	"keyferry.example/keyferry/internal/testing/fleet/site"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt"
 )
@@ -51,7 +52,7 @@ type wave struct {
 	*WaveOptions
 	*Drill
 	devices []dormant.Device
-	process *sleepers
+	process *site.Child
 }
 
 func (w *wave) prepare(ctx context.Context, d *Drill) (err error) {
@@ -69,11 +70,14 @@ func (w *wave) prepare(ctx context.Context, d *Drill) (err error) {
 			return err
 		}
 	}
-	w.process, err = startSleepers(ctx, w.bedroom())
+	w.process, err = site.StartChild(ctx, sleepersRole, startIdle)
 	if err != nil {
 		return err
 	}
-	d.later(w.process.stop)
+	d.later(w.process.Stop)
+	if err := w.process.Ask(w.bedroom(), new(bool)); err != nil {
+		return fmt.Errorf("starting the sleepers' process: %w", err)
+	}
 	d.Record.Note(func(run *measure.Run) {
 		run.Wave.Sleepers, run.Wave.Prepared = uint64(len(w.devices)), time.Since(began)
 	})
@@ -173,7 +177,7 @@ func (t *tally) describe() string {
 func (w *wave) wake(ctx context.Context) error {
 	final, began, t := w.Watch.State().Head, w.Elapsed(), new(tally)
 	w.Say("%4.0f s: %d sleepers return", began.Seconds(), len(w.devices))
-	if err := w.process.orders.Encode(final); err != nil {
+	if err := w.process.Encode(final); err != nil {
 		return err
 	}
 	defer w.every(ctx, waveProgressPeriod, func() { w.Say("%4.0f s: sleepers: %s", w.Elapsed().Seconds(), t.describe()) })()
@@ -182,7 +186,7 @@ func (w *wave) wake(ctx context.Context) error {
 	}()
 	for t.closed+t.failed < len(w.devices) {
 		var o outcome
-		if err := w.process.outcomes.Decode(&o); err != nil {
+		if err := w.process.Decode(&o); err != nil {
 			return fmt.Errorf("the sleepers' process has ended: %w", err)
 		}
 		w.take(&o, final, t)

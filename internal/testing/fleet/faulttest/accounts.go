@@ -56,14 +56,12 @@ func newAccounts(ctx context.Context, d *drill.Drill) (*accounts, error) {
 	as.options = d.Site.ClientOptions()
 	as.options.Archive, as.options.Memo = archive.FS(os.DirFS(as.archiveDir())), d.Site.Options().Memo
 	as.options.RecoveryKeys = chain.RecoveryKeys{Threshold: 1, Keys: []ed25519.PublicKey{recoveryKey.Public().(ed25519.PublicKey)}}
-	for i, log := range d.Site.Layout().Logs {
-		for _, server := range slices.Concat(log.Replicas(), log.Lookups) {
-			stubborn, err := client.New(pinned(d.Site.Options(), i, server.URL()))
-			if err != nil {
-				return nil, err
-			}
-			as.stubborn = append(as.stubborn, stubborn)
+	for i := range d.Site.Logs() {
+		stubborn, err := pinned(d.Site, i)
+		if err != nil {
+			return nil, err
 		}
+		as.stubborn = append(as.stubborn, stubborn...)
 	}
 	err := host.Each(host.OS{}, accountCount, accountCount, func(i int) (err error) {
 		as.all[i], err = as.signUp(ctx, fmt.Appendf(nil, "account-%d-%d", d.Seed, i))

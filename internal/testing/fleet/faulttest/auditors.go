@@ -3,12 +3,12 @@ package faulttest
 import (
 	"context"
 	"encoding/hex"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/testing/fleet/check"
+	"keyferry.example/keyferry/internal/testing/fleet/drill"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt"
 )
@@ -25,17 +25,11 @@ func (o *faultTest) auditors() (names []string) {
 
 // amidAudits tells a story while the auditors' heads are recorded, and then waits for them.
 func (o *faultTest) amidAudits(ctx context.Context, story func() error) error {
-	var (
-		following sync.WaitGroup
-		reached   [2]atomic.Uint64
-	)
-	defer following.Wait()
-	going, stop := context.WithCancel(ctx)
-	defer stop()
+	var reached [2]atomic.Uint64
 	logs := []*layout.Log{o.old, o.new}
 	for i, log := range logs {
 		if log.Auditor != nil {
-			following.Go(func() { o.followAuditor(going, log, &reached[i]) })
+			defer drill.Background(ctx, func(going context.Context) { o.followAuditor(going, log, &reached[i]) })()
 		}
 	}
 	t := &trial{faultTest: o, ctx: ctx, err: story()}

@@ -10,6 +10,7 @@ import (
 
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/testing/fleet/check"
+	"keyferry.example/keyferry/internal/testing/fleet/drill"
 )
 
 const (
@@ -22,24 +23,19 @@ const (
 // startErasing erases one account after another through every fault, and keeps asking single servers
 // about them. It leaves half of the accounts. It returns a function that stops it.
 func (as *accounts) startErasing(ctx context.Context) (stop func()) {
-	var running sync.WaitGroup
-	going, cancel := context.WithCancel(ctx)
-	running.Go(func() {
+	return drill.Background(ctx, func(going context.Context) {
 		for n := 0; n < accountCount/2 && as.Sleep(going, erasurePause) == nil; n++ {
 			leaver := as.nextLeaver()
 			for as.erase(going, leaver) != nil && as.Sleep(going, erasurePause) == nil {
 			}
 		}
-	})
-	running.Go(func() {
+	}, func(going context.Context) {
+		var asking sync.WaitGroup
+		defer asking.Wait()
 		for i := 0; as.Sleep(going, probePeriod) == nil; i++ {
-			running.Go(func() { as.ask(ctx, as.stubborn[i%len(as.stubborn)], as.draw()) })
+			asking.Go(func() { as.ask(ctx, as.stubborn[i%len(as.stubborn)], as.draw()) })
 		}
 	})
-	return func() {
-		cancel()
-		running.Wait()
-	}
 }
 
 // nextLeaver chooses an account to erase: during the move, every other one is next to the fence.

@@ -16,6 +16,7 @@ import (
 	"keyferry.example/keyferry/internal/testing/fleet/drill"
 	"keyferry.example/keyferry/internal/testing/fleet/phone"
 	"keyferry.example/keyferry/internal/testing/fleet/population"
+	"keyferry.example/keyferry/internal/testing/fleet/site"
 )
 
 // probes are the phones that a stale replica could fool. The load's phones hold recent heads and
@@ -54,28 +55,29 @@ func newProbes(d *drill.Drill) (p *probes, err error) {
 		p.labels = append(p.labels, d.People.Label(a))
 	}
 	slices.SortFunc(p.labels, func(a, b []byte) int { return cmp.Compare(d.Site.Router.Rank(a), d.Site.Router.Rank(b)) })
-	old := d.Site.Layout().Logs[0]
-	for _, server := range slices.Concat(old.Replicas(), old.Lookups) {
-		stubborn, err := client.New(pinned(d.Site.Options(), 0, server.URL()))
-		if err != nil {
-			return nil, err
-		}
-		p.stubborn = append(p.stubborn, stubborn)
+	if p.stubborn, err = pinned(d.Site, 0); err == nil {
+		p.roaming, err = client.New(d.Site.Options())
 	}
-	p.roaming, err = client.New(d.Site.Options())
 	return p, err
 }
 
-// pinned makes a phone ask one server of the log with an index.
-func pinned(o client.Options, index int, url string) client.Options {
-	locate := o.Locate
-	o.Route, o.Locate = nil, func(log client.Log) []string {
-		if log.Index == index {
-			return []string{url}
+// pinned returns, for each server of the log with an index, a phone that asks no other server of that log.
+func pinned(s *site.Site, index int) (phones []*client.Client, err error) {
+	for _, server := range slices.Concat(s.Layout().Logs[index].Replicas(), s.Layout().Logs[index].Lookups) {
+		o := s.Options()
+		o.Route, o.Locate = nil, func(log client.Log) []string {
+			if log.Index == index {
+				return []string{server.URL()}
+			}
+			return s.Options().Locate(log)
 		}
-		return locate(log)
+		phone, err := client.New(o)
+		if err != nil {
+			return nil, err
+		}
+		phones = append(phones, phone)
 	}
-	return o
+	return phones, nil
 }
 
 // below returns how many of the labels have a rank below a mark.
@@ -86,9 +88,9 @@ func (p *probes) below(mark epoch.Rank) int {
 // start looks up the labels that the sweep has just passed: first wherever they live, and then at
 // one replica. It returns a function that stops it.
 func (p *probes) start(ctx context.Context, seed uint64) (stop func()) {
-	var running sync.WaitGroup
-	going, cancel := context.WithCancel(ctx)
-	running.Go(func() {
+	return drill.Background(ctx, func(going context.Context) {
+		var running sync.WaitGroup
+		defer running.Wait()
 		for random := rand.New(rand.NewPCG(seed, 1<<61)); p.Sleep(going, probePeriod) == nil; {
 			label := p.labels[max(p.below(p.Watch.Marks().Swept)-1-random.IntN(4), 0)]
 			stubborn := p.stubborn[random.IntN(len(p.stubborn))]
@@ -101,10 +103,6 @@ func (p *probes) start(ctx context.Context, seed uint64) (stop func()) {
 			})
 		}
 	})
-	return func() {
-		cancel()
-		running.Wait()
-	}
 }
 
 // nextToMove returns a label that is announced but not frozen, or nil if there is none.

@@ -35,7 +35,7 @@ func Even(heads kt.Size, end time.Time) Timeline {
 	for !ordinary(size) {
 		size--
 	}
-	return even{size, timestamp(end)}
+	return even{size, timestamp(end), span}
 }
 
 // ordinary reports whether a log's frontier, which has an entry for each set bit of its size, has
@@ -50,15 +50,21 @@ func ordinary(size kt.Size) bool {
 	return true
 }
 
+// EverySecond returns so many entries, a second apart, up to end.
+func EverySecond(size kt.Size, end time.Time) Timeline {
+	return even{size, timestamp(end), 1000 * uint64(size.Last())}
+}
+
 type even struct {
 	size kt.Size
 	end  kt.Timestamp
+	span uint64 // from the first entry to the last
 }
 
 func (e even) Size() kt.Size { return e.size }
 
 func (e even) Timestamp(p kt.Position) kt.Timestamp {
-	return e.end - kt.Timestamp(span*uint64(e.size.Last()-p)/max(uint64(e.size.Last()), 1))
+	return e.end - kt.Timestamp(e.span*uint64(e.size.Last()-p)/max(uint64(e.size.Last()), 1))
 }
 
 // Moments returns one entry for each distinct millisecond among the times.

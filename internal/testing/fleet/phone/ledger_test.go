@@ -27,7 +27,7 @@ func story(t *testing.T) *Ledger {
 	if err != nil {
 		t.Fatal(err)
 	}
-	l.Refuse(label, l.Send(label, []byte("lost")))
+	l.Refuse(l.Send(label, []byte("lost")))
 	l.Send(label, []byte("maybe"))
 	return l
 }

@@ -9,7 +9,7 @@ import (
 
 // Meter counts what is asked with its context, through a [Metered] transport.
 type Meter struct {
-	// LastMile counts a lone search at its whole length. An edge's pipeline leaves out the hashes that
+	// LastMile counts a lone search with all of its hashes, in the compact encoding. An edge's pipeline leaves out the hashes that
 	// it holds, but the edge must pass them all on to a phone.
 	LastMile bool
 	// Bytes is the replies' bodies, as they were sent.
@@ -51,7 +51,7 @@ func (t Metered) RoundTrip(ctx context.Context, url string, request *api.Request
 	}
 	reply, err := t.Transport.RoundTrip(ctx, url, &own)
 	if err == nil && m.LastMile && own.Op == api.OpSearch {
-		length = len(reply.Body)
+		length = len(api.AppendCompact(nil, reply.Body))
 	}
 	m.Bytes.Add(uint64(length))
 	return reply, err

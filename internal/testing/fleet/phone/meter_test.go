@@ -7,12 +7,14 @@ import (
 	"keyferry.example/keyferry/api"
 )
 
-// packer's answers of a hundred bytes travel as one.
+var plain = []byte("an answer that does not repeat itself")
+
+// packer's answers travel as one byte.
 type packer struct{}
 
 func (packer) RoundTrip(_ context.Context, _ string, request *api.Request) (*api.Reply, error) {
 	request.Received(1)
-	return &api.Reply{Body: make([]byte, 100)}, nil
+	return &api.Reply{Body: plain}, nil
 }
 
 func TestOnlyASleepersSearchCountsInFull(t *testing.T) {
@@ -21,7 +23,7 @@ func TestOnlyASleepersSearchCountsInFull(t *testing.T) {
 		lastMile        bool
 		op              api.Op
 		bytes, searches uint64
-	}{{true, api.OpSearch, 100, 1}, {true, api.OpBatch, 1, 2}, {false, api.OpSearch, 1, 1}} {
+	}{{true, api.OpSearch, uint64(len(api.AppendCompact(nil, plain))), 1}, {true, api.OpBatch, 1, 2}, {false, api.OpSearch, 1, 1}} {
 		m := &Meter{LastMile: c.lastMile}
 		_, err := Metered{packer{}, map[string]int{"new": 1}}.RoundTrip(m.On(t.Context()), "new", &api.Request{Op: c.op, Body: batch})
 		if err != nil || m.Bytes.Load() != c.bytes || m.Searches() != [2]uint64{0, c.searches} {

@@ -18,7 +18,7 @@ import (
 type Tombstones struct {
 	options   client.Options
 	emigrants *client.Client // gives them their options; nil until the next log is known
-	moved     tombstoneCache
+	moved     labelMap       // to a size of the next log that has the copy
 }
 
 // NewTombstones takes the options of the phones that will share them.
@@ -70,14 +70,14 @@ type afterCopy struct{ api.Transport }
 
 func (t afterCopy) RoundTrip(ctx context.Context, url string, request *api.Request) (*api.Reply, error) {
 	later := *request
-	copiedBy, _ := ctx.Value(copiedByKey{}).(kt.Size)
-	later.MinSize = max(later.MinSize, copiedBy)
+	copiedBy, _ := ctx.Value(copiedByKey{}).(uint64)
+	later.MinSize = max(later.MinSize, kt.Size(copiedBy))
 	return t.Transport.RoundTrip(ctx, url, &later)
 }
 
 func (m *Mindful) remember(label []byte, answer *client.Answer) {
 	if answer.Found && answer.Log.Index == 1 {
-		m.moved.put(label, answer.Size)
+		m.moved.raise(label, uint64(answer.Size))
 	}
 }
 
@@ -86,7 +86,7 @@ func (p Phone) Lookup(ctx context.Context, label []byte) (client.Answer, error) 
 	if p.Mindful == nil {
 		return p.Client.Lookup(ctx, label)
 	}
-	if copiedBy, moved := p.Mindful.moved.get(label); moved {
+	if copiedBy := p.Mindful.moved.get(label); copiedBy > 0 {
 		answer, err := p.Mindful.emigrant.Clone().Lookup(context.WithValue(ctx, copiedByKey{}, copiedBy), label)
 		answer.Log = inChain(answer.Log)
 		return answer, err
@@ -104,12 +104,12 @@ func (p Phone) Sync(ctx context.Context, labels [][]byte) ([]client.Result, erro
 	}
 	var (
 		left, others [][]byte
-		least        kt.Size
+		least        uint64
 	)
 	moved := make([]bool, len(labels))
 	for i, label := range labels {
-		var copiedBy kt.Size
-		if copiedBy, moved[i] = p.Mindful.moved.get(label); moved[i] {
+		copiedBy := p.Mindful.moved.get(label)
+		if moved[i] = copiedBy > 0; moved[i] {
 			left, least = append(left, label), max(least, copiedBy)
 		} else {
 			others = append(others, label)

@@ -29,11 +29,8 @@ type Observer struct {
 	// Keep chooses the labels that go in the history. If it is nil, all do.
 	Keep func(label []byte) bool
 	// Logs names the logs, oldest first.
-	Logs []string
-	// Unswept reports whether the sweep of a move has yet to pass a label.
-	Unswept func(label []byte) bool
-	// Moved, if set, is told of each label that a lookup has followed out of the first log.
-	Moved func(label []byte)
+	Logs  []string
+	Moves *Moves
 
 	before float64
 }
@@ -48,8 +45,8 @@ func (o *Observer) Lookup(ctx context.Context, p Phone, label []byte, scheduled 
 	if err == nil {
 		c.Head = time.UnixMilli(int64(answer.Timestamp))
 	}
-	if c.TwoLogs() && answer.Log.Index > 0 && o.Moved != nil {
-		o.Moved(label)
+	if c.TwoLogs() && answer.Log.Index > 0 {
+		o.Moves.note(label)
 	}
 	c.current(label, &answer, floor, err)
 	c.record()
@@ -87,7 +84,7 @@ const conflictRetries = 5
 // Update saves a value.
 func (o *Observer) Update(ctx context.Context, p Phone, label, value []byte, scheduled time.Time) {
 	ctx, c := o.begin(ctx, p, measure.Update, scheduled)
-	unswept, write := o.Unswept(label), o.Ledger.Send(label, value)
+	unswept, write := o.Moves.Unswept(label), o.Ledger.Send(label, value)
 	answer, err := p.Update(ctx, label, value)
 	for i := 0; i < conflictRetries && is[*client.ConflictError](err); i++ {
 		answer, err = p.Update(ctx, label, value)
@@ -101,7 +98,7 @@ func (o *Observer) Update(ctx context.Context, p Phone, label, value []byte, sch
 			c.Kind = measure.UpdateMidMove
 		}
 	case check.Refused:
-		o.Ledger.Refuse(label, write)
+		o.Ledger.Refuse(write)
 	}
 	c.write(check.Record{Op: check.Update, Value: value}, label, &answer, err)
 	c.record()

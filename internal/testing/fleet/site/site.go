@@ -65,6 +65,15 @@ func Open(dir string) (*local.Cluster, error) {
 	return &local.Cluster{Folder: folder}, err
 }
 
+// Reach returns the site of that cluster.
+func Reach(dir string, access Access) (*Site, error) {
+	cluster, err := Open(dir)
+	if err != nil {
+		return nil, err
+	}
+	return New(cluster, access)
+}
+
 // Found creates the logs of a prepared deployment: the first with a past, and the others empty.
 func Found(ctx context.Context, folder *deploy.Folder, plan past.Plan, o past.Options) error {
 	_, err := past.Build(ctx, folder, plan, o)
@@ -91,7 +100,7 @@ func New(cluster *local.Cluster, access Access) (*Site, error) {
 		}
 		s.Router.Keys = append(s.Router.Keys, keys.PlacementKey())
 	}
-	s.Moves = phone.NewMoves(s.Router)
+	s.Moves = &phone.Moves{Unswept: func([]byte) bool { return true }}
 	s.options.Moved = s.Moves.Likely
 	if !access.Scatter {
 		s.options.Route = s.Router.Route
