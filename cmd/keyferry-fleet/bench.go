@@ -1,8 +1,11 @@
 package main
 
 import (
+	"time"
+
 	"github.com/spf13/cobra"
 
+	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/testing/fleet/bench"
 )
 
@@ -15,14 +18,17 @@ func (a *app) benchCommands() *cobra.Command {
 	return benches
 }
 
+func (a *app) printOr(report any, err error) error {
+	if err != nil {
+		return err
+	}
+	return a.print(report)
+}
+
 func (a *app) benchCommand(use, short string, cases ...bench.Case) *cobra.Command {
 	c := bench.Config{Progress: a.log}
 	cmd := &cobra.Command{Use: use, Short: short, Args: cobra.NoArgs, RunE: func(cmd *cobra.Command, _ []string) error {
-		report, err := bench.Run(cmd.Context(), c, cases...)
-		if err != nil {
-			return err
-		}
-		return a.print(report)
+		return a.printOr(bench.Run(cmd.Context(), c, cases...))
 	}}
 	cmd.Flags().IntVar(&c.Labels, "labels", 100_000, "labels of one version in the directory")
 	cmd.Flags().IntVar(&c.Requests, "requests", 50_000, "lookups to time, at most; dearer cases take fewer")
@@ -30,5 +36,24 @@ func (a *app) benchCommand(use, short string, cases ...bench.Case) *cobra.Comman
 	suiteFlag(cmd.Flags(), &c.Suite)
 	memoryFlag(cmd.Flags(), &c.Memory)
 	compactFlag(cmd.Flags(), &c.Compact)
+	return cmd
+}
+
+func (a *app) overloadCommands() *cobra.Command {
+	loads := group("overload", "Measure a replica under more load than it can take", a.overloadCommand("all", "Every load in turn", bench.Loads...))
+	for _, load := range bench.Loads {
+		loads.AddCommand(a.overloadCommand(load.Name, load.About, load))
+	}
+	return loads
+}
+
+func (a *app) overloadCommand(use, short string, loads ...bench.Load) *cobra.Command {
+	c := bench.OverloadConfig{Progress: a.log}
+	cmd := &cobra.Command{Use: use, Short: short, Args: cobra.NoArgs, RunE: func(cmd *cobra.Command, _ []string) error {
+		return a.printOr(bench.Overload(cmd.Context(), c, loads...))
+	}}
+	cmd.Flags().IntVar(&c.Cores, "cores", 1, "cores of the replica")
+	cmd.Flags().DurationVar(&c.Duration, "duration", 4*time.Second, "how long each load is timed")
+	cmd.Flags().TextVar((*deploy.Bytes)(&c.Memory), "memory", deploy.Bytes(512<<20), "the `size` of the replica's memory")
 	return cmd
 }

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"math"
 	"runtime"
-	"sync"
 	"time"
 
 	"keyferry.example/keyferry/internal/testing/fleet/dormant"
@@ -53,6 +52,10 @@ type wave struct {
 	*Drill
 	devices []dormant.Device
 	process *site.Child
+
+	// These change only while the recorder is held.
+	proved, closed, failed int
+	refusal                string // the last
 }
 
 func (w *wave) prepare(ctx context.Context, d *Drill) (err error) {
@@ -149,54 +152,44 @@ func (w *wave) hurryMove(ctx context.Context) error {
 	return w.Model.RestartLookups(ctx, w.Site.Cluster)
 }
 
-// tally is how far a shard's sleepers have come.
-type tally struct {
-	mu                          sync.Mutex
-	proved, closed, failed      int
-	refusals                    int
-	refusal                     string // the last
-	cpu                         time.Duration
-	closedBefore, refusedBefore int // at the last line of progress
-	cpuBefore                   time.Duration
-}
-
-func (t *tally) describe() string {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	period := waveProgressPeriod.Seconds()
-	text := fmt.Sprintf("%d proved, %d closed (%.0f/s), %d failed; their process uses %.1f cores",
-		t.proved, t.closed, float64(t.closed-t.closedBefore)/period, t.failed, (t.cpu-t.cpuBefore).Seconds()/period)
-	if t.refusals > t.refusedBefore {
-		text += fmt.Sprintf("; %d calls repeated, the last after: %s", t.refusals-t.refusedBefore, t.refusal)
-	}
-	t.closedBefore, t.refusedBefore, t.cpuBefore = t.closed, t.refusals, t.cpu
+// describe says how far the sleepers have come, and what has happened since the last call.
+func (w *wave) describe(last *measure.Wave) (text string) {
+	w.Record.Note(func(run *measure.Run) {
+		now, period := &run.Wave, waveProgressPeriod.Seconds()
+		text = fmt.Sprintf("%d proved, %d closed (%.0f/s), %d failed; their process uses %.1f cores",
+			w.proved, now.Closed, float64(now.Closed-last.Closed)/period, w.failed, (now.OwnCPU-last.OwnCPU).Seconds()/period)
+		if now.Repeats > last.Repeats {
+			text += fmt.Sprintf("; %d calls repeated, the last after: %s", now.Repeats-last.Repeats, w.refusal)
+		}
+		*last = *now
+	})
 	return text
 }
 
 // wake brings every sleeper back now, and judges each as it closes.
 func (w *wave) wake(ctx context.Context) error {
-	final, began, t := w.Watch.State().Head, w.Elapsed(), new(tally)
+	final, began, last := w.Watch.State().Head, w.Elapsed(), new(measure.Wave)
 	w.Say("%4.0f s: %d sleepers return", began.Seconds(), len(w.devices))
 	if err := w.process.Encode(final); err != nil {
 		return err
 	}
-	defer w.every(ctx, waveProgressPeriod, func() { w.Say("%4.0f s: sleepers: %s", w.Elapsed().Seconds(), t.describe()) })()
+	defer w.every(ctx, waveProgressPeriod, func() { w.Say("%4.0f s: sleepers: %s", w.Elapsed().Seconds(), w.describe(last)) })()
 	defer func() {
 		w.Record.Note(func(run *measure.Run) { run.Waving = measure.Span{From: began, To: w.Elapsed()} })
 	}()
-	for t.closed+t.failed < len(w.devices) {
+	for w.closed+w.failed < len(w.devices) {
 		var o outcome
 		if err := w.process.Decode(&o); err != nil {
 			return fmt.Errorf("the sleepers' process has ended: %w", err)
 		}
-		w.take(&o, final, t)
+		w.take(&o, final)
 	}
-	w.Say("%4.0f s: %d sleepers closed and %d failed in %.1f s", w.Elapsed().Seconds(), t.closed, t.failed, (w.Elapsed() - began).Seconds())
+	w.Say("%4.0f s: %d sleepers closed and %d failed in %.1f s", w.Elapsed().Seconds(), w.closed, w.failed, (w.Elapsed() - began).Seconds())
 	return nil
 }
 
 // take turns a sleeper's failure into a violation, so that the others go on.
-func (w *wave) take(o *outcome, final kt.SignedRoot, t *tally) {
+func (w *wave) take(o *outcome, final kt.SignedRoot) {
 	if o.Failure == "" && o.Report != nil {
 		if err := w.daily.Judge.CheckClosed(&w.devices[o.Sleeper], o.Report, final); err != nil {
 			o.Failure = err.Error()
@@ -205,18 +198,16 @@ func (w *wave) take(o *outcome, final kt.SignedRoot, t *tally) {
 	if o.Failure != "" {
 		w.Record.Violate("P4: a sleeper, %v: %s", &w.devices[o.Sleeper], o.Failure)
 	}
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.refusals, t.refusal, t.cpu = t.refusals+o.Refusals, cmp.Or(o.Refusal, t.refusal), max(t.cpu, o.CPU)
 	w.Record.Note(func(run *measure.Run) {
-		run.Wave.FinalSize, run.Wave.Repeats, run.Wave.OwnCPU = uint64(final.Size), uint64(t.refusals), t.cpu
+		run.Wave.FinalSize, run.Wave.OwnCPU = uint64(final.Size), max(run.Wave.OwnCPU, o.CPU)
+		run.Wave.Repeats, w.refusal = run.Wave.Repeats+uint64(o.Refusals), cmp.Or(o.Refusal, w.refusal)
 		switch {
 		case o.Failure != "":
-			t.failed++
+			w.failed++
 		case o.Report == nil:
-			t.proved, run.WaveProof = t.proved+1, max(run.WaveProof, o.After)
+			w.proved, run.WaveProof = w.proved+1, max(run.WaveProof, o.After)
 		default:
-			t.closed, run.WaveClosed = t.closed+1, max(run.WaveClosed, o.After)
+			w.closed, run.WaveClosed = w.closed+1, max(run.WaveClosed, o.After)
 			run.Wave.Close(o.Bytes, len(o.Report.Changes))
 		}
 	})
