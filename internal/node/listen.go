@@ -6,12 +6,9 @@ import (
 	"fmt"
 	"net"
 	"net/http"
-	"runtime"
 	"time"
 
 	"golang.org/x/sync/errgroup"
-
-	"keyferry.example/keyferry/internal/transport/gateway"
 )
 
 // listen starts the servers, each of which ends with ctx.
@@ -57,7 +54,8 @@ func (n *node) servePeers(ctx context.Context, l net.Listener) error {
 }
 
 func (n *node) servePhones(ctx context.Context, l net.Listener) error {
-	if err := gateway.ShortenBacklog(l.(*net.TCPListener), runtime.GOMAXPROCS(0)); err != nil {
+	l, err := n.scheduler.Listen(l.(*net.TCPListener))
+	if err != nil {
 		return err
 	}
 	return n.gateway.Serve(ctx, n.wrap(l, true))

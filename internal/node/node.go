@@ -55,11 +55,12 @@ type node struct {
 	self    *layout.Node // as it was at the start
 	started time.Time
 
-	mux     *rpc.Mux
-	peers   *rpc.Server
-	gateway *gateway.Gateway // nil unless the role serves phones
-	tokens  *token.Source    // likewise
-	service *service
+	scheduler *admission.Scheduler
+	mux       *rpc.Mux
+	peers     *rpc.Server
+	gateway   *gateway.Gateway // nil unless the role serves phones
+	tokens    *token.Source    // likewise
+	service   *service
 	// traffic has the gateway's metrics, and metrics the rest.
 	traffic, metrics *prometheus.Registry
 	stopping         atomic.Bool
@@ -117,11 +118,11 @@ func newNode(folder *deploy.Folder, o Options) (*node, error) {
 }
 
 func (n *node) assemble() (err error) {
-	scheduler := admission.New(host.OS{}, runtime.GOMAXPROCS(0), n.gatewayMemory()/2)
-	scheduler.Register(n.traffic)
+	n.scheduler = admission.New(host.OS{}, runtime.GOMAXPROCS(0), n.gatewayMemory()/2)
+	n.scheduler.Register(n.traffic)
 	n.service, err = newService(n.folder, &role.Env{
 		Self: n.self.Identity, Host: host.OS{}, Disk: host.Dir(n.Data), Net: n.folder.Net(), Mux: n.mux,
-		Layout: n.folder.Layout, Logger: n.Logger, Metrics: n.metrics, Scheduler: scheduler,
+		Layout: n.folder.Layout, Logger: n.Logger, Metrics: n.metrics, Scheduler: n.scheduler,
 	})
 	if err != nil {
 		return err
@@ -131,7 +132,7 @@ func (n *node) assemble() (err error) {
 		n.tokens = n.newTokenSource()
 		n.gateway = gateway.New(gateway.Config{
 			Ops: n.service.ops, Backend: n.service.backend, Ready: n.ready, Verifier: n.tokens.Verifier, Certificate: n.folder.WebCertificate, Origins: n.folder.Origins,
-			TicketSecret: n.folder.TicketSecret, Scheduler: scheduler, Memory: n.gatewayMemory() / 2, Metrics: n.traffic,
+			TicketSecret: n.folder.TicketSecret, Scheduler: n.scheduler, Memory: n.gatewayMemory() / 2, Metrics: n.traffic,
 		})
 	}
 	deploy.Vitals.Handle(n.mux, n.vitals)

@@ -11,21 +11,16 @@ const refusalsPerRound = 128
 // side by side, so one with little waiting is not refused for what the others have.
 func (s *Scheduler) Backlogged(account *Account) error {
 	own := account.backlog.Load()
-	err := s.checkBacklog(Lookup, own+min(s.gate.awaited(), 8*own))
-	if err != nil && s.stats.refused[Lookup].Load()%refusalsPerRound == 0 {
-		s.host.Yield()
-	}
-	return err
-}
-
-// TakesConnections reports whether a new connection would get its handshake in time.
-func (s *Scheduler) TakesConnections() bool {
-	return s.checkBacklog(Handshake, s.gate.backlog[Handshake].Load()) == nil
-}
-
-func (s *Scheduler) checkBacklog(class Class, backlog int64) error {
-	if time.Duration(backlog) < classes[class].patience/2*time.Duration(s.cores) {
+	if !s.tooLong(Lookup, own+min(s.gate.awaited(), 8*own)) {
 		return nil
 	}
-	return s.refuse(class, errBusy)
+	if s.stats.refused[Lookup].Add(1)%refusalsPerRound == 0 {
+		s.host.Yield()
+	}
+	return errBusy
+}
+
+// tooLong reports whether a backlog would take half of a class's patience.
+func (s *Scheduler) tooLong(class Class, backlog int64) bool {
+	return time.Duration(backlog) >= classes[class].patience/2*time.Duration(s.cores)
 }

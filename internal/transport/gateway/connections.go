@@ -7,7 +7,6 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"keyferry.example/keyferry/internal/transport/admission"
@@ -20,18 +19,11 @@ const (
 	evictionSample = 32
 	// A connection that has sent no request after firstRequestLimit is the first to be evicted.
 	firstRequestLimit = 2 * time.Second
-	// Accepting and closing a connection costs a tenth as much as serving it, so there is a pause after a few.
-	// The kernel drops what does not fit its backlog meanwhile, which costs the server nothing. But fewer would
-	// let twice the capacity fill that backlog, and callers who hedge because of the wait would keep it full.
-	refusalsPerCore, refusalPause = 2, time.Millisecond
-	// backlogPerCore is about a fifth of a second's handshakes.
-	backlogPerCore = 512
 	// A write has stalled once it has waited this long for the caller to read.
 	stalledWrite = 250 * time.Millisecond
 )
 
-// tlsListener closes the connections that would wait too long for a handshake, so that their callers try
-// another server.
+// tlsListener keeps the connections within their limit.
 type tlsListener struct {
 	net.Listener
 	gateway *Gateway
@@ -41,7 +33,7 @@ type tlsListener struct {
 // Accept outlasts a lack of file descriptors, which would otherwise end the server.
 func (l tlsListener) Accept() (net.Conn, error) {
 	all := l.gateway.connections
-	for refused := 0; ; {
+	for {
 		raw, err := l.Listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
 			return nil, err
@@ -51,13 +43,6 @@ func (l tlsListener) Accept() (net.Conn, error) {
 			time.Sleep(time.Millisecond)
 			continue
 		}
-		if !l.gateway.scheduler.TakesConnections() {
-			raw.Close()
-			if refused++; refused%(refusalsPerCore*l.gateway.scheduler.Cores()) == 0 {
-				time.Sleep(refusalPause)
-			}
-			continue
-		}
 		c := &connection{gateway: l.gateway, socket: socket{Conn: raw, opened: all.opened}}
 		c.Conn = tlsconn.Server(&c.socket, l.config)
 		if all.add(c) {
@@ -65,18 +50,6 @@ func (l tlsListener) Accept() (net.Conn, error) {
 		}
 		raw.Close()
 	}
-}
-
-// ShortenBacklog limits the connections that wait in the kernel for a TCP listener. In the usual backlog
-// of thousands, a flood's connections would all be served after their callers had given up.
-func ShortenBacklog(listener syscall.Conn, cores int) error {
-	raw, err := listener.SyscallConn()
-	if err != nil {
-		return err
-	}
-	var failure error
-	err = raw.Control(func(fd uintptr) { failure = syscall.Listen(int(fd), backlogPerCore*cores) })
-	return errors.Join(err, failure)
 }
 
 // connection is a phone's or an edge server's.
