@@ -3,6 +3,7 @@ package client_test
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"maps"
 	"testing"
 
@@ -137,6 +138,33 @@ func tamper(edit func(*api.Request, *api.BatchResult)) network {
 			reply.Body = api.AppendBatchResult(reply.Body, results[i])
 		}
 		return reply, nil
+	}
+}
+
+// The log is retired before the owner can find that it left no tombstone, and the owner's next value then passes for the copy.
+func TestAMissingCopyIsAnAlarmAfterAnUpdateHasWrittenOverIt(t *testing.T) {
+	for _, retiredFirst := range []bool{false, true} {
+		t.Run(fmt.Sprint(retiredFirst), func(t *testing.T) {
+			run(t, func(t *testing.T, d *directory) {
+				owner := d.phone()
+				owner.update("alice", "true")
+				d.declare()
+				d.announce()
+				d.seal()
+				d.recordFinal()
+				if retiredFirst {
+					d.retire(0)
+				}
+				if err := second(owner.Update(ctx, []byte("alice"), []byte("next"))); !api.Is(err, api.Conflict) {
+					t.Fatal(err)
+				}
+				d.retire(0)
+				owner.update("alice", "next")
+				owner.restart()
+				check(t, owner.Acknowledge(ctx, owner.alarmed(client.LieCopy)))
+				owner.monitor()
+			})
+		})
 	}
 }
 

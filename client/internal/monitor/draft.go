@@ -42,7 +42,9 @@ func (d *draft) learn(u *kt.Updated) error {
 		d.report(state.Notice{Caveat: state.CaveatReverted})
 		t.Copy, d.Last = state.CopyNone, update.Content{Kind: update.Absent}
 	}
-	d.recoveredBy = 0
+	if d.recoveredBy = 0; t.Copy == state.CopyPossible && d.Writes.SawAbsent(t.Log) {
+		d.takeAbsence() // which an update met, and has since written over
+	}
 	for i, stored := range u.Values {
 		if err := d.take(u.First+kt.Version(i), stored, u.Position); err != nil {
 			return err
@@ -126,6 +128,15 @@ func (d *draft) takeValue(news state.Notice, content update.Content, verdict upd
 	t.Copy, d.Last = state.CopyNone, content
 }
 
+// takeAbsence is for the log where the label lives. After a seal that stands, every copy has been made, and even an erased label has one.
+func (d *draft) takeAbsence() {
+	t := d.here()
+	if t.Copy == state.CopyDue || t.Copy == state.CopyPossible && d.Last.Kind == update.Value {
+		d.report(state.Notice{Lie: state.LieCopy})
+	}
+	t.Copy, d.Last = state.CopyNone, update.Content{Kind: update.Absent}
+}
+
 // agree takes a search that shows as many versions as the device knows of.
 func (d *draft) agree(found Sighting) error {
 	t := d.here()
@@ -138,11 +149,7 @@ func (d *draft) agree(found Sighting) error {
 	case !d.LivesIn(t.Log):
 		return nil
 	case found.Absent:
-		// After a seal that stands, every copy has been made, and even an erased label has one.
-		if t.Copy == state.CopyDue || t.Copy == state.CopyPossible && d.Last.Kind == update.Value {
-			d.report(state.Notice{Lie: state.LieCopy})
-		}
-		t.Copy, d.Last = state.CopyNone, update.Content{Kind: update.Absent}
+		d.takeAbsence()
 		d.Writes.Meet(update.Sight{Version: update.Absence(t.Log)})
 	case !d.Settled, d.Last.Kind == update.Unknown: // ownership may have begun after this version
 		if err := d.take(found.Version, found.Value, found.Terminal); err != nil || !d.LivesIn(t.Log) {

@@ -91,6 +91,11 @@ func (s *State) Withholds(greatest Place, size kt.Size) bool {
 	})
 }
 
+// SawAbsent reports whether the label was shown absent from a log in which its copy was expected.
+func (s *State) SawAbsent(log int) bool {
+	return slices.ContainsFunc(s.Seams, func(seam Seam) bool { return seam.Version == Absence(log) })
+}
+
 // End notes that monitoring has read a sealed log to its end, and found no tombstone.
 func (s *State) End(log int) {
 	s.Duties = slices.DeleteFunc(slices.Clone(s.Duties), func(d Duty) bool { return d.Log == log })

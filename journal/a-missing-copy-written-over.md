@@ -1,0 +1,28 @@
+# A missing copy that the owner wrote over
+
+## The problem
+
+A run of [the search for dishonest logs](dishonest-search.md) on seeds 40,000 to 59,999 failed at 45,164, and so does the client of 9e9f646. The log seals without moving a label, so a contact is told that it is absent. The owner's next update meets that absence too,
+and reports a conflict. The app tries again and saves version 0. The old log retires before the owner monitors.
+
+`Monitor` then finds its own value as version 0, which could be the copy of a write that it never saw land. Had it run before the second update, it would have found the absence and raised `LieCopy`. So
+the phone had verified proof of a lie, and dropped it. It did call the old log's history unverified, but went on doing only that when the log came back.
+
+## Options
+
+We weighed these on paper, and built the last.
+
+| Option | Verdict |
+| --- | --- |
+| Search the old log for the tombstone when it comes back | It does nothing if the log stays away. |
+| Require version 0 to come before the record of the final head | It also catches another device's write, which is reported as a change already. It needs the exact position of both, and so other requests. |
+| Have the update raise the alarm | It changes the outcomes of updates, and after a recovery the absence is no lie. |
+| **Have `Monitor` take the absence that the update met** | No new request, and nothing new is stored. |
+
+## The argument
+
+An update already stores each absence that it meets where it expected a copy, among its seams. When the ownership is about to read the label's first version in a log that only a seal led to, and has such a seam there, it
+first takes the absence, by the same function as when its own search finds one.
+
+That raises no alarm which a `Monitor` at the time of the update's search would not have raised. The update's search is verified, and waits for the same record of the final head, so its head has every copy. The alarm needs the device to
+have verified a value in the log before, and an honest operator copies every such label. After a recovery, a first version that is later than the notice's `filled_by` is a caveat, and that rule still comes first. No check is dropped.
