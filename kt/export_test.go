@@ -42,3 +42,11 @@ func ContactWith(label []byte, entries []MapEntry, record LabelReader) *Contact 
 	}
 	return c
 }
+
+// Held returns the bytes that the slots take.
+func (c *ProofCache) Held() (bytes int) {
+	for i := range c.slots {
+		bytes += cap(c.slots[i].kept)
+	}
+	return bytes
+}

@@ -15,23 +15,27 @@ type ProofCache struct {
 	// visitors has a mark of each label that was lately proved. Only one that comes back while its
 	// mark is there gets a slot, so the many that are asked for once displace nothing.
 	visitors []atomic.Uint32
+	room     atomic.Int64 // bytes that the slots may yet take
 }
 
 type proofSlot struct {
-	mu           sync.Mutex
-	plan, proofs []byte
+	mu         sync.Mutex
+	kept       []byte // a plan, and then its proofs
+	planLength int
 }
 
 const (
-	proofSlotBytes  = 64 << 10
-	mostProofSlots  = 1 << 12
-	visitorsPerSlot = 16
+	usualProofBytes, mostProofBytes = 16 << 10, 64 << 10
+	mostProofSlots                  = 1 << 12
+	visitorsPerSlot                 = 16
 )
 
 // NewProofCache returns a cache that grows to about the given number of bytes at most.
 func NewProofCache(budget int64) *ProofCache {
-	slots := min(max(budget/proofSlotBytes, 1), mostProofSlots)
-	return &ProofCache{make([]proofSlot, slots), make([]atomic.Uint32, slots*visitorsPerSlot)}
+	slots := min(max(budget/usualProofBytes, 1), mostProofSlots)
+	c := &ProofCache{slots: make([]proofSlot, slots), visitors: make([]atomic.Uint32, slots*visitorsPerSlot)}
+	c.room.Store(max(budget, mostProofBytes))
+	return c
 }
 
 // regular notes a visit by the label with this key, and returns its slot if it has been here lately.
@@ -51,19 +55,31 @@ func (c *ProofCache) regular(key *SearchKey, form uint32) *proofSlot {
 func (s *proofSlot) recall(out, plan []byte) ([]byte, bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if !bytes.Equal(s.plan, plan) {
+	if !bytes.Equal(s.kept[:s.planLength], plan) {
 		return out, false
 	}
-	return append(out, s.proofs...), true
+	return append(out, s.kept[s.planLength:]...), true
 }
 
-func (s *proofSlot) keep(plan, proofs []byte) {
-	if len(plan)+len(proofs) > proofSlotBytes {
+// keep empties the slot if the cache has no room, so that long proofs cannot hold on to it.
+func (c *ProofCache) keep(s *proofSlot, plan, proofs []byte) {
+	length := len(plan) + len(proofs)
+	if length > mostProofBytes {
 		return
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.plan, s.proofs = append(s.plan[:0], plan...), append(s.proofs[:0], proofs...)
+	if length > cap(s.kept) || length < cap(s.kept)/4 {
+		c.room.Add(int64(cap(s.kept)))
+		s.kept, s.planLength = nil, 0
+		size := min(length+length/4, mostProofBytes)
+		if c.room.Add(-int64(size)) < 0 {
+			c.room.Add(int64(size))
+			return
+		}
+		s.kept = make([]byte, 0, size)
+	}
+	s.kept, s.planLength = append(append(s.kept[:0], plan...), proofs...), len(plan)
 }
 
 // form numbers the ways to write prefix proofs: the draft's, short, and short for a keeper of tops.

@@ -67,3 +67,20 @@ func TestLabelsAskedForOnceDisplaceNothing(t *testing.T) {
 		t.Errorf("a regular's paths were read %d times in 50", reads)
 	}
 }
+
+func TestLongProofsDoNotTakeACachePastItsBudget(t *testing.T) {
+	const budget, labels = 128 << 10, 24
+	cache, log := kt.NewProofCache(budget), newLog()
+	for range 255 {
+		for i := range labels {
+			log.Put(fmt.Append(nil, i), []byte("v"))
+		}
+		log.Commit(time.Millisecond)
+	}
+	for i := range 3 * labels {
+		must(searchWith(cache, new(int), log, kt.SearchRequest{Label: fmt.Append(nil, i/3)}))
+	}
+	if held := cache.Held(); held > budget || held < budget/2 {
+		t.Errorf("it holds %d bytes of %d", held, budget)
+	}
+}

@@ -185,7 +185,7 @@ func (r *recorder) appendPrefixProofs(out []byte) ([]byte, error) {
 	}
 	proved, err := r.provePrefixes(out)
 	if err == nil {
-		slot.keep(r.plan, proved[len(out):])
+		r.source.Cache.keep(slot, r.plan, proved[len(out):])
 	}
 	return proved, err
 }

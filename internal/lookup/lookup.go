@@ -24,8 +24,9 @@ import (
 	"keyferry.example/keyferry/kt"
 )
 
-// The parts of the budget that go to popular labels' proofs, and at most how many bytes that is. Their trails get as much.
-const proofShare, mostProofBytes = 32, 256 << 20
+// The part of the budget that goes to popular labels, and at most how many bytes that is. A quarter of it
+// is for their proofs at one head, and the rest for their trails.
+const cacheShare, mostCacheBytes = 32, 256 << 20
 
 // Options are a lookup server's secrets and resources.
 type Options struct {
@@ -57,16 +58,16 @@ func New(env *role.Env, o Options) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	workers, proofBytes := max(o.Workers, 1), min(o.Budget/proofShare, mostProofBytes)
+	workers, cacheBytes := max(o.Workers, 1), min(o.Budget/cacheShare, mostCacheBytes)
 	held := newHoldings(locator, key, &o.Placement)
 	// An epoch's work comes all at once, and updates and lookups near the fence wait for it. It gets half of the cores.
 	storage := newStorage(env, held, present.Config{
-		Bits: log.PartitionBits, Window: config.Window, Budget: o.Budget - 2*proofBytes, TrailBytes: proofBytes,
+		Bits: log.PartitionBits, Window: config.Window, Budget: o.Budget - cacheBytes, TrailBytes: cacheBytes / 4 * 3,
 		Workers: (workers + 1) / 2, Loaders: workers,
 	})
 	s := &Server{env: env, follower: follow.New(env, locator, follow.Options{Configuration: config, Storage: storage})}
 	s.router = route.New(env, route.Options{
-		Configuration: config, Follower: s.follower, Read: read.New(config, s.follower, held, proofBytes),
+		Configuration: config, Follower: s.follower, Read: read.New(config, s.follower, held, cacheBytes/4),
 		Placement: o.Placement,
 		Peers:     &rpc.Peers{Host: env.Host}, Holds: held.holds, Holders: held.holders,
 	})

@@ -104,7 +104,7 @@ func (b *benchStore) addLabels(l fullLog) (leaves [filledShards][]leaf) {
 }
 
 func newBenchStore(l fullLog) *benchStore {
-	b := (&benchStore{Store: newStore(host.OS{}, Config{Bits: 8, Window: week, Budget: 29 << 30, TrailBytes: 256 << 20}), roots: map[kt.Position]kt.Hash{}}).seeded(filledShards)
+	b := (&benchStore{Store: newStore(host.OS{}, Config{Bits: 8, Window: week, Budget: 29 << 30, TrailBytes: 192 << 20}), roots: map[kt.Position]kt.Hash{}}).seeded(filledShards)
 	b.bytes.Store(l.held)
 	c := &confirmed{head: new(epoch.Head), log: l.log(b.roots)}
 	c.kept = b.keptAt(&c.log, l.size)
@@ -247,7 +247,7 @@ func (s *benchStore) search(b *testing.B, holdsTops bool) {
 		out    []byte
 		sent   int
 		began  time.Duration
-		cache  = kt.NewProofCache(256 << 20)
+		cache  = kt.NewProofCache(64 << 20)
 	)
 	for i := 0; b.Loop(); i++ {
 		if i%searchRate == 0 {

@@ -1,8 +1,8 @@
 package present
 
 import (
-	"math/bits"
 	"cmp"
+	"math/bits"
 	"slices"
 
 	"keyferry.example/keyferry/internal/model/epoch"

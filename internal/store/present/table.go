@@ -187,10 +187,10 @@ func (t *records) set(it item, space *workspace) {
 	*s = slot{tagOf(it.hash), t.put(it, space) + 1}
 }
 
-// littered reports whether the table is worth compacting, in its turn or out of it. The slack is as for a crowded shard.
-func (t *records) littered(slack float64, inTurn bool) bool {
+// littered reports whether the table is worth compacting, in its turn or out of it.
+func (t *records) littered(tolerance float64, inTurn bool) bool {
 	held := float64(t.arena.Bytes())
-	return float64(t.garbage) > held/2 || inTurn && float64(t.garbage) > held*(1+slack)/16
+	return float64(t.garbage) > held/2 || inTurn && float64(t.garbage) > held*tolerance/16
 }
 
 // compact copies the records that readers from a size on can meet, and drops the others.

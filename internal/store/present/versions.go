@@ -129,9 +129,9 @@ func (v *versions) claim(count int) versionList {
 }
 
 // littered reports whether the lists have grown enough to be packed again. A node drops the versions that
-// nobody reads only when it changes, and most seldom do. The slack is as for a crowded shard.
-func (s *subtree) littered(slack float64) bool {
-	return float64(s.older.end-s.older.packed) > float64(max(s.older.packed, len(s.nodes)))*(1+slack)/6
+// nobody reads only when it changes, and most seldom do.
+func (s *subtree) littered(tolerance float64) bool {
+	return float64(s.older.end-s.older.packed) > float64(max(s.older.packed, len(s.nodes)))*tolerance/6
 }
 
 // pack copies the nodes and the versions that searches read, so that readers wait only for the exchange.
