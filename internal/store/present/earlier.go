@@ -1,6 +1,7 @@
 package present
 
 import (
+	"math/bits"
 	"slices"
 
 	"keyferry.example/keyferry/internal/store/stamped"
@@ -17,7 +18,7 @@ func (r *Reader) FinishPaths(queries []kt.PathQuery, paths []kt.Path, frontier [
 	s := r.store.shardOf(key)
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	w := rewinder{subtree: &s.subtree, plan: &r.plan, leaves: r.bucket}
+	w := rewinder{subtree: &s.subtree, plan: &r.plan, lines: &r.lines, leaves: r.bucket}
 	w.bracket(frontier, queries[0].Entry, queries[len(queries)-1].Entry)
 	t := &r.trails[0]
 	t.Reset()
@@ -25,7 +26,7 @@ func (r *Reader) FinishPaths(queries []kt.PathQuery, paths []kt.Path, frontier [
 	r.plan.Run()
 	t.SetEnds(r.plan.Entries, paths, depth)
 	t.SetSiblings(r.plan.Entries, paths)
-	r.bucket, r.lines.sum = w.leaves, r.lines.sum+byte(w.touched)
+	r.bucket = w.leaves
 	return r.store.keeps(r.size)
 }
 
@@ -33,9 +34,9 @@ func (r *Reader) FinishPaths(queries []kt.PathQuery, paths []kt.Path, frontier [
 // between them and a kept entry has the value that is stored for that one. Only the rest are hashed again.
 type rewinder struct {
 	*subtree
-	plan    *stamped.Plan
-	leaves  bucket
-	touched uint32
+	plan   *stamped.Plan
+	leaves bucket
+	lines  *lines
 	// before and after are the nearest kept entries, or the plan's own. There is none before unless bracketed.
 	before, after stamp
 	bracketed     bool
@@ -54,6 +55,7 @@ func (w *rewinder) trace(t *stamped.Trail, key *kt.SearchKey, depth int) {
 	// No search ends at or above the lowest stored node that has two leaves in the first entry.
 	entries, floor := w.plan.Entries, w.depth+w.levels
 	bottom, lowest := w.nodeOf(key), floor
+	touched := w.touchLow(bottom >> max(floor-depth, 0))
 	for w.leaves = w.gather(w.leaves, w.bucketOf(bottom), entries[len(entries)-1]); lowest > depth; lowest-- {
 		if _, second := w.leaves.Earliest(); second <= entries[0] {
 			break
@@ -62,7 +64,7 @@ func (w *rewinder) trace(t *stamped.Trail, key *kt.SearchKey, depth int) {
 	}
 	own := len(w.leaves)
 	for ; depth < lowest; depth++ {
-		w.push(bottom>>(floor-depth-1)^1, false)
+		w.push(bottom>>(floor-depth-1)^1, touched)
 		w.plan.PopSibling(t, depth)
 	}
 	b := w.leaves[:own]
@@ -76,13 +78,11 @@ func (w *rewinder) trace(t *stamped.Trail, key *kt.SearchKey, depth int) {
 func (w *rewinder) push(index int, touched bool) {
 	if w.bracketed {
 		if value := w.hashAt(index, w.after); *value == *w.hashAt(index, w.before) {
-			w.plan.PushKnown(value, *value != kt.Hash{} && w.loneLeaf(index, w.after) == nil)
+			w.plan.PushKnown(value, *value != kt.Hash{} && w.loneLeaf(index, w.before) == nil)
 			return
 		}
 	}
-	if !touched && w.isBucket(index<<touchedHeight) {
-		w.touched, touched = w.touched+w.touchUnder(index, w.plan.Entries[len(w.plan.Entries)-1]), true
-	}
+	touched = touched || w.touchLow(index)
 	if w.isBucket(index) {
 		w.pushBucket(index)
 		return
@@ -114,33 +114,37 @@ func (w *rewinder) pushBucket(index int) {
 // touchedHeight is that of the subtrees whose waits for memory overlap.
 const touchedHeight = 4
 
-// touchUnder reads what a low node's descendants have at an entry. The result means nothing.
-func (s *subtree) touchUnder(index int, entry stamp) (sum uint32) {
-	count := 1
-	for ; ; index, count = 2*index, 2*count {
-		for i := range count {
-			if older := s.older.list(s.nodes[index+i].link); len(older) > 0 {
-				sum += older[0].link + older[len(older)-1].link
-			}
-		}
-		if s.isBucket(index) {
-			break
-		}
+// touchLow readies what a node's descendants have at the last entry, if it is low enough, and reports whether it was.
+func (w *rewinder) touchLow(index int) bool {
+	if !w.isBucket(index << touchedHeight) {
+		return false
 	}
-	places := s.buckets[s.bucketOf(index):][:count+1]
-	for i := places[0].start; i < places[count].start; i++ {
-		sum += s.sorted[i].Added
+	l, height := w.lines, w.levels+1-bits.Len(uint(index))
+	places := w.buckets[w.bucketOf(index<<height):][:1<<height+1]
+	for level := range height + 1 {
+		want(l, w.nodes[index<<level:][:1<<level])
 	}
-	var chains [1 << touchedHeight]uint32
-	for i := range count {
-		chains[i] = s.lateBy(&places[i], entry)
-	}
-	for chains != [len(chains)]uint32{} {
-		for i, next := range chains[:count] {
-			if next != 0 {
-				sum, chains[i] = sum+uint32(s.late[next-1].Key[0]), s.late[next-1].next
-			}
+	want(l, places)
+	l.touch()
+	for level := 0; level <= height && w.bracketed; level++ {
+		for _, node := range w.nodes[index<<level:][:1<<level] {
+			want(l, w.older.list(node.link))
 		}
 	}
-	return sum
+	want(l, w.sorted[places[0].start:places[1<<height].start])
+	chains := make([]uint32, 0, 1<<touchedHeight)
+	for i := range 1 << height {
+		chains = append(chains, w.lateBy(&places[i], w.plan.Entries[len(w.plan.Entries)-1]))
+	}
+	for len(chains) > 0 {
+		chains = slices.DeleteFunc(chains, func(next uint32) bool { return next == 0 })
+		for _, next := range chains {
+			want(l, w.late[next-1:next])
+		}
+		l.touch()
+		for i, next := range chains {
+			chains[i] = w.late[next-1].next
+		}
+	}
+	return true
 }

@@ -66,7 +66,7 @@ func (l movedLog) fill(s *Store, shard int, kept []stamp) []stamped.Change {
 			added = append(added, late[0].Leaf)
 		}
 		done, _ := slices.BinarySearch(kept, entry)
-		must(0, s.insert(shard, entry, added, kept[:done]))
+		must(0, s.insert(shard, entry, added, slices.Compact(append(kept[:done:done], entry-1))))
 	}
 	var plan stamped.Plan
 	for entry := range l.began + movingEntries {
