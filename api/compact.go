@@ -2,14 +2,32 @@ package api
 
 import (
 	"slices"
+	"sync"
 
 	"github.com/klauspost/compress/s2"
 )
 
 // AppendCompact appends the compact encoding of body to out.
 func AppendCompact(out, body []byte) []byte {
-	out = slices.Grow(out, s2.MaxEncodedLen(len(body)))
-	return out[:len(out)+len(s2.EncodeSnappy(out[len(out):cap(out)], body))]
+	room := borrow(s2.MaxEncodedLen(len(body)))
+	defer giveBack(room)
+	return append(out, s2.EncodeSnappy((*room)[:cap(*room)], body)...)
+}
+
+// scratch has the buffers that are needed only while a reply is encoded, and so stay in the processor's cache.
+var scratch = sync.Pool{New: func() any { return new([]byte) }}
+
+func borrow(size int) *[]byte {
+	room, _ := scratch.Get().(*[]byte)
+	*room = slices.Grow((*room)[:0], size)
+	return room
+}
+
+func giveBack(room *[]byte) {
+	const longest = 1 << 20
+	if cap(*room) <= longest {
+		scratch.Put(room)
+	}
 }
 
 // Expand returns the body that compact encodes, unless it is longer than limit.

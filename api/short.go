@@ -2,7 +2,6 @@ package api
 
 import (
 	"slices"
-	"sync"
 
 	"golang.org/x/crypto/cryptobyte"
 
@@ -58,17 +57,18 @@ func (r *Reply) readAttached(in cryptobyte.String) error {
 // AppendShortBatch appends the short form of the answer to a batch. The tops are responses to OpTop,
 // and the results are the plain answer, except that any of them may be short, and rely on the tops.
 func AppendShortBatch(out []byte, tops [][]byte, results []BatchResult) []byte {
-	room := shortBatches.Get().(*[]byte)
-	defer shortBatches.Put(room)
-	body := append((*room)[:0], byte(len(tops)))
+	size := 1
+	for _, top := range tops {
+		size += 4 + len(top)
+	}
+	room := borrow(size + resultsLen(results))
+	defer giveBack(room)
+	body := append(*room, byte(len(tops)))
 	for _, top := range tops {
 		body = appendBody(body, top)
 	}
-	*room = AppendBatchResults(body, results)
-	return AppendCompact(out, *room)
+	return AppendCompact(out, AppendBatchResults(body, results))
 }
-
-var shortBatches = sync.Pool{New: func() any { return new([]byte) }}
 
 func expandBatch(short []byte, limit int) ([]byte, error) {
 	body, err := Expand(short, limit)

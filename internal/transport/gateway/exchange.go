@@ -79,13 +79,17 @@ func (x *exchange) Close() error {
 	if x.ticket != nil {
 		x.ticket.Close()
 	}
-	*x = exchange{request: api.Request{Body: kept(x.request.Body)}, out: kept(x.out), compact: kept(x.compact), home: x.home}
+	longest := keptBuffer
+	if x.request.Op == api.OpBatch { // thousands may wait for their turn, and should hold no more than they are counted for
+		longest = admission.RequestCost
+	}
+	*x = exchange{request: api.Request{Body: kept(x.request.Body, longest)}, out: kept(x.out, longest), compact: kept(x.compact, longest), home: x.home}
 	x.home.Put(x)
 	return nil
 }
 
-func kept(buffer []byte) []byte {
-	if cap(buffer) > keptBuffer {
+func kept(buffer []byte, longest int) []byte {
+	if cap(buffer) > longest {
 		return nil
 	}
 	return buffer[:0]

@@ -3,6 +3,7 @@ package rpc
 import (
 	"bufio"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -132,6 +133,9 @@ func (s *stream) enqueue(f frame, hold time.Duration) {
 		s.due.Reset(hold)
 	}
 	if f.kind != kindAnswer || len(f.payload) <= KeptBuffer {
+		if size > cap(*s.queue)-len(*s.queue) { // by doubling, since append would copy a long queue many times
+			*s.queue = slices.Grow(*s.queue, max(size, min(len(*s.queue), KeptBuffer/4)))
+		}
 		*s.queue = f.append(*s.queue)
 		return
 	}
