@@ -3,6 +3,7 @@ package token
 import (
 	"crypto"
 	"crypto/ecdsa"
+	"crypto/ed25519"
 	"crypto/elliptic"
 	"crypto/rsa"
 	"encoding/base64"
@@ -32,6 +33,14 @@ var curves = map[string]elliptic.Curve{"P-256": elliptic.P256(), "P-384": ellipt
 
 // errNoKey is the refusal of a token that no key of the set can have signed.
 var errNoKey = errors.New("its kid and alg name no known key")
+
+func init() {
+	jwt.RegisterSigningMethod("Ed25519", func() jwt.SigningMethod { return namedEd25519{jwt.SigningMethodEdDSA} })
+}
+
+type namedEd25519 struct{ jwt.SigningMethod }
+
+func (namedEd25519) Alg() string { return "Ed25519" }
 
 // KeySet is a JSON Web Key Set (RFC 7517) of public keys.
 type KeySet struct {
@@ -99,12 +108,12 @@ func (k Key) parse() (public crypto.PublicKey, algorithms []string, err error) {
 	return public, algorithms, nil
 }
 
-func (k Key) ed25519() (*edKey, error) {
+func (k Key) ed25519() (ed25519.PublicKey, error) {
 	point, err := new(edwards25519.Point).SetBytes(k.X)
-	if err == nil && new(edwards25519.Point).MultByCofactor(point).Equal(edwards25519.NewIdentityPoint()) == 1 {
+	if err == nil && point.MultByCofactor(point).Equal(edwards25519.NewIdentityPoint()) == 1 {
 		err = errors.New("anyone can sign for a point of low order")
 	}
-	return newEdKey(k.X, point), err
+	return ed25519.PublicKey(k.X), err
 }
 
 func (k Key) rsa() (*rsa.PublicKey, error) {
