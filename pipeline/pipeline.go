@@ -108,11 +108,11 @@ func (t *Transport) RoundTrip(ctx context.Context, replica string, request *api.
 	if len(encoded) > api.MaxPipedRequest || request.Anonymous || q.Op == api.OpTop || !slices.Contains(api.Ops, q.Op) {
 		return t.options.Others.RoundTrip(ctx, replica, request)
 	}
-	call, limit := t.pipes.Call, t.options.Timeout
-	if q.Slow() {
-		call, limit = t.pipes.CallSlow, slowTimeout
+	manner := rpc.Manner{Limit: t.options.Timeout, Slow: q.Slow(), Afresh: request.Reconnect}
+	if manner.Slow {
+		manner.Limit = slowTimeout
 	}
-	answer, err := call(ctx, replica, hello, encoded, limit)
+	answer, err := t.pipes.CallAs(ctx, replica, hello, encoded, manner)
 	switch refusal, refused := errors.AsType[*api.Error](err); {
 	case refused && mayPassAlone(q.Op, refusal):
 		return t.options.Others.RoundTrip(ctx, replica, request)

@@ -20,7 +20,8 @@ const (
 	dialLimit   = 3 * time.Second
 	redialPause = 50 * time.Millisecond
 	// interest is how long after the last call a node that is down is still redialled.
-	interest = time.Second
+	interest   = time.Second
+	renewalGap = time.Second
 	// busyCalls is how many quick calls in progress fill a connection's packets, so that another loses nothing.
 	busyCalls = 64
 )
@@ -52,6 +53,9 @@ type destination struct {
 	connection   int
 }
 
+// onTrial is the number of a connection that may replace the others.
+const onTrial = -1
+
 // Reach returns a node's address, which is empty if there is no such node, and a new TLS
 // configuration for a connection to it, which names one protocol.
 type Reach func(node string) (address string, config *tls.Config)
@@ -79,24 +83,29 @@ func (c *Client) Close() { c.cancel() }
 type waiter struct {
 	answer chan frame
 	timer  *time.Timer
-	limit  time.Duration
-	slow   bool
+	Manner
 }
 
 var waiters = sync.Pool{New: func() any { return &waiter{answer: make(chan frame, 1), timer: time.NewTimer(time.Hour)} }}
 
 // Call implements Network.
 func (c *Client) Call(ctx context.Context, node, method string, request []byte, limit time.Duration) ([]byte, error) {
-	return c.call(ctx, node, method, request, limit, false)
+	return c.CallAs(ctx, node, method, request, Manner{Limit: limit})
 }
 
-// CallSlow is Call for one that may take much longer than a round trip. It leaves with the next quick call,
-// or else after up to slowHold times as long as one of those would wait.
-func (c *Client) CallSlow(ctx context.Context, node, method string, request []byte, limit time.Duration) ([]byte, error) {
-	return c.call(ctx, node, method, request, limit, true)
+// Manner is how a call is made.
+type Manner struct {
+	Limit time.Duration
+	// Slow says that it may take much longer than a round trip. It then leaves with the next quick call,
+	// or else after up to slowHold times as long as one of those would wait.
+	Slow bool
+	// Afresh makes it on a connection that is at most renewalGap old, since a balancer may lead that to another
+	// server. If it is answered there, that connection takes the place of the others, which meanwhile carry on.
+	Afresh bool
 }
 
-func (c *Client) call(ctx context.Context, node, method string, request []byte, limit time.Duration, slow bool) ([]byte, error) {
+// CallAs is Call in some manner.
+func (c *Client) CallAs(ctx context.Context, node, method string, request []byte, m Manner) ([]byte, error) {
 	if len(request) > MaxFrame {
 		return nil, api.Errorf(api.TooLarge, "a request to %s exceeds %d bytes", method, MaxFrame)
 	}
@@ -104,15 +113,18 @@ func (c *Client) call(ctx context.Context, node, method string, request []byte, 
 	defer waiters.Put(w)
 	defer w.timer.Stop()
 	w.timer.Stop()
-	if w.limit, w.slow = limit, slow; limit != host.Forever {
-		w.timer.Reset(limit)
+	if w.Manner = m; m.Limit != host.Forever {
+		w.timer.Reset(m.Limit)
 	}
 	l := c.leastBusy(node, method)
-	if !slow {
-		l.calls.Add(1)
-		defer l.calls.Add(-1)
+	trial := m.Afresh && time.Since(l.made) > renewalGap
+	if trial {
+		l = c.spare(node, method)
 	}
 	answer, err := l.call(ctx, w, request)
+	if trial && err == nil {
+		c.promote(l)
+	}
 	if !Answered(err) {
 		err = &UnansweredError{node, method, err}
 	}
@@ -133,12 +145,12 @@ func (e *UnansweredError) Unwrap() error { return e.Err }
 // until it is connected, since a busy server is just the one that is slow to shake hands, or refuses to.
 func (c *Client) leastBusy(node, method string) *link {
 	best := c.link(destination{node, method, 0})
-	for i := 1; i < c.Connections && best.calls.Load() >= busyCalls; i++ {
+	for i := 1; i < c.Connections && best.quick.Load() >= busyCalls; i++ {
 		l := c.link(destination{node, method, i})
 		if s, _, _ := l.state(); s == nil {
 			break
 		}
-		if l.calls.Load() < best.calls.Load() {
+		if l.quick.Load() < best.quick.Load() {
 			best = l
 		}
 	}
@@ -148,9 +160,31 @@ func (c *Client) leastBusy(node, method string) *link {
 func (c *Client) link(to destination) *link {
 	l, known := c.links.Load(to)
 	if !known {
-		l, _ = c.links.LoadOrStore(to, &link{client: c, to: to})
+		l, _ = c.links.LoadOrStore(to, &link{client: c, to: to, made: time.Now()})
 	}
 	return l.(*link)
+}
+
+func (c *Client) spare(node, method string) *link {
+	l := c.link(destination{node, method, onTrial})
+	if time.Since(l.made) > renewalGap && c.links.CompareAndDelete(l.to, l) {
+		go l.retire()
+	}
+	return c.link(l.to)
+}
+
+func (c *Client) promote(l *link) {
+	if !c.links.CompareAndDelete(l.to, l) {
+		return
+	}
+	for i := range max(c.Connections, 1) {
+		if old, held := c.links.LoadAndDelete(destination{l.to.node, l.to.method, i}); held {
+			go old.(*link).retire()
+		}
+	}
+	if raced, held := c.links.Swap(destination{l.to.node, l.to.method, 0}, l); held {
+		go raced.(*link).retire()
+	}
 }
 
 func (c *Client) dial(to destination) (*session, error) {

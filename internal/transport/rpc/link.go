@@ -16,16 +16,25 @@ import (
 type link struct {
 	client *Client
 	to     destination
-	calls  atomic.Int64 // the quick ones in progress
+	made   time.Time
+
+	quick, slow atomic.Int64 // calls in progress
 
 	mu       sync.Mutex
 	session  *session
 	down     error
+	retired  bool
 	wanted   time.Time     // when a call last found it down
 	dialling chan struct{} // closed when the first dial ends; nil while keep is not running
 }
 
 func (l *link) call(ctx context.Context, w *waiter, request []byte) ([]byte, error) {
+	calls := &l.quick
+	if w.Slow {
+		calls = &l.slow
+	}
+	calls.Add(1)
+	defer calls.Add(-1)
 	for ctx.Err() == nil {
 		s, dialling, down := l.state()
 		if s != nil {
@@ -79,7 +88,21 @@ func (l *link) keep(dialled func()) {
 func (l *link) set(s *session, down error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.session, l.down = s, down
+	if l.session, l.down = s, down; l.retired && s != nil {
+		s.close(net.ErrClosed)
+	}
+}
+
+// retire closes a link that no new call will find, once those in progress have ended.
+func (l *link) retire() {
+	for busy := true; busy; busy = l.quick.Load()+l.slow.Load() > 0 {
+		time.Sleep(heartbeat)
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.retired = true; l.session != nil {
+		l.session.close(net.ErrClosed)
+	}
 }
 
 // forget drops a verdict that no call has asked for lately, so that a stale one fails no call.
@@ -87,7 +110,7 @@ func (l *link) set(s *session, down error) {
 func (l *link) forget(silent bool) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.client.ctx.Err() == nil && (silent || time.Since(l.wanted) < interest) {
+	if l.client.ctx.Err() == nil && !l.retired && (silent || time.Since(l.wanted) < interest) {
 		return false
 	}
 	l.down, l.dialling = nil, nil

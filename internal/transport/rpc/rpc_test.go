@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"runtime"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -370,5 +371,60 @@ func TestNoCallIsLostToAFurtherConnectionThatIsRefused(t *testing.T) {
 		if err := <-results; err != nil {
 			t.Error(err)
 		}
+	}
+}
+
+func TestAConnectionOnTrialReplacesTheOldOnlyOnceItAnswers(t *testing.T) {
+	r := newRig(t)
+	c := r.client(r.enrol(peerID))
+	var refuse atomic.Bool
+	conns := make(chan net.Conn, 100)
+	c.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
+		if refuse.Load() {
+			return nil, errors.New("no room for a handshake")
+		}
+		conn, err := new(net.Dialer).DialContext(ctx, network, address)
+		conns <- conn
+		return conn, err
+	}
+	call := func(afresh bool) error {
+		_, err := c.CallAs(t.Context(), "server", echo.Name, wire.Append(nil, new(blob)), Manner{Limit: patience, Afresh: afresh})
+		return err
+	}
+	if err := errors.Join(call(false), call(true)); err != nil || len(conns) != 1 {
+		t.Fatalf("a new connection was renewed: %d connections, %v", len(conns), err)
+	}
+	old := <-conns
+	time.Sleep(renewalGap)
+	if refuse.Store(true); call(true) == nil || call(false) != nil {
+		t.Fatal("a trial that fails must leave the old connection in use")
+	}
+	refuse.Store(false)
+	for deadline := time.Now().Add(patience); call(true) != nil || old.SetDeadline(time.Time{}) == nil; time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("the old connection is still open")
+		}
+	}
+	if opened := len(conns); call(false) != nil || len(conns) != opened {
+		t.Error("the trial's connection was not kept")
+	}
+}
+
+func TestABusyCallerDoesNotTakeItsOwnQueueForSilence(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	r := newRig(t)
+	result := r.startHold(r.client(r.enrol(peerID)))
+	const step = time.Millisecond
+	var backlog sync.WaitGroup
+	for range (silentHeartbeats + 4) * heartbeat / step {
+		backlog.Go(func() {
+			for began := time.Now(); time.Since(began) < step; {
+			}
+		})
+	}
+	backlog.Wait()
+	close(r.release)
+	if err := <-result; err != nil {
+		t.Error(err)
 	}
 }

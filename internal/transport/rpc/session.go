@@ -34,7 +34,9 @@ type session struct {
 func (s *session) run() error {
 	silence := 0
 	go s.everyHeartbeat(func() {
-		silence++
+		if silence++; silence > 1 && !s.heard.Load() {
+			host.OS{}.Yield() // a timer jumps the queue in which a busy process keeps its reader
+		}
 		if s.heard.Swap(false) || s.owed.Load() == 0 {
 			silence = 0
 		} else if silence >= silentHeartbeats {
@@ -98,7 +100,7 @@ func (s *session) call(ctx context.Context, w *waiter, request []byte) ([]byte, 
 		return nil, s.cause
 	}
 	pace, ride := s.quick, time.Duration(0)
-	if w.slow {
+	if w.Slow {
 		pace, ride = s.slow, s.quick.next()
 	}
 	s.owed.Add(1)
@@ -116,7 +118,7 @@ func (s *session) call(ctx context.Context, w *waiter, request []byte) ([]byte, 
 }
 
 func (s *session) await(ctx context.Context, w *waiter) (frame, error) {
-	for waited, next := time.Duration(0), w.limit; ; w.timer.Reset(next) {
+	for waited, next := time.Duration(0), w.Limit; ; w.timer.Reset(next) {
 		select {
 		case f := <-w.answer:
 			return f, nil
@@ -125,7 +127,7 @@ func (s *session) await(ctx context.Context, w *waiter) (frame, error) {
 		case <-w.timer.C:
 		}
 		most, _ := ctx.Value(patienceKey{}).(time.Duration)
-		waited, next = waited+next, w.limit-s.sinceRead()
+		waited, next = waited+next, w.Limit-s.sinceRead()
 		if waited >= most || next <= 0 {
 			return frame{}, host.ErrTimeout
 		}
