@@ -18,7 +18,7 @@ import (
 // How long the holder of a label gets, on each attempt, before another is asked.
 var (
 	LookupPatience  = cell.Patience{80 * time.Millisecond, 400 * time.Millisecond, time.Second}
-	monitorPatience = cell.Patience{3 * time.Second, 4 * time.Second} // longer than monitoring waits for a turn
+	monitorPatience = cell.Patience{2 * time.Second, 4 * time.Second}
 	// Only the client may repeat an update, since only it can tell its own values from another's.
 	updatePatience = cell.Patience{protocol.WriteLimit + time.Second}
 )

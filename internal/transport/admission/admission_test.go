@@ -344,7 +344,7 @@ func TestATokensCostlyWorkGoesAfterEveryoneElses(t *testing.T) {
 			return func(context.Context) error { c.sleep(time.Second); return task(ctx) }
 		}
 		c.run(t,
-			c.offer(200, 3*time.Second, &costly, func() error { return c.serve(class, greedy, 50, 4*lookupCost) }),
+			c.offer(200, 2*time.Second, &costly, func() error { return c.serve(class, greedy, 50, 4*lookupCost) }),
 			afterAWhile(c.offer(500, time.Second, &lookups, c.lookups(edgeToken()))),
 			afterAWhile(c.offer(2, time.Second, &syncs, func() error { return c.serve(admission.Sync, nil, 450, 2*lookupCost) })))
 		if costly.answered < 100 || costly.refused == 0 {
@@ -484,9 +484,9 @@ func TestAnEdgeServersMonitoringTakesNoneOfItsLookupsMemory(t *testing.T) {
 	}
 }
 
-// Each batch has eight proofs, and the crowd is two seconds of work.
+// Each batch has eight proofs, and the crowd is over a second of work.
 func TestACrowdOfBatchesWaitsWithFewUnderWay(t *testing.T) {
-	const crowd, proofs, proof = 500, 8, 500 * time.Microsecond
+	const crowd, proofs, proof = 300, 8, 500 * time.Microsecond
 	c := newCore(t)
 	underWay, most := 0, 0
 	batch := func(enter func(context.Context, admission.Class) error) error {

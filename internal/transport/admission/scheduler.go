@@ -60,7 +60,7 @@ func (c Class) String() string { return classes[c].name }
 var classes = [classCount]struct {
 	name string
 	// patience is the longest wait in a queue. It outlasts a stall of a few tenths of a second.
-	// Monitoring waits for nearly as long as a client does before it asks a second server too.
+	// Monitoring's is shorter than any caller's, or a full queue would all be answered too late.
 	patience time.Duration
 	// cost is about what short work takes. Only the ratios need be right: the gate finds the real pace.
 	cost time.Duration
@@ -75,8 +75,8 @@ var classes = [classCount]struct {
 	Owner:      {name: "owner", patience: 2 * time.Second, refusal: errNoSpare},
 	Write:      {name: "write", patience: 5 * time.Second, lag: time.Second / 2, refusal: errNoSpare},
 	Peer:       {name: "peer", patience: 5 * time.Second, refusal: errNoSpare},
-	Monitor:    {name: "monitor", patience: 2500 * time.Millisecond, lag: 3 * time.Second, refusal: errNoSpare},
-	Precompute: {name: "precompute", patience: 5 * time.Second, lag: 5 * time.Second, refusal: errNoSpare},
+	Monitor:    {name: "monitor", patience: 1500 * time.Millisecond, lag: 2 * time.Second, refusal: errNoSpare},
+	Precompute: {name: "precompute", patience: 5 * time.Second, lag: 4 * time.Second, refusal: errNoSpare},
 }
 
 var (
