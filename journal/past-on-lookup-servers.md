@@ -74,4 +74,4 @@ the new log's, and 0.2 on the old voters, who sent values. It received 114 kB, a
 That drill's tree is small. From the table above we expect a sleeper to cost about 1.3 ms more at full size, before any wait for the disk, so the target of 3 ms is probably missed.
 
 With nothing in the system's cache, a key's 24 distinguished entries took 800 µs, which was seven reads in a row. A proof now asks for all its rows of the table at once, and one key then takes 300 µs.
-A table twice as large took a cached key from 142 to 90 µs. We left it, since the disk has no room.
+A table twice as large took a cached key from 142 to 90 µs. We left it, since the disk has no room. [Later](a-cheaper-past.md) we took it.

@@ -154,7 +154,7 @@ func (a *asker) ask(entries ...kt.Position) {
 	}
 }
 
-// closing is an owner's, who slept from two weeks to nine months.
+// closing is an owner's, who slept from two weeks to six months.
 func (a *asker) closing() {
 	entries := a.distinguished[len(a.distinguished)-3-a.IntN(30):]
 	for range 6 {
