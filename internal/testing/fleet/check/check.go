@@ -2,7 +2,7 @@
 // what clients sent and got, and what a log will prove to anyone. It shares no state and no
 // reasoning with the servers, or with the ledger that judges answers as they arrive.
 //
-// Its memory grows with the heads, versions and updates in a history, and not with the lookups.
+// Its memory grows with the heads, versions and updates in a history, and with no lookups but those of phones tied to one server.
 package check
 
 import (
@@ -43,6 +43,9 @@ type Checker struct {
 	labels map[string]*label
 	steps  []step // of the first log's retirement
 	audits []step
+	// servers has, by log, its faults and the waits for its servers, and alone has lookups by the server asked.
+	servers [][]step
+	alone   map[string][]loneLookup
 	// recovery is that of the first log, if it had one.
 	recovery step
 	result   Result
@@ -51,6 +54,7 @@ type Checker struct {
 // New returns a checker that has read nothing.
 func New(o Options) *Checker {
 	c := &Checker{Options: o, labels: map[string]*label{}, result: Result{Broken: map[Rule]uint64{}}}
+	c.servers, c.alone = make([][]step, len(o.Logs)), map[string][]loneLookup{}
 	for range o.Logs {
 		c.heads = append(c.heads, heads{})
 	}
@@ -108,6 +112,8 @@ func (c *Checker) add(r *Record, at place) error {
 		c.recovery = step{r, at}
 	case Audit, AwaitAudit:
 		c.audits = append(c.audits, step{r, at})
+	case Strand, Restore, AwaitServer:
+		return c.addServerStep(r, at)
 	case Erase:
 		c.addErasure(r, at)
 	case Enrol, Attest, Except, Freeze, List, Receipt, Retire:
@@ -120,6 +126,7 @@ func (c *Checker) add(r *Record, at place) error {
 
 // addCall takes a lookup or an update.
 func (c *Checker) addCall(r *Record, at place) error {
+	c.addLoneLookup(r, at)
 	if r.Outcome == Erased || r.Outcome == Withheld {
 		c.label(r.Label).denied.lower(r.End, at)
 	}
@@ -133,11 +140,19 @@ func (c *Checker) addCall(r *Record, at place) error {
 	return nil
 }
 
+func (c *Checker) logOf(r *Record) (int, error) {
+	if log := slices.Index(c.Logs, r.Log); log >= 0 {
+		return log, nil
+	}
+	return 0, fmt.Errorf("the log is one of %q, not %q", c.Logs, r.Log)
+}
+
 func (c *Checker) addAnswer(r *Record, at place) error {
-	v := version{log: slices.Index(c.Logs, r.Log)}
+	log, err := c.logOf(r)
+	v := version{log: log}
 	switch {
-	case v.log < 0:
-		return fmt.Errorf("the log is one of %q, not %q", c.Logs, r.Log)
+	case err != nil:
+		return err
 	case r.Op == Update && r.Outcome != OK:
 		return fmt.Errorf("an update cannot be %s", r.Outcome)
 	case r.Outcome != Absent:
@@ -169,6 +184,7 @@ func (c *Checker) Finish() (*Result, error) {
 	for log := range c.heads {
 		c.finishHeads(log)
 		c.checkAudits(log)
+		c.checkServers(log)
 	}
 	c.checkRetirement()
 	var undecided error

@@ -7,7 +7,7 @@ import (
 	"testing"
 )
 
-// forgeTold is forge, for records that may end with "| KEY=VALUE ...". The keys are op, base, winner, told and caveat.
+// forgeTold is forge, for records that may end with "| KEY=VALUE ...". The keys are op, server, base, winner, told and caveat.
 func forgeTold(story string) (records []*Record) {
 	for line := range strings.SplitSeq(story, ";") {
 		call, more, _ := strings.Cut(line, "|")
@@ -16,6 +16,8 @@ func forgeTold(story string) (records []*Record) {
 			switch key, value, _ := strings.Cut(field, "="); key {
 			case "op":
 				r.Op = Op(value)
+			case "server":
+				r.Server = value
 			case "base":
 				r.Base = []byte(value)
 			case "winner":

@@ -35,6 +35,16 @@ const (
 	AwaitAudit Op = "await-audit"
 )
 
+// What befalls the servers of a Log.
+const (
+	// Strand lasts while a Server of a log that is not sealed can have no lease.
+	Strand Op = "strand"
+	// Restore lasts while the sequencers lack heads that they signed. Its Timestamp dates its start, and it is OK if they halted.
+	Restore Op = "restore"
+	// AwaitServer gave a Server time to reach every head that came before. It has the last one that the server showed.
+	AwaitServer Op = "await-server"
+)
+
 // The steps of a retirement, which are about Cohorts. Attest is a device's, and the rest the operator's.
 const (
 	Enrol   Op = "enrol"
@@ -75,6 +85,8 @@ type Record struct {
 	Op     Op     `json:"op"`
 	Client string `json:"client"`
 	Label  string `json:"label"`
+	// Server is the only one of its log that the client asks, if it is tied to one.
+	Server string `json:"server,omitempty"`
 	// Start and End are seconds since the run began. They are negative for the loaded past.
 	Start   float64 `json:"start"`
 	End     float64 `json:"end"`

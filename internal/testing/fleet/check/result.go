@@ -50,6 +50,12 @@ const (
 	Audited Rule = "auditor/one-head"
 	// CaughtUp: once the faults are over, the auditor reaches every head.
 	CaughtUp Rule = "auditor/caught-up"
+	// Leased: a server that has no lease gives no value or absence as current.
+	Leased Rule = "server/leased"
+	// Returned: once a fault is over, each replica and lookup server, asked alone, reaches every head.
+	Returned Rule = "server/caught-up"
+	// Halted: a log that is restored to before a head that it signed halts, and signs nothing new.
+	Halted Rule = "restore/halted"
 	// Dated: every answer has a head with a timestamp, and timestamps never go back.
 	Dated Rule = "P5/dated"
 )
@@ -72,6 +78,10 @@ type Result struct {
 	// Repeats counts the updates that were saved after a call had ended in doubt, and Audited the auditors' heads that phones held too.
 	Repeats int `json:"repeats,omitempty"`
 	Audited int `json:"heads_audited,omitempty"`
+	// Stranded counts the lookups at a server without a lease, Awaited the waits for one to catch up, and Restores those of a log.
+	Stranded int `json:"stranded_lookups,omitempty"`
+	Awaited  int `json:"servers_awaited,omitempty"`
+	Restores int `json:"restores,omitempty"`
 	// Lost counts the saved updates that a recovery lost, and Warned those whose devices monitored afterwards.
 	Lost       int             `json:"updates_lost,omitempty"`
 	Warned     int             `json:"updates_lost_monitored,omitempty"`
@@ -97,6 +107,9 @@ func (r *Result) Summary() string {
 	}
 	if r.Repeats+r.Audited > 0 {
 		text += fmt.Sprintf(", %d repeats saved, %d heads audited", r.Repeats, r.Audited)
+	}
+	if r.Stranded+r.Awaited+r.Restores > 0 {
+		text += fmt.Sprintf(", %d lookups at stranded servers, %d waits for servers, %d restores", r.Stranded, r.Awaited, r.Restores)
 	}
 	if r.Lost > 0 {
 		text += fmt.Sprintf(", %d updates lost to a recovery of which %d monitored", r.Lost, r.Warned)

@@ -21,6 +21,7 @@ import (
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/testing/fleet/check"
 	"keyferry.example/keyferry/internal/testing/fleet/drill"
+	"keyferry.example/keyferry/internal/testing/fleet/phone"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/archive"
 	"keyferry.example/keyferry/kt/chain"
@@ -30,7 +31,7 @@ import (
 type account struct {
 	label  []byte
 	rank   epoch.Rank
-	device *client.Client
+	device phone.Phone
 	key    ed25519.PrivateKey
 }
 
@@ -41,7 +42,7 @@ type accounts struct {
 	// options are those of an app, which asks the lookup servers and can follow a recovery.
 	options  client.Options
 	all      []*account
-	stubborn []*client.Client // one for each server of either log
+	stubborn []phone.Phone // one for each server of either log
 
 	mu      sync.Mutex
 	random  *rand.Rand
@@ -56,14 +57,11 @@ func newAccounts(ctx context.Context, d *drill.Drill) (*accounts, error) {
 	as.options = d.Site.ClientOptions()
 	as.options.Archive, as.options.Memo = archive.FS(os.DirFS(as.archiveDir())), d.Site.Options().Memo
 	as.options.RecoveryKeys = chain.RecoveryKeys{Threshold: 1, Keys: []ed25519.PublicKey{recoveryKey.Public().(ed25519.PublicKey)}}
-	for i := range d.Site.Logs() {
-		stubborn, err := pinned(d.Site, i)
-		if err != nil {
-			return nil, err
-		}
-		as.stubborn = append(as.stubborn, stubborn...)
+	var err error
+	if as.stubborn, err = pinned(d.Site, d.Site.Options()); err != nil {
+		return nil, err
 	}
-	err := host.Each(host.OS{}, accountCount, accountCount, func(i int) (err error) {
+	err = host.Each(host.OS{}, accountCount, accountCount, func(i int) (err error) {
 		as.all[i], err = as.signUp(ctx, fmt.Appendf(nil, "account-%d-%d", d.Seed, i))
 		return err
 	})
@@ -89,19 +87,19 @@ func (as *accounts) signUp(ctx context.Context, label []byte) (*account, error) 
 		answer, err = device.Update(ctx, label, r.Value)
 		as.answered(r, &answer, err)
 	}
-	return &account{label, as.Site.Router.Rank(label), device, ed25519.NewKeyFromSeed(seed[:])}, err
+	return &account{label, as.Site.Router.Rank(label), phone.Phone{Client: device}, ed25519.NewKeyFromSeed(seed[:])}, err
 }
 
 // ask has a new phone ask one server for an account's current value, and for each version in each log.
-func (as *accounts) ask(ctx context.Context, stubborn *client.Client, a *account) {
+func (as *accounts) ask(ctx context.Context, stubborn phone.Phone, a *account) {
 	var asking sync.WaitGroup
-	asking.Go(func() { _ = as.lookup(ctx, stubborn.Clone(), a) })
+	asking.Go(func() { _ = as.lookup(ctx, like(stubborn, ""), a) })
 	for log := range as.Site.Logs() {
 		for version := range kt.Version(versionsEach) {
 			asking.Go(func() {
 				r := as.begin(check.Lookup, "stubborn", a.label)
 				answer, err := stubborn.Clone().LookupVersion(ctx, log, a.label, version)
-				r.Fixed = true
+				r.Fixed, r.Server = true, stubborn.Server
 				if !answer.Moved {
 					as.answered(r, &answer, err)
 				}
@@ -119,9 +117,10 @@ func (as *accounts) askAll(ctx context.Context, a *account) {
 	asking.Wait()
 }
 
-func (as *accounts) lookup(ctx context.Context, phone *client.Client, a *account) error {
+func (as *accounts) lookup(ctx context.Context, p phone.Phone, a *account) error {
 	r := as.begin(check.Lookup, "contact", a.label)
-	answer, err := phone.Lookup(ctx, a.label)
+	r.Server = p.Server
+	answer, err := p.Lookup(ctx, a.label)
 	as.answered(r, &answer, err)
 	return err
 }

@@ -64,12 +64,9 @@ func (t *trial) awaitAuditor(log *layout.Log, reached *atomic.Uint64) {
 	if log.Auditor == nil {
 		return
 	}
-	var size kt.Size
 	r := t.accounts.begin(check.AwaitAudit, operator, nil)
 	r.Log = log.Name
-	t.step(func() error {
-		return t.await(t.ctx, "the latest head", func() bool { size = t.leaderState(t.ctx, log).Head.Size; return size > 0 })
-	})
+	size := t.latestSize(log)
 	t.step(func() error {
 		t.accounts.end(r, t.await(t.ctx, "the auditor", func() bool { return reached.Load() >= uint64(size) }))
 		return nil

@@ -55,12 +55,12 @@ var faults = []fault{
 	{"flip-raft-log", prepared, func(t *trial) { t.flip(t.anyOf(t.anyLog().Sequencers), "entries-*") }},
 	{"flip-log-tree", prepared, func(t *trial) { t.flip(t.anyOf(t.old.Replicas()), store.LogFile) }},
 	{"flip-partition", prepared, (*trial).flipPartition},
-	{"strand-replica", moving, func(t *trial) { t.cut(cutOff, 3*outage, t.anyOf(t.old.Replicas())) }},
+	{"strand-replica", moving, func(t *trial) { t.strand(t.anyOf(t.old.Replicas())) }},
 	{"lose-new-log", moving, (*trial).loseNewLog},
 	{"pause-movers", moving, func(t *trial) { t.pause(outage, layout.Names(t.old.Movers)...); t.kill(t.anyOf(t.old.Movers)) }},
 	{"kill-lookups", moving, func(t *trial) { t.kill(t.lookupServers()...); t.sleep(outage) }},
 	{"pause-lookups", moving, func(t *trial) { t.pause(2*outage, t.lookupServers()...) }},
-	{"strand-lookups", moving, func(t *trial) { t.cut(cutOff, 3*outage, t.lookupServers()...) }},
+	{"strand-lookups", moving, func(t *trial) { t.strand(t.lookupServers()...) }},
 	{"fill-lookups", prepared, (*trial).fillLookups},
 	{"old-auditors", prepared, (*trial).oldAuditors},
 	{"empty-auditors", prepared, func(t *trial) { t.wipe(t.auditors()...); t.sleep(outage) }},
@@ -146,17 +146,7 @@ func (t *trial) restore(nodes []*layout.Node) {
 	names := layout.Names(nodes)
 	t.backUp(names...)
 	t.swap(backupSuffix, names...)
-	t.expectHalt(names)
-}
-
-// expectHalt starts every node, waits for the old log to halt, and returns the restored nodes' true disks.
-func (t *trial) expectHalt(restored []string) {
-	t.start()
-	t.step(func() error {
-		return t.await(t.ctx, "the restored log to halt", func() bool { return t.leaderState(t.ctx, t.old).Halted != "" })
-	})
-	t.sleep(outage)
-	t.swap(asideSuffix, restored...)
+	t.expectHalt(names, func() {})
 }
 
 // lookupServers returns one of each log that has any.

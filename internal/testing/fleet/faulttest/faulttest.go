@@ -113,8 +113,11 @@ func (o *faultTest) play(ctx context.Context, d *drill.Drill) error {
 				t.step(func() error { return o.Move(ctx) })
 				t.step(func() error { return o.Seal(ctx) })
 				t.sleep(d.Calm)
+				t.awaitServers()
+				d.Say("%v", &o.probes.crossings)
 				t.retire()
 			}
+			t.step(o.probes.crossings.check)
 			return t.err
 		})
 	})
@@ -235,8 +238,12 @@ func (o *faultTest) endure(ctx context.Context, f fault, when string) error {
 	t.start()
 	t.step(func() error { return o.awaitRecovery(ctx) })
 	t.sleep(2 * time.Second)
+	t.awaitServers()
 	period := measure.Fault{Span: measure.Span{From: from, To: o.Elapsed()}, What: what, Leader: busiest}
 	o.Record.Note(func(run *measure.Run) { run.Faults = append(run.Faults, period) })
+	if o.Watch.State().Sealed {
+		o.Say("        %v", &o.probes.crossings)
+	}
 	if t.err != nil {
 		return fmt.Errorf("%s: %w", what, t.err)
 	}

@@ -16,16 +16,17 @@ import (
 	"keyferry.example/keyferry/internal/testing/fleet/drill"
 	"keyferry.example/keyferry/internal/testing/fleet/phone"
 	"keyferry.example/keyferry/internal/testing/fleet/population"
-	"keyferry.example/keyferry/internal/testing/fleet/site"
 )
 
 // probes are the phones that a stale replica could fool. The load's phones hold recent heads and
-// fail over, so they would leave it. These are new, and each asks one replica of the old log alone.
+// fail over, so they would leave it. These are new, and each asks one server of a log alone.
 type probes struct {
 	*drill.Drill
-	roaming  *client.Client
-	stubborn []*client.Client
-	labels   [][]byte // by rank
+	roaming   *client.Client
+	stubborn  []phone.Phone // those of the old log come first
+	informed  []phone.Phone // the same, but they meet the successor during the move
+	labels    [][]byte      // by rank
+	crossings crossings
 }
 
 const (
@@ -55,29 +56,15 @@ func newProbes(d *drill.Drill) (p *probes, err error) {
 		p.labels = append(p.labels, d.People.Label(a))
 	}
 	slices.SortFunc(p.labels, func(a, b []byte) int { return cmp.Compare(d.Site.Router.Rank(a), d.Site.Router.Rank(b)) })
-	if p.stubborn, err = pinned(d.Site, 0); err == nil {
-		p.roaming, err = client.New(d.Site.Options())
+	options := d.Site.Options()
+	p.crossings.Transport, options.Transport = options.Transport, &p.crossings
+	if p.stubborn, err = pinned(d.Site, options); err == nil {
+		p.roaming, err = client.New(options)
+	}
+	for _, stubborn := range p.stubborn {
+		p.informed = append(p.informed, like(stubborn, "informed"))
 	}
 	return p, err
-}
-
-// pinned returns, for each server of the log with an index, a phone that asks no other server of that log.
-func pinned(s *site.Site, index int) (phones []*client.Client, err error) {
-	for _, server := range slices.Concat(s.Layout().Logs[index].Replicas(), s.Layout().Logs[index].Lookups) {
-		o := s.Options()
-		o.Route, o.Locate = nil, func(log client.Log) []string {
-			if log.Index == index {
-				return []string{server.URL()}
-			}
-			return s.Options().Locate(log)
-		}
-		phone, err := client.New(o)
-		if err != nil {
-			return nil, err
-		}
-		phones = append(phones, phone)
-	}
-	return phones, nil
 }
 
 // below returns how many of the labels have a rank below a mark.
@@ -91,15 +78,17 @@ func (p *probes) start(ctx context.Context, seed uint64) (stop func()) {
 	return drill.Background(ctx, func(going context.Context) {
 		var running sync.WaitGroup
 		defer running.Wait()
+		old := p.Site.Layout().Logs[0]
 		for random := rand.New(rand.NewPCG(seed, 1<<61)); p.Sleep(going, probePeriod) == nil; {
 			label := p.labels[max(p.below(p.Watch.Marks().Swept)-1-random.IntN(4), 0)]
-			stubborn := p.stubborn[random.IntN(len(p.stubborn))]
+			stubborn := p.stubborn[random.IntN(len(old.Replicas())+len(old.Lookups))]
+			running.Go(p.cross(ctx, random))
 			if label := p.nextToMove(random); label != nil {
 				running.Go(func() { p.follow(ctx, going, stubborn, label) })
 			}
 			running.Go(func() {
 				p.Phones.Lookup(ctx, phone.Phone{Name: "roaming", Client: p.roaming.Clone()}, label, time.Now())
-				p.Phones.Lookup(ctx, phone.Phone{Name: "stubborn", Client: stubborn.Clone()}, label, time.Now())
+				p.Phones.Lookup(ctx, like(stubborn, "stubborn"), label, time.Now())
 			})
 		}
 	})
@@ -116,8 +105,8 @@ func (p *probes) nextToMove(random *rand.Rand) []byte {
 
 // follow has one replica cache a label while it has no lease for it, and asks again once the label
 // has left: with the head that showed it there, and in a batch. It stops waiting when going ends.
-func (p *probes) follow(ctx, going context.Context, stubborn *client.Client, label []byte) {
-	regular := phone.Phone{Name: "regular", Client: stubborn.Clone()}
+func (p *probes) follow(ctx, going context.Context, stubborn phone.Phone, label []byte) {
+	regular := like(stubborn, "regular")
 	for range cachingLookups {
 		p.Phones.Lookup(ctx, regular, label, time.Now())
 	}
@@ -128,7 +117,7 @@ func (p *probes) follow(ctx, going context.Context, stubborn *client.Client, lab
 	}
 	p.Phones.Lookup(ctx, phone.Phone{Name: "roaming", Client: p.roaming.Clone()}, label, time.Now())
 	p.Phones.Lookup(ctx, regular, label, time.Now())
-	p.Phones.Sync(ctx, phone.Phone{Name: "batching", Client: stubborn.Clone()}, [][]byte{label, p.labels[0]}, time.Now())
+	p.Phones.Sync(ctx, like(stubborn, "batching"), [][]byte{label, p.labels[0]}, time.Now())
 }
 
 // withoutNewLog checks that a moved label is refused, and that one which has not moved is still

@@ -35,20 +35,25 @@ func (t *trial) rewindCell() {
 	restored := layout.Names(slices.Concat(t.old.Sequencers, cell.Replicas))
 	t.kill(layout.Names(slices.Concat(t.old.Replicas(), t.old.Witnesses, t.old.Lookups))...)
 	t.rewind(restored...)
-	t.start(restored...)
-	t.sleep(2 * outage)
-	t.start(layout.Names(t.old.Replicas())...)
-	t.sleep(outage / 2)
-	t.expectHalt(restored)
+	t.expectHalt(restored, func() {
+		t.start(restored...)
+		t.sleep(2 * outage)
+		t.start(layout.Names(t.old.Replicas())...)
+		t.sleep(outage / 2)
+	})
 }
 
 // rewindLog takes all of the old log back to before the move, but for its witnesses. They return last.
 func (t *trial) rewindLog() {
 	t.kill(layout.Names(slices.Concat(t.old.Witnesses, t.old.Lookups))...)
 	t.rewind(t.oldKeepers()...)
-	t.start(slices.Concat(t.oldKeepers(), layout.Names(t.old.Lookups))...)
-	t.sleep(outage + outage/2)
-	t.expectHalt(t.oldKeepers())
+	restarted := slices.Concat(t.oldKeepers(), layout.Names(t.old.Lookups))
+	t.expectHalt(t.oldKeepers(), func() {
+		t.unleased(layout.Names(t.old.Lookups), func() {
+			t.start(restarted...)
+			t.sleep(outage + outage/2)
+		})
+	})
 }
 
 // restoreErased gives every replica of the sealed log a disk from before an erasure, and starts

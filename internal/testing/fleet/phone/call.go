@@ -87,7 +87,7 @@ func (c *call) write(r check.Record, label []byte, a *client.Answer, err error) 
 	if c.History == nil || c.Keep != nil && !c.Keep(label) {
 		return
 	}
-	r.Client, r.Label = c.phone.Name, string(label)
+	r.Client, r.Server, r.Label = c.phone.Name, c.phone.Server, string(label)
 	r.Start, r.End = c.before, c.before
 	if c.before == 0 {
 		r.Start, r.End = c.Sent.Sub(c.Record.Start).Seconds(), c.Ended.Sub(c.Record.Start).Seconds()

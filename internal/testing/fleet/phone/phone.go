@@ -19,6 +19,7 @@ type Phone struct {
 	Name string
 	*client.Client
 	Mindful *Mindful // nil for one that knows only what its client does
+	Server  string   // the only one of its log that it asks, if it is tied to one
 }
 
 // Observer makes calls for any number of phones at once.
