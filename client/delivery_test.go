@@ -239,6 +239,19 @@ func TestASleeperAsksABusyLogLessAndLessOften(t *testing.T) {
 	})
 }
 
+func TestOneReplyThatTookAnHourDoesNotMakeLookupsEndless(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		p := d.phone()
+		p.network = new(requests).over(time.Hour, healthy)
+		expectRefusal(t, second(p.Lookup(ctx, []byte("alice"))))
+		time.Sleep(2 * time.Hour)
+		p.network = new(requests).over(0, func(string) error { return errors.New("connection refused") })
+		if took := timed(func() { expectRefusal(t, second(p.Lookup(ctx, []byte("alice")))) }); took > 30*time.Second {
+			t.Errorf("it gave up after %v", took)
+		}
+	})
+}
+
 func TestHintBeyondThePatienceIsPassedOn(t *testing.T) {
 	run(t, func(t *testing.T, d *directory) {
 		p, sent := d.phone(), new(requests)

@@ -34,6 +34,8 @@ const (
 	// waiting for up to 300 ms. A hedge within that time would be one more handshake, and those alone could keep
 	// every server's queue full long after the burst that filled it.
 	settling = 500 * time.Millisecond
+	// longestTrip is the most that a round trip counts for. One that spans the app's suspension can seem to take hours.
+	longestTrip = 5 * time.Second
 	// leastSilence is how long a log goes unheard before the client asks whether it has retired.
 	leastSilence = time.Second
 )
@@ -111,7 +113,7 @@ func During(ctx context.Context, call Effort) context.Context {
 // Begin starts an allowance of time. The label, unless it is nil, tells which replicas to ask.
 func (n *Network) Begin(ctx context.Context, log *Log, e Effort, label []byte, order Order) *Delivery {
 	usual, hedge := log.Health.begin(e)
-	retrying := max(n.options.ReadPatience, 4*usual)
+	retrying := max(n.options.ReadPatience, 4*min(usual, longestTrip))
 	waiting := retrying
 	call, _ := ctx.Value(callKey{}).(Effort)
 	call = max(e, call)
