@@ -299,7 +299,9 @@ func TestLateCopyIsNotCalledClosedWhenTheLogComesBack(t *testing.T) {
 				d.logs[1].put("alice", user("true"))
 				d.retire(0)
 				owner.monitor()
-				d.logs[0].down = false
+				if d.logs[0].down = false; d.logs[0].tombstoned("alice") {
+					check(t, owner.Acknowledge(ctx, owner.alarmed(client.LieCopy)))
+				}
 				for range 2 {
 					if owner.monitor().Closed(0) {
 						t.Fatal("the owner has closed a log in whose move its label went missing")

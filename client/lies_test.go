@@ -168,6 +168,26 @@ func TestAMissingCopyIsAnAlarmAfterAnUpdateHasWrittenOverIt(t *testing.T) {
 	}
 }
 
+func TestALogThatComesBackIsHeldToItsTombstone(t *testing.T) {
+	for name, copiedBy := range map[string]kt.Size{"no copy": 0, "a copy after the final record": 10} {
+		t.Run(name, func(t *testing.T) {
+			run(t, func(t *testing.T, d *directory) {
+				owner := d.phone()
+				owner.update("alice", "true")
+				d.declare()
+				d.logs[0].put("alice", tombstone(d.logs[1], copiedBy))
+				d.finish()
+				d.logs[1].put("alice", user("true"))
+				d.logs[1].Advance(10, 0)
+				d.retire(0)
+				owner.monitor()
+				d.logs[0].down = false
+				owner.alarmed(client.LieCopy)
+			})
+		})
+	}
+}
+
 func TestWrongCopyIsAnAlarmUntilAcknowledged(t *testing.T) {
 	moves := map[string]func(*directory){
 		"another value": func(d *directory) { d.moveAs("alice", user("forged")) },

@@ -26,3 +26,15 @@ first takes the absence, by the same function as when its own search finds one.
 
 That raises no alarm which a `Monitor` at the time of the update's search would not have raised. The update's search is verified, and waits for the same record of the final head, so its head has every copy. The alarm needs the device to
 have verified a value in the log before, and an honest operator copies every such label. After a recovery, a first version that is later than the notice's `filled_by` is a caveat, and that rule still comes first. No check is dropped.
+
+## A log that comes back
+
+Seeds 57,701 and 58,031 then failed, also on 9e9f646. The tombstone says that there was nothing to copy, and a contact is told that the label is absent. The copy comes later, the log retires, and the owner takes the copy. When the log comes back, the owner reads
+that tombstone and did not judge it.
+
+It now does what it still can. No release writes a tombstone with nothing to copy except as a label's first version, so any other is `LieCopy`. And the tombstone is noted like any that an owner meets, so one that promised its copy for after the record of the
+final head is an alarm too.
+
+One case is left. If the log that comes back has no tombstone at all, and the copy was late, the owner has forgotten too much to tell. It then calls that history unverified for good, as the manual says.
+
+Seed 70,147 was no lie. One reply that had been held for a long time counted as the usual round trip, and a lookup waits for four of those, so it never seemed to end. A round trip now counts for 5 s at most.

@@ -82,7 +82,7 @@ func (d *draft) take(version kt.Version, stored []byte, at kt.Position) error {
 	case d.here().Copy == state.CopySkipped:
 		// The log is back, and tells what the device missed. The account has moved on since.
 		if value.Kind == chain.KindTombstone {
-			d.here().Copy = state.CopyNone
+			d.takeLateTombstone(version, value.Tombstone)
 		} else if verdict != update.Familiar && !content.Same(d.Last) {
 			d.report(news)
 		}
@@ -112,6 +112,15 @@ func (d *draft) takeTombstone(version kt.Version, tombstone chain.Tombstone) {
 		d.Leave(tombstone, state.CopyDue)
 		d.r.note(d.Label, state.Contact{Versions: uint64(version) + 1, Tombstone: tombstone}) // for reportLateCopies
 	}
+}
+
+// takeLateTombstone checks what it still can of a tombstone whose copy the owner has taken already.
+func (d *draft) takeLateTombstone(version kt.Version, tombstone chain.Tombstone) {
+	d.here().Copy = state.CopyNone
+	if version > 0 && tombstone.CopiedBy == 0 { // so phones that followed it could be told that the label is absent
+		d.report(state.Notice{Version: version, Lie: state.LieCopy})
+	}
+	d.r.note(d.Label, state.Contact{Versions: uint64(version) + 1, Tombstone: tombstone}) // for reportLateCopies
 }
 
 func (d *draft) takeValue(news state.Notice, content update.Content, verdict update.Verdict) {
