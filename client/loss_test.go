@@ -265,6 +265,26 @@ func TestALostSignUpIsNoAlarmAfterTheRecoveredLogRetires(t *testing.T) {
 }
 
 // The new log lacks the label when the notice says that it is filled, and adds the right value later.
+func TestALostSignUpThatIsSavedAgainIsNoAlarm(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		kept := d.fork()
+		p := d.phone(withRecoveryKey)
+		p.update("alice", "lost")
+		kept.postNotice(*kept.abandon(), offlineKey)
+		kept.migrate()
+		kept.logs[2].record(chain.TopicRecovery, kept.logs[1], kept.files[archive.NoticeName].Data)
+		kept.retire(1)
+		p.d = kept
+		p.restart()
+		if err := second(p.Update(ctx, []byte("alice"), []byte("lost"))); !api.Is(err, api.Conflict) {
+			t.Fatal(err)
+		}
+		p.update("alice", "lost")
+		p.expect("alice", "lost", 1)
+		check(t, second(p.Monitor(ctx)))
+	})
+}
+
 func TestACopyThatComesAfterTheNoticeIsReported(t *testing.T) {
 	run(t, func(t *testing.T, d *directory) {
 		owner := d.phone(withRecoveryKey)

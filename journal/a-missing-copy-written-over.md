@@ -25,7 +25,10 @@ An update already stores each absence that it meets where it expected a copy, am
 first takes the absence, by the same function as when its own search finds one.
 
 That raises no alarm which a `Monitor` at the time of the update's search would not have raised. The update's search is verified, and waits for the same record of the final head, so its head has every copy. The alarm needs the device to
-have verified a value in the log before, and an honest operator copies every such label. After a recovery, a first version that is later than the notice's `filled_by` is a caveat, and that rule still comes first. No check is dropped.
+have verified a value in the log before, and an honest operator copies every such label. No check is dropped.
+
+Our first version, and its review, missed one thing, and seed 105,674 accused an honest log. After a recovery the absence may be an admitted loss. That `Monitor` would have called it a caveat, because the device still had the value in doubt, but the doubt ends when
+the owner saves the value again. So the absence is not taken if a recovery may have lost something that the device saw, and it has read nothing of the label in any log since. Only then can the last value that it verified be from before the recovery.
 
 ## A log that comes back
 

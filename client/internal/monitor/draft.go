@@ -17,6 +17,8 @@ type draft struct {
 	notices []state.Notice
 	// recoveredBy is the size by which a recovery promised version 0, until that is read. It is otherwise zero.
 	recoveredBy kt.Size
+	// sawAbsent says that an update met an absence here that no recovery explains. It may have written over it since.
+	sawAbsent bool
 }
 
 // here returns the track for the round's log.
@@ -42,8 +44,8 @@ func (d *draft) learn(u *kt.Updated) error {
 		d.report(state.Notice{Caveat: state.CaveatReverted})
 		t.Copy, d.Last = state.CopyNone, update.Content{Kind: update.Absent}
 	}
-	if d.recoveredBy = 0; t.Copy == state.CopyPossible && d.Writes.SawAbsent(t.Log) {
-		d.takeAbsence() // which an update met, and has since written over
+	if d.recoveredBy = 0; t.Copy == state.CopyPossible && d.sawAbsent {
+		d.takeAbsence()
 	}
 	for i, stored := range u.Values {
 		if err := d.take(u.First+kt.Version(i), stored, u.Position); err != nil {

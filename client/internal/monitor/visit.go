@@ -39,6 +39,7 @@ func (o *Owner) visit(r *Round, a *state.Account) *visit {
 	if v.here().Copy == state.CopyPossible && a.Last.Kind == update.Value {
 		v.recoveredBy = r.State.Recovery.FilledBy(r.Log.ID)
 	}
+	v.sawAbsent = a.Writes.SawAbsent(r.Log.Index) && (r.State.Recovery.Lossless() || !unreadBefore(a, r.Log.Index))
 	r.visits = append(r.visits, v)
 	r.find(v)
 	return v

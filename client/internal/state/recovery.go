@@ -46,6 +46,9 @@ func (r *Recovery) Number() uint64 {
 	return r.Notice.Number
 }
 
+// Lossless reports that no recovery can have taken back anything that the device has seen.
+func (r *Recovery) Lossless() bool { return r.Notice == nil || len(r.Heads) == 0 && !r.Notice.Diverged }
+
 // Lists reports whether the last notice ends a log.
 func (r *Recovery) Lists(log kt.Hash) bool {
 	return r.Notice != nil && slices.ContainsFunc(r.Notice.Ends, func(end chain.End) bool { return end.Log == log })
