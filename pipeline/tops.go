@@ -17,8 +17,8 @@ const (
 	// expected to, and again each time that count has grown fourfold. The count is the same whichever labels were looked up.
 	firstFetch  = 128
 	fetchGrowth = 4
-	// A top grows by branches once it is too long for one reply. One is fetched for every branchUses answers, which adds
-	// a tenth to their bytes meanwhile. At once, all edges would ask for 128 MiB in the same second.
+	// A top grows by branches once it is too long for one reply. One branch of one top is fetched for every branchUses
+	// answers, which adds a tenth to their bytes meanwhile. At once, all edges would ask for 128 MiB in the same second.
 	branchUses = 512
 	// deepening is the most levels that a top grows by at once, since none is of use until all have come.
 	deepening = 4
@@ -37,6 +37,7 @@ type tops struct {
 	byName    map[kt.TopName]*namedTop
 	frontiers map[string]*frontier // by replica, as of its last answer
 	swept     time.Time
+	rested    int // answers since the last branch was fetched
 }
 
 type namedTop struct {
@@ -127,7 +128,8 @@ func (t *tops) use(replica string, names []kt.TopName) (wanted []fetch) {
 		f = newFrontier(t.find(names, cmp.Or(f, noFrontier).named))
 		t.frontiers[replica] = f
 	}
-	for _, n := range f.named {
+	t.rested++
+	for _, n := range slices.Backward(f.named) { // the later a top, the sooner it goes
 		n.uses++
 		if n.uses < n.due || n.fetching {
 			continue
@@ -157,10 +159,13 @@ func (t *tops) plan(n *namedTop) (depth uint8) {
 		return 0
 	case has < kt.WholeTopDepth:
 		return min(worth, kt.WholeTopDepth)
-	case t.held()+nodeBytes<<depth > t.memory:
+	case t.rested >= branchUses && t.held()+nodeBytes<<depth > t.memory:
 		return 0
 	}
-	n.due, n.held = n.uses+branchUses, nodeBytes<<depth
+	if n.due = n.uses + 1; t.rested < branchUses {
+		return 0
+	}
+	t.rested, n.held = 0, nodeBytes<<depth
 	return depth
 }
 
@@ -243,7 +248,7 @@ func (t *tops) keep(f fetch, reply *api.Reply) {
 	case f.top == nil || top.Shape().Depth >= f.top.Shape().Depth:
 		f.top, f.deeper, f.held = top, nil, nodeBytes<<top.Shape().Depth
 		if top.Shape().Depth >= kt.WholeTopDepth {
-			f.due = min(f.due, f.uses+branchUses)
+			f.due = f.uses + 1
 		}
 	}
 }

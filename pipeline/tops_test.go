@@ -113,6 +113,29 @@ func TestATopGrowsByBranchesAsFarAsTheTreeAndTheMemoryAllow(t *testing.T) {
 	}
 }
 
+func TestTopsThatFallDueTogetherTakeTurns(t *testing.T) {
+	const answers = 100 * branchUses
+	kept, names := newTops(4<<30), []kt.TopName{{1}, {2}, {3}}
+	kept.use("replica", names)
+	top, err := kt.ParseTop(newFullTree(kt.WholeTopDepth).whole(kt.WholeTopDepth))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, n := range kept.byName {
+		n.top, n.uses = top, 1<<17
+	}
+	fetched := map[kt.TopName]int{}
+	for range answers {
+		for _, q := range kept.use("replica", names) {
+			fetched[q.name]++
+			kept.keep(q, nil)
+		}
+	}
+	if len(fetched) != 1 || fetched[names[2]] != answers/branchUses {
+		t.Errorf("the branches fetched were %v", fetched)
+	}
+}
+
 func (f fullTree) whole(depth int) []byte {
 	encoded := []byte{byte(depth), 0, 0, 0, 0, 0, 0, 0, 0, 0, 1}
 	for _, node := range f[1<<depth : 2<<depth] {
