@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/replica/cell"
 	"keyferry.example/keyferry/internal/replica/follow"
 	"keyferry.example/keyferry/internal/replica/query"
 	"keyferry.example/keyferry/internal/replica/read"
@@ -40,6 +41,9 @@ func (s *session) Open(ctx context.Context, q *query.Query, v *follow.View, size
 	earlier := s.holdings.past.Load()
 	if !earlier.Of(storeOf(v)) || s.past.Open(earlier, size, &s.present, &q.Turn) != nil {
 		return read.Readers{}, read.ErrNotHeld
+	}
+	if q.Lane == cell.Background {
+		s.past.Fetch = func(queries []kt.PathQuery, paths []kt.Path) error { return s.fetchPaths(ctx, v, queries, paths) }
 	}
 	s.history.Open(&s.present, q.Label, s)
 	return read.Readers{Log: s.past.Log(), Prefix: &s.past, Label: &s.history}, s.fetchValues(ctx, v)
@@ -100,8 +104,6 @@ func (s *session) fetchValues(ctx context.Context, v *follow.View) error {
 	if q.Op != api.OpOwnerClose { // the answer shows one entry's versions
 		added := s.history.Position(first)
 		request.Last, request.Start = added.Size(), kt.Some(max(added, 1)-1)
-	} else if s.present.Count()-int(first) > protocol.MostExcerptVersions {
-		return read.ErrNotHeld
 	}
 	q.Turn.End()
 	body := protocol.Blob(request.Encode())
@@ -112,6 +114,30 @@ func (s *session) fetchValues(ctx context.Context, v *follow.View) error {
 		}
 		return err
 	})
+}
+
+// fetchPaths asks a replica for those in entries that the past lacks. They are a hundredth of such a
+// proof's paths, and each entry costs the replica's whole cell several milliseconds.
+func (s *session) fetchPaths(ctx context.Context, v *follow.View, queries cell.PathQueries, paths []kt.Path) error {
+	if len(queries) > cell.MostWholePaths {
+		return read.ErrNotHeld
+	}
+	q, unknown := s.query, false
+	q.Turn.End()
+	err := s.holdings.router.CallHolder(ctx, v, q, func(holder string, limit time.Duration) error {
+		err := queries.Ask(ctx, s.holdings.net, holder, paths, limit)
+		if unknown = cell.WholePaths.Unknown(err); unknown { // that replica is well, and can answer the whole query
+			return nil
+		}
+		return err
+	})
+	switch {
+	case err != nil:
+		return err
+	case unknown:
+		return read.ErrNotHeld
+	}
+	return q.Turn.Begin()
 }
 
 // Step implements present.Earlier. It evaluates the VRF only as a last resort.

@@ -5,6 +5,7 @@ import (
 	"context"
 
 	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/replica/cell"
 	"keyferry.example/keyferry/internal/replica/follow"
 	"keyferry.example/keyferry/internal/replica/query"
 	"keyferry.example/keyferry/internal/replica/read"
@@ -37,4 +38,21 @@ func (r *Replica) serveExcerpt(ctx context.Context, request *protocol.Blob) (*pr
 		return nil, err
 	}
 	return protocol.NewExcerpt(readers.Label, q.OwnerClose.Start.Value), v.Store.Err()
+}
+
+// serveWholePaths implements cell.WholePaths.
+func (r *Replica) serveWholePaths(ctx context.Context, queries *cell.PathQueries) (*protocol.Blob, error) {
+	v, err := r.follower.Await(ctx, queries.Size(), follow.LagLimit)
+	if err != nil {
+		return nil, err
+	}
+	turn := r.env.Scheduler.Turn(ctx, admission.Monitor)
+	defer turn.End()
+	if err := turn.Begin(); err != nil {
+		return nil, err
+	}
+	var prefix cell.Reader
+	prefix.Reset(ctx, r.cell, v.Store.Log(), v.Disk(), cell.Background, &turn)
+	answer, err := queries.Answer(&prefix)
+	return answer, cmp.Or(v.Store.Err(), err)
 }

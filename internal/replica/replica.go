@@ -106,6 +106,7 @@ func (r *Replica) handle(mux *rpc.Mux) {
 	r.follower.Relay(mux)
 	protocol.Ask.HandleFrom(mux, r.router.ServeAsk)
 	protocol.ReadExcerpt.Handle(mux, r.serveExcerpt)
+	cell.WholePaths.Handle(mux, r.serveWholePaths)
 	reservedCall.Handle(mux, r.serveReserved)
 	protocol.RootAt.Handle(mux, r.serveRootAt)
 	protocol.Put.HandleFrom(mux, r.admitPut)

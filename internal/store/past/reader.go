@@ -18,6 +18,9 @@ type Present interface {
 
 // Reader reads for one proof at a time, and keeps its buffers for the next.
 type Reader struct {
+	// Fetch, if it is set, reads the paths in entries that are not held. Close unsets it.
+	Fetch func([]kt.PathQuery, []kt.Path) error
+
 	past    *Past
 	log     logReader
 	size    kt.Size
@@ -32,7 +35,7 @@ type Reader struct {
 }
 
 // The other sources of a path's upper hashes.
-const fromPresent, fromTiles = -1, -2
+const fromPresent, fromTiles, fromElsewhere = -1, -2, -3
 
 // Open readies r for a confirmed size. The caller must call Close.
 func (r *Reader) Open(p *Past, size kt.Size, present Present, turn *admission.Turn) error {
@@ -47,7 +50,7 @@ func (r *Reader) Open(p *Past, size kt.Size, present Present, turn *admission.Tu
 
 // Close drops what r holds of the past.
 func (r *Reader) Close() {
-	r.past, r.present, r.turn, r.log = nil, nil, nil, logReader{run: r.log.run}
+	r.Fetch, r.past, r.present, r.turn, r.log = nil, nil, nil, nil, logReader{run: r.log.run}
 	for i := range r.tiles {
 		r.tiles[i].block.from = nil
 	}
@@ -59,7 +62,7 @@ func (r *Reader) Log() kt.LogReader { return &r.log }
 // Err returns ErrNotHeld if the log could not be read.
 func (r *Reader) Err() error { return r.log.err }
 
-// ReadPaths implements kt.PrefixReader. If an entry is not held, it fails before it has hashed anything.
+// ReadPaths implements kt.PrefixReader. If it can neither read nor fetch an entry, it fails before it has hashed anything.
 func (r *Reader) ReadPaths(queries []kt.PathQuery, paths []kt.Path) error {
 	r.frontier, r.columns = kt.SearchEntries(&r.log, r.size, r.past.Window), r.columns[:0]
 	table := &r.past.table
@@ -71,6 +74,8 @@ func (r *Reader) ReadPaths(queries []kt.PathQuery, paths []kt.Path) error {
 		case found:
 		case r.past.has(entry):
 			column = fromTiles
+		case r.Fetch != nil:
+			column = fromElsewhere
 		default:
 			return ErrNotHeld
 		}
@@ -87,7 +92,28 @@ func (r *Reader) ReadPaths(queries []kt.PathQuery, paths []kt.Path) error {
 			r.turn.Yield()
 		}
 	}
-	return nil
+	return r.fetch(queries, paths)
+}
+
+// fetch comes last, since the present does not keep a size for long.
+func (r *Reader) fetch(queries []kt.PathQuery, paths []kt.Path) error {
+	var lacking []kt.PathQuery
+	for i, column := range r.columns {
+		if column == fromElsewhere {
+			lacking = append(lacking, queries[i])
+		}
+	}
+	if len(lacking) == 0 {
+		return nil
+	}
+	fetched := make([]kt.Path, len(lacking))
+	err := r.Fetch(lacking, fetched)
+	for i, column := range r.columns {
+		if column == fromElsewhere {
+			paths[i], fetched = fetched[0], fetched[1:]
+		}
+	}
+	return err
 }
 
 // runs yields the bounds of those queries that have one key and one source.
@@ -122,6 +148,8 @@ func (r *Reader) prefetch(queries []kt.PathQuery, columns []int) {
 func (r *Reader) readRun(queries []kt.PathQuery, paths []kt.Path, columns []int) (err error) {
 	ended := 0
 	switch columns[0] {
+	case fromElsewhere:
+		return nil
 	case fromPresent:
 		return r.present.ReadPaths(queries, paths)
 	case fromTiles:

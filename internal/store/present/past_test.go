@@ -201,7 +201,7 @@ func TestEarlierPathsAreAReplicas(t *testing.T) {
 		config := m.config()
 		config.Window = window
 		s := must(m.load(config))
-		p, _, err := m.buildPast(s, wholeReach, 2*i+1, 100, honest)
+		p, _, err := m.buildPast(s, past.Reach{Distinguished: 1000, Stride: 1 << (i % 2)}, 2*i+1, 100, honest)
 		must(0, err)
 		m.advance(s, 5, 20<<i)
 		var (
@@ -217,6 +217,7 @@ func TestEarlierPathsAreAReplicas(t *testing.T) {
 			}
 			got, want := make([]kt.Path, len(queries)), make([]kt.Path, len(queries))
 			now.OpenTree(s, size)
+			earlier.Fetch = (&reference{model: m}).ReadPaths
 			must(0, errors.Join(earlier.Open(p, size, &now, nil), earlier.ReadPaths(queries, got), (&reference{model: m}).ReadPaths(queries, want)))
 			for i := range got {
 				if !slices.Equal(got[i].Siblings, want[i].Siblings) || got[i].HasLeaf != want[i].HasLeaf || got[i].Leaf != want[i].Leaf {

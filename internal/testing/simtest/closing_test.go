@@ -1,6 +1,7 @@
 package simtest
 
 import (
+	"bytes"
 	"slices"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/platform/wire"
+	"keyferry.example/keyferry/internal/replica/cell"
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt"
@@ -29,29 +31,31 @@ func (c *cluster) sleepThrough(label string, pause time.Duration, values ...stri
 	return owner
 }
 
-func TestLookupServersCloseTheOwnersThatTheirPastCovers(t *testing.T) {
+func TestLookupServersCloseOwnersAndFetchOnlyWhatTheyLack(t *testing.T) {
 	c := start(t, 8, withLookups)
 	many := []string{"a", "b", "c", "d", "e", "f", "g", "h"}
 	cases := []struct {
-		name     string
-		owner    *client.Client
-		told     []string
-		passedOn bool
+		name, label string
+		owner       *client.Client
+		told        []string
+		lacked      bool // are some of the entries that it needs
 	}{
-		{"one version in a window", c.sleepThrough("quiet", 20*time.Second, "a", "b"), []string{"a", "b"}, false},
-		{"erased after the seal", c.sleepThrough("erased", 20*time.Second, "secret"), []string{"", "", ""}, false}, // its copy, and the mark
-		{"several in a window", c.sleepThrough("steady", 5*time.Second, many[:3]...), many[:3], false},
-		{"closer together than the past's entries", c.sleepThrough("busy", 0, many...), many, true},
+		{"one version in a window", "quiet", c.sleepThrough("quiet", 20*time.Second, "a", "b"), []string{"a", "b"}, false},
+		{"erased after the seal", "erased", c.sleepThrough("erased", 20*time.Second, "secret"), []string{"", "", ""}, false}, // its copy, and the mark
+		{"several in a window", "steady", c.sleepThrough("steady", 5*time.Second, many[:3]...), many[:3], false},
+		{"closer together than the past's entries", "busy", c.sleepThrough("busy", 0, many...), many, true},
 	}
 	c.Sleep(100 * time.Second)
 	c.migrate("old", move.Pace{})
 	c.mustErase("erased")
 	c.Sleep(5 * time.Second)
 	for _, test := range cases {
-		fetched, passedOn := false, false
+		fetched, lacked, passedOn := false, false, false
+		keys := kt.NewVRFKey(kt.P256, c.secrets["old"]).Steps([]byte(test.label), []kt.Version{1, 2, 3, 4, 5, 6, 7, 8})
 		c.must(second(test.owner.Refresh(ctx, 0)))
 		c.Net.Intercept = func(m sim.Message) bool {
 			fetched = fetched || m.Method == protocol.ReadExcerpt.Name
+			lacked = lacked || m.Method == cell.WholePaths.Name && slices.ContainsFunc(keys, func(s kt.Step) bool { return bytes.Contains(m.Body, s.Key[:]) })
 			passedOn = passedOn || m.Method == protocol.Ask.Name && m.To.Role == layout.Replica && isClosingOfAUser(m.Body)
 			return true
 		}
@@ -60,9 +64,30 @@ func TestLookupServersCloseTheOwnersThatTheirPastCovers(t *testing.T) {
 		for _, change := range report.Changes {
 			told = append(told, string(change.Value))
 		}
-		if err != nil || !report.Closed(0) || !slices.Equal(told, test.told) || !fetched || passedOn != test.passedOn {
-			t.Errorf("%s: told of %q, with %v; fetched %v, passed on %v", test.name, told, err, fetched, passedOn)
+		if err != nil || !report.Closed(0) || !slices.Equal(told, test.told) || !fetched || lacked != test.lacked || passedOn {
+			t.Errorf("%s: told of %q, with %v; fetched values %v and paths %v, passed on %v", test.name, told, err, fetched, lacked, passedOn)
 		}
+	}
+}
+
+func TestAnOwnerWhoMissedMoreThanOneExcerptIsClosedByLookupServers(t *testing.T) {
+	const missed = 140 * api.MaxUpdateValues
+	c := start(t, 8, withLookups)
+	owner := c.sleepThrough("busy", 0)
+	for known := kt.Version(0); known < missed; known += api.MaxUpdateValues {
+		update := kt.UpdateRequest{Label: []byte("busy"), Greatest: kt.Some(known), Values: slices.Repeat([][]byte{chain.Value{Bytes: []byte("a")}.Encode()}, api.MaxUpdateValues)}
+		c.must(second(c.RoundTrip(ctx, "old-lookup-1", &api.Request{Op: api.OpUpdate, Body: update.Encode()})))
+	}
+	c.migrate("old", move.Pace{})
+	c.must(second(owner.Refresh(ctx, 0)))
+	c.Net.Intercept = func(m sim.Message) bool {
+		if m.Method == protocol.Ask.Name && m.To.Role == layout.Replica && isClosingOfAUser(m.Body) {
+			t.Errorf("%s passed a page on", m.From.Name)
+		}
+		return true
+	}
+	if report, err := owner.Monitor(ctx); err != nil || !report.Closed(0) || len(report.Changes) != missed {
+		t.Errorf("told of %d versions, with %v", len(report.Changes), err)
 	}
 }
 

@@ -16,17 +16,12 @@ import (
 // the holder of its label.
 var ReadExcerpt = rpc.Method[Blob, Excerpt]{Name: "excerpt", Callers: []layout.Role{layout.Lookup}}
 
-// An excerpt is not made for more versions or bytes of values than this.
-const (
-	MostExcerptVersions = 1024
-	mostExcerptBytes    = 1 << 20
-)
+// An excerpt ends after this many versions, or bytes of values. A page of closing seldom shows more.
+const mostExcerptVersions, mostExcerptBytes = 1024, 1 << 20
 
-// Excerpt is the versions that a label has gained since some entry, and the steps of their ladders.
+// Excerpt is the first versions that a label has gained since some entry, and the steps of their ladders.
 type Excerpt struct {
-	// TooLong says that the excerpt is empty, and the holder should answer the request itself.
-	TooLong bool
-
+	partial  bool // it lacks the last versions, so a lookup server of 0.3.0 must not use it
 	first    kt.Version
 	versions []excerptVersion // from first on
 	steps    []kt.Step        // in order of version
@@ -43,20 +38,15 @@ type excerptVersion struct {
 func NewExcerpt(label kt.LabelReader, start kt.Position) *Excerpt {
 	count := label.Count()
 	first := sort.Search(count, func(v int) bool { return label.Position(kt.Version(v)) > start })
-	if count-first > MostExcerptVersions {
-		return &Excerpt{TooLong: true}
-	}
 	e, size := &Excerpt{first: kt.Version(first)}, 0
 	ladders := kt.AppendLadder(nil, kt.Version(max(first, 1)-1))
-	for v := e.first; int(v) < count; v++ {
+	for v := e.first; int(v) < min(count, first+mostExcerptVersions) && size < mostExcerptBytes; v++ {
 		opening, value, _ := label.Value(v)
 		size += len(value)
-		if size > mostExcerptBytes {
-			return &Excerpt{TooLong: true}
-		}
 		e.versions = append(e.versions, excerptVersion{label.Position(v), label.Commitment(v), opening, slices.Clone(value)})
 		ladders = kt.AppendLadder(ladders, v)
 	}
+	e.partial = first+len(e.versions) < count
 	slices.Sort(ladders)
 	for _, v := range slices.Compact(ladders) {
 		step := label.Step(v)
@@ -67,7 +57,7 @@ func NewExcerpt(label kt.LabelReader, start kt.Position) *Excerpt {
 
 // Code implements wire.Message.
 func (e *Excerpt) Code(c *wire.Codec) {
-	c.Bool(&e.TooLong)
+	c.Bool(&e.partial)
 	wire.Uint(c, &e.first)
 	wire.Slice(c, &e.versions, func(v *excerptVersion, c *wire.Codec) {
 		wire.Uint(c, &v.position)
