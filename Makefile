@@ -9,8 +9,10 @@ PORTABLE := GOEXPERIMENT=nosimd
 
 # These packages' tests compute for many minutes under the race detector, and spend nearly all of that on
 # one goroutine. So `make test` runs them without it, and `make test-long` with it.
-HEAVY := ./kt/... ./internal/store/... ./internal/sequencer/... ./internal/retire/... ./internal/testing/simtest/...
+HEAVY := ./kt/... ./internal/store/... ./internal/sequencer/... ./internal/retire/... ./internal/testing/simtest/... ./client/internal/update
 OTHERS = $(filter-out $(shell go list $(HEAVY)),$(shell go list ./...))
+# Under the race detector every test program, and every node that a test stops, would otherwise sleep for a second as it ends.
+export GORACE ?= atexit_sleep_ms=0
 
 .PHONY: build test test-others test-heavy test-long test-sdk test-chart test-upgrade lint sim-long model
 
