@@ -63,7 +63,7 @@ func New(env *role.Env, o Options) (*Server, error) {
 	// An epoch's work comes all at once, and updates and lookups near the fence wait for it. It gets half of the cores.
 	storage := newStorage(env, held, present.Config{
 		Bits: log.PartitionBits, Window: config.Window, Budget: o.Budget - cacheBytes, TrailBytes: cacheBytes / 4 * 3,
-		Workers: (workers + 1) / 2, Loaders: workers,
+		Workers: (workers + 1) / 2, Loaders: workers, Applied: env.Scheduler.Applied,
 	})
 	s := &Server{env: env, follower: follow.New(env, locator, follow.Options{Configuration: config, Storage: storage})}
 	s.router = route.New(env, route.Options{

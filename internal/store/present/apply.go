@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"keyferry.example/keyferry/internal/host"
@@ -29,13 +28,8 @@ func (s *Store) Apply(e *epoch.Epoch) error {
 		return nil
 	}
 	changed := make([][]int, len(e.Slices)) // shards, by partition
-	var polled atomic.Int64                 // the uptime of the last yield
-	polled.Store(int64(s.host.Uptime()))
 	err := host.Each(s.host, len(e.Slices), s.workersFor(e), func(p int) (err error) {
-		if last, now := polled.Load(), int64(s.host.Uptime()); now-last > int64(applySlice) && polled.CompareAndSwap(last, now) {
-			s.host.Yield()
-			polled.Store(int64(s.host.Uptime()))
-		}
+		defer s.endStep(s.host.Uptime())
 		changed[p], err = s.applyLeaves(epoch.Partition(p), e, c.kept)
 		return cmp.Or(err, s.applyWrites(epoch.Partition(p), e))
 	})
@@ -47,8 +41,11 @@ func (s *Store) Apply(e *epoch.Epoch) error {
 	return s.fail(s.checkBudget())
 }
 
-// applySlice is how long an epoch may keep lookups unseen. The runtime alone looks for them every 10 ms.
-const applySlice = 2 * time.Millisecond
+func (s *Store) endStep(began time.Duration) {
+	if s.config.Applied != nil {
+		s.config.Applied(s.host.Uptime() - began)
+	}
+}
 
 // leavesPerWorker is about as many as repay starting a task.
 const leavesPerWorker = 256

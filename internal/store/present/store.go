@@ -43,6 +43,8 @@ type Config struct {
 	TrailBytes int64
 	// Workers is how many cores one epoch may keep busy, and Loaders how many Load may.
 	Workers, Loaders int
+	// Applied, if set, is told how long each step of an epoch took. It may wait, since no lock is then held.
+	Applied func(used time.Duration)
 }
 
 // shardBits returns how many leading bits of a key, or of a label's hash, choose its shard.

@@ -169,6 +169,30 @@ func TestLookupsKeepUpBesideLongStepsOfBulkWork(t *testing.T) {
 	}
 }
 
+// Lookups take 60% of the core, and the epoch is 100 ms of work.
+func TestAnEpochLetsLookupsGoFirstButEndsInAFlood(t *testing.T) {
+	const capacity, steps, step = int(time.Second / lookupCost / 4), 40, 2500 * time.Microsecond
+	beside := func(rate int) (lookups outcome, took time.Duration) {
+		c, edge := newCore(t), edgeToken()
+		c.run(t, c.offer(rate, 400*time.Millisecond, &lookups, func() error { return c.serve(admission.Lookup, edge, 1, 4*lookupCost) }), func(context.Context) error {
+			began := c.Uptime()
+			for range steps {
+				c.compute(step)
+				c.Applied(step)
+			}
+			took = c.Uptime() - began
+			return nil
+		})
+		return lookups, took
+	}
+	if lookups, _ := beside(capacity * 6 / 10); lookups.refused > 0 || lookups.longest > 6*step {
+		t.Errorf("lookups came to %+v", lookups)
+	}
+	if _, took := beside(2 * capacity); took > 5*steps*step {
+		t.Errorf("in a flood the epoch took %v", took)
+	}
+}
+
 func TestAStallRefusesNothing(t *testing.T) {
 	c := newCore(t)
 	var o outcome

@@ -14,8 +14,8 @@ const (
 	// A slice is how long bulk work computes between two polls of the network, and so about the longest
 	// that it holds up a lookup. A poll costs some tens of microseconds.
 	shortSlice, longSlice = 250 * time.Microsecond, 2 * time.Millisecond
-	// While lookups wait, bulk work has one part in keptPart of one core.
-	keptPart = 4
+	// While lookups wait, bulk work has one part in keptPart of one core, and an epoch one in epochPart of each of its own.
+	keptPart, epochPart = 4, 3
 	// A server counts as answering lookups for this long after one.
 	lookupMemory = time.Second
 	// resumePatience is the longest wait of work that has begun.
@@ -166,23 +166,29 @@ func (t *Turn) Yield() {
 	if s.turns.lookupsAt(t.since) {
 		slice = shortSlice
 	}
-	if time.Duration(s.turns.unpolled.Add(int64(used))) >= slice {
-		s.turns.unpolled.Store(0)
-		s.host.Yield()
-		t.since = s.host.Uptime()
-	}
-	if s.gate.awaited() > 0 {
-		s.standBack(min(used, longestCharge))
+	if s.giveWay(used, slice, keptPart*s.cores) {
 		t.since = s.host.Uptime()
 	}
 }
 
-// standBack sleeps until no lookup waits at the gate. To yield instead would keep the processor: the runtime
-// takes tasks from a busy one's queue only if the network has none for it, and a task that yields is always there.
-// So that a flood of lookups stops nothing for good, all turns together keep a part of one core.
-func (s *Scheduler) standBack(used time.Duration) {
-	limit := used * time.Duration(keptPart*s.cores-1)
-	_ = s.gate.cleared.Until(context.Background(), s.host, limit, func() bool { return s.gate.awaited() == 0 }) // either way it goes on
+// giveWay ends a step of long work, and reports whether it has waited. It polls the network once in each slice,
+// and sleeps while any lookup waits at the gate. So that a flood stops nothing for good, it keeps one part in some of the time.
+//
+// To yield and not sleep would keep the processor. The runtime takes tasks from a busy one's queue only if
+// the network has none for it, and a task that yields is always there.
+func (s *Scheduler) giveWay(used, slice time.Duration, parts int) (waited bool) {
+	unawaited := func() bool { return s.gate.awaited() == 0 }
+	if unawaited() && time.Duration(s.turns.unpolled.Add(int64(used))) >= slice {
+		s.turns.unpolled.Store(0)
+		s.host.Yield()
+		waited = true
+	}
+	if unawaited() {
+		return waited
+	}
+	limit := min(used, longestCharge) * time.Duration(parts-1)
+	_ = s.gate.cleared.Until(context.Background(), s.host, limit, unawaited) // either way it goes on
+	return true
 }
 
 // End lets another task compute. It does nothing to a turn that has not begun.
@@ -215,6 +221,9 @@ func (s *Scheduler) Apply(apply func() error) error {
 	defer s.setApplying(false)
 	return apply()
 }
+
+// Applied lets lookups go first after a step of an epoch, which has taken some time. The caller holds no lock that they need.
+func (s *Scheduler) Applied(used time.Duration) { s.giveWay(used, longSlice, epochPart) }
 
 func (s *Scheduler) setApplying(applying bool) {
 	s.turns.Lock()
