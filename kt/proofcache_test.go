@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -71,12 +72,14 @@ func TestLabelsAskedForOnceDisplaceNothing(t *testing.T) {
 func TestLongProofsDoNotTakeACachePastItsBudget(t *testing.T) {
 	const budget, labels = 128 << 10, 24
 	cache, log := kt.NewProofCache(budget), newLog()
-	for range 255 {
-		for i := range labels {
-			log.Put(fmt.Append(nil, i), []byte("v"))
-		}
-		log.Commit(time.Millisecond)
+	for i := range labels { // version 255 has a ladder with nine absent keys, and each is proved in all eight entries
+		log.Put(fmt.Append(nil, i), slices.Repeat(list("v"), 128)...)
 	}
+	log.Commit(time.Millisecond)
+	for i := range labels {
+		log.Put(fmt.Append(nil, i), slices.Repeat(list("v"), 128)...)
+	}
+	log.Advance(254, time.Millisecond)
 	for i := range 3 * labels {
 		must(searchWith(cache, new(int), log, kt.SearchRequest{Label: fmt.Append(nil, i/3)}))
 	}
