@@ -61,11 +61,11 @@ func (s *Store) workersFor(e *epoch.Epoch) int {
 // slack gives each shard a share, from 0 to 1, that is far from its neighbours'.
 func slack(shard int) float64 { return float64(uint16(shard*40503)) / (1 << 16) }
 
-// tolerance scales the garbage that a shard may have. It is from 1 to 2, and falls to a third of that
-// as the store fills, since memory is then dearer than time.
-func (s *Store) tolerance(shard int) float64 {
+// tolerance scales the garbage that a shard may have, by the memory that is to spare. It is from 1 to 2
+// in a store with a twelfth free, and falls to a third of that, or rises to some most.
+func (s *Store) tolerance(shard int, most float64) float64 {
 	spare := 1 - float64(s.Bytes())/float64(s.config.Budget)
-	return (1 + slack(shard)) * min(max(12*spare, 1./3), 1)
+	return (1 + slack(shard)) * min(max(12*spare, 1./3), most)
 }
 
 // applyLeaves inserts a partition's leaves, and returns the shards that they went into.
@@ -95,7 +95,7 @@ func (s *Store) insert(index int, entry stamp, leaves []kt.Leaf, kept []stamp) e
 	case err != nil:
 	case shard.crowded(slack(index)) || size != shard.bucketSize && (int(entry)+index)%resizeEpochs == 0:
 		shard.layOut(size, append(slices.Clip(kept), entry))
-	case shard.littered(s.tolerance(index)):
+	case shard.littered(s.tolerance(index, 4)):
 		shard.pack(horizonOf(kept))
 	}
 	s.bytes.Add(shard.bytes() - before)
@@ -133,7 +133,7 @@ func (s *Store) applyWrites(p epoch.Partition, e *epoch.Epoch) error {
 	}
 	extra := s.bits - s.config.Bits
 	for index := int(p) << extra; index < int(p+1)<<extra; index++ {
-		if table := &s.tables[index]; table.littered(s.tolerance(index), (int(e.Position)+int(p)+index)%compactEpochs == 0) {
+		if table := &s.tables[index]; table.littered(s.tolerance(index, 1), (int(e.Position)+int(p)+index)%compactEpochs == 0) {
 			before := table.bytes()
 			table.compact(kt.Size(s.floor.Load()), space)
 			s.bytes.Add(table.bytes() - before)

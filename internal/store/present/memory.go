@@ -22,7 +22,8 @@ func grow[T any](s []T, more int) []T {
 	if length <= cap(s) {
 		return s[:length]
 	}
-	longer := allocate[T](length, length+max(length/8, min(length, leastGrowth)))
+	// It is soon replaced, and a huge page would keep the system from taking the hole back.
+	longer := make([]T, length, length+max(length/8, min(length, leastGrowth)))
 	copy(longer, s)
 	return longer
 }
