@@ -60,13 +60,20 @@ func TestReadersRunBesideTheWriter(t *testing.T) {
 	var readers sync.WaitGroup
 	for range 60 {
 		size := m.frontier.Size
-		want := must(m.prove(s, 0, size, 0))
+		var wants [3][]byte
+		for label := range wants {
+			wants[label] = must(m.prove(s, label, size, 0))
+		}
 		e, head := m.commit(m.writes(80)...)
-		readers.Go(func() {
-			if got, err := prove(s, 0, kt.Step{}, size, 0); err != nil || !slices.Equal(got, want) {
-				t.Errorf("the proof at size %d changed: %v", size, err)
-			}
-		})
+		for i := range 2 * len(wants) { // two for each label, which share its trails
+			readers.Go(func() {
+				for range 4 {
+					if got, err := prove(s, i/2, kt.Step{}, size, 0); err != nil || !slices.Equal(got, wants[i/2]) {
+						t.Errorf("a proof at size %d changed: %v", size, err)
+					}
+				}
+			})
+		}
 		must(0, m.follow(s, e, head))
 		readers.Wait()
 	}
