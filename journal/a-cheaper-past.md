@@ -55,9 +55,22 @@ We reasoned about these, and built none.
 | A fourth tier for the new log | It would save perhaps 35 µs of a sleeper, for 1.5 GB of memory and more work in each epoch of the move. |
 | Keep the table down to the buckets, as changes | 3.7 GB more, and a second read that would cost what it saves. |
 | Build the new log's table again as that log grows | Only two or three of its 12 paths are at distinguished entries with many leaves, and the cache now has those. |
-| Have replicas take the sleepers that lookup servers refuse | In the wave the old replicas spent 2,200 core-seconds, mostly we think on 102,000 questions that were passed to them. At 20 ms each, 27 cores would add 8% to the rate that we want. |
 
 We did try better compression again, at full depth. Of a closing's 76 kB, 55.3 are distinct, and Snappy leaves 57.1. Its slower modes leave 57.4 and 56.9. Fewer bytes need fewer paths.
+
+## The replicas' part
+
+In the wave the old replicas spent 2,200 core-seconds, which is 1.1 ms a sleeper. We first put that down to a lookup server that was killed. Then we counted, in a drill of 60,000 sleepers:
+
+| | Requests | Paths | Of those, not held | Entries that no other phone wants | Of those, not held |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| Passed on, for want of an entry | 66 | 25,199 | 262 | 7,102 | 108 |
+| Passed on, since the owner missed over 1,024 versions | 24 | | | | |
+
+So one sleeper in a thousand sent a replica a hundred such entries, for want of two. At full size that is 400,000 entries, each of which takes the roots of all 256 partitions. At a few milliseconds each, they would explain most of the figure.
+A lookup server now fetches just the paths that it lacks, and takes a long excerpt a part at a time (0fb7127). In the same drill the replicas then answered no question. They still send earlier values, for 61% of sleepers.
+
+We had meant to have idle replicas take the sleepers that lookup servers refuse. At 20 ms or more each, 27 cores would add 8% to the rate that we want, and delay the values that most sleepers wait for. We did not build it.
 
 ## Around the proof
 
@@ -75,4 +88,4 @@ Medians of three runs side by side with 9e9f646, on a shared machine at a load a
 | A contact, a day later | 725 | 160 | 1,484 | 331 |
 | The tombstone | 751 | 414 | 1,531 | 940 |
 
-So the past takes half as long. But it was only about 1.7 ms of a sleeper's 8. The rest is tokens, TLS, copying, the present and the replicas.
+So the past takes half as long. But by our estimate it was only 1.7 ms of a sleeper's 8. The rest is tokens, TLS, copying, the present and the replicas' part.
