@@ -64,6 +64,8 @@ type Request struct {
 	// Both are for a server, which learns them from the wire. A Transport ignores them.
 	Short bool
 	Tops  kt.HeldTops
+	// Landmarks is the same for the requests of a batch that close a sealed log. It goes no further than the first server.
+	Landmarks kt.HeldTops
 	// Progress, if set, may be called by a Transport each time that ProgressStep more bytes of the
 	// reply have arrived. The client then waits on for a long reply, and does not ask for it twice.
 	Progress func()

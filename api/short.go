@@ -23,7 +23,8 @@ func (r *Reply) Decode(op Op, encoding string, body []byte) (err error) {
 	case encoding != ShortEncoding:
 		r.Body = body
 	case op == OpBatch:
-		r.Body, err = expandBatch(body, MaxReply)
+		r.Body = body
+		_, err = r.ExpandBatch(nil)
 	default:
 		r.Body = body
 		err = r.ExpandSearch(nil)
@@ -70,7 +71,14 @@ func AppendShortBatch(out []byte, tops [][]byte, results []BatchResult) []byte {
 	return AppendCompact(out, AppendBatchResults(body, results))
 }
 
-func expandBatch(short []byte, limit int) ([]byte, error) {
+// ExpandBatch restores the plain answer to a batch, given the landmarks that its request listed. It returns those that it names.
+func (r *Reply) ExpandBatch(landmarks []*kt.Top) (named []kt.TopName, err error) {
+	r.Body, err = expandBatch(r.Body, MaxReply, landmarks, &named)
+	r.Short = false
+	return named, err
+}
+
+func expandBatch(short []byte, limit int, landmarks []*kt.Top, named *[]kt.TopName) ([]byte, error) {
 	body, err := Expand(short, limit)
 	if err != nil {
 		return nil, err
@@ -84,14 +92,18 @@ func expandBatch(short []byte, limit int) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	if !slices.ContainsFunc(results, func(r BatchResult) bool { return r.Short }) { // as in monitoring, whose answers are the longest
+	if !slices.ContainsFunc(results, func(r BatchResult) bool { return r.Short }) {
 		return in, nil
 	}
 	for i := range results {
 		r := &results[i]
 		if r.Short {
+			held, before := tops, len(*named)
+			if *named = kt.LandmarkNames(*named, r.Body); len(*named) > before {
+				held = landmarks
+			}
 			r.Short = false
-			r.Body, err = kt.ExpandSearch(r.Body, tops, limit)
+			r.Body, err = kt.ExpandSearch(r.Body, held, limit)
 		}
 		limit -= len(r.Body)
 		if err != nil || limit < 0 {

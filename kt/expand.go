@@ -28,14 +28,20 @@ type expander struct {
 
 var expanders = sync.Pool{New: func() any { return new(expander) }}
 
-// ExpandSearch returns the draft's bytes for a response of SearchShort, given the tops that the request
+// ExpandSearch returns the draft's bytes for a response of SearchShort or OwnerCloseShort, given the tops that the request
 // listed. It checks no proof, and its only error is ErrMalformed, also for more than limit bytes.
 func ExpandSearch(short []byte, held []*Top, limit int) ([]byte, error) {
 	x, _ := expanders.Get().(*expander)
 	defer x.release()
 	x.in = reader{rest: short}
-	x.readNames(held)
+	closing := skipClosingForm(&x.in)
+	if !closing {
+		x.readNames(held)
+	}
 	x.out = append(x.out, readOpaque[uint32](&x.in)...)
+	if closing {
+		x.readNames(held)
+	}
 	proofs := readNumber[uint8](&x.in)
 	x.out = append(x.out, proofs)
 	x.readKeys()
@@ -43,7 +49,7 @@ func ExpandSearch(short []byte, held []*Top, limit int) ([]byte, error) {
 		x.expandPrefixProof()
 		x.in.require(len(x.out) <= limit)
 	}
-	x.expandRest()
+	x.expandRest(closing)
 	x.in.require(len(x.out) <= limit)
 	if err := x.in.end(); err != nil {
 		return nil, err
@@ -54,6 +60,21 @@ func ExpandSearch(short []byte, held []*Top, limit int) ([]byte, error) {
 // TopNames appends the names of the frontier's tops, from a short response that expands.
 func TopNames(names []TopName, short []byte) []TopName {
 	return readVector[uint8](&reader{rest: short}, names, readTopName)
+}
+
+// LandmarkNames is TopNames for a response of OwnerCloseShort. It appends none for any other.
+func LandmarkNames(names []TopName, short []byte) []TopName {
+	in := reader{rest: short}
+	if !skipClosingForm(&in) {
+		return names
+	}
+	readOpaque[uint32](&in)
+	return readVector[uint8](&in, names, readTopName)
+}
+
+func skipClosingForm(in *reader) (found bool) {
+	in.rest, found = bytes.CutPrefix(in.rest, []byte{closingForm})
+	return found
 }
 
 func (x *expander) release() {
@@ -154,8 +175,8 @@ func (t *trail) readPath(in *reader, key *SearchKey, top *Top) (path Path) {
 }
 
 // expandRest restores the prefix roots and the InclusionProof.
-func (x *expander) expandRest() {
-	if len(x.tops) == 0 {
+func (x *expander) expandRest(closing bool) {
+	if len(x.tops) == 0 || closing {
 		x.out = append(x.out, x.in.take(uint64(len(x.in.rest)))...)
 		return
 	}

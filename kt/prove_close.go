@@ -60,6 +60,7 @@ func (p *Prover) planClosing(start Optional[Position], passed, known uint64) (en
 	room := maxVector - bits.Len64(uint64(p.size)) - 1 // for the descent to one more entry
 	opened = known
 	shown = p.closeOwner(start, passed, func(at Position, count uint64) bool {
+		p.notePassed(at)
 		for end = at; opened < count; opened++ {
 			_, value, _ := r.label.Value(Version(opened))
 			valueBytes += len(value)

@@ -22,9 +22,10 @@ const (
 // TopCache keeps the upper levels of each frontier entry's prefix tree, which take a path for each
 // two nodes to read. It is safe for concurrent use.
 type TopCache struct {
-	depth   int
-	kept    [64]atomic.Pointer[prefixTop] // by the entry's place on the frontier
-	reading atomic.Bool                   // a deep one, by its paths
+	depth     int
+	kept      [64]atomic.Pointer[prefixTop] // by the entry's place on the frontier
+	landmarks landmarkTops
+	reading   atomic.Bool // a deep one, by its paths
 }
 
 type prefixTop struct {
@@ -43,8 +44,12 @@ func TopNamesAt(log LogReader, size Size) (names []TopName) {
 	return names
 }
 
-// Top answers with a top of the frontier, or ErrNotFound if none has that name.
+// Top answers with a top of the frontier, or if the source is closing with that of a landmark.
+// It returns ErrNotFound if none has that name.
 func (p *Prover) Top(out []byte, source *Source, q TopRequest, cache *TopCache) ([]byte, error) {
+	if source.Closing {
+		return cache.appendLandmark(out, source, q.Name)
+	}
 	for full := range fullSubtrees(source.Head.Size) {
 		switch {
 		case nameOf(source.Log.Subtree(full.level, full.index)) != q.Name:

@@ -146,8 +146,14 @@ func (r *recorder) appendProof(out []byte) ([]byte, error) {
 		return nil, ErrTooLarge
 	}
 	out = appendVector[uint8](out, r.timestamps, appendNumber)
+	if r.short.closing != nil && (len(r.lookups) == 0 || max(len(r.versions), len(r.short.landmarks)) > maxVector) {
+		r.short.on = false
+	}
 	if lead := r.short.lead; r.short.on {
 		binary.BigEndian.PutUint32(out[lead-4:], uint32(len(out)-lead))
+		if r.short.closing != nil {
+			out = r.appendLandmarks(out)
+		}
 	}
 	out, err := r.appendPrefixProofs(append(out, byte(len(r.proofEnds))))
 	if err != nil {
@@ -165,7 +171,7 @@ func (r *recorder) appendProof(out []byte) ([]byte, error) {
 			out = append(out, entry.PrefixRoot[:]...)
 		}
 	}
-	if r.short.on && len(r.short.tops) > 0 {
+	if r.short.on && len(r.short.tops) > 0 && r.short.closing == nil {
 		return r.shortenLog(out), nil
 	}
 	return proveLog(out, r.source.Log, r.subtrees, r.audited, r.source.Head.Size, r.leaves), nil

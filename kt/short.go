@@ -42,6 +42,9 @@ type shortener struct {
 	lead   int        // where the draft's first bytes start
 	tops   []TopShape // by full subtree, if the response names them; zero for a top that is not held
 	trails []trail    // by planned version
+
+	closing   HeldTops   // if the response names landmarks in place of the frontier
+	landmarks []Position // those, as tops has them
 }
 
 // SearchShort is Search, with the response in the short form.
@@ -73,8 +76,12 @@ func (s *shortener) appendNames(out []byte, source *Source, held HeldTops) []byt
 
 // topAt returns one more than the index of an entry's top, and its depth, or zeros if it is not held.
 func (s *shortener) topAt(size Size, p Position) (number, depth int) {
-	number = bits.OnesCount64(uint64(p.Size()))
-	if len(s.tops) == 0 || !size.onFrontier(p) || s.tops[number-1].Depth == 0 {
+	if s.closing != nil {
+		number = slices.Index(s.landmarks, p) + 1
+	} else if len(s.tops) > 0 && size.onFrontier(p) {
+		number = bits.OnesCount64(uint64(p.Size()))
+	}
+	if number == 0 || s.tops[number-1].Depth == 0 {
 		return 0, 0
 	}
 	return number, int(s.tops[number-1].Depth)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -126,4 +127,42 @@ func FuzzShortForm(f *testing.F) {
 		_, _ = kt.ParseTop(in)
 		shortSearch(new(kt.Prover), nil, log, kt.SearchRequest{Label: []byte("0"), Last: 5}, in)
 	})
+}
+
+func TestAShortClosingExpandsToTheDraftsBytes(t *testing.T) {
+	r, log, prover, cache := rand.New(rand.NewPCG(3, 4)), newLog(), new(kt.Prover), kt.NewTopCache(6)
+	var tops []*kt.Top
+	var plainBytes, shortBytes int
+	for log.Size() < 700 {
+		for range 1 + r.IntN(30) {
+			grow(r, log, 300)
+		}
+		for range 20 {
+			q := kt.OwnerCloseRequest{Label: fmt.Append(nil, r.IntN(1+r.IntN(2)*400)), Last: kt.Size(r.IntN(int(log.Size()) + 1))}
+			source, label := log.Readers(q.Label)
+			source.Closing = true
+			plain, refusal := prover.OwnerClose(nil, source, q, label)
+			response, short, err := prover.OwnerCloseShort([]byte("before"), source, q, label, kt.ListTops(tops))
+			got := bytes.TrimPrefix(response, []byte("before"))
+			names := kt.LandmarkNames(nil, got)
+			if plainBytes, shortBytes = plainBytes+len(plain), shortBytes+len(got); short {
+				got, err = kt.ExpandSearch(got, tops, len(plain))
+			}
+			if !bytes.Equal(got, plain) || (err == nil) != (refusal == nil) {
+				t.Fatalf("at size %d, %+v expanded to other bytes: %v", log.Size(), q, err)
+			}
+			for _, name := range names {
+				if r.IntN(3) > 0 || slices.ContainsFunc(tops, func(top *kt.Top) bool { return top.Name() == name }) {
+					continue
+				}
+				top := must(kt.ParseTop(must(prover.Top(nil, source, kt.TopRequest{Name: name}, cache))))
+				if tops = append(tops[max(len(tops)-200, 0):], top); top.Name() != name {
+					t.Fatalf("at size %d, a landmark has another's top", log.Size())
+				}
+			}
+		}
+	}
+	if t.Logf("%d bytes of %d", shortBytes, plainBytes); shortBytes > plainBytes*6/10 {
+		t.Error("the landmarks saved little")
+	}
 }

@@ -53,12 +53,13 @@ type Options struct {
 
 // Transport is an api.Transport. It is safe for concurrent use.
 type Transport struct {
-	options Options
-	pipes   *rpc.Client
-	http    *api.HTTPTransport
-	tops    *tops
-	ctx     context.Context // of the fetches of tops
-	cancel  context.CancelFunc
+	options   Options
+	pipes     *rpc.Client
+	http      *api.HTTPTransport
+	tops      *tops
+	landmarks landmarks
+	ctx       context.Context // of the fetches of tops
+	cancel    context.CancelFunc
 }
 
 // New returns a transport that has no connections yet.
@@ -98,8 +99,12 @@ func (t *Transport) RoundTrip(ctx context.Context, replica string, request *api.
 		Compact: !t.options.Plain, Short: !t.options.Plain,
 	}
 	held := noFrontier
-	if q.Op == api.OpSearch {
+	switch q.Op {
+	case api.OpSearch:
 		held = t.tops.at(replica)
+		q.Tops = held.list
+	case api.OpBatch:
+		held = t.landmarks.offer()
 		q.Tops = held.list
 	}
 	const framing = 64
@@ -146,6 +151,14 @@ func mayPassAlone(op api.Op, refusal *api.Error) bool {
 // expand restores the draft's bytes, and starts to fetch the tops that have now been named often enough.
 func (t *Transport) expand(replica string, request *api.Request, reply *api.Reply, held *frontier) error {
 	reply.Short = false
+	if request.Op == api.OpBatch {
+		named, err := reply.ExpandBatch(held.held)
+		for _, wanted := range t.landmarks.use(named) {
+			q := kt.TopRequest{Name: wanted.name, TopShape: kt.TopShape{Depth: kt.LandmarkDepth}}
+			go func() { t.landmarks.keep(wanted, t.fetch(replica, request.Token, q, true)) }()
+		}
+		return err
+	}
 	if request.Op != api.OpSearch {
 		return reply.Decode(request.Op, api.ShortEncoding, reply.Body)
 	}
@@ -154,13 +167,13 @@ func (t *Transport) expand(replica string, request *api.Request, reply *api.Repl
 		return err
 	}
 	for _, wanted := range t.tops.use(replica, kt.TopNames(make([]kt.TopName, 0, 64), short)) {
-		go t.fetch(replica, request.Token, wanted)
+		go func() { t.tops.keep(wanted, t.fetch(replica, request.Token, wanted.request(), false)) }()
 	}
 	return nil
 }
 
 // fetch reports no failure, since a missing top only makes answers longer.
-func (t *Transport) fetch(replica, token string, wanted fetch) {
-	reply, _ := t.options.Others.RoundTrip(t.ctx, replica, &api.Request{Op: api.OpTop, Body: wanted.request().Encode(), Token: token})
-	t.tops.keep(wanted, reply)
+func (t *Transport) fetch(replica, token string, q kt.TopRequest, landmark bool) *api.Reply {
+	reply, _ := t.options.Others.RoundTrip(t.ctx, replica, &api.Request{Op: api.OpTop, Body: q.Encode(), Token: token, Closing: landmark})
+	return reply
 }

@@ -79,7 +79,7 @@ func (h *holdings) share() (share epoch.Share) {
 func readsPresent(q *query.Query, size kt.Size) bool {
 	switch q.Op {
 	case api.OpTop:
-		return true
+		return !q.Closing
 	case api.OpHead:
 		return present.Reaches(q.Head.Last, size)
 	case api.OpSearch:

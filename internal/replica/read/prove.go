@@ -21,6 +21,7 @@ type proving struct {
 	label   kt.LabelReader
 	draft   []byte
 	tops    *kt.TopCache
+	short   bool // an owner's closing is in the short form
 }
 
 // Prove answers a query at a head that v has reached. An update is own if it added the versions shown.
@@ -63,7 +64,9 @@ func (r *Path) prove(ctx context.Context, q *query.Query, v *follow.View, at kt.
 	if q.NeedsHolder() && !q.Writes() && (q.Op != api.OpSearch || q.Search.Version.Set) {
 		r.Questions.Add(1)
 	}
+	p.short = false
 	reply.Body, reply.Absent, err = p.write(q, own, out)
+	reply.Short = reply.Short || p.short
 	if err = cmp.Or(v.Store.Err(), p.session.Judge(err)); err != nil {
 		return api.Reply{}, refusal(err)
 	}
@@ -94,6 +97,10 @@ func (p *proving) run(q *query.Query, own bool, out []byte) (body []byte, absent
 	case api.OpOwnerMonitor:
 		body, err = p.OwnerMonitor(out, &p.source, q.OwnerMonitor, p.label)
 	case api.OpOwnerClose:
+		if q.Short && len(q.Landmarks) > 0 && q.NeedsHolder() { // all phones share the answers about reserved labels
+			body, p.short, err = p.OwnerCloseShort(out, &p.source, q.OwnerClose, p.label, q.Landmarks)
+			break
+		}
 		body, err = p.OwnerClose(out, &p.source, q.OwnerClose, p.label)
 	case api.OpContactMonitor:
 		body, err = p.ContactMonitor(out, &p.source, q.Contact, p.label)

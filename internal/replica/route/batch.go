@@ -104,7 +104,7 @@ func (b *batch) parseAll(whole *api.Request, grant *query.Grant) (valid []int, e
 	b.queries, b.results = make([]*query.Query, len(requests)), make([]api.BatchResult, len(requests))
 	for i := range requests {
 		requests[i].Closing, b.queries[i] = requests[i].Closing || whole.Closing, new(query.Query)
-		requests[i].Short, requests[i].Tops = whole.Short, whole.Tops
+		requests[i].Short, requests[i].Tops, requests[i].Landmarks = whole.Short, whole.Tops, whole.Landmarks
 		err := b.queries[i].Parse(&requests[i], grant, &b.Placement)
 		switch {
 		case err != nil:

@@ -121,8 +121,11 @@ func (p *piped) admit(q *api.PipedRequest, bytes int) (err error) {
 		Op: p.op, Body: q.Body, MinSize: kt.Size(q.MinSize), Nonce: q.Nonce,
 		Closing: q.Closing, ThenSearch: q.ThenSearch && q.Op == api.OpUpdate, Short: q.Short, Crossing: q.Crossing,
 	}
-	if q.Op == api.OpSearch {
+	switch q.Op {
+	case api.OpSearch:
 		p.request.Tops = q.Tops
+	case api.OpBatch:
+		p.request.Landmarks = q.Tops
 	}
 	return p.reserve(account, bytes)
 }

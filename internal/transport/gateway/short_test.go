@@ -69,3 +69,32 @@ func TestAnswersShrinkAlikeWhateverOthersLookUp(t *testing.T) {
 		t.Errorf("an answer's length tells what was looked up before: %v", lengths)
 	}
 }
+
+func TestAnEdgeComesToCloseASealedLogInFewerBytes(t *testing.T) {
+	log := kttest.New(kt.Ed25519, 1, time.Hour)
+	for i := range 400 {
+		if log.Put(fmt.Append(nil, i), []byte("value")); i >= 300 {
+			log.Commit(10 * time.Minute)
+		}
+	}
+	closing, tops := kt.OwnerCloseRequest{Label: []byte("7")}, kt.NewTopCache(8)
+	source, label := log.Readers(closing.Label)
+	source.Closing = true
+	r := newRig(t, 1<<30, func(_ context.Context, q *api.Request, _ *token.Pass, out []byte) (reply api.Reply, err error) {
+		if q.Op == api.OpTop && q.Closing {
+			reply.Body, err = new(kt.Prover).Top(out, source, must(kt.ParseTopRequest(q.Body)), tops)
+			return reply, err
+		}
+		reply.Body, reply.Short, err = new(kt.Prover).OwnerCloseShort(nil, source, closing, label, q.Landmarks)
+		return api.Reply{Body: api.AppendShortBatch(out, nil, []api.BatchResult{{Reply: reply}}), Short: true}, err
+	})
+	want := api.AppendBatchResults(nil, []api.BatchResult{{Reply: api.Reply{Body: must(new(kt.Prover).OwnerClose(nil, source, closing, label))}}})
+	var first, sent int
+	batch := api.Request{Op: api.OpBatch, Body: api.EncodeBatch([]api.Request{{Op: api.OpOwnerClose}}), Received: func(bytes int) { sent = bytes }}
+	r.piped(true)
+	for deadline := time.Now().Add(time.Minute); sent >= first*3/4; first = max(first, sent) {
+		if !bytes.Equal(must(r.send(batch)).Body, want) || time.Now().After(deadline) {
+			t.Fatalf("the answer is not the draft's, or still takes %d bytes of %d", sent, first)
+		}
+	}
+}
