@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -23,6 +24,8 @@ const (
 	readyLimit   = 5 * time.Minute
 	// stopLimit is longer than a node takes to drain.
 	stopLimit = 30 * time.Second
+	// portLimit is far longer than the system takes to close a dead process's sockets.
+	portLimit = 5 * time.Second
 )
 
 var errPortTaken = errors.New("another program has one of its ports")
@@ -150,6 +153,9 @@ func (c *Cluster) Kill(name string) error {
 }
 
 func (c *Cluster) end(ctx context.Context, name string, signals ...syscall.Signal) error {
+	if c.PID(name) == 0 {
+		return nil
+	}
 	for _, s := range signals {
 		_ = c.signal(name, s) // it may have ended already, and the wait below tells
 	}
@@ -158,7 +164,20 @@ func (c *Cluster) end(ctx context.Context, name string, signals ...syscall.Signa
 			return fmt.Errorf("%s is still running: %w", name, err)
 		}
 	}
+	c.awaitPorts(name)
 	return nil
+}
+
+// awaitPorts lets a node start again at once. A process that is killed loses its lock before its sockets.
+func (c *Cluster) awaitPorts(name string) {
+	n := c.Node(name)
+	if n == nil {
+		return
+	}
+	taken := func(address string) bool { return address != "" && !free(address) }
+	for began := time.Now(); slices.ContainsFunc([]string{n.Address, n.Public, n.Metrics}, taken) && time.Since(began) < portLimit; {
+		time.Sleep(pollInterval)
+	}
 }
 
 func (c *Cluster) signal(name string, s syscall.Signal) error {
