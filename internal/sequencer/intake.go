@@ -92,9 +92,6 @@ func (in *intake) headed(late bool) {
 	in.withheld = in.maxBulkBytes() - min(max(share, minBulkBytes), in.maxBulkBytes())
 }
 
-// typicalWrite is a generous guess at the size of an encoded write.
-const typicalWrite = 512
-
 func (l *leader) submit(ctx context.Context, writes *protocol.Writes) (*protocol.Verdicts, error) {
 	if err := l.serving(); err != nil {
 		return nil, err
@@ -106,7 +103,7 @@ func (l *leader) submit(ctx context.Context, writes *protocol.Writes) (*protocol
 		}
 		defer l.intake.bulk.Release()
 	}
-	command := state.AppendCommand(make([]byte, 0, min(len(*writes)*typicalWrite, protocol.MaxSubmit)), &state.Submit{Writes: *writes})
+	command := state.AppendCommand(nil, &state.Submit{Writes: *writes})
 	if len(command) > protocol.MaxSubmit+submitOverhead {
 		return nil, api.Errorf(api.TooLarge, "a batch of writes exceeds %d bytes", protocol.MaxSubmit)
 	}

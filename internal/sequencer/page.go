@@ -37,8 +37,8 @@ func (l *encodedList) add(item wire.Message) {
 	l.items = wire.Append(l.items, item)
 }
 
-// next returns an empty list with room for a little more than this one holds.
-func (l *encodedList) next() encodedList { return encodedList{room: len(l.items) * 9 / 8} }
+// next returns an empty list with room for a quarter more than this one holds. A partition's share varies by an eighth.
+func (l *encodedList) next() encodedList { return encodedList{room: len(l.items) * 5 / 4} }
 
 func (l *encodedList) write(c *wire.Codec) {
 	wire.Uint(c, &l.count)

@@ -100,7 +100,7 @@ func (s *State) openNext() {
 	last := s.open.slices
 	s.open = openEpoch{slices: make([]epoch.Slice, s.Bits.All().Len()), digest: sha256.New()}
 	for p := range last {
-		room := len(last[p].Writes) * 9 / 8
+		room := len(last[p].Writes) * 5 / 4
 		s.open.slices[p] = epoch.Slice{Writes: make([]epoch.Write, 0, room), Leaves: make([]kt.Leaf, 0, room)}
 	}
 }

@@ -61,8 +61,14 @@ const (
 // Writes is a batch to be ordered.
 type Writes []epoch.Write
 
+// typicalWrite is a generous guess at the size of an encoded write.
+const typicalWrite = 512
+
 // Code implements wire.Message.
-func (w *Writes) Code(c *wire.Codec) { wire.Slice(c, (*[]epoch.Write)(w), (*epoch.Write).Code) }
+func (w *Writes) Code(c *wire.Codec) {
+	c.Reserve(min(len(*w)*typicalWrite, MaxSubmit))
+	wire.Slice(c, (*[]epoch.Write)(w), (*epoch.Write).Code)
+}
 
 // Verdict is the fate of one write.
 type Verdict uint8
