@@ -39,6 +39,29 @@ In the same model, two holders get equal demand, and one can serve only 30% of i
 - With 50 ms between probes of a failed peer, a simulated cell's lookups kept waiting for a paused replica. A server does not hedge, so each probe costs one lookup its first time-out. The gap is now a second.
 - A lookup's detour round a slow peer in its cell led back to the same peer, because the choice of cell looked only at failures.
 
+## Levelling, at full size
+
+In [the run on 234 cores](the-whole-story.md) the slowest machines refused while a quarter of all lookup machines' time was idle. We found two causes, and mended them in 0986ee6.
+
+**Sleepers' calls were not timed, and so went to either holder alike.** A shard has a fixed number of sleepers in progress, and they all came to wait at the slowest server. In a model with speeds that differ by half,
+the quickest then worked for 80% of the time. Their waits differ too much to compare, so a caller now counts them. A holder loses bulk calls while it has a quarter more in progress than the other, and every server works for over 99%.
+
+**A lookup left a server only once that was clearly slower, which is once it was full.** It then has no time for its epochs. A busy caller now also keeps a slow mean of how much longer a peer takes than the next, and sheds
+calls from 3% on. The model has 32 edges, packets every 6 ms, and six servers of which the quickest is half as quick again as the slowest:
+
+| Load | Rule | p99, ms | Hedged | The two slowest, busy | The two quickest |
+| ---: | --- | ---: | ---: | ---: | ---: |
+| 85% | Before | 13.5 | 1.5% | 99% | 75% |
+| | Levelled | 11.3 | 0.6% | 96% | 75% |
+| 92% | Before | 16.2 | 2.6% | 99 to 100% | 87% |
+| | Levelled | 12.2 | 0.7% | 96% | 85% |
+
+So most of the gain is in hedges that are no longer sent. The model's servers never stall, and waits there say little until a server is nearly full. Capping each sample at three times the mean made it slightly worse, and we left that out.
+
+The 19 lookups that failed when a server died had another cause. Those that the logs show were refused as behind by their one live holder. A lookup server now passes such a search on to a replica (9dfdb33).
+
 ## What is left
 
 Servers choose by measured wait but do not hedge, since the client above them does. Writes and the mover's work avoid only peers that have failed: a detour would waste the VRF proofs that a cell has precomputed.
+
+Finding a log's leader is still apart, in `rpc.Rotation`. Only one node can answer there, and the others' refusals say which, so a table of waits would add nothing but a risk to the time of a failover.
