@@ -43,7 +43,7 @@ In the same model, two holders get equal demand, and one can serve only 30% of i
 
 In [the run on 234 cores](the-whole-story.md) the slowest machines refused while a quarter of all lookup machines' time was idle. We found two causes, and mended them in 0986ee6.
 
-**Sleepers' calls were not timed, and so went to either holder alike.** A shard has a fixed number of sleepers in progress, and they all came to wait at the slowest server. In a model with speeds that differ by half,
+**Sleepers' calls were not timed, and so went to either holder alike.** A shard has a fixed number of sleepers in progress, so they all come to wait at the slowest server. In a model with speeds that differ by half,
 the quickest then worked for 80% of the time. Their waits differ too much to compare, so a caller now counts them. A holder loses bulk calls while it has a quarter more in progress than the other, and every server works for over 99%.
 
 **A lookup left a server only once that was clearly slower, which is once it was full.** It then has no time for its epochs. A busy caller now also keeps a slow mean of how much longer a peer takes than the next, and sheds
@@ -58,7 +58,7 @@ calls from 3% on. The model has 32 edges, packets every 6 ms, and six servers of
 
 So most of the gain is in hedges that are no longer sent. The model's servers never stall, and waits there say little until a server is nearly full. Capping each sample at three times the mean made it slightly worse, and we left that out.
 
-The 19 lookups that failed when a server died had another cause. Those that the logs show were refused as behind by their one live holder. A lookup server now passes such a search on to a replica (9dfdb33).
+The 19 lookups that failed when a server died had another cause. By the logs, their one live holder was most likely behind, which is why nearly all others in the move failed. A lookup server now passes such a search on to a replica (9dfdb33).
 
 ## What is left
 

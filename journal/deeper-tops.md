@@ -7,7 +7,7 @@ Late in the move a lookup took 8.4 kB, against a target of 6, and [the short for
 ## What the bytes are
 
 We ran the real prover on that model with the tops that an edge really holds, at 6,250 searches a second, in a move of 36,000 leaves a head. A search reads ten entries. It shows each version that exists in the first,
-**but each absent rung of its ladder in all ten**. So its length follows the zeros in the version's number, and the drill's popular labels have many versions. The benchmark's label had few. Bytes of one search:
+**but each absent rung of its ladder in all ten**. So its length follows the zeros in the version's number. The drill updates its popular labels most, so they should have many versions, though we did not count them. Bytes of one search:
 
 | Versions | Head, value and VRF proofs | All, as it was: 18 levels | 20 levels | 22 levels | 20, by lifetime | 22, by lifetime |
 | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
