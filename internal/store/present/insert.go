@@ -29,10 +29,10 @@ func (s *shard) insert(entry stamp, leaves []kt.Leaf, kept []stamp) error {
 		}
 		r.lines.touchInsertions(spots)
 	}
+	changed, first, late := make([]int, 0, 64), len(s.late), grow(s.late, len(leaves))
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	changed, first := make([]int, 0, 64), len(s.late)
-	s.late = grow(s.late, len(leaves))
+	s.late = late
 	for i := range leaves {
 		index := s.nodeOf(&leaves[i].Key)
 		place := &s.buckets[s.bucketOf(index)]

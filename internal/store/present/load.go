@@ -163,6 +163,7 @@ func (l *loader) loadRecords(shard epoch.Partition, copied *shardCopy) error {
 	const header = len(epoch.LabelHash{}) + 4
 	encoded := copied.records
 	l.tables[shard].loaded = copied.recordsAt
+	l.tables[shard].arena.Expect(len(encoded))
 	space := workspaces.Get().(*workspace)
 	defer workspaces.Put(space)
 	for len(encoded) > 0 {

@@ -83,7 +83,7 @@ func (r *Reader) ReadPaths(queries []kt.PathQuery, paths []kt.Path) error {
 	for i := range queries {
 		q, top := &queries[i], c.tops[r.ranks[i]]
 		switch {
-		case q.Known >= int(bits) && top.Continues(bits.OfKey(&q.Key)):
+		case q.Known >= int(bits) && (i > from || top.Continues(bits.OfKey(&q.Key))):
 			paths[i] = kt.Path{Siblings: paths[i].Siblings[:0]}
 		case top.Descend(&q.Key, &paths[i]):
 			from = i + 1 // trees only grow, so a key's paths that end in the top come before those that do not

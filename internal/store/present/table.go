@@ -193,6 +193,9 @@ func (t *records) littered(tolerance float64, inTurn bool) bool {
 	return float64(t.garbage) > held/2 || inTurn && float64(t.garbage) > held*tolerance/16
 }
 
+// leastBytes is a little less than the labels' latest items take.
+func (t *records) leastBytes() int { return int(max(t.arena.Bytes()-t.garbage, 0)) / 16 * 15 }
+
 // compact copies the records that readers from a size on can meet, and drops the others.
 func (t *table) compact(floor kt.Size, space *workspace) {
 	for _, block := range t.arena.Blocks { // in order, which is several times quicker than as they are needed
@@ -200,6 +203,7 @@ func (t *table) compact(floor kt.Size, space *workspace) {
 		space.lines.touch()
 	}
 	fresh := records{slots: slices.Clone(t.slots), labels: t.labels}
+	fresh.arena.Expect(t.leastBytes())
 	for i, s := range t.slots {
 		if s.after != 0 {
 			fresh.slots[i].after = t.copyTo(&fresh, s.after-1, floor, space) + 1
