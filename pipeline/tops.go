@@ -57,11 +57,12 @@ type namedTop struct {
 type fetch struct {
 	*namedTop
 	kt.TopShape
+	branch bool
 }
 
 // request may take a while over the memory of a deeper top, so no search should wait for it.
 func (f fetch) request() kt.TopRequest {
-	if f.Depth <= kt.WholeTopDepth {
+	if !f.branch {
 		return kt.TopRequest{Name: f.name, TopShape: f.TopShape}
 	}
 	if f.deeper == nil {
@@ -134,39 +135,42 @@ func (t *tops) use(replica string, names []kt.TopName) (wanted []fetch) {
 		if n.uses < n.due || n.fetching {
 			continue
 		}
-		if depth := t.plan(n); depth > 0 {
-			n.fetching, wanted = true, append(wanted, fetch{n, kt.TopShape{Depth: depth, Span: min(depth+1, kt.MaxTopSpan)}})
+		if shape, branch := t.plan(n); shape.Depth > 0 {
+			n.fetching, wanted = true, append(wanted, fetch{n, shape, branch})
 		}
 	}
 	return wanted
 }
 
-// plan returns the depth to ask for, or zero if a top is as deep as it is worth for now.
-func (t *tops) plan(n *namedTop) (depth uint8) {
+// plan returns the shape to ask for, whole or by its next branch. It has no depth if the top is as deep as it is worth for now.
+func (t *tops) plan(n *namedTop) (_ kt.TopShape, branch bool) {
 	var has uint8
 	if n.top != nil {
 		has = n.top.Shape().Depth
 	}
 	worth := min(uint8(bits.Len64(max(n.uses, n.expected))), n.deepest)
+	// Every edge asks for a new top in the same instant, so that comes no longer than a branch.
+	whole := uint8(min(max(bits.Len64(n.uses), kt.BranchLevels), kt.WholeTopDepth))
+	depth := min(worth, has+deepening)
 	n.due = firstFetch
 	for n.due <= n.uses {
 		n.due *= fetchGrowth
 	}
-	switch depth = min(worth, has+deepening); {
+	switch {
 	case n.deeper != nil:
 		depth = n.deeper.Next().Depth
 	case worth <= has || worth == has+1 && worth < n.deepest:
-		return 0
-	case has < kt.WholeTopDepth:
-		return min(worth, kt.WholeTopDepth)
+		return kt.TopShape{}, false
+	case has < whole:
+		return kt.TopShape{Depth: min(worth, whole), Span: min(worth+1, kt.MaxTopSpan)}, false
 	case t.rested >= branchUses && t.held()+nodeBytes<<depth > t.memory:
-		return 0
+		return kt.TopShape{}, false
 	}
 	if n.due = n.uses + 1; t.rested < branchUses {
-		return 0
+		return kt.TopShape{}, false
 	}
 	t.rested, n.held = 0, nodeBytes<<depth
-	return depth
+	return kt.TopShape{Depth: depth}, true
 }
 
 // nodeBytes is the memory for each node of a top's lowest level.
@@ -231,7 +235,7 @@ func (t *tops) keep(f fetch, reply *api.Reply) {
 	var err error
 	switch {
 	case reply == nil:
-	case f.deeper != nil:
+	case f.branch:
 		top, err = f.deeper.Add(reply.Body)
 	default:
 		top, _ = kt.ParseTop(reply.Body)
@@ -247,7 +251,7 @@ func (t *tops) keep(f fetch, reply *api.Reply) {
 		f.deepest = f.top.Shape().Depth // the server gives no more
 	case f.top == nil || top.Shape().Depth >= f.top.Shape().Depth:
 		f.top, f.deeper, f.held = top, nil, nodeBytes<<top.Shape().Depth
-		if top.Shape().Depth >= kt.WholeTopDepth {
+		if top.Shape().Depth >= max(f.Depth, kt.BranchLevels) {
 			f.due = f.uses + 1
 		}
 	}

@@ -49,7 +49,10 @@ func TestANewTopIsFetchedAtOnceAsDeepAsItWillLast(t *testing.T) {
 			}
 		}
 		for _, q := range kept.use("replica", names) {
-			depths[q.name] = q.Depth
+			if q.Depth != min(q.Span-1, kt.BranchLevels) {
+				t.Errorf("a new top was asked for whole as %+v", q.TopShape)
+			}
+			depths[q.name] = q.Span - 1 // which is all that it is worth, however it comes
 		}
 		for range usesAHead - 1 {
 			kept.use("replica", names)
@@ -57,7 +60,7 @@ func TestANewTopIsFetchedAtOnceAsDeepAsItWillLast(t *testing.T) {
 	}
 	for level := range byte(6) {
 		if got := depths[kt.TopName{level, 31>>level | 1}]; got != 10+level {
-			t.Errorf("a top that lasts %d heads was first asked for at depth %d", 1<<level, got)
+			t.Errorf("a top that lasts %d heads was judged worth depth %d", 1<<level, got)
 		}
 	}
 }
