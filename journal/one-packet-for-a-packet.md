@@ -12,7 +12,7 @@ writing and waking. For 128 cores it had to take 37,000. Two things stood out on
 
 - **Every short request goes on the pipeline.** It is marked quick or slow. A slow one leaves with the next search, and so does its answer. Where there are no searches, as among sleepers, slow ones gather for four times as long.
 - **The answers to one packet leave together.** The server used to wait until nothing was in progress on the connection, which an update would never let happen.
-- **The space between packets grows as a server fills.** It is one and a half times the usual answer, at most four round trips and 8 ms. So an idle server keeps its short waits, and a full one gets half the packets.
+- **The space between packets grows as a server fills.** It was at first one and a half times the usual answer, at most four round trips and 8 ms. The figures below are of that rule.
 - **Requests with no token share one account** on all pipelines. Over HTTP each takes a connection, which bounds them. A stranger can use that account up, so an edge then asks over HTTP.
 
 `BenchmarkPipelinePackets` now counts the kernel's segments, bare acknowledgements included, with an update for every 25 searches and one search in 40 waiting for a lease. Single runs on a busy shared machine:
@@ -30,6 +30,9 @@ At full size, early in the move, an old lookup server then took about 33,000 sea
 on reading, writing and waking, from 50. Those runs differ in much else, bytes above all. **So the tunnels' cost was halved, and the process's was not.**
 
 In two small waves side by side on one machine, where packets are cheap, a sleeper cost the servers 1.03 ms against 1.35.
+
+**That rule was too eager.** It took distance for load. Late in that move the median lookup took 8 to 11 ms, while a server's queue averaged half a millisecond and no machine was over 5.7 cores of 8.
+So the space is now two round trips, at most 4 ms, and grows to 8 only as answers come to take 16. A server also holds an answer for 1 ms and not 2, since a search that waits for a lease misses either.
 
 ## What did not pay
 

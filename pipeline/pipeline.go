@@ -37,8 +37,8 @@ type Options struct {
 	Plain bool
 	// Timeout bounds a search, connecting included. It defaults to 2 s.
 	Timeout time.Duration
-	// Gather is the longest that a search waits for others to share its packet. It waits less for a replica that
-	// answers quickly, and not at all on a quiet connection. It defaults to 8 ms.
+	// Gather is the longest that a search waits for others to share its packet. It waits half of that at most
+	// unless the replica has a queue, and not at all on a quiet connection. It defaults to 8 ms.
 	// An update or monitoring may wait four times as long.
 	Gather time.Duration
 	// Memory is about the most bytes of upper hashes to keep, which answers then leave out. Only a busy transport

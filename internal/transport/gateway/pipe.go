@@ -15,7 +15,7 @@ import (
 
 const (
 	// pipeLinger is how long a reply waits for those to the other requests of its packet.
-	pipeLinger = 2 * time.Millisecond
+	pipeLinger = time.Millisecond
 	// dismissalDelay lets a refusal reach the caller before its pipeline is closed.
 	dismissalDelay = 100 * time.Millisecond
 	// pipeUnsent is how far a caller may fall behind with its replies before its requests wait.

@@ -149,7 +149,7 @@ func (call Call) end(f frame) {
 		c.send(f, c.dispatcher.Linger)
 		c.settle(call.packet)
 	case others > 0:
-		c.send(f, slowHold*c.dispatcher.Linger)
+		c.send(f, slowLinger*c.dispatcher.Linger)
 	default:
 		c.send(f, 0)
 	}

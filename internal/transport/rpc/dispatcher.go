@@ -18,6 +18,7 @@ const (
 	// maxIdleWorkers bounds the goroutines that a dispatcher keeps for the sake of their grown stacks.
 	maxIdleWorkers = 256
 	scantShare     = 64 // see Limits
+	slowLinger     = 8  // see Dispatcher
 )
 
 // Clerk is given each request on one connection as it is read, and must not block. An *api.Error
@@ -36,7 +37,7 @@ type Work interface {
 // and answers each when it is ready. Its zero value suits callers that are trusted.
 type Dispatcher struct {
 	// Linger is how long an answer may wait for those to the other requests of its packet.
-	// That of a slow call may wait slowHold times as long, for any other.
+	// That of a slow call may wait slowLinger times as long, for any other.
 	Linger time.Duration
 	// Limits, if set, makes the dispatcher fit for strangers.
 	Limits *Limits

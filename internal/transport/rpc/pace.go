@@ -8,15 +8,15 @@ import (
 const (
 	// periodCalls is how many calls make a period. A pace remembers extremes for one period or two.
 	periodCalls = 256
-	// roundTrips is the most space between packets, in the quickest round trips, unless answers take far longer.
+	// roundTrips is the space between packets, in the quickest round trips, up to half of the longest.
 	// Between machines, where a packet costs as much as a proof, that is milliseconds. On one machine it is a fraction of one.
-	roundTrips = 4
-	// slowHold is how many times as long as a quick call a slow one may wait for company, and so may its answer.
+	roundTrips = 2
+	// slowHold is how many times as long as a quick call a slow one may wait for company.
 	slowHold = 4
 )
 
 // pace spaces out a connection's packets, so that the calls made between two share the second.
-// The space grows with the time that answers take, so a server gets fewer packets as it fills.
+// The space is at least half the time that answers take, so a server gets fewer packets once it has a queue.
 // A packet leaves early once as many calls are in progress as have lately been at once, since callers
 // that each wait for an answer can send no more. So a call that comes alone never waits.
 // A nil pace holds no call back.
@@ -60,7 +60,7 @@ func (p *pace) book() (leaves time.Time, hold time.Duration) {
 	case p.inProgress == max(p.this.inProgress, p.last.inProgress):
 		p.leaves = now
 	case p.leaves.Before(now):
-		space := max(min(roundTrips*min(p.this.took, p.last.took), p.usual*3/2), p.usual/2)
+		space := max(min(roundTrips*min(p.this.took, p.last.took), p.longest/2), p.usual/2)
 		p.leaves = now.Add(max(min(space, p.longest)-now.Sub(p.leaves), 0))
 	}
 	p.this.inProgress = max(p.this.inProgress, p.inProgress)
