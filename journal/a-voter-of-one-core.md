@@ -54,6 +54,16 @@ On one core an epoch shared the processor equally with a batch of proofs and a m
 
 Lookup servers already apply an epoch while the voters do, and pull it straight from the sequencers.
 
+## At full size
+
+The next run had twelve new replicas of one core, and moved 28,000 to 32,000 labels a second at 60%. The lookup servers were holding it back. Three of those replicas' processes took 0.53 to 0.62 core,
+which is about 230 µs a label against 400, and their machines 0.8 to 1.0. Those ten seconds had few merges, and the earlier profile was from later in its move, so that flatters us.
+The VRF is now the largest part, at 29%. Heads were 1.7 s old at p99, and updates took 2.3 to 3.0 s. Their p99 is set by devices that lose a race and write twice, so it needs every head within half a second.
+
+An old replica took 900 major page faults a second, and each stops its only core. We had asked the disk only for small subtrees, taking the large nodes and the index of labels to be too busy to be evicted.
+But Linux [does not see](page-cache.md#why) which mapped pages are busy, and on 4 GB the tree alone is larger than the cache. So an epoch now asks for every page first. We took that cause from arithmetic, and did not isolate it.
+With a partition's whole file evicted, a write in `BenchmarkColdApply` went from 272 and 177 µs to 83 and 74. With it cached and no change in memory yet, it went from 17 and 18 to 21 and 23.
+
 ## What we did not do
 
 | Option | Why not |

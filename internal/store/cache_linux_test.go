@@ -43,12 +43,12 @@ func BenchmarkCache(b *testing.B) {
 	c.lookUp("scrubbed", 5000)
 }
 
-// BenchmarkColdApply applies epochs of a move to a partition of which only the large nodes and the
-// index are cached, with and without prefetching.
+// BenchmarkColdApply applies epochs of a move to a partition whose file is cached, and to one whose file is not.
 func BenchmarkColdApply(b *testing.B) {
 	w, c := newWorkload(), newContent(benchBits, 0)
 	timeApply(b, c, w.past(*benchVersions))
 	c = merged(b, c, benchSize)
+	must(b, c.top().makeGuide())
 	entry := kt.Position(benchSize)
 	for _, cached := range []bool{true, false} {
 		for _, prefetch := range []bool{false, true} {
@@ -56,9 +56,7 @@ func BenchmarkColdApply(b *testing.B) {
 			writes := 0
 			for range 40 {
 				if l := c.top(); !cached {
-					nodes, fronts := l.parts[treeNodes], l.parts[labelFronts]
-					l.file.Evict(0, nodes.to-(nodes.to-nodes.from)/10)
-					l.file.Evict(nodes.to+checked.Stretch, fronts.to-nodes.to-2*checked.Stretch)
+					l.file.Evict(0, l.id.length)
 				}
 				slice, start := w.moveEpoch(benchSize, entry), time.Now()
 				if prefetch {

@@ -39,7 +39,7 @@ type ref uint32
 type region uint8
 
 const (
-	// The few large nodes lie together, so they stay cached however large the file is.
+	// The few large nodes lie together, so they take few pages of the cache.
 	// Each small subtree is contiguous, so a path touches one or two pages that might not be.
 	lower  region = 0b000
 	upper  region = 0b010
@@ -53,8 +53,6 @@ const (
 )
 
 func (in region) ref(place int) ref { return ref(in)<<regionShift | ref(place) }
-
-func (in region) isLower() bool { return in == lower || in == deltaLower }
 
 // bytes returns how far a ref can reach into the region.
 func (in region) bytes() int64 {

@@ -2,6 +2,7 @@ package prefix
 
 import (
 	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/store/checked"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -10,11 +11,11 @@ import (
 // advice, so it verifies nothing, and a descent that meets nonsense just ends.
 
 const (
-	// bytesPerLeaf is about the most that a small subtree takes in a file, for each of its leaves.
-	bytesPerLeaf = 112
-	// usualFork is the length of a fork with five spans.
-	usualFork = 2*edgeSize + 5*spanSize
-	cacheLine = 64
+	// bytesPerLeaf is more than a small subtree takes in a file, for each of its leaves.
+	bytesPerLeaf = 128
+	// A fork's length depends on its spans.
+	usualFork, longFork = 2*edgeSize + 5*spanSize, 2*edgeSize + 16*spanSize
+	cacheLine           = 64
 )
 
 // descent is how far one key has come.
@@ -25,6 +26,8 @@ type descent struct {
 	count   uint32
 	patched uint8
 	record  []byte // about as long as it is, once it has been found
+	// The disk was last asked for the records between these.
+	askedFrom, askedTo ref
 }
 
 // Prefetch brings in the records that inserting some leaves will read. Only the writer may call it.
@@ -42,14 +45,14 @@ func (t *Tree) Prefetch(leaves []kt.Leaf) {
 			ready, cold = t.stepAll(ready, cold)
 		}
 		for i := range cold {
-			host.Prefetch(t.subtree(&cold[i]))
+			t.ask(&cold[i])
 		}
 		ready, cold = cold, ready
 	}
 }
 
-// stepAll takes each descent one record further. It moves to cold those that come to a small subtree
-// which lies apart from the records before it, and so may not be in the system's cache.
+// stepAll takes each descent one record further. It moves to cold those that come to a part of a file which
+// they have not asked for. Linux does not see which mapped pages are busy, so it may have evicted any.
 func (t *Tree) stepAll(ready, cold []descent) (stillReady, nowCold []descent) {
 	for i := range ready {
 		d := &ready[i]
@@ -59,9 +62,9 @@ func (t *Tree) stepAll(ready, cold []descent) (stillReady, nowCold []descent) {
 	t.touched += touch(ready)
 	stillReady = ready[:0]
 	for i := range ready {
-		switch d, parent := &ready[i], ready[i].ref; {
+		switch d := &ready[i]; {
 		case !d.step():
-		case d.ref.region().isLower() && !d.ref.justBefore(parent):
+		case d.ref.region() != memory && (d.ref < d.askedFrom || d.ref >= d.askedTo):
 			cold = append(cold, *d)
 		default:
 			stillReady = append(stillReady, *d)
@@ -108,17 +111,14 @@ func (d *descent) step() bool {
 	return d.count > 0
 }
 
-// justBefore reports whether a record may be in the stretch of file that ends with another.
-func (r ref) justBefore(other ref) bool {
-	return r.region() == other.region() && (other.place()-r.place())*alignment <= upperLeaves*bytesPerLeaf
-}
-
-// subtree returns about the stretch of a file that has a small subtree. Children come before their parent.
-func (v *view) subtree(d *descent) []byte {
+// ask has the disk read the stretch of a file that has a descent's record, and about all that is under it
+// if that is small. Children come before their parent.
+func (v *view) ask(d *descent) {
 	nodes, at := v.section(d.ref)
-	size := int(min(d.count, upperLeaves)) * bytesPerLeaf
-	if d.count <= bucketSize {
-		return nodes[at:min(at+size, len(nodes))]
+	before, after := 0, d.size()+checked.Overhead
+	if d.count > bucketSize {
+		before, after = min(int(min(d.count, upperLeaves))*bytesPerLeaf, at), longFork
 	}
-	return nodes[max(at-size, 0):min(at+2*bytesPerLeaf, len(nodes))]
+	host.Prefetch(nodes[at-before : min(at+after, len(nodes))])
+	d.askedFrom, d.askedTo = d.ref-ref(before/alignment), d.ref
 }

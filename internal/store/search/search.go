@@ -22,20 +22,23 @@ func Sample(n int, key func(i int) uint32) *Quantiles {
 	return q
 }
 
-// Last returns the greatest key.
-func (q *Quantiles) Last() uint32 { return q[parts] }
-
-// Guess returns an index at which the key is probably near target, in an array of n keys that are
-// spread as these were.
-func (q *Quantiles) Guess(n int, target uint32, key func(i int) uint32) int {
+// Estimate returns an index at which the key is about target, in an array of n keys that are spread as
+// these were, and the number of elements there for each unit of key.
+func (q *Quantiles) Estimate(n int, target uint32) (i int, perKey float64) {
 	part := sort.Search(parts-1, func(i int) bool { return target < q[i+1] })
 	perPart := float64(n) / parts
-	perKey := perPart / max(float64(q[part+1])-float64(q[part]), 1)
-	clamp := func(i float64) int { return int(min(max(i, 0), float64(n-1))) }
-	i := clamp(float64(part)*perPart + (float64(target)-float64(q[part]))*perKey)
+	perKey = perPart / max(float64(q[part+1])-float64(q[part]), 1)
+	return clamp(float64(part)*perPart+(float64(target)-float64(q[part]))*perKey, n), perKey
+}
+
+func clamp(i float64, n int) int { return int(min(max(i, 0), float64(n-1))) }
+
+// Guess improves on Estimate by reading a few keys.
+func (q *Quantiles) Guess(n int, target uint32, key func(i int) uint32) int {
+	i, perKey := q.Estimate(n, target)
 	for range rounds {
 		step := (float64(target) - float64(key(i))) * perKey
-		i = clamp(float64(i) + step)
+		i = clamp(float64(i)+step, n)
 		if -4 < step && step < 4 {
 			break
 		}
