@@ -41,8 +41,7 @@ type Progress struct {
 // returns [ErrPaused], and the next call goes on from there, even in another process. So does the next call
 // after any other failure. Each call checks the device's own labels afresh, and then the contacts that are left.
 func (c *Client) MonitorWithin(ctx context.Context, budget Budget) (Report, error) {
-	m := &meter{Budget: budget, uptime: c.d.options.Runtime.Uptime, before: read(c.d, monitor.OwnersMark), finished: map[int]bool{}}
-	began := m.uptime()
+	m := &meter{Budget: budget, before: read(c.d, monitor.OwnersMark), finished: map[int]bool{}}
 	limited, stop := context.WithCancelCause(context.WithValue(ctx, meterKey{}, m))
 	defer stop(nil)
 	if budget.Time != 0 {
@@ -54,8 +53,8 @@ func (c *Client) MonitorWithin(ctx context.Context, budget Budget) (Report, erro
 		err = ErrPaused
 	}
 	// A log that keeps failing, or using up the time, must not leave the others' contacts counted as checked for ever.
-	// But if contacts took a good part of that time, the next call may finish without them.
-	failed := !m.paused && (limited.Err() == nil || m.onContacts < (m.uptime()-began)/3)
+	// But a call that has got on with the pass keeps it, since the next may finish with the time that this frees.
+	failed := !m.paused && (limited.Err() == nil || !m.rechecked)
 	c.d.edit(func(s *state.State) {
 		for _, l := range s.Logs {
 			if err == nil || failed && m.finished[l.Index] {
@@ -70,15 +69,14 @@ func (c *Client) MonitorWithin(ctx context.Context, budget Budget) (Report, erro
 // meter follows one call of MonitorWithin. A nil one stands for any other call, and does nothing.
 type meter struct {
 	Budget
-	uptime func() time.Duration
 	before uint64 // monitor.OwnersMark at the start
 
-	mu         sync.Mutex
-	progress   Progress
-	paused     bool
-	advanced   bool          // this call has checked some contact
-	onContacts time.Duration // how long the rounds took in which it did
-	finished   map[int]bool  // by log
+	mu        sync.Mutex
+	progress  Progress
+	paused    bool
+	advanced  bool         // this call has checked some contact
+	rechecked bool         // see monitor.Pass.Rechecked
+	finished  map[int]bool // by log
 
 	announcing sync.Mutex // since two logs may be checked at once
 }
@@ -127,31 +125,21 @@ func (m *meter) metered(p *monitor.Pass) monitor.Task {
 	if m == nil {
 		return p.Plan
 	}
-	lastLeft, planned := -1, m.uptime()
+	lastLeft := -1
 	return func(r *monitor.Round) error {
 		if err := p.Plan(r); err != nil {
 			return err
 		}
 		left, owned := p.Left(r.State, r.Log)
-		if left < lastLeft {
-			m.advance(m.uptime() - planned)
-		}
-		lastLeft, planned = left, m.uptime()
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		m.advanced, m.rechecked, lastLeft = m.advanced || left < lastLeft, m.rechecked || p.Rechecked(), left
 		return m.allow(r, left+owned)
 	}
 }
 
-// advance notes a round that has checked contacts.
-func (m *meter) advance(took time.Duration) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	m.advanced, m.onContacts = true, m.onContacts+took
-}
-
 // allow notes what is left before a round that has been planned, and says whether it may be sent.
 func (m *meter) allow(r *monitor.Round, left int) error {
-	m.mu.Lock()
-	defer m.mu.Unlock()
 	m.progress.Log, m.progress.Left, m.finished[r.Log.Index] = Log(r.Log.Name), left, r.Empty()
 	spent := m.Bytes != 0 && m.progress.Bytes >= m.Bytes
 	if r.Empty() || !spent || !m.advanced && monitor.OwnersMark(r.State) == m.before {

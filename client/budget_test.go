@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"keyferry.example/keyferry/api"
@@ -186,13 +187,23 @@ func TestALogThatTricklesKeepsNoOtherFromBeingChecked(t *testing.T) {
 				d.set("alice", "forged")
 				asked := p.countAsked(1-slow, op)
 				p.network = dribbling(func(url string, _ *api.Request) bool { return slices.Contains(urls(slow), url) }, p.network)
-				for pass := 1; pass <= 2; pass++ {
+				for call, passes := range []int{1, 2, 2, 3, 3, 4} { // every other call finds nothing left, and ends the pass
+					if slow == 0 { // a contact that is new at each call must not keep the pass going
+						d.logs[1].put(fmt.Sprint("new ", call), user("key"))
+						d.logs[0].put(fmt.Sprint("new ", call), tombstone(d.logs[1], d.logs[1].Size()))
+						synctest.Wait()
+						slowed := p.network
+						p.network = nil
+						p.expect(fmt.Sprint("new ", call), "key", 1)
+						synctest.Wait()
+						p.network = slowed
+					}
 					p.restart()
 					report, err := p.MonitorWithin(ctx, client.Budget{Time: 20 * time.Second})
 					if !errors.Is(err, client.ErrPaused) || slow == 0 && !slices.Equal(valuesOf(report), []string{"forged"}) {
 						t.Fatalf("it found %q, and ended with %v", valuesOf(report), err)
 					}
-					expectEachAsked(t, asked, pass)
+					expectEachAsked(t, asked, passes)
 				}
 			})
 		})
@@ -324,6 +335,24 @@ func TestACallThatEndsAfterTheLastContactKeepsThePass(t *testing.T) {
 		p.monitor()
 		p.network = new(requests).over(trip, healthy)
 		for trips := 4; trips < 9; trips++ {
+			p.monitorInParts(client.Budget{Time: time.Duration(trips)*trip + trip/2})
+		}
+	})
+}
+
+// One round of contacts is a small part of these calls, but without it the rest fits.
+func TestAFewContactsCannotKeepAPassFromFinishing(t *testing.T) {
+	const trip = 10 * time.Millisecond
+	run(t, func(t *testing.T, d *directory) {
+		p := d.phone()
+		p.update("alice", "mine")
+		d.pass(time.Minute, 520)
+		d.set(contactLabel(0), "key")
+		check(t, second(p.Sync(ctx, [][]byte{[]byte(contactLabel(0))})))
+		d.declare()
+		p.monitor()
+		p.network = new(requests).over(trip, healthy)
+		for trips := 2; trips < 6; trips++ {
 			p.monitorInParts(client.Budget{Time: time.Duration(trips)*trip + trip/2})
 		}
 	})

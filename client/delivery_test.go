@@ -245,6 +245,7 @@ func TestOneReplyThatTookAnHourDoesNotMakeLookupsEndless(t *testing.T) {
 		p.network = new(requests).over(time.Hour, healthy)
 		expectRefusal(t, second(p.Lookup(ctx, []byte("alice"))))
 		time.Sleep(2 * time.Hour)
+		synctest.Wait()
 		p.network = new(requests).over(0, func(string) error { return errors.New("connection refused") })
 		if took := timed(func() { expectRefusal(t, second(p.Lookup(ctx, []byte("alice")))) }); took > 30*time.Second {
 			t.Errorf("it gave up after %v", took)

@@ -39,5 +39,11 @@ It now does what it still can. No release writes a tombstone with nothing to cop
 final head is an alarm too.
 
 One case is left. If the log that comes back has no tombstone at all, and the copy was late, the owner has forgotten too much to tell. It then calls that history unverified for good, as the manual says.
+Seed 138,111 is of that kind: the absence that the update met was in a log that has retired too.
 
 Seed 70,147 was no lie. One reply that had been held for a long time counted as the usual round trip, and a lookup waits for four of those, so it never seemed to end. A round trip now counts for 5 s at most.
+
+## What the search still reports
+
+Of seeds 0 to 169,999, most of them run once on one of the day's commits, four fail as they do on 9e9f646. One is 138,111. In 88,952 and 157,380 a background `Monitor` waits for a record that never comes, we think because the trace's
+wall clock stands still and the seal stays recent. In 165,304 the owner is told of an erasure by a conflict, and a recovery then leaves the erased label out.

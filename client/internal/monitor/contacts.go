@@ -53,8 +53,9 @@ func (f *noted) apply(s *state.State, l *state.Log) {
 
 // contacts checks every contact in a log once in a pass or, in a sealed log, until none is left.
 type contacts struct {
-	pass    uint64
-	inParts bool
+	pass      uint64
+	inParts   bool
+	rechecked bool // see Pass.Rechecked
 }
 
 // begin takes the number of a new pass or, in parts, of the one that is paused.
@@ -106,6 +107,10 @@ func (c *contacts) plan(r *Round) {
 
 // checked stores a contact that the pass has checked, and with the first of them the pass itself.
 func (c *contacts) checked(s *state.State, l *state.Log, label []byte, known state.Contact) {
+	before := l.Contacts[string(label)].Checked
+	if last := max(before.WatchedIn, before.SearchedIn); last > 0 && last < c.pass {
+		c.rechecked = true
+	}
 	if c.pass > l.LatestPass || c.inParts && l.PausedPass == 0 {
 		if l.LatestPass = max(l.LatestPass, c.pass); c.inParts {
 			l.PausedPass = c.pass

@@ -83,6 +83,10 @@ func (p *Pass) Left(s *state.State, l *state.Log) (contacts, owned int) {
 	return len(searches) + len(watches), owned
 }
 
+// Rechecked reports whether this call has checked a contact that an earlier pass had. A pass has only so many of
+// those, while lookups can bring new ones for ever.
+func (p *Pass) Rechecked() bool { return p.contacts.rechecked }
+
 // Outcome returns the current values of the owned labels that live in the log, and whether it has pointed to a next one.
 func (p *Pass) Outcome(s *state.State, log int) (owned []Sighting, sendsOn bool) {
 	successor := s.Accounts[string(chain.TopicSuccessor.Label(s.Logs[log].ID))]
