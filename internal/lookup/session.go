@@ -93,6 +93,14 @@ func firstShown(q *query.Query) (v kt.Version, shows bool) {
 	return 0, false
 }
 
+// knowsKey reports whether a query's sender has a version's search key if it needs it, so that no answer has its VRF proof.
+func knowsKey(q *query.Query, v kt.Version) bool {
+	if first, shows := firstShown(q); shows {
+		return q.Op != api.OpSearch && v < first
+	}
+	return q.Op == api.OpContactMonitor || q.Op == api.OpOwnerMonitor
+}
+
 // fetchValues asks a replica for those that the answer may show, unless that is only the record's own.
 func (s *session) fetchValues(ctx context.Context, v *follow.View) error {
 	q := s.query
@@ -148,7 +156,7 @@ func (s *session) Step(v kt.Version) kt.Step {
 	if step, ok := s.holdings.reserved[s.query.Hash]; ok && v == step.Version {
 		return step
 	}
-	if op := s.query.Op; op == api.OpContactMonitor || op == api.OpOwnerMonitor { // their answers have no VRF proofs
+	if knowsKey(s.query, v) {
 		s.query.Turn.Yield()
 		return kt.Step{Version: v, Key: s.holdings.vrf.Key(s.query.Label, v)}
 	}

@@ -113,6 +113,11 @@ func (s *Store) Watch(show func(*epoch.Epoch, past.Nodes)) (stop func()) {
 	}
 }
 
+// hasForked reports whether a node has, by now, two stored children with leaves.
+func (s *subtree) hasForked(index int) bool {
+	return !s.isBucket(index) && s.nodes[2*index].hash != kt.Hash{} && s.nodes[2*index+1].hash != kt.Hash{}
+}
+
 func (s *Store) showWatchers(e *epoch.Epoch, top *epoch.Top) {
 	s.watching.Lock()
 	defer s.watching.Unlock()
@@ -122,6 +127,9 @@ func (s *Store) showWatchers(e *epoch.Epoch, top *epoch.Top) {
 				return top.Node(node)
 			}
 			shard, index := s.locate(node)
+			if shard.hasForked(index) { // as nearly all have, and rootOf would wait for their earlier values too
+				return epoch.Root{Population: 2, Hash: shard.nodes[index].hash}
+			}
 			return shard.rootOf(index, stamp(e.Position))
 		})
 	}
