@@ -473,3 +473,36 @@ These runs do not cover:
 - A fault during the retirement itself, a restore of the replicas too, or a full lookup server. Those were tested on one machine only, at earlier commits.
 - Votes. A history shows a node that voted too early only if a wrong answer follows.
 - Wrong or stopped clocks, full or lying disks, a stolen key, a lying log or auditor, mixed releases, or full scale.
+
+## Rules for servers and restores, and crossing a seal
+
+We had said that lookup servers and restores make no promise of their own. The table of faults in `docs/security.md` makes three, and the check saw their breach only if a moved label or a remembered head happened to show it.
+
+| Promise | Rule | What it sees that no other did |
+| --- | --- | --- |
+| A server that is cut off refuses once its lease ends | `server/leased` | An answer about a label that has not moved. A lease that lasts an hour too long is caught on real processes. |
+| A node that returns catches up | `server/caught-up` | A server that says it is ready and stays behind, while phones fail over to others. |
+| A restored log halts | `restore/halted` | A new head at a size of which no phone held the first. It goes by the heads' own dates. |
+
+The last two were tested on planted histories only. We wanted a bound on staleness instead, which would need no record of the faults. But a lease promises only that a label has not moved, and a server that
+holds one may be any number of heads behind.
+
+The day's other changes needed no rule. Trails, tiles and lean trees only make proofs, so a wrong one breaks `P2/verified`. A head that is shown earlier is held to the rules for heads, and batched updates to `update/once` and `P1/sent`.
+
+**The drill's own phones did not cross the seal as real ones do.** They were new, and a phone marks its request to the old log only once it has met the successor. So only the load took that path, and it avoids a server in trouble. Now
+phones that met the successor during the move look up and sync at each server of both logs, and the drill fails if none crosses.
+
+These runs were on one shared machine at a load of up to 100, each with a fresh seed and made once. None broke a rule.
+
+| Commit | Drill | Seed | Records | Heads | Also |
+| --- | --- | --- | ---: | ---: | --- |
+| d275eaa | `recovery --audited` | 2376017850 | 75,509 | 121 | 173 updates lost, 60 monitored |
+| d275eaa | `faults --audited` | 137645206 | 103,439 | 412 | Ended early: a mover could not take its port |
+| 6c27acb | `faults --audited` | 1015532406 | 133,146 | 469 | Ended early: nor could a sequencer |
+| e9e8754 | `faults --audited` | 944916273 | 249,743 | 719 | 1,113 lookups at stranded servers, 630 waits, 5 restores; 228 lookups and 207 syncs crossed |
+| e9e8754 | `recovery --audited` | 1317230850 | 74,397 | 121 | 170 lost, 39 monitored |
+| Just before 6c27acb | `faults --outside`, in 16 network namespaces | 2232825271 | 490,136 | 681 | 1,073 at stranded servers, and a restore of all sequencers and replicas |
+| The same | `recovery`, likewise | 2761812345 | 125,752 | 195 | 606 lost, 108 monitored |
+
+We blamed the first lost port on another cluster. But both nodes had been killed only a moment before, and `Kill` waited only for the lock on the data folder. In a small experiment a killed process still held its port
+after its lock was gone in 142 of 300 tries, for up to 6 ms. We did not catch a node in the act. `Kill` now waits for the ports too.
