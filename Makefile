@@ -11,6 +11,7 @@ PORTABLE := GOEXPERIMENT=nosimd
 # one goroutine. So `make test` runs them without it, and `make test-long` with it.
 HEAVY := ./kt/... ./internal/store/... ./internal/sequencer/... ./internal/retire/... ./internal/testing/simtest/... ./client/internal/update
 OTHERS = $(filter-out $(shell go list $(HEAVY)),$(shell go list ./...))
+
 # Under the race detector every test program, and every node that a test stops, would otherwise sleep for a second as it ends.
 export GORACE ?= atexit_sleep_ms=0
 
