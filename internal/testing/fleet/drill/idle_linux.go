@@ -12,12 +12,13 @@ import (
 func startIdle(process *exec.Cmd) error {
 	started := make(chan error)
 	go func() {
-		runtime.LockOSThread() // the process inherits this thread's policy, and the thread ends here
+		runtime.LockOSThread() // the process inherits this thread's policy, so nothing else may run on it
 		err := unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_IDLE}, 0)
 		if err == nil {
 			err = process.Start()
 		}
 		started <- err
+		select {} // for if the thread ended, so would every node that it had started earlier
 	}()
 	return <-started
 }
