@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/client"
+	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/testing/fleet/dormant"
 	"keyferry.example/keyferry/internal/testing/fleet/load"
 	"keyferry.example/keyferry/internal/testing/fleet/measure"
@@ -82,24 +83,25 @@ func (d *Drill) run(ctx context.Context, scenario *Scenario) error {
 	}
 	d.daily.Judge = &dormant.Judge{People: d.People, Ledger: d.Phones.Ledger, Retires: scenario.Retires}
 	d.traffic, d.backlog = traffic, d.daily.Waiting
-	err = inTurn(ctx, d.openPast, d.prepareDaily)
-	if err == nil && scenario.Prepare != nil {
-		err = scenario.Prepare(ctx, d)
+	stop := func() {}
+	defer func() { stop() }()
+	// What these two start lasts for the whole run, so they keep its context.
+	devices := func(context.Context) error { return d.prepareDevices(ctx, scenario) }
+	heads := func(context.Context) error {
+		adding, err := d.holdHeads(ctx, traffic.Readers)
+		if err == nil {
+			stop = adding
+		}
+		return err
 	}
-	if err == nil && d.Mirror != "" {
-		err = d.checkPopulation(ctx, traffic.Readers.Template.Clone())
-	}
-	if err == nil {
-		err = d.awaitMonitors(ctx)
+	if d.Mirror == "" {
+		err = inTurn(ctx, devices, heads)
+	} else { // one is the mirror's work, and the other the voters'
+		err = host.All(ctx, host.OS{}, devices, heads)
 	}
 	if err != nil {
 		return err
 	}
-	stop, err := d.holdHeads(ctx, traffic.Readers)
-	if err != nil {
-		return err
-	}
-	defer stop()
 	if err := d.Begin(ctx); err != nil {
 		return err
 	}
@@ -121,6 +123,20 @@ func (d *Drill) run(ctx context.Context, scenario *Scenario) error {
 		unwritten = d.CheckShare
 	}
 	return d.Audit(ctx, d.Phones, traffic.Labels(unwritten))
+}
+
+func (d *Drill) prepareDevices(ctx context.Context, scenario *Scenario) error {
+	err := inTurn(ctx, d.openPast, d.prepareDaily)
+	if err == nil && scenario.Prepare != nil {
+		err = scenario.Prepare(ctx, d)
+	}
+	if err == nil && d.Mirror != "" {
+		err = d.checkPopulation(ctx, d.traffic.Readers.Template.Clone())
+	}
+	if err != nil {
+		return err
+	}
+	return d.awaitMonitors(ctx)
 }
 
 func (d *Drill) prepareLoad(ctx context.Context) (*load.Load, error) {
