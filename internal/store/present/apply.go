@@ -62,9 +62,9 @@ func (s *Store) workersFor(e *epoch.Epoch) int {
 func slack(shard int) float64 { return float64(uint16(shard*40503)) / (1 << 16) }
 
 // tolerance scales the garbage that a shard may have, by the memory that is to spare. It is from 1 to 2
-// in a store with a twelfth free, and falls to a third of that, or rises to some most.
+// in a store that is a twelfth short of nearly full, and falls to a third of that, or rises to some most.
 func (s *Store) tolerance(shard int, most float64) float64 {
-	spare := 1 - float64(s.Bytes())/float64(s.config.Budget)
+	spare := nearlyFull - s.fullness()
 	return (1 + slack(shard)) * min(max(12*spare, 1./3), most)
 }
 
@@ -105,13 +105,24 @@ func (s *Store) insert(index int, entry stamp, leaves []kt.Leaf, kept []stamp) e
 // A shard may change the size of its buckets in one of resizeEpochs, so that no epoch pays for them all.
 const resizeEpochs = 256
 
-// bucketSize gives a shard small buckets while the store has memory to spare. Each gives them up at a
-// point of its own, and the last when the store is three quarters full.
+// bucketSize gives a shard small buckets while the store has memory to spare, and huge ones when it is nearly full.
+// Each shard changes at a point of its own, so only as many do as must.
 func (s *Store) bucketSize(index int) int {
-	if float64(s.Bytes()) < float64(s.config.Budget)*(0.6+0.15*slack(index)) {
+	switch full, has := s.fullness(), s.shards[index].bucketSize; {
+	case full < 0.6+0.15*slack(index):
 		return smallBuckets
+	case full > nearlyFull-0.025*slack(index), has == hugeBuckets && full > nearlyFull-0.1:
+		return hugeBuckets
 	}
 	return largeBuckets
+}
+
+// nearlyFull is the part of its budget that a store spends time to stay within. The system's cache needs the rest.
+const nearlyFull = 0.94
+
+// fullness is the part of the budget that is in use. Idle cells are not, and go as the shards are packed.
+func (s *Store) fullness() float64 {
+	return float64(s.bytes.Load()+s.lent.Load()) / float64(s.config.Budget)
 }
 
 var workspaces = sync.Pool{New: func() any { return new(workspace) }}

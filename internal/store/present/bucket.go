@@ -12,7 +12,7 @@ import (
 type bucket = stamped.Leaves
 
 // usualBucket is room for nearly every bucket.
-const usualBucket = 48
+const usualBucket = 56
 
 // gather returns a bucket's leaves that were added by an entry, in the memory of room.
 func (s *subtree) gather(room bucket, index int, entry stamp) bucket {

@@ -8,7 +8,8 @@ import (
 
 // These are the most leaves that a shard's buckets hold on average when it is laid out. Small buckets
 // halve the work of a search, and of a move. They take two thirds more memory, so they are for when there is some to spare.
-const smallBuckets, largeBuckets = 4, 16
+// Huge buckets double the hashing to save a twelfth of the memory, so they are for when it is nearly full.
+const smallBuckets, largeBuckets, hugeBuckets = 4, 16, 32
 
 func levelsFor(leaves, bucketSize int) int { return bits.Len(uint(leaves / bucketSize)) }
 
@@ -72,13 +73,11 @@ func (s *subtree) crowded(slack float64) bool {
 func (s *shard) layOut(bucketSize int, kept []stamp) {
 	sorted := allocate[leaf](0, s.leaves())
 	s.each(kept[len(kept)-1], func(l *leaf) { sorted = append(sorted, *l) })
-	if levelsFor(len(sorted), bucketSize) == s.levels { // so no hash changes
+	if levels := levelsFor(len(sorted), bucketSize); levels <= s.levels { // so no hash changes
 		same := s.subtree
-		same.bucketSize = bucketSize
+		same.levels, same.bucketSize = levels, bucketSize
 		same.setLeaves(sorted, kept[len(kept)-1])
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		s.subtree = same
+		s.packAs(same, horizonOf(kept))
 		return
 	}
 	fresh := newSubtree(s.older.pool, s.depth, bucketSize, sorted, kept)

@@ -310,3 +310,31 @@ func TestReplacedRecordsLeaveATableThatIsNoLongerWritten(t *testing.T) {
 	}
 	m.compare(s, m.frontier.Size, 50)
 }
+
+func TestANearlyFullStoreGivesUpALevel(t *testing.T) {
+	m := newModel(t, 5, 0).grow(20, 500)
+	s := must(m.load(m.config()))
+	for _, full := range []float64{nearlyFull + 0.01, 0.8} {
+		for range resizeEpochs {
+			s.lent.Store(int64(full*(1<<30)) - s.bytes.Load())
+			var writes []epoch.Write
+			if at := int(m.frontier.Size) % resizeEpochs; at == 0 || at > resizeEpochs-len(s.shards) { // some shard's turn
+				writes = m.writes(60)
+			}
+			e, head := m.commit(writes...)
+			must(0, s.Apply(new(s.config.Share.Of(*e))))
+			m.compare(s, head.Size()-1, len(writes)/8)
+			must(0, s.Confirm(head))
+		}
+		huge := 0
+		for i := range s.shards {
+			if shard := &s.shards[i]; shard.levels == levelsFor(len(shard.sorted), hugeBuckets) {
+				huge++
+			}
+		}
+		if (huge > len(s.shards)/2) != (full > nearlyFull) {
+			t.Errorf("at %.2f of its budget, %d shards have huge buckets", full, huge)
+		}
+		m.compare(s, m.frontier.Size, 100)
+	}
+}

@@ -135,15 +135,18 @@ func (s *subtree) littered(tolerance float64) bool {
 }
 
 // pack copies the nodes and the versions that searches read, so that readers wait only for the exchange.
-func (s *shard) pack(h horizon) {
-	fresh, r := s.subtree, rehashings.Get().(*rehashing)
+func (s *shard) pack(h horizon) { s.packAs(s.subtree, h) }
+
+// packAs is pack, and makes the shard a copy that may have other leaves, or fewer levels.
+func (s *shard) packAs(fresh subtree, h horizon) {
+	r := rehashings.Get().(*rehashing)
 	defer r.close()
 	fresh.takeCells(s.older.pool)
 	for _, chunk := range s.older.chunks { // in order, which is several times quicker than as they are needed
 		want(&r.lines, chunk)
 		r.lines.touch()
 	}
-	for i := range s.nodes {
+	for i := range fresh.nodes {
 		list := s.older.list(s.nodes[i].link)
 		room := fresh.older.room(len(list))
 		count, _ := h.prune(room[:copy(room, list)])
