@@ -14,14 +14,14 @@ import (
 // that alive, and under a fixed lower limit the collector would run without a pause.
 func limitRuntime(r deploy.Resources, role layout.Role) {
 	if os.Getenv("GOMEMLIMIT") == "" {
-		least, most := collectorsRoom(r.Memory), r.Memory
+		limit, least, most := heapLimit(r.Memory), collectorsRoom(r.Memory), r.Memory
 		switch role { // their files are better off in the system's cache than garbage is in the heap
 		case layout.Lookup:
-			most = 3 * least
+			limit, most = limit-2*least, 3*least
 		case layout.Replica:
 			most = 2 * least
 		}
-		keepCollectorsRoom(heapLimit(r.Memory), least, most)
+		keepCollectorsRoom(limit, least, most)
 	}
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(400)
