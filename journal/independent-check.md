@@ -501,6 +501,8 @@ These runs were on one shared machine at a load of up to 100, each with a fresh 
 | 6c27acb | `faults --audited` | 1015532406 | 133,146 | 469 | Ended early: nor could a sequencer |
 | e9e8754 | `faults --audited` | 944916273 | 249,743 | 719 | 1,113 lookups at stranded servers, 630 waits, 5 restores; 228 lookups and 207 syncs crossed |
 | e9e8754 | `recovery --audited` | 1317230850 | 74,397 | 121 | 170 lost, 39 monitored |
+| 982800d | `faults --audited` | 6411093 | 245,696 | 721 | 985 at stranded servers, 630 waits, 5 restores; 227 lookups and 233 syncs crossed |
+| 982800d | `recovery --audited` | 59147976 | 79,914 | 141 | 180 lost, 37 monitored |
 | Just before 6c27acb | `faults --outside`, in 16 network namespaces | 2232825271 | 490,136 | 681 | 1,073 at stranded servers, and a restore of all sequencers and replicas |
 | The same | `recovery`, likewise | 2761812345 | 125,752 | 195 | 606 lost, 108 monitored |
 
