@@ -19,6 +19,7 @@ type guard struct {
 	move     atomic.Pointer[protocol.Move] // as the leader last gave it
 	limit    atomic.Uint64                 // the rank that the fence may reach
 	obstacle string                        // the last that was logged
+	strained bool                          // some server was, at the last look
 }
 
 // keepGuard looks at both logs once a period, while the fence has somewhere to go.
@@ -41,9 +42,11 @@ func (m *mover) keepGuard(ctx context.Context) error {
 func (m *mover) safeRank(ctx context.Context, logs pair, state *protocol.Move) epoch.Rank {
 	survey := Operator{Host: m.Host, Net: m.Net}.Survey(ctx, logs.from, logs.to)
 	room, obstacle := survey.Room(logs.from, logs.to)
-	if strain := cmp.Or(survey.strain(logs.from), survey.strain(logs.to)); strain != "" && room > crawlRoom {
+	strain := cmp.Or(survey.strain(logs.from), survey.strain(logs.to))
+	if strain != "" && m.guard.strained && room > crawlRoom { // among dozens of servers, some stall once for other reasons
 		room, obstacle = crawlRoom, strain
 	}
+	m.guard.strained = strain != ""
 	if obstacle != m.guard.obstacle && obstacle != "" {
 		m.Logger.Warn("holding the move", "cause", obstacle)
 	}
