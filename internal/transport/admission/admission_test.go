@@ -193,6 +193,28 @@ func TestAnEpochLetsLookupsGoFirstButEndsInAFlood(t *testing.T) {
 	}
 }
 
+func TestAnEpochRestsOnlyAtFirstAndBesideLookups(t *testing.T) {
+	const step = 2 * time.Millisecond
+	c := newCore(t)
+	apply := func(work time.Duration) time.Duration {
+		began := c.Uptime()
+		_ = c.Apply(func() error {
+			for range work / step {
+				c.compute(step)
+				c.Applied(step)
+			}
+			return nil
+		})
+		return (c.Uptime() - began).Round(25 * time.Millisecond)
+	}
+	took := []time.Duration{apply(100 * time.Millisecond)}
+	_ = c.lookups(nil)()
+	took = append(took, apply(100*time.Millisecond), apply(500*time.Millisecond))
+	if want := []time.Duration{100 * time.Millisecond, 200 * time.Millisecond, 625 * time.Millisecond}; !slices.Equal(took, want) {
+		t.Errorf("the epochs took %v, not %v", took, want)
+	}
+}
+
 func TestAStallRefusesNothing(t *testing.T) {
 	c := newCore(t)
 	var o outcome

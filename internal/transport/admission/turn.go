@@ -16,6 +16,8 @@ const (
 	shortSlice, longSlice = 250 * time.Microsecond, 2 * time.Millisecond
 	// While lookups wait, bulk work has one part in keptPart of one core, and an epoch one in epochPart of each of its own.
 	keptPart, epochPart = 4, 3
+	// epochLeisure is less than voters take over a large epoch.
+	epochLeisure = 250 * time.Millisecond
 	// A server counts as answering lookups for this long after one.
 	lookupMemory = time.Second
 	// resumePatience is the longest wait of work that has begun.
@@ -32,6 +34,8 @@ type turns struct {
 	unpolled     atomic.Int64 // time computed since the last poll
 	sawLookup    atomic.Bool
 	lookupsUntil atomic.Int64 // an uptime
+	leisureUntil atomic.Int64 // likewise, for the epoch that is being applied
+	unrested     atomic.Int64 // time that it has computed since it last rested
 }
 
 // Turn is one task's leave to compute. The task must end it before any wait for a peer, who may need a
@@ -217,13 +221,24 @@ func (t *Turn) charge() time.Duration {
 // Apply runs the application of an epoch. The next head waits for that, and so does every update,
 // so bulk work leaves it half of the cores. One task at a time may call it.
 func (s *Scheduler) Apply(apply func() error) error {
+	s.turns.leisureUntil.Store(int64(s.host.Uptime() + epochLeisure))
 	s.setApplying(true)
 	defer s.setApplying(false)
 	return apply()
 }
 
 // Applied lets lookups go first after a step of an epoch, which has taken some time. The caller holds no lock that they need.
-func (s *Scheduler) Applied(used time.Duration) { s.giveWay(used, longSlice, epochPart) }
+//
+// A new epoch also rests for half of the time, since its head is still a while off. At full speed it would leave the
+// kernel and the network no core, and they would take one from some thread that has lookups in hand.
+func (s *Scheduler) Applied(used time.Duration) {
+	if now := s.host.Uptime(); s.turns.lookupsAt(now) && int64(now) < s.turns.leisureUntil.Load() {
+		if owed := time.Duration(s.turns.unrested.Add(int64(used))); owed >= longSlice {
+			_ = host.Sleep(context.Background(), s.host, min(time.Duration(s.turns.unrested.Swap(0)), longestCharge)) // it cannot fail
+		}
+	}
+	s.giveWay(used, longSlice, epochPart)
+}
 
 func (s *Scheduler) setApplying(applying bool) {
 	s.turns.Lock()
