@@ -9,6 +9,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"sync/atomic"
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/model/epoch"
@@ -43,6 +44,7 @@ type Server struct {
 	follower *follow.Follower
 	router   *route.Router
 	holdings *holdings
+	budget   *atomic.Int64
 
 	pastConfig past.Config
 }
@@ -59,13 +61,16 @@ func New(env *role.Env, o Options) (*Server, error) {
 		return nil, err
 	}
 	workers, cacheBytes := max(o.Workers, 1), min(o.Budget/cacheShare, mostCacheBytes)
+	budget := new(atomic.Int64)
+	budget.Store(o.Budget)
 	held := newHoldings(locator, key, &o.Placement)
 	// An epoch's work comes all at once, and updates and lookups near the fence wait for it. It gets half of the cores.
 	storage := newStorage(env, held, present.Config{
-		Bits: log.PartitionBits, Window: config.Window, Budget: o.Budget - cacheBytes, TrailBytes: cacheBytes / 4 * 3,
+		Bits: log.PartitionBits, Window: config.Window, TrailBytes: cacheBytes / 4 * 3,
+		Budget:  func() int64 { return budget.Load() - cacheBytes },
 		Workers: (workers + 1) / 2, Loaders: workers, Applied: env.Scheduler.Applied,
 	})
-	s := &Server{env: env, follower: follow.New(env, locator, follow.Options{Configuration: config, Storage: storage})}
+	s := &Server{env: env, budget: budget, follower: follow.New(env, locator, follow.Options{Configuration: config, Storage: storage})}
 	s.router = route.New(env, route.Options{
 		Configuration: config, Follower: s.follower, Read: read.New(config, s.follower, held, cacheBytes/4),
 		Placement: o.Placement,
@@ -84,6 +89,10 @@ func New(env *role.Env, o Options) (*Server, error) {
 func (s *Server) Run(ctx context.Context) error {
 	return host.All(ctx, s.env.Host, s.follower.Run, s.keepPast)
 }
+
+// RaiseBudget takes a new Options.Budget, from one task at a time. A lower one waits for a restart,
+// since all of a log's servers hear of it together, and might all drop their data.
+func (s *Server) RaiseBudget(bytes int64) { s.budget.Store(max(s.budget.Load(), bytes)) }
 
 // Router returns what answers clients.
 func (s *Server) Router() *route.Router { return s.router }

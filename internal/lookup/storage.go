@@ -34,13 +34,13 @@ func newStorage(env *role.Env, held *holdings, config present.Config) *storage {
 		options := prometheus.GaugeOpts{Namespace: "keyferry", Subsystem: "lookup", Name: name, Help: help}
 		promauto.With(env.Metrics).NewGaugeFunc(options, func() float64 { return float64(read()) })
 	}
-	gauge("budget_bytes", "Memory past which the lookup server passes every request on.", func() int64 { return config.Budget })
+	gauge("budget_bytes", "Memory past which the lookup server passes every request on.", config.Budget)
 	gauge("held_bytes", "Memory that leaves, hashes and records take. It is the whole budget once the log has outgrown that.", func() int64 {
 		switch open := s.open.Load(); {
 		case open == nil:
 			return 0
 		case open.IsHollow():
-			return config.Budget
+			return config.Budget()
 		default:
 			return open.Bytes()
 		}

@@ -209,6 +209,9 @@ func (n *node) reload(ctx context.Context) {
 func (n *node) adopt(ctx context.Context) {
 	n.Logger.Info("reloaded the configuration", "revision", n.folder.Revision())
 	limitRuntime(n.folder.Resources(n.self.Name), n.self.Role)
+	if n.service.adopt != nil {
+		n.service.adopt()
+	}
 	if err := n.followTokens(ctx); err != nil {
 		n.Logger.Error("keeping the earlier policy for tokens", "error", err)
 	}

@@ -33,6 +33,8 @@ type service struct {
 	ready func() bool
 	// handOver, if set, passes the node's duties to a peer before it stops.
 	handOver func(context.Context) error
+	// adopt, if set, takes up a configuration that has been reloaded.
+	adopt func()
 	// A role that serves phones has these too.
 	ops     []api.Op
 	backend gateway.Backend
@@ -121,14 +123,15 @@ func replicaService(folder *deploy.Folder, env *role.Env) (*service, error) {
 }
 
 func lookupService(folder *deploy.Folder, env *role.Env) (*service, error) {
+	budget := func() int64 { return lookupBudget(folder.Resources(env.Self.Name).Memory) }
 	s, err := lookup.New(env, lookup.Options{
 		VRFSeed: folder.Keys().VRF, Placement: folder.Keys().PlacementKey(),
-		Budget: lookupBudget(folder.Resources(env.Self.Name).Memory), Workers: runtime.GOMAXPROCS(0),
+		Budget: budget(), Workers: runtime.GOMAXPROCS(0),
 	})
 	if err != nil {
 		return nil, err
 	}
-	return &service{run: s.Run, ready: s.Ready, ops: api.Ops, backend: backendOf(s.Router())}, nil
+	return &service{run: s.Run, ready: s.Ready, adopt: func() { s.RaiseBudget(budget()) }, ops: api.Ops, backend: backendOf(s.Router())}, nil
 }
 
 func backendOf(router *route.Router) gateway.Backend {

@@ -122,7 +122,7 @@ const nearlyFull = 0.94
 
 // fullness is the part of the budget that is in use. Idle cells are not, and go as the shards are packed.
 func (s *Store) fullness() float64 {
-	return float64(s.bytes.Load()+s.lent.Load()) / float64(s.config.Budget)
+	return float64(s.bytes.Load()+s.lent.Load()) / float64(s.config.Budget())
 }
 
 var workspaces = sync.Pool{New: func() any { return new(workspace) }}

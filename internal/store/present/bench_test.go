@@ -104,7 +104,7 @@ func (b *benchStore) addLabels(l fullLog) (leaves [filledShards][]leaf) {
 }
 
 func newBenchStore(l fullLog) *benchStore {
-	b := (&benchStore{Store: newStore(host.OS{}, Config{Bits: 8, Window: week, Budget: 29 << 30, TrailBytes: 192 << 20}), roots: map[kt.Position]kt.Hash{}}).seeded(filledShards)
+	b := (&benchStore{Store: newStore(host.OS{}, Config{Bits: 8, Window: week, Budget: fixed(29 << 30), TrailBytes: 192 << 20}), roots: map[kt.Position]kt.Hash{}}).seeded(filledShards)
 	b.bytes.Store(l.held)
 	c := &confirmed{head: new(epoch.Head), log: l.log(b.roots)}
 	c.kept = b.keptAt(&c.log, l.size)

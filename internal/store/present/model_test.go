@@ -54,6 +54,8 @@ func must[T any](value T, err error) T {
 	return value
 }
 
+func fixed(bytes int64) func() int64 { return func() int64 { return bytes } }
+
 func name(label int) []byte { return fmt.Append(nil, "label ", label) }
 
 func hashOf(label int) epoch.LabelHash { return new(epoch.PlacementKey).Hash(name(label)) }
@@ -137,7 +139,7 @@ func (m *model) grow(epochs, most int) *model {
 
 // config holds every other partition's records, and the first few labels'.
 func (m *model) config() Config {
-	c := Config{Bits: m.bits, Window: window, Budget: 1 << 30, TrailBytes: 1 << 18, Workers: 2, Loaders: 2}
+	c := Config{Bits: m.bits, Window: window, Budget: fixed(1 << 30), TrailBytes: 1 << 18, Workers: 2, Loaders: 2}
 	for p := epoch.Partition(0); p < m.bits.All().End; p += 2 {
 		c.Share.Partitions = append(c.Share.Partitions, p)
 	}

@@ -76,7 +76,7 @@ func (l movedLog) fill(s *Store, shard int, kept []stamp) []stamped.Change {
 }
 
 func (l movedLog) store() *Store {
-	s := newStore(host.OS{}, Config{Bits: epoch.Bits(*pastBits - 4), Window: pastWindow, Budget: 29 << 30})
+	s := newStore(host.OS{}, Config{Bits: epoch.Bits(*pastBits - 4), Window: pastWindow, Budget: fixed(29 << 30)})
 	s.bytes.Store(l.held)
 	size := kt.Size(l.began + movingEntries)
 	c := &confirmed{head: &epoch.Head{Header: epoch.Header{Position: size.Last(), Final: true}}, log: fullLog{size: size}.log(nil)}

@@ -157,7 +157,7 @@ func TestAnErasureShowsAtEverySizeAndLeavesMemory(t *testing.T) {
 func TestAFullStoreGoesOnWithTheHeadsAlone(t *testing.T) {
 	m := newModel(t, 7, 1).grow(9, 50)
 	config := m.config()
-	config.Budget = must(m.load(config)).Bytes()
+	config.Budget = fixed(must(m.load(config)).Bytes())
 	s := must(m.load(config))
 	e, head := m.commit(m.writes(500)...)
 	if err := m.follow(s, e, head); !errors.Is(err, ErrFull) {

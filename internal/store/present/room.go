@@ -12,8 +12,8 @@ import (
 var ErrFull = errors.New("the log has outgrown this lookup server: raise its memory, or add lookup servers")
 
 func (s *Store) checkBudget() error {
-	if held := s.Bytes() - s.lent.Load(); held > s.config.Budget {
-		return fmt.Errorf("%w: it holds %d MiB, and has room for %d", ErrFull, held>>20, s.config.Budget>>20)
+	if held := s.Bytes() - s.lent.Load(); held > s.config.Budget() {
+		return fmt.Errorf("%w: it holds %d MiB, and has room for %d", ErrFull, held>>20, s.config.Budget()>>20)
 	}
 	return nil
 }
@@ -34,7 +34,7 @@ func (s *Store) IsHollow() bool { return s.shards == nil }
 // Room returns what the store holds.
 func (s *Store) Room() *protocol.Room {
 	room := &protocol.Room{
-		Budget: s.config.Budget, Held: s.Bytes(), PastBytes: s.lent.Load(), Full: s.IsHollow(),
+		Budget: s.config.Budget(), Held: s.Bytes(), PastBytes: s.lent.Load(), Full: s.IsHollow(),
 		Share: len(s.config.Share.Partitions), Partitions: s.config.Bits.All().Len(),
 	}
 	for i := range s.shards {

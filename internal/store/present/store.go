@@ -37,8 +37,8 @@ type Config struct {
 	Bits   epoch.Bits
 	Window time.Duration
 	Share  epoch.Share // of the records
-	// Budget is the memory, in bytes, past which the store fails with ErrFull.
-	Budget int64
+	// Budget returns the memory, in bytes, past which the store fails with ErrFull. It may rise.
+	Budget func() int64
 	// TrailBytes is memory, beside that, for the ends of the paths that are in demand.
 	TrailBytes int64
 	// Workers is how many cores one epoch may keep busy, and Loaders how many Load may.

@@ -26,14 +26,14 @@ func (s *Store) Leaves() int { return int(s.Room().Leaves) }
 
 // Hold implements past.Tree. Searches matter more, so it is the past that gives way when both do not fit.
 func (s *Store) Hold(bytes int64) error {
-	if s.lent.Add(bytes); s.Bytes() > s.config.Budget {
+	if s.lent.Add(bytes); s.Bytes() > s.config.Budget() {
 		return ErrFull
 	}
 	return nil
 }
 
 // Spare implements past.Tree.
-func (s *Store) Spare() int64 { return s.config.Budget - s.Bytes() }
+func (s *Store) Spare() int64 { return s.config.Budget() - s.Bytes() }
 
 // locate returns the shard of a node of the whole tree, and the node's number there.
 func (s *Store) locate(node int) (_ *shard, index int) {

@@ -58,7 +58,8 @@ type cluster struct {
 
 	unattended bool // no operator vouches for a log
 
-	lookupBudget int64 // of the lookup servers that start from now on, if not the usual
+	lookupBudget int64          // of the lookup servers that start from now on, if not the usual
+	lastLookup   *lookup.Server // the latest to start
 }
 
 func start(t *testing.T, seed uint64, s shape) *cluster {
@@ -202,7 +203,7 @@ func (c *cluster) program(ctx context.Context, env *role.Env) error {
 		if err != nil {
 			return err
 		}
-		c.ready[env.Self.Name] = s.Ready
+		c.ready[env.Self.Name], c.lastLookup = s.Ready, s
 		return s.Run(ctx)
 	}
 	// The budget is so small that the store merges all the time.
