@@ -3,7 +3,7 @@ package gateway
 import (
 	"context"
 	"net"
-	"sync"
+	"sync/atomic"
 	"time"
 
 	"keyferry.example/keyferry/api"
@@ -38,8 +38,7 @@ func (g *Gateway) acceptPipes() {
 		defer context.AfterFunc(g.drained, cancel)()
 		pipe := conn.(*connection)
 		pipe.used.Store(true)
-		dismiss := sync.OnceFunc(func() { time.AfterFunc(dismissalDelay, cancel) })
-		return g.pipes.Converse(ctx, pipe.Conn, func(method string) (rpc.Clerk, error) { return g.openPipe(method, dismiss) })
+		return g.pipes.Converse(ctx, pipe.Conn, func(method string) (rpc.Clerk, error) { return g.openPipe(method, cancel) })
 	})
 }
 
@@ -60,10 +59,16 @@ func (g *Gateway) checkUnsent(now time.Time) error {
 	return nil
 }
 
-func (g *Gateway) openPipe(hello string, dismiss func()) (rpc.Clerk, error) {
+func (g *Gateway) openPipe(hello string, end func()) (rpc.Clerk, error) {
 	search := g.routes[api.PathPrefix+hello]
 	if search == nil || search.op != api.OpSearch {
 		return nil, errPath
+	}
+	var dismissal atomic.Pointer[api.Error]
+	dismiss := func(refusal *api.Error) {
+		if dismissal.CompareAndSwap(nil, refusal) {
+			time.AfterFunc(dismissalDelay, end)
+		}
 	}
 	return func(request []byte) (rpc.Work, error) {
 		q, err := api.ParsePipedRequest(request)
@@ -73,6 +78,9 @@ func (g *Gateway) openPipe(hello string, dismiss func()) (rpc.Clerk, error) {
 		}
 		if r == nil {
 			return nil, g.countRefusal("", errPath)
+		}
+		if refusal := dismissal.Load(); refusal != nil { // a server that is loading has no time for their tokens
+			return nil, g.countRefusal(r.op, refusal)
 		}
 		x := newExchange(r, nil)
 		x.piped = piped{Gateway: g, route: r, exchange: x, dismiss: dismiss, began: time.Now()}
@@ -92,7 +100,7 @@ type piped struct {
 	*Gateway
 	*route
 	*exchange
-	dismiss     func() // ends the pipeline
+	dismiss     func(*api.Error) // refuses the rest alike, and ends the pipeline
 	began       time.Time
 	pass        *token.Pass
 	class       admission.Class
@@ -181,7 +189,7 @@ func (p *piped) refuse(err error) error {
 	refusal := api.AsError(err)
 	if refusal.Code != api.Overloaded {
 		if p.dismisses(refusal) {
-			p.dismiss()
+			p.dismiss(refusal)
 		}
 		return p.countRefusal(p.op, refusal)
 	}

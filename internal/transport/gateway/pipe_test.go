@@ -263,6 +263,21 @@ func TestStrangersShareOneTokensMemory(t *testing.T) {
 	must(r.send(api.Request{Op: api.OpHead})) // which an edge then asks for by itself
 }
 
+func TestADismissedPipelineCostsNoMoreWork(t *testing.T) {
+	r := newRig(t, 1<<30, func(context.Context, *api.Request, *token.Pass, []byte) (api.Reply, error) {
+		return api.Reply{}, api.Errorf(api.Unavailable, "loading")
+	})
+	r.unready.Store(true)
+	search := frame(request, 1, r.searchPayload("q"))
+	conn := r.dialPipe(greeting, search)
+	want := must(next(conn))
+	for got, err := want, error(nil); err == nil; got, err = next(conn) {
+		if conn.Write(search); got != want || r.calls.Load() > 1 {
+			t.Fatalf("got %q after %d calls", got, r.calls.Load())
+		}
+	}
+}
+
 func TestPipedSearchesAreAdmittedLikeOthers(t *testing.T) {
 	r := newRig(t, 1<<30, mirror).piped(false)
 	others := r.occupy(admission.Lookup, r.scheduler.Memory())
