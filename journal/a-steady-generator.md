@@ -5,7 +5,7 @@
 In [the run on 234 cores](the-whole-story.md) the generators lagged 59 ms at p99 in the wave, against a limit of 5, and never sent a quarter of the lookups that were missed.
 Late in the move the lag had spikes, whose height grew from 5 ms to 30 over fifteen minutes. Making devices took over six minutes and the final check seven, on machines that are paid for by the minute.
 
-Every figure below is from one shared machine of 32 cores, often with twice that much work. So we compared processor time, side by side, and could not measure a lag of 5 ms at all.
+Unless they are marked as full size, the figures below are from one shared machine of 32 cores, often with twice that much work. So we compared processor time, side by side, and could not measure a lag of 5 ms at all.
 
 ## The spikes
 
@@ -23,6 +23,9 @@ A first try of that showed nothing, since on a starved machine its own workers d
 
 Backing the whole heap with huge pages saved 3%, which was within the noise, and we left it out. The pool of workers saved 0 to 2% and no lag, so it went (b642c18).
 
+At full size, with 28 generators and 60% moved, most lagged 1.0 to 1.5 ms at p99 in each 10 s. About eight slower machines, which took over 4 cores where others took 3, still had periods of 5 to 27.
+We have no such figure for a wave.
+
 A lookup costs the generator what it did. Of 550 µs with a cold memo, 37% is VRF proofs, 9% prefix paths and 7% allocation.
 
 ## The wave
@@ -31,13 +34,15 @@ A lookup costs the generator what it did. Of 550 µs with a cold memo, 37% is VR
 - **One slow server did hold up all the sleepers.** The client times only lookups, and the sleepers' process makes none, so it chose between two holders at random. With a fixed number in flight,
   nearly all of them end up waiting for the slowest. It now asks the holder that owes it the fewest answers (6623a0d). That follows from reading the code: we have no run with unequal servers.
 - **The number in flight was no limit.** One in 120 leaves each a second, and ten requests of 50 ms take half of that. In the real run each took 4.5 s, so the servers set the pace.
-- **A niceness lets a thread finish its turn** before one that wakes. Under Linux's idle policy it gives way at once.
+- **A niceness lets a thread finish its turn** before one that wakes. Under Linux's idle policy it gives way at once. The child inherits that from a thread set aside for it, which at first then ended.
+  A node dies with the thread that started it, so now and then that killed part of a drill's own cluster. The thread now stays (982800d).
 
 ## Making devices
 
 A replica that is asked about a past head gathers its trees from all the others. A head's devices already shared one holder, but their contacts were anywhere. Putting those on the same holder would have
 spared the real servers some forwarding. So each head draws one more holder for first contacts, one for second contacts and so on, which leaves any one device as it was. With 24 replicas and 4.7 million heads,
-the mirror's time for a device fell from 7.9 ms to 5.7 to 6.1.
+the mirror's time for a device fell from 7.9 ms to 5.7 to 6.1. At full size a generator then made 315 sleepers a second, where it had made 240, so all devices took 4.5 minutes. Giving phones
+their past heads took the small voters 25 s more, and now happens meanwhile.
 
 We had hoped for more. But a prefix tree is cut by search key, so every step of a ladder is on another replica whoever holds the label. We did not build two cheaper ways. Fewer heads would let the servers' caches
 serve more of the wave, and making sleepers during the move would disturb what is being measured.
