@@ -357,3 +357,17 @@ func TestAFewContactsCannotKeepAPassFromFinishing(t *testing.T) {
 		}
 	})
 }
+
+// The test's wall clock stands still, so the seal stays recent, as it does for a while to a phone whose clock is behind.
+func TestWaitingForTheFinalRecordDoesNotUseUpABudget(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		p := d.phone()
+		d.declare()
+		d.announce()
+		d.seal()
+		_, err := p.MonitorWithin(ctx, client.Budget{Time: 20 * time.Second})
+		if errors.Is(err, client.ErrPaused) || !api.Is(err, api.Unfinished) {
+			t.Fatalf("it ended with %v", err)
+		}
+	})
+}

@@ -110,7 +110,7 @@ func (d *device) requireRecord(ctx context.Context, log int) error {
 func (d *device) awaitRecord(ctx context.Context, log int, patience time.Duration) (bool, error) {
 	l, _ := d.snapshot(log)
 	runtime := d.options.Runtime
-	deadline := runtime.Uptime() + min(l.Time().Add(recordTime).Sub(runtime.Now()), recordTime, patience)
+	deadline := runtime.Uptime() + min(l.Time().Add(recordTime).Sub(runtime.Now()), recordTime, fetch.Patience(ctx, patience))
 	for {
 		stands, err := d.confirm(ctx, log, false)
 		if stands || err != nil || runtime.Uptime() >= deadline {

@@ -36,6 +36,14 @@ func shareOf(ctx context.Context) *share {
 	return s
 }
 
+// Patience returns how long a call may wait for one thing, which in a limited call is no more than its share.
+func Patience(ctx context.Context, most time.Duration) time.Duration {
+	if s := shareOf(ctx); s != nil {
+		return min(most, s.limit)
+	}
+	return most
+}
+
 // Limit returns a context that ends with the share, even while a reply is arriving.
 func Limit(ctx context.Context, r clock.Runtime) (context.Context, context.CancelFunc) {
 	limited, stop := context.WithCancel(ctx)
