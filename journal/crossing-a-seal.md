@@ -112,8 +112,11 @@ still cannot see the first fault above, since its rule excuses any answer that w
 The programs of 0.3.0 and of 9e9f646 were run as phones against these servers through a seal, and as servers for this phone. Each lookup was right, and each phone closed the log. The rest was only read. Every request is a
 `POST`, which no cache keeps, and a browser sends this `Accept` without asking. An update is never marked. A restart between the two answers leaves only a proven seal, as `Refresh` does.
 
-**Point 5 has a gap, which we left.** A proof of absence has VRF output where a value would be, and by our estimate one in 2^27 reads as a record. An operator who searched for such a key could keep a lookup asking until
+**Point 5 had a gap.** A proof of absence has VRF output where a value would be, and by our estimate one in 2^27 reads as a record. An operator who searched for such a key could keep a lookup asking until
 its context ends, as a trickle can. And behind a proxy that drops `Keyferry-Absent`, one absent label in as many would fail to verify during a move.
+
+So a reply now stands in for a round's questions only once it has verified as the seal itself, or has failed in a way that only a signed head can. Anything else is checked as the answer to what was asked, as 9e9f646 would check it. That accepts nothing
+new, and each round that drops its questions now ends with the seal, or with an error.
 
 The other changes to `client`, `api` and `kt` since 9e9f646 were read too. One had a fault. After c79b850, a limited `Monitor` that checked its last contact and then ran out of time began its pass again, so with some budgets
 it never finished. Since ace64f1 the pass is kept if contacts took a third of the call. So it finishes whenever the other work fits in two thirds of the budget.

@@ -149,7 +149,7 @@ func (r *Round) Subject() []byte {
 // has not is a [Suspicion]. The errors of package kt that remain are ErrMalformed, ErrStale and ErrAhead.
 func (r *Round) Check(results []api.BatchResult, now time.Time) error {
 	if r.Basis.Now = now; r.answeredBySeal(results) {
-		r.questions, r.visits, r.findings = []question{&sealSearch{search: greatest(chain.TopicSealed.Label(r.Log.ID))}}, nil, nil
+		r.takeSeal(&results[0].Reply)
 	}
 	for i, q := range r.questions {
 		switch err := r.check(q, &results[i]); {

@@ -238,3 +238,23 @@ func TestUnsignedBytesAreNeverAnAlarm(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAbsenceThatLooksLikeASealAnswersOnlyTheQuestionAsked(t *testing.T) {
+	log := newLog()
+	d, q := newDevice(t, log), &monitor.Query{Label: []byte("alice")}
+	lookUp := monitor.LookUp([]*monitor.Query{q}, monitor.Running)
+
+	_, unsealed := d.ask(log, monitor.Refresh())
+	r, _ := d.ask(log, lookUp)
+	if r.TakeSeal(&unsealed[0].Reply); r.Check(unsealed, log.Now()) == nil {
+		t.Error("the seal's absence passed for an answer, so the lookup would be asked again for ever")
+	}
+
+	r, absent := d.ask(log, lookUp)
+	absent[0].Absent = false // a proxy has dropped the flag
+	r.TakeSeal(&absent[0].Reply)
+	check(t, r.Check(absent, log.Now()))
+	if d.commit(r); q.Sighting.Found == nil || !q.Sighting.Absent {
+		t.Errorf("the label's absence was not taken: %+v", q)
+	}
+}

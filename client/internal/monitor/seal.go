@@ -45,7 +45,7 @@ func (r *Round) HintsAtSeal(results []api.BatchResult) bool {
 }
 
 // answeredBySeal reports whether a log seems to have sent only its seal: in place of a user's label, which can hold no
-// record, or at the head of a batch. The round is then checked as if it had asked for the seal and for nothing else.
+// record, or at the head of a batch.
 func (r *Round) answeredBySeal(results []api.BatchResult) bool {
 	moved := func(result api.BatchResult) bool { return result.Err != nil && result.Err.Code == api.Moved }
 	if !r.Crossing || results[0].Absent || len(results) > 1 && !slices.ContainsFunc(results, moved) {
@@ -53,6 +53,28 @@ func (r *Round) answeredBySeal(results []api.BatchResult) bool {
 	}
 	value, err := chain.ParseValue(r.Log.Config.UnverifiedValue(results[0].Body))
 	return err == nil && value.Kind == chain.KindRecord
+}
+
+// takeSeal has the round checked as if it had asked for the seal and for nothing else, unless the reply is no proof of
+// a seal. A proof of absence can look like one, and is then the answer to the question that was asked, or to none.
+func (r *Round) takeSeal(reply *api.Reply) {
+	q := &offeredSeal{sealSearch: sealSearch{search: greatest(chain.TopicSealed.Label(r.Log.ID))}}
+	if q.found.Found, q.failure = r.Log.Verifier.Final(r.Basis, q.label, reply.Body); !unreadable(q.failure) {
+		r.questions, r.visits, r.findings = []question{q}, nil, nil
+	}
+}
+
+// offeredSeal is a sealSearch that takeSeal has verified.
+type offeredSeal struct {
+	sealSearch
+	failure error
+}
+
+func (q *offeredSeal) verify(*Round, *api.Reply) (*kt.View, error) {
+	if q.failure != nil {
+		return nil, q.failure
+	}
+	return q.found.View, nil
 }
 
 // askSeal searches for the seal, unless it is already proven. It becomes the round's first
