@@ -143,26 +143,68 @@ func tamper(edit func(*api.Request, *api.BatchResult)) network {
 
 // The log is retired before the owner can find that it left no tombstone, and the owner's next value then passes for the copy.
 func TestAMissingCopyIsAnAlarmAfterAnUpdateHasWrittenOverIt(t *testing.T) {
-	for _, retiredFirst := range []bool{false, true} {
-		t.Run(fmt.Sprint(retiredFirst), func(t *testing.T) {
+	for _, retired := range []int{1, 2} {
+		t.Run(fmt.Sprint(retired, " retired"), func(t *testing.T) {
 			run(t, func(t *testing.T, d *directory) {
 				owner := d.phone()
 				owner.update("alice", "true")
-				d.declare()
-				d.announce()
-				d.seal()
-				d.recordFinal()
-				if retiredFirst {
-					d.retire(0)
-				}
+				d.sealWithoutMoving()
 				if err := second(owner.Update(ctx, []byte("alice"), []byte("next"))); !api.Is(err, api.Conflict) {
 					t.Fatal(err)
 				}
 				d.retire(0)
 				owner.update("alice", "next")
+				if retired == 2 {
+					d.migrate()
+					d.retire(1)
+				}
 				owner.restart()
 				check(t, owner.Acknowledge(ctx, owner.alarmed(client.LieCopy)))
 				owner.monitor()
+			})
+		})
+	}
+}
+
+func TestAnUpdateThatFindsNoCopyAfterARetiredLogRaisesTheAlarm(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		owner := d.phone()
+		owner.update("alice", "true")
+		d.sealWithoutMoving()
+		d.retire(0)
+		expectLie(t, second(owner.Update(ctx, []byte("alice"), []byte("next"))), client.LieCopy)
+		d.set("alice", "true")
+		owner.restart()
+		check(t, owner.Acknowledge(ctx, owner.alarmed(client.LieCopy)))
+		owner.update("alice", "next")
+		owner.monitor()
+	})
+}
+
+func (d *directory) sealWithoutMoving() {
+	d.declare()
+	d.announce()
+	d.seal()
+	d.recordFinal()
+}
+
+func TestAnErasureThatOnlyAnUpdateSawIsReportedOnce(t *testing.T) {
+	for name, end := range map[string]func(*directory){"copied": (*directory).migrate, "left out": (*directory).sealWithoutMoving} {
+		t.Run(name, func(t *testing.T) {
+			run(t, func(t *testing.T, d *directory) {
+				owner := d.phone()
+				owner.update("alice", "true")
+				d.erase("alice")
+				if err := second(owner.Update(ctx, []byte("alice"), []byte("next"))); !api.Is(err, api.Conflict) {
+					t.Fatal(err)
+				}
+				end(d)
+				d.retire(0)
+				owner.restart()
+				report, err := owner.Monitor(ctx)
+				if err != nil || len(report.Changes) != 1 || !report.Changes[0].Erased {
+					t.Fatalf("it reported %+v, and %v", report.Changes, err)
+				}
 			})
 		})
 	}

@@ -264,7 +264,6 @@ func TestALostSignUpIsNoAlarmAfterTheRecoveredLogRetires(t *testing.T) {
 	})
 }
 
-// The new log lacks the label when the notice says that it is filled, and adds the right value later.
 func TestALostSignUpThatIsSavedAgainIsNoAlarm(t *testing.T) {
 	run(t, func(t *testing.T, d *directory) {
 		kept := d.fork()
@@ -285,6 +284,24 @@ func TestALostSignUpThatIsSavedAgainIsNoAlarm(t *testing.T) {
 	})
 }
 
+// The absence is no loss to the recovery, since the recovered log had shown the owner a value.
+func TestAMissingCopyAfterARecoveryIsNotPassedOver(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		kept := d.fork()
+		p := d.phone(withRecoveryKey)
+		p.update("bob", "lost")
+		kept.postNotice(*kept.abandon(), offlineKey)
+		p.d = kept
+		p.restart()
+		p.update("alice", "first")
+		kept.sealWithoutMoving()
+		kept.logs[2].record(chain.TopicRecovery, kept.logs[1], kept.files[archive.NoticeName].Data)
+		kept.retire(1)
+		expectLie(t, second(p.Update(ctx, []byte("alice"), []byte("second"))), client.LieCopy)
+	})
+}
+
+// The new log lacks the label when the notice says that it is filled, and adds the right value later.
 func TestACopyThatComesAfterTheNoticeIsReported(t *testing.T) {
 	run(t, func(t *testing.T, d *directory) {
 		owner := d.phone(withRecoveryKey)

@@ -93,7 +93,7 @@ func (w *writer) run(ctx context.Context) (Answer, error) {
 	for last := (update.Step{Action: update.Search}); ; {
 		step, err := w.next()
 		if err != nil {
-			return Answer{}, err
+			return Answer{}, worse(err, w.d.flush(context.WithoutCancel(ctx)))
 		}
 		switch step.Action {
 		case update.Search:
@@ -164,12 +164,12 @@ func (w *writer) next() (step update.Step, alarm error) {
 	owned := w.d.amend(w.Label, func(a *state.Account) {
 		step = w.Call.Next(&a.Writes)
 		a.Join()
-		if step.Action == update.Send || step.Action == update.Conflict || step.Action == update.Audit {
-			alarm = public(monitor.StandingFor(&w.d.state, w.Label))
-		}
 	})
 	if !owned {
 		return step, errDisowned
+	}
+	if step.Action == update.Send || step.Action == update.Conflict || step.Action == update.Audit {
+		alarm = w.d.decide(func(s *state.State) error { return monitor.StandingFor(s, w.Label) })
 	}
 	return step, alarm
 }

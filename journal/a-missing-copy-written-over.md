@@ -39,11 +39,35 @@ It now does what it still can. No release writes a tombstone with nothing to cop
 final head is an alarm too.
 
 One case is left. If the log that comes back has no tombstone at all, and the copy was late, the owner has forgotten too much to tell. It then calls that history unverified for good, as the manual says.
-Seed 138,111 is of that kind: the absence that the update met was in a log that has retired too.
 
 Seed 70,147 was no lie. One reply that had been held for a long time counted as the usual round trip, and a lookup waits for four of those, so it never seemed to end. A round trip now counts for 5 s at most.
 
-## What the search still reports
+## The review, and a simpler rule
 
-Of seeds 0 to 169,999, most of them run once on one of the day's commits, four fail as they do on 9e9f646. One is 138,111. In 88,952 and 157,380 a background `Monitor` waits for a record that never comes, we think because the trace's
-wall clock stands still and the seal stays recent. In 165,304 the owner is told of an erasure by a conflict, and a recovery then leaves the erased label out.
+Someone who wrote none of it read 8e0d08a, e0a0d55 and b12596c, and traced the four seeds of 0 to 169,999 that still failed.
+
+**The absence was judged too late.** `Monitor` took it only on reading a version in that same log. So it was dropped if that log retired first, which is seed 138,111. And by then the device no longer knew whether a
+recovery had left the value in doubt, so e0a0d55 had to guess. It guessed wrong for a value that was saved after a lossy recovery and not yet monitored: that missing copy raised nothing.
+
+Both faults come from the delay, so it is gone, with the flag and the guess. Whenever an account is stored, an absence that an update has met in the log where the ownership awaits a copy is taken there and then, and before the account is
+taken past a retired log. It is judged by the two functions that judge an absence which `Monitor` finds.
+
+The argument is the one above, and is now literal. If the ownership is at that log, the absence is judged in the very state in which a `Monitor` would have met it, doubt included. So it is an alarm or a caveat exactly when that
+would have been. If the ownership is behind, it is judged on arrival, against the last value of the logs before. An ownership cannot pass a log without arriving, except by a recovery, which the user is told of. The cost is the one that we had
+declined: after a retired log, such an update returns the alarm and not a conflict. It already did so after a tombstone.
+
+We also thought of having the update hand over to monitoring, as it does after a tombstone. But a log could then add the copy between the two searches, and nothing would be left of the absence.
+
+**An erasure was never reported** (seed 165,304). An update saw it, and its log was gone before `Monitor` read it. The device leaves such a version to be reported when its copy turns up. But the lack of an erased label's copy is
+no alarm, so nothing ever came. An erasure has no bytes to wait for, so it is now reported when its log is passed over, and its copy is then no news. That adds no alarm, and moves one report earlier.
+
+**A wait used up the budget** (seeds 88,952 and 157,380). `Monitor` waits up to 30 s for the record of a recent seal, and the budget was 20 s. The trace's wall clock does stand still, so each call paused and invited another. A real clock
+ends that, later if it is behind. But no other wait may take more than a third of a budget, and now this one may not. The call then says that the log is unfinished. No check changes, and nor did the search.
+
+**8e0d08a holds.** Only a write to a label with no versions makes a tombstone with nothing to copy. It still cannot judge such a tombstone as version 0 of a middle log that comes back, since the device has forgotten
+whether a copy was due there. That history stays unverified.
+
+**b12596c holds.** A pass is kept only by checking a contact of an earlier pass, and success is never claimed sooner for it. A slow log that lets one such contact through in each call can put off the next pass of the others for as
+many calls as it has contacts, all of which end in `ErrPaused`.
+
+We also read e13becc. The edge hands the phone bytes that the verifier checks like any others, so a wrong landmark can only make a proof fail.

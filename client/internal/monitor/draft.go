@@ -17,8 +17,6 @@ type draft struct {
 	notices []state.Notice
 	// recoveredBy is the size by which a recovery promised version 0, until that is read. It is otherwise zero.
 	recoveredBy kt.Size
-	// sawAbsent says that an update met an absence here that no recovery explains. It may have written over it since.
-	sawAbsent bool
 }
 
 // here returns the track for the round's log.
@@ -44,9 +42,7 @@ func (d *draft) learn(u *kt.Updated) error {
 		d.report(state.Notice{Caveat: state.CaveatReverted})
 		t.Copy, d.Last = state.CopyNone, update.Content{Kind: update.Absent}
 	}
-	if d.recoveredBy = 0; t.Copy == state.CopyPossible && d.sawAbsent {
-		d.takeAbsence()
-	}
+	d.recoveredBy = 0
 	for i, stored := range u.Values {
 		if err := d.take(u.First+kt.Version(i), stored, u.Position); err != nil {
 			return err
@@ -139,15 +135,6 @@ func (d *draft) takeValue(news state.Notice, content update.Content, verdict upd
 	t.Copy, d.Last = state.CopyNone, content
 }
 
-// takeAbsence is for the log where the label lives. After a seal that stands, every copy has been made, and even an erased label has one.
-func (d *draft) takeAbsence() {
-	t := d.here()
-	if t.Copy == state.CopyDue || t.Copy == state.CopyPossible && d.Last.Kind == update.Value {
-		d.report(state.Notice{Lie: state.LieCopy})
-	}
-	t.Copy, d.Last = state.CopyNone, update.Content{Kind: update.Absent}
-}
-
 // agree takes a search that shows as many versions as the device knows of.
 func (d *draft) agree(found Sighting) error {
 	t := d.here()
@@ -160,7 +147,9 @@ func (d *draft) agree(found Sighting) error {
 	case !d.LivesIn(t.Log):
 		return nil
 	case found.Absent:
-		d.takeAbsence()
+		if d.TakeAbsence() {
+			d.report(state.Notice{Lie: state.LieCopy})
+		}
 		d.Writes.Meet(update.Sight{Version: update.Absence(t.Log)})
 	case !d.Settled, d.Last.Kind == update.Unknown: // ownership may have begun after this version
 		if err := d.take(found.Version, found.Value, found.Terminal); err != nil || !d.LivesIn(t.Log) {

@@ -46,27 +46,6 @@ func rememberContacts(s *state.State) {
 	}
 }
 
-// tellOwner turns what an owner first finds in place of its last value into a loss, if there may have been one.
-// The operator has admitted to that, so it is no alarm.
-func tellOwner(s *state.State, a *state.Account, n state.Notice) {
-	_, doubted := s.Recovery.Former[string(n.Label)]
-	if doubted && n.Version == 0 && (n.Lie == "" || n.Lie == state.LieCopy) && unreadBefore(a, n.Log.Index) {
-		n.Lie, n.Caveat = "", state.CaveatReverted
-		s.DropFormer(string(n.Label))
-	}
-	s.Notify(n)
-}
-
-// unreadBefore reports whether every log before this one retired before the owner had read anything in it.
-func unreadBefore(a *state.Account, log int) bool {
-	for before := range log {
-		if t := a.Track(before); t == nil || t.Copy != state.CopySkipped || t.Versions() > 0 {
-			return false
-		}
-	}
-	return true
-}
-
 // turnsOnCopy reports whether only the copy can tell a lost value from one that the owner has since replaced.
 func turnsOnCopy(s *state.State, current Sighting) bool {
 	former, doubted := s.Recovery.Former[string(current.Label)]

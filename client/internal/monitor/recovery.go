@@ -81,7 +81,7 @@ func JudgeHeads(s *state.State, verdicts []error) {
 		kept = append(kept, left)
 	}
 	// The heads of earlier notices count too, since the device may not have looked since.
-	if s.Recovery.Heads = kept; s.Recovery.Lossless() {
+	if s.Recovery.Heads = kept; len(kept) == 0 && !s.Recovery.Notice.Diverged {
 		for label := range s.Recovery.Former {
 			s.DropFormer(label)
 		}

@@ -39,7 +39,6 @@ func (o *Owner) visit(r *Round, a *state.Account) *visit {
 	if v.here().Copy == state.CopyPossible && a.Last.Kind == update.Value {
 		v.recoveredBy = r.State.Recovery.FilledBy(r.Log.ID)
 	}
-	v.sawAbsent = a.Writes.SawAbsent(r.Log.Index) && (r.State.Recovery.Lossless() || !unreadBefore(a, r.Log.Index))
 	r.visits = append(r.visits, v)
 	r.find(v)
 	return v
@@ -51,10 +50,10 @@ func (v *visit) apply(s *state.State, _ *state.Log) {
 	if overtaken || unstarted {
 		return
 	}
-	s.SetAccount(v.Account)
 	for _, n := range v.notices {
-		tellOwner(s, v.Account, n)
+		s.TellOwner(v.Account, n)
 	}
+	s.SetAccount(v.Account)
 	v.task.progress = v.progress
 }
 

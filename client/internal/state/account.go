@@ -105,6 +105,15 @@ func (a *Account) Leave(tombstone chain.Tombstone, rule CopyRule) {
 	a.Tracks = append(a.Tracks, Track{Log: a.Home().Log + 1, FromZero: a.Settled, Arrival: tombstone, Copy: rule})
 }
 
+// TakeAbsence takes the label's absence from the log where it lives, and reports whether that log owed it a copy.
+// After a seal that stands, every copy has been made.
+func (a *Account) TakeAbsence() (owed bool) {
+	t := a.Home()
+	owed = t.Copy == CopyDue || t.Copy == CopyPossible && a.Last.Kind == update.Value
+	t.Copy, a.Last = CopyNone, update.Content{Kind: update.Absent}
+	return owed
+}
+
 // Drop ends the account's duties in a log.
 func (a *Account) Drop(log int) {
 	a.Tracks = slices.DeleteFunc(a.Tracks, func(t Track) bool { return t.Log == log })
@@ -141,17 +150,21 @@ func (a *Account) Untouched() bool {
 	return a.Writes.Idle() && !slices.ContainsFunc(a.Tracks, func(t Track) bool { return t.Owner != nil })
 }
 
-// past returns the account once a log is gone. If it lived there it keeps its track, in case the
+// past returns an account once a log is gone. If it lived there it keeps its track, in case the
 // log comes back, unless the device had yet to start from anything that the log showed.
-func (a *Account) past(log int) *Account {
-	a = a.Clone()
+func (s *State) past(a *Account, l *Log) *Account {
+	a, log := a.Clone(), l.Index
 	a.Writes.Pass(log)
 	if !a.LivesIn(log) {
 		return a
 	}
 	if unread, ok := a.Writes.Unread(log); ok {
-		if a.Last = unread.Content; unread.Author != update.ThisDevice { // the user has yet to hear of it, so its copy is news
+		switch a.Last = unread.Content; {
+		case unread.Author == update.ThisDevice:
+		case unread.Kind == update.Value: // the user has yet to hear of it, so its copy is news
 			a.Last.Digest = kt.Hash{}
+		default: // an erasure cannot wait for its copy, whose lack is no alarm
+			s.Notify(Notice{Log: l.Name, Label: a.Label, Version: unread.Number(), Erased: true})
 		}
 	}
 	a.Home().Copy = CopySkipped
@@ -162,11 +175,17 @@ func (a *Account) past(log int) *Account {
 	return a
 }
 
-// SetAccount puts an account in place, and takes it past any logs that are retired.
+// SetAccount puts an account in place, and takes it past any logs that are retired. On the way it judges each absence
+// that an update has met in place of a copy, since the ownership may never see that: it is soon written over.
 func (s *State) SetAccount(a *Account) {
 	for _, l := range s.Logs {
+		if a.LivesIn(l.Index) && a.Home().Copy != CopyNone && a.Writes.SawAbsent(l.Index) {
+			if a = a.Clone(); a.TakeAbsence() {
+				s.TellOwner(a, Notice{Log: l.Name, Label: a.Label, Lie: LieCopy})
+			}
+		}
 		if l.Retired && (a.LivesIn(l.Index) || a.Writes.Latest.Log == l.Index) {
-			a = a.past(l.Index)
+			a = s.past(a, l)
 		}
 	}
 	put(&s.Accounts, string(a.Label), a)

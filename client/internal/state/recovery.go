@@ -46,9 +46,6 @@ func (r *Recovery) Number() uint64 {
 	return r.Notice.Number
 }
 
-// Lossless reports that no recovery can have taken back anything that the device has seen.
-func (r *Recovery) Lossless() bool { return r.Notice == nil || len(r.Heads) == 0 && !r.Notice.Diverged }
-
 // Lists reports whether the last notice ends a log.
 func (r *Recovery) Lists(log kt.Hash) bool {
 	return r.Notice != nil && slices.ContainsFunc(r.Notice.Ends, func(end chain.End) bool { return end.Log == log })
@@ -72,6 +69,27 @@ func (s *State) SetFormer(label string, value kt.Hash) {
 func (s *State) DropFormer(label string) {
 	delete(s.Recovery.Former, label)
 	s.touch(kindFormer, 0, label)
+}
+
+// TellOwner turns what an owner first finds in place of its last value into a loss, if there may have been one.
+// The operator has admitted to that, so it is no alarm.
+func (s *State) TellOwner(a *Account, n Notice) {
+	_, doubted := s.Recovery.Former[string(n.Label)]
+	if doubted && n.Version == 0 && (n.Lie == "" || n.Lie == LieCopy) && a.unreadBefore(n.Log.Index) {
+		n.Lie, n.Caveat = "", CaveatReverted
+		s.DropFormer(string(n.Label))
+	}
+	s.Notify(n)
+}
+
+// unreadBefore reports whether every log before this one retired before the owner had read anything in it.
+func (a *Account) unreadBefore(log int) bool {
+	for before := range log {
+		if t := a.Track(before); t == nil || t.Copy != CopySkipped || t.Versions() > 0 {
+			return false
+		}
+	}
+	return true
 }
 
 // rebase adapts a state that began at an earlier log than the one that the app now ships. The logs
@@ -105,13 +123,11 @@ func (s *State) StartFrom(dropped int, first *Identity) error {
 	if slices.ContainsFunc(left, (*Log).Used) { // the device is no new install, so it monitors records from the first entry
 		heir.Lived, heir.Since = true, kt.Optional[kt.Position]{}
 	}
-	names := make([]kt.Hash, dropped)
-	for i, l := range slices.Backward(left) {
-		names[i] = l.ID
+	for _, l := range slices.Backward(left) {
 		s.carryValues(l, heir)
 	}
 	for label, a := range s.Accounts {
-		s.Accounts[label] = a.without(names)
+		s.Accounts[label] = s.without(a, left)
 	}
 	for i := range s.Notices {
 		s.Notices[i].Log.Index = max(s.Notices[i].Log.Index-dropped, 0)
@@ -127,12 +143,13 @@ func (s *State) StartFrom(dropped int, first *Identity) error {
 	return nil
 }
 
-// without returns the account without the first logs, whose names are given.
-func (a *Account) without(names []kt.Hash) *Account {
+// without returns an account without the first logs.
+func (s *State) without(a *Account, left []*Log) *Account {
 	a = a.Clone()
-	for log := range names {
-		a = a.past(log)
-		a.Drop(log)
+	names := make([]kt.Hash, len(left))
+	for i, l := range left {
+		a, names[i] = s.past(a, l), l.ID
+		a.Drop(l.Index)
 	}
 	a.Writes.Forget(names)
 	for i := range a.Tracks {

@@ -44,7 +44,7 @@ var ClientBugs = []ClientBug{
 		{"client/internal/monitor/close.go", "\treportLateCopies(s, l)", ""},
 	}}, unnoticed},
 	{Bug{"missing-copy", []Edit{
-		{"client/internal/monitor/draft.go", "|| t.Copy == state.CopyPossible && d.Last.Kind == update.Value", ""},
+		{"client/internal/state/account.go", "|| t.Copy == CopyPossible && a.Last.Kind == update.Value", ""},
 	}}, unnoticed},
 	{Bug{"closing-skips-distinguished", []Edit{
 		{"kt/walk_close.go", "parentDistinguished && c.spansWindow(p)", "parentDistinguished && c.size.onFrontier(p) && c.spansWindow(p)"},
