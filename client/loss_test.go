@@ -284,6 +284,26 @@ func TestALostSignUpThatIsSavedAgainIsNoAlarm(t *testing.T) {
 	})
 }
 
+func TestALostSignUpIsNoAlarmWhenTheRecoveredLogComesBack(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		kept := d.fork()
+		p := d.phone(withRecoveryKey)
+		p.update("alice", "lost")
+		kept.postNotice(*kept.abandon(), offlineKey)
+		kept.migrate()
+		kept.logs[2].record(chain.TopicRecovery, kept.logs[1], kept.files[archive.NoticeName].Data)
+		kept.retire(1)
+		p.d = kept
+		p.restart()
+		check(t, second(p.Lookup(ctx, []byte("bob"))))
+		kept.logs[1].down = false
+		report, err := p.Monitor(ctx)
+		if err != nil || !slices.ContainsFunc(report.Changes, func(c client.Change) bool { return c.Caveat == client.CaveatReverted }) {
+			t.Errorf("it reported %+v, and %v", report.Changes, err)
+		}
+	})
+}
+
 // The absence is no loss to the recovery, since the recovered log had shown the owner a value.
 func TestAMissingCopyAfterARecoveryIsNotPassedOver(t *testing.T) {
 	run(t, func(t *testing.T, d *directory) {

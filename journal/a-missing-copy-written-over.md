@@ -58,6 +58,10 @@ declined: after a retired log, such an update returns the alarm and not a confli
 
 We also thought of having the update hand over to monitoring, as it does after a tombstone. But a log could then add the copy between the two searches, and nothing would be left of the absence.
 
+**An honest log was accused,** by 9e9f646 too, which we found by reading. A recovery loses a sign-up, the recovered log retires, and the device passes it over. If that log then answers again, the owner finishes with it, and so
+seemed to have read the label there. The absence in the next log was then an alarm, and not the loss that the operator had admitted. A log that came back after an account had left it now counts as unread. That turns an alarm into the caveat
+that the value has gone back, and only while a lossy recovery leaves that very label in doubt. So the owner is still told, and of the same value.
+
 **An erasure was never reported** (seed 165,304). An update saw it, and its log was gone before `Monitor` read it. The device leaves such a version to be reported when its copy turns up. But the lack of an erased label's copy is
 no alarm, so nothing ever came. An erasure has no bytes to wait for, so it is now reported when its log is passed over, and its copy is then no news. That adds no alarm, and moves one report earlier.
 

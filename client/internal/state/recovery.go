@@ -75,7 +75,7 @@ func (s *State) DropFormer(label string) {
 // The operator has admitted to that, so it is no alarm.
 func (s *State) TellOwner(a *Account, n Notice) {
 	_, doubted := s.Recovery.Former[string(n.Label)]
-	if doubted && n.Version == 0 && (n.Lie == "" || n.Lie == LieCopy) && a.unreadBefore(n.Log.Index) {
+	if doubted && n.Version == 0 && (n.Lie == "" || n.Lie == LieCopy) && s.unreadBefore(a, n.Log.Index) {
 		n.Lie, n.Caveat = "", CaveatReverted
 		s.DropFormer(string(n.Label))
 	}
@@ -83,9 +83,10 @@ func (s *State) TellOwner(a *Account, n Notice) {
 }
 
 // unreadBefore reports whether every log before this one retired before the owner had read anything in it.
-func (a *Account) unreadBefore(log int) bool {
-	for before := range log {
-		if t := a.Track(before); t == nil || t.Copy != CopySkipped || t.Versions() > 0 {
+// What one has shown since it came back does not count, since the account had left it with the value from before.
+func (s *State) unreadBefore(a *Account, log int) bool {
+	for _, l := range s.Logs[:log] {
+		if t := a.Track(l.Index); !l.CopyUnchecked && (t == nil || t.Copy != CopySkipped || t.Versions() > 0) {
 			return false
 		}
 	}
