@@ -101,7 +101,7 @@ Someone who wrote none of this read e9ad967, c7d48a7 and a261b22 against the arg
 | Fault | What it did | How it was shown |
 | --- | --- | --- |
 | A dropped answer left behind its proof that the log had no seal. | A branch that no phone kept could vouch for any size. So after that log's own seal, and for up to `max_behind`, an absence at its final head passed as current. | A test |
-| A replica that had only just received a seal 5 s old answered at the head before it. | The seal's absence came in answer to a user's label. Three such replies accuse an honest log. | By reading. It has no test, since the simulator's transport does not carry the mark. |
+| A replica that had only just received a seal 5 s old answered at the head before it. | The seal's absence came in answer to a user's label. Three such replies accuse an honest log. | By reading, and later a test |
 | Crossing a log skipped the check of the tombstone that led there. | An alarm of 9e9f646 was lost. | A test |
 | A search ahead was marked, and the round that took its answer was not. | In a chain of three logs, an honest seal counted as one false proof. | A test |
 

@@ -214,6 +214,7 @@ func (c *cluster) program(ctx context.Context, env *role.Env) error {
 		return err
 	}
 	c.ready[env.Self.Name] = r.Ready
+	serveCrossing(env.Mux, r.Router())
 	return r.Run(ctx)
 }
 

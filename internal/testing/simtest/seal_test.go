@@ -1,6 +1,7 @@
 package simtest
 
 import (
+	"context"
 	"strings"
 	"testing"
 	"time"
@@ -8,9 +9,12 @@ import (
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/replica/query"
+	"keyferry.example/keyferry/internal/replica/route"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt"
+	"keyferry.example/keyferry/kt/chain"
 )
 
 // moveAfter grows the old log past a size, and then moves every label.
@@ -65,4 +69,43 @@ func TestMoveToALogThatPhonesWouldNotFollowIsRefused(t *testing.T) {
 	if err := c.operator.Start(ctx, "old", move.Pace{}); !api.Is(err, api.Invalid) || !strings.Contains(err.Error(), "window") {
 		t.Errorf("got %v", err)
 	}
+}
+
+// askCrossing stands in for a replica's gateway, since calls between nodes do not carry a phone's mark.
+var askCrossing = rpc.Method[protocol.Question, protocol.Answer]{Name: "ask-crossing"}
+
+func serveCrossing(mux *rpc.Mux, router *route.Router) {
+	askCrossing.Handle(mux, func(ctx context.Context, q *protocol.Question) (*protocol.Answer, error) {
+		q.Request.Crossing = true
+		reply, err := router.Answer(ctx, &q.Request, query.Grant{}, nil)
+		return (*protocol.Answer)(&reply), err
+	})
+}
+
+// A replica of part of the labels prefers the head before one that it has only just received, and that head has no seal.
+func TestAReplicaThatGetsTheSealLateDoesNotAnswerWithItsAbsence(t *testing.T) {
+	const late = "old-a-1"
+	c := start(t, 4, usual)
+	c.moveAfter(8)
+	search := kt.SearchRequest{Label: []byte("user-0"), Last: 1}
+	question := &protocol.Question{Request: api.Request{Op: api.OpSearch, Body: search.Encode()}}
+	c.Net.Isolate(c.Machine(late))
+	if _, err := c.operator.SealNow(ctx, "old"); !api.Is(err, api.Behind) { // it seals, and then waits for that replica
+		t.Fatalf("sealing ended with %v", err)
+	}
+	c.Sleep(6 * time.Second)
+	c.Net.Heal()
+	for deadline := c.Elapsed() + time.Minute; c.Elapsed() < deadline; c.Sleep(10 * time.Millisecond) {
+		answer, err := askCrossing.Call(ctx, c.Operator.Net, late, question, 50*time.Millisecond)
+		if err != nil {
+			continue
+		}
+		if answer.Absent {
+			t.Fatal("it answered with a proof of absence")
+		}
+		if value, _ := chain.ParseValue(c.config("old").UnverifiedValue(answer.Body)); value.Kind == chain.KindRecord {
+			return
+		}
+	}
+	t.Error("it never answered with the seal")
 }
