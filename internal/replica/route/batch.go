@@ -51,6 +51,9 @@ type batch struct {
 }
 
 func (r *Router) answerBatch(ctx context.Context, question *protocol.Question, grant *query.Grant, out []byte) (api.Reply, error) {
+	if _, err := r.Follower.Await(ctx, 0, 0); err != nil { // a server that is loading needs its processors for that
+		return api.Reply{}, err
+	}
 	b := &batch{Router: r, pin: *question, ticket: admission.TicketOf(ctx)}
 	valid, err := b.parseAll(&question.Request, grant)
 	if err != nil {
