@@ -44,9 +44,10 @@ func PreferHugePages(start unsafe.Pointer, length int64) {
 // Prefetch advises the system to start reading part of a mapped file, and does not wait for it.
 // The caller keeps its processor, or it would queue for one again after each of thousands of calls.
 func Prefetch(mapped []byte) {
+	const most = 128 << 10 // Linux ignores what is beyond a disk's readahead, and this is the usual one
 	start := uintptr(unsafe.Pointer(unsafe.SliceData(mapped)))
-	from := start &^ uintptr(os.Getpagesize()-1)
-	if len(mapped) > 0 {
-		_, _, _ = unix.RawSyscall(unix.SYS_MADVISE, from, start-from+uintptr(len(mapped)), unix.MADV_WILLNEED) // only advice
+	end := start + uintptr(len(mapped))
+	for from := start &^ uintptr(os.Getpagesize()-1); start < end && from < end; from += most {
+		_, _, _ = unix.RawSyscall(unix.SYS_MADVISE, from, min(end-from, most), unix.MADV_WILLNEED) // only advice
 	}
 }

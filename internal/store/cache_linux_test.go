@@ -146,3 +146,24 @@ func (c *cacheBench) lookUp(name string, lookups int) {
 		"major/lookup": float64(major-majorBefore) / n, "minor/lookup": float64(minor-minorBefore) / n, "µs/lookup": took.Seconds() * 1e6 / n,
 	})
 }
+
+// A fault that waits for the disk holds up a processor, and a donor may have only one.
+func TestScansOfAFileThatIsNotCachedReadAhead(t *testing.T) {
+	w, c := newWorkload(), newContent(benchBits, 0)
+	for entry, slice := range w.past(100_000) {
+		must(t, c.apply(entry, slice))
+	}
+	c = merged(t, c, benchSize)
+	s, l, leaves := serving(c, benchSize), c.top(), 0
+	l.file.Evict(0, l.id.length)
+	before, _ := faults(t)
+	for shard := range epoch.Partition(16) {
+		must(t, s.ScanLeaves(benchBits+4, shard, benchSize, func(kt.Leaf, kt.Position) { leaves++ }))
+		must(t, s.ScanLabels(benchBits+4, shard, benchSize, func(epoch.LabelHash, *Record) {}))
+	}
+	after, _ := faults(t)
+	pages := (l.parts[treeNodes].to - l.parts[treeNodes].from) / int64(os.Getpagesize())
+	if leaves != 100_000 || after-before > pages/4 {
+		t.Errorf("%d leaves in %d pages took %d waits for the disk", leaves, pages, after-before)
+	}
+}

@@ -5,6 +5,7 @@ import "keyferry.example/keyferry/kt"
 // Leaves shows visit, in order of key, the leaves that a subtree had at a size. The subtree is one
 // of those some levels below the root, counted from the left.
 func (t *Tree) Leaves(levels, place int, size kt.Size, visit func(leaf kt.Leaf, added kt.Position)) {
+	t.readAhead(levels, place)
 	t.mu.RLock()
 	defer t.mu.RUnlock()
 	n := t.root

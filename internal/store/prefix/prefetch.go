@@ -122,3 +122,16 @@ func (v *view) ask(d *descent) {
 	host.Prefetch(nodes[at-before : min(at+after, len(nodes))])
 	d.askedFrom, d.askedTo = d.ref-ref(before/alignment), d.ref
 }
+
+// readAhead has the disk read about all of a subtree, which is one of those some levels below the root.
+// Each section of a file is in order of key, and keys are uniform, so that is the subtree's share of each.
+func (v *view) readAhead(levels, place int) {
+	for _, sections := range v.regions {
+		for _, nodes := range sections {
+			share := len(nodes)>>levels + 1
+			margin := share / 16
+			to := min((place+1)*share+margin, len(nodes))
+			host.Prefetch(nodes[min(max(place*share-margin, 0), to):to])
+		}
+	}
+}
