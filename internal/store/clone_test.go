@@ -7,11 +7,13 @@ import (
 	"testing"
 	"time"
 
+	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/role"
 	"keyferry.example/keyferry/internal/sim"
+	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -73,6 +75,31 @@ func TestDonorsKeepTheirJournalsForASlowClone(t *testing.T) {
 	donors := m.startDonors(t, w, 2, 10, 8<<10)
 	must(t, Clone(t.Context(), w.Operator.Host, slowNetwork{w.Operator}, disk, m.config(0), donors))
 	must(t, m.compare(t, open(t, disk, m.config(0)), 2))
+}
+
+func TestACopyOutlastsABusyDonorButNotABrokenOne(t *testing.T) {
+	const refusals = 10 * cloneAttempts
+	m := newModel(32, 1).grow(4, 8)
+	for code, want := range map[api.Code]int{api.Overloaded: refusals + 1, api.Behind: cloneAttempts} {
+		w, calls := sim.New(t, 1), 0
+		call := rpc.Method[rpc.None, rpc.None]{Name: "copy", Callers: replicas}
+		w.Add(layout.Identity{Name: "donor", Role: layout.Replica}).Start(func(ctx context.Context, env *role.Env) error {
+			s, err := Open(env.Host, env.Disk, m.config(0))
+			must(t, errors.Join(err, m.feed(s, m.size())))
+			Donate(env.Mux, func() *Store { return s }, call, func(*Store, *rpc.None) (*rpc.None, error) {
+				if calls++; calls <= refusals {
+					return nil, api.Errorf(code, "not now")
+				}
+				return &rpc.None{}, nil
+			})
+			return s.Run(ctx)
+		})
+		w.Sleep(time.Second)
+		_, err := CallDonor(t.Context(), Donors{w.Operator.Host, w.Operator.Net}, call, "donor", &rpc.None{})
+		if calls != want || (err == nil) != (code == api.Overloaded) {
+			t.Errorf("a donor that is %s got %d calls, and the copy %v", code, calls, err)
+		}
+	}
 }
 
 func TestCloneSurvivesAPowerCutAnywhere(t *testing.T) {

@@ -121,10 +121,10 @@ func Donate[Q, A any](mux *rpc.Mux, current func() *Store, m rpc.Method[Q, A], s
 		}
 		s.keepUntil.Store(int64(s.host.Uptime() + keepForClone))
 		answer, err := serve(s, q)
-		if err != nil {
+		if err != nil && !isBusy(err) {
 			return nil, api.Errorf(api.Unavailable, "%v", err)
 		}
-		return answer, nil
+		return answer, err
 	})
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/transport/retry"
 	"keyferry.example/keyferry/internal/transport/rpc"
@@ -22,18 +23,24 @@ const (
 	cloneAttempts = 5
 	cloneLimit    = 2 * time.Second // for the first attempt, and doubled for each that follows
 	clonePause    = 200 * time.Millisecond
+	// longestClone bounds a call to a donor that is heard from meanwhile. Asking again would have it do the work twice.
+	longestClone = time.Minute
 )
 
-// CallDonor makes a call that Donate answers.
+// CallDonor makes a call that Donate answers. It waits for a busy donor for as long as that takes.
 func CallDonor[Q, A any](ctx context.Context, d Donors, m rpc.Method[Q, A], donor string, q *Q) (*A, error) {
+	ctx = rpc.WhileHeard(ctx, longestClone)
+	whileBusy := retry.Policy{Pause: clonePause, If: isBusy}
 	answer, err := retry.Do(ctx, d.Host, retry.Policy{Pause: clonePause, Attempts: cloneAttempts}, func(attempt int) (*A, error) {
-		return m.Call(ctx, d.Net, donor, q, cloneLimit<<attempt)
+		return retry.Do(ctx, d.Host, whileBusy, func(int) (*A, error) { return m.Call(ctx, d.Net, donor, q, cloneLimit<<attempt) })
 	})
 	if err != nil {
 		return nil, fmt.Errorf("copying from %s: %w", donor, err)
 	}
 	return answer, nil
 }
+
+func isBusy(err error) bool { return api.Is(err, api.Overloaded) }
 
 // CopyLog shows add the entries that take a log from one size to another.
 func (d Donors) CopyLog(ctx context.Context, donor string, from, size kt.Size, add func(kt.LogEntry) error) error {
