@@ -76,6 +76,9 @@ func (s Survey) Room(from, to *layout.Log) (labels uint64, obstacle string) {
 // of a move, so only the fence can give it relief. One that is far behind has some other trouble, and is not asked much.
 func (s Survey) strain(log *layout.Log) string {
 	nodes := slices.DeleteFunc(surveyed(log), func(n *layout.Node) bool { return !answers(s[n.Name].State) })
+	if len(log.Lookups) > 0 && !slices.ContainsFunc(log.Lookups, func(n *layout.Node) bool { return answers(s[n.Name].State) }) {
+		return fmt.Sprintf("the lookup servers of the %s log have yet to load", log.Name) // from the disks that a move keeps busy
+	}
 	var latest protocol.ReplicaState
 	for _, n := range nodes {
 		if state := s[n.Name].State; state.Head.Size > latest.Head.Size {

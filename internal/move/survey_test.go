@@ -67,6 +67,7 @@ func TestWhichServersSlowAMove(t *testing.T) {
 		"a voter that lags":         {lags("old-b", 2, 2000), "old-b cannot keep up"},
 		"a lookup server that lags": {lags("old-1", 9, 9000), "old-1 cannot keep up"},
 		"cut off":                   {lags("old-1", 12, 12000), ""},
+		"none has loaded":           {func(s Survey) { s["old-1"], s["old-2"].State.Phase = Server{}, protocol.Copying }, "yet to load"},
 		"down, and loading":         {func(s Survey) { s["old-a"] = Server{}; *s["old-1"].State = protocol.ReplicaState{Strained: true} }, ""},
 	} {
 		s := Survey{}
