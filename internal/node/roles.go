@@ -38,6 +38,7 @@ type service struct {
 	// A role that serves phones has these too.
 	ops     []api.Op
 	backend gateway.Backend
+	loading func() bool // may be nil
 }
 
 func always() bool { return true }
@@ -119,7 +120,7 @@ func replicaService(folder *deploy.Folder, env *role.Env) (*service, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &service{run: r.Run, ready: r.Ready, ops: api.Ops, backend: backendOf(r.Router())}, nil
+	return &service{run: r.Run, ready: r.Ready, ops: api.Ops, backend: backendOf(r.Router()), loading: r.Router().Follower.Loading}, nil
 }
 
 func lookupService(folder *deploy.Folder, env *role.Env) (*service, error) {
@@ -131,7 +132,10 @@ func lookupService(folder *deploy.Folder, env *role.Env) (*service, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &service{run: s.Run, ready: s.Ready, adopt: func() { s.RaiseBudget(budget()) }, ops: api.Ops, backend: backendOf(s.Router())}, nil
+	return &service{
+		run: s.Run, ready: s.Ready, adopt: func() { s.RaiseBudget(budget()) },
+		ops: api.Ops, backend: backendOf(s.Router()), loading: s.Router().Follower.Loading,
+	}, nil
 }
 
 func backendOf(router *route.Router) gateway.Backend {

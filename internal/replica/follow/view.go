@@ -33,6 +33,9 @@ func (v *View) Size() kt.Size { return v.Head.Size() }
 // SealedAt reports whether the head of a size that v has reached is the log's last.
 func (v *View) SealedAt(size kt.Size) bool { return v.Head.Final && size == v.Size() }
 
+// Loading reports whether there is no view yet, so that Await refuses at once.
+func (f *Follower) Loading() bool { return f.view.Load() == nil }
+
 // Await returns the latest view once it has the given size. It refuses at once while the
 // replica is catching up, and after limit otherwise.
 func (f *Follower) Await(ctx context.Context, size kt.Size, limit time.Duration) (*View, error) {

@@ -45,7 +45,7 @@ func (l tlsListener) Accept() (net.Conn, error) {
 		}
 		c := &connection{gateway: l.gateway, socket: socket{Conn: raw, opened: all.opened}}
 		c.Conn = tlsconn.Server(&c.socket, l.config)
-		if all.add(c) {
+		if !l.gateway.turnsAway() && all.add(c) {
 			return c, nil
 		}
 		raw.Close()

@@ -32,6 +32,8 @@ type Config struct {
 	Certificate func() *tls.Certificate
 	// Ready, if set, reports whether balancers are being told to send phones here.
 	Ready func() bool
+	// Loading, if set, reports whether the backend has nothing to answer from yet.
+	Loading func() bool
 	// Origins, if set, returns those whose web pages may call. "*" stands for all.
 	Origins func() []string
 	// TicketSecret, if set, is shared by the servers that may resume each other's TLS sessions.
@@ -50,6 +52,8 @@ const (
 	// transferLimit bounds a handshake, and the reading of a request or writing of a reply.
 	transferLimit = 30 * time.Second
 	idleLimit     = 5 * time.Minute
+	// So many connections a second, and at once, are told that the server is loading.
+	earlyRate, earlyBurst = 10, 50
 )
 
 // Gateway serves phones on one listener.
@@ -62,6 +66,7 @@ type Gateway struct {
 	server      *fasthttp.Server
 	pipes       *rpc.Dispatcher
 	strangers   *admission.Account // of all the piped requests that have no token
+	early       *admission.Account // of the connections that come while the backend is loading
 	ctx         context.Context    // of the backend's calls
 	drained     context.Context    // ends when the pipes have nothing left to answer
 	endPipes    context.CancelFunc
@@ -78,6 +83,7 @@ type route struct {
 func New(c Config) *Gateway {
 	g := &Gateway{config: c, routes: map[string]*route{}, scheduler: c.Scheduler}
 	g.connections = newConnections(int(c.Memory / connectionCost))
+	g.early = admission.NewAccount(earlyRate, earlyBurst)
 	for _, op := range c.Ops {
 		g.routes[api.PathPrefix+string(op)] = &route{op: op}
 	}
@@ -111,6 +117,12 @@ func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
 // connections would otherwise keep the caller on a server that it has itself given up.
 func (g *Gateway) dismisses(refusal *api.Error) bool {
 	return (refusal.Code == api.Unavailable || refusal.Code == api.Behind) && g.config.Ready != nil && !g.config.Ready()
+}
+
+// turnsAway reports whether to close a new connection before its handshake. Each that a loading server refuses
+// is dismissed, and comes straight back. To tell them all why would take the processors that it loads with.
+func (g *Gateway) turnsAway() bool {
+	return g.config.Loading != nil && g.config.Loading() && g.early.Spend(time.Since(g.connections.opened), 1) > 0
 }
 
 // Drain closes the listener, then each connection once its request is answered.

@@ -34,6 +34,7 @@ type rig struct {
 	transport   api.Transport
 	calls       atomic.Int64
 	unready     atomic.Bool
+	loading     atomic.Bool
 }
 
 func must[T any](v T, err error) T {
@@ -55,6 +56,7 @@ func newRigOf(t testing.TB, cores int, memory int64, backend Backend) *rig {
 	r.Gateway = New(Config{
 		Ops: api.Ops, Memory: memory / 2, Scheduler: admission.New(host.OS{}, cores, memory/2),
 		Ready:       func() bool { return !r.unready.Load() },
+		Loading:     r.loading.Load,
 		Verifier:    func() *token.Verifier { return verifier },
 		Certificate: func() *tls.Certificate { return &r.credentials.Certificate },
 		Backend: func(ctx context.Context, q *api.Request, pass *token.Pass, out []byte) (api.Reply, error) {
@@ -191,6 +193,29 @@ func TestAServerThatIsNotReadyClosesAConnectionThatItRefuses(t *testing.T) {
 	got, _ := next(pipe)
 	if _, err := next(pipe); !strings.Contains(got, "no lease") || !errors.Is(err, io.EOF) {
 		t.Errorf("a pipeline got %q, and then %v", got, err)
+	}
+}
+
+func TestALoadingServerShakesFewHands(t *testing.T) {
+	const callers = 4 * earlyBurst
+	r := newRig(t, 1<<30, mirror)
+	shaken := func() (count int) {
+		for range callers {
+			if conn, err := tls.Dial("tcp", r.address, &tls.Config{RootCAs: r.credentials.Roots()}); err == nil {
+				conn.Close()
+				count++
+			}
+		}
+		return count
+	}
+	r.loading.Store(true)
+	began := time.Now()
+	if got := shaken(); got < earlyBurst || got > earlyBurst+earlyRate*int(time.Since(began).Seconds()+2) {
+		t.Errorf("while loading it shook %d hands in %v", got, time.Since(began))
+	}
+	r.loading.Store(false)
+	if got := shaken(); got != callers {
+		t.Errorf("once loaded it shook %d hands of %d", got, callers)
 	}
 }
 
