@@ -56,6 +56,8 @@ type traceOwner struct {
 	unheard  map[string]bool // those that it has sent in vain. It cannot tell them from another device's equal ones.
 	read     *client.Answer  // its latest
 	write    *traceWrite     // its latest
+	landed   string          // the last of its values to reach a log
+	landedIn int             // the era in which that did
 }
 
 func newTraceOwner() traceOwner {
@@ -72,6 +74,7 @@ type traceWrite struct {
 	next     *traceWrite    // which wrote over it, or nil
 	decided  bool           // it ended in a save or a conflict
 	denied   bool           // it said that it saved nothing
+	heard    []string       // the values that Monitor has reported since it began
 }
 
 // traceMoment is a point in a trace.
@@ -131,21 +134,22 @@ func (w *traceWorld) deliver(p *tracePhone, write *traceWrite, d *directory, url
 	reply, err := d.RoundTrip(ctx, url, request)
 	if d.logs[log].Count([]byte(tracedLabel)) > count {
 		if w.honest {
-			w.judgeWrite(write, over)
+			w.judgeWrite(write, over, count == 1)
 		}
 		if p.told[write.value] = true; w.last != nil {
 			w.last.next = write
 		}
 		write.applied, w.last, p.expected[write.value] = &placedVersion{d.logs[log].Config.Hash(), kt.Version(count)}, write, true
 		delete(p.unheard, write.value)
+		p.landed, p.landedIn = write.value, w.era()
 		w.authors[write.value] = append(w.authors[write.value], p)
 		w.observe()
 	}
 	return reply, err
 }
 
-// judgeWrite is shown a write as it takes the place of a value.
-func (w *traceWorld) judgeWrite(write *traceWrite, over string) {
+// judgeWrite is shown a write as it takes the place of a value, which may be the first in its log.
+func (w *traceWorld) judgeWrite(write *traceWrite, over string, first bool) {
 	p := write.by
 	switch own := w.last != nil && w.last.by == p; {
 	case write.denied:
@@ -154,6 +158,7 @@ func (w *traceWorld) judgeWrite(write *traceWrite, over string) {
 	case own && w.last.first == write.first:
 		w.breaks("%s saved one update twice", p.name)
 	case own, p.unheard[over]:
+	case first && over == p.landed && p.landedIn < w.era(): // whoever wrote that, it looks like the recovery's copy of its own
 	case write.previous != nil && over != valueIn(*write.previous):
 		w.breaks("%s replaced another value than it had read", p.name)
 	case write.previous == nil && !p.told[over]:
@@ -229,6 +234,9 @@ func (w *traceWorld) write(m traceMove, write *traceWrite) string {
 		write.decided, w.mustRepair, p.joined, p.read = true, false, true, &answer
 		clear(p.unheard)
 		p.told[write.value], p.expected = true, map[string]bool{write.value: true}
+		if now := valueAt(w.branches[0]); slices.Contains(write.heard, now) { // Monitor has been quicker than this reply
+			p.expected[now] = true
+		}
 		return fmt.Sprint("saved in log ", answer.Log.Index)
 	}
 	return w.start(m, &traceCall{what: what, write: write, judge: judge}, func(ctx context.Context, p *tracePhone) (err error) {
@@ -287,6 +295,9 @@ func (w *traceWorld) hear(p *tracePhone, answer client.Answer) {
 // report takes a version that Monitor says another device wrote. It returns false for one of a flood.
 func (w *traceWorld) report(p *tracePhone, change client.Change) bool {
 	value := describeValue(change.Value, change.Erased)
+	if p.write != nil {
+		p.write.heard = append(p.write.heard, value)
+	}
 	if value == floodValue && w.flooded[placedVersion{change.Log.ID, change.Version}] {
 		p.told[value], p.expected[value] = true, true
 		return false // it has been known since the flood, and only for as long as it was current
