@@ -210,6 +210,19 @@ func TestAnErasureThatOnlyAnUpdateSawIsReportedOnce(t *testing.T) {
 	}
 }
 
+func TestALogThatComesBackIsHeldToItsFinalHead(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		owner := d.phone()
+		owner.update("alice", "true")
+		d.migrate()
+		d.retire(0)
+		owner.monitor()
+		d.logs[0].down = false
+		d.logs[0].Advance(3, 0)
+		owner.alarmed(client.LieFinalHead)
+	})
+}
+
 func TestALogThatComesBackIsHeldToItsTombstone(t *testing.T) {
 	for name, copiedBy := range map[string]kt.Size{"no copy": 0, "a copy after the final record": 10} {
 		t.Run(name, func(t *testing.T) {

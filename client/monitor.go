@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"keyferry.example/keyferry/client/internal/fetch"
@@ -37,7 +38,7 @@ type monitoring struct {
 
 func (m *monitoring) run(ctx context.Context) (Report, error) {
 	d := m.d
-	m.revive(ctx)
+	ranOn := m.revive(ctx)
 	ctx = fetch.During(ctx, fetch.CatchUp)
 	err := m.checkLogs(ctx, 0)
 	if err == nil {
@@ -50,7 +51,7 @@ func (m *monitoring) run(ctx context.Context) (Report, error) {
 	if err == nil {
 		err = m.closeLogs(ctx)
 	}
-	err = worse(err, d.flush(context.WithoutCancel(ctx)))
+	err = worse(worse(ranOn, err), d.flush(context.WithoutCancel(ctx)))
 	var owned []Answer
 	for log := range d.logs() {
 		for _, current := range m.owned[log] {
@@ -65,14 +66,18 @@ func (m *monitoring) run(ctx context.Context) (Report, error) {
 	return report, worse(alarm, err)
 }
 
-// revive reports no failure, since whatever has taken over a retired log's address says nothing of the log.
-func (m *monitoring) revive(ctx context.Context) {
+// revive reports only a head that a retired log has signed against its final one. Any other failure may come
+// from whatever has taken over its address, which says nothing of the log.
+func (m *monitoring) revive(ctx context.Context) (alarm error) {
 	d := m.d
 	ctx, stop := fetch.Limit(ctx, d.options.Runtime)
 	defer stop()
 	for log := range d.logs() {
-		_ = d.work(ctx, log, fetch.Lookup, monitor.Revive)
+		if lie, ok := errors.AsType[*MisbehaviorError](d.work(ctx, log, fetch.Lookup, monitor.Revive)); ok && lie.Lie == LieFinalHead {
+			alarm = worse(alarm, lie)
+		}
 	}
+	return alarm
 }
 
 // checkLogs checks a log and those after it. One that fails or is slow must not keep the device from watching the

@@ -75,3 +75,17 @@ whether a copy was due there. That history stays unverified.
 many calls as it has contacts, all of which end in `ErrPaused`.
 
 We also read e13becc. The edge hands the phone bytes that the verifier checks like any others, so a wrong landmark can only make a proof fail.
+
+## Another 100,000 seeds
+
+Seeds 500,000 to 599,999 then showed one fault in the client and two in the search's rules. All fail before the changes above too.
+
+**A retired log came back and ran on** (seed 532,374). It had taken back its seal. `Monitor` asks a retired log for its head and ignored every failure, since anything may have taken over the address. So it dropped a head that the
+log had signed past its final one, and the log escaped the owner's checks while it answered others. That one failure is now the alarm that it is in any sealed log. It needs the log's signature on a head that an honest log never signs, so
+a stranger at the address still cannot raise it, and the other logs are checked all the same.
+
+**The rule forgot what an owner had been told** (seed 548,091 and six more). An update's reply was held up while another device wrote and `Monitor` reported that. When the reply came, the rule expected only the saved value. It now also expects
+the current one, if `Monitor` has reported that since the update began.
+
+**The rule asked for the impossible** (seed 512,389). A recovery lost a device's value, and another device saved the very same one as version 0. Nothing tells that from the copy, so the first device rightly wrote over it as over its own.
+The rule now allows just that: version 0, equal to the device's last value from before a recovery.
