@@ -34,7 +34,7 @@ var ClientBugs = []ClientBug{
 		{"client/internal/monitor/close.go", "if !recorded {", "if false {"},
 	}}, unnoticed},
 	{Bug{"archive-ends-monitoring", []Edit{
-		{"client/monitor.go", "_ = d.work(ctx, log, fetch.Lookup, monitor.Revive)", "_ = log"},
+		{"client/monitor.go", "ranOn := m.revive(ctx)", "var ranOn error"},
 	}}, unnoticed},
 	{Bug{"healed-fork", []Edit{
 		{"client/internal/monitor/final.go", "!last.whole() &&", "!last.whole() && r.Log.Index <= log+1 &&"},
