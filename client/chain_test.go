@@ -299,9 +299,11 @@ func TestLateCopyIsNotCalledClosedWhenTheLogComesBack(t *testing.T) {
 				d.logs[1].put("alice", user("true"))
 				d.retire(0)
 				owner.monitor()
+				want := client.LieNoTombstone
 				if d.logs[0].down = false; d.logs[0].tombstoned("alice") {
-					check(t, owner.Acknowledge(ctx, owner.alarmed(client.LieCopy)))
+					want = client.LieCopy
 				}
+				check(t, owner.Acknowledge(ctx, owner.alarmed(want)))
 				for range 2 {
 					if owner.monitor().Closed(0) {
 						t.Fatal("the owner has closed a log in whose move its label went missing")

@@ -210,6 +210,22 @@ func TestAnErasureThatOnlyAnUpdateSawIsReportedOnce(t *testing.T) {
 	}
 }
 
+func TestATombstoneFromBeforeAnOwnershipBeganIsNoAlarmWhenItsLogComesBack(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		d.set("alice", "first")
+		d.declare()
+		d.move("alice")
+		d.sleep(20)
+		owner := d.phone()
+		owner.update("alice", "second")
+		d.finish()
+		d.retire(0)
+		owner.monitor()
+		d.logs[0].down = false
+		owner.monitor()
+	})
+}
+
 func TestALogThatComesBackIsHeldToItsFinalHead(t *testing.T) {
 	run(t, func(t *testing.T, d *directory) {
 		owner := d.phone()

@@ -38,7 +38,7 @@ that tombstone and did not judge it.
 It now does what it still can. No release writes a tombstone with nothing to copy except as a label's first version, so any other is `LieCopy`. And the tombstone is noted like any that an owner meets, so one that promised its copy for after the record of the
 final head is an alarm too.
 
-One case is left. If the log that comes back has no tombstone at all, and the copy was late, the owner has forgotten too much to tell. It then calls that history unverified for good, as the manual says.
+One case was left, until [later](#a-log-that-comes-back-with-no-tombstone). If the log that comes back has no tombstone at all, and the copy was late, the owner has forgotten too much to tell. It then calls that history unverified for good, as the manual says.
 
 Seed 70,147 was no lie. One reply that had been held for a long time counted as the usual round trip, and a lookup waits for four of those, so it never seemed to end. A round trip now counts for 5 s at most.
 
@@ -89,3 +89,9 @@ the current one, if `Monitor` has reported that since the update began.
 
 **The rule asked for the impossible** (seed 512,389). A recovery lost a device's value, and another device saved the very same one as version 0. Nothing tells that from the copy, so the first device rightly wrote over it as over its own.
 The rule now allows just that: version 0, equal to the device's last value from before a recovery.
+
+## A log that comes back with no tombstone
+
+Seeds 701,062 and 706,525 are the case that we had left. The owner cannot tell any more whether its copy was late, but it need not: a seal over a value with no tombstone is a lie by itself, and an owner who had been awake would have
+raised it. So if the owner has read a log that came back and met no tombstone, it searches for the label there, and a user's value at the final head is `LieNoTombstone`. The search is needed because an honest tombstone may be from before
+the ownership began. The proof is the same as for a log that never went away, and an honest log seals only once every label has moved. It costs one search, in a log that has come back.

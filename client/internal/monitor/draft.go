@@ -144,6 +144,11 @@ func (d *draft) agree(found Sighting) error {
 	switch {
 	case d.Reserved() && !found.Absent:
 		return d.take(found.Version, found.Value, found.Terminal)
+	case t.Copy == state.CopySkipped && found.Sealed && !found.Absent:
+		if t.Copy = state.CopyNone; found.content().Kind == update.Value {
+			d.report(state.Notice{Version: found.Version, Lie: state.LieNoTombstone})
+		}
+		return nil
 	case !d.LivesIn(t.Log):
 		return nil
 	case found.Absent:

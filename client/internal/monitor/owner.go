@@ -156,9 +156,10 @@ type freshHead struct {
 func (q *freshHead) apply(*state.State, *state.Log) { q.owner.refreshed = true }
 
 // needsSearch reports whether the device has to see a label as others do before it is up to date in a
-// log. That holds where the label lives, and for a record from before the device began to monitor it.
+// log. That holds where the label lives, in a log that has come back and has yet to show its tombstone,
+// and for a record from before the device began to monitor it.
 func needsSearch(a *state.Account, t *state.Track) bool {
-	return a.LivesIn(t.Log) || a.Reserved() && !a.Settled && t.Versions() > 0
+	return a.LivesIn(t.Log) || (t.Copy == state.CopySkipped || a.Reserved() && !a.Settled) && t.Versions() > 0
 }
 
 // start returns where a new ownership begins. It reports false if that needs a newer view.
