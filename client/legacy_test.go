@@ -4,6 +4,10 @@ import (
 	"os"
 	"slices"
 	"testing"
+
+	"keyferry.example/keyferry/client"
+	"keyferry.example/keyferry/kt/archive"
+	"keyferry.example/keyferry/kt/chain"
 )
 
 // device is what a story of release 0.3.0 did. Replayed, only the directory's side of it happens.
@@ -68,4 +72,37 @@ func TestAnUnknownOutcomeOutlastsAnUpgrade(t *testing.T) {
 			})
 		})
 	}
+}
+
+// In each testdata/state-3-NAME, an earlier client's update has found the value missing, and has saved it again.
+// That client has then looked the label up, but has not monitored.
+func TestAnAbsenceThatAnEarlierClientLeftUnjudged(t *testing.T) {
+	upgraded := func(t *testing.T, d *directory, name string) *phone {
+		d.set("alice", "mine")
+		state, err := os.ReadFile("testdata/state-3-" + name)
+		check(t, err)
+		restored, err := d.phone(withRecoveryKey).Restore(state)
+		check(t, err)
+		return &phone{Client: restored, t: t}
+	}
+	t.Run("is no alarm if a recovery lost the value", func(t *testing.T) {
+		run(t, func(t *testing.T, d *directory) {
+			kept := d.fork()
+			kept.postNotice(*kept.abandon(), offlineKey)
+			kept.migrate()
+			kept.logs[2].record(chain.TopicRecovery, kept.logs[1], kept.files[archive.NoticeName].Data)
+			kept.retire(1)
+			p := upgraded(t, kept, "lost-sign-up")
+			p.update("alice", "next")
+			p.cautioned(client.CaveatRecovered, client.CaveatLost, client.CaveatReverted)
+		})
+	})
+	t.Run("is an alarm otherwise", func(t *testing.T) {
+		run(t, func(t *testing.T, d *directory) {
+			d.phone(withRecoveryKey).update("alice", "mine")
+			d.sealWithoutMoving()
+			d.retire(0)
+			upgraded(t, d, "missing-copy").alarmed(client.LieCopy)
+		})
+	})
 }

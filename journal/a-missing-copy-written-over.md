@@ -95,3 +95,17 @@ The rule now allows just that: version 0, equal to the device's last value from 
 Seeds 701,062 and 706,525 are the case that we had left. The owner cannot tell any more whether its copy was late, but it need not: a seal over a value with no tombstone is a lie by itself, and an owner who had been awake would have
 raised it. So if the owner has read a log that came back and met no tombstone, it searches for the label there, and a user's value at the final head is `LieNoTombstone`. The search is needed because an honest tombstone may be from before
 the ownership began. The proof is the same as for a log that never went away, and an honest log seals only once every label has moved. It costs one search, in a log that has come back.
+
+## A second review
+
+Someone who wrote none of them read 14a7fe1, 8e4e24a and f144856, and gave this client states that the code of 9e9f646 had exported.
+
+**14a7fe1 misread those states, both ways.** Its argument needs each absence to be judged when it is met, and an earlier client stored them unjudged. Say that a recovery lost a sign-up, the owner saved it again, and a lookup then ended
+the doubt. The first update after the upgrade judged the old absence with no doubt left, and accused an honest log. And if `Monitor` came first, it read version 0 before anything was stored, so a copy that was really missing raised nothing.
+
+Such an absence is now judged when the state is loaded. Whether its label was in doubt is no longer known, so there alone we make the guess of e0a0d55: after a lossy recovery, with no earlier log read, it is the caveat that the value went back.
+Otherwise it is the alarm. The owner is told either way, once, and 9e9f646 told it nothing. `TestAnAbsenceThatAnEarlierClientLeftUnjudged` has both states, and failed on both before.
+
+**8e4e24a holds.** Its mark is the log's and not the account's, so it also covers an owner who had read that log. That can only turn an alarm into the caveat, and only for a label that is still in doubt, which one whole `Monitor` ends.
+
+**f144856 holds.** A shorter wait ends in a refusal or an unfinished log, and accepts nothing.

@@ -120,3 +120,5 @@ new, and each round that drops its questions now ends with the seal, or with an 
 
 The other changes to `client`, `api` and `kt` since 9e9f646 were read too. One had a fault. After c79b850, a limited `Monitor` that checked its last contact and then ran out of time began its pass again, so with some budgets
 it never finished. Since ace64f1 the pass is kept if contacts took a third of the call. So it finishes whenever the other work fits in two thirds of the budget.
+
+Someone else read that change, 68c3679, and found no fault. The seal is verified by the same call as one that was asked for, its head is held to the round's least size, and `sealed.admit` still compares it with a pin or a record.

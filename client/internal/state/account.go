@@ -114,6 +114,11 @@ func (a *Account) TakeAbsence() (owed bool) {
 	return owed
 }
 
+// lacksCopy reports whether an update has met an absence in a log where the ownership still awaits a copy.
+func (a *Account) lacksCopy(log int) bool {
+	return a.LivesIn(log) && a.Home().Copy != CopyNone && a.Writes.SawAbsent(log)
+}
+
 // Drop ends the account's duties in a log.
 func (a *Account) Drop(log int) {
 	a.Tracks = slices.DeleteFunc(a.Tracks, func(t Track) bool { return t.Log == log })
@@ -179,7 +184,7 @@ func (s *State) past(a *Account, l *Log) *Account {
 // that an update has met in place of a copy, since the ownership may never see that: it is soon written over.
 func (s *State) SetAccount(a *Account) {
 	for _, l := range s.Logs {
-		if a.LivesIn(l.Index) && a.Home().Copy != CopyNone && a.Writes.SawAbsent(l.Index) {
+		if a.lacksCopy(l.Index) {
 			if a = a.Clone(); a.TakeAbsence() {
 				s.TellOwner(a, Notice{Log: l.Name, Label: a.Label, Lie: LieCopy})
 			}

@@ -183,6 +183,7 @@ func (s *State) Load(records iter.Seq2[string, []byte]) error {
 	case format < len(formats)-1:
 		s.touchAll()
 	}
+	s.judgeStoredAbsences()
 	for _, l := range s.Logs {
 		if l.OwesComparison() {
 			l.Cache.Uncompared = ErrUncompared

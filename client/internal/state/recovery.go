@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"keyferry.example/keyferry/client/internal/update"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
 )
@@ -91,6 +92,23 @@ func (s *State) unreadBefore(a *Account, log int) bool {
 		}
 	}
 	return true
+}
+
+// judgeStoredAbsences takes those that an earlier client stored unjudged. It may since have ended the doubt that
+// a recovery left, on being shown the value that it had saved again, so that doubt is first restored.
+func (s *State) judgeStoredAbsences() {
+	lossy := s.Recovery.Notice != nil && (len(s.Recovery.Heads) > 0 || s.Recovery.Notice.Diverged)
+	for _, l := range s.Logs {
+		for label, a := range s.Accounts {
+			if !a.lacksCopy(l.Index) {
+				continue
+			}
+			if lossy && a.Last.Kind == update.Value && s.unreadBefore(a, l.Index) {
+				s.SetFormer(label, a.Last.Digest)
+			}
+			s.SetAccount(a)
+		}
+	}
 }
 
 // rebase adapts a state that began at an earlier log than the one that the app now ships. The logs
