@@ -48,3 +48,13 @@ These are the bytes from server to edge. A phone that asks over HTTP gets as man
 
 - We first chose landmarks by their position alone. That included entries that are not distinguished, whose 8,192 paths would have come from the disk.
 - The reserved label's answer stays plain. A server keeps one copy for all phones, and would need one for each edge's list.
+
+## A review
+
+Someone who wrote none of it read the branches, the landmarks and the pipeline's new requests, and fuzzed closings, lists of landmarks and requests for tops for half a minute.
+
+- **An edge kept a top of any size** that a reply could hold, up to 128 MiB, since its name is the server's own word. It now drops one that is larger than it asked for.
+- **`FuzzPipedMessages` failed in two seconds,** on a reply whose attachment is empty. That is valid and is read as none, so the target now expects exactly that.
+- **No update is sent twice by the transport.** It falls back on HTTP only after a refusal that comes before admission. A broken pipeline is `unavailable`, which the client takes as an unknown outcome.
+- **Mixed releases work.** In a wave at scale 0.0005, this edge ran against servers of 0.3.0 and of 9e9f646, and the edge of 9e9f646 against these. Each closed 1,000 sleepers with no miss or violation.
+  Those trees are too small for a branch. By reading, an earlier server refuses each one, so the edge asks again every 512 answers and such a top stays at 13 levels until the servers are upgraded.

@@ -20,6 +20,8 @@ const (
 	landmarkLife = 10 * time.Minute
 )
 
+var landmarkShape = kt.TopShape{Depth: kt.LandmarkDepth}
+
 // landmarks is the tops of a sealed log's entries at which all its phones close it.
 type landmarks struct {
 	mu       sync.Mutex
@@ -61,7 +63,7 @@ func (l *landmarks) use(names []kt.TopName) (wanted []*namedTop) {
 func (l *landmarks) keep(n *namedTop, reply *api.Reply) {
 	var top *kt.Top
 	if reply != nil {
-		top, _ = kt.ParseTop(reply.Body)
+		top = parseTop(reply, landmarkShape)
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()

@@ -154,7 +154,7 @@ func (t *Transport) expand(replica string, request *api.Request, reply *api.Repl
 	if request.Op == api.OpBatch {
 		named, err := reply.ExpandBatch(held.held)
 		for _, wanted := range t.landmarks.use(named) {
-			q := kt.TopRequest{Name: wanted.name, TopShape: kt.TopShape{Depth: kt.LandmarkDepth}}
+			q := kt.TopRequest{Name: wanted.name, TopShape: landmarkShape}
 			go func() { t.landmarks.keep(wanted, t.fetch(replica, request.Token, q, true)) }()
 		}
 		return err

@@ -229,6 +229,15 @@ func (t *tops) sweep() {
 	}
 }
 
+// parseTop returns nil for a reply that is no top, or a larger one than was asked for.
+func parseTop(reply *api.Reply, most kt.TopShape) *kt.Top {
+	top, err := kt.ParseTop(reply.Body)
+	if err != nil || top.Shape().Depth > most.Depth || top.Shape().Span > most.Span {
+		return nil
+	}
+	return top
+}
+
 // keep ends a fetch with its reply, which is nil if it failed. A top is taken only if its own hashes give its name.
 func (t *tops) keep(f fetch, reply *api.Reply) {
 	var top *kt.Top
@@ -238,7 +247,7 @@ func (t *tops) keep(f fetch, reply *api.Reply) {
 	case f.branch:
 		top, err = f.deeper.Add(reply.Body)
 	default:
-		top, _ = kt.ParseTop(reply.Body)
+		top = parseTop(reply, f.TopShape)
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()

@@ -146,3 +146,22 @@ func (f fullTree) whole(depth int) []byte {
 	}
 	return encoded
 }
+
+// A name is the server's own word, so it bounds nothing.
+func TestATopThatIsLargerThanWasAskedForIsNotKept(t *testing.T) {
+	tree := newFullTree(kt.LandmarkDepth + 1)
+	names, reply := kt.TopNamesAt(tree, 1), &api.Reply{Body: tree.whole(kt.LandmarkDepth + 1)}
+	kept, marks := newTops(1<<30), new(landmarks)
+	marks.offer()
+	for range 2 * firstFetch {
+		for _, q := range kept.use("replica", names) {
+			kept.keep(q, reply)
+		}
+		for _, n := range marks.use(names) {
+			marks.keep(n, reply)
+		}
+	}
+	if tops, landmarks := kept.at("replica").held, marks.offer().held; len(tops)+len(landmarks) > 0 {
+		t.Errorf("it keeps %d tops and %d landmarks", len(tops), len(landmarks))
+	}
+}
