@@ -508,3 +508,17 @@ These runs were on one shared machine at a load of up to 100, each with a fresh 
 
 We blamed the first lost port on another cluster. But both nodes had been killed only a moment before, and `Kill` waited only for the lock on the data folder. In a small experiment a killed process still held its port
 after its lock was gone in 142 of 300 tries, for up to 6 ms. We did not catch a node in the act. `Kill` now waits for the ports too.
+
+## A review of the tests that changed with it
+
+Someone who changed none of them compared each with its form in 9e9f646.
+
+| Test | Verdict |
+| --- | --- |
+| `strand-replica`, `strand-lookups` | A lease and 8 s was 11 s in the drill, where the fault had lasted 12. It lasts at least 12 again. Its rules are stricter. |
+| `TestAnUpgradedBaseIsTheOneThatAMergeWrites` | It now asks for the whole merge outright, and compares the same bytes. |
+| `TestASealLeavesTheLabelsInTheCache` | It expects the opposite of the test that it replaced, as the design now does, and of every part of the file where that checked two. |
+| The pipeline's pace | Five cases for two, with the same tolerance and the same claims. |
+| The fleet's routes | Stricter: one edge must also give a label the same order twice. |
+| `deploy.txtar` | Two new steps come before the revision that it names, which is still exact. |
+| The generator's backlog of 3 s | A lookup's wait still runs from its scheduled time, however late it is, and one that fails or is never sent is a miss of at least 1 s. So overload now shows more in the p99, and less in the count of misses. |

@@ -45,7 +45,7 @@ func (t *trial) strand(nodes ...string) {
 	lease := max(t.old.IdleLease, t.old.MoveLease, t.new.IdleLease)
 	t.setCut(cutOff, nodes...)
 	t.sleep(lease)
-	t.unleased(nodes, func() { t.sleep(2 * outage) })
+	t.unleased(nodes, func() { t.sleep(max(3*outage-lease, 2*outage)) })
 	t.setCut(whole, nodes...)
 }
 
