@@ -109,3 +109,7 @@ Otherwise it is the alarm. The owner is told either way, once, and 9e9f646 told 
 **8e4e24a holds.** Its mark is the log's and not the account's, so it also covers an owner who had read that log. That can only turn an alarm into the caveat, and only for a label that is still in doubt, which one whole `Monitor` ends.
 
 **f144856 holds.** A shorter wait ends in a refusal or an unfinished log, and accepts nothing.
+
+## What the search still reports
+
+In seed 781,693 a tombstone promises its copy in good time, the copy comes late, and the owner takes it while that log is retired. When the log comes back the owner has forgotten which entry held the copy, so it only calls the history unverified.
