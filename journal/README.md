@@ -2,8 +2,8 @@
 
 Each entry is one decision: the problem, the options with their figures, and what we guessed wrongly.
 The figures are those of their day, many from a busy machine. [Performance](../docs/performance.md) has
-the current ones. Start with [the main job](main-job.md), [the move protocol](move-protocol.md), [lookup servers](lookup-servers.md) and
-[the bugs](bugs.md).
+the current ones. Start with [on 128 cores](on-128-cores.md), which says where the work stands. Then read [the main
+job](main-job.md), [the move protocol](move-protocol.md), [lookup servers](lookup-servers.md) and [the bugs](bugs.md).
 
 | On | Entry | The question |
 | --- | --- | --- |
@@ -14,11 +14,13 @@ the current ones. Start with [the main job](main-job.md), [the move protocol](mo
 | | [The figures of 0.2.0](figures-of-0.2.0.md) | What did that release measure? |
 | | [The figures of 0.3.0](figures-of-0.3.0.md) | And that one? |
 | | [The whole story](the-whole-story.md) | What limits the move and the wave at full size? |
+| | [On 128 cores](on-128-cores.md) | What did the full-size runs on 128 and 241 cores show? |
 | The protocol | [One walk, two roles](one-walk.md) | How do the prover and the verifier share each algorithm? |
 | | [The draft's gaps](draft-gaps.md) | Where can the draft be read in two ways? |
 | | [A cheaper VRF](vrf.md) | What can be saved without field arithmetic of our own? |
 | | [Vector code, in Go](vector.md) | How are nodes hashed, and eight VRF inputs proved at once, with no assembly? |
 | | [The short form](short-form.md) | Which of a search's bytes does the receiver already have? |
+| | [Deeper tops, and landmarks](deeper-tops.md) | How much of a tree should an edge server hold, and when should it fetch that? |
 | | [An auditor that the log never waits for](auditor.md) | How do updates reach an outsider, and its heads the phones? |
 | One log | [Sign only what is committed](sign-after-commit.md) | Why can a deposed leader not fork the log? |
 | | [Restart and recovery](restart-recovery.md) | What if a sequencer's disk has gone back? |
@@ -36,15 +38,21 @@ the current ones. Start with [the main job](main-job.md), [the move protocol](mo
 | | [One admission scheduler](admission.md) | How does a server order work that waits where Go cannot see it? |
 | | [The order of work](order-of-work.md) | Who goes first when a crowd of phones does nothing wrong? |
 | | [The tail of lookups](the-tail-of-lookups.md) | What did lookups and leases still wait behind? |
+| | [Lookups beside a wave](lookups-beside-a-wave.md) | How do they keep their turn through a wave, an epoch and a burst of connections? |
 | | [Choosing a peer](choosing-a-peer.md) | How does a slow replica lose its share, and win it back? |
 | Lookups | [Lookup servers](lookup-servers.md) | Why does a lookup get servers of its own? |
 | | [The present in memory](present-in-memory.md) | How do 240 million leaves fit on a machine of 32 GiB? |
 | | [The past on disk](past-on-lookup-servers.md) | How does a lookup server answer monitoring at any time? |
+| | [A cheaper past](a-cheaper-past.md) | What do phones really ask of it, and why did replicas still take so much of a wave? |
 | | [A full server](a-full-server.md) | What should a lookup server do when its log outgrows it? |
+| | [Loading all at once](loading-all-at-once.md) | Why did lookup servers that restarted together not come back? |
 | | [A cheaper search](cheaper-search.md) | Where could a search save time and bytes? |
+| | [Half a search](half-a-search.md) | How does a search wait less for memory, and what can a nearly full server give up? |
 | | [Lookups in a sealed log](lookups-in-a-sealed-log.md) | Should the proof of the seal replace the search for a tombstone? |
+| | [Crossing a seal](crossing-a-seal.md) | How does a lookup then take one request to each log, and why is that sound? |
 | | [Reply lengths](reply-lengths.md) | Why were packed answers given up? |
 | | [A pipeline's packets](pipeline-packets.md) | How are packets spaced, and when is one connection too few? |
+| | [One packet for a packet](one-packet-for-a-packet.md) | What does a request cost apart from its proof? |
 | | [Both logs at once](both-logs-at-once.md) | How does a moved or an absent label take one round trip? |
 | | [Resuming TLS](resuming-tls.md) | Who holds the ticket keys, and what does a session cost? |
 | The move | [The move protocol](move-protocol.md) | How does a label change logs while its owner writes? |
@@ -63,6 +71,7 @@ the current ones. Start with [the main job](main-job.md), [the move protocol](mo
 | | [Erasure after the seal](erasure-after-the-seal.md) | Where does a log that takes no entry keep its erasures? |
 | | [A way out of a dead log](recovery.md) | Who may say where a log ends, when the log cannot? |
 | | [What outlasts a log](what-outlasts-a-log.md) | What must a phone keep when it forgets a log? |
+| | [A missing copy, written over](a-missing-copy-written-over.md) | Which lies did a retirement hide, and what is a log held to when it comes back? |
 | The client | [Catching up](catching-up.md) | How few round trips does a sleeping phone need? |
 | | [Recaps](recap.md) | When need an owner not be shown where a version was added? |
 | | [Concurrency](client-concurrency.md) | How do lookups overlap and fail over safely? |
@@ -89,6 +98,7 @@ the current ones. Start with [the main job](main-job.md), [the move protocol](mo
 | Testing | [Bugs](bugs.md) | What was wrong, and what found it? |
 | | [The fleet](fleet.md) | How does a load generator know a right answer? |
 | | [An honest load](honest-load.md) | What changes when each phone has its own state? |
+| | [A steady generator](a-steady-generator.md) | How does it keep its own delays out of the figures? |
 | | [Building the past](building-the-past.md) | How is a history of 18 months made offline? |
 | | [Making devices](making-devices.md) | How do a drill's millions of phones get their states? |
 | | [The independent check](independent-check.md) | Do the promises hold from outside, and can the tests fail? |
@@ -105,4 +115,5 @@ the current ones. Start with [the main job](main-job.md), [the move protocol](mo
 | | [Full size](full-size.md) | What happened with 40 million accounts? |
 | | [Full size, again](full-size-again.md) | What did it take to carry the whole load, and why not on 128 cores? |
 | | [Voters at full size](voters-at-full-size.md) | What held up the voting replicas in a full-size move? |
+| | [A voter of one core](a-voter-of-one-core.md) | What does a moved label cost a replica, and what can it leave out? |
 | | [Past the test](past-the-test.md) | What would break first at 2 billion? |

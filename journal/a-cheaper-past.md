@@ -90,5 +90,5 @@ Medians of three runs side by side with 9e9f646, on a shared machine at a load a
 
 So the past takes half as long. But by our estimate it was only 1.7 ms of a sleeper's 8. The rest is tokens, TLS, copying, the present and the replicas' part.
 
-At full size we have seen only the move so far. At 60% moved, reading the past was 3.8% of an old lookup server and 2.9% of a new one. That profile showed two more costs, which we cut and have not measured again:
+[The first run on 128 cores](on-128-cores.md) showed us only the move. At 60% moved, reading the past was 3.8% of an old lookup server and 2.9% of a new one. That profile showed two more costs, which we cut and have not measured again:
 40 ms of each epoch to record its tiles, before its head could be shown, and VRF proofs that a recap never sends. The wave's cold reads are the open question, since an old server then has about 2 GB of cache for a table of 4.5.

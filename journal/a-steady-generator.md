@@ -23,7 +23,7 @@ A first try of that showed nothing, since on a starved machine its own workers d
 
 Backing the whole heap with huge pages saved 3%, which was within the noise, and we left it out. The pool of workers saved 0 to 2% and no lag, so it went (b642c18).
 
-At full size, with 28 generators and 60% moved, most lagged 1.0 to 1.5 ms at p99 in each 10 s. About eight slower machines, which took over 4 cores where others took 3, still had periods of 5 to 27.
+In [the first run on 128 cores](on-128-cores.md), with 28 generators and 60% moved, most lagged 1.0 to 1.5 ms at p99 in each 10 s. About eight slower machines, which took over 4 cores where others took 3, still had periods of 5 to 27.
 We have no such figure for a wave.
 
 A lookup costs the generator what it did. Of 550 µs with a cold memo, 37% is VRF proofs, 9% prefix paths and 7% allocation.
@@ -33,7 +33,7 @@ A lookup costs the generator what it did. Of 550 µs with a cold memo, 37% is VR
 - **Lookups went unsent** once half a second's worth were waiting, though a phone waits longer than that. The limit is now 3 s.
 - **One slow server did hold up all the sleepers.** The client times only lookups, and the sleepers' process makes none, so it chose between two holders at random. With a fixed number in flight,
   nearly all of them end up waiting for the slowest. It now asks the holder that owes it the fewest answers (6623a0d). That follows from reading the code: we have no run with unequal servers.
-- **The number in flight was no limit.** One in 120 leaves each a second, and ten requests of 50 ms take half of that. In the real run each took 4.5 s, so the servers set the pace.
+- **The number in flight was no limit.** One in 120 leaves each a second, and ten requests of 50 ms take half of that. In the run on 234 cores each took 4.5 s, so the servers set the pace.
 - **A niceness lets a thread finish its turn** before one that wakes. Under Linux's idle policy it gives way at once. The child inherits that from a thread set aside for it, which at first then ended.
   A node dies with the thread that started it, so now and then that killed part of a drill's own cluster. The thread now stays (982800d).
 

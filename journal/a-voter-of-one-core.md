@@ -2,7 +2,7 @@
 
 ## The problem
 
-On 128 cores the new log has nine replicas of one core and 4 GB, and they must take 34,000 labels a second. In [the last run](the-whole-story.md) six of two cores
+On 128 cores the new log has nine replicas of one core and 4 GB, and they must take 34,000 labels a second. In [the run on 234 cores](the-whole-story.md) six of two cores
 were saturated at about 20,000. Their profiles late in the move add up to 80 s in 10, or 400 µs a label with the updates beside it:
 
 | | Seconds | Done by |
@@ -56,7 +56,7 @@ Lookup servers already apply an epoch while the voters do, and pull it straight 
 
 ## At full size
 
-The next run had twelve new replicas of one core, and moved 28,000 to 32,000 labels a second at 60%. The lookup servers were holding it back. Three of those replicas' processes took 0.53 to 0.62 core,
+[The first run on 128 cores](on-128-cores.md) had twelve new replicas of one core, and moved 28,000 to 32,000 labels a second at 60%. The lookup servers were holding it back. Three of those replicas' processes took 0.53 to 0.62 core,
 which is about 230 µs a label against 400, and their machines 0.8 to 1.0. Those ten seconds had few merges, and the earlier profile was from later in its move, so that flatters us.
 The VRF is now the largest part, at 29%. Heads were 1.7 s old at p99, and updates took 2.3 to 3.0 s. Their p99 is set by devices that lose a race and write twice, so it needs every head within half a second.
 

@@ -118,7 +118,7 @@ its context ends, as a trickle can. And behind a proxy that drops `Keyferry-Abse
 So a reply now stands in for a round's questions only once it has verified as the seal itself, or has failed in a way that only a signed head can. Anything else is checked as the answer to what was asked, as 9e9f646 would check it. That accepts nothing
 new, and each round that drops its questions now ends with the seal, or with an error.
 
+Someone else read that change, 68c3679, and found no fault. The seal is verified by the same call as one that was asked for, its head is held to the round's least size, and `sealed.admit` still compares it with a pin or a record.
+
 The other changes to `client`, `api` and `kt` since 9e9f646 were read too. One had a fault. After c79b850, a limited `Monitor` that checked its last contact and then ran out of time began its pass again, so with some budgets
 it never finished. Since ace64f1 the pass is kept if contacts took a third of the call. So it finishes whenever the other work fits in two thirds of the budget.
-
-Someone else read that change, 68c3679, and found no fault. The seal is verified by the same call as one that was asked for, its head is held to the round's least size, and `sealed.admit` still compares it with a pin or a record.

@@ -28,7 +28,7 @@ and fetches half as much. By arithmetic the tops then add about 200 bytes to a s
 
 At scale 0.01 with no move, where the tree is too shallow for most of this, a lookup went from about 2,800 bytes to 2,550, tops included.
 
-**We paced each top, and should have paced the edge.** In the first full-size run a cold edge's old tops all fell due at the same count. For ten seconds a lookup took 8.0 kB in place of 4.2, and its p99 was 38 ms in place of 12 to 19.
+**We paced each top, and should have paced the edge.** In [the first run on 128 cores](on-128-cores.md) a cold edge's old tops all fell due at the same count. For ten seconds a lookup took 8.0 kB in place of 4.2, and its p99 was 38 ms in place of 12 to 19.
 Now an edge fetches one branch for every 512 answers, and the shortest-lived top goes first (d4ba342). A new top also comes no longer than a branch, and grows from there.
 By arithmetic, 28 edges that each asked for 2 MB at once held up a server's tunnel for 30 ms, every 8 s. Outside those bursts that run took 4 kB a lookup early in the move, and 5.5 to 6.2 at 60%, against about 7.3 before. From 1,130 to 1,530 s into the move one edge saw 5.1 to 6.5.
 

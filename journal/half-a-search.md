@@ -3,7 +3,7 @@
 ## The problem
 
 To fit in 128 cores, one of the old log's six lookup servers must answer about 36,000 searches a second while it applies a move's leaves.
-[The last full-size run](the-whole-story.md) took about 80 µs for a search, apart from VRF proofs and monitoring, and 0.7 core for applying. Its profile led with
+[The run on 234 cores](the-whole-story.md) took about 80 µs for a search, apart from VRF proofs and monitoring, and 0.7 core for applying. Its profile led with
 waits for memory, hashing buckets, and moving lists to fresh memory.
 
 [The benchmark](cheaper-search.md) showed none of that in proportion. It asked for each label once, at one head, in a sixteenth of the shards. So we first
@@ -48,7 +48,7 @@ c03dd0a and 4e56d79 ran side by side, twice, on a machine whose 32 cores had a l
 
 Loading a leaf late in the move took 0.33 µs against 0.44, in one such pair.
 
-3b59d93 then ran at full size on 128 cores. Early in the move, one old server's profile gave about 36 µs a search, counted as the 80 above was, and taking its searches to be a sixth of the load.
+3b59d93 then ran at full size [on 128 cores](on-128-cores.md). Early in the move, one old server's profile gave about 36 µs a search, counted as the 80 above was, and taking its searches to be a sixth of the load.
 Three of them spent 0.23 to 0.41 core applying, though at 27,000 labels a second and not 40,000. A restart late in the move loaded in 92 s.
 
 ## Trails
@@ -65,7 +65,7 @@ A trail depends on one bucket alone, serves every form of answer, and two number
 With six servers each holds a third of the records. We calculated that the old log would end its move at 30.0 GB, in a budget of 30.3. The trails first took 0.27 more of that. But the cache of proofs had reserved
 its worst case, 64 kB for each slot. It now counts its bytes, and the two share what it had alone.
 
-That was found too late for the run. Its servers held 23.6 GB before the move, 28.7 at 60% and 29.8 at 85%, where the move waited for memory as it should. The forecast for the end had been 29.5.
+That was found too late for that run on 128 cores. Its servers held 23.6 GB before the move, 28.7 at 60% and 29.8 at 85%, where the move waited for memory as it should. The forecast for the end had been 29.5.
 A server that was restarted held 0.7 less, which was the others' garbage. Monitoring also needs some of the machine for the system's cache, so 2 GB had to go.
 
 | Option | Saves, GB | Verdict |
@@ -76,7 +76,7 @@ A server that was restarted held 0.7 less, which was the others' garbage. Monito
 | Leave out the three bytes of a key that its bucket implies | 0.6, by calculation | Not built. Leaves are shared by pointer with the code that reads the past. |
 
 Dropping the level has a price. With every shard changed, a search took 34 µs in the benchmark where it had taken 24 to 26, and a leaf about 12 µs where it had taken 8. Those were separate runs on a busy machine.
-So shards change one by one from 91.5% to 94% of the budget, and we expect two thirds of them to by the end of the customer's move. A seventh server would spare them all.
+So shards change one by one from 91.5% to 94% of the budget, and we expect two thirds of them to by the end of a full-size move. A seventh server would spare them all.
 
 We did not move the arrays out of the heap. Leaves and records are read after their lock is let go, so they need the collector. Cells are not, and a slab on the heap serves them as well as a mapping would.
 

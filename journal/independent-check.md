@@ -487,7 +487,7 @@ We had said that lookup servers and restores make no promise of their own. The t
 The last two were tested on planted histories only. We wanted a bound on staleness instead, which would need no record of the faults. But a lease promises only that a label has not moved, and a server that
 holds one may be any number of heads behind.
 
-The day's other changes needed no rule. Trails, tiles and lean trees only make proofs, so a wrong one breaks `P2/verified`. A head that is shown earlier is held to the rules for heads, and batched updates to `update/once` and `P1/sent`.
+The other changes since 9e9f646 needed no rule. Trails, tiles and lean trees only make proofs, so a wrong one breaks `P2/verified`. A head that is shown earlier is held to the rules for heads, and batched updates to `update/once` and `P1/sent`.
 
 **The drill's own phones did not cross the seal as real ones do.** They were new, and a phone marks its request to the old log only once it has met the successor. So only the load took that path, and it avoids a server in trouble. Now
 phones that met the successor during the move look up and sync at each server of both logs, and the drill fails if none crosses.

@@ -1,6 +1,6 @@
 # When every lookup server loads at once
 
-All six lookup servers of a full-size old log were restarted together, 85% of the way through a move, under 110,000
+All six lookup servers of [a full-size old log](on-128-cores.md) were restarted together, 85% of the way through a move, under 110,000
 searches a second. On a fresh, idle cluster they had loaded in 50 to 75 s. Now none had after three minutes, and 70% of
 all lookups were missed meanwhile.
 

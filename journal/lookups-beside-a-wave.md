@@ -35,7 +35,7 @@ Most of the lookups that the move missed as behind came when an epoch of 10,000 
 Such a search now goes to a replica. Smoothing the tombstones would keep labels frozen for longer, so we did not build it.
 
 No server can refuse an epoch, so only the fence can give it relief. Movers now hold it for a server that is strained or two heads behind (53c445a). At first one look was enough,
-and on 128 cores the movers logged holds while no lookup machine was 75% busy. We did not find their cause. It now takes two looks in a row (4ba30bf).
+and [on 128 cores](on-128-cores.md) the movers logged holds while no lookup machine was 75% busy. We did not find their cause. It now takes two looks in a row (4ba30bf).
 
 | Owners a second, for 10 s, on nodes of one core | Lookups' p99 | Updates' p99 | Missed | Labels moved a second | Last owner done after |
 | ---: | ---: | ---: | ---: | ---: | ---: |

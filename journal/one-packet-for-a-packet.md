@@ -26,7 +26,7 @@ writing and waking. For 128 cores it had to take 37,000. Two things stood out on
 
 The benchmark's server is idle, so the space stays near 5 ms. In our first try a slow request left at once if no other slow one had lately, and so had its own packet after all.
 
-At full size, early in the move, an old lookup server then took about 33,000 searches a second with 1.1 cores of tunnels. That is 33 µs a search, from 70. The process spent about 35 µs a search
+Early in the move of [the first run on 128 cores](on-128-cores.md), an old lookup server then took about 33,000 searches a second with 1.1 cores of tunnels. That is 33 µs a search, from 70. The process spent about 35 µs a search
 on reading, writing and waking, from 50. Those runs differ in much else, bytes above all. **So the tunnels' cost was halved, and the process's was not.**
 
 In two small waves side by side on one machine, where packets are cheap, a sleeper cost the servers 1.03 ms against 1.35.
