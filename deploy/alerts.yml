@@ -108,7 +108,7 @@ groups:
         for: 5m
         labels: {severity: ticket}
         annotations:
-          summary: "The lookup server at {{ $labels.instance }} has filled nine tenths of its memory, and stops when that is full."
+          summary: "The lookup server at {{ $labels.instance }} has filled nine tenths of its memory, and passes every request on once that is full."
 
       - alert: KeyferryNoLookupServer
         expr: keyferry:expected_nodes{role="lookup"} unless on (namespace, log) keyferry_node_ready{role="lookup"} == 1
