@@ -304,6 +304,27 @@ func TestALostSignUpIsNoAlarmWhenTheRecoveredLogComesBack(t *testing.T) {
 	})
 }
 
+// The device reads the lost value on its way to the current one, which it never gets to.
+func TestALostValueThatTheAppWasNeverGivenIsNoAlarm(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		d.pass(time.Minute, 520) // so that the ownership begins before the value
+		kept := d.fork()
+		d.set("alice", "lost")
+		d.declare()
+		d.move("alice")
+		d.logs[1].down = true
+		p := d.phone(withRecoveryKey)
+		expectRefusal(t, second(p.Own(ctx, []byte("alice"))))
+		kept.postNotice(*kept.abandon(), offlineKey)
+		kept.migrate()
+		kept.logs[2].record(chain.TopicRecovery, kept.logs[1], kept.files[archive.NoticeName].Data)
+		kept.retire(1)
+		p.d = kept
+		p.restart()
+		check(t, second(p.Monitor(ctx)))
+	})
+}
+
 // The absence is no loss to the recovery, since the recovered log had shown the owner a value.
 func TestAMissingCopyAfterARecoveryIsNotPassedOver(t *testing.T) {
 	run(t, func(t *testing.T, d *directory) {

@@ -110,6 +110,11 @@ Otherwise it is the alarm. The owner is told either way, once, and 9e9f646 told 
 
 **f144856 holds.** A shorter wait ends in a refusal or an unfinished log, and accepts nothing.
 
+## A lost value that the app was never given
+
+Seed 848,145 accused an honest log. A new device had read a value but not yet the current one, so a recovery that lost the value left no doubt about it. The device kept it as its last all the same, and wanted a copy once the recovered log had retired.
+It now forgets that value at the recovery, as it already did the rule for its copy. The app was given nothing, so the device is then like any that first sees the label afterwards.
+
 ## What the search still reports
 
 In seed 781,693 a tombstone promises its copy in good time, the copy comes late, and the owner takes it while that log is retired. When the log comes back the owner has forgotten which entry held the copy, so it only calls the history unverified.

@@ -170,7 +170,9 @@ func (s *State) without(a *Account, left []*Log) *Account {
 		a, names[i] = s.past(a, l), l.ID
 		a.Drop(l.Index)
 	}
-	a.Writes.Forget(names)
+	if a.Writes.Forget(names); !a.Settled && !a.Reserved() { // no loss of that value is looked for, so no copy of it may be
+		a.Last = update.Content{}
+	}
 	for i := range a.Tracks {
 		a.Tracks[i].Log -= len(names)
 	}
