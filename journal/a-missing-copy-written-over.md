@@ -115,6 +115,9 @@ Otherwise it is the alarm. The owner is told either way, once, and 9e9f646 told 
 Seed 848,145 accused an honest log. A new device had read a value but not yet the current one, so a recovery that lost the value left no doubt about it. The device kept it as its last all the same, and wanted a copy once the recovered log had retired.
 It now forgets that value at the recovery, as it already did the rule for its copy. The app was given nothing, so the device is then like any that first sees the label afterwards.
 
+A reader who wrote none of them went through this change, the two alarms for a log that comes back (18e376d, 3c89cd2) and the two corrected rules (bd5a137), and found no fault. Each alarm rests on bytes that the log
+signed. Each rule excuses only a value that the device had itself been shown or had saved. That was by reading alone.
+
 ## What the search still reports
 
 In seed 781,693 a tombstone promises its copy in good time, the copy comes late, and the owner takes it while that log is retired. When the log comes back the owner has forgotten which entry held the copy, so it only calls the history unverified.
