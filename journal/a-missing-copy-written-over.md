@@ -121,3 +121,4 @@ signed. Each rule excuses only a value that the device had itself been shown or 
 ## What the search still reports
 
 In seed 781,693 a tombstone promises its copy in good time, the copy comes late, and the owner takes it while that log is retired. When the log comes back the owner has forgotten which entry held the copy, so it only calls the history unverified.
+Seed 921,880 is its twin: there the log that should have had the copy retires before the owner reads it, and then comes back. Both need a log that publishes its archive, falls silent and returns.
