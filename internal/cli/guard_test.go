@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -37,11 +38,18 @@ func (d *recoveryDrill) background(args ...string) (says func(string), succeeds 
 	}, func() { d.must(cmd.Wait()) }
 }
 
+// importProgress finds how far an import has got.
+var importProgress = regexp.MustCompile(`(?s).*(checking: \w+|importing: \d+ of)`)
+
+// eventually waits for a minute. An import takes as long as its processors make it, so its minute runs from its last progress.
 func (d *recoveryDrill) eventually(text string, output func() string) {
 	d.Helper()
+	var reached string
 	for deadline := time.Now().Add(time.Minute); ; time.Sleep(100 * time.Millisecond) {
 		if said := output(); strings.Contains(said, text) {
 			return
+		} else if progress := importProgress.FindStringSubmatch(said); progress != nil && progress[1] != reached {
+			reached, deadline = progress[1], time.Now().Add(time.Minute)
 		} else if time.Now().After(deadline) {
 			d.Fatalf("%q was never said:\n%s", text, said)
 		}
