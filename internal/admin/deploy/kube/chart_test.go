@@ -127,17 +127,31 @@ func (r *release) checkZones() {
 	}
 }
 
-// checkMemory expects half of a replica's limit, less a sixteenth, as the limit of its heap.
+// checkMemory expects a sequencer's heap to be limited to its container, less a sixteenth. A replica takes half of its
+// container, and a quarter of that is its heap's room beyond what it holds, with 3% more for the runtime's margin.
 func (r *release) checkMemory() {
-	for name, heap := range map[string]float64{"old-a-1": 480 << 20, "old-b-1": 1920 << 20, "old-seq-1": 1920 << 20} {
-		response, err := http.Get("http://" + r.Node(name).Metrics + "/metrics")
-		r.must(err)
-		text, _ := io.ReadAll(response.Body)
-		response.Body.Close()
-		if want := fmt.Sprintf("\ngo_gc_gomemlimit_bytes %g\n", heap); !strings.Contains(string(text), want) {
-			r.Errorf("the metrics of %s lack %q", name, want)
+	const limit, held = "go_gc_gomemlimit_bytes", "go_memstats_sys_bytes"
+	if got := r.metric("old-seq-1", limit); got != 1920<<20 {
+		r.Errorf("the heap of old-seq-1 is limited to %.0f bytes", got)
+	}
+	for name, room := range map[string]float64{"old-a-1": 128 << 20, "old-b-1": 512 << 20} {
+		got := r.metric(name, limit)
+		if least, most := room/0.97, (room+r.metric(name, held))/0.97; got < least || got > most {
+			r.Errorf("the heap of %s is limited to %.0f bytes, want %.0f to %.0f", name, got, least, most)
 		}
 	}
+}
+
+func (r *release) metric(node, name string) (value float64) {
+	response, err := http.Get("http://" + r.Node(node).Metrics + "/metrics")
+	r.must(err)
+	defer response.Body.Close()
+	text, err := io.ReadAll(response.Body)
+	r.must(err)
+	_, rest, _ := strings.Cut(string(text), "\n"+name+" ")
+	_, err = fmt.Sscan(rest, &value)
+	r.must(err)
+	return value
 }
 
 func (r *release) checkPhoneServices() {
