@@ -30,9 +30,18 @@ func (system) Now() time.Time          { return time.Now() }
 func (s system) Uptime() time.Duration { return time.Since(s.started) }
 func (system) Go(task func())          { go task() }
 
+// passed stands in for a timer of no length. In a synctest bubble, two of those at once crash the race detector (go.dev/issue/78156).
+var passed = func() chan time.Time {
+	c := make(chan time.Time)
+	close(c)
+	return c
+}()
+
 func (system) Wait(ctx context.Context, done <-chan struct{}, limit time.Duration) error {
 	var expired <-chan time.Time
-	if limit >= 0 {
+	if limit == 0 {
+		expired = passed
+	} else if limit > 0 {
 		timer := time.NewTimer(limit)
 		defer timer.Stop()
 		expired = timer.C
