@@ -202,3 +202,48 @@ a phone the new log takes 450 ms, and one of an absent label during a move 300 m
    A lookup costs most when the log's size is just under a power of two, since its frontier is then longest.
 
 Without lookup servers, a replica that holds a whole copy in memory answered about 800 lookups a second for each core with 0.1.0, under a lighter load, and [cells of several machines](figures-of-0.2.0.md#sizing) cost more.
+
+## Between 0.3.0 and 0.4.0
+
+The performance page had these two comparisons until they were repeated on 0b4f7f4.
+
+### One machine
+
+    keyferry-fleet drill wave --scale 0.01 --check-share 0.2 --seed $SEED --program RELEASE/bin/keyferry
+
+An idle virtual machine with 32 AMD EPYC cores runs every node and the phones. The servers of 0.3.0 and of b227487 ran alternately, under the
+same generator and three seeds, with 20,000 sleepers. Each figure is the median, with the range. The host disturbed one run of each.
+
+| | 0.3.0 | Then |
+| --- | ---: | ---: |
+| Server cores | 8.3 (8.0–9.2) | 7.3 (7.0–8.4) |
+| Lookup p99 in the move, ms | 17 (13–1,114) | 13 (11–1,966) |
+| Lookup p99 in the wave, ms | 52 (29–55) | 17 (15–23) |
+| Lookups missed | 0 (0–32) | 0 (0–1,727) |
+| Every sleeper has closed, s | 10.9 (8.6–15.3) | 8.7 (7.2–12.0) |
+| Servers' time a sleeper, ms | 5.9 (5.0–7.1) | 3.9 (3.6–4.6) |
+| `Monitor` p99 in the wave, s | 0.5 (0.2–0.5) | **1.7** (1.7–1.8) |
+| Bytes a lookup in the wave, kB | 4.7 (4.6–4.8) | **6.3** (5.8–7.0) |
+
+### One core
+
+    keyferry-fleet bench all --labels 400000 --requests 20000 --seed $RANDOM
+
+One replica on one core holds a P-256 log in the page cache, and answers over plain, unrouted HTTPS. The machine is an idle AMD EPYC with AVX2
+and no AVX-512. Release 0.3.0 and f685e88 ran alternately, three times each. The targets are for 4 million labels, and these runs had a tenth of that.
+The Ed25519 rows come from `bench sync` and `bench import`, which ran beside it.
+
+| Server time, µs | 0.3.0 | Then | Target |
+| --- | ---: | ---: | --- |
+| Lookup, 1 version | 69 (64–72) | 68 (62–81) | 1.5 times a bare handler's 26: **missed** |
+| Lookup, 16 versions | 148 (139–166) | 170 (158–190) | Twice a bare handler's 36: **missed** |
+| Lookup, absent | 281 (271–316) | 282 (261–316) | |
+| The client's whole lookup, on an open connection | 108 (97–111) | 109 (104–110) | |
+| The same with a new token | 225 (208–232) | **255** (246–259) | |
+| The same on a new connection | 577 (542–625) | **716** (699–730) | |
+| The same on a resumed connection | 521 (498–605) | 597 (516–618) | |
+| A session of 3 lookups, resumed | 812 (808–872) | 837 (831–880) | 500: **missed** |
+| Daily monitoring after a move, with 100 contacts | 3,221 (2,318–3,306) | 3,259 (2,858–3,539) | |
+| Update, which now includes two searches | 823 (721–838) | **991** (919–994) | |
+| Sync of 500, Ed25519 | 57,100 (53,200–63,100) | 52,300 (48,500–55,100) | 30,000: **missed** |
+| Import of a label, Ed25519 | 209 (194–212) | 186 (185–196) | 72: **missed** |
