@@ -122,3 +122,6 @@ signed. Each rule excuses only a value that the device had itself been shown or 
 
 In seed 781,693 a tombstone promises its copy in good time, the copy comes late, and the owner takes it while that log is retired. When the log comes back the owner has forgotten which entry held the copy, so it only calls the history unverified.
 Seed 921,880 is its twin: there the log that should have had the copy retires before the owner reads it, and then comes back. Both need a log that publishes its archive, falls silent and returns.
+
+Seed 953,809 fails the search for false alarms, by what we take to be a fault of its own: it ignores values that a paused `MonitorWithin` hands to the app. Counting those as told made the seed pass, but that
+change has had no second reader, and is not made.

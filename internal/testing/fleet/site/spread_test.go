@@ -26,10 +26,10 @@ func TestMachinesAgreeWithoutTalking(t *testing.T) {
 	for index, want := range map[int][]string{
 		NoMachine: {},
 		10:        {"old-b-2"},
-		46:        {"new-lookup-2"},
-		35:        {"new-c-3"},
-		36:        {"old-seq-1", "old-mover-1", "old-witness-1", "new-seq-1", "registrar"},
-		49:        {"mirror-old-seq-1", "mirror-old-witness-1", "mirror-old-a-1"},
+		49:        {"new-lookup-2"},
+		38:        {"new-c-4"},
+		39:        {"old-seq-1", "old-mover-1", "old-witness-1", "new-seq-1", "registrar"},
+		52:        {"mirror-old-seq-1", "mirror-old-witness-1", "mirror-old-a-1"},
 	} {
 		m, err := spec.Prepare(t.TempDir(), index)
 		if err != nil {
