@@ -57,7 +57,11 @@ never over 82% busy when we looked, and the generators had cores to spare.
 
 The sleepers were waiting for the old log's replicas, which still send the values that an owner missed. **In every cell the eighth replica of nine was full.** Two others that we sampled were a third busy.
 The full ones had refused 34,000 to 231,000 calls from peers, and one of the others 2. In one of them, 58% of the process went to excerpts, half of that in loading and checksumming a label's record.
-Updates timed out on excerpts too. So we think that a few accounts with very many versions, or a single one, make every excerpt load a long record. We have not confirmed that, nor told its part from the killed server's.
+Updates timed out on excerpts too.
+
+We first blamed one account with very many versions. But an excerpt loads only a record's front, and in a small drill 645 excerpts were for labels that came up twice at most. All three sampled replicas took 2,000 major
+faults a second, each of which stops a process of one core. So our guess now is a convoy: one range fell behind, its calls timed out and went to the same range in the other cells, and its sleepers came to hold most of the places
+that the generators serve at a time. We have not confirmed that, nor told its part from the killed server's.
 
 ## Wrong guesses
 
@@ -69,7 +73,8 @@ Updates timed out on excerpts too. So we think that a few accounts with very man
 
 ## What is left
 
-1. Make an excerpt read only the versions that it shows, and see whether one label fills that replica. Updates' p99, which is now 3.2 to 5.3 s, may have the same cause.
+1. Take the wave off the old replicas' disks. Six sleepers in ten need an excerpt. Ask for its pages before touching them, as an epoch does, and drop a call whose caller has given up.
 2. Try five lookup servers in each log after the seal, or let a machine change sides there. The old log's had half their time idle.
 3. Have an edge back off when a log refuses lookups, so that retries do not add a fifth to an overload.
 4. Lookups that need the old leader fail while it is replaced: 440 in each run, where the run on 234 cores had none.
+5. Find why updates' p99 reaches 3 to 5 s late in a move. It was worse on the larger cluster.
