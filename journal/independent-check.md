@@ -522,3 +522,23 @@ Someone who changed none of them compared each with its form in 9e9f646.
 | The fleet's routes | Stricter: one edge must also give a label the same order twice. |
 | `deploy.txtar` | Two new steps come before the revision that it names, which is still exact. |
 | The generator's backlog of 3 s | A lookup's wait still runs from its scheduled time, however late it is, and one that fails or is never sent is a miss of at least 1 s. So overload now shows more in the p99, and less in the count of misses. |
+
+## The last check of 0.4.0
+
+We repeated both drills at d5da235 on 16 virtual machines, laid out as at f685e88, each once with a fresh seed. Neither broke a rule.
+
+| Drill | Seed | Records | Heads | Violations |
+| --- | --- | ---: | --- | ---: |
+| `faults --outside` | 1652932171 | 1,052,053 | 710, all proven, and 282 by the archive too | 0 |
+| `recovery` | 2268426303 | 130,217 | 196: the cluster proved 119, and the archive the old log's 57 up to the chosen head | 0 |
+
+The first had power lost on every server twice and on smaller groups, partitions both ways and one way, killed and paused nodes, old and empty disks, and a restore of all the old log's
+sequencers and replicas, which halted it. The seal was asked for at 323 s, just after every sequencer lost power, and 137 lookups and 120 syncs crossed it amid further faults.
+The history has 930 lookups at stranded servers, 1,654 repeats saved, 66 erasures, 350 audited heads and the receipt. The ledger read 206,544 labels at the end and found nothing.
+The faults cost 55,509 missed requests, among them 53,855 lookups. The only errors in any node's log were the restored sequencers' halts.
+
+In the second, sequencers and cells lost power, leaders were killed and nodes were cut off. One old cell died at 57 s and the rest of that log at 78 s, and the recovery was published at 81 s.
+It lost 832 saved updates, all from after the chosen head. Of those, 170 were by devices that monitored afterwards, and each was warned. The load cannot follow a recovery,
+so most of its requests failed from then on (19,169 missed in all), and the drill's own phones checked the labels.
+
+Every planned fault ran, up to 7 s late in the first drill and 2 s in the second. The gaps listed for f685e88 remain, except for the restore of the replicas.
