@@ -255,10 +255,7 @@ func TestALostSignUpIsNoAlarmAfterTheRecoveredLogRetires(t *testing.T) {
 		kept := d.fork()
 		p := d.phone(withRecoveryKey)
 		p.update("alice", "lost")
-		kept.postNotice(*kept.abandon(), offlineKey)
-		kept.migrate()
-		kept.logs[2].record(chain.TopicRecovery, kept.logs[1], kept.files[archive.NoticeName].Data)
-		kept.retire(1)
+		kept.recoverAndRetire()
 		p.d = kept
 		p.cautioned(client.CaveatRecovered, client.CaveatLost, client.CaveatReverted)
 	})
@@ -269,10 +266,7 @@ func TestALostSignUpThatIsSavedAgainIsNoAlarm(t *testing.T) {
 		kept := d.fork()
 		p := d.phone(withRecoveryKey)
 		p.update("alice", "lost")
-		kept.postNotice(*kept.abandon(), offlineKey)
-		kept.migrate()
-		kept.logs[2].record(chain.TopicRecovery, kept.logs[1], kept.files[archive.NoticeName].Data)
-		kept.retire(1)
+		kept.recoverAndRetire()
 		p.d = kept
 		p.restart()
 		if err := second(p.Update(ctx, []byte("alice"), []byte("lost"))); !api.Is(err, api.Conflict) {
@@ -289,10 +283,7 @@ func TestALostSignUpIsNoAlarmWhenTheRecoveredLogComesBack(t *testing.T) {
 		kept := d.fork()
 		p := d.phone(withRecoveryKey)
 		p.update("alice", "lost")
-		kept.postNotice(*kept.abandon(), offlineKey)
-		kept.migrate()
-		kept.logs[2].record(chain.TopicRecovery, kept.logs[1], kept.files[archive.NoticeName].Data)
-		kept.retire(1)
+		kept.recoverAndRetire()
 		p.d = kept
 		p.restart()
 		check(t, second(p.Lookup(ctx, []byte("bob"))))
@@ -315,10 +306,7 @@ func TestALostValueThatTheAppWasNeverGivenIsNoAlarm(t *testing.T) {
 		d.logs[1].down = true
 		p := d.phone(withRecoveryKey)
 		expectRefusal(t, second(p.Own(ctx, []byte("alice"))))
-		kept.postNotice(*kept.abandon(), offlineKey)
-		kept.migrate()
-		kept.logs[2].record(chain.TopicRecovery, kept.logs[1], kept.files[archive.NoticeName].Data)
-		kept.retire(1)
+		kept.recoverAndRetire()
 		p.d = kept
 		p.restart()
 		check(t, second(p.Monitor(ctx)))
@@ -398,4 +386,12 @@ func TestALateRecoveredCopyIsReportedByAnAppThatShipsTheNewLog(t *testing.T) {
 		owner.restart()
 		owner.cautioned(client.CaveatRecovered, client.CaveatReverted, "") // and the version itself
 	})
+}
+
+// recoverAndRetire abandons the first log, moves on from the one that recovered it, and retires that too.
+func (d *directory) recoverAndRetire() {
+	d.postNotice(*d.abandon(), offlineKey)
+	d.migrate()
+	d.logs[2].record(chain.TopicRecovery, d.logs[1], d.files[archive.NoticeName].Data)
+	d.retire(1)
 }
