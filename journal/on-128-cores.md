@@ -15,6 +15,9 @@ part of that profile at once: [the search](half-a-search.md), [the packets](one-
 
 No answer was wrong in any of them. **None was clean, and none reached the check of every label.** The last two ran side by side, and we stopped them as our time on the machines ran out.
 
+Between the first two we lost a prepared cluster. We gave the generators a start time that had passed by 4 s, and had deleted their mirror in the same step, so all had to be built again. That cost about what
+the two checks of the labels needed. Keep the mirror until every generator, the first above all, has said that it is ready.
+
 ## The first run
 
 The processors were enough from the start. An old lookup server took 33,000 searches a second on 4 to 5 cores, where it had taken 20,000 on 5.6. Voters of one core, which we had never tried, were from a fifth
