@@ -74,7 +74,7 @@ func (r *review) checkIdentities(before, after *layout.Cluster) {
 }
 
 // checkVoters lets only one cell start voting, stop voting, or vote with other replicas,
-// so that the majorities before and after the change overlap.
+// so that the majorities before and after the change overlap, and the other cells keep their copies.
 func checkVoters(before, after *layout.Log) error {
 	changed := map[string]bool{}
 	for _, cell := range slices.Concat(before.VotingCells(), after.VotingCells()) {
@@ -83,7 +83,7 @@ func checkVoters(before, after *layout.Log) error {
 			changed[cell.Name] = true
 		}
 	}
-	if len(changed) <= 1 || len(after.Sequencers) == 0 { // in a sealed log nobody votes
+	if len(changed) <= 1 || len(after.Cells) == 0 { // with no cells, it has retired
 		return nil
 	}
 	return fmt.Errorf("this changes the voting cells %s of log %q at once: change one, let it catch up, then change the next",

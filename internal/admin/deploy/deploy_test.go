@@ -303,3 +303,15 @@ func FuzzSpec(f *testing.F) {
 		}
 	})
 }
+
+func TestASealedLogChangesOneCellAtATimeToo(t *testing.T) {
+	dir := deployed(t, `"b:2"`, `"b:2"`+successor)
+	sealed := []string{`"b:2"`, `"b:2"` + successor, `sequencers = [{ name = "seq", address = "s:1" }]`, "sealed = true"}
+	if err := initText(dir, Options{}, sealed...); err != nil {
+		t.Fatal(err)
+	}
+	wantError(t, initText(dir, Options{}, append(sealed, `"a-2"`, `"a-3"`, `"b-1"`, `"b-2"`)...), "voting cells a, b")
+	if err := initText(dir, Options{}, append(sealed, `"a-2"`, `"a-3"`)...); err != nil {
+		t.Fatal(err)
+	}
+}

@@ -66,7 +66,9 @@ type puller struct {
 }
 
 func (p *puller) pullOnce(ctx context.Context) error {
-	p.choose(ctx)
+	if p.choose(ctx); len(p.round) == 0 { // a sealed log of one cell, until the layout changes
+		return host.Sleep(ctx, p.env.Host, time.Second)
+	}
 	before, known, began := p.store.Cursor(), kt.Size(p.leases.size.Load()), p.env.Host.Uptime()
 	feed, err := p.pull(ctx, p.from, before)
 	p.hear(p.from.cell, err)
@@ -112,7 +114,10 @@ func (p *puller) choose(ctx context.Context) {
 	if p.fruitless > 0 && p.fruitless%len(p.round) != 0 {
 		return
 	}
-	p.round = p.sources()
+	if p.round = p.sources(); len(p.round) == 0 {
+		p.fruitless = 0
+		return
+	}
 	first, now := p.round[0], p.env.Host.Uptime()
 	at := slices.IndexFunc(p.round, p.from.is)
 	p.from = p.round[max(at, 0)]

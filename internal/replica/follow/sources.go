@@ -43,6 +43,9 @@ func (l *life) sources() (sources []source) {
 func (l *life) sequencers() []*layout.Node {
 	place := l.Place()
 	all := place.Log.Sequencers
+	if len(all) == 0 { // a sealed log needs none
+		return nil
+	}
 	all = rotate(all, l.leader.Place(len(all))+1)
 	followers, leader := all[:len(all)-1], all[len(all)-1]
 	turn := slices.Index(place.Log.Lookups, place.Self)

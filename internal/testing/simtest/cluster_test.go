@@ -93,6 +93,9 @@ func (c *cluster) keepVouching() {
 	for {
 		c.Sleep(500 * time.Millisecond)
 		for _, log := range c.Layout.Logs {
+			if len(c.Layout.Log(log.Name).Sequencers) == 0 {
+				continue
+			}
 			leader := c.leader(log.Name).Name
 			if state := status(c, protocol.SequencerStatus, leader); state.Unwitnessed && !c.unattended {
 				protocol.Vouch.Call(ctx, c.Operator.Net, leader, &state.Head.Size, time.Second)

@@ -84,15 +84,7 @@ func TestWitnessHaltsANewLogWithAUsedKey(t *testing.T) {
 
 // relayOut replaces the old log's cells, and starts the replicas that are new.
 func (c *cluster) relayOut(change func(*layout.Log)) {
-	log := *c.Layout.Log("old")
-	log.Cells = slices.Clone(log.Cells)
-	change(&log)
-	c.Layout = &layout.Cluster{Logs: []*layout.Log{&log}}
-	for _, node := range log.Replicas() {
-		if c.Machine(node.Name) == nil {
-			c.boot(node)
-		}
-	}
+	c.changeOld(change)
 	c.Sleep(2 * time.Second)
 	c.awaitServing()
 }

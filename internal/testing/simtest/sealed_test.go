@@ -1,0 +1,66 @@
+package simtest
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/move"
+)
+
+// changeOld gives every node a layout in which the old log differs, and starts the replicas that are new.
+func (c *cluster) changeOld(change func(*layout.Log)) {
+	log := *c.Layout.Log("old")
+	log.Cells = slices.Clone(log.Cells)
+	change(&log)
+	c.Layout = &layout.Cluster{Logs: append([]*layout.Log{&log}, c.Layout.Logs[1:]...)}
+	for _, node := range log.Replicas() {
+		if c.Machine(node.Name) == nil {
+			c.boot(node)
+		}
+	}
+}
+
+// dismissSequencers does what the runbook says to do after the seal.
+func (c *cluster) dismissSequencers() {
+	c.oracle.checkHeads()
+	log := c.Layout.Log("old")
+	c.changeOld(func(l *layout.Log) { l.Sequencers, l.Movers = nil, nil })
+	for _, m := range c.machines(slices.Concat(log.Sequencers, log.Movers)) {
+		m.Kill()
+	}
+}
+
+func TestASealedLogWithNoSequencersMendsEmptyOldAndNewReplicas(t *testing.T) {
+	c := start(t, 1, usual)
+	c.accounts(5)
+	backup := c.Machine("old-b-1").Disk.Snapshot()
+	c.migrate("old", move.Pace{})
+	c.dismissSequencers()
+	for _, name := range []string{"old-b-1", "old-a-1"} {
+		m := c.Machine(name)
+		m.Kill()
+		m.Disk.Restore(backup)
+		m.Restart()
+		c.awaitServing()
+		backup = nil
+	}
+	c.relayOut(func(l *layout.Log) { l.Cells[2] = cutCell(l, "c", "", 2) })
+	c.oracle.checkHeads()
+	c.oracle.checkLabels()
+}
+
+func TestTheEmptyReplicaOfASealedLogsOnlyCellWaits(t *testing.T) {
+	c := start(t, 1, shape{logs: 2, sequencers: 1, movers: 1, cells: []int{1}})
+	c.accounts(2)
+	c.migrate("old", move.Pace{})
+	c.dismissSequencers()
+	m := c.Machine("old-a-1")
+	m.OnExit = func(err error) { c.fail("it exited: %v", err) }
+	m.Kill()
+	m.Disk.Wipe()
+	m.Restart()
+	c.Sleep(time.Second)
+	c.expectUnready(10*time.Second, m.Name)
+}
