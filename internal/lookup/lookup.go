@@ -72,7 +72,7 @@ func New(env *role.Env, o Options) (*Server, error) {
 	})
 	s := &Server{env: env, budget: budget, follower: follow.New(env, locator, follow.Options{Configuration: config, Storage: storage})}
 	s.router = route.New(env, route.Options{
-		Configuration: config, Follower: s.follower, Read: read.New(config, s.follower, held, cacheBytes/4),
+		Configuration: config, Follower: s.follower, Read: read.New(env.Logger, config, s.follower, held, cacheBytes/4),
 		Placement: o.Placement,
 		Peers:     &rpc.Peers{Host: env.Host}, Holds: held.holds, Holders: held.holders,
 	})

@@ -51,8 +51,7 @@ func (s *session) Open(ctx context.Context, q *query.Query, v *follow.View, size
 
 func (s *session) openPresent(store *present.Store, size kt.Size) error {
 	if !s.query.Labelled {
-		s.present.OpenTree(store, size)
-		return nil
+		return s.present.OpenTree(store, size)
 	}
 	if err := s.present.Open(store, s.query.Hash, size); err != nil {
 		return err

@@ -90,7 +90,7 @@ func (r *Replica) assemble(locator *cell.Locator, config *kt.Configuration, o Op
 	if r.follower.Audits.Enabled() {
 		auditfeed.Serve(r.env, r.cell, r.follower, o.Budget/auditShare)
 	}
-	reads := read.New(config, r.follower, r.holdings, proofs)
+	reads := read.New(r.env.Logger, config, r.follower, r.holdings, proofs)
 	r.writer, err = newWriter(r.node, reads, o)
 	if err != nil {
 		return err

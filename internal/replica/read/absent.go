@@ -10,6 +10,7 @@ import (
 // reached. No record holds that step, and evaluating many together is several times cheaper than leaving
 // each to its own answer. The step is right whatever the answer turns out to need.
 func (r *Path) ProveAbsent(searches []*query.Query, v *follow.View, size kt.Size, yield func()) {
+	defer r.contain(new(error)) // each answer then evaluates its own
 	var (
 		absent []*query.Query
 		labels []kt.LabelVersions

@@ -30,9 +30,9 @@ func (r *Path) Prove(ctx context.Context, q *query.Query, v *follow.View, at kt.
 	return r.prove(ctx, q, v, at, own, out)
 }
 
-func (r *Path) prove(ctx context.Context, q *query.Query, v *follow.View, at kt.TreeHead, own bool, out []byte) (api.Reply, error) {
-	reply := api.Reply{Sealed: v.SealedAt(at.Size), Short: q.Short && q.Op == api.OpSearch}
-	if q.Closing && !reply.Sealed {
+func (r *Path) prove(ctx context.Context, q *query.Query, v *follow.View, at kt.TreeHead, own bool, out []byte) (_ api.Reply, err error) {
+	defer r.contain(&err)
+	if q.Closing && !v.SealedAt(at.Size) {
 		return api.Reply{}, api.Errorf(api.Behind, "this server has not seen the log sealed")
 	}
 	audited, err := r.follower.Audits.For(ctx, v, at.Size)
@@ -45,7 +45,15 @@ func (r *Path) prove(ctx context.Context, q *query.Query, v *follow.View, at kt.
 		}
 	}
 	p := r.provings.Get().(*proving)
-	defer r.provings.Put(p)
+	p.source = kt.Source{Head: at, Window: r.config.Window, Closing: q.Closing, Auditor: audited}
+	reply, err := r.proveIn(ctx, p, q, v, own, out)
+	r.provings.Put(p) // but not after a panic
+	return reply, err
+}
+
+func (r *Path) proveIn(ctx context.Context, p *proving, q *query.Query, v *follow.View, own bool, out []byte) (api.Reply, error) {
+	at := p.source.Head
+	reply := api.Reply{Sealed: v.SealedAt(at.Size), Short: q.Short && q.Op == api.OpSearch}
 	defer p.session.Close()
 	readers, err := p.session.Open(ctx, q, v, at.Size)
 	if err != nil {
@@ -54,7 +62,7 @@ func (r *Path) prove(ctx context.Context, q *query.Query, v *follow.View, at kt.
 	if err := q.Turn.Begin(); err != nil {
 		return api.Reply{}, err
 	}
-	p.source, p.label = kt.Source{Head: at, Window: r.config.Window, Log: readers.Log, Prefix: readers.Prefix, Closing: q.Closing, Auditor: audited}, readers.Label
+	p.source.Log, p.source.Prefix, p.label = readers.Log, readers.Prefix, readers.Label
 	if q.OwnerClose.Replayed {
 		p.source.Replay = r.follower.Audits.Replay(at.Size)
 	}

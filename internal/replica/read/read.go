@@ -5,6 +5,7 @@ package read
 import (
 	"cmp"
 	"context"
+	"log/slog"
 	"sync"
 	"sync/atomic"
 
@@ -12,12 +13,13 @@ import (
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/replica/follow"
 	"keyferry.example/keyferry/internal/replica/query"
+	"keyferry.example/keyferry/internal/store/present"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt"
 )
 
 // ErrNotHeld refuses a query that another server has to answer. A Session may find that out only as it reads.
-var ErrNotHeld = api.Errorf(api.Unavailable, "this server does not hold what that request needs")
+var ErrNotHeld = present.ErrNotHeld
 
 // IsNotHeld recognises ErrNotHeld, from another server too.
 func IsNotHeld(err error) bool { return err != nil && *api.AsError(err) == *ErrNotHeld }
@@ -54,6 +56,7 @@ type Session interface {
 
 // Path is one server's read path. It is safe for concurrent use.
 type Path struct {
+	logger   *slog.Logger
 	config   *kt.Configuration
 	bits     epoch.Bits
 	follower *follow.Follower
@@ -65,9 +68,9 @@ type Path struct {
 }
 
 // New returns a read path that keeps about cacheBytes of popular labels' proofs.
-func New(config *kt.Configuration, follower *follow.Follower, holdings Holdings, cacheBytes int64) *Path {
+func New(logger *slog.Logger, config *kt.Configuration, follower *follow.Follower, holdings Holdings, cacheBytes int64) *Path {
 	r := &Path{
-		config: config, bits: follower.Place().Log.PartitionBits, follower: follower, holdings: holdings,
+		logger: logger, config: config, bits: follower.Place().Log.PartitionBits, follower: follower, holdings: holdings,
 		proofs: kt.NewProofCache(cacheBytes),
 	}
 	tops := kt.NewTopCache(holdings.TopDepth())
@@ -99,7 +102,8 @@ func (r *Path) At(ctx context.Context, q *query.Query, v *follow.View, question 
 // outdated keeps promise P3. It returns nil if answering at the given size cannot pass off as
 // current a label that had left the log before the query arrived. If it had, outdated returns a
 // view that shows so. Without a lease, it needs the sequencers to tell.
-func (r *Path) outdated(ctx context.Context, q *query.Query, v *follow.View, size kt.Size) (*follow.View, error) {
+func (r *Path) outdated(ctx context.Context, q *query.Query, v *follow.View, size kt.Size) (_ *follow.View, err error) {
+	defer r.contain(&err)
 	if !q.AsksCurrent() || r.follower.Leased(r.bits.Rank(q.Hash)) {
 		return nil, nil
 	}
@@ -108,7 +112,7 @@ func (r *Path) outdated(ctx context.Context, q *query.Query, v *follow.View, siz
 	}
 	q.Remote = true
 	q.Turn.End()
-	v, err := r.follower.FreshFor(ctx, v, r.bits.Rank(q.Hash))
+	v, err = r.follower.FreshFor(ctx, v, r.bits.Rank(q.Hash))
 	if err != nil || v.Size() == size {
 		return nil, err
 	}

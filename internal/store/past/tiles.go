@@ -145,13 +145,7 @@ type blockReader struct {
 
 // read returns the block of a tile that has an entry. It holds until the next call.
 func (r *blockReader) read(t *tiles, root int, entry uint32) ([]byte, error) {
-	tile := &t.all[root]
-	tile.mu.RLock()
-	number, written := tile.blockOf(entry)
-	if !written {
-		r.bytes, r.from = append(r.bytes[:0], tile.open...), nil
-	}
-	tile.mu.RUnlock()
+	number, written := r.locate(&t.all[root], entry)
 	if written && (r.from != t || r.number != number) {
 		r.bytes, r.from = slices.Grow(r.bytes[:0], blockSize)[:blockSize], nil
 		if err := checked.Read(t.file, "a file of tiles", r.bytes, int64(number)*blockSize); err != nil {
@@ -160,6 +154,16 @@ func (r *blockReader) read(t *tiles, root int, entry uint32) ([]byte, error) {
 		r.from, r.number = t, number
 	}
 	return r.bytes, nil
+}
+
+// locate returns the number of the block that has an entry, or copies the block if it is not yet written.
+func (r *blockReader) locate(tile *tile, entry uint32) (number uint32, written bool) {
+	tile.mu.RLock()
+	defer tile.mu.RUnlock()
+	if number, written = tile.blockOf(entry); !written {
+		r.bytes, r.from = append(r.bytes[:0], tile.open...), nil
+	}
+	return number, written
 }
 
 // tileWriter writes full blocks. One at a time may work on a tile.

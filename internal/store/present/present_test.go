@@ -338,3 +338,23 @@ func TestANearlyFullStoreGivesUpALevel(t *testing.T) {
 		m.compare(s, m.frontier.Size, 100)
 	}
 }
+
+func TestAStoreRefusesWhatItDoesNotHold(t *testing.T) {
+	m := newModel(t, 6, 0).grow(20, 100)
+	whole := must(m.load(m.config()))
+	size := whole.Head().Size()
+	var r Reader
+	defer r.Close()
+	if err := r.OpenTree(whole.Hollow(), size); !errors.Is(err, ErrNotHeld) {
+		t.Errorf("a hollow store opened its tree with %v", err)
+	}
+	for _, s := range []*Store{whole, whole.Hollow()} {
+		for label := range m.counts {
+			_, _, outlining := s.Outline(hashOf(label), size)
+			opening := r.Open(s, hashOf(label), size)
+			if lacks := !s.Holds(hashOf(label)); errors.Is(opening, ErrNotHeld) != lacks || errors.Is(outlining, ErrNotHeld) != lacks {
+				t.Fatalf("label %d is lacking: %t, and reads gave %v and %v", label, lacks, opening, outlining)
+			}
+		}
+	}
+}

@@ -1,7 +1,6 @@
 package present
 
 import (
-	"cmp"
 	"math/bits"
 	"slices"
 
@@ -35,25 +34,43 @@ type foundRung struct {
 	leaf *leaf // nil unless the version exists
 }
 
-// Open readies r for a confirmed size, and a label that the store holds. The caller must call Close.
+// Open readies r for a confirmed size, and a label. The caller must call Close.
 func (r *Reader) Open(s *Store, hash epoch.LabelHash, size kt.Size) error {
-	r.OpenTree(s, size)
-	if err := s.tables[s.bits.OfLabel(hash)].find(&r.Record, hash, size, &r.lines); err != nil {
+	if err := r.OpenTree(s, size); err != nil {
 		return err
 	}
-	return r.store.keeps(r.size)
+	return s.readRecord(&r.Record, hash, size, &r.lines)
 }
 
-// Outline returns how many versions a label that the store holds has at a confirmed size, and whether the last is a tombstone.
+// readRecord is the only way to a record, so that a label which the store does not hold cannot pass for an absent one.
+func (s *Store) readRecord(to *Record, hash epoch.LabelHash, size kt.Size, l *lines) error {
+	if !s.Holds(hash) {
+		return ErrNotHeld
+	}
+	if err := s.tables[s.bits.OfLabel(hash)].find(to, hash, size, l); err != nil {
+		return err
+	}
+	return s.keeps(size)
+}
+
+// Outline returns how many versions a label has at a confirmed size, and whether the last is a tombstone.
 func (s *Store) Outline(hash epoch.LabelHash, size kt.Size) (count int, tombstoned bool, err error) {
 	space := workspaces.Get().(*workspace)
 	defer workspaces.Put(space)
-	err = s.tables[s.bits.OfLabel(hash)].find(&space.before, hash, size, &space.lines)
-	return space.before.Count(), space.before.tombstoned, cmp.Or(err, s.keeps(size))
+	if err := s.readRecord(&space.before, hash, size, &space.lines); err != nil {
+		return 0, false, err
+	}
+	return space.before.Count(), space.before.tombstoned, nil
 }
 
 // OpenTree is Open for paths alone.
-func (r *Reader) OpenTree(s *Store, size kt.Size) { r.store, r.size = s, size }
+func (r *Reader) OpenTree(s *Store, size kt.Size) error {
+	if s.IsHollow() {
+		return ErrNotHeld
+	}
+	r.store, r.size = s, size
+	return nil
+}
 
 // Close drops what r holds of the store, which could otherwise outlive its replacement.
 func (r *Reader) Close() {

@@ -26,6 +26,9 @@ import (
 // lag is how many of the latest heads can be read while the next epoch is applied.
 const lag = 4
 
+// ErrNotHeld refuses to read a label outside the store's share, or anything in a hollow store.
+var ErrNotHeld = api.Errorf(api.Unavailable, "this server does not hold what that request needs")
+
 var errPassed = api.Errorf(api.Behind, "this lookup server no longer holds that head")
 
 func diverged(format string, args ...any) error {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"flag"
 	"fmt"
+	"log/slog"
 	"os"
 	"slices"
 	"testing"
@@ -190,6 +191,7 @@ func (c *cluster) revive(m *sim.Machine) {
 
 func (c *cluster) program(ctx context.Context, env *role.Env) error {
 	secret := c.secrets[env.Self.Log]
+	env.Logger = slog.New(panicWatch{env.Logger.Handler(), c})
 	switch env.Self.Role {
 	case layout.Sequencer:
 		return sequencer.Run(ctx, env, watchedKey{kt.NewSigningKey(c.config(env.Self.Log).Suite, secret), c.oracle, env.Self.Log})
@@ -207,6 +209,7 @@ func (c *cluster) program(ctx context.Context, env *role.Env) error {
 			return err
 		}
 		c.ready[env.Self.Name], c.lastLookup = s.Ready, s
+		serveCrossing(env.Mux, s.Router())
 		return s.Run(ctx)
 	}
 	// The budget is so small that the store merges all the time.
