@@ -31,6 +31,7 @@ func TestScripts(t *testing.T) {
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){"addresses": addresses, "exits": exits, "front": front, "dismiss": dismiss, "repeat": repeat},
 		Setup: func(env *testscript.Env) error {
 			env.Setenv("GORACE", "atexit_sleep_ms=0")
+			env.Setenv("TMPDIR", os.TempDir()) // where all clusters reserve their ports
 			env.Defer(func() { stopClusters(t, env.WorkDir, "cluster*") })
 			return nil
 		},

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -78,16 +77,7 @@ func Up(ctx context.Context, dir string, shape Shape) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	stopped := c.stopped()
-	err = c.up(ctx, stopped, shape.Vouch)
-	// A port may be taken between our look and the node's listening. If that was by another cluster's start, it has
-	// failed too and freed the ports, so the two must not look again at one moment.
-	for retries := 3; retries > 0 && errors.Is(err, errPortTaken); retries-- {
-		if err = host.Sleep(ctx, host.OS{}, rand.N(time.Second)); err == nil {
-			err = c.up(ctx, stopped, shape.Vouch)
-		}
-	}
-	if err != nil {
+	if err := c.up(ctx, shape.Vouch); err != nil {
 		c.Close()
 		return nil, err
 	}
@@ -96,7 +86,8 @@ func Up(ctx context.Context, dir string, shape Shape) (*Cluster, error) {
 
 // up gives the logs of an older folder their witnesses. That needs the operator's word first, since a
 // new witness would take a restored log's head for its latest.
-func (c *Cluster) up(ctx context.Context, stopped []string, vouch bool) error {
+func (c *Cluster) up(ctx context.Context, vouch bool) error {
+	stopped := c.stopped()
 	upgrading, allStopped := predatesWitnesses(c.Dir), len(stopped) == len(c.names())
 	for _, log := range c.Layout().Logs {
 		if upgrading && !vouch && len(log.Witnesses) == 0 && len(log.Sequencers) > 0 {

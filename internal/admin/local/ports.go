@@ -14,8 +14,7 @@ import (
 )
 
 // Ports come from below the range that systems give to outgoing connections, one of which could
-// otherwise take the port of a node that is down. They are consecutive, so that two clusters
-// which start at once seldom meet.
+// otherwise take the port of a node that is down.
 const firstPort, ports = 16384, 16384
 
 // addresses returns the place of every address in a spec.
@@ -29,9 +28,13 @@ func addresses(spec *deploy.Spec) (all []*string) {
 	return all
 }
 
-// fillPorts gives each empty address a free port on loopback.
-func fillPorts(spec *deploy.Spec) error {
-	empty, used := []*string{}, map[string]bool{}
+// fillPorts gives each empty address a port on loopback that is free, and that no other cluster has.
+func fillPorts(dir string, spec *deploy.Spec) error {
+	return withPortBook(dir, spec, func(others map[string]bool) error { return choosePorts(spec, others) })
+}
+
+func choosePorts(spec *deploy.Spec, used map[string]bool) error {
+	var empty []*string
 	for _, address := range addresses(spec) {
 		used[*address] = true
 		if *address == "" {
@@ -44,29 +47,30 @@ func fillPorts(spec *deploy.Spec) error {
 		}
 	}
 	if len(empty) > 0 {
-		return errors.New("there are not enough free ports on 127.0.0.1")
+		return errors.New("there are not enough free ports on 127.0.0.1: delete the folders of local clusters that you no longer need")
 	}
 	return nil
 }
 
 func free(address string) bool {
+	defer holdForks()()
 	l, err := net.Listen("tcp", address)
 	return err == nil && l.Close() == nil
 }
 
 // assignPorts gives every node its addresses. If the cluster is stopped and something has taken one of
 // the ports that it was given, it moves to others, and moved has the new address for each old one.
-func assignPorts(spec *deploy.Spec, running *layout.Cluster, stopped bool) (moved map[string]string, err error) {
+func assignPorts(dir string, spec *deploy.Spec, running *layout.Cluster, stopped bool) (moved map[string]string, err error) {
 	keepAddresses(spec, running)
 	given := slices.DeleteFunc(addresses(spec), func(address *string) bool { return !inRange(*address) })
 	if !stopped || !slices.ContainsFunc(given, func(address *string) bool { return !free(*address) }) {
-		return nil, fillPorts(spec)
+		return nil, fillPorts(dir, spec)
 	}
 	old := make([]string, len(given))
 	for i, address := range given {
 		old[i], *address = *address, ""
 	}
-	err = fillPorts(spec)
+	err = fillPorts(dir, spec)
 	moved = map[string]string{}
 	for i, address := range given {
 		moved[old[i]] = *address

@@ -28,8 +28,6 @@ const (
 	portLimit = 5 * time.Second
 )
 
-var errPortTaken = errors.New("another program has one of its ports")
-
 func (c *Cluster) bundle(name string) string { return deploy.Bundle(c.Dir, name) }
 
 // LogFile returns the file that a node's messages are appended to.
@@ -99,7 +97,7 @@ func (c *Cluster) obituary(name string) error {
 	lines := strings.Split(strings.TrimSpace(string(log)), "\n")
 	last := lines[len(lines)-1]
 	if strings.Contains(last, syscall.EADDRINUSE.Error()) {
-		return fmt.Errorf("%s has stopped: %w: %s", name, errPortTaken, last)
+		return fmt.Errorf("%s has stopped: another program has one of its ports: %s", name, last)
 	}
 	return fmt.Errorf("%s has stopped; %s ends with: %s", name, c.LogFile(name), last)
 }

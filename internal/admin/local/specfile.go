@@ -25,7 +25,7 @@ func create(dir string, shape Shape, write writer) error {
 	} else if err != nil {
 		return err
 	}
-	if err := fillPorts(spec); err != nil {
+	if err := fillPorts(dir, spec); err != nil {
 		return err
 	}
 	if generated {
@@ -57,7 +57,7 @@ func (c *Cluster) change(stopped bool, edit func(*deploy.Spec)) error {
 	if err != nil {
 		return err
 	}
-	moved, err := assignPorts(spec, c.Layout(), stopped)
+	moved, err := assignPorts(c.Dir, spec, c.Layout(), stopped)
 	if err != nil {
 		return err
 	}
