@@ -5,7 +5,6 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
-	"net"
 	"net/http"
 	"os"
 	"os/exec"
@@ -46,13 +45,13 @@ func must[T any](v T, err error) T {
 
 // startNginx returns the URL of a new one, on another port than any before.
 func (b *balanced) startNginx() (url string, stop func()) {
-	listener := must(net.Listen("tcp", "127.0.0.1:0"))
 	dir, logs := b.TempDir(), b.Layout().Logs
+	address := must(local.ReserveAddress(dir))
 	site := strings.NewReplacer(
 		"old-a.internal:8443", logs[0].Replicas()[0].Public, "old-b.internal:8443", logs[0].Replicas()[1].Public,
 		"new-a.internal:8443", logs[1].Replicas()[0].Public, "new-b.internal:8443", logs[1].Replicas()[1].Public,
 		"registrar.internal:8443", b.Layout().Registrar.Public,
-		"listen 443", "listen "+listener.Addr().String(), "keys.example", "localhost", "/etc/keyferry", dir,
+		"listen 443", "listen "+address, "keys.example", "localhost", "/etc/keyferry", dir,
 	).Replace(string(must(os.ReadFile("../../../deploy/nginx.conf"))))
 	var account, temporary string
 	if os.Geteuid() == 0 { // nginx would otherwise look for the account that it was built with, which may not exist
@@ -70,7 +69,6 @@ func (b *balanced) startNginx() (url string, stop func()) {
 	}
 	cmd := exec.Command(b.nginx, "-p", dir, "-e", "stderr", "-c", filepath.Join(dir, "nginx.conf"))
 	cmd.Stderr = b.Output()
-	b.must(listener.Close())
 	b.must(cmd.Start())
 	stop = sync.OnceFunc(func() { cmd.Process.Kill(); cmd.Wait() })
 	b.Cleanup(stop)
@@ -78,7 +76,7 @@ func (b *balanced) startNginx() (url string, stop func()) {
 		_, err := os.Stat(filepath.Join(dir, "pid"))
 		return err == nil
 	})
-	return fmt.Sprint("https://localhost:", listener.Addr().(*net.TCPAddr).Port), stop
+	return strings.Replace(address, "127.0.0.1", "https://localhost", 1), stop
 }
 
 // relocate gives every log that has replicas, and the registrar, a new URL. The old ones stop answering.
@@ -142,7 +140,14 @@ func (b *balanced) survivesEachReplicasTrouble() {
 			}
 		}
 	}
-	for _, name := range []string{"old-b-1", "old-a-1"} {
+	replicas := []string{"old-b-1", "old-a-1"}
+	for _, name := range replicas {
+		b.must(b.Pause(name))
+		time.AfterFunc(1500*time.Millisecond, func() { b.Resume(name) })
+	}
+	answers("both were slow")
+	b.must(b.WaitReady(b.Context(), replicas...))
+	for _, name := range replicas {
 		b.must(syscall.Kill(b.PID(name), syscall.SIGSTOP))
 		answers(name + " was frozen")
 		b.must(b.Kill(name))
