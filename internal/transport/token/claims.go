@@ -2,6 +2,7 @@ package token
 
 import (
 	"encoding/json"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -21,6 +22,26 @@ type claims struct {
 	Label   *Base64URL `json:"label,omitempty"` // that an owner may write; the empty label is one
 	Lookups Labels     `json:"lookup_labels,omitzero"`
 	Rate    float64    `json:"rate,omitempty"` // requests a second, in place of the policy's
+}
+
+// UnmarshalJSON matches the claims' names exactly, as RFC 7519 asks. Package json alone would ignore their
+// case, and let a claim that the issuer does not reserve stand in for one that it does.
+func (c *claims) UnmarshalJSON(text []byte) error {
+	var members map[string]json.RawMessage
+	if err := json.Unmarshal(text, &members); err != nil {
+		return err
+	}
+	for name, field := range map[string]any{
+		"iss": &c.Issuer, "aud": &c.Audience, "exp": &c.ExpiresAt, "nbf": &c.NotBefore,
+		"scope": &c.Scope, "scp": &c.Scp, "label": &c.Label, "lookup_labels": &c.Lookups, "rate": &c.Rate,
+	} {
+		if value, given := members[name]; given {
+			if err := json.Unmarshal(value, field); err != nil {
+				return fmt.Errorf("claim %s: %w", name, err)
+			}
+		}
+	}
+	return nil
 }
 
 func (c *claims) grants(scope string) bool {
