@@ -49,7 +49,7 @@ func (n *node) gatewayMemory() int64 {
 
 func lookupGatewayMemory(memory int64) int64 { return min(memory/4, 512<<20) }
 
-// lookupBudget is what is left for a lookup server's data, once the collector and the phones have theirs.
+// lookupBudget is what is left for a lookup server's data, once the collector, the phones and their tokens have theirs.
 func lookupBudget(memory int64) int64 {
-	return heapLimit(memory) - collectorsRoom(memory) - lookupGatewayMemory(memory)
+	return heapLimit(memory) - collectorsRoom(memory) - lookupGatewayMemory(memory) - tokensMemory(memory)
 }

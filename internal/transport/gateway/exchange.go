@@ -248,10 +248,13 @@ func fill(r io.Reader, buffer []byte) (filled int, err error) {
 	return filled, err
 }
 
-// charge counts the request against its token's rate, and a batch once for each item.
+// charge counts the request against its token's rate, and a batch once for each item. It refuses an update that the token cannot vouch for.
 func (x *exchange) charge(pass *token.Pass, now time.Time) error {
 	if pass == nil {
 		return nil
+	}
+	if x.request.Op == api.OpUpdate && pass.Unwritable != nil {
+		return pass.Unwritable
 	}
 	if x.request.Op != api.OpBatch {
 		return pass.Spend(now, 1)

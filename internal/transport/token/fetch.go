@@ -20,7 +20,8 @@ const (
 	maxKeySetSize = 1 << 20
 )
 
-// fetch returns the keys at a URL that may verify a token, and fails if there are none.
+// fetch returns the keys at a URL that may verify a token. A set with none is an answer like any other: the provider
+// has withdrawn them all.
 func fetch(ctx context.Context, url string, roots *x509.CertPool) (KeySet, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
@@ -57,11 +58,8 @@ func usableKeys(text []byte) (set KeySet, err error) {
 	if err := textfile.UnmarshalJSON(bytes.TrimPrefix(text, []byte("\ufeff")), &set); err != nil {
 		return set, textfile.Explain(text, "a JSON Web Key Set", err)
 	}
-	if len(set.Keys) == 0 {
-		return set, errors.New(`the answer holds no key: it must be a JSON Web Key Set, as at the provider's "jwks_uri"`)
-	}
-	if _, err := set.parse(); err != nil {
-		return set, err
+	if set.Keys == nil {
+		return set, errors.New(`the answer has no array of "keys": it must be a JSON Web Key Set, as at the provider's "jwks_uri"`)
 	}
 	set.Keys = slices.DeleteFunc(set.Keys, func(k Key) bool {
 		_, _, err := k.parse()

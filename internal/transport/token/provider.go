@@ -26,6 +26,9 @@ const (
 	demandInterval = 10 * time.Second
 	// demandWait is how long after such a fetch begins a request may wait for it. A pipeline waits with it.
 	demandWait = 400 * time.Millisecond
+	// writeTrust is how long after their last fetch the provider's keys may authorise an update. A lookup by a
+	// withdrawn key does no lasting harm, so those outlast any outage of the provider.
+	writeTrust = 24 * time.Hour
 
 	savedFormat = "keyferry provider keys 1"
 )
@@ -34,9 +37,15 @@ var errKeysAwaited = &api.Error{
 	Code: api.Unavailable, Message: "this server has yet to get the identity provider's keys", RetryAfter: 100 * time.Millisecond,
 }
 
+var errKeysStale = &api.Error{
+	Code: api.Unavailable, Message: "this server could not fetch the identity provider's keys for a day, so it takes no update on their word", RetryAfter: time.Second,
+}
+
 // SourceOptions are the surroundings of a Source.
 type SourceOptions struct {
 	Roots *x509.CertPool // that the provider's certificate must lead to; the system's, if nil
+	// Memory bounds the verified tokens that are remembered.
+	Memory int64
 	// Load and Save keep the last good key set across restarts.
 	Load    func() ([]byte, error)
 	Save    func([]byte) error
@@ -65,6 +74,7 @@ type provider struct {
 
 	keys      KeySet
 	fetchedAt time.Time     // of the keys
+	wasStale  bool          // when the verifier was made
 	demanded  time.Time     // when the latest fetch was asked for, leaving aside the periodic ones
 	fetching  chan struct{} // closed when that has ended
 	giveWay   func()        // ends the periodic fetch, if one is under way
@@ -171,7 +181,15 @@ func (s *Source) refetch(ctx context.Context, p *provider) {
 		s.failures.Inc()
 		s.options.Logger.Warn("cannot refresh the identity provider's keys, so the last good ones stay in force", "error", err)
 	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if p == s.provider && p.stale() != p.wasStale {
+		_ = s.rebuild() // of keys that it has parsed before
+	}
 }
+
+// stale goes by the wall clock, which also counts the time that a machine was suspended.
+func (p *provider) stale() bool { return time.Since(p.fetchedAt.Round(0)).Abs() > writeTrust }
 
 func (s *Source) load() (saved savedKeys, err error) {
 	content, err := s.options.Load()
@@ -206,8 +224,12 @@ func (s *Source) rebuild() error {
 	if err != nil {
 		return err
 	}
+	v.passes = newPasses(s.options.Memory)
 	if p != nil {
 		v.renew = func() (*Verifier, error) { return s.renew(p) }
+		if p.wasStale = p.stale(); p.wasStale {
+			v.writers = v.keys[:len(s.policy.Keys.Keys)]
+		}
 	}
 	s.verifier.Store(v)
 	return nil
@@ -223,7 +245,11 @@ func (s *Source) adopt(p *provider, keys KeySet) error {
 	changed := !reflect.DeepEqual(keys, p.keys)
 	p.keys, p.fetchedAt = keys, time.Now()
 	if changed {
-		s.options.Logger.Info("took up the identity provider's keys", "keys", len(keys.Keys))
+		level := slog.LevelInfo
+		if len(keys.Keys) == 0 {
+			level = slog.LevelWarn
+		}
+		s.options.Logger.Log(context.Background(), level, "took up the identity provider's keys", "usable", len(keys.Keys))
 		if err := s.rebuild(); err != nil {
 			return err
 		}
@@ -250,7 +276,7 @@ func (s *Source) renew(p *provider) (*Verifier, error) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if !p.idle() || len(p.keys.Keys) == 0 { // the token may be good, so the phone must not be told otherwise
+	if !p.idle() || p.fetchedAt.IsZero() { // the token may be good, so the phone must not be told otherwise
 		return nil, errKeysAwaited
 	}
 	return s.Verifier(), nil

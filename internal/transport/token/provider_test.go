@@ -74,7 +74,7 @@ func (i *issuer) node(refresh, demand time.Duration) *Source {
 	roots := x509.NewCertPool()
 	roots.AddCert(i.server.Certificate())
 	s := NewSource(SourceOptions{
-		Roots: roots, Logger: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
+		Roots: roots, Memory: MostMemory, Logger: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
 		Save: func(content []byte) error { i.disk.Store(&content); return nil },
 		Load: func() ([]byte, error) {
 			if content := i.disk.Load(); content != nil {
@@ -173,7 +173,7 @@ func TestLastGoodKeysOutlastOutagesAndRestarts(t *testing.T) {
 	i := newIssuer(t, key)
 	s := i.node(time.Hour, 0)
 	outages := []http.HandlerFunc{
-		http.NotFound, page("<html>Sign in</html>"), page(`{"error": "try later"}`), page(`{"keys": []}`), page(`{"keys": [{"kty": "oct", "k": "AA"}]}`),
+		http.NotFound, page("<html>Sign in</html>"), page(`{"error": "try later"}`), page(`{"keys": null}`), page(`{"keys": "none"}`),
 		page(strings.Repeat(" ", maxKeySetSize) + string(otherSet)), http.RedirectHandler(plain.URL, http.StatusFound).ServeHTTP,
 	}
 	for _, outage := range outages {
@@ -345,5 +345,54 @@ func TestEachFetchHasItsOwnConnection(t *testing.T) {
 	}
 	if i.fetches.Load() != 3 {
 		t.Errorf("%d fetches", i.fetches.Load())
+	}
+}
+
+func TestAProviderCanWithdrawItsOnlyKey(t *testing.T) {
+	key, token := signer(1)
+	_, stranger := signer(2)
+	i := newIssuer(t)
+	for _, left := range []string{`{"keys": []}`, `{"keys": [{"kty": "oct", "k": "AA"}]}`} {
+		i.publish(key)
+		s := i.node(time.Hour, 0)
+		i.check(verdict(s, token))
+		i.serve(page(left))
+		i.refuses(s, stranger, api.Unauthenticated) // which makes it fetch
+		i.refuses(s, token, api.Unauthenticated)
+		i.serve(http.NotFound)
+		i.refuses(i.node(time.Hour, 0), token, api.Unauthenticated)
+	}
+}
+
+func TestKeysThatAreADayOldAuthoriseNoUpdate(t *testing.T) {
+	policy := Policy{Audience: "keyferry"}
+	provider, operator := NewMinter([32]byte{1}, policy), NewMinter([32]byte{2}, policy)
+	_, stranger := signer(3)
+	i := newIssuer(t, provider.Key())
+	i.policy.Keys.Keys = []Key{operator.Key()}
+	tokens := map[*Minter]string{provider: provider.Owner([]byte("alice"), time.Hour), operator: operator.Owner([]byte("alice"), time.Hour)}
+	expect := func(s *Source, signer *Minter, writes bool) {
+		t.Helper()
+		i.refuses(s, stranger, api.Unauthenticated) // which makes it fetch
+		if pass, err := s.Verifier().Verify([]byte(tokens[signer]), time.Now()); err != nil || !pass.Owner || (pass.Unwritable == nil) != writes {
+			t.Fatalf("got %+v, %v", pass, err)
+		}
+	}
+	running := i.node(time.Hour, 0)
+	i.serve(http.NotFound)
+	expect(running, provider, true)
+
+	saved := must(running.load())
+	saved.Fetched = saved.Fetched.Add(-writeTrust - time.Minute)
+	i.disk.Store(new(must(json.Marshal(saved))))
+	running.mu.Lock()
+	running.provider.fetchedAt = saved.Fetched
+	running.mu.Unlock()
+	for _, s := range []*Source{running, i.node(time.Hour, 0)} {
+		i.serve(http.NotFound)
+		expect(s, provider, false)
+		expect(s, operator, true)
+		i.publish(provider.Key())
+		expect(s, provider, true)
 	}
 }

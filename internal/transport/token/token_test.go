@@ -206,8 +206,8 @@ func TestARememberedTokenExpiresAndKeepsItsRate(t *testing.T) {
 	if err := must(v.Verify(token, now)).Spend(now, burst); err != nil {
 		t.Fatal(err)
 	}
-	for i := range mostPasses - 1 {
-		v.remember(fmt.Sprint(i), new(Pass))
+	for i := range 1<<16 - 1 {
+		v.passes.remember(fmt.Sprint(i), new(Pass))
 	}
 	if err := must(v.Verify(token, now)).Spend(now, 5); !api.Is(err, api.RateLimited) || api.AsError(err).RetryAfter != time.Second/2 {
 		t.Errorf("past its burst, got %v", err)

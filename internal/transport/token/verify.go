@@ -7,10 +7,8 @@ import (
 	"errors"
 	"strings"
 	"time"
-	"unsafe"
 
 	"github.com/golang-jwt/jwt/v5"
-	lru "github.com/hashicorp/golang-lru/v2"
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/transport/admission"
@@ -19,8 +17,8 @@ import (
 const (
 	// leeway allows for the difference between the account service's clock and a node's.
 	leeway = 30 * time.Second
-	// mostPasses bounds the memory of verified tokens.
-	mostPasses = 1 << 16
+	// MostMemory is the most that the verified tokens need: enough for tens of thousands of short ones.
+	MostMemory = 64 << 20
 	// burst lets any token send a few full batches at once.
 	burst = 4 * api.MaxBatch
 )
@@ -30,6 +28,8 @@ type Pass struct {
 	Owner   bool
 	Label   []byte // if Owner
 	Lookups Labels
+	// Unwritable, if set, is why this server takes no update with the token.
+	Unwritable error
 	// signature is the one with which the token was first verified.
 	signature []byte
 	expires   time.Time
@@ -63,22 +63,23 @@ func (p *Pass) Spend(now time.Time, n int) error {
 type Verifier struct {
 	policy Policy
 	keys   keyring
+	// writers are the first of the keys, whose tokens may update.
+	writers keyring
 	// renew, if set, returns a verifier with later keys, if there are any.
 	renew  func() (*Verifier, error)
-	passes *lru.Cache[string, *Pass] // by signed part
+	passes *passes
 }
 
 // NewVerifier fails if the policy has keys, but none that it can use.
 func NewVerifier(policy Policy) (*Verifier, error) {
 	keys, err := policy.Keys.parse()
-	passes, _ := lru.New[string, *Pass](mostPasses) // which fails only for a size below 1
-	return &Verifier{policy: policy, keys: keys, passes: passes}, err
+	return &Verifier{policy: policy, keys: keys, writers: keys, passes: newPasses(MostMemory)}, err
 }
 
 // Recall returns what Verify would if that needs no cryptography, and otherwise nil.
 func (v *Verifier) Recall(token []byte, now time.Time) *Pass {
 	signed, signature := split(token)
-	pass, _ := v.passes.Get(unsafe.String(unsafe.SliceData(signed), len(signed))) // Get keeps no key, so it needs no copy
+	pass := v.passes.get(signed)
 	if pass == nil || now.After(pass.expires) || subtle.ConstantTimeCompare(signature, pass.signature) == 0 {
 		return nil
 	}
@@ -116,7 +117,7 @@ func (v *Verifier) verify(token []byte, now time.Time) (*Pass, error) {
 	}
 	signed, signature := split(token)
 	pass.signature = bytes.Clone(signature)
-	return v.remember(string(signed), pass), nil
+	return v.passes.remember(string(signed), pass), nil
 }
 
 func split(token []byte) (signed, signature []byte) {
@@ -124,20 +125,19 @@ func split(token []byte) (signed, signature []byte) {
 	return token[:dot], token[dot:]
 }
 
-// remember returns the one pass that all requests with the token share.
-func (v *Verifier) remember(signed string, pass *Pass) *Pass {
-	first, _, _ := v.passes.PeekOrAdd(signed, pass)
-	return cmp.Or(first, pass)
+func (v *Verifier) authenticate(token string, keys keyring, now time.Time) (*claims, error) {
+	var c claims
+	_, err := jwt.ParseWithClaims(token, &c, keys.candidates, jwt.WithStrictDecoding(),
+		jwt.WithAudience(v.policy.Audience), jwt.WithIssuer(v.policy.Issuer),
+		jwt.WithExpirationRequired(), jwt.WithLeeway(leeway), jwt.WithTimeFunc(func() time.Time { return now }))
+	return &c, err
 }
 
 func (v *Verifier) parse(token string, now time.Time) (*Pass, error) {
 	if strings.ContainsAny(token, "\r\n") { // which Go's base64 skips, even when strict
 		return nil, api.Errorf(api.Unauthenticated, "the token has a line break in it")
 	}
-	var c claims
-	_, err := jwt.ParseWithClaims(token, &c, v.keys.candidates, jwt.WithStrictDecoding(),
-		jwt.WithAudience(v.policy.Audience), jwt.WithIssuer(v.policy.Issuer),
-		jwt.WithExpirationRequired(), jwt.WithLeeway(leeway), jwt.WithTimeFunc(func() time.Time { return now }))
+	c, err := v.authenticate(token, v.keys, now)
 	if err != nil {
 		return nil, err
 	}
@@ -147,6 +147,11 @@ func (v *Verifier) parse(token string, now time.Time) (*Pass, error) {
 		return nil, api.Errorf(api.Forbidden, "a token with the scope %s needs a label claim", scopeOwner)
 	case pass.Owner:
 		pass.Label = *c.Label
+		if len(v.writers) < len(v.keys) {
+			if _, err := v.authenticate(token, v.writers, now); err != nil {
+				pass.Unwritable = errKeysStale
+			}
+		}
 	case !c.grants(scopeLookup):
 		return nil, api.Errorf(api.Forbidden, "the token needs the scope %s or %s", scopeLookup, scopeOwner)
 	}
