@@ -134,6 +134,13 @@ groups:
         annotations:
           summary: "Prometheus has not found every {{ $labels.role }}{{ with $labels.log }} of log {{ . }}{{ end }}."
 
+      - alert: KeyferryConfigRefused
+        expr: keyferry_node_config_refused == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.node }} cannot take up its config/, and runs on its last good revision."
+
       - alert: KeyferryCrashLoop
         expr: changes(process_start_time_seconds{job="keyferry"}[30m]) >= 3
         labels: {severity: ticket}

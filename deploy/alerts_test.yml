@@ -28,6 +28,21 @@ tests:
         expr: *firing
         exp_samples: []
 
+  - name: a node that is given damaged files
+    interval: 1m
+    input_series:
+      - {series: 'up{instance="a", job="keyferry"}', values: 1x20}
+      - {series: 'keyferry_node_ready{instance="a", node="a", role="mover", log="old"}', values: 1x20}
+      - {series: 'keyferry_node_config_refused{instance="a", node="a", role="mover", log="old"}', values: 0 1 0 1x17}
+    promql_expr_test:
+      - eval_time: 6m
+        expr: *firing
+        exp_samples: []
+      - eval_time: 9m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="KeyferryConfigRefused", instance="a"}', value: 1}
+
   - name: no targets
     interval: 1m
     input_series: []

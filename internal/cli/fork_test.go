@@ -2,7 +2,9 @@ package cli_test
 
 import (
 	"crypto/tls"
+	"encoding/json"
 	"encoding/pem"
+	"errors"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -40,7 +42,12 @@ func front(ts *testscript.TestScript, _ bool, args []string) {
 	config := filepath.Join(ts.MkAbs(args[0]), "config")
 	ts.Check(os.CopyFS(config, os.DirFS(filepath.Join(folder.Dir, "config"))))
 	manifest, authorities := filepath.Join(config, "cluster.json"), filepath.Join(config, "authorities.pem")
-	ts.Check(os.WriteFile(manifest, []byte(strings.ReplaceAll(ts.ReadFile(manifest), named, proxy.Listener.Addr().String())), 0o600))
+	var fields map[string]json.RawMessage
+	ts.Check(json.Unmarshal([]byte(strings.ReplaceAll(ts.ReadFile(manifest), named, proxy.Listener.Addr().String())), &fields))
+	delete(fields, "digest") // an edited file passes only as one of a release that wrote neither
+	delete(fields, "authorities")
+	edited, err := json.Marshal(fields)
+	ts.Check(errors.Join(err, os.WriteFile(manifest, edited, 0o600)))
 	certificate := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: proxy.Certificate().Raw})
 	ts.Check(os.WriteFile(authorities, append([]byte(ts.ReadFile(authorities)), certificate...), 0o600))
 }

@@ -19,7 +19,8 @@ func (a *app) initCommand() *cobra.Command {
 Run it again on a changed file to add a log, or to change cells and nodes. It keeps every key, and
 refuses a change that would be unsafe. Nothing changes in the cluster until the files are copied.
 
-It first tries each node's address, and refuses if a running node shows that the folder is out of date.`,
+It first tries each node's address, and refuses if a running node shows that the folder is out of date.
+It lets a log's sequencers or its last cell go only if the later logs answer that it has ended or retired.`,
 		RunE: func(_ *cobra.Command, args []string) error {
 			spec, err := deploy.ReadSpec(args[0])
 			if err != nil {

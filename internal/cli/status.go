@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/admin/local"
 	"keyferry.example/keyferry/internal/admin/status"
@@ -22,12 +23,13 @@ func (a *app) statusCommand() *cobra.Command {
 		Long: `Show the nodes, the heads and the move's progress.
 
 It exits with 0 if every log can answer lookups and save updates, even with some nodes down.
-It exits with 3 if one cannot for now, and with 1 if one has halted.`,
+It exits with 3 if one cannot for now, or if the folder is too old to tell, and with 1 if one has halted.`,
 		RunE: a.with(viewersFolder, func(ctx context.Context, f *deploy.Folder, _ []string) error {
 			report, text := collect(ctx, f), new(strings.Builder)
 			writeNodes(text, report.Nodes)
+			outdated := writeRevisions(text, f, report.Nodes)
 			for _, l := range report.Logs {
-				if log := f.Layout().Log(l.Name); len(log.Cells) == 0 {
+				if log := f.Layout().Log(l.Name); len(log.Cells) == 0 && !l.Unended {
 					fmt.Fprintf(text, "\nLog %s: retired, with no replicas.\n", l.Name)
 				} else {
 					writeLog(text, l)
@@ -38,7 +40,7 @@ It exits with 3 if one cannot for now, and with 1 if one has halted.`,
 				*status.Report
 				Missing []string `json:"missing"`
 			}{report, missing}
-			return errors.Join(err, a.print(shown, "%s%s", text, describeMissing(missing)), report.Err())
+			return errors.Join(err, a.print(shown, "%s%s", text, describeMissing(missing)), cmp.Or(report.Err(), outdated))
 		}),
 	})
 }
@@ -99,6 +101,30 @@ func writeNodes(out io.Writer, nodes []*status.Node) {
 	}
 }
 
+// writeRevisions names the nodes that do not run on the folder's revision. It fails if any has one that the folder
+// lacks, since there may then be logs and servers that were not asked.
+func writeRevisions(out io.Writer, f *deploy.Folder, nodes []*status.Node) (outdated error) {
+	var behind []string
+	for _, n := range nodes {
+		if n.Usage == nil {
+			continue
+		}
+		if err := f.CheckNode(n.Name, n.Usage); err != nil {
+			fmt.Fprintf(out, "\n%s runs on a revision %d that this folder does not know.\n", n.Name, n.Usage.Revision)
+			outdated = cmp.Or(outdated, error(api.Errorf(api.Unfinished, "%v", err)))
+		} else if n.Usage.Revision < f.Revision() {
+			behind = append(behind, n.Name)
+		}
+		if n.Usage.Trouble != "" {
+			fmt.Fprintf(out, "\n%s cannot take up its config/: %s.\n", n.Name, strings.Map(harmless, n.Usage.Trouble))
+		}
+	}
+	if len(behind) > 0 {
+		fmt.Fprintf(out, "\nThese have yet to take up revision %d: %s.\n", f.Revision(), strings.Join(behind, ", "))
+	}
+	return outdated
+}
+
 func writeLog(out io.Writer, l *status.Log) {
 	if l.TreeSize == 0 {
 		fmt.Fprintf(out, "\nLog %s: no node reports a head.\n", l.Name)
@@ -108,6 +134,9 @@ func writeLog(out io.Writer, l *status.Log) {
 	}
 	if l.Move != nil {
 		fmt.Fprintf(out, "  Move: %s.\n", describeMove(*l.Move))
+	}
+	if l.Unended {
+		fmt.Fprintf(out, "  UNFINISHED: %s\n", l.Outage)
 	}
 	if l.Halted != "" {
 		fmt.Fprintf(out, "  HALTED: %s\n", l.Halted)

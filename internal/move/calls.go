@@ -3,13 +3,16 @@
 package move
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/binary"
 	"slices"
+	"sync"
 	"time"
 
 	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/transport/rpc"
 )
@@ -20,6 +23,8 @@ const (
 	writeLimit = 15 * time.Second
 	// pause is the wait before a failed step is taken again.
 	pause = 200 * time.Millisecond
+	// raceStagger is how long a read waits for one replica before it asks another too.
+	raceStagger = 50 * time.Millisecond
 )
 
 // pair is a log and its successor.
@@ -60,4 +65,35 @@ func draw() int {
 // toAny makes a call on the first of the nodes that answers.
 func toAny[Q, A any](ctx context.Context, net rpc.Network, m rpc.Method[Q, A], nodes []string, q *Q, limit time.Duration) (*A, error) {
 	return m.CallAny(ctx, net, new(rpc.Rotation), nodes, q, limit)
+}
+
+// race asks one node after another, but waits only briefly for each before it asks the next as well, so that silent
+// nodes cost little. It returns the first answer or lasting refusal.
+func race[A any](ctx context.Context, h host.Host, nodes []string, ask func(context.Context, string) (A, error)) (answer A, failure error) {
+	ctx, settle := context.WithCancel(ctx)
+	defer settle()
+	var (
+		mu      sync.Mutex
+		settled bool
+	)
+	failure = api.Errorf(api.Unavailable, "no replica answers")
+	_ = host.Each(h, len(nodes), len(nodes), func(i int) error { // the outcome is in the results
+		if err := host.Sleep(ctx, h, time.Duration(i)*raceStagger); err != nil {
+			return err
+		}
+		a, err := ask(ctx, nodes[i])
+		mu.Lock()
+		defer mu.Unlock()
+		if !settled {
+			answer, failure, settled = a, err, err == nil || !api.AsError(err).Code.Temporary()
+		}
+		if settled {
+			settle()
+		}
+		return nil
+	})
+	if !settled {
+		failure = cmp.Or(ctx.Err(), failure)
+	}
+	return answer, failure
 }

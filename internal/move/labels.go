@@ -26,8 +26,12 @@ func (o Operator) Read(ctx context.Context, name string, label []byte) ([]byte, 
 	if err != nil {
 		return nil, err
 	}
-	item, err := insist(ctx, o, func() (*protocol.Item, error) {
-		return toAny(ctx, o.Net, protocol.ReadRecord, inTurn(log.Cells, 0), &protocol.Labels{Each: [][]byte{label}}, readLimit)
+	return insist(ctx, o, func() ([]byte, error) { return o.readOnce(ctx, log, label) })
+}
+
+func (o Operator) readOnce(ctx context.Context, log *layout.Log, label []byte) ([]byte, error) {
+	item, err := race(ctx, o.Host, inTurn(log.Cells, 0), func(ctx context.Context, replica string) (*protocol.Item, error) {
+		return protocol.ReadRecord.Call(ctx, o.Net, replica, &protocol.Labels{Each: [][]byte{label}}, readLimit)
 	})
 	if err != nil {
 		return nil, err

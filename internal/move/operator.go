@@ -109,7 +109,7 @@ func (o Operator) checkReady(ctx context.Context, logs pair) error {
 	if len(logs.from.Movers) == 0 {
 		return api.Errorf(api.Invalid, "log %q has no mover: add one to the cluster file first", logs.from.Name)
 	}
-	if err := checkBounds(logs); err != nil {
+	if err := CheckSuccessor(o.Layout(), logs.to); err != nil {
 		return err
 	}
 	if before := o.Layout().Log(logs.from.Predecessor); before != nil {
@@ -129,6 +129,16 @@ func (o Operator) checkReady(ctx context.Context, logs pair) error {
 
 // CheckBounds refuses a log that phones would not follow, if their app ships the first one.
 func CheckBounds(first, to *layout.Log) error { return checkBounds(pair{first, to}) }
+
+// CheckSuccessor refuses a log that some phones would not follow. An app may ship any of the logs before it.
+func CheckSuccessor(cluster *layout.Cluster, log *layout.Log) error {
+	for shipped := cluster.Log(log.Predecessor); shipped != nil; shipped = cluster.Log(shipped.Predecessor) {
+		if err := CheckBounds(shipped, log); err != nil {
+			return err
+		}
+	}
+	return nil
+}
 
 // HasTakenOver reports whether a log records the end of its predecessor, by a seal or by a recovery.
 func (o Operator) HasTakenOver(ctx context.Context, log *layout.Log) (bool, error) {

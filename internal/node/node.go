@@ -69,7 +69,7 @@ type node struct {
 // Run runs the node whose bundle is given. When ctx ends, it finishes what it was asked and returns nil.
 // A process runs only one node, which sets the Go runtime's limits.
 func Run(ctx context.Context, bundle string, o Options) error {
-	folder, err := deploy.Open(bundle)
+	folder, err := deploy.OpenBundle(bundle, cmp.Or(o.Data, deploy.Data(bundle)))
 	if err != nil {
 		return err
 	}
@@ -89,6 +89,7 @@ func Run(ctx context.Context, bundle string, o Options) error {
 	if err := deploy.Flush(n.Data); err != nil { // a new log's first files were copied here, not written
 		return err
 	}
+	n.noteTrouble(folder.KeepIn(n.Data))
 	limitRuntime(folder.Resources(n.self.Name), n.self.Role)
 	if err := n.assemble(); err != nil {
 		return err
@@ -198,12 +199,16 @@ func (n *node) drain(ctx context.Context) {
 
 func (n *node) reload(ctx context.Context) {
 	for host.Sleep(ctx, host.OS{}, reloadInterval) == nil {
-		switch changed, err := n.folder.Reload(); {
-		case err != nil:
-			n.Logger.Error("keeping the earlier configuration", "error", err)
-		case changed:
+		changed, err := n.folder.Reload()
+		if n.noteTrouble(err); changed {
 			n.adopt(ctx)
 		}
+	}
+}
+
+func (n *node) noteTrouble(reloading error) {
+	if reloading != nil {
+		n.Logger.Error("keeping the earlier configuration", "revision", n.folder.Revision(), "error", reloading)
 	}
 }
 

@@ -48,6 +48,9 @@ func (n *node) registerMetrics() {
 		return 0
 	})
 	gauge("revision", "Revision of the deployment that the node last read.", func() float64 { return float64(n.folder.Revision()) })
+	gauge("config_refused", "1 if the node cannot take up the files in its config/.", func() float64 {
+		return float64(min(len(n.folder.Trouble()), 1))
+	})
 	gauge("certificate_expiry_seconds", "Unix time at which the node's certificate expires.", func() float64 {
 		return float64(n.folder.Credentials().Certificate.Leaf.NotAfter.Unix())
 	})

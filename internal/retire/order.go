@@ -20,8 +20,8 @@ func (d *retirement) noteRetired(ctx context.Context) error {
 	return d.retiredSeries(d.log).append(ctx, []byte("retired"))
 }
 
-// hasRetired takes a log with no cells as retired, since the record may have gone with a later log.
-func (o Operator) hasRetired(ctx context.Context, log *layout.Log) (retired bool, err error) {
+// HasRetired takes a log with no cells as retired, since the record may have gone with a later log.
+func (o Operator) HasRetired(ctx context.Context, log *layout.Log) (retired bool, err error) {
 	if len(log.Cells) == 0 {
 		return true, nil
 	}
@@ -39,7 +39,7 @@ func (d *retirement) awaitedEarlier(ctx context.Context) ([]string, error) {
 	if before == nil || len(d.log.Cells) == 0 {
 		return nil, nil
 	}
-	retired, err := d.hasRetired(ctx, before)
+	retired, err := d.HasRetired(ctx, before)
 	if err != nil || retired {
 		return nil, err
 	}

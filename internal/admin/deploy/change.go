@@ -9,13 +9,18 @@ import (
 	"strings"
 
 	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/move"
 )
 
 // checkChange finds what a running deployment could not safely be changed to.
 // Before is nil for a new one.
-func (r *review) checkChange(s *secrets, before, after *layout.Cluster) {
+func (r *review) checkChange(s *secrets, before, after *layout.Cluster, o Options) {
 	if before == nil {
 		before = new(layout.Cluster)
+	}
+	if last := len(before.Logs) - 1; last > 0 && o.asksLogs() && after.Log(before.Logs[last].Name) == nil {
+		r.checkIdentities(before, after)
+		before = &layout.Cluster{Logs: before.Logs[:last]} // the logs will say whether it may go
 	}
 	for i, l := range before.Logs {
 		if !r.require(i < len(after.Logs) && after.Logs[i].Name == l.Name, logPlace(i),
@@ -28,6 +33,10 @@ func (r *review) checkChange(s *secrets, before, after *layout.Cluster) {
 	for i, l := range r.spec.Logs {
 		r.require(!l.Sealed || i < len(before.Logs), logPlace(i).in("sealed"), "a new log cannot be sealed")
 		r.checkFixed(logPlace(i), s.Logs[l.Name].Fixed, l.withDefaults())
+		if i >= len(before.Logs) {
+			err := move.CheckSuccessor(after, after.Logs[i])
+			r.require(err == nil, logPlace(i), "%v", err)
+		}
 	}
 	r.checkIdentities(before, after)
 }

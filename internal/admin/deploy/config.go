@@ -1,6 +1,7 @@
 package deploy
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/tls"
 	"errors"
@@ -8,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/platform/pki"
@@ -18,6 +20,8 @@ import (
 // config is one consistent reading of a folder.
 type config struct {
 	manifest
+	manifestText, authorities []byte // as they were read
+
 	nodes       map[string]*layout.Node
 	urls        map[kt.Hash][]string // of each log's entrances, since the operator's commands go past any balancer
 	credentials *pki.Credentials
@@ -26,39 +30,93 @@ type config struct {
 	tickets     tickets
 }
 
-func readConfig(dir string) (c *config, err error) {
-	c = new(config)
-	pair, errPair := os.ReadFile(filepath.Join(dir, identityFile))
+func readConfig(dir string) (*config, error) {
+	manifestText, errManifest := os.ReadFile(filepath.Join(dir, manifestFile))
 	authorities, errAuthorities := os.ReadFile(filepath.Join(dir, authoritiesFile))
-	err = errors.Join(errPair, errAuthorities, load(filepath.Join(dir, manifestFile), &c.manifest), load(filepath.Join(dir, keysFile), &c.keys))
-	if err != nil {
+	if err := errors.Join(errManifest, errAuthorities); err != nil {
 		return nil, err
 	}
-	if err := c.index(); err != nil {
-		return nil, fmt.Errorf("%s: %w", manifestFile, err)
+	c := &config{manifestText: manifestText, authorities: authorities}
+	if err := c.parseShared(); err != nil {
+		return nil, err
 	}
-	c.credentials, err = pki.ParseCredentials(pair, authorities)
+	return c, c.readOwn(dir)
+}
+
+// parseShared fills in what is the same for every node.
+func (c *config) parseShared() error {
+	if err := parse(manifestFile, c.manifestText, &c.manifest); err != nil {
+		return err
+	}
+	if err := c.index(); err != nil {
+		return fmt.Errorf("%s: %w", manifestFile, err)
+	}
+	_, err := token.NewVerifier(c.tokens())
+	return err
+}
+
+// readOwn fills in the keys of the folder's owner.
+func (c *config) readOwn(dir string) error {
+	pair, err := os.ReadFile(filepath.Join(dir, identityFile))
+	if err := errors.Join(err, load(filepath.Join(dir, keysFile), &c.keys)); err != nil {
+		return err
+	}
+	c.credentials, err = pki.ParseCredentials(pair, c.authorities)
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w", identityFile, err)
+		return fmt.Errorf("%s: %w", identityFile, err)
 	}
 	c.web, err = readWebCertificate(dir, c.credentials)
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w", webFile, err)
+		return fmt.Errorf("%s: %w", webFile, err)
 	}
-	_, err = token.NewVerifier(c.tokens())
-	return c, cmp.Or(loadIfThere(filepath.Join(dir, ticketsFile), &c.tickets), err)
+	return cmp.Or(c.checkAuthorities(), loadIfThere(filepath.Join(dir, ticketsFile), &c.tickets))
+}
+
+// checkAuthorities keeps a node from reporting a step of a rotation of which only some files have arrived.
+// An operator may have had to take a later manifest from a node, and reports to nobody.
+func (c *config) checkAuthorities() error {
+	if c.Authorities == nil || c.credentials.Identity.Role.IsPerson() {
+		return nil
+	}
+	const advice = "%s is not that of revision %d: copy the whole of config/ again"
+	certificates, keys, err := parseAuthorities(c.authorities)
+	if err != nil || !slices.Equal(keys, c.Authorities) {
+		return fmt.Errorf(advice, authoritiesFile, c.Revision)
+	}
+	if c.credentials.Certificate.Leaf.CheckSignatureFrom(certificates[0]) != nil {
+		return fmt.Errorf(advice, identityFile, c.Revision)
+	}
+	return nil
 }
 
 func (c *config) index() error {
 	if c.Layout == nil || len(c.Layout.Logs) == 0 {
 		return errors.New("it lists no log")
 	}
+	if c.Authorities != nil && !c.stated { // every release that writes the one writes the other
+		return errDamaged
+	}
 	c.nodes, c.urls = byName(c.Layout), map[kt.Hash][]string{}
 	for _, l := range c.Layout.Logs {
 		if _, err := kt.ParseConfiguration(l.Configuration); err != nil {
 			return err
 		}
+		if err := checkCuts(l); err != nil {
+			return err
+		}
 		c.urls[l.ID()] = layout.URLs(l.Entrances())
+	}
+	return nil
+}
+
+// checkCuts finds the worst damage in a file that has no digest. A replica deletes what is outside its range.
+func checkCuts(l *layout.Log) error {
+	for _, cell := range l.Cells {
+		for i, n := range cell.Replicas {
+			if n.Partitions != l.PartitionBits.All().Cut(i, len(cell.Replicas)) {
+				return fmt.Errorf("the partitions of %s are not its share, so the file was damaged or edited: copy it again", n.Name)
+			}
+		}
 	}
 	return nil
 }
@@ -72,6 +130,12 @@ func readWebCertificate(dir string, own *pki.Credentials) (*tls.Certificate, err
 	return &certificate, err
 }
 
+func (c *config) sameAs(o *config) bool {
+	sameChain := func(a, b *tls.Certificate) bool { return slices.EqualFunc(a.Certificate, b.Certificate, bytes.Equal) }
+	return bytes.Equal(c.manifestText, o.manifestText) && bytes.Equal(c.authorities, o.authorities) && c.keys == o.keys && c.tickets == o.tickets &&
+		sameChain(&c.credentials.Certificate, &o.credentials.Certificate) && sameChain(c.web, o.web)
+}
+
 // mayFollow refuses files that were copied from the wrong place or from the past, and unsafe leaps.
 func (c *config) mayFollow(now *config) error {
 	switch {
@@ -79,20 +143,43 @@ func (c *config) mayFollow(now *config) error {
 		return fmt.Errorf("these are the files of another node, not of %s", now.credentials.Identity.Name)
 	case c.Layout.Logs[0].ID() != now.Layout.Logs[0].ID():
 		return errors.New("these are the files of another deployment")
-	case c.Revision < now.Revision:
-		return fmt.Errorf("revision %d is older than %d, which is in force", c.Revision, now.Revision)
-	case c.credentials.Identity.Role.IsPerson():
-		return nil
+	case c.credentials.Identity.Role.IsPerson(): // may give up a change of its own for a colleague's
+		return c.notOlder(now)
+	}
+	if err := c.mayReplace(now); err != nil {
+		return err
 	}
 	for _, before := range now.Layout.Logs { // each init may have been safe, and this node have missed one
 		if after := c.Layout.Log(before.Name); after != nil {
-			if after.ID() != before.ID() {
-				return fmt.Errorf("these files give log %q other keys than it has", before.Name)
-			}
 			if err := checkVoters(before, after); err != nil {
 				return err
 			}
 		}
+	}
+	return nil
+}
+
+func (c *config) notOlder(now *config) error {
+	if c.Revision < now.Revision {
+		return fmt.Errorf("revision %d is older than %d, which is in force", c.Revision, now.Revision)
+	}
+	return nil
+}
+
+// mayReplace refuses a revision that would undo some of what a node has taken up, however many lie between.
+func (c *config) mayReplace(now *config) error {
+	if err := c.notOlder(now); err != nil || c.comesFrom(now.revision()) {
+		return err
+	}
+	for _, before := range now.Layout.Logs {
+		if after := c.Layout.Log(before.Name); after == nil {
+			return fmt.Errorf("these files lack log %q, and were not made from revision %d, which has it", before.Name, now.Revision)
+		} else if after.ID() != before.ID() {
+			return fmt.Errorf("these files give log %q other keys than it has", before.Name)
+		}
+	}
+	if c.forksFrom(now.revision()) {
+		return fmt.Errorf("these files are from a folder that made another revision %d than the one in force: %s", now.Revision, forkAdvice)
 	}
 	return nil
 }

@@ -145,6 +145,7 @@ func TestUnsafeChangesWriteNothing(t *testing.T) {
 		`changes the voting cells a, b`:     {`"a-2"`, `"a-3"`, `"b-1"`, `"b-2"`},
 		`changes the voting cells b, c`:     {`name = "b"`, `name = "c"`},
 		`"b-1" is a replica elsewhere`:      {`"b-1"`, `"b-2"`, `period = "1s"`, `movers = [{ name = "b-1", address = "m:1" }]`},
+		`phones accept a window of at most`: {`"b:2"`, `"b:2"` + successor + `window = "1440h"`},
 		`must stay as log number 1: phones`: {"[[log]]\n", successor + "[[log]]\n"},
 	} {
 		if wantError(t, initText(dir, Options{}, edits...), want); !maps.Equal(files(dir), before) {
@@ -184,8 +185,8 @@ func TestEachKeyIsOnlyWhereItIsNeeded(t *testing.T) {
 	}
 	keys, operator := must(ReadKeys(dir, "old")), open(t, dir)
 	for path, content := range files(dir) {
-		if info := must(os.Stat(filepath.Join(dir, path))); info.Mode()&0o077 != 0 {
-			t.Errorf("others can read %s", path)
+		if info := must(os.Stat(filepath.Join(dir, path))); (info.Mode()&0o077 != 0) != (path == AddressesFile) {
+			t.Errorf("%s has the mode %v, and others must be able to read only the archive", path, info.Mode())
 		}
 		holder := layout.Identity{Name: strings.Split(path+"/", "/")[1]}
 		if n := operator.Node(holder.Name); n != nil {
@@ -197,6 +198,9 @@ func TestEachKeyIsOnlyWhereItIsNeeded(t *testing.T) {
 				t.Errorf("%s: holding the %s's key should be %v", path, role, want)
 			}
 		}
+	}
+	if mode := must(os.Stat(filepath.Join(dir, ArchiveDir))).Mode().Perm(); mode != 0o755 {
+		t.Errorf("a web server cannot read an archive of mode %v", mode)
 	}
 	if public := must(ReadPublic(filepath.Join(dir, PublicFile))); len(public.Logs[0].URLs) != 5 || strings.Contains(public.Authorities, "PRIVATE") {
 		t.Errorf("the public file is %+v", public)

@@ -58,15 +58,22 @@ func Exists(dir string) bool {
 // document is a JSON file whose "format" field names its kind and version.
 type document interface{ format() string }
 
+type summedDocument interface{ sum() *summed }
+
 func encode(d document) []byte {
 	fields, err := json.MarshalIndent(d, "", " ")
 	if err != nil {
 		panic(err) // documents hold only plain values
 	}
+	content := fmt.Appendf(nil, "{\n \"format\": %q,%s\n", d.format(), fields[1:])
 	if string(fields) == "{}" {
-		return fmt.Appendf(nil, "{\"format\": %q}\n", d.format())
+		content = fmt.Appendf(nil, "{\"format\": %q}\n", d.format())
 	}
-	return fmt.Appendf(nil, "{\n \"format\": %q,%s\n", d.format(), fields[1:])
+	if _, wanted := d.(summedDocument); wanted {
+		s, _ := digestOf(content) // it is JSON, and states no digest
+		content = fmt.Appendf(nil, "{\n \"digest\": %q,%s", s.digest, content[1:])
+	}
+	return content
 }
 
 func decode(content []byte, d document) error {
@@ -77,6 +84,13 @@ func decode(content []byte, d document) error {
 	if header.Format != d.format() {
 		return fmt.Errorf("its format is %q, and this program reads %q", header.Format, d.format())
 	}
+	if s, wanted := d.(summedDocument); wanted {
+		sum, err := digestOf(content)
+		if err != nil {
+			return err
+		}
+		*s.sum() = sum
+	}
 	return textfile.UnmarshalJSON(content, d)
 }
 
@@ -85,6 +99,10 @@ func load(path string, d document) error {
 	if err != nil {
 		return err
 	}
+	return parse(path, content, d)
+}
+
+func parse(path string, content []byte, d document) error {
 	if len(content) == 0 {
 		return fmt.Errorf("%s is empty, as after a copy that was cut short: copy it again", path)
 	}

@@ -25,7 +25,9 @@ type Folder struct {
 	memory atomic.Int64 // see FitMemory
 
 	reloading sync.Mutex
-	stamp     string // of the files when they were last read
+	stamp     string       // of the files when they were last taken up
+	data      string       // see KeepIn
+	trouble   atomic.Value // a string; see Trouble
 }
 
 func errNoDeployment(dir string) error {
@@ -37,14 +39,20 @@ func Open(dir string) (*Folder, error) {
 	if !Exists(dir) {
 		return nil, errNoDeployment(dir)
 	}
+	c, err := readConfig(dir)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", dir, err)
+	}
+	return newFolder(dir, c)
+}
+
+func newFolder(dir string, c *config) (*Folder, error) {
 	absolute, err := filepath.Abs(dir)
 	if err != nil {
 		return nil, err
 	}
 	f := &Folder{Dir: absolute}
-	if _, err := f.Reload(); err != nil {
-		return nil, err
-	}
+	f.config.Store(c)
 	f.net = rpc.NewClient(f.Credentials, func(name string) string {
 		if n := f.Node(name); n != nil {
 			return n.Address
@@ -57,8 +65,8 @@ func Open(dir string) (*Folder, error) {
 // Close ends the connections of Net.
 func (f *Folder) Close() { f.net.Close() }
 
-// Reload reads the folder again if its files have changed, and reports whether they had.
-// After an error the earlier reading stays in force, and the error is not repeated.
+// Reload reads the folder again if its files may have changed, and reports whether it took up other files.
+// After an error the earlier reading stays in force and each call tries again, but the same error is not repeated.
 func (f *Folder) Reload() (bool, error) {
 	f.reloading.Lock()
 	defer f.reloading.Unlock()
@@ -66,20 +74,39 @@ func (f *Folder) Reload() (bool, error) {
 	if stamp == f.stamp {
 		return false, nil
 	}
+	changed, err := f.takeUp()
+	if err := cmp.Or(err, f.keep()); err != nil {
+		if f.stamp = ""; f.trouble.Swap(err.Error()) == err.Error() {
+			return changed, nil
+		}
+		return changed, fmt.Errorf("%s: %w", f.Dir, err)
+	}
 	f.stamp = stamp
+	f.trouble.Store("")
+	return changed, nil
+}
+
+func (f *Folder) takeUp() (changed bool, _ error) {
+	now := f.config.Load()
 	next, err := readConfig(f.Dir)
-	if now := f.config.Load(); err == nil && now != nil {
+	if err == nil {
 		err = next.mayFollow(now)
 	}
 	if err == nil && !next.credentials.Identity.Role.IsPerson() {
-		// A node that has acted on a revision must not wake from a crash with the one before, or with none.
+		// A node that has acted on a revision must not wake from a crash with the keys of the one before, or with none.
 		err = Flush(filepath.Join(f.Dir, configDir))
 	}
-	if err != nil {
-		return false, fmt.Errorf("%s: %w", f.Dir, err)
+	if err != nil || next.sameAs(now) {
+		return false, err
 	}
 	f.config.Store(next)
 	return true, nil
+}
+
+// Trouble says why the last Reload failed, or is empty.
+func (f *Folder) Trouble() string {
+	trouble, _ := f.trouble.Load().(string)
+	return trouble
 }
 
 func (f *Folder) readStamp() (stamp string) {
@@ -99,6 +126,9 @@ func (f *Folder) Node(name string) *layout.Node { return f.config.Load().nodes[n
 
 // Revision counts the changes to the deployment.
 func (f *Folder) Revision() uint64 { return f.config.Load().Revision }
+
+// Digest tells the folder's revision from any other with its number.
+func (f *Folder) Digest() string { return f.config.Load().digest }
 
 // Credentials returns those of the folder's owner.
 func (f *Folder) Credentials() *pki.Credentials { return f.config.Load().credentials }

@@ -13,6 +13,7 @@ import (
 
 // manifest is what every node and operator knows of the cluster. It holds no secret.
 type manifest struct {
+	summed
 	// Revision rises with every change, so that a node can refuse to go back.
 	Revision  uint64               `json:"revision"`
 	Layout    *layout.Cluster      `json:"layout"`
@@ -25,6 +26,10 @@ type manifest struct {
 	Accounts     token.Policy `json:"accounts"`
 	OperatorKeys []token.Key  `json:"operator_keys"`
 	Recovery     *Recovery    `json:"recovery,omitempty"`
+	// Authorities has a fingerprint of each key in the authoritiesFile, the one that signs first.
+	Authorities []string `json:"authorities,omitempty"`
+	// Earlier has the digest of each revision that this one was made from, by number, back to the last of release 0.4.0.
+	Earlier map[uint64]string `json:"earlier,omitempty"`
 }
 
 func (*manifest) format() string { return "keyferry cluster 1" }

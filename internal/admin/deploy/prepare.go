@@ -1,7 +1,6 @@
 package deploy
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -22,6 +21,9 @@ type Options struct {
 	// AskNodes has the running nodes asked whether the folder is out of date.
 	// A local cluster does without, since its nodes run from the bundles, which are always checked.
 	AskNodes bool
+	// AskLogs has the logs asked before a revision lets go of one. AskNodes implies it.
+	// A local cluster that is stopped does without, since its data stays where it is.
+	AskLogs bool
 	// Seed, if set, determines every key, so that each machine can make its own bundles.
 	Seed []byte
 	// Only, if set, selects the nodes whose bundles are written.
@@ -29,6 +31,8 @@ type Options struct {
 
 	create bool // see Init
 }
+
+func (o Options) asksLogs() bool { return o.AskNodes || o.AskLogs }
 
 func (o Options) selects(node string) bool { return o.Only == nil || o.Only(node) }
 
@@ -44,7 +48,7 @@ func Prepare(dir string, spec *Spec, o Options) error {
 		added := d.secrets.addLogs(spec, o)
 		before := d.manifest.Layout
 		d.manifest = r.manifest(d.secrets)
-		r.checkChange(d.secrets, before, d.manifest.Layout)
+		r.checkChange(d.secrets, before, d.manifest.Layout, o)
 		if r.err() != nil {
 			return r.err()
 		}
@@ -53,7 +57,10 @@ func Prepare(dir string, spec *Spec, o Options) error {
 				return err
 			}
 		}
-		return d.refuseRunningLogs()
+		if err := d.refuseRunningLogs(); err != nil {
+			return err
+		}
+		return d.refuseEarlyRelease(before)
 	})
 }
 
@@ -63,7 +70,10 @@ type deployment struct {
 	options  Options
 	secrets  *secrets
 	manifest *manifest
-	renew    bool // replace certificates that are still good
+	// unfinished says that the secrets are ahead of the operator's manifest, so the last run was cut short.
+	unfinished bool
+	// rotation is the command that this run makes or finishes, if any. It replaces certificates that are still good.
+	rotation string
 
 	authority   *pki.Authority
 	authorities []byte
@@ -84,7 +94,7 @@ func edit(dir string, o Options, change func(*deployment) error) error {
 	if err := d.read(); err != nil {
 		return err
 	}
-	if err := cmp.Or(eachBundle(dir, d.refuseLater), d.refuseLaterNodes()); err != nil {
+	if err := cmp.Or(eachBundle(dir, d.refuseLater), d.refuseLaterNodes(), d.refuseOlderSecrets()); err != nil {
 		return err
 	}
 	before := *d.manifest
@@ -104,17 +114,26 @@ func lockFolder(dir string) (io.Closer, error) {
 
 func (d *deployment) read() (err error) {
 	d.secrets, err = readSecrets(d.dir)
-	if !Exists(d.dir) {
-		if err == nil && d.secrets.inUse() {
-			return fmt.Errorf("%s has secrets but no %s: restore that file, or use an empty folder if the first init did not finish", d.dir, manifestFile)
-		}
-		if errors.Is(err, fs.ErrNotExist) {
-			d.secrets, err = newSecrets(d.options)
-		}
+	switch {
+	case Exists(d.dir):
+		err = errors.Join(err, load(filepath.Join(d.dir, manifestFile), d.manifest))
+	case errors.Is(err, fs.ErrNotExist):
+		d.secrets, err = newSecrets(d.options)
+		return err
+	case err == nil && !d.secrets.inUse(): // no bundle has anything of the run that was cut short
+		d.secrets.Revision = 0
+		return nil
+	case err == nil && (d.secrets.Revision > 1 || d.secrets.Manifest == nil):
+		return fmt.Errorf("%s has secrets but no %s: restore that file, or use an empty folder if the first init did not finish", d.dir, manifestFile)
+	}
+	if err != nil {
 		return err
 	}
-	if err := errors.Join(err, load(filepath.Join(d.dir, manifestFile), d.manifest)); err != nil {
-		return err
+	if d.unfinished = d.secrets.Revision > d.manifest.Revision; d.unfinished && d.secrets.Manifest != nil {
+		d.manifest, d.rotation = new(manifest), d.secrets.Rotation // nodes may have that revision already
+		if err := parse(secretsFile, d.secrets.Manifest, d.manifest); err != nil {
+			return err
+		}
 	}
 	for _, l := range d.manifest.Layout.Logs {
 		if _, known := d.secrets.Logs[l.Name]; !known {
@@ -126,33 +145,42 @@ func (d *deployment) read() (err error) {
 
 // derive works out what every folder has in common.
 func (d *deployment) derive(before *manifest) error {
+	m := d.manifest
+	m.summed, m.Revision, m.Earlier, m.Withdrawn = before.summed, before.Revision, before.Earlier, withdrawn(before, m.Layout)
+	if err := cmp.Or(d.deriveKeys(m), d.carryRecovery()); err != nil {
+		return err
+	}
+	now, err := digestOf(encode(m))
+	if err != nil {
+		return err
+	}
+	if now.digest != before.digest || d.rotation != "" && !d.unfinished || m.Revision < d.secrets.Revision {
+		m.advance(max(m.Revision, d.secrets.Revision) + 1)
+	}
+	d.encoded = encode(m)
+	d.secrets.Revision, d.secrets.Manifest, d.secrets.Rotation = m.Revision, d.encoded, d.rotation
+	return nil
+}
+
+// deriveKeys has a manifest trust the keys that the secrets do.
+func (d *deployment) deriveKeys(m *manifest) (err error) {
+	d.authority, d.authorities, m.OperatorKeys = nil, nil, nil
 	for _, pair := range d.secrets.Authority.trusted() {
 		authority, err := pki.ParseAuthority([]byte(pair))
 		if err != nil {
 			return err
 		}
-		if d.authority == nil {
-			d.authority = authority
-		}
-		d.authorities = append(d.authorities, authority.Certificate()...)
+		d.authority, d.authorities = cmp.Or(d.authority, authority), append(d.authorities, authority.Certificate()...)
 	}
-	d.manifest.Revision, d.manifest.OperatorKeys = before.Revision, nil
-	d.manifest.Withdrawn = withdrawn(before, d.manifest.Layout)
 	for _, seed := range d.secrets.Token.trusted() {
-		d.manifest.OperatorKeys = append(d.manifest.OperatorKeys, token.NewMinter(seed, d.manifest.Accounts).Key())
+		m.OperatorKeys = append(m.OperatorKeys, token.NewMinter(seed, m.Accounts).Key())
 	}
-	if err := d.carryRecovery(); err != nil {
-		return err
-	}
-	if d.renew || !bytes.Equal(encode(d.manifest), encode(before)) {
-		d.manifest.Revision++
-	}
-	d.encoded, d.secrets.Revision = encode(d.manifest), max(d.manifest.Revision, d.secrets.Revision)
-	return nil
+	_, m.Authorities, err = parseAuthorities(d.authorities)
+	return err
 }
 
 // write saves the secrets first, so that no bundle ever holds a key that they lack.
-// The operator's manifest goes last: until then, a repeat is checked against the old one.
+// The operator's manifest goes last: until then, the run is known to be unfinished.
 func (d *deployment) write() error {
 	if err := d.saveSecrets(); err != nil {
 		return err
@@ -207,7 +235,7 @@ func (d *deployment) writeConfig(folder string, n *layout.Node) error {
 // certificate returns the one at path if it still serves, or else a new one.
 func (d *deployment) certificate(path string, n *layout.Node) ([]byte, error) {
 	hosts := publicHosts(d.manifest.Layout, n)
-	if pair, err := os.ReadFile(path); err == nil && !d.renew && d.authority.Issued(pair, n.Identity, hosts...) {
+	if pair, err := os.ReadFile(path); err == nil && d.rotation == "" && d.authority.Issued(pair, n.Identity, hosts...) {
 		return pair, nil
 	}
 	return d.authority.Issue(n.Identity, hosts...)

@@ -70,7 +70,7 @@ func TestSleepersOutliveChangesOfTheAuthority(t *testing.T) {
 // Releases up to 0.2.0 made authorities that allow none below them.
 func TestSleeperOutlivesAnAuthorityThatAllowsNoOther(t *testing.T) {
 	dir := deployed(t, "[[log]]", withArchive)
-	err := rotate(dir, func(d *deployment) error {
+	err := rotate(dir, "certificates", func(d *deployment) error {
 		old := []byte(d.secrets.Authority.Current)
 		pair := must(tls.X509KeyPair(old, old))
 		pair.Leaf.MaxPathLen, pair.Leaf.MaxPathLenZero = 0, true

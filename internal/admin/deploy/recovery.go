@@ -93,7 +93,7 @@ func (f *Folder) ChangeRecovery(edit func(*Recovery)) error {
 		return err
 	}
 	if edit(r); !reflect.DeepEqual(r, m.Recovery) {
-		m.Revision++
+		m.advance(m.Revision + 1)
 		m.Recovery, r.Revision = r, m.Revision
 	}
 	if err := spread(f.Dir, &m); err != nil {

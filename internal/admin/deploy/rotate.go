@@ -48,12 +48,14 @@ func (r *ring[K]) advance(step Step, fresh K) error {
 }
 
 // RenewCertificates gives every node and the operator a new certificate and private key.
-func RenewCertificates(dir string) error { return rotate(dir, func(*deployment) error { return nil }) }
+func RenewCertificates(dir string) error {
+	return rotate(dir, "certificates", func(*deployment) error { return nil })
+}
 
 // RotateAuthority takes one step in replacing the authority that signs certificates.
 // The old one endorses the new, so a phone that sleeps through the change still connects.
 func RotateAuthority(dir string, step Step) error {
-	return rotate(dir, func(d *deployment) error {
+	return rotate(dir, "authority "+string(step), func(d *deployment) error {
 		current, err := pki.ParseAuthority([]byte(d.secrets.Authority.Current))
 		if err != nil {
 			return err
@@ -72,16 +74,31 @@ func RotateAuthority(dir string, step Step) error {
 
 // RotateTokenKey takes one step in replacing the key that signs the operator's tokens.
 func RotateTokenKey(dir string, step Step) error {
-	return rotate(dir, func(d *deployment) error { return d.secrets.Token.advance(step, d.options.draw("")) })
+	return rotate(dir, "token-key "+string(step), func(d *deployment) error { return d.secrets.Token.advance(step, d.options.draw("")) })
 }
 
 // rotate renews the certificates with any change, so that every step has a revision of its own.
-func rotate(dir string, change func(*deployment) error) error {
+func rotate(dir, command string, change func(*deployment) error) error {
 	if !Exists(dir) {
 		return errNoDeployment(dir)
 	}
 	return edit(dir, Options{AskNodes: true}, func(d *deployment) error {
-		d.renew = true
-		return change(d)
+		switch {
+		case !d.unfinished:
+			d.rotation = command
+			return change(d)
+		case d.rotation == command: // the secrets have taken the step, and only the bundles are left to write
+			return nil
+		default:
+			return fmt.Errorf("revision %d has not reached every bundle: %s", d.secrets.Revision, d.secrets.finishAdvice())
+		}
 	})
+}
+
+func (s *secrets) finishAdvice() string {
+	command := "init"
+	if s.Rotation != "" {
+		command = "rotate " + s.Rotation
+	}
+	return fmt.Sprintf("`keyferry %s` was cut short, or config/ is from before it. Run that again first", command)
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -67,6 +68,7 @@ func (k LogKeys) configuration(l *LogSpec) *kt.Configuration {
 
 // heldKeys is what one folder's owner needs, and no more.
 type heldKeys struct {
+	summed
 	LogKeys
 	Token    Secret `json:"token,omitzero"`
 	Operator Secret `json:"operator,omitzero"`
@@ -76,12 +78,17 @@ func (*heldKeys) format() string { return "keyferry keys 1" }
 
 // secrets is every key of a deployment.
 type secrets struct {
+	summed
 	Authority ring[string]          `json:"authority"` // certificate and key, as PEM
 	Token     ring[Secret]          `json:"token"`
 	Operator  Secret                `json:"operator"` // signs exceptions to retirement
 	Logs      map[string]logSecrets `json:"logs"`
 	// Revision is the latest that any bundle may have been given.
 	Revision uint64 `json:"revision,omitempty"`
+	// Manifest is that revision's, and Rotation is the command that made it, if it was one. They are saved in
+	// one step with the keys, so a run that is cut short has either changed nothing or can be finished.
+	Manifest json.RawMessage `json:"manifest,omitempty"`
+	Rotation string          `json:"rotation,omitempty"`
 }
 
 func (*secrets) format() string { return "keyferry secrets 1" }

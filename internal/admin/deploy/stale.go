@@ -1,13 +1,17 @@
 package deploy
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"time"
 
 	"keyferry.example/keyferry/internal/host"
@@ -24,24 +28,56 @@ const (
 	askLimit      = 2 * time.Second
 	askers        = 256
 	restoreAdvice = "restore the latest secrets/ and config/, and run this again. Nothing was changed"
+	forkAdvice    = "go on from the folder whose change you want. A node that has taken up the other must be stopped, " +
+		"lose its file data/" + keptFile + ", and be started on the right config/"
 )
 
 // latestRevision counts one that a run was writing when it was cut short.
 func (d *deployment) latestRevision() uint64 { return max(d.manifest.Revision, d.secrets.Revision) }
 
-func (d *deployment) refuseLater(holder string, revision uint64) error {
-	if revision <= d.latestRevision() {
-		return nil
+func (d *deployment) refuseLater(holder string, r Revision) error {
+	if r.Number <= d.latestRevision() {
+		return d.manifest.refuseFork(d.dir, holder, r)
 	}
 	return fmt.Errorf("%s has revision %d, but %s has reached only %d, so it is out of date: %s",
-		holder, revision, d.dir, d.latestRevision(), restoreAdvice)
+		holder, r.Number, d.dir, d.latestRevision(), restoreAdvice)
 }
 
-// eachBundle checks the revision of every bundle under dir.
-func eachBundle(dir string, check func(holder string, revision uint64) error) error {
+func (m *manifest) refuseFork(dir, holder string, r Revision) error {
+	if !m.forksFrom(r) {
+		return nil
+	}
+	return fmt.Errorf("%s has another revision %d than %s, so two folders have changed the cluster: %s", holder, r.Number, dir, forkAdvice)
+}
+
+// refuseOlderSecrets fails if secrets/ came back from its offline storage as it was before a rotation.
+func (d *deployment) refuseOlderSecrets() error {
+	if d.manifest.Revision == 0 || d.secrets.Revision > d.manifest.Revision {
+		return nil
+	}
+	held := manifest{Accounts: d.manifest.Accounts}
+	if err := d.deriveKeys(&held); err != nil {
+		return err
+	}
+	trusted := d.manifest.Authorities
+	if trusted == nil { // release 0.4.0 had them only in their own file
+		text, _ := os.ReadFile(filepath.Join(d.dir, authoritiesFile)) // init is how a damaged one is replaced
+		_, trusted, _ = parseAuthorities(text)
+	}
+	sameAuthorities := trusted == nil || slices.Equal(held.Authorities, trusted)
+	if sameAuthorities && bytes.Equal(encode(&manifest{OperatorKeys: held.OperatorKeys}), encode(&manifest{OperatorKeys: d.manifest.OperatorKeys})) {
+		return nil
+	}
+	return fmt.Errorf("%s does not have the keys of revision %d, so it is from before a rotation, which this would undo: %s",
+		filepath.Join(d.dir, secretsFile), d.manifest.Revision, restoreAdvice)
+}
+
+// eachBundle checks the revision number of every bundle under dir. Its digest does not count: a folder that has
+// taken a colleague's config/ in place of its own change still has the bundles of that change, until init replaces them.
+func eachBundle(dir string, check func(holder string, r Revision) error) error {
 	names, _ := Bundles(dir)
 	return host.Each(host.OS{}, len(names), runtime.GOMAXPROCS(0), func(i int) error {
-		return check(Bundle(dir, names[i]), revisionOf(Bundle(dir, names[i])))
+		return check(Bundle(dir, names[i]), Revision{Number: revisionOf(Bundle(dir, names[i]))})
 	})
 }
 
@@ -66,28 +102,47 @@ func (d *deployment) refuseLaterNodes() error {
 	return f.eachRevision(context.Background(), d.refuseLater)
 }
 
-// CheckCurrent fails if a running node or a bundle has a later revision. The cluster may then have logs, servers,
-// URLs and recovery keys that this folder does not know of, as a colleague's copy of config/ will after any change.
+// CheckCurrent fails if a running node, a bundle or the secrets have a revision that the folder lacks. The cluster may then have
+// logs, servers, URLs and recovery keys that this folder does not know of, as a colleague's copy of config/ will after any change.
 func (f *Folder) CheckCurrent(ctx context.Context) error {
-	refuseLater := func(holder string, revision uint64) error {
-		if revision <= f.Revision() {
-			return nil
-		}
-		return fmt.Errorf("%s has revision %d, but %s has only %d, so it may not know every log and server: copy the latest config/ into it, and run this again. "+
-			"If that is lost, take only that node's %s", holder, revision, f.Dir, f.Revision(), manifestFile)
+	if s, err := readSecrets(f.Dir); err == nil && s.Revision > f.Revision() { // they are usually offline
+		return fmt.Errorf("%s has revision %d, but %s has only %d: %s", secretsFile, s.Revision, f.Dir, f.Revision(), s.finishAdvice())
 	}
-	return cmp.Or(f.eachRevision(ctx, refuseLater), eachBundle(f.Dir, refuseLater))
+	return cmp.Or(f.eachRevision(ctx, f.refuseLater), eachBundle(f.Dir, f.refuseLater))
+}
+
+// CheckNode is CheckCurrent for what one node has reported.
+func (f *Folder) CheckNode(name string, usage *Usage) error {
+	return f.refuseLater(name, usage.revision())
+}
+
+func (f *Folder) refuseLater(holder string, r Revision) error {
+	if r.Number <= f.Revision() {
+		return f.config.Load().refuseFork(f.Dir, holder, r)
+	}
+	return fmt.Errorf("%s has revision %d, but %s has only %d, so it may not know every log and server: copy the latest config/ into it, and run this again. "+
+		"If that is lost, take only that node's %s", holder, r.Number, f.Dir, f.Revision(), manifestFile)
 }
 
 // eachRevision asks the nodes that the folder knows. Any may be down, or not yet started.
-func (f *Folder) eachRevision(ctx context.Context, check func(holder string, revision uint64) error) error {
+func (f *Folder) eachRevision(ctx context.Context, check func(holder string, r Revision) error) error {
 	return eachNode(f.Layout().Nodes(), func(n *layout.Node) error {
-		usage, _ := Vitals.Call(ctx, f.Net(), n.Name, &rpc.None{}, askLimit)
-		if usage == nil {
-			return nil
+		usage, err := Vitals.Call(ctx, f.Net(), n.Name, &rpc.None{}, askLimit)
+		if err == nil {
+			return check("the running node "+n.Name, usage.revision())
 		}
-		return check("the running node "+n.Name, usage.Revision)
+		if !errors.Is(err, context.DeadlineExceeded) && f.hasLaterAuthority(n) {
+			return fmt.Errorf("the running node %s has a certificate from an authority that replaced that of %s, so the folder is out of date: %s", n.Name, f.Dir, restoreAdvice)
+		}
+		return nil
 	})
+}
+
+// hasLaterAuthority tells a node that no longer accepts the folder from one that is down. Its certificate
+// is valid only by an endorsement, which an authority gives to the one that replaces it.
+func (f *Folder) hasLaterAuthority(n *layout.Node) bool {
+	chains := shown(n.Address, f.Credentials().Dialling(n.Name)).VerifiedChains
+	return len(chains) > 0 && !slices.ContainsFunc(chains, func(chain []*x509.Certificate) bool { return len(chain) <= 2 })
 }
 
 // refuseRunningLogs fails if a log that is about to be created answers at one of its addresses.
@@ -112,15 +167,20 @@ func eachNode(nodes []*layout.Node, check func(*layout.Node) error) error {
 // listening returns the node that says it is at an address, or nobody. Its authority may be one that
 // this folder has never known, so its word is not verified, and serves only to refuse a change.
 func listening(address string) (id layout.Identity) {
+	if certificates := shown(address, &tls.Config{InsecureSkipVerify: true}).PeerCertificates; len(certificates) > 0 {
+		id, _ = pki.Identify(certificates[0])
+	}
+	return id
+}
+
+// shown returns the state of a handshake once the server's certificate has passed config, or else zero. It goes no further.
+func shown(address string, config *tls.Config) (state tls.ConnectionState) {
 	ctx, cancel := context.WithTimeout(context.Background(), askLimit)
 	defer cancel()
-	dialer := tls.Dialer{Config: &tls.Config{
-		InsecureSkipVerify: true,
-		VerifyConnection: func(state tls.ConnectionState) error {
-			id, _ = pki.Identify(state.PeerCertificates[0])
-			return errors.New("the certificate is all that was wanted")
-		},
-	}}
-	_, _ = dialer.DialContext(ctx, "tcp", address) // never succeeds
-	return id
+	config.VerifyConnection = func(reached tls.ConnectionState) error {
+		state = reached
+		return errors.New("the certificate is all that was wanted")
+	}
+	_, _ = (&tls.Dialer{Config: config}).DialContext(ctx, "tcp", address) // never succeeds
+	return state
 }

@@ -7,7 +7,6 @@ import (
 	"net"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -27,30 +26,53 @@ func copied(t *testing.T, dir string) string {
 	return to
 }
 
-// Each file that init saves is made to fail in turn, on a first run and on one that adds a log.
-func TestAnInterruptedInitIsFinishedOrRefused(t *testing.T) {
-	paths := slices.Sorted(maps.Keys(files(deployed(t, addSuccessor...))))
-	for _, start := range []string{t.TempDir(), deployed(t)} {
-		for _, path := range paths {
-			dir := copied(t, start)
-			obstacle := filepath.Join(dir, path+".new")
-			os.MkdirAll(obstacle, 0o700)
-			if initText(dir, Options{}, addSuccessor...) == nil {
-				continue // this run does not save that file
-			}
-			os.Remove(obstacle)
-			if err := initText(dir, Options{}, addSuccessor...); err != nil {
-				if wantError(t, err, "the first init did not finish"); Exists(start) || strings.Contains(path, "/data/") {
-					t.Errorf("after a failure at %s, init could have finished", path)
-				}
-				continue
+// tiny has addresses at which a call is refused at once.
+const tiny = `[[log]]
+name = "old"
+sequencers = [{ name = "seq", address = "127.0.0.1:1" }]
+cell = [{ name = "a", replicas = [{ name = "a-1", address = "127.0.0.1:2", public = "127.0.0.1:3" }] }]
+`
+
+// block makes each attempt to save a file fail. The folder that is in the way is not empty, or it would be removed.
+func block(path string) (unblock func()) {
+	os.MkdirAll(filepath.Join(path+".new", "obstacle"), 0o700)
+	return func() { os.RemoveAll(path + ".new") }
+}
+
+// interrupt has a command fail at each file that it changes, in a copy of a folder each, and checks what is left.
+func interrupt(t *testing.T, name, start string, command func(dir string) error, check func(t *testing.T, dir, path string)) {
+	whole, before := copied(t, start), files(start)
+	if err := command(whole); err != nil {
+		t.Fatal(err)
+	}
+	for path, content := range files(whole) {
+		if content == before[path] || strings.Contains(path, "/data/entries-") { // made in place
+			continue
+		}
+		dir := copied(t, start)
+		t.Run(name+" at "+path, func(t *testing.T) {
+			t.Parallel()
+			unblock := block(filepath.Join(dir, path))
+			wantError(t, command(dir), filepath.Base(path)+".new")
+			unblock()
+			check(t, dir, path)
+		})
+	}
+}
+
+func TestAnInterruptedInitIsFinished(t *testing.T) {
+	run := func(dir string) error { return initText(dir, Options{}, small, tiny+successor) }
+	for name, start := range map[string]string{"a first run": t.TempDir(), "adding a log": deployed(t, small, tiny)} {
+		interrupt(t, name, start, run, func(t *testing.T, dir, _ string) {
+			if err := run(dir); err != nil {
+				t.Fatal(err)
 			}
 			for _, log := range open(t, dir).Layout().Logs {
 				if id, _ := sequencer.Identify(host.Dir(Data(Bundle(dir, log.Sequencers[0].Name)))); id != log.ID() {
-					t.Errorf("after a failure at %s, log %s was never created", path, log.Name)
+					t.Errorf("log %s was never created", log.Name)
 				}
 			}
-		}
+		})
 	}
 }
 
@@ -91,6 +113,29 @@ func (g *gate) Accept() (net.Conn, error) {
 	}
 }
 
+func serveVitals(t *testing.T, f *Folder, l net.Listener) {
+	mux := new(rpc.Mux)
+	Vitals.Handle(mux, func(context.Context, *rpc.None) (*Usage, error) { return &Usage{Revision: f.Revision()}, nil })
+	go (&rpc.Server{Mux: mux, Credentials: f.Credentials, Node: f.Node, Logger: slog.New(slog.DiscardHandler)}).Serve(t.Context(), l)
+}
+
+func TestAFolderFromBeforeTheAuthorityWasReplacedIsRefused(t *testing.T) {
+	ahead, behind := &gate{Listener: must(net.Listen("tcp", "127.0.0.1:0"))}, &gate{Listener: must(net.Listen("tcp", "127.0.0.1:0"))}
+	dir := deployed(t, small, strings.NewReplacer(`127.0.0.1:1"`, ahead.Addr().String()+`"`, `127.0.0.1:2"`, behind.Addr().String()+`"`).Replace(tiny))
+	backup := copied(t, dir)
+	behind.opened.Store(true)
+	serveVitals(t, open(t, Bundle(backup, "a-1")), behind)
+	node := open(t, Bundle(dir, "seq"))
+	serveVitals(t, node, ahead)
+	rotated(t, dir, RotateAuthority, Add, Switch, Drop)
+	must(node.Reload())
+	ahead.opened.Store(true)
+	wantError(t, open(t, backup).CheckCurrent(t.Context()), "an authority that replaced")
+	if err := open(t, dir).CheckCurrent(t.Context()); err != nil {
+		t.Errorf("with a node that missed the rotation, the latest folder gave %v", err)
+	}
+}
+
 func TestInitAsksTheRunningNodes(t *testing.T) {
 	gates, text := map[string]*gate{}, small+successor
 	for name, address := range map[string]string{"seq": "s:1", "a-1": "a:1", "a-2": "a:3", "b-1": "b:1", "new-seq": "n:1", "new-a": "n:2"} {
@@ -104,9 +149,7 @@ func TestInitAsksTheRunningNodes(t *testing.T) {
 		t.Fatal(err)
 	}
 	for name, g := range gates {
-		f, mux := open(t, Bundle(dir, name)), new(rpc.Mux)
-		Vitals.Handle(mux, func(context.Context, *rpc.None) (*Usage, error) { return &Usage{Revision: f.Revision()}, nil })
-		go (&rpc.Server{Mux: mux, Credentials: f.Credentials, Node: f.Node, Logger: slog.New(slog.DiscardHandler)}).Serve(t.Context(), g)
+		serveVitals(t, open(t, Bundle(dir, name)), g)
 	}
 	before := files(backup)
 	gates["new-a"].opened.Store(true)

@@ -3,8 +3,10 @@ package deploy
 import (
 	"crypto/ed25519"
 	"crypto/sha256"
+	"errors"
 	"net"
 	"net/url"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -84,6 +86,9 @@ func withdrawn(before *manifest, now *layout.Cluster) map[string][]string {
 	}
 	gone := map[string][]string{}
 	for _, l := range before.Layout.Logs {
+		if now.Log(l.Name) == nil { // no phone was ever sent to it
+			continue
+		}
 		valid := now.Log(l.Name).ValidURLs()
 		urls := slices.DeleteFunc(slices.Concat(before.Withdrawn[l.Name], l.ValidURLs()), func(u string) bool { return slices.Contains(valid, u) })
 		if len(urls) > 0 {
@@ -112,7 +117,11 @@ func (d *deployment) writeAddresses() error {
 	if err != nil {
 		return err
 	}
-	return Save(filepath.Join(d.dir, AddressesFile), file)
+	path := filepath.Join(d.dir, AddressesFile)
+	if err := Save(path, file); err != nil {
+		return err
+	}
+	return errors.Join(os.Chmod(path, 0o644), os.Chmod(filepath.Dir(path), 0o755)) // copies keep the modes, and a web server must read them
 }
 
 // Origins returns those whose web pages may call the nodes.

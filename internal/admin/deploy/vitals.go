@@ -16,9 +16,12 @@ type Usage struct {
 	Started  time.Time `json:"started"`
 	Release  string    `json:"release"`
 	Ready    bool      `json:"ready"`
-	Data     string    `json:"data"`      // its folder
-	DiskFree uint64    `json:"disk_free"` // bytes, there
-	Revision uint64    `json:"revision"`  // of the deployment, as it last read it
+	Data     string    `json:"data"`             // its folder
+	DiskFree uint64    `json:"disk_free"`        // bytes, there
+	Revision uint64    `json:"revision"`         // of the deployment, as it last read it
+	Digest   string    `json:"digest,omitempty"` // of that revision
+	// Trouble is why it cannot take up the files that it has been given.
+	Trouble string `json:"config_trouble,omitempty"`
 
 	CPUSeconds float64 `json:"cpu_seconds"`
 	RSS        int64   `json:"rss"` // with the pages of mapped files; zero where the system does not tell
@@ -30,6 +33,8 @@ type Usage struct {
 
 	Traffic Traffic `json:"traffic"`
 }
+
+func (u *Usage) revision() Revision { return Revision{u.Revision, u.Digest} }
 
 // Traffic counts phones' requests since a node started.
 type Traffic struct {

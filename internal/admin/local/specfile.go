@@ -61,7 +61,7 @@ func (c *Cluster) change(stopped bool, edit func(*deploy.Spec)) error {
 	if err != nil {
 		return err
 	}
-	if err := deploy.Init(c.Dir, spec, deploy.Options{}); err != nil {
+	if err := deploy.Init(c.Dir, spec, deploy.Options{AskLogs: !stopped}); err != nil {
 		return err
 	}
 	if edited {

@@ -38,6 +38,7 @@ type Log struct {
 	Root      string         `json:"root"` // in hex
 	Timestamp kt.Timestamp   `json:"timestamp_ms"`
 	Sealed    bool           `json:"sealed"`
+	Unended   bool           `json:"unended,omitempty"` // it signs no more, but no later log has taken over
 	Halted    string         `json:"halted,omitempty"`  // the reason
 	Waiting   string         `json:"waiting,omitempty"` // why its leader has yet to rule out a later head
 	Outage    string         `json:"outage,omitempty"`  // why it cannot answer lookups or save updates
@@ -83,6 +84,7 @@ func Collect(ctx context.Context, net rpc.Network, cluster *layout.Cluster) *Rep
 		summary.Outage = summary.outage(l, byName, r.Time)
 		r.Logs = append(r.Logs, summary)
 	}
+	r.checkEndings(ctx, move.Operator{Host: host.OS{}, Net: net, Layout: func() *layout.Cluster { return cluster }})
 	for _, l := range r.Logs {
 		if p := l.Move; p != nil && p.Declared && !p.Resting {
 			p.Obstacle = r.Obstacle(cluster.Log(l.Name), cluster.Successor(l.Name))

@@ -1,13 +1,16 @@
 package status
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"time"
 
 	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/move"
 )
 
 // stallLimit is far longer than an election, and than the clocks of two machines should differ.
@@ -56,6 +59,27 @@ func (l *Log) outage(of *layout.Log, nodes map[string]*Node, now time.Time) stri
 	default:
 		return ""
 	}
+}
+
+// checkEndings finds the logs that sign no more, although no later log has taken over from them.
+// One that cannot say has an outage of its own.
+func (r *Report) checkEndings(ctx context.Context, o move.Operator) {
+	cluster := o.Layout()
+	_ = host.Each(o.Host, len(r.Logs), len(r.Logs), func(i int) error { // failures are in the report
+		l, of := r.Logs[i], cluster.Logs[i]
+		later := slices.DeleteFunc(cluster.After(of.Name), func(next *layout.Log) bool { return r.Log(next.Name).TreeSize == 0 })
+		if !l.Sealed && len(of.Sequencers) > 0 || len(later) == 0 || later[0] != cluster.After(of.Name)[0] {
+			return nil
+		}
+		if ending, err := o.Ending(ctx, of, later); ending != move.Unended || err != nil {
+			return err
+		}
+		l.Unended, l.Outage = true, "no later log records its end, but the cluster file has taken its nodes away: put them back"
+		if l.Sealed {
+			l.Outage = "it is sealed, but the next log has yet to record its final head, so no account can be made. If this lasts, run `keyferry migrate seal` again"
+		}
+		return nil
+	})
 }
 
 // stalled gives sequencers that have only just started the time to sign.

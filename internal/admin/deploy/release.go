@@ -1,0 +1,127 @@
+package deploy
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/retire"
+	"keyferry.example/keyferry/internal/transport/retry"
+	"keyferry.example/keyferry/kt/chain"
+)
+
+// An operator deletes the nodes that leave the cluster file. So before a revision lets go of a log, of its
+// sequencers or of its last cell, the logs must show that it has no more use for them. No other revision waits for an answer.
+
+// releasePatience outlasts an election.
+const releasePatience = 5 * time.Second
+
+// release is the check of one revision.
+type release struct {
+	move.Operator // with the layout before it
+	after         *layout.Cluster
+}
+
+func (d *deployment) refuseEarlyRelease(before *layout.Cluster) error {
+	if before == nil || !d.options.asksLogs() {
+		return nil
+	}
+	r := release{move.Operator{Host: host.OS{}, Layout: func() *layout.Cluster { return before }}, d.manifest.Layout}
+	losing := slices.DeleteFunc(slices.Clone(before.Logs), func(l *layout.Log) bool {
+		after := r.after.Log(l.Name)
+		return after != nil && (len(l.Sequencers) == 0 || len(after.Sequencers) > 0) && (len(l.Cells) == 0 || len(after.Cells) > 0)
+	})
+	if len(losing) == 0 {
+		return nil
+	}
+	if err := d.refuseDroppingNoticed(before); err != nil {
+		return err
+	}
+	f, err := Open(d.dir)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	r.Net = f.Net()
+	ctx, policy := context.Background(), retry.Policy{Pause: releasePatience / 20, Patience: releasePatience, If: retry.Passing}
+	for _, log := range losing {
+		if err := retry.Run(ctx, r.Host, policy, func(int) error { return r.check(ctx, log) }); err != nil {
+			return fmt.Errorf("log %q still needs nodes that this file leaves out, so nothing was changed: %w", log.Name, err)
+		}
+	}
+	return nil
+}
+
+func (d *deployment) refuseDroppingNoticed(before *layout.Cluster) error {
+	last := before.Logs[len(before.Logs)-1]
+	shipped, err := ReadRecovery(d.dir)
+	if err != nil || d.manifest.Layout.Log(last.Name) != nil {
+		return err
+	}
+	if notice, err := chain.ParseNotice(shipped.Notice); err == nil && bytes.Equal(notice.Successor.Configuration, last.Configuration) {
+		return errNoticed(last)
+	}
+	return nil
+}
+
+func errNoticed(log *layout.Log) error {
+	return api.Errorf(api.Invalid, "a recovery notice sends phones to log %q, so it must stay. A new log goes after it", log.Name)
+}
+
+func (r release) check(ctx context.Context, log *layout.Log) error {
+	after := r.after.Log(log.Name)
+	if after == nil {
+		return r.checkUnknown(ctx, log)
+	}
+	staying := slices.DeleteFunc(r.Layout().After(log.Name), func(l *layout.Log) bool {
+		return r.after.Log(l.Name) == nil || len(r.after.Log(l.Name).Cells) == 0
+	})
+	switch ending, err := r.Ending(ctx, log, staying); {
+	case ending == move.Abandoned, ending == move.Ended && (len(after.Cells) > 0 || len(log.Cells) == 0):
+		return nil
+	case ending == move.Ended:
+		return r.checkRetired(ctx, log)
+	case err != nil:
+		return err
+	}
+	return api.Errorf(api.Unfinished, "no later log records its end. Run `keyferry migrate seal` or `keyferry recover` first")
+}
+
+// checkRetired also takes the word of a later log's retirement, since logs retire oldest first.
+func (r release) checkRetired(ctx context.Context, log *layout.Log) (silence error) {
+	o := retire.Operator{Host: r.Host, Net: r.Net, Layout: r.Layout}
+	for l := log; r.Layout().Successor(l.Name) != nil; l = r.Layout().Successor(l.Name) {
+		retired, err := o.HasRetired(ctx, l)
+		if retired {
+			return nil
+		} else if err != nil && silence == nil {
+			silence = err
+		}
+	}
+	if silence != nil {
+		return silence
+	}
+	return api.Errorf(api.Unfinished, "phones may have yet to close it. Keep its cells until `keyferry retire --log %s` has run", log.Name)
+}
+
+// checkUnknown lets a whole log go only if no phone can have been sent to it. The log itself need not
+// run, since a wrong setting may be why it goes. The folder has any notice that was published.
+func (r release) checkUnknown(ctx context.Context, log *layout.Log) error {
+	before := r.Layout().Log(log.Predecessor)
+	switch _, err := r.Read(ctx, before.Name, chain.TopicSuccessor.Label(before.ID())); {
+	case err == nil:
+		return api.Errorf(api.Invalid, "log %q has named it as its successor, so it must stay. A new log goes after it", before.Name)
+	case !api.Is(err, api.NotFound):
+		return api.Errorf(api.Unavailable, "log %q did not say whether it has named a successor: %v", before.Name, err)
+	}
+	if ending, _ := r.Ending(ctx, before, []*layout.Log{log}); ending != move.Unended {
+		return errNoticed(log)
+	}
+	return nil
+}

@@ -1,0 +1,263 @@
+package deploy
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"maps"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+)
+
+// start opens a bundle as its node does.
+func start(t *testing.T, bundle string) *Folder {
+	t.Helper()
+	f, err := OpenBundle(bundle, Data(bundle))
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(f.Close)
+	_ = f.KeepIn(Data(bundle)) // as Trouble shows
+	return f
+}
+
+// deliver puts some files of one bundle's config/ in another, or all of them.
+func deliver(from map[string]string, to string, paths ...string) {
+	for path, content := range from {
+		if slices.Contains(paths, path) || paths == nil && filepath.Dir(path) == configDir {
+			Save(filepath.Join(to, path), []byte(content))
+		}
+	}
+}
+
+func rotated(t *testing.T, dir string, rotate func(string, Step) error, steps ...Step) {
+	t.Helper()
+	for _, step := range steps {
+		if err := rotate(dir, step); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+func TestNoFlippedBitChangesWhatANodeRunsOn(t *testing.T) {
+	held := files(Bundle(deployed(t), "a-1"))
+	for path, fresh := range map[string]func() document{manifestFile: func() document { return new(manifest) }, keysFile: func() document { return new(heldKeys) }} {
+		sound := fresh()
+		if err := decode([]byte(held[path]), sound); err != nil {
+			t.Fatal(err)
+		}
+		for i := range len(held[path]) {
+			flipped, got := []byte(held[path]), fresh()
+			flipped[i] ^= 1 << (i % 3)
+			if decode(flipped, got) == nil && !bytes.Equal(encode(got), encode(sound)) {
+				t.Fatalf("%s was read with byte %d changed to %q", path, i, flipped[i])
+			}
+		}
+	}
+}
+
+// asLastRelease takes from a manifest what release 0.4.0 did not write.
+func asLastRelease(text string) []byte {
+	var fields map[string]json.RawMessage
+	json.Unmarshal([]byte(text), &fields)
+	maps.DeleteFunc(fields, func(key string, _ json.RawMessage) bool {
+		return key == "digest" || key == "authorities" || key == "earlier"
+	})
+	return must(json.Marshal(fields))
+}
+
+func TestABundleWithNoDigestOpensAndIsFollowed(t *testing.T) {
+	dir := deployed(t)
+	bundle := Bundle(dir, "a-1")
+	earlier := asLastRelease(files(dir)[manifestFile])
+	Save(filepath.Join(dir, manifestFile), earlier)
+	Save(filepath.Join(bundle, manifestFile), bytes.Replace(earlier, []byte(`"end":256`), []byte(`"end":254`), 1))
+	_, err := Open(bundle)
+	wantError(t, err, "not its share")
+
+	Save(filepath.Join(bundle, manifestFile), earlier)
+	f := start(t, bundle)
+	Save(filepath.Join(bundle, manifestFile), bytes.Replace(earlier, []byte(`"period":1`), []byte(`"period":31`), 1))
+	_, err = f.Reload()
+	wantError(t, err, "another revision 1")
+	if err := initText(dir, Options{}); err != nil || !must(f.Reload()) || f.Revision() != 2 {
+		t.Errorf("the next init gave %v, and the node is at revision %d", err, f.Revision())
+	}
+}
+
+func TestANodeNeverStartsFromAnEarlierRevision(t *testing.T) {
+	dir := deployed(t)
+	bundle := Bundle(dir, "a-1")
+	first, f := files(bundle), start(t, bundle)
+	rotated(t, dir, RotateTokenKey, Add, Switch, Drop)
+	must(f.Reload())
+	good, trusted := files(bundle), f.TokenPolicy().Keys.Keys[0].ID
+	for want, wrong := range map[string]map[string]string{
+		"is older than": first,
+		"end of JSON":   {manifestFile: good[manifestFile][:500]},
+		"its digest":    {manifestFile: strings.Replace(good[manifestFile], `"revision": 4`, `"revision": 5`, 1)},
+	} {
+		deliver(wrong, bundle)
+		f := start(t, bundle)
+		if keys := f.TokenPolicy().Keys.Keys; f.Revision() != 4 || len(keys) != 1 || keys[0].ID != trusted || !strings.Contains(f.Trouble(), want) {
+			t.Errorf("%s: it started at revision %d, with the trouble %q", want, f.Revision(), f.Trouble())
+		}
+		deliver(good, bundle)
+		if must(f.Reload()); f.Trouble() != "" {
+			t.Errorf("%s: with sound files it still says %q", want, f.Trouble())
+		}
+	}
+
+	rotated(t, dir, RotateAuthority, Add, Switch, Drop)
+	start(t, bundle)
+	deliver(first, bundle)
+	_, err := OpenBundle(bundle, Data(bundle))
+	wantError(t, err, "revision 1 is older than 7")
+}
+
+func TestANodeStartsAfterMissingRevisionsAndOnAnothersData(t *testing.T) {
+	dir := deployed(t)
+	bundle, behind := Bundle(dir, "seq"), copied(t, Bundle(dir, "b-1"))
+	start(t, bundle)
+	if err := errors.Join(initText(dir, Options{}, `"a-2"`, `"a-3"`), initText(dir, Options{}, `"a-2"`, `"a-3"`, `"b-1"`, `"b-2"`)); err != nil {
+		t.Fatal(err)
+	}
+	if f := start(t, bundle); f.Revision() != 3 || f.Trouble() != "" {
+		t.Errorf("it started at revision %d, with the trouble %q", f.Revision(), f.Trouble())
+	}
+	record := files(Data(bundle))[keptFile]
+	if regexp.MustCompile(`PRIVATE|signing`).MatchString(record) {
+		t.Errorf("a secret is in the data folder:\n%s", record)
+	}
+	Save(filepath.Join(Data(behind), keptFile), []byte(record))
+	if f := start(t, behind); f.Revision() != 1 || f.Trouble() != "" {
+		t.Errorf("on another's data it started at revision %d, with the trouble %q", f.Revision(), f.Trouble())
+	}
+}
+
+func TestANodeTakesUpAStepOfARotationOnlyWhole(t *testing.T) {
+	dir := deployed(t)
+	machine := copied(t, Bundle(dir, "a-1"))
+	f := start(t, machine)
+	for _, step := range []Step{Add, Switch, Drop} {
+		before := f.Revision()
+		rotated(t, dir, RotateAuthority, step)
+		next, first := files(Bundle(dir, "a-1")), []string{manifestFile, identityFile}
+		if step == Switch {
+			first = []string{manifestFile, authoritiesFile}
+		}
+		deliver(next, machine, first...)
+		if _, err := f.Reload(); err == nil || f.Revision() != before {
+			t.Errorf("%s: it took up %v alone", step, first)
+		}
+		if deliver(next, machine); !must(f.Reload()) || f.Revision() != before+1 {
+			t.Errorf("%s: it did not take up the whole", step)
+		}
+	}
+}
+
+func TestAFailedReloadIsTriedAgain(t *testing.T) {
+	dir := deployed(t)
+	path := filepath.Join(Bundle(dir, "a-1"), manifestFile)
+	f := start(t, Bundle(dir, "a-1"))
+	rotated(t, dir, RotateTokenKey, Add)
+	good, at := must(os.ReadFile(path)), must(os.Stat(path)).ModTime()
+	put := func(content []byte) { os.WriteFile(path, content, 0); os.Chtimes(path, at, at) } // as chown does, it keeps the size and the time
+	put(make([]byte, len(good)))
+	_, first := f.Reload()
+	if _, again := f.Reload(); first == nil || again != nil {
+		t.Errorf("the error must be given once, and was %v and then %v", first, again)
+	}
+	if put(good); !must(f.Reload()) || f.Revision() != 2 {
+		t.Error("the mended file was not read")
+	}
+}
+
+func TestTwoFoldersThatMakeOneRevisionAreToldApart(t *testing.T) {
+	dir := deployed(t)
+	colleague := copied(t, dir)
+	rotated(t, dir, RotateTokenKey, Add)
+	bundle := copied(t, Bundle(dir, "a-1"))
+	node := start(t, bundle)
+	running := &Usage{Revision: node.Revision(), Digest: node.Digest()}
+	for range 2 { // at the same number, and then past it
+		if err := RenewCertificates(colleague); err != nil {
+			t.Fatal(err)
+		}
+		wantError(t, open(t, colleague).CheckNode("a-1", running), "two folders have changed the cluster")
+		deliver(files(Bundle(colleague, "a-1")), bundle)
+		if f := start(t, bundle); f.Digest() != running.Digest || !strings.Contains(f.Trouble(), "another revision 2") {
+			t.Errorf("the node took up the other folder's change, with the trouble %q", f.Trouble())
+		}
+	}
+	rotated(t, dir, RotateTokenKey, Switch)
+	if err := open(t, dir).CheckNode("a-1", running); err != nil {
+		t.Errorf("a node that is only behind gave %v", err)
+	}
+}
+
+func TestKeysFromAnOldBackupAreRefusedAtAStartToo(t *testing.T) {
+	dir := deployed(t)
+	backup, bundle := copied(t, dir), Bundle(dir, "a-1")
+	if err := errors.Join(initText(dir, Options{}, addSuccessor...), initText(backup, Options{}, addSuccessor...)); err != nil {
+		t.Fatal(err)
+	}
+	running := start(t, bundle).Layout().Log("new").ID()
+	deliver(files(Bundle(backup, "a-1")), bundle)
+	if f := start(t, bundle); f.Layout().Log("new").ID() != running || !strings.Contains(f.Trouble(), "other keys") {
+		t.Errorf("the node started with other keys for the log, and the trouble %q", f.Trouble())
+	}
+}
+
+func TestSecretsFromBeforeARotationDoNotUndoIt(t *testing.T) {
+	for _, rotate := range []func(string, Step) error{RotateTokenKey, RotateAuthority} {
+		dir := deployed(t)
+		offline := files(dir)
+		rotated(t, dir, rotate, Add, Switch, Drop)
+		deliver(offline, dir, secretsFile)
+		before := files(dir)
+		if wantError(t, initText(dir, Options{}), "from before a rotation"); !maps.Equal(files(dir), before) {
+			t.Error("the folder changed")
+		}
+		Save(filepath.Join(dir, manifestFile), asLastRelease(before[manifestFile]))
+		wantError(t, RenewCertificates(dir), "from before a rotation")
+	}
+}
+
+func TestAnInterruptedRotationIsFinishedByItsRepeat(t *testing.T) {
+	for name, rotate := range map[string]func(string, Step) error{"authority": RotateAuthority, "token-key": RotateTokenKey} {
+		start := deployed(t, small, tiny)
+		for step, next := Add, map[Step]Step{Add: Switch, Switch: Drop}; step != ""; step = next[step] {
+			run, other, trusted := func(dir string) error { return rotate(dir, step) }, cmp.Or(next[step], Add), map[Step]int{Add: 3, Switch: 3, Drop: 2}[step]
+			interrupt(t, name+" "+string(step), start, run, func(t *testing.T, dir, path string) {
+				if path != secretsFile {
+					wantError(t, rotate(dir, other), "was cut short")
+					wantError(t, open(t, dir).CheckCurrent(t.Context()), "was cut short")
+				}
+				rotated(t, dir, rotate, step)
+				for _, node := range must(Bundles(dir)) {
+					if c := open(t, Bundle(dir, node)).config.Load(); c.digest != open(t, dir).Digest() || len(c.Authorities)+len(c.OperatorKeys) != trusted {
+						t.Errorf("%s is at revision %d, and trusts %v and %d token keys", node, c.Revision, c.Authorities, len(c.OperatorKeys))
+					}
+				}
+			})
+			rotated(t, start, rotate, step)
+		}
+	}
+}
+
+func TestAnotherChangeAfterAnInterruptedOneHasItsOwnNumber(t *testing.T) {
+	dir := deployed(t)
+	f, unblock := start(t, Bundle(dir, "seq")), block(filepath.Join(dir, manifestFile))
+	wantError(t, initText(dir, Options{}, `"1s"`, `"3s"`), "cluster.json.new")
+	unblock()
+	must(f.Reload())
+	if err := initText(dir, Options{}, `"1s"`, `"1500ms"`); err != nil || !must(f.Reload()) || f.Revision() != 3 {
+		t.Errorf("init gave %v, and the node is at revision %d", err, f.Revision())
+	}
+}
