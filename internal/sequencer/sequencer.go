@@ -147,11 +147,8 @@ func (s *sequencer) keepTrimming(ctx context.Context) error {
 		if err := s.node.Trim(wal.Entry{ID: cut.at, Data: wire.Append(nil, &cut.state)}); err != nil {
 			return fmt.Errorf("trimming the Raft log: %w", err)
 		}
-		if !cut.state.Last().Final {
-			continue
-		}
-		if err := s.node.Purge(); err != nil { // no later trim will come
-			return fmt.Errorf("purging the Raft log: %w", err)
+		if cut.state.Last().Final { // no later trim will come
+			s.node.Purge()
 		}
 	}
 }

@@ -3,6 +3,8 @@ package consensus
 import (
 	"context"
 	"errors"
+	"math"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -12,10 +14,11 @@ import (
 	"keyferry.example/keyferry/internal/sequencer/wal"
 )
 
-// write is work for the disk: one of Raft's messages, or a marker to close once all before it is done.
+// write is work for the disk: one of Raft's messages, a marker to close once all before it is done, or a purge.
 type write struct {
 	message *pb.Message
 	done    chan struct{}
+	purge   bool
 }
 
 func (n *Node[Result]) keepWriting(ctx context.Context) error {
@@ -25,7 +28,10 @@ func (n *Node[Result]) keepWriting(ctx context.Context) error {
 		if err := n.save(batch); err != nil {
 			return err
 		}
-		return n.acknowledge(batch)
+		if err := n.acknowledge(batch); err != nil || !slices.ContainsFunc(batch, func(w write) bool { return w.purge }) {
+			return err
+		}
+		return n.wal.Replace(n.stored())
 	})
 }
 
@@ -139,8 +145,22 @@ func (n *Node[Result]) Trim(snapshot wal.Entry) error {
 	return n.storage.Compact(snapshot.Index)
 }
 
-// Purge removes from the disk the trimmed entries that would otherwise go only at a later Trim.
-func (n *Node[Result]) Purge() error { return n.wal.Rewrite() }
+// Purge has the log written afresh, without the trimmed entries that would otherwise go only at a later Trim.
+// It is written from memory, since damage to the last frame on disk would pass for a torn write, and drop entries.
+func (n *Node[Result]) Purge() { n.writes.push(write{purge: true}) }
+
+// stored returns the log that the disk holds. Only the task that writes may call it.
+func (n *Node[Result]) stored() *wal.Log {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	// None of these fails in memory, but for a log with no entries, which then gives none.
+	snapshot, _ := n.storage.Snapshot()
+	last, _ := n.storage.LastIndex()
+	log := &wal.Log{Snapshot: fromSnapshot(snapshot)}
+	entries, _ := n.storage.Entries(log.Snapshot.Index+1, last+1, math.MaxUint64)
+	log.Entries = appendFromRaft(nil, entries)
+	return log
+}
 
 func (n *Node[Result]) newStorage(log *wal.Log) (*raft.MemoryStorage, error) {
 	members := &pb.ConfState{}

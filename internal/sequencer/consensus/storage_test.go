@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"bytes"
 	"context"
 	"testing"
 	"time"
@@ -60,5 +61,34 @@ func proposeInThrees(h host.Host) func(context.Context, *Reign[[]byte]) {
 				return err
 			})
 		}
+	}
+}
+
+func TestAPurgeKeepsEntriesThatTheDiskHasDamaged(t *testing.T) {
+	g := newGroup(t)
+	g.Layout.Logs[0].Sequencers = g.Layout.Logs[0].Sequencers[:1]
+	m, node := g.Machine("a"), (*Node[[]byte])(nil)
+	m.Start(func(ctx context.Context, env *role.Env) (err error) {
+		if node, err = Open(env, echo{}); err != nil {
+			return err
+		}
+		return node.Run(ctx, func(ctx context.Context, reign *Reign[[]byte]) { reign.Propose(ctx, []byte("the last command"), 0) })
+	})
+	g.Machine("b").Kill()
+	g.Machine("c").Kill()
+	g.Sleep(3 * time.Second)
+	want, err := wal.Read(m.Disk)
+	for name, content := range m.Disk.Snapshot() {
+		if at := bytes.Index(content, []byte("the last command")); at >= 0 {
+			m.Disk.FlipBit(name, 8*at)
+		}
+	}
+	if damaged, _ := wal.Read(m.Disk); err != nil || !damaged.Torn {
+		t.Fatalf("the last frame was not damaged: %v", err)
+	}
+	node.Purge()
+	g.Sleep(time.Second)
+	if got, err := wal.Read(m.Disk); err != nil || got.Torn || got.Last() != want.Last() {
+		t.Errorf("the log ended at %v, and now holds %+v, with %v", want.Last(), got, err)
 	}
 }

@@ -45,6 +45,11 @@ func (m *manifest) needs(name string) bool {
 	return strings.HasPrefix(name, m.generation.prefix()) && name >= m.generation.segmentName(m.first)
 }
 
+// spurns reports whether a file is a segment that the log does not need.
+func (m *manifest) spurns(name string) bool {
+	return strings.HasPrefix(name, segmentPrefix) && !m.needs(name)
+}
+
 type storedTerm uint64
 
 func (t *storedTerm) Code(c *wire.Codec) { wire.Uint(c, t) }

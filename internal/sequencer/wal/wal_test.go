@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 
 	"keyferry.example/keyferry/internal/platform/durable"
@@ -114,4 +115,42 @@ func FuzzSegment(f *testing.F) {
 			t.Errorf("the entries have a gap: %v", log)
 		}
 	})
+}
+
+func TestAFailedStartLeavesNothingBehind(t *testing.T) {
+	log := &Log{entry(1, 1), run(1, 2, 200)}
+	for name, fail := range map[string]func(*sim.Disk, int){
+		"a full disk": func(disk *sim.Disk, room int) { disk.Fill(room / 2) },
+		"a crash":     func(disk *sim.Disk, _ int) { disk.FailFrom(sim.Write, 3) },
+	} {
+		disk, room := sim.NewDisk(1), 0
+		if err := errors.Join(NewWriter(disk).SetTerm(1), NewWriter(disk).Replace(log)); err != nil {
+			t.Fatal(err)
+		}
+		for _, content := range disk.Snapshot() {
+			room += len(content)
+		}
+		segments := func() (n int) {
+			for name := range disk.Snapshot() {
+				n += strings.Count(name, segmentPrefix)
+			}
+			return n
+		}
+		for range 4 {
+			fail(disk, room)
+			if NewWriter(disk).Replace(log) == nil {
+				t.Fatalf("%s did not stop the start", name)
+			}
+			disk.Mend()
+		}
+		if most := map[string]int{"a full disk": 2, "a crash": 4}[name]; segments() > most {
+			t.Errorf("after %s, four times over, there are %d segments", name, segments())
+		}
+		if err := NewWriter(disk).Rehearse(log); err != nil || segments() != 2 {
+			t.Errorf("a rehearsal left %d segments, with %v", segments(), err)
+		}
+		if got, err := Read(disk); err != nil || !reflect.DeepEqual(&got.Log, log) {
+			t.Errorf("after %s the log is changed, with %v", name, err)
+		}
+	}
 }

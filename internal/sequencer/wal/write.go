@@ -50,27 +50,46 @@ func (w *Writer) Replace(log *Log) error {
 	defer w.trimming.Unlock()
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.replace(log)
+	if err := w.draft(log); err != nil {
+		return errors.Join(err, w.discard())
+	}
+	return w.publish(&manifest{log.Snapshot, w.generation, 0})
 }
 
-// Rewrite copies the log to new files, which leaves behind every entry that a Trim has dropped.
-// It holds up Append meanwhile.
-func (w *Writer) Rewrite() error {
-	w.trimming.Lock()
-	defer w.trimming.Unlock()
+// Rehearse finds out whether the disk can take a log, and leaves the one on it as it is.
+// It may only come before the first Replace.
+func (w *Writer) Rehearse(log *Log) error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	contents, err := Read(w.disk)
-	if err != nil {
-		return err
-	}
-	return w.replace(&contents.Log)
+	return errors.Join(w.draft(log), w.discard())
 }
 
-func (w *Writer) replace(log *Log) error {
+// discard removes the segments of a generation that no manifest names.
+func (w *Writer) discard() error {
+	return errors.Join(w.closeSegment(), remove(w.disk, func(name string) bool { return strings.HasPrefix(name, w.generation.prefix()) }))
+}
+
+// tidy removes what an earlier process wrote and never published, or had yet to remove.
+// With a manifest that cannot be read, it cannot tell what that is.
+func (w *Writer) tidy() error {
+	var m manifest
+	if snapshotFile.Load(w.disk, &m) != nil {
+		return nil
+	}
+	if err := w.disk.Sync(); err != nil { // or a power cut could bring back the manifest before it
+		return err
+	}
+	return remove(w.disk, m.spurns)
+}
+
+// draft writes a log as a new generation.
+func (w *Writer) draft(log *Log) error {
 	var random [4]byte
 	rand.Read(random[:])
 	w.generation, w.segments = generation(binary.BigEndian.Uint32(random[:])), nil
+	if err := w.tidy(); err != nil {
+		return err
+	}
 	if err := w.startSegment(0); err != nil {
 		return err
 	}
@@ -78,10 +97,7 @@ func (w *Writer) replace(log *Log) error {
 		return err
 	}
 	// An empty segment follows, so that damage to the one big frame cannot pass for a torn tail.
-	if err := w.startSegment(1); err != nil {
-		return err
-	}
-	return w.publish(&manifest{log.Snapshot, w.generation, 0})
+	return w.startSegment(1)
 }
 
 // Append adds entries, each in place of any with the same or a higher index.
@@ -149,7 +165,7 @@ func (w *Writer) publish(m *manifest) error {
 		return err
 	}
 	w.base = m.snapshot.ID
-	return remove(w.disk, func(name string) bool { return strings.HasPrefix(name, segmentPrefix) && !m.needs(name) })
+	return remove(w.disk, m.spurns)
 }
 
 // Close releases the open segment.
@@ -160,10 +176,11 @@ func (w *Writer) Close() error {
 }
 
 func (w *Writer) closeSegment() error {
-	if w.file == nil {
+	file := w.file
+	if w.file = nil; file == nil {
 		return nil
 	}
-	return w.file.Close()
+	return file.Close()
 }
 
 // Exists reports whether the folder holds a log, sound or not.
