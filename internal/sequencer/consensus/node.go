@@ -148,7 +148,7 @@ func (n *Node[Result]) start(log *wal.Log) (err error) {
 		ID: n.id, Storage: n.storage, Applied: log.Snapshot.Index, Logger: newRaftLogger(n.env.Logger),
 		ElectionTick: electionTicks, HeartbeatTick: 1, CheckQuorum: true, PreVote: true,
 		AsyncStorageWrites: true, DisableProposalForwarding: true,
-		MaxSizePerMsg: 1 << 20, MaxCommittedSizePerReady: 64 << 20, MaxInflightMsgs: 1024, MaxInflightBytes: 8 << 20,
+		MaxSizePerMsg: 1 << 20, MaxCommittedSizePerReady: 64 << 20, MaxInflightMsgs: inflightMessages, MaxInflightBytes: inflightBytes,
 	})
 	return err
 }

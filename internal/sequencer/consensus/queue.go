@@ -8,16 +8,20 @@ import (
 )
 
 // queue passes items, in order, to one task that takes all that have gathered.
-// Raft's own flow control bounds it.
 type queue[T any] struct {
 	mu     sync.Mutex
 	items  []T
 	pushed host.Signal
 }
 
-func (q *queue[T]) push(items ...T) {
+func (q *queue[T]) push(item T) { q.pushIf(item, func([]T) bool { return true }) }
+
+// pushIf drops the item unless admit, which is shown those that wait, reports true.
+func (q *queue[T]) pushIf(item T, admit func(queued []T) bool) {
 	q.mu.Lock()
-	q.items = append(q.items, items...)
+	if admit(q.items) {
+		q.items = append(q.items, item)
+	}
 	q.mu.Unlock()
 	q.pushed.Fire()
 }

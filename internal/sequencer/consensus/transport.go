@@ -27,6 +27,10 @@ const (
 	callLimit = 500 * time.Millisecond
 	// timePerByte stretches the limit of a large call, for a link as slow as 4 MB/s.
 	timePerByte = 250 * time.Nanosecond
+	// longestCall is the limit for a peer that is heard to be taking the entries in.
+	longestCall = 30 * time.Second
+	// Raft sends a peer so much before it waits for an acknowledgement.
+	inflightBytes, inflightMessages = 8 << 20, 1024
 	// clockMemory is how long a peer's reading of its clock is used.
 	clockMemory = 2 * time.Second
 )
@@ -61,7 +65,7 @@ func (n *Node[Result]) send(messages []*pb.Message) {
 		var urgent []*pb.Message
 		for _, m := range messages {
 			if m.GetTo() == p.id && carriesEntries(m) {
-				p.entries.push(m)
+				p.entries.pushIf(m, func(queued []*pb.Message) bool { return hasRoom(queued, m) })
 			} else if m.GetTo() == p.id {
 				urgent = append(urgent, m)
 			}
@@ -72,7 +76,28 @@ func (n *Node[Result]) send(messages []*pb.Message) {
 	}
 }
 
+// hasRoom reports whether a message should join those that wait for a peer. Raft bounds what it sends to a peer
+// that keeps up. But it sends one that has fallen behind the same entries again for each heartbeat that it answers,
+// and every lease is a heartbeat. It repeats whatever is dropped here.
+func hasRoom(queued []*pb.Message, m *pb.Message) bool {
+	if m.GetType() == pb.MsgSnap { // Raft sends nothing more until it is told how that went
+		return true
+	}
+	bytes := 0
+	for _, q := range queued {
+		if len(m.GetEntries()) > 0 && len(q.GetEntries()) > 0 && q.GetTerm() == m.GetTerm() && q.GetIndex() == m.GetIndex() {
+			return false
+		}
+		for _, e := range q.GetEntries() {
+			bytes += len(e.GetData())
+		}
+	}
+	return bytes < 2*inflightBytes && len(queued) < 2*inflightMessages
+}
+
 func (n *Node[Result]) keepReplicating(ctx context.Context, p *peer) error {
+	// A call that was given up would stay in the connection's queue, ahead of its own repeat.
+	ctx = rpc.WhileHeard(ctx, longestCall)
 	return p.entries.serve(ctx, n.env.Host, func(messages []*pb.Message) error {
 		err := n.deliver(ctx, replicate, p, messages)
 		snapshot := slices.ContainsFunc(messages, func(m *pb.Message) bool { return m.GetType() == pb.MsgSnap })
