@@ -24,6 +24,8 @@ const (
 	termLeap   = 1000
 	retryPause = 100 * time.Millisecond
 	fetchLimit = 10 * time.Second
+	// leapPause comes before each leap. A leap deposes the leader, and a node may be restarting in a loop.
+	leapPause = 2 * time.Second
 )
 
 var errTooFew = errors.New("too few sequencers with a log have answered")
@@ -36,25 +38,46 @@ type standing struct {
 
 func (n *Node[Result]) recover(ctx context.Context) error {
 	const attemptsPerWarning = 50
-	var log *wal.Log
-	var term uint64
-	err := retry.Run(ctx, n.env.Host, retry.Policy{Pause: retryPause}, func(attempt int) (err error) {
-		log, term, err = n.consultPeers(ctx)
-		if err != nil && (attempt+1)%attemptsPerWarning == 0 {
-			n.env.Logger.Warn("still recovering", "cause", err)
+	consult := func(leap bool) (verdict, error) {
+		return retry.Do(ctx, n.env.Host, retry.Policy{Pause: retryPause}, func(attempt int) (verdict, error) {
+			v, err := n.consultPeers(ctx, leap)
+			if err != nil && (attempt+1)%attemptsPerWarning == 0 {
+				n.env.Logger.Warn("still recovering", "cause", err)
+			}
+			return v, err
+		})
+	}
+	v, err := consult(false)
+	if err == nil && !v.binding {
+		// A node that cannot start must find that out before it deposes anybody.
+		if err = n.wal.Rehearse(v.log); err == nil {
+			v, err = consult(true)
 		}
-		return err
-	})
+	}
 	if err != nil {
 		return err
 	}
-	return n.adopt(log, term)
+	return n.adopt(v.log, v.term)
 }
 
-// consultPeers returns a log and a term that honour every promise that this node has ever made.
-func (n *Node[Result]) consultPeers(ctx context.Context) (*wal.Log, uint64, error) {
+// verdict is the best log and the highest term among enough peers.
+type verdict struct {
+	log  *wal.Log
+	term uint64
+	// binding says that they honour every promise that this node has ever made. That takes every peer, or a leap.
+	binding bool
+}
+
+// consultPeers makes the peers leap if that is needed and allowed.
+func (n *Node[Result]) consultPeers(ctx context.Context, leap bool) (v verdict, err error) {
+	if leap {
+		if err := host.Sleep(ctx, n.env.Host, leapPause); err != nil {
+			return v, err
+		}
+	}
 	standings, err := n.surveyPeers(ctx, n.peers, 0)
-	if err == nil && len(standings) < len(n.peers) {
+	v.binding = leap || len(standings) == len(n.peers)
+	if err == nil && leap && len(standings) < len(n.peers) {
 		var reachable []*peer
 		for _, s := range standings {
 			reachable = append(reachable, s.peer)
@@ -62,14 +85,14 @@ func (n *Node[Result]) consultPeers(ctx context.Context) (*wal.Log, uint64, erro
 		standings, err = n.surveyPeers(ctx, reachable, n.highestTerm(standings)+termLeap)
 	}
 	if err != nil {
-		return nil, 0, err
+		return v, err
 	}
-	log := n.found
+	v.log, v.term = n.found, n.highestTerm(standings)
 	if len(standings) > 0 {
 		best := slices.MaxFunc(standings, func(a, b standing) int { return a.last.Compare(b.last) })
-		log, err = n.fetchLog(ctx, best)
+		v.log, err = n.fetchLog(ctx, best)
 	}
-	return log, n.highestTerm(standings), err
+	return v, err
 }
 
 func (n *Node[Result]) highestTerm(standings []standing) uint64 {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"keyferry.example/keyferry/api"
@@ -62,6 +63,9 @@ func (n *Node[Result]) raiseTerm(floor uint64) (running bool, err error) {
 		case !running:
 			err = n.saveTerm(floor)
 		case floor > n.raft.BasicStatus().GetTerm():
+			if leader := n.raft.BasicStatus().Lead; leader != raft.None { // it is deposed, so there is nobody to wait for
+				n.silence = silence{leader: leader, term: floor, ticks: electionTicks}
+			}
 			// Raft has no call for this, but takes the term of any message from a later one.
 			_ = n.raft.Step(&pb.Message{Type: pb.MsgAppResp.Enum(), From: new(n.id), Term: new(floor)})
 		}
