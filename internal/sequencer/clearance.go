@@ -5,12 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync/atomic"
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/host"
-	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt"
@@ -64,7 +62,10 @@ func (l *leader) ruleOutLaterHead(ctx context.Context) error {
 			return err
 		}
 	}
-	if l.machine.view().Sealed() || l.warm(ctx) { // nothing follows a final head
+	if l.machine.view().Sealed() { // nothing follows a final head
+		return nil
+	}
+	if l.running = l.warm(ctx); l.running {
 		return nil
 	}
 	if err := l.consultCells(ctx); err != nil {
@@ -96,14 +97,10 @@ func isMajority(part, whole int) bool { return 2*part > whole }
 // the sequencers lack. A later head would have needed the vote of one of them. A replica counts
 // only once it has earned its vote, which shows that its own disk has lost nothing.
 func (l *leader) consultCells(ctx context.Context) error {
-	cells := l.env.Log().VotingCells()
-	var replicas []*layout.Node
-	for _, cell := range cells {
-		replicas = append(replicas, cell.Replicas...)
-	}
+	log := l.env.Log()
+	replicas := votingReplicas(log)
 	states, silence := askAll(ctx, l.env.Host, l.env.Net, protocol.ReplicaStatus, replicas, askLimit)
 	now := l.machine.view()
-	agreeing := make([]int, now.Bits.All().Len()) // cells, by partition
 	for i, state := range states {
 		if state == nil {
 			continue
@@ -111,13 +108,11 @@ func (l *leader) consultCells(ctx context.Context) error {
 		if err := l.hear(ctx, replicas[i].Name, &protocol.WitnessState{Head: state.Head}); err != nil {
 			return err
 		}
-		if state.Voting && state.Within(now.Frontier.Size, now.Last().Chain()) {
-			for p := replicas[i].Partitions.First; p < replicas[i].Partitions.End; p++ {
-				agreeing[p]++
-			}
-		}
 	}
-	if isMajority(slices.Min(agreeing), len(cells)) {
+	agrees := func(i int) bool {
+		return states[i] != nil && states[i].Voting && states[i].Within(now.Frontier.Size, now.Last().Chain())
+	}
+	if inMostCells(log, replicas, agrees) {
 		return nil
 	}
 	return fmt.Errorf("too few voting cells have confirmed where the log ends: %w", cmp.Or(silence, errUnsettled))

@@ -13,15 +13,55 @@ var errFewClocks = errors.New("a majority of the sequencers' clocks have yet to 
 // agreedTime returns the median of the sequencers' clocks, so that one wrong clock cannot move it.
 // Between two clocks that disagree it stays nearest to expected, the time that follows from the
 // last timestamp. That is never ahead, and a timestamp that is behind can be made up for.
-func agreedTime(clocks []time.Time, sequencers int, expected time.Time) (kt.Timestamp, error) {
+func agreedTime(clocks []time.Time, sequencers int, expected time.Time) (time.Time, error) {
 	if 2*len(clocks) <= sequencers {
-		return 0, errFewClocks
+		return time.Time{}, errFewClocks
 	}
-	if len(clocks)%2 == 0 {
+	if clocks = slices.Clone(clocks); len(clocks)%2 == 0 {
 		clocks = append(clocks, expected)
 	}
 	slices.SortFunc(clocks, time.Time.Compare)
-	return kt.Timestamp(max(clocks[len(clocks)/2].UnixMilli(), 0)), nil
+	return clocks[len(clocks)/2], nil
+}
+
+// leapWait is how long every clock must be far ahead of a running log, before the log believes them.
+const leapWait = time.Minute
+
+// timestamp returns the time of the epoch that ends now.
+func (l *leader) timestamp(now *view, uptime time.Duration) (kt.Timestamp, error) {
+	clocks, expected := l.node.Clocks(), time.UnixMilli(int64(now.Last().Timestamp)).Add(uptime-l.ended)
+	agreed, err := agreedTime(clocks, len(l.env.Log().Sequencers), expected)
+	if err == nil && (l.running || now.warm) {
+		// The last epoch may have been committed long after it was dated, if an outage came between.
+		byUptime := slices.MaxFunc([]time.Time{expected, now.booted[0].Add(uptime), now.booted[1].Add(uptime)}, time.Time.Compare)
+		agreed = l.resistLeap(agreed, byUptime, clocks, uptime)
+	}
+	return kt.Timestamp(max(agreed.UnixMilli(), 0)), err
+}
+
+// resistLeap keeps a running log from a time that is far ahead of the one that its uptime gives. Phones would refuse
+// the log until they had caught up with it, and a timestamp cannot be taken back. So one clock that has kept
+// step outweighs the rest. If none has, the log is more likely to be behind, as after its machines were frozen.
+func (l *leader) resistLeap(agreed, byUptime time.Time, clocks []time.Time, uptime time.Duration) time.Time {
+	slack := max(l.config.MaxAhead/4, time.Second)
+	if agreed.Sub(byUptime) <= slack {
+		l.leapDue = 0
+		return agreed
+	}
+	if l.leapDue == 0 {
+		l.env.Logger.Warn("most sequencers' clocks are far ahead of the log's time, which does not follow them yet", "by", agreed.Sub(byUptime))
+	}
+	steady := slices.IndexFunc(clocks, func(c time.Time) bool { return c.Sub(byUptime).Abs() <= slack })
+	if l.leapDue == 0 || steady >= 0 {
+		l.leapDue = uptime + leapWait
+	}
+	switch {
+	case steady >= 0:
+		return clocks[steady]
+	case uptime < l.leapDue:
+		return byUptime
+	}
+	return agreed
 }
 
 // untilPhase returns how long after an epoch's timestamp the next should end, in the log with that

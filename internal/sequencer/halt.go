@@ -9,6 +9,7 @@ import (
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/sequencer/state"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
@@ -25,6 +26,9 @@ func (l *leader) report(ctx context.Context, head *kt.SignedRoot) (*rpc.None, er
 	if err := l.config.VerifyHead(*head); err != nil {
 		return nil, api.Errorf(api.Invalid, "this log did not sign that head")
 	}
+	if awaited, err := l.foretell(ctx, head); awaited || err != nil {
+		return &rpc.None{}, err
+	}
 	ruled, err := l.judge(ctx, *head)
 	if err != nil || ruled {
 		return &rpc.None{}, err
@@ -34,6 +38,30 @@ func (l *leader) report(ctx context.Context, head *kt.SignedRoot) (*rpc.None, er
 		return nil, l.halt(ctx, "the log's heads do not extend a signed head of size %d", head.Size)
 	}
 	return &rpc.None{}, nil
+}
+
+// foretell keeps a head of the epoch that a log awaits one for at a cold start, and reports whether it is one.
+// Reseeded sequencers start from the replicas, and a lookup server or a phone may have had the next head
+// before those did. The log then signs that very head, or none.
+func (l *leader) foretell(ctx context.Context, head *kt.SignedRoot) (awaited bool, err error) {
+	if now := l.machine.view(); now.warm || !now.Awaits(head.Size) {
+		return false, nil
+	}
+	if other := l.foretold.Swap(head); other != nil && other.Root != head.Root {
+		return true, l.halt(ctx, "two heads of size %d were signed", head.Size)
+	}
+	now, err := l.current(ctx) // if the head has come meanwhile, this one is judged like any other
+	return err == nil && now.Awaits(head.Size), err
+}
+
+// checkForetold halts the log unless some states give the pending epoch the head that was foretold, if any was.
+func (l *leader) checkForetold(ctx context.Context, now *view, states []epoch.State) error {
+	if signed := l.foretold.Load(); signed != nil && now.Awaits(signed.Size) {
+		if next, _ := now.NextHead(states); next.Root != signed.Root {
+			return l.halt(ctx, "a head of size %d was signed that is not the one that the cells vote for", signed.Size)
+		}
+	}
+	return nil
 }
 
 func (l *leader) reportFork(ctx context.Context, seen *protocol.WitnessState) (*rpc.None, error) {

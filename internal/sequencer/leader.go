@@ -10,6 +10,7 @@ import (
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/sequencer/consensus"
 	"keyferry.example/keyferry/internal/sequencer/state"
+	"keyferry.example/keyferry/kt"
 )
 
 const (
@@ -31,10 +32,14 @@ type leader struct {
 	tally     tally
 	holds     holds
 	padTo     atomic.Uint64 // the size that the operator wants reached before the seal
+	// foretold is a signed head that was shown to this leader while it awaited the head of that size.
+	foretold atomic.Pointer[kt.SignedRoot]
 
 	// Only the task that leads uses the rest.
-	due   time.Duration // the uptime at which the open epoch is to end
-	ended time.Duration // the uptime at which this leader last ended one, or took office
+	due     time.Duration // the uptime at which the open epoch is to end
+	ended   time.Duration // the uptime at which this leader last ended one, or took office
+	running bool          // the log did not start cold with this leader
+	leapDue time.Duration // the uptime from which it follows clocks that are far ahead, or zero if they are not
 }
 
 // lead turns out epochs and their heads until ctx ends, or the log is sealed or halted.
@@ -84,8 +89,7 @@ func (l *leader) endEpoch(ctx context.Context) error {
 		return err
 	}
 	log, now, uptime := l.env.Log(), l.machine.view(), h.Uptime()
-	expected := time.UnixMilli(int64(now.Last().Timestamp)).Add(uptime - l.ended)
-	timestamp, err := agreedTime(l.node.Clocks(), len(log.Sequencers), expected)
+	timestamp, err := l.timestamp(now, uptime)
 	if err != nil {
 		return err
 	}
@@ -110,7 +114,13 @@ func (l *leader) commitRoots(ctx context.Context, now *view) error {
 	if err := l.tally.cast.Until(ctx, l.env.Host, time.Second, agreed); err != nil {
 		return err
 	}
+	if err := l.checkForetold(ctx, now, roots.States); err != nil {
+		return err
+	}
 	if _, err := l.propose(ctx, roots); err != nil {
+		return err
+	}
+	if err := l.checkForetold(ctx, now, roots.States); err != nil { // one may have been shown meanwhile
 		return err
 	}
 	took := l.env.Host.Uptime() - l.ended

@@ -3,6 +3,7 @@ package sequencer
 import (
 	"fmt"
 	"sync/atomic"
+	"time"
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/platform/wire"
@@ -33,6 +34,9 @@ type view struct {
 	// warm says that a leader has ended an epoch since this node started. That leader had been
 	// cleared by the witnesses, or by a majority that was warm already.
 	warm bool
+	// booted is the log's time at this node's uptime of zero, going by each of the last two epochs. One that
+	// came from a disk or a snapshot gives none.
+	booted [2]time.Time
 }
 
 // refusal returns the answer of a halted log, or nil.
@@ -81,7 +85,7 @@ func (m *machine) Apply(at consensus.Entry, encoded []byte) (state.Outcome, erro
 		return state.Outcome{}, err
 	}
 	outcome, before := m.state.Apply(command), m.view()
-	after := &view{m.state.Snapshot, m.state.Halted, before.openBytes + len(encoded), before.warm}
+	after := &view{m.state.Snapshot, m.state.Halted, before.openBytes + len(encoded), before.warm, before.booted}
 	if after.halted != before.halted {
 		m.env.Logger.Error("the log has halted for good", "reason", after.halted)
 	}
@@ -89,6 +93,9 @@ func (m *machine) Apply(at consensus.Entry, encoded []byte) (state.Outcome, erro
 	switch {
 	case outcome.Epoch != nil:
 		after.openBytes, after.warm = 0, before.warm || at.Fresh
+		if at.Fresh {
+			after.booted = [2]time.Time{before.booted[1], time.UnixMilli(int64(outcome.Epoch.Timestamp)).Add(-m.env.Host.Uptime())}
+		}
 		m.latest.Store(after)
 		m.feed.addEpoch(m.encoder.finish(outcome.Epoch), before.openBytes, &checkpoint{at.ID, after.Snapshot})
 		m.noteMove()

@@ -3,6 +3,7 @@ package sequencer
 import (
 	"context"
 
+	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/sequencer/state"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
@@ -49,6 +50,9 @@ func (l *leader) lease(ctx context.Context, _ *rpc.None) (*protocol.Promise, err
 	now, err := l.current(ctx)
 	if err != nil {
 		return nil, err
+	}
+	if now.Pending != nil && !now.warm { // if the log was reseeded, a phone may hold that head, and tombstones in it
+		return nil, api.Errorf(api.Unavailable, "the sequencers have yet to learn their latest head from the cells")
 	}
 	// A longer lease in the layout counts once it is committed, and so known to every later leader.
 	promise := &protocol.Promise{

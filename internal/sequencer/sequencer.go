@@ -14,6 +14,7 @@ import (
 
 	"keyferry.example/keyferry/internal/audit"
 	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/platform/wire"
 	"keyferry.example/keyferry/internal/role"
 	"keyferry.example/keyferry/internal/sequencer/consensus"
@@ -31,13 +32,14 @@ type Signer interface {
 }
 
 type sequencer struct {
-	env     *role.Env
-	config  *kt.Configuration
-	machine *machine
-	node    *consensus.Node[state.Outcome]
-	auditor *audit.Auditor
-	metrics metrics
-	leading atomic.Pointer[leader] // nil unless this sequencer leads
+	env      *role.Env
+	config   *kt.Configuration
+	machine  *machine
+	node     *consensus.Node[state.Outcome]
+	auditor  *audit.Auditor
+	metrics  metrics
+	contacts contacts
+	leading  atomic.Pointer[leader] // nil unless this sequencer leads
 
 	allOutlastRest atomic.Bool // see watchReleases
 }
@@ -52,7 +54,7 @@ func Run(ctx context.Context, env *role.Env, signer Signer) error {
 	s.observe()
 	s.handle()
 	replicate := func(ctx context.Context) error { return s.node.Run(ctx, s.lead) }
-	if err := host.All(ctx, env.Host, replicate, s.keepTrimming, s.watchReleases); ctx.Err() == nil {
+	if err := host.All(ctx, env.Host, replicate, s.keepTrimming, s.watchReleases, s.watchReach); ctx.Err() == nil {
 		return err
 	}
 	return nil
@@ -85,7 +87,11 @@ func (s *sequencer) handle() {
 	whileLeading(s, protocol.Vouch, (*leader).vouch)
 	whileLeading(s, protocol.Steer, (*leader).steer)
 	whileLeading(s, protocol.Sweep, (*leader).sweep)
-	whileLeading(s, protocol.Lease, (*leader).lease)
+	protocol.Lease.HandleFrom(s.env.Mux, func(ctx context.Context, caller layout.Identity, q *rpc.None) (*protocol.Promise, error) {
+		s.contacts.note(caller, s.env.Host.Uptime())
+		return asLeader(ctx, s, (*leader).lease, q)
+	})
+	reachCall.Handle(s.env.Mux, func(ctx context.Context, _ *rpc.None) (*reach, error) { return &reach{s.inTouch(ctx)}, nil })
 }
 
 func whileLeading[Q, A any](s *sequencer, m rpc.Method[Q, A], serve func(*leader, context.Context, *Q) (*A, error)) {

@@ -91,6 +91,7 @@ func (s *sequencer) admitVote(ctx context.Context, caller layout.Identity, b *pr
 	if !slices.ContainsFunc(cell.Replicas, func(n *layout.Node) bool { return n.Identity == caller && n.Partitions.Covers(b.Range) }) {
 		return nil, api.Errorf(api.Forbidden, "%s does not hold those partitions for cell %q in this sequencer's layout", caller.Name, b.Cell)
 	}
+	s.contacts.note(caller, s.env.Host.Uptime())
 	return asLeader(ctx, s, (*leader).vote, b)
 }
 

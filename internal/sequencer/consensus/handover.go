@@ -13,25 +13,34 @@ import (
 var HandOver = rpc.Method[rpc.None, rpc.None]{Name: "raft-hand-over"}
 
 func (n *Node[Result]) handOver(ctx context.Context, _ *rpc.None) (*rpc.None, error) {
+	return &rpc.None{}, n.handOverAmong(ctx, n.peers)
+}
+
+// HandOverTo is HandOver to the best of some followers.
+func (n *Node[Result]) HandOverTo(ctx context.Context, names []string) error {
+	return n.handOverAmong(ctx, slices.DeleteFunc(slices.Clone(n.peers), func(p *peer) bool { return !slices.Contains(names, p.name) }))
+}
+
+func (n *Node[Result]) handOverAmong(ctx context.Context, peers []*peer) error {
 	var heir *peer
 	n.drive(func() {
-		if n.reign != nil && len(n.peers) > 0 {
-			heir = n.bestFollower()
+		if n.reign != nil && len(peers) > 0 {
+			heir = n.bestFollower(peers)
 			n.raft.TransferLeader(heir.id)
 		}
 	})
 	if heir == nil {
-		return &rpc.None{}, nil
+		return nil
 	}
 	// Raft gives a transfer up after one election timeout.
-	return &rpc.None{}, n.changed.Until(ctx, n.env.Host, electionTicks*tick, func() bool { return n.Status().Leader == heir.name })
+	return n.changed.Until(ctx, n.env.Host, electionTicks*tick, func() bool { return n.Status().Leader == heir.name })
 }
 
 // bestFollower returns the one with the longest log. Of equals it takes the one heard from last,
 // since another may just have stopped. The caller holds mu.
-func (n *Node[Result]) bestFollower() *peer {
+func (n *Node[Result]) bestFollower(among []*peer) *peer {
 	progress := n.raft.Status().Progress
-	return slices.MaxFunc(n.peers, func(a, b *peer) int {
+	return slices.MaxFunc(among, func(a, b *peer) int {
 		return cmp.Or(cmp.Compare(progress[a.id].Match, progress[b.id].Match), cmp.Compare(a.heard, b.heard))
 	})
 }

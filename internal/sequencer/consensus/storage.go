@@ -112,7 +112,7 @@ func (n *Node[Result]) yieldIfStalled() {
 		return
 	}
 	progress := n.raft.Status().Progress
-	if heir := n.bestFollower(); progress[heir.id].Match > progress[n.id].Match {
+	if heir := n.bestFollower(n.peers); progress[heir.id].Match > progress[n.id].Match {
 		n.raft.TransferLeader(heir.id)
 	}
 }

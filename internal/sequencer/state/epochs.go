@@ -77,11 +77,17 @@ func (m *Roots) apply(s *State) Outcome {
 	if s.Pending == nil || m.Chain != s.Pending.Chain() || len(m.States) != s.Bits.All().Len() {
 		return refuse(api.Invalid, "those roots are not of the epoch that awaits its head")
 	}
-	head := &epoch.Head{Header: *s.Pending, States: m.States}
-	s.Frontier.Append(kt.LogEntry{Timestamp: head.Timestamp, PrefixRoot: head.Top().Root()})
-	head.Root = s.Frontier.Root()
-	s.Head, s.Pending, s.roots = head, nil, shift(s.roots, head.Root, rememberedRoots)
+	head, frontier := s.NextHead(m.States)
+	s.Head, s.Frontier, s.Pending, s.roots = head, frontier, nil, shift(s.roots, head.Root, rememberedRoots)
 	return Outcome{Head: head}
+}
+
+// NextHead returns the head that the pending epoch would have with some states, and the log's frontier then.
+func (s *Snapshot) NextHead(states []epoch.State) (*epoch.Head, kt.LogFrontier) {
+	head, frontier := &epoch.Head{Header: *s.Pending, States: states}, s.Frontier
+	frontier.Append(kt.LogEntry{Timestamp: head.Timestamp, PrefixRoot: head.Top().Root()})
+	head.Root = frontier.Root()
+	return head, frontier
 }
 
 // Halt stops the log for good.

@@ -150,6 +150,9 @@ func (s *Snapshot) Move() protocol.Move {
 	return move
 }
 
+// Awaits reports whether a head of some size would be that of the epoch which has ended and has none.
+func (s *Snapshot) Awaits(size kt.Size) bool { return s.Pending != nil && size == s.Frontier.Size+1 }
+
 // Judge reports whether the log lacks or contradicts a head. It cannot rule on an old one.
 func (s *Snapshot) Judge(head kt.SignedRoot) (foreign, ruled bool) {
 	if head.Size > s.Frontier.Size {

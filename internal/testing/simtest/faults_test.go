@@ -34,6 +34,7 @@ var diskSparing = []fault{
 	{"mute", func(n *nemesis, m *sim.Machine) func() { return n.cut(m, true, false) }},
 	{"deaf", func(n *nemesis, m *sim.Machine) func() { return n.cut(m, false, true) }},
 	{"cut off from its kind", (*nemesis).cutFromKind},
+	{"cut off from all but its kind", (*nemesis).cutFromOthers},
 	{"strand a replica", (*nemesis).strand},
 	{"power cut between writes", (*nemesis).cutPowerBetweenWrites},
 	{"fault at a message", (*nemesis).strikeAtMessage},
@@ -115,6 +116,12 @@ func (n *nemesis) cut(m *sim.Machine, out, in bool) func() {
 			n.Net.Mend(other, m)
 		}
 	}
+}
+
+// cutFromOthers leaves a leader, say, in touch with the other sequencers but with no replica.
+func (n *nemesis) cutFromOthers(m *sim.Machine) func() {
+	n.Net.Partition([]*sim.Machine{m}, slices.DeleteFunc(n.all(), func(other *sim.Machine) bool { return other.Role == m.Role }))
+	return n.cut(m, false, false)
 }
 
 // cutFromKind leaves a leader, say, in touch with replicas but with no other sequencer.

@@ -1,0 +1,112 @@
+package sequencer
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/transport/protocol"
+	"keyferry.example/keyferry/internal/transport/rpc"
+	"keyferry.example/keyferry/kt"
+)
+
+// Raft keeps a leader for as long as the other sequencers hear it, though the cells may not. A replica that cannot
+// reach the leader takes its vote, or its wish for a lease, to the next sequencer. So a follower can tell that
+// it would do better.
+
+const (
+	// contactMemory covers a replica's round of five sequencers, of which three are silent.
+	contactMemory = 2500 * time.Millisecond
+	// stuckAfter is longer, so that what a follower heard while it led does not count.
+	stuckAfter, reachPause = 3 * time.Second, 500 * time.Millisecond
+)
+
+// reachCall asks a sequencer whether it is in touch with enough cells to lead.
+var reachCall = rpc.Method[rpc.None, reach]{Name: "sequencer-reach", Callers: []layout.Role{layout.Sequencer}}
+
+type reach struct {
+	InTouch bool `json:"in_touch"`
+}
+
+// contacts is when each replica last called with something for the leader.
+type contacts struct{ uptimes sync.Map }
+
+func (c *contacts) note(caller layout.Identity, now time.Duration) {
+	if caller.Role == layout.Replica {
+		c.uptimes.Store(caller.Name, now)
+	}
+}
+
+func (c *contacts) recent(replica string, now time.Duration) bool {
+	last, heard := c.uptimes.Load(replica)
+	return heard && now-last.(time.Duration) < contactMemory
+}
+
+// inTouch reports whether, for every partition, most voting cells have lately called this sequencer, and answer its calls.
+func (s *sequencer) inTouch(ctx context.Context) bool {
+	log, now := s.env.Log(), s.env.Host.Uptime()
+	callers := slices.DeleteFunc(votingReplicas(log), func(n *layout.Node) bool { return !s.contacts.recent(n.Name, now) })
+	states, _ := askAll(ctx, s.env.Host, s.env.Net, protocol.ReplicaStatus, callers, askLimit) // a silent one stays nil
+	return inMostCells(log, callers, func(i int) bool { return states[i] != nil })
+}
+
+func votingReplicas(log *layout.Log) (replicas []*layout.Node) {
+	for _, cell := range log.VotingCells() {
+		replicas = append(replicas, cell.Replicas...)
+	}
+	return replicas
+}
+
+// inMostCells reports whether, for every partition, the voting replicas that count are in a majority of the cells.
+func inMostCells(log *layout.Log, replicas []*layout.Node, counts func(i int) bool) bool {
+	cells := make([]int, log.PartitionBits.All().Len()) // by partition
+	for i, replica := range replicas {
+		for p := replica.Partitions.First; p < replica.Partitions.End && counts(i); p++ {
+			cells[p]++
+		}
+	}
+	return isMajority(slices.Min(cells), len(log.VotingCells()))
+}
+
+// watchReach has a leader that waits for the cells in vain hand over to a follower that is in touch with them.
+func (s *sequencer) watchReach(ctx context.Context) error {
+	type wait struct {
+		leader *leader
+		size   kt.Size
+	}
+	var (
+		last  wait
+		since time.Duration
+	)
+	for host.Sleep(ctx, s.env.Host, reachPause) == nil {
+		l, now, uptime := s.leading.Load(), s.machine.view(), s.env.Host.Uptime()
+		waits := l != nil && now.halted == "" && !now.Sealed() && (now.Pending != nil || !l.clearance.granted.Load())
+		switch this := (wait{l, now.Frontier.Size}); {
+		case !waits:
+			last = wait{}
+		case this != last:
+			last, since = this, uptime
+		case uptime-since >= stuckAfter && !s.inTouch(ctx):
+			s.yieldToFitter(ctx)
+		}
+	}
+	return ctx.Err()
+}
+
+func (s *sequencer) yieldToFitter(ctx context.Context) {
+	followers := slices.DeleteFunc(slices.Clone(s.env.Log().Sequencers), func(n *layout.Node) bool { return n.Name == s.env.Self.Name })
+	answers, _ := askAll(ctx, s.env.Host, s.env.Net, reachCall, followers, 2*askLimit) // a silent one stays nil
+	var fit []string
+	for i, answer := range answers {
+		if answer != nil && answer.InTouch {
+			fit = append(fit, followers[i].Name)
+		}
+	}
+	if len(fit) > 0 {
+		s.env.Logger.Warn("handing over, since the cells are in touch with other sequencers and not with this one", "peers", fit)
+		_ = s.node.HandOverTo(ctx, fit) // the next round tries again
+	}
+}
