@@ -15,6 +15,8 @@ type Disk interface {
 	List() ([]string, error)
 	// Sync makes every earlier Create, Rename and Remove durable.
 	Sync() error
+	// Free returns how many more bytes may be written.
+	Free() (int64, error)
 }
 
 // File is an open file. It stays usable after it is renamed or removed.

@@ -103,6 +103,15 @@ func (d Dir) Sync() error {
 	return errors.Join(f.Sync(), f.Close())
 }
 
+// Free implements Disk.
+func (d Dir) Free() (int64, error) {
+	var info unix.Statfs_t
+	if err := unix.Statfs(string(d), &info); err != nil {
+		return 0, &os.PathError{Op: "statfs", Path: string(d), Err: err}
+	}
+	return int64(info.Bavail) * int64(info.Bsize), nil //nolint:unconvert // the fields' types differ between systems
+}
+
 type osFile struct {
 	*os.File
 	mu    sync.Mutex

@@ -160,6 +160,15 @@ func (m *mount) Sync() error {
 	})
 }
 
+// Free implements host.Disk.
+func (m *mount) Free() (free int64, err error) {
+	err = m.do(Read, ".", func() error {
+		free = int64(m.disk.free())
+		return nil
+	})
+	return free, err
+}
+
 func (m *mount) closeFiles() {
 	for _, f := range slices.Clone(m.files) {
 		_ = f.Close() // fails only if the file is closed, and none of these is

@@ -83,18 +83,14 @@ func FinishBuild(disk host.Disk, config Config, head *epoch.Head) error {
 	if err := refuseStore(disk); err != nil {
 		return err
 	}
-	return finishBuild(host.OS{}, disk, config, head)
-}
-
-func finishBuild(h host.Host, disk host.Disk, config Config, head *epoch.Head) error {
-	if err := journal.Start(disk, head); err != nil {
+	if err := journal.Restart(disk, head, nil); err != nil {
 		return err
 	}
 	names, err := ownFiles(disk)
 	if err != nil {
 		return err
 	}
-	s, err := load(h, disk, config, names, false)
+	s, err := load(host.OS{}, disk, config, names, false)
 	if err != nil {
 		return err
 	}

@@ -13,6 +13,7 @@ import (
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/role"
 	"keyferry.example/keyferry/internal/sim"
+	"keyferry.example/keyferry/internal/transport/retry"
 	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt"
 )
@@ -38,6 +39,21 @@ func (m *model) startDonors(t *testing.T, w *sim.World, n int, size kt.Size, bud
 	return nodes
 }
 
+// clone repairs a folder, with a few attempts for a network that loses calls.
+func clone(t *testing.T, w *sim.World, net rpc.Network, disk host.Disk, config Config, donors []*layout.Node) error {
+	s, err := OpenSalvage(w.Operator.Host, disk, config)
+	if err != nil {
+		return err
+	}
+	policy := retry.Policy{Attempts: 8, If: func(err error) bool { return !errors.Is(err, ErrUnusable) }}
+	err = retry.Run(t.Context(), w.Operator.Host, policy, func(int) error { return s.Repair(t.Context(), config, sourcesOf(net, donors)) })
+	return errors.Join(err, s.Close())
+}
+
+func sourcesOf(net rpc.Network, donors []*layout.Node) Sources {
+	return Sources{Net: net, Replicas: donors, Cell: &layout.Cell{Replicas: donors}, VerifyHead: func(kt.SignedRoot) error { return nil }}
+}
+
 func TestCloneFromARunningCellThatIsCutDifferently(t *testing.T) {
 	m := newModel(30, 3).grow(90, 8)
 	for seed := range uint64(6) {
@@ -46,7 +62,7 @@ func TestCloneFromARunningCellThatIsCutDifferently(t *testing.T) {
 			donors := m.startDonors(t, w, 3, 30, 8<<10<<(2*seed))
 			w.Net.Loss, w.Net.Straggle = 0.1, 0.1
 			config := Config{Bits: m.bits, Range: epoch.Range{First: 1, End: 7}, Budget: 16 << 10, Workers: 2}
-			must(t, Clone(t.Context(), w.Operator.Host, w.Operator.Net, disk, config, donors))
+			must(t, clone(t, w, w.Operator.Net, disk, config, donors))
 			disk.PowerCut()
 			must(t, second(Check(host.OS{}, disk, 1)))
 			s := open(t, disk, config)
@@ -73,7 +89,7 @@ func TestDonorsKeepTheirJournalsForASlowClone(t *testing.T) {
 	m := newModel(32, 1).grow(60, 8)
 	w, disk := sim.New(t, 1), sim.NewDisk(1)
 	donors := m.startDonors(t, w, 2, 10, 8<<10)
-	must(t, Clone(t.Context(), w.Operator.Host, slowNetwork{w.Operator}, disk, m.config(0), donors))
+	must(t, clone(t, w, slowNetwork{w.Operator}, disk, m.config(0), donors))
 	must(t, m.compare(t, open(t, disk, m.config(0)), 2))
 }
 
@@ -108,9 +124,9 @@ func TestCloneSurvivesAPowerCutAnywhere(t *testing.T) {
 	donors := m.startDonors(t, w, 2, m.size(), config.Budget/2)
 	for n, cut := 0, true; cut; n++ {
 		disk := sim.NewDisk(uint64(n))
-		clone := func() error { return Clone(t.Context(), w.Operator.Host, w.Operator.Net, disk, config, donors) }
+		attempt := func() error { return clone(t, w, w.Operator.Net, disk, config, donors) }
 		disk.FailFrom(sim.Write|sim.Sync, n)
-		if err := clone(); (err != nil) != disk.Struck() {
+		if err := attempt(); (err != nil) != disk.Struck() {
 			t.Fatalf("operation %d: %v", n, err)
 		}
 		cut = disk.Struck()
@@ -120,7 +136,7 @@ func TestCloneSurvivesAPowerCutAnywhere(t *testing.T) {
 			if err != nil {
 				want(t, err, ErrDamaged)
 			}
-			must(t, errors.Join(Wipe(disk), clone()))
+			must(t, attempt())
 		}
 		s := open(t, disk, config)
 		if must(t, m.compare(t, s, 0)); s.Cursor().Heads != m.size() {
@@ -134,7 +150,7 @@ func TestCloneNeedsEveryPartition(t *testing.T) {
 	w := sim.New(t, 1)
 	donors := m.startDonors(t, w, 2, m.size(), 0)
 	for _, sources := range [][]*layout.Node{nil, donors[:1], donors[1:]} {
-		if Clone(t.Context(), w.Operator.Host, w.Operator.Net, sim.NewDisk(1), config, sources) == nil {
+		if clone(t, w, w.Operator.Net, sim.NewDisk(1), config, sources) == nil {
 			t.Fatalf("copied from %v", layout.Names(sources))
 		}
 	}
@@ -180,7 +196,11 @@ func TestAWrongCopyWithRightChecksumsIsRefused(t *testing.T) {
 				ServeClones(env.Mux, func() *Store { return s })
 				return env.Host.Wait(ctx, nil, host.Forever)
 			})
-			want(t, Clone(t.Context(), w.Operator.Host, w.Operator.Net, sim.NewDisk(1), config, []*layout.Node{node}), ErrDamaged)
+			disk := sim.NewDisk(1)
+			wantWait(t, clone(t, w, w.Operator.Net, disk, config, []*layout.Node{node}), "sound copy of partition 0")
+			if left := disk.Snapshot(); len(left) > 0 {
+				t.Fatalf("it kept %d files", len(left))
+			}
 		})
 	}
 }

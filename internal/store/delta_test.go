@@ -239,7 +239,7 @@ func TestCloneOfLayersThatAMergeReplacesMeanwhile(t *testing.T) {
 				must(t, errors.Join(m.feed(s, 28), mergeAt(s, attempt%4), m.feed(s, 29)))
 			}
 		}}
-		must(t, Clone(t.Context(), w.Operator.Host, net, disk, m.config(0), []*layout.Node{donor}))
+		must(t, clone(t, w, net, disk, m.config(0), []*layout.Node{donor}))
 		must(t, second(Check(host.OS{}, disk, 1)))
 		copied := open(t, disk, m.config(0))
 		must(t, errors.Join(m.feed(copied, m.size()), m.compare(t, copied, 2)))

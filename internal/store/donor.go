@@ -13,10 +13,11 @@ import (
 	"keyferry.example/keyferry/kt"
 )
 
-// The calls by which one replica copies from another. Each has the donor keep its journal whole
-// for a while, so a donor holds no state for a copy beyond that one deadline.
+// The calls by which one replica copies from another. A donor holds no state for a copy but one
+// deadline, until which it keeps its journal. An offer renews that.
 var (
 	replicas    = []layout.Role{layout.Replica}
+	stockCall   = rpc.Method[rpc.None, stock]{Name: "clone-stock", Callers: replicas}
 	offerCall   = rpc.Method[rpc.None, offer]{Name: "clone-offer", Callers: replicas}
 	layerCall   = rpc.Method[layerRequest, layerPart]{Name: "clone-layer", Callers: replicas}
 	entriesCall = rpc.Method[entriesRequest, entries]{Name: "clone-entries", Callers: []layout.Role{layout.Replica, layout.Lookup}}
@@ -100,32 +101,80 @@ func (q *feedRequest) Code(c *wire.Codec) {
 	q.part.Code(c)
 }
 
+// donor is an open store or a salvage.
+type donor interface {
+	stock() *stock
+	layerPart(*layerRequest) (*layerPart, error)
+	// entries may return only the first of those asked for.
+	entries(*entriesRequest) (*entries, error)
+	// feed starts later than it is asked to, if the journal lacks that part.
+	feed(*feedRequest) (*epoch.Feed, error)
+}
+
+var errNoStock = api.Errorf(api.Unavailable, "this replica has nothing to copy")
+
 // ServeClones lets other replicas copy whichever store current returns. That may be nil.
 func ServeClones(mux *rpc.Mux, current func() *Store) {
+	ServeDonor(mux, current, func() *Salvage { return nil })
+}
+
+// ServeDonor is ServeClones for a replica that has a salvage while it has no store.
+func ServeDonor(mux *rpc.Mux, current func() *Store, salvage func() *Salvage) {
+	either := func() donor {
+		if s := current(); s != nil && s.Head() != nil {
+			return s
+		}
+		if s := salvage(); s != nil {
+			return s
+		}
+		return nil
+	}
 	Donate(mux, current, offerCall, (*Store).offer)
-	Donate(mux, current, layerCall, (*Store).layerPart)
-	Donate(mux, current, entriesCall, (*Store).entries)
-	Donate(mux, current, feedCall, func(s *Store, q *feedRequest) (*epoch.Feed, error) {
-		feed, err := s.ReadFeed(q.after, q.part)
-		return &feed, err
+	give(mux, either, stockCall, func(d donor, _ *rpc.None) (*stock, error) { return d.stock(), nil })
+	give(mux, either, layerCall, donor.layerPart)
+	give(mux, either, entriesCall, donor.entries)
+	give(mux, either, feedCall, donor.feed)
+}
+
+func give[D comparable, Q, A any](mux *rpc.Mux, current func() D, m rpc.Method[Q, A], serve func(D, *Q) (*A, error)) {
+	m.Handle(mux, func(_ context.Context, q *Q) (*A, error) {
+		var none D
+		d := current()
+		if d == none {
+			return nil, errNoStock
+		}
+		answer, err := serve(d, q)
+		if err != nil && !isBusy(err) {
+			return nil, api.Errorf(api.Unavailable, "%v", err)
+		}
+		return answer, err
 	})
 }
 
 // Donate answers a call for a copy from whichever store current returns, and has that store keep its
 // journal whole for a while.
 func Donate[Q, A any](mux *rpc.Mux, current func() *Store, m rpc.Method[Q, A], serve func(*Store, *Q) (*A, error)) {
-	m.Handle(mux, func(_ context.Context, q *Q) (*A, error) {
-		s := current()
-		if s == nil || s.Head() == nil {
-			return nil, api.Errorf(api.Unavailable, "this replica has nothing to copy")
+	give(mux, current, m, func(s *Store, q *Q) (*A, error) {
+		if s.Head() == nil {
+			return nil, errNoStock
 		}
 		s.keepUntil.Store(int64(s.host.Uptime() + keepForClone))
-		answer, err := serve(s, q)
-		if err != nil && !isBusy(err) {
-			return nil, api.Errorf(api.Unavailable, "%v", err)
-		}
-		return answer, err
+		return serve(s, q)
 	})
+}
+
+func (s *Store) stock() *stock {
+	_, end := s.journal.Span()
+	return &stock{head: s.Head(), epochs: end.Epochs, held: s.config.Range, keeps: s.config.Range, kept: end.Epochs}
+}
+
+func (s *Store) feed(q *feedRequest) (*epoch.Feed, error) {
+	after := q.after
+	if from, _ := s.journal.Span(); after.Heads < from {
+		after = epoch.Cursor{Epochs: from, Heads: from}
+	}
+	feed, err := s.ReadFeed(after, q.part)
+	return &feed, err
 }
 
 func (s *Store) offer(*rpc.None) (o *offer, err error) {
@@ -143,6 +192,11 @@ func (s *Store) layerPart(q *layerRequest) (*layerPart, error) {
 		return nil, err
 	}
 	defer c.release()
+	part, err := c.layerPart(q)
+	return part, s.fail(err)
+}
+
+func (c *content) layerPart(q *layerRequest) (*layerPart, error) {
 	if int(q.depth) >= len(c.layers) {
 		return new(layerPart), nil
 	}
@@ -152,7 +206,7 @@ func (s *Store) layerPart(q *layerRequest) (*layerPart, error) {
 		return part, nil
 	}
 	part.data = make([]byte, min(l.id.length-q.offset, partBytes))
-	return part, s.fail(checked.Read(l.file, l.name, part.data, q.offset))
+	return part, checked.Read(l.file, l.name, part.data, q.offset)
 }
 
 func (s *Store) entries(q *entriesRequest) (*entries, error) {

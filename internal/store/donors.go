@@ -18,7 +18,7 @@ type Donors struct {
 	Net  rpc.Network
 }
 
-// A call to a donor is tried a few times, since giving up throws away all that was copied.
+// A call to a donor is tried a few times, since giving up throws away the work in hand.
 const (
 	cloneAttempts = 5
 	cloneLimit    = 2 * time.Second // for the first attempt, and doubled for each that follows

@@ -34,6 +34,16 @@ func layerFile(p epoch.Partition, depth int) string {
 	return fmt.Sprintf("%s.%d", PartitionFile(p), depth)
 }
 
+// filesOf picks a partition's files from a list that is in order.
+func filesOf(p epoch.Partition, names []string) (files []string) {
+	for depth := range mostLayers {
+		if _, found := slices.BinarySearch(names, layerFile(p, depth)); found {
+			files = append(files, layerFile(p, depth))
+		}
+	}
+	return files
+}
+
 // ownFiles lists, in order, those of a folder's files that a store may have written.
 func ownFiles(disk host.Disk) ([]string, error) {
 	names, err := disk.List()

@@ -24,6 +24,8 @@ type partition struct {
 	// While a merge is writing the next layer, backlog collects what that layer will lack.
 	drafted bool
 	backlog []change
+
+	failure error // of the last epoch to change it
 }
 
 type change struct {
@@ -161,19 +163,22 @@ func (s *shelf) applySlices(e *epoch.Epoch) error {
 	if changes == 0 {
 		return nil
 	}
-	return host.Each(s.host, len(e.Slices), min(s.config.Workers, 1+changes/changesPerWorker), func(i int) error {
-		p, slice := s.partitions[i], &e.Slices[i]
+	return host.Each(s.host, len(s.partitions), min(s.config.Workers, 1+changes/changesPerWorker), func(i int) error {
+		p := s.partitions[i]
 		c := p.content.Load()
+		slice := &e.Slices[c.partition-e.Range.First]
 		if isEmpty(slice) || e.Position.Size() <= c.size() {
 			return nil
 		}
 		if p.drafted {
 			p.backlog = append(p.backlog, change{e.Position, wire.Append(nil, slice)})
 		}
-		if err := c.prefetch(slice); err != nil {
-			return err
+		err := c.prefetch(slice)
+		if err == nil {
+			err = c.apply(e.Position, slice)
 		}
-		return c.apply(e.Position, slice)
+		p.failure = err
+		return err
 	})
 }
 
@@ -183,9 +188,13 @@ func (s *shelf) agree(head *epoch.Head) error {
 		return diverged("head %d has %d partitions", head.Size(), len(head.States))
 	}
 	for c := range s.contents {
-		if c.size() <= head.Size() && c.state() != head.States[c.partition] {
+		if c.differs(head) {
 			return diverged("partition %d differs from head %d", c.partition, head.Size())
 		}
 	}
 	return nil
+}
+
+func (c *content) differs(head *epoch.Head) bool {
+	return c.size() <= head.Size() && c.state() != head.States[c.partition]
 }

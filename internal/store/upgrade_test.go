@@ -174,7 +174,7 @@ func TestCloneFromAReplicaThatHasNotUpgradedYet(t *testing.T) {
 		return s.watch(ctx)
 	})
 	w.Sleep(time.Second)
-	must(t, Clone(t.Context(), w.Operator.Host, w.Operator.Net, disk, m.config(0), []*layout.Node{donor}))
+	must(t, clone(t, w, w.Operator.Net, disk, m.config(0), []*layout.Node{donor}))
 	must(t, errors.Join(m.upgradeAll(disk), m.compare(t, open(t, disk, m.config(0)), 3)))
 }
 

@@ -62,10 +62,13 @@ func (s *Store) keepUp(ctx context.Context) error {
 // trim drops the segments that neither a restart nor a peer needs. To bound the disk and the time
 // that a restart takes, it merges the partitions that keep more than the budget's worth.
 func (s *Store) trim(ctx context.Context) error {
-	for s.host.Uptime() >= time.Duration(s.keepUntil.Load()) {
+	for {
 		end, stale := s.journal.Stale(feedKept)
 		if stale == 0 {
 			return nil
+		}
+		if kept, err := s.keepsForCopies(stale); kept || err != nil {
+			return err
 		}
 		needsIt := func(c *content) bool { return c.unmerged < kt.Position(end) }
 		needed := false
@@ -83,7 +86,16 @@ func (s *Store) trim(ctx context.Context) error {
 			return s.fail(err)
 		}
 	}
-	return nil
+}
+
+// keepsForCopies reports whether a peer that is copying may hold back so many bytes of journal. Beyond the
+// size of the store, copying again is cheaper. And a peer that never finishes must not fill this disk.
+func (s *Store) keepsForCopies(stale int64) (bool, error) {
+	if s.host.Uptime() >= time.Duration(s.keepUntil.Load()) {
+		return false, nil
+	}
+	free, err := s.disk.Free()
+	return stale <= min(max(s.fileBytes(), mostStale), free/2), s.fail(err)
 }
 
 // purge removes erased values and their openings from the files. If it is cut short, the erasures

@@ -109,12 +109,16 @@ func (s *Store) acceptHead(head *epoch.Head) error {
 	}
 	// Only a replay brings heads that the log tree has already.
 	switch size := s.log.Size(); {
-	case head.Size() > size && !s.log.Extend(kt.LogEntry{Timestamp: head.Timestamp, PrefixRoot: head.Top().Root()}, head.Root),
+	case head.Size() > size && !s.log.Extend(entryOf(head), head.Root),
 		head.Size() == size && s.log.Root() != head.Root:
 		return diverged("the log tree differs from head %d", head.Size())
 	}
 	s.tip.Store(&tip{last: &head.Header, head: head})
 	return nil
+}
+
+func entryOf(head *epoch.Head) kt.LogEntry {
+	return kt.LogEntry{Timestamp: head.Timestamp, PrefixRoot: head.Top().Root()}
 }
 
 // Sync makes every epoch and head so far durable.

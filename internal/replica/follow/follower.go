@@ -1,5 +1,5 @@
 // Package follow keeps a replica's or a lookup server's store in step with its log. It pulls the feed, applies it,
-// votes on the result, and rebuilds the store from another cell when it is lost or wrong.
+// votes on the result, and rebuilds the store from other replicas when it is lost or wrong.
 package follow
 
 import (
@@ -45,19 +45,24 @@ type Follower struct {
 	tree    tree
 	leases  leases
 	auditor *audit.Auditor
+	sample  int         // how often the donors that it asked were of no use; for the task that pulls or rebuilds
 	showing atomic.Bool // a phone's head is on its way to the leader
 
 	retracted atomic.Pointer[kt.Hash] // the chain of an epoch that can have no head, or nil
 
 	incoming atomic.Pointer[epoch.Epoch] // the last to reach the open store, which may not hold it yet
 
-	open    atomic.Pointer[store.Store] // a replica's; nil while it is being opened or rebuilt
-	view    atomic.Pointer[View]        // nil until the replica has caught up
-	changed host.Signal                 // fires when anything above or below changes
+	open    atomic.Pointer[store.Store]   // a replica's; nil while it is being opened or rebuilt
+	salvage atomic.Pointer[store.Salvage] // a replica's, while it is being rebuilt
+	view    atomic.Pointer[View]          // nil until the replica has caught up
+	changed host.Signal                   // fires when anything above or below changes
 
 	mu     sync.Mutex
 	state  protocol.ReplicaState
 	ballot *protocol.Ballot // for the epoch on disk that awaits its head
+
+	logged   string        // the last reason for waiting in the node's log
+	loggedAt time.Duration // and its uptime
 }
 
 // New returns a Follower, which answers for its state at once.
@@ -86,8 +91,18 @@ func (f *Follower) Relay(mux *rpc.Mux) {
 		protocol.ShowAudit.Handle(mux, f.Audits.adopt)
 		protocol.AuditorHeads.Handle(mux, f.Audits.serve)
 	}
-	store.ServeClones(mux, f.open.Load)
+	store.ServeDonor(mux, unlessForked(f, &f.open), unlessForked(f, &f.salvage))
 	present.ServeCopies(mux, f.env.Scheduler, f.open.Load)
+}
+
+// unlessForked keeps what may be on another branch from being copied.
+func unlessForked[T any](f *Follower, held *atomic.Pointer[T]) func() *T {
+	return func() *T {
+		if f.State().Phase == protocol.Forked {
+			return nil
+		}
+		return held.Load()
+	}
 }
 
 // Run follows the log until ctx ends or the disk fails.
@@ -165,15 +180,43 @@ type life struct {
 }
 
 func (l *life) start() error {
-	if head := l.store.Head(); head != nil {
-		if err := l.options.Configuration.VerifyHead(head.Signed()); err != nil {
-			return fmt.Errorf("the data folder holds another log: %w", err)
-		}
+	head := l.store.Head()
+	if err := l.checkOwn(head); err != nil {
+		return err
+	} else if head != nil {
 		l.confirmed(head)
 	}
 	l.open.Store(l.files)
 	l.update(func(s *protocol.ReplicaState) { s.Phase = protocol.CatchingUp })
 	return l.commit()
+}
+
+// checkOwn accepts a head that the log signed, or nil.
+func (f *Follower) checkOwn(head *epoch.Head) error {
+	if head == nil {
+		return nil
+	}
+	if err := f.options.Configuration.VerifyHead(head.Signed()); err != nil {
+		return fmt.Errorf("the data folder holds another log: %w", err)
+	}
+	return nil
+}
+
+// waitLogGap keeps a reason that changes with every head from filling the node's log.
+const waitLogGap = 10 * time.Second
+
+// wait tells the operator what the server is waiting for, or that it no longer is.
+func (f *Follower) wait(reason string) {
+	now, news := f.env.Host.Uptime(), false
+	f.update(func(s *protocol.ReplicaState) {
+		if news = reason != "" && (s.Waiting == "" || reason != f.logged && now-f.loggedAt > waitLogGap); news {
+			f.logged, f.loggedAt = reason, now
+		}
+		s.Waiting = reason
+	})
+	if news {
+		f.env.Logger.Warn("waiting " + reason)
+	}
 }
 
 // State returns the replica's view of itself.

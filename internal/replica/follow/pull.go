@@ -57,9 +57,11 @@ type puller struct {
 	from       source
 	chosen     time.Duration // the uptime of that choice, or of the last probe
 	progressed time.Duration // the uptime of the last progress
+	nextLook   time.Duration // the uptime before which it does not ask again whether it is left behind
 	peer       int           // how far along the cell the last peer asked for a head is
 	fruitless  int           // sources given up since the last progress
 	trimmed    bool          // whether a cell said since then that it had dropped what comes next
+	outrun     bool          // whether any source did
 	broken     bool          // whether a source sent something since then that breaks the chain held here
 
 	inStep atomic.Pointer[layout.Node] // the sequencer that has just passed a probe, or nil
@@ -67,7 +69,7 @@ type puller struct {
 
 func (p *puller) pullOnce(ctx context.Context) error {
 	if p.choose(ctx); len(p.round) == 0 { // a sealed log of one cell, until the layout changes
-		return host.Sleep(ctx, p.env.Host, time.Second)
+		return cmp.Or(p.checkLeftBehind(ctx), host.Sleep(ctx, p.env.Host, time.Second))
 	}
 	before, known, began := p.store.Cursor(), kt.Size(p.leases.size.Load()), p.env.Host.Uptime()
 	feed, err := p.pull(ctx, p.from, before)
@@ -89,7 +91,7 @@ func (p *puller) pullOnce(ctx context.Context) error {
 		patience *= 2 // it outlasts an election, and one that is cut off says so
 	}
 	if p.store.Cursor() != before {
-		p.progressed, p.fruitless, p.trimmed, p.broken, err = now, 0, false, false, nil
+		p.progressed, p.fruitless, p.trimmed, p.outrun, p.broken, err = now, 0, false, false, false, nil
 		if p.State().Phase == protocol.Forked {
 			return errRejoined
 		}
@@ -97,7 +99,9 @@ func (p *puller) pullOnce(ctx context.Context) error {
 	if err == nil && !lags && now-p.progressed < patience {
 		return nil
 	}
-	p.trimmed = p.trimmed || p.from.cell != nil && api.Is(err, api.NotFound)
+	if api.Is(err, api.NotFound) {
+		p.trimmed, p.outrun = p.trimmed || p.from.cell != nil, true
+	}
 	p.from, p.chosen, p.fruitless = p.round[(slices.Index(p.round, p.from)+1)%len(p.round)], now, p.fruitless+1
 	if p.fruitless%len(p.round) != 0 {
 		return nil
@@ -150,12 +154,8 @@ func (p *puller) probe(ctx context.Context, sequencer *layout.Node, size kt.Size
 
 // endRound draws the conclusion when every source has been tried in vain.
 func (p *puller) endRound(ctx context.Context) error {
-	if p.trimmed {
-		extended, forked := p.audit(ctx)
-		if extended {
-			return errLeftBehind
-		}
-		p.broken = p.broken || forked
+	if err := p.checkLeftBehind(ctx); err != nil {
+		return err
 	}
 	if p.broken {
 		p.markForked()
@@ -163,6 +163,25 @@ func (p *puller) endRound(ctx context.Context) error {
 		return err
 	}
 	return host.Sleep(ctx, p.env.Host, pause)
+}
+
+// checkLeftBehind fails if only a copy can take the store further. No cell need say so: each may lack
+// a replica, or the data may all be with replicas that are no source.
+func (p *puller) checkLeftBehind(ctx context.Context) error {
+	now, place := p.env.Host.Uptime(), p.Place()
+	stalled := p.files != nil && now-p.progressed > stalledPeriods*place.Log.Period
+	stranded := stalled && (p.outrun || len(place.Log.Sequencers) == 0 || p.store.Cursor().Heads == 0)
+	if !p.trimmed && !stranded || now < p.nextLook {
+		return nil
+	}
+	extended, forked := p.audit(ctx)
+	// A proof takes a replica that serves, which after a cold start may be waiting for this one.
+	// So a replica does without, and its copy makes the same check before it changes anything.
+	if p.broken = p.broken || forked; p.files == nil && extended || p.files != nil && !forked && p.isOvertaken(ctx) {
+		return errLeftBehind
+	}
+	p.nextLook = p.env.Host.Uptime() + time.Second
+	return nil
 }
 
 // stalledPeriods is how long a replica awaits a head before it also asks the peers in its cell.

@@ -2,7 +2,6 @@ package follow
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"time"
 
@@ -29,8 +28,12 @@ func (s *survey) all(test func(*protocol.ReplicaState) bool) bool {
 
 // surveyPeers asks the cells that this one may follow. For a voting cell, those are the others.
 func (f *Follower) surveyPeers(ctx context.Context) []survey {
-	place := f.Place()
 	_, cells := f.above()
+	return f.surveyCells(ctx, cells)
+}
+
+func (f *Follower) surveyCells(ctx context.Context, cells []*layout.Cell) []survey {
+	place := f.Place()
 	var surveys []survey
 	for _, other := range cells {
 		peers := other.Holders(place.Self.Partitions)
@@ -105,51 +108,3 @@ func (l *life) catchUp(ctx context.Context) error {
 	l.env.Logger.Info("caught up", "size", l.State().Head.Size)
 	return l.keepLease(ctx)
 }
-
-// rebuild replaces the store with a copy from another cell. It destroys nothing until a cell has
-// all that the store had, so that one bad day cannot wipe every copy of a head or of a vote.
-// Until the copy is open, the replica goes on telling its peers how far it had come.
-func (f *Follower) rebuild(ctx context.Context) error {
-	f.update(func(s *protocol.ReplicaState) { s.Phase = protocol.Copying })
-	had := f.State()
-	for attempt := 0; ; attempt++ {
-		if donors := f.donors(ctx, &had, attempt < upstreamAttempts); len(donors) > 0 {
-			err := f.options.Storage.Copy(ctx, donors[attempt%len(donors)].cell)
-			if err == nil || errors.Is(err, ErrCannotCopy) {
-				return err
-			}
-			f.env.Logger.Warn("copying failed", "error", err)
-		} else if attempt%60 == 10 {
-			f.env.Logger.Warn("waiting for another cell to reach this replica's head", "size", had.Head.Size)
-		}
-		if err := host.Sleep(ctx, f.env.Host, 5*pause); err != nil {
-			return err
-		}
-	}
-}
-
-// upstreamAttempts is about a minute, for which a follower lets its upstream finish copying.
-// Otherwise, when a whole tree starts empty, the first cell to finish would serve all its tier's followers.
-const upstreamAttempts = 120
-
-// donors returns the cells to copy from. Those that serve come first: two replicas that have been
-// left behind could otherwise copy from each other for ever.
-func (f *Follower) donors(ctx context.Context, had *protocol.ReplicaState, patient bool) []survey {
-	var serving, others []survey
-	for _, s := range f.surveyPeers(ctx) {
-		switch {
-		case patient && s.cell.Name == f.Place().Own().Upstream && s.all(isCopying):
-			return nil
-		case !s.all(func(peer *protocol.ReplicaState) bool {
-			return following(peer) && peer.Cursor.Heads >= max(had.Cursor.Heads, 1) && hasEpochsOf(peer, had)
-		}):
-		case s.all(func(peer *protocol.ReplicaState) bool { return peer.Phase == protocol.Serving }):
-			serving = append(serving, s)
-		default:
-			others = append(others, s)
-		}
-	}
-	return append(serving, others...)
-}
-
-func isCopying(peer *protocol.ReplicaState) bool { return peer.Phase == protocol.Copying }

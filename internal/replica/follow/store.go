@@ -3,7 +3,6 @@ package follow
 import (
 	"context"
 	"errors"
-	"fmt"
 
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
@@ -28,14 +27,19 @@ type Store interface {
 	Close() error
 }
 
-// Storage is where a Follower's Store comes from.
+// Storage is where a Follower's Store comes from. It is Files or a Loader.
 type Storage interface {
 	// Open fails with ErrEmpty if there is nothing to open, or to start from, until Copy has succeeded.
 	Open() (Store, error)
-	// Copy replaces all that there is with a copy from another cell.
-	Copy(ctx context.Context, from *layout.Cell) error
 	// Share returns the records that the store holds, or nil if it holds all of its partitions'.
 	Share() *epoch.Share
+}
+
+// Loader is a Storage that keeps nothing that the log depends on.
+type Loader interface {
+	Storage
+	// Copy replaces all that there is with a copy from some replicas, which may be of several cells.
+	Copy(ctx context.Context, from *layout.Cell) error
 }
 
 // ErrEmpty reports that a Storage needs a copy, through no fault.
@@ -49,8 +53,9 @@ type Files struct {
 	Workers int
 }
 
-func (f Files) config() store.Config {
-	place := f.Locator.Place()
+func (f Files) config() store.Config { return f.configAt(f.Locator.Place()) }
+
+func (f Files) configAt(place *cell.Place) store.Config {
 	return store.Config{
 		Bits: place.Log.PartitionBits, Range: place.Self.Partitions,
 		Budget: f.Budget, Workers: f.Workers, Lean: len(place.Log.Lookups) > 0,
@@ -59,15 +64,6 @@ func (f Files) config() store.Config {
 
 // Open implements Storage.
 func (f Files) Open() (Store, error) { return store.Open(f.Env.Host, f.Env.Disk, f.config()) }
-
-// Copy implements Storage.
-func (f Files) Copy(ctx context.Context, from *layout.Cell) error {
-	if err := store.Wipe(f.Env.Disk); err != nil {
-		return fmt.Errorf("%w: %w", ErrCannotCopy, err)
-	}
-	config := f.config()
-	return store.Clone(ctx, f.Env.Host, f.Env.Net, f.Env.Disk, config, from.Holders(config.Range))
-}
 
 // Share implements Storage.
 func (Files) Share() *epoch.Share { return nil }

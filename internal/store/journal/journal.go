@@ -27,13 +27,30 @@ type Journal struct {
 	scratch []byte
 }
 
-// Start writes the journal of a store that has everything up to a head in its other files.
-func Start(disk host.Disk, head *epoch.Head) error {
-	s, err := createSegment(disk, head.Size(), [][]byte{wire.Append(nil, head)})
+// Restart writes the journal of a store that has everything up to a head in its other files, with
+// the epoch after that if one is given. Only then does it remove the earlier segments.
+func Restart(disk host.Disk, head *epoch.Head, pending []epoch.Epoch) error {
+	bodies := [][]byte{wire.Append(nil, head)}
+	for i := range pending {
+		bodies = append(bodies, wire.Append(nil, &pending[i]))
+	}
+	s, err := createSegment(disk, head.Size(), bodies)
 	if err != nil {
 		return err
 	}
-	return s.file.Close()
+	if err := s.file.Close(); err != nil {
+		return err
+	}
+	names, err := disk.List()
+	for _, name := range names {
+		if start, ok := parseName(name); ok && start < s.start && err == nil {
+			err = disk.Remove(name)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return disk.Sync()
 }
 
 // Open opens the segments among a folder's files, which are in order. It reads none of them.

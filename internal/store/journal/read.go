@@ -5,6 +5,7 @@ import (
 	"sort"
 
 	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/kt"
 )
 
 // ErrTrimmed reports that the journal no longer goes back so far.
@@ -42,6 +43,16 @@ func (s *segment) addTo(feed *epoch.Feed, at place, r epoch.Range) (size int, er
 		feed.Epochs = append(feed.Epochs, e.Within(r))
 	}
 	return size, err
+}
+
+// Span returns the number of epochs before the journal's start, and where its durable part ends.
+func (j *Journal) Span() (start kt.Size, end epoch.Cursor) {
+	j.mu.RLock()
+	defer j.mu.RUnlock()
+	if len(j.segments) > 0 {
+		start = j.segments[0].start
+	}
+	return start, j.durable.cursor()
 }
 
 // DiskBytes returns the length of all the segments.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/platform/wire"
 	"keyferry.example/keyferry/internal/store/checked"
 	"keyferry.example/keyferry/kt"
@@ -63,6 +64,10 @@ func parseName(name string) (start kt.Size, ok bool) {
 
 // place counts the epochs and heads of the whole log before some point. Even places are epochs.
 type place uint64
+
+func (p place) cursor() epoch.Cursor {
+	return epoch.Cursor{Epochs: kt.Size(p+1) / 2, Heads: kt.Size(p) / 2}
+}
 
 func (s *segment) first() place { return place(2 * s.start) }
 func (s *segment) next() place  { return s.first() + place(len(s.records)) }
@@ -155,15 +160,19 @@ func (s *segment) reread() ([][]byte, error) {
 
 func (s *segment) read(at place, m wire.Message) (size int, err error) {
 	e := s.records[at-s.first()]
+	return e.size, s.readAt(e, m)
+}
+
+func (s *segment) readAt(e extent, m wire.Message) error {
 	record := make([]byte, e.size)
 	if err := checked.Read(s.file, s.name(), record, e.offset); err != nil {
-		return 0, err
+		return err
 	}
 	body, _, ok := parseRecord(record)
 	if !ok {
-		return 0, checked.Damaged("%s has a bad record at byte %d", s.name(), e.offset)
+		return checked.Damaged("%s has a bad record at byte %d", s.name(), e.offset)
 	}
-	return e.size, s.decode(body, m)
+	return s.decode(body, m)
 }
 
 func (s *segment) decode(body []byte, m wire.Message) error {

@@ -106,5 +106,14 @@ func (b *Builder) Append(entry kt.LogEntry) error {
 // Size returns the number of entries so far.
 func (b *Builder) Size() kt.Size { return b.encoder.size }
 
+// Root returns the root of the entries so far.
+func (b *Builder) Root() kt.Hash { return b.encoder.frontier().Root() }
+
+// Abort removes what was written.
+func (b *Builder) Abort() error { return b.out.Abort() }
+
 // Finish makes the file durable, and returns the log's frontier.
 func (b *Builder) Finish() (kt.LogFrontier, error) { return b.encoder.frontier(), b.out.Commit() }
+
+// Length returns the length of a file with that many entries.
+func Length(size kt.Size) int64 { return length(size) }

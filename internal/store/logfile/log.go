@@ -151,16 +151,25 @@ func (l *Log) entries(from, to kt.Size) ([]kt.LogEntry, []byte, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	entries := make([]kt.LogEntry, to-from)
-	for i := range entries {
-		offset := length(from + kt.Size(i))
+	entries, err := parseEntries(raw, from, to)
+	return entries, raw, err
+}
+
+// parseEntries reads a stretch of the file. With an error it returns the entries before the fault.
+func parseEntries(raw []byte, from, to kt.Size) ([]kt.LogEntry, error) {
+	entries, start := make([]kt.LogEntry, 0, to-from), length(from)
+	for at := from; at < to; at++ {
+		offset := length(at)
+		if int(offset-start)+entrySize > len(raw) {
+			return entries, checked.Damaged("%s is cut short", Name)
+		}
 		body, err := open(raw[offset-start:][:entrySize], offset)
 		if err != nil {
-			return nil, nil, err
+			return entries, err
 		}
-		entries[i] = kt.LogEntry{Timestamp: kt.Timestamp(binary.LittleEndian.Uint64(body)), PrefixRoot: kt.Hash(body[8:])}
+		entries = append(entries, kt.LogEntry{Timestamp: kt.Timestamp(binary.LittleEndian.Uint64(body)), PrefixRoot: kt.Hash(body[8:])})
 	}
-	return entries, raw, nil
+	return entries, nil
 }
 
 // Subtree returns the head of the 2^level entries that start at index<<level.

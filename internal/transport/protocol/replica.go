@@ -208,6 +208,8 @@ type ReplicaState struct {
 	Unaudited bool `json:"unaudited,omitempty"`
 	// Strained says that lookups or updates have lately waited long for its processors.
 	Strained bool `json:"strained,omitempty"`
+	// Waiting says why it cannot copy, or has no vote yet. It reads on from the word "waiting".
+	Waiting string `json:"waiting,omitempty"`
 }
 
 // Within reports whether the replica holds no epoch that another node lacks, given how many heads

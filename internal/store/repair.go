@@ -1,0 +1,226 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"slices"
+
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/store/journal"
+	"keyferry.example/keyferry/internal/transport/rpc"
+	"keyferry.example/keyferry/kt"
+)
+
+// A repair takes the folder to a recent head. It keeps each partition that is sound and that some
+// journal can bring that far, and copies the others. Whenever it stops, the folder holds all that it
+// did before, or something later. The README has the rules.
+
+// ErrUnusable marks a failure of Repair that is the folder's or its disk's, so no other replica would mend it.
+var ErrUnusable = errors.New("the data folder cannot be used")
+
+// Sources are the nodes that a repair may call.
+type Sources struct {
+	Net rpc.Network
+	// Replicas are asked what they have, whatever the layout gives them. Of those that have come
+	// equally far, the first is preferred.
+	Replicas []*layout.Node
+	// Sequencers give the last epochs, if no replica has them.
+	Sequencers []*layout.Node
+	// Cell is the replica's own, which has the new holders of the partitions that it gives up.
+	Cell *layout.Cell
+	// VerifyHead checks a signature.
+	VerifyHead func(kt.SignedRoot) error
+}
+
+// repair is one attempt.
+type repair struct {
+	*Salvage
+	Sources
+	donors Donors
+	config Config
+
+	sources []source // the folder itself comes last
+	head    *epoch.Head
+	sizes   []kt.Size  // of each partition's files, or zero if they are damaged
+	tried   [][]string // the sources that each partition has been copied from
+	pinned  []string
+}
+
+// Repair makes one attempt at a store that Open accepts with the given configuration. After an
+// error other than ErrUnusable, which says what it waits for, it may be called again, and goes on
+// from where it was. After success the Salvage must be closed.
+func (s *Salvage) Repair(ctx context.Context, config Config, from Sources) error {
+	if s.keeps != config.Range { // before it asks whether another has what it gives up
+		s.change(func() { s.keeps, s.kept, s.wanted = config.Range, 0, 0 })
+	}
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	r := &repair{Salvage: s, Sources: from, donors: Donors{s.host, from.Net}, config: config.withDefaults()}
+	r.sizes, r.tried = make([]kt.Size, config.Range.Len()), make([][]string, config.Range.Len())
+	err := r.gather(ctx)
+	if err != nil { // its head may be out of reach now
+		err = errors.Join(err, s.dropLog())
+	} else if err = r.awaitHeirs(); err == nil {
+		err = r.finish(ctx)
+	}
+	if isDiskError(err) {
+		return fmt.Errorf("%w: %w", ErrUnusable, err)
+	}
+	return err
+}
+
+// isDiskError tells this machine's failures from a donor's, which arrive as text.
+func isDiskError(err error) bool {
+	return errors.As(err, new(*fs.PathError)) || errors.As(err, new(*os.LinkError))
+}
+
+// gather brings the log tree and every partition of the range to one head.
+func (r *repair) gather(ctx context.Context) error {
+	if err := r.needRoom(r.wanted); err != nil {
+		return err
+	}
+	replicas := layout.Names(r.Replicas)
+	for {
+		missing, err := r.checkAll()
+		if err != nil {
+			return err
+		}
+		r.sources = append(r.donors.survey(ctx, replicas), source{stock: r.stock()})
+		replicas = r.peers()
+		if err := r.needDonors(missing); err != nil {
+			return err
+		}
+		if err := r.chooseHead(); err != nil {
+			return err
+		}
+		if err := r.copyLog(ctx); err != nil {
+			return err
+		}
+		if len(missing) == 0 {
+			if missing, err = r.advanceAll(ctx); err != nil {
+				return err
+			}
+		}
+		if len(missing) == 0 {
+			r.change(func() { r.kept = r.head.Size() })
+			return nil
+		}
+		if err := r.fetchAll(ctx, missing); err != nil {
+			return err
+		}
+	}
+}
+
+// peers names the other replicas that answered.
+func (r *repair) peers() (names []string) {
+	for _, s := range r.sources[:len(r.sources)-1] {
+		names = append(names, s.name)
+	}
+	return names
+}
+
+func (r *repair) index(p epoch.Partition) int { return int(p - r.config.Range.First) }
+
+// checkAll returns the partitions whose files are damaged.
+func (r *repair) checkAll() (damaged []epoch.Partition, err error) {
+	names, err := ownFiles(r.disk)
+	if err != nil {
+		return nil, err
+	}
+	sound := make([]bool, len(r.sizes))
+	err = host.Each(r.host, len(sound), r.config.Workers, func(i int) (err error) {
+		r.sizes[i], sound[i], err = r.check(r.config.Range.First+epoch.Partition(i), names)
+		return err
+	})
+	for i := range sound {
+		if !sound[i] {
+			damaged = append(damaged, r.config.Range.First+epoch.Partition(i))
+		}
+	}
+	return damaged, err
+}
+
+// chooseHead takes the latest head up to which the sources hold every partition, or the first
+// beyond that which covers all that the folder has.
+func (r *repair) chooseHead() error {
+	least := max(1, r.Cursor().Heads, slices.Max(r.sizes), reach(r.sources, r.config.Range))
+	r.head = nil
+	if r.log != nil {
+		if least = max(least, r.log.head.Size()); least == r.log.head.Size() {
+			r.head = r.log.head
+		}
+	}
+	for _, s := range r.sources {
+		if s.heads() >= least && (r.head == nil || s.heads() < r.head.Size()) && r.VerifyHead(s.head.Signed()) == nil {
+			r.head = s.head
+		}
+	}
+	if r.head == nil {
+		return fmt.Errorf("no replica that answers has reached size %d", least)
+	}
+	return nil
+}
+
+// surplus returns the files of the partitions that the replica gives up, and those partitions.
+func (r *repair) surplus() (files []string, partitions []epoch.Partition, err error) {
+	names, err := ownFiles(r.disk)
+	for p := range r.bits.All().End {
+		if own := filesOf(p, names); !r.config.Range.Contains(p) && (len(own) > 0 || r.held.Contains(p) && r.Cursor().Epochs > 0) {
+			files, partitions = append(files, own...), append(partitions, p)
+		}
+	}
+	return files, partitions, err
+}
+
+// awaitHeirs succeeds if the new holder of each partition that the replica gives up has all of it that is here.
+func (r *repair) awaitHeirs() error {
+	files, partitions, err := r.surplus()
+	if err != nil {
+		return err
+	}
+	for _, p := range partitions {
+		had := max(1, r.Cursor().Epochs)
+		if c, err := openContent(r.disk, r.bits, p, files); err == nil {
+			had = max(had, c.size())
+			c.release()
+		} else if !errors.Is(err, ErrDamaged) {
+			return err
+		}
+		heir := r.Cell.Holder(p).Name
+		if !slices.ContainsFunc(r.sources, func(s source) bool { return s.name == heir && s.keeps.Contains(p) && s.kept >= had }) {
+			return fmt.Errorf("it keeps partition %d until %s, the new holder, has that up to size %d", p, heir, had)
+		}
+	}
+	return nil
+}
+
+// finish starts the journal afresh at the head. An epoch that was voted on goes into it too.
+func (r *repair) finish(ctx context.Context) error {
+	var pending []epoch.Epoch
+	if r.Cursor().Epochs > r.head.Size() {
+		e, err := r.pendingEpoch(ctx)
+		if err != nil {
+			return err
+		}
+		pending = append(pending, *e)
+	}
+	files, _, err := r.surplus()
+	if err != nil {
+		return err
+	}
+	if err := r.commitLog(); err != nil {
+		return err
+	}
+	if err := journal.Restart(r.disk, r.head, pending); err != nil {
+		return err
+	}
+	if err := remove(r.disk, files...); err != nil {
+		return err
+	}
+	return writeManifest(r.disk, r.config)
+}

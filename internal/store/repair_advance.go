@@ -1,0 +1,207 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/transport/protocol"
+	"keyferry.example/keyferry/internal/transport/retry"
+	"keyferry.example/keyferry/internal/transport/rpc"
+	"keyferry.example/keyferry/kt"
+)
+
+// A partition's files do not say for how long they stayed the whole truth. But a head has every
+// partition's state, so they are tried: whatever feed there is gets applied, across any gaps, and a
+// partition that then differs from a head has missed something. Nothing is written but what has
+// just agreed with a head.
+
+// stretches cuts the range so that each source holds all of a piece or none.
+func (r *repair) stretches() (pieces []epoch.Range) {
+	for rest := r.config.Range; rest.Len() > 0; {
+		piece := rest
+		for _, s := range r.sources {
+			for _, edge := range []epoch.Partition{s.held.First, s.held.End} {
+				if edge > piece.First {
+					piece.End = min(piece.End, edge)
+				}
+			}
+		}
+		pieces, rest.First = append(pieces, piece), piece.End
+	}
+	return pieces
+}
+
+// advanceAll brings the partitions to the head, and returns those for which that failed.
+func (r *repair) advanceAll(ctx context.Context) (missing []epoch.Partition, err error) {
+	names, err := ownFiles(r.disk)
+	for _, piece := range r.stretches() {
+		if err != nil {
+			break
+		}
+		w := &walk{repair: r, shelf: shelf{host: r.host, disk: r.disk, config: r.config}}
+		w.config.Range = piece
+		if err = w.run(ctx, names); err == nil {
+			err = w.shrink(r.head.Size(), 0)
+		}
+		w.closePartitions()
+		missing = append(missing, w.missing...)
+	}
+	if errors.Is(err, ErrDamaged) { // since it was checked
+		r.change(func() { clear(r.sound) })
+	}
+	if err == nil {
+		_, err = r.checkAll() // for the sizes
+	}
+	return missing, err
+}
+
+// walk takes some partitions through the feed.
+type walk struct {
+	shelf
+	repair  *repair
+	missing []epoch.Partition // those that it has dropped
+}
+
+// run leaves on the shelf the partitions that it could bring to the repair's head.
+func (w *walk) run(ctx context.Context, names []string) error {
+	if err := w.openPartitions(names); err != nil {
+		return err
+	}
+	if err := w.removeLitter(); err != nil {
+		return err
+	}
+	head := w.repair.head
+	next := head.Size()
+	for c := range w.contents {
+		if c.differs(head) {
+			next = min(next, c.size())
+		}
+	}
+	for next < head.Size() && len(w.partitions) > 0 {
+		feed, err := w.repair.awaitFeed(ctx, next, w.config.Range)
+		if errors.Is(err, errNoFeed) {
+			break
+		} else if err != nil {
+			return err
+		}
+		next = kt.Size(feed.Epochs[0].Position)
+		for i := 0; i < len(feed.Epochs) && next < head.Size(); i++ {
+			if e := &feed.Epochs[i]; kt.Size(e.Position) != next || e.Range != w.config.Range {
+				return fmt.Errorf("epoch %d came out of turn", e.Position)
+			}
+			if err := w.step(&feed.Epochs[i], feed.Heads[min(i, len(feed.Heads)):]); err != nil {
+				return err
+			}
+			next++
+		}
+	}
+	return w.dropDiffering(head)
+}
+
+// step applies an epoch, whose head is the first of those given, if any is.
+func (w *walk) step(e *epoch.Epoch, heads []epoch.Head) error {
+	var err error
+	if w.applySlices(e) != nil { // each partition has its own failure
+		w.drop(func(p *partition) bool { return errors.Is(p.failure, ErrDiverged) })
+		for _, p := range w.partitions {
+			err = cmp.Or(err, p.failure)
+		}
+	}
+	if err != nil || len(heads) == 0 || heads[0].Header != e.Header {
+		return err
+	}
+	if err := w.dropDiffering(&heads[0]); err != nil {
+		return err
+	}
+	return w.shrink(e.Position.Size(), w.config.Budget)
+}
+
+func (w *walk) dropDiffering(head *epoch.Head) error {
+	if len(head.States) != w.config.Bits.All().Len() {
+		return fmt.Errorf("head %d has %d partitions", head.Size(), len(head.States))
+	}
+	w.drop(func(p *partition) bool { return p.content.Load().differs(head) })
+	return nil
+}
+
+func (w *walk) drop(test func(*partition) bool) {
+	w.partitions = slices.DeleteFunc(w.partitions, func(p *partition) bool {
+		dropped := test(p)
+		if c := p.content.Load(); dropped {
+			w.missing = append(w.missing, c.partition)
+			c.release()
+		}
+		return dropped
+	})
+}
+
+// donorLag is how long a donor may take to reach an epoch that another has.
+const donorLag = 2 * time.Second
+
+var errNoFeed = errors.New("no source has that part of the feed")
+
+func (r *repair) awaitFeed(ctx context.Context, after kt.Size, part epoch.Range) (*epoch.Feed, error) {
+	policy := retry.Policy{Pause: clonePause, Patience: donorLag, If: func(err error) bool { return errors.Is(err, errNoFeed) }}
+	return retry.Do(ctx, r.host, policy, func(int) (*epoch.Feed, error) { return r.earliestFeed(ctx, after, part) })
+}
+
+// earliestFeed returns the feed after some epochs, or else the one that starts soonest after that.
+func (r *repair) earliestFeed(ctx context.Context, after kt.Size, part epoch.Range) (earliest *epoch.Feed, err error) {
+	for _, s := range r.sources {
+		if !s.held.Covers(part) {
+			continue
+		}
+		feed, err := r.feedOf(ctx, s, after, part)
+		switch {
+		case err != nil:
+			return nil, err
+		case len(feed.Epochs) == 0, kt.Size(feed.Epochs[0].Position) < after:
+		case kt.Size(feed.Epochs[0].Position) == after:
+			return feed, nil
+		case earliest == nil || feed.Epochs[0].Position < earliest.Epochs[0].Position:
+			earliest = feed
+		}
+	}
+	if earliest != nil {
+		return earliest, nil
+	}
+	// The sequencers' heads are left out: if they have gone back, nothing may be written on their word.
+	q := &protocol.PullRequest{After: epoch.Cursor{Epochs: after, Heads: after}, Range: part}
+	feed, err := protocol.Pull.CallAny(ctx, r.Net, new(rpc.Rotation), layout.Names(r.Sequencers), q, cloneLimit)
+	if err != nil || len(feed.Epochs) == 0 || kt.Size(feed.Epochs[0].Position) != after {
+		return nil, errNoFeed
+	}
+	return &epoch.Feed{Epochs: feed.Epochs}, nil
+}
+
+func (r *repair) feedOf(ctx context.Context, s source, after kt.Size, part epoch.Range) (*epoch.Feed, error) {
+	q := &feedRequest{epoch.Cursor{Epochs: after, Heads: after}, part}
+	feed, err := ask(ctx, r, s, feedCall, donor.feed, q)
+	if err != nil && after < s.offered && rpc.Answered(err) { // 0.4.0 refuses what it has trimmed
+		return r.feedOf(ctx, s, s.offered, part)
+	}
+	return feed, err
+}
+
+// pendingEpoch returns the epoch after the head, for the whole range.
+func (r *repair) pendingEpoch(ctx context.Context) (*epoch.Epoch, error) {
+	whole := &epoch.Epoch{Range: r.config.Range}
+	for i, piece := range r.stretches() {
+		feed, err := r.awaitFeed(ctx, r.head.Size(), piece)
+		if err != nil {
+			return nil, fmt.Errorf("epoch %d, which this replica may have voted on: %w", r.head.Size(), err)
+		}
+		e := &feed.Epochs[0]
+		if e.Previous != r.head.Chain() || e.Range != piece || i > 0 && e.Header != whole.Header {
+			return nil, fmt.Errorf("the sources differ about epoch %d", r.head.Size())
+		}
+		whole.Header, whole.Slices = e.Header, append(whole.Slices, e.Slices...)
+	}
+	return whole, nil
+}

@@ -1,0 +1,298 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/role"
+	"keyferry.example/keyferry/internal/sim"
+	"keyferry.example/keyferry/internal/transport/rpc"
+	"keyferry.example/keyferry/kt"
+)
+
+func wantWait(t *testing.T, err error, reason string) {
+	t.Helper()
+	if err == nil || errors.Is(err, ErrUnusable) || !strings.Contains(err.Error(), reason) {
+		t.Fatalf("got %v, want a wait for %q", err, reason)
+	}
+}
+
+// filesAt returns a store's files at a size, with a base and a delta for each partition, and a journal
+// that starts six epochs before the end.
+func (m *model) filesAt(t *testing.T, config Config, size kt.Size) sim.Snapshot {
+	disk := sim.NewDisk(1)
+	s := open(t, disk, config)
+	must(t, errors.Join(m.feed(s, size-9), mergeAt(s, 0), m.feed(s, size-6), mergeAt(s, 1), s.rotate(), tend(s), m.feed(s, size), s.Close()))
+	return disk.Snapshot()
+}
+
+func diskOf(files sim.Snapshot) *sim.Disk {
+	disk := sim.NewDisk(1)
+	disk.Restore(files)
+	return disk
+}
+
+// flipped returns files with one bit changed, some way through the first file with a prefix.
+func flipped(files sim.Snapshot, prefix string, share float64) sim.Snapshot {
+	names := slices.Sorted(maps.Keys(files))
+	name := names[slices.IndexFunc(names, func(name string) bool { return strings.HasPrefix(name, prefix) })]
+	disk := diskOf(files)
+	disk.FlipBit(name, int(share*8*float64(len(files[name]))))
+	return disk.Snapshot()
+}
+
+// lend starts a replica that offers some files, as a store if it can open them and as a salvage if not.
+func lend(t *testing.T, w *sim.World, name string, files sim.Snapshot, config Config, damaged bool) *layout.Node {
+	node := &layout.Node{Identity: layout.Identity{Name: name, Role: layout.Replica}, Partitions: config.Range}
+	m := w.Add(node.Identity)
+	m.Disk.Restore(files)
+	m.Start(func(ctx context.Context, env *role.Env) (err error) {
+		var s *Store
+		var salvage *Salvage
+		if damaged {
+			salvage, err = OpenSalvage(env.Host, env.Disk, config)
+		} else {
+			s, err = Open(env.Host, env.Disk, config)
+		}
+		must(t, err)
+		ServeDonor(env.Mux, func() *Store { return s }, func() *Salvage { return salvage })
+		return env.Host.Wait(ctx, nil, host.Forever)
+	})
+	w.Sleep(time.Second)
+	return node
+}
+
+func (m *model) isWholeAt(t *testing.T, disk *sim.Disk, config Config, size kt.Size) {
+	t.Helper()
+	disk.PowerCut()
+	must(t, second(Check(host.OS{}, disk, 1)))
+	s := open(t, disk, config)
+	if must(t, m.compare(t, s, 1)); s.Cursor().Heads != size {
+		t.Fatalf("the store is at %+v, not at %d", s.Cursor(), size)
+	}
+}
+
+func untouched(t *testing.T, disk *sim.Disk, files sim.Snapshot) {
+	t.Helper()
+	if !maps.EqualFunc(disk.Snapshot(), files, bytes.Equal) {
+		t.Fatalf("the files changed, to %v", slices.Sorted(maps.Keys(disk.Snapshot())))
+	}
+}
+
+func repairModel() (*model, Config) {
+	m := newModel(60, 2).growWithoutErasing(40, 8)
+	return m, m.config(0)
+}
+
+func TestTwoDamagedReplicasMendEachOther(t *testing.T) {
+	m, config := repairModel()
+	files := m.filesAt(t, config, 30)
+	kinds := []string{"partition-0001", "partition-0002.1", "journal", LogFile, manifestFile}
+	for i, own := range kinds {
+		for k, theirs := range kinds {
+			if i == k && i < 2 { // the same partition
+				continue
+			}
+			t.Run(own+" and "+theirs, func(t *testing.T) {
+				w, disk := sim.New(t, 1), diskOf(flipped(files, own, 0.3))
+				peer := lend(t, w, "peer", flipped(files, theirs, 0.7), config, true)
+				must(t, clone(t, w, w.Operator.Net, disk, config, []*layout.Node{peer}))
+				m.isWholeAt(t, disk, config, 30)
+			})
+		}
+	}
+}
+
+func TestAJournalsRemainsLoseOneRecordForOneBit(t *testing.T) {
+	m, config := repairModel()
+	files := m.filesAt(t, config, 30)
+	for i := range 200 {
+		s, err := OpenSalvage(new(clock), diskOf(flipped(files, "journal", float64(i)/200)), config)
+		must(t, err)
+		readable := 0
+		for size := kt.Size(24); size < 30; size++ {
+			if feed := s.journal.Read(size, config.Range); len(feed.Epochs) > 0 && kt.Size(feed.Epochs[0].Position) == size {
+				readable++
+			}
+			if s.journal.HeadAt(size+1) != nil {
+				readable++
+			}
+		}
+		if readable < 11 {
+			t.Fatalf("a bit at %d%% leaves %d of 12 records", i/2, readable)
+		}
+	}
+}
+
+// countingNetwork notes the partitions that are asked for.
+type countingNetwork struct {
+	rpc.Network
+	calls map[string]int
+}
+
+func (n countingNetwork) Call(ctx context.Context, node, method string, request []byte, limit time.Duration) ([]byte, error) {
+	if n.calls[method]++; method == layerCall.Name {
+		n.calls[fmt.Sprint("partition ", request[0])]++
+	}
+	return n.Network.Call(ctx, node, method, request, limit)
+}
+
+func TestARepairCopiesOnlyWhatIsDamagedAndKeepsAVote(t *testing.T) {
+	m, config := repairModel()
+	w, disk := sim.New(t, 1), diskOf(m.filesAt(t, config, 30))
+	s := open(t, disk, config)
+	must(t, errors.Join(m.next(s), s.Sync(), s.Close()))
+	disk.FlipBit(PartitionFile(2), 800)
+	net := countingNetwork{w.Operator.Net, map[string]int{}}
+	must(t, clone(t, w, net, disk, config, []*layout.Node{lend(t, w, "peer", m.filesAt(t, config, 28), config, false)}))
+	if net.calls["partition 2"] != net.calls[layerCall.Name] {
+		t.Errorf("it made the calls %v", net.calls)
+	}
+	if m.isWholeAt(t, disk, config, 30); open(t, disk, config).Cursor().Epochs != 31 {
+		t.Error("it lost the epoch that awaits its head")
+	}
+}
+
+func TestARepairKeepsAllWhileItsOnlyDonorIsStale(t *testing.T) {
+	m, config := repairModel()
+	files := flipped(m.filesAt(t, config, 40), "partition-0001", 0.5)
+	w, disk := sim.New(t, 1), diskOf(files)
+	stale := lend(t, w, "stale", m.filesAt(t, config, 20), config, false)
+	wantWait(t, clone(t, w, w.Operator.Net, disk, config, []*layout.Node{stale}), "sound copy of partition 1")
+	untouched(t, disk, files)
+	must(t, clone(t, w, w.Operator.Net, disk, config, []*layout.Node{stale, lend(t, w, "recent", m.filesAt(t, config, 40), config, false)}))
+	m.isWholeAt(t, disk, config, 40)
+}
+
+func TestARepairLeavesTheEvidenceOfAFork(t *testing.T) {
+	m, config := repairModel()
+	files, other := m.filesAt(t, config, 20), newModel(61, 2).growWithoutErasing(40, 8)
+	w, disk := sim.New(t, 1), diskOf(files)
+	want(t, clone(t, w, w.Operator.Net, disk, config, []*layout.Node{lend(t, w, "peer", other.filesAt(t, config, 40), config, false)}), ErrForked)
+	untouched(t, disk, files)
+}
+
+func TestARepairWithNoRoomWaitsAndHoldsNoJournal(t *testing.T) {
+	m, config := repairModel()
+	files := flipped(m.filesAt(t, config, 30), "partition-0001", 0.5)
+	w, disk := sim.New(t, 1), diskOf(files)
+	peers := []*layout.Node{lend(t, w, "peer", m.filesAt(t, config, 30), config, false)}
+	net := countingNetwork{w.Operator.Net, map[string]int{}}
+	disk.Fill(len(files[PartitionFile(1)]))
+	wantWait(t, clone(t, w, net, disk, config, peers), "the copy needs")
+	if untouched(t, disk, files); net.calls[offerCall.Name] > 0 {
+		t.Error("it had the donor keep its journal")
+	}
+	disk.Mend()
+	disk.FailOnce(sim.Write, 3)
+	want(t, clone(t, w, net, disk, config, peers), ErrUnusable)
+}
+
+func TestAPartitionIsGivenUpOnlyToAHolderThatKeepsIt(t *testing.T) {
+	m, whole := repairModel()
+	lower, upper := whole, whole
+	lower.Range.End, upper.Range.First = 2, 2
+	files := m.filesAt(t, whole, 30)
+	for name, heir := range map[string]func(*sim.World) *layout.Node{
+		"empty":        func(w *sim.World) *layout.Node { return lend(t, w, "heir", nil, upper, true) },
+		"behind":       func(w *sim.World) *layout.Node { return lend(t, w, "heir", m.filesAt(t, upper, 29), upper, false) },
+		"giving it up": func(w *sim.World) *layout.Node { return lend(t, w, "heir", files, upper, true) },
+		"ready":        func(w *sim.World) *layout.Node { return lend(t, w, "heir", m.filesAt(t, upper, 30), upper, false) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, disk := sim.New(t, 1), diskOf(files)
+			err := clone(t, w, w.Operator.Net, disk, lower, []*layout.Node{heir(w)})
+			kept := disk.Snapshot()[PartitionFile(3)] != nil
+			if name != "ready" {
+				wantWait(t, err, "until heir")
+				must(t, clone(t, w, w.Operator.Net, disk, whole, nil)) // the change is taken back
+				m.isWholeAt(t, disk, whole, 30)
+			} else if must(t, err); kept {
+				t.Error("it kept the partition")
+			} else {
+				m.isWholeAt(t, disk, lower, 30)
+			}
+		})
+	}
+}
+
+// Whenever the power fails, the folder and a donor that has only the damaged partition still make a whole store.
+func TestARepairLosesNothingToAPowerCutAnywhere(t *testing.T) {
+	m, config := repairModel()
+	part := config
+	part.Range = epoch.Partition(1).Range()
+	w := sim.New(t, 1)
+	narrow := []*layout.Node{lend(t, w, "narrow", m.filesAt(t, part, 28), part, false)}
+	ahead := []*layout.Node{lend(t, w, "ahead", m.filesAt(t, config, 40), config, false)}
+	for size, donors := range map[kt.Size][]*layout.Node{30: narrow, 40: ahead} {
+		atEachOperation(uint64(size), flipped(m.filesAt(t, config, 30), "partition-0001", 0.5), func(disk *sim.Disk) func() {
+			_ = clone(t, w, w.Operator.Net, disk, config, donors)
+			return func() {
+				must(t, clone(t, w, w.Operator.Net, disk, config, donors))
+				m.isWholeAt(t, disk, config, size)
+			}
+		})
+	}
+}
+
+func TestADonorKeepsOnlySoMuchJournalForCopies(t *testing.T) {
+	m, config := repairModel()
+	disk, h := sim.NewDisk(1), new(clock)
+	s, err := Open(h, disk, config)
+	must(t, err)
+	must(t, errors.Join(m.feed(s, 30), mergeAt(s, 0), s.rotate(), m.feed(s, 32)))
+	s.keepUntil.Store(int64(1000 * feedKept))
+	start := func() kt.Size { must(t, tend(s)); from, _ := s.journal.Span(); return from }
+	if start() != 0 {
+		t.Fatal("it trimmed what a copy needs")
+	}
+	if disk.Fill(int(s.journal.DiskBytes())); start() != 30 {
+		t.Fatal("it let a copy fill its disk")
+	}
+}
+
+func TestCopyingTheLogHoldsBackNoJournal(t *testing.T) {
+	m, config := repairModel()
+	w := sim.New(t, 1)
+	s := open(t, diskOf(m.filesAt(t, config, 30)), config)
+	w.Add(layout.Identity{Name: "donor", Role: layout.Replica}).Start(func(ctx context.Context, env *role.Env) error {
+		ServeClones(env.Mux, func() *Store { return s })
+		return env.Host.Wait(ctx, nil, host.Forever)
+	})
+	w.Sleep(time.Second)
+	must(t, Donors{w.Operator.Host, w.Operator.Net}.CopyLog(t.Context(), "donor", 0, 30, func(kt.LogEntry) error { return nil }))
+	if s.keepUntil.Load() != 0 {
+		t.Fatal("the donor keeps its journal")
+	}
+}
+
+// olderNetwork makes every donor one of release 0.4.0.
+type olderNetwork struct{ rpc.Network }
+
+func (n olderNetwork) Call(ctx context.Context, node, method string, request []byte, limit time.Duration) ([]byte, error) {
+	if method == stockCall.Name {
+		_, err := n.Network.Call(ctx, node, "unknown", request, limit)
+		refusal := *api.AsError(err)
+		refusal.Message = strings.Replace(refusal.Message, "unknown", method, 1)
+		return nil, &refusal
+	}
+	return n.Network.Call(ctx, node, method, request, limit)
+}
+
+func TestARepairFromTheLastRelease(t *testing.T) {
+	m, config := repairModel()
+	w, disk := sim.New(t, 1), diskOf(m.filesAt(t, config, 20))
+	must(t, clone(t, w, olderNetwork{w.Operator.Net}, disk, config, []*layout.Node{lend(t, w, "peer", m.filesAt(t, config, 40), config, false)}))
+	m.isWholeAt(t, disk, config, 40)
+}

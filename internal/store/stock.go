@@ -1,0 +1,114 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/platform/wire"
+	"keyferry.example/keyferry/internal/transport/rpc"
+	"keyferry.example/keyferry/kt"
+)
+
+// stockLimit is how long a silent replica holds up a survey.
+const stockLimit = time.Second
+
+// stock is what a replica can give to a copy. Asking for it costs the replica nothing.
+type stock struct {
+	head   *epoch.Head // the latest, or nil
+	epochs kt.Size     // with one that awaits its head
+	held   epoch.Range
+	lacks  []epoch.Partition // those of held whose files it has found damaged
+
+	// It has the partitions of keeps verified and synced up to kept epochs, and is not giving them up.
+	keeps epoch.Range
+	kept  kt.Size
+
+	offered kt.Size // from a replica of 0.4.0: where its feed is sure to be had
+}
+
+func (s *stock) Code(c *wire.Codec) {
+	headed := s.head != nil
+	if c.Bool(&headed); headed {
+		s.head = cmp.Or(s.head, new(epoch.Head))
+		s.head.Code(c)
+	}
+	wire.Uint(c, &s.epochs)
+	s.held.Code(c)
+	wire.Slice(c, &s.lacks, func(p *epoch.Partition, c *wire.Codec) { wire.Uint(c, p) })
+	s.keeps.Code(c)
+	wire.Uint(c, &s.kept)
+}
+
+func (s *stock) heads() kt.Size {
+	if s.head == nil {
+		return 0
+	}
+	return s.head.Size()
+}
+
+// source is a replica that has said what it has.
+type source struct {
+	name string // empty for the replica that copies
+	*stock
+}
+
+func (d Donors) stockOf(ctx context.Context, name string) (*stock, error) {
+	ctx = rpc.WhileHeard(ctx, longestClone)
+	s, err := stockCall.Call(ctx, d.Net, name, &rpc.None{}, stockLimit)
+	if !stockCall.Unknown(err) {
+		return s, err
+	}
+	o, err := offerCall.Call(ctx, d.Net, name, &rpc.None{}, stockLimit) // it runs 0.4.0
+	if err != nil {
+		return nil, err
+	}
+	size := o.head.Size()
+	return &stock{head: &o.head, epochs: size, held: o.held, keeps: o.held, kept: size, offered: o.from}, nil
+}
+
+// InStep is how many heads a replica may trail another by merely because it was asked a moment earlier.
+const InStep = 2
+
+// survey returns the replicas that answer, furthest first. Those that are in step keep their order,
+// which shares out the copying.
+func (d Donors) survey(ctx context.Context, names []string) []source {
+	sources := make([]source, len(names))
+	_ = host.Each(d.Host, len(names), len(names), func(i int) error { // a silent one is left out
+		s, err := d.stockOf(ctx, names[i])
+		if err == nil {
+			sources[i] = source{names[i], s}
+		}
+		return err
+	})
+	sources = slices.DeleteFunc(sources, func(s source) bool { return s.stock == nil })
+	var latest kt.Size
+	for _, s := range sources {
+		latest = max(latest, s.epochs)
+	}
+	lag := func(s source) kt.Size { return max(latest-s.epochs, InStep) }
+	slices.SortStableFunc(sources, func(a, b source) int { return cmp.Compare(lag(a), lag(b)) })
+	return sources
+}
+
+// reach returns the greatest size that, for each of some partitions, one of the sources has a head of.
+func reach(sources []source, r epoch.Range) kt.Size {
+	sizes := make([]kt.Size, r.Len())
+	for i := range sizes {
+		for _, s := range sources {
+			if s.held.Contains(r.First + epoch.Partition(i)) {
+				sizes[i] = max(sizes[i], s.heads())
+			}
+		}
+	}
+	return slices.Min(sizes)
+}
+
+// Reach returns the greatest size up to which some replicas together hold a range.
+func (d Donors) Reach(ctx context.Context, replicas []*layout.Node, r epoch.Range) kt.Size {
+	return reach(d.survey(ctx, layout.Names(replicas)), r)
+}

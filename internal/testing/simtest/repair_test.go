@@ -1,0 +1,172 @@
+package simtest
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/sim"
+	"keyferry.example/keyferry/internal/store"
+	"keyferry.example/keyferry/internal/transport/protocol"
+)
+
+// withFiles starts a log with enough accounts for every partition to have a file.
+func withFiles(t *testing.T, s shape) *cluster {
+	c := start(t, 1, s)
+	c.accounts(200)
+	c.saveAndWait("user-0", 3*time.Second)
+	return c
+}
+
+func (c *cluster) saveAndWait(label string, wait time.Duration) {
+	c.t.Helper()
+	_, err := c.save(c.newPhone(), label)
+	c.must(err)
+	c.Sleep(wait)
+}
+
+func (c *cluster) expectMended() {
+	c.t.Helper()
+	c.awaitWhole()
+	c.saveAndWait("user-1", 0)
+	c.checkValuesOnDisk()
+	c.finish()
+}
+
+func (c *cluster) flipFooter(replica string, p epoch.Partition) {
+	disk, name := c.Machine(replica).Disk, store.PartitionFile(p)
+	disk.FlipBit(name, 8*(len(disk.Snapshot()[name])-20))
+}
+
+func (c *cluster) expectWaiting(replica, reason string) {
+	c.t.Helper()
+	c.eventually(20*time.Second, replica+" says that it waits "+reason, func() bool {
+		return strings.Contains(status(c, protocol.ReplicaStatus, replica).Waiting, reason)
+	})
+}
+
+func TestAFlippedBitInEveryCellIsMended(t *testing.T) {
+	c := withFiles(t, threeWholeCells)
+	for i, cell := range c.Layout.Log("old").Cells {
+		c.damage(cell, store.PartitionFile(epoch.Partition(i)))
+	}
+	c.expectMended()
+}
+
+func TestDamagedReplicasDoNotTradeTheirDataForAStaleCopy(t *testing.T) {
+	c := withFiles(t, threeWholeCells)
+	c.Machine("old-a-1").Kill()
+	c.saveAndWait("saved by b and c", 30*time.Second)
+	c.Machine("old-b-1").Kill()
+	c.Machine("old-c-1").Kill()
+	c.flipFooter("old-b-1", 0)
+	c.flipFooter("old-c-1", 1)
+	c.Machine("old-a-1").Restart()
+	c.Machine("old-b-1").Restart()
+	c.Sleep(10 * time.Second)
+	c.Machine("old-c-1").Restart()
+	c.expectMended()
+}
+
+func TestAnEmptiedReplicaAndAStaleOneCopyInAColdStart(t *testing.T) {
+	c := withFiles(t, witnessed)
+	c.unattended = true
+	c.Machine("old-a-1").Kill()
+	c.Machine("old-a-2").Kill()
+	c.keepWriting(pastTheJournal)
+	c.Machine("old-c-1").Kill()
+	c.Machine("old-c-1").Disk.Wipe()
+	c.coldStart("old")
+	c.expectMended()
+}
+
+func (c *cluster) keepWriting(during time.Duration) {
+	for range 20 {
+		c.saveAndWait("user-2", during/20)
+	}
+}
+
+func TestAnEmptiedReplicaPassesOverAPeerThatIsCutOff(t *testing.T) {
+	c := withFiles(t, threeWholeCells)
+	c.Net.Intercept = func(m sim.Message) bool {
+		return m.From.Name != "old-a-1" && m.To.Name != "old-a-1" || m.Method != protocol.Pull.Name && m.Method != protocol.Lease.Name
+	}
+	c.keepWriting(pastTheJournal)
+	m := c.Machine("old-c-1")
+	m.Kill()
+	m.Disk.Wipe()
+	m.Restart()
+	signed := c.oracle.last["old"]
+	c.eventually(30*time.Second, "heads resume", func() bool { return c.oracle.last["old"] > signed+2 })
+}
+
+func TestTheOnlyVotingCellIsRecut(t *testing.T) {
+	for _, followers := range []int{0, 1} {
+		c := withFiles(t, shape{logs: 1, sequencers: 1, followers: followers, cells: []int{1}, bits: 2})
+		for _, replicas := range []int{2, 3} {
+			c.changeOld(func(l *layout.Log) { l.Cells[0] = cutCell(l, "a", "", replicas) })
+			c.expectMended()
+		}
+	}
+}
+
+func TestARecutThatIsTakenBackLeavesTheReplicaAsItWas(t *testing.T) {
+	c := withFiles(t, shape{logs: 1, sequencers: 1, cells: []int{1}, bits: 2})
+	c.changeOld(func(l *layout.Log) { l.Cells[0] = cutCell(l, "a", "", 2) })
+	c.Machine("old-a-2").Kill()
+	c.expectWaiting("old-a-1", "until old-a-2")
+	c.changeOld(func(l *layout.Log) { l.Cells[0] = cutCell(l, "a", "", 1) })
+	c.expectMended()
+}
+
+func TestEveryCellOfASealedLogIsRecutAtOnce(t *testing.T) {
+	s := usual
+	s.cells = []int{1, 1, 1}
+	c := withFiles(t, s)
+	c.migrate("old", move.Pace{})
+	c.dismissSequencers()
+	c.changeOld(func(l *layout.Log) {
+		for i, cell := range l.Cells {
+			l.Cells[i] = cutCell(l, cell.Name, "", 2)
+		}
+	})
+	c.expectMended()
+}
+
+func TestTheOnlyVoterIsMendedFromAFollower(t *testing.T) {
+	c := withFiles(t, shape{logs: 1, sequencers: 1, followers: 1, cells: []int{1}, bits: 2})
+	c.damage(c.Layout.Log("old").Cells[0], store.PartitionFile(1))
+	c.expectMended()
+}
+
+func TestAReplicaWhoseWriteFailsInACopyExits(t *testing.T) {
+	c := withFiles(t, threeWholeCells)
+	m, exited := c.Machine("old-c-1"), false
+	m.Kill()
+	c.flipFooter(m.Name, 0)
+	m.OnExit = func(error) { exited = true }
+	c.Net.Intercept = func(message sim.Message) bool {
+		if message.Method == "clone-entries" && !exited {
+			m.Disk.FailOnce(sim.Write, 0)
+		}
+		return true
+	}
+	m.Restart()
+	c.eventually(10*time.Second, "it exits", func() bool { return exited })
+	m.Disk.Mend()
+	m.Restart()
+	c.expectMended()
+}
+
+func TestServersCopyWhileEachCellLacksAReplica(t *testing.T) {
+	c := withFiles(t, shape{logs: 1, sequencers: 1, lookups: 1, cells: []int{3, 3, 3}, bits: 2})
+	for _, name := range []string{"old-a-1", "old-b-2", "old-c-3"} {
+		c.Machine(name).Kill()
+	}
+	c.Machine("old-lookup-1").Restart()
+	c.Sleep(time.Second)
+	c.eventually(20*time.Second, "the lookup server is ready", func() bool { return c.ready["old-lookup-1"]() })
+}
