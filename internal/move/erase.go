@@ -3,6 +3,7 @@ package move
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
@@ -11,7 +12,6 @@ import (
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
-	"keyferry.example/keyferry/internal/platform/wire"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt"
@@ -36,6 +36,10 @@ type LogErasure struct {
 	Log string `json:"log"`
 	// Size is that of a head which shows the erasure, or of the final head if the log is sealed.
 	Size kt.Size `json:"tree_size,omitempty"`
+	// Before and After are the times, by the log's own clock, of a head that lacks the erasure and of one that shows it.
+	// A sealed log has neither.
+	Before kt.Timestamp `json:"before,omitempty"`
+	After  kt.Timestamp `json:"after,omitempty"`
 	// Confirmed counts the replicas that said that they serve none of the values.
 	Confirmed int `json:"confirmed"`
 	// Stopped is only in trails from 0.3.0, which took a refused connection for a confirmation.
@@ -54,12 +58,14 @@ func (o Operator) Erase(ctx context.Context, labels ...[]byte) (Erasure, error) 
 	// Oldest first: once a log has erased a value, no mover can carry it to the next.
 	for _, log := range o.standing() {
 		report := LogErasure{Log: log.Name}
-		size, err := o.eraseIn(ctx, log, labels, erasure.Known)
+		err := o.commitErasure(ctx, log, labels, erasure.Known, &report)
 		if err != nil {
 			report.Failure = err.Error()
 		} else {
-			report.Size = size
 			err = o.confirmErasure(ctx, log, &report)
+		}
+		if err == nil {
+			err = o.checkSuccessorKnown(ctx, log)
 		}
 		if err != nil {
 			errs = append(errs, fmt.Errorf("log %q: %w", log.Name, err))
@@ -67,6 +73,38 @@ func (o Operator) Erase(ctx context.Context, labels ...[]byte) (Erasure, error) 
 		erasure.Logs = append(erasure.Logs, report)
 	}
 	return erasure, errors.Join(errs...)
+}
+
+// commitErasure notes in the report where the erasure lies in the log.
+func (o Operator) commitErasure(ctx context.Context, log *layout.Log, labels [][]byte, known []bool, report *LogErasure) error {
+	before, err := o.replicaState(ctx, log)
+	if err != nil {
+		return err
+	}
+	if report.Size, err = o.eraseIn(ctx, log, labels, known); err != nil || before.Sealed {
+		return err
+	}
+	report.Before = before.Timestamp
+	if after, err := o.replicaState(ctx, log); err == nil && after.Head.Size >= report.Size {
+		report.After = after.Timestamp
+	}
+	return nil
+}
+
+// checkSuccessorKnown fails if a log has named a successor that the layout lacks, since the values may have moved there.
+// Every replica has the erasure's head by now, and a successor that is named after that gets no erased value.
+func (o Operator) checkSuccessorKnown(ctx context.Context, log *layout.Log) error {
+	record, err := o.Read(ctx, log.Name, chain.TopicSuccessor.Label(log.ID()))
+	if api.Is(err, api.NotFound) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	successor, err := chain.ParseSuccessor(record)
+	if err == nil && o.Layout().LogWithID(sha256.Sum256(successor.Configuration)) == nil {
+		return api.Errorf(api.Invalid, "it names a successor that this folder lacks, which may still serve the values: copy the latest config/ into the folder, and erase again")
+	}
+	return err
 }
 
 // eraseIn commits the erasure for one log, and returns a size from which its replicas heed it.
@@ -119,7 +157,8 @@ func (o Operator) putErasures(ctx context.Context, log *layout.Log, labels [][]b
 	return all, nil
 }
 
-// recordErasures writes one record of erasures from a sealed log, in the first later log that takes it.
+// recordErasures writes one record of erasures from a sealed log, in the first later log that takes it,
+// and in any that a recovery has filled.
 func (o Operator) recordErasures(ctx context.Context, sealed *layout.Log, labels [][]byte) error {
 	hashes, err := insist(ctx, o, func() (*protocol.Erasures, error) {
 		return toAny(ctx, o.Net, protocol.HashLabels, inTurn(sealed.Cells, draw()), &protocol.Labels{Each: labels}, readLimit)
@@ -127,14 +166,26 @@ func (o Operator) recordErasures(ctx context.Context, sealed *layout.Log, labels
 	if err != nil {
 		return err
 	}
-	record := chain.Value{Kind: chain.KindRecord, Bytes: wire.Append(nil, hashes)}.Encode()
+	taken := false
 	for _, later := range o.Layout().After(sealed.Name) {
-		err := o.AppendErasures(ctx, later, sealed.ID(), record)
-		if !api.Is(err, api.Unfinished) { // as it is if that log is sealed too
+		// A log that a recovery has filled is about to take over from the one that took the record.
+		if taken {
+			if filled, err := o.filled(ctx, later); err != nil {
+				return err
+			} else if !filled {
+				continue
+			}
+		}
+		err := o.AppendErasures(ctx, later, sealed.ID(), hashes.Record())
+		if err != nil && !api.Is(err, api.Unfinished) { // as it is if that log is sealed too
 			return err
 		}
+		taken = taken || err == nil
 	}
-	return api.Errorf(api.Invalid, "the cluster file has no running log after it")
+	if !taken {
+		return api.Errorf(api.Invalid, "the cluster file has no running log after it")
+	}
+	return nil
 }
 
 // AppendErasures gives a record the first free number. It tries a number only once the one before

@@ -120,11 +120,7 @@ func (o Operator) checkReady(ctx context.Context, logs pair) error {
 			return api.Errorf(api.Unfinished, "log %q must be sealed before %q moves", before.Name, logs.from.Name)
 		}
 	}
-	// Only a log that is serving can tell that a label is absent.
-	if _, err := o.Read(ctx, logs.to.Name, chain.TopicFinal.Label(logs.from.ID())); !api.Is(err, api.NotFound) {
-		return err
-	}
-	return nil
+	return o.checkUnfilled(ctx, logs.to) // which only a log that is serving can pass
 }
 
 // CheckBounds refuses a log that phones would not follow, if their app ships the first one.
@@ -199,6 +195,11 @@ func (o Operator) setPaused(ctx context.Context, name string, paused bool) error
 	}
 	if state.Plan.Successor == (kt.Hash{}) {
 		return errNoMove(name)
+	}
+	if to := o.Layout().Successor(name); to != nil && !paused {
+		if err := o.checkUnfilled(ctx, to); err != nil {
+			return err
+		}
 	}
 	state.Plan.Paused = paused
 	return o.steer(ctx, log, state.Plan)

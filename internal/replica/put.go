@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/model/write"
 	"keyferry.example/keyferry/internal/replica/cell"
@@ -81,10 +82,17 @@ func (w *writer) putHere(ctx context.Context, puts *protocol.Puts) (*protocol.Pu
 		}
 		least = v.Size()
 	}
+	cleared := puts.Intent == protocol.Copy
+	if puts.Intent == protocol.Erase {
+		var err error
+		if cleared, err = w.filled(ctx); err != nil {
+			return nil, err
+		}
+	}
 	results, changes := make([]protocol.PutResult, len(puts.Items)), make([]*change, len(puts.Items))
 	for i, item := range puts.Items {
 		p := put{puts.Intent, item.Value, &results[i]}
-		changes[i] = &change{label: item.Label, hash: w.preparer.Placement.Hash(item.Label), rule: p.rule, cleared: p.intent == protocol.Copy}
+		changes[i] = &change{label: item.Label, hash: w.preparer.Placement.Hash(item.Label), rule: p.rule, cleared: cleared}
 	}
 	v, err := w.drive(ctx, changes, least)
 	if err == nil && puts.Intent == protocol.Erase {
@@ -100,6 +108,19 @@ func (w *writer) putHere(ctx context.Context, puts *protocol.Puts) (*protocol.Pu
 		}
 	}
 	return &protocol.PutResults{Size: v.Size(), Each: results}, nil
+}
+
+// filled reports whether a recovery has begun to fill a log whose gate is shut. Its copies are of labels that never left.
+func (w *writer) filled(ctx context.Context) (bool, error) {
+	log := w.cell.Place().Log
+	if log.Predecessor == "" || w.predecessorSealed.Load() {
+		return false, nil
+	}
+	_, err := w.serveReadRecord(ctx, &protocol.Labels{Each: [][]byte{protocol.TopicFilling.Label(log.ID())}})
+	if api.Is(err, api.NotFound) {
+		return false, nil
+	}
+	return err == nil, err
 }
 
 // awaitApplied returns a view of every epoch that v's store has begun to apply. A store hides an

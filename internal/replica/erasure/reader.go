@@ -3,10 +3,12 @@
 // A sealed log takes no entry, so its erasures are records in the logs after it. Those logs cannot
 // go back, so a server of the sealed one keeps no list of its own: it reads them all after each
 // start, and is then right whether its disk is recent, restored or copied from a peer.
+// It has read them all only once it has come to a log that is not sealed, with none missing on the way.
 package erasure
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -98,8 +100,16 @@ func (r *Reader) sync(ctx context.Context, target Target) error {
 	if r.target != target {
 		r.target, r.next = target, map[string]int{}
 	}
-	place := r.locator.Place()
-	for _, later := range place.Cluster.After(place.Log.Name) {
+	var gone []*layout.Log // those just before later that have no replica
+	cluster := r.locator.Place().Cluster
+	for later := cluster.Successor(r.env.Self.Log); later != nil; later = cluster.Successor(later.Name) {
+		if len(later.Cells) == 0 {
+			gone = append(gone, later)
+			continue
+		}
+		if err := r.checkCarried(ctx, gone, later); err != nil {
+			return err
+		}
 		// The seal comes first: a log that lacks it now has handed no earlier record to its successor.
 		seal, err := r.read(ctx, later, chain.TopicSealed.Label(later.ID()))
 		if err == nil {
@@ -108,11 +118,33 @@ func (r *Reader) sync(ctx context.Context, target Target) error {
 		if err != nil {
 			return err
 		}
-		if seal == nil {
-			break
+		if gone = nil; seal == nil {
+			r.current.Store(&target)
+			return nil
 		}
 	}
-	r.current.Store(&target)
+	return errors.New("its config/ ends with a sealed log, so it is out of date")
+}
+
+// checkCarried fails unless the records of the logs that have gone are in the one after them. A recovery carries
+// them on, and a seal does not.
+func (r *Reader) checkCarried(ctx context.Context, gone []*layout.Log, heir *layout.Log) error {
+	if len(gone) == 0 {
+		return nil
+	}
+	notice, err := r.read(ctx, heir, chain.TopicRecovery.Label(heir.ID()))
+	if err != nil {
+		return err
+	}
+	for _, log := range gone {
+		final, err := r.read(ctx, heir, chain.TopicFinal.Label(log.ID()))
+		if err != nil {
+			return err
+		}
+		if notice == nil || final != nil {
+			return fmt.Errorf("log %s held some, and has left the cluster file: put it back, or take this log out too", log.Name)
+		}
+	}
 	return nil
 }
 

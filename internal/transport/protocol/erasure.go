@@ -40,6 +40,15 @@ func (e *Erasures) Code(c *wire.Codec) {
 	c.Require(len(*e) <= MaxErasures)
 }
 
+// Record returns the value under which a later log keeps them.
+func (e *Erasures) Record() []byte {
+	return chain.Value{Kind: chain.KindRecord, Bytes: wire.Append(nil, e)}.Encode()
+}
+
+// TopicFilling is a log's record that a recovery has begun to fill it, and from which heads. It is not among
+// chain.Topics: it concerns no phone, and a seal does not carry it on.
+const TopicFilling chain.Topic = "filling"
+
 // topicErasures is not among chain.Topics: no phone reads it, and a seal does not carry it on.
 const topicErasures chain.Topic = "erasures"
 
