@@ -74,13 +74,14 @@ func openInput(path string) (*os.File, error) {
 	return os.Open(path)
 }
 
-// openTwice opens a file that can be read again. What comes from a pipe is copied to a nameless file in spool.
+// openTwice opens a file that can be read again from its start. What comes from a pipe, or is the rest of
+// a file that the shell has begun to read, is copied to a nameless file in spool.
 func openTwice(path, spool string) (*os.File, error) {
 	in, err := openInput(path)
 	if err != nil {
 		return nil, err
 	}
-	if _, err := in.Seek(0, io.SeekStart); err == nil {
+	if at, err := in.Seek(0, io.SeekCurrent); err == nil && at == 0 {
 		return in, nil
 	}
 	defer in.Close()

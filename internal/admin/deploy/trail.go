@@ -2,6 +2,7 @@ package deploy
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/hmac"
 	"crypto/rand"
 	"crypto/sha256"
@@ -15,17 +16,16 @@ import (
 	"strings"
 	"time"
 
-	"github.com/gofrs/flock"
-
 	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/kt"
 )
 
 // The audit trail of erasures is a folder with a file for each. A label appears there only as a
 // keyed fingerprint, and the key lies outside the folder, so the folder can go to an auditor.
+// The key comes from config/, so every operator has the same, and their trails can be put together.
 const (
 	trailFolder     = "erasures"
-	trailKeyFile    = "erasures.key"
+	trailKeyFiles   = "erasures*.key" // up to release 0.4.0, each folder drew a key of its own
 	trailVersion    = 1
 	fingerprintSize = 16
 )
@@ -50,7 +50,7 @@ type TrailEntry struct {
 
 // StartErasure records that some labels are about to be erased.
 func (f *Folder) StartErasure(labels [][]byte, reference string) (*TrailEntry, error) {
-	key, err := f.ensureTrailKey()
+	key, err := f.trailKey()
 	if err != nil {
 		return nil, err
 	}
@@ -107,13 +107,15 @@ func (f *Folder) ErasuresOf(label []byte) ([]TrailEntry, error) {
 
 // readKeyedTrail is readTrail for a purpose that needs the key which each entry was made with.
 func (f *Folder) readKeyedTrail(purpose string, wanted func(trailKey, *TrailEntry) bool) ([]TrailEntry, error) {
-	key, err := os.ReadFile(filepath.Join(f.Dir, trailKeyFile))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	keys, err := f.trailKeys()
+	if err != nil {
 		return nil, err
 	}
 	return f.readTrail(func(e *TrailEntry) (bool, error) {
-		if !bytes.Equal(e.KeyID, trailKey(key).id()) {
-			return false, fmt.Errorf("its labels cannot be %s without the %s that it was made with: restore that file", purpose, trailKeyFile)
+		key := keys[string(e.KeyID)]
+		if key == nil {
+			return false, fmt.Errorf("its labels cannot be %s without the erasures.key of the folder that made it: copy that file to %s, "+
+				"under any name like %s. If it is lost, move this entry out of the trail, which gives it up", purpose, f.Dir, trailKeyFiles)
 		}
 		return wanted(key, e), nil
 	})
@@ -162,23 +164,31 @@ func readTrailEntry(path string) (*TrailEntry, error) {
 
 type trailKey []byte
 
-// ensureTrailKey makes the key at the first erasure. The lock keeps two commands from making one each.
-func (f *Folder) ensureTrailKey() (trailKey, error) {
-	path := filepath.Join(f.Dir, trailKeyFile)
-	lock := flock.New(path + ".lock")
-	if err := lock.Lock(); err != nil {
+func (f *Folder) trailKey() (trailKey, error) {
+	operator, err := f.OperatorKey()
+	if err != nil {
 		return nil, err
 	}
-	defer lock.Close()
-	key, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		key = []byte(rand.Text())
-		return key, Save(path, key)
+	key := Options{Seed: operator.Seed()}.draw("erasures")
+	return key[:], nil
+}
+
+// trailKeys returns every key that an entry may have been made with, by its ID.
+func (f *Folder) trailKeys() (map[string]trailKey, error) {
+	own, errOwn := f.trailKey()
+	names, errNames := fs.Glob(os.DirFS(f.Dir), trailKeyFiles)
+	if err := cmp.Or(errOwn, errNames); err != nil {
+		return nil, err
 	}
-	if err == nil && len(key) < fingerprintSize {
-		return nil, fmt.Errorf("%s is cut short: restore it, or remove it to start a new key", path)
+	keys := map[string]trailKey{string(own.id()): own}
+	for _, name := range names {
+		key, err := os.ReadFile(filepath.Join(f.Dir, name))
+		if err != nil {
+			return nil, err
+		}
+		keys[string(trailKey(key).id())] = key
 	}
-	return key, err
+	return keys, nil
 }
 
 func (k trailKey) fingerprint(label []byte) []byte { return k.sum("label ", label) }
@@ -193,7 +203,7 @@ func (k trailKey) sum(purpose string, data []byte) []byte {
 
 // TrailIndex finds labels in the audit trail of erasures.
 type TrailIndex struct {
-	key     trailKey
+	keys    []trailKey // those that some entry was made with
 	entries map[[fingerprintSize]byte][]*TrailEntry
 }
 
@@ -201,30 +211,47 @@ type TrailIndex struct {
 func (f *Folder) IndexErasures() (*TrailIndex, error) {
 	x := &TrailIndex{entries: map[[fingerprintSize]byte][]*TrailEntry{}}
 	_, err := f.readKeyedTrail("kept erased", func(key trailKey, e *TrailEntry) bool {
+		if !slices.ContainsFunc(x.keys, func(known trailKey) bool { return bytes.Equal(known, key) }) {
+			x.keys = append(x.keys, key)
+		}
 		summary := e.Summary()
 		for _, fingerprint := range e.Fingerprints {
 			var short [fingerprintSize]byte
 			copy(short[:], fingerprint)
-			x.key, x.entries[short] = key, append(x.entries[short], &summary)
+			x.entries[short] = append(x.entries[short], &summary)
 		}
 		return false
 	})
 	return x, err
 }
 
-// clockSlack is how far a log's clock may be ahead of the operator's. When in doubt, a value is erased.
-const clockSlack = time.Minute
+func (x *TrailIndex) naming(label []byte) (entries []*TrailEntry) {
+	for _, key := range x.keys {
+		entries = append(entries, x.entries[[fingerprintSize]byte(key.fingerprint(label))]...)
+	}
+	return entries
+}
+
+// Names reports whether any erasure named a label.
+func (x *TrailIndex) Names(label []byte) bool { return len(x.naming(label)) > 0 }
 
 // Covers reports whether an erasure was meant for the version of a label that an entry of a log added.
-// If the log never took that erasure, the time of the entry decides.
 func (x *TrailIndex) Covers(log string, label []byte, entry kt.Position, added func() time.Time) bool {
-	if len(x.entries) == 0 {
-		return false
-	}
-	return slices.ContainsFunc(x.entries[[fingerprintSize]byte(x.key.fingerprint(label))], func(e *TrailEntry) bool {
-		if i := slices.IndexFunc(e.Logs, func(l move.LogErasure) bool { return l.Log == log && l.Size > 0 }); i >= 0 {
-			return entry.Size() <= e.Logs[i].Size
+	return slices.ContainsFunc(x.naming(label), func(e *TrailEntry) bool { return e.covers(log, entry, kt.Timestamp(added().UnixMilli())) })
+}
+
+// covers holds for whatever was added before the erasure began, and for nothing added after it ended, since positions
+// do not compare between the branches of a fork. The logs' clocks say when that was, if any log took the erasure.
+func (e *TrailEntry) covers(log string, entry kt.Position, added kt.Timestamp) bool {
+	var own move.LogErasure
+	var began kt.Timestamp
+	for _, l := range e.Logs {
+		if began = max(began, l.Before); l.Log == log {
+			own = l
 		}
-		return added().Before(e.Started.Add(clockSlack))
-	})
+	}
+	if added < cmp.Or(own.Before, began, kt.Timestamp(e.Started.UnixMilli())) {
+		return true
+	}
+	return entry.Size() <= own.Size && (own.After == 0 || added <= own.After)
 }

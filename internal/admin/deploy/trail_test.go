@@ -1,0 +1,49 @@
+package deploy
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/kt"
+)
+
+// Up to release 0.4.0 each folder drew its own key, and an entry had no time of a log's.
+func TestTrailsFromTheLastReleaseArePutTogether(t *testing.T) {
+	f, started := open(t, deployed(t)), time.Now()
+	for _, label := range []string{"alice", "bob"} {
+		key := trailKey("the key of the folder that erased " + label)
+		e := &TrailEntry{
+			Version: 1, ID: label, Started: started, Logs: []move.LogErasure{{Log: "old", Size: 7}},
+			KeyID: key.id(), Fingerprints: [][]byte{key.fingerprint([]byte(label))},
+		}
+		if err := f.saveTrailEntry(e); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := f.IndexErasures(); err == nil || !strings.Contains(err.Error(), "erasures.key") {
+			t.Errorf("without its key, an entry gave %v", err)
+		}
+		name := map[string]string{"alice": "erasures.key", "bob": "erasures-colleague.key"}[label]
+		if err := os.WriteFile(filepath.Join(f.Dir, name), key, 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	must(f.StartErasure([][]byte{[]byte("carol")}, ""))
+	trail := must(f.IndexErasures())
+	for _, c := range []struct {
+		label   string
+		entry   kt.Position
+		added   time.Duration
+		covered bool
+	}{
+		{"alice", 6, time.Second, true}, {"alice", 7, time.Second, false}, {"bob", 7, -time.Second, true},
+		{"carol", 0, -time.Second, true}, {"carol", 0, time.Hour, false}, {"dave", 0, -time.Second, false},
+	} {
+		if got := trail.Covers("old", []byte(c.label), c.entry, func() time.Time { return started.Add(c.added) }); got != c.covered {
+			t.Errorf("%+v: got %v", c, got)
+		}
+	}
+}
