@@ -23,7 +23,10 @@ import (
 	"keyferry.example/keyferry/internal/admin/local"
 	"keyferry.example/keyferry/internal/admin/recovery"
 	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/node"
+	"keyferry.example/keyferry/internal/store"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
 )
@@ -113,11 +116,15 @@ func (r *recovering) parse() (*recovery.Recovery, error) {
 		Stolen: r.stolen, Lost: r.lost, Copies: map[string][]recovery.Copy{}, Heads: map[string]recovery.Head{},
 		State: host.Dir(r.path("")), Archive: cmp.Or(r.archive, filepath.Join(r.folder.Dir, deploy.ArchiveDir)),
 	}
-	named := r.lost
+	// A log that the folder lacks is named by its ID.
+	named := slices.DeleteFunc(slices.Clone(r.lost), func(name string) bool { _, isID := recovery.ParseID(name); return isID })
 	for _, flag := range r.copies {
 		log, folder, _ := strings.Cut(flag, "=")
 		if folder == "" {
 			return nil, usagef("--copy is LOG=FOLDER")
+		}
+		if slices.Contains(r.lost, log) {
+			return nil, usagef("log %q is said to be lost, and has a --copy", log)
 		}
 		job.Copies[log], named = append(job.Copies[log], recovery.Copy{Name: folder, Disk: host.Dir(folder)}), append(named, log)
 	}
@@ -137,8 +144,16 @@ func (r *recovering) parse() (*recovery.Recovery, error) {
 	if r.stolen && len(r.heads) == 0 {
 		return nil, usagef(`a thief can sign heads too, so --stolen needs --head: the last head that you trust, such as a witness's from before the theft`)
 	}
-	erasures, err := r.folder.IndexErasures()
-	job.Erased = erasures.Covers
+	job.Placement = func(log string) (epoch.PlacementKey, error) {
+		keys, err := deploy.ReadKeys(r.folder.Dir, log)
+		return keys.PlacementKey(), err
+	}
+	shipped, err := deploy.ReadRecovery(r.folder.Dir)
+	if err != nil {
+		return nil, err
+	}
+	job.Shipped = shipped.Notice
+	job.Trail, err = r.folder.IndexErasures()
 	return job, err
 }
 
@@ -151,12 +166,22 @@ func parseHeadFlag(text string) (head recovery.Head, ok bool) {
 	return head, sizeErr == nil && size > 0 && rootErr == nil && (!rooted || len(root) == len(head.Root))
 }
 
-func (r *recovering) fill(ctx context.Context, job *recovery.Recovery) (_ *recovery.Outcome, err error) {
-	if r.cluster != nil {
-		if err := r.during("stopping the old nodes", func() error { return r.prepareLocal(ctx) }); err != nil {
-			return nil, err
-		}
+func (r *recovering) fill(ctx context.Context, job *recovery.Recovery) (*recovery.Outcome, error) {
+	if r.cluster == nil {
+		return r.fillFromCopies(ctx, job)
 	}
+	running := slices.DeleteFunc(layout.Names(r.folder.Layout().Nodes()), func(name string) bool { return r.cluster.PID(name) == 0 })
+	if err := r.during("stopping the old nodes", func() error { return r.prepareLocal(ctx) }); err != nil {
+		return nil, err
+	}
+	outcome, err := r.fillFromCopies(ctx, job)
+	if errors.As(err, new(recovery.Refusal)) && len(running) > 0 { // so that a refusal changes nothing
+		err = errors.Join(err, r.during("starting the old nodes again", func() error { return r.cluster.Start(ctx, running...) }))
+	}
+	return outcome, err
+}
+
+func (r *recovering) fillFromCopies(ctx context.Context, job *recovery.Recovery) (_ *recovery.Outcome, err error) {
 	job.Target, err = findLog(r.folder, r.to)
 	if err != nil {
 		return nil, err
@@ -205,7 +230,7 @@ func (r *recovering) checkLocal(ctx context.Context) (adding bool, _ error) {
 	return adding, nil
 }
 
-// gatherCopies completes the job's copies from the bundles. A folder that a node is using is left out,
+// gatherCopies completes the job's copies from the bundles. A folder with no store in it is no copy,
 // and no node can start on the others until the locks are closed.
 func (r *recovering) gatherCopies(job *recovery.Recovery) (locks []io.Closer) {
 	for _, log := range r.folder.Layout().Logs {
@@ -217,10 +242,14 @@ func (r *recovering) gatherCopies(job *recovery.Recovery) (locks []io.Closer) {
 		}
 		for _, n := range log.Replicas() {
 			data := deploy.Data(deploy.Bundle(r.folder.Dir, n.Name))
-			if lock, err := node.Lock(data); err == nil {
-				locks = append(locks, lock)
-				job.Copies[log.Name] = append(job.Copies[log.Name], recovery.Copy{Name: data, Disk: host.Dir(data)})
+			if empty, err := store.IsEmpty(host.Dir(data)); empty && err == nil || errors.Is(err, fs.ErrNotExist) {
+				continue
 			}
+			lock, err := node.Lock(data)
+			if err == nil {
+				locks = append(locks, lock)
+			}
+			job.Copies[log.Name] = append(job.Copies[log.Name], recovery.Copy{Name: data, Disk: host.Dir(data), Found: true, Busy: err})
 		}
 	}
 	return locks
@@ -268,9 +297,6 @@ func (r *recovering) publish(ctx context.Context, job *recovery.Recovery, outcom
 	if err != nil {
 		return err
 	}
-	if latest, err := chain.ParseNotice(shipped.Notice); err == nil && latest.Number > outcome.Notice.Number {
-		return fmt.Errorf("a later recovery has already left log %q", r.to)
-	}
 	notice, err := r.signed(outcome.Notice, shipped.RecoveryKeys)
 	if err != nil {
 		return err
@@ -292,6 +318,9 @@ func (r *recovering) publish(ctx context.Context, job *recovery.Recovery, outcom
 	if r.cluster == nil {
 		next += fmt.Sprintf("\nThen set sealed = true for %q in the cluster file, remove their nodes, and run init.", outcome.Abandoned)
 	} else if err := r.during("starting", func() error { return r.cluster.Abandon(ctx, outcome.Abandoned) }); err != nil {
+		return err
+	}
+	if notice, err = chain.ParseNotice(encoded); err != nil {
 		return err
 	}
 	summary := summariseNotice(notice)

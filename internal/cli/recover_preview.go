@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/admin/recovery"
@@ -66,7 +67,9 @@ func (r *recovering) previewLocal(ctx context.Context, job *recovery.Recovery, r
 			break
 		}
 		end := recovery.Ending{Log: l.Name, Size: l.TreeSize, Root: l.Root, Labels: l.Census.Labels}
-		if chosen, ok := job.Heads[l.Name]; ok {
+		if chosen, ok := job.Heads[l.Name]; ok && chosen.Size > l.TreeSize && l.Outage == "" && job.Copies[l.Name] == nil {
+			return false, fmt.Errorf("log %q has no head of size %d: it has reached %d", l.Name, chosen.Size, l.TreeSize)
+		} else if ok {
 			end = recovery.Ending{Log: l.Name, Size: chosen.Size, Root: "to be read", Dropped: l.TreeSize - min(chosen.Size, l.TreeSize)}
 		}
 		run.Ends = append(run.Ends, end)
@@ -89,7 +92,14 @@ func (r *dryRecovery) String() string {
 			fmt.Fprintf(out, "No head of the %s log is known.\n", end.Log)
 			continue
 		}
-		fmt.Fprintf(out, "The %s log would end at head %d:%s, with %d labels to read and %d later heads dropped.\n", end.Log, end.Size, end.Root, end.Labels, end.Dropped)
+		fmt.Fprintf(out, "The %s log would end at head %d:%s", end.Log, end.Size, end.Root)
+		if len(r.Running) > 0 || len(end.Copies) > 0 {
+			fmt.Fprintf(out, ", with %d labels to read and %d later heads dropped", end.Labels, end.Dropped)
+		}
+		fmt.Fprintln(out, ".")
+		if len(end.Copies) > 0 {
+			fmt.Fprintf(out, "  That head is of %s. The copies are %s.\n", end.Time.Format(time.RFC3339), strings.Join(end.Copies, ", "))
+		}
 	}
 	if r.Signatures == 0 {
 		fmt.Fprintln(out, "The app has no recovery keys, so only a new release would move phones.")

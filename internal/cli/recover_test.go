@@ -186,6 +186,9 @@ func (d *recoveryDrill) awaitReplicas(folder *deploy.Folder, head client.Head) {
 func (p *drillPhone) update(value string) *drillPhone {
 	p.d.Helper()
 	p.use(func(ctx context.Context, c *client.Client) error {
+		if _, err := c.Own(ctx, []byte(p.label)); err != nil {
+			return err
+		}
 		_, err := c.Update(ctx, []byte(p.label), []byte(value))
 		return err
 	})
@@ -392,6 +395,9 @@ func TestRecoverFromAStolenKey(t *testing.T) {
 	})
 
 	d.says(2, "needs --head", "recover", "--stolen")
+	d.says(1, "no head of size", "recover", "--stolen", "--head=old=999999", "--dry-run")
+	d.says(1, "already taken over", "recover", "--stolen", "--head=old=999999")
+	d.each("old-", func(c *local.Cluster, node string) error { return c.WaitReady(t.Context(), node) })
 	d.run(0, "recover", "--stolen", "--to=log3", "--lost=new", fmt.Sprintf("--head=old=%d:%x", trusted.Size, trusted.Root))
 	sleeper.isTold("stolen", "refilled")
 	alice.isTold("stolen", "refilled")
@@ -474,7 +480,7 @@ func TestAnInterruptedRecoveryGoesOnFromASoundCopy(t *testing.T) {
 	job := recovery.Recovery{
 		Operator: move.Operator{Host: host.OS{}, Net: folder.Net(), Layout: folder.Layout}, Target: folder.Layout().Log("new"),
 		Copies: map[string][]recovery.Copy{"old": {{Disk: host.Dir(d.data("old-a-1"))}, {Disk: host.Dir(d.data("old-a-2"))}}},
-		Erased: new(deploy.TrailIndex).Covers, State: host.Dir(d.path(deploy.RecoveryDir)), SaveEvery: drillAccounts / 10,
+		Trail:  new(deploy.TrailIndex), Archive: d.path(deploy.ArchiveDir), State: host.Dir(d.path(deploy.RecoveryDir)), SaveEvery: drillAccounts / 10,
 		Progress: func(step string, done, _ uint64) {
 			if strings.HasPrefix(step, "copying") && done > drillAccounts/2 {
 				interrupt()
@@ -490,7 +496,9 @@ func TestAnInterruptedRecoveryGoesOnFromASoundCopy(t *testing.T) {
 	d.must(os.Remove(d.path("damaged/store")))
 	copies := []string{"recover", "--json", "--copy=old=" + d.path("damaged"), "--copy=old=" + d.data("old-a-1")}
 	d.says(1, "did not finish", copies...)
-	d.says(0, fmt.Sprintf(`"copied":%d,`, drillAccounts+1), append(copies, "--copy=old="+d.data("old-a-2"))...)
+	copies = append(copies, "--copy=old="+d.data("old-a-2"))
+	d.says(1, "cannot be read", copies...)
+	d.says(0, fmt.Sprintf(`"copied":%d,`, drillAccounts+1), slices.Delete(copies, 2, 3)...)
 	d.carryOn(alice.isTold("recovered"))
 }
 

@@ -29,6 +29,12 @@ func OpenSurvivor(h host.Host, disk host.Disk, workers int) (*Survivor, error) {
 	return &Survivor{s}, nil
 }
 
+// IsEmpty reports whether a folder has none of a store's files.
+func IsEmpty(disk host.Disk) (bool, error) {
+	names, err := ownFiles(disk)
+	return len(names) == 0, err
+}
+
 // Close releases the files.
 func (v *Survivor) Close() error { return v.store.Close() }
 

@@ -8,11 +8,9 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/model/epoch"
-	"keyferry.example/keyferry/internal/platform/wire"
 	"keyferry.example/keyferry/internal/store"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/retry"
@@ -58,31 +56,16 @@ func (r *Recovery) fillFrom(ctx context.Context, s *source, p *progress) error {
 	return nil
 }
 
-// carryRecords passes on what a log holds about the logs before it, as its seal would have. Erasures take
-// the next free numbers, since the target may have some already. A sealed log's own were recorded in a log
-// that may be lost, so they are made again from the audit trail.
+// carryRecords passes on what a log holds about the logs before it, as its seal would have.
 func (r *Recovery) carryRecords(ctx context.Context, s *source) error {
-	var items []protocol.Item
-	for label, value := range s.records {
-		if topic, about := chain.ParseLabel([]byte(label)); about != s.end.Log || topic == chain.TopicRecovery {
-			items = append(items, protocol.Item{Label: []byte(label), Value: value})
-		}
-	}
+	items := slices.DeleteFunc(slices.Clone(s.records), func(item protocol.Item) bool {
+		topic, about := chain.ParseLabel(item.Label)
+		return about == s.end.Log && topic != chain.TopicRecovery
+	})
 	if _, err := r.put(ctx, protocol.Record, items); err != nil {
 		return err
 	}
-	erasures := slices.Clone(s.erasures)
-	for hashes := range slices.Chunk(s.withheld, protocol.MaxErasures) {
-		record := chain.Value{Kind: chain.KindRecord, Bytes: wire.Append(nil, &hashes)}
-		erasures = append(erasures, protocol.Item{Label: protocol.ErasuresLabel(s.end.Log, 0), Value: record.Encode()})
-	}
-	for i, item := range erasures {
-		if err := r.AppendErasures(ctx, r.Target, protocol.ErasuresAbout(item.Label), item.Value); err != nil {
-			return err
-		}
-		r.Progress("carrying erasures from "+s.log.Name, uint64(i+1), uint64(len(erasures)))
-	}
-	return nil
+	return r.carryErasures(ctx, "carrying erasures from "+s.log.Name, s.erasures)
 }
 
 // filler copies partitions of one source until it is time to save the progress.
@@ -91,7 +74,8 @@ type filler struct {
 	source *source
 	sealed bool
 
-	senders         *errgroup.Group
+	senders         *host.Slots
+	fail            context.CancelCauseFunc
 	copies, records batch
 	scanned         int
 
@@ -108,8 +92,9 @@ type batch struct {
 }
 
 func (f *filler) run(ctx context.Context) error {
-	f.senders, ctx = errgroup.WithContext(ctx)
-	f.senders.SetLimit(inFlight)
+	ctx, f.fail = context.WithCancelCause(ctx)
+	defer f.fail(nil)
+	f.senders = host.NewSlots(f.Host, inFlight, 1)
 	f.copies.intent, f.records.intent = protocol.Copy, protocol.Record
 	next, err := f.at.next, error(nil)
 	for ; int(next) < len(f.source.holders) && f.scanned < cmp.Or(f.SaveEvery, defaultSaveEvery) && err == nil; next++ {
@@ -121,12 +106,20 @@ func (f *filler) run(ctx context.Context) error {
 		f.send(ctx, &f.copies)
 		f.send(ctx, &f.records)
 	}
-	err = cmp.Or(f.senders.Wait(), err)
+	for range inFlight {
+		f.awaitSender()
+	}
 	f.at.next = next
-	return err
+	return cmp.Or(context.Cause(ctx), err)
 }
 
+// awaitSender cannot fail: the scan alone waits, and each batch ends with its context.
+func (f *filler) awaitSender() { _ = f.senders.Take(context.Background(), host.Forever) }
+
 func (f *filler) take(ctx context.Context, v survivor, label []byte, record *store.Record) {
+	if f.source.voids(label, record) {
+		return
+	}
 	if chain.IsReserved(label) {
 		// A series in a sealed log stays there, and goes on from 0 in a later one.
 		if protocol.IsRegistrarLabel(label) && !f.sealed {
@@ -154,9 +147,7 @@ func (f *filler) take(ctx context.Context, v survivor, label []byte, record *sto
 func (f *filler) lastValue(v survivor, label []byte, record *store.Record) []byte {
 	last := kt.Version(record.Count() - 1)
 	if record.Tombstoned() {
-		_, stored, _ := record.Value(last)
-		tombstone, _ := chain.ParseValue(stored)
-		if last == 0 || tombstone.Tombstone.Successor == f.Target.ID() {
+		if last == 0 || tombstoneOf(record).Successor == f.Target.ID() {
 			return nil
 		}
 		last--
@@ -166,10 +157,6 @@ func (f *filler) lastValue(v survivor, label []byte, record *store.Record) []byt
 		return erasedMark
 	}
 	return value
-}
-
-func (r *Recovery) erased(s *source, v survivor, label []byte, entry kt.Position) bool {
-	return r.Erased(s.log.Name, label, entry, func() time.Time { return time.UnixMilli(int64(v.Log().Entry(entry).Timestamp)) })
 }
 
 func (f *filler) add(ctx context.Context, b *batch, item protocol.Item, tombstoned bool) {
@@ -186,12 +173,16 @@ func (f *filler) send(ctx context.Context, b *batch) {
 	if len(full.items) == 0 {
 		return
 	}
-	f.senders.Go(func() error {
+	f.awaitSender()
+	f.Host.Go(func() {
+		defer f.senders.Release()
 		results, err := f.put(ctx, full.intent, full.items)
-		if err != nil {
-			return err
+		if err == nil {
+			err = f.count(&full, results)
 		}
-		return f.count(&full, results)
+		if err != nil {
+			f.fail(err)
+		}
 	})
 }
 

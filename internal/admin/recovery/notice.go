@@ -2,64 +2,23 @@ package recovery
 
 import (
 	"context"
-	"errors"
-	"fmt"
+	"crypto/ed25519"
 	"slices"
 
 	"keyferry.example/keyferry/api"
-	"keyferry.example/keyferry/internal/retire"
 	"keyferry.example/keyferry/internal/transport/protocol"
-	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/archive"
 	"keyferry.example/keyferry/kt/chain"
 )
 
-func (r *Recovery) publisher() retire.Operator {
-	return retire.Operator{Host: r.Host, Progress: r.Progress}
-}
-
-// exportTrees publishes the log tree of each log that has a copy, by which a phone tells whether its head
-// leads to the end. A log that had been sealed may have none, and its archive has the same files.
-func (r *Recovery) exportTrees(p *plan) error {
-	for i, log := range r.earlier() {
-		var s *source
-		if at := slices.IndexFunc(p.sources, func(s *source) bool { return s.log.Name == log.Name }); at >= 0 {
-			s = p.sources[at]
-		} else {
-			s = r.openCopies(log)
-			s.end = p.notice.Ends[i]
-			p.sources = append(p.sources, s) // to be closed
-		}
-		at := slices.IndexFunc(s.survivors, s.reaches)
-		if s.end.Size == 0 || at < 0 {
-			continue
-		}
-		if err := r.exportTree(s, s.survivors[at]); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (r *Recovery) exportTree(s *source, v survivor) error {
-	w := archive.NewEndedWriter(s.end.Log, s.end.Size, s.end.Root)
-	_, err := r.publisher().PublishTree(r.Archive, "exporting the log tree of "+s.log.Name, w, func(span protocol.Span) (leaves []byte, _ error) {
-		for i := uint64(span.First); i < uint64(span.End); i++ {
-			leaf := v.Log().Subtree(0, i)
-			leaves = append(leaves, leaf[:]...)
-		}
-		return leaves, nil
-	})
-	if errors.Is(err, kt.ErrProof) {
-		return fmt.Errorf("%s: %w", v.name, err)
-	}
-	return err
-}
-
 // Publish records a notice in the target, which then takes users' writes, and puts it in the archive.
-// In that order, no phone is sent to a log that does not admit to it. It returns the notice as recorded,
-// which has other signatures if an earlier attempt got that far.
+// In that order, no phone is sent to a log that does not admit to it. It returns the notice as published,
+// which keeps the signatures of each earlier publication.
 func (r *Recovery) Publish(ctx context.Context, notice *chain.Notice) ([]byte, error) {
+	earlier, err := r.published()
+	if err != nil {
+		return nil, err
+	}
 	encoded, err := notice.Encode()
 	if err != nil {
 		return nil, err
@@ -68,13 +27,50 @@ func (r *Recovery) Publish(ctx context.Context, notice *chain.Notice) ([]byte, e
 	if _, err := r.put(ctx, protocol.Record, []protocol.Item{item}); err != nil {
 		return nil, err
 	}
-	encoded, err = r.Read(ctx, r.Target.Name, item.Label)
+	recorded, err := r.readNotice(ctx, chain.TopicRecovery)
 	if err != nil {
 		return nil, err
 	}
-	recorded, err := chain.ParseNotice(encoded)
-	if err != nil || !recorded.Says(notice) {
+	if recorded == nil || !recorded.Says(notice) {
 		return nil, api.Errorf(api.Invalid, "log %q already records another notice", r.Target.Name)
 	}
+	if err := gatherSignatures(recorded, append(earlier, notice)); err != nil {
+		return nil, err
+	}
+	if encoded, err = recorded.Encode(); err != nil {
+		return nil, err
+	}
 	return encoded, r.publisher().Publish(r.Archive, archive.File{Name: archive.NoticeName, Content: encoded})
+}
+
+// gatherSignatures leaves a notice with one signature of each key that has signed its content in any of them.
+func gatherSignatures(notice *chain.Notice, others []*chain.Notice) error {
+	content, err := notice.Content()
+	if err != nil {
+		return err
+	}
+	var valid []chain.Signature
+	for _, n := range append([]*chain.Notice{notice}, others...) {
+		for _, s := range n.Signatures {
+			if !slices.ContainsFunc(valid, func(had chain.Signature) bool { return had.Key.Equal(s.Key) }) && ed25519.Verify(s.Key, content, s.Value) {
+				valid = append(valid, s)
+			}
+		}
+	}
+	if len(valid) > chain.MaxRecoveryKeys {
+		return api.Errorf(api.Invalid, "with those already published the notice would have %d signatures, and it holds at most %d", len(valid), chain.MaxRecoveryKeys)
+	}
+	notice.Signatures = valid
+	return nil
+}
+
+// readNotice returns the target's record about itself under a topic, or nil if it has none.
+func (r *Recovery) readNotice(ctx context.Context, topic chain.Topic) (*chain.Notice, error) {
+	recorded, err := r.Read(ctx, r.Target.Name, topic.Label(r.Target.ID()))
+	if api.Is(err, api.NotFound) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	return chain.ParseNotice(recorded)
 }

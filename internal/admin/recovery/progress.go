@@ -4,7 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 
+	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/platform/durable"
 	"keyferry.example/keyferry/internal/platform/wire"
@@ -20,7 +22,7 @@ type Outcome struct {
 	// Diverged counts labels that had not moved as of the end, and yet have another value in the target.
 	Diverged uint64
 
-	Abandoned []string      // the logs that end without a seal
+	Abandoned []string      // the logs whose nodes are to go
 	Notice    *chain.Notice // nil until the target is full
 }
 
@@ -48,6 +50,10 @@ func (p *progress) of(log string) *sourceProgress {
 	return &p.sources[len(p.sources)-1]
 }
 
+func (p *progress) hasRead(log string) bool {
+	return slices.ContainsFunc(p.sources, func(s sourceProgress) bool { return s.log == log })
+}
+
 // Code implements wire.Message.
 func (p *progress) Code(c *wire.Codec) {
 	for _, count := range []*uint64{&p.Copied, &p.Erased, &p.Moved, &p.Diverged} {
@@ -73,16 +79,16 @@ func (p *progress) Code(c *wire.Codec) {
 	}
 }
 
-func (r *Recovery) progressFile() durable.File {
-	return durable.File{Name: fmt.Sprintf("%x.progress", r.Target.ID()), Magic: "keyferry recovery 1\n"}
+func progressFile(target *layout.Log) durable.File {
+	return durable.File{Name: fmt.Sprintf("%x.progress", target.ID()), Magic: "keyferry recovery 1\n"}
 }
 
-func (r *Recovery) loadProgress() (*progress, error) {
-	p := new(progress)
-	if err := r.progressFile().Load(r.State, p); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("%s: %w; remove it to compare every label again", r.progressFile().Name, err)
+func (r *Recovery) loadProgress(target *layout.Log) (*progress, error) {
+	p, file := new(progress), progressFile(target)
+	if err := file.Load(r.State, p); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%s: %w; remove it to compare every label again", file.Name, err)
 	}
 	return p, nil
 }
 
-func (r *Recovery) saveProgress(p *progress) error { return r.progressFile().Save(r.State, p) }
+func (r *Recovery) saveProgress(p *progress) error { return progressFile(r.Target).Save(r.State, p) }

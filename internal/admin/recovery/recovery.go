@@ -3,15 +3,19 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
@@ -28,13 +32,15 @@ type Recovery struct {
 	Target *layout.Log
 	Stolen bool
 
-	// Copies, Heads and Lost are by the names of logs. Nothing is read of a log that is lost.
+	// Copies, Heads and Lost are by the names of logs. Nothing is read of a log that is lost, and one that
+	// the layout lacks is named by its ID.
 	Copies map[string][]Copy
 	Heads  map[string]Head
 	Lost   []string
-	// Erased reports whether an erasure covers the version of a label that an entry of a log added.
-	// It is asked because a copy may be older than the erasure. The entry's time is costly to get.
-	Erased func(log string, label []byte, entry kt.Position, added func() time.Time) bool
+
+	Shipped   []byte // the latest notice that the operator's folder has published, if any
+	Trail     Trail
+	Placement func(log string) (epoch.PlacementKey, error) // asked only for a sealed log with erasures
 
 	State     host.Disk // keeps the progress
 	SaveEvery int       // labels; about a million by default
@@ -42,39 +48,107 @@ type Recovery struct {
 	Progress  func(step string, done, total uint64)
 }
 
+// Refusal is the failure of a check. Nothing has been written to the target.
+type Refusal struct{ error }
+
+// Unwrap returns the cause.
+func (r Refusal) Unwrap() error { return r.error }
+
 // Fill copies every label to the target, and returns the notice for it with no signature yet. The target
 // takes no write from users until that notice is published.
 func (r *Recovery) Fill(ctx context.Context) (*Outcome, error) {
-	p, err := r.loadProgress()
-	if err != nil {
-		return nil, err
-	}
-	if p.Notice != nil {
-		return &p.Outcome, r.checkChoices(p.Notice)
-	}
-	if err := r.checkTarget(ctx); err != nil {
-		return nil, err
-	}
-	plan, err := r.plan(ctx)
+	p, plan, heads, err := r.prepare(ctx, true)
 	defer plan.close()
 	if err != nil {
+		return nil, Refusal{err}
+	}
+	if p.Notice == nil {
+		err = r.copyAll(ctx, plan, heads, p)
+	}
+	if err == nil {
+		err = r.exportTrees(&plan.trees)
+	}
+	if err != nil {
 		return nil, err
 	}
-	if err := r.commitTo(ctx, plan, p); err != nil {
-		return nil, err
+	p.Notice, p.Abandoned = plan.notice, plan.abandoned
+	return &p.Outcome, r.saveProgress(p)
+}
+
+// prepare makes every check of a run, and changes nothing. Unless the target is running, it leaves out those that ask it.
+func (r *Recovery) prepare(ctx context.Context, running bool) (p *progress, planned *plan, heads []byte, err error) {
+	if p, err = r.loadProgress(r.Target); err != nil {
+		return nil, new(plan), nil, err
+	}
+	if p.Notice != nil {
+		planned = &plan{notice: p.Notice, abandoned: p.Abandoned}
+		return p, planned, nil, r.checkAgain(ctx, planned, p, running)
+	}
+	if running {
+		if err := r.checkTarget(ctx); err != nil {
+			return nil, new(plan), nil, err
+		}
+	}
+	if planned, err = r.plan(ctx); err == nil && running {
+		heads, err = r.filling(ctx, planned)
+	}
+	return p, planned, heads, err
+}
+
+// checkAgain is for a target that is full. Days may have passed while its notice gathered signatures.
+func (r *Recovery) checkAgain(ctx context.Context, plan *plan, p *progress, running bool) error {
+	if err := r.recall(ctx, plan); err != nil {
+		return err
+	}
+	if err := cmp.Or(r.checkChoices(plan.notice, p.hasRead), r.checkCopiesAgain(plan, p.hasRead)); err != nil {
+		return err
+	}
+	if running {
+		if err := r.checkUnrecorded(ctx, plan); err != nil {
+			return err
+		}
+	}
+	for _, name := range r.Lost {
+		if r.Layout().Log(name) != nil && !slices.Contains(plan.abandoned, name) {
+			plan.abandoned = append(plan.abandoned, name)
+		}
+	}
+	givenUp := func(log string) bool { return slices.Contains(plan.abandoned, log) && !p.hasRead(log) }
+	return r.findTrees(ctx, &plan.trees, plan.notice, plan.source, givenUp)
+}
+
+// checkUnrecorded sees to what can change until the target records the notice: its URLs, and whether the old logs have come back.
+func (r *Recovery) checkUnrecorded(ctx context.Context, p *plan) error {
+	recorded, err := r.readNotice(ctx, chain.TopicRecovery)
+	if err != nil {
+		return fmt.Errorf("log %q must be running: %w", r.Target.Name, err)
+	}
+	if recorded != nil {
+		p.notice.Successor = recorded.Successor
+		return nil
+	}
+	p.notice.Successor = move.AsSuccessor(r.Target)
+	if err := r.checkStopped(ctx, p.abandoned...); err != nil {
+		return fmt.Errorf("%w. Whatever it has saved since log %q was filled is lost if you then go on. To keep that, recover to a log after it", err, r.Target.Name)
+	}
+	return nil
+}
+
+func (r *Recovery) copyAll(ctx context.Context, plan *plan, heads []byte, p *progress) error {
+	if err := r.commitTo(ctx, heads, p); err != nil {
+		return err
+	}
+	if err := r.carryErasures(ctx, "recording the trail's erasures", plan.erasures); err != nil {
+		return err
 	}
 	// The newest log goes first. A copy never replaces one, so each label ends with its latest value.
 	for _, s := range plan.sources {
 		if err := r.fillFrom(ctx, s, p); err != nil {
-			return nil, fmt.Errorf("filling log %q from %q: %w", r.Target.Name, s.log.Name, err)
+			return fmt.Errorf("filling log %q from %q: %w", r.Target.Name, s.log.Name, err)
 		}
 	}
-	if err := r.exportTrees(plan); err != nil {
-		return nil, err
-	}
-	plan.notice.FilledBy, plan.notice.Diverged = p.filledBy, p.Diverged > 0
-	p.Notice, p.Abandoned = plan.notice, plan.abandoned
-	return &p.Outcome, r.saveProgress(p)
+	plan.notice.FilledBy, plan.notice.Diverged = p.filledBy, plan.notice.Diverged || p.Diverged > 0
+	return nil
 }
 
 // earlier returns the logs before the target, oldest first.
@@ -103,120 +177,59 @@ func (r *Recovery) checkTarget(ctx context.Context) error {
 	return nil
 }
 
-// plan is what a recovery reads, and what it will tell phones.
-type plan struct {
-	sources   []*source // newest first
-	abandoned []string  // the logs that end without a seal
-	notice    *chain.Notice
-}
-
-func (p *plan) close() {
-	for _, s := range p.sources {
-		s.close()
-	}
-}
-
-// plan goes back from the target until it meets a log that had taken over every label.
-func (r *Recovery) plan(ctx context.Context) (*plan, error) {
-	earlier := r.earlier()
-	// The target's place in the chain is a number that no restored folder can make fall.
-	p := &plan{notice: &chain.Notice{Number: uint64(len(earlier)), Stolen: r.Stolen, Successor: move.AsSuccessor(r.Target)}}
-	recorded := new(chain.Notice)
-	for _, log := range slices.Backward(earlier) {
-		end, known := recorded.End(log.ID())
-		if !known {
-			more, err := r.include(ctx, p, log)
-			if err != nil {
-				return p, err
-			}
-			recorded.Ends = append(recorded.Ends, more...)
-			end, _ = recorded.End(log.ID())
-		}
-		p.notice.Ends = slices.Insert(p.notice.Ends, 0, end)
-	}
-	if len(p.sources) == 0 {
-		return p, api.Errorf(api.Invalid, "every log is said to be lost, so there is nothing to recover")
-	}
-	return p, r.checkChoices(p.notice)
-}
-
-// include adds a log to a plan, and returns its end and those that it records.
-func (r *Recovery) include(ctx context.Context, p *plan, log *layout.Log) ([]chain.End, error) {
-	if slices.Contains(r.Lost, log.Name) {
-		p.abandoned = append(p.abandoned, log.Name)
-		return []chain.End{{Log: log.ID()}}, r.checkStopped(ctx, log)
-	}
-	s := r.openCopies(log)
-	s.later = slices.Clone(p.sources)
-	p.sources = append(p.sources, s)
-	if err := s.chooseEnd(r.Heads[log.Name]); err != nil {
-		return nil, err
-	}
-	if !s.sealed() {
-		p.abandoned = append(p.abandoned, log.Name)
-		if err := r.checkStopped(ctx, log); err != nil {
-			return nil, err
-		}
-	}
-	if err := r.check(ctx, s); err != nil {
-		return nil, err
-	}
-	ends, err := s.earlierEnds()
-	return append([]chain.End{s.end}, ends...), err
-}
-
 // checkStopped refuses a log that could still save updates which the target would lack.
-func (r *Recovery) checkStopped(ctx context.Context, log *layout.Log) error {
-	return host.Each(r.Host, len(log.Sequencers), len(log.Sequencers), func(i int) error {
-		name := log.Sequencers[i].Name
-		if _, err := protocol.SequencerStatus.Call(ctx, r.Net, name, &rpc.None{}, time.Second); err == nil {
-			return api.Errorf(api.Invalid, "%s is running: stop every node of log %q first", name, log.Name)
+func (r *Recovery) checkStopped(ctx context.Context, logs ...string) error {
+	sequencers := slices.DeleteFunc(r.Layout().Nodes(), func(n *layout.Node) bool { return n.Role != layout.Sequencer || !slices.Contains(logs, n.Log) })
+	return host.Each(r.Host, len(sequencers), len(sequencers), func(i int) error {
+		n := sequencers[i]
+		if _, err := protocol.SequencerStatus.Call(ctx, r.Net, n.Name, &rpc.None{}, time.Second); err == nil {
+			return api.Errorf(api.Invalid, "%s is running: stop every node of log %q first", n.Name, n.Log)
 		}
 		return nil
 	})
 }
 
-// checkChoices refuses a choice of the operator's that a notice does not bear out.
-func (r *Recovery) checkChoices(notice *chain.Notice) error {
-	if r.Stolen && !notice.Stolen {
-		return api.Errorf(api.Invalid, "log %q was filled with no key said to be stolen: recover to a log after it", r.Target.Name)
+// filling returns the record of the plan's heads: the one that the target holds, or else a new one. A second
+// attempt with other heads would leave a mixture of the two, so it is refused even if the progress is lost.
+func (r *Recovery) filling(ctx context.Context, p *plan) ([]byte, error) {
+	recorded, err := r.readNotice(ctx, protocol.TopicFilling)
+	switch {
+	case err != nil:
+		return nil, err
+	case recorded == nil:
+		recorded = &chain.Notice{Number: p.notice.Number, Stolen: p.notice.Stolen, Ends: p.notice.Ends}
+	case !slices.Equal(recorded.Ends, p.notice.Ends):
+		return nil, r.errOtherHeads(recorded.Ends)
 	}
-	for _, log := range r.Layout().Logs {
-		end, listed := notice.End(log.ID())
-		head, chosen := r.Heads[log.Name]
-		if slices.Contains(r.Lost, log.Name) && (!listed || end.Size > 0) ||
-			chosen && (head.Size != end.Size || head.Root != kt.Hash{} && head.Root != end.Root) {
-			return api.Errorf(api.Invalid, "the end of log %q is not open to that choice in a recovery to %q", log.Name, r.Target.Name)
-		}
-	}
-	return nil
+	p.notice.Stolen = p.notice.Stolen || recorded.Stolen
+	return recorded.Content()
 }
 
-// topicFilling is not among chain.Topics: it concerns no phone, and a seal does not carry it on.
-const topicFilling chain.Topic = "filling"
-
-// commitTo records the plan's heads in the target before any copy. A second attempt with other heads
-// would leave a mixture of the two, so it is refused even if the progress is lost.
-func (r *Recovery) commitTo(ctx context.Context, plan *plan, p *progress) error {
-	heads, err := plan.heads()
-	if err != nil {
-		return err
-	}
-	results, err := r.put(ctx, protocol.Record, []protocol.Item{protocol.RecordItem(topicFilling, r.Target.ID(), heads)})
+// commitTo records the plan's heads in the target before any copy.
+func (r *Recovery) commitTo(ctx context.Context, heads []byte, p *progress) error {
+	results, err := r.put(ctx, protocol.Record, []protocol.Item{protocol.RecordItem(protocol.TopicFilling, r.Target.ID(), heads)})
 	if err != nil {
 		return err
 	}
 	if results.Each[0].Outcome != protocol.Saved {
-		return r.errOtherHeads()
+		return api.Errorf(api.Invalid, "another recovery has just begun to fill log %q", r.Target.Name)
 	}
 	p.filledBy = max(p.filledBy, results.Size)
 	return nil
 }
 
-func (p *plan) heads() ([]byte, error) {
-	return (&chain.Notice{Number: p.notice.Number, Ends: p.notice.Ends}).Content()
+func (r *Recovery) errOtherHeads(ends []chain.End) error {
+	var flags []string
+	for _, end := range ends {
+		flags = append(flags, r.describe(end))
+	}
+	return api.Errorf(api.Invalid, "log %q has been partly filled from other heads (%s): choose those again, or recover to a log after it",
+		r.Target.Name, strings.Join(flags, " "))
 }
 
-func (r *Recovery) errOtherHeads() error {
-	return api.Errorf(api.Invalid, "log %q has been partly filled from other heads: choose those again, or recover to a log after it", r.Target.Name)
+// ParseID reads the name by which the logs know a log, in hex.
+func ParseID(text string) (id kt.Hash, ok bool) {
+	decoded, err := hex.DecodeString(text)
+	copy(id[:], decoded)
+	return id, err == nil && text == hex.EncodeToString(id[:])
 }

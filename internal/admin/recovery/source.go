@@ -1,29 +1,27 @@
 package recovery
 
 import (
-	"bytes"
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
-	"hash/maphash"
 	"runtime"
 	"slices"
-	"sync"
+	"time"
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/store"
-	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
 )
 
 // Copy is the data folder of a stopped replica, or a backup of one.
 type Copy struct {
-	Name string // for messages
-	Disk host.Disk
+	Name  string // for messages
+	Disk  host.Disk
+	Found bool  // in a bundle, and not named by the operator
+	Busy  error // why it is not to be opened now, as when a node is running on it
 }
 
 // Head is the operator's choice of where a log ends. A field left at zero is taken from the copies.
@@ -38,32 +36,54 @@ type survivor struct {
 	name string
 }
 
+func (v survivor) timeOf(entry kt.Position) time.Time {
+	return time.UnixMilli(int64(v.Log().Entry(entry).Timestamp))
+}
+
 // source is a log as of its last trusted head, read from what survives of it.
 type source struct {
 	log       *layout.Log
 	end       chain.End
 	survivors []survivor // the latest first
 	problems  []error    // of the copies that are of no use
-	later     []*source  // that are read first
+	busy      []error
+	later     []*source // that are read first
 
-	// check sets the rest.
-	holders  []survivor        // by partition
-	labels   uint64            // users' labels at the end
-	names    []uint64          // their fingerprints, in order, if an earlier log may have them too
-	records  map[string][]byte // what the log says about the chain, by label, in their envelopes
-	erasures []protocol.Item   // its records of sealed logs' erasures, even those after the end
-	withheld protocol.Erasures // if it is sealed, its own labels that the audit trail names
+	// check sets these.
+	findings
+	holders  []survivor // by partition
+	finals   []chain.End
+	notices  []*chain.Notice
+	tookOver bool // it held every label of the logs before it
+
+	void   bool    // a fill that the operator has overruled wrote to it
+	before *source // if so, its predecessor
 }
 
 func (r *Recovery) openCopies(log *layout.Log) *source {
-	s := &source{log: log, records: map[string][]byte{}}
+	s := &source{log: log}
 	for _, c := range r.Copies[log.Name] {
-		if err := s.open(r.Host, c); err != nil {
+		if c.Busy != nil {
+			s.busy = append(s.busy, c.Busy)
+		} else if err := s.open(r.Host, c); err != nil {
 			s.problems = append(s.problems, fmt.Errorf("%s: %w", c.Name, err))
 		}
 	}
 	slices.SortStableFunc(s.survivors, func(a, b survivor) int { return cmp.Compare(b.Head().Size(), a.Head().Size()) })
 	return s
+}
+
+// checkOpened fails if a copy would not open, since it may hold what no other does. One that is busy counts only if the log may have gone on.
+func (s *source) checkOpened(unsealed bool) error {
+	problems := s.problems
+	if unsealed {
+		problems = slices.Concat(problems, s.busy)
+	}
+	if len(problems) == 0 {
+		return nil
+	}
+	return fmt.Errorf("a copy of log %q cannot be read, and may be later than the rest:\n%w\nMend that, or give it up by naming only the others with --copy",
+		s.log.Name, errors.Join(problems...))
 }
 
 func (s *source) open(h host.Host, c Copy) error {
@@ -126,39 +146,11 @@ func (s *source) errMissing(p epoch.Partition, damage ...error) error {
 	if s.end.Size > 0 {
 		what += fmt.Sprint(" at the head of size ", s.end.Size)
 	}
-	causes := slices.Concat([]error{fmt.Errorf("%w: %s", ErrNoCopy, what)}, damage, s.problems)
+	causes := slices.Concat([]error{fmt.Errorf("%w: %s", ErrNoCopy, what)}, damage, s.problems, s.busy)
 	for _, v := range s.survivors {
 		causes = append(causes, fmt.Errorf("%s ends at head %d:%x", v.name, v.Head().Size(), v.Head().Root))
 	}
 	return errors.Join(causes...)
-}
-
-// check finds a sound copy of every partition, and reads the log's own records.
-func (r *Recovery) check(ctx context.Context, s *source) error {
-	var mu sync.Mutex
-	done, partitions := uint64(0), s.log.PartitionBits.All().Len()
-	s.holders = make([]survivor, partitions)
-	defer func() { slices.Sort(s.names) }()
-	return host.Each(r.Host, partitions, runtime.GOMAXPROCS(0), func(i int) error {
-		if err := ctx.Err(); err != nil {
-			return err
-		}
-		holder, err := s.soundCopy(epoch.Partition(i))
-		if err != nil {
-			return err
-		}
-		found, err := r.survey(s, holder, epoch.Partition(i))
-		mu.Lock()
-		defer mu.Unlock()
-		s.holders[i], s.labels, done = holder, s.labels+found.labels, done+1
-		s.names = append(s.names, found.names...)
-		s.erasures, s.withheld = append(s.erasures, found.erasures...), append(s.withheld, found.withheld...)
-		for _, item := range found.records {
-			s.records[string(item.Label)] = item.Value
-		}
-		r.Progress("checking the copy of "+s.log.Name, done, uint64(partitions))
-		return err
-	})
 }
 
 func (s *source) soundCopy(p epoch.Partition) (survivor, error) {
@@ -173,83 +165,7 @@ func (s *source) soundCopy(p epoch.Partition) (survivor, error) {
 	return survivor{}, s.errMissing(p, damage...)
 }
 
-// findings is one partition's share of what check sets.
-type findings struct {
-	labels            uint64
-	names             []uint64
-	records, erasures []protocol.Item
-	withheld          protocol.Erasures
-}
-
-// survey reads past the end, since an erasure stands whichever head is trusted.
-func (r *Recovery) survey(s *source, v survivor, p epoch.Partition) (found findings, _ error) {
-	sealed := s.sealed()
-	err := v.Scan(p, v.Head().Size(), func(hash epoch.LabelHash, label []byte, record *store.Record) {
-		topic, _ := chain.ParseLabel(label)
-		switch {
-		case protocol.IsErasuresLabel(label):
-			found.erasures = append(found.erasures, recordItem(label, record))
-		case record.Position(0).Size() > s.end.Size:
-		case slices.Contains(chain.Topics, topic):
-			found.records = append(found.records, recordItem(label, record))
-		case !chain.IsReserved(label):
-			found.labels++
-			if s.log.Predecessor != "" {
-				found.names = append(found.names, fingerprint(label))
-			}
-			if sealed && r.erased(s, v, label, record.Position(0)) {
-				found.withheld = append(found.withheld, hash)
-			}
-		}
-	})
-	return found, cmp.Or(err, v.Err())
-}
-
-var fingerprintSeed = maphash.MakeSeed()
-
-func fingerprint(label []byte) uint64 { return maphash.Bytes(fingerprintSeed, label) }
-
-// counted reports whether a later log has a label too. It decides only how the label is counted.
-func (s *source) counted(label []byte) bool {
-	return slices.ContainsFunc(s.later, func(later *source) bool {
-		_, found := slices.BinarySearch(later.names, fingerprint(label))
-		return found
-	})
-}
-
-func recordItem(label []byte, record *store.Record) protocol.Item {
-	_, value, _ := record.Value(0)
-	return protocol.Item{Label: bytes.Clone(label), Value: bytes.Clone(value)}
-}
-
 // sealed reports whether the end is the log's own final head.
 func (s *source) sealed() bool {
 	return slices.ContainsFunc(s.survivors, func(v survivor) bool { return v.Head().Final && v.Head().Root == s.end.Root })
-}
-
-// earlierEnds returns where the log says that the logs before it end. If that includes its
-// predecessor, it had taken over every label.
-func (s *source) earlierEnds() ([]chain.End, error) {
-	var ends []chain.End
-	for label, stored := range s.records {
-		topic, about := chain.ParseLabel([]byte(label))
-		value, err := chain.ParseValue(stored)
-		switch {
-		case err != nil:
-			return nil, err
-		case topic == chain.TopicFinal:
-			final, err := chain.ParseFinal(value.Bytes)
-			if err != nil {
-				return nil, err
-			}
-			ends = append(ends, chain.End{Log: about, Size: final.Size, Root: final.Root})
-		case topic == chain.TopicRecovery:
-			notice, err := chain.ParseNotice(value.Bytes)
-			if err != nil {
-				return nil, err
-			}
-			ends = append(ends, notice.Ends...)
-		}
-	}
-	return ends, nil
 }

@@ -30,7 +30,7 @@ var showLogs = flag.Bool("logs", false, "print what the simulated nodes log")
 
 var (
 	ctx      = context.Background()
-	logNames = []string{"old", "new", "third"}
+	logNames = []string{"old", "new", "third", "fourth", "fifth", "sixth", "seventh", "eighth"}
 )
 
 // shape is the size of each log.

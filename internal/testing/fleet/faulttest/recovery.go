@@ -79,7 +79,7 @@ func (t *trial) recoverFrom(cell []*layout.Node) error {
 		return err
 	}
 	job := &recovery.Recovery{
-		Operator: t.Site.Operator, Target: t.new, Copies: map[string][]recovery.Copy{}, Erased: erasures.Covers,
+		Operator: t.Site.Operator, Target: t.new, Copies: map[string][]recovery.Copy{}, Trail: erasures,
 		State: host.Dir(state), Archive: t.accounts.archiveDir(), Progress: func(string, uint64, uint64) {},
 	}
 	for _, n := range cell {

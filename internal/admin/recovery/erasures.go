@@ -1,0 +1,79 @@
+package recovery
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"keyferry.example/keyferry/internal/transport/protocol"
+	"keyferry.example/keyferry/kt"
+)
+
+// Trail is the operators' record of erasures. It is asked because a copy may be older than an erasure.
+type Trail interface {
+	// Names reports whether any erasure named a label.
+	Names(label []byte) bool
+	// Covers reports whether one was meant for the version that an entry of a log added. The entry's time is costly to get.
+	Covers(log string, label []byte, entry kt.Position, added func() time.Time) bool
+}
+
+// leaver is a label that the trail names.
+type leaver struct {
+	label   []byte
+	arrived time.Time // in the source, and so later than all its versions in the logs before
+}
+
+func (r *Recovery) erased(s *source, v survivor, label []byte, entry kt.Position) bool {
+	return r.Trail.Covers(s.log.Name, label, entry, func() time.Time { return v.timeOf(entry) })
+}
+
+// remakeErasures makes again the records of each sealed log's erasures. They were kept in the logs after it,
+// which may be lost, or have been copied too early.
+func (r *Recovery) remakeErasures(_ context.Context, p *plan) error {
+	for _, log := range r.earlier() {
+		var hashes protocol.Erasures
+		if s := p.source(log.Name); s != nil {
+			hashes = s.withheld
+		} else if end, _ := p.notice.End(log.ID()); len(log.Cells) > 0 && !slices.Contains(p.abandoned, log.Name) {
+			labels := r.erasedIn(log.Name, end.Size, p.sources)
+			if len(labels) == 0 {
+				continue
+			}
+			key, err := r.Placement(log.Name)
+			if err != nil {
+				return fmt.Errorf("the erasures of the sealed log %q cannot be recorded again: %w. If its replicas are never to serve again, say --lost %s", log.Name, err, log.Name)
+			}
+			for _, label := range labels {
+				hashes = append(hashes, key.Hash(label))
+			}
+		}
+		for part := range slices.Chunk(hashes, protocol.MaxErasures) {
+			p.erasures = append(p.erasures, protocol.Item{Label: protocol.ErasuresLabel(log.ID(), 0), Value: part.Record()})
+		}
+	}
+	return nil
+}
+
+// erasedIn returns the labels that are to keep no value in a sealed log. They have all moved to the sources.
+func (r *Recovery) erasedIn(log string, final kt.Size, sources []*source) (labels [][]byte) {
+	for _, s := range sources {
+		for _, l := range s.leavers {
+			if r.Trail.Covers(log, l.label, final.Last(), func() time.Time { return l.arrived }) {
+				labels = append(labels, l.label)
+			}
+		}
+	}
+	return labels
+}
+
+// carryErasures gives records the next free numbers, since the target may have some already.
+func (r *Recovery) carryErasures(ctx context.Context, step string, records []protocol.Item) error {
+	for i, item := range records {
+		if err := r.AppendErasures(ctx, r.Target, protocol.ErasuresAbout(item.Label), item.Value); err != nil {
+			return err
+		}
+		r.Progress(step, uint64(i+1), uint64(len(records)))
+	}
+	return nil
+}

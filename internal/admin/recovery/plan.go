@@ -1,0 +1,232 @@
+package recovery
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/transport/protocol"
+	"keyferry.example/keyferry/kt"
+	"keyferry.example/keyferry/kt/chain"
+)
+
+// plan is what a recovery reads, and what it will tell phones.
+type plan struct {
+	past      history
+	sources   []*source // newest first
+	abandoned []string  // the logs whose nodes are to go
+	notice    *chain.Notice
+	erasures  []protocol.Item // the records of sealed logs' erasures that the audit trail calls for
+	trees     trees
+}
+
+func (p *plan) close() {
+	for _, s := range p.sources {
+		s.close()
+	}
+	p.trees.close()
+}
+
+func (p *plan) source(log string) *source {
+	if i := slices.IndexFunc(p.sources, func(s *source) bool { return s.log.Name == log }); i >= 0 {
+		return p.sources[i]
+	}
+	return nil
+}
+
+// plan makes every check that needs no write. The plan is to be closed even if it fails.
+func (r *Recovery) plan(ctx context.Context) (*plan, error) {
+	p := &plan{notice: &chain.Notice{Stolen: r.Stolen, Successor: move.AsSuccessor(r.Target)}}
+	for _, step := range []func(context.Context, *plan) error{r.recall, r.findEnds, r.endStrangers, r.weighAttempts, r.remakeErasures} {
+		if err := step(ctx, p); err != nil {
+			return p, err
+		}
+	}
+	// The target's place in the chain is a number that no restored folder can make fall.
+	p.notice.Number = uint64(len(p.notice.Ends))
+	p.past.bequeath(p.notice)
+	if err := r.checkChoices(p.notice, func(log string) bool { return p.source(log) != nil }); err != nil {
+		return p, err
+	}
+	return p, r.findTrees(ctx, &p.trees, p.notice, p.source, r.isLost)
+}
+
+func (r *Recovery) isLost(log string) bool { return slices.Contains(r.Lost, log) }
+
+// findEnds goes back from the target, and reads each log until it meets one that had taken over every label.
+func (r *Recovery) findEnds(ctx context.Context, p *plan) error {
+	covered := false
+	for _, log := range slices.Backward(r.earlier()) {
+		end, decided := p.past.end(log.ID())
+		abandoned := r.isLost(log.Name)
+		switch {
+		case covered && decided: // if it is lost too, phones miss only its log tree
+		case abandoned, decided && end.Size == 0:
+			end, abandoned = chain.End{Log: log.ID()}, true
+		default:
+			s, err := r.include(ctx, p, log)
+			if err != nil {
+				return err
+			}
+			p.past.learn(s)
+			end, abandoned, covered = s.end, !s.sealed(), covered || s.tookOver
+		}
+		p.notice.Ends = slices.Insert(p.notice.Ends, 0, end)
+		if abandoned {
+			p.abandoned = append(p.abandoned, log.Name)
+		}
+	}
+	return r.checkStopped(ctx, p.abandoned...)
+}
+
+// include makes a log a source. Phones may have been told where it ends, and then it can only end sooner.
+func (r *Recovery) include(ctx context.Context, p *plan, log *layout.Log) (*source, error) {
+	head, chosen := r.Heads[log.Name]
+	told, decided := p.past.end(log.ID())
+	switch {
+	case !decided:
+	case !chosen, head.matches(told):
+		head = Head{told.Size, told.Root}
+	case head.Size < told.Size:
+		p.notice.Diverged = true // a phone that has left this log no longer has its head to judge by
+	default:
+		return nil, api.Errorf(api.Invalid, "phones have been told that log %q ends at head %d:%x: choose that head or an earlier one", log.Name, told.Size, told.Root)
+	}
+	s := r.openCopies(log)
+	s.later = slices.Clone(p.sources)
+	p.sources = append(p.sources, s)
+	if err := s.chooseEnd(head); err != nil {
+		return nil, err
+	}
+	if err := s.checkOpened(!s.sealed()); err != nil {
+		return nil, err
+	}
+	if !s.sealed() { // before the long check
+		if err := r.checkStopped(ctx, log.Name); err != nil {
+			return nil, err
+		}
+	}
+	return s, r.check(ctx, s)
+}
+
+// endStrangers refuses to pass over a log that the folder has never heard of, since labels may have moved to it.
+func (r *Recovery) endStrangers(_ context.Context, p *plan) error {
+	for _, n := range p.past.named {
+		if _, listed := p.notice.End(n.log); listed || r.Layout().LogWithID(n.log) != nil {
+			continue
+		}
+		if end, decided := p.past.end(n.log); !r.isLost(fmt.Sprintf("%x", n.log)) && (!decided || end.Size > 0) {
+			return api.Errorf(api.Invalid, "%s names a log that this folder lacks, so the folder is out of date: restore the latest config/ and secrets/. "+
+				"If that log is a thief's, choose an earlier --head. To give up every update that it saved, say --lost %x", n.by, n.log)
+		}
+		p.notice.Ends = append(p.notice.Ends, chain.End{Log: n.log})
+		if p.source(n.in) != nil && !slices.Contains(p.abandoned, n.in) { // its seal leads nowhere
+			p.abandoned = append(p.abandoned, n.in)
+		}
+	}
+	return nil
+}
+
+// weighAttempts holds the plan against each fill that was never published. Such a fill binds nothing, but only
+// the operator may overrule it, and its copies then count for nothing.
+func (r *Recovery) weighAttempts(ctx context.Context, p *plan) error {
+	for _, a := range p.past.attempts {
+		overruled := false
+		for _, tried := range a.notice.Ends {
+			now, _ := p.notice.End(tried.Log)
+			log := r.Layout().LogWithID(tried.Log)
+			if now == tried || log == nil || p.source(log.Name) == nil {
+				continue
+			}
+			_, decided := p.past.end(tried.Log)
+			if _, chosen := r.Heads[log.Name]; !chosen && !decided {
+				return api.Errorf(api.Invalid, "log %q was filled with %s, but these copies end at head %d:%x: say which is right, with --head or --lost",
+					a.target, r.describe(tried), now.Size, now.Root)
+			}
+			overruled = true
+		}
+		if s := p.source(a.target); overruled && s != nil && s.filling != nil && !s.tookOver && !s.void {
+			s.void, s.before = true, p.source(s.log.Predecessor)
+			if err := r.check(ctx, s); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (r *Recovery) describe(end chain.End) string {
+	name := fmt.Sprintf("%x", end.Log)
+	if log := r.Layout().LogWithID(end.Log); log != nil {
+		name = log.Name
+	}
+	if end.Size == 0 {
+		return "--lost " + name
+	}
+	return fmt.Sprintf("--head %s=%d:%x", name, end.Size, end.Root)
+}
+
+// checkCopiesAgain refuses the copies that the operator names once the target is full, if they would have given a later
+// head. One that is merely found may be later because a head was chosen.
+func (r *Recovery) checkCopiesAgain(p *plan, read func(log string) bool) error {
+	for _, log := range r.earlier() {
+		end, _ := p.notice.End(log.ID())
+		told, decided := p.past.end(log.ID())
+		if copies := r.Copies[log.Name]; len(copies) == 0 || copies[0].Found || end.Size > 0 && !read(log.Name) {
+			continue
+		}
+		s := r.openCopies(log)
+		p.sources = append(p.sources, s)
+		if err := s.checkOpened(true); err != nil {
+			return err
+		}
+		if _, chosen := r.Heads[log.Name]; !chosen && (!decided || told != end) {
+			err := s.chooseEnd(Head{})
+			if err != nil && !errors.Is(err, ErrNoCopy) {
+				return err
+			}
+			if err == nil && s.end != end && s.end.Size >= end.Size {
+				return api.Errorf(api.Invalid, "log %q has been filled with %s, but these copies reach head %d:%x. "+
+					"To keep what they add, recover to a log after it. To give that up, leave them out", r.Target.Name, r.describe(end), s.end.Size, s.end.Root)
+			}
+		}
+		s.end = end
+	}
+	return nil
+}
+
+// checkChoices refuses a choice of the operator's that a notice does not bear out.
+func (r *Recovery) checkChoices(notice *chain.Notice, read func(log string) bool) error {
+	if r.Stolen && !notice.Stolen {
+		return api.Errorf(api.Invalid, "log %q was filled with no key said to be stolen: recover to a log after it", r.Target.Name)
+	}
+	endOf := func(name string) (chain.End, bool) {
+		id, _ := ParseID(name)
+		if log := r.Layout().Log(name); log != nil {
+			id = log.ID()
+		}
+		return notice.End(id)
+	}
+	closed := func(name string) error {
+		return api.Errorf(api.Invalid, "the end of log %q is not open to that choice in a recovery to %q", name, r.Target.Name)
+	}
+	for _, name := range r.Lost {
+		if _, listed := endOf(name); !listed || read(name) {
+			return closed(name)
+		}
+	}
+	for name, head := range r.Heads {
+		if end, _ := endOf(name); !head.matches(end) {
+			return closed(name)
+		}
+	}
+	return nil
+}
+
+func (h Head) matches(end chain.End) bool {
+	return h.Size == end.Size && (h.Root == kt.Hash{} || h.Root == end.Root)
+}

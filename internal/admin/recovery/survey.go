@@ -1,0 +1,193 @@
+package recovery
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"hash/maphash"
+	"maps"
+	"runtime"
+	"slices"
+	"sync"
+
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/store"
+	"keyferry.example/keyferry/internal/transport/protocol"
+	"keyferry.example/keyferry/kt"
+	"keyferry.example/keyferry/kt/chain"
+)
+
+// findings is what a reading of a source's labels finds. All but its erasures are as of its end, since a thief can write later ones.
+type findings struct {
+	labels     uint64          // users'
+	names      []uint64        // their fingerprints, in order, if an earlier log may have them too
+	records    []protocol.Item // what the log says about the chain, in their envelopes
+	successors []kt.Hash       // the logs that its tombstones and its record name
+	signUps    map[string]bool // labels whose first value was sent on to the successor, if a fill may have come between
+	filling    *chain.Notice   // the heads that a recovery began to fill it from
+	filledFrom kt.Position     // the entry of that record
+
+	erasures []protocol.Item   // its records of sealed logs' erasures
+	withheld protocol.Erasures // if it is sealed, its own labels that the audit trail covers
+	leavers  []leaver          // its labels that the audit trail names
+}
+
+func (f *findings) add(more *findings) {
+	f.labels, f.names, f.records = f.labels+more.labels, append(f.names, more.names...), append(f.records, more.records...)
+	f.erasures, f.withheld, f.leavers = append(f.erasures, more.erasures...), append(f.withheld, more.withheld...), append(f.leavers, more.leavers...)
+	for _, id := range more.successors {
+		f.nameSuccessor(id)
+	}
+	maps.Copy(f.signUps, more.signUps)
+	if more.filling != nil {
+		f.filling, f.filledFrom = more.filling, more.filledFrom
+	}
+}
+
+func (f *findings) nameSuccessor(id kt.Hash) {
+	if !slices.Contains(f.successors, id) {
+		f.successors = append(f.successors, id)
+	}
+}
+
+// check finds a sound copy of every partition, and reads the log's own records.
+func (r *Recovery) check(ctx context.Context, s *source) error {
+	var mu sync.Mutex
+	done, partitions, all := uint64(0), s.log.PartitionBits.All().Len(), findings{signUps: map[string]bool{}}
+	s.holders = make([]survivor, partitions)
+	err := host.Each(r.Host, partitions, runtime.GOMAXPROCS(0), func(i int) error {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		holder, err := s.soundCopy(epoch.Partition(i))
+		if err != nil {
+			return err
+		}
+		found, err := r.survey(s, holder, epoch.Partition(i))
+		mu.Lock()
+		defer mu.Unlock()
+		all.add(found)
+		s.holders[i], done = holder, done+1
+		r.Progress("checking the copy of "+s.log.Name, done, uint64(partitions))
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	slices.Sort(all.names)
+	s.findings = all
+	return r.readRecords(s)
+}
+
+// survey reads past the end, since an erasure stands whichever head is trusted.
+func (r *Recovery) survey(s *source, v survivor, p epoch.Partition) (*findings, error) {
+	var malformed error
+	found, sealed := &findings{signUps: map[string]bool{}}, s.sealed()
+	refilled := slices.ContainsFunc(s.later, func(later *source) bool { return later.filling != nil })
+	err := v.Scan(p, v.Head().Size(), func(hash epoch.LabelHash, label []byte, record *store.Record) {
+		topic, _ := chain.ParseLabel(label)
+		switch {
+		case protocol.IsErasuresLabel(label):
+			found.erasures = append(found.erasures, recordItem(label, record))
+		case record.Position(0).Size() > s.end.Size, s.voids(label, record):
+		case topic == protocol.TopicFilling:
+			found.filledFrom = record.Position(0)
+			found.filling, malformed = parseNoticeRecord(recordItem(label, record).Value)
+		case slices.Contains(chain.Topics, topic):
+			found.records = append(found.records, recordItem(label, record))
+		case !chain.IsReserved(label):
+			found.labels++
+			if s.log.Predecessor != "" {
+				found.names = append(found.names, fingerprint(label))
+			}
+			last := kt.Version(record.Count() - 1)
+			if record.Tombstoned() && record.Position(last).Size() <= s.end.Size {
+				found.nameSuccessor(tombstoneOf(record).Successor)
+				if last == 0 && refilled {
+					found.signUps[string(label)] = true
+				}
+			}
+			if !r.Trail.Names(label) {
+				return
+			}
+			found.leavers = append(found.leavers, leaver{bytes.Clone(label), v.timeOf(record.Position(0))})
+			if sealed && last > 0 && r.erased(s, v, label, record.Position(last-1)) {
+				found.withheld = append(found.withheld, hash)
+			}
+		}
+	})
+	return found, cmp.Or(err, v.Err(), malformed)
+}
+
+// readRecords parses what a source says about the chain.
+func (r *Recovery) readRecords(s *source) error {
+	s.finals, s.notices = nil, nil
+	for _, item := range s.records {
+		if err := r.readRecord(s, item); err != nil {
+			return fmt.Errorf("the record %q of log %q: %w", item.Label, s.log.Name, err)
+		}
+	}
+	return nil
+}
+
+func (r *Recovery) readRecord(s *source, item protocol.Item) error {
+	topic, about := chain.ParseLabel(item.Label)
+	value, err := chain.ParseValue(item.Value)
+	switch {
+	case err != nil:
+		return err
+	case topic == chain.TopicSuccessor && about == s.end.Log:
+		successor, err := chain.ParseSuccessor(value.Bytes)
+		s.nameSuccessor(successorOf(&chain.Notice{Successor: successor}))
+		return err
+	case topic == chain.TopicFinal:
+		final, err := chain.ParseFinal(value.Bytes)
+		before := r.Layout().Log(s.log.Predecessor)
+		s.finals, s.tookOver = append(s.finals, chain.End{Log: about, Size: final.Size, Root: final.Root}), s.tookOver || before != nil && before.ID() == about
+		return err
+	case topic == chain.TopicRecovery:
+		notice, err := chain.ParseNotice(value.Bytes)
+		s.notices = append(s.notices, notice)
+		return err
+	}
+	return nil
+}
+
+func parseNoticeRecord(stored []byte) (*chain.Notice, error) {
+	value, err := chain.ParseValue(stored)
+	if err != nil {
+		return nil, err
+	}
+	return chain.ParseNotice(value.Bytes)
+}
+
+func tombstoneOf(record *store.Record) chain.Tombstone {
+	_, stored, _ := record.Value(kt.Version(record.Count() - 1))
+	value, _ := chain.ParseValue(stored)
+	return value.Tombstone
+}
+
+func recordItem(label []byte, record *store.Record) protocol.Item {
+	_, value, _ := record.Value(0)
+	return protocol.Item{Label: bytes.Clone(label), Value: bytes.Clone(value)}
+}
+
+// voids reports whether a label has nothing but what an overruled fill gave it. Until a log takes over, a label gets a
+// first version only as a copy or as a sign-up that the log before sent on, and a second only if it has moved or is erased.
+func (s *source) voids(label []byte, record *store.Record) bool {
+	return s.void && record.Count() == 1 && record.Position(0) > s.filledFrom && (s.before == nil || !s.before.signUps[string(label)])
+}
+
+var fingerprintSeed = maphash.MakeSeed()
+
+func fingerprint(label []byte) uint64 { return maphash.Bytes(fingerprintSeed, label) }
+
+// counted reports whether a later log has a label too. It decides only how the label is counted.
+func (s *source) counted(label []byte) bool {
+	return slices.ContainsFunc(s.later, func(later *source) bool {
+		_, found := slices.BinarySearch(later.names, fingerprint(label))
+		return found
+	})
+}

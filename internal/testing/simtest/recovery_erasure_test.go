@@ -1,0 +1,159 @@
+package simtest
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"keyferry.example/keyferry/internal/admin/deploy"
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/role"
+)
+
+// sealWithSecrets returns the disks of the old log, which is sealed with a secret of alice and one of bob.
+func (r *rescue) sealWithSecrets() backup {
+	r.set("alice", secretOf("alice"))
+	r.set("bob", secretOf("bob"))
+	r.migrate("old", move.Pace{})
+	return r.backUp("old")
+}
+
+// checkOnlyAliceIsErased restores the sealed log, and asks it.
+func (r *rescue) checkOnlyAliceIsErased(sealed backup) {
+	r.t.Helper()
+	r.rewind(sealed)
+	r.eventually(time.Minute, "the sealed log shows past values", func() bool { return r.reveals("old-a-1", "bob") })
+	r.checkWithheld("alice")
+}
+
+func TestARecoveryFromABackupKeepsASealedLogsErasures(t *testing.T) {
+	r := startRescue(t, 1)
+	sealed, stale := r.sealWithSecrets(), r.backUp("new")
+	r.erase("alice")
+	r.stop("new")
+	r.recover(r.job(r.addLog(), stale))
+	r.checkOnlyAliceIsErased(sealed)
+}
+
+func TestAnErasureWhileTheNoticeIsBeingSignedHolds(t *testing.T) {
+	r := startRescue(t, 1)
+	sealed := r.sealWithSecrets()
+	r.fill(r.job(r.addLog(), r.kill("new")))
+	r.restart("new")
+	r.erase("alice")
+	r.stop("new")
+	r.publish("third")
+	r.expect("alice", "erased")
+	r.checkOnlyAliceIsErased(sealed)
+}
+
+func TestEveryOperatorsErasuresOutlastARecovery(t *testing.T) {
+	r := startRescue(t, 1)
+	dir := t.TempDir()
+	r.need(os.CopyFS(filepath.Join(dir, "config"), os.DirFS(filepath.Join(r.folder.Dir, "config"))))
+	colleague, err := deploy.Open(dir)
+	r.need(err)
+	defer colleague.Close()
+	r.set("alice", "hers")
+	r.set("bob", "his")
+	stale := r.backUp("old")
+	r.erase("alice")
+	r.need(r.eraseFrom(colleague, "bob"))
+	r.stop("old")
+	r.need(os.CopyFS(filepath.Join(r.folder.Dir, "erasures"), os.DirFS(filepath.Join(dir, "erasures"))))
+	r.recover(r.job("new", stale))
+	r.expect("alice", "erased")
+	r.expect("bob", "erased")
+}
+
+func TestAnErasureOnOneBranchHoldsOnTheOther(t *testing.T) {
+	r := startRescue(t, 1)
+	root := r.backUp("old")
+	r.Sleep(30 * time.Second)
+	r.set("alice", "personal")
+	first := r.kill("old")
+	r.rewind(root)
+	r.erase("alice")
+	r.stop("old")
+	r.recover(r.job("new", first))
+	r.expect("alice", "erased")
+}
+
+func TestAValueSavedAfterAnErasureOutlastsARecovery(t *testing.T) {
+	for name, erase := range map[string]func(r *rescue){
+		"whose first attempt failed": func(r *rescue) {
+			r.stop("old")
+			if r.eraseFrom(r.folder, "alice") == nil {
+				r.t.Fatal("a stopped log took an erasure")
+			}
+			r.restart("old")
+			r.erase("alice")
+		},
+		"from a machine whose clock is ahead": func(r *rescue) {
+			r.operatorSkew = time.Hour
+			r.erase("alice")
+		},
+		"on a longer branch": func(r *rescue) {
+			root := r.backUp("old")
+			r.Sleep(30 * time.Second)
+			r.erase("alice")
+			r.rewind(root)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := startRescue(t, 1)
+			r.set("alice", "first")
+			erase(r)
+			r.set("alice", "second")
+			r.recover(r.job("new", r.kill("old")))
+			r.expect("alice", "second")
+		})
+	}
+}
+
+func TestASealedLogShowsNoPastOnceTheLogWithItsErasuresHasGone(t *testing.T) {
+	r := startRescue(t, 1)
+	sealed := r.sealWithSecrets()
+	r.erase("alice")
+	r.addLog()
+	r.migrate("new", move.Pace{})
+	r.dismiss("new")
+	r.rewind(sealed)
+	r.Sleep(10 * time.Second)
+	r.checkWithheld("alice")
+	if err := r.eraseFrom(r.folder, "bob"); err == nil {
+		t.Error("a replica that cannot know its erasures confirmed one")
+	}
+}
+
+func TestAReplicaWithAnEarlierLayoutConfirmsNoErasure(t *testing.T) {
+	r := startRescue(t, 1)
+	r.sealWithSecrets()
+	earlier := &layout.Cluster{Logs: r.Layout.Logs[:1]}
+	r.replica("old").Start(func(ctx context.Context, env *role.Env) error {
+		env.Layout = func() *layout.Cluster { return earlier }
+		return r.program(ctx, env)
+	})
+	r.awaitLog("old")
+	erasure, err := r.cluster.erase("alice")
+	if err == nil || !slices.Equal(erasure.Logs[0].Unconfirmed, []string{"old-a-1"}) {
+		t.Errorf("the report is %+v, %v", erasure.Logs[0], err)
+	}
+	r.checkWithheld("alice")
+}
+
+func TestAnErasureFailsIfTheLogsKnowASuccessorThatTheFolderLacks(t *testing.T) {
+	r := startRescue(t, 1)
+	r.set("alice", "personal")
+	r.moveAll("old")
+	outdated := r.operator
+	outdated.Layout = func() *layout.Cluster { return &layout.Cluster{Logs: r.Layout.Logs[:1]} }
+	if _, err := outdated.Erase(ctx, []byte("alice")); err == nil || !strings.Contains(err.Error(), "a successor that this folder lacks") {
+		t.Errorf("the erasure gave %v", err)
+	}
+}

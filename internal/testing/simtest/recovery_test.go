@@ -1,0 +1,250 @@
+package simtest
+
+import (
+	"crypto/ed25519"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"keyferry.example/keyferry/client"
+	"keyferry.example/keyferry/internal/admin/deploy"
+	"keyferry.example/keyferry/internal/admin/recovery"
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/sim"
+	"keyferry.example/keyferry/kt/archive"
+)
+
+// supersede gives alice two keys in the old log, stops that, and returns its disks from after each.
+func (r *rescue) supersede(first, second string) (earlier, later backup) {
+	r.set("alice", first)
+	earlier = r.backUp("old")
+	r.set("alice", second)
+	return earlier, r.kill("old")
+}
+
+func TestACopyThatWillNotOpenStopsARecovery(t *testing.T) {
+	r := startRescue(t, 1)
+	stale, latest := r.supersede("revoked", "current")
+	for _, bad := range []recovery.Copy{{Name: "unmounted", Disk: sim.NewDisk(0)}, {Busy: os.ErrExist}} {
+		job := r.job("new", stale)
+		job.Copies["old"] = append(job.Copies["old"], bad)
+		r.refuses(job, "cannot be read")
+	}
+	ends, err := r.job("new", stale, latest).Preview(ctx, true)
+	if r.need(err); ends[0].Time.After(r.Now()) || ends[0].Time.Before(r.Now().Add(-5*r.Layout.Logs[0].Period)) {
+		t.Errorf("at %v the head is said to be of %v", r.Now(), ends[0].Time)
+	}
+	r.recover(r.job("new", stale, latest))
+	r.expect("alice", "current")
+}
+
+// forget leaves the operator with a folder from before the second log, to which another is then added.
+func (r *rescue) forget() (unknown *layout.Log) {
+	unknown = r.Layout.Log("new")
+	third := *r.Layout.Log(r.addLog())
+	third.Predecessor = "old"
+	r.stop("new")
+	r.Layout = &layout.Cluster{Logs: []*layout.Log{r.Layout.Logs[0], &third}}
+	return unknown
+}
+
+func TestAnOutdatedFolderCannotRecoverOverAMove(t *testing.T) {
+	r := startRescue(t, 1)
+	r.set("alice", "revoked")
+	beforeMove := r.backUp("old")
+	r.moveAll("old")
+	r.set("alice", "current")
+	old, unknown := r.kill("old"), r.forget()
+	r.refuses(r.job("third", old), "--lost "+idOf(unknown))
+	r.need(second(stolen(r.job("third", old), beforeMove).Preview(ctx, true))) // the move may be a thief's
+
+	r.recover(losing(r.job("third", old), idOf(unknown)))
+	if told := r.told(r.device()); !hasCaveat(told, client.CaveatRefilled) {
+		t.Errorf("a new phone is told %v", told)
+	}
+	// The next recovery need not be told again, and says it again.
+	third := r.kill("third")
+	fourth := r.layOut(3, lean)
+	r.Layout = &layout.Cluster{Logs: append(slices.Clone(r.Layout.Logs), fourth)}
+	for _, node := range r.nodesOf(fourth.Name) {
+		r.boot(node)
+	}
+	notice := r.recover(r.job("fourth", third))
+	if end, listed := notice.End(unknown.ID()); !listed || end.Size > 0 || notice.Number != 3 {
+		t.Errorf("the second notice is %+v", notice)
+	}
+}
+
+func TestAFillFromARejectedHeadCountsForNothing(t *testing.T) {
+	r := startRescue(t, 1)
+	labels := r.accounts(8)
+	r.moveShare("old", 50)
+	unmoved, moved := r.sort(labels)
+	r.set(moved[0], "moved and updated")
+	r.set(unmoved[0], "right")
+	trusted := r.backUp("old")
+	r.set(unmoved[0], "forged")
+	old := r.kill("old")
+	r.fill(r.job("new", old))
+	r.refuses(stolen(r.job("new", old), trusted), "recover to a log after it")
+
+	filled := r.kill("new")
+	r.progress = sim.NewDisk(0) // so that only the log's own record tells of that fill
+	notice := r.recover(stolen(r.job(r.addLog(), old, filled), trusted))
+	r.expect(unmoved[0], "right")
+	r.expect(moved[0], "moved and updated")
+	if notice.Diverged {
+		t.Error("the notice says that the values diverge")
+	}
+}
+
+func TestOnlyTheOperatorOverrulesAnUnpublishedFill(t *testing.T) {
+	for _, lost := range []bool{false, true} {
+		t.Run(fmt.Sprint("lost=", lost), func(t *testing.T) {
+			r := startRescue(t, 1)
+			trusted, old := r.supersede("right", "forged")
+			r.fill(stolen(r.job("new", old), trusted))
+			job := r.job(r.addLog(), old, r.kill("new"))
+			if lost {
+				losing(job, "new")
+			} else {
+				job.State = sim.NewDisk(0)
+				r.progress = job.State.(*sim.Disk)
+			}
+			r.refuses(job, fmt.Sprintf("--head old=%d:%x", trusted.head.Size, trusted.head.Root))
+			if notice := r.recover(trusting(job, trusted)); !notice.Stolen {
+				t.Error("the theft is forgotten")
+			}
+			r.expect("alice", "right")
+		})
+	}
+}
+
+func TestAPublishedHeadBindsTheNextRecovery(t *testing.T) {
+	for _, kept := range []string{"in the folder", "in the archive"} {
+		t.Run(kept, func(t *testing.T) {
+			r := startRescue(t, 1)
+			trusted, old := r.supersede("right", "forged")
+			r.recover(stolen(r.job("new", old), trusted))
+			r.stop("new")
+			if r.progress = sim.NewDisk(0); kept == "in the folder" {
+				r.need(os.RemoveAll(r.archive))
+			} else {
+				r.shipped = nil
+			}
+			r.addLog()
+			r.refuses(trusting(losing(r.job("third", old), "new"), old), "phones have been told")
+			if notice := r.recover(losing(r.job("third", old), "new")); !notice.Stolen || notice.Ends[0].Size != trusted.head.Size {
+				t.Errorf("the second notice is %+v", notice)
+			}
+			r.expect("alice", "right")
+		})
+	}
+}
+
+func TestASleeperIsToldAllThatAnEarlierNoticeSaid(t *testing.T) {
+	r := startRescue(t, 1)
+	r.set("alice", "honest")
+	sleeper := r.device()
+	r.need(second(sleeper.Lookup(ctx, []byte("alice"))))
+	trusted := r.backUp("old")
+	r.set("alice", "forged")
+	r.moveAll("old")
+	r.recover(stolen(r.job("new", r.kill("old")), trusted))
+	r.shipped = nil // so that only the copy tells of the first notice
+	r.need(os.Remove(filepath.Join(r.archive, archive.NoticeName)))
+	r.recover(r.job(r.addLog(), r.kill("new")))
+	if told := r.told(sleeper); !hasCaveat(told, client.CaveatStolen) || !hasCaveat(told, client.CaveatReverted) {
+		t.Errorf("the sleeper is told %v", told)
+	}
+}
+
+func TestLaterSignaturesReachTheArchive(t *testing.T) {
+	r := startRescue(t, 1)
+	notice := *r.recover(r.job("new", r.kill("old")))
+	for signer := range byte(2) {
+		notice.Signatures = nil
+		r.need(notice.Sign(ed25519.NewKeyFromSeed(slices.Repeat([]byte{signer + 1}, ed25519.SeedSize))))
+		r.need(second(r.job("new").Publish(ctx, &notice)))
+	}
+	published, err := deploy.ReadNotice(filepath.Join(r.archive, archive.NoticeName))
+	if r.need(err); len(published.Signatures) != 3 {
+		t.Errorf("the archive has %d of the 3 signatures", len(published.Signatures))
+	}
+}
+
+func TestAFullTargetIsCheckedAgainBeforeItsNotice(t *testing.T) {
+	r := startRescue(t, 1)
+	stale, latest := r.supersede("revoked", "current")
+	r.fill(r.job("new", stale))
+	r.refuses(r.job("new", latest), "To keep what they add")
+	r.fill(r.job("new", stale))
+	r.restart("old")
+	r.refuses(r.job("new"), "old-seq-1 is running")
+	r.stop("old")
+	r.Layout.Log("new").URLs = []string{"https://new-a-1", "https://corrected"}
+	if urls := r.publish("new").Successor.URLs; !slices.Contains(urls, "https://corrected") {
+		t.Errorf("the notice sends phones to %v", urls)
+	}
+}
+
+func TestALogThatARecoveryHasFilledCannotBeMovedInto(t *testing.T) {
+	r := startRescue(t, 1)
+	r.accounts(8)
+	r.moveShare("old", 50)
+	r.need(r.operator.Pause(ctx, "old"))
+	r.fill(r.job("new", r.kill("old")))
+	r.restart("old")
+	for step, err := range map[string]error{
+		"dry run": second(r.operator.Preview(ctx, "old", move.Pace{})), "start": r.operator.Start(ctx, "old", move.Pace{Percent: 100}), "resume": r.operator.Resume(ctx, "old"),
+	} {
+		if err == nil || !strings.Contains(err.Error(), "a recovery has filled") {
+			t.Errorf("%s gave %v", step, err)
+		}
+	}
+}
+
+func TestASealedLogsTreeReachesTheArchive(t *testing.T) {
+	for _, from := range []string{"its replica", "a copy", "nowhere"} {
+		t.Run(from, func(t *testing.T) {
+			r := startRescue(t, 1)
+			sleeper := r.device()
+			r.need(second(sleeper.Lookup(ctx, []byte("alice"))))
+			r.migrate("old", move.Pace{})
+			sealed, dead := r.backUp("old"), r.kill("new")
+			job := r.job(r.addLog(), dead)
+			if from != "its replica" {
+				r.stop("old")
+				r.refuses(job, `the tree of log "old"`)
+			}
+			switch from {
+			case "a copy":
+				r.fill(r.job("third", dead, sealed))
+				r.need(os.RemoveAll(r.archive)) // a repeat sees to it too
+				r.refuses(r.job("third"), "the tree of log")
+				job = r.job("third", dead, sealed)
+			case "nowhere":
+				losing(job, "old")
+			}
+			r.recover(job)
+			if told := r.told(sleeper); hasCaveat(told, client.CaveatUnproven) != (from == "nowhere") || hasCaveat(told, client.CaveatLost) {
+				t.Errorf("the sleeper is told %v", told)
+			}
+		})
+	}
+}
+
+func TestTheMovedAccountsOutliveAnOldLogThatIsLost(t *testing.T) {
+	r := startRescue(t, 1)
+	labels := r.accounts(8)
+	r.moveShare("old", 50)
+	unmoved, moved := r.sort(labels)
+	r.stop("old")
+	r.recover(losing(r.job("new"), "old"))
+	r.expect(moved[0], moved[0])
+	r.expect(unmoved[0], "absent")
+}

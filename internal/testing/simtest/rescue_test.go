@@ -1,0 +1,307 @@
+package simtest
+
+import (
+	"cmp"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"keyferry.example/keyferry/client"
+	"keyferry.example/keyferry/internal/admin/deploy"
+	"keyferry.example/keyferry/internal/admin/recovery"
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/sim"
+	"keyferry.example/keyferry/internal/transport/protocol"
+	"keyferry.example/keyferry/kt/archive"
+	"keyferry.example/keyferry/kt/chain"
+)
+
+// rescue is a cluster with an operator who keeps a folder, and takes the steps of docs/recovery.md.
+// Each log has one sequencer, one replica and one mover.
+type rescue struct {
+	*cluster
+	folder   *deploy.Folder // has the trail of erasures
+	progress *sim.Disk
+	archive  string
+	shipped  []byte
+
+	operatorSkew time.Duration
+}
+
+var (
+	lean      = shape{logs: 2, sequencers: 1, movers: 1, cells: []int{1}, bits: 1}
+	holderKey = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+)
+
+func startRescue(t *testing.T, seed uint64) *rescue {
+	folder := newFolder(t)
+	r := &rescue{cluster: start(t, seed, lean), folder: folder, progress: sim.NewDisk(seed), archive: filepath.Join(t.TempDir(), "archive")}
+	r.addMover(r.Layout.Logs[1])
+	return r
+}
+
+func newFolder(t *testing.T) *deploy.Folder {
+	dir := t.TempDir()
+	spec := &deploy.Spec{Logs: []*deploy.LogSpec{{
+		Name: "unused", Sequencers: []*deploy.NodeSpec{{Name: "s", Address: "s:1"}},
+		Cells: []*deploy.CellSpec{{Name: "a", Replicas: []*deploy.NodeSpec{{Name: "a", Address: "a:1", Public: "a:2"}}}},
+	}}}
+	err := deploy.Prepare(dir, spec, deploy.Options{})
+	folder, errOpen := deploy.Open(dir)
+	if err := errors.Join(err, errOpen); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(folder.Close)
+	return folder
+}
+
+// need stops the test at an error. Only the test's own task may call it.
+func (r *rescue) need(err error) {
+	r.t.Helper()
+	if err != nil {
+		r.t.Fatalf("at %v: %v", r.Elapsed(), err)
+	}
+}
+
+func (r *rescue) addMover(log *layout.Log) {
+	log.Movers = nodes(log.Name, layout.Mover, "mover", 1)
+	r.boot(log.Movers[0])
+}
+
+func (r *rescue) addLog() string {
+	log := r.layOut(len(r.Layout.Logs), lean)
+	r.Layout = &layout.Cluster{Logs: append(slices.Clone(r.Layout.Logs), log)}
+	for _, node := range r.nodesOf(log.Name) {
+		r.boot(node)
+	}
+	r.addMover(log)
+	r.awaitLog(log.Name)
+	return log.Name
+}
+
+func (r *rescue) nodesOf(log string) []*layout.Node {
+	return slices.DeleteFunc(r.Layout.Nodes(), func(n *layout.Node) bool { return n.Log != log })
+}
+
+func (r *rescue) replica(log string) *sim.Machine { return r.Machine(log + "-a-1") }
+
+func (r *rescue) awaitLog(log string) {
+	r.t.Helper()
+	r.eventually(time.Minute, log+" serves", func() bool {
+		return status(r.cluster, protocol.ReplicaStatus, r.replica(log).Name).Phase == protocol.Serving
+	})
+}
+
+func (r *rescue) stop(logs ...string) {
+	for _, log := range logs {
+		for _, m := range r.machines(r.nodesOf(log)) {
+			m.Kill()
+		}
+	}
+}
+
+func (r *rescue) restart(log string) {
+	for _, m := range r.machines(r.nodesOf(log)) {
+		r.revive(m)
+	}
+	r.awaitLog(log)
+}
+
+// dismiss takes the nodes of some logs out of the cluster file.
+func (r *rescue) dismiss(logs ...string) {
+	r.stop(logs...)
+	after := slices.Clone(r.Layout.Logs)
+	for i, log := range after {
+		if slices.Contains(logs, log.Name) {
+			bare := *log
+			bare.Sequencers, bare.Cells, bare.Movers = nil, nil, nil
+			after[i] = &bare
+		}
+	}
+	r.Layout = &layout.Cluster{Logs: after}
+}
+
+// backup is the disks of a log's nodes at one moment.
+type backup struct {
+	log   string
+	disks map[string]sim.Snapshot
+	head  recovery.Head
+}
+
+func (r *rescue) backUp(log string) backup {
+	r.Sleep(2 * time.Second) // for the replica to have synced its last update's head
+	head := status(r.cluster, protocol.ReplicaStatus, r.replica(log).Name).Head
+	return backup{log, snapshots(r.machines(r.nodesOf(log))), recovery.Head{Size: head.Size, Root: head.Root}}
+}
+
+// kill stops a log, and returns what its disks hold.
+func (r *rescue) kill(log string) backup {
+	defer r.stop(log)
+	return r.backUp(log)
+}
+
+// rewind restores a whole log, which forks it unless it is sealed.
+func (r *rescue) rewind(b backup) {
+	r.stop(b.log)
+	clear(r.oracle.signed)
+	for _, m := range r.machines(r.nodesOf(b.log)) {
+		restore(m, b.disks[m.Name])
+	}
+	r.awaitLog(b.log)
+}
+
+func (r *rescue) copyOf(b backup) recovery.Copy {
+	disk := sim.NewDisk(0)
+	disk.Restore(b.disks[r.replica(b.log).Name])
+	return recovery.Copy{Name: "a copy of " + b.log, Disk: disk}
+}
+
+// job is one run of the command, which reads the folder anew.
+func (r *rescue) job(to string, copies ...backup) *recovery.Recovery {
+	trail, err := r.folder.IndexErasures()
+	r.need(err)
+	job := &recovery.Recovery{
+		Operator: r.operator, Target: r.Layout.Log(to), Copies: map[string][]recovery.Copy{}, Heads: map[string]recovery.Head{},
+		Shipped: r.shipped, Trail: trail, State: r.progress, Archive: r.archive, Progress: func(string, uint64, uint64) {},
+		Placement: func(log string) (epoch.PlacementKey, error) { return epoch.PlacementKey(new(r.secrets[log])[:]), nil },
+	}
+	for _, b := range copies {
+		job.Copies[b.log] = append(job.Copies[b.log], r.copyOf(b))
+	}
+	return job
+}
+
+func trusting(job *recovery.Recovery, b backup) *recovery.Recovery {
+	job.Heads[b.log] = b.head
+	return job
+}
+
+func stolen(job *recovery.Recovery, b backup) *recovery.Recovery {
+	job.Stolen = true
+	return trusting(job, b)
+}
+
+func losing(job *recovery.Recovery, logs ...string) *recovery.Recovery {
+	job.Lost = logs
+	return job
+}
+
+// fill is step 5, with its dry run.
+func (r *rescue) fill(job *recovery.Recovery) *recovery.Outcome {
+	r.t.Helper()
+	r.need(second(job.Preview(ctx, true)))
+	outcome, err := job.Fill(ctx)
+	r.need(err)
+	return outcome
+}
+
+// refuses checks that the dry run and the real one both fail, and say why.
+func (r *rescue) refuses(job *recovery.Recovery, why string) {
+	r.t.Helper()
+	for _, err := range []error{second(job.Preview(ctx, true)), second(job.Fill(ctx))} {
+		if err == nil || !strings.Contains(err.Error(), why) {
+			r.t.Fatalf("got %v, want a refusal that says %q", err, why)
+		}
+	}
+}
+
+// publish is steps 6 to 9.
+func (r *rescue) publish(to string) *chain.Notice {
+	r.t.Helper()
+	job := r.job(to)
+	outcome := r.fill(job)
+	r.need(outcome.Notice.Sign(holderKey))
+	encoded, err := job.Publish(ctx, outcome.Notice)
+	r.need(err)
+	r.shipped = encoded
+	r.dismiss(outcome.Abandoned...)
+	r.Sleep(11 * time.Second) // for the gate to open, and for a phone to ask the archive again
+	return outcome.Notice
+}
+
+func (r *rescue) recover(job *recovery.Recovery) *chain.Notice {
+	r.t.Helper()
+	r.fill(job)
+	return r.publish(job.Target.Name)
+}
+
+// eraseFrom does what the command does in an operator's folder.
+func (r *rescue) eraseFrom(folder *deploy.Folder, label string) error {
+	entry, err := folder.StartErasure([][]byte{[]byte(label)}, "")
+	r.need(err)
+	entry.Started = r.Now().Add(r.operatorSkew)
+	erasure, err := r.cluster.erase(label)
+	r.need(folder.FinishErasure(entry, erasure, err == nil))
+	return err
+}
+
+func (r *rescue) erase(label string) {
+	r.t.Helper()
+	r.need(r.eraseFrom(r.folder, label))
+}
+
+// moveAll moves every label out of a log, and does not seal it.
+func (r *rescue) moveAll(log string) { r.moveShare(log, 100) }
+
+func (r *rescue) moveShare(log string, percent float64) {
+	r.t.Helper()
+	r.need(r.operator.Start(ctx, log, move.Pace{Percent: percent}))
+	r.eventually(2*time.Minute, "the move rests", func() bool {
+		p, err := r.operator.Progress(ctx, log)
+		return err == nil && (p.Done || p.Resting && percent < 100)
+	})
+}
+
+// device returns a phone with the app's first release.
+func (r *rescue) device() *client.Client {
+	phone, err := client.New(client.Options{
+		Configuration: *r.config("old"), Transport: r.cluster, Runtime: r.Operator.Host, Memo: r.memo, Storage: client.NoStorage,
+		RecoveryKeys: chain.RecoveryKeys{Threshold: 1, Keys: []ed25519.PublicKey{holderKey.Public().(ed25519.PublicKey)}},
+		Archive:      archive.FS(os.DirFS(r.archive)), URLs: []string{"https://old-a-1"}, ReadPatience: 5 * time.Second,
+	})
+	r.need(err)
+	return phone
+}
+
+func (r *rescue) set(label, value string) {
+	r.t.Helper()
+	r.need(second(r.device().Update(ctx, []byte(label), []byte(value))))
+}
+
+func shown(a client.Answer) string {
+	if a.Erased {
+		return "erased"
+	}
+	return cmp.Or(string(a.Value), "absent")
+}
+
+// expect checks what a new phone is given.
+func (r *rescue) expect(label, want string) {
+	r.t.Helper()
+	answer, err := r.device().Lookup(ctx, []byte(label))
+	if r.need(err); shown(answer) != want {
+		r.t.Fatalf("%s is %q, want %q", label, shown(answer), want)
+	}
+}
+
+// told monitors, and returns the caveats and changes that the user is shown.
+func (r *rescue) told(phone *client.Client) []client.Change {
+	r.t.Helper()
+	report, err := phone.Monitor(ctx)
+	r.need(errors.Join(err, phone.Acknowledge(ctx, report)))
+	return report.Changes
+}
+
+func hasCaveat(changes []client.Change, caveat client.Caveat) bool {
+	return slices.ContainsFunc(changes, func(c client.Change) bool { return c.Caveat == caveat })
+}
+
+func idOf(log *layout.Log) string { return fmt.Sprintf("%x", log.ID()) }
