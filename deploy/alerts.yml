@@ -96,6 +96,13 @@ groups:
         annotations:
           summary: "Labels are frozen and not moving, so their owners cannot update them."
 
+      - alert: KeyferrySealUnfinished
+        expr: max by (namespace, log) (keyferry_replica_seal_unrecorded * on (namespace, instance) group_left (log) keyferry:node) == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "Log {{ $labels.log }} has not recorded the final head of the sealed log before it, so no account can be made."
+
       - alert: KeyferryDiskLow
         expr: keyferry_node_disk_free_bytes < 2 * 1024 ^ 3 or predict_linear(keyferry_node_disk_free_bytes[6h], 3 * 86400) < 0
         for: 30m

@@ -43,6 +43,21 @@ tests:
         exp_samples:
           - {labels: '{alertname="KeyferryConfigRefused", instance="a"}', value: 1}
 
+  - name: a seal that is not recorded
+    interval: 1m
+    input_series:
+      - {series: 'up{instance="a", job="keyferry"}', values: 1x20}
+      - {series: 'keyferry_node_ready{instance="a", node="a", role="replica", log="new"}', values: 1x20}
+      - {series: 'keyferry_replica_seal_unrecorded{instance="a"}', values: 0 1 0 0 1x16}
+    promql_expr_test:
+      - eval_time: 3m
+        expr: *firing
+        exp_samples: []
+      - eval_time: 7m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="KeyferrySealUnfinished"}', value: 1}
+
   - name: no targets
     interval: 1m
     input_series: []

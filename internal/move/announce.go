@@ -62,17 +62,27 @@ func (o Operator) announce(ctx context.Context, log *layout.Log, most kt.Size) e
 
 // findSuccessor searches for a log's successor record as a phone would.
 func (o Operator) findSuccessor(ctx context.Context, log *layout.Log, verifier *kt.Verifier) (*kt.Found, error) {
-	question := protocol.Question{Request: api.Request{Op: api.OpSearch, Body: chain.TopicSuccessor.Request(log.ID()).Encode()}}
-	return insist(ctx, o, func() (*kt.Found, error) {
-		answer, err := toAny(ctx, o.Net, protocol.Ask, inTurn(log.Cells, draw()), &question, readLimit)
-		if err != nil {
-			return nil, err
-		}
-		if answer.Absent {
-			return nil, api.Errorf(api.Behind, "a replica of log %q lacks the successor record", log.Name)
-		}
-		_, found, err := chain.TopicSuccessor.ReadKept(verifier, log.ID(), answer.Body)
-		return found, err
+	proof, err := o.search(ctx, log, chain.TopicSuccessor)
+	if err != nil {
+		return nil, err
+	}
+	_, found, err := chain.TopicSuccessor.ReadKept(verifier, log.ID(), proof)
+	return found, err
+}
+
+// search returns a log's proof of a record about itself that it is known to have.
+func (o Operator) search(ctx context.Context, log *layout.Log, topic chain.Topic) ([]byte, error) {
+	question := protocol.Question{Request: api.Request{Op: api.OpSearch, Body: topic.Request(log.ID()).Encode()}}
+	return insist(ctx, o, func() ([]byte, error) {
+		return race(ctx, o.Host, inTurn(log.Cells, draw()), raceStagger, func(ctx context.Context, replica string) ([]byte, error) {
+			answer, err := protocol.Ask.Call(ctx, o.Net, replica, &question, readLimit)
+			if err != nil {
+				return nil, err
+			} else if answer.Absent {
+				return nil, api.Errorf(api.Behind, "a replica of log %q lacks its record %q", log.Name, topic)
+			}
+			return answer.Body, nil
+		})
 	})
 }
 

@@ -23,8 +23,9 @@ const (
 	writeLimit = 15 * time.Second
 	// pause is the wait before a failed step is taken again.
 	pause = 200 * time.Millisecond
-	// raceStagger is how long a read waits for one replica before it asks another too.
-	raceStagger = 50 * time.Millisecond
+	// raceStagger is how long a read waits for one replica before it asks another too, and recordStagger a write.
+	raceStagger   = 50 * time.Millisecond
+	recordStagger = 500 * time.Millisecond
 )
 
 // pair is a log and its successor.
@@ -67,9 +68,9 @@ func toAny[Q, A any](ctx context.Context, net rpc.Network, m rpc.Method[Q, A], n
 	return m.CallAny(ctx, net, new(rpc.Rotation), nodes, q, limit)
 }
 
-// race asks one node after another, but waits only briefly for each before it asks the next as well, so that silent
+// race asks one node after another, but waits only so long for each before it asks the next as well, so that silent
 // nodes cost little. It returns the first answer or lasting refusal.
-func race[A any](ctx context.Context, h host.Host, nodes []string, ask func(context.Context, string) (A, error)) (answer A, failure error) {
+func race[A any](ctx context.Context, h host.Host, nodes []string, stagger time.Duration, ask func(context.Context, string) (A, error)) (answer A, failure error) {
 	ctx, settle := context.WithCancel(ctx)
 	defer settle()
 	var (
@@ -78,7 +79,7 @@ func race[A any](ctx context.Context, h host.Host, nodes []string, ask func(cont
 	)
 	failure = api.Errorf(api.Unavailable, "no replica answers")
 	_ = host.Each(h, len(nodes), len(nodes), func(i int) error { // the outcome is in the results
-		if err := host.Sleep(ctx, h, time.Duration(i)*raceStagger); err != nil {
+		if err := host.Sleep(ctx, h, time.Duration(i)*stagger); err != nil {
 			return err
 		}
 		a, err := ask(ctx, nodes[i])

@@ -19,6 +19,7 @@ type guard struct {
 	move     atomic.Pointer[protocol.Move] // as the leader last gave it
 	limit    atomic.Uint64                 // the rank that the fence may reach
 	obstacle string                        // the last that was logged
+	health   health                        // of the next log
 	strained bool                          // some server was, at the last look
 }
 
@@ -29,6 +30,8 @@ func (m *mover) keepGuard(ctx context.Context) error {
 		state := m.guard.move.Load()
 		if logs, err := findPair(m.Layout(), log.Name); err == nil && state != nil && state.Advancing() {
 			limit, wait = m.safeRank(ctx, logs, state), log.Period
+		} else {
+			m.guard.health = health{} // a later head would not show when it was signed
 		}
 		m.guard.limit.Store(uint64(limit))
 		if err := host.Sleep(ctx, m.Host, wait); err != nil {
@@ -42,11 +45,18 @@ func (m *mover) keepGuard(ctx context.Context) error {
 func (m *mover) safeRank(ctx context.Context, logs pair, state *protocol.Move) epoch.Rank {
 	survey := Operator{Host: m.Host, Net: m.Net}.Survey(ctx, logs.from, logs.to)
 	room, obstacle := survey.Room(logs.from, logs.to)
+	first := m.guard.health.size == 0
+	if outage := m.guard.health.outage(survey, logs.to, m.Host.Uptime()); outage != "" {
+		room, obstacle = 0, outage
+	}
 	strain := cmp.Or(survey.strain(logs.from), survey.strain(logs.to))
 	if strain != "" && m.guard.strained && room > crawlRoom { // among dozens of servers, some stall once for other reasons
 		room, obstacle = crawlRoom, strain
 	}
 	m.guard.strained = strain != ""
+	if first && m.guard.health.size > 0 { // one look can show no growth, which is not worth a warning
+		return state.Marks.Swept
+	}
 	if obstacle != m.guard.obstacle && obstacle != "" {
 		m.Logger.Warn("holding the move", "cause", obstacle)
 	}

@@ -30,7 +30,7 @@ func (o Operator) Read(ctx context.Context, name string, label []byte) ([]byte, 
 }
 
 func (o Operator) readOnce(ctx context.Context, log *layout.Log, label []byte) ([]byte, error) {
-	item, err := race(ctx, o.Host, inTurn(log.Cells, 0), func(ctx context.Context, replica string) (*protocol.Item, error) {
+	item, err := race(ctx, o.Host, inTurn(log.Cells, 0), raceStagger, func(ctx context.Context, replica string) (*protocol.Item, error) {
 		return protocol.ReadRecord.Call(ctx, o.Net, replica, &protocol.Labels{Each: [][]byte{label}}, readLimit)
 	})
 	if err != nil {
@@ -41,11 +41,21 @@ func (o Operator) readOnce(ctx context.Context, log *layout.Log, label []byte) (
 
 var errRecorded = api.Errorf(api.Invalid, "the log already holds a different record")
 
+// record may have several replicas make the same write, which is harmless, so that it does not wait for one that is silent.
 func (o Operator) record(ctx context.Context, log *layout.Log, intent protocol.Intent, items ...protocol.Item) error {
-	results, err := o.Put(ctx, log.Name, intent, items)
+	results, err := insist(ctx, o, func() (*protocol.PutResults, error) {
+		return race(ctx, o.Host, inTurn(log.Cells, draw()), recordStagger, func(ctx context.Context, replica string) (*protocol.PutResults, error) {
+			return protocol.Put.Call(ctx, o.Net, replica, &protocol.Puts{Intent: intent, Items: items}, writeLimit)
+		})
+	})
 	if err != nil {
 		return err
 	}
+	return CheckRecorded(log, results)
+}
+
+// CheckRecorded fails unless a log holds each of the records that were put to it.
+func CheckRecorded(log *layout.Log, results *protocol.PutResults) error {
 	for _, result := range results.Each {
 		switch result.Outcome {
 		case protocol.Differs:

@@ -8,6 +8,8 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/transport/protocol"
 )
 
 // AwaitMonitors waits until the running lookup servers of a log and its successor answer monitoring, since
@@ -19,7 +21,9 @@ func (o Operator) AwaitMonitors(ctx context.Context, log string, waiting func(se
 		var building []string
 		survey := o.Survey(ctx, logs.from, logs.to)
 		for _, name := range slices.Sorted(maps.Keys(survey)) {
-			switch room := survey[name].Room; {
+			switch state, room := survey[name].State, survey[name].Room; {
+			case state != nil && state.Phase != protocol.Serving && o.Layout().Node(name).Role == layout.Lookup: // it tells nothing of its memory until it has loaded
+				building = append(building, name)
 			case room == nil || room.Full || room.Monitors:
 			case room.Trouble() != "":
 				return api.Errorf(api.Unavailable, "%s is %s", name, room.Trouble())

@@ -90,12 +90,12 @@ func percent(r epoch.Rank) float64 { return 100 * float64(r) / float64(epoch.End
 // replicaState returns the state of a replica that is serving.
 func (o Operator) replicaState(ctx context.Context, log *layout.Log) (*protocol.ReplicaState, error) {
 	return insist(ctx, o, func() (*protocol.ReplicaState, error) {
-		for _, replica := range inTurn(log.Cells, 0) {
+		return race(ctx, o.Host, inTurn(log.Cells, 0), raceStagger, func(ctx context.Context, replica string) (*protocol.ReplicaState, error) {
 			state, err := protocol.ReplicaStatus.Call(ctx, o.Net, replica, &rpc.None{}, pollLimit)
-			if err == nil && state.Phase == protocol.Serving {
-				return state, nil
+			if err != nil || state.Phase != protocol.Serving {
+				return nil, api.Errorf(api.Unavailable, "no replica of log %q is serving", log.Name)
 			}
-		}
-		return nil, api.Errorf(api.Unavailable, "no replica of log %q is serving", log.Name)
+			return state, nil
+		})
 	})
 }

@@ -3,8 +3,11 @@ package move
 import (
 	"context"
 	"errors"
+	"fmt"
+	"slices"
 
 	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt"
@@ -15,39 +18,57 @@ import (
 // It is refused while any label lacks its tombstone, and with ErrUnannounced if the log would need
 // too much padding before phones could trust its seal.
 func (o Operator) Seal(ctx context.Context, log string) (kt.SignedRoot, error) {
-	return o.seal(ctx, log, func(from *layout.Log) error { return o.announce(ctx, from, mostPadding) })
+	return o.seal(ctx, log, func(logs pair) error {
+		if err := o.announce(ctx, logs.from, mostPadding); err != nil {
+			return err
+		}
+		return o.awaitHealth(ctx, logs.to)
+	})
 }
 
 // SealNow is Seal for a log that cannot wait. Unless a little padding is enough, phones report its
 // seal as unconfirmed until their app pins it.
 func (o Operator) SealNow(ctx context.Context, log string) (kt.SignedRoot, error) {
-	return o.seal(ctx, log, func(from *layout.Log) error {
-		if err := o.announce(ctx, from, briefPadding); !errors.Is(err, ErrUnannounced) {
+	return o.seal(ctx, log, func(logs pair) error {
+		if err := o.announce(ctx, logs.from, briefPadding); err != nil && !errors.Is(err, ErrUnannounced) {
 			return err
 		}
-		return nil
+		voters := *logs.to
+		voters.Lookups = nil
+		return o.awaitHealth(ctx, &voters)
 	})
 }
 
-func (o Operator) seal(ctx context.Context, log string, announce func(*layout.Log) error) (kt.SignedRoot, error) {
+func (o Operator) seal(ctx context.Context, log string, await func(pair) error) (kt.SignedRoot, error) {
 	logs, err := findPair(o.Layout(), log)
 	if err != nil {
 		return kt.SignedRoot{}, err
 	}
-	if err := o.prepare(ctx, logs, announce); err != nil {
+	if err := o.prepare(ctx, logs, await); err != nil {
 		return kt.SignedRoot{}, err
 	}
-	final, err := o.end(ctx, logs)
+	successor := logs.to.ID()
+	if err := o.record(ctx, logs.from, protocol.Seal, protocol.RecordItem(chain.TopicSealed, logs.from.ID(), successor[:])); err != nil {
+		return kt.SignedRoot{}, err
+	}
+	// From here on the successor's replicas take the same steps, so nothing depends on this command.
+	proof, err := o.search(ctx, logs.from, chain.TopicSealed)
 	if err != nil {
-		return kt.SignedRoot{}, err
+		return kt.SignedRoot{}, explainUnproven(logs, err)
 	}
-	// A crash here leaves the log sealed but not yet recorded as such, and phones are refused any label
-	// that has no tombstone. Sealing again finishes it.
-	return final, o.carryRecords(ctx, logs, protocol.RecordItem(chain.TopicFinal, logs.from.ID(), chain.EncodeFinal(final)))
+	return o.Conclude(ctx, logs.to, proof, o.recorder(logs.to))
+}
+
+func explainUnproven(logs pair, err error) error {
+	advice := ""
+	if logs.from.Config().Auditor != nil {
+		advice = ". That needs its auditor's signature. If the auditor is gone for good, stop the log and run `keyferry recover`, which loses nothing"
+	}
+	return fmt.Errorf("log %q is sealed, and %q will record its final head as soon as that can be proved%s: %w", logs.from.Name, logs.to.Name, advice, err)
 }
 
 // prepare does all that can be done before the seal, so that the record of the final head follows it closely.
-func (o Operator) prepare(ctx context.Context, logs pair, announce func(*layout.Log) error) error {
+func (o Operator) prepare(ctx context.Context, logs pair, await func(pair) error) error {
 	progress, err := o.Progress(ctx, logs.from.Name)
 	switch {
 	case err != nil:
@@ -57,44 +78,98 @@ func (o Operator) prepare(ctx context.Context, logs pair, announce func(*layout.
 	case !progress.Done:
 		return api.Errorf(api.Unfinished, "the fence is at %.1f%% and %d labels lack their tombstones: wait for the move to end",
 			progress.Fenced, progress.Total-progress.Moved)
-	case !progress.Sealed:
-		if err := announce(logs.from); err != nil {
+	case progress.Sealed:
+		return nil
+	}
+	if err := await(logs); err != nil {
+		return err
+	}
+	if err := o.carryRecords(ctx, logs, o.recorder(logs.to)); err != nil {
+		return err
+	}
+	return o.awaitAuditor(ctx, logs.from)
+}
+
+// awaitAuditor returns once a log's auditor, if phones need its signature, has signed a head that is new since the call.
+// Until the seal an earlier signature serves for a while, and afterwards only the one on the final head.
+func (o Operator) awaitAuditor(ctx context.Context, log *layout.Log) error {
+	if log.Config().Auditor == nil {
+		return nil
+	}
+	state, err := o.replicaState(ctx, log)
+	if err != nil {
+		return err
+	}
+	var audited kt.Size
+	for grown := o.Host.Uptime(); audited <= state.Head.Size; {
+		heads, err := race(ctx, o.Host, inTurn(log.VotingCells(), draw()), raceStagger+protocol.PullWait, func(ctx context.Context, replica string) (*protocol.Audits, error) {
+			return protocol.AuditorHeads.Call(ctx, o.Net, replica, new(audited), readLimit)
+		})
+		if err == nil && len(*heads) > 0 {
+			audited, grown = (*heads)[len(*heads)-1].Size, o.Host.Uptime()
+		} else if o.Host.Uptime()-grown > patience+log.Period {
+			return api.Errorf(api.Unavailable, "the auditor of log %q is not following it, and phones accept a final head only with its signature. "+
+				"Seal once it runs. If it is gone for good, stop the log and run `keyferry recover`, which loses nothing", log.Name)
+		} else if err := host.Sleep(ctx, o.Host, pause); err != nil {
 			return err
 		}
 	}
-	return o.carryRecords(ctx, logs)
+	return nil
 }
 
-// end commits the old log's final entry, and returns its head.
-func (o Operator) end(ctx context.Context, logs pair) (kt.SignedRoot, error) {
-	successor := logs.to.ID()
-	if err := o.record(ctx, logs.from, protocol.Seal, protocol.RecordItem(chain.TopicSealed, logs.from.ID(), successor[:])); err != nil {
+// A Recorder writes reserved labels to one log.
+type Recorder func(context.Context, ...protocol.Item) error
+
+func (o Operator) recorder(log *layout.Log) Recorder {
+	return func(ctx context.Context, items ...protocol.Item) error {
+		return o.record(ctx, log, protocol.Record, items...)
+	}
+}
+
+// Conclude has a log take over from its predecessor, given the proof of that one's seal, and returns the final head.
+// It accepts only what a phone would, so a log whose auditor never signs that head can still be left by a recovery.
+// Any number of callers may do this at once, since they all write the same records.
+func (o Operator) Conclude(ctx context.Context, log *layout.Log, proof []byte, record Recorder) (kt.SignedRoot, error) {
+	logs := pair{o.Layout().Log(log.Predecessor), log}
+	verifier, err := kt.NewVerifier(logs.from.Config(), nil)
+	if err != nil {
 		return kt.SignedRoot{}, err
 	}
-	return insist(ctx, o, func() (kt.SignedRoot, error) {
-		state, err := o.replicaState(ctx, logs.from)
-		if err != nil {
-			return kt.SignedRoot{}, err
-		}
-		if !state.Sealed {
-			return kt.SignedRoot{}, api.Errorf(api.Behind, "the final head has not reached every replica")
-		}
-		return state.Head, nil
-	})
+	final, successor, err := chain.ReadKeptSeal(verifier, proof)
+	if err != nil {
+		return kt.SignedRoot{}, fmt.Errorf("the seal of log %q: %w", logs.from.Name, err)
+	} else if successor != log.ID() {
+		return kt.SignedRoot{}, api.Errorf(api.Invalid, "the seal of log %q names another successor", logs.from.Name)
+	}
+	// The final head goes last, since whoever finds it there takes the rest for done. All of that was carried before the seal, as a rule.
+	if err := o.carryRecords(ctx, logs, record); err != nil {
+		return kt.SignedRoot{}, err
+	}
+	return final, record(ctx, protocol.RecordItem(chain.TopicSealed, logs.from.ID(), successor[:]), protocol.RecordItem(chain.TopicFinal, logs.from.ID(), chain.EncodeFinal(final)))
 }
 
-// carryRecords copies to the new log all that the old one says about itself and the logs before it,
-// along with any further items.
-func (o Operator) carryRecords(ctx context.Context, logs pair, items ...protocol.Item) error {
+// carryRecords copies to the new log all that the old one says about itself and the logs before it.
+func (o Operator) carryRecords(ctx context.Context, logs pair, record Recorder) error {
+	var items []protocol.Item
 	for about := logs.from; about != nil; about = o.Layout().Log(about.Predecessor) {
 		for _, topic := range chain.Topics {
-			record, err := o.Read(ctx, logs.from.Name, topic.Label(about.ID()))
-			if err == nil {
-				items = append(items, protocol.RecordItem(topic, about.ID(), record))
-			} else if !api.Is(err, api.NotFound) {
-				return err
+			if about != logs.from || topic != chain.TopicSealed { // that one would cost the final head a period
+				items = append(items, protocol.Item{Label: topic.Label(about.ID())})
 			}
 		}
 	}
-	return o.record(ctx, logs.to, protocol.Record, items...)
+	err := host.Each(o.Host, len(items), len(items), func(i int) error {
+		found, err := o.Read(ctx, logs.from.Name, items[i].Label)
+		if err == nil {
+			topic, about := chain.ParseLabel(items[i].Label)
+			items[i] = protocol.RecordItem(topic, about, found)
+		} else if !api.Is(err, api.NotFound) {
+			return err
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return record(ctx, slices.DeleteFunc(items, func(item protocol.Item) bool { return item.Value == nil })...)
 }

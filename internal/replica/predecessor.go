@@ -5,10 +5,15 @@ import (
 	"slices"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/transport/protocol"
+	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt/chain"
 )
 
@@ -56,8 +61,12 @@ func (w *writer) predecessorReplicas() []string {
 }
 
 // watchPredecessor opens the gate for good once this log records the previous one's final head,
-// or the notice that ends it.
+// or the notice that ends it. It records that head itself when the previous log is sealed.
 func (w *writer) watchPredecessor(ctx context.Context) error {
+	unrecorded := promauto.With(w.env.Metrics).NewGauge(prometheus.GaugeOpts{
+		Name: "keyferry_replica_seal_unrecorded", Help: "1 while the previous log is sealed, and this one has yet to record its final head.",
+	})
+	defer unrecorded.Set(0)
 	for wait := resubmit; ; {
 		place := w.cell.Place()
 		before := place.Cluster.Log(place.Log.Predecessor)
@@ -73,10 +82,53 @@ func (w *writer) watchPredecessor(ctx context.Context) error {
 			return nil
 		}
 		if api.Is(err, api.NotFound) {
-			wait = sealPoll
+			if wait = sealPoll; w.takeOver(ctx, unrecorded) {
+				wait = resubmit
+			}
 		}
 		if err := host.Sleep(ctx, w.env.Host, wait); err != nil {
 			return err
 		}
 	}
+}
+
+// takeOver records the previous log's final head if that can be proved, and reports whether it has.
+func (w *writer) takeOver(ctx context.Context, unrecorded prometheus.Gauge) bool {
+	proof, err := protocol.ProveSeal.CallBest(ctx, w.env.Net, &w.sealers, w.predecessorReplicas(), &rpc.None{}, leftLimit)
+	if err == nil || api.Is(err, api.Unfinished) {
+		unrecorded.Set(1)
+	}
+	if err != nil {
+		return false
+	}
+	log := w.cell.Place().Log
+	_, err = move.Operator{Host: w.env.Host, Net: w.env.Net, Layout: w.env.Layout}.Conclude(ctx, log, *proof, func(ctx context.Context, items ...protocol.Item) error {
+		results, err := w.servePut(ctx, &protocol.Puts{Intent: protocol.Record, Items: items})
+		if err != nil {
+			return err
+		}
+		return move.CheckRecorded(log, results)
+	})
+	if err != nil && ctx.Err() == nil {
+		w.env.Logger.Warn("could not record the final head of the previous log", "error", err)
+	}
+	return err == nil
+}
+
+// proveSeal implements protocol.ProveSeal.
+func (r *Replica) proveSeal(ctx context.Context, _ *rpc.None) (*protocol.Blob, error) {
+	search := chain.TopicSealed.Request(r.cell.Place().Log.ID())
+	if _, err := r.serveReadRecord(ctx, &protocol.Labels{Each: [][]byte{search.Label}}); err != nil {
+		return nil, err
+	}
+	answer, err := r.router.ServeAsk(ctx, r.env.Self, &protocol.Question{Request: api.Request{Op: api.OpSearch, Body: search.Encode()}})
+	switch {
+	case err != nil && !r.follower.Audits.Current():
+		return nil, api.Errorf(api.Unfinished, "the log is sealed, but its auditor has not signed the final head")
+	case err != nil:
+		return nil, err
+	case answer.Absent:
+		return nil, api.Errorf(api.Behind, "the final head has not reached this replica")
+	}
+	return (*protocol.Blob)(&answer.Body), nil
 }

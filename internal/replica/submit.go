@@ -49,7 +49,12 @@ func (w *writer) submitRound(due []*proposal) (kt.Size, error) {
 	chunks := slices.Collect(slices.Chunk(due, labelsPerTurn))
 	_ = host.Each(w.env.Host, len(chunks), w.env.Scheduler.Cores(), func(i int) error { w.prepare(chunks[i], nil); return nil })
 	return submitAll(due, func(chunk *protocol.Writes) (*protocol.Verdicts, error) {
-		return w.follower.Submit(context.Background(), chunk, updateSubmitLimit)
+		verdicts, err := w.follower.Submit(context.Background(), chunk, updateSubmitLimit)
+		// While a log is padded for its seal, one rest can outlast all the epochs for which a check holds.
+		if err == nil && slices.Contains(verdicts.Each, protocol.Stale) {
+			w.hurriedUntil.Store(int64(w.env.Host.Uptime() + protocol.WriteLimit))
+		}
+		return verdicts, err
 	})
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/replica/read"
+	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -20,15 +21,24 @@ type writer struct {
 	updates         *host.Rounds[*proposal, kt.Size]
 	precomputations precomputations
 
+	// hurriedUntil is the uptime until which rounds of updates take no rest. See submitRound.
+	hurriedUntil atomic.Int64
+
 	predecessorSealed atomic.Bool
+	sealers           rpc.Peers // the previous log's replicas, as takeOver finds them
 }
 
 func newWriter(n *node, reads *read.Path, o Options) (w *writer, err error) {
-	w = &writer{node: n, reads: reads}
+	w = &writer{node: n, reads: reads, sealers: rpc.Peers{Host: n.env.Host}}
 	w.precomputations.limit = int(o.Budget / precomputationShare / precomputationBytes)
 	period := n.cell.Place().Log.Period
 	w.updates = host.NewRounds(n.env.Host, w.submitRound)
-	w.updates.Rest = func(took time.Duration) time.Duration { return period/submitsPerEpoch - took }
+	w.updates.Rest = func(took time.Duration) time.Duration {
+		if n.env.Host.Uptime() < time.Duration(w.hurriedUntil.Load()) {
+			return 0
+		}
+		return period/submitsPerEpoch - took
+	}
 	w.openingKey, err = hkdf.Key(sha256.New, o.VRFSeed[:], nil, "keyferry openings", sha256.Size)
 	return w, err
 }

@@ -16,6 +16,7 @@ import (
 func TestAMoveWaitsWhileTheNewLogCannotAnswer(t *testing.T) {
 	for name, servers := range map[string]func(*layout.Log) []*layout.Node{
 		"replicas":       (*layout.Log).Replicas,
+		"sequencers":     func(log *layout.Log) []*layout.Node { return log.Sequencers },
 		"lookup servers": func(log *layout.Log) []*layout.Node { return log.Lookups },
 	} {
 		t.Run(name, func(t *testing.T) {

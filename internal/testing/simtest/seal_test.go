@@ -90,10 +90,10 @@ func TestAReplicaThatGetsTheSealLateDoesNotAnswerWithItsAbsence(t *testing.T) {
 	search := kt.SearchRequest{Label: []byte("user-0"), Last: 1}
 	question := &protocol.Question{Request: api.Request{Op: api.OpSearch, Body: search.Encode()}}
 	c.Net.Isolate(c.Machine(late))
-	if _, err := c.operator.SealNow(ctx, "old"); !api.Is(err, api.Behind) { // it seals, and then waits for that replica
-		t.Fatalf("sealing ended with %v", err)
+	if _, err := c.operator.SealNow(ctx, "old"); err != nil {
+		t.Fatal(err)
 	}
-	c.Sleep(6 * time.Second)
+	c.Sleep(16 * time.Second)
 	c.Net.Heal()
 	for deadline := c.Elapsed() + time.Minute; c.Elapsed() < deadline; c.Sleep(10 * time.Millisecond) {
 		answer, err := askCrossing.Call(ctx, c.Operator.Net, late, question, 50*time.Millisecond)
