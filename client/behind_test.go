@@ -56,7 +56,7 @@ func TestARevocationDoesNotWaitForMissedVersions(t *testing.T) {
 				if t.Logf("saving took %d trips and %d bytes, and catching up %d bytes", trips, bytes, all); trips > 6 || bytes > all/10 {
 					t.Error("that is too much")
 				}
-				p.update("alice", "caught up")
+				p.overwrite("alice", "caught up")
 				p.monitor()
 			})
 		})
@@ -177,7 +177,9 @@ func TestAnIntentLeftOpenInARetiredLogStopsNoUpdate(t *testing.T) {
 		d.migrate()
 		d.retire(0)
 		flood(d, 100)
-		saved, err := p.Replace(ctx, p.expect("alice", "thief 99", 1), []byte("revoked"))
+		latest := p.expect("alice", "thief 99", 1)
+		expectConflict(t, second(p.Replace(ctx, latest, []byte("revoked"))), "thief 99") // which ends the first call
+		saved, err := p.Replace(ctx, latest, []byte("revoked"))
 		check(t, err)
 		expectAnswer(t, saved, "revoked", 1)
 	})

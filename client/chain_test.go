@@ -198,7 +198,7 @@ func TestOldAppGoesOnWithTheLabelsThatHaveNotMoved(t *testing.T) {
 			}
 			owner.restart()
 		}
-		owner.update("alice", "mine")
+		owner.overwrite("alice", "mine")
 		d.phone().expect("alice", "mine", 0)
 	})
 }
@@ -443,7 +443,7 @@ func TestAppMayShipALaterLog(t *testing.T) {
 			p.expect("alice", "tablet", 0)
 		}
 		d.finish()
-		expectAnswer(t, owner.update("alice", "mine"), "mine", 1)
+		expectAnswer(t, owner.overwrite("alice", "mine"), "mine", 1)
 		testimony, err := owner.Testify(ctx)
 		check(t, err)
 		older := d.phone()

@@ -104,10 +104,7 @@ func TestUpdateIsAppliedOnceAfterACrashAtEverySave(t *testing.T) {
 			}
 			return err
 		}, func(p *phone) {
-			// An app that may have crashed just as Update returned looks before it repeats the call.
-			if !p.disk.applies || string(p.own("alice").Value) != "after" {
-				p.update("alice", "after")
-			}
+			p.update("alice", "after")
 			p.d.expectWritten("alice", "before", "after")
 			p.monitor()
 		})

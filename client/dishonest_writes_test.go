@@ -71,7 +71,7 @@ type traceWrite struct {
 	previous *client.Answer // for Replace
 	first    *traceWrite    // the call that it repeats, or itself
 	applied  *placedVersion // or nil
-	next     *traceWrite    // which wrote over it, or nil
+	saved    bool           // it has been applied, or a repeat of it has
 	decided  bool           // it ended in a save or a conflict
 	denied   bool           // it said that it saved nothing
 	heard    []string       // the values that Monitor has reported since it began
@@ -136,9 +136,7 @@ func (w *traceWorld) deliver(p *tracePhone, write *traceWrite, d *directory, url
 		if w.honest {
 			w.judgeWrite(write, over, count == 1)
 		}
-		if p.told[write.value] = true; w.last != nil {
-			w.last.next = write
-		}
+		p.told[write.value], write.first.saved = true, true
 		write.applied, w.last, p.expected[write.value] = &placedVersion{d.logs[log].Config.Hash(), kt.Version(count)}, write, true
 		delete(p.unheard, write.value)
 		p.landed, p.landedIn = write.value, w.era()
@@ -154,8 +152,7 @@ func (w *traceWorld) judgeWrite(write *traceWrite, over string, first bool) {
 	switch own := w.last != nil && w.last.by == p; {
 	case write.denied:
 		w.breaks("%s saved a value after saying that it had not", p.name)
-	case own && w.last.next != nil && p.told[w.last.next.value]: // a recovery has revived it, so even its value is a new update
-	case own && w.last.first == write.first:
+	case write.first.saved:
 		w.breaks("%s saved one update twice", p.name)
 	case own, p.unheard[over]:
 	case first && over == p.landed && p.landedIn < w.era(): // whoever wrote that, it looks like the recovery's copy of its own
@@ -262,9 +259,8 @@ func (w *traceWorld) judgeFailure(write *traceWrite, err error, since traceMomen
 		write.decided = true
 		w.hear(p, conflict.Winner)
 	}
-	// A conflict may also say that the value's slot can no longer be seen.
-	write.denied = !conflicts || since.upsets == w.upsets
-	if w.honest && write.denied && write.applied != nil {
+	write.denied = true
+	if w.honest && write.applied != nil {
 		w.breaks("%s said that it had saved nothing, and had", p.name)
 	}
 }

@@ -56,8 +56,9 @@ func (e *RefusedError) Error() string {
 
 func (e *RefusedError) Unwrap() error { return e.Err }
 
-// ConflictError reports an update that was not saved because another device wrote first.
-// The client has caught up, so a further Update replaces Winner.
+// ConflictError reports a call that saved nothing, because a later version than its base has been written.
+// If it repeated a call whose outcome was unknown, that one may have saved the value before Winner replaced it.
+// Replace of Winner writes over it, and so does a further Update by this Client.
 type ConflictError struct {
 	Winner Answer
 }

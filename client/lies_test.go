@@ -176,7 +176,7 @@ func TestAnUpdateThatFindsNoCopyAfterARetiredLogRaisesTheAlarm(t *testing.T) {
 		d.set("alice", "true")
 		owner.restart()
 		check(t, owner.Acknowledge(ctx, owner.alarmed(client.LieCopy)))
-		owner.update("alice", "next")
+		owner.overwrite("alice", "next")
 		owner.monitor()
 	})
 }
@@ -282,6 +282,7 @@ func TestWrongCopyIsAnAlarmUntilAcknowledged(t *testing.T) {
 				report := owner.alarmed(client.LieCopy)
 				expectLie(t, second(owner.Update(ctx, []byte("alice"), []byte("repaired"))), client.LieCopy)
 				check(t, owner.Acknowledge(ctx, report))
+				owner.own("alice")
 				owner.update("alice", "repaired")
 				d.phone().expect("alice", "repaired", 1)
 				owner.monitor()

@@ -55,7 +55,7 @@ func (m *monitoring) run(ctx context.Context) (Report, error) {
 	var owned []Answer
 	for log := range d.logs() {
 		for _, current := range m.owned[log] {
-			owned, err = append(owned, d.answer(ctx, current)), worse(err, d.tellOf(ctx, current))
+			owned = append(owned, d.answer(ctx, current))
 		}
 	}
 	var report Report

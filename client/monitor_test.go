@@ -308,7 +308,7 @@ func TestErasureStrandsNobody(t *testing.T) {
 				}
 				d.finish()
 				expectClosed(t, d, p.monitor(news...))
-				p.update("alice", "again")
+				p.overwrite("alice", "again")
 				d.phone().expect("alice", "again", 1)
 			})
 		})
@@ -336,7 +336,7 @@ func TestLatePhoneUsesTheArchive(t *testing.T) {
 			}
 			late.restart()
 		}
-		late.update("alice", "back")
+		late.overwrite("alice", "back")
 		expectClosed(t, d, punctual.monitor("unseen", "latest", "back"))
 		for _, p := range []*phone{late, punctual, d.phone()} {
 			final, err := p.ProveHead(ctx, 0, early.SignedRoot)

@@ -3,6 +3,7 @@ package client_test
 // What an update reports, when something comes between the request and the verdict.
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"sync"
@@ -81,6 +82,7 @@ func TestAnOldVersionWithTheSameValueDoesNotSaveARevocation(t *testing.T) {
 		p.monitor()
 		missed := flood(d, 70)
 		latest := p.expect("alice", missed[69], 0)
+		expectConflict(t, second(p.Replace(ctx, latest, []byte("mine"))), missed[69]) // which ends the first call
 		p.onWrite(func(deliver func() (*api.Reply, error)) (*api.Reply, error) {
 			d.set("alice", "quicker")
 			return deliver()
@@ -317,4 +319,35 @@ func TestAnUpdateIsFoundInTheNextLogIfItsOwnRetiresAfterTheReply(t *testing.T) {
 		expectAnswer(t, p.update("alice", "second"), "second", 1)
 		d.expectWritten("alice", "first", "second")
 	})
+}
+
+func TestAnUpdateThatIsDisownedOnItsWayDoesNotDenyHavingSaved(t *testing.T) {
+	then := map[string]func(p *phone, cancel func()){
+		"and cancelled":   func(_ *phone, cancel func()) { cancel() },
+		"and owned again": func(p *phone, _ func()) { p.own("alice") },
+	}
+	for name, after := range then {
+		t.Run(name, func(t *testing.T) {
+			run(t, func(t *testing.T, d *directory) {
+				p := d.phone()
+				p.update("alice", "first")
+				limited, cancel := context.WithCancel(ctx)
+				defer cancel()
+				var began atomic.Bool
+				p.onWrite(func(deliver func() (*api.Reply, error)) (*api.Reply, error) {
+					reply, err := deliver()
+					if !began.Swap(true) {
+						_ = p.Disown(ctx, []byte("alice"))
+						after(p, cancel)
+						time.Sleep(time.Millisecond)
+					}
+					return reply, err
+				})
+				if _, err := p.Update(limited, []byte("alice"), []byte("mine")); err != nil && !errors.Is(err, client.ErrOutcomeUnknown) {
+					t.Errorf("the value is saved, and the call returned %v", err)
+				}
+				d.expectWritten("alice", "first", "mine")
+			})
+		})
+	}
 }

@@ -11,20 +11,21 @@ import (
 
 // Own returns a label's current value as its owner, and learns what other devices have written.
 // From the first call on, Monitor watches the label, and reports each version that this device
-// did not write.
+// did not write. The answer becomes the base of the next Update.
 func (c *Client) Own(ctx context.Context, label []byte) (Answer, error) {
 	if err := checkLabel(label); err != nil {
 		return Answer{}, err
 	}
 	return guarded(ctx, c.d, pollRoutinely, func(ctx context.Context) (Answer, error) {
 		current, err := c.d.catchUp(fetch.During(ctx, fetch.Batch), label)
-		if err == nil {
-			err = c.d.tellOf(ctx, current)
-		}
 		if err != nil {
 			return Answer{}, err
 		}
-		return c.d.answer(ctx, current), c.d.decide(func(s *state.State) error { return monitor.StandingFor(s, label) })
+		answer := c.d.answer(ctx, current)
+		if err := c.d.tell(ctx, label, func(s *update.State) { s.Own(current.Place()) }); err != nil {
+			return Answer{}, err
+		}
+		return answer, c.d.decide(func(s *state.State) error { return monitor.StandingFor(s, label) })
 	})
 }
 
@@ -37,21 +38,16 @@ func (c *Client) Disown(ctx context.Context, label []byte) error {
 	return c.d.flush(ctx)
 }
 
-// tellOf makes a value that the app is about to be given the base of its next Update.
-func (d *device) tellOf(ctx context.Context, current monitor.Sighting) error {
-	return d.tell(ctx, current.Label, func(s *update.State) { s.Tell(current.Place()) })
-}
-
-// tell stores what the app is about to be told. If that fails the app will not be, so it is taken back.
+// tell stores what the app is about to be told. If that fails the app will not be, so the base is taken back.
 func (d *device) tell(ctx context.Context, label []byte, edit func(*update.State)) error {
-	var before update.State
+	var before update.Place
 	d.amend(label, func(a *state.Account) {
-		before = a.Writes
+		before = a.Writes.Base
 		edit(&a.Writes)
 	})
 	err := d.flush(context.WithoutCancel(ctx))
 	if err != nil {
-		d.amend(label, func(a *state.Account) { a.Writes.Base, a.Writes.Landed = before.Base, before.Landed })
+		d.amend(label, func(a *state.Account) { a.Writes.Base = before })
 	}
 	return err
 }

@@ -153,6 +153,15 @@ func (p *phone) update(label, value string) client.Answer {
 	return answer
 }
 
+// overwrite is update for a phone that must first be told of another version, by one conflict.
+func (p *phone) overwrite(label, value string) client.Answer {
+	p.t.Helper()
+	if _, err := p.Update(ctx, []byte(label), []byte(value)); !errors.As(err, new(*client.ConflictError)) {
+		p.t.Fatalf("got %v, want a conflict", err)
+	}
+	return p.update(label, value)
+}
+
 func (p *phone) own(label string) client.Answer {
 	p.t.Helper()
 	answer, err := p.Own(ctx, []byte(label))

@@ -175,7 +175,7 @@ func TestALossSurvivesACrashAtEverySave(t *testing.T) {
 			crashed, p.disk.failAt = errors.Is(err, errCrashed), 0
 			p.restart()
 			p.cautioned(client.CaveatRecovered, client.CaveatLost, client.CaveatReverted)
-			p.update("alice", "current")
+			p.overwrite("alice", "current")
 		}
 	})
 }

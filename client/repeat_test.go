@@ -2,6 +2,8 @@ package client_test
 
 import (
 	"errors"
+	"fmt"
+	"sync"
 	"testing"
 	"time"
 
@@ -9,9 +11,9 @@ import (
 	"keyferry.example/keyferry/client"
 )
 
-// A reply is lost, an intruder writes, and the user puts the first value back. However much the
-// device has learned in between, the call must not report success while the intruder's value stands.
-func TestSameValueAfterAnotherDevicesWriteIsANewUpdate(t *testing.T) {
+// A reply is lost, and another device writes. However much this one has learned since, its next call with that
+// value may be a repeat, and so conflicts. The call after that is a new update.
+func TestARepeatAfterAnotherDevicesWriteConflictsOnce(t *testing.T) {
 	alice, mine := []byte("alice"), []byte("mine")
 	calls := map[string]func(p *phone, before client.Answer) error{
 		"Update":                      func(p *phone, _ client.Answer) error { return second(p.Update(ctx, alice, mine)) },
@@ -26,6 +28,8 @@ func TestSameValueAfterAnotherDevicesWriteIsANewUpdate(t *testing.T) {
 		"knowing nothing":   func(_ *phone, intrude func()) { intrude() },
 		"knowing its own":   func(p *phone, intrude func()) { p.own("alice"); intrude() },
 		"knowing both":      func(p *phone, intrude func()) { intrude(); p.monitor("intruder") },
+		"after Own":         func(p *phone, intrude func()) { intrude(); p.own("alice"); p.restart() },
+		"past a retirement": func(p *phone, intrude func()) { intrude(); p.d.migrate(); p.d.retire(0); p.own("alice") },
 		"after a long time": func(p *phone, intrude func()) { p.own("alice"); p.d.sleep(30); intrude(); p.restart() },
 		"across a move":     func(p *phone, intrude func()) { p.own("alice"); p.d.migrate(); intrude(); p.monitor("intruder") },
 	}
@@ -41,10 +45,8 @@ func TestSameValueAfterAnotherDevicesWriteIsANewUpdate(t *testing.T) {
 					}
 					p.network = nil
 					story(p, func() { d.set("alice", "intruder") })
-					if err := call(p, before); err != nil {
-						expectConflict(t, err, "intruder")
-						p.update("alice", "mine")
-					}
+					expectConflict(t, call(p, before), "intruder")
+					p.update("alice", "mine")
 					d.expectWritten("alice", "first", "mine", "intruder", "mine")
 				})
 			})
@@ -110,5 +112,113 @@ func TestARepeatDoesNotWriteOverAVersionThatOnlyAFailedCallMet(t *testing.T) {
 		d.logs[1].down = false
 		expectConflict(t, repeat(), "theirs")
 		check(t, repeat())
+	})
+}
+
+func TestMonitorDoesNotMoveTheBase(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		p := d.phone()
+		p.update("alice", "first")
+		d.set("alice", "theirs")
+		p.monitor("theirs")
+		expectConflict(t, p.try("mine"), "theirs")
+	})
+}
+
+// The other device revokes the key by putting the earlier value back, which then looks like a plain copy.
+func TestARepeatConflictsOnceIfItsSlotsLogIsGone(t *testing.T) {
+	for name, gone := range map[string]func(*directory){"retired": func(d *directory) { d.migrate(); d.retire(0) }, "recovered": (*directory).recover} {
+		t.Run(name, func(t *testing.T) {
+			run(t, func(t *testing.T, d *directory) {
+				p := d.phone(withRecoveryKey)
+				p.update("alice", "first")
+				p.lose("mine", true)
+				d.set("alice", "first")
+				gone(d)
+				expectConflict(t, p.try("mine"), "first")
+				check(t, p.try("mine"))
+			})
+		})
+	}
+}
+
+// The process dies at some save of a call, which may be its last, and another device's version follows or came before.
+func TestARepeatAfterACrashAtEverySaveUndoesNothing(t *testing.T) {
+	crashing := func(p *phone) error { return p.try("mine") }
+	t.Run("of a call that saves", func(t *testing.T) {
+		run(t, func(t *testing.T, d *directory) {
+			owner := d.phone()
+			owner.update("alice", "first")
+			d.sleep(1)
+			atEverySave(t, owner, crashing, func(p *phone) {
+				sent := len(p.d.written("alice")) > 1
+				if p.d.set("alice", "revoked"); sent {
+					p.own("alice")
+				}
+				expectConflict(t, p.try("mine"), "revoked")
+			})
+		})
+	})
+	for _, sent := range []bool{false, true} {
+		t.Run(fmt.Sprint("of a conflict, with the value sent: ", sent), func(t *testing.T) {
+			run(t, func(t *testing.T, d *directory) {
+				p := d.phone()
+				if p.update("alice", "first"); sent {
+					p.lose("mine", true)
+				}
+				d.set("alice", "revoked")
+				for range 3 { // a restart straight after a call is a crash at its last save
+					expectConflict(t, p.try("mine"), "revoked")
+					p.restart()
+				}
+			})
+		})
+	}
+}
+
+// A program that makes one update in each process can still get past a conflict.
+func TestTheWaysOnFromAConflictOutlastARestart(t *testing.T) {
+	ways := map[string]func(p *phone, winner client.Answer) error{
+		"Replace": func(p *phone, winner client.Answer) error {
+			p.restart()
+			return second(p.Replace(ctx, winner, []byte("mine")))
+		},
+		"another value": func(p *phone, _ client.Answer) error { p.restart(); return p.try("merged") },
+		"Own":           func(p *phone, _ client.Answer) error { p.restart(); p.own("alice"); p.restart(); return p.try("mine") },
+		"Acknowledge": func(p *phone, _ client.Answer) error {
+			check(p.t, p.Acknowledge(ctx, client.Report{}))
+			p.restart()
+			return p.try("mine")
+		},
+	}
+	for name, way := range ways {
+		t.Run(name, func(t *testing.T) {
+			run(t, func(t *testing.T, d *directory) {
+				p := d.phone()
+				p.update("alice", "first")
+				d.set("alice", "theirs")
+				conflict, _ := errors.AsType[*client.ConflictError](p.try("mine"))
+				check(t, way(p, conflict.Winner))
+			})
+		})
+	}
+}
+
+func TestACallWhoseSavedValueIsErasedDoesNotDenyHavingSaved(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		p := d.phone()
+		p.update("alice", "first")
+		var once sync.Once
+		p.onWrite(func(deliver func() (*api.Reply, error)) (*api.Reply, error) {
+			once.Do(func() {
+				deliver()
+				d.erase("alice")
+			})
+			return deliver()
+		})
+		if err := p.try("mine"); !errors.Is(err, client.ErrOutcomeUnknown) {
+			t.Fatalf("the value was saved, and the call returned %v", err)
+		}
+		expectConflict(t, p.try("mine"), "")
 	})
 }

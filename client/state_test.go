@@ -22,6 +22,7 @@ func TestStateIsKeyedByConfiguration(t *testing.T) {
 	run(t, func(t *testing.T, d *directory) {
 		p := d.phone()
 		p.update("alice", "a")
+		p.monitor()
 		options := p.options()
 		options.URLs = []string{"0/elsewhere"}
 		moved, err := client.New(options)

@@ -19,11 +19,10 @@ import (
 // Update saves a new value for a label, which it first owns if it does not yet. It returns once the
 // client holds a signed head that includes the value.
 //
-// It returns a [*ConflictError] if another device has written since the last version that Own, Monitor or
-// an update returned. If the error is [ErrOutcomeUnknown], call it again with the same value, even after a
-// restart: the value is then saved once, whichever of the two calls got through. That holds while the value
-// is the latest. Once another device has written over it, the same value is a new update, as when the user
-// revokes that device's key, and it is saved again or ends in a conflict.
+// It returns a [*ConflictError] if another device has written since the last version that Own or an update
+// returned. After [ErrOutcomeUnknown] or a crash, call it again with the same value. Whatever the app has
+// called in between, the value is then saved once, or the call conflicts because a later version has been
+// written. Only after that outcome is the same value a new update.
 func (c *Client) Update(ctx context.Context, label, value []byte) (Answer, error) {
 	return (&writer{Writer: monitor.Writer{Label: label}, d: c.d, value: value}).write(ctx)
 }
@@ -48,7 +47,10 @@ type writer struct {
 	redirect  *api.Error // the log's refusal of the last offer, if it said that the label lives in another
 }
 
-var errDisowned = api.Errorf(api.Invalid, "the label was disowned during the update")
+var (
+	errDisowned   = api.Errorf(api.Invalid, "the label was disowned during the update")
+	errSlotUnseen = api.Errorf(api.Unavailable, "the version that it was sent for can no longer be read")
+)
 
 func (w *writer) write(ctx context.Context) (Answer, error) {
 	if err := checkLabel(w.Label); err != nil {
@@ -64,6 +66,7 @@ func (w *writer) write(ctx context.Context) (Answer, error) {
 	}
 	defer leave()
 	owned := w.d.account(w.Label) != nil
+	w.Call = new(update.State).Update(update.ContentOf(w.stored)) // until begin, which a failure may come before
 	answer, err := guarded(ctx, w.d, pollRoutinely, func(ctx context.Context) (Answer, error) {
 		answer, err := w.run(fetch.During(ctx, fetch.Update))
 		if d := w.sending; err != nil && d != nil && !d.Replied() && !d.Doubtful() {
@@ -73,10 +76,11 @@ func (w *writer) write(ctx context.Context) (Answer, error) {
 		return answer, err
 	})
 	if err == nil || errors.As(err, new(*ConflictError)) {
+		w.d.amend(w.Label, func(a *state.Account) { w.Call.Return(&a.Writes) }) // which the next call saves
 		return answer, err
 	}
 	switch a := w.d.account(w.Label); {
-	case a == nil && errors.Is(err, errDisowned) && w.sending != nil, a != nil && w.Call.InDoubt(&a.Writes):
+	case w.Call.InDoubt(&cmp.Or(a, new(state.Account)).Writes): // Disown takes the account, but not what the call has sent
 		return Answer{}, fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
 	case a != nil && !owned && a.Untouched(): // or a wrong token would leave a label that cannot be monitored
 		w.d.edit(func(s *state.State) { s.Disown(w.Label) })
@@ -111,6 +115,8 @@ func (w *writer) run(ctx context.Context) (Answer, error) {
 			last = step
 		case update.Contradicted:
 			err = w.lied(step.At, LieRewritten, "it has shown this device two values for one version")
+		case update.Undecided:
+			err = errSlotUnseen
 		case update.Saved, update.Conflict:
 			return w.conclude(ctx, step)
 		}
@@ -235,10 +241,10 @@ func (w *writer) unshown() *api.Error {
 
 // conclude returns an outcome once that is stored.
 func (w *writer) conclude(ctx context.Context, outcome update.Step) (Answer, error) {
+	answer := w.d.answer(ctx, w.Answers[outcome.At])
 	if err := w.d.tell(ctx, w.Label, func(s *update.State) { w.Call.Conclude(s, outcome) }); err != nil {
 		return Answer{}, err
 	}
-	answer := w.d.answer(ctx, w.Answers[outcome.At])
 	if outcome.Action == update.Conflict {
 		return Answer{}, &ConflictError{Winner: answer}
 	}

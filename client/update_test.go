@@ -175,7 +175,8 @@ func TestOwnLateUpdateIsNoConflict(t *testing.T) {
 		p.Update(ctx, []byte("alice"), []byte("one"))
 		p.network = nil
 		p.update("alice", "two")
-		p.update("alice", "one") // a new update by now, and no repeat
+		expectConflict(t, p.try("one"), "two") // it may be a late repeat, which must not undo that
+		p.update("alice", "one")
 		d.expectWritten("alice", "one", "two", "one")
 		p.monitor()
 	})
@@ -206,18 +207,36 @@ func TestAnotherDevicesEqualValueIsNotTakenForOurs(t *testing.T) {
 	}
 }
 
-func TestPlainRefusalIsNotAnUnknownOutcome(t *testing.T) {
+// A browser or a balancer sends the request twice, and passes on only the refusal of the second copy.
+func TestARefusalOfACopyIsAnUnknownOutcome(t *testing.T) {
+	for _, code := range []api.Code{api.Unauthenticated, api.Overloaded, api.RateLimited, api.Behind, api.Invalid} {
+		t.Run(string(code), func(t *testing.T) {
+			run(t, func(t *testing.T, d *directory) {
+				p := d.phone()
+				p.update("alice", "first")
+				p.onWrite(func(deliver func() (*api.Reply, error)) (*api.Reply, error) {
+					deliver()
+					return nil, api.Errorf(code, "no")
+				})
+				if err := p.try("mine"); !errors.Is(err, client.ErrOutcomeUnknown) || !api.Is(err, code) {
+					t.Fatalf("the value is saved, and the call returned %v", err)
+				}
+				p.network = nil
+				p.monitor()
+				p.update("alice", "mine")
+				d.expectWritten("alice", "first", "mine")
+			})
+		})
+	}
+}
+
+func TestARefusalThatEveryCopyWouldGetIsNoUnknownOutcome(t *testing.T) {
 	run(t, func(t *testing.T, d *directory) {
 		p := d.phone()
 		p.own("alice")
-		for _, code := range []api.Code{api.Overloaded, api.Forbidden, api.Moved, api.NotMoved} {
-			p.network = func(_ string, request *api.Request, deliver func() (*api.Reply, error)) (*api.Reply, error) {
-				if request.Op == api.OpUpdate {
-					return nil, api.Errorf(code, "no")
-				}
-				return deliver()
-			}
-			if _, err := p.Update(ctx, []byte("alice"), []byte("a")); !api.Is(err, code) || errors.Is(err, client.ErrOutcomeUnknown) {
+		for _, code := range []api.Code{api.Forbidden, api.TooLarge} {
+			p.onWrite(func(func() (*api.Reply, error)) (*api.Reply, error) { return nil, api.Errorf(code, "no") })
+			if err := p.try("a"); !api.Is(err, code) || errors.Is(err, client.ErrOutcomeUnknown) {
 				t.Errorf("%s: got %v", code, err)
 			}
 		}

@@ -17,7 +17,9 @@ func (a *app) updateCommand() *cobra.Command {
 		Use: "update --dir D --device NAME LABEL VALUE", Short: "Save a value and verify the head that includes it", Args: cobra.ExactArgs(2),
 		Long: `Save a value and verify the head that includes it. The device owns the label from then on.
 
-If another device writes at the same moment and wins, nothing is saved and the exit code is 3.`,
+If another device writes at the same moment and wins, nothing is saved and the exit code is 3.
+If the outcome is unknown, run the same command again. It then saves the value once, or exits
+with 3 if a later version has been written.`,
 	}
 	bytesOf := base64Flag(cmd)
 	return a.asPhone(cmd, func(ctx context.Context, h handset, args []string) error {
@@ -29,13 +31,17 @@ If another device writes at the same moment and wins, nothing is saved and the e
 		if len(value) > api.MaxValue { // before the device starts to own the label
 			return fmt.Errorf("the value has %d bytes, and the limit is %d", len(value), api.MaxValue)
 		}
-		answer, err := h.Update(ctx, label, value)
-		if errors.As(err, new(*client.ConflictError)) && !errors.Is(err, client.ErrOutcomeUnknown) {
-			answer, err = h.Update(ctx, label, value) // so that only a write made just now is a conflict
+		// The base is the current version, so that only a write made just now is a conflict.
+		answer, err := h.Own(ctx, label)
+		if err == nil {
+			answer, err = h.Update(ctx, label, value)
 		}
-		if err != nil {
+		if err == nil {
+			err = a.printAnswer(h, answer, fmt.Sprintf("Saved version %d of %s.", answer.Version, printable(label)))
+		}
+		if err != nil && !has[*client.ConflictError](err) {
 			return err
 		}
-		return a.printAnswer(h, answer, fmt.Sprintf("Saved version %d of %s.", answer.Version, printable(label)))
+		return errors.Join(err, h.Acknowledge(ctx, client.Report{})) // so that the next command is no repeat of this one
 	})
 }

@@ -108,7 +108,7 @@ func (c *Client) Own(call *Call, label []byte) (*Answer, error) {
 // Disown stops watching a label.
 func (c *Client) Disown(label []byte) error { return c.client.Disown(context.Background(), own(label)) }
 
-// Update saves a value. It conflicts if another device has written since this one last caught up.
+// Update saves a value. It conflicts if another device has written since the last version that Own or an update returned.
 func (c *Client) Update(call *Call, label, value []byte) (*Answer, error) {
 	return answered(c.client.Update(call.context(), own(label), own(value)))
 }

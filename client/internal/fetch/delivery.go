@@ -86,7 +86,8 @@ type Delivery struct {
 	doubtful, replied bool
 }
 
-// Doubtful reports whether a replica may have acted on a request without our seeing its answer.
+// Doubtful reports whether a replica may have acted on a request without our seeing its answer. A browser or a
+// balancer may send a request twice and pass on only the second answer, so that holds after most refusals too.
 func (d *Delivery) Doubtful() bool { return d.doubtful }
 
 // Replied reports whether any request has had a reply.
@@ -268,7 +269,9 @@ func (d *Delivery) review(op api.Op, arrivals []arrival) (final *arrival) {
 			final = &arrivals[i]
 			continue
 		}
-		switch refusal := api.AsError(a.err); {
+		refusal := api.AsError(a.err)
+		d.doubtful = d.doubtful || !refusesEveryCopy(refusal.Code)
+		switch {
 		case refusal.Code.Temporary():
 			d.noteFrom(a.url, refusal)
 		case disputable(op, refusal.Code):
@@ -325,7 +328,6 @@ func (d *Delivery) untried() string {
 func (d *Delivery) note(refusal *api.Error) {
 	d.last, d.hint = refusal, max(d.hint, min(refusal.RetryAfter, mostHint))
 	d.refusals++
-	d.doubtful = d.doubtful || refusal.Code == api.Unavailable
 	if refusal.Code == api.Overloaded || refusal.Code == api.RateLimited {
 		d.hopeless = d.now() + 2*d.hint + d.retrying
 	}

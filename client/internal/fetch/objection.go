@@ -38,3 +38,6 @@ func (o *objections) weigh(replicas iter.Seq[string]) (all, most bool) {
 	}
 	return len(o.urls) >= needed, 2*len(o.urls) > needed
 }
+
+// refusesEveryCopy reports whether a refusal turns on nothing but the request's own bytes, and not on when it came.
+func refusesEveryCopy(code api.Code) bool { return code == api.Forbidden || code == api.TooLarge }

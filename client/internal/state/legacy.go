@@ -24,6 +24,7 @@ func parseAccount(value []byte, a *Account, legacy bool) error {
 	old := &legacyAccount{Account: a}
 	err := wire.Parse(value, old)
 	old.migrate()
+	a.Writes.InferAttempts()
 	return err
 }
 

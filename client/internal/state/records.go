@@ -32,9 +32,12 @@ const (
 	numberSize    = 8
 )
 
-// formats has the current one last. The others have other records for accounts, and lack the last
-// fields of some more. Loading one of those has the next save rewrite the whole state.
-var formats = []string{"keyferry client 1\n", "keyferry client 2\n", "keyferry client 3\n"}
+// formats has the current one last. The others lack the last fields of some records. Loading one of those
+// has the next save rewrite the whole state.
+var formats = []string{"keyferry client 1\n", "keyferry client 2\n", "keyferry client 3\n", "keyferry client 4\n"}
+
+// legacyFormats is how many of them have other records for accounts.
+const legacyFormats = 2
 
 // ErrUncompared is why a comparison is owed after a restart. The duty is stored, but not why it is undone.
 var ErrUncompared = api.Errorf(api.Unavailable, "the device has heads that it has yet to compare")
@@ -168,7 +171,7 @@ func (s *State) Load(records iter.Seq2[string, []byte]) error {
 			if first = kt.Hash(value[len(formats[format]):]); first != s.Trust.First.ID {
 				s.Logs[0].Identity = &Identity{Name: Name{ID: first}}
 			}
-		} else if key == previous || !s.decode(key, value, format < len(formats)-1) {
+		} else if key == previous || !s.decode(key, value, format < legacyFormats) {
 			return fmt.Errorf("record %d is damaged", count)
 		}
 		previous, count = key, count+1

@@ -24,6 +24,8 @@ const (
 	Saved
 	// Conflict is an outcome: another device has written, and the latest version is at the step's place.
 	Conflict
+	// Undecided ends a call that would conflict, but has offered its value for a slot that it cannot see. Its repeat conflicts.
+	Undecided
 	// Contradicted says that a search has shown other bytes at the step's place than the log showed before.
 	Contradicted
 )
@@ -45,6 +47,7 @@ type Call struct {
 	sights []Sight            // of every search
 	slot   kt.Optional[Place] // the last that it has seen empty, and offered its value for
 	first  bool               // no earlier call had offered the value for that slot
+	fresh  bool               // nor for any other, as far as an attempt remembers
 }
 
 // Update begins a call that follows the last version that the app was given.
@@ -168,30 +171,41 @@ func (c *Call) decide(s *State) Step {
 			c.base.Place = later(c.base.Place, s.Landed.Place)
 		}
 	}
-	switch {
+	switch overtaken := s.overwritten(c.base) || c.barred(s); {
 	case c.repeats(s):
 		if sight, seen := c.sight(s.Landed.Place); seen && sight.Content == c.value {
 			return Step{Saved, sight.Place}
 		}
 		return Step{Saved, s.Latest.Place}
-	case s.overwritten(c.base):
+	case overtaken && c.mayHaveLanded():
+		return Step{Undecided, s.Latest.Place}
+	case overtaken:
 		return Step{Conflict, s.Latest.Place}
 	}
 	return Step{Send, s.Latest.Next()}
 }
 
-// repeats reports whether an earlier call with these arguments saved the value, which is still the latest.
-// Once it is not, the same value is a new update, since the user may be revoking a later key.
+// repeats reports whether an earlier call saved the value, which is still the latest.
 func (c *Call) repeats(s *State) bool {
-	if s.Landed.Content != c.value || s.Latest.Content != c.value || s.overwritten(s.Landed) {
+	if s.Landed.Kind != Value || s.Landed.Content != c.value || s.Latest.Content != c.value || s.overwritten(s.Landed) {
 		return false
 	}
-	return !c.replaces || s.Landed.After(c.base.Place) && !s.overwritten(c.base)
+	return !c.replaces || !s.overwritten(c.base)
+}
+
+// barred reports whether the call repeats one that a later version has overtaken, whatever its base has become
+// since. Once a conflict is stored, Replace needs no such help: if it is a repeat, it has the first call's base.
+func (c *Call) barred(s *State) bool {
+	a := s.attempt(c.value)
+	disowned := c.slot.Set && !a.Sent // since the call's own offer, and owned again
+	return disowned || a.Overtaken && (!c.replaces || a.Ending != endedInConflict)
 }
 
 // Offer adds the value to the intent, which must be stored before the value is sent.
 func (c *Call) Offer(s *State) {
+	s.release(func(a Attempt) bool { return a.Ending != notEnded }) // the app has gone on to another update
 	slot, sent := kt.Some(s.Latest.Next()), slices.Contains(s.Sent, c.value.Digest)
+	c.fresh = s.indexOf(c.value) < 0 || c.fresh && c.slot == slot
 	c.slot, c.first, c.tip = slot, !sent || c.first && c.slot == slot, kt.Optional[Sight]{}
 	if s.Landed.Content == c.value {
 		s.Landed = Version{}
@@ -199,31 +213,46 @@ func (c *Call) Offer(s *State) {
 	if !sent {
 		s.Sent = append(slices.Clone(s.Sent[max(len(s.Sent)+1-mostSent, 0):]), c.value.Digest)
 	}
+	s.note(Attempt{Digest: c.value.Digest, Sent: true})
 }
 
-// Withdraw is for a call whose every request for the slot was plainly refused. It takes the value out
+// Withdraw is for a call of whose requests for the slot none can have been carried out. It takes the value out
 // of the intent, unless an earlier call put it there.
 func (c *Call) Withdraw(s *State) {
 	if c.first {
 		c.slot = kt.Optional[Place]{}
 		s.Sent = slices.DeleteFunc(slices.Clone(s.Sent), func(digest kt.Hash) bool { return digest == c.value.Digest })
+		s.release(func(a Attempt) bool { return c.fresh && a.Digest == c.value.Digest })
 	}
 }
 
-// Conclude notes that the app is being given an outcome. Only that moves the base past another device's version.
+// Conclude notes an outcome, which must be stored before the app is given it. Only that, or Own, moves the base
+// past another device's version. The attempt stays, so that a repeat after a crash ends in the same way.
 func (c *Call) Conclude(s *State, outcome Step) {
 	s.Tell(outcome.At)
-	if s.Landed.Content == c.value {
-		s.Landed = Version{}
+	a := s.attempt(c.value)
+	a.Digest, a.Ending = c.value.Digest, endedSaved
+	if outcome.Action == Conflict {
+		a.Overtaken, a.Ending = true, endedInConflict
 	}
+	s.note(a)
 }
 
-// InDoubt reports whether a call that ends with no outcome may have its value saved. One that has offered
-// it must itself have seen something else in the slot, since the intent also ends when the slot's log is gone.
+// Return ends the attempt as the app is given its outcome. That must not be stored before the call has returned.
+func (c *Call) Return(s *State) {
+	s.release(func(a Attempt) bool { return a.Digest == c.value.Digest })
+}
+
+// InDoubt reports whether a call that ends with no outcome may have its value saved.
 func (c *Call) InDoubt(s *State) bool {
+	return c.mayHaveLanded() || slices.Contains(s.Sent, c.value.Digest) || c.repeats(s)
+}
+
+// mayHaveLanded reports whether the call has offered its value, and has not itself seen something else in the slot.
+// The intent cannot say, since it also ends when the slot is erased or its log is gone.
+func (c *Call) mayHaveLanded() bool {
 	slot := c.slot.Value
-	ruledOut := slices.ContainsFunc(c.sights, func(sight Sight) bool {
+	return c.slot.Set && !slices.ContainsFunc(c.sights, func(sight Sight) bool {
 		return sight.Place == slot && sight.differs(c.value) || sight.Sealed && sight.Next() == slot
 	})
-	return c.slot.Set && !ruledOut || slices.Contains(s.Sent, c.value.Digest) || c.repeats(s)
 }

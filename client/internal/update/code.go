@@ -31,6 +31,17 @@ func (s *State) Code(c *wire.Codec) {
 	})
 	wire.Slice(c, &s.Forgotten, codeHash)
 	c.Require(s.Latest.Log >= 0)
+	if c.Reading() && c.Unread() == 0 { // from release 0.4.0
+		s.InferAttempts()
+		return
+	}
+	wire.Slice(c, &s.Attempts, func(a *Attempt, c *wire.Codec) {
+		codeHash(&a.Digest, c)
+		c.Bool(&a.Sent)
+		c.Bool(&a.Overtaken)
+		wire.Uint(c, &a.Ending)
+		c.Require(a.Ending <= endedInConflict)
+	})
 }
 
 func (v *Version) code(c *wire.Codec) {

@@ -21,11 +21,19 @@ func require(ok bool, otherwise fault) {
 // memory is what the reference knows of a device.
 type memory struct {
 	joined kt.Optional[Place]
-	told   Place    // the last version that Monitor, a save or a conflict returned
-	sent   []offer  // all that were not plainly refused
-	ended  [2]Place // for each value, the latest version when its last intent ended
-	cuts   []offer  // for each log that went before the device had read it to its end, the last place that it read
+	told   Place     // the last version that Own, a save or a conflict returned
+	sent   []offer   // all that were not plainly refused
+	untold [2]untold // for each value
+	cuts   []offer   // for each log that went before the device had read it to its end, the last place that it read
 	callMemory
+}
+
+// untold is a call whose outcome the app has not been given, if it is open.
+type untold struct {
+	open, sent            bool
+	concluded, conflicted bool  // before the process died
+	latest                bool  // the other value has not been offered since
+	after                 Place // the version before its last slot
 }
 
 type callMemory struct {
@@ -53,14 +61,38 @@ func (d *device) observe(wasUnseen bool) {
 }
 
 func (d *device) offering(o offer, mayArrive bool) {
-	d.ended[o.value-'x'] = Place{o.slot.Log, o.slot.Versions - 1}
+	if u := &d.untold[o.value-'x']; mayArrive || u.open {
+		d.untold['y'-o.value].latest = false
+		*u = untold{open: true, sent: true, latest: true, after: Place{o.slot.Log, o.slot.Versions - 1}}
+	}
 	if d.last = (kt.Optional[Place]{}); mayArrive {
 		d.last = kt.Some(o.slot)
 		d.sent, d.offers, d.doubtful = append(slices.Clip(d.sent), o), append(slices.Clip(d.offers), o), true
 	}
 }
 
-func (d *device) concluded(at Place) { d.told, d.ended[d.value-'x'] = later(d.told, at), at }
+func (d *device) concluded(outcome Action, at Place) {
+	u := &d.untold[d.value-'x']
+	d.told, u.open, u.concluded, u.conflicted = later(d.told, at), true, true, outcome == Conflict
+}
+
+func (d *device) returned() { d.untold[d.value-'x'] = untold{} }
+
+// goesOn notes an offer. No device can tell a call before it that died as it returned from one that did return.
+func (d *device) goesOn() { d.forgetUntold(func(u untold) bool { return u.concluded }) }
+
+func (d *device) owned(at Place) {
+	d.told = later(d.told, at)
+	d.forgetUntold(func(u untold) bool { return !u.sent })
+}
+
+func (d *device) forgetUntold(which func(untold) bool) {
+	for i, u := range d.untold {
+		if which(u) {
+			d.untold[i] = untold{}
+		}
+	}
+}
 
 // passing notes that a log is gone. Its slot becomes version 0 of the next.
 func (d *device) passing(log int) {
@@ -135,11 +167,36 @@ func (d *device) conflicts(history []version) bool {
 func (d *device) repeats(history []version) bool {
 	for _, v := range slices.Backward(history) {
 		if v.author != Mover {
-			open := v.author == ThisDevice && v.value == d.value && v.at.After(d.ended[d.value-'x'])
-			return open && (!d.previous.Set || v.at.After(d.previous.Value.at) && !d.conflicts(history))
+			u := d.untold[d.value-'x']
+			return v.author == ThisDevice && v.value == d.value && u.sent && v.at.After(u.after) && (!d.previous.Set || !d.conflicts(history))
 		}
 	}
 	return false
+}
+
+// overtaken reports whether the call repeats one that the app has no outcome of, and must conflict whatever its base is.
+// may says that it is allowed to, since a log has gone in which the device could have missed a version.
+func (d *device) overtaken(history []version) (must, may bool) {
+	u := d.untold[d.value-'x']
+	if !u.open || u.conflicted {
+		return u.open && !d.previous.Set, false
+	}
+	for _, v := range history {
+		cut := slices.ContainsFunc(d.cuts, func(cut offer) bool { return cut.slot.Log >= u.after.Log && cut.slot.Log < v.at.Log })
+		own := v.author == ThisDevice && (v.value == d.value || u.latest)
+		if v.at.After(u.after) && !own {
+			must = must || v.author != Mover || cut
+		}
+	}
+	return must, slices.ContainsFunc(d.cuts, func(cut offer) bool { return cut.slot.Log >= u.after.Log })
+}
+
+// judgeUndecided allows a call to end so only if it cannot read the slot that it offered its value for.
+func (w *world) judgeUndecided(d *device) {
+	hidden := func(o offer) bool {
+		return w.logs[o.slot.Log].status > sealed || !o.slot.After(w.tip(o.slot.Log)) && w.at(o.slot).wiped || !o.slot.After(d.read)
+	}
+	require(slices.ContainsFunc(d.offers, hidden), "a call gives no outcome, although it could")
 }
 
 // landed returns the last version in which the device can see this call's own offer.
@@ -166,6 +223,11 @@ func (w *world) judge(i int, action Action, at Place) {
 		base = d.previous.Value.at
 	}
 	erased := slices.ContainsFunc(history, func(v version) bool { return w.at(v.at).wiped && v.at.After(base) })
+	overtaken, unseen := d.overtaken(history)
+	if action == Conflict && d.last.Set {
+		own := d.last.Value
+		require(own.After(w.tip(own.Log)) || w.at(own).value != d.value, "a call that saved its value ends in a conflict")
+	}
 	switch readable := landed && !w.at(slot).wiped && w.logs[slot.Log].status <= sealed; {
 	case action == Saved:
 		require(w.at(at).value == d.value, "a value is reported saved where the log has another")
@@ -174,10 +236,11 @@ func (w *world) judge(i int, action Action, at Place) {
 	case readable, d.repeats(history):
 		require(false, "a saved value is sent again, or ends in a conflict")
 	case action == Conflict:
-		require(d.conflicts(history), "a conflict, although no other device has written")
+		require(d.conflicts(history) || overtaken || unseen, "a conflict, although no other device has written")
 		require(at == latest && w.at(at).value != tombstone, "the winner is not the latest version")
 	default:
 		require(!d.conflicts(history), "another device's version is written over")
+		require(!overtaken, "a repeat writes over a later version")
 	}
 }
 

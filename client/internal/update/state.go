@@ -23,10 +23,12 @@ type State struct {
 
 	// Sent is the intent: the digest of each value that may have reached the log for the slot after Latest.
 	Sent []kt.Hash
-	// Landed is the last of those to turn up in its slot, until a call has reported it saved.
+	// Landed is the last of those to turn up in its slot, until its attempt ends.
 	Landed Version
+	// Attempts outlast their slots. They are in the order in which they were last offered or concluded.
+	Attempts []Attempt
 
-	// Base is the last version that the app was given, or that the device wrote. Update follows it.
+	// Base is the last version that Own or a conflict gave the app, or that the device wrote. Update follows it.
 	Base Place
 	// Foreign is the latest version that is neither this device's nor a copy, apart from those in Seams.
 	Foreign Place
@@ -73,7 +75,8 @@ func (s *State) Skip(last Sight) State {
 func (s *State) Equal(other *State) bool {
 	return s.Latest == other.Latest && s.Arrival == other.Arrival && s.Landed == other.Landed && s.Base == other.Base &&
 		s.Foreign == other.Foreign && s.Unseen == other.Unseen && slices.Equal(s.Seams, other.Seams) && s.Joined == other.Joined &&
-		slices.Equal(s.Sent, other.Sent) && slices.Equal(s.Duties, other.Duties) && slices.Equal(s.Forgotten, other.Forgotten)
+		slices.Equal(s.Sent, other.Sent) && slices.Equal(s.Attempts, other.Attempts) &&
+		slices.Equal(s.Duties, other.Duties) && slices.Equal(s.Forgotten, other.Forgotten)
 }
 
 // Join takes a new device's first sight of the current version for its base.
@@ -122,6 +125,12 @@ func (s *State) advance(v Version) (by Author) {
 		by = Mover
 	default:
 		s.Unseen = kt.Some(nowhere) // so it follows no version that the device knows
+	}
+	switch {
+	case by == ThisDevice: // a value that arrives late overtakes none that was offered after it
+		s.overtake(max(s.indexOf(v.Content), 0))
+	case by == Another, s.Unseen.Set: // what looks like a copy may have been put back over the value
+		s.overtake(len(s.Attempts))
 	}
 	if s.Unseen.Set && v.Versions <= 1 {
 		s.Seams = append(slices.Clip(s.Seams), Seam{v, s.Unseen.Value})

@@ -278,6 +278,7 @@ const (
 	delayed mishap = "has its request delayed, and goes on"
 	lost    mishap = "has its request delayed, and gives up"
 	refused mishap = "has its request refused"
+	dies    mishap = "stores an outcome, and dies before it returns"
 )
 
 func (w *world) mishaps(d *device) []mishap {
@@ -287,6 +288,8 @@ func (w *world) mishaps(d *device) []mishap {
 	switch {
 	case step.Action == Send:
 		return []mishap{delayed, lost, refused}
+	case step.Action == Saved, step.Action == Conflict:
+		return []mishap{dies}
 	case step.Action != Search || at.Log != w.current().Log:
 		return nil
 	}
@@ -323,10 +326,18 @@ func (w *world) step(i int, m mishap) {
 	case Send:
 		w.judge(i, Send, at)
 		w.send(i, at, m)
+	case Undecided:
+		w.judgeUndecided(d)
+		w.fail(i)
 	case Saved, Conflict:
 		w.judge(i, step.Action, at)
 		call.Conclude(&d.state, step)
-		d.concluded(at)
+		if d.concluded(step.Action, at); m == dies {
+			w.restart(i, false)
+			return
+		}
+		call.Return(&d.state)
+		d.returned()
 		w.end(i, step.Action == Conflict)
 	case Audit, Contradicted:
 		require(false, "an honest log is suspected")
@@ -337,7 +348,7 @@ func (w *world) send(i int, slot Place, m mishap) {
 	d := &w.devices[i]
 	r := request{offer: offer{slot, d.value}, device: i, open: true}
 	d.call.Value.Offer(&d.state)
-	if m == refused && !d.doubtful {
+	if d.goesOn(); m == refused && !d.doubtful {
 		d.call.Value.Withdraw(&d.state)
 		d.offering(r.offer, false)
 		w.fail(i)
@@ -360,7 +371,12 @@ func (w *world) fail(i int) {
 	d := &w.devices[i]
 	doubt := d.call.Value.InDoubt(&d.state)
 	w.judgeFailure(i, doubt)
-	w.end(i, !doubt)
+	w.restart(i, !doubt)
+}
+
+func (w *world) restart(i int, savedNothing bool) {
+	d := &w.devices[i]
+	w.end(i, savedNothing)
 	var stored State
 	require(wire.Parse(wire.Append(nil, &d.state), &stored) == nil && stored.Equal(&d.state), "a restart changes the state")
 	d.state = stored
@@ -400,7 +416,7 @@ func (w *world) reach(d *device, log int) bool {
 	return false
 }
 
-// monitor reads one more version, or ends by giving the app the current one. It goes straight to that on a new device.
+// monitor reads one more version, or ends as Own does, by giving the app the current one. It goes straight to that on a new device.
 func (w *world) monitor(d *device) {
 	log := d.read.Log
 	if !w.reach(d, log) {
@@ -431,8 +447,8 @@ func (w *world) monitor(d *device) {
 	require(!slices.ContainsFunc(d.state.Duties, func(duty Duty) bool { return duty.Log == d.own(tip).Log }), "a duty outlasts monitoring")
 	d.state.Join(d.own(tip))
 	d.observe(unseen)
-	d.state.Tell(d.own(tip))
-	d.told = later(d.told, tip)
+	d.state.Own(d.own(tip))
+	d.owned(tip)
 	w.left.monitors--
 }
 
@@ -467,12 +483,15 @@ func (w *world) key(out []byte) []byte {
 	for i := range w.devices {
 		d, c := &w.devices[i], &w.devices[i].call.Value
 		out = wire.Append(append(out, 0xff), &d.state)
-		number(d.forgotten, int(d.value), len(c.sights), int(bits(d.call.Set, d.previous.Set, d.doubtful, c.first, c.slot.Set, c.tip.Set, d.joined.Set, d.last.Set)))
-		for _, p := range []Place{d.read, d.last.Value, d.told, d.base, d.joined.Value, d.ended[0], d.ended[1], d.previous.Value.at, c.base.Place, c.slot.Value, c.tip.Value.Place} {
+		number(d.forgotten, int(d.value), len(c.sights), int(bits(d.call.Set, d.previous.Set, d.doubtful, c.first, c.slot.Set, c.tip.Set, d.joined.Set, d.last.Set)), int(bits(c.fresh)))
+		for _, p := range []Place{d.read, d.last.Value, d.told, d.base, d.joined.Value, d.previous.Value.at, c.base.Place, c.slot.Value, c.tip.Value.Place} {
 			place(p, 0)
 		}
 		for _, sight := range c.sights {
 			place(sight.Place, byte(sight.Kind)<<1|bits(sight.Sealed))
+		}
+		for _, u := range d.untold {
+			place(u.after, bits(u.open, u.sent, u.concluded, u.conflicted, u.latest))
 		}
 		offers(d.sent)
 		offers(d.offers)

@@ -15,6 +15,18 @@ var UpdateBugs = []Bug{
 	{"repeat-is-sent-again", []Edit{
 		{updateCall, "case c.repeats(s):", "case false:"},
 	}},
+	{"repeat-follows-a-later-base", []Edit{
+		{updateCall, " || c.barred(s)", ""},
+	}},
+	{"outcome-ends-with-its-save", []Edit{
+		{updateCall, "\ts.note(a)\n", "\tc.Return(s)\n"},
+	}},
+	{"put-back-passes-for-a-copy", []Edit{
+		{updateState, "case by == Another, s.Unseen.Set:", "case by == Another:"},
+	}},
+	{"unseen-slot-is-a-conflict", []Edit{
+		{updateCall, "case overtaken && c.mayHaveLanded():", "case false:"},
+	}},
 	{"slot-is-skipped", []Edit{
 		{updateCall, "case len(s.Sent) > 0:", "case false:"},
 	}},

@@ -38,20 +38,12 @@ type place struct {
 	version kt.Version
 }
 
-// labelStory is all that clients have sent and seen of one label. Only a repeat sends a value twice.
+// labelStory is all that clients have sent and seen of one label. No value is sent twice.
 type labelStory struct {
 	sent    map[string]bool // by value: whether it may have been applied
 	values  map[place]string
 	seen    []client.Answer
-	movedAt map[int]time.Duration    // by log: when a client first had an answer from a later one
-	given   map[*client.Client]place // the last version that Monitor returned to each phone
-	repeats map[string]repeat        // by value
-}
-
-// repeat is a second call with one value, by a phone that Monitor had given a version before the call began.
-type repeat struct {
-	base   place
-	record *check.Record
+	movedAt map[int]time.Duration // by log: when a client first had an answer from a later one
 }
 
 func newOracle(c *cluster) *oracle {
@@ -60,10 +52,7 @@ func newOracle(c *cluster) *oracle {
 
 func (o *oracle) story(label string) *labelStory {
 	if o.labels[label] == nil {
-		o.labels[label] = &labelStory{
-			sent: map[string]bool{}, values: map[place]string{}, movedAt: map[int]time.Duration{},
-			given: map[*client.Client]place{}, repeats: map[string]repeat{},
-		}
+		o.labels[label] = &labelStory{sent: map[string]bool{}, values: map[place]string{}, movedAt: map[int]time.Duration{}}
 	}
 	return o.labels[label]
 }
@@ -152,15 +141,6 @@ func (o *oracle) placed(s *labelStory, a client.Answer) {
 	s.values[at] = value
 }
 
-// monitored notes the versions that Monitor has made the bases of a phone's next updates.
-func (o *oracle) monitored(phone *client.Client, report client.Report) {
-	for _, a := range report.Owned {
-		if a.Found {
-			o.story(string(a.Label)).given[phone] = place{a.Log.Index, a.Version}
-		}
-	}
-}
-
 // lookedUp checks the answer to a lookup that began at the given time.
 func (o *oracle) lookedUp(began time.Duration, a client.Answer) {
 	s := o.story(string(a.Label))
@@ -212,44 +192,29 @@ func (o *oracle) checkPast(log string, size kt.Size, replicas []string) {
 }
 
 // checkLabels reads every version of every label. They must agree with all that clients saw,
-// hold no update twice and none that was refused, and carry on from one log to the next.
+// hold no value twice or from a refused update, and carry on from one log to the next.
 func (o *oracle) checkLabels() {
 	phone := o.newPhone()
 	for _, label := range slices.Sorted(maps.Keys(o.labels)) {
 		s, applied, last := o.labels[label], map[string]bool{}, ""
-		var lastAt []place // the last value's version, and its copies
 		for log := range o.Layout.Logs {
-			values, at := o.readVersions(phone, log, label), place{log: log}
+			values := o.readVersions(phone, log, label)
 			if last != "" && len(values) > 0 {
 				if values[0] != last {
 					o.fail("%s left a log as %q and entered the next as %q", label, last, values[0])
 				}
-				values, lastAt = values[1:], append(lastAt, at)
-				at.version++
+				values = values[1:]
 			}
 			for _, value := range values {
-				if !s.sent[value] || applied[value] && (value == last || !s.renew(value, lastAt)) {
+				if !s.sent[value] || applied[value] {
 					o.fail("%s holds %q, which was refused, never sent or applied twice", label, value)
 				}
-				applied[value], last, lastAt = true, value, []place{at}
-				at.version++
+				applied[value], last = true, value
 			}
 		}
 		o.checkNothingLost(phone, label, applied, last)
 	}
 	o.checkHistory()
-}
-
-// renew reports whether a value's second version is a new update, and if so makes it one in the history. It is only if
-// it directly follows another device's version that the app had been given when it repeated the call: see Client.Update.
-func (s *labelStory) renew(value string, follows []place) bool {
-	r, ok := s.repeats[value]
-	if !ok || r.record.Outcome == check.Refused || !slices.Contains(follows, r.base) {
-		return false
-	}
-	delete(s.repeats, value)
-	r.record.Client += " anew" // or the checker would join it to the first call
-	return true
 }
 
 func (o *oracle) checkNothingLost(phone *client.Client, label string, applied map[string]bool, last string) {

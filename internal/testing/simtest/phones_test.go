@@ -49,7 +49,7 @@ func (c *cluster) newPhone(only ...string) *client.Client {
 }
 
 // save updates a label to a value that no other update has, and tells the oracle.
-// If the outcome is unknown it may repeat the call, which must not save the value twice, but see renew.
+// If the outcome is unknown it may repeat the call, which must not save the value twice.
 func (c *cluster) save(phone *client.Client, label string) (client.Answer, error) {
 	story := c.oracle.story(label)
 	value := fmt.Sprintf("%s#%d", label, len(story.sent))
@@ -57,10 +57,7 @@ func (c *cluster) save(phone *client.Client, label string) (client.Answer, error
 	a, err := c.update(phone, label, value)
 	doubt := errors.Is(err, client.ErrOutcomeUnknown)
 	if doubt && c.Chance(0.5) {
-		base, given := story.given[phone]
-		if a, err = c.update(phone, label, value); given {
-			story.repeats[value] = repeat{base, c.oracle.history[len(c.oracle.history)-1]}
-		}
+		a, err = c.update(phone, label, value)
 	}
 	if err != nil {
 		story.sent[value] = doubt
@@ -161,9 +158,7 @@ func (c *cluster) traffic(labels []string) (*crowd, []*client.Client) {
 	load.every(time.Second, func() { c.lookUp(reader, pick(c, labels)) })
 	load.every(4*time.Second, func() { c.sync(reader, labels) })
 	load.every(8*time.Second, func() {
-		phone := pick(c, append(owners, reader))
-		report, err := phone.Monitor(ctx)
-		if c.oracle.monitored(phone, report); err != nil {
+		if _, err := pick(c, append(owners, reader)).Monitor(ctx); err != nil {
 			c.oracle.failed(err)
 		}
 	})

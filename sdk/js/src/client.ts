@@ -88,7 +88,7 @@ export class Client {
     await this.#call("disown", { label: bytes("label", label) });
   }
 
-  /** Saves a value. It conflicts if another device has written since this one last caught up. */
+  /** Saves a value. It conflicts if another device has written since the last version that own or an update returned. */
   async update(label: Bytes, value: Bytes, options?: CallOptions): Promise<Answer> {
     return this.#call("update", { label: bytes("label", label), value: bytes("value", value) }, options);
   }
