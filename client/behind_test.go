@@ -150,10 +150,9 @@ func TestARevocationIsRememberedPastARetirement(t *testing.T) {
 			run(t, func(t *testing.T, d *directory) {
 				p, _ := behind(t, d)
 				p.update("alice", "revoked")
-				var news []string
-				copied := "revoked"
+				copied, news := "revoked", []string{""} // the caveat about the versions that it went past
 				if !honest {
-					copied, news = "mine", []string{"mine"} // where the ownership stopped
+					copied, news = "mine", append(news, "mine") // where the ownership stopped
 				}
 				d.declare()
 				d.moveAs("alice", user(copied))

@@ -125,7 +125,6 @@ func (m *meter) metered(p *monitor.Pass) monitor.Task {
 	if m == nil {
 		return p.Plan
 	}
-	lastLeft := -1
 	return func(r *monitor.Round) error {
 		if err := p.Plan(r); err != nil {
 			return err
@@ -133,7 +132,7 @@ func (m *meter) metered(p *monitor.Pass) monitor.Task {
 		left, owned := p.Left(r.State, r.Log)
 		m.mu.Lock()
 		defer m.mu.Unlock()
-		m.advanced, m.rechecked, lastLeft = m.advanced || left < lastLeft, m.rechecked || p.Rechecked(), left
+		m.advanced, m.rechecked = m.advanced || p.Advanced(), m.rechecked || p.Rechecked()
 		return m.allow(r, left+owned)
 	}
 }

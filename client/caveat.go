@@ -4,7 +4,7 @@ import "keyferry.example/keyferry/client/internal/state"
 
 // Caveat names something that a device has had to take on the operator's word. It is no alarm, since
 // an honest directory can cause each, but a dishonest one could hide a forgery behind it. The device
-// carries on, and Monitor reports it once, as a [Change] with no label.
+// carries on, and Monitor reports it once, as a [Change]. Most have no label.
 type Caveat string
 
 // The caveats.
@@ -20,6 +20,9 @@ const (
 	CaveatOrder = Caveat(state.CaveatOrder)
 	// CaveatSkipped says that the app now starts from a later log, and the device had not finished with this one.
 	CaveatSkipped = Caveat(state.CaveatSkipped)
+	// CaveatUnread says that an update went past other devices' versions of a label, and that their log was gone before
+	// Monitor had read them. Any of them may have been a forgery. The change has the label, and the first such version.
+	CaveatUnread = Caveat(state.CaveatUnread)
 
 	// CaveatRecovered says that the recovery keys or the app have sent the device to a new log. What the
 	// old one showed others since the device last monitored it can no longer be checked.
@@ -33,6 +36,6 @@ const (
 	CaveatUnproven = Caveat(state.CaveatUnproven)
 	// CaveatRefilled says that nothing survives of a log, so that any label may have its value from the one before.
 	CaveatRefilled = Caveat(state.CaveatRefilled)
-	// CaveatReverted is the only caveat with a label. The change holds the value that the label has now, if any.
+	// CaveatReverted is about one label. The change holds the value that it has now, if any.
 	CaveatReverted = Caveat(state.CaveatReverted)
 )

@@ -141,3 +141,18 @@ func (d *device) answer(ctx context.Context, s monitor.Sighting) Answer {
 	answer.Unconfirmed = d.unconfirmed(ctx, s.Log.Index)
 	return answer
 }
+
+// holdToPins fails while the device holds anything that a pin rules out. A pin names no successor, so with prove it
+// first has each pinned log show its seal, if the device has gone past that log without. Monitor asks for that anyway.
+func (d *device) holdToPins(ctx context.Context, prove bool) error {
+	if len(d.trust.Pins) == 0 {
+		return nil
+	}
+	err := d.decide(monitor.AgainstPins)
+	for log := 0; prove && err == nil && log < d.logs()-1; log++ {
+		if l, _ := d.snapshot(log); l.Pin.Size > 0 && l.Final == nil {
+			err = ignoreRetired(d.work(ctx, log, fetch.Lookup, monitor.Refresh()))
+		}
+	}
+	return err
+}

@@ -39,26 +39,37 @@ func New(options Options) (*Client, error) {
 	if err != nil {
 		return nil, fmt.Errorf("loading the client's state: %w", err)
 	}
-	return d.load(records)
+	return d.load(records, false)
 }
 
 // Clone returns another device that starts with the same state, and keeps it in memory only.
 // The two share their options and what they learn of replicas, so a clone is cheap.
 func (c *Client) Clone() *Client { return &Client{c.d.newDevice(read(c.d, (*state.State).Clone))} }
 
-// Export returns the whole state, for Restore. It holds labels and values.
+// exportMagic is followed by one frame. The exports of releases up to 0.4.0 are bare records.
+const exportMagic = "keyferry export 1\n"
+
+// Export returns the whole state with a checksum, for Restore. It holds labels and values.
 func (c *Client) Export() []byte {
-	return appendRecords(nil, read(c.d, func(s *state.State) []Record { return encode(s, s.Keys()) }))
+	return appendFrame([]byte(exportMagic), read(c.d, func(s *state.State) []Record { return encode(s, s.Keys()) }))
 }
 
 // Restore returns a device with an exported state, or a new device if that is empty. Like a clone,
-// it shares c's options and keeps its state in memory.
+// it shares c's options and keeps its state in memory. A damaged export is an [ErrState].
 func (c *Client) Restore(exported []byte) (*Client, error) {
-	records, err := parseRecords(bytes.Clone(exported))
+	body, framed := bytes.CutPrefix(exported, []byte(exportMagic))
+	if framed {
+		var rest []byte
+		var whole bool
+		if body, rest, whole = cutFrame(body); !whole || len(rest) > 0 {
+			return nil, fmt.Errorf("%w: the export is damaged or cut short", ErrState)
+		}
+	}
+	records, err := parseRecords(bytes.Clone(body))
 	if err != nil {
 		return nil, err
 	}
-	return c.d.newDevice(state.New(c.d.trust, false)).load(records)
+	return c.d.newDevice(state.New(c.d.trust, false)).load(records, framed)
 }
 
 // Configuration returns that of a log in the chain, as far as the client has followed it.

@@ -1,9 +1,11 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"keyferry.example/keyferry/api"
@@ -95,22 +97,59 @@ func (m *comparison) await(ctx context.Context) error {
 // conclude returns the size up to which the view is proven to be the one that others are shown. For a retired
 // log the archive settles that: its files are the same for everyone, and retiring proves the view against them.
 func (m *comparison) conclude(ctx context.Context, l *state.Log) (size kt.Size, err error) {
-	if l.Retired {
-		return l.View.Size(), nil
-	}
-	if m.done == nil {
-		m.start(ctx, l)
-	}
-	if err = m.await(ctx); err == nil {
-		size, err = m.compare(ctx, l)
+	if !l.Retired {
+		if m.done == nil {
+			m.start(ctx, l)
+		}
+		if err = m.await(ctx); err == nil {
+			size, err = m.compare(ctx, l)
+		}
 	}
 	if err != nil && l.History != state.Open { // nothing else asks a closed log, so nothing else would find it gone
 		err = m.d.consultArchive(ctx, l.Index, err)
 	}
-	if errors.Is(err, errRetired) {
-		return l.View.Size(), nil
+	if l.Retired || errors.Is(err, errRetired) {
+		size, err = l.View.Size(), nil
 	}
-	return size, err
+	if l.Stranger != nil || err == nil {
+		err = worse(err, m.linkKept(ctx))
+	}
+	if err != nil {
+		return 0, err
+	}
+	return size, nil
+}
+
+// linkKept sees to a stranger's head that has been kept unlinked. The log may never show that branch again,
+// so no later comparison excuses it.
+func (m *comparison) linkKept(ctx context.Context) error {
+	l, _ := m.d.snapshot(m.log.Index)
+	if l.Stranger == nil {
+		return nil
+	}
+	theirs, err := fork.Read(l.Verifier, l.Stranger.Op, l.Stranger.Response)
+	if err != nil {
+		return fmt.Errorf("%w: a kept head: %s", ErrState, err.Error())
+	}
+	if err = m.link(ctx, &l, theirs); errors.Is(err, errRetired) {
+		if err = proveHead(ctx, m.d, l.Index, theirs.View.Head()); err == nil {
+			m.keep(theirs, false)
+		}
+	}
+	return err
+}
+
+// keep stores a stranger's head that is unlinked, unless one is stored already, or drops it.
+func (m *comparison) keep(theirs fork.Shown, unlinked bool) {
+	m.d.edit(func(s *state.State) {
+		l := s.Logs[m.log.Index]
+		if unlinked && l.Stranger == nil {
+			l.Stranger = &state.Stranger{Op: theirs.Op, Response: theirs.Response}
+		} else if !unlinked && l.Stranger != nil && bytes.Equal(l.Stranger.Response, theirs.Response) {
+			l.Stranger = nil
+		}
+		s.TouchLog(l)
+	})
 }
 
 // compare returns the size up to which the view is proven to be the stranger's. It asks again for as long as
@@ -119,12 +158,12 @@ func (m *comparison) compare(ctx context.Context, l *state.Log) (kt.Size, error)
 	m.stranger.Prolong() // its time ran while the log was monitored
 	for m.err == nil {
 		size, evidence := m.theirs.Agreement(l.View)
-		head, err := m.theirs.View.Head(), public(monitor.Forked(l, evidence))
+		head, err := m.theirs.View.Head(), m.d.raise(monitor.Forked(l, evidence))
 		if err != nil || size >= l.ToCompare() && monitor.Contradicts(l, head) == nil {
 			return size, err
 		}
 		if size < head.Size {
-			err = m.link(ctx, l, head)
+			err = m.link(ctx, l, m.theirs)
 		}
 		if err != nil {
 			return 0, err
@@ -142,32 +181,62 @@ func (m *comparison) compare(ctx context.Context, l *state.Log) (kt.Size, error)
 
 // link has the log prove the stranger's head consistent with the view, when the two share no recent root.
 // The log has signed that head already, so it no longer matters that it learns who asked.
-func (m *comparison) link(ctx context.Context, l *state.Log, head kt.SignedRoot) error {
-	err := public(monitor.Contradicts(l, head))
+func (m *comparison) link(ctx context.Context, l *state.Log, theirs fork.Shown) error {
+	head := theirs.View.Head()
+	err := m.d.raise(monitor.Contradicts(l, head))
 	if err == nil {
+		m.keep(theirs, true)
 		err = m.d.work(fetch.During(ctx, fetch.Batch), l.Index, fetch.Batch, monitor.Link(head))
 	}
-	if err == nil || head.Size <= l.View.Size() {
-		return err
+	if err != nil && head.Size > l.View.Size() && !errors.Is(err, errRetired) {
+		err = cmp.Or(m.outrun(ctx, l, theirs, err), err)
 	}
-	// The shorter branch of a fork can only refuse, but the longer one may answer.
-	own := l.View.Head()
-	request := &api.Request{Op: api.OpConsistency, Body: kt.ConsistencyRequest{Size: own.Size}.Encode(), Anonymous: true}
-	if reply, failure := m.d.network.Stranger(ctx, *m.d.target(m.log)).Send(ctx, request); failure == nil {
-		return cmp.Or(refutes(l, own, reply), err)
+	if err == nil || proven(err) { // the alarm is stored in its place
+		m.keep(theirs, false)
 	}
 	return err
 }
 
+// outrun is for a stranger's head that is longer than any that the device can get. The shorter branch of a fork can only
+// refuse to link the two. It returns an alarm if it can show a fork in some other way.
+func (m *comparison) outrun(ctx context.Context, l *state.Log, theirs fork.Shown, failure error) error {
+	d, own := m.d, l.View.Head()
+	request := &api.Request{Op: api.OpConsistency, Body: kt.ConsistencyRequest{Size: own.Size}.Encode(), Anonymous: true}
+	if reply, err := d.network.Stranger(ctx, *d.target(m.log)).Send(ctx, request); err == nil { // the longer branch may answer
+		if alarm := d.refutes(l, own, reply); alarm != nil {
+			return alarm
+		}
+	}
+	var alarm error
+	if theirs.View.Predates(l.View) && !proven(failure) {
+		alarm = d.raise(monitor.OutOfOrder(l, m.outOfOrder(ctx, theirs)))
+	}
+	if api.Is(failure, api.Behind) { // a log that lacks a head which it has signed halts on being shown it
+		_, _ = d.network.Once(ctx, d.target(m.log), d.order, &api.Request{Op: api.OpReport, Body: api.EncodeReport(theirs.View.Head())})
+	}
+	return alarm
+}
+
+// outOfOrder returns evidence, or nil. A view does not prove its times to others, so this asks the device's branch again.
+func (m *comparison) outOfOrder(ctx context.Context, theirs fork.Shown) *fork.Evidence {
+	reply, err := m.d.network.Once(ctx, m.d.target(m.log), m.d.order, &api.Request{Op: api.OpHead, Body: kt.HeadRequest{}.Encode()})
+	if err != nil {
+		return nil
+	}
+	ours, err := fork.Read(m.log.Verifier, api.OpHead, reply.Body)
+	if err != nil {
+		return nil
+	}
+	return fork.OutOfOrder(ours, theirs)
+}
+
 // note stores an outcome, and returns it if it is an alarm.
 func (m *comparison) note(ctx context.Context, size kt.Size, outcome error) (alarm error) {
-	var signed *monitor.Alarm
-	switch lie, lied := errors.AsType[*MisbehaviorError](outcome); {
-	case lied && state.Lie(lie.Lie).OfLog():
-		alarm, signed, outcome = lie, &monitor.Alarm{Lie: state.Lie(lie.Lie), Evidence: lie.Evidence}, nil
-	case lied: // it rests on unsigned bytes
+	if proven(outcome) {
+		alarm, outcome = outcome, nil
+	} else if lie, lied := errors.AsType[*MisbehaviorError](outcome); lied {
 		outcome = api.Errorf(api.Unavailable, "no proof linked the two heads: %s", lie.Detail)
 	}
-	m.d.edit(func(s *state.State) { monitor.NoteComparison(s, s.Logs[m.log.Index], size, outcome, signed) })
+	m.d.edit(func(s *state.State) { monitor.NoteComparison(s, s.Logs[m.log.Index], size, outcome) })
 	return worse(alarm, m.d.flush(context.WithoutCancel(ctx)))
 }

@@ -159,3 +159,52 @@ func TestClientReplaysFromASeed(t *testing.T) {
 		}
 	}
 }
+
+// Each of Monitor's round trips is overtaken by lookups, as on any busy server.
+func TestMonitorEndsBesideLookups(t *testing.T) {
+	for name, label := range map[string]func(int) string{"of one label": func(int) string { return "alice" }, "of new labels": contactLabel} {
+		t.Run(name, func(t *testing.T) {
+			run(t, func(t *testing.T, d *directory) {
+				d.logs[0].padTo(64)
+				for i := range 30 {
+					d.logs[0].Put([]byte(label(i)), user("key"))
+				}
+				d.pass(time.Second, 1)
+				p, rounds := d.phone(), 0
+				p.expect(label(0), "key", 0)
+				p.network = func(_ string, request *api.Request, deliver func() (*api.Reply, error)) (*api.Reply, error) {
+					if request.Op != api.OpSearch && !request.Anonymous && rounds < 20 {
+						rounds++
+						p.expect(label(rounds), "key", 0)
+					}
+					return deliver()
+				}
+				if p.monitor(); rounds > 5 {
+					t.Errorf("it took %d round trips", rounds)
+				}
+			})
+		})
+	}
+}
+
+// The lookup comes between the request that watches the earlier version and its answer.
+func TestAVersionThatALookupAddsDuringMonitorIsStillWatched(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		d.logs[0].padTo(64)
+		d.set("alice", "true")
+		p := d.phone()
+		p.expect("alice", "true", 0)
+		p.network = func(_ string, request *api.Request, deliver func() (*api.Reply, error)) (*api.Reply, error) {
+			reply, err := deliver()
+			if request.Op == api.OpContactMonitor && d.logs[0].Count([]byte("alice")) == 1 {
+				d.set("alice", "forged")
+				p.expect("alice", "forged", 0)
+			}
+			return reply, err
+		}
+		p.monitor()
+		d.logs[0].retract("alice")
+		d.sleep(20)
+		p.alarmed(client.LieProof, client.LieRewritten)
+	})
+}

@@ -43,13 +43,15 @@ func (f *family) target(l *state.Identity) *fetch.Log {
 	return known.(*fetch.Log)
 }
 
+var errNoToken = errors.New("getting a token")
+
 func (f *family) token(ctx context.Context, owner []byte) (string, error) {
 	if f.options.Tokens == nil {
 		return "", nil
 	}
 	token, err := f.options.Tokens(ctx, owner)
 	if err != nil {
-		return "", fmt.Errorf("getting a token: %w", err)
+		return "", fmt.Errorf("%w: %w", errNoToken, err)
 	}
 	return token, nil
 }
@@ -96,7 +98,7 @@ func (d *device) edit(f func(*state.State)) {
 }
 
 // decide is read for a rule that may raise an alarm.
-func (d *device) decide(f func(*state.State) error) error { return public(read(d, f)) }
+func (d *device) decide(f func(*state.State) error) error { return d.raise(read(d, f)) }
 
 // snapshot returns a copy of a log's state. Its contacts must not be read.
 func (d *device) snapshot(log int) (state.Log, bool) {
@@ -115,12 +117,16 @@ func (d *device) account(label []byte) *state.Account {
 	return read(d, func(s *state.State) *state.Account { return s.Accounts[string(label)] })
 }
 
-func (d *device) load(records []Record) (*Client, error) {
+// load checks the signatures of the heads, unless the records come with a checksum.
+func (d *device) load(records []Record, summed bool) (*Client, error) {
 	records = slices.SortedFunc(slices.Values(records), func(a, b Record) int { return strings.Compare(a.Key, b.Key) })
 	err := d.state.Load(func(yield func(string, []byte) bool) {
 		for i := 0; i < len(records) && yield(records[i].Key, records[i].Value); i++ {
 		}
 	})
+	if err == nil && !summed {
+		err = d.state.VerifyHeads()
+	}
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrState, err)
 	}

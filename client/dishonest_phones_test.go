@@ -321,6 +321,10 @@ func (w *traceWorld) caution(p *tracePhone, change client.Change) string {
 		if p.revoked = ""; p.owns {
 			w.learn(p, describeValue(change.Value, change.Erased))
 		}
+	case client.CaveatUnread: // which excuses nothing
+		if w.honest && !w.isAnothers(p, change) {
+			w.breaks("%s was warned of a version that no other device wrote", p.name)
+		}
 	case client.CaveatRecovered, client.CaveatLost:
 		for earlier := range era {
 			p.warned[earlier] = true

@@ -23,6 +23,19 @@ func TestSearchFindsNoUnnoticedLie(t *testing.T) { searchTraces(t, false) }
 
 func TestSearchFindsNoFalseAlarm(t *testing.T) { searchTraces(t, true) }
 
+// Each of these seeds once showed a lie that the usual ones are too few to draw.
+func TestSeedsThatOnceHidALie(t *testing.T) {
+	run(t, func(t *testing.T, start *directory) {
+		for _, seed := range []uint64{781693, 921880} {
+			for _, trace := range drawTraces(seed, false) {
+				if outcome := playTrace(start, trace, false); outcome.fault != "" {
+					t.Errorf("seed %d: %s", seed, outcome.fault)
+				}
+			}
+		}
+	})
+}
+
 // traceOutcome is how a trace ended. Its fault is empty if it kept the rule.
 type traceOutcome struct {
 	fault             string

@@ -306,6 +306,21 @@ func (w *traceWorld) report(p *tracePhone, change client.Change) bool {
 	return true
 }
 
+// isAnothers reports whether some log holds the version that a change names, and a phone need not have written it.
+func (w *traceWorld) isAnothers(p *tracePhone, change client.Change) bool {
+	for l := range w.everyLog {
+		if l.Config.Hash() != change.Log.ID || l.Count(change.Label) <= int(change.Version) {
+			continue
+		}
+		value, _ := chain.ParseValue(l.Value(change.Label, change.Version))
+		authors := w.authors[string(value.Bytes)]
+		if len(authors) == 0 && value.Kind != chain.KindTombstone || slices.ContainsFunc(authors, func(author *tracePhone) bool { return author != p }) {
+			return true
+		}
+	}
+	return false
+}
+
 func (w *traceWorld) learn(p *tracePhone, value string) {
 	p.told[value], p.expected[value] = true, true
 	told := knownValue{value: value}

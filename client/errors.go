@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client/internal/monitor"
 	"keyferry.example/keyferry/client/internal/state"
+	"keyferry.example/keyferry/kt"
 )
 
 var (
@@ -87,7 +89,8 @@ const (
 	LieMalformed      = Lie(state.LieMalformed)      // a malformed value or record
 )
 
-// MisbehaviorError reports that a log broke the protocol. Trying again will not help.
+// MisbehaviorError reports that a log broke the protocol. Trying again will not help. Unless it is Unproven,
+// the device has stored it, and reports it as a [Change] until that is acknowledged.
 type MisbehaviorError struct {
 	Log    Log
 	Lie    Lie
@@ -96,28 +99,49 @@ type MisbehaviorError struct {
 	Label []byte
 	// Evidence is set if anyone can check the lie with CheckEvidence. It holds no label.
 	Evidence []byte
+	// Unproven says that it rests on bytes which the log has not signed: a proof that keeps failing, or a refusal.
+	// Either the log or a gateway on the way made them. The keys are unchecked in both cases.
+	Unproven bool
+
+	later kt.SignedRoot // see monitor.Alarm
 }
 
 func (e *MisbehaviorError) Error() string {
+	if e.Unproven {
+		return fmt.Sprintf("%v or a gateway on the way to it is at fault, and the answers cannot be used: %s: %s", e.Log, e.Lie, e.Detail)
+	}
 	return fmt.Sprintf("%v misbehaved: %s: %s", e.Log, e.Lie, e.Detail)
 }
 
 // Code implements [api.Verdict].
 func (*MisbehaviorError) Code() api.Code { return api.Misbehaved }
 
-func (l Log) lied(lie Lie, label []byte, detail string) *MisbehaviorError {
-	return &MisbehaviorError{Log: l, Lie: lie, Label: label, Detail: detail}
+// LabelError reports that Monitor could not check one label. It has gone on with the others.
+type LabelError struct {
+	Label []byte
+	Err   error
+}
+
+func (e *LabelError) Error() string { return fmt.Sprintf("monitoring %q: %v", e.Label, e.Err) }
+func (e *LabelError) Unwrap() error { return e.Err }
+
+// lied raises an alarm that package monitor has no part in.
+func (d *device) lied(log Log, lie Lie, label []byte, detail string) error {
+	return d.raise(&monitor.Alarm{Log: state.Name(log), Lie: state.Lie(lie), Label: label, Detail: detail})
 }
 
 func (l Log) refused(retryAfter time.Duration, err error) error {
 	return &RefusedError{Log: l, RetryAfter: retryAfter, Err: err}
 }
 
-// public turns an error of package monitor into the one that the app is given. It returns any other as it is.
-func public(err error) error {
+// raise turns an error of package monitor into the one that the app is given. It returns any other as it is.
+// Nothing else makes a MisbehaviorError, so each is stored before it is returned. It takes the device's lock.
+func (d *device) raise(err error) error {
 	switch a, alarm := errors.AsType[*monitor.Alarm](err); {
 	case alarm:
-		return &MisbehaviorError{Log(a.Log), Lie(a.Lie), a.Detail, a.Label, a.Evidence}
+		d.edit(func(s *state.State) { monitor.Keep(s, a) })
+		_ = d.flush(context.Background()) // the alarm matters more than a failed save, which the next makes up for
+		return &MisbehaviorError{Log(a.Log), Lie(a.Lie), a.Detail, a.Label, a.Evidence, a.Unproven, a.Later}
 	case errors.Is(err, monitor.ErrNoVersion):
 		return ErrNoVersion
 	case errors.Is(err, monitor.ErrErased):
@@ -133,10 +157,16 @@ func worse(first, second error) error {
 	switch {
 	case second == nil:
 		return first
-	case first == nil, !lie(first) && lie(second):
+	case first == nil, !lie(first) && lie(second), !proven(first) && proven(second):
 		return second
 	case errors.Is(second, ErrNotSaved) && (errors.As(first, new(*RefusedError)) || errors.Is(first, ErrPaused)):
 		return second
 	}
 	return first
+}
+
+// proven reports whether an error is an alarm that rests on what a log has signed.
+func proven(err error) bool {
+	lie, lied := errors.AsType[*MisbehaviorError](err)
+	return lied && !lie.Unproven
 }

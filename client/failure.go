@@ -34,7 +34,7 @@ func (d *device) reportRollback(ctx context.Context, log int, failure error) err
 	reply, err := d.network.Once(ctx, d.target(l.Identity), d.order, &api.Request{Op: api.OpReport, Body: api.EncodeReport(head)})
 	switch {
 	case err == nil:
-		return cmp.Or(refutes(&l, head, reply), failure)
+		return cmp.Or(d.refutes(&l, head, reply), failure)
 	case api.Is(err, api.Halted) && !lied:
 		return Log(l.Name).refused(fetch.MostBackoff, err)
 	}
@@ -42,9 +42,9 @@ func (d *device) reportRollback(ctx context.Context, log int, failure error) err
 }
 
 // refutes returns an alarm if the answer to a consistency request gives a signed head another root.
-func refutes(l *state.Log, head kt.SignedRoot, reply *api.Reply) error {
+func (d *device) refutes(l *state.Log, head kt.SignedRoot, reply *api.Reply) error {
 	_, evidence, _ := fork.Link(l.Verifier, kt.Basis{AnyAge: true}, head, reply.Body)
-	return public(monitor.Forked(l, evidence))
+	return d.raise(monitor.Forked(l, evidence))
 }
 
 // consultArchive returns errRetired if a failure says that a log is gone, and its archive agrees. The device
@@ -64,7 +64,7 @@ func (d *device) consultArchive(ctx context.Context, log int, cause error) error
 		return cause
 	}
 	if l.Head().Size > 0 {
-		err = proveWith(ctx, Log(l.Name), files, l.Head())
+		err = d.proveWith(ctx, &l, files, l.Head())
 	}
 	if err == nil {
 		err = d.decide(func(s *state.State) error { return monitor.Retire(s, s.Logs[log], files) })
@@ -75,12 +75,13 @@ func (d *device) consultArchive(ctx context.Context, log int, cause error) error
 	return cmp.Or(err, error(errRetired))
 }
 
-func proveWith(ctx context.Context, log Log, files *archive.Archive, head kt.SignedRoot) error {
-	switch err := files.Prove(ctx, head.Size, head.Root); {
-	case errors.Is(err, archive.ErrFork):
-		return log.lied(LieFork, nil, "its archive does not extend a head that it signed")
-	case err != nil:
-		return log.refused(time.Minute, err)
+func (d *device) proveWith(ctx context.Context, l *state.Log, files *archive.Archive, head kt.SignedRoot) error {
+	if head.Size > files.Final.Size {
+		return d.raise(monitor.Forked(l, fork.PastSeal(files.Seal, files.Final, head)))
 	}
-	return nil
+	extension, err := files.Extension(ctx, head.Size)
+	if err != nil {
+		return Log(l.Name).refused(time.Minute, err)
+	}
+	return d.raise(monitor.Forked(l, fork.OffArchive(head, files.Final, extension)))
 }

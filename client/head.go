@@ -65,7 +65,7 @@ func proveHead(ctx context.Context, d *device, log int, head kt.SignedRoot) erro
 		return Log(l.Name).refused(time.Minute, err)
 	}
 	if l, _ = d.snapshot(log); state.PointOf(files.Final) != state.PointOf(*l.Final) {
-		return Log(l.Name).lied(LieFinalHead, nil, "its archive has another final head than before")
+		return d.lied(Log(l.Name), LieFinalHead, nil, "its archive has another final head than before")
 	}
-	return proveWith(ctx, Log(l.Name), files, head)
+	return d.proveWith(ctx, &l, files, head)
 }

@@ -96,7 +96,7 @@ func resolve(ctx context.Context, d *device, e fetch.Effort, queries []*monitor.
 	unconfirmed := map[int]bool{} // by log, so that one which does not answer is asked once
 	for i, q := range queries {
 		if q.Err != nil {
-			results[i] = Result{Answer{Label: q.Label}, public(q.Err)}
+			results[i] = Result{Answer{Label: q.Label}, d.raise(q.Err)}
 			err = worse(err, results[i].Err)
 			continue
 		}

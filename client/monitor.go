@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client/internal/fetch"
 	"keyferry.example/keyferry/client/internal/monitor"
 	"keyferry.example/keyferry/client/internal/state"
@@ -20,25 +21,32 @@ import (
 //
 // Progress is saved after each round trip, so after any failure the next call goes on from there.
 // The report is valid even with an error. An alarm in it is also returned as the error, until
-// it is acknowledged.
+// it is acknowledged. A label that cannot be checked, as for want of a token, stops no other: see [LabelError].
 func (c *Client) Monitor(ctx context.Context) (Report, error) {
 	if deadline, limited := ctx.Deadline(); limited {
 		ctx = fetch.WithShare(ctx, c.d.options.Runtime, time.Until(deadline))
 	}
-	return guarded(ctx, c.d, pollAlways, func(ctx context.Context) (Report, error) {
-		return (&monitoring{c.d, map[int][]monitor.Sighting{}}).run(ctx)
+	owned, err := guarded(ctx, c.d, pollAlways, func(ctx context.Context) ([]Answer, error) {
+		return (&monitoring{d: c.d, owned: map[int][]monitor.Sighting{}, aside: map[int]error{}}).run(ctx)
 	})
+	var report Report
+	alarm := c.d.decide(func(s *state.State) error {
+		report = reportOf(s, owned)
+		return monitor.Standing(s)
+	})
+	return report, worse(alarm, err)
 }
 
 // monitoring is one call to Monitor.
 type monitoring struct {
 	d     *device
 	owned map[int][]monitor.Sighting // by log, the current values of the owned labels; under the device's lock
+	aside map[int]error              // by log, why some labels could not be checked; under the same
 }
 
-func (m *monitoring) run(ctx context.Context) (Report, error) {
+func (m *monitoring) run(ctx context.Context) ([]Answer, error) {
 	d := m.d
-	ranOn := m.revive(ctx)
+	m.revive(ctx)
 	ctx = fetch.During(ctx, fetch.CatchUp)
 	err := m.checkLogs(ctx, 0)
 	if err == nil {
@@ -51,33 +59,24 @@ func (m *monitoring) run(ctx context.Context) (Report, error) {
 	if err == nil {
 		err = m.closeLogs(ctx)
 	}
-	err = worse(worse(ranOn, err), d.flush(context.WithoutCancel(ctx)))
 	var owned []Answer
 	for log := range d.logs() {
+		err = worse(m.aside[log], err)
 		for _, current := range m.owned[log] {
 			owned = append(owned, d.answer(ctx, current))
 		}
 	}
-	var report Report
-	alarm := d.decide(func(s *state.State) error {
-		report = reportOf(s, owned)
-		return monitor.Standing(s)
-	})
-	return report, worse(alarm, err)
+	return owned, worse(err, d.flush(context.WithoutCancel(ctx)))
 }
 
-// revive reports only a head that a retired log has signed against its final one. Any other failure may come
-// from whatever has taken over its address, which says nothing of the log.
-func (m *monitoring) revive(ctx context.Context) (alarm error) {
-	d := m.d
-	ctx, stop := fetch.Limit(ctx, d.options.Runtime)
+// revive ignores failures, which may come from whatever has taken over a retired log's address. An alarm
+// that the log has signed is stored, and so is reported all the same.
+func (m *monitoring) revive(ctx context.Context) {
+	ctx, stop := fetch.Limit(ctx, m.d.options.Runtime)
 	defer stop()
-	for log := range d.logs() {
-		if lie, ok := errors.AsType[*MisbehaviorError](d.work(ctx, log, fetch.Lookup, monitor.Revive)); ok && lie.Lie == LieFinalHead {
-			alarm = worse(alarm, lie)
-		}
+	for log := range m.d.logs() {
+		_ = m.d.addEvidence(ctx, m.d.work(ctx, log, fetch.Lookup, monitor.Revive))
 	}
-	return alarm
 }
 
 // checkLogs checks a log and those after it. One that fails or is slow must not keep the device from watching the
@@ -101,8 +100,10 @@ func (m *monitoring) checkLog(ctx context.Context, log int) error {
 		return nil
 	}
 	pass := monitor.NewPass(meterOf(ctx) != nil)
-	if err := ignoreRetired(m.d.work(ctx, log, fetch.CatchUp, meterOf(ctx).metered(pass))); err != nil {
-		return err
+	for pass.Queue(read(m.d, func(s *state.State) []string { return pass.Due(s, s.Logs[log]) })) {
+		if err := m.finishPass(ctx, log, pass); err != nil {
+			return err
+		}
 	}
 	sendsOn := read(m.d, func(s *state.State) bool {
 		owned, sendsOn := pass.Outcome(s, log)
@@ -113,6 +114,49 @@ func (m *monitoring) checkLog(ctx context.Context, log int) error {
 		return m.d.successor(ctx, log)
 	}
 	return nil
+}
+
+// finishPass runs a pass until it asks nothing. It goes on without each label that fails by itself.
+func (m *monitoring) finishPass(ctx context.Context, log int, pass *monitor.Pass) error {
+	for {
+		err := ignoreRetired(m.d.work(ctx, log, fetch.CatchUp, meterOf(ctx).metered(pass)))
+		if err == nil || ctx.Err() != nil {
+			return err
+		}
+		setAside := read(m.d, func(s *state.State) bool {
+			label := culprit(err, pass)
+			if label == nil || !pass.SetAside(s, label) {
+				return false
+			}
+			m.aside[log] = worse(m.aside[log], named(label, err))
+			return true
+		})
+		if !setAside {
+			return err
+		}
+	}
+}
+
+// culprit returns the label to which a pass's failure may be confined, or nil.
+func culprit(err error, pass *monitor.Pass) []byte {
+	lie, lied := errors.AsType[*MisbehaviorError](err)
+	switch owner, answered := pass.LastOwner(); {
+	case lied && !(Change{Label: lie.Label, Lie: lie.Lie}).OfLog():
+		return lie.Label
+	case errors.Is(err, errNoToken), api.Is(err, api.Unauthenticated), api.Is(err, api.Forbidden), api.Is(err, api.RateLimited):
+		return owner
+	case errors.As(err, new(*RefusedError)) && answered:
+		return owner
+	}
+	return nil
+}
+
+// named adds the label to an error. An alarm has it already.
+func named(label []byte, err error) error {
+	if errors.As(err, new(*MisbehaviorError)) {
+		return err
+	}
+	return &LabelError{label, err}
 }
 
 // compareFinalHeads compares the device's view of each earlier log with its final head as copied to the live
@@ -145,7 +189,7 @@ func (m *monitoring) closeLogs(ctx context.Context) error {
 
 func (m *monitoring) closeLog(ctx context.Context, log int) error {
 	d := m.d
-	if l, _ := d.snapshot(log); l.Final == nil {
+	if l, _ := d.snapshot(log); l.Final == nil || m.aside[log] != nil {
 		return nil
 	}
 	stands, err := d.awaitRecord(ctx, log, d.options.MonitorPatience)

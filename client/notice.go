@@ -110,7 +110,13 @@ func (b *noticeBoard) pollIfDue(ctx context.Context, within freshness) {
 }
 
 // guarded runs the body of an exported method, and runs it again if it failed on a log that a notice ends.
-func guarded[T any](ctx context.Context, d *device, within freshness, body func(context.Context) (T, error)) (result T, err error) {
+func guarded[T any](ctx context.Context, d *device, within freshness, call func(context.Context) (T, error)) (result T, err error) {
+	body := func(ctx context.Context) (result T, err error) {
+		if err = d.holdToPins(ctx, within != pollAlways); err == nil {
+			result, err = call(ctx)
+		}
+		return result, d.addEvidence(ctx, err)
+	}
 	if !d.trust.Recoverable {
 		return body(ctx)
 	}

@@ -175,7 +175,7 @@ func (p *phone) monitor(news ...string) client.Report {
 	report, err := p.Monitor(ctx)
 	check(p.t, err)
 	if got := valuesOf(report); !slices.Equal(got, news) {
-		p.t.Fatalf("the changes are %q, want %q", got, news)
+		p.t.Fatalf("the changes are %q, want %q: %+v", got, news, report.Changes)
 	}
 	check(p.t, p.Acknowledge(ctx, report))
 	return report

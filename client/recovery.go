@@ -73,7 +73,7 @@ func judgeLosses(ctx context.Context, d *device, queries []*monitor.Query) {
 	d.edit(func(s *state.State) { monitor.JudgeLosses(s, queries, err) })
 	if err := d.flush(ctx); err != nil {
 		for _, q := range queries {
-			q.Fail(worse(public(q.Err), err))
+			q.Fail(worse(d.raise(q.Err), err))
 		}
 	}
 }

@@ -65,8 +65,8 @@ func (h History) String() string {
 // Change is a version of an owned label that this device did not write. The log cannot prove who
 // did, so only the user can tell another of their devices from a forgery.
 //
-// If Caveat is set, it is instead something that the user should know about a whole log, or about
-// a label that a recovery has taken back.
+// If Lie is set, it is an alarm that some call has raised, about an owned label, a contact or a whole log.
+// If Caveat is set, it is something that the user should know about a whole log, or about one label.
 type Change struct {
 	Log     Log
 	Label   []byte
@@ -82,8 +82,8 @@ type Change struct {
 	Evidence []byte
 }
 
-// OfLog reports whether a change is an alarm about a log's heads, and so has no label, version or value.
-func (c Change) OfLog() bool { return state.Lie(c.Lie).OfLog() }
+// OfLog reports whether a change is an alarm about a whole log, and so has no user's label, version or value.
+func (c Change) OfLog() bool { return (&state.Notice{Label: c.Label, Lie: state.Lie(c.Lie)}).OfLog() }
 
 // Logs returns where the device stands with each log that it knows. It makes no request.
 func (c *Client) Logs() []LogReport { return read(c.d, logReports) }

@@ -216,3 +216,37 @@ func FuzzTestimonyAndEvidence(f *testing.F) {
 		}
 	})
 }
+
+func TestADamagedExportIsRefused(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		p := d.phone()
+		p.update("alice", "a")
+		p.monitor()
+		exported := p.Export()
+		for i := range exported {
+			flipped := bytes.Clone(exported)
+			flipped[i] ^= 1 << (i % 8)
+			for how, damaged := range map[string][]byte{"flipped": flipped, "cut": exported[:max(i, 1)]} {
+				if _, err := p.Restore(damaged); !errors.Is(err, client.ErrState) {
+					t.Fatalf("%s at byte %d, it gave %v", how, i, err)
+				}
+			}
+		}
+	})
+}
+
+// An app's own Storage may have no checksum.
+func TestADamagedHeadInStorageIsRefused(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		p := d.phone()
+		signature := p.update("alice", "a").Signature
+		for _, record := range p.disk.records {
+			if at := bytes.Index(record, signature); at >= 0 {
+				record[at+len(signature)] ^= 1 // in the first of the subtrees
+			}
+		}
+		if _, err := client.New(p.options()); !errors.Is(err, client.ErrState) {
+			t.Errorf("got %v", err)
+		}
+	})
+}

@@ -88,7 +88,7 @@ func readReceipt(ctx context.Context, d *device, log int) (*receipt.Summary, err
 		err = r.Settles(frozen.Opened.Bytes, l.Head())
 	}
 	if err != nil {
-		return nil, Log(recorded.Log).lied(LieMalformed, nil, fmt.Sprint("a retirement receipt: ", err))
+		return nil, d.lied(Log(recorded.Log), LieMalformed, nil, fmt.Sprint("a retirement receipt: ", err))
 	}
 	return r, nil
 }

@@ -88,7 +88,7 @@ func compareDeposition(ctx context.Context, d *device, log int, theirs fork.Depo
 	}
 	ours, err := depose(ctx, d, log)
 	if err == nil && len(ours.Response) > 0 && len(theirs.Response) > 0 {
-		err = compareDistinguished(&l, ours.Response, theirs.Response)
+		err = compareDistinguished(d, &l, ours.Response, theirs.Response)
 	}
 	if err != nil || state.PointOf(theirs.Head) == state.PointOf(ours.Head) {
 		return err
@@ -98,11 +98,11 @@ func compareDeposition(ctx context.Context, d *device, log int, theirs fork.Depo
 }
 
 // compareDistinguished needs no help from the log.
-func compareDistinguished(l *state.Log, ourResponse, theirResponse []byte) error {
+func compareDistinguished(d *device, l *state.Log, ourResponse, theirResponse []byte) error {
 	ours, ourErr := fork.Read(l.Verifier, api.OpDistinguished, ourResponse)
 	theirs, theirErr := fork.Read(l.Verifier, api.OpDistinguished, theirResponse)
 	if err := errors.Join(ourErr, theirErr); err != nil {
 		return fmt.Errorf("%w: %v: %w", ErrNotSigned, Log(l.Name), err)
 	}
-	return public(monitor.Forked(l, ours.Against(theirs)))
+	return d.raise(monitor.Forked(l, ours.Against(theirs)))
 }

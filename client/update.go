@@ -182,7 +182,7 @@ func (w *writer) next() (step update.Step, alarm error) {
 
 func (w *writer) lied(at update.Place, lie Lie, detail string) error {
 	l, _ := w.d.snapshot(at.Log)
-	return Log(l.Name).lied(lie, w.Label, detail)
+	return w.d.lied(Log(l.Name), lie, w.Label, detail)
 }
 
 // search finds the label's greatest version in a log, unless that log turns out to be retired.

@@ -74,14 +74,15 @@ func (d *device) resume(ctx context.Context, log int, e fetch.Effort, task monit
 }
 
 // plan holds the lock, so what a task reads of the state is no newer than the view that the answers will extend.
-func (d *device) plan(log int, task monitor.Task, behind bool) (*monitor.Round, error) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if log < 0 || log >= len(d.state.Logs) {
-		return nil, ErrNoLog
-	}
-	r, err := monitor.Plan(&d.state, log, d.options.Runtime.Now(), task, behind)
-	return r, public(err)
+func (d *device) plan(log int, task monitor.Task, behind bool) (r *monitor.Round, _ error) {
+	err := d.decide(func(s *state.State) (err error) {
+		if log < 0 || log >= len(s.Logs) {
+			return ErrNoLog
+		}
+		r, err = monitor.Plan(s, log, d.options.Runtime.Now(), task, behind)
+		return err
+	})
+	return r, err
 }
 
 // run sends a round's questions, checks the answers, and stores what they show.
@@ -98,7 +99,7 @@ func (d *device) run(ctx context.Context, r *monitor.Round, via *delivery) error
 		err = r.Check(results, d.options.Runtime.Now())
 	}
 	if err := via.blame(ctx, r, err); err != nil {
-		return public(err)
+		return d.raise(err)
 	}
 	return d.commit(ctx, r)
 }
@@ -121,7 +122,7 @@ func (d *device) commit(ctx context.Context, r *monitor.Round) error {
 		done, err := r.Commit(ancestor)
 		d.mu.Unlock()
 		if err != nil {
-			return public(err)
+			return d.raise(err)
 		}
 		if done {
 			return d.flush(ctx)
@@ -141,8 +142,8 @@ func (d *device) commit(ctx context.Context, r *monitor.Round) error {
 
 // A proof that fails bears no signature, and nor does a refusal, so anything on the way could have
 // made either. Yet they are all that a log which has hidden a version can send. So the client asks
-// again, and accuses the log only if the failure keeps coming from addresses that deliver the log's
-// signed head intact. Bytes that are not even a proof never accuse it.
+// again, and raises an unproven alarm only if the failure keeps coming from addresses that deliver the
+// log's signed head intact. Bytes that are not even a proof are always an outage.
 
 // strikesToAccuse is how many such failures one request must meet.
 const strikesToAccuse = 3
@@ -163,6 +164,7 @@ func (via *delivery) blame(ctx context.Context, r *monitor.Round, err error) err
 	case !unsigned:
 		return err
 	case via.strikes+1 == strikesToAccuse:
+		suspicion.Alarm.Unproven = true
 		return suspicion.Alarm
 	default:
 		via.strikes++

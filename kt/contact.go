@@ -41,6 +41,20 @@ func (c *Contact) Merge(other *Contact) (*Contact, error) {
 	return newContact(c.label, entries, keys), nil
 }
 
+// Followed returns c once an earlier state of it has been monitored. grown says that searches have added to it since.
+func (c *Contact) Followed(earlier *Contact, result *Watched) (_ *Contact, grown bool, err error) {
+	if c == nil || c == earlier {
+		return result.Contact, false, nil
+	}
+	added := newContact(c.label, c.entries.without(earlier.entries), c.keys)
+	followed, err := added.Merge(result.Contact)
+	return followed, added != nil, err
+}
+
+func (m monitorMap) without(others monitorMap) monitorMap {
+	return slices.DeleteFunc(slices.Clone(m), func(e MapEntry) bool { return slices.Contains(others, e) })
+}
+
 func (c *Contact) mergedWith(entries monitorMap, keys keyring) (_ monitorMap, _ keyring, err error) {
 	keys = slices.Clone(keys)
 	for _, known := range c.keys {

@@ -82,7 +82,7 @@ func (o *Owner) Backlog(view *View, most int) []*Contact {
 
 // Followed returns the owner once a page of its map has been monitored.
 func (o Owner) Followed(page *Contact, result *Watched) (*Owner, error) {
-	others := slices.DeleteFunc(slices.Clone(o.entries), func(e MapEntry) bool { return slices.Contains(page.entries, e) })
+	others := o.entries.without(page.entries)
 	o.entries = others
 	if result.Contact == nil {
 		return &o, nil

@@ -71,9 +71,7 @@ func (v *Verifier) checkClose(b Basis, owner *Owner, response []byte, replayed b
 	opened := known + uint64(len(u.Values))
 	x.keys = append(x.keys, owner.keys...)
 	x.learnSteps(owner.label, versions, func(v Version) bool { return uint64(v) >= opened })
-	for i, opening := range openings {
-		x.keys.commit(u.First+Version(i), u.open(i, opening, owner.label))
-	}
+	u.commit(x, openings, owner.label)
 	next, shown := *owner, opened
 	if replayed {
 		next = x.checkReplayed(next, opened)

@@ -11,6 +11,8 @@ type Updated struct {
 	// request. The value of a version that the log says was erased is nil, and no other is.
 	First  Version
 	Values [][]byte
+	// Commitments has the commitment to each of those, which outlasts an erasure.
+	Commitments []Hash
 	// Own says that the values are the request's. Otherwise those were disregarded.
 	Own bool
 	// Proven is false if the entry is distinguished. The draft then leaves the proof that it holds the
@@ -51,9 +53,7 @@ func (v *Verifier) checkUpdate(b Basis, owner *Owner, values [][]byte, response 
 	}
 	x.keys = append(x.keys, owner.keys...)
 	x.learnSteps(owner.label, appendUpdateVersions(nil, in.previous, in.Version), func(Version) bool { return false })
-	for i, opening := range openings {
-		x.keys.commit(u.First+Version(i), u.open(i, opening, owner.label))
-	}
+	u.commit(x, openings, owner.label)
 	u.Proven = !x.update(in, owner)
 	var err error
 	u.View, err = x.finish()
@@ -62,6 +62,14 @@ func (v *Verifier) checkUpdate(b Basis, owner *Owner, values [][]byte, response 
 	}
 	u.Owner = owner.extended(in.MapEntry, u.Proven, x.keys)
 	return u, nil
+}
+
+// commit opens every value, and has the rest of the response checked against those commitments.
+func (u *Updated) commit(x *exchange, openings []Opening, label []byte) {
+	for i, opening := range openings {
+		u.Commitments = append(u.Commitments, u.open(i, opening, label))
+		x.keys.commit(u.First+Version(i), u.Commitments[i])
+	}
 }
 
 // open returns the commitment to one of the values, and leaves that value nil exactly if it was erased.

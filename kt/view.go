@@ -31,6 +31,17 @@ func (v *View) Audited() Size {
 // Timestamp returns the time of the head's last entry.
 func (v *View) Timestamp() Timestamp { return v.frontier[len(v.frontier)-1].Timestamp }
 
+// Predates reports whether v is longer than another view, and yet has an entry from that one's end on which is older
+// than that end. A log's timestamps never go back, so v cannot then extend it.
+func (v *View) Predates(shorter *View) bool {
+	for i, p := range Frontier(v.Size()) {
+		if p.Size() >= shorter.Size() {
+			return v.Size() > shorter.Size() && v.frontier[i].Timestamp < shorter.Timestamp()
+		}
+	}
+	return false
+}
+
 func (v *View) logFrontier() LogFrontier {
 	if v == nil {
 		return LogFrontier{}

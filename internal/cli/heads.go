@@ -77,8 +77,16 @@ func (a *app) printFork(fork client.Fork, public string) error {
 		return err
 	}
 	roots := []string{fmt.Sprintf("%x", fork.Roots[0]), fmt.Sprintf("%x", fork.Roots[1])}
-	if err := a.print(map[string]any{"forked": true, "log": log, "tree_size": fork.Size, "roots": roots},
-		"Log %s vouched for two roots at size %d:\n  %s\n  %s", log, fork.Size, roots[0], roots[1]); err != nil {
+	result := map[string]any{"forked": true, "log": log, "tree_size": fork.Size, "roots": roots}
+	what := fmt.Sprintf("vouched for two roots at size %d", fork.Size)
+	if fork.Longer > 0 {
+		result["longer_tree_size"], result["sealed"] = fork.Longer, fork.Sealed
+		what = fmt.Sprintf("signed a head of size %d, and one of size %d with a later entry that is older", fork.Size, fork.Longer)
+	}
+	if fork.Sealed {
+		what = fmt.Sprintf("was sealed at size %d, and signed a head of size %d", fork.Size, fork.Longer)
+	}
+	if err := a.print(result, "Log %s %s:\n  %s\n  %s", log, what, roots[0], roots[1]); err != nil {
 		return err
 	}
 	return misbehaviour{fmt.Errorf("log %s has forked", log)}

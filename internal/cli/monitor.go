@@ -18,16 +18,21 @@ func (a *app) monitorCommand() *cobra.Command {
 		Long: `Catch a device up on every log, however long it has slept.
 
 It lists, once, the versions of the device's own labels that it did not write. When it has closed
-a sealed log's history, it says so to the registrar. An alarm is repeated until it is acknowledged.`,
+a sealed log's history, it says so to the registrar. An alarm is repeated until it is acknowledged.
+If it cannot finish, it still lists what it has found, and the next run lists that again.`,
 	}
 	acknowledge := cmd.Flags().Bool("acknowledge", false, "lift the alarms that this run reports")
 	return a.asPhone(cmd, func(ctx context.Context, h handset, _ []string) error {
 		var report client.Report
 		failure := a.during("monitoring", func() (err error) { report, err = h.Monitor(ctx); return err })
-		if failure != nil && !has[*client.MisbehaviorError](failure) {
+		if failure != nil && !has[*client.MisbehaviorError](failure) && len(report.Changes) == 0 {
 			return failure
 		}
-		r := h.summarise(report)
+		r, err := h.summarise(report)
+		if err != nil {
+			return errors.Join(failure, err)
+		}
+		unfinished := failure != nil && !has[*client.MisbehaviorError](failure)
 		if failure == nil {
 			r.Statement, failure = h.attest(ctx)
 		}
@@ -37,7 +42,7 @@ a sealed log's history, it says so to the registrar. An alarm is repeated until 
 		if err := a.print(r, "%s", r); err != nil {
 			return err
 		}
-		if has[*client.MisbehaviorError](failure) && !*acknowledge {
+		if unfinished || has[*client.MisbehaviorError](failure) && !*acknowledge {
 			return failure
 		}
 		return errors.Join(failure, h.Acknowledge(ctx, report))
@@ -49,6 +54,7 @@ type monitorJSON struct {
 	Owned     []ownedValue `json:"owned"`
 	Changes   []ownedValue `json:"changes"`
 	Caveats   []caveat     `json:"caveats,omitempty"`
+	Alarms    []logAlarm   `json:"alarms,omitempty"`
 	Statement string       `json:"statement,omitempty"`
 	Error     string       `json:"error,omitempty"`
 }
@@ -62,6 +68,13 @@ type watchedLog struct {
 	Unconfirmed bool         `json:"unconfirmed,omitempty"`
 	Compared    kt.Size      `json:"compared"`
 	Uncompared  string       `json:"uncompared,omitempty"`
+}
+
+// logAlarm is an alarm about a whole log.
+type logAlarm struct {
+	Log      string     `json:"log"`
+	Alarm    client.Lie `json:"alarm"`
+	Evidence string     `json:"evidence,omitempty"` // the path of a file
 }
 
 type caveat struct {
@@ -79,7 +92,8 @@ type ownedValue struct {
 	Alarm   client.Lie `json:"alarm,omitempty"`
 }
 
-func (h handset) summarise(report client.Report) *monitorJSON {
+// summarise also saves the evidence in a report.
+func (h handset) summarise(report client.Report) (*monitorJSON, error) {
 	r := &monitorJSON{Owned: []ownedValue{}, Changes: []ownedValue{}}
 	for _, l := range report.Logs {
 		watched := watchedLog{h.logName(l.Log), l.Size, l.Timestamp, l.Sealed, l.History.String(), l.Unconfirmed, l.Compared, ""}
@@ -94,7 +108,12 @@ func (h handset) summarise(report client.Report) *monitorJSON {
 		}
 	}
 	for _, v := range report.Changes {
-		if v.OfLog() { // the error tells of it
+		if v.OfLog() {
+			path, err := h.saveEvidence(v.Evidence)
+			if err != nil {
+				return nil, err
+			}
+			r.Alarms = append(r.Alarms, logAlarm{h.logName(v.Log), v.Lie, path})
 			continue
 		}
 		if v.Caveat != "" {
@@ -103,7 +122,7 @@ func (h handset) summarise(report client.Report) *monitorJSON {
 		}
 		r.Changes = append(r.Changes, ownedValue{v.Label, h.logName(v.Log), v.Version, v.Value, v.Erased, v.Lie})
 	}
-	return r
+	return r, nil
 }
 
 func (r *monitorJSON) String() string {
@@ -119,10 +138,16 @@ func (r *monitorJSON) String() string {
 		}
 	}
 	for _, c := range r.Caveats {
-		if c.Caveat == client.CaveatReverted {
+		if len(c.Label) > 0 {
 			fmt.Fprintf(&text, "Warning about %s: %s.\n", printable(c.Label), c.Caveat)
 		} else {
 			fmt.Fprintf(&text, "Warning about the %s log: %s.\n", c.Log, c.Caveat)
+		}
+	}
+	for _, a := range r.Alarms {
+		fmt.Fprintf(&text, "ALARM about the %s log: %s.\n", a.Log, a.Alarm)
+		if a.Evidence != "" {
+			fmt.Fprintf(&text, "%s%s\n", checkHint, a.Evidence)
 		}
 	}
 	for _, v := range r.Changes {

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"crypto/sha256"
 	"encoding/base64"
 	"errors"
 	"fmt"
@@ -14,6 +15,8 @@ import (
 
 	"keyferry.example/keyferry/client"
 	"keyferry.example/keyferry/internal/admin/deploy"
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/platform/durable"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/archive"
 )
@@ -83,11 +86,24 @@ func (h handset) keepEvidence(failure error) error {
 	if !ok || lie.Evidence == nil {
 		return failure
 	}
-	path := filepath.Join(h.dir, fmt.Sprint("evidence-", time.Now().UnixMilli()))
-	if err := os.WriteFile(path, lie.Evidence, 0o600); err != nil {
+	path, err := h.saveEvidence(lie.Evidence)
+	if err != nil {
 		return errors.Join(failure, err)
 	}
-	return fmt.Errorf("%w\nAnyone can check this with: keyferry evidence %s", failure, path)
+	return fmt.Errorf("%w\n%s%s", failure, checkHint, path)
+}
+
+const checkHint = "Anyone can check this with: keyferry evidence "
+
+// saveEvidence returns the path of a file that holds some evidence, or "" if there is none. The name comes
+// from the content, so an alarm that is repeated keeps its one file. That is synced, since it outlasts the alarm.
+func (h handset) saveEvidence(evidence []byte) (string, error) {
+	if len(evidence) == 0 {
+		return "", nil
+	}
+	digest := sha256.Sum256(evidence)
+	name := fmt.Sprintf("evidence-%x", digest[:8])
+	return filepath.Join(h.dir, name), durable.Replace(host.Dir(h.dir), name, evidence)
 }
 
 func (h handset) logName(log client.Log) string { return h.nameOf(log.ID, log.String()) }

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math/bits"
 	"slices"
 
 	"golang.org/x/crypto/cryptobyte"
@@ -76,6 +77,8 @@ type Archive struct {
 	Successor chain.Successor
 	// Announced says that a distinguished entry holds the successor record, so no phone could miss it.
 	Announced bool
+	// Seal is the proof of the seal, for [chain.ReadKeptSeal].
+	Seal []byte
 
 	log   kt.Hash
 	fetch Fetch
@@ -118,7 +121,7 @@ func (a *Archive) readIndex(v *kt.Verifier, encoded []byte) error {
 	if err == nil && sha256.Sum256(a.Successor.Configuration) != successor {
 		return errors.New("the seal names another successor than the log introduced")
 	}
-	a.Final, a.Announced = final, found.Watch == nil
+	a.Final, a.Announced, a.Seal = final, found.Watch == nil, index.Sealed
 	return err
 }
 
@@ -136,21 +139,41 @@ func (a *Archive) Prove(ctx context.Context, size kt.Size, root kt.Hash) error {
 }
 
 // RootAt returns the root that the final head proves the log to have had at an earlier size.
-// It fetches at most two tiles of each level.
 func (a *Archive) RootAt(ctx context.Context, size kt.Size) (kt.Hash, error) {
+	extension, err := a.Extension(ctx, size)
+	return extension.Earlier.Root(), err
+}
+
+// Extension is a log as it was at some size, with the proof that a later head extends that.
+type Extension struct {
+	Earlier kt.LogFrontier
+	Proof   []byte
+}
+
+// LeadsTo checks the proof. It does not check the head's signature.
+func (e Extension) LeadsTo(head kt.SignedRoot) bool {
+	proof, rest, err := kt.ReadInclusionProof(e.Proof)
+	if err != nil || len(rest) > 0 || e.Earlier.Size > head.Size || len(e.Earlier.Heads) != bits.OnesCount64(uint64(e.Earlier.Size)) {
+		return false
+	}
+	later, err := kt.CheckLog(proof, kt.LogClaim{Retained: e.Earlier, Size: head.Size})
+	return err == nil && later.Root() == head.Root
+}
+
+// Extension returns the checked proof from an earlier size to the final head. It fetches at most two tiles of each level.
+func (a *Archive) Extension(ctx context.Context, size kt.Size) (Extension, error) {
 	if size > a.Final.Size {
-		return kt.Hash{}, fmt.Errorf("the log ends at size %d", a.Final.Size)
+		return Extension{}, fmt.Errorf("the log ends at size %d", a.Final.Size)
 	}
 	tiles := tile.NewReader(a.Final.Size, func(p tile.Place) ([]kt.Hash, error) { return a.tile(ctx, p) })
-	earlier := kt.ReadLogFrontier(tiles, size)
-	proof, _, _ := kt.ReadInclusionProof(kt.ProveLog(nil, tiles, size, a.Final.Size, nil))
+	extension := Extension{kt.ReadLogFrontier(tiles, size), kt.ProveLog(nil, tiles, size, a.Final.Size, nil)}
 	if err := tiles.Err(); err != nil {
-		return kt.Hash{}, err
+		return Extension{}, err
 	}
-	if final, err := kt.CheckLog(proof, kt.LogClaim{Retained: earlier, Size: a.Final.Size}); err != nil || final.Root() != a.Final.Root {
-		return kt.Hash{}, fmt.Errorf("%w: its tiles do not lead to the final root", ErrDamaged)
+	if !extension.LeadsTo(a.Final) {
+		return Extension{}, fmt.Errorf("%w: its tiles do not lead to the final root", ErrDamaged)
 	}
-	return earlier.Root(), nil
+	return extension, nil
 }
 
 func (a *Archive) tile(ctx context.Context, p tile.Place) (hashes []kt.Hash, err error) {

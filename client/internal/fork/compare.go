@@ -8,6 +8,7 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/kt"
+	"keyferry.example/keyferry/kt/archive"
 )
 
 // Shown is a verified response to a client with no view, so anyone can check it. Its head may be of any
@@ -16,6 +17,9 @@ type Shown struct {
 	View    *kt.View
 	heads   []kt.DistinguishedHead
 	exhibit exhibit
+	// Op and Response are what it was read from.
+	Op       api.Op
+	Response []byte
 }
 
 // Request returns what a stranger asks. It is the same for every device. No distinguished head follows a
@@ -30,6 +34,7 @@ func Request(sealed bool) *api.Request {
 // Read verifies the response to a Request.
 func Read(verifier *kt.Verifier, op api.Op, response []byte) (s Shown, err error) {
 	anyAge := kt.Basis{AnyAge: true}
+	s.Op, s.Response = op, response
 	if op == api.OpDistinguished {
 		s.View, s.heads, err = verifier.Distinguished(anyAge, kt.DistinguishedRequest{}, response)
 		s.exhibit = exhibit{op: op, response: response}
@@ -82,6 +87,28 @@ func TwoHeads(a, b kt.SignedRoot) *Evidence {
 		return nil
 	}
 	return &Evidence{a.Size, [2]exhibit{{head: a}, {head: b}}}
+}
+
+// OffArchive returns evidence if a log's final head extends another root than a signed head's, as an archive has proven.
+func OffArchive(head, final kt.SignedRoot, proven archive.Extension) *Evidence {
+	if proven.Earlier.Root() == head.Root {
+		return nil
+	}
+	return &Evidence{head.Size, [2]exhibit{{head: head}, {op: opExtended, head: final, subtrees: proven.Earlier.Heads, response: proven.Proof}}}
+}
+
+// PastSeal returns the evidence in the kept proof of a seal at a final head, and a later head.
+func PastSeal(seal []byte, final, later kt.SignedRoot) *Evidence {
+	return &Evidence{final.Size, [2]exhibit{{op: opSeal, response: seal}, {head: later}}}
+}
+
+// OutOfOrder returns evidence if a longer head has an entry that is older than the last of a shorter one,
+// which must have been read from a request for a head.
+func OutOfOrder(shorter, longer Shown) *Evidence {
+	if !longer.View.Predates(shorter.View) {
+		return nil
+	}
+	return &Evidence{shorter.View.Size(), [2]exhibit{{op: shorter.Op, response: shorter.Response}, {op: longer.Op, response: longer.Response}}}
 }
 
 // Refuted returns the evidence in an answer to a consistency request that gives a signed head another root.

@@ -6,8 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client/internal/fork"
 	"keyferry.example/keyferry/kt"
+	"keyferry.example/keyferry/kt/archive"
 	"keyferry.example/keyferry/kt/kttest"
 )
 
@@ -57,10 +59,36 @@ func TestEvidenceIsMadeExactlyWhenRootsDiffer(t *testing.T) {
 			if evidence == nil {
 				continue
 			}
-			_, at, roots, err := fork.Check(evidence.Encode(a.Config))
-			if err != nil || roots != rootsAt(a, b, at) {
+			proof, err := fork.Check(evidence.Encode(a.Config))
+			if err != nil || proof.Roots != rootsAt(a, b, proof.Size) {
 				t.Errorf("the evidence for %d and %d gave %v", ours, theirs, err)
 			}
+		}
+	}
+}
+
+func extension(log *kttest.Log, from kt.Size) archive.Extension {
+	source, _ := log.Readers(nil)
+	return archive.Extension{Earlier: kt.ReadLogFrontier(source.Log, from), Proof: kt.ProveLog(nil, source.Log, from, log.Size(), nil)}
+}
+
+func TestNoTwoHeadsOfOneHistoryMakeEvidence(t *testing.T) {
+	log, _ := branches(5, 12)
+	log.Advance(4, 0) // entries may share a time
+	verifier, _ := kt.NewVerifier(log.Config, nil)
+	for shorter := kt.Size(1); shorter <= log.Size(); shorter++ {
+		response, _, _ := log.At(shorter).Answer("head", kt.HeadRequest{}.Encode(), false)
+		ours, err := fork.Read(verifier, api.OpHead, response)
+		if err != nil || fork.OffArchive(ours.View.Head(), log.Head(), extension(log, shorter)) != nil {
+			t.Fatalf("the archive refutes size %d: %v", shorter, err)
+		}
+		for longer := kt.Size(1); longer <= log.Size(); longer++ {
+			if fork.OutOfOrder(ours, show(t, log.At(longer))) != nil {
+				t.Errorf("sizes %d and %d are out of order", shorter, longer)
+			}
+		}
+		if _, err := fork.Check(fork.PastSeal(response, ours.View.Head(), log.Head()).Encode(log.Config)); err == nil {
+			t.Errorf("the head of size %d passes for a seal", shorter)
 		}
 	}
 }
@@ -72,19 +100,20 @@ func TestDamagedEvidenceProvesNothingFalse(t *testing.T) {
 	for name, evidence := range map[string]*fork.Evidence{
 		"two heads": fork.TwoHeads(a.Head(), b.Head()), "a refutation": fork.Refuted(a.At(6).Head(), refutation),
 		"a view": ofView, "distinguished heads": show(t, a).Against(show(t, b)),
+		"an archive": fork.OffArchive(a.At(6).Head(), b.Head(), extension(b, 6)),
 	} {
 		encoded := evidence.Encode(a.Config)
-		if _, _, _, err := fork.Check(encoded); err != nil {
+		if _, err := fork.Check(encoded); err != nil {
 			t.Fatalf("%s: %v", name, err)
 		}
 		for i := range encoded {
 			damaged := bytes.Clone(encoded)
 			damaged[i] ^= 1
-			config, at, roots, err := fork.Check(damaged) // it may now name another size at which the branches differ
-			if err == nil && (config.Hash() != a.Config.Hash() || roots != rootsAt(a, b, at)) {
+			proof, err := fork.Check(damaged) // it may now name another size at which the branches differ
+			if err == nil && (proof.Configuration.Hash() != a.Config.Hash() || proof.Roots != rootsAt(a, b, proof.Size)) {
 				t.Errorf("%s proves a false fork after damage to byte %d", name, i)
 			}
-			if _, _, _, err := fork.Check(encoded[:i]); err == nil {
+			if _, err := fork.Check(encoded[:i]); err == nil {
 				t.Errorf("%s passes when cut to %d bytes", name, i)
 			}
 		}

@@ -1,7 +1,6 @@
 package monitor
 
 import (
-	"maps"
 	"slices"
 
 	"keyferry.example/keyferry/api"
@@ -53,11 +52,16 @@ func watches(l *state.Log) bool {
 // reportLateCopies raises an alarm for each tombstone that promised its copy for after the record of the
 // final head. Phones that saw the record skip the old log, so they were told that the label is absent.
 func reportLateCopies(s *state.State, l *state.Log) {
-	for _, label := range slices.Sorted(maps.Keys(l.Contacts)) {
-		if known := l.Contacts[label]; l.RecordedBy > 0 && known.Tombstone.CopiedBy > l.RecordedBy {
-			s.Notify(state.Notice{Log: s.Logs[l.Index+1].Name, Label: []byte(label), Lie: state.LieCopy})
-			s.SetContact(l, label, state.Contact{Value: known.Value})
+	var late []string
+	for label, known := range l.Contacts {
+		if l.RecordedBy > 0 && known.Tombstone.CopiedBy > l.RecordedBy {
+			late = append(late, label)
 		}
+	}
+	slices.Sort(late)
+	for _, label := range late {
+		s.Notify(state.Notice{Log: s.Logs[l.Index+1].Name, Label: []byte(label), Lie: state.LieCopy})
+		s.SetContact(l, label, state.Contact{Value: l.Contacts[label].Value})
 	}
 }
 

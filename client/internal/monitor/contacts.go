@@ -1,9 +1,6 @@
 package monitor
 
 import (
-	"maps"
-	"slices"
-
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client/internal/state"
 	"keyferry.example/keyferry/kt"
@@ -55,7 +52,12 @@ func (f *noted) apply(s *state.State, l *state.Log) {
 type contacts struct {
 	pass      uint64
 	inParts   bool
+	advanced  bool // see Pass.Advanced
 	rechecked bool // see Pass.Rechecked
+
+	queue   []string        // those that may still be due, in order
+	aside   map[string]bool // see Pass.SetAside
+	watched map[string]bool // those of the queue that the pass has watched, whatever lookups have added since
 }
 
 // begin takes the number of a new pass or, in parts, of the one that is paused.
@@ -65,44 +67,50 @@ func (c *contacts) begin(l *state.Log) {
 	}
 }
 
-// due returns, in order, the tombstones that the pass has yet to search for, and the contacts that it has yet to watch.
-func (c *contacts) due(s *state.State, l *state.Log) (searches, watches []string) {
-	for _, label := range slices.Sorted(maps.Keys(l.Contacts)) {
-		known, a := l.Contacts[label], s.Accounts[label]
-		followed := known.Moved() && (a == nil || !a.ByTombstone(l.Index+1)) // an owner learns of any later version
-		if followed && (known.Checked.SearchedIn < c.pass || l.Final != nil && known.Checked.SearchedAt < l.Final.Size) {
-			searches = append(searches, label)
-		}
-		if known.Watch != nil && (known.Checked.WatchedIn < c.pass || l.Final != nil) {
-			watches = append(watches, label)
-		}
+// due reports whether the pass has yet to search for a contact's tombstone, and whether it has yet to watch the contact.
+func (c *contacts) due(s *state.State, l *state.Log, label string, known state.Contact) (search, watch bool) {
+	if known.Moved() && (known.Checked.SearchedIn < c.pass || l.Final != nil && known.Checked.SearchedAt < l.Final.Size) {
+		a := s.Accounts[label]
+		search = a == nil || !a.ByTombstone(l.Index+1) // an owner learns of any later version
 	}
-	return searches, watches
+	watch = known.Watch != nil && (l.Final != nil || known.Checked.WatchedIn < c.pass && !c.watched[label])
+	return search && !c.aside[label], watch && !c.aside[label]
 }
 
+// plan asks about the first page of the queue, and drops the contacts before it, so that a round costs the same however many there are.
 func (c *contacts) plan(r *Round) {
-	searches, watches := c.due(r.State, r.Log)
-	for _, label := range searches[:min(len(searches), contactPage)] {
+	var page []string
+	seen, awaitsWord := 0, r.leadsToReplay()
+	for ; seen < len(c.queue) && len(page) < contactPage; seen++ {
+		if label := c.queue[seen]; c.planOne(r, label, awaitsWord) {
+			page = append(page, label)
+		} else {
+			delete(c.watched, label)
+		}
+	}
+	c.queue = c.queue[seen-len(page):]
+	copy(c.queue, page)
+}
+
+// planOne reports whether a contact is still due. awaitsWord says that the next round will have the closing auditor's.
+func (c *contacts) planOne(r *Round, label string, awaitsWord bool) bool {
+	known, users := r.Log.Contacts[label], !chain.IsReserved([]byte(label))
+	switch search, watch := c.due(r.State, r.Log, label, known); {
+	case search: // first, since it may add to what there is to watch
 		if r.Basis.Final != nil {
 			r.MinSize = max(r.MinSize, r.Basis.Final.Size)
 		}
-		r.ask(&tombstoneSearch{greatest([]byte(label)), c, r.Log.Contacts[label]})
+		r.ask(&tombstoneSearch{greatest([]byte(label)), c, known})
+	case !watch:
+		return false
+	case users && r.Log.Cache.Replayed: // so the version is still there for its owner to find
+		known.Watch = nil
+		r.State.SetContact(r.Log, label, known)
+		return false
+	case !users || !awaitsWord:
+		r.ask(&contactWatch{watching(known.Watch), c})
 	}
-	if len(searches) > 0 {
-		return // the searches may add to what there is to watch
-	}
-	asked, awaitsWord := 0, r.leadsToReplay()
-	for _, label := range watches {
-		switch known, users := r.Log.Contacts[label], !chain.IsReserved([]byte(label)); {
-		case users && r.Log.Cache.Replayed: // so the version is still there for its owner to find
-			known.Watch = nil
-			r.State.SetContact(r.Log, label, known)
-		case users && awaitsWord: // the next round will know
-		case asked < contactPage:
-			r.ask(&contactWatch{watching(known.Watch), c})
-			asked++
-		}
-	}
+	return true
 }
 
 // checked stores a contact that the pass has checked, and with the first of them the pass itself.
@@ -143,6 +151,7 @@ func (q *tombstoneSearch) apply(s *state.State, l *state.Log) {
 	known := l.Contacts[string(q.label)]
 	known.Checked.SearchedIn = max(known.Checked.SearchedIn, q.by.pass)
 	known.Checked.SearchedAt = max(known.Checked.SearchedAt, q.found.View.Size())
+	q.by.advanced = true
 	q.by.checked(s, l, q.label, known)
 }
 
@@ -176,10 +185,14 @@ type contactWatch struct {
 
 func (q *contactWatch) apply(s *state.State, l *state.Log) {
 	known := l.Contacts[string(q.label)]
-	if known.Watch != q.contact { // a lookup has added to it meanwhile, so it is asked about again
-		return
+	watch, grown, err := known.Watch.Followed(q.contact, q.page)
+	if err == nil { // or the next request states both of the things that the log has said
+		known.Watch = watch
 	}
-	if known.Watch = q.page.Contact; q.page.Complete {
+	if q.page.Complete {
+		q.by.advanced, q.by.watched[string(q.label)] = true, true
+	}
+	if q.page.Complete && !grown {
 		known.Checked.WatchedIn = max(known.Checked.WatchedIn, q.by.pass)
 	}
 	q.by.checked(s, l, q.label, known)

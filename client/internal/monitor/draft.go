@@ -29,14 +29,31 @@ func (d *draft) report(n state.Notice) {
 	}
 }
 
+// promised reports whether a tombstone has said by when the copy is in the log, and the ownership has yet to read that far.
+func (d *draft) promised() bool {
+	t := d.here()
+	return t.Copy != state.CopyNone && t.Arrival.CopiedBy > 0 && t.Versions() == 0
+}
+
+// skippedBefore returns the track for the previous log, if its tombstone has yet to be read.
+func (d *draft) skippedBefore() *state.Track {
+	if t := d.Track(d.r.Log.Index - 1); t != nil && t.Copy == state.CopySkipped {
+		return t
+	}
+	return nil
+}
+
 // learn takes the versions that one entry added.
 func (d *draft) learn(u *kt.Updated) error {
-	t := d.here()
+	t, begins := d.here(), u.First == 0 && len(u.Values) > 0
+	late := begins && d.promised() && u.Position.Size() > t.Arrival.CopiedBy
+	if before := d.skippedBefore(); begins && before != nil {
+		before.NextCopyAt = u.Position.Size()
+	}
 	t.Owner = u.Owner
 	if !u.Proven {
 		t.Unproven = u.Position.Size()
 	}
-	late := t.Copy == state.CopyDue && u.Position >= kt.Position(t.Arrival.CopiedBy)
 	if d.recoveredBy > 0 && u.Position >= kt.Position(d.recoveredBy) {
 		// Contacts were told that the label is absent. It is no alarm, since another device may have saved a lost value again.
 		d.report(state.Notice{Caveat: state.CaveatReverted})
@@ -44,7 +61,7 @@ func (d *draft) learn(u *kt.Updated) error {
 	}
 	d.recoveredBy = 0
 	for i, stored := range u.Values {
-		if err := d.take(u.First+kt.Version(i), stored, u.Position); err != nil {
+		if err := d.take(u.First+kt.Version(i), stored, u.Commitments[i], u.Position); err != nil {
 			return err
 		}
 	}
@@ -55,7 +72,7 @@ func (d *draft) learn(u *kt.Updated) error {
 }
 
 // take takes the next version, which the entry at holds. stored is nil if the log says that it was erased.
-func (d *draft) take(version kt.Version, stored []byte, at kt.Position) error {
+func (d *draft) take(version kt.Version, stored []byte, commitment kt.Hash, at kt.Position) error {
 	if d.Reserved() {
 		d.Settled = true
 		return d.r.learnRecord(d.Label, version, stored, at)
@@ -69,7 +86,7 @@ func (d *draft) take(version kt.Version, stored []byte, at kt.Position) error {
 		}
 	}
 	news := state.Notice{Version: version, Value: value.Bytes, Erased: value.Kind == chain.KindErased}
-	sight := update.Sight{Commitment: d.here().Owner.CommitmentTo(version), Tombstone: value.Tombstone}
+	sight := update.Sight{Commitment: commitment, Tombstone: value.Tombstone}
 	sight.Place, sight.Content = update.Place{Log: d.r.Log.Index, Versions: uint64(version) + 1}, update.ContentOf(stored)
 	content := d.Writes.Recognise(sight)
 	verdict := d.Writes.Meet(sight)
@@ -81,7 +98,7 @@ func (d *draft) take(version kt.Version, stored []byte, at kt.Position) error {
 		// The log is back, and tells what the device missed. The account has moved on since.
 		if value.Kind == chain.KindTombstone {
 			d.takeLateTombstone(version, value.Tombstone)
-		} else if verdict != update.Familiar && !content.Same(d.Last) {
+		} else if copied := version == 0 && content.Same(d.here().Copied); verdict != update.Familiar && !copied && !content.Same(d.Last) {
 			d.report(news)
 		}
 	case !d.LivesIn(d.r.Log.Index), verdict == update.AfterTombstone:
@@ -114,9 +131,14 @@ func (d *draft) takeTombstone(version kt.Version, tombstone chain.Tombstone) {
 
 // takeLateTombstone checks what it still can of a tombstone whose copy the owner has taken already.
 func (d *draft) takeLateTombstone(version kt.Version, tombstone chain.Tombstone) {
-	d.here().Copy = state.CopyNone
-	if version > 0 && tombstone.CopiedBy == 0 { // so phones that followed it could be told that the label is absent
+	t := d.here()
+	t.Copy = state.CopyNone
+	// In either case, phones that followed it could be told that the label is absent.
+	if version > 0 && tombstone.CopiedBy == 0 || tombstone.CopiedBy > 0 && t.NextCopyAt > tombstone.CopiedBy {
 		d.report(state.Notice{Version: version, Lie: state.LieCopy})
+	}
+	if next := d.Track(t.Log + 1); next != nil && next.Copy != state.CopyNone && next.Versions() == 0 {
+		next.Arrival = tombstone
 	}
 	d.r.note(d.Label, state.Contact{Versions: uint64(version) + 1, Tombstone: tombstone}) // for reportLateCopies
 }
@@ -143,7 +165,7 @@ func (d *draft) agree(found Sighting) error {
 	}
 	switch {
 	case d.Reserved() && !found.Absent:
-		return d.take(found.Version, found.Value, found.Terminal)
+		return d.take(found.Version, found.Value, found.Commitment, found.Terminal)
 	case t.Copy == state.CopySkipped && found.Sealed && !found.Absent:
 		if t.Copy = state.CopyNone; found.content().Kind == update.Value {
 			d.report(state.Notice{Version: found.Version, Lie: state.LieNoTombstone})
@@ -157,7 +179,7 @@ func (d *draft) agree(found Sighting) error {
 		}
 		d.Writes.Meet(update.Sight{Version: update.Absence(t.Log)})
 	case !d.Settled, d.Last.Kind == update.Unknown: // ownership may have begun after this version
-		if err := d.take(found.Version, found.Value, found.Terminal); err != nil || !d.LivesIn(t.Log) {
+		if err := d.take(found.Version, found.Value, found.Commitment, found.Terminal); err != nil || !d.LivesIn(t.Log) {
 			return err
 		}
 	}

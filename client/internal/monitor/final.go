@@ -150,6 +150,8 @@ func (f finalRecorded) apply(s *state.State, in *state.Log) {
 func requireFinal(l *state.Log, recorded kt.SignedRoot) error {
 	own := l.Head()
 	switch {
+	case l.Pin.Size > 0 && l.Pin != state.PointOf(recorded):
+		return offPin(l)
 	case l.Recorded != nil && state.PointOf(*l.Recorded) != state.PointOf(recorded):
 		return twoFinalHeads(l, *l.Recorded, recorded)
 	case own.Size < recorded.Size && l.Final == nil, state.PointOf(own) == state.PointOf(recorded):

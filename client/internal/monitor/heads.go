@@ -46,7 +46,7 @@ func (r *Round) askPassingLink(head kt.SignedRoot) {
 // Contradicts reports a signed head that no proof could reconcile with the device's.
 func Contradicts(l *state.Log, head kt.SignedRoot) error {
 	if l.Final != nil && head.Size > l.Final.Size {
-		return ranOn(l)
+		return ranOn(l, head)
 	}
 	return Forked(l, fork.TwoHeads(l.Head(), head))
 }
@@ -125,12 +125,8 @@ func (q *deposition) verify(r *Round, reply *api.Reply) (*kt.View, error) {
 
 func (q *deposition) apply(*state.State, *state.Log) { *q.into = q.response }
 
-// NoteComparison records that the view is what a stranger is shown up to some size, or why that is not known. An
-// alarm is stored with its evidence, since the log may never show the other branch again.
-func NoteComparison(s *state.State, l *state.Log, size kt.Size, failure error, alarm *Alarm) {
+// NoteComparison records that the view is what a stranger is shown up to some size, or why that is not known.
+func NoteComparison(s *state.State, l *state.Log, size kt.Size, failure error) {
 	l.Compared, l.Cache.Uncompared = max(l.Compared, size), failure
 	s.TouchLog(l)
-	if alarm != nil && firstAlarm(s, func(n *state.Notice) bool { return n.Log == l.Name && n.Lie == alarm.Lie }) == nil {
-		s.Notify(state.Notice{Log: l.Name, Lie: alarm.Lie, Evidence: alarm.Evidence})
-	}
 }

@@ -13,11 +13,17 @@ type Pass struct {
 	survey   *Round            // the last that began by asking for the seal
 	owners   map[string]*Owner // by label
 	contacts contacts
+	queued   bool
+	last     *Round // the latest that was planned
+	answered bool   // some round has committed since a label was last set aside
 }
+
+// mostAside bounds the contacts that one pass goes on without, since each costs several round trips.
+const mostAside = 16
 
 // NewPass returns one that checks every contact or, in parts, those that a paused pass has left.
 func NewPass(inParts bool) *Pass {
-	return &Pass{owners: map[string]*Owner{}, contacts: contacts{inParts: inParts}}
+	return &Pass{owners: map[string]*Owner{}, contacts: contacts{inParts: inParts, aside: map[string]bool{}, watched: map[string]bool{}}}
 }
 
 // EndPass makes the next pass in parts check every contact of a log again.
@@ -28,14 +34,54 @@ func EndPass(s *state.State, l *state.Log) {
 	}
 }
 
+// Due returns, in no order, the contacts for the next Queue. In a running log that is those which are due as the pass
+// begins, and no more, since lookups can bring new ones for ever. A sealed log's must all be seen to.
+func (p *Pass) Due(s *state.State, l *state.Log) (labels []string) {
+	if p.contacts.pass == 0 {
+		p.contacts.begin(l)
+	} else if l.Final == nil || l.History != state.Open {
+		return nil
+	}
+	for label, known := range l.Contacts {
+		if search, watch := p.contacts.due(s, l, label, known); search || watch {
+			labels = append(labels, label)
+		}
+	}
+	return labels
+}
+
+// Queue takes what Due returned, and reports whether there is anything to Plan. It needs no lock, and may be slow.
+func (p *Pass) Queue(labels []string) bool {
+	slices.Sort(labels)
+	first := !p.queued
+	p.contacts.queue, p.queued = labels, true
+	return first || len(labels) > 0
+}
+
+// LastOwner returns the label whose token the last round needed, or nil, and whether the log has been answering.
+func (p *Pass) LastOwner() (label []byte, answered bool) {
+	if p.last == nil {
+		return nil, false
+	}
+	return p.last.Owner, p.answered || p.last.committed()
+}
+
+// SetAside leaves a label out of the rest of the pass, with its duties undone. It reports whether that is worth going on for.
+func (p *Pass) SetAside(s *state.State, label []byte) bool {
+	aside := p.contacts.aside
+	if aside[string(label)] || s.Accounts[string(label)] == nil && len(aside) >= len(s.Accounts)+mostAside {
+		return false
+	}
+	aside[string(label)], p.answered, p.last = true, false, nil
+	return true
+}
+
 // Plan is the pass's Task.
 func (p *Pass) Plan(r *Round) error {
 	if r.Log.History != state.Open {
 		return nil
 	}
-	if p.contacts.pass == 0 {
-		p.contacts.begin(r.Log)
-	}
+	p.answered, p.last = p.answered || p.last.committed(), r
 	if !p.survey.committed() {
 		p.survey = r
 		r.askSeal()
@@ -45,7 +91,7 @@ func (p *Pass) Plan(r *Round) error {
 	sealFirst := asks[*sealSearch](r) && r.Basis.View != nil && r.age() > 2*r.Log.Config.Window
 	r.Crossing = asks[*sealSearch](r) && !sealFirst
 	for _, label := range monitoredLabels(r.State, r.Log) {
-		if sealFirst && r.State.Accounts[label] != nil { // an ownership can begin meanwhile
+		if p.contacts.aside[label] || sealFirst && r.State.Accounts[label] != nil { // an ownership can begin meanwhile
 			continue
 		}
 		if p.owners[label] == nil {
@@ -72,16 +118,18 @@ func monitoredLabels(s *state.State, l *state.Log) []string {
 	return slices.Compact(labels)
 }
 
-// Left counts the checks of contacts, and the user's own labels, that the pass has yet to see to.
+// Left counts the contacts, and the user's own labels, that the pass has yet to see to.
 func (p *Pass) Left(s *state.State, l *state.Log) (contacts, owned int) {
-	searches, watches := p.contacts.due(s, l)
 	for label, o := range p.owners {
 		if a := s.Accounts[label]; a != nil && !a.Reserved() && a.Track(l.Index) != nil && !o.monitored {
 			owned++
 		}
 	}
-	return len(searches) + len(watches), owned
+	return len(p.contacts.queue), owned
 }
+
+// Advanced reports whether this call has checked some contact.
+func (p *Pass) Advanced() bool { return p.contacts.advanced }
 
 // Rechecked reports whether this call has checked a contact that an earlier pass had. A pass has only so many of
 // those, while lookups can bring new ones for ever.
@@ -95,7 +143,7 @@ func (p *Pass) Outcome(s *state.State, log int) (owned []Sighting, sendsOn bool)
 		if a := s.Accounts[label]; a != nil && !a.Reserved() && a.Track(log+1) != nil {
 			sendsOn = true
 		}
-		if current, ok := p.owners[label].Current(s, log); ok {
+		if current, ok := p.owners[label].Current(s, log); ok && !p.contacts.aside[label] {
 			owned = append(owned, current)
 		}
 	}

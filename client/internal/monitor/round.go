@@ -227,7 +227,7 @@ func (r *Round) Commit(ancestor *kt.View) (done bool, err error) {
 			return false, nil
 		}
 		if l.Final != nil && r.View.Size() > l.Final.Size {
-			return false, ranOn(l)
+			return false, ranOn(l, r.View.Head())
 		}
 	}
 	if r.history == state.Open && l.History != state.Open { // nothing would see to the duties that its answers bring, so they are not used

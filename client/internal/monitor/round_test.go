@@ -99,6 +99,12 @@ func (d *device) work(log *kttest.Log, task monitor.Task) {
 	d.t.Fatal("the task does not end")
 }
 
+func (d *device) pass() monitor.Task {
+	pass := monitor.NewPass(false)
+	pass.Queue(pass.Due(&d.State, d.Logs[0]))
+	return pass.Plan
+}
+
 func lookUp(labels ...string) (queries []*monitor.Query, task monitor.Task) {
 	for _, label := range labels {
 		queries = append(queries, &monitor.Query{Label: []byte(label)})
@@ -124,11 +130,11 @@ func TestALookupLeavesADutyThatOnlyADistinguishedEntryEnds(t *testing.T) {
 		t.Fatalf("the lookup found %+v", queries[0])
 	}
 	watched := func() bool { return d.Logs[0].Contacts["alice"].Watch != nil }
-	if d.work(log, monitor.NewPass(false).Plan); !watched() {
+	if d.work(log, d.pass()); !watched() {
 		t.Fatal("the duty ended before the owner had to look")
 	}
 	log.Advance(20, window/10)
-	if d.work(log, monitor.NewPass(false).Plan); watched() {
+	if d.work(log, d.pass()); watched() {
 		t.Fatal("the duty outlived a distinguished entry")
 	}
 }
@@ -141,10 +147,10 @@ func TestAnOwnerIsToldOfEachVersionOnce(t *testing.T) {
 	set(log, "alice", "second")
 	set(log, "alice", "third")
 	// Two calls learn of the same versions side by side.
-	one, other := d.checked(log, monitor.NewPass(false).Plan), d.checked(log, monitor.NewPass(false).Plan)
+	one, other := d.checked(log, d.pass()), d.checked(log, d.pass())
 	d.commit(one)
 	d.commit(other)
-	d.work(log, monitor.NewPass(false).Plan)
+	d.work(log, d.pass())
 	var news []string
 	for _, n := range d.Notices {
 		news = append(news, string(n.Value))
@@ -158,7 +164,7 @@ func TestAnAbandonedRoundChangesNothingAndIsAskedAgain(t *testing.T) {
 	log := newLog()
 	set(log, "alice", "a")
 	for name, task := range map[string]monitor.Task{
-		"lookup": second(lookUp("alice")), "survey": monitor.Survey(), "pass": monitor.NewPass(false).Plan,
+		"lookup": second(lookUp("alice")), "survey": monitor.Survey(), "pass": newDevice(t, log).pass(),
 		"owner": monitor.CatchUp([]byte("alice"), true).Plan,
 	} {
 		d := newDevice(t, log)

@@ -153,10 +153,12 @@ type sealed struct {
 
 func (f sealed) admit(s *state.State, l *state.Log) error {
 	switch end := state.PointOf(*f.final); {
-	case l.View.Size() > end.Size || l.Final != nil && state.PointOf(*l.Final) != end:
-		return ranOn(l)
+	case l.Head().Size > end.Size:
+		return ranOn(l, l.Head())
+	case l.Final != nil && state.PointOf(*l.Final) != end:
+		return ranOn(l, *f.final)
 	case l.Pin.Size > 0 && l.Pin != end:
-		return lied(l, state.LieFinalHead, nil, "its final head is not the one that the app ships")
+		return offPin(l)
 	case l.Recorded != nil && state.PointOf(*l.Recorded) != end:
 		return twoFinalHeads(l, *f.final, *l.Recorded)
 	case len(s.Logs) > l.Index+1:

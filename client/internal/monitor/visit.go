@@ -120,10 +120,10 @@ func (v *visit) versionsOp() api.Op {
 
 // needsPosition reports whether the device must learn which entry added the next version, and not only
 // an upper bound. A copy has to be there by the size that its tombstone or a notice names, and before the
-// record of the final head.
+// record of the final head. The tombstone may be read only later, if its log has retired and comes back.
 func (v *visit) needsPosition() bool {
 	topic, _ := chain.ParseLabel(v.Label)
-	return v.here().Copy == state.CopyDue || v.recoveredBy > 0 || topic == chain.TopicFinal && v.here().Versions() == 0
+	return v.promised() || v.recoveredBy > 0 || v.here().Versions() == 0 && (topic == chain.TopicFinal || v.skippedBefore() != nil)
 }
 
 // pastDistinguished reports whether an owner has verified an entry that only closing distinguishes.
@@ -144,7 +144,9 @@ func (v *visit) review() error {
 	}
 	// One round could be a race between a refusal and a newer head. The next asks at that head.
 	if v.stalls == 2 {
-		return lied(v.r.Log, state.LieHiddenVersion, v.Label, "it has an entry that it will not explain to the owner")
+		alarm := lied(v.r.Log, state.LieHiddenVersion, v.Label, "it has an entry that it will not explain to the owner")
+		alarm.Unproven = true // a refusal bears no signature
+		return alarm
 	}
 	if err := v.conclude(t); err != nil {
 		return err

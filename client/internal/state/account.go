@@ -37,6 +37,10 @@ type Track struct {
 	Arrival chain.Tombstone
 	// Copy says what version 0 has to be, until it is seen.
 	Copy CopyRule
+	// Copied is the value that version 0 was to be a copy of, if the log was skipped before that was read.
+	Copied update.Content
+	// NextCopyAt is the size at which the next log added version 0, if the device read that before this log's tombstone.
+	NextCopyAt kt.Size
 	// Unproven is the size of the log at the latest distinguished entry that claims to add versions, or zero.
 	// They are only claims until owner monitoring gets there.
 	Unproven kt.Size
@@ -109,7 +113,8 @@ func (a *Account) Leave(tombstone chain.Tombstone, rule CopyRule) {
 // After a seal that stands, every copy has been made.
 func (a *Account) TakeAbsence() (owed bool) {
 	t := a.Home()
-	owed = t.Copy == CopyDue || t.Copy == CopyPossible && a.Last.Kind == update.Value
+	owed = t.Copy == CopyDue || t.Copy == CopyPossible && a.Last.Kind == update.Value ||
+		t.Arrival.CopiedBy > 0 && a.Last.Kind != update.Absent // a new device knows no value, but it has the tombstone's word
 	t.Copy, a.Last = CopyNone, update.Content{Kind: update.Absent}
 	return owed
 }
@@ -162,6 +167,15 @@ func (s *State) past(a *Account, l *Log) *Account {
 	a.Writes.Pass(log)
 	if !a.LivesIn(log) {
 		return a
+	}
+	read := update.Place{Log: log, Versions: a.Home().Versions()}
+	if a.Home().Copy != CopyNone {
+		if a.Home().Copied = a.Last; a.Last.Kind != update.Absent {
+			read.Versions = 1 // the copy
+		}
+	}
+	if missed, ok := a.Writes.Missed(read); ok {
+		s.Notify(Notice{Log: l.Name, Label: a.Label, Version: missed.Number(), Caveat: CaveatUnread})
 	}
 	if unread, ok := a.Writes.Unread(log); ok {
 		switch a.Last = unread.Content; {

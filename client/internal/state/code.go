@@ -1,6 +1,8 @@
 package state
 
 import (
+	"cmp"
+
 	"keyferry.example/keyferry/internal/platform/wire"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
@@ -58,6 +60,18 @@ func (l *logRecord) codeLater(c *wire.Codec) {
 		wire.Uint(c, &l.LatestPass)
 		wire.Uint(c, &l.PausedPass)
 	}
+	if ends(c) {
+		return
+	}
+	audited, stranger := l.Audited, *cmp.Or(l.Stranger, new(Stranger))
+	c.Bool(&audited)
+	wire.String(c, &stranger.Op)
+	c.Bytes(&stranger.Response)
+	if c.Reading() {
+		if l.WasAudited = audited; stranger.Op != "" {
+			l.Stranger = &stranger
+		}
+	}
 }
 
 // Code implements wire.Message. It leaves out the last fields while they are zero.
@@ -84,6 +98,15 @@ func (a *Account) Code(c *wire.Codec) {
 		wire.Uint(c, &t.Start.Value)
 	})
 	a.Writes.Code(c)
+	if ends(c) {
+		return
+	}
+	for i := range a.Tracks {
+		t := &a.Tracks[i]
+		wire.Uint(c, &t.Copied.Kind)
+		c.Fixed(t.Copied.Digest[:])
+		wire.Uint(c, &t.NextCopyAt)
+	}
 }
 
 func (a *Account) codeOwnership(c *wire.Codec, codeTrack func(*Track, *wire.Codec)) {
@@ -114,8 +137,11 @@ func (n *Notice) Code(c *wire.Codec) {
 	if !ends(c) {
 		wire.String(c, &n.Caveat)
 	}
-	if n.Lie == LieFork {
+	if n.Lie == LieFork || !ends(c) {
 		c.Bytes(&n.Evidence)
+	}
+	if !ends(c) {
+		wire.String(c, &n.Detail)
 	}
 }
 

@@ -1,9 +1,11 @@
 package state
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
+	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
 )
@@ -43,10 +45,20 @@ type Progress struct {
 
 	// Compared is the size up to which the view is known to be what a stranger is shown.
 	Compared kt.Size
+	// Stranger is an answer to an anonymous request whose head has yet to be linked to the view, or nil.
+	Stranger *Stranger
+	// WasAudited is Identity.Audited as it was when the record was stored. It outlasts the log's configuration.
+	WasAudited bool
 	// A pass is one check of all the contacts, by one call to Monitor or several to MonitorWithin. LatestPass
 	// is the last to have checked any, and PausedPass the one that MonitorWithin has yet to finish, or zero.
 	LatestPass, PausedPass uint64
 	Judged                 Judged
+}
+
+// Stranger is a verified response to a client with no view.
+type Stranger struct {
+	Op       api.Op
+	Response []byte
 }
 
 // History says how much of a log's history a device has checked.
@@ -131,7 +143,16 @@ func (l *Log) Used() bool { return l.View != nil || l.Lived }
 func (l *Log) Stands() bool { return l.Final != nil && l.Recorded != nil }
 
 // Unconfirmed reports a seal that other phones may never have had cause to notice.
-func (l *Log) Unconfirmed() bool { return l.Final != nil && !l.Announced && l.Pin.Size == 0 }
+func (l *Log) Unconfirmed() bool { return l.Final != nil && !l.Announced && l.Pin != PointOf(*l.Final) }
+
+// OffPin is the detail of the alarm for a log that defies its pin.
+const OffPin = "its final head is not the one that the app ships"
+
+// Defies reports whether the device holds another end to the log than a pin, or a head past it.
+func (l *Log) Defies(pin Point) bool {
+	other := func(head *kt.SignedRoot) bool { return head != nil && PointOf(*head) != pin }
+	return pin.Size > 0 && (other(l.Final) || other(l.Recorded) || l.View.Size() >= pin.Size && other(new(l.View.Head())))
+}
 
 // ExpectedFinal returns the size at which the app or a later log says that this log ends, or zero.
 func (l *Log) ExpectedFinal() kt.Size {
@@ -154,7 +175,9 @@ func (l *Log) ToCompare() kt.Size {
 
 // OwesComparison reports whether the view has a head that has yet to be compared. Closing the log does not
 // end that duty. An audited log has none, since its auditor signs only one branch.
-func (l *Log) OwesComparison() bool { return !l.Audited && l.View != nil && l.Compared < l.ToCompare() }
+func (l *Log) OwesComparison() bool {
+	return !l.Audited && l.View != nil && (l.Compared < l.ToCompare() || l.Stranger != nil)
+}
 
 // Unfinished reports whether the device has yet to finish with some user's label in a log.
 func (s *State) Unfinished(l *Log) bool {
@@ -164,4 +187,14 @@ func (s *State) Unfinished(l *Log) bool {
 		}
 	}
 	return s.AnyAccount(func(a *Account) bool { return !a.Reserved() && a.Track(l.Index) != nil })
+}
+
+// VerifyHeads checks the signature of each head that the device holds. A damaged one would have it accuse an honest log.
+func (s *State) VerifyHeads() error {
+	for _, l := range s.Logs {
+		if l.View != nil && l.Config.VerifyHead(l.View.Head()) != nil || l.Final != nil && l.Config.VerifyHead(*l.Final) != nil {
+			return fmt.Errorf("the head of log %d is damaged", l.Index)
+		}
+	}
+	return nil
 }

@@ -124,9 +124,11 @@ func (s *State) rebase() error {
 			"directory, ship the first log's configuration and a pin instead")
 	}
 	for _, l := range s.Logs[:start.Index] {
-		// The first of them has no configuration any more, so the app's has to say whether comparisons are owed at all.
-		uncompared := l.Final != nil && !l.Retired && l.Compared < l.View.Size() && !l.Audited && !s.Trust.First.Audited
-		if uncompared || s.Unfinished(l) {
+		if l.Defies(s.Trust.Pins[l.ID]) {
+			s.Notify(Notice{Log: l.Name, Lie: LieFinalHead, Detail: OffPin})
+		}
+		uncompared := !l.Retired && !l.WasAudited && (l.Compared < l.View.Size() || l.Stranger != nil)
+		if l.View != nil && l.History == Open || uncompared || s.Unfinished(l) {
 			s.Notify(Notice{Log: l.Name, Caveat: CaveatSkipped})
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"keyferry.example/keyferry/kt"
+	"keyferry.example/keyferry/kt/chain"
 )
 
 // State is one device's.
@@ -76,6 +77,12 @@ type Notice struct {
 	Lie      Lie
 	Caveat   Caveat
 	Evidence []byte
+	Detail   string // of an alarm; it may be empty
+}
+
+// OfLog reports whether the notice is an alarm about a whole log, and about no user's label.
+func (n *Notice) OfLog() bool {
+	return n.Lie == LieFork || n.Lie == LieFinalHead || n.Lie == LieSuccessor || n.Lie != "" && (len(n.Label) == 0 || chain.IsReserved(n.Label))
 }
 
 // Lie names a way in which a log can misbehave.
@@ -95,9 +102,6 @@ const (
 	LieMalformed      Lie = "a malformed value or record"
 )
 
-// OfLog reports whether a notice of this lie is about a log's heads, and so has no label.
-func (l Lie) OfLog() bool { return l == LieFork || l == LieFinalHead }
-
 // Caveat names something that a device has had to take on the operator's word.
 type Caveat string
 
@@ -107,6 +111,7 @@ const (
 	CaveatReceipt   Caveat = "the log is gone without a retirement receipt"
 	CaveatOrder     Caveat = "the log runs on although the next one is sealed"
 	CaveatSkipped   Caveat = "the app left the log before this device had checked it"
+	CaveatUnread    Caveat = "versions that this device did not write can no longer be read"
 	CaveatRecovered Caveat = "the directory was recovered into this log"
 	CaveatStolen    Caveat = "the directory was recovered into this log, because a signing key was stolen"
 	CaveatLost      Caveat = "entries that this device had seen were lost"

@@ -144,6 +144,9 @@ func (c *Call) towards(s *State, tip Sight) (next Sight, unseen bool) {
 
 // suspects reports whether a tombstone led to a log that does not begin with the value before it.
 func (s *State) suspects(v Version) bool {
+	if v.Kind == Absent && s.Arrival.CopiedBy > 0 && s.lacks(v) { // which even a new device can tell
+		return true
+	}
 	promised := s.Latest.Kind == Value || s.Latest.Kind == Absent && s.Arrival.CopiedBy > 0
 	return s.Arrival != chain.Tombstone{} && s.Latest.Versions == 0 && v.Versions <= 1 && s.Joined.Set &&
 		promised && v.differs(s.Latest.Content) && v.Kind != Erased

@@ -21,7 +21,7 @@ const (
 	AfterTombstone                // a search showed a tombstone before it
 )
 
-// owe notes a version that a search has shown. Of a run of other devices' versions it keeps the last.
+// owe notes a version that monitoring is to meet. Of a run of other devices' versions it keeps the last.
 func (s *State) owe(duty Duty) {
 	kept := s.Duties
 	if n := len(kept); n > 0 && duty.Author == Another && kept[n-1].Author == Another && kept[n-1].Log == duty.Log && duty.Kind != Tombstone {
@@ -112,4 +112,24 @@ func (s *State) Unread(log int) (Duty, bool) {
 		}
 	}
 	return Duty{}, false
+}
+
+// Missed returns the first of other devices' versions that updates have gone past in a log, and that monitoring, which
+// has read up to some place, can now never report. It leaves out the last if that is the one to be copied, since its copy is news.
+func (s *State) Missed(read Place) (Place, bool) {
+	if !s.Joined.Set {
+		return Place{}, false
+	}
+	next := later(read, s.Joined.Value).Next()
+	last, _ := s.Unread(read.Log)
+	for _, d := range s.Duties {
+		switch {
+		case d.Log != read.Log || d.Size == 0 || next.After(d.Place):
+		case d.After(next), d.Author == Another && d.Kind != Tombstone && d != last:
+			return next, true
+		default:
+			next = d.Next()
+		}
+	}
+	return Place{}, false
 }

@@ -55,7 +55,7 @@ type Duty struct {
 	Version
 	Author     Author
 	Commitment kt.Hash
-	// Size is that of a head that held it. It is zero for a value that an earlier release sent with no answer.
+	// Size is that of a head that held it. It is zero for a value that was sent with no answer.
 	Size kt.Size
 }
 
@@ -158,6 +158,9 @@ func (s *State) Pass(log int) {
 	}
 	if !s.Unseen.Set {
 		s.Unseen = kt.Some(s.Latest.Place)
+	}
+	for _, digest := range s.Sent { // so that it knows its own, should that log come back
+		s.owe(Duty{Version: Version{s.Latest.Next(), Content{Value, digest}}, Author: ThisDevice})
 	}
 	s.Latest.Place, s.Arrival = Place{Log: log + 1}, chain.Tombstone{}
 }

@@ -25,7 +25,7 @@ var ClientBugs = []ClientBug{
 		{"client/internal/state/log.go", "&& !l.Announced &&", "&& false &&"},
 	}}, unnoticed},
 	{Bug{"remembered-tombstone", []Edit{
-		{"client/internal/monitor/contacts.go", "followed := known.Moved() &&", "followed := false &&"},
+		{"client/internal/monitor/contacts.go", "search = a == nil || !a.ByTombstone(l.Index+1)", "_ = a"},
 	}}, unnoticed},
 	{Bug{"waived-freshness", []Edit{
 		{"client/internal/state/trust.go", "Within(first.MaxAhead, first.MaxBehind)", "Within(first.MaxAhead, config.MaxBehind)"},
@@ -34,7 +34,7 @@ var ClientBugs = []ClientBug{
 		{"client/internal/monitor/close.go", "if !recorded {", "if false {"},
 	}}, unnoticed},
 	{Bug{"archive-ends-monitoring", []Edit{
-		{"client/monitor.go", "ranOn := m.revive(ctx)", "var ranOn error"},
+		{"client/monitor.go", "\tm.revive(ctx)\n", ""},
 	}}, unnoticed},
 	{Bug{"healed-fork", []Edit{
 		{"client/internal/monitor/final.go", "!last.whole() &&", "!last.whole() && r.Log.Index <= log+1 &&"},
