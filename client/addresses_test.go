@@ -10,9 +10,11 @@ import (
 	"testing"
 	"time"
 
+	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client"
 	"keyferry.example/keyferry/internal/platform/wire/addresses"
 	"keyferry.example/keyferry/kt"
+	"keyferry.example/keyferry/kt/kttest"
 )
 
 var addressKey = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
@@ -150,5 +152,38 @@ func TestOnlyTheDirectoryRedirectsPhones(t *testing.T) {
 				}
 			})
 		})
+	}
+}
+
+// strangerAt has another log, of some size, answer at the first log's addresses.
+func strangerAt(d *directory, size int) network {
+	other := &directory{t: d.t, logs: []*testLog{{Log: kttest.New(kt.Ed25519, 9, window)}}}
+	other.logs[0].Advance(size, time.Second)
+	return func(url string, request *api.Request, deliver func() (*api.Reply, error)) (*api.Reply, error) {
+		if slices.Contains(urls(0), url) {
+			return other.RoundTrip(ctx, url, request)
+		}
+		return deliver()
+	}
+}
+
+func TestPhoneLooksFurtherIfAnotherLogHasTheAddress(t *testing.T) {
+	leavings := map[string]func(*directory) (home int){
+		"the log has moved house": func(d *directory) int { d.relocate(addressKey, 5, 0, "0/balancer"); return 0 },
+		"the log has retired":     func(d *directory) int { d.migrate(); d.retire(0); return 1 },
+	}
+	for name, leave := range leavings {
+		for other, size := range map[string]int{"shorter": 2, "longer": 200} {
+			t.Run(name+", and the other is "+other, func(t *testing.T) {
+				run(t, func(t *testing.T, d *directory) {
+					d.set("alice", "keys")
+					p := d.phone(listing)
+					p.expect("alice", "keys", 0)
+					home := leave(d)
+					p.network = strangerAt(d, size)
+					p.expect("alice", "keys", home)
+				})
+			})
+		}
 	}
 }

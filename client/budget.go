@@ -42,6 +42,7 @@ type Progress struct {
 // after any other failure. Each call checks the device's own labels afresh, and then the contacts that are left.
 func (c *Client) MonitorWithin(ctx context.Context, budget Budget) (Report, error) {
 	m := &meter{Budget: budget, before: read(c.d, monitor.OwnersMark), finished: map[int]bool{}}
+	m.hurried = budget.Time != 0 && read(c.d, func(s *state.State) bool { return s.Logs[0].OutOfTime })
 	limited, stop := context.WithCancelCause(context.WithValue(ctx, meterKey{}, m))
 	defer stop(nil)
 	if budget.Time != 0 {
@@ -56,6 +57,10 @@ func (c *Client) MonitorWithin(ctx context.Context, budget Budget) (Report, erro
 	// But a call that has got on with the pass keeps it, since the next may finish with the time that this frees.
 	failed := !m.paused && (limited.Err() == nil || !m.rechecked)
 	c.d.edit(func(s *state.State) {
+		if first, late := s.Logs[0], errors.Is(context.Cause(limited), ErrPaused); first.OutOfTime != late && (late || err == nil) {
+			first.OutOfTime = late
+			s.TouchLog(first)
+		}
 		for _, l := range s.Logs {
 			if err == nil || failed && m.finished[l.Index] {
 				monitor.EndPass(s, l)
@@ -70,6 +75,9 @@ func (c *Client) MonitorWithin(ctx context.Context, budget Budget) (Report, erro
 type meter struct {
 	Budget
 	before uint64 // monitor.OwnersMark at the start
+	// hurried says that the last call ran out of time. This one then asks everything as early as it can, at the cost of
+	// doing some of it twice, so that it finishes if its time holds one round trip for each label that the device owns.
+	hurried bool
 
 	mu        sync.Mutex
 	progress  Progress
@@ -86,6 +94,18 @@ type meterKey struct{}
 func meterOf(ctx context.Context) *meter {
 	m, _ := ctx.Value(meterKey{}).(*meter)
 	return m
+}
+
+func (m *meter) hurries() bool { return m != nil && m.hurried }
+
+func (m *meter) pace() monitor.Pace {
+	switch {
+	case m == nil:
+		return monitor.Whole
+	case m.hurried:
+		return monitor.Hurried
+	}
+	return monitor.InParts
 }
 
 // announce must be called without the device's lock, since the app may call the client.

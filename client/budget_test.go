@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -368,6 +369,36 @@ func TestWaitingForTheFinalRecordDoesNotUseUpABudget(t *testing.T) {
 		_, err := p.MonitorWithin(ctx, client.Budget{Time: 20 * time.Second})
 		if errors.Is(err, client.ErrPaused) || !api.Is(err, api.Unfinished) {
 			t.Fatalf("it ended with %v", err)
+		}
+	})
+}
+
+// Each call must check the device's own label in both logs, and a page of contacts.
+func TestABudgetOfOneRoundTripFinishesInAMove(t *testing.T) {
+	const trip = 100 * time.Millisecond
+	run(t, func(t *testing.T, d *directory) {
+		p := phoneWithContacts(d)
+		d.declare()
+		for i := range manyContacts {
+			d.move(contactLabel(i))
+		}
+		d.move("alice")
+		p.monitor()
+		p.syncContacts()
+		asked := p.countAsked(0, api.OpSearch)
+		counting := p.network
+		var mu sync.Mutex
+		p.network = func(url string, request *api.Request, deliver func() (*api.Reply, error)) (*api.Reply, error) {
+			time.Sleep(trip)
+			mu.Lock()
+			defer mu.Unlock()
+			return counting(url, request, deliver)
+		}
+		p.monitorInParts(client.Budget{Time: trip + trip/2})
+		mu.Lock()
+		defer mu.Unlock()
+		if len(asked) != manyContacts {
+			t.Errorf("it finished after %d contacts", len(asked))
 		}
 	})
 }

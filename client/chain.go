@@ -50,7 +50,7 @@ func (d *device) arrive(ctx context.Context, log int, byTombstone bool) error {
 	switch before, ok := d.snapshot(log - 1); {
 	case !ok:
 		return nil
-	case !byTombstone && !before.Stands():
+	case !byTombstone && before.Final != nil && !before.Stands(): // with no seal it was a tombstone, which release 0.3.0 may not have kept
 		return d.requireRecord(ctx, log-1)
 	}
 	return d.successor(ctx, log-1)

@@ -51,7 +51,7 @@ func (d *device) refutes(l *state.Log, head kt.SignedRoot, reply *api.Reply) err
 // then goes on without the log.
 func (d *device) consultArchive(ctx context.Context, log int, cause error) error {
 	refused, ok := errors.AsType[*RefusedError](cause)
-	silent := ok && refused.Log.Index == log && api.Is(refused.Err, api.Unavailable)
+	silent := ok && refused.Log.Index == log && fetch.Unheard(refused.Err)
 	if d.options.Archive == nil || errors.Is(cause, errRetired) || !silent && !api.Is(cause, api.Retired) {
 		return cause
 	}

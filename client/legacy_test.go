@@ -106,3 +106,22 @@ func TestAnAbsenceThatAnEarlierClientLeftUnjudged(t *testing.T) {
 		})
 	})
 }
+
+// The state is release 0.3.0's, from a device that was far behind and wrote in the new log without having read the tombstone.
+func TestADeviceThatIsUpgradedInAMoveCanUpdate(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		d.set("alice", "first")
+		missed := flood(d, 100)
+		d.declare()
+		d.move("alice")
+		d.set("alice", "revoked")
+		state, err := os.ReadFile("testdata/state-2-leap-in-a-move")
+		check(t, err)
+		restored, err := d.phone().Restore(state)
+		check(t, err)
+		p := &phone{Client: restored, t: t}
+		p.update("alice", "before monitoring")
+		p.monitor(missed...)
+		p.update("alice", "after it")
+	})
+}

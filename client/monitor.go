@@ -80,14 +80,17 @@ func (m *monitoring) revive(ctx context.Context) {
 }
 
 // checkLogs checks a log and those after it. One that fails or is slow must not keep the device from watching the
-// others. They are checked after it in any case, since it may send labels on to them.
+// others. They are checked after it as well, since it may send labels on to them. A hurried call does that only if it has.
 func (m *monitoring) checkLogs(ctx context.Context, first int) (err error) {
 	var comparisons []*comparison
 	for log := first; log < m.d.logs() && ctx.Err() == nil; log++ {
 		comparisons = append(comparisons, startComparison(ctx, m.d, log))
 		var own, meanwhile error
-		fetch.Overtake(ctx, m.d.options.Runtime, func() { own = m.checkLog(ctx, log) }, func() { meanwhile = m.checkLogs(ctx, log+1) })
-		err = worse(err, worse(own, meanwhile))
+		hurried, before := meterOf(ctx).hurries(), read(m.d, monitor.MovesMark)
+		fetch.Overtake(ctx, m.d.options.Runtime, hurried, func() { own = m.checkLog(ctx, log) }, func() { meanwhile = m.checkLogs(ctx, log+1) })
+		if err = worse(err, worse(own, meanwhile)); hurried && read(m.d, monitor.MovesMark) == before {
+			break
+		}
 	}
 	for _, comparison := range comparisons { // last, or waiting for one could use up a later log's time
 		err = worse(comparison.finish(ctx), err)
@@ -99,7 +102,7 @@ func (m *monitoring) checkLog(ctx context.Context, log int) error {
 	if l, _ := m.d.snapshot(log); l.History != state.Open {
 		return nil
 	}
-	pass := monitor.NewPass(meterOf(ctx) != nil)
+	pass := monitor.NewPass(meterOf(ctx).pace())
 	for pass.Queue(read(m.d, func(s *state.State) []string { return pass.Due(s, s.Logs[log]) })) {
 		if err := m.finishPass(ctx, log, pass); err != nil {
 			return err

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client/internal/clock"
 	"keyferry.example/keyferry/internal/platform/wire/addresses"
 )
@@ -77,7 +78,7 @@ func (n *Network) readAddresses(ctx context.Context, interval time.Duration) cha
 // watchAddresses has the list read in the background, if the delivery is in trouble or can afford it.
 func (d *Delivery) watchAddresses(ctx context.Context, refused bool) {
 	switch {
-	case d.silent() && (refused || d.now() >= d.silentAt):
+	case refused && d.last.Code == api.Unavailable, d.silent() && d.now() >= d.silentAt: // a replica often lags for a moment
 		d.readAddresses(ctx, addressesInTrouble)
 	case d.effort == CatchUp:
 		d.readAddresses(ctx, addressesRoutinely)

@@ -226,7 +226,12 @@ func (d *Delivery) noteProgress(p progress) {
 }
 
 // silent reports whether the last that was heard, if anything, may not have come from the log.
-func (d *Delivery) silent() bool { return d.last.Code == api.Unavailable }
+func (d *Delivery) silent() bool { return Unheard(d.last) }
+
+// Unheard reports whether a refusal is what a log that has left its address may seem to give. Another log may be there now.
+func Unheard(refusal error) bool {
+	return api.Is(refusal, api.Unavailable) || api.Is(refusal, api.Behind) || api.Is(refusal, api.Halted)
+}
 
 // anyBut reports whether the log has an address that is not excluded.
 func (d *Delivery) anyBut(excluded []string) bool {
@@ -304,7 +309,7 @@ func (d *Delivery) noteFrom(url string, refusal *api.Error) {
 // spurn has an address asked on a new connection after a refusal that another server behind it might not give.
 // A busy server is spared the handshake, and an update fails for want of a leader more than of a replica.
 func (d *Delivery) spurn(url string, refusal *api.Error) {
-	if d.effort != Update && (refusal.Code == api.Unavailable || refusal.Code == api.Behind || refusal.Code == api.Halted) {
+	if d.effort != Update && Unheard(refusal) {
 		d.spurned = append(d.spurned, url)
 	}
 }
@@ -359,8 +364,12 @@ func (d *Delivery) Retry(ctx context.Context, refusal *api.Error) error {
 	d.spurn(d.source, refusal)
 	d.note(refusal)
 	next := d.nextAttempt()
-	if d.tooLate(next) || d.silent() && d.archived.Load() {
-		return d.refused()
+	if d.watchAddresses(ctx, true); d.tooLate(next) || d.silent() && d.archived.Load() {
+		if d.archived.Load() || !d.readdressed(ctx) {
+			return d.refused()
+		}
+		d.Prolong()
+		next = d.now()
 	}
 	return clock.Pause(ctx, d.options.Runtime, nil, max(next-d.now(), 0))
 }

@@ -55,8 +55,8 @@ func Limit(ctx context.Context, r clock.Runtime) (context.Context, context.Cance
 
 // Overtake runs slow. If that takes half of the time that a limited call has left, it runs others beside it, and
 // waits for both. A reply that keeps arriving is not given up, since the link may be that slow, so this is what keeps
-// one log from taking the time of all.
-func Overtake(ctx context.Context, r clock.Runtime, slow, others func()) {
+// one log from taking the time of all. If hurried, it starts both at once.
+func Overtake(ctx context.Context, r clock.Runtime, hurried bool, slow, others func()) {
 	s := shareOf(ctx)
 	if s == nil {
 		slow()
@@ -65,7 +65,7 @@ func Overtake(ctx context.Context, r clock.Runtime, slow, others func()) {
 	ended, overtaken := make(chan struct{}), make(chan struct{})
 	r.Go(func() {
 		defer close(overtaken)
-		if r.Wait(ctx, ended, max(s.ends-r.Uptime(), 0)/2) != nil {
+		if hurried || r.Wait(ctx, ended, max(s.ends-r.Uptime(), 0)/2) != nil {
 			others()
 		}
 	})

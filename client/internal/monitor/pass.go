@@ -13,6 +13,7 @@ type Pass struct {
 	survey   *Round            // the last that began by asking for the seal
 	owners   map[string]*Owner // by label
 	contacts contacts
+	pace     Pace
 	queued   bool
 	last     *Round // the latest that was planned
 	answered bool   // some round has committed since a label was last set aside
@@ -21,9 +22,19 @@ type Pass struct {
 // mostAside bounds the contacts that one pass goes on without, since each costs several round trips.
 const mostAside = 16
 
-// NewPass returns one that checks every contact or, in parts, those that a paused pass has left.
-func NewPass(inParts bool) *Pass {
-	return &Pass{owners: map[string]*Owner{}, contacts: contacts{inParts: inParts, aside: map[string]bool{}, watched: map[string]bool{}}}
+// Pace is how a call goes about a pass.
+type Pace uint8
+
+// The paces.
+const (
+	Whole   Pace = iota // it checks every contact
+	InParts             // it checks those that a paused pass has left
+	Hurried             // the same, and from its first round on
+)
+
+// NewPass returns one that is ready for Due and Queue.
+func NewPass(pace Pace) *Pass {
+	return &Pass{pace: pace, owners: map[string]*Owner{}, contacts: contacts{inParts: pace != Whole, aside: map[string]bool{}, watched: map[string]bool{}}}
 }
 
 // EndPass makes the next pass in parts check every contact of a log again.
@@ -102,7 +113,7 @@ func (p *Pass) Plan(r *Round) error {
 		}
 	}
 	// Had the log been sealed meanwhile, monitoring contacts before knowing it would be done twice.
-	if p.survey != r || r.Basis.Closing {
+	if p.survey != r || r.Basis.Closing || p.pace == Hurried {
 		p.contacts.plan(r)
 	}
 	return nil
@@ -157,6 +168,21 @@ func OwnersMark(s *state.State) (sum uint64) {
 			if t.Owner != nil {
 				sum += t.Versions() + uint64(t.Owner.Verified().Value)
 			}
+		}
+	}
+	return sum
+}
+
+// MovesMark changes when the device learns of a log or a seal, or an owned label goes on to the next log.
+func MovesMark(s *state.State) (sum int) {
+	for _, l := range s.Logs {
+		if sum++; l.Final != nil {
+			sum++
+		}
+	}
+	for _, a := range s.Accounts {
+		if !a.Reserved() {
+			sum += a.Home().Log
 		}
 	}
 	return sum

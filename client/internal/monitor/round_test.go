@@ -100,7 +100,7 @@ func (d *device) work(log *kttest.Log, task monitor.Task) {
 }
 
 func (d *device) pass() monitor.Task {
-	pass := monitor.NewPass(false)
+	pass := monitor.NewPass(monitor.Whole)
 	pass.Queue(pass.Due(&d.State, d.Logs[0]))
 	return pass.Plan
 }

@@ -53,7 +53,9 @@ func (v *visit) apply(s *state.State, _ *state.Log) {
 	for _, n := range v.notices {
 		s.TellOwner(v.Account, n)
 	}
-	s.SetAccount(v.Account)
+	if !v.Same(v.base) { // or it would overtake a round in another log for nothing
+		s.SetAccount(v.Account)
+	}
 	v.task.progress = v.progress
 }
 

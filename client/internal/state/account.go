@@ -1,9 +1,11 @@
 package state
 
 import (
+	"bytes"
 	"slices"
 
 	"keyferry.example/keyferry/client/internal/update"
+	"keyferry.example/keyferry/internal/platform/wire"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
 )
@@ -78,6 +80,11 @@ func (a *Account) Clone() *Account {
 	copied := *a
 	copied.Tracks = slices.Clone(a.Tracks)
 	return &copied
+}
+
+// Same reports whether another account, which may be nil, would be stored as the same bytes.
+func (a *Account) Same(other *Account) bool {
+	return other != nil && bytes.Equal(wire.Append(nil, a), wire.Append(nil, other))
 }
 
 // Reserved reports whether the label is that of one of the logs' own records.

@@ -65,6 +65,7 @@ func (l *logRecord) codeLater(c *wire.Codec) {
 	}
 	audited, stranger := l.Audited, *cmp.Or(l.Stranger, new(Stranger))
 	c.Bool(&audited)
+	c.Bool(&l.OutOfTime)
 	wire.String(c, &stranger.Op)
 	c.Bytes(&stranger.Response)
 	if c.Reading() {

@@ -52,7 +52,9 @@ type Progress struct {
 	// A pass is one check of all the contacts, by one call to Monitor or several to MonitorWithin. LatestPass
 	// is the last to have checked any, and PausedPass the one that MonitorWithin has yet to finish, or zero.
 	LatestPass, PausedPass uint64
-	Judged                 Judged
+	// OutOfTime, of the first log, says that MonitorWithin has run out of time since it last finished.
+	OutOfTime bool
+	Judged    Judged
 }
 
 // Stranger is a verified response to a client with no view.
