@@ -333,7 +333,7 @@ func (b traceBranch) held(l *testLog) []tracedEntry {
 // resume adds the entry in which a removal takes effect. A log that has lost its seal runs on.
 func (b traceBranch) resume(l *testLog) {
 	if l.sealed && l.Count(chain.TopicSealed.Label(l.Config.Hash())) == 0 {
-		l.sealed, l.down, b.w.unsealed[slices.Index(b.logs, l)] = false, false, true
+		l.sealed, l.down = false, false
 	}
 	l.Commit(time.Second)
 }

@@ -147,9 +147,6 @@ func (w *traceWorld) carry(p *tracePhone, c *traceCall, url string, request *api
 		w.breaks("a call never ended")
 		c.cancel()
 	}
-	if _, met := p.metLate[log]; !met && w.eraOf(p) == w.era() {
-		p.metLate[log] = w.unsealed[log]
-	}
 	writes := slices.ContainsFunc(questionsOf(request), isWrite)
 	request, deliver := p.cross(d, url, request)
 	if deliver == nil {

@@ -44,7 +44,6 @@ type tracePhone struct {
 	busy *traceCall // a call that the network is holding up
 
 	budget     *client.Budget    // if it monitors only in short background tasks
-	metLate    map[int]bool      // for each log that it has asked, whether that had taken a seal back by then
 	reads      bool              // it has read the enrolment
 	seen       string            // by its latest lookup
 	seenNews   bool              // that was another value than before, and it has not monitored since
@@ -59,7 +58,7 @@ type tracePhone struct {
 func (w *traceWorld) addPhone(name string) *tracePhone {
 	p := &tracePhone{
 		name: name, traceLink: newTraceLink(), traceOwner: newTraceOwner(),
-		metLate: map[int]bool{}, trusted: map[kt.Hash]bool{}, warned: map[int]bool{}, unverified: map[int]time.Time{},
+		trusted: map[kt.Hash]bool{}, warned: map[int]bool{}, unverified: map[int]time.Time{},
 	}
 	shipped := *w.branches[0].logs[0].Config
 	p.phone = w.branches[0].phone(withRecoveryKey, func(o *client.Options) {

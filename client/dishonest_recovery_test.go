@@ -94,10 +94,6 @@ func (w *traceWorld) startEra(fresh *directory, r traceRecovery) {
 		p.left[w.era()], p.d, p.sideArchives, p.unrecognised = p.d, fresh, 0, false
 		clear(p.frozen)
 		clear(p.unverified)
-		clear(p.metLate)
-		if slices.ContainsFunc(p.Heads(), func(h client.Head) bool { return h.Size > 0 }) {
-			p.metLate[0] = false // the log takes over during its life
-		}
 		if w.honest && r.variant == plainRecovery && w.backup != nil && p.seenLate && p.seen != valueAt(fresh) && p.seen != absentValue && !p.owns {
 			p.revoked = p.seen
 		}
@@ -110,7 +106,6 @@ func (w *traceWorld) startEra(fresh *directory, r traceRecovery) {
 	}
 	w.branches, w.recoveries, w.backup, w.upsets = []*directory{fresh}, append(w.recoveries, r), nil, w.upsets+1
 	clear(w.receipted)
-	clear(w.unsealed)
 }
 
 // judgeAcrossRecovery is shown the answer to a lookup.

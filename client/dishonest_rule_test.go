@@ -32,7 +32,6 @@ type traceWorld struct {
 	now       time.Time
 	everyLog  map[*testLog]bool // that any branch has held
 	receipted map[int]bool      // the logs for which some branch has recorded a receipt
-	unsealed  map[int]bool      // those that have taken a seal back on some branch
 	hidden    map[*testLog]hiddenVersion
 	traceLedger
 	traceRecoveries
@@ -68,7 +67,7 @@ type acceptance struct {
 func newTraceWorld(start *directory, honest bool) *traceWorld {
 	w := &traceWorld{
 		honest: honest, branches: []*directory{start.fork()}, now: start.now(), known: []knownValue{{value: anyValue}},
-		everyLog: map[*testLog]bool{}, receipted: map[int]bool{}, unsealed: map[int]bool{}, hidden: map[*testLog]hiddenVersion{},
+		everyLog: map[*testLog]bool{}, receipted: map[int]bool{}, hidden: map[*testLog]hiddenVersion{},
 		traceLedger: traceLedger{authors: map[string][]*tracePhone{}, flooded: map[placedVersion]bool{}},
 	}
 	for _, name := range []string{"the owner", "the contact", "a new phone", "the tablet"} {
@@ -247,7 +246,7 @@ func (w *traceWorld) forkBetween(p, q *tracePhone) (forked, healed bool) {
 	ours, theirs := p.Logs(), q.Logs()
 	last := min(len(ours), len(theirs)) - 1
 	for i := range last + 1 {
-		if ours[i].Log == theirs[i].Log && (!w.consistent(ours[i].Head, theirs[i].Head) || p.missed(i, ours[i], theirs[i]) || q.missed(i, theirs[i], ours[i])) {
+		if ours[i].Log == theirs[i].Log && !w.consistent(ours[i].Head, theirs[i].Head) {
 			left := ours[i].History != client.HistoryOpen && theirs[i].History != client.HistoryOpen
 			if !left || !w.consistent(ours[last].Head, theirs[last].Head) {
 				return true, false
@@ -256,12 +255,6 @@ func (w *traceWorld) forkBetween(p, q *tracePhone) (forked, healed bool) {
 		}
 	}
 	return forked, healed
-}
-
-// missed reports whether a phone first met a log when that had already taken back the seal which
-// another phone holds. To such a phone the log could as well have shown a fork from before the move.
-func (p *tracePhone) missed(log int, own, other client.LogReport) bool {
-	return p.metLate[log] && other.Sealed && own.Size > other.Size
 }
 
 func (w *traceWorld) consistent(a, b client.Head) bool {

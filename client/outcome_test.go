@@ -351,3 +351,15 @@ func TestAnUpdateThatIsDisownedOnItsWayDoesNotDenyHavingSaved(t *testing.T) {
 		})
 	}
 }
+
+func TestANewDevicesReplaceConflictsWithTheSameValueInASealedLog(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		d.set("alice", "keys")
+		stale := d.phone().expect("alice", "keys", 0)
+		d.set("alice", "keys")
+		fresh := d.phone().expect("alice", "keys", 0)
+		d.migrate()
+		expectConflict(t, second(d.phone().Replace(ctx, stale, []byte("edited"))), "keys")
+		check(t, second(d.phone().Replace(ctx, fresh, []byte("edited"))))
+	})
+}

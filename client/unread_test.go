@@ -13,6 +13,7 @@ import (
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client"
 	"keyferry.example/keyferry/kt"
+	"keyferry.example/keyferry/kt/chain"
 )
 
 func TestANewDeviceDoesNotTakeAMissingCopyForNoAccount(t *testing.T) {
@@ -203,4 +204,25 @@ func TestADeviceKnowsItsOwnErasedVersionWhenItClosesALog(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Phones that were there have gone to the successor. This one would be left alone in the old log.
+func TestARecordThatWasTakenBackAlarmsAPhoneThatComesLater(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		d.declare()
+		d.announce()
+		d.logs[0].dropRecord(chain.TopicSuccessor, d)
+		d.sleep(40)
+		d.phone().alarmed(client.LieProof, client.LieHiddenVersion, client.LieRewritten)
+	})
+}
+
+func TestALogWithHundredsOfVersionsOfOneLabelIsClosed(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		p := d.phone()
+		p.update("alice", "mine")
+		missed := flood(d, 700)
+		d.migrate()
+		expectClosed(t, d, p.monitor(missed...))
+	})
 }

@@ -83,7 +83,7 @@ func (a *app) verifyCommand() *cobra.Command {
 same frozen list of cohorts, and every roster, statement and exception.
 
 Only the logs' configurations are trusted. They come from ` + deploy.PublicFile + `, the file that a messenger
-builds into its app. A receipt that does not verify gives exit code 4.`,
+builds into its app. A receipt that does not verify gives exit code 4, and a folder that lacks a proof 1.`,
 	}
 	cmd.Flags().StringVar(&a.dir, "dir", "", "the operator's `folder`; FOLDER then defaults to D/receipts/LOG")
 	log := cmd.Flags().String("log", "", "that LOG (default the one before the newest)")
@@ -124,9 +124,10 @@ func (a *app) verify(folder string, configs []*kt.Configuration) error {
 		return fmt.Errorf("%s: %w", folder, err)
 	}
 	j, text := describeReceipt(recorded.Receipt, folder)
-	if !recorded.ListProven {
-		j.ListUnproven = true
-		text += "Warning: this folder does not show that the list of cohorts never changed. Run \"keyferry receipt record\" again for one that does.\n"
+	if !recorded.ListProven { // anyone can put a folder in the first format, to hide a list that was swapped
+		j.Verified, j.ListUnproven = false, true
+		return cmp.Or(a.print(j, "%sAll that this folder holds is sound.", text), fmt.Errorf("%s does not show that the list of cohorts never "+
+			"changed, since it is in the format of release 0.2.0: have the operator run `keyferry receipt record` again", folder))
 	}
 	return a.print(j, "%sThe receipt verifies. It is recorded in log %x\nat size %d with root %x.", text, recorded.In, recorded.Head.Size, recorded.Head.Root)
 }

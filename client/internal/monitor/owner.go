@@ -165,9 +165,10 @@ func needsSearch(a *state.Account, t *state.Track) bool {
 // start returns where a new ownership begins. It reports false if that needs a newer view.
 func (o *Owner) start(r *Round, a *state.Account) (start kt.Optional[kt.Position], known bool) {
 	t, view := a.Track(r.Log.Index), r.Basis.View
-	livedBefore := slices.ContainsFunc(r.State.Logs[:t.Log], func(l *state.Log) bool { return l.Lived })
+	// A record that was taken back before the device came may have sent others on, so it is looked for from the first entry.
+	lived := slices.ContainsFunc(r.State.Logs[:t.Log+1], func(l *state.Log) bool { return l.Lived })
 	switch {
-	case t.Owner != nil, t.FromZero, a.Reserved() && livedBefore:
+	case t.Owner != nil, t.FromZero, a.Reserved() && lived:
 		return start, true
 	case t.Start.Set:
 		return t.Start, true

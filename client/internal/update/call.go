@@ -185,7 +185,24 @@ func (c *Call) decide(s *State) Step {
 	case overtaken:
 		return Step{Conflict, s.Latest.Place}
 	}
+	if step, ok := c.lookBack(s); ok {
+		return step
+	}
 	return Step{Send, s.Latest.Next()}
+}
+
+// lookBack is for a base from a log that the label had left when the device joined. Its value is the latest, but another
+// device may have written it again, so the call reads whether a tombstone follows it. If that log is gone, the value decides.
+func (c *Call) lookBack(s *State) (_ Step, ok bool) {
+	for at := c.base.Place; c.base.Kind == Value && at.Log >= 0 && at.Log < s.Joined.Value.Log; at = (Place{at.Log + 1, 1}) {
+		switch next, seen := c.sight(at.Next()); {
+		case !seen:
+			return Step{Read, at.Next()}, true
+		case next.Kind == Value, next.Kind == Erased:
+			return Step{Conflict, s.Latest.Place}, true
+		}
+	}
+	return Step{}, false
 }
 
 // repeats reports whether an earlier call saved the value, which is still the latest.

@@ -191,6 +191,13 @@ func (d *device) overtaken(history []version) (must, may bool) {
 	return must, slices.ContainsFunc(d.cuts, func(cut offer) bool { return cut.slot.Log >= u.after.Log })
 }
 
+// rewritten reports whether a version follows Replace's answer in a log that the label had left when the device joined.
+func (w *world) rewritten(d *device) bool {
+	base := d.previous.Value
+	left := d.previous.Set && base.value != absent && base.value != erasure && base.at.Log < d.joined.Value.Log
+	return left && w.tip(base.at.Log).After(base.at) && w.at(base.at.Next()).value != tombstone
+}
+
 // judgeUndecided allows a call to end so only if it cannot read the slot that it offered its value for.
 func (w *world) judgeUndecided(d *device) {
 	hidden := func(o offer) bool {
@@ -228,6 +235,7 @@ func (w *world) judge(i int, action Action, at Place) {
 		own := d.last.Value
 		require(own.After(w.tip(own.Log)) || w.at(own).value != d.value, "a call that saved its value ends in a conflict")
 	}
+	rewritten := w.rewritten(d)
 	switch readable := landed && !w.at(slot).wiped && w.logs[slot.Log].status <= sealed; {
 	case action == Saved:
 		require(w.at(at).value == d.value, "a value is reported saved where the log has another")
@@ -236,10 +244,11 @@ func (w *world) judge(i int, action Action, at Place) {
 	case readable, d.repeats(history):
 		require(false, "a saved value is sent again, or ends in a conflict")
 	case action == Conflict:
-		require(d.conflicts(history) || overtaken || unseen, "a conflict, although no other device has written")
+		require(d.conflicts(history) || overtaken || unseen || rewritten, "a conflict, although no other device has written")
 		require(at == latest && w.at(at).value != tombstone, "the winner is not the latest version")
 	default:
 		require(!d.conflicts(history), "another device's version is written over")
+		require(!rewritten || w.logs[base.Log].status > sealed || w.at(base.Next()).wiped, "a version that can be read is written over")
 		require(!overtaken, "a repeat writes over a later version")
 	}
 }
