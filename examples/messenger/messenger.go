@@ -103,6 +103,8 @@ func (m *messenger) attest(ctx context.Context) error {
 
 func (m *messenger) describe(change client.Change) string {
 	switch keys := keysIn(change.Value); {
+	case change.Lie != "" && string(change.Label) != m.account:
+		return fmt.Sprintf("the directory misbehaved, so do not trust your contacts' keys: %s", change.Lie)
 	case change.Lie != "":
 		return fmt.Sprintf("the directory tampered with your account: %s", change.Lie)
 	case change.Caveat != "":

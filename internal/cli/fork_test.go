@@ -11,35 +11,66 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
+	"sync/atomic"
 
 	"github.com/rogpeppe/go-internal/testscript"
 
+	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/admin/deploy"
 )
 
 // front is "front APP NAMED ANONYMOUS": it makes APP a folder whose devices reach the first log through a
 // proxy. That sends requests with a token to the cluster NAMED, and the rest to the cluster ANONYMOUS.
 func front(ts *testscript.TestScript, _ bool, args []string) {
-	open := func(dir string) (replica string, folder *deploy.Folder) {
-		folder, err := deploy.Open(ts.MkAbs(dir))
-		ts.Check(err)
-		ts.Defer(func() { folder.Close() })
-		return folder.Layout().Logs[0].Replicas()[0].Public, folder
-	}
-	named, folder := open(args[1])
-	anonymous, _ := open(args[2])
+	_, anonymous := firstReplica(ts, args[2])
+	interpose(ts, args[0], args[1], func(r *httputil.ProxyRequest) {
+		if r.In.Header.Get("Authorization") == "" {
+			r.Out.URL.Host = anonymous
+		}
+	})
+}
+
+// abreast is "abreast APP CLUSTER": it is front for a proxy that holds back the first value which a device offers,
+// until another call has offered one too.
+func abreast(ts *testscript.TestScript, _ bool, args []string) {
+	var first atomic.Pointer[string]
+	both := make(chan struct{})
+	release := sync.OnceFunc(func() { close(both) })
+	ts.Defer(release)
+	interpose(ts, args[0], args[1], func(r *httputil.ProxyRequest) {
+		if nonce := r.In.Header.Get(api.HeaderNonce); nonce != "" {
+			if first.CompareAndSwap(nil, &nonce); *first.Load() != nonce {
+				release()
+			}
+			select {
+			case <-both:
+			case <-r.In.Context().Done():
+			}
+		}
+	})
+}
+
+func firstReplica(ts *testscript.TestScript, dir string) (*deploy.Folder, string) {
+	folder, err := deploy.Open(ts.MkAbs(dir))
+	ts.Check(err)
+	ts.Defer(func() { folder.Close() })
+	return folder, folder.Layout().Logs[0].Replicas()[0].Public
+}
+
+// interpose makes app a folder whose devices reach a cluster's first log through a proxy, which shows each request to steer.
+func interpose(ts *testscript.TestScript, app, cluster string, steer func(*httputil.ProxyRequest)) {
+	folder, named := firstReplica(ts, cluster)
 	proxy := httptest.NewTLSServer(&httputil.ReverseProxy{
 		Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: folder.Credentials().Roots()}},
 		Rewrite: func(r *httputil.ProxyRequest) {
 			r.Out.URL.Scheme, r.Out.URL.Host = "https", named
-			if r.In.Header.Get("Authorization") == "" {
-				r.Out.URL.Host = anonymous
-			}
+			steer(r)
 		},
 	})
 	ts.Defer(proxy.Close)
 
-	config := filepath.Join(ts.MkAbs(args[0]), "config")
+	config := filepath.Join(ts.MkAbs(app), "config")
 	ts.Check(os.CopyFS(config, os.DirFS(filepath.Join(folder.Dir, "config"))))
 	manifest, authorities := filepath.Join(config, "cluster.json"), filepath.Join(config, "authorities.pem")
 	var fields map[string]json.RawMessage

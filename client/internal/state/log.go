@@ -33,7 +33,7 @@ type Proven struct {
 // Progress is how far the device has got with its duties in a log. It is stored.
 type Progress struct {
 	// Since is the last distinguished entry when the log was first seen, and Lived says
-	// that it was not yet sealed then. They say how far back reserved labels are monitored.
+	// that it was not yet sealed then. Reserved labels are monitored from there only if no log so far has Lived.
 	Since kt.Optional[kt.Position]
 	Lived bool
 
