@@ -4,6 +4,7 @@ package client_test
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -24,6 +25,14 @@ func (d *directory) split() *directory {
 	return private
 }
 
+// servesReports is serves for a log that answers a reported head with the proof that it has one of that size.
+func (d *directory) servesReports(url string, request *api.Request, _ func() (*api.Reply, error)) (*api.Reply, error) {
+	if head, err := api.ParseReport(request.Body); request.Op == api.OpReport && err == nil {
+		request = &api.Request{Op: api.OpConsistency, Body: kt.ConsistencyRequest{Size: head.Size}.Encode()}
+	}
+	return d.RoundTrip(ctx, url, request)
+}
+
 func testimonyOf(p *phone) []byte {
 	testimony, err := p.Testify(ctx)
 	check(p.t, err)
@@ -36,13 +45,7 @@ func TestAForkIsKeptWithItsEvidenceWhicheverCallFindsIt(t *testing.T) {
 		"ProveHead": func(victim, other *phone) error { return second(victim.ProveHead(ctx, 0, other.Heads()[0].SignedRoot)) },
 		"a lookup that is shown the other branch": func(victim, other *phone) error {
 			other.d.pass(time.Minute, 3)
-			victim.network = func(url string, request *api.Request, _ func() (*api.Reply, error)) (*api.Reply, error) {
-				if request.Op == api.OpReport {
-					head, _ := api.ParseReport(request.Body)
-					request = &api.Request{Op: api.OpConsistency, Body: kt.ConsistencyRequest{Size: head.Size}.Encode()}
-				}
-				return other.d.RoundTrip(ctx, url, request)
-			}
+			victim.network = other.d.servesReports
 			return second(victim.Lookup(ctx, []byte("bob")))
 		},
 	}
@@ -232,5 +235,25 @@ func TestAPinIsComparedWithALogThatTheAppLeaves(t *testing.T) {
 		victim.tune = append(victim.tune, pinning(d.logs[0]))
 		victim.shipLog(1)
 		victim.alarmed(client.LieFinalHead)
+	})
+}
+
+func TestARetiredLogThatComesBackOnAnotherBranchIsAnAlarm(t *testing.T) {
+	lie(t, func(t *testing.T, d *directory, owner *phone) {
+		other := d.fork()
+		other.set("alice", "forged")
+		other.pass(time.Minute, 500)
+		d.set("bob", "b")
+		owner.monitor()
+		d.migrate()
+		d.retire(0)
+		owner.monitor()
+		owner.network = func(url string, request *api.Request, deliver func() (*api.Reply, error)) (*api.Reply, error) {
+			if !slices.Contains(urls(0), url) {
+				return deliver()
+			}
+			return other.servesReports(url, request, deliver)
+		}
+		expectEvidence(t, d, 0, second(owner.Monitor(ctx)))
 	})
 }
