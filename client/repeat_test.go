@@ -222,3 +222,26 @@ func TestACallWhoseSavedValueIsErasedDoesNotDenyHavingSaved(t *testing.T) {
 		expectConflict(t, p.try("mine"), "")
 	})
 }
+
+// The second call is made before the app has been told anything by the first.
+func TestOverlappingUpdatesBothConflict(t *testing.T) {
+	stories := map[string]func(*phone){
+		"with an old base": func(p *phone) { p.d.set("alice", "revoked") },
+		"as repeats":       func(p *phone) { p.lose("mine", true); p.d.set("alice", "revoked"); p.own("alice") },
+	}
+	for name, story := range stories {
+		t.Run(name, func(t *testing.T) {
+			run(t, func(t *testing.T, d *directory) {
+				p := d.phone()
+				p.update("alice", "first")
+				story(p)
+				p.network = new(requests).over(10*time.Millisecond, healthy)
+				queued := make(chan error)
+				go func() { queued <- p.try("mine") }()
+				first, second := p.try("mine"), <-queued
+				expectConflict(t, first, "revoked")
+				expectConflict(t, second, "revoked")
+			})
+		})
+	}
+}

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -110,4 +111,26 @@ func TestProgressIsReportedWhileAReplyArrivesOverHTTP(t *testing.T) {
 	defer server.Close()
 	request := &api.Request{Op: api.OpBatch, Progress: func() { progress <- struct{}{} }}
 	check(t, second(api.NewHTTPTransport(api.HTTPOptions{}).RoundTrip(ctx, server.URL, request)))
+}
+
+// A server answers only so many bytes of a batch, and each of its answers takes most of a round trip's patience.
+func TestASyncGoesOnWhileEachAnswerBringsSomeLabels(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		labels, answered := strangers(20), 0
+		full := tamper(func(_ *api.Request, result *api.BatchResult) {
+			if answered++; answered > 4 {
+				*result = api.BatchResult{Err: api.Errorf(api.Overloaded, "the batch's answer is full")}
+			}
+		})
+		p := d.phone()
+		var mu sync.Mutex
+		p.network = func(url string, request *api.Request, deliver func() (*api.Reply, error)) (*api.Reply, error) {
+			time.Sleep(3 * time.Second)
+			mu.Lock()
+			defer mu.Unlock()
+			answered = 0
+			return full(url, request, deliver)
+		}
+		check(t, second(p.Sync(ctx, labels)))
+	})
 }

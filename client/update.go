@@ -60,13 +60,14 @@ func (w *writer) write(ctx context.Context) (Answer, error) {
 		return Answer{}, api.Errorf(api.TooLarge, "a value has at most %d bytes, and this one has %d", api.MaxValue, len(w.value))
 	}
 	w.stored, w.nonce = chain.Value{Kind: chain.KindUser, Bytes: w.value}.Encode(), rand.Text()
+	writes := &cmp.Or(w.d.account(w.Label), state.NewAccount(w.Label, 0)).Writes
+	w.Call, w.forgotten = writes.Update(update.ContentOf(w.stored)), len(writes.Forgotten)
 	leave, err := w.d.enter(ctx, gateLabel+string(w.Label))
 	if err != nil {
 		return Answer{}, err
 	}
 	defer leave()
 	owned := w.d.account(w.Label) != nil
-	w.Call = new(update.State).Update(update.ContentOf(w.stored)) // until begin, which a failure may come before
 	answer, err := guarded(ctx, w.d, pollRoutinely, func(ctx context.Context) (Answer, error) {
 		answer, err := w.run(fetch.During(ctx, fetch.Update))
 		if d := w.sending; err != nil && d != nil && !d.Replied() && !d.Doubtful() {
@@ -140,14 +141,10 @@ func (w *writer) begin(ctx context.Context) (err error) {
 	if s.Accounts[string(w.Label)] == nil {
 		s.SetAccount(state.NewAccount(w.Label, first))
 	}
-	writes, value := &s.Accounts[string(w.Label)].Writes, update.ContentOf(w.stored)
-	switch {
-	case w.Answers != nil: // this is the call's new start after a recovery
-		w.Call.Forget(len(writes.Forgotten) - w.forgotten)
-	case w.previous != nil:
-		w.Call = update.Replace(w.base(s, writes), value)
-	default:
-		w.Call = writes.Update(value)
+	writes := &s.Accounts[string(w.Label)].Writes
+	w.Call.Forget(max(len(writes.Forgotten)-w.forgotten, 0)) // those that a recovery has ended since the call began, or last started
+	if w.previous != nil && w.Answers == nil {
+		w.Call.Replace(w.base(s, writes))
 	}
 	w.forgotten, w.Answers, w.sending = len(writes.Forgotten), map[update.Place]monitor.Sighting{}, nil
 	return nil

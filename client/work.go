@@ -63,6 +63,9 @@ func (d *device) resume(ctx context.Context, log int, e fetch.Effort, task monit
 		err = d.run(ctx, r, via)
 		behind, via.ahead = r.Deferred != nil && r.Deferred.Code == api.Behind, nil
 		if err == nil && r.Deferred != nil {
+			if r.Gained() { // the rest is a new round trip, and no retry
+				via.Renew()
+			}
 			err = via.Retry(ctx, r.Deferred)
 		} else {
 			via = nil

@@ -217,6 +217,12 @@ func (d *Delivery) Prolong() {
 	d.deadline, d.hopeless = max(d.deadline, d.now()+d.retrying), max(d.hopeless, d.now()+d.retrying)
 }
 
+// Renew gives the delivery its whole allowance again, for a request that follows one which was answered in part.
+func (d *Delivery) Renew() {
+	d.deadline, d.furthest = max(d.deadline, d.now()+d.waiting), 0
+	d.Prolong()
+}
+
 // noteProgress keeps the time that a reply takes to arrive from counting against later attempts.
 func (d *Delivery) noteProgress(p progress) {
 	if p.steps > d.furthest {

@@ -64,6 +64,7 @@ type Round struct {
 	findings []finding
 	unsealed *kt.View // a head at which the log has volunteered that it has no seal
 	heir     kt.Hash  // the successor that the answers name, if any does
+	gained   bool     // some label of many has had its answer
 	fate     fate
 }
 
@@ -81,6 +82,9 @@ func (r *Round) committed() bool { return r != nil && r.fate == committed }
 
 // whole reports whether a round has committed with an answer to every question.
 func (r *Round) whole() bool { return r.committed() && r.Deferred == nil }
+
+// Gained reports whether a round has committed the answer about some label, which the next need not ask about again.
+func (r *Round) Gained() bool { return r.committed() && r.gained }
 
 // ErrRetired reports a task that has questions for a retired log.
 var ErrRetired = api.Errorf(api.Retired, "the log is retired, and its archive holds no labels")
@@ -204,6 +208,10 @@ func (r *Round) check(q question, result *api.BatchResult) error {
 	}
 	r.View = view
 	err = q.judge(r)
+	switch q.(type) {
+	case *lookup, *contactWatch, *tombstoneSearch:
+		r.gained = true
+	}
 	if f, ok := q.(finding); ok {
 		r.find(f)
 	}

@@ -42,6 +42,7 @@ type Call struct {
 	value    Content
 	base     Version
 	replaces bool
+	began    Attempt // of its value, as the app called
 
 	tip    kt.Optional[Sight] // the last search for the greatest version
 	sights []Sight            // of every search
@@ -50,13 +51,14 @@ type Call struct {
 	fresh  bool               // nor for any other, as far as an attempt remembers
 }
 
-// Update begins a call that follows the last version that the app was given.
-func (s *State) Update(value Content) Call { return Call{value: value, base: Version{Place: s.Base}} }
-
-// Replace begins a call that follows a version of the app's choice.
-func Replace(previous Version, value Content) Call {
-	return Call{value: value, base: previous, replaces: true}
+// Update begins a call that follows the last version that the app was given. It must be made as the app calls,
+// since what another call tells the app while this one waits for its turn came too late for it.
+func (s *State) Update(value Content) Call {
+	return Call{value: value, base: Version{Place: s.Base}, began: s.attempt(value)}
 }
+
+// Replace makes the call follow a version of the app's choice.
+func (c *Call) Replace(previous Version) { c.base, c.replaces = previous, true }
 
 // Forget is State.Forget for a call that a recovery has interrupted. What the call was shown is void. Its base
 // stands, whatever monitoring has told the app since, and a value that it offered may be among the copies.
@@ -218,7 +220,8 @@ func (c *Call) repeats(s *State) bool {
 func (c *Call) barred(s *State) bool {
 	a := s.attempt(c.value)
 	disowned := c.slot.Set && !a.Sent // since the call's own offer, and owned again
-	return disowned || a.Overtaken && (!c.replaces || a.Ending != endedInConflict)
+	bars := func(a Attempt) bool { return a.Overtaken && (!c.replaces || a.Ending != endedInConflict) }
+	return disowned || bars(a) || bars(c.began)
 }
 
 // Offer adds the value to the intent, which must be stored before the value is sent.
