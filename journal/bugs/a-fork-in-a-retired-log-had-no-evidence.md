@@ -1,0 +1,19 @@
+# A fork in a retired log had no evidence
+
+Case forks/08, class 3. Found by the forks tester, a model.
+
+**How it showed.** A head that the archive refuted, or that lay past the final one, gave an alarm with nothing for `keyferry evidence`.
+
+**Cause.** The format had no exhibit for either.
+
+**Fix.** `keyferry fork 3` adds two: the final head with a proof that it extends other subtrees, which the archive's reader had just built
+and thrown away; and the proof of a seal beside a longer head. A device's own proof of a seal rests on its view, so it fetches one that
+stands alone, from the archive or the log. The alarm is stored before that request, and again with the evidence.
+
+One path still has none: a log whose seal the device holds, and that answers an ordinary request at a later head. The verifier refuses that
+answer without returning its head. The alarm is stored all the same.
+
+**Tests.** `TestAForkInARetiredLogHasEvidence` and `TestAHeadPastTheSealOfALiveLogHasEvidence`. `TestNoTwoHeadsOfOneHistoryMakeEvidence`
+checks the other direction.
+
+**Cost.** Earlier releases cannot check the new kinds.

@@ -1,0 +1,43 @@
+# A repeated update undid another device's revocation
+
+Case record/95 (N1, N2), class 1. Found by the tester who checked a record of requests against the promises, a model.
+
+**How it showed.** A device lost an update's reply, another revoked the key, and the first repeated its call as the manual said. If
+`Monitor` had run in between, the key came back with no error: 399 times in 5,925 updates on lossy links. A process that died at its last
+save stored the value twice. And a revocation that put the earlier value back was undone once the log had retired.
+
+**Cause.** We had decided that the same value is a new update as soon as the app has been given a later version, since the user might be
+reverting on purpose. But `Monitor` gives versions to a background task, and not to the code that retries. The device also forgot a value
+as soon as its slot was filled, and stored "the app knows" before the app could.
+
+**Fix.**
+
+- `Monitor` does not move the base.
+- Each value that is offered, or that conflicts, leaves an *attempt*, which outlasts its slot. A later version marks it as overtaken, and so
+  does the start of a log whose predecessor could not be read. A call with an overtaken value conflicts, whatever its base is by then.
+- A call stores its outcome in the attempt, and ends the attempt only in memory, after its last save. The next call stores that.
+
+**Argument.** A value is sent only for the slot after a version that its call has seen to be the latest. Suppose that a call writes over a
+version which came after the same value's earlier offer. That version marked the attempt, in the same save that made it the latest. So the
+attempt had ended, which takes a call that returned an outcome, or a call with another value after an outcome was stored, or sixteen later
+attempts, or `Disown`. The one other way past is `Replace` after a stored conflict, and its base is then the app's own statement that it
+has seen the winner.
+
+**What cannot be had.** A process that dies just after its last save has stored the same bytes as one that returns and exits. So one of
+the two must be mistaken for the other. We take the exit for a death: a program that makes one `Update` in each process, and repeats the
+value after a conflict, conflicts again. `Replace`, another value, `Own` for a value that was never sent, or `Acknowledge` before the exit
+gets it on. The base is still stored with the conflict, so an app that dies there and then sends a *different* value writes over a winner
+that it never saw. Not storing it would have stopped every such program for good.
+
+**Tests.** `TestARepeatAfterAnotherDevicesWriteConflictsOnce`, `TestMonitorDoesNotMoveTheBase`, `TestARepeatConflictsOnceIfItsSlotsLogIsGone`
+and `TestARepeatAfterACrashAtEverySaveUndoesNothing`. The walk has a new mishap, a death between the last save and the return, a rule for
+repeats, and four more planted bugs. The excuses for a value that is saved twice (5b8ac32, 1a95768) are gone from the simulation and the
+search, whose rule is now that no call and its repeats reach a log twice. About ten older tests updated straight after `Monitor` had
+reported a change, and now expect the one conflict.
+
+**Wrong guesses.** We first let a repeat go ahead if the label was absent from the log after the one that had gone. The stricter search
+failed at seed 2,880, where a recovery had lost a sign-up whole, and any revocation could have been lost with it. We also tried `Lookup` and
+`Replace` for the command, which could then never repair a missing copy.
+
+**Cost.** One conflict for an `Update` after another device's write, even if `Monitor` has reported it; one for a deliberate revert; and one
+for a repeat whose log is gone. Each attempt is 35 bytes of state. There is no further request.

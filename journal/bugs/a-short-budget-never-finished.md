@@ -1,0 +1,21 @@
+# A short budget never finished monitoring
+
+Case argued/13 (N28), class 2. We had argued it, and the tester of argued bugs, a model, showed it.
+
+**How it showed.** With time for about three round trips, in a move, forty calls of `MonitorWithin` in a row were paused.
+
+**Cause.** Each call checks the device's own labels afresh, and did so in one log after another, before any contact. The last log's turn
+never came.
+
+**Fix.** The device stores that a call ran out of time. The next starts every log at once, asks about contacts from its first round, and
+checks a later log again only if an earlier one has sent a label on. So it needs one round trip for each owned label, however many logs and
+contacts there are.
+
+Counting the owner's check as done for the pass was the other way. It would put off the finding of a forged key for as long as the pass lasts.
+
+Our first version still never finished. The two logs' rounds each replaced the account, and so made the other start again. A round that
+changes nothing now leaves it alone.
+
+**Test.** `TestABudgetOfOneRoundTripFinishesInAMove`.
+
+**Cost.** A hurried call may ask twice about a page of contacts, if the log was sealed meanwhile.

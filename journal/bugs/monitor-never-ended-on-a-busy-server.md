@@ -1,0 +1,19 @@
+# `Monitor` never ended on a busy server, and held up its lookups
+
+Cases client/03, connectors/03 and connectors/04, class 2. Found by the client tester and the connectors tester, both models.
+
+**How it showed.** Beside lookups of recent labels, `Monitor` asked for ever. With 120,000 contacts it slowed each lookup to over 100 ms.
+
+**Cause.** Each round sorted all the contacts under the device's lock to find the next hundred that were due, so lookups could always add
+one more. And a verified page was thrown away if any lookup had touched the contact meanwhile.
+
+**Fix.** A pass lists the contacts that are due once, sorts them outside the lock, and takes pages from the front. A page's result is merged
+with whatever lookups have added. What they add is due in the next pass, or in the next call of a pass in parts. A sealed log is listed again
+until nothing is left, since it is about to be closed.
+
+**Argument.** A contact's duty is in its watch, which only a verified page shortens, and only by the entries that the page was about. The
+list decides when that happens, and not whether.
+
+**Tests.** `TestMonitorEndsBesideLookups`. `TestAVersionThatALookupAddsDuringMonitorIsStillWatched` guards the merge.
+
+**Cost.** One walk over the contacts under the lock for each pass.

@@ -1,0 +1,14 @@
+# `keyferry update` wrote over the winner of a race
+
+Case client/07, class 1. Found by the client tester, a model.
+
+**How it showed.** Two commands in one epoch both exited with 0, although the help gives 3 for the loser.
+
+**Cause.** The command retried after any conflict, to get past versions from before it started. It could not tell those from a lost race.
+
+**Fix.** It calls `Own` and then `Update`, once. It then acknowledges the outcome, so that the next command is a new update, unless the
+outcome was unknown.
+
+**Test.** `internal/cli/testdata/devices.txtar`, with a proxy that holds the first offer until the second has come.
+
+**Cost.** One or two more round trips, and the command reads the versions that it has missed before it writes. Not measured.
