@@ -62,13 +62,14 @@ func answerObject(a client.Answer) any {
 func answerOf(v js.Value) (client.Answer, error) {
 	h := v.Get("head")
 	at, err := facade.Pin(h.Get("logId").String(), int64(h.Get("size").Float()), h.Get("root").String())
-	if err != nil {
+	version, errVersion := facade.Version(int64(v.Get("version").Float()))
+	if err != nil || errVersion != nil {
 		return client.Answer{}, api.Errorf(api.Invalid, "that is not an answer from the client")
 	}
 	head := client.Head{Log: client.Log{Index: h.Get("log").Int(), ID: at.Log}, Timestamp: kt.Timestamp(h.Get("timestampMs").Float()), Sealed: h.Get("sealed").Truthy()}
 	head.Size, head.Root = at.Size, at.Root
 	return client.Answer{
-		Head: head, Label: bytesOf(v.Get("label")), Version: kt.Version(v.Get("version").Int()), Value: bytesOf(v.Get("value")),
+		Head: head, Label: bytesOf(v.Get("label")), Version: version, Value: bytesOf(v.Get("value")),
 		Found: v.Get("found").Truthy(), Erased: v.Get("erased").Truthy(), Moved: v.Get("moved").Truthy(), Reverted: v.Get("reverted").Truthy(),
 		Unconfirmed: v.Get("unconfirmed").Truthy(),
 	}, nil

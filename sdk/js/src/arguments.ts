@@ -16,8 +16,16 @@ export function count(name: string, value: number): number {
   throw new TypeError(`keyferry: ${name} must be a whole number, zero or more`);
 }
 
+/** Array.from would take any other object, such as a promise, for an empty list. */
+export function list<T>(name: string, value: Iterable<T>): T[] {
+  if (typeof value === "object" && value !== null && Symbol.iterator in value) return [...value];
+  throw new TypeError(`keyferry: ${name} must be an array`);
+}
+
 export function answer({ head, label, version, value, ...flags }: Answer): Answer {
   for (const name of ["log", "size", "timestampMs"] as const) count(name, head[name]);
+  for (const name of Object.keys(flags) as (keyof typeof flags)[]) flags[name] = Boolean(flags[name]);
   const checked = { label: bytes("label", label), version: count("version", version), value: bytes("value", value) };
-  return { ...flags, ...checked, head: { ...head, logId: String(head.logId), root: String(head.root) } };
+  const { logId, root, sealed } = head;
+  return { ...flags, ...checked, head: { ...head, logId: String(logId), root: String(root), sealed: Boolean(sealed) } };
 }

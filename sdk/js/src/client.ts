@@ -1,4 +1,4 @@
-import { answer, bytes, count } from "./arguments.js";
+import { answer, bytes, count, list } from "./arguments.js";
 import { type Bridge, loadBridge } from "./bridge.js";
 import { CancelledError, errorOf, type Failure, type KeyferryError } from "./errors.js";
 import { hostOf } from "./host.js";
@@ -49,7 +49,11 @@ export class Client {
       const client = new Client(await loadBridge(options.wasm), storage);
       await client.#call("open", {
         bundle: bytes("bundle", parsed ? JSON.stringify(bundle) : (bundle as Bytes)),
-        pins: Array.from(pins, (p) => ({ log: String(p.log), size: count("size", p.size), root: String(p.root) })),
+        pins: list("pins", pins).map((p) => ({
+          log: String(p.log),
+          size: count("size", p.size),
+          root: String(p.root),
+        })),
         host: hostOf(options, client.#closed.signal),
       });
       return client;

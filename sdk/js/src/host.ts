@@ -1,5 +1,5 @@
 // The app's network, storage and tokens, as the Go client calls them. Each is async, so none throws into Go.
-import { bytes } from "./arguments.js";
+import { bytes, list } from "./arguments.js";
 import type { Options, StateRecord } from "./types.js";
 
 export function hostOf(options: Options, closed: AbortSignal) {
@@ -11,7 +11,10 @@ export function hostOf(options: Options, closed: AbortSignal) {
     },
     load: async () => {
       const records = await options.storage.load();
-      return Array.from(records, (r) => ({ key: bytes("a key", r.key), value: bytes("a value", r.value) }));
+      return list("what load returns", records).map((r) => ({
+        key: bytes("a key", r.key),
+        value: bytes("a value", r.value),
+      }));
     },
     save: async (changes: StateRecord[]) => {
       closed.throwIfAborted(); // another client may have the storage by now

@@ -2,6 +2,8 @@ import { StateError } from "./errors.js";
 import type { StateRecord, StateStorage } from "./types.js";
 
 const STORE = "records";
+/** A page's busy worker runs on, with its lock, for some seconds after a reload. */
+const LOCK_WAIT_MS = 5000;
 
 /**
  * Keeps the state only as long as this object. A device that forgets can be rolled back unnoticed,
@@ -22,7 +24,7 @@ export function memoryStorage(): StateStorage {
 
 /**
  * Keeps the state in an IndexedDB database. Two clients on one state would undo each other's saves,
- * so while one has it open, in any tab or worker, this rejects with a StateError.
+ * so while one has it open, in any tab or worker, this rejects with a StateError after a few seconds.
  */
 export async function indexedDBStorage(name: string): Promise<StateStorage> {
   const unlock = await lock(name);
@@ -57,16 +59,20 @@ export async function indexedDBStorage(name: string): Promise<StateStorage> {
 /** Resolves to the function that releases the lock. The browser releases it when the page goes. */
 function lock(name: string): Promise<() => Promise<void>> {
   return new Promise((resolve, reject) => {
-    const released: Promise<unknown> = navigator.locks.request(`keyferry:${name}`, { ifAvailable: true }, (held) => {
-      if (!held) return reject(new StateError({ kind: "state", code: "locked", message: `"${name}" is in use` }));
-      return new Promise<void>((release) =>
+    const signal = AbortSignal.timeout(LOCK_WAIT_MS);
+    const hold = () =>
+      new Promise<void>((release) =>
         resolve(async () => {
           release();
           await released;
         }),
       );
-    });
-    released.catch(reject);
+    const released: Promise<unknown> = navigator.locks.request(`keyferry:${name}`, { signal }, hold);
+    released.catch((error) =>
+      reject(
+        signal.aborted ? new StateError({ kind: "state", code: "locked", message: `"${name}" is in use` }) : error,
+      ),
+    );
   });
 }
 

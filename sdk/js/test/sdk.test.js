@@ -188,6 +188,16 @@ test("the storage opens a database again that was closed, but not one that was d
   assert.deepEqual(await onPage(origin, (page) => page.evaluate(outcomes)), [2, deleted, deleted]);
 });
 
+test("the storage waits for a holder that is about to go", needsBrowser, async () => {
+  const reopen = async () => {
+    const { indexedDBStorage } = await import("keyferry");
+    const first = await indexedDBStorage("reloading");
+    const [second] = await Promise.all([indexedDBStorage("reloading"), first.load().then(first.close)]);
+    return second.load();
+  };
+  assert.deepEqual(await onPage(origin, (page) => page.evaluate(reopen)), []);
+});
+
 test("a page of another origin cannot call the cluster", needsBrowser, async (t) => {
   const other = await serve(cluster.dir, 0, { keyferry: dist });
   t.after(() => other.server.close());

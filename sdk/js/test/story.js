@@ -49,6 +49,15 @@ const chapters = {
     for (const label of [7, null, "\ud800", [1], new Uint16Array(1)]) await failure(TypeError, phone.lookup(label));
     await failure(TypeError, phone.acknowledge({}));
     await failure(TypeError, phone.replace({ ...good.answer, head: {} }, "value"));
+    const odd = { ...good.answer, found: 1n, head: { ...good.answer.head, sealed: 0n } };
+    await failure(keyferry.ConflictError, phone.replace({ ...odd, label: user }, "value"));
+    await failure(
+      keyferry.RejectedError,
+      phone.replace({ ...good.answer, label: user, version: 2 ** 32 + 1 }, "value"),
+    );
+    const pin = { log: "00".repeat(32), size: 1, root: "00".repeat(32) };
+    for (const pins of [pin, { old: pin }, Promise.resolve([pin]), ""]) await failure(TypeError, open({ pins }));
+    await failure(keyferry.StateError, open({ storage: { load: async () => ({ rows: [] }), save: async () => {} } }));
     await failure(keyferry.RejectedError, open({ bundle: "{}" }));
     await failure(keyferry.RejectedError, open({ pins: [{ log: "00", size: 1, root: "00" }] }));
     await failure(keyferry.StateError, device("phone", { bundle: { ...bundle, logs: [bundle.logs[1]] } }));
