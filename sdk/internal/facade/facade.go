@@ -44,6 +44,9 @@ func Explain(err error) Failure {
 	if errors.Is(err, client.ErrNotSaved) && !errors.Is(err, client.ErrState) { // a closed client is not out of room
 		f.Code = "not-saved"
 	}
+	if errors.Is(err, client.ErrLocked) {
+		f.Code = "locked"
+	}
 	if refused, ok := errors.AsType[*client.RefusedError](err); ok {
 		f.RetryAfterMs = refused.RetryAfter.Milliseconds()
 	}
