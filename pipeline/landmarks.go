@@ -16,6 +16,7 @@ const (
 	// The list of so many goes with every batch, in under 2 kB.
 	mostLandmarks   = 160
 	landmarkFetches = 8 // at once
+	landmarkBytes   = nodeBytes << kt.LandmarkDepth
 	// All are dropped once no answer has named any for this long.
 	landmarkLife = 10 * time.Minute
 )
@@ -24,12 +25,17 @@ var landmarkShape = kt.TopShape{Depth: kt.LandmarkDepth}
 
 // landmarks is the tops of a sealed log's entries at which all its phones close it.
 type landmarks struct {
+	most int
+
 	mu       sync.Mutex
 	byName   map[kt.TopName]*namedTop
 	offered  *frontier
 	fetching int
 	used     time.Time
 }
+
+// landmarksWithin returns how many fit in their share of a transport's memory.
+func landmarksWithin(memory int64) int { return int(min(memory/4/landmarkBytes, mostLandmarks)) }
 
 func (l *landmarks) offer() *frontier {
 	l.mu.Lock()
@@ -46,7 +52,7 @@ func (l *landmarks) use(names []kt.TopName) (wanted []*namedTop) {
 	defer l.mu.Unlock()
 	for _, name := range names {
 		n := l.byName[name]
-		if n == nil && len(l.byName) == mostLandmarks {
+		if n == nil && len(l.byName) == l.most {
 			continue
 		} else if n == nil {
 			n = &namedTop{name: name, due: landmarkUses}

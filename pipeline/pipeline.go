@@ -64,7 +64,10 @@ type Transport struct {
 
 // New returns a transport that has no connections yet.
 func New(o Options) *Transport {
-	t := &Transport{http: api.NewHTTPTransport(api.HTTPOptions{Roots: o.Roots, Plain: o.Plain, Timeout: o.Timeout}), tops: newTops(cmp.Or(o.Memory, 1<<30))}
+	t := &Transport{http: api.NewHTTPTransport(api.HTTPOptions{Roots: o.Roots, Plain: o.Plain, Timeout: o.Timeout})}
+	t.tops = newTops(cmp.Or(o.Memory, 1<<30))
+	t.landmarks.most = landmarksWithin(t.tops.memory)
+	t.tops.reserved = int64(t.landmarks.most) * landmarkBytes
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	o.Timeout, o.Others = cmp.Or(o.Timeout, 2*time.Second), cmp.Or(o.Others, api.Transport(t.http))
 	t.options, t.pipes = o, rpc.Reaching(t.reach)

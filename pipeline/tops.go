@@ -31,7 +31,8 @@ const (
 
 // tops is the tops that a transport keeps. All of a log's servers name the same ones.
 type tops struct {
-	memory int64
+	memory   int64
+	reserved int64 // of that, for landmarks
 
 	mu        sync.Mutex
 	byName    map[kt.TopName]*namedTop
@@ -177,6 +178,7 @@ func (t *tops) plan(n *namedTop) (_ kt.TopShape, branch bool) {
 const nodeBytes = 64
 
 func (t *tops) held() (bytes int64) {
+	bytes = t.reserved
 	for _, n := range t.byName {
 		bytes += n.held
 	}

@@ -151,7 +151,7 @@ func (f fullTree) whole(depth int) []byte {
 func TestATopThatIsLargerThanWasAskedForIsNotKept(t *testing.T) {
 	tree := newFullTree(kt.LandmarkDepth + 1)
 	names, reply := kt.TopNamesAt(tree, 1), &api.Reply{Body: tree.whole(kt.LandmarkDepth + 1)}
-	kept, marks := newTops(1<<30), new(landmarks)
+	kept, marks := newTops(1<<30), &landmarks{most: mostLandmarks}
 	marks.offer()
 	for range 2 * firstFetch {
 		for _, q := range kept.use("replica", names) {
@@ -163,5 +163,26 @@ func TestATopThatIsLargerThanWasAskedForIsNotKept(t *testing.T) {
 	}
 	if tops, landmarks := kept.at("replica").held, marks.offer().held; len(tops)+len(landmarks) > 0 {
 		t.Errorf("it keeps %d tops and %d landmarks", len(tops), len(landmarks))
+	}
+}
+
+func TestLandmarksCountTowardsMemory(t *testing.T) {
+	const memory = 8 << 20
+	edge := New(Options{Memory: memory})
+	defer edge.Close()
+	edge.landmarks.offer()
+	var names []kt.TopName
+	for i := range mostLandmarks {
+		names = append(names, kt.TopName{byte(i)})
+	}
+	fetched := map[kt.TopName]bool{}
+	for range 10 * landmarkUses {
+		for _, n := range edge.landmarks.use(names) {
+			fetched[n.name] = true
+			edge.landmarks.keep(n, nil)
+		}
+	}
+	if most := int64(len(fetched))*landmarkBytes; most == 0 || most > memory/4 || most > edge.tops.held() {
+		t.Errorf("it fetched %d bytes of landmarks, and counts %d", most, edge.tops.held())
 	}
 }
