@@ -8,7 +8,10 @@ import (
 	"io"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
+
+	"keyferry.example/keyferry/kt"
 )
 
 // MaxReply bounds what a client accepts from a replica.
@@ -42,25 +45,59 @@ type HTTPResponse struct {
 }
 
 // TransportOver returns the Transport that speaks HTTP through send, with the default time-outs.
-func TransportOver(send Sender) Transport {
-	return senderTransport{send: send, timeout: defaultTimeout, slowTimeout: defaultSlowTimeout}
+func TransportOver(send Sender) Transport { return &platformTransport{send: send} }
+
+// platformTransport sends through an HTTP client whose connections it cannot see.
+type platformTransport struct {
+	send  Sender
+	links sync.Map // *link by URL
 }
 
+// platformConnections is how many a browser keeps to one address.
+const platformConnections = 6
+
+// RoundTrip implements Transport.
+func (t *platformTransport) RoundTrip(ctx context.Context, url string, request *Request) (*Reply, error) {
+	stored, _ := t.links.LoadOrStore(url, new(link))
+	over := senderTransport{send: t.send, link: stored.(*link), timeout: defaultTimeout, slowTimeout: defaultSlowTimeout}
+	if request.Reconnect && over.link.dueSweep(defaultTimeout) {
+		over.sweep(ctx, url)
+	}
+	return over.RoundTrip(ctx, url, request)
+}
+
+// sweep stands in for closing the idle connections, which a NAT may have forgotten. It asks for a head on each, and
+// the platform closes any on which that is given up. It returns when one ends, so the next request finds no dead one idle.
+func (t senderTransport) sweep(ctx context.Context, url string) {
+	ended := make(chan struct{}, platformConnections)
+	for range platformConnections {
+		go func() {
+			limited, cancel := context.WithTimeout(ctx, t.timeout/2)
+			defer cancel()
+			_, _ = t.exchange(limited, url, &Request{Op: OpHead, Body: kt.HeadRequest{}.Encode()}, func() {})
+			ended <- struct{}{}
+		}()
+	}
+	<-ended
+}
+
+// senderTransport makes exchanges with one address.
 type senderTransport struct {
 	send                 Sender
+	link                 *link
 	plain                bool
 	timeout, slowTimeout time.Duration
 }
 
 // RoundTrip implements Transport.
 func (t senderTransport) RoundTrip(ctx context.Context, url string, request *Request) (*Reply, error) {
-	limit := t.slowTimeout
-	if request.Op == OpSearch || request.Op == OpHead {
-		limit = t.timeout
+	limit, quick := t.slowTimeout, request.Op == OpSearch || request.Op == OpHead
+	if quick {
+		limit = t.link.limit(t.timeout, t.slowTimeout)
 	}
 	limited, cancel := context.WithCancel(ctx)
 	defer cancel()
-	stalled := time.AfterFunc(limit, cancel)
+	began, stalled := time.Now(), time.AfterFunc(limit, cancel)
 	defer stalled.Stop()
 	reply, err := t.exchange(limited, url, request, func() {
 		stalled.Reset(limit)
@@ -68,8 +105,14 @@ func (t senderTransport) RoundTrip(ctx context.Context, url string, request *Req
 			request.Progress()
 		}
 	})
-	if err != nil && limited.Err() != nil && ctx.Err() == nil { // this must not pass for the caller's cancellation
+	switch {
+	case err != nil && limited.Err() != nil && ctx.Err() == nil: // this must not pass for the caller's cancellation
+		if quick {
+			t.link.silentFor(limit)
+		}
 		return nil, Errorf(Unavailable, "%s made no progress for %v", url, limit)
+	case err == nil && quick:
+		t.link.answeredIn(time.Since(began))
 	}
 	return reply, err
 }
@@ -83,6 +126,7 @@ func (t senderTransport) exchange(ctx context.Context, url string, request *Requ
 		return nil, fmt.Errorf("%s: %w", url, err)
 	}
 	defer response.Body.Close()
+	t.link.heard()
 	flag := func(name string) bool { return response.Header(name) == HeaderTrue }
 	reply := &Reply{Absent: flag(HeaderAbsent), Sealed: flag(HeaderSealed)}
 	body, err := readBodyOf(response, progress)

@@ -23,7 +23,8 @@ type HTTPOptions struct {
 	// Plain asks for replies as the draft's bytes, which are several times as many.
 	Plain bool
 	// Timeout is how long a search or a request for a head may go without progress, connecting
-	// included. A reply that keeps arriving is waited for. It defaults to 2 s.
+	// included. A reply that keeps arriving is waited for. It defaults to 2 s, and stretches
+	// towards SlowTimeout for an address that is silent or far away.
 	Timeout time.Duration
 	// SlowTimeout is the same for every other request. It defaults to 20 s.
 	SlowTimeout time.Duration
@@ -47,6 +48,7 @@ func NewHTTPTransport(o HTTPOptions) *HTTPTransport {
 // under the host's name alone, and two logs on one host cannot resume each other's.
 type pool struct {
 	sessions tls.ClientSessionCache
+	link     link
 
 	mu      sync.Mutex
 	open    *http.Transport
@@ -60,14 +62,18 @@ const (
 	renewalGap   = time.Second
 )
 
-// connections returns those that are open to an address or, with renew, closes them as they fall idle.
-func (t *HTTPTransport) connections(url string, renew bool) *http.Transport {
+func (t *HTTPTransport) pool(url string) *pool {
 	stored, known := t.pools.Load(url)
 	if !known {
 		sessions := tls.NewLRUClientSessionCache(1)
 		stored, _ = t.pools.LoadOrStore(url, &pool{sessions: sessions, open: t.newPool(sessions)})
 	}
-	p := stored.(*pool)
+	return stored.(*pool)
+}
+
+// connections returns those that are open to an address or, with renew, closes them as they fall idle.
+func (t *HTTPTransport) connections(url string, renew bool) *http.Transport {
+	p := t.pool(url)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if !renew {
@@ -113,7 +119,7 @@ func (t *HTTPTransport) RoundTrip(ctx context.Context, url string, request *Requ
 			ConnectStart: func(string, string) { connecting() },
 		})
 	}
-	over := senderTransport{senderOf(pool.RoundTrip), t.options.Plain, t.options.Timeout, t.options.SlowTimeout}
+	over := senderTransport{senderOf(pool.RoundTrip), &t.pool(url).link, t.options.Plain, t.options.Timeout, t.options.SlowTimeout}
 	return over.RoundTrip(ctx, url, request)
 }
 
