@@ -218,7 +218,7 @@ func (d *deployment) writeConfig(folder string, n *layout.Node) error {
 	if err != nil {
 		return err
 	}
-	if err := d.writeTickets(folder, n.Identity); err != nil {
+	if err := d.writeTickets(folder, n); err != nil {
 		return err
 	}
 	for _, file := range []struct {

@@ -165,8 +165,8 @@ func ReadKeys(dir, log string) (LogKeys, error) {
 	return keys.LogKeys, err
 }
 
-// tickets holds the secret from which a log's servers derive the keys of TLS session tickets. They all
-// have the same, so a phone resumes its session with any of them, and after a restart.
+// tickets holds the secret from which a server derives the keys of TLS session tickets. Those that phones call by
+// the same names have the same, so a phone resumes its session with any of them, and after a restart.
 type tickets struct {
 	Secret Secret `json:"secret"`
 }
@@ -174,14 +174,18 @@ type tickets struct {
 func (*tickets) format() string { return "keyferry tickets 1" }
 
 // writeTickets derives the secret from the authority's key. Whoever holds it can pose as a server to
-// a phone that resumes, so it has to change whenever the certificates are replaced after a theft.
-func (d *deployment) writeTickets(folder string, id layout.Identity) error {
-	if id.Role != layout.Replica && id.Role != layout.Lookup {
+// a phone that resumes. So it serves only names that the holder's certificate has too, and changes when that is replaced after a theft.
+func (d *deployment) writeTickets(folder string, n *layout.Node) error {
+	if n.Role != layout.Replica && n.Role != layout.Lookup {
 		return nil
 	}
-	secret := Options{Seed: []byte(d.secrets.Authority.Current)}.draw("tickets " + id.Log)
+	called := d.manifest.Layout.Log(n.Log).URLs
+	if len(called) == 0 {
+		called = []string{n.URL()}
+	}
+	secret := Options{Seed: []byte(d.secrets.Authority.Current)}.draw(fmt.Sprint("tickets ", n.Log, hostsOf(called)))
 	return Save(filepath.Join(folder, ticketsFile), encode(&tickets{secret}))
 }
 
-// TicketSecret returns the secret that a log's servers share for TLS session tickets, or zeros.
+// TicketSecret returns the secret that the server uses for TLS session tickets, or zeros.
 func (f *Folder) TicketSecret() [32]byte { return f.config.Load().tickets.Secret }

@@ -2,8 +2,15 @@ package deploy
 
 import "testing"
 
-func TestALogsServersShareATicketSecretThatChangesWithTheAuthority(t *testing.T) {
+func TestNoServerCanResumeASessionMadeUnderAnothersName(t *testing.T) {
 	dir := deployed(t)
+	if a, b := open(t, Bundle(dir, "a-1")).TicketSecret(), open(t, Bundle(dir, "b-1")).TicketSecret(); a == b {
+		t.Error("servers with different names share a secret")
+	}
+}
+
+func TestServersBehindOneURLShareATicketSecretThatChangesWithTheAuthority(t *testing.T) {
+	dir := deployed(t, `name = "old"`, `name = "old"`+"\n"+`urls = ["https://keys.example"]`)
 	secret := func(node string) [32]byte { return open(t, Bundle(dir, node)).TicketSecret() }
 	before := secret("a-1")
 	if before == [32]byte{} || secret("b-1") != before || open(t, dir).TicketSecret() != [32]byte{} {

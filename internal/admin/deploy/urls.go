@@ -60,7 +60,7 @@ func baseURLs(addresses []string) (bases []string) {
 
 // publicHosts returns the names under which a node may be reached by phones, and by a balancer that
 // checks its certificate.
-func publicHosts(c *layout.Cluster, n *layout.Node) (hosts []string) {
+func publicHosts(c *layout.Cluster, n *layout.Node) []string {
 	if n.Public == "" {
 		return nil
 	}
@@ -70,6 +70,10 @@ func publicHosts(c *layout.Cluster, n *layout.Node) (hosts []string) {
 	} else {
 		urls = append(urls, c.Log(n.Log).URLs...)
 	}
+	return hostsOf(urls)
+}
+
+func hostsOf(urls []string) (hosts []string) {
 	for _, address := range urls {
 		u, err := url.Parse(address)
 		if err == nil && !slices.Contains(hosts, u.Hostname()) {
