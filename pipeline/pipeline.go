@@ -116,7 +116,7 @@ func (t *Transport) RoundTrip(ctx context.Context, replica string, request *api.
 	if len(encoded) > api.MaxPipedRequest || request.Anonymous || q.Op == api.OpTop || !slices.Contains(api.Ops, q.Op) {
 		return t.options.Others.RoundTrip(ctx, replica, request)
 	}
-	manner := rpc.Manner{Limit: t.options.Timeout, Slow: q.Slow(), Afresh: request.Reconnect}
+	manner := rpc.Manner{Limit: t.options.Timeout, Slow: q.Slow(), Afresh: request.Reconnect, Progress: request.Progress}
 	if manner.Slow {
 		manner.Limit = slowTimeout
 	}

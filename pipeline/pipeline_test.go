@@ -19,6 +19,10 @@ import (
 // replica starts a server that meets each connection's first search with what respond writes.
 // The gateway's tests have the transport against a real one.
 func replica(t *testing.T, o Options, respond func(conn io.ReadWriter)) (search func(context.Context) (*api.Reply, error)) {
+	return watchedReplica(t, o, nil, respond)
+}
+
+func watchedReplica(t *testing.T, o Options, progress func(), respond func(conn io.ReadWriter)) (search func(context.Context) (*api.Reply, error)) {
 	server := httptest.NewUnstartedServer(nil)
 	server.TLS = &tls.Config{NextProtos: []string{api.PipelineProtocol}}
 	server.Config.TLSNextProto = map[string]func(*http.Server, *tls.Conn, http.Handler){
@@ -34,7 +38,7 @@ func replica(t *testing.T, o Options, respond func(conn io.ReadWriter)) (search 
 	transport := New(o)
 	t.Cleanup(transport.Close)
 	return func(ctx context.Context) (*api.Reply, error) {
-		return transport.RoundTrip(ctx, server.URL, &api.Request{Op: api.OpSearch})
+		return transport.RoundTrip(ctx, server.URL, &api.Request{Op: api.OpSearch, Progress: progress})
 	}
 }
 
@@ -108,5 +112,26 @@ func TestATokenGoesOnlyToACertifiedReplica(t *testing.T) {
 		if _, err := transport.RoundTrip(t.Context(), url, &api.Request{Op: api.OpSearch, Token: "secret"}); !api.Is(err, api.Unavailable) {
 			t.Errorf("%s: got %v", url, err)
 		}
+	}
+}
+
+// The replica sends each part only once the caller has heard of the one before.
+func TestALongAnswersProgressIsReported(t *testing.T) {
+	const parts = 4
+	heard := make(chan struct{}, parts)
+	search := watchedReplica(t, Options{Timeout: time.Minute}, func() { heard <- struct{}{} }, func(conn io.ReadWriter) {
+		conn.Write(frame(parts*api.ProgressStep+1, 2, ""))
+		for range parts {
+			conn.Write(make([]byte, api.ProgressStep))
+			select {
+			case <-heard:
+			case <-t.Context().Done():
+			}
+		}
+		conn.Write([]byte{0})
+		listen(conn)
+	})
+	if reply, err := search(t.Context()); err != nil || len(reply.Body) != parts*api.ProgressStep {
+		t.Errorf("got %v", err)
 	}
 }

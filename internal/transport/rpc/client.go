@@ -102,6 +102,8 @@ type Manner struct {
 	// Afresh makes it on a connection that is at most renewalGap old, since a balancer may lead that to another
 	// server. If it is answered there, that connection takes the place of the others, which meanwhile carry on.
 	Afresh bool
+	// Progress, if set, is called as a long answer arrives, and the limit then starts again. It must not block.
+	Progress func()
 }
 
 // CallAs is Call in some manner.
@@ -203,7 +205,7 @@ func (c *Client) dial(to destination) (*session, error) {
 		conn.Abort()
 		return nil, describe(err)
 	}
-	s := &session{stream: newStream(conn, new(tally), 0, c.Gather > 0), client: c, calls: map[uint32]chan<- frame{}}
+	s := &session{stream: newStream(conn, new(tally), 0, c.Gather > 0), client: c, calls: map[uint32]*waiter{}}
 	s.quick, s.slow = newPace(c.Gather), newPace(slowHold*c.Gather)
 	s.send(frame{kind: kindHello, payload: []byte(to.method)}, 0)
 	return s, nil

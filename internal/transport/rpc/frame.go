@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+
+	"keyferry.example/keyferry/api"
 )
 
 // MaxFrame bounds a request or an answer.
@@ -43,6 +45,11 @@ func (f frame) appendHeader(out []byte) []byte {
 
 // readFrame returns the next frame, whose payload the caller owns.
 func readFrame(in *bufio.Reader, limit uint32) (frame, error) {
+	return watchFrame(in, limit, func(uint32) {})
+}
+
+// watchFrame is readFrame, which also names the call each time that part of a long payload has arrived.
+func watchFrame(in *bufio.Reader, limit uint32, progress func(call uint32)) (frame, error) {
 	header, err := in.Peek(headerSize)
 	if err != nil {
 		return frame{}, err
@@ -54,6 +61,10 @@ func readFrame(in *bufio.Reader, limit uint32) (frame, error) {
 	}
 	_, _ = in.Discard(headerSize) // cannot fail after Peek
 	f.payload = make([]byte, length)
-	_, err = io.ReadFull(in, f.payload)
-	return f, err
+	for rest := f.payload; ; progress(f.call) {
+		n, err := io.ReadAtLeast(in, rest, min(len(rest), api.ProgressStep))
+		if rest = rest[n:]; err != nil || len(rest) == 0 {
+			return f, err
+		}
+	}
 }

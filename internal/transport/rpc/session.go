@@ -27,7 +27,7 @@ type session struct {
 
 	callsMu  sync.Mutex
 	lastCall uint32
-	calls    map[uint32]chan<- frame // nil once the session has ended
+	calls    map[uint32]*waiter // nil once the session has ended
 }
 
 // run delivers answers until the connection fails, then fails the calls that remain.
@@ -46,8 +46,8 @@ func (s *session) run() error {
 	s.close(s.deliver())
 	s.callsMu.Lock()
 	defer s.callsMu.Unlock()
-	for _, answer := range s.calls {
-		answer <- frame{}
+	for _, w := range s.calls {
+		w.answer <- frame{}
 	}
 	s.calls = nil
 	return s.cause
@@ -55,7 +55,7 @@ func (s *session) run() error {
 
 func (s *session) deliver() error {
 	for {
-		f, err := readFrame(s.in, s.client.MaxAnswer)
+		f, err := watchFrame(s.in, s.client.MaxAnswer, s.advance)
 		switch {
 		case err != nil:
 			return err
@@ -65,29 +65,39 @@ func (s *session) deliver() error {
 			return errFrame
 		}
 		s.owed.Add(-1)
-		if answer := s.claim(f.call); answer != nil {
-			answer <- f
+		if w := s.claim(f.call); w != nil {
+			w.answer <- f
 		}
 	}
 }
 
-// claim takes a call out of the table. Only whoever gets its channel may send on it.
-func (s *session) claim(call uint32) chan<- frame {
+// advance holds the lock throughout, so that a call hears of no progress once it has ended.
+func (s *session) advance(call uint32) {
 	s.callsMu.Lock()
 	defer s.callsMu.Unlock()
-	answer := s.calls[call]
-	delete(s.calls, call)
-	return answer
+	if w := s.calls[call]; w != nil && w.Progress != nil {
+		w.timer.Reset(w.Limit)
+		w.Progress()
+	}
 }
 
-func (s *session) enter(answer chan<- frame) (call uint32, open bool) {
+// claim takes a call out of the table. Only whoever gets its waiter may send on its channel.
+func (s *session) claim(call uint32) *waiter {
+	s.callsMu.Lock()
+	defer s.callsMu.Unlock()
+	w := s.calls[call]
+	delete(s.calls, call)
+	return w
+}
+
+func (s *session) enter(w *waiter) (call uint32, open bool) {
 	s.callsMu.Lock()
 	defer s.callsMu.Unlock()
 	if s.calls == nil {
 		return 0, false
 	}
 	s.lastCall++
-	s.calls[s.lastCall] = answer
+	s.calls[s.lastCall] = w
 	return s.lastCall, true
 }
 
@@ -95,7 +105,7 @@ func (s *session) call(ctx context.Context, w *waiter, request []byte) ([]byte, 
 	if s.unsent.Load() > maxBacklog {
 		return nil, api.Errorf(api.Overloaded, "too much is queued for the node")
 	}
-	call, open := s.enter(w.answer)
+	call, open := s.enter(w)
 	if !open {
 		return nil, s.cause
 	}
