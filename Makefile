@@ -51,9 +51,16 @@ test-sdk: build
 test-chart:
 	go test -count=1 ./internal/admin/deploy/kube -run Chart -chart
 
-# Rolls a build through a cluster under load. FROM is the last release's program. See internal/transport/protocol/README.md.
-test-upgrade:
-	go test -count=1 -v ./internal/admin/local -run RollingUpgrade -upgrade -from '$(abspath $(FROM))'
+# The last release, built from its commit.
+RELEASE := 155f384
+bin/keyferry-$(RELEASE):
+	rm -rf bin/release && mkdir -p bin/release && git archive $(RELEASE) | tar -x -C bin/release
+	go -C bin/release build -trimpath -buildvcs=false -o ../$(@F) ./cmd/keyferry && rm -r bin/release
+
+# Rolls this tree through a cluster of FROM under load. See internal/transport/protocol/README.md.
+FROM ?= bin/keyferry-$(RELEASE)
+test-upgrade: $(FROM)
+	go test -count=1 -v -timeout 20m ./internal/admin/local -run RollingUpgrade -upgrade -from '$(abspath $(FROM))'
 
 MODEL  ?= deploy/fleet/244.toml
 FACTOR ?= 32
