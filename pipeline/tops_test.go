@@ -182,7 +182,7 @@ func TestLandmarksCountTowardsMemory(t *testing.T) {
 			edge.landmarks.keep(n, nil)
 		}
 	}
-	if most := int64(len(fetched))*landmarkBytes; most == 0 || most > memory/4 || most > edge.tops.held() {
+	if most := int64(len(fetched)) * landmarkBytes; most == 0 || most > memory/4 || most > edge.tops.held() {
 		t.Errorf("it fetched %d bytes of landmarks, and counts %d", most, edge.tops.held())
 	}
 }
