@@ -94,7 +94,8 @@ func (l *leader) endEpoch(ctx context.Context) error {
 		return err
 	}
 	end := &state.End{Position: now.Open(), Timestamp: timestamp, Leases: state.Leases{Idle: log.IdleLease, Move: log.MoveLease}}
-	end.Announced, end.Fenced = l.machine.pacer.next(uptime, &now.Snapshot, log.Period, uptime-l.ended, l.holds.lowest(uptime))
+	limit := min(l.holds.lowest(uptime), l.machine.pacer.unleasedBy(timestamp, &now.Snapshot))
+	end.Announced, end.Fenced = l.machine.pacer.next(uptime, &now.Snapshot, log.Period, uptime-l.ended, limit)
 	if _, err := l.propose(ctx, end); err != nil {
 		return err
 	}

@@ -7,6 +7,7 @@ import (
 
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/sequencer/state"
+	"keyferry.example/keyferry/kt"
 )
 
 // Paces are in labels a second, and times in intervals: an interval is a period, and at least a second.
@@ -73,6 +74,7 @@ type pacer struct {
 // note is the state of the move by some uptime. Every lease asked for since has announced as much.
 type note struct {
 	at                       time.Duration
+	dated                    kt.Timestamp // of the last epoch
 	epochs                   uint64
 	announced, fenced, swept epoch.Rank
 	moved                    uint64 // labels with a tombstone
@@ -105,7 +107,7 @@ func (p *pacer) note(now time.Duration, s *state.Snapshot, period time.Duration)
 
 func noteOf(now time.Duration, s *state.Snapshot) note {
 	marks, census := &s.Last().Marks, s.Move().Census
-	return note{now, uint64(s.Open()), marks.Announced, marks.Fenced, slices.Min(s.Swept), census.Labels - census.Live, s.Plan.Resting(marks.Fenced)}
+	return note{now, s.Last().Timestamp, uint64(s.Open()), marks.Announced, marks.Fenced, slices.Min(s.Swept), census.Labels - census.Live, s.Plan.Resting(marks.Fenced)}
 }
 
 func (p *pacer) last() note { return p.notes[len(p.notes)-1] }
@@ -217,6 +219,23 @@ func (p *pacer) unleased(now time.Duration, s *state.Snapshot) epoch.Rank {
 	expired := now - outlast(s.Leases.Move)
 	if then := p.asOf(expired); then.at <= expired {
 		return then.announced
+	}
+	return 0
+}
+
+// unleasedBy is unleased by the log's timestamps. Most sequencers agree on those, so they hold back a
+// leader whose uptime runs fast. With sound clocks they bind no sooner than the uptime does.
+func (p *pacer) unleasedBy(now kt.Timestamp, s *state.Snapshot) epoch.Rank {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	since := func(n note) time.Duration { return time.Duration(int64(now)-int64(n.dated)) * time.Millisecond }
+	if s.Last().Marks.Fenced == p.idle.fenced && since(p.idle) < s.Leases.Idle {
+		return 0
+	}
+	for _, n := range slices.Backward(p.notes) {
+		if since(n) >= s.Leases.Move {
+			return n.announced
+		}
 	}
 	return 0
 }

@@ -122,6 +122,9 @@ func (m *Machine) Freeze() (thaw func()) {
 	}
 }
 
+// Gain puts the machine's uptime forward, as a clock that runs fast does.
+func (m *Machine) Gain(d time.Duration) { m.booted += d }
+
 // Resume undoes Pause.
 func (m *Machine) Resume() {
 	if m.paused {

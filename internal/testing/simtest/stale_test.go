@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/transport/protocol"
@@ -78,4 +79,19 @@ func (c *cluster) pester(labels []string, replicas ...string) *crowd {
 		}
 	}
 	return load
+}
+
+func TestALeaderWhoseUptimeRunsFastShortensNoLease(t *testing.T) {
+	c := start(t, 5, shape{logs: 2, sequencers: 3, movers: 1, cells: []int{1, 1, 1}, bits: 2})
+	labels := c.accounts(8)
+	c.changeOld(func(l *layout.Log) { l.IdleLease = 30 * time.Second })
+	c.Sleep(5 * time.Second)
+	c.Net.Isolate(c.Machine("old-c-1"))
+	load := c.pester(labels, "old-a-1", "old-c-1")
+	c.must(c.operator.Start(ctx, "old", move.Pace{}))
+	c.Sleep(1200 * time.Millisecond)
+	leader := c.leader("old")
+	load.every(10*time.Millisecond, func() { leader.Gain(30 * time.Millisecond) })
+	c.eventually(time.Minute, "all have moved", func() bool { return c.progress().Done })
+	load.stop()
 }
