@@ -95,7 +95,7 @@ func writeNodes(out io.Writer, nodes []*status.Node) {
 	}
 	_ = table.Flush() // as with the other writes, the caller sees out fail
 	for _, n := range nodes {
-		if trouble := n.Memory.Trouble(); trouble != "" {
+		if trouble := cmp.Or(n.Waits(), n.Memory.Trouble()); trouble != "" {
 			fmt.Fprintf(out, "\n%s is %s.\n", n.Name, trouble)
 		}
 	}

@@ -108,7 +108,7 @@ func (s Survey) Outage(log *layout.Log) string {
 	voters, ready := log.VotingCells(), make([]int, log.PartitionBits.All().Len())
 	for _, n := range layout.ReplicasOf(voters) {
 		state := s[n.Name].State
-		if !answers(state) {
+		if !answers(state) || state.Waiting != "" { // for its vote
 			continue
 		}
 		latest = max(latest, state.Timestamp)

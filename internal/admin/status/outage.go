@@ -44,7 +44,7 @@ func (l *Log) outage(of *layout.Log, nodes map[string]*Node, now time.Time) stri
 		return "it has halted: " + l.Halted
 	case l.Waiting != "":
 		return "it is waiting to start: " + l.Waiting
-	case fewestReady(of, of.Cells, nodes) == 0:
+	case fewest(of, of.Cells, nodes, (*Node).isReady) == 0:
 		return "some of its labels have no ready replica"
 	case len(of.Lookups) > 0 && !slices.ContainsFunc(of.Lookups, func(n *layout.Node) bool { return nodes[n.Name].State == "ready" }):
 		return "none of its lookup servers is ready, and phones are sent to those"
@@ -52,8 +52,10 @@ func (l *Log) outage(of *layout.Log, nodes map[string]*Node, now time.Time) stri
 		return ""
 	case countRunning(of.Sequencers, nodes, 0) <= len(of.Sequencers)/2:
 		return "too few of its sequencers are running to save updates"
-	case fewestReady(of, voting, nodes) <= len(voting)/2:
+	case fewest(of, voting, nodes, (*Node).isReady) <= len(voting)/2:
 		return "too few of its voting cells are ready to save updates"
+	case fewest(of, voting, nodes, func(n *Node) bool { return n.isReady() && n.Waits() == "" }) <= len(voting)/2:
+		return "too few of its voting cells have earned their vote since they started"
 	case l.stalled(of, nodes, now):
 		return "it has no recent head, so no update is being saved"
 	default:
@@ -88,11 +90,21 @@ func (l *Log) stalled(of *layout.Log, nodes map[string]*Node, now time.Time) boo
 	return now.Sub(time.UnixMilli(int64(l.Timestamp))) > limit && countRunning(of.Sequencers, nodes, limit) > len(of.Sequencers)/2
 }
 
-// fewestReady returns the number of cells that have a ready holder, for the partition with the fewest.
-func fewestReady(of *layout.Log, cells []*layout.Cell, nodes map[string]*Node) int {
+func (n *Node) isReady() bool { return n.State == "ready" }
+
+// Waits says what keeps a server from copying or from voting, or is empty.
+func (n *Node) Waits() string {
+	if n.Replica == nil || n.Replica.Waiting == "" {
+		return ""
+	}
+	return "waiting " + n.Replica.Waiting
+}
+
+// fewest returns the number of cells whose holder passes a test, for the partition with the fewest.
+func fewest(of *layout.Log, cells []*layout.Cell, nodes map[string]*Node, test func(*Node) bool) int {
 	ready := make([]int, of.PartitionBits.All().Len())
 	for _, replica := range layout.ReplicasOf(cells) {
-		if nodes[replica.Name].State == "ready" {
+		if test(nodes[replica.Name]) {
 			for p := replica.Partitions.First; p < replica.Partitions.End; p++ {
 				ready[p]++
 			}

@@ -8,6 +8,7 @@ import (
 
 	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -28,13 +29,15 @@ func threeCells() *layout.Log {
 func TestAnOutageIsWhatALogCannotBear(t *testing.T) {
 	for _, test := range []struct {
 		log         Log
-		down        string
+		down, mute  string
 		age, uptime time.Duration
 		want        string
 	}{
 		{down: "s1 a0 b1"},
 		{down: "s1 s2", want: "sequencers"},
 		{down: "a0 b0", want: "voting cells"},
+		{down: "c0 c1", mute: "a0", want: "earned their vote"},
+		{mute: "a0"},
 		{down: "a1 b1 c1", want: "no ready replica"},
 		{log: Log{Sealed: true}, down: "s1 s2 s3 a0 b0", age: time.Hour, uptime: time.Hour},
 		{log: Log{Sealed: true}, down: "a0 b0 c0", want: "no ready replica"},
@@ -46,6 +49,9 @@ func TestAnOutageIsWhatALogCannotBear(t *testing.T) {
 		of, nodes, now := threeCells(), map[string]*Node{}, time.Now()
 		for _, n := range slices.Concat(of.Sequencers, of.Replicas()) {
 			nodes[n.Name] = &Node{State: "ready", Usage: &deploy.Usage{Started: now.Add(-test.uptime)}}
+			if strings.Contains(test.mute, n.Name) {
+				nodes[n.Name].Replica = &protocol.ReplicaState{Waiting: "to vote"}
+			}
 			if strings.Contains(test.down, n.Name) {
 				nodes[n.Name] = &Node{State: "down"}
 			}

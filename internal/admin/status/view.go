@@ -100,7 +100,7 @@ func newView(cluster *layout.Cluster, r *Report, history []sample, retirements [
 
 // failing names what an outage costs phones. They look up at a log's lookup servers if it has any.
 func (l *Log) failing(of *layout.Log, nodes map[string]*Node) string {
-	replicas := fewestReady(of, of.Cells, nodes) > 0
+	replicas := fewest(of, of.Cells, nodes, (*Node).isReady) > 0
 	lookups := slices.ContainsFunc(of.Lookups, func(n *layout.Node) bool { return nodes[n.Name].State == "ready" })
 	switch {
 	case l.Outage == "":
@@ -145,7 +145,9 @@ func (l logView) troubles(of *layout.Log) (troubles []string) {
 }
 
 func (n *Node) trouble() string {
-	if n.State != "ready" {
+	if waits := n.Waits(); waits != "" {
+		return waits
+	} else if n.State != "ready" {
 		return n.State
 	} else if n.Lag > lagLimit {
 		return fmt.Sprintf("%d heads behind", n.Lag)

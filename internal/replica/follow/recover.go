@@ -1,8 +1,11 @@
 package follow
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	"keyferry.example/keyferry/internal/host"
@@ -50,34 +53,66 @@ func (f *Follower) surveyCells(ctx context.Context, cells []*layout.Cell) []surv
 	return surveys
 }
 
-// earnVote returns once the replica holds whatever it may have voted for before it started.
-// Each signed head had a majority of cells, so it hears from enough of them to meet every one.
-// Without this, an old disk could help sequencers restored from a backup to sign a second head.
+// earnVote returns once the replica holds whatever it may have voted for before it started. Without
+// this, an old disk could help sequencers restored from a backup to sign a second head.
+//
+// A leader that grants leases has ruled out a later head than its own. So the replica has voted for
+// nothing past the epoch after that. But after a cold start the leader waits for the replicas, which
+// must then hear from enough cells to meet every majority that a signed head had.
 func (l *life) earnVote(ctx context.Context) error {
+	defer l.wait("")
+	err := host.All(ctx, l.env.Host,
+		func(ctx context.Context) error { return cmp.Or(l.catchUpWithLeader(ctx), errEarned) },
+		func(ctx context.Context) error { return cmp.Or(l.catchUpWithPeers(ctx), errEarned) })
+	if errors.Is(err, errEarned) {
+		return nil
+	}
+	return err
+}
+
+var errEarned = errors.New("the replica has earned its vote")
+
+func (l *life) catchUpWithLeader(ctx context.Context) error {
 	for {
-		cells := len(l.Place().Log.VotingCells())
-		needed := min(cells-1, cells-cells/2)
-		surveys := l.surveyPeers(ctx)
-		if l.until(ctx, pause, func() bool { return l.cellsReached(surveys) >= needed }) == nil {
+		promise, err := l.ReadIndex(ctx)
+		if err == nil && l.until(ctx, l.Place().Log.Period+time.Second, func() bool { return l.State().Cursor.Epochs > promise.Size }) == nil {
 			return nil
 		}
-		if ctx.Err() != nil {
-			return ctx.Err()
+		if err := host.Sleep(ctx, l.env.Host, pause); err != nil {
+			return err
 		}
 	}
 }
 
-// cellsReached counts the cells whose peers hold no epoch that this replica lacks.
-func (l *life) cellsReached(surveys []survey) (count int) {
-	own := l.State()
-	for _, s := range surveys {
-		if s.all(func(peer *protocol.ReplicaState) bool {
-			return peer.Phase != protocol.Opening && hasEpochsOf(&own, peer)
-		}) {
-			count++
+// voteWarning is longer than a replica usually takes to earn its vote.
+const voteWarning = 3 * time.Second
+
+func (l *life) catchUpWithPeers(ctx context.Context) error {
+	for began := l.env.Host.Uptime(); ctx.Err() == nil; {
+		cells := len(l.Place().Log.VotingCells())
+		needed := min(cells-1, cells-cells/2)
+		surveys := l.surveyPeers(ctx)
+		if l.until(ctx, pause, func() bool { return l.State().Sealed || len(surveys)-len(l.cellsAhead(surveys)) >= needed }) == nil {
+			return nil
+		}
+		if l.env.Host.Uptime()-began > voteWarning {
+			l.wait("to vote: it has yet to catch up with a leader, or with cell " + strings.Join(l.cellsAhead(surveys), " or "))
 		}
 	}
-	return count
+	return ctx.Err()
+}
+
+// cellsAhead names the cells whose peers are silent, or hold an epoch that this replica lacks.
+func (l *life) cellsAhead(surveys []survey) (names []string) {
+	own := l.State()
+	for _, s := range surveys {
+		if !s.all(func(peer *protocol.ReplicaState) bool {
+			return peer.Phase != protocol.Opening && hasEpochsOf(&own, peer)
+		}) {
+			names = append(names, s.cell.Name)
+		}
+	}
+	return names
 }
 
 // hasEpochsOf reports whether a replica holds another's last epoch, or the head that settled it.
