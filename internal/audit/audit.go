@@ -48,11 +48,14 @@ func (a *Auditor) Await(ctx context.Context, held kt.SignedRoot) (protocol.Witne
 }
 
 func (a *Auditor) follow(ctx context.Context, held kt.SignedRoot, least kt.Size) (protocol.WitnessState, error) {
-	replicas := a.env.Log().Replicas()
-	if len(replicas) == 0 {
+	cells := a.env.Log().Cells
+	if len(cells) == 0 {
 		return protocol.WitnessState{}, api.Errorf(api.Retired, "the log has no replicas")
 	}
-	replica := replicas[a.turn.Add(1)%uint64(len(replicas))].Name
+	// It goes from cell to cell, so that one that is down never keeps it from the heads for long.
+	turn := a.turn.Add(1)
+	replicas := cells[turn%uint64(len(cells))].Replicas
+	replica := replicas[turn/uint64(len(cells))%uint64(len(replicas))].Name
 	if held.Size == 0 {
 		return a.firstHead(ctx, replica)
 	}

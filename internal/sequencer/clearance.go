@@ -6,9 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"sync/atomic"
+	"time"
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt"
@@ -71,7 +73,7 @@ func (l *leader) ruleOutLaterHead(ctx context.Context) error {
 	if err := l.consultCells(ctx); err != nil {
 		return err
 	}
-	return l.countWitnesses(seen, silence)
+	return l.countWitnesses(ctx, seen, silence)
 }
 
 // warm reports whether a majority of the sequencers have run without a break since the log last
@@ -118,15 +120,20 @@ func (l *leader) consultCells(ctx context.Context) error {
 	return fmt.Errorf("too few voting cells have confirmed where the log ends: %w", cmp.Or(silence, errUnsettled))
 }
 
-// countWitnesses succeeds if a majority of the witnesses know of the log and have not objected. One
-// with an empty disk knows nothing, which will do only for a log that has yet to sign anything.
-func (l *leader) countWitnesses(seen []*protocol.WitnessState, silence error) error {
+// countWitnesses succeeds if a majority of the witnesses have not objected, and were following the log
+// up to its last head. One that stopped earlier may have missed later heads too. One with an empty
+// disk knows nothing, which will do only for a log that has yet to sign anything.
+func (l *leader) countWitnesses(ctx context.Context, seen []*protocol.WitnessState, silence error) error {
 	unused := l.machine.view().Unused()
 	informed, silent := 0, 0
 	for _, state := range seen {
 		if state == nil {
 			silent++
-		} else if unused || l.config.VerifyHead(state.Head) == nil {
+		} else if unused {
+			informed++
+		} else if recent, err := l.isRecent(ctx, state.Head); err != nil {
+			silent, silence = silent+1, err
+		} else if recent {
 			informed++
 		}
 	}
@@ -137,6 +144,26 @@ func (l *leader) countWitnesses(seen []*protocol.WitnessState, silence error) er
 		return fmt.Errorf("too few witnesses have answered: %w", silence)
 	}
 	return fmt.Errorf("%w; unless it was restored from a backup, run `keyferry vouch %s %d`", errUnwitnessed, l.env.Self.Log, l.machine.view().Frontier.Size)
+}
+
+// isRecent allows for the moment that a witness takes over each head. That is one head, or where they
+// come quickly, those of an interval and a half.
+func (l *leader) isRecent(ctx context.Context, head kt.SignedRoot) (bool, error) {
+	last, log := l.machine.view().Head, l.env.Log()
+	switch {
+	case l.config.VerifyHead(head) != nil:
+		return false, nil
+	case last == nil || head.Size+1 >= last.Size():
+		return true, nil
+	}
+	at, err := protocol.TimeAt.CallAny(ctx, l.env.Net, new(rpc.Rotation), layout.Names(votingReplicas(log)), &head.Size, askLimit)
+	switch {
+	case protocol.TimeAt.Unknown(err): // the replicas run 0.4.0
+		return false, nil
+	case err != nil:
+		return false, fmt.Errorf("dating a witness's head: %w", err)
+	}
+	return time.Duration(last.Timestamp-*at)*time.Millisecond <= interval(log.Period)*3/2, nil
 }
 
 // vouch implements protocol.Vouch.

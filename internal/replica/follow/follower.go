@@ -44,6 +44,7 @@ type Follower struct {
 	leader  rpc.Rotation
 	tree    tree
 	leases  leases
+	dues    dues
 	auditor *audit.Auditor
 	sample  int         // how often the donors that it asked were of no use; for the task that pulls or rebuilds
 	showing atomic.Bool // a phone's head is on its way to the leader
@@ -85,6 +86,7 @@ func (f *Follower) Relay(mux *rpc.Mux) {
 	protocol.Pull.Handle(mux, f.relayFeed)
 	protocol.Lease.Handle(mux, f.relayLease)
 	protocol.ReadTip.Handle(mux, f.serveTip)
+	protocol.TimeAt.Handle(mux, f.serveTimeAt)
 	protocol.Retract.Handle(mux, f.serveRetract)
 	protocol.Submit.Handle(mux, f.relaySubmit)
 	if f.Audits.Enabled() {

@@ -124,6 +124,7 @@ func (f *Follower) renewLease() (protocol.Promise, error) {
 		return protocol.Promise{}, api.Errorf(api.Halted, "the sequencers lack a head that this replica holds")
 	}
 	f.leases.size.Store(uint64(promise.Size))
+	f.dues.add(promise, asked.uptime, f.Place().Log.Period)
 	f.leases.add(lease{promise.Announced, asked.add(promise.Duration)}, asked)
 	return *promise, nil
 }

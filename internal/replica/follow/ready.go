@@ -10,11 +10,12 @@ import (
 	"keyferry.example/keyferry/internal/transport/rpc"
 )
 
-// Ready reports whether phones should be sent to this server. With no lease it refuses most lookups, so
+// Ready reports whether phones should be sent to this server. With no lease, or a lease behind, it refuses most lookups, so
 // it is ready then only if the others are no better off. They all still prove tombstones and the past.
 func (f *Follower) Ready() bool {
 	state := f.State()
-	return state.Phase == protocol.Serving && f.Audits.Current() && (state.Sealed || f.Leased(epoch.EndRank) || f.leases.outage.Load())
+	current := f.Leased(epoch.EndRank) && state.Cursor.Heads >= f.Due()
+	return state.Phase == protocol.Serving && f.Audits.Current() && (state.Sealed || current || f.leases.outage.Load())
 }
 
 // watchOutage finds out, while the lease cannot be renewed, whether the log has lost its leader or this server the log.

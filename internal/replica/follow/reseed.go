@@ -11,7 +11,7 @@ import (
 	"keyferry.example/keyferry/kt"
 )
 
-// What a replica does for sequencers that are rebuilt from it.
+// What a replica does for sequencers that start cold, or are rebuilt from it.
 
 // serveTip implements protocol.ReadTip.
 func (f *Follower) serveTip(context.Context, *rpc.None) (*protocol.Tip, error) {
@@ -29,6 +29,16 @@ func (f *Follower) serveTip(context.Context, *rpc.None) (*protocol.Tip, error) {
 		tip.Pending = append(tip.Pending, rest.Epochs[0].Header)
 	}
 	return tip, err
+}
+
+// serveTimeAt implements protocol.TimeAt.
+func (f *Follower) serveTimeAt(_ context.Context, size *kt.Size) (*kt.Timestamp, error) {
+	st := f.open.Load()
+	if st == nil || *size == 0 || *size > st.Cursor().Heads {
+		return nil, api.Errorf(api.Unavailable, "it has no head of size %d", *size)
+	}
+	at := st.Log().Entry(size.Last()).Timestamp
+	return &at, st.Err()
 }
 
 // following reports whether a replica has a store that it has no reason to doubt.

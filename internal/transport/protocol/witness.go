@@ -13,6 +13,9 @@ var WitnessStatus = rpc.Method[rpc.None, WitnessState]{Name: "witness-status", C
 // has halted the log.
 var ReportFork = rpc.Method[WitnessState, rpc.None]{Name: "report-fork", Callers: []layout.Role{layout.Witness}}
 
+// TimeAt returns the timestamp of the head at a size that a replica has reached. It needs no lease.
+var TimeAt = rpc.Method[kt.Size, kt.Timestamp]{Name: "time-at", Callers: []layout.Role{layout.Sequencer}}
+
 // WitnessState is what a witness has seen of its log.
 type WitnessState struct {
 	// Head is the latest, and extends every earlier one. Its size is zero until the first.
