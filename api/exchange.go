@@ -24,7 +24,8 @@ const (
 
 // Sender makes one HTTP request, and gives it up when the context ends. It stands in for net/http where
 // the platform has an HTTP client of its own, as a browser does. The build tag nohttp then leaves
-// net/http and crypto/tls out of this package and of package client.
+// net/http and crypto/tls out of this package and of package client, which took the compressed WebAssembly
+// from 3.56 to 2.25 MB. It is off because client.Open needs them, so set it only with a Sender. See journal/sdks.md.
 type Sender func(context.Context, *HTTPRequest) (*HTTPResponse, error)
 
 // HTTPRequest is what a Sender sends. A POST must not follow a redirect.

@@ -20,7 +20,8 @@ import (
 type HTTPOptions struct {
 	// Roots are the authorities that certify replicas. Nil means the system's.
 	Roots *x509.CertPool
-	// Plain asks for replies as the draft's bytes, which are several times as many.
+	// Plain asks for replies as the draft's bytes, and saves the client 11 to 36 µs a search in expanding them. It is
+	// off because they are up to four times as many. Turn it on to look at the draft's bytes. See journal/short-form.md.
 	Plain bool
 	// Timeout is how long a search or a request for a head may go without progress, connecting
 	// included. A reply that keeps arriving is waited for. It defaults to 2 s, and stretches

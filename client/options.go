@@ -25,10 +25,14 @@ type Options struct {
 	// Auditors are the public keys of the third-party auditors that the app trusts not to collude with the
 	// operator. The client does not monitor contacts in a log that one of them audits. It does in a later log
 	// whose auditor is not listed, since the operator alone has vouched for that one.
+	// It is empty by default, since only the app can choose whom to trust: list each auditor that the logs have.
+	// The gain is in trust, and has no figure. See journal/auditor.md.
 	Auditors [][]byte
 	// ClosingAuditors has, by Log.ID, the public key of an auditor that replays that log from its first entry.
 	// Once the log is sealed, the client takes its word that nothing was ever removed, and checks only the final
 	// entry. A forgery that was later removed is then missed if that auditor colludes with the operator.
+	// So it is empty by default. Set it if you trust one: in one small run, closing took 48 kB in place of 91.
+	// See journal/closing-on-an-auditors-word.md.
 	ClosingAuditors map[kt.Hash][]byte
 	// RecoveryKeys can send the device to another log, by a notice that it looks for in the Archive.
 	RecoveryKeys chain.RecoveryKeys
@@ -67,7 +71,8 @@ type Options struct {
 	Registrar string
 	// Runtime defaults to the system's clock and to goroutines.
 	Runtime Runtime
-	// Memo remembers VRF and signature checks, and may be shared between clients.
+	// Memo remembers VRF and signature checks, and may be shared between clients. It is off because a phone seldom
+	// checks the same proof twice. Set it on an edge server: a repeated lookup took 48 µs, not 309. See journal/client-concurrency.md.
 	Memo *kt.Memo
 
 	// ReadPatience, WritePatience and MonitorPatience bound how long one request of a lookup,

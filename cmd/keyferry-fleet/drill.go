@@ -63,6 +63,8 @@ func (a *app) drillCommand(scenario *drill.Scenario, short string, d defaults) *
 	f.UintVar(&f.PerHead, "per-head", 100, "such devices that last monitored at the same head; fewer take longer to prepare")
 	f.DurationVar(&f.setting.StallLimit, "stall-limit", 2*time.Minute, "how long the move or the seal may make no progress (15m with --spec)")
 	f.Float64Var(&f.Mix.Skew, "skew", load.Usual(1).Skew, "the exponent of the Zipf law, below 1")
+	// --aim, --probe, --scatter and --audited make a drill meet rarer paths, and have found bugs that the usual load missed.
+	// They are off because that load is the customer's. Turn them on to check correctness. See journal/independent-check.md.
 	f.BoolVar(&f.Mix.Aim, "aim", false, "aim the updates at the labels that are being moved")
 	f.Float64Var(&f.CheckShare, "check-share", 1, "the share of unwritten labels that is checked after a move")
 	f.DurationVar(&f.setting.WarmUp, "warm", 2*time.Second, "how long the load climbs from nothing before time zero (20s with --spec)")
@@ -70,6 +72,8 @@ func (a *app) drillCommand(scenario *drill.Scenario, short string, d defaults) *
 	f.StringVar(&f.model, "model", "", "own cluster: the one in this spec `file`, with its memory and processor time divided down to the scale")
 	probe := f.Bool("probe", false, "add phones that each ask one replica for the labels that are moving")
 	if d.seals {
+		// This shortens a run by most of its move; the gain was not measured apart. It is off because the move is then
+		// not under load. Turn it on when only the wave matters. See journal/scale-model.md.
 		f.BoolVar(&f.setting.HurryMove, "hurry-move", false, "with --model: move as fast as can be, before the load and the limits begin")
 	}
 	shardFlags(f.FlagSet, f.setting)

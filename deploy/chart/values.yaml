@@ -41,6 +41,7 @@ networkPolicy:
   scrapers:
     - namespaceSelector: {matchLabels: {kubernetes.io/metadata.name: monitoring}}
 
-# Needs the Prometheus Operator.
+# Has Prometheus find every node by itself; there is no gain to measure. It is off because the chart would not install
+# without the Prometheus Operator. Turn it on if you run that. See journal/kubernetes.md.
 podMonitor:
   enabled: false

@@ -1,5 +1,9 @@
 //go:build !(goexperiment.simd && amd64 && !go1.27)
 
+// GOEXPERIMENT=simd replaces this file with vector code, which takes an Ed25519 proof from 98 to 15 µs with AVX-512, and
+// from 138 to 55 with AVX2. A plain build leaves it off, since Go's package is an experiment. Turn it on for servers, as
+// `make build` does. See journal/vector.md.
+
 package vrf
 
 const instructions, batchSize = "", portableBatch

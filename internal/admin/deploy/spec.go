@@ -52,11 +52,17 @@ type LogSpec struct {
 	// URLs are what phones are given, such as a load balancer's, in place of the nodes' public addresses.
 	URLs []string `toml:"urls,omitempty"`
 	// Sealed lets the log do without sequencers, and without cells once it is retired.
+	// That frees their machines, a gain that was not measured. It is off because a live log needs them, so set it
+	// only after the seal. See journal/erasure-after-the-seal.md.
 	Sealed bool `toml:"sealed,omitempty"`
 
 	// AuditorKey puts the log in third-party auditing mode. It is the auditor's public key, in hexadecimal.
+	// Phones then accept only heads that an outsider has checked, for 17 µs a leaf at the replicas. It is off because
+	// it needs another organisation, and is fixed for the log's life. Set it if you have one. See journal/auditor.md.
 	AuditorKey string `toml:"auditor_key,omitempty"`
 	// ClosingAuditorKey instead names an auditor that replays the log, for phones to close it on its word.
+	// In one small run that took a sleeper from 3.4 to 1.9 ms of the servers' time, and from 91 to 48 kB. It is off because
+	// phones must then trust that auditor. Set it if they can, and the wave is too costly. See journal/closing-on-an-auditors-word.md.
 	ClosingAuditorKey string    `toml:"closing_auditor_key,omitempty"`
 	MaxAuditorLag     Duration  `toml:"max_auditor_lag,omitempty"`
 	Auditor           *NodeSpec `toml:"auditor,inline,omitempty"`

@@ -20,12 +20,15 @@ type Shape struct {
 	Lookups    int // 0 lookup servers
 	Movers     int // 1 for each log that has a successor
 	Witnesses  int // 1
-	// Unwitnessed leaves the witnesses out, so that each restart needs Vouch.
+	// Unwitnessed leaves the witnesses out, so that each restart needs Vouch. It saves a process a log, which was
+	// not measured. It is off because a restored log could then fork, so set it only to test that. See journal/cold-start.md.
 	Unwitnessed bool
 	// Audited puts each log after the first in third-party auditing mode, with an auditor on this machine.
+	// It is off because an auditor beside its log adds no trust. Set it to try the mode. See deploy.LogSpec and journal/auditor.md.
 	Audited       bool
 	MaxAuditorLag time.Duration
 	// ClosingAuditor has an auditor replay the first log, so that phones can close it on its word.
+	// It is off for the same reason, and its figures are at deploy.LogSpec. See journal/closing-on-an-auditors-word.md.
 	ClosingAuditor bool
 
 	Suite                kt.Suite // of the first log: P-256. Later ones use Ed25519.
@@ -44,6 +47,7 @@ type Shape struct {
 	// Detach lets the nodes outlive the process that starts them.
 	Detach bool
 	// Vouch is the operator's word that no log which lacks a witness was restored from a backup.
+	// It lets such a log start, and is off because a false word forks it. Give it when `up` asks. See journal/cold-start.md.
 	Vouch bool
 }
 

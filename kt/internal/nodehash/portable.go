@@ -1,5 +1,8 @@
 //go:build !(goexperiment.simd && amd64 && !go1.27)
 
+// GOEXPERIMENT=simd replaces this file with vector code, which takes a node on a path from 125 to 78 ns. A plain build
+// leaves it off, since Go's package is an experiment. Turn it on for servers, as `make build` does. See journal/vector.md.
+
 package nodehash
 
 // Vector reports whether the vector code is in use.
