@@ -13,7 +13,9 @@ import (
 	"keyferry.example/keyferry/internal/admin/local"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/testing/knownbug"
 	"keyferry.example/keyferry/internal/transport/token"
+	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/pipeline"
 )
 
@@ -104,4 +106,24 @@ func TestALimitedTokenMonitorsEarlierLookupsThroughAMove(t *testing.T) {
 		}
 		return report.Closed(0)
 	})
+}
+
+func TestALimitedTokenCannotCountAnotherLabelsVersions(t *testing.T) {
+	knownbug.Expect(t, "can tell a version that exists")
+	r := up(t, local.Shape{Cells: 1})
+	saved := must(r.phone().Update(t.Context(), []byte("alice"), []byte("key")))
+	options, limited := r.ClientOptions(), r.Minter().Limited(token.Only()).Lookup(time.Hour, 0)
+	answered := func(version kt.Version) bool {
+		for position := range kt.Position(saved.Size) {
+			q := kt.ContactMonitorRequest{Label: []byte("alice"), Entries: []kt.MapEntry{{Position: position, Version: version}}}
+			request := &api.Request{Op: api.OpContactMonitor, Body: q.Encode(), Token: limited, MinSize: saved.Size}
+			if _, err := options.Transport.RoundTrip(t.Context(), options.URLs[0], request); err == nil {
+				return true
+			}
+		}
+		return false
+	}
+	if answered(0) != answered(1) {
+		t.Error("a token that may look up nothing can tell a version that exists from one that does not")
+	}
 }
