@@ -3,11 +3,10 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
-	"encoding/pem"
-	"errors"
 	"net/http"
 	"net/url"
 	"os"
@@ -35,7 +34,8 @@ func Open(bundle []byte, storage Storage, tokens func(ctx context.Context, label
 type Bundle struct {
 	// Options lack only Storage and Tokens.
 	Options Options
-	// Roots are the system's certificate authorities and the directory's own, for another Transport.
+	// Roots are the system's certificate authorities and the directory's own, for another Transport. One of
+	// its own stops counting once a client with these Options has learnt that it was dropped.
 	Roots *x509.CertPool
 }
 
@@ -45,39 +45,20 @@ func ParseBundle(content []byte) (*Bundle, error) {
 	if err != nil {
 		return nil, bundleError(err)
 	}
-	roots, err := rootsWith([]byte(file.Authorities))
-	if err != nil {
+	current := new(currentAuthorities)
+	roots, errRoots := rootsWith([]byte(file.Authorities), current.vouchFor)
+	// The archive is not trusted, and must stay in reach to correct a list that has gone out of date.
+	anyRoots, err := rootsWith([]byte(file.Authorities), nil)
+	if err = cmp.Or(errRoots, err); err != nil {
 		return nil, bundleError(err)
 	}
 	options := file.options()
-	options.Transport = api.NewHTTPTransport(api.HTTPOptions{Roots: roots})
-	options.Archive, err = archiveAt(file.Archive, roots)
+	options.Transport, options.adopted = api.NewHTTPTransport(api.HTTPOptions{Roots: roots}), current.adopt
+	options.Archive, err = archiveAt(file.Archive, anyRoots)
 	if err != nil {
 		return nil, bundleError(err)
 	}
 	return &Bundle{Options: options, Roots: roots}, nil
-}
-
-// rootsWith keeps the system's authorities, since a replica or the archive may show a public certificate.
-func rootsWith(authorities []byte) (*x509.CertPool, error) {
-	roots, err := x509.SystemCertPool()
-	if err != nil {
-		return nil, err
-	}
-	block, rest := pem.Decode(authorities)
-	if block == nil {
-		return nil, errors.New("it names no certificate authority")
-	}
-	for ; block != nil; block, rest = pem.Decode(rest) {
-		authority, err := x509.ParseCertificate(block.Bytes)
-		if err != nil {
-			return nil, err
-		}
-		// Those made up to release 0.2.0 allow no authority below them, which their successor is.
-		authority.MaxPathLen, authority.MaxPathLenZero = -1, false
-		roots.AddCert(authority)
-	}
-	return roots, nil
 }
 
 func archiveAt(address string, roots *x509.CertPool) (archive.Fetch, error) {

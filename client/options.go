@@ -10,6 +10,7 @@ import (
 	"keyferry.example/keyferry/client/internal/clock"
 	"keyferry.example/keyferry/client/internal/fetch"
 	"keyferry.example/keyferry/client/internal/state"
+	"keyferry.example/keyferry/internal/platform/wire/addresses"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/archive"
 	"keyferry.example/keyferry/kt/chain"
@@ -78,6 +79,9 @@ type Options struct {
 	// ReadPatience, WritePatience and MonitorPatience bound how long one request of a lookup,
 	// an update and a catch-up is retried. They default to 750 ms, 15 s and 2 minutes.
 	ReadPatience, WritePatience, MonitorPatience time.Duration
+
+	// adopted tells a bundle's roots of a new list of addresses.
+	adopted func(*addresses.List)
 }
 
 // Pin is a sealed log's final head, as the app ships it. A device then accepts no other end to that
@@ -150,7 +154,7 @@ func (o *Options) network() *fetch.Network {
 	return fetch.New(fetch.Options{
 		Transport: o.Transport, Runtime: o.Runtime, Archive: o.Archive,
 		LaterURLs: o.LaterURLs, WithdrawnURLs: o.WithdrawnURLs, Registrar: o.Registrar,
-		AddressKey: o.AddressKey, AddressRevision: o.AddressRevision,
+		AddressKey: o.AddressKey, AddressRevision: o.AddressRevision, Adopted: o.adopted,
 		ReadPatience: o.ReadPatience, WritePatience: o.WritePatience, MonitorPatience: o.MonitorPatience,
 	})
 }

@@ -47,6 +47,9 @@ func (n *Network) AdoptAddresses(file []byte) {
 		return
 	}
 	b.list, b.file = list, file
+	if n.options.Adopted != nil {
+		n.options.Adopted(list)
+	}
 }
 
 // readAddresses starts to read the list, unless it was read within the interval. The channel is closed

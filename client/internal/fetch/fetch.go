@@ -8,6 +8,7 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client/internal/clock"
+	"keyferry.example/keyferry/internal/platform/wire/addresses"
 	"keyferry.example/keyferry/internal/transport/peer"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/archive"
@@ -23,6 +24,8 @@ type Options struct {
 	Registrar                string
 	AddressKey               []byte
 	AddressRevision          uint64
+	// Adopted, if set, is told of each list of addresses that is taken up.
+	Adopted func(*addresses.List)
 
 	ReadPatience, WritePatience, MonitorPatience time.Duration
 }

@@ -117,6 +117,13 @@ func (d *deployment) writeAddresses() error {
 		id := l.ID()
 		list.Logs = append(list.Logs, addresses.Log{ID: id[:], URLs: l.PhoneURLs(), Withdrawn: d.manifest.Withdrawn[l.Name]})
 	}
+	authorities, _, err := parseAuthorities(d.authorities)
+	if err != nil {
+		return err
+	}
+	for _, authority := range authorities {
+		list.Authorities = append(list.Authorities, authority.RawSubjectPublicKeyInfo)
+	}
 	file, err := list.Sign(d.addressKey())
 	if err != nil {
 		return err

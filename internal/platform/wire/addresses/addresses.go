@@ -24,6 +24,8 @@ type List struct {
 	Revision  uint64 `json:"revision"`
 	Logs      []Log  `json:"logs"`
 	Registrar string `json:"registrar,omitempty"`
+	// Authorities are the public keys, in DER, of those that may still certify the nodes. Releases up to 0.4.0 listed none.
+	Authorities [][]byte `json:"authorities,omitempty"`
 }
 
 // Log says where one log answers, and where it no longer does.
