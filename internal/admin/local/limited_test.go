@@ -111,13 +111,13 @@ func TestALimitedTokenMonitorsEarlierLookupsThroughAMove(t *testing.T) {
 func TestALimitedTokenCannotCountAnotherLabelsVersions(t *testing.T) {
 	knownbug.Expect(t, "can tell a version that exists")
 	r := up(t, local.Shape{Cells: 1})
-	saved := must(r.phone().Update(t.Context(), []byte("alice"), []byte("key")))
+	saved := must(r.phone().Update(t.Context(), []byte("bob"), []byte("key")))
 	options, limited := r.ClientOptions(), r.Minter().Limited(token.Only()).Lookup(time.Hour, 0)
 	answered := func(version kt.Version) bool {
 		for position := range kt.Position(saved.Size) {
-			q := kt.ContactMonitorRequest{Label: []byte("alice"), Entries: []kt.MapEntry{{Position: position, Version: version}}}
+			q := kt.ContactMonitorRequest{Label: []byte("bob"), Entries: []kt.MapEntry{{Position: position, Version: version}}}
 			request := &api.Request{Op: api.OpContactMonitor, Body: q.Encode(), Token: limited, MinSize: saved.Size}
-			if _, err := options.Transport.RoundTrip(t.Context(), options.URLs[0], request); err == nil {
+			if _, err := options.Transport.RoundTrip(t.Context(), r.Layout().Logs[0].Replicas()[0].URL(), request); err == nil {
 				return true
 			}
 		}
