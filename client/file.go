@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"sync"
 
 	"github.com/gofrs/flock"
 )
@@ -30,7 +31,9 @@ var ErrLocked = errors.New("the state file is in use")
 // length, so a file that has lost saves is not taken for an older one. It is rewritten once it has
 // doubled. The file holds labels and values, and only its owner can read it.
 type File struct {
-	path    string
+	path string
+
+	mu      sync.Mutex
 	lock    *flock.Flock
 	records recordSet
 	// size is the length of the file, and limit the length at which it is next rewritten.
@@ -54,14 +57,27 @@ func OpenFile(path string) (*File, error) {
 	return f, nil
 }
 
-// Close releases the lock.
-func (f *File) Close() error { return f.lock.Close() }
+// Close releases the lock, once any save under way has ended. Later saves fail, since another client may have the file by then.
+func (f *File) Close() error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.lock.Close()
+}
 
 // Load implements Storage.
-func (f *File) Load() ([]Record, error) { return f.records.sorted(), nil }
+func (f *File) Load() ([]Record, error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.records.sorted(), nil
+}
 
 // Save implements Storage.
 func (f *File) Save(changes []Record) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if !f.lock.Locked() {
+		return fmt.Errorf("%w: %s is closed", ErrState, f.path)
+	}
 	f.records.apply(changes)
 	frame := appendFrame(nil, changes)
 	if f.size+len(frame) > f.limit {

@@ -5,6 +5,7 @@ package keyferry
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client"
@@ -69,7 +70,7 @@ func (o *Options) askApp(label []byte) (string, error) {
 // Client is one device. It is safe for concurrent use.
 type Client struct {
 	client *client.Client
-	state  *state
+	state  *client.File
 }
 
 // Open returns a device's client, and locks its state until Close. It makes no request.
@@ -91,6 +92,14 @@ func Open(o *Options) (*Client, error) {
 		return nil, errors.Join(err, state.Close())
 	}
 	return &Client{c, state}, nil
+}
+
+func openState(path string) (*client.File, error) {
+	file, err := client.OpenFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", client.ErrState, err)
+	}
+	return file, nil
 }
 
 // Close releases the state. A call that then needs to save it fails.
