@@ -50,18 +50,19 @@ type placedVersion struct {
 // traceOwner is what the app on one of the owner's devices knows.
 type traceOwner struct {
 	owns     bool
-	joined   bool            // a call has told it of the label. Until then, any value may be the one that it starts from.
-	told     map[string]bool // the values that it has been told of
-	expected map[string]bool // those that the label may have without news
-	unheard  map[string]bool // those that it has sent in vain. It cannot tell them from another device's equal ones.
-	read     *client.Answer  // its latest
-	write    *traceWrite     // its latest
-	landed   string          // the last of its values to reach a log
-	landedIn int             // the era in which that did
+	joined   bool                   // a call has told it of the label. Until then, any value may be the one that it starts from.
+	told     map[string]bool        // the values that it has been told of
+	expected map[string]bool        // those that the label may have without news
+	unheard  map[string]bool        // those that it has sent in vain. It cannot tell them from another device's equal ones.
+	untold   map[string]traceMoment // when it first sent each of those that it has no outcome of
+	read     *client.Answer         // its latest
+	write    *traceWrite            // its latest
+	landed   string                 // the last of its values to reach a log
+	landedIn int                    // the era in which that did
 }
 
 func newTraceOwner() traceOwner {
-	return traceOwner{told: map[string]bool{absentValue: true}, expected: map[string]bool{}, unheard: map[string]bool{}}
+	return traceOwner{told: map[string]bool{absentValue: true}, expected: map[string]bool{}, unheard: map[string]bool{}, untold: map[string]traceMoment{}}
 }
 
 // traceWrite is one call of Update or Replace.
@@ -214,10 +215,21 @@ func (w *traceWorld) write(m traceMove, write *traceWrite) string {
 	w.observe()
 	var answer client.Answer
 	since, known := w.moment(), len(w.known)-1
+	if _, open := p.untold[write.value]; !open {
+		p.untold[write.value] = since
+	}
 	judge := func(p *tracePhone, err error) string {
+		began := p.untold[write.value]
+		if err == nil || errors.As(err, new(*client.ConflictError)) {
+			delete(p.untold, write.value)
+		}
 		if err != nil {
 			w.judgeFailure(write, err, since)
 			return ""
+		}
+		replaced := write.previous != nil && !w.wasCurrent(write.value, since)
+		if replaced { // a repeat of Replace is told how the first call ended
+			since = began
 		}
 		earlier := write.applied != nil && write.applied.log == answer.Log.ID && answer.Version < write.applied.version
 		if w.honest && (earlier || !w.wasCurrent(write.value, since)) || len(w.authors[write.value]) == 0 {
@@ -230,7 +242,10 @@ func (w *traceWorld) write(m traceMove, write *traceWrite) string {
 		}
 		write.decided, w.mustRepair, p.joined, p.read = true, false, true, &answer
 		clear(p.unheard)
-		p.told[write.value], p.expected = true, map[string]bool{write.value: true}
+		if p.told[write.value] = true; !replaced {
+			clear(p.expected)
+		}
+		p.expected[write.value] = true
 		if now := valueAt(w.branches[0]); slices.Contains(write.heard, now) { // Monitor has been quicker than this reply
 			p.expected[now] = true
 		}

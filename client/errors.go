@@ -59,13 +59,18 @@ func (e *RefusedError) Error() string {
 func (e *RefusedError) Unwrap() error { return e.Err }
 
 // ConflictError reports a call that saved nothing, because a later version than its base has been written.
-// If it repeated a call whose outcome was unknown, that one may have saved the value before Winner replaced it.
 // Replace of Winner writes over it, and so does a further Update by this Client.
 type ConflictError struct {
 	Winner Answer
+	// MaybeSaved says that the call repeated one which saved the value, or may have, before Winner replaced it.
+	// Winner may be a revocation of that value, so do not make the same edit to it unless the user asks again.
+	MaybeSaved bool
 }
 
 func (e *ConflictError) Error() string {
+	if e.MaybeSaved {
+		return fmt.Sprintf("an earlier call may have saved the value, and version %d has replaced it; update again only to undo that", e.Winner.Version)
+	}
 	return fmt.Sprintf("another device saved version %d first; merge with it and update again", e.Winner.Version)
 }
 

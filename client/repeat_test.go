@@ -15,10 +15,9 @@ import (
 // value may be a repeat, and so conflicts. The call after that is a new update.
 func TestARepeatAfterAnotherDevicesWriteConflictsOnce(t *testing.T) {
 	alice, mine := []byte("alice"), []byte("mine")
-	calls := map[string]func(p *phone, before client.Answer) error{
-		"Update":                      func(p *phone, _ client.Answer) error { return second(p.Update(ctx, alice, mine)) },
-		"Replace of the first answer": func(p *phone, before client.Answer) error { return second(p.Replace(ctx, before, mine)) },
-		"Replace of a lookup": func(p *phone, _ client.Answer) error {
+	calls := map[string]func(p *phone) error{
+		"Update": func(p *phone) error { return second(p.Update(ctx, alice, mine)) },
+		"Replace of a lookup": func(p *phone) error {
 			latest, err := p.Lookup(ctx, alice)
 			check(p.t, err)
 			return second(p.Replace(ctx, latest, mine))
@@ -38,19 +37,50 @@ func TestARepeatAfterAnotherDevicesWriteConflictsOnce(t *testing.T) {
 			t.Run(how+" "+when, func(t *testing.T) {
 				run(t, func(t *testing.T, d *directory) {
 					p := d.phone()
-					before := p.update("alice", "first")
+					p.update("alice", "first")
 					p.loseReplies(-1, true)
 					if _, err := p.Update(ctx, alice, mine); !errors.Is(err, client.ErrOutcomeUnknown) {
 						t.Fatal(err)
 					}
 					p.network = nil
 					story(p, func() { d.set("alice", "intruder") })
-					expectConflict(t, call(p, before), "intruder")
+					err := call(p)
+					if expectConflict(t, err, "intruder"); !maybeSaved(err) {
+						t.Error("the conflict does not say that the first call saved the value")
+					}
 					p.update("alice", "mine")
 					d.expectWritten("alice", "first", "mine", "intruder", "mine")
 				})
 			})
 		}
+	}
+}
+
+func maybeSaved(err error) bool {
+	conflict, ok := errors.AsType[*client.ConflictError](err)
+	return ok && conflict.MaybeSaved
+}
+
+// An app that is given a conflict makes its edit again, which would bring back the key that the other device has revoked.
+func TestARepeatedReplaceEndsAsTheFirstCallDid(t *testing.T) {
+	for _, delivered := range []bool{true, false} {
+		t.Run(fmt.Sprint("delivered ", delivered), func(t *testing.T) {
+			run(t, func(t *testing.T, d *directory) {
+				p := d.phone()
+				before := p.update("alice", "first")
+				p.loseReplies(-1, delivered)
+				p.Replace(ctx, before, []byte("mine"))
+				p.network = nil
+				d.set("alice", "revoked")
+				p.monitor("revoked")
+				p.restart()
+				saved, err := p.Replace(ctx, before, []byte("mine"))
+				if delivered && (err != nil || saved.Version != 1) || !delivered && (err == nil || maybeSaved(err)) {
+					t.Errorf("got version %d, and %v", saved.Version, err)
+				}
+				expectConflict(t, second(p.Replace(ctx, before, []byte("mine"))), "revoked")
+			})
+		})
 	}
 }
 

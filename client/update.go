@@ -29,6 +29,7 @@ func (c *Client) Update(ctx context.Context, label, value []byte) (Answer, error
 
 // Replace is Update for a value that was derived from an earlier answer. It returns a
 // [*ConflictError] if another device has written since that answer, even if this one has heard of it.
+// A repeat with the same answer and value succeeds if the first call saved the value, whatever has followed.
 func (c *Client) Replace(ctx context.Context, previous Answer, value []byte) (Answer, error) {
 	return (&writer{Writer: monitor.Writer{Label: previous.Label}, d: c.d, value: value, previous: &previous}).write(ctx)
 }
@@ -243,7 +244,8 @@ func (w *writer) conclude(ctx context.Context, outcome update.Step) (Answer, err
 		return Answer{}, err
 	}
 	if outcome.Action == update.Conflict {
-		return Answer{}, &ConflictError{Winner: answer}
+		a := w.d.account(w.Label)
+		return Answer{}, &ConflictError{Winner: answer, MaybeSaved: a == nil || w.Call.MaybeSaved(&a.Writes)}
 	}
 	return answer, nil
 }

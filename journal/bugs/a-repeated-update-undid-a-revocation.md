@@ -16,6 +16,8 @@ as soon as its slot was filled, and stored "the app knows" before the app could.
 - Each value that is offered, or that conflicts, leaves an *attempt*, which outlasts its slot. A later version marks it as overtaken, and so
   does the start of a log whose predecessor could not be read. A call with an overtaken value conflicts, whatever its base is by then.
 - A call stores its outcome in the attempt, and ends the attempt only in memory, after its last save. The next call stores that.
+- A `Replace` whose base is before the version that its value landed in can only be a repeat, so it succeeds with that version. Any other
+  conflict says whether the first call may have saved the value, so that the app does not merge its edit in again.
 
 **Argument.** A value is sent only for the slot after a version that its call has seen to be the latest. Suppose that a call writes over a
 version which came after the same value's earlier offer. That version marked the attempt, in the same save that made it the latest. So the
@@ -35,9 +37,14 @@ repeats, and four more planted bugs. The excuses for a value that is saved twice
 search, whose rule is now that no call and its repeats reach a log twice. About ten older tests updated straight after `Monitor` had
 reported a change, and now expect the one conflict.
 
-**Wrong guesses.** We first let a repeat go ahead if the label was absent from the log after the one that had gone. The stricter search
-failed at seed 2,880, where a recovery had lost a sign-up whole, and any revocation could have been lost with it. We also tried `Lookup` and
+**Wrong guesses.** Our first fix ended every overtaken repeat in a plain conflict. The recorded scenario then still revived 164 keys in 6,529
+updates, in the run whose app merges on a conflict as the manual says: it had been told that its edit was not saved, and made it again.
+`TestARepeatedReplaceEndsAsTheFirstCallDid` has that. The search's rule that a saved value was current during the call now counts, for
+`Replace`, from the first call with that value.
+
+We also let a repeat go ahead if the label was absent from the log after the one that had gone. The stricter search
+failed at seed 2,880, where a recovery had lost a sign-up whole, and any revocation could have been lost with it. And we tried `Lookup` and
 `Replace` for the command, which could then never repair a missing copy.
 
 **Cost.** One conflict for an `Update` after another device's write, even if `Monitor` has reported it; one for a deliberate revert; and one
-for a repeat whose log is gone. Each attempt is 35 bytes of state. There is no further request.
+for a repeat whose log is gone. Each attempt is 36 bytes of state. There is no further request.

@@ -12,6 +12,8 @@ type Attempt struct {
 	Digest kt.Hash
 	// Sent says that it may have reached a log.
 	Sent bool
+	// Missed says that its slot was seen to hold something else.
+	Missed bool
 	// Overtaken says that the label has had a later version since, or may have had one in a log that is gone.
 	Overtaken bool
 	// Ending is the outcome that a call has stored. The process may have died before that call returned.
@@ -61,6 +63,17 @@ func (s *State) overtake(n int) {
 	for i := range n {
 		s.Attempts[i].Overtaken = true
 	}
+}
+
+// fill ends the intent, for a slot that is seen to hold some content.
+func (s *State) fill(with Content) {
+	s.Attempts = slices.Clone(s.Attempts)
+	for i, a := range s.Attempts {
+		if slices.Contains(s.Sent, a.Digest) && with.differs(Content{Value, a.Digest}) && !s.Unseen.Set {
+			s.Attempts[i].Missed = true
+		}
+	}
+	s.Sent = nil
 }
 
 // Own notes that the app has asked for the current version and been given it. That says all that a conflict

@@ -115,9 +115,10 @@ func (c *Call) Next(s *State) Step {
 	}
 }
 
-// landing ends a call that saw the slot empty as soon as it sees its value there, whatever has followed.
+// landing ends a call that saw the slot empty as soon as it sees its value there, whatever has followed. So it does a Replace
+// whose base is before that slot, which can only be a repeat. Update cannot tell one from a revert, which must not pass for saved.
 func (c *Call) landing(s *State) (_ Step, ok bool) {
-	if !c.slot.Set || s.Landed.Content != c.value || s.Landed.Log < 0 {
+	if repeat := c.replaces && s.Landed.After(c.base.Place); !c.slot.Set && !repeat || s.Landed.Content != c.value || s.Landed.Log < 0 {
 		return Step{}, false
 	}
 	sight, seen := c.sight(s.Landed.Place)
@@ -259,6 +260,15 @@ func (c *Call) Conclude(s *State, outcome Step) {
 		a.Overtaken, a.Ending = true, endedInConflict
 	}
 	s.note(a)
+}
+
+// MaybeSaved reports whether a call that conflicts repeats one which has saved the value, or may have.
+func (c *Call) MaybeSaved(s *State) bool {
+	a := s.attempt(c.value)
+	if !a.Sent { // a call beside this one has ended it
+		a = c.began
+	}
+	return a.Sent && !a.Missed
 }
 
 // Return ends the attempt as the app is given its outcome. That must not be stored before the call has returned.

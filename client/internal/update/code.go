@@ -38,6 +38,7 @@ func (s *State) Code(c *wire.Codec) {
 	wire.Slice(c, &s.Attempts, func(a *Attempt, c *wire.Codec) {
 		codeHash(&a.Digest, c)
 		c.Bool(&a.Sent)
+		c.Bool(&a.Missed)
 		c.Bool(&a.Overtaken)
 		wire.Uint(c, &a.Ending)
 		c.Require(a.Ending <= endedInConflict)

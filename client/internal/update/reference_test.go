@@ -174,6 +174,16 @@ func (d *device) repeats(history []version) bool {
 	return false
 }
 
+// replays returns the device's last version, if a call that the app has no outcome of saved this Replace's value there, after its base.
+func (d *device) replays(history []version) (Place, bool) {
+	for _, v := range slices.Backward(history) {
+		if u := d.untold[d.value-'x']; v.author == ThisDevice {
+			return v.at, d.previous.Set && v.value == d.value && u.sent && v.at.After(u.after) && v.at.After(d.previous.Value.at)
+		}
+	}
+	return Place{}, false
+}
+
 // overtaken reports whether the call repeats one that the app has no outcome of, and must conflict whatever its base is.
 // may says that it is allowed to, since a log has gone in which the device could have missed a version.
 func (d *device) overtaken(history []version) (must, may bool) {
@@ -236,12 +246,16 @@ func (w *world) judge(i int, action Action, at Place) {
 		require(own.After(w.tip(own.Log)) || w.at(own).value != d.value, "a call that saved its value ends in a conflict")
 	}
 	rewritten := w.rewritten(d)
+	earlier, replays := d.replays(history)
+	if u := d.untold[d.value-'x']; action == Conflict && u.sent && !u.after.Next().After(w.tip(u.after.Log)) && w.at(u.after.Next()).value == d.value {
+		require(d.call.Value.MaybeSaved(&d.state), "a conflict hides that the first call saved the value")
+	}
 	switch readable := landed && !w.at(slot).wiped && w.logs[slot.Log].status <= sealed; {
 	case action == Saved:
 		require(w.at(at).value == d.value, "a value is reported saved where the log has another")
-		require(landed && at == slot || d.repeats(history), "an old version passes for this update")
+		require(landed && at == slot || d.repeats(history) || replays && at == earlier, "an old version passes for this update")
 	case action == Conflict && erased: // monitoring may have met a version too late to know it for its own, or for a copy
-	case readable, d.repeats(history):
+	case readable, d.repeats(history), replays && !w.at(earlier).wiped && w.logs[earlier.Log].status <= sealed:
 		require(false, "a saved value is sent again, or ends in a conflict")
 	case action == Conflict:
 		require(d.conflicts(history) || overtaken || unseen || rewritten, "a conflict, although no other device has written")

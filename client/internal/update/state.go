@@ -135,7 +135,8 @@ func (s *State) advance(v Version) (by Author) {
 	if s.Unseen.Set && v.Versions <= 1 {
 		s.Seams = append(slices.Clip(s.Seams), Seam{v, s.Unseen.Value})
 	}
-	s.Latest, s.Sent, s.Unseen = v, nil, kt.Optional[Place]{}
+	s.fill(v.Content)
+	s.Latest, s.Unseen = v, kt.Optional[Place]{}
 	return by
 }
 
@@ -147,7 +148,8 @@ func (s *State) lacks(v Version) bool {
 
 // leave follows the label out of a log in which the device has seen its last version.
 func (s *State) leave(tombstone chain.Tombstone) {
-	s.Latest.Place, s.Arrival, s.Sent = Place{Log: s.Latest.Log + 1}, tombstone, nil
+	s.fill(Content{Kind: Tombstone})
+	s.Latest.Place, s.Arrival = Place{Log: s.Latest.Log + 1}, tombstone
 }
 
 // Pass takes the label past a log that can no longer be asked. The slot cannot be seen, so version 0 of

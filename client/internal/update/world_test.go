@@ -483,7 +483,7 @@ func (w *world) key(out []byte) []byte {
 	for i := range w.devices {
 		d, c := &w.devices[i], &w.devices[i].call.Value
 		out = wire.Append(append(out, 0xff), &d.state)
-		number(d.forgotten, int(d.value), len(c.sights), int(bits(d.call.Set, d.previous.Set, d.doubtful, c.first, c.slot.Set, c.tip.Set, d.joined.Set, d.last.Set)), int(bits(c.fresh, c.began.Overtaken, c.began.Ending == endedInConflict)))
+		number(d.forgotten, int(d.value), len(c.sights), int(bits(d.call.Set, d.previous.Set, d.doubtful, c.first, c.slot.Set, c.tip.Set, d.joined.Set, d.last.Set)), int(bits(c.fresh, c.began.Sent, c.began.Missed, c.began.Overtaken, c.began.Ending == endedInConflict)))
 		for _, p := range []Place{d.read, d.last.Value, d.told, d.base, d.joined.Value, d.previous.Value.at, c.base.Place, c.slot.Value, c.tip.Value.Place} {
 			place(p, 0)
 		}
