@@ -8,7 +8,7 @@ const (
 	KindOutcomeUnknown = facade.OutcomeUnknown
 	// KindMisbehavior says that the log broke the protocol. Tell the user, and do not use the keys.
 	KindMisbehavior = facade.Misbehavior
-	// KindConflict says that another device wrote first. Merge with Winner, and Replace it.
+	// KindConflict says that another device wrote first. Merge with Winner and Replace it, unless MaybeSaved is set.
 	KindConflict = facade.Conflict
 	// KindRefused says that the log cannot answer now. Try again after RetryAfterMs.
 	KindRefused = facade.Refused
@@ -30,7 +30,10 @@ type Failure struct {
 	RetryAfterMs        int64
 	Lie                 string
 	Evidence            []byte  // set if anyone can check the lie
+	Unproven            bool    // a gateway may be at fault, and not the log
 	Winner              *Answer // of a conflict
+	MaybeSaved          bool    // an earlier call may have saved the value, which Winner may have revoked
+	Label               []byte  // that an alarm is about, or that Monitor could not check
 }
 
 // Explain takes apart an error that a call of this package threw. It returns null for null.
@@ -40,6 +43,7 @@ func Explain(thrown error) *Failure {
 	}
 	f := facade.Explain(thrown)
 	failure := &Failure{Kind: f.Kind, Code: f.Code, Message: f.Message, RetryAfterMs: f.RetryAfterMs, Lie: f.Lie, Evidence: f.Evidence}
+	failure.Unproven, failure.MaybeSaved, failure.Label = f.Unproven, f.MaybeSaved, f.Label
 	if f.Winner != nil {
 		failure.Winner = answerOf(*f.Winner)
 	}

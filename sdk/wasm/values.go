@@ -111,6 +111,10 @@ func reportObject(r client.Report, err error) any {
 func failureObject(err error) any {
 	f := facade.Explain(err)
 	failure := object{"kind": f.Kind, "code": f.Code, "message": f.Message, "retryAfterMs": f.RetryAfterMs, "lie": f.Lie}
+	failure["unproven"], failure["maybeSaved"] = f.Unproven, f.MaybeSaved
+	if f.Label != nil {
+		failure["label"] = array(f.Label)
+	}
 	if f.Evidence != nil {
 		failure["evidence"] = array(f.Evidence)
 	}

@@ -34,7 +34,10 @@ type Failure struct {
 	RetryAfterMs        int64
 	Lie                 string
 	Evidence            []byte
+	Unproven            bool
 	Winner              *client.Answer
+	MaybeSaved          bool
+	Label               []byte // that an alarm is about, or that monitoring could not check
 }
 
 // Explain takes a non-nil error apart. An update of unknown outcome keeps the details of its cause.
@@ -51,10 +54,13 @@ func Explain(err error) Failure {
 		f.RetryAfterMs = refused.RetryAfter.Milliseconds()
 	}
 	if lie, ok := errors.AsType[*client.MisbehaviorError](err); ok {
-		f.Lie, f.Evidence = string(lie.Lie), lie.Evidence
+		f.Lie, f.Evidence, f.Unproven, f.Label = string(lie.Lie), lie.Evidence, lie.Unproven, lie.Label
+	}
+	if unchecked, ok := errors.AsType[*client.LabelError](err); ok {
+		f.Label = unchecked.Label
 	}
 	if conflict, ok := errors.AsType[*client.ConflictError](err); ok {
-		f.Winner = &conflict.Winner
+		f.Winner, f.MaybeSaved = &conflict.Winner, conflict.MaybeSaved
 	}
 	return f
 }

@@ -34,6 +34,18 @@ func TestEachErrorHasItsKind(t *testing.T) {
 	}
 }
 
+func TestAnErrorKeepsWhatIsKnownOfIt(t *testing.T) {
+	if f := Explain(&client.MisbehaviorError{Unproven: true, Label: []byte("bea")}); !f.Unproven || string(f.Label) != "bea" {
+		t.Errorf("an alarm is %+v", f)
+	}
+	if f := Explain(&client.ConflictError{MaybeSaved: true}); !f.MaybeSaved {
+		t.Errorf("a conflict is %+v", f)
+	}
+	if f := Explain(&client.LabelError{Label: []byte("alice"), Err: api.Errorf(api.Forbidden, "no")}); f.Kind != Rejected || string(f.Label) != "alice" {
+		t.Errorf("a label's error is %+v", f)
+	}
+}
+
 func TestMalformedArgumentsAreInvalid(t *testing.T) {
 	hash := strings.Repeat("ab", 32)
 	for i, err := range []error{

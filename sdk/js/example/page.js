@@ -47,7 +47,7 @@ function describeError(error) {
   const seconds = Math.max(Math.ceil(error.retryAfterMs / 1000), 1);
   const sentences = {
     OutcomeUnknownError: "The value may or may not be saved. Save the same value again to find out.",
-    MisbehaviorError: `The directory misbehaved: ${error.lie}. Do not use its keys.`,
+    MisbehaviorError: `The directory${error.unproven ? " or a gateway" : ""} misbehaved: ${error.lie}. Do not use its keys.`,
     RefusedError: `The directory cannot be reached just now. Try again in ${seconds} s.`,
     UnsupportedError: "The directory has moved on, and needs a newer version of this page.",
     StateError: "This browser cannot keep the page's data. Make room on the device, and reload.",
@@ -89,7 +89,7 @@ async function save(phone, value, attempt) {
     if (!(error instanceof keyferry.ConflictError)) throw error;
     const theirs = describeAnswer(error.winner);
     const choice = await ask(
-      "Not saved: another device wrote first",
+      error.maybeSaved ? "Another device has written since" : "Not saved: another device wrote first",
       [theirs],
       ["Keep theirs", "Replace it with mine"],
     );

@@ -8,7 +8,10 @@ export interface Failure {
   retryAfterMs?: number;
   lie?: string;
   evidence?: Uint8Array;
+  unproven?: boolean;
   winner?: Answer;
+  maybeSaved?: boolean;
+  label?: Uint8Array;
   cause?: unknown;
 }
 
@@ -19,10 +22,13 @@ export class KeyferryError extends Error {
   readonly code: string;
   /** On an error from `monitor`, what it found before it failed. That is valid, and holds any alarm. */
   report?: Report;
+  /** The label that an alarm is about, or that `monitor` could not check. It has checked the others. */
+  readonly label: Uint8Array | undefined;
 
   constructor(failure: Failure) {
     super(failure.message, "cause" in failure ? { cause: failure.cause } : {});
     this.code = failure.code;
+    this.label = failure.label;
   }
 }
 
@@ -41,22 +47,28 @@ export class MisbehaviorError extends KeyferryError {
   readonly lie: string;
   /** Set if anyone can check the lie, with `keyferry evidence`. It holds no label. */
   readonly evidence: Uint8Array | undefined;
+  /** It rests on bytes that the log has not signed, so a gateway may be at fault instead. */
+  readonly unproven: boolean;
 
   constructor(failure: Failure) {
     super(failure);
     this.lie = failure.lie ?? "";
     this.evidence = failure.evidence;
+    this.unproven = failure.unproven ?? false;
   }
 }
 
-/** Another device wrote first, and nothing was saved. Merge with `winner`, and `replace` it. */
+/** Another device wrote first, and this call saved nothing. Merge with `winner`, and `replace` it. */
 export class ConflictError extends KeyferryError {
   override name = "ConflictError";
   readonly winner: Answer;
+  /** An earlier call may have saved the value. `winner` may have revoked it, so do not make the same edit again. */
+  readonly maybeSaved: boolean;
 
   constructor(failure: Failure) {
     super(failure);
     this.winner = failure.winner as Answer;
+    this.maybeSaved = failure.maybeSaved ?? false;
   }
 }
 

@@ -47,7 +47,7 @@ export interface LogStatus {
   uncompared: string;
 }
 
-/** A version of an owned label that this device did not write, or a caveat about a whole log. */
+/** A version of an owned label that this device did not write, an alarm, or a caveat. */
 export interface Change {
   log: number;
   label: Uint8Array;
