@@ -34,6 +34,8 @@ func (c *Client) attest(ctx context.Context, key ed25519.PrivateKey) (counted in
 		}
 		if _, refusal := c.askRegistrar(ctx, l.Log, api.OpStatement, receipt.Sign(key, l.Log.ID, l.SignedRoot).Encode()); refusal == nil {
 			counted++
+		} else if api.Is(refusal, api.Retired) { // its receipt is recorded, and nothing waits for the device
+			continue
 		} else if err == nil || api.Is(err, api.Forbidden) { // one that is worth repeating matters more
 			err = refusal
 		}
@@ -43,13 +45,15 @@ func (c *Client) attest(ctx context.Context, key ed25519.PrivateKey) (counted in
 
 // Standing returns how each recorded receipt counted a device. The receipts are read from the
 // directory, and the registrar's answer is checked against them. No standings mean that the device
-// was not shown to be in any cohort. A false answer is a receipt.ErrInvalid.
+// was not shown to be in any cohort. A false answer is a receipt.ErrInvalid. A receipt whose evidence the
+// registrar no longer has is left out, and if that leaves none, the error has the code api.Retired.
 func (c *Client) Standing(ctx context.Context, device receipt.DeviceKey) (standings []receipt.Standing, err error) {
 	return guarded(ctx, c.d, pollRoutinely, func(ctx context.Context) ([]receipt.Standing, error) { return c.standing(ctx, device) })
 }
 
 func (c *Client) standing(ctx context.Context, device receipt.DeviceKey) (standings []receipt.Standing, err error) {
-	receipts := 0
+	unanswered := ErrNoReceipt // until the registrar answers for some receipt
+	answered := false
 	// The last log has no receipt, but asking for one is how the logs after it are found.
 	for log, known := 0, 1; log < known; log, known = log+1, len(c.Logs()) {
 		r, err := readReceipt(ctx, c.d, log)
@@ -59,13 +63,16 @@ func (c *Client) standing(ctx context.Context, device receipt.DeviceKey) (standi
 			continue
 		}
 		more, err := c.standingIn(ctx, c.Logs()[log].Log, r, device)
-		if err != nil {
+		if api.Is(err, api.Retired) {
+			unanswered = err
+			continue
+		} else if err != nil {
 			return nil, err
 		}
-		receipts, standings = receipts+1, append(standings, more...)
+		answered, standings = true, append(standings, more...)
 	}
-	if receipts == 0 {
-		return nil, ErrNoReceipt
+	if !answered {
+		return nil, unanswered
 	}
 	return standings, nil
 }

@@ -153,7 +153,7 @@ func registrarService(env *role.Env) (*service, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &service{run: r.Run, ready: always, ops: api.RegistrarOps, backend: func(ctx context.Context, request *api.Request, _ *token.Pass, out []byte) (api.Reply, error) {
+	return &service{run: r.Run, ready: r.Ready, ops: api.RegistrarOps, backend: func(ctx context.Context, request *api.Request, _ *token.Pass, out []byte) (api.Reply, error) {
 		reply, err := r.Answer(ctx, request)
 		reply.Body = append(out, reply.Body...)
 		return reply, err

@@ -1,6 +1,7 @@
 package retire
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -62,6 +63,11 @@ func (r *Registrar) newBatcher(h *history, e *entry) (*batcher, error) {
 	if h.receipt != nil && e.open.finished() {
 		return b, nil
 	}
+	if next := r.env.Layout().Successor(h.log.Name); b.journal.damagedAt >= 0 && next != nil && len(next.Cells) > 0 { // where the series starts
+		if err := b.cutAtDamage(); err != nil {
+			return nil, err
+		}
+	}
 	if err := b.exchange(); err != nil {
 		return nil, err
 	}
@@ -73,6 +79,23 @@ func (b *batcher) period() time.Duration {
 		return log.Period
 	}
 	return 0
+}
+
+// cutAtDamage has a damaged statement come back in its place, since a receipt counts the first so many in the logs' order.
+// It keeps a journal that has a statement which the logs lack.
+func (b *batcher) cutAtDamage() error {
+	recorded, series := newBitmap(b.journal.devices), *b.marks
+	err := b.scan(&series, func(marks []mark) error {
+		for _, m := range marks {
+			recorded.set(m.index())
+		}
+		return nil
+	})
+	covered := true
+	if err := cmp.Or(err, b.journal.each(func(m mark) error { covered = covered && recorded.has(m.index()); return nil })); err != nil || !covered {
+		return err
+	}
+	return b.journal.cut()
 }
 
 func (b *batcher) exchange() error {
@@ -98,16 +121,25 @@ func (b *batcher) exchange() error {
 
 // read copies the rest of the series to the journal, and reports each index in it.
 func (b *batcher) read(seen func(index uint32)) error {
-	return b.marks.read(b.life, func(record []byte) error {
+	return b.scan(b.marks, func(marks []mark) error {
+		for _, m := range marks {
+			seen(m.index())
+		}
+		return b.journal.write(marks)
+	})
+}
+
+// scan visits the marks of each record in the rest of a series.
+func (b *batcher) scan(s *series, visit func([]mark) error) error {
+	return s.read(b.life, func(record []byte) error {
 		var marks []mark
 		for row := range slices.Chunk(record, markSize) {
 			if len(row) != markSize || mark(row).index() >= b.journal.devices {
 				return malformed("batch of statements")
 			}
 			marks = append(marks, mark(row))
-			seen(mark(row).index())
 		}
-		return b.journal.write(marks)
+		return visit(marks)
 	})
 }
 

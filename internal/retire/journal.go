@@ -41,8 +41,9 @@ func (b bitmap) set(index uint32)      { b[index/64] |= 1 << (index % 64) }
 
 // journal holds a cohort's statements in order of arrival.
 type journal struct {
-	file    host.File
-	devices uint32
+	file      host.File
+	devices   uint32
+	damagedAt int64 // the first record that was not sound when the file was opened, or -1
 
 	mu      sync.Mutex
 	records int64  // on disk, sound or not
@@ -64,10 +65,10 @@ func openJournal(disk host.Disk, name string, devices uint32) (*journal, error) 
 	if err != nil {
 		return nil, err
 	}
-	j := &journal{file: file, devices: devices, records: count, marked: newBitmap(devices)}
+	j := &journal{file: file, devices: devices, records: count}
 	// A killed process leaves marks that were never synced. Once they count, a device that repeats
 	// its statement is told that it is on disk.
-	if err := cmp.Or(file.Sync(), j.each(func(m mark) error { j.set(m.index()); return nil })); err != nil {
+	if err := cmp.Or(file.Sync(), j.load()); err != nil {
 		file.Close()
 		return nil, err
 	}
@@ -77,16 +78,55 @@ func openJournal(disk host.Disk, name string, devices uint32) (*journal, error) 
 // each visits the sound marks. A torn or damaged record is skipped, which can only make the count
 // too low: its device may send the statement again.
 func (j *journal) each(visit func(mark) error) error {
+	return j.scan(func(m mark, sound bool) error {
+		if !sound {
+			return nil
+		}
+		return visit(m)
+	})
+}
+
+func (j *journal) scan(visit func(m mark, sound bool) error) error {
 	j.mu.Lock()
 	count := j.records
 	j.mu.Unlock()
 	return newRecords(j.file, int64(len(journalMagic)), count, recordSize).each(func(record []byte) error {
 		m := mark(record)
-		if m.checksum() != binary.BigEndian.Uint32(record[markSize:]) || m.index() >= j.devices {
-			return nil
-		}
-		return visit(m)
+		return visit(m, m.checksum() == binary.BigEndian.Uint32(record[markSize:]) && m.index() < j.devices)
 	})
+}
+
+// load counts the marks on disk, and finds the first record that is not sound.
+func (j *journal) load() error {
+	marked, closed, sound, broken := newBitmap(j.devices), uint32(0), int64(0), false
+	err := j.scan(func(m mark, ok bool) error {
+		if broken = broken || !ok; !broken {
+			sound++
+		}
+		if ok && !marked.has(m.index()) {
+			marked.set(m.index())
+			closed++
+		}
+		return nil
+	})
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	j.marked, j.closed, j.damagedAt = marked, closed, -1
+	if broken {
+		j.damagedAt = sound
+	}
+	return err
+}
+
+// cut drops the first damaged record, and all after it.
+func (j *journal) cut() error {
+	if err := cmp.Or(j.file.Truncate(int64(len(journalMagic))+j.damagedAt*int64(recordSize)), j.file.Sync()); err != nil {
+		return err
+	}
+	j.mu.Lock()
+	j.records = j.damagedAt
+	j.mu.Unlock()
+	return j.load()
 }
 
 func (j *journal) has(index uint32) bool {

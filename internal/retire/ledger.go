@@ -24,12 +24,17 @@ type ledger struct {
 	history *history // guarded by Registrar.changing
 
 	reconciled atomic.Bool
+	// gone says that its records have left with a later log, so it can never be reconciled.
+	gone       atomic.Bool
 	reconciler *host.Rounds[struct{}, struct{}]
 	final      fact[kt.SignedRoot]
 	receipt    fact[recordedReceipt]
 }
 
 var errReconciling = &api.Error{Code: api.Unavailable, Message: "the registrar is still reading its records from the logs", RetryAfter: retryAfter}
+
+// errGone is lasting, so that a phone stops asking about that log, and goes on to the others.
+var errGone = api.Errorf(api.Retired, "the registrar no longer has what it takes to say how that log's receipt counted a device: the published folder of the receipt shows it")
 
 var errUnknownLog = api.Errorf(api.NotFound, "the registrar's cluster file has no such log")
 
@@ -82,7 +87,7 @@ func (r *Registrar) reconcile(l *ledger) error {
 		return nil
 	}
 	h, recorded, err := r.logs.replay(r.life, log)
-	if err != nil {
+	if l.gone.Store(api.Is(err, api.Retired)); err != nil {
 		return err
 	}
 	if err := r.publish(h, recorded); err != nil {

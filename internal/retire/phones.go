@@ -2,7 +2,6 @@ package retire
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -56,8 +55,14 @@ type seat struct {
 
 // seats refuses if it cannot look in every roster: a device that is told where it counts stops asking.
 func (r *Registrar) seats(ctx context.Context, log kt.Hash, device receipt.DeviceKey) (seats []seat, err error) {
-	if _, err := r.await(ctx, log, reconcileLimit); errors.Is(err, errUnknownLog) {
-		return nil, nil
+	if l, err := r.ledger(log); err != nil {
+		return nil, nil //nolint:nilerr // nobody is enrolled for a log that the cluster lacks
+	} else if l.gone.Load() {
+		return nil, errGone
+	}
+	l, err := r.await(ctx, log, reconcileLimit)
+	if api.Is(err, api.Retired) {
+		return nil, errGone
 	} else if err != nil {
 		return nil, errReconciling
 	}
@@ -66,6 +71,8 @@ func (r *Registrar) seats(ctx context.Context, log kt.Hash, device receipt.Devic
 		e := &entries[i]
 		if e.Log != log {
 			continue
+		} else if e.open == nil && l.receipt.known.Load() != nil { // nothing waits for the operator to enrol it again
+			return nil, errGone
 		} else if e.open == nil {
 			return nil, errRosterMissing
 		} else if e.open.batcher.Load() == nil {

@@ -128,7 +128,9 @@ func (r recordedReceipt) appendSeat(answer []byte, s seat) ([]byte, error) {
 	var tally *table
 	if r.Closed(i) > 0 {
 		tally = s.open.tallyOf(r.Closed(i))
-		if tally == nil {
+		if s.open.journal.count() < r.Closed(i) { // it has all that the logs have
+			return nil, errGone
+		} else if tally == nil {
 			return nil, errTallying
 		} else if tally.root != r.Outcomes[i].Statements {
 			return nil, api.Errorf(api.Unavailable, "the registrar's statements of cohort %q are not the receipt's: its operator should start it on an empty folder", s.Cohort.Name)

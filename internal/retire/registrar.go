@@ -50,6 +50,9 @@ type Registrar struct {
 	changed            host.Signal // there may be something to reconcile or to tally
 	tallying           *host.Slots // one
 
+	caughtUp   atomic.Bool
+	complaints map[string]string // the last that Run logged about each log
+
 	changing *host.Slots // one, see alone
 	uploads  map[protocol.CohortID]*upload
 }
@@ -61,13 +64,14 @@ func NewRegistrar(env *role.Env) (*Registrar, error) {
 		return nil, err
 	}
 	r := &Registrar{
-		env:      env,
-		logs:     Operator{Host: env.Host, Net: env.Net, Layout: env.Layout, copies: env.Disk},
-		inFlight: host.NewSlots(env.Host, maxInFlight, 0),
-		checking: host.NewSlots(env.Host, maxChecking, 0),
-		tallying: host.NewSlots(env.Host, 1, maxWaiting),
-		changing: host.NewSlots(env.Host, 1, maxWaiting),
-		uploads:  make(map[protocol.CohortID]*upload),
+		env:        env,
+		logs:       Operator{Host: env.Host, Net: env.Net, Layout: env.Layout, copies: env.Disk},
+		inFlight:   host.NewSlots(env.Host, maxInFlight, 0),
+		checking:   host.NewSlots(env.Host, maxChecking, 0),
+		tallying:   host.NewSlots(env.Host, 1, maxWaiting),
+		changing:   host.NewSlots(env.Host, 1, maxWaiting),
+		complaints: map[string]string{},
+		uploads:    make(map[protocol.CohortID]*upload),
 	}
 	r.life, r.stop = context.WithCancel(context.Background())
 	r.manifest.Store(m)
@@ -101,11 +105,8 @@ func (r *Registrar) Run(ctx context.Context) error {
 	defer r.close()
 	for ctx.Err() == nil {
 		next, pause := r.changed.Next(), host.Forever
-		for _, log := range r.env.Layout().Logs {
-			if _, err := r.await(ctx, log.ID(), host.Forever); err != nil && ctx.Err() == nil {
-				r.env.Logger.Warn("could not compare the disk with the logs", "about", log.Name, "error", err)
-				pause = 10 * time.Second
-			}
+		if !r.reconcileAll(ctx) {
+			pause = retryAfter
 		}
 		if err := r.tallyAhead(ctx); err != nil && ctx.Err() == nil {
 			r.env.Logger.Error("could not put a cohort's statements in order", "error", err)
@@ -115,6 +116,29 @@ func (r *Registrar) Run(ctx context.Context) error {
 	}
 	return nil
 }
+
+// reconcileAll reports whether no ledger is left to try again.
+func (r *Registrar) reconcileAll(ctx context.Context) (done bool) {
+	logs := r.env.Layout().Logs
+	done = true
+	for i, log := range logs {
+		if l, err := r.ledger(log.ID()); err != nil || !l.gone.Load() {
+			_, err := r.await(ctx, log.ID(), host.Forever)
+			if err != nil && ctx.Err() == nil && r.complaints[log.Name] != err.Error() {
+				r.env.Logger.Warn("could not compare the disk with the logs", "about", log.Name, "error", err)
+				r.complaints[log.Name] = err.Error()
+			}
+			done = done && (err == nil || api.Is(err, api.Retired))
+		}
+		if done && i >= len(logs)-2 { // no phone has anything to say of the newest log
+			r.caughtUp.Store(true)
+		}
+	}
+	return done
+}
+
+// Ready reports whether the registrar has caught up with the logs since it started.
+func (r *Registrar) Ready() bool { return r.caughtUp.Load() }
 
 // tally returns the tally of a cohort's first so many statements.
 func (r *Registrar) tally(ctx context.Context, e *entry, closed uint32) (*table, error) {

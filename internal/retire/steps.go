@@ -7,6 +7,7 @@ import (
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt"
+	"keyferry.example/keyferry/kt/chain"
 	"keyferry.example/keyferry/kt/receipt"
 )
 
@@ -190,7 +191,22 @@ func (s step) except(w *protocol.Waiver) (*rpc.None, error) {
 	case e.Exception == w.Exception:
 		return &rpc.None{}, nil
 	}
+	if err := s.refuseAfterReceipt(w.Log); err != nil {
+		return nil, err
+	}
 	return &rpc.None{}, s.saveChange(change{kind: excepted, cohort: e.Cohort, exception: w.Exception})
+}
+
+// refuseAfterReceipt asks the logs, since the operator records a receipt without the registrar.
+func (s step) refuseAfterReceipt(id kt.Hash) error {
+	if !s.m.frozen(id) {
+		return nil
+	}
+	d, err := s.logs.open(s.life, s.ledger.history.log.Name)
+	if err == nil && d.has(chain.TopicReceipt) {
+		return api.Errorf(api.Invalid, "the receipt of log %q is recorded, so its exceptions and their reasons can no longer change", d.log.Name)
+	}
+	return err
 }
 
 func (s step) freeze(f *protocol.Freezing) (*[]byte, error) {

@@ -1,0 +1,92 @@
+package retire_test
+
+import (
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/retire"
+	"keyferry.example/keyferry/internal/testing/knownbug"
+	"keyferry.example/keyferry/kt/receipt"
+)
+
+// partlyClosed returns a cluster whose receipt counts two of three phones.
+func partlyClosed(t *testing.T, logs ...string) *cluster {
+	c := newCluster(t, 1, logs...)
+	c.seal("old")
+	c.must(errors.Join(c.enrol("phones", 3), c.Freeze(c.ctx, "old"), c.Except(c.ctx, "old", "phones", "lost")))
+	c.must(errors.Join(c.send(c.statement("phones", 0)), c.send(c.statement("phones", 1)), c.record()))
+	return c
+}
+
+func TestADamagedStatementComesBackInItsPlace(t *testing.T) {
+	c := partlyClosed(t, "old", "new")
+	c.must(c.send(c.statement("phones", 2)))
+	c.machine.Kill()
+	for name := range c.machine.Disk.Snapshot() {
+		if strings.HasSuffix(name, ".statements") {
+			c.machine.Disk.FlipBit(name, 8*20)
+		}
+	}
+	c.start()
+	c.verified()
+	for device, exception := range []string{"", "", "lost"} {
+		c.wantStanding("phones", device, exception)
+	}
+}
+
+func TestAnExceptionCannotChangeAfterTheReceipt(t *testing.T) {
+	c := partlyClosed(t, "old", "new")
+	c.refused(c.Except(c.ctx, "old", "phones", "another reason"), api.Invalid, "can no longer change")
+	if c.must(c.Except(c.ctx, "old", "phones", "lost")); c.progress("phones").Exception != "lost" {
+		t.Errorf("the list says %+v", c.progress("phones"))
+	}
+}
+
+func TestTheRegistrarIsReadyOnceItHasCaughtUp(t *testing.T) {
+	c := partlyClosed(t, "old", "new")
+	c.world.Net.Isolate(c.machine)
+	c.restore(nil)
+	if c.world.Until(time.Minute, c.registrar.Ready); c.registrar.Ready() {
+		t.Error("it was ready with no records")
+	}
+	c.world.Net.Heal()
+	if c.world.Until(time.Minute, c.registrar.Ready); !c.registrar.Ready() {
+		t.Error("it never got ready")
+	}
+}
+
+func TestWhatHasGoneWithALogIsALastingAnswerAboutThatLog(t *testing.T) {
+	c := partlyClosed(t, "old", "new", "third")
+	_, err := c.Enrol(c.ctx, "new", "later", retire.Keys(roster("later", 1)))
+	c.must(err)
+	c.seal("new")
+	for _, log := range c.world.Layout.Logs[:2] {
+		log.Cells = nil
+	}
+	c.restore(nil)
+	_, err = c.ask(api.OpStanding, receipt.Inquiry{Log: c.logs["old"].Config.Hash(), Device: receipt.KeyOf(deviceKey("phones", 0))}.Encode())
+	c.refused(err, api.Retired, "published folder")
+	c.refused(c.send(c.statement("phones", 0)), api.Retired, "published folder")
+	if c.world.Until(time.Minute, c.registrar.Ready); !c.registrar.Ready() {
+		t.Error("one log that is gone kept it from being ready")
+	}
+}
+
+// Release 0.2.0 told the logs nothing until the list was frozen, so the two clusters here differ in nothing but their past.
+func TestAFolderThatWasOldAtTheUpgradeLosesNoCohort(t *testing.T) {
+	knownbug.Expect(t, "the list was frozen without a cohort")
+	before := newCluster(t, 5, "old", "new")
+	before.must(before.enrol("phones", 3))
+	old := before.machine.Disk.Snapshot()
+	before.must(before.enrol("drawer", 1))
+
+	c := newCluster(t, 6, "old", "new")
+	c.seal("old")
+	c.restore(old)
+	if c.Freeze(c.ctx, "old") == nil && c.progress("drawer").Devices == 0 {
+		t.Error("the list was frozen without a cohort")
+	}
+}
