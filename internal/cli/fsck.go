@@ -33,7 +33,7 @@ func (a *app) fsckCommand() *cobra.Command {
 
 With a node's bundle as --dir, it checks that node. With the operator's folder, it checks the named
 nodes under it, or all of them. To repair a sequencer or a replica, empty its data folder and start
-it: it copies from its peers. The registrar has none, so restore it from a backup.
+it: it copies from its peers. The registrar then reads its records from the logs.
 A witness that holds a fork gets its evidence written to the bundle.`,
 	}
 	data := cmd.Flags().String("data", "", "the data `folder` of one node, if it is not in its bundle")
@@ -104,8 +104,10 @@ func (a *app) fsck(disks []*checkedDisk) error {
 	return errors.Join(append(failures, a.print(map[string]any{"sound": failures == nil, "nodes": disks}, "%s", &text))...)
 }
 
+func (d *checkedDisk) disk() host.Disk { return host.ReadOnlyDir{Dir: host.Dir(d.Data)} }
+
 func (d *checkedDisk) run() error {
-	lock, err := node.Lock(d.Data)
+	lock, err := node.LockToRead(d.Data)
 	if err != nil {
 		return err
 	}
@@ -115,17 +117,17 @@ func (d *checkedDisk) run() error {
 }
 
 func (d *checkedDisk) sequencer() (string, error) {
-	summary, err := sequencer.Check(host.Dir(d.Data))
+	summary, err := sequencer.Check(d.disk())
 	return fmt.Sprint(summary), err
 }
 
 func (d *checkedDisk) registrar() (string, error) {
-	summary, err := retire.Check(host.Dir(d.Data))
+	summary, err := retire.Check(d.disk())
 	return summary.String(), err
 }
 
 func (d *checkedDisk) replica() (string, error) {
-	r, err := store.Check(host.OS{}, host.Dir(d.Data), runtime.GOMAXPROCS(0))
+	r, err := store.Check(host.OS{}, d.disk(), runtime.GOMAXPROCS(0))
 	if err != nil || r.Head == nil {
 		return "no head yet", err
 	}
@@ -134,12 +136,12 @@ func (d *checkedDisk) replica() (string, error) {
 }
 
 func (d *checkedDisk) auditor() (string, error) {
-	state, err := auditor.Check(host.Dir(d.Data), d.config)
+	state, err := auditor.Check(d.disk(), d.config)
 	return fmt.Sprintf("has audited %d entries", state.Head.Size), err
 }
 
 func (d *checkedDisk) witness() (string, error) {
-	state, err := witness.Check(host.Dir(d.Data))
+	state, err := witness.Check(d.disk())
 	switch {
 	case err != nil || state.Head.Size == 0:
 		return "no head yet", err

@@ -25,7 +25,23 @@ func Lock(data string) (io.Closer, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := unix.FcntlFlock(f.Fd(), unix.F_SETLK, &unix.Flock_t{Type: unix.F_WRLCK}); err != nil {
+	return hold(data, f, unix.F_WRLCK)
+}
+
+// LockToRead keeps a node out of a data folder until it is closed, and writes nothing, so the folder may be read-only.
+// One that no node has ever run on has no lock to take.
+func LockToRead(data string) (io.Closer, error) {
+	f, err := os.Open(lockPath(data))
+	if errors.Is(err, fs.ErrNotExist) {
+		return os.Open(data)
+	} else if err != nil {
+		return nil, err
+	}
+	return hold(data, f, unix.F_RDLCK)
+}
+
+func hold(data string, f *os.File, kind int16) (io.Closer, error) {
+	if err := unix.FcntlFlock(f.Fd(), unix.F_SETLK, &unix.Flock_t{Type: kind}); err != nil {
 		f.Close()
 		return nil, fmt.Errorf("%s is in use by process %d: stop that node first", data, Holder(data))
 	}

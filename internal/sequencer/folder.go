@@ -73,12 +73,17 @@ type Summary struct {
 	Size    kt.Size `json:"size"`    // of the log, if every entry is committed
 	// TornTail says that the last write was cut short. The next start makes up for it.
 	TornTail bool `json:"torn_tail"`
+	// Halted is why the log in it has stopped for good, if it has.
+	Halted string `json:"halted,omitempty"`
 }
 
 func (s Summary) String() string {
 	text := fmt.Sprintf("term %d, %d Raft entries, log size %d", s.Term, s.Entries, s.Size)
 	if s.TornTail {
 		text += "; the last write is incomplete, which the next start repairs"
+	}
+	if s.Halted != "" {
+		text += "; HALTED: " + s.Halted
 	}
 	return text
 }
@@ -103,5 +108,5 @@ func Check(disk host.Disk) (Summary, error) {
 			replayed.Apply(command)
 		}
 	}
-	return Summary{contents.Term, len(contents.Entries), replayed.Frontier.Size, contents.Torn}, nil
+	return Summary{contents.Term, len(contents.Entries), replayed.Frontier.Size, contents.Torn, replayed.Halted}, nil
 }
