@@ -62,5 +62,6 @@ func (a *app) reseed(ctx context.Context, f *deploy.Folder, log *layout.Log, cho
 		return err
 	}
 	return a.print(map[string]any{"log": log.Name, "head": head},
-		"Log %s continues from head %d. Start its sequencers once all are reseeded.", log.Name, head.Size)
+		"Log %s continues from head %d. Start its sequencers once all are reseeded.\nIf it was moving, the move is paused: give \"keyferry migrate start\" its pace again, and then resume it.",
+		log.Name, head.Size)
 }

@@ -2,7 +2,6 @@ package move
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -25,8 +24,8 @@ type Operator struct {
 	Layout layout.Source
 }
 
-// DefaultRate moves 40 million labels in under 17 minutes.
-const DefaultRate = 40_000
+// DefaultRate is that of a move that was given none.
+const DefaultRate = protocol.DefaultRate
 
 // Pace limits a move. A field left at zero keeps what the move has, or for a new one takes its default.
 type Pace struct {
@@ -34,16 +33,17 @@ type Pace struct {
 	Percent float64 // of all labels, after which the move waits; all by default
 }
 
-// applyTo returns the plan with the fields that p sets.
-func (p Pace) applyTo(plan protocol.Plan) protocol.Plan {
-	plan.Rate = cmp.Or(p.Rate, plan.Rate, DefaultRate)
-	if plan.Successor == (kt.Hash{}) {
-		plan.Until = epoch.EndRank
+func (p Pace) amendment(logs pair) (*protocol.Amendment, error) {
+	a := &protocol.Amendment{Successor: logs.to.ID(), Rate: p.Rate}
+	switch {
+	case !(0 <= p.Percent && p.Percent <= 100):
+		return nil, api.Errorf(api.Invalid, "the share to move must be between 0 and 100 percent")
+	case p.Rate > protocol.MaxRate:
+		return nil, api.Errorf(api.Invalid, "a move takes at most %d labels a second", protocol.MaxRate)
+	case p.Percent > 0:
+		a.Until = new(epoch.Rank(p.Percent / 100 * float64(epoch.EndRank)))
 	}
-	if p.Percent > 0 {
-		plan.Until = epoch.Rank(p.Percent / 100 * float64(epoch.EndRank))
-	}
-	return plan
+	return a, nil
 }
 
 // patience is how long a step outlasts temporary refusals, which is longer than an election.
@@ -58,26 +58,33 @@ func insist[T any](ctx context.Context, o Operator, step func() (T, error)) (T, 
 // Start introduces the named log's successor to its clients, and starts the move there.
 // On a move that is under way it changes only what pace sets, and does not end a pause.
 func (o Operator) Start(ctx context.Context, log string, pace Pace) error {
-	logs, err := o.readyPair(ctx, log, pace)
+	logs, a, err := o.plan(log, pace)
 	if err != nil {
-		return err
-	}
-	if err := o.introduce(ctx, logs); err != nil {
 		return err
 	}
 	state, err := o.moveState(ctx, logs.from)
 	if err != nil {
 		return err
 	}
-	plan := pace.applyTo(state.Plan)
-	plan.Successor = logs.to.ID()
-	return o.steer(ctx, logs.from, plan)
+	// A change that sends no further label needs nothing of the new log, which may be why it is made.
+	if pace == (Pace{}) || state.Plan.Successor != a.Successor || a.Apply(state.Plan).Until > state.Plan.Until {
+		if err := o.checkReady(ctx, logs); err != nil {
+			return err
+		}
+		if err := o.introduce(ctx, logs); err != nil {
+			return err
+		}
+	}
+	return o.amend(ctx, logs.from, a)
 }
 
 // Preview makes the checks of Start, and changes nothing. It returns the move's progress with the
 // share and the rate that Start would give it.
 func (o Operator) Preview(ctx context.Context, log string, pace Pace) (Progress, error) {
-	logs, err := o.readyPair(ctx, log, pace)
+	logs, a, err := o.plan(log, pace)
+	if err == nil {
+		err = o.checkReady(ctx, logs)
+	}
 	if err != nil {
 		return Progress{}, err
 	}
@@ -89,19 +96,18 @@ func (o Operator) Preview(ctx context.Context, log string, pace Pace) (Progress,
 	if err != nil {
 		return Progress{}, err
 	}
-	state.Plan = pace.applyTo(state.Plan)
+	a.Successor = state.Plan.Successor // so that a move which has not begun is described so
+	state.Plan = a.Apply(state.Plan)
 	return Describe(state, replica), nil
 }
 
-func (o Operator) readyPair(ctx context.Context, log string, pace Pace) (pair, error) {
-	if !(0 <= pace.Percent && pace.Percent <= 100) {
-		return pair{}, api.Errorf(api.Invalid, "the share to move must be between 0 and 100 percent")
-	}
+func (o Operator) plan(log string, pace Pace) (pair, *protocol.Amendment, error) {
 	logs, err := findPair(o.Layout(), log)
 	if err != nil {
-		return pair{}, err
+		return pair{}, nil, err
 	}
-	return logs, o.checkReady(ctx, logs)
+	a, err := pace.amendment(logs)
+	return logs, a, err
 }
 
 // checkReady refuses a move that would freeze labels with nowhere to go.
@@ -201,17 +207,25 @@ func (o Operator) setPaused(ctx context.Context, name string, paused bool) error
 			return err
 		}
 	}
-	state.Plan.Paused = paused
-	return o.steer(ctx, log, state.Plan)
+	return o.amend(ctx, log, &protocol.Amendment{Successor: state.Plan.Successor, Paused: &paused})
 }
 
 func errNoMove(log string) error {
 	return api.Errorf(api.Unfinished, "no move from log %q has been started", log)
 }
 
-func (o Operator) steer(ctx context.Context, log *layout.Log, plan protocol.Plan) error {
+func (o Operator) amend(ctx context.Context, log *layout.Log, a *protocol.Amendment) error {
+	sequencers := layout.Names(log.Sequencers)
 	_, err := insist(ctx, o, func() (*rpc.None, error) {
-		return toAny(ctx, o.Net, protocol.Steer, layout.Names(log.Sequencers), &plan, readLimit)
+		done, err := toAny(ctx, o.Net, protocol.Amend, sequencers, a, readLimit)
+		if err == nil || !retry.Passing(err) {
+			return done, err
+		}
+		state, errState := toAny(ctx, o.Net, protocol.Sweep, sequencers, &protocol.Swept{}, readLimit)
+		if errState != nil || state.Amends {
+			return nil, err
+		}
+		return toAny(ctx, o.Net, protocol.Steer, sequencers, new(a.Apply(state.Plan)), readLimit) // the leader is of 0.4.0
 	})
 	return err
 }

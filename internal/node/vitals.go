@@ -34,6 +34,9 @@ func (n *node) vitals(context.Context, *rpc.None) (*deploy.Usage, error) {
 		Heap:       int64(heap[0].Value.Uint64()), Goroutines: runtime.NumGoroutine(),
 		MachineCPUSeconds: machineCPUSeconds(),
 	}
+	for _, log := range n.folder.Layout().Logs {
+		u.Logs = append(u.Logs, log.Name)
+	}
 	if self, err := procfs.Self(); err == nil { // Linux only
 		status, _ := self.NewStatus()
 		u.RSS, u.PeakRSS = int64(status.VmRSS), int64(status.VmHWM)

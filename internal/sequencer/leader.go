@@ -20,6 +20,8 @@ const (
 	// paddingInterval is the least time between the epochs that pad a log before its seal. Each still
 	// waits for its votes.
 	paddingInterval = 4 * time.Millisecond
+	// maxAmendments bounds the operators' changes to a plan that wait for their turn.
+	maxAmendments = 64
 )
 
 // leader is a sequencer during one term in which it leads.
@@ -31,6 +33,7 @@ type leader struct {
 	intake    *intake
 	tally     tally
 	holds     holds
+	amending  *host.Slots   // one, so that each amendment sees the one before
 	padTo     atomic.Uint64 // the size that the operator wants reached before the seal
 	// foretold is a signed head that was shown to this leader while it awaited the head of that size.
 	foretold atomic.Pointer[kt.SignedRoot]
@@ -45,7 +48,7 @@ type leader struct {
 // lead turns out epochs and their heads until ctx ends, or the log is sealed or halted.
 func (s *sequencer) lead(ctx context.Context, reign *consensus.Reign[state.Outcome]) {
 	now := s.env.Host.Uptime()
-	l := &leader{sequencer: s, reign: reign, intake: newIntake(s.env), due: now + min(firstEpoch, s.env.Log().Period), ended: now}
+	l := &leader{sequencer: s, reign: reign, intake: newIntake(s.env), amending: host.NewSlots(s.env.Host, 1, maxAmendments), due: now + min(firstEpoch, s.env.Log().Period), ended: now}
 	s.machine.noteMove()
 	s.leading.Store(l)
 	defer s.leading.Store(nil)

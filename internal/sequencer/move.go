@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/sequencer/state"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
@@ -15,6 +16,18 @@ func (l *leader) steer(ctx context.Context, plan *protocol.Plan) (*rpc.None, err
 	}
 	_, err := l.propose(ctx, (*state.Steer)(plan))
 	return &rpc.None{}, err
+}
+
+func (l *leader) amend(ctx context.Context, a *protocol.Amendment) (*rpc.None, error) {
+	if err := l.amending.Take(ctx, host.Forever); err != nil {
+		return nil, err
+	}
+	defer l.amending.Release()
+	now, err := l.current(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return l.steer(ctx, new(a.Apply(now.Plan)))
 }
 
 // sweep is called many times a second, and adds to the Raft log only when there is news.
@@ -39,7 +52,7 @@ func (l *leader) sweep(ctx context.Context, swept *protocol.Swept) (*protocol.Mo
 		_, err = l.propose(ctx, command)
 	}
 	move := l.machine.view().Move()
-	move.Attended = l.holds.lanes(l.env.Host.Uptime())
+	move.Attended, move.Amends = l.holds.lanes(l.env.Host.Uptime()), true
 	return &move, err
 }
 

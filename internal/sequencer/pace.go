@@ -7,13 +7,13 @@ import (
 
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/sequencer/state"
+	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt"
 )
 
 // Paces are in labels a second, and times in intervals: an interval is a period, and at least a second.
 const (
-	// maxRate is the pace of a plan that sets none, or a greater one.
-	maxRate = 100_000
+	maxRate = protocol.MaxRate
 	// openingRate is the pace at which a fence sets off from rest, and leastRate that of a fence
 	// whose movers have done nothing lately.
 	openingRate = 4096

@@ -86,6 +86,7 @@ func (s *sequencer) handle() {
 	whileLeading(s, protocol.ReportFork, (*leader).reportFork)
 	whileLeading(s, protocol.Vouch, (*leader).vouch)
 	whileLeading(s, protocol.Steer, (*leader).steer)
+	whileLeading(s, protocol.Amend, (*leader).amend)
 	whileLeading(s, protocol.Sweep, (*leader).sweep)
 	protocol.Lease.HandleFrom(s.env.Mux, func(ctx context.Context, caller layout.Identity, q *rpc.None) (*protocol.Promise, error) {
 		s.contacts.note(caller, s.env.Host.Uptime())

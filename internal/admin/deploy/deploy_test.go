@@ -107,6 +107,7 @@ func TestMistakesAreNamedWithTheirLine(t *testing.T) {
 		{`"1s"`, `"1"`, `c.toml:3: "1" is not a duration`},
 		{`"1s"`, `1000000000`, `c.toml:3: a number alone`},
 		{`"1s"`, `"1ms"`, `c.toml:3: period must be at least`},
+		{`"1s"`, `"10s"`, `c.toml:3: period must be at most 4s`},
 		{`period = "1s"`, `suite = "rsa"`, `c.toml:3: kt: unknown suite`},
 		{`period = "1s"`, `partition_bits = 13`, `c.toml:3: partition_bits must be`},
 		{`period = "1s"`, `partition_bits = 0`, `c.toml:3: partition_bits must be at least 1`},

@@ -20,6 +20,7 @@ type Usage struct {
 	DiskFree uint64    `json:"disk_free"`        // bytes, there
 	Revision uint64    `json:"revision"`         // of the deployment, as it last read it
 	Digest   string    `json:"digest,omitempty"` // of that revision
+	Logs     []string  `json:"logs,omitempty"`   // that it has; release 0.4.0 does not say
 	// Trouble is why it cannot take up the files that it has been given.
 	Trouble string `json:"config_trouble,omitempty"`
 

@@ -172,6 +172,9 @@ func (r *record) parse(text []byte) (err error) {
 	if err != nil {
 		return err
 	}
+	if len(r.label) == 0 { // most likely a field that the export left out
+		return errors.New("the label is empty")
+	}
 	r.undeclared = f.Value.text
 	r.value, err = decodeOne(api.MaxValue, spelling{"value", &f.Value, decodeUndeclared},
 		spelling{"value_base64", &f.ValueBase64, decodeBase64}, spelling{"value_hex", &f.ValueHex, decodeHex})

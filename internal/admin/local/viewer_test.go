@@ -27,7 +27,7 @@ func TestNodesLetAViewerWatchAndNoMore(t *testing.T) {
 		t.Errorf("the status page would show %+v", status)
 	}
 	for node, methods := range map[string][]string{
-		"old-seq-1": {protocol.Steer.Name, protocol.Sweep.Name, protocol.Submit.Name, protocol.Vouch.Name, protocol.Report.Name, protocol.Pull.Name},
+		"old-seq-1": {protocol.Steer.Name, protocol.Amend.Name, protocol.Sweep.Name, protocol.Submit.Name, protocol.Vouch.Name, protocol.Report.Name, protocol.Pull.Name},
 		"old-a-1":   {protocol.Ask.Name, protocol.Put.Name, protocol.Frozen.Name, protocol.HashLabels.Name, protocol.Pull.Name},
 		"registrar": {protocol.Enrol.Name, protocol.Except.Name, protocol.Freeze.Name},
 	} {

@@ -59,9 +59,10 @@ type Node struct {
 	Metrics string      `json:"metrics,omitempty"`
 	Leader  bool        `json:"leader"`
 	// State is "ready", "down", or a word for why it is not ready.
-	State string  `json:"state"`
-	Error string  `json:"error,omitempty"` // why it counts as down
-	Lag   kt.Size `json:"lag"`             // heads that a replica lacks
+	State   string  `json:"state"`
+	Error   string  `json:"error,omitempty"`   // why it counts as down
+	Waiting string  `json:"waiting,omitempty"` // what a replica waits for
+	Lag     kt.Size `json:"lag"`               // heads that a replica lacks
 
 	// Those that it answered, or nil.
 	Usage     *deploy.Usage            `json:"usage,omitempty"`
@@ -116,7 +117,12 @@ func (r *Report) Obstacle(from, to *layout.Log) string {
 	survey, attended := move.Survey{}, false
 	for _, n := range r.Nodes {
 		survey[n.Name] = move.Server{State: n.Replica, Room: n.Memory}
-		attended = attended || n.Role == layout.Mover && n.Log == from.Name && n.Usage != nil
+		if n.Role != layout.Mover || n.Log != from.Name || n.Usage == nil {
+			continue
+		}
+		if attended = true; n.Usage.Logs != nil && !slices.Contains(n.Usage.Logs, to.Name) { // it keeps its share, and moves none of it
+			return fmt.Sprintf("%s does not know of the %s log: copy its config/ to it", n.Name, to.Name)
+		}
 	}
 	if !attended {
 		return fmt.Sprintf("no mover of the %s log is running", from.Name)
@@ -143,7 +149,7 @@ func ask(ctx context.Context, net rpc.Network, from *layout.Node) *Node {
 	case layout.Sequencer:
 		n.Sequencer, _ = protocol.SequencerStatus.Call(ctx, net, n.Name, &rpc.None{}, callLimit)
 	}
-	n.State = n.state()
+	n.State, n.Waiting = n.state(), n.Waits()
 	return n
 }
 

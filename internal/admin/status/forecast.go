@@ -19,6 +19,9 @@ const (
 	deadAllowance  = 9.0 / 8 // files hold dead bytes until they are merged
 )
 
+// fairSample is how many labels must have moved for the new log's records to be typical.
+const fairSample = 100
+
 // Forecast is what the rest of a move would take.
 type Forecast struct {
 	Labels uint64 `json:"labels"`
@@ -86,7 +89,11 @@ func (r *Report) Forecast(from, to *layout.Log, p move.Progress) Forecast {
 	f.addDisks(from, nodes, tombstoneBytes)
 	f.addDisks(to, nodes, copyBytes+meanValue(from, nodes))
 	f.addMemories(from, nodes, 0)
-	f.addMemories(to, nodes, meanRecord(from, nodes))
+	record := meanRecord(from, nodes)
+	if p.Moved >= fairSample { // the old log's records are then partly tombstones, which are smaller than what is left to move
+		record = max(record, meanRecord(to, nodes))
+	}
+	f.addMemories(to, nodes, record)
 	return f
 }
 

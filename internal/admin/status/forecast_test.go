@@ -66,3 +66,30 @@ func TestAMoveIsRefusedIfALookupServerCouldNotKeepItsPast(t *testing.T) {
 		}
 	}
 }
+
+func TestLateInAMoveTheForecastGoesByTheRecordsThatHaveMoved(t *testing.T) {
+	const labels, moved, tombstone, value = 100_000, 80_000, 500, 4000
+	from, to := logOfOneCell("old", "old"), logOfOneCell("new", "new")
+	from.Lookups, to.Lookups = []*layout.Node{{Identity: layout.Identity{Name: "before"}}}, []*layout.Node{{Identity: layout.Identity{Name: "after"}}}
+	report := &Report{Nodes: []*Node{
+		{Name: "old"}, {Name: "new"},
+		{Name: "before", Memory: &protocol.Room{Records: labels, RecordBytes: moved*tombstone + (labels-moved)*value, Share: 1, Partitions: 1}},
+		{Name: "after", Memory: &protocol.Room{Records: moved, RecordBytes: moved * value, Share: 1, Partitions: 1}},
+	}}
+	if f := report.Forecast(from, to, move.Progress{Total: labels, Moved: moved, Until: 100, Limit: 1}); f.Memories[1].Peak < labels*value {
+		t.Errorf("the values alone will take %d bytes, and it foresaw %d", labels*value, f.Memories[1].Peak)
+	}
+}
+
+func TestAMoverThatLacksTheNewLogIsAnObstacle(t *testing.T) {
+	from, to := logOfOneCell("old", "old"), logOfOneCell("new", "new")
+	for want, known := range map[bool][]string{true: {"old"}, false: {"old", "new"}} {
+		report := &Report{Logs: []*Log{{Name: "old"}, {Name: "new"}}, Nodes: []*Node{
+			{Name: "new", Replica: &protocol.ReplicaState{Phase: protocol.Serving}},
+			{Name: "ferry", Role: layout.Mover, Log: "old", Usage: &deploy.Usage{Logs: known}},
+		}}
+		if got := report.Obstacle(from, to); strings.Contains(got, "ferry does not know") != want || !want && got != "" {
+			t.Errorf("with a mover that knows %v, the obstacle is %q", known, got)
+		}
+	}
+}

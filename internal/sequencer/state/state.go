@@ -69,8 +69,8 @@ func Genesis(log kt.Hash, bits epoch.Bits, head *epoch.Head, frontier kt.LogFron
 	return s
 }
 
-// Resume returns the state of a log that continues from where its replicas end. The pace of a move
-// is not known to them, so its fence goes only as far as was announced. The leases must be the
+// Resume returns the state of a log that continues from where its replicas end. They do not know a move's
+// pace, or whether it was paused, so it is paused, and then goes only as far as was announced. The leases must be the
 // longest that the log has granted.
 func Resume(log kt.Hash, bits epoch.Bits, tip *protocol.Tip, leases Leases) *Snapshot {
 	s := Genesis(log, bits, &tip.Head, tip.Frontier)
@@ -78,7 +78,7 @@ func Resume(log kt.Hash, bits epoch.Bits, tip *protocol.Tip, leases Leases) *Sna
 		s.Pending = &tip.Pending[0]
 	}
 	marks := s.Last().Marks
-	s.Plan, s.Leases = protocol.Plan{Successor: marks.Successor, Until: marks.Announced}, leases
+	s.Plan, s.Leases = protocol.Plan{Successor: marks.Successor, Until: marks.Announced, Paused: marks.Successor != kt.Hash{} && marks.Fenced < epoch.EndRank}, leases
 	s.Swept = slices.Repeat([]epoch.Rank{marks.Swept}, len(s.Swept))
 	return s
 }

@@ -150,6 +150,9 @@ func TestReseedingDuringAMove(t *testing.T) {
 			log := logNames[c.Rand.IntN(4)/3]
 			c.loseSequencers(log)
 			c.reseedAll(log)
+			c.persist(func() error {
+				return errors.Join(c.operator.Start(ctx, "old", move.Pace{Rate: 4}), c.operator.Resume(ctx, "old"))
+			})
 			c.migrate("old", move.Pace{Rate: 4, Percent: 100})
 			load.stop()
 			c.awaitServing()

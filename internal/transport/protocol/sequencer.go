@@ -191,6 +191,8 @@ type Move struct {
 	Swept  []epoch.Rank `json:"swept"` // by partition, as last reported
 	// Attended has the first partition of each mover that has lately sent a Hold. Only Sweep sets it.
 	Attended []epoch.Partition `json:"attended,omitempty"`
+	// Amends says that the leader takes Amend. Only Sweep sets it.
+	Amends bool `json:"amends,omitempty"`
 }
 
 // Resting reports whether the plan keeps the fence of a move where it is, short of the end.
