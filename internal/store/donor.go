@@ -192,16 +192,17 @@ func (s *Store) layerPart(q *layerRequest) (*layerPart, error) {
 		return nil, err
 	}
 	defer c.release()
-	part, err := c.layerPart(q)
+	lent, ok := s.loans.borrow(c, q, s.host.Uptime())
+	if !ok {
+		return new(layerPart), nil
+	}
+	defer lent.release()
+	part, err := lent.part(q)
 	return part, s.fail(err)
 }
 
-func (c *content) layerPart(q *layerRequest) (*layerPart, error) {
-	if int(q.depth) >= len(c.layers) {
-		return new(layerPart), nil
-	}
-	l := c.layers[q.depth]
-	part := &layerPart{id: l.id, below: l.below, above: uint8(len(c.layers)) - 1 - q.depth}
+func (l loan) part(q *layerRequest) (*layerPart, error) {
+	part := &layerPart{id: l.id, below: l.below, above: l.above}
 	if q.offset >= l.id.length {
 		return part, nil
 	}

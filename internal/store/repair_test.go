@@ -296,3 +296,36 @@ func TestARepairFromTheLastRelease(t *testing.T) {
 	must(t, clone(t, w, olderNetwork{w.Operator.Net}, disk, config, []*layout.Node{lend(t, w, "peer", m.filesAt(t, config, 40), config, false)}))
 	m.isWholeAt(t, disk, config, 40)
 }
+
+func TestACopyFinishesThoughEveryCallFindsTheBaseRewritten(t *testing.T) {
+	m := newModel(62, 0)
+	for range 30 {
+		var writes []epoch.Write
+		for range 400 {
+			writes = append(writes, m.write(m.newLabel(), epoch.Value, 1))
+		}
+		m.commit(writes...)
+	}
+	for _, l := range m.labels[:40] {
+		m.commit(m.write(l, epoch.Erase, 1))
+	}
+	w, disk := sim.New(t, 1), sim.NewDisk(1)
+	s := open(t, sim.NewDisk(2), m.config(0))
+	must(t, errors.Join(m.feed(s, 30), mergeAt(s, 0), s.rotate(), tend(s)))
+	if s.fileBytes() <= partBytes {
+		t.Fatalf("the base has only %d bytes", s.fileBytes())
+	}
+	donor := &layout.Node{Identity: layout.Identity{Name: "donor", Role: layout.Replica}}
+	w.Add(donor.Identity).Start(func(ctx context.Context, env *role.Env) error {
+		ServeClones(env.Mux, func() *Store { return s })
+		return env.Host.Wait(ctx, nil, host.Forever)
+	})
+	net := meddlingNetwork{w.Operator, func() { must(t, errors.Join(m.feed(s, min(s.Cursor().Heads+1, m.size())), mergeAt(s, 0))) }}
+	if must(t, clone(t, w, net, disk, m.config(0), []*layout.Node{donor})); s.Cursor().Heads == m.size() {
+		t.Fatal("the copy finished only once the erasures had stopped")
+	}
+	must(t, second(Check(host.OS{}, disk, 1)))
+	if len(s.loans.layers) > 0 {
+		t.Error("the donor still holds a replaced file")
+	}
+}

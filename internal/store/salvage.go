@@ -152,7 +152,10 @@ func (s *Salvage) layerPart(q *layerRequest) (*layerPart, error) {
 		return nil, err
 	}
 	defer c.release()
-	return c.layerPart(q)
+	if lent, ok := c.lend(q); ok {
+		return lent.part(q)
+	}
+	return new(layerPart), nil
 }
 
 // headsPerCall bounds the work of making entries from heads.

@@ -12,6 +12,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"sync/atomic"
 
 	"keyferry.example/keyferry/internal/host"
@@ -78,6 +79,7 @@ type Store struct {
 	failed  host.Signal
 	// keepUntil is the uptime until which the journal is kept whole for a peer that is cloning.
 	keepUntil atomic.Int64
+	loans     loans
 
 	merging *host.Slots // taken before writing, never after
 	writing *host.Slots // guards the writer's side of all the above, and what follows
@@ -160,6 +162,7 @@ func (s *Store) Close() error {
 		return nil
 	}
 	s.closePartitions()
+	s.loans.recall(math.MaxInt64)
 	err := s.journal.Close()
 	if s.log != nil {
 		err = errors.Join(err, s.log.Close())

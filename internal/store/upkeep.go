@@ -36,6 +36,7 @@ func (s *Store) watch(ctx context.Context) error {
 
 func (s *Store) keepUp(ctx context.Context) error {
 	for purged := s.host.Uptime(); ; {
+		s.loans.recall(s.host.Uptime() - loanIdle)
 		// The rest of the budget is for the epochs that arrive during a merge.
 		more, err := s.mergeSome(ctx, func() []plan { return s.fullest(s.config.Budget * 3 / 4) })
 		if err == nil && !more {

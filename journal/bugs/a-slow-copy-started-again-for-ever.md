@@ -1,0 +1,16 @@
+# Beside erasures, a slow copy started again for ever
+
+A lead, read from the code by a tester, a model. Class 2. Shown in a test of the store, and not on a cluster.
+
+**How it showed.** An erasure has its partition's base rewritten within 15 seconds. A copy that needed longer than that for the file found it replaced, and began
+again. With erasures in that partition in every such interval, it never finished.
+
+**Cause.** The donor answered each call from the files that it had at that moment.
+
+**Fix.** It keeps a file open from the call for its first part to the call for its last, or until 15 seconds pass with none. The copier then brings the partition
+forward through the journal, which applies the erasure and rewrites the base. Asking for the first part again does not extend the loan, or a copier that found a lent
+delta unfit for the new base would have kept it alive by retrying.
+
+**Test.** `TestACopyFinishesThoughEveryCallFindsTheBaseRewritten`.
+
+**Cost.** The blocks of a replaced file, with any erased value in them, are freed only when its copy ends. That is one file for each partition being copied. Not measured.
