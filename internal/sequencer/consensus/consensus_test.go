@@ -156,3 +156,33 @@ func FuzzCalls(f *testing.F) {
 		}
 	})
 }
+
+// A node that starts outruns a silent candidate by leaping from its peers' terms. So none may help one far past its own.
+func TestNoPreVoteIsGrantedBeyondTheReachOfALeap(t *testing.T) {
+	g, granted := newGroup(t), map[uint64]bool{}
+	g.Net.Intercept = func(m sim.Message) bool {
+		var e envelope
+		var all pb.Message
+		if m.Method != control.Name || m.Answer || m.From.Role == layout.Operator {
+			return true
+		}
+		wire.Parse(m.Body, &e)
+		proto.Unmarshal(e.messages, &all)
+		for _, vote := range all.GetResponses() {
+			if vote.GetType() == pb.MsgPreVoteResp && !vote.GetReject() {
+				granted[vote.GetTerm()] = true
+			}
+		}
+		return false
+	}
+	for _, term := range []uint64{3, 2 + termLeap} {
+		g.Sleep(tick)
+		request, _ := proto.Marshal(&pb.Message{Responses: []*pb.Message{{
+			Type: pb.MsgPreVote.Enum(), From: new(uint64(2)), To: new(uint64(1)), Term: &term, LogTerm: new(uint64(1)), Index: new(uint64(9)),
+		}}})
+		control.Call(t.Context(), g.Operator.Net, "a", &envelope{messages: request}, time.Second)
+	}
+	if g.Sleep(tick); !maps.Equal(granted, map[uint64]bool{3: true}) {
+		t.Errorf("pre-votes granted, by term: %v", granted)
+	}
+}

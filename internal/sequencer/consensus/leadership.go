@@ -54,6 +54,11 @@ func (n *Node[Result]) step(m *pb.Message) {
 	if m.GetType() == pb.MsgHeartbeat && m.GetCommit() > last {
 		return
 	}
+	// A leap from this node's term must outrun every candidate that it has helped. If the candidate is needed,
+	// this node learns its term when its own campaign is refused.
+	if m.GetType() == pb.MsgPreVote && m.GetTerm() > n.saved.Load()+termLeap/2 {
+		return
+	}
 	if m.GetType() == pb.MsgForgetLeader {
 		if status := n.raft.BasicStatus(); status.Lead != m.GetFrom() || status.GetTerm() != m.GetTerm() {
 			return

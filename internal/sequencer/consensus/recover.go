@@ -20,7 +20,7 @@ import (
 // answers, the others are first made to leave all such terms behind.
 
 const (
-	// termLeap outruns any term that a silent peer can have reached without the others hearing.
+	// termLeap outruns any term in which a silent peer can be counting votes, since a pre-vote is granted for at most half as far.
 	termLeap   = 1000
 	retryPause = 100 * time.Millisecond
 	fetchLimit = 10 * time.Second
