@@ -1,6 +1,7 @@
 package move
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -112,11 +113,28 @@ func (f *ferry) copy(ctx context.Context, items []protocol.Item) (chain.Tombston
 	if f.scheduler.judge(target, err) != nil {
 		return chain.Tombstone{}, fmt.Errorf("proving copies: %w", err)
 	}
-	if err := checkInclusion(config, inclusion, lookups); err != nil {
+	if err := cmp.Or(checkInclusion(config, inclusion, lookups), checkKeys(config, items, copies.Each)); err != nil {
 		f.Logger.Error("the new log's proof of some copies is wrong", "error", err)
 		return chain.Tombstone{}, f.scheduler.judge(target, err)
 	}
 	return chain.Tombstone{Successor: config.Hash(), CopiedBy: inclusion.Head.Size}, nil
+}
+
+// checkKeys checks that each copy is where a phone will look for it. A replica of 0.4.0 sends no proof of that.
+func checkKeys(config *kt.Configuration, items []protocol.Item, copies []protocol.PutResult) error {
+	vrf, err := kt.NewVRFVerifier(config)
+	if err != nil {
+		return err
+	}
+	for i, copied := range copies {
+		if len(copied.Proof) == 0 {
+			continue
+		}
+		if key, err := vrf.Verify(items[i].Label, 0, copied.Proof); err != nil || key != copied.Leaf.Key {
+			return errors.New("a copy is not under its label's key")
+		}
+	}
+	return nil
 }
 
 // checkInclusion checks that the last entry of a signed head holds every leaf.

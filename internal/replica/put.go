@@ -180,6 +180,7 @@ func (p put) compare(s *standing) *write.Draft {
 	case p.intent == protocol.Copy:
 		step, _ := s.StoredStep(0)
 		p.result.Opening, p.result.Leaf = opening, kt.Leaf{Key: step.Key, Commitment: s.Commitment(0)}
+		p.result.Proof = bytes.Clone(step.Proof)
 	}
 	return p.end(s, protocol.Saved)
 }

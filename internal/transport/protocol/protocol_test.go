@@ -35,7 +35,7 @@ var examples = []wire.Message{
 	&Question{api.Request{Op: api.OpSearch, Body: []byte{1}, MinSize: 2, Closing: true, Nonce: "n", Short: true, Tops: []byte{0}}, head, true, true},
 	&Answer{[]byte{1}, true, true, true, []byte("seal")},
 	&Puts{Erase, []Item{item}, true},
-	&PutResults{1, []PutResult{{Differs, kt.Opening{1}, leaf}}},
+	&PutResults{1, []PutResult{{Differs, kt.Opening{1}, leaf, nil}}},
 	&Writes{write},
 	&Verdicts{1, []Verdict{Fenced}},
 	&Ballot{"a", kt.Hash{1}, epoch.Partition(1).Range(), []epoch.State{state}},
@@ -83,4 +83,14 @@ func FuzzMessages(f *testing.F) {
 			t.Errorf("%+v does not survive being sent on: %v", first, err)
 		}
 	})
+}
+
+func TestTheProofsOfCopiesFollowWhatTheLastReleaseSent(t *testing.T) {
+	results := &PutResults{1, []PutResult{{Outcome: Differs}, {Outcome: Saved}}}
+	before := wire.Append(nil, results)
+	results.Each[1].Proof = []byte("proof")
+	encoded, got := wire.Append(nil, results), new(PutResults)
+	if err := wire.Parse(encoded, got); err != nil || string(got.Each[1].Proof) != "proof" || !bytes.HasPrefix(encoded, before) {
+		t.Errorf("%x arrived as %+v, %v", encoded, got, err)
+	}
 }

@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"slices"
+
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
@@ -160,6 +162,7 @@ type PutResult struct {
 	Outcome Outcome
 	Opening kt.Opening // of a saved Copy
 	Leaf    kt.Leaf    // likewise
+	Proof   []byte     // by the VRF, of that leaf's key; empty from a replica of 0.4.0
 }
 
 // PutResults answers a Put.
@@ -176,6 +179,13 @@ func (p *PutResults) Code(c *wire.Codec) {
 		c.Fixed(r.Opening[:])
 		epoch.CodeLeaf(&r.Leaf, c)
 	})
+	proven := func() bool { return slices.ContainsFunc(p.Each, func(r PutResult) bool { return len(r.Proof) > 0 }) }
+	if c.Reading() && c.Unread() > 0 || proven() {
+		for i := range p.Each {
+			c.Bytes(&p.Each[i].Proof)
+		}
+		c.Require(proven())
+	}
 }
 
 // Phase is how far a replica has come since it started.
