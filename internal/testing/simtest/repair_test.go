@@ -1,6 +1,8 @@
 package simtest
 
 import (
+	"bytes"
+	"maps"
 	"strings"
 	"testing"
 	"time"
@@ -169,4 +171,19 @@ func TestServersCopyWhileEachCellLacksAReplica(t *testing.T) {
 	c.Machine("old-lookup-1").Restart()
 	c.Sleep(time.Second)
 	c.eventually(20*time.Second, "the lookup server is ready", func() bool { return c.ready["old-lookup-1"]() })
+}
+
+func TestAFolderOfAnotherLogIsNotRepaired(t *testing.T) {
+	c := withFiles(t, usual)
+	files, m := c.Machine("old-c-1").Disk.Snapshot(), c.Machine("new-c-1")
+	delete(files, "store")
+	var exit error
+	m.OnExit = func(err error) { exit = err }
+	m.Kill()
+	m.Disk.Restore(files)
+	m.Restart()
+	c.eventually(10*time.Second, "it exits", func() bool { return exit != nil })
+	if !strings.Contains(exit.Error(), "another log") || !maps.EqualFunc(files, m.Disk.Snapshot(), bytes.Equal) {
+		t.Errorf("it said %q, or changed the files", exit)
+	}
 }
