@@ -18,8 +18,11 @@ import (
 	"keyferry.example/keyferry/internal/auditor"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/node"
+	"keyferry.example/keyferry/internal/replica/erasure"
 	"keyferry.example/keyferry/internal/retire"
+	"keyferry.example/keyferry/internal/role"
 	"keyferry.example/keyferry/internal/sequencer"
 	"keyferry.example/keyferry/internal/store"
 	"keyferry.example/keyferry/internal/witness"
@@ -32,15 +35,22 @@ func (a *app) fsckCommand() *cobra.Command {
 		Long: `Read and check all the data of stopped nodes; a mover has none. Nothing is repaired.
 
 With a node's bundle as --dir, it checks that node. With the operator's folder, it checks the named
-nodes under it, or all of them. To repair a sequencer or a replica, empty its data folder and start
-it: it copies from its peers. The registrar then reads its records from the logs.
+nodes under it, or all of them. To repair a replica, start it as it is: it may hold the last sound
+copy of something. To repair a sequencer or the registrar, empty its data folder and start it.
+If a sealed log's replica lacks values, the later logs are asked whether those were erased.
 A witness that holds a fork gets its evidence written to the bundle.`,
 	}
 	data := cmd.Flags().String("data", "", "the data `folder` of one node, if it is not in its bundle")
-	cmd.RunE = a.with(anyFolder, func(_ context.Context, f *deploy.Folder, names []string) error {
+	cmd.RunE = a.with(anyFolder, func(ctx context.Context, f *deploy.Folder, names []string) error {
 		disks, err := chooseDisks(f, names, *data)
 		if err != nil {
 			return err
+		}
+		for _, d := range disks {
+			d.unerased = func(hashes []epoch.LabelHash) (int, error) {
+				env := &role.Env{Self: f.Layout().Node(d.Name).Identity, Host: host.OS{}, Net: f.Net(), Layout: f.Layout}
+				return erasure.Unrecorded(ctx, env, hashes)
+			}
 		}
 		return a.fsck(disks)
 	})
@@ -57,6 +67,8 @@ type checkedDisk struct {
 	bundle string
 	config *kt.Configuration // of its log; nil for the registrar
 	check  func(*checkedDisk) (string, error)
+	// unerased counts the labels for which the later logs record no erasure.
+	unerased func([]epoch.LabelHash) (int, error)
 }
 
 var diskChecks = map[layout.Role]func(*checkedDisk) (string, error){
@@ -131,8 +143,24 @@ func (d *checkedDisk) replica() (string, error) {
 	if err != nil || r.Head == nil {
 		return "no head yet", err
 	}
-	return fmt.Sprintf("%d labels and %d versions in %d partitions match the signed head %d",
-		r.Census.Labels, r.Census.Versions, r.Range.Len(), r.Head.Size()), d.config.VerifyHead(r.Head.Signed())
+	withheld, err := d.judgeWithheld(r.Withheld)
+	return fmt.Sprintf("%d labels and %d versions in %d partitions match the signed head %d%s",
+		r.Census.Labels, r.Census.Versions, r.Range.Len(), r.Head.Size(), withheld), cmp.Or(d.config.VerifyHead(r.Head.Signed()), err)
+}
+
+// judgeWithheld says what became of the values that a sealed log's replica lacks. No head covers that.
+func (d *checkedDisk) judgeWithheld(hashes []epoch.LabelHash) (string, error) {
+	if len(hashes) == 0 {
+		return "", nil
+	}
+	switch lost, err := d.unerased(hashes); {
+	case lost == 0:
+		return fmt.Sprintf("; %d labels were erased after the seal", len(hashes)), nil
+	case err != nil:
+		return fmt.Sprintf("; %d labels lack values, and whether they were erased is NOT CHECKED, since the later logs cannot be read: %v", lost, err), nil
+	default:
+		return "", fmt.Errorf("%d labels lack values that nobody erased: if another cell's replica passes, empty this one and start it", lost)
+	}
 }
 
 func (d *checkedDisk) auditor() (string, error) {

@@ -15,6 +15,8 @@ type Report struct {
 	Cursor epoch.Cursor
 	Head   *epoch.Head  // the last one, or nil; its signature is the caller's to check
 	Census epoch.Census // of the range
+	// Withheld has the labels of a sealed log that lack values. Only the later logs can tell whether they were erased.
+	Withheld []epoch.LabelHash
 }
 
 // ErrNoStore reports a folder with none of a store's files.
@@ -28,7 +30,13 @@ func Check(h host.Host, disk host.Disk, workers int) (Report, error) {
 	if err != nil {
 		return Report{}, err
 	}
-	return s.report(), errors.Join(s.verify(), s.Close())
+	r, err := s.report(), s.verify()
+	for c := range s.contents {
+		if err == nil && r.Head != nil && r.Head.Final {
+			err = s.guard(c, func() { r.Withheld = c.labels.Withheld(r.Withheld) })
+		}
+	}
+	return r, errors.Join(err, s.Close())
 }
 
 func openReadOnly(h host.Host, disk host.Disk, workers int) (*Store, error) {
@@ -60,5 +68,5 @@ func (s *Store) verify() error {
 
 func (s *Store) report() Report {
 	held := epoch.Head{States: s.States()}
-	return Report{s.config.Range, s.Cursor(), s.Head(), held.Census()}
+	return Report{Range: s.config.Range, Cursor: s.Cursor(), Head: s.Head(), Census: held.Census()}
 }

@@ -28,3 +28,20 @@ func (t *Table) Withhold(hash epoch.LabelHash) (tombstone kt.Version, dropped bo
 	}
 	return tombstone, dropped
 }
+
+// Withheld appends the labels that lack a value before their tombstone, though no epoch has erased it.
+// No write may be under way.
+func (t *Table) Withheld(hashes []epoch.LabelHash) []epoch.LabelHash {
+	var r Record
+	t.each(0, epoch.EndRank, func(l label) bool {
+		t.loadLabel(&r, l)
+		for v := r.erased; r.tombstoned && v < r.count-1; v++ {
+			if _, _, ok := r.Value(v); !ok {
+				hashes = append(hashes, *l.hash)
+				break
+			}
+		}
+		return true
+	})
+	return hashes
+}

@@ -5,8 +5,13 @@ import (
 	"testing"
 	"time"
 
+	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/replica/erasure"
+	"keyferry.example/keyferry/internal/sim"
+	"keyferry.example/keyferry/internal/store"
 )
 
 // changeOld gives every node a layout in which the old log differs, and starts the replicas that are new.
@@ -63,4 +68,33 @@ func TestTheEmptyReplicaOfASealedLogsOnlyCellWaits(t *testing.T) {
 	m.Restart()
 	c.Sleep(time.Second)
 	c.expectUnready(10*time.Second, m.Name)
+}
+
+func TestTheLaterLogTellsLostValuesFromErasedOnes(t *testing.T) {
+	c, labels := sealedWithSecrets(t, 4, usual, 2)
+	c.mustErase(labels[0])
+	c.Sleep(30 * time.Second)
+	m, disk, secret := c.Machine("old-c-1"), sim.NewDisk(1), c.secrets["old"]
+	disk.Restore(m.Disk.Snapshot())
+	unrecorded := func() (lacking, lost int) {
+		report, err := store.Check(host.OS{}, disk, 1)
+		c.must(err)
+		env := *c.Operator
+		env.Self = m.Identity
+		lost, err = erasure.Unrecorded(ctx, &env, report.Withheld)
+		c.must(err)
+		return len(report.Withheld), lost
+	}
+	if lacking, lost := unrecorded(); lacking != 1 || lost != 0 {
+		t.Fatalf("after one erasure, %d labels lack values and %d are lost", lacking, lost)
+	}
+	log, placement := c.Layout.Log("old"), epoch.PlacementKey(secret[:])
+	s, err := store.Open(c.Operator.Host, disk, store.Config{Bits: log.PartitionBits, Range: log.PartitionBits.All()})
+	c.must(err)
+	c.must(s.Withhold(ctx, []epoch.LabelHash{placement.Hash([]byte(labels[1]))})) // as a faulty merge would
+	c.Operator.Host.Go(func() { s.Run(ctx) })
+	c.Sleep(30 * time.Second)
+	if lacking, lost := unrecorded(); lacking != 2 || lost != 1 {
+		t.Errorf("after a loss, %d labels lack values and %d are lost", lacking, lost)
+	}
 }
