@@ -14,6 +14,7 @@ import (
 	"slices"
 	"time"
 
+	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/platform/pki"
@@ -130,6 +131,9 @@ func (f *Folder) eachRevision(ctx context.Context, check func(holder string, r R
 		usage, err := Vitals.Call(ctx, f.Net(), n.Name, &rpc.None{}, askLimit)
 		if err == nil {
 			return check("the running node "+n.Name, usage.revision())
+		}
+		if api.Is(err, api.Forbidden) { // as one of 0.4.0 tells a bundle
+			return fmt.Errorf("the running node %s does not tell %s its revision: run this from the operator's folder", n.Name, f.Dir)
 		}
 		if !errors.Is(err, context.DeadlineExceeded) && f.hasLaterAuthority(n) {
 			return fmt.Errorf("the running node %s has a certificate from an authority that replaced that of %s, so the folder is out of date: %s", n.Name, f.Dir, restoreAdvice)

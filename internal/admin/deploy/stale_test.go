@@ -136,6 +136,21 @@ func TestAFolderFromBeforeTheAuthorityWasReplacedIsRefused(t *testing.T) {
 	}
 }
 
+func TestASequencersBundleCanTellThatItIsOutdated(t *testing.T) {
+	replica := &gate{Listener: must(net.Listen("tcp", "127.0.0.1:0"))}
+	dir := deployed(t, small, strings.Replace(tiny, "127.0.0.1:2", replica.Addr().String(), 1))
+	backup := copied(t, Bundle(dir, "seq"))
+	node := open(t, Bundle(dir, "a-1"))
+	serveVitals(t, node, replica)
+	rotated(t, dir, RotateTokenKey, Add)
+	must(node.Reload())
+	replica.opened.Store(true)
+	wantError(t, open(t, backup).CheckCurrent(t.Context()), "the running node a-1 has revision 2")
+	if err := open(t, Bundle(dir, "seq")).CheckCurrent(t.Context()); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestInitAsksTheRunningNodes(t *testing.T) {
 	gates, text := map[string]*gate{}, small+successor
 	for name, address := range map[string]string{"seq": "s:1", "a-1": "a:1", "a-2": "a:3", "b-1": "b:1", "new-seq": "n:1", "new-a": "n:2"} {
