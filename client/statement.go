@@ -9,6 +9,7 @@ import (
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client/internal/fetch"
 	"keyferry.example/keyferry/client/internal/monitor"
+	"keyferry.example/keyferry/client/internal/state"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
 	"keyferry.example/keyferry/kt/receipt"
@@ -53,46 +54,75 @@ func (c *Client) Standing(ctx context.Context, device receipt.DeviceKey) (standi
 
 func (c *Client) standing(ctx context.Context, device receipt.DeviceKey) (standings []receipt.Standing, err error) {
 	unanswered := ErrNoReceipt // until the registrar answers for some receipt
-	answered := false
-	// The last log has no receipt, but asking for one is how the logs after it are found.
-	for log, known := 0, 1; log < known; log, known = log+1, len(c.Logs()) {
-		r, err := readReceipt(ctx, c.d, log)
+	for log, final := range c.endedLogs {
+		r, err := readReceiptOf(ctx, c.d, log.ID, final)
 		if err != nil {
 			return nil, err
 		} else if r == nil {
 			continue
 		}
-		more, err := c.standingIn(ctx, c.Logs()[log].Log, r, device)
-		if api.Is(err, api.Retired) {
-			unanswered = err
-			continue
-		} else if err != nil {
+		switch more, err := c.standingIn(ctx, log, r, device); {
+		case err == nil:
+			unanswered, standings = nil, append(standings, more...)
+		case !api.Is(err, api.Retired):
 			return nil, err
+		case unanswered != nil:
+			unanswered = err
 		}
-		answered, standings = true, append(standings, more...)
 	}
-	if !answered {
-		return nil, unanswered
+	return standings, unanswered
+}
+
+// finalHead returns where a log ends, as the device has it by the time of the call, and whether the log itself said so.
+type finalHead func() (head kt.SignedRoot, sealed bool)
+
+// endedLogs yields each log that may have a receipt: those that a notice has made the device forget, and then its own.
+func (c *Client) endedLogs(yield func(Log, finalHead) bool) {
+	if recovery := read(c.d, func(s *state.State) state.Recovery { return s.Recovery }); recovery.First {
+		for _, end := range recovery.Notice.Ends {
+			head := kt.SignedRoot{TreeHead: kt.TreeHead{Size: end.Size}, Root: end.Root}
+			if !yield(Log{ID: end.Log}, func() (kt.SignedRoot, bool) { return head, false }) {
+				return
+			}
+		}
 	}
-	return standings, nil
+	// The last log has no receipt, but asking for one is how the logs after it are found.
+	for i := 0; i < c.d.logs(); i++ {
+		if !yield(c.Logs()[i].Log, c.d.finalHead(i)) {
+			return
+		}
+	}
 }
 
 // readReceipt returns a log's verified receipt, or nil if it has none.
 func readReceipt(ctx context.Context, d *device, log int) (*receipt.Summary, error) {
 	l, _ := d.snapshot(log)
-	recorded, err := readRecord(ctx, d, chain.TopicReceipt, l.ID)
+	return readReceiptOf(ctx, d, l.ID, d.finalHead(log))
+}
+
+func (d *device) finalHead(log int) finalHead {
+	return func() (kt.SignedRoot, bool) {
+		l, _ := d.snapshot(log)
+		return l.Head(), true
+	}
+}
+
+func readReceiptOf(ctx context.Context, d *device, log kt.Hash, final finalHead) (*receipt.Summary, error) {
+	recorded, err := readRecord(ctx, d, chain.TopicReceipt, log)
 	if err != nil || recorded.Absent {
 		return nil, err
 	}
-	frozen, err := readRecord(ctx, d, chain.TopicEnrolment, l.ID)
+	frozen, err := readRecord(ctx, d, chain.TopicEnrolment, log)
 	if err != nil || frozen.Absent { // records are not all copied forward in one entry
 		return nil, err
 	}
 	r, err := receipt.ParseRecord(recorded.Opened.Bytes)
-	if l, _ = d.snapshot(log); err == nil && r.Log != l.ID {
+	if head, sealed := final(); err == nil && r.Log != log {
 		err = errors.New("it is about another log")
 	} else if err == nil {
-		err = r.Settles(frozen.Opened.Bytes, l.Head())
+		if err = r.Settles(frozen.Opened.Bytes, head); err != nil && !sealed {
+			return nil, nil // a notice may end a log before its seal, and the receipt is then of a history that was given up
+		}
 	}
 	if err != nil {
 		return nil, d.lied(Log(recorded.Log), LieMalformed, nil, fmt.Sprint("a retirement receipt: ", err))

@@ -223,7 +223,7 @@ func (r *recovering) checkLocal(ctx context.Context) (adding bool, _ error) {
 	switch {
 	case before == nil:
 		return false, usagef("no log comes before %q", r.to)
-	case !r.stolen && c.Working(ctx, before):
+	case !r.stolen && c.Working(ctx, before) && !collect(ctx, c.Folder).Log(before.Name).Unended: // as after a seal that its auditor never signed
 		return false, fmt.Errorf(`log %q is working, so "keyferry migrate" can leave it with no loss. If its key was stolen, say --stolen. If log %q has died, say --to %s`,
 			before.Name, logs[len(logs)-1].Name, c.NextLog())
 	}

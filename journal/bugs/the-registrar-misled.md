@@ -8,6 +8,7 @@ Cases operator/06 and argued/09 (N27), class 2, and record/06 and operator/07, c
 | One flipped bit kept a whole cohort from checking the receipt. | A receipt counts the first so many statements. The damaged one came back from the logs after a later one. | At a start the file is cut at the first damaged record, and filled again in the logs' order. That also mends a file that 0.4.0 had put out of order. | `TestADamagedStatementComesBackInItsPlace` |
 | It was ready with an empty disk and no log in reach. | Its readiness was a constant. | It is ready once it has caught up on each log that has a successor, or knows that it never can. It stays ready if a log stalls later. | `TestTheRegistrarIsReadyOnceItHasCaughtUp` |
 | `cohort except` after the receipt succeeded, and changed nothing that is published. | It never looked for a receipt. | It asks the logs, and accepts only the exception that it already has. | `TestAnExceptionCannotChangeAfterTheReceipt` |
+| `cohort check` found no receipt after a recovery. This was a lead. | A notice makes a device forget the earlier logs, and it asked only about those that it knew. | It also asks about each log that the notice ends, and checks the receipt against that end. A receipt for another head is left out and accuses nobody, since a notice may end a log before its seal. | The script `receipt_after_recovery` |
 
 ## Why cutting the file loses nothing
 

@@ -32,7 +32,8 @@ entry holds the seal and names this successor. A sequencer admits a seal only wh
 A thief who has the old signing key and a replica's certificate can now get a false final head recorded without the operator. The recovery from that theft then needs a further log.
 
 An auditor can die between the check and the seal. The proof then lacks its signature, so nobody records the final head, and the successor has not taken over. `recover` into it is therefore still open, and phones cross on a notice that
-the recovery keys sign. If the auditor returns first, the seal finishes by itself.
+the recovery keys sign. If the auditor returns first, the seal finishes by itself. When we tried that way out on real processes, a local `recover` refused it, because the sealed log still had a leader and so was "working". It now
+looks at whether the log has ended. The script `stranded` follows it through. A log that 0.4.0 sealed without its auditor has its final head recorded, and needs a recovery into a further log.
 
 ## Tests and cost
 

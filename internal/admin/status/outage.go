@@ -78,7 +78,7 @@ func (r *Report) checkEndings(ctx context.Context, o move.Operator) {
 		}
 		l.Unended, l.Outage = true, "no later log records its end, but the cluster file has taken its nodes away: put them back"
 		if l.Sealed {
-			l.Outage = "it is sealed, but the next log has yet to record its final head, so no account can be made. If this lasts, run `keyferry migrate seal` again"
+			l.Outage = "it is sealed, but the next log has yet to record its final head, so no account can be made. If this lasts, `keyferry migrate seal` says why"
 		}
 		return nil
 	})
