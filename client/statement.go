@@ -87,7 +87,7 @@ func (c *Client) endedLogs(yield func(Log, finalHead) bool) {
 		}
 	}
 	// The last log has no receipt, but asking for one is how the logs after it are found.
-	for i := 0; i < c.d.logs(); i++ {
+	for i, known := 0, 1; i < known; i, known = i+1, c.d.logs() {
 		if !yield(c.Logs()[i].Log, c.d.finalHead(i)) {
 			return
 		}
