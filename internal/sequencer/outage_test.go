@@ -37,6 +37,17 @@ func TestALeaderStaysWhileNoOtherWouldDoBetter(t *testing.T) {
 	}
 }
 
+func TestALeaderWhoseClockIsFarOffHandsOver(t *testing.T) {
+	for _, skew := range []time.Duration{-72 * time.Hour, 3 * 365 * 24 * time.Hour} {
+		c := newCluster(t, 1, 3)
+		leader, term := c.leader(), c.status(c.leader()).Term
+		leader.Skew = skew
+		if c.awaitHeads(10); c.leader() == leader || c.status(leader).Term != term+1 {
+			t.Errorf("with a clock %v off, %s leads in term %d", skew, c.leader().Name, c.status(leader).Term)
+		}
+	}
+}
+
 // One of five is down, and another is started again as soon as it ends.
 func TestASequencerThatCannotStartLeavesTheLogRunning(t *testing.T) {
 	for name, trouble := range map[string]struct {

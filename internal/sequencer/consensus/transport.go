@@ -152,9 +152,26 @@ func (n *Node[Result]) Clocks() []time.Time {
 	defer n.mu.Unlock()
 	clocks := []time.Time{n.env.Host.Now()}
 	for _, p := range n.peers {
-		if age := n.env.Host.Uptime() - p.heard; !p.clock.IsZero() && age < clockMemory {
-			clocks = append(clocks, p.clock.Add(age))
+		if clock, known := n.clockOf(p); known {
+			clocks = append(clocks, clock)
 		}
 	}
 	return clocks
+}
+
+// PeersNear names the peers whose clocks are known to be within slack of a time.
+func (n *Node[Result]) PeersNear(t time.Time, slack time.Duration) (names []string) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, p := range n.peers {
+		if clock, known := n.clockOf(p); known && clock.Sub(t).Abs() <= slack {
+			names = append(names, p.name)
+		}
+	}
+	return names
+}
+
+func (n *Node[Result]) clockOf(p *peer) (_ time.Time, known bool) {
+	age := n.env.Host.Uptime() - p.heard
+	return p.clock.Add(age), !p.clock.IsZero() && age < clockMemory
 }

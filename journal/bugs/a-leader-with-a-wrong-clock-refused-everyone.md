@@ -1,0 +1,11 @@
+# A leader with a wrong clock refused every new connection
+
+Find core/02, class 2, by a tester of the core, a model. With its clock years off, the leader took every certificate for expired or not yet valid. Raft and the votes went on over connections that were
+already open, so it kept its office and signed heads. But each call has a connection of its own, and no new one could be made: updates failed, and a restarted replica got no lease.
+
+A leader now compares its clock with the log's last timestamp twice a second. If they are two hours apart, and a follower's clock is within one hour of the log's, it hands over to that one. It then counts as a sequencer that is down.
+We compare with the log's time and not with the median, so that the one right clock of three does not yield to two that have leapt. After a long outage no clock is near the log's, and nobody hands over.
+
+We did not make a node check certificates by its peers' clocks. One that restarts cannot hear those without a connection, and a stolen node should have no say in which certificates are valid.
+
+A clock that is under two hours off matters only in the last two hours of a certificate's life, long after its alert. `TestALeaderWhoseClockIsFarOffHandsOver` shows the fix. We did not measure its cost.
