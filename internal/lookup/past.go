@@ -11,6 +11,7 @@ import (
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/store"
 	"keyferry.example/keyferry/internal/store/past"
+	"keyferry.example/keyferry/internal/store/present"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -27,7 +28,7 @@ func (s *Server) keepPast(ctx context.Context) error {
 	for rested := time.Duration(0); host.Sleep(ctx, s.env.Host, pastPause) == nil; {
 		current, began := s.holdings.past.Load(), s.env.Host.Uptime()
 		if err := current.Err(); err != nil {
-			s.notePastFailure(err)
+			s.env.Logger.Warn("the past has to be built again", "cause", err)
 			s.replacePast(nil) // or it would keep the last store in memory beside the next
 		}
 		v, err := s.follower.Await(ctx, 0, 0)
@@ -42,19 +43,17 @@ func (s *Server) keepPast(ctx context.Context) error {
 			s.replacePast(next)
 			s.holdings.pastFailure.Store(nil)
 			s.env.Logger.Info("ready for monitoring", "disk_mib", next.DiskBytes()>>20, "took", took)
-		case errors.Is(err, syscall.ENOSPC) && s.holdings.past.Load() != nil: // there may be room for one
+		case (errors.Is(err, syscall.ENOSPC) || errors.Is(err, present.ErrFull)) && s.holdings.past.Load() != nil: // there may be room for one
 			s.replacePast(nil)
 			rested = 0
+		case storeOf(v).Err() != nil: // the next store needs one at once, and nothing is known against it
+			rested = 0
 		case ctx.Err() == nil:
-			s.notePastFailure(err)
+			s.env.Logger.Warn("the past could not be built", "cause", err)
+			s.holdings.pastFailure.Store(new(err.Error()))
 		}
 	}
 	return nil
-}
-
-func (s *Server) notePastFailure(err error) {
-	s.env.Logger.Warn("the past has to be built again", "cause", err)
-	s.holdings.pastFailure.Store(new(err.Error()))
 }
 
 func (s *Server) replacePast(next *past.Past) { s.holdings.past.Swap(next).Close() }

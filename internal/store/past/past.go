@@ -31,6 +31,8 @@ import (
 // ErrNotHeld reports that a proof needs something which the past lacks, or has lost.
 var ErrNotHeld = errors.New("this lookup server does not hold that entry")
 
+var errOutlived = errors.New("it was not renewed in time, and no longer joins the end of the log")
+
 // Tree is the present of a log. Its nodes are numbered as an epoch.Top's are.
 type Tree interface {
 	Head() *epoch.Head
@@ -180,6 +182,9 @@ func (p *Past) keep(ctx context.Context) error {
 	defer func() { _ = p.tree.Hold(-held) }()
 	for w, bytes := new(tileWriter), p.foreseenBytes(); ; {
 		if p.ready.Load() {
+			if _, first := p.tree.Tail(); first > p.start {
+				return errOutlived
+			}
 			bytes = sliceBytes(p.entries) + p.built.bytes() + p.table.bytes() + p.archive.bytes() + p.live.bytes() + p.views.fit(p.tree.Spare())
 		}
 		err := p.tree.Hold(bytes - held)

@@ -280,3 +280,19 @@ func TestAnEarlierValueMustFitItsLeaf(t *testing.T) {
 		t.Error("a wrong value was taken")
 	}
 }
+
+func TestAPastThatTheLogsTailHasLeftBehindEnds(t *testing.T) {
+	m := newModel(t, 3, 0).grow(20, 20)
+	s := must(m.load(m.config()))
+	p, _, err := m.buildPast(s, wholeReach, 0, 5, func(*kt.LogEntry) {})
+	must(0, err)
+	m.advance(s, 2*lag, 5)
+	c := *s.confirmed.Load()
+	c.log = c.log.trimmed(lag)
+	s.confirmed.Store(&c)
+	for deadline := time.Now().Add(30 * time.Second); p.Err() == nil; time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("it still passes for the store's past")
+		}
+	}
+}

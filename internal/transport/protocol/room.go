@@ -17,7 +17,7 @@ type Room struct {
 	Full bool `json:"full"`
 	// Monitors says that the server has built its past, and so answers monitoring.
 	Monitors bool `json:"monitors"`
-	// PastFailure says why it last failed to build or keep its past, unless it has built one since.
+	// PastFailure says why it last failed to build its past, unless it has since built one or loaded again.
 	PastFailure string `json:"past_failure,omitempty"`
 
 	Leaves      int64 `json:"leaves"`
