@@ -99,7 +99,7 @@ func (h *holdings) holds(v *follow.View, q *query.Query) bool {
 }
 
 // holders returns the other lookup servers that may be able to answer a query, and then the replicas.
-// Whatever a server that holds a query turns out to lack, the others lack too.
+// Whatever a server that holds a query turns out to lack, the others lack too. One that is relaying has no view.
 func (h *holdings) holders(v *follow.View, q *query.Query) []*layout.Node {
 	now := h.current()
 	bits := now.place.Log.PartitionBits
@@ -108,7 +108,7 @@ func (h *holdings) holders(v *follow.View, q *query.Query) []*layout.Node {
 		partition = epoch.Partition(uint64(q.Least) % uint64(bits.All().Len()))
 	}
 	replicas := now.place.Holders(partition)
-	if q.Writes() || h.holds(v, q) {
+	if q.Writes() || q.ToReplica || v != nil && h.holds(v, q) {
 		return replicas
 	}
 	return append(h.peers(partition), replicas...)

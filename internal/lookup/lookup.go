@@ -44,6 +44,7 @@ type Server struct {
 	follower *follow.Follower
 	router   *route.Router
 	holdings *holdings
+	storage  *storage
 	budget   *atomic.Int64
 
 	pastConfig past.Config
@@ -70,7 +71,7 @@ func New(env *role.Env, o Options) (*Server, error) {
 		Budget:  func() int64 { return budget.Load() - cacheBytes },
 		Workers: (workers + 1) / 2, Loaders: workers, Applied: env.Scheduler.Applied,
 	})
-	s := &Server{env: env, budget: budget, follower: follow.New(env, locator, follow.Options{Configuration: config, Storage: storage})}
+	s := &Server{env: env, budget: budget, storage: storage, follower: follow.New(env, locator, follow.Options{Configuration: config, Storage: storage})}
 	s.router = route.New(env, route.Options{
 		Configuration: config, Follower: s.follower, Read: read.New(env.Logger, config, s.follower, held, cacheBytes/4),
 		Placement: o.Placement,
@@ -87,7 +88,7 @@ func New(env *role.Env, o Options) (*Server, error) {
 
 // Run follows the log until ctx ends.
 func (s *Server) Run(ctx context.Context) error {
-	return host.All(ctx, s.env.Host, s.follower.Run, s.keepPast)
+	return host.All(ctx, s.env.Host, s.follower.Run, s.keepPast, s.storage.keepFilling)
 }
 
 // RaiseBudget takes a new Options.Budget, from one task at a time. A lower one waits for a restart,

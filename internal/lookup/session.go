@@ -32,6 +32,9 @@ func (s *session) Open(ctx context.Context, q *query.Query, v *follow.View, size
 	}
 	s.query = q
 	if err := s.openPresent(storeOf(v), size); err != nil {
+		if headsRace(storeOf(v), size) { // otherwise it has waited for too long, and may come back
+			err = s.outrun(err)
+		}
 		return read.Readers{}, err
 	}
 	readers := read.Readers{Log: v.Store.Log(), Prefix: &s.present, Label: &s.present}
@@ -62,6 +65,23 @@ func (s *session) openPresent(store *present.Store, size kt.Size) error {
 func (s *session) Judge(err error) error {
 	if s.history.Lacking() || s.past.Err() != nil || errors.Is(err, past.ErrNotHeld) {
 		return read.ErrNotHeld
+	}
+	return s.outrun(err)
+}
+
+// headsRace reports whether the heads since some size have come so fast that even an idle server may be late for one.
+func headsRace(store *present.Store, size kt.Size) bool {
+	const racingMillis = 250
+	head := store.Head()
+	return head.Size() > size && head.Timestamp-store.Log().Entry(size.Last()).Timestamp < racingMillis*kt.Timestamp(head.Size()-size)
+}
+
+// outrun sends a query to a replica if err says that its head has passed, since a repeat would fare no better.
+// A search is quick unless the server is overloaded, and the replicas must then be spared it.
+func (s *session) outrun(err error) error {
+	if errors.Is(err, present.ErrPassed) && s.query.Op != api.OpSearch {
+		s.query.ToReplica = true
+		return read.ErrOutrun
 	}
 	return err
 }
@@ -113,6 +133,7 @@ func (s *session) fetchValues(ctx context.Context, v *follow.View) error {
 		request.Last, request.Start = added.Size(), kt.Some(max(added, 1)-1)
 	}
 	q.Turn.End()
+	q.ToReplica = true
 	body := protocol.Blob(request.Encode())
 	return s.holdings.router.CallHolder(ctx, v, q, func(holder string, limit time.Duration) error {
 		excerpt, err := protocol.ReadExcerpt.Call(ctx, s.holdings.net, holder, &body, limit)
@@ -131,6 +152,7 @@ func (s *session) fetchPaths(ctx context.Context, v *follow.View, queries cell.P
 	}
 	q, unknown := s.query, false
 	q.Turn.End()
+	q.ToReplica = true
 	err := s.holdings.router.CallHolder(ctx, v, q, func(holder string, limit time.Duration) error {
 		err := queries.Ask(ctx, s.holdings.net, holder, paths, limit)
 		if unknown = cell.WholePaths.Unknown(err); unknown { // that replica is well, and can answer the whole query

@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/replica/follow"
@@ -26,6 +28,25 @@ type storage struct {
 	config   present.Config
 	loaded   *present.Store
 	open     atomic.Pointer[present.Store]
+	lacked   atomic.Pointer[allowance] // what the last store to go hollow did not fit in
+}
+
+// allowance is a budget, and how many partitions' records it has to hold.
+type allowance struct {
+	bytes      int64
+	partitions int
+}
+
+// keepFilling has a hollow store loaded again once the server has more memory, or a smaller share.
+func (s *storage) keepFilling(ctx context.Context) error {
+	for host.Sleep(ctx, s.env.Host, time.Second) == nil {
+		open, lacked := s.open.Load(), s.lacked.Load()
+		if open != nil && open.IsHollow() && (s.config.Budget() > lacked.bytes || len(s.holdings.share().Partitions) < lacked.partitions) {
+			s.env.Logger.Info("loading again, with more memory or a smaller share")
+			open.Abandon(follow.ErrEmpty)
+		}
+	}
+	return nil
 }
 
 func newStorage(env *role.Env, held *holdings, config present.Config) *storage {
@@ -75,9 +96,11 @@ func (s *storage) Open() (follow.Store, error) {
 		return nil, follow.ErrEmpty
 	}
 	if loaded.IsHollow() {
+		s.lacked.Store(&allowance{loaded.Outgrown(), len(s.config.Share.Partitions)})
 		s.config.Share = epoch.Share{}
 	}
 	s.loaded = nil
+	s.holdings.pastFailure.Store(nil)
 	s.open.Store(loaded)
 	return loaded, nil
 }
@@ -86,7 +109,7 @@ func (s *storage) Copy(ctx context.Context, from *layout.Cell) (err error) {
 	s.open.Store(nil) // or the last store would stay in memory beside the next
 	s.config.Share = s.holdings.share()
 	began := s.env.Host.Uptime()
-	loaded, err := present.Load(ctx, s.env.Host, s.env.Net, s.config, present.Sources{Cell: from, Peers: s.holdings.peers})
+	loaded, err := present.Load(ctx, s.env.Host, s.env.Net, s.config, present.Sources{Cell: from, Peers: s.holdings.peers, Spares: s.holdings.locator.Place().Holders})
 	if err != nil {
 		return err
 	}

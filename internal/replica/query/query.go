@@ -23,6 +23,8 @@ type Query struct {
 	Absence *kt.Step
 	// Remote is set by whatever calls another server on the query's behalf.
 	Remote bool
+	// ToReplica is set once it is known that no lookup server can give what is needed.
+	ToReplica bool
 	// Unlisted marks a search that the token does not cover. Its answer must pass [Screen].
 	Unlisted bool
 

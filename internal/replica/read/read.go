@@ -21,8 +21,16 @@ import (
 // ErrNotHeld refuses a query that another server has to answer. A Session may find that out only as it reads.
 var ErrNotHeld = present.ErrNotHeld
 
-// IsNotHeld recognises ErrNotHeld, from another server too.
-func IsNotHeld(err error) bool { return err != nil && *api.AsError(err) == *ErrNotHeld }
+// ErrOutrun refuses a proof that took longer than a lookup server keeps a head. Only a replica keeps them all.
+var ErrOutrun = api.Errorf(api.Unavailable, "that proof takes longer than this lookup server keeps a head")
+
+// IsNotHeld recognises ErrNotHeld and ErrOutrun, from another server too.
+func IsNotHeld(err error) bool {
+	return err != nil && *api.AsError(err) == *ErrNotHeld || IsOutrun(err)
+}
+
+// IsOutrun recognises ErrOutrun likewise.
+func IsOutrun(err error) bool { return err != nil && *api.AsError(err) == *ErrOutrun }
 
 // Holdings is the data that a server proves from.
 type Holdings interface {

@@ -2,7 +2,6 @@ package route
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -51,10 +50,14 @@ type batch struct {
 }
 
 func (r *Router) answerBatch(ctx context.Context, question *protocol.Question, grant *query.Grant, out []byte) (api.Reply, error) {
+	b := &batch{Router: r, pin: *question, ticket: admission.TicketOf(ctx)}
+	if r.startRelay(ctx, question) {
+		defer r.relays.Release()
+		return b.relay(ctx, grant, out)
+	}
 	if _, err := r.Follower.Await(ctx, 0, 0); err != nil { // a server that is loading needs its processors for that
 		return api.Reply{}, err
 	}
-	b := &batch{Router: r, pin: *question, ticket: admission.TicketOf(ctx)}
 	valid, err := b.parseAll(&question.Request, grant)
 	if err != nil {
 		return api.Reply{}, err
@@ -189,12 +192,15 @@ func (b *batch) unleased(i int) bool {
 	return rank >= b.view.Head.Marks.Swept && !b.Follower.Leased(rank)
 }
 
+func (b *batch) patience() cell.Patience {
+	if b.lane.ReadsPast() {
+		return monitorPatience
+	}
+	return batchPatience
+}
+
 // answerAll answers the queries that this server holds, while it sends each other holder its own in one call.
 func (b *batch) answerAll(ctx context.Context, valid []int) error {
-	patience := batchPatience
-	if b.lane.ReadsPast() {
-		patience = monitorPatience
-	}
 	var own, others []int
 	for _, i := range valid {
 		if b.Holds(b.view, b.queries[i]) {
@@ -208,8 +214,9 @@ func (b *batch) answerAll(ctx context.Context, valid []int) error {
 		return nil
 	}
 	return host.All(ctx, b.env.Host, func(ctx context.Context) error {
-		return b.scatter(ctx, b.view, b.queries, others, patience, nil, func(s *share, limit time.Duration) error {
-			return b.delegate(ctx, s, limit)
+		return b.scatter(ctx, b.view, b.queries, others, b.patience(), nil, func(s *share, limit time.Duration) error {
+			_, err := b.delegate(ctx, s, true, limit)
+			return err
 		})
 	}, func(ctx context.Context) error {
 		b.answerHere(ctx, own)
@@ -284,7 +291,7 @@ func (b *batch) answerOne(ctx context.Context, q *query.Query) api.BatchResult {
 		return api.BatchResult{Err: refusal}
 	}
 	reply, err := b.Read.At(ctx, q, b.view, &b.pin, nil)
-	if errors.Is(err, read.ErrNotHeld) && !b.pin.Here {
+	if read.IsNotHeld(err) && !b.pin.Here {
 		q.Turn.End()
 		question := b.pin
 		question.Request = *q.Request
@@ -309,31 +316,35 @@ func (b *batch) keep(result api.BatchResult) api.BatchResult {
 	return result
 }
 
-func (b *batch) delegate(ctx context.Context, s *share, limit time.Duration) error {
+// delegate has another server answer a share, and reports whether that was at the log's final head.
+func (b *batch) delegate(ctx context.Context, s *share, here bool, limit time.Duration) (sealed bool, err error) {
 	holder, members := s.holder, s.members
 	requests := make([]api.Request, len(members))
 	for i, member := range members {
 		requests[i] = *b.queries[member].Request
 	}
 	question := b.pin
-	question.Request = api.Request{Op: api.OpBatch, Body: api.EncodeBatch(requests), Short: b.pin.Request.Short, Tops: b.pin.Request.Tops}
-	question.Here = true
+	question.Request = api.Request{
+		Op: api.OpBatch, Body: api.EncodeBatch(requests), MinSize: b.pin.Request.MinSize, Short: b.pin.Request.Short, Tops: b.pin.Request.Tops,
+	}
+	question.Here = here
 	answer, err := protocol.Ask.Call(ctx, b.env.Net, holder, &question, limit)
 	if err != nil {
-		return err
+		return false, err
 	}
 	results, err := api.ParseBatchResults(answer.Body)
 	if err != nil || len(results) != len(members) {
-		return api.Errorf(api.Unavailable, "%s did not give %d answers", holder, len(members))
+		return false, api.Errorf(api.Unavailable, "%s did not give %d answers", holder, len(members))
 	}
 	s.members = nil
 	for i, member := range members {
 		if b.results[member] = b.keep(results[i]); results[i].Err != nil && read.IsNotHeld(results[i].Err) {
 			s.members = append(s.members, member)
+			b.queries[member].ToReplica = b.queries[member].ToReplica || read.IsOutrun(results[i].Err)
 		}
 	}
 	if len(s.members) > 0 {
-		return read.ErrNotHeld
+		return answer.Sealed, read.ErrNotHeld
 	}
-	return nil
+	return answer.Sealed, nil
 }

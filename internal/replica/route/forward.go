@@ -43,6 +43,7 @@ func (r *Router) forward(ctx context.Context, v *follow.View, q *query.Query, qu
 			reply = api.Reply(*answer)
 			reply.Body = append(out, reply.Body...)
 		}
+		q.ToReplica = q.ToReplica || read.IsOutrun(err)
 		return err
 	})
 	return reply, err
@@ -99,18 +100,39 @@ func (r *Router) scatter(ctx context.Context, v *follow.View, queries []*query.Q
 	}
 	return host.Each(r.env.Host, len(shares), len(shares), func(i int) error {
 		s := &shares[i]
-		call := func() error { return ask(s, patience[0]) }
-		var err error
-		if len(queries) == 1 && queries[0].Op == api.OpSearch {
-			err = r.Peers.Time(ctx, s.holder, call)
-		} else if err = call(); read.IsNotHeld(err) && !slices.Contains(tried, s.holder) { // it is well, and lost no time
-			return r.scatter(ctx, v, queries, s.members, patience, append(slices.Clip(tried), s.holder), ask)
-		} else {
-			err = r.Peers.Judge(ctx, s.holder, err)
-		}
-		if err == nil || len(patience) == 1 || ctx.Err() != nil || !api.AsError(err).Code.Temporary() {
+		began, left := r.env.Host.Uptime(), patience[1:]
+		err := r.try(ctx, s.holder, len(queries) == 1 && queries[0].Op == api.OpSearch, func() error { return ask(s, patience[0]) })
+		if err == nil || ctx.Err() != nil || !api.AsError(err).Code.Temporary() {
 			return err
 		}
-		return r.scatter(ctx, v, queries, s.members, patience[1:], append(slices.Clip(tried), s.holder), ask)
+		// A log may have more lookup servers that are full, loading or stopped than a query has attempts.
+		prompt := api.Is(err, api.Unavailable) && r.env.Host.Uptime()-began < patience[0]/2 && r.isLookupServer(s.holder)
+		if (prompt || read.IsNotHeld(err)) && !slices.Contains(tried, s.holder) {
+			left = patience
+		}
+		if len(left) == 0 {
+			return err
+		}
+		return r.scatter(ctx, v, queries, s.members, left, append(slices.Clip(tried), s.holder), ask)
 	})
+}
+
+// try makes a call, and notes what that shows of the holder. One that lacks what a query needs is well.
+func (r *Router) try(ctx context.Context, holder string, timed bool, call func() error) (err error) {
+	judged := func() error {
+		if err = call(); read.IsNotHeld(err) {
+			return nil
+		}
+		return err
+	}
+	if timed {
+		_ = r.Peers.Time(ctx, holder, judged)
+	} else {
+		_ = r.Peers.Judge(ctx, holder, judged())
+	}
+	return err
+}
+
+func (r *Router) isLookupServer(name string) bool {
+	return slices.ContainsFunc(r.Follower.Place().Log.Lookups, func(n *layout.Node) bool { return n.Name == name })
 }

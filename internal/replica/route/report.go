@@ -4,7 +4,9 @@ import (
 	"context"
 
 	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/replica/follow"
+	"keyferry.example/keyferry/internal/replica/query"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt"
 )
@@ -22,6 +24,12 @@ func (r *Router) answerReport(ctx context.Context, body, out []byte) (api.Reply,
 	}
 	v, lacking := r.Follower.Await(ctx, head.Size, follow.LagLimit)
 	if lacking != nil || kt.LogRoot(v.Store.Log(), head.Size) != head.Root {
+		if lacking == nil && r.env.Self.Role == layout.Lookup { // it has only the end of the log, so it cannot tell
+			q := query.Query{Request: &api.Request{Op: api.OpReport, Body: body}, Least: head.Size, ToReplica: true}
+			if reply, err := r.forward(ctx, v, &q, protocol.Question{Request: *q.Request}, out); err == nil {
+				return reply, nil
+			}
+		}
 		verdict := r.Follower.ShowLeader(ctx, head)
 		if lacking != nil && api.Is(verdict, api.Halted) {
 			return api.Reply{}, verdict

@@ -4,7 +4,6 @@ package route
 
 import (
 	"context"
-	"errors"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -33,7 +32,7 @@ type Options struct {
 	Peers         *rpc.Peers
 	// Holds reports whether this server can answer a query by itself.
 	Holds func(*follow.View, *query.Query) bool
-	// Holders returns the servers that can answer any other query, the best first.
+	// Holders returns the servers that can answer any other query, the best first. A lookup server may give it no view.
 	Holders func(*follow.View, *query.Query) []*layout.Node
 	// Update answers a query that writes, and that this server holds. A lookup server holds none.
 	Update func(ctx context.Context, q *query.Query, out []byte) (api.Reply, error)
@@ -45,6 +44,7 @@ type Router struct {
 	env    *role.Env
 	shared sharedAnswers
 	late   *host.Slots // for searches that are passed on because this server is behind
+	relays *host.Slots // see startRelay
 	links  links
 
 	local, remote prometheus.Counter // searches
@@ -67,6 +67,7 @@ func New(env *role.Env, o Options) *Router {
 		func() float64 { return float64(o.Read.Questions.Load()) })
 	return &Router{
 		late:    host.NewSlots(env.Host, mostLate, mostLateWaiting),
+		relays:  host.NewSlots(env.Host, mostRelayed, 0),
 		links:   linksOf(o.Follower.Place()),
 		updates: promauto.With(env.Metrics).NewCounter(prometheus.CounterOpts{Name: Updates, Help: "Phones' writes taken here."}),
 		Options: o, env: env, local: searches.WithLabelValues("true"), remote: searches.WithLabelValues("false"),
@@ -159,6 +160,10 @@ func (r *Router) answerUnlisted(ctx context.Context, q *query.Query, question *p
 }
 
 func (r *Router) answerQuery(ctx context.Context, q *query.Query, question *protocol.Question, out []byte) (api.Reply, error) {
+	if r.startRelay(ctx, question) {
+		defer r.relays.Release()
+		return r.forward(ctx, nil, q, *question, out)
+	}
 	reply, err := r.answerInTime(ctx, q, question, out)
 	if api.Is(err, api.Behind) && q.Op == api.OpSearch && !question.Here && r.env.Self.Role == layout.Lookup {
 		return r.forwardLate(ctx, q, *question, out, err)
@@ -185,7 +190,7 @@ func (r *Router) answerFrom(ctx context.Context, v *follow.View, q *query.Query,
 	reply, err := r.answerIfHeld(ctx, v, q, question, out)
 	// A label at the fence needs the very latest head. The replicas have voted for that, however slow this server is.
 	late := q.Remote && q.AsksCurrent() && api.Is(err, api.Behind) && r.env.Self.Role == layout.Lookup
-	if (late || errors.Is(err, read.ErrNotHeld)) && !question.Here {
+	if (late || read.IsNotHeld(err)) && !question.Here {
 		return r.forward(ctx, v, q, *question, out)
 	}
 	return reply, err

@@ -72,7 +72,7 @@ func ServeCopies(mux *rpc.Mux, scheduler *admission.Scheduler, current func() *s
 	store.Donate(mux, current, headCall, func(s *store.Store, _ *rpc.None) (*epoch.Head, error) { return s.Head(), nil })
 	store.Donate(mux, current, edgeCall, func(s *store.Store, size *kt.Size) (*logEdge, error) {
 		if *size > s.Cursor().Heads {
-			return nil, errPassed
+			return nil, ErrPassed
 		}
 		edge := readEdge(s.Log(), *size)
 		return edge, s.Err()

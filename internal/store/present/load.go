@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"sync"
 	"time"
 
 	"keyferry.example/keyferry/internal/host"
@@ -20,6 +22,8 @@ type Sources struct {
 	Cell *layout.Cell
 	// Peers returns the other lookup servers that should hold a partition's records.
 	Peers func(epoch.Partition) []*layout.Node
+	// Spares, if set, returns all the replicas that hold a partition, for when the cell's own fails.
+	Spares func(epoch.Partition) []*layout.Node
 }
 
 var errMisplaced = errors.New("a leaf or a record is out of place")
@@ -57,6 +61,10 @@ type loader struct {
 	*Store
 	donors store.Donors
 	Sources
+
+	mu     sync.Mutex
+	lost   []string // replicas that have failed
+	spares []string // those that stand in for them
 }
 
 // inTurn orders the partitions so that neighbours are far apart, which keeps every donor at work.
@@ -131,16 +139,68 @@ func (l *loader) fetch(ctx context.Context, p epoch.Partition, peers *[]*layout.
 			return copies, peer, nil
 		}
 	}
-	donor := l.Cell.Holder(p).Name
-	copies, err := store.CallDonor(ctx, l.donors, shardsCall, donor, q)
-	return copies, donor, err
+	donors := []*layout.Node{l.Cell.Holder(p)}
+	if l.Spares != nil {
+		donors = append(donors, l.Spares(p)...)
+	}
+	err := fmt.Errorf("every replica that holds partition %d has failed", p)
+	for i, donor := range layout.Names(donors) {
+		if ctx.Err() != nil || l.isLost(donor) {
+			continue
+		}
+		var copies *shardCopies
+		if err = nil; i > 0 {
+			err = l.enlist(ctx, donor, q.size)
+		}
+		if err == nil {
+			if copies, err = store.CallDonor(ctx, l.donors, shardsCall, donor, q); err == nil {
+				return copies, donor, nil
+			}
+		}
+		l.note(&l.lost, donor)
+	}
+	return nil, "", err
+}
+
+// enlist checks that a spare has reached the size of the copy. No root would show that a record was missing.
+func (l *loader) enlist(ctx context.Context, spare string, size kt.Size) error {
+	head, err := store.CallDonor(ctx, l.donors, headCall, spare, &rpc.None{})
+	if err != nil {
+		return err
+	}
+	if head.Size() < size {
+		return fmt.Errorf("%s has yet to reach head %d", spare, size)
+	}
+	l.note(&l.spares, spare)
+	return nil
+}
+
+func (l *loader) note(list *[]string, replica string) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !slices.Contains(*list, replica) {
+		*list = append(*list, replica)
+	}
+}
+
+func (l *loader) isLost(replica string) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return slices.Contains(l.lost, replica)
+}
+
+// feeders returns the replicas that the copy comes from, which must keep the epochs that follow it.
+func (l *loader) feeders() []string {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return append(layout.Names(l.Cell.Replicas), l.spares...)
 }
 
 // keepFeed has the cell keep the epochs that follow the copy, as any call for one does for a while.
 func (l *loader) keepFeed(ctx context.Context) {
 	for host.Sleep(ctx, l.host, 20*time.Second) == nil {
-		for _, donor := range l.Cell.Replicas {
-			_, _ = headCall.Call(ctx, l.donors.Net, donor.Name, &rpc.None{}, time.Second) // the next round tries again
+		for _, donor := range l.feeders() {
+			_, _ = headCall.Call(ctx, l.donors.Net, donor, &rpc.None{}, time.Second) // the next round tries again
 		}
 	}
 }

@@ -149,7 +149,7 @@ func (m *model) config() Config {
 
 func (m *model) load(c Config) (*Store, error) {
 	cell := &layout.Cell{Replicas: []*layout.Node{{Partitions: m.bits.All()}}}
-	return Load(m.Context(), host.OS{}, m, c, Sources{cell, func(epoch.Partition) []*layout.Node {
+	return Load(m.Context(), host.OS{}, m, c, Sources{Cell: cell, Peers: func(epoch.Partition) []*layout.Node {
 		return []*layout.Node{{Identity: layout.Identity{Name: "peer"}}}
 	}})
 }

@@ -42,14 +42,14 @@ func TestProofsAreAReplicasByteForByte(t *testing.T) {
 func TestAHeadThatIsNoLongerKeptIsRefused(t *testing.T) {
 	m := newModel(t, 1, 1).grow(5, 20)
 	s := must(m.load(m.config()))
-	if _, err := m.prove(s, 0, 4, 0); !errors.Is(err, errPassed) {
+	if _, err := m.prove(s, 0, 4, 0); !errors.Is(err, ErrPassed) {
 		t.Errorf("a size before the load gave %v", err)
 	}
 	for range lag {
 		e, head := m.commit(m.writes(20)...)
 		must(0, m.follow(s, e, head))
 	}
-	if _, err := m.prove(s, 0, 5, 0); !errors.Is(err, errPassed) {
+	if _, err := m.prove(s, 0, 5, 0); !errors.Is(err, ErrPassed) {
 		t.Errorf("a size %d heads ago gave %v", lag, err)
 	}
 }
@@ -143,7 +143,7 @@ func TestAnErasureShowsAtEverySizeAndLeavesMemory(t *testing.T) {
 		e, head := m.commit(w)
 		must(0, m.follow(s, e, head))
 	}
-	if _, err := m.prove(s, 0, 5, 0); !errors.Is(err, errPassed) {
+	if _, err := m.prove(s, 0, 5, 0); !errors.Is(err, ErrPassed) {
 		t.Errorf("the head before the erasure gave %v", err)
 	}
 	for _, block := range s.tables[s.bits.OfLabel(hashOf(0))].arena.Blocks {

@@ -92,7 +92,7 @@ func (r *Reader) ReadPaths(queries []kt.PathQuery, paths []kt.Path) error {
 	for i := range queries {
 		rank, kept := slices.BinarySearch(c.kept, stamp(queries[i].Entry))
 		if !kept {
-			return errPassed
+			return ErrPassed
 		}
 		r.entries, r.ranks = append(r.entries, c.kept[rank]), append(r.ranks, rank)
 	}

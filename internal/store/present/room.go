@@ -12,8 +12,9 @@ import (
 var ErrFull = errors.New("the log has outgrown this lookup server: raise its memory, or add lookup servers")
 
 func (s *Store) checkBudget() error {
-	if held := s.Bytes() - s.lent.Load(); held > s.config.Budget() {
-		return fmt.Errorf("%w: it holds %d MiB, and has room for %d", ErrFull, held>>20, s.config.Budget()>>20)
+	if held, budget := s.Bytes()-s.lent.Load(), s.config.Budget(); held > budget {
+		s.outgrown.Store(budget)
+		return fmt.Errorf("%w: it holds %d MiB, and has room for %d", ErrFull, held>>20, budget>>20)
 	}
 	return nil
 }
@@ -25,8 +26,16 @@ func (s *Store) Hollow() *Store {
 	config.Share = epoch.Share{}
 	hollow := &Store{host: s.host, config: config, bits: s.bits}
 	hollow.confirmed.Store(&confirmed{head: c.head, log: c.log})
+	hollow.floor.Store(s.floor.Load())
+	hollow.outgrown.Store(s.outgrown.Load())
 	return hollow
 }
+
+// Outgrown returns the budget that a hollow store's log did not fit in.
+func (s *Store) Outgrown() int64 { return s.outgrown.Load() }
+
+// Abandon ends the store's use, and has Run return cause.
+func (s *Store) Abandon(cause error) { _ = s.fail(cause) }
 
 // IsHollow reports whether the store has no prefix tree and no records.
 func (s *Store) IsHollow() bool { return s.shards == nil }

@@ -29,7 +29,8 @@ const lag = 4
 // ErrNotHeld refuses to read a label outside the store's share, or anything in a hollow store.
 var ErrNotHeld = api.Errorf(api.Unavailable, "this server does not hold what that request needs")
 
-var errPassed = api.Errorf(api.Behind, "this lookup server no longer holds that head")
+// ErrPassed refuses to read at a head that is no longer among the last few.
+var ErrPassed = api.Errorf(api.Behind, "this lookup server no longer holds that head")
 
 func diverged(format string, args ...any) error {
 	return fmt.Errorf("%w: %s", store.ErrDiverged, fmt.Sprintf(format, args...))
@@ -55,15 +56,16 @@ func shardBits(partitions epoch.Bits) epoch.Bits { return min(partitions+4, epoc
 
 // Store is the present of one log.
 type Store struct {
-	host   host.Host
-	config Config
-	bits   epoch.Bits // that choose a shard
-	shards []shard
-	tables []table
-	cells  pool
-	trails trails
-	bytes  atomic.Int64
-	lent   atomic.Int64 // bytes that its pasts take
+	host     host.Host
+	config   Config
+	bits     epoch.Bits // that choose a shard
+	shards   []shard
+	tables   []table
+	cells    pool
+	trails   trails
+	bytes    atomic.Int64
+	lent     atomic.Int64 // bytes that its pasts take
+	outgrown atomic.Int64
 
 	confirmed atomic.Pointer[confirmed]
 	pending   atomic.Pointer[pending] // nil unless an epoch awaits its head
@@ -175,7 +177,7 @@ func (s *Store) keptAt(log *logTail, floor kt.Size) (kept []stamp) {
 // reading, since the writer raises the floor first.
 func (s *Store) keeps(size kt.Size) error {
 	if uint64(size) < s.floor.Load() {
-		return errPassed
+		return ErrPassed
 	}
 	return nil
 }

@@ -111,7 +111,7 @@ func (t *table) find(r *Record, hash epoch.LabelHash, size kt.Size, l *lines) er
 // at returns the encoded record that a label had at a size, or nil.
 func (t *table) at(hash epoch.LabelHash, size kt.Size, l *lines) ([]byte, error) {
 	if size < t.loaded {
-		return nil, errPassed
+		return nil, ErrPassed
 	}
 	ref, held := t.latest(hash, l)
 	for held {
@@ -120,7 +120,7 @@ func (t *table) at(hash epoch.LabelHash, size kt.Size, l *lines) ([]byte, error)
 			return it.record, nil
 		}
 		if it.previous == gonePrevious {
-			return nil, errPassed
+			return nil, ErrPassed
 		}
 		ref, held = it.previous-1, it.previous != noPrevious
 	}

@@ -3,16 +3,23 @@ package simtest
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"log/slog"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/client"
+	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/replica/query"
 	"keyferry.example/keyferry/internal/replica/read"
+	"keyferry.example/keyferry/internal/sim"
+	"keyferry.example/keyferry/internal/store"
+	"keyferry.example/keyferry/internal/store/present"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt"
 )
@@ -87,5 +94,237 @@ func TestAPanicInAReadFailsOnlyThatRead(t *testing.T) {
 	}
 	if text := logged.String(); strings.Count(text, read.Panicked) != 3 || !strings.Contains(text, "ProveAbsent") || strings.Contains(text, "secret") {
 		t.Errorf("the server logged:\n%s", text)
+	}
+}
+
+// tryEverything has phones that know one server make every kind of request, about labels of every share.
+func (c *cluster) tryEverything(server string, labels []string) {
+	c.t.Helper()
+	must := func(what string, err error) {
+		c.t.Helper()
+		if err != nil {
+			c.t.Fatalf("at %v: %s at %s: %v", c.Elapsed(), what, server, err)
+		}
+	}
+	owner, reader, label := c.newPhone(server), c.newPhone(server), fmt.Sprint("owned at ", c.Elapsed())
+	for _, phone := range []*client.Client{owner, c.newPhone(server), c.newPhone(server)} {
+		_, err := phone.Own(ctx, []byte(label))
+		must("owning", err)
+		_, err = c.save(phone, label)
+		must("an update", err)
+	}
+	var asked [][]byte
+	for _, label := range append(labels, label, "nobody") {
+		a, err := c.lookUp(reader, label)
+		if must("a lookup", err); a.Found != (label != "nobody") {
+			c.fail("%s at %s: found is %v", label, server, a.Found)
+		}
+		if asked = append(asked, []byte(label)); a.Found {
+			_, err = reader.LookupVersion(ctx, 0, []byte(label), 0)
+			must("a lookup of a version", err)
+		}
+	}
+	results, err := c.newPhone(server).Sync(ctx, asked)
+	must("a sync", err)
+	for _, result := range results {
+		must("a label in a sync", result.Err)
+	}
+	report, err := owner.Monitor(ctx)
+	if must("an owner's monitoring", err); len(report.Changes) != 2 {
+		c.fail("the owner was told of %d changes at %s", len(report.Changes), server)
+	}
+	_, err = reader.Monitor(ctx)
+	must("a contact's monitoring", err)
+}
+
+func isLoad(m sim.Message) bool { return strings.HasPrefix(m.Method, "present-") }
+
+// All the lookup servers are in one state, and there are more holders of a label than a query has attempts.
+func TestLookupServersInAnyStateGetEveryRequestAnswered(t *testing.T) {
+	restart := func(c *cluster, names []string) {
+		for _, name := range names {
+			c.Machine(name).Restart()
+		}
+	}
+	for name, spoil := range map[string]func(c *cluster, names []string){
+		"well": func(*cluster, []string) {},
+		"full": func(c *cluster, names []string) { c.restartLookups(1, names...) },
+		"loading": func(c *cluster, names []string) {
+			c.Net.Intercept = func(m sim.Message) bool { return !isLoad(m) }
+			restart(c, names)
+		},
+		"with no past": func(c *cluster, names []string) {
+			for _, name := range names {
+				c.Machine(name).Disk.Fill(0)
+			}
+			c.restartLookups(0, names...)
+		},
+		"stopped but for one": func(c *cluster, names []string) {
+			for _, name := range names[1:] {
+				c.Machine(name).Kill()
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := start(t, 1, shape{logs: 1, sequencers: 1, lookups: 20, cells: []int{2}, bits: 2})
+			labels := c.accounts(8)
+			spoil(c, layout.Names(c.Layout.Logs[0].Lookups))
+			c.Sleep(time.Second)
+			for _, label := range labels { // with no phone to ask again
+				search := api.Request{Op: api.OpSearch, Body: kt.SearchRequest{Label: []byte(label)}.Encode()}
+				_, err := c.RoundTrip(ctx, "old-lookup-1", &search)
+				c.must(err)
+			}
+			c.tryEverything("old-lookup-1", labels)
+		})
+	}
+}
+
+func TestALookupServerThatLacksTheAuditorsHeadsPassesRequestsOn(t *testing.T) {
+	s := withLookups
+	s.auditorLag = 5 * time.Second
+	c := start(t, 1, s)
+	c.Net.Intercept = func(m sim.Message) bool {
+		return m.Method != protocol.AuditorHeads.Name || m.From.Role != layout.Lookup
+	}
+	c.Sleep(2 * s.auditorLag)
+	head := api.Request{Op: api.OpHead, Body: kt.HeadRequest{}.Encode()}
+	_, err := c.RoundTrip(ctx, "new-lookup-1", &head)
+	c.must(err)
+}
+
+// The proof waits for a replica's values for longer than the server keeps its head.
+func TestAProofThatOutlastsItsHeadGoesToAReplica(t *testing.T) {
+	c := start(t, 1, shape{logs: 1, sequencers: 1, lookups: 4, cells: []int{1}, bits: 2})
+	c.accounts(2000) // so that paths go deeper than the files do
+	owner := c.newPhone()
+	for _, phone := range []*client.Client{owner, c.newPhone(), c.newPhone()} {
+		_, err := phone.Own(ctx, []byte("label"))
+		c.must(err)
+		_, err = c.save(phone, "label")
+		c.must(err)
+	}
+	c.Layout.Logs[0].Period = 50 * time.Millisecond
+	c.Sleep(time.Second)
+	c.restartLookups(0, layout.Names(c.Layout.Logs[0].Lookups)...)
+	c.eventually(time.Minute, "each has a past", func() bool {
+		return !slices.ContainsFunc(c.Layout.Logs[0].Lookups, func(n *layout.Node) bool { return !status(c, protocol.ReadRoom, n.Name).Monitors })
+	})
+	c.Net.Intercept = func(m sim.Message) bool {
+		if m.Method == protocol.ReadExcerpt.Name && m.Answer {
+			c.Net.MinDelay, c.Net.MaxDelay = 400*time.Millisecond, 400*time.Millisecond
+		} else {
+			c.Net.MinDelay, c.Net.MaxDelay = time.Millisecond, time.Millisecond
+		}
+		return true
+	}
+	missed := api.Request{Op: api.OpUpdate, Body: kt.UpdateRequest{Label: []byte("label"), Greatest: kt.Some[kt.Version](0)}.Encode()}
+	batch := api.Request{Op: api.OpBatch, Body: api.EncodeBatch([]api.Request{missed, missed})}
+	for _, server := range c.Layout.Logs[0].Lookups {
+		_, alone := c.RoundTrip(ctx, server.Name, &missed) // with no phone to ask again
+		reply, err := c.RoundTrip(ctx, server.Name, &batch)
+		if alone != nil || err != nil {
+			t.Fatalf("%s refused a request with %v, and a batch with %v", server.Name, alone, err)
+		}
+		if results, _ := api.ParseBatchResults(reply.Body); len(results) != 2 || results[0].Err != nil || results[1].Err != nil {
+			t.Errorf("%s refused part of a batch", server.Name)
+		}
+		phone, err := c.newPhone(server.Name).Restore(owner.Export())
+		c.must(err)
+		if report, err := phone.Monitor(ctx); err != nil || len(report.Changes) != 2 {
+			t.Errorf("%s told the owner of %d changes, with %v", server.Name, len(report.Changes), err)
+		}
+	}
+}
+
+func TestAFullLookupServerLoadsAgainOnceItHasMoreMemory(t *testing.T) {
+	c := start(t, 1, withLookups)
+	c.accounts(8)
+	c.restartLookups(1, "old-lookup-1")
+	loads := 0
+	c.Net.Intercept = func(m sim.Message) bool {
+		if m.Method == "present-edge" && !m.Answer {
+			loads++
+		}
+		return true
+	}
+	c.lastLookup.RaiseBudget(2)
+	if c.Sleep(10 * time.Second); loads != 1 || !status(c, protocol.ReadRoom, "old-lookup-1").Full {
+		t.Fatalf("with too little more it loaded %d times", loads)
+	}
+	c.lastLookup.RaiseBudget(16 << 20)
+	c.eventually(10*time.Second, "it holds the log", func() bool { return status(c, protocol.ReadRoom, "old-lookup-1").Leaves > 0 })
+}
+
+func TestALoadGoesOnFromAnotherCellWhenItsDonorDies(t *testing.T) {
+	c := start(t, 1, shape{logs: 1, sequencers: 1, lookups: 1, cells: []int{1, 1, 1}, bits: 4})
+	labels := c.accounts(30)
+	loads, calls := 0, 0
+	c.Net.Intercept = func(m sim.Message) bool {
+		if m.Method == "present-edge" && !m.Answer {
+			loads++
+		}
+		if m.Method == "present-shards" && !m.Answer {
+			if calls++; calls == 8 {
+				c.After(0, m.To.Kill)
+			}
+		}
+		return true
+	}
+	c.Machine("old-lookup-1").Restart()
+	c.eventually(time.Minute, "it serves", c.ready["old-lookup-1"])
+	c.Sleep(5 * time.Second)
+	if loads != 1 || calls < 16 {
+		t.Errorf("it began to load %d times, with %d calls", loads, calls)
+	}
+	c.tryEverything("old-lookup-1", labels)
+}
+
+// A server cannot tell an old head that it has dropped from one that differs.
+func TestALookupServerLeavesAHeadThatItCannotMatchToAReplica(t *testing.T) {
+	c := start(t, 1, shape{logs: 1, sequencers: 1, lookups: 1, cells: []int{1}})
+	c.Sleep(3 * time.Second)
+	var reporters []string
+	c.Net.Intercept = func(m sim.Message) bool {
+		if m.Method == protocol.Report.Name && !m.Answer {
+			reporters = append(reporters, m.From.Name)
+		}
+		return true
+	}
+	other := kt.NewSigningKey(kt.P256, c.secrets["old"]).Sign(c.config("old"), 1, kt.Hash{1})
+	_, err := c.RoundTrip(ctx, "old-lookup-1", &api.Request{Op: api.OpReport, Body: api.EncodeReport(other)})
+	if c.must(err); !slices.Equal(reporters, []string{"old-a-1"}) || c.logState("old").Halted == "" {
+		t.Errorf("%v showed the head to the leader, which says %+v", reporters, c.logState("old"))
+	}
+}
+
+func TestALookupServerThatLoadsAgainReportsNoFailureOfItsPast(t *testing.T) {
+	c := start(t, 1, shape{logs: 1, sequencers: 1, lookups: 1, cells: []int{1}})
+	room := func() *protocol.Room { return status(c, protocol.ReadRoom, "old-lookup-1") }
+	c.eventually(time.Minute, "it has a past", func() bool { return room().Monitors })
+	v, err := c.lastLookup.Router().Follower.Await(ctx, 0, 0)
+	c.must(err)
+	c.After(0, func() { v.Store.(*present.Store).Abandon(store.ErrDiverged) })
+	c.Sleep(time.Second)
+	c.eventually(time.Minute, "it has another", func() bool {
+		if failure := room().PastFailure; failure != "" {
+			t.Fatalf("a seal would be refused for this: %s", failure)
+		}
+		return room().Monitors
+	})
+}
+
+func TestALookupServerWithMemoryForOnePastRenewsIt(t *testing.T) {
+	c := start(t, 1, shape{logs: 1, sequencers: 1, lookups: 1, cells: []int{1}})
+	c.accounts(500)
+	room := func() *protocol.Room { return status(c, protocol.ReadRoom, "old-lookup-1") }
+	c.restartLookups(0, "old-lookup-1")
+	c.eventually(time.Minute, "it has a past", func() bool { return room().Monitors })
+	c.Sleep(2 * time.Second)
+	c.restartLookups((room().Held+room().PastBytes)*32/31, "old-lookup-1") // a build takes more than it keeps
+	c.eventually(time.Minute, "it has a past", func() bool { return room().Monitors })
+	c.Sleep(90 * time.Second) // the simulation's pasts live for 48 entries
+	if r := room(); !r.Monitors || r.PastFailure != "" {
+		t.Errorf("it says %+v", r)
 	}
 }
