@@ -32,7 +32,11 @@ func (c *cluster) sleepThrough(label string, pause time.Duration, values ...stri
 }
 
 func TestLookupServersCloseOwnersAndFetchOnlyWhatTheyLack(t *testing.T) {
-	c := start(t, 8, withLookups)
+	// Every eighth entry is then distinguished, so a past reaches back to the first version. With a window of
+	// just eight periods, a millisecond decides between that and every fourth.
+	s := withLookups
+	s.window = 8500 * time.Millisecond
+	c := start(t, 8, s)
 	many := []string{"a", "b", "c", "d", "e", "f", "g", "h"}
 	cases := []struct {
 		name, label string
