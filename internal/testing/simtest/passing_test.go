@@ -195,7 +195,7 @@ func TestALookupServerThatLacksTheAuditorsHeadsPassesRequestsOn(t *testing.T) {
 
 // The proof waits for a replica's values for longer than the server keeps its head.
 func TestAProofThatOutlastsItsHeadGoesToAReplica(t *testing.T) {
-	c := start(t, 1, shape{logs: 1, sequencers: 1, lookups: 4, cells: []int{1}, bits: 2})
+	c := start(t, 1, shape{logs: 1, sequencers: 1, lookups: 4, cells: []int{1}, bits: 2, window: time.Hour})
 	c.accounts(2000) // so that paths go deeper than the files do
 	owner := c.newPhone()
 	for _, phone := range []*client.Client{owner, c.newPhone(), c.newPhone()} {
@@ -218,7 +218,7 @@ func TestAProofThatOutlastsItsHeadGoesToAReplica(t *testing.T) {
 		}
 		return true
 	}
-	missed := api.Request{Op: api.OpUpdate, Body: kt.UpdateRequest{Label: []byte("label"), Greatest: kt.Some[kt.Version](0)}.Encode()}
+	missed := api.Request{Op: api.OpOwnerRecap, Body: kt.UpdateRequest{Label: []byte("label"), Greatest: kt.Some[kt.Version](0)}.Encode()}
 	batch := api.Request{Op: api.OpBatch, Body: api.EncodeBatch([]api.Request{missed, missed})}
 	for _, server := range c.Layout.Logs[0].Lookups {
 		_, alone := c.RoundTrip(ctx, server.Name, &missed) // with no phone to ask again
