@@ -42,10 +42,11 @@ func (h *holdings) awaitErasures(ctx context.Context, q *query.Query, v *follow.
 	return h.erasures.Await(ctx, v.Disk())
 }
 
-// serveConfirmErasures implements protocol.ConfirmErasures.
+// serveConfirmErasures implements protocol.ConfirmErasures. A replica with no open store does not confirm,
+// since it keeps its files for as long as it waits to be repaired.
 func (r *Replica) serveConfirmErasures(ctx context.Context, size *kt.Size) (*rpc.None, error) {
-	v, err := r.follower.AwaitErasure(ctx, *size)
-	if v != nil && v.Head.Final {
+	v, err := r.follower.Await(ctx, *size, follow.LagLimit)
+	if err == nil && v.Head.Final {
 		err = r.holdings.erasures.Sync(ctx, v.Disk())
 	}
 	return &rpc.None{}, err

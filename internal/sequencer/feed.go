@@ -30,6 +30,9 @@ type feed struct {
 	start epoch.Cursor // what precedes the lists
 	ended []ended
 	heads []*epoch.Head
+
+	erasedBy kt.Size // the last epoch that erases a value
+	halted   bool
 }
 
 type ended struct {
@@ -60,6 +63,10 @@ func (f *feed) addEpoch(e *encodedEpoch, bytes int, after *checkpoint) {
 	f.change(func() { f.ended = append(f.ended, ended{e, bytes, after}) })
 }
 
+func (f *feed) noteErasure(size kt.Size) { f.change(func() { f.erasedBy = size }) }
+
+func (f *feed) halt() { f.change(func() { f.halted = true }) }
+
 func (f *feed) addHead(head *epoch.Head) { f.change(func() { f.heads = append(f.heads, head) }) }
 
 // trim drops the start of the feed if that is due, and returns the checkpoint where it now begins.
@@ -68,11 +75,13 @@ func (f *feed) trim() *checkpoint {
 	defer f.mu.Unlock()
 	// A sealed log keeps only its final head, since no later epoch would push the last values out.
 	sealed := len(f.heads) > 0 && f.heads[len(f.heads)-1].Final
-	if !sealed && len(f.ended) < 2*keptEpochs && weigh(f.ended) < 2*f.keptBytes {
+	// Nor would one in a halted log, which keeps all that follows its last erasure for the cells that may lack it.
+	erases := func() bool { return f.halted && f.start.Epochs < f.erasedBy }
+	if !sealed && !erases() && len(f.ended) < 2*keptEpochs && weigh(f.ended) < 2*f.keptBytes {
 		return nil
 	}
 	var cut *checkpoint
-	for sealed && len(f.ended) > 0 || len(f.ended) > keptEpochs || weigh(f.ended) > f.keptBytes {
+	for (sealed || erases()) && len(f.ended) > 0 || len(f.ended) > keptEpochs || weigh(f.ended) > f.keptBytes {
 		if f.start.Epochs >= f.start.Heads+kt.Size(len(f.heads)) {
 			break // the first epoch awaits its head
 		}

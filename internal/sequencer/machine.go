@@ -2,10 +2,12 @@ package sequencer
 
 import (
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/platform/wire"
 	"keyferry.example/keyferry/internal/role"
 	"keyferry.example/keyferry/internal/sequencer/consensus"
@@ -86,9 +88,6 @@ func (m *machine) Apply(at consensus.Entry, encoded []byte) (state.Outcome, erro
 	}
 	outcome, before := m.state.Apply(command), m.view()
 	after := &view{m.state.Snapshot, m.state.Halted, before.openBytes + len(encoded), before.warm, before.booted}
-	if after.halted != before.halted {
-		m.env.Logger.Error("the log has halted for good", "reason", after.halted)
-	}
 	// The view goes out before the feed, so that no replica knows more than a lease would tell it.
 	switch {
 	case outcome.Epoch != nil:
@@ -98,6 +97,9 @@ func (m *machine) Apply(at consensus.Entry, encoded []byte) (state.Outcome, erro
 		}
 		m.latest.Store(after)
 		m.feed.addEpoch(m.encoder.finish(outcome.Epoch), before.openBytes, &checkpoint{at.ID, after.Snapshot})
+		if slices.ContainsFunc(outcome.Epoch.Slices, erases) {
+			m.feed.noteErasure(after.Cursor().Epochs)
+		}
 		m.noteMove()
 	case outcome.Head != nil:
 		head := outcome.Head
@@ -108,5 +110,13 @@ func (m *machine) Apply(at consensus.Entry, encoded []byte) (state.Outcome, erro
 		m.latest.Store(after)
 		m.encoder.catchUp(m.state.Admitted())
 	}
+	if after.halted != before.halted {
+		m.env.Logger.Error("the log has halted for good", "reason", after.halted)
+		m.feed.halt()
+	}
 	return outcome, nil
+}
+
+func erases(s epoch.Slice) bool {
+	return slices.ContainsFunc(s.Writes, func(w epoch.Write) bool { return w.Kind == epoch.Erase })
 }

@@ -145,16 +145,22 @@ func (s *sequencer) status() *protocol.SequencerState {
 // keepTrimming drops the part of the Raft log that the voting cells hold, and with it any values
 // that have been erased since.
 func (s *sequencer) keepTrimming(ctx context.Context) error {
-	for {
+	for halted := false; ; {
 		var cut *checkpoint
-		due := func() bool { cut = s.machine.feed.trim(); return cut != nil }
+		heeded := halted
+		due := func() bool {
+			halted, cut = s.machine.view().halted != "", s.machine.feed.trim()
+			return cut != nil || halted && !heeded
+		}
 		if err := s.machine.feed.grown.Until(ctx, s.env.Host, host.Forever, due); err != nil {
 			return err
 		}
-		if err := s.node.Trim(wal.Entry{ID: cut.at, Data: wire.Append(nil, &cut.state)}); err != nil {
-			return fmt.Errorf("trimming the Raft log: %w", err)
+		if cut != nil {
+			if err := s.node.Trim(wal.Entry{ID: cut.at, Data: wire.Append(nil, &cut.state)}); err != nil {
+				return fmt.Errorf("trimming the Raft log: %w", err)
+			}
 		}
-		if cut.state.Last().Final { // no later trim will come
+		if halted || cut.state.Last().Final { // no later trim will come
 			s.node.Purge()
 		}
 	}

@@ -420,3 +420,48 @@ func TestAnErasureWithoutAHeadIsNotDone(t *testing.T) {
 	c.persist(func() error { return second(c.erase(label)) })
 	c.checkWithheld(label)
 }
+
+func TestAHaltedLogDropsWhatWasJustErased(t *testing.T) {
+	for wait := range 3 { // at each stage of the sequencers' trimming
+		t.Run(fmt.Sprint(wait), func(t *testing.T) {
+			c := start(t, 8, usual)
+			c.Sleep(time.Duration(8+3*wait) * time.Second)
+			label := c.confide(1)[0]
+			c.mustErase(label)
+			leader := c.leader("old").Name
+			foreign := kt.NewSigningKey(kt.P256, c.secrets["old"]).Sign(c.config("old"), 1<<20, kt.Hash{1})
+			if _, err := protocol.Report.Call(ctx, c.Operator.Net, leader, &foreign, time.Second); !api.Is(err, api.Halted) {
+				t.Fatalf("the log did not halt: %v", err)
+			}
+			c.awaitPurged(30*time.Second, label)
+			for _, m := range c.machines(c.Layout.Log("old").Sequencers) {
+				m.Restart()
+			}
+			c.eventually(time.Minute, "the halt outlasts a restart", func() bool { return status(c, protocol.SequencerStatus, leader).Halted != "" })
+		})
+	}
+}
+
+func TestAReplicaThatWaitsToBeRepairedConfirmsNoErasure(t *testing.T) {
+	c := start(t, 9, usual)
+	label, damaged := c.confide(1)[0], c.Machine("old-c-1")
+	c.Sleep(2 * time.Second)
+	damaged.Kill()
+	for name, content := range damaged.Disk.Snapshot() {
+		if at := bytes.Index(content, []byte(label)); at >= 0 {
+			damaged.Disk.FlipBit(name, 8*at)
+		}
+	}
+	c.Net.Isolate(damaged)
+	damaged.Restart()
+	if c.Sleep(10 * time.Second); status(c, protocol.ReplicaStatus, damaged.Name).Phase != protocol.Copying {
+		t.Fatal("it does not wait for a repair, so this tests nothing")
+	}
+	erasure, _ := c.erase(label)
+	if kept := c.disksWith(secretOf(label)); !slices.Contains(kept, damaged.Name) || !slices.Equal(erasure.Logs[0].Unconfirmed, []string{damaged.Name}) {
+		t.Errorf("the value is on the disks of %v, and the report is %+v", kept, erasure.Logs[0])
+	}
+	c.Net.Heal()
+	c.persist(func() error { return second(c.erase(label)) })
+	c.awaitPurged(time.Minute, label)
+}
