@@ -82,7 +82,7 @@ func (a *app) verifyCommand() *cobra.Command {
 		Long: `Verify, with no network, that a log was sealed, that its successor recorded this receipt and the
 same frozen list of cohorts, and every roster, statement and exception.
 
-Only the logs' configurations are trusted. They come from ` + deploy.PublicFile + `, the file that a messenger
+Only the logs' configurations are trusted, and the recovery keys and notice. They come from ` + deploy.PublicFile + `, the file that a messenger
 builds into its app. A receipt that does not verify gives exit code 4, and a folder that lacks a proof 1.`,
 	}
 	cmd.Flags().StringVar(&a.dir, "dir", "", "the operator's `folder`; FOLDER then defaults to D/receipts/LOG")
@@ -96,25 +96,28 @@ builds into its app. A receipt that does not verify gives exit code 4, and a fol
 		if err != nil {
 			return err
 		}
-		var configs []*kt.Configuration
+		var trust receipt.Trust
+		if shipped := public.Recovery; shipped != nil {
+			trust.RecoveryKeys, trust.Notice = shipped.RecoveryKeys, shipped.Notice
+		}
 		for _, l := range public.Logs {
 			config, err := kt.ParseConfiguration(l.Configuration)
 			if err != nil {
 				return fmt.Errorf("the configuration of log %q: %w", l.Name, err)
 			}
-			configs = append(configs, config)
+			trust.Configs = append(trust.Configs, config)
 		}
-		if len(configs) < 2 {
+		if len(public.Logs) < 2 {
 			return errors.New("a receipt needs the configurations of the retiring log and of its successor")
 		}
-		return a.verify(cmp.Or(strings.Join(args, ""), a.receiptDir(cmp.Or(*log, public.Logs[len(configs)-2].Name))), configs)
+		return a.verify(cmp.Or(strings.Join(args, ""), a.receiptDir(cmp.Or(*log, public.Logs[len(public.Logs)-2].Name))), trust)
 	}
 	return cmd
 }
 
-func (a *app) verify(folder string, configs []*kt.Configuration) error {
+func (a *app) verify(folder string, trust receipt.Trust) error {
 	m := a.progress("checking statements")
-	recorded, err := receipt.Verify(os.DirFS(folder), configs, m.Set)
+	recorded, err := trust.Verify(os.DirFS(folder), m.Set)
 	switch m.Done(); {
 	case errors.Is(err, receipt.ErrInvalid):
 		return misbehaviour{fmt.Errorf("%s: %w", folder, err)}

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"keyferry.example/keyferry/kt"
+	"keyferry.example/keyferry/kt/receipt"
 )
 
 func TestAReceiptThatCannotShowItsListIsPrintedButDoesNotVerify(t *testing.T) {
@@ -21,7 +22,7 @@ func TestAReceiptThatCannotShowItsListIsPrintedButDoesNotVerify(t *testing.T) {
 		configs = append(configs, config)
 	}
 	var out strings.Builder
-	err := (&app{json: true, out: &out, log: io.Discard}).verify(release+"receipt", configs)
+	err := (&app{json: true, out: &out, log: io.Discard}).verify(release+"receipt", receipt.Trust{Configs: configs})
 	if err == nil || exitCode(err) != exitError || !strings.Contains(out.String(), `"verified":false`) || !strings.Contains(out.String(), "drawer") {
 		t.Errorf("it ended with %v, and printed %s", err, &out)
 	}

@@ -464,6 +464,10 @@ func TestRecoveryCarriesASealedLogsRecords(t *testing.T) {
 		return nil
 	})
 	d.says(0, `"closed":1`, "cohort", "list", "--log=old", "--json")
+	d.run(0, "cohort", "freeze", "--log=old")
+	d.run(0, "receipt", "record", "--log=old")
+	d.run(0, "receipt", "verify", "--log=old")
+	d.run(0, "retire", "--log=old")
 	sleeper.isTold("recovered").sees("leaver", "erased")
 	d.carryOn(sleeper)
 }

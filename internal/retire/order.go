@@ -35,6 +35,9 @@ func (o Operator) HasRetired(ctx context.Context, log *layout.Log) (retired bool
 // awaitedEarlier returns a blocker if the log before this one still has nodes and has not retired.
 func (d *retirement) awaitedEarlier(ctx context.Context) ([]string, error) {
 	before := d.Layout().Log(d.log.Predecessor)
+	for before != nil && len(before.Cells) == 0 { // a recovery may have left it, ahead of an earlier one
+		before = d.Layout().Log(before.Predecessor)
+	}
 	// With no nodes of its own left, this log is past the question, and has taken the record with it.
 	if before == nil || len(d.log.Cells) == 0 {
 		return nil, nil

@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 
 	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
@@ -111,7 +113,19 @@ func (d *retirement) proofs(ctx context.Context, r *receipt.Receipt) ([]byte, er
 		return nil, err
 	}
 	proofs := receipt.Proofs{Final: records[0], Enrolment: records[1], Receipt: records[2]}
-	for log := d.log; log.Name != d.home.Name; log = d.Layout().Successor(log.Name) {
+	sealed := []*layout.Log{d.log}
+	for log := d.home; log.Name != d.log.Name; log = d.Layout().Log(log.Predecessor) {
+		if log.Name != d.home.Name {
+			sealed = slices.Insert(sealed, 1, log)
+		}
+		// The logs before one that a recovery filled may have no seal, and its notice leads past them all.
+		if proofs.Notice, err = d.read(ctx, d.home, chain.TopicRecovery.Label(log.ID())); err != nil {
+			return nil, err
+		} else if proofs.Notice != nil {
+			break
+		}
+	}
+	for _, log := range sealed {
 		seal, err := d.prove(ctx, log, log, chain.TopicSealed)
 		if err != nil {
 			return nil, err
@@ -122,7 +136,7 @@ func (d *retirement) proofs(ctx context.Context, r *receipt.Receipt) ([]byte, er
 	if err != nil {
 		return nil, err
 	}
-	_, err = receipt.VerifyRecorded(r.Encode(), proofs.Encode(), d.Layout().Configs())
+	_, err = receipt.Trust{Configs: d.Layout().Configs(), Notice: proofs.Notice}.VerifyRecorded(r.Encode(), proofs.Encode())
 	return proofs.Encode(), err
 }
 

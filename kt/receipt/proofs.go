@@ -2,6 +2,7 @@ package receipt
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -22,6 +23,8 @@ const (
 
 const (
 	proofsMagic = "KFPR\x02"
+	// recoveredProofsMagic starts a file that has a Notice.
+	recoveredProofsMagic = "KFPR\x03"
 	// firstProofsMagic starts a file that has no Frozen.
 	firstProofsMagic = "KFPR\x01"
 	// maxSmallFile bounds what is read of the two files that are read whole.
@@ -32,6 +35,8 @@ const (
 type Proofs struct {
 	// Seals has the seal of the retiring log, and then of each log between it and the recording one.
 	Seals [][]byte
+	// Notice, if a recovery came between, leads from the first seal to the log that has the second, or records.
+	Notice []byte
 	// These are the recording log's, all at one head.
 	Final, Enrolment, Receipt []byte
 	// Frozen is what ProveFrozen returns.
@@ -43,6 +48,10 @@ type Proofs struct {
 // Encode returns the contents of ProofsFile.
 func (p *Proofs) Encode() []byte {
 	b := cryptobyte.NewBuilder([]byte(proofsMagic))
+	if p.Notice != nil {
+		b = cryptobyte.NewBuilder([]byte(recoveredProofsMagic))
+		b.AddUint24LengthPrefixed(func(b *cryptobyte.Builder) { b.AddBytes(p.Notice) })
+	}
 	b.AddUint16(uint16(len(p.Frozen)))
 	for _, part := range slices.Concat(p.Frozen, [][]byte{p.Final, p.Enrolment, p.Receipt}, p.Seals) {
 		b.AddUint24LengthPrefixed(func(b *cryptobyte.Builder) { b.AddBytes(part) })
@@ -54,10 +63,15 @@ func parseProofs(encoded []byte) (*Proofs, error) {
 	var (
 		parts  [][]byte
 		frozen uint16
+		notice cryptobyte.String
 	)
 	rest, first := bytes.CutPrefix(encoded, []byte(firstProofsMagic))
+	rest, recovered := bytes.CutPrefix(rest, []byte(recoveredProofsMagic))
 	in := cryptobyte.String(rest)
-	ok := first || readMagic(&in, proofsMagic) && in.ReadUint16(&frozen)
+	ok := first && !recovered
+	if !first {
+		ok = (recovered && in.ReadUint24LengthPrefixed(&notice) && len(notice) > 0 || !recovered && readMagic(&in, proofsMagic)) && in.ReadUint16(&frozen)
+	}
 	for ok && !in.Empty() {
 		var part cryptobyte.String
 		ok = in.ReadUint24LengthPrefixed(&part) && len(part) > 0
@@ -67,7 +81,7 @@ func parseProofs(encoded []byte) (*Proofs, error) {
 		return nil, invalid("the file of proofs is malformed")
 	}
 	kept := parts[frozen:]
-	return &Proofs{Frozen: parts[:frozen], Final: kept[0], Enrolment: kept[1], Receipt: kept[2], Seals: kept[3:], firstFormat: first}, nil
+	return &Proofs{Frozen: parts[:frozen], Final: kept[0], Enrolment: kept[1], Receipt: kept[2], Seals: kept[3:], Notice: notice, firstFormat: first}, nil
 }
 
 // Recorded is a receipt that has been verified, and where it is.
@@ -83,7 +97,20 @@ type Recorded struct {
 // Verify checks a receipt's folder with nothing but the logs' configurations, at any later time:
 // that the log is sealed, that its successor recorded this receipt and the same frozen list,
 // and every roster, statement and exception. For progress see Receipt.VerifyEvidence.
+// A receipt that was recorded after a recovery needs [Trust.Verify].
 func Verify(files fs.FS, configs []*kt.Configuration, progress func(done, total uint64)) (*Recorded, error) {
+	return Trust{Configs: configs}.Verify(files, progress)
+}
+
+// Trust is what an app ships, and all that a verifier takes for granted.
+type Trust struct {
+	Configs      []*kt.Configuration
+	RecoveryKeys chain.RecoveryKeys
+	Notice       []byte // the directory's latest, if it has one
+}
+
+// Verify is like the function of that name.
+func (t Trust) Verify(files fs.FS, progress func(done, total uint64)) (*Recorded, error) {
 	record, err := readSmall(files, ReceiptFile)
 	if err != nil {
 		return nil, err
@@ -92,7 +119,7 @@ func Verify(files fs.FS, configs []*kt.Configuration, progress func(done, total 
 	if err != nil {
 		return nil, err
 	}
-	recorded, err := VerifyRecorded(record, proofs, configs)
+	recorded, err := t.VerifyRecorded(record, proofs)
 	if err == nil {
 		err = recorded.VerifyEvidence(files, progress)
 	}
@@ -116,6 +143,11 @@ var ErrUnknownLog = errors.New("no configuration was given for log")
 
 // VerifyRecorded is the part of Verify that needs only ReceiptFile and ProofsFile.
 func VerifyRecorded(record, encodedProofs []byte, configs []*kt.Configuration) (*Recorded, error) {
+	return Trust{Configs: configs}.VerifyRecorded(record, encodedProofs)
+}
+
+// VerifyRecorded is like the function of that name.
+func (t Trust) VerifyRecorded(record, encodedProofs []byte) (*Recorded, error) {
 	r, err := Parse(record)
 	if err != nil {
 		return nil, err
@@ -124,7 +156,7 @@ func VerifyRecorded(record, encodedProofs []byte, configs []*kt.Configuration) (
 	if err != nil {
 		return nil, err
 	}
-	final, recorder, err := proofs.followSeals(r.Log, configs)
+	final, recorder, err := proofs.followSeals(r.Log, t)
 	if err != nil {
 		return nil, err
 	}
@@ -143,8 +175,8 @@ func VerifyRecorded(record, encodedProofs []byte, configs []*kt.Configuration) (
 }
 
 // followSeals returns a log's final head, and the log to which the seals lead from it.
-func (p *Proofs) followSeals(log kt.Hash, configs []*kt.Configuration) (final kt.SignedRoot, last *kt.Verifier, err error) {
-	last, err = verifierFor(log, configs)
+func (p *Proofs) followSeals(log kt.Hash, t Trust) (final kt.SignedRoot, last *kt.Verifier, err error) {
+	last, err = verifierFor(log, t.Configs)
 	for i := 0; i < len(p.Seals) && err == nil; i++ {
 		head, successor, sealErr := chain.ReadKeptSeal(last, p.Seals[i])
 		if sealErr != nil {
@@ -153,9 +185,32 @@ func (p *Proofs) followSeals(log kt.Hash, configs []*kt.Configuration) (final kt
 		if i == 0 {
 			final = head
 		}
-		last, err = verifierFor(successor, configs)
+		if i == 0 && p.Notice != nil {
+			if successor, err = t.follow(p.Notice, chain.End{Log: log, Size: final.Size, Root: final.Root}); err != nil {
+				return final, nil, err
+			}
+		}
+		last, err = verifierFor(successor, t.Configs)
 	}
 	return final, last, err
+}
+
+// ErrUnknownNotice reports a proof that rests on a notice which the verifier has no reason to accept.
+var ErrUnknownNotice = errors.New("the receipt was recorded after a recovery, whose notice is neither the one given nor signed by the keys given")
+
+// follow returns the log to which a notice sends phones, if they would accept it and it agrees with a log's seal.
+func (t Trust) follow(encoded []byte, sealed chain.End) (successor kt.Hash, _ error) {
+	notice, err := chain.ParseNotice(encoded)
+	if err != nil {
+		return successor, invalid("%v", err)
+	}
+	if shipped, err := chain.ParseNotice(t.Notice); (err != nil || !shipped.Says(notice)) && t.RecoveryKeys.Verify(notice) != nil {
+		return successor, ErrUnknownNotice
+	}
+	if end, _ := notice.End(sealed.Log); end != sealed {
+		return successor, invalid("the notice does not end the log at its seal")
+	}
+	return sha256.Sum256(notice.Successor.Configuration), nil
 }
 
 func verifierFor(log kt.Hash, configs []*kt.Configuration) (*kt.Verifier, error) {

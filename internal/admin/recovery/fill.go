@@ -62,6 +62,11 @@ func (r *Recovery) carryRecords(ctx context.Context, s *source) error {
 		topic, about := chain.ParseLabel(item.Label)
 		return about == s.end.Log && topic != chain.TopicRecovery
 	})
+	// The record of its own final head, which its receipt needs, may have gone with the next log.
+	// One for the target's predecessor would open the target to writes, so that is left to the seal.
+	if final := s.final(); final != nil && s.log.Name != r.Target.Predecessor {
+		items = append(items, protocol.RecordItem(chain.TopicFinal, s.end.Log, chain.EncodeFinal(final.Signed())))
+	}
 	if _, err := r.put(ctx, protocol.Record, items); err != nil {
 		return err
 	}

@@ -165,7 +165,14 @@ func (s *source) soundCopy(p epoch.Partition) (survivor, error) {
 	return survivor{}, s.errMissing(p, damage...)
 }
 
-// sealed reports whether the end is the log's own final head.
-func (s *source) sealed() bool {
-	return slices.ContainsFunc(s.survivors, func(v survivor) bool { return v.Head().Final && v.Head().Root == s.end.Root })
+// final returns the log's own final head, if that is the end.
+func (s *source) final() *epoch.Head {
+	for _, v := range s.survivors {
+		if v.Head().Final && v.Head().Root == s.end.Root {
+			return v.Head()
+		}
+	}
+	return nil
 }
+
+func (s *source) sealed() bool { return s.final() != nil }
