@@ -94,7 +94,7 @@ func (w *traceWorld) startEra(fresh *directory, r traceRecovery) {
 		p.left[w.era()], p.d, p.sideArchives, p.unrecognised = p.d, fresh, 0, false
 		clear(p.frozen)
 		clear(p.unverified)
-		if w.honest && r.variant == plainRecovery && w.backup != nil && p.seenLate && p.seen != valueAt(fresh) && p.seen != absentValue && !p.owns {
+		if w.honest && r.variant == plainRecovery && w.backup != nil && p.seenLate && p.seen != valueAt(fresh) && p.seen != absentValue {
 			p.revoked = p.seen
 		}
 		if w.backup != nil {

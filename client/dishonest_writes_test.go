@@ -142,6 +142,7 @@ func (w *traceWorld) deliver(p *tracePhone, write *traceWrite, d *directory, url
 		delete(p.unheard, write.value)
 		p.landed, p.landedIn = write.value, w.era()
 		w.authors[write.value] = append(w.authors[write.value], p)
+		p.seenLate = false // what it last looked up is no longer the last value that it verifies
 		w.observe()
 	}
 	return reply, err

@@ -48,9 +48,10 @@ func (m *monitoring) run(ctx context.Context) ([]Answer, error) {
 	d := m.d
 	m.revive(ctx)
 	ctx = fetch.During(ctx, fetch.CatchUp)
+	var recovery error // it keeps no later log from being closed
 	err := m.checkLogs(ctx, 0)
 	if err == nil {
-		err = worse(checkRecovery(ctx, d), m.compareFinalHeads(ctx))
+		recovery, err = checkRecovery(ctx, d, m.owned), m.compareFinalHeads(ctx)
 	}
 	if err == nil && read(d, monitor.MissedSeal) {
 		clear(m.owned)
@@ -59,6 +60,7 @@ func (m *monitoring) run(ctx context.Context) ([]Answer, error) {
 	if err == nil {
 		err = m.closeLogs(ctx)
 	}
+	err = worse(recovery, err)
 	var owned []Answer
 	for log := range d.logs() {
 		err = worse(m.aside[log], err)

@@ -38,6 +38,8 @@ type noticeBoard struct {
 	mu     sync.Mutex
 	latest *chain.Notice
 	at     clock.Moment // when the last poll began
+	// lasts is how long that poll counts for, which is less if its caller cut it short.
+	lasts freshness
 	// overdue is closed at the end of the last poll that came after an hour without one. It is nil before the first.
 	overdue chan struct{}
 }
@@ -84,19 +86,20 @@ func (b *noticeBoard) pollIfDue(ctx context.Context, within freshness) {
 	b.mu.Lock()
 	now := clock.Read(b.options.Runtime)
 	age, overdue := now.Since(b.at), b.overdue
-	if overdue != nil && age < time.Duration(within) {
+	if overdue != nil && age < time.Duration(min(within, b.lasts)) {
 		b.mu.Unlock()
 		// An app that wakes makes many calls at once, and none may go ahead of the poll that the first began.
-		if age < pollLimit {
-			_ = clock.Pause(ctx, b.options.Runtime, overdue, pollLimit-age) // the caller sees to ctx
+		if age < pollLimit && clock.Pause(ctx, b.options.Runtime, overdue, pollLimit-age) == nil && b.wasAborted() {
+			b.pollIfDue(ctx, within)
 		}
 		return
 	}
-	b.at = now
-	if overdue == nil || age >= time.Duration(pollRoutinely) {
+	if overdue == nil || age >= time.Duration(b.lasts) {
 		b.overdue = make(chan struct{})
 		defer close(b.overdue)
+		defer b.discount(ctx)
 	}
+	b.at, b.lasts = now, pollRoutinely
 	b.mu.Unlock()
 	if within != pollAlways {
 		var cancel func()
@@ -107,6 +110,24 @@ func (b *noticeBoard) pollIfDue(ctx context.Context, within freshness) {
 	if notice, err := chain.ParseNotice(encoded); err == nil && b.options.RecoveryKeys.Verify(notice) == nil {
 		b.post(notice)
 	}
+}
+
+// discount brings the next poll forward if its caller ended this one. After a deadline it leaves a pause, or a
+// silent archive would take all the time of every call that has less than pollLimit.
+func (b *noticeBoard) discount(ctx context.Context) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if errors.Is(ctx.Err(), context.Canceled) {
+		b.lasts = pollAlways
+	} else if ctx.Err() != nil {
+		b.lasts = pollAfterFailure
+	}
+}
+
+func (b *noticeBoard) wasAborted() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.lasts == pollAlways
 }
 
 // guarded runs the body of an exported method, and runs it again if it failed on a log that a notice ends.
@@ -125,7 +146,12 @@ func guarded[T any](ctx context.Context, d *device, within freshness, call func(
 		if failure != nil {
 			return result, errors.Join(failure, err)
 		}
-		result, err = body(inner)
+		if err = nil; within == pollAlways && followed > 0 { // outside the gate, so that no other call waits for the archive
+			err = judgeHeads(inner, d, true)
+		}
+		if err == nil {
+			result, err = body(inner)
+		}
 		end()
 		if err == nil || ctx.Err() != nil {
 			return result, err
@@ -148,9 +174,14 @@ func admit(ctx context.Context, d *device, notice *chain.Notice, thorough bool) 
 	}
 	defer leave()
 	if notice != nil {
-		if err := follow(ctx, d, notice, thorough); err != nil {
-			return nil, 0, nil, err
-		}
+		err = follow(ctx, d, notice)
+	}
+	if err == nil && notice != nil && !thorough && !d.calls.judged {
+		err = judgeHeads(ctx, d, false)
+		d.calls.judged = err == nil
+	}
+	if err != nil {
+		return nil, 0, nil, err
 	}
 	ctx, end = d.calls.begin(ctx)
 	return ctx, read(d, followedNotice), end, nil

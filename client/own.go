@@ -29,7 +29,8 @@ func (c *Client) Own(ctx context.Context, label []byte) (Answer, error) {
 	})
 }
 
-// Disown stops monitoring a label, as when its user signs out of this device.
+// Disown stops monitoring a label, as when its user signs out of this device. An app with recovery keys keeps
+// a digest of the last value, as it would after a lookup, so that it can tell if a recovery takes that back.
 func (c *Client) Disown(ctx context.Context, label []byte) error {
 	if err := checkLabel(label); err != nil {
 		return err

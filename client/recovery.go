@@ -11,6 +11,7 @@ import (
 	"keyferry.example/keyferry/client/internal/fetch"
 	"keyferry.example/keyferry/client/internal/monitor"
 	"keyferry.example/keyferry/client/internal/state"
+	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/archive"
 	"keyferry.example/keyferry/kt/chain"
 )
@@ -28,26 +29,50 @@ func (c *Client) LostHeads() (heads []Head) {
 
 func leftHeads(s *state.State) []state.LeftHead { return slices.Clone(s.Recovery.Heads) }
 
-// follow acts on a notice unless the device has before. If thorough, it asks again about heads in doubt.
-func follow(ctx context.Context, d *device, notice *chain.Notice, thorough bool) error {
-	if notice.Number > read(d, followedNotice) {
-		if err := d.calls.endAll(ctx, d.options.Runtime); err != nil {
-			return err
-		}
-		if err := d.decide(func(s *state.State) error { return monitor.Adopt(s, notice) }); err != nil {
-			return err
-		}
-	} else if d.calls.judged && !thorough {
+// follow acts on a notice unless the device has before.
+func follow(ctx context.Context, d *device, notice *chain.Notice) error {
+	if notice.Number <= read(d, followedNotice) {
 		return nil
 	}
-	var verdicts []error
+	if err := d.calls.endAll(ctx, d.options.Runtime); err != nil {
+		return err
+	}
+	d.calls.judged = false
+	return d.decide(func(s *state.State) error { return monitor.Adopt(s, notice) })
+}
+
+// judgeHeads asks the archive about the heads that notices have left. Only a patient call, which is Monitor, asks again
+// about those in doubt. Any other takes silence for doubt, which is the safe verdict, and so waits for it only once.
+func judgeHeads(ctx context.Context, d *device, patient bool) error {
+	files, verdicts := d.options.Archive, map[kt.Hash]error{}
+	if !patient && files != nil {
+		files = impatient(files)
+	}
 	for _, left := range read(d, leftHeads) {
-		verdicts = append(verdicts, leadsToEnd(ctx, d.options.Archive, left))
+		if patient || left.Fate == state.Untold {
+			verdicts[left.Head.Root] = leadsToEnd(ctx, files, left)
+		}
 	}
-	if d.calls.judged = ctx.Err() == nil; d.calls.judged {
-		d.edit(func(s *state.State) { monitor.JudgeHeads(s, verdicts) })
+	if errors.Is(ctx.Err(), context.Canceled) { // which says nothing of the archive
+		return ctx.Err()
 	}
-	return worse(ctx.Err(), d.flush(ctx))
+	d.edit(func(s *state.State) { monitor.JudgeHeads(s, verdicts) })
+	return worse(ctx.Err(), d.flush(context.WithoutCancel(ctx)))
+}
+
+// impatient waits pollLimit for each file, and asks for no more once one has been late.
+func impatient(files archive.Fetch) archive.Fetch {
+	var late error
+	return func(ctx context.Context, name string) ([]byte, error) {
+		if late != nil {
+			return nil, late
+		}
+		ctx, cancel := context.WithTimeout(ctx, pollLimit)
+		defer cancel()
+		file, err := files(ctx, name)
+		late = ctx.Err()
+		return file, err
+	}
 }
 
 // leadsToEnd returns archive.ErrFork for a head that is past the end or on another branch.
@@ -79,8 +104,14 @@ func judgeLosses(ctx context.Context, d *device, queries []*monitor.Query) {
 }
 
 // checkRecovery is Monitor's part after a notice: the user hears of a loss without asking for the label.
-func checkRecovery(ctx context.Context, d *device) (err error) {
+// One that the token no longer covers stays in doubt, until a lookup is allowed to show it.
+func checkRecovery(ctx context.Context, d *device, owned map[int][]monitor.Sighting) (err error) {
 	var queries []*monitor.Query
+	d.edit(func(s *state.State) {
+		for log := range s.Logs {
+			monitor.JudgeOwned(s, owned[log])
+		}
+	})
 	uncompared := read(d, func(s *state.State) bool {
 		for _, label := range slices.Sorted(maps.Keys(s.Recovery.Former)) {
 			queries = append(queries, &monitor.Query{Label: []byte(label)})
@@ -90,8 +121,13 @@ func checkRecovery(ctx context.Context, d *device) (err error) {
 	if uncompared {
 		err = compareNotice(ctx, d)
 	}
-	_, failure := resolve(fetch.During(ctx, fetch.Batch), d, fetch.Batch, queries)
-	return worse(err, failure)
+	results, _ := resolve(fetch.During(ctx, fetch.Batch), d, fetch.Batch, queries) // each has its own error
+	for _, result := range results {
+		if !api.Is(result.Err, api.Forbidden) {
+			err = worse(err, result.Err)
+		}
+	}
+	return err
 }
 
 func compareNotice(ctx context.Context, d *device) error {

@@ -23,16 +23,15 @@ func rememberOwned(s *state.State, left int) {
 		if a.Reserved() || !a.Settled || a.Home().Log >= left && a.Home().Copy == state.CopyNone {
 			continue
 		}
-		last := a.Writes.Latest.Content
-		if a.Writes.Latest.Log >= left && a.Writes.Latest.Versions > 0 { // an update has been quicker than the ownership
-			last = a.Last
-			if unread, ok := a.Writes.Unread(a.Home().Log); ok && a.Home().Log < left {
-				last = unread.Content
-			}
+		if latest := a.Writes.Latest; latest.Log < left || latest.Versions == 0 {
+			s.Doubt(label, s.LastVerified(a, left))
+			continue
 		}
-		if last.Kind == update.Value || last.Kind == update.Erased {
-			s.SetFormer(label, last.Digest)
+		last := a.Last // an update has been quicker than the ownership
+		if unread, ok := a.Writes.Unread(a.Home().Log); ok && a.Home().Log < left {
+			last = unread.Content
 		}
+		s.Doubt(label, state.DigestOf(last))
 	}
 }
 
@@ -49,7 +48,7 @@ func rememberContacts(s *state.State) {
 // turnsOnCopy reports whether only the copy can tell a lost value from one that the owner has since replaced.
 func turnsOnCopy(s *state.State, current Sighting) bool {
 	former, doubted := s.Recovery.Former[string(current.Label)]
-	return doubted && current.content().Digest != former && current.Place().After(update.Place{Versions: 1}) && !awaitsCopy(s, current.Label)
+	return doubted && current.content().Digest != former && current.Place().After(update.Place{Versions: 1})
 }
 
 // CompareCopies ends the doubt about each label whose copy is the value that the device last verified.
@@ -94,6 +93,15 @@ func awaitsCopy(s *state.State, label []byte) bool {
 	return a != nil && !a.Reserved() && a.Home().Copy != state.CopyNone
 }
 
+// JudgeOwned takes what monitoring has shown of the owned labels, since the lookup token may not cover them.
+func JudgeOwned(s *state.State, owned []Sighting) {
+	for _, current := range owned {
+		if !turnsOnCopy(s, current) {
+			judgeValue(s, current)
+		}
+	}
+}
+
 // JudgeLosses sets Reverted in each query that shows its label to have gone back. If CompareCopies has
 // failed, so do the queries that needed it.
 func JudgeLosses(s *state.State, queries []*Query, failure error) {
@@ -114,7 +122,9 @@ func judgeValue(s *state.State, current Sighting) (reverted bool) {
 	label, awaitsCopy := string(current.Label), awaitsCopy(s, current.Label)
 	former, doubted := s.Recovery.Former[label]
 	switch shown := current.content(); {
-	case !doubted, awaitsCopy && (current.Version > 0 || current.Log.Index != s.Accounts[label].Home().Log): // the owner will hear of every version
+	case !doubted:
+	case awaitsCopy && (current.Version > 0 || current.Log.Index != s.Accounts[label].Home().Log):
+		return shown.Digest != former // Monitor will tell the owner of every version
 	case shown.Kind != update.Absent && shown.Digest == former:
 		s.DropFormer(label)
 	default:

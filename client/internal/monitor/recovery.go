@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"keyferry.example/keyferry/client/internal/state"
+	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/archive"
 	"keyferry.example/keyferry/kt/chain"
 )
@@ -60,16 +61,21 @@ func announce(s *state.State, notice *chain.Notice, left []*state.Log) {
 	}
 }
 
-// JudgeHeads takes a verdict on each head that was left: nil if it leads to the end of its log,
-// archive.ErrFork if it does not, and any other error if that could not be shown.
-func JudgeHeads(s *state.State, verdicts []error) {
+// JudgeHeads takes a verdict on each head that was left, by its root: nil if it leads to the end of its log,
+// archive.ErrFork if it does not, and any other error if that could not be shown. A head with none stays as it is.
+func JudgeHeads(s *state.State, verdicts map[kt.Hash]error) {
 	var kept []state.LeftHead
-	for i, left := range s.Recovery.Heads {
+	for _, left := range s.Recovery.Heads {
+		verdict, given := verdicts[left.Head.Root]
+		if !given {
+			kept = append(kept, left)
+			continue
+		}
 		fate, caveat := state.InDoubt, state.CaveatUnproven
-		if errors.Is(verdicts[i], archive.ErrFork) {
+		if errors.Is(verdict, archive.ErrFork) {
 			fate, caveat = state.Lost, state.CaveatLost
 		}
-		if verdicts[i] == nil {
+		if verdict == nil {
 			s.TouchRecovery()
 			continue
 		}

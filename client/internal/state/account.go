@@ -232,8 +232,15 @@ func (s *State) Amend(label []byte, edit func(*Account)) (owned bool) {
 	return true
 }
 
-// Disown forgets an account, with its duties.
+// Disown forgets an account, with its duties. It keeps the last value as a contact's, since a recovery could take that back.
 func (s *State) Disown(label []byte) {
+	if a := s.Accounts[string(label)]; a != nil && a.Settled && !a.Reserved() && s.Trust.Recoverable {
+		l := s.Logs[min(a.Writes.Latest.Log, len(s.Logs)-1)]
+		if known := l.Contacts[string(label)]; !s.VerifiedAfter(l, string(label)) {
+			known.Value = s.LastVerified(a, len(s.Logs))
+			s.SetContact(l, string(label), known)
+		}
+	}
 	delete(s.Accounts, string(label))
 	s.touch(kindAccount, 0, string(label))
 }

@@ -3,6 +3,7 @@ package state
 import (
 	"slices"
 
+	"keyferry.example/keyferry/client/internal/update"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
 )
@@ -101,4 +102,34 @@ func (s *State) VerifiedAfter(l *Log, label string) bool {
 	return slices.ContainsFunc(s.Logs[slices.Index(s.Logs, l)+1:], func(later *Log) bool {
 		return later.Contacts[label].verified() != kt.Hash{}
 	})
+}
+
+// DigestOf returns what a contact keeps of a content, which is zero unless it is a value or an erasure.
+func DigestOf(c update.Content) kt.Hash {
+	if c.Kind != update.Value && c.Kind != update.Erased {
+		return kt.Hash{}
+	}
+	return c.Digest
+}
+
+// LastVerified returns the digest of the last value that the device verified of an owned label in its first logs,
+// as its owner or by a lookup. If it cannot tell which of two came last, the digest matches neither.
+func (s *State) LastVerified(a *Account, logs int) kt.Hash {
+	latest := a.Writes.Latest
+	owned := DigestOf(latest.Content)
+	for i, l := range slices.Backward(s.Logs[:min(logs+1, len(s.Logs))]) {
+		known := l.Contacts[string(a.Label)]
+		looked, unread := known.verified(), latest.Versions == 0 && a.Writes.Unseen.Set
+		switch {
+		case looked == kt.Hash{}, i == logs && known.Versions > 0:
+			continue
+		case latest.After(update.Place{Log: i, Versions: known.Versions}) && !unread, looked == owned:
+			return owned
+		case owned == kt.Hash{}, known.Versions > 0 && !known.Moved() && !unread:
+			return looked
+		default:
+			return unkept
+		}
+	}
+	return owned
 }

@@ -66,6 +66,15 @@ func (s *State) SetFormer(label string, value kt.Hash) {
 	s.touch(kindFormer, 0, label)
 }
 
+// Doubt is SetFormer for a digest that may be zero, and a label whose comparison an earlier notice may have left undone.
+func (s *State) Doubt(label string, value kt.Hash) {
+	if earlier, doubted := s.Recovery.Former[label]; value != (kt.Hash{}) && doubted && earlier != value {
+		s.SetFormer(label, unkept)
+	} else if value != (kt.Hash{}) {
+		s.SetFormer(label, value)
+	}
+}
+
 // DropFormer ends that duty.
 func (s *State) DropFormer(label string) {
 	delete(s.Recovery.Former, label)
@@ -75,9 +84,12 @@ func (s *State) DropFormer(label string) {
 // TellOwner turns what an owner first finds in place of its last value into a loss, if there may have been one.
 // The operator has admitted to that, so it is no alarm.
 func (s *State) TellOwner(a *Account, n Notice) {
-	_, doubted := s.Recovery.Former[string(n.Label)]
+	former, doubted := s.Recovery.Former[string(n.Label)]
 	if doubted && n.Version == 0 && (n.Lie == "" || n.Lie == LieCopy) && s.unreadBefore(a, n.Log.Index) {
-		n.Lie, n.Caveat = "", CaveatReverted
+		// A lookup may have shown the device that value already. It is then another device's change, and no loss.
+		if n.Lie != "" || n.Erased || former != sha256.Sum256(chain.Value{Kind: chain.KindUser, Bytes: n.Value}.Encode()) {
+			n.Lie, n.Caveat = "", CaveatReverted
+		}
 		s.DropFormer(string(n.Label))
 	}
 	s.Notify(n)

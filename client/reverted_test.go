@@ -1,0 +1,212 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/client"
+	"keyferry.example/keyferry/kt/archive"
+)
+
+// recoverTo sends a phone to a recovery of the directory as it once was.
+func (p *phone) recoverTo(kept *directory) {
+	kept.postNotice(*kept.abandon(), offlineKey)
+	p.d = kept
+	p.restart()
+}
+
+func TestAnOwnerIsWarnedOfALossThatOnlyItsLookupSaw(t *testing.T) {
+	for _, moved := range []bool{false, true} {
+		t.Run(map[bool]string{false: "in one log", true: "behind a tombstone"}[moved], func(t *testing.T) {
+			run(t, func(t *testing.T, d *directory) {
+				p := d.phone(withRecoveryKey)
+				p.update("alice", "with a stolen key")
+				kept := d.fork()
+				d.set("alice", "without it")
+				p.expect("alice", "without it", 0)
+				if moved {
+					d.migrate()
+					d.logs[1].down = true
+					expectRefusal(t, second(p.Lookup(ctx, []byte("alice"))))
+				}
+				p.recoverTo(kept)
+				p.expectReverted("with a stolen key", 0, true)
+			})
+		})
+	}
+}
+
+func TestAnOwnerIsNotWarnedOfAValueThatWasKept(t *testing.T) {
+	for name, last := range map[string]func(p *phone){
+		"that it looked up": func(p *phone) { p.d.set("alice", "2"); p.expect("alice", "2", 0) },
+		"that it saved":     func(p *phone) { p.expect("alice", "1", 0); p.update("alice", "2") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			run(t, func(t *testing.T, d *directory) {
+				p := d.phone(withRecoveryKey)
+				p.update("alice", "1")
+				last(p)
+				kept := d.fork()
+				d.set("bob", "lost")
+				p.expect("carol", "", 0)
+				p.recoverTo(kept)
+				report, err := p.Monitor(ctx)
+				if check(t, err); slices.ContainsFunc(report.Changes, func(c client.Change) bool { return c.Caveat == client.CaveatReverted }) {
+					t.Fatalf("it is told %+v", report.Changes)
+				}
+			})
+		})
+	}
+}
+
+func TestADeviceThatHasSignedOutIsWarnedOfALoss(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		p := d.phone(withRecoveryKey)
+		p.update("alice", "with a stolen key")
+		p.expect("alice", "with a stolen key", 0)
+		kept := d.fork()
+		p.update("alice", "without it")
+		check(t, p.Disown(ctx, []byte("alice")))
+		p.recoverTo(kept)
+		p.expectReverted("with a stolen key", 0, true)
+	})
+}
+
+// silencing has the archive's files with a prefix never arrive, for as long as silent is true.
+func silencing(d *directory, prefix string, silent *bool) func(*client.Options) {
+	return func(o *client.Options) {
+		o.Archive = func(ctx context.Context, name string) ([]byte, error) {
+			if *silent && strings.Contains(name, prefix) {
+				ctx, cancel := context.WithTimeout(ctx, 20*time.Second)
+				defer cancel()
+				<-ctx.Done()
+				return nil, ctx.Err()
+			}
+			return d.fetchFile(ctx, name)
+		}
+	}
+}
+
+func (p *phone) answersWithin(limit time.Duration, label string) error {
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	return second(p.Lookup(ctx, []byte(label)))
+}
+
+func TestASilentArchiveHoldsUpNoLookupAfterARecovery(t *testing.T) {
+	for _, limit := range []time.Duration{time.Second, 5 * time.Second} {
+		t.Run(limit.String(), func(t *testing.T) {
+			run(t, func(t *testing.T, d *directory) {
+				silent := true
+				p := d.phone(withRecoveryKey, silencing(d, "/tile/", &silent))
+				p.expect("alice", "", 0)
+				d.logs[0].Advance(3, time.Second)
+				p.recoverTo(d)
+				if err := p.answersWithin(limit, "alice"); err != nil && limit > time.Second {
+					t.Fatal(err)
+				}
+				p.restart()
+				check(t, p.answersWithin(time.Second, "alice"))
+
+				var monitoring sync.WaitGroup
+				monitoring.Go(func() { p.cautioned(client.CaveatRecovered, client.CaveatUnproven) })
+				time.Sleep(time.Second)
+				check(t, p.answersWithin(time.Second, "alice"))
+				monitoring.Wait()
+				p.cautioned()
+				doubting := len(p.Export())
+				silent = false
+				if p.cautioned(); len(p.Export()) >= doubting {
+					t.Fatal("the head is still in doubt")
+				}
+			})
+		})
+	}
+}
+
+func TestACallThatIsAbortedDoesNotPutOffThePoll(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		silent, thief := true, d.fork()
+		p := thief.phone(withRecoveryKey, silencing(d, archive.NoticeName, &silent))
+		d.postNotice(*d.abandon(), offlineKey)
+		aborted, abort := context.WithCancel(ctx)
+		time.AfterFunc(time.Second, abort)
+		if _, err := p.Lookup(aborted, []byte("alice")); !errors.Is(err, context.Canceled) {
+			t.Fatalf("got %v", err)
+		}
+		silent = false
+		if _, _ = p.Lookup(ctx, []byte("alice")); p.Logs()[0].Log.ID != d.logs[1].Config.Hash() {
+			t.Fatal("the phone still uses the thief's log")
+		}
+	})
+}
+
+func TestALabelThatTheTokenNoLongerListsStopsNoMonitoring(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		d.set("bob", "revoked")
+		p := d.phone(withRecoveryKey)
+		p.update("alice", "1")
+		kept := d.fork()
+		d.set("bob", "current")
+		d.set("alice", "2")
+		p.expect("bob", "current", 0)
+		p.expect("alice", "2", 0)
+		p.recoverTo(kept)
+		p.network = forbidding("alice", "bob")
+		p.cautioned(client.CaveatRecovered, client.CaveatLost, client.CaveatReverted) // of its own label
+		kept.migrate()
+		if p.cautioned(); p.Logs()[0].History != client.HistoryClosed {
+			t.Fatalf("the recovered log is not closed: %+v", p.Logs()[0])
+		}
+		if p.network = nil; !p.expect("bob", "revoked", 1).Reverted {
+			t.Fatal("the doubt about bob was dropped")
+		}
+	})
+}
+
+// forbidding refuses the lookup token any search for some labels.
+func forbidding(labels ...string) network {
+	forbidden := api.Errorf(api.Forbidden, "that label is not listed")
+	names := func(r api.Request) bool {
+		return r.Op == api.OpSearch && slices.ContainsFunc(labels, func(label string) bool { return strings.Contains(string(r.Body), label) })
+	}
+	return func(_ string, request *api.Request, deliver func() (*api.Reply, error)) (*api.Reply, error) {
+		reply, err := deliver()
+		if request.Token != "reader" || err != nil {
+			return reply, err
+		} else if names(*request) {
+			return nil, forbidden
+		} else if request.Op != api.OpBatch {
+			return reply, nil
+		}
+		items, _ := api.ParseBatch(request.Body)
+		results, _ := api.ParseBatchResults(reply.Body)
+		for i, item := range items {
+			if names(item) {
+				results[i] = api.BatchResult{Err: forbidden}
+			}
+		}
+		reply.Body = api.AppendBatchResults(nil, results)
+		return reply, nil
+	}
+}
+
+func TestAMonitorThatCannotSaveStillReportsAfterARecovery(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		p := d.phone(withRecoveryKey)
+		p.update("alice", "real")
+		d.set("alice", "forged")
+		check(t, second(p.Monitor(ctx)))
+		p.recoverTo(d)
+		p.disk.saves, p.disk.failAt = 0, 1
+		if report, err := p.Monitor(ctx); !errors.Is(err, client.ErrNotSaved) || !slices.Contains(valuesOf(report), "forged") {
+			t.Fatalf("got %+v, %v", report, err)
+		}
+	})
+}
