@@ -42,7 +42,8 @@ func keysIn(value []byte) (keys []deviceKey) {
 func (m *messenger) publish(ctx context.Context) error {
 	current, err := m.directory.Own(ctx, []byte(m.account))
 	for err == nil && !slices.Contains(keysIn(current.Value), m.key) {
-		current, err = m.directory.Replace(ctx, current, slices.Concat(current.Value, m.key[:]))
+		whole := current.Value[:len(current.Value)-len(current.Value)%len(m.key)] // an incomplete key is no device's
+		current, err = m.directory.Replace(ctx, current, slices.Concat(whole, m.key[:]))
 		if conflict, lost := errors.AsType[*client.ConflictError](err); lost {
 			current, err = conflict.Winner, nil
 		}
@@ -64,6 +65,10 @@ func (m *messenger) lookUp(ctx context.Context, contacts []string) error {
 		switch {
 		case r.Err != nil:
 			fmt.Fprintf(m.out, "%q: unknown for now\n", r.Label)
+		case r.Reverted:
+			fmt.Fprintf(m.out, "%q: WARNING: a recovery may have brought back a revoked key, so none is shown\n", r.Label)
+		case r.Unconfirmed:
+			fmt.Fprintf(m.out, "%q: WARNING: %v, from a log that its owner may not be watching\n", r.Label, keysIn(r.Value))
 		case r.Found:
 			fmt.Fprintf(m.out, "%q: %v, as of %s\n", r.Label, keysIn(r.Value), r.Time().UTC().Format(time.RFC3339))
 		default:
@@ -78,9 +83,13 @@ func (m *messenger) lookUp(ctx context.Context, contacts []string) error {
 func (m *messenger) check(ctx context.Context) error {
 	report, err := m.directory.Monitor(ctx)
 	for _, change := range report.Changes {
-		fmt.Fprintln(m.out, "WARNING:", m.describe(change))
+		if _, unseen := fmt.Fprintln(m.out, "WARNING:", m.describe(change)); unseen != nil {
+			return errors.Join(err, unseen) // and the next check repeats it, since it was not acknowledged
+		}
 	}
-	if err == nil && len(report.Changes) == 0 {
+	if err == nil && !slices.ContainsFunc(report.Owned, func(a client.Answer) bool { return string(a.Label) == m.account }) {
+		err = m.beginWatching(ctx)
+	} else if err == nil && len(report.Changes) == 0 {
 		fmt.Fprintln(m.out, "your keys have not changed")
 	}
 	for _, log := range report.Logs {
@@ -89,6 +98,20 @@ func (m *messenger) check(ctx context.Context) error {
 		}
 	}
 	return errors.Join(err, m.directory.Acknowledge(ctx, report), m.attest(ctx))
+}
+
+// beginWatching is for a device that has never published, or has lost its state. Monitor watches only what is owned,
+// and only from then on, so the user has to vouch for the keys that are there now.
+func (m *messenger) beginWatching(ctx context.Context) error {
+	current, err := m.directory.Own(ctx, []byte(m.account))
+	if err != nil {
+		return err
+	}
+	_, err = fmt.Fprintf(m.out, "WARNING: this device was not watching your account, which has %v; make sure that they are all yours\n", keysIn(current.Value))
+	if err != nil {
+		return errors.Join(err, m.directory.Disown(ctx, []byte(m.account))) // so that the next check says it again
+	}
+	return nil
 }
 
 // attest tells the operator that this device has finished with each log that it has closed, so that the log
@@ -107,6 +130,10 @@ func (m *messenger) describe(change client.Change) string {
 		return fmt.Sprintf("the directory misbehaved, so do not trust your contacts' keys: %s", change.Lie)
 	case change.Lie != "":
 		return fmt.Sprintf("the directory tampered with your account: %s", change.Lie)
+	case change.Caveat == client.CaveatReverted && string(change.Label) == m.account:
+		return fmt.Sprintf("a recovery has left your account with %v; publish again, and remove any key that you had revoked", keys)
+	case change.Caveat == client.CaveatReverted:
+		return fmt.Sprintf("a recovery has left %q with %v; do not trust those keys until you have checked them another way", change.Label, keys)
 	case change.Caveat != "":
 		return fmt.Sprintf("this device could not check the directory in full: %s", change.Caveat)
 	case change.Erased:

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
+	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -101,7 +103,8 @@ func TestMessenger(t *testing.T) {
 	d.expect("alice/phone", "check", 0, `^(WARNING: your account's devices are now .*\n){2}$`)
 	d.expect("alice/phone", "check", 0, `^your keys have not changed\n$`)
 
-	d.expect("bob/phone", "check", 0, `^your keys have not changed\n$`) // which is in no cohort
+	d.expect("bob/phone", "check", 0, `^WARNING: this device was not watching your account, which has \[\]`) // and is in no cohort
+	d.expect("bob/phone", "check", 0, `^your keys have not changed\n$`)
 
 	d.operate("update", "--device", "intruder", "alice", strings.Repeat("k", 32))
 	d.expect("alice/phone", "check", 0, `^WARNING: this device was removed from your account, which now has \[(6b){8}\]\n$`)
@@ -127,6 +130,37 @@ func TestMessenger(t *testing.T) {
 	d.operate("down")
 	d.expect("bob/phone", "contacts alice", 3, `unknown for now`)
 	d.expect("bob/phone", "dance", 2, `^$`)
+}
+
+func TestMessengerAfterMishaps(t *testing.T) {
+	d := deploy(t)
+	d.operate("update", "--device", "importer", "alice", "too short for a key")
+	d.expect("alice/phone", "publish", 0, `one of \[\w+\]`)
+
+	// A device that has lost its state has to begin watching again.
+	if err := os.Remove(filepath.Join(d.dir, "alice/phone/directory.state")); err != nil {
+		t.Fatal(err)
+	}
+	d.expect("alice/phone", "check", 0, `^WARNING: this device was not watching your account, which has \[\w+\]`)
+	var stolen struct {
+		Size int `json:"tree_size"`
+	}
+	if err := json.Unmarshal([]byte(d.operate("update", "--json", "--device", "thief", "alice", strings.Repeat("s", 32))), &stolen); err != nil {
+		t.Fatal(err)
+	}
+	_, closed := io.Pipe()
+	closed.Close()
+	args := []string{"-directory", filepath.Join(d.dir, "public.json"), "-home", filepath.Join(d.dir, "alice/phone"), "-account", "alice", "check"}
+	if err := run(t.Context(), args, d.operate("token", "alice"), closed); !errors.Is(err, io.ErrClosedPipe) {
+		t.Errorf("a warning that could not be printed gave %v", err)
+	}
+	d.expect("alice/phone", "check", 0, `^WARNING: this device was removed`)
+
+	d.operate("update", "--device", "thief", "alice", strings.Repeat("g", 32))
+	d.expect("bob/phone", "contacts alice", 0, `\[(67){8}\]`)
+	d.operate("recover", "--stolen", fmt.Sprint("--head=old=", stolen.Size))
+	d.expect("bob/phone", "contacts alice", 0, `^"alice": WARNING: a recovery .* none is shown\n$`)
+	d.expect("bob/phone", "check", 0, `WARNING: a recovery has left "alice" with \[(73){8}\]`)
 }
 
 func TestPublicFileThatIsNotOne(t *testing.T) {
