@@ -140,6 +140,8 @@ func (r *Recovery) weighAttempts(ctx context.Context, p *plan) error {
 			now, _ := p.notice.End(tried.Log)
 			log := r.Layout().LogWithID(tried.Log)
 			if now == tried || log == nil || p.source(log.Name) == nil {
+				// The fill's copies stand in for a log that has since been lost, unless they may be a thief's.
+				overruled = overruled || r.Stolen && now.Size == 0 && tried.Size > 0
 				continue
 			}
 			_, decided := p.past.end(tried.Log)

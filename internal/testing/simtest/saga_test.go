@@ -1,0 +1,392 @@
+package simtest
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/client"
+	"keyferry.example/keyferry/internal/admin/recovery"
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/retire"
+	"keyferry.example/keyferry/internal/transport/protocol"
+	"keyferry.example/keyferry/kt"
+	"keyferry.example/keyferry/kt/archive"
+	"keyferry.example/keyferry/kt/chain"
+)
+
+// TestRecoverySeeds draws a sequence of moves, seals, erasures, backups, restores, recoveries and retirements.
+// After each step, no replica serves an erased value, each label has its value as of the chosen heads, and
+// each phone that wakes is told of every value that it verified and that has been lost.
+func TestRecoverySeeds(t *testing.T) {
+	first, last := seedRange(t)
+	for seed := first; seed <= last; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { runSaga(t, seed) })
+	}
+}
+
+const sagaSteps = 30
+
+// version is one value of a label. The model knows nothing else of the logs' contents.
+type version struct {
+	label, text string
+	parent      *version
+	erased      bool
+}
+
+func (v *version) String() string {
+	switch {
+	case v == nil:
+		return "absent"
+	case v.erased:
+		return "erased"
+	}
+	return v.text
+}
+
+func (v *version) follows(earlier *version) bool {
+	return v != nil && (v == earlier || v.parent.follows(earlier))
+}
+
+// moment is a log's disks, with what the model says that they hold.
+type moment struct {
+	backup
+	held     map[string]*version
+	tookOver bool
+}
+
+// logModel is a log as the model has it.
+type logModel struct {
+	moment  // its disks are those of when it stopped or was sealed
+	backups []moment
+	sealed  bool
+	ended   *moment // by a notice; a log that is lost ends at one with no disks
+}
+
+// user is a phone, with the last version that it verified of each label.
+type user struct {
+	*client.Client
+	verified map[string]*version
+	owned    string
+}
+
+type saga struct {
+	*rescue
+	labels   []string
+	logs     map[string]*logModel
+	charge   int // the log that holds every label but those that have moved to the next
+	current  map[string]*version
+	versions []*version
+	users    []*user
+}
+
+func runSaga(t *testing.T, seed uint64) {
+	s := &saga{rescue: startRescue(t, seed), labels: []string{"ann", "bob", "cy", "di"}, logs: map[string]*logModel{}, current: map[string]*version{}}
+	for _, name := range logNames {
+		s.logs[name] = &logModel{moment: moment{held: map[string]*version{}, tookOver: name == "old"}}
+	}
+	for _, label := range s.labels[:3] {
+		s.users = append(s.users, &user{Client: s.device(), verified: map[string]*version{}, owned: label})
+	}
+	steps := []struct {
+		name string
+		take func()
+	}{
+		{"update", s.update}, {"update", s.update}, {"update", s.update}, {"update", s.update}, {"wake", s.wake}, {"wake", s.wake}, {"wake", s.wake},
+		{"erase", s.eraseOne}, {"back up", s.backUpAll}, {"back up", s.backUpAll}, {"move half", s.moveHalf}, {"seal", s.seal},
+		{"restore", s.restoreSealed}, {"recover", s.recoverSomehow}, {"recover", s.recoverSomehow}, {"retire", s.retireOldest},
+	}
+	for range sagaSteps {
+		if s.charge+4 > len(logNames) || t.Failed() {
+			break
+		}
+		step := pick(s.cluster, steps)
+		t.Logf("at %v: %s", s.Elapsed().Round(time.Second), step.name)
+		step.take()
+		s.checkAll()
+	}
+	for _, u := range s.users {
+		s.checkTold(u)
+	}
+}
+
+// next returns the log after the one in charge, which it may have to add.
+func (s *saga) next() string {
+	if s.charge+1 == len(s.Layout.Logs) {
+		s.addLog()
+	}
+	return logNames[s.charge+1]
+}
+
+func (s *saga) update() {
+	label := pick(s.cluster, s.labels)
+	u := &user{Client: s.device(), verified: map[string]*version{}}
+	if i := slices.IndexFunc(s.users, func(u *user) bool { return u.owned == label }); i >= 0 && s.Chance(0.6) {
+		u = s.users[i]
+		s.checkTold(u)
+	}
+	v := &version{label: label, text: fmt.Sprintf("<%s #%d>", label, len(s.versions)), parent: s.current[label]}
+	current, err := u.Own(ctx, []byte(label))
+	s.need(err)
+	saved, err := u.Replace(ctx, current, []byte(v.text))
+	s.need(err)
+	s.logs[s.Layout.LogWithID(saved.Log.ID).Name].held[label] = v
+	s.current[label], s.versions, u.verified[label] = v, append(s.versions, v), v
+}
+
+// wake has a phone monitor, look some labels up, or sign out.
+func (s *saga) wake() {
+	u := pick(s.cluster, s.users)
+	if s.Chance(0.5) || slices.ContainsFunc(s.labels, func(label string) bool { return s.lostTo(u, label) }) {
+		s.checkTold(u)
+	}
+	for _, label := range s.labels {
+		if s.Chance(0.6) {
+			answer, err := u.Lookup(ctx, []byte(label))
+			if s.need(err); shown(answer) != s.current[label].String() {
+				s.t.Fatalf("a phone sees %s as %q, want %q", label, shown(answer), s.current[label])
+			}
+			u.verified[label] = s.current[label]
+		}
+	}
+	if s.Chance(0.1) {
+		s.need(u.Disown(ctx, []byte(u.owned)))
+	}
+}
+
+func (s *saga) lostTo(u *user, label string) bool {
+	had, now := u.verified[label], s.current[label]
+	return had != nil && !had.erased && !now.follows(had) && (now == nil || !now.erased)
+}
+
+func (s *saga) checkTold(u *user) {
+	s.t.Helper()
+	told := s.told(u.Client)
+	if i := slices.IndexFunc(told, func(c client.Change) bool { return c.Lie != "" }); i >= 0 {
+		s.t.Fatalf("a phone accuses the directory: %+v", told[i])
+	}
+	for _, label := range s.labels {
+		if !s.lostTo(u, label) {
+			continue
+		}
+		if !slices.ContainsFunc(told, func(c client.Change) bool { return string(c.Label) == label }) {
+			s.t.Fatalf("%s has gone from %v to %v, and the owner of %s is told only %+v", label, u.verified[label], s.current[label], u.owned, told)
+		}
+		delete(u.verified, label)
+	}
+}
+
+func (s *saga) eraseOne() {
+	label := pick(s.cluster, s.labels)
+	s.erase(label)
+	for _, v := range s.versions {
+		v.erased = v.erased || v.label == label
+	}
+}
+
+func (s *saga) now(log string) moment {
+	return moment{s.backUp(log), maps.Clone(s.logs[log].held), s.logs[log].tookOver}
+}
+
+func (s *saga) backUpAll() {
+	for _, log := range s.Layout.Logs[s.charge:] {
+		s.logs[log.Name].backups = append(s.logs[log.Name].backups, s.now(log.Name))
+	}
+}
+
+func (s *saga) moveHalf() {
+	s.next()
+	s.moveShare(logNames[s.charge], 50)
+	s.noteMoved()
+}
+
+func (s *saga) noteMoved() {
+	next := s.Layout.Log(s.next())
+	for _, label := range slices.Sorted(maps.Keys(s.current)) {
+		answer, err := s.device().Lookup(ctx, []byte(label))
+		if s.need(err); answer.Log.ID == next.ID() {
+			s.logs[next.Name].held[label] = s.current[label]
+		}
+	}
+}
+
+func (s *saga) seal() {
+	name, next := logNames[s.charge], s.next()
+	s.migrate(name, move.Pace{Percent: 100})
+	s.noteMoved()
+	s.logs[name].moment, s.logs[name].sealed, s.logs[next].tookOver = s.now(name), true, true
+	s.charge++
+}
+
+// standing returns the sealed logs that still have replicas.
+func (s *saga) standing() []*layout.Log {
+	return slices.DeleteFunc(slices.Clone(s.Layout.Logs[:s.charge]), func(l *layout.Log) bool { return len(l.Cells) == 0 })
+}
+
+func (s *saga) restoreSealed() {
+	if sealed := s.standing(); len(sealed) > 0 {
+		s.rewind(s.logs[pick(s.cluster, sealed).Name].backup)
+	}
+}
+
+func (s *saga) retireOldest() {
+	if sealed := s.standing(); len(sealed) > 0 {
+		s.retire(sealed[0].Name)
+	}
+}
+
+// recoverSomehow loses the log in charge, and sometimes the next one too.
+func (s *saga) recoverSomehow() {
+	dead := []string{logNames[s.charge]}
+	target := s.next()
+	if s.Chance(0.3) {
+		dead, target = append(dead, target), s.addLog()
+	}
+	for _, name := range dead {
+		s.logs[name].moment = s.now(name)
+	}
+	s.stop(dead...)
+	if backups := s.logs[dead[0]].backups; len(backups) > 0 && s.Chance(0.3) { // a restore forks it, and an erasure follows
+		s.eraseOnAFork(pick(s.cluster, backups), dead)
+	}
+	var tried map[string]*moment
+	if s.Chance(0.3) { // a false start, which is never published
+		var job *recovery.Recovery
+		job, tried = s.choose(target)
+		s.fill(job)
+		s.logs[target].moment = s.now(target)
+		s.stop(target)
+		target = s.addLog()
+	}
+	job, ends := s.choose(target)
+	s.t.Logf("  to %s, with %v lost and the heads of %v", target, job.Lost, slices.Sorted(maps.Keys(job.Heads)))
+	s.recover(job)
+	if filled := &s.logs[s.Layout.Log(target).Predecessor].moment; tried != nil && !overrules(ends, tried, job.Stolen) {
+		filled.held = overlay(filled.held, tried)
+	}
+	for name, end := range ends {
+		s.logs[name].ended = end
+	}
+	s.logs[target].held, s.logs[target].tookOver = overlay(s.logs[target].held, ends), true
+	s.current, s.charge = maps.Clone(s.logs[target].held), slices.Index(logNames, target)
+}
+
+// overlay returns what a log holds once it has been filled from some ends.
+func overlay(held map[string]*version, ends map[string]*moment) map[string]*version {
+	held = maps.Clone(held)
+	for _, name := range slices.Backward(logNames) {
+		for label, v := range cmp.Or(ends[name], new(moment)).held {
+			held[label] = cmp.Or(held[label], v)
+		}
+	}
+	return held
+}
+
+func overrules(ends, tried map[string]*moment, stolen bool) bool {
+	for name, end := range ends {
+		if before := tried[name]; before != nil && before.head != end.head && (end.disks != nil || stolen) {
+			return true
+		}
+	}
+	return false
+}
+
+func (s *saga) eraseOnAFork(root moment, dead []string) {
+	if len(dead) > 1 || len(s.logs[s.next()].held) > 0 || !root.tookOver {
+		return
+	}
+	s.rewind(root.backup)
+	s.eraseOne()
+	s.stop(dead...)
+}
+
+// choose draws the operator's flags, and returns where the model then says that each log that is read ends.
+func (s *saga) choose(target string) (*recovery.Recovery, map[string]*moment) {
+	job, ends := s.job(target), map[string]*moment{}
+	for _, name := range slices.Backward(logNames[:slices.Index(logNames, target)]) {
+		log := s.logs[name]
+		end, copied := &log.moment, log.backup
+		switch {
+		case log.ended != nil:
+			end = log.ended
+		case log.sealed:
+		case s.Chance(0.2):
+			end, job.Lost = new(moment), append(job.Lost, name)
+		case len(log.backups) > 0 && s.Chance(0.6):
+			end = new(pick(s.cluster, log.backups))
+			if job.Stolen = job.Stolen || s.Chance(0.3); s.Chance(0.5) {
+				copied = end.backup
+			}
+			fallthrough
+		default:
+			job.Heads[name] = end.head
+		}
+		if ends[name] = end; end.disks != nil {
+			if log.ended != nil && s.Chance(0.5) {
+				copied = end.backup
+			}
+			job.Copies[name] = []recovery.Copy{s.copyOf(copied)}
+		}
+		if end.tookOver {
+			break
+		}
+	}
+	return job, ends
+}
+
+func (s *saga) checkAll() {
+	s.t.Helper()
+	phone := s.device()
+	for _, label := range s.labels {
+		answer, err := phone.Lookup(ctx, []byte(label))
+		if s.need(err); shown(answer) != s.current[label].String() {
+			s.t.Fatalf("%s is %q, want %q", label, shown(answer), s.current[label])
+		}
+	}
+	for _, v := range s.versions {
+		for _, log := range s.Layout.Logs {
+			if v.erased && len(log.Cells) > 0 && s.serves(log.Name, v) {
+				s.t.Fatalf("log %s serves %s, which was erased", log.Name, v.text)
+			}
+		}
+	}
+}
+
+// serves asks a log for each version that a label could have.
+func (s *saga) serves(log string, v *version) bool {
+	for number := range kt.Version(2*len(s.versions) + 1) {
+		search := kt.SearchRequest{Label: []byte(v.label), Version: kt.Optional[kt.Version]{Value: number, Set: true}}
+		reply, err := s.RoundTrip(ctx, s.replica(log).Name, &api.Request{Op: api.OpSearch, Body: search.Encode()})
+		if err == nil && bytes.Contains(reply.Body, []byte(v.text)) {
+			return true
+		} else if api.Is(err, api.NotFound) {
+			break
+		}
+	}
+	return false
+}
+
+// retire exports a sealed log's archive, and takes out its nodes.
+func (r *rescue) retire(name string) {
+	log, replica := r.Layout.Log(name), r.replica(name).Name
+	prove := func(topic chain.Topic) []byte {
+		reply, err := r.RoundTrip(ctx, replica, &api.Request{Op: api.OpSearch, Body: topic.Request(log.ID()).Encode()})
+		r.need(err)
+		return reply.Body
+	}
+	w, err := archive.NewWriter(log.Config(), archive.Index{Sealed: prove(chain.TopicSealed), Successor: prove(chain.TopicSuccessor)})
+	r.need(err)
+	leaves, err := protocol.Leaves.Call(ctx, r.Operator.Net, replica, &protocol.Span{End: w.Size()}, time.Second)
+	r.need(err)
+	files := w.Add(*leaves)
+	rest, index, err := w.Finish()
+	r.need(errors.Join(err, retire.Operator{Host: r.Operator.Host}.Publish(r.archive, slices.Concat(files, rest, []archive.File{index})...)))
+	r.dismiss(name)
+}
