@@ -66,6 +66,7 @@ func newService(folder *deploy.Folder, env *role.Env) (*service, error) {
 
 func sequencerService(folder *deploy.Folder, env *role.Env) (*service, error) {
 	signer := kt.NewSigningKey(env.Log().Config().Suite, folder.Keys().Signing)
+	folder.ServeTrust(env.Mux)
 	return &service{
 		run: func(ctx context.Context) error { return sequencer.Run(ctx, env, signer) },
 		handOver: func(ctx context.Context) error {
@@ -120,7 +121,7 @@ func replicaService(folder *deploy.Folder, env *role.Env) (*service, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &service{run: r.Run, ready: r.Ready, ops: api.Ops, backend: backendOf(r.Router()), loading: r.Router().Follower.Loading}, nil
+	return &service{run: folder.UnlessOutdated(r.Run), ready: r.Ready, ops: api.Ops, backend: backendOf(r.Router()), loading: r.Router().Follower.Loading}, nil
 }
 
 func lookupService(folder *deploy.Folder, env *role.Env) (*service, error) {
@@ -133,7 +134,7 @@ func lookupService(folder *deploy.Folder, env *role.Env) (*service, error) {
 		return nil, err
 	}
 	return &service{
-		run: s.Run, ready: s.Ready, adopt: func() { s.RaiseBudget(budget()) },
+		run: folder.UnlessOutdated(s.Run), ready: s.Ready, adopt: func() { s.RaiseBudget(budget()) },
 		ops: api.Ops, backend: backendOf(s.Router()), loading: s.Router().Follower.Loading,
 	}, nil
 }

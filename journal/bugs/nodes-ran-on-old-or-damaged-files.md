@@ -42,7 +42,9 @@ now looks at the node's certificate. If that verifies only through an endorsemen
 With no node in reach, `init` from an old backup still makes new keys for a running log, because silence must not keep anyone from adding a log. Every node that knows the log now refuses
 those files, at a start as well, and no move can be started from that folder.
 
-A node that loses its data folder and gets an old `config/` at once has nothing to compare with. So has one whose whole disk goes back. `status` names it as behind.
+A node whose whole disk goes back has nothing to compare with, and runs on the old revision until it is given the new. `status` names it as behind. Its peers refuse it if its authority has been dropped. A dropped token key would have
+worked again, so a replica or lookup server asks its log's sequencers at each start which keys they trust, and exits if most have dropped one of its own (`TestAServerWhoseWholeDiskWentBackTrustsNoDroppedKey`). It takes no files from them,
+so a stolen sequencer gains nothing. If they are silent it starts after half a second and goes on asking five times a second, which is sooner than they can elect a leader and save anything. A server that can never reach a sequencer is not covered.
 
 ## Tests and cost
 
