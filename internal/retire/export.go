@@ -3,11 +3,13 @@ package retire
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path"
 	"path/filepath"
+	"strings"
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/transport/protocol"
@@ -133,6 +135,35 @@ func (f folder) put(name string, content []byte) error {
 		_, err := file.Write(content)
 		return err
 	})
+}
+
+const stagePrefix = ".incoming-"
+
+// stage returns a new subfolder for files that are yet to be checked, and removes those of runs that were cut short.
+func (f folder) stage() (folder, error) {
+	if err := os.MkdirAll(string(f), 0o755); err != nil {
+		return "", err
+	}
+	entries, err := os.ReadDir(string(f))
+	for _, entry := range entries {
+		if strings.HasPrefix(entry.Name(), stagePrefix) {
+			err = errors.Join(err, os.RemoveAll(f.path(entry.Name())))
+		}
+	}
+	if err != nil {
+		return "", err
+	}
+	staged, err := os.MkdirTemp(string(f), stagePrefix)
+	return folder(staged), err
+}
+
+// takeFrom moves in the files of a folder that stage made.
+func (f folder) takeFrom(staged folder) error {
+	entries, err := os.ReadDir(string(staged))
+	for _, entry := range entries {
+		err = errors.Join(err, os.Rename(staged.path(entry.Name()), f.path(entry.Name())))
+	}
+	return err
 }
 
 // sync makes the names in a subfolder durable, and those that lead to it.

@@ -28,14 +28,23 @@ func (o Operator) Record(ctx context.Context, log, dir string) (*receipt.Receipt
 	if err != nil {
 		return nil, err
 	}
-	if err := d.writeEvidence(ctx, r, folder(dir)); err != nil {
+	// The folder may hold the only good copy of the evidence, and the registrar is not trusted.
+	incoming, err := folder(dir).stage()
+	if err != nil {
+		return nil, err
+	}
+	defer os.RemoveAll(string(incoming))
+	if err := d.writeEvidence(ctx, r, incoming); err != nil {
 		return nil, err
 	}
 	// A record cannot be taken back, so it waits for the same check that outsiders will make.
-	if err := r.VerifyEvidence(os.DirFS(dir), func(done, total uint64) { o.report("checking statements", done, total) }); err != nil {
+	if err := r.VerifyEvidence(os.DirFS(string(incoming)), func(done, total uint64) { o.report("checking statements", done, total) }); err != nil {
 		return nil, fmt.Errorf("the registrar's evidence: %w", err)
 	}
 	if err := d.recordReceipt(ctx, r); err != nil {
+		return nil, err
+	}
+	if err := folder(dir).takeFrom(incoming); err != nil {
 		return nil, err
 	}
 	// This has the registrar read the receipt now. If it fails, a start or the first inquiry does.

@@ -1,7 +1,9 @@
 package retire_test
 
 import (
+	"context"
 	"errors"
+	"os"
 	"strings"
 	"testing"
 	"time"
@@ -9,6 +11,8 @@ import (
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/retire"
 	"keyferry.example/keyferry/internal/testing/knownbug"
+	"keyferry.example/keyferry/internal/transport/protocol"
+	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt/receipt"
 )
 
@@ -72,6 +76,32 @@ func TestWhatHasGoneWithALogIsALastingAnswerAboutThatLog(t *testing.T) {
 	c.refused(c.send(c.statement("phones", 0)), api.Retired, "published folder")
 	if c.world.Until(time.Minute, c.registrar.Ready); !c.registrar.Ready() {
 		t.Error("one log that is gone kept it from being ready")
+	}
+}
+
+// spoiling changes the last byte of all evidence that the registrar sends.
+type spoiling struct{ rpc.Network }
+
+func (s spoiling) Call(ctx context.Context, node, method string, request []byte, limit time.Duration) ([]byte, error) {
+	answer, err := s.Network.Call(ctx, node, method, request, limit)
+	if err == nil && method == protocol.Evidence.Name {
+		answer[len(answer)-1]++
+	}
+	return answer, err
+}
+
+func TestWrongEvidenceReplacesNoGoodFolder(t *testing.T) {
+	c, dir := partlyClosed(t, "old", "new"), t.TempDir()
+	_, err := c.Record(c.ctx, "old", dir)
+	c.must(err)
+	good, _ := os.ReadDir(dir)
+	c.Net = spoiling{c.Net}
+	if _, err := c.Record(c.ctx, "old", dir); !errors.Is(err, receipt.ErrInvalid) {
+		t.Fatalf("recording again gave %v", err)
+	}
+	_, err = receipt.Verify(os.DirFS(dir), c.configs(), nil)
+	if left, _ := os.ReadDir(dir); err != nil || len(left) != len(good) {
+		t.Errorf("the folder has %v, and gives %v", left, err)
 	}
 }
 
