@@ -257,3 +257,17 @@ func TestARetiredLogThatComesBackOnAnotherBranchIsAnAlarm(t *testing.T) {
 		expectEvidence(t, d, 0, second(owner.Monitor(ctx)))
 	})
 }
+
+func TestARetiredLogThatComesBackAndRunsOnLeavesEvidence(t *testing.T) {
+	lie(t, func(t *testing.T, d *directory, owner *phone) {
+		d.migrate()
+		d.retire(0)
+		owner.monitor()
+		d.logs[0].down = false
+		d.logs[0].Advance(3, time.Second)
+		alarm := expectLie(t, second(owner.Monitor(ctx)), client.LieFinalHead)
+		if fork, err := client.CheckEvidence(alarm.Evidence); err != nil || !fork.Sealed {
+			t.Errorf("the evidence gave %+v, %v", fork, err)
+		}
+	})
+}

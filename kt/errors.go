@@ -45,5 +45,11 @@ type ForkError struct {
 func (e *ForkError) Error() string { return fmt.Sprintf("%v, at size %d", ErrFork, e.Size) }
 func (e *ForkError) Unwrap() error { return ErrFork }
 
+// PastFinalError is an ErrFork that gives a signed head which is past the final one, or differs from it at its size.
+type PastFinalError struct{ Final, Head SignedRoot }
+
+func (e *PastFinalError) Error() string { return ErrFork.Error() }
+func (e *PastFinalError) Unwrap() error { return ErrFork }
+
 func badProof(reason string) error   { return fmt.Errorf("%w: %s", ErrProof, reason) }
 func badRequest(reason string) error { return fmt.Errorf("%w: %s", ErrInvalidRequest, reason) }

@@ -140,7 +140,7 @@ func (b *Basis) admit(view *View, v *Verifier) error {
 	now, t := Timestamp(max(b.Now.UnixMilli(), 0)), view.Timestamp()
 	switch {
 	case final && (view.head.Size > b.Final.Size || view.head.Root != b.Final.Root):
-		return ErrFork
+		return &PastFinalError{*b.Final, view.head}
 	case final && v.config.Auditor != nil && view.Audited() < view.Size():
 		return ErrUnaudited // no later head will bring the auditor's word on the last entries
 	case b.Closing && !final:

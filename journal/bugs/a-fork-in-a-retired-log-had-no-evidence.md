@@ -10,10 +10,10 @@ Case forks/08, class 3. Found by the forks tester, a model.
 and thrown away; and the proof of a seal beside a longer head. A device's own proof of a seal rests on its view, so it fetches one that
 stands alone, from the archive or the log. The alarm is stored before that request, and again with the evidence.
 
-One path still has none: a log whose seal the device holds, and that answers an ordinary request at a later head. The verifier refuses that
-answer without returning its head. The alarm is stored all the same.
+The verifier used to refuse an ordinary answer at a head past the final one without returning that head, and now names it in its error.
 
-**Tests.** `TestAForkInARetiredLogHasEvidence` and `TestAHeadPastTheSealOfALiveLogHasEvidence`. `TestNoTwoHeadsOfOneHistoryMakeEvidence`
+**Tests.** `TestAForkInARetiredLogHasEvidence`, `TestAHeadPastTheSealOfALiveLogHasEvidence` and
+`TestARetiredLogThatComesBackAndRunsOnLeavesEvidence`. `TestNoTwoHeadsOfOneHistoryMakeEvidence`
 checks the other direction.
 
 **Cost.** Earlier releases cannot check the new kinds.

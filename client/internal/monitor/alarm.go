@@ -36,6 +36,15 @@ func ranOn(l *state.Log, later kt.SignedRoot) *Alarm {
 	return alarm
 }
 
+// pastFinal returns the alarm for a head that is not the final one, and is no shorter.
+func pastFinal(l *state.Log, final, other kt.SignedRoot) *Alarm {
+	alarm := ranOn(l, other)
+	if evidence := fork.TwoHeads(final, other); evidence != nil {
+		alarm.Later, alarm.Evidence = kt.SignedRoot{}, evidence.Encode(l.Config)
+	}
+	return alarm
+}
+
 // Forked returns the alarm for evidence of a fork, or nil if there is none.
 func Forked(l *state.Log, evidence *fork.Evidence) error {
 	if evidence == nil {

@@ -156,7 +156,10 @@ func (r *Round) Check(results []api.BatchResult, now time.Time) error {
 		r.takeSeal(&results[0].Reply)
 	}
 	for i, q := range r.questions {
-		switch err := r.check(q, &results[i]); {
+		err := r.check(q, &results[i])
+		switch past, ranOn := errors.AsType[*kt.PastFinalError](err); {
+		case ranOn:
+			return pastFinal(r.Log, past.Final, past.Head)
 		case errors.Is(err, kt.ErrFork):
 			return lied(r.Log, state.LieFinalHead, q.subject(), err.Error())
 		case errors.Is(err, kt.ErrProof) && !errors.Is(err, kt.ErrMalformed):

@@ -156,7 +156,7 @@ func (f sealed) admit(s *state.State, l *state.Log) error {
 	case l.Head().Size > end.Size:
 		return ranOn(l, l.Head())
 	case l.Final != nil && state.PointOf(*l.Final) != end:
-		return ranOn(l, *f.final)
+		return pastFinal(l, *l.Final, *f.final)
 	case l.Pin.Size > 0 && l.Pin != end:
 		return offPin(l)
 	case l.Recorded != nil && state.PointOf(*l.Recorded) != end:
