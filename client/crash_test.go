@@ -3,7 +3,9 @@ package client_test
 import (
 	"errors"
 	"maps"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client"
@@ -127,5 +129,42 @@ func TestFailedSaveIsMadeUpForByTheNext(t *testing.T) {
 		if p.restart(); string(p.Export()) != inMemory {
 			t.Error("the disk lacks some of the state")
 		}
+	})
+}
+
+// refusing is a Storage whose saves fail while it is full, each once it is let go.
+type refusing struct {
+	*disk
+	full  atomic.Bool
+	letGo chan struct{}
+}
+
+func (r *refusing) Save(changes []client.Record) error {
+	if r.full.Load() {
+		<-r.letGo
+		return errCrashed
+	}
+	return r.disk.Save(changes)
+}
+
+func TestTwoCallsThatFailToSaveLeaveTheBase(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		storage := &refusing{disk: &disk{records: map[string][]byte{}}, letGo: make(chan struct{})}
+		p := d.phone(func(o *client.Options) { o.Storage = storage })
+		p.update("alice", "first")
+		d.set("alice", "theirs")
+		current := p.monitor("theirs").Owned[0]
+		storage.full.Store(true)
+		failures := make(chan error)
+		for range 2 {
+			go func() { failures <- p.FinishOwn(ctx, current) }()
+			synctest.Wait()
+		}
+		close(storage.letGo)
+		if first, second := <-failures, <-failures; first == nil && second == nil {
+			t.Fatal("neither call failed")
+		}
+		storage.full.Store(false)
+		expectConflict(t, p.try("mine"), "theirs")
 	})
 }

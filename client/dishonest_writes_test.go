@@ -156,10 +156,10 @@ func (w *traceWorld) judgeWrite(write *traceWrite, over string, first bool) {
 		w.breaks("%s saved a value after saying that it had not", p.name)
 	case write.first.saved:
 		w.breaks("%s saved one update twice", p.name)
-	case own, p.unheard[over]:
-	case first && over == p.landed && p.landedIn < w.era(): // whoever wrote that, it looks like the recovery's copy of its own
 	case write.previous != nil && over != valueIn(*write.previous):
 		w.breaks("%s replaced another value than it had read", p.name)
+	case own, p.unheard[over]:
+	case first && over == p.landed && p.landedIn < w.era(): // whoever wrote that, it looks like the recovery's copy of its own
 	case write.previous == nil && !p.told[over]:
 		w.breaks("%s wrote over a version that it was never told of", p.name)
 	}

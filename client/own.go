@@ -48,7 +48,11 @@ func (d *device) tell(ctx context.Context, label []byte, edit func(*update.State
 	})
 	err := d.flush(context.WithoutCancel(ctx))
 	if err != nil {
-		d.amend(label, func(a *state.Account) { a.Writes.Base = before })
+		d.amend(label, func(a *state.Account) {
+			if a.Writes.Base.After(before) { // or a call beside this one has taken it further back
+				a.Writes.Base = before
+			}
+		})
 	}
 	return err
 }

@@ -314,3 +314,15 @@ func TestRoundTripsOfAnUpdate(t *testing.T) {
 		}
 	})
 }
+
+// Two tasks of one app each add a key to the list that they have read.
+func TestReplaceConflictsWithTheDevicesOwnLaterVersion(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		p := d.phone()
+		read := p.update("alice", "phone")
+		check(t, second(p.Replace(ctx, read, []byte("phone, tablet"))))
+		expectConflict(t, second(p.Replace(ctx, read, []byte("phone, laptop"))), "phone, tablet")
+		d.migrate()
+		expectConflict(t, second(p.Replace(ctx, read, []byte("phone, watch"))), "phone, tablet")
+	})
+}

@@ -24,3 +24,4 @@ asked a party other than the log at each lookup could.
 
 **Nor can the third.** An unconfirmed seal has the same bytes whether an operator was in a hurry, as `seal --now` and release 0.2.0 allow, or
 hid the move. Refusing it would strand every phone of such a log for good. The phone gives a caveat and marks each answer.
+Both have a test in `client/limits_test.go` that is expected to fail.

@@ -9,6 +9,14 @@ second wrote over the revocation.
 
 **Fix.** A call takes its base as it is made, before it waits for anything, and also whether it repeats a call that has been overtaken.
 
-**Test.** `TestOverlappingUpdatesBothConflict`. The walk runs one call of a device at a time, so it could not find this.
+**The same mistake elsewhere.** The tester's leads showed three more, all from calls of one device that overlap or are run again.
 
-**Cost.** None.
+- `Replace` passed over the device's own later version, so of two tasks that each added a key to one answer, one lost its key. Any version but a
+  copy is now a conflict.
+- Two calls whose saves failed each put back the base that they had found, and the second had found the first's. The base now only goes back.
+- The Kotlin and Swift examples added a key again if they were rerun. They now look first. The Swift one has not been compiled.
+
+**Tests.** `TestOverlappingUpdatesBothConflict`, `TestReplaceConflictsWithTheDevicesOwnLaterVersion` and `TestTwoCallsThatFailToSaveLeaveTheBase`. The
+walk runs one call of a device at a time, so it could not find the first. It and the search now hold `Replace` to its answer whoever wrote last.
+
+**Cost.** An app that passes `Replace` an answer from before its own last update gets a conflict.

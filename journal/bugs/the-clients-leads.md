@@ -4,14 +4,16 @@ Each was read from the code or seen once, by a tester, a model. Two others repea
 pin](a-pin-confirmed-a-false-end.md), and [a returning log's fork](a-proven-fork-was-forgotten.md).
 
 **Closing a log with 700 versions of one label was not seen to finish.** It did not repeat. `TestALogWithHundredsOfVersionsOfOneLabelIsClosed`
-passes on 0.4.0's client too.
+passes on 0.4.0's client too, and the apps tester closed 800 versions on a running cluster in under a second.
 
 **A batch's refusals from a holder with no lease are not tried at another.** The code is as the lead says, but it did not repeat in the
 simulation. We cut a replica, and then a lookup server, off from the sequencers until its lease ended, and made ten syncs of 40 labels through
 each other server. All succeeded. Such a holder waits 700 ms for the leader before it refuses, and its caller goes to another holder after
 600 ms. That rests on two constants, so `TestABatchGoesRoundAHolderWithNoLease` stays.
 
-**`Monitor` failed widely while the new log was down and under 1% had moved.** It repeats, and is right. Once a successor is named, every
+**`Monitor` failed widely while the new log was down and under 1% had moved** (case apps/08, class 3). It repeats, and we have left it. Once a successor is named, every
 phone must watch it for the record of the final head, or a log could be sealed behind its back. A `Monitor` that could not do so must not
 say that it has caught up. The old log is still checked, and the report has its changes, which [the command now
-prints](the-monitor-command-hid-what-it-had-found.md).
+prints](the-monitor-command-hid-what-it-had-found.md). To succeed for a while without that log would let it hide a seal by refusing one phone,
+and apps that warn when `Monitor` keeps failing would never know. `TestMonitorSucceedsWhileASuccessorThatHoldsNoneOfItsLabelsIsDown` is
+marked as expected to fail.

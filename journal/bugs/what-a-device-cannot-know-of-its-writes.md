@@ -22,3 +22,5 @@ contacts are given. Nobody is misled about a key, since the value is the one tha
 **An older copy of a state file is accepted.** This cannot be mended either. A device that was switched off when the copy was made has the same
 file, and a counter anywhere else on the device goes back with the same restore. It takes a counter that the platform protects, which an
 app can check in its own `Storage`.
+
+Each of these that stays open has a test in `client/limits_test.go` that is expected to fail.

@@ -177,7 +177,7 @@ func (c *Call) decide(s *State) Step {
 			c.base.Place = later(c.base.Place, s.Landed.Place)
 		}
 	}
-	switch overtaken := s.overwritten(c.base) || c.barred(s); {
+	switch overtaken := s.overwritten(c.base) || c.outdated(s) || c.barred(s); {
 	case c.repeats(s):
 		if sight, seen := c.sight(s.Landed.Place); seen && sight.Content == c.value {
 			return Step{Saved, sight.Place}
@@ -214,6 +214,13 @@ func (c *Call) repeats(s *State) bool {
 		return false
 	}
 	return !c.replaces || !s.overwritten(c.base)
+}
+
+// outdated reports whether anything but a copy follows Replace's base. This device's own version counts too, since
+// the value was not made from it.
+func (c *Call) outdated(s *State) bool {
+	copied := s.Latest.Log > c.base.Log && s.Latest.Versions <= 1 && s.Latest.Same(c.base.Content)
+	return c.replaces && s.Latest.After(c.base.Place) && !copied
 }
 
 // barred reports whether the call repeats one that a later version has overtaken, whatever its base has become

@@ -246,6 +246,8 @@ func (w *world) judge(i int, action Action, at Place) {
 		require(own.After(w.tip(own.Log)) || w.at(own).value != d.value, "a call that saved its value ends in a conflict")
 	}
 	rewritten := w.rewritten(d)
+	copied := latest.Log > base.Log && latest.Versions <= 1 && w.at(latest).value == d.previous.Value.value
+	outdated := d.previous.Set && latest.After(base) && !copied // by whichever device
 	earlier, replays := d.replays(history)
 	if u := d.untold[d.value-'x']; action == Conflict && u.sent && !u.after.Next().After(w.tip(u.after.Log)) && w.at(u.after.Next()).value == d.value {
 		require(d.call.Value.MaybeSaved(&d.state), "a conflict hides that the first call saved the value")
@@ -258,11 +260,12 @@ func (w *world) judge(i int, action Action, at Place) {
 	case readable, d.repeats(history), replays && !w.at(earlier).wiped && w.logs[earlier.Log].status <= sealed:
 		require(false, "a saved value is sent again, or ends in a conflict")
 	case action == Conflict:
-		require(d.conflicts(history) || overtaken || unseen || rewritten, "a conflict, although no other device has written")
+		require(d.conflicts(history) || overtaken || unseen || rewritten || outdated, "a conflict, although no other device has written")
 		require(at == latest && w.at(at).value != tombstone, "the winner is not the latest version")
 	default:
 		require(!d.conflicts(history), "another device's version is written over")
 		require(!rewritten || w.logs[base.Log].status > sealed || w.at(base.Next()).wiped, "a version that can be read is written over")
+		require(!outdated, "Replace writes over a version that its value was not made from")
 		require(!overtaken, "a repeat writes over a later version")
 	}
 }

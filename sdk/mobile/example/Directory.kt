@@ -19,16 +19,17 @@ class Directory(bundle: ByteArray, state: File, tokens: Tokens) : Closeable {
         return if (answer.found) answer.value ?: ByteArray(0) else null
     }
 
-    /** Adds a key to the user's list, keeping whatever their other devices add meanwhile. */
+    /** Adds a key to the user's list, keeping whatever their other devices add meanwhile. It can be run again. */
     fun addKey(user: String, key: ByteArray) {
         var previous = client.own(null, user.toByteArray())
-        while (true) {
+        while (key.toList() !in previous.value?.toList().orEmpty().chunked(key.size)) {
             try {
                 client.replace(null, previous, (previous.value ?: ByteArray(0)) + key)
                 return
             } catch (thrown: Exception) {
                 val failure = Keyferry.explain(thrown)
                 if (failure.kind != Keyferry.KindConflict) throw thrown
+                if (failure.maybeSaved) return // another device may have removed the key since
                 previous = failure.winner
             }
         }

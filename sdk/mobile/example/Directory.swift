@@ -27,16 +27,17 @@ final class Directory {
         return answer.found ? answer.value ?? Data() : nil
     }
 
-    /// Adds a key to the user's list, keeping whatever their other devices add meanwhile.
+    /// Adds a key to the user's list, keeping whatever their other devices add meanwhile. It can be run again.
     func add(key: Data, for user: String) throws {
         var previous = try client.own(nil, label: Data(user.utf8))
-        while true {
+        while previous.value?.range(of: key) == nil {
             do {
                 _ = try client.replace(nil, previous: previous, value: (previous.value ?? Data()) + key)
                 return
             } catch {
                 guard let failure = KeyferryExplain(error), failure.kind == KeyferryKindConflict,
                       let winner = failure.winner else { throw error }
+                if failure.maybeSaved { return } // another device may have removed the key since
                 previous = winner
             }
         }

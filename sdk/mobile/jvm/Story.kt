@@ -23,7 +23,7 @@ private fun beforeMove(phone: Directory, tablet: Directory) {
     expect(phone.keyOf("kotlin"), null)
     phone.addKey("kotlin", "a".toByteArray())
     val first = phone.client.own(null, user)
-    tablet.addKey("kotlin", "b".toByteArray())
+    repeat(2) { tablet.addKey("kotlin", "b".toByteArray()) }
 
     val conflict = failureOf { phone.client.replace(null, first, "lost".toByteArray()) }
     expect(conflict.kind to String(conflict.winner.value), Keyferry.KindConflict to "ab")
