@@ -96,6 +96,7 @@ var ClientBugs = []ClientBug{
 
 	// Recoveries.
 	{Bug{"sleeper-starts-late", []Edit{
+		{"client/internal/monitor/owner.go", "a.Reserved() && lived:", "a.Reserved() && lived && t.Log > 0:"},
 		{"client/internal/state/log.go", "} else if !l.Lived {", "} else {"},
 	}}, unnoticed},
 	{Bug{"sleeper-taken-for-new", []Edit{
@@ -130,10 +131,11 @@ var ClientBugs = []ClientBug{
 		{"client/internal/update/state.go", "&s.Base, ", ""},
 	}}, overwrites},
 	{Bug{"replace-across-recovery", []Edit{
-		{"client/update.go", "base.Log = writes.Recall(id)", "base.Place = writes.Base"},
+		{"client/update.go", "base.Log = writes.Recall(id)", "base.Place = writes.Latest.Place"},
 	}}, Fault{"replaced another value than it had read", true}},
 	{Bug{"earlier-value-counts", []Edit{
 		{"client/internal/update/call.go", "kt.Optional[Sight]{}\n\tif s.Landed.Content == c.value {", "kt.Optional[Sight]{}\n\tif false {"},
+		{"client/internal/update/attempt.go", "if which(a) && s.Landed.Digest == a.Digest {", "if false {"},
 	}}, Fault{"is saved where it is not", true}},
 	{Bug{"claim-counts", []Edit{
 		{"client/internal/monitor/write.go", "q.w.filledAt = sizeOf{r.Log.ID, kt.UnverifiedSize(reply.Body)}", `q.w.Answers[q.known.Next()] = q.w.Answers[q.known]
