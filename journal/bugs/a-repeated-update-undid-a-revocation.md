@@ -37,6 +37,9 @@ repeats, and four more planted bugs. The excuses for a value that is saved twice
 search, whose rule is now that no call and its repeats reach a log twice. About ten older tests updated straight after `Monitor` had
 reported a change, and now expect the one conflict.
 
+5b8ac32 had traced eight of its nine seeds, and did not say which. At its parent, all nine fail on a value that is applied twice. With one line
+changed there, so that `Monitor` leaves the base alone, all nine pass. So the ninth had the same cause.
+
 **Wrong guesses.** Our first fix ended every overtaken repeat in a plain conflict. The recorded scenario then still revived 164 keys in 6,529
 updates, in the run whose app merges on a conflict as the manual says: it had been told that its edit was not saved, and made it again.
 `TestARepeatedReplaceEndsAsTheFirstCallDid` has that. The search's rule that a saved value was current during the call now counts, for
