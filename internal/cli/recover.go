@@ -126,7 +126,7 @@ func (r *recovering) parse() (*recovery.Recovery, error) {
 		if slices.Contains(r.lost, log) {
 			return nil, usagef("log %q is said to be lost, and has a --copy", log)
 		}
-		job.Copies[log], named = append(job.Copies[log], recovery.Copy{Name: folder, Disk: host.Dir(folder)}), append(named, log)
+		job.Copies[log], named = append(job.Copies[log], recovery.Copy{Name: folder, Disk: host.ReadOnlyDir{Dir: host.Dir(folder)}}), append(named, log)
 	}
 	for _, flag := range r.heads {
 		log, text, _ := strings.Cut(flag, "=")
