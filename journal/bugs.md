@@ -123,7 +123,7 @@ serious ones: those took a reading with one question in mind, the simulation, or
 | | The simulation's oracle had seven gaps. One would have passed a log that refused every write. | Reading it against the promises | 176052f, [check](independent-check.md#was-the-simulation-strict-enough) |
 | | The planted missing sync also hid records from followers, so seeds failed for the wrong reason. | Planting each sync alone | d58abb8 |
 | | A sequencer test reported three lost writes, because it looked before the cells had the head. | 3,000 seeds | 1cec755 |
-| | Tests passed without 3 of 9 checks in the verifier, 4 of 12 in the sequencer, 7 of 14 in the store and 2 of 6 in the registrar. Only the registrar's two are still missed. | Removing each in turn | 1a7d836, ed9e777, 1c79456, [registrar](registrar.md) |
+| | Tests passed without 3 of 9 checks in the verifier, 4 of 12 in the sequencer, 7 of 14 in the store and 2 of 6 in the registrar. All are now caught. | Removing each in turn | 1a7d836, ed9e777, 1c79456, [registrar](registrar.md) |
 | | The simulation's last update could read a replica that was still behind, and be told of a conflict. | 2 of 100,012 seeds | b5fe9c1 |
 | | The generator signed tokens under one mutex, and sent a sixth of its updates. | A dump of its goroutines | 849fa0d |
 | | Building a full-size past would have run out of memory in two ways. | A measurement, and working through a run on 600 cores | 9dc1967, 7558baa, [the past](building-the-past.md) |

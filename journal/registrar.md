@@ -113,6 +113,7 @@ would take away, while they still run, the only means by which a late phone can 
   We removed six precautions one at a time, and it caught four: the syncs of the journal on writing and on
   opening, of a roster, and of the folder before the manifest lists a cohort. It missed the folder's sync at
   start-up, since every repeated step syncs the folder again, and the truncation after a failed sync.
-  Both stay, on reasoning alone.
+  Each has since been given a test of its own, which fails without it: `TestTheManifestThatAStartHasReadOutlastsAPowerCut`
+  and `TestAStatementWhoseSyncFailedIsNotLeftInTheFile`.
 - A short JavaScript program, following `docs/extensions.md`, reproduced both commitments of the
   3-million receipt, a statement's signature, and the final root from the tiles. It did not cover kept proofs.

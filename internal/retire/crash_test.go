@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"maps"
 	"strings"
 	"testing"
 	"time"
@@ -122,6 +123,40 @@ func (c *cluster) outlastPowerCut(acknowledged []step) {
 	for i, s := range acknowledged {
 		if !s.held() {
 			c.t.Fatalf("step %d of %d was lost", i+1, len(acknowledged))
+		}
+	}
+}
+
+func TestAStatementWhoseSyncFailedIsNotLeftInTheFile(t *testing.T) {
+	for seed := range uint64(16) { // each with other luck in what the failed sync keeps
+		c := newCluster(t, seed, "old", "new")
+		c.seal("old")
+		c.must(c.enrol("phones", 2))
+		before := c.machine.Disk.Snapshot()
+		c.machine.Disk.FailOnce(sim.Sync, 0)
+		if err := c.send(c.statement("phones", 0)); err == nil || !maps.EqualFunc(c.machine.Disk.Snapshot(), before, bytes.Equal) {
+			t.Errorf("seed %d: the phone got %v, or the file shows a record that the disk may lack", seed, err)
+		}
+	}
+}
+
+// The registrar is cut off from the logs, since catching up with them would sync the folder too.
+func TestTheManifestThatAStartHasReadOutlastsAPowerCut(t *testing.T) {
+	for seed := range uint64(8) {
+		for n, struck := 0, true; struck; n++ {
+			struck = false
+			c := newCluster(t, seed, "old", "new")
+			c.must(c.enrol("phones", 1))
+			c.machine.Disk.Before(sim.Sync, n, func() { struck = true; c.machine.Kill() })
+			_ = c.enrol("drawer", 1) // it fails if the fault strikes
+			c.machine.Disk.Mend()
+			c.machine.Kill()
+			c.world.Net.Isolate(c.machine)
+			c.start()
+			read := c.machine.Disk.Snapshot()["manifest"]
+			if c.machine.PowerCut(); !bytes.Equal(c.machine.Disk.Snapshot()["manifest"], read) {
+				t.Fatalf("seed %d: after a kill at sync %d, the manifest went back", seed, n)
+			}
 		}
 	}
 }
