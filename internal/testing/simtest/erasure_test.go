@@ -465,3 +465,21 @@ func TestAReplicaThatWaitsToBeRepairedConfirmsNoErasure(t *testing.T) {
 	c.persist(func() error { return second(c.erase(label)) })
 	c.awaitPurged(time.Minute, label)
 }
+
+// Its first proposal adds a mark of erasure in the very slot that the tombstone then takes.
+func TestAnErasureThatLosesToTheFenceNeedsNoSecondCall(t *testing.T) {
+	c := start(t, 10, usual)
+	label := c.confide(1)[0]
+	c.must(c.operator.Start(ctx, "old", move.Pace{}))
+	c.Sleep(5 * time.Second)
+	if c.progress().Fenced > 0 {
+		t.Fatal("the fence has won already, so this tests nothing")
+	}
+	c.Net.Intercept = func(m sim.Message) bool { return m.Method != protocol.Submit.Name || m.To.Log != "old" }
+	c.Operator.Host.Go(func() {
+		c.Until(time.Minute, func() bool { return c.progress().Fenced == 100 })
+		c.Net.Intercept = nil
+	})
+	puts := protocol.Puts{Intent: protocol.Erase, Items: []protocol.Item{{Label: []byte(label)}}}
+	c.must(second(protocol.Put.Call(ctx, c.Operator.Net, "old-c-1", &puts, time.Minute)))
+}
