@@ -26,3 +26,10 @@ func (o Operator) checkUnfilled(ctx context.Context, to *layout.Log) error {
 	}
 	return err
 }
+
+// seesFilling is for a move that was under way when its log died, and has come back with it. A log that does not answer is held for that.
+func (m *mover) seesFilling(ctx context.Context, to *layout.Log) bool {
+	labels := &protocol.Labels{Each: [][]byte{protocol.TopicFilling.Label(to.ID())}}
+	_, err := toAny(ctx, m.Net, protocol.ReadRecord, inTurn(to.Cells, draw()), labels, pollLimit)
+	return err == nil
+}

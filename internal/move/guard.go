@@ -3,6 +3,7 @@ package move
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"sync/atomic"
 
 	"keyferry.example/keyferry/internal/host"
@@ -48,6 +49,9 @@ func (m *mover) safeRank(ctx context.Context, logs pair, state *protocol.Move) e
 	first := m.guard.health.size == 0
 	if outage := m.guard.health.outage(survey, logs.to, m.Host.Uptime()); outage != "" {
 		room, obstacle = 0, outage
+	}
+	if room > 0 && m.seesFilling(ctx, logs.to) {
+		room, obstacle = 0, fmt.Sprintf("a recovery has filled log %q: stop both logs, and recover to a log after it", logs.to.Name)
 	}
 	strain := cmp.Or(survey.strain(logs.from), survey.strain(logs.to))
 	if strain != "" && m.guard.strained && room > crawlRoom { // among dozens of servers, some stall once for other reasons

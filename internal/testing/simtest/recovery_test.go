@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"keyferry.example/keyferry/client"
 	"keyferry.example/keyferry/internal/admin/deploy"
@@ -93,7 +94,7 @@ func TestAFillFromARejectedHeadCountsForNothing(t *testing.T) {
 	r.refuses(stolen(r.job("new", old), trusted), "recover to a log after it")
 
 	filled := r.kill("new")
-	r.progress = sim.NewDisk(0) // so that only the log's own record tells of that fill
+	r.state = sim.NewDisk(0) // so that only the log's own record tells of that fill
 	notice := r.recover(stolen(r.job(r.addLog(), old, filled), trusted))
 	r.expect(unmoved[0], "right")
 	r.expect(moved[0], "moved and updated")
@@ -113,7 +114,7 @@ func TestOnlyTheOperatorOverrulesAnUnpublishedFill(t *testing.T) {
 				losing(job, "new")
 			} else {
 				job.State = sim.NewDisk(0)
-				r.progress = job.State.(*sim.Disk)
+				r.state = job.State.(*sim.Disk)
 			}
 			r.refuses(job, fmt.Sprintf("--head old=%d:%x", trusted.head.Size, trusted.head.Root))
 			if notice := r.recover(trusting(job, trusted)); !notice.Stolen {
@@ -131,7 +132,7 @@ func TestAPublishedHeadBindsTheNextRecovery(t *testing.T) {
 			trusted, old := r.supersede("right", "forged")
 			r.recover(stolen(r.job("new", old), trusted))
 			r.stop("new")
-			if r.progress = sim.NewDisk(0); kept == "in the folder" {
+			if r.state = sim.NewDisk(0); kept == "in the folder" {
 				r.need(os.RemoveAll(r.archive))
 			} else {
 				r.shipped = nil
@@ -247,4 +248,18 @@ func TestTheMovedAccountsOutliveAnOldLogThatIsLost(t *testing.T) {
 	r.recover(losing(r.job("new"), "old"))
 	r.expect(moved[0], moved[0])
 	r.expect(unmoved[0], "absent")
+}
+
+func TestAMoveThatComesBackFreezesNothingForALogThatWasFilled(t *testing.T) {
+	r := startRescue(t, 1)
+	r.accounts(40)
+	r.need(r.operator.Start(ctx, "old", move.Pace{Rate: 1}))
+	r.eventually(time.Minute, "the move is under way", func() bool { return r.progress().Moved > 0 })
+	r.fill(r.job("new", r.kill("old")))
+	r.restart("old")
+	r.Sleep(10 * time.Second)
+	held := r.progress()
+	if r.Sleep(time.Minute); r.progress().Fenced != held.Fenced || held.Done {
+		t.Errorf("the move has gone from %+v to %+v", held, r.progress())
+	}
 }

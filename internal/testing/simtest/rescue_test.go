@@ -28,10 +28,10 @@ import (
 // Each log has one sequencer, one replica and one mover.
 type rescue struct {
 	*cluster
-	folder   *deploy.Folder // has the trail of erasures
-	progress *sim.Disk
-	archive  string
-	shipped  []byte
+	folder  *deploy.Folder // has the trail of erasures
+	state   *sim.Disk
+	archive string
+	shipped []byte
 
 	operatorSkew time.Duration
 }
@@ -43,7 +43,7 @@ var (
 
 func startRescue(t *testing.T, seed uint64) *rescue {
 	folder := newFolder(t)
-	r := &rescue{cluster: start(t, seed, lean), folder: folder, progress: sim.NewDisk(seed), archive: filepath.Join(t.TempDir(), "archive")}
+	r := &rescue{cluster: start(t, seed, lean), folder: folder, state: sim.NewDisk(seed), archive: filepath.Join(t.TempDir(), "archive")}
 	r.addMover(r.Layout.Logs[1])
 	return r
 }
@@ -170,7 +170,7 @@ func (r *rescue) job(to string, copies ...backup) *recovery.Recovery {
 	r.need(err)
 	job := &recovery.Recovery{
 		Operator: r.operator, Target: r.Layout.Log(to), Copies: map[string][]recovery.Copy{}, Heads: map[string]recovery.Head{},
-		Shipped: r.shipped, Trail: trail, State: r.progress, Archive: r.archive, Progress: func(string, uint64, uint64) {},
+		Shipped: r.shipped, Trail: trail, State: r.state, Archive: r.archive, Progress: func(string, uint64, uint64) {},
 		Placement: func(log string) (epoch.PlacementKey, error) { return epoch.PlacementKey(new(r.secrets[log])[:]), nil },
 	}
 	for _, b := range copies {
