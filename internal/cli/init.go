@@ -12,7 +12,8 @@ import (
 )
 
 func (a *app) initCommand() *cobra.Command {
-	return a.describedDirFlag(&cobra.Command{
+	o := deploy.Options{AskNodes: true}
+	cmd := &cobra.Command{
 		Use: "init --dir D CLUSTER.toml", Short: "Make keys, certificates and each node's bundle from a cluster file", Args: cobra.ExactArgs(1),
 		Long: `Make keys, certificates and each node's bundle from a cluster file, and create its logs.
 
@@ -31,9 +32,11 @@ Phones need %[1]s/public.json. Keep %[1]s/secrets offline until the next change.
 			if deploy.Exists(a.dir) {
 				advice = "Copy the whole of each new node's folder under %[1]s/nodes to its machine.\n" + copyAdvice
 			}
-			return a.redeploy(advice, func() error { return deploy.Init(a.dir, spec, deploy.Options{AskNodes: true}) })
+			return a.redeploy(advice, func() error { return deploy.Init(a.dir, spec, o) })
 		},
-	}, "the operator's `folder`, to be made or brought up to date")
+	}
+	cmd.Flags().StringArrayVar(&o.Lost, "lost", nil, "a sealed `log` whose data is lost, so that its cells may go although it cannot retire")
+	return a.describedDirFlag(cmd, "the operator's `folder`, to be made or brought up to date")
 }
 
 const copyAdvice = `Copy only %[1]s/nodes/NAME/config to each running node, which takes it up within a second.

@@ -30,6 +30,7 @@ type series struct {
 	prefix []byte // of the labels
 
 	in    string // the log that the series has reached
+	left  string // the one before that, if it has been in any
 	ended bool   // it has no more records there
 	next  uint32 // the first number there that was neither read nor written
 }
@@ -60,11 +61,14 @@ func (s *series) label(offset int) []byte {
 // without replicas has retired, and so have all that it held records about.
 func (s *series) log() *layout.Log {
 	cluster := s.logs.Layout()
+	if cluster.Log(s.in) == nil && s.left != "" { // it was replaced, which it can be only before the seal gives it any record
+		s.in, s.ended = s.left, true
+	}
 	log := cluster.Log(s.in)
 	for log != nil && (s.ended || len(log.Cells) == 0) {
 		log = cluster.Successor(log.Name)
 		if log != nil {
-			s.in, s.ended, s.next = log.Name, false, 0
+			s.left, s.in, s.ended, s.next = s.in, log.Name, false, 0
 		}
 	}
 	return log

@@ -79,6 +79,15 @@ func TestWhatHasGoneWithALogIsALastingAnswerAboutThatLog(t *testing.T) {
 	}
 }
 
+func TestStatementsGoToTheLogThatReplacedTheSuccessor(t *testing.T) {
+	c := newCluster(t, 1, "old", "wrong")
+	c.must(c.enrol("phones", 1))
+	c.world.Layout.Logs = c.world.Layout.Logs[:1]
+	c.addLog("new", "old")
+	c.seal("old")
+	c.must(errors.Join(c.Freeze(c.ctx, "old"), c.send(c.statement("phones", 0)), c.record()))
+}
+
 // spoiling changes the last byte of all evidence that the registrar sends.
 type spoiling struct{ rpc.Network }
 

@@ -24,6 +24,8 @@ type Options struct {
 	// AskLogs has the logs asked before a revision lets go of one. AskNodes implies it.
 	// A local cluster that is stopped does without, since its data stays where it is.
 	AskLogs bool
+	// Lost names sealed logs of which no copy is left, so that their cells may go although they cannot retire.
+	Lost []string
 	// Seed, if set, determines every key, so that each machine can make its own bundles.
 	Seed []byte
 	// Only, if set, selects the nodes whose bundles are written.

@@ -26,13 +26,14 @@ const releasePatience = 5 * time.Second
 type release struct {
 	move.Operator // with the layout before it
 	after         *layout.Cluster
+	lost          []string
 }
 
 func (d *deployment) refuseEarlyRelease(before *layout.Cluster) error {
 	if before == nil || !d.options.asksLogs() {
 		return nil
 	}
-	r := release{move.Operator{Host: host.OS{}, Layout: func() *layout.Cluster { return before }}, d.manifest.Layout}
+	r := release{move.Operator{Host: host.OS{}, Layout: func() *layout.Cluster { return before }}, d.manifest.Layout, d.options.Lost}
 	losing := slices.DeleteFunc(slices.Clone(before.Logs), func(l *layout.Log) bool {
 		after := r.after.Log(l.Name)
 		return after != nil && (len(l.Sequencers) == 0 || len(after.Sequencers) > 0) && (len(l.Cells) == 0 || len(after.Cells) > 0)
@@ -85,6 +86,8 @@ func (r release) check(ctx context.Context, log *layout.Log) error {
 	switch ending, err := r.Ending(ctx, log, staying); {
 	case ending == move.Abandoned, ending == move.Ended && (len(after.Cells) > 0 || len(log.Cells) == 0):
 		return nil
+	case ending == move.Ended && slices.Contains(r.lost, log.Name):
+		return r.checkLost(ctx, log)
 	case ending == move.Ended:
 		return r.checkRetired(ctx, log)
 	case err != nil:
@@ -107,7 +110,18 @@ func (r release) checkRetired(ctx context.Context, log *layout.Log) (silence err
 	if silence != nil {
 		return silence
 	}
-	return api.Errorf(api.Unfinished, "phones may have yet to close it. Keep its cells until `keyferry retire --log %s` has run", log.Name)
+	return api.Errorf(api.Unfinished, "phones may have yet to close it. Keep its cells until `keyferry retire --log %s` has run. "+
+		"If its data is lost and no backup has it, run `keyferry init --lost %[1]s`", log.Name)
+}
+
+// checkLost takes the operator's word, unless the log's replicas show that it could still retire.
+func (r release) checkLost(ctx context.Context, log *layout.Log) error {
+	whole := *log
+	whole.Lookups, whole.Cells = nil, []*layout.Cell{{Replicas: log.Replicas()}} // so that any one holder of a partition is enough
+	if r.Survey(ctx, &whole).Outage(&whole) == "" {
+		return api.Errorf(api.Invalid, "it is not lost, since its replicas serve all of it")
+	}
+	return nil
 }
 
 // checkUnknown lets a whole log go only if no phone can have been sent to it. The log itself need not
