@@ -150,8 +150,38 @@ func TestConcurrentCallsGetTheirOwnAnswers(t *testing.T) {
 	callers.Wait()
 }
 
-// The requests are short. Under the race detector, queueing as many long ones can take the caller
-// so long that it gives the server up, which has not heard of them yet.
+func TestLongRequestsArriveWholeAmongShortOnes(t *testing.T) {
+	r := newRig(t)
+	c := r.client(r.enrol(peerID))
+	var callers sync.WaitGroup
+	for caller := range 8 {
+		callers.Go(func() {
+			for _, length := range []int{1, KeptBuffer - caller, 3 * KeptBuffer, 1, 2 * KeptBuffer} {
+				if err := r.echo(c, strings.Repeat(fmt.Sprint(caller), length)); err != nil {
+					t.Error(err)
+				}
+			}
+		})
+	}
+	callers.Wait()
+}
+
+// Others that copy long requests into the queue can keep it locked for that long, on a busy machine.
+func TestACallerDoesNotBlameTheServerForItsOwnQueue(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	c := r.client(r.enrol(peerID))
+	if err := r.echo(c, "connect"); err != nil {
+		t.Fatal(err)
+	}
+	s, _, _ := c.link(destination{"server", echo.Name, 0}).state()
+	s.mu.Lock()
+	time.AfterFunc((silentHeartbeats+4)*heartbeat, s.mu.Unlock)
+	if err := r.echo(c, "held up"); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestAnswersTooLongToCopyArriveWholeAmongShortOnes(t *testing.T) {
 	r := newRig(t)
 	answer := func(caller, turn byte) blob {

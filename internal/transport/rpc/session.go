@@ -22,7 +22,7 @@ type session struct {
 	*stream
 	client *Client
 
-	owed        atomic.Int64 // answers, including those to calls that were given up
+	answers     atomic.Int64 // including those to calls that were given up
 	quick, slow *pace        // nil if every call leaves at once
 
 	callsMu  sync.Mutex
@@ -37,7 +37,8 @@ func (s *session) run() error {
 		if silence++; silence > 1 && !s.heard.Load() {
 			host.OS{}.Yield() // a timer jumps the queue in which a busy process keeps its reader
 		}
-		if s.heard.Swap(false) || s.owed.Load() == 0 {
+		// A server owes nothing for a request that is still in this process's queue.
+		if s.heard.Swap(false) || s.answers.Load() >= s.asked.Load() {
 			silence = 0
 		} else if silence >= silentHeartbeats {
 			s.close(errSilent)
@@ -64,7 +65,7 @@ func (s *session) deliver() error {
 		case f.kind != kindAnswer && f.kind != kindRefusal:
 			return errFrame
 		}
-		s.owed.Add(-1)
+		s.answers.Add(1)
 		if w := s.claim(f.call); w != nil {
 			w.answer <- f
 		}
@@ -113,7 +114,6 @@ func (s *session) call(ctx context.Context, w *waiter, request []byte) ([]byte, 
 	if w.Slow {
 		pace, ride = s.slow, s.quick.next()
 	}
-	s.owed.Add(1)
 	leaves, hold := pace.book()
 	s.send(frame{kind: kindRequest, call: call, payload: request}, max(hold, ride))
 	f, err := s.await(ctx, w)

@@ -57,6 +57,9 @@ type stream struct {
 	queue *[]byte   // nil while it is empty
 	ahead []*[]byte // to be written before it: long answers, and what was queued before each
 	ended bool      // the writer has gone
+	// requests counts those that have been queued, and asked those that the writer has taken.
+	requests int64
+	asked    atomic.Int64
 	// Either of these sets the writer going.
 	urgent chan struct{}
 	due    *time.Timer
@@ -125,6 +128,9 @@ func (s *stream) enqueue(f frame, hold time.Duration) {
 		s.count(-size)
 		return
 	}
+	if f.kind == kindRequest {
+		s.requests++
+	}
 	if s.queue == nil {
 		s.queue = queues.Get().(*[]byte)
 	}
@@ -187,6 +193,7 @@ func (s *stream) take(last bool) (ahead []*[]byte, queue *[]byte) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.due.Stop()
+	s.asked.Store(s.requests)
 	ahead, queue = s.ahead, s.queue
 	s.ahead, s.queue, s.leaves, s.ended = nil, nil, 0, last
 	return ahead, queue
