@@ -117,6 +117,7 @@ type connections struct {
 	limit     int
 	opened    time.Time
 	evictions atomic.Int64
+	pipes     atomic.Int64 // each of which takes a second place
 	nextSweep atomic.Int64 // a time since opened
 
 	mu   sync.Mutex
@@ -129,7 +130,7 @@ func newConnections(limit int) *connections {
 
 // add reports false if there is no room, and the others are busy.
 func (all *connections) add(c *connection) bool {
-	if all.count() >= all.limit && !all.evictIdle() {
+	if all.taken() >= all.limit && !all.evictIdle() {
 		return false
 	}
 	c.busy.Store(true)
@@ -138,6 +139,17 @@ func (all *connections) add(c *connection) bool {
 	defer all.mu.Unlock()
 	all.open[c] = struct{}{}
 	return true
+}
+
+func (all *connections) taken() int { return all.count() + int(all.pipes.Load()) }
+
+// widen gives a second place to a connection that turns out to be a pipeline, until the caller releases it.
+func (all *connections) widen() (release func()) {
+	all.pipes.Add(1)
+	if all.taken() > all.limit {
+		all.evictIdle()
+	}
+	return func() { all.pipes.Add(-1) }
 }
 
 func (all *connections) count() int {

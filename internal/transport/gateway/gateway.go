@@ -45,7 +45,7 @@ type Config struct {
 }
 
 const (
-	// connectionCost is the memory of an idle connection: its stack and its TLS buffers.
+	// connectionCost is the memory of an idle connection: its stack and its TLS buffers. A pipeline takes nearly twice that.
 	connectionCost = 32 << 10
 	maxHeader      = 8 << 10
 	writeBuffer    = 64 << 10
@@ -65,7 +65,7 @@ type Gateway struct {
 	metrics     *metrics
 	server      *fasthttp.Server
 	pipes       *rpc.Dispatcher
-	strangers   *admission.Account // of all the piped requests that have no token
+	strangers   *admission.Account // of the pipelines that have shown no token
 	early       *admission.Account // of the connections that come while the backend is loading
 	ctx         context.Context    // of the backend's calls
 	drained     context.Context    // ends when the pipes have nothing left to answer

@@ -38,6 +38,7 @@ func (g *Gateway) acceptPipes() {
 		defer context.AfterFunc(g.drained, cancel)()
 		pipe := conn.(*connection)
 		pipe.used.Store(true)
+		defer g.connections.widen()()
 		return g.pipes.Converse(ctx, pipe.Conn, func(method string) (rpc.Clerk, error) { return g.openPipe(method, cancel) })
 	})
 }
@@ -70,6 +71,8 @@ func (g *Gateway) openPipe(hello string, end func()) (rpc.Clerk, error) {
 			time.AfterFunc(dismissalDelay, end)
 		}
 	}
+	// Any stranger can use up the strangers' account. So once a pipeline has shown a token, that one pays for its heads.
+	payer := g.strangers
 	return func(request []byte) (rpc.Work, error) {
 		q, err := api.ParsePipedRequest(request)
 		r := search
@@ -85,7 +88,7 @@ func (g *Gateway) openPipe(hello string, end func()) (rpc.Clerk, error) {
 		x := newExchange(r, nil)
 		x.piped = piped{Gateway: g, route: r, exchange: x, dismiss: dismiss, began: time.Now()}
 		if err == nil {
-			err = x.piped.admit(&q, len(request))
+			err = x.piped.admit(&q, len(request), &payer)
 		}
 		if err != nil {
 			defer x.Close()
@@ -110,9 +113,8 @@ type piped struct {
 
 // admit runs before the next request is read, so a refusal starts no task, and a connection with no
 // token can take no more than a core.
-func (p *piped) admit(q *api.PipedRequest, bytes int) (err error) {
+func (p *piped) admit(q *api.PipedRequest, bytes int, payer **admission.Account) (err error) {
 	p.slow, p.terse, p.class = q.Slow(), q.Compact, admission.Classify(q.Op, q.Closing)
-	account := p.strangers
 	switch {
 	case len(q.Body) > maxBody(q.Op):
 		return tooLarge(q.Op)
@@ -123,7 +125,7 @@ func (p *piped) admit(q *api.PipedRequest, bytes int) (err error) {
 		if p.pass, err = p.config.Verifier().Verify(q.Token, p.began); err != nil {
 			return err
 		}
-		account = p.pass.Account()
+		*payer = p.pass.Account()
 	}
 	p.request = api.Request{
 		Op: p.op, Body: q.Body, MinSize: kt.Size(q.MinSize), Nonce: q.Nonce,
@@ -135,7 +137,7 @@ func (p *piped) admit(q *api.PipedRequest, bytes int) (err error) {
 	case api.OpBatch:
 		p.request.Landmarks = q.Tops
 	}
-	return p.reserve(account, bytes)
+	return p.reserve(*payer, bytes)
 }
 
 // reserve counts the request against the server's backlog, and its token's rate and memory.

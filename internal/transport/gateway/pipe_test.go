@@ -263,6 +263,33 @@ func TestStrangersShareOneTokensMemory(t *testing.T) {
 	must(r.send(api.Request{Op: api.OpHead})) // which an edge then asks for by itself
 }
 
+func TestAStrangerCannotUseUpAnEdgeServersHeads(t *testing.T) {
+	r, _, release := stalledRig(t, 16<<20)
+	defer release()
+	hog := frame(request, 1, r.namedPayload("head", "", "slow"))
+	if got := must(next(r.dialPipe(greeting, bytes.Repeat(hog, 1000)))); !strings.Contains(got, "overloaded") {
+		t.Fatalf("a stranger got %q", got)
+	}
+	edge, head := r.dialPipe(greeting), frame(request, 2, r.namedPayload("head", "", ""))
+	for i, asked := range [][]byte{frame(request, 2, r.searchPayload("")), head, head} {
+		edge.Write(asked)
+		if got := must(next(edge)); !strings.HasPrefix(got, fmt.Sprint(2, answer)) {
+			t.Fatalf("request %d got %q", i, got)
+		}
+	}
+}
+
+func TestAPipelineTakesTheRoomOfTwoConnections(t *testing.T) {
+	const places = 16
+	r := newRig(t, 2*places*connectionCost, mirror)
+	for range 2 * places {
+		must(next(r.dialPipe(greeting, frame(request, 1, r.searchPayload("q")))))
+	}
+	if open := r.connections.count(); open > places/2+1 {
+		t.Errorf("%d pipelines are open in the memory for %d connections", open, places)
+	}
+}
+
 func TestADismissedPipelineCostsNoMoreWork(t *testing.T) {
 	r := newRig(t, 1<<30, func(context.Context, *api.Request, *token.Pass, []byte) (api.Reply, error) {
 		return api.Reply{}, api.Errorf(api.Unavailable, "loading")
