@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"os/signal"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -25,8 +27,11 @@ func (a *app) nodeCommand() *cobra.Command {
 		Long: `Run one node, in whichever role its bundle has. It logs to standard error, as JSON with --json.
 
 It takes up changes to BUNDLE/config as they are made. On SIGTERM or SIGINT it answers the requests
-that it has, and stops.`,
+that it has, and stops. It ignores SIGHUP, and drops what it logs while nobody reads that.`,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			// A certificate's hook may send the first, and the second comes when the log's reader has gone.
+			signal.Ignore(syscall.SIGHUP, syscall.SIGPIPE)
+			a.log = newSpool(a.log)
 			o.Logger, o.Release = a.logger(level), release
 			if err := node.Run(cmd.Context(), a.dir, o); err != nil {
 				return err
