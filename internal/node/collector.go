@@ -15,9 +15,9 @@ func collectorsRoom(memory int64) int64 { return min(memory/8, 768<<20) }
 //
 // Under a fixed limit, a heap that comes close to it is collected without a pause, and the process does little else.
 // Budgets should prevent that, but each is an estimate. So the limit is set again after every collection.
-// A later call replaces an earlier one.
-func keepCollectorsRoom(limit, least, most int64) {
-	set := func() { debug.SetMemoryLimit(min(max(limit, limitWithRoom(least)), limitWithRoom(most))) }
+// It never passes the ceiling, beyond which a container would be killed. A later call replaces an earlier one.
+func keepCollectorsRoom(limit, least, most, ceiling int64) {
+	set := func() { debug.SetMemoryLimit(min(max(limit, limitWithRoom(least)), limitWithRoom(most), ceiling)) }
 	setLimit.Store(&set)
 	keepSetting(&set)
 }

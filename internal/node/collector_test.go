@@ -28,8 +28,8 @@ func TestALaterLimitReplacesTheEarlierForGood(t *testing.T) {
 		return
 	}
 	const earlier, later, room = 1 << 30, 2 << 30, 16 << 20
-	keepCollectorsRoom(earlier, room, later)
-	keepCollectorsRoom(later, room, later)
+	keepCollectorsRoom(earlier, room, later, later)
+	keepCollectorsRoom(later, room, later, later)
 	for range 50 {
 		runtime.GC()
 		runtime.Gosched()
@@ -45,7 +45,7 @@ func TestAFullHeapIsNotCollectedWithoutAPause(t *testing.T) {
 	}
 	const limit, room, piece = 128 << 20, 16 << 20, 64 << 10
 	debug.SetGCPercent(400)
-	keepCollectorsRoom(limit, room, limit)
+	keepCollectorsRoom(limit, room, limit, 2*limit)
 	alive := make([]byte, limit)
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
@@ -59,4 +59,30 @@ func TestAFullHeapIsNotCollectedWithoutAPause(t *testing.T) {
 		t.Errorf("garbage of 20 times the room took %d collections", collections)
 	}
 	runtime.KeepAlive(alive)
+}
+
+func TestTheHeapsLimitStaysWithinTheNodesMemory(t *testing.T) {
+	if ranInChild(t) {
+		return
+	}
+	const memory = 256 << 20
+	keepCollectorsRoom(heapLimit(memory), collectorsRoom(memory), memory, heapCeiling(memory))
+	alive := make([]byte, memory/10*9)
+	for range 20 {
+		runtime.GC()
+		(*setLimit.Load())()
+		if limit := debug.SetMemoryLimit(-1); limit >= memory {
+			t.Fatalf("with nine tenths alive, the limit is %d MiB of %d", limit>>20, memory>>20)
+		}
+	}
+	runtime.KeepAlive(alive)
+}
+
+func TestAFullLookupServerHasRoomUnderItsCeiling(t *testing.T) {
+	for memory := int64(64 << 20); memory <= 1<<40; memory *= 2 {
+		alive := lookupBudget(memory) + lookupGatewayMemory(memory) + tokensMemory(memory)
+		if room := heapCeiling(memory)/100*97 - alive; room < collectorsRoom(memory)/4 {
+			t.Errorf("%d MiB leave the collector %d MiB", memory>>20, room>>20)
+		}
+	}
 }

@@ -54,6 +54,7 @@ type node struct {
 	folder  *deploy.Folder
 	self    *layout.Node // as it was at the start
 	started time.Time
+	memory  int64 // the most that it has been given
 
 	scheduler *admission.Scheduler
 	mux       *rpc.Mux
@@ -90,7 +91,7 @@ func Run(ctx context.Context, bundle string, o Options) error {
 		return err
 	}
 	n.noteTrouble(folder.KeepIn(n.Data))
-	limitRuntime(folder.Resources(n.self.Name), n.self.Role)
+	n.limitRuntime()
 	if err := n.assemble(); err != nil {
 		return err
 	}
@@ -214,7 +215,7 @@ func (n *node) noteTrouble(reloading error) {
 
 func (n *node) adopt(ctx context.Context) {
 	n.Logger.Info("reloaded the configuration", "revision", n.folder.Revision())
-	limitRuntime(n.folder.Resources(n.self.Name), n.self.Role)
+	n.limitRuntime()
 	if n.service.adopt != nil {
 		n.service.adopt()
 	}

@@ -136,6 +136,9 @@ func (r *release) checkMemory() {
 	}
 	for name, room := range map[string]float64{"old-a-1": 128 << 20, "old-b-1": 512 << 20} {
 		got := r.metric(name, limit)
+		if memory := 4 * room; got > memory {
+			r.Errorf("the heap of %s may grow to %.0f bytes, past its memory of %.0f", name, got, memory)
+		}
 		if least, most := room/0.97, (room+r.metric(name, held))/0.97; got < least || got > most {
 			r.Errorf("the heap of %s is limited to %.0f bytes, want %.0f to %.0f", name, got, least, most)
 		}
