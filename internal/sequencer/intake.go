@@ -21,6 +21,8 @@ const (
 	minBulkBytes = 4 << 20
 	// bulkWrites is the size from which a batch is taken for a mover's or an import's.
 	bulkWrites = 64
+	// largeBatch is the bytes from which any other batch may not take the last of an epoch.
+	largeBatch = 64 << 10
 	// bulkInFlight is how many bulk batches may be on their way through Raft. An update, the end of an epoch and
 	// a lease all wait for those, so the rest wait outside, and the move goes at the pace that the sequencers bear.
 	bulkInFlight = 8
@@ -60,6 +62,8 @@ func (in *intake) reserve(open, bytes int, bulk bool) bool {
 	limit := in.room
 	if bulk {
 		limit = in.maxBulkBytes() - in.withheld
+	} else if bytes > largeBatch { // a few large values, which must leave something for ordinary updates
+		limit -= in.room / 16
 	}
 	if open+in.proposed+bytes > limit {
 		return false

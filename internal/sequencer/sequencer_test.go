@@ -143,6 +143,11 @@ func TestWritersBackOffWhileTheCellsStall(t *testing.T) {
 	if bulk, small := fill(100), fill(1); bulk < 40 || small < 10 {
 		t.Errorf("%d MB of bulk writes were admitted, and then %d MB of small batches", bulk, small)
 	}
+	for i := range 100 {
+		if _, err := call(c, protocol.Submit, &protocol.Writes{c.newWrite(make([]byte, 20_000))}); err != nil {
+			t.Fatalf("the large values left room for only %d ordinary ones: %v", i, err)
+		}
+	}
 	if _, err := call(c, protocol.Submit, &protocol.Writes{c.newWrite(make([]byte, 2*protocol.MaxSubmit))}); !api.Is(err, api.TooLarge) {
 		t.Errorf("an oversized batch: %v", err)
 	}
