@@ -112,9 +112,10 @@ func (w *writer) awaitOrFinal(ctx context.Context, size kt.Size, deadline time.D
 
 // decideAll has bulk work wait for processors that updates and lookups leave idle.
 func (w *writer) decideAll(ctx context.Context, v *follow.View, changes []*change) error {
+	full := w.isFull(v.Head)
 	if len(changes) == 1 {
 		c := changes[0]
-		err := w.decide(v, c, new(standing))
+		err := w.decide(v, c, new(standing), full)
 		// One value's proofs are far cheaper with those of its round of submissions. Many would hold that up.
 		if err == nil && c.due && len(c.proposal.Values) > 1 {
 			w.prepare([]*proposal{c.proposal}, nil)
@@ -124,7 +125,7 @@ func (w *writer) decideAll(ctx context.Context, v *follow.View, changes []*chang
 	return inTurns(ctx, w.env.Scheduler, admission.Write, changes, func(chunk []*change, yield func()) error {
 		s, due := new(standing), make([]*proposal, 0, len(chunk))
 		for _, c := range chunk {
-			if err := w.decide(v, c, s); err != nil {
+			if err := w.decide(v, c, s, full); err != nil {
 				return err
 			}
 			if c.due {
@@ -147,13 +148,16 @@ func inTurns[T any](ctx context.Context, s *admission.Scheduler, class admission
 }
 
 // decide applies a change's rule to the label as v shows it. It overwrites s, which is too large to make for each label.
-func (w *writer) decide(v *follow.View, c *change, s *standing) error {
+func (w *writer) decide(v *follow.View, c *change, s *standing, full bool) error {
 	s.change, s.head, s.frozen = c, v.Head, w.bits.Rank(c.hash) < v.Head.Marks.Fenced
 	if err := loadLabel(v, w.bits, c.hash, v.Size(), &s.Record); err != nil {
 		return err
 	}
 	defer s.Release()
 	draft := c.rule(s)
+	if full && draft != nil && draft.Kind == epoch.Value && c.proposal == nil { // one that was submitted may yet be saved
+		return errFull
+	}
 	c.due = draft != nil
 	switch {
 	case c.due && (c.proposal == nil || c.proposal.Kind != draft.Kind || c.proposal.First != draft.First || len(c.proposal.Values) != len(draft.Values)):

@@ -38,6 +38,8 @@ type Options struct {
 	Placement epoch.PlacementKey
 	Budget    int64 // bytes of memory for the store and caches
 	Workers   int   // cores
+	// MostVersions, if set, replaces the limit on a partition, which no test could reach.
+	MostVersions uint64
 }
 
 // node is what the parts of a replica share.

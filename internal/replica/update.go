@@ -7,6 +7,7 @@ import (
 	"crypto/hmac"
 	"crypto/rand"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 
 	"keyferry.example/keyferry/api"
@@ -46,6 +47,8 @@ func (w *writer) update(ctx context.Context, q *query.Query, out []byte) (api.Re
 	c := &change{label: bytes.Clone(q.Label), hash: q.Hash, rule: u.rule}
 	v, err := w.drive(ctx, []*change{c}, q.Least)
 	switch {
+	case errors.Is(err, errFull):
+		return api.Reply{}, err
 	case err != nil:
 		return api.Reply{}, doubtful(err)
 	case c.notMoved:

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"crypto/hkdf"
 	"crypto/sha256"
 	"sync/atomic"
@@ -15,8 +16,9 @@ import (
 // writer is a replica's write path. It takes users' updates and the operator's writes to the sequencers.
 type writer struct {
 	*node
-	reads      *read.Path
-	openingKey []byte
+	reads        *read.Path
+	openingKey   []byte
+	mostVersions uint64 // in a partition
 
 	updates         *host.Rounds[*proposal, kt.Size]
 	precomputations precomputations
@@ -29,7 +31,7 @@ type writer struct {
 }
 
 func newWriter(n *node, reads *read.Path, o Options) (w *writer, err error) {
-	w = &writer{node: n, reads: reads, sealers: rpc.Peers{Host: n.env.Host}}
+	w = &writer{node: n, reads: reads, mostVersions: cmp.Or(o.MostVersions, usualMostVersions), sealers: rpc.Peers{Host: n.env.Host}}
 	w.precomputations.limit = int(o.Budget / precomputationShare / precomputationBytes)
 	period := n.cell.Place().Log.Period
 	w.updates = host.NewRounds(n.env.Host, w.submitRound)

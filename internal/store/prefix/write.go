@@ -37,7 +37,8 @@ func (s *Snapshot) Write(out *checked.Writer, size kt.Size, keep int) (Layout, e
 	l.upper = out.Offset()
 	out.Add(w.upper)
 	l.end, l.root = out.Offset(), append(w.root.appendEdge(nil), w.root.spans...)
-	if w.kept[w.small]+w.kept[w.large]+l.end-l.lists >= w.small.bytes() {
+	// The nodes and the histories are reached in different ways, and so have a limit each.
+	if w.kept[w.small]+w.kept[w.large]+l.end-l.lower >= w.small.bytes() || l.directory-l.lists >= alignment<<32 {
 		return l, errTooLarge
 	}
 	return l, nil

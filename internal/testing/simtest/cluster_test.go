@@ -59,8 +59,9 @@ type cluster struct {
 
 	unattended bool // no operator vouches for a log
 
-	lookupBudget int64          // of the lookup servers that start from now on, if not the usual
-	lastLookup   *lookup.Server // the latest to start
+	lookupBudget int64             // of the lookup servers that start from now on, if not the usual
+	mostVersions map[string]uint64 // likewise in a partition of each log
+	lastLookup   *lookup.Server    // the latest to start
 }
 
 func start(t *testing.T, seed uint64, s shape) *cluster {
@@ -214,7 +215,7 @@ func (c *cluster) program(ctx context.Context, env *role.Env) error {
 	}
 	// The budget is so small that the store merges all the time.
 	r, err := replica.New(env, replica.Options{
-		VRFSeed: secret, Placement: epoch.PlacementKey(secret[:]), Budget: 32 << 10, Workers: 2,
+		VRFSeed: secret, Placement: epoch.PlacementKey(secret[:]), Budget: 32 << 10, Workers: 2, MostVersions: c.mostVersions[env.Self.Log],
 	})
 	if err != nil {
 		return err

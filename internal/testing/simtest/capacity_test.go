@@ -1,0 +1,40 @@
+package simtest
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/client"
+	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/transport/protocol"
+)
+
+func TestAFullLogRefusesValuesAndCanStillBeMoved(t *testing.T) {
+	const most = 5
+	c := start(t, 1, usual)
+	c.mostVersions = map[string]uint64{"old": most}
+	for _, m := range c.machines(c.Layout.Log("old").Replicas()) {
+		m.Restart()
+	}
+	c.awaitServing()
+	c.accounts(8)
+	phone, saved := c.newPhone(), 0
+	var err error
+	for ; err == nil && saved < 10; saved++ {
+		_, err = phone.Update(ctx, []byte("writer"), []byte(fmt.Sprint(saved)))
+	}
+	// Of the 20 versions, 8 are the accounts', and 9 are kept for tombstones.
+	if saved != 3+1 || !api.Is(err, api.TooLarge) || errors.Is(err, client.ErrOutcomeUnknown) {
+		t.Fatalf("update %d ended with %v", saved, err)
+	}
+	if _, err := c.operator.Import(ctx, []protocol.Item{{Label: []byte("late"), Value: []byte("\x00late")}}); !api.Is(err, api.TooLarge) {
+		t.Errorf("an import ended with %v", err)
+	}
+	c.migrate("old", move.Pace{})
+	for i := range 3 {
+		_, err = c.save(phone, fmt.Sprint("writer", i))
+		c.must(err)
+	}
+}

@@ -1,0 +1,27 @@
+# A full partition would have ended every replica
+
+A lead from reading the code, by a model. We class it as 2. `docs/limits.md` said that a partition holds about 15 million versions, and that input past a limit is refused. Nothing refused it. A merge failed once the tree's part of the
+file reached 4 GiB, the replica exited, and it would fail again after each start. Every copy holds the same leaves, so all would stop together, with no way to move the log.
+
+We did not run a partition of that size. We wrote trees of 2 million leaves, and measured the bytes for each version:
+
+| Leaves came | Histories | Nodes |
+| --- | ---: | ---: |
+| One in every entry | 173 | 117 |
+| One in every twentieth entry | 168 | 92 |
+
+So the limit would have struck at about 14.8 million.
+
+## The fix
+
+A replica refuses a user's value, an import or a mover's copy as `too-large` once the log's versions and live labels come to 15 million for each partition. The VRF spreads versions evenly, to within a thousandth at that size. Counting live labels keeps room for
+every tombstone, so a full log can still be moved and sealed. Erasures are taken too. A write that has been submitted once is not refused afterwards, since it may yet be saved.
+
+Writes in flight and erasures can pass that mark, so the files need a margin. They had one all along: nodes can reach 4 GiB and histories 16 GiB, but the check held their sum to 4 GiB. Each now has its own limit, and by the figures above a partition
+holds over 30 million. The format is unchanged, and 0.4.0 reads such a file.
+
+The rule is the replicas' and not the sequencers', since those must all compute alike through an upgrade.
+
+`TestAFullLogRefusesValuesAndCanStillBeMoved` shows the refusal and the move, with the limit lowered. No test writes a file of 4 GiB. Each round of a write adds up the head's census, which we did not time.
+
+Nothing forecasts that a successor has too few partitions for the labels that will come to it. That takes over 7 million labels for each, where the default is 256 partitions.
