@@ -17,7 +17,8 @@ seeds had met none of them, because no seed restores all the sequencers or makes
 | A ballot's cell and partitions were believed. | One replica made a majority. | `TestAReplicaVotesOnlyForItsOwnCellAndPartitions` |
 | Whoever could call `put` could use any intent. | A mover, the registrar or another log's replica could erase or seal. | `TestEachRoleMakesOnlyItsOwnWrites` |
 
-Three more were mended by argument alone, and have no test:
+Three more were mended by argument alone. The first two have since got `TestAMoveIsNeverDatedBeforeItWasDeclared` and
+`TestARecoveredLogHasNoEntryOfALaterTermThanIsSaved`.
 
 - The pacer read the clock before the state. A leader paused between the two would date a move's
   declaration before a long lease that it had granted meanwhile.
