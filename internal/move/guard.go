@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"sync/atomic"
 
 	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/transport/protocol"
 )
@@ -19,6 +21,7 @@ const crawlRoom = 1024
 type guard struct {
 	move     atomic.Pointer[protocol.Move] // as the leader last gave it
 	limit    atomic.Uint64                 // the rank that the fence may reach
+	cutOff   atomic.Bool                   // no replica of the mover's own log answered the last look
 	obstacle string                        // the last that was logged
 	health   health                        // of the next log
 	strained bool                          // some server was, at the last look
@@ -33,6 +36,7 @@ func (m *mover) keepGuard(ctx context.Context) error {
 			limit, wait = m.safeRank(ctx, logs, state), log.Period
 		} else {
 			m.guard.health = health{} // a later head would not show when it was signed
+			m.guard.cutOff.Store(false)
 		}
 		m.guard.limit.Store(uint64(limit))
 		if err := host.Sleep(ctx, m.Host, wait); err != nil {
@@ -45,6 +49,7 @@ func (m *mover) keepGuard(ctx context.Context) error {
 // safeRank counts from the sweep, since the servers' memory may not yet show any label above it.
 func (m *mover) safeRank(ctx context.Context, logs pair, state *protocol.Move) epoch.Rank {
 	survey := Operator{Host: m.Host, Net: m.Net}.Survey(ctx, logs.from, logs.to)
+	m.guard.cutOff.Store(!slices.ContainsFunc(logs.from.Replicas(), func(n *layout.Node) bool { return survey[n.Name].State != nil }))
 	room, obstacle := survey.Room(logs.from, logs.to)
 	first := m.guard.health.size == 0
 	if outage := m.guard.health.outage(survey, logs.to, m.Host.Uptime()); outage != "" {

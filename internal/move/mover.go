@@ -90,6 +90,13 @@ func (m *mover) divide(log *layout.Log) {
 
 // poll reports on the lanes that this mover works in, and starts passes up to the fence.
 func (m *mover) poll(ctx context.Context, log *layout.Log) error {
+	if m.standsAside() {
+		state, err := protocol.Sweep.CallAny(ctx, m.Net, &m.leader, layout.Names(log.Sequencers), new(protocol.Swept), pollLimit)
+		if err == nil {
+			m.guard.move.Store(state)
+		}
+		return err
+	}
 	var state *protocol.Move
 	for _, l := range m.lanes {
 		l.collect(m.Host.Uptime())
@@ -109,6 +116,15 @@ func (m *mover) poll(ctx context.Context, log *layout.Log) error {
 		}
 	}
 	return nil
+}
+
+// standsAside reports whether the mover should pass for dead. One that reaches no replica can neither move its lane
+// nor judge the servers, and its hold would keep the other movers from both. The last one holds the fence.
+func (m *mover) standsAside() bool {
+	state := m.guard.move.Load()
+	return state != nil && m.guard.cutOff.Load() && slices.ContainsFunc(m.lanes, func(l *lane) bool {
+		return l.distance > 0 && slices.Contains(state.Attended, l.partitions.First)
+	})
 }
 
 // work precomputes what has been announced in the mover's own lane, and moves what is frozen in any.

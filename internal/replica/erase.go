@@ -39,7 +39,7 @@ func (h *holdings) awaitErasures(ctx context.Context, q *query.Query, v *follow.
 	case q.AsksCurrent() && v.SealedAt(size):
 		return nil
 	}
-	return h.erasures.Await(ctx, v.Disk())
+	return h.erasures.Await(ctx, v.Disk(), q.Turn.End)
 }
 
 // serveConfirmErasures implements protocol.ConfirmErasures. A replica with no open store does not confirm,

@@ -61,10 +61,12 @@ func NewReader(env *role.Env, locator *cell.Locator) *Reader {
 
 // Await returns once the target has been synced, at any time. Until then it must serve no value
 // that a tombstone follows.
-func (r *Reader) Await(ctx context.Context, target Target) error {
+// It calls aside before it waits for anything.
+func (r *Reader) Await(ctx context.Context, target Target, aside func()) error {
 	if r.synced(target) {
 		return nil
 	}
+	aside()
 	return r.inTurn(ctx, func() error {
 		if r.synced(target) {
 			return nil
