@@ -73,7 +73,8 @@ type Delivery struct {
 	started *mailbox
 	hedgeAt time.Duration
 
-	furthest int // the most steps of progress that any reply has made
+	handshakes int // that it has been prolonged for
+	furthest   int // the most steps of progress that any reply has made
 
 	source string // the address that gave the latest answer
 	// spurned has the addresses whose connections may lead to a server that cannot answer.
@@ -169,6 +170,9 @@ func (d *Delivery) Send(ctx context.Context, request *api.Request) (*api.Reply, 
 			deadline = min(deadline, d.now()+d.options.ReadPatience)
 		}
 		if len(arrivals) > 0 && !all {
+			if api.IsLeaderless(d.last) {
+				deadline = max(deadline, d.deadline)
+			}
 			next = d.nextAttempt()
 		}
 		if len(arrivals) == 0 && len(d.flying) > 0 {
@@ -188,6 +192,11 @@ func (d *Delivery) Send(ctx context.Context, request *api.Request) (*api.Reply, 
 			deadline, next = d.deadline, d.now()
 			continue
 		case d.now() >= next:
+			if d.spentOnHandshakes(box) {
+				d.handshakes++
+				d.Prolong()
+				deadline = max(deadline, d.deadline)
+			}
 			next = d.launch(ctx, request, box)
 		}
 		d.lookForArchive(ctx, box)
@@ -195,6 +204,12 @@ func (d *Delivery) Send(ctx context.Context, request *api.Request) (*api.Reply, 
 	}
 	d.giveUp(began)
 	return nil, ctx.Err()
+}
+
+// spentOnHandshakes reports whether the delivery has waited for an attempt that had to open a connection, and has
+// other addresses to try. Those may need a handshake too, and a few of them get a whole allowance each.
+func (d *Delivery) spentOnHandshakes(box *mailbox) bool {
+	return box.settleBy.Load() > 0 && len(d.flying) > 0 && d.handshakes < passLength-1 && d.anyBut(append(d.barred(), d.tried...))
 }
 
 // giveUp holds a long silence against the addresses that still owe an answer, so that the next call does not wait
@@ -315,7 +330,7 @@ func (d *Delivery) noteFrom(url string, refusal *api.Error) {
 // spurn has an address asked on a new connection after a refusal that another server behind it might not give.
 // A busy server is spared the handshake, and an update fails for want of a leader more than of a replica.
 func (d *Delivery) spurn(url string, refusal *api.Error) {
-	if d.effort != Update && Unheard(refusal) {
+	if d.effort != Update && Unheard(refusal) && !api.IsLeaderless(refusal) {
 		d.spurned = append(d.spurned, url)
 	}
 }
@@ -341,6 +356,9 @@ func (d *Delivery) note(refusal *api.Error) {
 	d.refusals++
 	if refusal.Code == api.Overloaded || refusal.Code == api.RateLimited {
 		d.hopeless = d.now() + 2*d.hint + d.retrying
+	}
+	if over := d.began + api.ElectionLimit; api.IsLeaderless(refusal) {
+		d.deadline, d.hopeless = max(d.deadline, over), max(d.hopeless, over)
 	}
 	if refusal.Code == api.RateLimited {
 		d.refusals = passLength // asking elsewhere would only spread the load

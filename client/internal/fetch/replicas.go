@@ -82,8 +82,9 @@ func (n *Network) replicas(log *Log, label []byte, order Order) iter.Seq[string]
 	}
 	return func(yield func(string) bool) {
 		urls := n.locate(log)
+		// Servers that fail together are listed together, so each step crosses half of the list.
 		for i := range urls {
-			if !yield(urls[(int(order)+i)%len(urls)]) {
+			if !yield(urls[(int(order)+i/2+i%2*((len(urls)+1)/2))%len(urls)]) {
 				return
 			}
 		}

@@ -102,7 +102,7 @@ func (r *Router) scatter(ctx context.Context, v *follow.View, queries []*query.Q
 		s := &shares[i]
 		began, left := r.env.Host.Uptime(), patience[1:]
 		err := r.try(ctx, s.holder, len(queries) == 1 && queries[0].Op == api.OpSearch, func() error { return ask(s, patience[0]) })
-		if err == nil || ctx.Err() != nil || !api.AsError(err).Code.Temporary() {
+		if err == nil || ctx.Err() != nil || !api.AsError(err).Code.Temporary() || api.IsLeaderless(err) { // the phone must hear that in time
 			return err
 		}
 		// A log may have more lookup servers that are full, loading or stopped than a query has attempts.

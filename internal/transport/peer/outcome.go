@@ -7,6 +7,9 @@ func OutcomeOf(err error) Outcome {
 	if err == nil {
 		return Answered
 	}
+	if api.IsLeaderless(err) { // most likely all its peers are
+		return Busy
+	}
 	switch api.AsError(err).Code {
 	case api.Unavailable, api.Halted:
 		return Failed

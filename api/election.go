@@ -1,0 +1,13 @@
+package api
+
+import "time"
+
+// ErrLeaderless refuses a lookup that needs the log's leader, which the server lost no more than ElectionLimit ago.
+// Another is probably being elected, so a client should keep asking for that long. Its words are fixed.
+var ErrLeaderless = Errorf(Unavailable, "waiting for the log's leader")
+
+// ElectionLimit is how long an election is waited out.
+const ElectionLimit = 5 * time.Second
+
+// IsLeaderless recognises ErrLeaderless, from a server too.
+func IsLeaderless(err error) bool { return err != nil && *AsError(err) == *ErrLeaderless }
