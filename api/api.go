@@ -48,7 +48,7 @@ type Request struct {
 	// Closing asks a sealed log to treat its whole final frontier as distinguished.
 	Closing bool
 	// Nonce is text of at most MaxNonce bytes that no other update has. With it, a replica knows an
-	// update that the network has delivered twice, and answers that its values were saved.
+	// update that the network has delivered twice, and answers that its values were saved. A lookup has a TimeNonce.
 	Nonce string
 	// ThenSearch asks for an update to be answered as a search for the label's greatest version would be, at a head
 	// that has the next version. A Transport or a server may ignore it, and a server may answer with only that head.

@@ -208,6 +208,6 @@ func (v *resolver) searchAhead(ctx context.Context, log int) *delivery {
 	}
 	via := d.deliver(ctx, next, fetch.Lookup, label)
 	via.ahead = kt.SearchRequest{Last: last, Label: label}.Encode()
-	via.Start(ctx, &api.Request{Op: api.OpSearch, Body: via.ahead, Token: token, Crossing: true})
+	via.Start(ctx, &api.Request{Op: api.OpSearch, Body: via.ahead, Token: token, Crossing: true, Nonce: api.TimeNonce(d.options.Runtime.Now())})
 	return via
 }

@@ -110,6 +110,9 @@ func (d *device) run(ctx context.Context, r *monitor.Round, via *delivery) error
 func (d *device) send(ctx context.Context, r *monitor.Round, via *delivery) (_ []api.BatchResult, err error) {
 	request := fetch.Join(r.Requests)
 	request.MinSize, request.Crossing = r.MinSize, r.Crossing
+	if (request.Op == api.OpSearch || request.Op == api.OpBatch) && r.Basis.Final == nil {
+		request.Nonce = api.TimeNonce(d.options.Runtime.Now())
+	}
 	if !request.Op.Public() {
 		if request.Token, err = d.token(ctx, r.Owner); err != nil {
 			return nil, err

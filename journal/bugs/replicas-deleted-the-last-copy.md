@@ -57,6 +57,20 @@ The simulation had missed all this because it let only one replica's disk be har
 haste, fills a disk in a copy, cuts the power in a copy, and runs sealed logs with no sequencers. Each second it checks that every confirmed value
 is in some replica's files. The old code fails 6 of its first 40 seeds, each by never recovering.
 
+## What it costs
+
+These are single runs of real processes, on a machine that was busy with other work. The log had 600,000 labels in 256 partitions, and its donors still had all of them in their journals. The time is from the start to `caught up`.
+
+| The replica has | 0.4.0 | Now |
+| --- | --- | --- |
+| One damaged partition | 5.3 s, and 249 MiB over the network | 1.4 s, and 1 MiB |
+| Nothing, in two runs | 5.1 and 4.9 s, and 249 MiB | 4.1 and 3.4 s, and 249 MiB |
+
+A replica that was left behind now also checks its own partitions first, and rewrites each one that it replaces as a single base. That was not measured, nor anything at full size.
+
+A wipe needed no spare disk. A repair needs a second log tree, which is 48.5 bytes an entry, and two copies of one partition. In a re-cut it needs room for what it gains before it gives anything up. The old holder is out of service
+until the new one has finished, and keeps any values that were erased meanwhile until then.
+
 ## What we weighed, and what went wrong
 
 - **A second folder, swapped in at the end,** is simpler, but needs twice the disk, and still copies everything for one bit.

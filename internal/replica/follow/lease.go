@@ -55,12 +55,13 @@ func (i instant) before(other instant) bool {
 }
 
 // add keeps the earlier leases that cover more ranks, until they end. During a move, those are
-// most of the ranks that the latest one leaves out.
-func (l *leases) add(latest lease, now instant) {
+// most of the ranks that the latest one leaves out. One that the fence has passed is over, whatever the clocks say.
+func (l *leases) add(latest lease, now instant, fenced epoch.Rank) {
 	l.adding.Lock()
 	defer l.adding.Unlock()
 	kept := append(slices.DeleteFunc(slices.Clone(l.all()), func(old lease) bool {
-		return !now.before(old.expires) || old.announced >= latest.announced && old.expires.uptime <= latest.expires.uptime
+		return !now.before(old.expires) || old.announced < fenced ||
+			old.announced >= latest.announced && old.expires.uptime <= latest.expires.uptime
 	}), latest)
 	l.held.Store(&kept)
 }
@@ -73,8 +74,12 @@ func (l *leases) all() []lease {
 }
 
 // Leased reports whether, at this instant, no label of this rank has a tombstone in any head.
-func (f *Follower) Leased(rank epoch.Rank) bool {
+// The time at which a phone sent its request, which may be zero, serves as a third clock.
+func (f *Follower) Leased(rank epoch.Rank, sent time.Time) bool {
 	now := readClocks(f.env.Host)
+	if sent.After(now.wall) {
+		now.wall = sent
+	}
 	return slices.ContainsFunc(f.leases.all(), func(held lease) bool { return rank >= held.announced && now.before(held.expires) })
 }
 
@@ -125,7 +130,7 @@ func (f *Follower) renewLease() (protocol.Promise, error) {
 	}
 	f.leases.size.Store(uint64(promise.Size))
 	f.dues.add(promise, asked.uptime, f.Place().Log.Period)
-	f.leases.add(lease{promise.Announced, asked.add(promise.Duration)}, asked)
+	f.leases.add(lease{promise.Announced, asked.add(promise.Duration)}, asked, promise.Fenced)
 	return *promise, nil
 }
 

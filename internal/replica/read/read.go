@@ -112,11 +112,15 @@ func (r *Path) At(ctx context.Context, q *query.Query, v *follow.View, question 
 // view that shows so. Without a lease, it needs the sequencers to tell.
 func (r *Path) outdated(ctx context.Context, q *query.Query, v *follow.View, size kt.Size) (_ *follow.View, err error) {
 	defer r.contain(&err)
-	if !q.AsksCurrent() || r.follower.Leased(r.bits.Rank(q.Hash)) {
+	overdue := q.AsksCurrent() && size < r.follower.Due()
+	if !overdue && (!q.AsksCurrent() || r.follower.Leased(r.bits.Rank(q.Hash), q.SentAt())) {
 		return nil, nil
 	}
 	if left, err := r.holdings.HasLeft(v, q.Hash, size); left || err != nil {
 		return nil, err
+	}
+	if overdue {
+		return nil, api.Errorf(api.Behind, "head %d is too far behind the log to be called current", size)
 	}
 	q.Remote = true
 	q.Turn.End()

@@ -111,6 +111,7 @@ func (b *batch) parseAll(whole *api.Request, grant *query.Grant) (valid []int, e
 	for i := range requests {
 		requests[i].Closing, b.queries[i] = requests[i].Closing || whole.Closing, new(query.Query)
 		requests[i].Short, requests[i].Tops, requests[i].Landmarks = whole.Short, whole.Tops, whole.Landmarks
+		requests[i].Nonce = whole.Nonce
 		err := b.queries[i].Parse(&requests[i], grant, &b.Placement)
 		switch {
 		case err != nil:
@@ -189,7 +190,7 @@ func (b *batch) unleased(i int) bool {
 		return false
 	}
 	rank := b.Follower.Place().Log.PartitionBits.Rank(q.Hash)
-	return rank >= b.view.Head.Marks.Swept && !b.Follower.Leased(rank)
+	return rank >= b.view.Head.Marks.Swept && !b.Follower.Leased(rank, q.SentAt())
 }
 
 func (b *batch) patience() cell.Patience {
@@ -325,7 +326,7 @@ func (b *batch) delegate(ctx context.Context, s *share, here bool, limit time.Du
 	}
 	question := b.pin
 	question.Request = api.Request{
-		Op: api.OpBatch, Body: api.EncodeBatch(requests), MinSize: b.pin.Request.MinSize, Short: b.pin.Request.Short, Tops: b.pin.Request.Tops,
+		Op: api.OpBatch, Body: api.EncodeBatch(requests), Nonce: b.pin.Request.Nonce, MinSize: b.pin.Request.MinSize, Short: b.pin.Request.Short, Tops: b.pin.Request.Tops,
 	}
 	question.Here = here
 	answer, err := protocol.Ask.Call(ctx, b.env.Net, holder, &question, limit)

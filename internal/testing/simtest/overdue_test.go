@@ -1,0 +1,52 @@
+package simtest
+
+import (
+	"testing"
+	"time"
+
+	"keyferry.example/keyferry/internal/sim"
+	"keyferry.example/keyferry/internal/transport/protocol"
+)
+
+func TestAServerWithLeasesButNoFeedStopsGivingAReplacedKey(t *testing.T) {
+	for _, name := range []string{"old-c-1", "old-d-1", "old-lookup-1"} {
+		t.Run(name, func(t *testing.T) {
+			c := start(t, 1, shape{logs: 1, sequencers: 3, followers: 1, lookups: 1, cells: []int{1, 1, 1}, bits: 2})
+			labels := c.accounts(8)
+			c.Sleep(2 * time.Second)
+			c.Net.Intercept = func(m sim.Message) bool { return m.Method != protocol.Pull.Name || m.To.Name != name }
+			for _, label := range labels {
+				_, err := c.save(c.newPhone("old-a-1"), label)
+				c.must(err)
+			}
+			c.Sleep(13 * time.Second)
+			c.expectUnready(5*time.Second, name)
+			var asked [][]byte
+			for _, label := range labels {
+				asked = append(asked, []byte(label))
+				if a, err := c.newPhone(name).Lookup(ctx, []byte(label)); err == nil && a.Version == 0 {
+					t.Errorf("a lookup of %s gave the replaced key", label)
+				}
+			}
+			results, _ := c.newPhone(name).Sync(ctx, asked)
+			for _, r := range results {
+				if r.Err == nil && r.Answer.Version == 0 {
+					t.Errorf("a batch gave the replaced key of %s", r.Answer.Label)
+				}
+			}
+			c.Net.Intercept = nil
+			c.eventually(30*time.Second, "it is ready again", func() bool { return len(c.unready()) == 0 })
+		})
+	}
+}
+
+func TestReadsGoOnWhileNoHeadIsSigned(t *testing.T) {
+	c := start(t, 1, threeWholeCells)
+	label := c.accounts(1)[0]
+	c.Machine("old-b-1").Kill()
+	c.Machine("old-c-1").Kill()
+	c.Sleep(time.Minute)
+	if _, err := c.lookUp(c.newPhone("old-a-1"), label); err != nil || !c.ready["old-a-1"]() {
+		t.Errorf("a lookup gave %v, or the replica is not ready", err)
+	}
+}

@@ -1,0 +1,20 @@
+# A server that had leases but no feed went on giving a replaced key
+
+Case storage/11, the find core/01, and the lead about a follower cell with no feed: class 1. Found by the storage tester and the core tester, both models.
+
+**How it showed.** One replica's disk hung, or a follower lost its route to the cells but not to the sequencers. It stayed ready, and gave new phones a revoked key until `max_behind`, an hour later.
+
+**Cause.** Freshness rested on the lease, which promises only that no label has moved. Such a server renewed it without trouble, and ignored the size that each renewal named.
+
+**Fix.** A server remembers those sizes, and each falls due one lease after it asked. It calls no value current at a head below the size that is due, and is not ready while it is below that. The test is on the head
+of the answer and not on the server's own, because a stale server may name the head for a batch that healthy ones answer. A tombstone is still given, since it is true at any later head. A lookup server passes a few such
+searches to the replicas, as it already did when it was late.
+
+**The argument.** This only adds refusals. When the whole log stalls its size stands still, so nothing new falls due and reads go on. In a move a lease lasts six seconds, and a busy cluster can lag by that much, so a
+size falls due no sooner than ten periods or ten seconds. An answer can thus be stale by that time, plus the sixth of a lease between renewals.
+
+Our first idea was to count a lease only once its size had been reached. But with no lease a server asks the leader, and that path accepted any head for a label that is not frozen.
+
+**Tests.** `TestAServerWithLeasesButNoFeedStopsGivingAReplacedKey`, for a voter, a follower and a lookup server, fails on the old code. `TestReadsGoOnWhileNoHeadIsSigned` guards the other side.
+
+**Cost.** One more reading of the uptime for each lookup. Not measured.
