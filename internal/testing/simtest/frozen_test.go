@@ -41,7 +41,7 @@ func TestAPhonesClockEndsTheLeaseOfAServerWhoseClocksStoodStill(t *testing.T) {
 			results, _ := c.newPhone(name).Sync(ctx, [][]byte{[]byte(labels[1]), []byte(labels[2])})
 			for _, r := range results {
 				if r.Err == nil {
-					t.Errorf("a batch was answered by log %d", r.Answer.Log.Index)
+					t.Errorf("a batch was answered by log %d", r.Log.Index)
 				}
 			}
 		})

@@ -30,8 +30,8 @@ func TestAServerWithLeasesButNoFeedStopsGivingAReplacedKey(t *testing.T) {
 			}
 			results, _ := c.newPhone(name).Sync(ctx, asked)
 			for _, r := range results {
-				if r.Err == nil && r.Answer.Version == 0 {
-					t.Errorf("a batch gave the replaced key of %s", r.Answer.Label)
+				if r.Err == nil && r.Version == 0 {
+					t.Errorf("a batch gave the replaced key of %s", r.Label)
 				}
 			}
 			c.Net.Intercept = nil
