@@ -17,4 +17,7 @@ Our first idea was to count a lease only once its size had been reached. But wit
 
 **Tests.** `TestAServerWithLeasesButNoFeedStopsGivingAReplacedKey`, for a voter, a follower and a lookup server, fails on the old code. `TestReadsGoOnWhileNoHeadIsSigned` guards the other side.
 
+`TestOnlyAFrozenLabelWaitsForTheLatestHead` had required this very bug: it expected answers from a replica that had been without heads for five leases and more. It now asks for all its labels at once, seven seconds after the last head, and
+requires the same of each.
+
 **Cost.** One more reading of the uptime for each lookup. Not measured.

@@ -66,7 +66,7 @@ func TestAMoveNeedsNoPrecomputationToSucceed(t *testing.T) {
 	c.finish()
 }
 
-// A replica that gets leases but no heads can answer for the labels that the fence has yet to reach.
+// Until it is a lease behind, a replica that gets leases but no heads can answer for the labels that the fence has yet to reach.
 func TestOnlyAFrozenLabelWaitsForTheLatestHead(t *testing.T) {
 	c := start(t, 3, shape{logs: 2, sequencers: 3, movers: 1, cells: []int{1, 1, 1}, bits: 2})
 	labels := c.accounts(60)
@@ -75,18 +75,19 @@ func TestOnlyAFrozenLabelWaitsForTheLatestHead(t *testing.T) {
 	c.Net.Intercept = func(m sim.Message) bool { return m.Method != protocol.Pull.Name || m.To.Name != "old-c-1" }
 	c.Sleep(5 * time.Second)
 	c.must(c.operator.Pause(ctx, "old"))
-	c.Sleep(10 * time.Second) // the leases that cover announced ranks end
+	c.Sleep(2 * time.Second) // the last epoch that moves the fence gets its head
 	stale, marks := status(c, protocol.ReplicaStatus, "old-c-1").Marks, status(c, protocol.ReplicaStatus, "old-a-1").Marks
 	secret, tried := c.secrets["old"], map[bool]bool{}
-	for _, label := range labels {
-		rank := c.Layout.Log("old").PartitionBits.Rank(new(epoch.PlacementKey(secret[:])).Hash([]byte(label)))
+	c.must(host.Each(c.Operator.Host, len(labels), len(labels), func(i int) error {
+		rank := c.Layout.Log("old").PartitionBits.Rank(new(epoch.PlacementKey(secret[:])).Hash([]byte(labels[i])))
 		if frozen := rank < marks.Fenced; stale.Fenced <= rank && rank < marks.Announced {
-			_, err := c.lookUp(c.newPhone("old-c-1"), label)
+			_, err := c.lookUp(c.newPhone("old-c-1"), labels[i])
 			if tried[frozen] = true; frozen && !api.Is(err, api.Behind) || !frozen && err != nil {
 				t.Errorf("rank %d, with the marks at %+v, gave %v", rank, marks, err)
 			}
 		}
-	}
+		return nil
+	}))
 	if len(tried) != 2 {
 		t.Errorf("there were no labels on both sides of the fence: %v", tried)
 	}
