@@ -165,7 +165,7 @@ func Donate[Q, A any](mux *rpc.Mux, current func() *Store, m rpc.Method[Q, A], s
 
 func (s *Store) stock() *stock {
 	_, end := s.journal.Span()
-	return &stock{head: s.Head(), epochs: end.Epochs, held: s.config.Range, keeps: s.config.Range, kept: end.Epochs}
+	return &stock{head: s.Head(), epochs: end.Epochs, held: s.config.Range, keeps: s.config.Range}
 }
 
 func (s *Store) feed(q *feedRequest) (*epoch.Feed, error) {

@@ -34,6 +34,11 @@ func Open(h host.Host, disk host.Disk, config Config) (*Store, error) {
 		return nil, diverged("the folder holds partitions %d to %d of %d, which is not this replica's share",
 			m.held.First, int(m.held.End)-1, m.bits.All().Len())
 	}
+	for p := range config.Bits.All().End {
+		if !config.Range.Contains(p) && len(filesOf(p, names)) > 0 {
+			return nil, diverged("the folder also has files of partition %d, from a re-cut that was taken back", p)
+		}
+	}
 	return load(h, disk, config, names, true)
 }
 

@@ -12,6 +12,7 @@ import (
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/store/journal"
+	"keyferry.example/keyferry/internal/store/logfile"
 	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt"
 )
@@ -46,32 +47,40 @@ type repair struct {
 
 	sources []source // the folder itself comes last
 	head    *epoch.Head
-	sizes   []kt.Size  // of each partition's files, or zero if they are damaged
-	tried   [][]string // the sources that each partition has been copied from
+	log     *logfile.Builder // the next file of the log tree
+	sizes   []kt.Size        // of each partition's files, or zero if they are damaged
+	tried   [][]string       // the sources that each partition has been copied from
 	pinned  []string
 }
 
-// Repair makes one attempt at a store that Open accepts with the given configuration. After an
-// error other than ErrUnusable, which says what it waits for, it may be called again, and goes on
-// from where it was. After success the Salvage must be closed.
-func (s *Salvage) Repair(ctx context.Context, config Config, from Sources) error {
-	if s.keeps != config.Range { // before it asks whether another has what it gives up
-		s.change(func() { s.keeps, s.kept, s.wanted = config.Range, 0, 0 })
-	}
+// Repair makes one attempt at a store with the given configuration. In a re-cut it may make one of
+// other partitions first, which Open refuses, and a new Salvage then takes further. After an error
+// other than ErrUnusable, which says what it waits for, it may be called again, and goes on from
+// where it was. After success the Salvage must be closed.
+func (s *Salvage) Repair(ctx context.Context, config Config, from Sources) (err error) {
+	// It stops keeping a partition before it asks whether another has that.
+	s.change(func() { s.keeps = overlap(s.keeps, config.Range) })
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	r := &repair{Salvage: s, Sources: from, donors: Donors{s.host, from.Net}, config: config.withDefaults()}
-	r.sizes, r.tried = make([]kt.Size, config.Range.Len()), make([][]string, config.Range.Len())
-	err := r.gather(ctx)
-	if err != nil { // its head may be out of reach now
-		err = errors.Join(err, s.dropLog())
-	} else if err = r.awaitHeirs(); err == nil {
-		err = r.finish(ctx)
+	if r.config.Range, err = r.nextRange(ctx, config.Range); err == nil {
+		err = errors.Join(r.run(ctx), r.dropLog())
 	}
 	if isDiskError(err) {
 		return fmt.Errorf("%w: %w", ErrUnusable, err)
 	}
 	return err
+}
+
+func (r *repair) run(ctx context.Context) error {
+	if r.wantedFor != r.config.Range {
+		r.wanted, r.wantedFor = 0, r.config.Range
+	}
+	r.sizes, r.tried = make([]kt.Size, r.config.Range.Len()), make([][]string, r.config.Range.Len())
+	if err := r.gather(ctx); err != nil {
+		return err
+	}
+	return r.finish(ctx)
 }
 
 // isDiskError tells this machine's failures from a donor's, which arrive as text.
@@ -85,10 +94,14 @@ func (r *repair) gather(ctx context.Context) error {
 		return err
 	}
 	replicas := layout.Names(r.Replicas)
-	for {
+	for first := true; ; first = false {
 		missing, err := r.checkAll()
 		if err != nil {
 			return err
+		}
+		// These come before any partition is brought forward, so that the old store stays whole meanwhile.
+		if first {
+			missing = slices.Compact(slices.Sorted(slices.Values(append(missing, r.gains()...))))
 		}
 		r.sources = append(r.donors.survey(ctx, replicas), source{stock: r.stock()})
 		replicas = r.peers()
@@ -107,7 +120,6 @@ func (r *repair) gather(ctx context.Context) error {
 			}
 		}
 		if len(missing) == 0 {
-			r.change(func() { r.kept = r.head.Size() })
 			return nil
 		}
 		if err := r.fetchAll(ctx, missing); err != nil {
@@ -149,10 +161,9 @@ func (r *repair) checkAll() (damaged []epoch.Partition, err error) {
 // beyond that which covers all that the folder has.
 func (r *repair) chooseHead() error {
 	least := max(1, r.Cursor().Heads, slices.Max(r.sizes), reach(r.sources, r.config.Range))
-	r.head = nil
-	if r.log != nil {
-		if least = max(least, r.log.head.Size()); least == r.log.head.Size() {
-			r.head = r.log.head
+	if r.head != nil { // the log tree has come that far
+		if least = max(least, r.head.Size()); least > r.head.Size() {
+			r.head = nil
 		}
 	}
 	for _, s := range r.sources {
@@ -162,39 +173,6 @@ func (r *repair) chooseHead() error {
 	}
 	if r.head == nil {
 		return fmt.Errorf("no replica that answers has reached size %d", least)
-	}
-	return nil
-}
-
-// surplus returns the files of the partitions that the replica gives up, and those partitions.
-func (r *repair) surplus() (files []string, partitions []epoch.Partition, err error) {
-	names, err := ownFiles(r.disk)
-	for p := range r.bits.All().End {
-		if own := filesOf(p, names); !r.config.Range.Contains(p) && (len(own) > 0 || r.held.Contains(p) && r.Cursor().Epochs > 0) {
-			files, partitions = append(files, own...), append(partitions, p)
-		}
-	}
-	return files, partitions, err
-}
-
-// awaitHeirs succeeds if the new holder of each partition that the replica gives up has all of it that is here.
-func (r *repair) awaitHeirs() error {
-	files, partitions, err := r.surplus()
-	if err != nil {
-		return err
-	}
-	for _, p := range partitions {
-		had := max(1, r.Cursor().Epochs)
-		if c, err := openContent(r.disk, r.bits, p, files); err == nil {
-			had = max(had, c.size())
-			c.release()
-		} else if !errors.Is(err, ErrDamaged) {
-			return err
-		}
-		heir := r.Cell.Holder(p).Name
-		if !slices.ContainsFunc(r.sources, func(s source) bool { return s.name == heir && s.keeps.Contains(p) && s.kept >= had }) {
-			return fmt.Errorf("it keeps partition %d until %s, the new holder, has that up to size %d", p, heir, had)
-		}
 	}
 	return nil
 }
@@ -209,17 +187,13 @@ func (r *repair) finish(ctx context.Context) error {
 		}
 		pending = append(pending, *e)
 	}
-	files, _, err := r.surplus()
-	if err != nil {
-		return err
-	}
 	if err := r.commitLog(); err != nil {
 		return err
 	}
 	if err := journal.Restart(r.disk, r.head, pending); err != nil {
 		return err
 	}
-	if err := remove(r.disk, files...); err != nil {
+	if err := r.dropOutside(r.config.Range); err != nil {
 		return err
 	}
 	return writeManifest(r.disk, r.config)

@@ -46,7 +46,7 @@ func (r *repair) advanceAll(ctx context.Context) (missing []epoch.Partition, err
 		}
 		w := &walk{repair: r, shelf: shelf{host: r.host, disk: r.disk, config: r.config}}
 		w.config.Range = piece
-		if err = w.run(ctx, names); err == nil {
+		if err = w.run(ctx, names); err == nil && len(missing)+len(w.missing) == 0 { // or the store stays as it was, for now
 			err = w.shrink(r.head.Size(), 0)
 		}
 		w.closePartitions()

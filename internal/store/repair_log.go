@@ -4,31 +4,22 @@ import (
 	"context"
 	"fmt"
 
-	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/store/checked"
 	"keyferry.example/keyferry/internal/store/logfile"
 	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt"
 )
 
-// logCopy is the next file of the log tree, which takes the place of the last when the repair ends.
-type logCopy struct {
-	*logfile.Builder
-	head *epoch.Head // that its entries add up to
-}
-
-func (s *Salvage) dropLog() error {
-	log := s.log
-	if s.log = nil; log == nil {
+func (r *repair) dropLog() error {
+	if r.log == nil {
 		return nil
 	}
-	return log.Abort()
+	return r.log.Abort()
 }
 
-func (s *Salvage) commitLog() error {
-	log := s.log
-	s.log = nil
-	_, err := log.Finish()
+func (r *repair) commitLog() error {
+	_, err := r.log.Finish()
+	r.log = nil
 	return err
 }
 
@@ -43,7 +34,7 @@ func (r *repair) copyLog(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		r.log = &logCopy{Builder: logfile.NewBuilder(out)}
+		r.log = logfile.NewBuilder(out)
 	}
 	for own := r.Head(); r.log.Size() < r.head.Size(); {
 		list, err := r.nextEntries(ctx)
@@ -59,7 +50,7 @@ func (r *repair) copyLog(ctx context.Context) error {
 			}
 		}
 	}
-	if r.log.head = r.head; r.log.Root() != r.head.Root {
+	if r.log.Root() != r.head.Root {
 		return fmt.Errorf("the log's entries do not add up to head %d", r.head.Size())
 	}
 	return nil

@@ -31,11 +31,11 @@ type Salvage struct {
 	mu    sync.Mutex
 	sound map[epoch.Partition]bool // whether the files passed their check, for those that have had one
 	keeps epoch.Range              // as in a stock
-	kept  kt.Size
 
 	// Only that task uses these.
-	log    *logCopy
-	wanted int64 // the free disk that the last attempt lacked
+	whole     *bool // whether it passes its check as a store, once that is known
+	wanted    int64 // the free disk that the last attempt lacked
+	wantedFor epoch.Range
 }
 
 // OpenSalvage opens a folder that no Store has open. It removes only files that were left half written.
@@ -77,7 +77,7 @@ func (s *Salvage) identify(names []string) error {
 
 // Close releases the files, once Repair has returned.
 func (s *Salvage) Close() error {
-	err := errors.Join(s.dropLog(), s.journal.Close())
+	err := s.journal.Close()
 	if s.logFile != nil {
 		err = errors.Join(err, s.logFile.Close())
 	}
@@ -133,7 +133,7 @@ func (s *Salvage) check(p epoch.Partition, names []string) (size kt.Size, sound 
 func (s *Salvage) stock() *stock {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	have := &stock{head: s.journal.Head, epochs: s.journal.Cursor.Epochs, held: s.held, keeps: s.keeps, kept: s.kept}
+	have := &stock{head: s.journal.Head, epochs: s.journal.Cursor.Epochs, held: s.held, keeps: s.keeps}
 	for p := s.held.First; p < s.held.End; p++ {
 		if sound, known := s.sound[p]; known && !sound {
 			have.lacks = append(have.lacks, p)

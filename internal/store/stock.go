@@ -24,9 +24,8 @@ type stock struct {
 	held   epoch.Range
 	lacks  []epoch.Partition // those of held whose files it has found damaged
 
-	// It has the partitions of keeps verified and synced up to kept epochs, and is not giving them up.
+	// keeps is the part of held that it has verified and synced, and is not giving up.
 	keeps epoch.Range
-	kept  kt.Size
 
 	offered kt.Size // from a replica of 0.4.0: where its feed is sure to be had
 }
@@ -41,7 +40,6 @@ func (s *stock) Code(c *wire.Codec) {
 	s.held.Code(c)
 	wire.Slice(c, &s.lacks, func(p *epoch.Partition, c *wire.Codec) { wire.Uint(c, p) })
 	s.keeps.Code(c)
-	wire.Uint(c, &s.kept)
 }
 
 func (s *stock) heads() kt.Size {
@@ -68,7 +66,7 @@ func (d Donors) stockOf(ctx context.Context, name string) (*stock, error) {
 		return nil, err
 	}
 	size := o.head.Size()
-	return &stock{head: &o.head, epochs: size, held: o.held, keeps: o.held, kept: size, offered: o.from}, nil
+	return &stock{head: &o.head, epochs: size, held: o.held, keeps: o.held, offered: o.from}, nil
 }
 
 // InStep is how many heads a replica may trail another by merely because it was asked a moment earlier.

@@ -35,13 +35,13 @@ Files are removed or replaced in five places.
    brought to the chosen head under other names and agree with it. So a stale donor replaces nothing.
 4. **The journal and the log tree.** They go when every partition kept is in files at a head no earlier than the old one. The new journal is
    durable first, and has the epoch that awaited its head.
-5. **Partitions that are given up.** The new holder must report them verified and synced up to this replica's last epoch. Could two replicas
-   each rely on the other? Each stops reporting a partition as kept before it asks about it, and reports it again only after gathering it
-   anew. So of two that give up one partition, at least one sees that the other does not keep it. This holds whatever revisions they run.
+5. **Partitions that are given up.** The new holder must report them as part of a whole store, up to this replica's last epoch. Could two replicas
+   each rely on the other? Each stops reporting a partition as kept before it asks about it, and reports it again only once a check finds it
+   in a whole store. So of two that give up one partition, at least one sees that the other does not keep it. This holds whatever revisions they run.
 
 A crash leaves a folder that either opens, with every head checked, or counts as damaged and is repaired again.
 
-What a repair cannot do: while a replica that was left behind is half way, some partitions are newer than its journal. Nothing is lost, but the
+What a repair cannot do: while it replaces or brings forward its own partitions, some partitions are newer than its journal. Nothing is lost, but the
 folder does not open until a donor lets it finish. And a replica that is taken out of the cluster file is asked by nobody, so shrinking every
 cell at once, against `init`'s rule, leaves the others waiting until it is put back.
 
@@ -68,7 +68,7 @@ These are single runs of real processes, on a machine that was busy with other w
 
 A replica that was left behind now also checks its own partitions first, and rewrites each one that it replaces as a single base. That was not measured, nor anything at full size.
 
-A wipe needed no spare disk. A repair needs a second log tree, which is 48.5 bytes an entry, and two copies of one partition. In a re-cut it needs room for what it gains before it gives anything up. The old holder is out of service
+A wipe needed no spare disk. A repair needs a second log tree, which is 48.5 bytes an entry, and two copies of one partition. In a re-cut the old holder is out of service
 until the new one has finished, and keeps any values that were erased meanwhile until then.
 
 ## What we weighed, and what went wrong
@@ -77,7 +77,8 @@ until the new one has finished, and keeps any values that were erased meanwhile 
 - **A record of how far each partition is good** would be a new format, and could itself be damaged. Every head already has each partition's state,
   with a digest that counts erasures too. So the repair applies whatever feed it can get, and lets a head say whether that was enough.
 - **Keeping given-up partitions beside an open store** would let the old holder serve sooner. It needs a new format, and the old holder was
-  out for the length of a copy before as well. So it waits in the repair, and keeps its partitions up to date there.
+  out for the length of a copy before as well. So it waits in the repair. Our first version kept its partitions up to date there, which was
+  [a mistake](a-recut-that-waited-was-no-store.md).
 - A small log is all in its journal, so the journal has to be salvaged by the record. Our first reader skipped to the next mark when a length was
   wrong. A replica that catches up syncs once for megabytes, and one bit then cost 12 of 12 records in the test. It now tries each one-bit change
   of the length. It does not search for the next record, which a user's value could imitate.

@@ -2,11 +2,13 @@ package simtest
 
 import (
 	"bytes"
+	"fmt"
 	"maps"
 	"strings"
 	"testing"
 	"time"
 
+	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/move"
@@ -122,6 +124,71 @@ func TestARecutThatIsTakenBackLeavesTheReplicaAsItWas(t *testing.T) {
 	c.expectWaiting("old-a-1", "until old-a-2")
 	c.changeOld(func(l *layout.Log) { l.Cells[0] = cutCell(l, "a", "", 1) })
 	c.expectMended()
+}
+
+// cutAs gives the old log's first cell these replicas, in this order.
+func (c *cluster) cutAs(numbers ...int) {
+	c.changeOld(func(l *layout.Log) {
+		l.Cells[0] = cutCell(l, "a", "", len(numbers))
+		for i, node := range l.Cells[0].Replicas {
+			node.Name = fmt.Sprint("old-a-", numbers[i])
+			node.Public = node.Name
+		}
+	})
+}
+
+func TestReplicasOfTheOnlyCellChangePlaces(t *testing.T) {
+	c := withFiles(t, shape{logs: 1, sequencers: 1, cells: []int{2}, bits: 3})
+	for _, order := range [][]int{{2, 1}, {1, 2}, {1, 2, 3, 4}, {4, 2, 3, 1}, {2, 3, 1, 4}, {5, 2, 3, 1, 4}} {
+		c.Net.Intercept = func(m sim.Message) bool { return m.Method != protocol.Vote.Name } // so that an epoch awaits its head
+		c.Sleep(2 * time.Second)
+		c.cutAs(order...)
+		c.Sleep(time.Second)
+		c.Net.Intercept = nil
+		c.expectMended()
+	}
+}
+
+func TestARecutIsTakenBackAfterPartitionsHaveChangedHands(t *testing.T) {
+	c := withFiles(t, shape{logs: 1, sequencers: 1, cells: []int{2}, bits: 3})
+	c.keepWriting(30 * time.Second) // until the sequencers no longer have it all
+	c.cutAs(1, 2, 3)
+	c.Machine("old-a-3").Kill()
+	c.Sleep(20 * time.Second)
+	if _, kept := c.Machine("old-a-1").Disk.Snapshot()[store.PartitionFile(3)]; kept {
+		t.Fatal("no partition has changed hands")
+	}
+	c.cutAs(1, 2)
+	c.expectMended()
+}
+
+func TestAReplicaThatWaitsForTheNewHolderStaysAWholeCopy(t *testing.T) {
+	c := withFiles(t, threeWholeCells)
+	c.cutAs(1, 2)
+	c.Machine("old-a-2").Kill()
+	c.keepWriting(20 * time.Second)
+	disk := sim.NewDisk(1)
+	disk.Restore(c.Machine("old-a-1").Disk.Snapshot())
+	if report, err := store.Check(host.OS{}, disk, 1); err != nil || report.Range.Len() != 4 {
+		t.Errorf("its folder has %v: %v", report.Range, err)
+	}
+}
+
+func TestAReplicaIsAddedToACellWhoseDisksAreFilling(t *testing.T) {
+	c := start(t, 1, shape{logs: 1, sequencers: 1, cells: []int{2, 1, 1}, bits: 5})
+	c.accounts(2000)
+	c.keepWriting(30 * time.Second)
+	for _, name := range []string{"old-a-1", "old-a-2"} {
+		disk, held := c.Machine(name).Disk, 0
+		for file, data := range disk.Snapshot() {
+			if strings.HasPrefix(file, "partition") {
+				held += len(data)
+			}
+		}
+		disk.Fill(held / 4)
+	}
+	c.cutAs(1, 2, 3)
+	c.awaitWhole()
 }
 
 func TestEveryCellOfASealedLogIsRecutAtOnce(t *testing.T) {
