@@ -39,7 +39,7 @@ func abreast(ts *testscript.TestScript, _ bool, args []string) {
 	release := sync.OnceFunc(func() { close(both) })
 	ts.Defer(release)
 	interpose(ts, args[0], args[1], func(r *httputil.ProxyRequest) {
-		if nonce := r.In.Header.Get(api.HeaderNonce); nonce != "" {
+		if nonce := r.In.Header.Get(api.HeaderNonce); r.In.URL.Path == api.PathPrefix+string(api.OpUpdate) {
 			if first.CompareAndSwap(nil, &nonce); *first.Load() != nonce {
 				release()
 			}
