@@ -24,6 +24,10 @@ type Auditor struct {
 	env      *role.Env
 	verifier *kt.Verifier
 	turn     atomic.Uint64
+
+	// Only the task that calls Await uses these.
+	proven string // the last replica to give it a head, unless that has since failed
+	detour bool   // whether its last call went to the replica whose turn it was
 }
 
 // New returns an auditor of the node's own log.
@@ -35,27 +39,43 @@ func New(env *role.Env, config *kt.Configuration) (*Auditor, error) {
 // Follow returns one replica's latest head if that extends held, or else held and the evidence
 // of a fork. If the size of held is zero, any signed head will do.
 func (a *Auditor) Follow(ctx context.Context, held kt.SignedRoot) (protocol.WitnessState, error) {
-	return a.follow(ctx, held, 0)
+	return a.follow(ctx, a.next(), held, 0)
 }
 
-// Await is Follow, except that the replica first waits a moment for a head later than held.
+// Await is Follow, except that the replica first waits a moment for a head later than held. Every
+// other call goes to one that has been giving heads, so that no number of silent ones leaves it behind.
 func (a *Auditor) Await(ctx context.Context, held kt.SignedRoot) (protocol.WitnessState, error) {
-	next, err := a.follow(ctx, held, held.Size+1)
+	replica := a.proven
+	if a.detour = !a.detour || replica == ""; a.detour {
+		replica = a.next()
+	}
+	next, err := a.follow(ctx, replica, held, held.Size+1)
 	if api.Is(err, api.Behind) { // a log that stands still may have another root at this size
-		return a.Follow(ctx, held)
+		next, err = a.follow(ctx, replica, held, 0)
+	}
+	if next.Head.Size > held.Size {
+		a.proven = replica
+	} else if err != nil && replica == a.proven {
+		a.proven = ""
 	}
 	return next, err
 }
 
-func (a *Auditor) follow(ctx context.Context, held kt.SignedRoot, least kt.Size) (protocol.WitnessState, error) {
+// next names a replica of another cell each time, or none if the log has no cells.
+func (a *Auditor) next() string {
 	cells := a.env.Log().Cells
 	if len(cells) == 0 {
-		return protocol.WitnessState{}, api.Errorf(api.Retired, "the log has no replicas")
+		return ""
 	}
-	// It goes from cell to cell, so that one that is down never keeps it from the heads for long.
 	turn := a.turn.Add(1)
 	replicas := cells[turn%uint64(len(cells))].Replicas
-	replica := replicas[turn/uint64(len(cells))%uint64(len(replicas))].Name
+	return replicas[turn/uint64(len(cells))%uint64(len(replicas))].Name
+}
+
+func (a *Auditor) follow(ctx context.Context, replica string, held kt.SignedRoot, least kt.Size) (protocol.WitnessState, error) {
+	if replica == "" {
+		return protocol.WitnessState{}, api.Errorf(api.Retired, "the log has no replicas")
+	}
 	if held.Size == 0 {
 		return a.firstHead(ctx, replica)
 	}

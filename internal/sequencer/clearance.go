@@ -163,7 +163,13 @@ func (l *leader) isRecent(ctx context.Context, head kt.SignedRoot) (bool, error)
 	case err != nil:
 		return false, fmt.Errorf("dating a witness's head: %w", err)
 	}
-	return time.Duration(last.Timestamp-*at)*time.Millisecond <= interval(log.Period)*3/2, nil
+	// Timestamps stand still while most clocks are set back, so the heads between must have taken some time too.
+	spacing := log.Period / 4
+	if l.machine.view().Declared() {
+		spacing = min(spacing, paddingInterval/2)
+	}
+	elapsed := time.Duration(last.Timestamp-*at) * time.Millisecond
+	return time.Duration(last.Size()-head.Size-1)*spacing <= elapsed && elapsed <= interval(log.Period)*3/2, nil
 }
 
 // vouch implements protocol.Vouch.

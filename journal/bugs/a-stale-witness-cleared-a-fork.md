@@ -12,8 +12,11 @@ operator. But such a witness knows nothing of the heads in question.
 second here. Otherwise the leader asks for `vouch`. The witness keeps no timestamp, so the leader asks a replica, with the new call `time-at`. That leaves the witness's
 file as it was. Replicas of 0.4.0 do not know the call, and the witness must then be within one head.
 
-A witness now also goes from cell to cell, and not through the replicas in order. Beside a dark cell of eight it had fallen seconds behind in every round, which
-would have made an ordinary power cut need the operator.
+A witness had asked the replicas in order. Beside a dark cell of eight it fell seconds behind in every round, which would now make an ordinary power cut need the operator. We first had it go from cell to
+cell. The disks tester, a model, then showed the same with four dark follower cells (disks/03, class 2). So every other call now goes to the replica that last gave it a head.
+
+That tester also pointed out that timestamps stand still while most clocks are set back, so that any witness would look recent. The heads between must now have taken at least a quarter of a period each by their timestamps,
+or 2 ms once a move is declared, since a seal pads the log.
 
 ## The argument, and the window that is left
 
@@ -24,7 +27,7 @@ second and a half or so around the backup, and stayed so until the restore. Or t
 No rule can close that. The disks are then exactly those that a power cut at that moment leaves, and a power cut must need nobody. The allowance cannot be zero either,
 since a witness gets each head a moment after the sequencers have it.
 
-**Tests.** `TestAWitnessThatWasDownAtTheBackupClearsNothing` forks the old code. `TestAWitnessKeepsUpBesideADarkCell` fails on it too.
+**Tests.** `TestAWitnessThatWasDownAtTheBackupClearsNothing` forks the old code. `TestAWitnessKeepsUpBesideDarkCells` fails on it too.
 `TestAPowerCutNeedsNobodyHoweverFastHeadsCome` guards the other side, with a period of 20 ms and while a seal pads the log.
 
 **Cost.** A cold start needs `vouch` if most witnesses stopped more than about a second and a half before the sequencers did. So stop the witnesses last.

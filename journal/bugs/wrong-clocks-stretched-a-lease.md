@@ -20,6 +20,9 @@ lease, since the fence never passes the ranks that such a lease covers.
 **What is left.** The server must have lost time on both clocks and be cut off, and the phone must send no time, as clients of 0.4.0 do, or a time that is as far behind. Nothing can close that while lookups outlive the leader. To such a
 server, every clock and message is the same as in the first moments after a lost leader, when it must answer. The alternative is to ask the leader at every lookup, which gives up the promise that reads go on.
 
+The timestamps do not cover one case, which the disks tester, a model, pointed out. If a move is declared while no epoch ends, and the leader then changes, the new one dates the declaration by the last epoch. Only its uptime then
+protects the leases granted in between.
+
 **Tests.** `TestALeaderWhoseUptimeRunsFastShortensNoLease`, `TestAPhonesClockEndsTheLeaseOfAServerWhoseClocksStoodStill` and `TestALaterFenceEndsALeaseThatTheClocksStillAllow` each fail without their change. The first passed at first, since a
 lease of six seconds ended before the copy and the tombstone were written. `TestAServerWhoseClocksStoodStillGivesAnOldClientNoMovedValue` is marked as expected to fail.
 

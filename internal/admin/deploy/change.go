@@ -27,7 +27,7 @@ func (r *review) checkChange(s *secrets, before, after *layout.Cluster, o Option
 			"log %q must stay as log number %d: phones follow the logs in order, so a new one goes last", l.Name, i+1) {
 			return
 		}
-		err := checkVoters(l, after.Logs[i])
+		err := cmp.Or(checkVoters(l, after.Logs[i]), checkCopyStays(l, after.Logs[i]))
 		r.require(err == nil, logPlace(i), "%v", err)
 	}
 	for i, l := range r.spec.Logs {
@@ -97,6 +97,19 @@ func checkVoters(before, after *layout.Log) error {
 	}
 	return fmt.Errorf("this changes the voting cells %s of log %q at once: change one, let it catch up, then change the next",
 		strings.Join(slices.Sorted(maps.Keys(changed)), ", "), after.Name)
+}
+
+// checkCopyStays wants one cell to keep all its replicas. Nobody can copy from one that has been removed.
+func checkCopyStays(before, after *layout.Log) error {
+	staying := layout.Names(after.Replicas())
+	keepsAll := func(cell *layout.Cell) bool {
+		return !slices.ContainsFunc(cell.Replicas, func(n *layout.Node) bool { return !slices.Contains(staying, n.Name) })
+	}
+	if len(before.Cells) == 0 || len(after.Cells) == 0 || slices.ContainsFunc(before.Cells, keepsAll) {
+		return nil
+	}
+	return fmt.Errorf("this removes a replica from every cell of log %q, and with them the only copies of some accounts: "+
+		"first add a cell with an upstream, and let it catch up; if a machine is gone, start its node on another", after.Name)
 }
 
 func byName(c *layout.Cluster) map[string]*layout.Node {

@@ -320,3 +320,12 @@ func TestASealedLogChangesOneCellAtATimeToo(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+func TestTheOnlyCellLosesNoReplica(t *testing.T) {
+	dir := deployed(t)
+	without := small[:strings.Index(small, "[[log.cell]]\nname = \"b\"")]
+	if err := initText(dir, Options{}, small, without); err != nil {
+		t.Fatal(err)
+	}
+	wantError(t, initText(dir, Options{}, small, strings.Replace(without, `"a-2"`, `"a-3"`, 1)), "the only copies")
+}

@@ -7,12 +7,21 @@ import (
 
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/transport/protocol"
+	"keyferry.example/keyferry/kt"
 )
 
 func TestAWitnessThatWasDownAtTheBackupClearsNothing(t *testing.T) {
+	t.Run("with sound clocks", func(t *testing.T) { restoreBehindAWitness(t, 0) })
+	t.Run("while timestamps stand still", func(t *testing.T) { restoreBehindAWitness(t, -10*time.Minute) })
+}
+
+func restoreBehindAWitness(t *testing.T, skew time.Duration) {
 	c := start(t, 1, witnessed)
 	c.unattended = true
 	label, log := c.accounts(3)[0], c.Layout.Log("old")
+	for _, m := range c.machines(log.Sequencers) {
+		m.Skew = skew
+	}
 	c.Sleep(2 * time.Second)
 	c.Machine("old-witness-1").Kill()
 	c.Sleep(3 * time.Second)
@@ -29,7 +38,9 @@ func TestAPowerCutNeedsNobodyHoweverFastHeadsCome(t *testing.T) {
 	for name, hurry := range map[string]func(*cluster){
 		"a short period": func(c *cluster) { c.changeOld(func(l *layout.Log) { l.Period = 20 * time.Millisecond }) },
 		"padding": func(c *cluster) {
-			_, err := protocol.Sweep.Call(ctx, c.Operator.Net, c.leader("old").Name, &protocol.Swept{PadTo: 1000}, time.Second)
+			_, err := protocol.Steer.Call(ctx, c.Operator.Net, c.leader("old").Name, &protocol.Plan{Successor: kt.Hash{1}, Paused: true}, time.Second)
+			c.must(err)
+			_, err = protocol.Sweep.Call(ctx, c.Operator.Net, c.leader("old").Name, &protocol.Swept{PadTo: 1000}, time.Second)
 			c.must(err)
 		},
 	} {
@@ -47,11 +58,13 @@ func TestAPowerCutNeedsNobodyHoweverFastHeadsCome(t *testing.T) {
 	}
 }
 
-func TestAWitnessKeepsUpBesideADarkCell(t *testing.T) {
-	c := start(t, 1, shape{logs: 1, sequencers: 1, witnesses: 1, cells: []int{8, 8, 8}, bits: 3})
-	for _, m := range c.machines(c.Layout.Log("old").Cells[1].Replicas) {
+func TestAWitnessKeepsUpBesideDarkCells(t *testing.T) {
+	c := start(t, 1, shape{logs: 1, sequencers: 1, witnesses: 1, followers: 6, cells: []int{8, 8, 8}, bits: 3})
+	c.Sleep(2 * time.Second)
+	for _, m := range c.machines(layout.ReplicasOf(c.Layout.Log("old").Cells[2:])) {
 		m.PowerCut()
 	}
+	c.Sleep(5 * time.Second) // it may have been following one of those
 	for range 100 {
 		c.Sleep(300 * time.Millisecond)
 		if seen := status(c, protocol.WitnessStatus, "old-witness-1").Head.Size; seen+1 < c.oracle.last["old"] {
