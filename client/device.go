@@ -10,6 +10,7 @@ import (
 
 	"keyferry.example/keyferry/client/internal/clock"
 	"keyferry.example/keyferry/client/internal/fetch"
+	"keyferry.example/keyferry/client/internal/monitor"
 	"keyferry.example/keyferry/client/internal/state"
 )
 
@@ -20,6 +21,7 @@ type family struct {
 	network *fetch.Network
 	targets sync.Map // *fetch.Log by *state.Identity
 	board   noticeBoard
+	doubts  monitor.Doubts
 }
 
 func newFamily(options Options) (*family, error) {

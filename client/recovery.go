@@ -95,7 +95,11 @@ func judgeLosses(ctx context.Context, d *device, queries []*monitor.Query) {
 		return
 	}
 	err := ignoreRetired(d.work(ctx, 0, fetch.Batch, monitor.CompareCopies(queries)))
-	d.edit(func(s *state.State) { monitor.JudgeLosses(s, queries, err) })
+	unlisted := ignoreRetired(d.work(ctx, 0, fetch.Batch, d.doubts.Read(queries)))
+	d.edit(func(s *state.State) {
+		monitor.JudgeLosses(s, queries, err)
+		d.doubts.Judge(s, queries, unlisted)
+	})
 	if err := d.flush(ctx); err != nil {
 		for _, q := range queries {
 			q.Fail(worse(d.raise(q.Err), err))

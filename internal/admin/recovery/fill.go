@@ -133,7 +133,7 @@ func (f *filler) take(ctx context.Context, v survivor, label []byte, record *sto
 		return
 	}
 	f.scanned++
-	value := f.lastValue(v, label, record)
+	value := f.lastValue(f.source, v, label, record)
 	switch {
 	case v.Err() != nil: // a value that could not be read must not pass for an erased one
 	case value != nil:
@@ -149,16 +149,16 @@ func (f *filler) take(ctx context.Context, v survivor, label []byte, record *sto
 }
 
 // lastValue returns what to copy of a label, or nil if a move has left nothing to copy.
-func (f *filler) lastValue(v survivor, label []byte, record *store.Record) []byte {
+func (r *Recovery) lastValue(s *source, v survivor, label []byte, record *store.Record) []byte {
 	last := kt.Version(record.Count() - 1)
 	if record.Tombstoned() {
-		if last == 0 || tombstoneOf(record).Successor == f.Target.ID() {
+		if last == 0 || tombstoneOf(record).Successor == r.Target.ID() {
 			return nil
 		}
 		last--
 	}
 	_, value, opens := record.Value(last)
-	if !opens || f.erased(f.source, v, label, record.Position(last)) {
+	if !opens || r.erased(s, v, label, record.Position(last)) {
 		return erasedMark
 	}
 	return value

@@ -78,6 +78,12 @@ func (h *history) learn(s *source) {
 	}
 }
 
+// saysStolen reports whether an earlier recovery left a log for a theft.
+func (h *history) saysStolen(log kt.Hash) bool {
+	blames := func(n *chain.Notice) bool { _, listed := n.End(log); return listed && n.Stolen }
+	return slices.ContainsFunc(h.notices, blames) || slices.ContainsFunc(h.attempts, func(a attempt) bool { return blames(a.notice) })
+}
+
 // bequeath gives a new notice what the earlier ones said, since a phone that slept through them reads it alone.
 func (h *history) bequeath(next *chain.Notice) {
 	for _, n := range h.notices {

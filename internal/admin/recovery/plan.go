@@ -16,12 +16,13 @@ import (
 
 // plan is what a recovery reads, and what it will tell phones.
 type plan struct {
-	past      history
-	sources   []*source // newest first
-	abandoned []string  // the logs whose nodes are to go
-	notice    *chain.Notice
-	erasures  []protocol.Item // the records of sealed logs' erasures that the audit trail calls for
-	trees     trees
+	past       history
+	sources    []*source // newest first
+	abandoned  []string  // the logs whose nodes are to go
+	notice     *chain.Notice
+	erasures   []protocol.Item // the records of sealed logs' erasures that the audit trail calls for
+	superseded map[string]bool // the labels that are known to have been written after the ends
+	trees      trees
 }
 
 func (p *plan) close() {
@@ -41,7 +42,7 @@ func (p *plan) source(log string) *source {
 // plan makes every check that needs no write. The plan is to be closed even if it fails.
 func (r *Recovery) plan(ctx context.Context) (*plan, error) {
 	p := &plan{notice: &chain.Notice{Stolen: r.Stolen, Successor: move.AsSuccessor(r.Target)}}
-	for _, step := range []func(context.Context, *plan) error{r.recall, r.findEnds, r.endStrangers, r.weighAttempts, r.remakeErasures} {
+	for _, step := range []func(context.Context, *plan) error{r.recall, r.findEnds, r.endStrangers, r.weighAttempts, r.remakeErasures, r.findSuperseded} {
 		if err := step(ctx, p); err != nil {
 			return p, err
 		}

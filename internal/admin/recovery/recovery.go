@@ -147,6 +147,9 @@ func (r *Recovery) copyAll(ctx context.Context, plan *plan, heads []byte, p *pro
 			return fmt.Errorf("filling log %q from %q: %w", r.Target.Name, s.log.Name, err)
 		}
 	}
+	if err := r.listDoubts(ctx, plan, p); err != nil {
+		return fmt.Errorf("listing the labels that are taken back: %w", err)
+	}
 	plan.notice.FilledBy, plan.notice.Diverged = p.filledBy, plan.notice.Diverged || p.Diverged > 0
 	return nil
 }

@@ -21,17 +21,22 @@ import (
 
 // findings is what a reading of a source's labels finds. All but its erasures are as of its end, since a thief can write later ones.
 type findings struct {
-	labels     uint64          // users'
-	names      []uint64        // their fingerprints, in order, if an earlier log may have them too
-	records    []protocol.Item // what the log says about the chain, in their envelopes
-	successors []kt.Hash       // the logs that its tombstones and its record name
-	signUps    map[string]bool // labels whose first value was sent on to the successor, if a fill may have come between
-	filling    *chain.Notice   // the heads that a recovery began to fill it from
-	filledFrom kt.Position     // the entry of that record
+	labels     uint64            // users'
+	names      []uint64          // their fingerprints, in order, if an earlier log may have them too
+	records    []protocol.Item   // what the log says about the chain, in their envelopes
+	successors []kt.Hash         // the logs that its tombstones and its record name
+	signUps    map[string]bool   // labels whose first value was sent on to the successor, if a fill may have come between
+	doubts     map[string][]byte // the records of the copies that a recovery into it listed, by label
+	filling    *chain.Notice     // the heads that a recovery began to fill it from
+	filledFrom kt.Position       // the entry of that record
 
 	erasures []protocol.Item   // its records of sealed logs' erasures
 	withheld protocol.Erasures // if it is sealed, its own labels that the audit trail covers
 	leavers  []leaver          // its labels that the audit trail names
+}
+
+func newFindings() *findings {
+	return &findings{signUps: map[string]bool{}, doubts: map[string][]byte{}}
 }
 
 func (f *findings) add(more *findings) {
@@ -41,6 +46,7 @@ func (f *findings) add(more *findings) {
 		f.nameSuccessor(id)
 	}
 	maps.Copy(f.signUps, more.signUps)
+	maps.Copy(f.doubts, more.doubts)
 	if more.filling != nil {
 		f.filling, f.filledFrom = more.filling, more.filledFrom
 	}
@@ -55,7 +61,7 @@ func (f *findings) nameSuccessor(id kt.Hash) {
 // check finds a sound copy of every partition, and reads the log's own records.
 func (r *Recovery) check(ctx context.Context, s *source) error {
 	var mu sync.Mutex
-	done, partitions, all := uint64(0), s.log.PartitionBits.All().Len(), findings{signUps: map[string]bool{}}
+	done, partitions, all := uint64(0), s.log.PartitionBits.All().Len(), newFindings()
 	s.holders = make([]survivor, partitions)
 	err := host.Each(r.Host, partitions, runtime.GOMAXPROCS(0), func(i int) error {
 		if err := ctx.Err(); err != nil {
@@ -77,14 +83,14 @@ func (r *Recovery) check(ctx context.Context, s *source) error {
 		return err
 	}
 	slices.Sort(all.names)
-	s.findings = all
+	s.findings = *all
 	return r.readRecords(s)
 }
 
 // survey reads past the end, since an erasure stands whichever head is trusted.
 func (r *Recovery) survey(s *source, v survivor, p epoch.Partition) (*findings, error) {
 	var malformed error
-	found, sealed := &findings{signUps: map[string]bool{}}, s.sealed()
+	found, sealed := newFindings(), s.sealed()
 	refilled := slices.ContainsFunc(s.later, func(later *source) bool { return later.filling != nil })
 	err := v.Scan(p, v.Head().Size(), func(hash epoch.LabelHash, label []byte, record *store.Record) {
 		topic, _ := chain.ParseLabel(label)
@@ -95,6 +101,9 @@ func (r *Recovery) survey(s *source, v survivor, p epoch.Partition) (*findings, 
 		case topic == protocol.TopicFilling:
 			found.filledFrom = record.Position(0)
 			found.filling, malformed = parseNoticeRecord(recordItem(label, record).Value)
+		case chain.IsDoubtsLabel(s.end.Log, label):
+			value, _ := chain.ParseValue(recordItem(label, record).Value) // a replica has checked the envelope
+			found.doubts[string(label)] = value.Bytes
 		case slices.Contains(chain.Topics, topic):
 			found.records = append(found.records, recordItem(label, record))
 		case !chain.IsReserved(label):

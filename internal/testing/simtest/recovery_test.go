@@ -16,6 +16,7 @@ import (
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/sim"
+	"keyferry.example/keyferry/internal/testing/knownbug"
 	"keyferry.example/keyferry/kt/archive"
 )
 
@@ -262,4 +263,48 @@ func TestAMoveThatComesBackFreezesNothingForALogThatWasFilled(t *testing.T) {
 	if r.Sleep(time.Minute); r.progress().Fenced != held.Fenced || held.Done {
 		t.Errorf("the move has gone from %+v to %+v", held, r.progress())
 	}
+}
+
+func (r *rescue) expectFlagged(label string, want bool) {
+	r.t.Helper()
+	answer, err := r.device().Lookup(ctx, []byte(label))
+	if r.need(err); answer.Reverted != want {
+		r.t.Fatalf("a new contact is given %s as %q, and Reverted is %v", label, shown(answer), answer.Reverted)
+	}
+}
+
+func TestANewContactIsWarnedOfAKeyThatIsKnownToHaveBeenReplaced(t *testing.T) {
+	for _, where := range []string{"after the head", "on another branch"} {
+		t.Run(where, func(t *testing.T) {
+			r := startRescue(t, 1)
+			r.set("alice", "revoked")
+			r.set("bob", "same")
+			chosen := r.backUp("old")
+			r.set("alice", "current")
+			dropped := r.kill("old")
+			if where == "on another branch" {
+				r.rewind(chosen)
+				r.Sleep(10 * time.Second)
+				chosen = r.kill("old")
+			}
+			r.recover(trusting(r.job("new", chosen, dropped), chosen))
+			r.expectFlagged("alice", true)
+			r.expectFlagged("bob", false)
+			r.recover(r.job(r.addLog(), r.kill("new")))
+			r.expectFlagged("alice", true)
+			r.expectFlagged("bob", false)
+			r.set("alice", "current")
+			r.expectFlagged("alice", false)
+		})
+	}
+}
+
+func TestAWarningOfAReplacedKeyOutlastsAMove(t *testing.T) {
+	knownbug.Expect(t, "Reverted is false")
+	r := startRescue(t, 1)
+	chosen, dropped := r.supersede("revoked", "current")
+	r.recover(trusting(r.job("new", dropped), chosen))
+	r.addLog()
+	r.moveAll("new")
+	r.expectFlagged("alice", true)
 }

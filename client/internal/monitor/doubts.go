@@ -1,0 +1,63 @@
+package monitor
+
+import (
+	"sync"
+
+	"keyferry.example/keyferry/client/internal/state"
+	"keyferry.example/keyferry/kt/chain"
+)
+
+// Doubts has what recovered logs have shown of their lists of copies that are known to be out of date.
+// The records never change, and every head that a device accepts holds them all, so devices may share it.
+type Doubts struct{ records sync.Map }
+
+func (d *Doubts) read(label []byte) ([]byte, bool) {
+	kept, known := d.records.Load(string(label))
+	record, _ := kept.([]byte)
+	return record, known
+}
+
+// check reports whether a query's answer is such a copy, or else returns the label of a record that would tell.
+func (d *Doubts) check(s *state.State, q *Query) (doubted bool, needs []byte) {
+	found := q.Sighting
+	if q.Err != nil || found.Absent || found.Version > 0 || found.Opened.Kind != chain.KindUser || s.Recovery.FilledBy(found.Log.ID) == 0 {
+		return false, nil
+	}
+	return chain.Doubted(found.Log.ID, found.Commitment, d.read)
+}
+
+// Read fetches the records that some queries need. It is for the first log.
+func (d *Doubts) Read(queries []*Query) Task {
+	return func(r *Round) error {
+		asked := map[string]bool{}
+		for _, q := range queries {
+			if _, label := d.check(r.State, q); label != nil && !asked[string(label)] && len(r.questions) < searchPage {
+				asked[string(label)] = true
+				r.ask(&doubtsSearch{greatest(label), d})
+			}
+		}
+		return nil
+	}
+}
+
+// Judge sets Reverted in each query that shows such a copy. If Read has failed, so do the queries that needed it.
+func (d *Doubts) Judge(s *state.State, queries []*Query, failure error) {
+	for _, q := range queries {
+		doubted, needs := d.check(s, q)
+		if q.Reverted = q.Reverted || doubted; needs != nil && failure != nil {
+			q.Fail(failure)
+		}
+	}
+}
+
+// doubtsSearch reads one record. It starts no monitoring, since a log that would lie about it could as well list nothing.
+type doubtsSearch struct {
+	search
+	into *Doubts
+}
+
+func (q *doubtsSearch) judge(*Round) error { return nil }
+
+func (q *doubtsSearch) apply(*state.State, *state.Log) {
+	q.into.records.Store(string(q.label), q.found.Opened.Bytes)
+}

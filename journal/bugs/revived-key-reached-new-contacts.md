@@ -1,0 +1,31 @@
+# A revived key reached a contact who had never seen its replacement
+
+**Class 1** (N8). Admitted in the manual since recovery was built. Mended where the loss can be known, and open where it cannot.
+
+**How it showed.** Alice revokes a key after the chosen head. A phone that first looks her up after the recovery gets the revoked key as an ordinary one, until she saves again.
+
+**Cause.** Only a phone's own memory could reveal a loss. But a copy that goes past the chosen head, or lies on another branch, tells the command exactly which labels it takes back, and it threw that away.
+
+**Fix.** The new log lists those copies in reserved records, and a lookup that returns a listed copy has `Reverted` set. It clears when the owner saves again, and the device whose update was lost is told to. A later recovery lists them anew.
+
+A copy is named by eight bytes of its commitment. That depends on a secret opening, so the list tells nothing to someone who may not look the label up. The records form a trie with at most 256 names in each,
+so a phone reads one small record, or three for millions of labels. They are written before `filled_by`, so every head that a phone accepts has them.
+
+**Argument.** The check only adds a flag, or fails a lookup whose record could not be read. It stores nothing and accuses nobody. Absence is proved like any label's, so a replica cannot hide the list.
+The records are not monitored: an operator who would show phones different lists could as well write none. Earlier apps never ask, and earlier replicas serve them like any record.
+
+**Tests.** `TestANewContactIsWarnedOfAKeyThatIsKnownToHaveBeenReplaced`, `TestDoubtsListTheirCommitmentsAndNoOthers`.
+
+**Cost.** While a recovered log is the live one, each process of an app makes one more lookup, the first time that it is given a version 0. The command scans once more each copy that has dropped heads, and holds the labels in memory. Not measured.
+
+**What cannot be known.**
+
+- If only a backup survives, or a log is lost whole, no input mentions the lost update. Two directories that differ only in it give the command the same bytes, so no program can flag one and not the other.
+- After a theft, a revocation past the chosen head is a signed entry like any forgery. Listing them would let the thief brand every honest key, and would warn against exactly the keys that the recovery has restored.
+- A phone that has lost entries is warned of honest changes too. A copy does not say how old it is, and between branches there is no order to tell it.
+- A forgery that was made and replaced since a phone last monitored is in a dead log, which proves nothing more. `CaveatRecovered` says so.
+
+**What is open.** A move gives each value a new commitment, so the flag ends when the label moves on. `TestAWarningOfAReplacedKeyOutlastsAMove` shows it. The mover would have to list the new commitment before each tombstone,
+and records that are written once cannot grow a trie. We did not try a second design.
+
+**What lost.** A flag in the notice or the value's envelope would stop earlier apps. One record for each label would double the lookups after a recovery. A filter of fixed size flags everybody once an hour's updates are lost.
