@@ -17,9 +17,9 @@ publication never reached the archive.
 - The copies of an overruled fill are dropped.
 - `Publish` writes the union of the valid signatures in the record, the folder, the archive and the file. Phones compare only the content with the record.
 
-**Why dropping loses nothing.** It drops a label that has one version, added after the fill's record, in a log that never took over. Such a version has three possible writers. The fill's
+**Why dropping loses nothing.** It drops a label that has one value, added after the fill's record, in a log that never took over. Such a version has three possible writers. The fill's
 is what we mean to drop. A mover's, if the old log came back, equals the value before the tombstone, which the old log's copy supplies again. A user's is a sign-up that the old log sent on with a
-tombstone at version 0, and those labels are kept by name. A second version needs the old log's tombstone or is an erasure, and both are kept. A log that is said to be lost overrules nothing, so the fill's copies then stand in for it, unless this run declares a theft:
+tombstone at version 0, and those labels are kept by name. A second value needs the old log's tombstone, and is kept. An erasure is applied to what the old log had before it. A log that is said to be lost overrules nothing, so the fill's copies then stand in for it, unless this run declares a theft:
 `--lost` is also how a thief's log is discarded. Two seeds of `TestRecoverySeeds` raised that question.
 
 **Tests.** `TestASleeperIsToldAllThatAnEarlierNoticeSaid`, `TestAPublishedHeadBindsTheNextRecovery`, `TestAFillFromARejectedHeadCountsForNothing`, `TestOnlyTheOperatorOverrulesAnUnpublishedFill`,

@@ -204,6 +204,7 @@ func (k trailKey) sum(purpose string, data []byte) []byte {
 // TrailIndex finds labels in the audit trail of erasures.
 type TrailIndex struct {
 	keys    []trailKey // those that some entry was made with
+	all     []*TrailEntry
 	entries map[[fingerprintSize]byte][]*TrailEntry
 }
 
@@ -215,6 +216,7 @@ func (f *Folder) IndexErasures() (*TrailIndex, error) {
 			x.keys = append(x.keys, key)
 		}
 		summary := e.Summary()
+		x.all = append(x.all, &summary)
 		for _, fingerprint := range e.Fingerprints {
 			var short [fingerprintSize]byte
 			copy(short[:], fingerprint)
@@ -234,6 +236,16 @@ func (x *TrailIndex) naming(label []byte) (entries []*TrailEntry) {
 
 // Names reports whether any erasure named a label.
 func (x *TrailIndex) Names(label []byte) bool { return len(x.naming(label)) > 0 }
+
+// Outside returns the IDs of the erasures that a log did not take itself after it had reached a size.
+func (x *TrailIndex) Outside(log string, size kt.Size) (ids []string) {
+	for _, e := range x.all {
+		if !slices.ContainsFunc(e.Logs, func(l move.LogErasure) bool { return l.Log == log && l.Size > size }) {
+			ids = append(ids, e.ID)
+		}
+	}
+	return ids
+}
 
 // Covers reports whether an erasure was meant for the version of a label that an entry of a log added.
 func (x *TrailIndex) Covers(log string, label []byte, entry kt.Position, added func() time.Time) bool {

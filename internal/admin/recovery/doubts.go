@@ -1,11 +1,11 @@
 package recovery
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"fmt"
 	"runtime"
+	"slices"
 	"sort"
 	"sync"
 
@@ -27,42 +27,52 @@ func (r *Recovery) findSuperseded(ctx context.Context, p *plan) error {
 		if r.Stolen || p.past.saysStolen(s.end.Log) {
 			continue
 		}
-		for _, v := range s.survivors {
-			if err := r.scanBeyond(ctx, s, v, p.superseded); err != nil {
-				return fmt.Errorf("%s: %w. To give that copy up, name only the others with --copy", v.name, err)
+		err := r.scanBeyond(ctx, s, func(label []byte, version kt.Version) {
+			if version > 0 || s.log.Predecessor == "" { // in a later log, version 0 is a copy or a sign-up, and replaces nothing
+				p.superseded[string(label)] = true
 			}
+		})
+		if err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
-// scanBeyond notes the users' labels that a copy gives a value in an entry which the end lacks.
-func (r *Recovery) scanBeyond(ctx context.Context, s *source, v survivor, superseded map[string]bool) error {
-	shared := kt.Size(sort.Search(int(min(v.Head().Size(), s.end.Size)), func(i int) bool {
-		return kt.LogRoot(v.Log(), kt.Size(i+1)) != kt.LogRoot(s.holders[0].Log(), kt.Size(i+1))
-	}))
-	if shared == v.Head().Size() {
-		return v.Err()
-	}
-	replacing := 0 // the first version that can replace a value; in a log with a predecessor, version 0 is a copy or a sign-up
-	if s.log.Predecessor != "" {
-		replacing = 1
-	}
+// scanBeyond shows visit each user's label whose last value in some copy is from an entry that the end lacks.
+func (r *Recovery) scanBeyond(ctx context.Context, s *source, visit func(label []byte, version kt.Version)) error {
 	var mu sync.Mutex
-	return host.Each(r.Host, v.Range().Len(), runtime.GOMAXPROCS(0), func(i int) error {
-		err := v.Scan(v.Range().First+epoch.Partition(i), v.Head().Size(), func(_ epoch.LabelHash, label []byte, record *store.Record) {
-			values := record.Count()
-			if record.Tombstoned() {
-				values--
-			}
-			if values > replacing && record.Position(kt.Version(values-1)).Size() > shared && !chain.IsReserved(label) {
-				mu.Lock()
-				defer mu.Unlock()
-				superseded[string(label)] = true
-			}
+	for _, v := range s.survivors {
+		shared := s.shared(v)
+		if shared == v.Head().Size() {
+			continue
+		}
+		err := host.Each(r.Host, v.Range().Len(), runtime.GOMAXPROCS(0), func(i int) error {
+			err := v.Scan(v.Range().First+epoch.Partition(i), v.Head().Size(), func(_ epoch.LabelHash, label []byte, record *store.Record) {
+				if last, valued := lastBeforeTombstone(record); valued && record.Position(last).Size() > shared && !isErasure(record, last) && !chain.IsReserved(label) {
+					mu.Lock()
+					defer mu.Unlock()
+					visit(label, last)
+				}
+			})
+			return cmp.Or(err, v.Err(), ctx.Err())
 		})
-		return cmp.Or(err, v.Err(), ctx.Err())
-	})
+		if err != nil {
+			return fmt.Errorf("%s: %w. To give that copy up, name only the others with --copy", v.name, err)
+		}
+	}
+	return nil
+}
+
+// shared returns how much of a copy's history leads to the end, as far as the copies can show.
+func (s *source) shared(v survivor) kt.Size {
+	trusted := slices.IndexFunc(s.survivors, s.reaches)
+	if trusted < 0 {
+		return 0
+	}
+	return kt.Size(sort.Search(int(min(v.Head().Size(), s.end.Size)), func(i int) bool {
+		return kt.LogRoot(v.Log(), kt.Size(i+1)) != kt.LogRoot(s.survivors[trusted].Log(), kt.Size(i+1))
+	}))
 }
 
 // doubted reports whether a label still has the copy that an earlier recovery listed.
@@ -78,11 +88,16 @@ func (s *source) doubted(record *store.Record) bool {
 func (r *Recovery) listDoubts(ctx context.Context, plan *plan, p *progress) error {
 	var commitments []kt.Hash
 	for _, s := range plan.sources {
-		items, err := r.doubtfulCopies(s, plan.superseded)
+		items, err := s.collect(len(plan.superseded)+len(s.doubts) > 0, func(v survivor, label []byte, record *store.Record) []byte {
+			if !plan.superseded[string(label)] && !s.doubted(record) {
+				return nil
+			}
+			return r.lastValue(s, v, label, record)
+		})
 		if err != nil {
 			return err
 		}
-		err = r.putAll(ctx, protocol.Copy, items, p, func(result protocol.PutResult) {
+		err = r.putAll(ctx, protocol.Copy, items, p, func(_ protocol.Item, result protocol.PutResult) {
 			if result.Outcome == protocol.Saved {
 				commitments = append(commitments, result.Leaf.Commitment)
 			}
@@ -95,44 +110,5 @@ func (r *Recovery) listDoubts(ctx context.Context, plan *plan, p *progress) erro
 	chain.EncodeDoubts(r.Target.ID(), commitments, func(label, record []byte) {
 		records = append(records, protocol.Item{Label: label, Value: chain.Value{Kind: chain.KindRecord, Bytes: record}.Encode()})
 	})
-	return r.putAll(ctx, protocol.Record, records, p, func(protocol.PutResult) {})
-}
-
-func (r *Recovery) doubtfulCopies(s *source, superseded map[string]bool) (items []protocol.Item, _ error) {
-	if len(superseded) == 0 && len(s.doubts) == 0 {
-		return nil, nil
-	}
-	for i, v := range s.holders {
-		err := v.Scan(epoch.Partition(i), s.end.Size, func(_ epoch.LabelHash, label []byte, record *store.Record) {
-			if chain.IsReserved(label) || s.voids(label, record) || !superseded[string(label)] && !s.doubted(record) {
-				return
-			}
-			if value := r.lastValue(s, v, label, record); value != nil && !bytes.Equal(value, erasedMark) {
-				items = append(items, protocol.Item{Label: bytes.Clone(label), Value: bytes.Clone(value)})
-			}
-		})
-		if err := cmp.Or(err, v.Err()); err != nil {
-			return nil, err
-		}
-	}
-	return items, nil
-}
-
-// putAll writes any number of items, one batch after another.
-func (r *Recovery) putAll(ctx context.Context, intent protocol.Intent, items []protocol.Item, p *progress, each func(protocol.PutResult)) error {
-	for len(items) > 0 {
-		count, size := 0, 0
-		for ; count < min(len(items), batchItems) && size < batchBytes; count++ {
-			size += len(items[count].Label) + len(items[count].Value)
-		}
-		results, err := r.put(ctx, intent, items[:count])
-		if err != nil {
-			return err
-		}
-		for _, result := range results.Each {
-			each(result)
-		}
-		p.filledBy, items = max(p.filledBy, results.Size), items[count:]
-	}
-	return nil
+	return r.putAll(ctx, protocol.Record, records, p, func(protocol.Item, protocol.PutResult) {})
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"keyferry.example/keyferry/internal/store"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt"
 )
@@ -16,6 +17,8 @@ type Trail interface {
 	Names(label []byte) bool
 	// Covers reports whether one was meant for the version that an entry of a log added. The entry's time is costly to get.
 	Covers(log string, label []byte, entry kt.Position, added func() time.Time) bool
+	// Outside returns the IDs of the erasures that a log did not take itself after it had reached a size.
+	Outside(log string, size kt.Size) []string
 }
 
 // leaver is a label that the trail names.
@@ -25,6 +28,11 @@ type leaver struct {
 }
 
 func (r *Recovery) erased(s *source, v survivor, label []byte, entry kt.Position) bool {
+	for _, later := range s.later {
+		if at, erased := later.erasedAt[string(label)]; erased && v.timeOf(entry).Before(at) {
+			return true
+		}
+	}
 	return r.Trail.Covers(s.log.Name, label, entry, func() time.Time { return v.timeOf(entry) })
 }
 
@@ -65,6 +73,35 @@ func (r *Recovery) erasedIn(log string, final kt.Size, sources []*source) (label
 		}
 	}
 	return labels
+}
+
+// eraseCopies is for a target that an earlier run has written to, with a trail that may have been shorter. It erases
+// each label whose copy is a value that the trail now covers.
+func (r *Recovery) eraseCopies(ctx context.Context, plan *plan, p *progress) error {
+	for _, s := range plan.sources {
+		covered, err := s.collect(len(s.leavers) > 0, func(v survivor, label []byte, record *store.Record) []byte {
+			if last, copied := r.lastVersion(record); copied && r.Trail.Names(label) && !s.counted(label) && r.erased(s, v, label, record.Position(last)) {
+				_, value, _ := record.Value(last)
+				return value
+			}
+			return nil
+		})
+		var stale []protocol.Item
+		if err == nil { // every label has its copy by now, so these only compare
+			err = r.putAll(ctx, protocol.Copy, covered, p, func(item protocol.Item, result protocol.PutResult) {
+				if result.Outcome == protocol.Saved {
+					stale = append(stale, protocol.Item{Label: item.Label})
+				}
+			})
+		}
+		if err == nil {
+			err = r.putAll(ctx, protocol.Erase, stale, p, func(protocol.Item, protocol.PutResult) {})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // carryErasures gives records the next free numbers, since the target may have some already.

@@ -148,20 +148,69 @@ func (f *filler) take(ctx context.Context, v survivor, label []byte, record *sto
 	}
 }
 
-// lastValue returns what to copy of a label, or nil if a move has left nothing to copy.
-func (r *Recovery) lastValue(s *source, v survivor, label []byte, record *store.Record) []byte {
-	last := kt.Version(record.Count() - 1)
+func lastBeforeTombstone(record *store.Record) (last kt.Version, found bool) {
+	last = kt.Version(record.Count() - 1)
 	if record.Tombstoned() {
-		if last == 0 || tombstoneOf(record).Successor == r.Target.ID() {
-			return nil
-		}
-		last--
+		return max(last, 1) - 1, last > 0
+	}
+	return last, true
+}
+
+// lastVersion returns the version to copy of a label, unless a move has left nothing to copy.
+func (r *Recovery) lastVersion(record *store.Record) (last kt.Version, copied bool) {
+	last, found := lastBeforeTombstone(record)
+	return last, found && (!record.Tombstoned() || tombstoneOf(record).Successor != r.Target.ID())
+}
+
+// lastValue returns what to copy of a label, or nil.
+func (r *Recovery) lastValue(s *source, v survivor, label []byte, record *store.Record) []byte {
+	last, copied := r.lastVersion(record)
+	if !copied {
+		return nil
 	}
 	_, value, opens := record.Value(last)
 	if !opens || r.erased(s, v, label, record.Position(last)) {
 		return erasedMark
 	}
 	return value
+}
+
+// collect returns the users' labels to which pick gives a value other than an erasure. It reads nothing unless there may be some.
+func (s *source) collect(possible bool, pick func(survivor, []byte, *store.Record) []byte) (items []protocol.Item, _ error) {
+	for i := 0; possible && i < len(s.holders); i++ {
+		v := s.holders[i]
+		err := v.Scan(epoch.Partition(i), s.end.Size, func(_ epoch.LabelHash, label []byte, record *store.Record) {
+			if chain.IsReserved(label) || s.voids(label, record) {
+				return
+			}
+			if value := pick(v, label, record); len(value) > 0 && !bytes.Equal(value, erasedMark) {
+				items = append(items, protocol.Item{Label: bytes.Clone(label), Value: bytes.Clone(value)})
+			}
+		})
+		if err := cmp.Or(err, v.Err()); err != nil {
+			return nil, err
+		}
+	}
+	return items, nil
+}
+
+// putAll writes any number of items, one batch after another.
+func (r *Recovery) putAll(ctx context.Context, intent protocol.Intent, items []protocol.Item, p *progress, each func(protocol.Item, protocol.PutResult)) error {
+	for len(items) > 0 {
+		count, size := 0, 0
+		for ; count < min(len(items), batchItems) && size < batchBytes; count++ {
+			size += len(items[count].Label) + len(items[count].Value)
+		}
+		results, err := r.put(ctx, intent, items[:count])
+		if err != nil {
+			return err
+		}
+		for i, result := range results.Each {
+			each(items[i], result)
+		}
+		p.filledBy, items = max(p.filledBy, results.Size), items[count:]
+	}
+	return nil
 }
 
 func (f *filler) add(ctx context.Context, b *batch, item protocol.Item, tombstoned bool) {

@@ -2,7 +2,6 @@ package recovery
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -22,6 +21,8 @@ type plan struct {
 	notice     *chain.Notice
 	erasures   []protocol.Item // the records of sealed logs' erasures that the audit trail calls for
 	superseded map[string]bool // the labels that are known to have been written after the ends
+	heads      []byte          // the target's record of the ends, unless it has none to take
+	repeated   bool            // an earlier run has written to the target
 	trees      trees
 }
 
@@ -171,35 +172,6 @@ func (r *Recovery) describe(end chain.End) string {
 		return "--lost " + name
 	}
 	return fmt.Sprintf("--head %s=%d:%x", name, end.Size, end.Root)
-}
-
-// checkCopiesAgain refuses the copies that the operator names once the target is full, if they would have given a later
-// head. One that is merely found may be later because a head was chosen.
-func (r *Recovery) checkCopiesAgain(p *plan, read func(log string) bool) error {
-	for _, log := range r.earlier() {
-		end, _ := p.notice.End(log.ID())
-		told, decided := p.past.end(log.ID())
-		if copies := r.Copies[log.Name]; len(copies) == 0 || copies[0].Found || end.Size > 0 && !read(log.Name) {
-			continue
-		}
-		s := r.openCopies(log)
-		p.sources = append(p.sources, s)
-		if err := s.checkOpened(true); err != nil {
-			return err
-		}
-		if _, chosen := r.Heads[log.Name]; !chosen && (!decided || told != end) {
-			err := s.chooseEnd(Head{})
-			if err != nil && !errors.Is(err, ErrNoCopy) {
-				return err
-			}
-			if err == nil && s.end != end && s.end.Size >= end.Size {
-				return api.Errorf(api.Invalid, "log %q has been filled with %s, but these copies reach head %d:%x. "+
-					"To keep what they add, recover to a log after it. To give that up, leave them out", r.Target.Name, r.describe(end), s.end.Size, s.end.Root)
-			}
-		}
-		s.end = end
-	}
-	return nil
 }
 
 // checkChoices refuses a choice of the operator's that a notice does not bear out.

@@ -23,7 +23,7 @@ type Ending struct {
 
 // Preview makes the checks of Fill and changes nothing. It leaves out those that ask the target, unless that is running.
 func (r *Recovery) Preview(ctx context.Context, running bool) (endings []Ending, _ error) {
-	_, p, _, err := r.prepare(ctx, running)
+	_, p, err := r.prepare(ctx, running)
 	defer p.close()
 	if err != nil {
 		return nil, err

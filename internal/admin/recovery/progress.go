@@ -31,6 +31,20 @@ type progress struct {
 	Outcome
 	filledBy kt.Size
 	sources  []sourceProgress
+	premises premises
+}
+
+// premises is what a fill went by, for a later run to compare. Releases up to 0.4.0 kept none, so it has a file of its own.
+type premises struct {
+	erasures []string // the IDs of those in the trail
+	chosen   []string // the logs whose heads the operator gave
+}
+
+// Code implements wire.Message.
+func (p *premises) Code(c *wire.Codec) {
+	for _, names := range []*[]string{&p.erasures, &p.chosen} {
+		wire.Slice(c, names, func(name *string, c *wire.Codec) { wire.String(c, name) })
+	}
 }
 
 type sourceProgress struct {
@@ -79,16 +93,24 @@ func (p *progress) Code(c *wire.Codec) {
 	}
 }
 
-func progressFile(target *layout.Log) durable.File {
-	return durable.File{Name: fmt.Sprintf("%x.progress", target.ID()), Magic: "keyferry recovery 1\n"}
+func (p *progress) eachFile(target *layout.Log, do func(durable.File, wire.Message) error) error {
+	// The progress is saved last, since it is what says that the fill has ended.
+	if err := do(durable.File{Name: fmt.Sprintf("%x.premises", target.ID()), Magic: "keyferry recovery premises 1\n"}, &p.premises); err != nil {
+		return err
+	}
+	return do(durable.File{Name: fmt.Sprintf("%x.progress", target.ID()), Magic: "keyferry recovery 1\n"}, p)
 }
 
 func (r *Recovery) loadProgress(target *layout.Log) (*progress, error) {
-	p, file := new(progress), progressFile(target)
-	if err := file.Load(r.State, p); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("%s: %w; remove it to compare every label again", file.Name, err)
-	}
-	return p, nil
+	p := new(progress)
+	return p, p.eachFile(target, func(file durable.File, into wire.Message) error {
+		if err := file.Load(r.State, into); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return fmt.Errorf("%s: %w; remove it to compare every label again", file.Name, err)
+		}
+		return nil
+	})
 }
 
-func (r *Recovery) saveProgress(p *progress) error { return progressFile(r.Target).Save(r.State, p) }
+func (r *Recovery) saveProgress(p *progress) error {
+	return p.eachFile(r.Target, func(file durable.File, from wire.Message) error { return file.Save(r.State, from) })
+}

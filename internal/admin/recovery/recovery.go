@@ -3,11 +3,12 @@
 package recovery
 
 import (
-	"cmp"
 	"context"
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"maps"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -57,13 +58,13 @@ func (r Refusal) Unwrap() error { return r.error }
 // Fill copies every label to the target, and returns the notice for it with no signature yet. The target
 // takes no write from users until that notice is published.
 func (r *Recovery) Fill(ctx context.Context) (*Outcome, error) {
-	p, plan, heads, err := r.prepare(ctx, true)
+	p, plan, err := r.prepare(ctx, true)
 	defer plan.close()
 	if err != nil {
 		return nil, Refusal{err}
 	}
-	if p.Notice == nil {
-		err = r.copyAll(ctx, plan, heads, p)
+	if plan.heads != nil {
+		err = r.copyAll(ctx, plan, p)
 	}
 	if err == nil {
 		err = r.exportTrees(&plan.trees)
@@ -76,66 +77,30 @@ func (r *Recovery) Fill(ctx context.Context) (*Outcome, error) {
 }
 
 // prepare makes every check of a run, and changes nothing. Unless the target is running, it leaves out those that ask it.
-func (r *Recovery) prepare(ctx context.Context, running bool) (p *progress, planned *plan, heads []byte, err error) {
-	if p, err = r.loadProgress(r.Target); err != nil {
-		return nil, new(plan), nil, err
+func (r *Recovery) prepare(ctx context.Context, running bool) (*progress, *plan, error) {
+	p, err := r.loadProgress(r.Target)
+	if err != nil {
+		return nil, new(plan), err
 	}
 	if p.Notice != nil {
-		planned = &plan{notice: p.Notice, abandoned: p.Abandoned}
-		return p, planned, nil, r.checkAgain(ctx, planned, p, running)
+		planned, err := r.planAgain(ctx, p, running)
+		return p, planned, err
 	}
 	if running {
 		if err := r.checkTarget(ctx); err != nil {
-			return nil, new(plan), nil, err
+			return nil, new(plan), err
 		}
 	}
-	if planned, err = r.plan(ctx); err == nil && running {
-		heads, err = r.filling(ctx, planned)
+	p.premises.chosen = slices.Sorted(maps.Keys(r.Heads))
+	planned, err := r.plan(ctx)
+	if err == nil && running {
+		err = r.readFilling(ctx, planned)
 	}
-	return p, planned, heads, err
+	return p, planned, err
 }
 
-// checkAgain is for a target that is full. Days may have passed while its notice gathered signatures.
-func (r *Recovery) checkAgain(ctx context.Context, plan *plan, p *progress, running bool) error {
-	if err := r.recall(ctx, plan); err != nil {
-		return err
-	}
-	if err := cmp.Or(r.checkChoices(plan.notice, p.hasRead), r.checkCopiesAgain(plan, p.hasRead)); err != nil {
-		return err
-	}
-	if running {
-		if err := r.checkUnrecorded(ctx, plan); err != nil {
-			return err
-		}
-	}
-	for _, name := range r.Lost {
-		if r.Layout().Log(name) != nil && !slices.Contains(plan.abandoned, name) {
-			plan.abandoned = append(plan.abandoned, name)
-		}
-	}
-	givenUp := func(log string) bool { return slices.Contains(plan.abandoned, log) && !p.hasRead(log) }
-	return r.findTrees(ctx, &plan.trees, plan.notice, plan.source, givenUp)
-}
-
-// checkUnrecorded sees to what can change until the target records the notice: its URLs, and whether the old logs have come back.
-func (r *Recovery) checkUnrecorded(ctx context.Context, p *plan) error {
-	recorded, err := r.readNotice(ctx, chain.TopicRecovery)
-	if err != nil {
-		return fmt.Errorf("log %q must be running: %w", r.Target.Name, err)
-	}
-	if recorded != nil {
-		p.notice.Successor = recorded.Successor
-		return nil
-	}
-	p.notice.Successor = move.AsSuccessor(r.Target)
-	if err := r.checkStopped(ctx, p.abandoned...); err != nil {
-		return fmt.Errorf("%w. Whatever it has saved since log %q was filled is lost if you then go on. To keep that, recover to a log after it", err, r.Target.Name)
-	}
-	return nil
-}
-
-func (r *Recovery) copyAll(ctx context.Context, plan *plan, heads []byte, p *progress) error {
-	if err := r.commitTo(ctx, heads, p); err != nil {
+func (r *Recovery) copyAll(ctx context.Context, plan *plan, p *progress) error {
+	if err := r.commitTo(ctx, plan.heads, p); err != nil {
 		return err
 	}
 	if err := r.carryErasures(ctx, "recording the trail's erasures", plan.erasures); err != nil {
@@ -146,6 +111,15 @@ func (r *Recovery) copyAll(ctx context.Context, plan *plan, heads []byte, p *pro
 		if err := r.fillFrom(ctx, s, p); err != nil {
 			return fmt.Errorf("filling log %q from %q: %w", r.Target.Name, s.log.Name, err)
 		}
+	}
+	if plan.repeated {
+		if err := r.eraseCopies(ctx, plan, p); err != nil {
+			return fmt.Errorf("erasing earlier copies: %w", err)
+		}
+	}
+	p.premises.erasures = r.Trail.Outside(r.Target.Name, math.MaxUint64)
+	if p.Notice != nil { // it may have been signed already
+		return nil
 	}
 	if err := r.listDoubts(ctx, plan, p); err != nil {
 		return fmt.Errorf("listing the labels that are taken back: %w", err)
@@ -192,20 +166,21 @@ func (r *Recovery) checkStopped(ctx context.Context, logs ...string) error {
 	})
 }
 
-// filling returns the record of the plan's heads: the one that the target holds, or else a new one. A second
+// readFilling gives a plan the record of its heads: the one that the target holds, or else a new one. A second
 // attempt with other heads would leave a mixture of the two, so it is refused even if the progress is lost.
-func (r *Recovery) filling(ctx context.Context, p *plan) ([]byte, error) {
+func (r *Recovery) readFilling(ctx context.Context, p *plan) error {
 	recorded, err := r.readNotice(ctx, protocol.TopicFilling)
-	switch {
+	switch p.repeated = recorded != nil; {
 	case err != nil:
-		return nil, err
+		return err
 	case recorded == nil:
 		recorded = &chain.Notice{Number: p.notice.Number, Stolen: p.notice.Stolen, Ends: p.notice.Ends}
 	case !slices.Equal(recorded.Ends, p.notice.Ends):
-		return nil, r.errOtherHeads(recorded.Ends)
+		return r.errOtherHeads(recorded.Ends)
 	}
 	p.notice.Stolen = p.notice.Stolen || recorded.Stolen
-	return recorded.Content()
+	p.heads, err = recorded.Content()
+	return err
 }
 
 // commitTo records the plan's heads in the target before any copy.

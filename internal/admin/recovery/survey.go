@@ -10,6 +10,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"time"
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/model/epoch"
@@ -30,13 +31,14 @@ type findings struct {
 	filling    *chain.Notice     // the heads that a recovery began to fill it from
 	filledFrom kt.Position       // the entry of that record
 
-	erasures []protocol.Item   // its records of sealed logs' erasures
-	withheld protocol.Erasures // if it is sealed, its own labels that the audit trail covers
-	leavers  []leaver          // its labels that the audit trail names
+	erasures []protocol.Item      // its records of sealed logs' erasures
+	withheld protocol.Erasures    // if it is sealed, its own labels that the audit trail covers
+	erasedAt map[string]time.Time // when it erased each label that is void, which holds for the earlier logs too
+	leavers  []leaver             // its labels that the audit trail names
 }
 
 func newFindings() *findings {
-	return &findings{signUps: map[string]bool{}, doubts: map[string][]byte{}}
+	return &findings{signUps: map[string]bool{}, doubts: map[string][]byte{}, erasedAt: map[string]time.Time{}}
 }
 
 func (f *findings) add(more *findings) {
@@ -47,6 +49,7 @@ func (f *findings) add(more *findings) {
 	}
 	maps.Copy(f.signUps, more.signUps)
 	maps.Copy(f.doubts, more.doubts)
+	maps.Copy(f.erasedAt, more.erasedAt)
 	if more.filling != nil {
 		f.filling, f.filledFrom = more.filling, more.filledFrom
 	}
@@ -97,7 +100,11 @@ func (r *Recovery) survey(s *source, v survivor, p epoch.Partition) (*findings, 
 		switch {
 		case protocol.IsErasuresLabel(label):
 			found.erasures = append(found.erasures, recordItem(label, record))
-		case record.Position(0).Size() > s.end.Size, s.voids(label, record):
+		case s.voids(label, record):
+			if record.Count() > 1 {
+				found.erasedAt[string(label)] = v.timeOf(record.Position(1))
+			}
+		case record.Position(0).Size() > s.end.Size:
 		case topic == protocol.TopicFilling:
 			found.filledFrom = record.Position(0)
 			found.filling, malformed = parseNoticeRecord(recordItem(label, record).Value)
@@ -183,10 +190,16 @@ func recordItem(label []byte, record *store.Record) protocol.Item {
 	return protocol.Item{Label: bytes.Clone(label), Value: bytes.Clone(value)}
 }
 
-// voids reports whether a label has nothing but what an overruled fill gave it. Until a log takes over, a label gets a
-// first version only as a copy or as a sign-up that the log before sent on, and a second only if it has moved or is erased.
+// voids reports whether a label has nothing but what an overruled fill gave it, and perhaps its erasure. Until a log takes over, a label
+// gets a first version only as a copy or as a sign-up that the log before sent on, and a second value only if it has moved.
 func (s *source) voids(label []byte, record *store.Record) bool {
-	return s.void && record.Count() == 1 && record.Position(0) > s.filledFrom && (s.before == nil || !s.before.signUps[string(label)])
+	copied := record.Count() == 1 || record.Count() == 2 && isErasure(record, 1)
+	return s.void && copied && record.Position(0) > s.filledFrom && (s.before == nil || !s.before.signUps[string(label)])
+}
+
+func isErasure(record *store.Record, v kt.Version) bool {
+	_, value, _ := record.Value(v)
+	return bytes.Equal(value, erasedMark)
 }
 
 var fingerprintSeed = maphash.MakeSeed()

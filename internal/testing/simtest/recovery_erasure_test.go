@@ -52,20 +52,63 @@ func TestAnErasureWhileTheNoticeIsBeingSignedHolds(t *testing.T) {
 	r.checkOnlyAliceIsErased(sealed)
 }
 
+// colleague returns the folder of an operator who has a copy of config/.
+func (r *rescue) colleague() *deploy.Folder {
+	dir := r.t.TempDir()
+	r.need(os.CopyFS(filepath.Join(dir, "config"), os.DirFS(filepath.Join(r.folder.Dir, "config"))))
+	folder, err := deploy.Open(dir)
+	r.need(err)
+	r.t.Cleanup(folder.Close)
+	return folder
+}
+
+func (r *rescue) gatherTrail(from *deploy.Folder) {
+	r.need(os.CopyFS(filepath.Join(r.folder.Dir, "erasures"), os.DirFS(filepath.Join(from.Dir, "erasures"))))
+}
+
+func TestATrailThatComesAfterTheFillIsApplied(t *testing.T) {
+	r := startRescue(t, 1)
+	colleague, sealed, stale := r.colleague(), r.sealWithSecrets(), r.backUp("new")
+	r.need(r.eraseFrom(colleague, "alice"))
+	r.stop("new")
+	signed := *r.fill(r.job(r.addLog(), stale)).Notice
+	r.gatherTrail(colleague)
+	r.refuses(r.job("third"), "needs the same copies")
+	r.fill(r.job("third", stale))
+	if !r.publish("third").Says(&signed) {
+		t.Error("the notice has to be signed again")
+	}
+	r.expect("alice", "erased")
+	r.expect("bob", secretOf("bob"))
+	r.checkOnlyAliceIsErased(sealed)
+}
+
+func TestAnErasureInAnOverruledFillCoversOnlyWhatCameBeforeIt(t *testing.T) {
+	r := startRescue(t, 1)
+	r.set("alice", "first")
+	r.set("bob", "personal")
+	r.fill(r.job("new", r.kill("old")))
+	r.restart("old")
+	r.erase("alice")
+	r.set("alice", "second")
+	latest := r.backUp("old")
+	r.need(r.eraseFrom(r.colleague(), "bob")) // so that only the filled log tells of it
+	r.stop("old")
+	r.recover(trusting(r.job(r.addLog(), latest, r.kill("new")), latest))
+	r.expect("alice", "second")
+	r.expect("bob", "erased")
+}
+
 func TestEveryOperatorsErasuresOutlastARecovery(t *testing.T) {
 	r := startRescue(t, 1)
-	dir := t.TempDir()
-	r.need(os.CopyFS(filepath.Join(dir, "config"), os.DirFS(filepath.Join(r.folder.Dir, "config"))))
-	colleague, err := deploy.Open(dir)
-	r.need(err)
-	defer colleague.Close()
+	colleague := r.colleague()
 	r.set("alice", "hers")
 	r.set("bob", "his")
 	stale := r.backUp("old")
 	r.erase("alice")
 	r.need(r.eraseFrom(colleague, "bob"))
 	r.stop("old")
-	r.need(os.CopyFS(filepath.Join(r.folder.Dir, "erasures"), os.DirFS(filepath.Join(dir, "erasures"))))
+	r.gatherTrail(colleague)
 	r.recover(r.job("new", stale))
 	r.expect("alice", "erased")
 	r.expect("bob", "erased")

@@ -184,6 +184,10 @@ func TestAFullTargetIsCheckedAgainBeforeItsNotice(t *testing.T) {
 	stale, latest := r.supersede("revoked", "current")
 	r.fill(r.job("new", stale))
 	r.refuses(r.job("new", latest), "To keep what they add")
+	found := r.job("new", latest)
+	found.Copies["old"][0].Found = true
+	r.refuses(found, "To keep what they add")
+	r.fill(trusting(found, stale))
 	r.fill(r.job("new", stale))
 	r.restart("old")
 	r.refuses(r.job("new"), "old-seq-1 is running")

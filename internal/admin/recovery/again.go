@@ -1,0 +1,123 @@
+package recovery
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/kt"
+	"keyferry.example/keyferry/kt/chain"
+)
+
+// planAgain is for a target that is full. Days may have passed while its notice gathered signatures.
+func (r *Recovery) planAgain(ctx context.Context, filled *progress, running bool) (*plan, error) {
+	p := &plan{notice: filled.Notice, abandoned: filled.Abandoned}
+	if err := r.recall(ctx, p); err != nil {
+		return p, err
+	}
+	if err := r.checkChoices(p.notice, filled.hasRead); err != nil {
+		return p, err
+	}
+	var recorded *chain.Notice
+	if running {
+		var err error
+		if recorded, err = r.readNotice(ctx, chain.TopicRecovery); err != nil {
+			return p, fmt.Errorf("log %q must be running: %w", r.Target.Name, err)
+		}
+	}
+	if recorded != nil {
+		p.notice.Successor = recorded.Successor
+	} else if err := r.checkUnrecorded(ctx, p, filled); err != nil {
+		return p, err
+	}
+	for _, name := range r.Lost {
+		if r.Layout().Log(name) != nil && !slices.Contains(p.abandoned, name) {
+			p.abandoned = append(p.abandoned, name)
+		}
+	}
+	givenUp := func(log string) bool { return slices.Contains(p.abandoned, log) && !filled.hasRead(log) }
+	unseen := func(id string) bool { return !slices.Contains(filled.premises.erasures, id) }
+	if running && recorded == nil && slices.ContainsFunc(r.Trail.Outside(r.Target.Name, p.notice.FilledBy), unseen) {
+		p.close()
+		return r.planErasures(ctx, p, filled, givenUp)
+	}
+	return p, r.findTrees(ctx, &p.trees, p.notice, p.source, givenUp)
+}
+
+// checkUnrecorded sees to what can change until the target records the notice: its URLs, and what the old logs hold.
+func (r *Recovery) checkUnrecorded(ctx context.Context, p *plan, filled *progress) error {
+	p.notice.Successor = move.AsSuccessor(r.Target)
+	if err := r.checkStopped(ctx, p.abandoned...); err != nil {
+		return fmt.Errorf("%w. Whatever it has saved since log %q was filled is lost if you then go on. To keep that, recover to a log after it", err, r.Target.Name)
+	}
+	return r.checkCopiesAgain(ctx, p, filled)
+}
+
+// planErasures reads the same ends again, for erasures that came into the trail after the fill.
+func (r *Recovery) planErasures(ctx context.Context, settled *plan, filled *progress, givenUp func(log string) bool) (*plan, error) {
+	same := *r
+	same.Stolen, same.Heads, same.Lost = settled.notice.Stolen, map[string]Head{}, nil
+	for _, end := range settled.notice.Ends {
+		switch log := r.Layout().LogWithID(end.Log); {
+		case log == nil:
+			same.Lost = append(same.Lost, fmt.Sprintf("%x", end.Log))
+		case givenUp(log.Name):
+			same.Lost = append(same.Lost, log.Name)
+		case filled.hasRead(log.Name):
+			same.Heads[log.Name] = Head{end.Size, end.Root}
+		}
+	}
+	p, err := same.plan(ctx)
+	if err == nil {
+		err = same.readFilling(ctx, p)
+	}
+	if err != nil {
+		return p, fmt.Errorf("the trail has erasures that came after log %q was filled, and applying them needs the same copies: %w", r.Target.Name, err)
+	}
+	p.notice, p.abandoned = settled.notice, settled.abandoned
+	return p, nil
+}
+
+// checkCopiesAgain refuses copies that have turned up once the target is full, if they would have given a later head with more updates.
+func (r *Recovery) checkCopiesAgain(ctx context.Context, p *plan, filled *progress) error {
+	for _, log := range r.earlier() {
+		end, _ := p.notice.End(log.ID())
+		copies := r.Copies[log.Name]
+		if len(copies) == 0 || !filled.hasRead(log.Name) && (end.Size > 0 || copies[0].Found) {
+			continue
+		}
+		s := r.openCopies(log)
+		p.sources = append(p.sources, s)
+		if err := s.checkOpened(true); err != nil && !copies[0].Found { // one that is only found was seen to by the fill
+			return err
+		}
+		told, decided := p.past.end(log.ID())
+		_, chosen := r.Heads[log.Name]
+		if !chosen && (!decided || told != end) && (!copies[0].Found || !slices.Contains(filled.premises.chosen, log.Name)) {
+			if err := r.checkNothingLater(ctx, s, end); err != nil {
+				return err
+			}
+		}
+		s.end = end
+	}
+	return nil
+}
+
+func (r *Recovery) checkNothingLater(ctx context.Context, s *source, end chain.End) error {
+	err := s.chooseEnd(Head{})
+	if errors.Is(err, ErrNoCopy) {
+		return nil
+	}
+	latest, lost := s.end, false
+	if s.end = end; err == nil && latest != end && latest.Size >= end.Size {
+		err = r.scanBeyond(ctx, s, func([]byte, kt.Version) { lost = true })
+	}
+	if lost {
+		return api.Errorf(api.Invalid, "log %q has been filled, but the copies of %q now reach head %d:%x. To keep what they add, recover to a log after it. "+
+			"To give that up, say %s", r.Target.Name, s.log.Name, latest.Size, latest.Root, r.describe(end))
+	}
+	return err
+}
