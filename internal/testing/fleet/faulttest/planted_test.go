@@ -61,7 +61,7 @@ func TestEachRuleCatchesItsBug(t *testing.T) {
 		check.Once:      {recovers, edit("client/internal/update/call.go", "case c.repeats(s):", "case false:")},
 		check.Slot:      {recovers, edit("client/internal/update/call.go", "s.overwritten(c.base) || c.outdated(s) || c.barred(s);", "false;")},
 		check.Told:      {recovers, edit("client/internal/monitor/draft.go", "if verdict != update.Familiar || ", "if ")},
-		check.Warned:    {recovers, edit("client/internal/monitor/loss.go", "s.SetFormer(label, last.Digest)", "_ = label")},
+		check.Warned:    {recovers, edit("client/internal/monitor/recovery.go", "rememberOwned(s, len(left))", "")},
 		check.Recovered: {recovers, edit("internal/admin/recovery/fill.go", "opens := record.Value(last)", "opens := record.Value(last / 2)")},
 		check.CaughtUp:  {audits, edit("internal/auditor/auditor.go", "head.Size < a.state.Recalled.Size:", "a.config.Auditor == nil && a.state.Recalled.Size > 0:")},
 		check.Leased:    {strike + "strand-lookups,strand-replica", edit("internal/replica/follow/lease.go", "held.announced && now.before(held.expires)", "held.announced && now.before(held.expires.add(time.Hour))")},
