@@ -2,6 +2,7 @@ package move
 
 import (
 	"context"
+	"slices"
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/host"
@@ -9,44 +10,41 @@ import (
 	"keyferry.example/keyferry/kt/chain"
 )
 
-// Ending is what the later logs record of a log's end. Each is further than the one before.
+// Ending is what the later logs record of a log's end. Each outranks the one before.
 type Ending int
 
 // The endings.
 const (
 	Unended   Ending = iota
-	Ended            // they hold its final head
 	Abandoned        // a recovery notice sends phones past it
+	Ended            // they hold its final head, so it can have a receipt even after such a notice
 )
 
 // Ending asks some logs that come after one, each once. Each seal hands the records on, so any of them may be the one
 // that knows. Beside what those that answered know, it returns the error of any that did not.
 func (o Operator) Ending(ctx context.Context, log *layout.Log, later []*layout.Log) (Ending, error) {
-	type question struct {
-		in     *layout.Log
-		label  []byte
-		proves Ending
-	}
-	var questions []question
-	for _, in := range later {
-		questions = append(questions, question{in, chain.TopicFinal.Label(log.ID()), Ended})
-		for target := in; target != nil && target.Name != log.Name; target = o.Layout().Log(target.Predecessor) {
-			questions = append(questions, question{in, chain.TopicRecovery.Label(target.ID()), Abandoned})
-		}
-	}
-	found := make([]Ending, len(questions))
-	err := host.Each(o.Host, len(questions), len(questions), func(i int) error {
-		_, err := o.readOnce(ctx, questions[i].in, questions[i].label)
-		if err == nil {
-			found[i] = questions[i].proves
-		} else if !api.Is(err, api.NotFound) {
-			return api.Errorf(api.Unavailable, "log %q did not answer: %v", questions[i].in.Name, err)
-		}
-		return nil
+	found := make([]Ending, len(later)+1)
+	err := host.Each(o.Host, len(later), len(later), func(i int) (err error) {
+		found[i], err = o.endingIn(ctx, log, later[i])
+		return err
 	})
-	ending := Unended
-	for _, e := range found {
-		ending = max(ending, e)
+	return slices.Max(found), err
+}
+
+func (o Operator) endingIn(ctx context.Context, log, in *layout.Log) (Ending, error) {
+	labels := [][]byte{chain.TopicFinal.Label(log.ID())}
+	for target := in; target != nil && target.Name != log.Name; target = o.Layout().Log(target.Predecessor) {
+		labels = append(labels, chain.TopicRecovery.Label(target.ID()))
 	}
-	return ending, err
+	for i, label := range labels {
+		switch _, err := o.readOnce(ctx, in, label); {
+		case err == nil && i == 0:
+			return Ended, nil
+		case err == nil:
+			return Abandoned, nil
+		case !api.Is(err, api.NotFound):
+			return Unended, api.Errorf(api.Unavailable, "log %q did not answer: %v", in.Name, err)
+		}
+	}
+	return Unended, nil
 }

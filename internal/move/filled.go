@@ -17,8 +17,8 @@ func (o Operator) filled(ctx context.Context, log *layout.Log) (bool, error) {
 	return err == nil, err
 }
 
-// checkUnfilled refuses a move into a log that has a recovery's copies. A label that has changed since would stay frozen for good.
-func (o Operator) checkUnfilled(ctx context.Context, to *layout.Log) error {
+// CheckUnfilled refuses a move into a log that has a recovery's copies. A label that has changed since would stay frozen for good.
+func (o Operator) CheckUnfilled(ctx context.Context, to *layout.Log) error {
 	filled, err := o.filled(ctx, to)
 	if filled {
 		return api.Errorf(api.Invalid, "a recovery has filled log %q, so no label can move there. If no move to it has begun, take it out of the cluster file, "+

@@ -126,7 +126,7 @@ func (o Operator) checkReady(ctx context.Context, logs pair) error {
 			return api.Errorf(api.Unfinished, "log %q must be sealed before %q moves", before.Name, logs.from.Name)
 		}
 	}
-	return o.checkUnfilled(ctx, logs.to) // which only a log that is serving can pass
+	return o.CheckUnfilled(ctx, logs.to) // which only a log that is serving can pass
 }
 
 // CheckBounds refuses a log that phones would not follow, if their app ships the first one.
@@ -203,7 +203,7 @@ func (o Operator) setPaused(ctx context.Context, name string, paused bool) error
 		return errNoMove(name)
 	}
 	if to := o.Layout().Successor(name); to != nil && !paused {
-		if err := o.checkUnfilled(ctx, to); err != nil {
+		if err := o.CheckUnfilled(ctx, to); err != nil {
 			return err
 		}
 	}

@@ -20,11 +20,16 @@ func (d *retirement) noteRetired(ctx context.Context) error {
 	return d.retiredSeries(d.log).append(ctx, []byte("retired"))
 }
 
-// HasRetired takes a log with no cells as retired, since the record may have gone with a later log.
-func (o Operator) HasRetired(ctx context.Context, log *layout.Log) (retired bool, err error) {
+// hasRetired takes a log with no cells as retired, since the record may have gone with a later log.
+func (o Operator) hasRetired(ctx context.Context, log *layout.Log) (bool, error) {
 	if len(log.Cells) == 0 {
 		return true, nil
 	}
+	return o.RecordsRetirement(ctx, log)
+}
+
+// RecordsRetirement reports whether a later log that still has cells says that a log has retired.
+func (o Operator) RecordsRetirement(ctx context.Context, log *layout.Log) (retired bool, err error) {
 	err = o.retiredSeries(log).read(ctx, func([]byte) error {
 		retired = true
 		return nil
@@ -42,7 +47,7 @@ func (d *retirement) awaitedEarlier(ctx context.Context) ([]string, error) {
 	if before == nil || len(d.log.Cells) == 0 {
 		return nil, nil
 	}
-	retired, err := d.HasRetired(ctx, before)
+	retired, err := d.hasRetired(ctx, before)
 	if err != nil || retired {
 		return nil, err
 	}

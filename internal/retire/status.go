@@ -54,7 +54,7 @@ func (d *retirement) status(ctx context.Context) (*Status, error) {
 	}
 	if !s.Recorded {
 		s.Blockers = append(s.beforeReceipt(), noReceipt)
-	} else if s.Retired, err = d.HasRetired(ctx, d.log); err != nil {
+	} else if s.Retired, err = d.hasRetired(ctx, d.log); err != nil {
 		return nil, err
 	}
 	earlier, err := d.awaitedEarlier(ctx)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
@@ -34,6 +35,22 @@ func (d *deployment) refuseUsedFolders(log *layout.Log) error {
 		data := Data(Bundle(d.dir, n.Name))
 		if _, err := sequencer.Check(host.Dir(data)); !errors.Is(err, sequencer.ErrNoLog) {
 			return fmt.Errorf("%s already holds a log, and %s has no keys for log %q: %s", data, d.dir, log.Name, restoreAdvice)
+		}
+	}
+	return nil
+}
+
+// refuseEmptyReturn fails for a log that was once taken out of the file, unless it still exists. Its keys are never given a second, empty log.
+func (d *deployment) refuseEmptyReturn(before *layout.Cluster) error {
+	for _, log := range d.manifest.Layout.Logs {
+		if before == nil || before.Log(log.Name) != nil || d.secrets.Logs[log.Name].Uncreated || !d.options.create {
+			continue
+		}
+		if !slices.ContainsFunc(log.Sequencers, func(n *layout.Node) bool {
+			_, err := sequencer.Check(host.Dir(Data(Bundle(d.dir, n.Name))))
+			return err == nil || listening(n.Address) == n.Identity
+		}) {
+			return fmt.Errorf("log %q was in the cluster before, and none of its sequencers runs or has its data under %s: give a new log a new name", log.Name, d.dir)
 		}
 	}
 	return nil

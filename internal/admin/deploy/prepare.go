@@ -59,7 +59,7 @@ func Prepare(dir string, spec *Spec, o Options) error {
 				return err
 			}
 		}
-		if err := d.refuseRunningLogs(); err != nil {
+		if err := cmp.Or(d.refuseRunningLogs(), d.refuseEmptyReturn(before)); err != nil {
 			return err
 		}
 		return d.refuseEarlyRelease(before)

@@ -100,7 +100,7 @@ func (r release) check(ctx context.Context, log *layout.Log) error {
 func (r release) checkRetired(ctx context.Context, log *layout.Log) (silence error) {
 	o := retire.Operator{Host: r.Host, Net: r.Net, Layout: r.Layout}
 	for l := log; r.Layout().Successor(l.Name) != nil; l = r.Layout().Successor(l.Name) {
-		retired, err := o.HasRetired(ctx, l)
+		retired, err := o.RecordsRetirement(ctx, l)
 		if retired {
 			return nil
 		} else if err != nil && silence == nil {

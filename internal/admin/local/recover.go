@@ -100,13 +100,13 @@ func (c *Cluster) RunFrom(ctx context.Context, log string) error {
 // Abandon takes the nodes of some logs out of the cluster file, and starts all that remain.
 // Their data folders stay.
 func (c *Cluster) Abandon(ctx context.Context, logs []string) error {
-	err := c.Change(func(spec *deploy.Spec) {
+	err := c.change(false, func(spec *deploy.Spec) {
 		for _, l := range spec.Logs {
 			if slices.Contains(logs, l.Name) {
 				l.Sealed, l.Sequencers, l.Cells, l.Movers, l.Witnesses, l.Lookups, l.Auditor = true, nil, nil, nil, nil, nil, nil
 			}
 		}
-	})
+	}, logs...)
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,8 @@
 package local_test
 
 import (
+	"os"
+	"strings"
 	"testing"
 
 	"keyferry.example/keyferry/internal/admin/deploy"
@@ -15,7 +17,9 @@ func TestASuccessorWithAWrongSettingIsReplaced(t *testing.T) {
 	r.must(r.AddLog())
 	r.settle()
 	wrong := r.Layout().Logs[1]
+	var again *deploy.LogSpec
 	r.must(r.Change(func(s *deploy.Spec) {
+		again = s.Logs[1]
 		s.Logs[0].Movers = []*deploy.NodeSpec{{Name: "ferry"}}
 		s.Logs[1] = &deploy.LogSpec{
 			Name: "right", Suite: kt.P256, Period: s.Logs[0].Period, PartitionBits: 2, Sequencers: []*deploy.NodeSpec{{Name: "right-seq"}},
@@ -23,6 +27,11 @@ func TestASuccessorWithAWrongSettingIsReplaced(t *testing.T) {
 		}
 	}))
 	r.settle()
+	r.must(r.Stop(t.Context(), wrong.Sequencers[0].Name))
+	r.must(os.RemoveAll(deploy.Bundle(r.Dir, wrong.Sequencers[0].Name)))
+	if err := r.Change(func(s *deploy.Spec) { s.Logs[1] = again }); err == nil || !strings.Contains(err.Error(), "a new name") {
+		t.Fatalf("putting it back with no data gave %v", err)
+	}
 	o := move.Operator{Host: host.OS{}, Net: r.Net(), Layout: r.Layout}
 	r.must(o.Start(t.Context(), wrong.Predecessor, move.Pace{}))
 	_, err := o.Await(t.Context(), wrong.Predecessor, func(move.Progress) {})

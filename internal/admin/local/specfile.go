@@ -51,7 +51,7 @@ func create(dir string, shape Shape, write writer) error {
 // If the edit changes anything the file is written afresh, and the one before is kept beside it.
 func (c *Cluster) Change(edit func(*deploy.Spec)) error { return c.change(false, edit) }
 
-func (c *Cluster) change(stopped bool, edit func(*deploy.Spec)) error {
+func (c *Cluster) change(stopped bool, edit func(*deploy.Spec), lost ...string) error {
 	path := filepath.Join(c.Dir, specFile)
 	spec, edited, err := readEdited(path, edit)
 	if err != nil {
@@ -61,7 +61,7 @@ func (c *Cluster) change(stopped bool, edit func(*deploy.Spec)) error {
 	if err != nil {
 		return err
 	}
-	if err := deploy.Init(c.Dir, spec, deploy.Options{AskLogs: !stopped}); err != nil {
+	if err := deploy.Init(c.Dir, spec, deploy.Options{AskLogs: !stopped, Lost: lost}); err != nil {
 		return err
 	}
 	if edited {

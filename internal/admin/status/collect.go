@@ -2,12 +2,14 @@
 package status
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"fmt"
 	"slices"
 	"time"
 
+	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
@@ -85,10 +87,12 @@ func Collect(ctx context.Context, net rpc.Network, cluster *layout.Cluster) *Rep
 		summary.Outage = summary.outage(l, byName, r.Time)
 		r.Logs = append(r.Logs, summary)
 	}
-	r.checkEndings(ctx, move.Operator{Host: host.OS{}, Net: net, Layout: func() *layout.Cluster { return cluster }})
+	o := move.Operator{Host: host.OS{}, Net: net, Layout: func() *layout.Cluster { return cluster }}
+	r.checkEndings(ctx, o)
 	for _, l := range r.Logs {
 		if p := l.Move; p != nil && p.Declared && !p.Resting {
-			p.Obstacle = r.Obstacle(cluster.Log(l.Name), cluster.Successor(l.Name))
+			next := cluster.Successor(l.Name)
+			p.Obstacle = cmp.Or(r.Obstacle(cluster.Log(l.Name), next), r.filled(ctx, o, next))
 		}
 	}
 	return r
@@ -129,6 +133,19 @@ func (r *Report) Obstacle(from, to *layout.Log) string {
 	}
 	_, obstacle := survey.Room(from, to)
 	return obstacle
+}
+
+// filled says why the movers hold a move into a log that has a recovery's copies, or is empty.
+func (r *Report) filled(ctx context.Context, o move.Operator, log *layout.Log) string {
+	if r.Log(log.Name).Outage != "" {
+		return ""
+	}
+	ctx, cancel := context.WithTimeout(ctx, callLimit)
+	defer cancel()
+	if err := o.CheckUnfilled(ctx, log); api.Is(err, api.Invalid) {
+		return api.AsError(err).Message
+	}
+	return ""
 }
 
 func ask(ctx context.Context, net rpc.Network, from *layout.Node) *Node {
