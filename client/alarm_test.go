@@ -3,6 +3,7 @@ package client_test
 // What becomes of an alarm once it is raised.
 
 import (
+	"bytes"
 	"errors"
 	"slices"
 	"strings"
@@ -269,5 +270,48 @@ func TestARetiredLogThatComesBackAndRunsOnLeavesEvidence(t *testing.T) {
 		if fork, err := client.CheckEvidence(alarm.Evidence); err != nil || !fork.Sealed {
 			t.Errorf("the evidence gave %+v, %v", fork, err)
 		}
+	})
+}
+
+// The versions are each the latest at a distinguished entry, so the log first gives them as bare claims.
+func TestOneDamagedClaimIsReadAgain(t *testing.T) {
+	for _, damaged := range []string{"earlier key", "later key"} {
+		for flip, offset := range map[string]int{"its kind": -1, "its last byte": len(damaged) - 1} {
+			t.Run(damaged+", "+flip, func(t *testing.T) {
+				lie(t, func(t *testing.T, d *directory, owner *phone) {
+					for _, value := range []string{"earlier key", "later key"} {
+						d.set("alice", value)
+						d.sleep(20)
+					}
+					struck := false
+					owner.network = tamper(func(request *api.Request, result *api.BatchResult) {
+						if at := bytes.Index(result.Body, []byte(damaged)); request.Op == api.OpOwnerRecap && at >= 0 && !struck {
+							result.Body[at+offset], struck = result.Body[at+offset]^1, true
+						}
+					})
+					if owner.monitor("earlier key", "later key"); !struck {
+						t.Fatal("no claim was damaged")
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestClaimsThatAreAlwaysDamagedAreAnUnprovenAlarmAndLeaveNoTrace(t *testing.T) {
+	lie(t, func(t *testing.T, d *directory, owner *phone) {
+		d.set("alice", "tablet")
+		d.sleep(20)
+		owner.network = tamper(func(request *api.Request, result *api.BatchResult) {
+			if at := bytes.Index(result.Body, []byte("tablet")); request.Op == api.OpOwnerRecap && at >= 0 {
+				result.Body[at] ^= 1
+			}
+		})
+		if report, err := owner.Monitor(ctx); !expectLie(t, err, client.LieProof).Unproven || len(report.Changes) > 0 {
+			t.Fatalf("got %v, and %+v", err, report.Changes)
+		}
+		owner.network = nil
+		owner.restart()
+		owner.monitor("tablet")
 	})
 }

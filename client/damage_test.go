@@ -19,16 +19,18 @@ func TestEveryReplyThatStaysWrongIsAnAlarm(t *testing.T) {
 			p := d.phone()
 			p.disk.records = maps.Clone(sleeper.disk.records)
 			p.restart()
-			replies, spoilt := 0, ""
+			replies, spoilt, asked, op := 0, "", 0, api.Op("")
 			p.network = tamper(func(request *api.Request, result *api.BatchResult) {
 				if len(result.Body) == 0 {
 					return
 				}
 				question := string(request.Op) + string(request.Body)
 				if replies++; replies == victim {
-					spoilt = question
+					spoilt, op = question, request.Op
 				}
-				if question == spoilt {
+				// A client that has refused the reply twice may ask for the same proof in other words, which then fails too.
+				if question == spoilt || asked >= 2 && request.Op == op {
+					asked++
 					result.Body[len(result.Body)-1] ^= 1
 				}
 			})

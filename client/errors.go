@@ -121,7 +121,8 @@ func (e *MisbehaviorError) Error() string {
 // Code implements [api.Verdict].
 func (*MisbehaviorError) Code() api.Code { return api.Misbehaved }
 
-// LabelError reports that Monitor could not check one label. It has gone on with the others.
+// LabelError reports that Monitor could not check one label. It returns one for each such label, joined, and only
+// if it has checked all the others.
 type LabelError struct {
 	Label []byte
 	Err   error

@@ -27,7 +27,7 @@ func (c *Client) Monitor(ctx context.Context) (Report, error) {
 		ctx = fetch.WithShare(ctx, c.d.options.Runtime, time.Until(deadline))
 	}
 	owned, err := guarded(ctx, c.d, pollAlways, func(ctx context.Context) ([]Answer, error) {
-		return (&monitoring{d: c.d, owned: map[int][]monitor.Sighting{}, aside: map[int]error{}}).run(ctx)
+		return (&monitoring{d: c.d, owned: map[int][]monitor.Sighting{}, aside: map[int][]error{}}).run(ctx)
 	})
 	var report Report
 	alarm := c.d.decide(func(s *state.State) error {
@@ -41,7 +41,7 @@ func (c *Client) Monitor(ctx context.Context) (Report, error) {
 type monitoring struct {
 	d     *device
 	owned map[int][]monitor.Sighting // by log, the current values of the owned labels; under the device's lock
-	aside map[int]error              // by log, why some labels could not be checked; under the same
+	aside map[int][]error            // by log, why some labels could not be checked; under the same
 }
 
 func (m *monitoring) run(ctx context.Context) ([]Answer, error) {
@@ -62,13 +62,14 @@ func (m *monitoring) run(ctx context.Context) ([]Answer, error) {
 	}
 	err = worse(recovery, err)
 	var owned []Answer
+	var aside []error
 	for log := range d.logs() {
-		err = worse(m.aside[log], err)
+		aside = append(aside, m.aside[log]...)
 		for _, current := range m.owned[log] {
 			owned = append(owned, d.answer(ctx, current))
 		}
 	}
-	return owned, worse(err, d.flush(context.WithoutCancel(ctx)))
+	return owned, worse(worse(err, d.flush(context.WithoutCancel(ctx))), together(aside)) // last, since it says that the rest was checked
 }
 
 // revive ignores failures, which may come from whatever has taken over a retired log's address. An alarm
@@ -133,7 +134,7 @@ func (m *monitoring) finishPass(ctx context.Context, log int, pass *monitor.Pass
 			if label == nil || !pass.SetAside(s, label) {
 				return false
 			}
-			m.aside[log] = worse(m.aside[log], named(label, err))
+			m.aside[log] = append(m.aside[log], named(label, err))
 			return true
 		})
 		if !setAside {
@@ -154,6 +155,14 @@ func culprit(err error, pass *monitor.Pass) []byte {
 		return owner
 	}
 	return nil
+}
+
+// together returns a lone error as it is, and otherwise joins them.
+func together(errs []error) error {
+	if len(errs) == 1 {
+		return errs[0]
+	}
+	return errors.Join(errs...)
 }
 
 // named adds the label to an error. An alarm has it already.

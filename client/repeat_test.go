@@ -275,3 +275,19 @@ func TestOverlappingUpdatesBothConflict(t *testing.T) {
 		})
 	}
 }
+
+func TestARepeatAfterAFailedSaveAndAnotherUpdateUndoesNothing(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		for failAt, failed := 1, true; failed; failAt++ {
+			p := d.fork().phone()
+			p.update("alice", "first")
+			p.disk.saves, p.disk.failAt = 0, failAt
+			err := p.try("mine")
+			if p.disk.failAt, failed = 0, err != nil; errors.Is(err, client.ErrOutcomeUnknown) {
+				p.d.set("alice", "revoked")
+				p.overwrite("alice", "another")
+				expectConflict(t, p.try("mine"), "another")
+			}
+		}
+	})
+}

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -224,5 +225,31 @@ func TestALogWithHundredsOfVersionsOfOneLabelIsClosed(t *testing.T) {
 		missed := flood(d, 700)
 		d.migrate()
 		expectClosed(t, d, p.monitor(missed...))
+	})
+}
+
+func TestALabelsErrorHidesNoWiderOne(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		p := phoneWithContacts(d)
+		p.update("zoe", "z")
+		d.declare()
+		p.monitor()
+		p.network = func(_ string, request *api.Request, deliver func() (*api.Reply, error)) (*api.Reply, error) {
+			if strings.HasPrefix(request.Token, "owner") {
+				return nil, api.Errorf(api.Forbidden, "suspended")
+			}
+			return deliver()
+		}
+		if _, err := p.Monitor(ctx); err == nil || !strings.Contains(err.Error(), "alice") || !strings.Contains(err.Error(), "zoe") {
+			t.Errorf("two labels failed, and it returned %v", err)
+		}
+		if _, err := p.MonitorWithin(ctx, client.Budget{Bytes: 1}); !errors.Is(err, client.ErrPaused) {
+			t.Errorf("contacts are left, and it returned %v", err)
+		}
+		d.logs[1].down = true
+		_, err := p.Monitor(ctx)
+		if expectRefusal(t, err); errors.As(err, new(*client.LabelError)) {
+			t.Errorf("a log is down, and it returned %v", err)
+		}
 	})
 }

@@ -22,7 +22,8 @@ import (
 // It returns a [*ConflictError] if another device has written since the last version that Own or an update
 // returned. After [ErrOutcomeUnknown] or a crash, call it again with the same value. Whatever the app has
 // called in between, the value is then saved once, or the call conflicts because a later version has been
-// written. Only after that outcome is the same value a new update.
+// written. Only after that outcome is the same value a new update. After a crash, repeat the call before
+// saving another value, which tells the device that the app has the outcome of a call that had stored one.
 func (c *Client) Update(ctx context.Context, label, value []byte) (Answer, error) {
 	return (&writer{Writer: monitor.Writer{Label: label}, d: c.d, value: value}).write(ctx)
 }
@@ -241,6 +242,7 @@ func (w *writer) unshown() *api.Error {
 func (w *writer) conclude(ctx context.Context, outcome update.Step) (Answer, error) {
 	answer := w.d.answer(ctx, w.Answers[outcome.At])
 	if err := w.d.tell(ctx, w.Label, func(s *update.State) { w.Call.Conclude(s, outcome) }); err != nil {
+		w.d.amend(w.Label, func(a *state.Account) { w.Call.Reopen(&a.Writes) })
 		return Answer{}, err
 	}
 	if outcome.Action == update.Conflict {

@@ -29,7 +29,7 @@ has seen the winner.
 the two must be mistaken for the other. We take the exit for a death: a program that makes one `Update` in each process, and repeats the
 value after a conflict, conflicts again. `Replace`, another value, `Own` for a value that was never sent, or `Acknowledge` before the exit
 gets it on. The base is still stored with the conflict, so an app that dies there and then sends a *different* value writes over a winner
-that it never saw. Not storing it would have stopped every such program for good.
+that it never saw, and one that dies as a save is stored and then sends a different value loses the attempt. Not storing it would have stopped every such program for good.
 
 **Tests.** `TestARepeatAfterAnotherDevicesWriteConflictsOnce`, `TestMonitorDoesNotMoveTheBase`, `TestARepeatConflictsOnceIfItsSlotsLogIsGone`
 and `TestARepeatAfterACrashAtEverySaveUndoesNothing`. The walk has a new mishap, a death between the last save and the return, a rule for
@@ -44,6 +44,10 @@ changed there, so that `Monitor` leaves the base alone, all nine pass. So the ni
 updates, in the run whose app merges on a conflict as the manual says: it had been told that its edit was not saved, and made it again.
 `TestARepeatedReplaceEndsAsTheFirstCallDid` has that. The search's rule that a saved value was current during the call now counts, for
 `Replace`, from the first call with that value.
+
+It also left an outcome noted when its save had failed, although the process then knows that the app was given none. Another update ended that
+attempt, and the repeat revived the key (case phones/01, found by the tester of the client's fixes, a model). The test is
+`TestARepeatAfterAFailedSaveAndAnotherUpdateUndoesNothing`.
 
 We also let a repeat go ahead if the label was absent from the log after the one that had gone. The stricter search
 failed at seed 2,880, where a recovery had lost a sign-up whole, and any revocation could have been lost with it. And we tried `Lookup` and

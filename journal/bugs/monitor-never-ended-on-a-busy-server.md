@@ -16,4 +16,5 @@ list decides when that happens, and not whether.
 
 **Tests.** `TestMonitorEndsBesideLookups`. `TestAVersionThatALookupAddsDuringMonitorIsStillWatched` guards the merge.
 
-**Cost.** One walk over the contacts under the lock for each pass.
+**Cost.** One walk over the contacts under the lock for each pass. With a million due contacts, one replica and a shared machine, `Monitor` took
+157 s. Of 7,595 lookups beside it, 99% took under 6.1 ms, and the slowest 129 ms. Before it, 99% took under 1.6 ms.

@@ -13,6 +13,9 @@ its log is not closed. At most sixteen contacts are set aside, since a log whose
 
 `LabelError` has the label in its text, unlike other errors. It is the device's own, and the wrappers' users have no other way to learn it.
 
-**Test.** `TestOneLabelsTroubleStopsNoOther`.
+Our first version let that error stand in for a wider one, so a paused pass or a log that was down passed for checked (case phones/02, found by the
+tester of the client's fixes, a model). It is now returned only if nothing else has failed, and names every label that did.
+
+**Tests.** `TestOneLabelsTroubleStopsNoOther` and `TestALabelsErrorHidesNoWiderOne`.
 
 **Cost.** A log that goes down in the middle of a pass is tried once more, for 5 s.

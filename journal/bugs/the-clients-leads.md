@@ -17,3 +17,7 @@ say that it has caught up. The old log is still checked, and the report has its 
 prints](the-monitor-command-hid-what-it-had-found.md). To succeed for a while without that log would let it hide a seal by refusing one phone,
 and apps that warn when `Monitor` keeps failing would never know. `TestMonitorSucceedsWhileASuccessorThatHoldsNoneOfItsLabelsIsDown` is
 marked as expected to fail.
+
+**Hundreds of `LookupVersion` calls for a missing version end in "no replica answered in time".** The storage engineer, a model, saw this in the
+simulation, and it repeats at the 264th call in a row. Each "not found" is taken to three replicas, which spends the budget of retries, and
+without budget a retry has to wait longer than a lookup does. That is the documented limit, and the refusal says to try again. Only its text is misleading.

@@ -1,6 +1,8 @@
 package monitor
 
 import (
+	"slices"
+
 	"keyferry.example/keyferry/client/internal/state"
 	"keyferry.example/keyferry/client/internal/update"
 	"keyferry.example/keyferry/kt"
@@ -29,10 +31,10 @@ func (d *draft) report(n state.Notice) {
 	}
 }
 
-// promised reports whether a tombstone has said by when the copy is in the log, and the ownership has yet to read that far.
+// promised reports whether a tombstone has said by when the copy is in the log, and the device has yet to judge that.
 func (d *draft) promised() bool {
 	t := d.here()
-	return t.Copy != state.CopyNone && t.Arrival.CopiedBy > 0 && t.Versions() == 0
+	return t.Copy != state.CopyNone && t.Arrival.CopiedBy > 0
 }
 
 // skippedBefore returns the track for the previous log, if its tombstone has yet to be read.
@@ -43,16 +45,48 @@ func (d *draft) skippedBefore() *state.Track {
 	return nil
 }
 
-// learn takes the versions that one entry added.
+// learn takes an answer about the next versions. From a claim on, it holds them back until release.
 func (d *draft) learn(u *kt.Updated) error {
-	t, begins := d.here(), u.First == 0 && len(u.Values) > 0
-	late := begins && d.promised() && u.Position.Size() > t.Arrival.CopiedBy
-	if before := d.skippedBefore(); begins && before != nil {
-		before.NextCopyAt = u.Position.Size()
+	t, added := d.here(), state.Added{Position: u.Position, First: u.First, Values: u.Values, Commitments: u.Commitments}
+	before := t.Owner
+	if t.Owner = u.Owner; u.Proven && !t.Holds() {
+		return d.judge(added)
 	}
-	t.Owner = u.Owner
 	if !u.Proven {
 		t.Unproven = u.Position.Size()
+	}
+	if !t.Holds() {
+		t.Held.Before = before
+	}
+	t.Held.Versions = append(slices.Clip(t.Held.Versions), added)
+	return d.release()
+}
+
+// release judges the versions that were held back, if every claim among them is proven by now.
+func (d *draft) release() error {
+	t := d.here()
+	if t.Claimed() {
+		return nil
+	}
+	held := t.Held.Versions
+	t.Held = state.Held{}
+	for _, added := range held {
+		if err := d.judge(added); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// judge takes the proven versions that one entry added.
+func (d *draft) judge(u state.Added) error {
+	if len(u.Values) == 0 {
+		return nil
+	}
+	t := d.here()
+	late := u.First == 0 && d.promised() && u.Position.Size() > t.Arrival.CopiedBy
+	if before := d.skippedBefore(); u.First == 0 && before != nil {
+		before.NextCopyAt = u.Position.Size()
 	}
 	if d.recoveredBy > 0 && u.Position >= kt.Position(d.recoveredBy) {
 		// Contacts were told that the label is absent. It is no alarm, since another device may have saved a lost value again.

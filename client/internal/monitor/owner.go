@@ -20,6 +20,7 @@ type Owner struct {
 	label []byte
 	goal  goal
 	progress
+	failures int // of its rounds, while it held versions back
 }
 
 // goal is how far an Owner has to get.
@@ -106,6 +107,9 @@ func (o *Owner) Plan(r *Round) error {
 // mustLearn reports whether the owner has to ask for new versions. In a log that the label has left, only
 // monitoring does, or an owner who holds claims.
 func (o *Owner) mustLearn(r *Round, a *state.Account) bool {
+	if t := a.Track(r.Log.Index); t.Holds() && o.search.Found != nil && o.search.Versions() == t.Versions() {
+		return false // it has them all, and lacks only their proof
+	}
 	return !o.current && (o.goal == checkEntries || a.LivesIn(r.Log.Index) || a.Track(r.Log.Index).Claimed())
 }
 

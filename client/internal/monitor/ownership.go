@@ -28,7 +28,11 @@ type ownerSearch struct {
 
 func (q *ownerSearch) judge(r *Round) error {
 	if q.found.Versions() < q.known {
-		return lied(r.Log, state.LieRewritten, q.label, "its greatest version is lower than the owner's")
+		alarm := lied(r.Log, state.LieRewritten, q.label, "its greatest version is lower than the owner's")
+		if t := q.v.here(); t.Holds() && q.found.Versions() >= uint64(t.Held.Versions[0].First) {
+			return Suspicion{alarm}
+		}
+		return alarm
 	}
 	if q.v.search = q.found; q.begins {
 		q.v.here().Owner = q.found.Owner()
@@ -92,7 +96,7 @@ func (q *ownerMonitor) judge(r *Round) error {
 	case q.page.Complete && r.Basis.Closing:
 		v.reach = atEnd
 	}
-	return nil
+	return v.release()
 }
 
 // climb monitors a page of the owner's map as a contact would.

@@ -15,6 +15,7 @@
 package monitor
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"slices"
@@ -61,11 +62,12 @@ type Round struct {
 	indivisible bool          // it must change nothing unless every question is answered
 	history     state.History // the log's, when the round was planned
 
-	findings []finding
-	unsealed *kt.View // a head at which the log has volunteered that it has no seal
-	heir     kt.Hash  // the successor that the answers name, if any does
-	gained   bool     // some label of many has had its answer
-	fate     fate
+	findings  []finding
+	unsealed  *kt.View  // a head at which the log has volunteered that it has no seal
+	heir      kt.Hash   // the successor that the answers name, if any does
+	suspicion Suspicion // with which its check failed, if it did
+	gained    bool      // some label of many has had its answer
+	fate      fate
 }
 
 // fate is what has become of a round.
@@ -73,7 +75,7 @@ type fate uint8
 
 const (
 	underWay  fate = iota
-	abandoned      // it changes nothing, and all of it is asked again
+	abandoned      // it adds nothing, and all of it is asked again
 	committed      // its findings are in the state, although some questions may have been deferred
 )
 
@@ -152,6 +154,12 @@ func (r *Round) Subject() []byte {
 // Check verifies the answers and judges them. A failure that the log has signed is an [*Alarm], and one that it
 // has not is a [Suspicion]. The errors of package kt that remain are ErrMalformed, ErrStale and ErrAhead.
 func (r *Round) Check(results []api.BatchResult, now time.Time) error {
+	err := r.checkAll(results, now)
+	r.suspicion, _ = errors.AsType[Suspicion](err)
+	return err
+}
+
+func (r *Round) checkAll(results []api.BatchResult, now time.Time) error {
 	if r.Basis.Now = now; r.answeredBySeal(results) {
 		r.takeSeal(&results[0].Reply)
 	}
@@ -245,6 +253,11 @@ func (r *Round) Commit(ancestor *kt.View) (done bool, err error) {
 		r.Abandon(nil)
 	}
 	if r.fate == abandoned {
+		for _, v := range r.visits {
+			if doubt := r.suspicion.Alarm; doubt != nil && bytes.Equal(doubt.Label, v.Label) {
+				v.retract(r.State)
+			}
+		}
 		return true, nil
 	}
 	if err := applyAll(r.State, l, r.findings...); err != nil {

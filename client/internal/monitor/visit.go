@@ -59,6 +59,24 @@ func (v *visit) apply(s *state.State, _ *state.Log) {
 	v.task.progress = v.progress
 }
 
+// mostRetractions is how often one call reads a label's versions again. After that a failing proof is met as any other is.
+const mostRetractions = 2
+
+// retract is for a round in which a proof about the label has failed. If that happens twice, the damage is
+// less likely in those answers than in a claim that they rest on, which came in an earlier one.
+func (v *visit) retract(s *state.State) {
+	o, log, a := v.task, v.r.Log.Index, s.Accounts[string(v.Label)]
+	if a == nil || a.Track(log) == nil || !a.Track(log).Holds() {
+		return
+	}
+	if o.failures++; o.failures%2 == 0 && o.failures <= 2*mostRetractions {
+		a = a.Clone()
+		a.Track(log).Retract()
+		s.SetAccount(a)
+		o.progress = progress{refreshed: o.refreshed}
+	}
+}
+
 func (v *visit) askSearch(begins bool) {
 	known := v.here().Versions()
 	if known == 0 && v.LivesIn(v.r.Log.Index) {
@@ -125,7 +143,7 @@ func (v *visit) versionsOp() api.Op {
 // record of the final head. The tombstone may be read only later, if its log has retired and comes back.
 func (v *visit) needsPosition() bool {
 	topic, _ := chain.ParseLabel(v.Label)
-	return v.promised() || v.recoveredBy > 0 || v.here().Versions() == 0 && (topic == chain.TopicFinal || v.skippedBefore() != nil)
+	return v.here().Versions() == 0 && (v.promised() || v.recoveredBy > 0 || topic == chain.TopicFinal || v.skippedBefore() != nil)
 }
 
 // pastDistinguished reports whether an owner has verified an entry that only closing distinguishes.
@@ -192,7 +210,7 @@ func (v *visit) conclude(t *state.Track) error {
 		v.search.Found = nil
 	}
 	switch {
-	case v.reach == atUnknownVersion && !v.learned, v.shown > t.Versions():
+	case v.reach == atUnknownVersion && !v.learned, v.shown > t.Versions(), t.Holds():
 		v.current = false
 	case v.search.Found != nil && v.search.Versions() == t.Versions():
 		v.current = true

@@ -46,6 +46,7 @@ type Track struct {
 	// Unproven is the size of the log at the latest distinguished entry that claims to add versions, or zero.
 	// They are only claims until owner monitoring gets there.
 	Unproven kt.Size
+	Held     Held
 }
 
 // CopyRule says what a label's first version in a log has to be.
@@ -175,6 +176,7 @@ func (s *State) past(a *Account, l *Log) *Account {
 	if !a.LivesIn(log) {
 		return a
 	}
+	a.Home().Retract()
 	read := update.Place{Log: log, Versions: a.Home().Versions()}
 	if a.Home().Copy != CopyNone {
 		if a.Home().Copied = a.Last; a.Last.Kind != update.Absent {

@@ -107,6 +107,7 @@ func (a *Account) Code(c *wire.Codec) {
 		wire.Uint(c, &t.Copied.Kind)
 		c.Fixed(t.Copied.Digest[:])
 		wire.Uint(c, &t.NextCopyAt)
+		t.Held.code(c)
 	}
 }
 

@@ -269,6 +269,14 @@ func (c *Call) Conclude(s *State, outcome Step) {
 	s.note(a)
 }
 
+// Reopen takes back the outcome that Conclude noted, for a call that could not store it and so will not return it.
+func (c *Call) Reopen(s *State) {
+	if i := s.indexOf(c.value); i >= 0 {
+		s.Attempts = slices.Clone(s.Attempts)
+		s.Attempts[i].Ending = notEnded
+	}
+}
+
 // MaybeSaved reports whether a call that conflicts repeats one which has saved the value, or may have.
 func (c *Call) MaybeSaved(s *State) bool {
 	a := s.attempt(c.value)
