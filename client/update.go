@@ -30,7 +30,7 @@ func (c *Client) Update(ctx context.Context, label, value []byte) (Answer, error
 
 // Replace is Update for a value that was derived from an earlier answer. It returns a
 // [*ConflictError] if any version has been written since that answer, even by this device.
-// A repeat with the same answer and value succeeds if the first call saved the value, whatever has followed.
+// A repeat with the same answer and value succeeds if the first call saved the value, whatever other devices have written since.
 func (c *Client) Replace(ctx context.Context, previous Answer, value []byte) (Answer, error) {
 	return (&writer{Writer: monitor.Writer{Label: previous.Label}, d: c.d, value: value, previous: &previous}).write(ctx)
 }
