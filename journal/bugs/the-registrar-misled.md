@@ -20,3 +20,6 @@ We did not copy a receipt's evidence forward at each seal. It is 100 bytes a dev
 ## Cost
 
 A start with a damaged file reads that cohort's statements from the logs twice. `cohort except` on a frozen list makes a few more reads. Neither was measured.
+
+A registrar that restarts while a newly added log is down stays unready until that log answers, since it may be the one that holds the records. It refused every call in that state before, too. We left that: the only other witness is
+the log before it, which may be one that a recovery has abandoned.

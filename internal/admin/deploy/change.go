@@ -10,7 +10,12 @@ import (
 
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/transport/protocol"
 )
+
+// MaxPeriod leaves a write, which waits for the next head, some of the time that a replica gives it.
+// A log that an earlier release gave a longer one may keep it.
+const MaxPeriod = Duration(protocol.WriteLimit / 2)
 
 // checkChange finds what a running deployment could not safely be changed to.
 // Before is nil for a new one.
@@ -33,6 +38,8 @@ func (r *review) checkChange(s *secrets, before, after *layout.Cluster, o Option
 	for i, l := range r.spec.Logs {
 		r.require(!l.Sealed || i < len(before.Logs), logPlace(i).in("sealed"), "a new log cannot be sealed")
 		r.checkFixed(logPlace(i), s.Logs[l.Name].Fixed, l.withDefaults())
+		r.require(l.Period <= MaxPeriod || i < len(before.Logs) && l.Period <= Duration(before.Logs[i].Period), logPlace(i).in("period"),
+			"period must be at most %v, or updates would give up before their head is signed", MaxPeriod)
 		if i >= len(before.Logs) {
 			err := move.CheckSuccessor(after, after.Logs[i])
 			r.require(err == nil, logPlace(i), "%v", err)

@@ -11,17 +11,14 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/internal/model/epoch"
-	"keyferry.example/keyferry/internal/transport/protocol"
 )
 
 // operatorName is the name in the operator's certificate.
 const operatorName = "operator"
 
 const (
-	minMemory = 64 << 20
-	minPeriod = Duration(10 * time.Millisecond)
-	// maxPeriod leaves a write, which waits for the next head, some of the time that a replica gives it.
-	maxPeriod   = Duration(protocol.WriteLimit / 2)
+	minMemory   = 64 << 20
+	minPeriod   = Duration(10 * time.Millisecond)
 	maxMistakes = 20
 )
 
@@ -93,7 +90,6 @@ func (r *review) log(at place, l *LogSpec) {
 	r.require(l.Suite.Valid(), at.in("suite"), `suite must be "p256" or "ed25519"`)
 	r.require(l.PartitionBits <= epoch.MaxBits, at.in("partition_bits"), "partition_bits must be at most %d", epoch.MaxBits)
 	r.require(l.Period >= minPeriod, at.in("period"), "period must be at least %v", minPeriod)
-	r.require(l.Period <= maxPeriod, at.in("period"), "period must be at most %v, or updates would give up before their head is signed", maxPeriod)
 	r.require(l.MoveLease <= l.IdleLease, at.in("move_lease"), "move_lease must not exceed idle_lease, which is %v", l.IdleLease)
 	r.require(l.MaxBehind/2 >= l.Period, at.in("max_behind"), "max_behind must be at least two periods, or phones would reject current heads")
 	n := len(l.Sequencers)

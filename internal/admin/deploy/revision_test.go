@@ -90,6 +90,15 @@ func TestABundleWithNoDigestOpensAndIsFollowed(t *testing.T) {
 	}
 }
 
+func TestALogKeepsALongPeriodThatAnEarlierReleaseGaveIt(t *testing.T) {
+	dir := deployed(t)
+	Save(filepath.Join(dir, manifestFile), bytes.Replace(asLastRelease(files(dir)[manifestFile]), []byte(`"period":1`), []byte(`"period":5`), 1))
+	if err := initText(dir, Options{}, `"1s"`, `"5s"`); err != nil {
+		t.Error(err)
+	}
+	wantError(t, initText(dir, Options{}, `"1s"`, `"6s"`), "period must be at most")
+}
+
 func TestANodeNeverStartsFromAnEarlierRevision(t *testing.T) {
 	dir := deployed(t)
 	bundle := Bundle(dir, "a-1")
