@@ -46,6 +46,7 @@ type repair struct {
 	config Config
 
 	sources []source // the folder itself comes last
+	owed    kt.Size  // epochs that it must reach, for a replica that hands it partitions
 	head    *epoch.Head
 	log     *logfile.Builder // the next file of the log tree
 	sizes   []kt.Size        // of each partition's files, or zero if they are damaged
@@ -160,7 +161,7 @@ func (r *repair) checkAll() (damaged []epoch.Partition, err error) {
 // chooseHead takes the latest head up to which the sources hold every partition, or the first
 // beyond that which covers all that the folder has.
 func (r *repair) chooseHead() error {
-	least := max(1, r.Cursor().Heads, slices.Max(r.sizes), reach(r.sources, r.config.Range))
+	least := max(max(r.owed, 2)-1, r.Cursor().Heads, slices.Max(r.sizes), reach(r.sources, r.config.Range))
 	if r.head != nil { // the log tree has come that far
 		if least = max(least, r.head.Size()); least > r.head.Size() {
 			r.head = nil
@@ -180,7 +181,7 @@ func (r *repair) chooseHead() error {
 // finish starts the journal afresh at the head. An epoch that was voted on goes into it too.
 func (r *repair) finish(ctx context.Context) error {
 	var pending []epoch.Epoch
-	if r.Cursor().Epochs > r.head.Size() {
+	if max(r.Cursor().Epochs, r.owed) > r.head.Size() {
 		e, err := r.pendingEpoch(ctx)
 		if err != nil {
 			return err

@@ -47,13 +47,13 @@ func (r *repair) nextRange(ctx context.Context, given epoch.Range) (epoch.Range,
 	if whole {
 		r.change(func() { r.keeps = overlap(given, r.held) })
 	}
-	heirs := r.donors.survey(ctx, layout.Names(r.Cell.Holders(have)))
+	cell := r.donors.survey(ctx, layout.Names(r.Cell.Replicas))
 	var needed epoch.Range
 	var waits error
 	for p := have.First; p < have.End; p++ {
 		var unready error
 		if !given.Contains(p) {
-			if unready = r.askHeir(heirs, p, names); unready == nil {
+			if unready = r.askHeir(cell, p, names); unready == nil {
 				continue
 			}
 		}
@@ -73,6 +73,15 @@ func (r *repair) nextRange(ctx context.Context, given epoch.Range) (epoch.Range,
 	case all != have && given.End >= have.First:
 		return all, nil
 	case !whole || have != r.held:
+		return have, nil
+	}
+	// Those who hand partitions to this replica may have come further, and be waiting for it in turn.
+	for _, s := range cell {
+		if overlap(s.held, r.keeps).Len() > 0 {
+			r.owed = max(r.owed, s.epochs)
+		}
+	}
+	if r.owed > r.Cursor().Epochs {
 		return have, nil
 	}
 	return given, waits

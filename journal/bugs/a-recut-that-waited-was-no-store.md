@@ -18,9 +18,10 @@ of the old range and the new. Otherwise the replica waits, and touches nothing. 
 Partitions to be gained are fetched before any of its own is brought forward. `Open` refuses a folder with files outside its range, so that none stay behind when a change is taken back.
 
 **The argument.** Files are dropped on the same condition as before. For progress, a replica that needs nothing from others is never blocked by them. Among those that wait for each other in a ring, one is moving to higher
-partitions, and it gains without waiting, across a gap if need be. Of two that hold each other's partitions, the one at the earlier epoch is released first, opens, and overtakes the other.
+partitions, and it gains without waiting, across a gap if need be. A replica that has gained a partition at an earlier epoch than its giver's takes one more step, to that epoch. We had missed that, and
+three of the first 400 seeds with one cell deadlocked on it.
 
 **Tests.** `TestAReplicaThatWaitsForTheNewHolderStaysAWholeCopy`, `TestAReplicaIsAddedToACellWhoseDisksAreFilling`, `TestARecutIsTakenBackAfterPartitionsHaveChangedHands` and `TestReplicasOfTheOnlyCellChangePlaces` fail on the
-first version. Three of them passed on it at first, because in a short log the sequencers still have every epoch, and the journal's room was counted as free. The seeds had missed all four since they always have three cells.
+first version. Three of them passed on it at first, because in a short log the sequencers still have every epoch, and the journal's room was counted as free. The seeds had missed all four since they always had three cells. A fifth of `TestDiskSeeds` now have one, whose replicas change places in haste.
 
 **Cost.** Each step checks the partitions and copies the log tree again. A replica that waits for more than three minutes is left behind, and fetches the partitions that have changed, as every re-cut did in 0.4.0. Not measured.

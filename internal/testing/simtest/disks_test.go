@@ -36,6 +36,10 @@ func runDiskSeed(t *testing.T, seed uint64) {
 	if s.bits = max(s.bits, 2); !sealed {
 		s.logs = 1
 	}
+	alone := w.Chance(0.2)
+	if alone {
+		s.cells, s.followers, s.bits = []int{2 + w.Rand.IntN(3)}, 0, 3
+	}
 	c := newCluster(t, w, s)
 	c.awaitServing()
 	labels := c.accounts(40)
@@ -48,6 +52,10 @@ func runDiskSeed(t *testing.T, seed uint64) {
 		load.stop()
 		c.dismissSequencers()
 		blows = blows[:3]
+	}
+	if alone { // no other cell hides a mistake in handing partitions over
+		blows = []func(){c.reorderInHaste}
+		c.Sleep(20 * time.Second)
 	}
 	for range 2 {
 		load, strands := &crowd{cluster: c}, w.Rand.IntN(2)
@@ -163,6 +171,20 @@ func (c *cluster) recutInHaste() {
 			resize(i%cells, 1)
 			c.Sleep(c.Between(0, 2*time.Second))
 		}
+	}
+}
+
+// reorderInHaste has the replicas of the first cell change places, a few times over.
+func (c *cluster) reorderInHaste() {
+	order := c.Rand.Perm(len(c.Layout.Log("old").Cells[0].Replicas))
+	for i := range order {
+		order[i]++
+	}
+	for range 1 + c.Rand.IntN(3) {
+		c.Rand.Shuffle(len(order), reflect.Swapper(order))
+		c.Logger("nemesis").Info("re-cut", "order", order)
+		c.cutAs(order...)
+		c.Sleep(c.Between(0, 2*time.Second))
 	}
 }
 
