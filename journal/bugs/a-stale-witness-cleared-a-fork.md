@@ -28,6 +28,6 @@ No rule can close that. The disks are then exactly those that a power cut at tha
 since a witness gets each head a moment after the sequencers have it.
 
 **Tests.** `TestAWitnessThatWasDownAtTheBackupClearsNothing` forks the old code. `TestAWitnessKeepsUpBesideDarkCells` fails on it too.
-`TestAPowerCutNeedsNobodyHoweverFastHeadsCome` guards the other side, with a period of 20 ms and while a seal pads the log.
+`TestAPowerCutNeedsNobodyHoweverFastHeadsCome` guards the other side, with a period of 20 ms and while a seal pads the log. `TestAWitnessThatStopsAtTheBackupClearsNoFork` shows the window, and is marked as expected to fail.
 
 **Cost.** A cold start needs `vouch` if most witnesses stopped more than about a second and a half before the sequencers did. So stop the witnesses last.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/testing/knownbug"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt"
 )
@@ -71,4 +72,19 @@ func TestAWitnessKeepsUpBesideDarkCells(t *testing.T) {
 			t.Fatalf("the witness is at %d, and the log at %d", seen, c.oracle.last["old"])
 		}
 	}
+}
+
+// The disks are then just what a power cut at that moment leaves, and that must need nobody.
+func TestAWitnessThatStopsAtTheBackupClearsNoFork(t *testing.T) {
+	knownbug.Expect(t, "signed two roots")
+	c := start(t, 1, witnessed)
+	c.unattended = true
+	label, log := c.accounts(3)[0], c.Layout.Log("old")
+	c.Sleep(2 * time.Second)
+	c.Machine("old-witness-1").Kill()
+	restore := backUp(c.machines(slices.Concat(log.Sequencers, log.Replicas())))
+	c.saveAndWait(label, 2*time.Second)
+	restore()
+	c.reviveAll()
+	c.Sleep(10 * time.Second)
 }
