@@ -19,8 +19,8 @@ publication never reached the archive.
 
 **Why dropping loses nothing.** It drops a label that has one value, added after the fill's record, in a log that never took over. Such a version has three possible writers. The fill's
 is what we mean to drop. A mover's, if the old log came back, equals the value before the tombstone, which the old log's copy supplies again. A user's is a sign-up that the old log sent on with a
-tombstone at version 0, and those labels are kept by name. A second value needs the old log's tombstone, and is kept. An erasure is applied to what the old log had before it. A log that is said to be lost overrules nothing, so the fill's copies then stand in for it, unless this run declares a theft:
-`--lost` is also how a thief's log is discarded. Two seeds of `TestRecoverySeeds` raised that question.
+tombstone at version 0, and those labels are kept by name. A second value needs the old log's tombstone, and is kept. An erasure is applied to what the old log had before it. A log that is said to be lost overrules nothing, so the fill's copies then stand in for it, but if this run declares a theft the command asks,
+since `--lost` is also how a thief's log is discarded. Two seeds of `TestRecoverySeeds` raised that question. We first dropped the fill unasked, which could lose a sound one (`TestAFillStandsInForALostLogUnlessThatMayBeAThiefs`).
 
 **Tests.** `TestASleeperIsToldAllThatAnEarlierNoticeSaid`, `TestAPublishedHeadBindsTheNextRecovery`, `TestAFillFromARejectedHeadCountsForNothing`, `TestOnlyTheOperatorOverrulesAnUnpublishedFill`,
 `TestLaterSignaturesReachTheArchive`.

@@ -253,17 +253,15 @@ func (x *TrailIndex) Covers(log string, label []byte, entry kt.Position, added f
 }
 
 // covers holds for whatever was added before the erasure began, and for nothing added after it ended, since positions
-// do not compare between the branches of a fork. The logs' clocks say when that was, if any log took the erasure.
+// do not compare between the branches of a fork. A log that took the erasure says when that was. For any other it is
+// the earliest time on any clock, so that one which ran ahead destroys no later value.
 func (e *TrailEntry) covers(log string, entry kt.Position, added kt.Timestamp) bool {
 	var own move.LogErasure
-	var began kt.Timestamp
+	began := kt.Timestamp(e.Started.UnixMilli())
 	for _, l := range e.Logs {
-		if began = max(began, l.Before); l.Log == log {
+		if began = min(began, cmp.Or(l.Before, began)); l.Log == log {
 			own = l
 		}
 	}
-	if added < cmp.Or(own.Before, began, kt.Timestamp(e.Started.UnixMilli())) {
-		return true
-	}
-	return entry.Size() <= own.Size && (own.After == 0 || added <= own.After)
+	return added < cmp.Or(own.Before, began) || entry.Size() <= own.Size && (own.After == 0 || added <= own.After)
 }

@@ -29,7 +29,7 @@ type leaver struct {
 
 func (r *Recovery) erased(s *source, v survivor, label []byte, entry kt.Position) bool {
 	for _, later := range s.later {
-		if at, erased := later.erasedAt[string(label)]; erased && v.timeOf(entry).Before(at) {
+		if at, erased := later.erasedAt[string(label)]; erased && !r.Trail.Names(label) && v.timeOf(entry).Before(at) {
 			return true
 		}
 	}

@@ -142,8 +142,11 @@ func (r *Recovery) weighAttempts(ctx context.Context, p *plan) error {
 			now, _ := p.notice.End(tried.Log)
 			log := r.Layout().LogWithID(tried.Log)
 			if now == tried || log == nil || p.source(log.Name) == nil {
-				// The fill's copies stand in for a log that has since been lost, unless they may be a thief's.
-				overruled = overruled || r.Stolen && now.Size == 0 && tried.Size > 0
+				// The fill's copies stand in for a log that has since been lost. But that is also how a thief's log is discarded.
+				if s := p.source(a.target); r.Stolen && now.Size == 0 && tried.Size > 0 && s != nil && s.filling != nil && !s.tookOver {
+					return api.Errorf(api.Invalid, "log %q was filled with %s, so it may hold a thief's values. To drop it, say --lost %s. "+
+						"To keep it, leave out --stolen: a theft that was declared before is still told", a.target, r.describe(tried), a.target)
+				}
 				continue
 			}
 			_, decided := p.past.end(tried.Log)

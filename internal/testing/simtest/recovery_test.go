@@ -126,6 +126,18 @@ func TestOnlyTheOperatorOverrulesAnUnpublishedFill(t *testing.T) {
 	}
 }
 
+func TestAFillStandsInForALostLogUnlessThatMayBeAThiefs(t *testing.T) {
+	r := startRescue(t, 1)
+	trusted, old := r.supersede("right", "forged")
+	r.fill(stolen(r.job("new", old), trusted))
+	filled := r.kill("new")
+	r.refuses(losing(stolen(r.job(r.addLog(), filled), filled), "old"), "may hold a thief's values")
+	if notice := r.recover(losing(r.job("third", filled), "old")); !notice.Stolen {
+		t.Error("the theft is forgotten")
+	}
+	r.expect("alice", "right")
+}
+
 func TestAPublishedHeadBindsTheNextRecovery(t *testing.T) {
 	for _, kept := range []string{"in the folder", "in the archive"} {
 		t.Run(kept, func(t *testing.T) {

@@ -266,9 +266,10 @@ func (s *saga) recoverSomehow() {
 		target = s.addLog()
 	}
 	job, ends := s.choose(target)
+	job.Stolen = job.Stolen && (tried == nil || len(job.Lost) == 0) // or it asks whether the false start is a thief's
 	s.t.Logf("  to %s, with %v lost and the heads of %v", target, job.Lost, slices.Sorted(maps.Keys(job.Heads)))
 	s.recover(job)
-	if filled := &s.logs[s.Layout.Log(target).Predecessor].moment; tried != nil && !overrules(ends, tried, job.Stolen) {
+	if filled := &s.logs[s.Layout.Log(target).Predecessor].moment; tried != nil && !overrules(ends, tried) {
 		filled.held = overlay(filled.held, tried)
 	}
 	for name, end := range ends {
@@ -289,9 +290,9 @@ func overlay(held map[string]*version, ends map[string]*moment) map[string]*vers
 	return held
 }
 
-func overrules(ends, tried map[string]*moment, stolen bool) bool {
+func overrules(ends, tried map[string]*moment) bool {
 	for name, end := range ends {
-		if before := tried[name]; before != nil && before.head != end.head && (end.disks != nil || stolen) {
+		if before := tried[name]; before != nil && before.head != end.head && end.disks != nil {
 			return true
 		}
 	}

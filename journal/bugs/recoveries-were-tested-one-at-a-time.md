@@ -1,0 +1,14 @@
+# The tests ran one recovery at a time
+
+**A gap in the tests,** behind most bugs of recovery in this round.
+
+**How it showed.** Every drill passed, and almost any second step lost something. Each ran one recovery, in a folder that `up` had made.
+
+**Fix.** The recovery now runs in the simulator. `TestRecoverySeeds` draws thirty steps among updates, erasures, backups, moves, seals, restores, retirements and recoveries. A recovery draws its heads, lost logs, a theft,
+a fork with an erasure on the other branch, and a false start. A model that knows only values and their parents says what each label must hold, which values no replica may serve, and what each phone must be told.
+
+**Runs.** 300 seeds before the phone's fixes had 2 failures, both of owners who were not told. After them, seeds 0 to 660 passed, at about a second each. We also took out 19 of the fixes' conditions, one at a time, and a named test failed for each.
+
+Each row of the causes in the manual was then followed once with real processes, on a deployment made with `init` and `node`, with a second recovery after it. All eight gave the right values.
+
+**What it leaves out.** Each log has one sequencer and one replica, and no fault strikes during a step. Flags and files are the business of the command's own drills.
