@@ -134,7 +134,7 @@ func (s *session) fetchValues(ctx context.Context, v *follow.View) error {
 	}
 	q.Turn.End()
 	q.ToReplica = true
-	body := protocol.Blob(request.Encode())
+	body := protocol.ExcerptRequest{Closing: request.Encode(), Monitoring: q.Lane == cell.Background}
 	return s.holdings.router.CallHolder(ctx, v, q, func(holder string, limit time.Duration) error {
 		excerpt, err := protocol.ReadExcerpt.Call(ctx, s.holdings.net, holder, &body, limit)
 		if err == nil {

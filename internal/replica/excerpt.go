@@ -14,9 +14,9 @@ import (
 )
 
 // serveExcerpt implements protocol.ReadExcerpt. It opens the label as a proof would, so it shows no erased value.
-func (r *Replica) serveExcerpt(ctx context.Context, request *protocol.Blob) (*protocol.Excerpt, error) {
+func (r *Replica) serveExcerpt(ctx context.Context, request *protocol.ExcerptRequest) (*protocol.Excerpt, error) {
 	var q query.Query
-	if err := q.Parse(&api.Request{Op: api.OpOwnerClose, Body: *request}, nil, &r.preparer.Placement); err != nil {
+	if err := q.Parse(&api.Request{Op: api.OpOwnerClose, Body: request.Closing}, nil, &r.preparer.Placement); err != nil {
 		return nil, err
 	}
 	v, err := r.follower.Await(ctx, q.Least, follow.LagLimit)
@@ -27,7 +27,11 @@ func (r *Replica) serveExcerpt(ctx context.Context, request *protocol.Blob) (*pr
 		return nil, read.ErrNotHeld
 	}
 	s := session{holdings: r.holdings}
-	q.Turn = r.env.Scheduler.Turn(ctx, admission.Peer)
+	class := admission.Peer
+	if request.Monitoring { // it goes after updates, and is refused while its caller still listens
+		class = admission.Monitor
+	}
+	q.Turn = r.env.Scheduler.Turn(ctx, class)
 	defer q.Turn.End()
 	defer s.Close()
 	readers, err := s.Open(ctx, &q, v, cmp.Or(q.Least, v.Size()))

@@ -375,6 +375,9 @@ func (d *Delivery) nextAttempt() time.Duration {
 		d.hopeless = d.now() + 2*d.hint + d.retrying
 	case !d.log.Health.extras.Spend(d.now()):
 		d.backoff = MostBackoff
+		if d.call == Lookup && d.last.Code == api.Overloaded { // so many are refused that their repeats would keep the log overloaded
+			d.hopeless = d.now()
+		}
 	case d.refusals < passLength && d.anyBut(append(d.barred(), d.tried...)):
 		return d.now()
 	}

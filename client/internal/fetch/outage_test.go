@@ -61,3 +61,28 @@ func TestALookupWaitsOutAnElectionAndNoMore(t *testing.T) {
 		})
 	}
 }
+
+// An edge server makes 2,000 lookups a second, and the log has room for half of them.
+func TestAnEdgeServerAddsLittleToAnOverload(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const lookups, gap = 40_000, 500 * time.Microsecond
+		var asked, answered atomic.Int64
+		began := time.Now()
+		ask := newPhone(func(string, *api.Request) (*api.Reply, error) {
+			asked.Add(1)
+			if time.Sleep(time.Millisecond); answered.Load() > int64(time.Since(began)/gap/2) {
+				return nil, &api.Error{Code: api.Overloaded, RetryAfter: 100 * time.Millisecond}
+			}
+			answered.Add(1)
+			return new(api.Reply), nil
+		}, "a", "b", "c")
+		for range lookups {
+			go ask(Lookup)
+			time.Sleep(gap)
+		}
+		time.Sleep(time.Minute)
+		if each := float64(asked.Load()) / lookups; each > 1.15 || answered.Load() < lookups*45/100 {
+			t.Errorf("%.2f requests were sent for each lookup, and %d answered", each, answered.Load())
+		}
+	})
+}

@@ -6,10 +6,12 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/transport/admission"
+	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -59,4 +61,52 @@ func TestRequestsThatWaitForTheNextLogHoldNoProcessor(t *testing.T) {
 	if c.Sleep(100 * time.Millisecond); !ran {
 		t.Error("other work got no turn")
 	}
+}
+
+// Every processor of the replica is taken for a while, as if its disk were slow.
+func TestAJammedReplicaServesUpdatesFirstAndNoCallerThatHasGone(t *testing.T) {
+	c := start(t, 1, shape{logs: 1, sequencers: 1, lookups: 1, cells: []int{1}})
+	for range 3 {
+		phone := c.newPhone()
+		c.must(second(phone.Own(ctx, []byte("label"))))
+		c.must(second(c.save(phone, "label")))
+	}
+	c.eventually(time.Minute, "it has a past", func() bool { return status(c, protocol.ReadRoom, "old-lookup-1").Monitors })
+	env := c.Machine("old-a-1").Env()
+	jam := func(d time.Duration) {
+		env.Host.Go(func() {
+			_ = env.Scheduler.Each(ctx, admission.Owner, env.Scheduler.Cores(), func(int, *admission.Turn) error { return host.Sleep(ctx, env.Host, d) })
+		})
+		c.Sleep(10 * time.Millisecond)
+	}
+	missed := kt.UpdateRequest{Label: []byte("label"), Greatest: kt.Some[kt.Version](0)}.Encode()
+	ask := func(op api.Op) error {
+		return second(c.RoundTrip(ctx, "old-lookup-1", &api.Request{Op: op, Body: missed}))
+	}
+
+	// A sleeper's values are asked for first, then the jam is prolonged, and they must wait for that too.
+	jam(300 * time.Millisecond)
+	began, took := c.Elapsed(), time.Duration(0)
+	c.Operator.Host.Go(func() { c.must(ask(api.OpOwnerRecap)); took = c.Elapsed() - began })
+	c.Sleep(100 * time.Millisecond)
+	jam(300 * time.Millisecond)
+	if c.Sleep(2 * time.Second); took < 550*time.Millisecond {
+		t.Errorf("a sleeper was answered after %v, ahead of updates", took)
+	}
+
+	var longest, sent time.Duration
+	c.Net.Intercept = func(m sim.Message) bool {
+		if m.Method == protocol.ReadExcerpt.Name && m.Answer {
+			longest = max(longest, c.Elapsed()-sent)
+		} else if m.Method == protocol.ReadExcerpt.Name {
+			sent = c.Elapsed()
+		}
+		return true
+	}
+	jam(6 * time.Second)
+	if _ = ask(api.OpOwnerRecap); longest == 0 || longest > 1600*time.Millisecond {
+		t.Errorf("the replica kept a call for %v, where its caller waits for 2 s", longest)
+	}
+	c.Sleep(6 * time.Second)
+	c.must(ask(api.OpOwnerRecap))
 }

@@ -155,6 +155,31 @@ func TestWorkThatCanWaitGivesWayToAFloodButEnds(t *testing.T) {
 	}
 }
 
+func TestMonitoringGetsAShareBesideAFloodOfOtherBulkWork(t *testing.T) {
+	for _, class := range []admission.Class{admission.Sync, admission.Owner} {
+		const d, step = 6 * time.Second, 10 * time.Millisecond
+		c := newCore(t)
+		var flood, sleepers outcome
+		c.run(t,
+			c.offer(2*int(time.Second/step), d, &flood, func() error { return c.serve(class, nil, 1, step) }),
+			c.offer(50, d/2, &sleepers, func() error { return c.serve(admission.Monitor, nil, 1, step) }))
+		if sleepers.answered < 50 || sleepers.answered > flood.answered/3 {
+			t.Errorf("%v came to %+v, and monitoring to %+v", class, flood, sleepers)
+		}
+	}
+}
+
+// A peer gives up after 3 s, and asks another cell. If all were answered later, all would be jammed for nothing.
+func TestAFloodOfPeersWorkIsAnsweredInPartAndInTime(t *testing.T) {
+	const step = 20 * time.Millisecond
+	c := newCore(t)
+	var o outcome
+	c.run(t, c.offer(2*int(time.Second/step), 10*time.Second, &o, func() error { return c.serve(admission.Peer, nil, 1, step) }))
+	if o.answered < 500 || o.longest > 3*time.Second {
+		t.Errorf("the calls came to %+v", o)
+	}
+}
+
 // A proof's steps can be far longer than a slice, and a wave brings handshakes too.
 func TestLookupsKeepUpBesideLongStepsOfBulkWork(t *testing.T) {
 	const d, step = 500 * time.Millisecond, 4 * time.Millisecond

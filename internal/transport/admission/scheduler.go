@@ -60,11 +60,11 @@ func (c Class) String() string { return classes[c].name }
 var classes = [classCount]struct {
 	name string
 	// patience is the longest wait in a queue. It outlasts a stall of a few tenths of a second.
-	// Monitoring's is shorter than any caller's, or a full queue would all be answered too late.
+	// Monitoring's and a peer's are shorter than their callers', or a full queue would all be answered too late.
 	patience time.Duration
 	// cost is about what short work takes. Only the ratios need be right: the gate finds the real pace.
 	cost time.Duration
-	// lag queues bulk work as if it had come that much later. Unlike a strict order, that starves nothing.
+	// lag queues bulk work as if it had come that much later. That starves only a class whose patience is shorter. See favourMonitoring.
 	lag     time.Duration
 	refusal *api.Error
 }{
@@ -74,7 +74,7 @@ var classes = [classCount]struct {
 	Sync:       {name: "sync", patience: 400 * time.Millisecond, cost: 50 * time.Microsecond, refusal: errBusy},
 	Owner:      {name: "owner", patience: 2 * time.Second, refusal: errNoSpare},
 	Write:      {name: "write", patience: 5 * time.Second, lag: time.Second / 2, refusal: errNoSpare},
-	Peer:       {name: "peer", patience: 5 * time.Second, refusal: errNoSpare},
+	Peer:       {name: "peer", patience: 2500 * time.Millisecond, refusal: errNoSpare},
 	Monitor:    {name: "monitor", patience: 1500 * time.Millisecond, lag: 2 * time.Second, refusal: errNoSpare},
 	Precompute: {name: "precompute", patience: 5 * time.Second, lag: 4 * time.Second, refusal: errNoSpare},
 }

@@ -30,6 +30,7 @@ type turns struct {
 	// These count the turns that are held, and those of them that overdrawn accounts have. The queue guards them.
 	running, overdrawn int
 	applying           bool // likewise
+	sinceMonitor       int  // turns handed out since monitoring had one; likewise
 
 	unpolled     atomic.Int64 // time computed since the last poll
 	sawLookup    atomic.Bool
@@ -251,6 +252,9 @@ func (s *Scheduler) setApplying(applying bool) {
 func (s *Scheduler) dispatch(now time.Duration) {
 	q := &s.turns
 	for len(q.waiters) > 0 && q.running < s.turnLimit(now) {
+		if !q.applying {
+			q.favourMonitoring(now)
+		}
 		first := q.waiters[0]
 		until := first.account.overdrawn(first.class, now)
 		if key := until + classes[first.class].lag; key > first.key { // its account was overdrawn while it waited
@@ -266,7 +270,30 @@ func (s *Scheduler) dispatch(now time.Duration) {
 		if first.overdrawn && q.overdrawn >= max(s.cores/4, 1) && q.lookupsAt(now) {
 			return
 		}
+		if q.sinceMonitor++; first.class == Monitor {
+			q.sinceMonitor = 0
+		}
 		q.count(q.release(), 1)
+	}
+}
+
+// favourMonitoring gives one turn in a few to the monitoring that has waited longest, once that is about to be refused.
+// Its lag is longer than its patience, so while any other work queued without a break it would get none at all.
+func (q *turns) favourMonitoring(now time.Duration) {
+	const turnsApart, longWait = 3, time.Second
+	if q.sinceMonitor < turnsApart {
+		return
+	}
+	q.sinceMonitor = 0 // so that a queue with none is not searched at every turn
+	var oldest *waiter
+	for _, w := range q.waiters {
+		if w.class == Monitor && (oldest == nil || w.key < oldest.key) {
+			oldest = w
+		}
+	}
+	if oldest != nil && now-(oldest.key-classes[Monitor].lag) >= longWait {
+		oldest.key = q.waiters[0].key - 1
+		heap.Fix(&q.waiters, oldest.index)
 	}
 }
 

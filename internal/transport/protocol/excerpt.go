@@ -12,9 +12,24 @@ import (
 	"keyferry.example/keyferry/kt"
 )
 
-// ReadExcerpt takes an encoded kt.OwnerCloseRequest, of which only the label, its last size and its start count. It asks
-// the holder of its label.
-var ReadExcerpt = rpc.Method[Blob, Excerpt]{Name: "excerpt", Callers: []layout.Role{layout.Lookup}}
+// ReadExcerpt asks the holder of a label.
+var ReadExcerpt = rpc.Method[ExcerptRequest, Excerpt]{Name: "excerpt", Callers: []layout.Role{layout.Lookup}}
+
+// ExcerptRequest says which versions are wanted, and how soon.
+type ExcerptRequest struct {
+	// Closing is an encoded kt.OwnerCloseRequest, of which only the label, its last size and its start count.
+	Closing []byte
+	// Monitoring says that no user waits for them. Release 0.4.0 neither sends nor reads it.
+	Monitoring bool
+}
+
+// Code implements wire.Message.
+func (r *ExcerptRequest) Code(c *wire.Codec) {
+	c.Bytes(&r.Closing)
+	if c.Reading() && c.Unread() > 0 || r.Monitoring {
+		c.Bool(&r.Monitoring)
+	}
+}
 
 // An excerpt ends after this many versions, or bytes of values. A page of closing seldom shows more.
 const mostExcerptVersions, mostExcerptBytes = 1024, 1 << 20
