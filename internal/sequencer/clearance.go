@@ -64,10 +64,7 @@ func (l *leader) ruleOutLaterHead(ctx context.Context) error {
 			return err
 		}
 	}
-	if l.machine.view().Sealed() { // nothing follows a final head
-		return nil
-	}
-	if l.running = l.warm(ctx); l.running {
+	if l.machine.view().Sealed() || l.warm(ctx) { // nothing follows a final head
 		return nil
 	}
 	if err := l.consultCells(ctx); err != nil {

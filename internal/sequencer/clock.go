@@ -27,14 +27,29 @@ func agreedTime(clocks []time.Time, sequencers int, expected time.Time) (time.Ti
 // leapWait is how long every clock must be far ahead of a running log, before the log believes them.
 const leapWait = time.Minute
 
+// clockSlack is by how much two times may differ and still agree.
+func (s *sequencer) clockSlack() time.Duration { return max(s.config.MaxAhead/4, time.Second) }
+
+// confirmTime takes note of this node's clock whenever it and another agree with the log. They are not both wrong.
+// Two peers' would not do, since a node that has been paused receives their readings as late as the log's time.
+func (s *sequencer) confirmTime(now *view) {
+	logTime, own, uptime := time.UnixMilli(int64(now.Last().Timestamp)), s.env.Host.Now(), s.env.Host.Uptime()
+	seconded := len(s.env.Log().Sequencers) == 1 || len(s.node.PeersNear(logTime, s.clockSlack())) > 0
+	if seconded && own.Sub(logTime).Abs() <= s.clockSlack() {
+		s.booted.Store(new(own.Round(0).Add(-uptime)))
+	}
+}
+
 // timestamp returns the time of the epoch that ends now.
 func (l *leader) timestamp(now *view, uptime time.Duration) (kt.Timestamp, error) {
 	clocks, expected := l.node.Clocks(), time.UnixMilli(int64(now.Last().Timestamp)).Add(uptime-l.ended)
+	booted := l.booted.Load()
+	if booted != nil && booted.Add(uptime).After(expected) { // as after an outage
+		expected = booted.Add(uptime)
+	}
 	agreed, err := agreedTime(clocks, len(l.env.Log().Sequencers), expected)
-	if err == nil && (l.running || now.warm) {
-		// The last epoch may have been committed long after it was dated, if an outage came between.
-		byUptime := slices.MaxFunc([]time.Time{expected, now.booted[0].Add(uptime), now.booted[1].Add(uptime)}, time.Time.Compare)
-		agreed = l.resistLeap(agreed, byUptime, clocks, uptime)
+	if err == nil && booted != nil {
+		agreed = l.resistLeap(agreed, expected, clocks, uptime)
 	}
 	return kt.Timestamp(max(agreed.UnixMilli(), 0)), err
 }
@@ -43,7 +58,7 @@ func (l *leader) timestamp(now *view, uptime time.Duration) (kt.Timestamp, error
 // the log until they had caught up with it, and a timestamp cannot be taken back. So one clock that has kept
 // step outweighs the rest. If none has, the log is more likely to be behind, as after its machines were frozen.
 func (l *leader) resistLeap(agreed, byUptime time.Time, clocks []time.Time, uptime time.Duration) time.Time {
-	slack := max(l.config.MaxAhead/4, time.Second)
+	slack := l.clockSlack()
 	if agreed.Sub(byUptime) <= slack {
 		l.leapDue = 0
 		return agreed

@@ -40,11 +40,11 @@ func (l *leader) report(ctx context.Context, head *kt.SignedRoot) (*rpc.None, er
 	return &rpc.None{}, nil
 }
 
-// foretell keeps a head of the epoch that a log awaits one for at a cold start, and reports whether it is one.
+// foretell keeps a head of the epoch that the log was reseeded with, and reports whether it is one.
 // Reseeded sequencers start from the replicas, and a lookup server or a phone may have had the next head
 // before those did. The log then signs that very head, or none.
 func (l *leader) foretell(ctx context.Context, head *kt.SignedRoot) (awaited bool, err error) {
-	if now := l.machine.view(); now.warm || !now.Awaits(head.Size) {
+	if !l.machine.view().Awaits(head.Size) {
 		return false, nil
 	}
 	if other := l.foretold.Swap(head); other != nil && other.Root != head.Root {

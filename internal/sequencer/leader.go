@@ -41,7 +41,6 @@ type leader struct {
 	// Only the task that leads uses the rest.
 	due     time.Duration // the uptime at which the open epoch is to end
 	ended   time.Duration // the uptime at which this leader last ended one, or took office
-	running bool          // the log did not start cold with this leader
 	leapDue time.Duration // the uptime from which it follows clocks that are far ahead, or zero if they are not
 }
 

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/model/epoch"
@@ -36,9 +35,6 @@ type view struct {
 	// warm says that a leader has ended an epoch since this node started. That leader had been
 	// cleared by the witnesses, or by a majority that was warm already.
 	warm bool
-	// booted is the log's time at this node's uptime of zero, going by each of the last two epochs. One that
-	// came from a disk or a snapshot gives none.
-	booted [2]time.Time
 }
 
 // refusal returns the answer of a halted log, or nil.
@@ -87,14 +83,11 @@ func (m *machine) Apply(at consensus.Entry, encoded []byte) (state.Outcome, erro
 		return state.Outcome{}, err
 	}
 	outcome, before := m.state.Apply(command), m.view()
-	after := &view{m.state.Snapshot, m.state.Halted, before.openBytes + len(encoded), before.warm, before.booted}
+	after := &view{m.state.Snapshot, m.state.Halted, before.openBytes + len(encoded), before.warm}
 	// The view goes out before the feed, so that no replica knows more than a lease would tell it.
 	switch {
 	case outcome.Epoch != nil:
 		after.openBytes, after.warm = 0, before.warm || at.Fresh
-		if at.Fresh {
-			after.booted = [2]time.Time{before.booted[1], time.UnixMilli(int64(outcome.Epoch.Timestamp)).Add(-m.env.Host.Uptime())}
-		}
 		m.latest.Store(after)
 		m.feed.addEpoch(m.encoder.finish(outcome.Epoch), before.openBytes, &checkpoint{at.ID, after.Snapshot})
 		if slices.ContainsFunc(outcome.Epoch.Slices, erases) {

@@ -64,7 +64,7 @@ func (l *leader) lease(ctx context.Context, _ *rpc.None) (*protocol.Promise, err
 	if err != nil {
 		return nil, err
 	}
-	if now.Pending != nil && !now.warm { // if the log was reseeded, a phone may hold that head, and tombstones in it
+	if now.Inherits() { // a phone may hold that head, and tombstones in it
 		return nil, api.Errorf(api.Unavailable, "the sequencers have yet to learn their latest head from the cells")
 	}
 	// A longer lease in the layout counts once it is committed, and so known to every later leader.

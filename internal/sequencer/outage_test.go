@@ -5,7 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"keyferry.example/keyferry/internal/sequencer/consensus"
 	"keyferry.example/keyferry/internal/sim"
+	"keyferry.example/keyferry/internal/transport/protocol"
+	"keyferry.example/keyferry/internal/transport/rpc"
 )
 
 func TestALeaderThatTheCellsCannotReachHandsOver(t *testing.T) {
@@ -23,6 +26,58 @@ func TestALeaderThatTheCellsCannotReachHandsOver(t *testing.T) {
 			t.Errorf("%s leads, %d terms later", state.Leader, state.Term-before)
 		}
 	})
+}
+
+func TestALeaderThatLacksOneCellOfTwoHandsOver(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	c.voters[0].Kill()
+	c.Net.Cut(c.voters[1].Machine, c.leader())
+	c.awaitHeads(3)
+}
+
+// A replica that has restarted beside a dead cell needs a lease before it can vote.
+func TestARestartedLeaderGrantsLeasesWhileAHeadIsAwaited(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	for _, v := range c.voters {
+		v.mute = true
+	}
+	c.Sleep(2 * time.Second)
+	for restarted := c.followers()[0]; c.leader() != restarted; c.Sleep(time.Second) {
+		restart(restarted)
+		c.Sleep(time.Second)
+		other := c.except(c.leader(), restarted)[0]
+		other.Pause()
+		c.Sleep(200 * time.Millisecond)
+		consensus.HandOver.Call(t.Context(), c.Operator.Net, c.leader().Name, &rpc.None{}, time.Second)
+		other.Resume()
+	}
+	c.await("a lease", 5*time.Second, func() bool { _, err := call(c, protocol.Lease, &rpc.None{}); return err == nil })
+}
+
+// The slow clock is one of the two that the log has when an outage ends, with or without a restart of them all.
+func TestOneSlowClockCannotHoldTheLogBack(t *testing.T) {
+	for _, cold := range []bool{false, true} {
+		seeds(t, 3, func(t *testing.T, seed uint64) {
+			c := newCluster(t, seed, 3)
+			slow, right, late := c.sequencers[seed], c.sequencers[(seed+1)%3], c.sequencers[(seed+2)%3]
+			slow.Skew = -2 * time.Minute
+			c.awaitHeads(2)
+			right.Pause()
+			late.Pause()
+			c.Sleep(3 * time.Minute)
+			right.Resume()
+			if cold {
+				late.Resume()
+				restart(c.sequencers...)
+				c.await("recovery", time.Second, func() bool { return !c.status(slow).Recovering && !c.status(right).Recovering })
+				late.Pause()
+			}
+			c.awaitHeads(6)
+			late.Resume()
+			c.awaitHeads(5)
+			c.expectHeadAge(0, 2*time.Second)
+		})
+	}
 }
 
 func TestALeaderStaysWhileNoOtherWouldDoBetter(t *testing.T) {
@@ -96,7 +151,9 @@ func TestARunningLogDoesNotFollowMostClocksAhead(t *testing.T) {
 				m.Skew = 5 * time.Hour
 			}
 			c.Sleep(lasting / 2)
-			restart(c.leader())
+			leader := c.leader()
+			leader.Pause()
+			c.After(3*time.Second, leader.Resume)
 			c.Sleep(lasting / 2)
 			c.expectHeadAge(0, 4*time.Second)
 			for _, m := range c.sequencers {

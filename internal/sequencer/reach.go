@@ -25,7 +25,12 @@ const (
 )
 
 // reachCall asks a sequencer whether it is in touch with enough cells to lead.
-var reachCall = rpc.Method[rpc.None, reach]{Name: "sequencer-reach", Callers: []layout.Role{layout.Sequencer}}
+var reachCall = rpc.Method[rivalry, reach]{Name: "sequencer-reach", Callers: []layout.Role{layout.Sequencer}}
+
+// rivalry names the replicas that the leader is in touch with. They have no reason to call anyone else.
+type rivalry struct {
+	Heard []string `json:"heard"`
+}
 
 type reach struct {
 	InTouch bool `json:"in_touch"`
@@ -45,12 +50,20 @@ func (c *contacts) recent(replica string, now time.Duration) bool {
 	return heard && now-last.(time.Duration) < contactMemory
 }
 
-// inTouch reports whether, for every partition, most voting cells have lately called this sequencer, and answer its calls.
-func (s *sequencer) inTouch(ctx context.Context) bool {
+// inTouch names the voting replicas that answer this sequencer's calls, of those that have lately called it and
+// some others. It reports whether they are most cells for every partition.
+func (s *sequencer) inTouch(ctx context.Context, others []string) (names []string, enough bool) {
 	log, now := s.env.Log(), s.env.Host.Uptime()
-	callers := slices.DeleteFunc(votingReplicas(log), func(n *layout.Node) bool { return !s.contacts.recent(n.Name, now) })
+	callers := slices.DeleteFunc(votingReplicas(log), func(n *layout.Node) bool {
+		return !s.contacts.recent(n.Name, now) && !slices.Contains(others, n.Name)
+	})
 	states, _ := askAll(ctx, s.env.Host, s.env.Net, protocol.ReplicaStatus, callers, askLimit) // a silent one stays nil
-	return inMostCells(log, callers, func(i int) bool { return states[i] != nil })
+	for i, state := range states {
+		if state != nil {
+			names = append(names, callers[i].Name)
+		}
+	}
+	return names, inMostCells(log, callers, func(i int) bool { return states[i] != nil })
 }
 
 func votingReplicas(log *layout.Log) (replicas []*layout.Node) {
@@ -72,6 +85,7 @@ func inMostCells(log *layout.Log, replicas []*layout.Node, counts func(i int) bo
 }
 
 // watchReach has a leader that waits for the cells in vain hand over to a follower that is in touch with them.
+// It also watches the clocks.
 func (s *sequencer) watchReach(ctx context.Context) error {
 	type wait struct {
 		leader *leader
@@ -83,7 +97,7 @@ func (s *sequencer) watchReach(ctx context.Context) error {
 	)
 	for host.Sleep(ctx, s.env.Host, reachPause) == nil {
 		l, now, uptime := s.leading.Load(), s.machine.view(), s.env.Host.Uptime()
-		if l != nil {
+		if s.confirmTime(now); l != nil {
 			s.yieldIfClockIsWrong(ctx, now)
 		}
 		waits := l != nil && now.halted == "" && !now.Sealed() && (now.Pending != nil || !l.clearance.granted.Load())
@@ -92,8 +106,10 @@ func (s *sequencer) watchReach(ctx context.Context) error {
 			last = wait{}
 		case this != last:
 			last, since = this, uptime
-		case uptime-since >= stuckAfter && !s.inTouch(ctx):
-			s.yieldToFitter(ctx)
+		case uptime-since >= stuckAfter:
+			if heard, enough := s.inTouch(ctx, nil); !enough {
+				s.yieldToFitter(ctx, heard)
+			}
 		}
 	}
 	return ctx.Err()
@@ -112,16 +128,16 @@ func (s *sequencer) yieldIfClockIsWrong(ctx context.Context, now *view) {
 	}
 }
 
-func (s *sequencer) yieldToFitter(ctx context.Context) {
-	followers := slices.DeleteFunc(slices.Clone(s.env.Log().Sequencers), func(n *layout.Node) bool { return n.Name == s.env.Self.Name })
-	answers, _ := askAll(ctx, s.env.Host, s.env.Net, reachCall, followers, 2*askLimit) // a silent one stays nil
-	var fit []string
-	for i, answer := range answers {
-		if answer != nil && answer.InTouch {
-			fit = append(fit, followers[i].Name)
+func (s *sequencer) yieldToFitter(ctx context.Context, heard []string) {
+	fit := slices.DeleteFunc(layout.Names(s.env.Log().Sequencers), func(name string) bool { return name == s.env.Self.Name })
+	_ = host.Each(s.env.Host, len(fit), len(fit), func(i int) error { // a silent one is not fit
+		answer, err := reachCall.Call(ctx, s.env.Net, fit[i], &rivalry{heard}, 2*askLimit)
+		if err != nil || !answer.InTouch {
+			fit[i] = ""
 		}
-	}
-	if len(fit) > 0 {
+		return err
+	})
+	if fit = slices.DeleteFunc(fit, func(name string) bool { return name == "" }); len(fit) > 0 {
 		s.env.Logger.Warn("handing over, since the cells are in touch with other sequencers and not with this one", "peers", fit)
 		_ = s.node.HandOverTo(ctx, fit) // the next round tries again
 	}

@@ -41,7 +41,8 @@ type sequencer struct {
 	contacts contacts
 	leading  atomic.Pointer[leader] // nil unless this sequencer leads
 
-	allOutlastRest atomic.Bool // see watchReleases
+	booted         atomic.Pointer[time.Time] // the time at an uptime of zero, or nil. See confirmTime.
+	allOutlastRest atomic.Bool               // see watchReleases
 }
 
 // Run is one sequencer of the node's log, until ctx ends or the disk fails.
@@ -92,7 +93,10 @@ func (s *sequencer) handle() {
 		s.contacts.note(caller, s.env.Host.Uptime())
 		return asLeader(ctx, s, (*leader).lease, q)
 	})
-	reachCall.Handle(s.env.Mux, func(ctx context.Context, _ *rpc.None) (*reach, error) { return &reach{s.inTouch(ctx)}, nil })
+	reachCall.Handle(s.env.Mux, func(ctx context.Context, q *rivalry) (*reach, error) {
+		_, inTouch := s.inTouch(ctx, q.Heard)
+		return &reach{inTouch}, nil
+	})
 }
 
 func whileLeading[Q, A any](s *sequencer, m rpc.Method[Q, A], serve func(*leader, context.Context, *Q) (*A, error)) {

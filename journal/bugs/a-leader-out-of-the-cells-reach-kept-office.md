@@ -8,6 +8,9 @@ Each sequencer now notes which replicas have lately brought it a vote or asked f
 A leader that has waited 3 s for votes or for clearance, and is not in touch, asks its followers, and hands over to one that is. If none is, it stays, so lost cells cause no elections.
 A sequencer of 0.4.0 lacks the call, and is never chosen.
 
+At first a follower counted only its own callers. A tester of outages, a model, showed that this missed a leader that only some replicas could not reach (outages/03, class 2), since the rest had no reason to call a follower. The leader now names those
+that it does hear, and a follower counts them if they answer it. An heir that proves no better hands on in its turn. `TestALeaderThatLacksOneCellOfTwoHandsOver` shows it.
+
 We weighed having followers pass calls on to the leader. That needs no election, but replicas would then settle on a follower for good, and the leader has calls of its own to make at a cold start.
 
 The hand-over is Raft's own transfer, as at a restart, so it changes nothing about who may sign or grant a lease.

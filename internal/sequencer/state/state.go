@@ -150,8 +150,12 @@ func (s *Snapshot) Move() protocol.Move {
 	return move
 }
 
-// Awaits reports whether a head of some size would be that of the epoch which has ended and has none.
-func (s *Snapshot) Awaits(size kt.Size) bool { return s.Pending != nil && size == s.Frontier.Size+1 }
+// Inherits reports whether the log awaits the head of an epoch that it was reseeded with, and so did not end itself.
+// The former sequencers may have signed that head.
+func (s *Snapshot) Inherits() bool { return s.Pending != nil && len(s.written) == 0 }
+
+// Awaits reports whether a head of some size would be that one.
+func (s *Snapshot) Awaits(size kt.Size) bool { return s.Inherits() && size == s.Frontier.Size+1 }
 
 // Judge reports whether the log lacks or contradicts a head. It cannot rule on an old one.
 func (s *Snapshot) Judge(head kt.SignedRoot) (foreign, ruled bool) {
