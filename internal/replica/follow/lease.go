@@ -31,6 +31,7 @@ type leases struct {
 	size   atomic.Uint64 // of the log, as the leader last gave it
 	// failing says that the last renewal failed, and outage that the cells above can get none either.
 	failing, outage atomic.Bool
+	contact         contact
 }
 
 type lease struct {
@@ -92,15 +93,27 @@ type renewal struct {
 
 // ReadIndex returns the log's state as of some instant during the call.
 func (f *Follower) ReadIndex(ctx context.Context) (protocol.Promise, error) {
-	r, _, err := f.leases.rounds.Join(ctx, rpc.None{}, readIndexLimit)
+	promise, err := f.readIndex(ctx, readIndexLimit)
+	if err != nil {
+		return promise, errCannotTell(err)
+	}
+	return promise, nil
+}
+
+func errCannotTell(cause error) error {
+	return api.Errorf(api.Unavailable, "this replica cannot tell whether it is up to date: %v", cause)
+}
+
+func (f *Follower) readIndex(ctx context.Context, limit time.Duration) (protocol.Promise, error) {
+	r, _, err := f.leases.rounds.Join(ctx, rpc.None{}, limit)
 	if err == nil {
-		err = f.env.Host.Wait(ctx, r.done, readIndexLimit)
+		err = f.env.Host.Wait(ctx, r.done, limit)
 	}
 	if err == nil {
 		err = r.err
 	}
 	if err != nil {
-		return protocol.Promise{}, api.Errorf(api.Unavailable, "this replica cannot tell whether it is up to date: %v", err)
+		return protocol.Promise{}, err
 	}
 	return r.promise, nil
 }
@@ -110,7 +123,9 @@ func (f *Follower) ReadIndex(ctx context.Context) (protocol.Promise, error) {
 func (f *Follower) startRenewal([]rpc.None) (*renewal, error) {
 	r := &renewal{done: make(chan struct{})}
 	f.env.Host.Go(func() {
+		began := f.env.Host.Uptime()
 		r.promise, r.err = f.renewLease()
+		f.leases.contact.note(began, f.env.Host.Uptime(), r.err)
 		f.leases.failing.Store(r.err != nil)
 		close(r.done)
 	})
@@ -188,7 +203,7 @@ func (f *Follower) FreshFor(ctx context.Context, v *View, rank epoch.Rank) (*Vie
 	if v.Head.Final {
 		return v, nil
 	}
-	promise, err := f.ReadIndex(ctx)
+	promise, err := f.readIndexForPhone(ctx)
 	if err != nil || rank >= promise.Fenced {
 		return v, err
 	}

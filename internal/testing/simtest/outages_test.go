@@ -1,6 +1,7 @@
 package simtest
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -109,4 +110,37 @@ func TestAJammedReplicaServesUpdatesFirstAndNoCallerThatHasGone(t *testing.T) {
 	}
 	c.Sleep(6 * time.Second)
 	c.must(ask(api.OpOwnerRecap))
+}
+
+// A label that is absent and below the fence has no lease, so it needs the leader.
+func TestLookupsOfAbsentLabelsWaitOutASlowElection(t *testing.T) {
+	for name, lose := range map[string]func(*sim.Machine){"killed": (*sim.Machine).Kill, "dark": (*sim.Machine).PowerCut} {
+		t.Run(name, func(t *testing.T) {
+			c := start(t, 1, withLookups)
+			c.moveHalf(c.accounts(20))
+			c.Sleep(10 * time.Second)
+			leader, sequencers := c.leader("old"), c.machines(c.Layout.Log("old").Sequencers)
+			slow := sequencers[(slices.Index(sequencers, leader)+1)%len(sequencers)]
+			slow.Pause()
+			lose(leader)
+			c.After(2*time.Second, slow.Resume)
+			c.must(host.Each(c.Operator.Host, 32, 32, func(i int) error {
+				_, err := c.lookUp(c.newPhone(), fmt.Sprint("nobody ", i))
+				return err
+			}))
+		})
+	}
+}
+
+func TestWithNoLeaderForLongALookupIsRefusedAtOnce(t *testing.T) {
+	c := start(t, 1, usual)
+	c.Sleep(time.Second)
+	for _, m := range c.machines(c.Layout.Log("old").Sequencers) {
+		m.Kill()
+	}
+	c.Sleep(c.Layout.Log("old").IdleLease + api.ElectionLimit)
+	search := api.Request{Op: api.OpSearch, Body: kt.SearchRequest{Label: []byte("anybody")}.Encode()}
+	if _, err := protocol.Ask.Call(ctx, c.Operator.Net, "old-c-1", &protocol.Question{Request: search}, time.Second); err == nil || api.IsLeaderless(err) {
+		t.Errorf("got %v", err)
+	}
 }

@@ -1,0 +1,19 @@
+# An election refused lookups of absent labels
+
+Case record/93, which is N22, class 2. The tester who recorded clients' requests, a model, showed that it lasts from the first trial until the seal.
+
+Below the fence, an absent label gets a tombstone as soon as somebody signs up with it. So no lease can cover it, and each lookup asks the leader. A server waited 700 ms for that and a phone 750, where an election takes about 800.
+
+A server that has had no word from its leader now says so after 300 ms, in fixed words. It waits twice as long as its last call to the leader took, if that is more, so a distant one is not cut short. A phone that hears those words goes on asking until 5 s after it began.
+Once the leader has been gone for 5 s, the server refuses plainly, and phones give up as quickly as before. A server that has passed the lookup on hands the words back at once, since trying further holders would outlast the phone.
+
+Only a refusal's wording and timing change. What is answered, and on what evidence, does not, so the leases are as safe as they were.
+
+We thought of having every lookup wait 5 s. Then a log that is down would keep every app waiting that long. We also thought of saying so only once a sequencer had failed to answer, but with a leader that has gone dark that takes 500 ms, which is too late for a lookup that was passed on.
+
+## What remains
+
+With no leader for longer than 5 s, those lookups are refused, though leased labels go on. A server cannot tell that from being cut off while someone signs up, and an absence would then break the third promise. `docs/security.md` says so.
+A phone with 0.4.0 repeats the lookup for its 750 ms, and is then refused as before.
+
+`TestLookupsOfAbsentLabelsWaitOutASlowElection`, `TestWithNoLeaderForLongALookupIsRefusedAtOnce` and `TestALookupWaitsOutAnElectionAndNoMore` show it. During an election each such lookup is sent about three times a second. We measured no other cost.
