@@ -36,10 +36,8 @@ type LogErasure struct {
 	Log string `json:"log"`
 	// Size is that of a head which shows the erasure, or of the final head if the log is sealed.
 	Size kt.Size `json:"tree_size,omitempty"`
-	// Before and After are the times, by the log's own clock, of a head that lacks the erasure and of one that shows it.
-	// A sealed log has neither.
-	Before kt.Timestamp `json:"before,omitempty"`
-	After  kt.Timestamp `json:"after,omitempty"`
+	// Time is that head's, unless the log is sealed.
+	Time kt.Timestamp `json:"timestamp,omitempty"`
 	// Confirmed counts the replicas that said that they serve none of the values.
 	Confirmed int `json:"confirmed"`
 	// Stopped is only in trails from 0.3.0, which took a refused connection for a confirmation.
@@ -58,11 +56,13 @@ func (o Operator) Erase(ctx context.Context, labels ...[]byte) (Erasure, error) 
 	// Oldest first: once a log has erased a value, no mover can carry it to the next.
 	for _, log := range o.standing() {
 		report := LogErasure{Log: log.Name}
-		err := o.commitErasure(ctx, log, labels, erasure.Known, &report)
+		size, err := o.eraseIn(ctx, log, labels, erasure.Known)
 		if err != nil {
 			report.Failure = err.Error()
 		} else {
+			report.Size = size
 			err = o.confirmErasure(ctx, log, &report)
+			report.Time = o.timeOf(ctx, log, size)
 		}
 		if err == nil {
 			err = o.checkSuccessorKnown(ctx, log)
@@ -75,20 +75,16 @@ func (o Operator) Erase(ctx context.Context, labels ...[]byte) (Erasure, error) 
 	return erasure, errors.Join(errs...)
 }
 
-// commitErasure notes in the report where the erasure lies in the log.
-func (o Operator) commitErasure(ctx context.Context, log *layout.Log, labels [][]byte, known []bool, report *LogErasure) error {
-	before, err := o.replicaState(ctx, log)
+// timeOf returns zero for a log that is sealed, or does not say.
+func (o Operator) timeOf(ctx context.Context, log *layout.Log, size kt.Size) kt.Timestamp {
+	if state, err := o.replicaState(ctx, log); err != nil || state.Sealed {
+		return 0
+	}
+	head, err := toAny(ctx, o.Net, protocol.RootAt, inTurn(log.Cells, 0), &size, readLimit)
 	if err != nil {
-		return err
+		return 0
 	}
-	if report.Size, err = o.eraseIn(ctx, log, labels, known); err != nil || before.Sealed {
-		return err
-	}
-	report.Before = before.Timestamp
-	if after, err := o.replicaState(ctx, log); err == nil && after.Head.Size >= report.Size {
-		report.After = after.Timestamp
-	}
-	return nil
+	return head.Timestamp
 }
 
 // checkSuccessorKnown fails if a log has named a successor that the layout lacks, since the values may have moved there.

@@ -252,16 +252,16 @@ func (x *TrailIndex) Covers(log string, label []byte, entry kt.Position, added f
 	return slices.ContainsFunc(x.naming(label), func(e *TrailEntry) bool { return e.covers(log, entry, kt.Timestamp(added().UnixMilli())) })
 }
 
-// covers holds for whatever was added before the erasure began, and for nothing added after it ended, since positions
+// covers holds for whatever was added before the erasure, and for nothing added after it, since positions
 // do not compare between the branches of a fork. A log that took the erasure says when that was. For any other it is
 // the earliest time on any clock, so that one which ran ahead destroys no later value.
 func (e *TrailEntry) covers(log string, entry kt.Position, added kt.Timestamp) bool {
 	var own move.LogErasure
 	began := kt.Timestamp(e.Started.UnixMilli())
 	for _, l := range e.Logs {
-		if began = min(began, cmp.Or(l.Before, began)); l.Log == log {
+		if began = min(began, cmp.Or(l.Time, began)); l.Log == log {
 			own = l
 		}
 	}
-	return added < cmp.Or(own.Before, began) || entry.Size() <= own.Size && (own.After == 0 || added <= own.After)
+	return added < cmp.Or(own.Time, began) || entry.Size() <= own.Size && (own.Time == 0 || added == own.Time)
 }

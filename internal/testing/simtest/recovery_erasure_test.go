@@ -13,6 +13,8 @@ import (
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/role"
+	"keyferry.example/keyferry/internal/sim"
+	"keyferry.example/keyferry/internal/transport/protocol"
 )
 
 // sealWithSecrets returns the disks of the old log, which is sealed with a secret of alice and one of bob.
@@ -116,11 +118,15 @@ func TestEveryOperatorsErasuresOutlastARecovery(t *testing.T) {
 
 func TestAnErasureOnOneBranchHoldsOnTheOther(t *testing.T) {
 	r := startRescue(t, 1)
+	r.set("alice", "first")
 	root := r.backUp("old")
 	r.Sleep(30 * time.Second)
 	r.set("alice", "personal")
 	first := r.kill("old")
+	// The erasure begins while the restored log still shows the backup's head.
+	r.Net.Intercept = func(m sim.Message) bool { return m.Method != protocol.Vote.Name }
 	r.rewind(root)
+	r.After(2*time.Second, func() { r.Net.Intercept = nil })
 	r.erase("alice")
 	r.stop("old")
 	r.recover(r.job("new", first))
