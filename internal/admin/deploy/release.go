@@ -119,7 +119,7 @@ func (r release) checkLost(ctx context.Context, log *layout.Log) error {
 	whole := *log
 	whole.Lookups, whole.Cells = nil, []*layout.Cell{{Replicas: log.Replicas()}} // so that any one holder of a partition is enough
 	if r.Survey(ctx, &whole).Outage(&whole) == "" {
-		return api.Errorf(api.Invalid, "it is not lost, since its replicas serve all of it")
+		return api.Errorf(api.Invalid, "it is not lost, since its replicas serve all of it. If it cannot retire because a later log is lost, stop them first")
 	}
 	return nil
 }
