@@ -168,3 +168,37 @@ func TestTwoCallsThatFailToSaveLeaveTheBase(t *testing.T) {
 		expectConflict(t, p.try("mine"), "theirs")
 	})
 }
+
+// watched is a Storage that runs a function in the middle of each save.
+type watched struct {
+	*disk
+	during func()
+}
+
+func (w *watched) Save(changes []client.Record) error {
+	w.during()
+	return w.disk.Save(changes)
+}
+
+func TestAnUpdateThatBeginsDuringAnySaveOfAConflictConflictsToo(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		for at := 1; ; at++ {
+			storage := &watched{disk: &disk{records: map[string][]byte{}}, during: func() {}}
+			p := d.fork().phone(func(o *client.Options) { o.Storage = storage })
+			p.update("alice", "first")
+			p.d.set("alice", "theirs")
+			saves, queued := 0, make(chan error, 1)
+			storage.during = func() {
+				if saves++; saves == at {
+					go func() { queued <- p.try("another") }()
+					synctest.Wait()
+				}
+			}
+			expectConflict(t, p.try("mine"), "theirs")
+			if synctest.Wait(); saves < at {
+				return
+			}
+			expectConflict(t, <-queued, "theirs")
+		}
+	})
+}

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"slices"
 
 	"keyferry.example/keyferry/client/internal/fetch"
 	"keyferry.example/keyferry/client/internal/monitor"
@@ -39,22 +40,38 @@ func (c *Client) Disown(ctx context.Context, label []byte) error {
 	return c.d.flush(ctx)
 }
 
+// telling is a call that has moved a label's base, and is storing that before it returns.
+type telling struct {
+	label  string
+	before update.Place
+}
+
 // tell stores what the app is about to be told. If that fails the app will not be, so the base is taken back.
 func (d *device) tell(ctx context.Context, label []byte, edit func(*update.State)) error {
-	var before update.Place
+	t := &telling{label: string(label)}
 	d.amend(label, func(a *state.Account) {
-		before = a.Writes.Base
+		t.before, d.tellings = asTold(a, d.tellings).Base, append(d.tellings, t)
 		edit(&a.Writes)
 	})
 	err := d.flush(context.WithoutCancel(ctx))
-	if err != nil {
-		d.amend(label, func(a *state.Account) {
-			if a.Writes.Base.After(before) { // or a call beside this one has taken it further back
-				a.Writes.Base = before
-			}
-		})
-	}
+	d.edit(func(s *state.State) {
+		d.tellings = slices.DeleteFunc(d.tellings, func(other *telling) bool { return other == t })
+		if err != nil {
+			s.Amend(label, func(a *state.Account) { a.Writes.Base = t.before })
+		}
+	})
 	return err
+}
+
+// asTold returns the state of an account's updates, with the base that the app has been given by now.
+func asTold(a *state.Account, tellings []*telling) update.State {
+	writes := a.Writes
+	for _, t := range tellings {
+		if t.label == string(a.Label) && writes.Base.After(t.before) {
+			writes.Base = t.before
+		}
+	}
+	return writes
 }
 
 func (d *device) amend(label []byte, edit func(*state.Account)) (owned bool) {

@@ -62,7 +62,9 @@ func (w *writer) write(ctx context.Context) (Answer, error) {
 		return Answer{}, api.Errorf(api.TooLarge, "a value has at most %d bytes, and this one has %d", api.MaxValue, len(w.value))
 	}
 	w.stored, w.nonce = chain.Value{Kind: chain.KindUser, Bytes: w.value}.Encode(), rand.Text()
-	writes := &cmp.Or(w.d.account(w.Label), state.NewAccount(w.Label, 0)).Writes
+	writes := read(w.d, func(s *state.State) update.State {
+		return asTold(cmp.Or(s.Accounts[string(w.Label)], state.NewAccount(w.Label, 0)), w.d.tellings)
+	})
 	w.Call, w.forgotten = writes.Update(update.ContentOf(w.stored)), len(writes.Forgotten)
 	leave, err := w.d.enter(ctx, gateLabel+string(w.Label))
 	if err != nil {

@@ -1,10 +1,12 @@
 package cli_test
 
 import (
+	"bytes"
 	"crypto/tls"
 	"encoding/json"
 	"encoding/pem"
 	"errors"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -39,7 +41,7 @@ func abreast(ts *testscript.TestScript, _ bool, args []string) {
 	release := sync.OnceFunc(func() { close(both) })
 	ts.Defer(release)
 	interpose(ts, args[0], args[1], func(r *httputil.ProxyRequest) {
-		if nonce := r.In.Header.Get(api.HeaderNonce); r.In.URL.Path == api.PathPrefix+string(api.OpUpdate) {
+		if nonce := offerNonce(r.In); nonce != "" {
 			if first.CompareAndSwap(nil, &nonce); *first.Load() != nonce {
 				release()
 			}
@@ -51,6 +53,28 @@ func abreast(ts *testscript.TestScript, _ bool, args []string) {
 	})
 }
 
+// deaf is "deaf APP CLUSTER FILE": it is front for a proxy that, while FILE exists, has a value saved and then refuses a copy of
+// the request, as after a resend with a token that has just expired.
+func deaf(ts *testscript.TestScript, _ bool, args []string) {
+	trigger := ts.MkAbs(args[2])
+	interpose(ts, args[0], args[1], func(*httputil.ProxyRequest) {}).ModifyResponse = func(r *http.Response) error {
+		if _, err := os.Stat(trigger); err == nil && offerNonce(r.Request) != "" {
+			body, _ := json.Marshal(api.Errorf(api.Unauthenticated, "the token has expired"))
+			r.Body.Close()
+			r.StatusCode, r.Header, r.ContentLength, r.Body = http.StatusUnauthorized, http.Header{}, -1, io.NopCloser(bytes.NewReader(body))
+		}
+		return nil
+	}
+}
+
+// offerNonce returns the nonce of a request that offers a value, and otherwise "".
+func offerNonce(r *http.Request) string {
+	if r.URL.Path != api.PathPrefix+string(api.OpUpdate) {
+		return ""
+	}
+	return r.Header.Get(api.HeaderNonce)
+}
+
 func firstReplica(ts *testscript.TestScript, dir string) (*deploy.Folder, string) {
 	folder, err := deploy.Open(ts.MkAbs(dir))
 	ts.Check(err)
@@ -59,15 +83,16 @@ func firstReplica(ts *testscript.TestScript, dir string) (*deploy.Folder, string
 }
 
 // interpose makes app a folder whose devices reach a cluster's first log through a proxy, which shows each request to steer.
-func interpose(ts *testscript.TestScript, app, cluster string, steer func(*httputil.ProxyRequest)) {
+func interpose(ts *testscript.TestScript, app, cluster string, steer func(*httputil.ProxyRequest)) *httputil.ReverseProxy {
 	folder, named := firstReplica(ts, cluster)
-	proxy := httptest.NewTLSServer(&httputil.ReverseProxy{
+	handler := &httputil.ReverseProxy{
 		Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: folder.Credentials().Roots()}},
 		Rewrite: func(r *httputil.ProxyRequest) {
 			r.Out.URL.Scheme, r.Out.URL.Host = "https", named
 			steer(r)
 		},
-	})
+	}
+	proxy := httptest.NewTLSServer(handler)
 	ts.Defer(proxy.Close)
 
 	config := filepath.Join(ts.MkAbs(app), "config")
@@ -81,4 +106,5 @@ func interpose(ts *testscript.TestScript, app, cluster string, steer func(*httpu
 	ts.Check(errors.Join(err, os.WriteFile(manifest, edited, 0o600)))
 	certificate := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: proxy.Certificate().Raw})
 	ts.Check(os.WriteFile(authorities, append([]byte(ts.ReadFile(authorities)), certificate...), 0o600))
+	return handler
 }

@@ -19,7 +19,8 @@ func (a *app) updateCommand() *cobra.Command {
 
 If another device writes at the same moment and wins, nothing is saved and the exit code is 3.
 If the outcome is unknown, run the same command again. It then saves the value once, or exits
-with 3 if a later version has been written.`,
+with 3 if another came first. If a later version may have replaced the value, it exits with 1,
+since running it once more would undo that version.`,
 	}
 	bytesOf := base64Flag(cmd)
 	return a.asPhone(cmd, func(ctx context.Context, h handset, args []string) error {
@@ -41,6 +42,9 @@ with 3 if a later version has been written.`,
 		}
 		if err != nil && !has[*client.ConflictError](err) {
 			return err
+		}
+		if conflict, ok := errors.AsType[*client.ConflictError](err); ok && conflict.MaybeSaved {
+			err = errors.New(conflict.Error()) // a script that tries again while it is refused must stop here
 		}
 		return errors.Join(err, h.Acknowledge(ctx, client.Report{})) // so that the next command is no repeat of this one
 	})

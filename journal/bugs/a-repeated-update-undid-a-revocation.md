@@ -37,6 +37,13 @@ repeats, and four more planted bugs. The excuses for a value that is saved twice
 search, whose rule is now that no call and its repeats reach a log twice. About ten older tests updated straight after `Monitor` had
 reported a change, and now expect the one conflict.
 
+A longer walk (2,1,1,1,1) failed on our new reference, and not on the client. It allowed a conflict for an erased version only after the call's base,
+and a repeat's own erased slot can be that base. It now allows that slot too. It also let an `Own` in the middle of a repeat lift its
+conflict, which the client rightly does not.
+
+The fault drill's rival devices took `Monitor`'s answer for their base, and so reported five conflicts with it. Those that use `Update` now call
+`Own` as well, as the changelog tells apps to. A repeat's conflict with the first version of a later log is no longer held to differ from its base.
+
 5b8ac32 had traced eight of its nine seeds, and did not say which. At its parent, all nine fail on a value that is applied twice. With one line
 changed there, so that `Monitor` leaves the base alone, all nine pass. So the ninth had the same cause.
 

@@ -7,7 +7,8 @@ Case client/07, class 1. Found by the client tester, a model.
 **Cause.** The command retried after any conflict, to get past versions from before it started. It could not tell those from a lost race.
 
 **Fix.** It calls `Own` and then `Update`, once. It then acknowledges the outcome, so that the next command is a new update, unless the
-outcome was unknown.
+outcome was unknown. A repeat that may have been saved and then replaced exits with 1 and not 3, or a script that retries refusals would undo
+the later version. The tester of the client's fixes, a model, pointed that out.
 
 **Test.** `internal/cli/testdata/devices.txtar`, with a proxy that holds the first offer until the second has come.
 

@@ -42,6 +42,7 @@ type callMemory struct {
 	base     Place              // told, when the call began
 	offers   []offer            // its own
 	last     kt.Optional[Place] // the slot of its last offer, unless that was refused
+	barred   bool               // it began as the repeat of a conflict that the app never got, whatever Own has said since
 	doubtful bool               // some request of the call was not refused
 }
 
@@ -188,6 +189,9 @@ func (d *device) replays(history []version) (Place, bool) {
 // may says that it is allowed to, since a log has gone in which the device could have missed a version.
 func (d *device) overtaken(history []version) (must, may bool) {
 	u := d.untold[d.value-'x']
+	if d.barred {
+		return true, false
+	}
 	if !u.open || u.conflicted {
 		return u.open && !d.previous.Set, false
 	}
@@ -239,7 +243,10 @@ func (w *world) judge(i int, action Action, at Place) {
 	if d.previous.Set {
 		base = d.previous.Value.at
 	}
-	erased := slices.ContainsFunc(history, func(v version) bool { return w.at(v.at).wiped && v.at.After(base) })
+	erased := slices.ContainsFunc(history, func(v version) bool {
+		u := d.untold[d.value-'x'] // a repeat turns on the first call's slot, which may be its own base
+		return w.at(v.at).wiped && (v.at.After(base) || u.sent && v.at == u.after.Next())
+	})
 	overtaken, unseen := d.overtaken(history)
 	if action == Conflict && d.last.Set {
 		own := d.last.Value

@@ -258,7 +258,7 @@ func (w *world) deliver(r request) {
 func (w *world) begin(i int, value byte, previous kt.Optional[shown]) {
 	w.left.calls--
 	d := &w.devices[i]
-	d.callMemory = callMemory{value: value, previous: previous, base: d.told}
+	d.callMemory = callMemory{value: value, previous: previous, base: d.told, barred: d.untold[value-'x'].conflicted && !previous.Set}
 	d.call = kt.Some(d.state.Update(contentFor(d.value)))
 	if previous := d.previous.Value; d.previous.Set {
 		at := d.own(previous.at)
@@ -483,7 +483,7 @@ func (w *world) key(out []byte) []byte {
 	for i := range w.devices {
 		d, c := &w.devices[i], &w.devices[i].call.Value
 		out = wire.Append(append(out, 0xff), &d.state)
-		number(d.forgotten, int(d.value), len(c.sights), int(bits(d.call.Set, d.previous.Set, d.doubtful, c.first, c.slot.Set, c.tip.Set, d.joined.Set, d.last.Set)), int(bits(c.fresh, c.began.Sent, c.began.Missed, c.began.Overtaken, c.began.Ending == endedInConflict)))
+		number(d.forgotten, int(d.value), len(c.sights), int(bits(d.call.Set, d.previous.Set, d.doubtful, c.first, c.slot.Set, c.tip.Set, d.joined.Set, d.last.Set)), int(bits(d.barred, c.fresh, c.began.Sent, c.began.Missed, c.began.Overtaken, c.began.Ending == endedInConflict)))
 		for _, p := range []Place{d.read, d.last.Value, d.told, d.base, d.joined.Value, d.previous.Value.at, c.base.Place, c.slot.Value, c.tip.Value.Place} {
 			place(p, 0)
 		}

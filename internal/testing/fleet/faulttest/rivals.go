@@ -66,7 +66,7 @@ func contend(ctx, stop context.Context, rivals []*rival) error {
 		running.Go(func() (err error) {
 			for n := 0; err == nil && r.Sleep(stop, r.within(rivalPause)) == nil; n++ {
 				if err = r.save(stop, fmt.Appendf(nil, "value %d of %s", n, r.name)); err == nil && r.random.IntN(3) == 0 {
-					err = r.monitor(stop)
+					err = r.catchUp(stop)
 				}
 			}
 			if stop.Err() != nil {
@@ -130,7 +130,8 @@ func (r *rival) save(ctx context.Context, value []byte) error {
 			answer, err = r.device.Update(call, r.label, value)
 		}
 		conflict, lost := errors.AsType[*client.ConflictError](err)
-		if lost {
+		// A repeat whose slot's log is gone conflicts even with a plain copy of its base.
+		if lost && (!conflict.MaybeSaved || conflict.Winner.Version > 0 || conflict.Winner.Log.ID == r.base.Log.ID) {
 			record.Winner = conflict.Winner.Value
 		}
 		r.answered(record, &answer, err)
@@ -140,6 +141,22 @@ func (r *rival) save(ctx context.Context, value []byte) error {
 		}
 		if err == nil {
 			r.base = answer
+		}
+		return err
+	})
+}
+
+// catchUp monitors, and then takes the current version for the base. Only Own does that for Update.
+func (r *rival) catchUp(ctx context.Context) error {
+	if err := r.monitor(ctx); err != nil || r.replaces {
+		return err
+	}
+	return r.retry(ctx, func() error {
+		record := r.begin(check.Lookup, r.name, r.label)
+		current, err := r.device.Own(ctx, r.label)
+		if err == nil {
+			r.base = current
+			r.found(record, &current)
 		}
 		return err
 	})
