@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"io/fs"
 	"strings"
 
 	"keyferry.example/keyferry/kt/archive"
@@ -18,7 +19,11 @@ func FetchOver(send Sender, baseURL string) archive.Fetch {
 			return nil, err
 		}
 		defer response.Body.Close()
-		if response.Status != statusOK {
+		switch response.Status {
+		case statusOK:
+		case 403, 404, 410: // an object store forbids a file that it lacks
+			return nil, fmt.Errorf("the archive's file %s: status %d: %w", name, response.Status, fs.ErrNotExist)
+		default:
 			return nil, fmt.Errorf("the archive's file %s: status %d", name, response.Status)
 		}
 		// A longer file is cut one byte past the limit, and so fails verification.

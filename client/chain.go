@@ -138,7 +138,7 @@ func (d *device) unconfirmed(ctx context.Context, log int) bool {
 // answer returns what the app is told of a search.
 func (d *device) answer(ctx context.Context, s monitor.Sighting) Answer {
 	answer := answerOf(s)
-	answer.Unconfirmed = d.unconfirmed(ctx, s.Log.Index)
+	answer.Reverted, answer.Unconfirmed = doubted(ctx, d, s), d.unconfirmed(ctx, s.Log.Index)
 	return answer
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
 	"sync"
 	"time"
@@ -38,8 +39,8 @@ type noticeBoard struct {
 	mu     sync.Mutex
 	latest *chain.Notice
 	at     clock.Moment // when the last poll began
-	// lasts is how long that poll counts for, which is less if its caller cut it short.
-	lasts freshness
+	// lasts is how long that poll counts for, which is less if it got no answer. pause is the last such time after a silence.
+	lasts, pause freshness
 	// overdue is closed at the end of the last poll that came after an hour without one. It is nil before the first.
 	overdue chan struct{}
 }
@@ -97,30 +98,37 @@ func (b *noticeBoard) pollIfDue(ctx context.Context, within freshness) {
 	if overdue == nil || age >= time.Duration(b.lasts) {
 		b.overdue = make(chan struct{})
 		defer close(b.overdue)
-		defer b.discount(ctx)
 	}
 	b.at, b.lasts = now, pollRoutinely
 	b.mu.Unlock()
+	limited := ctx
 	if within != pollAlways {
 		var cancel func()
-		ctx, cancel = context.WithTimeout(ctx, pollLimit)
+		limited, cancel = context.WithTimeout(ctx, pollLimit)
 		defer cancel()
 	}
-	encoded, _ := b.options.Archive(ctx, archive.NoticeName)
+	encoded, err := b.options.Archive(limited, archive.NoticeName)
 	if notice, err := chain.ParseNotice(encoded); err == nil && b.options.RecoveryKeys.Verify(notice) == nil {
 		b.post(notice)
 	}
+	b.discount(ctx, err, clock.Read(b.options.Runtime).Since(now))
 }
 
-// discount brings the next poll forward if its caller ended this one. After a deadline it leaves a pause, or a
-// silent archive would take all the time of every call that has less than pollLimit.
-func (b *noticeBoard) discount(ctx context.Context) {
+// discount brings the next poll forward unless the archive has answered this one. Polls that keep calls waiting
+// in vain grow rarer, and those that fail at once, as without a network, do not.
+func (b *noticeBoard) discount(caller context.Context, err error, took time.Duration) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if errors.Is(ctx.Err(), context.Canceled) {
+	switch {
+	case err == nil, errors.Is(err, fs.ErrNotExist):
+		b.pause = 0
+	case errors.Is(caller.Err(), context.Canceled):
 		b.lasts = pollAlways
-	} else if ctx.Err() != nil {
+	case took < pollLimit/4 && caller.Err() == nil:
 		b.lasts = pollAfterFailure
+	default:
+		b.pause = min(max(2*b.pause, pollAfterFailure), pollRoutinely)
+		b.lasts = b.pause
 	}
 }
 

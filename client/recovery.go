@@ -107,6 +107,22 @@ func judgeLosses(ctx context.Context, d *device, queries []*monitor.Query) {
 	}
 }
 
+// doubted reports whether the directory lists a value as replaced, or may, since the list could not be read.
+func doubted(ctx context.Context, d *device, s monitor.Sighting) bool {
+	listed, err := readDoubt(ctx, d, s)
+	return listed || err != nil
+}
+
+func readDoubt(ctx context.Context, d *device, found monitor.Sighting) (bool, error) {
+	if !read(d, func(s *state.State) bool { return s.Recovery.FilledBy(found.Log.ID) > 0 }) {
+		return false, nil
+	}
+	queries := []*monitor.Query{{Sighting: found}}
+	err := ignoreRetired(d.work(ctx, 0, fetch.Batch, d.doubts.Read(queries)))
+	d.edit(func(s *state.State) { d.doubts.Judge(s, queries, err) })
+	return queries[0].Reverted, queries[0].Err
+}
+
 // checkRecovery is Monitor's part after a notice: the user hears of a loss without asking for the label.
 // One that the token no longer covers stays in doubt, until a lookup is allowed to show it.
 func checkRecovery(ctx context.Context, d *device, owned map[int][]monitor.Sighting) (err error) {
@@ -116,6 +132,12 @@ func checkRecovery(ctx context.Context, d *device, owned map[int][]monitor.Sight
 			monitor.JudgeOwned(s, owned[log])
 		}
 	})
+	for _, current := range owned[0] { // its owner hears of it until it saves again, as its contacts do
+		listed, failure := readDoubt(ctx, d, current)
+		if err = worse(err, failure); listed {
+			d.edit(func(s *state.State) { monitor.TellReverted(s, current) })
+		}
+	}
 	uncompared := read(d, func(s *state.State) bool {
 		for _, label := range slices.Sorted(maps.Keys(s.Recovery.Former)) {
 			queries = append(queries, &monitor.Query{Label: []byte(label)})
@@ -123,7 +145,7 @@ func checkRecovery(ctx context.Context, d *device, owned map[int][]monitor.Sight
 		return s.Recovery.First && !s.Recovery.Compared
 	})
 	if uncompared {
-		err = compareNotice(ctx, d)
+		err = worse(err, compareNotice(ctx, d))
 	}
 	results, _ := resolve(fetch.During(ctx, fetch.Batch), d, fetch.Batch, queries) // each has its own error
 	for _, result := range results {

@@ -210,3 +210,26 @@ func TestAMonitorThatCannotSaveStillReportsAfterARecovery(t *testing.T) {
 		}
 	})
 }
+
+func TestAPollThatFailsIsSoonMadeAgain(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		offline, thief := true, d.fork()
+		p := thief.phone(withRecoveryKey, func(o *client.Options) {
+			o.Archive = func(ctx context.Context, name string) ([]byte, error) {
+				if offline {
+					return nil, errors.New("no network")
+				}
+				return d.fetchFile(ctx, name)
+			}
+		})
+		d.postNotice(*d.abandon(), offlineKey)
+		for range 20 {
+			p.expect("alice", "", 0)
+			time.Sleep(11 * time.Second)
+		}
+		offline = false
+		if _, _ = p.Lookup(ctx, []byte("alice")); p.Logs()[0].Log.ID != d.logs[1].Config.Hash() {
+			t.Fatal("the phone still uses the thief's log")
+		}
+	})
+}

@@ -41,8 +41,12 @@ func keysIn(value []byte) (keys []deviceKey) {
 // read, so two devices that join at once both end up listed. Running it again is harmless.
 func (m *messenger) publish(ctx context.Context) error {
 	current, err := m.directory.Own(ctx, []byte(m.account))
-	for err == nil && !slices.Contains(keysIn(current.Value), m.key) {
+	for err == nil && (current.Reverted || !slices.Contains(keysIn(current.Value), m.key)) {
 		whole := current.Value[:len(current.Value)-len(current.Value)%len(m.key)] // an incomplete key is no device's
+		if current.Reverted {
+			fmt.Fprintln(m.out, "WARNING: a recovery may have brought back a revoked key, so your other devices have to publish again")
+			whole = nil
+		}
 		current, err = m.directory.Replace(ctx, current, slices.Concat(whole, m.key[:]))
 		if conflict, lost := errors.AsType[*client.ConflictError](err); lost {
 			current, err = conflict.Winner, nil

@@ -8,7 +8,8 @@ which then closed no later log. A call that was aborted during the hourly poll f
 **Cause.** Work that concerns one head or one label was a precondition of everything else, and an attempt counted whether or not it had ended.
 
 **Fix.** An ordinary call waits two seconds for each tile, and takes silence for doubt, which is stored. Only `Monitor` asks again, and outside the gate. A label that is forbidden stays in doubt without an error, an owned one is judged by
-what monitoring showed, and closing no longer depends on that step. A poll that its caller cancelled does not count, and one that met the caller's deadline counts for ten seconds.
+what monitoring showed, and closing no longer depends on that step. A poll that its caller cancelled does not count. One that fails at once counts for ten seconds, and so does one that meets silence, which doubles each time
+up to the hour. We had first seen only to the caller's context, and the tester of alarms, a model, showed that a phone which woke offline stayed with a thief (alarms/03, class 1, `TestAPollThatFailsIsSoonMadeAgain`).
 
 **Argument.** Doubt is the verdict that keeps every comparison, so it can only add warnings. A forbidden label keeps its digest, and the app cannot be given its key except by a lookup, which compares it.
 

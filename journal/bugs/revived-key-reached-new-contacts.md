@@ -18,6 +18,10 @@ The records are not monitored: an operator who would show phones different lists
 
 **Cost.** While a recovered log is the live one, each process of an app makes one more lookup, the first time that it is given a version 0. The command scans once more each copy that has dropped heads, and holds the labels in memory. Not measured.
 
+**What our first fix missed** (alarms/01, 02, class 1, found by the tester of alarms, a model). Only lookups were flagged, so an owner's device built its next value on the revoked key and cleared the flag for all.
+Every answer is now flagged, `Monitor` tells the owner until it saves again, and the example publishes none of a flagged list. An owner's answer whose list cannot be read is flagged too. And a later copy that was given to a repeated run
+was not listed. The list is written once, so that is now refused (`TestAFullTargetIsCheckedAgainBeforeItsNotice`).
+
 **What cannot be known.**
 
 - If only a backup survives, or a log is lost whole, no input mentions the lost update. Two directories that differ only in it give the command the same bytes, so no program can flag one and not the other.

@@ -33,6 +33,7 @@ var (
 
 // Fetch returns a file of an archive, given its slash-separated name.
 // Names start with the log's hash, so one place can hold the archives of many logs.
+// For a file that is not there it returns fs.ErrNotExist, since a client soon asks again after any other error.
 type Fetch func(ctx context.Context, name string) ([]byte, error)
 
 // FS returns the Fetch that reads from a folder.

@@ -39,6 +39,9 @@ func rememberOwned(s *state.State, left int) {
 func rememberContacts(s *state.State) {
 	for label, known := range s.Logs[0].Contacts {
 		_, noted := s.Recovery.Former[label]
+		if a := s.Accounts[label]; a != nil && a.Settled && a.Writes.Latest.Versions > 0 {
+			continue // its owner has since verified a value in a log that goes on
+		}
 		if carried := known.Value != (kt.Hash{}) && known.Versions == 0; carried && !noted && !s.VerifiedAfter(s.Logs[0], label) {
 			s.SetFormer(label, known.Value)
 		}
@@ -129,16 +132,27 @@ func judgeValue(s *state.State, current Sighting) (reverted bool) {
 		s.DropFormer(label)
 	default:
 		s.DropFormer(label)
-		s.Notify(state.Notice{
-			Log: current.Log, Label: []byte(label), Version: current.Version, Value: current.Opened.Bytes,
-			Erased: current.Opened.Kind == chain.KindErased, Caveat: state.CaveatReverted,
-		})
+		TellReverted(s, current)
 		if awaitsCopy { // or the owner would be told twice
 			a := s.Accounts[label].Clone()
 			a.Last = shown
 			s.SetAccount(a)
 		}
 	}
+	return toldReverted(s, current)
+}
+
+// TellReverted raises the caveat for a label's current value, unless it is waiting to be acknowledged.
+func TellReverted(s *state.State, current Sighting) {
+	if !toldReverted(s, current) {
+		s.Notify(state.Notice{
+			Log: current.Log, Label: bytes.Clone(current.Label), Version: current.Version, Value: current.Opened.Bytes,
+			Erased: current.Opened.Kind == chain.KindErased, Caveat: state.CaveatReverted,
+		})
+	}
+}
+
+func toldReverted(s *state.State, current Sighting) bool {
 	return slices.ContainsFunc(s.Notices, func(n state.Notice) bool {
 		return n.Caveat == state.CaveatReverted && bytes.Equal(n.Label, current.Label) && bytes.Equal(n.Value, current.Opened.Bytes)
 	})

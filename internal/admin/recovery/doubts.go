@@ -9,6 +9,7 @@ import (
 	"sort"
 	"sync"
 
+	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/store"
@@ -27,7 +28,7 @@ func (r *Recovery) findSuperseded(ctx context.Context, p *plan) error {
 		if r.Stolen || p.past.saysStolen(s.end.Log) {
 			continue
 		}
-		err := r.scanBeyond(ctx, s, func(label []byte, version kt.Version) {
+		err := r.scanBeyond(ctx, s, everyCopy, func(label []byte, version kt.Version) {
 			if version > 0 || s.log.Predecessor == "" { // in a later log, version 0 is a copy or a sign-up, and replaces nothing
 				p.superseded[string(label)] = true
 			}
@@ -39,12 +40,14 @@ func (r *Recovery) findSuperseded(ctx context.Context, p *plan) error {
 	return nil
 }
 
+func everyCopy(survivor) bool { return true }
+
 // scanBeyond shows visit each user's label whose last value in some copy is from an entry that the end lacks.
-func (r *Recovery) scanBeyond(ctx context.Context, s *source, visit func(label []byte, version kt.Version)) error {
+func (r *Recovery) scanBeyond(ctx context.Context, s *source, among func(survivor) bool, visit func(label []byte, version kt.Version)) error {
 	var mu sync.Mutex
 	for _, v := range s.survivors {
 		shared := s.shared(v)
-		if shared == v.Head().Size() {
+		if shared == v.Head().Size() || !among(v) {
 			continue
 		}
 		err := host.Each(r.Host, v.Range().Len(), runtime.GOMAXPROCS(0), func(i int) error {
@@ -110,5 +113,11 @@ func (r *Recovery) listDoubts(ctx context.Context, plan *plan, p *progress) erro
 	chain.EncodeDoubts(r.Target.ID(), commitments, func(label, record []byte) {
 		records = append(records, protocol.Item{Label: label, Value: chain.Value{Kind: chain.KindRecord, Bytes: record}.Encode()})
 	})
-	return r.putAll(ctx, protocol.Record, records, p, func(protocol.Item, protocol.PutResult) {})
+	var differs error
+	err := r.putAll(ctx, protocol.Record, records, p, func(_ protocol.Item, result protocol.PutResult) {
+		if result.Outcome != protocol.Saved {
+			differs = api.Errorf(api.Invalid, "an earlier run has listed others: give its copies again, or recover to a log after %q", r.Target.Name)
+		}
+	})
+	return cmp.Or(err, differs)
 }

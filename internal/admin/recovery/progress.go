@@ -38,11 +38,12 @@ type progress struct {
 type premises struct {
 	erasures []string // the IDs of those in the trail
 	chosen   []string // the logs whose heads the operator gave
+	copies   []string // the last head of each
 }
 
 // Code implements wire.Message.
 func (p *premises) Code(c *wire.Codec) {
-	for _, names := range []*[]string{&p.erasures, &p.chosen} {
+	for _, names := range []*[]string{&p.erasures, &p.chosen, &p.copies} {
 		wire.Slice(c, names, func(name *string, c *wire.Codec) { wire.String(c, name) })
 	}
 }

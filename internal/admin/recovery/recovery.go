@@ -124,6 +124,11 @@ func (r *Recovery) copyAll(ctx context.Context, plan *plan, p *progress) error {
 	if err := r.listDoubts(ctx, plan, p); err != nil {
 		return fmt.Errorf("listing the labels that are taken back: %w", err)
 	}
+	for _, s := range plan.sources {
+		for _, v := range s.survivors {
+			p.premises.copies = append(p.premises.copies, v.tip())
+		}
+	}
 	plan.notice.FilledBy, plan.notice.Diverged = p.filledBy, plan.notice.Diverged || p.Diverged > 0
 	return nil
 }

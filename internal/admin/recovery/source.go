@@ -36,6 +36,9 @@ type survivor struct {
 	name string
 }
 
+// tip names a copy's last head.
+func (v survivor) tip() string { return fmt.Sprintf("%x", v.Head().Root) }
+
 func (v survivor) timeOf(entry kt.Position) time.Time {
 	return time.UnixMilli(int64(v.Log().Entry(entry).Timestamp))
 }

@@ -2,6 +2,7 @@ package simtest
 
 import (
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -200,6 +201,7 @@ func TestAFullTargetIsCheckedAgainBeforeItsNotice(t *testing.T) {
 	found.Copies["old"][0].Found = true
 	r.refuses(found, "To keep what they add")
 	r.fill(trusting(found, stale))
+	r.refuses(trusting(r.job("new", stale, latest), stale), "To have contacts warned")
 	r.fill(r.job("new", stale))
 	r.restart("old")
 	r.refuses(r.job("new"), "old-seq-1 is running")
@@ -309,9 +311,30 @@ func TestANewContactIsWarnedOfAKeyThatIsKnownToHaveBeenReplaced(t *testing.T) {
 			r.recover(r.job(r.addLog(), r.kill("new")))
 			r.expectFlagged("alice", true)
 			r.expectFlagged("bob", false)
+			owner := r.device()
+			own, err := owner.Own(ctx, []byte("alice"))
+			if r.need(err); !own.Reverted || !hasCaveat(r.told(owner), client.CaveatReverted) {
+				t.Errorf("a new device of the owner's is not warned: %+v", own)
+			}
 			r.set("alice", "current")
 			r.expectFlagged("alice", false)
 		})
+	}
+}
+
+func TestAnOwnersLatestValueInTheLogThatGoesOnIsNotCalledReverted(t *testing.T) {
+	r := startRescue(t, 1)
+	owner, label := r.device(), []byte("alice")
+	r.need(second(owner.Update(ctx, label, []byte("1"))))
+	r.moveAll("old")
+	r.need(errors.Join(second(owner.Update(ctx, label, []byte("2"))), owner.Disown(ctx, label), second(owner.Update(ctx, label, []byte("3")))))
+	stale := r.backUp("old")
+	r.Sleep(5 * time.Second)
+	r.told(owner)
+	r.stop("old")
+	r.recover(r.job("new", stale))
+	if told := r.told(owner); !hasCaveat(told, client.CaveatLost) || hasCaveat(told, client.CaveatReverted) {
+		t.Errorf("the owner is told %v", told)
 	}
 }
 
