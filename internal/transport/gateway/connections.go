@@ -117,15 +117,15 @@ type connections struct {
 	limit     int
 	opened    time.Time
 	evictions atomic.Int64
-	pipes     atomic.Int64 // each of which takes a second place
 	nextSweep atomic.Int64 // a time since opened
 
-	mu   sync.Mutex
-	open map[*connection]struct{}
+	mu    sync.Mutex
+	open  map[*connection]struct{}
+	pipes map[*connection]struct{} // those of them that take a second place
 }
 
 func newConnections(limit int) *connections {
-	return &connections{limit: limit, opened: time.Now(), open: map[*connection]struct{}{}}
+	return &connections{limit: limit, opened: time.Now(), open: map[*connection]struct{}{}, pipes: map[*connection]struct{}{}}
 }
 
 // add reports false if there is no room, and the others are busy.
@@ -141,15 +141,22 @@ func (all *connections) add(c *connection) bool {
 	return true
 }
 
-func (all *connections) taken() int { return all.count() + int(all.pipes.Load()) }
+func (all *connections) taken() int {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	return len(all.open) + len(all.pipes)
+}
 
-// widen gives a second place to a connection that turns out to be a pipeline, until the caller releases it.
-func (all *connections) widen() (release func()) {
-	all.pipes.Add(1)
+// widen gives a second place to a connection that turns out to be a pipeline.
+func (all *connections) widen(c *connection) {
+	all.mu.Lock()
+	if _, open := all.open[c]; open {
+		all.pipes[c] = struct{}{}
+	}
+	all.mu.Unlock()
 	if all.taken() > all.limit {
 		all.evictIdle()
 	}
-	return func() { all.pipes.Add(-1) }
 }
 
 func (all *connections) count() int {
@@ -162,6 +169,7 @@ func (all *connections) remove(c *connection) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	delete(all.open, c)
+	delete(all.pipes, c)
 }
 
 func (all *connections) evict(c *connection) {

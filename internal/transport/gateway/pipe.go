@@ -38,7 +38,7 @@ func (g *Gateway) acceptPipes() {
 		defer context.AfterFunc(g.drained, cancel)()
 		pipe := conn.(*connection)
 		pipe.used.Store(true)
-		defer g.connections.widen()()
+		g.connections.widen(pipe)
 		return g.pipes.Converse(ctx, pipe.Conn, func(method string) (rpc.Clerk, error) { return g.openPipe(method, cancel) })
 	})
 }
