@@ -7,6 +7,7 @@ import (
 
 	"keyferry.example/keyferry/internal/sequencer/consensus"
 	"keyferry.example/keyferry/internal/sim"
+	"keyferry.example/keyferry/internal/testing/knownbug"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
 )
@@ -163,6 +164,18 @@ func TestARunningLogDoesNotFollowMostClocksAhead(t *testing.T) {
 			c.expectHeadAge(0, 2*time.Second)
 		})
 	}
+}
+
+// It cannot tell this from a log that one slow clock has held back.
+func TestALeaderThatRestartedAfterMostClocksLeaptKeepsTheTrueTime(t *testing.T) {
+	knownbug.Expect(t, "the head seems -")
+	c := newCluster(t, 1, 3)
+	c.sequencers[0].Skew, c.sequencers[1].Skew = 5*time.Hour, 5*time.Hour
+	for _, m := range c.sequencers {
+		restart(m)
+		c.awaitHeads(3)
+	}
+	c.expectHeadAge(0, 4*time.Second)
 }
 
 func TestALogThatIsBehindTheTrueTimeCatchesUp(t *testing.T) {

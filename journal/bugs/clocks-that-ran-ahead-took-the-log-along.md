@@ -18,6 +18,7 @@ We rejected a cap on the rate. At 1% a log whose machines were frozen for a day 
 ## What remains, and why
 
 Clocks that all jump ahead look, from inside, just like a log whose machines were all frozen, and that must catch up or phones refuse it as stale. So the log follows them after a minute. A leader that started after the leap has no uptime to go by, and cannot tell it from one slow clock.
+`TestALeaderThatRestartedAfterMostClocksLeaptKeepsTheTrueTime` shows that, and is expected to fail. Sequencers could pass the confirmed time to each other. We did not build that, since a frozen one would pass on a stale time.
 The other ambiguous state is two clocks that are set right while the third stays wrong with the log. We stay behind then, since setting the third right, or stopping it, mends that.
 
 ## Tests and cost
