@@ -17,4 +17,5 @@ N33 also says that a sealed log's replica reads every erasure again at each star
 The lead was true. Requests for past values kept their turns for over a second each while the next log was silent, and all other bulk work waited. They now give the turn up first, which `TestRequestsThatWaitForTheNextLogHoldNoProcessor` shows.
 
 We left the reading as it is. It is what makes a restored or copied disk safe with no record of its own, as `erasure-after-the-seal.md` argues. It takes one call for each 2,048 erasures and one local read for each label, keeps its progress through failures, and holds up only past values.
-We did not time it for a million erasures.
+It did not show as an outage. On real processes, with 199,999 of a sealed log's 200,000 labels erased and its files cached, a restarted replica gave a past value after 0.96 and 0.97 s. Before the erasure that took 1.01 s.
+We did not time a disk that is not cached.
