@@ -26,7 +26,7 @@ type ExcerptRequest struct {
 // Code implements wire.Message.
 func (r *ExcerptRequest) Code(c *wire.Codec) {
 	c.Bytes(&r.Closing)
-	if c.Reading() && c.Unread() > 0 || r.Monitoring {
+	if !c.Reading() || c.Unread() > 0 {
 		c.Bool(&r.Monitoring)
 	}
 }

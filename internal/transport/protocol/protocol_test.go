@@ -35,7 +35,7 @@ var examples = []wire.Message{
 	&Question{api.Request{Op: api.OpSearch, Body: []byte{1}, MinSize: 2, Closing: true, Nonce: "n", Short: true, Tops: []byte{0}}, head, true, true},
 	&Answer{[]byte{1}, true, true, true, []byte("seal")},
 	&Puts{Erase, []Item{item}, true},
-	&PutResults{1, []PutResult{{Differs, kt.Opening{1}, leaf, nil}}},
+	&PutResults{1, []PutResult{{Differs, kt.Opening{1}, leaf, []byte("proof")}}},
 	&Writes{write},
 	&Verdicts{1, []Verdict{Fenced}},
 	&Ballot{"a", kt.Hash{1}, epoch.Partition(1).Range(), []epoch.State{state}},
@@ -52,6 +52,14 @@ func blank(like wire.Message) wire.Message {
 	return reflect.New(reflect.TypeOf(like).Elem()).Interface().(wire.Message)
 }
 
+// addedSinceLastRelease is how many bytes end an example that release 0.4.0 does not send.
+func addedSinceLastRelease(example wire.Message) int {
+	if results, ok := example.(*PutResults); ok {
+		return len(wire.Append(nil, new(Blob(results.Each[0].Proof))))
+	}
+	return 0
+}
+
 func TestMessagesArriveWholeOrNotAtAll(t *testing.T) {
 	for _, sent := range examples {
 		encoded, got := wire.Append(nil, sent), blank(sent)
@@ -59,7 +67,7 @@ func TestMessagesArriveWholeOrNotAtAll(t *testing.T) {
 			t.Errorf("%+v arrived as %+v, %v", sent, got, err)
 		}
 		for n := range encoded {
-			if wire.Parse(encoded[:n], blank(sent)) == nil {
+			if wire.Parse(encoded[:n], blank(sent)) == nil && n != len(encoded)-addedSinceLastRelease(sent) {
 				t.Errorf("%T was accepted at %d of %d bytes", sent, n, len(encoded))
 			}
 		}
@@ -85,12 +93,16 @@ func FuzzMessages(f *testing.F) {
 	})
 }
 
-func TestTheProofsOfCopiesFollowWhatTheLastReleaseSent(t *testing.T) {
-	results := &PutResults{1, []PutResult{{Outcome: Differs}, {Outcome: Saved}}}
-	before := wire.Append(nil, results)
-	results.Each[1].Proof = []byte("proof")
-	encoded, got := wire.Append(nil, results), new(PutResults)
-	if err := wire.Parse(encoded, got); err != nil || string(got.Each[1].Proof) != "proof" || !bytes.HasPrefix(encoded, before) {
-		t.Errorf("%x arrived as %+v, %v", encoded, got, err)
+// A field that was left out when empty would have the next release's field read in its place.
+func TestAnAddedFieldIsSentEvenWhenEmptyAndMayBeMissing(t *testing.T) {
+	for sent, added := range map[wire.Message]int{
+		&PutResults{1, []PutResult{{Outcome: Differs}, {Outcome: Saved}}}: 2 * len(wire.Append(nil, new(Blob))),
+		&ExcerptRequest{Closing: []byte{1}}:                               1,
+	} {
+		encoded := wire.Append(nil, sent)
+		fromLastRelease := blank(sent)
+		if err := wire.Parse(encoded[:len(encoded)-added], fromLastRelease); err != nil || !bytes.Equal(wire.Append(nil, fromLastRelease), encoded) {
+			t.Errorf("without its last %d bytes, %+v arrived as %+v, %v", added, sent, fromLastRelease, err)
+		}
 	}
 }

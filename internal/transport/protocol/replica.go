@@ -1,8 +1,6 @@
 package protocol
 
 import (
-	"slices"
-
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
@@ -179,12 +177,10 @@ func (p *PutResults) Code(c *wire.Codec) {
 		c.Fixed(r.Opening[:])
 		epoch.CodeLeaf(&r.Leaf, c)
 	})
-	proven := func() bool { return slices.ContainsFunc(p.Each, func(r PutResult) bool { return len(r.Proof) > 0 }) }
-	if c.Reading() && c.Unread() > 0 || proven() {
+	if !c.Reading() || c.Unread() > 0 { // release 0.4.0 ends here
 		for i := range p.Each {
 			c.Bytes(&p.Each[i].Proof)
 		}
-		c.Require(proven())
 	}
 }
 
