@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
@@ -65,6 +66,7 @@ func (r *repair) nextRange(ctx context.Context, given epoch.Range) (epoch.Range,
 	case isDiskError(waits):
 		return given, waits
 	case needed.Len() == 0: // all of it has gone to others, and its room may be needed
+		r.change(func() { r.held, r.keeps, r.whole = epoch.Range{}, epoch.Range{}, new(false) })
 		return given, r.dropOutside(given)
 	case needed != have: // which comes first for the same reason
 		return needed, nil
@@ -114,7 +116,7 @@ func (r *repair) askHeir(heirs []source, p epoch.Partition, names []string) erro
 	}
 	heir := r.Cell.Holder(p).Name
 	for _, s := range heirs {
-		if s.name == heir && s.keeps.Contains(p) && s.epochs >= had {
+		if s.name == heir && s.keeps.Contains(p) && !slices.Contains(s.lacks, p) && s.epochs >= had {
 			return nil
 		}
 	}

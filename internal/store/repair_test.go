@@ -329,3 +329,25 @@ func TestACopyFinishesThoughEveryCallFindsTheBaseRewritten(t *testing.T) {
 		t.Error("the donor still holds a replaced file")
 	}
 }
+
+func TestAReplicaDoesNotClaimWhatItHasDropped(t *testing.T) {
+	m, whole := repairModel()
+	lower, upper := whole, whole
+	lower.Range.End, upper.Range.First = 2, 2
+	w, files := sim.New(t, 1), m.filesAt(t, lower, 30)
+	heir := []*layout.Node{lend(t, w, "heir", files, lower, false)}
+	disk := diskOf(files)
+	s, err := OpenSalvage(w.Operator.Host, disk, upper)
+	must(t, err)
+	wantWait(t, s.Repair(t.Context(), upper, sourcesOf(w.Operator.Net, heir)), "partition 2")
+	if disk.Snapshot()[PartitionFile(0)] != nil {
+		t.Fatal("it has dropped nothing")
+	}
+	w.Machine("heir").Kill()
+	first := lower
+	first.Range.End = 1
+	wantWait(t, s.Repair(t.Context(), first, sourcesOf(w.Operator.Net, heir)), "partition")
+	if have := s.stock(); have.keeps.Len() > 0 || have.held.Len() > 0 {
+		t.Errorf("it says that it holds %v and keeps %v", have.held, have.keeps)
+	}
+}

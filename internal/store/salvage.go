@@ -23,12 +23,12 @@ type Salvage struct {
 	host    host.Host
 	disk    host.Disk
 	bits    epoch.Bits
-	held    epoch.Range // by the store that was here
 	journal *journal.Remains
 	logFile host.File // or nil
 
 	// Only the task that repairs changes these.
 	mu    sync.Mutex
+	held  epoch.Range              // by the store that was here, until all of that is dropped
 	sound map[epoch.Partition]bool // whether the files passed their check, for those that have had one
 	keeps epoch.Range              // as in a stock
 
@@ -144,7 +144,7 @@ func (s *Salvage) stock() *stock {
 
 func (s *Salvage) layerPart(q *layerRequest) (*layerPart, error) {
 	names, err := ownFiles(s.disk)
-	if err != nil || !s.held.Contains(q.partition) {
+	if err != nil || !s.stock().held.Contains(q.partition) {
 		return nil, cmp.Or(err, fmt.Errorf("this folder does not hold partition %d", q.partition))
 	}
 	c, err := openContent(s.disk, s.bits, q.partition, names)

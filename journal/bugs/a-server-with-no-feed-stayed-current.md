@@ -13,6 +13,9 @@ searches to the replicas, as it already did when it was late.
 **The argument.** This only adds refusals. When the whole log stalls its size stands still, so nothing new falls due and reads go on. In a move a lease lasts six seconds, and a busy cluster can lag by that much, so a
 size falls due no sooner than ten periods or ten seconds. An answer can thus be stale by that time, plus the sixth of a lease between renewals.
 
+The recuts tester, a model, then showed that a server which had been paused or cut off owed nothing, and got a whole new lease to catch up in (recuts/02, class 3). The first size that it hears after such an absence is now due at once,
+and the lookup that asked waits for it. `TestAServerThatReturnsFromALongAbsenceOwesTheLogsSizeAtOnce` shows that.
+
 Our first idea was to count a lease only once its size had been reached. But with no lease a server asks the leader, and that path accepted any head for a label that is not frozen.
 
 **Tests.** `TestAServerWithLeasesButNoFeedStopsGivingAReplacedKey`, for a voter, a follower and a lookup server, fails on the old code. `TestReadsGoOnWhileNoHeadIsSigned` guards the other side.

@@ -25,6 +25,7 @@ const (
 type dues struct {
 	adding sync.Mutex
 	list   atomic.Pointer[[]due]
+	lapses time.Duration // the uptime at which the last size to be named falls due
 }
 
 type due struct {
@@ -43,6 +44,12 @@ func (d *dues) add(promise *protocol.Promise, now, period time.Duration) {
 	d.adding.Lock()
 	defer d.adding.Unlock()
 	list, next := d.all(), due{promise.Size, now + max(promise.Duration, leastGrace*max(period, time.Second))}
+	// A server that has heard nothing for all that time has had its lease to catch up in.
+	absent := d.lapses > 0 && now > d.lapses
+	if d.lapses = next.at; absent {
+		d.list.Store(&[]due{{promise.Size, now}})
+		return
+	}
 	for len(list) > 1 && list[1].at <= now {
 		list = list[1:]
 	}

@@ -125,6 +125,9 @@ func (r *Path) outdated(ctx context.Context, q *query.Query, v *follow.View, siz
 	q.Remote = true
 	q.Turn.End()
 	v, err = r.follower.FreshFor(ctx, v, r.bits.Rank(q.Hash))
+	if due := r.follower.Due(); err == nil && size < due { // it has only now heard how far behind it is
+		return r.follower.Await(ctx, max(due, v.Size()), follow.LagLimit)
+	}
 	if err != nil || v.Size() == size {
 		return nil, err
 	}

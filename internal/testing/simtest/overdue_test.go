@@ -50,3 +50,18 @@ func TestReadsGoOnWhileNoHeadIsSigned(t *testing.T) {
 		t.Errorf("a lookup gave %v, or the replica is not ready", err)
 	}
 }
+
+func TestAServerThatReturnsFromALongAbsenceOwesTheLogsSizeAtOnce(t *testing.T) {
+	c := start(t, 1, threeWholeCells)
+	label, m := c.accounts(1)[0], c.Machine("old-c-1")
+	c.Sleep(2 * time.Second)
+	c.Net.Isolate(m)
+	c.saveAndWait(label, 30*time.Second)
+	c.Net.Intercept = func(message sim.Message) bool { return message.Method != protocol.Pull.Name || message.To != m }
+	c.Net.Heal()
+	for range 3 {
+		if a, err := c.newPhone(m.Name).Lookup(ctx, []byte(label)); err == nil && a.Version == 0 {
+			t.Fatal("it gave the replaced key")
+		}
+	}
+}
