@@ -24,7 +24,10 @@ Say that the log was restored to a backup whose last head is B, and had gone on 
 does not count. So the restore passes only if a majority of the witnesses have heads within the allowance of B, and none saw a later one. They must have stopped, or been cut off, in the
 second and a half or so around the backup, and stayed so until the restore. Or they were in the snapshot.
 
-No rule can close that. The disks are then exactly those that a power cut at that moment leaves, and a power cut must need nobody. The allowance cannot be zero either,
+That is measured from the backup's last head. If the log was standing still when the backup was taken, a witness that stopped at any time in that stall counts. And while timestamps stand still in a declared move, one that is a few hundred heads behind can.
+The recuts tester, a model, pointed out both.
+
+No rule can close the first two. The disks are then exactly those that a power cut at that moment leaves, and a power cut must need nobody. The allowance cannot be zero either,
 since a witness gets each head a moment after the sequencers have it.
 
 **Tests.** `TestAWitnessThatWasDownAtTheBackupClearsNothing` forks the old code. `TestAWitnessKeepsUpBesideDarkCells` fails on it too.

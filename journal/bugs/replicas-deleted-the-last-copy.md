@@ -55,7 +55,8 @@ cell at once, against `init`'s rule, leaves the others waiting until it is put b
 
 The simulation had missed all this because it let only one replica's disk be harmed at a time. `TestDiskSeeds` damages every cell, re-cuts in
 haste, fills a disk in a copy, cuts the power in a copy, and runs sealed logs with no sequencers. Each second it checks that every confirmed value
-is in some replica's files. The old code fails 6 of its first 40 seeds, each by never recovering.
+is in some replica's files. The old code fails 6 of its first 40 seeds, each by never recovering. After the first mending of the re-cut, 5,800 fresh seeds of it passed, and 600 of each of the other four kinds. We had wanted 20,000,
+and lacked the processors.
 
 ## What it costs
 

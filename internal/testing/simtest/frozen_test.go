@@ -71,3 +71,17 @@ func TestAServerWhoseClocksStoodStillGivesAnOldClientNoMovedValue(t *testing.T) 
 	c, labels := moveBehind(t, "old-c-1")
 	c.askWithNoTime("old-c-1", labels[0])
 }
+
+func TestAFastPhoneKeepsTheLeaseWhileTheLogHasNoLeader(t *testing.T) {
+	c := start(t, 1, shape{logs: 1, sequencers: 3, lookups: 1, cells: []int{1, 1, 1}, bits: 2})
+	label := c.accounts(1)[0]
+	c.changeOld(func(l *layout.Log) { l.IdleLease = time.Minute })
+	c.Sleep(5 * time.Second)
+	for _, m := range c.machines(c.Layout.Log("old").Sequencers) {
+		m.Kill()
+	}
+	for _, server := range []string{"old-a-1", "old-lookup-1"} {
+		request := &api.Request{Op: api.OpSearch, Body: kt.SearchRequest{Label: []byte(label)}.Encode(), Nonce: api.TimeNonce(c.Now().Add(time.Hour))}
+		c.eventually(3*time.Second, server+" answers", func() bool { _, err := c.RoundTrip(ctx, server, request); return err == nil })
+	}
+}

@@ -14,6 +14,7 @@ import (
 	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/store"
+	"keyferry.example/keyferry/internal/testing/knownbug"
 	"keyferry.example/keyferry/internal/transport/protocol"
 )
 
@@ -174,7 +175,14 @@ func TestAReplicaThatWaitsForTheNewHolderStaysAWholeCopy(t *testing.T) {
 	}
 }
 
-func TestAReplicaIsAddedToACellWhoseDisksAreFilling(t *testing.T) {
+func TestAReplicaIsAddedToACellWhoseDisksAreFilling(t *testing.T) { recutFullDisks(t, 1, 2, 3) }
+
+func TestReplicasWhoseDisksAreFillingChangePlaces(t *testing.T) {
+	knownbug.Expect(t, "is whole")
+	recutFullDisks(t, 2, 1)
+}
+
+func recutFullDisks(t *testing.T, order ...int) {
 	c := start(t, 1, shape{logs: 1, sequencers: 1, cells: []int{2, 1, 1}, bits: 5})
 	c.accounts(2000)
 	c.keepWriting(30 * time.Second)
@@ -187,7 +195,7 @@ func TestAReplicaIsAddedToACellWhoseDisksAreFilling(t *testing.T) {
 		}
 		disk.Fill(held / 4)
 	}
-	c.cutAs(1, 2, 3)
+	c.cutAs(order...)
 	c.awaitWhole()
 }
 
