@@ -33,7 +33,9 @@ func newFamily(options Options) (*family, error) {
 	if err := f.trust.Ship(&f.options.Configuration, options.URLs); err != nil {
 		return nil, fmt.Errorf("client: Options.Configuration: %w", err)
 	}
-	return f, f.board.open(&f.options, f.trust.First.ID)
+	err = f.board.open(&f.options, f.trust.First.ID)
+	f.trust.Notice = f.board.latest
+	return f, err
 }
 
 // target says where a log's requests go.

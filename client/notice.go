@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -64,11 +65,11 @@ func (b *noticeBoard) open(options *Options, first kt.Hash) error {
 	return nil
 }
 
-// post ignores a notice that does not end the app's first log. It is another directory's, or older than the app.
+// post ignores a notice that neither ends the app's first log nor leads to it. It is another directory's, or older than the app.
 func (b *noticeBoard) post(notice *chain.Notice) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if _, ends := notice.End(b.first); ends && (b.latest == nil || notice.Number > b.latest.Number) {
+	if _, ends := notice.End(b.first); (ends || sha256.Sum256(notice.Successor.Configuration) == b.first) && (b.latest == nil || notice.Number > b.latest.Number) {
 		b.latest = notice
 	}
 }

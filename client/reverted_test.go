@@ -12,6 +12,7 @@ import (
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client"
 	"keyferry.example/keyferry/kt/archive"
+	"keyferry.example/keyferry/kt/chain"
 )
 
 // recoverTo sends a phone to a recovery of the directory as it once was.
@@ -232,4 +233,38 @@ func TestAPollThatFailsIsSoonMadeAgain(t *testing.T) {
 			t.Fatal("the phone still uses the thief's log")
 		}
 	})
+}
+
+func TestAnAppThatStartsFromTheRecoveredLogStillFindsTheLosses(t *testing.T) {
+	for _, lost := range []bool{true, false} {
+		t.Run(map[bool]string{true: "with a loss", false: "with none"}[lost], func(t *testing.T) {
+			run(t, func(t *testing.T, d *directory) {
+				d.set("alice", "first")
+				d.declare()
+				p, kept := d.phone(withRecoveryKey), d.fork()
+				if lost {
+					d.set("alice", "second")
+				}
+				check(t, second(p.Lookup(ctx, []byte("alice"))))
+				p.monitor()
+				if !lost {
+					kept = d
+				}
+				next := kept.logs[1]
+				kept.logs = kept.logs[:1]
+				notice := kept.end()
+				kept.logs = append(kept.logs, next)
+				next.put("alice", kept.logs[0].latest("alice"))
+				notice.Successor, notice.FilledBy = chain.Successor{Configuration: next.Config.Encode(), URLs: urls(1)}, next.Size()
+				encoded, _ := notice.Encode()
+				next.record(chain.TopicRecovery, next, encoded)
+
+				p.d, p.tune = kept, append(p.tune, func(o *client.Options) { o.Notice = encoded })
+				p.shipLog(1)
+				p.expectReverted("first", 0, lost)
+				p.restart()
+				check(t, second(p.Monitor(ctx)))
+			})
+		})
+	}
 }

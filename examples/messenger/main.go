@@ -60,7 +60,7 @@ func run(ctx context.Context, args []string, token string, out io.Writer) error 
 	}
 	// A real app gets short-lived tokens from its account service here.
 	tokens := func(context.Context, []byte) (string, error) { return token, nil }
-	m := &messenger{account: *account, out: out}
+	m := &messenger{account: *account, home: *home, out: out}
 	state, err := m.open(*home, bundle, tokens)
 	if err != nil {
 		return err

@@ -3,9 +3,13 @@ package main
 import (
 	"context"
 	"crypto/ed25519"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -18,6 +22,7 @@ import (
 type messenger struct {
 	directory *client.Client
 	account   string
+	home      string // the device's folder
 	private   ed25519.PrivateKey
 	key       deviceKey // its public half
 	out       io.Writer
@@ -69,7 +74,7 @@ func (m *messenger) lookUp(ctx context.Context, contacts []string) error {
 		switch {
 		case r.Err != nil:
 			fmt.Fprintf(m.out, "%q: unknown for now\n", r.Label)
-		case r.Reverted:
+		case r.Reverted || m.distrusts(r.Label, r.Value):
 			fmt.Fprintf(m.out, "%q: WARNING: a recovery may have brought back a revoked key, so none is shown\n", r.Label)
 		case r.Unconfirmed:
 			fmt.Fprintf(m.out, "%q: WARNING: %v, from a log that its owner may not be watching\n", r.Label, keysIn(r.Value))
@@ -90,6 +95,9 @@ func (m *messenger) check(ctx context.Context) error {
 		if _, unseen := fmt.Fprintln(m.out, "WARNING:", m.describe(change)); unseen != nil {
 			return errors.Join(err, unseen) // and the next check repeats it, since it was not acknowledged
 		}
+		if unkept := m.keep(change); unkept != nil {
+			return errors.Join(err, unkept)
+		}
 	}
 	if err == nil && !slices.ContainsFunc(report.Owned, func(a client.Answer) bool { return string(a.Label) == m.account }) {
 		err = m.beginWatching(ctx)
@@ -102,6 +110,27 @@ func (m *messenger) check(ctx context.Context) error {
 		}
 	}
 	return errors.Join(err, m.directory.Acknowledge(ctx, report), m.attest(ctx))
+}
+
+// keep stores what must outlast a change's acknowledgement: the evidence of a fork, and a value that is not to be trusted.
+func (m *messenger) keep(change client.Change) error {
+	switch {
+	case len(change.Evidence) > 0:
+		return os.WriteFile(filepath.Join(m.home, fmt.Sprintf("evidence-%x", sha256.Sum256(change.Evidence))), change.Evidence, 0o600)
+	case change.Caveat == client.CaveatReverted && len(change.Value) > 0:
+		return os.WriteFile(m.distrustFile(change.Label, change.Value), nil, 0o600)
+	}
+	return nil
+}
+
+// distrustFile exists until the user has checked that value in another way, and removes it.
+func (m *messenger) distrustFile(label, value []byte) string {
+	return filepath.Join(m.home, fmt.Sprintf("distrusted-%x", sha256.Sum256(fmt.Appendf(nil, "%q %q", label, value))))
+}
+
+func (m *messenger) distrusts(label, value []byte) bool {
+	_, err := os.Stat(m.distrustFile(label, value))
+	return !errors.Is(err, fs.ErrNotExist)
 }
 
 // beginWatching is for a device that has never published, or has lost its state. Monitor watches only what is owned,

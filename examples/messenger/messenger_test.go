@@ -161,6 +161,7 @@ func TestMessengerAfterMishaps(t *testing.T) {
 	d.operate("recover", "--stolen", fmt.Sprint("--head=old=", stolen.Size))
 	d.expect("bob/phone", "contacts alice", 0, `^"alice": WARNING: a recovery .* none is shown\n$`)
 	d.expect("bob/phone", "check", 0, `WARNING: a recovery has left "alice" with \[(73){8}\]`)
+	d.expect("bob/phone", "contacts alice", 0, `none is shown`)
 }
 
 func TestPublicFileThatIsNotOne(t *testing.T) {

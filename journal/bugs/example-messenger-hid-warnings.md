@@ -9,4 +9,6 @@ On a value that was not a whole number of keys, `publish` never found its own ke
 
 **Fix.** It withholds a reverted key, marks an unconfirmed one, and names the label. `check` owns the account if the report lacks it, and shows the keys that are there. `publish` drops an incomplete key. A failed print ends `check` before it acknowledges.
 
+The tester of alarms, a model, then showed that `check` cleared the flag by acknowledging it (alarms/06, class 3). The example now keeps a note of each such value, and the evidence of a fork, before it acknowledges.
+
 **Test.** `TestMessengerAfterMishaps`. **Cost.** None.

@@ -20,4 +20,7 @@ went unflagged once another device had written on top of the revived key. At see
 **A false warning that the fix brought** (alarms/04, class 3, found by the tester of alarms, a model). The digest that `Disown` leaves looked as if it came from an ended log, even once the device had saved again in the one that goes on.
 Such an account now outranks its contact: `TestAnOwnersLatestValueInTheLogThatGoesOnIsNotCalledReverted`.
 
+**An app that starts from the recovered log** (alarms/08, class 1, the same tester) ignored the notice, which ended none of its logs, and forgot the old log uncompared. A notice that leads to the app's first log is now followed,
+and the heads of the forgotten logs are kept for it to judge: `TestAnAppThatStartsFromTheRecoveredLogStillFindsTheLosses`. That needs the notice in the app, as `public.json` has it. Otherwise there is only `CaveatSkipped`.
+
 **Cost.** One digest for each label that was disowned, in apps with recovery keys. No new format.

@@ -22,6 +22,8 @@ The records are not monitored: an operator who would show phones different lists
 Every answer is now flagged, `Monitor` tells the owner until it saves again, and the example publishes none of a flagged list. An owner's answer whose list cannot be read is flagged too. And a later copy that was given to a repeated run
 was not listed. The list is written once, so that is now refused (`TestAFullTargetIsCheckedAgainBeforeItsNotice`).
 
+A review by a model also found that an earlier log's dropped heads flagged a later log's sound value. A source's dropped heads now flag only the value that it, or a log before it, ends with (`TestAnEarlierLogsDroppedHeadsFlagNoValueOfALaterLog`).
+
 **What cannot be known.**
 
 - If only a backup survives, or a log is lost whole, no input mentions the lost update. Two directories that differ only in it give the command the same bytes, so no program can flag one and not the other.

@@ -196,7 +196,8 @@ func (p *Proofs) followSeals(log kt.Hash, t Trust) (final kt.SignedRoot, last *k
 }
 
 // ErrUnknownNotice reports a proof that rests on a notice which the verifier has no reason to accept.
-var ErrUnknownNotice = errors.New("the receipt was recorded after a recovery, whose notice is neither the one given nor signed by the keys given")
+var ErrUnknownNotice = errors.New("the receipt was recorded after a recovery, whose notice is neither the one given nor signed by the keys given: " +
+	"verify it with what the app shipped just after that recovery")
 
 // follow returns the log to which a notice sends phones, if they would accept it and it agrees with a log's seal.
 func (t Trust) follow(encoded []byte, sealed chain.End) (successor kt.Hash, _ error) {

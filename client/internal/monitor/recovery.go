@@ -38,14 +38,7 @@ func Adopt(s *state.State, notice *chain.Notice) error {
 // announce tells the user of a notice, and sets aside the device's heads of the logs that it has left.
 // A device that has never used the directory has nothing to be told.
 func announce(s *state.State, notice *chain.Notice, left []*state.Log) {
-	used := s.Logs[0].Used()
-	for _, l := range left {
-		end, _ := notice.End(l.ID) // a log that is not listed is a thief's, and ends at nothing
-		end.Log = l.ID
-		if head := l.Head(); head.Size > 0 {
-			s.Recovery.Heads, used = append(s.Recovery.Heads, state.LeftHead{End: end, Head: head}), true
-		}
-	}
+	used := s.Recovery.LeaveHeads(notice, left) || s.Logs[0].Used()
 	switch {
 	case !used:
 	case notice.Stolen:

@@ -60,6 +60,18 @@ func (r *Recovery) FilledBy(log kt.Hash) kt.Size {
 	return r.Notice.FilledBy
 }
 
+// LeaveHeads sets aside the device's heads of the logs that a notice has ended, and reports whether it had any.
+func (r *Recovery) LeaveHeads(notice *chain.Notice, left []*Log) (had bool) {
+	for _, l := range left {
+		end, _ := notice.End(l.ID) // a log that is not listed is a thief's, and ends at nothing
+		end.Log = l.ID
+		if head := l.Head(); head.Size > 0 {
+			r.Heads, had = append(r.Heads, LeftHead{End: end, Head: head}), true
+		}
+	}
+	return had
+}
+
 // SetFormer begins the duty to compare a label's recovered value with this one.
 func (s *State) SetFormer(label string, value kt.Hash) {
 	put(&s.Recovery.Former, label, value)
@@ -143,6 +155,9 @@ func (s *State) rebase() error {
 		if l.View != nil && l.History == Open || uncompared || s.Unfinished(l) {
 			s.Notify(Notice{Log: l.Name, Caveat: CaveatSkipped})
 		}
+	}
+	if notice := s.Trust.Notice; notice != nil && notice.Number > s.Recovery.Number() { // which the device is about to follow
+		s.Recovery.LeaveHeads(notice, s.Logs[:start.Index])
 	}
 	s.Recovery.First = false
 	return s.StartFrom(start.Index, s.Trust.First)

@@ -22,6 +22,8 @@ type Trust struct {
 	Memo            *kt.Memo
 	// Recoverable says that the app can be sent a notice of recovery.
 	Recoverable bool
+	// Notice is the one that the app ships, if any.
+	Notice *chain.Notice
 	// First is the app's first log. Ship sets it.
 	First *Identity
 

@@ -132,7 +132,7 @@ func (r *Recovery) checkNothingLater(ctx context.Context, s *source, end chain.E
 	}
 	if lost {
 		return api.Errorf(api.Invalid, "log %q has been filled, but the copies of %q now reach head %d:%x. To keep what they add, recover to a log after it. "+
-			"To give that up, say %s", r.Target.Name, s.log.Name, latest.Size, latest.Root, r.describe(end))
+			"To give that up, with no warning to new contacts, name no later copy and say %s", r.Target.Name, s.log.Name, latest.Size, latest.Root, r.describe(end))
 	}
 	return err
 }

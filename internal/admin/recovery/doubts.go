@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"runtime"
 	"slices"
 	"sort"
@@ -23,14 +24,14 @@ import (
 
 // findSuperseded leaves out a log whose key was stolen, since the thief can have written anything after its end.
 func (r *Recovery) findSuperseded(ctx context.Context, p *plan) error {
-	p.superseded = map[string]bool{}
 	for _, s := range p.sources {
 		if r.Stolen || p.past.saysStolen(s.end.Log) {
 			continue
 		}
+		s.superseded = map[string]bool{}
 		err := r.scanBeyond(ctx, s, everyCopy, func(label []byte, version kt.Version) {
 			if version > 0 || s.log.Predecessor == "" { // in a later log, version 0 is a copy or a sign-up, and replaces nothing
-				p.superseded[string(label)] = true
+				s.superseded[string(label)] = true
 			}
 		})
 		if err != nil {
@@ -90,9 +91,11 @@ func (s *source) doubted(record *store.Record) bool {
 // listDoubts makes those copies again, which changes nothing and returns their commitments.
 func (r *Recovery) listDoubts(ctx context.Context, plan *plan, p *progress) error {
 	var commitments []kt.Hash
+	superseded := map[string]bool{} // in a source or in those after it
 	for _, s := range plan.sources {
-		items, err := s.collect(len(plan.superseded)+len(s.doubts) > 0, func(v survivor, label []byte, record *store.Record) []byte {
-			if !plan.superseded[string(label)] && !s.doubted(record) {
+		maps.Copy(superseded, s.superseded)
+		items, err := s.collect(len(superseded)+len(s.doubts) > 0, func(v survivor, label []byte, record *store.Record) []byte {
+			if !superseded[string(label)] && !s.doubted(record) {
 				return nil
 			}
 			return r.lastValue(s, v, label, record)

@@ -15,15 +15,14 @@ import (
 
 // plan is what a recovery reads, and what it will tell phones.
 type plan struct {
-	past       history
-	sources    []*source // newest first
-	abandoned  []string  // the logs whose nodes are to go
-	notice     *chain.Notice
-	erasures   []protocol.Item // the records of sealed logs' erasures that the audit trail calls for
-	superseded map[string]bool // the labels that are known to have been written after the ends
-	heads      []byte          // the target's record of the ends, unless it has none to take
-	repeated   bool            // an earlier run has written to the target
-	trees      trees
+	past      history
+	sources   []*source // newest first
+	abandoned []string  // the logs whose nodes are to go
+	notice    *chain.Notice
+	erasures  []protocol.Item // the records of sealed logs' erasures that the audit trail calls for
+	heads     []byte          // the target's record of the ends, unless it has none to take
+	repeated  bool            // an earlier run has written to the target
+	trees     trees
 }
 
 func (p *plan) close() {

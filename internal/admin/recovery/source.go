@@ -59,6 +59,8 @@ type source struct {
 	notices  []*chain.Notice
 	tookOver bool // it held every label of the logs before it
 
+	superseded map[string]bool // the labels that it is known to have written after its end
+
 	void   bool    // a fill that the operator has overruled wrote to it
 	before *source // if so, its predecessor
 }

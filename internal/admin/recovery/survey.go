@@ -206,7 +206,7 @@ var fingerprintSeed = maphash.MakeSeed()
 
 func fingerprint(label []byte) uint64 { return maphash.Bytes(fingerprintSeed, label) }
 
-// counted reports whether a later log has a label too. It decides only how the label is counted.
+// counted reports whether a later log has a label too. It goes by a fingerprint, and so decides no copy.
 func (s *source) counted(label []byte) bool {
 	return slices.ContainsFunc(s.later, func(later *source) bool {
 		_, found := slices.BinarySearch(later.names, fingerprint(label))

@@ -347,3 +347,23 @@ func TestAWarningOfAReplacedKeyOutlastsAMove(t *testing.T) {
 	r.moveAll("new")
 	r.expectFlagged("alice", true)
 }
+
+func TestAnEarlierLogsDroppedHeadsFlagNoValueOfALaterLog(t *testing.T) {
+	r := startRescue(t, 1)
+	r.set("alice", "1")
+	chosen := r.backUp("old")
+	r.set("alice", "2")
+	r.moveAll("old")
+	r.set("alice", "3")
+	r.recover(trusting(r.job(r.addLog(), r.kill("old"), r.kill("new")), chosen))
+	r.expect("alice", "3")
+	r.expectFlagged("alice", false)
+}
+
+func TestACopyThatCameTooLateForOneFillIsListedByTheNext(t *testing.T) {
+	r := startRescue(t, 1)
+	chosen, dropped := r.supersede("revoked", "current")
+	r.fill(r.job("new", chosen))
+	r.recover(trusting(r.job(r.addLog(), dropped, r.kill("new")), chosen))
+	r.expectFlagged("alice", true)
+}
