@@ -43,16 +43,17 @@ type tracePhone struct {
 	name string
 	busy *traceCall // a call that the network is holding up
 
-	budget     *client.Budget    // if it monitors only in short background tasks
-	reads      bool              // it has read the enrolment
-	seen       string            // by its latest lookup
-	seenNews   bool              // that was another value than before, and it has not monitored since
-	seenLate   bool              // that was after the backup
-	revoked    string            // a value that it has seen and a recovery has lost, until it is warned
-	trusted    map[kt.Hash]bool  // the seals on which it was given an answer with no warning
-	warned     map[int]bool      // the eras for which it has reported a caveat
-	failure    error             // of its latest Monitor
-	unverified map[int]time.Time // when it first said so of each log
+	budget      *client.Budget    // if it monitors only in short background tasks
+	reads       bool              // it has read the enrolment
+	seen        string            // by its latest lookup
+	seenNews    bool              // that was another value than before, and it has not monitored since
+	owedWarning bool              // by its next Monitor, of a loss that it has saved over
+	seenLate    bool              // that was after the backup
+	revoked     string            // a value that it has seen and a recovery has lost, until it is warned
+	trusted     map[kt.Hash]bool  // the seals on which it was given an answer with no warning
+	warned      map[int]bool      // the eras for which it has reported a caveat
+	failure     error             // of its latest Monitor
+	unverified  map[int]time.Time // when it first said so of each log
 }
 
 func (w *traceWorld) addPhone(name string) *tracePhone {
@@ -317,7 +318,7 @@ func (w *traceWorld) monitorBy(m traceMove, what string, monitor func(context.Co
 func (w *traceWorld) caution(p *tracePhone, change client.Change) string {
 	switch era := w.eraOf(p); change.Caveat {
 	case client.CaveatReverted:
-		if p.revoked = ""; p.owns {
+		if p.revoked, p.owedWarning = "", false; p.owns {
 			w.learn(p, describeValue(change.Value, change.Erased))
 		}
 	case client.CaveatUnread: // which excuses nothing

@@ -116,7 +116,9 @@ func (w *traceWorld) judgeAcrossRecovery(p *tracePhone, answer client.Answer, si
 		}
 		return
 	}
-	if p.revoked != "" && !answer.Reverted {
+	if own := w.last != nil && w.last.by == p && w.last.value == string(answer.Value); p.revoked != "" && !answer.Reverted && own {
+		p.owedWarning = true // what it has saved since is not reverted, so the caveat has to tell it
+	} else if p.revoked != "" && !answer.Reverted {
 		w.breaks("%s lost a key that it had verified to a recovery, and was not warned", p.name)
 	}
 	p.revoked, p.seenLate = "", w.backup != nil
@@ -128,6 +130,9 @@ func (w *traceWorld) readNotice(m traceMove) string {
 
 // judgeNotice is shown a phone whose Monitor has succeeded.
 func (w *traceWorld) judgeNotice(p *tracePhone) {
+	if p.owedWarning {
+		w.breaks("%s saved over the loss of a key that it had verified, and was never warned", p.name)
+	}
 	if era := w.eraOf(p); era > 0 && w.recoveries[era-1].variant == misrecordedRecovery && w.alarm == nil {
 		w.breaks("%s followed another notice than the log records, and nobody noticed", p.name)
 	}

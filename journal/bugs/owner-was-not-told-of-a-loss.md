@@ -15,7 +15,7 @@ that the contact is known to have, since some may be only claims, and that count
 
 **Tests.** `TestAnOwnerIsWarnedOfALossThatOnlyItsLookupSaw`, `TestAnOwnerIsNotWarnedOfAValueThatWasKept`, `TestADeviceThatHasSignedOutIsWarnedOfALoss`, `TestAMonitorThatCannotSaveStillReportsAfterARecovery`.
 `TestRecoverySeeds` failed on 2 of 300 seeds before the fix. The search for dishonest logs had excused owners from the rule that a lost key is flagged, and no longer does. It then found, at seed 784, that an owner's lookup
-went unflagged once another device had written on top of the revived key. At seed 9774 our widened rule was wrong: it held a phone to a value that it had since replaced itself.
+went unflagged once another device had written on top of the revived key. At seed 9774 our widened rule was wrong: it held a phone to a value that it had since replaced itself. At 5001254 it wanted the flag on a value that the owner had saved after the loss. There it now demands the caveat from the next `Monitor`.
 
 **A false warning that the fix brought** (alarms/04, class 3, found by the tester of alarms, a model). The digest that `Disown` leaves looked as if it came from an ended log, even once the device had saved again in the one that goes on.
 Such an account now outranks its contact: `TestAnOwnersLatestValueInTheLogThatGoesOnIsNotCalledReverted`.
