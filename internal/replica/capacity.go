@@ -12,8 +12,7 @@ const usualMostVersions = 15_000_000
 var errFull = api.Errorf(api.TooLarge, "the log is full: its operator must move it to one with more partition_bits")
 
 // isFull reports whether a log has no room for another value. The VRF spreads the versions evenly over the
-// partitions. Room is kept for each live label's tombstone, so that a full log can still be moved.
+// partitions. The files' margin has room for a tombstone for each, so a full log can still be moved.
 func (w *writer) isFull(head *epoch.Head) bool {
-	census := head.Census()
-	return census.Versions+census.Live >= w.mostVersions*uint64(len(head.States))
+	return head.Census().Versions >= w.mostVersions*uint64(len(head.States))
 }

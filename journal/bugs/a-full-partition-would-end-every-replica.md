@@ -14,14 +14,16 @@ So the limit would have struck at about 14.8 million.
 
 ## The fix
 
-A replica refuses a user's value, an import or a mover's copy as `too-large` once the log's versions and live labels come to 15 million for each partition. The VRF spreads versions evenly, to within a thousandth at that size. Counting live labels keeps room for
-every tombstone, so a full log can still be moved and sealed. Erasures are taken too. A write that has been submitted once is not refused afterwards, since it may yet be saved.
+A replica refuses a user's value, an import or a mover's copy as `too-large` once the log's versions come to 15 million for each partition. The VRF spreads versions evenly, to within a thousandth at that size. Tombstones and erasures are still taken,
+so a full log can be moved and sealed. A write that has been submitted once is not refused afterwards, since it may yet be saved.
 
-Writes in flight and erasures can pass that mark, so the files need a margin. They had one all along: nodes can reach 4 GiB and histories 16 GiB, but the check held their sum to 4 GiB. Each now has its own limit, and by the figures above a partition
+Those, and writes in flight, can pass that mark, so the files need a margin. They had one all along: nodes can reach 4 GiB and histories 16 GiB, but the check held their sum to 4 GiB. Each now has its own limit, and by the figures above a partition
 holds over 30 million. The format is unchanged, and 0.4.0 reads such a file.
+
+We first counted a tombstone to come for each label. A tester of outages, a model, noted that a successor would then refuse a mover's copies at half of what 0.4.0 took. The margin holds a tombstone for every version, so we dropped that.
 
 The rule is the replicas' and not the sequencers', since those must all compute alike through an upgrade.
 
 `TestAFullLogRefusesValuesAndCanStillBeMoved` shows the refusal and the move, with the limit lowered. No test writes a file of 4 GiB. Each round of a write adds up the head's census, which we did not time.
 
-Nothing forecasts that a successor has too few partitions for the labels that will come to it. That takes over 7 million labels for each, where the default is 256 partitions.
+Nothing forecasts that a successor has too few partitions for the labels that will come to it. Its copies would be refused, and their labels stay frozen. That takes over 15 million labels for each, where the default is 256 partitions.

@@ -19,13 +19,13 @@ func TestAFullLogRefusesValuesAndCanStillBeMoved(t *testing.T) {
 		m.Restart()
 	}
 	c.awaitServing()
-	c.accounts(8)
+	c.accounts(17)
 	phone, saved := c.newPhone(), 0
 	var err error
 	for ; err == nil && saved < 10; saved++ {
 		_, err = phone.Update(ctx, []byte("writer"), []byte(fmt.Sprint(saved)))
 	}
-	// Of the 20 versions, 8 are the accounts', and 9 are kept for tombstones.
+	// Four partitions take 20 versions.
 	if saved != 3+1 || !api.Is(err, api.TooLarge) || errors.Is(err, client.ErrOutcomeUnknown) {
 		t.Fatalf("update %d ended with %v", saved, err)
 	}
