@@ -11,7 +11,7 @@ Each sequencer notes the time and its uptime whenever its own clock and another 
 
 Our first version counted on from the last timestamps instead, and trusted them. A tester of outages, a model, showed that this was a new bug (outages/02, class 2). With only two clocks to go by after an outage, one slow clock can date an epoch.
 It then passed for the clock that had kept step, and held the log back for good. One wrong clock must stop nothing, so the log now resists only from a time that two clocks have confirmed. That time also decides between two clocks that disagree.
-`TestOneSlowClockCannotHoldTheLogBack` shows it. The price is that a leader which has restarted since the clocks leapt knows nothing, and takes the median. Our test had restarted the leader, and now pauses it.
+`TestOneSlowClockCannotHoldTheLogBack` shows it. The same change mended outages/04, in which a restarted leader took the end of an outage for a leap, and kept the log behind for a minute. The price is that a leader which has restarted since the clocks leapt knows nothing, and takes the median. Our test had restarted the leader, and now pauses it.
 
 We rejected a cap on the rate. At 1% a log whose machines were frozen for a day would take months to catch up, and at 10% wrong clocks would still do their harm within the hour.
 
