@@ -104,6 +104,24 @@ func TestALeaderWhoseClockIsFarOffHandsOver(t *testing.T) {
 	}
 }
 
+func TestALeaderDoesNotYieldToAClockThatStoodStillWithTheLog(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	for _, v := range c.voters {
+		v.mute = true
+	}
+	c.Sleep(2 * time.Second)
+	for _, m := range c.sequencers[1:] { // as if three hours had passed, for all but one
+		m.Skew = 3 * time.Hour
+	}
+	for range 4 {
+		restart(c.sequencers...)
+		leader := c.leader()
+		if c.Sleep(3 * time.Second); c.leader() != leader {
+			t.Fatalf("%s handed over to %s", leader.Name, c.leader().Name)
+		}
+	}
+}
+
 // One of five is down, and another is started again as soon as it ends.
 func TestASequencerThatCannotStartLeavesTheLogRunning(t *testing.T) {
 	for name, trouble := range map[string]struct {

@@ -98,7 +98,7 @@ func (s *sequencer) watchReach(ctx context.Context) error {
 	for host.Sleep(ctx, s.env.Host, reachPause) == nil {
 		l, now, uptime := s.leading.Load(), s.machine.view(), s.env.Host.Uptime()
 		if s.confirmTime(now); l != nil {
-			s.yieldIfClockIsWrong(ctx, now)
+			s.yieldIfClockIsWrong(ctx)
 		}
 		waits := l != nil && now.halted == "" && !now.Sealed() && (now.Pending != nil || !l.clearance.granted.Load())
 		switch this := (wait{l, now.Frontier.Size}); {
@@ -117,9 +117,13 @@ func (s *sequencer) watchReach(ctx context.Context) error {
 
 // yieldIfClockIsWrong hands over to a follower that has the log's time, if this leader does not. A node checks
 // certificates by its own clock. So this one may be refusing every new connection, while those that are open keep it in office.
-func (s *sequencer) yieldIfClockIsWrong(ctx context.Context, now *view) {
+func (s *sequencer) yieldIfClockIsWrong(ctx context.Context) {
 	const slack = time.Hour
-	logTime := time.UnixMilli(int64(now.Last().Timestamp))
+	booted := s.booted.Load()
+	if booted == nil {
+		return
+	}
+	logTime := booted.Add(s.env.Host.Uptime())
 	if off := s.env.Host.Now().Sub(logTime); off.Abs() > 2*slack { // so that the heir does not hand back
 		if fit := s.node.PeersNear(logTime, slack); len(fit) > 0 {
 			s.env.Logger.Warn("handing over, since this machine's clock is wrong", "by", off)

@@ -3,8 +3,9 @@
 Find core/02, class 2, by a tester of the core, a model. With its clock years off, the leader took every certificate for expired or not yet valid. Raft and the votes went on over connections that were
 already open, so it kept its office and signed heads. But each call has a connection of its own, and no new one could be made: updates failed, and a restarted replica got no lease.
 
-A leader now compares its clock with the log's last timestamp twice a second. If they are two hours apart, and a follower's clock is within one hour of the log's, it hands over to that one. It then counts as a sequencer that is down.
-We compare with the log's time and not with the median, so that the one right clock of three does not yield to two that have leapt. After a long outage no clock is near the log's, and nobody hands over.
+A leader now compares its clock with the log's time, as two clocks last confirmed it and its uptime has carried it on, twice a second. If they are two hours apart, and a follower's clock is within one hour of the log's, it hands over to that one. It then counts as a sequencer that is down.
+We compare with the log's time and not with the median, so that the one right clock of three does not yield to two that have leapt. We first went by the last timestamp. A reviewer, a model, saw that after a long outage a right
+clock would then yield to one that had stood still. `TestALeaderDoesNotYieldToAClockThatStoodStillWithTheLog` shows that.
 
 We did not make a node check certificates by its peers' clocks. One that restarts cannot hear those without a connection, and a stolen node should have no say in which certificates are valid.
 
