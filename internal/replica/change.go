@@ -112,7 +112,7 @@ func (w *writer) awaitOrFinal(ctx context.Context, size kt.Size, deadline time.D
 
 // decideAll has bulk work wait for processors that updates and lookups leave idle.
 func (w *writer) decideAll(ctx context.Context, v *follow.View, changes []*change) error {
-	full := w.isFull(v.Head)
+	full := w.refusalOfValues(v.Head)
 	if len(changes) == 1 {
 		c := changes[0]
 		err := w.decide(v, c, new(standing), full)
@@ -148,15 +148,15 @@ func inTurns[T any](ctx context.Context, s *admission.Scheduler, class admission
 }
 
 // decide applies a change's rule to the label as v shows it. It overwrites s, which is too large to make for each label.
-func (w *writer) decide(v *follow.View, c *change, s *standing, full bool) error {
+func (w *writer) decide(v *follow.View, c *change, s *standing, full error) error {
 	s.change, s.head, s.frozen = c, v.Head, w.bits.Rank(c.hash) < v.Head.Marks.Fenced
 	if err := loadLabel(v, w.bits, c.hash, v.Size(), &s.Record); err != nil {
 		return err
 	}
 	defer s.Release()
 	draft := c.rule(s)
-	if full && draft != nil && draft.Kind == epoch.Value && c.proposal == nil { // one that was submitted may yet be saved
-		return errFull
+	if full != nil && draft != nil && draft.Kind == epoch.Value && c.proposal == nil { // one that was submitted may yet be saved
+		return full
 	}
 	c.due = draft != nil
 	switch {

@@ -18,7 +18,8 @@ type writer struct {
 	*node
 	reads        *read.Path
 	openingKey   []byte
-	mostVersions uint64 // in a partition
+	mostVersions uint64       // in a partition
+	filledBy     atomic.Int64 // the uptime from which it says errFull, or zero
 
 	updates         *host.Rounds[*proposal, kt.Size]
 	precomputations precomputations

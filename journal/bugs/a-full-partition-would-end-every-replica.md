@@ -16,6 +16,7 @@ So the limit would have struck at about 14.8 million.
 
 A replica refuses a user's value, an import or a mover's copy as `too-large` once the log's versions come to 15 million for each partition. The VRF spreads versions evenly, to within a thousandth at that size. Tombstones and erasures are still taken,
 so a full log can be moved and sealed. A write that has been submitted once is not refused afterwards, since it may yet be saved.
+A reviewer, a model, saw that a second copy of such a request could still be told that nothing was saved. So from when a replica first meets a full log, it refuses as `unavailable` for three times as long as a write may take, and only then for good.
 
 Those, and writes in flight, can pass that mark, so the files need a margin. They had one all along: nodes can reach 4 GiB and histories 16 GiB, but the check held their sum to 4 GiB. Each now has its own limit, and by the figures above a partition
 holds over 30 million. The format is unchanged, and 0.4.0 reads such a file.

@@ -15,6 +15,6 @@ We thought of having every lookup wait 5 s. Then a log that is down would keep e
 
 With no leader for longer than 5 s, those lookups are refused, though leased labels go on. A server cannot tell that from being cut off while someone signs up, and an absence would then break the third promise. `docs/security.md` says so, and
 `TestAbsentLabelsAreAnsweredForAWholeLeaseWithNoLeader` is expected to fail. A tester of outages, a model, met it again with all sequencers down for 5 s beside a trial at rest.
-A phone with 0.4.0 repeats the lookup for its 750 ms, and is then refused as before.
+A phone with 0.4.0 repeats the lookup for its 750 ms, and is then refused as before. It can also be refused where it was not: when a call to the leader takes 450 to 700 ms just after a quick one.
 
 `TestLookupsOfAbsentLabelsWaitOutASlowElection`, `TestWithNoLeaderForLongALookupIsRefusedAtOnce` and `TestALookupWaitsOutAnElectionAndNoMore` show it. During an election each such lookup is sent about three times a second. We measured no other cost.

@@ -3,7 +3,9 @@ package simtest
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
+	"time"
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client"
@@ -26,12 +28,17 @@ func TestAFullLogRefusesValuesAndCanStillBeMoved(t *testing.T) {
 		_, err = phone.Update(ctx, []byte("writer"), []byte(fmt.Sprint(saved)))
 	}
 	// Four partitions take 20 versions.
-	if saved != 3+1 || !api.Is(err, api.TooLarge) || errors.Is(err, client.ErrOutcomeUnknown) {
+	if saved != 3+1 || !errors.Is(err, client.ErrOutcomeUnknown) || !strings.Contains(err.Error(), "is full") {
 		t.Fatalf("update %d ended with %v", saved, err)
 	}
-	if _, err := c.operator.Import(ctx, []protocol.Item{{Label: []byte("late"), Value: []byte("\x00late")}}); !api.Is(err, api.TooLarge) {
-		t.Errorf("an import ended with %v", err)
-	}
+	c.eventually(3*time.Minute, "the refusal is plain", func() bool {
+		_, err := c.newPhone().Update(ctx, []byte("late"), []byte("key"))
+		return api.Is(err, api.TooLarge) && !errors.Is(err, client.ErrOutcomeUnknown)
+	})
+	c.eventually(3*time.Minute, "an import is refused too", func() bool {
+		_, err := c.operator.Import(ctx, []protocol.Item{{Label: []byte("late"), Value: []byte("\x00late")}})
+		return api.Is(err, api.TooLarge)
+	})
 	c.migrate("old", move.Pace{})
 	for i := range 3 {
 		_, err = c.save(phone, fmt.Sprint("writer", i))
