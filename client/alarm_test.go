@@ -315,3 +315,40 @@ func TestClaimsThatAreAlwaysDamagedAreAnUnprovenAlarmAndLeaveNoTrace(t *testing.
 		owner.monitor("tablet")
 	})
 }
+
+// The first head is of the phone's own branch, and is linked in the end. That must not excuse the second.
+func TestEachUnlinkedHeadIsKept(t *testing.T) {
+	lie(t, func(t *testing.T, public *directory, _ *phone) {
+		private := public.fork()
+		private.set("alice", "forged")
+		private.pass(300*day, 20)
+		ahead := private.fork()
+		ahead.pass(400*day, 3000)
+		public.pass(301*day, 1)
+		public.pass(400*day, 5000)
+		victim := private.phone()
+		for _, shown := range []*directory{ahead, public} {
+			victim.network = onShorterBranch(shown, private, new(atomic.Int64))
+			victim.monitor()
+		}
+		ahead.pass(day, 3000)
+		victim.d, victim.network = ahead, nil
+		victim.restart()
+		expectEvidence(t, public, 0, second(victim.Monitor(ctx)))
+	})
+}
+
+func TestAFalseSealThatTheRecordRefutesHasEvidence(t *testing.T) {
+	lie(t, func(t *testing.T, d *directory, _ *phone) {
+		d.declare()
+		private := d.fork()
+		private.finish()
+		d.logs[0].padTo(100)
+		d.finish()
+		private.logs[1] = d.logs[1]
+		alarm := expectLie(t, second(private.phone().Monitor(ctx)), client.LieFinalHead)
+		if fork, err := client.CheckEvidence(alarm.Evidence); err != nil || !fork.Sealed {
+			t.Errorf("the evidence gave %+v, %v", fork, err)
+		}
+	})
+}

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"keyferry.example/keyferry/api"
@@ -111,7 +112,7 @@ func (m *comparison) conclude(ctx context.Context, l *state.Log) (size kt.Size, 
 	if l.Retired || errors.Is(err, errRetired) {
 		size, err = l.View.Size(), nil
 	}
-	if l.Stranger != nil || err == nil {
+	if len(l.Strangers) > 0 || err == nil {
 		err = worse(err, m.linkKept(ctx))
 	}
 	if err != nil {
@@ -120,33 +121,38 @@ func (m *comparison) conclude(ctx context.Context, l *state.Log) (size kt.Size, 
 	return size, nil
 }
 
-// linkKept sees to a stranger's head that has been kept unlinked. The log may never show that branch again,
-// so no later comparison excuses it.
+// linkKept sees to the strangers' heads that have been kept unlinked, until one fails. The log may never show
+// that branch again, so no later comparison excuses them.
 func (m *comparison) linkKept(ctx context.Context) error {
 	l, _ := m.d.snapshot(m.log.Index)
-	if l.Stranger == nil {
-		return nil
-	}
-	theirs, err := fork.Read(l.Verifier, l.Stranger.Op, l.Stranger.Response)
-	if err != nil {
-		return fmt.Errorf("%w: a kept head: %s", ErrState, err.Error())
-	}
-	if err = m.link(ctx, &l, theirs); errors.Is(err, errRetired) {
-		if err = proveHead(ctx, m.d, l.Index, theirs.View.Head()); err == nil {
-			m.keep(theirs, false)
+	for _, kept := range l.Strangers {
+		theirs, err := fork.Read(l.Verifier, kept.Op, kept.Response)
+		if err != nil {
+			return fmt.Errorf("%w: a kept head: %s", ErrState, err.Error())
+		}
+		if err = m.link(ctx, &l, theirs); errors.Is(err, errRetired) {
+			err = proveHead(ctx, m.d, l.Index, theirs.View.Head())
+			m.keep(theirs, err != nil && !proven(err))
+		}
+		if err != nil {
+			return err
 		}
 	}
-	return err
+	return nil
 }
 
-// keep stores a stranger's head that is unlinked, unless one is stored already, or drops it.
+// mostKept bounds a log's unlinked heads. To get that many, it must leave as many comparisons in a row unmade.
+const mostKept = 16
+
+// keep stores a stranger's head that is unlinked, or drops it.
 func (m *comparison) keep(theirs fork.Shown, unlinked bool) {
 	m.d.edit(func(s *state.State) {
 		l := s.Logs[m.log.Index]
-		if unlinked && l.Stranger == nil {
-			l.Stranger = &state.Stranger{Op: theirs.Op, Response: theirs.Response}
-		} else if !unlinked && l.Stranger != nil && bytes.Equal(l.Stranger.Response, theirs.Response) {
-			l.Stranger = nil
+		same := func(kept state.Stranger) bool { return bytes.Equal(kept.Response, theirs.Response) }
+		if !unlinked {
+			l.Strangers = slices.DeleteFunc(slices.Clone(l.Strangers), same)
+		} else if !slices.ContainsFunc(l.Strangers, same) && len(l.Strangers) < mostKept {
+			l.Strangers = append(slices.Clip(l.Strangers), state.Stranger{Op: theirs.Op, Response: theirs.Response})
 		}
 		s.TouchLog(l)
 	})
@@ -191,7 +197,7 @@ func (m *comparison) link(ctx context.Context, l *state.Log, theirs fork.Shown) 
 	if err != nil && head.Size > l.View.Size() && !errors.Is(err, errRetired) {
 		err = cmp.Or(m.outrun(ctx, l, theirs, err), err)
 	}
-	if err == nil || proven(err) { // the alarm is stored in its place
+	if lie, lied := errors.AsType[*MisbehaviorError](err); err == nil || lied && len(lie.Evidence) > 0 { // which is stored in its place
 		m.keep(theirs, false)
 	}
 	return err
@@ -219,11 +225,7 @@ func (m *comparison) outrun(ctx context.Context, l *state.Log, theirs fork.Shown
 
 // outOfOrder returns evidence, or nil. A view does not prove its times to others, so this asks the device's branch again.
 func (m *comparison) outOfOrder(ctx context.Context, theirs fork.Shown) *fork.Evidence {
-	reply, err := m.d.network.Once(ctx, m.d.target(m.log), m.d.order, &api.Request{Op: api.OpHead, Body: kt.HeadRequest{}.Encode()})
-	if err != nil {
-		return nil
-	}
-	ours, err := fork.Read(m.log.Verifier, api.OpHead, reply.Body)
+	ours, err := askHead(ctx, m.d, m.log)
 	if err != nil {
 		return nil
 	}

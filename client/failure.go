@@ -60,7 +60,7 @@ func (d *device) consultArchive(ctx context.Context, log int, cause error) error
 		return errRetired
 	}
 	files, err := archive.Open(ctx, d.options.Archive, l.Config)
-	if err != nil {
+	if err != nil || silent && !api.Is(refused.Err, api.Unavailable) && showsHead(ctx, d, l.Identity) { // so it is the log itself that lags
 		return cause
 	}
 	if l.Head().Size > 0 {
@@ -73,6 +73,21 @@ func (d *device) consultArchive(ctx context.Context, log int, cause error) error
 		err = d.flush(ctx)
 	}
 	return cmp.Or(err, error(errRetired))
+}
+
+// showsHead reports whether a log's address has any head that the log has signed.
+func showsHead(ctx context.Context, d *device, log *state.Identity) bool {
+	_, err := askHead(ctx, d, log)
+	return err == nil
+}
+
+// askHead asks one replica for its head, as a client with no view. It may be of any age.
+func askHead(ctx context.Context, d *device, log *state.Identity) (fork.Shown, error) {
+	reply, err := d.network.Once(ctx, d.target(log), d.order, &api.Request{Op: api.OpHead, Body: kt.HeadRequest{}.Encode()})
+	if err != nil {
+		return fork.Shown{}, err
+	}
+	return fork.Read(log.Verifier, api.OpHead, reply.Body)
 }
 
 func (d *device) proveWith(ctx context.Context, l *state.Log, files *archive.Archive, head kt.SignedRoot) error {

@@ -14,10 +14,13 @@ replica may, and the phone only noted that it had not compared. The next compari
 2. The phone shows the stranger's head to its log, which halts if it lacks it.
 3. It stores the answer, and each `Monitor` tries the link again. No later comparison excuses it.
 
+We first kept one such head. The tester of the alarms, a model, saw that a harmless one would then shield the next, so up to sixteen are kept,
+and each until it is linked or its alarm has evidence.
+
 **Argument.** Both timestamps in step 1 are under signed roots, so only a log that has forked, or let its time go back, meets it. Otherwise
 the phone's branch must stay both shorter and older than the kept head. It is then refused as stale within `max_behind` of that head's
 time, and if it grows past that size it must prove the head or refuse, which stays in `Uncompared`.
 
-**Test.** `TestAPhoneOnTheShorterBranchOfAFork`.
+**Tests.** `TestAPhoneOnTheShorterBranchOfAFork` and `TestEachUnlinkedHeadIsKept`.
 
 **Cost.** A few kilobytes of state while a head is unlinked, and up to two requests after a failed link.

@@ -9,7 +9,7 @@ list of addresses nor the archive.
 path, which gave up without a last look.
 
 **Fix.** Refusals as behind and as halted count too, and both paths read the list before they give up. A lagging replica is common, so a first
-such refusal does not yet have the list read.
+such refusal does not yet have the list read. The archive is [taken only if](fresh-seeds-after-the-clients-fixes.md) the address has no head of this log.
 
 **Test.** `TestPhoneLooksFurtherIfAnotherLogHasTheAddress`.
 

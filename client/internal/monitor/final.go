@@ -162,8 +162,14 @@ func requireFinal(l *state.Log, recorded kt.SignedRoot) error {
 
 func twoFinalHeads(l *state.Log, shown, recorded kt.SignedRoot) error {
 	alarm := lied(l, state.LieFinalHead, nil, "a later log records another final head than this device was shown")
-	if evidence := fork.TwoHeads(shown, recorded); evidence != nil && l.Config.VerifyHead(shown) == nil && l.Config.VerifyHead(recorded) == nil {
+	switch evidence := fork.TwoHeads(shown, recorded); {
+	case l.Config.VerifyHead(shown) != nil, l.Config.VerifyHead(recorded) != nil:
+	case evidence != nil:
 		alarm.Evidence = evidence.Encode(l.Config)
+	case shown.Size > recorded.Size:
+		alarm.Later = shown
+	default:
+		alarm.Later = recorded
 	}
 	return alarm
 }

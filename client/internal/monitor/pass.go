@@ -165,7 +165,7 @@ func (p *Pass) Outcome(s *state.State, log int) (owned []Sighting, sendsOn bool)
 func OwnersMark(s *state.State) (sum uint64) {
 	for _, a := range s.Accounts {
 		for _, t := range a.Tracks {
-			if t.Owner != nil {
+			if t.Retract(); t.Owner != nil { // on a copy: what may yet be taken back is no progress
 				sum += t.Versions() + uint64(t.Owner.Verified().Value)
 			}
 		}

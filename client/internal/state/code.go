@@ -1,8 +1,6 @@
 package state
 
 import (
-	"cmp"
-
 	"keyferry.example/keyferry/internal/platform/wire"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
@@ -63,16 +61,15 @@ func (l *logRecord) codeLater(c *wire.Codec) {
 	if ends(c) {
 		return
 	}
-	audited, stranger := l.Audited, *cmp.Or(l.Stranger, new(Stranger))
-	c.Bool(&audited)
-	c.Bool(&l.OutOfTime)
-	wire.String(c, &stranger.Op)
-	c.Bytes(&stranger.Response)
-	if c.Reading() {
-		if l.WasAudited = audited; stranger.Op != "" {
-			l.Stranger = &stranger
-		}
+	audited := l.Audited
+	if c.Bool(&audited); c.Reading() {
+		l.WasAudited = audited
 	}
+	c.Bool(&l.OutOfTime)
+	wire.Slice(c, &l.Strangers, func(s *Stranger, c *wire.Codec) {
+		wire.String(c, &s.Op)
+		c.Bytes(&s.Response)
+	})
 }
 
 // Code implements wire.Message. It leaves out the last fields while they are zero.

@@ -52,6 +52,9 @@ func (c Contact) Merge(shown Contact) (_ Contact, err error) {
 	if shown.Watch != nil && (c.Watch == nil || shown.Versions == 0 || shown.Versions > c.Versions) {
 		c.Checked.WatchedIn = 0 // there is more to watch than was checked
 	}
+	if shown.Watch == nil && shown.Versions > 0 { // a distinguished entry has come since, which must hold what is watched
+		c.Checked.WatchedIn = 0
+	}
 	c.Versions = max(c.Versions, shown.Versions)
 	if !c.Moved() {
 		c.Tombstone = shown.Tombstone

@@ -45,8 +45,8 @@ type Progress struct {
 
 	// Compared is the size up to which the view is known to be what a stranger is shown.
 	Compared kt.Size
-	// Stranger is an answer to an anonymous request whose head has yet to be linked to the view, or nil.
-	Stranger *Stranger
+	// Strangers are the answers to anonymous requests whose heads have yet to be linked to the view. Replace it to change it.
+	Strangers []Stranger
 	// WasAudited is Identity.Audited as it was when the record was stored. It outlasts the log's configuration.
 	WasAudited bool
 	// A pass is one check of all the contacts, by one call to Monitor or several to MonitorWithin. LatestPass
@@ -178,7 +178,7 @@ func (l *Log) ToCompare() kt.Size {
 // OwesComparison reports whether the view has a head that has yet to be compared. Closing the log does not
 // end that duty. An audited log has none, since its auditor signs only one branch.
 func (l *Log) OwesComparison() bool {
-	return !l.Audited && l.View != nil && (l.Compared < l.ToCompare() || l.Stranger != nil)
+	return !l.Audited && l.View != nil && (l.Compared < l.ToCompare() || len(l.Strangers) > 0)
 }
 
 // Unfinished reports whether the device has yet to finish with some user's label in a log.

@@ -151,7 +151,7 @@ func (s *State) rebase() error {
 		if l.Defies(s.Trust.Pins[l.ID]) {
 			s.Notify(Notice{Log: l.Name, Lie: LieFinalHead, Detail: OffPin})
 		}
-		uncompared := !l.Retired && !l.WasAudited && (l.Compared < l.View.Size() || l.Stranger != nil)
+		uncompared := !l.Retired && !l.WasAudited && (l.Compared < l.View.Size() || len(l.Strangers) > 0)
 		if l.View != nil && l.History == Open || uncompared || s.Unfinished(l) {
 			s.Notify(Notice{Log: l.Name, Caveat: CaveatSkipped})
 		}

@@ -158,6 +158,9 @@ func (s *State) suspects(v Version) bool {
 // take moves the state on to a version that a search has shown, and leaves monitoring the duty to meet it.
 func (s *State) take(sight Sight) {
 	duty := Duty{Version: sight.Version, Commitment: sight.Commitment, Size: sight.Size}
+	if sight.Kind == Unknown && sight.Place == s.Latest.Next() { // monitoring may be holding it from before it was erased
+		s.oweSent()
+	}
 	if sight.Kind == Tombstone {
 		s.leave(sight.Tombstone)
 	} else {

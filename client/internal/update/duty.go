@@ -30,6 +30,13 @@ func (s *State) owe(duty Duty) {
 	s.Duties = append(slices.Clip(kept), duty)
 }
 
+// oweSent is for a slot that an update cannot read. Monitoring may yet, and must then know the device's own value there.
+func (s *State) oweSent() {
+	for _, digest := range s.Sent {
+		s.owe(Duty{Version: Version{s.Latest.Next(), Content{Value, digest}}, Author: ThisDevice})
+	}
+}
+
 // Recognise returns the content of a version. If the log says that its bytes are erased, the device may have seen them before.
 func (s *State) Recognise(v Sight) Content {
 	for _, d := range s.Duties {

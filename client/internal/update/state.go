@@ -161,9 +161,7 @@ func (s *State) Pass(log int) {
 	if !s.Unseen.Set {
 		s.Unseen = kt.Some(s.Latest.Place)
 	}
-	for _, digest := range s.Sent { // so that it knows its own, should that log come back
-		s.owe(Duty{Version: Version{s.Latest.Next(), Content{Value, digest}}, Author: ThisDevice})
-	}
+	s.oweSent() // that log may come back
 	s.Latest.Place, s.Arrival = Place{Log: log + 1}, chain.Tombstone{}
 }
 

@@ -1,0 +1,14 @@
+# What fresh seeds found after the client's fixes
+
+Found by the search for dishonest logs, in seeds 5,000,000 to 5,011,999. About 34,000 other seeds had passed at earlier commits.
+`TestSeedsThatOnceHidALie` plays the four below, and no rule was changed for them.
+
+| Seed | Class | What happened | Cause | Fix |
+| --- | --- | --- | --- | --- |
+| 5,003,655 | 1 | With a budget of one byte, an owner was paused for ever, and never alarmed at a hidden version. | Ours. Reading a claim again counted as progress, so each call stopped before its third failure. | Versions that are held back are no progress. |
+| 5,004,991 | 1 | A log kept an owner on a stale head and published its archive. The owner took it for retired, where 0.4.0 stayed refused. | Ours. Any refusal as behind had come to count as silence. | It counts only if the address cannot show a head that the log has signed. That is one more request, and only once the log has an archive. |
+| 5,005,588 | 1 | A device was told that another had written its own unanswered value. | Ours. Monitoring held the version as a claim, the account was erased, and an update passed the slot and forgot the value. | A slot that an update cannot read leaves the values sent as duties. |
+| 5,003,268 | 3 | A pass in parts ended without watching a contact again, although a later lookup had shown a distinguished entry. The next pass raised the alarm. | In 0.4.0 too. Only a lookup that added to the watch made it due again. | So does one that finds a distinguished entry. |
+
+Three of the four came from our own fixes, at about one seed in 4,000, so more seeds may well find more. The machine that we shared gave
+about 2,000 seeds a minute, and the 200,000 that we meant to run were not run.
