@@ -14,7 +14,7 @@ const fullMessage = "the log is full: its operator must move it to one with more
 
 var errFull, errFilling = api.Errorf(api.TooLarge, fullMessage), api.Errorf(api.Unavailable, fullMessage)
 
-// fillingTime outlasts a write that was let in before the log was full.
+// fillingTime outlasts a write that was let in before the log was full, unless the log stalls for longer.
 const fillingTime = 3 * protocol.WriteLimit
 
 // refusalOfValues is nil while the log has room for another. The VRF spreads the versions evenly over the

@@ -104,6 +104,21 @@ func TestALeaderWhoseClockIsFarOffHandsOver(t *testing.T) {
 	}
 }
 
+// A clock that has drifted since its node started has never confirmed the log's time.
+func TestALeaderThatHadDriftedHandsOverWhenItsClockLeaps(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	for i, m := range c.sequencers {
+		m.Skew = time.Duration(i) * 5 * time.Minute // so no two agree
+	}
+	restart(c.sequencers...)
+	c.awaitHeads(5)
+	odd := c.leader()
+	odd.Skew = 3 * 365 * 24 * time.Hour
+	if c.Sleep(5 * time.Second); c.leader() == odd {
+		t.Error("it still leads, with a clock that is three years off")
+	}
+}
+
 func TestALeaderDoesNotYieldToAClockThatStoodStillWithTheLog(t *testing.T) {
 	c := newCluster(t, 1, 3)
 	for _, v := range c.voters {

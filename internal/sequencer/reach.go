@@ -98,7 +98,7 @@ func (s *sequencer) watchReach(ctx context.Context) error {
 	for host.Sleep(ctx, s.env.Host, reachPause) == nil {
 		l, now, uptime := s.leading.Load(), s.machine.view(), s.env.Host.Uptime()
 		if s.confirmTime(now); l != nil {
-			s.yieldIfClockIsWrong(ctx)
+			s.yieldIfClockIsWrong(ctx, now)
 		}
 		waits := l != nil && now.halted == "" && !now.Sealed() && (now.Pending != nil || !l.clearance.granted.Load())
 		switch this := (wait{l, now.Frontier.Size}); {
@@ -117,14 +117,16 @@ func (s *sequencer) watchReach(ctx context.Context) error {
 
 // yieldIfClockIsWrong hands over to a follower that has the log's time, if this leader does not. A node checks
 // certificates by its own clock. So this one may be refusing every new connection, while those that are open keep it in office.
-func (s *sequencer) yieldIfClockIsWrong(ctx context.Context) {
+func (s *sequencer) yieldIfClockIsWrong(ctx context.Context, now *view) {
 	const slack = time.Hour
-	booted := s.booted.Load()
-	if booted == nil {
+	own := s.env.Host.Now()
+	logTime, err := agreedTime(s.node.Clocks(), len(s.env.Log().Sequencers), own) // which timestamps follow until one is confirmed
+	if booted := s.booted.Load(); booted != nil {
+		logTime = booted.Add(s.env.Host.Uptime())
+	} else if err != nil || logTime.Sub(time.UnixMilli(int64(now.Last().Timestamp))).Abs() > slack {
 		return
 	}
-	logTime := booted.Add(s.env.Host.Uptime())
-	if off := s.env.Host.Now().Sub(logTime); off.Abs() > 2*slack { // so that the heir does not hand back
+	if off := own.Sub(logTime); off.Abs() > 2*slack { // so that the heir does not hand back
 		if fit := s.node.PeersNear(logTime, slack); len(fit) > 0 {
 			s.env.Logger.Warn("handing over, since this machine's clock is wrong", "by", off)
 			_ = s.node.HandOverTo(ctx, fit) // the next round tries again

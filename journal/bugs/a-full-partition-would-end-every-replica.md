@@ -28,3 +28,6 @@ The rule is the replicas' and not the sequencers', since those must all compute 
 `TestAFullLogRefusesValuesAndCanStillBeMoved` shows the refusal and the move, with the limit lowered. No test writes a file of 4 GiB. Each round of a write adds up the head's census, which we did not time.
 
 Nothing forecasts that a successor has too few partitions for the labels that will come to it. Its copies would be refused, and their labels stay frozen. That takes over 15 million labels for each, where the default is 256 partitions.
+
+**A gap that is only argued.** `too-large` tells a phone that nothing was saved, so it comes only 24 s after the log has filled. The tester of the promises, a model, saw that this does not bound a write that is
+already in a pending epoch. It would take a full log, a stall of over 24 s at that very head, and a browser or balancer that sends the update twice. We have not shown it.

@@ -6,6 +6,8 @@ already open, so it kept its office and signed heads. But each call has a connec
 A leader now compares its clock with the log's time, as two clocks last confirmed it and its uptime has carried it on, twice a second. If they are two hours apart, and a follower's clock is within one hour of the log's, it hands over to that one. It then counts as a sequencer that is down.
 We compare with the log's time and not with the median, so that the one right clock of three does not yield to two that have leapt. We first went by the last timestamp. A reviewer, a model, saw that after a long outage a right
 clock would then yield to one that had stood still. `TestALeaderDoesNotYieldToAClockThatStoodStillWithTheLog` shows that.
+That change left a leader with no confirmed time, such as one whose clock had drifted by minutes before it started, never handing over. The tester of the promises, a model, showed it in the simulator. Such a leader
+now goes by the median, if the last timestamp is near that, and a tie counts for its own clock. By the median alone it also handed over in a stalled log, which the earlier test forbids. `TestALeaderThatHadDriftedHandsOverWhenItsClockLeaps` shows that.
 
 We did not make a node check certificates by its peers' clocks. One that restarts cannot hear those without a connection, and a stolen node should have no say in which certificates are valid.
 
