@@ -105,6 +105,7 @@ func (q *feedRequest) Code(c *wire.Codec) {
 type donor interface {
 	stock() *stock
 	layerPart(*layerRequest) (*layerPart, error)
+	reread(*rereadRequest) (*rpc.None, error)
 	// entries may return only the first of those asked for.
 	entries(*entriesRequest) (*entries, error)
 	// feed starts later than it is asked to, if the journal lacks that part.
@@ -132,6 +133,7 @@ func ServeDonor(mux *rpc.Mux, current func() *Store, salvage func() *Salvage) {
 	Donate(mux, current, offerCall, (*Store).offer)
 	give(mux, either, stockCall, func(d donor, _ *rpc.None) (*stock, error) { return d.stock(), nil })
 	give(mux, either, layerCall, donor.layerPart)
+	give(mux, either, rereadCall, donor.reread)
 	give(mux, either, entriesCall, donor.entries)
 	give(mux, either, feedCall, donor.feed)
 }

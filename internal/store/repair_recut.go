@@ -62,6 +62,11 @@ func (r *repair) nextRange(ctx context.Context, given epoch.Range) (epoch.Range,
 			waits = unready
 		}
 	}
+	if !isDiskError(waits) {
+		if err := r.haveReread(ctx, have, needed); err != nil {
+			needed, waits = have, err
+		}
+	}
 	switch all := span(have, given); {
 	case isDiskError(waits):
 		return given, waits

@@ -351,3 +351,23 @@ func TestAReplicaDoesNotClaimWhatItHasDropped(t *testing.T) {
 		t.Errorf("it says that it holds %v and keeps %v", have.held, have.keeps)
 	}
 }
+
+func TestAPartitionIsNotGivenUpToAHolderThatHasNotNoticedDamage(t *testing.T) {
+	m, whole := repairModel()
+	lower, upper := whole, whole
+	lower.Range.End, upper.Range.First = 2, 2
+	for _, file := range []string{PartitionFile(3), "partition-0002.1", "journal"} {
+		t.Run(file, func(t *testing.T) {
+			w, disk, copied := sim.New(t, 1), diskOf(m.filesAt(t, whole, 30)), m.filesAt(t, upper, 30)
+			heir := []*layout.Node{lend(t, w, "heir", copied, upper, false)}
+			for _, name := range slices.Sorted(maps.Keys(copied)) {
+				if name == file || file != PartitionFile(3) && strings.HasPrefix(name, file) {
+					w.Machine("heir").Disk.FlipBit(name, 4*len(copied[name]))
+				}
+			}
+			wantWait(t, clone(t, w, w.Operator.Net, disk, lower, heir), "until heir")
+			must(t, clone(t, w, w.Operator.Net, disk, whole, nil))
+			m.isWholeAt(t, disk, whole, 30)
+		})
+	}
+}

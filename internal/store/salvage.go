@@ -142,12 +142,16 @@ func (s *Salvage) stock() *stock {
 	return have
 }
 
-func (s *Salvage) layerPart(q *layerRequest) (*layerPart, error) {
+func (s *Salvage) open(p epoch.Partition) (*content, error) {
 	names, err := ownFiles(s.disk)
-	if err != nil || !s.stock().held.Contains(q.partition) {
-		return nil, cmp.Or(err, fmt.Errorf("this folder does not hold partition %d", q.partition))
+	if err != nil || !s.stock().held.Contains(p) {
+		return nil, cmp.Or(err, fmt.Errorf("this folder does not hold partition %d", p))
 	}
-	c, err := openContent(s.disk, s.bits, q.partition, names)
+	return openContent(s.disk, s.bits, p, names)
+}
+
+func (s *Salvage) layerPart(q *layerRequest) (*layerPart, error) {
+	c, err := s.open(q.partition)
 	if err != nil {
 		return nil, err
 	}

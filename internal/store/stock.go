@@ -24,7 +24,7 @@ type stock struct {
 	held   epoch.Range
 	lacks  []epoch.Partition // those of held whose files it has found damaged
 
-	// keeps is the part of held that it has verified and synced, and is not giving up.
+	// keeps is the part of held that it has in a whole store, as far as it knows, and is not giving up.
 	keeps epoch.Range
 
 	offered kt.Size // from a replica of 0.4.0: where its feed is sure to be had

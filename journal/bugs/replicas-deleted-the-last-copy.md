@@ -38,6 +38,7 @@ Files are removed or replaced in five places.
 5. **Partitions that are given up.** The new holder must report them as part of a whole store, up to this replica's last epoch. Could two replicas
    each rely on the other? Each stops reporting a partition as kept before it asks about it, and reports it again only once a check finds it
    in a whole store. So of two that give up one partition, at least one sees that the other does not keep it. This holds whatever revisions they run.
+   The new holder must also [read its copy again](a-new-holder-vouched-for-unread-files.md) just before.
 
 A crash leaves a folder that either opens, with every head checked, or counts as damaged and is repaired again.
 

@@ -1,0 +1,23 @@
+# A new holder vouched for files that it had not read
+
+The find lastcopy/01, class 1: a gap in [the repair in place](replicas-deleted-the-last-copy.md). Found by the last-copy tester, a model, who also proposed the call that mends it.
+
+**How it showed.** An only cell was re-cut, and the old holder was down when the new one finished copying. A bit flipped in the new copy. The new holder restarted, or had not yet scrubbed that far. The old holder came back, was told
+that the partition was kept, and deleted the last sound copy.
+
+**Cause.** An open store reported its whole range as kept. But opening reads little of the files, and a restart forgets damage that was found. The argument had taken "passed a check once" for "is sound".
+
+**Fix.** In each attempt that would drop partitions, the old holder first has the new one read every byte of each against its checksums, by the call `clone-reread`. An open store reads its journal too, once for each attempt. One
+failure keeps everything. A store that meets damage so goes into repair, and copies from the old holder.
+
+**The argument.** The call comes after the survey and can only keep more, so the reasoning about replicas that rely on each other stands. `nextRange` is the only way to a drop, and every partition outside the range that it returns
+was read in that same attempt. A copy was verified in full when it arrived, and checksums show any change since. So damage that is older than the attempt no longer costs the sound copy. An unknown call counts as a failure, since a
+replica of 0.4.0 vouches just as blindly, and a node that is starting may answer the same.
+
+**What is left.** Damage after the reading hits a single copy, as at any later time. The reading goes through the system's cache, as the scrub does. A new holder that is itself between steps does not read its journal again, having
+checked it when that step began. Nor does it act on damage that the call finds until its next step or restart, and the old holder waits and says why. These were argued, not shown.
+
+**Test.** `TestAPartitionIsNotGivenUpToAHolderThatHasNotNoticedDamage` flips a bit in a base, a delta and the journal. All three fail without the fix.
+
+**Cost.** The new holder reads what it gained once more, unpaced and one partition at a time, and again at each attempt that then has to wait for something else. The old holder is out of service meanwhile. It also waits for a
+new holder of 0.4.0 to be upgraded. Not measured.
