@@ -12,9 +12,12 @@ N6, class 1. **Narrowed, and still open for one kind of client.** Admitted in th
 2. A lookup carries the phone's time, and a lease that has ended by that time does not count for it. The server then asks the leader, or refuses.
 3. A server drops a lease once the leader names a fence beyond it. Before, a thawed server kept it even after hearing that.
 
-The recuts tester, a model, showed that the second change refused a phone that was three minutes fast throughout a loss of the leader, against the promise that reads go on (recuts/03, class 3). So the phone's time is set aside while most cells
-answer that the log has no leader. Such a server is not cut off, and is getting the cells' heads. A thawed one could give a moved value only in the moments before it has them, and only if the leader is lost just then.
-`TestAFastPhoneKeepsTheLeaseWhileTheLogHasNoLeader` shows that.
+The recuts tester, a model, showed that the second change refused a phone that was three minutes fast throughout a loss of the leader, against the promise that reads go on (recuts/03, class 3). **That is open**, and
+`TestAFastPhoneKeepsTheLeaseWhileTheLogHasNoLeader` is marked as expected to fail.
+
+We tried setting the phone's time aside while most cells answered that the log had no leader, and undid it. The last-copy tester, a model, froze a server in that state, and it thawed still believing so and gave a moved value.
+`TestAServerThatWasFrozenWhileTheLogHadNoLeaderHeedsThePhonesClock` shows that. Letting the belief expire cannot help, since the clocks that would end it are the ones that stood still. Only evidence gathered after the request arrived can tell
+a fast phone from a slow server. A sound way might be to ask most voting cells for their sizes then, and answer at the greatest. That is a new path for reads, which we had no time to argue and have checked.
 
 The time travels in the nonce, which lookups did not use. Servers of 0.4.0 refuse a new flag on a pipeline, and browsers a header that the server has not listed, while the nonce reaches every server and is ignored there.
 
@@ -31,4 +34,4 @@ protects the leases granted in between.
 lease of six seconds ended before the copy and the tombstone were written. `TestAServerWhoseClocksStoodStillGivesAnOldClientNoMovedValue` is marked as expected to fail.
 
 **Cost.** About 30 bytes in each request over HTTP, and 20 on a pipeline, by arithmetic. The server learns the phone's clock to the second. A phone whose clock is ahead by most of a lease, which in a move is five seconds, waits for a
-question to the leader at each lookup, and when the leader is lost it waits about a second for the cells to confirm that. The same goes for every phone at a server whose clock is that far behind. While most sequencers' clocks are set back, the fence stands. None of this was measured.
+question to the leader at each lookup, and is refused while there is none. The same goes for every phone at a server whose clock is that far behind. While most sequencers' clocks are set back, the fence stands. None of this was measured.

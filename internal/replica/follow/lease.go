@@ -75,11 +75,11 @@ func (l *leases) all() []lease {
 }
 
 // Leased reports whether, at this instant, no label of this rank has a tombstone in any head.
-// The time at which a phone sent its request, which may be zero, serves as a third clock. That is for
-// a server that is cut off. One that hears from the other cells that the log has no leader gets their heads too.
+// The time at which a phone sent its request, which may be zero, serves as a third clock. Nothing that the
+// server heard earlier may set that aside, since it may have been frozen for any time since.
 func (f *Follower) Leased(rank epoch.Rank, sent time.Time) bool {
 	now := readClocks(f.env.Host)
-	if sent.After(now.wall) && !f.leases.outage.Load() {
+	if sent.After(now.wall) {
 		now.wall = sent
 	}
 	return slices.ContainsFunc(f.leases.all(), func(held lease) bool { return rank >= held.announced && now.before(held.expires) })
