@@ -16,6 +16,10 @@ size falls due no sooner than ten periods or ten seconds. An answer can thus be 
 The recuts tester, a model, then showed that a server which had been paused or cut off owed nothing, and got a whole new lease to catch up in (recuts/02, class 3). The first size that it hears after such an absence is now due at once,
 and the lookup that asked waits for it. `TestAServerThatReturnsFromALongAbsenceOwesTheLogsSizeAtOnce` shows that.
 
+The last-copy tester, a model, showed that an absence just under a lease still earned a whole new one (lastcopy/02, class 3). One rule now covers both: a size falls due no later than if its renewal had come on time. The log
+reached that size after the renewal before, so staleness stays within a lease and one gap between renewals, however long the absence. A server that renews on time loses nothing but the round trip. The gap counts as at least a second,
+or the size would be too near the one before to be remembered. `TestAnAbsenceOfUnderALeaseCountsTowardsTheTimeToCatchUp` fails without it.
+
 Our first idea was to count a lease only once its size had been reached. But with no lease a server asks the leader, and that path accepted any head for a label that is not frozen.
 
 **Tests.** `TestAServerWithLeasesButNoFeedStopsGivingAReplacedKey`, for a voter, a follower and a lookup server, fails on the old code. `TestReadsGoOnWhileNoHeadIsSigned` guards the other side.

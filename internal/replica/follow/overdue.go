@@ -25,7 +25,7 @@ const (
 type dues struct {
 	adding sync.Mutex
 	list   atomic.Pointer[[]due]
-	lapses time.Duration // the uptime at which the last size to be named falls due
+	latest time.Duration // the uptime by which the next size to be named falls due
 }
 
 type due struct {
@@ -44,11 +44,10 @@ func (d *dues) add(promise *protocol.Promise, now, period time.Duration) {
 	d.adding.Lock()
 	defer d.adding.Unlock()
 	list, next := d.all(), due{promise.Size, now + max(promise.Duration, leastGrace*max(period, time.Second))}
-	// A server that has heard nothing for all that time has had its lease to catch up in.
-	absent := d.lapses > 0 && now > d.lapses
-	if d.lapses = next.at; absent {
-		d.list.Store(&[]due{{promise.Size, now}})
-		return
+	// The log may have had this size ever since the last renewal, so being late with this one earns no time.
+	latest := d.latest
+	if d.latest = next.at + max(promise.Duration/renewals, duesApart); latest > 0 {
+		next.at = min(next.at, latest)
 	}
 	for len(list) > 1 && list[1].at <= now {
 		list = list[1:]

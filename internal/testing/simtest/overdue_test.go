@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/transport/protocol"
 )
@@ -63,5 +64,22 @@ func TestAServerThatReturnsFromALongAbsenceOwesTheLogsSizeAtOnce(t *testing.T) {
 		if a, err := c.newPhone(m.Name).Lookup(ctx, []byte(label)); err == nil && a.Version == 0 {
 			t.Fatal("it gave the replaced key")
 		}
+	}
+}
+
+func TestAnAbsenceOfUnderALeaseCountsTowardsTheTimeToCatchUp(t *testing.T) {
+	const lease = 30 * time.Second
+	c := start(t, 1, threeWholeCells)
+	label, m := c.accounts(1)[0], c.Machine("old-c-1")
+	c.changeOld(func(l *layout.Log) { l.IdleLease = lease })
+	c.Sleep(lease)
+	c.Net.Isolate(m)
+	left := c.Elapsed()
+	c.saveAndWait(label, lease*2/3)
+	c.Net.Intercept = func(message sim.Message) bool { return message.Method != protocol.Pull.Name || message.To != m }
+	c.Net.Heal()
+	c.Sleep(left + lease + lease/6 + time.Second - c.Elapsed())
+	if a, err := c.newPhone(m.Name).Lookup(ctx, []byte(label)); err == nil && a.Version == 0 {
+		t.Fatal("it gave the replaced key")
 	}
 }
