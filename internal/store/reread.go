@@ -38,7 +38,7 @@ func (r *repair) haveReread(ctx context.Context, have, needed epoch.Range) error
 		if rereadCall.Unknown(err) {
 			return fmt.Errorf("it keeps partition %d until %s, the new holder, is upgraded and can check its copy", p, heir.Name)
 		} else if err != nil {
-			return fmt.Errorf("it keeps partition %d until %s, the new holder, finds its copy sound: %v", p, heir.Name, err)
+			return fmt.Errorf("it keeps partition %d until %s, the new holder, finds its copy sound: %w", p, heir.Name, err)
 		}
 		last = heir
 	}
