@@ -1,6 +1,7 @@
 package faulttest
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -131,7 +132,8 @@ func (r *rival) save(ctx context.Context, value []byte) error {
 		}
 		conflict, lost := errors.AsType[*client.ConflictError](err)
 		// A repeat whose slot's log is gone conflicts even with a plain copy of its base.
-		if lost && (!conflict.MaybeSaved || conflict.Winner.Version > 0 || conflict.Winner.Log.ID == r.base.Log.ID) {
+		plainCopy := lost && conflict.Winner.Version == 0 && conflict.Winner.Log.ID != r.base.Log.ID && bytes.Equal(conflict.Winner.Value, r.base.Value)
+		if lost && (!conflict.MaybeSaved || !plainCopy) {
 			record.Winner = conflict.Winner.Value
 		}
 		r.answered(record, &answer, err)
