@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"keyferry.example/keyferry/internal/testing/knownbug"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
 	"keyferry.example/keyferry/kt/kttest"
@@ -43,5 +44,38 @@ func TestAReceiptCrossesOnlyANoticeThatPhonesWouldFollow(t *testing.T) {
 		if _, err := receipt.Verify(files, s.configs(), nil); !errors.Is(err, receipt.ErrUnknownNotice) {
 			t.Errorf("%s: the configurations alone gave %v", name, err)
 		}
+	}
+}
+
+// After a change of recovery keys and a second recovery, the app ships neither the first notice nor its keys.
+func TestAReceiptStillVerifiesAfterNewRecoveryKeysAndASecondRecovery(t *testing.T) {
+	knownbug.Expect(t, "today's trust refuses the receipt: "+receipt.ErrUnknownNotice.Error())
+	s := newStory()
+	dead := s.next
+	s.next = kttest.New(kt.Ed25519, 3, time.Hour)
+	last := kttest.New(kt.Ed25519, 4, time.Hour)
+	files, proofs := s.tell(), s.proofs()
+	ends := []chain.End{{Log: s.old.Config.Hash(), Size: s.final.Size, Root: s.final.Root}, {Log: dead.Config.Hash()}}
+	recoverInto := func(number uint64, log *kttest.Log, holder ed25519.PrivateKey) receipt.Trust {
+		notice := chain.Notice{Number: number, Successor: chain.Successor{Configuration: log.Config.Encode()}, Ends: ends}
+		err := notice.Sign(holder)
+		encoded, failed := notice.Encode()
+		if err = errors.Join(err, failed); err != nil {
+			t.Fatal(err)
+		}
+		keys := chain.RecoveryKeys{Threshold: 1, Keys: []ed25519.PublicKey{holder.Public().(ed25519.PublicKey)}}
+		return receipt.Trust{Configs: s.configs(), RecoveryKeys: keys, Notice: encoded}
+	}
+	first := recoverInto(1, s.next, newKey(40))
+	proofs.Notice = first.Notice
+	files[receipt.ProofsFile].Data = proofs.Encode()
+	if _, err := first.Verify(files, nil); err != nil {
+		t.Fatalf("after the first recovery: %v", err)
+	}
+	head := s.next.Head()
+	ends = append(ends, chain.End{Log: s.next.Config.Hash(), Size: head.Size, Root: head.Root})
+	today := recoverInto(2, last, newKey(41))
+	if _, err := today.Verify(files, nil); err != nil {
+		t.Fatalf("today's trust refuses the receipt: %v", err)
 	}
 }
