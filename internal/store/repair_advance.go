@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"syscall"
 	"time"
 
 	"keyferry.example/keyferry/internal/layout"
@@ -48,6 +49,9 @@ func (r *repair) advanceAll(ctx context.Context) (missing []epoch.Partition, err
 		w.config.Range = piece
 		if err = w.run(ctx, names); err == nil && len(missing)+len(w.missing) == 0 { // or the store stays as it was, for now
 			err = w.shrink(r.head.Size(), 0)
+		}
+		if errors.Is(err, syscall.ENOSPC) {
+			err = r.needMoreRoom(w.memory())
 		}
 		w.closePartitions()
 		missing = append(missing, w.missing...)

@@ -72,6 +72,19 @@ func (r *repair) needRoom(bytes int64) error {
 	if r.wanted = 0; free >= bytes {
 		return nil
 	}
+	return r.lackRoom(free, bytes)
+}
+
+// needMoreRoom is for a merge that has filled the disk, and so replaced nothing. It always fails.
+func (r *repair) needMoreRoom(estimate int64) error {
+	free, err := r.disk.Free()
+	if err != nil {
+		return err
+	}
+	return r.lackRoom(free, max(estimate, free+1))
+}
+
+func (r *repair) lackRoom(free, bytes int64) error {
 	if r.wanted = bytes; r.log != nil { // which the end of the attempt frees
 		r.wanted += logfile.Length(r.log.Size())
 	}

@@ -371,3 +371,24 @@ func TestAPartitionIsNotGivenUpToAHolderThatHasNotNoticedDamage(t *testing.T) {
 		})
 	}
 }
+
+func TestAGiverWithNoRoomToEmptyItsJournalWaits(t *testing.T) {
+	m := newModel(63, 2).growWithoutErasing(30, 40)
+	whole := m.config(0)
+	lower, upper := whole, whole
+	lower.Range.End, upper.Range.First = 2, 2
+	w, disk := sim.New(t, 1), sim.NewDisk(1)
+	s := open(t, disk, whole)
+	must(t, errors.Join(m.feed(s, 30), s.Sync(), s.Close()))
+	from := sourcesOf(w.Operator.Net, []*layout.Node{lend(t, w, "heir", m.filesAt(t, upper, 30), upper, false)})
+	salvage, err := OpenSalvage(w.Operator.Host, disk, lower)
+	must(t, err)
+	disk.Fill(int(s.journal.DiskBytes() / 8))
+	for range 2 {
+		wantWait(t, salvage.Repair(t.Context(), lower, from), "the copy needs")
+	}
+	m.isWholeAt(t, diskOf(disk.Snapshot()), whole, 30)
+	disk.Mend()
+	must(t, errors.Join(salvage.Repair(t.Context(), lower, from), salvage.Close()))
+	m.isWholeAt(t, disk, lower, 30)
+}
