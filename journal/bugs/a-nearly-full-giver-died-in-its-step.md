@@ -17,3 +17,5 @@ in the last few writes of a step, which are the log tree, the new journal and th
 **Test.** `TestAGiverWithNoRoomToEmptyItsJournalWaits` fails without the fix.
 
 **Cost.** None while there is room.
+
+**Runs.** The tester's script passes with one cell and with three, and the replica went on without a restart once its disk was enlarged. Sixty fresh seeds of `TestDiskSeeds` pass. A model that did not write the change reviewed it.

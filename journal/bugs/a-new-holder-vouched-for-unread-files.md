@@ -21,3 +21,5 @@ checked it when that step began. Nor does it act on damage that the call finds u
 
 **Cost.** The new holder reads what it gained once more, unpaced and one partition at a time, and again at each attempt that then has to wait for something else. The old holder is out of service meanwhile. It also waits for a
 new holder of 0.4.0 to be upgraded. Not measured.
+
+**Runs.** The tester's script passes on real processes, with and without the restart, and so do 48 fresh seeds of every kind. The seeds were not taught this fault. A model that did not write the change reviewed it.
