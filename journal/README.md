@@ -2,8 +2,8 @@
 
 Each entry is one decision: the problem, the options with their figures, and what we guessed wrongly.
 The figures are those of their day, many from a busy machine. [Performance](../docs/performance.md) has
-the current ones. Start with [on 128 cores](on-128-cores.md), which says where the work stands. Then read [the main
-job](main-job.md), [the move protocol](move-protocol.md), [lookup servers](lookup-servers.md) and [the bugs](bugs.md).
+the current ones. Start with [the last round](last-round.md), which says where the work stands and lists each bug of 0.4.0. Then read [the main
+job](main-job.md), [the move protocol](move-protocol.md), [lookup servers](lookup-servers.md), [on 128 cores](on-128-cores.md) and [the earlier bugs](bugs.md).
 
 | On | Entry | The question |
 | --- | --- | --- |

@@ -17,6 +17,7 @@ import (
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/role"
 	"keyferry.example/keyferry/internal/sim"
+	"keyferry.example/keyferry/internal/testing/knownbug"
 	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt"
 )
@@ -372,8 +373,8 @@ func TestAPartitionIsNotGivenUpToAHolderThatHasNotNoticedDamage(t *testing.T) {
 	}
 }
 
-func TestAGiverWithNoRoomToEmptyItsJournalWaits(t *testing.T) {
-	m := newModel(63, 2).growWithoutErasing(30, 40)
+// fullGiver returns a replica that hands the upper half of its partitions over, on a disk that is nearly full.
+func fullGiver(t *testing.T, m *model) (disk *sim.Disk, salvage *Salvage, lower Config, repair func() error) {
 	whole := m.config(0)
 	lower, upper := whole, whole
 	lower.Range.End, upper.Range.First = 2, 2
@@ -384,11 +385,23 @@ func TestAGiverWithNoRoomToEmptyItsJournalWaits(t *testing.T) {
 	salvage, err := OpenSalvage(w.Operator.Host, disk, lower)
 	must(t, err)
 	disk.Fill(int(s.journal.DiskBytes() / 8))
+	return disk, salvage, lower, func() error { return salvage.Repair(t.Context(), lower, from) }
+}
+
+func TestAGiverWithNoRoomToEmptyItsJournalWaits(t *testing.T) {
+	m := newModel(63, 2).growWithoutErasing(30, 40)
+	disk, salvage, lower, repair := fullGiver(t, m)
 	for range 2 {
-		wantWait(t, salvage.Repair(t.Context(), lower, from), "the copy needs")
+		wantWait(t, repair(), "the copy needs")
 	}
-	m.isWholeAt(t, diskOf(disk.Snapshot()), whole, 30)
+	m.isWholeAt(t, diskOf(disk.Snapshot()), m.config(0), 30)
 	disk.Mend()
-	must(t, errors.Join(salvage.Repair(t.Context(), lower, from), salvage.Close()))
+	must(t, errors.Join(repair(), salvage.Close()))
 	m.isWholeAt(t, disk, lower, 30)
+}
+
+func TestANearlyFullReplicaCanHandPartitionsOver(t *testing.T) {
+	knownbug.Expect(t, "the copy needs")
+	_, salvage, _, repair := fullGiver(t, newModel(63, 2).growWithoutErasing(30, 40))
+	must(t, errors.Join(repair(), salvage.Close()))
 }

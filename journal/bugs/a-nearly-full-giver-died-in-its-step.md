@@ -14,7 +14,7 @@ We did not check beforehand, since an estimate would also refuse steps that fit.
 **What is left.** The replica still needs that room, and is out of service until it gets it. Dropping the given partitions first would often make enough, but the folder would be no whole store meanwhile. A disk that fills
 in the last few writes of a step, which are the log tree, the new journal and the manifest, still ends the process.
 
-**Test.** `TestAGiverWithNoRoomToEmptyItsJournalWaits` fails without the fix.
+**Test.** `TestAGiverWithNoRoomToEmptyItsJournalWaits` fails without the fix. `TestANearlyFullReplicaCanHandPartitionsOver` is expected to fail, for what is left.
 
 **Cost.** None while there is room.
 
