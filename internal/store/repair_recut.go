@@ -44,7 +44,7 @@ func (r *repair) nextRange(ctx context.Context, given epoch.Range) (epoch.Range,
 	if err != nil || have.Len() == 0 || given.Covers(have) {
 		return given, err
 	}
-	whole := r.isWhole()
+	whole := r.isWhole() && len(r.stock().lacks) == 0
 	if whole {
 		r.change(func() { r.keeps = overlap(given, r.held) })
 	}

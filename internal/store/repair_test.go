@@ -405,3 +405,28 @@ func TestANearlyFullReplicaCanHandPartitionsOver(t *testing.T) {
 	_, salvage, _, repair := fullGiver(t, newModel(63, 2).growWithoutErasing(30, 40))
 	must(t, errors.Join(repair(), salvage.Close()))
 }
+
+func TestAPartitionIsNotGivenUpToAHolderWhoseFileIsGone(t *testing.T) {
+	m, whole := repairModel()
+	lower, upper := whole, whole
+	lower.Range.End, upper.Range.First = 2, 2
+	w, disk := sim.New(t, 1), diskOf(m.filesAt(t, whole, 30))
+	heir := []*layout.Node{lend(t, w, "heir", m.filesAt(t, upper, 30), upper, false)}
+	must(t, w.Machine("heir").Disk.Remove(PartitionFile(3)))
+	wantWait(t, clone(t, w, w.Operator.Net, disk, lower, heir), "until heir")
+	must(t, clone(t, w, w.Operator.Net, disk, whole, nil))
+	m.isWholeAt(t, disk, whole, 30)
+}
+
+func TestAWaitingHolderNotesTheDamageThatARereadFinds(t *testing.T) {
+	m, whole := repairModel()
+	files := m.filesAt(t, whole, 30)
+	disk := diskOf(files)
+	salvage, err := OpenSalvage(host.OS{}, disk, whole)
+	must(t, err)
+	defer salvage.Close()
+	disk.FlipBit(PartitionFile(3), 4*len(files[PartitionFile(3)]))
+	if _, err := salvage.reread(&rereadRequest{partition: 3}); !errors.Is(err, ErrDamaged) || !slices.Contains(salvage.stock().lacks, 3) {
+		t.Errorf("the reading gave %v, and it lacks %v", err, salvage.stock().lacks)
+	}
+}

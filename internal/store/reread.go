@@ -2,7 +2,9 @@ package store
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
@@ -52,6 +54,18 @@ func (s *Store) reread(q *rereadRequest) (*rpc.None, error) {
 		return nil, err
 	}
 	defer c.release()
+	names, err := ownFiles(s.disk)
+	if err != nil {
+		return nil, err
+	}
+	for depth, l := range c.layers { // an open file can be read though its name is gone
+		if slices.Contains(names, l.name) {
+			continue
+		} else if depth > 0 { // a merge may just have taken it in
+			return nil, fmt.Errorf("%s is missing", l.name)
+		}
+		return nil, s.fail(checked.Damaged("%s is missing", l.name))
+	}
 	err = scrubLayers(c.layers, checked.Unpaced)
 	for _, l := range c.layers {
 		s.shed(l)
@@ -63,7 +77,12 @@ func (s *Store) reread(q *rereadRequest) (*rpc.None, error) {
 }
 
 // reread leaves out the journal, which a salvage checked whole before it said that it keeps anything.
-func (s *Salvage) reread(q *rereadRequest) (*rpc.None, error) {
+func (s *Salvage) reread(q *rereadRequest) (_ *rpc.None, err error) {
+	defer func() {
+		if errors.Is(err, ErrDamaged) { // the next attempt copies it again
+			s.change(func() { s.sound[q.partition] = false })
+		}
+	}()
 	c, err := s.open(q.partition)
 	if err != nil {
 		return nil, err

@@ -19,3 +19,6 @@ in the last few writes of a step, which are the log tree, the new journal and th
 **Cost.** None while there is room.
 
 **Runs.** The tester's script passes with one cell and with three, and the replica went on without a restart once its disk was enlarged. Sixty fresh seeds of `TestDiskSeeds` pass. A model that did not write the change reviewed it.
+
+**Taking the change back does not free it** (handover/02, by the hand-over tester, a model). In a live log the merge goes up to the donor's head, past the replica's own journal, so the waiting folder is no whole store and
+needs a repair with still more room. Our test has its donor at the same size, and so missed that. A check for room before the merge would leave the store untouched. It is open, with the rest.

@@ -15,7 +15,7 @@ was read in that same attempt. A copy was verified in full when it arrived, and 
 replica of 0.4.0 vouches just as blindly, and a node that is starting may answer the same.
 
 **What is left.** Damage after the reading hits a single copy, as at any later time. The reading goes through the system's cache, as the scrub does. A new holder that is itself between steps does not read its journal again, having
-checked it when that step began. Nor does it act on damage that the call finds until its next step or restart, and the old holder waits and says why. These were argued, not shown.
+checked it when that step began. These were argued, not shown.
 
 **Test.** `TestAPartitionIsNotGivenUpToAHolderThatHasNotNoticedDamage` flips a bit in a base, a delta and the journal. All three fail without the fix.
 
@@ -23,3 +23,18 @@ checked it when that step began. Nor does it act on damage that the call finds u
 new holder of 0.4.0 to be upgraded. Not measured.
 
 **Runs.** The tester's script passes on real processes, with and without the restart, and so do 48 fresh seeds of every kind. The seeds were not taught this fault. A model that did not write the change reviewed it.
+
+## Two more, from the tester of that fix
+
+The hand-over tester, a model, showed both on real processes and wrote the change. We reviewed it and wrote the tests.
+
+**handover/01, class 1.** A partition's file was removed from the running new holder's folder. The reading went through the open descriptor and passed, so the old holder deleted the last copy. The call now also
+looks for each file's name. A missing base starts a repair. A missing delta only refuses, since a merge may just have taken it in. This too can only keep more. `TestAPartitionIsNotGivenUpToAHolderWhoseFileIsGone`.
+
+**handover/03, class 2.** A new holder that was itself waiting reported damage and did not note it, so two replicas that were changing places waited for each other until a restart. It now marks the partition unsound,
+and a folder that lacks one is not whole, so its next attempt copies it. A folder that is not whole claims to keep nothing new, so no further drop rests on it. `TestAWaitingHolderNotesTheDamageThatARereadFinds`.
+
+**Cost.** One listing of the folder for each partition that is read again.
+
+**Still only argued.** The call does not notice a journal segment that was removed, a file that was replaced by a rename, or a file that is missing at a holder which is itself waiting. Each takes someone changing
+a running replica's folder during a re-cut of the only sound cell. This is the fourth fault in the hand-over, so the next step should be a simpler rule, such as having the new holder run `fsck`'s check by name.
