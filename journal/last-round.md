@@ -1,0 +1,282 @@
+# The last round
+
+Every bug of release 0.4.0, and every one that this round's testers found, with its state. Each has an entry in [bugs/](bugs/).
+All testers, reviewers and authors were models. A name such as `storage/14` is a tester's case, and an N number a bug that was only argued.
+The cases of `core`, `apps` and `tools` were found in 0.4.0 during this round. Those of `disks`, `recuts`, `lastcopy`, `handover`, `phones`, `alarms`, `commands` and `outages` were found by testers of the fixes.
+
+Class 1 loses or exposes data, gives a wrong answer or hides a forgery. Class 2 is a crash, a hang or an outage. Class 3 breaks another promise.
+
+## Where it stands
+
+**Sessions used: 1 of 4.**
+
+107 of the 109 cases pass. The two that do not are argued/12 and argued/14. That run was on b974a35, before one last fix to re-cuts. Testers showed 19 more bugs in 0.4.0, and 37 in or beside the
+fixes. The [README](../README.md#known-issues) lists the 20 that are open, each with a test that is expected to fail.
+
+The latest testers still found new bugs, so the testing goes on. Most faults in the fixes were in two places, and those deserve the next testers:
+
+- **Handing partitions over in a re-cut.** Four testers in turn each found a class 1 fault there. Each is mended, and the last mending has had no tester. It needs a simpler rule, and two of its waits for
+  room are worse than 0.4.0's wipe.
+- **The sequencers' clocks, and the phone's.** Three fixes each caused an outage of their own, and one had to be undone.
+
+| Check | Done | Still owed |
+| --- | --- | --- |
+| The simulation | About 6,400 seeds with the new disk faults and about 2,000 of other kinds, spread over many commits | 20,000 with the new faults, and 100,000 on the final code. The seeds have not been taught the last faults in re-cuts. |
+| The search for dishonest logs | About 36,000 fresh seeds, spread over many commits. The last large batch found five faults, three of them from our own fixes. | 200,000 on the final code |
+| The independent check | 23 recorded runs near the end, with no fault of the product. Two rolls from 0.4.0 had lookups time out on four saturated cores, and the same seed passed alone. | Wrong clocks and disk faults in it, the scenarios `retire`, `registrar`, `leader`, `edge` and `auditor`, and all of it again after the last fix |
+| `drill faults` | Seeds 4711 and 81234, with no violation. The first had five until its devices were taught that `Monitor` no longer moves the base. | Fresh seeds on the final code |
+| The rolling upgrades | Both are in CI. The imagined one found a real fault. It also failed once when we ran it beside `make test` at a load of 150, with live nodes too slow for `status`. A tester saw one lookup time out at a load of 110. | The cause of that one time-out |
+| Overload (N20, N21) | Three mechanisms were shown in simulated time and removed | The scale model |
+| Cost | Single runs of a repair, of the movers' check and of a large `Monitor`, in their entries | `drill wave --scale 0.01` against 0.4.0, in the manual |
+| The manual | Each fix rewrote its own pages | The pass through every promise, and its 13 disagreements |
+
+Gaps that are only argued, and have no test: a value that is saved again during a long `erase` is erased by a later recovery; a full log can say that nothing was saved after a stall of over 24 s; and a new holder
+does not notice every change that someone makes to its folder. Each is in its bug's entry.
+
+Several reviews were by reading alone. Nobody but their authors has read `prepare.go`'s finishing of an interrupted run, or the movers' test of health.
+
+## Replicas, copies and restores
+
+| Case | Class | State | Entry |
+| --- | --- | --- | --- |
+| storage/14, record/94 (N19), storage/07 | 1 | fixed | [replicas-deleted-the-last-copy](bugs/replicas-deleted-the-last-copy.md) |
+| N18: two re-cuts in quick succession | 1 | fixed | [replicas-deleted-the-last-copy](bugs/replicas-deleted-the-last-copy.md) |
+| storage/06 | 2 | fixed | [replicas-deleted-the-last-copy](bugs/replicas-deleted-the-last-copy.md) |
+| record/90 (N4) | 1 | fixed; a window of a period and a half is left, which no rule can close | [a-stale-witness-cleared-a-fork](bugs/a-stale-witness-cleared-a-fork.md) |
+| record/91 (N5) | 1 | fixed in this release's command; 0.3.0's own command is not covered | [rollback-outran-a-long-lease](bugs/rollback-outran-a-long-lease.md) |
+| storage/11, core/01, lead "a follower cell with no feed" | 1 | fixed | [a-server-with-no-feed-stayed-current](bugs/a-server-with-no-feed-stayed-current.md) |
+| argued/12 (N12) | 1 | **open**; shown that no rule in the auditor can mend it | [restored-auditor-signs-a-fork](bugs/restored-auditor-signs-a-fork.md) |
+| N6 | 1 | narrowed; **open** for a client that sends no time | [wrong-clocks-stretched-a-lease](bugs/wrong-clocks-stretched-a-lease.md) |
+| N18: the leap of 1,000 terms | 1 | fixed (the fork was argued, and only its first step shown) | [a-leap-might-not-outrun-a-candidate](bugs/a-leap-might-not-outrun-a-candidate.md) |
+| N18: a mover does not check the VRF proof | 1 | fixed, once the new log's replicas run 0.5.0 | [movers-did-not-check-the-key](bugs/movers-did-not-check-the-key.md) |
+| N18: an empty or old peer counts | 1 | argued harmless, since every cold start also needs a recent witness or `vouch` | [restarted-replica-had-no-vote](bugs/restarted-replica-had-no-vote.md) |
+| N18: an unmarked data folder | 1 | did not repeat; argued role by role | [unmarked-folder-passes-for-a-peer](bugs/unmarked-folder-passes-for-a-peer.md) |
+| storage/01 | 2 | fixed | [sealed-replica-panicked-without-sequencers](bugs/sealed-replica-panicked-without-sequencers.md) |
+| storage/03, storage/09, record/08 | 2 | fixed | [replicas-copied-a-stale-donor](bugs/replicas-copied-a-stale-donor.md) |
+| storage/02, stress/10, stress/02 | 2 | fixed | [a-failing-copy-filled-its-donors](bugs/a-failing-copy-filled-its-donors.md) |
+| record/01 | 2 | fixed | [restarted-replica-had-no-vote](bugs/restarted-replica-had-no-vote.md) |
+| N17 | 3 | fixed where the later logs can be reached; otherwise `fsck` says what it did not check | [fsck-passed-lost-values](bugs/fsck-passed-lost-values.md) |
+| core/03, lead "a slow copy beside erasures" | 2 | fixed | [a-slow-copy-started-again-for-ever](bugs/a-slow-copy-started-again-for-ever.md) |
+| disks/06 (class 1), disks/01, 04, 05 | 1, 2 | fixed; they came with the first repair and were in no release | [a-recut-that-waited-was-no-store](bugs/a-recut-that-waited-was-no-store.md) |
+| disks/02 | 2 | fixed | [init-removed-the-only-copy](bugs/init-removed-the-only-copy.md) |
+| disks/03 | 2 | fixed | [a-stale-witness-cleared-a-fork](bugs/a-stale-witness-cleared-a-fork.md) |
+| recuts/01 | 1 | fixed; it came with the re-cut in steps and was in no release | [a-replica-claimed-what-it-had-dropped](bugs/a-replica-claimed-what-it-had-dropped.md) |
+| recuts/02 | 3 | fixed | [a-server-with-no-feed-stayed-current](bugs/a-server-with-no-feed-stayed-current.md) |
+| recuts/03 | 3 | **open**; it came with the fix of N6, and its own fix was undone | [wrong-clocks-stretched-a-lease](bugs/wrong-clocks-stretched-a-lease.md) |
+| recuts/04 | 3 | **open**; new in this release | [full-replicas-cannot-change-places](bugs/full-replicas-cannot-change-places.md) |
+| lastcopy/01 | 1 | fixed | [a-new-holder-vouched-for-unread-files](bugs/a-new-holder-vouched-for-unread-files.md) |
+| N6 again, for a server frozen while the log had no leader | 1 | fixed by undoing the fix of recuts/03; in no release | [wrong-clocks-stretched-a-lease](bugs/wrong-clocks-stretched-a-lease.md) |
+| lastcopy/02 | 3 | fixed | [a-server-with-no-feed-stayed-current](bugs/a-server-with-no-feed-stayed-current.md) |
+| lastcopy/03 | 2 | the exits are fixed; **open**: the replica now waits, out of service, until it is given room | [a-nearly-full-giver-died-in-its-step](bugs/a-nearly-full-giver-died-in-its-step.md) |
+| handover/01 | 1 | fixed | [a-new-holder-vouched-for-unread-files](bugs/a-new-holder-vouched-for-unread-files.md) |
+| handover/03 | 2 | fixed | [a-new-holder-vouched-for-unread-files](bugs/a-new-holder-vouched-for-unread-files.md) |
+| handover/02 | 2 | **open**, as part of lastcopy/03 | [a-nearly-full-giver-died-in-its-step](bugs/a-nearly-full-giver-died-in-its-step.md) |
+
+## Crashes and outages
+
+| Case | Class | State | Entry |
+| --- | --- | --- | --- |
+| move/01 | 2 | fixed | [one-lookup-ended-every-full-server](bugs/one-lookup-ended-every-full-server.md) |
+| record/05 | 2 | fixed | [a-leader-out-of-the-cells-reach-kept-office](bugs/a-leader-out-of-the-cells-reach-kept-office.md) |
+| core/02 | 2 | fixed | [a-leader-with-a-wrong-clock-refused-everyone](bugs/a-leader-with-a-wrong-clock-refused-everyone.md) |
+| storage/04 | 2 | fixed | [an-honest-reseed-halted](bugs/an-honest-reseed-halted.md) |
+| A reseeded leader's first leases missed a signed head (found beside storage/04) | 1 | fixed | [an-honest-reseed-halted](bugs/an-honest-reseed-halted.md) |
+| record/02 | 2 | fixed | [a-dark-cell-refused-waking-phones](bugs/a-dark-cell-refused-waking-phones.md) |
+| storage/10 | 2 | fixed | [a-crash-loop-kept-deposing-the-leader](bugs/a-crash-loop-kept-deposing-the-leader.md) |
+| stress/09 | 2 | fixed | [a-slow-follower-bloated-the-leader](bugs/a-slow-follower-bloated-the-leader.md) |
+| move/06 | 2 | fixed | [full-lookup-servers-refused-what-they-could-pass-on](bugs/full-lookup-servers-refused-what-they-could-pass-on.md) |
+| stress/07 | 2 | fixed | [a-signal-or-a-stuck-log-ended-a-node](bugs/a-signal-or-a-stuck-log-ended-a-node.md) |
+| N23 | 2 | fixed | [a-lookup-server-stayed-empty-or-useless](bugs/a-lookup-server-stayed-empty-or-useless.md) |
+| N24 | 2 | fixed | [the-heaps-limit-passed-the-nodes-memory](bugs/the-heaps-limit-passed-the-nodes-memory.md) |
+| N32 | 2 | fixed for a running leader; open for one that has restarted since the leap, and for all clocks ahead for a minute | [clocks-that-ran-ahead-took-the-log-along](bugs/clocks-that-ran-ahead-took-the-log-along.md) |
+| N33, the mover | 2 | fixed | [a-cut-off-mover-held-the-move](bugs/a-cut-off-mover-held-the-move.md) |
+| N33, erasures read at each start | 2 | did not repeat (1 s to restart with 200,000 erased); kept by design | [a-cut-off-mover-held-the-move](bugs/a-cut-off-mover-held-the-move.md) |
+| N34 | 2 | fixed | [a-caller-blamed-a-server-for-its-own-queue](bugs/a-caller-blamed-a-server-for-its-own-queue.md) |
+| N39 | 3 | fixed | [a-stranger-used-up-the-pipelines-heads](bugs/a-stranger-used-up-the-pipelines-heads.md) |
+| move/08 | 3 | fixed | [monitoring-outran-a-lookup-servers-heads](bugs/monitoring-outran-a-lookup-servers-heads.md) |
+| storage/12 | 3 | fixed | [failed-starts-ate-the-freed-disk](bugs/failed-starts-ate-the-freed-disk.md) |
+| Lead: a partition past its limit | 2 | fixed (shown by measurement at 2 million versions, not at the limit) | [a-full-partition-would-end-every-replica](bugs/a-full-partition-would-end-every-replica.md) |
+| Lead: `wal.Rewrite` drops a frame | 1 | fixed | [a-purge-dropped-a-damaged-frame](bugs/a-purge-dropped-a-damaged-frame.md) |
+| Lead: no `recover` around a request | 2 | fixed for reads | [one-lookup-ended-every-full-server](bugs/one-lookup-ended-every-full-server.md) |
+| Lead: blocked standard error | 2 | fixed | [a-signal-or-a-stuck-log-ended-a-node](bugs/a-signal-or-a-stuck-log-ended-a-node.md) |
+| Lead: 24 KiB a connection | 3 | fixed | [a-stranger-used-up-the-pipelines-heads](bugs/a-stranger-used-up-the-pipelines-heads.md) |
+| Lead: a sealed replica holds a turn | 3 | fixed | [a-cut-off-mover-held-the-move](bugs/a-cut-off-mover-held-the-move.md) |
+| Leads: a restarted server of an audited log; a short period and `max_auditor_lag` | 3 | fixed for lookup servers; a replica is not ready in that time | [a-lookup-server-stayed-empty-or-useless](bugs/a-lookup-server-stayed-empty-or-useless.md) |
+| Leads: a dead past is ready; a stale failure refuses a seal | 3 | fixed | [a-dead-past-passed-for-ready](bugs/a-dead-past-passed-for-ready.md) |
+| Leads: an old head goes to the leader; `fetchValues` asks a lookup server | 3 | fixed (the second has no test) | [full-lookup-servers-refused-what-they-could-pass-on](bugs/full-lookup-servers-refused-what-they-could-pass-on.md) |
+| Leads: large values and losing updates fill an epoch | 3 | fixed | [large-values-could-fill-an-epoch](bugs/large-values-could-fill-an-epoch.md) |
+| Lead: no CORS header on the refusal of long headers | 3 | left: the origin cannot be read | [a-stranger-used-up-the-pipelines-heads](bugs/a-stranger-used-up-the-pipelines-heads.md) |
+| A test of closing failed on 9 seeds of 70 | test | fixed | [a-test-of-closing-hung-on-a-millisecond](bugs/a-test-of-closing-hung-on-a-millisecond.md) |
+| record/93 (N22) | 2 | fixed for elections of up to 5 s; open with no leader for longer, where P3 allows no answer | [an-election-refused-absent-labels](bugs/an-election-refused-absent-labels.md) |
+| N20, N21 | 2 | three mechanisms shown in simulated time and fixed; did not repeat on real processes at small size; scale model not run | [overloads-that-fed-themselves](bugs/overloads-that-fed-themselves.md) |
+| outages/01 (a regression of this round) | 2 | fixed | [an-honest-reseed-halted](bugs/an-honest-reseed-halted.md) |
+| outages/02 (a regression of this round) | 2 | fixed | [clocks-that-ran-ahead-took-the-log-along](bugs/clocks-that-ran-ahead-took-the-log-along.md) |
+| outages/03 | 2 | fixed | [a-leader-out-of-the-cells-reach-kept-office](bugs/a-leader-out-of-the-cells-reach-kept-office.md) |
+| Two fixes of review-of-safety.md with no test | test | both have one | [review-of-safety](review-of-safety.md) |
+| outages/04 (a regression of this round) | 2 | fixed | [clocks-that-ran-ahead-took-the-log-along](bugs/clocks-that-ran-ahead-took-the-log-along.md) |
+| A leader with no confirmed time never handed over (a regression of this round) | 2 | fixed | [a-leader-with-a-wrong-clock-refused-everyone](bugs/a-leader-with-a-wrong-clock-refused-everyone.md) |
+
+## Recovery and erasure
+
+| Case | Class | State | Entry |
+| --- | --- | --- | --- |
+| rescue/13 | 1 | fixed | [recover-passed-over-its-inputs](bugs/recover-passed-over-its-inputs.md) |
+| argued/02 (N9) | 1 | fixed | [recover-passed-over-its-inputs](bugs/recover-passed-over-its-inputs.md) |
+| rescue/10 | 2 | fixed | [recover-passed-over-its-inputs](bugs/recover-passed-over-its-inputs.md) |
+| argued/16 | 3 | fixed | [recover-passed-over-its-inputs](bugs/recover-passed-over-its-inputs.md) |
+| argued/17 | 3 | fixed | [recover-passed-over-its-inputs](bugs/recover-passed-over-its-inputs.md) |
+| lead: running replicas' folders are left out | 1 | fixed | [recover-passed-over-its-inputs](bugs/recover-passed-over-its-inputs.md) |
+| rescue/02 | 1 | fixed | [second-recovery-forgot-the-first](bugs/second-recovery-forgot-the-first.md) |
+| rescue/03 | 1 | fixed | [second-recovery-forgot-the-first](bugs/second-recovery-forgot-the-first.md) |
+| rescue/04 | 1 | fixed | [second-recovery-forgot-the-first](bugs/second-recovery-forgot-the-first.md) |
+| rescue/05 | 2 | fixed | [second-recovery-forgot-the-first](bugs/second-recovery-forgot-the-first.md) |
+| lead: --stolen with --lost drops a sound fill | 1 | fixed | [second-recovery-forgot-the-first](bugs/second-recovery-forgot-the-first.md) |
+| rescue/06 | 1 | fixed | [filled-log-was-trusted-until-its-notice](bugs/filled-log-was-trusted-until-its-notice.md) |
+| rescue/07 | 2 | fixed | [filled-log-was-trusted-until-its-notice](bugs/filled-log-was-trusted-until-its-notice.md) |
+| tools/02 | 1 | fixed | [filled-log-was-trusted-until-its-notice](bugs/filled-log-was-trusted-until-its-notice.md) |
+| commands/01 | 1 | fixed | [filled-log-was-trusted-until-its-notice](bugs/filled-log-was-trusted-until-its-notice.md) |
+| commands/02 | 1 | fixed | [filled-log-was-trusted-until-its-notice](bugs/filled-log-was-trusted-until-its-notice.md) |
+| commands/03 | 1 | fixed | [filled-log-was-trusted-until-its-notice](bugs/filled-log-was-trusted-until-its-notice.md) |
+| lead: a notice keeps a corrected URL | 3 | fixed | [filled-log-was-trusted-until-its-notice](bugs/filled-log-was-trusted-until-its-notice.md) |
+| rescue/01 | 1 | fixed | [trail-misjudged-what-was-erased](bugs/trail-misjudged-what-was-erased.md) |
+| rescue/08 | 1 | fixed | [trail-misjudged-what-was-erased](bugs/trail-misjudged-what-was-erased.md) |
+| rescue/09 | 1 | fixed | [trail-misjudged-what-was-erased](bugs/trail-misjudged-what-was-erased.md) |
+| tools/04 | 1 | fixed | [trail-misjudged-what-was-erased](bugs/trail-misjudged-what-was-erased.md) |
+| lead: removing erasures.key makes recover refuse | 3 | fixed | [trail-misjudged-what-was-erased](bugs/trail-misjudged-what-was-erased.md) |
+| lead: a clock that ran ahead erases later sign-ups | 1 | fixed | [trail-misjudged-what-was-erased](bugs/trail-misjudged-what-was-erased.md) |
+| operator/09 | 1 | fixed | [sealed-log-missed-erasures](bugs/sealed-log-missed-erasures.md) |
+| argued/18 | 1 | fixed | [sealed-log-missed-erasures](bugs/sealed-log-missed-erasures.md) |
+| argued/03 (erase's half) | 1 | fixed | [sealed-log-missed-erasures](bugs/sealed-log-missed-erasures.md) |
+| N38 | 1 | fixed | [stopped-log-kept-erased-bytes](bugs/stopped-log-kept-erased-bytes.md) |
+| tools/03 | 1 | fixed | [standard-input-was-rewound](bugs/standard-input-was-rewound.md) |
+| client/08 | 1 | fixed | [owner-was-not-told-of-a-loss](bugs/owner-was-not-told-of-a-loss.md) |
+| forks/10 | 1 | fixed | [owner-was-not-told-of-a-loss](bugs/owner-was-not-told-of-a-loss.md) |
+| forks/09 | 3 | fixed | [owner-was-not-told-of-a-loss](bugs/owner-was-not-told-of-a-loss.md) |
+| client/01 | 2 | fixed | [recovery-held-up-a-phones-calls](bugs/recovery-held-up-a-phones-calls.md) |
+| client/02 | 2 | fixed | [recovery-held-up-a-phones-calls](bugs/recovery-held-up-a-phones-calls.md) |
+| lead: an aborted call puts off the poll (apps/06) | 1 | fixed | [recovery-held-up-a-phones-calls](bugs/recovery-held-up-a-phones-calls.md) |
+| client/09 | 1 | fixed | [example-messenger-hid-warnings](bugs/example-messenger-hid-warnings.md) |
+| apps/05 | 1 | fixed | [example-messenger-hid-warnings](bugs/example-messenger-hid-warnings.md) |
+| apps/03 | 2 | fixed | [example-messenger-hid-warnings](bugs/example-messenger-hid-warnings.md) |
+| lead: the example acknowledges what it could not print | 1 | fixed | [example-messenger-hid-warnings](bugs/example-messenger-hid-warnings.md) |
+| argued/04 (N26) | 2 | fixed | [receipt-could-not-cross-a-recovery](bugs/receipt-could-not-cross-a-recovery.md) |
+| lead: an erasure that loses to the fence | 3 | fixed | [erasure-kept-a-fenced-proposal](bugs/erasure-kept-a-fenced-proposal.md) |
+| the seeded test of sequences | tests | fixed | [recoveries-were-tested-one-at-a-time](bugs/recoveries-were-tested-one-at-a-time.md) |
+| N8 | 1 | fixed where a copy shows the loss; open after a later move; the rest cannot be known | [revived-key-reached-new-contacts](bugs/revived-key-reached-new-contacts.md) |
+| alarms/01, alarms/02 | 1 | fixed | [revived-key-reached-new-contacts](bugs/revived-key-reached-new-contacts.md) |
+| review: an earlier log's dropped heads flag a later value | 3 | fixed | [revived-key-reached-new-contacts](bugs/revived-key-reached-new-contacts.md) |
+| alarms/03 | 1 | fixed | [recovery-held-up-a-phones-calls](bugs/recovery-held-up-a-phones-calls.md) |
+| alarms/08 | 1 | fixed, if the app ships the notice | [owner-was-not-told-of-a-loss](bugs/owner-was-not-told-of-a-loss.md) |
+| alarms/04 | 3 | fixed | [owner-was-not-told-of-a-loss](bugs/owner-was-not-told-of-a-loss.md) |
+| alarms/06 | 3 | fixed | [example-messenger-hid-warnings](bugs/example-messenger-hid-warnings.md) |
+| alarms/07 | 3 | open: still refused, now with the way on | [receipt-could-not-cross-a-recovery](bugs/receipt-could-not-cross-a-recovery.md) |
+| review: a value saved while a long `erase` still runs is covered | read only | not changed: the two calls overlap | [trail-misjudged-what-was-erased](bugs/trail-misjudged-what-was-erased.md) |
+
+## The client
+
+| Case | Class | State | Entry |
+| --- | --- | --- | --- |
+| record/95 (N1, N2), phones/01 | 1 | fixed | [a-repeated-update-undid-a-revocation](bugs/a-repeated-update-undid-a-revocation.md) |
+| connectors/01, apps/01 | 1 | fixed | [a-saved-update-was-said-to-have-saved-nothing](bugs/a-saved-update-was-said-to-have-saved-nothing.md) |
+| client/07 | 1 | fixed | [the-update-command-wrote-over-a-races-winner](bugs/the-update-command-wrote-over-a-races-winner.md) |
+| apps/04, and the apps tester's leads on racing `Replace`, failed saves and `addKey` | 1 | fixed | [a-queued-update-took-a-later-base](bugs/a-queued-update-took-a-later-base.md) |
+| Lead: `Disown` and `Own` during an update | 1 | fixed | [a-saved-update-was-said-to-have-saved-nothing](bugs/a-saved-update-was-said-to-have-saved-nothing.md) |
+| forks/01; lead: a thief's successor and no seal | 1 | fixed | [a-pin-confirmed-a-false-end](bugs/a-pin-confirmed-a-false-end.md) |
+| forks/02, forks/03; lead: `revive` drops a fork | 1 | fixed | [a-proven-fork-was-forgotten](bugs/a-proven-fork-was-forgotten.md) |
+| forks/11, argued/05 (N15) | 1 | fixed | [the-monitor-command-hid-what-it-had-found](bugs/the-monitor-command-hid-what-it-had-found.md) |
+| forks/04 | 1 | fixed | [a-new-device-took-a-missing-copy-for-no-account](bugs/a-new-device-took-a-missing-copy-for-no-account.md) |
+| forks/05, phones/02 | 1 | fixed | [one-label-stopped-all-monitoring](bugs/one-label-stopped-all-monitoring.md) |
+| forks/06, reports/01 | 1 | fixed | [a-device-called-its-own-version-foreign](bugs/a-device-called-its-own-version-foreign.md) |
+| forks/07 (and N18's audited log) | 1 | fixed | [an-app-update-dropped-an-owed-fork-check](bugs/an-app-update-dropped-an-owed-fork-check.md) |
+| forks/90 (N13) | 1 | fixed | [a-phone-on-the-shorter-branch-got-no-alarm](bugs/a-phone-on-the-shorter-branch-got-no-alarm.md) |
+| N3 | 1 | fixed | [a-late-copy-was-no-alarm-after-a-retirement](bugs/a-late-copy-was-no-alarm-after-a-retirement.md) |
+| argued/11 (N14) | 1 | fixed | [skipped-versions-were-never-reported](bugs/skipped-versions-were-never-reported.md) |
+| argued/08 (N7), phones/03 | 1 | fixed | [a-gateway-made-a-phone-accuse-its-log](bugs/a-gateway-made-a-phone-accuse-its-log.md) |
+| client/05 | 1 | fixed | [a-damaged-export-was-restored](bugs/a-damaged-export-was-restored.md) |
+| N35: an erased slot; a first-format receipt; `Replace` across a seal that can be read | 1 | fixed | [what-a-device-cannot-know-of-its-writes](bugs/what-a-device-cannot-know-of-its-writes.md) |
+| N35: equal bytes; an older state file; `Replace` across a log that is gone | 1 | open | [what-a-device-cannot-know-of-its-writes](bugs/what-a-device-cannot-know-of-its-writes.md) |
+| N36: a record taken back before a phone came | 1 | fixed | [a-late-phone-missed-a-record-that-was-taken-back](bugs/a-late-phone-missed-a-record-that-was-taken-back.md) |
+| N36: a stale value for `max_behind`; an unconfirmed seal | 1 | open | [a-late-phone-missed-a-record-that-was-taken-back](bugs/a-late-phone-missed-a-record-that-was-taken-back.md) |
+| Own find: another value after a death just as a conflict was stored | 1 | open | [a-repeated-update-undid-a-revocation](bugs/a-repeated-update-undid-a-revocation.md) |
+| client/03, connectors/03, connectors/04 | 2 | fixed | [monitor-never-ended-on-a-busy-server](bugs/monitor-never-ended-on-a-busy-server.md) |
+| client/06 | 2 | fixed | [an-upgraded-phone-waited-for-a-seal](bugs/an-upgraded-phone-waited-for-a-seal.md) |
+| client/04, operator/12 | 2 | fixed | [another-log-at-the-address-stranded-phones](bugs/another-log-at-the-address-stranded-phones.md) |
+| argued/13 (N28) | 2 | fixed | [a-short-budget-never-finished](bugs/a-short-budget-never-finished.md) |
+| forks/08 | 3 | fixed | [a-fork-in-a-retired-log-had-no-evidence](bugs/a-fork-in-a-retired-log-had-no-evidence.md) |
+| connectors/12 | 3 | fixed | [a-large-sync-gave-up-half-way](bugs/a-large-sync-gave-up-half-way.md) |
+| apps/08 (lead: `Monitor` while the new log is down) | 3 | open, by choice | [the-clients-leads](bugs/the-clients-leads.md) |
+| Lead: closing 700 versions | - | did not repeat | [the-clients-leads](bugs/the-clients-leads.md) |
+| Lead: a batch's holder with no lease | - | did not repeat | [the-clients-leads](bugs/the-clients-leads.md) |
+| Lead: hundreds of `LookupVersion` for a missing version are refused | - | repeats; the documented budget of retries | [the-clients-leads](bugs/the-clients-leads.md) |
+| alarms/05 | 3 | fixed | [a-fork-in-a-retired-log-had-no-evidence](bugs/a-fork-in-a-retired-log-had-no-evidence.md) |
+| Leads of the phones and alarms testers: a base taken during a save, the command's exit code, a second unlinked head | 1 | fixed | [a-queued-update-took-a-later-base](bugs/a-queued-update-took-a-later-base.md), [the-update-command-wrote-over-a-races-winner](bugs/the-update-command-wrote-over-a-races-winner.md), [a-phone-on-the-shorter-branch-got-no-alarm](bugs/a-phone-on-the-shorter-branch-got-no-alarm.md) |
+| Seeds 5003655, 5004991, 5005588 (from our fixes), 5003268 | 1; 3 | fixed | [fresh-seeds-after-the-clients-fixes](bugs/fresh-seeds-after-the-clients-fixes.md) |
+| Issue 30's 200,000 fresh seeds | - | not done: about 34,000 fresh seeds over several commits; on the last, only 0 to 11,999 | [fresh-seeds-after-the-clients-fixes](bugs/fresh-seeds-after-the-clients-fixes.md) |
+
+## Tokens, connectors and CI
+
+| Case | Class | State | Entry |
+| --- | --- | --- | --- |
+| connectors/02 | 1 | fixed | [token-claims-ignored-case](bugs/token-claims-ignored-case.md) |
+| argued/06 (N10) | 1 | fixed | [withdrawn-token-key-kept-writing](bugs/withdrawn-token-key-kept-writing.md) |
+| connectors/05 | 1 | fixed | [js-took-wrong-types-for-empty](bugs/js-took-wrong-types-for-empty.md) |
+| N37 | 1 | fixed | [one-server-could-pose-as-the-others](bugs/one-server-could-pose-as-the-others.md) |
+| N11: a dropped authority | 1 | fixed | [old-apps-trusted-a-dropped-authority](bugs/old-apps-trusted-a-dropped-authority.md) |
+| N11: the key that signs addresses | 1 | open; a design is in the entry | [old-apps-trusted-a-dropped-authority](bugs/old-apps-trusted-a-dropped-authority.md) |
+| argued/14 (N16) | 1 | open; it needs two releases | [limited-token-counts-versions](bugs/limited-token-counts-versions.md) |
+| stress/03 | 2 | fixed | [token-cache-outgrew-memory](bugs/token-cache-outgrew-memory.md) |
+| connectors/11 | 2 | fixed | [phone-call-outwaited-its-cancel](bugs/phone-call-outwaited-its-cancel.md) |
+| apps/02 (new) | 2 | fixed | [slow-network-was-refused-for-ever](bugs/slow-network-was-refused-for-ever.md) |
+| CI: the example nginx | 2 | fixed | [nginx-gave-up-on-busy-servers](bugs/nginx-gave-up-on-busy-servers.md) |
+| Fields that were left out when empty (made in this round) | 2 | fixed | [added-fields-were-left-out-when-empty](bugs/added-fields-were-left-out-when-empty.md) |
+| CI: clusters' ports | 3 | fixed | [clusters-took-each-others-ports](bugs/clusters-took-each-others-ports.md) |
+| connectors/06 | 3 | fixed | [browser-kept-dead-connections](bugs/browser-kept-dead-connections.md) |
+| connectors/07 | 3 | fixed | [phone-state-in-use-looked-damaged](bugs/phone-state-in-use-looked-damaged.md) |
+| connectors/09 | 3 | fixed | [reload-found-its-state-locked](bugs/reload-found-its-state-locked.md) |
+| connectors/10 | 3 | fixed | [landmarks-ignored-memory](bugs/landmarks-ignored-memory.md) |
+| apps/09 (new) | 3 | fixed | [closed-state-file-still-saved](bugs/closed-state-file-still-saved.md) |
+| Lead: the pipeline's progress | 3 | fixed | [pipeline-hid-a-long-replys-progress](bugs/pipeline-hid-a-long-replys-progress.md) |
+
+## The move, the seal and the operator's commands
+
+| Case | Class | State | Entry |
+| --- | --- | --- | --- |
+| operator/10 | 1 | fixed | [init-let-go-of-a-live-log](bugs/init-let-go-of-a-live-log.md) |
+| argued/07 | 1 | fixed, also for a whole disk that goes back | [nodes-ran-on-old-or-damaged-files](bugs/nodes-ran-on-old-or-damaged-files.md) |
+| operator/05 | 1 | fixed | [interrupted-rotation-looked-done](bugs/interrupted-rotation-looked-done.md) |
+| storage/08 | 1 | fixed | [nodes-ran-on-old-or-damaged-files](bugs/nodes-ran-on-old-or-damaged-files.md) |
+| argued/03, the folder's half | 1 | fixed | [nodes-ran-on-old-or-damaged-files](bugs/nodes-ran-on-old-or-damaged-files.md) |
+| N18, `init` from an old backup | 1 | fixed at the nodes: `init` still writes the keys, and nodes refuse them, at a start too | [nodes-ran-on-old-or-damaged-files](bugs/nodes-ran-on-old-or-damaged-files.md) |
+| N18, an old registrar's folder of 0.2.0 | 1 | open; no fix is possible | [an-old-registrar-folder-loses-cohorts](bugs/an-old-registrar-folder-loses-cohorts.md) |
+| tools/01 (new) | 1 | fixed | [interrupted-rotation-looked-done](bugs/interrupted-rotation-looked-done.md) |
+| tools/06 (new) | 1 | fixed | [reseed-trusted-an-outdated-bundle](bugs/reseed-trusted-an-outdated-bundle.md) |
+| argued/01 (N29) | 2 | fixed | [the-seal-depended-on-its-command](bugs/the-seal-depended-on-its-command.md) |
+| record/92 (N30) | 2 | fixed | [the-seal-depended-on-its-command](bugs/the-seal-depended-on-its-command.md) |
+| record/03 | 2 | fixed | [the-seal-depended-on-its-command](bugs/the-seal-depended-on-its-command.md) |
+| move/04 | 2 | fixed | [sign-ups-starved-while-a-seal-padded](bugs/sign-ups-starved-while-a-seal-padded.md) |
+| operator/01 | 2 | fixed | [init-let-go-of-a-live-log](bugs/init-let-go-of-a-live-log.md) |
+| move/07 | 2 | fixed | [the-seal-depended-on-its-command](bugs/the-seal-depended-on-its-command.md) |
+| argued/10 (N31) | 2 | fixed | [nodes-ran-on-old-or-damaged-files](bugs/nodes-ran-on-old-or-damaged-files.md) |
+| operator/06 | 2 | fixed | [the-registrar-misled](bugs/the-registrar-misled.md) |
+| argued/09 (N27) | 2 | fixed | [the-registrar-misled](bugs/the-registrar-misled.md) |
+| record/04, operator/02 | 3 | fixed | [a-pause-ended-by-itself](bugs/a-pause-ended-by-itself.md) |
+| stress/04 | 3 | fixed | [the-seal-depended-on-its-command](bugs/the-seal-depended-on-its-command.md) |
+| stress/05 | 3 | fixed | [nodes-ran-on-old-or-damaged-files](bugs/nodes-ran-on-old-or-damaged-files.md) |
+| record/06, operator/07 | 3 | fixed | [the-registrar-misled](bugs/the-registrar-misled.md) |
+| operator/11 | 3 | fixed | [archive-was-private](bugs/archive-was-private.md) |
+| storage/13, argued/15 | 3 | fixed | [fsck-wrote-and-kept-quiet](bugs/fsck-wrote-and-kept-quiet.md) |
+| tools/05 (new) | 3 | fixed | [nodes-ran-on-old-or-damaged-files](bugs/nodes-ran-on-old-or-damaged-files.md) |
+| tools/07 (new) | 3 | fixed | [recording-again-spoiled-the-evidence](bugs/recording-again-spoiled-the-evidence.md) |
+| Lead: a `period` of 10 s or more | 3 | fixed, by refusing it | [commands-accepted-what-could-not-work](bugs/commands-accepted-what-could-not-work.md) |
+| Lead: a mover with an outdated `config/` | 3 | fixed | [commands-accepted-what-could-not-work](bugs/commands-accepted-what-could-not-work.md) |
+| Lead: `status` from an outdated `viewer/` | 3 | fixed | [nodes-ran-on-old-or-damaged-files](bugs/nodes-ran-on-old-or-damaged-files.md) |
+| Lead: `--rate 200000`; `start --rate` while the new log is down | 3 | fixed | [a-pause-ended-by-itself](bugs/a-pause-ended-by-itself.md) |
+| Lead: the memory forecast; an empty label in `import` | 3 | fixed | [commands-accepted-what-could-not-work](bugs/commands-accepted-what-could-not-work.md) |
+| Lead: `cohort check` after a recovery | 3 | fixed | [the-registrar-misled](bugs/the-registrar-misled.md) |
+| Lead: a second move checks `max_behind` against the middle log | 3 | fixed | [init-let-go-of-a-live-log](bugs/init-let-go-of-a-live-log.md) |
+| The runbook through two moves, each command killed |  | passed | [the-runbook-with-every-command-killed](bugs/the-runbook-with-every-command-killed.md) |
+| commands/04 (new; caused by the fix of operator/10) | 2 | fixed with `init --lost`; its script needs that flag | [init-let-go-of-a-live-log](bugs/init-let-go-of-a-live-log.md) |
+| commands/05 (new; caused by the fix of operator/01) | 2 | fixed | [init-let-go-of-a-live-log](bugs/init-let-go-of-a-live-log.md) |
+| commands/06, and three smaller flaws (new) | 3 | fixed; one flaw was checked by hand only, and one needed only a line in the manual | [init-let-go-of-a-live-log](bugs/init-let-go-of-a-live-log.md) |
+| `recover --copy` of a read-only mount (found here) | 3 | fixed | [fsck-wrote-and-kept-quiet](bugs/fsck-wrote-and-kept-quiet.md) |
+| The registrar's two untested precautions |  | tested | [registrar](registrar.md) |
