@@ -10,7 +10,7 @@ Class 1 loses or exposes data, gives a wrong answer or hides a forgery. Class 2 
 
 **Sessions used: 1 of 4.**
 
-107 of the 109 cases pass. The two that do not are argued/12 and argued/14. That run was on b974a35, before one last fix to re-cuts. Testers showed 19 more bugs in 0.4.0, and 37 in or beside the
+107 of the 109 cases pass. The two that do not are argued/12 and argued/14. That run was on b974a35, before the last two fixes to re-cuts. Testers showed 19 more bugs in 0.4.0, and 37 in or beside the
 fixes. The [README](../README.md#known-issues) lists the 20 that are open, each with a test that is expected to fail.
 
 The latest testers still found new bugs, so the testing goes on. Most faults in the fixes were in two places, and those deserve the next testers:
@@ -27,13 +27,26 @@ The latest testers still found new bugs, so the testing goes on. Most faults in 
 | `drill faults` | Seeds 4711 and 81234, with no violation. The first had five until its devices were taught that `Monitor` no longer moves the base. | Fresh seeds on the final code |
 | The rolling upgrades | Both are in CI. The imagined one found a real fault. It also failed once when we ran it beside `make test` at a load of 150, with live nodes too slow for `status`. A tester saw one lookup time out at a load of 110. | The cause of that one time-out |
 | Overload (N20, N21) | Three mechanisms were shown in simulated time and removed | The scale model |
-| Cost | Single runs of a repair, of the movers' check and of a large `Monitor`, in their entries | `drill wave --scale 0.01` against 0.4.0, in the manual |
+| Cost | The table below, and single runs in some entries | The cause of the slower updates, and these figures in the manual |
 | The manual | Each fix rewrote its own pages | The pass through every promise, and its 13 disagreements |
 
 Gaps that are only argued, and have no test: a value that is saved again during a long `erase` is erased by a later recovery; a full log can say that nothing was saved after a stall of over 24 s; and a new holder
 does not notice every change that someone makes to its folder. Each is in its bug's entry.
 
 Several reviews were by reading alone. Nobody but their authors has read `prepare.go`'s finishing of an interrupted run, or the movers' test of health.
+
+### What the fixes cost together
+
+`keyferry-fleet drill wave --scale 0.01 --check-share 0.05 --seed 9127`, with 155f384 and 2abd369 in turn, three runs each, on 32 cores that ran nothing else. Each used its own generator. Medians, with ranges.
+
+| | 0.4.0 | Now |
+| --- | --- | --- |
+| The movers' cores in the move, where they now check VRF proofs | 0.11 (0.10–0.12) | 1.12 (1.09–1.16) |
+| Update p99 in the move, s | 1.88 (1.85–1.93) | 2.39 (2.29–2.46) |
+| Lookup p99 in the move, ms | 14.1 (11.0–14.7) | 15.6 (15.0–33.8) |
+| The same in its worst 10 s | 20.5 (14.7–20.7) | 38.4 (35.3–111.6) |
+| Every sleeper has closed, s | 7.8 (7.0–11.8) | 8.8 (7.7–9.5) |
+| Processor time of a whole run, s | 1,578 (1,561–2,065) | 1,640 (1,637–1,659) |
 
 ## Replicas, copies and restores
 
@@ -71,6 +84,7 @@ Several reviews were by reading alone. Nobody but their authors has read `prepar
 | handover/01 | 1 | fixed | [a-new-holder-vouched-for-unread-files](bugs/a-new-holder-vouched-for-unread-files.md) |
 | handover/03 | 2 | fixed | [a-new-holder-vouched-for-unread-files](bugs/a-new-holder-vouched-for-unread-files.md) |
 | handover/02 | 2 | **open**, as part of lastcopy/03 | [a-nearly-full-giver-died-in-its-step](bugs/a-nearly-full-giver-died-in-its-step.md) |
+| Seed 183 of the disk faults, in CI (made in this round) | 2 | fixed | [a-repair-took-the-wrong-epoch](bugs/a-repair-took-the-wrong-epoch.md) |
 
 ## Crashes and outages
 

@@ -175,7 +175,11 @@ func (r *repair) earliestFeed(ctx context.Context, after kt.Size, part epoch.Ran
 	if earliest != nil {
 		return earliest, nil
 	}
-	// The sequencers' heads are left out: if they have gone back, nothing may be written on their word.
+	return r.sequencersFeed(ctx, after, part)
+}
+
+// sequencersFeed leaves their heads out: if they have gone back, nothing may be written on their word.
+func (r *repair) sequencersFeed(ctx context.Context, after kt.Size, part epoch.Range) (*epoch.Feed, error) {
 	q := &protocol.PullRequest{After: epoch.Cursor{Epochs: after, Heads: after}, Range: part}
 	feed, err := protocol.Pull.CallAny(ctx, r.Net, new(rpc.Rotation), layout.Names(r.Sequencers), q, cloneLimit)
 	if err != nil || len(feed.Epochs) == 0 || kt.Size(feed.Epochs[0].Position) != after {
@@ -198,6 +202,9 @@ func (r *repair) pendingEpoch(ctx context.Context) (*epoch.Epoch, error) {
 	whole := &epoch.Epoch{Range: r.config.Range}
 	for i, piece := range r.stretches() {
 		feed, err := r.awaitFeed(ctx, r.head.Size(), piece)
+		if err == nil && kt.Size(feed.Epochs[0].Position) != r.head.Size() { // the sources' journals start after it
+			feed, err = r.sequencersFeed(ctx, r.head.Size(), piece)
+		}
 		if err != nil {
 			return nil, fmt.Errorf("epoch %d, which this replica may have voted on: %w", r.head.Size(), err)
 		}

@@ -30,6 +30,9 @@ func TestDiskSeeds(t *testing.T) {
 	}
 }
 
+// In this seed's re-cuts, a replica needs an epoch that it voted on, and every holder's journal starts just after it.
+func TestARepairTakesAnEpochThatNoJournalHasFromTheSequencers(t *testing.T) { runDiskSeed(t, 183) }
+
 func runDiskSeed(t *testing.T, seed uint64) {
 	w := sim.New(t, seed)
 	s, sealed := drawShape(w), w.Chance(0.25)
