@@ -197,13 +197,22 @@ func (r *repair) feedOf(ctx context.Context, s source, after kt.Size, part epoch
 	return feed, err
 }
 
+// feedBefore takes the epoch after the head from the sequencers, if a replica's next one vouches for it.
+func (r *repair) feedBefore(ctx context.Context, next *epoch.Epoch) (*epoch.Feed, error) {
+	feed, err := r.sequencersFeed(ctx, r.head.Size(), next.Range)
+	if err == nil && feed.Epochs[0].Chain() != next.Previous {
+		return nil, errNoFeed
+	}
+	return feed, err
+}
+
 // pendingEpoch returns the epoch after the head, for the whole range.
 func (r *repair) pendingEpoch(ctx context.Context) (*epoch.Epoch, error) {
 	whole := &epoch.Epoch{Range: r.config.Range}
 	for i, piece := range r.stretches() {
 		feed, err := r.awaitFeed(ctx, r.head.Size(), piece)
 		if err == nil && kt.Size(feed.Epochs[0].Position) != r.head.Size() { // the sources' journals start after it
-			feed, err = r.sequencersFeed(ctx, r.head.Size(), piece)
+			feed, err = r.feedBefore(ctx, &feed.Epochs[0])
 		}
 		if err != nil {
 			return nil, fmt.Errorf("epoch %d, which this replica may have voted on: %w", r.head.Size(), err)

@@ -9,9 +9,11 @@ if there is none. Every holder of one piece had just restarted its journal at th
 
 **Fix.** If the replicas' feed starts later, that epoch is asked of the sequencers.
 
-**The argument.** They were already its source when no replica had any feed, and the same checks follow: it must continue the chosen head's chain, and all pieces must have one header. Nothing more is trusted or deleted.
+**The argument.** The sequencers' epoch is taken only if its chain is the one that the replicas' next epoch continues, so restored sequencers cannot put another in its place. The earlier checks follow too.
+Our first fix lacked that comparison, and we argued that it trusted nothing new. A reviewer, a model, showed by reading that it did, and proposed this one. No test has restored sequencers here.
 
-**What is left.** If the sequencers have trimmed it too, or are gone, the replica still waits. We have not seen that. Choosing the later head would be the general cure.
+**What is left.** If the sequencers have trimmed it too, or the replicas' feed starts later still, the replica waits. We have not seen that. Choosing the later head would be the general cure.
+The reviewer also saw an older gap, only argued: when no replica has any feed, the sequencers' epoch is not compared with the one that this replica voted on. It takes restored sequencers that have ended another epoch.
 
 **Test.** `TestARepairTakesAnEpochThatNoJournalHasFromTheSequencers` runs that seed. A seed changes its meaning with the code, so this wants a test that builds the state directly.
 
