@@ -9,13 +9,14 @@ PORTABLE := GOEXPERIMENT=nosimd
 
 # These packages' tests compute for many minutes under the race detector, and spend nearly all of that on
 # one goroutine. So `make test` runs them without it, and `make test-long` with it.
-HEAVY := ./kt/... ./internal/store/... ./internal/sequencer/... ./internal/retire/... ./internal/testing/simtest/... ./client/internal/update
+SIM   := ./internal/testing/simtest
+HEAVY := ./kt/... ./internal/store/... ./internal/sequencer/... ./internal/retire/... $(SIM) ./client/internal/update
 OTHERS = $(filter-out $(shell go list $(HEAVY)),$(shell go list ./...))
 
 # Under the race detector every test program, and every node that a test stops, would otherwise sleep for a second as it ends.
 export GORACE ?= atexit_sleep_ms=0
 
-.PHONY: build test test-others test-heavy test-long test-sdk test-chart test-upgrade lint sim-long model
+.PHONY: build test test-others test-heavy test-long race-heavy race-sim test-sdk test-chart test-upgrade lint sim-long model
 
 build:
 	go build -o bin/ ./cmd/...
@@ -34,9 +35,18 @@ test-heavy:
 
 # The last line has the only test that -short leaves out of `make test`.
 test-long:
-	go test -race -timeout 60m $(TESTFLAGS) $(HEAVY)
-	$(PORTABLE) go test -race $(TESTFLAGS) ./kt/...
+	@$(MAKE) --no-print-directory -j 2 race-heavy race-sim
 	go test $(TESTFLAGS) ./internal/transport/admission
+
+race-heavy:
+	go test -race -timeout 60m $(TESTFLAGS) $(filter-out $(SIM),$(HEAVY))
+	$(PORTABLE) go test -race $(TESTFLAGS) ./kt/...
+
+# A process runs one simulated world at a time, so each test gets a process.
+race-sim:
+	go test -race -c -o bin/simtest-race.test $(SIM)
+	cd $(SIM) && names=$$($(CURDIR)/bin/simtest-race.test -test.list '^Test') && echo "$$names" | \
+		xargs -P $(JOBS) -I NAME $(CURDIR)/bin/simtest-race.test -test.timeout 60m -test.run '^NAME$$'
 
 lint:
 	for m in $(MODULES); do (cd $$m && go mod tidy -diff && go vet ./... && $(LINTER) run ./...) || exit; done
@@ -81,6 +91,6 @@ ENDS  := $(subst -, ,$(SEEDS))
 
 # A simulated world seeds crypto/rand for its whole process, so each seed gets a process.
 sim-long:
-	go test -c -o bin/simtest.test ./internal/testing/simtest
+	go test -c -o bin/simtest.test $(SIM)
 	seq -f %.0f $(firstword $(ENDS)) $(lastword $(ENDS)) | \
 		GOMAXPROCS=1 xargs -n 1 -P $(JOBS) bin/simtest.test -test.run '^Test(Restore|Erasure|Recovery|Lookup|Disk)?Seeds$$' -test.v -seeds

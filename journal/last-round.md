@@ -8,7 +8,7 @@ Class 1 loses or exposes data, gives a wrong answer or hides a forgery. Class 2 
 
 ## Where it stands
 
-**Sessions used: 1 of 4.**
+**Sessions used: 2 of 4.**
 
 107 of the 109 cases pass. The two that do not are argued/12 and argued/14. That run was on b974a35, before the last two fixes to re-cuts. Testers showed 19 more bugs in 0.4.0, and 37 in or beside the
 fixes. The [README](../README.md#known-issues) lists the 20 that are open, each with a test that is expected to fail.
