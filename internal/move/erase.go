@@ -29,6 +29,8 @@ type Erasure struct {
 	Logs []LogErasure
 	// Known says of each label whether a log that answered has ever had it.
 	Known []bool
+	// Emptied says of each label where the erasure ends in each log that took it, by the log's name.
+	Emptied map[string][]protocol.Moment
 }
 
 // LogErasure is how far an erasure has come in one log. It holds no label.
@@ -51,12 +53,12 @@ type LogErasure struct {
 // Erase destroys the labels' values and openings in every log, sealed or not, and asks each replica
 // to confirm that. It does all that it can, and fails unless every replica has confirmed.
 func (o Operator) Erase(ctx context.Context, labels ...[]byte) (Erasure, error) {
-	erasure := Erasure{Known: make([]bool, len(labels))}
+	erasure := Erasure{Known: make([]bool, len(labels)), Emptied: map[string][]protocol.Moment{}}
 	var errs []error
 	// Oldest first: once a log has erased a value, no mover can carry it to the next.
 	for _, log := range o.standing() {
 		report := LogErasure{Log: log.Name}
-		size, err := o.eraseIn(ctx, log, labels, erasure.Known)
+		size, err := o.eraseIn(ctx, log, labels, &erasure)
 		if err != nil {
 			report.Failure = err.Error()
 		} else {
@@ -104,14 +106,15 @@ func (o Operator) checkSuccessorKnown(ctx context.Context, log *layout.Log) erro
 }
 
 // eraseIn commits the erasure for one log, and returns a size from which its replicas heed it.
-func (o Operator) eraseIn(ctx context.Context, log *layout.Log, labels [][]byte, known []bool) (size kt.Size, err error) {
+func (o Operator) eraseIn(ctx context.Context, log *layout.Log, labels [][]byte, erasure *Erasure) (size kt.Size, err error) {
 	results, err := o.putErasures(ctx, log, labels)
 	if err != nil {
 		return 0, err
 	}
 	var tooLate [][]byte // for an entry: the log is sealed
 	for i, result := range results.Each {
-		known[i] = known[i] || result.Outcome != protocol.Absent
+		erasure.Known[i] = erasure.Known[i] || result.Outcome != protocol.Absent
+		erasure.Emptied[log.Name] = append(erasure.Emptied[log.Name], result.Emptied)
 		if result.Outcome == protocol.Refused {
 			tooLate = append(tooLate, labels[i])
 		}

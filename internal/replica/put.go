@@ -12,6 +12,7 @@ import (
 	"keyferry.example/keyferry/internal/replica/cell"
 	"keyferry.example/keyferry/internal/replica/follow"
 	"keyferry.example/keyferry/internal/replica/query"
+	"keyferry.example/keyferry/internal/store"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
@@ -106,6 +107,11 @@ func (w *writer) putHere(ctx context.Context, puts *protocol.Puts) (*protocol.Pu
 		if c.notMoved && puts.Intent != protocol.Erase {
 			results[i].Outcome = protocol.Refused
 		}
+		if puts.Intent == protocol.Erase && !v.Head.Final {
+			if results[i].Emptied, err = w.emptied(v, c.hash); err != nil {
+				return nil, err
+			}
+		}
 	}
 	return &protocol.PutResults{Size: v.Size(), Each: results}, nil
 }
@@ -127,6 +133,26 @@ func (w *writer) filled(ctx context.Context) (bool, error) {
 // erased value from then on, at earlier heads too, so v's own head may not show the erasure.
 func (w *writer) awaitApplied(ctx context.Context, v *follow.View) (*follow.View, error) {
 	return w.awaitOrFinal(ctx, v.Disk().Cursor().Heads+1, w.env.Host.Uptime()+protocol.WriteLimit)
+}
+
+// emptied tells where an erasure ends for one label, which may have been saved again while the rest of its batch waited.
+func (w *writer) emptied(v *follow.View, hash epoch.LabelHash) (protocol.Moment, error) {
+	var record store.Record
+	if err := loadLabel(v, w.bits, hash, v.Size(), &record); err != nil {
+		return protocol.Moment{}, err
+	}
+	defer record.Release()
+	size := v.Size()
+	for version := kt.Version(record.Count()); version > 0; version-- {
+		_, stored, opens := record.Value(version - 1)
+		if !opens {
+			break
+		}
+		if value, _ := chain.ParseValue(stored); value.Kind == chain.KindUser {
+			size = record.Position(version-1).Size() - 1
+		}
+	}
+	return protocol.Moment{Size: size, Time: v.Store.Log().Entry(size.Last()).Timestamp}, v.Store.Err()
 }
 
 // put is one of the operator's writes.

@@ -26,6 +26,6 @@ Then we let the latest of the logs' times stand in, and a tester saw that a log 
 And we first took the time from a replica's head just before the erasure. The case passed twice and then failed: a log that has just been restored still shows the backup's head. The test now forces that.
 Also, a sealed source used to withhold a label if its first version was covered, although it had signed up again in that log. It now asks about the last.
 
-A long erasure has one position, that of its last batch. So a value that is saved again while that same command still runs is covered, as if its batch had come last. The manual says to stop the account's tokens first.
+One head for a whole command was [still too coarse](a-recovery-erased-what-an-erasure-had-spared.md).
 
 **What cannot be known.** A backup holds no trace of a later erasure, so a trail that nobody brings is not missed.

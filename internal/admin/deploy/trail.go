@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -17,7 +18,7 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/internal/move"
-	"keyferry.example/keyferry/kt"
+	"keyferry.example/keyferry/internal/transport/protocol"
 )
 
 // The audit trail of erasures is a folder with a file for each. A label appears there only as a
@@ -46,6 +47,17 @@ type TrailEntry struct {
 
 	KeyID        []byte   `json:"key_id,omitempty"`
 	Fingerprints [][]byte `json:"fingerprints,omitempty"` // sorted, so their order tells nothing
+	// Sooner has the labels whose erasure ended before the head in Logs. Their owners may have saved again since.
+	Sooner []TrailPart `json:"sooner,omitempty"`
+
+	places []int // of the command's labels among the fingerprints
+}
+
+// TrailPart is where an erasure ends in one log for some of its labels.
+type TrailPart struct {
+	Log string `json:"log"`
+	protocol.Moment
+	Labels []int `json:"labels"` // places among the fingerprints, in order
 }
 
 // StartErasure records that some labels are about to be erased.
@@ -62,7 +74,12 @@ func (f *Folder) StartErasure(labels [][]byte, reference string) (*TrailEntry, e
 	for _, label := range labels {
 		e.Fingerprints = append(e.Fingerprints, key.fingerprint(label))
 	}
+	unsorted := slices.Clone(e.Fingerprints)
 	slices.SortFunc(e.Fingerprints, bytes.Compare)
+	for _, fingerprint := range unsorted {
+		place, _ := slices.BinarySearchFunc(e.Fingerprints, fingerprint, bytes.Compare)
+		e.places = append(e.places, place)
+	}
 	return e, f.saveTrailEntry(e)
 }
 
@@ -74,7 +91,30 @@ func (f *Folder) FinishErasure(e *TrailEntry, erasure move.Erasure, complete boo
 			e.Unknown++
 		}
 	}
+	for _, log := range erasure.Logs {
+		e.notePartsOf(log, erasure.Emptied[log.Log])
+	}
 	return f.saveTrailEntry(e)
+}
+
+func (e *TrailEntry) notePartsOf(log move.LogErasure, emptied []protocol.Moment) {
+	last := map[int]protocol.Moment{} // a label may have been named twice
+	for i, at := range emptied {
+		if at.Size = cmp.Or(at.Size, log.Size); at.Size > last[e.places[i]].Size {
+			last[e.places[i]] = at
+		}
+	}
+	parts := map[protocol.Moment]int{}
+	for _, place := range slices.Sorted(maps.Keys(last)) {
+		at := last[place]
+		if at.Size >= log.Size {
+			continue
+		}
+		if _, begun := parts[at]; !begun {
+			parts[at], e.Sooner = len(e.Sooner), append(e.Sooner, TrailPart{Log: log.Log, Moment: at})
+		}
+		e.Sooner[parts[at]].Labels = append(e.Sooner[parts[at]].Labels, place)
+	}
 }
 
 func (f *Folder) saveTrailEntry(e *TrailEntry) error {
@@ -88,7 +128,7 @@ func (f *Folder) saveTrailEntry(e *TrailEntry) error {
 // Summary returns the entry without its fingerprints.
 func (e *TrailEntry) Summary() TrailEntry {
 	summary := *e
-	summary.KeyID, summary.Fingerprints = nil, nil
+	summary.KeyID, summary.Fingerprints, summary.Sooner, summary.places = nil, nil, nil, nil
 	return summary
 }
 
@@ -199,69 +239,4 @@ func (k trailKey) sum(purpose string, data []byte) []byte {
 	mac := hmac.New(sha256.New, k)
 	mac.Write(append([]byte(purpose), data...))
 	return mac.Sum(nil)[:fingerprintSize]
-}
-
-// TrailIndex finds labels in the audit trail of erasures.
-type TrailIndex struct {
-	keys    []trailKey // those that some entry was made with
-	all     []*TrailEntry
-	entries map[[fingerprintSize]byte][]*TrailEntry
-}
-
-// IndexErasures reads the whole audit trail.
-func (f *Folder) IndexErasures() (*TrailIndex, error) {
-	x := &TrailIndex{entries: map[[fingerprintSize]byte][]*TrailEntry{}}
-	_, err := f.readKeyedTrail("kept erased", func(key trailKey, e *TrailEntry) bool {
-		if !slices.ContainsFunc(x.keys, func(known trailKey) bool { return bytes.Equal(known, key) }) {
-			x.keys = append(x.keys, key)
-		}
-		summary := e.Summary()
-		x.all = append(x.all, &summary)
-		for _, fingerprint := range e.Fingerprints {
-			var short [fingerprintSize]byte
-			copy(short[:], fingerprint)
-			x.entries[short] = append(x.entries[short], &summary)
-		}
-		return false
-	})
-	return x, err
-}
-
-func (x *TrailIndex) naming(label []byte) (entries []*TrailEntry) {
-	for _, key := range x.keys {
-		entries = append(entries, x.entries[[fingerprintSize]byte(key.fingerprint(label))]...)
-	}
-	return entries
-}
-
-// Names reports whether any erasure named a label.
-func (x *TrailIndex) Names(label []byte) bool { return len(x.naming(label)) > 0 }
-
-// Outside returns the IDs of the erasures that a log did not take itself after it had reached a size.
-func (x *TrailIndex) Outside(log string, size kt.Size) (ids []string) {
-	for _, e := range x.all {
-		if !slices.ContainsFunc(e.Logs, func(l move.LogErasure) bool { return l.Log == log && l.Size > size }) {
-			ids = append(ids, e.ID)
-		}
-	}
-	return ids
-}
-
-// Covers reports whether an erasure was meant for the version of a label that an entry of a log added.
-func (x *TrailIndex) Covers(log string, label []byte, entry kt.Position, added func() time.Time) bool {
-	return slices.ContainsFunc(x.naming(label), func(e *TrailEntry) bool { return e.covers(log, entry, kt.Timestamp(added().UnixMilli())) })
-}
-
-// covers holds for whatever was added before the erasure, and for nothing added after it, since positions
-// do not compare between the branches of a fork. A log that took the erasure says when that was. For any other it is
-// the earliest time on any clock, so that one which ran ahead destroys no later value.
-func (e *TrailEntry) covers(log string, entry kt.Position, added kt.Timestamp) bool {
-	var own move.LogErasure
-	began := kt.Timestamp(e.Started.UnixMilli())
-	for _, l := range e.Logs {
-		if began = min(began, cmp.Or(l.Time, began)); l.Log == log {
-			own = l
-		}
-	}
-	return added < cmp.Or(own.Time, began) || entry.Size() <= own.Size && (own.Time == 0 || added == own.Time)
 }

@@ -51,7 +51,7 @@ func TestTrailsFromTheLastReleaseArePutTogether(t *testing.T) {
 func TestAClockThatRanAheadErasesNothingInALaterLog(t *testing.T) {
 	now, ahead := time.Now(), time.Now().Add(24*time.Hour)
 	for _, c := range []struct{ operator, log time.Time }{{now, ahead}, {ahead, now}} {
-		e := TrailEntry{Started: c.operator, Logs: []move.LogErasure{{Log: "old", Size: 7, Time: kt.Timestamp(c.log.UnixMilli())}}}
+		e := mention{TrailEntry: &TrailEntry{Started: c.operator, Logs: []move.LogErasure{{Log: "old", Size: 7, Time: kt.Timestamp(c.log.UnixMilli())}}}}
 		if e.covers("new", 0, kt.Timestamp(now.Add(time.Hour).UnixMilli())) || !e.covers("earlier", 9, kt.Timestamp(now.Add(-time.Hour).UnixMilli())) {
 			t.Errorf("%+v covers a later value, or misses an earlier one", c)
 		}

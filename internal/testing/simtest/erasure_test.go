@@ -35,11 +35,14 @@ func (c *cluster) confide(n int) (labels []string) {
 }
 
 func (c *cluster) erase(labels ...string) (move.Erasure, error) {
-	var asked [][]byte
+	return c.operator.Erase(ctx, asBytes(labels)...)
+}
+
+func asBytes(labels []string) (all [][]byte) {
 	for _, label := range labels {
-		asked = append(asked, []byte(label))
+		all = append(all, []byte(label))
 	}
-	return c.operator.Erase(ctx, asked...)
+	return all
 }
 
 func (c *cluster) mustErase(labels ...string) move.Erasure {

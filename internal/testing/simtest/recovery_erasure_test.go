@@ -2,6 +2,8 @@ package simtest
 
 import (
 	"context"
+	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -10,6 +12,7 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/internal/admin/deploy"
+	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/role"
@@ -162,6 +165,60 @@ func TestAValueSavedAfterAnErasureOutlastsARecovery(t *testing.T) {
 			r.recover(r.job("new", r.kill("old")))
 			r.expect("alice", "second")
 		})
+	}
+}
+
+// Each label is saved at another moment of one command, so that some are erased and some are spared.
+func TestAValueSavedDuringAnErasureFaresTheSameInARecovery(t *testing.T) {
+	for name, others := range map[string]int{"in one batch": 0, "in many": 12 * protocol.MaxErasures} {
+		for _, copied := range []string{"during it", "after it"} {
+			t.Run(name+", and copied "+copied, func(t *testing.T) {
+				r := startRescue(t, 1)
+				var labels []string
+				for i := range 16 {
+					if labels = append(labels, fmt.Sprint("user ", i)); i%2 == 0 { // the others sign up meanwhile
+						r.set(labels[i], "before")
+					}
+				}
+				all, saving := slices.Clone(labels), len(labels)
+				for i := range others {
+					all = append(all, fmt.Sprint("nobody ", i))
+				}
+				var latest backup
+				for i, label := range labels {
+					phone := r.device()
+					r.Operator.Host.Go(func() {
+						r.must(host.Sleep(ctx, r.Operator.Host, time.Duration(i)*150*time.Millisecond))
+						for range 2 { // the erasure may make it conflict
+							if _, err := phone.Update(ctx, []byte(label), []byte("meanwhile")); err == nil {
+								break
+							}
+						}
+						if saving--; saving == 0 && copied == "during it" {
+							latest = r.backUp("old")
+						}
+					})
+				}
+				r.need(r.eraseFrom(r.folder, all...))
+				r.Sleep(10 * time.Second)
+				live := map[string]string{}
+				for _, label := range labels {
+					answer, err := r.device().Lookup(ctx, []byte(label))
+					r.need(err)
+					live[label] = shown(answer)
+				}
+				if !slices.Contains(slices.Collect(maps.Values(live)), "meanwhile") {
+					t.Fatalf("no value was spared: %v", live)
+				}
+				if last := r.kill("old"); copied == "after it" {
+					latest = last
+				}
+				r.recover(r.job("new", latest))
+				for _, label := range labels {
+					r.expect(label, live[label])
+				}
+			})
+		}
 	}
 }
 

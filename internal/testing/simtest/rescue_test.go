@@ -234,11 +234,11 @@ func (r *rescue) recover(job *recovery.Recovery) *chain.Notice {
 }
 
 // eraseFrom does what the command does in an operator's folder.
-func (r *rescue) eraseFrom(folder *deploy.Folder, label string) error {
-	entry, err := folder.StartErasure([][]byte{[]byte(label)}, "")
+func (r *rescue) eraseFrom(folder *deploy.Folder, labels ...string) error {
+	entry, err := folder.StartErasure(asBytes(labels), "")
 	r.need(err)
 	entry.Started = r.Now().Add(r.operatorSkew)
-	erasure, err := r.cluster.erase(label)
+	erasure, err := r.cluster.erase(labels...)
 	r.need(folder.FinishErasure(entry, erasure, err == nil))
 	return err
 }

@@ -3,6 +3,7 @@ package protocol
 import (
 	"bytes"
 	"reflect"
+	"slices"
 	"testing"
 
 	"keyferry.example/keyferry/api"
@@ -35,7 +36,7 @@ var examples = []wire.Message{
 	&Question{api.Request{Op: api.OpSearch, Body: []byte{1}, MinSize: 2, Closing: true, Nonce: "n", Short: true, Tops: []byte{0}}, head, true, true},
 	&Answer{[]byte{1}, true, true, true, []byte("seal")},
 	&Puts{Erase, []Item{item}, true},
-	&PutResults{1, []PutResult{{Differs, kt.Opening{1}, leaf, []byte("proof")}}},
+	&PutResults{1, []PutResult{{Differs, kt.Opening{1}, leaf, []byte("proof"), Moment{2, 3}}}},
 	&Writes{write},
 	&Verdicts{1, []Verdict{Fenced}},
 	&Ballot{"a", kt.Hash{1}, epoch.Partition(1).Range(), []epoch.State{state}},
@@ -52,12 +53,12 @@ func blank(like wire.Message) wire.Message {
 	return reflect.New(reflect.TypeOf(like).Elem()).Interface().(wire.Message)
 }
 
-// addedSinceLastRelease is how many bytes end an example that release 0.4.0 does not send.
-func addedSinceLastRelease(example wire.Message) int {
+// addedSince lists how many bytes end an example that each earlier release does not send.
+func addedSince(example wire.Message) []int {
 	if results, ok := example.(*PutResults); ok {
-		return len(wire.Append(nil, new(Blob(results.Each[0].Proof))))
+		return []int{2, 2 + len(wire.Append(nil, new(Blob(results.Each[0].Proof))))}
 	}
-	return 0
+	return nil
 }
 
 func TestMessagesArriveWholeOrNotAtAll(t *testing.T) {
@@ -67,7 +68,7 @@ func TestMessagesArriveWholeOrNotAtAll(t *testing.T) {
 			t.Errorf("%+v arrived as %+v, %v", sent, got, err)
 		}
 		for n := range encoded {
-			if wire.Parse(encoded[:n], blank(sent)) == nil && n != len(encoded)-addedSinceLastRelease(sent) {
+			if wire.Parse(encoded[:n], blank(sent)) == nil && !slices.Contains(addedSince(sent), len(encoded)-n) {
 				t.Errorf("%T was accepted at %d of %d bytes", sent, n, len(encoded))
 			}
 		}
@@ -96,7 +97,7 @@ func FuzzMessages(f *testing.F) {
 // A field that was left out when empty would have the next release's field read in its place.
 func TestAnAddedFieldIsSentEvenWhenEmptyAndMayBeMissing(t *testing.T) {
 	for sent, added := range map[wire.Message]int{
-		&PutResults{1, []PutResult{{Outcome: Differs}, {Outcome: Saved}}}: 2 * len(wire.Append(nil, new(Blob))),
+		&PutResults{1, []PutResult{{Outcome: Differs}, {Outcome: Saved}}}: 2 * (2 + len(wire.Append(nil, new(Blob)))),
 		&ExcerptRequest{Closing: []byte{1}}:                               1,
 	} {
 		encoded := wire.Append(nil, sent)

@@ -161,6 +161,13 @@ type PutResult struct {
 	Opening kt.Opening // of a saved Copy
 	Leaf    kt.Leaf    // likewise
 	Proof   []byte     // by the VRF, of that leaf's key; empty from a replica of 0.4.0
+	Emptied Moment     // of an Erase; zero from a sealed log, and from a replica that does not say
+}
+
+// Moment is the last head up to which a label has no value left. What was saved after it has been spared.
+type Moment struct {
+	Size kt.Size      `json:"tree_size"`
+	Time kt.Timestamp `json:"timestamp"`
 }
 
 // PutResults answers a Put.
@@ -180,6 +187,12 @@ func (p *PutResults) Code(c *wire.Codec) {
 	if !c.Reading() || c.Unread() > 0 { // release 0.4.0 ends here
 		for i := range p.Each {
 			c.Bytes(&p.Each[i].Proof)
+		}
+	}
+	if !c.Reading() || c.Unread() > 0 { // and the first builds of 0.5.0 here
+		for i := range p.Each {
+			wire.Uint(c, &p.Each[i].Emptied.Size)
+			wire.Uint(c, &p.Each[i].Emptied.Time)
 		}
 	}
 }

@@ -1,0 +1,88 @@
+package deploy
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"time"
+
+	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/kt"
+)
+
+// TrailIndex finds labels in the audit trail of erasures.
+type TrailIndex struct {
+	keys    []trailKey // those that some entry was made with
+	all     []*TrailEntry
+	entries map[[fingerprintSize]byte][]mention
+}
+
+// mention is an erasure that named a label.
+type mention struct {
+	*TrailEntry
+	place int // of the label's fingerprint
+}
+
+// IndexErasures reads the whole audit trail.
+func (f *Folder) IndexErasures() (*TrailIndex, error) {
+	x := &TrailIndex{entries: map[[fingerprintSize]byte][]mention{}}
+	_, err := f.readKeyedTrail("kept erased", func(key trailKey, e *TrailEntry) bool {
+		if !slices.ContainsFunc(x.keys, func(known trailKey) bool { return bytes.Equal(known, key) }) {
+			x.keys = append(x.keys, key)
+		}
+		summary := e.Summary()
+		summary.Sooner, x.all = e.Sooner, append(x.all, &summary)
+		for place, fingerprint := range e.Fingerprints {
+			var short [fingerprintSize]byte
+			if copy(short[:], fingerprint); place == 0 || !bytes.Equal(fingerprint, e.Fingerprints[place-1]) {
+				x.entries[short] = append(x.entries[short], mention{&summary, place})
+			}
+		}
+		return false
+	})
+	return x, err
+}
+
+func (x *TrailIndex) naming(label []byte) (entries []mention) {
+	for _, key := range x.keys {
+		entries = append(entries, x.entries[[fingerprintSize]byte(key.fingerprint(label))]...)
+	}
+	return entries
+}
+
+// Names reports whether any erasure named a label.
+func (x *TrailIndex) Names(label []byte) bool { return len(x.naming(label)) > 0 }
+
+// Outside returns the IDs of the erasures that a log did not take itself after it had reached a size.
+func (x *TrailIndex) Outside(log string, size kt.Size) (ids []string) {
+	for _, e := range x.all {
+		if !slices.ContainsFunc(e.Logs, func(l move.LogErasure) bool { return l.Log == log && l.Size > size }) {
+			ids = append(ids, e.ID)
+		}
+	}
+	return ids
+}
+
+// Covers reports whether an erasure was meant for the version of a label that an entry of a log added.
+func (x *TrailIndex) Covers(log string, label []byte, entry kt.Position, added func() time.Time) bool {
+	return slices.ContainsFunc(x.naming(label), func(e mention) bool { return e.covers(log, entry, kt.Timestamp(added().UnixMilli())) })
+}
+
+// covers holds for whatever was added before the erasure, and for nothing added after it, since positions
+// do not compare between the branches of a fork. A log that took the erasure says when that was. For any other it is
+// the earliest time on any clock, so that one which ran ahead destroys no later value.
+func (e mention) covers(log string, entry kt.Position, added kt.Timestamp) bool {
+	var own move.LogErasure
+	began := kt.Timestamp(e.Started.UnixMilli())
+	for _, l := range e.Logs {
+		if began = min(began, cmp.Or(l.Time, began)); l.Log == log {
+			own = l
+		}
+	}
+	for _, part := range e.Sooner {
+		if _, found := slices.BinarySearch(part.Labels, e.place); found && part.Log == log {
+			own.Size, own.Time = part.Size, part.Time
+		}
+	}
+	return added < cmp.Or(own.Time, began) || entry.Size() <= own.Size && (own.Time == 0 || added == own.Time)
+}
