@@ -30,7 +30,7 @@ The latest testers still found new bugs, so the testing goes on. Most faults in 
 | Cost | The table below, and single runs in some entries | The cause of the slower updates, and these figures in the manual |
 | The manual | Each fix rewrote its own pages | The pass through every promise, and its 13 disagreements |
 
-Gaps that are only argued, and have no test: a value that is saved again during a long `erase` is erased by a later recovery; a full log can say that nothing was saved after a stall of over 24 s; a repair with no feed takes a voted epoch on the sequencers' word; and a new holder
+Gaps that are only argued, and have no test: a full log can say that nothing was saved after a stall of over 24 s; a repair with no feed takes a voted epoch on the sequencers' word; and a new holder
 does not notice every change that someone makes to its folder. Each is in its bug's entry.
 
 Several reviews were by reading alone. Nobody but their authors has read `prepare.go`'s finishing of an interrupted run, or the movers' test of health.
@@ -158,6 +158,7 @@ Several reviews were by reading alone. Nobody but their authors has read `prepar
 | tools/04 | 1 | fixed | [trail-misjudged-what-was-erased](bugs/trail-misjudged-what-was-erased.md) |
 | lead: removing erasures.key makes recover refuse | 3 | fixed | [trail-misjudged-what-was-erased](bugs/trail-misjudged-what-was-erased.md) |
 | lead: a clock that ran ahead erases later sign-ups | 1 | fixed | [trail-misjudged-what-was-erased](bugs/trail-misjudged-what-was-erased.md) |
+| argued: a value saved during an `erase` | 1 | fixed | [a-recovery-erased-what-an-erasure-had-spared](bugs/a-recovery-erased-what-an-erasure-had-spared.md) |
 | operator/09 | 1 | fixed | [sealed-log-missed-erasures](bugs/sealed-log-missed-erasures.md) |
 | argued/18 | 1 | fixed | [sealed-log-missed-erasures](bugs/sealed-log-missed-erasures.md) |
 | argued/03 (erase's half) | 1 | fixed | [sealed-log-missed-erasures](bugs/sealed-log-missed-erasures.md) |
