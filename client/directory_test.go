@@ -394,6 +394,8 @@ func refusalFor(err error) *api.Error {
 	switch {
 	case errors.Is(err, kt.ErrNotFound):
 		return api.Errorf(api.NotFound, "%v", err)
+	case errors.Is(err, kt.ErrUnseen):
+		return api.Errorf(api.Forbidden, "%v", err)
 	case errors.Is(err, kt.ErrErased):
 		return api.Errorf(api.Erased, "%v", err)
 	case errors.Is(err, kt.ErrBehind):

@@ -146,9 +146,12 @@ func (m *monitoring) finishPass(ctx context.Context, log int, pass *monitor.Pass
 // culprit returns the label to which a pass's failure may be confined, or nil.
 func culprit(err error, pass *monitor.Pass) []byte {
 	lie, lied := errors.AsType[*MisbehaviorError](err)
+	unlisted, forbidden := errors.AsType[*monitor.UnlistedError](err)
 	switch owner, answered := pass.LastOwner(); {
 	case lied && !(Change{Label: lie.Label, Lie: lie.Lie}).OfLog():
 		return lie.Label
+	case forbidden:
+		return unlisted.Label
 	case errors.Is(err, errNoToken), api.Is(err, api.Unauthenticated), api.Is(err, api.Forbidden), api.Is(err, api.RateLimited):
 		return owner
 	case errors.As(err, new(*RefusedError)) && answered:

@@ -238,7 +238,7 @@ Several reviews were by reading alone. Nobody but their authors has read `prepar
 | N37 | 1 | fixed | [one-server-could-pose-as-the-others](bugs/one-server-could-pose-as-the-others.md) |
 | N11: a dropped authority | 1 | fixed | [old-apps-trusted-a-dropped-authority](bugs/old-apps-trusted-a-dropped-authority.md) |
 | N11: the key that signs addresses | 1 | open; a design is in the entry | [old-apps-trusted-a-dropped-authority](bugs/old-apps-trusted-a-dropped-authority.md) |
-| argued/14 (N16) | 1 | open; it needs two releases | [limited-token-counts-versions](bugs/limited-token-counts-versions.md) |
+| argued/14 (N16) | 1 | fixed; old apps need an upgrade step | [limited-token-counts-versions](bugs/limited-token-counts-versions.md) |
 | stress/03 | 2 | fixed | [token-cache-outgrew-memory](bugs/token-cache-outgrew-memory.md) |
 | connectors/11 | 2 | fixed | [phone-call-outwaited-its-cancel](bugs/phone-call-outwaited-its-cancel.md) |
 | apps/02 (new) | 2 | fixed | [slow-network-was-refused-for-ever](bugs/slow-network-was-refused-for-ever.md) |

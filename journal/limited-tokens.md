@@ -24,8 +24,8 @@ read the value it needs the draft's form, so a batch with an unlisted search los
 
 ## What it does not hide
 
-Whether a label exists, and how many versions it has, can be learned through contact monitoring, and from a tombstone. Hiding
-that would need the server to know who looked up what, which it deliberately does not keep.
+Whether a label exists, and how many versions it has, could be learned through contact monitoring, and from a tombstone, until
+[requests came to prove an earlier search](bugs/limited-token-counts-versions.md).
 
 The list travels in a header of at most 8 KiB, which is about 170 labels of 20 bytes. A filter would hold more, but its false
 positives would be holes in an access rule. A `null` list allows nothing, because that is how Go writes an empty slice.

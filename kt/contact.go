@@ -69,7 +69,20 @@ func (c *Contact) mergedWith(entries monitorMap, keys keyring) (_ monitorMap, _ 
 // Request returns the request for the next page of monitoring.
 func (c *Contact) Request(view *View) ContactMonitorRequest {
 	page, _ := c.entries.page(view.Size())
-	return ContactMonitorRequest{view.Size(), c.label, page}
+	return ContactMonitorRequest{Last: view.Size(), Label: c.label, Entries: page}
+}
+
+// Seen returns what that request's Seen would be.
+func (c *Contact) Seen(view *View) Hash {
+	if c == nil {
+		return Hash{}
+	}
+	if page, _ := c.entries.page(view.Size()); len(page) > 0 {
+		if i, ok := c.keys.find(page[len(page)-1].Version); ok {
+			return c.keys[i].leaf.Commitment
+		}
+	}
+	return Hash{}
 }
 
 // Encode returns the contact as bytes to store.

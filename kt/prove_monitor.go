@@ -8,6 +8,13 @@ func (p *Prover) ContactMonitor(out []byte, source *Source, q ContactMonitorRequ
 	if err != nil {
 		return out, err
 	}
+	var versions uint64
+	for _, e := range q.Entries {
+		versions = max(versions, uint64(e.Version)+1)
+	}
+	if !p.hasSeen(q.Seen, versions) {
+		return out, ErrUnseen
+	}
 	if p.checkMap(q.Entries) {
 		p.monitorContact(q.Entries, Optional[Position]{})
 	}

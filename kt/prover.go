@@ -1,6 +1,7 @@
 package kt
 
 import (
+	"crypto/subtle"
 	"slices"
 	"time"
 )
@@ -39,6 +40,9 @@ func (p *Prover) Search(out []byte, source *Source, q SearchRequest, label Label
 	if err != nil {
 		return out, false, err
 	}
+	if !p.hasSeen(q.Seen, uint64(p.recorder.count)) {
+		return out, false, ErrUnseen
+	}
 	absent = p.recorder.count == 0
 	if absent {
 		p.searchAbsent()
@@ -48,6 +52,18 @@ func (p *Prover) Search(out []byte, source *Source, q SearchRequest, label Label
 	}
 	response, err = p.finish(out, response)
 	return response, absent, err
+}
+
+// hasSeen reports whether seen is zero, or the commitment to the last of the label's first so many versions.
+func (p *Prover) hasSeen(seen Hash, versions uint64) bool {
+	if seen == (Hash{}) {
+		return true
+	}
+	if versions == 0 || versions > uint64(p.recorder.count) {
+		return false
+	}
+	commitment := p.recorder.label.Commitment(Version(versions - 1))
+	return subtle.ConstantTimeCompare(seen[:], commitment[:]) == 1
 }
 
 func (p *Prover) appendFound(out []byte, fixed Optional[Version]) ([]byte, error) {

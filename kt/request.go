@@ -10,17 +10,19 @@ type SearchRequest struct {
 	Last    Size
 	Label   []byte
 	Version Optional[Version]
+	// Seen is an extension: the commitment to the label's greatest version, or zero. See [ErrUnseen].
+	Seen Hash
 }
 
 // Encode returns the request's bytes.
 func (q SearchRequest) Encode() []byte {
-	return appendOptional(encodeSubject(q.Last, q.Label), q.Version)
+	return appendSeen(appendOptional(encodeSubject(q.Last, q.Label), q.Version), q.Seen)
 }
 
 // ParseSearchRequest is the inverse of Encode.
 func ParseSearchRequest(in []byte) (SearchRequest, error) {
 	r := reader{rest: in}
-	q := SearchRequest{readLast(&r), readOpaque[uint8](&r), readOptional[Version](&r)}
+	q := SearchRequest{readLast(&r), readOpaque[uint8](&r), readOptional[Version](&r), readSeen(&r)}
 	return q, r.end()
 }
 
@@ -35,17 +37,19 @@ type ContactMonitorRequest struct {
 	Last    Size
 	Label   []byte
 	Entries []MapEntry
+	// Seen is an extension: the commitment to the greatest version among the entries, or zero. See [ErrUnseen].
+	Seen Hash
 }
 
 // Encode returns the request's bytes.
 func (q ContactMonitorRequest) Encode() []byte {
-	return appendMap(encodeSubject(q.Last, q.Label), q.Entries)
+	return appendSeen(appendMap(encodeSubject(q.Last, q.Label), q.Entries), q.Seen)
 }
 
 // ParseContactMonitorRequest is the inverse of Encode.
 func ParseContactMonitorRequest(in []byte) (ContactMonitorRequest, error) {
 	r := reader{rest: in}
-	q := ContactMonitorRequest{readLast(&r), readOpaque[uint8](&r), readMap(&r)}
+	q := ContactMonitorRequest{readLast(&r), readOpaque[uint8](&r), readMap(&r), readSeen(&r)}
 	return q, r.end()
 }
 
@@ -207,6 +211,22 @@ func readLast(r *reader) Size {
 	last := readOptional[Size](r)
 	r.require(last.Set == (last.Value > 0))
 	return last.Value
+}
+
+// appendSeen leaves the draft's request as it is unless there is a commitment.
+func appendSeen(out []byte, seen Hash) []byte {
+	if seen == (Hash{}) {
+		return out
+	}
+	return appendHash(out, seen)
+}
+
+func readSeen(r *reader) (seen Hash) {
+	if len(r.rest) > 0 {
+		seen = readHash(r)
+		r.require(seen != Hash{})
+	}
+	return seen
 }
 
 func appendMapEntry(out []byte, e MapEntry) []byte {

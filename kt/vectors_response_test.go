@@ -244,7 +244,7 @@ func (s *served) searchResponse(value []byte) []byte {
 
 func TestVectorsSearch(t *testing.T) {
 	runServed(t, "search", func(s *served) {
-		q := SearchRequest{s.in.Last, s.in.Label, optional(s.in.Version)}
+		q := SearchRequest{Last: s.in.Last, Label: s.in.Label, Version: optional(s.in.Version)}
 		target := *cmp.Or(s.in.Version, s.want.Version)
 		ladder := AppendLadder(nil, target)
 		s.learn(ladder[:len(s.want.Steps)])
@@ -295,7 +295,7 @@ func TestVectorsMonitor(t *testing.T) {
 		)
 		switch in.Operation {
 		case "contact":
-			q := ContactMonitorRequest{in.Last, in.Label, in.Entries}
+			q := ContactMonitorRequest{Last: in.Last, Label: in.Label, Entries: in.Entries}
 			proved = s.prove(func(source *Source) ([]byte, error) { return s.prover.ContactMonitor(nil, source, q, s) })
 			_, err = s.verifier.ContactMonitor(s.basis(), &Contact{in.Label, in.Entries, s.keys}, want)
 		case "owner-init":

@@ -1,18 +1,33 @@
-# A token that may look up nothing can count any label's versions
+# A token that may look up nothing could count any label's versions
 
-**Class 1, open.** Case `argued/14` (N16). [The design's entry](../limited-tokens.md) foresaw it, and the tester of argued bugs, a model, showed it.
+**Class 1, fixed.** Case `argued/14` (N16). [The design's entry](../limited-tokens.md) foresaw it, and the tester of argued bugs, a model, showed it.
 
-**How it shows.** With `lookup_labels: []`, contact monitoring is answered for a version that exists and refused for one that does not. Polling shows when anyone changes keys. No value leaks.
+**How it showed.** With `lookup_labels: []`, contact monitoring was answered for a version that exists and refused for one that does not. Polling showed when anyone changed keys. In a move, the search for a tombstone gave the count too. No value leaked.
 
-**Cause.** Monitoring is open to every token on purpose: if the list limited it, a log could show a false key and then take the label off its victim's list. And a server does not know who looked up what.
+**Cause.** Both were open to every token on purpose: if the list limited them, a log could show a false key and then take the label off its victim's list. And a server does not know who looked up what.
 
-**What we worked through.** Neither was built.
+**Fix.** A token learns nothing of an unlisted label that its holder has not been shown. The request proves an earlier search by ending with the *commitment* of the greatest version that it asks about. A request with none is refused before the label is read.
+The prover compares the commitment before anything else, and a wrong one gets the same refusal as a version or label that does not exist. The search for a tombstone works the same way, and is still answered only if it ends in one, or a former contact could poll for the next change.
 
-| Design | Why not yet |
+The phone sends the draft's request first, and adds the commitment only after `forbidden`. It had the commitments of the versions that it watches already. It now keeps a tombstone's too (`keyferry client 5`).
+
+**Argument.** The server's side: a commitment is a MAC under a random opening, so only an answer about that version gives it. An answer with it shows only versions up to that one, whose existence follows from it.
+The phone's side: it verifies the same proofs as before, and no refusal ends a duty. `forbidden` with the proof, or with none to give, is a `LabelError` at each `Monitor`, and keeps the log from being closed. So an honest log never refuses a phone of this
+release, and a dishonest one gains nothing over the refusal that it could always give. `invalid` in answer to a request with a commitment is what a server of 0.4.0 says, so it counts as an outage and no suspicion. It takes a `forbidden` to get there, which was no alarm either.
+
+**What lost.**
+
+| Design | Why not |
 | --- | --- |
-| Answer alike for a version that does not exist, with a decoy proof | A proof's upper hashes are the real tree's, and a version's ladder shares steps with the versions below it, at entries where they are present or absent. So decoys would have to be a consistent false history for every label, on every server. One slip tells them apart. |
-| Ask for something that only an earlier search gives, such as version 0's search key | Sound, and the way on. The draft's request has no place for it, so it needs a header, a field on pipelines, in batches and between servers. The search for a tombstone, which shows its version too, needs the same. And it closes the hole only once servers refuse requests without it. Every released app would then fail `Monitor` for good as soon as a contact left its list, which is the very silence that the design rules out. |
+| Decoy proofs for versions that do not exist | They would have to be a consistent false history for every label, on every server. |
+| A version's search key as the proof | Any server could check it alone. But a search also gives the keys of versions that do not exist yet, so a former contact could poll for those. |
+| Limit monitoring to the list, and end the duty with a caveat | The smallest change. But the caveat would be common, and so would hide the very forgery that monitoring is for. |
+| A header or a field of batches, sent always | It needs a place on four transports, and two releases. The request's own body already travels everywhere, and asking again after a refusal keeps new phones working with old servers. |
 
-So the second needs two releases: one in which phones send the key, and a later one in which servers ask for it.
+Our first attempt stopped at "this needs two releases", since an old app cannot send the proof. That is so, but it only matters for tokens with `lookup_labels`, and the account service can list more for old apps. So it is an upgrade step.
 
-**Test.** `TestALimitedTokenCannotCountAnotherLabelsVersions` is expected to fail.
+**Cost.** One more round trip for each page of contacts that has an unlisted one, at each `Monitor`; not measured. Up to 64 bytes of state for each moved contact. Apps of earlier releases fail `Monitor` with `forbidden` while they watch an unlisted label,
+which after an update includes their own. A tombstone that an earlier release followed, and no longer watches, must be listed for one `Monitor` of this one. During a roll, an unlisted contact can be monitored only through servers that are both upgraded.
+
+**Tests.** `TestALimitedTokenCannotCountAnotherLabelsVersions` compares every refusal with an absent label's, at each kind of server, before and after a move. `TestACommitmentProvesASearchOfItsOwnVersionAlone`,
+`TestALimitedTokenMonitorsEarlierLookupsThroughAMove`, and the three in `client/unlisted_test.go` hold the other side.

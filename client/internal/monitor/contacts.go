@@ -1,6 +1,8 @@
 package monitor
 
 import (
+	"cmp"
+
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client/internal/state"
 	"keyferry.example/keyferry/kt"
@@ -58,6 +60,8 @@ type contacts struct {
 	queue   []string        // those that may still be due, in order
 	aside   map[string]bool // see Pass.SetAside
 	watched map[string]bool // those of the queue that the pass has watched, whatever lookups have added since
+
+	unlisted map[string]bool // those that the token has turned out not to cover
 }
 
 // begin takes the number of a new pass or, in parts, of the one that is paused.
@@ -100,7 +104,8 @@ func (c *contacts) planOne(r *Round, label string, awaitsWord bool) bool {
 		if r.Basis.Final != nil {
 			r.MinSize = max(r.MinSize, r.Basis.Final.Size)
 		}
-		r.ask(&tombstoneSearch{greatest([]byte(label)), c, known})
+		seen := cmp.Or(known.Seen, known.Watch.Seen(r.Basis.View)) // an earlier format has it only while it watches the tombstone
+		r.ask(&tombstoneSearch{greatest([]byte(label)), c, known, c.rightTo(label, seen)})
 	case !watch:
 		return false
 	case users && r.Log.Cache.Replayed: // so the version is still there for its owner to find
@@ -108,7 +113,7 @@ func (c *contacts) planOne(r *Round, label string, awaitsWord bool) bool {
 		r.State.SetContact(r.Log, label, known)
 		return false
 	case !users || !awaitsWord:
-		r.ask(&contactWatch{watching(known.Watch), c})
+		r.ask(&contactWatch{watching(known.Watch), c, c.rightTo(label, known.Watch.Seen(r.Basis.View))})
 	}
 	return true
 }
@@ -134,6 +139,17 @@ type tombstoneSearch struct {
 	search
 	by    *contacts
 	known state.Contact
+	right right
+}
+
+func (q *tombstoneSearch) request(r *Round) api.Request {
+	body := q.body(r)
+	body.Seen = q.right.shown()
+	return api.Request{Op: api.OpSearch, Body: body.Encode()}
+}
+
+func (q *tombstoneSearch) refused(r *Round, refusal *api.Error) error {
+	return q.right.refused(r, refusal, &q.search)
 }
 
 func (q *tombstoneSearch) judge(r *Round) error {
@@ -143,7 +159,7 @@ func (q *tombstoneSearch) judge(r *Round) error {
 	case s.Versions() < q.known.Versions || s.Opened.Tombstone != q.known.Tombstone:
 		return lied(r.Log, state.LieRewritten, q.label, "a tombstone that it showed before is gone")
 	}
-	r.note(q.label, state.Contact{Watch: q.found.Watch})
+	r.note(q.label, state.Contact{Watch: q.found.Watch, Seen: q.found.Commitment})
 	return nil
 }
 
@@ -166,8 +182,12 @@ func watching(contact *kt.Contact) watch {
 	return watch{proven: proven{about{contact.Label()}}, contact: contact}
 }
 
-func (q *watch) request(r *Round) api.Request {
-	return api.Request{Op: api.OpContactMonitor, Body: q.contact.Request(r.Basis.View).Encode(), Closing: r.Basis.Closing}
+func (q *watch) request(r *Round) api.Request { return q.requestWith(r, kt.Hash{}) }
+
+func (q *watch) requestWith(r *Round, seen kt.Hash) api.Request {
+	body := q.contact.Request(r.Basis.View)
+	body.Seen = seen
+	return api.Request{Op: api.OpContactMonitor, Body: body.Encode(), Closing: r.Basis.Closing}
 }
 
 func (q *watch) verify(r *Round, reply *api.Reply) (_ *kt.View, err error) {
@@ -180,7 +200,14 @@ func (q *watch) verify(r *Round, reply *api.Reply) (_ *kt.View, err error) {
 // contactWatch follows a version that a lookup returned towards a distinguished entry.
 type contactWatch struct {
 	watch
-	by *contacts
+	by    *contacts
+	right right
+}
+
+func (q *contactWatch) request(r *Round) api.Request { return q.requestWith(r, q.right.shown()) }
+
+func (q *contactWatch) refused(r *Round, refusal *api.Error) error {
+	return q.right.refused(r, refusal, &q.watch)
 }
 
 func (q *contactWatch) apply(s *state.State, l *state.Log) {

@@ -131,7 +131,7 @@ func (d *draft) take(version kt.Version, stored []byte, commitment kt.Hash, at k
 	case d.here().Copy == state.CopySkipped:
 		// The log is back, and tells what the device missed. The account has moved on since.
 		if value.Kind == chain.KindTombstone {
-			d.takeLateTombstone(version, value.Tombstone)
+			d.takeLateTombstone(version, value.Tombstone, commitment)
 		} else if copied := version == 0 && content.Same(d.here().Copied); verdict != update.Familiar && !copied && !content.Same(d.Last) {
 			d.report(news)
 		}
@@ -139,14 +139,14 @@ func (d *draft) take(version kt.Version, stored []byte, commitment kt.Hash, at k
 		news.Lie = state.LieAfterTombstone
 		d.report(news)
 	case value.Kind == chain.KindTombstone:
-		d.takeTombstone(version, value.Tombstone)
+		d.takeTombstone(version, value.Tombstone, commitment)
 	default:
 		d.takeValue(news, content, verdict)
 	}
 	return nil
 }
 
-func (d *draft) takeTombstone(version kt.Version, tombstone chain.Tombstone) {
+func (d *draft) takeTombstone(version kt.Version, tombstone chain.Tombstone, commitment kt.Hash) {
 	lost := d.Last.Kind == update.Value && (tombstone.CopiedBy == 0 || d.here().Copy == state.CopyDue)
 	if lost && d.Settled {
 		d.report(state.Notice{Version: version, Lie: state.LieCopy})
@@ -159,12 +159,12 @@ func (d *draft) takeTombstone(version kt.Version, tombstone chain.Tombstone) {
 		d.Leave(tombstone, state.CopyNone)
 	default:
 		d.Leave(tombstone, state.CopyDue)
-		d.r.note(d.Label, state.Contact{Versions: uint64(version) + 1, Tombstone: tombstone}) // for reportLateCopies
+		d.r.note(d.Label, state.Contact{Versions: uint64(version) + 1, Tombstone: tombstone, Seen: commitment}) // for reportLateCopies
 	}
 }
 
 // takeLateTombstone checks what it still can of a tombstone whose copy the owner has taken already.
-func (d *draft) takeLateTombstone(version kt.Version, tombstone chain.Tombstone) {
+func (d *draft) takeLateTombstone(version kt.Version, tombstone chain.Tombstone, commitment kt.Hash) {
 	t := d.here()
 	t.Copy = state.CopyNone
 	// In either case, phones that followed it could be told that the label is absent.
@@ -174,7 +174,7 @@ func (d *draft) takeLateTombstone(version kt.Version, tombstone chain.Tombstone)
 	if next := d.Track(t.Log + 1); next != nil && next.Copy != state.CopyNone && next.Versions() == 0 {
 		next.Arrival = tombstone
 	}
-	d.r.note(d.Label, state.Contact{Versions: uint64(version) + 1, Tombstone: tombstone}) // for reportLateCopies
+	d.r.note(d.Label, state.Contact{Versions: uint64(version) + 1, Tombstone: tombstone, Seen: commitment}) // for reportLateCopies
 }
 
 func (d *draft) takeValue(news state.Notice, content update.Content, verdict update.Verdict) {

@@ -106,6 +106,9 @@ func (q *lookup) judge(r *Round) error {
 		return lied(r.Log, state.LieRewritten, q.label, "its greatest version is lower than one it showed before")
 	}
 	shown := state.Contact{Watch: s.Watch, Versions: s.Versions(), Tombstone: s.Opened.Tombstone}
+	if shown.Moved() {
+		shown.Seen = s.Commitment
+	}
 	if !s.Absent && r.State.Trust.Recoverable { // any other app saves the space, and after a loss has to doubt every label
 		shown.Value = sha256.Sum256(s.Value)
 	}

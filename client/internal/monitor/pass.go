@@ -34,7 +34,9 @@ const (
 
 // NewPass returns one that is ready for Due and Queue.
 func NewPass(pace Pace) *Pass {
-	return &Pass{pace: pace, owners: map[string]*Owner{}, contacts: contacts{inParts: pace != Whole, aside: map[string]bool{}, watched: map[string]bool{}}}
+	return &Pass{pace: pace, owners: map[string]*Owner{}, contacts: contacts{
+		inParts: pace != Whole, aside: map[string]bool{}, watched: map[string]bool{}, unlisted: map[string]bool{},
+	}}
 }
 
 // EndPass makes the next pass in parts check every contact of a log again.

@@ -111,7 +111,7 @@ func (q *look) judge(r *Round) error {
 		return lied(r.Log, state.LieRewritten, q.label, "its greatest version is lower than one it showed before")
 	}
 	if sight.Kind == update.Tombstone {
-		r.note(q.label, state.Contact{Watch: q.found.Watch, Versions: sight.Versions, Tombstone: sight.Tombstone})
+		r.note(q.label, state.Contact{Watch: q.found.Watch, Versions: sight.Versions, Tombstone: sight.Tombstone, Seen: sight.Commitment})
 	} else if sight.After(q.known) {
 		r.note(q.label, state.Contact{Watch: q.found.Watch})
 	}

@@ -77,7 +77,8 @@ func (k *Contact) Code(c *wire.Codec) {
 	codeOptional(c, &k.Watch, (*kt.Contact).Encode, kt.ParseContact)
 	wire.Uint(c, &k.Versions)
 	codeTombstone(c, &k.Tombstone)
-	checked := k.Checked != Checked{}
+	seen := k.Seen != kt.Hash{}
+	checked := seen || k.Checked != Checked{}
 	if !ends(c) && (c.Reading() || checked || k.Value != kt.Hash{}) {
 		c.Fixed(k.Value[:])
 	}
@@ -85,6 +86,9 @@ func (k *Contact) Code(c *wire.Codec) {
 		wire.Uint(c, &k.Checked.WatchedIn)
 		wire.Uint(c, &k.Checked.SearchedIn)
 		wire.Uint(c, &k.Checked.SearchedAt)
+	}
+	if !ends(c) && (c.Reading() || seen) {
+		c.Fixed(k.Seen[:])
 	}
 }
 

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"slices"
 
 	"keyferry.example/keyferry/client/internal/update"
@@ -18,6 +19,8 @@ type Contact struct {
 	// versions, that was in an earlier log.
 	Value   kt.Hash
 	Checked Checked
+	// Seen is the tombstone's commitment, which proves to a server that the device was shown it. Formats before 5 did not keep it.
+	Seen kt.Hash
 }
 
 // Checked says when a contact's duties were last seen to. Nothing else would say what is left of a pass, since
@@ -59,6 +62,7 @@ func (c Contact) Merge(shown Contact) (_ Contact, err error) {
 	if !c.Moved() {
 		c.Tombstone = shown.Tombstone
 	}
+	c.Seen = cmp.Or(c.Seen, shown.Seen)
 	c.Watch, err = c.Watch.Merge(shown.Watch)
 	return c, err
 }

@@ -59,6 +59,9 @@ func TestEveryChangeNotesItsRecords(t *testing.T) {
 		func() { s.Amend(alice, func(a *state.Account) { a.Writes.Sent = []kt.Hash{{7}} }) },
 		func() { s.SetContact(s.Logs[0], "bob", state.Contact{Versions: 1, Value: kt.Hash{8}}) },
 		func() { s.SetContact(s.Logs[0], "carol", state.Contact{Versions: 2, Tombstone: tombstone}) },
+		func() {
+			s.SetContact(s.Logs[0], "dave", state.Contact{Versions: 2, Tombstone: tombstone, Seen: kt.Hash{9}})
+		},
 		func() { s.Notify(state.Notice{Label: alice, Value: []byte("a")}) },
 		func() { s.Notify(state.Notice{Lie: state.LieFork, Evidence: []byte("two heads")}) },
 		func() { s.Acknowledge(1) },

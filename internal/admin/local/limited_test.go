@@ -3,6 +3,7 @@ package local_test
 import (
 	"context"
 	"fmt"
+	"math/bits"
 	"slices"
 	"testing"
 	"time"
@@ -12,8 +13,8 @@ import (
 	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/admin/local"
 	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/move"
-	"keyferry.example/keyferry/internal/testing/knownbug"
 	"keyferry.example/keyferry/internal/transport/token"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/pipeline"
@@ -74,8 +75,22 @@ func TestALimitedTokenIsShownNoOtherLabel(t *testing.T) {
 	}
 }
 
+// moveEveryLabel adds a log, and moves to it.
+func (r *rig) moveEveryLabel() move.Operator {
+	r.must(r.Change(func(s *deploy.Spec) {
+		s.Logs[0].Movers = replicas("mover")
+		s.Logs = append(s.Logs, local.Shape{Sequencers: 1, Cells: 1, PartitionBits: 2, Period: 100 * time.Millisecond}.Spec().Logs[1])
+	}))
+	r.settle()
+	operator := move.Operator{Host: host.OS{}, Net: r.Net(), Layout: r.Layout}
+	r.must(operator.Start(r.Context(), "old", move.Pace{}))
+	_, err := operator.Await(r.Context(), "old", func(move.Progress) {})
+	r.must(err)
+	return operator
+}
+
 func TestALimitedTokenMonitorsEarlierLookupsThroughAMove(t *testing.T) {
-	r := up(t, local.Shape{Cells: 1, Replicas: 2})
+	r := up(t, local.Shape{Cells: 1, Replicas: 2, Lookups: 1})
 	labels, limit := r.users(6), token.Labels{}
 	phone := r.limitedPhone(&limit, func(*client.Options) {})
 	must := func(_ any, err error) { r.Helper(); r.must(err) }
@@ -84,14 +99,7 @@ func TestALimitedTokenMonitorsEarlierLookupsThroughAMove(t *testing.T) {
 	limit = token.Only()
 	must(phone.Monitor(t.Context()))
 
-	r.must(r.Change(func(s *deploy.Spec) {
-		s.Logs[0].Movers = replicas("mover")
-		s.Logs = append(s.Logs, local.Shape{Sequencers: 1, Cells: 1, PartitionBits: 2, Period: 100 * time.Millisecond}.Spec().Logs[1])
-	}))
-	r.settle()
-	operator := move.Operator{Host: host.OS{}, Net: r.Net(), Layout: r.Layout}
-	r.must(operator.Start(t.Context(), "old", move.Pace{}))
-	must(operator.Await(t.Context(), "old", func(move.Progress) {}))
+	operator := r.moveEveryLabel()
 	limit = token.Labels{}
 	must(phone.Sync(t.Context(), labels)) // which follows their tombstones
 	limit = token.Only()
@@ -108,22 +116,71 @@ func TestALimitedTokenMonitorsEarlierLookupsThroughAMove(t *testing.T) {
 	})
 }
 
-func TestALimitedTokenCannotCountAnotherLabelsVersions(t *testing.T) {
-	knownbug.Expect(t, "can tell a version that exists")
-	r := up(t, local.Shape{Cells: 1})
-	saved := must(r.phone().Update(t.Context(), []byte("bob"), []byte("key")))
-	options, limited := r.ClientOptions(), r.Minter().Limited(token.Only()).Lookup(time.Hour, 0)
-	answered := func(version kt.Version) bool {
-		for position := range kt.Position(saved.Size) {
-			q := kt.ContactMonitorRequest{Label: []byte("bob"), Entries: []kt.MapEntry{{Position: position, Version: version}}}
-			request := &api.Request{Op: api.OpContactMonitor, Body: q.Encode(), Token: limited, MinSize: saved.Size}
-			if _, err := options.Transport.RoundTrip(t.Context(), r.Layout().Logs[0].Replicas()[0].URL(), request); err == nil {
-				return true
+// probes returns every way to ask about a label's first versions, with each of some guesses at a commitment.
+func probes(label string, size kt.Size, guesses ...kt.Hash) (requests []api.Request) {
+	for _, seen := range guesses {
+		requests = append(requests, api.Request{Op: api.OpSearch, Body: kt.SearchRequest{Label: []byte(label), Seen: seen}.Encode()})
+		for version := range kt.Version(4) {
+			for _, position := range []kt.Position{1<<(bits.Len64(uint64(size))-1) - 1, size.Last()} { // the root of the search tree, and its end
+				q := kt.ContactMonitorRequest{Label: []byte(label), Entries: []kt.MapEntry{{Position: position, Version: version}}, Seen: seen}
+				requests = append(requests, api.Request{Op: api.OpContactMonitor, Body: q.Encode()})
 			}
 		}
-		return false
 	}
-	if answered(0) != answered(1) {
-		t.Error("a token that may look up nothing can tell a version that exists from one that does not")
+	return requests
+}
+
+func TestALimitedTokenCannotCountAnotherLabelsVersions(t *testing.T) {
+	r := up(t, local.Shape{Cells: 1, Replicas: 2, Lookups: 1})
+	transport, limited, log := r.ClientOptions().Transport, r.Minter().Limited(token.Only()).Lookup(time.Hour, 0), r.Layout().Logs[0]
+	ask := func(server *layout.Node, request api.Request) (reply *api.Reply, err error) {
+		request.Token = limited
+		r.eventually("it is answered or refused for good", func() bool {
+			reply, err = transport.RoundTrip(t.Context(), server.URL(), &request)
+			return err == nil || !api.AsError(err).Code.Temporary()
+		})
+		return reply, err
 	}
+	// outcomes has what a server says to each probe, alone and in a batch.
+	outcomes := func(server *layout.Node, requests []api.Request) (said []string) {
+		for _, request := range requests {
+			_, err := ask(server, request)
+			if !api.Is(err, api.Forbidden) {
+				t.Errorf("%s: %s of %x: %v", server.Name, request.Op, request.Body, err)
+			}
+			said = append(said, fmt.Sprint(err))
+		}
+		var results []api.BatchResult
+		r.eventually("the batch is judged", func() bool {
+			reply, err := ask(server, api.Request{Op: api.OpBatch, Body: api.EncodeBatch(requests)})
+			r.must(err)
+			results = must(api.ParseBatchResults(reply.Body))
+			return !slices.ContainsFunc(results, func(result api.BatchResult) bool { return result.Err != nil && result.Err.Code.Temporary() })
+		})
+		for _, result := range results {
+			said = append(said, fmt.Sprintf("%v %x", result.Err, result.Body))
+		}
+		return said
+	}
+	phone := r.phone()
+	must(phone.Update(t.Context(), []byte("bob"), []byte("first")))
+	size := must(phone.Update(t.Context(), []byte("bob"), []byte("second"))).Size
+	r.eventually("the root of the search tree has both", func() bool {
+		before := size
+		if now := must(phone.Lookup(t.Context(), []byte("bob"))).Size; bits.Len64(uint64(now)) > bits.Len64(uint64(before)) {
+			size = now
+		}
+		return size != before
+	})
+	compare := func() {
+		for _, server := range slices.Concat(log.Lookups, log.Replicas()) {
+			bob, nobody := outcomes(server, probes("bob", size, kt.Hash{}, kt.Hash{1})), outcomes(server, probes("nobody", size, kt.Hash{}, kt.Hash{1}))
+			if !slices.Equal(bob, nobody) {
+				t.Errorf("%s tells a label from one that is absent:\n%q\n%q", server.Name, bob, nobody)
+			}
+		}
+	}
+	compare()
+	r.moveEveryLabel()
+	compare()
 }

@@ -32,31 +32,33 @@ func (q *Query) authorise(grant *Grant) error {
 		return api.Errorf(api.Forbidden, "that label holds the registrar's own records")
 	case reserved, grant == nil, grant.Owner && bytes.Equal(grant.Label, q.Label):
 		return nil
-	case q.Op == api.OpSearch:
-		return q.authoriseSearch(grant)
-	case !owners:
+	case owners:
+		return api.Errorf(api.Forbidden, "%s needs a token for that label", q.Op)
+	case !q.Labelled, grant.Lookups.Allow(q.Label):
 		return nil
 	}
-	return api.Errorf(api.Forbidden, "%s needs a token for that label", q.Op)
+	return q.authoriseUnlisted()
 }
 
-// authoriseSearch lets an unlisted search for the greatest version go ahead, since monitoring repeats
-// those that met a tombstone.
-func (q *Query) authoriseSearch(grant *Grant) error {
-	if grant.Lookups.Allow(q.Label) {
+// authoriseUnlisted lets a token monitor what an earlier search has shown its holder, or a log could hide a forgery by
+// taking the label off the victim's list. The prover checks the proof of that search. Monitoring also repeats the
+// searches that met a tombstone.
+func (q *Query) authoriseUnlisted() error {
+	switch {
+	case q.Contact.Seen != kt.Hash{}:
+		return nil
+	case q.Search.Seen != kt.Hash{} && !q.Search.Version.Set:
+		q.Unlisted = true
 		return nil
 	}
-	if q.Search.Version.Set {
-		return errUnlisted
-	}
-	q.Unlisted = true
-	return nil
+	return errUnlisted
 }
 
 // Screen takes the outcome of an Unlisted search, whose reply must not be in the short form. It lets a tombstone
-// through, which holds nothing of the user's, and a refusal that may pass. All else is refused alike.
+// through, which never changes, and a refusal that may pass. So does a holder's that is too old to read Seen.
+// All else is refused alike.
 func Screen(config *kt.Configuration, reply api.Reply, err error) error {
-	if err != nil && api.AsError(err).Code.Temporary() {
+	if err != nil && (api.AsError(err).Code.Temporary() || api.Is(err, api.Invalid)) {
 		return err
 	}
 	if err != nil || reply.Absent || reply.Short {

@@ -140,6 +140,7 @@ var refusals = []struct {
 	code  api.Code
 }{
 	{kt.ErrInvalidRequest, api.Invalid},
+	{kt.ErrUnseen, api.Forbidden},
 	{kt.ErrNotFound, api.NotFound},
 	{kt.ErrNoReplay, api.NotFound},
 	{kt.ErrErased, api.Erased},

@@ -1,0 +1,121 @@
+package client_test
+
+import (
+	"errors"
+	"testing"
+
+	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/client"
+	"keyferry.example/keyferry/kt"
+)
+
+// guarding puts a rule before the lookup token's searches and monitoring of one label. The rule is told whether the request has a Seen.
+func guarding(label string, rule func(proves bool) *api.Error) network {
+	judge := func(r api.Request) *api.Error {
+		if q, err := kt.ParseSearchRequest(r.Body); r.Op == api.OpSearch && err == nil && string(q.Label) == label {
+			return rule(q.Seen != kt.Hash{})
+		}
+		if q, err := kt.ParseContactMonitorRequest(r.Body); r.Op == api.OpContactMonitor && err == nil && string(q.Label) == label {
+			return rule(q.Seen != kt.Hash{})
+		}
+		return nil
+	}
+	return func(_ string, request *api.Request, deliver func() (*api.Reply, error)) (*api.Reply, error) {
+		if refusal := judge(*request); refusal != nil && request.Token == "reader" {
+			return nil, refusal
+		}
+		reply, err := deliver()
+		if request.Op != api.OpBatch || request.Token != "reader" || err != nil {
+			return reply, err
+		}
+		items, _ := api.ParseBatch(request.Body)
+		results, _ := api.ParseBatchResults(reply.Body)
+		for i, item := range items {
+			if refusal := judge(item); refusal != nil {
+				results[i] = api.BatchResult{Err: refusal}
+			}
+		}
+		reply.Body = api.AppendBatchResults(nil, results)
+		return reply, nil
+	}
+}
+
+var errUnlisted = api.Errorf(api.Forbidden, "that label is not listed")
+
+func needsProof(proves bool) *api.Error {
+	if proves {
+		return nil
+	}
+	return errUnlisted
+}
+
+func TestAPhoneClosesALogWithTombstonesThatHaveLeftItsList(t *testing.T) {
+	for name, meet := range map[string]func(*phone, *directory){
+		"by a lookup": func(p *phone, d *directory) { d.move("bob"); p.expect("bob", "key", 1) },
+		"as its owner": func(p *phone, d *directory) {
+			p.own("bob")
+			d.move("bob")
+			p.monitor()
+			check(p.t, p.Disown(p.t.Context(), []byte("bob")))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			run(t, func(t *testing.T, d *directory) {
+				d.set("bob", "key")
+				p := d.phone()
+				d.declare()
+				meet(p, d)
+				p.network = guarding("bob", needsProof)
+				for range 2 { // after the first, it watches no version
+					d.sleep(15)
+					p.restart()
+					p.monitor()
+				}
+				d.finish()
+				if !p.monitor().Closed(0) {
+					t.Fatal("the log is not closed")
+				}
+			})
+		})
+	}
+}
+
+func TestAContactThatIsForbiddenEvenWithProofIsNamedAndStopsNoOther(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		p := d.phone()
+		for _, label := range []string{"bob", "carol"} {
+			d.set(label, "key")
+			p.expect(label, "key", 0)
+		}
+		d.sleep(15)
+		never := func(bool) *api.Error { return errUnlisted }
+		p.network = guarding("bob", never)
+		for range 2 { // the duty stays
+			_, err := p.Monitor(t.Context())
+			if failure, named := errors.AsType[*client.LabelError](err); !named || string(failure.Label) != "bob" || !api.Is(err, api.Forbidden) {
+				t.Fatalf("got %v", err)
+			}
+		}
+		p.network = guarding("carol", never) // hers is done
+		p.monitor()
+	})
+}
+
+func TestAServerThatCannotReadTheProofOfASearchIsNotAccused(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		d.set("bob", "key")
+		p := d.phone()
+		p.expect("bob", "key", 0)
+		d.sleep(15)
+		p.network = guarding("bob", func(proves bool) *api.Error {
+			if proves {
+				return api.Errorf(api.Invalid, "malformed request")
+			}
+			return errUnlisted
+		})
+		_, err := p.Monitor(t.Context())
+		expectRefusal(t, err)
+		p.network = guarding("bob", needsProof)
+		p.monitor()
+	})
+}
