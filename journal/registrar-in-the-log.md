@@ -77,4 +77,4 @@ In the long run the process peaked at 1.9 GB, close to its limit.
 ## What is still lost
 
 What 0.2.0 was told is safe only once the new registrar has started on that folder. If the folder was
-already old or lost, and the list was not frozen, nothing can show it.
+already old or lost, and the list was not frozen, nothing can show it, so [the operator must count the cohorts](bugs/an-old-registrar-folder-loses-cohorts.md).

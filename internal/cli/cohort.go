@@ -29,13 +29,14 @@ A cohort can be neither changed nor removed: list an exception for it instead.`,
 	}, a.except)
 	except.Flags().String("reason", "", "why; it is published in the receipt")
 	cobra.CheckErr(except.MarkFlagRequired("reason"))
-	cmd.AddCommand(enrol, except,
+	freeze := a.retiring(&cobra.Command{
+		Use: "freeze --dir D", Short: "End enrolment for good, and record the list of cohorts in the new log", Args: cobra.NoArgs,
+	}, a.freeze)
+	freeze.Flags().Uint16("cohorts", 0, "refuse unless there are exactly this many; needed if release 0.2.0 enrolled any")
+	cmd.AddCommand(enrol, except, freeze,
 		a.retiring(&cobra.Command{
 			Use: "list --dir D", Aliases: []string{"status"}, Short: "Show each cohort's progress, and what blocks retirement", Args: cobra.NoArgs,
 		}, a.listCohorts),
-		a.retiring(&cobra.Command{
-			Use: "freeze --dir D", Short: "End enrolment for good, and record the list of cohorts in the new log", Args: cobra.NoArgs,
-		}, a.freeze),
 		a.deviceKeyCommand(), a.standingCommand())
 	return cmd
 }
@@ -85,7 +86,11 @@ func (a *app) except(ctx context.Context, r retirement) error {
 }
 
 func (a *app) freeze(ctx context.Context, r retirement) error {
-	if err := r.Freeze(ctx, r.log); err != nil {
+	cohorts, err := r.cmd.Flags().GetUint16("cohorts")
+	if err != nil {
+		return err
+	}
+	if err := r.FreezeExactly(ctx, r.log, int(cohorts)); err != nil {
 		return err
 	}
 	return a.listCohorts(ctx, r)

@@ -115,6 +115,9 @@ func (r *Registrar) reconcile(l *ledger) error {
 // publish records what the disk has and the logs lack.
 func (r *Registrar) publish(h *history, recorded *manifest) error {
 	id, held := h.log.ID(), r.manifest.Load()
+	if err := h.noteImport(r.life, held, recorded); err != nil {
+		return err
+	}
 	for _, e := range held.of(id) {
 		if err := r.publishCohort(h, recorded, e); err != nil {
 			return err

@@ -134,9 +134,15 @@ func (o Operator) cohort(ctx context.Context, id protocol.CohortID) (receipt.Coh
 }
 
 // Freeze ends enrolment, and records the list of cohorts in the newest log.
-func (o Operator) Freeze(ctx context.Context, log string) error {
+func (o Operator) Freeze(ctx context.Context, log string) error { return o.FreezeExactly(ctx, log, 0) }
+
+// FreezeExactly is Freeze for a list of so many cohorts or, with zero, for one of which the logs have seen every enrolment.
+func (o Operator) FreezeExactly(ctx context.Context, log string, cohorts int) error {
 	d, err := o.open(ctx, log)
 	if err != nil {
+		return err
+	}
+	if err := d.checkComplete(ctx, cohorts); err != nil {
 		return err
 	}
 	list, err := callRegistrar(ctx, o, protocol.Freeze, &protocol.Freezing{Log: d.log.ID(), Operator: o.publicKey()}, workLimit)

@@ -10,7 +10,6 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/retire"
-	"keyferry.example/keyferry/internal/testing/knownbug"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt/receipt"
@@ -116,7 +115,6 @@ func TestWrongEvidenceReplacesNoGoodFolder(t *testing.T) {
 
 // Release 0.2.0 told the logs nothing until the list was frozen, so the two clusters here differ in nothing but their past.
 func TestAFolderThatWasOldAtTheUpgradeLosesNoCohort(t *testing.T) {
-	knownbug.Expect(t, "the list was frozen without a cohort")
 	before := newCluster(t, 5, "old", "new")
 	before.must(before.enrol("phones", 3))
 	old := before.machine.Disk.Snapshot()
@@ -125,7 +123,12 @@ func TestAFolderThatWasOldAtTheUpgradeLosesNoCohort(t *testing.T) {
 	c := newCluster(t, 6, "old", "new")
 	c.seal("old")
 	c.restore(old)
-	if c.Freeze(c.ctx, "old") == nil && c.progress("drawer").Devices == 0 {
+	c.refused(c.Freeze(c.ctx, "old"), api.Unfinished, "--cohorts")
+	c.restore(nil) // the logs remember where the cohorts came from
+	c.refused(c.Freeze(c.ctx, "old"), api.Unfinished, "--cohorts")
+	c.refused(c.FreezeExactly(c.ctx, "old", 2), api.Unfinished, "has 1 cohorts")
+	c.must(errors.Join(c.enrol("drawer", 1), c.FreezeExactly(c.ctx, "old", 2), c.Freeze(c.ctx, "old")))
+	if c.progress("phones").Devices != 3 || c.progress("drawer").Devices != 1 {
 		t.Error("the list was frozen without a cohort")
 	}
 }
