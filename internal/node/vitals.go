@@ -29,7 +29,7 @@ func (n *node) vitals(context.Context, *rpc.None) (*deploy.Usage, error) {
 	metrics.Read(heap)
 	u := &deploy.Usage{
 		PID: os.Getpid(), Release: n.Release, Started: n.started, Ready: n.ready(), Data: n.Data, DiskFree: n.diskFree(), Revision: n.folder.Revision(),
-		Digest: n.folder.Digest(), Trouble: n.folder.Trouble(),
+		Digest: n.folder.Digest(), Bare: n.folder.BareDigest(), Trouble: n.folder.Trouble(),
 		CPUSeconds: time.Duration(used.Utime.Nano() + used.Stime.Nano()).Seconds(),
 		Heap:       int64(heap[0].Value.Uint64()), Goroutines: runtime.NumGoroutine(),
 		MachineCPUSeconds: machineCPUSeconds(),

@@ -130,6 +130,9 @@ func (f *Folder) Revision() uint64 { return f.config.Load().Revision }
 // Digest tells the folder's revision from any other with its number.
 func (f *Folder) Digest() string { return f.config.Load().digest }
 
+// BareDigest is that of [Revision].
+func (f *Folder) BareDigest() string { return f.config.Load().bare }
+
 // Credentials returns those of the folder's owner.
 func (f *Folder) Credentials() *pki.Credentials { return f.config.Load().credentials }
 

@@ -16,9 +16,11 @@ import (
 type Revision struct {
 	Number uint64
 	Digest string
+	// Bare is its digest once an init of release 0.4.0 has saved it again, under the same number and without the later fields.
+	Bare string
 }
 
-func (m *manifest) revision() Revision { return Revision{m.Revision, m.digest} }
+func (m *manifest) revision() Revision { return Revision{m.Revision, m.digest, m.bare} }
 
 // digestAt returns the digest of m, or of the revision with that number that it was made from, if it knows.
 func (m *manifest) digestAt(number uint64) string {
@@ -30,7 +32,8 @@ func (m *manifest) digestAt(number uint64) string {
 
 // comesFrom reports whether m is known to be r, or to have been made from it.
 func (m *manifest) comesFrom(r Revision) bool {
-	return r.Digest != "" && m.digestAt(r.Number) == r.Digest
+	known := m.digestAt(r.Number)
+	return known != "" && (known == r.Digest || known == r.Bare)
 }
 
 // forksFrom reports whether m is known to have another change under r's number.
@@ -51,6 +54,7 @@ func (m *manifest) advance(number uint64) {
 // Files of release 0.4.0 have none.
 type summed struct {
 	digest string // of the file that was read
+	bare   string // of its fields that release 0.4.0 keeps
 	stated bool   // the file had it
 }
 
@@ -68,8 +72,11 @@ func digestOf(content []byte) (summed, error) {
 	}
 	written, stated := fields["digest"]
 	delete(fields, "digest")
-	canonical, err := json.Marshal(fields)
-	s := summed{fingerprint(canonical), stated}
+	canonical, errAll := json.Marshal(fields)
+	delete(fields, "authorities")
+	delete(fields, "earlier")
+	bare, errBare := json.Marshal(fields)
+	s, err := summed{fingerprint(canonical), fingerprint(bare), stated}, errors.Join(errAll, errBare)
 	if err == nil && stated && written != any(s.digest) {
 		err = errDamaged
 	}

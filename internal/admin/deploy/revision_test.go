@@ -90,6 +90,26 @@ func TestABundleWithNoDigestOpensAndIsFollowed(t *testing.T) {
 	}
 }
 
+func TestAnInitOfTheLastReleaseThatChangesNothingIsNoFork(t *testing.T) {
+	dir := deployed(t)
+	rotated(t, dir, RotateTokenKey, Add)
+	bundle, away := copied(t, Bundle(dir, "a-1")), copied(t, Bundle(dir, "seq"))
+	node := start(t, bundle)
+	start(t, away)
+	running := &Usage{Revision: node.Revision(), Digest: node.Digest(), Bare: node.BareDigest()}
+	rewritten := asLastRelease(files(dir)[manifestFile])
+	Save(filepath.Join(dir, manifestFile), rewritten)
+	Save(filepath.Join(bundle, manifestFile), rewritten)
+	if err := open(t, dir).CheckNode("a-1", running); err != nil || start(t, bundle).Trouble() != "" {
+		t.Errorf("the folder gave %v, and the node %q", err, start(t, bundle).Trouble())
+	}
+	rotated(t, dir, RotateTokenKey, Switch, Drop)
+	deliver(files(Bundle(dir, "seq")), away)
+	if err, f := open(t, dir).CheckNode("a-1", running), start(t, away); err != nil || f.Revision() != 4 {
+		t.Errorf("after a change the folder gave %v, and a node that saw only that is at revision %d: %s", err, f.Revision(), f.Trouble())
+	}
+}
+
 func TestALogKeepsALongPeriodThatAnEarlierReleaseGaveIt(t *testing.T) {
 	dir := deployed(t)
 	Save(filepath.Join(dir, manifestFile), bytes.Replace(asLastRelease(files(dir)[manifestFile]), []byte(`"period":1`), []byte(`"period":5`), 1))

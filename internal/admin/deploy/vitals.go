@@ -16,11 +16,12 @@ type Usage struct {
 	Started  time.Time `json:"started"`
 	Release  string    `json:"release"`
 	Ready    bool      `json:"ready"`
-	Data     string    `json:"data"`             // its folder
-	DiskFree uint64    `json:"disk_free"`        // bytes, there
-	Revision uint64    `json:"revision"`         // of the deployment, as it last read it
-	Digest   string    `json:"digest,omitempty"` // of that revision
-	Logs     []string  `json:"logs,omitempty"`   // that it has; release 0.4.0 does not say
+	Data     string    `json:"data"`                  // its folder
+	DiskFree uint64    `json:"disk_free"`             // bytes, there
+	Revision uint64    `json:"revision"`              // of the deployment, as it last read it
+	Digest   string    `json:"digest,omitempty"`      // of that revision
+	Bare     string    `json:"bare_digest,omitempty"` // see Revision
+	Logs     []string  `json:"logs,omitempty"`        // that it has; release 0.4.0 does not say
 	// Trouble is why it cannot take up the files that it has been given.
 	Trouble string `json:"config_trouble,omitempty"`
 
@@ -35,7 +36,7 @@ type Usage struct {
 	Traffic Traffic `json:"traffic"`
 }
 
-func (u *Usage) revision() Revision { return Revision{u.Revision, u.Digest} }
+func (u *Usage) revision() Revision { return Revision{u.Revision, u.Digest, u.Bare} }
 
 // Traffic counts phones' requests since a node started.
 type Traffic struct {
