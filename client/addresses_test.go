@@ -27,7 +27,7 @@ func listing(o *client.Options) {
 // relocate publishes a list that gives a log one URL in place of those that it started with.
 func (d *directory) relocate(key ed25519.PrivateKey, revision uint64, log int, url string) {
 	id := d.logs[log].Config.Hash()
-	file, err := (&addresses.List{Revision: revision, Logs: []addresses.Log{{ID: id[:], URLs: []string{url}, Withdrawn: urls(log)}}}).Sign(key)
+	file, err := (&addresses.List{Revision: revision, Logs: []addresses.Log{{ID: id[:], URLs: []string{url}, Withdrawn: urls(log)}}}).Sign(key, nil)
 	check(d.t, err)
 	d.setFile(addresses.File, file)
 }

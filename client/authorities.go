@@ -4,6 +4,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/x509"
 	"encoding/pem"
 	"errors"
@@ -17,15 +18,17 @@ var errDropped = errors.New("the directory has dropped the authority that issued
 
 // currentAuthorities are those in the latest list of addresses that any client of one bundle has taken up.
 type currentAuthorities struct {
-	mu   sync.Mutex
-	list addresses.List
+	mu    sync.Mutex
+	list  addresses.List
+	theft uint64
 }
 
-func (c *currentAuthorities) adopt(list *addresses.List) {
+// adopt compares revisions only between two thefts, since a thief can have signed any.
+func (c *currentAuthorities) adopt(list *addresses.List, theft uint64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if list.Revision > c.list.Revision {
-		c.list = *list
+	if list = cmp.Or(list, new(addresses.List)); theft > c.theft || theft == c.theft && list.Revision > c.list.Revision {
+		c.list, c.theft = *list, theft
 	}
 }
 

@@ -185,6 +185,7 @@ func admit(ctx context.Context, d *device, notice *chain.Notice, thorough bool) 
 	if notice != nil {
 		err = follow(ctx, d, notice)
 	}
+	d.network.Heed(ctx, read(d, func(s *state.State) *chain.Notice { return s.Recovery.Notice }))
 	if err == nil && notice != nil && !thorough && !d.calls.judged {
 		err = judgeHeads(ctx, d, false)
 		d.calls.judged = err == nil

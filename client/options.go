@@ -80,8 +80,8 @@ type Options struct {
 	// an update and a catch-up is retried. They default to 750 ms, 15 s and 2 minutes.
 	ReadPatience, WritePatience, MonitorPatience time.Duration
 
-	// adopted tells a bundle's roots of a new list of addresses.
-	adopted func(*addresses.List)
+	// adopted tells a bundle's roots of a new list of addresses, as fetch.Options.Adopted does.
+	adopted func(*addresses.List, uint64)
 }
 
 // Pin is a sealed log's final head, as the app ships it. A device then accepts no other end to that

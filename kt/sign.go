@@ -37,12 +37,29 @@ func (k *SigningKey) Sign(config *Configuration, size Size, root Hash) SignedRoo
 
 // VerifyHead checks that the log signed head.
 func (c *Configuration) VerifyHead(head SignedRoot) error {
+	return c.verify(c.treeHeadTBS(head.Size, head.Root), head.Signature, "wrong tree head signature")
+}
+
+// endorsementMagic keeps an endorsement apart from a tree head, which starts with a suite's number.
+const endorsementMagic = "keyferry endorsement 1\n"
+
+// Endorse signs something other than a tree head. The same message always gives the same bytes.
+func (k *SigningKey) Endorse(message []byte) []byte {
+	return k.sign(append([]byte(endorsementMagic), message...))
+}
+
+// VerifyEndorsement checks that the log's key endorsed a message.
+func (c *Configuration) VerifyEndorsement(message, signature []byte) error {
+	return c.verify(append([]byte(endorsementMagic), message...), signature, "wrong endorsement")
+}
+
+func (c *Configuration) verify(message, signature []byte, otherwise string) error {
 	valid, err := c.signatureChecker()
 	if err != nil {
 		return err
 	}
-	if len(head.Signature) != signatureSize || !valid(c.treeHeadTBS(head.Size, head.Root), head.Signature) {
-		return badProof("wrong tree head signature")
+	if len(signature) != signatureSize || !valid(message, signature) {
+		return badProof(otherwise)
 	}
 	return nil
 }

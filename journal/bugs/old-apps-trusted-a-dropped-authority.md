@@ -1,6 +1,6 @@
 # Old apps trusted a dropped authority for good
 
-**Class 1.** N11, which the manual admitted. The first half is fixed, and the second is open.
+**Class 1.** N11, which the manual admitted. It has two halves.
 
 **How it showed.** No certificate can be revoked alone, so after a node's bundle leaks the operator replaces the authority. An app with an earlier `public.json` went on accepting the leaked
 certificate for its two years. Whoever had it, and the phone's network, could collect tokens.
@@ -21,12 +21,26 @@ connection is left unconstrained, so a phone can still fetch a newer list if the
 
 **What lost.** Replacing the transport's roots with the list's would drop any that the app had added, and reach no other transport.
 
-## Open: the key that signs the list cannot be replaced
+## The key that signs the list could not be replaced
 
-It is derived from keys that only `secrets/` holds together. A thief of that folder has every log's signing key too, so the operator must recover. But the thief can still sign a list, and if he can
-also answer for the archive's server, send phones and their tokens to his own addresses. Proofs still hold there.
+**How it showed.** That key is derived from keys that only `secrets/` holds together. A thief of that folder has every log's signing key too, so the operator must recover. But the thief could still sign a list, and if he could
+also answer for the archive's server, send phones and their tokens to his own addresses. With a high revision one list was enough for good, even for a new app.
 
-The old key cannot hand over to a new one, since the thief can do the same with a higher revision. Only the offline recovery keys outrank him, so the new key would have to be in the notice.
-That is a new format of notice, which apps up to 0.4.0 refuse whole, just when they must read it. A second signed file beside the notice would do. It is not built.
+**Cause.** Only the offline recovery keys outrank such a thief, and nothing led from them to the list.
 
-`TestAThiefOfTheSecretsCannotRedirectPhonesForGood` is expected to fail.
+**Fix.** Something already did, nearly: a notice names its successor's signing key. `init` now has each later log's key endorse the list. A phone that has followed a notice of a theft requires the successor's endorsement as well as the old signature,
+and gives up a list that lacks it, with its revision and its authorities.
+
+**Argument.** The check only refuses lists, so it cannot send a phone anywhere new. With no list a phone uses the URLs of the notice, which the holders signed, and of its app. The successor's key was drawn after the theft, or the recovery is worthless anyway.
+A thief of a sequencer's bundle has that key and lacks the address key, so he gains nothing. A second theft of `secrets/` calls for a second notice, which names another log. Later notices repeat the theft, and each `init` endorses with every log, so
+no honest list is refused, whichever notice a phone has reached. The signed bytes start with text, and a head's with a suite's number, so neither passes for the other. The rule is applied from the stored notice before any request, so a restart changes nothing.
+
+**Test.** `TestAThiefOfTheSecretsCannotRedirectPhonesForGood`, with both suites: an app that had stored the thief's list, the same after a restart, and a new app. The test that was expected to fail had no recovery, and asked that the key itself change by rotations alone.
+No design can do that for an app that is already out, since the thief can rotate too. It also looked only at a new app. The new one keeps that check, after a recovery.
+
+**Cost.** 160 bytes in the file for each log after the first. Earlier clients ignore the field, so they work as before and stay exposed. A directory that recovered from a theft under an earlier release must run `init` and publish the list, or new apps ignore it.
+Between the notice and its next reading of the list, a phone trusts the authorities that its app shipped.
+
+**What lost.** A new key in the notice is a format that earlier apps refuse whole. A second file for the holders to sign is one more step in a disaster, and one more thing that can be withheld alone.
+
+**What is left.** Whoever keeps the notice from a phone keeps it on his log too, as the manual says.

@@ -8,6 +8,8 @@ import (
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client/internal/clock"
 	"keyferry.example/keyferry/internal/platform/wire/addresses"
+	"keyferry.example/keyferry/kt"
+	"keyferry.example/keyferry/kt/chain"
 )
 
 // The list of addresses is read at most this often.
@@ -23,6 +25,9 @@ type addressBook struct {
 	file    []byte          // that it came from
 	readAt  clock.Moment    // when the last reading began
 	reading chan struct{}   // closed when that has ended; nil before the first
+
+	theft    uint64            // the number of the latest notice that has told of one
+	endorser *kt.Configuration // the log that it leads to
 }
 
 func (b *addressBook) latest() (*addresses.List, []byte) {
@@ -39,17 +44,49 @@ func (n *Network) Addresses() []byte {
 
 // AdoptAddresses takes up a list, unless it is forged or older than what the device knows.
 func (n *Network) AdoptAddresses(file []byte) {
-	list, err := addresses.Open(file, n.options.AddressKey)
 	b := n.book
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	list, err := addresses.Open(file, n.options.AddressKey, b.endorser)
 	if err != nil || list.Revision < n.options.AddressRevision || b.list != nil && list.Revision <= b.list.Revision {
 		return
 	}
-	b.list, b.file = list, file
+	n.hold(list, file)
+}
+
+// hold needs the book's mutex.
+func (n *Network) hold(list *addresses.List, file []byte) {
+	n.book.list, n.book.file = list, file
 	if n.options.Adopted != nil {
-		n.options.Adopted(list)
+		n.options.Adopted(list, n.book.theft)
 	}
+}
+
+// Heed takes a notice that the device has followed, or nil. The thief that one tells of may have the key of the lists too.
+// So from then on a list needs the word of the log that the notice leads to, and one that lacks it is given up.
+func (n *Network) Heed(ctx context.Context, notice *chain.Notice) {
+	if notice != nil && notice.Stolen && n.giveUpList(notice) {
+		n.readAddresses(ctx, 0)
+	}
+}
+
+func (n *Network) giveUpList(notice *chain.Notice) bool {
+	b := n.book
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if notice.Number <= b.theft {
+		return false
+	}
+	b.theft = notice.Number
+	b.endorser, _ = kt.ParseConfiguration(notice.Successor.Configuration) // the device has done so, to follow it
+	list, err := addresses.Open(b.file, n.options.AddressKey, b.endorser)
+	if err == nil {
+		n.hold(list, b.file)
+		return false
+	}
+	had := b.list != nil
+	n.hold(nil, nil)
+	return had
 }
 
 // readAddresses starts to read the list, unless it was read within the interval. The channel is closed

@@ -24,8 +24,9 @@ type Options struct {
 	Registrar                string
 	AddressKey               []byte
 	AddressRevision          uint64
-	// Adopted, if set, is told of each list of addresses that is taken up.
-	Adopted func(*addresses.List)
+	// Adopted, if set, is told of each list of addresses that is taken up, or nil when one is given up, with the
+	// number of the latest notice of a theft.
+	Adopted func(list *addresses.List, theft uint64)
 
 	ReadPatience, WritePatience, MonitorPatience time.Duration
 }

@@ -14,6 +14,7 @@ import (
 
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/platform/wire/addresses"
+	"keyferry.example/keyferry/kt"
 )
 
 // AddressesFile tells phones of URLs that changed after their app was built. It is published with the archives.
@@ -113,8 +114,12 @@ func (d *deployment) addressKey() ed25519.PrivateKey {
 func (d *deployment) writeAddresses() error {
 	c := d.manifest.Layout
 	list := addresses.List{Revision: d.manifest.Revision, Registrar: c.RegistrarURL()}
-	for _, l := range c.Logs {
+	endorsers := map[kt.Hash]*kt.SigningKey{} // whichever log a recovery leads to, phones then ask for its word
+	for i, l := range c.Logs {
 		id := l.ID()
+		if i > 0 {
+			endorsers[id] = kt.NewSigningKey(l.Config().Suite, d.secrets.Logs[l.Name].Signing)
+		}
 		list.Logs = append(list.Logs, addresses.Log{ID: id[:], URLs: l.PhoneURLs(), Withdrawn: d.manifest.Withdrawn[l.Name]})
 	}
 	authorities, _, err := parseAuthorities(d.authorities)
@@ -124,7 +129,7 @@ func (d *deployment) writeAddresses() error {
 	for _, authority := range authorities {
 		list.Authorities = append(list.Authorities, authority.RawSubjectPublicKeyInfo)
 	}
-	file, err := list.Sign(d.addressKey())
+	file, err := list.Sign(d.addressKey(), endorsers)
 	if err != nil {
 		return err
 	}

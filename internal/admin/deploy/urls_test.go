@@ -31,7 +31,7 @@ func TestPhonesAreGivenTheURLsAndToldOfChanges(t *testing.T) {
 		node := must(Open(Bundle(dir, "a-1")))
 		node.Close()
 		log, public := node.Layout().Logs[0], must(ReadPublic(filepath.Join(dir, PublicFile)))
-		list := must(addresses.Open(must(os.ReadFile(filepath.Join(dir, AddressesFile))), key))
+		list := must(addresses.Open(must(os.ReadFile(filepath.Join(dir, AddressesFile))), key, nil))
 		listed := list.Find(log.ID())
 		if !slices.Equal(public.Logs[0].URLs, step.urls) || !slices.Equal(listed.URLs, step.urls) || !slices.Equal(listed.Withdrawn, step.withdrawn) ||
 			!slices.Equal(slices.Sorted(slices.Values(log.IntroducedURLs())), step.urls) || list.Revision != public.Revision {

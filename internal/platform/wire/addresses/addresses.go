@@ -6,6 +6,7 @@ package addresses
 
 import (
 	"crypto/ed25519"
+	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"slices"
@@ -51,27 +52,39 @@ type envelope struct {
 	Format    string `json:"format"`
 	List      []byte `json:"list"`
 	Signature []byte `json:"signature"`
+	// Endorsements are by the signing keys of logs, under their IDs in hex. Releases up to 0.4.0 made none.
+	Endorsements map[string][]byte `json:"endorsements,omitempty"`
 }
 
 func signed(list []byte) []byte { return append([]byte(format+"\n"), list...) }
 
-// Sign returns the content of File.
-func (l *List) Sign(key ed25519.PrivateKey) ([]byte, error) {
+// Sign returns the content of File, endorsed by the keys of some logs.
+func (l *List) Sign(key ed25519.PrivateKey, logs map[kt.Hash]*kt.SigningKey) ([]byte, error) {
 	list, err := json.Marshal(l)
 	if err != nil {
 		return nil, err
 	}
-	return json.Marshal(envelope{format, list, ed25519.Sign(key, signed(list))})
+	e := envelope{format, list, ed25519.Sign(key, signed(list)), map[string][]byte{}}
+	for id, log := range logs {
+		e.Endorsements[hex.EncodeToString(id[:])] = log.Endorse(signed(list))
+	}
+	return json.Marshal(e)
 }
 
-// Open is the inverse of Sign.
-func Open(content []byte, key ed25519.PublicKey) (*List, error) {
+// Open is the inverse of Sign. It requires the endorsement of a log, unless that is nil.
+func Open(content []byte, key ed25519.PublicKey, endorser *kt.Configuration) (*List, error) {
 	var e envelope
 	if err := textfile.UnmarshalJSON(content, &e); err != nil {
 		return nil, err
 	}
 	if e.Format != format || len(key) != ed25519.PublicKeySize || !ed25519.Verify(key, signed(e.List), e.Signature) {
 		return nil, errors.New("it is not a list of addresses that this directory signed")
+	}
+	if endorser != nil {
+		id := endorser.Hash()
+		if err := endorser.VerifyEndorsement(signed(e.List), e.Endorsements[hex.EncodeToString(id[:])]); err != nil {
+			return nil, err
+		}
 	}
 	l := new(List)
 	return l, json.Unmarshal(e.List, l)
