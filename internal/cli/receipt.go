@@ -82,7 +82,7 @@ func (a *app) verifyCommand() *cobra.Command {
 		Long: `Verify, with no network, that a log was sealed, that its successor recorded this receipt and the
 same frozen list of cohorts, and every roster, statement and exception.
 
-Only the logs' configurations are trusted, and the recovery keys and notice. They come from ` + deploy.PublicFile + `, the file that a messenger
+Only the logs' configurations are trusted, and the recovery keys and notices. They come from ` + deploy.PublicFile + `, the file that a messenger
 builds into its app. A receipt that does not verify gives exit code 4, and a folder that lacks a proof 1.`,
 	}
 	cmd.Flags().StringVar(&a.dir, "dir", "", "the operator's `folder`; FOLDER then defaults to D/receipts/LOG")
@@ -98,7 +98,7 @@ builds into its app. A receipt that does not verify gives exit code 4, and a fol
 		}
 		var trust receipt.Trust
 		if shipped := public.Recovery; shipped != nil {
-			trust.RecoveryKeys, trust.Notice = shipped.RecoveryKeys, shipped.Notice
+			trust.RecoveryKeys, trust.Notice, trust.Earlier = shipped.RecoveryKeys, shipped.Notice, shipped.Earlier
 		}
 		for _, l := range public.Logs {
 			config, err := kt.ParseConfiguration(l.Configuration)

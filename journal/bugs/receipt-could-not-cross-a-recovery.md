@@ -14,8 +14,8 @@ from the same `public.json`, and only if it ends the retiring log at the proven 
 
 **Tests.** `TestAReceiptCrossesOnlyANoticeThatPhonesWouldFollow`, and the end of `TestRecoveryCarriesASealedLogsRecords`.
 
-**Still open** (alarms/07, class 3, found by the tester of alarms, a model). After new recovery keys and a second recovery, today's `public.json` vouches for neither the first notice nor its keys. The later notice lists the recording log,
-but it lists a log that was filled and never published in just the same way, so we do not take its word. The error now says to verify with the file that was shipped after the first recovery. The case's script uses today's file, and still fails. Its replacement requires that advice, and that following it works.
-That is a way round and no fix, so `TestAReceiptStillVerifiesAfterNewRecoveryKeysAndASecondRecovery` is expected to fail, and the README lists it.
+**What our first fix missed** (alarms/07, class 3, found by the tester of alarms, a model). After new recovery keys and a second recovery, today's `public.json` vouched for neither the first notice nor its keys. The later notice lists the recording log,
+but it lists a log that was filled and never published in just the same way, so we do not take its word. We first only had the error advise the earlier file. Now `public.json` keeps every notice that the folder has published, and the verifier takes each as it
+took that one while it was the latest. `TestAReceiptStillVerifiesAfterNewRecoveryKeysAndASecondRecovery` and `TestTheAppShipsEveryNoticeThatWasPublished` show it, and the case's own script passes.
 
-**Cost.** Release 0.4.0 cannot verify such a folder. It could not have made one.
+**Cost.** Release 0.4.0 cannot verify such a folder. It could not have made one. Each further recovery adds some hundreds of bytes to `public.json`.

@@ -106,7 +106,8 @@ func Verify(files fs.FS, configs []*kt.Configuration, progress func(done, total 
 type Trust struct {
 	Configs      []*kt.Configuration
 	RecoveryKeys chain.RecoveryKeys
-	Notice       []byte // the directory's latest, if it has one
+	Notice       []byte   // the directory's latest, if it has one
+	Earlier      [][]byte // the notices before that, which other recovery keys may have signed
 }
 
 // Verify is like the function of that name.
@@ -196,8 +197,8 @@ func (p *Proofs) followSeals(log kt.Hash, t Trust) (final kt.SignedRoot, last *k
 }
 
 // ErrUnknownNotice reports a proof that rests on a notice which the verifier has no reason to accept.
-var ErrUnknownNotice = errors.New("the receipt was recorded after a recovery, whose notice is neither the one given nor signed by the keys given: " +
-	"verify it with what the app shipped just after that recovery")
+var ErrUnknownNotice = errors.New("the receipt was recorded after a recovery, whose notice is neither among those given nor signed by the keys given: " +
+	"verify it with what the app has shipped since that recovery")
 
 // follow returns the log to which a notice sends phones, if they would accept it and it agrees with a log's seal.
 func (t Trust) follow(encoded []byte, sealed chain.End) (successor kt.Hash, _ error) {
@@ -205,7 +206,11 @@ func (t Trust) follow(encoded []byte, sealed chain.End) (successor kt.Hash, _ er
 	if err != nil {
 		return successor, invalid("%v", err)
 	}
-	if shipped, err := chain.ParseNotice(t.Notice); (err != nil || !shipped.Says(notice)) && t.RecoveryKeys.Verify(notice) != nil {
+	same := func(encoded []byte) bool {
+		shipped, err := chain.ParseNotice(encoded)
+		return err == nil && shipped.Says(notice)
+	}
+	if !same(t.Notice) && !slices.ContainsFunc(t.Earlier, same) && t.RecoveryKeys.Verify(notice) != nil {
 		return successor, ErrUnknownNotice
 	}
 	if end, _ := notice.End(sealed.Log); end != sealed {

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"keyferry.example/keyferry/internal/testing/knownbug"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
 	"keyferry.example/keyferry/kt/kttest"
@@ -47,9 +46,8 @@ func TestAReceiptCrossesOnlyANoticeThatPhonesWouldFollow(t *testing.T) {
 	}
 }
 
-// After a change of recovery keys and a second recovery, the app ships neither the first notice nor its keys.
+// After a change of recovery keys and a second recovery, the app no longer ships the first notice's keys.
 func TestAReceiptStillVerifiesAfterNewRecoveryKeysAndASecondRecovery(t *testing.T) {
-	knownbug.Expect(t, "today's trust refuses the receipt: "+receipt.ErrUnknownNotice.Error())
 	s := newStory()
 	dead := s.next
 	s.next = kttest.New(kt.Ed25519, 3, time.Hour)
@@ -75,6 +73,11 @@ func TestAReceiptStillVerifiesAfterNewRecoveryKeysAndASecondRecovery(t *testing.
 	head := s.next.Head()
 	ends = append(ends, chain.End{Log: s.next.Config.Hash(), Size: head.Size, Root: head.Root})
 	today := recoverInto(2, last, newKey(41))
+	today.Earlier = [][]byte{recoverInto(1, last, newKey(40)).Notice}
+	if _, err := today.Verify(files, nil); !errors.Is(err, receipt.ErrUnknownNotice) {
+		t.Fatalf("with another notice for the first, got %v", err)
+	}
+	today.Earlier = [][]byte{first.Notice}
 	if _, err := today.Verify(files, nil); err != nil {
 		t.Fatalf("today's trust refuses the receipt: %v", err)
 	}

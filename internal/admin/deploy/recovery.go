@@ -28,6 +28,8 @@ type Recovery struct {
 	chain.RecoveryKeys
 	Notice   []byte `json:"notice,omitempty"`   // the latest that was published
 	Revision uint64 `json:"revision,omitempty"` // the one that last changed it
+	// Earlier are the notices before Notice, oldest first. A receipt may rest on one whose keys have since been replaced.
+	Earlier [][]byte `json:"earlier_notices,omitempty"`
 }
 
 func (*Recovery) format() string { return "keyferry recovery keys 1" }
@@ -92,7 +94,11 @@ func (f *Folder) ChangeRecovery(edit func(*Recovery)) error {
 	if err := cmp.Or(errRecovery, errPublic, load(filepath.Join(f.Dir, manifestFile), &m)); err != nil {
 		return err
 	}
-	if edit(r); !reflect.DeepEqual(r, m.Recovery) {
+	before := *r
+	if edit(r); before.Notice != nil && r.noticeNumber() > before.noticeNumber() {
+		r.Earlier = append(r.Earlier, before.Notice)
+	}
+	if !reflect.DeepEqual(r, m.Recovery) {
 		m.advance(m.Revision + 1)
 		m.Recovery, r.Revision = r, m.Revision
 	}
