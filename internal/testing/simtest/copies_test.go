@@ -1,11 +1,13 @@
 package simtest
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/platform/wire"
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/transport/protocol"
 )
@@ -16,7 +18,11 @@ func TestNoTombstoneFollowsACopyWhoseVRFProofIsWrong(t *testing.T) {
 	c.accounts(5)
 	c.Net.Intercept = func(m sim.Message) bool {
 		if m.Method == protocol.Put.Name && m.Answer && m.From.Log == "new" && m.To.Role == layout.Mover && len(m.Body) > 100 {
-			m.Body[len(m.Body)-1] ^= 1
+			var results protocol.PutResults
+			c.must(wire.Parse(m.Body, &results))
+			if proof := results.Each[len(results.Each)-1].Proof; len(proof) > 0 {
+				m.Body[bytes.LastIndex(m.Body, proof)+len(proof)-1] ^= 1
+			}
 		}
 		return true
 	}
