@@ -95,7 +95,7 @@ func judgeLosses(ctx context.Context, d *device, queries []*monitor.Query) {
 		return
 	}
 	err := ignoreRetired(d.work(ctx, 0, fetch.Batch, monitor.CompareCopies(queries)))
-	unlisted := ignoreRetired(d.work(ctx, 0, fetch.Batch, d.doubts.Read(queries)))
+	unlisted := fetchDoubts(ctx, d, queries)
 	d.edit(func(s *state.State) {
 		monitor.JudgeLosses(s, queries, err)
 		d.doubts.Judge(s, queries, unlisted)
@@ -107,6 +107,15 @@ func judgeLosses(ctx context.Context, d *device, queries []*monitor.Query) {
 	}
 }
 
+func fetchDoubts(ctx context.Context, d *device, queries []*monitor.Query) (err error) {
+	for log := range d.logs() {
+		if slices.ContainsFunc(queries, func(q *monitor.Query) bool { return q.Err == nil && q.Sighting.Log.Index == log }) {
+			err = worse(err, ignoreRetired(d.work(ctx, log, fetch.Batch, d.doubts.Read(queries))))
+		}
+	}
+	return err
+}
+
 // doubted reports whether the directory lists a value as replaced, or may, since the list could not be read.
 func doubted(ctx context.Context, d *device, s monitor.Sighting) bool {
 	listed, err := readDoubt(ctx, d, s)
@@ -114,11 +123,11 @@ func doubted(ctx context.Context, d *device, s monitor.Sighting) bool {
 }
 
 func readDoubt(ctx context.Context, d *device, found monitor.Sighting) (bool, error) {
-	if !read(d, func(s *state.State) bool { return s.Recovery.FilledBy(found.Log.ID) > 0 }) {
+	if !read(d, func(s *state.State) bool { return s.Recovery.Notice != nil }) {
 		return false, nil
 	}
 	queries := []*monitor.Query{{Sighting: found}}
-	err := ignoreRetired(d.work(ctx, 0, fetch.Batch, d.doubts.Read(queries)))
+	err := fetchDoubts(ctx, d, queries)
 	d.edit(func(s *state.State) { d.doubts.Judge(s, queries, err) })
 	return queries[0].Reverted, queries[0].Err
 }
@@ -126,13 +135,17 @@ func readDoubt(ctx context.Context, d *device, found monitor.Sighting) (bool, er
 // checkRecovery is Monitor's part after a notice: the user hears of a loss without asking for the label.
 // One that the token no longer covers stays in doubt, until a lookup is allowed to show it.
 func checkRecovery(ctx context.Context, d *device, owned map[int][]monitor.Sighting) (err error) {
-	var queries []*monitor.Query
+	var (
+		queries []*monitor.Query
+		values  []monitor.Sighting
+	)
 	d.edit(func(s *state.State) {
 		for log := range s.Logs {
 			monitor.JudgeOwned(s, owned[log])
+			values = append(values, owned[log]...)
 		}
 	})
-	for _, current := range owned[0] { // its owner hears of it until it saves again, as its contacts do
+	for _, current := range values { // its owner hears of it until it saves again, as its contacts do
 		listed, failure := readDoubt(ctx, d, current)
 		if err = worse(err, failure); listed {
 			d.edit(func(s *state.State) { monitor.TellReverted(s, current) })

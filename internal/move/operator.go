@@ -74,6 +74,9 @@ func (o Operator) Start(ctx context.Context, log string, pace Pace) error {
 		if err := o.introduce(ctx, logs); err != nil {
 			return err
 		}
+		if err := o.carryDoubts(ctx, logs); err != nil {
+			return err
+		}
 	}
 	return o.amend(ctx, logs.from, a)
 }

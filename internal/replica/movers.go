@@ -37,6 +37,9 @@ func (r *Replica) serveFrozen(ctx context.Context, scan *protocol.Scan) (*protoc
 	for p := scan.Range.First; p < scan.Range.End && !page.More && err == nil; p++ {
 		err = v.Disk().ScanLive(p, scan.From, scan.To, v.Size(), page.add)
 	}
+	if err == nil && !scan.Ahead && len(page.Items) > 0 {
+		err = r.holdings.keepDoubted(ctx, v, page.Items)
+	}
 	return &page.Page, err
 }
 

@@ -1,6 +1,6 @@
 # A revived key reached a contact who had never seen its replacement
 
-**Class 1** (N8). Admitted in the manual since recovery was built. Mended where the loss can be known, and open where it cannot.
+**Class 1** (N8). Admitted in the manual since recovery was built. Mended wherever the loss can be known.
 
 **How it showed.** Alice revokes a key after the chosen head. A phone that first looks her up after the recovery gets the revoked key as an ordinary one, until she saves again.
 
@@ -31,7 +31,16 @@ A review by a model also found that an earlier log's dropped heads flagged a lat
 - A phone that has lost entries is warned of honest changes too. A copy does not say how old it is, and between branches there is no order to tell it.
 - A forgery that was made and replaced since a phone last monitored is in a dead log, which proves nothing more. `CaveatRecovered` says so.
 
-**What is open.** A move gives each value a new commitment, so the flag ends when the label moves on. `TestAWarningOfAReplacedKeyOutlastsAMove` shows it. The mover would have to list the new commitment before each tombstone,
-and records that are written once cannot grow a trie. We did not try a second design.
+**Through a move.** At first the flag ended when the label moved on, since a move gave each value a new commitment. We took it that the mover would have to list the new one, in a trie that cannot grow. But a commitment
+names no log. So a listed copy now keeps its opening when it moves, and `migrate start` copies the list as it is. The old log's replica looks each frozen label up in the list and hands the opening over, and the mover only passes it on.
+A phone reads the latest notice's list from whichever log gave it a version 0. A recovery into a log that a move has reached adds the list that came with it to its own, so that the flags outlast even the loss of the old log.
 
-**What lost.** A flag in the notice or the value's envelope would stop earlier apps. One record for each label would double the lookups after a recovery. A filter of fixed size flags everybody once an hour's updates are lost.
+*Argument.* The list is written before the fence first rises, so every head of the new log that has a user's value has the whole list, and an absent record may be remembered. A phone remembers records for each log apart. Only a label with one version keeps
+its opening, so an owner who has saved again, even the same bytes, is not flagged in the next log. The opening is as secret as it was, and each log destroys its own at an erasure. An auditor of both logs can see that those few leaves belong together.
+A node or a command of an earlier release drops the opening or the list, and the flag then ends as it used to.
+
+*Tests.* `TestAWarningOfAReplacedKeyOutlastsAMove` now has six sequels, and `TestAMoveTakesALongListOfReplacedKeysAlong` a list that is split. `TestRecoverySeeds` has learnt which values must be flagged.
+
+*Cost.* A process of an app makes its one more lookup in every later log too. A move from any log but the first reads one record for each earlier log with each page, and each label once more if there is a list. One byte in two messages. Not measured.
+
+**What lost.** A flag in the notice or the value's envelope would stop earlier apps. One record for each label would double the lookups after a recovery. A filter of fixed size flags everybody once an hour's updates are lost. Naming a copy by a hash of its label and value would outlast a move by itself, but would confirm guesses at an erased value, and flag again an owner who had saved the same bytes.

@@ -10,7 +10,7 @@ import (
 // A recovered log lists the copies that its operator knows to have been replaced after the chosen head. A copy is named
 // by the start of its commitment, which only those who may look the label up can know. The list is a trie of small records.
 
-// TopicDoubts starts the labels of those records. It is not among Topics, since commitments do not outlast a move.
+// TopicDoubts starts the labels of those records. It is not among Topics, since they are carried on when a move starts, and not at its seal.
 const TopicDoubts Topic = "doubts"
 
 const (
@@ -53,6 +53,22 @@ func encodeDoubts(log kt.Hash, doubts [][]byte, depth int, add func(label, recor
 		encodeDoubts(log, doubts[:same], depth+1, add)
 		doubts = doubts[same:]
 	}
+}
+
+// ParseDoubts returns the commitments that a record lists, each with its end left at zero, or else the labels of the records that may be below it.
+func ParseDoubts(label, record []byte) (listed []kt.Hash, below [][]byte) {
+	if bytes.Equal(record, []byte{doubtsSplit}) {
+		for next := range 256 {
+			below = append(below, append(slices.Clip(label), byte(next)))
+		}
+		return nil, below
+	}
+	for doubt := range slices.Chunk(record[min(len(record), 1):], doubtSize) {
+		var commitment kt.Hash
+		copy(commitment[:], doubt)
+		listed = append(listed, commitment)
+	}
+	return listed, nil
 }
 
 // Doubted reports whether a log lists the copy with a commitment, or else returns the label of the next record that it needs.

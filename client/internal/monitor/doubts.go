@@ -1,37 +1,39 @@
 package monitor
 
 import (
+	"crypto/sha256"
 	"sync"
 
 	"keyferry.example/keyferry/client/internal/state"
+	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
 )
 
-// Doubts has what recovered logs have shown of their lists of copies that are known to be out of date.
-// The records never change, and every head that a device accepts holds them all, so devices may share it.
+// Doubts has what logs have shown of a recovery's list of copies that are known to be out of date. A move takes the list along.
+// The records never change, and every head that a device accepts for a copy holds them all, so devices may share it.
 type Doubts struct{ records sync.Map }
 
-func (d *Doubts) read(label []byte) ([]byte, bool) {
-	kept, known := d.records.Load(string(label))
-	record, _ := kept.([]byte)
-	return record, known
-}
+func doubtsKey(log kt.Hash, label []byte) string { return string(log[:]) + string(label) }
 
 // check reports whether a query's answer is such a copy, or else returns the label of a record that would tell.
 func (d *Doubts) check(s *state.State, q *Query) (doubted bool, needs []byte) {
 	found := q.Sighting
-	if q.Err != nil || found.Absent || found.Version > 0 || found.Opened.Kind != chain.KindUser || s.Recovery.FilledBy(found.Log.ID) == 0 {
+	if q.Err != nil || found.Absent || found.Version > 0 || found.Opened.Kind != chain.KindUser || s.Recovery.Notice == nil {
 		return false, nil
 	}
-	return chain.Doubted(found.Log.ID, found.Commitment, d.read)
+	return chain.Doubted(sha256.Sum256(s.Recovery.Notice.Successor.Configuration), found.Commitment, func(label []byte) ([]byte, bool) {
+		kept, known := d.records.Load(doubtsKey(found.Log.ID, label))
+		record, _ := kept.([]byte)
+		return record, known
+	})
 }
 
-// Read fetches the records that some queries need. It is for the first log.
+// Read fetches the records that some queries need of the log that answered them.
 func (d *Doubts) Read(queries []*Query) Task {
 	return func(r *Round) error {
 		asked := map[string]bool{}
 		for _, q := range queries {
-			if _, label := d.check(r.State, q); label != nil && !asked[string(label)] && len(r.questions) < searchPage {
+			if _, label := d.check(r.State, q); label != nil && q.Sighting.Log.ID == r.Log.ID && !asked[string(label)] && len(r.questions) < searchPage {
 				asked[string(label)] = true
 				r.ask(&doubtsSearch{greatest(label), d})
 			}
@@ -58,6 +60,6 @@ type doubtsSearch struct {
 
 func (q *doubtsSearch) judge(*Round) error { return nil }
 
-func (q *doubtsSearch) apply(*state.State, *state.Log) {
-	q.into.records.Store(string(q.label), q.found.Opened.Bytes)
+func (q *doubtsSearch) apply(_ *state.State, l *state.Log) {
+	q.into.records.Store(doubtsKey(l.ID, q.label), q.found.Opened.Bytes)
 }

@@ -84,13 +84,19 @@ func (s *source) doubted(record *store.Record) bool {
 	if len(s.doubts) == 0 || record.Count() > 2 || record.Count() == 2 && !record.Tombstoned() {
 		return false
 	}
-	doubted, _ := chain.Doubted(s.end.Log, record.Commitment(0), func(label []byte) ([]byte, bool) { return s.doubts[string(label)], true })
-	return doubted
+	return slices.ContainsFunc(s.lineage, func(recovered kt.Hash) bool {
+		doubted, _ := chain.Doubted(recovered, record.Commitment(0), func(label []byte) ([]byte, bool) { return s.doubts[string(label)], true })
+		return doubted
+	})
 }
 
 // listDoubts makes those copies again, which changes nothing and returns their commitments.
 func (r *Recovery) listDoubts(ctx context.Context, plan *plan, p *progress) error {
-	var commitments []kt.Hash
+	moved, err := r.Doubts(ctx, r.Target, r.Layout().Log(r.Target.Predecessor)) // which a move has brought, with some of those copies
+	if err != nil {
+		return err
+	}
+	commitments := moved.Listed
 	superseded := map[string]bool{} // in a source or in those after it
 	for _, s := range plan.sources {
 		maps.Copy(superseded, s.superseded)
@@ -117,7 +123,7 @@ func (r *Recovery) listDoubts(ctx context.Context, plan *plan, p *progress) erro
 		records = append(records, protocol.Item{Label: label, Value: chain.Value{Kind: chain.KindRecord, Bytes: record}.Encode()})
 	})
 	var differs error
-	err := r.putAll(ctx, protocol.Record, records, p, func(_ protocol.Item, result protocol.PutResult) {
+	err = r.putAll(ctx, protocol.Record, records, p, func(_ protocol.Item, result protocol.PutResult) {
 		if result.Outcome != protocol.Saved {
 			differs = api.Errorf(api.Invalid, "an earlier run has listed others: give its copies again, or recover to a log after %q", r.Target.Name)
 		}

@@ -51,6 +51,7 @@ type source struct {
 	problems  []error    // of the copies that are of no use
 	busy      []error
 	later     []*source // that are read first
+	lineage   []kt.Hash // itself, and the logs before it
 
 	// check sets these.
 	findings
@@ -67,6 +68,9 @@ type source struct {
 
 func (r *Recovery) openCopies(log *layout.Log) *source {
 	s := &source{log: log}
+	for l := log; l != nil; l = r.Layout().Log(l.Predecessor) {
+		s.lineage = append(s.lineage, l.ID())
+	}
 	for _, c := range r.Copies[log.Name] {
 		if c.Busy != nil {
 			s.busy = append(s.busy, c.Busy)

@@ -27,7 +27,7 @@ type findings struct {
 	records    []protocol.Item   // what the log says about the chain, in their envelopes
 	successors []kt.Hash         // the logs that its tombstones and its record name
 	signUps    map[string]bool   // labels whose first value was sent on to the successor, if a fill may have come between
-	doubts     map[string][]byte // the records of the copies that a recovery into it listed, by label
+	doubts     map[string][]byte // the records of the copies that a recovery into it, or into a log before it, listed, by label
 	filling    *chain.Notice     // the heads that a recovery began to fill it from
 	filledFrom kt.Position       // the entry of that record
 
@@ -108,7 +108,7 @@ func (r *Recovery) survey(s *source, v survivor, p epoch.Partition) (*findings, 
 		case topic == protocol.TopicFilling:
 			found.filledFrom = record.Position(0)
 			found.filling, malformed = parseNoticeRecord(recordItem(label, record).Value)
-		case chain.IsDoubtsLabel(s.end.Log, label):
+		case chain.IsReserved(label) && slices.ContainsFunc(s.lineage, func(log kt.Hash) bool { return chain.IsDoubtsLabel(log, label) }):
 			value, _ := chain.ParseValue(recordItem(label, record).Value) // a replica has checked the envelope
 			found.doubts[string(label)] = value.Bytes
 		case slices.Contains(chain.Topics, topic):

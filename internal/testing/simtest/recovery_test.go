@@ -14,11 +14,13 @@ import (
 	"keyferry.example/keyferry/client"
 	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/admin/recovery"
+	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/sim"
-	"keyferry.example/keyferry/internal/testing/knownbug"
+	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt/archive"
+	"keyferry.example/keyferry/kt/chain"
 )
 
 // supersede gives alice two keys in the old log, stops that, and returns its disks from after each.
@@ -339,13 +341,75 @@ func TestAnOwnersLatestValueInTheLogThatGoesOnIsNotCalledReverted(t *testing.T) 
 }
 
 func TestAWarningOfAReplacedKeyOutlastsAMove(t *testing.T) {
-	knownbug.Expect(t, "Reverted is false")
+	for name, next := range map[string]func(r *rescue, old backup){
+		"that has not ended": func(*rescue, backup) {},
+		"and a retirement": func(r *rescue, _ backup) {
+			r.migrate("new", move.Pace{})
+			r.retire("new")
+		},
+		"and another": func(r *rescue, _ backup) {
+			r.migrate("new", move.Pace{})
+			r.addLog()
+			r.migrate("third", move.Pace{})
+		},
+		"and a recovery from the new log": func(r *rescue, _ backup) {
+			r.migrate("new", move.Pace{})
+			r.recover(r.job(r.addLog(), r.kill("third")))
+		},
+		"whose old log dies": func(r *rescue, _ backup) { r.recover(r.job("third", r.kill("new"))) },
+		"whose old log is lost": func(r *rescue, old backup) {
+			r.stop("new")
+			r.recover(losing(r.job("third", old), "new"))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := startRescue(t, 1)
+			for _, label := range []string{"bob", "carol"} {
+				r.set(label, "same")
+			}
+			r.set("alice", "revoked")
+			chosen := r.backUp("old")
+			r.set("alice", "current")
+			r.set("carol", "later")
+			r.recover(trusting(r.job("new", r.kill("old")), chosen))
+			r.set("carol", "same") // her answer to the warning
+			r.addLog()
+			r.moveAll("new")
+			next(r, chosen)
+			r.expectFlagged("alice", true)
+			r.expectFlagged("bob", false)
+			r.expectFlagged("carol", false)
+			owner := r.device()
+			own, err := owner.Own(ctx, []byte("alice"))
+			if r.need(err); !own.Reverted || !hasCaveat(r.told(owner), client.CaveatReverted) {
+				t.Errorf("a new device of the owner's is not warned: %+v", own)
+			}
+			r.set("alice", "current")
+			r.expectFlagged("alice", false)
+		})
+	}
+}
+
+func TestAMoveTakesALongListOfReplacedKeysAlong(t *testing.T) {
 	r := startRescue(t, 1)
-	chosen, dropped := r.supersede("revoked", "current")
-	r.recover(trusting(r.job("new", dropped), chosen))
+	var items []protocol.Item
+	for i := range 300 { // more than one record holds
+		items = append(items, protocol.Item{Label: fmt.Append(nil, "user ", i), Value: chain.Value{Kind: chain.KindUser, Bytes: []byte("revoked")}.Encode()})
+	}
+	r.need(second(r.operator.Import(ctx, items)))
+	chosen := r.backUp("old")
+	r.need(host.Each(r.Operator.Host, len(items), 64, func(i int) error { return second(r.device().Update(ctx, items[i].Label, []byte("current"))) }))
+	r.recover(trusting(r.job("new", r.kill("old")), chosen))
 	r.addLog()
 	r.moveAll("new")
-	r.expectFlagged("alice", true)
+	for range 2 {
+		for i := 0; i < len(items); i += 10 {
+			r.expectFlagged(string(items[i].Label), true)
+		}
+		if len(r.Layout.Log("new").Cells) > 0 {
+			r.recover(r.job("third", r.kill("new")))
+		}
+	}
 }
 
 func TestAnEarlierLogsDroppedHeadsFlagNoValueOfALaterLog(t *testing.T) {

@@ -24,7 +24,8 @@ import (
 
 // TestRecoverySeeds draws a sequence of moves, seals, erasures, backups, restores, recoveries and retirements.
 // After each step, no replica serves an erased value, each label has its value as of the chosen heads, and
-// each phone that wakes is told of every value that it verified and that has been lost.
+// each phone that wakes is told of every value that it verified and that has been lost. A new phone is warned of
+// each value that a recovery has known to be replaced.
 func TestRecoverySeeds(t *testing.T) {
 	first, last := seedRange(t)
 	for seed := first; seed <= last; seed++ {
@@ -39,6 +40,7 @@ type version struct {
 	label, text string
 	parent      *version
 	erased      bool
+	listed      bool // as replaced, by a recovery whose list has been handed on since
 }
 
 func (v *version) String() string {
@@ -67,7 +69,9 @@ type logModel struct {
 	moment  // its disks are those of when it stopped or was sealed
 	backups []moment
 	sealed  bool
-	ended   *moment // by a notice; a log that is lost ends at one with no disks
+	// givenWhole says that the last recovery had its latest disks, whichever head it chose.
+	givenWhole bool
+	ended      *moment // by a notice; a log that is lost ends at one with no disks
 }
 
 // user is a phone, with the last version that it verified of each label.
@@ -85,6 +89,7 @@ type saga struct {
 	current  map[string]*version
 	versions []*version
 	users    []*user
+	robbed   bool
 }
 
 func runSaga(t *testing.T, seed uint64) {
@@ -269,6 +274,7 @@ func (s *saga) recoverSomehow() {
 	job.Stolen = job.Stolen && (tried == nil || len(job.Lost) == 0) // or it asks whether the false start is a thief's
 	s.t.Logf("  to %s, with %v lost and the heads of %v", target, job.Lost, slices.Sorted(maps.Keys(job.Heads)))
 	s.recover(job)
+	s.noteListed(job, ends, tried != nil)
 	if filled := &s.logs[s.Layout.Log(target).Predecessor].moment; tried != nil && !overrules(ends, tried) {
 		filled.held = overlay(filled.held, tried)
 	}
@@ -277,6 +283,23 @@ func (s *saga) recoverSomehow() {
 	}
 	s.logs[target].held, s.logs[target].tookOver = overlay(s.logs[target].held, ends), true
 	s.current, s.charge = maps.Clone(s.logs[target].held), slices.Index(logNames, target)
+}
+
+// noteListed marks the values that a recovery must list. It may list others.
+func (s *saga) noteListed(job *recovery.Recovery, ends map[string]*moment, repeated bool) {
+	name := logNames[s.charge]
+	log, end := s.logs[name], ends[name]
+	if s.robbed = s.robbed || job.Stolen || repeated; end == nil || !end.tookOver { // the earlier list may be gone
+		for _, v := range s.versions {
+			v.listed = false
+		}
+		return
+	}
+	for label, v := range end.held {
+		later := log.held[label]
+		movedBefore := s.logs[logNames[s.charge+1]].held[label] != nil
+		v.listed = v.listed || !s.robbed && log.givenWhole && later != nil && later != v && !later.erased && later.follows(v) && !movedBefore
+	}
 }
 
 // overlay returns what a log holds once it has been filled from some ends.
@@ -333,7 +356,7 @@ func (s *saga) choose(target string) (*recovery.Recovery, map[string]*moment) {
 			if log.ended != nil && s.Chance(0.5) {
 				copied = end.backup
 			}
-			job.Copies[name] = []recovery.Copy{s.copyOf(copied)}
+			job.Copies[name], log.givenWhole = []recovery.Copy{s.copyOf(copied)}, copied.head == log.head
 		}
 		if end.tookOver {
 			break
@@ -349,6 +372,9 @@ func (s *saga) checkAll() {
 		answer, err := phone.Lookup(ctx, []byte(label))
 		if s.need(err); shown(answer) != s.current[label].String() {
 			s.t.Fatalf("%s is %q, want %q", label, shown(answer), s.current[label])
+		}
+		if v := s.current[label]; v != nil && v.listed && !v.erased && !answer.Reverted {
+			s.t.Fatalf("a new phone is not warned of %s", v)
 		}
 	}
 	for _, v := range s.versions {

@@ -38,6 +38,7 @@ type Page struct {
 func (p *Page) Code(c *wire.Codec) {
 	wire.Slice(c, &p.Items, (*Item).Code)
 	c.Bool(&p.More)
+	codeOpenings(c, p.Items)
 }
 
 // Keys is distinct search keys, and the least size at which to look for them.

@@ -14,7 +14,7 @@ import (
 
 var (
 	leaf  = kt.Leaf{Key: kt.SearchKey{1}, Commitment: kt.Hash{2}}
-	item  = Item{[]byte("label"), []byte("value")}
+	item  = Item{[]byte("label"), []byte("value"), kt.Opening{1}}
 	state = epoch.State{Root: epoch.Root{Population: 1, Hash: kt.Hash{3}, Lone: leaf}, Digest: kt.Hash{4}, Census: epoch.Census{Labels: 3, Live: 2, Versions: 5}}
 	write = epoch.Write{
 		Hash: epoch.LabelHash{1}, Kind: epoch.Tombstone, Checked: 9, First: 2, Label: item.Label, Leaves: []kt.Leaf{leaf},
@@ -55,8 +55,11 @@ func blank(like wire.Message) wire.Message {
 
 // addedSince lists how many bytes end an example that each earlier release does not send.
 func addedSince(example wire.Message) []int {
-	if results, ok := example.(*PutResults); ok {
-		return []int{2, 2 + len(wire.Append(nil, new(Blob(results.Each[0].Proof))))}
+	switch example := example.(type) {
+	case *PutResults:
+		return []int{2, 2 + len(wire.Append(nil, new(Blob(example.Each[0].Proof))))}
+	case *Page, *Puts:
+		return []int{2 + len(kt.Opening{})}
 	}
 	return nil
 }
@@ -98,6 +101,8 @@ func FuzzMessages(f *testing.F) {
 func TestAnAddedFieldIsSentEvenWhenEmptyAndMayBeMissing(t *testing.T) {
 	for sent, added := range map[wire.Message]int{
 		&PutResults{1, []PutResult{{Outcome: Differs}, {Outcome: Saved}}}: 2 * (2 + len(wire.Append(nil, new(Blob)))),
+		&Page{Items: []Item{{Label: []byte{1}}}}:                          1,
+		&Puts{Items: []Item{{Label: []byte{1}}}}:                          1,
 		&ExcerptRequest{Closing: []byte{1}}:                               1,
 	} {
 		encoded := wire.Append(nil, sent)

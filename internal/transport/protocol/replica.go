@@ -115,6 +115,8 @@ const MaxPuts = 4096
 type Item struct {
 	Label []byte
 	Value []byte
+	// Opening, unless it is zero, is the one that a Copy is to have. Only a Page and Puts carry it.
+	Opening kt.Opening
 }
 
 // Code implements wire.Message.
@@ -123,9 +125,36 @@ func (i *Item) Code(c *wire.Codec) {
 	c.Bytes(&i.Value)
 }
 
+// codeOpenings ends a message of items. Release 0.4.0 and the first builds of 0.5.0 end before it.
+func codeOpenings(c *wire.Codec, items []Item) {
+	if c.Reading() && c.Unread() == 0 {
+		return
+	}
+	var places []int
+	for i := range items {
+		if items[i].Opening != (kt.Opening{}) {
+			places = append(places, i)
+		}
+	}
+	wire.Slice(c, &places, func(i *int, c *wire.Codec) {
+		wire.Uint(c, i)
+		if c.Require(*i < len(items)); *i < len(items) {
+			c.Fixed(items[*i].Opening[:])
+		}
+	})
+}
+
+// DoubtsRoots returns the labels under which a log may hold a recovery's list of doubts, the latest first.
+func DoubtsRoots(cluster *layout.Cluster, log *layout.Log) (roots [][]byte) {
+	for ; log != nil && log.Predecessor != ""; log = cluster.Log(log.Predecessor) {
+		roots = append(roots, chain.TopicDoubts.Label(log.ID()))
+	}
+	return roots
+}
+
 // RecordItem returns the item that puts a record under a reserved label about a log.
 func RecordItem(topic chain.Topic, log kt.Hash, record []byte) Item {
-	return Item{topic.Label(log), chain.Value{Kind: chain.KindRecord, Bytes: record}.Encode()}
+	return Item{Label: topic.Label(log), Value: chain.Value{Kind: chain.KindRecord, Bytes: record}.Encode()}
 }
 
 // Puts is a batch of the operator's writes.
@@ -140,6 +169,7 @@ func (p *Puts) Code(c *wire.Codec) {
 	wire.Uint(c, &p.Intent)
 	wire.Slice(c, &p.Items, (*Item).Code)
 	c.Bool(&p.Here)
+	codeOpenings(c, p.Items)
 	c.Require(p.Intent <= Precompute && len(p.Items) <= MaxPuts)
 }
 
