@@ -177,14 +177,14 @@ Several reviews were by reading alone. Nobody but their authors has read `prepar
 | argued/04 (N26) | 2 | fixed | [receipt-could-not-cross-a-recovery](bugs/receipt-could-not-cross-a-recovery.md) |
 | lead: an erasure that loses to the fence | 3 | fixed | [erasure-kept-a-fenced-proposal](bugs/erasure-kept-a-fenced-proposal.md) |
 | the seeded test of sequences | tests | fixed | [recoveries-were-tested-one-at-a-time](bugs/recoveries-were-tested-one-at-a-time.md) |
-| N8 | 1 | fixed where a copy shows the loss; open after a later move; the rest cannot be known | [revived-key-reached-new-contacts](bugs/revived-key-reached-new-contacts.md) |
+| N8 | 1 | fixed where a copy shows the loss, also through later moves; the rest cannot be known | [revived-key-reached-new-contacts](bugs/revived-key-reached-new-contacts.md) |
 | alarms/01, alarms/02 | 1 | fixed | [revived-key-reached-new-contacts](bugs/revived-key-reached-new-contacts.md) |
 | review: an earlier log's dropped heads flag a later value | 3 | fixed | [revived-key-reached-new-contacts](bugs/revived-key-reached-new-contacts.md) |
 | alarms/03 | 1 | fixed | [recovery-held-up-a-phones-calls](bugs/recovery-held-up-a-phones-calls.md) |
 | alarms/08 | 1 | fixed, if the app ships the notice | [owner-was-not-told-of-a-loss](bugs/owner-was-not-told-of-a-loss.md) |
 | alarms/04 | 3 | fixed | [owner-was-not-told-of-a-loss](bugs/owner-was-not-told-of-a-loss.md) |
 | alarms/06 | 3 | fixed | [example-messenger-hid-warnings](bugs/example-messenger-hid-warnings.md) |
-| alarms/07 | 3 | open: still refused, now with the way on | [receipt-could-not-cross-a-recovery](bugs/receipt-could-not-cross-a-recovery.md) |
+| alarms/07 | 3 | fixed | [receipt-could-not-cross-a-recovery](bugs/receipt-could-not-cross-a-recovery.md) |
 | review: a value saved while a long `erase` still runs is covered | read only | not changed: the two calls overlap | [trail-misjudged-what-was-erased](bugs/trail-misjudged-what-was-erased.md) |
 
 ## The client
@@ -237,7 +237,7 @@ Several reviews were by reading alone. Nobody but their authors has read `prepar
 | connectors/05 | 1 | fixed | [js-took-wrong-types-for-empty](bugs/js-took-wrong-types-for-empty.md) |
 | N37 | 1 | fixed | [one-server-could-pose-as-the-others](bugs/one-server-could-pose-as-the-others.md) |
 | N11: a dropped authority | 1 | fixed | [old-apps-trusted-a-dropped-authority](bugs/old-apps-trusted-a-dropped-authority.md) |
-| N11: the key that signs addresses | 1 | open; a design is in the entry | [old-apps-trusted-a-dropped-authority](bugs/old-apps-trusted-a-dropped-authority.md) |
+| N11: the key that signs addresses | 1 | fixed: after a theft the list needs the recovered log's key too | [old-apps-trusted-a-dropped-authority](bugs/old-apps-trusted-a-dropped-authority.md) |
 | argued/14 (N16) | 1 | fixed; old apps need an upgrade step | [limited-token-counts-versions](bugs/limited-token-counts-versions.md) |
 | stress/03 | 2 | fixed | [token-cache-outgrew-memory](bugs/token-cache-outgrew-memory.md) |
 | connectors/11 | 2 | fixed | [phone-call-outwaited-its-cancel](bugs/phone-call-outwaited-its-cancel.md) |
