@@ -155,7 +155,7 @@ func (w *writer) decide(v *follow.View, c *change, s *standing, full error) erro
 	}
 	defer s.Release()
 	draft := c.rule(s)
-	if full != nil && draft != nil && draft.Kind == epoch.Value && c.proposal == nil { // one that was submitted may yet be saved
+	if full != nil && draft != nil && draft.Kind == epoch.Value {
 		return full
 	}
 	c.due = draft != nil

@@ -18,8 +18,8 @@ type writer struct {
 	*node
 	reads        *read.Path
 	openingKey   []byte
-	mostVersions uint64       // in a partition
-	filledBy     atomic.Int64 // the uptime from which it says errFull, or zero
+	mostVersions uint64        // in a partition
+	fullAt       atomic.Uint64 // a size at which the log was full, or zero
 
 	updates         *host.Rounds[*proposal, kt.Size]
 	precomputations precomputations

@@ -15,10 +15,9 @@ So the limit would have struck at about 14.8 million.
 ## The fix
 
 A replica refuses a user's value, an import or a mover's copy as `too-large` once the log's versions come to 15 million for each partition. The VRF spreads versions evenly, to within a thousandth at that size. Tombstones and erasures are still taken,
-so a full log can be moved and sealed. A write that has been submitted once is not refused afterwards, since it may yet be saved.
-A reviewer, a model, saw that a second copy of such a request could still be told that nothing was saved. So from when a replica first meets a full log, it refuses as `unavailable` for three times as long as a write may take, and only then for good.
+so a full log can be moved and sealed.
 
-Those, and writes in flight, can pass that mark, so the files need a margin. They had one all along: nodes can reach 4 GiB and histories 16 GiB, but the check held their sum to 4 GiB. Each now has its own limit, and by the figures above a partition
+Tombstones, erasures and writes in flight can pass that mark, so the files need a margin. They had one all along: nodes can reach 4 GiB and histories 16 GiB, but the check held their sum to 4 GiB. Each now has its own limit, and by the figures above a partition
 holds over 30 million. The format is unchanged, and 0.4.0 reads such a file.
 
 We first counted a tombstone to come for each label. A tester of outages, a model, noted that a successor would then refuse a mover's copies at half of what 0.4.0 took. The margin holds a tombstone for every version, so we dropped that.
@@ -29,5 +28,4 @@ The rule is the replicas' and not the sequencers', since those must all compute 
 
 Nothing forecasts that a successor has too few partitions for the labels that will come to it. Its copies would be refused, and their labels stay frozen. That takes over 15 million labels for each, where the default is 256 partitions.
 
-**A gap that is only argued.** `too-large` tells a phone that nothing was saved, so it comes only 24 s after the log has filled. The tester of the promises, a model, saw that this does not bound a write that is
-already in a pending epoch. It would take a full log, a stall of over 24 s at that very head, and a browser or balancer that sends the update twice. We have not shown it.
+When the refusal may say that nothing was saved is in [its own entry](a-full-log-disowned-a-saved-update.md).

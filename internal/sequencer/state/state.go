@@ -15,8 +15,7 @@ import (
 )
 
 const (
-	// window is how many ended epochs a write's check may be behind the open one.
-	window = 16
+	window = protocol.CheckWindow
 	// rememberedRoots is how many of the latest sizes Judge can rule on.
 	rememberedRoots = 64
 )

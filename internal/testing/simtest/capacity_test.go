@@ -1,6 +1,7 @@
 package simtest
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"strings"
@@ -10,17 +11,15 @@ import (
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client"
 	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/transport/protocol"
+	"keyferry.example/keyferry/kt"
+	"keyferry.example/keyferry/kt/chain"
 )
 
 func TestAFullLogRefusesValuesAndCanStillBeMoved(t *testing.T) {
-	const most = 5
 	c := start(t, 1, usual)
-	c.mostVersions = map[string]uint64{"old": most}
-	for _, m := range c.machines(c.Layout.Log("old").Replicas()) {
-		m.Restart()
-	}
-	c.awaitServing()
+	c.limitVersions(5)
 	c.accounts(17)
 	phone, saved := c.newPhone(), 0
 	var err error
@@ -44,4 +43,55 @@ func TestAFullLogRefusesValuesAndCanStillBeMoved(t *testing.T) {
 		_, err = c.save(phone, fmt.Sprint("writer", i))
 		c.must(err)
 	}
+}
+
+// The first copy is let in just before the head that fills the log, and the log then stalls with it.
+func TestAFullLogDoesNotDisownAnUpdateThatAStallHasHeldUp(t *testing.T) {
+	c := start(t, 1, threeWholeCells)
+	c.limitVersions(1)
+	c.accounts(3) // of 4
+	send := func(label string) error {
+		value := chain.Value{Kind: chain.KindUser, Bytes: []byte("key")}.Encode()
+		body := kt.UpdateRequest{Label: []byte(label), Values: [][]byte{value}}.Encode()
+		return second(c.RoundTrip(ctx, "old-a-1", &api.Request{Op: api.OpUpdate, Body: body, Nonce: "the same"}))
+	}
+	state := func() *protocol.ReplicaState { return status(c, protocol.ReplicaStatus, "old-a-1") }
+	stall := func(m sim.Message) bool { return m.Method != protocol.Vote.Name }
+	pending := func() bool { s := state(); return s.Cursor.Epochs > s.Cursor.Heads }
+
+	c.Net.Intercept = stall
+	c.eventually(5*time.Second, "an epoch awaits its head", pending)
+	c.Operator.Host.Go(func() { _ = send("last") })
+	c.Sleep(2 * time.Second)
+	c.signOneHead(stall) // so the epoch that fills the log ends
+	c.Operator.Host.Go(func() { _ = send("late") })
+	c.Sleep(2 * time.Second)
+	c.signOneHead(stall)
+	if census := state().Census; census.Versions != 4 {
+		t.Fatalf("the log has %d versions", census.Versions)
+	}
+	for range 10 {
+		if err := send("late"); !api.Is(err, api.Unavailable) {
+			t.Fatalf("a second copy got %v", err)
+		}
+		c.Sleep(10 * time.Second)
+	}
+	c.Net.Intercept = nil
+	c.eventually(10*time.Second, "the first copy is saved", func() bool { return send("late") == nil })
+}
+
+// signOneHead lets one epoch of a stalled log have its votes.
+func (c *cluster) signOneHead(stall func(sim.Message) bool) {
+	before := status(c, protocol.ReplicaStatus, "old-a-1")
+	c.Net.Intercept = func(m sim.Message) bool { return stall(m) || m.Answer || bytes.Contains(m.Body, before.Chain[:]) }
+	c.eventually(5*time.Second, "the next head is signed", func() bool { return status(c, protocol.ReplicaStatus, "old-a-1").Cursor.Heads > before.Cursor.Heads })
+	c.Sleep(2 * time.Second)
+}
+
+func (c *cluster) limitVersions(most uint64) {
+	c.mostVersions = map[string]uint64{"old": most}
+	for _, m := range c.machines(c.Layout.Log("old").Replicas()) {
+		m.Restart()
+	}
+	c.awaitServing()
 }
