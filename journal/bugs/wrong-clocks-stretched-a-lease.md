@@ -1,6 +1,6 @@
 # Wrong clocks stretched a lease
 
-N6, class 1. **Narrowed, and still open for one kind of client.** Admitted in the manual, and listed by the model that collected the known bugs. Shown in the simulation, which can stop clocks. We have no way to do that to a real node.
+N6, class 1. Admitted in the manual, and listed by the model that collected the known bugs. Shown in the simulation, which can stop clocks. We have no way to do that to a real node.
 
 **How it showed.** A server was frozen and cut off during a move, and thawed with neither clock knowing. It gave moved labels' old values for the rest of its lease. So did a cut-off server with sound clocks, when the leader's uptime ran fast.
 
@@ -12,26 +12,40 @@ N6, class 1. **Narrowed, and still open for one kind of client.** Admitted in th
 2. A lookup carries the phone's time, and a lease that has ended by that time does not count for it. The server then asks the leader, or refuses.
 3. A server drops a lease once the leader names a fence beyond it. Before, a thawed server kept it even after hearing that.
 
-The recuts tester, a model, showed that the second change refused a phone that was three minutes fast throughout a loss of the leader, against the promise that reads go on (recuts/03, class 3). **That is open**, and
-`TestAFastPhoneKeepsTheLeaseWhileTheLogHasNoLeader` is marked as expected to fail.
+4. A lease counts by itself only if the phone's time seconds it. If the phone sends none, or one by which the lease has ended, the server asks for the fence after the request has arrived. It asks the leader, and after 25 ms most voting cells.
 
-We tried setting the phone's time aside while most cells answered that the log had no leader, and undid it. The last-copy tester, a model, froze a server in that state, and it thawed still believing so and gave a moved value.
-`TestAServerThatWasFrozenWhileTheLogHadNoLeaderHeedsThePhonesClock` shows that. Letting the belief expire cannot help, since the clocks that would end it are the ones that stood still. Only evidence gathered after the request arrived can tell
-a fast phone from a slow server. A sound way might be to ask most voting cells for their sizes then, and answer at the greatest. That is a new path for reads, which we had no time to argue and have checked.
+The first three left a client of 0.4.0 unprotected. And the recuts tester, a model, showed that the second refused a phone that was three minutes fast throughout a loss of the leader (recuts/03, class 3). The fourth mends both.
+
+**What failed.** We first set the phone's time aside while most cells answered that the log had no leader, and undid it. The last-copy tester, a model, froze a server in that state, and it thawed still believing so and gave a moved value.
+`TestAServerThatWasFrozenWhileTheLogHadNoLeaderHeedsThePhonesClock` shows that. Letting the belief expire cannot help, since the clocks that would end it are the ones that stood still. We also argued that nothing could protect an old client while
+lookups outlive the leader. That was wrong: a lost leader and a server that is cut off look alike only until it asks the cells.
 
 The time travels in the nonce, which lookups did not use. Servers of 0.4.0 refuse a new flag on a pipeline, and browsers a header that the server has not listed, while the nonce reaches every server and is ignored there.
 
-**The argument.** Each change only ends a lease sooner, or holds the fence longer. A phone that lies about the time harms only its own request, and costs the leader a share of one batched question. The third change drops no sound
-lease, since the fence never passes the ranks that such a lease covers.
+**The argument.** The first three changes only end a lease sooner, or hold the fence longer. The third drops no sound lease, since the fence never passes the ranks that such a lease covers. The phone's time is in whole seconds, so it counts as a second later.
+A phone that lies about it harms only its own request, and costs a share of one batched question.
 
-**What is left.** The server must have lost time on both clocks and be cut off, and the phone must send no time, as clients of 0.4.0 do, or a time that is as far behind. Nothing can close that while lookups outlive the leader. To such a
-server, every clock and message is the same as in the first moments after a lost leader, when it must answer. The alternative is to ask the leader at every lookup, which gives up the promise that reads go on.
+The fourth uses no clock. Suppose that a head with a tombstone of rank r was signed before the request arrived.
+
+1. The sequencers admitted that tombstone under the fence of the epoch before, so the head before has a fence above r.
+2. For every partition, most voting cells voted for the tombstone's epoch. A replica applies an epoch only after the head before it, and reports that head's marks before it votes.
+3. The poll starts after the request arrives, and needs most voting cells' holders of one partition. So one of them is among those voters.
+4. A replica counts only once it has earned its vote back, and then holds all that it voted for. The fence never goes back. So that one names a fence above r, and the lease is not seconded.
+
+Step 3 assumes that the server's layout names the cells that voted. Only the leader knows that for certain. So the poll only seconds a lease that the server's own clocks still allow, and is wrong only if those have both stood still and the voters have changed too.
+
+**Where the promise ends.** A value that has moved is still given if three clocks on two machines are all behind: both of a server's, which is also cut off, and the phone's. To that server, its state and the request are exactly those of a lookup just before it
+was frozen. So any rule that answers some lookup without first asking another node answers that one. Asking for every lookup would close it, and would leave leases no purpose. A phone's own clock is among the things that it is said to trust, as it must for `max_behind`, so we stop there.
 
 The timestamps do not cover one case, which the disks tester, a model, pointed out. If a move is declared while no epoch ends, and the leader then changes, the new one dates the declaration by the last epoch. Only its uptime then
 protects the leases granted in between.
 
-**Tests.** `TestALeaderWhoseUptimeRunsFastShortensNoLease`, `TestAPhonesClockEndsTheLeaseOfAServerWhoseClocksStoodStill` and `TestALaterFenceEndsALeaseThatTheClocksStillAllow` each fail without their change. The first passed at first, since a
-lease of six seconds ended before the copy and the tombstone were written. `TestAServerWhoseClocksStoodStillGivesAnOldClientNoMovedValue` is marked as expected to fail.
+**Tests.** `TestALeaderWhoseUptimeRunsFastShortensNoLease`, `TestAPhonesClockEndsTheLeaseOfAServerWhoseClocksStoodStill` and `TestALaterFenceEndsALeaseThatTheClocksStillAllow` each failed without their change. The first passed at first, since a
+lease of six seconds ended before the copy and the tombstone were written. `TestAServerWhoseClocksStoodStillGivesAnOldClientNoMovedValue` and `TestAFastPhoneKeepsTheLeaseWhileTheLogHasNoLeader` fail without the fourth.
+`TestOnlyMostCellsWithAVoteCanSecondALease` fails if the poll takes one cell, counts a replica with no vote, or ignores the fence. `TestAnOldClientKeepsTheLeaseWhileTheLeaderOrMostCellsAnswer` guards the other side.
+`TestFrozenSeeds` teaches the simulation the fault, and two of its first four seeds fail if a lookup with no time counts as leased.
 
-**Cost.** About 30 bytes in each request over HTTP, and 20 on a pipeline, by arithmetic. The server learns the phone's clock to the second. A phone whose clock is ahead by most of a lease, which in a move is five seconds, waits for a
-question to the leader at each lookup, and is refused while there is none. The same goes for every phone at a server whose clock is that far behind. While most sequencers' clocks are set back, the fence stands. None of this was measured.
+**Cost.** About 30 bytes in each request over HTTP, and 20 on a pipeline, by arithmetic. The server learns the phone's clock to the second. While most sequencers' clocks are set back, the fence stands.
+
+Each lookup by a client of 0.4.0 waits for a shared round trip to the leader, or up to 50 ms and one to the cells while there is none. So does one by a phone that is ahead by most of a lease, or at a server that is as far behind.
+A server that reaches neither refuses those lookups at once, where it answered until its lease ended. So does a distant follower with no leader, while the cell above it still runs an earlier release.

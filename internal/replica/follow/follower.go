@@ -45,6 +45,7 @@ type Follower struct {
 	tree    tree
 	leases  leases
 	dues    dues
+	polls   *host.Rounds[rpc.None, epoch.Rank]
 	auditor *audit.Auditor
 	sample  int         // how often the donors that it asked were of no use; for the task that pulls or rebuilds
 	showing atomic.Bool // a phone's head is on its way to the leader
@@ -71,6 +72,8 @@ func New(env *role.Env, locator *cell.Locator, options Options) *Follower {
 	f := &Follower{Locator: locator, env: env, options: options}
 	f.state.Phase, f.Audits = protocol.Opening, newAudits(f)
 	f.leases.rounds = host.NewRounds(env.Host, f.startRenewal)
+	f.polls = host.NewRounds(env.Host, f.poll)
+	f.polls.Rest = func(took time.Duration) time.Duration { return pollGap - took }
 	protocol.ReplicaStatus.Handle(env.Mux, func(context.Context, *rpc.None) (*protocol.ReplicaState, error) {
 		state := f.State()
 		state.Unaudited, state.Strained = !f.Audits.Current(), env.Scheduler.Strained()
@@ -85,6 +88,7 @@ func New(env *role.Env, locator *cell.Locator, options Options) *Follower {
 func (f *Follower) Relay(mux *rpc.Mux) {
 	protocol.Pull.Handle(mux, f.relayFeed)
 	protocol.Lease.Handle(mux, f.relayLease)
+	protocol.PollFence.Handle(mux, f.relayPoll)
 	protocol.ReadTip.Handle(mux, f.serveTip)
 	protocol.TimeAt.Handle(mux, f.serveTimeAt)
 	protocol.Retract.Handle(mux, f.serveRetract)

@@ -74,15 +74,21 @@ func (l *leases) all() []lease {
 	return nil
 }
 
-// Leased reports whether, at this instant, no label of this rank has a tombstone in any head.
-// The time at which a phone sent its request, which may be zero, serves as a third clock. Nothing that the
-// server heard earlier may set that aside, since it may have been frozen for any time since.
+func (l *leases) cover(rank epoch.Rank, now instant) bool {
+	return slices.ContainsFunc(l.all(), func(held lease) bool { return rank >= held.announced && now.before(held.expires) })
+}
+
+// SeemsLeased reports whether a lease covers a rank by this machine's clocks, which may both have stood still.
+func (f *Follower) SeemsLeased(rank epoch.Rank) bool { return f.leases.cover(rank, readClocks(f.env.Host)) }
+
+// Leased reports whether no label of this rank had a tombstone in any head when a phone sent its request, by
+// that phone's clock too. Its time is in whole seconds, or zero if it gave none.
 func (f *Follower) Leased(rank epoch.Rank, sent time.Time) bool {
 	now := readClocks(f.env.Host)
-	if sent.After(now.wall) {
-		now.wall = sent
+	if latest := sent.Add(time.Second); latest.After(now.wall) {
+		now.wall = latest
 	}
-	return slices.ContainsFunc(f.leases.all(), func(held lease) bool { return rank >= held.announced && now.before(held.expires) })
+	return !sent.IsZero() && f.leases.cover(rank, now)
 }
 
 // renewal is one request for a lease, shared by all who asked since the last one was sent.

@@ -14,7 +14,7 @@ import (
 // it is ready then only if the others are no better off. They all still prove tombstones and the past.
 func (f *Follower) Ready() bool {
 	state := f.State()
-	current := f.Leased(epoch.EndRank, time.Time{}) && state.Cursor.Heads >= f.Due()
+	current := f.SeemsLeased(epoch.EndRank) && state.Cursor.Heads >= f.Due()
 	return state.Phase == protocol.Serving && f.Audits.Current() && (state.Sealed || current || f.leases.outage.Load())
 }
 

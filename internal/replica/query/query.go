@@ -21,6 +21,8 @@ type Query struct {
 	Turn admission.Turn
 	// Absence is the step for version 0, if the router found the label absent and has evaluated it already.
 	Absence *kt.Step
+	// Seconded is set once other nodes have confirmed the lease for its label, since it arrived.
+	Seconded bool
 	// Remote is set by whatever calls another server on the query's behalf.
 	Remote bool
 	// ToReplica is set once it is known that no lookup server can give what is needed.

@@ -107,13 +107,35 @@ func (r *Path) At(ctx context.Context, q *query.Query, v *follow.View, question 
 	return r.prove(ctx, q, v, question.At, false, out)
 }
 
+// Leased reports whether a lease shows that a query's label had not left the log when it was sent.
+func (r *Path) Leased(q *query.Query) bool {
+	return q.Seconded || r.follower.Leased(r.bits.Rank(q.Hash), q.SentAt())
+}
+
+// Second has other nodes confirm the leases that only this server's own clocks vouch for. It asks once for all the queries.
+func (r *Path) Second(ctx context.Context, queries ...*query.Query) {
+	var doubted []*query.Query
+	for _, q := range queries {
+		if q.AsksCurrent() && !r.Leased(q) && r.follower.SeemsLeased(r.bits.Rank(q.Hash)) {
+			doubted = append(doubted, q)
+		}
+	}
+	if len(doubted) == 0 {
+		return
+	}
+	fence, err := r.follower.Fence(ctx)
+	for _, q := range doubted {
+		q.Seconded = err == nil && r.bits.Rank(q.Hash) >= fence
+	}
+}
+
 // outdated keeps promise P3. It returns nil if answering at the given size cannot pass off as
 // current a label that had left the log before the query arrived. If it had, outdated returns a
 // view that shows so. Without a lease, it needs the sequencers to tell.
 func (r *Path) outdated(ctx context.Context, q *query.Query, v *follow.View, size kt.Size) (_ *follow.View, err error) {
 	defer r.contain(&err)
 	overdue := q.AsksCurrent() && size < r.follower.Due()
-	if !overdue && (!q.AsksCurrent() || r.follower.Leased(r.bits.Rank(q.Hash), q.SentAt())) {
+	if !overdue && (!q.AsksCurrent() || r.Leased(q)) {
 		return nil, nil
 	}
 	if left, err := r.holdings.HasLeft(v, q.Hash, size); left || err != nil {
@@ -124,11 +146,13 @@ func (r *Path) outdated(ctx context.Context, q *query.Query, v *follow.View, siz
 	}
 	q.Remote = true
 	q.Turn.End()
-	v, err = r.follower.FreshFor(ctx, v, r.bits.Rank(q.Hash))
+	if r.Second(ctx, q); !q.Seconded {
+		v, err = r.follower.FreshFor(ctx, v, r.bits.Rank(q.Hash))
+	}
 	if due := r.follower.Due(); err == nil && size < due { // it has only now heard how far behind it is
 		return r.follower.Await(ctx, max(due, v.Size()), follow.LagLimit)
 	}
-	if err != nil || v.Size() == size {
+	if err != nil || q.Seconded || v.Size() == size {
 		return nil, err
 	}
 	if left, err := r.holdings.HasLeft(v, q.Hash, v.Size()); !left {

@@ -168,8 +168,14 @@ func (b *batch) chooseHead(ctx context.Context, valid []int) (err error) {
 		least = max(least, b.queries[i].Least)
 	}
 	b.view, err = b.Follower.Await(ctx, least, follow.LagLimit)
-	if err != nil || b.pin.At.Size > 0 {
+	if err != nil {
 		return err
+	}
+	if b.pin.Current || b.pin.At.Size == 0 {
+		b.Read.Second(ctx, b.queries...)
+	}
+	if b.pin.At.Size > 0 {
+		return nil
 	}
 	// At a head that was the latest after the batch arrived, no query needs a lease or a read
 	// index of its own. Failing that, each looks after itself.
@@ -190,7 +196,7 @@ func (b *batch) unleased(i int) bool {
 		return false
 	}
 	rank := b.Follower.Place().Log.PartitionBits.Rank(q.Hash)
-	return rank >= b.view.Head.Marks.Swept && !b.Follower.Leased(rank, q.SentAt())
+	return rank >= b.view.Head.Marks.Swept && !b.Read.Leased(q)
 }
 
 func (b *batch) patience() cell.Patience {

@@ -140,6 +140,7 @@ func (r *Router) writeThenSearch(ctx context.Context, q *query.Query, question *
 		search := api.Request{
 			Op: api.OpSearch, Body: kt.SearchRequest{Last: q.Update.Last, Label: q.Label}.Encode(),
 			MinSize: kt.UnverifiedSize(written.Body), Short: q.Short, ThenSearch: true,
+			Nonce: api.TimeNonce(r.env.Host.Now()), // the update's own has no time, and a head that shows it needs none
 		}
 		if found, err := r.answer(ctx, &protocol.Question{Request: search}, nil, out); err == nil {
 			return found, nil

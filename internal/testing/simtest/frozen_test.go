@@ -1,14 +1,18 @@
 package simtest
 
 import (
+	"context"
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/client"
+	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/sim"
-	"keyferry.example/keyferry/internal/testing/knownbug"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
@@ -78,13 +82,17 @@ func TestALaterFenceEndsALeaseThatTheClocksStillAllow(t *testing.T) {
 }
 
 func TestAServerWhoseClocksStoodStillGivesAnOldClientNoMovedValue(t *testing.T) {
-	knownbug.Expect(t, "a moved label's old value")
-	c, labels := moveBehind(t, "old-c-1")
-	c.askWithNoTime("old-c-1", labels[0])
+	for _, name := range []string{"old-c-1", "old-lookup-1"} {
+		t.Run(name, func(t *testing.T) {
+			c, labels := moveBehind(t, name)
+			c.askWithNoTime(name, labels[0])
+			c.sync(c.newPhone("old-a-1"), labels) // so the oracle knows that they have left
+			c.sync(c.phoneWithClock(noTime, name), labels)
+		})
+	}
 }
 
 func TestAFastPhoneKeepsTheLeaseWhileTheLogHasNoLeader(t *testing.T) {
-	knownbug.Expect(t, "old-a-1 answers")
 	c := start(t, 1, shape{logs: 1, sequencers: 3, lookups: 1, cells: []int{1, 1, 1}, bits: 2})
 	label := c.accounts(1)[0]
 	c.changeOld(func(l *layout.Log) { l.IdleLease = time.Minute })
@@ -111,6 +119,150 @@ func TestAServerThatWasFrozenWhileTheLogHadNoLeaderHeedsThePhonesClock(t *testin
 			if a, err := c.newPhone(name).Lookup(ctx, []byte(labels[0])); err == nil {
 				t.Errorf("a lookup was answered by log %d", a.Log.Index)
 			}
+		})
+	}
+}
+
+// misdated is a network that replaces the time in every lookup.
+type misdated struct {
+	*cluster
+	nonce func(now time.Time) string
+}
+
+func noTime(time.Time) string         { return "" }
+func anHourFast(now time.Time) string { return api.TimeNonce(now.Add(time.Hour)) }
+
+func (m misdated) RoundTrip(ctx context.Context, url string, request *api.Request) (*api.Reply, error) {
+	own := *request
+	if !own.SentAt().IsZero() {
+		own.Nonce = m.nonce(m.Now())
+	}
+	return m.cluster.RoundTrip(ctx, url, &own)
+}
+
+func (c *cluster) phoneWithClock(nonce func(time.Time) string, only ...string) *client.Client {
+	return c.newPhoneOn(misdated{c, nonce}, only...)
+}
+
+// The first lookup is sent at the instant of the fault, and gets no more time than a client of 0.4.0 gives it.
+func TestAnOldClientKeepsTheLeaseWhileTheLeaderOrMostCellsAnswer(t *testing.T) {
+	for name, dark := range map[string][]string{
+		"no sequencer":           {"old-seq-1", "old-seq-2", "old-seq-3"},
+		"nor one cell":           {"old-seq-1", "old-seq-2", "old-seq-3", "old-b-1"},
+		"a leader, and one cell": {"old-a-1", "old-b-1"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := start(t, 1, shape{logs: 1, sequencers: 3, followers: 3, lookups: 1, cells: []int{1, 1, 1}, bits: 2})
+			labels := c.accounts(200)
+			c.changeOld(func(l *layout.Log) { l.IdleLease = time.Minute })
+			c.Sleep(15 * time.Second)
+			for _, node := range dark {
+				c.Machine(node).PowerCut()
+			}
+			servers := []string{"old-c-1", "old-lookup-1", "old-d-1", "old-f-1"}
+			for range 3 {
+				c.must(host.Each(c.Operator.Host, len(servers), len(servers), func(i int) error {
+					began, search := c.Elapsed(), kt.SearchRequest{Label: []byte(labels[0])}.Encode()
+					_, err := c.RoundTrip(ctx, servers[i], &api.Request{Op: api.OpSearch, Body: search})
+					if took := c.Elapsed() - began; err != nil || took > 400*time.Millisecond {
+						t.Errorf("%s took %v, and gave %v", servers[i], took, err)
+					}
+					began = c.Elapsed()
+					results, err := c.phoneWithClock(noTime, servers[i]).Sync(ctx, bytesOf(labels))
+					if took := c.Elapsed() - began; took > 400*time.Millisecond || slices.ContainsFunc(results, func(r client.Result) bool { return r.Err != nil }) {
+						t.Errorf("%s took %v for a batch, or refused part of it", servers[i], took)
+					}
+					return err
+				}))
+				c.Sleep(10 * time.Second)
+			}
+		})
+	}
+}
+
+func bytesOf(labels []string) (all [][]byte) {
+	for _, label := range labels {
+		all = append(all, []byte(label))
+	}
+	return all
+}
+
+// The thawed server gets no feed and reaches no sequencer, so it has only the cells' word for the fence.
+func TestOnlyMostCellsWithAVoteCanSecondALease(t *testing.T) {
+	for name, prepare := range map[string]func(c *cluster, early sim.Snapshot){
+		"they have seen the move": func(*cluster, sim.Snapshot) {},
+		"one is back with an old disk, and the other is dark": func(c *cluster, early sim.Snapshot) {
+			c.Machine("old-a-1").PowerCut()
+			m := c.Machine("old-b-1")
+			m.Kill()
+			m.Disk.Restore(early)
+			m.Restart()
+			c.Sleep(time.Second)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var early sim.Snapshot
+			c, labels := moveBehindAfter(t, "old-c-1", func(c *cluster) { early = c.Machine("old-b-1").Disk.Snapshot() })
+			c.Net.Intercept = func(m sim.Message) bool {
+				return m.From.Role != layout.Sequencer && m.Method != protocol.Pull.Name
+			}
+			c.Net.Heal()
+			prepare(c, early)
+			c.askWithNoTime("old-c-1", labels[0])
+			if a, err := c.phoneWithClock(anHourFast, "old-c-1").Lookup(ctx, []byte(labels[0])); err == nil {
+				t.Errorf("a fast phone was answered by log %d", a.Log.Index)
+			}
+		})
+	}
+}
+
+// freezeServer stops both of a server's clocks for longer than a lease. It thaws out of the reach of some nodes.
+func (n *nemesis) freezeServer(*sim.Machine) func() {
+	old := n.Layout.Logs[0]
+	m := pick(n.cluster, n.machines(slices.Concat(old.Replicas(), old.Lookups)))
+	if !n.take("clock of " + m.Name) {
+		return harmless
+	}
+	began, thaw := n.Elapsed(), m.Freeze()
+	return func() {
+		n.Sleep(n.Between(2*time.Second, 12*time.Second))
+		n.Net.Partition([]*sim.Machine{m}, slices.DeleteFunc(n.all(), func(other *sim.Machine) bool { return other.Role != layout.Sequencer && n.Chance(0.3) }))
+		m.Skew = began - n.Elapsed()
+		thaw()
+		n.Sleep(3 * time.Second)
+		n.cut(m, false, false)()
+		m.Skew, n.taken["clock of "+m.Name] = 0, false
+	}
+}
+
+// TestFrozenSeeds moves labels past servers that lose time, while phones with wrong clocks or none ask each of them.
+func TestFrozenSeeds(t *testing.T) {
+	first, last := seedRange(t)
+	for seed := first; seed <= last; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			w := sim.New(t, seed)
+			s := drawShape(w)
+			s.lookups, s.followers = w.Rand.IntN(2), w.Rand.IntN(3)
+			c := newCluster(t, w, s)
+			c.awaitServing()
+			labels, old := c.accounts(5), c.Layout.Logs[0]
+			load := &crowd{cluster: c}
+			load.every(time.Second, func() { c.lookUp(c.newPhone(), pick(c, labels)) })
+			for _, node := range slices.Concat(old.Replicas(), old.Lookups) {
+				for _, clock := range []func(time.Time) string{noTime, anHourFast, api.TimeNonce} {
+					phone := c.phoneWithClock(clock, node.Name)
+					load.every(2*time.Second, func() { c.lookUp(phone.Clone(), pick(c, labels)) })
+					load.every(6*time.Second, func() { c.sync(phone.Clone(), labels) })
+				}
+			}
+			others, freezes := c.unleash(1), c.unleashSome([]fault{{"frozen", (*nemesis).freezeServer}}, 2)
+			c.Operator.Host.Go(func() { c.persist(func() error { return c.operator.Start(ctx, "old", move.Pace{Rate: 2}) }) })
+			c.Sleep(25 * time.Second)
+			others.stop()
+			freezes.stop()
+			c.eventually(3*time.Minute, "all have moved", func() bool { return c.progress().Done })
+			load.stop()
+			c.finish()
 		})
 	}
 }

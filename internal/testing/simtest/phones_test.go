@@ -28,9 +28,11 @@ func (c *cluster) RoundTrip(ctx context.Context, url string, request *api.Reques
 
 // newPhone returns a client that knows only the first log's configuration.
 // In each log that has one of the given replicas, it asks no other.
-func (c *cluster) newPhone(only ...string) *client.Client {
+func (c *cluster) newPhone(only ...string) *client.Client { return c.newPhoneOn(c, only...) }
+
+func (c *cluster) newPhoneOn(network api.Transport, only ...string) *client.Client {
 	phone, err := client.New(client.Options{
-		Configuration: *c.config("old"), Transport: c, Runtime: c.Operator.Host, Memo: c.memo, Storage: client.NoStorage,
+		Configuration: *c.config("old"), Transport: network, Runtime: c.Operator.Host, Memo: c.memo, Storage: client.NoStorage,
 		Auditors: [][]byte{auditorKey.Public()}, ClosingAuditors: map[kt.Hash][]byte{c.Layout.Logs[0].ID(): c.Layout.Logs[0].ClosingAuditor},
 		Locate: func(log client.Log) (urls []string) {
 			for _, name := range only {
@@ -94,12 +96,8 @@ func (c *cluster) looked(began time.Duration, a client.Answer, err error) {
 }
 
 func (c *cluster) sync(phone *client.Client, labels []string) {
-	var asked [][]byte
-	for _, label := range labels {
-		asked = append(asked, []byte(label))
-	}
 	began := c.Elapsed()
-	results, _ := phone.Sync(ctx, asked)
+	results, _ := phone.Sync(ctx, bytesOf(labels))
 	for _, result := range results {
 		c.looked(began, result.Answer, result.Err)
 	}

@@ -103,7 +103,7 @@ func (p *prober) round(ctx context.Context, c class, first, n int) (Cost, error)
 		return kt.SearchRequest{Last: p.view.Size(), Label: p.people.Label(c.account(first + i))}
 	}
 	send := func(ctx context.Context, url string, i int) (*api.Reply, error) {
-		return p.transport.RoundTrip(ctx, url, &api.Request{Op: api.OpSearch, Body: search(i).Encode(), Token: p.token})
+		return p.transport.RoundTrip(ctx, url, &api.Request{Op: api.OpSearch, Body: search(i).Encode(), Token: p.token, Nonce: api.TimeNonce(time.Now())})
 	}
 	replies := make([]*api.Reply, n)
 	meter := new(phone.Meter)

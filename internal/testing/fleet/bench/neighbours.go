@@ -101,7 +101,7 @@ func (t *target) idleConnections(ctx context.Context) (LoadResult, error) {
 }
 
 func batchOf(items ...api.Request) api.Request {
-	return api.Request{Op: api.OpBatch, Body: api.EncodeBatch(items)}
+	return api.Request{Op: api.OpBatch, Body: api.EncodeBatch(items), Nonce: api.TimeNonce(time.Now())}
 }
 
 func (t *target) leaveUnread(ctx context.Context) (string, error) {

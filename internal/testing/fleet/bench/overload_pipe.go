@@ -24,7 +24,7 @@ type rawPipe struct {
 func (t *target) newRawPipe() *rawPipe {
 	p, token := &rawPipe{target: t}, []byte(t.newToken(edgeRate))
 	for account := range longAccount {
-		search := api.PipedRequest{Op: api.OpSearch, Body: t.search(account).Body, Token: token}
+		search := api.PipedRequest{Op: api.OpSearch, Body: t.search(account).Body, Token: token, Nonce: api.TimeNonce(time.Now())}
 		p.searches = append(p.searches, search.Append(nil))
 	}
 	return p

@@ -34,7 +34,7 @@ func (t *target) newToken(rate float64) string {
 }
 
 func (t *target) search(account int) api.Request {
-	return api.Request{Op: api.OpSearch, Body: kt.SearchRequest{Last: t.size, Label: label(account)}.Encode()}
+	return api.Request{Op: api.OpSearch, Body: kt.SearchRequest{Last: t.size, Label: label(account)}.Encode(), Nonce: api.TimeNonce(time.Now())}
 }
 
 func (t *target) anySearch() api.Request { return t.search(rand.N(longAccount)) }
