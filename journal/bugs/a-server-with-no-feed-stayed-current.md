@@ -20,6 +20,12 @@ The last-copy tester, a model, showed that an absence just under a lease still e
 reached that size after the renewal before, so staleness stays within a lease and one gap between renewals, however long the absence. A server that renews on time loses nothing but the round trip. The gap counts as at least a second,
 or the size would be too near the one before to be remembered. `TestAnAbsenceOfUnderALeaseCountsTowardsTheTimeToCatchUp` fails without it.
 
+That rule made a fault of its own (class 3), which a tester, a model, suspected and we then showed in the simulation. At a move's start a lookup could fetch a short lease, while the server still slept through a sixth of the long one. Its next renewal then counted as
+late, so a size fell due at once, and a lag of one head put it out of service. A shorter lease now wakes the task that renews. That only makes renewals sooner, so the bound stands. `TestAShorterLeaseLeavesAServerItsTimeToCatchUp` fails without it.
+
+Another lead was that a restarted server gets a whole new lease to reach its first size. It cannot happen. After every start or rebuild a server serves only once it has reached a size that the leader named under a second before, and that renewal sets the
+next size's limit like any other. `TestARestartedServerGetsNoTimeToReachItsFirstSize` passed with no change, for a voter, a follower and a lookup server.
+
 Our first idea was to count a lease only once its size had been reached. But with no lease a server asks the leader, and that path accepted any head for a label that is not frozen.
 
 **Tests.** `TestAServerWithLeasesButNoFeedStopsGivingAReplacedKey`, for a voter, a follower and a lookup server, fails on the old code. `TestReadsGoOnWhileNoHeadIsSigned` guards the other side.

@@ -29,6 +29,9 @@ type leases struct {
 	adding sync.Mutex
 	held   atomic.Pointer[[]lease]
 	size   atomic.Uint64 // of the log, as the leader last gave it
+	// duration is that of the latest lease.
+	duration  atomic.Int64
+	shortened host.Signal
 	// failing says that the last renewal failed, and outage that the cells above can get none either.
 	failing, outage atomic.Bool
 	contact         contact
@@ -79,7 +82,9 @@ func (l *leases) cover(rank epoch.Rank, now instant) bool {
 }
 
 // SeemsLeased reports whether a lease covers a rank by this machine's clocks, which may both have stood still.
-func (f *Follower) SeemsLeased(rank epoch.Rank) bool { return f.leases.cover(rank, readClocks(f.env.Host)) }
+func (f *Follower) SeemsLeased(rank epoch.Rank) bool {
+	return f.leases.cover(rank, readClocks(f.env.Host))
+}
 
 // Leased reports whether no label of this rank had a tombstone in any head when a phone sent its request, by
 // that phone's clock too. Its time is in whole seconds, or zero if it gave none.
@@ -153,6 +158,9 @@ func (f *Follower) renewLease() (protocol.Promise, error) {
 	f.leases.size.Store(uint64(promise.Size))
 	f.dues.add(promise, asked.uptime, f.Place().Log.Period)
 	f.leases.add(lease{promise.Announced, asked.add(promise.Duration)}, asked, promise.Fenced)
+	if f.leases.duration.Swap(int64(promise.Duration)) > int64(promise.Duration) {
+		f.leases.shortened.Fire()
+	}
 	return *promise, nil
 }
 
@@ -184,8 +192,10 @@ func (l *life) keepLease(ctx context.Context) error {
 func (l *life) keepRenewing(ctx context.Context) error {
 	for !l.State().Sealed {
 		promise, _ := l.ReadIndex(ctx) // a failure has no duration, and is soon retried
-		if err := host.Sleep(ctx, l.env.Host, max(promise.Duration/renewals, pause)); err != nil {
-			return err
+		// A lookup may bring a shorter lease meanwhile, and a late renewal of that would cost the time to catch up.
+		shortened := func() bool { return time.Duration(l.leases.duration.Load()) < promise.Duration }
+		if _ = l.leases.shortened.Until(ctx, l.env.Host, max(promise.Duration/renewals, pause), shortened); ctx.Err() != nil {
+			return ctx.Err()
 		}
 	}
 	return nil

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/transport/protocol"
 )
@@ -81,5 +82,45 @@ func TestAnAbsenceOfUnderALeaseCountsTowardsTheTimeToCatchUp(t *testing.T) {
 	c.Sleep(left + lease + lease/6 + time.Second - c.Elapsed())
 	if a, err := c.newPhone(m.Name).Lookup(ctx, []byte(label)); err == nil && a.Version == 0 {
 		t.Fatal("it gave the replaced key")
+	}
+}
+
+func TestARestartedServerGetsNoTimeToReachItsFirstSize(t *testing.T) {
+	for _, name := range []string{"old-c-1", "old-d-1", "old-lookup-1"} {
+		t.Run(name, func(t *testing.T) {
+			c := start(t, 1, shape{logs: 1, sequencers: 3, followers: 1, lookups: 1, cells: []int{1, 1, 1}, bits: 2})
+			labels, m := c.accounts(8), c.Machine(name)
+			c.Sleep(2 * time.Second)
+			c.Net.Intercept = func(message sim.Message) bool { return message.Method != protocol.Pull.Name || message.To != m }
+			for _, label := range labels {
+				c.must(second(c.save(c.newPhone("old-a-1"), label)))
+			}
+			m.Restart()
+			for range 10 {
+				for _, label := range labels {
+					if a, err := c.newPhone(name).Lookup(ctx, []byte(label)); err == nil && a.Version == 0 {
+						t.Fatalf("it gave the replaced key of %s", label)
+					}
+				}
+				c.Sleep(time.Second)
+			}
+		})
+	}
+}
+
+// One lookup gets a short lease between two renewals of the long one. The server's feed then lags by a few heads.
+func TestAShorterLeaseLeavesAServerItsTimeToCatchUp(t *testing.T) {
+	c := start(t, 1, shape{logs: 2, sequencers: 3, movers: 1, lookups: 1, cells: []int{1, 1, 1}, bits: 2})
+	label, m := c.accounts(1)[0], c.Machine("old-lookup-1")
+	c.changeOld(func(l *layout.Log) { l.IdleLease = 2 * time.Minute })
+	c.Sleep(3 * time.Second) // so it renews again in about 18 s
+	c.must(c.operator.Start(ctx, "old", move.Pace{}))
+	c.must(second(c.phoneWithClock(noTime, m.Name).Lookup(ctx, []byte(label))))
+	c.Sleep(12 * time.Second)
+	c.Net.Intercept = func(message sim.Message) bool { return message.Method != protocol.Pull.Name || message.To != m }
+	for lagging := c.Elapsed(); c.Elapsed()-lagging < 9*time.Second; c.Sleep(200 * time.Millisecond) {
+		if !c.ready[m.Name]() {
+			t.Fatalf("it is out of service after lagging for %v", c.Elapsed()-lagging)
+		}
 	}
 }
