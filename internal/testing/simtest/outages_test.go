@@ -1,17 +1,19 @@
 package simtest
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/client"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/sim"
-	"keyferry.example/keyferry/internal/testing/knownbug"
 	"keyferry.example/keyferry/internal/transport/admission"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt"
@@ -146,21 +148,49 @@ func TestWithNoLeaderForLongALookupIsRefusedAtOnce(t *testing.T) {
 	}
 }
 
-// A server cannot tell this from being cut off while somebody signs up with the label.
-func TestAbsentLabelsAreAnsweredForAWholeLeaseWithNoLeader(t *testing.T) {
-	knownbug.Expect(t, "an absent label was refused")
-	c := start(t, 1, usual)
-	c.Layout.Log("old").IdleLease = 20 * time.Second
-	c.Sleep(2 * time.Second)
-	c.moveHalf(c.accounts(20))
-	c.Sleep(10 * time.Second)
-	for _, m := range c.machines(c.Layout.Log("old").Sequencers) {
-		m.Kill()
+// A server that reaches no sequencer cannot tell whether somebody has signed up with a label below the fence.
+func TestWithNoLeaderOnlyLabelsBelowTheFenceCannotBeCalledAbsent(t *testing.T) {
+	for name, signUps := range map[string]bool{"no sequencer runs": false, "the server is cut off while they sign up": true} {
+		t.Run(name, func(t *testing.T) {
+			c := start(t, 1, shape{logs: 2, sequencers: 3, movers: 1, cells: []int{1, 1, 1}, bits: 2})
+			c.Layout.Log("old").IdleLease = 40 * time.Second
+			c.Sleep(2 * time.Second)
+			unmoved, _ := c.moveHalf(c.accounts(20))
+			c.Sleep(15 * time.Second)
+			log, secret, sequencers := c.Layout.Log("old"), c.secrets["old"], c.machines(c.Layout.Log("old").Sequencers)
+			placement, fence := epoch.PlacementKey(secret[:]), status(c, protocol.ReplicaStatus, "old-c-1").Marks.Fenced
+			if c.Net.Isolate(c.Machine("old-c-1")); !signUps {
+				c.Net.Heal()
+				for _, m := range sequencers {
+					m.Kill()
+				}
+			}
+			var refused []string
+			c.must(host.Each(c.Operator.Host, 16, 16, func(i int) error {
+				label := fmt.Sprint("nobody ", i)
+				below := log.PartitionBits.Rank(placement.Hash([]byte(label))) < fence
+				if below {
+					refused = append(refused, label)
+				}
+				if below && signUps {
+					c.must(second(c.save(c.newPhone("old-a-1"), label)))
+				}
+				if _, err := c.lookUp(c.newPhone("old-c-1"), label); below != errors.As(err, new(*client.RefusedError)) || !below && err != nil {
+					t.Errorf("a lookup of %q, which is below the fence (%v), gave %v", label, below, err)
+				}
+				return nil
+			}))
+			if _, err := c.lookUp(c.newPhone("old-c-1"), unmoved[0]); err != nil || len(refused) == 0 || len(refused) == 16 {
+				t.Fatalf("%d of 16 are below the fence, and a leased label gave %v", len(refused), err)
+			}
+			c.Net.Heal()
+			for _, m := range sequencers {
+				c.revive(m)
+			}
+			c.eventually(20*time.Second, "it answers again", func() bool {
+				a, err := c.lookUp(c.newPhone("old-c-1"), refused[0])
+				return err == nil && a.Found == signUps
+			})
+		})
 	}
-	c.must(host.Each(c.Operator.Host, 16, 16, func(i int) error {
-		if _, err := c.lookUp(c.newPhone(), fmt.Sprint("nobody ", i)); err != nil {
-			return fmt.Errorf("an absent label was refused: %w", err)
-		}
-		return nil
-	}))
 }
