@@ -1,10 +1,13 @@
 package sequencer
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"time"
 
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -37,6 +40,39 @@ func (s *sequencer) confirmTime(now *view) {
 	seconded := len(s.env.Log().Sequencers) == 1 || len(s.node.PeersNear(logTime, s.clockSlack())) > 0
 	if seconded && own.Sub(logTime).Abs() <= s.clockSlack() {
 		s.booted.Store(new(own.Round(0).Add(-uptime)))
+	}
+}
+
+// timeCall asks a sequencer for the time that it has confirmed, as its uptime has carried that on. It is zero if there is none.
+var timeCall = rpc.Method[rpc.None, kt.Timestamp]{Name: "sequencer-time", Callers: []layout.Role{layout.Sequencer}}
+
+func (s *sequencer) serveTime(context.Context, *rpc.None) (*kt.Timestamp, error) {
+	if booted := s.booted.Load(); booted != nil {
+		return new(kt.Timestamp(booted.Add(s.env.Host.Uptime()).UnixMilli())), nil
+	}
+	return new(kt.Timestamp), nil
+}
+
+// inheritTime gives a sequencer that has confirmed no time the one on which most of them agree, so that a restart
+// forgets nothing. Fewer would not do, since a machine that was frozen has a time that stood still.
+func (s *sequencer) inheritTime(ctx context.Context) {
+	if s.booted.Load() != nil || s.machine.view().Sealed() {
+		return
+	}
+	sequencers, began := s.env.Log().Sequencers, s.env.Host.Uptime()
+	answers, _ := askAll(ctx, s.env.Host, s.env.Net, timeCall, sequencers, askLimit) // a silent one has no say
+	var times []time.Time
+	for _, answer := range answers {
+		if answer != nil && *answer > 0 {
+			times = append(times, time.UnixMilli(int64(*answer)))
+		}
+	}
+	slices.SortFunc(times, time.Time.Compare)
+	uptime, others := s.env.Host.Uptime(), len(sequencers)/2
+	for i := others; i < len(times) && uptime-began <= 2*askLimit; i++ { // unless this node was paused meanwhile
+		if times[i].Sub(times[i-others]) <= s.clockSlack() {
+			s.booted.CompareAndSwap(nil, new(times[i].Add(-uptime)))
+		}
 	}
 }
 

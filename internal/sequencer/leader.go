@@ -51,6 +51,7 @@ func (s *sequencer) lead(ctx context.Context, reign *consensus.Reign[state.Outco
 	s.machine.noteMove()
 	s.leading.Store(l)
 	defer s.leading.Store(nil)
+	s.inheritTime(ctx)
 	for ctx.Err() == nil {
 		if err := l.step(ctx); err != nil {
 			s.env.Logger.Debug("no progress", "cause", err)

@@ -7,7 +7,6 @@ import (
 
 	"keyferry.example/keyferry/internal/sequencer/consensus"
 	"keyferry.example/keyferry/internal/sim"
-	"keyferry.example/keyferry/internal/testing/knownbug"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
 )
@@ -199,9 +198,7 @@ func TestARunningLogDoesNotFollowMostClocksAhead(t *testing.T) {
 	}
 }
 
-// It cannot tell this from a log that one slow clock has held back.
 func TestALeaderThatRestartedAfterMostClocksLeaptKeepsTheTrueTime(t *testing.T) {
-	knownbug.Expect(t, "the head seems -")
 	c := newCluster(t, 1, 3)
 	c.sequencers[0].Skew, c.sequencers[1].Skew = 5*time.Hour, 5*time.Hour
 	for _, m := range c.sequencers {
@@ -209,6 +206,44 @@ func TestALeaderThatRestartedAfterMostClocksLeaptKeepsTheTrueTime(t *testing.T) 
 		c.awaitHeads(3)
 	}
 	c.expectHeadAge(0, 4*time.Second)
+}
+
+// The same, but each sequencer is made to lead as soon as it can.
+func TestASequencerThatLeadsStraightAfterARestartKeepsTheTrueTime(t *testing.T) {
+	seeds(t, 4, func(t *testing.T, seed uint64) {
+		c := newCluster(t, seed, groupSize(seed))
+		for _, m := range c.sequencers[1:] {
+			m.Skew = 5 * time.Hour
+		}
+		for range 2 * len(c.sequencers) {
+			leader := c.leader()
+			restart(c.followers()[c.Rand.IntN(len(c.sequencers)-1)])
+			c.Sleep(c.Between(0, 400*time.Millisecond))
+			consensus.HandOver.Call(t.Context(), c.Operator.Net, leader.Name, &rpc.None{}, time.Second)
+			c.awaitHeads(3)
+			c.expectHeadAge(0, 4*time.Second)
+		}
+	})
+}
+
+// One machine is frozen through a long outage, and its clocks never learn of it. The others restart in turn.
+func TestOneFrozenSequencerPassesItsTimeToNoOther(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	frozen := c.followers()[0]
+	thaw := frozen.Freeze()
+	for _, m := range c.except(frozen) {
+		m.Kill()
+	}
+	c.Sleep(10 * time.Minute)
+	frozen.Skew = -10 * time.Minute
+	thaw()
+	restart(c.except(frozen)...)
+	c.awaitHeads(2)
+	for c.leader() == frozen {
+		consensus.HandOver.Call(t.Context(), c.Operator.Net, frozen.Name, &rpc.None{}, time.Second)
+	}
+	c.awaitHeads(4)
+	c.expectHeadAge(0, 2*time.Second)
 }
 
 func TestALogThatIsBehindTheTrueTimeCatchesUp(t *testing.T) {

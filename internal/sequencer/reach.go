@@ -96,6 +96,7 @@ func (s *sequencer) watchReach(ctx context.Context) error {
 		since time.Duration
 	)
 	for host.Sleep(ctx, s.env.Host, reachPause) == nil {
+		s.inheritTime(ctx)
 		l, now, uptime := s.leading.Load(), s.machine.view(), s.env.Host.Uptime()
 		if s.confirmTime(now); l != nil {
 			s.yieldIfClockIsWrong(ctx, now)

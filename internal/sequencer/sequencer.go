@@ -93,6 +93,7 @@ func (s *sequencer) handle() {
 		s.contacts.note(caller, s.env.Host.Uptime())
 		return asLeader(ctx, s, (*leader).lease, q)
 	})
+	timeCall.Handle(s.env.Mux, s.serveTime)
 	reachCall.Handle(s.env.Mux, func(ctx context.Context, q *rivalry) (*reach, error) {
 		_, inTouch := s.inTouch(ctx, q.Heard)
 		return &reach{inTouch}, nil

@@ -11,16 +11,25 @@ Each sequencer notes the time and its uptime whenever its own clock and another 
 
 Our first version counted on from the last timestamps instead, and trusted them. A tester of outages, a model, showed that this was a new bug (outages/02, class 2). With only two clocks to go by after an outage, one slow clock can date an epoch.
 It then passed for the clock that had kept step, and held the log back for good. One wrong clock must stop nothing, so the log now resists only from a time that two clocks have confirmed. That time also decides between two clocks that disagree.
-`TestOneSlowClockCannotHoldTheLogBack` shows it. The same change mended outages/04, in which a restarted leader took the end of an outage for a leap, and kept the log behind for a minute. The price is that a leader which has restarted since the clocks leapt knows nothing, and takes the median. Our test had restarted the leader, and now pauses it.
+`TestOneSlowClockCannotHoldTheLogBack` shows it. The same change mended outages/04, in which a restarted leader took the end of an outage for a leap, and kept the log behind for a minute.
+
+That left a leader which had restarted since the leap knowing nothing, so it took the median. A sequencer with no confirmed time now asks the others for theirs, twice a second and before it leads, and takes one on which most of all the sequencers agree.
+We had held back from that, since a frozen machine would pass on a time that stood still. So it does if one peer's word is enough, which `TestOneFrozenSequencerPassesItsTimeToNoOther` shows.
+
+**The argument.** What a node inherits is, within the slack, what most sequencers would go by if they led. So the log reaches no state that an election could not have brought it to, and one wrong machine has no say. Delay can only make the inherited time earlier,
+and an answer that spans a pause is dropped. Sequencers of earlier releases do not know the call, and count as having no time.
 
 We rejected a cap on the rate. At 1% a log whose machines were frozen for a day would take months to catch up, and at 10% wrong clocks would still do their harm within the hour.
 
-## What remains, and why
+## Where no rule can help
 
-Clocks that all jump ahead look, from inside, just like a log whose machines were all frozen, and that must catch up or phones refuse it as stale. So the log follows them after a minute. A leader that started after the leap has no uptime to go by, and cannot tell it from one slow clock.
-`TestALeaderThatRestartedAfterMostClocksLeaptKeepsTheTrueTime` shows that, and is expected to fail. Sequencers could pass the confirmed time to each other. We did not build that, since a frozen one would pass on a stale time.
-The other ambiguous state is two clocks that are set right while the third stays wrong with the log. We stay behind then, since setting the third right, or stopping it, mends that.
+Take two runs. In one, every clock jumps a day ahead. In the other, every machine is frozen for a day and its clock is then set right. Each node sees the same clocks, uptimes and messages in both. In the second the log must catch up, or phones refuse it as stale, so it does in the first too. We wait a minute, for clocks that are soon set right.
+
+Likewise, sequencers that restart together with their clocks a day ahead see just what they would after a day's outage. If one peer still has a confirmed time, it looks like one machine that was frozen through that outage, and one wrong clock must stop nothing. So the log follows the median unless its leader has a confirmed time, or most sequencers can give it one.
+
+The last ambiguous state is two clocks that are set right while the third stays wrong with a leader's confirmed time. We stay behind then, since setting the third right, or stopping it, mends that.
 
 ## Tests and cost
 
-`TestARunningLogDoesNotFollowMostClocksAhead`, `TestALogThatIsBehindTheTrueTimeCatchesUp` and `TestAfterALongOutageTheFirstEpochHasTheTrueTime`. A log that is truly behind by over 75 s takes a minute longer to catch up.
+`TestARunningLogDoesNotFollowMostClocksAhead`, `TestALogThatIsBehindTheTrueTimeCatchesUp` and `TestAfterALongOutageTheFirstEpochHasTheTrueTime`. `TestALeaderThatRestartedAfterMostClocksLeaptKeepsTheTrueTime` and `TestASequencerThatLeadsStraightAfterARestartKeepsTheTrueTime` fail without the inheriting.
+A new leader with no confirmed time waits up to 0.3 s for a silent peer. A log that is truly behind by over 75 s takes a minute longer to catch up.
