@@ -42,6 +42,7 @@ func TestUpdateThatTheNetworkRepeatsIsSavedOnce(t *testing.T) {
 	if saved, err := phone.Update(ctx, label, []byte("phone")); err != nil || saved.Version != 0 {
 		t.Errorf("the update gave version %d, %v", saved.Version, err)
 	}
+	c.Sleep(3 * time.Second) // a lookup may be a head behind, and a second saving would come in a later one
 	if now, err := phone.Lookup(ctx, label); err != nil || now.Version != 1 || string(now.Value) != "tablet" {
 		t.Errorf("the label is %q at version %d, %v", now.Value, now.Version, err)
 	}
