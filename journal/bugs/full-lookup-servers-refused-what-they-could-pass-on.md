@@ -15,6 +15,6 @@ With every server full, a search now calls each other holder before a replica, w
 
 Two leads about lookup servers were mended beside this.
 
-- `fetchValues` could ask another lookup server for an excerpt, if the past had just gone. A query now says that it needs a replica. We found no way to hit that instant in a test.
+- `fetchValues` could ask another lookup server for an excerpt, if the past had just gone. A query now says that it needs a replica. `TestALookupServerThatLosesItsPastAsksNoPeerForValues` takes the past away between two attempts, and fails without that.
 - A phone's old, genuine head was shown to the leader, since a server that holds only the end of the log could not match it. It now leaves any such head to a replica, and goes to the leader itself only if none answers.
   `TestALookupServerLeavesAHeadThatItCannotMatchToAReplica` shows that with a head that differs, since a log of 524,288 entries is too long for a test.

@@ -9,4 +9,4 @@ Our first fix covered only a head that passed during the proof. The case then pa
 at under 250 ms. At an ordinary period, a query that is three heads late has waited in an overloaded server, and passing all of those on would overload the replicas. Searches are never passed on for this, for the same reason.
 The case then passed at its first try.
 
-Our first test passed without the fix, because the phone got through by repeating. `TestAProofThatOutlastsItsHeadGoesToAReplica` now sends the requests itself. It fails without the rule for a head that has gone before a proof begins. We did not get it to lose a head in the middle of a proof, so only the case shows that half. The work that the lookup server had done is wasted, as before, and we measured nothing.
+Our first test passed without the fix, because the phone got through by repeating. `TestAProofThatOutlastsItsHeadGoesToAReplica` now sends the requests itself. It fails without the rule for a head that has gone before a proof begins. `TestAProofThatLosesItsHeadHalfWayGoesToAReplica` fails without the other half. It needs paths that go deeper than the past's files do, since only those read the present. The work that the lookup server had done is wasted, as before, and we measured nothing.

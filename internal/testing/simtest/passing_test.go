@@ -237,6 +237,63 @@ func TestAProofThatOutlastsItsHeadGoesToAReplica(t *testing.T) {
 	}
 }
 
+// withMissedVersions returns a cluster whose lookup servers have a past, and a request for which they need a replica's values.
+func withMissedVersions(t *testing.T, lookups int) (*cluster, *api.Request) {
+	c := start(t, 1, shape{logs: 1, sequencers: 1, lookups: lookups, cells: []int{1, 1, 1}, window: time.Hour})
+	c.accounts(2000) // so that paths go deeper than the files do
+	c.Layout.Logs[0].Period = 50 * time.Millisecond
+	c.Sleep(time.Second)
+	c.restartLookups(0, layout.Names(c.Layout.Logs[0].Lookups)...)
+	c.eventually(time.Minute, "each has a past", func() bool {
+		return !slices.ContainsFunc(c.Layout.Logs[0].Lookups, func(n *layout.Node) bool { return !status(c, protocol.ReadRoom, n.Name).Monitors })
+	})
+	values := slices.Repeat([][]byte{[]byte("\x00key")}, api.MaxUpdateValues) // so that the proof has many paths
+	update := kt.UpdateRequest{Label: []byte("user-0"), Greatest: kt.Some[kt.Version](0), Values: values}
+	c.must(second(c.RoundTrip(ctx, "old-a-1", &api.Request{Op: api.OpUpdate, Body: update.Encode()})))
+	c.Sleep(10 * time.Millisecond)
+	update.Values = nil
+	return c, &api.Request{Op: api.OpUpdate, Body: update.Encode()}
+}
+
+// Two calls for the values are lost, and nine heads pass before the third.
+func TestAProofThatLosesItsHeadHalfWayGoesToAReplica(t *testing.T) {
+	c, missed := withMissedVersions(t, 1)
+	var calls []string
+	c.Net.Intercept = func(m sim.Message) bool {
+		if m.From.Role != layout.Lookup || m.Answer || m.Method != protocol.ReadExcerpt.Name && m.Method != protocol.Ask.Name {
+			return true
+		}
+		calls = append(calls, m.Method)
+		return len(calls) > 2
+	}
+	_, err := c.RoundTrip(ctx, "old-lookup-1", missed)
+	if want := append(slices.Repeat([]string{protocol.ReadExcerpt.Name}, 3), protocol.Ask.Name); err != nil || !slices.Equal(calls, want) {
+		t.Errorf("the server made the calls %v, and gave %v", calls, err)
+	}
+}
+
+// Two calls for the values are lost, and the server loses its past meanwhile.
+func TestALookupServerThatLosesItsPastAsksNoPeerForValues(t *testing.T) {
+	c, missed := withMissedVersions(t, 2)
+	v, err := c.lastLookup.Router().Follower.Await(ctx, 0, 0)
+	c.must(err)
+	server, calls := c.lastLookup.Router().Follower.Place().Self.Name, 0
+	c.Net.Intercept = func(m sim.Message) bool {
+		if m.Method != protocol.ReadExcerpt.Name || m.Answer || m.From.Name != server {
+			return true
+		}
+		if calls++; calls == 1 {
+			c.After(0, func() { v.Store.(*present.Store).Abandon(store.ErrDiverged) })
+		} else if m.To.Role != layout.Replica {
+			t.Errorf("it asked %s", m.To.Name)
+		}
+		return calls > 2
+	}
+	if _, _ = c.RoundTrip(ctx, server, missed); calls < 3 { // its store has gone, so it may refuse
+		t.Errorf("it asked for the values %d times", calls)
+	}
+}
+
 func TestAFullLookupServerLoadsAgainOnceItHasMoreMemory(t *testing.T) {
 	c := start(t, 1, withLookups)
 	c.accounts(8)
