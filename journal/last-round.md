@@ -59,7 +59,7 @@ Several reviews were by reading alone. Nobody but their authors has read `prepar
 | record/91 (N5) | 1 | fixed in this release's command; 0.3.0's own command is not covered | [rollback-outran-a-long-lease](bugs/rollback-outran-a-long-lease.md) |
 | storage/11, core/01, lead "a follower cell with no feed" | 1 | fixed | [a-server-with-no-feed-stayed-current](bugs/a-server-with-no-feed-stayed-current.md) |
 | argued/12 (N12) | 1 | **open**; shown that no rule in the auditor can mend it | [restored-auditor-signs-a-fork](bugs/restored-auditor-signs-a-fork.md) |
-| N6 | 1 | narrowed; **open** for a client that sends no time | [wrong-clocks-stretched-a-lease](bugs/wrong-clocks-stretched-a-lease.md) |
+| N6 | 1 | fixed while either the phone's clock or one of the server's is right, and for a client that sends no time | [wrong-clocks-stretched-a-lease](bugs/wrong-clocks-stretched-a-lease.md) |
 | N18: the leap of 1,000 terms | 1 | fixed (the fork was argued, and only its first step shown) | [a-leap-might-not-outrun-a-candidate](bugs/a-leap-might-not-outrun-a-candidate.md) |
 | N18: a mover does not check the VRF proof | 1 | fixed, once the new log's replicas run 0.5.0 | [movers-did-not-check-the-key](bugs/movers-did-not-check-the-key.md) |
 | N18: an empty or old peer counts | 1 | argued harmless, since every cold start also needs a recent witness or `vouch` | [restarted-replica-had-no-vote](bugs/restarted-replica-had-no-vote.md) |
@@ -75,7 +75,7 @@ Several reviews were by reading alone. Nobody but their authors has read `prepar
 | disks/03 | 2 | fixed | [a-stale-witness-cleared-a-fork](bugs/a-stale-witness-cleared-a-fork.md) |
 | recuts/01 | 1 | fixed; it came with the re-cut in steps and was in no release | [a-replica-claimed-what-it-had-dropped](bugs/a-replica-claimed-what-it-had-dropped.md) |
 | recuts/02 | 3 | fixed | [a-server-with-no-feed-stayed-current](bugs/a-server-with-no-feed-stayed-current.md) |
-| recuts/03 | 3 | **open**; it came with the fix of N6, and its own fix was undone | [wrong-clocks-stretched-a-lease](bugs/wrong-clocks-stretched-a-lease.md) |
+| recuts/03 | 3 | fixed at the second try; it came with the fix of N6 | [wrong-clocks-stretched-a-lease](bugs/wrong-clocks-stretched-a-lease.md) |
 | recuts/04 | 3 | **open**; new in this release | [full-replicas-cannot-change-places](bugs/full-replicas-cannot-change-places.md) |
 | lastcopy/01 | 1 | fixed | [a-new-holder-vouched-for-unread-files](bugs/a-new-holder-vouched-for-unread-files.md) |
 | N6 again, for a server frozen while the log had no leader | 1 | fixed by undoing the fix of recuts/03; in no release | [wrong-clocks-stretched-a-lease](bugs/wrong-clocks-stretched-a-lease.md) |
@@ -102,7 +102,7 @@ Several reviews were by reading alone. Nobody but their authors has read `prepar
 | stress/07 | 2 | fixed | [a-signal-or-a-stuck-log-ended-a-node](bugs/a-signal-or-a-stuck-log-ended-a-node.md) |
 | N23 | 2 | fixed | [a-lookup-server-stayed-empty-or-useless](bugs/a-lookup-server-stayed-empty-or-useless.md) |
 | N24 | 2 | fixed | [the-heaps-limit-passed-the-nodes-memory](bugs/the-heaps-limit-passed-the-nodes-memory.md) |
-| N32 | 2 | fixed for a running leader; open for one that has restarted since the leap, and for all clocks ahead for a minute | [clocks-that-ran-ahead-took-the-log-along](bugs/clocks-that-ran-ahead-took-the-log-along.md) |
+| N32 | 2 | fixed, through restarts too; no rule can tell all clocks ahead, or most at a cold start, from an outage | [clocks-that-ran-ahead-took-the-log-along](bugs/clocks-that-ran-ahead-took-the-log-along.md) |
 | N33, the mover | 2 | fixed | [a-cut-off-mover-held-the-move](bugs/a-cut-off-mover-held-the-move.md) |
 | N33, erasures read at each start | 2 | did not repeat (1 s to restart with 200,000 erased); kept by design | [a-cut-off-mover-held-the-move](bugs/a-cut-off-mover-held-the-move.md) |
 | N34 | 2 | fixed | [a-caller-blamed-a-server-for-its-own-queue](bugs/a-caller-blamed-a-server-for-its-own-queue.md) |
@@ -110,6 +110,9 @@ Several reviews were by reading alone. Nobody but their authors has read `prepar
 | move/08 | 3 | fixed | [monitoring-outran-a-lookup-servers-heads](bugs/monitoring-outran-a-lookup-servers-heads.md) |
 | storage/12 | 3 | fixed | [failed-starts-ate-the-freed-disk](bugs/failed-starts-ate-the-freed-disk.md) |
 | Lead: a partition past its limit | 2 | fixed (shown by measurement at 2 million versions, not at the limit) | [a-full-partition-would-end-every-replica](bugs/a-full-partition-would-end-every-replica.md) |
+| A full log said that it had not saved an update (made in this round) | 1 | fixed | [a-full-log-disowned-a-saved-update](bugs/a-full-log-disowned-a-saved-update.md) |
+| Leads: a shorter lease makes a size due at once (made in this round); a restarted server gets a lease to catch up | 3 | the first is fixed, and the second cannot happen | [a-server-with-no-feed-stayed-current](bugs/a-server-with-no-feed-stayed-current.md) |
+| A test of repeats failed on 5 seeds of 40 | test | fixed | [a-test-of-repeats-wanted-the-latest-head](bugs/a-test-of-repeats-wanted-the-latest-head.md) |
 | Lead: `wal.Rewrite` drops a frame | 1 | fixed | [a-purge-dropped-a-damaged-frame](bugs/a-purge-dropped-a-damaged-frame.md) |
 | Lead: no `recover` around a request | 2 | fixed for reads | [one-lookup-ended-every-full-server](bugs/one-lookup-ended-every-full-server.md) |
 | Lead: blocked standard error | 2 | fixed | [a-signal-or-a-stuck-log-ended-a-node](bugs/a-signal-or-a-stuck-log-ended-a-node.md) |
@@ -117,11 +120,11 @@ Several reviews were by reading alone. Nobody but their authors has read `prepar
 | Lead: a sealed replica holds a turn | 3 | fixed | [a-cut-off-mover-held-the-move](bugs/a-cut-off-mover-held-the-move.md) |
 | Leads: a restarted server of an audited log; a short period and `max_auditor_lag` | 3 | fixed for lookup servers; a replica is not ready in that time | [a-lookup-server-stayed-empty-or-useless](bugs/a-lookup-server-stayed-empty-or-useless.md) |
 | Leads: a dead past is ready; a stale failure refuses a seal | 3 | fixed | [a-dead-past-passed-for-ready](bugs/a-dead-past-passed-for-ready.md) |
-| Leads: an old head goes to the leader; `fetchValues` asks a lookup server | 3 | fixed (the second has no test) | [full-lookup-servers-refused-what-they-could-pass-on](bugs/full-lookup-servers-refused-what-they-could-pass-on.md) |
+| Leads: an old head goes to the leader; `fetchValues` asks a lookup server | 3 | fixed | [full-lookup-servers-refused-what-they-could-pass-on](bugs/full-lookup-servers-refused-what-they-could-pass-on.md) |
 | Leads: large values and losing updates fill an epoch | 3 | fixed | [large-values-could-fill-an-epoch](bugs/large-values-could-fill-an-epoch.md) |
 | Lead: no CORS header on the refusal of long headers | 3 | left: the origin cannot be read | [a-stranger-used-up-the-pipelines-heads](bugs/a-stranger-used-up-the-pipelines-heads.md) |
 | A test of closing failed on 9 seeds of 70 | test | fixed | [a-test-of-closing-hung-on-a-millisecond](bugs/a-test-of-closing-hung-on-a-millisecond.md) |
-| record/93 (N22) | 2 | fixed for elections of up to 5 s; open with no leader for longer, where P3 allows no answer | [an-election-refused-absent-labels](bugs/an-election-refused-absent-labels.md) |
+| record/93 (N22) | 2 | fixed for elections of up to 5 s; with no leader for longer, P3 needs the refusal | [an-election-refused-absent-labels](bugs/an-election-refused-absent-labels.md) |
 | N20, N21 | 2 | three mechanisms shown in simulated time and fixed; did not repeat on real processes at small size; scale model not run | [overloads-that-fed-themselves](bugs/overloads-that-fed-themselves.md) |
 | outages/01 (a regression of this round) | 2 | fixed | [an-honest-reseed-halted](bugs/an-honest-reseed-halted.md) |
 | outages/02 (a regression of this round) | 2 | fixed | [clocks-that-ran-ahead-took-the-log-along](bugs/clocks-that-ran-ahead-took-the-log-along.md) |
