@@ -53,7 +53,7 @@ func (m *mover) safeRank(ctx context.Context, logs pair, state *protocol.Move) e
 	room, obstacle := survey.Room(logs.from, logs.to)
 	first := m.guard.health.size == 0
 	if outage := m.guard.health.outage(survey, logs.to, m.Host.Uptime()); outage != "" {
-		room, obstacle = 0, outage
+		room, obstacle = 0, inLog(logs.to, outage)
 	}
 	if room > 0 && m.seesFilling(ctx, logs.to) {
 		room, obstacle = 0, fmt.Sprintf("a recovery has filled log %q: stop both logs, and recover to a log after it", logs.to.Name)

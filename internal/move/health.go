@@ -2,17 +2,24 @@ package move
 
 import (
 	"context"
-	"fmt"
+	"slices"
 	"time"
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt"
 )
 
-// stallSlack is how much longer than two periods a log may go without a head. It allows for the asking.
-const stallSlack = time.Second
+// This file is the one test of whether a log can answer and save. The movers, the seal and `status` all ask it.
+
+const (
+	// stallSlack is how much longer than two periods a log may go without a head. It allows for the asking.
+	stallSlack = time.Second
+
+	stalled = "it has not been seen to sign a head lately, so no update is being saved"
+)
 
 // health judges a log by a run of surveys. Servers go on answering when their log has lost its leader, has halted or
 // waits after a cold start, so only a new head shows that it can save. Its zero value has seen none.
@@ -22,36 +29,87 @@ type health struct {
 	grown   bool
 }
 
-// outage says why a log cannot take labels and give them to phones, or is empty.
+// outage says why a log cannot answer lookups or save updates, or is empty. Faults that it is built to bear are no outage.
 func (h *health) outage(s Survey, log *layout.Log, now time.Duration) string {
-	var size kt.Size
-	for _, n := range layout.ReplicasOf(log.VotingCells()) {
-		if state := s[n.Name].State; answers(state) {
-			size = max(size, state.Head.Size)
-		}
-	}
-	if size > h.size {
+	latest := s.latest(log)
+	if size := latest.Head.Size; size > h.size {
 		*h = health{size, now, h.size > 0}
 	}
-	if outage := s.Outage(log); outage != "" || h.grown && now-h.grownAt <= 2*log.Period+stallSlack {
+	if outage := s.Outage(log); outage != "" || hasEnded(log, latest) || h.grown && now-h.grownAt <= 2*log.Period+stallSlack {
 		return outage
 	}
-	return fmt.Sprintf("the %s log has not been seen to sign a head lately", log.Name)
+	return stalled
+}
+
+// hasEnded reports that a log is not meant to save any more.
+func hasEnded(log *layout.Log, latest protocol.ReplicaState) bool {
+	return latest.Sealed || len(log.Sequencers) == 0
+}
+
+// latest returns the state of the replica that is furthest on.
+func (s Survey) latest(log *layout.Log) (latest protocol.ReplicaState) {
+	for _, n := range log.Replicas() {
+		if state := s[n.Name].State; state != nil && state.Head.Size >= latest.Head.Size {
+			latest = *state
+		}
+	}
+	return latest
+}
+
+// Outage is the part of the test that one look at a log's servers can tell.
+func (s Survey) Outage(log *layout.Log) string {
+	latest, voters := s.latest(log), log.VotingCells()
+	ready := func(server string) bool { return answers(s[server].State) && !s[server].State.Unready }
+	current := func(n *layout.Node) bool {
+		return ready(n.Name) && s[n.Name].State.Timestamp+kt.Timestamp((mostLag+log.Period).Milliseconds()) >= latest.Timestamp
+	}
+	switch {
+	case Fewest(log, log.Cells, ready) == 0:
+		return "some of its labels have no ready replica"
+	case len(log.Lookups) > 0 && !slices.ContainsFunc(log.Lookups, current):
+		return "none of its lookup servers is ready, and phones are sent to those"
+	case hasEnded(log, latest):
+		return ""
+	case Fewest(log, voters, ready) <= len(voters)/2:
+		return "too few of its voting cells are ready to save updates"
+	case Fewest(log, voters, func(replica string) bool { return ready(replica) && s[replica].State.Waiting == "" }) <= len(voters)/2:
+		return "too few of its voting cells have earned their vote since they started"
+	}
+	return ""
+}
+
+// Fewest returns the number of cells whose holder passes a test, for the partition with the fewest.
+func Fewest(log *layout.Log, cells []*layout.Cell, test func(replica string) bool) int {
+	holders := make([]int, log.PartitionBits.All().Len())
+	for _, n := range layout.ReplicasOf(cells) {
+		if test(n.Name) {
+			for p := n.Partitions.First; p < n.Partitions.End; p++ {
+				holders[p]++
+			}
+		}
+	}
+	return slices.Min(holders)
+}
+
+// Judge says why a log cannot answer lookups or save updates, or is empty. It starts from a survey, and if that shows
+// nothing wrong, it watches for a new head for a period and the given patience.
+func (o Operator) Judge(ctx context.Context, log *layout.Log, s Survey, patience time.Duration) string {
+	var h health
+	for began := o.Host.Uptime(); ; s = o.Survey(ctx, log) {
+		outage := h.outage(s, log, o.Host.Uptime())
+		if outage != stalled || o.Host.Uptime()-began > patience+log.Period || host.Sleep(ctx, o.Host, min(pause, log.Period/2)) != nil {
+			return outage
+		}
+	}
 }
 
 // awaitHealth returns once a log is seen to work.
 func (o Operator) awaitHealth(ctx context.Context, log *layout.Log) error {
-	var h health
-	for began := o.Host.Uptime(); ; {
-		late := o.Host.Uptime()-began > patience+log.Period
-		switch outage := h.outage(o.Survey(ctx, log), log, o.Host.Uptime()); {
-		case outage == "":
-			return nil
-		case late:
-			return api.Errorf(api.Unavailable, "every phone would then depend on log %q, but %s", log.Name, outage)
+	_, err := insist(ctx, o, func() (none struct{}, _ error) {
+		if outage := o.Judge(ctx, log, o.Survey(ctx, log), patience); outage != "" {
+			return none, api.Errorf(api.Unavailable, "every phone would then depend on log %q, but %s", log.Name, outage)
 		}
-		if err := host.Sleep(ctx, o.Host, min(pause, log.Period)); err != nil {
-			return err
-		}
-	}
+		return none, nil
+	})
+	return err
 }

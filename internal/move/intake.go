@@ -97,8 +97,10 @@ func (in *Intake) survey(ctx context.Context) (room uint64, outage, full string)
 			continue
 		}
 		fits, full := s.Memory(log)
-		if outage := s.Outage(log); outage != "" || full != "" {
-			return 0, outage, full
+		if outage := s.Outage(log); outage != "" {
+			return 0, inLog(log, outage), full
+		} else if full != "" {
+			return 0, "", full
 		}
 		room = min(room, fits)
 		if !some(func(state *protocol.ReplicaState) bool { return state.Marks.Fenced > 0 }) {

@@ -129,7 +129,10 @@ func (o Operator) checkReady(ctx context.Context, logs pair) error {
 			return api.Errorf(api.Unfinished, "log %q must be sealed before %q moves", before.Name, logs.from.Name)
 		}
 	}
-	return o.CheckUnfilled(ctx, logs.to) // which only a log that is serving can pass
+	if err := o.CheckUnfilled(ctx, logs.to); err != nil { // which only a log that is serving can pass
+		return err
+	}
+	return o.checkFits(ctx, logs)
 }
 
 // CheckBounds refuses a log that phones would not follow, if their app ships the first one.

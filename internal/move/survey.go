@@ -11,7 +11,6 @@ import (
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
-	"keyferry.example/keyferry/kt"
 )
 
 const (
@@ -67,10 +66,17 @@ func AskServer(ctx context.Context, net rpc.Network, n *layout.Node) (s Server) 
 // Room returns how many more labels can safely move from one log to the next. If none can, it says why.
 func (s Survey) Room(from, to *layout.Log) (labels uint64, obstacle string) {
 	if obstacle := s.Outage(to); obstacle != "" {
-		return 0, obstacle
+		return 0, inLog(to, obstacle)
 	}
-	return s.Memory(from, to)
+	vacant := Vacancies(to, s.latest(to).Census) / 2 // users' updates take some too
+	if vacant < leastRoom {
+		return 0, inLog(to, "it is full, or nearly, and would refuse the copies")
+	}
+	labels, obstacle = s.Memory(from, to)
+	return min(labels, vacant), obstacle
 }
+
+func inLog(log *layout.Log, trouble string) string { return "log " + log.Name + ": " + trouble }
 
 // strain says which of a log's servers keeps lookups or updates waiting, or is empty. Each must apply every epoch
 // of a move, so only the fence can give it relief. One that is far behind has some other trouble, and is not asked much.
@@ -100,33 +106,6 @@ func (s Survey) strain(log *layout.Log) string {
 
 func surveyed(log *layout.Log) []*layout.Node {
 	return slices.Concat(layout.ReplicasOf(log.VotingCells()), log.Lookups)
-}
-
-// Outage says why a log cannot both take labels and give them to phones, or is empty.
-func (s Survey) Outage(log *layout.Log) string {
-	var latest kt.Timestamp
-	voters, ready := log.VotingCells(), make([]int, log.PartitionBits.All().Len())
-	for _, n := range layout.ReplicasOf(voters) {
-		state := s[n.Name].State
-		if !answers(state) || state.Waiting != "" { // for its vote
-			continue
-		}
-		latest = max(latest, state.Timestamp)
-		for p := n.Partitions.First; p < n.Partitions.End; p++ {
-			ready[p]++
-		}
-	}
-	current := func(n *layout.Node) bool {
-		state := s[n.Name].State
-		return answers(state) && state.Timestamp+kt.Timestamp((mostLag+log.Period).Milliseconds()) >= latest
-	}
-	switch {
-	case slices.Min(ready) <= len(voters)/2:
-		return fmt.Sprintf("too few replicas of the %s log are ready", log.Name)
-	case len(log.Lookups) > 0 && !slices.ContainsFunc(log.Lookups, current):
-		return fmt.Sprintf("no lookup server of the %s log is ready", log.Name)
-	}
-	return ""
 }
 
 func answers(state *protocol.ReplicaState) bool {

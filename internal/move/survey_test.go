@@ -11,7 +11,7 @@ import (
 )
 
 func surveyedLog(name string, s Survey) *layout.Log {
-	log := &layout.Log{Name: name, PartitionBits: 1, Period: time.Second}
+	log := &layout.Log{Name: name, PartitionBits: 10, Period: time.Second, Sequencers: make([]*layout.Node, 3)}
 	node := func(suffix string) *layout.Node {
 		s[name+suffix] = Server{State: &protocol.ReplicaState{Phase: protocol.Serving, Timestamp: 1e6}}
 		s[name+suffix].State.Head.Size = 1000
@@ -35,9 +35,11 @@ func TestRoomForAMove(t *testing.T) {
 		obstacle string
 	}{
 		"faults that it bears":  {func(s Survey) { s["new-a"], s["new-1"], s["old-1"] = Server{}, Server{}, Server{} }, 1<<32 - 1, ""},
-		"two cells down":        {func(s Survey) { s["new-a"], s["new-b"].State.Phase = Server{}, protocol.Copying }, 0, "too few replicas of the new"},
-		"no auditor's head":     {func(s Survey) { s["new-1"].State.Unaudited, s["new-2"].State.Unaudited = true, true }, 0, "no lookup server"},
-		"lookup servers behind": {func(s Survey) { s["new-1"], s["new-2"].State.Timestamp = Server{}, 9e5 }, 0, "no lookup server"},
+		"two cells down":        {func(s Survey) { s["new-a"], s["new-b"].State.Phase = Server{}, protocol.Copying }, 0, "log new: too few of its voting cells"},
+		"no auditor's head":     {func(s Survey) { s["new-1"].State.Unaudited, s["new-2"].State.Unaudited = true, true }, 0, "none of its lookup servers"},
+		"lookup servers behind": {func(s Survey) { s["new-1"], s["new-2"].State.Timestamp = Server{}, 9e5 }, 0, "none of its lookup servers"},
+		"a nearly full log":     {func(s Survey) { s["new-c"].State.Census.Versions = protocol.MostVersions<<10 - 1000 }, 500, ""},
+		"a full log":            {func(s Survey) { s["new-c"].State.Census.Versions = protocol.MostVersions << 10 }, 0, "log new: it is full"},
 		"an empty server":       {holds("new-2", protocol.Room{}), 29_700_000_000 / 1024, ""},
 		"96% full":              {holds("old-2", protocol.Room{Held: 28.8e9, Leaves: 240e6}), 900e6 / 240, ""},
 		"99% full":              {holds("new-1", protocol.Room{Held: 29.7e9, Leaves: 240e6}), 0, "memory of new-1"},

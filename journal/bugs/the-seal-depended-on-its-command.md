@@ -23,7 +23,7 @@ We chose the replicas over the movers because an operator may well have stopped 
 The operator's reads and records ask the next replica after a short wait, and take the first answer. The seal waits for a head of the auditor's that is newer than the call, and for a lookup server in any phase but serving.
 
 The movers and the seal share a test of the new log: besides ready servers, it must have been seen to sign within two periods and a second. One sign covers a lost leader, a halt and a cold start, and it needs no call that a node of 0.4.0
-would refuse. `status` cannot watch for long, so it still reads the sequencers' states, and names the cause.
+would refuse. `status` came to share it [later](three-tests-of-a-logs-health.md).
 
 ## The argument
 

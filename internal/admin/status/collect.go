@@ -44,6 +44,7 @@ type Log struct {
 	Halted    string         `json:"halted,omitempty"`  // the reason
 	Waiting   string         `json:"waiting,omitempty"` // why its leader has yet to rule out a later head
 	Outage    string         `json:"outage,omitempty"`  // why it cannot answer lookups or save updates
+	Full      bool           `json:"full,omitempty"`    // it refuses values, but can be moved
 	Census    epoch.Census   `json:"census"`
 	Move      *move.Progress `json:"move,omitempty"` // nil without a successor, or nodes that can tell
 }
@@ -83,11 +84,13 @@ func Collect(ctx context.Context, net rpc.Network, cluster *layout.Cluster) *Rep
 	})
 	byName := r.byName()
 	for _, l := range cluster.Logs {
-		summary := summarise(l, byName, cluster.Successor(l.Name) != nil)
-		summary.Outage = summary.outage(l, byName, r.Time)
-		r.Logs = append(r.Logs, summary)
+		r.Logs = append(r.Logs, summarise(l, byName, cluster.Successor(l.Name) != nil))
 	}
-	o := move.Operator{Host: host.OS{}, Net: net, Layout: func() *layout.Cluster { return cluster }}
+	o, survey := move.Operator{Host: host.OS{}, Net: net, Layout: func() *layout.Cluster { return cluster }}, r.survey()
+	_ = host.Each(o.Host, len(r.Logs), len(r.Logs), func(i int) error {
+		r.Logs[i].Outage = r.Logs[i].judge(ctx, o, cluster.Logs[i], byName, survey)
+		return nil
+	})
 	r.checkEndings(ctx, o)
 	for _, l := range r.Logs {
 		if p := l.Move; p != nil && p.Declared && !p.Resting {
@@ -118,9 +121,8 @@ func (r *Report) Obstacle(from, to *layout.Log) string {
 			return fmt.Sprintf("log %s: %s", l.Name, l.Outage)
 		}
 	}
-	survey, attended := move.Survey{}, false
+	attended := false
 	for _, n := range r.Nodes {
-		survey[n.Name] = move.Server{State: n.Replica, Room: n.Memory}
 		if n.Role != layout.Mover || n.Log != from.Name || n.Usage == nil {
 			continue
 		}
@@ -131,7 +133,7 @@ func (r *Report) Obstacle(from, to *layout.Log) string {
 	if !attended {
 		return fmt.Sprintf("no mover of the %s log is running", from.Name)
 	}
-	_, obstacle := survey.Room(from, to)
+	_, obstacle := r.survey().Room(from, to)
 	return obstacle
 }
 
@@ -162,7 +164,9 @@ func ask(ctx context.Context, net rpc.Network, from *layout.Node) *Node {
 	switch n.Role { // a role that is still opening its disk does not answer
 	case layout.Replica, layout.Lookup:
 		server := move.AskServer(ctx, net, from)
-		n.Replica, n.Memory = server.State, server.Room
+		if n.Replica, n.Memory = server.State, server.Room; n.Replica != nil && !usage.Ready { // as when it is stopping
+			n.Replica.Unready = true
+		}
 	case layout.Sequencer:
 		n.Sequencer, _ = protocol.SequencerStatus.Call(ctx, net, n.Name, &rpc.None{}, callLimit)
 	}
@@ -197,6 +201,7 @@ func summarise(of *layout.Log, nodes map[string]*Node, moves bool) *Log {
 			plan = &protocol.Move{Plan: protocol.Plan{Until: epoch.EndRank}, Marks: freshest.Marks, Census: freshest.Census}
 		}
 		l.Census = freshest.Census
+		l.Full = !l.Sealed && l.Census.Live > 0 && move.Vacancies(of, l.Census) == 0
 		if moves && (l.Sealed || plan.Size > 0) {
 			l.Move = new(move.Describe(plan, freshest))
 		}

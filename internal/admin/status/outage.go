@@ -1,6 +1,7 @@
 package status
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,8 +14,8 @@ import (
 	"keyferry.example/keyferry/internal/move"
 )
 
-// stallLimit is far longer than an election, and than the clocks of two machines should differ.
-const stallLimit = 30 * time.Second
+// electionTime is how long a log may take to replace its leader, which is a fault that it is built to bear.
+const electionTime = 5 * time.Second
 
 // Err returns nil if every log can do its job. Otherwise it says why not, and is a temporary
 // refusal unless a log has halted.
@@ -26,6 +27,8 @@ func (r *Report) Err() error {
 	for _, l := range r.Logs {
 		if l.Outage != "" {
 			outages, halted = append(outages, fmt.Errorf("log %s: %s", l.Name, l.Outage)), halted || l.Halted != ""
+		} else if l.Full {
+			outages = append(outages, fmt.Errorf("log %s: it is full, so no update is being saved: move it to one with more partition_bits", l.Name))
 		}
 	}
 	err := errors.Join(outages...)
@@ -35,32 +38,30 @@ func (r *Report) Err() error {
 	return api.Errorf(api.Unavailable, "%v", err)
 }
 
-// outage says why a log cannot answer lookups or save updates. Faults that it is built to bear are no outage.
-func (l *Log) outage(of *layout.Log, nodes map[string]*Node, now time.Time) string {
-	switch voting := of.VotingCells(); {
+// judge finds out why a log cannot answer lookups or save updates, by the test that the movers and the seal use.
+// Where the sequencers show that no head will come, that test would only take longer to say less.
+func (l *Log) judge(ctx context.Context, o move.Operator, of *layout.Log, nodes map[string]*Node, survey move.Survey) string {
+	switch {
 	case len(of.Cells) == 0: // retired
 		return ""
 	case l.Halted != "":
 		return "it has halted: " + l.Halted
 	case l.Waiting != "":
 		return "it is waiting to start: " + l.Waiting
-	case fewest(of, of.Cells, nodes, (*Node).isReady) == 0:
-		return "some of its labels have no ready replica"
-	case len(of.Lookups) > 0 && !slices.ContainsFunc(of.Lookups, func(n *layout.Node) bool { return nodes[n.Name].State == "ready" }):
-		return "none of its lookup servers is ready, and phones are sent to those"
-	case l.Sealed || len(of.Sequencers) == 0:
-		return ""
-	case countRunning(of.Sequencers, nodes, 0) <= len(of.Sequencers)/2:
-		return "too few of its sequencers are running to save updates"
-	case fewest(of, voting, nodes, (*Node).isReady) <= len(voting)/2:
-		return "too few of its voting cells are ready to save updates"
-	case fewest(of, voting, nodes, func(n *Node) bool { return n.isReady() && n.Waits() == "" }) <= len(voting)/2:
-		return "too few of its voting cells have earned their vote since they started"
-	case l.stalled(of, nodes, now):
-		return "it has no recent head, so no update is being saved"
+	case !l.Sealed && len(of.Sequencers) > 0 && countRunning(of.Sequencers, nodes) <= len(of.Sequencers)/2:
+		return cmp.Or(survey.Outage(of), "too few of its sequencers are running to save updates")
 	default:
-		return ""
+		return o.Judge(ctx, of, survey, electionTime)
 	}
+}
+
+// survey has what the servers said.
+func (r *Report) survey() move.Survey {
+	survey := move.Survey{}
+	for _, n := range r.Nodes {
+		survey[n.Name] = move.Server{State: n.Replica, Room: n.Memory}
+	}
+	return survey
 }
 
 // checkEndings finds the logs that sign no more, although no later log has taken over from them.
@@ -84,14 +85,6 @@ func (r *Report) checkEndings(ctx context.Context, o move.Operator) {
 	})
 }
 
-// stalled gives sequencers that have only just started the time to sign.
-func (l *Log) stalled(of *layout.Log, nodes map[string]*Node, now time.Time) bool {
-	limit := max(stallLimit, staleAfter*of.Period)
-	return now.Sub(time.UnixMilli(int64(l.Timestamp))) > limit && countRunning(of.Sequencers, nodes, limit) > len(of.Sequencers)/2
-}
-
-func (n *Node) isReady() bool { return n.State == "ready" }
-
 // Waits says what keeps a server from copying or from voting, or is empty.
 func (n *Node) Waits() string {
 	if n.Replica == nil || n.Replica.Waiting == "" {
@@ -100,23 +93,10 @@ func (n *Node) Waits() string {
 	return "waiting " + n.Replica.Waiting
 }
 
-// fewest returns the number of cells whose holder passes a test, for the partition with the fewest.
-func fewest(of *layout.Log, cells []*layout.Cell, nodes map[string]*Node, test func(*Node) bool) int {
-	ready := make([]int, of.PartitionBits.All().Len())
-	for _, replica := range layout.ReplicasOf(cells) {
-		if test(nodes[replica.Name]) {
-			for p := replica.Partitions.First; p < replica.Partitions.End; p++ {
-				ready[p]++
-			}
-		}
-	}
-	return slices.Min(ready)
-}
-
-// countRunning counts the nodes that answered, and that started at least so long ago.
-func countRunning(of []*layout.Node, nodes map[string]*Node, atLeast time.Duration) (count int) {
+// countRunning counts the nodes that answered.
+func countRunning(of []*layout.Node, nodes map[string]*Node) (count int) {
 	for _, n := range of {
-		if usage := nodes[n.Name].Usage; usage != nil && (atLeast == 0 || time.Since(usage.Started) >= atLeast) {
+		if nodes[n.Name].Usage != nil {
 			count++
 		}
 	}

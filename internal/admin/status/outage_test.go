@@ -1,14 +1,23 @@
 package status
 
 import (
+	"context"
+	"errors"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/admin/deploy"
+	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/transport/protocol"
+	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -26,39 +35,83 @@ func threeCells() *layout.Log {
 	return log
 }
 
+// servers is a network on which a log's replicas tell of their state, and their head grows at each call or never.
+type servers struct {
+	nodes map[string]*Node
+	signs bool
+	size  atomic.Uint64
+}
+
+func (s *servers) Call(ctx context.Context, node, method string, request []byte, _ time.Duration) ([]byte, error) {
+	var mux rpc.Mux
+	protocol.ReplicaStatus.Handle(&mux, func(context.Context, *rpc.None) (*protocol.ReplicaState, error) {
+		if s.nodes[node].Replica == nil {
+			return nil, errors.New("down")
+		}
+		state := *s.nodes[node].Replica
+		if s.signs {
+			state.Head.Size += kt.Size(s.size.Add(1))
+		}
+		return &state, nil
+	})
+	return mux.Serve(ctx, layout.Identity{Role: layout.Operator}, method, request)
+}
+
+// bubbled is a host whose uptime follows a synctest bubble's clock.
+type bubbled struct {
+	host.OS
+	began time.Time
+}
+
+func (b bubbled) Uptime() time.Duration { return time.Since(b.began) }
+
 func TestAnOutageIsWhatALogCannotBear(t *testing.T) {
 	for _, test := range []struct {
-		log         Log
-		down, mute  string
-		age, uptime time.Duration
-		want        string
+		log                 Log
+		down, mute, unready string
+		stalled             bool
+		want                string
 	}{
 		{down: "s1 a0 b1"},
 		{down: "s1 s2", want: "sequencers"},
 		{down: "a0 b0", want: "voting cells"},
+		{down: "a0", unready: "b0", want: "voting cells"},
 		{down: "c0 c1", mute: "a0", want: "earned their vote"},
 		{mute: "a0"},
 		{down: "a1 b1 c1", want: "no ready replica"},
-		{log: Log{Sealed: true}, down: "s1 s2 s3 a0 b0", age: time.Hour, uptime: time.Hour},
+		{log: Log{Sealed: true}, down: "s1 s2 s3 a0 b0", stalled: true},
 		{log: Log{Sealed: true}, down: "a0 b0 c0", want: "no ready replica"},
 		{log: Log{Halted: "why"}, want: "halted: why"},
 		{log: Log{Waiting: "why"}, want: "waiting to start: why"},
-		{age: time.Hour, uptime: time.Hour, want: "no recent head"},
-		{age: time.Hour},
+		{stalled: true, want: "sign a head"}, // though its sequencers have only just started, as they have in a crash loop
 	} {
-		of, nodes, now := threeCells(), map[string]*Node{}, time.Now()
-		for _, n := range slices.Concat(of.Sequencers, of.Replicas()) {
-			nodes[n.Name] = &Node{State: "ready", Usage: &deploy.Usage{Started: now.Add(-test.uptime)}}
-			if strings.Contains(test.mute, n.Name) {
-				nodes[n.Name].Replica = &protocol.ReplicaState{Waiting: "to vote"}
+		synctest.Test(t, func(t *testing.T) {
+			of, r := threeCells(), new(Report)
+			for _, from := range slices.Concat(of.Sequencers, of.Replicas()) {
+				n := &Node{Name: from.Name}
+				if r.Nodes = append(r.Nodes, n); strings.Contains(test.down, n.Name) {
+					continue
+				}
+				n.Usage = &deploy.Usage{Started: time.Now()}
+				n.Replica = &protocol.ReplicaState{Phase: protocol.Serving, Sealed: test.log.Sealed, Unready: strings.Contains(test.unready, n.Name)}
+				if n.Replica.Head.Size = 9; strings.Contains(test.mute, n.Name) {
+					n.Replica.Waiting = "to vote"
+				}
 			}
-			if strings.Contains(test.down, n.Name) {
-				nodes[n.Name] = &Node{State: "down"}
+			o := move.Operator{Host: bubbled{began: time.Now()}, Net: &servers{nodes: r.byName(), signs: !test.stalled}}
+			if got := test.log.judge(t.Context(), o, of, r.byName(), r.survey()); (got == "") != (test.want == "") || !strings.Contains(got, test.want) {
+				t.Errorf("%+v gave %q", test, got)
 			}
-		}
-		test.log.Timestamp = kt.Timestamp(now.Add(-test.age).UnixMilli())
-		if got := test.log.outage(of, nodes, now); (got == "") != (test.want == "") || !strings.Contains(got, test.want) {
-			t.Errorf("%+v gave %q", test, got)
-		}
+		})
+	}
+}
+
+func TestAFullLogIsReported(t *testing.T) {
+	of, nodes := threeCells(), map[string]*Node{}
+	for _, n := range slices.Concat(of.Sequencers, of.Replicas()) {
+		nodes[n.Name] = &Node{Replica: &protocol.ReplicaState{Census: epoch.Census{Live: 1, Versions: 2 * protocol.MostVersions}}}
+	}
+	if err := (&Report{Logs: []*Log{summarise(of, nodes, false)}}).Err(); !api.Is(err, api.Unavailable) || !strings.Contains(err.Error(), "full") {
+		t.Errorf("got %v", err)
 	}
 }

@@ -41,7 +41,7 @@ func newFleet() *fleet {
 	f.cluster.Logs = []*layout.Log{log}
 	deploy.Vitals.Handle(&f.mux, func(context.Context, *rpc.None) (*deploy.Usage, error) { return &deploy.Usage{Ready: true}, nil })
 	protocol.ReplicaStatus.Handle(&f.mux, func(context.Context, *rpc.None) (*protocol.ReplicaState, error) {
-		return &protocol.ReplicaState{Head: kt.SignedRoot{TreeHead: kt.TreeHead{Size: 47_300_000}}}, nil
+		return &protocol.ReplicaState{Phase: protocol.Serving, Head: kt.SignedRoot{TreeHead: kt.TreeHead{Size: 47_300_000}}}, nil
 	})
 	return f
 }

@@ -100,7 +100,7 @@ func newView(cluster *layout.Cluster, r *Report, history []sample, retirements [
 
 // failing names what an outage costs phones. They look up at a log's lookup servers if it has any.
 func (l *Log) failing(of *layout.Log, nodes map[string]*Node) string {
-	replicas := fewest(of, of.Cells, nodes, (*Node).isReady) > 0
+	replicas := move.Fewest(of, of.Cells, func(replica string) bool { return nodes[replica].State == "ready" }) > 0
 	lookups := slices.ContainsFunc(of.Lookups, func(n *layout.Node) bool { return nodes[n.Name].State == "ready" })
 	switch {
 	case l.Outage == "":
@@ -132,6 +132,8 @@ func (l logView) troubles(of *layout.Log) (troubles []string) {
 	switch {
 	case l.Outage != "":
 		troubles = append(troubles, fmt.Sprintf("On the %s log, %s fail: %s.", l.Name, l.Failing, l.Outage))
+	case l.Full:
+		troubles = append(troubles, fmt.Sprintf("The %s log is full, so updates fail.", l.Name))
 	case l.Sealed || len(of.Sequencers) == 0:
 	case l.Leader == "":
 		troubles = append(troubles, fmt.Sprintf("The %s log has no leader.", l.Name))

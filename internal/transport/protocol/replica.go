@@ -255,6 +255,8 @@ type ReplicaState struct {
 	Rebuilds  uint64        `json:"rebuilds"` // after damage or a root mismatch, since it started
 	// Unaudited says that it can answer no phone, for want of a head from the log's auditor.
 	Unaudited bool `json:"unaudited,omitempty"`
+	// Unready says that phones should not be sent to it. An earlier release never says so.
+	Unready bool `json:"unready,omitempty"`
 	// Strained says that lookups or updates have lately waited long for its processors.
 	Strained bool `json:"strained,omitempty"`
 	// Waiting says why it cannot copy, or has no vote yet. It reads on from the word "waiting".
