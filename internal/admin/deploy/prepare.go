@@ -152,6 +152,9 @@ func (d *deployment) derive(before *manifest) error {
 	if err := cmp.Or(d.deriveKeys(m), d.carryRecovery()); err != nil {
 		return err
 	}
+	if kept := before.Recovery; kept != nil && (m.Recovery == nil || kept.Revision > m.Recovery.Revision) {
+		m.Recovery = kept // the secrets' manifest, which is later than every file of a restored folder
+	}
 	now, err := digestOf(encode(m))
 	if err != nil {
 		return err
@@ -208,7 +211,26 @@ func (d *deployment) write() error {
 	if err := d.writeConfig(filepath.Join(d.dir, ViewerDir), &layout.Node{Identity: layout.Identity{Name: "viewer", Role: layout.Viewer}}); err != nil {
 		return err
 	}
-	return d.writeConfig(d.dir, &layout.Node{Identity: layout.Identity{Name: operatorName, Role: layout.Operator}})
+	return d.writeConfig(d.dir, &layout.Node{Identity: operatorIdentity})
+}
+
+var operatorIdentity = layout.Identity{Name: operatorName, Role: layout.Operator}
+
+// asOperator returns a folder from which to call a layout's nodes. It is made from the secrets, since the
+// operator's own files may be missing, expired or half written, and that must not pass for the nodes' silence.
+func (d *deployment) asOperator(cluster *layout.Cluster) (*Folder, error) {
+	c := &config{manifest: manifest{Layout: cluster}, nodes: byName(cluster)}
+	if err := d.deriveKeys(&c.manifest); err != nil {
+		return nil, err
+	}
+	pair, err := d.authority.Issue(operatorIdentity)
+	if err != nil {
+		return nil, err
+	}
+	if c.credentials, err = pki.ParseCredentials(pair, d.authorities); err != nil {
+		return nil, err
+	}
+	return newFolder(d.dir, c)
 }
 
 func (d *deployment) saveSecrets() error {

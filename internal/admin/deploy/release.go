@@ -44,7 +44,7 @@ func (d *deployment) refuseEarlyRelease(before *layout.Cluster) error {
 	if err := d.refuseDroppingNoticed(before); err != nil {
 		return err
 	}
-	f, err := Open(d.dir)
+	f, err := d.asOperator(before)
 	if err != nil {
 		return err
 	}

@@ -92,12 +92,12 @@ func revisionOf(folder string) uint64 {
 }
 
 func (d *deployment) refuseLaterNodes() error {
-	if !d.options.AskNodes {
+	if !d.options.AskNodes || d.manifest.Layout == nil { // a new folder knows no node
 		return nil
 	}
-	f, err := Open(d.dir)
+	f, err := d.asOperator(d.manifest.Layout)
 	if err != nil {
-		return nil //nolint:nilerr // a folder that is new, or whose certificate has expired, cannot ask
+		return err
 	}
 	defer f.Close()
 	return f.eachRevision(context.Background(), d.refuseLater)

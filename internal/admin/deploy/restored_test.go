@@ -1,0 +1,52 @@
+package deploy
+
+import (
+	"errors"
+	"net"
+	"os"
+	"path/filepath"
+	"reflect"
+	"strings"
+	"testing"
+)
+
+// The secrets are kept offline, so they are often from another day than the rest of a restored folder.
+
+func TestAnOldFolderWithTheLatestSecretsBringsBackNoRecoveryKey(t *testing.T) {
+	dir := deployed(t)
+	trust := func(key byte) error {
+		return open(t, dir).ChangeRecovery(func(r *Recovery) { r.RecoveryKeys = keysOf(key) })
+	}
+	if err := trust(1); err != nil {
+		t.Fatal(err)
+	}
+	backup := copied(t, dir)
+	if err := errors.Join(trust(2), initText(dir, Options{}, `"1s"`, `"2s"`)); err != nil {
+		t.Fatal(err)
+	}
+	deliver(files(dir), backup, secretsFile)
+	if err := initText(backup, Options{}, `"1s"`, `"2s"`); err != nil {
+		t.Fatal(err)
+	}
+	if shipped := must(ReadPublic(filepath.Join(backup, PublicFile))).Recovery; !reflect.DeepEqual(shipped.RecoveryKeys, keysOf(2)) {
+		t.Errorf("the app would ship the keys %v", shipped.Keys)
+	}
+	if open(t, backup).Digest() != open(t, dir).Digest() {
+		t.Error("the restored folder has another revision than the cluster")
+	}
+}
+
+func TestAFolderWithNoCertificateOfItsOwnStillAsksTheNodes(t *testing.T) {
+	replica := &gate{Listener: must(net.Listen("tcp", "127.0.0.1:0"))}
+	text := strings.Replace(tiny, "127.0.0.1:2", replica.Addr().String(), 1)
+	dir := deployed(t, small, text)
+	onlySecrets, noCertificate := t.TempDir(), copied(t, dir)
+	deliver(files(dir), onlySecrets, secretsFile) // as a first init leaves it, if it is cut short
+	os.Remove(filepath.Join(noCertificate, identityFile))
+	rotated(t, dir, RotateTokenKey, Add)
+	serveVitals(t, open(t, Bundle(dir, "a-1")), replica)
+	replica.opened.Store(true)
+	for _, restored := range []string{onlySecrets, noCertificate} {
+		wantError(t, initText(restored, Options{AskNodes: true}, small, text), "the running node a-1 has revision 2")
+	}
+}
