@@ -297,4 +297,6 @@ Several reviews were by reading alone. Nobody but their authors has read `prepar
 | commands/05 (new; caused by the fix of operator/01) | 2 | fixed | [init-let-go-of-a-live-log](bugs/init-let-go-of-a-live-log.md) |
 | commands/06, and three smaller flaws (new) | 3 | fixed; one flaw was checked by hand only, and one needed only a line in the manual | [init-let-go-of-a-live-log](bugs/init-let-go-of-a-live-log.md) |
 | `recover --copy` of a read-only mount (found here) | 3 | fixed | [fsck-wrote-and-kept-quiet](bugs/fsck-wrote-and-kept-quiet.md) |
+| Review of the movers' test of health: a crash loop passed `status`; a full successor froze labels | 3; 2 | fixed | [three-tests-of-a-logs-health](bugs/three-tests-of-a-logs-health.md) |
+| Review of `init`: a restored folder brought back recovery keys, and asked no node (made in this round) | 1; 3 | fixed | [restored-secrets-passed-for-an-interrupted-run](bugs/restored-secrets-passed-for-an-interrupted-run.md) |
 | The registrar's two untested precautions |  | tested | [registrar](registrar.md) |
