@@ -6,10 +6,6 @@ import (
 	"keyferry.example/keyferry/internal/transport/protocol"
 )
 
-// usualMostVersions is how many versions a partition takes. Its files have room for twice that. A replica that
-// cannot write one exits, and so would every other copy, so the log has to refuse values first.
-const usualMostVersions = 15_000_000
-
 const fullMessage = "the log is full: its operator must move it to one with more partition_bits"
 
 var errFull, errFilling = api.Errorf(api.TooLarge, fullMessage), api.Errorf(api.Unavailable, fullMessage)
