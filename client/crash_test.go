@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client"
@@ -153,11 +154,12 @@ func TestTwoCallsThatFailToSaveLeaveTheBase(t *testing.T) {
 		p := d.phone(func(o *client.Options) { o.Storage = storage })
 		p.update("alice", "first")
 		d.set("alice", "theirs")
-		current := p.monitor("theirs").Owned[0]
+		p.monitor("theirs")
+		d.pass(time.Minute, 1)
 		storage.full.Store(true)
 		failures := make(chan error)
 		for range 2 {
-			go func() { failures <- p.FinishOwn(ctx, current) }()
+			go func() { failures <- second(p.Own(ctx, []byte("alice"))) }()
 			synctest.Wait()
 		}
 		close(storage.letGo)

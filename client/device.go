@@ -68,9 +68,8 @@ type device struct {
 	gates   clock.Gates
 	calls   calls
 
-	mu       sync.Mutex // never held across a request, a save or the checking of a proof
-	state    state.State
-	tellings []*telling
+	mu    sync.Mutex // never held across a request, a save or the checking of a proof
+	state state.State
 }
 
 // The gates. Those of logs and labels are followed by the index or the label.

@@ -5,7 +5,9 @@ import (
 	"context"
 	"crypto/ed25519"
 	"errors"
+	"maps"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -194,7 +196,17 @@ func TestStorageHoldsTheWholeStateAfterEveryCall(t *testing.T) {
 			for j, call := range []func() error{
 				func() error { return second(p.Lookup(ctx, []byte(contactLabel(i)))) },
 				func() error { return second(p.MonitorWithin(ctx, client.Budget{Bytes: 1})) },
-				func() error { return second(p.Own(ctx, []byte("alice"))) },
+				func() error { // it leaves its base, which is in the account's record, for the next call to store
+					_, err := p.Own(ctx, []byte("alice"))
+					stored := maps.Clone(p.disk.records)
+					check(t, p.Acknowledge(ctx, client.Report{}))
+					for key, record := range p.disk.records {
+						if !bytes.Equal(record, stored[key]) && !strings.HasSuffix(key, "alice") {
+							t.Fatalf("Own after step %d did not store %q", i, key)
+						}
+					}
+					return err
+				},
 				func() error { return second(p.Monitor(ctx)) },
 			} {
 				if err := call(); err != nil && !errors.Is(err, client.ErrPaused) {

@@ -50,19 +50,6 @@ func TestReplaceConflictsWithTheSameValueInALogThatIsGone(t *testing.T) {
 	})
 }
 
-// A restart straight after a call leaves what a death at its last save does.
-func TestAnotherValueConflictsAfterADeathJustAsAConflictWasStored(t *testing.T) {
-	knownbug.Expect(t, "want a conflict")
-	run(t, func(t *testing.T, d *directory) {
-		p := d.phone()
-		p.update("alice", "first")
-		d.set("alice", "theirs")
-		_ = p.try("mine")
-		p.restart()
-		expectConflict(t, p.try("another"), "theirs")
-	})
-}
-
 func TestASealedLogCannotServeAValueThatItLeftWithNoTombstone(t *testing.T) {
 	knownbug.Expect(t, "the old value is served")
 	run(t, func(t *testing.T, d *directory) {

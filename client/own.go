@@ -2,32 +2,37 @@ package client
 
 import (
 	"context"
-	"slices"
 
 	"keyferry.example/keyferry/client/internal/fetch"
 	"keyferry.example/keyferry/client/internal/monitor"
 	"keyferry.example/keyferry/client/internal/state"
 	"keyferry.example/keyferry/client/internal/update"
+	"keyferry.example/keyferry/kt"
 )
 
 // Own returns a label's current value as its owner, and learns what other devices have written.
 // From the first call on, Monitor watches the label, and reports each version that this device
-// did not write. The answer becomes the base of the next Update.
+// did not write. The answer becomes the base of the next Update, which the device stores with its next
+// call: see [Client.Acknowledge].
 func (c *Client) Own(ctx context.Context, label []byte) (Answer, error) {
 	if err := checkLabel(label); err != nil {
 		return Answer{}, err
 	}
-	return guarded(ctx, c.d, pollRoutinely, func(ctx context.Context) (Answer, error) {
+	answer, err := guarded(ctx, c.d, pollRoutinely, func(ctx context.Context) (Answer, error) {
 		current, err := c.d.catchUp(fetch.During(ctx, fetch.Batch), label)
 		if err != nil {
 			return Answer{}, err
 		}
 		answer := c.d.answer(ctx, current)
-		if err := c.d.tell(ctx, label, func(s *update.State) { s.Own(current.Place()) }); err != nil {
+		if err := c.d.flush(context.WithoutCancel(ctx)); err != nil {
 			return Answer{}, err
 		}
 		return answer, c.d.decide(func(s *state.State) error { return monitor.StandingFor(s, label) })
 	})
+	if err == nil {
+		c.d.tell(answer, (*update.State).Tell)
+	}
+	return answer, err
 }
 
 // Disown stops monitoring a label, as when its user signs out of this device. An app with recovery keys keeps
@@ -40,38 +45,24 @@ func (c *Client) Disown(ctx context.Context, label []byte) error {
 	return c.d.flush(ctx)
 }
 
-// telling is a call that has moved a label's base, and is storing that before it returns.
-type telling struct {
-	label  string
-	before update.Place
-}
-
-// tell stores what the app is about to be told. If that fails the app will not be, so the base is taken back.
-func (d *device) tell(ctx context.Context, label []byte, edit func(*update.State)) error {
-	t := &telling{label: string(label)}
-	d.amend(label, func(a *state.Account) {
-		t.before, d.tellings = asTold(a, d.tellings).Base, append(d.tellings, t)
-		edit(&a.Writes)
-	})
-	err := d.flush(context.WithoutCancel(ctx))
+// tell notes that the app is being given an answer. It is a call's last step, and a later call saves it, so that
+// storage never says that the app knows what it may have died before learning.
+func (d *device) tell(answer Answer, note func(*update.State, update.Place)) {
 	d.edit(func(s *state.State) {
-		d.tellings = slices.DeleteFunc(d.tellings, func(other *telling) bool { return other == t })
-		if err != nil {
-			s.Amend(label, func(a *state.Account) { a.Writes.Base = t.before })
-		}
+		s.Amend(answer.Label, func(a *state.Account) { note(&a.Writes, placed(s, &a.Writes, answer).Place) })
 	})
-	return err
 }
 
-// asTold returns the state of an account's updates, with the base that the app has been given by now.
-func asTold(a *state.Account, tellings []*telling) update.State {
-	writes := a.Writes
-	for _, t := range tellings {
-		if t.label == string(a.Label) && writes.Base.After(t.before) {
-			writes.Base = t.before
-		}
+// placed returns an answer's version, which may be from before the logs were renumbered. One that the
+// caller has rebuilt without its log's name can only be taken at its index.
+func placed(s *state.State, writes *update.State, answer Answer) update.Version {
+	v, id := answer.version(), answer.Log.ID
+	if l := s.Find(id); l != nil {
+		v.Log = l.Index
+	} else if id != (kt.Hash{}) {
+		v.Log = writes.Recall(id)
 	}
-	return writes
+	return v
 }
 
 func (d *device) amend(label []byte, edit func(*state.Account)) (owned bool) {

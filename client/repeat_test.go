@@ -206,6 +206,54 @@ func TestARepeatAfterACrashAtEverySaveUndoesNothing(t *testing.T) {
 	}
 }
 
+// A restart straight after a call leaves what a death at its last save does, so the app may never have seen the winner.
+func TestAnotherValueConflictsAfterADeathJustAsAConflictWasStored(t *testing.T) {
+	calls := map[string]func(p *phone){
+		"a conflict":            func(p *phone) { _ = p.try("mine") },
+		"a repeat's conflict":   func(p *phone) { _ = p.try("lost") },
+		"a conflict of Replace": func(p *phone) { p.Replace(ctx, client.Answer{Label: []byte("alice")}, []byte("mine")) },
+		"Own":                   func(p *phone) { p.own("alice") },
+	}
+	for name, call := range calls {
+		t.Run(name, func(t *testing.T) {
+			run(t, func(t *testing.T, d *directory) {
+				p := d.phone()
+				p.update("alice", "first")
+				p.lose("lost", false)
+				d.set("alice", "theirs")
+				call(p)
+				p.restart()
+				expectConflict(t, p.try("another"), "theirs")
+				check(t, p.try("another"))
+			})
+		})
+	}
+}
+
+func TestARepeatAfterADeathAtTheLastSaveAndAnotherUpdateUndoesNothing(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		p := d.phone()
+		p.update("alice", "mine")
+		p.restart()
+		p.update("alice", "another")
+		expectConflict(t, p.try("mine"), "another")
+	})
+}
+
+// The first call has saved the value, so even a base that is up to date does not make its repeat a new update.
+func TestAReplaceOfALookupIsStillARepeatAfterADeathJustAsItsConflictWasStored(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		p := d.phone()
+		p.update("alice", "first")
+		p.lose("mine", true)
+		d.set("alice", "revoked")
+		for range 2 {
+			expectConflict(t, second(p.Replace(ctx, p.expect("alice", "revoked", 0), []byte("mine"))), "revoked")
+			p.restart()
+		}
+	})
+}
+
 // A program that makes one update in each process can still get past a conflict.
 func TestTheWaysOnFromAConflictOutlastARestart(t *testing.T) {
 	ways := map[string]func(p *phone, winner client.Answer) error{
@@ -213,8 +261,12 @@ func TestTheWaysOnFromAConflictOutlastARestart(t *testing.T) {
 			p.restart()
 			return second(p.Replace(ctx, winner, []byte("mine")))
 		},
-		"another value": func(p *phone, _ client.Answer) error { p.restart(); return p.try("merged") },
-		"Own":           func(p *phone, _ client.Answer) error { p.restart(); p.own("alice"); p.restart(); return p.try("mine") },
+		"Own": func(p *phone, _ client.Answer) error { p.restart(); p.own("alice"); return p.try("mine") },
+		"any later call": func(p *phone, _ client.Answer) error {
+			p.expect("alice", "theirs", 0)
+			p.restart()
+			return p.try("merged")
+		},
 		"Acknowledge": func(p *phone, _ client.Answer) error {
 			check(p.t, p.Acknowledge(ctx, client.Report{}))
 			p.restart()

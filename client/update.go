@@ -12,7 +12,6 @@ import (
 	"keyferry.example/keyferry/client/internal/monitor"
 	"keyferry.example/keyferry/client/internal/state"
 	"keyferry.example/keyferry/client/internal/update"
-	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
 )
 
@@ -22,8 +21,8 @@ import (
 // It returns a [*ConflictError] if another device has written since the last version that Own or an update
 // returned. After [ErrOutcomeUnknown] or a crash, call it again with the same value. Whatever the app has
 // called in between, the value is then saved once, or the call conflicts because a later version has been
-// written. Only after that outcome is the same value a new update. After a crash, repeat the call before
-// saving another value, which tells the device that the app has the outcome of a call that had stored one.
+// written. Only after that outcome is the same value a new update. A program that exits straight after
+// an update should call [Client.Acknowledge], or the device takes it to have died before it had the outcome.
 func (c *Client) Update(ctx context.Context, label, value []byte) (Answer, error) {
 	return (&writer{Writer: monitor.Writer{Label: label}, d: c.d, value: value}).write(ctx)
 }
@@ -63,7 +62,7 @@ func (w *writer) write(ctx context.Context) (Answer, error) {
 	}
 	w.stored, w.nonce = chain.Value{Kind: chain.KindUser, Bytes: w.value}.Encode(), rand.Text()
 	writes := read(w.d, func(s *state.State) update.State {
-		return asTold(cmp.Or(s.Accounts[string(w.Label)], state.NewAccount(w.Label, 0)), w.d.tellings)
+		return cmp.Or(s.Accounts[string(w.Label)], state.NewAccount(w.Label, 0)).Writes
 	})
 	w.Call, w.forgotten = writes.Update(update.ContentOf(w.stored)), len(writes.Forgotten)
 	leave, err := w.d.enter(ctx, gateLabel+string(w.Label))
@@ -80,9 +79,13 @@ func (w *writer) write(ctx context.Context) (Answer, error) {
 		}
 		return answer, err
 	})
-	if err == nil || errors.As(err, new(*ConflictError)) {
-		w.d.amend(w.Label, func(a *state.Account) { w.Call.Return(&a.Writes) }) // which the next call saves
-		return answer, err
+	if conflict, ok := errors.AsType[*ConflictError](err); ok {
+		w.d.tell(conflict.Winner, w.Call.Return)
+		return Answer{}, err
+	}
+	if err == nil {
+		w.d.tell(answer, w.Call.Return)
+		return answer, nil
 	}
 	switch a := w.d.account(w.Label); {
 	case w.Call.InDoubt(&cmp.Or(a, new(state.Account)).Writes): // Disown takes the account, but not what the call has sent
@@ -148,22 +151,10 @@ func (w *writer) begin(ctx context.Context) (err error) {
 	writes := &s.Accounts[string(w.Label)].Writes
 	w.Call.Forget(max(len(writes.Forgotten)-w.forgotten, 0)) // those that a recovery has ended since the call began, or last started
 	if w.previous != nil && w.Answers == nil {
-		w.Call.Replace(w.base(s, writes))
+		w.Call.Replace(placed(s, writes, *w.previous))
 	}
 	w.forgotten, w.Answers, w.sending = len(writes.Forgotten), map[update.Place]monitor.Sighting{}, nil
 	return nil
-}
-
-// base places Replace's answer, which may be from before the logs were renumbered. One that the
-// caller has rebuilt without its log's name can only be taken at its index.
-func (w *writer) base(s *state.State, writes *update.State) update.Version {
-	base, id := w.previous.version(), w.previous.Log.ID
-	if l := s.Find(id); l != nil {
-		base.Log = l.Index
-	} else if id != (kt.Hash{}) {
-		base.Log = writes.Recall(id)
-	}
-	return base
 }
 
 // next returns an alarm about the label in place of any step that would act on its value.
@@ -240,11 +231,10 @@ func (w *writer) unshown() *api.Error {
 	return cmp.Or(w.redirect, api.Errorf(api.Behind, "no search shows the update yet"))
 }
 
-// conclude returns an outcome once that is stored.
+// conclude returns an outcome once all that it rests on is stored.
 func (w *writer) conclude(ctx context.Context, outcome update.Step) (Answer, error) {
 	answer := w.d.answer(ctx, w.Answers[outcome.At])
-	if err := w.d.tell(ctx, w.Label, func(s *update.State) { w.Call.Conclude(s, outcome) }); err != nil {
-		w.d.amend(w.Label, func(a *state.Account) { w.Call.Reopen(&a.Writes) })
+	if err := w.d.flush(context.WithoutCancel(ctx)); err != nil {
 		return Answer{}, err
 	}
 	if outcome.Action == update.Conflict {

@@ -215,7 +215,7 @@ Several reviews were by reading alone. Nobody but their authors has read `prepar
 | N35: equal bytes; an older state file; `Replace` across a log that is gone | 1 | open | [what-a-device-cannot-know-of-its-writes](bugs/what-a-device-cannot-know-of-its-writes.md) |
 | N36: a record taken back before a phone came | 1 | fixed | [a-late-phone-missed-a-record-that-was-taken-back](bugs/a-late-phone-missed-a-record-that-was-taken-back.md) |
 | N36: a stale value for `max_behind`; an unconfirmed seal | 1 | open | [a-late-phone-missed-a-record-that-was-taken-back](bugs/a-late-phone-missed-a-record-that-was-taken-back.md) |
-| Own find: another value after a death just as a conflict was stored | 1 | open | [a-repeated-update-undid-a-revocation](bugs/a-repeated-update-undid-a-revocation.md) |
+| Own find: another value after a death just as a conflict was stored, and three more of its kind | 1 | fixed | [a-death-at-the-last-save-moved-the-base](bugs/a-death-at-the-last-save-moved-the-base.md) |
 | client/03, connectors/03, connectors/04 | 2 | fixed | [monitor-never-ended-on-a-busy-server](bugs/monitor-never-ended-on-a-busy-server.md) |
 | client/06 | 2 | fixed | [an-upgraded-phone-waited-for-a-seal](bugs/an-upgraded-phone-waited-for-a-seal.md) |
 | client/04, operator/12 | 2 | fixed | [another-log-at-the-address-stranded-phones](bugs/another-log-at-the-address-stranded-phones.md) |

@@ -25,11 +25,7 @@ attempt had ended, which takes a call that returned an outcome, or a call with a
 attempts, or `Disown`. The one other way past is `Replace` after a stored conflict, and its base is then the app's own statement that it
 has seen the winner.
 
-**What cannot be had.** A process that dies just after its last save has stored the same bytes as one that returns and exits. So one of
-the two must be mistaken for the other. We take the exit for a death: a program that makes one `Update` in each process, and repeats the
-value after a conflict, conflicts again. `Replace`, another value, `Own` for a value that was never sent, or `Acknowledge` before the exit
-gets it on. The base is still stored with the conflict, so an app that dies there and then sends a *different* value writes over a winner
-that it never saw, and one that dies as a save is stored and then sends a different value loses the attempt. Not storing it would have stopped every such program for good.
+**Since then** a call stores no outcome at all, since [that could itself be mistaken](a-death-at-the-last-save-moved-the-base.md) for the app's having it.
 
 **Tests.** `TestARepeatAfterAnotherDevicesWriteConflictsOnce`, `TestMonitorDoesNotMoveTheBase`, `TestARepeatConflictsOnceIfItsSlotsLogIsGone`
 and `TestARepeatAfterACrashAtEverySaveUndoesNothing`. The walk has a new mishap, a death between the last save and the return, a rule for

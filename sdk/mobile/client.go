@@ -102,8 +102,11 @@ func openState(path string) (*client.File, error) {
 	return file, nil
 }
 
-// Close releases the state. A call that then needs to save it fails.
-func (c *Client) Close() error { return c.state.Close() }
+// Close stores that the app has had the result of each call, and releases the state. A call that then needs to save it fails.
+func (c *Client) Close() error {
+	facade.Finish(c.client)
+	return c.state.Close()
+}
 
 // Lookup returns the current value, or proves that there is none.
 func (c *Client) Lookup(call *Call, label []byte) (*Answer, error) {

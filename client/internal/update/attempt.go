@@ -6,33 +6,19 @@ import (
 	"keyferry.example/keyferry/kt"
 )
 
-// Attempt is a value for which the app may not have been given an outcome. Until it has, a call with
-// that value is a repeat, and writes over nothing that the first call would not have.
+// Attempt is a value that may have reached a log, and for which the app may not have been given an outcome. Until
+// it has, a call with that value is a repeat, and writes over nothing that the first call would not have.
 type Attempt struct {
 	Digest kt.Hash
-	// Sent says that it may have reached a log.
-	Sent bool
 	// Missed says that its slot was seen to hold something else.
 	Missed bool
 	// Overtaken says that the label has had a later version since, or may have had one in a log that is gone.
 	Overtaken bool
-	// Ending is the outcome that a call has stored. The process may have died before that call returned.
-	Ending Ending
 }
 
-// Ending is how the last call of an attempt ended.
-type Ending uint8
-
-// The endings. Their numbers are stored.
-const (
-	notEnded Ending = iota
-	endedSaved
-	endedInConflict
-)
-
-func (s *State) attempt(value Content) (a Attempt) {
+func (s *State) attempt(value Content) (a kt.Optional[Attempt]) {
 	if i := s.indexOf(value); i >= 0 {
-		a = s.Attempts[i]
+		a = kt.Some(s.Attempts[i])
 	}
 	return a
 }
@@ -47,14 +33,14 @@ func (s *State) note(latest Attempt) {
 	s.Attempts = append(others[max(len(others)+1-mostSent, 0):], latest)
 }
 
-// release ends some attempts, so that their values are new updates again.
-func (s *State) release(which func(Attempt) bool) {
-	s.Attempts = slices.DeleteFunc(slices.Clone(s.Attempts), func(a Attempt) bool {
-		if which(a) && s.Landed.Digest == a.Digest {
+// release ends a value's attempt, so that it is a new update again.
+func (s *State) release(value Content) {
+	if i := s.indexOf(value); i >= 0 {
+		s.Attempts = slices.Delete(slices.Clone(s.Attempts), i, i+1)
+		if s.Landed.Digest == value.Digest {
 			s.Landed = Version{}
 		}
-		return which(a)
-	})
+	}
 }
 
 // overtake marks the first n attempts.
@@ -76,19 +62,12 @@ func (s *State) fill(with Content) {
 	s.Sent = nil
 }
 
-// Own notes that the app has asked for the current version and been given it. That says all that a conflict
-// would have of a value which was never sent.
-func (s *State) Own(at Place) {
-	s.Tell(at)
-	s.release(func(a Attempt) bool { return !a.Sent })
-}
-
 // InferAttempts fills in the attempts of a state from a release that kept none.
 func (s *State) InferAttempts() {
 	if s.Landed.Kind == Value {
-		s.note(Attempt{Digest: s.Landed.Digest, Sent: true, Overtaken: s.Latest.Content != s.Landed.Content || s.overwritten(s.Landed)})
+		s.note(Attempt{Digest: s.Landed.Digest, Overtaken: s.Latest.Content != s.Landed.Content || s.overwritten(s.Landed)})
 	}
 	for _, digest := range s.Sent {
-		s.note(Attempt{Digest: digest, Sent: true})
+		s.note(Attempt{Digest: digest})
 	}
 }

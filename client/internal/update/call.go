@@ -42,7 +42,7 @@ type Call struct {
 	value    Content
 	base     Version
 	replaces bool
-	began    Attempt // of its value, as the app called
+	began    kt.Optional[Attempt] // of its value, as the app called
 
 	tip    kt.Optional[Sight] // the last search for the greatest version
 	sights []Sight            // of every search
@@ -226,18 +226,15 @@ func (c *Call) outdated(s *State) bool {
 	return c.replaces && s.Latest.After(c.base.Place) && !copied
 }
 
-// barred reports whether the call repeats one that a later version has overtaken, whatever its base has become
-// since. Once a conflict is stored, Replace needs no such help: if it is a repeat, it has the first call's base.
+// barred reports whether the call repeats one that a later version has overtaken, whatever its base has become since.
 func (c *Call) barred(s *State) bool {
 	a := s.attempt(c.value)
-	disowned := c.slot.Set && !a.Sent // since the call's own offer, and owned again
-	bars := func(a Attempt) bool { return a.Overtaken && (!c.replaces || a.Ending != endedInConflict) }
-	return disowned || bars(a) || bars(c.began)
+	disowned := c.slot.Set && !a.Set // since the call's own offer, and owned again
+	return disowned || a.Value.Overtaken || c.began.Value.Overtaken
 }
 
 // Offer adds the value to the intent, which must be stored before the value is sent.
 func (c *Call) Offer(s *State) {
-	s.release(func(a Attempt) bool { return a.Ending != notEnded }) // the app has gone on to another update
 	slot, sent := kt.Some(s.Latest.Next()), slices.Contains(s.Sent, c.value.Digest)
 	c.fresh = s.indexOf(c.value) < 0 || c.fresh && c.slot == slot
 	c.slot, c.first, c.tip = slot, !sent || c.first && c.slot == slot, kt.Optional[Sight]{}
@@ -247,7 +244,7 @@ func (c *Call) Offer(s *State) {
 	if !sent {
 		s.Sent = append(slices.Clone(s.Sent[max(len(s.Sent)+1-mostSent, 0):]), c.value.Digest)
 	}
-	s.note(Attempt{Digest: c.value.Digest, Sent: true})
+	s.note(Attempt{Digest: c.value.Digest})
 }
 
 // Withdraw is for a call of whose requests for the slot none can have been carried out. It takes the value out
@@ -256,42 +253,26 @@ func (c *Call) Withdraw(s *State) {
 	if c.first {
 		c.slot = kt.Optional[Place]{}
 		s.Sent = slices.DeleteFunc(slices.Clone(s.Sent), func(digest kt.Hash) bool { return digest == c.value.Digest })
-		s.release(func(a Attempt) bool { return c.fresh && a.Digest == c.value.Digest })
-	}
-}
-
-// Conclude notes an outcome, which must be stored before the app is given it. Only that, or Own, moves the base
-// past another device's version. The attempt stays, so that a repeat after a crash ends in the same way.
-func (c *Call) Conclude(s *State, outcome Step) {
-	s.Tell(outcome.At)
-	a := s.attempt(c.value)
-	a.Digest, a.Ending = c.value.Digest, endedSaved
-	if outcome.Action == Conflict {
-		a.Overtaken, a.Ending = true, endedInConflict
-	}
-	s.note(a)
-}
-
-// Reopen takes back the outcome that Conclude noted, for a call that could not store it and so will not return it.
-func (c *Call) Reopen(s *State) {
-	if i := s.indexOf(c.value); i >= 0 {
-		s.Attempts = slices.Clone(s.Attempts)
-		s.Attempts[i].Ending = notEnded
+		if c.fresh {
+			s.release(c.value)
+		}
 	}
 }
 
 // MaybeSaved reports whether a call that conflicts repeats one which has saved the value, or may have.
 func (c *Call) MaybeSaved(s *State) bool {
 	a := s.attempt(c.value)
-	if !a.Sent { // a call beside this one has ended it
+	if !a.Set { // a call beside this one has ended it
 		a = c.began
 	}
-	return a.Sent && !a.Missed
+	return a.Set && !a.Value.Missed
 }
 
-// Return ends the attempt as the app is given its outcome. That must not be stored before the call has returned.
-func (c *Call) Return(s *State) {
-	s.release(func(a Attempt) bool { return a.Digest == c.value.Digest })
+// Return ends the attempt and moves the base, as the app is given an outcome at some place. The process may die
+// first, so that must not be stored before the call has returned.
+func (c *Call) Return(s *State, at Place) {
+	s.Tell(at)
+	s.release(c.value)
 }
 
 // InDoubt reports whether a call that ends with no outcome may have its value saved.

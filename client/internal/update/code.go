@@ -36,12 +36,15 @@ func (s *State) Code(c *wire.Codec) {
 		return
 	}
 	wire.Slice(c, &s.Attempts, func(a *Attempt, c *wire.Codec) {
+		sent, ending := true, uint8(0) // of the first builds of 0.5.0, which also stored each call's outcome
 		codeHash(&a.Digest, c)
-		c.Bool(&a.Sent)
+		c.Bool(&sent)
 		c.Bool(&a.Missed)
 		c.Bool(&a.Overtaken)
-		wire.Uint(c, &a.Ending)
-		c.Require(a.Ending <= endedInConflict)
+		wire.Uint(c, &ending)
+		if !sent {
+			a.Missed = true
+		}
 	})
 }
 

@@ -28,12 +28,11 @@ type memory struct {
 	callMemory
 }
 
-// untold is a call whose outcome the app has not been given, if it is open.
+// untold is a value that may have arrived, and whose outcome the app has not been given, if it is sent.
 type untold struct {
-	open, sent            bool
-	concluded, conflicted bool  // before the process died
-	latest                bool  // the other value has not been offered since
-	after                 Place // the version before its last slot
+	sent   bool
+	latest bool  // the other value has not been offered since
+	after  Place // the version before its last slot
 }
 
 type callMemory struct {
@@ -42,7 +41,6 @@ type callMemory struct {
 	base     Place              // told, when the call began
 	offers   []offer            // its own
 	last     kt.Optional[Place] // the slot of its last offer, unless that was refused
-	barred   bool               // it began as the repeat of a conflict that the app never got, whatever Own has said since
 	doubtful bool               // some request of the call was not refused
 }
 
@@ -62,9 +60,9 @@ func (d *device) observe(wasUnseen bool) {
 }
 
 func (d *device) offering(o offer, mayArrive bool) {
-	if u := &d.untold[o.value-'x']; mayArrive || u.open {
+	if u := &d.untold[o.value-'x']; mayArrive || u.sent {
 		d.untold['y'-o.value].latest = false
-		*u = untold{open: true, sent: true, latest: true, after: Place{o.slot.Log, o.slot.Versions - 1}}
+		*u = untold{sent: true, latest: true, after: Place{o.slot.Log, o.slot.Versions - 1}}
 	}
 	if d.last = (kt.Optional[Place]{}); mayArrive {
 		d.last = kt.Some(o.slot)
@@ -72,28 +70,7 @@ func (d *device) offering(o offer, mayArrive bool) {
 	}
 }
 
-func (d *device) concluded(outcome Action, at Place) {
-	u := &d.untold[d.value-'x']
-	d.told, u.open, u.concluded, u.conflicted = later(d.told, at), true, true, outcome == Conflict
-}
-
-func (d *device) returned() { d.untold[d.value-'x'] = untold{} }
-
-// goesOn notes an offer. No device can tell a call before it that died as it returned from one that did return.
-func (d *device) goesOn() { d.forgetUntold(func(u untold) bool { return u.concluded }) }
-
-func (d *device) owned(at Place) {
-	d.told = later(d.told, at)
-	d.forgetUntold(func(u untold) bool { return !u.sent })
-}
-
-func (d *device) forgetUntold(which func(untold) bool) {
-	for i, u := range d.untold {
-		if which(u) {
-			d.untold[i] = untold{}
-		}
-	}
-}
+func (d *device) returned(at Place) { d.told, d.untold[d.value-'x'] = later(d.told, at), untold{} }
 
 // passing notes that a log is gone. Its slot becomes version 0 of the next.
 func (d *device) passing(log int) {
@@ -189,11 +166,8 @@ func (d *device) replays(history []version) (Place, bool) {
 // may says that it is allowed to, since a log has gone in which the device could have missed a version.
 func (d *device) overtaken(history []version) (must, may bool) {
 	u := d.untold[d.value-'x']
-	if d.barred {
-		return true, false
-	}
-	if !u.open || u.conflicted {
-		return u.open && !d.previous.Set, false
+	if !u.sent {
+		return false, false
 	}
 	for _, v := range history {
 		cut := slices.ContainsFunc(d.cuts, func(cut offer) bool { return cut.slot.Log >= u.after.Log && cut.slot.Log < v.at.Log })

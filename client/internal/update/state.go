@@ -25,7 +25,7 @@ type State struct {
 	Sent []kt.Hash
 	// Landed is the last of those to turn up in its slot, until its attempt ends.
 	Landed Version
-	// Attempts outlast their slots. They are in the order in which they were last offered or concluded.
+	// Attempts outlast their slots. They are in the order in which they were last offered.
 	Attempts []Attempt
 
 	// Base is the last version that Own or a conflict gave the app, or that the device wrote. Update follows it.

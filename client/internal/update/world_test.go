@@ -258,7 +258,7 @@ func (w *world) deliver(r request) {
 func (w *world) begin(i int, value byte, previous kt.Optional[shown]) {
 	w.left.calls--
 	d := &w.devices[i]
-	d.callMemory = callMemory{value: value, previous: previous, base: d.told, barred: d.untold[value-'x'].conflicted && !previous.Set}
+	d.callMemory = callMemory{value: value, previous: previous, base: d.told}
 	d.call = kt.Some(d.state.Update(contentFor(d.value)))
 	if previous := d.previous.Value; d.previous.Set {
 		at := d.own(previous.at)
@@ -278,7 +278,7 @@ const (
 	delayed mishap = "has its request delayed, and goes on"
 	lost    mishap = "has its request delayed, and gives up"
 	refused mishap = "has its request refused"
-	dies    mishap = "stores an outcome, and dies before it returns"
+	dies    mishap = "makes its last save, and dies before it returns"
 )
 
 func (w *world) mishaps(d *device) []mishap {
@@ -331,13 +331,12 @@ func (w *world) step(i int, m mishap) {
 		w.fail(i)
 	case Saved, Conflict:
 		w.judge(i, step.Action, at)
-		call.Conclude(&d.state, step)
-		if d.concluded(step.Action, at); m == dies {
+		if m == dies {
 			w.restart(i, false)
 			return
 		}
-		call.Return(&d.state)
-		d.returned()
+		call.Return(&d.state, step.At)
+		d.returned(at)
 		w.end(i, step.Action == Conflict)
 	case Audit, Contradicted:
 		require(false, "an honest log is suspected")
@@ -348,7 +347,7 @@ func (w *world) send(i int, slot Place, m mishap) {
 	d := &w.devices[i]
 	r := request{offer: offer{slot, d.value}, device: i, open: true}
 	d.call.Value.Offer(&d.state)
-	if d.goesOn(); m == refused && !d.doubtful {
+	if m == refused && !d.doubtful {
 		d.call.Value.Withdraw(&d.state)
 		d.offering(r.offer, false)
 		w.fail(i)
@@ -447,8 +446,8 @@ func (w *world) monitor(d *device) {
 	require(!slices.ContainsFunc(d.state.Duties, func(duty Duty) bool { return duty.Log == d.own(tip).Log }), "a duty outlasts monitoring")
 	d.state.Join(d.own(tip))
 	d.observe(unseen)
-	d.state.Own(d.own(tip))
-	d.owned(tip)
+	d.state.Tell(d.own(tip))
+	d.told = later(d.told, tip)
 	w.left.monitors--
 }
 
@@ -483,7 +482,7 @@ func (w *world) key(out []byte) []byte {
 	for i := range w.devices {
 		d, c := &w.devices[i], &w.devices[i].call.Value
 		out = wire.Append(append(out, 0xff), &d.state)
-		number(d.forgotten, int(d.value), len(c.sights), int(bits(d.call.Set, d.previous.Set, d.doubtful, c.first, c.slot.Set, c.tip.Set, d.joined.Set, d.last.Set)), int(bits(d.barred, c.fresh, c.began.Sent, c.began.Missed, c.began.Overtaken, c.began.Ending == endedInConflict)))
+		number(d.forgotten, int(d.value), len(c.sights), int(bits(d.call.Set, d.previous.Set, d.doubtful, c.first, c.slot.Set, c.tip.Set, d.joined.Set, d.last.Set)), int(bits(c.fresh, c.began.Set, c.began.Value.Missed, c.began.Value.Overtaken)))
 		for _, p := range []Place{d.read, d.last.Value, d.told, d.base, d.joined.Value, d.previous.Value.at, c.base.Place, c.slot.Value, c.tip.Value.Place} {
 			place(p, 0)
 		}
@@ -491,7 +490,7 @@ func (w *world) key(out []byte) []byte {
 			place(sight.Place, byte(sight.Kind)<<1|bits(sight.Sealed))
 		}
 		for _, u := range d.untold {
-			place(u.after, bits(u.open, u.sent, u.concluded, u.conflicted, u.latest))
+			place(u.after, bits(u.sent, u.latest))
 		}
 		offers(d.sent)
 		offers(d.offers)

@@ -19,7 +19,10 @@ var UpdateBugs = []Bug{
 		{updateCall, " || c.barred(s)", ""},
 	}},
 	{"outcome-ends-with-its-save", []Edit{
-		{updateCall, "\ts.note(a)\n", "\tc.Return(s)\n"},
+		{updateCall, "case overtaken:", "case overtaken:\ns.release(c.value)"},
+	}},
+	{"base-moves-with-the-last-save", []Edit{
+		{updateCall, "case overtaken:", "case overtaken:\ns.Tell(s.Latest.Place)"},
 	}},
 	{"put-back-passes-for-a-copy", []Edit{
 		{updateState, "case by == Another, s.Unseen.Set:", "case by == Another:"},

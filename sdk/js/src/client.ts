@@ -137,7 +137,7 @@ export class Client {
     return this.#call("attest", { seed: bytes("seed", seed) }, options);
   }
 
-  /** Cancels the calls under way, waits for them, and closes the storage. */
+  /** Cancels the calls under way, waits for them, stores that the app has had their results, and closes the storage. */
   close(): Promise<void> {
     this.#closing ??= this.#close();
     return this.#closing;
@@ -146,8 +146,8 @@ export class Client {
   async #close(): Promise<void> {
     for (const controller of this.#running.keys()) controller.abort();
     await Promise.allSettled(this.#running.values());
-    this.#closed.abort();
     await this.#bridge.call(this.#id, "close", {});
+    this.#closed.abort();
     await this.#storage.close?.();
   }
 

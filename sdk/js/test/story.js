@@ -41,6 +41,17 @@ const chapters = {
     await phone.compare(await tablet.testify());
   },
 
+  async restarts({ user, open }) {
+    const [label, storage] = [`${user}-3`, keyferry.memoryStorage()];
+    await (await open({ storage })).update(label, "first");
+    await (await open()).update(label, "theirs");
+    await failure(keyferry.ConflictError, (await open({ storage })).update(label, "mine")); // and the page dies
+    const tidy = await open({ storage });
+    await failure(keyferry.ConflictError, tidy.update(label, "another"));
+    await tidy.close();
+    expect((await (await open({ storage })).update(label, "merged")).version, 2);
+  },
+
   async mistakes({ user, device, open, bundle }) {
     const phone = await open();
     expect((await failure(keyferry.RejectedError, phone.update(user, new Uint8Array(65537)))).code, "too-large");
