@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -26,7 +27,7 @@ var ErrNoStore = errors.New("the folder holds no replica's store")
 // recomputes every stored hash from the leaves, every commitment from its value, the digests from
 // the records and the log tree from its entries, and compares them with the last head.
 func Check(h host.Host, disk host.Disk, workers int) (Report, error) {
-	s, err := openReadOnly(h, disk, workers)
+	s, err := openReadOnly(h, disk, workers, nil)
 	if err != nil {
 		return Report{}, err
 	}
@@ -39,7 +40,8 @@ func Check(h host.Host, disk host.Disk, workers int) (Report, error) {
 	return r, errors.Join(err, s.Close())
 }
 
-func openReadOnly(h host.Host, disk host.Disk, workers int) (*Store, error) {
+// openReadOnly opens a part of the store in a folder, or all if that is nil.
+func openReadOnly(h host.Host, disk host.Disk, workers int, part *epoch.Range) (*Store, error) {
 	names, err := ownFiles(disk)
 	names = slices.DeleteFunc(names, isUnfinished)
 	switch {
@@ -54,7 +56,10 @@ func openReadOnly(h host.Host, disk host.Disk, workers int) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	return load(h, disk, Config{Bits: m.bits, Range: m.held, Workers: workers}, names, false)
+	if part = cmp.Or(part, &m.held); !m.held.Covers(*part) {
+		return nil, checked.Damaged("the file %q has other partitions", manifestFile)
+	}
+	return load(h, disk, Config{Bits: m.bits, Range: *part, Workers: workers}, names, false)
 }
 
 func (s *Store) verify() error {

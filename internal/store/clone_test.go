@@ -46,7 +46,7 @@ func clone(t *testing.T, w *sim.World, net rpc.Network, disk host.Disk, config C
 		return err
 	}
 	policy := retry.Policy{Attempts: 8, If: func(err error) bool { return !errors.Is(err, ErrUnusable) }}
-	err = retry.Run(t.Context(), w.Operator.Host, policy, func(int) error { return s.Repair(t.Context(), config, sourcesOf(net, donors)) })
+	err = retry.Run(t.Context(), w.Operator.Host, policy, func(int) error { return s.Repair(t.Context(), sourcesOf(net, donors)) })
 	return errors.Join(err, s.Close())
 }
 

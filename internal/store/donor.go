@@ -105,7 +105,9 @@ func (q *feedRequest) Code(c *wire.Codec) {
 type donor interface {
 	stock() *stock
 	layerPart(*layerRequest) (*layerPart, error)
-	reread(*rereadRequest) (*rpc.None, error)
+	// reopen opens some partitions from the folder, by name. doubt is told if they were damaged.
+	reopen(epoch.Range) (*Store, error)
+	doubt(error)
 	// entries may return only the first of those asked for.
 	entries(*entriesRequest) (*entries, error)
 	// feed starts later than it is asked to, if the journal lacks that part.
@@ -133,7 +135,8 @@ func ServeDonor(mux *rpc.Mux, current func() *Store, salvage func() *Salvage) {
 	Donate(mux, current, offerCall, (*Store).offer)
 	give(mux, either, stockCall, func(d donor, _ *rpc.None) (*stock, error) { return d.stock(), nil })
 	give(mux, either, layerCall, donor.layerPart)
-	give(mux, either, rereadCall, donor.reread)
+	give(mux, either, vouchCall, vouch)
+	give(mux, either, rereadCall, reread)
 	give(mux, either, entriesCall, donor.entries)
 	give(mux, either, feedCall, donor.feed)
 }

@@ -70,7 +70,7 @@ func (s *Store) mergeSome(ctx context.Context, choose func() []plan) (merged boo
 	if err != nil {
 		return false, err
 	}
-	return true, s.fail(s.merge(chosen, started, s.exclusively))
+	return true, s.fail(s.withNames(func() error { return s.merge(chosen, started, s.exclusively) }))
 }
 
 // mergeAll merges until choose returns nothing.

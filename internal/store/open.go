@@ -1,9 +1,11 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"math"
 	"slices"
+	"syscall"
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/model/epoch"
@@ -30,16 +32,49 @@ func Open(h host.Host, disk host.Disk, config Config) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
+	refusal, held := m.refuses(config, names), config
+	held.Bits, held.Range = m.bits, m.held
+	s, err := load(h, disk, held, names, refusal == nil)
+	switch {
+	case err != nil:
+		return nil, cmp.Or(refusal, err)
+	case s.wide:
+		if err := errors.Join(s.narrow(), s.Close()); err != nil {
+			return nil, err
+		}
+		return Open(h, disk, config)
+	case refusal != nil:
+		return nil, errors.Join(refusal, s.Close())
+	}
+	return s, nil
+}
+
+// refuses says why a folder is not the store that is wanted, if it is not.
+func (m manifest) refuses(config Config, names []string) error {
 	if m != (manifest{config.Bits, config.Range}) {
-		return nil, diverged("the folder holds partitions %d to %d of %d, which is not this replica's share",
-			m.held.First, int(m.held.End)-1, m.bits.All().Len())
+		return diverged("the folder holds %d partitions of %d, from number %d on, which is not this replica's share",
+			m.held.Len(), m.bits.All().Len(), m.held.First)
 	}
 	for p := range config.Bits.All().End {
 		if !config.Range.Contains(p) && len(filesOf(p, names)) > 0 {
-			return nil, diverged("the folder also has files of partition %d, from a re-cut that was taken back", p)
+			return diverged("the folder also has files of partition %d, from a re-cut", p)
 		}
 	}
-	return load(h, disk, config, names, true)
+	return nil
+}
+
+// narrow takes partitions that were given up out of the journal, where no erasure would reach their values.
+func (s *Store) narrow() (err error) {
+	if s.Head() != nil {
+		err = s.log.Flush()
+	}
+	if err == nil {
+		err = s.journal.Narrow(s.config.Range)
+	}
+	if errors.Is(err, syscall.ENOSPC) { // a repair waits for room, and lends its files meanwhile
+		return diverged("the journal has partitions that were given up, and the disk has no room to rewrite it")
+	}
+	return err
 }
 
 var errUnfinished = checked.Damaged("the file %q is missing, as after a copy that did not finish", manifestFile)
@@ -63,7 +98,7 @@ func load(h host.Host, disk host.Disk, config Config, names []string, writable b
 	}
 	s := &Store{
 		shelf: shelf{host: h, disk: disk, config: config.withDefaults()}, journal: j, erasing: journal.Erasures{},
-		merging: host.NewSlots(h, 1, math.MaxInt), writing: host.NewSlots(h, 1, math.MaxInt),
+		merging: host.NewSlots(h, 1, math.MaxInt), naming: host.NewSlots(h, 1, math.MaxInt), writing: host.NewSlots(h, 1, math.MaxInt),
 	}
 	s.tip.Store(&tip{})
 	if err := s.recover(names, writable); err != nil {
@@ -86,7 +121,7 @@ func (s *Store) recover(names []string, writable bool) (err error) {
 		return err
 	}
 	s.reader.Log, s.reader.Failed = s.log, func(err error) { _ = s.fail(err) } // for Err to report
-	err = s.journal.Replay(writable, journal.Replayer{Epoch: s.applyEpoch, Head: func(head *epoch.Head) error {
+	err = s.journal.Replay(writable, journal.Replayer{Epoch: s.replayEpoch, Head: func(head *epoch.Head) error {
 		if s.tip.Load().last == nil {
 			s.tip.Store(&tip{last: &head.Header})
 		}
@@ -105,4 +140,11 @@ func (s *Store) recover(names []string, writable bool) (err error) {
 		return checked.Damaged("the journal ends before the other files")
 	}
 	return nil
+}
+
+func (s *Store) replayEpoch(e *epoch.Epoch) error {
+	if e.Range != s.config.Range && e.Range.Covers(s.config.Range) {
+		e, s.wide = new(e.Within(s.config.Range)), true
+	}
+	return s.applyEpoch(e)
 }

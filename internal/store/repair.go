@@ -34,6 +34,9 @@ type Sources struct {
 	Sequencers []*layout.Node
 	// Cell is the replica's own, which has the new holders of the partitions that it gives up.
 	Cell *layout.Cell
+	// Others are cells that may vouch for those instead, and Voters is how many cells of the log vote.
+	Others []*layout.Cell
+	Voters int
 	// VerifyHead checks a signature.
 	VerifyHead func(kt.SignedRoot) error
 }
@@ -43,7 +46,7 @@ type repair struct {
 	*Salvage
 	Sources
 	donors Donors
-	config Config
+	config Config // of the store that this step makes
 
 	sources []source // the folder itself comes last
 	owed    kt.Size  // epochs that it must reach, for a replica that hands it partitions
@@ -54,30 +57,27 @@ type repair struct {
 	pinned  []string
 }
 
-// Repair makes one attempt at a store with the given configuration. In a re-cut it may make one of
+// Repair makes one attempt at a store with the Salvage's configuration. In a re-cut it may make one of
 // other partitions first, which Open refuses, and a new Salvage then takes further. After an error
 // other than ErrUnusable, which says what it waits for, it may be called again, and goes on from
 // where it was. After success the Salvage must be closed.
-func (s *Salvage) Repair(ctx context.Context, config Config, from Sources) (err error) {
-	// It stops keeping a partition before it asks whether another has that.
-	s.change(func() { s.keeps = overlap(s.keeps, config.Range) })
+func (s *Salvage) Repair(ctx context.Context, from Sources) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	r := &repair{Salvage: s, Sources: from, donors: Donors{s.host, from.Net}, config: config.withDefaults()}
-	if r.config.Range, err = r.nextRange(ctx, config.Range); err == nil {
-		err = errors.Join(r.run(ctx), r.dropLog())
-	}
+	r := &repair{Salvage: s, Sources: from, donors: Donors{s.host, from.Net}, config: s.config}
+	err := errors.Join(r.step(ctx), r.dropLog())
 	if isDiskError(err) {
 		return fmt.Errorf("%w: %w", ErrUnusable, err)
 	}
 	return err
 }
 
-func (r *repair) run(ctx context.Context) error {
-	if r.wantedFor != r.config.Range {
-		r.wanted, r.wantedFor = 0, r.config.Range
+// run makes a store of a range that covers all that the folder has.
+func (r *repair) run(ctx context.Context, target epoch.Range) error {
+	if r.config.Range = target; r.wantedFor != target {
+		r.wanted, r.wantedFor = 0, target
 	}
-	r.sizes, r.tried = make([]kt.Size, r.config.Range.Len()), make([][]string, r.config.Range.Len())
+	r.sizes, r.tried = make([]kt.Size, target.Len()), make([][]string, target.Len())
 	if err := r.gather(ctx); err != nil {
 		return err
 	}
@@ -192,9 +192,6 @@ func (r *repair) finish(ctx context.Context) error {
 		return err
 	}
 	if err := journal.Restart(r.disk, r.head, pending); err != nil {
-		return err
-	}
-	if err := r.dropOutside(r.config.Range); err != nil {
 		return err
 	}
 	return writeManifest(r.disk, r.config)

@@ -41,7 +41,11 @@ func (r *repair) stretches() (pieces []epoch.Range) {
 // advanceAll brings the partitions to the head, and returns those for which that failed.
 func (r *repair) advanceAll(ctx context.Context) (missing []epoch.Partition, err error) {
 	names, err := ownFiles(r.disk)
-	for _, piece := range r.stretches() {
+	pieces, own := r.gainsFirst(r.stretches())
+	for i, piece := range pieces {
+		if err == nil && i == own && len(missing) == 0 {
+			err = r.needRoomToMerge()
+		}
 		if err != nil {
 			break
 		}
@@ -222,6 +226,10 @@ func (r *repair) pendingEpoch(ctx context.Context) (*epoch.Epoch, error) {
 			return nil, fmt.Errorf("the sources differ about epoch %d", r.head.Size())
 		}
 		whole.Header, whole.Slices = e.Header, append(whole.Slices, e.Slices...)
+	}
+	// Sequencers that were restored may have ended another, and must not get a second vote for that size.
+	if own := r.Chain(); r.Cursor().Epochs > r.head.Size() && own != (kt.Hash{}) && own != whole.Chain() {
+		return nil, fmt.Errorf("the sources have another epoch %d than the one that this replica may have voted on", r.head.Size())
 	}
 	return whole, nil
 }

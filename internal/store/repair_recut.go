@@ -2,15 +2,13 @@ package store
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"slices"
 
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
 )
 
-// A re-cut goes in steps, and each ends in a whole store: the replica drops what the new holders have, and
+// A re-cut goes in steps, and each ends in a whole store: the replica drops what others vouch for, and
 // gains what it lacks. Between steps it changes nothing, so it is as good a copy as if it had been stopped.
 
 // span returns the least range that covers two, either of which may be empty.
@@ -22,6 +20,13 @@ func span(a, b epoch.Range) epoch.Range {
 		return a
 	}
 	return epoch.Range{First: min(a.First, b.First), End: max(a.End, b.End)}
+}
+
+func overlap(a, b epoch.Range) epoch.Range {
+	if both := a.Overlap(b); both.Len() > 0 {
+		return both
+	}
+	return epoch.Range{}
 }
 
 // present returns the range of the partitions that the folder has anything of.
@@ -37,50 +42,25 @@ func (s *Salvage) present(names []string) (r epoch.Range) {
 	return r
 }
 
-// nextRange returns the partitions of the store to make next, on the way to those that the replica is given.
-func (r *repair) nextRange(ctx context.Context, given epoch.Range) (epoch.Range, error) {
+// step takes the folder one store nearer to the partitions that the replica is given.
+func (r *repair) step(ctx context.Context) error {
 	names, err := ownFiles(r.disk)
-	have := r.present(names)
-	if err != nil || have.Len() == 0 || given.Covers(have) {
-		return given, err
+	if err != nil {
+		return err
 	}
-	whole := r.isWhole() && len(r.stock().lacks) == 0
-	if whole {
-		r.change(func() { r.keeps = overlap(given, r.held) })
+	have, given := r.present(names), r.Salvage.config.Range
+	if have.Len() == 0 || given.Covers(have) {
+		return r.run(ctx, given)
 	}
 	cell := r.donors.survey(ctx, layout.Names(r.Cell.Replicas))
-	var needed epoch.Range
-	var waits error
-	for p := have.First; p < have.End; p++ {
-		var unready error
-		if !given.Contains(p) {
-			if unready = r.askHeir(cell, p, names); unready == nil {
-				continue
-			}
-		}
-		if needed = span(needed, p.Range()); waits == nil || isDiskError(unready) {
-			waits = unready
-		}
-	}
-	if !isDiskError(waits) {
-		if err := r.haveReread(ctx, have, needed); err != nil {
-			needed, waits = have, err
-		}
-	}
+	dropped, waits := r.handOver(ctx, have, names, cell)
 	switch all := span(have, given); {
-	case isDiskError(waits):
-		return given, waits
-	case needed.Len() == 0: // all of it has gone to others, and its room may be needed
-		r.change(func() { r.held, r.keeps, r.whole = epoch.Range{}, epoch.Range{}, new(false) })
-		return given, r.dropOutside(given)
-	case needed != have: // which comes first for the same reason
-		return needed, nil
+	case dropped, isDiskError(waits): // which comes first, since the room may be needed
+		return waits
 	// To gain partitions across a gap, it must copy those between too. That is needed only where replicas
 	// wait for each other in a ring, and one of those is moving up.
 	case all != have && given.End >= have.First:
-		return all, nil
-	case !whole || have != r.held:
-		return have, nil
+		return r.run(ctx, all)
 	}
 	// Those who hand partitions to this replica may have come further, and be waiting for it in turn.
 	for _, s := range cell {
@@ -88,59 +68,22 @@ func (r *repair) nextRange(ctx context.Context, given epoch.Range) (epoch.Range,
 			r.owed = max(r.owed, s.epochs)
 		}
 	}
-	if r.owed > r.Cursor().Epochs {
-		return have, nil
+	if r.owed > r.Cursor().Epochs || have != r.held || !r.isWhole() {
+		return r.run(ctx, have)
 	}
-	return given, waits
+	return waits
 }
 
-func overlap(a, b epoch.Range) epoch.Range {
-	if both := a.Overlap(b); both.Len() > 0 {
-		return both
-	}
-	return epoch.Range{}
-}
-
-// isWhole reports whether the folder passes its check as a store of the partitions that it held.
+// isWhole reports whether the folder passes its check as a store, and has failed none since.
 func (r *repair) isWhole() bool {
 	if r.whole == nil {
 		_, err := Check(r.host, r.disk, r.config.Workers)
 		r.whole = new(err == nil)
 	}
+	if *r.whole && r.doubted.Load() {
+		r.whole = new(false)
+	}
 	return *r.whole
-}
-
-// askHeir succeeds if the new holder of a partition has all of it that is here, and is keeping it.
-func (r *repair) askHeir(heirs []source, p epoch.Partition, names []string) error {
-	had := max(1, r.Cursor().Epochs)
-	if c, err := openContent(r.disk, r.bits, p, names); err == nil {
-		had = max(had, c.size())
-		c.release()
-	} else if !errors.Is(err, ErrDamaged) {
-		return err
-	}
-	heir := r.Cell.Holder(p).Name
-	for _, s := range heirs {
-		if s.name == heir && s.keeps.Contains(p) && !slices.Contains(s.lacks, p) && s.epochs >= had {
-			return nil
-		}
-	}
-	return fmt.Errorf("it keeps partition %d until %s, the new holder, has that up to size %d", p, heir, had)
-}
-
-// dropOutside removes the files of all other partitions, which nextRange must have found safe.
-func (r *repair) dropOutside(kept epoch.Range) error {
-	names, err := ownFiles(r.disk)
-	if err != nil {
-		return err
-	}
-	var files []string
-	for p := range r.bits.All().End {
-		if !kept.Contains(p) {
-			files = append(files, filesOf(p, names)...)
-		}
-	}
-	return remove(r.disk, files...)
 }
 
 // gains returns the partitions that the folder has nothing of yet, if it holds a store of others.
@@ -151,4 +94,23 @@ func (r *repair) gains() (partitions []epoch.Partition) {
 		}
 	}
 	return partitions
+}
+
+// gainsFirst puts last the pieces of the store that is here, and returns where they start. It stays whole until they change.
+func (r *repair) gainsFirst(pieces []epoch.Range) (ordered []epoch.Range, own int) {
+	gained := slices.DeleteFunc(slices.Clone(pieces), r.held.Covers)
+	return append(gained, slices.DeleteFunc(pieces, func(piece epoch.Range) bool { return !r.held.Covers(piece) })...), len(gained)
+}
+
+// needRoomToMerge leaves a store that is being re-cut as it is, unless there is room for what only its journal has.
+func (r *repair) needRoomToMerge() error {
+	if r.held == r.Salvage.config.Range {
+		return nil
+	}
+	s, err := openReadOnly(r.host, r.disk, r.config.Workers, nil)
+	if err != nil {
+		return nil //nolint:nilerr // there is no store to spoil
+	}
+	defer s.Close()
+	return r.needRoom(s.memory())
 }

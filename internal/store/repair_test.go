@@ -17,7 +17,6 @@ import (
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/role"
 	"keyferry.example/keyferry/internal/sim"
-	"keyferry.example/keyferry/internal/testing/knownbug"
 	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt"
 )
@@ -55,7 +54,7 @@ func flipped(files sim.Snapshot, prefix string, share float64) sim.Snapshot {
 
 // lend starts a replica that offers some files, as a store if it can open them and as a salvage if not.
 func lend(t *testing.T, w *sim.World, name string, files sim.Snapshot, config Config, damaged bool) *layout.Node {
-	node := &layout.Node{Identity: layout.Identity{Name: name, Role: layout.Replica}, Partitions: config.Range}
+	node := &layout.Node{Identity: layout.Identity{Name: name, Role: layout.Replica}, Partitions: config.Bits.All()}
 	m := w.Add(node.Identity)
 	m.Disk.Restore(files)
 	m.Start(func(ctx context.Context, env *role.Env) (err error) {
@@ -200,34 +199,6 @@ func TestARepairWithNoRoomWaitsAndHoldsNoJournal(t *testing.T) {
 	want(t, clone(t, w, net, disk, config, peers), ErrUnusable)
 }
 
-func TestAPartitionIsGivenUpOnlyToAHolderThatKeepsIt(t *testing.T) {
-	m, whole := repairModel()
-	lower, upper := whole, whole
-	lower.Range.End, upper.Range.First = 2, 2
-	files := m.filesAt(t, whole, 30)
-	for name, heir := range map[string]func(*sim.World) *layout.Node{
-		"empty":        func(w *sim.World) *layout.Node { return lend(t, w, "heir", nil, upper, true) },
-		"behind":       func(w *sim.World) *layout.Node { return lend(t, w, "heir", m.filesAt(t, upper, 29), upper, false) },
-		"giving it up": func(w *sim.World) *layout.Node { return lend(t, w, "heir", files, upper, true) },
-		"ready":        func(w *sim.World) *layout.Node { return lend(t, w, "heir", m.filesAt(t, upper, 30), upper, false) },
-	} {
-		t.Run(name, func(t *testing.T) {
-			w, disk := sim.New(t, 1), diskOf(files)
-			err := clone(t, w, w.Operator.Net, disk, lower, []*layout.Node{heir(w)})
-			kept := disk.Snapshot()[PartitionFile(3)] != nil
-			if name != "ready" {
-				wantWait(t, err, "until heir")
-				must(t, clone(t, w, w.Operator.Net, disk, whole, nil)) // the change is taken back
-				m.isWholeAt(t, disk, whole, 30)
-			} else if must(t, err); kept {
-				t.Error("it kept the partition")
-			} else {
-				m.isWholeAt(t, disk, lower, 30)
-			}
-		})
-	}
-}
-
 // Whenever the power fails, the folder and a donor that has only the damaged partition still make a whole store.
 func TestARepairLosesNothingToAPowerCutAnywhere(t *testing.T) {
 	m, config := repairModel()
@@ -328,105 +299,5 @@ func TestACopyFinishesThoughEveryCallFindsTheBaseRewritten(t *testing.T) {
 	must(t, second(Check(host.OS{}, disk, 1)))
 	if len(s.loans.layers) > 0 {
 		t.Error("the donor still holds a replaced file")
-	}
-}
-
-func TestAReplicaDoesNotClaimWhatItHasDropped(t *testing.T) {
-	m, whole := repairModel()
-	lower, upper := whole, whole
-	lower.Range.End, upper.Range.First = 2, 2
-	w, files := sim.New(t, 1), m.filesAt(t, lower, 30)
-	heir := []*layout.Node{lend(t, w, "heir", files, lower, false)}
-	disk := diskOf(files)
-	s, err := OpenSalvage(w.Operator.Host, disk, upper)
-	must(t, err)
-	wantWait(t, s.Repair(t.Context(), upper, sourcesOf(w.Operator.Net, heir)), "partition 2")
-	if disk.Snapshot()[PartitionFile(0)] != nil {
-		t.Fatal("it has dropped nothing")
-	}
-	w.Machine("heir").Kill()
-	first := lower
-	first.Range.End = 1
-	wantWait(t, s.Repair(t.Context(), first, sourcesOf(w.Operator.Net, heir)), "partition")
-	if have := s.stock(); have.keeps.Len() > 0 || have.held.Len() > 0 {
-		t.Errorf("it says that it holds %v and keeps %v", have.held, have.keeps)
-	}
-}
-
-func TestAPartitionIsNotGivenUpToAHolderThatHasNotNoticedDamage(t *testing.T) {
-	m, whole := repairModel()
-	lower, upper := whole, whole
-	lower.Range.End, upper.Range.First = 2, 2
-	for _, file := range []string{PartitionFile(3), "partition-0002.1", "journal"} {
-		t.Run(file, func(t *testing.T) {
-			w, disk, copied := sim.New(t, 1), diskOf(m.filesAt(t, whole, 30)), m.filesAt(t, upper, 30)
-			heir := []*layout.Node{lend(t, w, "heir", copied, upper, false)}
-			for _, name := range slices.Sorted(maps.Keys(copied)) {
-				if name == file || file != PartitionFile(3) && strings.HasPrefix(name, file) {
-					w.Machine("heir").Disk.FlipBit(name, 4*len(copied[name]))
-				}
-			}
-			wantWait(t, clone(t, w, w.Operator.Net, disk, lower, heir), "until heir")
-			must(t, clone(t, w, w.Operator.Net, disk, whole, nil))
-			m.isWholeAt(t, disk, whole, 30)
-		})
-	}
-}
-
-// fullGiver returns a replica that hands the upper half of its partitions over, on a disk that is nearly full.
-func fullGiver(t *testing.T, m *model) (disk *sim.Disk, salvage *Salvage, lower Config, repair func() error) {
-	whole := m.config(0)
-	lower, upper := whole, whole
-	lower.Range.End, upper.Range.First = 2, 2
-	w, disk := sim.New(t, 1), sim.NewDisk(1)
-	s := open(t, disk, whole)
-	must(t, errors.Join(m.feed(s, 30), s.Sync(), s.Close()))
-	from := sourcesOf(w.Operator.Net, []*layout.Node{lend(t, w, "heir", m.filesAt(t, upper, 30), upper, false)})
-	salvage, err := OpenSalvage(w.Operator.Host, disk, lower)
-	must(t, err)
-	disk.Fill(int(s.journal.DiskBytes() / 8))
-	return disk, salvage, lower, func() error { return salvage.Repair(t.Context(), lower, from) }
-}
-
-func TestAGiverWithNoRoomToEmptyItsJournalWaits(t *testing.T) {
-	m := newModel(63, 2).growWithoutErasing(30, 40)
-	disk, salvage, lower, repair := fullGiver(t, m)
-	for range 2 {
-		wantWait(t, repair(), "the copy needs")
-	}
-	m.isWholeAt(t, diskOf(disk.Snapshot()), m.config(0), 30)
-	disk.Mend()
-	must(t, errors.Join(repair(), salvage.Close()))
-	m.isWholeAt(t, disk, lower, 30)
-}
-
-func TestANearlyFullReplicaCanHandPartitionsOver(t *testing.T) {
-	knownbug.Expect(t, "the copy needs")
-	_, salvage, _, repair := fullGiver(t, newModel(63, 2).growWithoutErasing(30, 40))
-	must(t, errors.Join(repair(), salvage.Close()))
-}
-
-func TestAPartitionIsNotGivenUpToAHolderWhoseFileIsGone(t *testing.T) {
-	m, whole := repairModel()
-	lower, upper := whole, whole
-	lower.Range.End, upper.Range.First = 2, 2
-	w, disk := sim.New(t, 1), diskOf(m.filesAt(t, whole, 30))
-	heir := []*layout.Node{lend(t, w, "heir", m.filesAt(t, upper, 30), upper, false)}
-	must(t, w.Machine("heir").Disk.Remove(PartitionFile(3)))
-	wantWait(t, clone(t, w, w.Operator.Net, disk, lower, heir), "until heir")
-	must(t, clone(t, w, w.Operator.Net, disk, whole, nil))
-	m.isWholeAt(t, disk, whole, 30)
-}
-
-func TestAWaitingHolderNotesTheDamageThatARereadFinds(t *testing.T) {
-	m, whole := repairModel()
-	files := m.filesAt(t, whole, 30)
-	disk := diskOf(files)
-	salvage, err := OpenSalvage(host.OS{}, disk, whole)
-	must(t, err)
-	defer salvage.Close()
-	disk.FlipBit(PartitionFile(3), 4*len(files[PartitionFile(3)]))
-	if _, err := salvage.reread(&rereadRequest{partition: 3}); !errors.Is(err, ErrDamaged) || !slices.Contains(salvage.stock().lacks, 3) {
-		t.Errorf("the reading gave %v, and it lacks %v", err, salvage.stock().lacks)
 	}
 }

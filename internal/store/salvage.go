@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"keyferry.example/keyferry/internal/host"
@@ -22,15 +23,18 @@ import (
 type Salvage struct {
 	host    host.Host
 	disk    host.Disk
+	config  Config // which has the partitions that the replica is given
 	bits    epoch.Bits
 	journal *journal.Remains
-	logFile host.File // or nil
+	logFile host.File   // or nil
+	held    epoch.Range // by the store that was here
+	keeps   epoch.Range // as in a stock
 
-	// Only the task that repairs changes these.
+	doubted atomic.Bool // whether it has failed to vouch for its files
+
+	// Only the task that repairs changes this.
 	mu    sync.Mutex
-	held  epoch.Range              // by the store that was here, until all of that is dropped
 	sound map[epoch.Partition]bool // whether the files passed their check, for those that have had one
-	keeps epoch.Range              // as in a stock
 
 	// Only that task uses these.
 	whole     *bool // whether it passes its check as a store, once that is known
@@ -39,18 +43,20 @@ type Salvage struct {
 }
 
 // OpenSalvage opens a folder that no Store has open. It removes only files that were left half written.
+// If the replica is given other partitions, it needs another Salvage.
 func OpenSalvage(h host.Host, disk host.Disk, config Config) (*Salvage, error) {
 	names, err := tidy(disk)
 	if err != nil {
 		return nil, err
 	}
-	s := &Salvage{host: h, disk: disk, bits: config.Bits, held: config.Range, sound: map[epoch.Partition]bool{}}
+	s := &Salvage{host: h, disk: disk, config: config.withDefaults(), bits: config.Bits, held: config.Range, sound: map[epoch.Partition]bool{}}
 	if s.journal, err = journal.OpenRemains(h, disk, names); err != nil {
 		return nil, err
 	}
 	if err := s.identify(names); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
+	s.keeps = overlap(s.held, config.Range)
 	return s, nil
 }
 
@@ -144,7 +150,7 @@ func (s *Salvage) stock() *stock {
 
 func (s *Salvage) open(p epoch.Partition) (*content, error) {
 	names, err := ownFiles(s.disk)
-	if err != nil || !s.stock().held.Contains(p) {
+	if err != nil || !s.held.Contains(p) {
 		return nil, cmp.Or(err, fmt.Errorf("this folder does not hold partition %d", p))
 	}
 	return openContent(s.disk, s.bits, p, names)

@@ -24,7 +24,7 @@ type stock struct {
 	held   epoch.Range
 	lacks  []epoch.Partition // those of held whose files it has found damaged
 
-	// keeps is the part of held that it has in a whole store, as far as it knows, and is not giving up.
+	// keeps is the part of held that it is not giving up. Only a vouch says that this is sound.
 	keeps epoch.Range
 
 	offered kt.Size // from a replica of 0.4.0: where its feed is sure to be had
@@ -47,6 +47,11 @@ func (s *stock) heads() kt.Size {
 		return 0
 	}
 	return s.head.Size()
+}
+
+// offers reports whether it claims to keep some partitions, with so many epochs.
+func (s *stock) offers(part epoch.Range, epochs kt.Size) bool {
+	return s.keeps.Covers(part) && s.epochs >= epochs && !slices.ContainsFunc(s.lacks, part.Contains)
 }
 
 // source is a replica that has said what it has.

@@ -73,6 +73,7 @@ type Store struct {
 	journal *journal.Journal
 	log     *logfile.Log
 	reader  logfile.Reader
+	wide    bool // whether the journal has partitions beyond the range
 
 	tip     atomic.Pointer[tip]
 	failure atomic.Pointer[error]
@@ -82,6 +83,7 @@ type Store struct {
 	loans     loans
 
 	merging *host.Slots // taken before writing, never after
+	naming  *host.Slots // held to replace or remove a file, and to open the folder again; between those two
 	writing *host.Slots // guards the writer's side of all the above, and what follows
 	waiting []*request  // for the next head
 	erasing journal.Erasures
@@ -152,6 +154,15 @@ func (s *Store) exclusively(do func() error) error {
 	if err := s.Err(); err != nil {
 		return err
 	}
+	return do()
+}
+
+// withNames runs do while nothing else replaces or removes a file that a restart would need.
+func (s *Store) withNames(do func() error) error {
+	if err := s.naming.Take(context.Background(), host.Forever); err != nil {
+		return err
+	}
+	defer s.naming.Release()
 	return do()
 }
 

@@ -16,7 +16,7 @@ type Survivor struct{ store *Store }
 // OpenSurvivor opens a store that no process has open, and checks its log tree against its last head.
 // That head's signature is the caller's to check.
 func OpenSurvivor(h host.Host, disk host.Disk, workers int) (*Survivor, error) {
-	s, err := openReadOnly(h, disk, workers)
+	s, err := openReadOnly(h, disk, workers, nil)
 	if err != nil {
 		return nil, err
 	}

@@ -83,7 +83,7 @@ func (s *Store) trim(ctx context.Context) error {
 			_, err := s.mergeSome(ctx, func() []plan { return s.some(needsIt) })
 			return err
 		}
-		if err := s.journal.DropFirst(); err != nil {
+		if err := s.withNames(s.journal.DropFirst); err != nil {
 			return s.fail(err)
 		}
 	}

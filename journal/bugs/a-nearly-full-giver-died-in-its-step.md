@@ -22,3 +22,28 @@ in the last few writes of a step, which are the log tree, the new journal and th
 
 **Taking the change back does not free it** (handover/02, by the hand-over tester, a model). In a live log the merge goes up to the donor's head, past the replica's own journal, so the waiting folder is no whole store and
 needs a repair with still more room. Our test has its donor at the same size, and so missed that. A check for room before the merge would leave the store untouched. It is open, with the rest.
+
+## The second fix: a drop needs no merge
+
+The two paragraphs on what is left no longer hold. Dropping partitions had been a whole repair to a smaller range, with a new log tree, a merge of everything and a new journal. None of that is needed. The replica now writes a manifest with the smaller range
+and removes the files, and a replay passes over the slices of other partitions. It stays at its own head, and catches up as after any restart.
+
+The journal must still lose those slices, since an erasure of their values would never reach this replica. So `Open` rewrites it before the store is used. A segment that does not fit in half the free disk is taken from its end: the last epochs become a new segment,
+and the old file is cut short.
+
+**The argument.** The manifest is the commit, and is written only after the vouch. Each piece is durable before the old file is cut, and the log tree is flushed first, since a start trusts that file up to the last segment. A crash leaves wider epochs or two segments that overlap.
+A replay takes both, skipping the records that it has seen, and the next `Open` finishes the job. So `fsck` and `recover` can read the folder at every point. It still calls a segment that ends before its predecessor damaged, and cuts nothing until the whole journal has been replayed.
+No format changes. An earlier build would take a folder that crashed half way for damaged, and repair it.
+
+Gaining partitions still needs the merge, since a journal has one range. The replica now brings its gains forward first, and touches its own partitions only if there is room for their changes, going by their size in memory. So a gain that waits can be taken back.
+A new revision also ends the salvage. Before, a change that was taken back still ran a whole repair, which needed the room that was lacking.
+
+**What is left.** With no room for even one epoch the replica waits, and lends its files. A replica that has handed partitions over and is then given them back is gaining, and needs that room.
+
+**Tests.** `TestANearlyFullReplicaCanHandPartitionsOver` has lost its mark. It now also opens the store, with an epoch that awaits its head, and looks for the dropped values. `TestAGiverWithNoRoomToEmptyItsJournalWaits` demanded the wait in that same state, so
+`TestAGiverWithNoRoomForOneEpochWaits` and `TestAGainWithNoRoomToEmptyTheJournalCanBeTakenBack` replace it. `TestAHandOverSurvivesAPowerCutAnywhere` fails if the overlap or the flush is taken out.
+
+**Two scripts no longer fit.** That of handover/02 waits for the replica to lack room, which it no longer does. That of recuts/01 takes a partition with no file for lost, but a small one is now only in the giver's journal. Their replacements take the change back before the new holder is up,
+and judge by `fsck` and lookups.
+
+**What we weighed.** Leaving the wide epochs until they are trimmed is less code, but a quiet log never trims. Rewriting the journal before the manifest needs no tolerance in the replay, but a crash then leaves no whole store.

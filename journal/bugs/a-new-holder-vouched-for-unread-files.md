@@ -36,5 +36,4 @@ and a folder that lacks one is not whole, so its next attempt copies it. A folde
 
 **Cost.** One listing of the folder for each partition that is read again.
 
-**Still only argued.** The call does not notice a journal segment that was removed, a file that was replaced by a rename, or a file that is missing at a holder which is itself waiting. Each takes someone changing
-a running replica's folder during a re-cut of the only sound cell. This is the fourth fault in the hand-over, so the next step should be a simpler rule, such as having the new holder run `fsck`'s check by name.
+**What came of it.** The call still missed a removed journal segment, a file replaced by a rename, and a missing file at a waiting holder. It has since been replaced, with its tests, by [one rule](the-hand-over-had-no-one-rule.md).

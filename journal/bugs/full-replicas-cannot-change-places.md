@@ -1,12 +1,23 @@
 # Replicas whose disks are over half full cannot change places
 
-The find recuts/04, class 3. **Open.** It came with [the re-cut in steps](a-recut-that-waited-was-no-store.md), and 0.4.0 does not have it. Found by the recuts tester, a model.
+The find recuts/04, class 3. It came with [the re-cut in steps](a-recut-that-waited-was-no-store.md), and 0.4.0 does not have it. Found by the recuts tester, a model.
 
 **How it showed.** Two replicas of a cell were listed in the other order, with their disks 60% full. Each said that it lacked room, for ever. Nothing is lost, and taking the change back frees them.
 
 **Cause.** Neither may drop a partition before the other has it, and a ring is broken only by one replica holding both ranges. 0.4.0 got through by deleting first, which is the worse bug.
 
-**What we considered.** Gaining only as much as fits does not help: a store holds one unbroken range, and the partitions that the other has then taken lie in the middle of it. Dropping on the word of another cell would work, but two cells that
-are re-cut in quick succession could then each count on the other, and that needs an argument which we had no time to make and have checked.
+**What does not work.** Gaining only as much as fits: a store holds one unbroken range, and two ranges that must cover everything between them cannot pass each other.
 
-**Test.** `TestReplicasWhoseDisksAreFillingChangePlaces` is marked as expected to fail.
+**Fix.** If a replica lacks room for its gains, and the new holder of a partition is giving partitions up too, other cells may vouch in its place. It takes as many as make a majority of the voting cells, so both others of three. Each gets the same call as a new holder.
+
+**The argument.** [The rule of the hand-over](the-hand-over-had-no-one-rule.md) never used that the two replicas are of one cell, so no last copy can go. We had feared that cells which are re-cut together would count on each other. But a replica that is giving a partition up does not vouch for it,
+so each such drop leaves a majority's worth of copies that were just verified, which is all that a saved update is promised. The cell is then like one with a new disk, except that it keeps its heads and the epoch that it voted on.
+For progress, one replica in each ring is moving up, and it either gains or drops.
+
+This departs from "no partition is given up until its new holder has it", in the one state where that can never come true.
+
+**What is left.** A log's only cell has nobody else to ask. It waits and says that it lacks room, until it gets that, a follower cell, or the change taken back. 0.4.0 could not re-cut an only cell at all.
+
+**Tests.** `TestReplicasWhoseDisksAreFillingChangePlaces` has lost its mark. `TestOnlyARingWithNoRoomDropsOnTheWordOfAMajorityOfCells` shows that nothing goes beside a holder that is merely new, or if one of the two cells is behind or damaged.
+
+**Cost.** Until the new holder has copied them, those partitions are in one cell fewer. The other cells each verify them once.

@@ -129,21 +129,21 @@ func (f *Follower) Run(ctx context.Context) (err error) {
 
 func (f *Follower) keepLiving(ctx context.Context) error {
 	for {
+		place := f.Place()
 		err := f.live(ctx)
 		switch {
 		case ctx.Err() != nil:
 			return nil
-		case errors.Is(err, errRejoined), errors.Is(err, errRetracted):
+		case errors.Is(err, errRejoined), errors.Is(err, errRetracted), errors.Is(err, errRecut):
 			f.env.Logger.Info("catching up again", "cause", err)
 		case errors.Is(err, present.ErrFull):
 			f.env.Logger.Error("passing every request on from now", "cause", err)
-		case errors.Is(err, store.ErrDamaged), errors.Is(err, store.ErrDiverged),
-			errors.Is(err, errLeftBehind), errors.Is(err, errRecut):
+		case errors.Is(err, store.ErrDamaged), errors.Is(err, store.ErrDiverged), errors.Is(err, errLeftBehind):
 			f.env.Logger.Warn("rebuilding from another cell", "cause", err)
 			f.update(func(s *protocol.ReplicaState) { s.Rebuilds++ })
 			fallthrough
 		case errors.Is(err, ErrEmpty):
-			if err := f.rebuild(ctx); err != nil && ctx.Err() == nil {
+			if err := f.rebuild(ctx, place); err != nil && ctx.Err() == nil {
 				return err
 			}
 		default:

@@ -11,6 +11,7 @@ import (
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/replica/cell"
 	"keyferry.example/keyferry/internal/store"
 	"keyferry.example/keyferry/internal/transport/protocol"
 )
@@ -23,15 +24,15 @@ const (
 	sampledCells = 8
 )
 
-// rebuild returns once there is a store to open again. Until then the server goes on telling its
-// peers how far it had come.
-func (f *Follower) rebuild(ctx context.Context) (err error) {
+// rebuild returns once there is a store to open again, or the replica is given other partitions than
+// it had in the place where that failed. Until then it goes on telling its peers how far it had come.
+func (f *Follower) rebuild(ctx context.Context, failed *cell.Place) (err error) {
 	defer func() { f.wait(""); f.sample = 0 }()
 	files, onDisk := f.options.Storage.(Files)
 	if !onDisk {
 		return f.keepTrying(ctx, f.load)
 	}
-	salvage, err := store.OpenSalvage(f.env.Host, f.env.Disk, files.config())
+	salvage, err := store.OpenSalvage(f.env.Host, f.env.Disk, files.configAt(failed))
 	if err != nil {
 		return err
 	}
@@ -42,11 +43,17 @@ func (f *Follower) rebuild(ctx context.Context) (err error) {
 	f.salvage.Store(salvage)
 	return f.keepTrying(ctx, func(ctx context.Context) error {
 		place := f.Place()
-		from := store.Sources{Net: f.env.Net, Replicas: f.donors(), Cell: place.Own(), VerifyHead: f.options.Configuration.VerifyHead}
+		if place.Self.Partitions != failed.Self.Partitions {
+			return nil
+		}
+		from := store.Sources{
+			Net: f.env.Net, Replicas: f.donors(), VerifyHead: f.options.Configuration.VerifyHead,
+			Cell: place.Own(), Others: f.otherCells(place), Voters: len(place.Log.VotingCells()),
+		}
 		if tier, _ := f.above(); tier < directTiers {
 			from.Sequencers = place.Log.Sequencers
 		}
-		return salvage.Repair(ctx, files.configAt(place), from)
+		return salvage.Repair(ctx, from)
 	})
 }
 
@@ -102,20 +109,28 @@ func (f *Follower) upstreamIsCopying(ctx context.Context) bool {
 	})
 }
 
-// donors lists the replicas that may have something to copy: those of the cells above, those of its
-// own cell, which have its partitions after a re-cut, and for a voting cell those of some followers.
-func (f *Follower) donors() (replicas []*layout.Node) {
-	place := f.Place()
-	_, cells := f.above()
-	if cells = append(slices.Clone(cells), place.Own()); place.Votes() {
-		cells = append(cells, place.Log.Sample(f.sample, sampledCells)...)
+// donorCells lists the cells that may have something to copy: those above, its own, which has its
+// partitions after a re-cut, and for a voting cell some followers.
+func (f *Follower) donorCells(place *cell.Place) (cells []*layout.Cell) {
+	_, all := f.above()
+	if all = append(slices.Clone(all), place.Own()); place.Votes() {
+		all = append(all, place.Log.Sample(f.sample, sampledCells)...)
 	}
-	for _, node := range layout.ReplicasOf(cells) {
-		if node.Name != place.Self.Name && !slices.Contains(replicas, node) {
-			replicas = append(replicas, node)
+	for _, c := range all {
+		if !slices.ContainsFunc(cells, func(listed *layout.Cell) bool { return listed.Name == c.Name }) {
+			cells = append(cells, c)
 		}
 	}
-	return replicas
+	return cells
+}
+
+func (f *Follower) otherCells(place *cell.Place) []*layout.Cell {
+	return slices.DeleteFunc(f.donorCells(place), func(c *layout.Cell) bool { return c.Name == place.Own().Name })
+}
+
+func (f *Follower) donors() []*layout.Node {
+	place := f.Place()
+	return slices.DeleteFunc(layout.ReplicasOf(f.donorCells(place)), func(node *layout.Node) bool { return node.Name == place.Self.Name })
 }
 
 // isOvertaken reports whether other replicas hold all of this one's partitions at a later head.

@@ -105,7 +105,7 @@ func (j *Journal) Replay(repair bool, r Replayer) error {
 		switch {
 		case err != nil:
 			return err
-		case i > 0 && s.first() != j.durable:
+		case i > 0 && (s.first() > j.durable || s.next() < j.durable):
 			return checked.Damaged("the journal has a gap before %s", s.name())
 		case s == j.tail && repair:
 			err = j.repair(data)
@@ -113,8 +113,8 @@ func (j *Journal) Replay(repair bool, r Replayer) error {
 		if err != nil {
 			return err
 		}
-		if i > 0 {
-			bodies = bodies[1:] // the segment before ended with the same head
+		if i > 0 { // the segment before had the head that it starts from, and more if Narrow was cut short
+			bodies = bodies[1+j.durable-s.first():]
 		}
 		if err := s.replay(bodies, r); err != nil {
 			return err

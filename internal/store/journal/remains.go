@@ -29,7 +29,8 @@ type spot struct {
 	extent
 }
 
-// OpenRemains reads the segments among a folder's files, which are in order. It changes none of them.
+// OpenRemains reads the segments among a folder's files, which are in order. It changes none of them,
+// but syncs the last, which a process that crashed may have left in the system's cache.
 func OpenRemains(h host.Host, disk host.Disk, names []string) (*Remains, error) {
 	j, err := Open(h, disk, names)
 	if err != nil {
@@ -37,7 +38,10 @@ func OpenRemains(h host.Host, disk host.Disk, names []string) (*Remains, error) 
 	}
 	r := &Remains{journal: j, records: map[place]spot{}}
 	for _, s := range j.segments {
-		if err := r.add(s); err != nil {
+		if err = r.add(s); err == nil && s == j.tail {
+			err = s.file.Sync()
+		}
+		if err != nil {
 			_ = j.Close() // it was only read
 			return nil, err
 		}

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/internal/model/epoch"
-	"keyferry.example/keyferry/internal/platform/wire"
 	"keyferry.example/keyferry/internal/store/checked"
 	"keyferry.example/keyferry/kt"
 )
@@ -55,18 +54,8 @@ func (j *Journal) blankSegment(i int, s *segment, erasures Erasures) error {
 	if err != nil {
 		return err
 	}
-	changed := false
-	for k := len(bodies) - len(s.records); k < len(bodies); k += 2 {
-		var e epoch.Epoch
-		if err := s.decode(bodies[k], &e); err != nil {
-			return err
-		}
-		if erasures.blank(&e) {
-			bodies[k], changed = wire.Append(nil, &e), true
-		}
-	}
-	if !changed {
-		return nil
+	if changed, err := s.editEpochs(bodies, erasures.blank); err != nil || !changed {
+		return err
 	}
 	blanked, err := createSegment(j.disk, s.start, bodies)
 	if err != nil {

@@ -30,16 +30,13 @@ func TestDiskSeeds(t *testing.T) {
 	}
 }
 
-// In this seed's re-cuts, a replica needs an epoch that it voted on, and every holder's journal starts just after it.
-func TestARepairTakesAnEpochThatNoJournalHasFromTheSequencers(t *testing.T) { runDiskSeed(t, 183) }
-
 func runDiskSeed(t *testing.T, seed uint64) {
 	w := sim.New(t, seed)
 	s, sealed := drawShape(w), w.Chance(0.25)
 	if s.bits = max(s.bits, 2); !sealed {
 		s.logs = 1
 	}
-	alone := w.Chance(0.2)
+	alone := w.Chance(0.35)
 	if alone {
 		s.cells, s.followers, s.bits = []int{2 + w.Rand.IntN(3)}, 0, 3
 	}
@@ -48,16 +45,16 @@ func runDiskSeed(t *testing.T, seed uint64) {
 	labels := c.accounts(40)
 	watch := &crowd{cluster: c}
 	watch.every(time.Second, c.checkValuesOnDisk)
-	blows := []func(){c.damageEveryCell, c.recutInHaste, c.fillADiskInACopy, c.loseTheCellsThatAreCurrent}
+	blows := []func(){c.damageEveryCell, c.recutInHaste, c.fillADiskInACopy, c.reorderFullCells, c.loseTheCellsThatAreCurrent}
 	if sealed {
 		load, _ := c.traffic(labels)
 		c.migrate("old", move.Pace{})
 		load.stop()
 		c.dismissSequencers()
-		blows = blows[:3]
+		blows = blows[:4]
 	}
 	if alone { // no other cell hides a mistake in handing partitions over
-		blows = []func(){c.reorderInHaste}
+		blows = []func(){c.reorderInHaste, c.reorderFullCells, c.harmNewCopies}
 		c.Sleep(20 * time.Second)
 	}
 	for range 2 {
@@ -148,46 +145,6 @@ func (c *cluster) damageEveryCell() {
 	log := c.Layout.Log("old")
 	if c.damageEach(log.Cells, "journal", store.LogFile, "store"); c.Chance(0.5) {
 		c.coldStart("old")
-	}
-}
-
-// recutInHaste adds replicas to any cells, with no time to catch up between the revisions, or takes one away.
-func (c *cluster) recutInHaste() {
-	resize := func(i, by int) {
-		c.changeOld(func(l *layout.Log) {
-			was := l.Cells[i]
-			l.Cells[i] = cutCell(l, was.Name, was.Upstream, min(max(len(was.Replicas)+by, 1), 4))
-			c.Logger("nemesis").Info("re-cut", "cell", was.Name, "replicas", len(l.Cells[i].Replicas))
-			for _, m := range c.machines(was.Replicas[min(len(l.Cells[i].Replicas), len(was.Replicas)):]) {
-				m.Kill()
-			}
-		})
-		c.reviveAll()
-	}
-	cells := len(c.Layout.Log("old").Cells)
-	if c.Chance(0.25) {
-		resize(c.Rand.IntN(cells), -1)
-		return
-	}
-	for i := range cells + c.Rand.IntN(2) {
-		if c.Chance(0.8) {
-			resize(i%cells, 1)
-			c.Sleep(c.Between(0, 2*time.Second))
-		}
-	}
-}
-
-// reorderInHaste has the replicas of the first cell change places, a few times over.
-func (c *cluster) reorderInHaste() {
-	order := c.Rand.Perm(len(c.Layout.Log("old").Cells[0].Replicas))
-	for i := range order {
-		order[i]++
-	}
-	for range 1 + c.Rand.IntN(3) {
-		c.Rand.Shuffle(len(order), reflect.Swapper(order))
-		c.Logger("nemesis").Info("re-cut", "order", order)
-		c.cutAs(order...)
-		c.Sleep(c.Between(0, 2*time.Second))
 	}
 }
 

@@ -2,7 +2,6 @@ package simtest
 
 import (
 	"bytes"
-	"fmt"
 	"maps"
 	"strings"
 	"testing"
@@ -14,7 +13,6 @@ import (
 	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/store"
-	"keyferry.example/keyferry/internal/testing/knownbug"
 	"keyferry.example/keyferry/internal/transport/protocol"
 )
 
@@ -127,17 +125,6 @@ func TestARecutThatIsTakenBackLeavesTheReplicaAsItWas(t *testing.T) {
 	c.expectMended()
 }
 
-// cutAs gives the old log's first cell these replicas, in this order.
-func (c *cluster) cutAs(numbers ...int) {
-	c.changeOld(func(l *layout.Log) {
-		l.Cells[0] = cutCell(l, "a", "", len(numbers))
-		for i, node := range l.Cells[0].Replicas {
-			node.Name = fmt.Sprint("old-a-", numbers[i])
-			node.Public = node.Name
-		}
-	})
-}
-
 func TestReplicasOfTheOnlyCellChangePlaces(t *testing.T) {
 	c := withFiles(t, shape{logs: 1, sequencers: 1, cells: []int{2}, bits: 3})
 	for _, order := range [][]int{{2, 1}, {1, 2}, {1, 2, 3, 4}, {4, 2, 3, 1}, {2, 3, 1, 4}, {5, 2, 3, 1, 4}} {
@@ -177,10 +164,7 @@ func TestAReplicaThatWaitsForTheNewHolderStaysAWholeCopy(t *testing.T) {
 
 func TestAReplicaIsAddedToACellWhoseDisksAreFilling(t *testing.T) { recutFullDisks(t, 1, 2, 3) }
 
-func TestReplicasWhoseDisksAreFillingChangePlaces(t *testing.T) {
-	knownbug.Expect(t, "is whole")
-	recutFullDisks(t, 2, 1)
-}
+func TestReplicasWhoseDisksAreFillingChangePlaces(t *testing.T) { recutFullDisks(t, 2, 1) }
 
 func recutFullDisks(t *testing.T, order ...int) {
 	c := start(t, 1, shape{logs: 1, sequencers: 1, cells: []int{2, 1, 1}, bits: 5})

@@ -1,0 +1,329 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/sim"
+	"keyferry.example/keyferry/internal/store/journal"
+	"keyferry.example/keyferry/internal/transport/rpc"
+	"keyferry.example/keyferry/kt"
+)
+
+func halves(whole Config) (lower, upper Config) {
+	lower, upper = whole, whole
+	lower.Range, upper.Range = whole.Range.Cut(0, 2), whole.Range.Cut(1, 2)
+	return lower, upper
+}
+
+// settle does as a replica does: it repairs the folder until that opens, or an attempt fails twice.
+func settle(t *testing.T, w *sim.World, disk host.Disk, config Config, from Sources) error {
+	for range 8 {
+		s, err := Open(new(clock), disk, config)
+		if err == nil {
+			return s.Close()
+		} else if !errors.Is(err, ErrDamaged) && !errors.Is(err, ErrDiverged) {
+			return err
+		}
+		salvage, err := OpenSalvage(w.Operator.Host, disk, config)
+		if err != nil {
+			return err
+		}
+		if err = salvage.Repair(t.Context(), from); err != nil && !errors.Is(err, ErrUnusable) {
+			err = salvage.Repair(t.Context(), from)
+		}
+		if err = errors.Join(err, salvage.Close()); err != nil {
+			return err
+		}
+	}
+	return errors.New("the steps never end")
+}
+
+func TestAPartitionIsGivenUpOnlyToAHolderThatKeepsIt(t *testing.T) {
+	m, whole := repairModel()
+	lower, upper := halves(whole)
+	files := m.filesAt(t, whole, 30)
+	for name, heir := range map[string]func(*sim.World) *layout.Node{
+		"empty":        func(w *sim.World) *layout.Node { return lend(t, w, "heir", nil, upper, true) },
+		"behind":       func(w *sim.World) *layout.Node { return lend(t, w, "heir", m.filesAt(t, upper, 29), upper, false) },
+		"giving it up": func(w *sim.World) *layout.Node { return lend(t, w, "heir", files, lower, true) },
+		"ready":        func(w *sim.World) *layout.Node { return lend(t, w, "heir", m.filesAt(t, upper, 30), upper, false) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, disk := sim.New(t, 1), diskOf(files)
+			err := clone(t, w, w.Operator.Net, disk, lower, []*layout.Node{heir(w)})
+			kept := disk.Snapshot()[PartitionFile(3)] != nil
+			if name != "ready" {
+				wantWait(t, err, "until heir")
+				must(t, clone(t, w, w.Operator.Net, disk, whole, nil)) // the change is taken back
+				m.isWholeAt(t, disk, whole, 30)
+			} else if must(t, err); kept {
+				t.Error("it kept the partition")
+			} else {
+				m.isWholeAt(t, disk, lower, 30)
+			}
+		})
+	}
+}
+
+func TestAReplicaDoesNotClaimWhatItHasDropped(t *testing.T) {
+	m, whole := repairModel()
+	lower, upper := halves(whole)
+	w, files := sim.New(t, 1), m.filesAt(t, lower, 30)
+	disk := diskOf(files)
+	wantWait(t, settle(t, w, disk, upper, sourcesOf(w.Operator.Net, []*layout.Node{lend(t, w, "heir", files, lower, false)})), "partition 2")
+	if disk.Snapshot()[PartitionFile(0)] != nil {
+		t.Fatal("it has dropped nothing")
+	}
+	s, err := OpenSalvage(w.Operator.Host, disk, lower)
+	must(t, err)
+	if have := s.stock(); have.keeps.Len() > 0 || have.held.Len() > 0 {
+		t.Errorf("it says that it holds %v and keeps %v", have.held, have.keeps)
+	}
+}
+
+// segmented returns files whose journal has three segments, with changes that no other file has.
+func (m *model) segmented(t *testing.T, config Config) (files sim.Snapshot, segments []string) {
+	disk := diskOf(m.filesAt(t, config, 26))
+	s := open(t, disk, config)
+	must(t, errors.Join(s.rotate(), m.feed(s, 28), s.rotate(), m.feed(s, 30), s.Sync(), s.Close()))
+	files = disk.Snapshot()
+	return files, slices.DeleteFunc(slices.Sorted(maps.Keys(files)), func(name string) bool { return !journal.IsSegment(name) })
+}
+
+// Each file of a running holder is harmed in each way, behind its back.
+func TestAPartitionIsNotGivenUpToAHolderThatCouldNotRestart(t *testing.T) {
+	m, whole := repairModel()
+	lower, upper := halves(whole)
+	files := m.filesAt(t, whole, 30)
+	copied, segments := m.segmented(t, upper)
+	older := m.filesAt(t, upper, 20)
+	older[segments[0]], older[segments[1]], older[segments[2]], older[manifestFile] = nil, nil, nil, files[manifestFile][1:]
+	harms := map[string]func(disk *sim.Disk, name string) error{
+		"flipped": func(disk *sim.Disk, name string) error { disk.FlipBit(name, 4*len(copied[name])); return nil },
+		"removed": func(disk *sim.Disk, name string) error { return disk.Remove(name) },
+		"replaced": func(disk *sim.Disk, name string) error {
+			file, err := disk.Create("other")
+			must(t, err)
+			return errors.Join(second(file.WriteAt(older[name], 0)), file.Close(), disk.Rename("other", name))
+		},
+	}
+	for name := range copied {
+		for how, harm := range harms {
+			for _, waiting := range []bool{false, true} {
+				t.Run(fmt.Sprint(name, " ", how, " ", waiting), func(t *testing.T) {
+					w, disk := sim.New(t, 1), diskOf(files)
+					heir := []*layout.Node{lend(t, w, "heir", copied, upper, waiting)}
+					must(t, harm(w.Machine("heir").Disk, name))
+					wantWait(t, clone(t, w, w.Operator.Net, disk, lower, heir), "until heir")
+					untouched(t, disk, files)
+				})
+			}
+		}
+	}
+}
+
+func TestAPartitionIsNotGivenUpToAHolderOnAnotherBranch(t *testing.T) {
+	m, whole := repairModel()
+	lower, upper := halves(whole)
+	files, other := m.filesAt(t, whole, 30), newModel(61, 2).growWithoutErasing(40, 8)
+	for _, size := range []kt.Size{30, 40} {
+		w, disk := sim.New(t, 1), diskOf(files)
+		wantWait(t, clone(t, w, w.Operator.Net, disk, lower, []*layout.Node{lend(t, w, "heir", other.filesAt(t, upper, size), upper, false)}), "its log is another")
+		untouched(t, disk, files)
+	}
+}
+
+func TestAHolderThatFailsToVouchRepairsItself(t *testing.T) {
+	m, whole := repairModel()
+	lower, _ := halves(whole)
+	files, segments := m.segmented(t, whole)
+	q := &vouchRequest{part: lower.Range, least: 20}
+	for _, name := range []string{PartitionFile(1), segments[2], LogFile} {
+		t.Run(name, func(t *testing.T) {
+			disk := diskOf(files)
+			s := open(t, disk, whole)
+			must(t, errors.Join(second(vouch(s, q)), disk.Remove(name)))
+			want(t, second(vouch(s, q)), ErrDamaged)
+			want(t, s.Err(), ErrDamaged)
+
+			w, disk := sim.New(t, 1), diskOf(files)
+			from := sourcesOf(w.Operator.Net, []*layout.Node{lend(t, w, "heir", m.filesAt(t, lower, 30), lower, false)})
+			waiting, err := OpenSalvage(w.Operator.Host, disk, lower)
+			must(t, err)
+			wantWait(t, waiting.Repair(t.Context(), from), "until heir")
+			must(t, errors.Join(second(vouch(waiting, q)), disk.Remove(name)))
+			want(t, second(vouch(waiting, q)), ErrDamaged)
+			must(t, errors.Join(waiting.Repair(t.Context(), from), waiting.Close()))
+			m.isWholeAt(t, disk, whole, 30)
+		})
+	}
+}
+
+func TestAHolderAnswersTheEarlierCallForOnePartition(t *testing.T) {
+	m, config := repairModel()
+	w := sim.New(t, 1)
+	lend(t, w, "heir", m.filesAt(t, config, 30), config, false)
+	ask := func() (*rpc.None, error) {
+		return rereadCall.Call(t.Context(), w.Operator.Net, "heir", &rereadRequest{partition: 3}, cloneLimit)
+	}
+	must(t, errors.Join(second(ask()), w.Machine("heir").Disk.Remove(PartitionFile(3))))
+	if second(ask()) == nil {
+		t.Error("it vouched for a file that is gone")
+	}
+}
+
+// inJournal returns a store that is all in one segment of its journal, with an epoch that awaits its head.
+func (m *model) inJournal(t *testing.T, config Config, size kt.Size) (files sim.Snapshot, bytes int) {
+	disk := sim.NewDisk(1)
+	s := open(t, disk, config)
+	must(t, errors.Join(m.feed(s, size), m.next(s), s.Sync(), s.Close()))
+	return disk.Snapshot(), int(s.journal.DiskBytes())
+}
+
+func TestANearlyFullReplicaCanHandPartitionsOver(t *testing.T) {
+	m := newModel(63, 2).growWithoutErasing(40, 40)
+	lower, upper := halves(m.config(0))
+	files, length := m.inJournal(t, m.config(0), 30)
+	w, disk := sim.New(t, 1), diskOf(files)
+	disk.Fill(length / 8)
+	must(t, settle(t, w, disk, lower, sourcesOf(w.Operator.Net, []*layout.Node{lend(t, w, "heir", m.filesAt(t, upper, 35), upper, false)})))
+	if m.isWholeAt(t, disk, lower, 30); open(t, disk, lower).Cursor().Epochs != 31 {
+		t.Error("it lost the epoch that awaits its head")
+	}
+	m.holdsNoValueOf(t, disk, upper)
+}
+
+// holdsNoValueOf looks for the values of partitions that were given up, which no erasure would reach.
+func (m *model) holdsNoValueOf(t *testing.T, disk *sim.Disk, gone Config) {
+	t.Helper()
+	all, sought := bytes.Join(slices.Collect(maps.Values(disk.Snapshot())), nil), 0
+	for _, e := range m.epochs[:30] {
+		for _, slice := range e.Within(gone.Range).Slices {
+			for _, w := range slice.Writes {
+				for _, v := range w.Values {
+					if len(v.Value) == 0 {
+						continue
+					}
+					if sought++; bytes.Contains(all, v.Opening[:]) {
+						t.Fatalf("it still has a value of epoch %d", e.Position)
+					}
+				}
+			}
+		}
+	}
+	if sought == 0 {
+		t.Fatal("those partitions had no values")
+	}
+}
+
+// The folder is a whole store at every point, and needs no more room to go on than it had.
+func TestAHandOverSurvivesAPowerCutAnywhere(t *testing.T) {
+	m, whole := repairModel()
+	lower, upper := halves(whole)
+	w := sim.New(t, 1)
+	from := sourcesOf(w.Operator.Net, []*layout.Node{lend(t, w, "heir", m.filesAt(t, upper, 35), upper, false)})
+	merged, _ := m.segmented(t, whole)
+	unmerged, length := m.inJournal(t, whole, 30)
+	for seed, files := range []sim.Snapshot{merged, unmerged} {
+		atEachOperation(uint64(seed), files, func(disk *sim.Disk) func() {
+			disk.Fill(length / 3)
+			_ = settle(t, w, disk, lower, from)
+			return func() {
+				if report, err := Check(host.OS{}, disk, 1); err != nil || report.Cursor.Heads != 30 {
+					t.Fatalf("the folder is at %+v: %v", report.Cursor, err)
+				}
+				disk.Fill(length / 6)
+				must(t, settle(t, w, disk, lower, from))
+				m.isWholeAt(t, disk, lower, 30)
+				m.holdsNoValueOf(t, disk, upper)
+			}
+		})
+	}
+}
+
+func TestAGiverWithNoRoomForOneEpochWaits(t *testing.T) {
+	m := newModel(63, 2).growWithoutErasing(40, 40)
+	lower, upper := halves(m.config(0))
+	files, length := m.inJournal(t, m.config(0), 30)
+	for _, room := range []int{0, length / 200} {
+		w, disk := sim.New(t, 1), diskOf(files)
+		from := sourcesOf(w.Operator.Net, []*layout.Node{lend(t, w, "heir", m.filesAt(t, upper, 35), upper, false)})
+		disk.Fill(room)
+		wantWait(t, settle(t, w, disk, lower, from), "the copy needs")
+		must(t, second(Check(host.OS{}, disk, 1)))
+		disk.Mend()
+		must(t, settle(t, w, disk, lower, from))
+		must(t, m.compare(t, open(t, disk, lower), 1))
+		m.holdsNoValueOf(t, disk, upper)
+	}
+}
+
+func partitionBytes(files sim.Snapshot, of Config) (total int) {
+	for p := of.Range.First; p < of.Range.End; p++ {
+		for _, name := range filesOf(p, slices.Sorted(maps.Keys(files))) {
+			total += len(files[name])
+		}
+	}
+	return total
+}
+
+func TestAGainWithNoRoomToEmptyTheJournalCanBeTakenBack(t *testing.T) {
+	m := newModel(63, 2).growWithoutErasing(40, 40)
+	whole := m.config(0)
+	lower, upper := halves(whole)
+	files, _ := m.inJournal(t, lower, 30)
+	ahead := m.filesAt(t, whole, 35)
+	w, gained := sim.New(t, 1), partitionBytes(ahead, upper)
+	from := sourcesOf(w.Operator.Net, []*layout.Node{lend(t, w, "peer", ahead, whole, false)})
+	for room := gained / 2; ; room += gained / 8 {
+		disk := diskOf(files)
+		disk.Fill(room)
+		err := settle(t, w, disk, whole, from)
+		if err == nil {
+			break
+		}
+		wantWait(t, err, "the copy needs")
+		must(t, settle(t, w, disk, lower, from))
+		m.isWholeAt(t, disk, lower, 30)
+	}
+}
+
+// The holder of the upper half is given the lower, and has no room for both.
+func TestOnlyARingWithNoRoomDropsOnTheWordOfAMajorityOfCells(t *testing.T) {
+	m, whole := repairModel()
+	lower, upper := halves(whole)
+	own, theirs, all := m.filesAt(t, upper, 30), m.filesAt(t, lower, 30), m.filesAt(t, whole, 30)
+	for name, c := range map[string]struct {
+		heir, last sim.Snapshot
+		drops      bool
+	}{
+		"a ring":                     {theirs, all, true},
+		"a holder that is new":       {nil, all, false},
+		"a cell that is behind":      {theirs, m.filesAt(t, whole, 29), false},
+		"a cell with unnoticed harm": {theirs, flipped(all, PartitionFile(3), 0.05), false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, disk := sim.New(t, 1), diskOf(own)
+			from := sourcesOf(w.Operator.Net, []*layout.Node{lend(t, w, "heir", c.heir, upper, true)})
+			for i, files := range []sim.Snapshot{all, c.last} {
+				node := lend(t, w, fmt.Sprint("other", i), files, whole, i > 0)
+				from.Replicas, from.Others, from.Voters = append(from.Replicas, node), append(from.Others, &layout.Cell{Replicas: []*layout.Node{node}}), 3
+			}
+			disk.Fill(partitionBytes(theirs, lower) * 9 / 10)
+			if err := settle(t, w, disk, lower, from); c.drops {
+				must(t, err)
+				m.isWholeAt(t, disk, lower, 30)
+			} else {
+				wantWait(t, err, "the copy needs")
+				untouched(t, disk, own)
+			}
+		})
+	}
+}

@@ -1,0 +1,155 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"syscall"
+
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/transport/rpc"
+	"keyferry.example/keyferry/kt"
+)
+
+// This is the only place where a replica gives a partition up. It must not be one that it keeps, and
+// others must just have vouched for all that it has of it.
+
+// claim is some partitions that one replica says it keeps.
+type claim struct {
+	keeper string
+	part   epoch.Range
+	least  kt.Size
+}
+
+// handOver drops what it can from the ends of what the folder has. If that is nothing, it says why.
+func (r *repair) handOver(ctx context.Context, have epoch.Range, names []string, cell []source) (dropped bool, err error) {
+	sources := cell
+	if r.wanted > 0 {
+		sources = slices.Concat(cell, r.donors.survey(ctx, layout.Names(layout.ReplicasOf(r.Others))))
+	}
+	var claims []claim
+	var waits error
+	needed := overlap(have, r.Salvage.config.Range)
+	for p := have.First; p < have.End; p++ {
+		if r.Salvage.config.Range.Contains(p) {
+			continue
+		}
+		least, err := r.sizeOf(p, names)
+		if err != nil {
+			return false, err
+		}
+		keepers := r.keepersOf(p, least, sources)
+		for _, name := range keepers {
+			claims = append(claims, claim{name, p.Range(), least})
+		}
+		if len(keepers) == 0 {
+			needed = span(needed, p.Range())
+			waits = cmp.Or(waits, fmt.Errorf("it keeps partition %d until %s, the new holder, has that up to size %d", p, r.Cell.Holder(p).Name, least))
+		}
+	}
+	if needed == have {
+		return false, waits
+	}
+	for _, c := range joinClaims(slices.DeleteFunc(claims, func(c claim) bool { return needed.Covers(c.part) })) {
+		if err := r.askToVouch(ctx, c); err != nil {
+			return false, err
+		}
+	}
+	if err = r.dropOutside(needed, names); errors.Is(err, syscall.ENOSPC) {
+		err = r.needMoreRoom(0)
+	}
+	return true, err
+}
+
+// sizeOf returns the number of epochs that the folder may have of a partition.
+func (r *repair) sizeOf(p epoch.Partition, names []string) (kt.Size, error) {
+	size := max(1, r.Cursor().Epochs)
+	c, err := openContent(r.disk, r.bits, p, names)
+	if errors.Is(err, ErrDamaged) {
+		return size, nil
+	} else if err != nil {
+		return 0, err
+	}
+	defer c.release()
+	return max(size, c.size()), nil
+}
+
+// keepersOf names those who are to vouch for a partition. That is its new holder, unless the two may be
+// waiting for each other's room. Then it is as many other cells as must have an update before it is saved.
+func (r *repair) keepersOf(p epoch.Partition, least kt.Size, sources []source) (names []string) {
+	stockOf := func(cell *layout.Cell) source {
+		name := cell.Holder(p).Name
+		if i := slices.IndexFunc(sources, func(s source) bool { return s.name == name }); i >= 0 {
+			return sources[i]
+		}
+		return source{name, new(stock)}
+	}
+	heir := stockOf(r.Cell)
+	if heir.offers(p.Range(), least) {
+		return []string{heir.name}
+	}
+	if giving := heir.held.Len() > heir.keeps.Len(); !giving || r.wanted == 0 {
+		return nil
+	}
+	for _, cell := range r.Others {
+		if other := stockOf(cell); other.offers(p.Range(), least) {
+			if names = append(names, other.name); len(names) > r.Voters/2 {
+				return names
+			}
+		}
+	}
+	return nil
+}
+
+// joinClaims makes one of each run of a keeper's, up to what one call takes.
+func joinClaims(claims []claim) (joined []claim) {
+	for _, c := range claims {
+		i := slices.IndexFunc(joined, func(j claim) bool {
+			return j.keeper == c.keeper && j.part.End == c.part.First && j.part.Len() < partitionsPerVouch
+		})
+		if i < 0 {
+			joined = append(joined, c)
+		} else {
+			joined[i].part.End, joined[i].least = c.part.End, max(joined[i].least, c.least)
+		}
+	}
+	return joined
+}
+
+func (r *repair) askToVouch(ctx context.Context, c claim) error {
+	q := &vouchRequest{part: c.part, least: c.least, epochs: r.Cursor().Epochs, chain: r.Chain()}
+	if head := r.Head(); head != nil {
+		q.heads, q.root = head.Size(), head.Root
+	}
+	_, err := vouchCall.Call(rpc.WhileHeard(ctx, longestVouch), r.Net, c.keeper, q, cloneLimit)
+	if vouchCall.Unknown(err) {
+		return fmt.Errorf("it keeps partition %d until %s is upgraded, and can check its copy", c.part.First, c.keeper)
+	} else if err != nil {
+		return fmt.Errorf("it keeps partition %d until %s finds its copy sound: %w", c.part.First, c.keeper, err)
+	}
+	return nil
+}
+
+// dropOutside leaves the store only some of its partitions. The manifest commits that, and the next
+// Open takes the others out of the journal. So it needs next to no room, and the store is whole throughout.
+func (r *repair) dropOutside(kept epoch.Range, names []string) error {
+	narrow := r.config
+	if narrow.Range = overlap(r.held, kept); narrow.Range.Len() == 0 {
+		narrow.Range = epoch.Range{First: r.held.First, End: r.held.First}
+	}
+	if narrow.Range != r.held && r.Cursor().Epochs > 0 {
+		if err := writeManifest(r.disk, narrow); err != nil {
+			return err
+		}
+	}
+	var files []string
+	for p := range r.bits.All().End {
+		if !kept.Contains(p) {
+			files = append(files, filesOf(p, names)...)
+		}
+	}
+	return remove(r.disk, files...)
+}

@@ -1,0 +1,112 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/platform/wire"
+	"keyferry.example/keyferry/internal/store/checked"
+	"keyferry.example/keyferry/internal/transport/rpc"
+	"keyferry.example/keyferry/kt"
+)
+
+// A replica vouches for partitions that another is about to drop. It goes by nothing that it remembers or
+// has open: it opens its folder afresh, as a restart would, and checks them as Check does.
+var (
+	vouchCall = rpc.Method[vouchRequest, rpc.None]{Name: "clone-vouch", Callers: replicas}
+	// rereadCall is how the first builds of 0.5.0 ask, for one partition.
+	rereadCall = rpc.Method[rereadRequest, rpc.None]{Name: "clone-reread", Callers: replicas}
+)
+
+const (
+	partitionsPerVouch = 16 // which bounds the memory and the time that one takes
+	longestVouch       = 15 * time.Minute
+)
+
+type vouchRequest struct {
+	part  epoch.Range
+	least kt.Size // the epochs that the asker has of them
+
+	// The asker's history, as far as it can read that. The rest is zero.
+	heads, epochs kt.Size
+	root, chain   kt.Hash
+}
+
+func (q *vouchRequest) Code(c *wire.Codec) {
+	q.part.Code(c)
+	wire.Uint(c, &q.least)
+	wire.Uint(c, &q.heads)
+	wire.Uint(c, &q.epochs)
+	c.Fixed(q.root[:])
+	c.Fixed(q.chain[:])
+}
+
+type rereadRequest struct {
+	partition epoch.Partition
+	journal   bool
+}
+
+func (q *rereadRequest) Code(c *wire.Codec) {
+	wire.Uint(c, &q.partition)
+	c.Bool(&q.journal)
+}
+
+func reread(d donor, q *rereadRequest) (*rpc.None, error) {
+	return vouch(d, &vouchRequest{part: q.partition.Range()})
+}
+
+// vouch looks at what the replica keeps before it looks at the files. So if it comes to give them up
+// as well, it asks about them only after this call began, when the caller had stopped keeping them.
+func vouch(d donor, q *vouchRequest) (*rpc.None, error) {
+	have := d.stock()
+	if !have.offers(q.part, q.least) {
+		return nil, errors.New("it does not keep that much")
+	}
+	found, err := d.reopen(q.part)
+	if err == nil {
+		err = errors.Join(found.bearsOut(have, q), found.Close())
+	}
+	if errors.Is(err, ErrNoStore) {
+		err = errUnfinished
+	}
+	if errors.Is(err, ErrDamaged) {
+		d.doubt(err)
+	}
+	return &rpc.None{}, err
+}
+
+// bearsOut checks a store that was just opened against what its replica claims, and what another asks.
+func (s *Store) bearsOut(claimed *stock, q *vouchRequest) error {
+	at := s.Cursor()
+	if at.Epochs < claimed.epochs {
+		return checked.Damaged("the end of the journal is missing")
+	}
+	if err := s.verify(); err != nil {
+		return err
+	}
+	if 0 < q.heads && q.heads <= at.Heads && kt.LogRoot(s.Log(), q.heads) != q.root ||
+		q.epochs == at.Epochs && q.chain != (kt.Hash{}) && q.chain != s.Chain() {
+		return errors.Join(s.Err(), fmt.Errorf("its log is another by size %d", q.epochs))
+	}
+	return s.Err()
+}
+
+func (s *Store) reopen(part epoch.Range) (found *Store, err error) {
+	err = s.withNames(func() (err error) {
+		found, err = openReadOnly(s.host, s.disk, s.config.Workers, &part)
+		return err
+	})
+	return found, err
+}
+
+// doubt ends the store's use, so that a repair begins while the asker still has its copy.
+func (s *Store) doubt(damage error) { _ = s.fail(damage) }
+
+func (s *Salvage) reopen(part epoch.Range) (*Store, error) {
+	return openReadOnly(s.host, s.disk, s.config.Workers, &part)
+}
+
+// doubt has a replica that was only waiting repair itself.
+func (s *Salvage) doubt(error) { s.doubted.Store(true) }

@@ -1,0 +1,26 @@
+# The hand-over of partitions had no one rule
+
+Class 1. The gaps that [four testers' finds](a-new-holder-vouched-for-unread-files.md) had left argued, and two that we found by reading. Shown by a model, in tests of the store.
+
+**How it showed.** The old holder deleted its copy although the new one could not have restarted: a segment of its journal, its log tree or its manifest was gone, a file had been replaced under its name, or it was itself waiting
+and lacked a file. A replica that gave up all its partitions also never asked whether the new holder was on its own branch of the log. And a waiting holder counted epochs that a killed process had not synced.
+
+**Cause.** A holder answered from what it remembered and had open. Each fix had added one more thing for it to look at, in two versions, for an open store and for a waiting one. What it claimed also changed during a salvage, in three places.
+
+**Fix.** One rule: *a replica drops a partition only when it is not given it, and one that is given it has just opened it by name and verified it.* The call `clone-vouch` runs the code of `fsck` on the folder, for up to 16 partitions,
+the same way in a store and in a salvage. A salvage now has one range for life, so what it keeps never changes: a new revision ends it, and the folder is opened again. A drop ends it too. Files are dropped in one function, `dropOutside`.
+
+**The argument.** Say that A drops p on B's word. A stopped keeping p before it asked, and keeps it again only in a later store or salvage, which begins after the drop. B saw that it keeps p, and then found p in its folder, of A's history,
+with all of A's epochs. If B drops p in turn, it first stops keeping it, which is later than that, and asks somebody who must then find p on a disk. That is not A, unless A has a new copy. So the last replica to be asked still has p, whatever revisions each runs.
+What B found is durable, because it must reach the epochs that B had synced before it looked, and a salvage syncs the journal as it opens. Anything that a restart would miss, the check misses too, since they are one function.
+
+A running store changes its folder while it is read. It holds off merges and trimming while the files are opened and the journal is replayed, so a failure is real, and starts a repair. That needed a lock of its own: a merge holds the old one while it waits for a head,
+and in an only cell that head waits for the asker's vote. A waiting holder that fails repairs itself too, before it waits again.
+
+**What is left.** Damage after the check hits a single copy, as at any later time. The check reads through the system's cache. `clone-reread`, which 94e73df asks, gets the same check. A holder of that build or of 0.4.0 cannot vouch, so a re-cut waits for its upgrade.
+
+**Tests.** `TestAPartitionIsNotGivenUpToAHolderThatCouldNotRestart` flips, removes and replaces each of a holder's files, running and waiting. It takes the place of two tests that did four of those 54 things. Also `TestAPartitionIsNotGivenUpToAHolderOnAnotherBranch` and
+`TestAHolderThatFailsToVouchRepairsItself`. The unsynced epochs have no test. The case "giving it up" of `TestAPartitionIsGivenUpOnlyToAHolderThatKeepsIt` had a holder that was in fact given the partitions, and passed only because it had not begun its repair. Its holder now gives them up.
+
+**Wrong guesses.** A waiting holder that had failed at first ran its own check again, to see whether it needed a repair. With the last segment of the journal removed that check passes, on an older store. It now believes the failure.
+We had hoped for less code. The rule is shorter, but [dropping without room](a-nearly-full-giver-died-in-its-step.md) and [changing places](full-replicas-cannot-change-places.md) came with it.
