@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"time"
@@ -20,6 +21,8 @@ type Machine struct {
 	Disk *Disk
 	// Skew is how far ahead its wall clock is. Changing it makes the clock jump.
 	Skew time.Duration
+	// Layout, if it is set, is what it reports in place of the world's, as when a revision has yet to reach it.
+	Layout *layout.Cluster
 	// OnExit, if it is set, is told what the program returned. It is not called for a kill.
 	OnExit func(error)
 
@@ -78,7 +81,7 @@ func (m *Machine) boot() *process {
 	p.ctx, p.cancel = context.WithCancel(context.Background())
 	p.env = &role.Env{
 		Self: m.Identity, Host: p, Disk: p.mount, Net: p, Mux: &rpc.Mux{Log: m.Log},
-		Layout: func() *layout.Cluster { return w.Layout }, Logger: w.Logger(m.Name),
+		Layout: func() *layout.Cluster { return cmp.Or(m.Layout, w.Layout) }, Logger: w.Logger(m.Name),
 		Scheduler: admission.New(p, cores, admission.Unlimited),
 	}
 	m.process, m.dark = p, false

@@ -54,7 +54,7 @@ func runDiskSeed(t *testing.T, seed uint64) {
 		blows = blows[:4]
 	}
 	if alone { // no other cell hides a mistake in handing partitions over
-		blows = []func(){c.reorderInHaste, c.reorderFullCells, c.harmNewCopies}
+		blows = []func(){c.reorderInHaste, c.reviseUnevenly, c.reorderFullCells, c.harmNewCopies}
 		c.Sleep(20 * time.Second)
 	}
 	for range 2 {

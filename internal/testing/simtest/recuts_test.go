@@ -89,6 +89,34 @@ func (c *cluster) reorderInHaste() {
 	silent.Resume()
 }
 
+// reviseUnevenly lets replicas of the first cell copy each other's partitions, and then has them act on different revisions.
+func (c *cluster) reviseUnevenly() {
+	first, replicas := c.orderOf(0), c.machines(c.Layout.Log("old").Cells[0].Replicas)
+	c.holdUpHandOvers()
+	c.cutAs(c.shuffled(c.orderOf(0))...)
+	c.Sleep(c.Between(0, 15*time.Second))
+	for _, m := range replicas {
+		if c.Chance(0.5) {
+			m.Layout = c.Layout
+		}
+	}
+	c.cutAs(first...)
+	c.Sleep(c.Between(0, 5*time.Second))
+	for _, m := range replicas { // so that they ask each other at the same moment
+		m.Pause()
+		c.After(5*time.Second, m.Resume)
+	}
+	c.Net.Intercept = nil
+	c.Sleep(c.Between(5*time.Second, 15*time.Second))
+	for _, m := range replicas {
+		m.Layout = nil
+	}
+}
+
+func (c *cluster) holdUpHandOvers() {
+	c.Net.Intercept = func(m sim.Message) bool { return m.Method != "clone-vouch" }
+}
+
 // reorderFullCells re-cuts most cells at once, while the disks have little room or none.
 func (c *cluster) reorderFullCells() {
 	log := c.Layout.Log("old")
@@ -116,7 +144,7 @@ func (c *cluster) harmNewCopies() {
 	for _, node := range c.Layout.Log("old").Cells[0].Replicas {
 		had[node.Name] = node.Partitions
 	}
-	c.Net.Intercept = func(m sim.Message) bool { return m.Method != "clone-vouch" }
+	c.holdUpHandOvers()
 	c.cutAs(pick(c, []func([]int) []int{c.shuffled, c.grown})(c.orderOf(0))...)
 	c.Sleep(c.Between(5*time.Second, 20*time.Second))
 	for _, node := range c.Layout.Log("old").Cells[0].Replicas {
