@@ -76,14 +76,16 @@ Several reviews were by reading alone. Nobody but their authors has read `prepar
 | recuts/01 | 1 | fixed; it came with the re-cut in steps and was in no release | [a-replica-claimed-what-it-had-dropped](bugs/a-replica-claimed-what-it-had-dropped.md) |
 | recuts/02 | 3 | fixed | [a-server-with-no-feed-stayed-current](bugs/a-server-with-no-feed-stayed-current.md) |
 | recuts/03 | 3 | fixed at the second try; it came with the fix of N6 | [wrong-clocks-stretched-a-lease](bugs/wrong-clocks-stretched-a-lease.md) |
-| recuts/04 | 3 | **open**; new in this release | [full-replicas-cannot-change-places](bugs/full-replicas-cannot-change-places.md) |
+| recuts/04 | 3 | fixed where there are other cells; an only cell still needs the room | [full-replicas-cannot-change-places](bugs/full-replicas-cannot-change-places.md) |
 | lastcopy/01 | 1 | fixed | [a-new-holder-vouched-for-unread-files](bugs/a-new-holder-vouched-for-unread-files.md) |
 | N6 again, for a server frozen while the log had no leader | 1 | fixed by undoing the fix of recuts/03; in no release | [wrong-clocks-stretched-a-lease](bugs/wrong-clocks-stretched-a-lease.md) |
 | lastcopy/02 | 3 | fixed | [a-server-with-no-feed-stayed-current](bugs/a-server-with-no-feed-stayed-current.md) |
-| lastcopy/03 | 2 | the exits are fixed; **open**: the replica now waits, out of service, until it is given room | [a-nearly-full-giver-died-in-its-step](bugs/a-nearly-full-giver-died-in-its-step.md) |
+| lastcopy/03 | 2 | fixed | [a-nearly-full-giver-died-in-its-step](bugs/a-nearly-full-giver-died-in-its-step.md) |
 | handover/01 | 1 | fixed | [a-new-holder-vouched-for-unread-files](bugs/a-new-holder-vouched-for-unread-files.md) |
 | handover/03 | 2 | fixed | [a-new-holder-vouched-for-unread-files](bugs/a-new-holder-vouched-for-unread-files.md) |
-| handover/02 | 2 | **open**, as part of lastcopy/03 | [a-nearly-full-giver-died-in-its-step](bugs/a-nearly-full-giver-died-in-its-step.md) |
+| handover/02 | 2 | fixed; its script waits for a lack of room that no longer comes | [a-nearly-full-giver-died-in-its-step](bugs/a-nearly-full-giver-died-in-its-step.md) |
+| A new holder vouched though it could not have restarted (argued, then shown) | 1 | fixed | [the-hand-over-had-no-one-rule](bugs/the-hand-over-had-no-one-rule.md) |
+| A repair took another epoch than it had voted on (argued, then shown) | 1 | fixed | [a-repair-took-the-wrong-epoch](bugs/a-repair-took-the-wrong-epoch.md) |
 | Seed 183 of the disk faults, in CI (made in this round) | 2 | fixed | [a-repair-took-the-wrong-epoch](bugs/a-repair-took-the-wrong-epoch.md) |
 
 ## Crashes and outages
