@@ -237,7 +237,8 @@ func (r *recovering) gatherCopies(job *recovery.Recovery) (locks []io.Closer) {
 		if log.Name == job.Target.Name {
 			break
 		}
-		if job.Copies[log.Name] != nil {
+		if named := job.Copies[log.Name]; named != nil {
+			locks = append(locks, lockNamed(named)...)
 			continue
 		}
 		for _, n := range log.Replicas() {
@@ -250,6 +251,18 @@ func (r *recovering) gatherCopies(job *recovery.Recovery) (locks []io.Closer) {
 				locks = append(locks, lock)
 			}
 			job.Copies[log.Name] = append(job.Copies[log.Name], recovery.Copy{Name: data, Disk: host.Dir(data), Found: true, Busy: err})
+		}
+	}
+	return locks
+}
+
+// lockNamed marks the copies on which a node runs. One that is not there is left to fail when it is opened.
+func lockNamed(copies []recovery.Copy) (locks []io.Closer) {
+	for i, c := range copies {
+		if lock, err := node.LockToRead(c.Name); err == nil {
+			locks = append(locks, lock)
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			copies[i].Busy = err
 		}
 	}
 	return locks

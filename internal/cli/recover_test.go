@@ -328,6 +328,12 @@ func (d *recoveryDrill) copyOfNew() string {
 	return d.path("foreign")
 }
 
+func TestANamedCopyOnWhichANodeRunsIsRefused(t *testing.T) {
+	d := startRecoveryDrill(t)
+	d.kill("old-")
+	d.says(1, "is in use by process", "recover", "--copy=old="+d.data("old-a-1"), "--copy=old="+d.data("old-a-2"), "--copy=old="+d.data("new-a-1"))
+}
+
 func TestRecoverFromAFork(t *testing.T) {
 	d := startRecoveryDrill(t, "--audited")
 	d.backUp()
