@@ -1,6 +1,7 @@
 package move
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/sha256"
@@ -74,7 +75,23 @@ func (o Operator) Erase(ctx context.Context, labels ...[]byte) (Erasure, error) 
 		}
 		erasure.Logs = append(erasure.Logs, report)
 	}
-	return erasure, errors.Join(errs...)
+	if len(errs) > 0 {
+		return erasure, errors.Join(errs...)
+	}
+	return erasure, o.noteMissed(ctx)
+}
+
+// noteMissed leaves word for each log that has left the cluster file, since its disks may be put back.
+func (o Operator) noteMissed(ctx context.Context) error {
+	for _, log := range o.Layout().Logs {
+		if len(log.Cells) > 0 || len(o.Layout().After(log.Name)) == 0 {
+			continue
+		}
+		if err := o.recordLater(ctx, log, protocol.MissedErasuresRecord()); err != nil {
+			return fmt.Errorf("log %q has no replica, and the next log has not recorded that it missed this erasure: %w", log.Name, err)
+		}
+	}
+	return nil
 }
 
 // timeOf returns zero for a log that is sealed, or does not say.
@@ -156,8 +173,6 @@ func (o Operator) putErasures(ctx context.Context, log *layout.Log, labels [][]b
 	return all, nil
 }
 
-// recordErasures writes one record of erasures from a sealed log, in the first later log that takes it,
-// and in any that a recovery has filled.
 func (o Operator) recordErasures(ctx context.Context, sealed *layout.Log, labels [][]byte) error {
 	hashes, err := insist(ctx, o, func() (*protocol.Erasures, error) {
 		return toAny(ctx, o.Net, protocol.HashLabels, inTurn(sealed.Cells, draw()), &protocol.Labels{Each: labels}, readLimit)
@@ -165,6 +180,12 @@ func (o Operator) recordErasures(ctx context.Context, sealed *layout.Log, labels
 	if err != nil {
 		return err
 	}
+	return o.recordLater(ctx, sealed, hashes.Record())
+}
+
+// recordLater writes one record of erasures from a sealed log, in the first later log that takes it,
+// and in any that a recovery has filled.
+func (o Operator) recordLater(ctx context.Context, sealed *layout.Log, record []byte) error {
 	taken := false
 	for _, later := range o.Layout().After(sealed.Name) {
 		// A log that a recovery has filled is about to take over from the one that took the record.
@@ -175,7 +196,7 @@ func (o Operator) recordErasures(ctx context.Context, sealed *layout.Log, labels
 				continue
 			}
 		}
-		err := o.AppendErasures(ctx, later, sealed.ID(), hashes.Record())
+		err := o.AppendErasures(ctx, later, sealed.ID(), record)
 		if err != nil && !api.Is(err, api.Unfinished) { // as it is if that log is sealed too
 			return err
 		}
@@ -193,6 +214,9 @@ func (o Operator) AppendErasures(ctx context.Context, log *layout.Log, sealed kt
 	number, err := o.countErasures(ctx, log, sealed)
 	if err != nil {
 		return err
+	}
+	if bytes.Equal(record, protocol.MissedErasuresRecord()) { // once is enough, so it is first compared with the last
+		number = max(number-1, 0)
 	}
 	for ; ; number++ {
 		err := o.record(ctx, log, protocol.Record, protocol.Item{Label: protocol.ErasuresLabel(sealed, number), Value: record})

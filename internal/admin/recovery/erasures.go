@@ -43,9 +43,14 @@ func (r *Recovery) remakeErasures(_ context.Context, p *plan) error {
 		var hashes protocol.Erasures
 		if s := p.source(log.Name); s != nil {
 			hashes = s.withheld
-		} else if end, _ := p.notice.End(log.ID()); len(log.Cells) > 0 && !slices.Contains(p.abandoned, log.Name) {
+		} else {
+			end, _ := p.notice.End(log.ID())
 			labels := r.erasedIn(log.Name, end.Size, p.sources)
 			if len(labels) == 0 {
+				continue
+			}
+			if len(log.Cells) == 0 || slices.Contains(p.abandoned, log.Name) { // in case its disks are ever put back
+				p.erasures = append(p.erasures, protocol.Item{Label: protocol.ErasuresLabel(log.ID(), 0), Value: protocol.MissedErasuresRecord()})
 				continue
 			}
 			key, err := r.Placement(log.Name)

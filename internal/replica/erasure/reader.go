@@ -7,6 +7,7 @@
 package erasure
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -173,6 +174,9 @@ func (r *Reader) readNew(ctx context.Context, later *layout.Log) error {
 
 func (r *Reader) give(ctx context.Context, later *layout.Log, records []*protocol.Item) error {
 	for _, record := range records {
+		if bytes.Equal(record.Value, protocol.MissedErasures) {
+			return errors.New("some were made while this log was out of the cluster file, and it can never learn which: retire it, or take it out again")
+		}
 		var erasures protocol.Erasures
 		if err := wire.Parse(record.Value, &erasures); err != nil {
 			return fmt.Errorf("record %d in log %s: %w", r.next[later.Name], later.Name, err)

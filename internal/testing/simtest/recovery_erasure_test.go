@@ -237,6 +237,31 @@ func TestASealedLogShowsNoPastOnceTheLogWithItsErasuresHasGone(t *testing.T) {
 	}
 }
 
+func TestASealedLogThatIsPutBackServesNothingThatWasErasedMeanwhile(t *testing.T) {
+	for name, meanwhile := range map[string]func(r *rescue){
+		"nothing":    func(*rescue) {},
+		"an erasure": func(r *rescue) { r.erase("alice") },
+		"and a recovery from a backup": func(r *rescue) {
+			stale := r.backUp("new")
+			r.erase("alice")
+			r.stop("new")
+			r.recover(r.job(r.addLog(), stale))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := startRescue(t, 1)
+			sealed, old := r.sealWithSecrets(), r.Layout.Log("old")
+			r.retire("old")
+			meanwhile(r)
+			r.Layout = &layout.Cluster{Logs: append([]*layout.Log{old}, r.Layout.Logs[1:]...)}
+			r.rewind(sealed)
+			if r.Sleep(20 * time.Second); r.reveals("old-a-1", "alice") != (name == "nothing") {
+				t.Errorf("the value is served: %v", name != "nothing")
+			}
+		})
+	}
+}
+
 func TestAReplicaWithAnEarlierLayoutConfirmsNoErasure(t *testing.T) {
 	r := startRescue(t, 1)
 	r.sealWithSecrets()

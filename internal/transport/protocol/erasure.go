@@ -45,6 +45,15 @@ func (e *Erasures) Record() []byte {
 	return chain.Value{Kind: chain.KindRecord, Bytes: wire.Append(nil, e)}.Encode()
 }
 
+// MissedErasures stands among those records for erasures that were made while the sealed log had no replica to name their labels.
+// If it comes back it can never know them. No release parses this as Erasures, so each then shows no past value.
+var MissedErasures = []byte{0}
+
+// MissedErasuresRecord returns the value under which a later log keeps that.
+func MissedErasuresRecord() []byte {
+	return chain.Value{Kind: chain.KindRecord, Bytes: MissedErasures}.Encode()
+}
+
 // TopicFilling is a log's record that a recovery has begun to fill it, and from which heads. It is not among
 // chain.Topics: it concerns no phone, and a seal does not carry it on.
 const TopicFilling chain.Topic = "filling"
