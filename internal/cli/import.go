@@ -49,8 +49,12 @@ func (a *app) importFile(ctx context.Context, f *deploy.Folder, in io.ReadSeeker
 	if _, err := in.Seek(0, io.SeekStart); err != nil {
 		return err
 	}
+	shipped, err := deploy.ReadRecovery(f.Dir)
+	if err != nil {
+		return err
+	}
 	m := a.progress("importing")
-	intake := &move.Intake{Operator: operator(f), Waiting: func(obstacle string) { m.Say("waiting, since " + obstacle) }}
+	intake := &move.Intake{Operator: operator(f), Left: shipped.Ends(), Waiting: func(obstacle string) { m.Say("waiting, since " + obstacle) }}
 	result, err := importer.Load(ctx, in, intake.Import, func(done int) { m.Set(uint64(done), uint64(total)) })
 	m.Done()
 	if err != nil {

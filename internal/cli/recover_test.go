@@ -334,6 +334,14 @@ func TestANamedCopyOnWhichANodeRunsIsRefused(t *testing.T) {
 	d.says(1, "is in use by process", "recover", "--copy=old="+d.data("old-a-1"), "--copy=old="+d.data("old-a-2"), "--copy=old="+d.data("new-a-1"))
 }
 
+func TestStatusSaysThatARecoveryHasLeftALog(t *testing.T) {
+	d, earlier := startRecoveryDrill(t), &recoveryDrill{T: t, dir: t.TempDir()}
+	d.must(os.CopyFS(earlier.path("config"), os.DirFS(d.path("config"))))
+	d.kill("old-")
+	d.run(0, "recover")
+	earlier.says(3, "a recovery has left it", "status")
+}
+
 func TestRecoverFromAFork(t *testing.T) {
 	d := startRecoveryDrill(t, "--audited")
 	d.backUp()

@@ -13,6 +13,7 @@ import (
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/transport/protocol"
+	"keyferry.example/keyferry/kt/chain"
 )
 
 const (
@@ -28,23 +29,27 @@ type Intake struct {
 	Operator Operator
 	// Waiting is told again and again of what the import is waiting for.
 	Waiting func(obstacle string)
+	// Left has the logs that the folder's latest notice ends.
+	Left []chain.End
 
 	begun    atomic.Bool  // some batch has been saved
 	underWay atomic.Int64 // versions that no survey can have counted
 
 	mu      sync.Mutex // held while waiting, so that every batch does
 	room    int64      // in versions
+	logs    []*layout.Log
 	expires time.Duration
 }
 
-// Import is Operator.Import. A log that cannot answer before anything is saved is refused, not waited for.
+// Import is Operator.Import, but passes over a log that a recovery has left.
+// A log that cannot answer before anything is saved is refused, not waited for.
 func (in *Intake) Import(ctx context.Context, items []protocol.Item) (all []protocol.Outcome, _ error) {
 	for len(items) > 0 {
-		n, versions, err := in.admit(ctx, items)
+		logs, n, versions, err := in.admit(ctx, items)
 		if err != nil {
 			return nil, err
 		}
-		outcomes, err := in.Operator.Import(ctx, items[:n])
+		outcomes, err := in.Operator.importInto(ctx, logs, items[:n])
 		in.underWay.Add(-versions)
 		if err != nil {
 			return nil, err
@@ -55,26 +60,27 @@ func (in *Intake) Import(ctx context.Context, items []protocol.Item) (all []prot
 	return all, nil
 }
 
-// admit returns how many of the items there is room for, once there is for any.
-func (in *Intake) admit(ctx context.Context, items []protocol.Item) (n int, versions int64, _ error) {
+// admit returns the logs to write to, and how many of the items there is room for, once there is for any.
+func (in *Intake) admit(ctx context.Context, items []protocol.Item) (_ []*layout.Log, n int, versions int64, _ error) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	h := in.Operator.Host
 	for in.room <= 0 || h.Uptime() >= in.expires {
 		underWay := in.underWay.Load()
+		in.logs = slices.DeleteFunc(in.Operator.standing(), func(log *layout.Log) bool { return in.isLeft(ctx, log) })
 		room, outage, full := in.survey(ctx)
 		in.room, in.expires = int64(room)-underWay, h.Uptime()+surveyLife
 		if obstacle := cmp.Or(outage, full); obstacle != "" {
 			in.Waiting(obstacle)
 		}
 		if outage != "" && !in.begun.Load() {
-			return 0, 0, api.Errorf(api.Unavailable, "%s", outage)
+			return nil, 0, 0, api.Errorf(api.Unavailable, "%s", outage)
 		}
 		if in.room > 0 {
 			break
 		}
 		if err := host.Sleep(ctx, h, pause); err != nil {
-			return 0, 0, err
+			return nil, 0, 0, err
 		}
 	}
 	for ; n < len(items) && versions < in.room; n++ {
@@ -82,13 +88,22 @@ func (in *Intake) admit(ctx context.Context, items []protocol.Item) (n int, vers
 	}
 	in.room -= versions
 	in.underWay.Add(versions)
-	return n, versions, nil
+	return in.logs, n, versions, nil
+}
+
+// isLeft asks the later logs too, since the folder may be a colleague's from before the recovery.
+func (in *Intake) isLeft(ctx context.Context, log *layout.Log) bool {
+	if slices.ContainsFunc(in.Left, func(end chain.End) bool { return end.Log == log.ID() }) {
+		return true
+	}
+	ending, _ := in.Operator.Ending(ctx, log, in.Operator.Layout().After(log.Name)) // a log that has only been added may be down
+	return ending == Abandoned
 }
 
 // survey looks at the first log that is not sealed, and at the next if labels are moving there.
 func (in *Intake) survey(ctx context.Context) (room uint64, outage, full string) {
 	room = math.MaxUint32
-	for _, log := range in.Operator.standing() {
+	for _, log := range in.logs {
 		s := in.Operator.Survey(ctx, log)
 		some := func(has func(*protocol.ReplicaState) bool) bool {
 			return slices.ContainsFunc(log.Replicas(), func(n *layout.Node) bool { return s[n.Name].State != nil && has(s[n.Name].State) })

@@ -70,8 +70,12 @@ func CheckRecorded(log *layout.Log, results *protocol.PutResults) error {
 // Import creates each label in the log where it lives. A label that exists is compared with its
 // first version there.
 func (o Operator) Import(ctx context.Context, items []protocol.Item) ([]protocol.Outcome, error) {
+	return o.importInto(ctx, o.standing(), items)
+}
+
+func (o Operator) importInto(ctx context.Context, logs []*layout.Log, items []protocol.Item) ([]protocol.Outcome, error) {
 	outcomes := slices.Repeat([]protocol.Outcome{protocol.Refused}, len(items))
-	for _, log := range o.standing() {
+	for _, log := range logs {
 		var (
 			indexes []int
 			rest    []protocol.Item

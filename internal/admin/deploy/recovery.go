@@ -65,6 +65,14 @@ func (r *Recovery) noticeNumber() uint64 {
 	return 0
 }
 
+// Ends returns those of the latest notice, if there is one.
+func (r *Recovery) Ends() []chain.End {
+	if notice, err := chain.ParseNotice(r.Notice); err == nil {
+		return notice.Ends
+	}
+	return nil
+}
+
 // CheckRecoveryKeys fails if the folder cannot tell which keys are the latest. Release 0.3.0 changes only
 // the recoveryFile, and dates nothing, so such a file may be later than the manifest as well as earlier.
 func CheckRecoveryKeys(dir string) error {

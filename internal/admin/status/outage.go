@@ -64,14 +64,20 @@ func (r *Report) survey() move.Survey {
 	return survey
 }
 
-// checkEndings finds the logs that sign no more, although no later log has taken over from them.
+// checkEndings finds the logs that sign no more, although no later log has taken over from them, and those that a recovery has left.
 // One that cannot say has an outage of its own.
 func (r *Report) checkEndings(ctx context.Context, o move.Operator) {
-	cluster := o.Layout()
+	cluster, serving := o.Layout(), map[string]bool{}
+	for _, l := range r.Logs {
+		serving[l.Name] = l.Outage == ""
+	}
 	_ = host.Each(o.Host, len(r.Logs), len(r.Logs), func(i int) error { // failures are in the report
 		l, of := r.Logs[i], cluster.Logs[i]
 		later := slices.DeleteFunc(cluster.After(of.Name), func(next *layout.Log) bool { return r.Log(next.Name).TreeSize == 0 })
-		if !l.Sealed && len(of.Sequencers) > 0 || len(later) == 0 || later[0] != cluster.After(of.Name)[0] {
+		if !l.Sealed && len(of.Sequencers) > 0 {
+			return l.checkAbandoned(ctx, o, of, slices.DeleteFunc(later, func(next *layout.Log) bool { return !serving[next.Name] }))
+		}
+		if len(later) == 0 || later[0] != cluster.After(of.Name)[0] {
 			return nil
 		}
 		if ending, err := o.Ending(ctx, of, later); ending != move.Unended || err != nil {
@@ -83,6 +89,14 @@ func (r *Report) checkEndings(ctx context.Context, o move.Operator) {
 		}
 		return nil
 	})
+}
+
+func (l *Log) checkAbandoned(ctx context.Context, o move.Operator, of *layout.Log, later []*layout.Log) error {
+	ending, err := o.Ending(ctx, of, later)
+	if ending == move.Abandoned {
+		l.Outage = "a recovery has left it, so whatever it saves is lost: keep its nodes stopped, and take them out of the cluster file once the notice is published"
+	}
+	return err
 }
 
 // Waits says what keeps a server from copying or from voting, or is empty.

@@ -285,6 +285,24 @@ func TestAMoveThatComesBackFreezesNothingForALogThatWasFilled(t *testing.T) {
 	}
 }
 
+func TestAnImportPassesOverALogThatARecoveryHasLeft(t *testing.T) {
+	r := startRescue(t, 1)
+	r.fill(r.job("new", r.kill("old")))
+	unchanged := r.Layout
+	notice := r.publish("new")
+	r.Layout = unchanged
+	r.restart("old")
+	load := func(label string, left []chain.End) error {
+		intake := &move.Intake{Operator: r.operator, Left: left, Waiting: func(string) {}}
+		return second(intake.Import(ctx, []protocol.Item{{Label: []byte(label), Value: chain.Value{Kind: chain.KindUser, Bytes: []byte("keys")}.Encode()}}))
+	}
+	r.need(load("alice", nil))
+	r.expect("alice", "keys")
+	if r.stop("new"); load("bob", notice.Ends) == nil {
+		t.Error("an import succeeded while the recovered log was down")
+	}
+}
+
 func (r *rescue) expectFlagged(label string, want bool) {
 	r.t.Helper()
 	answer, err := r.device().Lookup(ctx, []byte(label))
