@@ -15,6 +15,7 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client"
+	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/kt/receipt"
 )
 
@@ -25,7 +26,7 @@ func (h handset) deviceKey() (ed25519.PrivateKey, error) {
 	if errors.Is(err, fs.ErrNotExist) {
 		seed = make([]byte, ed25519.SeedSize)
 		rand.Read(seed)
-		err = os.WriteFile(path, seed, 0o600)
+		err = deploy.Save(path, seed)
 	}
 	if err != nil {
 		return nil, err
