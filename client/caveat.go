@@ -4,7 +4,7 @@ import "keyferry.example/keyferry/client/internal/state"
 
 // Caveat names something that a device has had to take on the operator's word. It is no alarm, since
 // an honest directory can cause each, but a dishonest one could hide a forgery behind it. The device
-// carries on, and Monitor reports it once, as a [Change]. Most have no label.
+// carries on, and each arises once, as a [Change] that Monitor repeats until it is acknowledged. Most have no label.
 type Caveat string
 
 // The caveats.

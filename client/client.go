@@ -1,6 +1,7 @@
 // Package client is what a messenger imports to use a key transparency directory. It verifies
 // every answer, follows labels from one log to the next, and watches the labels that the device
-// owns. It trusts nothing but the configuration of the directory's first log.
+// owns. Of the directory it trusts only what the app ships: the first log's configuration, and any recovery
+// keys, auditors and pins. It also relies on the device's own clock and storage.
 //
 // An error is one of three kinds. A [*RefusedError] means "try later". A [*MisbehaviorError]
 // means that a log broke the protocol, and should be shown to the user. Anything else is the

@@ -19,7 +19,7 @@ import (
 // Options configures a Client. [ParseBundle] returns a directory's, which is safer than writing them
 // by hand. Configuration, URLs, Transport and Storage are required.
 type Options struct {
-	// Configuration is that of the directory's first log. It is all that the client trusts.
+	// Configuration is that of the directory's first log. Every later log's is verified from it, or by a notice.
 	Configuration kt.Configuration
 	// Pins are the final heads of sealed logs, as far as the app knows them. See [Pin].
 	Pins []Pin
@@ -76,8 +76,9 @@ type Options struct {
 	// checks the same proof twice. Set it on an edge server: a repeated lookup took 48 µs, not 309. See journal/client-concurrency.md.
 	Memo *kt.Memo
 
-	// ReadPatience, WritePatience and MonitorPatience bound how long one request of a lookup,
-	// an update and a catch-up is retried. They default to 750 ms, 15 s and 2 minutes.
+	// ReadPatience, WritePatience and MonitorPatience bound how long one request of a lookup, an update and a
+	// catch-up waits for its answer. They default to 750 ms, 15 s and 2 minutes. A catch-up retries an overloaded
+	// log for that long, and one that fails for 5 s, so that it goes on to the other logs.
 	ReadPatience, WritePatience, MonitorPatience time.Duration
 
 	// adopted tells a bundle's roots of a new list of addresses, as fetch.Options.Adopted does.

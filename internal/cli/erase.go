@@ -21,8 +21,8 @@ func (a *app) eraseCommand() *cobra.Command {
 		Long: `Destroy accounts' values, and their commitments' openings, in every log, sealed or not. This
 cannot be undone. The commitments stay, so every other proof still verifies.
 
-It succeeds once each replica has confirmed that it serves none of the values. It names those that did
-not, stopped ones included, and is safe to repeat. Each run is recorded in
+It succeeds once each replica and lookup server has confirmed that it serves none of the values. It
+names those that did not, stopped ones included, and is safe to repeat. Each run is recorded in
 D/erasures, without the labels: see 'keyferry erasures'.`,
 	}
 	bytesOf := base64Flag(cmd)

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/client"
 	"keyferry.example/keyferry/internal/admin/local"
 	"keyferry.example/keyferry/internal/admin/status"
 	"keyferry.example/keyferry/internal/host"
@@ -51,9 +52,22 @@ func fetch(t *testing.T, url string) string {
 func testMetrics(t *testing.T, c *local.Cluster) {
 	// A refusal, since a counter with labels appears only once it has counted.
 	c.ClientOptions().Transport.RoundTrip(t.Context(), c.Layout().Registrar.URL(), &api.Request{Op: api.OpStatement})
+	const label, value = "a-private-label", "a-private-value"
+	options := c.ClientOptions()
+	options.WritePatience = time.Minute
+	phone, err := client.New(options)
+	if err == nil {
+		_, err = phone.Update(t.Context(), []byte(label), []byte(value))
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
 	var served string
 	for _, n := range c.Layout().Nodes() {
 		served += fetch(t, "http://"+n.Metrics+"/metrics")
+		if logged, err := os.ReadFile(c.LogFile(n.Name)); err != nil || strings.Contains(served+string(logged), "a-private") {
+			t.Errorf("the log or the metrics of %s hold a label or a value (%v)", n.Name, err)
+		}
 	}
 	for _, file := range []string{"deploy/alerts.yml", "deploy/grafana.json", "deploy/README.md"} {
 		text, err := os.ReadFile("../../../" + file)
