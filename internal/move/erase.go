@@ -99,7 +99,7 @@ func (o Operator) timeOf(ctx context.Context, log *layout.Log, size kt.Size) kt.
 	if state, err := o.replicaState(ctx, log); err != nil || state.Sealed {
 		return 0
 	}
-	head, err := toAny(ctx, o.Net, protocol.RootAt, inTurn(log.Cells, 0), &size, readLimit)
+	head, err := o.HeadAt(ctx, log, size)
 	if err != nil {
 		return 0
 	}

@@ -7,6 +7,7 @@ import (
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/transport/protocol"
+	"keyferry.example/keyferry/kt"
 )
 
 // Put makes the operator's writes to one log.
@@ -37,6 +38,13 @@ func (o Operator) readOnce(ctx context.Context, log *layout.Log, label []byte) (
 		return nil, err
 	}
 	return item.Value, nil
+}
+
+// HeadAt describes a log's head of some size, or fails with api.Behind if it has none yet.
+func (o Operator) HeadAt(ctx context.Context, log *layout.Log, size kt.Size) (*protocol.PastHead, error) {
+	return insist(ctx, o, func() (*protocol.PastHead, error) {
+		return toAny(ctx, o.Net, protocol.RootAt, inTurn(log.Cells, 0), &size, readLimit)
+	})
 }
 
 var errRecorded = api.Errorf(api.Invalid, "the log already holds a different record")

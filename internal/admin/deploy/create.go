@@ -47,8 +47,9 @@ func (d *deployment) refuseEmptyReturn(before *layout.Cluster) error {
 			continue
 		}
 		if !slices.ContainsFunc(log.Sequencers, func(n *layout.Node) bool {
-			_, err := sequencer.Check(host.Dir(Data(Bundle(d.dir, n.Name))))
-			return err == nil || listening(n.Address) == n.Identity
+			held, err := sequencer.Check(host.Dir(Data(Bundle(d.dir, n.Name))))
+			// Where the nodes run elsewhere, a bundle keeps the empty log that it was made with.
+			return err == nil && held.Size > 0 || listening(n.Address) == n.Identity
 		}) {
 			return fmt.Errorf("log %q was in the cluster before, and none of its sequencers runs or has its data under %s: give a new log a new name", log.Name, d.dir)
 		}

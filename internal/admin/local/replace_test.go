@@ -15,8 +15,10 @@ import (
 func TestASuccessorWithAWrongSettingIsReplaced(t *testing.T) {
 	r := up(t, local.Shape{Cells: 1})
 	r.must(r.AddLog())
+	wrong, asMade := r.Layout().Logs[1], t.TempDir()
+	data := deploy.Data(deploy.Bundle(r.Dir, wrong.Sequencers[0].Name))
+	r.must(os.CopyFS(asMade, os.DirFS(data)))
 	r.settle()
-	wrong := r.Layout().Logs[1]
 	var again *deploy.LogSpec
 	r.must(r.Change(func(s *deploy.Spec) {
 		again = s.Logs[1]
@@ -31,6 +33,10 @@ func TestASuccessorWithAWrongSettingIsReplaced(t *testing.T) {
 	r.must(os.RemoveAll(deploy.Bundle(r.Dir, wrong.Sequencers[0].Name)))
 	if err := r.Change(func(s *deploy.Spec) { s.Logs[1] = again }); err == nil || !strings.Contains(err.Error(), "a new name") {
 		t.Fatalf("putting it back with no data gave %v", err)
+	}
+	r.must(os.CopyFS(data, os.DirFS(asMade))) // as the operator's folder has it, where the nodes run on other machines
+	if err := r.Change(func(s *deploy.Spec) { s.Logs[1] = again }); err == nil || !strings.Contains(err.Error(), "a new name") {
+		t.Fatalf("putting it back with the empty log that init made gave %v", err)
 	}
 	o := move.Operator{Host: host.OS{}, Net: r.Net(), Layout: r.Layout}
 	r.must(o.Start(t.Context(), wrong.Predecessor, move.Pace{}))

@@ -49,7 +49,7 @@ func (r *Recovery) fillFrom(ctx context.Context, s *source, p *progress) error {
 		if err := f.run(ctx); err != nil {
 			return err
 		}
-		if err := r.saveProgress(p); err != nil {
+		if err := r.saveProgress(ctx, p); err != nil {
 			return err
 		}
 	}

@@ -1,11 +1,14 @@
 package recovery
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"slices"
 
+	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/platform/durable"
@@ -32,6 +35,16 @@ type progress struct {
 	filledBy kt.Size
 	sources  []sourceProgress
 	premises premises
+	reached  reached
+}
+
+// reached is the target's head that holds all which the progress counts. Earlier releases kept none.
+type reached Head
+
+// Code implements wire.Message.
+func (h *reached) Code(c *wire.Codec) {
+	wire.Uint(c, &h.Size)
+	c.Fixed(h.Root[:])
 }
 
 // premises is what a fill went by, for a later run to compare. Releases up to 0.4.0 kept none, so it has a file of its own.
@@ -99,6 +112,9 @@ func (p *progress) eachFile(target *layout.Log, do func(durable.File, wire.Messa
 	if err := do(durable.File{Name: fmt.Sprintf("%x.premises", target.ID()), Magic: "keyferry recovery premises 1\n"}, &p.premises); err != nil {
 		return err
 	}
+	if err := do(durable.File{Name: fmt.Sprintf("%x.reached", target.ID()), Magic: "keyferry recovery head 1\n"}, &p.reached); err != nil {
+		return err
+	}
 	return do(durable.File{Name: fmt.Sprintf("%x.progress", target.ID()), Magic: "keyferry recovery 1\n"}, p)
 }
 
@@ -112,6 +128,29 @@ func (r *Recovery) loadProgress(target *layout.Log) (*progress, error) {
 	})
 }
 
-func (r *Recovery) saveProgress(p *progress) error {
+// checkProgress refuses a target that has gone back or been emptied since it was written to, as it would pass for full.
+func (r *Recovery) checkProgress(ctx context.Context, p *progress) error {
+	if p.filledBy == 0 {
+		return nil
+	}
+	head, err := r.HeadAt(ctx, r.Target, cmp.Or(p.reached.Size, p.filledBy))
+	if err != nil && !api.Is(err, api.Behind) {
+		return fmt.Errorf("log %q must be running: %w", r.Target.Name, err)
+	}
+	if err != nil || p.reached.Size > 0 && head.Root != p.reached.Root {
+		return api.Errorf(api.Invalid, "log %q no longer has the head at which it was filled, as if it had been restored or emptied. "+
+			"Put its latest disks back, or stop it and recover to a log after it, with its best copies or --lost %[1]s", r.Target.Name)
+	}
+	return nil
+}
+
+func (r *Recovery) saveProgress(ctx context.Context, p *progress) error {
+	if p.filledBy > 0 && p.filledBy != p.reached.Size {
+		head, err := r.HeadAt(ctx, r.Target, p.filledBy)
+		if err != nil {
+			return err
+		}
+		p.reached = reached{p.filledBy, head.Root}
+	}
 	return p.eachFile(r.Target, func(file durable.File, from wire.Message) error { return file.Save(r.State, from) })
 }

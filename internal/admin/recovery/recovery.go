@@ -73,12 +73,15 @@ func (r *Recovery) Fill(ctx context.Context) (*Outcome, error) {
 		return nil, err
 	}
 	p.Notice, p.Abandoned = plan.notice, plan.abandoned
-	return &p.Outcome, r.saveProgress(p)
+	return &p.Outcome, r.saveProgress(ctx, p)
 }
 
 // prepare makes every check of a run, and changes nothing. Unless the target is running, it leaves out those that ask it.
 func (r *Recovery) prepare(ctx context.Context, running bool) (*progress, *plan, error) {
 	p, err := r.loadProgress(r.Target)
+	if err == nil && running {
+		err = r.checkProgress(ctx, p)
+	}
 	if err != nil {
 		return nil, new(plan), err
 	}

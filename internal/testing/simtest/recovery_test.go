@@ -285,6 +285,25 @@ func TestAMoveThatComesBackFreezesNothingForALogThatWasFilled(t *testing.T) {
 	}
 }
 
+func TestATargetThatHasGoneBackSinceItsFillIsNotPublished(t *testing.T) {
+	for _, since := range []time.Duration{0, time.Minute} { // in which it grows past the fill's size again
+		t.Run(fmt.Sprint(since), func(t *testing.T) {
+			r := startRescue(t, 1)
+			r.set("alice", "keys")
+			empty := r.backUp("new")
+			r.Sleep(40 * time.Second)
+			old := r.kill("old")
+			r.fill(r.job("new", old))
+			r.rewind(empty)
+			r.Sleep(since)
+			r.refuses(r.job("new"), "no longer has the head")
+			r.stop("new")
+			r.recover(losing(r.job(r.addLog(), old), "new"))
+			r.expect("alice", "keys")
+		})
+	}
+}
+
 func TestAnImportPassesOverALogThatARecoveryHasLeft(t *testing.T) {
 	r := startRescue(t, 1)
 	r.fill(r.job("new", r.kill("old")))
