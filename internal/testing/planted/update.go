@@ -19,7 +19,7 @@ var UpdateBugs = []Bug{
 		{updateCall, " || c.barred(s)", ""},
 	}},
 	{"outcome-ends-with-its-save", []Edit{
-		{updateCall, "case overtaken:", "case overtaken:\ns.release(c.value)"},
+		{updateCall, "\treturn Step{Saved, sight.Place}, sight", "\ts.release(c.value)\n\treturn Step{Saved, sight.Place}, sight"},
 	}},
 	{"base-moves-with-the-last-save", []Edit{
 		{updateCall, "case overtaken:", "case overtaken:\ns.Tell(s.Latest.Place)"},
