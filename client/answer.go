@@ -45,8 +45,8 @@ type Answer struct {
 	Erased bool
 	// Moved says that Version is a tombstone. Only LookupVersion returns one.
 	Moved bool
-	// Reverted says that a recovery may have taken the label back from what this device last saw. Lookup
-	// and Sync set it until the label has a new value, or its [CaveatReverted] is acknowledged. If the directory itself
+	// Reverted says that a recovery may have taken the label back from what this device last saw. Lookup, Sync, Own, a conflict
+	// and Report.Owned set it until the label has a new value, or its [CaveatReverted] is acknowledged. If the directory itself
 	// says that the value had been replaced, they set it for any device, and only a new value clears it.
 	Reverted bool
 	// Unconfirmed says that the answer comes from after a seal that other phones may not have been shown, so the

@@ -135,11 +135,23 @@ func (d *device) unconfirmed(ctx context.Context, log int) bool {
 	return false
 }
 
-// answer returns what the app is told of a search.
-func (d *device) answer(ctx context.Context, s monitor.Sighting) Answer {
+// answer returns what the app is told of a search for one version. With an error, Reverted is not known.
+func (d *device) answer(ctx context.Context, s monitor.Sighting) (answer Answer, err error) {
+	answer = answerOf(s)
+	answer.Reverted, err = readDoubt(ctx, d, s)
+	answer.Unconfirmed = d.unconfirmed(ctx, s.Log.Index)
+	return answer, err
+}
+
+// ownersAnswer returns what an owner is told of its label's latest version, which is what a lookup would say.
+func ownersAnswer(ctx context.Context, d *device, s monitor.Sighting) (Answer, error) {
+	q := &monitor.Query{Label: s.Label, Sighting: s, Owned: true}
+	if judgeLosses(ctx, d, []*monitor.Query{q}); q.Err != nil {
+		return Answer{}, q.Err
+	}
 	answer := answerOf(s)
-	answer.Reverted, answer.Unconfirmed = doubted(ctx, d, s), d.unconfirmed(ctx, s.Log.Index)
-	return answer
+	answer.Reverted, answer.Unconfirmed = q.Reverted, d.unconfirmed(ctx, s.Log.Index)
+	return answer, nil
 }
 
 // holdToPins fails while the device holds anything that a pin rules out. A pin names no successor, so with prove it

@@ -60,7 +60,7 @@ func ExampleClient_Replace() {
 	for err == nil {
 		current, err = phone.Replace(ctx, current, fmt.Appendf(nil, "%s[phone]", current.Value))
 		conflict, lost := errors.AsType[*client.ConflictError](err)
-		if !lost {
+		if !lost || conflict.MaybeSaved { // then the winner may have revoked this very edit
 			break
 		}
 		current, err = conflict.Winner, nil

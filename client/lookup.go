@@ -76,7 +76,11 @@ func (c *Client) LookupVersion(ctx context.Context, log int, label []byte, versi
 		if err := c.d.work(ctx, log, fetch.Lookup, monitor.LookUpVersion(label, version, &found)); err != nil {
 			return Answer{}, err
 		}
-		return c.d.answer(ctx, found), nil
+		answer, err := c.d.answer(ctx, found)
+		if err != nil {
+			return Answer{}, err
+		}
+		return answer, nil
 	})
 }
 

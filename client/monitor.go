@@ -66,7 +66,10 @@ func (m *monitoring) run(ctx context.Context) ([]Answer, error) {
 	for log := range d.logs() {
 		aside = append(aside, m.aside[log]...)
 		for _, current := range m.owned[log] {
-			owned = append(owned, d.answer(ctx, current))
+			answer, failure := ownersAnswer(ctx, d, current)
+			if err = worse(err, failure); failure == nil {
+				owned = append(owned, answer)
+			}
 		}
 	}
 	return owned, worse(worse(err, d.flush(context.WithoutCancel(ctx))), together(aside)) // last, since it says that the rest was checked

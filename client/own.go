@@ -23,8 +23,8 @@ func (c *Client) Own(ctx context.Context, label []byte) (Answer, error) {
 		if err != nil {
 			return Answer{}, err
 		}
-		answer := c.d.answer(ctx, current)
-		if err := c.d.flush(context.WithoutCancel(ctx)); err != nil {
+		answer, err := ownersAnswer(ctx, c.d, current)
+		if err = worse(err, c.d.flush(context.WithoutCancel(ctx))); err != nil {
 			return Answer{}, err
 		}
 		return answer, c.d.decide(func(s *state.State) error { return monitor.StandingFor(s, label) })

@@ -116,12 +116,7 @@ func fetchDoubts(ctx context.Context, d *device, queries []*monitor.Query) (err 
 	return err
 }
 
-// doubted reports whether the directory lists a value as replaced, or may, since the list could not be read.
-func doubted(ctx context.Context, d *device, s monitor.Sighting) bool {
-	listed, err := readDoubt(ctx, d, s)
-	return listed || err != nil
-}
-
+// readDoubt reports whether the directory lists a value as replaced.
 func readDoubt(ctx context.Context, d *device, found monitor.Sighting) (bool, error) {
 	if !read(d, func(s *state.State) bool { return s.Recovery.Notice != nil }) {
 		return false, nil

@@ -1,8 +1,10 @@
 package client_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -264,6 +266,82 @@ func TestAnAppThatStartsFromTheRecoveredLogStillFindsTheLosses(t *testing.T) {
 				p.expectReverted("first", 0, lost)
 				p.restart()
 				check(t, second(p.Monitor(ctx)))
+			})
+		})
+	}
+}
+
+// ownersCalls are the ways in which an owner is given its label's latest value.
+var ownersCalls = map[string]func(p *phone) (client.Answer, error){
+	"Own": func(p *phone) (client.Answer, error) { return p.Own(ctx, []byte("alice")) },
+	"a conflict": func(p *phone) (client.Answer, error) {
+		_, err := p.Replace(ctx, client.Answer{Label: []byte("alice")}, []byte("edited"))
+		if conflict, ok := errors.AsType[*client.ConflictError](err); ok {
+			return conflict.Winner, nil
+		}
+		return client.Answer{}, err
+	},
+	"Monitor": func(p *phone) (client.Answer, error) {
+		report, err := p.Monitor(ctx)
+		return append(report.Owned, client.Answer{})[0], err
+	},
+}
+
+// An owner that edits a revived value, and saves it, clears the warning for its contacts.
+func TestAnOwnersAnswersSayWhatItKnowsOfALoss(t *testing.T) {
+	stories := []struct {
+		name         string
+		lost, edited bool
+	}{{"lost", true, false}, {"kept and edited", false, true}}
+	for how, call := range ownersCalls {
+		for _, story := range stories {
+			t.Run(how+" "+story.name, func(t *testing.T) {
+				run(t, func(t *testing.T, d *directory) {
+					p := d.phone(withRecoveryKey)
+					p.update("alice", "with a stolen key")
+					kept := d.fork()
+					if d.set("bob", "lost"); story.lost {
+						p.update("alice", "without it")
+					}
+					p.expect("carol", "", 0)
+					if p.recoverTo(kept); story.edited {
+						kept.set("alice", "with a stolen key, and another")
+					}
+					p.network = func(_ string, request *api.Request, deliver func() (*api.Reply, error)) (*api.Reply, error) {
+						if request.Token == "reader" && bytes.Contains(request.Body, []byte("alice")) {
+							return nil, api.Errorf(api.Forbidden, "the lookup token does not cover that label")
+						}
+						return deliver()
+					}
+					if answer, err := call(p); err != nil || !answer.Found || answer.Reverted != story.lost {
+						t.Fatalf("got %q, Reverted %v, and %v", answer.Value, answer.Reverted, err)
+					}
+				})
+			})
+		}
+	}
+}
+
+// An app may drop its other devices' keys from a value that is flagged.
+func TestAListOfDoubtsThatCannotBeReadIsAnOutage(t *testing.T) {
+	calls := maps.Clone(ownersCalls)
+	calls["LookupVersion"] = func(p *phone) (client.Answer, error) { return p.LookupVersion(ctx, 0, []byte("alice"), 0) }
+	for how, call := range calls {
+		t.Run(how, func(t *testing.T) {
+			run(t, func(t *testing.T, d *directory) {
+				p := d.phone(withRecoveryKey)
+				p.update("alice", "sound")
+				p.recoverTo(d)
+				p.network = func(_ string, request *api.Request, deliver func() (*api.Reply, error)) (*api.Reply, error) {
+					if bytes.Contains(request.Body, []byte(chain.TopicDoubts)) {
+						return nil, api.Errorf(api.Unavailable, "down")
+					}
+					return deliver()
+				}
+				answer, err := call(p)
+				if expectRefusal(t, err); answer.Reverted {
+					t.Error("the value is flagged")
+				}
 			})
 		})
 	}

@@ -232,9 +232,13 @@ func (w *writer) unshown() *api.Error {
 }
 
 // conclude returns an outcome once all that it rests on is stored.
-func (w *writer) conclude(ctx context.Context, outcome update.Step) (Answer, error) {
-	answer := w.d.answer(ctx, w.Answers[outcome.At])
-	if err := w.d.flush(context.WithoutCancel(ctx)); err != nil {
+func (w *writer) conclude(ctx context.Context, outcome update.Step) (answer Answer, err error) {
+	if found := w.Answers[outcome.At]; outcome.Action == update.Saved {
+		answer, _ = w.d.answer(ctx, found) // it is saved all the same, and Monitor tells the owner of a listed value
+	} else {
+		answer, err = ownersAnswer(ctx, w.d, found)
+	}
+	if err = worse(err, w.d.flush(context.WithoutCancel(ctx))); err != nil {
 		return Answer{}, err
 	}
 	if outcome.Action == update.Conflict {

@@ -17,6 +17,7 @@ type Query struct {
 	Label []byte
 	Log   int             // the next to ask
 	Left  chain.Tombstone // what sent it there; zero if a seal did
+	Owned bool            // it comes alone, from a call of the owner's, whose lookup token may not cover the label
 	// Once Done, it has either an error or the sighting of its current value.
 	Done     bool
 	Err      error

@@ -60,6 +60,9 @@ func CompareCopies(queries []*Query) Task {
 	return func(r *Round) error {
 		for _, q := range queries {
 			if q.Err == nil && !q.copyAsked && turnsOnCopy(r.State, q.Sighting) && len(r.questions) < searchPage {
+				if q.Owned {
+					r.claimToken(q.Label)
+				}
 				r.ask(&copySearch{exactly(q.Label, 0), q})
 			}
 		}

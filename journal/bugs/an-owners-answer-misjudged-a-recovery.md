@@ -1,0 +1,23 @@
+# An owner's answers said the wrong thing of a recovery
+
+Cases devices/01 and devices/04, class 1. Found by the tester of devices, a model.
+
+**How it showed.** After a recovery from a backup, a device that had seen the lost value was given the revived one by `Own` with no flag. The example messenger
+added its key to it, and contacts then took the revoked key for an ordinary one. And after a recovery that lost nothing, an outage of two seconds made `Own`
+set `Reverted` with no error, so the messenger dropped every other device's key.
+
+**Cause.** Lookups and owners' answers worked out the flag in two ways. The owner's left out what the device itself knew, and took a list of doubts that it
+could not read for one that named the value. That had seemed the safe side, until an app acted on it.
+
+**Fix.** `Own`, a conflict's winner and `Report.Owned` go through the lookup's own judgement, and fail as it does. If that has to read the copy, it sends the
+owner's token, since a lookup token may not cover the label. `LookupVersion` fails too. A save is still reported if the list cannot be read, without the flag.
+The messenger also heeds its own note of a distrusted value, since acknowledging clears the flag. The Kotlin and Swift examples heed the flag.
+
+**Argument.** No check is dropped. The judgement is the one that a `Lookup` of the same label would have made at that moment, and a call that fails there moves no base.
+
+**What stays.** If another device has edited the revived value before the owner looks, the owner is given the caveat for the copy and the edit as a change, and
+the edit is not flagged. If every later version were flagged while the caveat waits, two devices that each repair the account would drop each other's keys in turn.
+
+**Tests.** `TestAnOwnersAnswersSayWhatItKnowsOfALoss`, `TestAListOfDoubtsThatCannotBeReadIsAnOutage` and `TestMessengerAfterMishaps`.
+
+**Cost.** After a recovery that lost entries, one request more for a conflict whose label is in doubt. Not measured.
