@@ -54,7 +54,7 @@ func exitCode(err error) int {
 // fail reports an error and returns the exit code for it.
 func (a *app) fail(cmd *cobra.Command, err error) int {
 	code, message := exitCode(err), strings.Map(harmless, err.Error())
-	if errors.Is(err, context.Canceled) {
+	if errors.Is(err, context.Canceled) && code != exitMisbehaved && !errors.Is(err, client.ErrOutcomeUnknown) {
 		code, message = exitError, "interrupted"
 	}
 	fmt.Fprintf(a.log, "keyferry: %s\n", strings.TrimSpace(message))

@@ -32,7 +32,6 @@ If it cannot finish, it still lists what it has found, and the next run lists th
 		if err != nil {
 			return errors.Join(failure, err)
 		}
-		unfinished := failure != nil && !has[*client.MisbehaviorError](failure)
 		if failure == nil {
 			r.Statement, failure = h.attest(ctx)
 		}
@@ -42,7 +41,7 @@ If it cannot finish, it still lists what it has found, and the next run lists th
 		if err := a.print(r, "%s", r); err != nil {
 			return err
 		}
-		if unfinished || has[*client.MisbehaviorError](failure) && !*acknowledge {
+		if failure != nil && (!has[*client.MisbehaviorError](failure) || !*acknowledge) {
 			return failure
 		}
 		return errors.Join(failure, h.Acknowledge(ctx, report))

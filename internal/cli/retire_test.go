@@ -6,6 +6,7 @@ import (
 	"github.com/rogpeppe/go-internal/testscript"
 
 	"keyferry.example/keyferry/internal/admin/deploy"
+	"keyferry.example/keyferry/internal/admin/local"
 )
 
 // dismiss is "dismiss FILE": it marks the first log of a cluster file that has cells as sealed, and removes its nodes.
@@ -15,4 +16,12 @@ func dismiss(ts *testscript.TestScript, _ bool, args []string) {
 	first := spec.Logs[slices.IndexFunc(spec.Logs, func(l *deploy.LogSpec) bool { return len(l.Cells) > 0 })]
 	first.Sealed, first.Sequencers, first.Cells, first.Movers = true, nil, nil, nil
 	ts.Check(deploy.WriteSpec(ts.MkAbs(args[0]), spec))
+}
+
+// crash is "crash DIR NODE": it kills one node of a local cluster.
+func crash(ts *testscript.TestScript, _ bool, args []string) {
+	c, err := local.Open(ts.MkAbs(args[0]))
+	ts.Check(err)
+	defer c.Close()
+	ts.Check(c.Kill(args[1]))
 }
