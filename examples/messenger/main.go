@@ -86,7 +86,13 @@ func (m *messenger) open(home string, bundle []byte, tokens func(context.Context
 	if err := os.MkdirAll(home, 0o700); err != nil {
 		return nil, err
 	}
-	state, err := client.OpenFile(filepath.Join(home, "directory.state"))
+	path := filepath.Join(home, "directory.state")
+	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) { // the watch begins anew
+		if err := os.RemoveAll(m.shownFile()); err != nil {
+			return nil, err
+		}
+	}
+	state, err := client.OpenFile(path)
 	if err != nil {
 		return nil, err
 	}

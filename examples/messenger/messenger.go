@@ -42,27 +42,6 @@ func keysIn(value []byte) (keys []deviceKey) {
 	return keys
 }
 
-// publish adds this device's key to the account. Replace saves only on top of the value that was
-// read, so two devices that join at once both end up listed. Running it again is harmless.
-func (m *messenger) publish(ctx context.Context) error {
-	current, err := m.directory.Own(ctx, []byte(m.account))
-	for err == nil && (current.Reverted || !slices.Contains(keysIn(current.Value), m.key)) {
-		whole := current.Value[:len(current.Value)-len(current.Value)%len(m.key)] // an incomplete key is no device's
-		if current.Reverted {
-			fmt.Fprintln(m.out, "WARNING: a recovery may have brought back a revoked key, so your other devices have to publish again")
-			whole = nil
-		}
-		current, err = m.directory.Replace(ctx, current, slices.Concat(whole, m.key[:]))
-		if conflict, lost := errors.AsType[*client.ConflictError](err); lost {
-			current, err = conflict.Winner, nil
-		}
-	}
-	if err == nil {
-		fmt.Fprintf(m.out, "this device is %v, one of %v\n", m.key, keysIn(current.Value))
-	}
-	return err
-}
-
 // lookUp shows the keys to encrypt to. One contact that cannot be looked up does not hide the rest.
 func (m *messenger) lookUp(ctx context.Context, contacts []string) error {
 	labels := make([][]byte, len(contacts))
@@ -99,7 +78,8 @@ func (m *messenger) check(ctx context.Context) error {
 			return errors.Join(err, unkept)
 		}
 	}
-	if err == nil && !slices.ContainsFunc(report.Owned, func(a client.Answer) bool { return string(a.Label) == m.account }) {
+	owned := slices.ContainsFunc(report.Owned, func(a client.Answer) bool { return string(a.Label) == m.account })
+	if _, unshown := os.Stat(m.shownFile()); err == nil && (!owned || unshown != nil) {
 		err = m.beginWatching(ctx)
 	} else if err == nil && len(report.Changes) == 0 {
 		fmt.Fprintln(m.out, "your keys have not changed")
@@ -133,6 +113,10 @@ func (m *messenger) distrusts(label, value []byte) bool {
 	return !errors.Is(err, fs.ErrNotExist)
 }
 
+// shownFile exists once the user has been shown the keys from which this device watches the account. An Own that
+// fails or is cut short starts the watch too, with nobody having seen them.
+func (m *messenger) shownFile() string { return filepath.Join(m.home, "keys-shown") }
+
 // beginWatching is for a device that has never published, or has lost its state. Monitor watches only what is owned,
 // and only from then on, so the user has to vouch for the keys that are there now.
 func (m *messenger) beginWatching(ctx context.Context) error {
@@ -140,11 +124,14 @@ func (m *messenger) beginWatching(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	_, err = fmt.Fprintf(m.out, "WARNING: this device was not watching your account, which has %v; make sure that they are all yours\n", keysIn(current.Value))
-	if err != nil {
-		return errors.Join(err, m.directory.Disown(ctx, []byte(m.account))) // so that the next check says it again
+	return m.showKeys("WARNING: this device was not watching your account, which has %v; make sure that they are all yours\n", keysIn(current.Value))
+}
+
+func (m *messenger) showKeys(format string, args ...any) error {
+	if _, err := fmt.Fprintf(m.out, format, args...); err != nil {
+		return err
 	}
-	return nil
+	return os.WriteFile(m.shownFile(), nil, 0o600)
 }
 
 // attest tells the operator that this device has finished with each log that it has closed, so that the log

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -68,13 +69,42 @@ func (d *deployment) operate(args ...string) string {
 	return strings.TrimSpace(string(out))
 }
 
-// expect runs the messenger on a device named "account/device", and matches what it prints.
-func (d *deployment) expect(device, command string, code int, pattern string) []byte {
-	d.t.Helper()
+// run runs the messenger on a device named "account/device".
+func (d *deployment) run(device, command string, out io.Writer) error {
 	account, _, _ := strings.Cut(device, "/")
 	args := []string{"-directory", filepath.Join(d.dir, "public.json"), "-home", filepath.Join(d.dir, device), "-account", account}
+	return run(d.t.Context(), append(args, strings.Fields(command)...), d.operate("token", account), out)
+}
+
+// unheard runs a command that can print nothing.
+func (d *deployment) unheard(device, command string) {
+	d.t.Helper()
+	_, closed := io.Pipe()
+	closed.Close()
+	if err := d.run(device, command, closed); !errors.Is(err, io.ErrClosedPipe) {
+		d.t.Errorf("%s: %s could not print, and gave %v", device, command, err)
+	}
+}
+
+func (d *deployment) dieAfterFirstOwn(device string) {
+	account, _, _ := strings.Cut(device, "/")
+	bundle, _ := os.ReadFile(filepath.Join(d.dir, "public.json"))
+	token, m := d.operate("token", account), new(messenger)
+	state, err := m.open(filepath.Join(d.dir, device), bundle, func(context.Context, []byte) (string, error) { return token, nil })
+	if err == nil {
+		defer state.Close()
+		_, err = m.directory.Own(d.t.Context(), []byte(account))
+	}
+	if err != nil {
+		d.t.Fatal(err)
+	}
+}
+
+// expect runs a command, and matches what it prints.
+func (d *deployment) expect(device, command string, code int, pattern string) []byte {
+	d.t.Helper()
 	var out bytes.Buffer
-	err := run(d.t.Context(), append(args, strings.Fields(command)...), d.operate("token", account), &out)
+	err := d.run(device, command, &out)
 	if exitCode(err) != code || !regexp.MustCompile(pattern).Match(out.Bytes()) {
 		d.t.Errorf("%s: %s printed %q and returned %v; want %q and exit code %d", device, command, &out, err, pattern, code)
 	}
@@ -142,26 +172,38 @@ func TestMessengerAfterMishaps(t *testing.T) {
 		t.Fatal(err)
 	}
 	d.expect("alice/phone", "check", 0, `^WARNING: this device was not watching your account, which has \[\w+\]`)
+	d.dieAfterFirstOwn("alice/watch")
+	d.expect("alice/watch", "check", 0, `^WARNING: this device was not watching your account, which has \[\w+\]`)
+
+	// A device dies before it has said that its key is saved, and the key is then revoked.
+	d.unheard("dora/tablet", "publish")
+	d.operate("update", "--device", "phone", "dora", strings.Repeat("p", 32))
+	d.expect("dora/tablet", "publish", 1, `^$`)
+	d.expect("bob/phone", "contacts dora", 0, `\[(70){8}\]`)
+	d.unheard("dora/tablet", "publish")
+	d.expect("dora/tablet", "publish", 0, `one of \[(70){8} \w+\]`)
+
 	var stolen struct {
 		Size int `json:"tree_size"`
 	}
 	if err := json.Unmarshal([]byte(d.operate("update", "--json", "--device", "thief", "alice", strings.Repeat("s", 32))), &stolen); err != nil {
 		t.Fatal(err)
 	}
-	_, closed := io.Pipe()
-	closed.Close()
-	args := []string{"-directory", filepath.Join(d.dir, "public.json"), "-home", filepath.Join(d.dir, "alice/phone"), "-account", "alice", "check"}
-	if err := run(t.Context(), args, d.operate("token", "alice"), closed); !errors.Is(err, io.ErrClosedPipe) {
-		t.Errorf("a warning that could not be printed gave %v", err)
-	}
+	d.unheard("alice/phone", "check")
 	d.expect("alice/phone", "check", 0, `^WARNING: this device was removed`)
 
 	d.operate("update", "--device", "thief", "alice", strings.Repeat("g", 32))
 	d.expect("bob/phone", "contacts alice", 0, `\[(67){8}\]`)
+	d.expect("alice/phone", "check", 0, `^WARNING: this device was removed`)
 	d.operate("recover", "--stolen", fmt.Sprint("--head=old=", stolen.Size))
 	d.expect("bob/phone", "contacts alice", 0, `^"alice": WARNING: a recovery .* none is shown\n$`)
 	d.expect("bob/phone", "check", 0, `WARNING: a recovery has left "alice" with \[(73){8}\]`)
 	d.expect("bob/phone", "contacts alice", 0, `none is shown`)
+
+	// The owner drops the revived key, even once it has acknowledged the warning.
+	d.expect("alice/phone", "check", 0, `WARNING: a recovery has left your account`)
+	d.expect("alice/phone", "publish", 0, `^WARNING: a recovery .*\n.* one of \[\w+\]`)
+	d.expect("bob/phone", "contacts alice", 0, `^"alice": \[\w+\], as of`)
 }
 
 func TestPublicFileThatIsNotOne(t *testing.T) {

@@ -11,4 +11,9 @@ On a value that was not a whole number of keys, `publish` never found its own ke
 
 The tester of alarms, a model, then showed that `check` cleared the flag by acknowledging it (alarms/06, class 3). The example now keeps a note of each such value, and the evidence of a fork, before it acknowledges.
 
-**Test.** `TestMessengerAfterMishaps`. **Cost.** None.
+The tester of devices, a model, found two more of class 1. After a crash, `publish` merged its key in again although it had been saved and revoked (devices/03). Heeding `MaybeSaved` is not
+enough, since the value that it makes from another winner is no repeat. So it stores its call of `Replace` until it has shown the outcome, and makes that very call first. The Kotlin and Swift
+examples cannot store an answer, so they no longer say that they can be run again. And if a first `Own` failed half way, the next `check` took the keys as they stood, unseen (devices/05). The example now notes when it has shown them.
+Disowning in the client would not cover a crash, and would stop the watch.
+
+**Test.** `TestMessengerAfterMishaps`. **Cost.** Two small files.

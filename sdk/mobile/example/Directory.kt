@@ -16,20 +16,25 @@ class Directory(bundle: ByteArray, state: File, tokens: Tokens) : Closeable {
     /** Returns a user's key, or null if the directory proves that there is none. */
     fun keyOf(user: String): ByteArray? {
         val answer = client.lookup(null, user.toByteArray())
+        if (answer.reverted || answer.unconfirmed) throw SecurityException("have the user check this key another way")
         return if (answer.found) answer.value ?: ByteArray(0) else null
     }
 
-    /** Adds a key to the user's list, keeping whatever their other devices add meanwhile. It can be run again. */
+    /**
+     * Adds a key to the user's list, keeping whatever their other devices add meanwhile. After a failure or a crash the key may
+     * have been saved and then revoked, so call it again only if the user asks. examples/messenger shows how to find out.
+     */
     fun addKey(user: String, key: ByteArray) {
         var previous = client.own(null, user.toByteArray())
-        while (key.toList() !in previous.value?.toList().orEmpty().chunked(key.size)) {
+        while (true) {
+            val kept = previous.value?.takeUnless { previous.reverted } ?: ByteArray(0) // a recovery may have revived a revoked key
+            if (key.toList() in kept.toList().chunked(key.size)) return
             try {
-                client.replace(null, previous, (previous.value ?: ByteArray(0)) + key)
+                client.replace(null, previous, kept + key)
                 return
             } catch (thrown: Exception) {
                 val failure = Keyferry.explain(thrown)
-                if (failure.kind != Keyferry.KindConflict) throw thrown
-                if (failure.maybeSaved) return // another device may have removed the key since
+                if (failure.kind != Keyferry.KindConflict || failure.maybeSaved) throw thrown
                 previous = failure.winner
             }
         }

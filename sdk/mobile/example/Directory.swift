@@ -24,20 +24,23 @@ final class Directory {
     /// Returns a user's key, or nil if the directory proves that there is none.
     func key(of user: String) throws -> Data? {
         let answer = try client.lookup(nil, label: Data(user.utf8))
+        if answer.reverted || answer.unconfirmed { throw Misbehavior(message: "have the user check this key another way") }
         return answer.found ? answer.value ?? Data() : nil
     }
 
-    /// Adds a key to the user's list, keeping whatever their other devices add meanwhile. It can be run again.
+    /// Adds a key to the user's list, keeping whatever their other devices add meanwhile. After a failure or a crash the key may
+    /// have been saved and then revoked, so call it again only if the user asks. examples/messenger shows how to find out.
     func add(key: Data, for user: String) throws {
         var previous = try client.own(nil, label: Data(user.utf8))
-        while previous.value?.range(of: key) == nil {
+        while true {
+            let kept = previous.reverted ? Data() : previous.value ?? Data() // a recovery may have revived a revoked key
+            if kept.range(of: key) != nil { return }
             do {
-                _ = try client.replace(nil, previous: previous, value: (previous.value ?? Data()) + key)
+                _ = try client.replace(nil, previous: previous, value: kept + key)
                 return
             } catch {
-                guard let failure = KeyferryExplain(error), failure.kind == KeyferryKindConflict,
+                guard let failure = KeyferryExplain(error), failure.kind == KeyferryKindConflict, !failure.maybeSaved,
                       let winner = failure.winner else { throw error }
-                if failure.maybeSaved { return } // another device may have removed the key since
                 previous = winner
             }
         }

@@ -1,0 +1,110 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"keyferry.example/keyferry/client"
+)
+
+var errRemoved = errors.New("this device's key may have been published and then removed; publish again only to undo that")
+
+// edit is one call of Replace. It is stored until its outcome has been shown, because only the very same call
+// can learn how it ended. To make the edit afresh could bring back a key that has been revoked since.
+type edit struct {
+	Previous client.Answer
+	Value    []byte
+}
+
+func (m *messenger) editFile() string { return filepath.Join(m.home, "unfinished-edit") }
+
+// publish adds this device's key to the account. Replace saves only on top of the value that was read, so
+// two devices that join at once both end up listed. After a failure or a crash, run it again.
+func (m *messenger) publish(ctx context.Context) error {
+	current, err := m.directory.Own(ctx, []byte(m.account))
+	if err == nil {
+		current, err = m.resume(ctx, current)
+	}
+	for done := false; err == nil && !done && (m.suspect(current) || !m.listedIn(current)); {
+		current, done, err = m.add(ctx, current)
+	}
+	if err == nil {
+		err = m.showKeys("this device is %v, one of %v\n", m.key, keysIn(current.Value))
+	}
+	if err != nil && !errors.Is(err, errRemoved) {
+		return err
+	}
+	if unkept := os.RemoveAll(m.editFile()); unkept != nil {
+		return errors.Join(err, unkept)
+	}
+	return errors.Join(err, m.directory.Acknowledge(ctx, client.Report{})) // so that the next run is no repeat of this one
+}
+
+func (m *messenger) listedIn(a client.Answer) bool { return slices.Contains(keysIn(a.Value), m.key) }
+
+func (m *messenger) suspect(a client.Answer) bool { return a.Reverted || m.distrusts(a.Label, a.Value) }
+
+// resume repeats the edit that an earlier run left, if any, and returns the account's latest value.
+func (m *messenger) resume(ctx context.Context, current client.Answer) (client.Answer, error) {
+	var earlier edit
+	stored, err := os.ReadFile(m.editFile())
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return current, err
+	}
+	if json.Unmarshal(stored, &earlier) != nil { // one that was not stored whole was never sent
+		return current, nil
+	}
+	answer, saved, err := m.replace(ctx, earlier)
+	switch {
+	case err != nil, !saved, follows(answer, current):
+		return answer, err
+	case !m.listedIn(current):
+		return current, errRemoved
+	}
+	return current, nil
+}
+
+// follows reports whether a is a later version than b.
+func follows(a, b client.Answer) bool {
+	if a.Log != b.Log {
+		return a.Log.Index > b.Log.Index
+	}
+	return a.Version > b.Version || !b.Found && !b.Erased
+}
+
+// add offers the account's keys with this device's. It returns that value if it is saved, or else the one that won.
+func (m *messenger) add(ctx context.Context, current client.Answer) (_ client.Answer, saved bool, _ error) {
+	kept := current.Value[:len(current.Value)-len(current.Value)%len(m.key)] // an incomplete key is no device's
+	if m.suspect(current) {
+		fmt.Fprintln(m.out, "WARNING: a recovery may have brought back a revoked key, so your other devices have to publish again")
+		kept = nil
+	}
+	next := edit{current, slices.Concat(kept, m.key[:])}
+	stored, err := json.Marshal(next)
+	if err == nil {
+		err = os.WriteFile(m.editFile(), stored, 0o600)
+	}
+	if err != nil {
+		return current, false, err
+	}
+	return m.replace(ctx, next)
+}
+
+func (m *messenger) replace(ctx context.Context, e edit) (_ client.Answer, saved bool, _ error) {
+	answer, err := m.directory.Replace(ctx, e.Previous, e.Value)
+	switch conflict, lost := errors.AsType[*client.ConflictError](err); {
+	case lost && conflict.MaybeSaved && !m.listedIn(conflict.Winner):
+		return conflict.Winner, false, errRemoved
+	case lost:
+		return conflict.Winner, false, nil
+	case err != nil:
+		return answer, false, err
+	}
+	return answer, true, os.RemoveAll(m.distrustFile(e.Previous.Label, e.Previous.Value))
+}
