@@ -175,8 +175,7 @@ func (a *Audits) pull(ctx context.Context) error {
 		if saved := a.saved.Load(); saved != nil && before == 0 {
 			a.adoptAll(ctx, *saved)
 		}
-		if _, cells := f.above(); len(cells) > 0 {
-			source := cells[choice%len(cells)].Holder(f.Place().Self.Partitions.First)
+		if source := a.source(choice); source != nil {
 			if heads, err := protocol.AuditorHeads.Call(ctx, f.env.Net, source.Name, new(a.latest().Size), pullLimit); err == nil {
 				a.adoptAll(ctx, *heads)
 			}
@@ -189,6 +188,26 @@ func (a *Audits) pull(ctx context.Context) error {
 			return err
 		}
 	}
+}
+
+// source returns whom to ask at a turn, or nil. A voting replica may have copied its data from a neighbour or a
+// follower, who alone has the head of an auditor that has gone. So each of its rounds ends with another of all the replicas.
+func (a *Audits) source(turn int) *layout.Node {
+	place := a.follower.Place()
+	_, cells := a.follower.above()
+	var sources []*layout.Node
+	for _, cell := range cells {
+		sources = append(sources, cell.Holder(place.Self.Partitions.First))
+	}
+	if all := place.Log.Cells; place.Votes() {
+		round := turn / (len(sources) + 1)
+		replicas := all[round%len(all)].Replicas
+		sources = append(sources, replicas[round/len(all)%len(replicas)])
+	}
+	if len(sources) == 0 {
+		return nil
+	}
+	return sources[turn%len(sources)]
 }
 
 func (a *Audits) adoptAll(ctx context.Context, heads protocol.Audits) {

@@ -11,6 +11,7 @@ import (
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client"
 	"keyferry.example/keyferry/internal/auditor"
+	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/role"
 	"keyferry.example/keyferry/internal/sim"
@@ -188,6 +189,36 @@ func TestAnAuditedLogIsSealedAndClosed(t *testing.T) {
 		t.Fatalf("the phone did not close the audited log: %v", err)
 	}
 	c.oracle.checkLabels()
+}
+
+// No other voting cell has the auditor's last head, and the auditor has gone for good.
+func TestAReplicaGetsTheAuditorsHeadFromWhoeverItCopies(t *testing.T) {
+	for name, change := range map[string]func(*cluster){
+		"a neighbour": func(c *cluster) {
+			log := *c.Layout.Log("new")
+			log.Cells = []*layout.Cell{cutCell(&log, "a", "", 2)}
+			c.Layout = &layout.Cluster{Logs: []*layout.Log{c.Layout.Logs[0], &log, c.Layout.Logs[2]}}
+			c.boot(log.Cells[0].Replicas[1])
+		},
+		"a follower": func(c *cluster) {
+			m := c.Machine("new-a-1")
+			m.Kill()
+			m.Disk.Wipe()
+			m.Restart()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, _ := startAudited(t, 5, shape{logs: 3, sequencers: 1, movers: 1, followers: 1, cells: []int{1}, bits: 2, auditorLag: audited.auditorLag})
+			c.migrate("new", move.Pace{Rate: 10})
+			c.awaitAudit("new")
+			c.Machine(newAuditor).Kill()
+			change(c)
+			c.Sleep(5 * time.Second)
+			for _, node := range c.Layout.Log("new").Replicas() {
+				c.eventually(time.Minute, node.Name+" is ready", func() bool { return c.ready[node.Name]() })
+			}
+		})
+	}
 }
 
 func TestSleepersCloseOnTheAuditorsWordOrWithout(t *testing.T) {
