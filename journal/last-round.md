@@ -86,6 +86,8 @@ Several reviews were by reading alone. Nobody but their authors has read `prepar
 | handover/02 | 2 | fixed; its script waits for a lack of room that no longer comes | [a-nearly-full-giver-died-in-its-step](bugs/a-nearly-full-giver-died-in-its-step.md) |
 | A new holder vouched though it could not have restarted (argued, then shown) | 1 | fixed | [the-hand-over-had-no-one-rule](bugs/the-hand-over-had-no-one-rule.md) |
 | A repair took another epoch than it had voted on (argued, then shown) | 1 | fixed | [a-repair-took-the-wrong-epoch](bugs/a-repair-took-the-wrong-epoch.md) |
+| ledger/01 | 2 | fixed | [the-auditors-head-was-not-copied](bugs/the-auditors-head-was-not-copied.md) |
+| ledger/02 | 3 | fixed | [the-hand-over-had-no-one-rule](bugs/the-hand-over-had-no-one-rule.md) |
 | Seed 183 of the disk faults, in CI (made in this round) | 2 | fixed | [a-repair-took-the-wrong-epoch](bugs/a-repair-took-the-wrong-epoch.md) |
 
 ## Crashes and outages

@@ -1,6 +1,7 @@
 # The hand-over of partitions had no one rule
 
-Class 1. The gaps that [four testers' finds](a-new-holder-vouched-for-unread-files.md) had left argued, and two that we found by reading. Shown by a model, in tests of the store.
+Class 1. The gaps that [four testers' finds](a-new-holder-vouched-for-unread-files.md) had left argued, and two that we found by reading. Shown by a model, in tests of the store. The ledger tester, a model,
+meanwhile showed on real processes that a holder with a removed delta never repaired itself (ledger/02, class 3), which has the same cause.
 
 **How it showed.** The old holder deleted its copy although the new one could not have restarted: a segment of its journal, its log tree or its manifest was gone, a file had been replaced under its name, or it was itself waiting
 and lacked a file. A replica that gave up all its partitions also never asked whether the new holder was on its own branch of the log. And a waiting holder counted epochs that a killed process had not synced.
