@@ -10,7 +10,7 @@ Class 3, and class 2 for a full successor. It has no case. The helper that revie
 
 **Cause.** `status` had its own copy of the test, since it was thought unable to watch for a new head.
 
-**Fix.** `internal/move/health.go` is the one test, and covers sealed logs too. `status` hands it the answers that it has, and lets it watch for a head for up to five seconds and a period, so an election is no outage. What is left in `status` only names
+**Fix.** `internal/move/health.go` is the one test, and covers sealed logs too. Each server now says whether it is ready (`TestTheTestOfALogsHealthCountsOnlyServersThatAreReady`). `status` hands it the answers that it has, and lets it watch for a head for up to five seconds and a period, so an election is no outage. What is left in `status` only names
 a cause sooner, when the sequencers say that they have halted or wait, or too few answer. It never passes a log that the shared test fails.
 
 A full log is no outage to that test, since it must still be moved. `status` reports it apart. `migrate start` refuses a successor with no room for the labels before the old log names it, and the fence takes at most half of the room that is left.

@@ -76,7 +76,7 @@ func New(env *role.Env, locator *cell.Locator, options Options) *Follower {
 	f.polls.Rest = func(took time.Duration) time.Duration { return pollGap - took }
 	protocol.ReplicaStatus.Handle(env.Mux, func(context.Context, *rpc.None) (*protocol.ReplicaState, error) {
 		state := f.State()
-		state.Unaudited, state.Strained = !f.Audits.Current(), env.Scheduler.Strained()
+		state.Unaudited, state.Unready, state.Strained = !f.Audits.Current(), !f.Ready(), env.Scheduler.Strained()
 		return &state, nil
 	})
 	f.measure(env.Metrics)

@@ -49,3 +49,15 @@ func TestASealedLogIsReadyWithNoLease(t *testing.T) {
 	c.Net.Isolate(c.Machine("old-lookup-2"))
 	c.expectUnready(20 * time.Second)
 }
+
+func TestTheTestOfALogsHealthCountsOnlyServersThatAreReady(t *testing.T) {
+	c := start(t, 1, withLookups)
+	log := c.Layout.Log("old")
+	c.Net.Partition(c.machines(log.Lookups), c.machines(slices.Concat(log.Sequencers, log.Replicas())))
+	c.eventually(2*log.IdleLease, "no lookup server is ready", func() bool { return len(c.unready()) == len(log.Lookups) })
+	for name, server := range c.operator.Survey(ctx, log) {
+		if server.State.Unready == c.ready[name]() {
+			t.Errorf("%s tells the movers otherwise than a balancer", name)
+		}
+	}
+}
