@@ -11,3 +11,23 @@ It now keeps those of the secrets' manifest if they are later.
 have refused its files, but `public.json` was wrong and the command exited with 0. It now makes a certificate in memory from the secrets, for this and for the questions before it lets go of a log.
 
 **Tests.** `TestAnOldFolderWithTheLatestSecretsBringsBackNoRecoveryKey` and `TestAFolderWithNoCertificateOfItsOwnStillAsksTheNodes`. Both failed first. The cost is one signature.
+
+## Killed at each write
+
+The project's tests make a write fail at each file. We also sent the real program SIGKILL, with `strace`, at each system call that creates, writes, syncs, renames or removes anything in the folder. Then we repeated the command, and compared the
+folder with that of a whole run: its files and their modes, each bundle's revision, digest and authorities, and `fsck` of each sequencer.
+
+| Command | Kills | Same as a whole run |
+| --- | ---: | ---: |
+| A first `init` | 286 | 286 |
+| `init` that adds a log | 268 | 268 |
+| `notice trust` | 86 | 86 |
+| `rotate authority`, each step | 709 | 709 |
+| `rotate token-key`, each step | 497 | 497 |
+| `rotate certificates` | 163 | 162 |
+
+Six kills came at the very last sync, when the command had done all its work. The repeat of a step then says which step is next, with exit code 1, and that of `certificates` makes one more revision. Another 49 points were never reached, since
+`strace` counts for each thread and a sequencer's segments have random names. The Raft log's own test fails each of its operations.
+
+Reading the other commands' writes found one more fault, of class 3. `cohort key` made a device's key in place, so a kill left an empty file that every repeat refused. It now replaces the file whole (the script `device_key`).
+`TestAnInterruptedRecordIsFinishedByItsRepeat`, `TestALogHasRetiredOnlyOnceItsWholeArchiveIsWritten` and `TestAnInterruptedChangeOfRecoveryKeysIsFinished` are new, and found nothing.

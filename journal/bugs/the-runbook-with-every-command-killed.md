@@ -9,3 +9,13 @@ cells, each node ran from its own copy of its bundle, and three devices made acc
 | 0.4.0, with this release's commands and files | 39 of 44 | 3,066 | 0 | 0 |
 
 These are single runs, and the load was light. A random moment is often before a command's first write, so `init` and `rotate` also have tests that stop them at each file.
+
+We did it again after `status` and `init` had changed, with more load: 48 devices that save, sign up, look up and monitor, on 20,000 imported accounts. This time `strace` sent the SIGKILL at one of a command's first writes to a file or a socket.
+The old log's sequencers left after each seal, and its other nodes after each retirement. A new installation then read every label from the third log, by way of both archives.
+
+| Commands cut short | Updates | Lookups | Failed calls | Labels checked | Wrong |
+| --- | --- | --- | --- | --- | --- |
+| 34 of 48 | 19,868 | 99,340 | 0 | 21,022 | 0 |
+| 45 of 48 | 21,125 | 105,625 | 0 | 21,072 | 0 |
+
+In the second run, the three that ended first were cut short in its other move.

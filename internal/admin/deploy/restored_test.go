@@ -2,6 +2,7 @@ package deploy
 
 import (
 	"errors"
+	"maps"
 	"net"
 	"os"
 	"path/filepath"
@@ -49,4 +50,20 @@ func TestAFolderWithNoCertificateOfItsOwnStillAsksTheNodes(t *testing.T) {
 	for _, restored := range []string{onlySecrets, noCertificate} {
 		wantError(t, initText(restored, Options{AskNodes: true}, small, text), "the running node a-1 has revision 2")
 	}
+}
+
+func TestAnInterruptedChangeOfRecoveryKeysIsFinished(t *testing.T) {
+	run := func(dir string) error {
+		return open(t, dir).ChangeRecovery(func(r *Recovery) { r.RecoveryKeys = keysOf(1) })
+	}
+	start := deployed(t, small, tiny)
+	whole := copied(t, start)
+	if err := run(whole); err != nil {
+		t.Fatal(err)
+	}
+	interrupt(t, "trust", start, run, func(t *testing.T, dir, _ string) {
+		if err := run(dir); err != nil || !maps.Equal(files(dir), files(whole)) {
+			t.Errorf("the repeat gave %v, or left other files than a whole run", err)
+		}
+	})
 }
