@@ -309,4 +309,5 @@ Several reviews were by reading alone. Nobody but their authors has read `prepar
 | `recover --copy` of a read-only mount (found here) | 3 | fixed | [fsck-wrote-and-kept-quiet](bugs/fsck-wrote-and-kept-quiet.md) |
 | Review of the movers' test of health: a crash loop passed `status`; a full successor froze labels | 3; 2 | fixed | [three-tests-of-a-logs-health](bugs/three-tests-of-a-logs-health.md) |
 | Review of `init`: a restored folder brought back recovery keys, and asked no node (made in this round) | 1; 3 | fixed | [restored-secrets-passed-for-an-interrupted-run](bugs/restored-secrets-passed-for-an-interrupted-run.md) |
+| `cohort key` could not be repeated after a kill | 3 | fixed | [restored-secrets-passed-for-an-interrupted-run](bugs/restored-secrets-passed-for-an-interrupted-run.md#killed-at-each-write) |
 | The registrar's two untested precautions |  | tested | [registrar](registrar.md) |

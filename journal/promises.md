@@ -42,7 +42,7 @@ The pass found four faults: `status` passed a log in a crash loop or a full one 
 | M1 | No downtime, and no new configuration | Holds | The runbook: no failed call in two runs. `ASealFinishesWithoutItsCommandOrAMover`, `SignUpsGoOnWhileALogIsPadded` |
 | M2 | The copy comes before the tombstone | Holds | `TheFenceDividesValuesFromTombstones`, `NoTombstoneFollowsACopyWhoseVRFProofIsWrong` |
 | M3 | A frozen label waits a few seconds | Holds | `ThePaceOfAMove`, `UpdateGoesOnInTheNewLog` |
-| M4 | A new log that is down stops the fence, and fails only moved labels | Holds for lookups and updates. `Monitor`: M4MONITOR | `AMoveWaitsWhileTheNewLogCannotAnswer`, `UnreachableNewLogAffectsOnlyMovedLabels` |
+| M4 | A new log that is down stops the fence, and fails only moved labels | Holds for lookups and updates. `Monitor`: known issue | `AMoveWaitsWhileTheNewLogCannotAnswer`, `UnreachableNewLogAffectsOnlyMovedLabels` |
 | M5 | The move gives way, and says why | Holds | `WhichServersSlowAMove`, `AMoveSaysWhatHoldsItUp`, `AnotherMoverFinishesADeadOnesShare` |
 | M6 | `start` refuses what would not fit | Holds, now for partitions too | `dry_run`, `AMoveThatCouldNeverFitIsRefused` |
 | M7 | Share, rate and pause | Holds | `RateLimitHoldsAndPauseFreezesNobody`, `APauseAndAChangeOfRateAtOneMomentBothHold`, `ReseedingEndsNoPause` |
@@ -65,8 +65,8 @@ The pass found four faults: `status` passed a log in a crash loop or a full one 
 | --- | --- | --- | --- |
 | C1 | A verified value or absence, from the right log | Holds | `LookupFollowsTheChain`, `SyncPagesAndKeepsOrder` |
 | C2 | An error means nothing was saved; a repeat saves once | Holds | `EveryInterleaving`, `ARefusalOfACopyIsAnUnknownOutcome`, `AFullLogDoesNotDisownAnUpdateThatAStallHasHeldUp` |
-| C3 | An update conflicts with another device's | C3STATE | `MonitorDoesNotMoveTheBase`, `ARevocationDoesNotWaitForMissedVersions` |
-| C4 | One `Monitor` reports every other version | C4STATE | `OneCallCatchesUpFromAnyStepToAnyOther`, `OneLabelsTroubleStopsNoOther` |
+| C3 | An update conflicts with another device's | Holds, but for equal bytes in a log that is gone: known issue | `MonitorDoesNotMoveTheBase`, `ARevocationDoesNotWaitForMissedVersions` |
+| C4 | One `Monitor` reports every other version | Holds, but for equal bytes in one slot: known issue | `OneCallCatchesUpFromAnyStepToAnyOther`, `OneLabelsTroubleStopsNoOther` |
 | C5 | Changes and alarms last until acknowledged | Holds | `ChangesAreReportedUntilAcknowledged`, `AForkIsKeptWithItsEvidenceWhicheverCallFindsIt` |
 | C6 | The owner sees what a contact accepts | Holds on its stated conditions | `SearchFindsNoUnnoticedLie` |
 | C7 | Any budget finishes | Holds | `TheLeastBudgetClosesALogAndMissesNoChange`, `ABudgetOfOneRoundTripFinishesInAMove` |
@@ -74,7 +74,7 @@ The pass found four faults: `status` passed a log in a crash loop or a full one 
 | C10 | Bad servers are passed over, within a budget | Holds | `OneBadReplicaCostsALookupLittle`, `TroubleOnEveryReplicaDoesNotMultiplyTheLoad` |
 | C11 | A fork leaves evidence | Holds | `MonitorFindsABranchThatOnlyItsPhoneIsShown`, `AComparisonThatIsOwedOutlastsARestartAndTheLogsClosing` |
 | C12 | An unconfirmed seal is marked; a pin admits no other end | Holds | `AnAnswerSaysWhetherItRestsOnAnUnconfirmedSeal`, `APinOutranksWhatIsStored` |
-| C13 | Damaged state is refused | C13STATE | `FileDropsATornSaveAndRefusesDamage`, `ADamagedExportIsRefused` |
+| C13 | Damaged state is refused | Holds, but for a whole older copy: known issue | `FileDropsATornSaveAndRefusesDamage`, `ADamagedExportIsRefused` |
 | C14 | A shipped `public.json` keeps working | Holds | `SleepersOutliveChangesOfTheAuthority`, `PhoneFindsChangedURLsAndKeepsThem` |
 | K1, K2, K3 | The wrappers keep the client's promises | Holds on a desktop and in a browser. Never run on a phone, as the README says | `EachErrorHasItsKind`, `ACallThatEndsStopsWaitingForItsToken`, `sdk/js/test` |
 | K4, K5 | The pipeline answers as HTTP does, within its bounds | Holds | `APipelineAnswersAsHTTPDoes`, `LandmarksCountTowardsMemory`, `AGuessChangesTheWaitAndNeverTheAnswer` |
@@ -115,7 +115,7 @@ The pass found four faults: `status` passed a log in a crash loop or a full one 
 | A7 | Viewers, auditors and the length of replies | Holds | `NodesLetAViewerWatchAndNoMore`, `AnAuditorCanAskForNoLabel`, `AnswersShrinkAlikeWhateverOthersLookUp` |
 | A8 | Only listed origins | Holds | `OnlyListedOriginsMayReadReplies` |
 | L1, L2 | Input past a limit is refused | Holds | `BadRequestsNeverReachTheBackend`, `AFullLogRefusesValuesAndCanStillBeMoved`, `ABatchCountsEachItemAgainstTheRate` |
-| L3, L4 | The order of work under overload | L3STATE | `AFloodLeavesUpdatesAndOtherTokensTheirTurn`, `NoTokenOrBulkWorkTakesAllTheMemory` |
+| L3, L4 | The order of work under overload | Holds, but an update is let in before lookups: see the eighth disagreement | `AFloodLeavesUpdatesAndOtherTokensTheirTurn`, `NoTokenOrBulkWorkTakesAllTheMemory` |
 | F1, F6 | The draft's bytes, in every form and build | Holds | The vectors in `kt`, `ShortBatchExpandsToThePlainAnswer`, `LanesEqualThePortablePath` |
 | F2, F3, F4 | Refusals, nonces and batches | Holds | `RequestsAndRepliesTravelWhole`, `UpdateThatTheNetworkRepeatsIsSavedOnce`, `FloodOfBatchesIsAnsweredInPartAndInTime` |
 | F5 | Every release opens earlier data | Holds | `AStoreOfTheFirstReleaseIsReadInPlace`, `StateInTheFirstFormatOpens`, `FolderOfRelease020ProvesItsReceipt` |
@@ -131,7 +131,7 @@ The pass found four faults: `status` passed a log in a crash loop or a full one 
 | 5 | A repeat is safe | It can replace another device's version | The stronger, by [a fix](bugs/a-repeated-update-undid-a-revocation.md). |
 | 6 | A recovery never hides a loss | Some contacts cannot be warned | The stronger for each phone that verified the lost value, and now for any other if a copy has that value. With no copy, nobody knows of it. |
 | 7 | A move has no downtime | An interrupted seal stops sign-ups | The stronger, by [a fix](bugs/the-seal-depended-on-its-command.md). |
-| 8 | Lookups go before updates | Updates are `urgent` | D8STATE |
+| 8 | Lookups go before updates | Updates are `urgent` | The code lets an update in first, and queues only the search that answers it behind lookups. The manual now says so. |
 | 9 | A caveat is reported once | Changes repeat until acknowledged | The stronger, which the code did. |
 | 10 | The client trusts only the first configuration | Also its clock, storage and recovery keys | The stronger cannot be kept: no phone judges freshness without a clock, or remembers without storage. The package says so. |
 | 11 | Monitoring is retried for two minutes | A failing log gets 5 s | Both, for different things: two minutes for an answer or an overloaded log, and 5 s for one that fails, so that the other logs are checked. The option says so. |
