@@ -33,7 +33,7 @@ func newFamily(options Options) (*family, error) {
 	if err := f.trust.Ship(&f.options.Configuration, options.URLs); err != nil {
 		return nil, fmt.Errorf("client: Options.Configuration: %w", err)
 	}
-	err = f.board.open(&f.options, f.trust.First.ID)
+	err = f.board.open(&f.options, f.trust.First.ID, &f.doubts)
 	f.trust.Notice = f.board.latest
 	return f, err
 }

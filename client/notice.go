@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/client/internal/clock"
+	"keyferry.example/keyferry/client/internal/monitor"
 	"keyferry.example/keyferry/client/internal/state"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/archive"
@@ -36,6 +37,7 @@ const (
 type noticeBoard struct {
 	options *Options
 	first   kt.Hash // the app's first log
+	doubts  *monitor.Doubts
 
 	mu     sync.Mutex
 	latest *chain.Notice
@@ -47,8 +49,8 @@ type noticeBoard struct {
 }
 
 // open posts the app's own notice. That needs no signature, since the app could as well have shipped any configuration.
-func (b *noticeBoard) open(options *Options, first kt.Hash) error {
-	b.options, b.first = options, first
+func (b *noticeBoard) open(options *Options, first kt.Hash, doubts *monitor.Doubts) error {
+	b.options, b.first, b.doubts = options, first, doubts
 	if keys := options.RecoveryKeys; keys.Threshold != 0 || len(keys.Keys) > 0 {
 		if err := keys.Check(); err != nil {
 			return fmt.Errorf("client: Options.RecoveryKeys: %w", err)
@@ -65,10 +67,13 @@ func (b *noticeBoard) open(options *Options, first kt.Hash) error {
 	return nil
 }
 
-// post ignores a notice that neither ends the app's first log nor leads to it. It is another directory's, or older than the app.
+// post has no device follow a notice that neither ends the app's first log nor leads to it. It is another directory's, or older than the app.
 func (b *noticeBoard) post(notice *chain.Notice) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	if known := b.doubts.Newest.Load(); known == nil || notice.Number > known.Number {
+		b.doubts.Newest.Store(notice)
+	}
 	if _, ends := notice.End(b.first); (ends || sha256.Sum256(notice.Successor.Configuration) == b.first) && (b.latest == nil || notice.Number > b.latest.Number) {
 		b.latest = notice
 	}

@@ -91,7 +91,7 @@ func leadsToEnd(ctx context.Context, files archive.Fetch, left state.LeftHead) e
 
 // judgeLosses sets Reverted in each query that shows its label to have gone back.
 func judgeLosses(ctx context.Context, d *device, queries []*monitor.Query) {
-	if !read(d, func(s *state.State) bool { return s.Recovery.Notice != nil }) {
+	if read(d, d.doubts.Notice) == nil {
 		return
 	}
 	err := ignoreRetired(d.work(ctx, 0, fetch.Batch, monitor.CompareCopies(queries)))
@@ -118,7 +118,7 @@ func fetchDoubts(ctx context.Context, d *device, queries []*monitor.Query) (err 
 
 // readDoubt reports whether the directory lists a value as replaced.
 func readDoubt(ctx context.Context, d *device, found monitor.Sighting) (bool, error) {
-	if !read(d, func(s *state.State) bool { return s.Recovery.Notice != nil }) {
+	if read(d, d.doubts.Notice) == nil {
 		return false, nil
 	}
 	queries := []*monitor.Query{{Sighting: found}}

@@ -346,3 +346,25 @@ func TestAListOfDoubtsThatCannotBeReadIsAnOutage(t *testing.T) {
 		})
 	}
 }
+
+func TestAnAppThatStartsAfterTheRecoveredLogStillReadsItsList(t *testing.T) {
+	for _, shipped := range []bool{true, false} {
+		t.Run(map[bool]string{true: "with the notice", false: "with the recovery keys"}[shipped], func(t *testing.T) {
+			run(t, func(t *testing.T, d *directory) {
+				d.set("alice", "revoked")
+				notice := d.abandon()
+				d.migrate()
+				d.logs[2].record(chain.TopicDoubts, d.logs[1], []byte("a record that lists everything"))
+				p := d.phone(withRecoveryKey)
+				if encoded, _ := notice.Encode(); shipped {
+					p.tune = append(p.tune, func(o *client.Options) { o.Notice = encoded })
+				} else {
+					d.postNotice(*notice, offlineKey)
+				}
+				p.shipLog(2)
+				p.own("alice")
+				p.expectReverted("revoked", 0, true)
+			})
+		})
+	}
+}

@@ -223,6 +223,7 @@ Several reviews were by reading alone. Nobody but their authors has read `prepar
 | N36: a stale value for `max_behind`; an unconfirmed seal | 1 | open | [a-late-phone-missed-a-record-that-was-taken-back](bugs/a-late-phone-missed-a-record-that-was-taken-back.md) |
 | Own find: another value after a death just as a conflict was stored, and three more of its kind | 1 | fixed | [a-death-at-the-last-save-moved-the-base](bugs/a-death-at-the-last-save-moved-the-base.md) |
 | devices/01, devices/04 | 1 | fixed | [an-owners-answer-misjudged-a-recovery](bugs/an-owners-answer-misjudged-a-recovery.md) |
+| devices/08 | 1 | fixed | [revived-key-reached-new-contacts](bugs/revived-key-reached-new-contacts.md) |
 | devices/03, devices/05 | 1 | fixed | [example-messenger-hid-warnings](bugs/example-messenger-hid-warnings.md) |
 | devices/02, apps/07 | 3 | fixed | [a-failed-command-misled-its-script](bugs/a-failed-command-misled-its-script.md) |
 | devices/07: the wrappers could not store an outcome | 3 | fixed | [a-death-at-the-last-save-moved-the-base](bugs/a-death-at-the-last-save-moved-the-base.md) |

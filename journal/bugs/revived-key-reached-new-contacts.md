@@ -43,4 +43,7 @@ A node or a command of an earlier release drops the opening or the list, and the
 
 *Cost.* A process of an app makes its one more lookup in every later log too. A move from any log but the first reads one record for each earlier log with each page, and each label once more if there is a list. One byte in two messages. Not measured.
 
+**An app that ships a later log** than the recovered one read no list, since it has no notice to follow (devices/08, class 1, found by the tester of devices, a model). Such a notice, shipped or signed, now still names
+the list. If it is another directory's, the list is absent. The test is `TestAnAppThatStartsAfterTheRecoveredLogStillReadsItsList`, and the cost is the same one lookup for each process.
+
 **What lost.** A flag in the notice or the value's envelope would stop earlier apps. One record for each label would double the lookups after a recovery. A filter of fixed size flags everybody once an hour's updates are lost. Naming a copy by a hash of its label and value would outlast a move by itself, but would confirm guesses at an erased value, and flag again an owner who had saved the same bytes.

@@ -1,8 +1,10 @@
 package monitor
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"sync"
+	"sync/atomic"
 
 	"keyferry.example/keyferry/client/internal/state"
 	"keyferry.example/keyferry/kt"
@@ -11,17 +13,26 @@ import (
 
 // Doubts has what logs have shown of a recovery's list of copies that are known to be out of date. A move takes the list along.
 // The records never change, and every head that a device accepts for a copy holds them all, so devices may share it.
-type Doubts struct{ records sync.Map }
+type Doubts struct {
+	records sync.Map
+	// Newest is the latest notice that the app knows of. It still names the list if it is from before the app's first log.
+	Newest atomic.Pointer[chain.Notice]
+}
+
+// Notice returns the one whose list a device goes by, or nil.
+func (d *Doubts) Notice(s *state.State) *chain.Notice {
+	return cmp.Or(s.Recovery.Notice, d.Newest.Load())
+}
 
 func doubtsKey(log kt.Hash, label []byte) string { return string(log[:]) + string(label) }
 
 // check reports whether a query's answer is such a copy, or else returns the label of a record that would tell.
 func (d *Doubts) check(s *state.State, q *Query) (doubted bool, needs []byte) {
-	found := q.Sighting
-	if q.Err != nil || found.Absent || found.Version > 0 || found.Opened.Kind != chain.KindUser || s.Recovery.Notice == nil {
+	found, notice := q.Sighting, d.Notice(s)
+	if q.Err != nil || found.Absent || found.Version > 0 || found.Opened.Kind != chain.KindUser || notice == nil {
 		return false, nil
 	}
-	return chain.Doubted(sha256.Sum256(s.Recovery.Notice.Successor.Configuration), found.Commitment, func(label []byte) ([]byte, bool) {
+	return chain.Doubted(sha256.Sum256(notice.Successor.Configuration), found.Commitment, func(label []byte) ([]byte, bool) {
 		kept, known := d.records.Load(doubtsKey(found.Log.ID, label))
 		record, _ := kept.([]byte)
 		return record, known
