@@ -27,8 +27,28 @@ second and a half or so around the backup, and stayed so until the restore. Or t
 That is measured from the backup's last head. If the log was standing still when the backup was taken, a witness that stopped at any time in that stall counts. And while timestamps stand still in a declared move, one that is a few hundred heads behind can.
 The recuts tester, a model, pointed out both.
 
-No rule can close the first two. The disks are then exactly those that a power cut at that moment leaves, and a power cut must need nobody. The allowance cannot be zero either,
-since a witness gets each head a moment after the sequencers have it.
+### Why no rule can close it
+
+Take three things as given.
+
+1. After a power cut the log starts with nobody's help, even if the witnesses lost power a moment sooner, or had yet to get the last head.
+2. A running log goes on signing while its witnesses are down.
+3. A restore can put a disk back so that no program can tell, as a snapshot of a volume or a machine does.
+
+In run A every node loses power at time t, and all start at time T. By 1, the log then signs a head after B. In run B the witnesses stop at t, and the other disks are copied at t. By 2, the log signs a head after B, with an update that A never had. At T the copies are put back and all start.
+By 3 every node has the disk that it has in A, and the clocks agree. Let the phones that hold the later head be asleep. Then every input of every node is as in A, so the log signs A's head, which is a second one of that size. This uses nothing of our protocol, so it holds for any.
+In a stall nothing that the log must keep changes, so the same goes for a witness that is cut off for all of one: in A it is elsewhere, and the site is dark.
+
+So a fix must give up one of the three.
+
+| Give up | How | Why not |
+| --- | --- | --- |
+| 1 | `vouch` at every cold start | It is the one thing that the witnesses are for. An operator who wants it can run none. |
+| 2 | Release no head until most witnesses have it on disk | This does close the window, and a power cut still needs nobody. But the witness becomes a voter at another site. Most logs have one, whose loss would then stop every update, and after `max_behind` every lookup. |
+| 3 | Notice that the files are copies, by their times of birth | It cannot see a snapshot, so the bug stays. On ext4 we saw that time change with `tar x`, and with `rm` and then `cp -a`, but not with `cp -a` over the old files. Where a file system does not keep it, every power cut would need a person. |
+
+The third case above, of timestamps that stand still in a declared move, is outside this proof. It needs most clocks to go back within a second and a half of the witnesses' stop, or to recover as close to the backup, and no more than 750 heads between the two.
+Dating each head between would close it, but would make a power cut during a seal's padding depend on gaps of four milliseconds. We did not build that.
 
 **Tests.** `TestAWitnessThatWasDownAtTheBackupClearsNothing` forks the old code. `TestAWitnessKeepsUpBesideDarkCells` fails on it too.
 `TestAPowerCutNeedsNobodyHoweverFastHeadsCome` guards the other side, with a period of 20 ms and while a seal pads the log. `TestAWitnessThatStopsAtTheBackupClearsNoFork` shows the window, and is marked as expected to fail.
