@@ -193,6 +193,7 @@ func (c *Checker) Finish() (*Result, error) {
 		c.checkGrowth(l)
 		c.checkLeaving(l)
 		c.checkErasures(l)
+		c.inferRepeated(l)
 		c.dropLost(l)
 		c.checkOrigins(l)
 		c.checkSlots(l)

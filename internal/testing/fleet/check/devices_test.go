@@ -66,6 +66,10 @@ var deviceStories = []struct {
 	{"a recovery hides a loss", lostY + "6 7 b get x ok new 0 1; 6 7 b - x ok | op=monitor caveat=recovered caveat=lost", []Rule{Warned}},
 	{"a recovery loses what the chosen head holds", keptY + "6 7 c get x ok new 0 1", []Rule{Recovered}},
 	{"a recovery loses a label", keptY + "6 7 c get - absent new 0 1", []Rule{Recovered}},
+	{"a repeat is given its copy", contested + "3.2 3.4 a put z unknown | base=y; 4 5 o - - ok old 0 2 | op=recover; 6 7 a put z ok new 0 1 | base=y", nil},
+	{"a repeat's copy passes over a value", contested + "3.2 3.4 a put z unknown | base=x; 4 5 o - - ok old 0 3 | op=recover; 6 7 a put z ok new 0 1 | base=x", []Rule{Slot}},
+	{"a first attempt takes the copy's place", keptY + "6 7 a put z ok new 0 1 | base=y", []Rule{Recovered}},
+	{"a later repeat takes the copy's place", keptY + "6 7 a put z unknown | base=y; 8 9 a put z ok new 0 1 | base=y", []Rule{Recovered}},
 	{"a recovery invents a value", lostY + "6 7 c get z ok new 0 1", []Rule{Recovered}},
 
 	{"the auditor keeps up", contested + "3 4 o - - ok old 0 3 | op=audit; 5 6 o - - ok old | op=await-audit; 7 8 c get y ok old 1 9", nil},

@@ -11,6 +11,21 @@ const (
 
 func (c *Checker) recovered() bool { return c.recovery.Record != nil }
 
+// inferRepeated adds the version that nobody saw in the abandoned log, if an update in doubt made it and its repeat was
+// then given the copy. The usual rules hold that version to its base, and the copy to it.
+func (c *Checker) inferRepeated(l *label) {
+	later, _ := l.find(version{log: 1})
+	i, found := l.find(version{log: 1, count: 1})
+	if !c.recovered() || !found || later == 0 || l.sightings[later-1].value == l.sightings[i].value {
+		return
+	}
+	repeat := l.first(l.sightings[i].value, func(u *send) bool { return u.outcome == OK && u.saved == l.sightings[i].version })
+	doubted := func(u *send) bool { return u.client == repeat.client && u.inDoubt() && u.start < c.recovery.Start }
+	if last := l.sightings[later-1]; repeat != nil && last.count > 0 && later == i && l.first(repeat.value, doubted) != nil {
+		l.sightings = slices.Insert(l.sightings, later, &sighting{version: version{last.log, last.count + 1}, value: repeat.value, first: repeat.at})
+	}
+}
+
 // dropLost takes out of a label the versions that a recovery was allowed to lose: those that nobody saw by the
 // chosen head, and that follow the one which was copied. The usual rules then apply to the rest.
 func (c *Checker) dropLost(l *label) {
