@@ -486,6 +486,31 @@ func TestRecoveryCarriesASealedLogsRecords(t *testing.T) {
 	d.carryOn(sleeper)
 }
 
+func TestACohortThatABackupLacksIsFrozenAfterARecovery(t *testing.T) {
+	d := startRecoveryDrill(t)
+	d.run(0, "migrate", "start")
+	d.run(0, "migrate", "wait")
+	d.run(0, "migrate", "seal")
+	args := []string{"recover", "--to=log3"}
+	d.each("new-a", func(c *local.Cluster, node string) error {
+		args = append(args, "--copy=new="+d.path("backup/"+node))
+		return errors.Join(c.Stop(t.Context(), node), os.CopyFS(d.path("backup/"+node), os.DirFS(d.data(node))))
+	})
+	d.run(0, "up")
+	d.must(os.WriteFile(d.path("roster"), []byte(d.run(0, "cohort", "key", "--device=cli")), 0o600))
+	d.run(0, "cohort", "enrol", "late", d.path("roster"))
+	d.kill("new-")
+	d.run(0, args...)
+	d.eventually("late", func() string {
+		said, _ := exec.CommandContext(t.Context(), "keyferry", "cohort", "freeze", "--log=old", "--cohorts=1", "--dir", d.dir).CombinedOutput()
+		return string(said)
+	})
+	d.each("registrar", (*local.Cluster).Kill)
+	d.each("registrar", (*local.Cluster).Wipe)
+	d.run(0, "up")
+	d.says(0, "late", "cohort", "list", "--log=old")
+}
+
 func TestAnInterruptedRecoveryGoesOnFromASoundCopy(t *testing.T) {
 	d := startRecoveryDrill(t)
 	alice := d.phone("alice", "alice").update("1")

@@ -36,7 +36,7 @@ func (d *retirement) checkComplete(ctx context.Context, expected int) error {
 		return nil
 	}
 	return d.imports(d.log).read(ctx, func([]byte) error {
-		return api.Errorf(api.Unfinished, "some cohorts came from a registrar's folder of release 0.2.0, which lacks others if it was ever restored from a backup: "+
-			"count the cohorts that you have enrolled, by your own records, and repeat this with --cohorts N")
+		return api.Errorf(api.Unfinished, "some cohorts were known only to the registrar's folder, as after a recovery or release 0.2.0, and that lacks others "+
+			"if it was ever restored from a backup: count the cohorts that you have enrolled, by your own records, and repeat this with --cohorts N")
 	})
 }

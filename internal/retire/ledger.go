@@ -18,12 +18,13 @@ import (
 // ledger is the registrar's link to what the logs hold about one retiring log.
 //
 // The logs are the truth, and the registrar's disk is a copy of them that may be old or empty.
-// So nothing is answered from the disk until it has been reconciled with them since the start.
+// So nothing is answered from the disk until it has been reconciled with them since the start, and since a log last
+// left the cluster file, as a recovery may have taken that log's latest records with it.
 type ledger struct {
 	id      kt.Hash
 	history *history // guarded by Registrar.changing
 
-	reconciled atomic.Bool
+	reconciled atomic.Int64 // the era in which it was, or zero
 	// gone says that its records have left with a later log, so it can never be reconciled.
 	gone       atomic.Bool
 	reconciler *host.Rounds[struct{}, struct{}]
@@ -55,10 +56,23 @@ func (r *Registrar) ledger(id kt.Hash) (*ledger, error) {
 	return first.(*ledger), nil
 }
 
+// era changes whenever a log loses its replicas, and is never zero.
+func (r *Registrar) era() int64 {
+	era := int64(1)
+	for _, log := range r.env.Layout().Logs {
+		if len(log.Cells) == 0 {
+			era++
+		}
+	}
+	return era
+}
+
+func (r *Registrar) isReconciled(l *ledger) bool { return l.reconciled.Load() == r.era() }
+
 // await returns a log's ledger once it is reconciled. That work goes on past the limit.
 func (r *Registrar) await(ctx context.Context, id kt.Hash, limit time.Duration) (*ledger, error) {
 	l, err := r.ledger(id)
-	if err != nil || l.reconciled.Load() {
+	if err != nil || r.isReconciled(l) {
 		return l, err
 	}
 	_, _, err = l.reconciler.Join(ctx, struct{}{}, limit)
@@ -80,10 +94,10 @@ func (r *Registrar) alone(ctx context.Context, run func() error) error {
 // reconcile gives the disk all that the logs have, and the logs all that only the disk has, which
 // is what release 0.2.0 was told. It must run alone. It may be cut short and repeated.
 func (r *Registrar) reconcile(l *ledger) error {
-	log := r.env.Layout().LogWithID(l.id)
+	log, era := r.env.Layout().LogWithID(l.id), r.era()
 	if log == nil {
 		return errUnknownLog
-	} else if l.reconciled.Load() {
+	} else if l.reconciled.Load() == era {
 		return nil
 	}
 	h, recorded, err := r.logs.replay(r.life, log)
@@ -107,7 +121,7 @@ func (r *Registrar) reconcile(l *ledger) error {
 	if h.receipt != nil {
 		l.receipt.known.Store(new(newRecordedReceipt(h.receipt)))
 	}
-	l.reconciled.Store(true)
+	l.reconciled.Store(era)
 	r.changed.Fire()
 	return nil
 }

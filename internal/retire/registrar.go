@@ -156,7 +156,7 @@ func (r *Registrar) tally(ctx context.Context, e *entry, closed uint32) (*table,
 func (r *Registrar) tallyAhead(ctx context.Context) error {
 	for _, e := range r.manifest.Load().held().Entries {
 		l, err := r.ledger(e.Log)
-		if err != nil || !l.reconciled.Load() {
+		if err != nil || !r.isReconciled(l) {
 			continue
 		}
 		var closed uint32

@@ -44,7 +44,7 @@ func (s step) save(record func(*history) error) error {
 		err = s.commit(s.m)
 	}
 	if err != nil {
-		s.ledger.reconciled.Store(false)
+		s.ledger.reconciled.Store(0)
 	}
 	s.changed.Fire()
 	return err
