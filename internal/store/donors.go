@@ -35,10 +35,18 @@ func CallDonor[Q, A any](ctx context.Context, d Donors, m rpc.Method[Q, A], dono
 		return retry.Do(ctx, d.Host, whileBusy, func(int) (*A, error) { return m.Call(ctx, d.Net, donor, q, cloneLimit<<attempt) })
 	})
 	if err != nil {
-		return nil, fmt.Errorf("copying from %s: %w", donor, err)
+		return nil, &donorError{donor, err}
 	}
 	return answer, nil
 }
+
+type donorError struct {
+	donor string
+	cause error
+}
+
+func (e *donorError) Error() string { return fmt.Sprintf("copying from %s: %v", e.donor, e.cause) }
+func (e *donorError) Unwrap() error { return e.cause }
 
 func isBusy(err error) bool { return api.Is(err, api.Overloaded) }
 

@@ -66,6 +66,12 @@ func (s *Salvage) Repair(ctx context.Context, from Sources) error {
 	defer stop()
 	r := &repair{Salvage: s, Sources: from, donors: Donors{s.host, from.Net}, config: s.config}
 	err := errors.Join(r.step(ctx), r.dropLog())
+	// A donor whose disk hangs still says what it holds, and would be chosen every time.
+	if failed, ok := errors.AsType[*donorError](err); ok {
+		s.failing = append(s.failing, failed.donor)
+	} else {
+		s.failing = nil
+	}
 	if isDiskError(err) {
 		return fmt.Errorf("%w: %w", ErrUnusable, err)
 	}
@@ -94,7 +100,7 @@ func (r *repair) gather(ctx context.Context) error {
 	if err := r.needRoom(r.wanted); err != nil {
 		return err
 	}
-	replicas := layout.Names(r.Replicas)
+	replicas := slices.DeleteFunc(layout.Names(r.Replicas), func(name string) bool { return slices.Contains(r.failing, name) })
 	for first := true; ; first = false {
 		missing, err := r.checkAll()
 		if err != nil {

@@ -301,3 +301,31 @@ func TestACopyFinishesThoughEveryCallFindsTheBaseRewritten(t *testing.T) {
 		t.Error("the donor still holds a replaced file")
 	}
 }
+
+// hungNetwork has donors that say what they hold, which takes no disk, and answer nothing else.
+type hungNetwork struct {
+	*role.Env
+	hung []string
+}
+
+func (n hungNetwork) Call(ctx context.Context, node, method string, request []byte, limit time.Duration) ([]byte, error) {
+	if method != stockCall.Name && slices.Contains(n.hung, node) {
+		_ = host.Sleep(ctx, n.Host, limit)
+		return nil, context.DeadlineExceeded
+	}
+	return n.Net.Call(ctx, node, method, request, limit)
+}
+
+func TestARepairPassesOverDonorsWhoseDisksHang(t *testing.T) {
+	m, config := repairModel()
+	w, files := sim.New(t, 1), m.filesAt(t, config, 30)
+	var donors []*layout.Node
+	for _, name := range []string{"a", "b", "c"} {
+		donors = append(donors, lend(t, w, name, files, config, false))
+	}
+	for _, hung := range [][]string{{"a"}, {"c"}, {"a", "b"}} {
+		disk := sim.NewDisk(1)
+		must(t, clone(t, w, hungNetwork{w.Operator, hung}, disk, config, donors))
+		m.isWholeAt(t, disk, config, 30)
+	}
+}
