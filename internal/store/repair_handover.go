@@ -19,7 +19,7 @@ import (
 
 // claim is some partitions that one replica says it keeps.
 type claim struct {
-	keeper string
+	keeper source
 	part   epoch.Range
 	least  kt.Size
 }
@@ -42,8 +42,8 @@ func (r *repair) handOver(ctx context.Context, have epoch.Range, names []string,
 			return false, err
 		}
 		keepers := r.keepersOf(p, least, sources)
-		for _, name := range keepers {
-			claims = append(claims, claim{name, p.Range(), least})
+		for _, keeper := range keepers {
+			claims = append(claims, claim{keeper, p.Range(), least})
 		}
 		if len(keepers) == 0 {
 			needed = span(needed, p.Range())
@@ -77,9 +77,9 @@ func (r *repair) sizeOf(p epoch.Partition, names []string) (kt.Size, error) {
 	return max(size, c.size()), nil
 }
 
-// keepersOf names those who are to vouch for a partition. That is its new holder, unless the two may be
+// keepersOf returns those who are to vouch for a partition. That is its new holder, unless the two may be
 // waiting for each other's room. Then it is as many other cells as must have an update before it is saved.
-func (r *repair) keepersOf(p epoch.Partition, least kt.Size, sources []source) (names []string) {
+func (r *repair) keepersOf(p epoch.Partition, least kt.Size, sources []source) (keepers []source) {
 	stockOf := func(cell *layout.Cell) source {
 		name := cell.Holder(p).Name
 		if i := slices.IndexFunc(sources, func(s source) bool { return s.name == name }); i >= 0 {
@@ -89,15 +89,15 @@ func (r *repair) keepersOf(p epoch.Partition, least kt.Size, sources []source) (
 	}
 	heir := stockOf(r.Cell)
 	if heir.offers(p.Range(), least) {
-		return []string{heir.name}
+		return []source{heir}
 	}
 	if giving := heir.held.Len() > heir.keeps.Len(); !giving || r.wanted == 0 {
 		return nil
 	}
 	for _, cell := range r.Others {
 		if other := stockOf(cell); other.offers(p.Range(), least) {
-			if names = append(names, other.name); len(names) > r.Voters/2 {
-				return names
+			if keepers = append(keepers, other); len(keepers) > r.Voters/2 {
+				return keepers
 			}
 		}
 	}
@@ -108,7 +108,7 @@ func (r *repair) keepersOf(p epoch.Partition, least kt.Size, sources []source) (
 func joinClaims(claims []claim) (joined []claim) {
 	for _, c := range claims {
 		i := slices.IndexFunc(joined, func(j claim) bool {
-			return j.keeper == c.keeper && j.part.End == c.part.First && j.part.Len() < partitionsPerVouch
+			return j.keeper == c.keeper && j.part.End == c.part.First && j.part.Len() < c.keeper.held.Len()/vouchShare
 		})
 		if i < 0 {
 			joined = append(joined, c)
@@ -124,11 +124,11 @@ func (r *repair) askToVouch(ctx context.Context, c claim) error {
 	if head := r.Head(); head != nil {
 		q.heads, q.root = head.Size(), head.Root
 	}
-	_, err := vouchCall.Call(rpc.WhileHeard(ctx, longestVouch), r.Net, c.keeper, q, cloneLimit)
+	_, err := vouchCall.Call(rpc.WhileHeard(ctx, longestVouch), r.Net, c.keeper.name, q, cloneLimit)
 	if vouchCall.Unknown(err) {
-		return fmt.Errorf("it keeps partition %d until %s is upgraded, and can check its copy", c.part.First, c.keeper)
+		return fmt.Errorf("it keeps partition %d until %s is upgraded, and can check its copy", c.part.First, c.keeper.name)
 	} else if err != nil {
-		return fmt.Errorf("it keeps partition %d until %s finds its copy sound: %w", c.part.First, c.keeper, err)
+		return fmt.Errorf("it keeps partition %d until %s finds its copy sound: %w", c.part.First, c.keeper.name, err)
 	}
 	return nil
 }

@@ -21,8 +21,9 @@ var (
 )
 
 const (
-	partitionsPerVouch = 16 // which bounds the memory and the time that one takes
-	longestVouch       = 15 * time.Minute
+	// vouchShare is the part of a replica's partitions that one call covers. Their changes take memory beyond its budget.
+	vouchShare   = 8
+	longestVouch = 15 * time.Minute
 )
 
 type vouchRequest struct {

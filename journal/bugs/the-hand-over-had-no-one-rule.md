@@ -8,7 +8,7 @@ and lacked a file. A replica that gave up all its partitions also never asked wh
 
 **Cause.** A holder answered from what it remembered and had open. Each fix had added one more thing for it to look at, in two versions, for an open store and for a waiting one. What it claimed also changed during a salvage, in three places.
 
-**Fix.** One rule: *a replica drops a partition only when it is not given it, and one that is given it has just opened it by name and verified it.* The call `clone-vouch` runs the code of `fsck` on the folder, for up to 16 partitions,
+**Fix.** One rule: *a replica drops a partition only when it is not given it, and one that is given it has just opened it by name and verified it.* The call `clone-vouch` runs the code of `fsck` on the folder, for an eighth of its partitions at a time,
 the same way in a store and in a salvage. A salvage now has one range for life, so what it keeps never changes: a new revision ends it, and the folder is opened again. A drop ends it too. Files are dropped in one function, `dropOutside`.
 
 **The argument.** Say that A drops p on B's word. A stopped keeping p before it asked, and keeps it again only in a later store or salvage, which begins after the drop. B saw that it keeps p, and then found p in its folder, of A's history,
