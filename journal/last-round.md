@@ -88,6 +88,7 @@ Several reviews were by reading alone. Nobody but their authors has read `prepar
 | A repair took another epoch than it had voted on (argued, then shown) | 1 | fixed | [a-repair-took-the-wrong-epoch](bugs/a-repair-took-the-wrong-epoch.md) |
 | ledger/01 | 2 | fixed | [the-auditors-head-was-not-copied](bugs/the-auditors-head-was-not-copied.md) |
 | ledger/02 | 3 | fixed | [the-hand-over-had-no-one-rule](bugs/the-hand-over-had-no-one-rule.md) |
+| Lead: a donor whose disk hangs | 2 | fixed | [a-hung-donor-was-chosen-for-ever](bugs/a-hung-donor-was-chosen-for-ever.md) |
 | Seed 183 of the disk faults, in CI (made in this round) | 2 | fixed | [a-repair-took-the-wrong-epoch](bugs/a-repair-took-the-wrong-epoch.md) |
 
 ## Crashes and outages
