@@ -29,5 +29,7 @@ Our first attempt stopped at "this needs two releases", since an old app cannot 
 **Cost.** One more round trip for each page of contacts that has an unlisted one, at each `Monitor`; not measured. Up to 64 bytes of state for each moved contact. Apps of earlier releases fail `Monitor` with `forbidden` while they watch an unlisted label,
 which after an update includes their own. A tombstone that an earlier release followed, and no longer watches, must be listed for one `Monitor` of this one. During a roll, an unlisted contact can be monitored only through servers that are both upgraded.
 
+**Seeds.** The search for dishonest logs, whose logs also refuse with `forbidden` and `invalid`, passed the fresh seeds 7320000 to 7323999. It has no tokens with lists, since the fault was the servers'.
+
 **Tests.** `TestALimitedTokenCannotCountAnotherLabelsVersions` compares every refusal with an absent label's, at each kind of server, before and after a move. `TestACommitmentProvesASearchOfItsOwnVersionAlone`,
 `TestALimitedTokenMonitorsEarlierLookupsThroughAMove`, and the three in `client/unlisted_test.go` hold the other side.
