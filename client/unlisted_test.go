@@ -58,6 +58,16 @@ func TestAPhoneClosesALogWithTombstonesThatHaveLeftItsList(t *testing.T) {
 			p.monitor()
 			check(p.t, p.Disown(p.t.Context(), []byte("bob")))
 		},
+		"as its owner, in an earlier release": func(p *phone, d *directory) {
+			p.own("bob")
+			d.move("bob")
+			p.monitor()
+			contact := "2\x00\x00\x00\x00\x00\x00\x00\x00bob" // in the first log, and it ends with the commitment
+			p.disk.records[contact] = p.disk.records[contact][:len(p.disk.records[contact])-len(kt.Hash{})]
+			p.restart()
+			p.monitor()
+			check(p.t, p.Disown(p.t.Context(), []byte("bob")))
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			run(t, func(t *testing.T, d *directory) {

@@ -33,3 +33,8 @@ which after an update includes their own. A tombstone that an earlier release fo
 
 **Tests.** `TestALimitedTokenCannotCountAnotherLabelsVersions` compares every refusal with an absent label's, at each kind of server, before and after a move. `TestACommitmentProvesASearchOfItsOwnVersionAlone`,
 `TestALimitedTokenMonitorsEarlierLookupsThroughAMove`, and the three in `client/unlisted_test.go` hold the other side.
+
+## A bug of this fix
+
+The tester of devices, a model, found it (devices/06, class 2). A phone from 0.4.0 that had followed the tombstone of its *own* label never got that commitment, since `Monitor` does not search for an owned one. After a sign-out the search was due and
+forbidden, so the log could never be closed. The owner's state has the commitment, and loading now copies it to the contact. The third row of `TestAPhoneClosesALogWithTombstonesThatHaveLeftItsList` shows it.

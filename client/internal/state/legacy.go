@@ -102,3 +102,20 @@ func (l *legacyAccount) skipTo(v update.Version) {
 	}
 	s.Latest, s.Sent = v, nil
 }
+
+// keepOwnedTombstones gives the contacts of earlier formats the commitments that their owners have. Monitoring gives
+// the others theirs, but does not search for an owned label's tombstone until that is disowned.
+func (s *State) keepOwnedTombstones() {
+	for label, a := range s.Accounts {
+		for _, t := range a.Tracks {
+			if t.Log >= len(s.Logs) || t.Owner == nil {
+				continue
+			}
+			l := s.Logs[t.Log]
+			if known := l.Contacts[label]; known.Moved() && known.Seen == (kt.Hash{}) && known.Versions == t.Versions() {
+				known.Seen = t.Owner.Commitment()
+				s.SetContact(l, label, known)
+			}
+		}
+	}
+}
