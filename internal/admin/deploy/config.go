@@ -168,13 +168,13 @@ func (c *config) notOlder(now *config) error {
 
 // mayReplace refuses a revision that would undo some of what a node has taken up, however many lie between.
 func (c *config) mayReplace(now *config) error {
-	if err := c.notOlder(now); err != nil || c.comesFrom(now.revision()) {
+	if err := c.notOlder(now); err != nil {
 		return err
 	}
 	for _, before := range now.Layout.Logs {
-		if after := c.Layout.Log(before.Name); after == nil {
+		if after := c.Layout.Log(before.Name); after == nil && !c.comesFrom(now.revision()) {
 			return fmt.Errorf("these files lack log %q, and were not made from revision %d, which has it", before.Name, now.Revision)
-		} else if after.ID() != before.ID() {
+		} else if after != nil && after.ID() != before.ID() {
 			return fmt.Errorf("these files give log %q other keys than it has", before.Name)
 		}
 	}

@@ -131,18 +131,18 @@ func (d *deployment) read() (err error) {
 	if err != nil {
 		return err
 	}
-	if d.unfinished = d.secrets.Revision > d.manifest.Revision; d.unfinished && d.secrets.Manifest != nil {
-		d.manifest, d.rotation = new(manifest), d.secrets.Rotation // nodes may have that revision already
-		if err := parse(secretsFile, d.secrets.Manifest, d.manifest); err != nil {
-			return err
-		}
+	if err := d.refuseOtherKeys(); err != nil {
+		return err
 	}
-	for _, l := range d.manifest.Layout.Logs {
-		if _, known := d.secrets.Logs[l.Name]; !known {
-			return fmt.Errorf("%s lacks the keys of log %q: restore its latest copy", filepath.Join(d.dir, secretsFile), l.Name)
-		}
+	if d.unfinished = d.secrets.Revision > d.manifest.Revision; !d.unfinished || d.secrets.Manifest == nil {
+		return nil
 	}
-	return nil
+	own := d.manifest.revision()
+	d.manifest, d.rotation = new(manifest), d.secrets.Rotation // nodes may have that revision already
+	if err := parse(secretsFile, d.secrets.Manifest, d.manifest); err != nil {
+		return err
+	}
+	return d.manifest.refuseFork(secretsFile, filepath.Join(d.dir, manifestFile), own)
 }
 
 // derive works out what every folder has in common.

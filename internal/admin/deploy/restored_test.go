@@ -67,3 +67,48 @@ func TestAnInterruptedChangeOfRecoveryKeysIsFinished(t *testing.T) {
 		}
 	})
 }
+
+func TestTheSecretsOfAChangeThatWasDroppedGiveNoLogOtherKeys(t *testing.T) {
+	dir := deployed(t)
+	rival := copied(t, dir)
+	if err := errors.Join(initText(dir, Options{}, addSuccessor...), initText(rival, Options{}, addSuccessor...)); err != nil {
+		t.Fatal(err)
+	}
+	for range 2 { // at the folder's revision, and then ahead of it
+		deliver(files(rival), dir, secretsFile)
+		before := files(dir)
+		wantError(t, initText(dir, Options{}, addSuccessor...), `other keys for log "new"`)
+		if wantError(t, RenewCertificates(dir), `other keys for log "new"`); !maps.Equal(files(dir), before) {
+			t.Error("the folder changed")
+		}
+		if err := RenewCertificates(rival); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+func TestSecretsThatAreAheadByAnotherChangeAreNoInterruptedRun(t *testing.T) {
+	dir := deployed(t)
+	rival := copied(t, dir)
+	rotated(t, dir, RotateTokenKey, Add)
+	if err := errors.Join(RenewCertificates(rival), RenewCertificates(rival)); err != nil {
+		t.Fatal(err)
+	}
+	deliver(files(rival), dir, secretsFile)
+	wantError(t, initText(dir, Options{}), "another revision 2")
+}
+
+func TestANodeRefusesOtherKeysEvenInARevisionThatComesFromItsOwn(t *testing.T) {
+	dir := deployed(t)
+	rival := copied(t, dir)
+	if err := errors.Join(initText(dir, Options{}, addSuccessor...), initText(rival, Options{}, addSuccessor...)); err != nil {
+		t.Fatal(err)
+	}
+	f := start(t, Bundle(dir, "a-1"))
+	next := f.config.Load().manifest
+	next.Layout = open(t, rival).Layout()
+	next.advance(next.Revision + 1)
+	Save(filepath.Join(f.Dir, manifestFile), encode(&next))
+	_, err := f.Reload()
+	wantError(t, err, `give log "new" other keys`)
+}

@@ -19,6 +19,7 @@ import (
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/platform/pki"
 	"keyferry.example/keyferry/internal/transport/rpc"
+	"keyferry.example/keyferry/kt"
 )
 
 // An operator's folder cannot tell that it came from an old backup, or that it replaces one that was
@@ -49,6 +50,28 @@ func (m *manifest) refuseFork(dir, holder string, r Revision) error {
 		return nil
 	}
 	return fmt.Errorf("%s has another revision %d than %s, so two folders have changed the cluster: %s", holder, r.Number, dir, forkAdvice)
+}
+
+// refuseOtherKeys fails unless the secrets have the very keys of each log in the manifest. Those of a change that was dropped may have its name.
+func (d *deployment) refuseOtherKeys() error {
+	if d.manifest.Layout == nil {
+		return nil
+	}
+	path := filepath.Join(d.dir, secretsFile)
+	for _, l := range d.manifest.Layout.Logs {
+		keys, known := d.secrets.Logs[l.Name]
+		if !known {
+			return fmt.Errorf("%s lacks the keys of log %q: restore its latest copy", path, l.Name)
+		}
+		config, err := kt.ParseConfiguration(l.Configuration)
+		if err != nil {
+			return err
+		}
+		if !bytes.Equal(kt.NewSigningKey(config.Suite, keys.Signing).Public(), config.SignatureKey) {
+			return fmt.Errorf("%s has other keys for log %q than %s, so they are from two folders that each added it: %s", path, l.Name, manifestFile, restoreAdvice)
+		}
+	}
+	return nil
 }
 
 // refuseOlderSecrets fails if secrets/ came back from its offline storage as it was before a rotation.
