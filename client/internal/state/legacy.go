@@ -105,7 +105,7 @@ func (l *legacyAccount) skipTo(v update.Version) {
 
 // keepOwnedTombstones gives the contacts of earlier formats the commitments that their owners have. Monitoring gives
 // the others theirs, but does not search for an owned label's tombstone until that is disowned.
-func (s *State) keepOwnedTombstones() {
+func keepOwnedTombstones(s *State) {
 	for label, a := range s.Accounts {
 		for _, t := range a.Tracks {
 			if t.Log >= len(s.Logs) || t.Owner == nil {

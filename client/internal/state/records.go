@@ -187,7 +187,7 @@ func (s *State) Load(records iter.Seq2[string, []byte]) error {
 		s.touchAll()
 	}
 	s.judgeStoredAbsences()
-	s.keepOwnedTombstones()
+	keepOwnedTombstones(s)
 	for _, l := range s.Logs {
 		if l.OwesComparison() {
 			l.Cache.Uncompared = ErrUncompared
