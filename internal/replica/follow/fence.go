@@ -17,6 +17,8 @@ import (
 // is, and so can most voting cells: a cell votes for a tombstone only once it holds a head whose fence is past it.
 
 const (
+	// fenceGap keeps a server whose phones all send no time from asking the leader without a pause.
+	fenceGap = 10 * time.Millisecond
 	// pollGap is how long the leader is waited for before the cells are asked, unless it is far away, and how often they are.
 	pollGap = 25 * time.Millisecond
 	// pollLimit leaves a server that is cut off the time to refuse within a second.
@@ -25,9 +27,23 @@ const (
 
 var errFewCells = api.Errorf(api.Unavailable, "too few voting cells have answered")
 
+// paced returns rounds of a question that start at least gap apart.
+func paced(h host.Host, gap time.Duration, ask func() (epoch.Rank, error)) *host.Rounds[rpc.None, epoch.Rank] {
+	rounds := host.NewRounds(h, func([]rpc.None) (epoch.Rank, error) { return ask() })
+	rounds.Rest = func(took time.Duration) time.Duration { return gap - took }
+	return rounds
+}
+
 // Fence returns a rank at or above which no label had a tombstone in any head when it was called. It needs no leader.
 // But only the leader knows for certain which cells vote, so the answer may second a lease, and never replace one.
 func (f *Follower) Fence(ctx context.Context) (epoch.Rank, error) {
+	fence, _, err := f.fences.Join(ctx, rpc.None{}, readIndexLimit)
+	return fence, err
+}
+
+// askFence outlives any one caller's context, since they share it. Its limits end it.
+func (f *Follower) askFence() (epoch.Rank, error) {
+	ctx := context.Background()
 	if promise, err := f.readIndex(ctx, f.leases.contact.patience(pollGap, leastNotice)); err == nil {
 		return promise.Fenced, nil
 	}
@@ -43,8 +59,7 @@ func (f *Follower) relayPoll(ctx context.Context, _ *rpc.None) (*epoch.Rank, err
 	return &fence, nil
 }
 
-// poll outlives any one caller's context, since they share it. Its limits end it.
-func (f *Follower) poll([]rpc.None) (epoch.Rank, error) {
+func (f *Follower) poll() (epoch.Rank, error) {
 	if tier, _ := f.above(); tier < directTiers {
 		return f.pollVoters()
 	}

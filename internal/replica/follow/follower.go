@@ -45,6 +45,7 @@ type Follower struct {
 	tree    tree
 	leases  leases
 	dues    dues
+	fences  *host.Rounds[rpc.None, epoch.Rank]
 	polls   *host.Rounds[rpc.None, epoch.Rank]
 	auditor *audit.Auditor
 	sample  int         // how often the donors that it asked were of no use; for the task that pulls or rebuilds
@@ -72,8 +73,7 @@ func New(env *role.Env, locator *cell.Locator, options Options) *Follower {
 	f := &Follower{Locator: locator, env: env, options: options}
 	f.state.Phase, f.Audits = protocol.Opening, newAudits(f)
 	f.leases.rounds = host.NewRounds(env.Host, f.startRenewal)
-	f.polls = host.NewRounds(env.Host, f.poll)
-	f.polls.Rest = func(took time.Duration) time.Duration { return pollGap - took }
+	f.fences, f.polls = paced(env.Host, fenceGap, f.askFence), paced(env.Host, pollGap, f.poll)
 	protocol.ReplicaStatus.Handle(env.Mux, func(context.Context, *rpc.None) (*protocol.ReplicaState, error) {
 		state := f.State()
 		state.Unaudited, state.Unready, state.Strained = !f.Audits.Current(), !f.Ready(), env.Scheduler.Strained()

@@ -266,3 +266,23 @@ func TestFrozenSeeds(t *testing.T) {
 		})
 	}
 }
+
+func TestOldClientsCostTheLeaderAHundredCallsASecondFromEachServer(t *testing.T) {
+	c := start(t, 1, shape{logs: 1, sequencers: 3, lookups: 1, cells: []int{1}})
+	search := &api.Request{Op: api.OpSearch, Body: kt.SearchRequest{Label: []byte(c.accounts(1)[0])}.Encode()}
+	c.Net.MinDelay, c.Net.MaxDelay = 100*time.Microsecond, 100*time.Microsecond
+	calls, load := 0, &crowd{cluster: c}
+	c.Net.Intercept = func(m sim.Message) bool {
+		if m.Method == protocol.Lease.Name && m.From.Role == layout.Lookup && !m.Answer {
+			calls++
+		}
+		return true
+	}
+	for range 8 {
+		load.every(5*time.Millisecond, func() { c.must(second(c.RoundTrip(ctx, "old-lookup-1", search))) })
+	}
+	c.Sleep(time.Second)
+	if load.stop(); calls == 0 || calls > 110 {
+		t.Errorf("it made %d calls in a second", calls)
+	}
+}
