@@ -38,7 +38,7 @@ func (w *writer) update(ctx context.Context, q *query.Query, out []byte) (api.Re
 	if err := admission.TicketOf(ctx).Grow(copies * len(q.Body)); err != nil {
 		return api.Reply{}, err
 	}
-	// An update queues before anything is written, where a refusal is plain. Its proof then keeps that place.
+	// An overdrawn token's update queues before anything is written, where a refusal is plain. Its proof then keeps that place.
 	if err := q.Turn.Begin(); err != nil {
 		return api.Reply{}, err
 	}

@@ -47,5 +47,19 @@ lease of six seconds ended before the copy and the tombstone were written. `Test
 
 **Cost.** About 30 bytes in each request over HTTP, and 20 on a pipeline, by arithmetic. The server learns the phone's clock to the second. While most sequencers' clocks are set back, the fence stands.
 
-Each lookup by a client of 0.4.0 waits for a shared round trip to the leader, or up to 50 ms and one to the cells while there is none. So does one by a phone that is ahead by most of a lease, or at a server that is as far behind.
+Each lookup by a client of 0.4.0 waits for a shared round trip to the leader, or for some tens of milliseconds more and one to the cells while there is none. So does one by a phone that is ahead by most of a lease, or at a server that is as far behind.
 A server that reaches neither refuses those lookups at once, where it answered until its lease ended. So does a distant follower with no leader, while the cell above it still runs an earlier release.
+
+We measured `keyferry-fleet drill steady --scale 0.005 --lookups 10000 --monitors 0 --calm 15s` with a generator that sends no time, on 32 cores that ran nothing else. These are medians of three runs, with ranges. Phones of this release do not take that path.
+
+| | 94e73df | With the fourth change |
+| --- | --- | --- |
+| Lookup p50, ms | 1.1 (1.0–1.3) | 12.0 (11.9–12.4) |
+| Lookup p99, ms | 3.7 (3.5–5.0) | 21.2 (21.2–22.3) |
+| The three sequencers' processor time, s | 3.0 (2.7–3.4) | 10.2 (10.0–11.0) |
+| The three lookup servers', s | 32.4 (31.2–36.4) | 17.5 (17.2–19.1) |
+
+We suppose that the lookup servers gain because they now answer in bunches. Our first version asked the leader again as soon as it had answered, and at twice that load the sequencers took five times their processor time. A server now asks
+at most every 10 ms, which `TestOldClientsCostTheLeaderAHundredCallsASecondFromEachServer` holds it to.
+
+Cases recuts/03 and record/91 pass. So did 400 fresh seeds each of the moves, restores, lookup servers and frozen servers, from 910000, before the questions were paced.
