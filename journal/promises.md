@@ -55,7 +55,7 @@ The pass found four faults: `status` passed a log in a crash loop or a full one 
 | R2, R4 | No receipt or retirement before its time | Holds | `RetirementWaitsForEveryCohort`, `LogsRetireOldestFirst`, `WrongEvidenceReplacesNoGoodFolder` |
 | R3 | Anyone verifies a receipt | Holds | `EveryChangedFieldIsNoticed`, `AReceiptStillVerifiesAfterNewRecoveryKeysAndASecondRecovery`, `retire` |
 | R5 | Only an enrolled device's own statement counts | Holds | `OnlyAnEnrolledDevicesOwnStatementCountsAndOnlyOnce` |
-| R6 | The registrar's disk is only a copy | Holds | `AnOldOrEmptyDiskLosesNothing`, `AFolderThatWasOldAtTheUpgradeLosesNoCohort` |
+| R6 | The registrar's disk is only a copy | Holds. For what 0.2.0 lost with no trace: known issue | `AnOldOrEmptyDiskLosesNothing`, `AFolderThatWasOldAtTheUpgradeLosesNoCohort` |
 | R7, R8 | A late phone uses the archive, and blames nobody for it | Holds | `LatePhoneUsesTheArchive`, `DamagedTilesNeverConvictOrAcquit`, `ArchivedLogIsTriedAgain` |
 | R9 | A device checks how it was counted | Holds | `DeviceOfAnExceptedCohortChecksThatItIsCounted`, `second_retirement` |
 

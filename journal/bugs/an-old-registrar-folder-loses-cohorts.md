@@ -1,6 +1,6 @@
 # A registrar's folder of 0.2.0 that was already old lost cohorts
 
-Part of N18, class 1. It was argued in this journal and has no case. **Fixed, by refusing the freeze.**
+Part of N18, class 1. It was argued in this journal and has no case. **Fixed by refusing the freeze, wherever this release can tell that 0.2.0 took part. Open elsewhere.**
 
 **How it showed.** Release 0.2.0 kept cohorts only on the registrar's disk until the list was frozen. Later releases copy that folder into the logs at their first start. If the folder had been restored from a backup before that start, the cohorts
 enrolled since the backup were gone, `cohort freeze` succeeded, and the log could retire without waiting for them.
@@ -11,7 +11,7 @@ same in both. We went on: "in the second it must let the list be frozen, so no f
 **Fix.** A list with cohorts that the logs did not see enrolled is frozen only on the operator's own count. Before the registrar copies such a cohort into the logs, it writes a record of the series `imported-1`. The mark is in the logs, so it outlasts a crash and the
 registrar's disk. `cohort freeze` reads it, and is refused until `--cohorts N` matches. The refusal does not say the number. A cohort that is missing is simply enrolled again. A list that is frozen already is past help, and is not refused.
 
-**What this cannot reach.** Both are in the changelog's steps for 0.2.0.
+**What stays open.** Both are in the changelog's steps for 0.2.0, and `TestAFolderThatWentBackBeforeItsFirstCohortLosesNone` is expected to fail.
 
 - Release 0.3.0 or 0.4.0 has copied the folder. It left no mark, and its records are those of an ordinary enrolment.
 - The folder went back to before the first cohort. `cohort freeze` is then refused for want of any, but not once the operator has enrolled some and forgotten others.

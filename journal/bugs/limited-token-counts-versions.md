@@ -15,6 +15,8 @@ The phone sends the draft's request first, and adds the commitment only after `f
 The phone's side: it verifies the same proofs as before, and no refusal ends a duty. `forbidden` with the proof, or with none to give, is a `LabelError` at each `Monitor`, and keeps the log from being closed. So an honest log never refuses a phone of this
 release, and a dishonest one gains nothing over the refusal that it could always give. `invalid` in answer to a request with a commitment is what a server of 0.4.0 says, so it counts as an outage and no suspicion. It takes a `forbidden` to get there, which was no alarm either.
 
+The refusals are the same bytes, but not equally quick: a version that exists has its commitment read. We did not measure that, and the manual has always said that timing can tell.
+
 **What lost.**
 
 | Design | Why not |
