@@ -11,7 +11,9 @@ a fork with an erasure on the other branch, and a false start. A model that know
 
 Each row of the causes in the manual was then followed once with real processes, on a deployment made with `init` and `node`, with a second recovery after it. All eight gave the right values.
 
-**Again, after the later mendings.** The model now also says which values a new phone must be warned of, through moves and further recoveries. Fresh seeds from 710000 on passed.
+**Again, after the later mendings.** The model now also says which values a new phone must be warned of, through moves and further recoveries. Of 7,200 fresh seeds over four commits one failed, 730405, and the model was wrong.
+It excused a phone that was not told of a loss if the label had gone back to an erased value, and so kept waiting for news that the phone had in fact been given. It now requires that news too, and the last 2,800 seeds ran so.
+That seed also did not replay at first, since a recovery starts a task for each processor. The test now sets their number.
 The rows were followed again on real processes: three sequencers, three cells, a witness, both suites, and phones that kept the first `public.json`. That made ten runs, with the new row for stolen secrets, both halves of the row for a new log that died,
 and a value saved during an erasure of 150,000 labels. Each went on to a second recovery from a chosen head, a move and a seal, and checked every value, flag and erasure after each. All passed.
 `drill recovery` passed with the seeds 31001, 31003 and 31004, and 31002 showed [a fault in the check](the-check-misread-a-repeat-after-a-recovery.md).

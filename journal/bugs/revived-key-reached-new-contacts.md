@@ -39,7 +39,7 @@ A phone reads the latest notice's list from whichever log gave it a version 0. A
 its opening, so an owner who has saved again, even the same bytes, is not flagged in the next log. The opening is as secret as it was, and each log destroys its own at an erasure. An auditor of both logs can see that those few leaves belong together.
 A node or a command of an earlier release drops the opening or the list, and the flag then ends as it used to.
 
-*Tests.* `TestAWarningOfAReplacedKeyOutlastsAMove` now has six sequels, and `TestAMoveTakesALongListOfReplacedKeysAlong` a list that is split. `TestRecoverySeeds` has learnt which values must be flagged.
+*Tests.* `TestAWarningOfAReplacedKeyOutlastsAMove` now has six sequels, and `TestAMoveTakesALongListOfReplacedKeysAlong` a list that is split. `TestRecoverySeeds` has learnt which values must be flagged. The search for dishonest logs passed seeds 7700000 to 7702999, and both rolling upgrades passed.
 
 *Cost.* A process of an app makes its one more lookup in every later log too. A move from any log but the first reads one record for each earlier log with each page, and each label once more if there is a list. One byte in two messages. Not measured.
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -93,6 +94,8 @@ type saga struct {
 }
 
 func runSaga(t *testing.T, seed uint64) {
+	// A recovery starts a task for each processor, and a seed must run alike on every machine.
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(int(2 - seed%2)))
 	s := &saga{rescue: startRescue(t, seed), labels: []string{"ann", "bob", "cy", "di"}, logs: map[string]*logModel{}, current: map[string]*version{}}
 	for _, name := range logNames {
 		s.logs[name] = &logModel{moment: moment{held: map[string]*version{}, tookOver: name == "old"}}
@@ -168,7 +171,7 @@ func (s *saga) wake() {
 
 func (s *saga) lostTo(u *user, label string) bool {
 	had, now := u.verified[label], s.current[label]
-	return had != nil && !had.erased && !now.follows(had) && (now == nil || !now.erased)
+	return had != nil && !had.erased && !now.follows(had)
 }
 
 func (s *saga) checkTold(u *user) {
