@@ -38,7 +38,7 @@ Files are removed or replaced in five places.
 5. **Partitions that are given up.** The new holder must report them as part of a whole store, up to this replica's last epoch. Could two replicas
    each rely on the other? Each stops reporting a partition as kept before it asks about it, and reports it again only once a check finds it
    in a whole store. So of two that give up one partition, at least one sees that the other does not keep it. This holds whatever revisions they run.
-   The new holder must also [read its copy again](a-new-holder-vouched-for-unread-files.md) just before.
+   That argument has since given way to [a simpler one](the-hand-over-had-no-one-rule.md).
 
 A crash leaves a folder that either opens, with every head checked, or counts as damaged and is repaired again.
 
@@ -67,6 +67,20 @@ These are single runs of real processes, on a machine that was busy with other w
 | --- | --- | --- |
 | One damaged partition | 5.3 s, and 249 MiB over the network | 1.4 s, and 1 MiB |
 | Nothing, in two runs | 5.1 and 4.9 s, and 249 MiB | 4.1 and 3.4 s, and 249 MiB |
+
+We measured again once the hand-over had [its one rule](the-hand-over-had-no-one-rule.md), with 155f384 and e0833af in turn, three runs each, on 32 cores that ran nothing else. The log had three cells and 300,000 labels in 256 partitions,
+or 121 to 125 MiB for each copy, all in partition files and in the system's cache. The time is from starting the replicas until all have caught up, as a median and range. The disk is the largest size of one replica's folder, sampled every 20 ms, as a share of a whole copy.
+
+| | 0.4.0, s | Now, s | 0.4.0, disk | Now, disk |
+| --- | --- | --- | --- | --- |
+| An empty replica | 0.6 (0.6–0.6) | 0.7 (0.7–0.8) | 1 | 1 |
+| One damaged partition | 0.6 (0.6–0.6) | 0.4 (0.4–0.4) | 1 | 1 |
+| A cell goes from one replica to two | 0.6 (0.5–0.8) | 1.1 (1.0–1.1) | 1 | 1 |
+| Its two replicas change places | 0.4 (0.4–0.4) | 1.5 (0.9–1.6) | 0.5 | 1 |
+| It goes back to one | 0.5 (0.5–0.6) | 0.5 (0.5–0.6) | 1 | 1 |
+
+So a repair costs no more, and its spare disk was too little to see. A hand-over takes about twice as long, since the copy, the check and the drop come one after another. Changing places takes three or four times as long, and twice the disk where there is that much.
+The network was the loopback, which favours 0.4.0's copying of everything.
 
 A replica that was left behind now also checks its own partitions first, and rewrites each one that it replaces as a single base. That was not measured, nor anything at full size.
 

@@ -23,5 +23,23 @@ and in an only cell that head waits for the asker's vote. A waiting holder that 
 **Tests.** `TestAPartitionIsNotGivenUpToAHolderThatCouldNotRestart` flips, removes and replaces each of a holder's files, running and waiting. It takes the place of two tests that did four of those 54 things. Also `TestAPartitionIsNotGivenUpToAHolderOnAnotherBranch` and
 `TestAHolderThatFailsToVouchRepairsItself`. The unsynced epochs have no test. The case "giving it up" of `TestAPartitionIsGivenUpOnlyToAHolderThatKeepsIt` had a holder that was in fact given the partitions, and passed only because it had not begun its repair. Its holder now gives them up.
 
+**The seeds.** `TestDiskSeeds` now also spoils a new holder's files before the hand-over, re-cuts with full disks, keeps a replica silent across revisions, takes changes back, and lets replicas act on different revisions. We took each part of the rule out in turn.
+
+| Without | Seeds that fail |
+| --- | --- |
+| Any check of the folder | 21 of 200 |
+| The reading of every byte | 11 of 200 |
+| A waiting holder's repair after it has failed | 4 of 200 |
+| The asker's last epoch | 4 of 200 |
+| A holder's catching up with its giver | 1 of 200 |
+| The refusal to vouch for what it is giving up | 2 of 901 |
+
+The last takes two replicas that ask each other at the same moment, and no seed caught it until they were paused and let go together. With the rule whole, about 8,300 fresh seeds passed, over four commits. So did the testers' scripts, the cases of this area, and 83 rounds of the last-copy tester's fuzzer on real processes.
+In 47 of those, replicas ran 155f384 or 94e73df at random, and were upgraded at the end of each round.
+
+**Cost.** The new holder verifies what it gained once more, and replays its journal and verifies its log tree up to nine times. It does not merge during a replay. Adding a replica took [1.1 s in place of 0.4.0's 0.6](replicas-deleted-the-last-copy.md#what-it-costs), with every fix together. This one was not timed by itself.
+
+**A lead that we left.** Outside a re-cut, a running replica does not notice that one of its files was removed, until its next start. Looking would be cheap. But the repair would close the file, which in an only cell is then the last copy.
+
 **Wrong guesses.** A waiting holder that had failed at first ran its own check again, to see whether it needed a repair. With the last segment of the journal removed that check passes, on an older store. It now believes the failure.
 We had hoped for less code. The rule is shorter, but [dropping without room](a-nearly-full-giver-died-in-its-step.md) and [changing places](full-replicas-cannot-change-places.md) came with it.
