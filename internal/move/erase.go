@@ -78,18 +78,18 @@ func (o Operator) Erase(ctx context.Context, labels ...[]byte) (Erasure, error) 
 	if len(errs) > 0 {
 		return erasure, errors.Join(errs...)
 	}
-	return erasure, o.noteMissed(ctx)
+	for _, log := range o.Layout().Logs {
+		if len(log.Cells) == 0 && len(o.Layout().After(log.Name)) > 0 {
+			errs = append(errs, o.NoteMissed(ctx, log))
+		}
+	}
+	return erasure, errors.Join(errs...)
 }
 
-// noteMissed leaves word for each log that has left the cluster file, since its disks may be put back.
-func (o Operator) noteMissed(ctx context.Context) error {
-	for _, log := range o.Layout().Logs {
-		if len(log.Cells) > 0 || len(o.Layout().After(log.Name)) == 0 {
-			continue
-		}
-		if err := o.recordLater(ctx, log, protocol.MissedErasuresRecord()); err != nil {
-			return fmt.Errorf("log %q has no replica, and the next log has not recorded that it missed this erasure: %w", log.Name, err)
-		}
+// NoteMissed leaves word of an erasure for a log that has left the cluster file, since its disks may be put back.
+func (o Operator) NoteMissed(ctx context.Context, log *layout.Log) error {
+	if err := o.recordLater(ctx, log, protocol.MissedErasuresRecord()); err != nil {
+		return fmt.Errorf("log %q has no replica, and the next log has not recorded that it missed an erasure: %w", log.Name, err)
 	}
 	return nil
 }

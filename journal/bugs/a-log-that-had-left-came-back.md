@@ -1,6 +1,6 @@
 # A log that had left came back, and was trusted
 
-**Class 1** (backups/02, 04) and **3** (backups/03). Found by the tester of backups, a model. All were in 0.4.0.
+**Class 1** (backups/02, 04, 07) and **3** (backups/03). Found by the tester of backups, a model. All were in 0.4.0.
 
 **How it showed.** The machines of an abandoned log booted between steps 7 and 9 of a recovery. `import` wrote to it and exited with 0, and `status` showed a sound cluster. A retired log's cell was put back on its kept disk, and served
 a value whose erasure had succeeded meanwhile. And `recover --copy` read a folder on which a node was running.
@@ -18,6 +18,9 @@ a value whose erasure had succeeded meanwhile. And `recover --copy` read a folde
 An earlier release cannot parse it, and refuses for that reason.
 
 **Tests.** `TestAnImportPassesOverALogThatARecoveryHasLeft`, `TestStatusSaysThatARecoveryHasLeftALog`, `TestASealedLogThatIsPutBackServesNothingThatWasErasedMeanwhile`, `TestANamedCopyOnWhichANodeRunsIsRefused`.
+
+**What our first fix missed** (backups/07, same tester). An erasure by 0.4.0 left no such record. So `init` writes it before it puts a log back, if the folder's trail has an erasure that passed that log over.
+The end of `TestASealedLogThatIsLostCanLeaveTheClusterFile` shows it. One by 0.4.0 in a trail that nobody brings cannot be known.
 
 **Cost.** A log that is put back can still be archived, but gives no past values if anything was erased while it was out, and later erasures exit with 3 until it leaves again. A few reads for each such log in an `erase`, and for each running log in `status` and `import`. Not measured.
 

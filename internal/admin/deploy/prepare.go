@@ -62,7 +62,10 @@ func Prepare(dir string, spec *Spec, o Options) error {
 		if err := cmp.Or(d.refuseRunningLogs(), d.refuseEmptyReturn(before)); err != nil {
 			return err
 		}
-		return d.refuseEarlyRelease(before)
+		if err := d.refuseEarlyRelease(before); err != nil {
+			return err
+		}
+		return d.noteMissedErasures(before)
 	})
 }
 

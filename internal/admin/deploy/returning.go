@@ -1,0 +1,48 @@
+package deploy
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"keyferry.example/keyferry/internal/host"
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/move"
+)
+
+// noteMissedErasures is for a log that gets replicas again. An erasure leaves word for a log that has none,
+// but those of release 0.4.0 did not, and only the trail shows that they passed it over.
+func (d *deployment) noteMissedErasures(before *layout.Cluster) error {
+	if before == nil || !d.options.asksLogs() {
+		return nil
+	}
+	for _, log := range before.Logs {
+		if after := d.manifest.Layout.Log(log.Name); len(log.Cells) > 0 || after == nil || len(after.Cells) == 0 {
+			continue
+		}
+		if err := d.noteMissedBy(before, log); err != nil {
+			return fmt.Errorf("log %q cannot be put back until it is known what was erased without it, so nothing was changed: %w", log.Name, err)
+		}
+	}
+	return nil
+}
+
+func (d *deployment) noteMissedBy(before *layout.Cluster, log *layout.Log) error {
+	f, err := d.asOperator(before)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	place := func(name string) int {
+		return slices.IndexFunc(before.Logs, func(l *layout.Log) bool { return l.Name == name })
+	}
+	passedOver := func(e TrailEntry) bool { // it did not ask this log, and did ask a later one
+		i := slices.IndexFunc(e.Logs, func(l move.LogErasure) bool { return place(l.Log) >= place(log.Name) })
+		return i >= 0 && e.Logs[i].Log != log.Name
+	}
+	trail, err := f.Erasures()
+	if err != nil || !slices.ContainsFunc(trail, passedOver) {
+		return err
+	}
+	return move.Operator{Host: host.OS{}, Net: f.Net(), Layout: f.Layout}.NoteMissed(context.Background(), log)
+}
