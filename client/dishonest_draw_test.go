@@ -25,6 +25,10 @@ func drawTraces(seed uint64, honest bool) [][]traceMove {
 		for i := range traces {
 			traces[i] = slices.Concat(steps(0, ignoreMove), steps(1, ignoreMove), traces[i])
 		}
+	case 2:
+		if !honest && r.oneIn(3) {
+			traces = append(traces, r.lived(r.shunning()))
+		}
 	}
 	return traces
 }

@@ -72,6 +72,14 @@ func (r traceDraw) takenBack() []traceMove {
 	})
 }
 
+// shunning sends the contact into a successor, takes back only the seal, and has the successor fall silent to the others.
+func (r traceDraw) shunning() []traceMove {
+	return slices.Concat([]traceMove{r.pad(0), {kind: declareMove}}, r.maybe(r.widePad(0), longWait), []traceMove{
+		{kind: forgeMove, log: 1}, {kind: sealMove}, {kind: finalMove}, glance, play(monitorMove, contactPhone),
+		{kind: revertMove}, r.pad(0), play(forkMove, ownerPhone), play(forkMove, newPhone), {kind: outageMove, log: 1, branch: onSideBranch},
+	})
+}
+
 // missedLog forges a key in a log that takes over and retires while the owner sleeps.
 func (r traceDraw) missedLog() []traceMove {
 	return slices.Concat([]traceMove{{kind: recoverMove}, {kind: forgeMove}, glance, longWait, {kind: writeMove, variant: 1}}, firstMove, retirement)

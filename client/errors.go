@@ -58,7 +58,8 @@ func (e *RefusedError) Error() string {
 
 func (e *RefusedError) Unwrap() error { return e.Err }
 
-// ConflictError reports a call that saved nothing, because a later version than its base has been written.
+// ConflictError reports a call that saved nothing, because a later version than its base has been written,
+// or may have been, in a log that is gone.
 // Replace of Winner writes over it, and so does a further Update by this Client.
 type ConflictError struct {
 	Winner Answer
@@ -70,6 +71,9 @@ type ConflictError struct {
 func (e *ConflictError) Error() string {
 	if e.MaybeSaved {
 		return fmt.Sprintf("an earlier call may have saved the value, and version %d has replaced it; update again only to undo that", e.Winner.Version)
+	}
+	if e.Winner.Version == 0 { // which may be a copy
+		return "another device has written first, or may have in a log that is gone; merge with the latest value and update again"
 	}
 	return fmt.Sprintf("another device saved version %d first; merge with it and update again", e.Winner.Version)
 }

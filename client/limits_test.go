@@ -1,6 +1,6 @@
 package client_test
 
-// What a device still gets wrong. The journal says of each why it cannot be mended, or why we have chosen not to.
+// What no device can get right, and what holds in its place. journal/bugs/what-no-client-can-tell.md has the proofs.
 
 import (
 	"errors"
@@ -38,15 +38,30 @@ func TestAnOlderCopyOfTheStateIsRefused(t *testing.T) {
 	})
 }
 
-func TestReplaceConflictsWithTheSameValueInALogThatIsGone(t *testing.T) {
+func TestAnOlderCopyOfTheStateFindsEachVersionAgain(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		p := d.phone()
+		p.update("alice", "first")
+		older := maps.Clone(p.disk.records)
+		p.update("alice", "second")
+		d.set("alice", "forged")
+		p.monitor("forged")
+		p.disk.records = older
+		p.restart()
+		expectConflict(t, p.try("third"), "forged")
+		p.monitor("second", "forged")
+	})
+}
+
+func TestUpdateConflictsWithTheSameValueInALogThatIsGone(t *testing.T) {
 	knownbug.Expect(t, "want a conflict")
 	run(t, func(t *testing.T, d *directory) {
 		p := d.phone()
-		read := p.update("alice", "keys")
+		p.update("alice", "keys")
 		d.set("alice", "keys")
 		d.migrate()
 		d.retire(0)
-		expectConflict(t, second(p.Replace(ctx, read, []byte("edited"))), "keys")
+		expectConflict(t, p.try("edited"), "keys")
 	})
 }
 
@@ -72,6 +87,23 @@ func TestASealedLogCannotServeAValueThatItLeftWithNoTombstone(t *testing.T) {
 	})
 }
 
+// The log need not show its final head at all. A slow replica of an honest log gives the same bytes.
+func TestAHeadFromBeforeASealPassesOnlyWhileItIsFresh(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		d.set("alice", "old")
+		before := d.fork()
+		d.sealWithoutMoving()
+		d.set("alice", "new")
+		p := d.phone()
+		p.network = func(url string, request *api.Request, _ func() (*api.Reply, error)) (*api.Reply, error) {
+			return before.RoundTrip(ctx, url, request)
+		}
+		p.expect("alice", "old", 0)
+		d.pass(staleFor, 1)
+		expectRefusal(t, second(p.Lookup(ctx, []byte("alice"))))
+	})
+}
+
 func TestNoKeyIsGivenOnAnUnconfirmedSeal(t *testing.T) {
 	knownbug.Expect(t, "it is given, marked as unconfirmed: true")
 	run(t, func(t *testing.T, d *directory) {
@@ -83,12 +115,13 @@ func TestNoKeyIsGivenOnAnUnconfirmedSeal(t *testing.T) {
 	})
 }
 
-func TestMonitorSucceedsWhileASuccessorThatHoldsNoneOfItsLabelsIsDown(t *testing.T) {
+func TestMonitorSucceedsWhileAnAnnouncedSuccessorIsDown(t *testing.T) {
 	knownbug.Expect(t, "it is refused by log 1")
 	run(t, func(t *testing.T, d *directory) {
 		p := d.phone()
 		p.update("alice", "first")
 		d.declare()
+		d.announce()
 		d.logs[1].down = true
 		_, err := p.Monitor(ctx)
 		if refusal, refused := errors.AsType[*client.RefusedError](err); refused {

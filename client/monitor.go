@@ -39,9 +39,10 @@ func (c *Client) Monitor(ctx context.Context) (Report, error) {
 
 // monitoring is one call to Monitor.
 type monitoring struct {
-	d     *device
-	owned map[int][]monitor.Sighting // by log, the current values of the owned labels; under the device's lock
-	aside map[int][]error            // by log, why some labels could not be checked; under the same
+	d       *device
+	owned   map[int][]monitor.Sighting // by log, the current values of the owned labels; under the device's lock
+	aside   map[int][]error            // by log, why some labels could not be checked; under the same
+	excused map[int]error              // by log, a refusal that did not matter at the time; under the same
 }
 
 func (m *monitoring) run(ctx context.Context) ([]Answer, error) {
@@ -49,13 +50,13 @@ func (m *monitoring) run(ctx context.Context) ([]Answer, error) {
 	m.revive(ctx)
 	ctx = fetch.During(ctx, fetch.CatchUp)
 	var recovery error // it keeps no later log from being closed
-	err := m.checkLogs(ctx, 0)
+	err := m.checkChain(ctx)
 	if err == nil {
 		recovery, err = checkRecovery(ctx, d, m.owned), m.compareFinalHeads(ctx)
 	}
 	if err == nil && read(d, monitor.MissedSeal) {
 		clear(m.owned)
-		err = m.checkLogs(ctx, 0)
+		err = m.checkChain(ctx)
 	}
 	if err == nil {
 		err = m.closeLogs(ctx)
@@ -85,6 +86,29 @@ func (m *monitoring) revive(ctx context.Context) {
 	}
 }
 
+// checkChain checks every log. An excuse has to hold at the end too, since the logs may be checked side by side.
+func (m *monitoring) checkChain(ctx context.Context) error {
+	m.excused = map[int]error{}
+	err := m.checkLogs(ctx, 0)
+	for log := range m.d.logs() {
+		if refusal := m.excused[log]; refusal != nil {
+			err = worse(err, m.excuse(log, refusal))
+		}
+	}
+	return err
+}
+
+// excuse returns the failure of a log's pass, unless it is a refusal from a log in which the device has no duty yet.
+func (m *monitoring) excuse(log int, failure error) error {
+	return read(m.d, func(s *state.State) error {
+		if !errors.As(failure, new(*RefusedError)) || !monitor.Premature(s, log) {
+			return failure
+		}
+		m.excused[log] = failure
+		return nil
+	})
+}
+
 // checkLogs checks a log and those after it. One that fails or is slow must not keep the device from watching the
 // others. They are checked after it as well, since it may send labels on to them. A hurried call does that only if it has.
 func (m *monitoring) checkLogs(ctx context.Context, first int) (err error) {
@@ -111,7 +135,7 @@ func (m *monitoring) checkLog(ctx context.Context, log int) error {
 	pass := monitor.NewPass(meterOf(ctx).pace())
 	for pass.Queue(read(m.d, func(s *state.State) []string { return pass.Due(s, s.Logs[log]) })) {
 		if err := m.finishPass(ctx, log, pass); err != nil {
-			return err
+			return m.excuse(log, err)
 		}
 	}
 	sendsOn := read(m.d, func(s *state.State) bool {

@@ -14,6 +14,7 @@ import (
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client"
 	"keyferry.example/keyferry/kt"
+	"keyferry.example/keyferry/kt/chain"
 )
 
 // lose has an update of alice end with its outcome unknown.
@@ -133,7 +134,8 @@ func TestReplaceAcrossARecovery(t *testing.T) {
 		fresh := p.own("alice")
 		d.recover()
 		expectConflict(t, second(p.Replace(ctx, stale, []byte("edited"))), "theirs")
-		check(t, second(p.Replace(ctx, fresh, []byte("edited"))))
+		expectConflict(t, second(p.Replace(ctx, fresh, []byte("edited"))), "theirs") // since a later version may have been lost
+		check(t, second(p.Replace(ctx, p.own("alice"), []byte("edited"))))
 	})
 }
 
@@ -361,5 +363,49 @@ func TestANewDevicesReplaceConflictsWithTheSameValueInASealedLog(t *testing.T) {
 		d.migrate()
 		expectConflict(t, second(d.phone().Replace(ctx, stale, []byte("edited"))), "keys")
 		check(t, second(d.phone().Replace(ctx, fresh, []byte("edited"))))
+	})
+}
+
+func TestReplaceConflictsWithTheSameValueInALogThatIsGone(t *testing.T) {
+	for name, gone := range map[string]func(*directory){"retired": func(d *directory) { d.migrate(); d.retire(0) }, "recovered": (*directory).recover} {
+		for _, fresh := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", on a new device: ", fresh), func(t *testing.T) {
+				run(t, func(t *testing.T, d *directory) {
+					p := d.phone(withRecoveryKey)
+					read := p.update("alice", "keys")
+					d.set("alice", "keys")
+					if gone(d); fresh {
+						p = d.phone(withRecoveryKey)
+					}
+					expectConflict(t, second(p.Replace(ctx, read, []byte("edited"))), "keys")
+					check(t, second(p.Replace(ctx, p.own("alice"), []byte("edited"))))
+				})
+			})
+		}
+	}
+}
+
+func TestReplaceGoesOnAfterAGoneLogThatTheDeviceHadReadToItsEnd(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		p := d.phone()
+		read := p.update("alice", "keys")
+		d.migrate()
+		p.monitor()
+		d.retire(0)
+		check(t, second(p.Replace(ctx, read, []byte("edited"))))
+	})
+}
+
+// The recovery has lost another device's revocation, so the copy is this device's base.
+func TestAnUpdateConflictsWithACopyThatIsListedAsReplaced(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		p := d.phone(withRecoveryKey)
+		p.update("alice", "with a stolen key")
+		d.recover()
+		d.logs[1].record(chain.TopicDoubts, d.logs[1], []byte("a record that lists everything"))
+		if conflict, ok := errors.AsType[*client.ConflictError](p.try("with a stolen key, and another")); !ok || !conflict.Winner.Reverted {
+			t.Fatalf("got %+v, want a conflict whose winner is flagged", conflict)
+		}
+		p.update("alice", "without it")
 	})
 }

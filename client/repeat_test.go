@@ -254,6 +254,20 @@ func TestAReplaceOfALookupIsStillARepeatAfterADeathJustAsItsConflictWasStored(t 
 	})
 }
 
+func TestAConflictEndsNoAttemptThatMayYetLand(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		p := d.phone()
+		stale := p.update("alice", "first")
+		p.update("alice", "second")
+		p.lose("mine", false)
+		expectConflict(t, second(p.Replace(ctx, stale, []byte("mine"))), "second")
+		d.set("alice", "mine") // the first call's request arrives
+		d.set("alice", "revoked")
+		p.own("alice")
+		expectConflict(t, p.try("mine"), "revoked")
+	})
+}
+
 // A program that makes one update in each process can still get past a conflict.
 func TestTheWaysOnFromAConflictOutlastARestart(t *testing.T) {
 	ways := map[string]func(p *phone, winner client.Answer) error{

@@ -246,6 +246,7 @@ func TestALabelsErrorHidesNoWiderOne(t *testing.T) {
 		if _, err := p.MonitorWithin(ctx, client.Budget{Bytes: 1}); !errors.Is(err, client.ErrPaused) {
 			t.Errorf("contacts are left, and it returned %v", err)
 		}
+		d.announce()
 		d.logs[1].down = true
 		_, err := p.Monitor(ctx)
 		if expectRefusal(t, err); errors.As(err, new(*client.LabelError)) {

@@ -28,7 +28,7 @@ func (c *Client) Update(ctx context.Context, label, value []byte) (Answer, error
 }
 
 // Replace is Update for a value that was derived from an earlier answer. It returns a
-// [*ConflictError] if any version has been written since that answer, even by this device.
+// [*ConflictError] if any version has been written since that answer, even by this device, or may have been, in a log that is gone.
 // A repeat with the same answer and value succeeds if the first call saved the value, whatever other devices have written since.
 func (c *Client) Replace(ctx context.Context, previous Answer, value []byte) (Answer, error) {
 	return (&writer{Writer: monitor.Writer{Label: previous.Label}, d: c.d, value: value, previous: &previous}).write(ctx)
@@ -104,6 +104,9 @@ func (w *writer) run(ctx context.Context) (Answer, error) {
 	}
 	for last := (update.Step{Action: update.Search}); ; {
 		step, err := w.next()
+		if err == nil {
+			step, err = w.heedDoubts(ctx, step)
+		}
 		if err != nil {
 			return Answer{}, worse(err, w.d.flush(context.WithoutCancel(ctx)))
 		}
@@ -170,6 +173,20 @@ func (w *writer) next() (step update.Step, alarm error) {
 		alarm = w.d.decide(func(s *state.State) error { return monitor.StandingFor(s, w.Label) })
 	}
 	return step, alarm
+}
+
+// heedDoubts stops a write over a copy that a recovery lists as replaced. It may look like the base, but another
+// device had written since, and the write would end the warning that contacts are given.
+func (w *writer) heedDoubts(ctx context.Context, step update.Step) (update.Step, error) {
+	copied := update.Place{Log: step.At.Log, Versions: 1}
+	if step != (update.Step{Action: update.Send, At: copied.Next()}) || !w.Call.Predates() {
+		return step, nil
+	}
+	listed, err := readDoubt(ctx, w.d, w.Answers[copied])
+	if listed {
+		step = update.Step{Action: update.Conflict, At: copied}
+	}
+	return step, err
 }
 
 func (w *writer) lied(at update.Place, lie Lie, detail string) error {

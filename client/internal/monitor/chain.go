@@ -29,6 +29,21 @@ func Successor() Task {
 	}
 }
 
+// Premature reports whether a device has no duty yet in a log that it knows of. No distinguished entry names it, so other
+// phones need not know of it, and no seal can send one there without a caveat. Nor has a tombstone led this device there.
+func Premature(s *state.State, log int) bool {
+	if log == 0 || log < len(s.Logs)-1 {
+		return false
+	}
+	before := s.Logs[log-1]
+	record := s.Accounts[string(chain.TopicSuccessor.Label(before.ID))]
+	if before.Final != nil || before.ExpectedFinal() > 0 || record == nil || s.Unfinished(s.Logs[log]) {
+		return false
+	}
+	t, last := record.Track(before.Index), before.Verifier.RightmostDistinguished(before.View)
+	return t != nil && t.Owner != nil && last.Set && t.Owner.Verified() == last && !t.Owner.ExistedAt(last.Value)
+}
+
 // requireArrival checks that a tombstone, unless it is zero, names the round's log.
 func (r *Round) requireArrival(label []byte, tombstone chain.Tombstone) error {
 	if requireHeir(r.Log, tombstone.Successor, r.Log.ID) != nil {

@@ -198,13 +198,13 @@ func (c *Call) decide(s *State) Step {
 }
 
 // lookBack is for a base from a log that the label had left when the device joined. Its value is the latest, but another
-// device may have written it again, so the call reads whether a tombstone follows it. If that log is gone, the value decides.
+// device may have written it again, so the call conflicts unless it can read that a tombstone follows it.
 func (c *Call) lookBack(s *State) (_ Step, ok bool) {
-	for at := c.base.Place; c.base.Kind == Value && at.Log >= 0 && at.Log < s.Joined.Value.Log; at = (Place{at.Log + 1, 1}) {
+	for at := c.base.Place; (c.base.Kind == Value || at.Log < 0) && at.Log < s.Joined.Value.Log; at = (Place{at.Log + 1, 1}) {
 		switch next, seen := c.sight(at.Next()); {
-		case !seen:
+		case !seen && at.Log >= 0:
 			return Step{Read, at.Next()}, true
-		case next.Kind == Value, next.Kind == Erased:
+		case next.Kind != Tombstone:
 			return Step{Conflict, s.Latest.Place}, true
 		}
 	}
@@ -219,12 +219,16 @@ func (c *Call) repeats(s *State) bool {
 	return !c.replaces || !s.overwritten(c.base)
 }
 
-// outdated reports whether anything but a copy follows Replace's base. This device's own version counts too, since
-// the value was not made from it.
+// outdated reports whether anything but a copy follows Replace's base, or may, in a log that is gone. This device's own
+// version counts too, since the value was not made from it.
 func (c *Call) outdated(s *State) bool {
-	copied := s.Latest.Log > c.base.Log && s.Latest.Versions <= 1 && s.Latest.Same(c.base.Content)
+	unread := slices.ContainsFunc(s.Seams, func(seam Seam) bool { return seam.After(later(c.base.Place, s.Joined.Value)) })
+	copied := s.Latest.Log > c.base.Log && s.Latest.Versions <= 1 && s.Latest.Same(c.base.Content) && !unread
 	return c.replaces && s.Latest.After(c.base.Place) && !copied
 }
+
+// Predates reports whether the base is from a log that the device has forgotten, as it does in a recovery.
+func (c *Call) Predates() bool { return c.base.Log < 0 }
 
 // barred reports whether the call repeats one that a later version has overtaken, whatever its base has become since.
 func (c *Call) barred(s *State) bool {
@@ -272,7 +276,9 @@ func (c *Call) MaybeSaved(s *State) bool {
 // first, so that must not be stored before the call has returned.
 func (c *Call) Return(s *State, at Place) {
 	s.Tell(at)
-	s.release(c.value)
+	if !slices.Contains(s.Sent, c.value.Digest) { // or this call's conflict has not said how an earlier one ends
+		s.release(c.value)
+	}
 }
 
 // InDoubt reports whether a call that ends with no outcome may have its value saved.

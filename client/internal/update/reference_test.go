@@ -70,7 +70,12 @@ func (d *device) offering(o offer, mayArrive bool) {
 	}
 }
 
-func (d *device) returned(at Place) { d.told, d.untold[d.value-'x'] = later(d.told, at), untold{} }
+// returned notes an outcome. It is not that of an earlier call whose slot is still empty.
+func (d *device) returned(at Place) {
+	if d.told = later(d.told, at); !slices.Contains(d.sent, offer{d.worldly(d.state.Latest.Place).Next(), d.value}) {
+		d.untold[d.value-'x'] = untold{}
+	}
+}
 
 // passing notes that a log is gone. Its slot becomes version 0 of the next.
 func (d *device) passing(log int) {
@@ -186,6 +191,17 @@ func (w *world) rewritten(d *device) bool {
 	return left && w.tip(base.at.Log).After(base.at) && w.at(base.at.Next()).value != tombstone
 }
 
+// crossed reports whether a user's version follows Replace's answer in a log that is gone, and whether there is such a log.
+func (w *world) crossed(d *device, latest Place) (must, may bool) {
+	for at := d.previous.Value.at; d.previous.Set && at.Log < latest.Log; at = (Place{at.Log + 1, 1}) {
+		cut := slices.ContainsFunc(d.cuts, func(cut offer) bool { return cut.slot.Log == at.Log })
+		if cut && w.logs[at.Log].status > sealed {
+			must, may = must || w.tip(at.Log).After(at) && w.at(at.Next()).value != tombstone, true
+		}
+	}
+	return must, may
+}
+
 // judgeUndecided allows a call to end so only if it cannot read the slot that it offered its value for.
 func (w *world) judgeUndecided(d *device) {
 	hidden := func(o offer) bool {
@@ -229,6 +245,7 @@ func (w *world) judge(i int, action Action, at Place) {
 	rewritten := w.rewritten(d)
 	copied := latest.Log > base.Log && latest.Versions <= 1 && w.at(latest).value == d.previous.Value.value
 	outdated := d.previous.Set && latest.After(base) && !copied // by whichever device
+	gone, maybeGone := w.crossed(d, latest)
 	earlier, replays := d.replays(history)
 	if u := d.untold[d.value-'x']; action == Conflict && u.sent && !u.after.Next().After(w.tip(u.after.Log)) && w.at(u.after.Next()).value == d.value {
 		require(d.call.Value.MaybeSaved(&d.state), "a conflict hides that the first call saved the value")
@@ -241,11 +258,12 @@ func (w *world) judge(i int, action Action, at Place) {
 	case readable, d.repeats(history), replays && !w.at(earlier).wiped && w.logs[earlier.Log].status <= sealed:
 		require(false, "a saved value is sent again, or ends in a conflict")
 	case action == Conflict:
-		require(d.conflicts(history) || overtaken || unseen || rewritten || outdated, "a conflict, although no other device has written")
+		require(d.conflicts(history) || overtaken || unseen || rewritten || outdated || maybeGone, "a conflict, although no other device has written")
 		require(at == latest && w.at(at).value != tombstone, "the winner is not the latest version")
 	default:
 		require(!d.conflicts(history), "another device's version is written over")
-		require(!rewritten || w.logs[base.Log].status > sealed || w.at(base.Next()).wiped, "a version that can be read is written over")
+		require(!rewritten, "a version from before the device joined is written over")
+		require(!gone, "Replace writes over a version in a log that is gone")
 		require(!outdated, "Replace writes over a version that its value was not made from")
 		require(!overtaken, "a repeat writes over a later version")
 	}

@@ -24,6 +24,9 @@ var ClientBugs = []ClientBug{
 	{Bug{"unannounced-seal", []Edit{
 		{"client/internal/state/log.go", "&& !l.Announced &&", "&& false &&"},
 	}}, unnoticed},
+	{Bug{"announced-successor-is-excused", []Edit{
+		{"client/internal/monitor/chain.go", " && !t.Owner.ExistedAt(last.Value)", ""},
+	}}, unnoticed},
 	{Bug{"remembered-tombstone", []Edit{
 		{"client/internal/monitor/contacts.go", "search = a == nil || !a.ByTombstone(l.Index+1)", "_ = a"},
 	}}, unnoticed},
