@@ -221,9 +221,10 @@ Several reviews were by reading alone. Nobody but their authors has read `prepar
 | argued/08 (N7), phones/03 | 1 | fixed | [a-gateway-made-a-phone-accuse-its-log](bugs/a-gateway-made-a-phone-accuse-its-log.md) |
 | client/05 | 1 | fixed | [a-damaged-export-was-restored](bugs/a-damaged-export-was-restored.md) |
 | N35: an erased slot; a first-format receipt; `Replace` across a seal that can be read | 1 | fixed | [what-a-device-cannot-know-of-its-writes](bugs/what-a-device-cannot-know-of-its-writes.md) |
-| N35: equal bytes; an older state file; `Replace` across a log that is gone | 1 | open | [what-a-device-cannot-know-of-its-writes](bugs/what-a-device-cannot-know-of-its-writes.md) |
+| N35: `Replace` across a log that is gone; own finds: a write over a listed copy, and a conflict that ended an open attempt | 1 | fixed | [replace-trusted-a-log-that-was-gone](bugs/replace-trusted-a-log-that-was-gone.md) |
+| N35: equal bytes; an older state file; `Update` across a log that is gone | 1 | open; no fix is possible | [what-no-client-can-tell](bugs/what-no-client-can-tell.md) |
 | N36: a record taken back before a phone came | 1 | fixed | [a-late-phone-missed-a-record-that-was-taken-back](bugs/a-late-phone-missed-a-record-that-was-taken-back.md) |
-| N36: a stale value for `max_behind`; an unconfirmed seal | 1 | open | [a-late-phone-missed-a-record-that-was-taken-back](bugs/a-late-phone-missed-a-record-that-was-taken-back.md) |
+| N36: a stale value for `max_behind`; an unconfirmed seal | 1 | open; no fix is possible | [what-no-client-can-tell](bugs/what-no-client-can-tell.md) |
 | Own find: another value after a death just as a conflict was stored, and three more of its kind | 1 | fixed | [a-death-at-the-last-save-moved-the-base](bugs/a-death-at-the-last-save-moved-the-base.md) |
 | devices/01, devices/04 | 1 | fixed | [an-owners-answer-misjudged-a-recovery](bugs/an-owners-answer-misjudged-a-recovery.md) |
 | devices/08 | 1 | fixed | [revived-key-reached-new-contacts](bugs/revived-key-reached-new-contacts.md) |
@@ -236,7 +237,7 @@ Several reviews were by reading alone. Nobody but their authors has read `prepar
 | argued/13 (N28) | 2 | fixed | [a-short-budget-never-finished](bugs/a-short-budget-never-finished.md) |
 | forks/08 | 3 | fixed | [a-fork-in-a-retired-log-had-no-evidence](bugs/a-fork-in-a-retired-log-had-no-evidence.md) |
 | connectors/12 | 3 | fixed | [a-large-sync-gave-up-half-way](bugs/a-large-sync-gave-up-half-way.md) |
-| apps/08 (lead: `Monitor` while the new log is down) | 3 | open, by choice | [the-clients-leads](bugs/the-clients-leads.md) |
+| apps/08 (lead: `Monitor` while the new log is down) | 3 | fixed until a distinguished entry names that log; no fix is possible after | [monitor-needed-a-log-that-nobody-was-sent-to](bugs/monitor-needed-a-log-that-nobody-was-sent-to.md) |
 | Lead: closing 700 versions | - | did not repeat | [the-clients-leads](bugs/the-clients-leads.md) |
 | Lead: a batch's holder with no lease | - | did not repeat | [the-clients-leads](bugs/the-clients-leads.md) |
 | Lead: hundreds of `LookupVersion` for a missing version are refused | - | repeats; the documented budget of retries | [the-clients-leads](bugs/the-clients-leads.md) |

@@ -18,10 +18,4 @@ meets that one, and then a later one that lacks the record.
 **Cost.** A new installation's first `Monitor` reads one page for each 64 distinguished entries in the log's life, which at the default window is
 one or two pages a year. Not measured.
 
-**The second gap cannot be closed.** For `max_behind` after a seal, a log can serve the last value of a label that it left without a tombstone.
-It needs no seal for that: it can serve the head before, which P5 allows and which no phone can tell from a slow replica's. Only a phone that
-asked a party other than the log at each lookup could.
-
-**Nor can the third.** An unconfirmed seal has the same bytes whether an operator was in a hurry, as `seal --now` and release 0.2.0 allow, or
-hid the move. Refusing it would strand every phone of such a log for good. The phone gives a caveat and marks each answer.
-Both have a test in `client/limits_test.go` that is expected to fail.
+**The other two gaps** are a stale value for `max_behind` after a seal, and an unconfirmed seal. [Neither can be closed](what-no-client-can-tell.md).

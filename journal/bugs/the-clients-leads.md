@@ -11,12 +11,7 @@ simulation. We cut a replica, and then a lookup server, off from the sequencers 
 each other server. All succeeded. Such a holder waits 700 ms for the leader before it refuses, and its caller goes to another holder after
 600 ms. That rests on two constants, so `TestABatchGoesRoundAHolderWithNoLease` stays.
 
-**`Monitor` failed widely while the new log was down and under 1% had moved** (case apps/08, class 3). It repeats, and we have left it. Once a successor is named, every
-phone must watch it for the record of the final head, or a log could be sealed behind its back. A `Monitor` that could not do so must not
-say that it has caught up. The old log is still checked, and the report has its changes, which [the command now
-prints](the-monitor-command-hid-what-it-had-found.md). To succeed for a while without that log would let it hide a seal by refusing one phone,
-and apps that warn when `Monitor` keeps failing would never know. `TestMonitorSucceedsWhileASuccessorThatHoldsNoneOfItsLabelsIsDown` is
-marked as expected to fail.
+**`Monitor` failed widely while the new log was down and under 1% had moved** (case apps/08, class 3). It repeats, and is [mended as far as it can be](monitor-needed-a-log-that-nobody-was-sent-to.md).
 
 **Hundreds of `LookupVersion` calls for a missing version end in "no replica answered in time".** The storage engineer, a model, saw this in the
 simulation, and it repeats at the 264th call in a row. Each "not found" is taken to three replicas, which spends the budget of retries, and
