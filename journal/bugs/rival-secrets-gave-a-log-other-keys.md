@@ -11,3 +11,6 @@ Its nodes could then not restart, and the other logs' nodes took the revision up
 have undone a rotation while no node was in reach. A node refuses other keys for a log in any revision.
 
 **Tests.** `TestTheSecretsOfAChangeThatWasDroppedGiveNoLogOtherKeys`, `TestSecretsThatAreAheadByAnotherChangeAreNoInterruptedRun` and `TestANodeRefusesOtherKeysEvenInARevisionThatComesFromItsOwn`. The cost is one key derivation for each log.
+
+The same tester followed the manual's way on from a `secrets/` that is older than the authority, and saw it cut off the apps that were built since. No key that those apps trust is left, so nothing in the folder can mend that. The manual now says so, and
+names a public authority's certificate as the way round, which we did not try for this case.
