@@ -71,7 +71,7 @@ func (s *Store) narrow() (err error) {
 	if err == nil {
 		err = s.journal.Narrow(s.config.Range)
 	}
-	if errors.Is(err, syscall.ENOSPC) { // a repair waits for room, and lends its files meanwhile
+	if errors.Is(err, syscall.ENOSPC) { // a salvage waits for room, and lends its files meanwhile
 		return diverged("the journal has partitions that were given up, and the disk has no room to rewrite it")
 	}
 	return err

@@ -248,6 +248,56 @@ func TestAHandOverSurvivesAPowerCutAnywhere(t *testing.T) {
 	}
 }
 
+// The second cut comes while the journal still has the overlap that the first left.
+func TestAHandOverSurvivesTwoPowerCuts(t *testing.T) {
+	m, whole := repairModel()
+	lower, _ := halves(whole)
+	files, length := m.inJournal(t, whole, 30)
+	dropped, overlaps := diskOf(files), 0
+	must(t, writeManifest(dropped, lower))
+	reopen := func(disk *sim.Disk, room int) {
+		disk.Fill(room)
+		_, _ = Open(new(clock), disk, lower)
+	}
+	atEachOperation(1, dropped.Snapshot(), func(disk *sim.Disk) func() {
+		reopen(disk, length/2)
+		return func() {
+			left := disk.Snapshot()
+			if len(left[segmentZero]) < len(files[segmentZero]) || len(left) != len(files)+2 { // the log tree, and one piece
+				return
+			}
+			overlaps++
+			atEachOperation(2, left, func(disk *sim.Disk) func() {
+				reopen(disk, length/6)
+				return func() { m.isWholeAt(t, disk, lower, 30) }
+			})
+		}
+	})
+	if overlaps == 0 {
+		t.Fatal("no cut left an overlap")
+	}
+}
+
+const segmentZero = "journal-0000000000"
+
+func TestAGiverGoesOnOnceItHasRoomForAFewEpochs(t *testing.T) {
+	m := newModel(63, 2).growWithoutErasing(40, 40)
+	lower, _ := halves(m.config(0))
+	files, length := m.inJournal(t, m.config(0), 30)
+	w, disk := sim.New(t, 1), diskOf(files)
+	must(t, writeManifest(disk, lower))
+	disk.Fill(length / 200)
+	want(t, second(Open(new(clock), disk, lower)), ErrDiverged)
+	salvage, err := OpenSalvage(w.Operator.Host, disk, lower)
+	must(t, err)
+	for range 2 {
+		wantWait(t, salvage.Repair(t.Context(), sourcesOf(w.Operator.Net, nil)), "the copy needs")
+	}
+	disk.Fill(length / 5)
+	must(t, errors.Join(salvage.Repair(t.Context(), sourcesOf(w.Operator.Net, nil)), salvage.Close()))
+	m.isWholeAt(t, disk, lower, 30)
+}
+
 func TestAGiverWithNoRoomForOneEpochWaits(t *testing.T) {
 	m := newModel(63, 2).growWithoutErasing(40, 40)
 	lower, upper := halves(m.config(0))

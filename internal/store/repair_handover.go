@@ -153,3 +153,13 @@ func (r *repair) dropOutside(kept epoch.Range, names []string) error {
 	}
 	return remove(r.disk, files...)
 }
+
+// needRoomToNarrow succeeds if Open is worth trying again. That has only just failed at the first attempt.
+func (r *repair) needRoomToNarrow() error {
+	first, bytes := r.wanted == 0, 2*int64(r.journal.Longest)
+	err := r.needRoom(bytes)
+	if err == nil && first {
+		r.wanted, err = bytes, errors.New("it has yet to take the partitions that it gave up out of its journal")
+	}
+	return err
+}

@@ -16,7 +16,10 @@ For progress, one replica in each ring is moving up, and it either gains or drop
 
 This departs from "no partition is given up until its new holder has it", in the one state where that can never come true.
 
-**What is left.** A log's only cell has nobody else to ask. It waits and says that it lacks room, until it gets that, a follower cell, or the change taken back. 0.4.0 could not re-cut an only cell at all.
+**What is left: open,** as the find heirs/01 of the heirs tester, a model. A log's only voting cell has nobody else to ask. It says that it lacks room, and the log stands until it gets that or the change is taken back. 0.4.0 could not re-cut such a cell at all.
+We had written that a follower cell would do, and it does in a sealed log. In a running one the follower lacks the last epoch, and cannot pull it, since it asks each replica for the partitions that the new layout gives it, and neither has a store open.
+It could fetch the epoch by a repair, but would then leave service whenever the cell above it is being re-cut. Dropping without that epoch could lose a head that only phones have. Both seemed worse than the wait.
+`TestTheOnlyVotingCellsFullReplicasChangePlaces` is marked as expected to fail.
 
 **Tests.** `TestReplicasWhoseDisksAreFillingChangePlaces` has lost its mark. `TestOnlyARingWithNoRoomDropsOnTheWordOfAMajorityOfCells` shows that nothing goes beside a holder that is merely new, or if one of the two cells is behind or damaged.
 

@@ -10,29 +10,38 @@ import (
 // Narrow rewrites a journal that has been replayed, leaving each epoch only a range that it covers.
 // It may start segments at any head, so the log tree's file must be durable. The journal must then be opened again.
 func (j *Journal) Narrow(r epoch.Range) error {
-	end := j.durable
-	for _, s := range slices.Backward(j.segments) {
-		if err := j.narrowSegment(s, end, r); err != nil {
+	// An overlap goes first, or cutting the later segment could leave it ending before the earlier one.
+	for i, s := range j.segments {
+		end := j.durable
+		if s != j.tail {
+			end = j.segments[i+1].first()
+		}
+		if err := s.cutAt(end); err != nil {
 			return err
 		}
-		end = s.first()
+	}
+	for _, s := range slices.Backward(j.segments) {
+		if err := j.narrowSegment(s, r); err != nil {
+			return err
+		}
 	}
 	return nil
 }
 
-// narrowSegment works back from the place where the next segment starts. If the disk has no room for all of
-// it at once, its end becomes a new segment, and is then cut off. A crash in between leaves two that overlap.
-func (j *Journal) narrowSegment(s *segment, end place, r epoch.Range) error {
+// narrowSegment works from the end. If the disk has no room for all of it at once, its end becomes a
+// new segment, and is then cut off. A crash in between leaves two that overlap.
+func (j *Journal) narrowSegment(s *segment, r epoch.Range) error {
 	bodies, err := s.reread()
 	if err != nil {
 		return err
 	}
-	if _, err := s.editEpochs(bodies, func(e *epoch.Epoch) bool { *e = e.Within(r); return true }); err != nil {
+	narrow := func(e *epoch.Epoch) (wider bool) { wider, *e = e.Range != r, e.Within(r); return wider }
+	if changed, err := s.editEpochs(bodies, narrow); err != nil || !changed {
 		return err
 	}
 	first := s.next() - place(len(bodies))
 	between := func(from, to place) [][]byte { return bodies[max(from, 1)-1-first : to-first] } // with the head before
-	for end > s.first() {
+	for end := s.next(); end > s.first(); {
 		if err := s.cutAt(end); err != nil {
 			return err
 		}
@@ -63,7 +72,8 @@ func (j *Journal) narrowSegment(s *segment, end place, r epoch.Range) error {
 // cutAt leaves the file only what comes before a place, and makes that durable.
 func (s *segment) cutAt(end place) error {
 	if end < s.next() {
-		if err := s.file.Truncate(s.records[end-s.first()].offset); err != nil {
+		s.records, s.end = s.records[:end-s.first()], s.records[end-s.first()].offset
+		if err := s.file.Truncate(s.end); err != nil {
 			return err
 		}
 	}

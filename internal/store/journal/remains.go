@@ -18,6 +18,9 @@ type Remains struct {
 	Last *epoch.Epoch // the latest, or nil
 	// Cursor is how far the journal is known to have gone.
 	Cursor epoch.Cursor
+	// Widest is the greatest range of an epoch, and Longest the most bytes of a record.
+	Widest  epoch.Range
+	Longest int
 
 	journal *Journal
 	records map[place]spot
@@ -106,13 +109,16 @@ func (r *Remains) note(body []byte, where spot) {
 	var at place
 	if e, head := new(epoch.Epoch), new(epoch.Head); wire.Parse(body, e) == nil {
 		at, r.Last = 2*place(e.Position), e
+		if e.Range.Len() > r.Widest.Len() {
+			r.Widest = e.Range
+		}
 		r.epochs = append(r.epochs, kt.Size(e.Position))
 	} else if wire.Parse(body, head) == nil {
 		at, r.Head = 2*place(head.Position)+1, head
 	} else {
 		return
 	}
-	r.records[at] = where
+	r.records[at], r.Longest = where, max(r.Longest, where.size)
 	r.reach(at + 1)
 }
 

@@ -13,6 +13,7 @@ import (
 	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/store"
+	"keyferry.example/keyferry/internal/testing/knownbug"
 	"keyferry.example/keyferry/internal/transport/protocol"
 )
 
@@ -166,8 +167,26 @@ func TestAReplicaIsAddedToACellWhoseDisksAreFilling(t *testing.T) { recutFullDis
 
 func TestReplicasWhoseDisksAreFillingChangePlaces(t *testing.T) { recutFullDisks(t, 2, 1) }
 
+func TestTheOnlyVotingCellsFullReplicasChangePlaces(t *testing.T) {
+	knownbug.Expect(t, "is whole")
+	c := withFullDisks(t, shape{logs: 1, sequencers: 1, followers: 1, cells: []int{2}, bits: 5})
+	// The follower has yet to get the last epoch, as is usual while updates are coming in.
+	c.Net.Intercept = func(m sim.Message) bool { return !strings.HasPrefix(m.From.Name, "old-b") }
+	c.Sleep(1500 * time.Millisecond)
+	c.cutAs(2, 1)
+	c.Sleep(time.Second)
+	c.Net.Intercept = nil
+	c.awaitWhole()
+}
+
 func recutFullDisks(t *testing.T, order ...int) {
-	c := start(t, 1, shape{logs: 1, sequencers: 1, cells: []int{2, 1, 1}, bits: 5})
+	c := withFullDisks(t, shape{logs: 1, sequencers: 1, cells: []int{2, 1, 1}, bits: 5})
+	c.cutAs(order...)
+	c.awaitWhole()
+}
+
+func withFullDisks(t *testing.T, s shape) *cluster {
+	c := start(t, 1, s)
 	c.accounts(2000)
 	c.keepWriting(30 * time.Second)
 	for _, name := range []string{"old-a-1", "old-a-2"} {
@@ -179,8 +198,7 @@ func recutFullDisks(t *testing.T, order ...int) {
 		}
 		disk.Fill(held / 4)
 	}
-	c.cutAs(order...)
-	c.awaitWhole()
+	return c
 }
 
 func TestEveryCellOfASealedLogIsRecutAtOnce(t *testing.T) {
