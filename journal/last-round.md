@@ -89,6 +89,8 @@ Several reviews were by reading alone. Nobody but their authors has read `prepar
 | ledger/01 | 2 | fixed | [the-auditors-head-was-not-copied](bugs/the-auditors-head-was-not-copied.md) |
 | ledger/02 | 3 | fixed | [the-hand-over-had-no-one-rule](bugs/the-hand-over-had-no-one-rule.md) |
 | Lead: a donor whose disk hangs | 2 | fixed | [a-hung-donor-was-chosen-for-ever](bugs/a-hung-donor-was-chosen-for-ever.md) |
+| heirs/01 | 3 | **open**; what is left of recuts/04 | [full-replicas-cannot-change-places](bugs/full-replicas-cannot-change-places.md) |
+| heirs/02, heirs/03 | 2, 3 | fixed; they came with the drop that needs no room, and were in no release | [a-nearly-full-giver-died-in-its-step](bugs/a-nearly-full-giver-died-in-its-step.md) |
 | Seed 183 of the disk faults, in CI (made in this round) | 2 | fixed | [a-repair-took-the-wrong-epoch](bugs/a-repair-took-the-wrong-epoch.md) |
 
 ## Crashes and outages
