@@ -53,6 +53,9 @@ func (a *Auditor) Await(ctx context.Context, held kt.SignedRoot) (protocol.Witne
 	if api.Is(err, api.Behind) { // a log that stands still may have another root at this size
 		next, err = a.follow(ctx, replica, held, 0)
 	}
+	if api.Is(err, api.Unavailable) && a.verifier.Config().Auditor != nil && held.Size > 0 { // its auditor may be too far behind
+		next, err = a.extend(ctx, replica, held)
+	}
 	if next.Head.Size > held.Size {
 		a.proven = replica
 	} else if err != nil && replica == a.proven {
@@ -93,6 +96,21 @@ func (a *Auditor) follow(ctx context.Context, replica string, held kt.SignedRoot
 	default:
 		return protocol.WitnessState{Head: view.Head()}, nil
 	}
+}
+
+// extend returns a replica's latest head if that extends held. It yields no evidence of a fork.
+func (a *Auditor) extend(ctx context.Context, replica string, held kt.SignedRoot) (protocol.WitnessState, error) {
+	e, err := protocol.Extend.Call(ctx, a.env.Net, replica, &held.Size, callLimit)
+	if err != nil {
+		return protocol.WitnessState{}, err
+	}
+	proof, _, errRead := kt.ReadInclusionProof(e.Proof)
+	from := kt.LogFrontier{Size: held.Size, Heads: e.From}
+	to, errCheck := kt.CheckLog(proof, kt.LogClaim{Retained: from, Size: e.Head.Size})
+	if errRead != nil || errCheck != nil || from.Root() != held.Root || to.Root() != e.Head.Root || a.verifier.Config().VerifyHead(e.Head) != nil {
+		return protocol.WitnessState{}, fmt.Errorf("%s does not show that its head extends the one of size %d", replica, held.Size)
+	}
+	return protocol.WitnessState{Head: e.Head}, nil
 }
 
 // firstHead takes nothing from a replica that has yet to serve, since it may have been restored.

@@ -40,6 +40,7 @@ In 47 of those, replicas ran 155f384 or 94e73df at random, and were upgraded at 
 **Cost.** The new holder verifies what it gained once more, and replays its journal and verifies its log tree up to nine times. It does not merge during a replay. Adding a replica took [1.1 s in place of 0.4.0's 0.6](replicas-deleted-the-last-copy.md#what-it-costs), with every fix together. This one was not timed by itself.
 
 **A lead that we left.** Outside a re-cut, a running replica does not notice that one of its files was removed, until its next start. Looking would be cheap. But the repair would close the file, which in an only cell is then the last copy.
+The backups tester, a model, also saw `fsck` pass a young replica whose journal was gone, with "no head yet". That folder is byte for byte a new replica's, so it counts as an old disk, and catches up.
 
 **Wrong guesses.** A waiting holder that had failed at first ran its own check again, to see whether it needed a repair. With the last segment of the journal removed that check passes, on an older store. It now believes the failure.
 We had hoped for less code. The rule is shorter, but [dropping without room](a-nearly-full-giver-died-in-its-step.md) and [changing places](full-replicas-cannot-change-places.md) came with it.

@@ -96,6 +96,7 @@ func (f *Follower) Relay(mux *rpc.Mux) {
 	if f.Audits.Enabled() {
 		protocol.ShowAudit.Handle(mux, f.Audits.adopt)
 		protocol.AuditorHeads.Handle(mux, f.Audits.serve)
+		protocol.Extend.Handle(mux, f.serveExtension)
 	}
 	store.ServeDonor(mux, unlessForked(f, &f.open), unlessForked(f, &f.salvage))
 	present.ServeCopies(mux, f.env.Scheduler, f.open.Load)

@@ -41,6 +41,17 @@ func (f *Follower) serveTimeAt(_ context.Context, size *kt.Size) (*kt.Timestamp,
 	return &at, st.Err()
 }
 
+// serveExtension implements protocol.Extend.
+func (f *Follower) serveExtension(ctx context.Context, size *kt.Size) (*protocol.Extension, error) {
+	v, err := f.Await(ctx, *size, 0)
+	if err != nil {
+		return nil, err
+	}
+	log := v.Store.Log()
+	e := &protocol.Extension{Head: v.Head.Signed(), From: kt.ReadLogFrontier(log, *size).Heads, Proof: kt.ProveLog(nil, log, *size, v.Size(), nil)}
+	return e, v.Store.Err()
+}
+
 // following reports whether a replica has a store that it has no reason to doubt.
 func following(state *protocol.ReplicaState) bool {
 	return state.Phase == protocol.Serving || state.Phase == protocol.CatchingUp

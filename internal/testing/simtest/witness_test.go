@@ -88,3 +88,17 @@ func TestAWitnessThatStopsAtTheBackupClearsNoFork(t *testing.T) {
 	c.reviveAll()
 	c.Sleep(10 * time.Second)
 }
+
+func TestAWitnessFollowsALogWhoseAuditorIsTooFarBehind(t *testing.T) {
+	s := audited
+	s.witnesses = 1
+	c, labels := startAudited(t, 1, s)
+	c.unattended = true
+	c.Machine(newAuditor).Kill()
+	c.Sleep(2 * s.auditorLag)
+	c.coldStart("new")
+	c.revive(c.Machine(newAuditor))
+	c.awaitServing()
+	c.awaitAudit("new")
+	c.saveAndWait(labels[0], 0)
+}
