@@ -96,6 +96,31 @@ func TestALeaderWhoseDiskHangsHandsOver(t *testing.T) {
 	g.Sleep(time.Second)
 }
 
+func TestALeaderStaysWhileItsFollowersDisksHang(t *testing.T) {
+	g := newGroup(t)
+	if !g.Until(5*time.Second, func() bool { return len(g.committed) > 0 }) {
+		t.Fatal("nothing was committed")
+	}
+	for name, hung := range g.hung {
+		*hung = name != g.committed[0]
+	}
+	beats := 0
+	g.Sleep(10 * time.Second)
+	g.Net.Intercept = func(m sim.Message) bool {
+		if m.Method == control.Name && !m.Answer && m.From.Name == g.committed[0] {
+			beats++
+		}
+		return true
+	}
+	if g.Sleep(10 * time.Second); beats < 190 {
+		t.Errorf("it sent %d heartbeats of 200", beats)
+	}
+	for _, hung := range g.hung {
+		*hung = false
+	}
+	g.Sleep(time.Second)
+}
+
 // A node may have voted in its last term and forgotten it, so it must not vote in that term again.
 func TestANodeStartsWithItsVoteSpent(t *testing.T) {
 	g := newGroup(t)
@@ -144,7 +169,7 @@ func TestAHeartbeatFromBeforeARestoreIsIgnored(t *testing.T) {
 // FuzzCalls decodes any bytes as each message between sequencers.
 func FuzzCalls(f *testing.F) {
 	heartbeat, _ := proto.Marshal(&pb.Message{Responses: []*pb.Message{{Type: pb.MsgHeartbeat.Enum()}}})
-	f.Add(wire.Append(nil, &envelope{1, heartbeat}))
+	f.Add(wire.Append(nil, &envelope{unixMilli: 1, messages: heartbeat}))
 	f.Add(wire.Append(nil, &position{2, wal.ID{Term: 2, Index: 9}}))
 	f.Add(wire.Append(nil, &wal.Log{Entries: []wal.Entry{{ID: wal.ID{Index: 1}, Data: []byte{1, 2}}}}))
 	f.Fuzz(func(t *testing.T, in []byte) {

@@ -22,7 +22,7 @@ func (n *Node[Result]) followLeadership() {
 	if leads && n.reign == nil {
 		r := &Reign[Result]{node: n, term: status.GetTerm(), waiters: map[uint64]*waiter[Result]{}, cancel: func() {}}
 		r.reads = host.NewRounds(n.env.Host, r.readIndex)
-		n.reign, n.silence = r, silence{}
+		n.reign, n.silence, n.abstaining = r, silence{}, 0
 	}
 }
 
@@ -48,6 +48,9 @@ func (n *Node[Result]) resign(term uint64) {
 
 // step gives Raft a peer's message. The caller holds mu.
 func (n *Node[Result]) step(m *pb.Message) {
+	if n.abstainsFrom(m) {
+		return
+	}
 	// A heartbeat commits only what this node has stored. One that goes further was sent before
 	// the whole group was restored from a backup, and Raft would panic at it.
 	last, _ := n.storage.LastIndex() // never fails in memory

@@ -71,6 +71,8 @@ type Node[Result any] struct {
 	stopped   bool
 	silence   silence
 	reign     *Reign[Result] // nil unless Raft says that this node leads
+	// abstaining is for how many more ticks the node lets its lead lapse, and wins no election. See yieldIfStuck.
+	abstaining int
 }
 
 // Open reads the node's disk, and starts answering its peers from it.
@@ -90,9 +92,10 @@ func Open[Result any](env *role.Env, machine Machine[Result]) (*Node[Result], er
 	if err := n.load(); err != nil {
 		return nil, err
 	}
-	control.Handle(env.Mux, n.receive)
-	replicate.Handle(env.Mux, n.receive)
+	control.HandleFrom(env.Mux, n.receive)
+	replicate.HandleFrom(env.Mux, n.receive)
 	HandOver.Handle(env.Mux, n.handOver)
+	ballast.Handle(env.Mux, n.takeBallast)
 	survey.Handle(env.Mux, n.answerSurvey)
 	fetch.Handle(env.Mux, n.answerFetch)
 	return n, nil
@@ -163,6 +166,7 @@ func (n *Node[Result]) keepTime(ctx context.Context) error {
 			n.raft.Tick()
 			n.standIfDue()
 			n.yieldIfStalled()
+			n.yieldIfStuck()
 		})
 	}
 }

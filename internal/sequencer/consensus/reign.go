@@ -22,6 +22,8 @@ type Reign[Result any] struct {
 	waiters map[uint64]*waiter[Result]
 	cancel  context.CancelFunc
 	bundle  bundle
+
+	standstill standstill
 }
 
 // waiter is a proposal or a read that Raft has yet to answer.

@@ -107,8 +107,7 @@ const stallLimit = 1500 * time.Millisecond
 // yieldIfStalled hands the lead to the best follower. A leader whose disk hangs applies nothing,
 // yet its heartbeats would keep it in office. The caller holds mu.
 func (n *Node[Result]) yieldIfStalled() {
-	since := n.writing.Load()
-	if n.reign == nil || len(n.peers) == 0 || since == nil || n.env.Host.Uptime()-*since < stallLimit {
+	if n.reign == nil || len(n.peers) == 0 || !n.hasWrittenFor(stallLimit) {
 		return
 	}
 	progress := n.raft.Status().Progress

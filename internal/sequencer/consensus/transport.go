@@ -19,8 +19,8 @@ var sequencers = []layout.Role{layout.Sequencer}
 
 // Each method has a connection of its own, so heartbeats and votes never queue behind entries.
 var (
-	control   = rpc.Method[envelope, rpc.None]{Name: "raft-control", Callers: sequencers}
-	replicate = rpc.Method[envelope, rpc.None]{Name: "raft-replicate", Callers: sequencers}
+	control   = rpc.Method[envelope, receipt]{Name: "raft-control", Callers: sequencers}
+	replicate = rpc.Method[envelope, receipt]{Name: "raft-replicate", Callers: sequencers}
 )
 
 const (
@@ -49,11 +49,26 @@ type peer struct {
 type envelope struct {
 	unixMilli int64
 	messages  []byte // a Raft message that has them as its Responses
+	// trial, unless it is zero, asks in place of any message whether the receiver could commit so many bytes without
+	// the sender. It goes the way of the heartbeats, since a bad link may let no new connection be made.
+	trial uint32
 }
 
 func (e *envelope) Code(c *wire.Codec) {
 	wire.Uint(c, &e.unixMilli)
 	c.Bytes(&e.messages)
+	if !c.Reading() || c.Unread() > 0 {
+		wire.Uint(c, &e.trial)
+	}
+}
+
+// receipt answers an envelope.
+type receipt struct{ fit bool } // the outcome of its trial
+
+func (r *receipt) Code(c *wire.Codec) {
+	if !c.Reading() || c.Unread() > 0 {
+		c.Bool(&r.fit)
+	}
 }
 
 func carriesEntries(m *pb.Message) bool { return m.GetType() == pb.MsgApp || m.GetType() == pb.MsgSnap }
@@ -115,17 +130,20 @@ func (n *Node[Result]) keepReplicating(ctx context.Context, p *peer) error {
 	})
 }
 
-func (n *Node[Result]) deliver(ctx context.Context, method rpc.Method[envelope, rpc.None], p *peer, messages []*pb.Message) error {
+func (n *Node[Result]) deliver(ctx context.Context, method rpc.Method[envelope, receipt], p *peer, messages []*pb.Message) error {
 	encoded, err := proto.Marshal(&pb.Message{Responses: messages})
 	if err != nil {
 		return err
 	}
-	e := &envelope{max(n.env.Host.Now().UnixMilli(), 0), encoded}
+	e := &envelope{unixMilli: max(n.env.Host.Now().UnixMilli(), 0), messages: encoded}
 	_, err = method.Call(ctx, n.env.Net, p.name, e, callLimit+time.Duration(len(encoded))*timePerByte)
 	return err
 }
 
-func (n *Node[Result]) receive(_ context.Context, e *envelope) (_ *rpc.None, err error) {
+func (n *Node[Result]) receive(ctx context.Context, caller layout.Identity, e *envelope) (_ *receipt, err error) {
+	if e.trial > 0 {
+		return &receipt{fit: n.couldCommit(ctx, e.trial, caller.Name)}, nil
+	}
 	var all pb.Message
 	stray := func(m *pb.Message) bool { return m.GetTo() != n.id || n.peer(m.GetFrom()) == nil }
 	if proto.Unmarshal(e.messages, &all) != nil || slices.ContainsFunc(all.GetResponses(), stray) {
@@ -142,7 +160,7 @@ func (n *Node[Result]) receive(_ context.Context, e *envelope) (_ *rpc.None, err
 			n.step(m)
 		}
 	})
-	return &rpc.None{}, err
+	return &receipt{}, err
 }
 
 // Clocks returns the time by this node's wall clock, and by that of each peer heard from lately.

@@ -1,0 +1,54 @@
+package sequencer_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/sim"
+	"keyferry.example/keyferry/internal/transport/protocol"
+	"keyferry.example/keyferry/internal/transport/rpc"
+)
+
+// loseEntries gives some sequencers links that drop full packets. Only the connection for heartbeats goes on
+// working, since a handshake fills a packet too.
+func (c *cluster) loseEntries(from ...*sim.Machine) {
+	c.Net.Intercept = func(m sim.Message) bool {
+		return m.Answer || m.Method == "raft-control" || m.To.Role != layout.Sequencer || !slices.Contains(from, m.From)
+	}
+}
+
+func TestALeaderWhoseEntriesGetNowhereStandsDown(t *testing.T) {
+	seeds(t, 4, func(t *testing.T, seed uint64) {
+		c := newCluster(t, seed, groupSize(seed))
+		leader := c.leader()
+		term := c.status(leader).Term
+		c.loseEntries(leader)
+		c.Sleep(7 * time.Second)
+		if c.awaitHeads(20); c.leader() == leader || c.status(c.leader()).Term > term+2 {
+			t.Errorf("%s leads, %d terms later", c.leader().Name, c.status(c.leader()).Term-term)
+		}
+	})
+}
+
+func TestALeaderThatCommitsNothingGrantsLeasesWhileNoOtherWouldDoBetter(t *testing.T) {
+	for name, strike := range map[string]func(c *cluster){
+		"every link loses entries": func(c *cluster) { c.loseEntries(c.sequencers...) },
+		"one follower is down":     func(c *cluster) { c.loseEntries(c.leader()); c.followers()[0].Kill() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 1, 3)
+			leader := c.leader()
+			strike(c)
+			for range 20 {
+				c.Sleep(time.Second)
+				if _, err := protocol.Lease.Call(t.Context(), c.Operator.Net, leader.Name, &rpc.None{}, time.Second); err != nil {
+					t.Fatalf("at %v: %v", c.Elapsed(), err)
+				}
+			}
+			c.Net.Intercept = nil
+			c.awaitHeads(3)
+		})
+	}
+}
