@@ -121,6 +121,7 @@ Several reviews were by reading alone. Nobody but their authors has read `prepar
 | A full log said that it had not saved an update (made in this round) | 1 | fixed | [a-full-log-disowned-a-saved-update](bugs/a-full-log-disowned-a-saved-update.md) |
 | Leads: a shorter lease makes a size due at once (made in this round); a restarted server gets a lease to catch up | 3 | the first is fixed, and the second cannot happen | [a-server-with-no-feed-stayed-current](bugs/a-server-with-no-feed-stayed-current.md) |
 | A test of repeats failed on 5 seeds of 40 | test | fixed | [a-test-of-repeats-wanted-the-latest-head](bugs/a-test-of-repeats-wanted-the-latest-head.md) |
+| ledger/03 | 2 | fixed | [a-leader-that-could-not-replicate-kept-office](bugs/a-leader-that-could-not-replicate-kept-office.md) |
 | Lead: `wal.Rewrite` drops a frame | 1 | fixed | [a-purge-dropped-a-damaged-frame](bugs/a-purge-dropped-a-damaged-frame.md) |
 | Lead: no `recover` around a request | 2 | fixed for reads | [one-lookup-ended-every-full-server](bugs/one-lookup-ended-every-full-server.md) |
 | Lead: blocked standard error | 2 | fixed | [a-signal-or-a-stuck-log-ended-a-node](bugs/a-signal-or-a-stuck-log-ended-a-node.md) |
@@ -133,7 +134,7 @@ Several reviews were by reading alone. Nobody but their authors has read `prepar
 | Lead: no CORS header on the refusal of long headers | 3 | left: the origin cannot be read | [a-stranger-used-up-the-pipelines-heads](bugs/a-stranger-used-up-the-pipelines-heads.md) |
 | A test of closing failed on 9 seeds of 70 | test | fixed | [a-test-of-closing-hung-on-a-millisecond](bugs/a-test-of-closing-hung-on-a-millisecond.md) |
 | record/93 (N22) | 2 | fixed for elections of up to 5 s; with no leader for longer, P3 needs the refusal | [an-election-refused-absent-labels](bugs/an-election-refused-absent-labels.md) |
-| N20, N21 | 2 | three mechanisms shown in simulated time and fixed; did not repeat on real processes at small size; scale model not run | [overloads-that-fed-themselves](bugs/overloads-that-fed-themselves.md) |
+| N20, N21 | 2 | three mechanisms shown in simulated time and fixed; did not repeat in two runs of the scale model, with one range slowed | [overloads-that-fed-themselves](bugs/overloads-that-fed-themselves.md) |
 | outages/01 (a regression of this round) | 2 | fixed | [an-honest-reseed-halted](bugs/an-honest-reseed-halted.md) |
 | outages/02 (a regression of this round) | 2 | fixed | [clocks-that-ran-ahead-took-the-log-along](bugs/clocks-that-ran-ahead-took-the-log-along.md) |
 | outages/03 | 2 | fixed | [a-leader-out-of-the-cells-reach-kept-office](bugs/a-leader-out-of-the-cells-reach-kept-office.md) |

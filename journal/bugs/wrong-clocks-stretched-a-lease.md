@@ -62,4 +62,5 @@ We measured `keyferry-fleet drill steady --scale 0.005 --lookups 10000 --monitor
 We suppose that the lookup servers gain because they now answer in bunches. Our first version asked the leader again as soon as it had answered, and at twice that load the sequencers took five times their processor time. A server now asks
 at most every 10 ms, which `TestOldClientsCostTheLeaderAHundredCallsASecondFromEachServer` holds it to.
 
-Cases recuts/03 and record/91 pass. So did 400 fresh seeds each of the moves, restores, lookup servers and frozen servers, from 910000, before the questions were paced.
+Cases recuts/03 and record/91 pass. So did 400 fresh seeds each of the moves, restores, lookup servers and frozen servers, from 910000, before the questions were paced, and 500 each of all but the restores, from 920000, after.
+`drill failover --scale 0.001 --probe` with phones that send no time had no violation, and missed no lookup while a leader was killed, paused, cut off or wiped. Its 47 misses came while a server was struck, to which `--probe` ties some phones.
