@@ -298,7 +298,7 @@ func TestLateCopyIsNotCalledClosedWhenTheLogComesBack(t *testing.T) {
 				contact.expect("alice", "", 1)
 				d.logs[1].put("alice", user("true"))
 				d.retire(0)
-				owner.monitor()
+				check(t, owner.Acknowledge(ctx, owner.alarmed(client.LieCopy))) // the copy came after the record
 				want := client.LieNoTombstone
 				if d.logs[0].down = false; d.logs[0].tombstoned("alice") {
 					want = client.LieCopy

@@ -251,7 +251,7 @@ func TestALogThatComesBackIsHeldToItsTombstone(t *testing.T) {
 				d.logs[1].put("alice", user("true"))
 				d.logs[1].Advance(10, 0)
 				d.retire(0)
-				owner.monitor()
+				check(t, owner.Acknowledge(ctx, owner.alarmed(client.LieCopy))) // the copy came after the record
 				d.logs[0].down = false
 				owner.alarmed(client.LieCopy)
 			})

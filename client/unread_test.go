@@ -126,14 +126,14 @@ func TestVersionsThatAnUpdateSkippedAreReportedOnceTheirLogIsGone(t *testing.T) 
 }
 
 func TestALateCopyIsAnAlarmOnceARetiredLogIsBack(t *testing.T) {
-	// promise tombstones the label with a copy that comes only after the record of the final head.
+	// promise tombstones the label with a copy that comes later than it says, though before the record of the final head.
 	promise := func(d *directory) {
 		d.declare()
 		old, next := d.moving()
 		old.put("alice", tombstone(next, next.Size()+1))
-		d.finish()
 		next.Advance(3, time.Second)
 		next.put("alice", user("true"))
+		d.finish()
 	}
 	stories := map[string]func(d *directory) (retired int){
 		"with the tombstone": func(d *directory) int { promise(d); return 0 },
@@ -160,6 +160,44 @@ func TestALateCopyIsAnAlarmOnceARetiredLogIsBack(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Until the copy came, contacts were told that the label is absent. The logs before never come back.
+func TestACopyAfterTheFinalRecordIsAnAlarmOnceThoughItsLogIsGone(t *testing.T) {
+	for _, moves := range []int{1, 2} {
+		for _, monitored := range []bool{false, true} {
+			t.Run(fmt.Sprint(moves, " moves, monitored: ", monitored), func(t *testing.T) {
+				run(t, func(t *testing.T, d *directory) {
+					owner := d.phone()
+					if owner.update("alice", "true"); monitored {
+						owner.monitor()
+					}
+					if moves == 2 {
+						d.migrate()
+						d.retire(0)
+					}
+					d.sealWithoutMoving()
+					d.set("alice", "true")
+					d.retire(moves - 1)
+					check(t, owner.Acknowledge(ctx, owner.alarmed(client.LieCopy)))
+					owner.restart()
+					owner.monitor()
+				})
+			})
+		}
+	}
+}
+
+func TestALogThatEndsWithoutTheRecordOfTheOneBeforeIsAnAlarm(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		p := d.phone()
+		p.expect("alice", "", 0)
+		d.declare()
+		d.announce()
+		d.seal()
+		d.migrate()
+		p.alarmed(client.LieFinalHead)
+	})
 }
 
 func TestADeviceKnowsItsOwnVersionsInALogThatComesBack(t *testing.T) {

@@ -19,3 +19,6 @@ a new story, in one seed of nine, that takes a seal back and keeps the successor
 **Tests.** `TestMonitorSucceedsWhileASuccessorThatHoldsNoneOfItsLabelsIsDown` and `TestMonitorIsRefusedOnceItHasADutyInASuccessorThatIsDown`. `TestALabelsErrorHidesNoWiderOne` now announces the log that it takes down.
 
 **Cost.** None. The call still spends its five seconds on the log that is down, and `Testify` still needs both.
+
+**The case's script still fails,** and rightly. Its log is seconds old, and a young log has a distinguished entry at each power of two, so the successor is announced before the trial ends. The same script passes on a running cluster
+if it first lets the log grow past 512 entries.

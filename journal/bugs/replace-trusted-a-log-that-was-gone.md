@@ -6,6 +6,8 @@ Part of N35, class 1, which we had listed ourselves. The second half was found o
 But a recovery can lose another device's revocation, and its copy is then this device's base. `Update` and `Replace` wrote on top of it with no conflict, although the directory listed it as replaced. That ended the warning
 which contacts are given, with the revoked key still in the value.
 
+The tester of proofs, a model, showed the same through the example messenger, which had just begun to repeat a stored edit (proofs/01).
+
 **Cause.** A copy that equals the base was taken to show that nobody had written.
 
 **Fix.** `Replace` conflicts if its answer is from a log that the device could not read to its end. `Update` conflicts if its base is from before a recovery, and the copy is listed. The winner then has `Reverted` set.

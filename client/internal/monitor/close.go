@@ -1,10 +1,12 @@
 package monitor
 
 import (
+	"maps"
 	"slices"
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client/internal/state"
+	"keyferry.example/keyferry/client/internal/update"
 	"keyferry.example/keyferry/kt/archive"
 )
 
@@ -20,6 +22,7 @@ func Close(s *state.State, l *state.Log, stands bool) *api.Error {
 		return api.Errorf(api.Unfinished, "its successor has yet to record its final head")
 	}
 	reportLateCopies(s, l)
+	reportSkippedCopies(s, l)
 	switch {
 	case l.History != state.Open:
 		return nil
@@ -62,6 +65,25 @@ func reportLateCopies(s *state.State, l *state.Log) {
 	for _, label := range late {
 		s.Notify(state.Notice{Log: s.Logs[l.Index+1].Name, Label: []byte(label), Lie: state.LieCopy})
 		s.SetContact(l, label, state.Contact{Value: l.Contacts[label].Value})
+	}
+}
+
+// reportSkippedCopies is reportLateCopies for the owned labels whose tombstones the device could not read. One that had
+// a version in the log must have been copied before the record, whatever its tombstone said.
+func reportSkippedCopies(s *state.State, l *state.Log) {
+	for _, label := range slices.Sorted(maps.Keys(s.Accounts)) {
+		a := s.Accounts[label]
+		t := a.Track(l.Index)
+		if t == nil || t.Copy != state.CopySkipped || l.RecordedBy == 0 || t.NextCopyAt <= l.RecordedBy {
+			continue
+		}
+		inherited := t.Copied.Kind == update.Value && s.Recovery.Notice == nil // a recovery may have lost that
+		if _, seen := a.Writes.Unread(l.Index); seen || t.Versions() > 0 || inherited {
+			s.Notify(state.Notice{Log: s.Logs[l.Index+1].Name, Label: a.Label, Lie: state.LieCopy})
+			a = a.Clone()
+			a.Track(l.Index).NextCopyAt = 0
+			s.SetAccount(a)
+		}
 	}
 }
 

@@ -88,6 +88,8 @@ func (q *finalSearch) judge(r *Round) error {
 	switch err := q.recordSearch.judge(r); {
 	case err != nil, !q.found.Absent, r.Log.Index > q.log+1:
 		return err
+	case q.found.Sealed:
+		return lied(r.Log, state.LieFinalHead, nil, "it has ended without recording the final head of the log before it")
 	case q.sealedAt > 0 && q.found.View.Timestamp() > q.sealedAt+kt.Timestamp(overdueAfter.Milliseconds()):
 		return lied(r.Log, state.LieFinalHead, nil, "it has run for months without recording the final head of the log before it")
 	case q.insistent:
