@@ -187,3 +187,28 @@ func TestPhoneLooksFurtherIfAnotherLogHasTheAddress(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAppThatShipsALaterLogRefusesAThiefsList(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		d.set("alice", "keys")
+		notice := d.abandon()
+		notice.Stolen = true
+		d.migrate()
+		d.relocate(addressKey, 9, 2, "2/thief")
+		p := d.phone(listing, func(o *client.Options) {
+			o.Configuration, o.URLs = *d.logs[2].Config, urls(2)
+			o.Notice, _ = notice.Encode()
+		})
+		p.network = new(requests).over(0, func(url string) error {
+			if url == "2/thief" {
+				t.Error("a token went to the thief")
+			}
+			return nil
+		})
+		for range 2 { // the first reads the list
+			check(t, second(p.Monitor(t.Context())))
+			time.Sleep(time.Second)
+			check(t, second(p.Lookup(t.Context(), []byte("alice"))))
+		}
+	})
+}

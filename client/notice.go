@@ -38,6 +38,7 @@ type noticeBoard struct {
 	options *Options
 	first   kt.Hash // the app's first log
 	doubts  *monitor.Doubts
+	shipped *chain.Notice // the app's own, even if it is from before that log
 
 	mu     sync.Mutex
 	latest *chain.Notice
@@ -63,6 +64,7 @@ func (b *noticeBoard) open(options *Options, first kt.Hash, doubts *monitor.Doub
 	if err != nil {
 		return fmt.Errorf("client: Options.Notice: %w", err)
 	}
+	b.shipped = notice
 	b.post(notice)
 	return nil
 }
@@ -190,6 +192,7 @@ func admit(ctx context.Context, d *device, notice *chain.Notice, thorough bool) 
 	if notice != nil {
 		err = follow(ctx, d, notice)
 	}
+	d.network.Heed(ctx, d.board.shipped)
 	d.network.Heed(ctx, read(d, func(s *state.State) *chain.Notice { return s.Recovery.Notice }))
 	if err == nil && notice != nil && !thorough && !d.calls.judged {
 		err = judgeHeads(ctx, d, false)

@@ -62,7 +62,7 @@ func (n *Network) hold(list *addresses.List, file []byte) {
 	}
 }
 
-// Heed takes a notice that the device has followed, or nil. The thief that one tells of may have the key of the lists too.
+// Heed takes a notice that the app ships or the device has followed, or nil. The thief that one tells of may have the key of the lists too.
 // So from then on a list needs the word of the log that the notice leads to, and one that lacks it is given up.
 func (n *Network) Heed(ctx context.Context, notice *chain.Notice) {
 	if notice != nil && notice.Stolen && n.giveUpList(notice) {
@@ -78,7 +78,7 @@ func (n *Network) giveUpList(notice *chain.Notice) bool {
 		return false
 	}
 	b.theft = notice.Number
-	b.endorser, _ = kt.ParseConfiguration(notice.Successor.Configuration) // the device has done so, to follow it
+	b.endorser, _ = kt.ParseConfiguration(notice.Successor.Configuration) // no log has one that does not parse
 	list, err := addresses.Open(b.file, n.options.AddressKey, b.endorser)
 	if err == nil {
 		n.hold(list, b.file)
