@@ -44,6 +44,14 @@ func (v *Survivor) Range() epoch.Range { return v.store.config.Range }
 // Head returns its last head.
 func (v *Survivor) Head() *epoch.Head { return v.store.Head() }
 
+// Adopt takes the head of the epoch that it held when it stopped, if it has one and this is its head. Nothing is written.
+func (v *Survivor) Adopt(head *epoch.Head) error {
+	if t := v.store.tip.Load(); t.settled() || head.Header != *t.last || v.store.agree(head) != nil {
+		return nil
+	}
+	return v.store.acceptHead(head)
+}
+
 // Log returns the log tree. Check Err after using it.
 func (v *Survivor) Log() kt.LogReader { return v.store.Log() }
 

@@ -78,6 +78,14 @@ func (r *Recovery) openCopies(log *layout.Log) *source {
 			s.problems = append(s.problems, fmt.Errorf("%s: %w", c.Name, err))
 		}
 	}
+	// A replica syncs an epoch before its head is signed, so it may have stopped with updates that only another can show to be saved.
+	for _, v := range s.survivors {
+		for _, other := range s.survivors {
+			if err := v.Adopt(other.Head()); err != nil {
+				s.problems = append(s.problems, fmt.Errorf("%s: %w", v.name, err))
+			}
+		}
+	}
 	slices.SortStableFunc(s.survivors, func(a, b survivor) int { return cmp.Compare(b.Head().Size(), a.Head().Size()) })
 	return s
 }

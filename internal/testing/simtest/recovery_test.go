@@ -304,6 +304,35 @@ func TestATargetThatHasGoneBackSinceItsFillIsNotPublished(t *testing.T) {
 	}
 }
 
+func TestARecoveryKeepsAHeadThatReachedOnlyOneReplica(t *testing.T) {
+	cut := lean
+	cut.cells = []int{2}
+	r := startRescueOf(t, 1, cut)
+	r.awaitLog("old")
+	var items []protocol.Item
+	for i := range 8 {
+		items = append(items, protocol.Item{Label: fmt.Append(nil, "user ", i), Value: chain.Value{Kind: chain.KindUser, Bytes: []byte("keys")}.Encode()})
+	}
+	submitted, voted := false, false
+	r.Net.Intercept = func(m sim.Message) bool {
+		submitted = submitted || m.Method == protocol.Submit.Name && m.Answer
+		voted = voted || submitted && m.Method == protocol.Vote.Name && m.From.Name == "old-a-2"
+		return !voted || m.To.Name != "old-a-2"
+	}
+	r.Operator.Host.Go(func() { _, _ = r.operator.Import(ctx, items) }) // which hears nothing more of the second replica
+	r.Sleep(3 * time.Second)
+	last := r.kill("old")
+	r.Net.Intercept = nil
+	job := r.job("new", last)
+	job.Copies["old"] = append(job.Copies["old"], copyIn(last, "old-a-2"))
+	if end := r.recover(job).Ends[0]; end.Size != last.head.Size {
+		t.Errorf("the log ends at size %d, and had signed %d", end.Size, last.head.Size)
+	}
+	for _, item := range items {
+		r.expect(string(item.Label), "keys")
+	}
+}
+
 func TestAnImportPassesOverALogThatARecoveryHasLeft(t *testing.T) {
 	r := startRescue(t, 1)
 	r.fill(r.job("new", r.kill("old")))

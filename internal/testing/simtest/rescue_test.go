@@ -3,6 +3,7 @@ package simtest
 import (
 	"cmp"
 	"crypto/ed25519"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -41,9 +42,11 @@ var (
 	holderKey = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 )
 
-func startRescue(t *testing.T, seed uint64) *rescue {
+func startRescue(t *testing.T, seed uint64) *rescue { return startRescueOf(t, seed, lean) }
+
+func startRescueOf(t *testing.T, seed uint64, s shape) *rescue {
 	folder := newFolder(t)
-	r := &rescue{cluster: start(t, seed, lean), folder: folder, state: sim.NewDisk(seed), archive: filepath.Join(t.TempDir(), "archive")}
+	r := &rescue{cluster: start(t, seed, s), folder: folder, state: sim.NewDisk(seed), archive: filepath.Join(t.TempDir(), "archive")}
 	r.addMover(r.Layout.Logs[1])
 	return r
 }
@@ -158,9 +161,11 @@ func (r *rescue) rewind(b backup) {
 	r.awaitLog(b.log)
 }
 
-func (r *rescue) copyOf(b backup) recovery.Copy {
+func (r *rescue) copyOf(b backup) recovery.Copy { return copyIn(b, r.replica(b.log).Name) }
+
+func copyIn(b backup, replica string) recovery.Copy {
 	disk := sim.NewDisk(0)
-	disk.Restore(b.disks[r.replica(b.log).Name])
+	disk.Restore(b.disks[replica])
 	return recovery.Copy{Name: "a copy of " + b.log, Disk: disk}
 }
 
@@ -240,6 +245,9 @@ func (r *rescue) eraseFrom(folder *deploy.Folder, labels ...string) error {
 	entry.Started = r.Now().Add(r.operatorSkew)
 	erasure, err := r.cluster.erase(labels...)
 	r.need(folder.FinishErasure(entry, erasure, err == nil))
+	entry.Finished = r.Now().Add(r.operatorSkew)
+	simulated, unwritten := json.Marshal(entry)
+	r.need(errors.Join(unwritten, deploy.Save(filepath.Join(folder.Dir, "erasures", entry.ID+".json"), simulated)))
 	return err
 }
 
