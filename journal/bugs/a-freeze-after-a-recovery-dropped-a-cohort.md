@@ -13,4 +13,8 @@ As after a restart, a cohort that only the disk knew of makes `cohort freeze` as
 
 **Cost.** One more reading of the short series after each retirement or recovery. Not measured.
 
+**The same tester's lead.** A recovery carries no series out of a sealed log, which is meant to stay. But one whose final head was never recorded counts as abandoned, and `init` let its cells go with the records about an earlier log.
+With the registrar's disk lost too, cohorts would have gone unseen. `init` now refuses while such a log answers and the one before it has cells, unless it is named with `--lost`
+(`TestASealedLogThatARecoveryLeftStaysWhileAnEarlierOneNeedsIt`). One that is stopped cannot be told from a dead one. Carrying its series instead could clash with what the registrar has written since the seal, and block the recovery.
+
 **What is left.** Statements that the backup lacked stay on the registrar's disk, where the receipt takes them from, and are written to the logs again only at its next start. If that disk is lost first, they are lost like any update after the chosen head.

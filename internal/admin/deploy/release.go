@@ -84,6 +84,8 @@ func (r release) check(ctx context.Context, log *layout.Log) error {
 		return r.after.Log(l.Name) == nil || len(r.after.Log(l.Name).Cells) == 0
 	})
 	switch ending, err := r.Ending(ctx, log, staying); {
+	case ending == move.Abandoned && len(after.Cells) == 0 && !slices.Contains(r.lost, log.Name):
+		return r.checkHoldsNoRecords(ctx, log)
 	case ending == move.Abandoned, ending == move.Ended && (len(after.Cells) > 0 || len(log.Cells) == 0):
 		return nil
 	case ending == move.Ended && slices.Contains(r.lost, log.Name):
@@ -94,6 +96,21 @@ func (r release) check(ctx context.Context, log *layout.Log) error {
 		return err
 	}
 	return api.Errorf(api.Unfinished, "no later log records its end. Run `keyferry migrate seal` or `keyferry recover` first")
+}
+
+// checkHoldsNoRecords is for a log that a recovery has left. If it was sealed, it still has the registrar's records about the logs before it.
+func (r release) checkHoldsNoRecords(ctx context.Context, log *layout.Log) error {
+	before := r.after.Log(log.Predecessor)
+	if before == nil || len(before.Cells) == 0 {
+		return nil
+	}
+	for _, server := range r.Survey(ctx, log) {
+		if server.State != nil && server.State.Sealed {
+			return api.Errorf(api.Unfinished, "it is sealed, and has the registrar's records about log %q. Keep its cells until that one has left. "+
+				"To give those up, run `keyferry init --lost %s`", before.Name, log.Name)
+		}
+	}
+	return nil
 }
 
 // checkRetired also takes the word of a later log's retirement, since logs retire oldest first.

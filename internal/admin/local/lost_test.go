@@ -11,6 +11,7 @@ import (
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/transport/protocol"
+	"keyferry.example/keyferry/kt/chain"
 )
 
 func TestASealedLogThatIsLostCanLeaveTheClusterFile(t *testing.T) {
@@ -49,4 +50,39 @@ func TestASealedLogThatIsLostCanLeaveTheClusterFile(t *testing.T) {
 	if record, err := o.Read(t.Context(), "new", protocol.ErasuresLabel(r.Layout().Logs[0].ID(), 0)); !bytes.Equal(record, protocol.MissedErasures) {
 		t.Errorf("the log is put back with no word of the erasure that it missed: %v", err)
 	}
+}
+
+// A log whose auditor never signs its final head is sealed, and yet is left by a recovery.
+func TestASealedLogThatARecoveryLeftStaysWhileAnEarlierOneNeedsIt(t *testing.T) {
+	r := up(t, local.Shape{Cells: 1})
+	o := move.Operator{Host: host.OS{}, Net: r.Net(), Layout: r.Layout}
+	for i, log := range []string{"old", "new"} {
+		r.must(r.AddLog())
+		r.must(r.Change(func(s *deploy.Spec) { s.Logs[i].Movers = []*deploy.NodeSpec{{Name: log + "-ferry"}} }))
+		r.settle()
+		r.must(o.Start(t.Context(), log, move.Pace{}))
+		_, err := o.Await(t.Context(), log, func(move.Progress) {})
+		if r.must(err); log == "old" {
+			_, err = o.SealNow(t.Context(), log)
+			r.must(err)
+		}
+	}
+	middle, last := r.Layout().Logs[1], r.Layout().Logs[2]
+	_, err := o.Put(t.Context(), last.Name, protocol.Record, []protocol.Item{protocol.RecordItem(chain.TopicRecovery, last.ID(), []byte("a notice"))})
+	r.must(err)
+	for _, n := range last.Replicas() { // so that it has seen the notice, and looks for no seal
+		r.must(r.Kill(n.Name))
+		r.must(r.Start(t.Context(), n.Name))
+	}
+	r.settle()
+	_, err = o.Put(t.Context(), middle.Name, protocol.Seal, []protocol.Item{protocol.RecordItem(chain.TopicSealed, middle.ID(), new(last.ID())[:])})
+	r.must(err)
+	spec, err := deploy.ReadSpec(filepath.Join(r.Dir, "local.toml"))
+	r.must(err)
+	left := spec.Logs[1]
+	left.Sealed, left.Sequencers, left.Cells, left.Movers, left.Witnesses = true, nil, nil, nil, nil
+	if err := deploy.Init(r.Dir, spec, deploy.Options{AskNodes: true}); err == nil || !strings.Contains(err.Error(), "the registrar's records") {
+		t.Fatalf("init gave %v", err)
+	}
+	r.must(deploy.Init(r.Dir, spec, deploy.Options{AskNodes: true, Lost: []string{middle.Name}}))
 }
