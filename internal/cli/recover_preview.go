@@ -34,6 +34,14 @@ func (r *recovering) preview(ctx context.Context, job *recovery.Recovery) (*dryR
 		fmt.Sprintf("The %s log is filled from those heads, and can never be filled from others.", r.to),
 		"A phone that has followed the notice never asks the earlier logs again.",
 	}}
+	trail, err := r.folder.Erasures()
+	if err != nil {
+		return nil, err
+	}
+	for _, e := range slices.DeleteFunc(trail, func(e deploy.TrailEntry) bool { return e.Complete }) {
+		run.Irreversible = append(run.Irreversible, fmt.Sprintf("Erasure %s did not complete, and is applied unless a copy shows that the log went on without it. "+
+			"If it was a mistake, move its file out of erasures/.", e.ID))
+	}
 	running := true
 	if r.cluster == nil {
 		job.Target, err = findLog(r.folder, r.to)

@@ -16,7 +16,8 @@ type Trail interface {
 	// Names reports whether any erasure named a label.
 	Names(label []byte) bool
 	// Covers reports whether one was meant for the version that an entry of a log added. The entry's time is costly to get.
-	Covers(log string, label []byte, entry kt.Position, added func() time.Time) bool
+	// kept is the latest time at which the log is known to have had the value, or zero.
+	Covers(log string, label []byte, entry kt.Position, added func() time.Time, kept time.Time) bool
 	// Outside returns the IDs of the erasures that a log did not take itself after it had reached a size.
 	Outside(log string, size kt.Size) []string
 }
@@ -33,7 +34,7 @@ func (r *Recovery) erased(s *source, v survivor, label []byte, entry kt.Position
 			return true
 		}
 	}
-	return r.Trail.Covers(s.log.Name, label, entry, func() time.Time { return v.timeOf(entry) })
+	return r.Trail.Covers(s.log.Name, label, entry, func() time.Time { return v.timeOf(entry) }, time.UnixMilli(int64(v.Head().Timestamp)))
 }
 
 // remakeErasures makes again the records of each sealed log's erasures. They were kept in the logs after it,
@@ -72,7 +73,7 @@ func (r *Recovery) remakeErasures(_ context.Context, p *plan) error {
 func (r *Recovery) erasedIn(log string, final kt.Size, sources []*source) (labels [][]byte) {
 	for _, s := range sources {
 		for _, l := range s.leavers {
-			if r.Trail.Covers(log, l.label, final.Last(), func() time.Time { return l.arrived }) {
+			if r.Trail.Covers(log, l.label, final.Last(), func() time.Time { return l.arrived }, time.Time{}) {
 				labels = append(labels, l.label)
 			}
 		}

@@ -168,6 +168,26 @@ func TestAValueSavedAfterAnErasureOutlastsARecovery(t *testing.T) {
 	}
 }
 
+func TestAnErasureThatFailedIsAppliedUnlessTheLogWentOnWithoutIt(t *testing.T) {
+	for want, wentOn := range map[string]bool{"erased": false, "keys": true} {
+		t.Run(want, func(t *testing.T) {
+			r := startRescue(t, 1)
+			r.set("alice", "keys")
+			last := r.kill("old")
+			if r.eraseFrom(r.folder, "alice") == nil {
+				t.Fatal("a stopped log took an erasure")
+			}
+			if wentOn {
+				r.restart("old")
+				r.Sleep(5 * time.Second)
+				last = r.kill("old")
+			}
+			r.recover(r.job("new", last))
+			r.expect("alice", want)
+		})
+	}
+}
+
 // Each label is saved at another moment of one command, so that some are erased and some are spared.
 func TestAValueSavedDuringAnErasureFaresTheSameInARecovery(t *testing.T) {
 	for name, others := range map[string]int{"in one batch": 0, "in many": 12 * protocol.MaxErasures} {
