@@ -178,6 +178,10 @@ Several reviews were by reading alone. Nobody but their authors has read `prepar
 | backups/05 | 1 | fixed | [step-7-published-an-empty-log](bugs/step-7-published-an-empty-log.md) |
 | backups/01 | 3 | fixed | [a-freeze-after-a-recovery-dropped-a-cohort](bugs/a-freeze-after-a-recovery-dropped-a-cohort.md) |
 | `drill recovery`, seed 31002 | test | fixed | [the-check-misread-a-repeat-after-a-recovery](bugs/the-check-misread-a-repeat-after-a-recovery.md) |
+| lead: a head that only some replicas had | 1 | fixed | [a-recovery-dropped-a-head-that-one-replica-had](bugs/a-recovery-dropped-a-head-that-one-replica-had.md) |
+| lead: an erasure that failed everywhere | 1 | fixed | [a-recovery-applied-an-erasure-that-was-given-up](bugs/a-recovery-applied-an-erasure-that-was-given-up.md) |
+| lead: a sealed log that a recovery left has the registrar's records | 3 | fixed while that log answers | [a-freeze-after-a-recovery-dropped-a-cohort](bugs/a-freeze-after-a-recovery-dropped-a-cohort.md) |
+| proofs/03; proofs/04 | 1; 2 | fixed; an upgrade step, since no rule can tell a list of 0.4.0 from a thief's | [old-apps-trusted-a-dropped-authority](bugs/old-apps-trusted-a-dropped-authority.md) |
 | N38 | 1 | fixed | [stopped-log-kept-erased-bytes](bugs/stopped-log-kept-erased-bytes.md) |
 | tools/03 | 1 | fixed | [standard-input-was-rewound](bugs/standard-input-was-rewound.md) |
 | client/08 | 1 | fixed | [owner-was-not-told-of-a-loss](bugs/owner-was-not-told-of-a-loss.md) |
