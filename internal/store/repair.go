@@ -78,13 +78,13 @@ func (s *Salvage) Repair(ctx context.Context, from Sources) error {
 	return err
 }
 
-// run makes a store of a range that covers all that the folder has, once the last drop is finished.
+// run makes a store of a range that covers all that the folder has, or leaves it to Open to finish the last drop.
 func (r *repair) run(ctx context.Context, target epoch.Range) error {
 	if r.config.Range = target; r.wantedFor != target {
 		r.wanted, r.wantedFor = 0, target
 	}
-	if r.journal.Widest.Len() > r.held.Len() && r.isWhole() {
-		return r.needRoomToNarrow()
+	if r.canNarrow() {
+		return nil
 	}
 	r.sizes, r.tried = make([]kt.Size, target.Len()), make([][]string, target.Len())
 	if err := r.gather(ctx); err != nil {

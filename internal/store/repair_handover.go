@@ -154,12 +154,14 @@ func (r *repair) dropOutside(kept epoch.Range, names []string) error {
 	return remove(r.disk, files...)
 }
 
-// needRoomToNarrow succeeds if Open is worth trying again. That has only just failed at the first attempt.
-func (r *repair) needRoomToNarrow() error {
-	first, bytes := r.wanted == 0, 2*int64(r.journal.Longest)
-	err := r.needRoom(bytes)
-	if err == nil && first {
-		r.wanted, err = bytes, errors.New("it has yet to take the partitions that it gave up out of its journal")
+// isWide reports whether the journal still has partitions that were dropped, since Open had no room to rewrite it.
+func (s *Salvage) isWide() bool { return s.journal.Widest.Len() > s.held.Len() }
+
+// canNarrow reports whether Open is worth trying again, which takes less room than the repair that has lacked it.
+func (r *repair) canNarrow() bool {
+	if r.wanted == 0 || !r.isWide() {
+		return false
 	}
-	return err
+	free, err := r.disk.Free()
+	return err == nil && free >= 2*int64(r.journal.Longest) && r.isWhole()
 }

@@ -104,7 +104,7 @@ func (r *repair) gainsFirst(pieces []epoch.Range) (ordered []epoch.Range, own in
 
 // needRoomToMerge leaves a store that is being re-cut as it is, unless there is room for what only its journal has.
 func (r *repair) needRoomToMerge() error {
-	if r.held == r.Salvage.config.Range {
+	if r.held == r.Salvage.config.Range && !r.isWide() {
 		return nil
 	}
 	s, err := openReadOnly(r.host, r.disk, r.config.Workers, nil)

@@ -55,5 +55,5 @@ The heirs tester, a model, showed both on real processes. They were in no releas
 **heirs/02, class 2.** A replica was killed twice while it rewrote its journal. The first kill left two segments that overlap. The next start began with the later one, split it again for lack of room, and so left it ending before the earlier one, which counts as damage.
 No record was lost, but the repair needed the room that the replica lacked. Overlaps are now cut off before anything is rewritten, and a segment that is already narrow is left alone. Our test had cut the power only once. `TestAHandOverSurvivesTwoPowerCuts`.
 
-**heirs/03, class 3.** With too little room even for a piece, `Open` fell back on a whole repair, and the replica went on waiting for the room of that. A salvage whose store is whole but for the wide epochs now waits only for twice its longest record, and then has `Open` try again.
-Our first version waited for any more room than it first saw, which would never come if the disk had been enlarged just before. `TestAGiverGoesOnOnceItHasRoomForAFewEpochs`.
+**heirs/03, class 3.** With too little room even for a piece, `Open` fell back on a whole repair, and the replica went on waiting for the room of that. A salvage whose store is whole but for the wide epochs now has `Open` try again, as soon as there is room for twice its longest record.
+Our first version waited for any more room than it first saw, which would never come if the disk had been enlarged just before. The second no longer tried the repair at all, and broke `TestAReplicaIsAddedToACellWhoseDisksAreFilling`: where one epoch is huge and all is merged, the repair needs less room. `TestAGiverGoesOnOnceItHasRoomForAFewEpochs`.
