@@ -135,7 +135,7 @@ func (d *device) unconfirmed(ctx context.Context, log int) bool {
 	return false
 }
 
-// answer returns what the app is told of a search for one version. With an error, Reverted is not known.
+// answer returns what the app is told of one version. With an error, Reverted is not known.
 func (d *device) answer(ctx context.Context, s monitor.Sighting) (answer Answer, err error) {
 	answer = answerOf(s)
 	answer.Reverted, err = readDoubt(ctx, d, s)

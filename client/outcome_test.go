@@ -396,16 +396,27 @@ func TestReplaceGoesOnAfterAGoneLogThatTheDeviceHadReadToItsEnd(t *testing.T) {
 	})
 }
 
-// The recovery has lost another device's revocation, so the copy is this device's base.
+// The recovery has lost another device's revocation, so the copy is this device's own last value.
 func TestAnUpdateConflictsWithACopyThatIsListedAsReplaced(t *testing.T) {
-	run(t, func(t *testing.T, d *directory) {
-		p := d.phone(withRecoveryKey)
-		p.update("alice", "with a stolen key")
-		d.recover()
-		d.logs[1].record(chain.TopicDoubts, d.logs[1], []byte("a record that lists everything"))
-		if conflict, ok := errors.AsType[*client.ConflictError](p.try("with a stolen key, and another")); !ok || !conflict.Winner.Reverted {
-			t.Fatalf("got %+v, want a conflict whose winner is flagged", conflict)
-		}
-		p.update("alice", "without it")
-	})
+	for _, story := range []string{"answered", "unanswered", "unanswered, and met by Monitor"} {
+		t.Run(story, func(t *testing.T) {
+			run(t, func(t *testing.T, d *directory) {
+				p := d.phone(withRecoveryKey)
+				if p.update("alice", "first"); story == "answered" {
+					p.update("alice", "with a stolen key")
+				} else {
+					p.lose("with a stolen key", true)
+				}
+				d.recover()
+				d.logs[1].record(chain.TopicDoubts, d.logs[1], []byte("a record that lists everything"))
+				if story == "unanswered, and met by Monitor" {
+					check(t, second(p.Monitor(ctx)))
+				}
+				if conflict, ok := errors.AsType[*client.ConflictError](p.try("with a stolen key, and another")); !ok || !conflict.Winner.Reverted {
+					t.Fatalf("got %+v, want a conflict whose winner is flagged", conflict)
+				}
+				p.update("alice", "without it")
+			})
+		})
+	}
 }

@@ -251,7 +251,7 @@ func (w *writer) unshown() *api.Error {
 // conclude returns an outcome once all that it rests on is stored.
 func (w *writer) conclude(ctx context.Context, outcome update.Step) (answer Answer, err error) {
 	if found := w.Answers[outcome.At]; outcome.Action == update.Saved {
-		answer, _ = w.d.answer(ctx, found) // it is saved all the same, and Monitor tells the owner of a listed value
+		answer, err = w.d.answer(ctx, found)
 	} else {
 		answer, err = ownersAnswer(ctx, w.d, found)
 	}

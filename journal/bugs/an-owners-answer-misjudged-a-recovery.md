@@ -10,7 +10,7 @@ set `Reverted` with no error, so the messenger dropped every other device's key.
 could not read for one that named the value. That had seemed the safe side, until an app acted on it.
 
 **Fix.** `Own`, a conflict's winner and `Report.Owned` go through the lookup's own judgement, and fail as it does. If that has to read the copy, it sends the
-owner's token, since a lookup token may not cover the label. `LookupVersion` fails too. A save is still reported if the list cannot be read, without the flag.
+owner's token, since a lookup token may not cover the label. `LookupVersion` fails too, and a save of version 0 ends as unknown, since it may be the repeat of a value that is listed.
 The messenger also heeds its own note of a distrusted value, since acknowledging clears the flag. The Kotlin and Swift examples heed the flag.
 
 **Argument.** No check is dropped. The judgement is the one that a `Lookup` of the same label would have made at that moment, and a call that fails there moves no base.

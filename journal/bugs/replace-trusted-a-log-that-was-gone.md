@@ -18,6 +18,9 @@ The tester of proofs, a model, showed the same through the example messenger, wh
 **What the walk then found.** At the bound 3,1,1,0,1, a `Replace` that conflicted ended the attempt of an earlier call with the same value, whose request could still land. A repeat could then undo a revocation. A stale base did the same
 before this change. A conflict now ends no attempt whose slot is still empty.
 
+**What a tester then found.** The tester of proofs, a model, made the listed copy the device's own unanswered value (proofs/02, class 1). Meeting it moved the stored base into the new log, so the list was not read. Only a call's return moves
+that base now. A later `Update` still follows the device's own version, which it finds in `Landed`.
+
 **Tests.** `TestReplaceConflictsWithTheSameValueInALogThatIsGone`, `TestReplaceGoesOnAfterAGoneLogThatTheDeviceHadReadToItsEnd`, `TestAnUpdateConflictsWithACopyThatIsListedAsReplaced` and `TestAConflictEndsNoAttemptThatMayYetLand`. The walk
 no longer excuses a version in a log that is gone. `TestReplaceAcrossARecovery` now expects one conflict for an answer from before the recovery.
 

@@ -176,11 +176,12 @@ func (c *Call) decide(s *State) Step {
 	s.Join(s.Latest.Place)
 	if !c.replaces {
 		c.base.Place = later(c.base.Place, s.Joined.Value) // a new device takes its first search
-		if s.Landed.Kind == Value {
-			c.base.Place = later(c.base.Place, s.Landed.Place)
-		}
 	}
-	switch overtaken := s.overwritten(c.base) || c.outdated(s) || c.barred(s); {
+	base := c.base
+	if !c.replaces && s.Landed.Kind == Value {
+		base.Place = later(base.Place, s.Landed.Place)
+	}
+	switch overtaken := s.overwritten(base) || c.outdated(s) || c.barred(s); {
 	case c.repeats(s):
 		if sight, seen := c.sight(s.Landed.Place); seen && sight.Content == c.value {
 			return Step{Saved, sight.Place}
@@ -227,7 +228,7 @@ func (c *Call) outdated(s *State) bool {
 	return c.replaces && s.Latest.After(c.base.Place) && !copied
 }
 
-// Predates reports whether the base is from a log that the device has forgotten, as it does in a recovery.
+// Predates reports whether the app's base is from a log that the device has forgotten, as it does in a recovery.
 func (c *Call) Predates() bool { return c.base.Log < 0 }
 
 // barred reports whether the call repeats one that a later version has overtaken, whatever its base has become since.

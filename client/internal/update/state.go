@@ -28,7 +28,7 @@ type State struct {
 	// Attempts outlast their slots. They are in the order in which they were last offered.
 	Attempts []Attempt
 
-	// Base is the last version that Own or a conflict gave the app, or that the device wrote. Update follows it.
+	// Base is the last version that Own or an update gave the app. Update follows it, or Landed if that is later.
 	Base Place
 	// Foreign is the latest version that is neither this device's nor a copy, apart from those in Seams.
 	Foreign Place
@@ -118,7 +118,6 @@ func (s *State) advance(v Version) (by Author) {
 	switch {
 	case v.Place == s.Latest.Next() && v.Kind == Value && slices.Contains(s.Sent, v.Digest):
 		by, s.Landed = ThisDevice, v
-		s.Tell(v.Place)
 	case v.Versions > 1:
 		s.Foreign = v.Place
 	case v.Same(s.Latest.Content):
