@@ -402,3 +402,22 @@ func TestABudgetOfOneRoundTripFinishesInAMove(t *testing.T) {
 		}
 	})
 }
+
+// Each process has to read the list of doubts again.
+func TestABudgetOfOneRoundTripFinishesAfterARecovery(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		p := d.phone(withRecoveryKey)
+		p.update("alice", "key")
+		d.recover()
+		p.cautioned(client.CaveatRecovered)
+		p.monitor()
+		p.network = new(requests).over(500*time.Millisecond, healthy)
+		var err error
+		for range 2 {
+			p.restart()
+			_, err = p.MonitorWithin(ctx, client.Budget{Time: 900 * time.Millisecond})
+			time.Sleep(time.Second) // for the request that it gave up
+		}
+		check(t, err)
+	})
+}

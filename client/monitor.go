@@ -151,8 +151,12 @@ func (m *monitoring) checkLog(ctx context.Context, log int) error {
 
 // finishPass runs a pass until it asks nothing. It goes on without each label that fails by itself.
 func (m *monitoring) finishPass(ctx context.Context, log int, pass *monitor.Pass) error {
+	task := meterOf(ctx).metered(pass)
+	if meterOf(ctx).hurries() {
+		task = m.d.doubts.Along(task)
+	}
 	for {
-		err := ignoreRetired(m.d.work(ctx, log, fetch.CatchUp, meterOf(ctx).metered(pass)))
+		err := ignoreRetired(m.d.work(ctx, log, fetch.CatchUp, task))
 		if err == nil || ctx.Err() != nil {
 			return err
 		}

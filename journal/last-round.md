@@ -252,7 +252,8 @@ Several reviews were by reading alone. Nobody but their authors has read `prepar
 | alarms/05 | 3 | fixed | [a-fork-in-a-retired-log-had-no-evidence](bugs/a-fork-in-a-retired-log-had-no-evidence.md) |
 | Leads of the phones and alarms testers: a base taken during a save, the command's exit code, a second unlinked head | 1 | fixed | [a-queued-update-took-a-later-base](bugs/a-queued-update-took-a-later-base.md), [the-update-command-wrote-over-a-races-winner](bugs/the-update-command-wrote-over-a-races-winner.md), [a-phone-on-the-shorter-branch-got-no-alarm](bugs/a-phone-on-the-shorter-branch-got-no-alarm.md) |
 | Seeds 2058288, 2073140 | 1 | fixed | [two-lies-at-a-seal-went-unnoticed](bugs/two-lies-at-a-seal-went-unnoticed.md) |
-| proofs/01 (from our fix of devices/03) | 1 | fixed | [replace-trusted-a-log-that-was-gone](bugs/replace-trusted-a-log-that-was-gone.md) |
+| proofs/05 | 3 | fixed | [a-short-budget-never-finished](bugs/a-short-budget-never-finished.md) |
+| proofs/01 (from our fix of devices/03), proofs/02 | 1 | fixed | [replace-trusted-a-log-that-was-gone](bugs/replace-trusted-a-log-that-was-gone.md) |
 | Seeds 5003655, 5004991, 5005588 (from our fixes), 5003268 | 1; 3 | fixed | [fresh-seeds-after-the-clients-fixes](bugs/fresh-seeds-after-the-clients-fixes.md) |
 | Issue 30's 200,000 fresh seeds | - | not done: about 34,000 fresh seeds over several commits; on the last, only 0 to 11,999 | [fresh-seeds-after-the-clients-fixes](bugs/fresh-seeds-after-the-clients-fixes.md) |
 

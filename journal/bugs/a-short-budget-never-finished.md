@@ -19,3 +19,7 @@ changes nothing now leaves it alone.
 **Test.** `TestABudgetOfOneRoundTripFinishesInAMove`.
 
 **Cost.** A hurried call may ask twice about a page of contacts, if the log was sealed meanwhile.
+
+**After a recovery** the least budget again never finished (proofs/05, class 3, found by the tester of proofs, a model). Each process read the list of doubts after its last round, and stores none of it. A call that follows one which ran out now asks for
+the list in the owner's own round, at a head that already holds the copy, and so the whole list. A list that is split still takes a round trip for each further level, which the manual says. Storing the verdict would have needed a new format.
+The test is `TestABudgetOfOneRoundTripFinishesAfterARecovery`, and no request is added.

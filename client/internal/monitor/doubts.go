@@ -32,8 +32,12 @@ func (d *Doubts) check(s *state.State, q *Query) (doubted bool, needs []byte) {
 	if q.Err != nil || found.Absent || found.Version > 0 || found.Opened.Kind != chain.KindUser || notice == nil {
 		return false, nil
 	}
-	return chain.Doubted(sha256.Sum256(notice.Successor.Configuration), found.Commitment, func(label []byte) ([]byte, bool) {
-		kept, known := d.records.Load(doubtsKey(found.Log.ID, label))
+	return d.listed(notice, found.Log.ID, found.Commitment)
+}
+
+func (d *Doubts) listed(notice *chain.Notice, log, commitment kt.Hash) (doubted bool, needs []byte) {
+	return chain.Doubted(sha256.Sum256(notice.Successor.Configuration), commitment, func(label []byte) ([]byte, bool) {
+		kept, known := d.records.Load(doubtsKey(log, label))
 		record, _ := kept.([]byte)
 		return record, known
 	})
@@ -48,6 +52,21 @@ func (d *Doubts) Read(queries []*Query) Task {
 				asked[string(label)] = true
 				r.ask(&doubtsSearch{greatest(label), d})
 			}
+		}
+		return nil
+	}
+}
+
+// Along adds a record of the list to each round of a task that asks about an owned copy, which saves a round trip afterwards.
+func (d *Doubts) Along(task Task) Task {
+	return func(r *Round) error {
+		err := task(r)
+		a, notice := r.State.Accounts[string(r.Owner)], d.Notice(r.State)
+		if err != nil || r.Owner == nil || a == nil || notice == nil || r.Basis.Final != nil || !a.LivesIn(r.Log.Index) || a.Home().Versions() != 1 {
+			return err
+		}
+		if _, label := d.listed(notice, r.Log.ID, a.Home().Owner.Commitment()); label != nil {
+			r.ask(&doubtsSearch{greatest(label), d})
 		}
 		return nil
 	}
