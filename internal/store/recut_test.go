@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -10,6 +11,7 @@ import (
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/store/journal"
 	"keyferry.example/keyferry/internal/transport/rpc"
@@ -204,7 +206,7 @@ func TestANearlyFullReplicaCanHandPartitionsOver(t *testing.T) {
 func (m *model) holdsNoValueOf(t *testing.T, disk *sim.Disk, gone Config) {
 	t.Helper()
 	all, sought := bytes.Join(slices.Collect(maps.Values(disk.Snapshot())), nil), 0
-	for _, e := range m.epochs[:30] {
+	for _, e := range m.epochs[:31] {
 		for _, slice := range e.Within(gone.Range).Slices {
 			for _, w := range slice.Writes {
 				for _, v := range w.Values {
@@ -298,6 +300,25 @@ func TestAGiverGoesOnOnceItHasRoomForAFewEpochs(t *testing.T) {
 	m.isWholeAt(t, disk, lower, 30)
 }
 
+// A cut just before the manifest leaves a wider epoch in a segment that overlaps the old journal.
+func TestAGainSurvivesAPowerCutAnywhere(t *testing.T) {
+	m, whole := repairModel()
+	lower, upper := halves(whole)
+	w := sim.New(t, 1)
+	theirs, _ := m.inJournal(t, upper, 30)
+	own, _ := m.inJournal(t, lower, 30)
+	from := sourcesOf(w.Operator.Net, []*layout.Node{lend(t, w, "peer", theirs, upper, false)})
+	atEachOperation(1, own, func(disk *sim.Disk) func() {
+		_ = settle(t, w, disk, whole, from)
+		return func() {
+			takenBack := diskOf(disk.Snapshot())
+			must(t, errors.Join(settle(t, w, disk, whole, from), settle(t, w, takenBack, lower, from)))
+			m.isWholeAt(t, disk, whole, 30)
+			m.holdsNoValueOf(t, takenBack, upper)
+		}
+	})
+}
+
 func TestAGiverWithNoRoomForOneEpochWaits(t *testing.T) {
 	m := newModel(63, 2).growWithoutErasing(40, 40)
 	lower, upper := halves(m.config(0))
@@ -345,10 +366,22 @@ func TestAGainWithNoRoomToEmptyTheJournalCanBeTakenBack(t *testing.T) {
 	}
 }
 
-// The holder of the upper half is given the lower, and has no room for both.
+// cellOf gives each of some replicas its range.
+func cellOf(ranges map[string]epoch.Range) *layout.Cell {
+	cell := new(layout.Cell)
+	for name, r := range ranges {
+		cell.Replicas = append(cell.Replicas, &layout.Node{Identity: layout.Identity{Name: name}, Partitions: r})
+	}
+	slices.SortFunc(cell.Replicas, func(a, b *layout.Node) int { return cmp.Compare(a.Partitions.First, b.Partitions.First) })
+	return cell
+}
+
+// The holder of an upper partition is given a lower one, and has no room for both.
 func TestOnlyARingWithNoRoomDropsOnTheWordOfAMajorityOfCells(t *testing.T) {
-	m, whole := repairModel()
-	lower, upper := halves(whole)
+	m := newModel(60, 4).growWithoutErasing(30, 30)
+	whole := m.config(0)
+	lower, upper, further := whole, whole, whole
+	lower.Range, upper.Range, further.Range = whole.Range.Cut(1, 4), whole.Range.Cut(2, 4), whole.Range.Cut(3, 4)
 	own, theirs, all := m.filesAt(t, upper, 30), m.filesAt(t, lower, 30), m.filesAt(t, whole, 30)
 	for name, c := range map[string]struct {
 		heir, last sim.Snapshot
@@ -356,12 +389,14 @@ func TestOnlyARingWithNoRoomDropsOnTheWordOfAMajorityOfCells(t *testing.T) {
 	}{
 		"a ring":                     {theirs, all, true},
 		"a holder that is new":       {nil, all, false},
+		"a holder in a chain":        {m.filesAt(t, further, 30), all, false},
 		"a cell that is behind":      {theirs, m.filesAt(t, whole, 29), false},
-		"a cell with unnoticed harm": {theirs, flipped(all, PartitionFile(3), 0.05), false},
+		"a cell with unnoticed harm": {theirs, flipped(all, PartitionFile(upper.Range.First), 0.05), false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w, disk := sim.New(t, 1), diskOf(own)
 			from := sourcesOf(w.Operator.Net, []*layout.Node{lend(t, w, "heir", c.heir, upper, true)})
+			from.Cell = cellOf(map[string]epoch.Range{"first": {End: lower.Range.First}, "self": lower.Range, "heir": upper.Range, "last": further.Range})
 			for i, files := range []sim.Snapshot{all, c.last} {
 				node := lend(t, w, fmt.Sprint("other", i), files, whole, i > 0)
 				from.Replicas, from.Others, from.Voters = append(from.Replicas, node), append(from.Others, &layout.Cell{Replicas: []*layout.Node{node}}), 3
@@ -376,4 +411,31 @@ func TestOnlyARingWithNoRoomDropsOnTheWordOfAMajorityOfCells(t *testing.T) {
 			}
 		})
 	}
+}
+
+// No plan for room sees the gains, since they are in the donors' journals.
+func TestGainsThatDoNotFitLeaveRoomForTheDrop(t *testing.T) {
+	m := newModel(63, 4).growWithoutErasing(40, 40)
+	lower, upper := halves(m.config(0))
+	own, length := m.inJournal(t, upper, 30)
+	theirs, _ := m.inJournal(t, lower, 30)
+	all, _ := m.inJournal(t, m.config(0), 30)
+	w := sim.New(t, 1)
+	alone := sourcesOf(w.Operator.Net, []*layout.Node{lend(t, w, "heir", theirs, upper, true)})
+	alone.Cell = cellOf(map[string]epoch.Range{"self": lower.Range, "heir": upper.Range})
+	for room := length / 8; room < length; room += length / 8 {
+		disk := diskOf(own)
+		disk.Fill(room)
+		wantWait(t, settle(t, w, disk, lower, alone), "the copy needs")
+		untouched(t, disk, own)
+	}
+	from := alone
+	for _, name := range []string{"b", "c"} {
+		node := lend(t, w, name, all, m.config(0), false)
+		from.Replicas, from.Others, from.Voters = append(from.Replicas, node), append(from.Others, &layout.Cell{Replicas: []*layout.Node{node}}), 3
+	}
+	disk := diskOf(own)
+	disk.Fill(length * 3 / 4)
+	must(t, settle(t, w, disk, lower, from))
+	m.isWholeAt(t, disk, lower, 30)
 }

@@ -34,7 +34,7 @@ type Sources struct {
 	Sequencers []*layout.Node
 	// Cell is the replica's own, which has the new holders of the partitions that it gives up.
 	Cell *layout.Cell
-	// Others are cells that may vouch for those instead, and Voters is how many cells of the log vote.
+	// Others are the other voting cells, which may vouch for those instead, and Voters is how many cells vote.
 	Others []*layout.Cell
 	Voters int
 	// VerifyHead checks a signature.
@@ -55,6 +55,7 @@ type repair struct {
 	sizes   []kt.Size        // of each partition's files, or zero if they are damaged
 	tried   [][]string       // the sources that each partition has been copied from
 	pinned  []string
+	gained  []epoch.Partition // of which the folder had nothing when the attempt began
 }
 
 // Repair makes one attempt at a store with the Salvage's configuration. In a re-cut it may make one of
@@ -88,7 +89,7 @@ func (r *repair) run(ctx context.Context, target epoch.Range) error {
 	}
 	r.sizes, r.tried = make([]kt.Size, target.Len()), make([][]string, target.Len())
 	if err := r.gather(ctx); err != nil {
-		return err
+		return errors.Join(err, r.abandonGains(ctx))
 	}
 	return r.finish(ctx)
 }
@@ -111,7 +112,8 @@ func (r *repair) gather(ctx context.Context) error {
 		}
 		// These come before any partition is brought forward, so that the old store stays whole meanwhile.
 		if first {
-			missing = slices.Compact(slices.Sorted(slices.Values(append(missing, r.gains()...))))
+			r.gained = slices.DeleteFunc(r.gains(), func(p epoch.Partition) bool { return slices.Contains(missing, p) })
+			missing = slices.Sorted(slices.Values(slices.Concat(missing, r.gained)))
 		}
 		r.sources = append(r.donors.survey(ctx, replicas), source{stock: r.stock()})
 		replicas = r.peers()

@@ -47,7 +47,7 @@ func (s stage) clear(p epoch.Partition) error {
 // donorOf returns the best source of a partition that has not been tried, or nil.
 func (r *repair) donorOf(p epoch.Partition) *source {
 	for i, s := range r.sources {
-		if s.name != "" && s.held.Contains(p) && !slices.Contains(s.lacks, p) && !slices.Contains(r.tried[r.index(p)], s.name) {
+		if s.name != "" && s.lends(p) && !slices.Contains(r.tried[r.index(p)], s.name) {
 			return &r.sources[i]
 		}
 	}

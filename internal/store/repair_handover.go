@@ -77,31 +77,51 @@ func (r *repair) sizeOf(p epoch.Partition, names []string) (kt.Size, error) {
 	return max(size, c.size()), nil
 }
 
-// keepersOf returns those who are to vouch for a partition. That is its new holder, unless the two may be
-// waiting for each other's room. Then it is as many other cells as must have an update before it is saved.
+// keepersOf returns those who are to vouch for a partition. That is its new holder, unless the two wait for
+// each other and this one lacks room. Then it is as many other voting cells as must have an update before it is saved.
 func (r *repair) keepersOf(p epoch.Partition, least kt.Size, sources []source) (keepers []source) {
-	stockOf := func(cell *layout.Cell) source {
-		name := cell.Holder(p).Name
-		if i := slices.IndexFunc(sources, func(s source) bool { return s.name == name }); i >= 0 {
-			return sources[i]
-		}
-		return source{name, new(stock)}
-	}
-	heir := stockOf(r.Cell)
+	heir := holderIn(r.Cell, p, sources)
 	if heir.offers(p.Range(), least) {
 		return []source{heir}
 	}
-	if giving := heir.held.Len() > heir.keeps.Len(); !giving || r.wanted == 0 {
+	if r.wanted == 0 || !r.waitsForThis(heir, sources) {
 		return nil
 	}
 	for _, cell := range r.Others {
-		if other := stockOf(cell); other.offers(p.Range(), least) {
+		if other := holderIn(cell, p, sources); other.offers(p.Range(), least) {
 			if keepers = append(keepers, other); len(keepers) > r.Voters/2 {
 				return keepers
 			}
 		}
 	}
 	return nil
+}
+
+// holderIn returns the replica that a cell gives a partition to. One that was silent has nothing.
+func holderIn(cell *layout.Cell, p epoch.Partition, sources []source) source {
+	name := cell.Holder(p).Name
+	if i := slices.IndexFunc(sources, func(s source) bool { return s.name == name }); i >= 0 {
+		return sources[i]
+	}
+	return source{name, new(stock)}
+}
+
+// waitsForThis reports whether a replica of the cell has partitions for this one, or for another that waits for it.
+func (r *repair) waitsForThis(first source, sources []source) bool {
+	chain := []source{first}
+	for i := 0; i < len(chain); i++ {
+		for p := chain[i].held.First; p < chain[i].held.End; p++ {
+			if chain[i].keeps.Contains(p) {
+				continue
+			} else if r.Salvage.config.Range.Contains(p) {
+				return true
+			}
+			if next := holderIn(r.Cell, p, sources); !slices.ContainsFunc(chain, func(s source) bool { return s.name == next.name }) {
+				chain = append(chain, next)
+			}
+		}
+	}
+	return false
 }
 
 // joinClaims makes one of each run of a keeper's, up to what one call takes.

@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"keyferry.example/keyferry/internal/layout"
@@ -60,7 +61,10 @@ func (r *repair) step(ctx context.Context) error {
 	// To gain partitions across a gap, it must copy those between too. That is needed only where replicas
 	// wait for each other in a ring, and one of those is moving up.
 	case all != have && given.End >= have.First:
-		return r.run(ctx, all)
+		if err := r.run(ctx, all); err != nil {
+			return fmt.Errorf("%w; %w", err, waits)
+		}
+		return nil
 	}
 	// Those who hand partitions to this replica may have come further, and be waiting for it in turn.
 	for _, s := range cell {
@@ -94,6 +98,31 @@ func (r *repair) gains() (partitions []epoch.Partition) {
 		}
 	}
 	return partitions
+}
+
+// abandonGains gives back the room that an attempt took, if that was not enough, or a drop might have none either.
+// Those copies are in no store, so nobody has counted on them, and each stays unless a donor still has it.
+func (r *repair) abandonGains(ctx context.Context) error {
+	if r.wanted == 0 || len(r.gained) == 0 {
+		return nil
+	}
+	donors := r.donors.survey(ctx, r.peers())
+	names, err := ownFiles(r.disk)
+	if err != nil {
+		return err
+	}
+	var files []string
+	for _, p := range r.gained {
+		if slices.ContainsFunc(donors, func(s source) bool { return s.lends(p) }) {
+			files = append(files, filesOf(p, names)...)
+		}
+	}
+	length, err := lengthOf(r.disk, files)
+	if err != nil {
+		return err
+	}
+	r.wanted += length
+	return remove(r.disk, files...)
 }
 
 // gainsFirst puts last the pieces of the store that is here, and returns where they start. It stays whole until they change.

@@ -49,6 +49,10 @@ func (s *stock) heads() kt.Size {
 	return s.head.Size()
 }
 
+func (s *stock) lends(p epoch.Partition) bool {
+	return s.held.Contains(p) && !slices.Contains(s.lacks, p)
+}
+
 // offers reports whether it claims to keep some partitions, with so many epochs.
 func (s *stock) offers(part epoch.Range, epochs kt.Size) bool {
 	return s.keeps.Covers(part) && s.epochs >= epochs && !slices.ContainsFunc(s.lacks, part.Contains)

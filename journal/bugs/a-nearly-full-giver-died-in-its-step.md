@@ -32,8 +32,8 @@ The journal must still lose those slices, since an erasure of their values would
 and the old file is cut short.
 
 **The argument.** The manifest is the commit, and is written only after the vouch. Each piece is durable before the old file is cut, and the log tree is flushed first, since a start trusts that file up to the last segment. A crash leaves wider epochs or two segments that overlap.
-A replay takes both, skipping the records that it has seen, and the next `Open` finishes the job. So `fsck` and `recover` can read the folder at every point. It still calls a segment that ends before its predecessor damaged, and cuts nothing until the whole journal has been replayed.
-No format changes. An earlier build would take a folder that crashed half way for damaged, and repair it.
+A replay takes both, reading the later segment where they do, and the next `Open` finishes the job. So `fsck` and `recover` can read the folder at every point. It still calls a segment that ends before its predecessor damaged, and cuts nothing until the whole journal has been replayed.
+No format changes. An earlier build would take a folder that crashed half way for damaged. 94e73df repairs it, and 0.4.0 copies it afresh.
 
 Gaining partitions still needs the merge, since a journal has one range. The replica now brings its gains forward first, and touches its own partitions only if there is room for their changes, going by their size in memory. So a gain that waits can be taken back.
 A new revision also ends the salvage. Before, a change that was taken back still ran a whole repair, which needed the room that was lacking.
@@ -43,17 +43,20 @@ A new revision also ends the salvage. Before, a change that was taken back still
 **Tests.** `TestANearlyFullReplicaCanHandPartitionsOver` has lost its mark. It now also opens the store, with an epoch that awaits its head, and looks for the dropped values. `TestAGiverWithNoRoomToEmptyItsJournalWaits` demanded the wait in that same state, so
 `TestAGiverWithNoRoomForOneEpochWaits` and `TestAGainWithNoRoomToEmptyTheJournalCanBeTakenBack` replace it. `TestAHandOverSurvivesAPowerCutAnywhere` fails if the overlap or the flush is taken out.
 
-**Two scripts no longer fit.** That of handover/02 waits for the replica to lack room, which it no longer does. That of recuts/01 takes a partition with no file for lost, but a small one is now only in the giver's journal. Their replacements take the change back before the new holder is up,
-and judge by `fsck` and lookups.
+**Two scripts no longer fit.** That of handover/02 waits for the replica to lack room, which it no longer does. That of recuts/01 takes a partition with no file for lost, but a small one is now only in the giver's journal. The first's replacement leaves the replica
+so little room that it does wait, and the second's judges by `fsck` and lookups.
 
 **What we weighed.** Leaving the wide epochs until they are trimmed is less code, but a quiet log never trims. Rewriting the journal before the manifest needs no tolerance in the replay, but a crash then leaves no whole store.
 
-### Two faults in the second fix
+### Three faults in the second fix
 
-The heirs tester, a model, showed both on real processes. They were in no release.
+The heirs tester, a model, showed them on real processes. They were in no release.
 
 **heirs/02, class 2.** A replica was killed twice while it rewrote its journal. The first kill left two segments that overlap. The next start began with the later one, split it again for lack of room, and so left it ending before the earlier one, which counts as damage.
 No record was lost, but the repair needed the room that the replica lacked. Overlaps are now cut off before anything is rewritten, and a segment that is already narrow is left alone. Our test had cut the power only once. `TestAHandOverSurvivesTwoPowerCuts`.
 
 **heirs/03, class 3.** With too little room even for a piece, `Open` fell back on a whole repair, and the replica went on waiting for the room of that. A salvage whose store is whole but for the wide epochs now has `Open` try again, as soon as there is room for twice its longest record.
 Our first version waited for any more room than it first saw, which would never come if the disk had been enlarged just before. The second no longer tried the repair at all, and broke `TestAReplicaIsAddedToACellWhoseDisksAreFilling`: where one epoch is huge and all is merged, the repair needs less room. `TestAGiverGoesOnOnceItHasRoomForAFewEpochs`.
+
+**heirs/05, class 2,** came with that second version. A kill at the end of a gain leaves the new journal, with a wider epoch, overlapping the old one. The replay passed over it, so `Open` saw nothing to rewrite, while the salvage did and handed back to `Open` for ever.
+Had the change been taken back, that epoch's values would also have stayed. A replay now reads the later segment where two overlap, which is the one that remains. `TestAGainSurvivesAPowerCutAnywhere`. One of 4,000 fresh seeds, 1012790, met the same loop.

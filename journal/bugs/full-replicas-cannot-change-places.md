@@ -8,19 +8,31 @@ The find recuts/04, class 3. It came with [the re-cut in steps](a-recut-that-wai
 
 **What does not work.** Gaining only as much as fits: a store holds one unbroken range, and two ranges that must cover everything between them cannot pass each other.
 
-**Fix.** If a replica lacks room for its gains, and the new holder of a partition is giving partitions up too, other cells may vouch in its place. It takes as many as make a majority of the voting cells, so both others of three. Each gets the same call as a new holder.
+**Fix.** If a replica lacks room for its gains, and the new holder of a partition is waiting for it in turn, directly or through others, other voting cells may vouch in its place. It takes a majority of all that vote, so both others of three. Each gets the same call as a new holder.
 
 **The argument.** [The rule of the hand-over](the-hand-over-had-no-one-rule.md) never used that the two replicas are of one cell, so no last copy can go. We had feared that cells which are re-cut together would count on each other. But a replica that is giving a partition up does not vouch for it,
 so each such drop leaves a majority's worth of copies that were just verified, which is all that a saved update is promised. The cell is then like one with a new disk, except that it keeps its heads and the epoch that it voted on.
 For progress, one replica in each ring is moving up, and it either gains or drops.
 
-This departs from "no partition is given up until its new holder has it", in the one state where that can never come true.
+This departs from "no partition is given up until its new holder has it", in a ring with no room, where that may never come true.
 
 **What is left: open,** as the find heirs/01 of the heirs tester, a model. A log's only voting cell has nobody else to ask. It says that it lacks room, and the log stands until it gets that or the change is taken back. 0.4.0 could not re-cut such a cell at all.
-We had written that a follower cell would do, and it does in a sealed log. In a running one the follower lacks the last epoch, and cannot pull it, since it asks each replica for the partitions that the new layout gives it, and neither has a store open.
+We had written that a follower cell would do. In a running log the follower lacks the last epoch, and cannot pull it, since it asks each replica for the partitions that the new layout gives it, and neither has a store open.
 It could fetch the epoch by a repair, but would then leave service whenever the cell above it is being re-cut. Dropping without that epoch could lose a head that only phones have. Both seemed worse than the wait.
 `TestTheOnlyVotingCellsFullReplicasChangePlaces` is marked as expected to fail.
 
 **Tests.** `TestReplicasWhoseDisksAreFillingChangePlaces` has lost its mark. `TestOnlyARingWithNoRoomDropsOnTheWordOfAMajorityOfCells` shows that nothing goes beside a holder that is merely new, or if one of the two cells is behind or damaged.
 
 **Cost.** Until the new holder has copied them, those partitions are in one cell fewer. The other cells each verify them once.
+
+## What its tester found
+
+The heirs tester, a model, could not make the rule lose a copy, but found four faults in the rest. None was in a release.
+
+**heirs/04, class 2.** The plan for room counts only the donors' files. Gains that were in their journals were merged until the disk was full, and the drop then had no room for its manifest or its journal. An attempt that runs out of room now discards the partitions of which it had nothing
+before. They are in no store, so nobody was vouched to for them, and each is kept unless a donor says, just then, that it still has it. The price is copying them again. `TestGainsThatDoNotFitLeaveRoomForTheDrop`.
+
+**Three that it argued.** Followers counted towards the majority, so the copies that were left could be in cells that `init` lets change all at once. Only voting cells count now. Any new holder that was giving something up passed for a ring, as when three full replicas become four, which ends by itself.
+The replica now follows who waits for whom, and the test has such a chain. And a failed vouch was reported as a lack of room, so the message now gives both.
+
+**Left as they are.** A replica drops without knowing that its new range fits. It then waits for room, and the change can be taken back. With five voting cells it asks the first three that claim the partition, so one that hangs holds it up. Gains from an attempt that was killed are not discarded.

@@ -48,7 +48,7 @@ func (f *Follower) rebuild(ctx context.Context, failed *cell.Place) (err error) 
 		}
 		from := store.Sources{
 			Net: f.env.Net, Replicas: f.donors(), VerifyHead: f.options.Configuration.VerifyHead,
-			Cell: place.Own(), Others: f.otherCells(place), Voters: len(place.Log.VotingCells()),
+			Cell: place.Own(), Others: otherVoters(place, nil), Voters: len(place.Log.VotingCells()),
 		}
 		if tier, _ := f.above(); tier < directTiers {
 			from.Sequencers = place.Log.Sequencers
@@ -109,28 +109,20 @@ func (f *Follower) upstreamIsCopying(ctx context.Context) bool {
 	})
 }
 
-// donorCells lists the cells that may have something to copy: those above, its own, which has its
-// partitions after a re-cut, and for a voting cell some followers.
-func (f *Follower) donorCells(place *cell.Place) (cells []*layout.Cell) {
-	_, all := f.above()
-	if all = append(slices.Clone(all), place.Own()); place.Votes() {
-		all = append(all, place.Log.Sample(f.sample, sampledCells)...)
+// donors lists the replicas that may have something to copy: those of the cells above, those of its
+// own cell, which have its partitions after a re-cut, and for a voting cell those of some followers.
+func (f *Follower) donors() (replicas []*layout.Node) {
+	place := f.Place()
+	_, cells := f.above()
+	if cells = append(slices.Clone(cells), place.Own()); place.Votes() {
+		cells = append(cells, place.Log.Sample(f.sample, sampledCells)...)
 	}
-	for _, c := range all {
-		if !slices.ContainsFunc(cells, func(listed *layout.Cell) bool { return listed.Name == c.Name }) {
-			cells = append(cells, c)
+	for _, node := range layout.ReplicasOf(cells) {
+		if node.Name != place.Self.Name && !slices.Contains(replicas, node) {
+			replicas = append(replicas, node)
 		}
 	}
-	return cells
-}
-
-func (f *Follower) otherCells(place *cell.Place) []*layout.Cell {
-	return slices.DeleteFunc(f.donorCells(place), func(c *layout.Cell) bool { return c.Name == place.Own().Name })
-}
-
-func (f *Follower) donors() []*layout.Node {
-	place := f.Place()
-	return slices.DeleteFunc(layout.ReplicasOf(f.donorCells(place)), func(node *layout.Node) bool { return node.Name == place.Self.Name })
+	return replicas
 }
 
 // isOvertaken reports whether other replicas hold all of this one's partitions at a later head.

@@ -113,15 +113,23 @@ func (j *Journal) Replay(repair bool, r Replayer) error {
 		if err != nil {
 			return err
 		}
-		if i > 0 { // the segment before had the head that it starts from, and more if Narrow was cut short
-			bodies = bodies[1+j.durable-s.first():]
+		if i > 0 {
+			bodies = bodies[1:] // the segment before ended with the same head
 		}
-		if err := s.replay(bodies, r); err != nil {
+		if err := s.replay(bodies, j.endOf(i), r); err != nil {
 			return err
 		}
 		j.durable = s.next()
 	}
 	return nil
+}
+
+// endOf returns where a segment's records stop counting. After a crash the next may have its last ones too.
+func (j *Journal) endOf(i int) place {
+	if i+1 == len(j.segments) {
+		return j.tail.next()
+	}
+	return min(j.segments[i].next(), j.segments[i+1].first())
 }
 
 // repair writes again whatever follows the last mark. After a sync has failed, Linux may show
@@ -137,10 +145,10 @@ func (j *Journal) repair(data []byte) error {
 	return j.syncTail()
 }
 
-// replay shows r the last bodies of a segment.
-func (s *segment) replay(bodies [][]byte, r Replayer) (err error) {
-	for i := 0; i < len(bodies) && err == nil; i++ {
-		if at := s.next() - place(len(bodies)-i); at%2 == 0 {
+// replay shows r the last bodies of a segment, up to a place.
+func (s *segment) replay(bodies [][]byte, end place, r Replayer) (err error) {
+	for i, at := 0, s.next()-place(len(bodies)); at < end && err == nil; i, at = i+1, at+1 {
+		if at%2 == 0 {
 			err = replayOne(s, bodies[i], new(epoch.Epoch), r.Epoch)
 		} else {
 			err = replayOne(s, bodies[i], new(epoch.Head), r.Head)

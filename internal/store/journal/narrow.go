@@ -12,11 +12,7 @@ import (
 func (j *Journal) Narrow(r epoch.Range) error {
 	// An overlap goes first, or cutting the later segment could leave it ending before the earlier one.
 	for i, s := range j.segments {
-		end := j.durable
-		if s != j.tail {
-			end = j.segments[i+1].first()
-		}
-		if err := s.cutAt(end); err != nil {
+		if err := s.cutAt(j.endOf(i)); err != nil {
 			return err
 		}
 	}
