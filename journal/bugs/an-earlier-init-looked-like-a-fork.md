@@ -12,8 +12,13 @@ earlier configuration. It would have refused a key's rotation too. Running the o
 **What lost.** Taking a file with no digest as unknown is shorter, but a real change by a colleague's old program would then pass, and could undo a rotation. Using only the shorter digest would not
 tell two rotations of the authority apart.
 
-**What is left.** If the nodes are given 0.4.0's file, and the next change comes from another copy of the folder that never had it, that still counts as two folders. The message gives the way on.
+**Our first fix was half of one.** The trails tester, a model, showed two holes (trails/04, class 3). It compared in one direction only, so nodes that had been given 0.4.0's file refused a copy of the folder that had not. We had seen that and
+called it fair. And a field that was added an hour later, the earlier notices, was missing from the shorter digest. A manifest now remembers both digests of each revision. The tests' stand-in for 0.4.0 keeps the fields that it knows,
+where it used to drop those that we remembered.
 
-**Test.** `TestAnInitOfTheLastReleaseThatChangesNothingIsNoFork`. The rolling upgrade missed it because it goes back without running `init`.
+**What is left.** A node on 0.4.0's file cannot tell apart two later changes that differ only in the authority. 0.4.0's `init` also drops the earlier notices, which the changelog says.
+
+**Tests.** `TestAnInitOfTheLastReleaseThatChangesNothingIsNoFork` and `TestNodesThatWereGivenTheLastReleasesCopyFollowTheFolderThatWasNot`. `TestTwoFoldersThatEachAddAnAuthorityAreToldApart` holds the other side.
+The rolling upgrade missed the bug because it goes back without running `init`.
 
 **Cost.** One more hash each time a file of `config/` is read. Not measured.

@@ -9,6 +9,8 @@ import (
 	"encoding/pem"
 	"errors"
 	"maps"
+	"slices"
+	"strings"
 )
 
 // Revision names one state of a deployment. Two operators' folders can each make the next number, so
@@ -22,30 +24,34 @@ type Revision struct {
 
 func (m *manifest) revision() Revision { return Revision{m.Revision, m.digest, m.bare} }
 
-// digestAt returns the digest of m, or of the revision with that number that it was made from, if it knows.
-func (m *manifest) digestAt(number uint64) string {
-	if number == m.Revision {
+// digestsAt returns the digests of m, or of the revision with that number that it was made from, if it knows.
+// Those are its Digest and its Bare, with a space between, or the one digest of a file that release 0.4.0 saved.
+func (m *manifest) digestsAt(number uint64) string {
+	switch {
+	case number != m.Revision:
+		return m.Earlier[number]
+	case m.digest == m.bare:
 		return m.digest
 	}
-	return m.Earlier[number]
+	return m.digest + " " + m.bare
 }
 
-// comesFrom reports whether m is known to be r, or to have been made from it.
+// comesFrom reports whether m is known to be r, or to have been made from it. Release 0.4.0 may have saved either again.
 func (m *manifest) comesFrom(r Revision) bool {
-	known := m.digestAt(r.Number)
-	return known != "" && (known == r.Digest || known == r.Bare)
+	known := m.digestsAt(r.Number)
+	return known != "" && (known == r.Bare || slices.Contains(strings.Fields(known), r.Digest))
 }
 
 // forksFrom reports whether m is known to have another change under r's number.
 func (m *manifest) forksFrom(r Revision) bool {
-	return r.Digest != "" && m.digestAt(r.Number) != "" && !m.comesFrom(r)
+	return r.Digest != "" && m.digestsAt(r.Number) != "" && !m.comesFrom(r)
 }
 
 // advance makes m the revision with a number, which comes from the one that m was read as.
 func (m *manifest) advance(number uint64) {
 	earlier := map[uint64]string{}
 	if maps.Copy(earlier, m.Earlier); m.Revision > 0 {
-		earlier[m.Revision] = m.digest
+		earlier[m.Revision] = m.digestsAt(m.Revision)
 	}
 	m.Revision, m.Earlier = number, earlier
 }
@@ -75,6 +81,9 @@ func digestOf(content []byte) (summed, error) {
 	canonical, errAll := json.Marshal(fields)
 	delete(fields, "authorities")
 	delete(fields, "earlier")
+	if recovery, ok := fields["recovery"].(map[string]any); ok {
+		delete(recovery, "earlier_notices")
+	}
 	bare, errBare := json.Marshal(fields)
 	s, err := summed{fingerprint(canonical), fingerprint(bare), stated}, errors.Join(errAll, errBare)
 	if err == nil && stated && written != any(s.digest) {

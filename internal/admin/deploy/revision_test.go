@@ -65,10 +65,17 @@ func TestNoFlippedBitChangesWhatANodeRunsOn(t *testing.T) {
 func asLastRelease(text string) []byte {
 	var fields map[string]json.RawMessage
 	json.Unmarshal([]byte(text), &fields)
-	maps.DeleteFunc(fields, func(key string, _ json.RawMessage) bool {
-		return key == "digest" || key == "authorities" || key == "earlier"
-	})
+	keepOnly(fields, "format", "revision", "layout", "resources", "archive", "origins", "withdrawn_urls", "accounts", "operator_keys", "recovery")
+	var recovery map[string]json.RawMessage
+	if json.Unmarshal(fields["recovery"], &recovery) == nil {
+		keepOnly(recovery, "keys", "threshold", "notice", "revision")
+		fields["recovery"] = must(json.Marshal(recovery))
+	}
 	return must(json.Marshal(fields))
+}
+
+func keepOnly(fields map[string]json.RawMessage, keys ...string) {
+	maps.DeleteFunc(fields, func(key string, _ json.RawMessage) bool { return !slices.Contains(keys, key) })
 }
 
 func TestABundleWithNoDigestOpensAndIsFollowed(t *testing.T) {
@@ -107,6 +114,39 @@ func TestAnInitOfTheLastReleaseThatChangesNothingIsNoFork(t *testing.T) {
 	deliver(files(Bundle(dir, "seq")), away)
 	if err, f := open(t, dir).CheckNode("a-1", running), start(t, away); err != nil || f.Revision() != 4 {
 		t.Errorf("after a change the folder gave %v, and a node that saw only that is at revision %d: %s", err, f.Revision(), f.Trouble())
+	}
+}
+
+func TestNodesThatWereGivenTheLastReleasesCopyFollowTheFolderThatWasNot(t *testing.T) {
+	dir := deployed(t)
+	err := open(t, dir).ChangeRecovery(func(r *Recovery) { r.Notice, r.Earlier = []byte("second"), [][]byte{[]byte("first")} })
+	if err != nil {
+		t.Fatal(err)
+	}
+	bundle := copied(t, Bundle(dir, "a-1"))
+	start(t, bundle)
+	Save(filepath.Join(bundle, manifestFile), asLastRelease(files(dir)[manifestFile]))
+	node := start(t, bundle)
+	running := &Usage{Revision: node.Revision(), Digest: node.Digest(), Bare: node.BareDigest()}
+	if err := open(t, dir).CheckNode("a-1", running); err != nil || node.Trouble() != "" {
+		t.Errorf("the folder gave %v, and the node %q", err, node.Trouble())
+	}
+	rotated(t, dir, RotateTokenKey, Add)
+	deliver(files(Bundle(dir, "a-1")), bundle)
+	if err, f := open(t, dir).CheckNode("a-1", running), start(t, bundle); err != nil || f.Revision() != 3 {
+		t.Errorf("after a change the folder gave %v, and the node is at revision %d: %s", err, f.Revision(), f.Trouble())
+	}
+}
+
+func TestTwoFoldersThatEachAddAnAuthorityAreToldApart(t *testing.T) {
+	dir := deployed(t)
+	colleague := copied(t, dir)
+	rotated(t, dir, RotateAuthority, Add)
+	node := start(t, Bundle(dir, "a-1"))
+	running := &Usage{Revision: node.Revision(), Digest: node.Digest(), Bare: node.BareDigest()}
+	for _, step := range []Step{Add, Switch} {
+		rotated(t, colleague, RotateAuthority, step)
+		wantError(t, open(t, colleague).CheckNode("a-1", running), "two folders have changed the cluster")
 	}
 }
 
