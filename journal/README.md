@@ -9,6 +9,7 @@ job](main-job.md), [the move protocol](move-protocol.md), [lookup servers](looku
 | --- | --- | --- |
 | Aims | [The main job](main-job.md) | Which one job ranks the designs? |
 | | [The promises](promises.md) | Which of them hold, and what shows it? |
+| | [Earlier releases](earlier-releases.md) | Does all that they stored still open, and can one go back? |
 | | [The baseline](baseline.md) | Against which commit and figures is speed compared? |
 | | [Names and folders](names-and-folders.md) | What did the private words become, and how are the packages grouped? |
 | | [Caches and files](caches-and-files.md) | Which caches and append-only files could be merged? |

@@ -310,6 +310,7 @@ Several reviews were by reading alone. Nobody but their authors has read `prepar
 | record/06, operator/07 | 3 | fixed | [the-registrar-misled](bugs/the-registrar-misled.md) |
 | operator/11 | 3 | fixed | [archive-was-private](bugs/archive-was-private.md) |
 | storage/13, argued/15 | 3 | fixed | [fsck-wrote-and-kept-quiet](bugs/fsck-wrote-and-kept-quiet.md) |
+| Going back to 0.4.0's `init` (made in this round), and trails/04 | 2 | fixed | [an-earlier-init-looked-like-a-fork](bugs/an-earlier-init-looked-like-a-fork.md) |
 | tools/05 (new) | 3 | fixed | [nodes-ran-on-old-or-damaged-files](bugs/nodes-ran-on-old-or-damaged-files.md) |
 | tools/07 (new) | 3 | fixed | [recording-again-spoiled-the-evidence](bugs/recording-again-spoiled-the-evidence.md) |
 | Lead: a `period` of 10 s or more | 3 | fixed, by refusing it | [commands-accepted-what-could-not-work](bugs/commands-accepted-what-could-not-work.md) |
