@@ -141,6 +141,9 @@ func (m *monitoring) checkLog(ctx context.Context, log int) error {
 	sendsOn := read(m.d, func(s *state.State) bool {
 		owned, sendsOn := pass.Outcome(s, log)
 		m.owned[log] = owned
+		for label, refusal := range pass.Forbidden() {
+			m.aside[log] = append(m.aside[log], named(label, refusal))
+		}
 		return sendsOn
 	})
 	if sendsOn {
@@ -177,12 +180,9 @@ func (m *monitoring) finishPass(ctx context.Context, log int, pass *monitor.Pass
 // culprit returns the label to which a pass's failure may be confined, or nil.
 func culprit(err error, pass *monitor.Pass) []byte {
 	lie, lied := errors.AsType[*MisbehaviorError](err)
-	unlisted, forbidden := errors.AsType[*monitor.UnlistedError](err)
 	switch owner, answered := pass.LastOwner(); {
 	case lied && !(Change{Label: lie.Label, Lie: lie.Lie}).OfLog():
 		return lie.Label
-	case forbidden:
-		return unlisted.Label
 	case errors.Is(err, errNoToken), api.Is(err, api.Unauthenticated), api.Is(err, api.Forbidden), api.Is(err, api.RateLimited):
 		return owner
 	case errors.As(err, new(*RefusedError)) && answered:

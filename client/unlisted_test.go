@@ -2,6 +2,8 @@ package client_test
 
 import (
 	"errors"
+	"fmt"
+	"strings"
 	"testing"
 
 	"keyferry.example/keyferry/api"
@@ -9,29 +11,32 @@ import (
 	"keyferry.example/keyferry/kt"
 )
 
-// guarding puts a rule before the lookup token's searches and monitoring of one label. The rule is told whether the request has a Seen.
-func guarding(label string, rule func(proves bool) *api.Error) network {
-	judge := func(r api.Request) *api.Error {
-		if q, err := kt.ParseSearchRequest(r.Body); r.Op == api.OpSearch && err == nil && string(q.Label) == label {
-			return rule(q.Seen != kt.Hash{})
+// guarding puts a rule before the searches and monitoring of the labels that start so, except by an owner's own token. The rule is told whether the request has a Seen.
+func guarding(label string, rule func(url string, proves bool) *api.Error) network {
+	judge := func(url string, r api.Request) *api.Error {
+		if q, err := kt.ParseSearchRequest(r.Body); r.Op == api.OpSearch && err == nil && strings.HasPrefix(string(q.Label), label) {
+			return rule(url, q.Seen != kt.Hash{})
 		}
-		if q, err := kt.ParseContactMonitorRequest(r.Body); r.Op == api.OpContactMonitor && err == nil && string(q.Label) == label {
-			return rule(q.Seen != kt.Hash{})
+		if q, err := kt.ParseContactMonitorRequest(r.Body); r.Op == api.OpContactMonitor && err == nil && strings.HasPrefix(string(q.Label), label) {
+			return rule(url, q.Seen != kt.Hash{})
 		}
 		return nil
 	}
-	return func(_ string, request *api.Request, deliver func() (*api.Reply, error)) (*api.Reply, error) {
-		if refusal := judge(*request); refusal != nil && request.Token == "reader" {
+	return func(url string, request *api.Request, deliver func() (*api.Reply, error)) (*api.Reply, error) {
+		if request.Token == "owner of "+label {
+			return deliver()
+		}
+		if refusal := judge(url, *request); refusal != nil {
 			return nil, refusal
 		}
 		reply, err := deliver()
-		if request.Op != api.OpBatch || request.Token != "reader" || err != nil {
+		if request.Op != api.OpBatch || err != nil {
 			return reply, err
 		}
 		items, _ := api.ParseBatch(request.Body)
 		results, _ := api.ParseBatchResults(reply.Body)
 		for i, item := range items {
-			if refusal := judge(item); refusal != nil {
+			if refusal := judge(url, item); refusal != nil {
 				results[i] = api.BatchResult{Err: refusal}
 			}
 		}
@@ -42,7 +47,7 @@ func guarding(label string, rule func(proves bool) *api.Error) network {
 
 var errUnlisted = api.Errorf(api.Forbidden, "that label is not listed")
 
-func needsProof(proves bool) *api.Error {
+func needsProof(_ string, proves bool) *api.Error {
 	if proves {
 		return nil
 	}
@@ -98,7 +103,7 @@ func TestAContactThatIsForbiddenEvenWithProofIsNamedAndStopsNoOther(t *testing.T
 			p.expect(label, "key", 0)
 		}
 		d.sleep(15)
-		never := func(bool) *api.Error { return errUnlisted }
+		never := func(string, bool) *api.Error { return errUnlisted }
 		p.network = guarding("bob", never)
 		for range 2 { // the duty stays
 			_, err := p.Monitor(t.Context())
@@ -117,7 +122,7 @@ func TestAServerThatCannotReadTheProofOfASearchIsNotAccused(t *testing.T) {
 		p := d.phone()
 		p.expect("bob", "key", 0)
 		d.sleep(15)
-		p.network = guarding("bob", func(proves bool) *api.Error {
+		p.network = guarding("bob", func(_ string, proves bool) *api.Error {
 			if proves {
 				return api.Errorf(api.Invalid, "malformed request")
 			}
@@ -128,4 +133,46 @@ func TestAServerThatCannotReadTheProofOfASearchIsNotAccused(t *testing.T) {
 		p.network = guarding("bob", needsProof)
 		p.monitor()
 	})
+}
+
+func TestAnyNumberOfForbiddenContactsStopsNoOwnersCheck(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		p := d.phone()
+		p.update("alice", "key")
+		p.update("work", "key")
+		const contacts = 40 // a few are in a distinguished entry at once, and need no monitoring
+		for i := range contacts {
+			d.set(fmt.Sprint("bob", i), "key")
+			p.expect(fmt.Sprint("bob", i), "key", 0)
+		}
+		d.set("work", "forged")
+		p.network = guarding("bob", func(string, bool) *api.Error { return errUnlisted })
+		report, err := p.Monitor(t.Context())
+		if !errors.As(err, new(*client.LabelError)) || strings.Count(err.Error(), "bob") < contacts*3/4 || len(report.Changes) != 1 {
+			t.Errorf("it reported %v, with %v", report.Changes, err)
+		}
+	})
+}
+
+func TestAnUnlistedContactIsMonitoredWhileSomeServersAreOld(t *testing.T) {
+	for _, old := range urls(0) {
+		t.Run(old, func(t *testing.T) {
+			run(t, func(t *testing.T, d *directory) {
+				d.set("bob", "key")
+				p := d.phone()
+				p.expect("bob", "key", 0)
+				d.sleep(15)
+				p.network = guarding("bob", func(url string, proves bool) *api.Error {
+					switch {
+					case proves: // the old server holds the label
+						return api.Errorf(api.Invalid, "malformed request")
+					case url != old:
+						return errUnlisted
+					}
+					return nil
+				})
+				p.monitor()
+			})
+		})
+	}
 }

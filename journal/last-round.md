@@ -329,5 +329,5 @@ Several reviews were by reading alone. Nobody but their authors has read `prepar
 | Review of `init`: a restored folder brought back recovery keys, and asked no node (made in this round) | 1; 3 | fixed | [restored-secrets-passed-for-an-interrupted-run](bugs/restored-secrets-passed-for-an-interrupted-run.md) |
 | `cohort key` could not be repeated after a kill | 3 | fixed | [restored-secrets-passed-for-an-interrupted-run](bugs/restored-secrets-passed-for-an-interrupted-run.md#killed-at-each-write) |
 | backups/06 | 2 | fixed | [rival-secrets-gave-a-log-other-keys](bugs/rival-secrets-gave-a-log-other-keys.md) |
-| devices/06 (caused by the fix of argued/14) | 2 | fixed | [limited-token-counts-versions](bugs/limited-token-counts-versions.md) |
+| devices/06, proofs/06 (caused by the fix of argued/14) | 2 | fixed | [limited-token-counts-versions](bugs/limited-token-counts-versions.md) |
 | The registrar's two untested precautions |  | tested | [registrar](registrar.md) |

@@ -29,9 +29,9 @@ The refusals are the same bytes, but not equally quick: a version that exists ha
 Our first attempt stopped at "this needs two releases", since an old app cannot send the proof. That is so, but it only matters for tokens with `lookup_labels`, and the account service can list more for old apps. So it is an upgrade step.
 
 **Cost.** One more round trip for each page of contacts that has an unlisted one, at each `Monitor`; not measured. Up to 64 bytes of state for each moved contact. Apps of earlier releases fail `Monitor` with `forbidden` while they watch an unlisted label,
-which after an update includes their own. A tombstone that an earlier release followed, and no longer watches, must be listed for one `Monitor` of this one. During a roll, an unlisted contact can be monitored only through servers that are both upgraded.
+which after an update includes their own. A tombstone that an earlier release followed, and no longer watches, must be listed for one `Monitor` of this one.
 
-**Seeds.** The search for dishonest logs, whose logs also refuse with `forbidden` and `invalid`, passed the fresh seeds 7320000 to 7323999. It has no tokens with lists, since the fault was the servers'.
+**Seeds.** The search for dishonest logs, whose logs also refuse with `forbidden` and `invalid`, passed the fresh seeds 7320000 to 7323999, and after the last mending below 7330000 to 7332999. It has no tokens with lists, since the fault was the servers'.
 
 **Tests.** `TestALimitedTokenCannotCountAnotherLabelsVersions` compares every refusal with an absent label's, at each kind of server, before and after a move. `TestACommitmentProvesASearchOfItsOwnVersionAlone`,
 `TestALimitedTokenMonitorsEarlierLookupsThroughAMove`, and the three in `client/unlisted_test.go` hold the other side.
@@ -40,3 +40,9 @@ which after an update includes their own. A tombstone that an earlier release fo
 
 The tester of devices, a model, found it (devices/06, class 2). A phone from 0.4.0 that had followed the tombstone of its *own* label never got that commitment, since `Monitor` does not search for an owned one. After a sign-out the search was due and
 forbidden, so the log could never be closed. The owner's state has the commitment, and loading now copies it to the contact. The third row of `TestAPhoneClosesALogWithTombstonesThatHaveLeftItsList` shows it.
+
+The tester of the clients' proofs, a model, found two more (proofs/06, class 2). A contact that was forbidden for good failed its whole round, and was then set aside like a label that cannot be checked, of which a pass takes only sixteen. With more, the round that
+also carried a second account's check never committed, so a write to that account went unreported behind the error. Such a refusal is now a finding of a round that commits, like a failed lookup, and there is no limit (`TestAnyNumberOfForbiddenContactsStopsNoOwnersCheck`).
+
+And while a label's holder was still of 0.4.0, a phone that had once added the proof went on sending it, though an old server would have answered the plain request. It now goes back to the plain one after `invalid`, four times at most in a pass, so that a log
+cannot send it to and fro for ever (`TestAnUnlistedContactIsMonitoredWhileSomeServersAreOld`). If every server that phones reach is new and the holder is old, `Monitor` is still refused until that is upgraded, so the changelog says to roll replicas before lookup servers.

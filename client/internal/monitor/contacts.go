@@ -61,7 +61,8 @@ type contacts struct {
 	aside   map[string]bool // see Pass.SetAside
 	watched map[string]bool // those of the queue that the pass has watched, whatever lookups have added since
 
-	unlisted map[string]bool // those that the token has turned out not to cover
+	switches  map[string]int        // see right
+	forbidden map[string]*api.Error // those that the token may not monitor
 }
 
 // begin takes the number of a new pass or, in parts, of the one that is paused.
@@ -78,7 +79,8 @@ func (c *contacts) due(s *state.State, l *state.Log, label string, known state.C
 		search = a == nil || !a.ByTombstone(l.Index+1) // an owner learns of any later version
 	}
 	watch = known.Watch != nil && (l.Final != nil || known.Checked.WatchedIn < c.pass && !c.watched[label])
-	return search && !c.aside[label], watch && !c.aside[label]
+	open := !c.aside[label] && c.forbidden[label] == nil
+	return search && open, watch && open
 }
 
 // plan asks about the first page of the queue, and drops the contacts before it, so that a round costs the same however many there are.

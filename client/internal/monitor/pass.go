@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client/internal/state"
 	"keyferry.example/keyferry/kt/chain"
 )
@@ -35,7 +36,8 @@ const (
 // NewPass returns one that is ready for Due and Queue.
 func NewPass(pace Pace) *Pass {
 	return &Pass{pace: pace, owners: map[string]*Owner{}, contacts: contacts{
-		inParts: pace != Whole, aside: map[string]bool{}, watched: map[string]bool{}, unlisted: map[string]bool{},
+		inParts: pace != Whole, aside: map[string]bool{}, watched: map[string]bool{},
+		switches: map[string]int{}, forbidden: map[string]*api.Error{},
 	}}
 }
 

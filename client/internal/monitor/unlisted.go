@@ -2,37 +2,36 @@ package monitor
 
 import (
 	"cmp"
+	"iter"
+	"maps"
+	"slices"
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client/internal/state"
 	"keyferry.example/keyferry/kt"
 )
 
-// UnlistedError reports a contact that the log will not let the device's token monitor. The duty stays.
-type UnlistedError struct {
-	Label   []byte
-	Refusal *api.Error
-}
-
-func (e *UnlistedError) Error() string { return e.Refusal.Error() }
-func (e *UnlistedError) Unwrap() error { return e.Refusal }
-
 // right is a device's right to monitor a contact that has left its token's list: it knows a commitment that only a
 // search gives. It shows that only after a refusal, since the draft has no place for it, nor have earlier servers.
 type right struct {
-	by     *contacts
-	label  string
-	seen   kt.Hash // zero if the device did not keep it
-	needed bool
+	by       *contacts
+	label    string
+	seen     kt.Hash // zero if the device did not keep it
+	switches int     // how often this pass has gone from one form of the request to the other
 }
 
+// mostSwitches is odd, so a pass that servers send to and fro stays with the proof until its patience ends.
+const mostSwitches = 9
+
 func (c *contacts) rightTo(label string, seen kt.Hash) right {
-	return right{c, label, seen, c.unlisted[label]}
+	return right{c, label, seen, c.switches[label]}
 }
+
+func (g right) needed() bool { return g.switches%2 == 1 }
 
 // shown returns the request's Seen.
 func (g right) shown() kt.Hash {
-	if g.needed {
+	if g.needed() {
 		return g.seen
 	}
 	return kt.Hash{}
@@ -43,17 +42,39 @@ var errTooOld = api.Errorf(api.Unavailable, "one of its servers asks for proof o
 // refused takes the refusals that turn on the token's list, and leaves the others to the plain question.
 func (g right) refused(r *Round, refusal *api.Error, plain question) error {
 	switch {
-	case refusal.Code == api.Invalid && g.needed:
+	case refusal.Code == api.Invalid && g.needed(): // a server that cannot read the proof asks for none
 		r.Deferred = cmp.Or(r.Deferred, errTooOld)
+		r.find(g)
 	case refusal.Code != api.Forbidden:
 		return plain.refused(r, refusal)
-	case g.needed || g.seen == kt.Hash{}:
-		return &UnlistedError{[]byte(g.label), refusal}
+	case g.needed() || g.seen == kt.Hash{}:
+		r.find(forbidden{g, refusal})
 	default:
 		r.find(g)
 	}
 	return nil
 }
 
-// apply has the next round ask again with the proof.
-func (g right) apply(*state.State, *state.Log) { g.by.unlisted[g.label] = true }
+// apply has the next round ask in the other form.
+func (g right) apply(*state.State, *state.Log) {
+	g.by.switches[g.label] = min(g.switches+1, mostSwitches)
+}
+
+// forbidden is the finding that the token may not monitor a contact at all. The duty stays, and the pass goes on without it.
+type forbidden struct {
+	right
+	refusal *api.Error
+}
+
+func (f forbidden) apply(*state.State, *state.Log) { f.by.forbidden[f.label] = f.refusal }
+
+// Forbidden yields, in order, the contacts that the log has not let the pass check, each with the refusal.
+func (p *Pass) Forbidden() iter.Seq2[[]byte, error] {
+	return func(yield func([]byte, error) bool) {
+		for _, label := range slices.Sorted(maps.Keys(p.contacts.forbidden)) {
+			if !yield([]byte(label), p.contacts.forbidden[label]) {
+				return
+			}
+		}
+	}
+}
