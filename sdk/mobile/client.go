@@ -144,7 +144,7 @@ func (c *Client) Update(call *Call, label, value []byte) (*Answer, error) {
 	return answered(c.client.Update(call.context(), own(label), own(value)))
 }
 
-// Replace saves a value. It conflicts if any version has been written since previous.
+// Replace saves a value. It conflicts if any version has been written since previous, or may have been.
 func (c *Client) Replace(call *Call, previous *Answer, value []byte) (*Answer, error) {
 	if previous == nil {
 		return nil, api.Errorf(api.Invalid, "Replace needs the answer that it replaces")

@@ -8,7 +8,7 @@ const (
 	KindOutcomeUnknown = facade.OutcomeUnknown
 	// KindMisbehavior says that the log broke the protocol. Tell the user, and do not use the keys.
 	KindMisbehavior = facade.Misbehavior
-	// KindConflict says that another device wrote first. Merge with Winner and Replace it, unless MaybeSaved is set.
+	// KindConflict says that another device wrote first, or may have. Merge with Winner and Replace it, unless MaybeSaved is set.
 	KindConflict = facade.Conflict
 	// KindRefused says that the log cannot answer now. Try again after RetryAfterMs.
 	KindRefused = facade.Refused

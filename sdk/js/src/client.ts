@@ -97,7 +97,7 @@ export class Client {
     return this.#call("update", { label: bytes("label", label), value: bytes("value", value) }, options);
   }
 
-  /** Saves a value. It conflicts if any version has been written since `previous`. */
+  /** Saves a value. It conflicts if any version has been written since `previous`, or may have been. */
   async replace(previous: Answer, value: Bytes, options?: CallOptions): Promise<Answer> {
     return this.#call("replace", { previous: answer(previous), value: bytes("value", value) }, options);
   }

@@ -58,7 +58,10 @@ export class MisbehaviorError extends KeyferryError {
   }
 }
 
-/** Another device wrote first, and this call saved nothing. Merge with `winner`, and `replace` it. */
+/**
+ * Another device wrote first, or may have. This call saved nothing.
+ * Unless `maybeSaved`, merge with `winner` and `replace` it.
+ */
 export class ConflictError extends KeyferryError {
   override name = "ConflictError";
   readonly winner: Answer;
