@@ -191,6 +191,8 @@ func admit(ctx context.Context, d *device, notice *chain.Notice, thorough bool) 
 	defer leave()
 	if notice != nil {
 		err = follow(ctx, d, notice)
+	} else if earlier := d.doubts.Newest.Load(); earlier != nil {
+		d.edit(func(s *state.State) { monitor.Inherit(s, earlier) })
 	}
 	d.network.Heed(ctx, d.board.shipped)
 	d.network.Heed(ctx, read(d, func(s *state.State) *chain.Notice { return s.Recovery.Notice }))

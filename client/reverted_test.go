@@ -13,6 +13,7 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client"
+	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/archive"
 	"keyferry.example/keyferry/kt/chain"
 )
@@ -367,4 +368,20 @@ func TestAnAppThatStartsAfterTheRecoveredLogStillReadsItsList(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAnAppThatStartsAfterTheRecoveredLogIsToldOnceOfALogThatWasLostWhole(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		notice := d.abandon()
+		notice.Ends[0].Size, notice.Ends[0].Root = 0, kt.Hash{}
+		d.postNotice(*notice, offlineKey)
+		d.migrate()
+		p := d.phone(withRecoveryKey)
+		p.shipLog(2)
+		p.expect("alice", "", 0)
+		p.restart()
+		p.cautioned(client.CaveatRefilled)
+		p.restart()
+		p.cautioned()
+	})
 }

@@ -46,7 +46,18 @@ func announce(s *state.State, notice *chain.Notice, left []*state.Log) {
 	default:
 		s.Notify(state.Notice{Log: s.Logs[0].Name, Caveat: state.CaveatRecovered})
 	}
-	// Even a new device could be given a key that was revoked in such a log.
+	warnRefilled(s, notice)
+}
+
+// Inherit takes a notice from before the app's first log, which only a device that has yet to begin can have missed.
+func Inherit(s *state.State, notice *chain.Notice) {
+	if !slices.ContainsFunc(s.Logs, (*state.Log).Used) && len(s.Notices) == 0 {
+		warnRefilled(s, notice)
+	}
+}
+
+// warnRefilled tells of each log that was lost whole. Even a new device could be given a key that was revoked there.
+func warnRefilled(s *state.State, notice *chain.Notice) {
 	for _, end := range notice.Ends {
 		if end.Size == 0 && !s.Recovery.Lists(end.Log) {
 			s.Notify(state.Notice{Log: state.Name{ID: end.Log}, Caveat: state.CaveatRefilled})
