@@ -16,7 +16,7 @@ It asks first because a leader that commits nothing still grants leases. If the 
 **What failed.** We first asked by a call of its own. That passed in the simulation and failed on the real case, since every call has its own connection and a TLS handshake fills a packet too. The question now goes with the heartbeats, as a new last field of their
 request and answer. A sequencer of an earlier release passes over it, and so counts as unfit. The test now loses everything but the heartbeats.
 
-**Tests.** `TestALeaderWhoseEntriesGetNowhereStandsDown` fails without the fix. `TestALeaderThatCommitsNothingGrantsLeasesWhileNoOtherWouldDoBetter` and `TestALeaderStaysWhileItsFollowersDisksHang` fail if it does not ask first. The case passes with three sequencers, with five,
+**Tests.** `TestALeaderWhoseEntriesGetNowhereStandsDown` fails without the fix. `TestALeaderThatCommitsNothingGrantsLeasesWhileNoOtherWouldDoBetter` and `TestALeaderStaysWhileItsFollowersDisksHang` fail if it does not ask first. `TestStuckSeeds` teaches the simulation the fault, and passed 400 fresh seeds from 930000. The case passes with three sequencers, with five,
 and with packets lost only on the way to the other sequencers.
 
 **Cost.** Five bytes in each call between sequencers, and up to 8 MiB between each pair of followers every 3 s while nothing is committed. Updates wait about 5 s for this fault. Not measured. The tester also saw gaps of up to 6.4 s with a leader on a slow link, which this should
