@@ -48,7 +48,7 @@ lease of six seconds ended before the copy and the tombstone were written. `Test
 **Cost.** About 30 bytes in each request over HTTP, and 20 on a pipeline, by arithmetic. The server learns the phone's clock to the second. While most sequencers' clocks are set back, the fence stands.
 
 Each lookup by a client of 0.4.0 waits for a shared round trip to the leader, or for some tens of milliseconds more and one to the cells while there is none. So does one by a phone that is ahead by most of a lease, or at a server that is as far behind.
-A server that reaches neither refuses those lookups at once, where it answered until its lease ended. So does a distant follower with no leader, while the cell above it still runs an earlier release.
+A server that reaches neither refuses those lookups, where it answered until its lease ended. The first version cost more than that, and [has its own entry](seconding-a-lease-refused-old-phones.md).
 
 We measured `keyferry-fleet drill steady --scale 0.005 --lookups 10000 --monitors 0 --calm 15s` with a generator that sends no time, on 32 cores that ran nothing else. These are medians of three runs, with ranges. Phones of this release do not take that path.
 

@@ -33,15 +33,10 @@ func (c *contact) note(began, now time.Duration, err error) {
 	c.lost.Store(0)
 }
 
-// patience is how long to wait for the next call, within bounds.
-func (c *contact) patience(least, most time.Duration) time.Duration {
-	return min(max(2*time.Duration(c.took.Load()), least), most)
-}
-
 // readIndexForPhone is ReadIndex for a lookup, which it may refuse with api.ErrLeaderless.
 func (f *Follower) readIndexForPhone(ctx context.Context) (protocol.Promise, error) {
 	contact := &f.leases.contact
-	promise, err := f.readIndex(ctx, contact.patience(leastNotice, readIndexLimit))
+	promise, err := f.readIndex(ctx, min(max(2*time.Duration(contact.took.Load()), leastNotice), readIndexLimit))
 	if err == nil {
 		return promise, nil
 	}

@@ -2,7 +2,9 @@ package follow
 
 import (
 	"context"
+	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"keyferry.example/keyferry/api"
@@ -19,55 +21,90 @@ import (
 const (
 	// fenceGap keeps a server whose phones all send no time from asking the leader without a pause.
 	fenceGap = 10 * time.Millisecond
-	// pollGap is how long the leader is waited for before the cells are asked, unless it is far away, and how often they are.
+	// pollGap is how long the leader has before the cells are asked too, and how often they are.
 	pollGap = 25 * time.Millisecond
-	// pollLimit leaves a server that is cut off the time to refuse within a second.
-	pollLimit = 300 * time.Millisecond
+	// pollLimit has room for a distant server's first handshake.
+	pollLimit = time.Second
 )
 
-var errFewCells = api.Errorf(api.Unavailable, "too few voting cells have answered")
+var (
+	errFewCells = api.Errorf(api.Unavailable, "neither the leader nor most voting cells have answered")
+	errAnswered = errors.New("the fence is known")
+)
 
-// paced returns rounds of a question that start at least gap apart.
-func paced(h host.Host, gap time.Duration, ask func() (epoch.Rank, error)) *host.Rounds[rpc.None, epoch.Rank] {
-	rounds := host.NewRounds(h, func([]rpc.None) (epoch.Rank, error) { return ask() })
-	rounds.Rest = func(took time.Duration) time.Duration { return gap - took }
-	return rounds
+// questions lets those who arrive together share one question. Each is sent without waiting for the one before,
+// so an answer takes a single round trip.
+type questions struct {
+	host   host.Host
+	rounds *host.Rounds[rpc.None, *question]
+}
+
+type question struct {
+	done  chan struct{}
+	fence epoch.Rank
+	err   error
+}
+
+// paced returns questions that start at least gap apart. Each outlives any one caller's context, so ask needs limits.
+func paced(h host.Host, gap time.Duration, ask func() (epoch.Rank, error)) questions {
+	rounds := host.NewRounds(h, func([]rpc.None) (*question, error) {
+		q := &question{done: make(chan struct{})}
+		h.Go(func() {
+			q.fence, q.err = ask()
+			close(q.done)
+		})
+		return q, nil
+	})
+	rounds.Rest = func(time.Duration) time.Duration { return gap }
+	return questions{h, rounds}
+}
+
+// ask returns the answer to a question that was sent after it was called.
+func (qs questions) ask(ctx context.Context) (epoch.Rank, error) {
+	q, _, err := qs.rounds.Join(ctx, rpc.None{}, host.Forever)
+	if err == nil {
+		err = qs.host.Wait(ctx, q.done, host.Forever)
+	}
+	if err != nil {
+		return 0, err
+	}
+	return q.fence, q.err
 }
 
 // Fence returns a rank at or above which no label had a tombstone in any head when it was called. It needs no leader.
 // But only the leader knows for certain which cells vote, so the answer may second a lease, and never replace one.
 func (f *Follower) Fence(ctx context.Context) (epoch.Rank, error) {
-	fence, _, err := f.fences.Join(ctx, rpc.None{}, readIndexLimit)
-	return fence, err
+	fence, err := f.fences.ask(ctx)
+	if err != nil {
+		return 0, errCannotTell(err)
+	}
+	return fence, nil
 }
 
-// askFence outlives any one caller's context, since they share it. Its limits end it.
+// askFence takes the first answer of the leader's and the cells'.
 func (f *Follower) askFence() (epoch.Rank, error) {
-	ctx := context.Background()
-	if promise, err := f.readIndex(ctx, f.leases.contact.patience(pollGap, leastNotice)); err == nil {
-		return promise.Fenced, nil
+	var known atomic.Uint64
+	take := func(fence epoch.Rank, err error) error {
+		if err != nil {
+			return nil // the other may yet answer
+		}
+		known.Store(uint64(fence))
+		return errAnswered
 	}
-	fence, _, err := f.polls.Join(ctx, rpc.None{}, pollLimit)
-	return fence, err
-}
-
-func (f *Follower) relayPoll(ctx context.Context, _ *rpc.None) (*epoch.Rank, error) {
-	fence, _, err := f.polls.Join(ctx, rpc.None{}, pollLimit)
-	if err != nil {
-		return nil, errFewCells
+	err := host.All(context.Background(), f.env.Host, func(ctx context.Context) error {
+		promise, err := f.readIndex(ctx, readIndexLimit)
+		return take(promise.Fenced, err)
+	}, func(ctx context.Context) error {
+		if err := host.Sleep(ctx, f.env.Host, pollGap); err != nil {
+			return err
+		}
+		return take(f.polls.ask(ctx))
+	})
+	answered := errors.Is(err, errAnswered)
+	if f.leases.unseconded.Store(!answered); !answered {
+		return 0, errFewCells
 	}
-	return &fence, nil
-}
-
-func (f *Follower) poll() (epoch.Rank, error) {
-	if tier, _ := f.above(); tier < directTiers {
-		return f.pollVoters()
-	}
-	fence, err := toRelay(context.Background(), f, protocol.PollFence, &rpc.None{})
-	if err != nil {
-		return 0, err
-	}
-	return *fence, nil
+	return epoch.Rank(known.Load()), nil
 }
 
 // pollVoters returns the furthest fence among the first majority to answer, of one partition's holders.

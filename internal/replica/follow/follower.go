@@ -45,8 +45,8 @@ type Follower struct {
 	tree    tree
 	leases  leases
 	dues    dues
-	fences  *host.Rounds[rpc.None, epoch.Rank]
-	polls   *host.Rounds[rpc.None, epoch.Rank]
+	fences  questions // see Fence
+	polls   questions
 	auditor *audit.Auditor
 	sample  int         // how often the donors that it asked were of no use; for the task that pulls or rebuilds
 	showing atomic.Bool // a phone's head is on its way to the leader
@@ -73,7 +73,7 @@ func New(env *role.Env, locator *cell.Locator, options Options) *Follower {
 	f := &Follower{Locator: locator, env: env, options: options}
 	f.state.Phase, f.Audits = protocol.Opening, newAudits(f)
 	f.leases.rounds = host.NewRounds(env.Host, f.startRenewal)
-	f.fences, f.polls = paced(env.Host, fenceGap, f.askFence), paced(env.Host, pollGap, f.poll)
+	f.fences, f.polls = paced(env.Host, fenceGap, f.askFence), paced(env.Host, pollGap, f.pollVoters)
 	protocol.ReplicaStatus.Handle(env.Mux, func(context.Context, *rpc.None) (*protocol.ReplicaState, error) {
 		state := f.State()
 		state.Unaudited, state.Unready, state.Strained = !f.Audits.Current(), !f.Ready(), env.Scheduler.Strained()
@@ -88,7 +88,6 @@ func New(env *role.Env, locator *cell.Locator, options Options) *Follower {
 func (f *Follower) Relay(mux *rpc.Mux) {
 	protocol.Pull.Handle(mux, f.relayFeed)
 	protocol.Lease.Handle(mux, f.relayLease)
-	protocol.PollFence.Handle(mux, f.relayPoll)
 	protocol.ReadTip.Handle(mux, f.serveTip)
 	protocol.TimeAt.Handle(mux, f.serveTimeAt)
 	protocol.Retract.Handle(mux, f.serveRetract)

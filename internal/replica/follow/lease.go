@@ -34,7 +34,9 @@ type leases struct {
 	shortened host.Signal
 	// failing says that the last renewal failed, and outage that the cells above can get none either.
 	failing, outage atomic.Bool
-	contact         contact
+	// unseconded says that the last question for the fence went unanswered, and that no lease has come since.
+	unseconded atomic.Bool
+	contact    contact
 }
 
 type lease struct {
@@ -96,6 +98,9 @@ func (f *Follower) Leased(rank epoch.Rank, sent time.Time) bool {
 	return !sent.IsZero() && f.leases.cover(rank, now)
 }
 
+// TimeNonce returns the api.TimeNonce of this instant.
+func (f *Follower) TimeNonce() string { return api.TimeNonce(f.env.Host.Now()) }
+
 // renewal is one request for a lease, shared by all who asked since the last one was sent.
 type renewal struct {
 	done    chan struct{}
@@ -155,6 +160,7 @@ func (f *Follower) renewLease() (protocol.Promise, error) {
 	if promise.Size < size {
 		return protocol.Promise{}, api.Errorf(api.Halted, "the sequencers lack a head that this replica holds")
 	}
+	f.leases.unseconded.Store(false)
 	f.leases.size.Store(uint64(promise.Size))
 	f.dues.add(promise, asked.uptime, f.Place().Log.Period)
 	f.leases.add(lease{promise.Announced, asked.add(promise.Duration)}, asked, promise.Fenced)
@@ -170,9 +176,10 @@ func (f *Follower) askUpstream() (*protocol.Promise, error) {
 	if tier, _ := f.above(); tier >= directTiers {
 		return toRelay(ctx, f, protocol.Lease, &rpc.None{})
 	}
-	if place.Own().Upstream != "" {
+	const upstreamLimit = callLimit / 2 // which a distant server would only wait out
+	if place.Own().Upstream != "" && time.Duration(f.leases.contact.took.Load()) < upstreamLimit {
 		relay := place.Log.Cell(place.Own().Upstream).Holder(place.Self.Partitions.First)
-		if promise, err := protocol.Lease.Call(ctx, f.env.Net, relay.Name, &rpc.None{}, callLimit/2); err == nil {
+		if promise, err := protocol.Lease.Call(ctx, f.env.Net, relay.Name, &rpc.None{}, upstreamLimit); err == nil {
 			return promise, nil
 		}
 	}

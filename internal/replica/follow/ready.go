@@ -10,11 +10,11 @@ import (
 	"keyferry.example/keyferry/internal/transport/rpc"
 )
 
-// Ready reports whether phones should be sent to this server. With no lease, or a lease behind, it refuses most lookups, so
-// it is ready then only if the others are no better off. They all still prove tombstones and the past.
+// Ready reports whether phones should be sent to this server. With no lease, one that nobody will second, or a lease
+// behind, it refuses most lookups, so it is ready then only if the others are no better off. They all still prove tombstones and the past.
 func (f *Follower) Ready() bool {
 	state := f.State()
-	current := f.SeemsLeased(epoch.EndRank) && state.Cursor.Heads >= f.Due()
+	current := f.SeemsLeased(epoch.EndRank) && !f.leases.unseconded.Load() && state.Cursor.Heads >= f.Due()
 	return state.Phase == protocol.Serving && f.Audits.Current() && (state.Sealed || current || f.leases.outage.Load())
 }
 

@@ -113,7 +113,8 @@ func (r *Path) Leased(q *query.Query) bool {
 }
 
 // Second has other nodes confirm the leases that only this server's own clocks vouch for. It asks once for all the queries.
-func (r *Path) Second(ctx context.Context, queries ...*query.Query) {
+// One that is seconded takes this server's time, so that a server to which it is passed on need not ask again.
+func (r *Path) Second(ctx context.Context, queries ...*query.Query) error {
 	var doubted []*query.Query
 	for _, q := range queries {
 		if q.AsksCurrent() && !r.Leased(q) && r.follower.SeemsLeased(r.bits.Rank(q.Hash)) {
@@ -121,12 +122,16 @@ func (r *Path) Second(ctx context.Context, queries ...*query.Query) {
 		}
 	}
 	if len(doubted) == 0 {
-		return
+		return nil
 	}
 	fence, err := r.follower.Fence(ctx)
+	now := r.follower.TimeNonce()
 	for _, q := range doubted {
-		q.Seconded = err == nil && r.bits.Rank(q.Hash) >= fence
+		if err == nil && r.bits.Rank(q.Hash) >= fence {
+			q.Seconded, q.Nonce = true, now
+		}
 	}
+	return err
 }
 
 // outdated keeps promise P3. It returns nil if answering at the given size cannot pass off as
@@ -146,7 +151,7 @@ func (r *Path) outdated(ctx context.Context, q *query.Query, v *follow.View, siz
 	}
 	q.Remote = true
 	q.Turn.End()
-	if r.Second(ctx, q); !q.Seconded {
+	if err = r.Second(ctx, q); err == nil && !q.Seconded {
 		v, err = r.follower.FreshFor(ctx, v, r.bits.Rank(q.Hash))
 	}
 	if due := r.follower.Due(); err == nil && size < due { // it has only now heard how far behind it is

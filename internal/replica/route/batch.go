@@ -172,7 +172,9 @@ func (b *batch) chooseHead(ctx context.Context, valid []int) (err error) {
 		return err
 	}
 	if b.pin.Current || b.pin.At.Size == 0 {
-		b.Read.Second(ctx, b.queries...)
+		if err := b.second(ctx); err != nil {
+			return err
+		}
 	}
 	if b.pin.At.Size > 0 {
 		return nil
@@ -187,6 +189,16 @@ func (b *batch) chooseHead(ctx context.Context, valid []int) (err error) {
 	}
 	b.pin.At = kt.TreeHead{Size: b.view.Size(), Signature: b.view.Head.Signature}
 	return nil
+}
+
+// second has the batch's leases seconded. If all are, the holders of its parts need not ask again.
+func (b *batch) second(ctx context.Context) error {
+	err := b.Read.Second(ctx, b.queries...)
+	seconded := func(q *query.Query) bool { return q.Seconded }
+	if slices.ContainsFunc(b.queries, seconded) && !slices.ContainsFunc(b.queries, func(q *query.Query) bool { return q.AsksCurrent() && !q.Seconded }) {
+		b.pin.Request.Nonce = b.Follower.TimeNonce()
+	}
+	return err
 }
 
 // unleased reports whether a query is likely to need a read index.

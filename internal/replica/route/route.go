@@ -140,7 +140,7 @@ func (r *Router) writeThenSearch(ctx context.Context, q *query.Query, question *
 		search := api.Request{
 			Op: api.OpSearch, Body: kt.SearchRequest{Last: q.Update.Last, Label: q.Label}.Encode(),
 			MinSize: kt.UnverifiedSize(written.Body), Short: q.Short, ThenSearch: true,
-			Nonce: api.TimeNonce(r.env.Host.Now()), // the update's own has no time, and a head that shows it needs none
+			Nonce: r.Follower.TimeNonce(), // the update's own has no time, and a head that shows it needs none
 		}
 		if found, err := r.answer(ctx, &protocol.Question{Request: search}, nil, out); err == nil {
 			return found, nil
@@ -192,6 +192,7 @@ func (r *Router) answerFrom(ctx context.Context, v *follow.View, q *query.Query,
 	// A label at the fence needs the very latest head. The replicas have voted for that, however slow this server is.
 	late := q.Remote && q.AsksCurrent() && api.Is(err, api.Behind) && r.env.Self.Role == layout.Lookup
 	if (late || read.IsNotHeld(err)) && !question.Here {
+		_ = r.Read.Second(ctx, q) // a holder's patience is too short for that, if the leader is far away. Failing this, it tries.
 		return r.forward(ctx, v, q, *question, out)
 	}
 	return reply, err

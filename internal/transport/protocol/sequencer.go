@@ -46,10 +46,6 @@ var (
 	Lease = rpc.Method[rpc.None, Promise]{Name: "lease", Callers: followers}
 )
 
-// PollFence has a replica ask most voting cells how far the fence has come, for the cells downstream.
-// No rank at or above the answer had a tombstone in any head when the call was made.
-var PollFence = rpc.Method[rpc.None, epoch.Rank]{Name: "poll-fence", Callers: followers}
-
 // SequencerStatus is answered by any sequencer, from its own state.
 var SequencerStatus = rpc.Method[rpc.None, SequencerState]{
 	Name: "sequencer-status", Callers: []layout.Role{layout.Viewer, layout.Sequencer, layout.Mover},

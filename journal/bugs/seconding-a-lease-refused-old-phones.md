@@ -1,0 +1,18 @@
+# Seconding a lease refused old phones that it need not have
+
+Finds leases/01 and 02, class 2, and leases/03, class 3, by the tester of the leases, a model. They came with [the fix for frozen servers](wrong-clocks-stretched-a-lease.md), and were in no release. All struck only phones that send no time.
+
+| Find | How it showed | Cause | Fix |
+| --- | --- | --- | --- |
+| 01 | With no fault, a follower 300 ms from the voters refused a tenth of lookups, and took 1.2 s over the rest. | Questions went one at a time, and each way had 300 ms. A distant follower also waited 250 ms for its upstream in vain, and a holder asked again for what was passed to it. | Questions overlap, and the first answer of the leader's and the cells' counts. A distant follower goes straight to the leader. A seconded lookup is passed on with the server's own time. |
+| 02 | A cut-off server refused them all, and stayed ready for two minutes. | Readiness went by the lease alone. | It is not ready from a question that nobody answers until the next answer or lease. |
+| 03 | Below a dark follower, they were refused for 0.3 s in each minute. | The poll of the cells went through the same dark relay as the lease. | Every server polls the voting cells itself, and the relaying call is gone. |
+
+**The argument.** Each answer still comes from a question that was sent after the lookup arrived. A lookup gets the server's time only once it is seconded, and a batch only once all its lookups are. So that time stands for evidence already had, whatever the holder's clocks say.
+
+**What it costs, and cannot avoid.** Such a lookup takes a round trip to the voters' site, where 0.4.0 answered in a millisecond. At 300 ms the median was 305 to 313 ms, and at 400 ms it was 404. A site that is cut off refuses old phones up to two minutes sooner, and its servers then say
+that they are not ready, though they would still answer new phones. A server that is over 25 ms from the leader calls three voters up to 40 times a second while old phones ask. The other choice was to answer such phones on the lease alone, which can give a moved value.
+
+**Tests.** `TestADistantServerMakesAnOldClientWaitForOneRoundTrip`, `TestAHolderDoesNotAskAgainForALookupThatWasSeconded`, `TestAServerThatRefusesOldClientsIsNotReady` and `TestAnOldClientIsAnsweredBelowADarkFollower` fail without the fixes. The three scripts pass, the first in three runs of three, and at 400 ms too.
+
+**Wrong guesses.** We had tested a distant server only with delays of milliseconds. Our first mending gave the leader a head start that grew with its distance, and the next gave the poll 500 ms, which a first handshake at that distance outlasts. Each still refused a lookup or so in 300.
