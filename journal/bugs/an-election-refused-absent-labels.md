@@ -11,16 +11,21 @@ Only a refusal's wording and timing change. What is answered, and on what eviden
 
 We thought of having every lookup wait 5 s. Then a log that is down would keep every app waiting that long. We also thought of saying so only once a sequencer had failed to answer, but with a leader that has gone dark that takes 500 ms, which is too late for a lookup that was passed on.
 
-## Why a longer loss of the leader still refuses them
+## What is open
 
-After 5 s those lookups are refused, though leased labels go on. A tester of outages, a model, met that with all sequencers down beside a trial at rest, and we first kept it as an open bug, with a test that wanted answers for a whole lease. That test was wrong.
+After 5 s those lookups are refused, though leased labels go on. Testers met that with all sequencers down beside a trial at rest. Release 0.4.0 refused them too, but promised no such exception.
+`TestAbsentLabelsAreAnsweredForAWholeLeaseWithNoLeader` is expected to fail.
 
-A sign-up below the fence writes a tombstone at once, and its account then lives in the new log. Take a server that reaches no sequencer. In one run they are all down. In another it is only cut off from them, and somebody signs up. The lease is the same in both, so if
-it sufficed in the first, the server would call a saved account absent in the second, against the third promise. A lease could cover those labels only if sign-ups below the fence waited for it to end, which is two minutes each at rest.
+The lease cannot cover them. A sign-up below the fence writes a tombstone at once, and its account then lives in the new log. A server that is cut off meanwhile holds the same lease as one whose sequencers are all down, and would call that account absent in the old log.
+We count that as a breach of the third promise. `TestWithNoLeaderALabelBelowTheFenceIsRefusedOrAnsweredRightly` plays both runs.
 
-Most voting cells could tell the two runs apart, as they do to [second a lease](wrong-clocks-stretched-a-lease.md). But here their word would stand alone, and only the leader knows for certain which cells vote and who holds their partitions. A server that was cut off with
-former voters would then give a wrong answer with every clock right. We keep the refusal, and `docs/security.md` states it. `TestWithNoLeaderOnlyLabelsBelowTheFenceCannotBeCalledAbsent` replaces the old test. It plays both runs, and requires answers above the fence, refusals
-below it, and the right answer once the leader is back.
+We took that for a proof that the refusal is right, and for an hour listed it as a limit. A reviewer, a model, showed that it is forced only on a server that reaches neither the leader nor most voting cells. Those cells could tell the two runs apart, as they do to
+[second a lease](wrong-clocks-stretched-a-lease.md). Here their word would stand alone, so a server that was cut off with former voters would be wrong with every clock right. The reviewer's design closes that:
+
+1. A lease names the voting cells and their holders. In a move, the leader waits out a lease before it counts any others.
+2. The poll also gives the cells' last epoch. The server must hold that epoch, with no tombstone of the label in it.
+
+Each change of voters in a move would then take up to two minutes. It changes voting, and came too late to be built and reviewed.
 
 ## Tests and cost
 

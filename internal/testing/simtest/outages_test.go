@@ -14,6 +14,7 @@ import (
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/sim"
+	"keyferry.example/keyferry/internal/testing/knownbug"
 	"keyferry.example/keyferry/internal/transport/admission"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt"
@@ -148,8 +149,27 @@ func TestWithNoLeaderForLongALookupIsRefusedAtOnce(t *testing.T) {
 	}
 }
 
-// A server that reaches no sequencer cannot tell whether somebody has signed up with a label below the fence.
-func TestWithNoLeaderOnlyLabelsBelowTheFenceCannotBeCalledAbsent(t *testing.T) {
+// Every cell is up, and could tell that nobody has signed up.
+func TestAbsentLabelsAreAnsweredForAWholeLeaseWithNoLeader(t *testing.T) {
+	knownbug.Expect(t, "an absent label was refused")
+	c := start(t, 1, usual)
+	c.Layout.Log("old").IdleLease = 20 * time.Second
+	c.Sleep(2 * time.Second)
+	c.moveHalf(c.accounts(20))
+	c.Sleep(10 * time.Second)
+	for _, m := range c.machines(c.Layout.Log("old").Sequencers) {
+		m.Kill()
+	}
+	c.must(host.Each(c.Operator.Host, 16, 16, func(i int) error {
+		if _, err := c.lookUp(c.newPhone(), fmt.Sprint("nobody ", i)); err != nil {
+			return fmt.Errorf("an absent label was refused: %w", err)
+		}
+		return nil
+	}))
+}
+
+// A lease does not tell whether somebody has signed up with a label below the fence.
+func TestWithNoLeaderALabelBelowTheFenceIsRefusedOrAnsweredRightly(t *testing.T) {
 	for name, signUps := range map[string]bool{"no sequencer runs": false, "the server is cut off while they sign up": true} {
 		t.Run(name, func(t *testing.T) {
 			c := start(t, 1, shape{logs: 2, sequencers: 3, movers: 1, cells: []int{1, 1, 1}, bits: 2})
@@ -175,7 +195,8 @@ func TestWithNoLeaderOnlyLabelsBelowTheFenceCannotBeCalledAbsent(t *testing.T) {
 				if below && signUps {
 					c.must(second(c.save(c.newPhone("old-a-1"), label)))
 				}
-				if _, err := c.lookUp(c.newPhone("old-c-1"), label); below != errors.As(err, new(*client.RefusedError)) || !below && err != nil {
+				a, err := c.lookUp(c.newPhone("old-c-1"), label)
+				if right := err == nil && a.Found == (below && signUps); !right && !(below && errors.As(err, new(*client.RefusedError))) {
 					t.Errorf("a lookup of %q, which is below the fence (%v), gave %v", label, below, err)
 				}
 				return nil
