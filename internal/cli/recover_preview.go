@@ -39,7 +39,7 @@ func (r *recovering) preview(ctx context.Context, job *recovery.Recovery) (*dryR
 		return nil, err
 	}
 	for _, e := range slices.DeleteFunc(trail, func(e deploy.TrailEntry) bool { return e.Complete }) {
-		run.Irreversible = append(run.Irreversible, fmt.Sprintf("Erasure %s did not complete, and is applied unless a copy shows that the log went on without it. "+
+		run.Irreversible = append(run.Irreversible, fmt.Sprintf("Erasure %s did not complete, and is applied all the same. "+
 			"If it was a mistake, move its file out of erasures/.", e.ID))
 	}
 	running := true

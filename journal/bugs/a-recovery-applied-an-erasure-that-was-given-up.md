@@ -6,10 +6,14 @@
 
 **Cause.** Every entry of the trail counted alike, since a copy may be older than an erasure that partly took effect.
 
-**Fix.** An entry that is not complete, and that a log did not take, no longer covers a value in a copy whose last head is later than that attempt. Otherwise it is applied as before, and the dry run lists it.
+**Fix.** The recovery still applies every entry. But it refuses if a label would lose its value only for attempts which that log never took, and the copy still has the value after them. The operator then names the erasure with `--erasure`, repeats it,
+or moves its file out of the trail. The dry run lists every entry that is not complete.
 
-**Argument.** Only a complete erasure is promised, and a repeat has an entry of its own, which is untouched. Whatever the attempt did erase is gone from such a copy anyway. So a wrong clock can only change the fate of an erasure that was reported as failed.
+**Argument.** The check only refuses, so no erased value can come back by it. A copy that is older than the attempt cannot show what became of it, and is erased as before.
 
-**Test.** `TestAnErasureThatFailedIsAppliedUnlessTheLogWentOnWithoutIt`.
+**A wrong turn** (trails/01, 02, 03, class 1, found by the tester of trails, a model, and in no release). We first spared such values without asking. That revived a value which only a later, lost log had erased, and one from a backup made during a command that was then killed.
+And it spared a label in the live log while erasing its past in the sealed one. The files cannot say what the operator wanted, so we stopped guessing. The scripts of 02 and 03 now meet the refusal.
 
-**Cost.** None to speak of.
+**Tests.** `TestAnErasureThatFailedIsAppliedUnlessTheLogWentOnWithoutIt`, `TestAnErasureThatOnlyALostLogTookStillHolds`.
+
+**Cost.** One more flag, and a refusal where an erasure failed and was never repeated.

@@ -63,19 +63,25 @@ func (x *TrailIndex) Outside(log string, size kt.Size) (ids []string) {
 	return ids
 }
 
-// Covers reports whether an erasure was meant for the version of a label that an entry of a log added,
-// and that the log is known to have kept until some time.
-func (x *TrailIndex) Covers(log string, label []byte, entry kt.Position, added func() time.Time, kept time.Time) bool {
-	return slices.ContainsFunc(x.naming(label), func(e mention) bool {
-		return !e.outlived(log, kept) && e.covers(log, entry, kt.Timestamp(added().UnixMilli()))
-	})
+// Covers reports whether an erasure was meant for the version of a label that an entry of a log added.
+func (x *TrailIndex) Covers(log string, label []byte, entry kt.Position, added func() time.Time) bool {
+	return slices.ContainsFunc(x.naming(label), func(e mention) bool { return e.covers(log, entry, kt.Timestamp(added().UnixMilli())) })
 }
 
-// outlived reports whether a log went on with a value after an attempt that it never took. The operator was told
-// to repeat that, and may have thought better of it. A repeat has an entry of its own.
-func (e *TrailEntry) outlived(log string, kept time.Time) bool {
-	taken := slices.ContainsFunc(e.Logs, func(l move.LogErasure) bool { return l.Log == log && l.Size > 0 })
-	return !e.Complete && !taken && kept.After(e.Started) && kept.After(e.Finished)
+// Outlived returns the IDs of the erasures that cover a version, if all are attempts which the log never took, and it
+// still had the value later. The operator was told to repeat those, and may have thought better of it.
+func (x *TrailIndex) Outlived(log string, label []byte, entry kt.Position, added, kept time.Time) (ids []string) {
+	for _, e := range x.naming(label) {
+		taken := slices.ContainsFunc(e.Logs, func(l move.LogErasure) bool { return l.Log == log && l.Size > 0 })
+		switch {
+		case !e.covers(log, entry, kt.Timestamp(added.UnixMilli())):
+		case e.Complete, taken, !kept.After(e.Started), !kept.After(e.Finished):
+			return nil
+		default:
+			ids = append(ids, e.ID)
+		}
+	}
+	return ids
 }
 
 // covers holds for whatever was added before the erasure, and for nothing added after it, since positions

@@ -42,7 +42,7 @@ func TestTrailsFromTheLastReleaseArePutTogether(t *testing.T) {
 		{"alice", 6, time.Second, true}, {"alice", 7, time.Second, false}, {"bob", 7, -time.Second, true},
 		{"carol", 0, -time.Second, true}, {"carol", 0, time.Hour, false}, {"dave", 0, -time.Second, false},
 	} {
-		if got := trail.Covers("old", []byte(c.label), c.entry, func() time.Time { return started.Add(c.added) }, time.Time{}); got != c.covered {
+		if got := trail.Covers("old", []byte(c.label), c.entry, func() time.Time { return started.Add(c.added) }); got != c.covered {
 			t.Errorf("%+v: got %v", c, got)
 		}
 	}

@@ -3,9 +3,11 @@ package recovery
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
+	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/store"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt"
@@ -16,8 +18,9 @@ type Trail interface {
 	// Names reports whether any erasure named a label.
 	Names(label []byte) bool
 	// Covers reports whether one was meant for the version that an entry of a log added. The entry's time is costly to get.
-	// kept is the latest time at which the log is known to have had the value, or zero.
-	Covers(log string, label []byte, entry kt.Position, added func() time.Time, kept time.Time) bool
+	Covers(log string, label []byte, entry kt.Position, added func() time.Time) bool
+	// Outlived returns the IDs of those, if none of them took effect in a log that still had the value at a later time.
+	Outlived(log string, label []byte, entry kt.Position, added, kept time.Time) []string
 	// Outside returns the IDs of the erasures that a log did not take itself after it had reached a size.
 	Outside(log string, size kt.Size) []string
 }
@@ -34,7 +37,32 @@ func (r *Recovery) erased(s *source, v survivor, label []byte, entry kt.Position
 			return true
 		}
 	}
-	return r.Trail.Covers(s.log.Name, label, entry, func() time.Time { return v.timeOf(entry) }, time.UnixMilli(int64(v.Head().Timestamp)))
+	return r.Trail.Covers(s.log.Name, label, entry, func() time.Time { return v.timeOf(entry) })
+}
+
+// outlived returns the failed erasures on whose word alone a label would lose the value that its log went on serving.
+func (r *Recovery) outlived(s *source, v survivor, label []byte, record *store.Record) []string {
+	last := kt.Version(record.Count() - 1)
+	for record.Position(last).Size() > s.end.Size {
+		last--
+	}
+	if _, _, opens := record.Value(last); !opens || record.Tombstoned() || isErasure(record, last) {
+		return nil
+	}
+	return r.Trail.Outlived(s.log.Name, label, record.Position(last), v.timeOf(record.Position(last)), v.timeOf(v.Head().Position))
+}
+
+// checkOutlived leaves those to the operator, since either choice can undo what cannot be done again.
+func (r *Recovery) checkOutlived(_ context.Context, p *plan) error {
+	for _, s := range p.sources {
+		for _, id := range slices.Sorted(maps.Keys(s.outlived)) {
+			if !slices.Contains(r.Erasures, id) {
+				return api.Errorf(api.Invalid, "erasure %s did not complete, and the copy of log %q has values that it named. "+
+					"To erase them, say --erasure %[1]s. To keep them, move its file out of erasures/", id, s.log.Name)
+			}
+		}
+	}
+	return nil
 }
 
 // remakeErasures makes again the records of each sealed log's erasures. They were kept in the logs after it,
@@ -73,7 +101,7 @@ func (r *Recovery) remakeErasures(_ context.Context, p *plan) error {
 func (r *Recovery) erasedIn(log string, final kt.Size, sources []*source) (labels [][]byte) {
 	for _, s := range sources {
 		for _, l := range s.leavers {
-			if r.Trail.Covers(log, l.label, final.Last(), func() time.Time { return l.arrived }, time.Time{}) {
+			if r.Trail.Covers(log, l.label, final.Last(), func() time.Time { return l.arrived }) {
 				labels = append(labels, l.label)
 			}
 		}

@@ -41,6 +41,7 @@ type Recovery struct {
 
 	Shipped   []byte // the latest notice that the operator's folder has published, if any
 	Trail     Trail
+	Erasures  []string                                     // the IDs of those in it that failed, and that the operator still wants
 	Placement func(log string) (epoch.PlacementKey, error) // asked only for a sealed log with erasures
 
 	State     host.Disk // keeps the progress

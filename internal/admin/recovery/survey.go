@@ -35,10 +35,11 @@ type findings struct {
 	withheld protocol.Erasures    // if it is sealed, its own labels that the audit trail covers
 	erasedAt map[string]time.Time // when it erased each label that is void, which holds for the earlier logs too
 	leavers  []leaver             // its labels that the audit trail names
+	outlived map[string]bool      // the IDs of failed erasures whose values it kept
 }
 
 func newFindings() *findings {
-	return &findings{signUps: map[string]bool{}, doubts: map[string][]byte{}, erasedAt: map[string]time.Time{}}
+	return &findings{signUps: map[string]bool{}, doubts: map[string][]byte{}, erasedAt: map[string]time.Time{}, outlived: map[string]bool{}}
 }
 
 func (f *findings) add(more *findings) {
@@ -50,6 +51,7 @@ func (f *findings) add(more *findings) {
 	maps.Copy(f.signUps, more.signUps)
 	maps.Copy(f.doubts, more.doubts)
 	maps.Copy(f.erasedAt, more.erasedAt)
+	maps.Copy(f.outlived, more.outlived)
 	if more.filling != nil {
 		f.filling, f.filledFrom = more.filling, more.filledFrom
 	}
@@ -127,6 +129,9 @@ func (r *Recovery) survey(s *source, v survivor, p epoch.Partition) (*findings, 
 			}
 			if !r.Trail.Names(label) {
 				return
+			}
+			for _, id := range r.outlived(s, v, label, record) {
+				found.outlived[id] = true
 			}
 			found.leavers = append(found.leavers, leaver{bytes.Clone(label), v.timeOf(record.Position(0))})
 			if sealed && last > 0 && r.erased(s, v, label, record.Position(last-1)) {

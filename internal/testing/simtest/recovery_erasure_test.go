@@ -169,23 +169,59 @@ func TestAValueSavedAfterAnErasureOutlastsARecovery(t *testing.T) {
 }
 
 func TestAnErasureThatFailedIsAppliedUnlessTheLogWentOnWithoutIt(t *testing.T) {
-	for want, wentOn := range map[string]bool{"erased": false, "keys": true} {
-		t.Run(want, func(t *testing.T) {
+	for _, then := range []string{"nothing", "repeated", "wanted", "given up"} {
+		t.Run(then, func(t *testing.T) {
 			r := startRescue(t, 1)
-			r.set("alice", "keys")
-			last := r.kill("old")
+			sealed := r.sealWithSecrets()
+			last := r.kill("new")
 			if r.eraseFrom(r.folder, "alice") == nil {
 				t.Fatal("a stopped log took an erasure")
 			}
-			if wentOn {
-				r.restart("old")
+			if then != "nothing" {
+				r.restart("new")
 				r.Sleep(5 * time.Second)
-				last = r.kill("old")
+				last = r.kill("new")
 			}
-			r.recover(r.job("new", last))
-			r.expect("alice", want)
+			trail, err := r.folder.Erasures()
+			r.need(err)
+			job := r.job(r.addLog(), last)
+			if then != "nothing" {
+				r.refuses(job, "--erasure "+trail[0].ID)
+			}
+			switch then {
+			case "repeated":
+				_ = r.eraseFrom(r.folder, "alice") // which fails again
+				job = r.job("third", last)
+			case "wanted":
+				job.Erasures = []string{trail[0].ID}
+			case "given up":
+				r.need(os.RemoveAll(filepath.Join(r.folder.Dir, "erasures")))
+				r.recover(r.job("third", last))
+				r.expect("alice", secretOf("alice"))
+				r.eventually(time.Minute, "the sealed log shows her past", func() bool { return r.reveals("old-a-1", "alice") })
+				return
+			}
+			r.recover(job)
+			r.expect("alice", "erased")
+			r.checkOnlyAliceIsErased(sealed)
 		})
 	}
+}
+
+func TestAnErasureThatOnlyALostLogTookStillHolds(t *testing.T) {
+	r := startRescue(t, 1)
+	r.set("alice", "personal")
+	r.moveAll("old")
+	r.Machine("old-seq-1").Kill()
+	if r.eraseFrom(r.folder, "alice") == nil {
+		t.Fatal("a log with no sequencer took an erasure")
+	}
+	r.expect("alice", "erased")
+	r.revive(r.Machine("old-seq-1"))
+	r.Sleep(20 * time.Second)
+	r.stop("new")
+	r.recover(losing(r.job(r.addLog(), r.kill("old")), "new"))
+	r.expect("alice", "erased")
 }
 
 // Each label is saved at another moment of one command, so that some are erased and some are spared.
