@@ -70,6 +70,10 @@ var deviceStories = []struct {
 	{"a repeat's copy passes over a value", contested + "3.2 3.4 a put z unknown | base=x; 4 5 o - - ok old 0 3 | op=recover; 6 7 a put z ok new 0 1 | base=x", []Rule{Slot}},
 	{"a first attempt takes the copy's place", keptY + "6 7 a put z ok new 0 1 | base=y", []Rule{Recovered}},
 	{"a later repeat takes the copy's place", keptY + "6 7 a put z unknown | base=y; 8 9 a put z ok new 0 1 | base=y", []Rule{Recovered}},
+	{"an update conflicts with the copy of its base", keptY + "6 7 c get y ok new 0 1; 6 7 a put z refused | base=y winner=y", nil},
+	{"it does so twice", keptY + "6 7 c get y ok new 0 1; 6 7 a put z refused | base=y winner=y; 8 9 a put w refused | base=y winner=y", []Rule{Slot}},
+	{"it does so before the recovery", keptY + "6 7 c get y ok new 0 1; 3.2 3.4 a put z refused | base=y winner=y", []Rule{Slot}},
+	{"it conflicts with a later base", keptY + "6 7 c get y ok new 0 1; 6 7 b put z ok new 1 2 | base=y; 8 9 b put w refused | base=z winner=z", []Rule{Slot}},
 	{"a recovery invents a value", lostY + "6 7 c get z ok new 0 1", []Rule{Recovered}},
 
 	{"the auditor keeps up", contested + "3 4 o - - ok old 0 3 | op=audit; 5 6 o - - ok old | op=await-audit; 7 8 c get y ok old 1 9", nil},
