@@ -179,9 +179,9 @@ Several reviews were by reading alone. Nobody but their authors has read `prepar
 | backups/02, 04, 07 (class 1), backups/03 | 1, 3 | fixed | [a-log-that-had-left-came-back](bugs/a-log-that-had-left-came-back.md) |
 | backups/05 | 1 | fixed | [step-7-published-an-empty-log](bugs/step-7-published-an-empty-log.md) |
 | backups/01 | 3 | fixed | [a-freeze-after-a-recovery-dropped-a-cohort](bugs/a-freeze-after-a-recovery-dropped-a-cohort.md) |
-| `drill recovery`, seed 31002 | test | fixed | [the-check-misread-a-repeat-after-a-recovery](bugs/the-check-misread-a-repeat-after-a-recovery.md) |
+| `drill recovery`, seeds 31002, 31011, 31013 | test | fixed | [the-check-misread-a-repeat-after-a-recovery](bugs/the-check-misread-a-repeat-after-a-recovery.md) |
 | lead: a head that only some replicas had | 1 | fixed | [a-recovery-dropped-a-head-that-one-replica-had](bugs/a-recovery-dropped-a-head-that-one-replica-had.md) |
-| lead: an erasure that failed everywhere | 1 | fixed | [a-recovery-applied-an-erasure-that-was-given-up](bugs/a-recovery-applied-an-erasure-that-was-given-up.md) |
+| lead: an erasure that failed everywhere; trails/01, 02, 03, which came with its first fix | 1 | fixed, by a refusal; the scripts of 02 and 03 need its way on | [a-recovery-applied-an-erasure-that-was-given-up](bugs/a-recovery-applied-an-erasure-that-was-given-up.md) |
 | lead: a sealed log that a recovery left has the registrar's records | 3 | fixed while that log answers | [a-freeze-after-a-recovery-dropped-a-cohort](bugs/a-freeze-after-a-recovery-dropped-a-cohort.md) |
 | proofs/03; proofs/04 | 1; 2 | fixed; an upgrade step, since no rule can tell a list of 0.4.0 from a thief's | [old-apps-trusted-a-dropped-authority](bugs/old-apps-trusted-a-dropped-authority.md) |
 | N38 | 1 | fixed | [stopped-log-kept-erased-bytes](bugs/stopped-log-kept-erased-bytes.md) |
