@@ -28,12 +28,12 @@ The latest testers still found new bugs, so the testing goes on. Most faults in 
 | The rolling upgrades | Both are in CI. The imagined one found a real fault. It also failed once when we ran it beside `make test` at a load of 150, with live nodes too slow for `status`. A tester saw one lookup time out at a load of 110. | The cause of that one time-out |
 | Overload (N20, N21) | Three mechanisms were shown in simulated time and removed | The scale model |
 | Cost | The table below, and single runs in some entries | The cause of the slower updates, and these figures in the manual |
-| The manual | Each fix rewrote its own pages | The pass through every promise, and its 13 disagreements |
+| The manual | Each fix rewrote its own pages, and [every promise](promises.md) was gone through, with the 13 disagreements | |
 
 Gaps that are only argued, and have no test: a full log can say that nothing was saved after a stall of over 24 s; a repair with no feed takes a voted epoch on the sequencers' word; and a new holder
 does not notice every change that someone makes to its folder. Each is in its bug's entry.
 
-Several reviews were by reading alone. Nobody but their authors has read `prepare.go`'s finishing of an interrupted run, or the movers' test of health.
+Several reviews were by reading alone.
 
 ### What the fixes cost together
 

@@ -3,7 +3,7 @@
 At the start of the last round a model listed what the brief and the documents of 0.4.0 promised. After the fixes, the helper for the operator's commands, also a model, went through that list.
 
 **Method.** For each promise we read today's manual, and found the tests that hold the code to it. We read the code where two pages disagreed, where no test was to be found, and for all of the operator's tools. So "holds" means that the manual still
-says it, that the named tests pass, and that no open bug contradicts it. It is no proof: the testers found most of this round's bugs behind such tests. Test names lack their `Test`, and a name in lower case is a script of `internal/cli/testdata`.
+says it, that the named tests exist for it, and that no open bug contradicts it. We matched most tests by name, and left running them to CI. So it is no proof: the testers found most of this round's bugs behind such tests. Test names lack their `Test`, and a name in lower case is a script of `internal/cli/testdata`.
 "Known issue" is a row of [the README's table](../README.md#known-issues). "Limit" is something that the manual admits, and that no system can do.
 
 The pass found four faults: `status` passed a log in a crash loop or a full one (O6), `init` did not always ask the nodes (O3), `cohort key` could not be repeated (M11), and the order of updates and lookups was not the documented one (L3). One promise had no test (A6).
@@ -16,7 +16,7 @@ The pass found four faults: `status` passed a log in a crash loop or a full one 
 | B2, B8 | No two heads for one epoch, at a failover either | The same, and a restored auditor: known issues | `ALeaderIsLostAtEachStep`, `RestoreSeeds`, `AWitnessThatWasDownAtTheBackupClearsNothing` |
 | B3 | No moved label's old value | Holds while one clock of three is right: limit. For a dishonest log after its seal: known issue | `CutOffReplicaNeverServesAMovedValue`, `FrozenSeeds`, `MovedLabelIsRefusedWhileTheNewLogIsUnreachable` |
 | B4 | Any head is proved to the final one; no retirement without a receipt | Holds. An abandoned log gets no receipt: limit | `EveryHeadIsProvenToTheFinalOne`, `RetirementWaitsForEveryCohort`, `release` |
-| B5 | With no leader, reads may be stale and are dated | Holds for a lease, and for a frozen or absent label below the fence for 5 s: limit, since B3 outranks it | `ReadsGoOnWhileNoHeadIsSigned`, `LookupsOfAbsentLabelsWaitOutASlowElection` |
+| B5 | With no leader, reads may be stale and are dated | Holds for a lease. For a frozen or absent label below the fence, only for 5 s: known issue | `ReadsGoOnWhileNoHeadIsSigned`, `LookupsOfAbsentLabelsWaitOutASlowElection` |
 | B6 | No label is current in both logs or in neither | Holds. The last full-size runs were not checked afterwards | `Seeds`, `AMoveUnderLoadEndsWithEveryLabelChecked`, [the runbook](bugs/the-runbook-with-every-command-killed.md) |
 | B7 | The wave does not collapse the old log | **Not met at full size**, as the README says | `AWaveEndsWithEverySleeperClosed`, at a small size |
 
@@ -26,9 +26,9 @@ The pass found four faults: `status` passed a log in a crash loop or a full one 
 | --- | --- | --- | --- |
 | S1 | A head every period; one winner of a race | Holds | `AnIdleLogSignsAHeadEveryPeriod`, `RacingDevicesGetOneOrder` |
 | S2 | No fault of a node gives a wrong answer | Holds | `Seeds`, `LookupSeeds`, `PowerCutBeforeEachOperation` |
-| S3 | A lost leader costs a second or two | Holds, with B5's limit | `WritesResumeWithinASecondAndAHalf`, `ATrialAtRestOutlivesItsSequencers` |
+| S3 | A lost leader costs a second or two | Holds, with B5's known issue | `WritesResumeWithinASecondAndAHalf`, `ATrialAtRestOutlivesItsSequencers` |
 | S4 | Most cells are enough; a cut-off server refuses | Holds | `AReplicaRestartsBesideADeadCell`, `ReadinessFollowsTheLease` |
-| S5 | An empty, old or damaged disk catches up; a full one exits | Holds | `AFlippedBitInEveryCellIsMended`, `AReplicaWhoseWriteFailsInACopyExits`, `ALostDiskIsRefilledFromPeers` |
+| S5 | An empty, old or damaged disk catches up; a full one exits | Holds. A full cell that is listed in another order waits for room: known issue | `AFlippedBitInEveryCellIsMended`, `AReplicaWhoseWriteFailsInACopyExits`, `ALostDiskIsRefilledFromPeers` |
 | S6 | One wrong clock stops nothing | Holds | `OneWrongClockMovesNoTimestamp`, `ALeaderWhoseClockIsFarOffHandsOver` |
 | S7 | A cold start rules out a restore | Holds, with B1's known issue | `WithoutAnInformedWitnessAColdStartNeedsTheOperatorsWord`, `vouch` |
 | S8 | A restored log halts, and stays so | Holds | `RestoredSequencersHalt`, `APhonesLaterHeadHaltsALogRestoredWithItsWitness`, `rollback` |
@@ -65,7 +65,7 @@ The pass found four faults: `status` passed a log in a crash loop or a full one 
 | --- | --- | --- | --- |
 | C1 | A verified value or absence, from the right log | Holds | `LookupFollowsTheChain`, `SyncPagesAndKeepsOrder` |
 | C2 | An error means nothing was saved; a repeat saves once | Holds | `EveryInterleaving`, `ARefusalOfACopyIsAnUnknownOutcome`, `AFullLogDoesNotDisownAnUpdateThatAStallHasHeldUp` |
-| C3 | An update conflicts with another device's | Holds, but for equal bytes in a log that is gone: known issue | `MonitorDoesNotMoveTheBase`, `ARevocationDoesNotWaitForMissedVersions` |
+| C3 | An update conflicts with another device's | Holds, but for `Update` over equal bytes in a log that is gone: known issue | `MonitorDoesNotMoveTheBase`, `ARevocationDoesNotWaitForMissedVersions` |
 | C4 | One `Monitor` reports every other version | Holds, but for equal bytes in one slot: known issue | `OneCallCatchesUpFromAnyStepToAnyOther`, `OneLabelsTroubleStopsNoOther` |
 | C5 | Changes and alarms last until acknowledged | Holds | `ChangesAreReportedUntilAcknowledged`, `AForkIsKeptWithItsEvidenceWhicheverCallFindsIt` |
 | C6 | The owner sees what a contact accepts | Holds on its stated conditions | `SearchFindsNoUnnoticedLie` |
@@ -127,11 +127,11 @@ The pass found four faults: `status` passed a log in a crash loop or a full one 
 | 1 | Restore the registrar from a backup | An empty disk refills | The stronger. The help of `fsck` says so. |
 | 2 | Leases are fixed | They can be shortened | Fixed: `init` refuses a change. The sequencers' notes now say that they only tolerate one. |
 | 3 | No way back to 0.2.0 | A replica has one | The stronger cannot be kept, since nodes of 0.2.0 and 0.3.0 do not talk. The store's notes no longer offer it. |
-| 4 | Lookups go on at a leader's loss | About 440 failed | The stronger, for an election of up to 5 s. The figure is marked as that of 0.4.0, and has not been measured again. |
+| 4 | Lookups go on at a leader's loss | About 440 failed | The stronger, for an election of up to 5 s. A longer one is a known issue. The figure is marked as that of 0.4.0, and has not been measured again. |
 | 5 | A repeat is safe | It can replace another device's version | The stronger, by [a fix](bugs/a-repeated-update-undid-a-revocation.md). |
 | 6 | A recovery never hides a loss | Some contacts cannot be warned | The stronger for each phone that verified the lost value, and now for any other if a copy has that value. With no copy, nobody knows of it. |
 | 7 | A move has no downtime | An interrupted seal stops sign-ups | The stronger, by [a fix](bugs/the-seal-depended-on-its-command.md). |
-| 8 | Lookups go before updates | Updates are `urgent` | The code lets an update in first, and queues only the search that answers it behind lookups. The manual now says so. |
+| 8 | Lookups go before updates | Updates are `urgent` | The code lets an update in first, and queues only the search that answers it behind lookups. The manual now says so. **The other order was not built:** it would change the scheduling under overload, which we could not measure at size. |
 | 9 | A caveat is reported once | Changes repeat until acknowledged | The stronger, which the code did. |
 | 10 | The client trusts only the first configuration | Also its clock, storage and recovery keys | The stronger cannot be kept: no phone judges freshness without a clock, or remembers without storage. The package says so. |
 | 11 | Monitoring is retried for two minutes | A failing log gets 5 s | Both, for different things: two minutes for an answer or an overloaded log, and 5 s for one that fails, so that the other logs are checked. The option says so. |
