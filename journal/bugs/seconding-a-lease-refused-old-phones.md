@@ -16,3 +16,11 @@ that they are not ready, though they would still answer new phones. A server tha
 **Tests.** `TestADistantServerMakesAnOldClientWaitForOneRoundTrip`, `TestAHolderDoesNotAskAgainForALookupThatWasSeconded`, `TestAServerThatRefusesOldClientsIsNotReady` and `TestAnOldClientIsAnsweredBelowADarkFollower` fail without the fixes. The three scripts pass, the first in three runs of three, and at 400 ms too.
 
 **Wrong guesses.** We had tested a distant server only with delays of milliseconds. Our first mending gave the leader a head start that grew with its distance, and the next gave the poll 500 ms, which a first handshake at that distance outlasts. Each still refused a lookup or so in 300.
+
+**Present labels in an election.** The tester also saw four of those refused to phones of 0.4.0, in a slow election while the fence advanced. A label at the fence has no lease, so it needs the leader as an absent one does, and such a phone gives up after 750 ms.
+`TestWithNoLeaderInAMoveAnOldClientIsRefusedOnlyWhatANewOneIs` shows such refusals, and that sending no time adds none. We ran the tester's scenario twice on this code and once on 0.4.0, on an overloaded machine. That election had 0, 2 and 0 such refusals.
+Elections that the load stretched to between 1 and 5 s had 11 to 50. The run of 0.4.0 met none so long while its fence advanced, so it is no control for those. We did not check the refused labels' ranks.
+
+**A lead that we left.** The search that answers an update takes the server's own time, and is not seconded. A frozen server that is cut off could so name a moved value as a conflict's winner. That version did win, the draft's own answer to an update shows it with no lease, and nothing is saved.
+
+After these fixes, 108 fresh seeds each of the moves, lookup servers and frozen servers passed, from 940000.

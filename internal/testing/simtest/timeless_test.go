@@ -7,6 +7,7 @@ import (
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt"
@@ -87,4 +88,37 @@ func TestAServerThatRefusesOldClientsIsNotReady(t *testing.T) {
 	c.must(second(c.lookUp(c.newPhone("old-lookup-1"), labels[0])))
 	c.Net.Heal()
 	c.eventually(25*time.Second, "it is ready again", c.ready["old-lookup-1"])
+}
+
+// Labels at the fence have no lease, so they need the leader whatever the phone sends.
+func TestWithNoLeaderInAMoveAnOldClientIsRefusedOnlyWhatANewOneIs(t *testing.T) {
+	c := start(t, 1, withLookups)
+	labels := c.accounts(100)
+	c.must(c.operator.Start(ctx, "old", move.Pace{Rate: 4}))
+	c.eventually(time.Minute, "a fifth has moved", func() bool { return c.progress().Moved >= 20 })
+	for _, m := range c.machines(c.Layout.Log("old").Sequencers) {
+		m.Kill()
+	}
+	refusals := 0
+	for range 3 {
+		c.must(host.Each(c.Operator.Host, len(labels), len(labels), func(i int) error {
+			var errs [2]error
+			nonces := []string{"", api.TimeNonce(c.Now())}
+			_ = host.Each(c.Operator.Host, 2, 2, func(j int) error { // errs has the results
+				search := kt.SearchRequest{Label: []byte(labels[i])}.Encode()
+				_, errs[j] = c.RoundTrip(ctx, "old-lookup-1", &api.Request{Op: api.OpSearch, Body: search, Nonce: nonces[j]})
+				return nil
+			})
+			if errs[0] != nil {
+				refusals++
+			}
+			if errs[1] == nil {
+				return errs[0]
+			}
+			return nil
+		}))
+	}
+	if refusals == 0 || refusals > len(labels) {
+		t.Errorf("%d of %d lookups were refused", refusals, 3*len(labels))
+	}
 }
