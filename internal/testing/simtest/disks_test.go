@@ -72,6 +72,10 @@ func runDiskSeed(t *testing.T, seed uint64) {
 		load.stop()
 		c.awaitWhole()
 	}
+	for _, m := range c.machines(c.Layout.Log("old").Replicas()) {
+		m.Disk.Mend() // a power cut that is still due would strike the last reads, which an only cell must refuse
+	}
+	c.awaitWhole()
 	_, err := c.save(c.newPhone(), "at the end")
 	c.must(err)
 	watch.stop()
@@ -189,6 +193,7 @@ func (c *cluster) cutPowerInACopy() {
 	m := pick(c, c.machines(c.Layout.Log("old").Replicas()))
 	if status(c, protocol.ReplicaStatus, m.Name).Phase == protocol.Copying {
 		m.Disk.Before(sim.Write|sim.Sync, c.Rand.IntN(40), func() {
+			c.Logger("nemesis").Info("power cut in a copy", "victim", m.Name)
 			m.PowerCut()
 			c.After(time.Second, func() { c.revive(m) })
 		})
