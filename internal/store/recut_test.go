@@ -14,6 +14,7 @@ import (
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/store/journal"
+	"keyferry.example/keyferry/internal/testing/knownbug"
 	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt"
 )
@@ -200,6 +201,21 @@ func TestANearlyFullReplicaCanHandPartitionsOver(t *testing.T) {
 		t.Error("it lost the epoch that awaits its head")
 	}
 	m.holdsNoValueOf(t, disk, upper)
+}
+
+func TestANearlyFullReplicaCanTakeBackWhatItHandedOver(t *testing.T) {
+	knownbug.Expect(t, "the copy needs")
+	m := newModel(63, 2).growWithoutErasing(40, 40)
+	lower, upper := halves(m.config(0))
+	files, length := m.inJournal(t, m.config(0), 30)
+	w, disk := sim.New(t, 1), diskOf(files)
+	from := sourcesOf(w.Operator.Net, []*layout.Node{lend(t, w, "heir", m.filesAt(t, upper, 35), upper, false)})
+	disk.Fill(length / 4)
+	if settle(t, w, disk, lower, from) != nil {
+		t.Fatal("it did not hand them over")
+	}
+	from.Replicas = []*layout.Node{lend(t, w, "other", m.filesAt(t, m.config(0), 35), m.config(0), false)}
+	must(t, settle(t, w, disk, m.config(0), from))
 }
 
 // holdsNoValueOf looks for the values of partitions that were given up, which no erasure would reach.

@@ -60,3 +60,11 @@ Our first version waited for any more room than it first saw, which would never 
 
 **heirs/05, class 2,** came with that second version. A kill at the end of a gain leaves the new journal, with a wider epoch, overlapping the old one. The replay passed over it, so `Open` saw nothing to rewrite, while the salvage did and handed back to `Open` for ever.
 Had the change been taken back, that epoch's values would also have stayed. A replay now reads the later segment where two overlap, which is the one that remains. `TestAGainSurvivesAPowerCutAnywhere`. One of 4,000 fresh seeds, 1012790, met the same loop.
+
+### Open: taking back a drop that has finished
+
+The find gains/01, class 3, of the gains tester, a model. It is handover/02's story once the drop succeeds, and 0.4.0 gets through it by deleting first. The replica must gain its old partitions again, and a gain needs room to merge what only its journal has.
+So it waits on the disk that once held them all, until that is enlarged or the neighbour is put back. It matters where the journal is a large part of the folder, which is in small logs.
+
+A cure would let the journal's old epochs be narrower than the store, beside gained files that are newer than them. That changes what a replay checks and what a replica can relay, and we have not tried it.
+`TestANearlyFullReplicaCanTakeBackWhatItHandedOver` is marked as expected to fail.

@@ -16,7 +16,7 @@ For progress, one replica in each ring is moving up, and it either gains or drop
 
 This departs from "no partition is given up until its new holder has it", in a ring with no room, where that may never come true.
 
-**What is left: open,** as the find heirs/01 of the heirs tester, a model. A log's only voting cell has nobody else to ask. It says that it lacks room, and the log stands until it gets that or the change is taken back. 0.4.0 could not re-cut such a cell at all.
+**What is left: open,** as the find heirs/01 of the heirs tester, a model. A log's only voting cell has nobody else to ask, and one of two has too few. It says that it lacks room, and the log stands until it gets that or the change is taken back. 0.4.0 could not re-cut such a cell at all.
 We had written that a follower cell would do. In a running log the follower lacks the last epoch, and cannot pull it, since it asks each replica for the partitions that the new layout gives it, and neither has a store open.
 It could fetch the epoch by a repair, but would then leave service whenever the cell above it is being re-cut. Dropping without that epoch could lose a head that only phones have. Both seemed worse than the wait.
 `TestTheOnlyVotingCellsFullReplicasChangePlaces` is marked as expected to fail.
@@ -30,7 +30,7 @@ It could fetch the epoch by a repair, but would then leave service whenever the 
 The heirs tester, a model, could not make the rule lose a copy, but found four faults in the rest. None was in a release.
 
 **heirs/04, class 2.** The plan for room counts only the donors' files. Gains that were in their journals were merged until the disk was full, and the drop then had no room for its manifest or its journal. An attempt that runs out of room now discards the partitions of which it had nothing
-before. They are in no store, so nobody was vouched to for them, and each is kept unless a donor says, just then, that it still has it. The price is copying them again. `TestGainsThatDoNotFitLeaveRoomForTheDrop`.
+before. They are in no store, so nobody was vouched to for them, and safety rests on that. Each is also kept unless a donor claims, just then, to hold it, though nobody checks that claim. The price is copying them again. `TestGainsThatDoNotFitLeaveRoomForTheDrop`.
 
 **Three that it argued.** Followers counted towards the majority, so the copies that were left could be in cells that `init` lets change all at once. Only voting cells count now. Any new holder that was giving something up passed for a ring, as when three full replicas become four, which ends by itself.
 The replica now follows who waits for whom, and the test has such a chain. And a failed vouch was reported as a lack of room, so the message now gives both.
