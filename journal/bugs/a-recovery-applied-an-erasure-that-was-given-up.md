@@ -12,8 +12,10 @@ or moves its file out of the trail. The dry run lists every entry that is not co
 **Argument.** The check only refuses, so no erased value can come back by it. A copy that is older than the attempt cannot show what became of it, and is erased as before.
 
 **A wrong turn** (trails/01, 02, 03, class 1, found by the tester of trails, a model, and in no release). We first spared such values without asking. That revived a value which only a later, lost log had erased, and one from a backup made during a command that was then killed.
-And it spared a label in the live log while erasing its past in the sealed one. The files cannot say what the operator wanted, so we stopped guessing. The scripts of 02 and 03 now meet the refusal.
+And it spared a label in the live log while erasing its past in the sealed one. The files cannot say what the operator wanted, so we stopped guessing. The scripts of 02 and 03 now meet the refusal. Their replacements follow its advice and pass, and the tester has checked them.
 
 **Tests.** `TestAnErasureThatFailedIsAppliedUnlessTheLogWentOnWithoutIt`, `TestAnErasureThatOnlyALostLogTookStillHolds`.
 
 **Cost.** One more flag, and a refusal where an erasure failed and was never repeated.
+
+**What is left.** If the owner has saved again since, no current value is at stake and nothing is refused. The attempt is then applied to the label's past values in a sealed log. Only the dry run mentions it.

@@ -17,5 +17,7 @@ That seed also did not replay at first, since a recovery starts a task for each 
 The rows were followed again on real processes: three sequencers, three cells, a witness, both suites, and phones that kept the first `public.json`. That made ten runs, with the new row for stolen secrets, both halves of the row for a new log that died,
 and a value saved during an erasure of 150,000 labels. Each went on to a second recovery from a chosen head, a move and a seal, and checked every value, flag and erasure after each. All passed.
 `drill recovery` passed with the seeds 31001, 31003 and 31004, and 31002 showed [a fault in the check](the-check-misread-a-repeat-after-a-recovery.md).
+After the last mendings 1,500 more seeds passed, the last 500 on the final logic, and so did the drill with 31012, 31021 and 31022. Four drills in between ran at a load of over 200. Our own time limit ended three, with no violation so far.
+The fourth, 31021, gave up while signing up, on a reset connection. We did not find why, and it passed when the load had fallen.
 
 **What it leaves out.** Each log has one sequencer and one replica, and no fault strikes during a step. Flags and files are the business of the command's own drills.
