@@ -39,7 +39,7 @@ The pass found four faults: `status` passed a log in a crash loop or a full one 
 
 | | Promise | State | Shown by |
 | --- | --- | --- | --- |
-| M1 | No downtime, and no new configuration | Holds | The runbook: no failed call in two runs. `ASealFinishesWithoutItsCommandOrAMover`, `SignUpsGoOnWhileALogIsPadded` |
+| M1 | No downtime, and no new configuration | Holds | The runbook: no failed call in three runs. `ASealFinishesWithoutItsCommandOrAMover`, `SignUpsGoOnWhileALogIsPadded` |
 | M2 | The copy comes before the tombstone | Holds | `TheFenceDividesValuesFromTombstones`, `NoTombstoneFollowsACopyWhoseVRFProofIsWrong` |
 | M3 | A frozen label waits a few seconds | Holds | `ThePaceOfAMove`, `UpdateGoesOnInTheNewLog` |
 | M4 | A new log that is down stops the fence, and fails only moved labels | Holds for lookups and updates. `Monitor`: known issue | `AMoveWaitsWhileTheNewLogCannotAnswer`, `UnreachableNewLogAffectsOnlyMovedLabels` |

@@ -17,5 +17,6 @@ The old log's sequencers left after each seal, and its other nodes after each re
 | --- | --- | --- | --- | --- | --- |
 | 34 of 48 | 19,868 | 99,340 | 0 | 21,022 | 0 |
 | 45 of 48 | 21,125 | 105,625 | 0 | 21,072 | 0 |
+| 46 of 48 | 22,894 | 114,470 | 0 | 21,161 | 0 |
 
-In the second run, the three that ended first were cut short in its other move.
+The third run was on a48341b. In it and the second, each command that ended before its kill was cut short in the run's other move.
