@@ -36,3 +36,5 @@ before. They are in no store, so nobody was vouched to for them, and safety rest
 The replica now follows who waits for whom, and the test has such a chain. And a failed vouch was reported as a lack of room, so the message now gives both.
 
 **Left as they are.** A replica drops without knowing that its new range fits. It then waits for room, and the change can be taken back. With five voting cells it asks the first three that claim the partition, so one that hangs holds it up. Gains from an attempt that was killed are not discarded.
+
+**Review.** The gains tester, a model, reviewed these mendings and lost nothing in 176 rounds of re-cuts on real processes, with 249 power cuts.

@@ -37,7 +37,7 @@ and in an only cell that head waits for the asker's vote. A waiting holder that 
 The last takes two replicas that ask each other at the same moment, and no seed caught it until they were paused and let go together. With the rule whole, about 8,300 fresh seeds passed, over four commits. So did the testers' scripts, the cases of this area, and 83 rounds of the last-copy tester's fuzzer on real processes.
 In 47 of those, replicas ran 155f384 or 94e73df at random, and were upgraded at the end of each round.
 
-Later runs, of about 8,000 more over three commits, had two failures. One was [a fault in a fix](a-nearly-full-giver-died-in-its-step.md#three-faults-in-the-second-fix). In the other, 1023404, a power cut that was set for a copy came due during the final reads, and the only cell rightly refused one.
+Later runs, of about 9,000 more over three commits, had two failures. One was [a fault in a fix](a-nearly-full-giver-died-in-its-step.md#three-faults-in-the-second-fix). In the other, 1023404, a power cut that was set for a copy came due during the final reads, and the only cell rightly refused one.
 The test now withdraws such cuts once every replica is whole after the last blow.
 
 **Cost.** The new holder verifies what it gained once more, and replays its journal and verifies its log tree up to nine times. It does not merge during a replay. Adding a replica took [1.1 s in place of 0.4.0's 0.6](replicas-deleted-the-last-copy.md#what-it-costs), with every fix together. This one was not timed by itself.
