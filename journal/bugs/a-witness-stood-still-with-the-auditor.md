@@ -1,6 +1,6 @@
 # A witness stood still while the auditor was away
 
-Class 3. It came with [the rule that a witness must be recent](a-stale-witness-cleared-a-fork.md), and was in no release. Argued by the ledger tester, a model, and then shown in the simulation. Not shown on real processes.
+Class 3. It came with [the rule that a witness must be recent](a-stale-witness-cleared-a-fork.md), and was in no release. Argued by the ledger tester, a model, and then shown in the simulation. The gains tester, a model, reviewed the fix, and saw on real processes that a power cut needs nobody and a restore halts.
 
 **How it showed.** An auditor was away for longer than `max_auditor_lag`, and the log then lost power. It needed `vouch`, though the manual says that it resumes by itself.
 

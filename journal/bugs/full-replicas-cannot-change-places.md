@@ -35,6 +35,7 @@ before. They are in no store, so nobody was vouched to for them, and safety rest
 **Three that it argued.** Followers counted towards the majority, so the copies that were left could be in cells that `init` lets change all at once. Only voting cells count now. Any new holder that was giving something up passed for a ring, as when three full replicas become four, which ends by itself.
 The replica now follows who waits for whom, and the test has such a chain. And a failed vouch was reported as a lack of room, so the message now gives both.
 
-**Left as they are.** A replica drops without knowing that its new range fits. It then waits for room, and the change can be taken back. With five voting cells it asks the first three that claim the partition, so one that hangs holds it up. Gains from an attempt that was killed are not discarded.
+**Left as they are.** A replica drops without knowing that its new range fits. It then waits for room, and the change can be taken back. With five voting cells it asks the first three that claim the partition, so one that hangs holds it up. Gains from an attempt that was killed, or that a donor failed, are not discarded.
 
 **Review.** The gains tester, a model, reviewed these mendings and lost nothing in 176 rounds of re-cuts on real processes, with 249 power cuts.
+In one further run, on overloaded cores, a replica that was gaining logged nothing for 40 s and was not ready. No stack was taken, and the same seed then passed 30 rounds, so that is unexplained.
