@@ -125,7 +125,7 @@ Several reviews were by reading alone.
 | Leads: a shorter lease makes a size due at once (made in this round); a restarted server gets a lease to catch up | 3 | the first is fixed, and the second cannot happen | [a-server-with-no-feed-stayed-current](bugs/a-server-with-no-feed-stayed-current.md) |
 | A test of repeats failed on 5 seeds of 40 | test | fixed | [a-test-of-repeats-wanted-the-latest-head](bugs/a-test-of-repeats-wanted-the-latest-head.md) |
 | ledger/03 | 2 | fixed | [a-leader-that-could-not-replicate-kept-office](bugs/a-leader-that-could-not-replicate-kept-office.md) |
-| leases/01, 02, 03 (regressions of this round) | 2, 3 | fixed; a lookup with no time still takes a round trip to the voters | [seconding-a-lease-refused-old-phones](bugs/seconding-a-lease-refused-old-phones.md) |
+| leases/01, 02, 03, seconds/01 (regressions of this round) | 2, 3 | fixed; a lookup with no time still takes a round trip to the voters | [seconding-a-lease-refused-old-phones](bugs/seconding-a-lease-refused-old-phones.md) |
 | Lead: `wal.Rewrite` drops a frame | 1 | fixed | [a-purge-dropped-a-damaged-frame](bugs/a-purge-dropped-a-damaged-frame.md) |
 | Lead: no `recover` around a request | 2 | fixed for reads | [one-lookup-ended-every-full-server](bugs/one-lookup-ended-every-full-server.md) |
 | Lead: blocked standard error | 2 | fixed | [a-signal-or-a-stuck-log-ended-a-node](bugs/a-signal-or-a-stuck-log-ended-a-node.md) |

@@ -19,5 +19,5 @@ request and answer. A sequencer of an earlier release passes over it, and so cou
 **Tests.** `TestALeaderWhoseEntriesGetNowhereStandsDown` fails without the fix. `TestALeaderThatCommitsNothingGrantsLeasesWhileNoOtherWouldDoBetter` and `TestALeaderStaysWhileItsFollowersDisksHang` fail if it does not ask first. `TestStuckSeeds` teaches the simulation the fault, and passed 400 fresh seeds from 930000. The case passes with three sequencers, with five,
 and with packets lost only on the way to the other sequencers.
 
-**Cost.** Five bytes in each call between sequencers, and up to 8 MiB between each pair of followers every 3 s while nothing is committed. Updates wait about 5 s for this fault. Not measured. The tester also saw gaps of up to 6.4 s with a leader on a slow link, which this should
-now end. We did not run that.
+**Cost.** Five bytes in each call between sequencers, and up to 8 MiB between each pair of followers every 3 s while nothing is committed. Updates wait about 5 s for this fault. Not measured.
+A reviewer, a model, saw gaps of 4.7 to 7.6 s in single runs. A leader on a slow link that commits something every 3 s still stays, and so does a stuck one whose followers cannot form a majority of this release.

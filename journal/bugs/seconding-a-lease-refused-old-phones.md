@@ -8,6 +8,9 @@ Finds leases/01 and 02, class 2, and leases/03, class 3, by the tester of the le
 | 02 | A cut-off server refused them all, and stayed ready for two minutes. | Readiness went by the lease alone. | It is not ready from a question that nobody answers until the next answer or lease. |
 | 03 | Below a dark follower, they were refused for 0.3 s in each minute. | The poll of the cells went through the same dark relay as the lease. | Every server polls the voting cells itself, and the relaying call is gone. |
 
+The fix of 02 had a fault of its own, seconds/01, class 2, which the next tester, a model, found. After a cut of 2 s every lookup server stayed unready for up to a sixth of a lease. Only a lookup or a renewal cleared that, and a balancer sends no lookup to such a server.
+An unanswered question now wakes the task that renews, which goes on until it has a lease. `TestAServerThatRefusesOldClientsIsNotReady` had allowed 25 s for that, and now allows 2.
+
 **The argument.** Each answer still comes from a question that was sent after the lookup arrived. A lookup gets the server's time only once it is seconded, and a batch only once all its lookups are. So that time stands for evidence already had, whatever the holder's clocks say.
 
 **What it costs, and cannot avoid.** Such a lookup takes a round trip to the voters' site, where 0.4.0 answered in a millisecond. At 300 ms the median was 305 to 313 ms, and at 400 ms it was 404. A site that is cut off refuses old phones up to two minutes sooner, and its servers then say
@@ -23,4 +26,4 @@ Elections that the load stretched to between 1 and 5 s had 11 to 50. The run of 
 
 **A lead that we left.** The search that answers an update takes the server's own time, and is not seconded. A frozen server that is cut off could so name a moved value as a conflict's winner. That version did win, the draft's own answer to an update shows it with no lease, and nothing is saved.
 
-After these fixes, 108 fresh seeds each of the moves, lookup servers and frozen servers passed, from 940000.
+After these fixes, 108 fresh seeds each of the moves, lookup servers and frozen servers passed, from 940000, and 400 each of the last two from 950000. `drill failover --scale 0.0002`, under the race detector and with phones that send no time, missed nothing.

@@ -102,6 +102,7 @@ func (f *Follower) askFence() (epoch.Rank, error) {
 	})
 	answered := errors.Is(err, errAnswered)
 	if f.leases.unseconded.Store(!answered); !answered {
+		f.leases.hasten.Fire()
 		return 0, errFewCells
 	}
 	return epoch.Rank(known.Load()), nil

@@ -30,8 +30,8 @@ type leases struct {
 	held   atomic.Pointer[[]lease]
 	size   atomic.Uint64 // of the log, as the leader last gave it
 	// duration is that of the latest lease.
-	duration  atomic.Int64
-	shortened host.Signal
+	duration atomic.Int64
+	hasten   host.Signal // wakes the task that renews
 	// failing says that the last renewal failed, and outage that the cells above can get none either.
 	failing, outage atomic.Bool
 	// unseconded says that the last question for the fence went unanswered, and that no lease has come since.
@@ -165,7 +165,7 @@ func (f *Follower) renewLease() (protocol.Promise, error) {
 	f.dues.add(promise, asked.uptime, f.Place().Log.Period)
 	f.leases.add(lease{promise.Announced, asked.add(promise.Duration)}, asked, promise.Fenced)
 	if f.leases.duration.Swap(int64(promise.Duration)) > int64(promise.Duration) {
-		f.leases.shortened.Fire()
+		f.leases.hasten.Fire()
 	}
 	return *promise, nil
 }
@@ -200,8 +200,11 @@ func (l *life) keepRenewing(ctx context.Context) error {
 	for !l.State().Sealed {
 		promise, _ := l.ReadIndex(ctx) // a failure has no duration, and is soon retried
 		// A lookup may bring a shorter lease meanwhile, and a late renewal of that would cost the time to catch up.
-		shortened := func() bool { return time.Duration(l.leases.duration.Load()) < promise.Duration }
-		if _ = l.leases.shortened.Until(ctx, l.env.Host, max(promise.Duration/renewals, pause), shortened); ctx.Err() != nil {
+		// Or it may find nobody to second this one, and no other comes to a server that is not ready.
+		due := func() bool {
+			return promise.Duration > 0 && (time.Duration(l.leases.duration.Load()) < promise.Duration || l.leases.unseconded.Load())
+		}
+		if _ = l.leases.hasten.Until(ctx, l.env.Host, max(promise.Duration/renewals, pause), due); ctx.Err() != nil {
 			return ctx.Err()
 		}
 	}

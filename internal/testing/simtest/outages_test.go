@@ -196,7 +196,8 @@ func TestWithNoLeaderALabelBelowTheFenceIsRefusedOrAnsweredRightly(t *testing.T)
 					c.must(second(c.save(c.newPhone("old-a-1"), label)))
 				}
 				a, err := c.lookUp(c.newPhone("old-c-1"), label)
-				if right := err == nil && a.Found == (below && signUps); !right && !(below && errors.As(err, new(*client.RefusedError))) {
+				right, excused := err == nil && a.Found == (below && signUps), below && errors.As(err, new(*client.RefusedError))
+				if !right && !excused {
 					t.Errorf("a lookup of %q, which is below the fence (%v), gave %v", label, below, err)
 				}
 				return nil

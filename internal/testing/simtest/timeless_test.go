@@ -86,8 +86,9 @@ func TestAServerThatRefusesOldClientsIsNotReady(t *testing.T) {
 		t.Errorf("after %v it gave %v, and its readiness is %v", took, err, c.ready["old-lookup-1"]())
 	}
 	c.must(second(c.lookUp(c.newPhone("old-lookup-1"), labels[0])))
+	c.Sleep(3 * time.Second) // until its calls for that lookup have all failed
 	c.Net.Heal()
-	c.eventually(25*time.Second, "it is ready again", c.ready["old-lookup-1"])
+	c.eventually(2*time.Second, "it is ready again", c.ready["old-lookup-1"])
 }
 
 // Labels at the fence have no lease, so they need the leader whatever the phone sends.
