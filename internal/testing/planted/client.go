@@ -124,7 +124,7 @@ var ClientBugs = []ClientBug{
 	// Updates.
 	{Bug{"unknown-wraps-conflict", []Edit{
 		{"client/update.go", "if outcome.Action == update.Conflict {", `if outcome.Action == update.Conflict && len(w.Answers) > 1 {
-			return Answer{}, fmt.Errorf("%w: %w", ErrOutcomeUnknown, &ConflictError{})
+			return Answer{}, fmt.Errorf("%w: %w", ErrOutcomeUnknown, &ConflictError{Winner: answer})
 		} else if outcome.Action == update.Conflict {`},
 	}}, overwrites},
 	{Bug{"restart-forgets-conflict", []Edit{
