@@ -374,10 +374,12 @@ func TestAnAppThatStartsAfterTheRecoveredLogIsToldOnceOfALogThatWasLostWhole(t *
 	run(t, func(t *testing.T, d *directory) {
 		notice := d.abandon()
 		notice.Ends[0].Size, notice.Ends[0].Root = 0, kt.Hash{}
-		d.postNotice(*notice, offlineKey)
 		d.migrate()
 		p := d.phone(withRecoveryKey)
 		p.shipLog(2)
+		p.expect("alice", "", 0) // before the archive gives the notice
+		d.postNotice(*notice, offlineKey)
+		p.restart()
 		p.expect("alice", "", 0)
 		p.restart()
 		p.cautioned(client.CaveatRefilled)

@@ -35,5 +35,7 @@ Three tests changed. The ways on from a conflict no longer include another value
 The test that storage holds the whole state lets `Own` leave the account's record to the next call. The test of two failed saves calls `Own`, since
 the step that it called is gone.
 
+The planted bug `unknown-wraps-conflict` needed a winner in its conflict, since that now says where the base goes. Without one it did nothing, which only a run of all the planted bugs showed.
+
 **Cost.** One more conflict for an app that exits, with no further call, after a conflict or after an `Own` that showed another device's version. No
 request or save is added. Not measured.

@@ -12,3 +12,5 @@ Found by the search for dishonest logs, in seeds 5,000,000 to 5,011,999. About 3
 
 Three of the four came from our own fixes, at about one seed in 4,000, so more seeds may well find more. The machine that we shared gave
 about 2,000 seeds a minute, and the 200,000 that we meant to run were not run.
+
+In the second stage, seeds 2,000,000 to 2,099,999 on 94e73df showed [two more faults](two-lies-at-a-seal-went-unnoticed.md), neither from those fixes. A seed of both searches costs about 0.07 core-seconds.

@@ -49,9 +49,11 @@ func announce(s *state.State, notice *chain.Notice, left []*state.Log) {
 	warnRefilled(s, notice)
 }
 
-// Inherit takes a notice from before the app's first log, which only a device that has yet to begin can have missed.
+// Inherit takes in a notice from before the app's first log, once, however late it comes.
 func Inherit(s *state.State, notice *chain.Notice) {
-	if !slices.ContainsFunc(s.Logs, (*state.Log).Used) && len(s.Notices) == 0 {
+	if first := s.Logs[0]; !first.Inherited {
+		first.Inherited = true
+		s.TouchLog(first)
 		warnRefilled(s, notice)
 	}
 }

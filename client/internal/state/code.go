@@ -70,6 +70,9 @@ func (l *logRecord) codeLater(c *wire.Codec) {
 		wire.String(c, &s.Op)
 		c.Bytes(&s.Response)
 	})
+	if !ends(c) && (c.Reading() || l.Inherited) {
+		c.Bool(&l.Inherited)
+	}
 }
 
 // Code implements wire.Message. It leaves out the last fields while they are zero.
