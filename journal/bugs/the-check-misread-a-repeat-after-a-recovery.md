@@ -14,4 +14,8 @@ The check allows for that only if somebody has seen the version in the old log, 
 ## And a conflict with a copy
 
 Later in the round the client began to conflict with a copy if its base's log had gone unread, since the same bytes may have been saved again there. Three of the next four drills (31002, 31011, 31013) then failed on the rule that no update conflicts with its base.
-The check now allows that once for each device and label, only with the recovered log's version 0, and only after the recovery has begun. Four more stories hold it to that, and the three kept histories pass.
+We first had the check excuse one such conflict for each device. A review by a model showed that this was weaker: it also excused a conflict with a copy that the device had already been given, and `Update`, which must take a plain copy for its base.
+So the rule is as it was. The drill's device, which knows its base's log and which call it made, leaves the winner out of its record only for a plain copy from another log, after a recovery, and for `Replace` or a copy that is listed as replaced. The review's stories are tests.
+
+The same review found a blind spot in the inference above: a recovery that dropped a label passed if an update in doubt was then repeated as its version 0. The drill now reads each contested label's copy before the notice, and the check infers nothing from a copy that it first sees later.
+So the first kept history would no longer pass, for want of those reads.

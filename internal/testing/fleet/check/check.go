@@ -134,6 +134,7 @@ func (c *Checker) addCall(r *Record, at place) error {
 	case r.Outcome == OK || r.Outcome == Absent || r.Outcome == Erased:
 		return c.addAnswer(r, at)
 	case r.Op == Update:
+		c.checkConflict(r, at)
 		c.label(r.Label).send(r, version{}, at)
 	}
 	return nil
@@ -195,7 +196,6 @@ func (c *Checker) Finish() (*Result, error) {
 		c.inferRepeated(l)
 		c.dropLost(l)
 		c.checkOrigins(l)
-		c.checkConflicts(l)
 		c.checkSlots(l)
 		c.checkOwners(l)
 		undecided = errors.Join(undecided, c.checkOrder(l))

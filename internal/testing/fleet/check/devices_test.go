@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"strings"
 	"testing"
+
+	"keyferry.example/keyferry/kt"
 )
 
 // forgeTold is forge, for records that may end with "| KEY=VALUE ...". The keys are op, server, base, winner, told and caveat.
@@ -22,6 +24,8 @@ func forgeTold(story string) (records []*Record) {
 				r.Base = []byte(value)
 			case "winner":
 				r.Winner = []byte(value)
+			case "filled":
+				r.FilledBy = kt.Size(value[0] - '0')
 			case "told":
 				r.Told = append(r.Told, []byte(value))
 			case "caveat":
@@ -39,6 +43,7 @@ const (
 	contested  = "0 1 a put x ok old 0 1; 2 3 b put y ok old 1 3 | base=x;"
 	lostY      = contested + "4 5 o - - ok old 0 2 | op=recover;"
 	keptY      = contested + "4 5 o - - ok old 0 3 | op=recover;"
+	filledY    = contested + "4 5 o - - ok old 0 3 | op=recover filled=1;"
 	allCaveats = " caveat=recovered caveat=lost caveat=reverted"
 )
 
@@ -66,14 +71,16 @@ var deviceStories = []struct {
 	{"a recovery hides a loss", lostY + "6 7 b get x ok new 0 1; 6 7 b - x ok | op=monitor caveat=recovered caveat=lost", []Rule{Warned}},
 	{"a recovery loses what the chosen head holds", keptY + "6 7 c get x ok new 0 1", []Rule{Recovered}},
 	{"a recovery loses a label", keptY + "6 7 c get - absent new 0 1", []Rule{Recovered}},
-	{"a repeat is given its copy", contested + "3.2 3.4 a put z unknown | base=y; 4 5 o - - ok old 0 2 | op=recover; 6 7 a put z ok new 0 1 | base=y", nil},
-	{"a repeat's copy passes over a value", contested + "3.2 3.4 a put z unknown | base=x; 4 5 o - - ok old 0 3 | op=recover; 6 7 a put z ok new 0 1 | base=x", []Rule{Slot}},
-	{"a first attempt takes the copy's place", keptY + "6 7 a put z ok new 0 1 | base=y", []Rule{Recovered}},
-	{"a later repeat takes the copy's place", keptY + "6 7 a put z unknown | base=y; 8 9 a put z ok new 0 1 | base=y", []Rule{Recovered}},
-	{"an update conflicts with the copy of its base", keptY + "6 7 c get y ok new 0 1; 6 7 a put z refused | base=y winner=y", nil},
-	{"it does so twice", keptY + "6 7 c get y ok new 0 1; 6 7 a put z refused | base=y winner=y; 8 9 a put w refused | base=y winner=y", []Rule{Slot}},
-	{"it does so before the recovery", keptY + "6 7 c get y ok new 0 1; 3.2 3.4 a put z refused | base=y winner=y", []Rule{Slot}},
-	{"it conflicts with a later base", keptY + "6 7 c get y ok new 0 1; 6 7 b put z ok new 1 2 | base=y; 8 9 b put w refused | base=z winner=z", []Rule{Slot}},
+	{"a repeat is given its copy", contested + "3.2 3.4 a put z unknown | base=y; 4 5 o - - ok old 0 2 | op=recover filled=1; 6 7 a put z ok new 0 1 | base=y", nil},
+	{"a repeat's copy passes over a value", contested + "3.2 3.4 a put z unknown | base=x; 4 5 o - - ok old 0 3 | op=recover filled=1; 6 7 a put z ok new 0 1 | base=x", []Rule{Slot}},
+	{"a repeat takes the place of a copy that was dropped", filledY + "3.2 3.4 a put z unknown | base=y; 6 7 a put z ok new 0 9 | base=y", []Rule{Recovered}},
+	{"it does so after the label was seen absent", filledY + "3.2 3.4 a put z unknown | base=y; 5.5 5.6 c get - absent new 0 8; 6 7 a put z ok new 0 9 | base=y", []Rule{Recovered, Slot}},
+	{"a conflict with a copy that a conflict had given", keptY + "6 7 c get y ok new 0 1; 6 7 a put z refused | base=x winner=y; 8 9 a put w refused | base=y winner=y", []Rule{Slot}},
+	{"a conflict with a copy that a save had given", filledY + "3.2 3.4 a put z unknown | base=y; 6 7 a put z ok new 0 1 | base=y; 8 9 a put w refused | base=z winner=z", []Rule{Slot}},
+	{"a conflict with a sign-up after a recovery", "4 5 o - - ok old 0 2 | op=recover; 6 7 a put z ok new 0 1; 8 9 a put w refused | base=z winner=z", []Rule{Slot}},
+	{"a conflict with a copy that was read before a recovery", keptY + "3.1 3.2 a get y ok new 0 1; 8 9 a put w refused | base=y winner=y", []Rule{Slot}},
+	{"a first attempt takes the copy's place", filledY + "6 7 a put z ok new 0 1 | base=y", []Rule{Recovered}},
+	{"a later repeat takes the copy's place", filledY + "6 7 a put z unknown | base=y; 8 9 a put z ok new 0 1 | base=y", []Rule{Recovered}},
 	{"a recovery invents a value", lostY + "6 7 c get z ok new 0 1", []Rule{Recovered}},
 
 	{"the auditor keeps up", contested + "3 4 o - - ok old 0 3 | op=audit; 5 6 o - - ok old | op=await-audit; 7 8 c get y ok old 1 9", nil},

@@ -99,6 +99,8 @@ type Record struct {
 	// Base is the value that an update was to follow, and Winner the one that it lost to.
 	Base   []byte `json:"base,omitempty"`
 	Winner []byte `json:"winner,omitempty"`
+	// FilledBy is a size of a recovered log from before it took over, and so before any update could take a copy's place.
+	FilledBy kt.Size `json:"filled_by,omitempty"`
 	// Told has the values that Monitor said the device did not write. If it has a Value, that is how far it had read.
 	Told    [][]byte `json:"told,omitempty"`
 	Caveats []string `json:"caveats,omitempty"`

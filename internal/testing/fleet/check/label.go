@@ -79,7 +79,6 @@ type send struct {
 	client     string
 	value      digest
 	base       *digest // if the device gave it
-	winner     *digest // if it conflicted
 	outcome    Outcome
 	start, end float64
 	saved      version // if the outcome is OK
@@ -130,9 +129,6 @@ func (l *label) send(r *Record, saved version, at place) {
 	s := &send{client: r.Client, value: valueIn(r), outcome: r.Outcome, start: r.Start, end: r.End, saved: saved, at: at}
 	if len(r.Base) > 0 {
 		s.base = new(digestOf(r.Base))
-	}
-	if len(r.Winner) > 0 {
-		s.winner = new(digestOf(r.Winner))
 	}
 	if r.Start < 0 {
 		s.start = math.Inf(-1) // the past was loaded, and its times only choose a head

@@ -30,19 +30,10 @@ func (c *Checker) addMonitoring(r *Record, at place) {
 	}
 }
 
-// checkConflicts finds an update that lost to no other device. After a recovery each device may lose once to the copy
-// of its base, since it cannot read to the end of the abandoned log, where that value may have been saved again.
-func (c *Checker) checkConflicts(l *label) {
-	copied, found := l.find(version{log: 1, count: 1})
-	excused := map[string]bool{}
-	for _, u := range l.sends {
-		switch {
-		case u.winner == nil, *u.winner != u.value && (u.base == nil || *u.winner != *u.base):
-		case *u.winner != u.value && c.recovered() && u.end > c.recovery.Start && found && l.sightings[copied].value == *u.winner && !excused[u.client]:
-			excused[u.client] = true
-		default:
-			c.violate(Slot, "label %q: the update at %v conflicts with its own value, or with its base", l.name, u.at)
-		}
+// checkConflict finds an update that lost to no other device.
+func (c *Checker) checkConflict(r *Record, at place) {
+	if len(r.Winner) > 0 && (slices.Equal(r.Winner, r.Value) || slices.Equal(r.Winner, r.Base)) {
+		c.violate(Slot, "label %q: the update at %v conflicts with its own value, or with its base", r.Label, at)
 	}
 }
 

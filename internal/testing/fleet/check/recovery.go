@@ -12,11 +12,11 @@ const (
 func (c *Checker) recovered() bool { return c.recovery.Record != nil }
 
 // inferRepeated adds the version that nobody saw in the abandoned log, if an update in doubt made it and its repeat was
-// then given the copy. The usual rules hold that version to its base, and the copy to it.
+// then given the copy, as seen before the log took over. The usual rules hold that version to its base, and the copy to it.
 func (c *Checker) inferRepeated(l *label) {
 	later, _ := l.find(version{log: 1})
 	i, found := l.find(version{log: 1, count: 1})
-	if !c.recovered() || !found || later == 0 || l.sightings[later-1].value == l.sightings[i].value {
+	if !c.recovered() || !found || later == 0 || l.sightings[i].since.value > c.recovery.FilledBy || l.sightings[later-1].value == l.sightings[i].value {
 		return
 	}
 	repeat := l.first(l.sightings[i].value, func(u *send) bool { return u.outcome == OK && u.saved == l.sightings[i].version })

@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"keyferry.example/keyferry/client"
 	"keyferry.example/keyferry/internal/admin/deploy"
@@ -43,6 +44,8 @@ type accounts struct {
 	options  client.Options
 	all      []*account
 	stubborn []phone.Phone // one for each server of either log
+	// recovered is set just before a notice is published.
+	recovered atomic.Bool
 
 	mu      sync.Mutex
 	random  *rand.Rand

@@ -17,6 +17,7 @@ import (
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/testing/fleet/check"
 	"keyferry.example/keyferry/internal/testing/fleet/drill"
+	"keyferry.example/keyferry/kt"
 )
 
 // Recovery returns the drill in which the old log dies during its move, and is recovered into the new one from a
@@ -90,6 +91,10 @@ func (t *trial) recoverFrom(cell []*layout.Node) error {
 		err = outcome.Notice.Sign(recoveryKey)
 	}
 	if err == nil {
+		r.FilledBy, err = t.readFill()
+	}
+	if err == nil {
+		t.accounts.recovered.Store(true)
 		_, err = job.Publish(t.ctx, outcome.Notice)
 	}
 	if err != nil {
@@ -100,6 +105,23 @@ func (t *trial) recoverFrom(cell []*layout.Node) error {
 	t.accounts.end(r, nil)
 	t.Say("%4.0f s: recovered at size %d: %d labels copied, %d moved before, %d kept with another value", r.End, end.Size, outcome.Copied, outcome.Moved, outcome.Diverged)
 	return nil
+}
+
+// readFill looks up the copy of each contested label before the new log takes over, and returns the size that it was shown.
+func (t *trial) readFill() (size kt.Size, _ error) {
+	options := t.accounts.options
+	options.Configuration, options.URLs, options.Locate, options.Route = *t.new.Config(), t.new.PhoneURLs(), nil, nil
+	phone, err := client.New(options)
+	for i := 0; i < contestedLabels && err == nil; i++ {
+		label := contestedLabel(t.accounts.Seed, i)
+		r := t.accounts.begin(check.Lookup, "inspector", label)
+		// One that is not shown can only make the check stricter.
+		if answer, err := phone.LookupVersion(t.ctx, 0, label, 0); err == nil && answer.Found {
+			r.Fixed, size = true, max(size, answer.Size)
+			t.accounts.answered(r, &answer, nil)
+		}
+	}
+	return size, err
 }
 
 // readCopies looks up the first version of each contested label, which its devices may have passed over.

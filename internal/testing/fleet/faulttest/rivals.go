@@ -41,6 +41,8 @@ type rival struct {
 	base   client.Answer
 }
 
+func contestedLabel(seed uint64, i int) []byte { return fmt.Appendf(nil, "contested-%d-%d", seed, i) }
+
 // newRivals returns devices that own their labels before any has a value.
 func (as *accounts) newRivals(ctx context.Context) ([]*rival, error) {
 	rivals := make([]*rival, 2*contestedLabels)
@@ -49,7 +51,7 @@ func (as *accounts) newRivals(ctx context.Context) ([]*rival, error) {
 	}
 	return rivals, host.Each(host.OS{}, len(rivals), len(rivals), func(i int) (err error) {
 		r := &rival{
-			accounts: as, name: fmt.Sprintf("rival-%d-%d", as.Seed, i), label: fmt.Appendf(nil, "contested-%d-%d", as.Seed, i/2),
+			accounts: as, name: fmt.Sprintf("rival-%d-%d", as.Seed, i), label: contestedLabel(as.Seed, i/2),
 			replaces: i%2 == 0, random: rand.New(rand.NewPCG(as.Seed, 1<<59+uint64(i))),
 		}
 		rivals[i], r.network.Transport = r, as.options.Transport
@@ -131,9 +133,10 @@ func (r *rival) save(ctx context.Context, value []byte) error {
 			answer, err = r.device.Update(call, r.label, value)
 		}
 		conflict, lost := errors.AsType[*client.ConflictError](err)
-		// A repeat whose slot's log is gone conflicts even with a plain copy of its base.
+		// A repeat whose slot's log is gone conflicts even with a plain copy of its base. After a recovery so does Replace,
+		// which could not read that log to its end, and any update if the copy is listed as replaced.
 		plainCopy := lost && conflict.Winner.Version == 0 && conflict.Winner.Log.ID != r.base.Log.ID && bytes.Equal(conflict.Winner.Value, r.base.Value)
-		if lost && (!conflict.MaybeSaved || !plainCopy) {
+		if lost && (!plainCopy || !conflict.MaybeSaved && (!r.recovered.Load() || !r.replaces && !conflict.Winner.Reverted)) {
 			record.Winner = conflict.Winner.Value
 		}
 		r.answered(record, &answer, err)
