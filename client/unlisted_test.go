@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client"
+	"keyferry.example/keyferry/internal/testing/knownbug"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -175,4 +177,29 @@ func TestAnUnlistedContactIsMonitoredWhileSomeServersAreOld(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestTheLeastTimeFinishesBesideHundredsOfForbiddenContacts(t *testing.T) {
+	knownbug.Expect(t, "it is still paused")
+	run(t, func(t *testing.T, d *directory) {
+		p := d.phone()
+		p.update("alice", "key")
+		for i := range 250 {
+			d.set(fmt.Sprint("bob", i), "key")
+			p.expect(fmt.Sprint("bob", i), "key", 0)
+		}
+		guard := guarding("bob", func(string, bool) *api.Error { return errUnlisted })
+		p.network = func(url string, request *api.Request, deliver func() (*api.Reply, error)) (*api.Reply, error) {
+			time.Sleep(500 * time.Millisecond)
+			return guard(url, request, deliver)
+		}
+		for range 8 {
+			p.restart()
+			if _, err := p.MonitorWithin(t.Context(), client.Budget{Time: 1900 * time.Millisecond}); !errors.Is(err, client.ErrPaused) {
+				return
+			}
+			time.Sleep(time.Second)
+		}
+		t.Error("it is still paused")
+	})
 }

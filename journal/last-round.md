@@ -333,4 +333,5 @@ Several reviews were by reading alone.
 | `cohort key` could not be repeated after a kill | 3 | fixed | [restored-secrets-passed-for-an-interrupted-run](bugs/restored-secrets-passed-for-an-interrupted-run.md#killed-at-each-write) |
 | backups/06 | 2 | fixed | [rival-secrets-gave-a-log-other-keys](bugs/rival-secrets-gave-a-log-other-keys.md) |
 | devices/06, proofs/06 (caused by the fix of argued/14) | 2 | fixed | [limited-token-counts-versions](bugs/limited-token-counts-versions.md) |
+| A short budget beside hundreds of forbidden contacts (caused by the fix of argued/14) | 3 | **open** | [limited-token-counts-versions](bugs/limited-token-counts-versions.md) |
 | The registrar's two untested precautions |  | tested | [registrar](registrar.md) |

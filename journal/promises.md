@@ -28,7 +28,7 @@ The pass found four faults: `status` passed a log in a crash loop or a full one 
 | S2 | No fault of a node gives a wrong answer | Holds | `Seeds`, `LookupSeeds`, `PowerCutBeforeEachOperation` |
 | S3 | A lost leader costs a second or two | Holds, with B5's known issue | `WritesResumeWithinASecondAndAHalf`, `ATrialAtRestOutlivesItsSequencers` |
 | S4 | Most cells are enough; a cut-off server refuses | Holds | `AReplicaRestartsBesideADeadCell`, `ReadinessFollowsTheLease` |
-| S5 | An empty, old or damaged disk catches up; a full one exits | Holds. A full cell that is listed in another order waits for room: known issue | `AFlippedBitInEveryCellIsMended`, `AReplicaWhoseWriteFailsInACopyExits`, `ALostDiskIsRefilledFromPeers` |
+| S5 | An empty, old or damaged disk catches up; a full one exits | Holds. A full replica can wait for room in a re-cut: known issues | `AFlippedBitInEveryCellIsMended`, `AReplicaWhoseWriteFailsInACopyExits`, `ALostDiskIsRefilledFromPeers` |
 | S6 | One wrong clock stops nothing | Holds | `OneWrongClockMovesNoTimestamp`, `ALeaderWhoseClockIsFarOffHandsOver` |
 | S7 | A cold start rules out a restore | Holds, with B1's known issue | `WithoutAnInformedWitnessAColdStartNeedsTheOperatorsWord`, `vouch` |
 | S8 | A restored log halts, and stays so | Holds | `RestoredSequencersHalt`, `APhonesLaterHeadHaltsALogRestoredWithItsWitness`, `rollback` |
@@ -69,7 +69,7 @@ The pass found four faults: `status` passed a log in a crash loop or a full one 
 | C4 | One `Monitor` reports every other version | Holds, but for equal bytes in one slot: known issue | `OneCallCatchesUpFromAnyStepToAnyOther`, `OneLabelsTroubleStopsNoOther` |
 | C5 | Changes and alarms last until acknowledged | Holds | `ChangesAreReportedUntilAcknowledged`, `AForkIsKeptWithItsEvidenceWhicheverCallFindsIt` |
 | C6 | The owner sees what a contact accepts | Holds on its stated conditions | `SearchFindsNoUnnoticedLie` |
-| C7 | Any budget finishes | Holds | `TheLeastBudgetClosesALogAndMissesNoChange`, `ABudgetOfOneRoundTripFinishesInAMove` |
+| C7 | Any budget finishes | Holds, but for a short time beside hundreds of forbidden contacts: known issue | `TheLeastBudgetClosesALogAndMissesNoChange`, `ABudgetOfOneRoundTripFinishesInAMove` |
 | C8, C9 | Outages are no alarms, and each error has its kind | Holds | `SearchFindsNoFalseAlarm`, `UnsignedBytesAreNeverAnAlarm`, `EveryCallNamesAFailedSave` |
 | C10 | Bad servers are passed over, within a budget | Holds | `OneBadReplicaCostsALookupLittle`, `TroubleOnEveryReplicaDoesNotMultiplyTheLoad` |
 | C11 | A fork leaves evidence | Holds | `MonitorFindsABranchThatOnlyItsPhoneIsShown`, `AComparisonThatIsOwedOutlastsARestartAndTheLogsClosing` |
@@ -94,7 +94,7 @@ The pass found four faults: `status` passed a log in a crash loop or a full one 
 | O7 | Readiness, metrics and alerts | Holds | `ReadinessFollowsTheLease`, `RealCluster`, `AlertsFireWhenTheyShould` |
 | O8 | Restarts one at a time pause nothing | Holds | `RollingRestartFailsNoLookup`, `DrainAnswersRequestsInProgress` |
 | O9 | Adjacent releases run together | Holds. An old app whose tokens have `lookup_labels` needs an upgrade step | `RollingUpgrade` |
-| O10 | `fsck` and `evidence` | Holds | `FsckFailsValuesThatNobodyErased`, `AWitnessesEvidenceIsCheckedOffline` |
+| O10 | `fsck` and `evidence` | Holds, but `fsck` can call a replica damaged that stopped as it caught up: known issue | `FsckFailsValuesThatNobodyErased`, `AWitnessesEvidenceIsCheckedOffline` |
 | O11 | `reseed` loses nothing | Holds | `ReseedingNeedsEveryReplicaAndWitnessToAgree`, `reseed` |
 | O12, O13, O14 | Erasure reaches every disk, and stays | Holds | `ErasureSeeds`, `ErasureReachesEveryDisk`, `NoOldDiskOrCopyRevivesAnErasedValue`, `erase_sealed` |
 | O15 | `recover` can be repeated, and never chooses | Holds | `RecoverySeeds`, `RecoverFromAFork`, `AnInterruptedRecoveryGoesOnFromASoundCopy` |

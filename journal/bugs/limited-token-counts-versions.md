@@ -46,3 +46,6 @@ also carried a second account's check never committed, so a write to that accoun
 
 And while a label's holder was still of 0.4.0, a phone that had once added the proof went on sending it, though an old server would have answered the plain request. It now goes back to the plain one after `invalid`, four times at most in a pass, so that a log
 cannot send it to and fro for ever (`TestAnUnlistedContactIsMonitoredWhileSomeServersAreOld`). If every server that phones reach is new and the holder is old, `Monitor` is still refused until that is upgraded, so the changelog says to roll replicas before lookup servers.
+
+**Open, class 3.** A second reviewer, a model, showed in a unit test that a pass does not store which contacts were forbidden. So each `MonitorWithin` asks about them again, a round trip for each hundred, and a short budget never gets past them.
+The error says so, and owned labels are still checked. A fix would store the refusal for the pass, which is a change of format, and the find came too late for one. `TestTheLeastTimeFinishesBesideHundredsOfForbiddenContacts` is expected to fail.

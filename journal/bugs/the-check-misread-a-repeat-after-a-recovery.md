@@ -19,3 +19,6 @@ So the rule is as it was. The drill's device, which knows its base's log and whi
 
 The same review found a blind spot in the inference above: a recovery that dropped a label passed if an update in doubt was then repeated as its version 0. The drill now reads each contested label's copy before the notice, and the check infers nothing from a copy that it first sees later.
 So the first kept history would no longer pass, for want of those reads.
+
+The helper for the operator's commands, a model, checked this replacement by reading and ran the check's stories, but no drill. It accepts it: the rule on conflicts is the earlier one again, and the inference is only narrower. The device's exception needs a base in another log,
+so it ends once the copy is its base. It does take the client's word for `Reverted`, so a client that set that flag wrongly would get one conflict past this rule.

@@ -39,6 +39,7 @@ In 47 of those, replicas ran 155f384 or 94e73df at random, and were upgraded at 
 
 Later runs, of about 9,000 more over three commits, had two failures. One was [a fault in a fix](a-nearly-full-giver-died-in-its-step.md#three-faults-in-the-second-fix). In the other, 1023404, a power cut that was set for a copy came due during the final reads, and the only cell rightly refused one.
 The test now withdraws such cuts once every replica is whole after the last blow.
+The helper for the operator's commands, a model, checked that change by reading, and accepts it. Each blow and its repair are judged first, with the cuts still armed, and no limit, draw or rule has changed. Only the final save and reads no longer meet a stray cut.
 
 **Cost.** The new holder verifies what it gained once more, and replays its journal and verifies its log tree up to nine times. It does not merge during a replay. Adding a replica took [1.1 s in place of 0.4.0's 0.6](replicas-deleted-the-last-copy.md#what-it-costs), with every fix together. This one was not timed by itself.
 
