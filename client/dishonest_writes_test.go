@@ -300,6 +300,9 @@ func (w *traceWorld) own(m traceMove) string {
 
 // hear takes an answer that tells an owner of the latest version.
 func (w *traceWorld) hear(p *tracePhone, answer client.Answer) {
+	if answer.Reverted && p.revoked != "" { // a warning like a lookup's, and the caveat must follow too
+		p.revoked, p.owedWarning = "", true
+	}
 	p.joined, p.read = true, &answer
 	p.told[valueIn(answer)], p.expected[valueIn(answer)] = true, true
 }

@@ -18,6 +18,9 @@ The messenger also heeds its own note of a distrusted value, since acknowledging
 **What stays.** If another device has edited the revived value before the owner looks, the owner is given the caveat for the copy and the edit as a change, and
 the edit is not flagged. If every later version were flagged while the caveat waits, two devices that each repair the account would drop each other's keys in turn.
 
+**Seed 4,047,952** then failed, with "lost a key that it had verified, and was not warned". The device had been warned, by a conflict's winner with `Reverted` set and by a caveat that waited for `Monitor`. A later lookup showed a newer value, unflagged, as it
+would after a flagged lookup. The search knew of the flag only on lookups, since no other call had set it. It now counts a flagged answer of `Own` or a conflict, and then requires the caveat from the next `Monitor` too. The client was not changed.
+
 **Tests.** `TestAnOwnersAnswersSayWhatItKnowsOfALoss`, `TestAListOfDoubtsThatCannotBeReadIsAnOutage` and `TestMessengerAfterMishaps`.
 
 **Cost.** After a recovery that lost entries, one request more for a conflict whose label is in doubt. Not measured.
