@@ -50,6 +50,7 @@ type tracePhone struct {
 	owedWarning bool              // by its next Monitor, of a loss that it has saved over
 	seenLate    bool              // that was after the backup
 	revoked     string            // a value that it has seen and a recovery has lost, until it is warned
+	flagged     string            // the value with which Own or a conflict has warned of that loss
 	trusted     map[kt.Hash]bool  // the seals on which it was given an answer with no warning
 	warned      map[int]bool      // the eras for which it has reported a caveat
 	failure     error             // of its latest Monitor

@@ -95,7 +95,7 @@ func (w *traceWorld) startEra(fresh *directory, r traceRecovery) {
 		clear(p.frozen)
 		clear(p.unverified)
 		if w.honest && r.variant == plainRecovery && w.backup != nil && p.seenLate && p.seen != valueAt(fresh) && p.seen != absentValue {
-			p.revoked = p.seen
+			p.revoked, p.flagged = p.seen, ""
 		}
 		if w.backup != nil {
 			p.seenLate = false
@@ -115,6 +115,9 @@ func (w *traceWorld) judgeAcrossRecovery(p *tracePhone, answer client.Answer, si
 			w.breaks("%s still used an abandoned log over an hour after the notice", p.name)
 		}
 		return
+	}
+	if p.flagged != "" && p.flagged != valueIn(answer) { // only a new value ends the flag
+		p.revoked = ""
 	}
 	if own := w.last != nil && w.last.by == p && w.last.value == string(answer.Value); p.revoked != "" && !answer.Reverted && own {
 		p.owedWarning = true // what it has saved since is not reverted, so the caveat has to tell it

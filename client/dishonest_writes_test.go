@@ -300,8 +300,8 @@ func (w *traceWorld) own(m traceMove) string {
 
 // hear takes an answer that tells an owner of the latest version.
 func (w *traceWorld) hear(p *tracePhone, answer client.Answer) {
-	if answer.Reverted && p.revoked != "" { // a warning like a lookup's, and the caveat must follow too
-		p.revoked, p.owedWarning = "", true
+	if answer.Reverted && p.revoked != "" && w.eraOf(p) == w.era() { // the caveat must follow too
+		p.flagged, p.owedWarning = valueIn(answer), true
 	}
 	p.joined, p.read = true, &answer
 	p.told[valueIn(answer)], p.expected[valueIn(answer)] = true, true
