@@ -387,3 +387,30 @@ func TestAnAppThatStartsAfterTheRecoveredLogIsToldOnceOfALogThatWasLostWhole(t *
 		p.cautioned()
 	})
 }
+
+func TestAnEarlierNoticeDoesNotUseUpTheWarningOfALaterLoss(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		earlier := d.abandon()
+		d.postNotice(*earlier, offlineKey)
+		later := d.abandon()
+		lost := &later.Ends[len(later.Ends)-1]
+		lost.Size, lost.Root = 0, kt.Hash{}
+		d.postNotice(*earlier, offlineKey) // as from a stale cache
+		d.migrate()
+		p := d.phone(withRecoveryKey)
+		p.shipLog(3)
+		p.expect("alice", "", 0)
+		p.cautioned()
+		d.postNotice(*later, offlineKey)
+		p.restart()
+		p.expect("alice", "", 0)
+		p.cautioned(client.CaveatRefilled)
+
+		d.migrate()
+		p.expect("alice", "", 1)
+		p.cautioned()
+		p.shipLog(4)
+		p.expect("alice", "", 0)
+		p.cautioned()
+	})
+}

@@ -21,6 +21,9 @@ the edit is not flagged. If every later version were flagged while the caveat wa
 **Seed 4,047,952** then failed, with "lost a key that it had verified, and was not warned". The device had been warned, by a conflict's winner with `Reverted` set and by a caveat that waited for `Monitor`. A later lookup showed a newer value, unflagged, as it
 would after a flagged lookup. The search knew of the flag only on lookups, since no other call had set it. It now counts a flagged answer of `Own` or a conflict, and then requires the caveat from the next `Monitor` too. The client was not changed.
 
+Its reviewer, a model, agreed that the client was right, and found the new rule weaker: with a planted bug, a lookup of the *same* value lacked the flag after a flagged `Own`, and passed. Now only a new value may lack it, and that bug is caught again.
+One gap is older, and stays: the search excuses a missing flag if the revived value is the phone's own write from before the backup.
+
 **Tests.** `TestAnOwnersAnswersSayWhatItKnowsOfALoss`, `TestAListOfDoubtsThatCannotBeReadIsAnOutage` and `TestMessengerAfterMishaps`.
 
 **Cost.** After a recovery that lost entries, one request more for a conflict whose label is in doubt. Not measured.

@@ -46,6 +46,7 @@ A node or a command of an earlier release drops the opening or the list, and the
 **An app that ships a later log** than the recovered one read no list, since it has no notice to follow (devices/08, class 1, found by the tester of devices, a model). Such a notice, shipped or signed, now still names
 the list. If it is another directory's, the list is absent. The test is `TestAnAppThatStartsAfterTheRecoveredLogStillReadsItsList`, and the cost is the same one lookup for each process.
 The tester of proofs, a model, read that such an app gave no `CaveatRefilled` either. That repeated. Our first fix warned only a device that had yet to begin, and the tester of second fixes, a model, showed that an archive which failed at the first call then dropped the warning for good.
-The device now stores that it has taken the notice in, in one byte of format 5: `TestAnAppThatStartsAfterTheRecoveredLogIsToldOnceOfALogThatWasLostWhole`.
+Our second stored one bit, and its reviewer, a model, showed that an earlier notice from a stale cache used that up, and that an app's update cleared it. The device now stores which lost logs it has told of, in format 5, as that reviewer proposed.
+That only adds warnings, at 32 bytes for each such log. The tests are `TestAnAppThatStartsAfterTheRecoveredLogIsToldOnceOfALogThatWasLostWhole` and `TestAnEarlierNoticeDoesNotUseUpTheWarningOfALaterLoss`.
 
 **What lost.** A flag in the notice or the value's envelope would stop earlier apps. One record for each label would double the lookups after a recovery. A filter of fixed size flags everybody once an hour's updates are lost. Naming a copy by a hash of its label and value would outlast a move by itself, but would confirm guesses at an erased value, and flag again an owner who had saved the same bytes.

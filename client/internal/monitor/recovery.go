@@ -46,25 +46,35 @@ func announce(s *state.State, notice *chain.Notice, left []*state.Log) {
 	default:
 		s.Notify(state.Notice{Log: s.Logs[0].Name, Caveat: state.CaveatRecovered})
 	}
-	warnRefilled(s, notice)
-}
-
-// Inherit takes in a notice from before the app's first log, once, however late it comes.
-func Inherit(s *state.State, notice *chain.Notice) {
-	if first := s.Logs[0]; !first.Inherited {
-		first.Inherited = true
-		s.TouchLog(first)
-		warnRefilled(s, notice)
+	for _, id := range lostWhole(s, notice) {
+		warnRefilled(s, id)
 	}
 }
 
-// warnRefilled tells of each log that was lost whole. Even a new device could be given a key that was revoked there.
-func warnRefilled(s *state.State, notice *chain.Notice) {
-	for _, end := range notice.Ends {
-		if end.Size == 0 && !s.Recovery.Lists(end.Log) {
-			s.Notify(state.Notice{Log: state.Name{ID: end.Log}, Caveat: state.CaveatRefilled})
+// Inherit takes in a notice from before the app's first log. It tells of each loss once, however late that comes.
+func Inherit(s *state.State, notice *chain.Notice) {
+	for _, id := range lostWhole(s, notice) {
+		if first := s.Logs[0]; !slices.Contains(first.Inherited, id) {
+			first.Inherited = append(slices.Clip(first.Inherited), id)
+			s.TouchLog(first)
+			warnRefilled(s, id)
 		}
 	}
+}
+
+// lostWhole returns the logs of which a notice keeps nothing, unless the notice that the device follows has them.
+func lostWhole(s *state.State, notice *chain.Notice) (ids []kt.Hash) {
+	for _, end := range notice.Ends {
+		if end.Size == 0 && !s.Recovery.Lists(end.Log) {
+			ids = append(ids, end.Log)
+		}
+	}
+	return ids
+}
+
+// warnRefilled tells of a log that was lost whole. Even a new device could be given a key that was revoked there.
+func warnRefilled(s *state.State, id kt.Hash) {
+	s.Notify(state.Notice{Log: state.Name{ID: id}, Caveat: state.CaveatRefilled})
 }
 
 // JudgeHeads takes a verdict on each head that was left, by its root: nil if it leads to the end of its log,

@@ -70,8 +70,8 @@ func (l *logRecord) codeLater(c *wire.Codec) {
 		wire.String(c, &s.Op)
 		c.Bytes(&s.Response)
 	})
-	if !ends(c) && (c.Reading() || l.Inherited) {
-		c.Bool(&l.Inherited)
+	if !ends(c) && (c.Reading() || len(l.Inherited) > 0) {
+		wire.Slice(c, &l.Inherited, func(id *kt.Hash, c *wire.Codec) { c.Fixed(id[:]) })
 	}
 }
 

@@ -54,8 +54,8 @@ type Progress struct {
 	LatestPass, PausedPass uint64
 	// OutOfTime, of the first log, says that MonitorWithin has run out of time since it last finished.
 	OutOfTime bool
-	// Inherited, of the first log, says that the device has taken in a notice from before that log.
-	Inherited bool
+	// Inherited, of the first log, has the earlier logs that were lost whole, and that the app has been told of.
+	Inherited []kt.Hash
 	Judged    Judged
 }
 

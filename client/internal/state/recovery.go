@@ -173,6 +173,7 @@ func (s *State) StartFrom(dropped int, first *Identity) error {
 	}
 	for _, l := range slices.Backward(left) {
 		s.carryValues(l, heir)
+		heir.Inherited = slices.Concat(heir.Inherited, l.Inherited)
 	}
 	for label, a := range s.Accounts {
 		s.Accounts[label] = s.without(a, left)
