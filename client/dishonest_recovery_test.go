@@ -35,7 +35,8 @@ type traceRecoveries struct {
 	ended      []*testLog  // as far as they survive
 	backup     *directory  // nil if nothing would be lost
 	backedUp   *traceWrite // the last write in it
-	lossy      bool        // some recovery has started from a backup
+	backedUpAt traceMoment
+	lossy      bool // some recovery has started from a backup
 }
 
 type traceRecovery struct {
@@ -52,7 +53,7 @@ func (w *traceWorld) eraOf(p *tracePhone) int {
 }
 
 func (w *traceWorld) backUp(traceMove) string {
-	w.backup, w.backedUp = copyDirectory(w.branches[0]), w.last
+	w.backup, w.backedUp, w.backedUpAt = copyDirectory(w.branches[0]), w.last, w.moment()
 	for _, p := range w.phones {
 		p.seenLate = false
 	}
@@ -124,7 +125,8 @@ func (w *traceWorld) judgeAcrossRecovery(p *tracePhone, answer client.Answer, si
 	} else if p.revoked != "" && !answer.Reverted {
 		w.breaks("%s lost a key that it had verified to a recovery, and was not warned", p.name)
 	}
-	p.revoked, p.seenLate = "", w.backup != nil
+	// A reply that was on its way at the backup may have a value from before that one's, and then nothing is lost.
+	p.revoked, p.seenLate = "", w.backup != nil && w.wasCurrent(valueIn(answer), w.backedUpAt)
 }
 
 func (w *traceWorld) readNotice(m traceMove) string {

@@ -14,3 +14,6 @@ Three of the four came from our own fixes, at about one seed in 4,000, so more s
 about 2,000 seeds a minute, and the 200,000 that we meant to run were not run.
 
 In the second stage, seeds 2,000,000 to 2,099,999 on 94e73df showed [two more faults](two-lies-at-a-seal-went-unnoticed.md), neither from those fixes. A seed of both searches costs about 0.07 core-seconds.
+
+**Seed 4,113,419 was the search's own fault.** It said that an owner had lost a verified key and was not warned. The owner's lookup was answered with key 1, the tablet saved key 2, the backup was made, and only then did the reply arrive. The recovery kept key 2, so nothing was lost.
+The search took any value that arrived after the backup, and was not the backup's, for a later one. It now also requires that the value was current at some time since the backup. That changes nothing for a lookup that begins after the backup, whose answer must be such a value anyway.
