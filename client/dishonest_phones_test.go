@@ -49,6 +49,7 @@ type tracePhone struct {
 	seenNews    bool              // that was another value than before, and it has not monitored since
 	owedWarning bool              // by its next Monitor, of a loss that it has saved over
 	seenLate    bool              // that was after the backup
+	pastBackup  bool              // some answer has shown it a value that the backup lacks
 	revoked     string            // a value that it has seen and a recovery has lost, until it is warned
 	flagged     string            // the value with which Own or a conflict has warned of that loss
 	trusted     map[kt.Hash]bool  // the seals on which it was given an answer with no warning

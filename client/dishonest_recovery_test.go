@@ -55,7 +55,7 @@ func (w *traceWorld) eraOf(p *tracePhone) int {
 func (w *traceWorld) backUp(traceMove) string {
 	w.backup, w.backedUp, w.backedUpAt = copyDirectory(w.branches[0]), w.last, w.moment()
 	for _, p := range w.phones {
-		p.seenLate = false
+		p.seenLate, p.pastBackup = false, false
 	}
 	return "whatever comes next will be lost"
 }
@@ -126,7 +126,7 @@ func (w *traceWorld) judgeAcrossRecovery(p *tracePhone, answer client.Answer, si
 		w.breaks("%s lost a key that it had verified to a recovery, and was not warned", p.name)
 	}
 	// A reply that was on its way at the backup may have a value from before that one's, and then nothing is lost.
-	p.revoked, p.seenLate = "", w.backup != nil && w.wasCurrent(valueIn(answer), w.backedUpAt)
+	p.revoked, p.seenLate = "", w.backup != nil && (p.pastBackup || w.wasCurrent(valueIn(answer), w.backedUpAt))
 }
 
 func (w *traceWorld) readNotice(m traceMove) string {
@@ -140,5 +140,12 @@ func (w *traceWorld) judgeNotice(p *tracePhone) {
 	}
 	if era := w.eraOf(p); era > 0 && w.recoveries[era-1].variant == misrecordedRecovery && w.alarm == nil {
 		w.breaks("%s followed another notice than the log records, and nobody noticed", p.name)
+	}
+}
+
+// noteOwned is shown an owner's answer, which may overtake the reply to a lookup.
+func (w *traceWorld) noteOwned(p *tracePhone, answer client.Answer) {
+	if value := valueIn(answer); w.backup != nil && value != valueAt(w.backup) && w.wasCurrent(value, w.backedUpAt) {
+		p.pastBackup = true
 	}
 }

@@ -242,6 +242,7 @@ func (w *traceWorld) write(m traceMove, write *traceWrite) string {
 			}
 		}
 		write.decided, w.mustRepair, p.joined, p.read = true, false, true, &answer
+		w.noteOwned(p, answer)
 		clear(p.unheard)
 		if p.told[write.value] = true; !replaced {
 			clear(p.expected)
@@ -304,6 +305,7 @@ func (w *traceWorld) hear(p *tracePhone, answer client.Answer) {
 		p.flagged, p.owedWarning = valueIn(answer), true
 	}
 	p.joined, p.read = true, &answer
+	w.noteOwned(p, answer)
 	p.told[valueIn(answer)], p.expected[valueIn(answer)] = true, true
 }
 
@@ -354,6 +356,7 @@ func (w *traceWorld) judgeOwned(p *tracePhone, owned []client.Answer) {
 			w.breaks("%s was not told that its label has another value", p.name)
 		}
 		p.joined, p.expected = true, map[string]bool{valueIn(answer): true}
+		w.noteOwned(p, answer)
 		if w.last != nil && w.last.by == p { // which may have arrived after the answer
 			p.expected[w.last.value] = true
 		}

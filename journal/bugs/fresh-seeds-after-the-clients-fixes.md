@@ -17,3 +17,4 @@ In the second stage, seeds 2,000,000 to 2,099,999 on 94e73df showed [two more fa
 
 **Seed 4,113,419 was the search's own fault.** It said that an owner had lost a verified key and was not warned. The owner's lookup was answered with key 1, the tablet saved key 2, the backup was made, and only then did the reply arrive. The recovery kept key 2, so nothing was lost.
 The search took any value that arrived after the backup, and was not the backup's, for a later one. It now also requires that the value was current at some time since the backup. That changes nothing for a lookup that begins after the backup, whose answer must be such a value anyway.
+Its reviewer, a model, found that weaker in one way: an `Own` or a write could overtake the held reply and verify a later value, whose loss the old rule caught by accident. The reviewer's form keeps the old rule once any answer has shown such a value.
