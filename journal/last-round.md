@@ -2,7 +2,8 @@
 
 Every bug of release 0.4.0, and every one that this round's testers found, with its state. Each has an entry in [bugs/](bugs/).
 All testers, reviewers and authors were models. A name such as `storage/14` is a tester's case, and an N number a bug that was only argued.
-The cases of `core`, `apps` and `tools` were found in 0.4.0 during this round. Those of `disks`, `recuts`, `lastcopy`, `handover`, `phones`, `alarms`, `commands` and `outages` were found by testers of the fixes.
+The cases of `core`, `apps` and `tools` were found in 0.4.0 during this round, and those of `ledger`, `devices` and `backups` in 94e73df and after. Those of `disks`, `recuts`, `lastcopy`, `handover`, `phones`, `alarms`, `commands`, `outages`,
+`heirs`, `gains`, `leases`, `seconds`, `proofs` and `trails` were found by testers of the fixes.
 
 Class 1 loses or exposes data, gives a wrong answer or hides a forgery. Class 2 is a crash, a hang or an outage. Class 3 breaks another promise.
 
@@ -10,43 +11,42 @@ Class 1 loses or exposes data, gives a wrong answer or hides a forgery. Class 2 
 
 **Sessions used: 2 of 4.**
 
-107 of the 109 cases pass. The two that do not are argued/12 and argued/14. That run was on b974a35, before the last two fixes to re-cuts. Testers showed 19 more bugs in 0.4.0, and 37 in or beside the
-fixes. The [README](../README.md#known-issues) lists the 20 that are open, each with a test that is expected to fail.
+108 of the 109 cases pass, on 210e349. The one that does not is argued/12. Fresh testers have shown 37 more bugs, and testers of the fixes 59 in or beside those. The [README](../README.md#known-issues) lists the 15 that are open,
+each with a test that is expected to fail. Nine are class 1. For seven of those, [the witness's](bugs/a-stale-witness-cleared-a-fork.md), [the auditor's](bugs/restored-auditor-signs-a-fork.md) and [the client's](bugs/what-no-client-can-tell.md) entries argue that no fix is possible.
+Those proofs have had no independent reader.
 
-The latest testers still found new bugs, so the testing goes on. Most faults in the fixes were in two places, and those deserve the next testers:
+The latest testers still found new bugs, so the testing goes on. None of them lost a saved update under load, and two testers of the rewritten hand-over found waits and no loss. These deserve the next testers:
 
-- **Handing partitions over in a re-cut.** Four testers in turn each found a class 1 fault there. Each is mended, and the last mending has had no tester. It needs a simpler rule, and two of its waits for
-  room are worse than 0.4.0's wipe.
-- **The sequencers' clocks, and the phone's.** Three fixes each caused an outage of their own, and one had to be undone.
+- **A recovery beside an erasure that failed, or a log that comes back.** One fix there brought erased values back, and was replaced by a refusal.
+- **Phones of 0.4.0.** Each of their lookups now waits for other nodes to second the lease. That caused four outages, all mended.
+- **What an owner is told after a recovery.** Each reviewer found one more lost warning.
 
 | Check | Done | Still owed |
 | --- | --- | --- |
-| The simulation | About 6,400 seeds with the new disk faults and about 2,000 of other kinds, spread over many commits | 20,000 with the new faults, and 100,000 on the final code. The seeds have not been taught the last faults in re-cuts. |
-| The search for dishonest logs | About 36,000 fresh seeds, spread over many commits. The last large batch found five faults, three of them from our own fixes. | 200,000 on the final code |
-| The independent check | 23 recorded runs near the end, with no fault of the product. Two rolls from 0.4.0 had lookups time out on four saturated cores, and the same seed passed alone. | Wrong clocks and disk faults in it, the scenarios `retire`, `registrar`, `leader`, `edge` and `auditor`, and all of it again after the last fix |
-| `drill faults` | Seeds 4711 and 81234, with no violation. The first had five until its devices were taught that `Monitor` no longer moves the base. | Fresh seeds on the final code |
-| The rolling upgrades | Both are in CI. The imagined one found a real fault. It also failed once when we ran it beside `make test` at a load of 150, with live nodes too slow for `status`. A tester saw one lookup time out at a load of 110. | The cause of that one time-out |
-| Overload (N20, N21) | Three mechanisms were shown in simulated time and removed | The scale model |
-| Cost | The table below, and single runs in some entries | The cause of the slower updates, and these figures in the manual |
-| The manual | Each fix rewrote its own pages, and [every promise](promises.md) was gone through, with the 13 disagreements | |
+| The simulation | 4,000 seeds of each of seven kinds on 802784b. Of the disk faults, 20,000 on 14fa2aa, 17,766 on ccf84c1, and 20,000 on 868b243, whose servers are today's. None failed. | 100,000 on the final code. A seed of all kinds takes over six seconds of a core. |
+| The search for dishonest logs | About 230,000 fresh seeds, over several commits. Two showed a lie that went unnoticed, and two a wrong rule of the search. | 200,000 on one commit, which take over 16 minutes of 32 cores |
+| The independent check | 24 runs, with 1.56 million calls and 2,323 faults, real partitions, disk faults and 100 power cuts. No update was lost, and no answer was wrong. The scenario `leader` fails by a known issue. | Wrong clocks, and all of it again after the last fix |
+| The drills | `drill faults` with seed 60817 on 868b243: no violation in 250,464 records. `drill recovery` with three seeds on 3fd99f0. Each cause of a recovery, followed by a second, on 868b243. | One run of `drill recovery` failed in its sign-up at a load of over 200, and we do not know why. |
+| Upgrades | Both rolls are in CI. [Folders of all four releases](earlier-releases.md) open at every stage. | The cause of one time-out in a roll, at a load of 110 |
+| Overload (N20, N21) | [Two runs of the scale model](bugs/overloads-that-fed-themselves.md), in which neither repeated | A control on 0.4.0. One run missed 1,045 lookups after its wave, and we do not know why. |
+| Cost | [Beside 0.4.0](../docs/performance.md#one-machine), on 0a7410b | The cause of the longer waits in a move. Most single fixes were not timed. |
+| The manual | [Every promise](promises.md) was gone through, with the 13 disagreements. Most were matched to a test by name. | |
+| Interrupted commands | `init`, `rotate`, `notice trust`, `receipt record` and `retire` have a test at each write. | `erase`, `recover` and `reseed` have been killed only at random. |
+| `make test` on two cores | | Its time |
 
-Gaps that are only argued, and have no test: a full log can say that nothing was saved after a stall of over 24 s; a repair with no feed takes a voted epoch on the sequencers' word; and a new holder
-does not notice every change that someone makes to its folder. Each is in its bug's entry.
+Three limits are stated in the manual, the changelog or an entry, and have no expected failure:
 
-Several reviews were by reading alone.
+- After a `--stolen` recovery under 0.4.0 and a change of address, new apps are stranded until `init` has run (proofs/04). It is an upgrade step.
+- A trail that is brought after a recovery's step 7 is not applied.
+- A leader on a slow link keeps office if it commits something every 3 s, and a stuck one does beside followers of 0.4.0.
+
+Leads that nobody has followed: a Node process lingers for up to 20 s after `close`; an edge server scans its waiting caveats at each lookup; a gaining replica was once silent for 40 s; and `init` may not put back a log that missed an erasure while the next log is dead.
+The JavaScript package is within 1% of its test's limit of 2 MB.
 
 ### What the fixes cost together
 
-`keyferry-fleet drill wave --scale 0.01 --check-share 0.05 --seed 9127`, with 155f384 and 2abd369 in turn, three runs each, on 32 cores that ran nothing else. Each used its own generator. Medians, with ranges.
-
-| | 0.4.0 | Now |
-| --- | --- | --- |
-| The movers' cores in the move, where they now check VRF proofs | 0.11 (0.10–0.12) | 1.12 (1.09–1.16) |
-| Update p99 in the move, s | 1.88 (1.85–1.93) | 2.39 (2.29–2.46) |
-| Lookup p99 in the move, ms | 14.1 (11.0–14.7) | 15.6 (15.0–33.8) |
-| The same in its worst 10 s | 20.5 (14.7–20.7) | 38.4 (35.3–111.6) |
-| Every sleeper has closed, s | 7.8 (7.0–11.8) | 8.8 (7.7–9.5) |
-| Processor time of a whole run, s | 1,578 (1,561–2,065) | 1,640 (1,637–1,659) |
+[The manual](../docs/performance.md#one-machine) has the current figures. An earlier comparison, of 2abd369 with seed 9127, had the same extra core in the movers, and an update p99 in the move of 2.39 s against 1.88.
+For phones of 0.4.0, [seconding a lease](bugs/wrong-clocks-stretched-a-lease.md) takes a lookup's median from 1 ms to 12.
 
 ## Replicas, copies and restores
 
@@ -179,6 +179,7 @@ Several reviews were by reading alone.
 | argued/18 | 1 | fixed | [sealed-log-missed-erasures](bugs/sealed-log-missed-erasures.md) |
 | argued/03 (erase's half) | 1 | fixed | [sealed-log-missed-erasures](bugs/sealed-log-missed-erasures.md) |
 | backups/02, 04, 07 (class 1), backups/03 | 1, 3 | fixed | [a-log-that-had-left-came-back](bugs/a-log-that-had-left-came-back.md) |
+| trails/03b | 1 | **open**; what is left of a failed erasure | [a-recovery-applied-an-erasure-that-was-given-up](bugs/a-recovery-applied-an-erasure-that-was-given-up.md) |
 | backups/05 | 1 | fixed | [step-7-published-an-empty-log](bugs/step-7-published-an-empty-log.md) |
 | backups/01 | 3 | fixed | [a-freeze-after-a-recovery-dropped-a-cohort](bugs/a-freeze-after-a-recovery-dropped-a-cohort.md) |
 | `drill recovery`, seeds 31002, 31011, 31013 | test | fixed | [the-check-misread-a-repeat-after-a-recovery](bugs/the-check-misread-a-repeat-after-a-recovery.md) |

@@ -19,3 +19,4 @@ And it spared a label in the live log while erasing its past in the sealed one. 
 **Cost.** One more flag, and a refusal where an erasure failed and was never repeated.
 
 **What is left.** If the owner has saved again since, no current value is at stake and nothing is refused. The attempt is then applied to the label's past values in a sealed log. Only the dry run mentions it.
+That is trails/03b, and is open. `TestAFailedErasureDestroysNoPastValueUnaskedOnceItsOwnerHasSavedAgain` is expected to fail. The refusal should cover any value that the attempt alone would destroy. We have not tried that.

@@ -17,6 +17,7 @@ import (
 	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/role"
 	"keyferry.example/keyferry/internal/sim"
+	"keyferry.example/keyferry/internal/testing/knownbug"
 	"keyferry.example/keyferry/internal/transport/protocol"
 )
 
@@ -206,6 +207,23 @@ func TestAnErasureThatFailedIsAppliedUnlessTheLogWentOnWithoutIt(t *testing.T) {
 			r.checkOnlyAliceIsErased(sealed)
 		})
 	}
+}
+
+func TestAFailedErasureDestroysNoPastValueUnaskedOnceItsOwnerHasSavedAgain(t *testing.T) {
+	knownbug.Expect(t, "--erasure")
+	r := startRescue(t, 1)
+	r.sealWithSecrets()
+	r.kill("new")
+	if r.eraseFrom(r.folder, "alice") == nil {
+		t.Fatal("a stopped log took an erasure")
+	}
+	r.restart("new")
+	r.Sleep(5 * time.Second)
+	r.set("alice", "later")
+	trail, err := r.folder.Erasures()
+	r.need(err)
+	last := r.kill("new")
+	r.refuses(r.job(r.addLog(), last), "--erasure "+trail[0].ID)
 }
 
 func TestAnErasureThatOnlyALostLogTookStillHolds(t *testing.T) {
