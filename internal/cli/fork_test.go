@@ -30,7 +30,7 @@ func front(ts *testscript.TestScript, _ bool, args []string) {
 		if r.In.Header.Get("Authorization") == "" {
 			r.Out.URL.Host = anonymous
 		}
-	})
+	}, nil)
 }
 
 // abreast is "abreast APP CLUSTER": it is front for a proxy that holds back the first value which a device offers,
@@ -50,21 +50,21 @@ func abreast(ts *testscript.TestScript, _ bool, args []string) {
 			case <-r.In.Context().Done():
 			}
 		}
-	})
+	}, nil)
 }
 
 // deaf is "deaf APP CLUSTER FILE": it is front for a proxy that, while FILE exists, has a value saved and then refuses a copy of
 // the request, as after a resend with a token that has just expired.
 func deaf(ts *testscript.TestScript, _ bool, args []string) {
 	trigger := ts.MkAbs(args[2])
-	interpose(ts, args[0], args[1], func(*httputil.ProxyRequest) {}).ModifyResponse = func(r *http.Response) error {
+	interpose(ts, args[0], args[1], func(*httputil.ProxyRequest) {}, func(r *http.Response) error {
 		if _, err := os.Stat(trigger); err == nil && offerNonce(r.Request) != "" {
 			body, _ := json.Marshal(api.Errorf(api.Unauthenticated, "the token has expired"))
 			r.Body.Close()
 			r.StatusCode, r.Header, r.ContentLength, r.Body = http.StatusUnauthorized, http.Header{}, -1, io.NopCloser(bytes.NewReader(body))
 		}
 		return nil
-	}
+	})
 }
 
 // offerNonce returns the nonce of a request that offers a value, and otherwise "".
@@ -83,7 +83,7 @@ func firstReplica(ts *testscript.TestScript, dir string) (*deploy.Folder, string
 }
 
 // interpose makes app a folder whose devices reach a cluster's first log through a proxy, which shows each request to steer.
-func interpose(ts *testscript.TestScript, app, cluster string, steer func(*httputil.ProxyRequest)) *httputil.ReverseProxy {
+func interpose(ts *testscript.TestScript, app, cluster string, steer func(*httputil.ProxyRequest), alter func(*http.Response) error) {
 	folder, named := firstReplica(ts, cluster)
 	handler := &httputil.ReverseProxy{
 		Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: folder.Credentials().Roots()}},
@@ -91,6 +91,7 @@ func interpose(ts *testscript.TestScript, app, cluster string, steer func(*httpu
 			r.Out.URL.Scheme, r.Out.URL.Host = "https", named
 			steer(r)
 		},
+		ModifyResponse: alter,
 	}
 	proxy := httptest.NewTLSServer(handler)
 	ts.Defer(proxy.Close)
@@ -106,5 +107,4 @@ func interpose(ts *testscript.TestScript, app, cluster string, steer func(*httpu
 	ts.Check(errors.Join(err, os.WriteFile(manifest, edited, 0o600)))
 	certificate := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: proxy.Certificate().Raw})
 	ts.Check(os.WriteFile(authorities, append([]byte(ts.ReadFile(authorities)), certificate...), 0o600))
-	return handler
 }
