@@ -278,6 +278,7 @@ For phones of 0.4.0, [seconding a lease](bugs/wrong-clocks-stretched-a-lease.md)
 | apps/02 (new) | 2 | fixed | [slow-network-was-refused-for-ever](bugs/slow-network-was-refused-for-ever.md) |
 | CI: the example nginx | 2 | fixed | [nginx-gave-up-on-busy-servers](bugs/nginx-gave-up-on-busy-servers.md) |
 | Fields that were left out when empty (made in this round) | 2 | fixed | [added-fields-were-left-out-when-empty](bugs/added-fields-were-left-out-when-empty.md) |
+| CI: a race in the scripts' proxy | test | fixed | [a-tests-proxy-was-changed-while-it-served](bugs/a-tests-proxy-was-changed-while-it-served.md) |
 | CI: clusters' ports | 3 | fixed | [clusters-took-each-others-ports](bugs/clusters-took-each-others-ports.md) |
 | connectors/06 | 3 | fixed | [browser-kept-dead-connections](bugs/browser-kept-dead-connections.md) |
 | connectors/07 | 3 | fixed | [phone-state-in-use-looked-damaged](bugs/phone-state-in-use-looked-damaged.md) |

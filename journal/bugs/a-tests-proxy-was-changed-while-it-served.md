@@ -5,6 +5,6 @@
 **How it showed.** Eighteen of the command's scripts failed together with "race detected", each after passing. The detector's report was lost, since it was printed under a test that passed, and only failed tests' output is shown.
 
 **Cause.** We found it by time. One script ended clean at 4.7 s and the next failed at 5.7 s. In that second `devices.txtar` ran `deaf`, which set the proxy's `ModifyResponse` after its server had started.
-The first request comes from another process, so nothing orders that write before the handler's read. That is a race by reading, and fits the time. We have no report that proves it was this one.
+The first request comes from another process, so nothing orders that write before the handler's read. Four copies of the old test side by side then gave that very report.
 
 **Fix.** The function is given before the server starts. The test checks what it did before.
