@@ -297,7 +297,7 @@ For phones of 0.4.0, [seconding a lease](bugs/wrong-clocks-stretched-a-lease.md)
 | storage/08 | 1 | fixed | [nodes-ran-on-old-or-damaged-files](bugs/nodes-ran-on-old-or-damaged-files.md) |
 | argued/03, the folder's half | 1 | fixed | [nodes-ran-on-old-or-damaged-files](bugs/nodes-ran-on-old-or-damaged-files.md) |
 | N18, `init` from an old backup | 1 | fixed at the nodes: `init` still writes the keys, and nodes refuse them, at a start too | [nodes-ran-on-old-or-damaged-files](bugs/nodes-ran-on-old-or-damaged-files.md) |
-| N18, an old registrar's folder of 0.2.0 | 1 | fixed, by refusing the freeze; **open** where the folder went back to empty, or 0.3.0 or 0.4.0 has copied it | [an-old-registrar-folder-loses-cohorts](bugs/an-old-registrar-folder-loses-cohorts.md) |
+| N18, an old registrar's folder of 0.2.0; a recovery beside a lost registrar's disk (found here) | 1 | fixed, by refusing the freeze until the operator has counted | [an-old-registrar-folder-loses-cohorts](bugs/an-old-registrar-folder-loses-cohorts.md) |
 | tools/01 (new) | 1 | fixed | [interrupted-rotation-looked-done](bugs/interrupted-rotation-looked-done.md) |
 | tools/06 (new) | 1 | fixed | [reseed-trusted-an-outdated-bundle](bugs/reseed-trusted-an-outdated-bundle.md) |
 | argued/01 (N29) | 2 | fixed | [the-seal-depended-on-its-command](bugs/the-seal-depended-on-its-command.md) |

@@ -32,7 +32,7 @@ A cohort can be neither changed nor removed: list an exception for it instead.`,
 	freeze := a.retiring(&cobra.Command{
 		Use: "freeze --dir D", Short: "End enrolment for good, and record the list of cohorts in the new log", Args: cobra.NoArgs,
 	}, a.freeze)
-	freeze.Flags().Uint16("cohorts", 0, "refuse unless there are exactly this many; needed if release 0.2.0 enrolled any")
+	freeze.Flags().Uint16("cohorts", 0, "refuse unless there are exactly this many; needed after a recovery, and in a directory that began before release 0.5.0")
 	cmd.AddCommand(enrol, except, freeze,
 		a.retiring(&cobra.Command{
 			Use: "list --dir D", Aliases: []string{"status"}, Short: "Show each cohort's progress, and what blocks retirement", Args: cobra.NoArgs,

@@ -478,7 +478,8 @@ func TestRecoveryCarriesASealedLogsRecords(t *testing.T) {
 		return nil
 	})
 	d.says(0, `"closed":1`, "cohort", "list", "--log=old", "--json")
-	d.run(0, "cohort", "freeze", "--log=old")
+	d.run(3, "cohort", "freeze", "--log=old") // the backup may lack a cohort, and the registrar's disk is gone
+	d.run(0, "cohort", "freeze", "--log=old", "--cohorts=1")
 	d.run(0, "receipt", "record", "--log=old")
 	d.run(0, "receipt", "verify", "--log=old")
 	d.run(0, "retire", "--log=old")

@@ -37,7 +37,7 @@ func (a *app) retiring(cmd *cobra.Command, run func(context.Context, retirement)
 		}
 		shown := a.progress("")
 		defer shown.Done()
-		o := retire.Operator{Host: host.OS{}, Net: f.Net(), Layout: f.Layout, Key: key, Progress: shown.Step}
+		o := retire.Operator{Host: host.OS{}, Net: f.Net(), Layout: f.Layout, Key: key, Uncounted: f.MayHaveLostCohorts(log), Progress: shown.Step}
 		return run(ctx, retirement{o, shown, cmd, log.Name, args})
 	})
 	return a.dirFlag(cmd)

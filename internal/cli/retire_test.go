@@ -1,6 +1,7 @@
 package cli_test
 
 import (
+	"encoding/json"
 	"slices"
 
 	"github.com/rogpeppe/go-internal/testscript"
@@ -16,6 +17,18 @@ func dismiss(ts *testscript.TestScript, _ bool, args []string) {
 	first := spec.Logs[slices.IndexFunc(spec.Logs, func(l *deploy.LogSpec) bool { return len(l.Cells) > 0 })]
 	first.Sealed, first.Sequencers, first.Cells, first.Movers = true, nil, nil, nil
 	ts.Check(deploy.WriteSpec(ts.MkAbs(args[0]), spec))
+}
+
+// age is "age FILE": it takes from a manifest what no release before 0.5.0 wrote.
+func age(ts *testscript.TestScript, _ bool, args []string) {
+	var fields map[string]json.RawMessage
+	ts.Check(json.Unmarshal([]byte(ts.ReadFile(args[0])), &fields))
+	for _, name := range []string{"digest", "authorities", "earlier"} {
+		delete(fields, name)
+	}
+	text, err := json.Marshal(fields)
+	ts.Check(err)
+	ts.Check(deploy.Save(ts.MkAbs(args[0]), text))
 }
 
 // crash is "crash DIR NODE": it kills one node of a local cluster.

@@ -9,8 +9,12 @@ import (
 	"keyferry.example/keyferry/internal/transport/protocol"
 )
 
-// Release 0.2.0 kept cohorts only on the registrar's disk, so a folder that was restored from a backup lacks some, and
-// nothing shows it. Only the operator knows. So a list with cohorts from such a folder is frozen only on their count.
+// Release 0.2.0 kept cohorts only on the registrar's disk, and a log that goes back to a backup forgets the latest. If that
+// disk is old too, nothing shows what is missing. Only the operator knows, so such a list is frozen only on their count.
+
+func errUncounted(cause string) error {
+	return api.Errorf(api.Unfinished, "%s, so the list may lack some: count the cohorts that you have enrolled, by your own records, and repeat this with --cohorts N", cause)
+}
 
 func (o Operator) imports(log *layout.Log) *series { return o.series("imported-1", log, nil) }
 
@@ -34,9 +38,8 @@ func (d *retirement) checkComplete(ctx context.Context, expected int) error {
 		return api.Errorf(api.Unfinished, "the registrar has %d cohorts, and not %d: see `keyferry cohort list`, and enrol any that it lacks", len(roll.Cohorts), expected)
 	case expected > 0 || roll.Frozen:
 		return nil
+	case d.Uncounted:
+		return errUncounted("this directory began before release 0.5.0 or has been recovered, and its logs may have missed an enrolment")
 	}
-	return d.imports(d.log).read(ctx, func([]byte) error {
-		return api.Errorf(api.Unfinished, "some cohorts were known only to the registrar's folder, as after a recovery or release 0.2.0, and that lacks others "+
-			"if it was ever restored from a backup: count the cohorts that you have enrolled, by your own records, and repeat this with --cohorts N")
-	})
+	return d.imports(d.log).read(ctx, func([]byte) error { return errUncounted("some cohorts were known only to the registrar's folder") })
 }

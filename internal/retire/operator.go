@@ -29,6 +29,8 @@ type Operator struct {
 	Layout layout.Source
 	// Key signs exceptions. Only Except and Freeze need it.
 	Key ed25519.PrivateKey
+	// Uncounted says that the logs may lack an enrolment with no sign of it. Freezing then needs the operator's count.
+	Uncounted bool
 	// Progress, unless it is nil, is told how far each long step has come. A total of zero is
 	// unknown. A step with no measure at all is reported once, with two zeros.
 	Progress func(step string, done, total uint64)

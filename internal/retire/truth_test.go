@@ -10,7 +10,6 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/retire"
-	"keyferry.example/keyferry/internal/testing/knownbug"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt/receipt"
@@ -136,7 +135,6 @@ func TestAFolderThatWasOldAtTheUpgradeLosesNoCohort(t *testing.T) {
 
 // Such a folder leaves no mark in the logs, and nor does one that release 0.3.0 or 0.4.0 has copied into them.
 func TestAFolderThatWentBackBeforeItsFirstCohortLosesNone(t *testing.T) {
-	knownbug.Expect(t, "the list was frozen without a cohort")
 	before := newCluster(t, 5, "old", "new")
 	old := before.machine.Disk.Snapshot()
 	before.must(before.enrol("drawer", 1))
@@ -144,7 +142,9 @@ func TestAFolderThatWentBackBeforeItsFirstCohortLosesNone(t *testing.T) {
 	c := newCluster(t, 6, "old", "new")
 	c.seal("old")
 	c.restore(old)
-	if c.must(c.enrol("phones", 3)); c.Freeze(c.ctx, "old") == nil {
-		t.Error("the list was frozen without a cohort")
-	}
+	c.Uncounted = true // as in any directory that an earlier release made
+	c.must(c.enrol("phones", 3))
+	c.refused(c.Freeze(c.ctx, "old"), api.Unfinished, "--cohorts")
+	c.refused(c.FreezeExactly(c.ctx, "old", 2), api.Unfinished, "has 1 cohorts")
+	c.must(errors.Join(c.enrol("drawer", 1), c.FreezeExactly(c.ctx, "old", 2), c.Freeze(c.ctx, "old")))
 }
