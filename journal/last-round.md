@@ -186,7 +186,8 @@ For phones of 0.4.0, [seconding a lease](bugs/wrong-clocks-stretched-a-lease.md)
 | lead: a head that only some replicas had | 1 | fixed | [a-recovery-dropped-a-head-that-one-replica-had](bugs/a-recovery-dropped-a-head-that-one-replica-had.md) |
 | lead: an erasure that failed everywhere; trails/01, 02, 03, which came with its first fix | 1 | fixed, by a refusal; the scripts of 02 and 03 need its way on | [a-recovery-applied-an-erasure-that-was-given-up](bugs/a-recovery-applied-an-erasure-that-was-given-up.md) |
 | lead: a sealed log that a recovery left has the registrar's records | 3 | fixed while that log answers | [a-freeze-after-a-recovery-dropped-a-cohort](bugs/a-freeze-after-a-recovery-dropped-a-cohort.md) |
-| proofs/03; proofs/04 | 1; 2 | fixed; an upgrade step, since no rule can tell a list of 0.4.0 from a thief's | [old-apps-trusted-a-dropped-authority](bugs/old-apps-trusted-a-dropped-authority.md) |
+| proofs/03 | 1 | fixed | [old-apps-trusted-a-dropped-authority](bugs/old-apps-trusted-a-dropped-authority.md) |
+| proofs/04 | 2 | **open**; shown that no rule can tell a list of 0.4.0 from a thief's | [a-list-of-the-last-release-passes-for-a-thiefs](bugs/a-list-of-the-last-release-passes-for-a-thiefs.md) |
 | N38 | 1 | fixed | [stopped-log-kept-erased-bytes](bugs/stopped-log-kept-erased-bytes.md) |
 | tools/03 | 1 | fixed | [standard-input-was-rewound](bugs/standard-input-was-rewound.md) |
 | client/08 | 1 | fixed | [owner-was-not-told-of-a-loss](bugs/owner-was-not-told-of-a-loss.md) |

@@ -42,8 +42,7 @@ No design can do that for an app that is already out, since the thief can rotate
 Between the notice and its next reading of the list, a phone trusts the authorities that its app shipped.
 
 **What our first fix missed** (proofs/03, class 1, and 04, class 2, found by the tester of proofs, a model). An app that ships a later log never follows the notice, and so asked for no endorsement. It now heeds the notice that it ships
-(`TestAnAppThatShipsALaterLogRefusesAThiefsList`). The other is the cost above: where a recovery with `--stolen` and a change of address were both made under 0.4.0, an updated app is stranded until `init` has run. A list of 0.4.0 is
-just what a thief would sign, so no rule can take one and refuse the other. The upgrade steps now put `init` first there, and the script of 04, which skips that step, still fails.
+(`TestAnAppThatShipsALaterLogRefusesAThiefsList`). The other is the cost above: where a recovery with `--stolen` and a change of address were both made under 0.4.0, an updated app is stranded until `init` has run. It [stays open](a-list-of-the-last-release-passes-for-a-thiefs.md).
 
 **What lost.** A new key in the notice is a format that earlier apps refuse whole. A second file for the holders to sign is one more step in a disaster, and one more thing that can be withheld alone.
 
