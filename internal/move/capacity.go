@@ -7,6 +7,7 @@ import (
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/transport/protocol"
+	"keyferry.example/keyferry/kt/chain"
 )
 
 // Vacancies returns how many more values a log takes. A full one still signs heads, and can still be moved.
@@ -15,7 +16,11 @@ func Vacancies(log *layout.Log, census epoch.Census) uint64 {
 	return most - min(census.Versions, most)
 }
 
-// checkFits refuses a move that could never end. A log cannot name another successor, so this comes before it names one.
+// Overflow is the way on for a successor that fills before the seal. The old log cannot name another, and the new one cannot move yet.
+const Overflow = "stop both logs, and recover to a third with more partition_bits"
+
+// checkFits refuses a move that might never end. Sign-ups and updates go on meanwhile, so while the successor
+// can still be replaced, it must have as much room for those as for the labels.
 func (o Operator) checkFits(ctx context.Context, logs pair) error {
 	from, err := o.replicaState(ctx, logs.from)
 	if err != nil {
@@ -25,8 +30,17 @@ func (o Operator) checkFits(ctx context.Context, logs pair) error {
 	if err != nil {
 		return err
 	}
-	if room := Vacancies(logs.to, to.Census); from.Census.Live > room {
-		return api.Errorf(api.Invalid, "log %q has room for %d of the %d labels that are to move: it needs more partition_bits", logs.to.Name, room, from.Census.Live)
+	labels, room := from.Census.Live, Vacancies(logs.to, to.Census)
+	if labels <= room/2 {
+		return nil
 	}
-	return nil
+	switch _, err := o.Read(ctx, logs.from.Name, chain.TopicSuccessor.Label(logs.from.ID())); {
+	case api.Is(err, api.NotFound):
+		return api.Errorf(api.Invalid, "log %q has room for %d versions, and needs twice the %d labels that are to move, "+
+			"since sign-ups and updates go on: replace it by one with more partition_bits", logs.to.Name, room, labels)
+	case err == nil && labels > room:
+		return api.Errorf(api.Invalid, "log %q has room for %d of the %d labels that are yet to move: %s", logs.to.Name, room, labels, Overflow)
+	default:
+		return err
+	}
 }

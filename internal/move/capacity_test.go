@@ -2,6 +2,7 @@ package move
 
 import (
 	"context"
+	"strings"
 	"testing"
 	"time"
 
@@ -19,15 +20,44 @@ func (s Survey) Call(ctx context.Context, node, method string, request []byte, _
 	return mux.Serve(ctx, layout.Identity{Role: layout.Operator}, method, request)
 }
 
-func TestAMoveThatCouldNeverFitIsRefused(t *testing.T) {
-	for labels, fits := range map[uint64]bool{protocol.MostVersions << 10: true, protocol.MostVersions<<10 + 1: false} {
+// naming is a survey whose old log may have named its successor.
+type naming struct {
+	Survey
+	named bool
+}
+
+func (n naming) Call(ctx context.Context, node, method string, request []byte, limit time.Duration) ([]byte, error) {
+	if method != protocol.ReadRecord.Name {
+		return n.Survey.Call(ctx, node, method, request, limit)
+	} else if !n.named {
+		return nil, api.Errorf(api.NotFound, "no record")
+	}
+	var mux rpc.Mux
+	protocol.ReadRecord.Handle(&mux, func(context.Context, *protocol.Labels) (*protocol.Item, error) {
+		return &protocol.Item{Value: []byte("successor")}, nil
+	})
+	return mux.Serve(ctx, layout.Identity{Role: layout.Operator}, method, request)
+}
+
+func TestAMoveThatMightNotFitIsRefused(t *testing.T) {
+	const room = protocol.MostVersions << 10
+	for _, c := range []struct {
+		labels uint64
+		named  bool
+		advice string
+	}{
+		{room / 2, false, ""}, {room/2 + 1, false, "replace it"}, {room + 1, false, "replace it"},
+		{room, true, ""}, {room + 1, true, "recover"},
+	} {
 		s := Survey{}
 		logs := pair{surveyedLog("old", s), surveyedLog("new", s)}
 		for _, n := range logs.from.Replicas() {
-			s[n.Name].State.Census.Live = labels
+			s[n.Name].State.Census.Live = c.labels
 		}
-		if err := (Operator{Host: host.OS{}, Net: s}).checkFits(t.Context(), logs); fits != (err == nil) || !fits && !api.Is(err, api.Invalid) {
-			t.Errorf("with %d labels: %v", labels, err)
+		cluster := &layout.Cluster{Logs: []*layout.Log{logs.from, logs.to}}
+		err := Operator{Host: host.OS{}, Net: naming{s, c.named}, Layout: func() *layout.Cluster { return cluster }}.checkFits(t.Context(), logs)
+		if (err == nil) != (c.advice == "") || err != nil && (!api.Is(err, api.Invalid) || !strings.Contains(err.Error(), c.advice)) {
+			t.Errorf("%+v: %v", c, err)
 		}
 	}
 }

@@ -70,7 +70,7 @@ func (s Survey) Room(from, to *layout.Log) (labels uint64, obstacle string) {
 	}
 	vacant := Vacancies(to, s.latest(to).Census) / 2 // users' updates take some too
 	if vacant < leastRoom {
-		return 0, inLog(to, "it is full, or nearly, and would refuse the copies")
+		return 0, inLog(to, "it is full, or nearly: "+Overflow)
 	}
 	labels, obstacle = s.Memory(from, to)
 	return min(labels, vacant), obstacle

@@ -26,6 +26,6 @@ The rule is the replicas' and not the sequencers', since those must all compute 
 
 `TestAFullLogRefusesValuesAndCanStillBeMoved` shows the refusal and the move, with the limit lowered. No test writes a file of 4 GiB. Each round of a write adds up the head's census, which we did not time.
 
-Nothing forecasts that a successor has too few partitions for the labels that will come to it. Its copies would be refused, and their labels stay frozen. That takes over 15 million labels for each, where the default is 256 partitions.
+A successor with too few partitions has [its own entry](a-successor-that-barely-fit-filled.md).
 
 When the refusal may say that nothing was saved is in [its own entry](a-full-log-disowned-a-saved-update.md).

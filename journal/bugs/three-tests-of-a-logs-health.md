@@ -17,6 +17,6 @@ A full log is no outage to that test, since it must still be moved. `status` rep
 
 **Read, and left.** A head can seem new because its holder was silent at the last look, or because the mover itself was paused. That passes for health for two periods and a second, as a log does that dies just after any look.
 
-**Tests.** `TestAnOutageIsWhatALogCannotBear`, `TestAFullLogIsReported`, `TestRoomForAMove` and `TestAMoveThatCouldNeverFitIsRefused`. The last three set a census, since no test can fill a log.
+**Tests.** `TestAnOutageIsWhatALogCannotBear`, `TestAFullLogIsReported`, `TestRoomForAMove` and `TestAMoveThatMightNotFitIsRefused`. The last three set a census, since no test can fill a log.
 
 **Cost.** `status` takes up to a period longer, and five seconds more on a log that has stalled for a reason that it cannot see. Meanwhile it asks the voters and lookup servers five times a second. Not measured.

@@ -24,11 +24,15 @@ func (r *Report) Err() error {
 		outages []error
 		halted  bool
 	)
+	wayOn := "move it to one with more partition_bits"
 	for _, l := range r.Logs {
 		if l.Outage != "" {
 			outages, halted = append(outages, fmt.Errorf("log %s: %s", l.Name, l.Outage)), halted || l.Halted != ""
 		} else if l.Full {
-			outages = append(outages, fmt.Errorf("log %s: it is full, so no update is being saved: move it to one with more partition_bits", l.Name))
+			outages = append(outages, fmt.Errorf("log %s: it is full, so no update is being saved: %s", l.Name, wayOn))
+		}
+		if l.Move != nil && l.Move.Declared && !l.Sealed {
+			wayOn = move.Overflow // of the next
 		}
 	}
 	err := errors.Join(outages...)

@@ -114,4 +114,8 @@ func TestAFullLogIsReported(t *testing.T) {
 	if err := (&Report{Logs: []*Log{summarise(of, nodes, false)}}).Err(); !api.Is(err, api.Unavailable) || !strings.Contains(err.Error(), "full") {
 		t.Errorf("got %v", err)
 	}
+	moving := &Log{Move: &move.Progress{Declared: true}}
+	if err := (&Report{Logs: []*Log{moving, summarise(of, nodes, false)}}).Err(); !strings.Contains(err.Error(), "recover") {
+		t.Errorf("in a move: %v", err)
+	}
 }
