@@ -338,4 +338,5 @@ For phones of 0.4.0, [seconding a lease](bugs/wrong-clocks-stretched-a-lease.md)
 | devices/06, proofs/06 (caused by the fix of argued/14) | 2 | fixed | [limited-token-counts-versions](bugs/limited-token-counts-versions.md) |
 | A short budget beside hundreds of forbidden contacts (caused by the fix of argued/14) | 3 | **open** | [limited-token-counts-versions](bugs/limited-token-counts-versions.md) |
 | The registrar's two untested precautions |  | tested | [registrar](registrar.md) |
+| runbook/01 (new) | 2 | fixed | [a-colleagues-archive-took-the-published-one-back](bugs/a-colleagues-archive-took-the-published-one-back.md) |
 | Lead: a successor that barely fits | 2 | fixed with a margin; **open** where users' writes use that up | [a-successor-that-barely-fit-filled](bugs/a-successor-that-barely-fit-filled.md) |

@@ -16,9 +16,10 @@ import (
 type retirement struct {
 	retire.Operator
 	*meter
-	cmd  *cobra.Command
-	log  string
-	args []string
+	folder *deploy.Folder
+	cmd    *cobra.Command
+	log    string
+	args   []string
 }
 
 func (r retirement) flag(name string) string { return r.cmd.Flag(name).Value.String() }
@@ -38,7 +39,7 @@ func (a *app) retiring(cmd *cobra.Command, run func(context.Context, retirement)
 		shown := a.progress("")
 		defer shown.Done()
 		o := retire.Operator{Host: host.OS{}, Net: f.Net(), Layout: f.Layout, Key: key, Uncounted: f.MayHaveLostCohorts(log), Progress: shown.Step}
-		return run(ctx, retirement{o, shown, cmd, log.Name, args})
+		return run(ctx, retirement{o, shown, f, cmd, log.Name, args})
 	})
 	return a.dirFlag(cmd)
 }
@@ -54,13 +55,16 @@ It stops no node and deletes nothing. Publish the archive on any file server, th
 log's nodes: a phone that returns later proves its head from the archive and finds the new log.`,
 	}, func(ctx context.Context, r retirement) error {
 		out := cmp.Or(r.flag("out"), filepath.Join(a.dir, deploy.ArchiveDir))
+		if err := r.folder.TidyArchive(); err != nil {
+			return err
+		}
 		err := r.Retire(ctx, r.log, out)
 		r.Done()
 		if err != nil {
 			return err
 		}
 		return a.print(map[string]any{"log": r.log, "retired": true, "archive": out},
-			"The %s log is retired, and its archive is in %s.\nPublish that folder, and then stop the log's nodes. Nothing was deleted.", r.log, out)
+			"The %s log is retired, and its archive is in %s.\nPublish that folder over what is published, and then stop the log's nodes. None of its data was deleted.", r.log, out)
 	})
 	cmd.Flags().String("out", "", "the `folder` for the archive (default D/"+deploy.ArchiveDir+")")
 	return cmd

@@ -208,7 +208,7 @@ func (d *deployment) write() error {
 	if err := publish(d.dir, d.public(), d.manifest.Recovery); err != nil {
 		return err
 	}
-	if err := d.writeAddresses(); err != nil {
+	if err := cmp.Or(d.writeAddresses(), renewNotice(d.dir, d.manifest.Recovery)); err != nil {
 		return err
 	}
 	if err := d.writeConfig(filepath.Join(d.dir, ViewerDir), &layout.Node{Identity: layout.Identity{Name: "viewer", Role: layout.Viewer}}); err != nil {

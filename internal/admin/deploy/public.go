@@ -47,16 +47,19 @@ func ReadPublic(path string) (*Public, error) {
 }
 
 func (d *deployment) public() *Public {
-	c := d.manifest.Layout
-	p := &Public{Archive: d.manifest.Archive, Authorities: string(d.authorities), Registrar: c.RegistrarURL(), Revision: d.manifest.Revision}
-	p.AddressKey = d.addressKey().Public().(ed25519.PublicKey)
+	p := d.manifest.public(d.authorities, d.addressKey().Public().(ed25519.PublicKey))
 	// Phones that can reach only this machine can read the archive where `retire` puts it.
 	folder, err := filepath.Abs(filepath.Join(d.dir, ArchiveDir))
-	if p.Archive == "" && err == nil && !servesOtherMachines(c) {
+	if p.Archive == "" && err == nil && !servesOtherMachines(d.manifest.Layout) {
 		p.Archive = (&url.URL{Scheme: "file", Path: folder}).String()
 	}
-	for _, l := range c.Logs {
-		p.Logs = append(p.Logs, PublicLog{l.Name, l.Configuration, l.PhoneURLs(), d.manifest.Withdrawn[l.Name], l.ClosingAuditor})
+	return p
+}
+
+func (m *manifest) public(authorities, addressKey []byte) *Public {
+	p := &Public{Archive: m.Archive, Authorities: string(authorities), Registrar: m.Layout.RegistrarURL(), Revision: m.Revision, AddressKey: addressKey}
+	for _, l := range m.Layout.Logs {
+		p.Logs = append(p.Logs, PublicLog{l.Name, l.Configuration, l.PhoneURLs(), m.Withdrawn[l.Name], l.ClosingAuditor})
 	}
 	return p
 }

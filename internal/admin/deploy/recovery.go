@@ -98,8 +98,11 @@ func (f *Folder) ChangeRecovery(edit func(*Recovery)) error {
 	defer lock.Close()
 	var m manifest
 	r, errRecovery := ReadRecovery(f.Dir)
-	public, errPublic := ReadPublic(filepath.Join(f.Dir, PublicFile))
-	if err := cmp.Or(errRecovery, errPublic, load(filepath.Join(f.Dir, manifestFile), &m)); err != nil {
+	if err := cmp.Or(errRecovery, load(filepath.Join(f.Dir, manifestFile), &m)); err != nil {
+		return err
+	}
+	public, err := m.latestPublic(f.Dir)
+	if err != nil {
 		return err
 	}
 	before := *r
@@ -113,7 +116,7 @@ func (f *Folder) ChangeRecovery(edit func(*Recovery)) error {
 	if err := spread(f.Dir, &m); err != nil {
 		return err
 	}
-	if err := publish(f.Dir, public, r); err != nil {
+	if err := cmp.Or(publish(f.Dir, public, r), m.tidyArchive(f.Dir)); err != nil {
 		return err
 	}
 	_, err = f.Reload()

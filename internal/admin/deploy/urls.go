@@ -111,30 +111,37 @@ func (d *deployment) addressKey() ed25519.PrivateKey {
 	return ed25519.NewKeyFromSeed(seed[:])
 }
 
-func (d *deployment) writeAddresses() error {
-	c := d.manifest.Layout
-	list := addresses.List{Revision: d.manifest.Revision, Registrar: c.RegistrarURL()}
-	endorsers := map[kt.Hash]*kt.SigningKey{} // whichever log a recovery leads to, phones then ask for its word
-	for i, l := range c.Logs {
+func (m *manifest) addresses(authorities []byte) (*addresses.List, error) {
+	list := &addresses.List{Revision: m.Revision, Registrar: m.Layout.RegistrarURL()}
+	for _, l := range m.Layout.Logs {
 		id := l.ID()
-		if i > 0 {
-			endorsers[id] = kt.NewSigningKey(l.Config().Suite, d.secrets.Logs[l.Name].Signing)
-		}
-		list.Logs = append(list.Logs, addresses.Log{ID: id[:], URLs: l.PhoneURLs(), Withdrawn: d.manifest.Withdrawn[l.Name]})
+		list.Logs = append(list.Logs, addresses.Log{ID: id[:], URLs: l.PhoneURLs(), Withdrawn: m.Withdrawn[l.Name]})
 	}
-	authorities, _, err := parseAuthorities(d.authorities)
+	certificates, _, err := parseAuthorities(authorities)
+	for _, authority := range certificates {
+		list.Authorities = append(list.Authorities, authority.RawSubjectPublicKeyInfo)
+	}
+	return list, err
+}
+
+func (d *deployment) writeAddresses() error {
+	list, err := d.manifest.addresses(d.authorities)
 	if err != nil {
 		return err
 	}
-	for _, authority := range authorities {
-		list.Authorities = append(list.Authorities, authority.RawSubjectPublicKeyInfo)
+	endorsers := map[kt.Hash]*kt.SigningKey{} // whichever log a recovery leads to, phones then ask for its word
+	for _, l := range d.manifest.Layout.Logs[1:] {
+		endorsers[l.ID()] = kt.NewSigningKey(l.Config().Suite, d.secrets.Logs[l.Name].Signing)
 	}
 	file, err := list.Sign(d.addressKey(), endorsers)
 	if err != nil {
 		return err
 	}
-	path := filepath.Join(d.dir, AddressesFile)
-	if err := Save(path, file); err != nil {
+	return saveForWeb(filepath.Join(d.dir, AddressesFile), file)
+}
+
+func saveForWeb(path string, content []byte) error {
+	if err := Save(path, content); err != nil {
 		return err
 	}
 	return errors.Join(os.Chmod(path, 0o644), os.Chmod(filepath.Dir(path), 0o755)) // copies keep the modes, and a web server must read them

@@ -89,3 +89,13 @@ func Open(content []byte, key ed25519.PublicKey, endorser *kt.Configuration) (*L
 	l := new(List)
 	return l, json.Unmarshal(e.List, l)
 }
+
+// Peek reads a list without checking who signed it. It is for the operator's own copy, and never for a phone.
+func Peek(content []byte) (*List, error) {
+	var e envelope
+	if err := textfile.UnmarshalJSON(content, &e); err != nil {
+		return nil, err
+	}
+	l := new(List)
+	return l, json.Unmarshal(e.List, l)
+}

@@ -1,0 +1,97 @@
+package deploy
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"keyferry.example/keyferry/internal/platform/wire/addresses"
+	"keyferry.example/keyferry/kt/archive"
+	"keyferry.example/keyferry/kt/chain"
+)
+
+// A folder is current once it has the latest config/, but its other files may be from any earlier day. Phones follow
+// whatever is published or shipped, so a command that says to do either leaves no file there that would take them back.
+
+// TidyArchive makes ArchiveDir safe to copy over the published one.
+func (f *Folder) TidyArchive() error {
+	lock, err := lockFolder(f.Dir)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	var m manifest
+	if err := load(filepath.Join(f.Dir, manifestFile), &m); err != nil {
+		return err
+	}
+	return m.tidyArchive(f.Dir)
+}
+
+func (m *manifest) tidyArchive(dir string) error {
+	return cmp.Or(m.dropOutdatedAddresses(dir), renewNotice(dir, m.Recovery))
+}
+
+// dropOutdatedAddresses removes a list that a later revision has changed, since only the secrets can sign another.
+func (m *manifest) dropOutdatedAddresses(dir string) error {
+	path := filepath.Join(dir, AddressesFile)
+	file, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	authorities, errAuthorities := os.ReadFile(filepath.Join(dir, authoritiesFile))
+	want, errWant := m.addresses(authorities)
+	if err := cmp.Or(err, errAuthorities, errWant); err != nil {
+		return err
+	}
+	if held, err := addresses.Peek(file); err == nil {
+		if m.Authorities == nil { // release 0.4.0 made this revision, and listed none
+			want.Authorities = held.Authorities
+		}
+		if want.Revision = held.Revision; held.Revision >= m.Revision || sameJSON(held, want) {
+			return nil
+		}
+	}
+	return cmp.Or(os.Remove(path), flushPath(filepath.Dir(path)))
+}
+
+// renewNotice replaces a notice by the latest, or by itself with more signatures. It adds none, since a notice must follow its logs' archives.
+func renewNotice(dir string, r *Recovery) error {
+	path := filepath.Join(dir, ArchiveDir, archive.NoticeName)
+	file, err := os.ReadFile(path)
+	if r == nil || errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	latest, errLatest := chain.ParseNotice(r.Notice)
+	held, errHeld := chain.ParseNotice(file)
+	if errLatest == nil && (errHeld != nil || cmp.Or(cmp.Compare(held.Number, latest.Number), len(held.Signatures)-len(latest.Signatures)) < 0) {
+		return saveForWeb(path, r.Notice)
+	}
+	return nil
+}
+
+// latestPublic returns the folder's PublicFile, with whatever later revisions have changed.
+func (m *manifest) latestPublic(dir string) (*Public, error) {
+	held, err := ReadPublic(filepath.Join(dir, PublicFile))
+	authorities, errAuthorities := os.ReadFile(filepath.Join(dir, authoritiesFile))
+	if err := cmp.Or(err, errAuthorities); err != nil || held.Revision >= m.Revision {
+		return held, err
+	}
+	p := m.public(authorities, held.AddressKey)
+	p.Archive, p.Recovery, p.Revision = cmp.Or(p.Archive, held.Archive), held.Recovery, held.Revision
+	if !sameJSON(p, held) { // or else the app would ignore a list that is still the latest
+		p.Revision = m.Revision
+	}
+	return p, nil
+}
+
+func sameJSON(a, b any) bool {
+	first, errFirst := json.Marshal(a)
+	second, errSecond := json.Marshal(b)
+	return errFirst == nil && errSecond == nil && bytes.Equal(first, second)
+}

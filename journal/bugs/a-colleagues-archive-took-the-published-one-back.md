@@ -1,0 +1,24 @@
+# A colleague's `archive/` took the published one back
+
+runbook/01, class 2, found by the tester of the runbook, a model. Release 0.4.0 has the same code.
+
+**How it showed.** One operator changed the URLs, and gave another the new `config/`, as the manual says. The second ran `retire` and published `archive/` as told. That put back the `addresses.json` of the day on which he had got his folder, and new installations
+dialled dead addresses. After `rotate`, a folder from between two recoveries put back the first notice in the same way. `notice trust` and `recover` also saved an old `public.json` again, with its dropped authority, and said to ship it.
+
+**Cause.** A folder counts as current by its `config/` alone. Only `init` and `rotate` made the published files from that, and they left the notice out.
+
+**Fix.** Each command that says to publish or ship first holds those files to the manifest.
+
+- `public.json` is made again. The one thing in it that needs the secrets, the key of the lists, never changes.
+- A notice is replaced by a later one, or by itself with more signatures. None is added where there is none, since it must follow its logs' archives.
+- A list that says anything else than the manifest, under an earlier revision, is removed. The published one then stays, and the next `init` writes another.
+
+**Why that loses nothing.** The list is made from the manifest and the secrets. An earlier notice is in the manifest too, and the later one ends every log that it did. A file that is ahead of the manifest, as after a `recover` that was cut short, is left alone.
+
+**What lost.** A refusal would hold up a recovery for a file that only the secrets can make. Going by the revision alone would remove a good list after each `notice trust`, which makes a revision and no list.
+
+**What is left.** Whoever publishes with no command before it, or deletes what his own folder lacks, is not stopped. The manual says not to delete.
+
+**Tests.** `TestAColleaguesFolderPublishesNoEarlierAddresses`, `TestAColleaguesFolderPublishesNoEarlierNotice`, `TestAListOfTheLastReleaseStaysWhileItIsTheLatest` and the script `retire`.
+
+**Cost.** Three small files are read. Not measured.
