@@ -31,7 +31,6 @@ type comparison struct {
 	log *state.Identity
 
 	stranger *fetch.Delivery
-	request  *api.Request
 	done     chan struct{} // closed once the first request has ended; nil until that is sent
 	// The outcome of the latest request.
 	theirs fork.Shown
@@ -44,7 +43,7 @@ func startComparison(ctx context.Context, d *device, log int) *comparison {
 	l, _ := d.snapshot(log)
 	m := &comparison{d: d, log: l.Identity}
 	if !l.Retired && !l.Audited && (l.View == nil || l.OwesComparison() || expectsDistinguished(&l, d.options.Runtime.Now())) {
-		m.start(ctx, &l)
+		m.start(ctx)
 	}
 	return m
 }
@@ -54,8 +53,8 @@ func expectsDistinguished(l *state.Log, now time.Time) bool {
 	return l.Final == nil && kt.Timestamp(now.UnixMilli()) >= due
 }
 
-func (m *comparison) start(ctx context.Context, l *state.Log) {
-	m.stranger, m.request, m.done = m.d.network.Stranger(ctx, *m.d.target(m.log)), fork.Request(l.Final != nil), make(chan struct{})
+func (m *comparison) start(ctx context.Context) {
+	m.stranger, m.done = m.d.network.Stranger(ctx, *m.d.target(m.log)), make(chan struct{})
 	m.d.options.Runtime.Go(func() {
 		defer close(m.done)
 		m.ask(ctx)
@@ -66,12 +65,13 @@ func (m *comparison) start(ctx context.Context, l *state.Log) {
 func (m *comparison) ask(ctx context.Context) {
 	ctx, stop := fetch.Limit(ctx, m.d.options.Runtime)
 	defer stop()
+	request := fork.Request()
 	for m.err = nil; m.err == nil; m.err = m.stranger.Retry(ctx, errGarbled) {
 		var reply *api.Reply
-		if reply, m.err = m.stranger.Send(ctx, m.request); m.err != nil {
+		if reply, m.err = m.stranger.Send(ctx, request); m.err != nil {
 			return
 		}
-		if m.theirs, m.err = fork.Read(m.log.Verifier, m.request.Op, reply.Body); m.err == nil {
+		if m.theirs, m.err = fork.Read(m.log.Verifier, request.Op, reply.Body); m.err == nil {
 			return
 		}
 	}
@@ -100,7 +100,7 @@ func (m *comparison) await(ctx context.Context) error {
 func (m *comparison) conclude(ctx context.Context, l *state.Log) (size kt.Size, err error) {
 	if !l.Retired {
 		if m.done == nil {
-			m.start(ctx, l)
+			m.start(ctx)
 		}
 		if err = m.await(ctx); err == nil {
 			size, err = m.compare(ctx, l)

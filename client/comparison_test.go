@@ -78,6 +78,33 @@ func TestMonitorFindsABranchThatOnlyItsPhoneIsShown(t *testing.T) {
 	}
 }
 
+// The log cannot tell who asks. It shows the public branch to every request that a phone on that branch has sent.
+func TestAnAnonymousRequestDoesNotSayThatItsPhoneHasSeenASeal(t *testing.T) {
+	lie(t, func(t *testing.T, public *directory, owner *phone) {
+		private := public.fork()
+		private.set("alice", "forged")
+		private.sleep(9)
+		private.migrate()
+		public.pass(private.now().Sub(public.now()), 500)
+
+		var usual atomic.Pointer[api.Request]
+		owner.network = byAnonymity(public.serves, func(_ string, request *api.Request, deliver func() (*api.Reply, error)) (*api.Reply, error) {
+			usual.Store(request)
+			return deliver()
+		})
+		owner.monitor()
+		victim := private.phone()
+		victim.network = byAnonymity(private.serves, func(url string, request *api.Request, _ func() (*api.Reply, error)) (*api.Reply, error) {
+			if like := usual.Load(); url[0] == '0' && request.Op == like.Op && bytes.Equal(request.Body, like.Body) {
+				return public.RoundTrip(ctx, url, request)
+			}
+			return private.RoundTrip(ctx, url, request)
+		})
+		victim.expect("alice", "forged", 1)
+		expectEvidence(t, public, 0, second(victim.Monitor(ctx)))
+	})
+}
+
 func TestASealThatOthersAreNotShownIsFound(t *testing.T) {
 	lies := map[string]struct {
 		public func(before, sealed *directory) *directory

@@ -199,7 +199,9 @@ func (w *traceWorld) carryAnonymous(p *tracePhone, own *directory, denial *denia
 		return nil, api.Errorf(denial.code, "not for strangers")
 	}
 	log, main := int(url[0]-'0'), w.branches[0]
-	if p.unrecognised && log < min(len(own.logs), len(main.logs)) && own.logs[log].Config.Hash() == main.logs[log].Config.Hash() {
+	shared := log < min(len(own.logs), len(main.logs)) && own.logs[log].Config.Hash() == main.logs[log].Config.Hash()
+	// No phone asks a running log for a bare head as a stranger, so that request would give its sender away.
+	if p.unrecognised && shared && (request.Op != api.OpHead || main.logs[log].sealed) {
 		own = main
 	}
 	return own.RoundTrip(ctx, url, request)

@@ -45,6 +45,8 @@ machine of 32 cores. The last row should cost no more than the third, so differe
 | `head` to a sealed log, `distinguished` to a live one (commit 6551df9, chosen) | 4.33 | 84.9 | 2.31 |
 | `head` to both (the same, with `sealed` always set) | 4.42 | 87.1 | 2.65 |
 
+The choice of `head` for a sealed log was [a mistake](bugs/an-anonymous-request-told-of-the-seal.md), and the second row is what runs now.
+
 A lookup server answers `head` from memory and passes `distinguished` on to a replica. After a seal the earlier heads add nothing. In a live log
 they give evidence without the log's help when the public branch is some windows' worth of entries ahead, so they stay.
 

@@ -22,16 +22,13 @@ type Shown struct {
 	Response []byte
 }
 
-// Request returns what a stranger asks. It is the same for every device. No distinguished head follows a
-// final one, so of a sealed log it asks only for that.
-func Request(sealed bool) *api.Request {
-	if sealed {
-		return &api.Request{Op: api.OpHead, Body: kt.HeadRequest{}.Encode(), Anonymous: true}
-	}
+// Request returns what a stranger asks. It is the same for every device, even one that has seen a seal, or
+// a log could tell the devices on a sealed branch from the rest.
+func Request() *api.Request {
 	return &api.Request{Op: api.OpDistinguished, Body: kt.DistinguishedRequest{}.Encode(), Anonymous: true}
 }
 
-// Read verifies the response to a Request.
+// Read verifies the response to a Request, or to one for a bare head.
 func Read(verifier *kt.Verifier, op api.Op, response []byte) (s Shown, err error) {
 	anyAge := kt.Basis{AnyAge: true}
 	s.Op, s.Response = op, response

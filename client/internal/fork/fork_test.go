@@ -32,7 +32,7 @@ func rootsAt(a, b *kttest.Log, size kt.Size) [2]kt.Hash {
 
 func show(t *testing.T, log *kttest.Log) fork.Shown {
 	t.Helper()
-	request := fork.Request(false)
+	request := fork.Request()
 	verifier, _ := kt.NewVerifier(log.Config, nil)
 	response, _, _ := log.Answer(string(request.Op), request.Body, false)
 	shown, err := fork.Read(verifier, request.Op, response)

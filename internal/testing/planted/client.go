@@ -93,6 +93,12 @@ var ClientBugs = []ClientBug{
 	{Bug{"closing-forgets-comparison", []Edit{
 		{"client/internal/monitor/close.go", "l.History = state.Closed", "l.History, l.Compared, l.Cache.Uncompared = state.Closed, l.View.Size(), nil"},
 	}}, Fault{Text: "on a fork"}},
+	{Bug{"comparison-tells-of-the-seal", []Edit{
+		{"client/comparison.go", "request := fork.Request()", `request := fork.Request()
+			if l, _ := m.d.snapshot(m.log.Index); l.Final != nil {
+				request.Op, request.Body = api.OpHead, kt.HeadRequest{}.Encode()
+			}`},
+	}}, Fault{Text: "on a fork"}},
 	{Bug{"unconfirmed-answer", []Edit{
 		{"client/lookup.go", "Reverted, unconfirmed[q.Log]", "Reverted, false"},
 	}}, Fault{Text: "rests on an unconfirmed seal"}},
