@@ -9,7 +9,6 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client"
-	"keyferry.example/keyferry/internal/testing/knownbug"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -180,26 +179,42 @@ func TestAnUnlistedContactIsMonitoredWhileSomeServersAreOld(t *testing.T) {
 }
 
 func TestTheLeastTimeFinishesBesideHundredsOfForbiddenContacts(t *testing.T) {
-	knownbug.Expect(t, "it is still paused")
-	run(t, func(t *testing.T, d *directory) {
-		p := d.phone()
-		p.update("alice", "key")
-		for i := range 250 {
-			d.set(fmt.Sprint("bob", i), "key")
-			p.expect(fmt.Sprint("bob", i), "key", 0)
+	for name, end := range map[string]func(*directory){"running": func(*directory) {}, "sealed": (*directory).migrate} {
+		t.Run(name, func(t *testing.T) {
+			run(t, func(t *testing.T, d *directory) {
+				p := d.phone()
+				p.update("alice", "key")
+				const contacts = 250
+				for i := range contacts {
+					d.set(fmt.Sprint("bob", i), "key")
+					p.expect(fmt.Sprint("bob", i), "key", 0)
+				}
+				end(d)
+				for range 2 { // each pass asks again, and names those that its earlier calls met too
+					err := p.finishInParts(guarding("bob", func(string, bool) *api.Error { return errUnlisted }))
+					if !api.Is(err, api.Forbidden) || strings.Count(err.Error(), "bob") < contacts*9/10 || p.Logs()[0].History != client.HistoryOpen {
+						t.Fatalf("got %.300v", err)
+					}
+				}
+				check(t, p.finishInParts(guarding("bob", needsProof)))
+			})
+		})
+	}
+}
+
+// finishInParts gives each call three round trips and a process of its own, and returns the first outcome but a pause.
+func (p *phone) finishInParts(guard network) error {
+	p.network = func(url string, request *api.Request, deliver func() (*api.Reply, error)) (*api.Reply, error) {
+		time.Sleep(500 * time.Millisecond)
+		return guard(url, request, deliver)
+	}
+	for range 8 {
+		p.restart()
+		_, err := p.MonitorWithin(ctx, client.Budget{Time: 1900 * time.Millisecond})
+		if time.Sleep(time.Second); !errors.Is(err, client.ErrPaused) {
+			return err
 		}
-		guard := guarding("bob", func(string, bool) *api.Error { return errUnlisted })
-		p.network = func(url string, request *api.Request, deliver func() (*api.Reply, error)) (*api.Reply, error) {
-			time.Sleep(500 * time.Millisecond)
-			return guard(url, request, deliver)
-		}
-		for range 8 {
-			p.restart()
-			if _, err := p.MonitorWithin(t.Context(), client.Budget{Time: 1900 * time.Millisecond}); !errors.Is(err, client.ErrPaused) {
-				return
-			}
-			time.Sleep(time.Second)
-		}
-		t.Error("it is still paused")
-	})
+	}
+	p.t.Fatal("it is still paused")
+	return nil
 }

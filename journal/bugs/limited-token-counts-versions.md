@@ -47,5 +47,7 @@ also carried a second account's check never committed, so a write to that accoun
 And while a label's holder was still of 0.4.0, a phone that had once added the proof went on sending it, though an old server would have answered the plain request. It now goes back to the plain one after `invalid`, four times at most in a pass, so that a log
 cannot send it to and fro for ever (`TestAnUnlistedContactIsMonitoredWhileSomeServersAreOld`). If every server that phones reach is new and the holder is old, `Monitor` is still refused until that is upgraded, so the changelog says to roll replicas before lookup servers.
 
-**Open, class 3.** A second reviewer, a model, showed in a unit test that a pass does not store which contacts were forbidden. So each `MonitorWithin` asks about them again, a round trip for each hundred, and a short budget never gets past them.
-The error says so, and owned labels are still checked. A fix would store the refusal for the pass, which is a change of format, and the find came too late for one. `TestTheLeastTimeFinishesBesideHundredsOfForbiddenContacts` is expected to fail.
+**A short budget never got past them** (class 3). A second reviewer, a model, showed in a unit test that a pass did not store which contacts were forbidden. So each `MonitorWithin` asked about them again, two round trips for each hundred.
+A contact now stores the pass in which it was forbidden (`keyferry client 6`). A later call of that pass leaves it out, and still names it in a `LabelError`, so the pass cannot end in success or close a log. The next pass asks again.
+Counting it as checked would have needed no new field, but the last call would then have succeeded with the duty undone. The cost is one small write for each such contact and pass, and a mended token is used only from the next pass on.
+`TestTheLeastTimeFinishesBesideHundredsOfForbiddenContacts` shows it, in a running log and a sealed one.

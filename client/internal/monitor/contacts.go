@@ -73,12 +73,16 @@ func (c *contacts) begin(l *state.Log) {
 }
 
 // due reports whether the pass has yet to search for a contact's tombstone, and whether it has yet to watch the contact.
+// It notes one that was forbidden to an earlier call of the pass, which must still end in that error.
 func (c *contacts) due(s *state.State, l *state.Log, label string, known state.Contact) (search, watch bool) {
 	if known.Moved() && (known.Checked.SearchedIn < c.pass || l.Final != nil && known.Checked.SearchedAt < l.Final.Size) {
 		a := s.Accounts[label]
 		search = a == nil || !a.ByTombstone(l.Index+1) // an owner learns of any later version
 	}
 	watch = known.Watch != nil && (l.Final != nil || known.Checked.WatchedIn < c.pass && !c.watched[label])
+	if (search || watch) && known.Checked.ForbiddenIn == c.pass && c.forbidden[label] == nil {
+		c.forbidden[label] = errForbiddenEarlier
+	}
 	open := !c.aside[label] && c.forbidden[label] == nil
 	return search && open, watch && open
 }
@@ -123,7 +127,7 @@ func (c *contacts) planOne(r *Round, label string, awaitsWord bool) bool {
 // checked stores a contact that the pass has checked, and with the first of them the pass itself.
 func (c *contacts) checked(s *state.State, l *state.Log, label []byte, known state.Contact) {
 	before := l.Contacts[string(label)].Checked
-	if last := max(before.WatchedIn, before.SearchedIn); last > 0 && last < c.pass {
+	if last := max(before.WatchedIn, before.SearchedIn, before.ForbiddenIn); last > 0 && last < c.pass {
 		c.rechecked = true
 	}
 	if c.pass > l.LatestPass || c.inParts && l.PausedPass == 0 {

@@ -66,7 +66,15 @@ type forbidden struct {
 	refusal *api.Error
 }
 
-func (f forbidden) apply(*state.State, *state.Log) { f.by.forbidden[f.label] = f.refusal }
+var errForbiddenEarlier = api.Errorf(api.Forbidden, "the token did not allow monitoring this label, when an earlier call of this pass asked")
+
+func (f forbidden) apply(s *state.State, l *state.Log) {
+	f.by.forbidden[f.label], f.by.advanced = f.refusal, true
+	if known, kept := l.Contacts[f.label]; kept {
+		known.Checked.ForbiddenIn = f.by.pass
+		f.by.checked(s, l, []byte(f.label), known)
+	}
+}
 
 // Forbidden yields, in order, the contacts that the log has not let the pass check, each with the refusal.
 func (p *Pass) Forbidden() iter.Seq2[[]byte, error] {

@@ -80,7 +80,8 @@ func (k *Contact) Code(c *wire.Codec) {
 	codeOptional(c, &k.Watch, (*kt.Contact).Encode, kt.ParseContact)
 	wire.Uint(c, &k.Versions)
 	codeTombstone(c, &k.Tombstone)
-	seen := k.Seen != kt.Hash{}
+	forbidden := k.Checked.ForbiddenIn > 0
+	seen := forbidden || k.Seen != kt.Hash{}
 	checked := seen || k.Checked != Checked{}
 	if !ends(c) && (c.Reading() || checked || k.Value != kt.Hash{}) {
 		c.Fixed(k.Value[:])
@@ -92,6 +93,9 @@ func (k *Contact) Code(c *wire.Codec) {
 	}
 	if !ends(c) && (c.Reading() || seen) {
 		c.Fixed(k.Seen[:])
+	}
+	if !ends(c) && (c.Reading() || forbidden) {
+		wire.Uint(c, &k.Checked.ForbiddenIn)
 	}
 }
 

@@ -28,6 +28,7 @@ type Contact struct {
 type Checked struct {
 	WatchedIn, SearchedIn uint64  // passes
 	SearchedAt            kt.Size // the head of that search for its tombstone
+	ForbiddenIn           uint64  // the last pass that the log did not let see to them
 }
 
 // Moved reports whether the device has followed the label's tombstone.
@@ -71,6 +72,9 @@ func (c Contact) Merge(shown Contact) (_ Contact, err error) {
 func (s *State) SetContact(l *Log, label string, known Contact) {
 	if known.Watch == nil {
 		known.Checked.WatchedIn = 0
+	}
+	if known.Watch == nil && !known.Moved() {
+		known.Checked.ForbiddenIn = 0
 	}
 	if known == (Contact{}) {
 		delete(l.Contacts, label)

@@ -34,7 +34,9 @@ const (
 
 // formats has the current one last. The others lack the last fields of some records. Loading one of those
 // has the next save rewrite the whole state.
-var formats = []string{"keyferry client 1\n", "keyferry client 2\n", "keyferry client 3\n", "keyferry client 4\n", "keyferry client 5\n"}
+var formats = []string{
+	"keyferry client 1\n", "keyferry client 2\n", "keyferry client 3\n", "keyferry client 4\n", "keyferry client 5\n", "keyferry client 6\n",
+}
 
 // legacyFormats is how many of them have other records for accounts.
 const legacyFormats = 2
