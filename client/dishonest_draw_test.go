@@ -14,7 +14,7 @@ const traceVariants = 840
 type traceDraw struct{ *rand.Rand }
 
 // drawTraces returns a seed's traces. One seed in three also has one about crossing a seal, and in another the
-// servers are of a release that knows nothing of that.
+// servers are of a release that knows nothing of that. The third may have one more story.
 func drawTraces(seed uint64, honest bool) [][]traceMove {
 	r := traceDraw{rand.New(rand.NewPCG(seed, 0))}
 	traces := r.traces(seed, honest)
@@ -26,7 +26,9 @@ func drawTraces(seed uint64, honest bool) [][]traceMove {
 			traces[i] = slices.Concat(steps(0, ignoreMove), steps(1, ignoreMove), traces[i])
 		}
 	case 2:
-		if !honest && r.oneIn(3) {
+		if honest {
+			traces = append(traces, r.ownersLoss())
+		} else if r.oneIn(3) {
 			traces = append(traces, r.lived(r.shunning()))
 		}
 	}

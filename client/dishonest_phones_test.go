@@ -43,6 +43,7 @@ type tracePhone struct {
 	name string
 	busy *traceCall // a call that the network is holding up
 
+	loss        traceLoss
 	budget      *client.Budget    // if it monitors only in short background tasks
 	reads       bool              // it has read the enrolment
 	seen        string            // by its latest lookup
@@ -214,6 +215,7 @@ func (w *traceWorld) lookUpBy(m traceMove, what string, lookUp func(context.Cont
 			p.trusted[l.Log.ID] = p.trusted[l.Log.ID] || l.Sealed && !answer.Unconfirmed
 		}
 		w.judgeAcrossRecovery(p, answer, since)
+		w.judgeLoss(p, answer, since)
 		p.read, p.seen, p.seenNews = &answer, value, p.seenNews || value != p.seen
 		return fmt.Sprintf("%s, from log %d", value, answer.Log.Index)
 	})
@@ -285,9 +287,12 @@ func (w *traceWorld) monitorPart(m traceMove) string {
 
 func (w *traceWorld) monitorBy(m traceMove, what string, monitor func(context.Context, *tracePhone) (client.Report, error)) string {
 	var report client.Report
-	c := &traceCall{what: what}
+	c, since := &traceCall{what: what}, w.moment()
 	c.judge = func(p *tracePhone, err error) string {
 		p.failure, p.seenNews = err, false
+		for _, answer := range report.Owned {
+			w.judgeLoss(p, answer, since)
+		}
 		var outcome []string
 		for i, l := range report.Logs {
 			outcome = append(outcome, fmt.Sprintf("log %d is %v", i, l.History))
@@ -320,7 +325,7 @@ func (w *traceWorld) monitorBy(m traceMove, what string, monitor func(context.Co
 func (w *traceWorld) caution(p *tracePhone, change client.Change) string {
 	switch era := w.eraOf(p); change.Caveat {
 	case client.CaveatReverted:
-		if p.revoked, p.owedWarning = "", false; p.owns {
+		if p.revoked, p.owedWarning, p.loss.lost = "", false, nil; p.owns {
 			w.learn(p, describeValue(change.Value, change.Erased))
 		}
 	case client.CaveatUnread: // which excuses nothing

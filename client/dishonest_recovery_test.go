@@ -102,6 +102,9 @@ func (w *traceWorld) startEra(fresh *directory, r traceRecovery) {
 			p.seenLate = false
 		}
 	}
+	if w.honest && r.variant == plainRecovery && w.backup != nil {
+		w.noteLosses(valueAt(fresh))
+	}
 	if w.backup != nil {
 		w.last, w.lossy = w.backedUp, true
 	}
@@ -120,7 +123,8 @@ func (w *traceWorld) judgeAcrossRecovery(p *tracePhone, answer client.Answer, si
 	if p.flagged != "" && p.flagged != valueIn(answer) { // only a new value ends the flag
 		p.revoked = ""
 	}
-	if own := w.last != nil && w.last.by == p && w.last.value == string(answer.Value); p.revoked != "" && !answer.Reverted && own {
+	own := w.last != nil && w.last.by == p && w.last.value == string(answer.Value) && w.last.era == w.era()
+	if p.revoked != "" && !answer.Reverted && own {
 		p.owedWarning = true // what it has saved since is not reverted, so the caveat has to tell it
 	} else if p.revoked != "" && !answer.Reverted {
 		w.breaks("%s lost a key that it had verified to a recovery, and was not warned", p.name)
@@ -137,6 +141,9 @@ func (w *traceWorld) readNotice(m traceMove) string {
 func (w *traceWorld) judgeNotice(p *tracePhone) {
 	if p.owedWarning {
 		w.breaks("%s saved over the loss of a key that it had verified, and was never warned", p.name)
+	}
+	if p.loss.lost != nil && w.eraOf(p) == w.era() {
+		w.breaks("%s has monitored since a key that it was given was lost, and has had no caveat", p.name)
 	}
 	if era := w.eraOf(p); era > 0 && w.recoveries[era-1].variant == misrecordedRecovery && w.alarm == nil {
 		w.breaks("%s followed another notice than the log records, and nobody noticed", p.name)

@@ -72,6 +72,7 @@ type traceWrite struct {
 	previous *client.Answer // for Replace
 	first    *traceWrite    // the call that it repeats, or itself
 	applied  *placedVersion // or nil
+	era      int            // in which it was applied
 	saved    bool           // it has been applied, or a repeat of it has
 	decided  bool           // it ended in a save or a conflict
 	denied   bool           // it said that it saved nothing
@@ -120,6 +121,9 @@ func (w *traceWorld) observe() {
 		if p.revoked == value {
 			p.revoked = ""
 		}
+		if slices.Contains(p.loss.lost, value) {
+			p.loss.lost = nil
+		}
 	}
 }
 
@@ -140,7 +144,7 @@ func (w *traceWorld) deliver(p *tracePhone, write *traceWrite, d *directory, url
 		p.told[write.value], write.first.saved = true, true
 		write.applied, w.last, p.expected[write.value] = &placedVersion{d.logs[log].Config.Hash(), kt.Version(count)}, write, true
 		delete(p.unheard, write.value)
-		p.landed, p.landedIn = write.value, w.era()
+		p.landed, p.landedIn, write.era = write.value, w.era(), w.era()
 		w.authors[write.value] = append(w.authors[write.value], p)
 		p.seenLate = false // what it last looked up is no longer the last value that it verifies
 		w.observe()
@@ -158,6 +162,8 @@ func (w *traceWorld) judgeWrite(write *traceWrite, over string, first bool) {
 		w.breaks("%s saved one update twice", p.name)
 	case write.previous != nil && over != valueIn(*write.previous):
 		w.breaks("%s replaced another value than it had read", p.name)
+	case w.unwarned(p) && p.loss.blind:
+		w.breaks("%s wrote on top of a revived key unwarned, although it had verified a later one", p.name)
 	case own, p.unheard[over]:
 	case first && over == p.landed && p.landedIn < w.era(): // whoever wrote that, it looks like the recovery's copy of its own
 	case write.previous == nil && !p.told[over]:
@@ -243,6 +249,7 @@ func (w *traceWorld) write(m traceMove, write *traceWrite) string {
 		}
 		write.decided, w.mustRepair, p.joined, p.read = true, false, true, &answer
 		w.noteOwned(p, answer)
+		w.noteGiven(p, answer, since)
 		clear(p.unheard)
 		if p.told[write.value] = true; !replaced {
 			clear(p.expected)
@@ -274,7 +281,7 @@ func (w *traceWorld) judgeFailure(write *traceWrite, err error, since traceMomen
 	conflict, conflicts := errors.AsType[*client.ConflictError](err)
 	if conflicts {
 		write.decided = true
-		w.hear(p, conflict.Winner)
+		w.hear(p, conflict.Winner, since)
 	}
 	write.denied = true
 	if w.honest && write.applied != nil {
@@ -287,6 +294,7 @@ func (w *traceWorld) own(m traceMove) string {
 	m.phone = w.device(m)
 	w.phones[m.phone].owns = true
 	w.observe()
+	since := w.moment()
 	return w.call(m, "catches up", func(ctx context.Context, p *tracePhone) (err error) {
 		answer, err = p.Own(ctx, []byte(tracedLabel))
 		return err
@@ -294,13 +302,14 @@ func (w *traceWorld) own(m traceMove) string {
 		if err != nil {
 			return ""
 		}
-		w.hear(p, answer)
+		w.hear(p, answer, since)
 		return valueIn(answer)
 	})
 }
 
 // hear takes an answer that tells an owner of the latest version.
-func (w *traceWorld) hear(p *tracePhone, answer client.Answer) {
+func (w *traceWorld) hear(p *tracePhone, answer client.Answer, since traceMoment) {
+	w.judgeLoss(p, answer, since)
 	if answer.Reverted && p.revoked != "" && w.eraOf(p) == w.era() { // the caveat must follow too
 		p.flagged, p.owedWarning = valueIn(answer), true
 	}

@@ -414,3 +414,26 @@ func TestAnEarlierNoticeDoesNotUseUpTheWarningOfALaterLoss(t *testing.T) {
 		p.cautioned()
 	})
 }
+
+func TestAnUpdateConflictsWithACopyThatItsOwnLookupHadSeenReplaced(t *testing.T) {
+	for name, base := range map[string]string{"a value": "with a stolen key", "an absence": ""} {
+		t.Run(name, func(t *testing.T) {
+			run(t, func(t *testing.T, d *directory) {
+				p := d.phone(withRecoveryKey)
+				if base != "" {
+					d.set("alice", base)
+				}
+				p.own("alice")
+				kept := d.fork()
+				d.set("alice", "without it")
+				p.expect("alice", "without it", 0)
+				p.recoverTo(kept)
+				conflict, ok := errors.AsType[*client.ConflictError](p.try(base + ", and another"))
+				if !ok || !conflict.Winner.Reverted || string(conflict.Winner.Value) != base {
+					t.Fatalf("got %+v, want a conflict whose winner is flagged", conflict)
+				}
+				p.update("alice", "without it")
+			})
+		})
+	}
+}

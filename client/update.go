@@ -105,7 +105,7 @@ func (w *writer) run(ctx context.Context) (Answer, error) {
 	for last := (update.Step{Action: update.Search}); ; {
 		step, err := w.next()
 		if err == nil {
-			step, err = w.heedDoubts(ctx, step)
+			step, err = w.heedLoss(ctx, step)
 		}
 		if err != nil {
 			return Answer{}, worse(err, w.d.flush(context.WithoutCancel(ctx)))
@@ -175,16 +175,16 @@ func (w *writer) next() (step update.Step, alarm error) {
 	return step, alarm
 }
 
-// heedDoubts stops a write over a copy that a recovery lists as replaced. It may look like the base, but another
-// device had written since, and the write would end the warning that contacts are given.
-func (w *writer) heedDoubts(ctx context.Context, step update.Step) (update.Step, error) {
-	copied := update.Place{Log: step.At.Log, Versions: 1}
-	if step != (update.Step{Action: update.Send, At: copied.Next()}) || !w.Call.Predates() {
+// heedLoss stops a write over a copy that the directory or this device knows to have been replaced. It may look like
+// the base, but another device had written since, and the write would end the warning that contacts are given.
+func (w *writer) heedLoss(ctx context.Context, step update.Step) (update.Step, error) {
+	if step.Action != update.Send || step.At.Versions > 2 || !w.Call.Predates() {
 		return step, nil
 	}
-	listed, err := readDoubt(ctx, w.d, w.Answers[copied])
-	if listed {
-		step = update.Step{Action: update.Conflict, At: copied}
+	copied := update.Place{Log: step.At.Log, Versions: step.At.Versions - 1}
+	answer, err := ownersAnswer(ctx, w.d, w.Answers[copied])
+	if answer.Reverted {
+		step = w.Call.Overtaken(copied)
 	}
 	return step, err
 }

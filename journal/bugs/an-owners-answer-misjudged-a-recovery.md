@@ -22,7 +22,7 @@ the edit is not flagged. If every later version were flagged while the caveat wa
 would after a flagged lookup. The search knew of the flag only on lookups, since no other call had set it. It now counts a flagged answer of `Own` or a conflict, and then requires the caveat from the next `Monitor` too. The client was not changed.
 
 Its reviewer, a model, agreed that the client was right, and found the new rule weaker: with a planted bug, a lookup of the *same* value lacked the flag after a flagged `Own`, and passed. Now only a new value may lack it, and that bug is caught again.
-One gap is older, and stays: the search excuses a missing flag if the revived value is the phone's own write from before the backup.
+One gap was older: the search excused a missing flag if the revived value was the phone's own write from before the backup. It has [since been closed](an-update-built-on-a-key-that-it-knew-revoked.md).
 
 **Tests.** `TestAnOwnersAnswersSayWhatItKnowsOfALoss`, `TestAListOfDoubtsThatCannotBeReadIsAnOutage` and `TestMessengerAfterMishaps`.
 

@@ -187,15 +187,21 @@ func (c *Call) decide(s *State) Step {
 			return Step{Saved, sight.Place}
 		}
 		return Step{Saved, s.Latest.Place}
-	case overtaken && c.mayHaveLanded():
-		return Step{Undecided, s.Latest.Place}
 	case overtaken:
-		return Step{Conflict, s.Latest.Place}
+		return c.Overtaken(s.Latest.Place)
 	}
 	if step, ok := c.lookBack(s); ok {
 		return step
 	}
 	return Step{Send, s.Latest.Next()}
+}
+
+// Overtaken returns the end of a call whose base has been replaced. latest is the winner's place.
+func (c *Call) Overtaken(latest Place) Step {
+	if c.mayHaveLanded() {
+		return Step{Undecided, latest}
+	}
+	return Step{Conflict, latest}
 }
 
 // lookBack is for a base from a log that the label had left when the device joined. Its value is the latest, but another

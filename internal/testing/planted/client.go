@@ -139,6 +139,9 @@ var ClientBugs = []ClientBug{
 	{Bug{"recovery-forgets-conflict", []Edit{
 		{"client/internal/update/state.go", "&s.Base, ", ""},
 	}}, overwrites},
+	{Bug{"update-ignores-its-own-loss", []Edit{
+		{"client/update.go", "ownersAnswer(ctx, w.d, w.Answers[copied])", "w.d.answer(ctx, w.Answers[copied])"},
+	}}, Fault{"wrote on top of a revived key unwarned", true}},
 	{Bug{"replace-across-recovery", []Edit{
 		{"client/own.go", "v.Log = writes.Recall(id)", "v.Place = writes.Latest.Place"},
 	}}, Fault{"replaced another value than it had read", true}},

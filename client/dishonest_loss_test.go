@@ -1,0 +1,74 @@
+package client_test
+
+// What the search holds a phone to after an honest recovery has lost a value that it was given, by whichever call.
+
+import (
+	"slices"
+
+	"keyferry.example/keyferry/client"
+)
+
+// traceLoss is what one phone must be told. Its places are in traceLedger.current.
+type traceLoss struct {
+	given   int      // the latest place whose value an answer has given it
+	lost    []string // that value and those after it, until the phone has had the caveat or the label has one of them again
+	revived int      // the place of the value that the recovery brought back
+	blind   bool     // the base of its next Update is from before the recovery, and no answer has flagged that value
+}
+
+// noteLosses is shown the value with which a recovery from the backup starts. A phone that may have verified
+// that very value since, perhaps in a call that died, is held to nothing.
+func (w *traceWorld) noteLosses(copied string) {
+	for _, p := range w.phones {
+		since := w.current[p.loss.given:]
+		if p.loss.given > w.backedUpAt.current && since[0] != absentValue && !slices.Contains(since, copied) {
+			p.loss = traceLoss{lost: slices.Concat(p.loss.lost, since), revived: len(w.current), blind: p.joined}
+		}
+	}
+}
+
+// unwarned reports whether a phone has yet to be told that the label's present value is a revived one.
+func (w *traceWorld) unwarned(p *tracePhone) bool {
+	return p.loss.lost != nil && p.loss.revived == len(w.current)-1
+}
+
+// judgeLoss is shown every answer that says what the label's latest value is, from a call that began at some moment.
+func (w *traceWorld) judgeLoss(p *tracePhone, answer client.Answer, since traceMoment) {
+	if !w.noteGiven(p, answer, since) || !w.unwarned(p) {
+		return
+	}
+	if p.loss.blind = false; !answer.Reverted {
+		w.breaks("%s was given a revived key with no flag, although it had verified a later one", p.name)
+	}
+}
+
+// noteGiven reports whether an answer is from after the last recovery, and only then takes it.
+func (w *traceWorld) noteGiven(p *tracePhone, answer client.Answer, since traceMoment) bool {
+	if !w.honest || !slices.ContainsFunc(w.branches[0].logs, func(l *testLog) bool { return l.Config.Hash() == answer.Log.ID }) {
+		return false
+	}
+	if i := slices.Index(w.current[since.current:], valueIn(answer)); i >= 0 {
+		p.loss.given = max(p.loss.given, since.current+i)
+	}
+	return true
+}
+
+// ownersLoss has the owner meet the tablet's value by any call, and then lose it. Both act between the operator's steps.
+func (r traceDraw) ownersLoss() []traceMove {
+	meanwhile := func(acts int) []traceMove {
+		steps := finished(r.maybe(r.operator()...))
+		cut := min(len(steps), drawFrom(r, 2, 4))
+		scenes := [][]traceMove{steps[:cut], steps[cut:]}
+		for range r.IntN(acts + 1) {
+			scenes = slices.Insert(scenes, r.IntN(len(scenes)+1), r.act())
+		}
+		return slices.Concat(scenes...)
+	}
+	call := func() traceMove {
+		return r.move(drawFrom(r, lookupMove, lookupMove, ownMove, monitorMove, updateMove, updateMove, replaceMove, repeatMove), ownerPhone)
+	}
+	return slices.Concat(
+		r.maybe(r.pad(0)), r.maybe(unanswered), []traceMove{play(updateMove, ownerPhone), {kind: backupMove}, play(ownMove, tabletPhone), play(updateMove, tabletPhone)},
+		r.maybe(call()), meanwhile(1), []traceMove{call(), {kind: recoverMove}}, r.maybe(shortWait), r.maybe(r.move(troubleMove, ownerPhone)), r.maybe(call()),
+		meanwhile(2), r.maybe(traceMove{kind: backupMove}, call(), traceMove{kind: recoverMove}), []traceMove{call(), call()})
+}
