@@ -257,6 +257,8 @@ For phones of 0.4.0, [seconding a lease](bugs/wrong-clocks-stretched-a-lease.md)
 | Lead: hundreds of `LookupVersion` for a missing version are refused | - | repeats; the documented budget of retries | [the-clients-leads](bugs/the-clients-leads.md) |
 | alarms/05 | 3 | fixed | [a-fork-in-a-retired-log-had-no-evidence](bugs/a-fork-in-a-retired-log-had-no-evidence.md) |
 | Leads of the phones and alarms testers: a base taken during a save, the command's exit code, a second unlinked head | 1 | fixed | [a-queued-update-took-a-later-base](bugs/a-queued-update-took-a-later-base.md), [the-update-command-wrote-over-a-races-winner](bugs/the-update-command-wrote-over-a-races-winner.md), [a-phone-on-the-shorter-branch-got-no-alarm](bugs/a-phone-on-the-shorter-branch-got-no-alarm.md) |
+| Own find: the anonymous request told of a seal | 1 | fixed | [an-anonymous-request-told-of-the-seal](bugs/an-anonymous-request-told-of-the-seal.md) |
+| Own find: `Update` on top of a copy that a lookup had seen replaced | 1 | fixed | [an-update-built-on-a-key-that-it-knew-revoked](bugs/an-update-built-on-a-key-that-it-knew-revoked.md) |
 | Seeds 2058288, 2073140 | 1 | fixed | [two-lies-at-a-seal-went-unnoticed](bugs/two-lies-at-a-seal-went-unnoticed.md) |
 | proofs/05 | 3 | fixed | [a-short-budget-never-finished](bugs/a-short-budget-never-finished.md) |
 | proofs/01 (from our fix of devices/03), proofs/02 | 1 | fixed | [replace-trusted-a-log-that-was-gone](bugs/replace-trusted-a-log-that-was-gone.md) |
@@ -336,7 +338,7 @@ For phones of 0.4.0, [seconding a lease](bugs/wrong-clocks-stretched-a-lease.md)
 | `cohort key` could not be repeated after a kill | 3 | fixed | [restored-secrets-passed-for-an-interrupted-run](bugs/restored-secrets-passed-for-an-interrupted-run.md#killed-at-each-write) |
 | backups/06 | 2 | fixed | [rival-secrets-gave-a-log-other-keys](bugs/rival-secrets-gave-a-log-other-keys.md) |
 | devices/06, proofs/06 (caused by the fix of argued/14) | 2 | fixed | [limited-token-counts-versions](bugs/limited-token-counts-versions.md) |
-| A short budget beside hundreds of forbidden contacts (caused by the fix of argued/14) | 3 | **open** | [limited-token-counts-versions](bugs/limited-token-counts-versions.md) |
+| A short budget beside hundreds of forbidden contacts (caused by the fix of argued/14) | 3 | fixed | [limited-token-counts-versions](bugs/limited-token-counts-versions.md) |
 | The registrar's two untested precautions |  | tested | [registrar](registrar.md) |
 | runbook/01 (new) | 2 | fixed | [a-colleagues-archive-took-the-published-one-back](bugs/a-colleagues-archive-took-the-published-one-back.md) |
 | Lead: a successor that barely fits | 2 | fixed with a margin; **open** where users' writes use that up | [a-successor-that-barely-fit-filled](bugs/a-successor-that-barely-fit-filled.md) |
