@@ -39,8 +39,11 @@ func (r *recovering) preview(ctx context.Context, job *recovery.Recovery) (*dryR
 		return nil, err
 	}
 	for _, e := range slices.DeleteFunc(trail, func(e deploy.TrailEntry) bool { return e.Complete }) {
-		run.Irreversible = append(run.Irreversible, fmt.Sprintf("Erasure %s did not complete, and is applied all the same. "+
-			"If it was a mistake, move its file out of erasures/.", e.ID))
+		fate := "What a log took of it stays erased."
+		if slices.Contains(job.Erasures, e.ID) {
+			fate = "It is applied in full."
+		}
+		run.Irreversible = append(run.Irreversible, fmt.Sprintf("Erasure %s did not complete. %s", e.ID, fate))
 	}
 	running := true
 	if r.cluster == nil {

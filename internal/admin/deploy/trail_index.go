@@ -56,7 +56,7 @@ func (x *TrailIndex) Names(label []byte) bool { return len(x.naming(label)) > 0 
 // Outside returns the IDs of the erasures that a log did not take itself after it had reached a size.
 func (x *TrailIndex) Outside(log string, size kt.Size) (ids []string) {
 	for _, e := range x.all {
-		if !slices.ContainsFunc(e.Logs, func(l move.LogErasure) bool { return l.Log == log && l.Size > size }) {
+		if !e.takenBy(log, size) {
 			ids = append(ids, e.ID)
 		}
 	}
@@ -68,20 +68,20 @@ func (x *TrailIndex) Covers(log string, label []byte, entry kt.Position, added f
 	return slices.ContainsFunc(x.naming(label), func(e mention) bool { return e.covers(log, entry, kt.Timestamp(added().UnixMilli())) })
 }
 
-// Outlived returns the IDs of the erasures that cover a version, if all are attempts which the log never took, and it
-// still had the value later. The operator was told to repeat those, and may have thought better of it.
-func (x *TrailIndex) Outlived(log string, label []byte, entry kt.Position, added, kept time.Time) (ids []string) {
+// Attempts returns the IDs of the erasures that cover such a version, and whether one is known to have reached it,
+// because it completed or that log took it. The operator was told to repeat the others, and may have thought better of it.
+func (x *TrailIndex) Attempts(log string, label []byte, entry kt.Position, added time.Time) (ids []string, reached bool) {
 	for _, e := range x.naming(label) {
-		taken := slices.ContainsFunc(e.Logs, func(l move.LogErasure) bool { return l.Log == log && l.Size > 0 })
-		switch {
-		case !e.covers(log, entry, kt.Timestamp(added.UnixMilli())):
-		case e.Complete, taken, !kept.After(e.Started), !kept.After(e.Finished):
-			return nil
-		default:
-			ids = append(ids, e.ID)
+		if e.covers(log, entry, kt.Timestamp(added.UnixMilli())) {
+			ids, reached = append(ids, e.ID), reached || e.Complete || e.takenBy(log, 0)
 		}
 	}
-	return ids
+	return ids, reached
+}
+
+// takenBy reports whether a log took the erasure after it had reached a size.
+func (e *TrailEntry) takenBy(log string, size kt.Size) bool {
+	return slices.ContainsFunc(e.Logs, func(l move.LogErasure) bool { return l.Log == log && l.Size > size })
 }
 
 // covers holds for whatever was added before the erasure, and for nothing added after it, since positions

@@ -60,6 +60,7 @@ func (r *Recovery) checkUnrecorded(ctx context.Context, p *plan, filled *progres
 func (r *Recovery) planErasures(ctx context.Context, settled *plan, filled *progress, givenUp func(log string) bool) (*plan, error) {
 	same := *r
 	same.Stolen, same.Heads, same.Lost = settled.notice.Stolen, map[string]Head{}, nil
+	same.Erasures = slices.Concat(r.Erasures, filled.premises.erasures) // the fill has settled those
 	for _, end := range settled.notice.Ends {
 		switch log := r.Layout().LogWithID(end.Log); {
 		case log == nil:

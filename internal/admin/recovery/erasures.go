@@ -3,14 +3,16 @@ package recovery
 import (
 	"context"
 	"fmt"
-	"maps"
+	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/store"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt"
+	"keyferry.example/keyferry/kt/chain"
 )
 
 // Trail is the operators' record of erasures. It is asked because a copy may be older than an erasure.
@@ -19,8 +21,8 @@ type Trail interface {
 	Names(label []byte) bool
 	// Covers reports whether one was meant for the version that an entry of a log added. The entry's time is costly to get.
 	Covers(log string, label []byte, entry kt.Position, added func() time.Time) bool
-	// Outlived returns the IDs of those, if none of them took effect in a log that still had the value at a later time.
-	Outlived(log string, label []byte, entry kt.Position, added, kept time.Time) []string
+	// Attempts returns the IDs of those, and whether one of them is known to have reached that log.
+	Attempts(log string, label []byte, entry kt.Position, added time.Time) (ids []string, reached bool)
 	// Outside returns the IDs of the erasures that a log did not take itself after it had reached a size.
 	Outside(log string, size kt.Size) []string
 }
@@ -40,29 +42,59 @@ func (r *Recovery) erased(s *source, v survivor, label []byte, entry kt.Position
 	return r.Trail.Covers(s.log.Name, label, entry, func() time.Time { return v.timeOf(entry) })
 }
 
-// outlived returns the failed erasures on whose word alone a label would lose the value that its log went on serving.
-func (r *Recovery) outlived(s *source, v survivor, label []byte, record *store.Record) []string {
+// unasked returns the erasures on whose word alone a version would be destroyed, if all of them failed and the operator has named none.
+func (r *Recovery) unasked(log string, label []byte, entry kt.Position, added time.Time) []string {
+	ids, reached := r.Trail.Attempts(log, label, entry, added)
+	if reached || slices.ContainsFunc(ids, r.wanted) {
+		return nil
+	}
+	return ids
+}
+
+func (r *Recovery) wanted(erasure string) bool { return slices.Contains(r.Erasures, erasure) }
+
+// atStake is unasked for a label's last value as of the end: the one that is copied, and by which a sealed log's past goes too.
+func (r *Recovery) atStake(s *source, v survivor, label []byte, record *store.Record) []string {
 	last := kt.Version(record.Count() - 1)
 	for record.Position(last).Size() > s.end.Size {
 		last--
 	}
-	if _, _, opens := record.Value(last); !opens || record.Tombstoned() || isErasure(record, last) {
+	if record.Tombstoned() && int(last) == record.Count()-1 {
+		if last == 0 || !s.sealed() && r.settledByMove(label, tombstoneOf(record), v.timeOf(record.Position(last))) {
+			return nil
+		}
+		last--
+	}
+	if _, _, opens := record.Value(last); !opens || isErasure(record, last) {
 		return nil
 	}
-	return r.Trail.Outlived(s.log.Name, label, record.Position(last), v.timeOf(record.Position(last)), v.timeOf(v.Head().Position))
+	return r.unasked(s.log.Name, label, record.Position(last), v.timeOf(record.Position(last)))
 }
 
-// checkOutlived leaves those to the operator, since either choice can undo what cannot be done again.
-func (r *Recovery) checkOutlived(_ context.Context, p *plan) error {
-	for _, s := range p.sources {
-		for _, id := range slices.Sorted(maps.Keys(s.outlived)) {
-			if !slices.Contains(r.Erasures, id) {
-				return api.Errorf(api.Invalid, "erasure %s did not complete, and the copy of log %q has values that it named. "+
-					"To erase them, say --erasure %[1]s. To keep them, move its file out of erasures/", id, s.log.Name)
-			}
-		}
+// settledByMove reports whether a value went to the target, or to a log that has erased it since.
+func (r *Recovery) settledByMove(label []byte, tombstone chain.Tombstone, moved time.Time) bool {
+	next := r.Layout().LogWithID(tombstone.Successor)
+	if next == nil {
+		return false
 	}
-	return nil
+	_, erased := r.Trail.Attempts(next.Name, label, math.MaxInt64, moved) // by its time alone
+	return erased || next.Name == r.Target.Name
+}
+
+// checkAsked leaves those to the operator, since no file says whether a failed erasure is still wanted.
+func (r *Recovery) checkAsked(_ context.Context, p *plan) error {
+	for _, s := range p.sources {
+		p.unasked = append(p.unasked, s.unasked...)
+	}
+	if len(p.unasked) == 0 {
+		return nil
+	}
+	var problems []string
+	for _, id := range slices.Compact(slices.Sorted(slices.Values(p.unasked))) {
+		problems = append(problems, fmt.Sprintf("erasure %s did not complete, and the recovery would destroy values that it named. To erase them, say --erasure %[1]s. "+
+			"To give up all of that erasure, move its file out of erasures/", id))
+	}
+	return api.Errorf(api.Invalid, "%s", strings.Join(problems, "\n"))
 }
 
 // remakeErasures makes again the records of each sealed log's erasures. They were kept in the logs after it,
@@ -74,8 +106,8 @@ func (r *Recovery) remakeErasures(_ context.Context, p *plan) error {
 			hashes = s.withheld
 		} else {
 			end, _ := p.notice.End(log.ID())
-			labels := r.erasedIn(log.Name, end.Size, p.sources)
-			if len(labels) == 0 {
+			leavers := r.erasedIn(log.Name, end.Size, p.sources)
+			if len(leavers) == 0 {
 				continue
 			}
 			if len(log.Cells) == 0 || slices.Contains(p.abandoned, log.Name) { // in case its disks are ever put back
@@ -86,8 +118,9 @@ func (r *Recovery) remakeErasures(_ context.Context, p *plan) error {
 			if err != nil {
 				return fmt.Errorf("the erasures of the sealed log %q cannot be recorded again: %w. If its replicas are never to serve again, say --lost %s", log.Name, err, log.Name)
 			}
-			for _, label := range labels {
-				hashes = append(hashes, key.Hash(label))
+			for _, l := range leavers {
+				hashes = append(hashes, key.Hash(l.label))
+				p.unasked = append(p.unasked, r.unasked(log.Name, l.label, end.Size.Last(), l.arrived)...)
 			}
 		}
 		for part := range slices.Chunk(hashes, protocol.MaxErasures) {
@@ -98,15 +131,15 @@ func (r *Recovery) remakeErasures(_ context.Context, p *plan) error {
 }
 
 // erasedIn returns the labels that are to keep no value in a sealed log. They have all moved to the sources.
-func (r *Recovery) erasedIn(log string, final kt.Size, sources []*source) (labels [][]byte) {
+func (r *Recovery) erasedIn(log string, final kt.Size, sources []*source) (leavers []leaver) {
 	for _, s := range sources {
 		for _, l := range s.leavers {
 			if r.Trail.Covers(log, l.label, final.Last(), func() time.Time { return l.arrived }) {
-				labels = append(labels, l.label)
+				leavers = append(leavers, l)
 			}
 		}
 	}
-	return labels
+	return leavers
 }
 
 // eraseCopies is for a target that an earlier run has written to, with a trail that may have been shorter. It erases

@@ -35,11 +35,11 @@ type findings struct {
 	withheld protocol.Erasures    // if it is sealed, its own labels that the audit trail covers
 	erasedAt map[string]time.Time // when it erased each label that is void, which holds for the earlier logs too
 	leavers  []leaver             // its labels that the audit trail names
-	outlived map[string]bool      // the IDs of failed erasures whose values it kept
+	unasked  []string             // the IDs of failed erasures that alone would destroy a value of its
 }
 
 func newFindings() *findings {
-	return &findings{signUps: map[string]bool{}, doubts: map[string][]byte{}, erasedAt: map[string]time.Time{}, outlived: map[string]bool{}}
+	return &findings{signUps: map[string]bool{}, doubts: map[string][]byte{}, erasedAt: map[string]time.Time{}}
 }
 
 func (f *findings) add(more *findings) {
@@ -51,7 +51,7 @@ func (f *findings) add(more *findings) {
 	maps.Copy(f.signUps, more.signUps)
 	maps.Copy(f.doubts, more.doubts)
 	maps.Copy(f.erasedAt, more.erasedAt)
-	maps.Copy(f.outlived, more.outlived)
+	f.unasked = append(f.unasked, more.unasked...)
 	if more.filling != nil {
 		f.filling, f.filledFrom = more.filling, more.filledFrom
 	}
@@ -130,9 +130,7 @@ func (r *Recovery) survey(s *source, v survivor, p epoch.Partition) (*findings, 
 			if !r.Trail.Names(label) {
 				return
 			}
-			for _, id := range r.outlived(s, v, label, record) {
-				found.outlived[id] = true
-			}
+			found.unasked = append(found.unasked, r.atStake(s, v, label, record)...)
 			found.leavers = append(found.leavers, leaver{bytes.Clone(label), v.timeOf(record.Position(0))})
 			if sealed && last > 0 && r.erased(s, v, label, record.Position(last-1)) {
 				found.withheld = append(found.withheld, hash)

@@ -12,12 +12,12 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/internal/admin/deploy"
+	"keyferry.example/keyferry/internal/admin/recovery"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/role"
 	"keyferry.example/keyferry/internal/sim"
-	"keyferry.example/keyferry/internal/testing/knownbug"
 	"keyferry.example/keyferry/internal/transport/protocol"
 )
 
@@ -169,61 +169,114 @@ func TestAValueSavedAfterAnErasureOutlastsARecovery(t *testing.T) {
 	}
 }
 
-func TestAnErasureThatFailedIsAppliedUnlessTheLogWentOnWithoutIt(t *testing.T) {
-	for _, then := range []string{"nothing", "repeated", "wanted", "given up"} {
-		t.Run(then, func(t *testing.T) {
-			r := startRescue(t, 1)
-			sealed := r.sealWithSecrets()
-			last := r.kill("new")
-			if r.eraseFrom(r.folder, "alice") == nil {
-				t.Fatal("a stopped log took an erasure")
-			}
-			if then != "nothing" {
-				r.restart("new")
-				r.Sleep(5 * time.Second)
-				last = r.kill("new")
-			}
-			trail, err := r.folder.Erasures()
-			r.need(err)
-			job := r.job(r.addLog(), last)
-			if then != "nothing" {
-				r.refuses(job, "--erasure "+trail[0].ID)
-			}
-			switch then {
-			case "repeated":
-				_ = r.eraseFrom(r.folder, "alice") // which fails again
-				job = r.job("third", last)
-			case "wanted":
-				job.Erasures = []string{trail[0].ID}
-			case "given up":
-				r.need(os.RemoveAll(filepath.Join(r.folder.Dir, "erasures")))
-				r.recover(r.job("third", last))
-				r.expect("alice", secretOf("alice"))
+// failToErase tries while some machines are down, and returns the ID of that attempt.
+func (r *rescue) failToErase(label string, down ...string) string {
+	r.t.Helper()
+	before, err := r.folder.Erasures()
+	r.need(err)
+	for _, name := range down {
+		r.Machine(name).Kill()
+	}
+	if r.eraseFrom(r.folder, label) == nil {
+		r.t.Fatalf("an erasure completed without %v", down)
+	}
+	for _, name := range down {
+		r.revive(r.Machine(name))
+	}
+	r.Sleep(20 * time.Second)
+	after, err := r.folder.Erasures()
+	r.need(err)
+	return slices.DeleteFunc(after, func(e deploy.TrailEntry) bool {
+		return slices.ContainsFunc(before, func(earlier deploy.TrailEntry) bool { return earlier.ID == e.ID })
+	})[0].ID
+}
+
+// Alice has a secret in the sealed log. Each case fails to erase her, and returns that attempt and a recovery's copies.
+func TestAFailedErasureDestroysNothingUnasked(t *testing.T) {
+	secret := secretOf("alice")
+	for name, c := range map[string]struct {
+		fail         func(*rescue) (string, []backup)
+		wanted, kept string // her current value afterwards
+	}{
+		"the log went on": {func(r *rescue) (string, []backup) {
+			return r.failToErase("alice", "new-a-1"), []backup{r.kill("new")}
+		}, "erased", secret},
+		"the copy is older": {func(r *rescue) (string, []backup) {
+			stale := r.backUp("new")
+			return r.failToErase("alice", "new-a-1"), []backup{stale}
+		}, "erased", secret},
+		"she saved again": {func(r *rescue) (string, []backup) {
+			id := r.failToErase("alice", "new-a-1")
+			r.set("alice", "later")
+			return id, []backup{r.kill("new")}
+		}, "later", "later"},
+		"only the sealed log missed it": {func(r *rescue) (string, []backup) {
+			return r.failToErase("alice", "old-a-1"), []backup{r.kill("new")}
+		}, "erased", "erased"},
+		"the next log is lost": {func(r *rescue) (string, []backup) {
+			return r.failToErase("alice", "new-a-1"), []backup{r.backUp("old")}
+		}, "erased", secret},
+	} {
+		for _, then := range []string{"wanted", "given up"} {
+			t.Run(name+", and it is "+then, func(t *testing.T) {
+				r := startRescue(t, 1)
+				sealed := r.sealWithSecrets()
+				id, copies := c.fail(r)
+				r.stop("new")
+				r.addLog()
+				job := func() *recovery.Recovery {
+					if copies[0].log == "old" {
+						return losing(r.job("third", copies...), "new")
+					}
+					return r.job("third", copies...)
+				}
+				r.refuses(job(), "--erasure "+id)
+				if then == "wanted" {
+					r.recover(wanting(job(), id))
+					r.expect("alice", c.wanted)
+					r.checkOnlyAliceIsErased(sealed)
+					return
+				}
+				r.need(os.Remove(filepath.Join(r.folder.Dir, "erasures", id+".json")))
+				r.recover(job())
+				r.expect("alice", c.kept)
+				r.rewind(sealed)
 				r.eventually(time.Minute, "the sealed log shows her past", func() bool { return r.reveals("old-a-1", "alice") })
-				return
-			}
-			r.recover(job)
-			r.expect("alice", "erased")
-			r.checkOnlyAliceIsErased(sealed)
-		})
+			})
+		}
 	}
 }
 
-func TestAFailedErasureDestroysNoPastValueUnaskedOnceItsOwnerHasSavedAgain(t *testing.T) {
-	knownbug.Expect(t, "--erasure")
+func wanting(job *recovery.Recovery, erasures ...string) *recovery.Recovery {
+	job.Erasures = erasures
+	return job
+}
+
+func TestAFailedErasureOfAMovedLabelIsNotAppliedUnasked(t *testing.T) {
 	r := startRescue(t, 1)
-	r.sealWithSecrets()
-	r.kill("new")
-	if r.eraseFrom(r.folder, "alice") == nil {
-		t.Fatal("a stopped log took an erasure")
-	}
-	r.restart("new")
-	r.Sleep(5 * time.Second)
-	r.set("alice", "later")
-	trail, err := r.folder.Erasures()
-	r.need(err)
-	last := r.kill("new")
-	r.refuses(r.job(r.addLog(), last), "--erasure "+trail[0].ID)
+	r.set("alice", "personal")
+	r.moveAll("old")
+	id := r.failToErase("alice", "old-a-1", "new-a-1")
+	r.stop("new")
+	job := losing(r.job(r.addLog(), r.kill("old")), "new")
+	r.refuses(job, "--erasure "+id)
+	r.recover(wanting(job, id))
+	r.expect("alice", "erased")
+}
+
+func TestOneAttemptThatIsNamedOrCompleteAnswersForTheOthers(t *testing.T) {
+	r := startRescue(t, 1)
+	r.set("alice", "hers")
+	r.set("bob", "his")
+	stale := r.backUp("old")
+	first, again := r.failToErase("alice", "old-a-1"), r.failToErase("alice", "old-a-1")
+	r.failToErase("bob", "old-a-1")
+	r.erase("bob")
+	r.stop("old")
+	r.refuses(r.job("new", stale), "--erasure "+first)
+	r.recover(wanting(r.job("new", stale), again))
+	r.expect("alice", "erased")
+	r.expect("bob", "erased")
 }
 
 func TestAnErasureThatOnlyALostLogTookStillHolds(t *testing.T) {

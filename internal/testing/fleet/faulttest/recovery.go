@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"encoding/hex"
 	"errors"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -83,6 +84,7 @@ func (t *trial) recoverFrom(cell []*layout.Node) error {
 		Operator: t.Site.Operator, Target: t.new, Copies: map[string][]recovery.Copy{}, Trail: erasures,
 		State: host.Dir(state), Archive: t.accounts.archiveDir(), Progress: func(string, uint64, uint64) {},
 	}
+	job.Erasures = erasures.Outside(t.new.Name, math.MaxUint64) // the operator gives up none of those that the faults cut short
 	for _, n := range cell {
 		job.Copies[t.old.Name] = append(job.Copies[t.old.Name], recovery.Copy{Name: n.Name, Disk: host.Dir(t.data(n.Name))})
 	}
