@@ -37,7 +37,6 @@ The latest testers still found new bugs, so the testing goes on. None of them lo
 Three limits are stated in the manual, the changelog or an entry, and have no expected failure:
 
 - After a `--stolen` recovery under 0.4.0 and a change of address, new apps are stranded until `init` has run (proofs/04). It is an upgrade step.
-- A trail that is brought after a recovery's step 7 is not applied.
 - A leader on a slow link keeps office if it commits something every 3 s, and a stuck one does beside followers of 0.4.0.
 
 Leads that nobody has followed: a Node process lingers for up to 20 s after `close`; an edge server scans its waiting caveats at each lookup; a gaining replica was once silent for 40 s; and `init` may not put back a log that missed an erasure while the next log is dead.
@@ -179,7 +178,8 @@ For phones of 0.4.0, [seconding a lease](bugs/wrong-clocks-stretched-a-lease.md)
 | argued/18 | 1 | fixed | [sealed-log-missed-erasures](bugs/sealed-log-missed-erasures.md) |
 | argued/03 (erase's half) | 1 | fixed | [sealed-log-missed-erasures](bugs/sealed-log-missed-erasures.md) |
 | backups/02, 04, 07 (class 1), backups/03 | 1, 3 | fixed | [a-log-that-had-left-came-back](bugs/a-log-that-had-left-came-back.md) |
-| trails/03b | 1 | **open**; what is left of a failed erasure | [a-recovery-applied-an-erasure-that-was-given-up](bugs/a-recovery-applied-an-erasure-that-was-given-up.md) |
+| trails/03b | 1 | fixed, by a refusal; its script needs the way on | [a-recovery-applied-an-erasure-that-was-given-up](bugs/a-recovery-applied-an-erasure-that-was-given-up.md) |
+| A trail that is brought after step 7 | 1 | fixed | [a-trail-that-came-after-the-notice](bugs/a-trail-that-came-after-the-notice.md) |
 | backups/05 | 1 | fixed | [step-7-published-an-empty-log](bugs/step-7-published-an-empty-log.md) |
 | backups/01 | 3 | fixed | [a-freeze-after-a-recovery-dropped-a-cohort](bugs/a-freeze-after-a-recovery-dropped-a-cohort.md) |
 | `drill recovery`, seeds 31002, 31011, 31013 | test | fixed | [the-check-misread-a-repeat-after-a-recovery](bugs/the-check-misread-a-repeat-after-a-recovery.md) |

@@ -5,13 +5,17 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
 
+	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/admin/importer"
+	"keyferry.example/keyferry/internal/admin/recovery"
+	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/move"
 )
 
@@ -126,7 +130,9 @@ func (a *app) erasuresCommand() *cobra.Command {
 		Long: `List the erasures that were made from this folder, or only those that named a label.
 
 The audit trail holds no label, only a keyed fingerprint of each. So it can tell whether a given
-label was erased, and cannot list the labels that were.`,
+label was erased, and cannot list the labels that were.
+
+It exits with 3 if one came into the trail after a recovery, and has yet to be applied.`,
 	}
 	bytesOf := base64Flag(cmd)
 	cmd.RunE = a.with(operatorsFolder, func(_ context.Context, f *deploy.Folder, args []string) error {
@@ -142,9 +148,33 @@ label was erased, and cannot list the labels that were.`,
 		if err != nil {
 			return err
 		}
-		return a.print(map[string]any{"erasures": entries}, "%s", cmp.Or(describeTrail(entries), "No such erasure is recorded."))
+		if err := a.print(map[string]any{"erasures": entries}, "%s", cmp.Or(describeTrail(entries), "No such erasure is recorded.")); err != nil {
+			return err
+		}
+		return checkApplied(f, entries)
 	})
 	return a.dirFlag(cmd)
+}
+
+// checkApplied fails if a recovery was made without one of some erasures, so that its values may be served again.
+func checkApplied(f *deploy.Folder, entries []deploy.TrailEntry) error {
+	shipped, err := deploy.ReadRecovery(f.Dir)
+	if err != nil || len(shipped.Notice) == 0 {
+		return err
+	}
+	job := recovery.Recovery{Operator: operator(f), Shipped: shipped.Notice, State: host.Dir(filepath.Join(f.Dir, deploy.RecoveryDir))}
+	if job.Trail, err = f.IndexErasures(); err != nil {
+		return err
+	}
+	late, err := job.Unapplied()
+	late = slices.DeleteFunc(late, func(id string) bool {
+		return !slices.ContainsFunc(entries, func(e deploy.TrailEntry) bool { return e.ID == id })
+	})
+	if err != nil || len(late) == 0 {
+		return err
+	}
+	return api.Errorf(api.Unfinished, "the last recovery was made without these erasures, so their values may be served again: %s.\n"+
+		"Repeat 'keyferry recover' with the same copies. If those are gone, erase the labels again", strings.Join(late, ", "))
 }
 
 func describeTrail(entries []deploy.TrailEntry) string {

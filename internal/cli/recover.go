@@ -61,7 +61,7 @@ the abandoned logs out of local.toml. If the newest log is the one that died, "-
 	flags.StringArrayVar(&r.copies, "copy", nil, "`LOG=FOLDER`: a stopped replica's data, or a backup of it; may be repeated (default those under D)")
 	flags.StringArrayVar(&r.heads, "head", nil, "`LOG=SIZE[:ROOT]`: the last head to trust (default the last that survives whole)")
 	flags.StringArrayVar(&r.lost, "lost", nil, "a `log` of which no copy survives; its labels get their values from the log before it")
-	flags.StringArrayVar(&r.erasures, "erasure", nil, "the `ID` of an erasure that did not complete, and is still wanted; may be repeated")
+	flags.StringArrayVar(&r.erasures, "erasure", nil, "the `ID` of an erasure that did not complete or that an earlier recovery lacked, and is still wanted; may be repeated")
 	flags.BoolVar(&r.stolen, "stolen", false, "a signing key was stolen; needs --head")
 	flags.BoolVar(&r.dry, "dry-run", false, "change nothing, and show where each log would end and what cannot be undone")
 	flags.StringVar(&r.archive, "out", "", "the `folder` of the archive, which phones poll (default D/"+deploy.ArchiveDir+")")

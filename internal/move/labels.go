@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt"
@@ -39,6 +40,28 @@ func (o Operator) readOnce(ctx context.Context, log *layout.Log, label []byte) (
 	}
 	return item.Value, nil
 }
+
+// Changed says of each label whether a running log has a version of it after the first, as of its leader's latest head.
+func (o Operator) Changed(ctx context.Context, log *layout.Log, labels [][]byte) ([]bool, error) {
+	state, err := o.moveState(ctx, log)
+	if err != nil {
+		return nil, err
+	}
+	changed := make([]bool, len(labels))
+	return changed, host.Each(o.Host, len(labels), searchesAtOnce, func(i int) error {
+		search := kt.SearchRequest{Label: labels[i], Version: kt.Optional[kt.Version]{Value: 1, Set: true}}
+		question := protocol.Question{Request: api.Request{Op: api.OpSearch, Body: search.Encode(), MinSize: state.Size}}
+		_, err := insist(ctx, o, func() (*protocol.Answer, error) {
+			return toAny(ctx, o.Net, protocol.Ask, inTurn(log.Cells, draw()), &question, readLimit)
+		})
+		if changed[i] = err == nil; api.Is(err, api.NotFound) {
+			return nil
+		}
+		return err
+	})
+}
+
+const searchesAtOnce = 16
 
 // HeadAt describes a log's head of some size, or fails with api.Behind if it has none yet.
 func (o Operator) HeadAt(ctx context.Context, log *layout.Log, size kt.Size) (*protocol.PastHead, error) {

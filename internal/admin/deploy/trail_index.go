@@ -50,8 +50,13 @@ func (x *TrailIndex) naming(label []byte) (entries []mention) {
 	return entries
 }
 
-// Names reports whether any erasure named a label.
-func (x *TrailIndex) Names(label []byte) bool { return len(x.naming(label)) > 0 }
+// Naming returns the IDs of the erasures that named a label.
+func (x *TrailIndex) Naming(label []byte) (ids []string) {
+	for _, e := range x.naming(label) {
+		ids = append(ids, e.ID)
+	}
+	return ids
+}
 
 // Outside returns the IDs of the erasures that a log did not take itself after it had reached a size.
 func (x *TrailIndex) Outside(log string, size kt.Size) (ids []string) {
@@ -61,6 +66,25 @@ func (x *TrailIndex) Outside(log string, size kt.Size) (ids []string) {
 		}
 	}
 	return ids
+}
+
+// Preceding returns those of them that a log which has since been left did take. It leaves out one whose labels have all been erased again.
+func (x *TrailIndex) Preceding(log string, size kt.Size, left []string) (ids []string) {
+	precedes := func(e *TrailEntry) bool {
+		return !e.takenBy(log, size) && slices.ContainsFunc(left, func(name string) bool { return e.takenBy(name, 0) })
+	}
+	for _, mentions := range x.entries {
+		for _, e := range mentions {
+			repeats := func(m mention) bool {
+				return m.takenBy(log, size) || m.Complete && m.Started.After(e.Started) && !precedes(m.TrailEntry)
+			}
+			if precedes(e.TrailEntry) && !slices.ContainsFunc(mentions, repeats) {
+				ids = append(ids, e.ID)
+			}
+		}
+	}
+	slices.Sort(ids)
+	return slices.Compact(ids)
 }
 
 // Covers reports whether an erasure was meant for the version of a label that an entry of a log added.

@@ -40,7 +40,14 @@ func (r *Recovery) planAgain(ctx context.Context, filled *progress, running bool
 	}
 	givenUp := func(log string) bool { return slices.Contains(p.abandoned, log) && !filled.hasRead(log) }
 	unseen := func(id string) bool { return !slices.Contains(filled.premises.erasures, id) }
-	if running && recorded == nil && slices.ContainsFunc(r.Trail.Outside(r.Target.Name, p.notice.FilledBy), unseen) {
+	late := running && slices.ContainsFunc(r.Trail.Outside(r.Target.Name, p.notice.FilledBy), unseen)
+	if late && recorded != nil { // what has failed since is for its operator to repeat
+		var err error
+		if late, err = r.checkLate(ctx); err != nil {
+			return p, err
+		}
+	}
+	if late {
 		p.close()
 		return r.planErasures(ctx, p, filled, givenUp)
 	}
@@ -75,8 +82,11 @@ func (r *Recovery) planErasures(ctx context.Context, settled *plan, filled *prog
 	if err == nil {
 		err = same.readFilling(ctx, p)
 	}
-	if err != nil {
-		return p, fmt.Errorf("the trail has erasures that came after log %q was filled, and applying them needs the same copies: %w", r.Target.Name, err)
+	if errors.Is(err, ErrNoCopy) {
+		return p, fmt.Errorf("the trail has erasures that came after log %q was filled, and applying them needs the same copies. "+
+			"If those are gone, erase the labels again: %v", r.Target.Name, err)
+	} else if err != nil {
+		return p, err
 	}
 	p.notice, p.abandoned = settled.notice, settled.abandoned
 	return p, nil

@@ -1,8 +1,10 @@
 package recovery
 
 import (
+	"bytes"
 	"context"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -17,29 +19,35 @@ import (
 
 // Trail is the operators' record of erasures. It is asked because a copy may be older than an erasure.
 type Trail interface {
-	// Names reports whether any erasure named a label.
-	Names(label []byte) bool
+	// Naming returns the IDs of the erasures that named a label.
+	Naming(label []byte) []string
 	// Covers reports whether one was meant for the version that an entry of a log added. The entry's time is costly to get.
 	Covers(log string, label []byte, entry kt.Position, added func() time.Time) bool
 	// Attempts returns the IDs of those, and whether one of them is known to have reached that log.
 	Attempts(log string, label []byte, entry kt.Position, added time.Time) (ids []string, reached bool)
 	// Outside returns the IDs of the erasures that a log did not take itself after it had reached a size.
 	Outside(log string, size kt.Size) []string
+	// Preceding returns those of them that a log which has since been left did take, and that have not been repeated.
+	Preceding(log string, size kt.Size, left []string) []string
 }
 
 // leaver is a label that the trail names.
 type leaver struct {
 	label   []byte
 	arrived time.Time // in the source, and so later than all its versions in the logs before
+	late    bool      // the operator has said that its copy is to go, for an erasure that an earlier fill lacked
 }
 
-func (r *Recovery) erased(s *source, v survivor, label []byte, entry kt.Position) bool {
+func (r *Recovery) names(label []byte) bool { return len(r.Trail.Naming(label)) > 0 }
+
+func (r *Recovery) erased(s *source, v survivor, label []byte, record *store.Record, version kt.Version) bool {
+	entry := record.Position(version)
 	for _, later := range s.later {
-		if at, erased := later.erasedAt[string(label)]; erased && !r.Trail.Names(label) && v.timeOf(entry).Before(at) {
+		if at, erased := later.erasedAt[string(label)]; erased && !r.names(label) && v.timeOf(entry).Before(at) {
 			return true
 		}
 	}
-	return r.Trail.Covers(s.log.Name, label, entry, func() time.Time { return v.timeOf(entry) })
+	return r.Trail.Covers(s.log.Name, label, entry, func() time.Time { return v.timeOf(entry) }) || slices.ContainsFunc(r.lateFor(s, label, record, version), r.wanted)
 }
 
 // unasked returns the erasures on whose word alone a version would be destroyed, if all of them failed and the operator has named none.
@@ -53,22 +61,35 @@ func (r *Recovery) unasked(log string, label []byte, entry kt.Position, added ti
 
 func (r *Recovery) wanted(erasure string) bool { return slices.Contains(r.Erasures, erasure) }
 
-// atStake is unasked for a label's last value as of the end: the one that is copied, and by which a sealed log's past goes too.
-func (r *Recovery) atStake(s *source, v survivor, label []byte, record *store.Record) []string {
-	last := kt.Version(record.Count() - 1)
+// atStake returns a label's last value as of the end: the one that is copied, and by which a sealed log's past goes too.
+func (r *Recovery) atStake(s *source, v survivor, label []byte, record *store.Record) (last kt.Version, found bool) {
+	last = kt.Version(record.Count() - 1)
 	for record.Position(last).Size() > s.end.Size {
 		last--
 	}
 	if record.Tombstoned() && int(last) == record.Count()-1 {
 		if last == 0 || !s.sealed() && r.settledByMove(label, tombstoneOf(record), v.timeOf(record.Position(last))) {
-			return nil
+			return 0, false
 		}
 		last--
 	}
-	if _, _, opens := record.Value(last); !opens || isErasure(record, last) {
-		return nil
+	_, _, opens := record.Value(last)
+	return last, opens && !isErasure(record, last)
+}
+
+// noteLeaver adds a label that the trail names to some findings, with what only the operator can decide about it.
+func (r *Recovery) noteLeaver(f *findings, s *source, v survivor, label []byte, record *store.Record) {
+	l := leaver{label: bytes.Clone(label), arrived: v.timeOf(record.Position(0))}
+	if last, found := r.atStake(s, v, label, record); found {
+		late := r.lateFor(s, label, record, last)
+		if l.late = slices.ContainsFunc(late, r.wanted); !l.late {
+			f.unasked = append(f.unasked, r.unasked(s.log.Name, label, record.Position(last), v.timeOf(record.Position(last)))...)
+		}
+		if !r.erased(s, v, label, record, last) {
+			f.unapplied = append(f.unapplied, late...)
+		}
 	}
-	return r.unasked(s.log.Name, label, record.Position(last), v.timeOf(record.Position(last)))
+	f.leavers = append(f.leavers, l)
 }
 
 // settledByMove reports whether a value went to the target, or to a log that has erased it since.
@@ -83,18 +104,22 @@ func (r *Recovery) settledByMove(label []byte, tombstone chain.Tombstone, moved 
 
 // checkAsked leaves those to the operator, since no file says whether a failed erasure is still wanted.
 func (r *Recovery) checkAsked(_ context.Context, p *plan) error {
-	for _, s := range p.sources {
-		p.unasked = append(p.unasked, s.unasked...)
+	problems := map[string]bool{}
+	ask := func(ids []string, why string) {
+		for _, id := range ids {
+			problems[fmt.Sprintf("erasure %s %s. To erase them, say --erasure %[1]s. To give up all of that erasure, move its file out of erasures/", id, why)] = true
+		}
 	}
-	if len(p.unasked) == 0 {
+	const failed = "did not complete, and the recovery would destroy values that it named"
+	ask(p.unasked, failed)
+	for _, s := range p.sources {
+		ask(s.unasked, failed)
+		ask(s.unapplied, fmt.Sprintf("came into the trail after an earlier recovery, and log %q has values of its labels, which it erased unless they signed up again", s.log.Name))
+	}
+	if len(problems) == 0 {
 		return nil
 	}
-	var problems []string
-	for _, id := range slices.Compact(slices.Sorted(slices.Values(p.unasked))) {
-		problems = append(problems, fmt.Sprintf("erasure %s did not complete, and the recovery would destroy values that it named. To erase them, say --erasure %[1]s. "+
-			"To give up all of that erasure, move its file out of erasures/", id))
-	}
-	return api.Errorf(api.Invalid, "%s", strings.Join(problems, "\n"))
+	return api.Errorf(api.Invalid, "%s", strings.Join(slices.Sorted(maps.Keys(problems)), "\n"))
 }
 
 // remakeErasures makes again the records of each sealed log's erasures. They were kept in the logs after it,
@@ -134,41 +159,12 @@ func (r *Recovery) remakeErasures(_ context.Context, p *plan) error {
 func (r *Recovery) erasedIn(log string, final kt.Size, sources []*source) (leavers []leaver) {
 	for _, s := range sources {
 		for _, l := range s.leavers {
-			if r.Trail.Covers(log, l.label, final.Last(), func() time.Time { return l.arrived }) {
+			if l.late || r.Trail.Covers(log, l.label, final.Last(), func() time.Time { return l.arrived }) {
 				leavers = append(leavers, l)
 			}
 		}
 	}
 	return leavers
-}
-
-// eraseCopies is for a target that an earlier run has written to, with a trail that may have been shorter. It erases
-// each label whose copy is a value that the trail now covers.
-func (r *Recovery) eraseCopies(ctx context.Context, plan *plan, p *progress) error {
-	for _, s := range plan.sources {
-		covered, err := s.collect(len(s.leavers) > 0, func(v survivor, label []byte, record *store.Record) []byte {
-			if last, copied := r.lastVersion(record); copied && r.Trail.Names(label) && !s.counted(label) && r.erased(s, v, label, record.Position(last)) {
-				_, value, _ := record.Value(last)
-				return value
-			}
-			return nil
-		})
-		var stale []protocol.Item
-		if err == nil { // every label has its copy by now, so these only compare
-			err = r.putAll(ctx, protocol.Copy, covered, p, func(item protocol.Item, result protocol.PutResult) {
-				if result.Outcome == protocol.Saved {
-					stale = append(stale, protocol.Item{Label: item.Label})
-				}
-			})
-		}
-		if err == nil {
-			err = r.putAll(ctx, protocol.Erase, stale, p, func(protocol.Item, protocol.PutResult) {})
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // carryErasures gives records the next free numbers, since the target may have some already.

@@ -169,7 +169,7 @@ func (r *Recovery) lastValue(s *source, v survivor, label []byte, record *store.
 		return nil
 	}
 	_, value, opens := record.Value(last)
-	if !opens || r.erased(s, v, label, record.Position(last)) {
+	if !opens || r.erased(s, v, label, record, last) {
 		return erasedMark
 	}
 	return value

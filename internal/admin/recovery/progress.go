@@ -36,6 +36,27 @@ type progress struct {
 	sources  []sourceProgress
 	premises premises
 	reached  reached
+	outset   outset
+}
+
+// outset is the trail as it was before the first copy, which is all that a backup of the target is sure to reflect.
+type outset struct {
+	noted    bool
+	erasures []string
+}
+
+// Code implements wire.Message.
+func (o *outset) Code(c *wire.Codec) {
+	c.Bool(&o.noted)
+	wire.Slice(c, &o.erasures, func(id *string, c *wire.Codec) { wire.String(c, id) })
+}
+
+// applied returns the erasures that the target reflects, now or in a copy from before the last write to it. Release 0.4.0 noted none.
+func (p *progress) applied(early bool) (erasures []string, known bool) {
+	if ended := p.Notice != nil && (p.outset.noted || len(p.premises.copies) > 0); ended && (!early || !p.outset.noted) {
+		return p.premises.erasures, true
+	}
+	return p.outset.erasures, p.outset.noted
 }
 
 // reached is the target's head that holds all which the progress counts. Earlier releases kept none.
@@ -109,13 +130,18 @@ func (p *progress) Code(c *wire.Codec) {
 
 func (p *progress) eachFile(target *layout.Log, do func(durable.File, wire.Message) error) error {
 	// The progress is saved last, since it is what says that the fill has ended.
-	if err := do(durable.File{Name: fmt.Sprintf("%x.premises", target.ID()), Magic: "keyferry recovery premises 1\n"}, &p.premises); err != nil {
-		return err
+	for _, part := range []struct {
+		suffix, magic string
+		wire.Message
+	}{
+		{"outset", "keyferry recovery outset 1\n", &p.outset}, {"premises", "keyferry recovery premises 1\n", &p.premises},
+		{"reached", "keyferry recovery head 1\n", &p.reached}, {"progress", "keyferry recovery 1\n", p},
+	} {
+		if err := do(durable.File{Name: fmt.Sprintf("%x.%s", target.ID(), part.suffix), Magic: part.magic}, part.Message); err != nil {
+			return err
+		}
 	}
-	if err := do(durable.File{Name: fmt.Sprintf("%x.reached", target.ID()), Magic: "keyferry recovery head 1\n"}, &p.reached); err != nil {
-		return err
-	}
-	return do(durable.File{Name: fmt.Sprintf("%x.progress", target.ID()), Magic: "keyferry recovery 1\n"}, p)
+	return nil
 }
 
 func (r *Recovery) loadProgress(target *layout.Log) (*progress, error) {

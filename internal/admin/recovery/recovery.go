@@ -107,6 +107,16 @@ func (r *Recovery) copyAll(ctx context.Context, plan *plan, p *progress) error {
 	if err := r.commitTo(ctx, plan.heads, p); err != nil {
 		return err
 	}
+	trail := r.Trail.Outside(r.Target.Name, math.MaxUint64)
+	if !p.outset.noted {
+		p.Abandoned, p.outset = plan.abandoned, outset{true, trail}
+		if plan.repeated { // by an earlier release, or its progress is lost
+			p.outset.erasures = p.premises.erasures
+		}
+		if err := r.saveProgress(ctx, p); err != nil {
+			return err
+		}
+	}
 	if err := r.carryErasures(ctx, "recording the trail's erasures", plan.erasures); err != nil {
 		return err
 	}
@@ -121,7 +131,7 @@ func (r *Recovery) copyAll(ctx context.Context, plan *plan, p *progress) error {
 			return fmt.Errorf("erasing earlier copies: %w", err)
 		}
 	}
-	p.premises.erasures = r.Trail.Outside(r.Target.Name, math.MaxUint64)
+	p.premises.erasures = trail
 	if p.Notice != nil { // it may have been signed already
 		return nil
 	}

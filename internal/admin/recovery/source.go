@@ -56,6 +56,7 @@ type source struct {
 	// check sets these.
 	findings
 	holders  []survivor // by partition
+	late     lateness
 	finals   []chain.End
 	notices  []*chain.Notice
 	tookOver bool // it held every label of the logs before it

@@ -31,11 +31,12 @@ type findings struct {
 	filling    *chain.Notice     // the heads that a recovery began to fill it from
 	filledFrom kt.Position       // the entry of that record
 
-	erasures []protocol.Item      // its records of sealed logs' erasures
-	withheld protocol.Erasures    // if it is sealed, its own labels that the audit trail covers
-	erasedAt map[string]time.Time // when it erased each label that is void, which holds for the earlier logs too
-	leavers  []leaver             // its labels that the audit trail names
-	unasked  []string             // the IDs of failed erasures that alone would destroy a value of its
+	erasures  []protocol.Item      // its records of sealed logs' erasures
+	withheld  protocol.Erasures    // if it is sealed, its own labels that the audit trail covers
+	erasedAt  map[string]time.Time // when it erased each label that is void, which holds for the earlier logs too
+	leavers   []leaver             // its labels that the audit trail names
+	unasked   []string             // the IDs of failed erasures that alone would destroy a value of its
+	unapplied []string             // those of late ones that may have been meant for one
 }
 
 func newFindings() *findings {
@@ -51,7 +52,7 @@ func (f *findings) add(more *findings) {
 	maps.Copy(f.signUps, more.signUps)
 	maps.Copy(f.doubts, more.doubts)
 	maps.Copy(f.erasedAt, more.erasedAt)
-	f.unasked = append(f.unasked, more.unasked...)
+	f.unasked, f.unapplied = append(f.unasked, more.unasked...), append(f.unapplied, more.unapplied...)
 	if more.filling != nil {
 		f.filling, f.filledFrom = more.filling, more.filledFrom
 	}
@@ -67,8 +68,12 @@ func (f *findings) nameSuccessor(id kt.Hash) {
 func (r *Recovery) check(ctx context.Context, s *source) error {
 	var mu sync.Mutex
 	done, partitions, all := uint64(0), s.log.PartitionBits.All().Len(), newFindings()
-	s.holders = make([]survivor, partitions)
-	err := host.Each(r.Host, partitions, runtime.GOMAXPROCS(0), func(i int) error {
+	late, err := r.lateIn(s.log, s.end.Size)
+	if err != nil {
+		return err
+	}
+	s.holders, s.late = make([]survivor, partitions), late
+	err = host.Each(r.Host, partitions, runtime.GOMAXPROCS(0), func(i int) error {
 		if err := ctx.Err(); err != nil {
 			return err
 		}
@@ -127,12 +132,11 @@ func (r *Recovery) survey(s *source, v survivor, p epoch.Partition) (*findings, 
 					found.signUps[string(label)] = true
 				}
 			}
-			if !r.Trail.Names(label) {
+			if !r.names(label) {
 				return
 			}
-			found.unasked = append(found.unasked, r.atStake(s, v, label, record)...)
-			found.leavers = append(found.leavers, leaver{bytes.Clone(label), v.timeOf(record.Position(0))})
-			if sealed && last > 0 && r.erased(s, v, label, record.Position(last-1)) {
+			r.noteLeaver(found, s, v, label, record)
+			if sealed && last > 0 && r.erased(s, v, label, record, last-1) {
 				found.withheld = append(found.withheld, hash)
 			}
 		}

@@ -6,6 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"os"
+	"path/filepath"
+	"regexp"
 	"runtime"
 	"slices"
 	"testing"
@@ -13,6 +16,7 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client"
+	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/admin/recovery"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/move"
@@ -26,7 +30,8 @@ import (
 // TestRecoverySeeds draws a sequence of moves, seals, erasures, backups, restores, recoveries and retirements.
 // After each step, no replica serves an erased value, each label has its value as of the chosen heads, and
 // each phone that wakes is told of every value that it verified and that has been lost. A new phone is warned of
-// each value that a recovery has known to be replaced.
+// each value that a recovery has known to be replaced. Some erasures fail and are given up, and a sealed log must
+// then keep its values. Some are in a trail that is brought only after the notice.
 func TestRecoverySeeds(t *testing.T) {
 	first, last := seedRange(t)
 	for seed := first; seed <= last; seed++ {
@@ -91,6 +96,7 @@ type saga struct {
 	versions []*version
 	users    []*user
 	robbed   bool
+	distant  *deploy.Folder // has the erasures that are yet to be brought
 }
 
 func runSaga(t *testing.T, seed uint64) {
@@ -108,7 +114,7 @@ func runSaga(t *testing.T, seed uint64) {
 		take func()
 	}{
 		{"update", s.update}, {"update", s.update}, {"update", s.update}, {"update", s.update}, {"wake", s.wake}, {"wake", s.wake}, {"wake", s.wake},
-		{"erase", s.eraseOne}, {"back up", s.backUpAll}, {"back up", s.backUpAll}, {"move half", s.moveHalf}, {"seal", s.seal},
+		{"erase", s.eraseOne}, {"fail to erase", s.failToEraseOne}, {"back up", s.backUpAll}, {"back up", s.backUpAll}, {"move half", s.moveHalf}, {"seal", s.seal},
 		{"restore", s.restoreSealed}, {"recover", s.recoverSomehow}, {"recover", s.recoverSomehow}, {"retire", s.retireOldest},
 	}
 	for range sagaSteps {
@@ -193,10 +199,43 @@ func (s *saga) checkTold(u *user) {
 
 func (s *saga) eraseOne() {
 	label := pick(s.cluster, s.labels)
-	s.erase(label)
+	if s.Chance(0.5) {
+		s.erase(label)
+	} else {
+		if s.distant == nil {
+			s.distant = s.colleague()
+		}
+		s.need(s.eraseFrom(s.distant, label))
+	}
 	for _, v := range s.versions {
 		v.erased = v.erased || v.label == label
 	}
+}
+
+func (s *saga) bringTrail() {
+	if s.distant != nil {
+		s.gatherTrail(s.distant)
+	}
+	s.distant = nil
+}
+
+func (s *saga) failToEraseOne() {
+	var replicas []string
+	for _, log := range s.Layout.Logs {
+		replicas = append(replicas, layout.Names(log.Replicas())...)
+	}
+	s.failToErase(pick(s.cluster, s.labels), replicas...)
+}
+
+// givingUp moves out of the trail each failed erasure that a recovery asks about, and leaves the others there.
+func (s *saga) givingUp(job *recovery.Recovery) *recovery.Recovery {
+	if _, err := job.Preview(ctx, true); err != nil {
+		for _, asked := range regexp.MustCompile(`erasure (\S+) did not complete`).FindAllStringSubmatch(err.Error(), -1) {
+			s.need(os.Remove(filepath.Join(s.folder.Dir, "erasures", asked[1]+".json")))
+		}
+	}
+	job.Trail = s.job(job.Target.Name).Trail
+	return job
 }
 
 func (s *saga) now(log string) moment {
@@ -267,16 +306,28 @@ func (s *saga) recoverSomehow() {
 	var tried map[string]*moment
 	if s.Chance(0.3) { // a false start, which is never published
 		var job *recovery.Recovery
+		s.bringTrail()
 		job, tried = s.choose(target)
-		s.fill(job)
+		s.fill(s.givingUp(job))
 		s.logs[target].moment = s.now(target)
 		s.stop(target)
 		target = s.addLog()
 	}
+	if s.Chance(0.4) {
+		s.bringTrail()
+	}
 	job, ends := s.choose(target)
 	job.Stolen = job.Stolen && (tried == nil || len(job.Lost) == 0) // or it asks whether the false start is a thief's
 	s.t.Logf("  to %s, with %v lost and the heads of %v", target, job.Lost, slices.Sorted(maps.Keys(job.Heads)))
-	s.recover(job)
+	s.recover(s.givingUp(job))
+	if s.distant != nil {
+		s.t.Log("  and a trail is brought")
+		s.bringTrail()
+		again := s.job(target)
+		again.Copies = job.Copies
+		s.fill(s.givingUp(again))
+		s.Sleep(6 * time.Second) // for the sealed logs to read their erasures
+	}
 	s.noteListed(job, ends, tried != nil)
 	if filled := &s.logs[s.Layout.Log(target).Predecessor].moment; tried != nil && !overrules(ends, tried) {
 		filled.held = overlay(filled.held, tried)
@@ -384,6 +435,13 @@ func (s *saga) checkAll() {
 		for _, log := range s.Layout.Logs {
 			if v.erased && len(log.Cells) > 0 && s.serves(log.Name, v) {
 				s.t.Fatalf("log %s serves %s, which was erased", log.Name, v.text)
+			}
+		}
+	}
+	for _, log := range s.standing() {
+		for _, label := range s.labels {
+			if v := s.logs[log.Name].held[label]; v != nil && !v.erased {
+				s.eventually(time.Minute, "log "+log.Name+" serves "+v.text, func() bool { return s.serves(log.Name, v) })
 			}
 		}
 	}

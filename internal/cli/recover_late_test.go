@@ -1,0 +1,39 @@
+package cli_test
+
+import (
+	"errors"
+	"os"
+	"testing"
+
+	"keyferry.example/keyferry/internal/admin/local"
+)
+
+// copyReplicas backs up the old log's replicas, and returns the arguments that recover from those copies.
+func (d *recoveryDrill) copyReplicas() []string {
+	args := []string{"recover"}
+	d.each("old-a", func(c *local.Cluster, node string) error {
+		args = append(args, "--copy=old="+d.path("backup/"+node))
+		return errors.Join(c.Stop(d.Context(), node), os.CopyFS(d.path("backup/"+node), os.DirFS(d.data(node))))
+	})
+	d.run(0, "up")
+	return args
+}
+
+func TestATrailThatIsBroughtAfterARecoveryIsNamedAndApplied(t *testing.T) {
+	d := startRecoveryDrill(t)
+	d.run(0, "update", "--device=cli", "leaver", "personal")
+	fromBackup := d.copyReplicas()
+	d.run(0, "erase", "leaver")
+	d.must(os.Rename(d.path("erasures"), d.path("elsewhere")))
+	d.kill("old-")
+	d.run(0, fromBackup...)
+	d.run(0, "erasures")
+
+	d.must(os.Rename(d.path("elsewhere"), d.path("erasures")))
+	d.says(3, "may be served again", "erasures", "leaver")
+	d.run(0, "erasures", "account-0")
+	d.says(1, "needs the same copies", "recover")
+	d.run(0, fromBackup...)
+	d.run(0, "erasures")
+	d.phone("reader", "").sees("leaver", "erased").sees("account-0", "imported key 0")
+}

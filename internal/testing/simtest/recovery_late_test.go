@@ -1,0 +1,124 @@
+package simtest
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"keyferry.example/keyferry/internal/admin/deploy"
+	"keyferry.example/keyferry/internal/move"
+)
+
+// lateTrail is a colleague's erasure of alice, which the new log's backup lacks.
+type lateTrail struct {
+	*rescue
+	from          *deploy.Folder
+	id            string
+	sealed, stale backup
+}
+
+// startLateTrail ends with the new log dead, and a third running.
+func startLateTrail(t *testing.T) *lateTrail {
+	r := startRescue(t, 1)
+	l := &lateTrail{rescue: r, from: r.colleague(), sealed: r.sealWithSecrets(), stale: r.backUp("new")}
+	r.need(r.eraseFrom(l.from, "alice"))
+	trail, err := l.from.Erasures()
+	r.need(err)
+	l.id = trail[0].ID
+	r.stop("new")
+	r.addLog()
+	return l
+}
+
+func (l *lateTrail) recoverAndThenBring() {
+	l.recover(l.job("third", l.stale))
+	l.expect("alice", secretOf("alice"))
+	l.gatherTrail(l.from)
+	l.checkUnapplied(l.id)
+}
+
+func (l *lateTrail) checkUnapplied(want ...string) {
+	l.t.Helper()
+	if got, err := l.job("third").Unapplied(); err != nil || !slices.Equal(got, want) {
+		l.t.Fatalf("the unapplied erasures are %v, %v, want %v", got, err, want)
+	}
+}
+
+func TestATrailThatComesAfterTheNoticeIsApplied(t *testing.T) {
+	l := startLateTrail(t)
+	l.recoverAndThenBring()
+	l.set("bob", "later")
+	l.refuses(l.job("third"), "needs the same copies")
+	l.fill(l.job("third", l.stale))
+	l.expect("alice", "erased")
+	l.expect("bob", "later")
+	l.checkOnlyAliceIsErased(l.sealed)
+	l.checkUnapplied()
+	l.set("alice", "again")
+	l.publish("third")
+	last := l.kill("third")
+	l.recover(l.job(l.addLog(), last))
+	l.expect("alice", "again")
+}
+
+func TestALateTrailDestroysNoValueThatWasSavedSince(t *testing.T) {
+	l := startLateTrail(t)
+	l.recoverAndThenBring()
+	l.set("alice", "later")
+	if _, err := l.job("third", l.stale).Fill(ctx); err == nil || !strings.Contains(err.Error(), `an erased value of "alice", and later ones`) {
+		t.Fatalf("the recovery gave %v", err)
+	}
+	l.expect("alice", "later")
+	l.checkUnapplied(l.id)
+}
+
+func TestALateTrailIsSettledByErasingItsLabelsAgain(t *testing.T) {
+	l := startLateTrail(t)
+	l.recoverAndThenBring()
+	l.addLog()
+	l.migrate("third", move.Pace{})
+	l.refuses(l.job("third", l.stale), "erase their labels again")
+	l.erase("alice")
+	l.checkUnapplied()
+	l.fill(l.job("third"))
+}
+
+// Each case returns the copies for a further recovery, in which the value is one that the first fill wrote.
+func TestAFurtherRecoveryAsksAboutWhatAnEarlierFillLacked(t *testing.T) {
+	for name, copies := range map[string]func(*lateTrail) []backup{
+		"never applied": func(l *lateTrail) []backup {
+			l.recoverAndThenBring()
+			return []backup{l.kill("third")}
+		},
+		"applied after the backup": func(l *lateTrail) []backup {
+			l.recoverAndThenBring()
+			early := l.backUp("third")
+			l.fill(l.job("third", l.stale))
+			return []backup{early}
+		},
+		"never published": func(l *lateTrail) []backup {
+			l.fill(l.job("third", l.stale))
+			l.gatherTrail(l.from)
+			return []backup{l.kill("third"), l.stale}
+		},
+		"moved on": func(l *lateTrail) []backup {
+			l.recoverAndThenBring()
+			next := l.addLog()
+			l.migrate("third", move.Pace{})
+			return []backup{l.kill(next)}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := startLateTrail(t)
+			given := copies(l)
+			l.stop(given[0].log)
+			job := l.job(l.addLog(), given...)
+			l.refuses(job, "--erasure "+l.id)
+			l.recover(wanting(job, l.id))
+			l.expect("alice", "erased")
+			l.expect("bob", secretOf("bob"))
+			l.checkUnapplied()
+			l.checkOnlyAliceIsErased(l.sealed)
+		})
+	}
+}

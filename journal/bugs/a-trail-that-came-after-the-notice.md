@@ -1,0 +1,31 @@
+# A trail that came after the notice was never applied
+
+**Class 1.** The author of the trail's earlier fix, a model, had left it as a limit in the manual. Another showed it, in simulated time and on real processes.
+
+**How it showed.** A log is recovered from a backup, and a colleague's trail is put in the folder only after step 7. The erased values are served again for good. `erasures` calls each erasure complete, and `recover` exits with 0.
+A further recovery or a move carries the values on. The same happened in two narrower cases: the filled log died before step 7, or it was recovered from a backup older than the step that applied the trail.
+
+**Cause.** Step 7 looked for new entries only until the notice was recorded. After that the trail cannot see the values: it covers what is older than an erasure, and the filled log's copies are younger.
+
+**Invariant.** An erasure that a dead log took is applied to the copies of its values as soon as `recover` runs with it in the trail, or that run refuses. No value saved since is destroyed for it unasked.
+
+**Fix.**
+
+- `recover` applies such entries after step 7 as it did before it, from the same copies, and refuses without them. Erasing the labels again settles an entry too, and is the way on once a move from that log has begun.
+- It first asks the log whether each label has a second version. An erasure destroys every version, so those labels are named and left to the operator.
+- `erasures` exits with 3 for an entry that the latest recovery lacked.
+- A fill now notes the trail before its first copy, as well as at its end. A further recovery uses the first list for a copy of that log which is older than the last write. It asks about each entry that the list lacks, if one of its labels still has a first version that opens.
+
+**Argument.** A label is erased only if the copies show its last value to be covered, by the same rule as in the fill, and the running log compares its version 0 equal to that value, and has no version 1 at its leader's latest head.
+An owner's save between that look and the erasure is destroyed, as one that overlaps any `erase` is, and the owner is told. At most 256 labels share that window. The entries count as applied only once all of that has ended, so a run that is killed or refused is repeated whole.
+A further recovery no longer has the files that would say whether a first version is the erased value or a later sign-up, so it only refuses, and erases on `--erasure`. An entry is late only if a log that has since been abandoned took it, so no erasure that fails after a recovery is mistaken for one.
+
+**Tests.** `TestATrailThatComesAfterTheNoticeIsApplied`, `TestALateTrailDestroysNoValueThatWasSavedSince`, `TestALateTrailIsSettledByErasingItsLabelsAgain`, `TestAFurtherRecoveryAsksAboutWhatAnEarlierFillLacked`, and on real nodes `TestATrailThatIsBroughtAfterARecoveryIsNamedAndApplied`.
+`TestRecoverySeeds` now keeps half of its erasures in a colleague's trail. With the fix taken out, 6 of 150 seeds fail.
+
+**Cost.** One more file for each fill. A search for each label that a late trail erases. `erasures` reads the whole trail once a folder has published a notice. Not measured.
+
+**What lost.** Giving the late erasure a trail entry of its own would protect it from a later recovery with no new file. But that entry is younger than everything in the dead log, so a recovery from better copies would erase a later sign-up there.
+Applying a trail with no copies needs a scan of the running log, and cannot tell a sign-up from the erased value.
+
+**What is left.** Nothing acts on a file that is merely put in the folder, or never brought. A fill by release 0.4.0 kept no list, so a trail that comes after its notice is not noticed.
