@@ -16,7 +16,7 @@ The pass found four faults: `status` passed a log in a crash loop or a full one 
 | B2, B8 | No two heads for one epoch, at a failover either | The same, and a restored auditor: known issues | `ALeaderIsLostAtEachStep`, `RestoreSeeds`, `AWitnessThatWasDownAtTheBackupClearsNothing` |
 | B3 | No moved label's old value | Holds while one clock of three is right: limit. For a dishonest log after its seal: known issue | `CutOffReplicaNeverServesAMovedValue`, `FrozenSeeds`, `MovedLabelIsRefusedWhileTheNewLogIsUnreachable` |
 | B4 | Any head is proved to the final one; no retirement without a receipt | Holds. An abandoned log gets no receipt: limit | `EveryHeadIsProvenToTheFinalOne`, `RetirementWaitsForEveryCohort`, `release` |
-| B5 | With no leader, reads may be stale and are dated | Holds for a lease. For a frozen or absent label below the fence, only for 5 s: known issue | `ReadsGoOnWhileNoHeadIsSigned`, `LookupsOfAbsentLabelsWaitOutASlowElection` |
+| B5 | With no leader, reads may be stale and are dated | Holds for a lease, but for a label that was just being copied or signed up with | `ReadsGoOnWhileNoHeadIsSigned`, `AbsentLabelsAreAnsweredForAWholeLeaseWithNoLeader`, `LookupsOfAbsentLabelsWaitOutASlowElection` |
 | B6 | No label is current in both logs or in neither | Holds. The last full-size runs were not checked afterwards | `Seeds`, `AMoveUnderLoadEndsWithEveryLabelChecked`, [the runbook](bugs/the-runbook-with-every-command-killed.md) |
 | B7 | The wave does not collapse the old log | **Not met at full size**, as the README says | `AWaveEndsWithEverySleeperClosed`, at a small size |
 
@@ -127,7 +127,7 @@ The pass found four faults: `status` passed a log in a crash loop or a full one 
 | 1 | Restore the registrar from a backup | An empty disk refills | The stronger. The help of `fsck` says so. |
 | 2 | Leases are fixed | They can be shortened | Fixed: `init` refuses a change. The sequencers' notes now say that they only tolerate one. |
 | 3 | No way back to 0.2.0 | A replica has one | The stronger cannot be kept, since nodes of 0.2.0 and 0.3.0 do not talk. The store's notes no longer offer it. |
-| 4 | Lookups go on at a leader's loss | About 440 failed | The stronger, for an election of up to 5 s. A longer one is a known issue. The figure is marked as that of 0.4.0, and has not been measured again. |
+| 4 | Lookups go on at a leader's loss | About 440 failed | The stronger, by [a fix](bugs/an-election-refused-absent-labels.md). The figure is marked as that of 0.4.0, and has not been measured again. |
 | 5 | A repeat is safe | It can replace another device's version | The stronger, by [a fix](bugs/a-repeated-update-undid-a-revocation.md). |
 | 6 | A recovery never hides a loss | Some contacts cannot be warned | The stronger for each phone that verified the lost value, and now for any other if a copy has that value. With no copy, nobody knows of it. |
 | 7 | A move has no downtime | An interrupted seal stops sign-ups | The stronger, by [a fix](bugs/the-seal-depended-on-its-command.md). |

@@ -24,6 +24,14 @@ func (r *Replica) admitLeft(ctx context.Context, caller layout.Identity, labels 
 	return r.serveLeft(ctx, labels)
 }
 
+// admitUsed tells only the previous log which labels this one has. A replica's peers pass that on.
+func (r *Replica) admitUsed(ctx context.Context, caller layout.Identity, labels *protocol.Labels) (*protocol.Flags, error) {
+	if log := r.cell.Place().Log; caller.Role != layout.Operator && caller.Log != log.Name && caller.Log != log.Predecessor {
+		return nil, api.Errorf(api.Forbidden, "%s does not belong to the predecessor of log %q", caller.Name, log.Name)
+	}
+	return r.serveUsed(ctx, labels)
+}
+
 // admitInclude proves copies only to the movers that make them.
 func (r *Replica) admitInclude(ctx context.Context, caller layout.Identity, keys *protocol.Keys) (*protocol.Inclusion, error) {
 	if caller.Role != layout.Operator && caller.Log != r.cell.Place().Log.Predecessor {

@@ -24,7 +24,7 @@ type holdings struct {
 func (h *holdings) NewSession() read.Session { return &session{holdings: h} }
 
 func (h *holdings) HasLeft(v *follow.View, hash epoch.LabelHash, size kt.Size) (bool, error) {
-	return hasLeft(v, h.bits, hash, size)
+	return sealedOr((*store.Record).Tombstoned, v, h.bits, hash, size)
 }
 
 func (h *holdings) IsAbsent(v *follow.View, hash epoch.LabelHash, size kt.Size) bool {

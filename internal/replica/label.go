@@ -17,14 +17,14 @@ func loadLabel(v *follow.View, bits epoch.Bits, hash epoch.LabelHash, size kt.Si
 	return v.Disk().Label(hash, size, record)
 }
 
-// hasLeft reports whether, at a size that v has reached, a label lives in the next log.
-func hasLeft(v *follow.View, bits epoch.Bits, hash epoch.LabelHash, size kt.Size) (bool, error) {
+// sealedOr reports whether, at a size that v has reached, the log is sealed or a label's record passes a test.
+func sealedOr(test func(*store.Record) bool, v *follow.View, bits epoch.Bits, hash epoch.LabelHash, size kt.Size) (bool, error) {
 	var record store.Record
 	if err := loadLabel(v, bits, hash, size, &record); err != nil {
 		return false, err
 	}
 	defer record.Release()
-	return record.Tombstoned() || v.SealedAt(size), v.Store.Err()
+	return test(&record) || v.SealedAt(size), v.Store.Err()
 }
 
 func checkLabel(label []byte, reserved bool) error {

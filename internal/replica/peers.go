@@ -13,34 +13,47 @@ import (
 	"keyferry.example/keyferry/internal/replica/route"
 	"keyferry.example/keyferry/internal/store"
 	"keyferry.example/keyferry/internal/transport/protocol"
+	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt/chain"
 )
 
-// What the operator and the next log's replicas ask about labels. These answers have no proofs.
+// What the operator and the other logs' servers ask about labels. These answers have no proofs.
 
 // serveLeft implements protocol.Left.
 func (n *node) serveLeft(ctx context.Context, labels *protocol.Labels) (*protocol.Flags, error) {
-	left := make(protocol.Flags, len(labels.Each))
+	return n.flag(ctx, protocol.Left, labels, (*store.Record).Tombstoned)
+}
+
+// serveUsed implements protocol.Used.
+func (n *node) serveUsed(ctx context.Context, labels *protocol.Labels) (*protocol.Flags, error) {
+	return n.flag(ctx, protocol.Used, labels, func(r *store.Record) bool { return r.Count() > 0 })
+}
+
+// flag has each label's holder apply a test to its record, which stays true once it is. The seal makes it true of all.
+func (n *node) flag(ctx context.Context, call rpc.Method[protocol.Labels, protocol.Flags], labels *protocol.Labels, test func(*store.Record) bool) (*protocol.Flags, error) {
+	flags := make(protocol.Flags, len(labels.Each))
 	if labels.Here {
-		return &left, n.confirm(ctx, func(v *follow.View) (all bool, err error) {
+		return &flags, n.confirm(ctx, func(v *follow.View) (all bool, err error) {
 			all = true
-			for i := 0; i < len(left) && err == nil; i++ {
-				left[i], err = hasLeft(v, n.bits, n.preparer.Placement.Hash(labels.Each[i]), v.Size())
-				all = all && left[i]
+			for i := 0; i < len(flags) && err == nil; i++ {
+				flags[i], err = sealedOr(test, v, n.bits, n.preparer.Placement.Hash(labels.Each[i]), v.Size())
+				all = all && flags[i]
 			}
 			return all, err
 		})
 	}
-	return &left, n.cell.Scatter(ctx, cell.Scatter{
-		Pieces: cell.Count(len(left)), Patience: route.LookupPatience,
+	here := func(ctx context.Context, part *protocol.Labels) (*protocol.Flags, error) {
+		return n.flag(ctx, call, part, test)
+	}
+	return &flags, n.cell.Scatter(ctx, cell.Scatter{
+		Pieces: cell.Count(len(flags)), Patience: route.LookupPatience,
 		Partition: func(i int) epoch.Partition { return n.partitionOf(labels.Each[i]) },
 		Do: func(g cell.Group, limit time.Duration) error {
-			part := protocol.Labels{Each: cell.Pick(g, labels.Each), Here: true}
-			flags, err := cell.Ask(ctx, n.cell, protocol.Left, n.serveLeft, g.Holder.Name, &part, limit)
+			part, err := cell.Ask(ctx, n.cell, call, here, g.Holder.Name, &protocol.Labels{Each: cell.Pick(g, labels.Each), Here: true}, limit)
 			if err != nil {
 				return err
 			}
-			return cell.Spread(g, *flags, left)
+			return cell.Spread(g, *part, flags)
 		},
 	})
 }

@@ -116,6 +116,7 @@ func (r *Replica) handle(mux *rpc.Mux) {
 	protocol.Frozen.Handle(mux, r.serveFrozen)
 	protocol.Include.HandleFrom(mux, r.admitInclude)
 	protocol.Left.HandleFrom(mux, r.admitLeft)
+	protocol.Used.HandleFrom(mux, r.admitUsed)
 	protocol.ProveSeal.Handle(mux, r.proveSeal)
 	protocol.Leaves.Handle(mux, r.serveLeaves)
 	protocol.HashLabels.Handle(mux, r.serveHashLabels)

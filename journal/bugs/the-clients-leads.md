@@ -9,7 +9,7 @@ passes on 0.4.0's client too, and the apps tester closed 800 versions on a runni
 **A batch's refusals from a holder with no lease are not tried at another.** The code is as the lead says, but it did not repeat in the
 simulation. We cut a replica, and then a lookup server, off from the sequencers until its lease ended, and made ten syncs of 40 labels through
 each other server. All succeeded. Such a holder waits 700 ms for the leader before it refuses, and its caller goes to another holder after
-600 ms. That rests on two constants, so `TestABatchGoesRoundAHolderWithNoLease` stays.
+600 ms. That rested on two constants, and `TestABatchGoesRoundAHolderWithNoLease` failed when [a later fix](an-election-refused-absent-labels.md) made the holder quicker. Such refusals now go to another holder.
 
 **`Monitor` failed widely while the new log was down and under 1% had moved** (case apps/08, class 3). It repeats, and is [mended as far as it can be](monitor-needed-a-log-that-nobody-was-sent-to.md).
 

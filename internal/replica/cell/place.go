@@ -48,8 +48,9 @@ func (p *Place) Counterparts(other *layout.Log) (names []string) {
 	if other == nil || len(other.Cells) == 0 {
 		return nil
 	}
+	place := max(slices.Index(p.Own().Replicas, p.Self), slices.Index(p.Log.Lookups, p.Self))
 	for _, c := range other.Sample(slices.Index(p.Log.Cells, p.Own()), counterpartCells) {
-		names = append(names, c.Replicas[slices.Index(p.Own().Replicas, p.Self)%len(c.Replicas)].Name)
+		names = append(names, c.Replicas[place%len(c.Replicas)].Name)
 	}
 	return names
 }

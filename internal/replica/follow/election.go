@@ -33,15 +33,33 @@ func (c *contact) note(began, now time.Duration, err error) {
 	c.lost.Store(0)
 }
 
-// readIndexForPhone is ReadIndex for a lookup, which it may refuse with api.ErrLeaderless.
-func (f *Follower) readIndexForPhone(ctx context.Context) (protocol.Promise, error) {
+// readIndexForPhone is ReadIndex for a lookup, which it may refuse with api.ErrLeaderless. It gives no promise
+// if instead succeeds. That runs while the leader still has time, so a refusal comes no later for it.
+func (f *Follower) readIndexForPhone(ctx context.Context, instead func(limit time.Duration) bool) (*protocol.Promise, error) {
 	contact := &f.leases.contact
-	promise, err := f.readIndex(ctx, min(max(2*time.Duration(contact.took.Load()), leastNotice), readIndexLimit))
+	limit := min(max(2*time.Duration(contact.took.Load()), leastNotice), readIndexLimit)
+	headStart := limit * 2 / 3
+	if f.Leaderless() {
+		headStart = 0
+	}
+	renewal, err := f.leases.renewals.send(ctx)
+	if err != nil {
+		return nil, errCannotTell(err)
+	}
+	deadline := f.env.Host.Uptime() + limit
+	left := func() time.Duration { return max(deadline-f.env.Host.Uptime(), 0) }
+	promise, err := renewal.await(ctx, headStart)
+	if err != nil {
+		if instead != nil && instead(left()) {
+			return nil, nil
+		}
+		promise, err = renewal.await(ctx, left())
+	}
 	if err == nil {
-		return promise, nil
+		return &promise, nil
 	}
 	if lost := time.Duration(contact.lost.Load()); !api.Is(err, api.Halted) && (lost == 0 || f.env.Host.Uptime()-lost < api.ElectionLimit) {
-		return promise, api.ErrLeaderless
+		return nil, api.ErrLeaderless
 	}
-	return promise, errCannotTell(err)
+	return nil, errCannotTell(err)
 }

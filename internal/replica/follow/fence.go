@@ -3,7 +3,6 @@ package follow
 import (
 	"context"
 	"errors"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -32,49 +31,10 @@ var (
 	errAnswered = errors.New("the fence is known")
 )
 
-// questions lets those who arrive together share one question. Each is sent without waiting for the one before,
-// so an answer takes a single round trip.
-type questions struct {
-	host   host.Host
-	rounds *host.Rounds[rpc.None, *question]
-}
-
-type question struct {
-	done  chan struct{}
-	fence epoch.Rank
-	err   error
-}
-
-// paced returns questions that start at least gap apart. Each outlives any one caller's context, so ask needs limits.
-func paced(h host.Host, gap time.Duration, ask func() (epoch.Rank, error)) questions {
-	rounds := host.NewRounds(h, func([]rpc.None) (*question, error) {
-		q := &question{done: make(chan struct{})}
-		h.Go(func() {
-			q.fence, q.err = ask()
-			close(q.done)
-		})
-		return q, nil
-	})
-	rounds.Rest = func(time.Duration) time.Duration { return gap }
-	return questions{h, rounds}
-}
-
-// ask returns the answer to a question that was sent after it was called.
-func (qs questions) ask(ctx context.Context) (epoch.Rank, error) {
-	q, _, err := qs.rounds.Join(ctx, rpc.None{}, host.Forever)
-	if err == nil {
-		err = qs.host.Wait(ctx, q.done, host.Forever)
-	}
-	if err != nil {
-		return 0, err
-	}
-	return q.fence, q.err
-}
-
 // Fence returns a rank at or above which no label had a tombstone in any head when it was called. It needs no leader.
 // But only the leader knows for certain which cells vote, so the answer may second a lease, and never replace one.
 func (f *Follower) Fence(ctx context.Context) (epoch.Rank, error) {
-	fence, err := f.fences.ask(ctx)
+	fence, err := f.fences.ask(ctx, host.Forever)
 	if err != nil {
 		return 0, errCannotTell(err)
 	}
@@ -92,13 +52,18 @@ func (f *Follower) askFence() (epoch.Rank, error) {
 		return errAnswered
 	}
 	err := host.All(context.Background(), f.env.Host, func(ctx context.Context) error {
-		promise, err := f.readIndex(ctx, readIndexLimit)
+		promise, err := f.leases.renewals.ask(ctx, readIndexLimit)
 		return take(promise.Fenced, err)
 	}, func(ctx context.Context) error {
 		if err := host.Sleep(ctx, f.env.Host, pollGap); err != nil {
 			return err
 		}
-		return take(f.polls.ask(ctx))
+		voters, err := f.polls.ask(ctx, host.Forever)
+		var furthest epoch.Rank
+		for _, state := range voters {
+			furthest = max(furthest, state.Marks.Fenced)
+		}
+		return take(furthest, err)
 	})
 	answered := errors.Is(err, errAnswered)
 	if f.leases.unseconded.Store(!answered); !answered {
@@ -108,8 +73,8 @@ func (f *Follower) askFence() (epoch.Rank, error) {
 	return epoch.Rank(known.Load()), nil
 }
 
-// pollVoters returns the furthest fence among the first majority to answer, of one partition's holders.
-func (f *Follower) pollVoters() (epoch.Rank, error) {
+// pollVoters returns the states of the first majority to answer, of one partition's holders.
+func (f *Follower) pollVoters() ([]*protocol.ReplicaState, error) {
 	place := f.Place()
 	cells := place.Log.VotingCells()
 	var changed host.Signal
@@ -120,20 +85,20 @@ func (f *Follower) pollVoters() (epoch.Rank, error) {
 			changed.Fire()
 		})
 	}
-	var fences []epoch.Rank
+	var voters []*protocol.ReplicaState
 	heard, most := 0, len(cells)/2+1
-	_ = changed.Until(context.Background(), f.env.Host, pollLimit, func() bool { // fences says how the wait ended
+	_ = changed.Until(context.Background(), f.env.Host, pollLimit, func() bool { // voters says how the wait ended
 		for ; len(answers) > 0; heard++ {
 			if state := <-answers; state != nil && state.Voting { // until then, its disk may be old
-				fences = append(fences, state.Marks.Fenced)
+				voters = append(voters, state)
 			}
 		}
-		return len(fences) >= most || heard == len(cells)
+		return len(voters) >= most || heard == len(cells)
 	})
-	if len(fences) < most {
-		return 0, errFewCells
+	if len(voters) < most {
+		return nil, errFewCells
 	}
-	return slices.Max(fences), nil
+	return voters, nil
 }
 
 // stateOf returns nil if a replica does not answer.

@@ -45,11 +45,14 @@ type Follower struct {
 	tree    tree
 	leases  leases
 	dues    dues
-	fences  questions // see Fence
-	polls   questions
+	fences  questions[epoch.Rank] // see Fence
+	polls   questions[[]*protocol.ReplicaState]
 	auditor *audit.Auditor
 	sample  int         // how often the donors that it asked were of no use; for the task that pulls or rebuilds
 	showing atomic.Bool // a phone's head is on its way to the leader
+
+	inquiries  *host.Rounds[inquiry, []bool] // see Untouched
+	successors rpc.Peers
 
 	retracted atomic.Pointer[kt.Hash] // the chain of an epoch that can have no head, or nil
 
@@ -70,10 +73,12 @@ type Follower struct {
 
 // New returns a Follower, which answers for its state at once.
 func New(env *role.Env, locator *cell.Locator, options Options) *Follower {
-	f := &Follower{Locator: locator, env: env, options: options}
+	f := &Follower{Locator: locator, env: env, options: options, successors: rpc.Peers{Host: env.Host}}
 	f.state.Phase, f.Audits = protocol.Opening, newAudits(f)
-	f.leases.rounds = host.NewRounds(env.Host, f.startRenewal)
-	f.fences, f.polls = paced(env.Host, fenceGap, f.askFence), paced(env.Host, pollGap, f.pollVoters)
+	f.leases.renewals = newQuestions(env.Host, pacing{patience: renewalGap}, f.renew)
+	f.fences = newQuestions(env.Host, pacing{rest: fenceGap}, f.askFence)
+	f.polls = newQuestions(env.Host, pacing{rest: pollGap}, f.pollVoters)
+	f.inquiries = host.NewRounds(env.Host, f.askSuccessor)
 	protocol.ReplicaStatus.Handle(env.Mux, func(context.Context, *rpc.None) (*protocol.ReplicaState, error) {
 		state := f.State()
 		state.Unaudited, state.Unready, state.Strained = !f.Audits.Current(), !f.Ready(), env.Scheduler.Strained()

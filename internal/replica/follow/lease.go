@@ -25,10 +25,10 @@ const (
 
 // leases is the replica's knowledge of which labels cannot have been tombstoned behind its back.
 type leases struct {
-	rounds *host.Rounds[rpc.None, *renewal]
-	adding sync.Mutex
-	held   atomic.Pointer[[]lease]
-	size   atomic.Uint64 // of the log, as the leader last gave it
+	renewals questions[protocol.Promise]
+	adding   sync.Mutex
+	held     atomic.Pointer[[]lease]
+	size     atomic.Uint64 // of the log, as the leader last gave it
 	// duration is that of the latest lease.
 	duration atomic.Int64
 	hasten   host.Signal // wakes the task that renews
@@ -101,16 +101,9 @@ func (f *Follower) Leased(rank epoch.Rank, sent time.Time) bool {
 // TimeNonce returns the api.TimeNonce of this instant.
 func (f *Follower) TimeNonce() string { return api.TimeNonce(f.env.Host.Now()) }
 
-// renewal is one request for a lease, shared by all who asked since the last one was sent.
-type renewal struct {
-	done    chan struct{}
-	promise protocol.Promise
-	err     error
-}
-
 // ReadIndex returns the log's state as of some instant during the call.
 func (f *Follower) ReadIndex(ctx context.Context) (protocol.Promise, error) {
-	promise, err := f.readIndex(ctx, readIndexLimit)
+	promise, err := f.leases.renewals.ask(ctx, readIndexLimit)
 	if err != nil {
 		return promise, errCannotTell(err)
 	}
@@ -121,33 +114,13 @@ func errCannotTell(cause error) error {
 	return api.Errorf(api.Unavailable, "this replica cannot tell whether it is up to date: %v", cause)
 }
 
-func (f *Follower) readIndex(ctx context.Context, limit time.Duration) (protocol.Promise, error) {
-	r, _, err := f.leases.rounds.Join(ctx, rpc.None{}, limit)
-	if err == nil {
-		err = f.env.Host.Wait(ctx, r.done, limit)
-	}
-	if err == nil {
-		err = r.err
-	}
-	if err != nil {
-		return protocol.Promise{}, err
-	}
-	return r.promise, nil
-}
-
-// startRenewal lets renewals overlap. Otherwise a call that just missed one would wait for two,
-// at every tier, and the time would double with each.
-func (f *Follower) startRenewal([]rpc.None) (*renewal, error) {
-	r := &renewal{done: make(chan struct{})}
-	f.env.Host.Go(func() {
-		began := f.env.Host.Uptime()
-		r.promise, r.err = f.renewLease()
-		f.leases.contact.note(began, f.env.Host.Uptime(), r.err)
-		f.leases.failing.Store(r.err != nil)
-		close(r.done)
-	})
-	_ = f.env.Host.Wait(context.Background(), r.done, renewalGap) // either way, the next may start
-	return r, nil
+// renew is one request for a lease, shared by all who asked since the last one was sent.
+func (f *Follower) renew() (protocol.Promise, error) {
+	began := f.env.Host.Uptime()
+	promise, err := f.renewLease()
+	f.leases.contact.note(began, f.env.Host.Uptime(), err)
+	f.leases.failing.Store(err != nil)
+	return promise, err
 }
 
 func (f *Follower) renewLease() (protocol.Promise, error) {
@@ -226,12 +199,13 @@ func (f *Follower) Freshest(ctx context.Context) (*View, error) {
 
 // FreshFor returns v or a later view. It shows every tombstone of the given rank, and the seal, if
 // any head had them before the call. Only a frozen rank needs the latest head to have come this far.
-func (f *Follower) FreshFor(ctx context.Context, v *View, rank epoch.Rank) (*View, error) {
+// If the leader is lost or slow, it calls instead, which may be nil, and returns v if that succeeds within its limit.
+func (f *Follower) FreshFor(ctx context.Context, v *View, rank epoch.Rank, instead func(limit time.Duration) bool) (*View, error) {
 	if v.Head.Final {
 		return v, nil
 	}
-	promise, err := f.readIndexForPhone(ctx)
-	if err != nil || rank >= promise.Fenced {
+	promise, err := f.readIndexForPhone(ctx, instead)
+	if promise == nil || rank >= promise.Fenced {
 		return v, err
 	}
 	return f.Await(ctx, promise.Size, LagLimit)

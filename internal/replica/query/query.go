@@ -3,6 +3,7 @@ package query
 
 import (
 	"errors"
+	"sync/atomic"
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/model/epoch"
@@ -21,8 +22,10 @@ type Query struct {
 	Turn admission.Turn
 	// Absence is the step for version 0, if the router found the label absent and has evaluated it already.
 	Absence *kt.Step
-	// Seconded is set once other nodes have confirmed the lease for its label, since it arrived.
+	// Seconded is set once other nodes have confirmed the lease for its label, or stood in for the leader, since it arrived.
 	Seconded bool
+	// Leaderless is shared by the queries of a batch, and holds the first refusal for want of the leader.
+	Leaderless *atomic.Pointer[api.Error]
 	// Remote is set by whatever calls another server on the query's behalf.
 	Remote bool
 	// ToReplica is set once it is known that no lookup server can give what is needed.

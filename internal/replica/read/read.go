@@ -136,7 +136,7 @@ func (r *Path) Second(ctx context.Context, queries ...*query.Query) error {
 
 // outdated keeps promise P3. It returns nil if answering at the given size cannot pass off as
 // current a label that had left the log before the query arrived. If it had, outdated returns a
-// view that shows so. Without a lease, it needs the sequencers to tell.
+// view that shows so. Without a lease, it needs other nodes to tell.
 func (r *Path) outdated(ctx context.Context, q *query.Query, v *follow.View, size kt.Size) (_ *follow.View, err error) {
 	defer r.contain(&err)
 	overdue := q.AsksCurrent() && size < r.follower.Due()
@@ -152,7 +152,7 @@ func (r *Path) outdated(ctx context.Context, q *query.Query, v *follow.View, siz
 	q.Remote = true
 	q.Turn.End()
 	if err = r.Second(ctx, q); err == nil && !q.Seconded {
-		v, err = r.follower.FreshFor(ctx, v, r.bits.Rank(q.Hash))
+		v, err = r.freshFor(ctx, q, v)
 	}
 	if due := r.follower.Due(); err == nil && size < due { // it has only now heard how far behind it is
 		return r.follower.Await(ctx, max(due, v.Size()), follow.LagLimit)

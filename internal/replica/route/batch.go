@@ -1,6 +1,7 @@
 package route
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync/atomic"
@@ -28,6 +29,8 @@ const (
 	searchesPerTurn = 64
 	// batchBytes bounds what one server adds to a batch's answer. It refuses the rest for now.
 	batchBytes = 8 << 20
+	// standInLimit leaves a holder that has waited for the leader time to answer its caller's first attempt.
+	standInLimit = 250 * time.Millisecond
 	// queryCost and taskCost are the memory of a query before it is answered, and of a task's stack.
 	queryCost, taskCost = 1 << 10, 16 << 10
 )
@@ -45,6 +48,8 @@ type batch struct {
 	ticket  *admission.Ticket
 	// refusal is the first for lack of processors or memory. The queries that are left share it.
 	refusal atomic.Pointer[api.Error]
+	// leaderless is likewise the first for want of the leader.
+	leaderless atomic.Pointer[api.Error]
 	// lane is that of its slowest query.
 	lane cell.Lane
 }
@@ -126,7 +131,7 @@ func (b *batch) parseAll(whole *api.Request, grant *query.Grant) (valid []int, e
 		b.pin.Request.Short = false
 	}
 	for _, q := range b.queries {
-		q.Lane, q.Short = b.lane, b.pin.Request.Short
+		q.Lane, q.Short, q.Leaderless = b.lane, b.pin.Request.Short, &b.leaderless
 	}
 	return valid, nil
 }
@@ -182,7 +187,7 @@ func (b *batch) chooseHead(ctx context.Context, valid []int) (err error) {
 	// At a head that was the latest after the batch arrived, no query needs a lease or a read
 	// index of its own. Failing that, each looks after itself.
 	b.pin.Current = true
-	if slices.ContainsFunc(valid, b.unleased) {
+	if slices.ContainsFunc(valid, b.unleased) && !b.Follower.Leaderless() {
 		if v, err := b.Follower.Freshest(ctx); err == nil {
 			b.view, b.pin.Current = v, false
 		}
@@ -233,18 +238,48 @@ func (b *batch) answerAll(ctx context.Context, valid []int) error {
 		return nil
 	}
 	return host.All(ctx, b.env.Host, func(ctx context.Context) error {
-		return b.scatter(ctx, b.view, b.queries, others, b.patience(), nil, func(s *share, limit time.Duration) error {
+		err := b.scatter(ctx, b.view, b.queries, others, b.patience(), nil, func(s *share, limit time.Duration) error {
 			_, err := b.delegate(ctx, s, true, limit)
 			return err
 		})
+		if !slices.ContainsFunc(others, b.isOpen) { // the last holders' refusals stand
+			return nil
+		}
+		return err
 	}, func(ctx context.Context) error {
 		b.answerHere(ctx, own)
 		return nil
 	})
 }
 
+// isOpen reports whether no server that holds a query has answered or refused it.
+func (b *batch) isOpen(i int) bool {
+	result := &b.results[i]
+	return result.Err == nil && result.Body == nil || result.Err != nil && read.IsNotHeld(result.Err)
+}
+
 func (b *batch) answerHere(ctx context.Context, members []int) {
 	b.proveAbsent(ctx, members)
+	b.answerRuns(ctx, members)
+	if b.leaderless.Load() != nil {
+		b.answerRuns(ctx, b.standIn(ctx, members))
+	}
+}
+
+// standIn returns the members that were refused for want of the leader, and can be answered without it.
+func (b *batch) standIn(ctx context.Context, members []int) []int {
+	var refused []*query.Query
+	members = slices.DeleteFunc(slices.Clone(members), func(i int) bool {
+		return b.results[i].Err == nil || !b.queries[i].AsksCurrent() || b.queries[i].Seconded || !b.Holds(b.view, b.queries[i])
+	})
+	for _, i := range members {
+		refused = append(refused, b.queries[i])
+	}
+	b.Read.StandIn(ctx, standInLimit, refused...)
+	return slices.DeleteFunc(members, func(i int) bool { return !b.queries[i].Seconded })
+}
+
+func (b *batch) answerRuns(ctx context.Context, members []int) {
 	runs := slices.Collect(slices.Chunk(members, b.runLength()))
 	_ = host.Each(b.env.Host, len(runs), batchTasks, func(i int) error { // each result holds its own error
 		b.answerRun(ctx, runs[i])
@@ -357,13 +392,15 @@ func (b *batch) delegate(ctx context.Context, s *share, here bool, limit time.Du
 	}
 	s.members = nil
 	for i, member := range members {
-		if b.results[member] = b.keep(results[i]); results[i].Err != nil && read.IsNotHeld(results[i].Err) {
-			s.members = append(s.members, member)
-			b.queries[member].ToReplica = b.queries[member].ToReplica || read.IsOutrun(results[i].Err)
+		b.results[member] = b.keep(results[i])
+		switch refusal := results[i].Err; {
+		case refusal == nil:
+		case read.IsNotHeld(refusal):
+			s.members, err = append(s.members, member), cmp.Or[error](err, read.ErrNotHeld)
+			b.queries[member].ToReplica = b.queries[member].ToReplica || read.IsOutrun(refusal)
+		case here && refusal.Code == api.Unavailable && !api.IsLeaderless(refusal): // another may have a lease
+			s.members, err = append(s.members, member), refusal
 		}
 	}
-	if len(s.members) > 0 {
-		return answer.Sealed, read.ErrNotHeld
-	}
-	return answer.Sealed, nil
+	return answer.Sealed, err
 }

@@ -14,7 +14,6 @@ import (
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/sim"
-	"keyferry.example/keyferry/internal/testing/knownbug"
 	"keyferry.example/keyferry/internal/transport/admission"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt"
@@ -147,25 +146,6 @@ func TestWithNoLeaderForLongALookupIsRefusedAtOnce(t *testing.T) {
 	if _, err := protocol.Ask.Call(ctx, c.Operator.Net, "old-c-1", &protocol.Question{Request: search}, time.Second); err == nil || api.IsLeaderless(err) {
 		t.Errorf("got %v", err)
 	}
-}
-
-// Every cell is up, and could tell that nobody has signed up.
-func TestAbsentLabelsAreAnsweredForAWholeLeaseWithNoLeader(t *testing.T) {
-	knownbug.Expect(t, "an absent label was refused")
-	c := start(t, 1, usual)
-	c.Layout.Log("old").IdleLease = 20 * time.Second
-	c.Sleep(2 * time.Second)
-	c.moveHalf(c.accounts(20))
-	c.Sleep(10 * time.Second)
-	for _, m := range c.machines(c.Layout.Log("old").Sequencers) {
-		m.Kill()
-	}
-	c.must(host.Each(c.Operator.Host, 16, 16, func(i int) error {
-		if _, err := c.lookUp(c.newPhone(), fmt.Sprint("nobody ", i)); err != nil {
-			return fmt.Errorf("an absent label was refused: %w", err)
-		}
-		return nil
-	}))
 }
 
 // A lease does not tell whether somebody has signed up with a label below the fence.

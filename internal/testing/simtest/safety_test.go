@@ -87,6 +87,10 @@ func TestOnlyTheNodesThatNeedToMayAskAboutLabels(t *testing.T) {
 			_, err := protocol.Left.Call(ctx, net, "new-a-1", &protocol.Labels{}, time.Second)
 			return err
 		}, []string{"new-a-1", "third-a-1"}},
+		{"used", func(net rpc.Network) error {
+			_, err := protocol.Used.Call(ctx, net, "new-a-1", &protocol.Labels{}, time.Second)
+			return err
+		}, []string{"old-a-1", "new-a-1"}},
 		{"include", func(net rpc.Network) error {
 			_, err := protocol.Include.Call(ctx, net, "new-a-1", &protocol.Keys{Keys: make([]kt.SearchKey, 1)}, time.Second)
 			return err

@@ -91,16 +91,30 @@ func TestAServerThatRefusesOldClientsIsNotReady(t *testing.T) {
 	c.eventually(2*time.Second, "it is ready again", c.ready["old-lookup-1"])
 }
 
-// Labels at the fence have no lease, so they need the leader whatever the phone sends.
+// Labels at the fence have no lease, so they need the leader or the next log, whatever the phone sends.
 func TestWithNoLeaderInAMoveAnOldClientIsRefusedOnlyWhatANewOneIs(t *testing.T) {
+	if refused := refusalsWithNoLeader(t, "old", "new"); refused == 0 || refused > 100 {
+		t.Errorf("%d of 300 lookups were refused", refused)
+	}
+}
+
+func TestWithNoLeaderLabelsAtTheFenceAreAnsweredUntilTheyAreCopied(t *testing.T) {
+	if refused := refusalsWithNoLeader(t, "old"); refused > 0 {
+		t.Errorf("%d of 300 lookups were refused", refused)
+	}
+}
+
+// refusalsWithNoLeader looks 100 labels up three times in a move, with some logs' sequencers gone.
+func refusalsWithNoLeader(t *testing.T, logs ...string) (refusals int) {
 	c := start(t, 1, withLookups)
 	labels := c.accounts(100)
 	c.must(c.operator.Start(ctx, "old", move.Pace{Rate: 4}))
 	c.eventually(time.Minute, "a fifth has moved", func() bool { return c.progress().Moved >= 20 })
-	for _, m := range c.machines(c.Layout.Log("old").Sequencers) {
-		m.Kill()
+	for _, log := range logs {
+		for _, m := range c.machines(c.Layout.Log(log).Sequencers) {
+			m.Kill()
+		}
 	}
-	refusals := 0
 	for range 3 {
 		c.must(host.Each(c.Operator.Host, len(labels), len(labels), func(i int) error {
 			var errs [2]error
@@ -119,7 +133,5 @@ func TestWithNoLeaderInAMoveAnOldClientIsRefusedOnlyWhatANewOneIs(t *testing.T) 
 			return nil
 		}))
 	}
-	if refusals == 0 || refusals > len(labels) {
-		t.Errorf("%d of %d lookups were refused", refusals, 3*len(labels))
-	}
+	return refusals
 }

@@ -22,8 +22,10 @@ func TestABatchGoesRoundAHolderWithNoLease(t *testing.T) {
 			c.Sleep(log.IdleLease + 10*time.Second)
 			for _, entrance := range slices.Delete(entrances, 1, 2) {
 				for range 10 {
-					if _, err := c.newPhone(entrance.Name).Sync(ctx, labels); err != nil {
-						t.Fatalf("through %s: %v", entrance.Name, err)
+					for _, size := range []int{6, len(labels)} {
+						if _, err := c.newPhone(entrance.Name).Sync(ctx, labels[:size]); err != nil {
+							t.Fatalf("%d labels through %s: %v", size, entrance.Name, err)
+						}
 					}
 					c.Sleep(time.Second)
 				}

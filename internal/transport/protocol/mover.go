@@ -3,6 +3,7 @@ package protocol
 import (
 	"math/bits"
 
+	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/platform/wire"
 	"keyferry.example/keyferry/internal/transport/rpc"
@@ -17,6 +18,8 @@ var (
 	Include = rpc.Method[Keys, Inclusion]{Name: "include", Callers: movers, Foreign: true}
 	// Left asks the previous log whether each label has left it, by a tombstone or by the seal.
 	Left = rpc.Method[Labels, Flags]{Name: "left", Callers: replicas, Foreign: true}
+	// Used asks the next log whether each label has a version in it, or it is sealed, as of some instant during the call.
+	Used = rpc.Method[Labels, Flags]{Name: "used", Callers: []layout.Role{layout.Replica, layout.Lookup}, Foreign: true}
 )
 
 // Scan selects the labels of some partitions whose ranks are at least From and below To.
