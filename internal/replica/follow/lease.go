@@ -42,6 +42,8 @@ type leases struct {
 type lease struct {
 	announced epoch.Rank
 	expires   instant
+	// ends is by the log's timestamps. A phone's time is held to it, since this machine's may have been fast when it asked.
+	ends time.Time
 }
 
 // instant is a time by both of a machine's clocks. The uptime stands still while a virtual machine
@@ -79,23 +81,22 @@ func (l *leases) all() []lease {
 	return nil
 }
 
-func (l *leases) cover(rank epoch.Rank, now instant) bool {
-	return slices.ContainsFunc(l.all(), func(held lease) bool { return rank >= held.announced && now.before(held.expires) })
+// cover takes the zero time for a phone that is not to be heeded.
+func (l *leases) cover(rank epoch.Rank, now instant, phone time.Time) bool {
+	return slices.ContainsFunc(l.all(), func(held lease) bool {
+		return rank >= held.announced && now.before(held.expires) && phone.Before(held.expires.wall) && phone.Before(held.ends)
+	})
 }
 
 // SeemsLeased reports whether a lease covers a rank by this machine's clocks, which may both have stood still.
 func (f *Follower) SeemsLeased(rank epoch.Rank) bool {
-	return f.leases.cover(rank, readClocks(f.env.Host))
+	return f.leases.cover(rank, readClocks(f.env.Host), time.Time{})
 }
 
 // Leased reports whether no label of this rank had a tombstone in any head when a phone sent its request, by
 // that phone's clock too. Its time is in whole seconds, or zero if it gave none.
 func (f *Follower) Leased(rank epoch.Rank, sent time.Time) bool {
-	now := readClocks(f.env.Host)
-	if latest := sent.Add(time.Second); latest.After(now.wall) {
-		now.wall = latest
-	}
-	return !sent.IsZero() && f.leases.cover(rank, now)
+	return !sent.IsZero() && f.leases.cover(rank, readClocks(f.env.Host), sent.Add(time.Second))
 }
 
 // TimeNonce returns the api.TimeNonce of this instant.
@@ -124,19 +125,20 @@ func (f *Follower) renew() (protocol.Promise, error) {
 }
 
 func (f *Follower) renewLease() (protocol.Promise, error) {
-	// The clocks are read first: the promise runs from some instant after this one.
-	asked, size := readClocks(f.env.Host), f.State().Cursor.Heads
+	// The clocks are read first: the promise runs from some instant after this one, and after the head that is held now.
+	asked, held := readClocks(f.env.Host), f.State()
 	promise, err := f.askUpstream()
 	if err != nil {
 		return protocol.Promise{}, err
 	}
-	if promise.Size < size {
+	if promise.Size < held.Cursor.Heads {
 		return protocol.Promise{}, api.Errorf(api.Halted, "the sequencers lack a head that this replica holds")
 	}
 	f.leases.unseconded.Store(false)
 	f.leases.size.Store(uint64(promise.Size))
 	f.dues.add(promise, asked.uptime, f.Place().Log.Period)
-	f.leases.add(lease{promise.Announced, asked.add(promise.Duration)}, asked, promise.Fenced)
+	ends := time.UnixMilli(int64(held.Timestamp)).Add(promise.Duration)
+	f.leases.add(lease{promise.Announced, asked.add(promise.Duration), ends}, asked, promise.Fenced)
 	if f.leases.duration.Swap(int64(promise.Duration)) > int64(promise.Duration) {
 		f.leases.hasten.Fire()
 	}

@@ -40,7 +40,7 @@ func moveBehindAfter(t *testing.T, name string, fault func(*cluster)) (*cluster,
 	}
 	c.must(c.operator.Start(ctx, "old", move.Pace{}))
 	c.eventually(2*time.Minute, "all have moved", func() bool { return c.progress().Done })
-	m.Skew = began - c.Elapsed()
+	m.Skew += began - c.Elapsed()
 	thaw()
 	return c, labels
 }
@@ -58,6 +58,21 @@ func TestAPhonesClockEndsTheLeaseOfAServerWhoseClocksStoodStill(t *testing.T) {
 				if r.Err == nil {
 					t.Errorf("a batch was answered by log %d", r.Log.Index)
 				}
+			}
+		})
+	}
+}
+
+// The server's wall clock is two minutes fast when it gets its lease, and still ahead when it thaws.
+func TestAPhonesClockEndsTheLeaseOfAFrozenServerThatWasFast(t *testing.T) {
+	for _, name := range []string{"old-c-1", "old-lookup-1"} {
+		t.Run(name, func(t *testing.T) {
+			c, labels := moveBehindAfter(t, name, func(c *cluster) {
+				c.Machine(name).Skew = 2 * time.Minute
+				c.Sleep(35 * time.Second)
+			})
+			if a, err := c.newPhone(name).Lookup(ctx, []byte(labels[0])); err == nil {
+				t.Errorf("a lookup was answered by log %d", a.Log.Index)
 			}
 		})
 	}
@@ -216,18 +231,22 @@ func TestOnlyMostCellsWithAVoteCanSecondALease(t *testing.T) {
 	}
 }
 
-// freezeServer stops both of a server's clocks for longer than a lease. It thaws out of the reach of some nodes.
+// freezeServer stops both of a server's clocks for longer than a lease, perhaps after its wall clock was fast. It thaws out of the reach of some nodes.
 func (n *nemesis) freezeServer(*sim.Machine) func() {
 	old := n.Layout.Logs[0]
 	m := pick(n.cluster, n.machines(slices.Concat(old.Replicas(), old.Lookups)))
 	if !n.take("clock of " + m.Name) {
 		return harmless
 	}
+	if n.Chance(0.3) {
+		m.Skew = n.Between(5*time.Second, 50*time.Second)
+		n.Sleep(2 * time.Second)
+	}
 	began, thaw := n.Elapsed(), m.Freeze()
 	return func() {
 		n.Sleep(n.Between(2*time.Second, 12*time.Second))
 		n.Net.Partition([]*sim.Machine{m}, slices.DeleteFunc(n.all(), func(other *sim.Machine) bool { return other.Role != layout.Sequencer && n.Chance(0.3) }))
-		m.Skew = began - n.Elapsed()
+		m.Skew += began - n.Elapsed()
 		thaw()
 		n.Sleep(3 * time.Second)
 		n.cut(m, false, false)()
