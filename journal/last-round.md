@@ -55,6 +55,7 @@ For phones of 0.4.0, [seconding a lease](bugs/wrong-clocks-stretched-a-lease.md)
 | N18: two re-cuts in quick succession | 1 | fixed | [replicas-deleted-the-last-copy](bugs/replicas-deleted-the-last-copy.md) |
 | storage/06 | 2 | fixed | [replicas-deleted-the-last-copy](bugs/replicas-deleted-the-last-copy.md) |
 | record/90 (N4) | 1 | fixed; a window of a period and a half is left, which no rule can close | [a-stale-witness-cleared-a-fork](bugs/a-stale-witness-cleared-a-fork.md) |
+| The same, with a wider window while timestamps stood still in a move (argued, then shown) | 1 | fixed | [a-stale-witness-cleared-a-fork](bugs/a-stale-witness-cleared-a-fork.md#timestamps-that-stood-still) |
 | record/91 (N5) | 1 | fixed in this release's command; 0.3.0's own command is not covered | [rollback-outran-a-long-lease](bugs/rollback-outran-a-long-lease.md) |
 | storage/11, core/01, lead "a follower cell with no feed" | 1 | fixed | [a-server-with-no-feed-stayed-current](bugs/a-server-with-no-feed-stayed-current.md) |
 | argued/12 (N12) | 1 | **open**; shown that no rule in the auditor can mend it | [restored-auditor-signs-a-fork](bugs/restored-auditor-signs-a-fork.md) |

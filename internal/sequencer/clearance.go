@@ -153,20 +153,28 @@ func (l *leader) isRecent(ctx context.Context, head kt.SignedRoot) (bool, error)
 	case last == nil || head.Size+1 >= last.Size():
 		return true, nil
 	}
-	at, err := protocol.TimeAt.CallAny(ctx, l.env.Net, new(rpc.Rotation), layout.Names(votingReplicas(log)), &head.Size, askLimit)
-	switch {
-	case protocol.TimeAt.Unknown(err): // the replicas run 0.4.0
-		return false, nil
-	case err != nil:
-		return false, fmt.Errorf("dating a witness's head: %w", err)
-	}
-	// Timestamps stand still while most clocks are set back, so the heads between must have taken some time too.
 	spacing := log.Period / 4
 	if l.machine.view().Declared() {
-		spacing = min(spacing, paddingInterval/2)
+		spacing = min(spacing, paddingStep)
 	}
-	elapsed := time.Duration(last.Timestamp-*at) * time.Millisecond
-	return time.Duration(last.Size()-head.Size-1)*spacing <= elapsed && elapsed <= interval(log.Period)*3/2, nil
+	least, most := time.Duration(last.Size()-head.Size-1)*spacing, interval(log.Period)*3/2
+	var (
+		source  rpc.Rotation
+		elapsed time.Duration
+	)
+	for size, later := last.Size()-1, last.Timestamp; size >= head.Size && max(least, elapsed) <= most; size-- {
+		at, err := protocol.TimeAt.CallAny(ctx, l.env.Net, &source, layout.Names(votingReplicas(log)), &size, askLimit)
+		switch {
+		case protocol.TimeAt.Unknown(err): // the replicas run 0.4.0
+			return false, nil
+		case err != nil:
+			return false, fmt.Errorf("dating a witness's head: %w", err)
+		case *at == later: // timestamps stand still while most clocks are set back
+			most -= log.Period
+		}
+		elapsed, later = time.Duration(last.Timestamp-*at)*time.Millisecond, *at
+	}
+	return least <= elapsed && elapsed <= most, nil
 }
 
 // vouch implements protocol.Vouch.

@@ -78,7 +78,8 @@ func (s *sequencer) inheritTime(ctx context.Context) {
 
 // timestamp returns the time of the epoch that ends now.
 func (l *leader) timestamp(now *view, uptime time.Duration) (kt.Timestamp, error) {
-	clocks, expected := l.node.Clocks(), time.UnixMilli(int64(now.Last().Timestamp)).Add(uptime-l.ended)
+	last := time.UnixMilli(int64(now.Last().Timestamp))
+	clocks, expected := l.node.Clocks(), last.Add(uptime-l.ended)
 	booted := l.booted.Load()
 	if booted != nil && booted.Add(uptime).After(expected) { // as after an outage
 		expected = booted.Add(uptime)
@@ -86,6 +87,10 @@ func (l *leader) timestamp(now *view, uptime time.Duration) (kt.Timestamp, error
 	agreed, err := agreedTime(clocks, len(l.env.Log().Sequencers), expected)
 	if err == nil && booted != nil {
 		agreed = l.resistLeap(agreed, expected, clocks, uptime)
+	}
+	// Readings of the clocks waver by more than these epochs take, and a cold start counts a timestamp that stood still as a period.
+	if next := last.Add(paddingStep); uint64(now.Open()) < l.padTo.Load() && agreed.Before(next) && next.Sub(agreed) <= clockWaver {
+		agreed = next
 	}
 	return kt.Timestamp(max(agreed.UnixMilli(), 0)), err
 }

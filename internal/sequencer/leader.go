@@ -20,6 +20,8 @@ const (
 	// paddingInterval is the least time between the epochs that pad a log before its seal. Each still
 	// waits for its votes.
 	paddingInterval = 4 * time.Millisecond
+	// paddingStep is the least by which their timestamps rise, unless the clocks are more than clockWaver behind.
+	paddingStep, clockWaver = paddingInterval / 2, 250 * time.Millisecond
 	// maxAmendments bounds the operators' changes to a plan that wait for their turn.
 	maxAmendments = 64
 )

@@ -24,8 +24,7 @@ Say that the log was restored to a backup whose last head is B, and had gone on 
 does not count. So the restore passes only if a majority of the witnesses have heads within the allowance of B, and none saw a later one. They must have stopped, or been cut off, in the
 second and a half or so around the backup, and stayed so until the restore. Or they were in the snapshot.
 
-That is measured from the backup's last head. If the log was standing still when the backup was taken, a witness that stopped at any time in that stall counts. And while timestamps stand still in a declared move, one that is a few hundred heads behind can.
-The recuts tester, a model, pointed out both.
+That is measured from the backup's last head. If the log was standing still when the backup was taken, a witness that stopped at any time in that stall counts. The recuts tester, a model, pointed that out, and also [the wider window](#timestamps-that-stood-still) below.
 
 ### Why no rule can close it
 
@@ -47,8 +46,36 @@ So a fix must give up one of the three.
 | 2 | Release no head until most witnesses have it on disk | This does close the window, and a power cut still needs nobody. But the witness becomes a voter at another site. Most logs have one, whose loss would then stop every update, and after `max_behind` every lookup. |
 | 3 | Notice that the files are copies, by their times of birth | It cannot see a snapshot, so the bug stays. On ext4 we saw that time change with `tar x`, and with `rm` and then `cp -a`, but not with `cp -a` over the old files. Where a file system does not keep it, every power cut would need a person. |
 
-The third case above, of timestamps that stand still in a declared move, is outside this proof. It needs most clocks to go back within a second and a half of the witnesses' stop, or to recover as close to the backup, and no more than 750 heads between the two.
-Dating each head between would close it, but would make a power cut during a seal's padding depend on gaps of four milliseconds. We did not build that.
+### The independent reader's verdict
+
+The helper for storage in the third session, a model that did not write the proof, tried to refute it. **It holds.** Runs A and B give each node the same inputs, so only a premise can be attacked.
+
+| Tried | Why it fails |
+| --- | --- |
+| Count only a witness that has run without a break, since one at another site outlives the power cut | That weakens 1: a log on one machine, or one that is stopped for the night, would need a person. And a witness that is cut off at t, and not stopped, passes all the same. |
+| Have a witness that is shut down wait to see whether the log goes on, and note that | It does nothing for one that is killed, loses power or is cut off. |
+| Have the sequencers note that they go on without witnesses | They write that after t, so the restore takes it away. |
+| Also ask followers, lookup servers, the auditor and the next log | Each helps only while it is outside the backup, and is then one more witness. Followers and lookup servers already report their heads. |
+| Sign no head until most witnesses have the last, but go on without them after some seconds | Run B then has its update some seconds later. |
+| Tell a copy by its files | Built and run: see below. |
+
+Premise 3 is false for most restores that copy files, and the table above understates that. A Raft segment is created and then written, so one that was born after its last write is a copy. That needs no new format, and where the file system keeps no such time it refuses nothing.
+We built it in 20 lines: a sequencer that starts from such a folder counts no witness. argued/12 then passed. But of the 14 cases that we ran, 9 could no longer start, because they copy a stopped cluster and start the copy. So does an operator who moves one to other disks, and so do two of the manual's repairs.
+Each would have to vouch, which teaches the one habit that forks a log. A volume's snapshot, or a copy that does not keep times, would still pass, so both known issues would stay. We did not land it.
+
+### Timestamps that stood still
+
+This was outside the proof, and the reader showed it in the simulation. A move is declared and the witness stops. A second later most clocks go back by ten minutes, and the log signs 100 more heads, all with one timestamp. By their dates those took a second, which 2 ms a head allowed.
+Restored from a backup at that point, the log forked with nobody vouching. So did one whose seal was padding it.
+
+**Fix.** The leader dates every head after the witness's, and takes a period off the allowance for each whose timestamp did not rise. The old tests of the total stay, so no witness counts that did not before.
+
+That alone made a power cut during a seal's padding need `vouch`, once the clocks' readings wavered by more than the 4 ms between those heads. So a padding epoch is now dated at least 2 ms after the last, unless that is over 250 ms ahead of the clocks.
+
+**The argument.** Clocks that go back hide just the time for which timestamps then stand, and parts of the two gaps at either end. Each head that stood is now charged its period, so only those two parts are left, and each is under a period. The step of 2 ms is less than a padding epoch takes,
+so it never makes timestamps run faster than time, and a lease is not shortened by it. It hides at most the 250 ms, twice over. A leader of an earlier build does not take the step, which can only cost a `vouch`.
+
+It costs one call for each head between, which is one or two, and at most 750 in a padding. `TestAWitnessClearsNothingOnceTimestampsHaveStoodStill` forks the old code in both ways. The wavering clocks in `TestAPowerCutNeedsNobodyHoweverFastHeadsCome` fail without the step.
 
 **Tests.** `TestAWitnessThatWasDownAtTheBackupClearsNothing` forks the old code. `TestAWitnessKeepsUpBesideDarkCells` fails on it too.
 `TestAPowerCutNeedsNobodyHoweverFastHeadsCome` guards the other side, with a period of 20 ms and while a seal pads the log. `TestAWitnessThatStopsAtTheBackupClearsNoFork` shows the window, and is marked as expected to fail.

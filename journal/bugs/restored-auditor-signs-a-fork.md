@@ -25,3 +25,18 @@ depend on the log going on without anybody. So putting the auditor or the witnes
 What remains is memory outside the snapshot: the auditor's disk, any witness, or a phone, whose later head halts the log when it next calls.
 
 **Test.** `TestAnAuditorThatIsRestoredWithItsLogSignsNoFork` is marked as expected to fail.
+
+## The independent reader's verdict
+
+The helper for storage in the third session, a model that did not write the proof, tried to refute it. **It holds for a snapshot,** and needs no more than its two premises: a node that is given the same inputs signs the same bytes.
+
+The case itself restores by copying files, which does leave a trace. [An attempt at the sequencers](a-stale-witness-cleared-a-fork.md#the-independent-readers-verdict) made it pass, but stopped every honest copy of a cluster too, and was not landed. We also weighed that test in the auditor alone.
+
+| An auditor whose file is a copy waits for its operator | Why not |
+| --- | --- |
+| Always | An old disk must catch up by itself, and does so safely while a replica remembers. |
+| If no replica recalls a later head than the copy's | That passes the case, which copies a stopped cluster. In a backup of a running one the auditor's file need only be read a second before the replicas'. |
+| If the log has a gap in its timestamps after the copy's head | It needs a limit for the gap, a mark that outlives a restart, and a new step for the operator. |
+
+None sees a snapshot. None keeps the log from forking either, and phones take the second branch under the last common head for `max_auditor_lag`, which is a day by default. So each would mend the script far more than the bug.
+A counter in hardware, or a hypervisor's word that a machine was restored, is memory outside the snapshot, but no machine is sure to have one, and neither sees a volume that is put back.

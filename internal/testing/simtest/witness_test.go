@@ -35,14 +35,56 @@ func restoreBehindAWitness(t *testing.T, skew time.Duration) {
 	}
 }
 
+func (c *cluster) declareAMove() {
+	_, err := protocol.Steer.Call(ctx, c.Operator.Net, c.leader("old").Name, &protocol.Plan{Successor: kt.Hash{1}, Paused: true}, time.Second)
+	c.must(err)
+}
+
+func (c *cluster) pad() {
+	c.declareAMove()
+	_, err := protocol.Sweep.Call(ctx, c.Operator.Net, c.leader("old").Name, &protocol.Swept{PadTo: 1000}, time.Second)
+	c.must(err)
+}
+
+// The clocks go back one head after the witness has stopped, so that all the later heads seem to have come in a second.
+func TestAWitnessClearsNothingOnceTimestampsHaveStoodStill(t *testing.T) {
+	for name, story := range map[string]struct {
+		begin func(*cluster)
+		heads kt.Size
+	}{"in a move": {(*cluster).declareAMove, 100}, "while a seal pads the log": {(*cluster).pad, 200}} {
+		t.Run(name, func(t *testing.T) {
+			c := start(t, 1, witnessed)
+			c.unattended = true
+			label, log := c.accounts(3)[0], c.Layout.Log("old")
+			story.begin(c)
+			c.Sleep(2 * time.Second)
+			c.Machine("old-witness-1").Kill()
+			c.Sleep(time.Second)
+			for _, m := range c.machines(log.Sequencers) {
+				m.Skew = -10 * time.Minute
+			}
+			stood := c.oracle.last["old"]
+			c.eventually(5*time.Minute, "the log grows", func() bool { return c.oracle.last["old"] >= stood+story.heads })
+			restore := backUp(c.machines(slices.Concat(log.Sequencers, log.Replicas())))
+			c.saveAndWait(label, 2*time.Second)
+			restore()
+			c.reviveAll()
+			c.expectStandstill(label)
+		})
+	}
+}
+
 func TestAPowerCutNeedsNobodyHoweverFastHeadsCome(t *testing.T) {
 	for name, hurry := range map[string]func(*cluster){
 		"a short period": func(c *cluster) { c.changeOld(func(l *layout.Log) { l.Period = 20 * time.Millisecond }) },
-		"padding": func(c *cluster) {
-			_, err := protocol.Steer.Call(ctx, c.Operator.Net, c.leader("old").Name, &protocol.Plan{Successor: kt.Hash{1}, Paused: true}, time.Second)
-			c.must(err)
-			_, err = protocol.Sweep.Call(ctx, c.Operator.Net, c.leader("old").Name, &protocol.Swept{PadTo: 1000}, time.Second)
-			c.must(err)
+		"padding":        (*cluster).pad,
+		"padding, by clocks that waver": func(c *cluster) {
+			c.pad()
+			(&crowd{cluster: c}).every(100*time.Millisecond, func() {
+				for _, m := range c.machines(c.Layout.Log("old").Sequencers) {
+					m.Skew = c.Between(0, 100*time.Millisecond)
+				}
+			})
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
