@@ -136,7 +136,6 @@ func ServeDonor(mux *rpc.Mux, current func() *Store, salvage func() *Salvage) {
 	give(mux, either, stockCall, func(d donor, _ *rpc.None) (*stock, error) { return d.stock(), nil })
 	give(mux, either, layerCall, donor.layerPart)
 	give(mux, either, vouchCall, vouch)
-	give(mux, either, rereadCall, reread)
 	give(mux, either, entriesCall, donor.entries)
 	give(mux, either, feedCall, donor.feed)
 }

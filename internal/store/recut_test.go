@@ -15,7 +15,6 @@ import (
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/store/journal"
 	"keyferry.example/keyferry/internal/testing/knownbug"
-	"keyferry.example/keyferry/internal/transport/rpc"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -166,19 +165,6 @@ func TestAHolderThatFailsToVouchRepairsItself(t *testing.T) {
 			must(t, errors.Join(waiting.Repair(t.Context(), from), waiting.Close()))
 			m.isWholeAt(t, disk, whole, 30)
 		})
-	}
-}
-
-func TestAHolderAnswersTheEarlierCallForOnePartition(t *testing.T) {
-	m, config := repairModel()
-	w := sim.New(t, 1)
-	lend(t, w, "heir", m.filesAt(t, config, 30), config, false)
-	ask := func() (*rpc.None, error) {
-		return rereadCall.Call(t.Context(), w.Operator.Net, "heir", &rereadRequest{partition: 3}, cloneLimit)
-	}
-	must(t, errors.Join(second(ask()), w.Machine("heir").Disk.Remove(PartitionFile(3))))
-	if second(ask()) == nil {
-		t.Error("it vouched for a file that is gone")
 	}
 }
 

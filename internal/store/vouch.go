@@ -14,11 +14,7 @@ import (
 
 // A replica vouches for partitions that another is about to drop. It goes by nothing that it remembers or
 // has open: it opens its folder afresh, as a restart would, and checks them as Check does.
-var (
-	vouchCall = rpc.Method[vouchRequest, rpc.None]{Name: "clone-vouch", Callers: replicas}
-	// rereadCall is how the first builds of 0.5.0 ask, for one partition.
-	rereadCall = rpc.Method[rereadRequest, rpc.None]{Name: "clone-reread", Callers: replicas}
-)
+var vouchCall = rpc.Method[vouchRequest, rpc.None]{Name: "clone-vouch", Callers: replicas}
 
 const (
 	// vouchShare is the part of a replica's partitions that one call covers. Their changes take memory beyond its budget.
@@ -42,20 +38,6 @@ func (q *vouchRequest) Code(c *wire.Codec) {
 	wire.Uint(c, &q.epochs)
 	c.Fixed(q.root[:])
 	c.Fixed(q.chain[:])
-}
-
-type rereadRequest struct {
-	partition epoch.Partition
-	journal   bool
-}
-
-func (q *rereadRequest) Code(c *wire.Codec) {
-	wire.Uint(c, &q.partition)
-	c.Bool(&q.journal)
-}
-
-func reread(d donor, q *rereadRequest) (*rpc.None, error) {
-	return vouch(d, &vouchRequest{part: q.partition.Range()})
 }
 
 // vouch looks at what the replica keeps before it looks at the files. So if it comes to give them up

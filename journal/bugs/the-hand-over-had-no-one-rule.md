@@ -18,7 +18,8 @@ What B found is durable, because it must reach the epochs that B had synced befo
 A running store changes its folder while it is read. It holds off merges and trimming while the files are opened and the journal is replayed, so a failure is real, and starts a repair. That needed a lock of its own: a merge holds the old one while it waits for a head,
 and in an only cell that head waits for the asker's vote. A waiting holder that fails repairs itself too, before it waits again.
 
-**What is left.** Damage after the check hits a single copy, as at any later time. The check reads through the system's cache. `clone-reread`, which 94e73df asks, gets the same check. A holder of that build or of 0.4.0 cannot vouch, so a re-cut waits for its upgrade.
+**What is left.** Damage after the check hits a single copy, as at any later time. The check reads through the system's cache. A holder of 0.4.0 cannot vouch, so a re-cut waits for its upgrade.
+We also answered `clone-reread`, which only 94e73df asks, and have removed it. That build is no release, and the call stored nothing, so its folders open as before. A giver that still runs it keeps its partitions until it is upgraded.
 
 **Tests.** `TestAPartitionIsNotGivenUpToAHolderThatCouldNotRestart` flips, removes and replaces each of a holder's files, running and waiting. It takes the place of two tests that did four of those 54 things. Also `TestAPartitionIsNotGivenUpToAHolderOnAnotherBranch` and
 `TestAHolderThatFailsToVouchRepairsItself`. The unsynced epochs have no test. The case "giving it up" of `TestAPartitionIsGivenUpOnlyToAHolderThatKeepsIt` had a holder that was in fact given the partitions, and passed only because it had not begun its repair. Its holder now gives them up.
