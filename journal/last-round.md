@@ -77,7 +77,7 @@ For phones of 0.4.0, [seconding a lease](bugs/wrong-clocks-stretched-a-lease.md)
 | recuts/01 | 1 | fixed; it came with the re-cut in steps and was in no release | [a-replica-claimed-what-it-had-dropped](bugs/a-replica-claimed-what-it-had-dropped.md) |
 | recuts/02 | 3 | fixed | [a-server-with-no-feed-stayed-current](bugs/a-server-with-no-feed-stayed-current.md) |
 | recuts/03 | 3 | fixed at the second try; it came with the fix of N6 | [wrong-clocks-stretched-a-lease](bugs/wrong-clocks-stretched-a-lease.md) |
-| recuts/04 | 3 | fixed where there are other cells; an only cell still needs the room | [full-replicas-cannot-change-places](bugs/full-replicas-cannot-change-places.md) |
+| recuts/04 | 3 | fixed, by refusing it in `init`; its script stops there | [full-replicas-cannot-change-places](bugs/full-replicas-cannot-change-places.md) |
 | lastcopy/01 | 1 | fixed | [a-new-holder-vouched-for-unread-files](bugs/a-new-holder-vouched-for-unread-files.md) |
 | N6 again, for a server frozen while the log had no leader | 1 | fixed by undoing the fix of recuts/03; in no release | [wrong-clocks-stretched-a-lease](bugs/wrong-clocks-stretched-a-lease.md) |
 | lastcopy/02 | 3 | fixed | [a-server-with-no-feed-stayed-current](bugs/a-server-with-no-feed-stayed-current.md) |
@@ -90,8 +90,8 @@ For phones of 0.4.0, [seconding a lease](bugs/wrong-clocks-stretched-a-lease.md)
 | ledger/01 | 2 | fixed | [the-auditors-head-was-not-copied](bugs/the-auditors-head-was-not-copied.md) |
 | ledger/02 | 3 | fixed | [the-hand-over-had-no-one-rule](bugs/the-hand-over-had-no-one-rule.md) |
 | Lead: a donor whose disk hangs | 2 | fixed | [a-hung-donor-was-chosen-for-ever](bugs/a-hung-donor-was-chosen-for-ever.md) |
-| heirs/01 | 3 | **open**; what is left of recuts/04 | [full-replicas-cannot-change-places](bugs/full-replicas-cannot-change-places.md) |
-| gains/01 | 3 | **open**; what is left of handover/02 | [a-nearly-full-giver-died-in-its-step](bugs/a-nearly-full-giver-died-in-its-step.md) |
+| heirs/01 | 3 | fixed, by refusing it in `init`; its script stops there, as does that of heirs/04 | [full-replicas-cannot-change-places](bugs/full-replicas-cannot-change-places.md) |
+| gains/01 | 3 | fixed | [a-nearly-full-giver-died-in-its-step](bugs/a-nearly-full-giver-died-in-its-step.md) |
 | gains/02 | 3 | **open**; 0.4.0 has it too | [fsck-blamed-a-replica-that-was-catching-up](bugs/fsck-blamed-a-replica-that-was-catching-up.md) |
 | heirs/04 | 2 | fixed; in no release | [full-replicas-cannot-change-places](bugs/full-replicas-cannot-change-places.md) |
 | heirs/02, heirs/03, heirs/05 | 2, 3, 2 | fixed; they came with the drop that needs no room, and were in no release | [a-nearly-full-giver-died-in-its-step](bugs/a-nearly-full-giver-died-in-its-step.md) |

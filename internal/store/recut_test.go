@@ -14,7 +14,6 @@ import (
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/store/journal"
-	"keyferry.example/keyferry/internal/testing/knownbug"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -190,7 +189,6 @@ func TestANearlyFullReplicaCanHandPartitionsOver(t *testing.T) {
 }
 
 func TestANearlyFullReplicaCanTakeBackWhatItHandedOver(t *testing.T) {
-	knownbug.Expect(t, "the copy needs")
 	m := newModel(63, 2).growWithoutErasing(40, 40)
 	lower, upper := halves(m.config(0))
 	files, length := m.inJournal(t, m.config(0), 30)
@@ -202,6 +200,51 @@ func TestANearlyFullReplicaCanTakeBackWhatItHandedOver(t *testing.T) {
 	}
 	from.Replicas = []*layout.Node{lend(t, w, "other", m.filesAt(t, m.config(0), 35), m.config(0), false)}
 	must(t, settle(t, w, disk, m.config(0), from))
+	m.isWholeAt(t, disk, m.config(0), 35)
+}
+
+// The folder is a whole store at every point.
+func TestAGainThatFirstEmptiesItsJournalSurvivesAPowerCutAnywhere(t *testing.T) {
+	m := newModel(63, 2).growWithoutErasing(40, 40)
+	whole := m.config(0)
+	lower, _ := halves(whole)
+	own, length := m.inJournal(t, lower, 30)
+	theirs, _ := m.inJournal(t, whole, 30)
+	w := sim.New(t, 1)
+	from := sourcesOf(w.Operator.Net, []*layout.Node{lend(t, w, "peer", theirs, whole, false)})
+	atEachOperation(1, own, func(disk *sim.Disk) func() {
+		disk.Fill(length * 5 / 4)
+		_ = settle(t, w, disk, whole, from)
+		return func() {
+			takenBack := diskOf(disk.Snapshot())
+			must(t, settle(t, w, disk, whole, from))
+			if m.isWholeAt(t, disk, whole, 30); open(t, disk, whole).Cursor().Epochs != 31 {
+				t.Fatal("it lost the epoch that awaits its head")
+			}
+			report, err := Check(host.OS{}, takenBack, 1)
+			if err != nil || report.Cursor != (epoch.Cursor{Epochs: 31, Heads: 30}) {
+				t.Fatalf("the folder was at %+v: %v", report.Cursor, err)
+			}
+		}
+	})
+}
+
+func TestTheRoomThatAReplicaAsksForIsEnough(t *testing.T) {
+	m := newModel(63, 3).growWithoutErasing(40, 40)
+	whole, w := m.config(0), sim.New(t, 1)
+	from := sourcesOf(w.Operator.Net, []*layout.Node{lend(t, w, "peer", m.filesAt(t, whole, 31), whole, false)})
+	for _, end := range []epoch.Partition{2, 4, 6} {
+		held := whole
+		held.Range.End = end
+		unmerged, _ := m.inJournal(t, held, 30)
+		for _, files := range []sim.Snapshot{unmerged, m.filesAt(t, held, 30)} {
+			room, err := open(t, diskOf(files), held).room(&Recut{Given: whole.Range})
+			must(t, err)
+			disk := diskOf(files)
+			disk.Fill(int(room.Needed))
+			must(t, settle(t, w, disk, whole, from))
+		}
+	}
 }
 
 // holdsNoValueOf looks for the values of partitions that were given up, which no erasure would reach.
@@ -378,66 +421,28 @@ func cellOf(ranges map[string]epoch.Range) *layout.Cell {
 	return cell
 }
 
-// The holder of an upper partition is given a lower one, and has no room for both.
-func TestOnlyARingWithNoRoomDropsOnTheWordOfAMajorityOfCells(t *testing.T) {
-	m := newModel(60, 4).growWithoutErasing(30, 30)
+// Two replicas change places, beside other cells that have everything. The gains are in the donors' files, which a
+// plan for room sees, or in their journals, which it does not.
+func TestAReplicaWithNoRoomToChangePlacesKeepsAllThatItHas(t *testing.T) {
+	m := newModel(63, 4).growWithoutErasing(40, 40)
 	whole := m.config(0)
-	lower, upper, further := whole, whole, whole
-	lower.Range, upper.Range, further.Range = whole.Range.Cut(1, 4), whole.Range.Cut(2, 4), whole.Range.Cut(3, 4)
-	own, theirs, all := m.filesAt(t, upper, 30), m.filesAt(t, lower, 30), m.filesAt(t, whole, 30)
-	for name, c := range map[string]struct {
-		heir, last sim.Snapshot
-		drops      bool
-	}{
-		"a ring":                     {theirs, all, true},
-		"a holder that is new":       {nil, all, false},
-		"a holder in a chain":        {m.filesAt(t, further, 30), all, false},
-		"a cell that is behind":      {theirs, m.filesAt(t, whole, 29), false},
-		"a cell with unnoticed harm": {theirs, flipped(all, PartitionFile(upper.Range.First), 0.05), false},
+	lower, upper := halves(whole)
+	for name, filesOf := range map[string]func(Config) sim.Snapshot{
+		"in files":    func(c Config) sim.Snapshot { return m.filesAt(t, c, 30) },
+		"in journals": func(c Config) sim.Snapshot { files, _ := m.inJournal(t, c, 30); return files },
 	} {
 		t.Run(name, func(t *testing.T) {
-			w, disk := sim.New(t, 1), diskOf(own)
-			from := sourcesOf(w.Operator.Net, []*layout.Node{lend(t, w, "heir", c.heir, upper, true)})
-			from.Cell = cellOf(map[string]epoch.Range{"first": {End: lower.Range.First}, "self": lower.Range, "heir": upper.Range, "last": further.Range})
-			for i, files := range []sim.Snapshot{all, c.last} {
-				node := lend(t, w, fmt.Sprint("other", i), files, whole, i > 0)
-				from.Replicas, from.Others, from.Voters = append(from.Replicas, node), append(from.Others, &layout.Cell{Replicas: []*layout.Node{node}}), 3
-			}
-			disk.Fill(partitionBytes(theirs, lower) * 9 / 10)
-			if err := settle(t, w, disk, lower, from); c.drops {
-				must(t, err)
-				m.isWholeAt(t, disk, lower, 30)
-			} else {
-				wantWait(t, err, "the copy needs")
+			w, own, theirs := sim.New(t, 1), filesOf(upper), filesOf(lower)
+			from := sourcesOf(w.Operator.Net, []*layout.Node{
+				lend(t, w, "heir", theirs, upper, true), lend(t, w, "b", filesOf(whole), whole, false), lend(t, w, "c", filesOf(whole), whole, false),
+			})
+			from.Cell = cellOf(map[string]epoch.Range{"self": lower.Range, "heir": upper.Range})
+			for eighths := 1; eighths < 8; eighths++ {
+				disk := diskOf(own)
+				disk.Fill(partitionBytes(m.filesAt(t, lower, 30), lower) * eighths / 12)
+				wantWait(t, settle(t, w, disk, lower, from), "the copy needs")
 				untouched(t, disk, own)
 			}
 		})
 	}
-}
-
-// No plan for room sees the gains, since they are in the donors' journals.
-func TestGainsThatDoNotFitLeaveRoomForTheDrop(t *testing.T) {
-	m := newModel(63, 4).growWithoutErasing(40, 40)
-	lower, upper := halves(m.config(0))
-	own, length := m.inJournal(t, upper, 30)
-	theirs, _ := m.inJournal(t, lower, 30)
-	all, _ := m.inJournal(t, m.config(0), 30)
-	w := sim.New(t, 1)
-	alone := sourcesOf(w.Operator.Net, []*layout.Node{lend(t, w, "heir", theirs, upper, true)})
-	alone.Cell = cellOf(map[string]epoch.Range{"self": lower.Range, "heir": upper.Range})
-	for room := length / 8; room < length; room += length / 8 {
-		disk := diskOf(own)
-		disk.Fill(room)
-		wantWait(t, settle(t, w, disk, lower, alone), "the copy needs")
-		untouched(t, disk, own)
-	}
-	from := alone
-	for _, name := range []string{"b", "c"} {
-		node := lend(t, w, name, all, m.config(0), false)
-		from.Replicas, from.Others, from.Voters = append(from.Replicas, node), append(from.Others, &layout.Cell{Replicas: []*layout.Node{node}}), 3
-	}
-	disk := diskOf(own)
-	disk.Fill(length * 3 / 4)
-	must(t, settle(t, w, disk, lower, from))
-	m.isWholeAt(t, disk, lower, 30)
 }

@@ -34,9 +34,6 @@ type Sources struct {
 	Sequencers []*layout.Node
 	// Cell is the replica's own, which has the new holders of the partitions that it gives up.
 	Cell *layout.Cell
-	// Others are the other voting cells, which may vouch for those instead, and Voters is how many cells vote.
-	Others []*layout.Cell
-	Voters int
 	// VerifyHead checks a signature.
 	VerifyHead func(kt.SignedRoot) error
 }
@@ -87,11 +84,14 @@ func (r *repair) run(ctx context.Context, target epoch.Range) error {
 	if r.canNarrow() {
 		return nil
 	}
-	r.sizes, r.tried = make([]kt.Size, target.Len()), make([][]string, target.Len())
-	if err := r.gather(ctx); err != nil {
-		return errors.Join(err, r.abandonGains(ctx))
+	err := r.gather(ctx)
+	if err == nil {
+		return r.finish(ctx)
 	}
-	return r.finish(ctx)
+	if err = errors.Join(err, r.abandonGains(ctx), r.dropLog()); isDiskError(err) || !r.journalIsInTheWay() {
+		return err
+	}
+	return r.emptyJournal(ctx, err)
 }
 
 // isDiskError tells this machine's failures from a donor's, which arrive as text.
@@ -104,6 +104,7 @@ func (r *repair) gather(ctx context.Context) error {
 	if err := r.needRoom(r.wanted); err != nil {
 		return err
 	}
+	r.sizes, r.tried = make([]kt.Size, r.config.Range.Len()), make([][]string, r.config.Range.Len())
 	replicas := slices.DeleteFunc(layout.Names(r.Replicas), func(name string) bool { return slices.Contains(r.failing, name) })
 	for first := true; ; first = false {
 		missing, err := r.checkAll()

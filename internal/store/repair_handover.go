@@ -15,7 +15,7 @@ import (
 )
 
 // This is the only place where a replica gives a partition up. It must not be one that it keeps, and
-// others must just have vouched for all that it has of it.
+// its new holder must just have vouched for all that it has of it.
 
 // claim is some partitions that one replica says it keeps.
 type claim struct {
@@ -26,10 +26,6 @@ type claim struct {
 
 // handOver drops what it can from the ends of what the folder has. If that is nothing, it says why.
 func (r *repair) handOver(ctx context.Context, have epoch.Range, names []string, cell []source) (dropped bool, err error) {
-	sources := cell
-	if r.wanted > 0 {
-		sources = slices.Concat(cell, r.donors.survey(ctx, layout.Names(layout.ReplicasOf(r.Others))))
-	}
 	var claims []claim
 	var waits error
 	needed := overlap(have, r.Salvage.config.Range)
@@ -41,13 +37,11 @@ func (r *repair) handOver(ctx context.Context, have epoch.Range, names []string,
 		if err != nil {
 			return false, err
 		}
-		keepers := r.keepersOf(p, least, sources)
-		for _, keeper := range keepers {
-			claims = append(claims, claim{keeper, p.Range(), least})
-		}
-		if len(keepers) == 0 {
+		if heir := holderIn(r.Cell, p, cell); heir.offers(p.Range(), least) {
+			claims = append(claims, claim{heir, p.Range(), least})
+		} else {
 			needed = span(needed, p.Range())
-			waits = cmp.Or(waits, fmt.Errorf("it keeps partition %d until %s, the new holder, has that up to size %d", p, r.Cell.Holder(p).Name, least))
+			waits = cmp.Or(waits, fmt.Errorf("it keeps partition %d until %s, the new holder, has that up to size %d", p, heir.name, least))
 		}
 	}
 	if needed == have {
@@ -77,26 +71,6 @@ func (r *repair) sizeOf(p epoch.Partition, names []string) (kt.Size, error) {
 	return max(size, c.size()), nil
 }
 
-// keepersOf returns those who are to vouch for a partition. That is its new holder, unless the two wait for
-// each other and this one lacks room. Then it is as many other voting cells as must have an update before it is saved.
-func (r *repair) keepersOf(p epoch.Partition, least kt.Size, sources []source) (keepers []source) {
-	heir := holderIn(r.Cell, p, sources)
-	if heir.offers(p.Range(), least) {
-		return []source{heir}
-	}
-	if r.wanted == 0 || !r.waitsForThis(heir, sources) {
-		return nil
-	}
-	for _, cell := range r.Others {
-		if other := holderIn(cell, p, sources); other.offers(p.Range(), least) {
-			if keepers = append(keepers, other); len(keepers) > r.Voters/2 {
-				return keepers
-			}
-		}
-	}
-	return nil
-}
-
 // holderIn returns the replica that a cell gives a partition to. One that was silent has nothing.
 func holderIn(cell *layout.Cell, p epoch.Partition, sources []source) source {
 	name := cell.Holder(p).Name
@@ -104,24 +78,6 @@ func holderIn(cell *layout.Cell, p epoch.Partition, sources []source) source {
 		return sources[i]
 	}
 	return source{name, new(stock)}
-}
-
-// waitsForThis reports whether a replica of the cell has partitions for this one, or for another that waits for it.
-func (r *repair) waitsForThis(first source, sources []source) bool {
-	chain := []source{first}
-	for i := 0; i < len(chain); i++ {
-		for p := chain[i].held.First; p < chain[i].held.End; p++ {
-			if chain[i].keeps.Contains(p) {
-				continue
-			} else if r.Salvage.config.Range.Contains(p) {
-				return true
-			}
-			if next := holderIn(r.Cell, p, sources); !slices.ContainsFunc(chain, func(s source) bool { return s.name == next.name }) {
-				chain = append(chain, next)
-			}
-		}
-	}
-	return false
 }
 
 // joinClaims makes one of each run of a keeper's, up to what one call takes.

@@ -14,6 +14,7 @@ func (r *repair) dropLog() error {
 	if r.log == nil {
 		return nil
 	}
+	defer func() { r.log = nil }()
 	return r.log.Abort()
 }
 

@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -100,7 +101,7 @@ func (r *repair) gains() (partitions []epoch.Partition) {
 	return partitions
 }
 
-// abandonGains gives back the room that an attempt took, if that was not enough, or a drop might have none either.
+// abandonGains gives back the room that an attempt took, if that was not enough, so that the change can be taken back.
 // Those copies are in no store, so nobody has counted on them, and each stays unless a donor still has it.
 func (r *repair) abandonGains(ctx context.Context) error {
 	if r.wanted == 0 || len(r.gained) == 0 {
@@ -125,6 +126,33 @@ func (r *repair) abandonGains(ctx context.Context) error {
 	return remove(r.disk, files...)
 }
 
+// journalIsInTheWay reports whether a gain has lacked room beside a journal that is not yet merged. A replica
+// that has partitions to drop leaves that room for the drop.
+func (r *repair) journalIsInTheWay() bool {
+	given := r.Salvage.config.Range
+	return r.wanted > 0 && r.held.Len() > 0 && given != r.held && given.Covers(r.held) && r.journal.Start() < r.Cursor().Heads
+}
+
+// emptyJournal is a step that gives the journal's room to the gains. It takes nothing from others, so it ends at the
+// store's own head, and that stays whole throughout. If it cannot be made, the gain goes on waiting for its own reason.
+func (r *repair) emptyJournal(ctx context.Context, waits error) error {
+	own := &repair{Salvage: r.Salvage, Sources: Sources{VerifyHead: r.VerifyHead}, donors: r.donors, config: r.config}
+	own.config.Range = r.held
+	defer func(wanted int64) { r.wanted = wanted }(r.wanted)
+	r.wanted = 0
+	err := own.needRoomToMerge()
+	if err == nil {
+		err = own.gather(ctx)
+	}
+	if err == nil {
+		return own.finish(ctx)
+	}
+	if err = errors.Join(err, own.dropLog()); isDiskError(err) {
+		return err
+	}
+	return waits
+}
+
 // gainsFirst puts last the pieces of the store that is here, and returns where they start. It stays whole until they change.
 func (r *repair) gainsFirst(pieces []epoch.Range) (ordered []epoch.Range, own int) {
 	gained := slices.DeleteFunc(slices.Clone(pieces), r.held.Covers)
@@ -141,5 +169,5 @@ func (r *repair) needRoomToMerge() error {
 		return nil //nolint:nilerr // there is no store to spoil
 	}
 	defer s.Close()
-	return r.needRoom(s.memory())
+	return r.needRoom(s.changeBytes())
 }

@@ -61,10 +61,20 @@ Our first version waited for any more room than it first saw, which would never 
 **heirs/05, class 2,** came with that second version. A kill at the end of a gain leaves the new journal, with a wider epoch, overlapping the old one. The replay passed over it, so `Open` saw nothing to rewrite, while the salvage did and handed back to `Open` for ever.
 Had the change been taken back, that epoch's values would also have stayed. A replay now reads the later segment where two overlap, which is the one that remains. `TestAGainSurvivesAPowerCutAnywhere`. One of 4,000 fresh seeds, 1012790, met the same loop.
 
-### Open: taking back a drop that has finished
+### Taking back a drop that has finished
 
 The find gains/01, class 3, of the gains tester, a model. It is handover/02's story once the drop succeeds, and 0.4.0 gets through it by deleting first. The replica must gain its old partitions again, and a gain needs room to merge what only its journal has.
 So it waits on the disk that once held them all, until that is enlarged or the neighbour is put back. It matters where the journal is a large part of the folder, which is in small logs.
 
-A cure would let the journal's old epochs be narrower than the store, beside gained files that are newer than them. That changes what a replay checks and what a replica can relay, and we have not tried it.
-`TestANearlyFullReplicaCanTakeBackWhatItHandedOver` is marked as expected to fail.
+We had thought that a cure must let the journal's old epochs be narrower than the store. It was enough to change the order. The gains came first, so the disk held them, the journal and its merged copy all at once.
+
+**Fix.** If a gain lacks room, and the replica has nothing to drop, it first makes a step of its own: it merges the journal at its own head, starts a new one, and then gains with that room. The room for a merge was also put at the changes' memory, which in a small store was 2.3 times
+their files. It is now at most an eighth over the files and the journal together. What still does not fit is [refused by `init`](full-replicas-cannot-change-places.md#the-second-fix-init-refuses), while the cell is in service.
+
+**The argument.** The step is an ordinary repair whose only source is the folder. So each partition is verified and agrees with the folder's last head before it is written, no file gets ahead of the journal, and the folder is a whole store at every point.
+The old journal goes only once the new one is durable, with the epoch that awaits its head. If anything is damaged or missing the step has no donor, and removes nothing. It cannot repeat, since the new journal has no epoch with a head.
+A replica that still has to drop does not take it: a merge that filled the disk would leave no room for the drop, as in heirs/04.
+
+**Tests.** `TestANearlyFullReplicaCanTakeBackWhatItHandedOver` has lost its mark, and the tester's script passes unchanged. Also `TestAGainThatFirstEmptiesItsJournalSurvivesAPowerCutAnywhere` and `TestTheRoomThatAReplicaAsksForIsEnough`. In that test's six small stores the true need was 50 to 100% of the estimate.
+
+**Cost.** Only where room is short: one failed attempt, and one more copy of the log tree and check of its own partitions. Peers that were behind can no longer read that journal, as after any gain. Not timed.

@@ -8,7 +8,7 @@ The find recuts/04, class 3. It came with [the re-cut in steps](a-recut-that-wai
 
 **What does not work.** Gaining only as much as fits: a store holds one unbroken range, and two ranges that must cover everything between them cannot pass each other.
 
-**Fix.** If a replica lacks room for its gains, and the new holder of a partition is waiting for it in turn, directly or through others, other voting cells may vouch in its place. It takes a majority of all that vote, so both others of three. Each gets the same call as a new holder.
+**First fix,** since [replaced](#the-second-fix-init-refuses). If a replica lacks room for its gains, and the new holder of a partition is waiting for it in turn, directly or through others, other voting cells may vouch in its place. It takes a majority of all that vote, so both others of three. Each gets the same call as a new holder.
 
 **The argument.** [The rule of the hand-over](the-hand-over-had-no-one-rule.md) never used that the two replicas are of one cell, so no last copy can go. We had feared that cells which are re-cut together would count on each other. But a replica that is giving a partition up does not vouch for it,
 so each such drop leaves a majority's worth of copies that were just verified, which is all that a saved update is promised. The cell is then like one with a new disk, except that it keeps its heads and the epoch that it voted on.
@@ -16,10 +16,9 @@ For progress, one replica in each ring is moving up, and it either gains or drop
 
 This departs from "no partition is given up until its new holder has it", in a ring with no room, where that may never come true.
 
-**What is left: open,** as the find heirs/01 of the heirs tester, a model. A log's only voting cell has nobody else to ask, and one of two has too few. It says that it lacks room, and the log stands until it gets that or the change is taken back. 0.4.0 could not re-cut such a cell at all.
+**What that left,** as the find heirs/01 of the heirs tester, a model. A log's only voting cell has nobody else to ask, and one of two has too few. It says that it lacks room, and the log stands until it gets that or the change is taken back. 0.4.0 could not re-cut such a cell at all.
 We had written that a follower cell would do. In a running log the follower lacks the last epoch, and cannot pull it, since it asks each replica for the partitions that the new layout gives it, and neither has a store open.
 It could fetch the epoch by a repair, but would then leave service whenever the cell above it is being re-cut. Dropping without that epoch could lose a head that only phones have. Both seemed worse than the wait.
-`TestTheOnlyVotingCellsFullReplicasChangePlaces` is marked as expected to fail.
 
 **Tests.** `TestReplicasWhoseDisksAreFillingChangePlaces` has lost its mark. `TestOnlyARingWithNoRoomDropsOnTheWordOfAMajorityOfCells` shows that nothing goes beside a holder that is merely new, or if one of the two cells is behind or damaged.
 
@@ -39,3 +38,20 @@ The replica now follows who waits for whom, and the test has such a chain. And a
 
 **Review.** The gains tester, a model, reviewed these mendings and lost nothing in 176 rounds of re-cuts on real processes, with 249 power cuts.
 In one further run, on overloaded cores, a replica that was gaining logged nothing for 40 s and was not ready. No stack was taken, and the same seed then passed 30 rounds, so that is unexplained.
+
+## The second fix: `init` refuses
+
+The drop on other cells' word is gone, with the search for who waits for whom. A replica again gives a partition up only to its new holder.
+
+**Why.** It was safe, but it was a second way to delete, it took a copy away for a time, and it did nothing for one or two voting cells. Rings come only from listing replicas in another order: while the order is kept, partitions cross each boundary in one direction.
+Nobody needs that change, since replicas share evenly. So refusing it while there is no room costs an operator nothing, and serves every number of cells. No case of 0.4.0 needed the drop. The three testers' scripts that make such a ring now stop at the refusal.
+
+**Fix.** Before a re-cut, `init` makes the new call `recut-room` to each replica that stays in the cell. It answers with its free disk and an estimate of what it would need, which is for both ranges if the order has changed. If one has too little, `init` writes nothing, and says to keep the order or enlarge the disk.
+
+**The argument.** The check only refuses, and deleting no longer depends on it or on any other cell. If it is got round, by a replica that is silent, of an earlier build or fuller than when it was asked, the replicas keep what they have and say why they wait, and the change can be taken back.
+That revision is a change of order too, so a cell in which a replica answers that it has no store is never refused. A replica measures from the range that it holds, so a revision that never reached it can be undone as well.
+
+**Tests.** `TestReplicasChangePlacesOnlyIfTheyHaveRoom` has the refusal, the wait if it is got round, the way back, and a swap with the least room that passes. It replaces the two tests that demanded a swap with no room. `TestInitRefusesARecutThatAReplicaHasNoRoomFor` shows that `init` asks.
+`TestAReplicaWithNoRoomToChangePlacesKeepsAllThatItHas` takes the place of the first fix's two tests of the store. The replacements of the scripts recuts/04, heirs/01 and heirs/04 want either a swap or a refusal with the cell in service, and then a swap once the disks are enlarged.
+
+**Cost.** Beside other cells, replicas that are over half full can no longer change places, as they could in 0.4.0. One call to each replica of the cell.

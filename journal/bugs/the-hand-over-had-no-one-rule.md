@@ -48,4 +48,4 @@ The helper for the operator's commands, a model, checked that change by reading,
 The backups tester, a model, also saw `fsck` pass a young replica whose journal was gone, with "no head yet". That folder is byte for byte a new replica's, so it counts as an old disk, and catches up.
 
 **Wrong guesses.** A waiting holder that had failed at first ran its own check again, to see whether it needed a repair. With the last segment of the journal removed that check passes, on an older store. It now believes the failure.
-We had hoped for less code. The rule is shorter, but [dropping without room](a-nearly-full-giver-died-in-its-step.md) and [changing places](full-replicas-cannot-change-places.md) came with it.
+We had hoped for less code. The rule is shorter, but [dropping without room](a-nearly-full-giver-died-in-its-step.md) and [changing places](full-replicas-cannot-change-places.md) came with it. The second has since gone again.

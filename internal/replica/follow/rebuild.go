@@ -46,10 +46,7 @@ func (f *Follower) rebuild(ctx context.Context, failed *cell.Place) (err error) 
 		if place.Self.Partitions != failed.Self.Partitions {
 			return nil
 		}
-		from := store.Sources{
-			Net: f.env.Net, Replicas: f.donors(), VerifyHead: f.options.Configuration.VerifyHead,
-			Cell: place.Own(), Others: otherVoters(place, nil), Voters: len(place.Log.VotingCells()),
-		}
+		from := store.Sources{Net: f.env.Net, Replicas: f.donors(), Cell: place.Own(), VerifyHead: f.options.Configuration.VerifyHead}
 		if tier, _ := f.above(); tier < directTiers {
 			from.Sequencers = place.Log.Sequencers
 		}

@@ -53,6 +53,12 @@ func OpenRemains(h host.Host, disk host.Disk, names []string) (*Remains, error) 
 	return r, nil
 }
 
+// Start returns the number of epochs before the first segment.
+func (r *Remains) Start() kt.Size {
+	start, _ := r.journal.Span()
+	return start
+}
+
 // Close closes the files. Reads then fail.
 func (r *Remains) Close() error { return r.journal.Close() }
 

@@ -22,14 +22,16 @@ func (c *cluster) cutAs(numbers ...int) { c.cutCellAs(0, numbers) }
 
 func (c *cluster) cutCellAs(index int, numbers []int) {
 	c.Logger("nemesis").Info("re-cut", "cell", index, "order", numbers)
-	c.changeOld(func(l *layout.Log) {
-		cell := cutCell(l, l.Cells[index].Name, l.Cells[index].Upstream, len(numbers))
-		for i, node := range cell.Replicas {
-			node.Name = fmt.Sprintf("old-%s-%d", cell.Name, numbers[i])
-			node.Public = node.Name
-		}
-		l.Cells[index] = cell
-	})
+	c.changeOld(func(l *layout.Log) { l.Cells[index] = recut(l, index, numbers) })
+}
+
+func recut(l *layout.Log, index int, numbers []int) *layout.Cell {
+	cell := cutCell(l, l.Cells[index].Name, l.Cells[index].Upstream, len(numbers))
+	for i, node := range cell.Replicas {
+		node.Name = fmt.Sprintf("old-%s-%d", cell.Name, numbers[i])
+		node.Public = node.Name
+	}
+	return cell
 }
 
 func (c *cluster) orderOf(index int) (numbers []int) {

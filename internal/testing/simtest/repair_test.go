@@ -7,13 +7,13 @@ import (
 	"testing"
 	"time"
 
+	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/store"
-	"keyferry.example/keyferry/internal/testing/knownbug"
 	"keyferry.example/keyferry/internal/transport/protocol"
 )
 
@@ -163,26 +163,45 @@ func TestAReplicaThatWaitsForTheNewHolderStaysAWholeCopy(t *testing.T) {
 	}
 }
 
-func TestAReplicaIsAddedToACellWhoseDisksAreFilling(t *testing.T) { recutFullDisks(t, 1, 2, 3) }
-
-func TestReplicasWhoseDisksAreFillingChangePlaces(t *testing.T) { recutFullDisks(t, 2, 1) }
-
-func TestTheOnlyVotingCellsFullReplicasChangePlaces(t *testing.T) {
-	knownbug.Expect(t, "is whole")
-	c := withFullDisks(t, shape{logs: 1, sequencers: 1, followers: 1, cells: []int{2}, bits: 5})
-	// The follower has yet to get the last epoch, as is usual while updates are coming in.
-	c.Net.Intercept = func(m sim.Message) bool { return !strings.HasPrefix(m.From.Name, "old-b") }
-	c.Sleep(1500 * time.Millisecond)
-	c.cutAs(2, 1)
-	c.Sleep(time.Second)
-	c.Net.Intercept = nil
+func TestAReplicaIsAddedToACellWhoseDisksAreFilling(t *testing.T) {
+	c := withFullDisks(t, shape{logs: 1, sequencers: 1, cells: []int{2, 1, 1}, bits: 5})
+	c.must(c.roomFor(1, 2, 3))
+	c.cutAs(1, 2, 3)
 	c.awaitWhole()
 }
 
-func recutFullDisks(t *testing.T, order ...int) {
-	c := withFullDisks(t, shape{logs: 1, sequencers: 1, cells: []int{2, 1, 1}, bits: 5})
-	c.cutAs(order...)
-	c.awaitWhole()
+// roomFor is the check that init makes before it gives the first cell these replicas.
+func (c *cluster) roomFor(numbers ...int) error {
+	log := c.Layout.Log("old")
+	return deploy.CheckRoom(ctx, c.Operator.Host, c.Operator.Net, log.Cells[0], recut(log, 0, numbers))
+}
+
+func TestReplicasChangePlacesOnlyIfTheyHaveRoom(t *testing.T) {
+	for name, cells := range map[string][]int{"in an only cell": {2}, "beside other cells": {2, 1, 1}} {
+		t.Run(name, func(t *testing.T) {
+			c := withFullDisks(t, shape{logs: 1, sequencers: 1, cells: cells, bits: 5})
+			if err := c.roomFor(2, 1); err == nil || !strings.Contains(err.Error(), "the order that they had") {
+				t.Errorf("the check gave %v", err)
+			}
+			c.cutAs(2, 1) // as if the disks had filled since the check
+			for _, name := range []string{"old-a-1", "old-a-2"} {
+				c.expectWaiting(name, "the copy needs")
+			}
+			c.must(c.roomFor(1, 2))
+			c.cutAs(1, 2)
+			c.awaitWhole()
+
+			for room := 0; c.roomFor(2, 1) != nil; room += 32 << 10 { // the least that passes must be enough
+				for _, m := range c.machines(c.Layout.Log("old").Cells[0].Replicas) {
+					m.Disk.Fill(room + 32<<10)
+				}
+			}
+			c.cutAs(2, 1)
+			c.awaitWhole()
+			c.saveAndWait("user-1", 0)
+			c.checkValuesOnDisk()
+		})
+	}
 }
 
 func withFullDisks(t *testing.T, s shape) *cluster {
