@@ -331,7 +331,7 @@ For phones of 0.4.0, [seconding a lease](bugs/wrong-clocks-stretched-a-lease.md)
 | Lead: `cohort check` after a recovery | 3 | fixed | [the-registrar-misled](bugs/the-registrar-misled.md) |
 | Lead: a second move checks `max_behind` against the middle log | 3 | fixed | [init-let-go-of-a-live-log](bugs/init-let-go-of-a-live-log.md) |
 | The runbook through two moves, each command killed |  | passed | [the-runbook-with-every-command-killed](bugs/the-runbook-with-every-command-killed.md) |
-| commands/04 (new; caused by the fix of operator/10) | 2 | fixed with `init --lost`; its script needs that flag | [init-let-go-of-a-live-log](bugs/init-let-go-of-a-live-log.md) |
+| commands/04 (new; caused by the fix of operator/10) | 2 | fixed with `init --lost`; its script needs that flag, and a replacement passes | [init-let-go-of-a-live-log](bugs/init-let-go-of-a-live-log.md) |
 | commands/05 (new; caused by the fix of operator/01) | 2 | fixed | [init-let-go-of-a-live-log](bugs/init-let-go-of-a-live-log.md) |
 | commands/06, and three smaller flaws (new) | 3 | fixed; one flaw was checked by hand only, and one needed only a line in the manual | [init-let-go-of-a-live-log](bugs/init-let-go-of-a-live-log.md) |
 | `recover --copy` of a read-only mount (found here) | 3 | fixed | [fsck-wrote-and-kept-quiet](bugs/fsck-wrote-and-kept-quiet.md) |
@@ -342,5 +342,6 @@ For phones of 0.4.0, [seconding a lease](bugs/wrong-clocks-stretched-a-lease.md)
 | devices/06, proofs/06 (caused by the fix of argued/14) | 2 | fixed | [limited-token-counts-versions](bugs/limited-token-counts-versions.md) |
 | A short budget beside hundreds of forbidden contacts (caused by the fix of argued/14) | 3 | fixed | [limited-token-counts-versions](bugs/limited-token-counts-versions.md) |
 | The registrar's two untested precautions |  | tested | [registrar](registrar.md) |
+| `reseed`, `notice keygen` and `up`, stopped at each write (found here) | 3 | fixed | [an-interrupted-reseed-could-not-be-repeated](bugs/an-interrupted-reseed-could-not-be-repeated.md) |
 | runbook/01 (new) | 2 | fixed | [a-colleagues-archive-took-the-published-one-back](bugs/a-colleagues-archive-took-the-published-one-back.md) |
 | Lead: a successor that barely fits | 2 | fixed with a margin; **open** where users' writes use that up | [a-successor-that-barely-fit-filled](bugs/a-successor-that-barely-fit-filled.md) |

@@ -5,7 +5,9 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/base64"
+	"errors"
 	"fmt"
+	"io/fs"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -31,6 +33,12 @@ func (a *app) recoveryKeygenCommand() *cobra.Command {
 		Use: "keygen FILE", Short: "Make a recovery key, and print its public half", Args: cobra.ExactArgs(1),
 		RunE: func(_ *cobra.Command, args []string) error {
 			public, err := deploy.NewRecoveryKey(args[0])
+			if errors.Is(err, fs.ErrExist) { // a run that was killed may not have printed it
+				if held, errRead := deploy.ReadRecoveryKey(args[0]); errRead == nil {
+					return fmt.Errorf("%w, and no new key was made. The one in it has the public half %s",
+						err, base64.StdEncoding.EncodeToString(held.Public().(ed25519.PublicKey)))
+				}
+			}
 			if err != nil {
 				return err
 			}

@@ -1,10 +1,13 @@
 package sequencer
 
 import (
+	"bytes"
 	"context"
+	"slices"
 
 	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/platform/wire"
 	"keyferry.example/keyferry/internal/sequencer/state"
 	"keyferry.example/keyferry/internal/sequencer/wal"
 	"keyferry.example/keyferry/internal/transport/rpc"
@@ -21,11 +24,14 @@ import (
 const termsPerRecord = 1 << 24
 
 // Reseed gives sequencers the log that its replicas hold, when no sequencer's folder has it.
-// Every sequencer must be stopped, and the given folders empty. It fills none unless every
+// Every sequencer must be stopped, and the given folders empty, or as an interrupted run left them. It fills none unless every
 // replica ends at the same place, and no witness has seen further. It returns the latest head.
 func Reseed(ctx context.Context, h host.Host, net rpc.Network, log *layout.Log, disks ...host.Disk) (kt.SignedRoot, error) {
+	var earlier [][]byte
 	for _, disk := range disks {
-		if err := refuseLog(disk); err != nil {
+		if seed := unusedSeed(disk); seed != nil {
+			earlier = append(earlier, seed)
+		} else if err := refuseLog(disk); err != nil {
 			return kt.SignedRoot{}, err
 		}
 	}
@@ -34,6 +40,10 @@ func Reseed(ctx context.Context, h host.Host, net rpc.Network, log *layout.Log, 
 		return kt.SignedRoot{}, err
 	}
 	snapshot := state.Resume(log.ID(), log.PartitionBits, tip, state.Leases{Idle: log.IdleLease, Move: log.MoveLease})
+	seed := wire.Append(nil, snapshot)
+	if slices.ContainsFunc(earlier, func(held []byte) bool { return !bytes.Equal(held, seed) }) {
+		return kt.SignedRoot{}, ErrExists
+	}
 	records := uint64(snapshot.Cursor().Epochs + snapshot.Cursor().Heads)
 	for _, disk := range disks {
 		if err := create(disk, wal.ID{Term: records * termsPerRecord, Index: records}, snapshot); err != nil {
@@ -41,4 +51,13 @@ func Reseed(ctx context.Context, h host.Host, net rpc.Network, log *layout.Log, 
 		}
 	}
 	return tip.Head.Signed(), nil
+}
+
+// unusedSeed returns the snapshot in a folder that holds what Reseed writes and nothing more, or else nil.
+func unusedSeed(disk host.Disk) []byte {
+	held, err := wal.Read(disk)
+	if err != nil || held.Torn || len(held.Entries) > 0 || held.Term != held.Snapshot.Term || held.Term != held.Snapshot.Index*termsPerRecord {
+		return nil
+	}
+	return held.Snapshot.Data
 }

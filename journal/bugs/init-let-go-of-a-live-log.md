@@ -43,7 +43,7 @@ The commands tester, a model, found these within the hour. The first two are cla
 
 A sealed log that lost its disks could neither retire nor leave the file, so `erase` and `status` exited with 3 for good (commands/04). We did not let silence release it: replicas that are only stopped look the same, and deleting them
 leaves no archive for new installations. The refusal now names `init --lost NAME`, which still needs the final head in a later log, and is refused if the replicas serve the whole log. The case's script runs `init` without that word, so it
-still fails, and passes with it. `TestASealedLogThatIsLostCanLeaveTheClusterFile` and the script `release` show it.
+still fails. Its replacement takes the flag from the refusal, wants the same of `erase`, and also that `status` passes and the next log moves and retires. It passes. `TestASealedLogThatIsLostCanLeaveTheClusterFile` and the script `release` show it.
 
 After a successor was replaced, the registrar could save no statement until it restarted (commands/05). A cohort's series had noted the successor's name at enrolment. It now steps back if that log has left the layout, which it can do
 only before it holds any of the series. `TestStatementsGoToTheLogThatReplacedTheSuccessor` shows it.

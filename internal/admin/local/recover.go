@@ -31,7 +31,11 @@ func (c *Cluster) ensureRecoveryKeys() error {
 		return err
 	}
 	for i := range recoveryKeys {
-		if _, err := deploy.NewRecoveryKey(c.recoveryKeyFile(i)); err != nil && !errors.Is(err, fs.ErrExist) {
+		_, err := deploy.ReadRecoveryKey(c.recoveryKeyFile(i))
+		if errors.Is(err, fs.ErrNotExist) {
+			_, err = deploy.NewRecoveryKey(c.recoveryKeyFile(i))
+		}
+		if err != nil {
 			return err
 		}
 	}
