@@ -37,7 +37,7 @@ func (a *app) fsckCommand() *cobra.Command {
 With a node's bundle as --dir, it checks that node. With the operator's folder, it checks the named
 nodes under it, or all of them. To repair a replica, start it as it is: it may hold the last sound
 copy of something. To repair a sequencer or the registrar, empty its data folder and start it.
-If a sealed log's replica lacks values, the later logs are asked whether those were erased.
+If a replica lacks values, its peers, or after a seal the later logs, are asked whether those were erased.
 A witness that holds a fork gets its evidence written to the bundle.`,
 	}
 	data := cmd.Flags().String("data", "", "the data `folder` of one node, if it is not in its bundle")
@@ -50,6 +50,11 @@ A witness that holds a fork gets its evidence written to the bundle.`,
 			d.unerased = func(hashes []epoch.LabelHash) (int, error) {
 				env := &role.Env{Self: f.Layout().Node(d.Name).Identity, Host: host.OS{}, Net: f.Net(), Layout: f.Layout}
 				return erasure.Unrecorded(ctx, env, hashes)
+			}
+			d.unerasedByPeers = func(blanks []store.Blank) (int, error) {
+				log := f.Layout().Log(f.Layout().Node(d.Name).Log)
+				peers := slices.DeleteFunc(layout.ReplicasOf(log.VotingCells()), func(n *layout.Node) bool { return n.Name == d.Name })
+				return store.Unerased(ctx, f.Net(), log.PartitionBits, peers, blanks)
 			}
 		}
 		return a.fsck(disks)
@@ -69,6 +74,8 @@ type checkedDisk struct {
 	check  func(*checkedDisk) (string, error)
 	// unerased counts the labels for which the later logs record no erasure.
 	unerased func([]epoch.LabelHash) (int, error)
+	// unerasedByPeers counts the versions that no voting replica has erased.
+	unerasedByPeers func([]store.Blank) (int, error)
 }
 
 var diskChecks = map[layout.Role]func(*checkedDisk) (string, error){
@@ -140,12 +147,29 @@ func (d *checkedDisk) registrar() (string, error) {
 
 func (d *checkedDisk) replica() (string, error) {
 	r, err := store.Check(host.OS{}, d.disk(), runtime.GOMAXPROCS(0))
+	var blank string
+	if len(r.Blanks) > 0 && (r.Head == nil || !r.Head.Final) { // or it has no erasure left to reach
+		blank, err = d.judgeBlanks(r.Blanks)
+	}
 	if err != nil || r.Head == nil {
-		return "no head yet", err
+		return "no head yet" + blank, err
 	}
 	withheld, err := d.judgeWithheld(r.Withheld)
 	return fmt.Sprintf("%d labels and %d versions in %d partitions match the signed head %d%s",
-		r.Census.Labels, r.Census.Versions, r.Range.Len(), r.Head.Size(), withheld), cmp.Or(d.config.VerifyHead(r.Head.Signed()), err)
+		r.Census.Labels, r.Census.Versions, r.Range.Len(), r.Head.Size(), blank+withheld), cmp.Or(d.config.VerifyHead(r.Head.Signed()), err)
+}
+
+// judgeBlanks says what became of the values that a replica lacks, if it stopped before it had caught up.
+func (d *checkedDisk) judgeBlanks(blanks []store.Blank) (string, error) {
+	const advice = "start it as it is, since it is no use as a copy until it has caught up"
+	switch lost, err := d.unerasedByPeers(blanks); {
+	case lost == 0:
+		return fmt.Sprintf("; it lacks %d values whose erasure it has yet to reach: %s", len(blanks), advice), nil
+	case err != nil:
+		return fmt.Sprintf("; it lacks %d values, and whether they were erased later is NOT CHECKED (%v): %s", lost, err, advice), nil
+	default:
+		return "", fmt.Errorf("it lacks %d values that nobody erased: if another cell's replica passes, empty this one and start it", lost)
+	}
 }
 
 // judgeWithheld says what became of the values that a sealed log's replica lacks. No head covers that.

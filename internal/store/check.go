@@ -18,6 +18,8 @@ type Report struct {
 	Census epoch.Census // of the range
 	// Withheld has the labels of a sealed log that lack values. Only the later logs can tell whether they were erased.
 	Withheld []epoch.LabelHash
+	// Blanks comes with ErrBlanks, if all else is sound.
+	Blanks []Blank
 }
 
 // ErrNoStore reports a folder with none of a store's files.
@@ -31,13 +33,22 @@ func Check(h host.Host, disk host.Disk, workers int) (Report, error) {
 	if err != nil {
 		return Report{}, err
 	}
-	r, err := s.report(), s.verify()
+	blanks := make([][]Blank, len(s.partitions))
+	r, err := s.report(), s.verifyEach(func(i int, c *content) (err error) {
+		blanks[i], err = c.verifyButForBlanks()
+		return err
+	})
 	for c := range s.contents {
 		if err == nil && r.Head != nil && r.Head.Final {
 			err = s.guard(c, func() { r.Withheld = c.labels.Withheld(r.Withheld) })
 		}
 	}
-	return r, errors.Join(err, s.Close())
+	if err = errors.Join(err, s.Close()); err == nil {
+		if r.Blanks = slices.Concat(blanks...); len(r.Blanks) > 0 {
+			err = ErrBlanks
+		}
+	}
+	return r, err
 }
 
 // openReadOnly opens a part of the store in a folder, or all if that is nil.
@@ -63,11 +74,16 @@ func openReadOnly(h host.Host, disk host.Disk, workers int, part *epoch.Range) (
 }
 
 func (s *Store) verify() error {
+	return s.verifyEach(func(_ int, c *content) error { return c.verify() })
+}
+
+// verifyEach checks the log tree, and has verify check each partition.
+func (s *Store) verifyEach(verify func(int, *content) error) error {
 	return host.Each(s.host, 1+len(s.partitions), s.config.Workers, func(i int) error {
 		if i == 0 {
 			return s.verifyLog(checked.Unpaced)
 		}
-		return s.partitions[i-1].content.Load().verify()
+		return verify(i-1, s.partitions[i-1].content.Load())
 	})
 }
 

@@ -111,17 +111,26 @@ func (c *content) admit(entry kt.Position, s *epoch.Slice) error {
 
 // verify recomputes the partition's state, and every hash that it stores, from its leaves and
 // records. No write may be under way.
-func (c *content) verify() (err error) {
+func (c *content) verify() error {
+	blanks, err := c.verifyButForBlanks()
+	if err == nil && len(blanks) > 0 {
+		err = ErrBlanks
+		c.blame(&err)
+	}
+	return err
+}
+
+func (c *content) verifyButForBlanks() (blanks []Blank, err error) {
 	if err := scrubLayers(c.layers, checked.Unpaced); err != nil {
-		return err
+		return nil, err
 	}
 	defer c.blame(&err)
 	defer checked.Catch(checked.Watch(), &err)
 	var tally labels.Tally
 	c.tree.Verify(tally.AddLeaf)
-	c.labels.Verify(&tally)
+	blanks = c.labels.Verify(&tally)
 	if tally != c.tally || c.tree.Root(prefix.MaxSize.Last()) != c.root {
-		return checked.Damaged("its records and leaves do not add up to its state")
+		return nil, checked.Damaged("its records and leaves do not add up to its state")
 	}
-	return nil
+	return blanks, nil
 }

@@ -134,6 +134,7 @@ func ServeDonor(mux *rpc.Mux, current func() *Store, salvage func() *Salvage) {
 	}
 	Donate(mux, current, offerCall, (*Store).offer)
 	give(mux, current, RoomCall, (*Store).room)
+	give(mux, current, erasedCall, (*Store).erased)
 	give(mux, either, stockCall, func(d donor, _ *rpc.None) (*stock, error) { return d.stock(), nil })
 	give(mux, either, layerCall, donor.layerPart)
 	give(mux, either, vouchCall, vouch)

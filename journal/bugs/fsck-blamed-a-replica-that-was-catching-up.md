@@ -1,11 +1,17 @@
-# `fsck` calls a replica damaged that stopped while it caught up past an erasure
+# `fsck` called a replica damaged that stopped while it caught up past an erasure
 
-The find gains/02, class 3. **Open.** 0.4.0 has it too. Found by the gains tester, a model.
+The find gains/02, class 3. 0.4.0 has it too. Found by the gains tester, a model.
 
-**How it shows.** A replica is down while a value is saved and later erased, and is killed while it catches up. `fsck` says that a value does not match its commitment. Started again, it catches up with no repair, and passes.
+**How it showed.** A replica is down while a value is saved and later erased, and is killed while it catches up. `fsck` says that a value does not match its commitment. Started again, it catches up with no repair, and passes.
 
 **Cause.** Its peers have blanked the value in their journals, so it has the version with no value before it has the erasure. The check allows a missing value only once that is erased. A repair, a vouch and `recover` use the same check, and each passes over that copy, which is safe.
 
-**Why it is open.** Nothing in the folder tells this from a value that was lost, which the check is there to find. `fsck` would have to ask the running log whether the label was erased, as it does for a sealed one. It was found minutes before the last change of behaviour, and we have not tried that.
+**Fix.** Nothing in the folder tells this from a value that was lost, which the check is there to find. So the check now lists such versions, and `fsck` asks the other voting replicas with the new call `erased-versions`, as it asks the later logs [about a sealed one](fsck-passed-lost-values.md).
+It passes if each is erased there, and fails if all answer and one is not. If some are silent or of an earlier build, it passes and says what it could not check. It also says to start the replica, since the folder is no use as a copy until it has caught up.
+A value is blanked only once its erasure has a head, so most voting cells have that. A replica at the final head has no erasure left to reach, and fails as before.
 
-**Test.** `TestAReplicaThatStoppedBeforeAnErasureThatItsPeersHavePassesItsCheck` is marked as expected to fail.
+Only `fsck` is more lenient. To every other caller the check still reports damage, so nothing is vouched for, copied or recovered from a partition that lacks a value.
+
+**Tests.** `TestPeersTellAValueWhoseErasureIsStillToComeFromOneThatWasLost` takes the place of the expected failure, which had asked the folder alone to pass. `TestFsckFailsValuesThatNobodyErased` has the three verdicts. The tester's script passes unchanged.
+
+**Cost.** With no peer running, a value that a faulty merge had dropped is reported as not checked, and no longer fails `fsck`. A flipped bit still does, by its checksum. No call is made for a replica that lacks nothing.

@@ -129,6 +129,9 @@ func (r *Record) Commitment(v kt.Version) kt.Hash {
 	return r.find(v, commitmentPart|valuePart).commitment(r.label, v)
 }
 
+// Erased reports whether an epoch has erased a version.
+func (r *Record) Erased(v kt.Version) bool { return v < r.erased }
+
 // Value opens an existing version, unless it was erased.
 func (r *Record) Value(v kt.Version) (opening kt.Opening, value []byte, ok bool) {
 	return r.valuePiece(v).value()

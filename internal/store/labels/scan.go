@@ -158,9 +158,15 @@ func (t *Table) Scan(r *Record, from, to epoch.Rank, size kt.Size, visit func(*e
 	})
 }
 
-// Verify adds every record to the tally, and checks every value against its commitment.
-// No write may be under way.
-func (t *Table) Verify(tally *Tally) {
+// Blank names a version that has no value, though nothing in its record has erased it.
+type Blank struct {
+	Hash    epoch.LabelHash
+	Version kt.Version
+}
+
+// Verify adds every record to the tally, checks every value against its commitment, and returns the versions that
+// lack one. No write may be under way.
+func (t *Table) Verify(tally *Tally) (blanks []Blank) {
 	var r Record
 	var previous *epoch.LabelHash
 	seen := 0
@@ -171,14 +177,15 @@ func (t *Table) Verify(tally *Tally) {
 		if l.places[0] > 0 {
 			seen++
 		}
-		r.addTo(tally, l.hash)
+		blanks = append(blanks, r.addTo(tally, l.hash)...)
 		return true
 	})
 	checked.Require(seen == t.storedLabels(), "the index of labels is out of order")
+	return blanks
 }
 
 // addTo adds all of a record to a tally.
-func (r *Record) addTo(tally *Tally, hash *epoch.LabelHash) {
+func (r *Record) addTo(tally *Tally, hash *epoch.LabelHash) (blanks []Blank) {
 	addStep := func(v kt.Version) {
 		if s, ok := r.Step(v); ok {
 			tally.addStep(hash, &s)
@@ -186,7 +193,10 @@ func (r *Record) addTo(tally *Tally, hash *epoch.LabelHash) {
 	}
 	tally.replace(hash, r.label, summary{}, r.summary)
 	for v := range r.count {
-		tally.addVersion(hash, v, r.Position(v), r.recommit(v))
+		commitment, blank := r.recommit(v)
+		if tally.addVersion(hash, v, r.Position(v), commitment); blank {
+			blanks = append(blanks, Blank{*hash, v})
+		}
 		addStep(v)
 	}
 	for _, v := range r.ladder(new([mostRungs]kt.Version)) {
@@ -194,16 +204,18 @@ func (r *Record) addTo(tally *Tally, hash *epoch.LabelHash) {
 			addStep(v)
 		}
 	}
+	return blanks
 }
 
-// recommit returns a version's commitment, having checked it against the value unless that is erased.
-func (r *Record) recommit(v kt.Version) kt.Hash {
+// recommit returns a version's commitment, having checked it against the value unless that is erased or blank.
+func (r *Record) recommit(v kt.Version) (commitment kt.Hash, blank bool) {
 	p := r.find(v, commitmentPart|valuePart)
-	commitment := p.commitment(r.label, v)
+	commitment = p.commitment(r.label, v)
 	opening, value, ok := r.Value(v)
 	withheld := !ok && r.tombstoned && v < r.count-1
-	if v >= r.erased && !withheld && p.has(commitmentPart) {
-		checked.Require(ok && commitment == kt.Commit(opening, r.label, v, value), "a value does not match its commitment")
+	if r.Erased(v) || withheld || !p.has(commitmentPart) {
+		return commitment, false
 	}
-	return commitment
+	checked.Require(!ok || commitment == kt.Commit(opening, r.label, v, value), "a value does not match its commitment")
+	return commitment, !ok
 }
