@@ -65,6 +65,7 @@ For phones of 0.4.0, [seconding a lease](bugs/wrong-clocks-stretched-a-lease.md)
 | N18: an empty or old peer counts | 1 | argued harmless, since every cold start also needs a recent witness or `vouch` | [restarted-replica-had-no-vote](bugs/restarted-replica-had-no-vote.md) |
 | N18: an unmarked data folder | 1 | did not repeat; argued role by role | [unmarked-folder-passes-for-a-peer](bugs/unmarked-folder-passes-for-a-peer.md) |
 | tally/01 (what was left of N6) | 1 | fixed | [a-fast-server-outran-the-phones-clock](bugs/a-fast-server-outran-the-phones-clock.md) |
+| tally/04 | 3 | fixed | [a-server-with-no-feed-stayed-current](bugs/a-server-with-no-feed-stayed-current.md) |
 | storage/01 | 2 | fixed | [sealed-replica-panicked-without-sequencers](bugs/sealed-replica-panicked-without-sequencers.md) |
 | storage/03, storage/09, record/08 | 2 | fixed | [replicas-copied-a-stale-donor](bugs/replicas-copied-a-stale-donor.md) |
 | storage/02, stress/10, stress/02 | 2 | fixed | [a-failing-copy-filled-its-donors](bugs/a-failing-copy-filled-its-donors.md) |

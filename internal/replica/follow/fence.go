@@ -98,6 +98,9 @@ func (f *Follower) pollVoters() ([]*protocol.ReplicaState, error) {
 	if len(voters) < most {
 		return nil, errFewCells
 	}
+	for _, state := range voters {
+		f.dues.count(state.Cursor.Heads, state.Marks.Fenced, time.Duration(f.leases.duration.Load()), place.Log.Period)
+	}
 	return voters, nil
 }
 

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt"
 )
@@ -26,6 +27,8 @@ type dues struct {
 	adding sync.Mutex
 	list   atomic.Pointer[[]due]
 	latest time.Duration // the uptime by which the next size to be named falls due
+	// owed is due whatever the uptime says, which stands still while a virtual machine is frozen.
+	owed atomic.Uint64
 }
 
 type due struct {
@@ -40,13 +43,30 @@ func (d *dues) all() []due {
 	return nil
 }
 
-func (d *dues) add(promise *protocol.Promise, now, period time.Duration) {
+func grace(lease, period time.Duration) time.Duration {
+	return max(lease, leastGrace*max(period, time.Second))
+}
+
+// lateness is the longest that a size may wait to be named.
+func lateness(lease time.Duration) time.Duration { return max(lease/renewals, duesApart) }
+
+// count takes the log's heads for a clock, at one a period. They come faster only before the seal, when every label is frozen.
+func (d *dues) count(size kt.Size, fence epoch.Rank, lease, period time.Duration) {
 	d.adding.Lock()
 	defer d.adding.Unlock()
-	list, next := d.all(), due{promise.Size, now + max(promise.Duration, leastGrace*max(period, time.Second))}
+	if allowed := kt.Size((grace(lease, period)+lateness(lease))/period) + 1; size > allowed && fence < epoch.EndRank {
+		d.owed.Store(max(d.owed.Load(), uint64(size-allowed)))
+	}
+}
+
+func (d *dues) add(promise *protocol.Promise, now, period time.Duration) {
+	d.count(promise.Size, promise.Fenced, promise.Duration, period)
+	d.adding.Lock()
+	defer d.adding.Unlock()
+	list, next := d.all(), due{promise.Size, now + grace(promise.Duration, period)}
 	// The log may have had this size ever since the last renewal, so being late with this one earns no time.
 	latest := d.latest
-	if d.latest = next.at + max(promise.Duration/renewals, duesApart); latest > 0 {
+	if d.latest = next.at + lateness(promise.Duration); latest > 0 {
 		next.at = min(next.at, latest)
 	}
 	for len(list) > 1 && list[1].at <= now {
@@ -61,7 +81,7 @@ func (d *dues) add(promise *protocol.Promise, now, period time.Duration) {
 	d.list.Store(&list)
 }
 
-// Due returns the size that this server heard of a lease ago. It may call no value current at a smaller one.
+// Due returns the size that the log is known to have had a lease ago. It may call no value current at a smaller one.
 func (f *Follower) Due() (size kt.Size) {
 	now := f.env.Host.Uptime()
 	for _, d := range f.dues.all() {
@@ -70,5 +90,5 @@ func (f *Follower) Due() (size kt.Size) {
 		}
 		size = d.size
 	}
-	return size
+	return max(size, kt.Size(f.dues.owed.Load()))
 }

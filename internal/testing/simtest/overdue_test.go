@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/sim"
@@ -64,6 +65,32 @@ func TestAServerThatReturnsFromALongAbsenceOwesTheLogsSizeAtOnce(t *testing.T) {
 	for range 3 {
 		if a, err := c.newPhone(m.Name).Lookup(ctx, []byte(label)); err == nil && a.Version == 0 {
 			t.Fatal("it gave the replaced key")
+		}
+	}
+}
+
+// Neither of the server's clocks knows of the pause, and it gets no epochs afterwards.
+func TestAServerThatThawsFromALongFreezeOwesTheLogsSizeAtOnce(t *testing.T) {
+	for _, name := range []string{"old-c-1", "old-lookup-1"} {
+		for teller, silent := range map[string]layout.Role{"the leader": "", "the cells": layout.Sequencer} {
+			t.Run(name+" hears from "+teller, func(t *testing.T) {
+				c := start(t, 1, shape{logs: 1, sequencers: 3, lookups: 1, cells: []int{1, 1, 1}, bits: 2})
+				label, m := c.accounts(1)[0], c.Machine(name)
+				c.Sleep(2 * time.Second)
+				c.Net.Intercept = func(message sim.Message) bool {
+					return message.To != m || message.Method != protocol.Pull.Name && (silent == "" || message.Method != protocol.Lease.Name)
+				}
+				began, thaw := c.Elapsed(), m.Freeze()
+				c.must(second(c.save(c.newPhone("old-a-1"), label)))
+				c.Sleep(20 * time.Second)
+				m.Skew = began - c.Elapsed()
+				thaw()
+				for _, clock := range []func(time.Time) string{api.TimeNonce, noTime} {
+					if a, err := c.phoneWithClock(clock, name).Lookup(ctx, []byte(label)); err == nil && a.Version == 0 {
+						t.Fatal("it gave the replaced key")
+					}
+				}
+			})
 		}
 	}
 }
