@@ -182,7 +182,9 @@ For phones of 0.4.0, [seconding a lease](bugs/wrong-clocks-stretched-a-lease.md)
 | argued/03 (erase's half) | 1 | fixed | [sealed-log-missed-erasures](bugs/sealed-log-missed-erasures.md) |
 | backups/02, 04, 07 (class 1), backups/03 | 1, 3 | fixed | [a-log-that-had-left-came-back](bugs/a-log-that-had-left-came-back.md) |
 | trails/03b | 1 | fixed, by a refusal; its script needs the way on | [a-recovery-applied-an-erasure-that-was-given-up](bugs/a-recovery-applied-an-erasure-that-was-given-up.md) |
-| A trail that is brought after step 7 | 1 | fixed | [a-trail-that-came-after-the-notice](bugs/a-trail-that-came-after-the-notice.md) |
+| A trail that is brought after step 7; runbook/03 | 1 | fixed | [a-trail-that-came-after-the-notice](bugs/a-trail-that-came-after-the-notice.md) |
+| runbook/02 (from our fix of commands/02) | 1 | fixed | [a-repeated-fill-erased-a-moved-label](bugs/a-repeated-fill-erased-a-moved-label.md) |
+| runbook/04 | 1 | fixed | [a-trail-in-a-subfolder-was-skipped](bugs/a-trail-in-a-subfolder-was-skipped.md) |
 | backups/05 | 1 | fixed | [step-7-published-an-empty-log](bugs/step-7-published-an-empty-log.md) |
 | backups/01 | 3 | fixed | [a-freeze-after-a-recovery-dropped-a-cohort](bugs/a-freeze-after-a-recovery-dropped-a-cohort.md) |
 | `drill recovery`, seeds 31002, 31011, 31013 | test | fixed | [the-check-misread-a-repeat-after-a-recovery](bugs/the-check-misread-a-repeat-after-a-recovery.md) |

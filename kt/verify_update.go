@@ -32,6 +32,15 @@ func (v *Verifier) Recap(b Basis, owner *Owner, response []byte) (*Updated, erro
 	return v.checkUpdate(b, owner, nil, response, true)
 }
 
+// ClaimedPosition returns the entry that the answer to an update names. It checks no proof, so it is only for the log's own operator.
+func (v *Verifier) ClaimedPosition(response []byte) (Position, error) {
+	x := v.open(Basis{}, response)
+	defer x.release()
+	position := readNumber[Position](&x.in)
+	x.in.rest = nil
+	return position, x.in.end()
+}
+
 func (v *Verifier) checkUpdate(b Basis, owner *Owner, values [][]byte, response []byte, recap bool) (*Updated, error) {
 	x := v.open(b, response)
 	defer x.release()

@@ -1,6 +1,7 @@
 package move
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -41,27 +42,35 @@ func (o Operator) readOnce(ctx context.Context, log *layout.Log, label []byte) (
 	return item.Value, nil
 }
 
-// Changed says of each label whether a running log has a version of it after the first, as of its leader's latest head.
-func (o Operator) Changed(ctx context.Context, log *layout.Log, labels [][]byte) ([]bool, error) {
+// AddedAt returns the entry that added one version of each label, if a running log has it at its leader's latest head.
+func (o Operator) AddedAt(ctx context.Context, log *layout.Log, version kt.Version, labels ...[]byte) ([]kt.Optional[kt.Position], error) {
+	verifier, errConfig := kt.NewVerifier(log.Config(), nil)
 	state, err := o.moveState(ctx, log)
-	if err != nil {
+	if err := cmp.Or(errConfig, err); err != nil {
 		return nil, err
 	}
-	changed := make([]bool, len(labels))
-	return changed, host.Each(o.Host, len(labels), searchesAtOnce, func(i int) error {
-		search := kt.SearchRequest{Label: labels[i], Version: kt.Optional[kt.Version]{Value: 1, Set: true}}
-		question := protocol.Question{Request: api.Request{Op: api.OpSearch, Body: search.Encode(), MinSize: state.Size}}
-		_, err := insist(ctx, o, func() (*protocol.Answer, error) {
+	added := make([]kt.Optional[kt.Position], len(labels))
+	return added, host.Each(o.Host, len(labels), questionsAtOnce, func(i int) error {
+		next := kt.UpdateRequest{Label: labels[i]} // with no values, it only asks
+		if version > 0 {
+			next.Greatest = kt.Some(version - 1)
+		}
+		question := protocol.Question{Request: api.Request{Op: api.OpUpdate, Body: next.Encode(), MinSize: state.Size}}
+		answer, err := insist(ctx, o, func() (*protocol.Answer, error) {
 			return toAny(ctx, o.Net, protocol.Ask, inTurn(log.Cells, draw()), &question, readLimit)
 		})
-		if changed[i] = err == nil; api.Is(err, api.NotFound) {
+		if api.Is(err, api.NotFound) {
 			return nil
+		} else if err != nil {
+			return err
 		}
+		position, err := verifier.ClaimedPosition(answer.Body)
+		added[i] = kt.Some(position)
 		return err
 	})
 }
 
-const searchesAtOnce = 16
+const questionsAtOnce = 16
 
 // HeadAt describes a log's head of some size, or fails with api.Behind if it has none yet.
 func (o Operator) HeadAt(ctx context.Context, log *layout.Log, size kt.Size) (*protocol.PastHead, error) {

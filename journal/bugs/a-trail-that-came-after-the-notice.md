@@ -15,15 +15,17 @@ A further recovery or a move carries the values on. The same happened in two nar
 - It first asks the log whether each label has a second version. An erasure destroys every version, so those labels are named and left to the operator.
 - `erasures` exits with 3 for an entry that the latest recovery lacked.
 - A fill now notes the trail before its first copy, as well as at its end. A further recovery uses the first list for a copy of that log which is older than the last write. It asks about each entry that the list lacks, if one of its labels still has a first version that opens.
+- If the filled log died before its notice, and the logs that it was filled from are read again at the same heads, nothing is asked (runbook/03, by the tester of the runbook, a model). Its copies of the trail's labels are passed over, as those of an overruled fill are, and the originals are judged.
+  A copy that is a mark of erasure, or that has a later version, still counts, so that brings nothing back.
 
 **Argument.** A label is erased only if the copies show its last value to be covered, by the same rule as in the fill, and the running log compares its version 0 equal to that value, and has no version 1 at its leader's latest head.
 An owner's save between that look and the erasure is destroyed, as one that overlaps any `erase` is, and the owner is told. At most 256 labels share that window. The entries count as applied only once all of that has ended, so a run that is killed or refused is repeated whole.
 A further recovery no longer has the files that would say whether a first version is the erased value or a later sign-up, so it only refuses, and erases on `--erasure`. An entry is late only if a log that has since been abandoned took it, so no erasure that fails after a recovery is mistaken for one.
 
-**Tests.** `TestATrailThatComesAfterTheNoticeIsApplied`, `TestALateTrailDestroysNoValueThatWasSavedSince`, `TestALateTrailIsSettledByErasingItsLabelsAgain`, `TestAFurtherRecoveryAsksAboutWhatAnEarlierFillLacked`, and on real nodes `TestATrailThatIsBroughtAfterARecoveryIsNamedAndApplied`.
+**Tests.** `TestATrailThatComesAfterTheNoticeIsApplied`, `TestALateTrailDestroysNoValueThatWasSavedSince`, `TestALateTrailIsSettledByErasingItsLabelsAgain`, `TestAFurtherRecoveryAsksAboutWhatAnEarlierFillLacked`, `TestAnUnpublishedFillIsJudgedByATrailThatCameAfterIt`, and on real nodes `TestATrailThatIsBroughtAfterARecoveryIsNamedAndApplied`.
 `TestRecoverySeeds` now keeps half of its erasures in a colleague's trail. With the fix taken out, 6 of 150 seeds fail.
 
-**Cost.** One more file for each fill. A search for each label that a late trail erases. `erasures` reads the whole trail once a folder has published a notice. Not measured.
+**Cost.** One more file for each fill. Two questions for each label that a late trail erases. `erasures` reads the whole trail once a folder has published a notice. Not measured.
 
 **What lost.** Giving the late erasure a trail entry of its own would protect it from a later recovery with no new file. But that entry is younger than everything in the dead log, so a recovery from better copies would erase a later sign-up there.
 Applying a trail with no copies needs a scan of the running log, and cannot tell a sign-up from the erased value.

@@ -162,16 +162,13 @@ func (f *Folder) readKeyedTrail(purpose string, wanted func(trailKey, *TrailEntr
 }
 
 func (f *Folder) readTrail(wanted func(*TrailEntry) (bool, error)) ([]TrailEntry, error) {
-	files, err := os.ReadDir(filepath.Join(f.Dir, trailFolder))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	paths, _, err := trailFiles(filepath.Join(f.Dir, trailFolder))
+	if err != nil {
 		return nil, err
 	}
+	slices.SortStableFunc(paths, func(a, b string) int { return strings.Compare(filepath.Base(a), filepath.Base(b)) })
 	entries := []TrailEntry{}
-	for _, file := range files {
-		if !strings.HasSuffix(file.Name(), ".json") || strings.HasPrefix(file.Name(), ".") {
-			continue
-		}
-		path := filepath.Join(f.Dir, trailFolder, file.Name())
+	for _, path := range paths {
 		e, err := readTrailEntry(path)
 		keep := false
 		if err == nil {
@@ -185,6 +182,33 @@ func (f *Folder) readTrail(wanted func(*TrailEntry) (bool, error)) ([]TrailEntry
 		}
 	}
 	return entries, nil
+}
+
+// trailFiles looks in subfolders too, since `cp -r` puts a second trail in one. Others are the files that are no entry, draft or key.
+func trailFiles(dir string) (entries, others []string, _ error) {
+	files, err := os.ReadDir(dir)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, nil, err
+	}
+	for _, file := range files {
+		name, path := file.Name(), filepath.Join(dir, file.Name())
+		switch info, err := os.Stat(path); {
+		case strings.HasPrefix(name, "."), name == "lost+found", strings.HasSuffix(name, ".json.new"), strings.HasSuffix(name, ".key"):
+		case err != nil:
+			return nil, nil, err
+		case info.IsDir():
+			more, moreOthers, err := trailFiles(path)
+			if err != nil {
+				return nil, nil, err
+			}
+			entries, others = append(entries, more...), append(others, moreOthers...)
+		case strings.HasSuffix(name, ".json"):
+			entries = append(entries, path)
+		default:
+			others = append(others, path)
+		}
+	}
+	return entries, others, nil
 }
 
 func readTrailEntry(path string) (*TrailEntry, error) {

@@ -3,6 +3,8 @@ package deploy
 import (
 	"bytes"
 	"cmp"
+	"fmt"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -23,8 +25,11 @@ type mention struct {
 	place int // of the label's fingerprint
 }
 
-// IndexErasures reads the whole audit trail.
+// IndexErasures reads the whole audit trail. It fails at a file that may hide entries, such as a packed trail.
 func (f *Folder) IndexErasures() (*TrailIndex, error) {
+	if _, others, _ := trailFiles(filepath.Join(f.Dir, trailFolder)); len(others) > 0 { // the reading reports any error
+		return nil, fmt.Errorf("%s is not the record of an erasure: unpack it if it holds some, and move it out of the trail", others[0])
+	}
 	x := &TrailIndex{entries: map[[fingerprintSize]byte][]mention{}}
 	_, err := f.readKeyedTrail("kept erased", func(key trailKey, e *TrailEntry) bool {
 		if !slices.ContainsFunc(x.keys, func(known trailKey) bool { return bytes.Equal(known, key) }) {

@@ -1,6 +1,7 @@
 package deploy
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -56,4 +57,25 @@ func TestAClockThatRanAheadErasesNothingInALaterLog(t *testing.T) {
 			t.Errorf("%+v covers a later value, or misses an earlier one", c)
 		}
 	}
+}
+
+func TestATrailIsReadHoweverItWasCopiedOrIsRefused(t *testing.T) {
+	f := open(t, deployed(t))
+	for label, to := range map[string]string{"alice": "erasures/erasures", "bob": "elsewhere"} {
+		name := must(f.StartErasure([][]byte{[]byte(label)}, "")).ID + ".json"
+		if err := errors.Join(os.Mkdir(filepath.Join(f.Dir, to), 0o700), os.Rename(filepath.Join(f.Dir, "erasures", name), filepath.Join(f.Dir, to, name))); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if err := errors.Join(os.Symlink("../elsewhere", filepath.Join(f.Dir, "erasures/bob")), os.WriteFile(filepath.Join(f.Dir, "erasures/killed.json.new"), nil, 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	if trail := must(f.IndexErasures()); len(trail.Naming([]byte("alice"))) != 1 || len(trail.Naming([]byte("bob"))) != 1 {
+		t.Errorf("the trail has only %v", must(f.Erasures()))
+	}
+	if err := os.WriteFile(filepath.Join(f.Dir, "erasures/ada.tar"), nil, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	_, err := f.IndexErasures()
+	wantError(t, err, "ada.tar is not the record")
 }

@@ -21,7 +21,8 @@ import (
 // lateness is what a log, or one that it has moved from, was filled without.
 type lateness struct {
 	erasures []string
-	filledBy kt.Size // no later version is a copy
+	// The fill wrote only between these sizes.
+	began, filledBy kt.Size
 }
 
 // lateIn returns that for a log as it was at some size.
@@ -40,7 +41,7 @@ func (r *Recovery) lateIn(log *layout.Log, size kt.Size) (late lateness, _ error
 			late.erasures = slices.DeleteFunc(r.Trail.Preceding(l.Name, filledBy, left), func(id string) bool { return slices.Contains(applied, id) })
 		}
 		if own {
-			late.filledBy = filledBy
+			late.began, late.filledBy = p.outset.size, filledBy
 			break
 		}
 	}
@@ -63,7 +64,7 @@ func (r *Recovery) Unapplied() ([]string, error) {
 
 // lateFor returns those that may have been meant for a version, because it may be a copy and they name its label.
 func (r *Recovery) lateFor(s *source, label []byte, record *store.Record, version kt.Version) []string {
-	if len(s.late.erasures) == 0 || version > 0 || record.Position(0).Size() > s.late.filledBy {
+	if size := record.Position(0).Size(); len(s.late.erasures) == 0 || version > 0 || size <= s.late.began || size > s.late.filledBy {
 		return nil
 	}
 	return slices.DeleteFunc(r.Trail.Naming(label), func(id string) bool { return !slices.Contains(s.late.erasures, id) })
@@ -111,27 +112,44 @@ func (r *Recovery) eraseCopies(ctx context.Context, plan *plan, p *progress) err
 	}
 	var spared []string
 	for batch := range slices.Chunk(stale, checkedAtOnce) {
-		changed, err := r.Changed(ctx, r.Target, batch)
+		alone, followed, err := r.sortCopies(ctx, batch, p)
+		if err == nil {
+			err = r.putAll(ctx, protocol.Erase, alone, p, func(protocol.Item, protocol.PutResult) {})
+		}
 		if err != nil {
 			return err
 		}
-		var items []protocol.Item
-		for i, label := range batch {
-			if changed[i] {
-				spared = append(spared, fmt.Sprintf("%q", label))
-			} else {
-				items = append(items, protocol.Item{Label: label})
-			}
-		}
-		if err := r.putAll(ctx, protocol.Erase, items, p, func(protocol.Item, protocol.PutResult) {}); err != nil {
-			return err
-		}
+		spared = append(spared, followed...)
 	}
 	if len(spared) > 0 {
 		return api.Errorf(api.Invalid, "log %q has an erased value of %s, and later ones that would go with it. Erase each, and have its owner save again. "+
 			"To keep both, move the erasure's file out of erasures/. Then repeat this command", r.Target.Name, strings.Join(spared, ", "))
 	}
 	return nil
+}
+
+// sortCopies returns the labels whose first version the fill wrote, by whether a later one follows it. It leaves out those that
+// a move brought before the fill, since an owner may have saved the same bytes again after the erasure.
+func (r *Recovery) sortCopies(ctx context.Context, labels [][]byte, p *progress) (alone []protocol.Item, followed []string, _ error) {
+	first, err := r.AddedAt(ctx, r.Target, 0, append(slices.Clip(labels), protocol.TopicFilling.Label(r.Target.ID()))...)
+	if err != nil {
+		return nil, nil, err
+	}
+	began := first[len(labels)].Value
+	if p.Notice != nil && began.Size() > p.Notice.FilledBy { // release 0.4.0 filled it, and left no such record
+		began = 0
+	}
+	second, err := r.AddedAt(ctx, r.Target, 1, labels...)
+	for i := 0; i < len(labels) && err == nil; i++ {
+		switch {
+		case first[i].Value < began:
+		case second[i].Set:
+			followed = append(followed, fmt.Sprintf("%q", labels[i]))
+		default:
+			alone = append(alone, protocol.Item{Label: labels[i]})
+		}
+	}
+	return alone, followed, err
 }
 
 // checkedAtOnce keeps the time short between the look for a later value and the erasure.

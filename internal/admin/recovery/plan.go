@@ -137,11 +137,12 @@ func (r *Recovery) endStrangers(_ context.Context, p *plan) error {
 // the operator may overrule it, and its copies then count for nothing.
 func (r *Recovery) weighAttempts(ctx context.Context, p *plan) error {
 	for _, a := range p.past.attempts {
-		overruled := false
+		overruled, reread := false, true
 		for _, tried := range a.notice.Ends {
 			now, _ := p.notice.End(tried.Log)
 			log := r.Layout().LogWithID(tried.Log)
 			if now == tried || log == nil || p.source(log.Name) == nil {
+				reread = reread && now == tried
 				// The fill's copies stand in for a log that has since been lost. But that is also how a thief's log is discarded.
 				if s := p.source(a.target); r.Stolen && now.Size == 0 && tried.Size > 0 && s != nil && s.filling != nil && !s.tookOver {
 					return api.Errorf(api.Invalid, "log %q was filled with %s, so it may hold a thief's values. To drop it, say --lost %s. "+
@@ -156,8 +157,12 @@ func (r *Recovery) weighAttempts(ctx context.Context, p *plan) error {
 			}
 			overruled = true
 		}
-		if s := p.source(a.target); overruled && s != nil && s.filling != nil && !s.tookOver && !s.void {
-			s.void, s.before = true, p.source(s.log.Predecessor)
+		s := p.source(a.target)
+		if s == nil || s.filling == nil || s.tookOver || s.void {
+			continue
+		}
+		if overruled || reread && len(s.leavers) > 0 && s.rejudged == nil {
+			s.void, s.before, s.rejudged = overruled, p.source(s.log.Predecessor), r.names
 			if err := r.check(ctx, s); err != nil {
 				return err
 			}

@@ -42,12 +42,14 @@ type progress struct {
 // outset is the trail as it was before the first copy, which is all that a backup of the target is sure to reflect.
 type outset struct {
 	noted    bool
+	size     kt.Size // of the target, or zero if an earlier run had begun
 	erasures []string
 }
 
 // Code implements wire.Message.
 func (o *outset) Code(c *wire.Codec) {
 	c.Bool(&o.noted)
+	wire.Uint(c, &o.size)
 	wire.Slice(c, &o.erasures, func(id *string, c *wire.Codec) { wire.String(c, id) })
 }
 

@@ -109,9 +109,9 @@ func (r *Recovery) copyAll(ctx context.Context, plan *plan, p *progress) error {
 	}
 	trail := r.Trail.Outside(r.Target.Name, math.MaxUint64)
 	if !p.outset.noted {
-		p.Abandoned, p.outset = plan.abandoned, outset{true, trail}
-		if plan.repeated { // by an earlier release, or its progress is lost
-			p.outset.erasures = p.premises.erasures
+		p.Abandoned, p.outset = plan.abandoned, outset{true, p.filledBy, trail}
+		if plan.repeated || len(p.sources) > 0 { // by an earlier release, or its progress is lost
+			p.outset = outset{true, 0, p.premises.erasures}
 		}
 		if err := r.saveProgress(ctx, p); err != nil {
 			return err

@@ -63,8 +63,10 @@ type source struct {
 
 	superseded map[string]bool // the labels that it is known to have written after its end
 
-	void   bool    // a fill that the operator has overruled wrote to it
-	before *source // if so, its predecessor
+	void bool // a fill that the operator has overruled wrote to it
+	// rejudged picks labels whose copies from an unpublished fill are passed over, since the trail can judge only their originals.
+	rejudged func(label []byte) bool
+	before   *source // for either, its predecessor
 }
 
 func (r *Recovery) openCopies(log *layout.Log) *source {

@@ -7,6 +7,7 @@ import (
 
 	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/sim"
 )
 
 // lateTrail is a colleague's erasure of alice, which the new log's backup lacks.
@@ -96,11 +97,6 @@ func TestAFurtherRecoveryAsksAboutWhatAnEarlierFillLacked(t *testing.T) {
 			l.fill(l.job("third", l.stale))
 			return []backup{early}
 		},
-		"never published": func(l *lateTrail) []backup {
-			l.fill(l.job("third", l.stale))
-			l.gatherTrail(l.from)
-			return []backup{l.kill("third"), l.stale}
-		},
 		"moved on": func(l *lateTrail) []backup {
 			l.recoverAndThenBring()
 			next := l.addLog()
@@ -119,6 +115,49 @@ func TestAFurtherRecoveryAsksAboutWhatAnEarlierFillLacked(t *testing.T) {
 			l.expect("bob", secretOf("bob"))
 			l.checkUnapplied()
 			l.checkOnlyAliceIsErased(l.sealed)
+		})
+	}
+}
+
+func TestAnUnpublishedFillIsJudgedByATrailThatCameAfterIt(t *testing.T) {
+	for _, original := range []string{"at hand", "lost"} {
+		t.Run("its source is "+original, func(t *testing.T) {
+			l := startLateTrail(t)
+			l.fill(l.job("third", l.stale))
+			l.gatherTrail(l.from)
+			filled := l.kill("third")
+			job := l.job(l.addLog(), filled, l.stale)
+			if original == "lost" {
+				job = losing(l.job(job.Target.Name, filled, l.sealed), "new")
+				l.refuses(job, "--erasure "+l.id)
+				wanting(job, l.id)
+			}
+			if l.recover(job).Diverged && original == "at hand" {
+				t.Error("phones are told of a divergence")
+			}
+			l.expect("alice", "erased")
+			l.expect("bob", secretOf("bob"))
+		})
+	}
+}
+
+// Her owner saves the erased bytes again, and a move brings them to the log that is later filled from an earlier backup.
+func TestARepeatedFillErasesNoValueThatAMoveBrought(t *testing.T) {
+	for _, last := range []string{"the same", "a later one"} {
+		t.Run(last, func(t *testing.T) {
+			r := startRescue(t, 1)
+			r.set("alice", "the same")
+			stale := r.backUp("old")
+			r.erase("alice")
+			r.set("alice", "the same")
+			if r.moveAll("old"); last != "the same" {
+				r.set("alice", last)
+			}
+			r.stop("old")
+			r.fill(r.job("new", stale))
+			r.state = sim.NewDisk(2)
+			r.recover(r.job("new", stale))
+			r.expect("alice", last)
 		})
 	}
 }
