@@ -76,5 +76,6 @@ The old journal goes only once the new one is durable, with the epoch that await
 A replica that still has to drop does not take it: a merge that filled the disk would leave no room for the drop, as in heirs/04.
 
 **Tests.** `TestANearlyFullReplicaCanTakeBackWhatItHandedOver` has lost its mark, and the tester's script passes unchanged. Also `TestAGainThatFirstEmptiesItsJournalSurvivesAPowerCutAnywhere` and `TestTheRoomThatAReplicaAsksForIsEnough`. In that test's six small stores the true need was 50 to 100% of the estimate.
+`TestDiskSeeds` now ends some seeds by shrinking a cell whose disks are full, with power cuts. In 60 seeds the new step had room five times.
 
 **Cost.** Only where room is short: one failed attempt, and one more copy of the log tree and check of its own partitions. Peers that were behind can no longer read that journal, as after any gain. Not timed.

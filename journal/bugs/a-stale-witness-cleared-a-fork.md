@@ -76,6 +76,7 @@ That alone made a power cut during a seal's padding need `vouch`, once the clock
 so it never makes timestamps run faster than time, and a lease is not shortened by it. It hides at most the 250 ms, twice over. A leader of an earlier build does not take the step, which can only cost a `vouch`.
 
 It costs one call for each head between, which is one or two, and at most 750 in a padding. `TestAWitnessClearsNothingOnceTimestampsHaveStoodStill` forks the old code in both ways. The wavering clocks in `TestAPowerCutNeedsNobodyHoweverFastHeadsCome` fail without the step.
+`TestWitnessSeeds` draws when and how far the clocks go back. The old rule fails 13 of its first 100 seeds.
 
 **Tests.** `TestAWitnessThatWasDownAtTheBackupClearsNothing` forks the old code. `TestAWitnessKeepsUpBesideDarkCells` fails on it too.
 `TestAPowerCutNeedsNobodyHoweverFastHeadsCome` guards the other side, with a period of 20 ms and while a seal pads the log. `TestAWitnessThatStopsAtTheBackupClearsNoFork` shows the window, and is marked as expected to fail.

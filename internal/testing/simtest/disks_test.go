@@ -72,6 +72,10 @@ func runDiskSeed(t *testing.T, seed uint64) {
 		load.stop()
 		c.awaitWhole()
 	}
+	if !alone && w.Chance(0.4) {
+		c.shrinkFullCell()
+		c.awaitWhole()
+	}
 	for _, m := range c.machines(c.Layout.Log("old").Replicas()) {
 		m.Disk.Mend() // a power cut that is still due would strike the last reads, which an only cell must refuse
 	}

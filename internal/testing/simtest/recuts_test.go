@@ -139,6 +139,31 @@ func (c *cluster) reorderFullCells() {
 	}
 }
 
+// shrinkFullCell takes a cell's last replica away, having just added it if there was only one. The others have little room
+// for what they gain, and may lose power meanwhile.
+func (c *cluster) shrinkFullCell() {
+	i := c.Rand.IntN(len(c.Layout.Log("old").Cells))
+	if len(c.orderOf(i)) == 1 {
+		c.cutCellAs(i, c.grown(c.orderOf(i)))
+		c.awaitWhole()
+	}
+	phone, load := c.newPhone(), &crowd{cluster: c}
+	load.every(time.Second, func() { c.save(phone, "written in a gain") })
+	c.Sleep(c.Between(0, 10*time.Second))
+	replicas, order := c.machines(c.Layout.Log("old").Cells[i].Replicas), c.orderOf(i)
+	for _, m := range replicas {
+		m.Disk.Fill(c.Rand.IntN(1 << (12 + c.Rand.IntN(5))))
+	}
+	replicas[len(order)-1].Kill()
+	c.cutCellAs(i, order[:len(order)-1])
+	load.every(time.Second/2, c.cutPowerInACopy)
+	c.Sleep(c.Between(time.Second, 10*time.Second))
+	load.stop()
+	for _, m := range replicas {
+		m.Disk.Mend()
+	}
+}
+
 // harmNewCopies holds up every hand-over in the first cell, and meanwhile spoils files that the new holders have
 // copied. They are running or waiting, and may have restarted since.
 func (c *cluster) harmNewCopies() {

@@ -1,6 +1,7 @@
 package simtest
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -65,6 +66,33 @@ func TestAWitnessClearsNothingOnceTimestampsHaveStoodStill(t *testing.T) {
 			}
 			stood := c.oracle.last["old"]
 			c.eventually(5*time.Minute, "the log grows", func() bool { return c.oracle.last["old"] >= stood+story.heads })
+			restore := backUp(c.machines(slices.Concat(log.Sequencers, log.Replicas())))
+			c.saveAndWait(label, 2*time.Second)
+			restore()
+			c.reviveAll()
+			c.expectStandstill(label)
+		})
+	}
+}
+
+// TestWitnessSeeds restores a log to some time after its witness stopped, while the clocks are set back. That is at least
+// the allowance, the head that the witness may lack, and the gaps at either end of a standstill.
+func TestWitnessSeeds(t *testing.T) {
+	first, last := seedRange(t)
+	for seed := first; seed <= last; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			c := start(t, seed, witnessed)
+			c.unattended = true
+			label, log := c.accounts(3)[0], c.Layout.Log("old")
+			pick(c, []func(){func() {}, c.declareAMove, c.declareAMove, c.pad})()
+			c.Sleep(c.Between(time.Second, 3*time.Second))
+			back, from := c.Between(0, pick(c, []time.Duration{time.Second, 20 * time.Second, time.Hour})), c.Between(0, 3*time.Second)
+			for _, m := range c.machines(log.Sequencers) {
+				c.After(from, func() { m.Skew = -back })
+			}
+			c.Sleep(time.Second)
+			c.Machine("old-witness-1").Kill()
+			c.Sleep(c.Between(4500*time.Millisecond, 15*time.Second))
 			restore := backUp(c.machines(slices.Concat(log.Sequencers, log.Replicas())))
 			c.saveAndWait(label, 2*time.Second)
 			restore()
