@@ -359,6 +359,17 @@ func (r *rescue) expectFlagged(label string, want bool) {
 	}
 }
 
+func (r *rescue) checkANewOwnerIsWarnedUntilSheSaves() {
+	r.t.Helper()
+	owner := r.device()
+	own, err := owner.Own(ctx, []byte("alice"))
+	if r.need(err); !own.Reverted || !hasCaveat(r.told(owner), client.CaveatReverted) {
+		r.t.Errorf("a new device of the owner's is not warned: %+v", own)
+	}
+	r.set("alice", "current")
+	r.expectFlagged("alice", false)
+}
+
 func TestANewContactIsWarnedOfAKeyThatIsKnownToHaveBeenReplaced(t *testing.T) {
 	for _, where := range []string{"after the head", "on another branch"} {
 		t.Run(where, func(t *testing.T) {
@@ -379,13 +390,7 @@ func TestANewContactIsWarnedOfAKeyThatIsKnownToHaveBeenReplaced(t *testing.T) {
 			r.recover(r.job(r.addLog(), r.kill("new")))
 			r.expectFlagged("alice", true)
 			r.expectFlagged("bob", false)
-			owner := r.device()
-			own, err := owner.Own(ctx, []byte("alice"))
-			if r.need(err); !own.Reverted || !hasCaveat(r.told(owner), client.CaveatReverted) {
-				t.Errorf("a new device of the owner's is not warned: %+v", own)
-			}
-			r.set("alice", "current")
-			r.expectFlagged("alice", false)
+			r.checkANewOwnerIsWarnedUntilSheSaves()
 		})
 	}
 }
@@ -445,13 +450,7 @@ func TestAWarningOfAReplacedKeyOutlastsAMove(t *testing.T) {
 			r.expectFlagged("alice", true)
 			r.expectFlagged("bob", false)
 			r.expectFlagged("carol", false)
-			owner := r.device()
-			own, err := owner.Own(ctx, []byte("alice"))
-			if r.need(err); !own.Reverted || !hasCaveat(r.told(owner), client.CaveatReverted) {
-				t.Errorf("a new device of the owner's is not warned: %+v", own)
-			}
-			r.set("alice", "current")
-			r.expectFlagged("alice", false)
+			r.checkANewOwnerIsWarnedUntilSheSaves()
 		})
 	}
 }
