@@ -33,10 +33,11 @@ test-heavy:
 	nice go test -timeout 20m $(TESTFLAGS) $(HEAVY)
 	$(PORTABLE) nice go test $(TESTFLAGS) ./kt/...
 
-# The last line has the only test that -short leaves out of `make test`.
+# The last lines have the only tests that -short leaves out of `make test`.
 test-long:
 	@$(MAKE) --no-print-directory -j 2 race-heavy race-sim
 	go test $(TESTFLAGS) ./internal/transport/admission
+	go test $(TESTFLAGS) ./internal/cli -run InterruptedAtEachFile
 
 race-heavy:
 	go test -race -timeout 60m $(TESTFLAGS) $(filter-out $(SIM),$(HEAVY))

@@ -54,7 +54,7 @@ If it is interrupted, or waits for the recovery keys to sign, run it again.
 
 In a cluster on this machine it also stops the old nodes, signs with the keys that "up" made, and takes
 the abandoned logs out of local.toml. If the newest log is the one that died, "--to log3" adds another.`,
-		RunE: a.with(currentFolder, r.run),
+		RunE: a.with(r.checkFolder, r.run),
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&r.to, "to", "", "the `log` to fill (default the newest)")
@@ -66,6 +66,22 @@ the abandoned logs out of local.toml. If the newest log is the one that died, "-
 	flags.BoolVar(&r.dry, "dry-run", false, "change nothing, and show where each log would end and what cannot be undone")
 	flags.StringVar(&r.archive, "out", "", "the `folder` of the archive, which phones poll (default D/"+deploy.ArchiveDir+")")
 	return a.dirFlag(cmd)
+}
+
+// checkFolder lets a local recovery finish a change of the cluster that it had begun itself: adding its log, or taking the others out.
+func (r *recovering) checkFolder(ctx context.Context, f *deploy.Folder) error {
+	err := currentFolder(ctx, f)
+	if !has[deploy.CutShortError](err) || r.dry || !local.Is(f.Dir) {
+		return err
+	}
+	logs := f.Layout().Logs
+	if r.to == (&local.Cluster{Folder: f}).NextLog() {
+		return nil
+	}
+	if shipped, errShipped := deploy.ReadRecovery(f.Dir); errShipped == nil && shipped.LeadsTo(cmp.Or(f.Layout().Log(r.to), logs[len(logs)-1])) {
+		return nil
+	}
+	return err
 }
 
 func (r *recovering) path(name string) string {
@@ -201,6 +217,9 @@ func closeAll(locks []io.Closer) {
 // prepareLocal does for a cluster on this machine what an operator does by hand for any other.
 func (r *recovering) prepareLocal(ctx context.Context) error {
 	adding, err := r.checkLocal(ctx)
+	if err == nil && !adding {
+		adding, err = r.cluster.Lacks(r.to)
+	}
 	if err == nil && adding {
 		err = r.cluster.AddLog()
 	}

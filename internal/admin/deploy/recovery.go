@@ -1,6 +1,7 @@
 package deploy
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/ed25519"
 	"crypto/rand"
@@ -11,6 +12,7 @@ import (
 	"reflect"
 	"slices"
 
+	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/kt/chain"
 )
 
@@ -71,6 +73,12 @@ func (r *Recovery) Ends() []chain.End {
 		return notice.Ends
 	}
 	return nil
+}
+
+// LeadsTo reports whether the latest notice sends phones to a log.
+func (r *Recovery) LeadsTo(log *layout.Log) bool {
+	notice, err := chain.ParseNotice(r.Notice)
+	return err == nil && bytes.Equal(notice.Successor.Configuration, log.Configuration)
 }
 
 // CheckRecoveryKeys fails if the folder cannot tell which keys are the latest. Release 0.3.0 changes only

@@ -126,11 +126,14 @@ func (d *deployment) refuseLaterNodes() error {
 	return f.eachRevision(context.Background(), d.refuseLater)
 }
 
+// CutShortError says that the secrets are ahead of the folder, as a change that was interrupted leaves them.
+type CutShortError struct{ error }
+
 // CheckCurrent fails if a running node, a bundle or the secrets have a revision that the folder lacks. The cluster may then have
 // logs, servers, URLs and recovery keys that this folder does not know of, as a colleague's copy of config/ will after any change.
 func (f *Folder) CheckCurrent(ctx context.Context) error {
 	if s, err := readSecrets(f.Dir); err == nil && s.Revision > f.Revision() { // they are usually offline
-		return fmt.Errorf("%s has revision %d, but %s has only %d: %s", secretsFile, s.Revision, f.Dir, f.Revision(), s.finishAdvice())
+		return CutShortError{fmt.Errorf("%s has revision %d, but %s has only %d: %s", secretsFile, s.Revision, f.Dir, f.Revision(), s.finishAdvice())}
 	}
 	return cmp.Or(f.eachRevision(ctx, f.refuseLater), eachBundle(f.Dir, f.refuseLater))
 }

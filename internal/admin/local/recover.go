@@ -72,6 +72,12 @@ func (c *Cluster) Working(ctx context.Context, log *layout.Log) bool {
 // NextLog returns the name that AddLog would give.
 func (c *Cluster) NextLog() string { return Shape{}.log(len(c.Layout().Logs)).Name }
 
+// Lacks reports whether a log is the next to be added to the cluster file. The folder may have it already, since that file is written last.
+func (c *Cluster) Lacks(log string) (bool, error) {
+	spec, err := deploy.ReadSpec(filepath.Join(c.Dir, specFile))
+	return err == nil && Shape{}.log(len(spec.Logs)).Name == log && !slices.ContainsFunc(spec.Logs, func(l *deploy.LogSpec) bool { return l.Name == log }), err
+}
+
 // AddLog adds an empty log, with the pace of the last one, and starts no node.
 func (c *Cluster) AddLog() error {
 	return c.Change(func(spec *deploy.Spec) {
