@@ -94,4 +94,4 @@ ENDS  := $(subst -, ,$(SEEDS))
 sim-long:
 	go test -c -o bin/simtest.test $(SIM)
 	seq -f %.0f $(firstword $(ENDS)) $(lastword $(ENDS)) | \
-		GOMAXPROCS=1 xargs -n 1 -P $(JOBS) bin/simtest.test -test.run '^Test(Restore|Erasure|Recovery|Lookup|Disk|Frozen|Stuck|Leaderless|Audited)?Seeds$$' -test.v -seeds
+		GOMAXPROCS=1 xargs -n 1 -P $(JOBS) bin/simtest.test -test.run '^Test(Restore|Witness|Erasure|Recovery|Lookup|Disk|Frozen|Stuck|Leaderless|Audited)?Seeds$$' -test.v -seeds

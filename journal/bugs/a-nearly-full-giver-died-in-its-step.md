@@ -77,5 +77,6 @@ A replica that still has to drop does not take it: a merge that filled the disk 
 
 **Tests.** `TestANearlyFullReplicaCanTakeBackWhatItHandedOver` has lost its mark, and the tester's script passes unchanged. Also `TestAGainThatFirstEmptiesItsJournalSurvivesAPowerCutAnywhere` and `TestTheRoomThatAReplicaAsksForIsEnough`. In that test's six small stores the true need was 50 to 100% of the estimate.
 `TestDiskSeeds` now ends some seeds by shrinking a cell whose disks are full, with power cuts. In 60 seeds the new step had room five times.
+That blow at first failed 14 of 4,200 seeds by a mistake of its own: it added a replica under the name of one that an earlier blow had killed, and never started it. It now does, with that old disk.
 
 **Cost.** Only where room is short: one failed attempt, and one more copy of the log tree and check of its own partitions. Peers that were behind can no longer read that journal, as after any gain. Not timed.

@@ -145,6 +145,7 @@ func (c *cluster) shrinkFullCell() {
 	i := c.Rand.IntN(len(c.Layout.Log("old").Cells))
 	if len(c.orderOf(i)) == 1 {
 		c.cutCellAs(i, c.grown(c.orderOf(i)))
+		c.reviveAll() // it may have the name of one that an earlier blow took away
 		c.awaitWhole()
 	}
 	phone, load := c.newPhone(), &crowd{cluster: c}
