@@ -337,7 +337,7 @@ For phones of 0.4.0, [seconding a lease](bugs/wrong-clocks-stretched-a-lease.md)
 | The runbook through two moves, each command killed |  | passed | [the-runbook-with-every-command-killed](bugs/the-runbook-with-every-command-killed.md) |
 | commands/04 (new; caused by the fix of operator/10) | 2 | fixed with `init --lost`; its script needs that flag, and a replacement passes | [init-let-go-of-a-live-log](bugs/init-let-go-of-a-live-log.md) |
 | commands/05 (new; caused by the fix of operator/01) | 2 | fixed | [init-let-go-of-a-live-log](bugs/init-let-go-of-a-live-log.md) |
-| commands/06, and three smaller flaws (new) | 3 | fixed; one flaw was checked by hand only, and one needed only a line in the manual | [init-let-go-of-a-live-log](bugs/init-let-go-of-a-live-log.md) |
+| commands/06, and three smaller flaws (new) | 3 | fixed; one flaw needed only a line in the manual | [init-let-go-of-a-live-log](bugs/init-let-go-of-a-live-log.md) |
 | `recover --copy` of a read-only mount (found here) | 3 | fixed | [fsck-wrote-and-kept-quiet](bugs/fsck-wrote-and-kept-quiet.md) |
 | Review of the movers' test of health: a crash loop passed `status`; a full successor froze labels | 3; 2 | fixed | [three-tests-of-a-logs-health](bugs/three-tests-of-a-logs-health.md) |
 | Review of `init`: a restored folder brought back recovery keys, and asked no node (made in this round) | 1; 3 | fixed | [restored-secrets-passed-for-an-interrupted-run](bugs/restored-secrets-passed-for-an-interrupted-run.md) |
@@ -346,6 +346,7 @@ For phones of 0.4.0, [seconding a lease](bugs/wrong-clocks-stretched-a-lease.md)
 | devices/06, proofs/06 (caused by the fix of argued/14) | 2 | fixed | [limited-token-counts-versions](bugs/limited-token-counts-versions.md) |
 | A short budget beside hundreds of forbidden contacts (caused by the fix of argued/14) | 3 | fixed | [limited-token-counts-versions](bugs/limited-token-counts-versions.md) |
 | The registrar's two untested precautions |  | tested | [registrar](registrar.md) |
+| Lead: two runs of `receipt record` at once | 3 | fixed | [two-exports-removed-each-others-drafts](bugs/two-exports-removed-each-others-drafts.md) |
 | `reseed`, `notice keygen` and `up`, stopped at each write (found here) | 3 | fixed | [an-interrupted-reseed-could-not-be-repeated](bugs/an-interrupted-reseed-could-not-be-repeated.md) |
 | runbook/01 (new) | 2 | fixed | [a-colleagues-archive-took-the-published-one-back](bugs/a-colleagues-archive-took-the-published-one-back.md) |
 | Lead: a successor that barely fits | 2 | fixed with a margin; **open** where users' writes use that up | [a-successor-that-barely-fit-filled](bugs/a-successor-that-barely-fit-filled.md) |

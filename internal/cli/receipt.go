@@ -27,7 +27,7 @@ func (a *app) receiptCommand() *cobra.Command {
 
 It is refused while a cohort is neither finished nor excepted. A log has one receipt, so running
 this again only writes the folder anew.`,
-	}, a.record)
+	}, exporting(a.record))
 	record.Flags().String("out", "", "the `folder` for the receipt and its evidence (default D/receipts/LOG)")
 	cmd := &cobra.Command{Use: "receipt", Short: "Record or verify the receipt that lets the old log retire"}
 	cmd.AddCommand(record, a.verifyCommand())

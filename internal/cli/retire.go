@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"path/filepath"
+	"time"
 
+	"github.com/gofrs/flock"
 	"github.com/spf13/cobra"
 
 	"keyferry.example/keyferry/internal/admin/deploy"
@@ -44,6 +46,18 @@ func (a *app) retiring(cmd *cobra.Command, run func(context.Context, retirement)
 	return a.dirFlag(cmd)
 }
 
+// exporting has the commands that write a folder for publishing take turns. Each removes the drafts that it finds there.
+func exporting(run func(context.Context, retirement) error) func(context.Context, retirement) error {
+	return func(ctx context.Context, r retirement) error {
+		lock := flock.New(filepath.Join(r.folder.Dir, "export.lock"))
+		if _, err := lock.TryLockContext(ctx, 50*time.Millisecond); err != nil {
+			return err
+		}
+		defer lock.Close()
+		return run(ctx, r)
+	}
+}
+
 func (a *app) retireCommand() *cobra.Command {
 	cmd := a.retiring(&cobra.Command{
 		Use: "retire --dir D", Short: "Check the receipt, and export the old log's static archive", Args: cobra.NoArgs,
@@ -53,7 +67,7 @@ Without a receipt it is refused, and names each cohort that is neither finished 
 Logs retire oldest first, so it is also refused until the log before this one has retired.
 It stops no node and deletes nothing. Publish the archive on any file server, then stop the
 log's nodes: a phone that returns later proves its head from the archive and finds the new log.`,
-	}, func(ctx context.Context, r retirement) error {
+	}, exporting(func(ctx context.Context, r retirement) error {
 		out := cmp.Or(r.flag("out"), filepath.Join(a.dir, deploy.ArchiveDir))
 		if err := r.folder.TidyArchive(); err != nil {
 			return err
@@ -65,7 +79,7 @@ log's nodes: a phone that returns later proves its head from the archive and fin
 		}
 		return a.print(map[string]any{"log": r.log, "retired": true, "archive": out},
 			"The %s log is retired, and its archive is in %s.\nPublish that folder over what is published, and then stop the log's nodes. None of its data was deleted.", r.log, out)
-	})
+	}))
 	cmd.Flags().String("out", "", "the `folder` for the archive (default D/"+deploy.ArchiveDir+")")
 	return cmd
 }

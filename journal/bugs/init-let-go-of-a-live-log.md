@@ -51,4 +51,4 @@ only before it holds any of the series. `TestStatementsGoToTheLogThatReplacedThe
 Any later notice released a sealed log's cells, though such a log can now have a receipt (commands/06). A recorded final head now outranks a notice. That was not enough: the abandoned log had no cells, and so passed for a later log that had retired. Only the record counts now. The script `receipt_after_recovery` shows it.
 
 A log that was dropped could be put back under its name after its bundles were deleted, and never started, since keys that were used get no second empty log. That is now refused unless one of its sequencers runs or still has its data.
-And `status` gave no cause for a move that the movers hold because a recovery has filled the new log. It now does, which we checked by hand only.
+And `status` gave no cause for a move that the movers hold because a recovery has filled the new log. It now does (`TestALogThatARecoveryHasFilledIsAnObstacle`).

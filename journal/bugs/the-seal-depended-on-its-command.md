@@ -37,7 +37,7 @@ looks at whether the log has ended. The script `stranded` follows it through. A 
 
 ## Tests and cost
 
-In the simulation: `TestASealFinishesWithoutItsCommandOrAMover`, `TestASilentCellDoesNotDelayTheRecordOfASeal`, `TestAnAuditedLogIsSealedOnlyWithItsAuditor`, `TestNoLogIsSealedWhileItsSuccessorCannotSave`,
+In the simulation: `TestASealFinishesWithoutItsCommandOrAMover`, `TestASilentCellDoesNotDelayTheRecordOfASeal`, `TestAnAuditedLogIsSealedOnlyWithItsAuditor`, `TestAClosingAuditorThatIsGoneBlocksNoSeal`, `TestNoLogIsSealedWhileItsSuccessorCannotSave`,
 `TestASealWaitsForALookupServerThatIsLoading`, and the sequencers' row of `TestAMoveWaitsWhileTheNewLogCannotAnswer`. `TestAReplicaThatGetsTheSealLateDoesNotAnswerWithItsAbsence` had relied on the command failing when
 one replica was cut off. It now requires success, and keeps the replica away for as long as before.
 

@@ -104,6 +104,18 @@ func TestAnAuditedLogIsSealedOnlyWithItsAuditor(t *testing.T) {
 	c.must(err)
 }
 
+func TestAClosingAuditorThatIsGoneBlocksNoSeal(t *testing.T) {
+	s := usual
+	s.closingAuditor = true
+	c := start(t, 1, s)
+	c.accounts(3)
+	c.Machine("old-auditor-1").Kill()
+	c.moveAll("old")
+	if c.must(second(c.operator.Seal(ctx, "old"))); !c.sealIsConfirmed() {
+		t.Error("a phone could not confirm the seal")
+	}
+}
+
 func TestSignUpsGoOnWhileALogIsPadded(t *testing.T) {
 	c := newCluster(t, sim.New(t, 4), shape{logs: 2, sequencers: 1, movers: 1, cells: []int{1}})
 	for _, log := range c.Layout.Logs {
