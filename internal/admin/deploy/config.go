@@ -152,7 +152,8 @@ func (c *config) mayFollow(now *config) error {
 	for _, before := range now.Layout.Logs { // each init may have been safe, and this node have missed one
 		if after := c.Layout.Log(before.Name); after != nil {
 			if err := checkVoters(before, after); err != nil {
-				return err
+				return fmt.Errorf("%w. If only this node has missed those revisions, restart it. "+
+					"If all have, restart none: undo the changes with init, one at a time, until one is left, and copy that", err)
 			}
 		}
 	}

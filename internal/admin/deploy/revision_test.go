@@ -330,3 +330,14 @@ func TestAnotherChangeAfterAnInterruptedOneHasItsOwnNumber(t *testing.T) {
 		t.Errorf("init gave %v, and the node is at revision %d", err, f.Revision())
 	}
 }
+
+func TestALeapThatNoNodeHasTakenUpCanBeUndone(t *testing.T) {
+	dir := deployed(t)
+	f, one := start(t, Bundle(dir, "seq")), []string{`"a-2"`, `"a-3"`}
+	must(0, errors.Join(initText(dir, Options{}, one...), initText(dir, Options{}, append(one, `"b-1"`, `"b-2"`)...)))
+	_, err := f.Reload()
+	wantError(t, err, "undo the changes with init")
+	if must(0, initText(dir, Options{}, one...)); !must(f.Reload()) || f.Node("a-3") == nil || f.Node("b-1") == nil {
+		t.Errorf("the node is at revision %d", f.Revision())
+	}
+}
