@@ -94,6 +94,7 @@ For phones of 0.4.0, [seconding a lease](bugs/wrong-clocks-stretched-a-lease.md)
 | heirs/01 | 3 | fixed, by refusing it in `init`; its script stops there, as does that of heirs/04 | [full-replicas-cannot-change-places](bugs/full-replicas-cannot-change-places.md) |
 | gains/01 | 3 | fixed | [a-nearly-full-giver-died-in-its-step](bugs/a-nearly-full-giver-died-in-its-step.md) |
 | gains/02 | 3 | fixed; 0.4.0 has it too | [fsck-blamed-a-replica-that-was-catching-up](bugs/fsck-blamed-a-replica-that-was-catching-up.md) |
+| runbook/05 | 3 | fixed | [fsck-never-read-the-auditors-head](bugs/fsck-never-read-the-auditors-head.md) |
 | heirs/04 | 2 | fixed; in no release | [full-replicas-cannot-change-places](bugs/full-replicas-cannot-change-places.md) |
 | heirs/02, heirs/03, heirs/05 | 2, 3, 2 | fixed; they came with the drop that needs no room, and were in no release | [a-nearly-full-giver-died-in-its-step](bugs/a-nearly-full-giver-died-in-its-step.md) |
 | Lead: a power cut while the auditor is too far behind | 3 | fixed; it came with the fix of record/90 | [a-witness-stood-still-with-the-auditor](bugs/a-witness-stood-still-with-the-auditor.md) |

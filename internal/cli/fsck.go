@@ -21,6 +21,7 @@ import (
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/node"
 	"keyferry.example/keyferry/internal/replica/erasure"
+	"keyferry.example/keyferry/internal/replica/follow"
 	"keyferry.example/keyferry/internal/retire"
 	"keyferry.example/keyferry/internal/role"
 	"keyferry.example/keyferry/internal/sequencer"
@@ -150,6 +151,9 @@ func (d *checkedDisk) replica() (string, error) {
 	var blank string
 	if len(r.Blanks) > 0 && (r.Head == nil || !r.Head.Final) { // or it has no erasure left to reach
 		blank, err = d.judgeBlanks(r.Blanks)
+	}
+	if err == nil {
+		err = follow.CheckAudited(d.disk(), d.config, r.Head)
 	}
 	if err != nil || r.Head == nil {
 		return "no head yet" + blank, err
