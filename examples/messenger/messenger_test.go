@@ -183,6 +183,7 @@ func TestMessengerAfterMishaps(t *testing.T) {
 	d.unheard("dora/tablet", "publish")
 	d.expect("dora/tablet", "publish", 0, `one of \[(70){8} \w+\]`)
 
+	d.unheard("erin/tablet", "publish") // and a recovery will lose this one's revocation
 	var stolen struct {
 		Size int `json:"tree_size"`
 	}
@@ -193,12 +194,16 @@ func TestMessengerAfterMishaps(t *testing.T) {
 	d.expect("alice/phone", "check", 0, `^WARNING: this device was removed`)
 
 	d.operate("update", "--device", "thief", "alice", strings.Repeat("g", 32))
+	d.operate("update", "--device", "phone", "erin", strings.Repeat("p", 32))
+	d.expect("erin/tablet", "contacts erin", 0, `\[(70){8}\]`)
 	d.expect("bob/phone", "contacts alice", 0, `\[(67){8}\]`)
 	d.expect("alice/phone", "check", 0, `^WARNING: this device was removed`)
 	d.operate("recover", "--stolen", fmt.Sprint("--head=old=", stolen.Size))
 	d.expect("bob/phone", "contacts alice", 0, `^"alice": WARNING: a recovery .* none is shown\n$`)
 	d.expect("bob/phone", "check", 0, `WARNING: a recovery has left "alice" with \[(73){8}\]`)
 	d.expect("bob/phone", "contacts alice", 0, `none is shown`)
+
+	d.expect("erin/tablet", "publish", 1, `^$`)
 
 	// The owner drops the revived key, even once it has acknowledged the warning.
 	d.expect("alice/phone", "check", 0, `WARNING: a recovery has left your account`)

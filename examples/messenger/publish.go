@@ -31,7 +31,7 @@ func (m *messenger) publish(ctx context.Context) error {
 	if err == nil {
 		current, err = m.resume(ctx, current)
 	}
-	for done := false; err == nil && !done && (m.suspect(current) || !m.listedIn(current)); {
+	for done := false; err == nil && !done && !m.soundIn(current); {
 		current, done, err = m.add(ctx, current)
 	}
 	if err == nil {
@@ -46,7 +46,10 @@ func (m *messenger) publish(ctx context.Context) error {
 	return errors.Join(err, m.directory.Acknowledge(ctx, client.Report{})) // so that the next run is no repeat of this one
 }
 
-func (m *messenger) listedIn(a client.Answer) bool { return slices.Contains(keysIn(a.Value), m.key) }
+// soundIn reports whether a value has this device's key, and not because a recovery may have brought that back.
+func (m *messenger) soundIn(a client.Answer) bool {
+	return slices.Contains(keysIn(a.Value), m.key) && !m.suspect(a)
+}
 
 func (m *messenger) suspect(a client.Answer) bool { return a.Reverted || m.distrusts(a.Label, a.Value) }
 
@@ -61,10 +64,13 @@ func (m *messenger) resume(ctx context.Context, current client.Answer) (client.A
 		return current, nil
 	}
 	answer, saved, err := m.replace(ctx, earlier)
-	switch {
-	case err != nil, !saved, follows(answer, current):
+	if err != nil || !saved {
 		return answer, err
-	case !m.listedIn(current):
+	}
+	if follows(answer, current) {
+		current = answer
+	}
+	if !m.soundIn(current) {
 		return current, errRemoved
 	}
 	return current, nil
@@ -99,7 +105,7 @@ func (m *messenger) add(ctx context.Context, current client.Answer) (_ client.An
 func (m *messenger) replace(ctx context.Context, e edit) (_ client.Answer, saved bool, _ error) {
 	answer, err := m.directory.Replace(ctx, e.Previous, e.Value)
 	switch conflict, lost := errors.AsType[*client.ConflictError](err); {
-	case lost && conflict.MaybeSaved && !m.listedIn(conflict.Winner):
+	case lost && conflict.MaybeSaved && !m.soundIn(conflict.Winner):
 		return conflict.Winner, false, errRemoved
 	case lost:
 		return conflict.Winner, false, nil

@@ -16,4 +16,7 @@ enough, since the value that it makes from another winner is no repeat. So it st
 examples cannot store an answer, so they no longer say that they can be run again. And if a first `Own` failed half way, the next `check` took the keys as they stood, unseen (devices/05). The example now notes when it has shown them.
 Disowning in the client would not cover a crash, and would stop the watch.
 
+The tester of handsets, a model, found one more (handsets/03, class 1). If a recovery had lost the revocation of a key whose `publish` had died, the repeat was told that its value was saved, saw the flag, and saved that key alone.
+That ended the contacts' warning. A repeat now counts its key as removed if the value that has it is flagged, just as if the value lacked it. Only a `publish` that the user runs after that message takes the account.
+
 **Test.** `TestMessengerAfterMishaps`. **Cost.** Two small files.
