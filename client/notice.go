@@ -91,59 +91,56 @@ func (b *noticeBoard) poll(ctx context.Context, within freshness) *chain.Notice 
 	return b.latest
 }
 
+// pollIfDue waits for a poll, but no longer than ctx lasts. The poll itself runs to its end on a task of its own, so a
+// caller that gives up neither loses it nor makes the next call begin another.
 func (b *noticeBoard) pollIfDue(ctx context.Context, within freshness) {
+	runtime := b.options.Runtime
 	b.mu.Lock()
-	now := clock.Read(b.options.Runtime)
+	now := clock.Read(runtime)
 	age, overdue := now.Since(b.at), b.overdue
 	if overdue != nil && age < time.Duration(min(within, b.lasts)) {
 		b.mu.Unlock()
-		// An app that wakes makes many calls at once, and none may go ahead of the poll that the first began.
-		if age < pollLimit && clock.Pause(ctx, b.options.Runtime, overdue, pollLimit-age) == nil && b.wasAborted() {
-			b.pollIfDue(ctx, within)
+		if age < pollLimit { // an app that wakes makes many calls at once, and none may go ahead of the poll that the first began
+			_ = clock.Pause(ctx, runtime, overdue, pollLimit-age)
 		}
 		return
 	}
+	done, limit := make(chan struct{}), pollLimit
 	if overdue == nil || age >= time.Duration(b.lasts) {
-		b.overdue = make(chan struct{})
-		defer close(b.overdue)
+		b.overdue = done
+	}
+	if within == pollAlways {
+		limit = b.options.MonitorPatience
 	}
 	b.at, b.lasts = now, pollRoutinely
 	b.mu.Unlock()
-	limited := ctx
-	if within != pollAlways {
-		var cancel func()
-		limited, cancel = context.WithTimeout(ctx, pollLimit)
+	runtime.Go(func() {
+		defer close(done)
+		limited, cancel := context.WithTimeout(context.WithoutCancel(ctx), limit)
 		defer cancel()
-	}
-	encoded, err := b.options.Archive(limited, archive.NoticeName)
-	if notice, err := chain.ParseNotice(encoded); err == nil && b.options.RecoveryKeys.Verify(notice) == nil {
-		b.post(notice)
-	}
-	b.discount(ctx, err, clock.Read(b.options.Runtime).Since(now))
+		encoded, err := b.options.Archive(limited, archive.NoticeName)
+		if notice, err := chain.ParseNotice(encoded); err == nil && b.options.RecoveryKeys.Verify(notice) == nil {
+			b.post(notice)
+		}
+		b.discount(err, clock.Read(runtime).Since(now))
+	})
+	_ = clock.Pause(ctx, runtime, done, clock.Forever)
 }
 
 // discount brings the next poll forward unless the archive has answered this one. Polls that keep calls waiting
 // in vain grow rarer, and those that fail at once, as without a network, do not.
-func (b *noticeBoard) discount(caller context.Context, err error, took time.Duration) {
+func (b *noticeBoard) discount(err error, took time.Duration) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	switch {
 	case err == nil, errors.Is(err, fs.ErrNotExist):
 		b.pause = 0
-	case errors.Is(caller.Err(), context.Canceled):
-		b.lasts = pollAlways
-	case took < pollLimit/4 && caller.Err() == nil:
+	case took < pollLimit/4:
 		b.lasts = pollAfterFailure
 	default:
 		b.pause = min(max(2*b.pause, pollAfterFailure), pollRoutinely)
 		b.lasts = b.pause
 	}
-}
-
-func (b *noticeBoard) wasAborted() bool {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	return b.lasts == pollAlways
 }
 
 // guarded runs the body of an exported method, and runs it again if it failed on a log that a notice ends.
@@ -169,14 +166,14 @@ func guarded[T any](ctx context.Context, d *device, within freshness, call func(
 			result, err = body(inner)
 		}
 		end()
-		if err == nil || ctx.Err() != nil {
-			return result, err
+		if err == nil {
+			return result, nil
 		}
 		within = pollRoutinely
-		if errors.As(err, new(*RefusedError)) || errors.As(err, new(*MisbehaviorError)) {
+		if errors.As(err, new(*RefusedError)) || errors.As(err, new(*MisbehaviorError)) || ctx.Err() != nil {
 			within = pollAfterFailure
 		}
-		if notice = d.board.poll(ctx, within); notice == nil || notice.Number <= followed {
+		if notice = d.board.poll(ctx, within); notice == nil || notice.Number <= followed || ctx.Err() != nil {
 			return result, err
 		}
 	}

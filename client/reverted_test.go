@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -134,21 +135,61 @@ func TestASilentArchiveHoldsUpNoLookupAfterARecovery(t *testing.T) {
 	}
 }
 
+// slowNotices has the archive take a second and a half over the notice, and counts how often it is asked.
+func slowNotices(d *directory, polls *atomic.Int64) func(*client.Options) {
+	return func(o *client.Options) {
+		o.Archive = func(ctx context.Context, name string) ([]byte, error) {
+			if name != archive.NoticeName {
+				return d.fetchFile(ctx, name)
+			}
+			polls.Add(1)
+			select {
+			case <-ctx.Done():
+				return nil, ctx.Err()
+			case <-time.After(1500 * time.Millisecond):
+				return d.fetchFile(ctx, name)
+			}
+		}
+	}
+}
+
+// abortedAfter looks a label up as the wrappers do, which cancel a call and set no deadline.
+func (p *phone) abortedAfter(limit time.Duration, label string) error {
+	aborted, abort := context.WithCancel(ctx)
+	defer time.AfterFunc(limit, abort).Stop()
+	return second(p.Lookup(aborted, []byte(label)))
+}
+
 func TestACallThatIsAbortedDoesNotPutOffThePoll(t *testing.T) {
 	run(t, func(t *testing.T, d *directory) {
-		silent, thief := true, d.fork()
-		p := thief.phone(withRecoveryKey, silencing(d, archive.NoticeName, &silent))
+		p := d.fork().phone(withRecoveryKey, slowNotices(d, new(atomic.Int64)))
 		d.postNotice(*d.abandon(), offlineKey)
-		aborted, abort := context.WithCancel(ctx)
-		time.AfterFunc(time.Second, abort)
-		if _, err := p.Lookup(aborted, []byte("alice")); !errors.Is(err, context.Canceled) {
+		if err := p.abortedAfter(time.Second, "alice"); !errors.Is(err, context.Canceled) {
 			t.Fatalf("got %v", err)
 		}
-		silent = false
 		if _, _ = p.Lookup(ctx, []byte("alice")); p.Logs()[0].Log.ID != d.logs[1].Config.Hash() {
 			t.Fatal("the phone still uses the thief's log")
 		}
 	})
+}
+
+func TestASilentArchiveFailsOneAbortedLookupAndNotAll(t *testing.T) {
+	for name, files := range map[string]string{"the notice": archive.NoticeName, "the tiles": "/tile/"} {
+		t.Run(name, func(t *testing.T) {
+			run(t, func(t *testing.T, d *directory) {
+				p := d.phone(withRecoveryKey, silencing(d, files, new(true)))
+				p.expect("alice", "", 0)
+				if d.logs[0].Advance(3, time.Second); files != archive.NoticeName {
+					p.recoverTo(d)
+				}
+				p.restart()
+				_ = p.abortedAfter(1500*time.Millisecond, "alice")
+				for range 5 {
+					check(t, p.abortedAfter(1500*time.Millisecond, "alice"))
+				}
+			})
+		})
+	}
 }
 
 func TestALabelThatTheTokenNoLongerListsStopsNoMonitoring(t *testing.T) {
@@ -433,6 +474,34 @@ func TestAnUpdateConflictsWithACopyThatItsOwnLookupHadSeenReplaced(t *testing.T)
 					t.Fatalf("got %+v, want a conflict whose winner is flagged", conflict)
 				}
 				p.update("alice", "without it")
+			})
+		})
+	}
+}
+
+func TestCallsThatRunOutOfTimeStillHearOfARecovery(t *testing.T) {
+	for name, test := range map[string]struct{ deadline, idle time.Duration }{
+		"before the log is given up": {300 * time.Millisecond, 0},
+		"in the poll after that":     {time.Second, 0},
+		"in the hourly poll":         {300 * time.Millisecond, 2 * time.Hour},
+	} {
+		t.Run(name, func(t *testing.T) {
+			run(t, func(t *testing.T, d *directory) {
+				var polls atomic.Int64
+				d.set("alice", "key")
+				p := d.phone(withRecoveryKey, slowNotices(d, &polls))
+				p.expect("alice", "key", 0)
+				d.postNotice(*d.abandon(), offlineKey)
+				time.Sleep(test.idle)
+				for began := time.Now(); time.Since(began) < 30*time.Second; time.Sleep(10 * time.Millisecond) {
+					if p.answersWithin(test.deadline, "alice") == nil {
+						if polls.Load() > 3 {
+							t.Errorf("it asked for the notice %d times", polls.Load())
+						}
+						return
+					}
+				}
+				t.Error("it still asks the dead log")
 			})
 		})
 	}
