@@ -98,6 +98,17 @@ func meterOf(ctx context.Context) *meter {
 
 func (m *meter) hurries() bool { return m != nil && m.hurried }
 
+// each runs some steps: side by side in a hurried call, and otherwise in turn.
+func (m *meter) each(ctx context.Context, d *device, steps ...func()) {
+	if m.hurries() && len(steps) > 1 {
+		fetch.Overtake(ctx, d.options.Runtime, true, steps[0], func() { m.each(ctx, d, steps[1:]...) })
+		return
+	}
+	for _, step := range steps {
+		step()
+	}
+}
+
 func (m *meter) pace() monitor.Pace {
 	switch {
 	case m == nil:

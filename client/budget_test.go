@@ -14,6 +14,7 @@ import (
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client"
+	"keyferry.example/keyferry/kt/chain"
 )
 
 const manyContacts = 350 // four pages
@@ -420,4 +421,81 @@ func TestABudgetOfOneRoundTripFinishesAfterARecovery(t *testing.T) {
 		}
 		check(t, err)
 	})
+}
+
+func TestABudgetOfOneRoundTripReportsTheContactsThatARecoveryTookBack(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		p := d.phone(withRecoveryKey)
+		p.update("alice", "key")
+		d.set("bob", "revoked")
+		d.set("carol", "revoked")
+		d.set("dora", "kept")
+		kept := d.fork()
+		d.set("bob", "good")
+		d.set("carol", "good")
+		check(t, second(p.Sync(ctx, [][]byte{[]byte("bob"), []byte("carol"), []byte("dora")})))
+		p.recoverTo(kept)
+		kept.set("carol", "revoked, and edited")
+		kept.set("dora", "kept, and edited")
+		p.network = new(requests).over(500*time.Millisecond, healthy)
+		var (
+			report client.Report
+			err    error
+		)
+		for range 8 {
+			p.restart()
+			report, err = p.MonitorWithin(ctx, client.Budget{Time: 900 * time.Millisecond})
+			if time.Sleep(time.Second); err == nil {
+				break
+			}
+		}
+		var reverted []string
+		for _, change := range report.Changes {
+			if change.Caveat == client.CaveatReverted {
+				reverted = append(reverted, string(change.Label))
+			}
+		}
+		if slices.Sort(reverted); err != nil || !slices.Equal(reverted, []string{"bob", "carol"}) {
+			t.Fatalf("it reports %q, with %v", reverted, err)
+		}
+	})
+}
+
+func TestABudgetOfOneRoundTripClosesEveryLogOfAChain(t *testing.T) {
+	for name, confirmed := range map[string]bool{"confirmed": true, "unconfirmed": false} {
+		t.Run(name, func(t *testing.T) {
+			run(t, func(t *testing.T, d *directory) {
+				p := d.phone()
+				p.update("alice", "key")
+				p.network = new(requests).over(500*time.Millisecond, healthy)
+				for log := range 3 {
+					if confirmed || log > 0 {
+						d.migrate()
+					} else {
+						d.sealUnannounced()
+					}
+					report, err := client.Report{}, client.ErrPaused
+					for calls := 0; calls < 20 && err != nil; calls++ {
+						p.restart()
+						report, err = p.MonitorWithin(ctx, client.Budget{Time: 900 * time.Millisecond})
+						time.Sleep(time.Second) // for the request that it gave up
+					}
+					if err != nil || !report.Closed(log) {
+						t.Fatalf("log %d is %v, with %v", log, report.Logs[log].History, err)
+					}
+				}
+				for _, earlier := range d.logs[:2] { // as a real move copies them
+					d.logs[3].record(chain.TopicFinal, earlier, chain.EncodeFinal(earlier.Head()))
+				}
+				for range 2 { // after the second it has no record left to follow
+					d.sleep(15)
+					check(t, second(p.Monitor(ctx)))
+				}
+				p.restart()
+				if trips, _ := d.cost(func() { check(t, second(p.Monitor(ctx))) }); trips != 1 {
+					t.Errorf("a new process takes %d round trips", trips)
+				}
+			})
+		})
+	}
 }

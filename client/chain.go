@@ -8,6 +8,7 @@ import (
 	"keyferry.example/keyferry/client/internal/clock"
 	"keyferry.example/keyferry/client/internal/fetch"
 	"keyferry.example/keyferry/client/internal/monitor"
+	"keyferry.example/keyferry/client/internal/state"
 )
 
 // How a call gets from one log to the next. Package monitor has the reasons.
@@ -126,7 +127,9 @@ func (d *device) awaitRecord(ctx context.Context, log int, patience time.Duratio
 func (d *device) unconfirmed(ctx context.Context, log int) bool {
 	for before := range log {
 		if l, _ := d.snapshot(before); l.Unconfirmed() {
-			_ = d.work(ctx, before, fetch.Lookup, monitor.ExamineSeal) // if it fails the seal stays unconfirmed, and Monitor says why
+			if l.History == state.Open { // any other may be gone, and is left to Monitor
+				_ = d.work(ctx, before, fetch.Lookup, monitor.ExamineSeal) // if it fails the seal stays unconfirmed, and Monitor says why
+			}
 			if l, _ = d.snapshot(before); l.Unconfirmed() {
 				return true
 			}

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"bytes"
 	"os"
 	"slices"
 	"testing"
@@ -124,4 +125,34 @@ func TestADeviceThatIsUpgradedInAMoveCanUpdate(t *testing.T) {
 		p.monitor(missed...)
 		p.update("alice", "after it")
 	})
+}
+
+// The first format ends a log's record before it says how the log was sealed.
+func TestASealIsExaminedIfItsLogWasClosedInTheFirstFormat(t *testing.T) {
+	for _, retired := range []string{"never", "before the upgrade", "after it"} {
+		t.Run("retired "+retired, func(t *testing.T) {
+			run(t, func(t *testing.T, d *directory) {
+				d.set("alice", "key")
+				p := d.phone()
+				p.monitor()
+				if d.migrate(); retired == "before the upgrade" {
+					d.retire(0)
+				}
+				p.monitor()
+				const key = "1\x00\x00\x00\x00\x00\x00\x00\x00"
+				heir := d.logs[1].Config.Hash()
+				p.disk.records[key] = p.disk.records[key][:bytes.Index(p.disk.records[key], heir[:])+len(heir)+3]
+				if p.restart(); !p.expect("alice", "key", 1).Unconfirmed {
+					t.Fatal("the state still says that the seal is confirmed, so this tests nothing")
+				}
+				if retired == "after it" {
+					d.retire(0)
+				}
+				p.monitor()
+				if p.restart(); p.expect("alice", "key", 1).Unconfirmed {
+					t.Error("the seal is still unconfirmed")
+				}
+			})
+		})
+	}
 }

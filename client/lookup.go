@@ -93,8 +93,17 @@ type resolver struct {
 }
 
 // resolve finishes every query, and returns the worst of their errors.
-func resolve(ctx context.Context, d *device, e fetch.Effort, queries []*monitor.Query) (results []Result, err error) {
-	(&resolver{d: d, effort: e, open: slices.Clone(queries)}).followChain(ctx)
+func resolve(ctx context.Context, d *device, e fetch.Effort, queries []*monitor.Query) ([]Result, error) {
+	newResolver(d, e, queries).followChain(ctx)
+	return resultsOf(ctx, d, queries)
+}
+
+func newResolver(d *device, e fetch.Effort, queries []*monitor.Query) *resolver {
+	return &resolver{d: d, effort: e, open: slices.Clone(queries)}
+}
+
+// resultsOf is for queries that are done.
+func resultsOf(ctx context.Context, d *device, queries []*monitor.Query) (results []Result, err error) {
 	judgeLosses(ctx, d, queries)
 	results = make([]Result, len(queries))
 	unconfirmed := map[int]bool{} // by log, so that one which does not answer is asked once

@@ -9,6 +9,7 @@ import (
 	"keyferry.example/keyferry/client/internal/fetch"
 	"keyferry.example/keyferry/client/internal/monitor"
 	"keyferry.example/keyferry/client/internal/state"
+	"keyferry.example/keyferry/kt/archive"
 )
 
 // Monitor catches the device up with every log, however long it has slept. It learns what other
@@ -49,10 +50,23 @@ func (m *monitoring) run(ctx context.Context) ([]Answer, error) {
 	d := m.d
 	m.revive(ctx)
 	ctx = fetch.During(ctx, fetch.CatchUp)
-	var recovery error // it keeps no later log from being closed
-	err := m.checkChain(ctx)
+	var err, recovery, finals error // the second keeps no later log from being closed
+	own, contacts := doubted(d)
+	meter, before := meterOf(ctx), read(d, monitor.MovesMark)
+	// A hurried call has no time after the logs, so it takes the next steps beside them, from what earlier calls have stored.
+	meter.each(ctx, d, func() { err = m.checkChain(ctx) }, func() {
+		if meter.hurries() || err == nil {
+			meter.each(ctx, d,
+				func() { recovery = checkRecovery(ctx, d, contacts) },
+				func() { m.examineSeals(ctx) },
+				func() { finals = m.compareFinalHeads(ctx) })
+		}
+	})
 	if err == nil {
-		recovery, err = checkRecovery(ctx, d, m.owned), m.compareFinalHeads(ctx)
+		recovery = worse(checkOwnedCopies(ctx, d, m.owned, own), recovery)
+		if err = finals; meter.hurries() && read(d, monitor.MovesMark) != before {
+			err = m.compareFinalHeads(ctx)
+		}
 	}
 	if err == nil && read(d, monitor.MissedSeal) {
 		clear(m.owned)
@@ -83,6 +97,24 @@ func (m *monitoring) revive(ctx context.Context) {
 	defer stop()
 	for log := range m.d.logs() {
 		_ = m.d.addEvidence(ctx, m.d.work(ctx, log, fetch.Lookup, monitor.Revive))
+	}
+}
+
+// examineSeals gives each unconfirmed seal its one chance. It ignores failures as revive does, and the seal then stays unconfirmed.
+func (m *monitoring) examineSeals(ctx context.Context) {
+	d := m.d
+	ctx, stop := fetch.Limit(ctx, d.options.Runtime)
+	defer stop()
+	for log := range d.logs() {
+		switch l, _ := d.snapshot(log); {
+		case !l.Unconfirmed() || l.SealExamined:
+		case !l.Retired:
+			_ = d.work(ctx, log, fetch.Lookup, monitor.ExamineSeal)
+		case d.options.Archive != nil:
+			if files, err := archive.Open(ctx, d.options.Archive, l.Config); err == nil {
+				_ = d.decide(func(s *state.State) error { return monitor.Retire(s, s.Logs[log], files) })
+			}
+		}
 	}
 }
 
@@ -215,12 +247,7 @@ func (m *monitoring) compareFinalHeads(ctx context.Context) error {
 	for live > 0 && !logs[live-1].Sealed {
 		live--
 	}
-	for log := range live - 1 {
-		if err := ignoreRetired(m.d.work(ctx, live, fetch.Lookup, monitor.ReadFinal(log, false))); err != nil {
-			return err
-		}
-	}
-	return nil
+	return ignoreRetired(m.d.work(ctx, live, fetch.Lookup, monitor.ReadFinals(live-1)))
 }
 
 // closeLogs closes each sealed log that has nothing left to check, and then says what could not be checked.

@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"errors"
-	"maps"
 	"slices"
 	"time"
 
@@ -42,7 +41,7 @@ func follow(ctx context.Context, d *device, notice *chain.Notice) error {
 }
 
 // judgeHeads asks the archive about the heads that notices have left. Only a patient call, which is Monitor, asks again
-// about those in doubt. Any other takes silence for doubt, which is the safe verdict, and so waits for it only once.
+// about those in doubt. Any other takes silence, or its own end, for doubt, which is the safe verdict, and so waits only once.
 func judgeHeads(ctx context.Context, d *device, patient bool) error {
 	files, verdicts := d.options.Archive, map[kt.Hash]error{}
 	if !patient && files != nil {
@@ -53,7 +52,7 @@ func judgeHeads(ctx context.Context, d *device, patient bool) error {
 			verdicts[left.Head.Root] = leadsToEnd(ctx, files, left)
 		}
 	}
-	if errors.Is(ctx.Err(), context.Canceled) { // which says nothing of the archive
+	if patient && errors.Is(ctx.Err(), context.Canceled) { // which says nothing of the archive
 		return ctx.Err()
 	}
 	d.edit(func(s *state.State) { monitor.JudgeHeads(s, verdicts) })
@@ -127,13 +126,27 @@ func readDoubt(ctx context.Context, d *device, found monitor.Sighting) (bool, er
 	return queries[0].Reverted, queries[0].Err
 }
 
-// checkRecovery is Monitor's part after a notice: the user hears of a loss without asking for the label.
-// One that the token no longer covers stays in doubt, until a lookup is allowed to show it.
-func checkRecovery(ctx context.Context, d *device, owned map[int][]monitor.Sighting) (err error) {
-	var (
-		queries []*monitor.Query
-		values  []monitor.Sighting
-	)
+// Monitor's part after a notice follows: the user hears of a loss without asking for the label.
+
+// doubted returns the labels that have yet to be compared with their copies, in order.
+func doubted(d *device) (owned, contacts []string) {
+	d.edit(func(s *state.State) {
+		for label := range s.Recovery.Former {
+			if s.Accounts[label] != nil {
+				owned = append(owned, label)
+			} else {
+				contacts = append(contacts, label)
+			}
+		}
+	})
+	slices.Sort(owned)
+	slices.Sort(contacts)
+	return owned, contacts
+}
+
+// checkOwnedCopies takes what monitoring has shown of the owned labels, and looks up those that are then still in doubt.
+func checkOwnedCopies(ctx context.Context, d *device, owned map[int][]monitor.Sighting, labels []string) (err error) {
+	var values []monitor.Sighting
 	d.edit(func(s *state.State) {
 		for log := range s.Logs {
 			monitor.JudgeOwned(s, owned[log])
@@ -146,19 +159,49 @@ func checkRecovery(ctx context.Context, d *device, owned map[int][]monitor.Sight
 			d.edit(func(s *state.State) { monitor.TellReverted(s, current) })
 		}
 	}
-	uncompared := read(d, func(s *state.State) bool {
-		for _, label := range slices.Sorted(maps.Keys(s.Recovery.Former)) {
-			queries = append(queries, &monitor.Query{Label: []byte(label)})
+	return worse(err, compareLabels(ctx, d, labels))
+}
+
+// checkRecovery does the rest, which needs nothing that monitoring shows.
+func checkRecovery(ctx context.Context, d *device, contacts []string) error {
+	var notice, copies error
+	meterOf(ctx).each(ctx, d, func() {
+		if read(d, func(s *state.State) bool { return s.Recovery.First && !s.Recovery.Compared }) {
+			notice = compareNotice(ctx, d)
 		}
-		return s.Recovery.First && !s.Recovery.Compared
-	})
-	if uncompared {
-		err = worse(err, compareNotice(ctx, d))
-	}
-	results, _ := resolve(fetch.During(ctx, fetch.Batch), d, fetch.Batch, queries) // each has its own error
-	for _, result := range results {
-		if !api.Is(result.Err, api.Forbidden) {
-			err = worse(err, result.Err)
+	}, func() { copies = compareLabels(ctx, d, contacts) })
+	return worse(notice, copies)
+}
+
+// comparePage bounds how many labels are judged under one hold of the lock that lookups need.
+const comparePage = 10_000
+
+// compareLabels looks up those that are in doubt. One that the token no longer covers stays so, until a lookup is allowed to show it.
+func compareLabels(ctx context.Context, d *device, labels []string) (err error) {
+	ctx = fetch.During(ctx, fetch.Batch)
+	for page := range slices.Chunk(labels, comparePage) {
+		var queries []*monitor.Query
+		d.edit(func(s *state.State) {
+			for _, label := range page {
+				if _, doubted := s.Recovery.Former[label]; doubted {
+					queries = append(queries, &monitor.Query{Label: []byte(label)})
+				}
+			}
+		})
+		lookups := newResolver(d, fetch.Batch, queries)
+		meterOf(ctx).each(ctx, d, func() { lookups.followChain(ctx) }, func() {
+			if meterOf(ctx).hurries() {
+				_ = d.work(ctx, 0, fetch.Batch, monitor.CompareCopiesEarly(queries)) // what it leaves is asked again
+			}
+		})
+		results, _ := resultsOf(ctx, d, queries) // each has its own error
+		for _, result := range results {
+			if !api.Is(result.Err, api.Forbidden) {
+				err = worse(err, result.Err)
+			}
+		}
+		if err != nil && ctx.Err() != nil {
+			break
 		}
 	}
 	return err

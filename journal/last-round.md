@@ -266,6 +266,11 @@ For phones of 0.4.0, [seconding a lease](bugs/wrong-clocks-stretched-a-lease.md)
 | Leads of the phones and alarms testers: a base taken during a save, the command's exit code, a second unlinked head | 1 | fixed | [a-queued-update-took-a-later-base](bugs/a-queued-update-took-a-later-base.md), [the-update-command-wrote-over-a-races-winner](bugs/the-update-command-wrote-over-a-races-winner.md), [a-phone-on-the-shorter-branch-got-no-alarm](bugs/a-phone-on-the-shorter-branch-got-no-alarm.md) |
 | Own find: the anonymous request told of a seal | 1 | fixed | [an-anonymous-request-told-of-the-seal](bugs/an-anonymous-request-told-of-the-seal.md) |
 | Own find: `Update` on top of a copy that a lookup had seen replaced | 1 | fixed | [an-update-built-on-a-key-that-it-knew-revoked](bugs/an-update-built-on-a-key-that-it-knew-revoked.md) |
+| handsets/01; handsets/05 (caused by the fix of apps/06) | 2 | fixed | [recovery-held-up-a-phones-calls](bugs/recovery-held-up-a-phones-calls.md) |
+| handsets/02, handsets/06 | 3 | fixed | [a-short-budget-never-finished](bugs/a-short-budget-never-finished.md) |
+| handsets/03 | 1 | fixed | [example-messenger-hid-warnings](bugs/example-messenger-hid-warnings.md) |
+| handsets/04 (lead: an edge server scans its caveats) | 2 | fixed | [monitor-never-ended-on-a-busy-server](bugs/monitor-never-ended-on-a-busy-server.md) |
+| handsets/07 | 3 | fixed | [a-phone-of-020-doubted-a-confirmed-seal](bugs/a-phone-of-020-doubted-a-confirmed-seal.md) |
 | Seeds 2058288, 2073140 | 1 | fixed | [two-lies-at-a-seal-went-unnoticed](bugs/two-lies-at-a-seal-went-unnoticed.md) |
 | proofs/05 | 3 | fixed | [a-short-budget-never-finished](bugs/a-short-budget-never-finished.md) |
 | proofs/01 (from our fix of devices/03), proofs/02 | 1 | fixed | [replace-trusted-a-log-that-was-gone](bugs/replace-trusted-a-log-that-was-gone.md) |

@@ -18,3 +18,9 @@ list decides when that happens, and not whether.
 
 **Cost.** One walk over the contacts under the lock for each pass. With a million due contacts, one replica and a shared machine, `Monitor` took
 157 s. Of 7,595 lookups beside it, 99% took under 6.1 ms, and the slowest 129 ms. Before it, 99% took under 1.6 ms.
+
+## After a recovery
+
+The tester of devices, a model, read this from the code, and the tester of handsets, a model, showed it (handsets/04, class 2). An edge server had verified 60,000 values that a recovery lost, and its next `Monitor` held a lookup up for 41 s.
+Each label was checked against every waiting notice, and all were judged under one hold of the lock. The waiting `CaveatReverted` notices now have an index by label, which is rebuilt from the notices and not stored, and `Monitor` judges
+10,000 labels at a time. A page that fails does not stop the next. `TestJudgingALossCostsTheSameHoweverManyAreWaiting` shows it. The index costs one map entry for each such notice.

@@ -137,7 +137,7 @@ func Retire(s *state.State, l *state.Log, files *archive.Archive) error {
 	if err := applyAll(s, l, sealed{new(files.Final), next.ID}, introduced{next}); err != nil {
 		return err
 	}
-	l.Retired, l.Announced = true, l.Announced || files.Announced
+	l.Retired, l.SealExamined, l.Announced = true, true, l.Announced || files.Announced
 	if l.History == state.Open {
 		l.History = state.Unverified
 	}

@@ -25,11 +25,28 @@ var errUnrecorded = api.Errorf(api.Behind, "it has yet to record the final head 
 func ReadFinal(log int, insistent bool) Task {
 	var last *Round
 	return func(r *Round) error {
-		if l := r.State.Logs[log]; !last.whole() && l.Cache.ComparedIn < r.Log.Index {
+		l := r.State.Logs[log]
+		search := record(r.Log, chain.TopicFinal.Label(l.ID))
+		read := l.Cache.ComparedIn >= r.Log.Index || search.known > 0 && l.Recorded != nil // the second outlasts a restart
+		if !last.whole() && !read {
 			last = r
-			r.ask(&finalSearch{record(r.Log, chain.TopicFinal.Label(l.ID)), log, l.Timestamp(), insistent})
+			r.ask(&finalSearch{search, log, l.Timestamp(), insistent})
 		}
 		return nil
+	}
+}
+
+// ReadFinals is ReadFinal for each of the first logs, in one round.
+func ReadFinals(logs int) Task {
+	var tasks []Task
+	for log := range logs {
+		tasks = append(tasks, ReadFinal(log, false))
+	}
+	return func(r *Round) (err error) {
+		for _, task := range tasks {
+			err = cmp.Or(err, task(r))
+		}
+		return err
 	}
 }
 

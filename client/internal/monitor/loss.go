@@ -3,7 +3,6 @@ package monitor
 import (
 	"bytes"
 	"crypto/sha256"
-	"slices"
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client/internal/state"
@@ -57,9 +56,22 @@ func turnsOnCopy(s *state.State, current Sighting) bool {
 // CompareCopies ends the doubt about each label whose copy is the value that the device last verified.
 // It is for the first log. A copy that the log will not show leaves the doubt standing.
 func CompareCopies(queries []*Query) Task {
+	return askCopies(queries, func(r *Round, q *Query) bool { return q.Err == nil && turnsOnCopy(r.State, q.Sighting) })
+}
+
+// CompareCopiesEarly is CompareCopies for queries that are still under way. It goes by what earlier searches have shown.
+func CompareCopiesEarly(queries []*Query) Task {
+	return askCopies(queries, func(r *Round, q *Query) bool {
+		_, doubted := r.State.Recovery.Former[string(q.Label)]
+		known := r.Log.Contacts[string(q.Label)]
+		return doubted && (known.Versions > 1 || known.Moved() || r.Log.Final != nil)
+	})
+}
+
+func askCopies(queries []*Query, needed func(*Round, *Query) bool) Task {
 	return func(r *Round) error {
 		for _, q := range queries {
-			if q.Err == nil && !q.copyAsked && turnsOnCopy(r.State, q.Sighting) && len(r.questions) < searchPage {
+			if len(r.questions) < searchPage && !q.copyAsked && needed(r, q) {
 				if q.Owned {
 					r.claimToken(q.Label)
 				}
@@ -142,21 +154,15 @@ func judgeValue(s *state.State, current Sighting) (reverted bool) {
 			s.SetAccount(a)
 		}
 	}
-	return toldReverted(s, current)
+	return s.Reverted.Has(current.Label, current.Opened.Bytes)
 }
 
 // TellReverted raises the caveat for a label's current value, unless it is waiting to be acknowledged.
 func TellReverted(s *state.State, current Sighting) {
-	if !toldReverted(s, current) {
+	if !s.Reverted.Has(current.Label, current.Opened.Bytes) {
 		s.Notify(state.Notice{
 			Log: current.Log, Label: bytes.Clone(current.Label), Version: current.Version, Value: current.Opened.Bytes,
 			Erased: current.Opened.Kind == chain.KindErased, Caveat: state.CaveatReverted,
 		})
 	}
-}
-
-func toldReverted(s *state.State, current Sighting) bool {
-	return slices.ContainsFunc(s.Notices, func(n state.Notice) bool {
-		return n.Caveat == state.CaveatReverted && bytes.Equal(n.Label, current.Label) && bytes.Equal(n.Value, current.Opened.Bytes)
-	})
 }

@@ -264,3 +264,26 @@ func TestAnAbsenceThatLooksLikeASealAnswersOnlyTheQuestionAsked(t *testing.T) {
 		t.Errorf("the label's absence was not taken: %+v", q)
 	}
 }
+
+// Each label takes a scan of all the notices so far, if they have no index, and then this takes minutes.
+func TestJudgingALossCostsTheSameHoweverManyAreWaiting(t *testing.T) {
+	d, began := newDevice(t, newLog()), time.Now()
+	const labels = 200_000
+	sighting := func(i int) monitor.Sighting {
+		return monitor.Sighting{Found: new(kt.Found), Label: fmt.Append(nil, "user ", i), Opened: chain.Value{Bytes: []byte("revived")}}
+	}
+	for i := range 2 * labels {
+		if monitor.TellReverted(&d.State, sighting(i%labels)); time.Since(began) > time.Minute {
+			t.Fatalf("it has judged only %d in a minute", i)
+		}
+	}
+	if len(d.Notices) != labels {
+		t.Fatalf("there are %d notices", len(d.Notices))
+	}
+	d.Acknowledge(1)
+	for _, s := range []state.State{d.State, d.Clone()} {
+		if s.Reverted.Has(sighting(0).Label, []byte("revived")) || !s.Reverted.Has(sighting(1).Label, []byte("revived")) {
+			t.Error("the index does not follow an acknowledgement")
+		}
+	}
+}

@@ -23,9 +23,9 @@ func Survey() Task {
 }
 
 // ExamineSeal gives a log the chance to confirm its seal. The device may last have seen the successor record
-// before a distinguished entry held it.
+// before a distinguished entry held it, or in a release that did not note where it was.
 func ExamineSeal(r *Round) error {
-	if l := r.Log; l.Unconfirmed() && l.History == state.Open && !l.Cache.SealExamined {
+	if l := r.Log; l.Unconfirmed() && !l.SealExamined {
 		r.MinSize, r.indivisible = max(r.MinSize, l.Final.Size), true
 		r.ask(&examination{successorRecord(l)})
 	}
@@ -35,7 +35,10 @@ func ExamineSeal(r *Round) error {
 // examination is the search for the successor record at the final head.
 type examination struct{ recordSearch }
 
-func (*examination) apply(_ *state.State, l *state.Log) { l.Cache.SealExamined = true }
+func (*examination) apply(s *state.State, l *state.Log) {
+	l.SealExamined = true
+	s.TouchLog(l)
+}
 
 // HintsAtSeal reports whether a reply speaks of a seal that the round neither knows nor asks for. The hint is
 // unsigned, so it only saves time: without it, an old head or an absence makes the device look all the same.

@@ -70,8 +70,11 @@ func (l *logRecord) codeLater(c *wire.Codec) {
 		wire.String(c, &s.Op)
 		c.Bytes(&s.Response)
 	})
-	if !ends(c) && (c.Reading() || len(l.Inherited) > 0) {
+	if !ends(c) {
 		wire.Slice(c, &l.Inherited, func(id *kt.Hash, c *wire.Codec) { c.Fixed(id[:]) })
+	}
+	if !ends(c) {
+		c.Bool(&l.SealExamined)
 	}
 }
 

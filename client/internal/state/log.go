@@ -56,7 +56,9 @@ type Progress struct {
 	OutOfTime bool
 	// Inherited, of the first log, has the earlier logs that were lost whole, and that the app has been told of.
 	Inherited []kt.Hash
-	Judged    Judged
+	// SealExamined says that the log or its archive has shown the successor record at the final head.
+	SealExamined bool
+	Judged       Judged
 }
 
 // Stranger is a verified response to a client with no view.
@@ -80,13 +82,12 @@ type Judged struct{ Seal, Receipt, Order bool }
 
 // Cache spares requests. It is not stored, so it holds no duty, and only what the device can learn again.
 type Cache struct {
-	Unsealed     kt.Size          // the greatest size at which the log is proven to have no seal
-	ComparedIn   int              // the latest log whose copy of the record of the final head has been read
-	Replayed     bool             // a closing auditor has signed the final head
-	SealExamined bool             // the successor record has been searched for at the final head
-	Unsupported  error            // why the device cannot follow the successor
-	Uncompared   error            // why a comparison is still owed
-	Guesses      kt.Optional[int] // how many searches ahead in the successor may yet be wasted
+	Unsealed    kt.Size          // the greatest size at which the log is proven to have no seal
+	ComparedIn  int              // the latest log whose copy of the record of the final head has been read
+	Replayed    bool             // a closing auditor has signed the final head
+	Unsupported error            // why the device cannot follow the successor
+	Uncompared  error            // why a comparison is still owed
+	Guesses     kt.Optional[int] // how many searches ahead in the successor may yet be wasted
 
 	recent []Point // some heads that the view is known to extend
 }

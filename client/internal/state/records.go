@@ -178,6 +178,7 @@ func (s *State) Load(records iter.Seq2[string, []byte]) error {
 		}
 		previous, count = key, count+1
 	}
+	s.Reverted = revertedIn(s.Notices)
 	switch {
 	case count == 0:
 		s.touch(kindFormat, 0, "")

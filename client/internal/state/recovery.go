@@ -1,6 +1,7 @@
 package state
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"errors"
 	"slices"
@@ -70,6 +71,28 @@ func (r *Recovery) LeaveHeads(notice *chain.Notice, left []*Log) (had bool) {
 		}
 	}
 	return had
+}
+
+// Reverted has, by label, the values whose CaveatReverted is waiting to be acknowledged. Each lookup
+// after a recovery asks it, and an edge server may have millions.
+type Reverted struct{ values map[string][][]byte }
+
+func revertedIn(notices []Notice) (r Reverted) {
+	for _, n := range notices {
+		r.add(n)
+	}
+	return r
+}
+
+func (r *Reverted) add(n Notice) {
+	if n.Caveat == CaveatReverted {
+		put(&r.values, string(n.Label), append(r.values[string(n.Label)], n.Value))
+	}
+}
+
+// Has reports whether a label's value is among them.
+func (r *Reverted) Has(label, value []byte) bool {
+	return slices.ContainsFunc(r.values[string(label)], func(told []byte) bool { return bytes.Equal(told, value) })
 }
 
 // SetFormer begins the duty to compare a label's recovered value with this one.

@@ -19,6 +19,7 @@ type State struct {
 	Logs     []*Log              // the chain as far as it is known; during a call it only grows
 	Accounts map[string]*Account // by label
 	Notices  []Notice            // oldest first
+	Reverted Reverted            // an index of those
 	Recovery Recovery
 	// Addresses is the signed list of addresses. It can be fetched again, so an export leaves it out.
 	Addresses []byte
@@ -41,6 +42,7 @@ func (s *State) Clone() State {
 	clone := State{
 		Trust: s.Trust, Accounts: maps.Clone(s.Accounts), Notices: slices.Clone(s.Notices), Recovery: s.Recovery, lastNotice: s.lastNotice,
 	}
+	clone.Reverted = revertedIn(s.Notices)
 	clone.Recovery.Heads, clone.Recovery.Former = slices.Clone(s.Recovery.Heads), maps.Clone(s.Recovery.Former)
 	for _, log := range s.Logs {
 		copied := *log
@@ -125,18 +127,23 @@ func (s *State) Notify(n Notice) {
 	s.lastNotice++
 	n.Serial = s.lastNotice
 	s.Notices = append(s.Notices, n)
+	s.Reverted.add(n)
 	s.touch(kindNotice, n.Serial, "")
 	s.touch(kindFormat, 0, serialLabel)
 }
 
 // Acknowledge drops the notices up to a serial.
 func (s *State) Acknowledge(through uint64) {
+	if len(s.Notices) == 0 || s.Notices[0].Serial > through {
+		return
+	}
 	s.Notices = slices.DeleteFunc(s.Notices, func(n Notice) bool {
 		if n.Serial <= through {
 			s.touch(kindNotice, n.Serial, "")
 		}
 		return n.Serial <= through
 	})
+	s.Reverted = revertedIn(s.Notices)
 }
 
 // SetAddresses takes the latest list of addresses.
