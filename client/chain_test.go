@@ -68,6 +68,7 @@ func TestUnannouncedSealIsReportedOnceAndStrandsNobody(t *testing.T) {
 						t.Error("the report no longer says that the seal is unconfirmed")
 					}
 				}
+				d.phone().warned(client.CaveatSeal) // with no lookup first
 				owner.update("alice", "new")
 				if d.phone(pinning(d.logs[0])).warned().Logs[0].Unconfirmed {
 					t.Error("a pin does not confirm the seal")

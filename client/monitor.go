@@ -58,8 +58,11 @@ func (m *monitoring) run(ctx context.Context) ([]Answer, error) {
 		if meter.hurries() || err == nil {
 			meter.each(ctx, d,
 				func() { recovery = checkRecovery(ctx, d, contacts) },
-				func() { m.examineSeals(ctx) },
 				func() { finals = m.compareFinalHeads(ctx) })
+		}
+	}, func() {
+		for log := 0; meter.hurries() && log < d.logs(); log++ {
+			m.examineSeal(ctx, log)
 		}
 	})
 	if err == nil {
@@ -100,20 +103,20 @@ func (m *monitoring) revive(ctx context.Context) {
 	}
 }
 
-// examineSeals gives each unconfirmed seal its one chance. It ignores failures as revive does, and the seal then stays unconfirmed.
-func (m *monitoring) examineSeals(ctx context.Context) {
+// examineSeal gives a finished log one chance to confirm its seal. It ignores failures as revive does, and the seal then stays unconfirmed.
+func (m *monitoring) examineSeal(ctx context.Context, log int) {
 	d := m.d
+	l, _ := d.snapshot(log)
+	if l.History == state.Open || !l.Unconfirmed() || l.SealExamined {
+		return
+	}
 	ctx, stop := fetch.Limit(ctx, d.options.Runtime)
 	defer stop()
-	for log := range d.logs() {
-		switch l, _ := d.snapshot(log); {
-		case !l.Unconfirmed() || l.SealExamined:
-		case !l.Retired:
-			_ = d.work(ctx, log, fetch.Lookup, monitor.ExamineSeal)
-		case d.options.Archive != nil:
-			if files, err := archive.Open(ctx, d.options.Archive, l.Config); err == nil {
-				_ = d.decide(func(s *state.State) error { return monitor.Retire(s, s.Logs[log], files) })
-			}
+	if !l.Retired {
+		_ = d.work(ctx, log, fetch.Lookup, monitor.ExamineSeal)
+	} else if d.options.Archive != nil {
+		if files, err := archive.Open(ctx, d.options.Archive, l.Config); err == nil {
+			_ = d.decide(func(s *state.State) error { return monitor.Retire(s, s.Logs[log], files) })
 		}
 	}
 }
@@ -283,6 +286,7 @@ func (m *monitoring) closeLog(ctx context.Context, log int) error {
 }
 
 func (m *monitoring) raiseCaveats(ctx context.Context, log int) error {
+	m.examineSeal(ctx, log)
 	if needsReceipt := read(m.d, func(s *state.State) bool { return monitor.JudgeSeal(s, s.Logs[log]) }); !needsReceipt {
 		return nil
 	}

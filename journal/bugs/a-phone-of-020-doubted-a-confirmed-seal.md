@@ -11,6 +11,8 @@ a state that a later release has already migrated.
 
 **Argument.** The examination is the search that a lookup makes in an open log, and the archive's is the check made at a retirement. Both are at the final head, which cannot change, so once is enough. A failure leaves the seal unconfirmed.
 
+**A wrong turn.** We first examined open logs too, just after their pass. The search gave the device a record to follow, so the log could not be closed in that call. The simulation's test of `seal --now` showed it.
+
 **Test.** `TestASealIsExaminedIfItsLogWasClosedInTheFirstFormat`.
 
 **Cost.** One request, once. If the log is gone and the app can read no archive, each `Monitor` waits about a second for it, until a pin confirms the seal.
