@@ -19,4 +19,10 @@ Disowning in the client would not cover a crash, and would stop the watch.
 The tester of handsets, a model, found one more (handsets/03, class 1). If a recovery had lost the revocation of a key whose `publish` had died, the repeat was told that its value was saved, saw the flag, and saved that key alone.
 That ended the contacts' warning. A repeat now counts its key as removed if the value that has it is flagged, just as if the value lacked it. Only a `publish` that the user runs after that message takes the account.
 
+That tester also showed alarms/06 in the other examples (handsets/08 and 09, class 1). The Kotlin one acknowledged in a background worker, and then gave the revived key out and published it again. The page did not name the label, and called the key
+verified once the user had pressed "I have seen this". Each now keeps a note of the value, as the messenger does, and so does the Swift one, which has still never been compiled. The SDKs' test "the examples distrust a revived key" runs a recovery for them.
+
+A third example with one fault made us look at keeping the flag in the client until the label has a new value. That would strand honest phones. A copy does not say how old it is, so a phone that has lost entries also flags a contact who had changed
+keys before the backup. That contact is told nothing and will not save again, so only the user can end the warning.
+
 **Test.** `TestMessengerAfterMishaps`. **Cost.** Two small files.

@@ -26,18 +26,24 @@ function ask(title, lines, choices) {
   });
 }
 
+/** Names a note in localStorage. It outlasts the acknowledgement, which clears the answers' flag. */
+const distrust = (label, value) => `distrusted ${label} ${value}`;
+
 function describeAnswer({ label, found, erased, value, version, head, reverted, unconfirmed }) {
   const state = found ? `is ${quote(value)}, version ${version}` : erased ? "was erased" : "has no value";
+  const revived = reverted || localStorage.getItem(distrust(label, value)) !== null;
   return [
     `${quote(label)} ${state}, in log ${head.log} at size ${head.size}.`,
-    reverted ? " A recovery may have undone a later change, so check it with its owner." : "",
+    revived ? " A recovery may have undone a later change, so check it with its owner." : "",
     unconfirmed ? " Other devices may not have been shown this log." : "",
   ].join("");
 }
 
 function describeChange({ label, version, value, erased, lie, caveat }) {
-  if (lie) return `The directory misbehaved${label.length > 0 ? ` about ${quote(label)}` : ""}: ${lie}.`;
-  if (caveat) return `This device could not check the directory in full: ${caveat}.`;
+  const about = label.length > 0 ? quote(label) : "";
+  if (lie) return `The directory misbehaved${about && ` about ${about}`}: ${lie}.`;
+  if (caveat && value.length > 0) return `A recovery has left ${about} with ${quote(value)}, which may be revoked.`;
+  if (caveat) return `This device could not check ${about || "the directory"} in full: ${caveat}.`;
   if (erased) return `The operator erased ${quote(label)}, version ${version}.`;
   return `Another device set ${quote(label)} to ${quote(value)}. Make sure that it was yours.`;
 }
@@ -84,7 +90,9 @@ async function tokenFor(label) {
 /** Another device's value is replaced only once the user has seen it, and only if it is still the latest. */
 async function save(phone, value, attempt) {
   try {
-    say(`Saved and verified: ${describeAnswer(await attempt)}`);
+    const saved = await attempt;
+    localStorage.removeItem(distrust(saved.label, saved.value));
+    say(`Saved and verified: ${describeAnswer(saved)}`);
   } catch (error) {
     if (!(error instanceof keyferry.ConflictError)) throw error;
     const theirs = describeAnswer(error.winner);
@@ -107,6 +115,9 @@ async function catchUp(phone) {
   if (report?.changes.length > 0) {
     const warnings = report.changes.map(describeChange);
     await ask("Check your keys", warnings, ["I have seen this"]);
+    for (const { label, value, caveat } of report.changes) {
+      if (caveat && value.length > 0) localStorage.setItem(distrust(label, value), ""); // only a revived one has both
+    }
     await phone.acknowledge(report);
     for (const warning of warnings) say(warning, "problem");
   }

@@ -1,6 +1,7 @@
 // How an Android app uses the directory. Every call blocks, so make them on Dispatchers.IO or in a Worker.
 package example
 
+import keyferry.Answer
 import keyferry.Call
 import keyferry.Change
 import keyferry.Keyferry
@@ -8,16 +9,30 @@ import keyferry.Options
 import keyferry.Tokens
 import java.io.Closeable
 import java.io.File
+import java.security.MessageDigest
 
 /** Pass the public.json from the app's assets, and a file in Context.noBackupFilesDir. */
-class Directory(bundle: ByteArray, state: File, tokens: Tokens) : Closeable {
+class Directory(bundle: ByteArray, private val state: File, tokens: Tokens) : Closeable {
     val client = Keyferry.open(Options(bundle, state.path, tokens))
 
     /** Returns a user's key, or null if the directory proves that there is none. */
     fun keyOf(user: String): ByteArray? {
         val answer = client.lookup(null, user.toByteArray())
-        if (answer.reverted || answer.unconfirmed) throw SecurityException("have the user check this key another way")
+        if (suspect(answer) || answer.unconfirmed) throw SecurityException("have the user check this key another way")
         return if (answer.found) answer.value ?: ByteArray(0) else null
+    }
+
+    /** Says that the user has checked a key in another way, after [catchUp] showed that a recovery may have revived it. */
+    fun trust(user: String, key: ByteArray?) {
+        distrust(user.toByteArray(), key).delete()
+    }
+
+    private fun suspect(answer: Answer) = answer.reverted || distrust(answer.label, answer.value).exists()
+
+    /** This file outlasts the acknowledgement, which clears the answers' flag. */
+    private fun distrust(label: ByteArray, value: ByteArray?): File {
+        val digest = MessageDigest.getInstance("SHA-256").digest(byteArrayOf(label.size.toByte()) + label + (value ?: ByteArray(0)))
+        return File("${state.path}.distrusted-${digest.joinToString("") { "%02x".format(it) }}")
     }
 
     /**
@@ -27,11 +42,11 @@ class Directory(bundle: ByteArray, state: File, tokens: Tokens) : Closeable {
     fun addKey(user: String, key: ByteArray) {
         var previous = client.own(null, user.toByteArray())
         while (true) {
-            val kept = previous.value?.takeUnless { previous.reverted } ?: ByteArray(0) // a recovery may have revived a revoked key
+            val kept = previous.value?.takeUnless { suspect(previous) } ?: ByteArray(0) // a recovery may have revived a revoked key
             if (key.toList() in kept.toList().chunked(key.size)) return
             try {
                 client.replace(null, previous, kept + key)
-                return
+                return trust(user, previous.value) // the key alone may be that very value
             } catch (thrown: Exception) {
                 val failure = Keyferry.explain(thrown)
                 if (failure.kind != Keyferry.KindConflict || failure.maybeSaved) throw thrown
@@ -43,7 +58,10 @@ class Directory(bundle: ByteArray, state: File, tokens: Tokens) : Closeable {
     /** The body of a periodic Worker, whose onStopped cancels the call. It returns false for Result.retry(). */
     fun catchUp(call: Call, show: (Change) -> Unit): Boolean {
         val report = client.monitorWithin(call, 20_000, 1_000_000, null) // 20 s, or 1 MB
-        for (i in 0 until report.changeCount()) show(report.changeAt(i))
+        for (change in (0 until report.changeCount()).map(report::changeAt)) {
+            if (change.caveat != "" && change.value != null) distrust(change.label, change.value).createNewFile() // only a revived one has both
+            show(change)
+        }
         client.acknowledge(report)
         val failure = report.failure() ?: return true
         if (failure.kind == Keyferry.KindMisbehavior) throw SecurityException(failure.message)

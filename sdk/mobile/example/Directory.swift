@@ -1,5 +1,6 @@
 // How an iOS app uses the directory. Every call blocks, so make them off the main thread.
 // This file follows the header that gobind generates, but has never been compiled.
+import CryptoKit
 import Foundation
 import Keyferry
 
@@ -9,12 +10,14 @@ struct Misbehavior: Error {
 
 final class Directory {
     private let client: KeyferryClient
+    private let state: URL
 
     /// Pass the public.json from the app's bundle, and a file in a folder that is excluded from backups.
     init(bundle: Data, state: URL, tokens: KeyferryTokensProtocol) throws {
         var error: NSError?
         guard let client = KeyferryOpen(KeyferryNewOptions(bundle, state.path, tokens), &error) else { throw error! }
         self.client = client
+        self.state = state
     }
 
     deinit {
@@ -24,8 +27,23 @@ final class Directory {
     /// Returns a user's key, or nil if the directory proves that there is none.
     func key(of user: String) throws -> Data? {
         let answer = try client.lookup(nil, label: Data(user.utf8))
-        if answer.reverted || answer.unconfirmed { throw Misbehavior(message: "have the user check this key another way") }
+        if suspect(answer) || answer.unconfirmed { throw Misbehavior(message: "have the user check this key another way") }
         return answer.found ? answer.value ?? Data() : nil
+    }
+
+    /// Says that the user has checked a key in another way, after catchUp showed that a recovery may have revived it.
+    func trust(_ key: Data?, of user: String) {
+        try? FileManager.default.removeItem(at: distrust(Data(user.utf8), key))
+    }
+
+    private func suspect(_ answer: KeyferryAnswer) -> Bool {
+        answer.reverted || FileManager.default.fileExists(atPath: distrust(answer.label!, answer.value).path)
+    }
+
+    /// This file outlasts the acknowledgement, which clears the answers' flag.
+    private func distrust(_ label: Data, _ value: Data?) -> URL {
+        let digest = SHA256.hash(data: Data([UInt8(label.count)]) + label + (value ?? Data()))
+        return state.appendingPathExtension("distrusted-" + digest.map { String(format: "%02x", $0) }.joined())
     }
 
     /// Adds a key to the user's list, keeping whatever their other devices add meanwhile. After a failure or a crash the key may
@@ -33,11 +51,11 @@ final class Directory {
     func add(key: Data, for user: String) throws {
         var previous = try client.own(nil, label: Data(user.utf8))
         while true {
-            let kept = previous.reverted ? Data() : previous.value ?? Data() // a recovery may have revived a revoked key
+            let kept = suspect(previous) ? Data() : previous.value ?? Data() // a recovery may have revived a revoked key
             if kept.range(of: key) != nil { return }
             do {
                 _ = try client.replace(nil, previous: previous, value: kept + key)
-                return
+                return trust(previous.value, of: user) // the key alone may be that very value
             } catch {
                 guard let failure = KeyferryExplain(error), failure.kind == KeyferryKindConflict, !failure.maybeSaved,
                       let winner = failure.winner else { throw error }
@@ -50,7 +68,11 @@ final class Directory {
     func catchUp(_ call: KeyferryCall, show: (KeyferryChange) -> Void) throws -> Bool {
         let report = client.monitor(within: call, timeMs: 20_000, bytes: 1_000_000, progress: nil)!
         for i in 0..<report.changeCount() {
-            show(report.change(at: i)!)
+            let change = report.change(at: i)!
+            if !change.caveat.isEmpty, let value = change.value { // only a revived one has both
+                try Data().write(to: distrust(change.label!, value))
+            }
+            show(change)
         }
         try client.acknowledge(report)
         guard let failure = report.failure() else { return true }

@@ -53,11 +53,32 @@ private fun afterMove(phone: Directory, tablet: Directory) {
     expect(answer.head.log to String(answer.value), 1L to "key-1")
 }
 
+private fun beforeTheft(phone: Directory, tablet: Directory) {
+    phone.addKey("kotlin", "p".toByteArray())
+    tablet.addKey("kotlin", "t".toByteArray())
+}
+
+private fun revocation(phone: Directory, tablet: Directory) {
+    phone.client.replace(null, phone.client.own(null, user), "p".toByteArray())
+    expect(String(tablet.keyOf("kotlin")!!), "p")
+}
+
+private fun afterRecovery(phone: Directory, tablet: Directory) {
+    for (device in listOf(phone, tablet)) expect(device.catchUp(Call()) {}, true)
+    expect(runCatching { tablet.keyOf("kotlin") }.exceptionOrNull() is SecurityException, true)
+    tablet.trust("kotlin", "pt".toByteArray())
+    expect(String(tablet.keyOf("kotlin")!!), "pt")
+    phone.addKey("kotlin", "p".toByteArray())
+    expect(String(phone.keyOf("kotlin")!!), "p")
+}
+
+private val chapters = listOf(::beforeMove, ::afterMove, ::beforeTheft, ::revocation, ::afterRecovery)
+
 private fun tell(chapter: String, dir: String) {
     val open = { name: String -> Directory(File(dir, "public.json").readBytes(), File(dir, "$name.state"), Environment) }
     open("phone").use { phone ->
         expect(failureOf { open("phone") }.kind, Keyferry.KindState)
-        open("tablet").use { tablet -> mapOf("beforeMove" to ::beforeMove, "afterMove" to ::afterMove).getValue(chapter)(phone, tablet) }
+        open("tablet").use { tablet -> chapters.first { it.name == chapter }(phone, tablet) }
     }
 }
 
