@@ -268,9 +268,10 @@ For phones of 0.4.0, [seconding a lease](bugs/wrong-clocks-stretched-a-lease.md)
 | Own find: `Update` on top of a copy that a lookup had seen replaced | 1 | fixed | [an-update-built-on-a-key-that-it-knew-revoked](bugs/an-update-built-on-a-key-that-it-knew-revoked.md) |
 | handsets/01; handsets/05 (caused by the fix of apps/06) | 2 | fixed | [recovery-held-up-a-phones-calls](bugs/recovery-held-up-a-phones-calls.md) |
 | handsets/02, handsets/06 | 3 | fixed | [a-short-budget-never-finished](bugs/a-short-budget-never-finished.md) |
-| handsets/03 | 1 | fixed | [example-messenger-hid-warnings](bugs/example-messenger-hid-warnings.md) |
+| handsets/03, 08, 09 | 1 | fixed | [example-messenger-hid-warnings](bugs/example-messenger-hid-warnings.md) |
 | handsets/04 (lead: an edge server scans its caveats) | 2 | fixed | [monitor-never-ended-on-a-busy-server](bugs/monitor-never-ended-on-a-busy-server.md) |
 | handsets/07 | 3 | fixed | [a-phone-of-020-doubted-a-confirmed-seal](bugs/a-phone-of-020-doubted-a-confirmed-seal.md) |
+| Lead: Node lingers after `close` | 3 | fixed | [node-lingered-after-close](bugs/node-lingered-after-close.md) |
 | Seeds 2058288, 2073140 | 1 | fixed | [two-lies-at-a-seal-went-unnoticed](bugs/two-lies-at-a-seal-went-unnoticed.md) |
 | proofs/05 | 3 | fixed | [a-short-budget-never-finished](bugs/a-short-budget-never-finished.md) |
 | proofs/01 (from our fix of devices/03), proofs/02 | 1 | fixed | [replace-trusted-a-log-that-was-gone](bugs/replace-trusted-a-log-that-was-gone.md) |

@@ -17,4 +17,4 @@ each other server. All succeeded. Such a holder waits 700 ms for the leader befo
 simulation, and it repeats at the 264th call in a row. Each "not found" is taken to three replicas, which spends the budget of retries, and
 without budget a retry has to wait longer than a lookup does. That is the documented limit, and the refusal says to try again. Only its text is misleading.
 
-**Two leads of the last testers, both models, were not followed.** A Node process lingers for 3 to 20 s after `close`, which we take to be Go's pending timers. An edge server with many waiting `CaveatReverted` notices scans them at each lookup, by reading.
+**Two leads of the last testers, both models, repeated:** [a Node process that lingered](node-lingered-after-close.md), and [an edge server's scan of its caveats](monitor-never-ended-on-a-busy-server.md#after-a-recovery).

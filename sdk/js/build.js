@@ -16,10 +16,13 @@ go("build", "-tags=nohttp", "-trimpath", "-ldflags=-s -w", ...flags, "-o", "dist
 writeFileSync("dist/keyferry.wasm", joinSegments(readFileSync("dist/keyferry.wasm")));
 
 // Go's script sets Go, fs and process on globalThis. Inside this function, that is an object of our own.
+// Go's timers outlast the calls that set them, so they must not keep Node running. Bridge.call does that.
 const root = go("env", "GOROOT").trim();
 writeFileSync(
   "dist/runtime.js",
-  `export function install(globalThis) {
+  `const later = (f, ms) => { const timer = setTimeout(f, ms); return timer.unref?.() ?? timer; };
+export function install(globalThis) {
+const setTimeout = later;
 const fs = { writeSync: (fd, bytes) => globalThis.fs.writeSync(fd, bytes) };
 ${readFileSync(`${root}/lib/wasm/wasm_exec.js`, "utf8")}
 return new globalThis.Go();

@@ -36,11 +36,13 @@ export class Bridge {
     const id = this.newId();
     const cancel = () => this.#exports.cancel(id);
     for (const signal of signals) signal.addEventListener("abort", cancel);
+    const awake = setInterval(() => {}, 1 << 30); // Node must not end while the call waits on one of Go's timers
     try {
       return await new Promise<T>((resolve, reject) => {
         this.#exports.call({ id, device, method, args, resolve, reject: (failure) => reject(errorOf(failure)) });
       });
     } finally {
+      clearInterval(awake);
       for (const signal of signals) signal.removeEventListener("abort", cancel);
     }
   }

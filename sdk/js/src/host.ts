@@ -3,6 +3,11 @@ import { bytes, list } from "./arguments.js";
 import type { Options, StateRecord } from "./types.js";
 
 export function hostOf(options: Options, closed: AbortSignal) {
+  // The client abandons a slow request without cancelling it, and its socket would keep Node running.
+  const open = new Set<AbortController>();
+  closed.addEventListener("abort", () => {
+    for (const request of open) request.abort();
+  });
   return {
     token: async (label: Uint8Array | null) => {
       const token = await options.tokens(label);
@@ -22,13 +27,16 @@ export function hostOf(options: Options, closed: AbortSignal) {
     },
     send: (method: string, url: string, headers: Record<string, string>, body: Uint8Array<ArrayBuffer>) => {
       const init: RequestInit = method === "POST" ? { method, headers, body, redirect: "error" } : { method, headers };
-      return exchange(options.fetch ?? fetch, url, init);
+      const controller = new AbortController();
+      open.add(controller);
+      controller.signal.addEventListener("abort", () => open.delete(controller));
+      if (closed.aborted) controller.abort();
+      return exchange(options.fetch ?? fetch, url, init, controller);
     },
   };
 }
 
-function exchange(send: NonNullable<Options["fetch"]>, url: string, init: RequestInit) {
-  const controller = new AbortController();
+function exchange(send: NonNullable<Options["fetch"]>, url: string, init: RequestInit, controller: AbortController) {
   let reader: ReadableStreamDefaultReader<Uint8Array> | undefined;
   const respond = async () => {
     const response = await send(url, { ...init, credentials: "omit", signal: controller.signal }).catch(explain);

@@ -86,19 +86,12 @@ function inChromium(chapter) {
   return onPage(origin, (page) => page.evaluate(tell, [chapter, { origin, user: "chromium", pin }]));
 }
 
-async function inKotlin(chapter) {
+async function inKotlin(chapter, on = cluster) {
   const tokens = {
-    LOOKUP_TOKEN: await cluster.keyferry("token"),
-    OWNER_TOKEN: await cluster.keyferry("token", "kotlin"),
+    LOOKUP_TOKEN: await on.keyferry("token"),
+    OWNER_TOKEN: await on.keyferry("token", "kotlin"),
   };
-  const args = [
-    `-Djava.library.path=${jvm}`,
-    "-cp",
-    `${jvm}/classes:${jvm}/story.jar`,
-    "StoryKt",
-    chapter,
-    cluster.dir,
-  ];
+  const args = [`-Djava.library.path=${jvm}`, "-cp", `${jvm}/classes:${jvm}/story.jar`, "StoryKt", chapter, on.dir];
   await run("java", args, { env: { ...process.env, ...tokens } });
 }
 
@@ -219,3 +212,45 @@ test("the example page catches up", needsBrowser, () =>
 
 test("the operator retires the old log", () => cluster.retire());
 tellInJavaScript("afterRetirement");
+
+test("the examples distrust a revived key even once its warning is acknowledged", async (t) => {
+  const robbed = new Cluster(join(work, "robbed"));
+  const site = await serve(robbed.dir, 0, { keyferry: dist });
+  t.after(() => robbed.keyferry("down").finally(() => site.server.close()));
+  const kotlin = (chapter) => t.test(`${chapter}, in Kotlin`, needsJava, () => inKotlin(chapter, robbed));
+  const visit = (name, use) => t.test(`${name}, on the page`, needsBrowser, () => onPage(site.origin, use));
+  await robbed.start(site.origin);
+  await kotlin("beforeTheft");
+  const kept = JSON.parse(await robbed.keyferry("update", "--device=a", "--json", "alice", "revoked"));
+  await robbed.keyferry("update", "--device=a", "alice", "good");
+  await kotlin("revocation");
+  await visit("revocation", async (page) => assert.match(await press(page, "Look up"), /is “good”/));
+  await robbed.keyferry("recover", "--stolen", `--head=old=${kept.tree_size}`);
+  await kotlin("afterRecovery");
+  await visit("afterRecovery", async (page) => {
+    assert.match(await question(page, "Catch up"), /A recovery has left “alice” with “revoked”/);
+    await press(page, "I have seen this");
+    await page.reload();
+    assert.match(await press(page, "Look up"), /is “revoked”.* A recovery may have undone a later change/);
+  });
+});
+
+test("Node ends as soon as its client is closed, and not before a call has", async () => {
+  const script = `
+    import { readFileSync } from "node:fs";
+    import { memoryStorage, open } from "keyferry";
+    const hang = (_, { signal }) => new Promise(() => {
+      const socket = setInterval(() => {}, 1000);
+      signal.addEventListener("abort", () => clearInterval(socket));
+    });
+    const bundle = readFileSync(process.argv[1], "utf8");
+    for (const fetch of [() => Promise.reject(new Error("offline")), hang]) {
+      const phone = await open({ bundle, storage: memoryStorage(), tokens: () => "", fetch });
+      const options = fetch === hang ? { signal: AbortSignal.timeout(500) } : {};
+      console.log(await phone.lookup("bea", options).catch((error) => error.name));
+      await phone.close();
+    }
+    console.log(process.getActiveResourcesInfo().filter((kind) => kind === "Timeout"));`;
+  const args = ["--input-type=module", "--eval", script, join(cluster.dir, "public.json")];
+  assert.equal(await run("node", args, { cwd: app }), "RefusedError\nCancelledError\n[]");
+});
