@@ -29,7 +29,7 @@ A device sleeps through a retirement or a recovery. In one history nobody wrote 
 the copy is version 0 in both. So `Update` conflicts in both or in neither.
 
 We tried a conflict in both. Two of the client's tests then failed on an honest directory, because every phone that had slept through a retirement was told that another device had written. It would gain nothing: the winner
-is the base, byte for byte, so the app would merge and send the same value. So `Update` goes by the value, unless a recovery lists it as replaced. `Replace` takes the other choice, for an app that wants it.
+is the base, byte for byte, so the app would merge and send the same value. So `Update` goes by the value, unless a lookup would flag it as reverted. `Replace` takes the other choice, for an app that wants it.
 
 ## An older copy of the whole state
 
@@ -61,3 +61,32 @@ mend that. Withdrawing `--now` would not help the logs that are already sealed s
 In one history the successor is down and the old log runs on. In the other the old log has shown a contact a confirmed seal, has dropped it, and the successor refuses the owner. The owner is sent the same bytes. The only trace of the
 seal that it will ever meet is the record in the successor, so a `Monitor` that succeeds in the first hides a forged key in the second. We tried it: the search for dishonest logs finds the lie at seed 26, and keeps it as the planted bug
 `announced-successor-is-excused`. To succeed for a while only would put off the one sign of the lie by that while.
+
+## A second reading
+
+A model that had written none of the above tried to refute each proof. It found no fix for any of the six that is safe, but three proofs claim more than they show, and two new bugs came of it.
+
+**Equal bytes: not impossible, and not worth its price.** The proof holds for the present wire. An opening that the client derives, with a mark of 32 bits, would tell the two histories apart on new servers, but leaves 96 bits to hide the value.
+A nonce inside the envelope would not touch the opening, but it is a new kind of value, which every released client takes for a lie. With either, the loser would get a conflict whose winner is the very value that it asked for. No key is added, kept or lost by the
+present answer, and a dishonest log gains nothing by it.
+
+**The same bytes in a log that is gone: the proof was wrong in one case.** "It would gain nothing" fails where the device itself knows better, since the winner of a conflict carries `Reverted`. A device that had looked up the lost value wrote on top of the revived one
+with no conflict. That is [now fixed](an-update-built-on-a-key-that-it-knew-revoked.md). For the rest, a conflict in both histories is a refusal with a way on, but it is a wrong answer too: it tells a user with one device that another has written, and the
+fault tests' rule `Slot` counts that as a violation. So one history is wrong either way. A copy could take its opening from the last version's, and so prove which version it copies. But devices keep no openings, movers of every release draw their own, and an erased opening must not be recoverable.
+
+**An older copy: it holds.** We also tried to know a copy by its file, through the inode, the time of birth, or a counter in the lock file. A snapshot restores those too. And a new phone that is set up from the old one's folder changes them as a rollback does, so refusing would strand it.
+
+**No tombstone: it holds,** and the lie needs no seal. Any log can play a head from before an update for `max_behind`, and P5 allows that. The value is true as of the time that the answer carries. Refusing the final head alone would make the open test pass and stop no attack.
+
+**An unconfirmed seal: the choice holds, but the bytes are not equal for good.** The phone also asks as a stranger, and a log that runs on must show strangers its later heads. Following that up showed that [the request gave its sender away](an-anonymous-request-told-of-the-seal.md), which is now fixed.
+Asking again at every `Monitor` would catch a seal that is dropped later. It was not built: the key has been given by then, and the log can end the asking with an archive, as an honest one does. We looked at three ways to refuse.
+
+| Refuse | Why not |
+| --- | --- |
+| Always, and withdraw `--now`. The app that brings the refusal can bring the pin too. | A directory that 0.2.0 or `--now` has sealed would lose every key with a new client and its old `public.json`, which has no place for a pin. The `keyferry` command takes none either. |
+| Where `public.json` says that the directory makes no such seal | It is sound, but only for directories that are made from now on. It needs a new field and a rule in the sequencers, and takes away the only quick seal. |
+| Until the app has acknowledged `CaveatSeal` | The same key is given a moment later, and an honest edge server is refused until its next `Monitor`. |
+
+**An announced successor: it holds.** A grace of one window would cover most outages, but success would then no longer mean that the record had been looked for, and the device would have to store when it last had. Moving the refusal into the report, like `Uncompared`,
+would hide it from every app that warns when `Monitor` keeps failing, as the manual tells it to. An excuse is sound in a log whose auditor the app trusts, since that log cannot drop a seal. We left that too, because a phone watches the records even there, in case the auditor colludes.
+The present answer costs a retry and no more, since the report is valid.
