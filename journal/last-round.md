@@ -329,7 +329,7 @@ For phones of 0.4.0, [seconding a lease](bugs/wrong-clocks-stretched-a-lease.md)
 | stress/04 | 3 | fixed | [the-seal-depended-on-its-command](bugs/the-seal-depended-on-its-command.md) |
 | stress/05 | 3 | fixed | [nodes-ran-on-old-or-damaged-files](bugs/nodes-ran-on-old-or-damaged-files.md) |
 | record/06, operator/07 | 3 | fixed | [the-registrar-misled](bugs/the-registrar-misled.md) |
-| operator/11 | 3 | fixed | [archive-was-private](bugs/archive-was-private.md) |
+| operator/11; the same under a strict umask (new) | 3 | fixed | [archive-was-private](bugs/archive-was-private.md) |
 | storage/13, argued/15 | 3 | fixed | [fsck-wrote-and-kept-quiet](bugs/fsck-wrote-and-kept-quiet.md) |
 | Going back to 0.4.0's `init` (made in this round), and trails/04 | 2 | fixed | [an-earlier-init-looked-like-a-fork](bugs/an-earlier-init-looked-like-a-fork.md) |
 | tools/05 (new) | 3 | fixed | [nodes-ran-on-old-or-damaged-files](bugs/nodes-ran-on-old-or-damaged-files.md) |
@@ -353,6 +353,7 @@ For phones of 0.4.0, [seconding a lease](bugs/wrong-clocks-stretched-a-lease.md)
 | devices/06, proofs/06 (caused by the fix of argued/14) | 2 | fixed | [limited-token-counts-versions](bugs/limited-token-counts-versions.md) |
 | A short budget beside hundreds of forbidden contacts (caused by the fix of argued/14) | 3 | fixed | [limited-token-counts-versions](bugs/limited-token-counts-versions.md) |
 | The registrar's two untested precautions |  | tested | [registrar](registrar.md) |
+| A leap of voting cells was refused with no way on (new) | 3 | the refusal names it; a restart still takes the leap, as it must | [nodes-ran-on-old-or-damaged-files](bugs/nodes-ran-on-old-or-damaged-files.md#what-remains) |
 | Lead: two runs of `receipt record` at once | 3 | fixed | [two-exports-removed-each-others-drafts](bugs/two-exports-removed-each-others-drafts.md) |
 | `reseed`, `notice keygen` and `up`, stopped at each write (found here) | 3 | fixed | [an-interrupted-reseed-could-not-be-repeated](bugs/an-interrupted-reseed-could-not-be-repeated.md) |
 | runbook/01 (new) | 2 | fixed | [a-colleagues-archive-took-the-published-one-back](bugs/a-colleagues-archive-took-the-published-one-back.md) |

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path"
 	"path/filepath"
@@ -116,18 +117,39 @@ func (f folder) path(name string) string { return filepath.Join(string(f), filep
 
 // write replaces a file with what fill writes. Readers see the old file or all of the new one.
 func (f folder) write(name string, fill func(io.Writer) error) error {
-	if err := os.MkdirAll(f.path(path.Dir(name)), 0o755); err != nil {
+	if err := f.make(path.Dir(name)); err != nil {
 		return err
 	}
 	file, err := os.Create(f.path(name + ".part"))
 	if err != nil {
 		return err
 	}
-	if err := cmp.Or(fill(file), file.Sync(), file.Close()); err != nil {
+	if err := cmp.Or(share(file.Name(), 0o644), fill(file), file.Sync(), file.Close()); err != nil {
 		_ = os.Remove(file.Name()) // the next attempt would overwrite it anyway
 		return err
 	}
 	return os.Rename(file.Name(), f.path(name))
+}
+
+// make makes a subfolder. The folder itself keeps its mode if it exists, since it may hold more than this.
+func (f folder) make(dir string) error {
+	if dir != "." {
+		if err := f.make(path.Dir(dir)); err != nil {
+			return err
+		}
+	} else if _, err := os.Stat(string(f)); err == nil {
+		return nil
+	}
+	return cmp.Or(os.MkdirAll(f.path(dir), 0o755), share(f.path(dir), 0o755))
+}
+
+// share gives back what the umask took, since copies keep the modes and a web server must read them.
+func share(name string, mode fs.FileMode) error {
+	info, err := os.Stat(name)
+	if err != nil || info.Mode()&mode == mode {
+		return err
+	}
+	return os.Chmod(name, info.Mode()|mode)
 }
 
 func (f folder) put(name string, content []byte) error {
@@ -141,7 +163,7 @@ const stagePrefix = ".incoming-"
 
 // stage returns a new subfolder for files that are yet to be checked, and removes those of runs that were cut short.
 func (f folder) stage() (folder, error) {
-	if err := os.MkdirAll(string(f), 0o755); err != nil {
+	if err := f.make("."); err != nil {
 		return "", err
 	}
 	entries, err := os.ReadDir(string(f))

@@ -21,6 +21,8 @@ We first left the flag optional there, so as not to change the runbook's command
 - **A log that a notice ends.** We found this one while looking for the same mistake elsewhere. After a seal, enrolments go to the successor. If that is recovered from a backup and the registrar's disk has gone with it, the later cohorts are gone and no mark is written.
   `TestRecoveryCarriesASealedLogsRecords` froze in just that state, and now expects the refusal first.
 
+We then lost a cohort with the real 0.2.0, and ran 0.4.0 on that folder. This release refused the freeze, and again at the right count until the cohort was enrolled. It asks in folders of 0.3.0 and 0.4.0, and not in one of the first build of 0.5.0.
+
 **What lost.** A mark for each log would spare an old directory the count from its second move on, but needs a new field in a file that two earlier builds rewrite.
 
 **Cost.** One call and one read in `cohort freeze`, not measured. Just after the registrar's start it may exit with 3 where it used to wait. A script for a directory of 0.4.0 or before needs the flag, which the changelog says.
