@@ -21,7 +21,8 @@ func (d *deployment) noteMissedErasures(before *layout.Cluster) error {
 			continue
 		}
 		if err := d.noteMissedBy(before, log); err != nil {
-			return fmt.Errorf("log %q cannot be put back until it is known what was erased without it, so nothing was changed: %w", log.Name, err)
+			return fmt.Errorf("log %q cannot be put back until it is known what was erased without it, so nothing was changed: %w.\n"+
+				"If a later log is dead, leave this one out until the recovery has ended. That needs only a --copy of it", log.Name, err)
 		}
 	}
 	return nil
