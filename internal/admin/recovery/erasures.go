@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/model/epoch"
+	"keyferry.example/keyferry/internal/platform/wire"
 	"keyferry.example/keyferry/internal/store"
 	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt"
@@ -169,6 +171,7 @@ func (r *Recovery) erasedIn(log string, final kt.Size, sources []*source) (leave
 
 // carryErasures gives records the next free numbers, since the target may have some already.
 func (r *Recovery) carryErasures(ctx context.Context, step string, records []protocol.Item) error {
+	records = packErasures(records)
 	for i, item := range records {
 		if err := r.AppendErasures(ctx, r.Target, protocol.ErasuresAbout(item.Label), item.Value); err != nil {
 			return err
@@ -176,4 +179,27 @@ func (r *Recovery) carryErasures(ctx context.Context, step string, records []pro
 		r.Progress(step, uint64(i+1), uint64(len(records)))
 	}
 	return nil
+}
+
+// packErasures returns the fewest records that say the same, since each takes a head and most name one label.
+// Those that are no list, at which a replica stops reading, come last.
+func packErasures(records []protocol.Item) []protocol.Item {
+	var packed, others []protocol.Item
+	lists := map[string]protocol.Erasures{} // by the label of a log's first record
+	for _, item := range records {
+		var hashes protocol.Erasures
+		first := protocol.ErasuresLabel(protocol.ErasuresAbout(item.Label), 0)
+		if value, err := chain.ParseValue(item.Value); err == nil && wire.Parse(value.Bytes, &hashes) == nil {
+			lists[string(first)] = append(lists[string(first)], hashes...)
+		} else if !slices.ContainsFunc(others, func(had protocol.Item) bool { return bytes.Equal(had.Label, first) && bytes.Equal(had.Value, item.Value) }) {
+			others = append(others, protocol.Item{Label: first, Value: item.Value})
+		}
+	}
+	for _, first := range slices.Sorted(maps.Keys(lists)) {
+		slices.SortFunc(lists[first], func(a, b epoch.LabelHash) int { return bytes.Compare(a[:], b[:]) })
+		for part := range slices.Chunk(slices.Compact(lists[first]), protocol.MaxErasures) {
+			packed = append(packed, protocol.Item{Label: []byte(first), Value: part.Record()})
+		}
+	}
+	return append(packed, others...)
 }

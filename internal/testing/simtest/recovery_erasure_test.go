@@ -46,6 +46,28 @@ func TestARecoveryFromABackupKeepsASealedLogsErasures(t *testing.T) {
 	r.checkOnlyAliceIsErased(sealed)
 }
 
+func TestARecoveryTakesNoHeadForEachErasure(t *testing.T) {
+	r := startRescue(t, 1)
+	var leavers []string
+	for i := range 30 {
+		leavers = append(leavers, fmt.Sprint("leaver ", i))
+		r.set(leavers[i], secretOf(leavers[i]))
+	}
+	sealed := r.sealWithSecrets()
+	for _, label := range append(leavers, "alice") {
+		r.mustErase(label) // with no trail, so that only the log's records tell of it
+	}
+	last := r.kill("new")
+	job, began := r.job(r.addLog(), last), r.Elapsed()
+	r.fill(job)
+	if heads := int((r.Elapsed() - began) / job.Target.Period); heads >= len(leavers)/2 {
+		t.Errorf("the fill took %d heads", heads)
+	}
+	r.publish("third")
+	r.checkOnlyAliceIsErased(sealed)
+	r.checkWithheld(leavers...)
+}
+
 func TestAnErasureWhileTheNoticeIsBeingSignedHolds(t *testing.T) {
 	r := startRescue(t, 1)
 	sealed := r.sealWithSecrets()
