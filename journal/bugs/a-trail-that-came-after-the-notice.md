@@ -15,6 +15,7 @@ A further recovery or a move carries the values on. The same happened in two nar
 - It first asks the log whether each label has a second version. An erasure destroys every version, so those labels are named and left to the operator.
 - `erasures` exits with 3 for an entry that the latest recovery lacked.
 - A fill now notes the trail before its first copy, as well as at its end. A further recovery uses the first list for a copy of that log which is older than the last write. It asks about each entry that the list lacks, if one of its labels still has a first version that opens.
+  If the folder has no list for a published fill, as when a colleague or 0.4.0 made it, it asks about every entry from before that fill.
 - If the filled log died before its notice, and the logs that it was filled from are read again at the same heads, nothing is asked (runbook/03, by the tester of the runbook, a model). Its copies of the trail's labels are passed over, as those of an overruled fill are, and the originals are judged.
   A copy that is a mark of erasure, or that has a later version, still counts, so that brings nothing back.
 
@@ -30,4 +31,4 @@ A further recovery no longer has the files that would say whether a first versio
 **What lost.** Giving the late erasure a trail entry of its own would protect it from a later recovery with no new file. But that entry is younger than everything in the dead log, so a recovery from better copies would erase a later sign-up there.
 Applying a trail with no copies needs a scan of the running log, and cannot tell a sign-up from the erased value.
 
-**What is left.** Nothing acts on a file that is merely put in the folder, or never brought. A fill by release 0.4.0 kept no list, so a trail that comes after its notice is not noticed.
+**What is left.** Nothing acts on a file that is merely put in the folder, or never brought. A fill by release 0.4.0 kept no list, and another operator's folder lacks it. There only a further recovery notices a late trail.

@@ -116,7 +116,8 @@ func (r *Recovery) checkAsked(_ context.Context, p *plan) error {
 	ask(p.unasked, failed)
 	for _, s := range p.sources {
 		ask(s.unasked, failed)
-		ask(s.unapplied, fmt.Sprintf("came into the trail after an earlier recovery, and log %q has values of its labels, which it erased unless they signed up again", s.log.Name))
+		ask(s.unapplied, fmt.Sprintf("may have been missed by an earlier recovery, and log %q has values of its labels. "+
+			"They are the ones that it erased, or else ones that were saved since, and the copies cannot tell which", s.log.Name))
 	}
 	if len(problems) == 0 {
 		return nil
@@ -191,7 +192,9 @@ func packErasures(records []protocol.Item) []protocol.Item {
 		first := protocol.ErasuresLabel(protocol.ErasuresAbout(item.Label), 0)
 		if value, err := chain.ParseValue(item.Value); err == nil && wire.Parse(value.Bytes, &hashes) == nil {
 			lists[string(first)] = append(lists[string(first)], hashes...)
-		} else if !slices.ContainsFunc(others, func(had protocol.Item) bool { return bytes.Equal(had.Label, first) && bytes.Equal(had.Value, item.Value) }) {
+		} else if !slices.ContainsFunc(others, func(had protocol.Item) bool {
+			return bytes.Equal(had.Label, first) && bytes.Equal(had.Value, item.Value)
+		}) {
 			others = append(others, protocol.Item{Label: first, Value: item.Value})
 		}
 	}

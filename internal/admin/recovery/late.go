@@ -25,22 +25,27 @@ type lateness struct {
 	began, filledBy kt.Size
 }
 
-// lateIn returns that for a log as it was at some size.
-func (r *Recovery) lateIn(log *layout.Log, size kt.Size) (late lateness, _ error) {
-	var left []string
+// lateIn returns that for a log as it was at some size. If one of the notices leads to a log whose fill the folder knows nothing of,
+// that fill may have lacked any erasure.
+func (r *Recovery) lateIn(log *layout.Log, size kt.Size, notices ...*chain.Notice) (late lateness, _ error) {
+	var before, left []string
 	for _, l := range r.Layout().Logs {
 		p, err := r.loadProgress(l)
 		if err != nil {
 			return late, err
 		}
 		own, filledBy := l.Name == log.Name, kt.Size(math.MaxUint64)
-		if left, late.filledBy = append(left, p.Abandoned...), filledBy; p.Notice != nil {
+		applied, known := p.applied(own && size < p.filledBy)
+		if i := slices.IndexFunc(notices, func(n *chain.Notice) bool { return successorOf(n) == l.ID() }); i >= 0 && !known {
+			p.Notice, p.Abandoned, known = notices[i], before, true
+		}
+		if left = append(left, p.Abandoned...); p.Notice != nil {
 			filledBy = p.Notice.FilledBy
 		}
-		if applied, known := p.applied(own && size < p.filledBy); known {
+		if known {
 			late.erasures = slices.DeleteFunc(r.Trail.Preceding(l.Name, filledBy, left), func(id string) bool { return slices.Contains(applied, id) })
 		}
-		if own {
+		if before = append(before, l.Name); own {
 			late.began, late.filledBy = p.outset.size, filledBy
 			break
 		}

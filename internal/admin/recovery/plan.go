@@ -123,6 +123,10 @@ func (r *Recovery) include(ctx context.Context, p *plan, log *layout.Log) (*sour
 			return nil, err
 		}
 	}
+	var err error
+	if s.late, err = r.lateIn(log, s.end.Size, p.past.notices...); err != nil {
+		return nil, err
+	}
 	return s, r.check(ctx, s)
 }
 

@@ -52,11 +52,11 @@ type source struct {
 	busy      []error
 	later     []*source // that are read first
 	lineage   []kt.Hash // itself, and the logs before it
+	late      lateness
 
 	// check sets these.
 	findings
 	holders  []survivor // by partition
-	late     lateness
 	finals   []chain.End
 	notices  []*chain.Notice
 	tookOver bool // it held every label of the logs before it

@@ -68,12 +68,8 @@ func (f *findings) nameSuccessor(id kt.Hash) {
 func (r *Recovery) check(ctx context.Context, s *source) error {
 	var mu sync.Mutex
 	done, partitions, all := uint64(0), s.log.PartitionBits.All().Len(), newFindings()
-	late, err := r.lateIn(s.log, s.end.Size)
-	if err != nil {
-		return err
-	}
-	s.holders, s.late = make([]survivor, partitions), late
-	err = host.Each(r.Host, partitions, runtime.GOMAXPROCS(0), func(i int) error {
+	s.holders = make([]survivor, partitions)
+	err := host.Each(r.Host, partitions, runtime.GOMAXPROCS(0), func(i int) error {
 		if err := ctx.Err(); err != nil {
 			return err
 		}

@@ -97,6 +97,11 @@ func TestAFurtherRecoveryAsksAboutWhatAnEarlierFillLacked(t *testing.T) {
 			l.fill(l.job("third", l.stale))
 			return []backup{early}
 		},
+		"from the colleague's folder": func(l *lateTrail) []backup {
+			l.recoverAndThenBring()
+			l.state = sim.NewDisk(2)
+			return []backup{l.kill("third")}
+		},
 		"moved on": func(l *lateTrail) []backup {
 			l.recoverAndThenBring()
 			next := l.addLog()
