@@ -180,7 +180,7 @@ func (s *source) collect(possible bool, pick func(survivor, []byte, *store.Recor
 	for i := 0; possible && i < len(s.holders); i++ {
 		v := s.holders[i]
 		err := v.Scan(epoch.Partition(i), s.end.Size, func(_ epoch.LabelHash, label []byte, record *store.Record) {
-			if chain.IsReserved(label) || s.voids(label, record) {
+			if chain.IsReserved(label) || s.void && s.voids(label, record) { // one that is only rejudged may be in doubt
 				return
 			}
 			if value := pick(v, label, record); len(value) > 0 && !bytes.Equal(value, erasedMark) {

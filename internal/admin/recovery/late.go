@@ -98,7 +98,7 @@ func (r *Recovery) eraseCopies(ctx context.Context, plan *plan, p *progress) err
 	var stale [][]byte
 	for _, s := range plan.sources {
 		covered, err := s.collect(len(s.leavers) > 0, func(v survivor, label []byte, record *store.Record) []byte {
-			if last, copied := r.lastVersion(record); copied && r.names(label) && !s.counted(label) && r.erased(s, v, label, record, last) {
+			if last, copied := r.lastVersion(record); copied && r.names(label) && !s.counted(label) && !s.voids(label, record) && r.erased(s, v, label, record, last) {
 				_, value, _ := record.Value(last)
 				return value
 			}

@@ -166,3 +166,14 @@ func TestARepeatedFillErasesNoValueThatAMoveBrought(t *testing.T) {
 		})
 	}
 }
+
+func TestAnUnpublishedFillStillWarnsOfALabelThatTheTrailNames(t *testing.T) {
+	r := startRescue(t, 1)
+	r.set("alice", "erased long ago")
+	r.erase("alice")
+	chosen, dropped := r.supersede("revoked", "current")
+	r.fill(trusting(r.job("new", dropped), chosen))
+	r.recover(r.job(r.addLog(), chosen, r.kill("new")))
+	r.expect("alice", "revoked")
+	r.expectFlagged("alice", true)
+}
