@@ -355,6 +355,7 @@ For phones of 0.4.0, [seconding a lease](bugs/wrong-clocks-stretched-a-lease.md)
 | devices/06, proofs/06 (caused by the fix of argued/14) | 2 | fixed | [limited-token-counts-versions](bugs/limited-token-counts-versions.md) |
 | A short budget beside hundreds of forbidden contacts (caused by the fix of argued/14) | 3 | fixed | [limited-token-counts-versions](bugs/limited-token-counts-versions.md) |
 | The registrar's two untested precautions |  | tested | [registrar](registrar.md) |
+| A lost log's roster was waited for; a folder with only `config/` got no way on (new) | 3 | fixed | [the-registrar-misled](bugs/the-registrar-misled.md), [a-colleagues-archive-took-the-published-one-back](bugs/a-colleagues-archive-took-the-published-one-back.md) |
 | A leap of voting cells was refused with no way on (new) | 3 | the refusal names it; a restart still takes the leap, as it must | [nodes-ran-on-old-or-damaged-files](bugs/nodes-ran-on-old-or-damaged-files.md#what-remains) |
 | Lead: two runs of `receipt record` at once | 3 | fixed | [two-exports-removed-each-others-drafts](bugs/two-exports-removed-each-others-drafts.md) |
 | `reseed`, `notice keygen` and `up`, stopped at each write (found here) | 3 | fixed | [an-interrupted-reseed-could-not-be-repeated](bugs/an-interrupted-reseed-could-not-be-repeated.md) |

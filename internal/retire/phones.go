@@ -71,7 +71,7 @@ func (r *Registrar) seats(ctx context.Context, log kt.Hash, device receipt.Devic
 		e := &entries[i]
 		if e.Log != log {
 			continue
-		} else if e.open == nil && l.receipt.known.Load() != nil { // nothing waits for the operator to enrol it again
+		} else if e.open == nil && (l.receipt.known.Load() != nil || r.hasLeft(log)) { // nothing waits for the operator to enrol it again
 			return nil, errGone
 		} else if e.open == nil {
 			return nil, errRosterMissing
@@ -87,6 +87,12 @@ func (r *Registrar) seats(ctx context.Context, log kt.Hash, device receipt.Devic
 		}
 	}
 	return seats, nil
+}
+
+// hasLeft reports that a log has no replicas in the cluster file. If it has no receipt by then, it can get none.
+func (r *Registrar) hasLeft(id kt.Hash) bool {
+	log := r.env.Layout().LogWithID(id)
+	return log == nil || len(log.Cells) == 0
 }
 
 func (r *Registrar) count(ctx context.Context, body []byte) error {

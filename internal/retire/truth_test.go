@@ -78,6 +78,16 @@ func TestWhatHasGoneWithALogIsALastingAnswerAboutThatLog(t *testing.T) {
 	}
 }
 
+func TestARosterThatWasLostWithItsLogIsALastingAnswer(t *testing.T) {
+	c := newCluster(t, 1, "old", "new")
+	c.must(c.enrol("phones", 1))
+	c.seal("old")
+	c.must(c.Freeze(c.ctx, "old"))
+	c.world.Layout.Logs[0].Cells = nil
+	c.restore(nil)
+	c.refused(c.send(c.statement("phones", 0)), api.Retired, "no longer has")
+}
+
 func TestStatementsGoToTheLogThatReplacedTheSuccessor(t *testing.T) {
 	c := newCluster(t, 1, "old", "wrong")
 	c.must(c.enrol("phones", 1))

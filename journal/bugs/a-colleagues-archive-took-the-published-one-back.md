@@ -17,6 +17,9 @@ dialled dead addresses. After `rotate`, a folder from between two recoveries put
 
 **What lost.** A refusal would hold up a recovery for a file that only the secrets can make. Going by the revision alone would remove a good list after each `notice trust`, which makes a revision and no list.
 
+**A folder with no `public.json`.** The same tester found that a recovery from `config/` alone ended with only that file's name, after it had recorded its notice. Any old copy now serves, so the message says to fetch one and repeat the command
+(`TestAFolderWithOnlyConfigIsToldWhatItNeeds`). We write none without the key of the lists, since an app that shipped it could never follow a change of address.
+
 **What is left.** Whoever publishes with no command before it, or deletes what his own folder lacks, is not stopped. The manual says not to delete.
 
 **Tests.** `TestAColleaguesFolderPublishesNoEarlierAddresses`, `TestAColleaguesFolderPublishesNoEarlierNotice`, `TestAListOfTheLastReleaseStaysWhileItIsTheLatest` and the script `retire`.

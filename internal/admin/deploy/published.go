@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -78,6 +79,9 @@ func renewNotice(dir string, r *Recovery) error {
 // latestPublic returns the folder's PublicFile, with whatever later revisions have changed.
 func (m *manifest) latestPublic(dir string) (*Public, error) {
 	held, err := ReadPublic(filepath.Join(dir, PublicFile))
+	if errors.Is(err, fs.ErrNotExist) { // only the secrets could give its AddressKey
+		return nil, fmt.Errorf("%w: copy it from another operator's folder or from the app, however old, and run this again", err)
+	}
 	authorities, errAuthorities := os.ReadFile(filepath.Join(dir, authoritiesFile))
 	if err := cmp.Or(err, errAuthorities); err != nil || held.Revision >= m.Revision {
 		return held, err

@@ -48,6 +48,21 @@ func TestAColleaguesFolderPublishesNoEarlierAddresses(t *testing.T) {
 	}
 }
 
+func TestAFolderWithOnlyConfigIsToldWhatItNeeds(t *testing.T) {
+	dir, colleague := deployed(t, "[[log]]", withArchive), t.TempDir()
+	firstApp := files(dir)
+	must(0, RotateAuthority(dir, Add))
+	deliver(files(dir), colleague)
+	wantError(t, publishers["trust"](open(t, colleague)), "however old")
+	deliver(firstApp, colleague, PublicFile)
+	for _, folder := range []string{dir, colleague} {
+		must(0, publishers["trust"](open(t, folder)))
+	}
+	if files(colleague)[PublicFile] != files(dir)[PublicFile] {
+		t.Errorf("the colleague would ship:\n%s", files(colleague)[PublicFile])
+	}
+}
+
 func TestAListOfTheLastReleaseStaysWhileItIsTheLatest(t *testing.T) {
 	dir := deployed(t, "[[log]]", withArchive)
 	d := &deployment{dir: dir, secrets: must(readSecrets(dir)), manifest: &open(t, dir).config.Load().manifest}
