@@ -445,7 +445,7 @@ func TestABudgetOfOneRoundTripReportsTheContactsThatARecoveryTookBack(t *testing
 		for range 8 {
 			p.restart()
 			report, err = p.MonitorWithin(ctx, client.Budget{Time: 900 * time.Millisecond})
-			if time.Sleep(time.Second); err == nil {
+			if awaitStragglers(); err == nil {
 				break
 			}
 		}
@@ -478,7 +478,7 @@ func TestABudgetOfOneRoundTripClosesEveryLogOfAChain(t *testing.T) {
 					for calls := 0; calls < 20 && err != nil; calls++ {
 						p.restart()
 						report, err = p.MonitorWithin(ctx, client.Budget{Time: 900 * time.Millisecond})
-						time.Sleep(time.Second) // for the request that it gave up
+						awaitStragglers()
 					}
 					if err != nil || !report.Closed(log) {
 						t.Fatalf("log %d is %v, with %v", log, report.Logs[log].History, err)
@@ -490,7 +490,9 @@ func TestABudgetOfOneRoundTripClosesEveryLogOfAChain(t *testing.T) {
 				for range 2 { // after the second it has no record left to follow
 					d.sleep(15)
 					check(t, second(p.Monitor(ctx)))
+					awaitStragglers()
 				}
+				p.network = nil // which would have it hedge
 				p.restart()
 				if trips, _ := d.cost(func() { check(t, second(p.Monitor(ctx))) }); trips != 1 {
 					t.Errorf("a new process takes %d round trips", trips)
@@ -498,4 +500,10 @@ func TestABudgetOfOneRoundTripClosesEveryLogOfAChain(t *testing.T) {
 			})
 		})
 	}
+}
+
+// awaitStragglers lets the requests that a call has hedged or given up come to their end.
+func awaitStragglers() {
+	time.Sleep(time.Second)
+	synctest.Wait()
 }

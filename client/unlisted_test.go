@@ -211,7 +211,7 @@ func (p *phone) finishInParts(guard network) error {
 	for range 8 {
 		p.restart()
 		_, err := p.MonitorWithin(ctx, client.Budget{Time: 1900 * time.Millisecond})
-		if time.Sleep(time.Second); !errors.Is(err, client.ErrPaused) {
+		if awaitStragglers(); !errors.Is(err, client.ErrPaused) {
 			return err
 		}
 	}

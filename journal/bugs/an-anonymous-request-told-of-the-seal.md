@@ -6,7 +6,7 @@ Class 1, in 0.4.0 too. Found by a model that read [the proofs of what no client 
 and so did the owner's on the public branch. The log needed to know nobody's address.
 
 **Cause.** A phone that knew of a seal asked for `head`, and every other for `distinguished`. That had been [chosen to save work](../forks-by-default.md) in a wave. So the log could show the sealed branch to the first request and
-the running one to the second. The manual's claim, that the request is the same from every phone, was false.
+the running one to the second. The manual's claim, that the request is the same from every phone, was false. A web page that sent `/v1/distinguished` through a relay, as the SDK's notes advise, also sent this one directly.
 
 **Fix.** There is one request, `distinguished`, and `fork.Request` takes no argument.
 
