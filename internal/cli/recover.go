@@ -94,6 +94,9 @@ func (r *recovering) run(ctx context.Context, f *deploy.Folder, _ []string) erro
 	if err := cmp.Or(err, deploy.CheckRecoveryKeys(f.Dir)); err != nil {
 		return err
 	}
+	if _, err := deploy.ReadPublic(filepath.Join(f.Dir, deploy.PublicFile)); err != nil {
+		return fmt.Errorf("the notice is to be shipped in %s, so first copy that file into the folder: %w", deploy.PublicFile, err)
+	}
 	if local.Is(f.Dir) {
 		r.cluster = &local.Cluster{Folder: f, Detach: true}
 	}

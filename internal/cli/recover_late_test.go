@@ -37,3 +37,14 @@ func TestATrailThatIsBroughtAfterARecoveryIsNamedAndApplied(t *testing.T) {
 	d.run(0, "erasures")
 	d.phone("reader", "").sees("leaver", "erased").sees("account-0", "imported key 0")
 }
+
+func TestARecoveryIsRefusedAtOnceInAFolderThatCouldNotShipIt(t *testing.T) {
+	d := startRecoveryDrill(t)
+	d.must(os.Remove(d.path("public.json")))
+	d.says(1, "public.json", "recover", "--dry-run")
+	d.kill("old-")
+	d.says(1, "public.json", "recover")
+	if _, err := os.Stat(d.path("archive/notice")); err == nil {
+		t.Error("the notice has been published")
+	}
+}

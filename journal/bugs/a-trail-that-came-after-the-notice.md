@@ -19,6 +19,8 @@ A further recovery or a move carries the values on. The same happened in two nar
 - If the filled log died before its notice, and the logs that it was filled from are read again at the same heads, nothing is asked (runbook/03, by the tester of the runbook, a model). Its copies of the trail's labels are passed over, as those of an overruled fill are, and the originals are judged.
   A copy that is a mark of erasure, or that has a later version, still counts, so that brings nothing back.
   At first that also dropped such a copy's place in the fill's list of replaced keys. We saw it on reading the change again: `TestAnUnpublishedFillStillWarnsOfALabelThatTheTrailNames`.
+  It also passed over a sign-up that the old log had sent on after the fill, if that log's copy was older, as the tester of the runbook suspected. A copy is now passed over only if its original is there with the same bytes, so nothing can be lost by it:
+  `TestASignUpAfterAnUnpublishedFillIsKeptThoughTheTrailNamesIt`.
 
 **Argument.** A label is erased only if the copies show its last value to be covered, by the same rule as in the fill, and the running log compares its version 0 equal to that value, and has no version 1 at its leader's latest head.
 An owner's save between that look and the erasure is destroyed, as one that overlaps any `erase` is, and the owner is told. At most 256 labels share that window. The entries count as applied only once all of that has ended, so a run that is killed or refused is repeated whole.

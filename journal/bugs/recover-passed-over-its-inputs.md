@@ -25,3 +25,6 @@ and, for the local restart, `TestRecoverFromAStolenKey`. The first four run in t
 **Cost.** The check parses each tombstone, and hashes each label once more for each key of the trail. Not measured.
 
 **What cannot be known.** A folder and a copy that are both older than the move agree with each other, and nothing at hand contradicts them. The head's time, which the dry run now prints, is the only sign.
+
+**A folder with no `public.json`** (class 3, seen by the tester of the runbook, a model) passed the dry run, and failed at step 7 after the notice was recorded. A repeat with the file finished it. The command now refuses at its start:
+`TestARecoveryIsRefusedAtOnceInAFolderThatCouldNotShipIt`.

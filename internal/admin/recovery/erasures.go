@@ -38,6 +38,7 @@ type leaver struct {
 	label   []byte
 	arrived time.Time // in the source, and so later than all its versions in the logs before
 	late    bool      // the operator has said that its copy is to go, for an erasure that an earlier fill lacked
+	value   []byte    // its last, if that opens and is still to be copied
 }
 
 func (r *Recovery) names(label []byte) bool { return len(r.Trail.Naming(label)) > 0 }
@@ -83,6 +84,8 @@ func (r *Recovery) atStake(s *source, v survivor, label []byte, record *store.Re
 func (r *Recovery) noteLeaver(f *findings, s *source, v survivor, label []byte, record *store.Record) {
 	l := leaver{label: bytes.Clone(label), arrived: v.timeOf(record.Position(0))}
 	if last, found := r.atStake(s, v, label, record); found {
+		_, value, _ := record.Value(last)
+		l.value = bytes.Clone(value)
 		late := r.lateFor(s, label, record, last)
 		if l.late = slices.ContainsFunc(late, r.wanted); !l.late {
 			f.unasked = append(f.unasked, r.unasked(s.log.Name, label, record.Position(last), v.timeOf(record.Position(last)))...)
@@ -92,6 +95,17 @@ func (r *Recovery) noteLeaver(f *findings, s *source, v survivor, label []byte, 
 		}
 	}
 	f.leavers = append(f.leavers, l)
+}
+
+// originals returns the values that the sources before one have for the trail's labels.
+func (p *plan) originals(s *source) map[string][]byte {
+	values := map[string][]byte{}
+	for _, earlier := range slices.Backward(p.sources[slices.Index(p.sources, s)+1:]) {
+		for _, l := range earlier.leavers {
+			values[string(l.label)] = l.value
+		}
+	}
+	return values
 }
 
 // settledByMove reports whether a value went to the target, or to a log that has erased it since.

@@ -177,7 +177,7 @@ func (r *Recovery) weighAttempts(ctx context.Context, p *plan) error {
 			continue
 		}
 		if overruled || reread && len(s.leavers) > 0 && s.rejudged == nil {
-			s.void, s.before, s.rejudged = overruled, p.source(s.log.Predecessor), r.names
+			s.void, s.before, s.rejudged = overruled, p.source(s.log.Predecessor), p.originals(s)
 			if err := r.check(ctx, s); err != nil {
 				return err
 			}

@@ -64,8 +64,8 @@ type source struct {
 	superseded map[string]bool // the labels that it is known to have written after its end
 
 	void bool // a fill that the operator has overruled wrote to it
-	// rejudged picks labels whose copies from an unpublished fill are passed over, since the trail can judge only their originals.
-	rejudged func(label []byte) bool
+	// rejudged has the originals of some of an unpublished fill's copies. Those are passed over, since the trail can judge only an original.
+	rejudged map[string][]byte
 	before   *source // for either, its predecessor
 }
 

@@ -197,7 +197,8 @@ func recordItem(label []byte, record *store.Record) protocol.Item {
 // gets a first version only as a copy or as a sign-up that the log before sent on, and a second value only if it has moved.
 func (s *source) voids(label []byte, record *store.Record) bool {
 	copied := record.Count() == 1 || record.Count() == 2 && isErasure(record, 1)
-	rejudged := s.rejudged != nil && record.Count() == 1 && s.rejudged(label) && !isErasure(record, 0)
+	original := s.rejudged[string(label)]
+	rejudged := original != nil && record.Count() == 1 && bytes.Equal(original, recordItem(label, record).Value)
 	return (s.void && copied || rejudged) && record.Position(0) > s.filledFrom && (s.before == nil || !s.before.signUps[string(label)])
 }
 

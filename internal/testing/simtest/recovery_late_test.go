@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/move"
@@ -176,4 +177,19 @@ func TestAnUnpublishedFillStillWarnsOfALabelThatTheTrailNames(t *testing.T) {
 	r.recover(r.job(r.addLog(), chosen, r.kill("new")))
 	r.expect("alice", "revoked")
 	r.expectFlagged("alice", true)
+}
+
+// The old log comes back after the fill, and sends a sign-up on. The copy of it is from before that.
+func TestASignUpAfterAnUnpublishedFillIsKeptThoughTheTrailNamesIt(t *testing.T) {
+	r := startRescue(t, 1)
+	r.erase("alice")
+	r.moveAll("old")
+	stale := r.kill("old")
+	r.fill(r.job("new", stale))
+	r.restart("old")
+	r.Sleep(10 * time.Second)
+	r.set("alice", "keys")
+	r.stop("old")
+	r.recover(r.job(r.addLog(), stale, r.kill("new")))
+	r.expect("alice", "keys")
 }
