@@ -20,3 +20,13 @@ The old log's sequencers left after each seal, and its other nodes after each re
 | 46 of 48 | 22,894 | 114,470 | 0 | 21,161 | 0 |
 
 The third run was on a48341b. In it and the second, each command that ended before its kill was cut short in the run's other move.
+
+Three more runs followed the last fixes to these commands. They kill each command at another point: before it has done anything, part of the way, and when all is done but it has yet to say so.
+
+| Commit | Killed at | Cut short | Updates | Lookups | Failed calls | Labels checked | Wrong |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 152ecdb | Its output | 48 of 48 | 26,305 | 131,525 | 0 | 21,321 | 0 |
+| Just before d2455af | One of its first five writes | 43 of 48 | 23,798 | 118,990 | 0 | 21,203 | 0 |
+| bb96d6b | Its first write | 48 of 48 | 19,393 | 96,965 | 0 | 20,993 | 0 |
+
+The devices read the archive from the operator's folder, and not from a web server. On bb96d6b the section's cases passed too.
