@@ -95,7 +95,8 @@ func (w *traceWorld) startEra(fresh *directory, r traceRecovery) {
 		p.left[w.era()], p.d, p.sideArchives, p.unrecognised = p.d, fresh, 0, false
 		clear(p.frozen)
 		clear(p.unverified)
-		if w.honest && r.variant == plainRecovery && w.backup != nil && p.seenLate && p.seen != valueAt(fresh) && p.seen != absentValue {
+		restored := w.current[p.loss.given] == valueAt(fresh) // an answer since its lookup has had the backup's value again
+		if w.honest && r.variant == plainRecovery && w.backup != nil && p.seenLate && p.seen != valueAt(fresh) && p.seen != absentValue && !restored {
 			p.revoked, p.flagged = p.seen, ""
 		}
 		if w.backup != nil {

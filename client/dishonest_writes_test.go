@@ -249,7 +249,9 @@ func (w *traceWorld) write(m traceMove, write *traceWrite) string {
 		}
 		write.decided, w.mustRepair, p.joined, p.read = true, false, true, &answer
 		w.noteOwned(p, answer)
-		w.noteGiven(p, answer, since)
+		if w.noteGiven(p, answer, since) {
+			p.loss.blind = false // even a revived value is one that it has asked for
+		}
 		clear(p.unheard)
 		if p.told[write.value] = true; !replaced {
 			clear(p.expected)

@@ -506,3 +506,46 @@ func TestCallsThatRunOutOfTimeStillHearOfARecovery(t *testing.T) {
 		})
 	}
 }
+
+// A device that slept through the revocation edits the revived value, so the revoked key is in the edit too.
+func TestAnOwnerIsWarnedOfAnEditOfARevivedKey(t *testing.T) {
+	for edit, want := range map[string]bool{"with a stolen key, and another": true, "without it": false} {
+		for _, first := range []string{"Own", "Monitor"} {
+			t.Run(edit+", by "+first, func(t *testing.T) {
+				run(t, func(t *testing.T, d *directory) {
+					p := d.phone(withRecoveryKey)
+					p.update("alice", "with a stolen key")
+					kept := d.fork()
+					p.update("alice", "without it")
+					p.recoverTo(kept)
+					kept.set("alice", edit)
+					if first == "Monitor" {
+						check(t, second(p.Monitor(ctx)))
+					}
+					if p.own("alice").Reverted != want {
+						t.Errorf("Reverted is not %v", want)
+					}
+					kept.set("alice", "a later one")
+					if p.own("alice").Reverted { // or two devices that each repair the account would never finish
+						t.Error("a later value is flagged too")
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestAnOwnersRepairIsNotCalledReverted(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		p := d.phone(withRecoveryKey)
+		p.update("alice", "with a stolen key")
+		kept := d.fork()
+		p.update("alice", "without it")
+		p.recoverTo(kept)
+		kept.set("alice", "with a stolen key, and another")
+		check(t, second(p.Replace(ctx, p.expect("alice", "with a stolen key, and another", 0), []byte("repaired"))))
+		if p.own("alice").Reverted {
+			t.Error("it is flagged")
+		}
+	})
+}

@@ -274,6 +274,7 @@ For phones of 0.4.0, [seconding a lease](bugs/wrong-clocks-stretched-a-lease.md)
 | handsets/04 (lead: an edge server scans its caveats) | 2 | fixed | [monitor-never-ended-on-a-busy-server](bugs/monitor-never-ended-on-a-busy-server.md) |
 | handsets/07 | 3 | fixed | [a-phone-of-020-doubted-a-confirmed-seal](bugs/a-phone-of-020-doubted-a-confirmed-seal.md) |
 | Lead: Node lingers after `close` | 3 | fixed | [node-lingered-after-close](bugs/node-lingered-after-close.md) |
+| Seed 4422884: an edit of a revived key was not flagged to its owner | 1 | fixed | [an-owner-was-given-an-edit-of-a-revived-key](bugs/an-owner-was-given-an-edit-of-a-revived-key.md) |
 | Seeds 2058288, 2073140 | 1 | fixed | [two-lies-at-a-seal-went-unnoticed](bugs/two-lies-at-a-seal-went-unnoticed.md) |
 | proofs/05 | 3 | fixed | [a-short-budget-never-finished](bugs/a-short-budget-never-finished.md) |
 | proofs/01 (from our fix of devices/03), proofs/02 | 1 | fixed | [replace-trusted-a-log-that-was-gone](bugs/replace-trusted-a-log-that-was-gone.md) |

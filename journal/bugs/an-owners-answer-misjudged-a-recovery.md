@@ -15,8 +15,7 @@ The messenger also heeds its own note of a distrusted value, since acknowledging
 
 **Argument.** No check is dropped. The judgement is the one that a `Lookup` of the same label would have made at that moment, and a call that fails there moves no base.
 
-**What stays.** If another device has edited the revived value before the owner looks, the owner is given the caveat for the copy and the edit as a change, and
-the edit is not flagged. If every later version were flagged while the caveat waits, two devices that each repair the account would drop each other's keys in turn.
+**What stayed.** If another device had edited the revived value before the owner looked, the edit was not flagged. That has [since been mended](an-owner-was-given-an-edit-of-a-revived-key.md).
 
 **Seed 4,047,952** then failed, with "lost a key that it had verified, and was not warned". The device had been warned, by a conflict's winner with `Reverted` set and by a caveat that waited for `Monitor`. A later lookup showed a newer value, unflagged, as it
 would after a flagged lookup. The search knew of the flag only on lookups, since no other call had set it. It now counts a flagged answer of `Own` or a conflict, and then requires the caveat from the next `Monitor` too. The client was not changed.

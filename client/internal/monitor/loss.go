@@ -50,7 +50,8 @@ func rememberContacts(s *state.State) {
 // turnsOnCopy reports whether only the copy can tell a lost value from one that the owner has since replaced.
 func turnsOnCopy(s *state.State, current Sighting) bool {
 	former, doubted := s.Recovery.Former[string(current.Label)]
-	return doubted && current.content().Digest != former && current.Place().After(update.Place{Versions: 1})
+	told := s.Accounts[string(current.Label)] != nil && s.Reverted.Any(current.Label) // of the copy, as its owner read it
+	return doubted && !told && current.content().Digest != former && current.Place().After(update.Place{Versions: 1})
 }
 
 // CompareCopies ends the doubt about each label whose copy is the value that the device last verified.

@@ -90,6 +90,9 @@ func (r *Reverted) add(n Notice) {
 	}
 }
 
+// Any reports whether some value of a label is among them.
+func (r *Reverted) Any(label []byte) bool { return len(r.values[string(label)]) > 0 }
+
 // Has reports whether a label's value is among them.
 func (r *Reverted) Has(label, value []byte) bool {
 	return slices.ContainsFunc(r.values[string(label)], func(told []byte) bool { return bytes.Equal(told, value) })
@@ -122,10 +125,14 @@ func (s *State) TellOwner(a *Account, n Notice) {
 	former, doubted := s.Recovery.Former[string(n.Label)]
 	if doubted && n.Version == 0 && (n.Lie == "" || n.Lie == LieCopy) && s.unreadBefore(a, n.Log.Index) {
 		// A lookup may have shown the device that value already. It is then another device's change, and no loss.
-		if n.Lie != "" || n.Erased || former != sha256.Sum256(chain.Value{Kind: chain.KindUser, Bytes: n.Value}.Encode()) {
+		lost := n.Lie != "" || n.Erased || former != sha256.Sum256(chain.Value{Kind: chain.KindUser, Bytes: n.Value}.Encode())
+		// Another device may have edited a revived value, so the doubt lasts until the latest one is judged, as a contact's does.
+		if revived := lost && n.Lie == "" && n.Caveat == ""; !revived || a.Writes.WroteLatest() {
+			s.DropFormer(string(n.Label))
+		}
+		if lost {
 			n.Lie, n.Caveat = "", CaveatReverted
 		}
-		s.DropFormer(string(n.Label))
 	}
 	s.Notify(n)
 }

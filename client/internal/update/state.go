@@ -94,6 +94,9 @@ func (s *State) Idle() bool {
 	return !s.Joined.Set || len(s.Sent) == 0 && s.Latest.Place == s.Joined.Value
 }
 
+// WroteLatest reports whether the latest version is this device's, and not the first in its log.
+func (s *State) WroteLatest() bool { return s.Latest.Versions > 1 && s.Foreign != s.Latest.Place }
+
 // overwritten reports whether another device has written since a version.
 func (s *State) overwritten(since Version) bool {
 	return s.Foreign.After(since.Place) || slices.ContainsFunc(s.Seams, func(seam Seam) bool {
