@@ -27,7 +27,8 @@ An owner's save between that look and the erasure is destroyed, as one that over
 A further recovery no longer has the files that would say whether a first version is the erased value or a later sign-up, so it only refuses, and erases on `--erasure`. An entry is late only if a log that has since been abandoned took it, so no erasure that fails after a recovery is mistaken for one.
 
 **Tests.** `TestATrailThatComesAfterTheNoticeIsApplied`, `TestALateTrailDestroysNoValueThatWasSavedSince`, `TestALateTrailIsSettledByErasingItsLabelsAgain`, `TestAFurtherRecoveryAsksAboutWhatAnEarlierFillLacked`, `TestAnUnpublishedFillIsJudgedByATrailThatCameAfterIt`, and on real nodes `TestATrailThatIsBroughtAfterARecoveryIsNamedAndApplied`.
-`TestRecoverySeeds` now keeps half of its erasures in a colleague's trail. With the fix taken out, 6 of 150 seeds fail.
+`TestRecoverySeeds` now keeps half of its erasures in a colleague's trail. With the fix taken out, 6 of 150 seeds fail. With it, seeds 820,000 to 822,399 pass on 64832f9.
+On a deployment of `init` and `node` we brought a trail after step 7 of a fill by this code and by 458bd2f, and before step 7 of one by 458bd2f and by 0.4.0. Each was refused without the copies, and applied with them.
 
 **Cost.** One more file for each fill. Two questions for each label that a late trail erases. `erasures` reads the whole trail once a folder has published a notice. Not measured.
 
