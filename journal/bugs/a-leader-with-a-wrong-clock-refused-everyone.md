@@ -12,3 +12,14 @@ now goes by the median, if the last timestamp is near that, and a tie counts for
 We did not make a node check certificates by its peers' clocks. One that restarts cannot hear those without a connection, and a stolen node should have no say in which certificates are valid.
 
 A clock that is under two hours off matters only in the last two hours of a certificate's life, long after its alert. `TestALeaderWhoseClockIsFarOffHandsOver` shows the fix. We did not measure its cost.
+
+## A reset clock held a cold start
+
+Find tally/05, class 2, by the tester of the promises, a model. One sequencer of three came back from a power cut twenty years slow, and exited since its own certificate was not yet valid. The other two must hear from it to start, so the log stayed down.
+
+A sequencer now checks certificates by a time no earlier than the issue of its own. That needs no peer's word. It accepts nothing that it would not have accepted on that day, and any slow clock within the certificate's life did as much.
+Servers still refuse to start, since they would take expired tokens. A running node still refuses a new certificate from the future if its present one is not, and `init` replaces one, since there the operator's clock may be the wrong one.
+
+A clock that is past the certificate's end cannot be told from a certificate that has expired, and to take those would end their use. Such a sequencer counts as down, and the manual says so. One that was reset also refuses a node whose certificate is over two days younger than its own.
+
+`TestASequencerWhoseClockWasResetStillMeetsItsPeers` fails without the fix. The tester's script passes, after a power cut and in a roll.

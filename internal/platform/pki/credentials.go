@@ -5,6 +5,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"time"
 
 	"keyferry.example/keyferry/internal/layout"
 )
@@ -18,7 +19,7 @@ type Credentials struct {
 }
 
 // ParseCredentials reads what Authority.Issue and Authority.Certificate returned.
-// It refuses a certificate that its peers would refuse.
+// It refuses a certificate that its peers would refuse, unless that is a sequencer's and Postdated.
 func ParseCredentials(pair, authorities []byte) (*Credentials, error) {
 	certificate, err := tls.X509KeyPair(pair, pair)
 	if err != nil {
@@ -28,12 +29,27 @@ func ParseCredentials(pair, authorities []byte) (*Credentials, error) {
 	if !roots.AppendCertsFromPEM(authorities) {
 		return nil, errors.New("no authority's certificate was found")
 	}
-	if _, err := certificate.Leaf.Verify(x509.VerifyOptions{Roots: roots}); err != nil {
+	identity, err := Identify(certificate.Leaf)
+	c := &Credentials{identity, certificate, roots}
+	if _, err := certificate.Leaf.Verify(x509.VerifyOptions{Roots: roots, CurrentTime: c.now()}); err != nil {
 		return nil, fmt.Errorf("the certificate of %s: %w", certificate.Leaf.Subject.CommonName, err)
 	}
-	identity, err := Identify(certificate.Leaf)
-	return &Credentials{identity, certificate, roots}, err
+	return c, err
 }
+
+// now is the time by which certificates are checked. A sequencer's peers cannot start without it, and its clock
+// may have been reset by the same power cut. So it takes the time to be no earlier than its own certificate.
+// A server may not, since it also checks phones' tokens by its clock.
+func (c *Credentials) now() time.Time {
+	now, issued := time.Now(), c.Certificate.Leaf.NotBefore.Add(backdating)
+	if c.Identity.Role == layout.Sequencer && now.Before(issued) {
+		return issued
+	}
+	return now
+}
+
+// Postdated reports whether this machine's clock is before the life of the certificate.
+func (c *Credentials) Postdated() bool { return time.Now().Before(c.Certificate.Leaf.NotBefore) }
 
 // Dialling returns the configuration for a connection to the named node, and no other.
 func (c *Credentials) Dialling(node string) *tls.Config {
@@ -52,6 +68,7 @@ func (c *Credentials) Accepting() *tls.Config {
 func (c *Credentials) mutual() *tls.Config {
 	return &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
+		Time:                        c.now,
 		Certificates:                []tls.Certificate{c.Certificate},
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,

@@ -1,0 +1,61 @@
+package pki_test
+
+import (
+	"crypto/tls"
+	"net"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"keyferry.example/keyferry/internal/layout"
+	"keyferry.example/keyferry/internal/platform/pki"
+)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+// handshake returns the two sides' errors.
+func handshake(from, to *pki.Credentials) (dialling, accepting error) {
+	near, far := net.Pipe()
+	near.SetDeadline(time.Now().Add(time.Second))
+	far.SetDeadline(time.Now().Add(time.Second))
+	accepted := make(chan error)
+	go func() { accepted <- tls.Server(far, to.Accepting()).Handshake() }()
+	return tls.Client(near, from.Dialling(to.Identity.Name)).Handshake(), <-accepted
+}
+
+// A bubble's clock starts in the year 2000, as one with a flat battery does.
+func TestASequencerWhoseClockWasResetStillMeetsItsPeers(t *testing.T) {
+	var authority *pki.Authority
+	var expired []byte
+	sequencer, replica := layout.Identity{Name: "seq-1", Role: layout.Sequencer, Log: "old"}, layout.Identity{Name: "a-1", Role: layout.Replica, Log: "old"}
+	year := time.Now().Year()
+	synctest.Test(t, func(*testing.T) {
+		time.Sleep(time.Until(time.Date(year-4, 1, 1, 0, 0, 0, 0, time.UTC)))
+		authority = must(pki.ParseAuthority(must(pki.NewAuthority([32]byte{1}))))
+		expired = must(authority.Issue(sequencer))
+	})
+	current, others := must(authority.Issue(sequencer)), must(authority.Issue(replica))
+	synctest.Test(t, func(t *testing.T) {
+		own, err := pki.ParseCredentials(current, authority.Certificate())
+		if err != nil {
+			t.Fatal(err)
+		}
+		if dialling, accepting := handshake(own, own); dialling != nil || accepting != nil {
+			t.Errorf("a handshake gave %v and %v", dialling, accepting)
+		}
+		if dialling, _ := handshake(own, must(pki.ParseCredentials(expired, authority.Certificate()))); dialling == nil {
+			t.Error("it took a certificate that had expired before its own was issued")
+		}
+		if _, err := pki.ParseCredentials(others, authority.Certificate()); err == nil {
+			t.Error("a server may start, though it would take expired tokens")
+		}
+		if authority.Issued(current, sequencer) || !own.Postdated() {
+			t.Error("a certificate from the future passes for a good one")
+		}
+	})
+}
