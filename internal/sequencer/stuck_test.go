@@ -52,3 +52,44 @@ func TestALeaderThatCommitsNothingGrantsLeasesWhileNoOtherWouldDoBetter(t *testi
 		})
 	}
 }
+
+// slowEntries makes what some sequencers send to the others late, but for their heartbeats.
+func (c *cluster) slowEntries(by time.Duration, from ...*sim.Machine) {
+	c.Net.Delay = func(m sim.Message) time.Duration {
+		if m.Answer || m.Method == "raft-control" || m.To.Role != layout.Sequencer || !slices.Contains(from, m.From) {
+			return 0
+		}
+		return by
+	}
+}
+
+// It commits something every two seconds, and an update takes three such rounds.
+func TestALeaderOnASlowLinkStandsDown(t *testing.T) {
+	seeds(t, 4, func(t *testing.T, seed uint64) {
+		c := newCluster(t, seed, groupSize(seed))
+		leader := c.leader()
+		term := c.status(leader).Term
+		c.slowEntries(1500*time.Millisecond, leader)
+		c.Sleep(9 * time.Second)
+		if c.awaitHeads(20); c.leader() == leader || c.status(c.leader()).Term > term+2 {
+			t.Errorf("%s leads, %d terms later", c.leader().Name, c.status(c.leader()).Term-term)
+		}
+	})
+}
+
+func TestASlowLeaderStaysWhileNoOtherWouldBeQuicker(t *testing.T) {
+	for name, strike := range map[string]func(c *cluster){
+		"every link is slow":      func(c *cluster) { c.slowEntries(1200*time.Millisecond, c.sequencers...) },
+		"its own is slow at most": func(c *cluster) { c.slowEntries(400*time.Millisecond, c.leader()) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 1, 3)
+			leader := c.leader()
+			term := c.status(leader).Term
+			strike(c)
+			if c.Sleep(time.Minute); c.status(leader).Term != term {
+				t.Errorf("%d terms have passed", c.status(leader).Term-term)
+			}
+		})
+	}
+}

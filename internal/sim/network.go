@@ -25,6 +25,8 @@ type Network struct {
 	// Intercept, if it is set, sees each message as it is sent, and loses it by reporting false.
 	// It may inject any fault, but must not wait.
 	Intercept func(Message) bool
+	// Delay, if it is set, says how much longer a message takes.
+	Delay func(Message) time.Duration
 
 	world *World
 	cut   map[link]bool
@@ -77,6 +79,9 @@ func (n *Network) send(m Message, arrive func()) {
 	delay := w.Between(n.MinDelay, n.MaxDelay)
 	if w.Chance(n.Straggle) {
 		delay += w.Between(0, maxStraggle)
+	}
+	if n.Delay != nil {
+		delay += n.Delay(m)
 	}
 	w.After(delay, arrive)
 }

@@ -20,4 +20,22 @@ request and answer. A sequencer of an earlier release passes over it, and so cou
 and with packets lost only on the way to the other sequencers.
 
 **Cost.** Five bytes in each call between sequencers, and up to 8 MiB between each pair of followers every 3 s while nothing is committed. Updates wait about 5 s for this fault. Not measured.
-A reviewer, a model, saw gaps of 4.7 to 7.6 s in single runs. A leader on a slow link that commits something every 3 s still stays, and so does a stuck one whose followers cannot form a majority of this release.
+A reviewer, a model, saw gaps of 4.7 to 7.6 s in single runs.
+
+## A slow link, and followers of 0.4.0
+
+That left a leader in office if it committed something every 3 s. An update takes three rounds, so with entries 1.5 s late the simulated log signed fewer than 20 heads in 30 s, for as long as the fault stood.
+
+A leader now times its rounds, and asks once it has spent 3 s on rounds of a second or more. A follower gets half the time that the round has had, for as many bytes in all as the leader had to send. The time is a further last field. A round is at most 4 MiB,
+so a leader that moves much data at the pace of every link is not deposed. A follower is unfit for 3 s after a write of 250 ms, since slow disks make slow rounds too. The change still only drops messages.
+
+A follower of 0.4.0 refuses the bytes as an unknown call, but only once it has read them all. That refusal now counts as their arrival, so one upgraded follower is enough.
+
+`TestALeaderOnASlowLinkStandsDown` and `TestAStuckLeaderStandsDownBesideOneFollowerOfAnEarlierRelease` fail without these. `TestASlowLeaderStaysWhileNoOtherWouldBeQuicker` fails if the follower gets the full 1.5 s, and `TestALeaderStaysWhileItsFollowersDisksAreSlow` if it
+forgets a slow write. Our first version of the last passed either way, since its proposals did not overlap. `TestStuckSeeds` now delays entries too.
+
+On real processes we held a leader's link to 100 kbit/s for 30 s, four times. That did not show the bug: before the change, updates already came back after 5 to 7 s. So the fix has been shown only in the simulation.
+It costs a few more bytes in each call between sequencers, and an election where a leader is slow for some other reason while its followers are not. Not measured.
+
+**What is open.** A stuck leader stays if all its followers run 0.4.0, as a leader of that release does. None of its calls makes one follower send bytes to another, so the leader cannot learn whether they would do better. We weighed standing down on trust.
+If every link is bad, no heir can commit, and the log then loses its leases as well as its updates. The state ends when a second sequencer is upgraded. `TestAStuckLeaderStandsDownThoughAllItsFollowersAreOfAnEarlierRelease` is expected to fail.

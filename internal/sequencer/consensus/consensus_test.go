@@ -3,6 +3,7 @@ package consensus
 import (
 	"context"
 	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -24,11 +25,12 @@ type echo struct{}
 func (echo) Restore([]byte) error                          { return nil }
 func (echo) Apply(_ Entry, command []byte) ([]byte, error) { return command, nil }
 
-// hangingDisk is a disk whose syncs do not return while hung is set.
+// hangingDisk is a disk whose syncs do not return while hung is set, and then take as long as slow says.
 type hangingDisk struct {
 	host.Disk
 	host host.Host
 	hung *bool
+	slow func() time.Duration
 }
 
 type hangingFile struct {
@@ -45,6 +47,9 @@ func (f hangingFile) Sync() error {
 	for *f.disk.hung {
 		host.Sleep(context.Background(), f.disk.host, tick)
 	}
+	if d := f.disk.slow(); d > 0 {
+		host.Sleep(context.Background(), f.disk.host, d)
+	}
 	return f.File.Sync()
 }
 
@@ -52,10 +57,12 @@ func (f hangingFile) Sync() error {
 type group struct {
 	*sim.World
 	hung      map[string]*bool
+	slow      map[string]time.Duration // while any disk is, proposals overlap
 	committed []string
 }
 
-func newGroup(t *testing.T) *group {
+// newGroup has some nodes answer as release 0.4.0 does.
+func newGroup(t *testing.T, earlier ...string) *group {
 	g, log := &group{World: sim.New(t, 1), hung: map[string]*bool{}}, &layout.Log{Name: "log"}
 	g.Layout = &layout.Cluster{Logs: []*layout.Log{log}}
 	for _, name := range []string{"a", "b", "c"} {
@@ -66,15 +73,25 @@ func newGroup(t *testing.T) *group {
 		first.SetTerm(1)
 		first.Replace(&wal.Log{Snapshot: wal.Entry{ID: wal.ID{Term: 1, Index: 1}}})
 		m.Start(func(ctx context.Context, env *role.Env) error {
-			env.Disk = hangingDisk{env.Disk, env.Host, g.hung[name]}
+			env.Disk = hangingDisk{env.Disk, env.Host, g.hung[name], func() time.Duration { return g.slow[name] }}
 			n, err := Open(env, echo{})
 			if err != nil {
 				return err
 			}
+			if slices.Contains(earlier, name) {
+				forgetTrials(n)
+			}
 			return n.Run(ctx, func(ctx context.Context, reign *Reign[[]byte]) {
 				for host.Sleep(ctx, env.Host, tick) == nil {
-					if result, err := reign.Propose(ctx, []byte(name), tick/4); err == nil {
-						g.committed = append(g.committed, string(result))
+					propose := func() {
+						if result, err := reign.Propose(ctx, []byte(name), tick/4); err == nil {
+							g.committed = append(g.committed, string(result))
+						}
+					}
+					if g.slow == nil {
+						propose()
+					} else {
+						env.Host.Go(propose)
 					}
 				}
 			})

@@ -57,10 +57,11 @@ type Node[Result any] struct {
 	commits queue[commit]
 	changed host.Signal // fires when a reign ends or a command is applied
 
-	found      *wal.Log // on disk at the start; nil if there was none, and once recovered
-	savingTerm sync.Mutex
-	saved      atomic.Uint64                 // the term on disk
-	writing    atomic.Pointer[time.Duration] // the uptime at which the present write began
+	found       *wal.Log // on disk at the start; nil if there was none, and once recovered
+	savingTerm  sync.Mutex
+	saved       atomic.Uint64                 // the term on disk
+	writing     atomic.Pointer[time.Duration] // the uptime at which the present write began
+	wroteSlowly atomic.Pointer[time.Duration] // and at which the last slow one ended
 
 	mu sync.Mutex
 	// storage holds what the disk holds. It is nil while a node with no log recovers.

@@ -23,7 +23,7 @@ type Reign[Result any] struct {
 	cancel  context.CancelFunc
 	bundle  bundle
 
-	standstill standstill
+	lag lag
 }
 
 // waiter is a proposal or a read that Raft has yet to answer.

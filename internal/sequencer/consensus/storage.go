@@ -24,7 +24,12 @@ type write struct {
 func (n *Node[Result]) keepWriting(ctx context.Context) error {
 	return n.writes.serve(ctx, n.env.Host, func(batch []write) error {
 		n.writing.Store(new(n.env.Host.Uptime()))
-		defer n.writing.Store(nil)
+		defer func() {
+			if n.hasWrittenFor(slowWrite) {
+				n.wroteSlowly.Store(new(n.env.Host.Uptime()))
+			}
+			n.writing.Store(nil)
+		}()
 		if err := n.save(batch); err != nil {
 			return err
 		}

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"context"
 	"sync/atomic"
 	"time"
@@ -12,61 +13,82 @@ import (
 	"keyferry.example/keyferry/internal/transport/rpc"
 )
 
-// Heartbeats are small, and keep a leader in office even if its entries get nowhere, as on a link that loses full
-// packets. It cannot hand over, since no follower can be brought up to date. So it stands down, and keeps out of the
+// Heartbeats are small, and keep a leader in office even if its entries are slow or get nowhere, as on a link that loses
+// full packets. It cannot hand over, since no follower can be brought up to date. So it stands down, and keeps out of the
 // election. But it still grants leases, so it does that only once the others have shown that they would do better.
 
 const (
-	// stuckTicks is how long a leader commits nothing before it asks, and abstainTicks how long it then keeps out.
-	stuckTicks, abstainTicks = 30, 50
-	// trialLimit is half of the first, so that a lead does not go round a group whose links are all slow.
+	// A leader asks each time that it has spent stuckTicks on rounds of slowTicks or more. It then keeps out for abstainTicks.
+	slowTicks, stuckTicks, abstainTicks = 10, 30, 50
+	// trialLimit is the longest that a follower gets. It has half the time that the leader has had, so that a lead
+	// does not go round a group whose links are all slow.
 	trialLimit = stuckTicks * tick / 2
 	// leastTrial fills a few packets.
 	leastTrial = 4 << 10
+	// slowWrite is a write so long that the disk, and not the link, may be what makes a round slow.
+	slowWrite = slowTicks * tick / 4
 )
 
-// ballast is taken by a node whose disk does not hang.
+// ballast is taken by a node whose disk keeps up.
 var ballast = rpc.Method[envelope, rpc.None]{Name: "raft-ballast", Callers: sequencers}
 
-// standstill is for how many ticks a leader has had entries after a commit index, and has not got beyond it.
-type standstill struct {
-	commit uint64
-	ticks  int
+// lag times a leader's commits. A round is the entries that were waiting at some tick.
+type lag struct {
+	commit       uint64 // at the last tick
+	end          uint64 // the round's last index, or zero if nothing waited
+	bytes, ticks int    // of the round
+	slow         int    // the ticks since the last quick round or trial, without those in which nothing waited
+	quick        int    // counts the quick rounds
 }
 
 // yieldIfStuck is called at each tick. The caller holds mu.
 func (n *Node[Result]) yieldIfStuck() {
 	n.abstaining = max(n.abstaining-1, 0)
 	r := n.reign
-	if r == nil {
+	if r == nil || len(n.peers) < 2 {
 		return
 	}
-	commit := n.raft.BasicStatus().GetCommit()
-	last, _ := n.storage.LastIndex() // never fails in memory
-	if commit != r.standstill.commit || last <= commit {
-		r.standstill = standstill{commit: commit}
+	if n.timeRound(&r.lag); r.lag.ticks < slowTicks || r.lag.slow < stuckTicks {
 		return
 	}
-	if r.standstill.ticks++; r.standstill.ticks%stuckTicks != 0 {
-		return
+	r.lag.slow = 0
+	// A follower has one peer fewer to send to, and makes up for that.
+	trial := &envelope{
+		trial:  uint32(leastTrial + r.lag.bytes*len(n.peers)/(len(n.peers)-1)),
+		within: uint32(min(time.Duration(r.lag.ticks)*tick/2, trialLimit).Milliseconds()),
 	}
-	entries, _ := n.storage.Entries(commit+1, last+1, inflightBytes) // only what is applied is ever trimmed
-	bytes := leastTrial
-	for _, e := range entries {
-		bytes += len(e.GetData())
-	}
+	quick := r.lag.quick
 	n.env.Host.Go(func() {
 		fit := n.countPeers(func(p *peer) bool {
-			answer, err := control.Call(context.Background(), n.env.Net, p.name, &envelope{trial: uint32(bytes)}, trialLimit+callLimit)
+			answer, err := control.Call(context.Background(), n.env.Net, p.name, trial, trialLimit+callLimit)
 			return err == nil && answer.fit
 		})
 		n.drive(func() {
-			if fit > 0 && n.reign == r && r.standstill.commit == commit {
-				n.env.Logger.Warn("standing down, since its entries do not reach the other sequencers, and theirs reach each other")
+			if fit > 0 && n.reign == r && r.lag.quick == quick {
+				n.env.Logger.Warn("standing down, since its entries are slow to reach the other sequencers, and theirs reach each other")
 				n.abstaining = abstainTicks
 			}
 		})
 	})
+}
+
+// timeRound adds a tick to the round, or starts the next. The caller holds mu.
+func (n *Node[Result]) timeRound(l *lag) {
+	commit := n.raft.BasicStatus().GetCommit()
+	if commit < l.end {
+		l.ticks, l.slow = l.ticks+1, l.slow+1
+		return
+	}
+	if commit > l.commit && l.ticks < slowTicks { // most begin and end between two ticks
+		l.slow, l.quick = 0, l.quick+1
+	}
+	l.commit, l.end, l.bytes, l.ticks = commit, 0, 0, 0
+	if last, _ := n.storage.LastIndex(); last > commit { // which never fails in memory
+		entries, _ := n.storage.Entries(commit+1, last+1, inflightBytes/2) // only what is applied is ever trimmed
+		for _, e := range entries {
+			l.end, l.bytes = e.GetIndex(), l.bytes+len(e.GetData())
+		}
+	}
 }
 
 // abstainsFrom reports whether a message would keep this node in office, or put it back. The caller holds mu.
@@ -74,9 +96,9 @@ func (n *Node[Result]) abstainsFrom(m *pb.Message) bool {
 	return n.abstaining > 0 && (m.GetType() == pb.MsgHeartbeatResp || m.GetType() == pb.MsgAppResp || m.GetType() == pb.MsgPreVoteResp)
 }
 
-// couldCommit reports whether this node can get so many bytes to a majority that leaves the leader out.
-func (n *Node[Result]) couldCommit(ctx context.Context, bytes uint32, leader string) bool {
-	load := &envelope{messages: make([]byte, min(bytes, inflightBytes))}
+// couldCommit reports whether this node can get a trial's bytes in time to a majority that leaves the leader out.
+func (n *Node[Result]) couldCommit(ctx context.Context, trial *envelope, leader string) bool {
+	load, limit := &envelope{messages: make([]byte, min(trial.trial, inflightBytes))}, cmp.Or(time.Duration(trial.within)*time.Millisecond, trialLimit)
 	if _, err := n.takeBallast(ctx, load); err != nil {
 		return false
 	}
@@ -84,14 +106,15 @@ func (n *Node[Result]) couldCommit(ctx context.Context, bytes uint32, leader str
 		if p.name == leader {
 			return false
 		}
-		_, err := ballast.Call(ctx, n.env.Net, p.name, load, trialLimit)
-		return err == nil
+		_, err := ballast.Call(ctx, n.env.Net, p.name, load, limit)
+		return err == nil || ballast.Unknown(err) // release 0.4.0 says so once it has read it all
 	})
 	return 2*(1+takers) > n.size
 }
 
 func (n *Node[Result]) takeBallast(context.Context, *envelope) (*rpc.None, error) {
-	if n.Status().Recovering || n.hasWrittenFor(callLimit) {
+	last := n.wroteSlowly.Load()
+	if n.Status().Recovering || n.hasWrittenFor(slowWrite) || last != nil && n.env.Host.Uptime()-*last < stuckTicks*tick {
 		return nil, api.Errorf(api.Unavailable, "%s is recovering, or its disk is slow", n.env.Self.Name)
 	}
 	return &rpc.None{}, nil

@@ -52,6 +52,8 @@ type envelope struct {
 	// trial, unless it is zero, asks in place of any message whether the receiver could commit so many bytes without
 	// the sender. It goes the way of the heartbeats, since a bad link may let no new connection be made.
 	trial uint32
+	// within is how many milliseconds it has for that, or zero for trialLimit.
+	within uint32
 }
 
 func (e *envelope) Code(c *wire.Codec) {
@@ -59,6 +61,9 @@ func (e *envelope) Code(c *wire.Codec) {
 	c.Bytes(&e.messages)
 	if !c.Reading() || c.Unread() > 0 {
 		wire.Uint(c, &e.trial)
+	}
+	if !c.Reading() || c.Unread() > 0 {
+		wire.Uint(c, &e.within)
 	}
 }
 
@@ -142,7 +147,7 @@ func (n *Node[Result]) deliver(ctx context.Context, method rpc.Method[envelope, 
 
 func (n *Node[Result]) receive(ctx context.Context, caller layout.Identity, e *envelope) (_ *receipt, err error) {
 	if e.trial > 0 {
-		return &receipt{fit: n.couldCommit(ctx, e.trial, caller.Name)}, nil
+		return &receipt{fit: n.couldCommit(ctx, e, caller.Name)}, nil
 	}
 	var all pb.Message
 	stray := func(m *pb.Message) bool { return m.GetTo() != n.id || n.peer(m.GetFrom()) == nil }

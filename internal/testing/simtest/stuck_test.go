@@ -10,18 +10,28 @@ import (
 	"keyferry.example/keyferry/internal/sim"
 )
 
-// passOnlyHeartbeats loses all else that a log's leader sends to the other sequencers.
+// passOnlyHeartbeats loses or delays all else that a log's leader sends to the other sequencers.
 func (n *nemesis) passOnlyHeartbeats(*sim.Machine) func() {
 	if !n.take("intercept") {
 		return harmless
 	}
 	leader := n.leader(pick(n.cluster, n.Layout.Logs).Name)
-	n.Net.Intercept = func(message sim.Message) bool {
+	passes := func(message sim.Message) bool {
 		return message.From != leader || message.To.Role != layout.Sequencer || message.Answer || message.Method == "raft-control"
+	}
+	if delay := n.Between(0, 3*time.Second); n.Chance(0.5) {
+		n.Net.Intercept = passes
+	} else {
+		n.Net.Delay = func(message sim.Message) time.Duration {
+			if passes(message) {
+				return 0
+			}
+			return delay
+		}
 	}
 	return func() {
 		n.Sleep(2 * time.Second)
-		n.Net.Intercept, n.taken["intercept"] = nil, false
+		n.Net.Intercept, n.Net.Delay, n.taken["intercept"] = nil, nil, false
 	}
 }
 
