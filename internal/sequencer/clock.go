@@ -33,14 +33,19 @@ const leapWait = time.Minute
 // clockSlack is by how much two times may differ and still agree.
 func (s *sequencer) clockSlack() time.Duration { return max(s.config.MaxAhead/4, time.Second) }
 
-// confirmTime takes note of this node's clock whenever it and another agree with the log. They are not both wrong.
-// Two peers' would not do, since a node that has been paused receives their readings as late as the log's time.
+// confirmTime takes note of the time whenever this node's clock and another agree with the log. They are not both wrong,
+// so the earlier is not ahead. Two peers' would not do, since a node that has been paused receives their readings as late as the log's time.
 func (s *sequencer) confirmTime(now *view) {
-	logTime, own, uptime := time.UnixMilli(int64(now.Last().Timestamp)), s.env.Host.Now(), s.env.Host.Uptime()
-	seconded := len(s.env.Log().Sequencers) == 1 || len(s.node.PeersNear(logTime, s.clockSlack())) > 0
-	if seconded && own.Sub(logTime).Abs() <= s.clockSlack() {
-		s.booted.Store(new(own.Round(0).Add(-uptime)))
+	logTime, clocks, uptime := time.UnixMilli(int64(now.Last().Timestamp)), s.node.Clocks(), s.env.Host.Uptime()
+	disagrees := func(clock time.Time) bool { return clock.Sub(logTime).Abs() > s.clockSlack() }
+	own, peers := clocks[0], slices.DeleteFunc(clocks[1:], disagrees)
+	if disagrees(own) || len(peers) == 0 && len(s.env.Log().Sequencers) > 1 {
+		return
 	}
+	if len(peers) > 0 {
+		own = slices.MinFunc([]time.Time{own, slices.MaxFunc(peers, time.Time.Compare)}, time.Time.Compare)
+	}
+	s.booted.Store(new(own.Round(0).Add(-uptime)))
 }
 
 // timeCall asks a sequencer for the time that it has confirmed, as its uptime has carried that on. It is zero if there is none.

@@ -233,3 +233,16 @@ func (c *cluster) strike(victim *sim.Machine, goBack func()) {
 		c.mend()
 	}
 }
+
+// The clock is near enough to the log's time to pass for one that agrees with it.
+func TestALeaderThatIsALittleFastDatesNoHeadAheadWhileAFollowerIsDown(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	leader := c.leader()
+	leader.Skew = config.MaxAhead / 5
+	c.Sleep(3 * time.Second)
+	c.followers()[0].Kill()
+	c.awaitHeads(8)
+	if ahead := time.UnixMilli(int64(c.status(leader).Timestamp)).Sub(c.Now()); ahead > time.Second {
+		t.Errorf("the last head is dated %v ahead", ahead)
+	}
+}

@@ -19,6 +19,11 @@ We had held back from that, since a frozen machine would pass on a time that sto
 **The argument.** What a node inherits is, within the slack, what most sequencers would go by if they led. So the log reaches no state that an election could not have brought it to, and one wrong machine has no say. Delay can only make the inherited time earlier,
 and an answer that spans a pause is dropped. Sequencers of earlier releases do not know the call, and count as having no time.
 
+The tester of the promises, a model, found one more fault of that fix (tally/06, class 3, in no release). A sequencer confirmed its own clock if that was within the slack, and the confirmed time decides between two clocks. So a leader 70 s fast, with a follower
+down, had two votes of three, and dated heads 69 s ahead. It now confirms the earlier of its own clock and the latest peer's that agrees. One of two clocks is right, so that is never ahead. With one sequencer down and another slow by under the slack,
+an outage can now leave the log behind by as much, until the third returns. Nothing can tell that from the first case, and it can be made up for. The tester suggested the log's own time, but that stands still in an outage.
+`TestALeaderThatIsALittleFastDatesNoHeadAheadWhileAFollowerIsDown` fails without it.
+
 We rejected a cap on the rate. At 1% a log whose machines were frozen for a day would take months to catch up, and at 10% wrong clocks would still do their harm within the hour.
 
 ## Where no rule can help

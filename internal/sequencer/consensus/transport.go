@@ -168,7 +168,7 @@ func (n *Node[Result]) receive(ctx context.Context, caller layout.Identity, e *e
 	return &receipt{}, err
 }
 
-// Clocks returns the time by this node's wall clock, and by that of each peer heard from lately.
+// Clocks returns the time by this node's wall clock, and then by that of each peer heard from lately.
 // Delay on the way can only make a peer's seem earlier than it is.
 func (n *Node[Result]) Clocks() []time.Time {
 	n.mu.Lock()
