@@ -37,7 +37,6 @@ The latest testers still found new bugs, so the testing goes on. None of them lo
 Three limits are stated in the manual, the changelog or an entry, and have no expected failure:
 
 - After a `--stolen` recovery under 0.4.0 and a change of address, new apps are stranded until `init` has run (proofs/04). It is an upgrade step.
-- A leader on a slow link keeps office if it commits something every 3 s, and a stuck one does beside followers of 0.4.0.
 
 Leads that nobody has followed: a Node process lingers for up to 20 s after `close`; an edge server scans its waiting caveats at each lookup; a gaining replica was once silent for 40 s; and `init` may not put back a log that missed an erasure while the next log is dead.
 The JavaScript package is within 1% of its test's limit of 2 MB.
@@ -128,6 +127,9 @@ For phones of 0.4.0, [seconding a lease](bugs/wrong-clocks-stretched-a-lease.md)
 | Leads: a shorter lease makes a size due at once (made in this round); a restarted server gets a lease to catch up | 3 | the first is fixed, and the second cannot happen | [a-server-with-no-feed-stayed-current](bugs/a-server-with-no-feed-stayed-current.md) |
 | A test of repeats failed on 5 seeds of 40 | test | fixed | [a-test-of-repeats-wanted-the-latest-head](bugs/a-test-of-repeats-wanted-the-latest-head.md) |
 | ledger/03 | 2 | fixed | [a-leader-that-could-not-replicate-kept-office](bugs/a-leader-that-could-not-replicate-kept-office.md) |
+| A leader on a slow link; a stuck one beside followers of 0.4.0 | 2 | fixed, in the simulation; **open** while every follower runs 0.4.0 | [a-leader-that-could-not-replicate-kept-office](bugs/a-leader-that-could-not-replicate-kept-office.md) |
+| tally/05 | 2 | fixed for a clock that went back; one past its certificate's end counts as down | [a-leader-with-a-wrong-clock-refused-everyone](bugs/a-leader-with-a-wrong-clock-refused-everyone.md) |
+| tally/06 (a regression of this round) | 3 | fixed | [clocks-that-ran-ahead-took-the-log-along](bugs/clocks-that-ran-ahead-took-the-log-along.md) |
 | leases/01, 02, 03, seconds/01 (regressions of this round) | 2, 3 | fixed; a lookup with no time still takes a round trip to the voters | [seconding-a-lease-refused-old-phones](bugs/seconding-a-lease-refused-old-phones.md) |
 | Lead: `wal.Rewrite` drops a frame | 1 | fixed | [a-purge-dropped-a-damaged-frame](bugs/a-purge-dropped-a-damaged-frame.md) |
 | Lead: no `recover` around a request | 2 | fixed for reads | [one-lookup-ended-every-full-server](bugs/one-lookup-ended-every-full-server.md) |
