@@ -115,7 +115,7 @@ The pass found four faults: `status` passed a log in a crash loop or a full one 
 | A7 | Viewers, auditors and the length of replies | Holds | `NodesLetAViewerWatchAndNoMore`, `AnAuditorCanAskForNoLabel`, `AnswersShrinkAlikeWhateverOthersLookUp` |
 | A8 | Only listed origins | Holds | `OnlyListedOriginsMayReadReplies` |
 | L1, L2 | Input past a limit is refused | Holds | `BadRequestsNeverReachTheBackend`, `AFullLogRefusesValuesAndCanStillBeMoved`, `ABatchCountsEachItemAgainstTheRate` |
-| L3, L4 | The order of work under overload | Holds, but an update is let in before lookups: see the eighth disagreement | `AFloodLeavesUpdatesAndOtherTokensTheirTurn`, `NoTokenOrBulkWorkTakesAllTheMemory` |
+| L3, L4 | The order of work under overload | Holds, since [a fix](bugs/a-flood-of-updates-went-before-lookups.md) | `LookupsGoBeforeAFloodOfUpdates`, `UpdatesGoOnBesideAFloodOfLookups`, `AFloodLeavesUpdatesAndOtherTokensTheirTurn`, `NoTokenOrBulkWorkTakesAllTheMemory` |
 | F1, F6 | The draft's bytes, in every form and build | Holds | The vectors in `kt`, `ShortBatchExpandsToThePlainAnswer`, `LanesEqualThePortablePath` |
 | F2, F3, F4 | Refusals, nonces and batches | Holds | `RequestsAndRepliesTravelWhole`, `UpdateThatTheNetworkRepeatsIsSavedOnce`, `FloodOfBatchesIsAnsweredInPartAndInTime` |
 | F5 | Every release opens earlier data | Holds | `AStoreOfTheFirstReleaseIsReadInPlace`, `StateInTheFirstFormatOpens`, `FolderOfRelease020ProvesItsReceipt` |
@@ -131,7 +131,7 @@ The pass found four faults: `status` passed a log in a crash loop or a full one 
 | 5 | A repeat is safe | It can replace another device's version | The stronger, by [a fix](bugs/a-repeated-update-undid-a-revocation.md). |
 | 6 | A recovery never hides a loss | Some contacts cannot be warned | The stronger for each phone that verified the lost value, and now for any other if a copy has that value. With no copy, nobody knows of it. |
 | 7 | A move has no downtime | An interrupted seal stops sign-ups | The stronger, by [a fix](bugs/the-seal-depended-on-its-command.md). |
-| 8 | Lookups go before updates | Updates are `urgent` | The code lets an update in first, and queues only the search that answers it behind lookups. The manual now says so. **The other order was not built:** it would change the scheduling under overload, which we could not measure at size. |
+| 8 | Lookups go before updates | Updates are `urgent` | The stronger, by [a fix](bugs/a-flood-of-updates-went-before-lookups.md): lookups go first, and updates keep a share. |
 | 9 | A caveat is reported once | Changes repeat until acknowledged | The stronger, which the code did. |
 | 10 | The client trusts only the first configuration | Also its clock, storage and recovery keys | The stronger cannot be kept: no phone judges freshness without a clock, or remembers without storage. The package says so. |
 | 11 | Monitoring is retried for two minutes | A failing log gets 5 s | Both, for different things: two minutes for an answer or an overloaded log, and 5 s for one that fails, so that the other logs are checked. The option says so. |

@@ -110,7 +110,7 @@ func TestAFloodLeavesUpdatesAndOtherTokensTheirTurn(t *testing.T) {
 	began := c.Uptime()
 	c.run(t,
 		c.offer(2*int(time.Second/cost), d, &flood, func() error { return c.serve(admission.Lookup, flooder, 1, cost) }),
-		c.offer(100, d, &updates, func() error { return c.serve(admission.Urgent, nil, 1, cost) }),
+		c.offer(100, d, &updates, func() error { return c.serve(admission.Classify(api.OpUpdate, false), nil, 1, cost) }),
 		c.offer(100, d, &phones, c.lookups(edgeToken())))
 	if busy := time.Duration(flood.answered+updates.answered) * cost; flood.refused == 0 || busy < (c.Uptime()-began)*9/10 {
 		t.Errorf("the flood kept the processor busy for %v of %v, and came to %+v", busy, c.Uptime()-began, flood)
@@ -121,6 +121,33 @@ func TestAFloodLeavesUpdatesAndOtherTokensTheirTurn(t *testing.T) {
 	c.run(t, c.offer(1000, d/8, &after, c.lookups(flooder)))
 	if after.refused > 0 || after.longest > time.Millisecond {
 		t.Errorf("after the flood, lookups came to %+v", after)
+	}
+}
+
+// Updates come from many tokens, at twice the capacity. Lookups need 60% of it.
+func TestLookupsGoBeforeAFloodOfUpdates(t *testing.T) {
+	const cost, d = 4 * lookupCost, 400 * time.Millisecond
+	c, capacity := newCore(t), int(time.Second/cost)
+	var updates, lookups outcome
+	c.run(t,
+		c.offer(2*capacity, d, &updates, func() error { return c.serve(admission.Classify(api.OpUpdate, false), nil, 1, cost) }),
+		c.offer(capacity*6/10, d, &lookups, func() error { return c.serve(admission.Lookup, nil, 1, cost) }))
+	if lookups.refused > 0 || lookups.longest > 20*time.Millisecond || updates.answered == 0 {
+		t.Errorf("lookups came to %+v, and updates to %+v", lookups, updates)
+	}
+}
+
+// Updates need a twentieth of the capacity, which is over three times their usual share. The lookups come from phones and from peers.
+func TestUpdatesGoOnBesideAFloodOfLookups(t *testing.T) {
+	const cost, d = 4 * lookupCost, 400 * time.Millisecond
+	c, capacity := newCore(t), int(time.Second/cost)
+	var updates, lookups, passed outcome
+	c.run(t,
+		c.offer(capacity, d, &lookups, func() error { return c.serve(admission.Lookup, nil, 1, cost) }),
+		c.offer(capacity, d, &passed, func() error { return c.serve(admission.Urgent, nil, 1, cost) }),
+		c.offer(capacity/20, d, &updates, func() error { return c.serve(admission.Classify(api.OpUpdate, false), nil, 1, cost) }))
+	if updates.refused > 0 || updates.longest > 20*time.Millisecond {
+		t.Errorf("lookups came to %+v, and updates to %+v", lookups, updates)
 	}
 }
 

@@ -37,7 +37,9 @@ type gate struct {
 const lanes = Sync + 1
 
 // awaited returns the cost of the work at the gate that somebody is waiting for.
-func (g *gate) awaited() int64 { return g.backlog[Urgent].Load() + g.backlog[Lookup].Load() }
+func (g *gate) awaited() int64 {
+	return g.backlog[Urgent].Load() + g.backlog[Lookup].Load() + g.backlog[Update].Load()
+}
 
 func (s *Scheduler) fullCredit() time.Duration { return creditPerCore * time.Duration(s.cores) }
 
@@ -61,7 +63,7 @@ func (s *Scheduler) queueAtGate(ctx context.Context, class Class, account *Accou
 	cost, q := int64(classes[lane].cost), &s.gate.queues[lane]
 	s.gate.backlog[lane].Add(cost)
 	defer func() {
-		if s.gate.backlog[lane].Add(-cost); lane <= Lookup && s.gate.awaited() == 0 {
+		if s.gate.backlog[lane].Add(-cost); lane <= Update && s.gate.awaited() == 0 {
 			s.gate.cleared.Fire()
 		}
 	}()
@@ -114,9 +116,14 @@ func (s *Scheduler) countWaits(since time.Duration) (now time.Duration) {
 
 // release lets a budget's worth of waiters go on. A class first takes
 // no more than three quarters of what those before it left, so a flood of one cannot shut out the rest.
+// On one core, two floods leave nothing, so an update gets into every round regardless.
 func (g *gate) release(budget time.Duration) {
-	for class := range g.queues {
-		budget -= g.queues[class].releaseUpTo(budget*3/4, classes[class].cost)
+	for class := range lanes {
+		share := budget * 3 / 4
+		if class == Update {
+			share = max(share, classes[class].cost)
+		}
+		budget -= g.queues[class].releaseUpTo(share, classes[class].cost)
 	}
 	for class := range g.queues {
 		budget -= g.queues[class].releaseUpTo(budget, classes[class].cost)

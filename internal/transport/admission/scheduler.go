@@ -23,8 +23,9 @@ type Class int
 
 // Short work passes the gate, and then runs until it ends or waits.
 const (
-	Urgent    Class = iota // heads, updates, closing statements, and what a peer has already admitted
+	Urgent    Class = iota // heads, closing statements, and what a peer has already admitted
 	Lookup                 // searches
+	Update                 // a phone's update, until it has passed the gate
 	Handshake              // a new connection, which has cost nothing yet
 )
 
@@ -42,8 +43,10 @@ const (
 // Classify returns the class of a client's request, as far as that is known before its body is read.
 func Classify(op api.Op, closing bool) Class {
 	switch {
-	case op == api.OpHead, op == api.OpUpdate, op == api.OpStatement:
+	case op == api.OpHead, op == api.OpStatement:
 		return Urgent
+	case op == api.OpUpdate:
+		return Update
 	case op == api.OpDistinguished, op.Monitors(), closing:
 		return Monitor
 	case op == api.OpBatch, op == api.OpTop:
@@ -70,6 +73,7 @@ var classes = [classCount]struct {
 }{
 	Urgent:     {name: "urgent", patience: 2 * time.Second, cost: 50 * time.Microsecond, refusal: errBusy},
 	Lookup:     {name: "lookup", patience: 500 * time.Millisecond, cost: 50 * time.Microsecond, refusal: errBusy},
+	Update:     {name: "update", patience: 2 * time.Second, cost: 50 * time.Microsecond, refusal: errBusy},
 	Handshake:  {name: "handshake", patience: 300 * time.Millisecond, cost: 400 * time.Microsecond, refusal: errBusy},
 	Sync:       {name: "sync", patience: 400 * time.Millisecond, cost: 50 * time.Microsecond, refusal: errBusy},
 	Owner:      {name: "owner", patience: 2 * time.Second, refusal: errNoSpare},

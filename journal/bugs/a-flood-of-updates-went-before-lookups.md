@@ -1,0 +1,17 @@
+# A flood of updates went before lookups
+
+The eighth disagreement of [the promises](../promises.md), class 3, listed by the model that collected them. The manual of 0.4.0 said that an overloaded server serves lookups first. The scheduler let updates in first.
+We had settled that by changing the manual, which kept the weaker promise.
+
+**How it showed.** On a simulated core, updates from many tokens came at twice its capacity, and lookups at 60% of it. Every update was served, and 298 of 1,200 lookups were refused.
+
+**Cause.** Updates shared the first class with heads and with what peers pass on, and a class may take three quarters of each round.
+
+**Fix.** A phone's update has a class of its own at the gate, just behind lookups, with the same 2 s of patience. A flood of lookups leaves it three sixteenths of a round, where it usually needs under a fiftieth. So both promises hold: lookups go first, and updates go on.
+Once it is let in, an update is treated as before. One that a lookup server has passed to a replica is still in the first class there, since it has had its turn.
+
+**What failed.** On one core a round has ten places. A flood from peers took eight and one of lookups the other two, so updates stood still. An update now gets into every round.
+
+**Tests.** `TestLookupsGoBeforeAFloodOfUpdates` fails without the fix, and `TestUpdatesGoOnBesideAFloodOfLookups` without the place in every round. `TestAFloodLeavesUpdatesAndOtherTokensTheirTurn` now takes an update's class from the code, with the same limits.
+
+**Cost.** Beside a flood of lookups, updates get about a fifth of a server where they could have three quarters. On one core, handshakes then wait while two updates or more come in each round. The metrics have the new class `update`. Nothing was measured at size.
