@@ -124,8 +124,8 @@ func TestAPipelineThatDoesNotReadIsClosedForTheOthersSake(t *testing.T) {
 			t.Fatal("no connection was closed")
 		}
 		for r.pipes.Unsent() <= r.allUnsent() {
-			conn := r.dialPipe(greeting)
-			for err := error(nil); err == nil; _, err = conn.Write(searches) {
+			conn, err := r.tryPipe(greeting) // a server that this flood has jammed may refuse a handshake
+			for ; err == nil; _, err = conn.Write(searches) {
 				conn.SetWriteDeadline(time.Now().Add(100 * time.Millisecond))
 			}
 		}

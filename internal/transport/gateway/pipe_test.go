@@ -65,11 +65,16 @@ func (r *rig) namedPayload(op, nonce, body string) []byte {
 	return append([]byte{64}, r.searchPayload(sized(op) + sized(nonce) + body)[1:]...)
 }
 
-func (r *rig) dialPipe(frames ...[]byte) *tls.Conn {
-	conn := must(tls.Dial("tcp", r.address, &tls.Config{RootCAs: r.credentials.Roots(), NextProtos: []string{"keyferry-pipeline/1"}}))
+func (r *rig) dialPipe(frames ...[]byte) *tls.Conn { return must(r.tryPipe(frames...)) }
+
+func (r *rig) tryPipe(frames ...[]byte) (*tls.Conn, error) {
+	conn, err := tls.Dial("tcp", r.address, &tls.Config{RootCAs: r.credentials.Roots(), NextProtos: []string{"keyferry-pipeline/1"}})
+	if err != nil {
+		return nil, err
+	}
 	r.Cleanup(func() { conn.Close() })
 	conn.Write(bytes.Join(frames, nil))
-	return conn
+	return conn, nil
 }
 
 // next returns the next frame that is no heartbeat, as text.
