@@ -20,6 +20,14 @@ dialled dead addresses. After `rotate`, a folder from between two recoveries put
 **A folder with no `public.json`.** The same tester found that a recovery from `config/` alone ended with only that file's name, after it had recorded its notice. Any old copy now serves, so the message says to fetch one and repeat the command
 (`TestAFolderWithOnlyConfigIsToldWhatItNeeds`). We write none without the key of the lists, since an app that shipped it could never follow a change of address.
 
+**Two holes in that fix,** both class 2, were shown by its tester, a model.
+
+- room/01. A list was kept if it said the same as the manifest, but phones order lists by revision. After a change and its undoing, the colleague's list was published and ignored, and new installations dialled the address between.
+  The manifest now records the revision that last changed the list, as `listed`, and an earlier list goes. We looked for a rule with no new field, and found none: a run of several changes to the recovery alone leaves no trace of the last `init`.
+  A change that an earlier release made is not recorded, so there the content alone decides (`TestAColleaguesListIsOutdatedByAChangeThatWasTakenBack`).
+- room/02. "Any old copy" was wrong. That of 0.2.0 has no key, and another directory's has the wrong one. Both are refused, with the way on (`TestAPublicFileIsNotRenewedFromOneThatLacksThisDirectorysAddressKey`).
+  A file with no key still serves until this release has run `init`, since a directory of 0.2.0 has no other.
+
 **What is left.** Whoever publishes with no command before it, or deletes what his own folder lacks, is not stopped. The manual says not to delete.
 
 **Tests.** `TestAColleaguesFolderPublishesNoEarlierAddresses`, `TestAColleaguesFolderPublishesNoEarlierNotice`, `TestAListOfTheLastReleaseStaysWhileItIsTheLatest` and the script `retire`.

@@ -28,6 +28,8 @@ type manifest struct {
 	Recovery     *Recovery    `json:"recovery,omitempty"`
 	// Authorities has a fingerprint of each key in the authoritiesFile, the one that signs first.
 	Authorities []string `json:"authorities,omitempty"`
+	// Listed is the revision that last changed what the AddressesFile says, if that is known.
+	Listed uint64 `json:"listed,omitempty"`
 	// Earlier has the digests of each revision that this one was made from, by number, back to the last of release 0.4.0.
 	Earlier map[uint64]string `json:"earlier,omitempty"`
 }

@@ -151,7 +151,8 @@ func (d *deployment) read() (err error) {
 // derive works out what every folder has in common.
 func (d *deployment) derive(before *manifest) error {
 	m := d.manifest
-	m.summed, m.Revision, m.Earlier, m.Withdrawn = before.summed, before.Revision, before.Earlier, withdrawn(before, m.Layout)
+	m.summed, m.Revision, m.Listed, m.Earlier = before.summed, before.Revision, before.Listed, before.Earlier
+	m.Withdrawn = withdrawn(before, m.Layout)
 	if err := cmp.Or(d.deriveKeys(m), d.carryRecovery()); err != nil {
 		return err
 	}
@@ -164,6 +165,9 @@ func (d *deployment) derive(before *manifest) error {
 	}
 	if now.digest != before.digest || d.rotation != "" && !d.unfinished || m.Revision < d.secrets.Revision {
 		m.advance(max(m.Revision, d.secrets.Revision) + 1)
+		if before.Layout != nil && !m.listsAs(before) {
+			m.Listed = m.Revision
+		}
 	}
 	d.encoded = encode(m)
 	d.secrets.Revision, d.secrets.Manifest, d.secrets.Rotation = m.Revision, d.encoded, d.rotation

@@ -52,7 +52,7 @@ func (m *manifest) dropOutdatedAddresses(dir string) error {
 		if m.Authorities == nil { // release 0.4.0 made this revision, and listed none
 			want.Authorities = held.Authorities
 		}
-		if want.Revision = held.Revision; held.Revision >= m.Revision || sameJSON(held, want) {
+		if want.Revision = held.Revision; held.Revision >= m.Revision || held.Revision >= m.Listed && sameJSON(held, want) {
 			return nil
 		}
 	}
@@ -78,10 +78,7 @@ func renewNotice(dir string, r *Recovery) error {
 
 // latestPublic returns the folder's PublicFile, with whatever later revisions have changed.
 func (m *manifest) latestPublic(dir string) (*Public, error) {
-	held, err := ReadPublic(filepath.Join(dir, PublicFile))
-	if errors.Is(err, fs.ErrNotExist) { // only the secrets could give its AddressKey
-		return nil, fmt.Errorf("%w: copy it from another operator's folder or from the app, however old, and run this again", err)
-	}
+	held, err := m.readOwnPublic(filepath.Join(dir, PublicFile))
 	authorities, errAuthorities := os.ReadFile(filepath.Join(dir, authoritiesFile))
 	if err := cmp.Or(err, errAuthorities); err != nil || held.Revision >= m.Revision {
 		return held, err
@@ -92,6 +89,23 @@ func (m *manifest) latestPublic(dir string) (*Public, error) {
 		p.Revision = m.Revision
 	}
 	return p, nil
+}
+
+// readOwnPublic refuses a file that lacks this directory's AddressKey, which only the secrets could give otherwise.
+func (m *manifest) readOwnPublic(path string) (*Public, error) {
+	const advice = "copy it from another operator's folder or from the app, however old if it has an address_key, and run this again"
+	held, err := ReadPublic(path)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil, fmt.Errorf("%w: %s", err, advice)
+	case err != nil:
+		return nil, err
+	case len(held.Logs) == 0 || !bytes.Equal(held.Logs[0].Configuration, m.Layout.Logs[0].Configuration):
+		return nil, fmt.Errorf("%s is that of another directory: %s", path, advice)
+	case len(held.AddressKey) == 0 && held.Revision < m.Revision && m.Authorities != nil: // or else init may never have made one
+		return nil, fmt.Errorf("%s has no address_key: %s", path, advice)
+	}
+	return held, nil
 }
 
 func sameJSON(a, b any) bool {

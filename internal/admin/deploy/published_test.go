@@ -48,6 +48,37 @@ func TestAColleaguesFolderPublishesNoEarlierAddresses(t *testing.T) {
 	}
 }
 
+// Phones order the lists by revision, so one that says the same as the latest still cannot replace those between.
+func TestAColleaguesListIsOutdatedByAChangeThatWasTakenBack(t *testing.T) {
+	dir := deployed(t, "[[log]]", withArchive)
+	moveTo := func(address string) { must(0, initText(dir, Options{}, "[[log]]", withArchive, `"b:2"`, address)) }
+	moveTo(`"b:3"`)
+	colleague := copied(t, dir)
+	moveTo(`"b:2"`)
+	moveTo(`"b:3"`)
+	must(0, RenewCertificates(dir))
+	must(0, publishers["trust"](open(t, dir)))
+	deliver(files(dir), colleague)
+	for folder, stays := range map[string]bool{dir: true, colleague: false} {
+		if must(0, publishers["retire"](open(t, folder))); (files(folder)[AddressesFile] != "") != stays {
+			t.Errorf("the list should stay: %v", stays)
+		}
+	}
+}
+
+func TestAPublicFileIsNotRenewedFromOneThatLacksThisDirectorysAddressKey(t *testing.T) {
+	dir, colleague := deployed(t, "[[log]]", withArchive), t.TempDir()
+	keyless := must(ReadPublic(filepath.Join(dir, PublicFile)))
+	keyless.AddressKey, keyless.Revision = nil, 0 // as release 0.2.0 wrote it
+	deliver(files(dir), colleague)
+	for cause, file := range map[string]string{"has no address_key": string(encode(keyless)), "another directory": files(deployed(t))[PublicFile]} {
+		must(0, Save(filepath.Join(colleague, PublicFile), []byte(file)))
+		if wantError(t, publishers["trust"](open(t, colleague)), cause); files(colleague)[PublicFile] != file {
+			t.Errorf("a file of which %q is true was renewed", cause)
+		}
+	}
+}
+
 func TestAFolderWithOnlyConfigIsToldWhatItNeeds(t *testing.T) {
 	dir, colleague := deployed(t, "[[log]]", withArchive), t.TempDir()
 	firstApp := files(dir)

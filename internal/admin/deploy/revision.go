@@ -80,6 +80,7 @@ func digestOf(content []byte) (summed, error) {
 	delete(fields, "digest")
 	canonical, errAll := json.Marshal(fields)
 	delete(fields, "authorities")
+	delete(fields, "listed")
 	delete(fields, "earlier")
 	if recovery, ok := fields["recovery"].(map[string]any); ok {
 		delete(recovery, "earlier_notices")

@@ -111,12 +111,24 @@ func (d *deployment) addressKey() ed25519.PrivateKey {
 	return ed25519.NewKeyFromSeed(seed[:])
 }
 
-func (m *manifest) addresses(authorities []byte) (*addresses.List, error) {
-	list := &addresses.List{Revision: m.Revision, Registrar: m.Layout.RegistrarURL()}
+// urls returns a list with no revision and no authorities.
+func (m *manifest) urls() *addresses.List {
+	list := &addresses.List{Registrar: m.Layout.RegistrarURL()}
 	for _, l := range m.Layout.Logs {
 		id := l.ID()
 		list.Logs = append(list.Logs, addresses.Log{ID: id[:], URLs: l.PhoneURLs(), Withdrawn: m.Withdrawn[l.Name]})
 	}
+	return list
+}
+
+// listsAs reports whether m's list says the same as that of an earlier revision.
+func (m *manifest) listsAs(before *manifest) bool {
+	return sameJSON(m.urls(), before.urls()) && (before.Authorities == nil || slices.Equal(m.Authorities, before.Authorities))
+}
+
+func (m *manifest) addresses(authorities []byte) (*addresses.List, error) {
+	list := m.urls()
+	list.Revision = m.Revision
 	certificates, _, err := parseAuthorities(authorities)
 	for _, authority := range certificates {
 		list.Authorities = append(list.Authorities, authority.RawSubjectPublicKeyInfo)
