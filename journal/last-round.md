@@ -9,7 +9,7 @@ Class 1 loses or exposes data, gives a wrong answer or hides a forgery. Class 2 
 
 ## Where it stands
 
-**Sessions used: 2 of 4.**
+**Sessions used: 3 of 4.**
 
 108 of the 109 cases pass, on 210e349. The one that does not is argued/12. Fresh testers have shown 37 more bugs, and testers of the fixes 59 in or beside those. The [README](../README.md#known-issues) lists the 15 that are open,
 each with a test that is expected to fail. Nine are class 1. For seven of those, [the witness's](bugs/a-stale-witness-cleared-a-fork.md), [the auditor's](bugs/restored-auditor-signs-a-fork.md) and [the client's](bugs/what-no-client-can-tell.md) entries argue that no fix is possible.
