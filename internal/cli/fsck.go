@@ -13,6 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client"
 	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/auditor"
@@ -121,6 +122,13 @@ func (a *app) fsck(disks []*checkedDisk) error {
 		}
 		fmt.Fprintf(&text, "%s: %s\n", d.Name, shown)
 	}
+	if slices.ContainsFunc(failures, func(err error) bool { return exitCode(err) == exitError }) { // damage outranks a doubt
+		for i, err := range failures {
+			if exitCode(err) == exitRefused {
+				failures[i] = errors.New(err.Error())
+			}
+		}
+	}
 	return errors.Join(append(failures, a.print(map[string]any{"sound": failures == nil, "nodes": disks}, "%s", &text))...)
 }
 
@@ -163,14 +171,18 @@ func (d *checkedDisk) replica() (string, error) {
 		r.Census.Labels, r.Census.Versions, r.Range.Len(), r.Head.Size(), blank+withheld), cmp.Or(d.config.VerifyHead(r.Head.Signed()), err)
 }
 
-// judgeBlanks says what became of the values that a replica lacks, if it stopped before it had caught up.
+// judgeBlanks says what became of the values that a replica lacks, if it stopped before it had caught up. Even if they
+// were erased, a recovery could not use the folder, so it does not pass as a copy.
 func (d *checkedDisk) judgeBlanks(blanks []store.Blank) (string, error) {
 	const advice = "start it as it is, since it is no use as a copy until it has caught up"
+	early := fmt.Sprintf("it lacks %d values whose erasure it has yet to reach: %s", len(blanks), advice)
 	switch lost, err := d.unerasedByPeers(blanks); {
+	case lost == 0 && d.Data == deploy.Data(d.bundle):
+		return "; " + early, nil
 	case lost == 0:
-		return fmt.Sprintf("; it lacks %d values whose erasure it has yet to reach: %s", len(blanks), advice), nil
+		return "", api.Errorf(api.Unavailable, "%s", early)
 	case err != nil:
-		return fmt.Sprintf("; it lacks %d values, and whether they were erased later is NOT CHECKED (%v): %s", lost, err, advice), nil
+		return "", api.Errorf(api.Unavailable, "it lacks %d values, and its peers cannot say whether they were erased later (%v): %s", lost, err, advice)
 	default:
 		return "", fmt.Errorf("it lacks %d values that nobody erased: if another cell's replica passes, empty this one and start it", lost)
 	}

@@ -14,6 +14,7 @@ import (
 	"keyferry.example/keyferry/internal/model/epoch"
 	"keyferry.example/keyferry/internal/sim"
 	"keyferry.example/keyferry/internal/store/journal"
+	"keyferry.example/keyferry/internal/testing/knownbug"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -188,9 +189,19 @@ func TestANearlyFullReplicaCanHandPartitionsOver(t *testing.T) {
 	m.holdsNoValueOf(t, disk, upper)
 }
 
-func TestANearlyFullReplicaCanTakeBackWhatItHandedOver(t *testing.T) {
+func TestANearlyFullReplicaCanTakeBackWhatItHandedOver(t *testing.T) { takeBack(t, 2) }
+
+// What it has dropped is then less than the room that merging the rest takes.
+func TestANearlyFullReplicaCanTakeBackASmallShare(t *testing.T) {
+	knownbug.Expect(t, "the copy needs")
+	takeBack(t, 3)
+}
+
+// takeBack has a replica of four partitions hand over all but some, and then be given them again.
+func takeBack(t *testing.T, kept epoch.Partition) {
 	m := newModel(63, 2).growWithoutErasing(40, 40)
 	lower, upper := halves(m.config(0))
+	lower.Range.End, upper.Range.First = kept, kept
 	files, length := m.inJournal(t, m.config(0), 30)
 	w, disk := sim.New(t, 1), diskOf(files)
 	from := sourcesOf(w.Operator.Net, []*layout.Node{lend(t, w, "heir", m.filesAt(t, upper, 35), upper, false)})
@@ -408,6 +419,19 @@ func TestAGainWithNoRoomToEmptyTheJournalCanBeTakenBack(t *testing.T) {
 		wantWait(t, err, "the copy needs")
 		must(t, settle(t, w, disk, lower, from))
 		m.isWholeAt(t, disk, lower, 30)
+	}
+}
+
+func TestAReplicaAsksForMoreRoomThanItsGainsFill(t *testing.T) {
+	m := newModel(63, 3).growWithoutErasing(40, 40)
+	lower, _ := halves(m.config(0))
+	s := open(t, sim.NewDisk(1), lower)
+	must(t, errors.Join(m.feed(s, 30), mergeAt(s, 0)))
+	room, err := s.room(&Recut{Given: m.config(0).Range})
+	must(t, err)
+	capacity, filled := room.Needed+s.DiskBytes(), 2*(s.fileBytes()+s.changeBytes()+s.log.DiskBytes())
+	if capacity < filled+filled/20 {
+		t.Errorf("it asks for a disk of %d bytes, to hold %d", capacity, filled)
 	}
 }
 

@@ -9,6 +9,9 @@ import (
 // RoomCall asks a replica what a re-cut would need of its disk. It is refused as unavailable while the replica has no store.
 var RoomCall = rpc.Method[Recut, Room]{Name: "recut-room", Callers: []layout.Role{layout.Operator}}
 
+// headroomShare is the part of its files that a replica wants free after a re-cut, or its next epochs would end it.
+const headroomShare = 16
+
 // Recut is a change of a replica's partitions.
 type Recut struct {
 	Given epoch.Range `json:"given"`
@@ -48,6 +51,7 @@ func (s *Store) room(q *Recut) (*Room, error) {
 		if q.Reordered {
 			fullest = share(merged, peak) + journal
 		}
+		fullest = max(fullest, share(merged+merged/headroomShare, q.Given))
 		room.Needed = fullest - s.fileBytes() - journal + s.log.DiskBytes() // each step copies the log tree
 		return nil
 	})

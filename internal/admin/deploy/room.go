@@ -14,7 +14,7 @@ import (
 )
 
 // A replica deletes nothing until its new holder has it, so one that lacks the room for a re-cut waits, out of service.
-// That loses nothing and can be taken back. So only a replica's own word refuses a revision, and its silence does not.
+// That loses nothing. So only a replica's own word refuses a revision, and its silence does not.
 
 func (d *deployment) refuseRecutWithoutRoom(before *layout.Cluster) error {
 	if before == nil || !d.options.asksLogs() {
