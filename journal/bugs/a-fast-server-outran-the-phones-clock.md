@@ -15,7 +15,7 @@ We thought of having the leader date the lease. The head needs no new field, wor
 
 **Where the promise ends.** A frozen server still gives a moved value to a phone that is behind both the log's time and its own. That includes a right phone, if the server and most sequencers were all fast. Then no clock was right when the lease began, so nothing dates it.
 
-**Tests.** `TestAPhonesClockEndsTheLeaseOfAFrozenServerThatWasFast` fails without the fix. `TestFrozenSeeds` now makes some servers fast before it freezes them, and three of its first twelve seeds fail without the fix. The tester's script passes, cut off and not.
+**Tests.** `TestAPhonesClockEndsTheLeaseOfAFrozenServerThatWasFast` fails without the fix. `TestFrozenSeeds` now makes some servers fast before it freezes them, and three of its first twelve seeds fail without the fix. With it, 100 fresh seeds from 7200000 passed. The tester's script passes, cut off and not.
 
 **Cost.** By the phone's clock a lease ends sooner by the age of that head, a second or two. With the default leases and period that leaves a margin of two seconds in a move. Lookups take a shared round trip to the leader, about 10 ms, while the
 server's head is most of a lease old: when no head is signed, most sequencers' clocks are that slow, or `move_lease` is under about four periods. We did not measure that again.

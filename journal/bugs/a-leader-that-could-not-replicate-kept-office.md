@@ -32,7 +32,7 @@ so a leader that moves much data at the pace of every link is not deposed. A fol
 A follower of 0.4.0 refuses the bytes as an unknown call, but only once it has read them all. That refusal now counts as their arrival, so one upgraded follower is enough.
 
 `TestALeaderOnASlowLinkStandsDown` and `TestAStuckLeaderStandsDownBesideOneFollowerOfAnEarlierRelease` fail without these. `TestASlowLeaderStaysWhileNoOtherWouldBeQuicker` fails if the follower gets the full 1.5 s, and `TestALeaderStaysWhileItsFollowersDisksAreSlow` if it
-forgets a slow write. Our first version of the last passed either way, since its proposals did not overlap. `TestStuckSeeds` now delays entries too.
+forgets a slow write. Our first version of the last passed either way, since its proposals did not overlap. `TestStuckSeeds` now delays entries too, and passed 100 fresh seeds from 7200000.
 
 On real processes we held a leader's link to 100 kbit/s for 30 s, four times. That did not show the bug: before the change, updates already came back after 5 to 7 s. So the fix has been shown only in the simulation.
 It costs a few more bytes in each call between sequencers, and an election where a leader is slow for some other reason while its followers are not. Not measured.

@@ -22,4 +22,4 @@ Servers still refuse to start, since they would take expired tokens. A running n
 
 A clock that is past the certificate's end cannot be told from a certificate that has expired, and to take those would end their use. Such a sequencer counts as down, and the manual says so. One that was reset also refuses a node whose certificate is over two days younger than its own.
 
-`TestASequencerWhoseClockWasResetStillMeetsItsPeers` fails without the fix. The tester's script passes, after a power cut and in a roll.
+`TestASequencerWhoseClockWasResetStillMeetsItsPeers` fails without the fix, and `TestARunningSequencerRefusesACertificateFromTheFuture` guards the other side. The tester's script passes, after a power cut and in a roll.

@@ -38,7 +38,7 @@ busy with other work, so we gave the sleepers' process the usual priority, and t
 So neither overload repeated. Every sleeper finished, updates went on, and lookups were as before once the wave had passed. The first run was also overloaded before its seal, when it missed up to a sixth of its lookups, and missed none from 10 s after it.
 While one range is slow, the sleepers that wait for it hold the generator's places, so the others' pace says little about the servers.
 
-The second run's misses after the wave fell in three single seconds, with none between. Those were refusals for want of memory, of which the model has a thirty-second too, so a stall of a few tenths of a second is enough. We did not find what stalled.
+The second run's misses after the wave fell in three single seconds, with none between. Those were refusals for want of memory, of which the model has a thirty-second too, so a stall of a few tenths of a second is enough. We did not find what stalled, and have not run the model again, which needs 45 GB of disk and more cores than we had to spare.
 A third run ended in its move, when the disk got short. We did not run 0.4.0 through the model, so these runs do not show that the three changes were what the full size needed. Nothing has been run at full size.
 
 ## The cost

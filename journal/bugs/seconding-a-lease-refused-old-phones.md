@@ -27,3 +27,8 @@ Elections that the load stretched to between 1 and 5 s had 11 to 50. The run of 
 **A lead that we left.** The search that answers an update takes the server's own time, and is not seconded. A frozen server that is cut off could so name a moved value as a conflict's winner. That version did win, the draft's own answer to an update shows it with no lease, and nothing is saved.
 
 After these fixes, 108 fresh seeds each of the moves, lookup servers and frozen servers passed, from 940000, and 400 each of the last two from 950000. `drill failover --scale 0.0002`, under the race detector and with phones that send no time, missed nothing.
+
+**With real clients of 0.4.0.** The fix of seconds/01, and the renewal that a shorter lease wakes, had been tried only in the simulation. On a54d311 the scripts leases/01 to 03 and seconds/01 pass, with phones built from 0.4.0. So does the ledger tester's
+scenario `leader` with that client and seed 8107: 70,812 calls through 14 losses of the leader or of all sequencers, at each stage of a move, with no violation. Labels at the fence [no longer need the leader](an-election-refused-absent-labels.md).
+
+Renewals and the questions for the fence each had their own way of sharing calls that overlap. One helper now does both, with the same timing.
