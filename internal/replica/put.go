@@ -234,7 +234,11 @@ func (p put) erase(s *standing) *write.Draft {
 	marker := chain.Value{Kind: chain.KindErased}.Encode()
 	_, value, _ := s.Value(last)
 	closed := s.Tombstoned() || bytes.Equal(value, marker)
-	switch {
+	switch only := len(p.value) > 0; {
+	case only && !s.opens(0):
+		return p.end(s, protocol.Saved)
+	case only && (last > 0 || !bytes.Equal(value, p.value)):
+		return p.end(s, protocol.Differs)
 	case closed && (last == 0 || !s.opens(last-1)):
 		return p.end(s, protocol.Saved)
 	case s.head.Final:

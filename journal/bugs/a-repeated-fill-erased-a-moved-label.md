@@ -9,7 +9,7 @@
 **Fix.** The command asks the new log which entry added the label's first version, and which added the record that begins a fill. It leaves alone what is older than that record. It already [spares a label with a later version](a-trail-that-came-after-the-notice.md).
 
 **Argument.** The record is committed before any copy, and the dead log's movers have stopped by then. So the fill's copies are exactly the first versions that follow it, and a repeat now does to a moved label what a single run does, which is nothing.
-Both positions come from the log, so this holds when the progress is lost too. A fill by 0.4.0 has no such record before its notice's `filled_by`, and there the bytes still decide.
+Both positions come from the log, so this holds when the progress is lost too. We first kept an exception for a fill by 0.4.0, having missed that it writes the same record.
 
 **Test.** `TestARepeatedFillErasesNoValueThatAMoveBrought`. Without the comparison one part erases her, and the other refuses.
 

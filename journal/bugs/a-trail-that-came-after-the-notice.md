@@ -23,8 +23,23 @@ A further recovery or a move carries the values on. The same happened in two nar
   `TestASignUpAfterAnUnpublishedFillIsKeptThoughTheTrailNamesIt`.
 
 **Argument.** A label is erased only if the copies show its last value to be covered, by the same rule as in the fill, and the running log compares its version 0 equal to that value, and has no version 1 at its leader's latest head.
-An owner's save between that look and the erasure is destroyed, as one that overlaps any `erase` is, and the owner is told. At most 256 labels share that window. The entries count as applied only once all of that has ended, so a run that is killed or refused is repeated whole.
-A further recovery no longer has the files that would say whether a first version is the erased value or a later sign-up, so it only refuses, and erases on `--erasure`. An entry is late only if a log that has since been abandoned took it, so no erasure that fails after a recovery is mistaken for one.
+The erasure carries that value, and the holder makes it only while it is the label's sole version. The leader commits a write only if the label has not changed since the holder looked, so of the erasure and an owner's save one loses, and is judged again.
+The entries count as applied only once all of that has ended, so a run that is killed or refused is repeated whole.
+A further recovery no longer has the files that would say whether a first version is the erased value or a later sign-up, so it only refuses, and erases on `--erasure`. An entry is late only if it was sent to a log that has since been abandoned, or was killed before the fill began. So an erasure that fails after step 9 is not mistaken for one.
+
+**What our first fix missed** (latecomers/01, 01b, 02, 03, 04, all class 1, found by the tester of late trails, a model, and in no release).
+
+| Case | It showed | Cause |
+| --- | --- | --- |
+| 01, 01b | A further recovery counted an entry as applied, though its value had moved to the target, or lay in a sealed log behind a later one. | We asked only about the value that would be copied. |
+| 02 | An erasure that was killed was not late, even if it was named. | We wanted a log to have taken it, and such an entry records none. |
+| 04 | From a colleague's folder, an unpublished fill passed unasked. | We knew of a fill only by the folder or a notice, and not by the copy's own record. |
+| 03 | A save that was confirmed while the trail was applied was destroyed. | The look and the erasure were two steps. We had argued that away by analogy with `erase`, but there the operator stops the tokens first. |
+
+The first four had one root: each condition narrowed the question to the cases that we had thought of. Now a further recovery asks whenever a label of such an entry has a first version that opens, whatever follows it, and `--erasure` removes that version wherever it is: in the copy,
+in the sealed logs, or in the target. Only 03 needed a new mechanism, which is the condition on the erasure. It can only make a replica erase less. An earlier replica ignores it, and keeps the window of about a period.
+The tests are `TestAFurtherRecoveryErasesALateValueThatHasMovedToItsTarget`, `TestAFurtherRecoveryErasesALateValueInASealedLogAndKeepsTheNext`, `TestALateErasureThatNeverRecordedItsOutcomeIsAskedAbout` and `TestALateTrailSparesAValueThatIsSavedWhileItIsApplied`.
+`TestRecoverySeeds` cannot reach these, since it brings each trail straight after its notice.
 
 **Tests.** `TestATrailThatComesAfterTheNoticeIsApplied`, `TestALateTrailDestroysNoValueThatWasSavedSince`, `TestALateTrailIsSettledByErasingItsLabelsAgain`, `TestAFurtherRecoveryAsksAboutWhatAnEarlierFillLacked`, `TestAnUnpublishedFillIsJudgedByATrailThatCameAfterIt`, and on real nodes `TestATrailThatIsBroughtAfterARecoveryIsNamedAndApplied`.
 `TestRecoverySeeds` now keeps half of its erasures in a colleague's trail. With the fix taken out, 6 of 150 seeds fail. With it, seeds 820,000 to 822,399 pass on 64832f9.
@@ -35,4 +50,4 @@ On a deployment of `init` and `node` we brought a trail after step 7 of a fill b
 **What lost.** Giving the late erasure a trail entry of its own would protect it from a later recovery with no new file. But that entry is younger than everything in the dead log, so a recovery from better copies would erase a later sign-up there.
 Applying a trail with no copies needs a scan of the running log, and cannot tell a sign-up from the erased value.
 
-**What is left.** Nothing acts on a file that is merely put in the folder, or never brought. A fill by release 0.4.0 kept no list, and another operator's folder lacks it. There only a further recovery notices a late trail.
+**What is left.** Nothing acts on a file that is merely put in the folder, or never brought, and `migrate start` does not look. The dry run of a repeat does not list the labels that it would erase. A fill by release 0.4.0 kept no list, and another operator's folder lacks it. There only a further recovery notices a late trail.

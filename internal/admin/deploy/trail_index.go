@@ -73,10 +73,14 @@ func (x *TrailIndex) Outside(log string, size kt.Size) (ids []string) {
 	return ids
 }
 
-// Preceding returns those of them that a log which has since been left did take. It leaves out one whose labels have all been erased again.
-func (x *TrailIndex) Preceding(log string, size kt.Size, left []string) (ids []string) {
+// Preceding returns those of them that were sent to a log which has since been left, and whose labels have not all been erased again.
+// One that was killed names no log, and counts unless it is known to have begun after those had stopped.
+func (x *TrailIndex) Preceding(log string, size kt.Size, left []string, leftBy kt.Timestamp) (ids []string) {
 	precedes := func(e *TrailEntry) bool {
-		return !e.takenBy(log, size) && slices.ContainsFunc(left, func(name string) bool { return e.takenBy(name, 0) })
+		if e.Finished.IsZero() {
+			return leftBy == 0 || kt.Timestamp(e.Started.UnixMilli()) < leftBy
+		}
+		return !e.takenBy(log, size) && slices.ContainsFunc(e.Logs, func(l move.LogErasure) bool { return slices.Contains(left, l.Log) })
 	}
 	for _, mentions := range x.entries {
 		for _, e := range mentions {

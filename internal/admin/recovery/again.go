@@ -43,7 +43,7 @@ func (r *Recovery) planAgain(ctx context.Context, filled *progress, running bool
 	late := running && slices.ContainsFunc(r.Trail.Outside(r.Target.Name, p.notice.FilledBy), unseen)
 	if late && recorded != nil { // what has failed since is for its operator to repeat
 		var err error
-		if late, err = r.checkLate(ctx); err != nil {
+		if late, err = r.checkLate(ctx, slices.ContainsFunc(r.Erasures, unseen)); err != nil {
 			return p, err
 		}
 	}

@@ -29,8 +29,8 @@ type Trail interface {
 	Attempts(log string, label []byte, entry kt.Position, added time.Time) (ids []string, reached bool)
 	// Outside returns the IDs of the erasures that a log did not take itself after it had reached a size.
 	Outside(log string, size kt.Size) []string
-	// Preceding returns those of them that a log which has since been left did take, and that have not been repeated.
-	Preceding(log string, size kt.Size, left []string) []string
+	// Preceding returns those of them that were meant for a log which has since been left, and that have not been repeated.
+	Preceding(log string, size kt.Size, left []string, leftBy kt.Timestamp) []string
 }
 
 // leaver is a label that the trail names.
@@ -50,7 +50,7 @@ func (r *Recovery) erased(s *source, v survivor, label []byte, record *store.Rec
 			return true
 		}
 	}
-	return r.Trail.Covers(s.log.Name, label, entry, func() time.Time { return v.timeOf(entry) }) || slices.ContainsFunc(r.lateFor(s, label, record, version), r.wanted)
+	return r.Trail.Covers(s.log.Name, label, entry, func() time.Time { return v.timeOf(entry) }) || version == 0 && r.doomed(s, label, record)
 }
 
 // unasked returns the erasures on whose word alone a version would be destroyed, if all of them failed and the operator has named none.
@@ -82,17 +82,17 @@ func (r *Recovery) atStake(s *source, v survivor, label []byte, record *store.Re
 
 // noteLeaver adds a label that the trail names to some findings, with what only the operator can decide about it.
 func (r *Recovery) noteLeaver(f *findings, s *source, v survivor, label []byte, record *store.Record) {
-	l := leaver{label: bytes.Clone(label), arrived: v.timeOf(record.Position(0))}
-	if last, found := r.atStake(s, v, label, record); found {
+	l := leaver{label: bytes.Clone(label), arrived: v.timeOf(record.Position(0)), late: r.doomed(s, label, record)}
+	last, found := r.atStake(s, v, label, record)
+	if found {
 		_, value, _ := record.Value(last)
 		l.value = bytes.Clone(value)
-		late := r.lateFor(s, label, record, last)
-		if l.late = slices.ContainsFunc(late, r.wanted); !l.late {
-			f.unasked = append(f.unasked, r.unasked(s.log.Name, label, record.Position(last), v.timeOf(record.Position(last)))...)
-		}
-		if !r.erased(s, v, label, record, last) {
-			f.unapplied = append(f.unapplied, late...)
-		}
+	}
+	if found && (last > 0 || !l.late) {
+		f.unasked = append(f.unasked, r.unasked(s.log.Name, label, record.Position(last), v.timeOf(record.Position(last)))...)
+	}
+	if !r.erased(s, v, label, record, 0) { // even if it is not the last, a sealed log or the target may have that version
+		f.unapplied = append(f.unapplied, r.lateFor(s, label, record)...)
 	}
 	f.leavers = append(f.leavers, l)
 }

@@ -123,9 +123,14 @@ func (r *Recovery) include(ctx context.Context, p *plan, log *layout.Log) (*sour
 			return nil, err
 		}
 	}
-	var err error
-	if s.late, err = r.lateIn(log, s.end.Size, p.past.notices...); err != nil {
+	if _, err := r.noteLateness(p, s); err != nil {
 		return nil, err
+	}
+	if err := r.check(ctx, s); err != nil {
+		return nil, err
+	}
+	if more, err := r.noteLateness(p, s); err != nil || !more {
+		return s, err
 	}
 	return s, r.check(ctx, s)
 }

@@ -43,6 +43,7 @@ type progress struct {
 type outset struct {
 	noted    bool
 	size     kt.Size // of the target, or zero if an earlier run had begun
+	time     kt.Timestamp
 	erasures []string
 }
 
@@ -50,6 +51,7 @@ type outset struct {
 func (o *outset) Code(c *wire.Codec) {
 	c.Bool(&o.noted)
 	wire.Uint(c, &o.size)
+	wire.Uint(c, &o.time)
 	wire.Slice(c, &o.erasures, func(id *string, c *wire.Codec) { wire.String(c, id) })
 }
 

@@ -109,9 +109,9 @@ func (r *Recovery) copyAll(ctx context.Context, plan *plan, p *progress) error {
 	}
 	trail := r.Trail.Outside(r.Target.Name, math.MaxUint64)
 	if !p.outset.noted {
-		p.Abandoned, p.outset = plan.abandoned, outset{true, p.filledBy, trail}
+		p.Abandoned, p.outset = plan.abandoned, outset{true, p.filledBy, kt.Timestamp(r.Host.Now().UnixMilli()), trail}
 		if plan.repeated || len(p.sources) > 0 { // by an earlier release, or its progress is lost
-			p.outset = outset{true, 0, p.premises.erasures}
+			p.outset.size, p.outset.erasures = 0, p.premises.erasures
 		}
 		if err := r.saveProgress(ctx, p); err != nil {
 			return err
@@ -126,10 +126,8 @@ func (r *Recovery) copyAll(ctx context.Context, plan *plan, p *progress) error {
 			return fmt.Errorf("filling log %q from %q: %w", r.Target.Name, s.log.Name, err)
 		}
 	}
-	if plan.repeated {
-		if err := r.eraseCopies(ctx, plan, p); err != nil {
-			return fmt.Errorf("erasing earlier copies: %w", err)
-		}
+	if err := r.eraseCopies(ctx, plan, p); err != nil {
+		return fmt.Errorf("erasing earlier copies: %w", err)
 	}
 	p.premises.erasures = trail
 	if p.Notice != nil { // it may have been signed already

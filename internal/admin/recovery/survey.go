@@ -132,7 +132,7 @@ func (r *Recovery) survey(s *source, v survivor, p epoch.Partition) (*findings, 
 				return
 			}
 			r.noteLeaver(found, s, v, label, record)
-			if sealed && last > 0 && r.erased(s, v, label, record, last-1) {
+			if sealed && last > 0 && (r.erased(s, v, label, record, last-1) || r.doomed(s, label, record)) {
 				found.withheld = append(found.withheld, hash)
 			}
 		}

@@ -1,6 +1,11 @@
 package simtest
 
 import (
+	"context"
+	"encoding/json"
+	"errors"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -8,7 +13,10 @@ import (
 
 	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/move"
+	"keyferry.example/keyferry/internal/platform/wire"
 	"keyferry.example/keyferry/internal/sim"
+	"keyferry.example/keyferry/internal/transport/protocol"
+	"keyferry.example/keyferry/internal/transport/rpc"
 )
 
 // lateTrail is a colleague's erasure of alice, which the new log's backup lacks.
@@ -126,14 +134,17 @@ func TestAFurtherRecoveryAsksAboutWhatAnEarlierFillLacked(t *testing.T) {
 }
 
 func TestAnUnpublishedFillIsJudgedByATrailThatCameAfterIt(t *testing.T) {
-	for _, original := range []string{"at hand", "lost"} {
+	for _, original := range []string{"at hand", "lost", "lost, like the progress"} {
 		t.Run("its source is "+original, func(t *testing.T) {
 			l := startLateTrail(t)
 			l.fill(l.job("third", l.stale))
 			l.gatherTrail(l.from)
 			filled := l.kill("third")
 			job := l.job(l.addLog(), filled, l.stale)
-			if original == "lost" {
+			if original == "lost, like the progress" {
+				l.state = sim.NewDisk(2)
+			}
+			if original != "at hand" {
 				job = losing(l.job(job.Target.Name, filled, l.sealed), "new")
 				l.refuses(job, "--erasure "+l.id)
 				wanting(job, l.id)
@@ -192,4 +203,102 @@ func TestASignUpAfterAnUnpublishedFillIsKeptThoughTheTrailNamesIt(t *testing.T) 
 	r.stop("old")
 	r.recover(r.job(r.addLog(), stale, r.kill("new")))
 	r.expect("alice", "keys")
+}
+
+func TestAFurtherRecoveryErasesALateValueThatHasMovedToItsTarget(t *testing.T) {
+	for _, copied := range []string{"before the move", "after it"} {
+		t.Run(copied, func(t *testing.T) {
+			l := startLateTrail(t)
+			l.recoverAndThenBring()
+			next, given := l.addLog(), l.backUp("third")
+			l.moveAll("third")
+			if last := l.kill("third"); copied == "after it" {
+				given = last
+			}
+			job := l.job(next, given)
+			l.refuses(job, "--erasure "+l.id)
+			l.recover(wanting(job, l.id))
+			l.expect("alice", "erased")
+			l.expect("bob", secretOf("bob"))
+		})
+	}
+}
+
+func TestAFurtherRecoveryErasesALateValueInASealedLogAndKeepsTheNext(t *testing.T) {
+	for _, saved := range []string{"after the seal", "before it, and the next log is lost"} {
+		t.Run(saved, func(t *testing.T) {
+			l := startLateTrail(t)
+			l.recoverAndThenBring()
+			next := l.addLog()
+			if saved != "after the seal" {
+				l.set("alice", "later")
+			}
+			l.migrate("third", move.Pace{})
+			sealed := l.backUp("third")
+			l.set("alice", "later")
+			last := l.kill(next)
+			job := l.job(l.addLog(), last)
+			if saved != "after the seal" {
+				job = losing(l.job(job.Target.Name, sealed), next)
+			}
+			l.refuses(job, "--erasure "+l.id)
+			l.recover(wanting(job, l.id))
+			l.expect("alice", "later")
+			l.checkOnlyAliceIsErased(l.sealed)
+			l.eventually(time.Minute, "the sealed log shows past values", func() bool { return l.reveals("third-a-1", "bob") })
+			l.checkWithheld("alice")
+		})
+	}
+}
+
+func TestALateErasureThatNeverRecordedItsOutcomeIsAskedAbout(t *testing.T) {
+	for name, lose := range map[string]func(*deploy.TrailEntry){
+		"killed": func(e *deploy.TrailEntry) { e.Logs, e.Finished = nil, time.Time{} },
+		"unanswered": func(e *deploy.TrailEntry) {
+			e.Logs = []move.LogErasure{{Log: "old", Failure: "silence"}, {Log: "new", Failure: "silence"}}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := startLateTrail(t)
+			path, entry := filepath.Join(l.from.Dir, "erasures", l.id+".json"), new(deploy.TrailEntry)
+			text, err := os.ReadFile(path)
+			l.need(errors.Join(err, json.Unmarshal(text, entry)))
+			lose(entry)
+			entry.Complete = false
+			text, err = json.Marshal(entry)
+			l.need(errors.Join(err, deploy.Save(path, text)))
+			l.recoverAndThenBring()
+			l.failToErase("bob", "third-a-1") // which is later, and so no concern of that recovery
+			l.checkUnapplied(l.id)
+			l.refuses(l.job("third", l.stale), "--erasure "+l.id)
+			l.need(os.Remove(filepath.Join(l.folder.Dir, "erasures", l.job("third").Trail.Naming([]byte("bob"))[0]+".json")))
+			l.fill(wanting(l.job("third", l.stale), l.id))
+			l.expect("alice", "erased")
+			l.checkUnapplied()
+		})
+	}
+}
+
+func TestALateTrailSparesAValueThatIsSavedWhileItIsApplied(t *testing.T) {
+	l := startLateTrail(t)
+	l.recoverAndThenBring()
+	job := l.job("third", l.stale)
+	job.Net = beforeErasing{job.Net, func() { l.set("alice", "later") }}
+	if _, err := job.Fill(ctx); err == nil || !strings.Contains(err.Error(), `an erased value of "alice", and later ones`) {
+		t.Errorf("the recovery gave %v", err)
+	}
+	l.expect("alice", "later")
+}
+
+// beforeErasing is a network that does something just before each erasure is sent.
+type beforeErasing struct {
+	rpc.Network
+	do func()
+}
+
+func (n beforeErasing) Call(ctx context.Context, node, method string, request []byte, limit time.Duration) ([]byte, error) {
+	if puts := new(protocol.Puts); method == protocol.Put.Name && wire.Parse(request, puts) == nil && puts.Intent == protocol.Erase {
+		n.do()
+	}
+	return n.Network.Call(ctx, node, method, request, limit)
 }

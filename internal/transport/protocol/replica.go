@@ -101,7 +101,8 @@ const (
 	// Seal is the Record that seals the log.
 	Seal
 	// Erase destroys a label's values. Unless the label has a tombstone, it adds a
-	// chain.KindErased version. A sealed log refuses it: see Erasures. Value is unused.
+	// chain.KindErased version. A sealed log refuses it: see Erasures. Given a Value, it Differs unless
+	// that is the label's only version, or the first is gone already. Earlier replicas ignore the Value.
 	Erase
 	// Precompute writes nothing. The label's holder evaluates the VRF for its next version, and keeps
 	// the result for a Copy or a Tombstone that is soon to come. Value is unused.
