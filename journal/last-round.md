@@ -130,7 +130,7 @@ For phones of 0.4.0, [seconding a lease](bugs/wrong-clocks-stretched-a-lease.md)
 | A test of repeats failed on 5 seeds of 40 | test | fixed | [a-test-of-repeats-wanted-the-latest-head](bugs/a-test-of-repeats-wanted-the-latest-head.md) |
 | ledger/03 | 2 | fixed | [a-leader-that-could-not-replicate-kept-office](bugs/a-leader-that-could-not-replicate-kept-office.md) |
 | A leader on a slow link; a stuck one beside followers of 0.4.0 | 2 | fixed, in the simulation; **open** while every follower runs 0.4.0 | [a-leader-that-could-not-replicate-kept-office](bugs/a-leader-that-could-not-replicate-kept-office.md) |
-| tally/05 | 2 | fixed for a clock that went back; one past its certificate's end counts as down | [a-leader-with-a-wrong-clock-refused-everyone](bugs/a-leader-with-a-wrong-clock-refused-everyone.md) |
+| tally/05 | 2 | fixed for a clock that went back; **open** for one past its certificate's end | [a-leader-with-a-wrong-clock-refused-everyone](bugs/a-leader-with-a-wrong-clock-refused-everyone.md) |
 | tally/06 (a regression of this round) | 3 | fixed | [clocks-that-ran-ahead-took-the-log-along](bugs/clocks-that-ran-ahead-took-the-log-along.md) |
 | The eighth disagreement: updates went before lookups | 3 | fixed | [a-flood-of-updates-went-before-lookups](bugs/a-flood-of-updates-went-before-lookups.md) |
 | Lead: one time-out in a roll | - | did not repeat in three rolls | [a-roll-timed-out-once](bugs/a-roll-timed-out-once.md) |

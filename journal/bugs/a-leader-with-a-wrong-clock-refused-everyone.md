@@ -20,6 +20,6 @@ Find tally/05, class 2, by the tester of the promises, a model. One sequencer of
 A sequencer now checks certificates by a time no earlier than the issue of its own. That needs no peer's word. It accepts nothing that it would not have accepted on that day, and any slow clock within the certificate's life did as much.
 Servers still refuse to start, since they would take expired tokens. A running node still refuses a new certificate from the future if its present one is not, and `init` replaces one, since there the operator's clock may be the wrong one.
 
-A clock that is past the certificate's end cannot be told from a certificate that has expired, and to take those would end their use. Such a sequencer counts as down, and the manual says so. One that was reset also refuses a node whose certificate is over two days younger than its own.
+A clock that is past the certificate's end cannot be told from a certificate that has expired, and to take those would end their use. Such a sequencer counts as down, and `TestASequencerWhoseClockIsYearsAheadStillStarts` is expected to fail. One that was reset also refuses a node whose certificate is over two days younger than its own.
 
 `TestASequencerWhoseClockWasResetStillMeetsItsPeers` fails without the fix, and `TestARunningSequencerRefusesACertificateFromTheFuture` guards the other side. The tester's script passes, after a power cut and in a roll.

@@ -9,6 +9,7 @@ import (
 
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/platform/pki"
+	"keyferry.example/keyferry/internal/testing/knownbug"
 )
 
 func must[T any](v T, err error) T {
@@ -56,6 +57,19 @@ func TestASequencerWhoseClockWasResetStillMeetsItsPeers(t *testing.T) {
 		}
 		if authority.Issued(current, sequencer) || !own.Postdated() {
 			t.Error("a certificate from the future passes for a good one")
+		}
+	})
+}
+
+// To the node, that is just as if its certificate had expired.
+func TestASequencerWhoseClockIsYearsAheadStillStarts(t *testing.T) {
+	knownbug.Expect(t, "has expired")
+	authority, later := must(pki.ParseAuthority(must(pki.NewAuthority([32]byte{1})))), time.Now().AddDate(3, 0, 0)
+	pair := must(authority.Issue(layout.Identity{Name: "seq-1", Role: layout.Sequencer, Log: "old"}))
+	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(time.Until(later))
+		if _, err := pki.ParseCredentials(pair, authority.Certificate()); err != nil {
+			t.Error(err)
 		}
 	})
 }
