@@ -425,8 +425,9 @@ func TestAGainWithNoRoomToEmptyTheJournalCanBeTakenBack(t *testing.T) {
 func TestAReplicaAsksForMoreRoomThanItsGainsFill(t *testing.T) {
 	m := newModel(63, 3).growWithoutErasing(40, 40)
 	lower, _ := halves(m.config(0))
-	s := open(t, sim.NewDisk(1), lower)
-	must(t, errors.Join(m.feed(s, 30), mergeAt(s, 0)))
+	w, disk := sim.New(t, 1), sim.NewDisk(1) // a fresh copy has no journal whose room could hide the lack
+	must(t, clone(t, w, w.Operator.Net, disk, lower, []*layout.Node{lend(t, w, "peer", m.filesAt(t, lower, 30), lower, false)}))
+	s := open(t, disk, lower)
 	room, err := s.room(&Recut{Given: m.config(0).Range})
 	must(t, err)
 	capacity, filled := room.Needed+s.DiskBytes(), 2*(s.fileBytes()+s.changeBytes()+s.log.DiskBytes())
