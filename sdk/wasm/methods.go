@@ -4,7 +4,6 @@ package main
 
 import (
 	"context"
-	"maps"
 	"syscall/js"
 
 	"keyferry.example/keyferry/client"
@@ -45,16 +44,19 @@ var methods = map[string]func(context.Context, *device, js.Value) (any, error){
 	"monitor": func(ctx context.Context, c *device, args js.Value) (any, error) {
 		report, err := c.monitor(ctx, args.Get("budget"))
 		if len(report.Changes) > 0 {
-			c.reports[args.Get("report").Int()] = report
+			c.reports = append(c.reports, numbered{args.Get("report").Int(), report})
 		}
 		return reportObject(report, err), nil
 	},
 	"acknowledge": func(ctx context.Context, c *device, args js.Value) (any, error) {
-		id := args.Get("report").Int()
-		if err := c.Acknowledge(ctx, c.reports[id]); err != nil {
+		id, report := args.Get("report").Int(), client.Report{}
+		if i := c.find(id); i >= 0 {
+			report = c.reports[i].Report
+		}
+		if err := c.Acknowledge(ctx, report); err != nil {
 			return nil, err
 		}
-		maps.DeleteFunc(c.reports, func(older int, _ client.Report) bool { return older <= id })
+		c.reports = c.reports[c.find(id)+1:] // those that ended earlier hold nothing more
 		return nil, nil
 	},
 	"logs": func(_ context.Context, c *device, _ js.Value) (any, error) {

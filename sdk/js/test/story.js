@@ -52,6 +52,28 @@ const chapters = {
     expect((await (await open({ storage })).update(label, "merged")).version, 2);
   },
 
+  async overlaps({ user, open, tokens }) {
+    const label = `${user}-4`;
+    const tablet = await open();
+    let held;
+    const phone = await open({ tokens: (asked) => Promise.resolve(held?.()).then(() => tokens(asked)) });
+    await phone.own(label);
+    await tablet.update(label, "first");
+    const waiting = new Promise((began) => {
+      held = () => new Promise(began);
+    });
+    const slow = phone.monitor();
+    const release = await waiting;
+    held = undefined;
+    const quick = await phone.monitor();
+    await tablet.update(label, "second");
+    release();
+    const longer = await slow;
+    expect([quick.changes.length, longer.changes.length], [1, 2]);
+    for (const report of [quick, longer]) await phone.acknowledge(report);
+    expect((await phone.monitor()).changes, []);
+  },
+
   async mistakes({ user, device, open, bundle }) {
     const phone = await open();
     expect((await failure(keyferry.RejectedError, phone.update(user, new Uint8Array(65537)))).code, "too-large");
@@ -159,7 +181,7 @@ export async function tell(chapter, storageFor, { origin, user, pin }) {
   };
   const device = async (name, options) => open({ storage: await storageFor(name), ...options });
   try {
-    await chapters[chapter]({ user, pin, bundle, open, device });
+    await chapters[chapter]({ user, pin, bundle, tokens, open, device });
   } finally {
     await Promise.all(clients.map((client) => client.close()));
   }
