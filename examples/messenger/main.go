@@ -111,7 +111,7 @@ func loadKey(path string) (ed25519.PrivateKey, error) {
 	if errors.Is(err, fs.ErrNotExist) {
 		seed = make([]byte, ed25519.SeedSize)
 		rand.Read(seed)
-		err = os.WriteFile(path, seed, 0o600)
+		err = writeSynced(path, seed)
 	}
 	if err != nil {
 		return nil, err
@@ -120,4 +120,21 @@ func loadKey(path string) (ed25519.PrivateKey, error) {
 		return nil, fmt.Errorf("%s is not a device key", path)
 	}
 	return ed25519.NewKeyFromSeed(seed), nil
+}
+
+// writeSynced returns once the file would outlast a power cut, as the client's own state does.
+func writeSynced(path string, content []byte) error {
+	if err := os.WriteFile(path, content, 0o600); err != nil {
+		return err
+	}
+	for _, name := range []string{path, filepath.Dir(path)} {
+		file, err := os.Open(name)
+		if err == nil {
+			err = errors.Join(file.Sync(), file.Close())
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }

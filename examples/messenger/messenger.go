@@ -96,9 +96,9 @@ func (m *messenger) check(ctx context.Context) error {
 func (m *messenger) keep(change client.Change) error {
 	switch {
 	case len(change.Evidence) > 0:
-		return os.WriteFile(filepath.Join(m.home, fmt.Sprintf("evidence-%x", sha256.Sum256(change.Evidence))), change.Evidence, 0o600)
+		return writeSynced(filepath.Join(m.home, fmt.Sprintf("evidence-%x", sha256.Sum256(change.Evidence))), change.Evidence)
 	case change.Caveat == client.CaveatReverted && len(change.Value) > 0:
-		return os.WriteFile(m.distrustFile(change.Label, change.Value), nil, 0o600)
+		return writeSynced(m.distrustFile(change.Label, change.Value), nil)
 	}
 	return nil
 }

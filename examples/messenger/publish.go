@@ -94,7 +94,7 @@ func (m *messenger) add(ctx context.Context, current client.Answer) (_ client.An
 	next := edit{current, slices.Concat(kept, m.key[:])}
 	stored, err := json.Marshal(next)
 	if err == nil {
-		err = os.WriteFile(m.editFile(), stored, 0o600)
+		err = writeSynced(m.editFile(), stored)
 	}
 	if err != nil {
 		return current, false, err
