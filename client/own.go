@@ -50,6 +50,7 @@ func (c *Client) Disown(ctx context.Context, label []byte) error {
 func (d *device) tell(answer Answer, note func(*update.State, update.Place)) {
 	d.edit(func(s *state.State) {
 		s.Amend(answer.Label, func(a *state.Account) { note(&a.Writes, placed(s, &a.Writes, answer).Place) })
+		d.told = true
 	})
 }
 

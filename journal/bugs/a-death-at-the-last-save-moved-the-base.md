@@ -39,3 +39,7 @@ The planted bug `unknown-wraps-conflict` needed a winner in its conflict, since 
 
 **Cost.** One more conflict for an app that exits, with no further call, after a conflict or after an `Own` that showed another device's version. No
 request or save is added. Not measured.
+
+**A next call that failed stored nothing** (class 3). The storage engineer, a model, met it as a violation of `update/slot` in `drill faults` with seed 29017. A device was given a conflict, its next `Update` was refused by a halted log before any save, and it
+then restarted and met the same conflict. The manual says that the next call stores the base. A call that fails now saves if `tell` has changed the state since the last save, which is no different from a save by another task.
+`TestACallThatFailsStillStoresWhatTheAppWasToldBefore` shows it, and it costs one save in such a call.
