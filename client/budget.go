@@ -25,7 +25,8 @@ type Budget struct {
 	// Bytes ends the call between round trips, once their bodies add up to this much. A call that has saved
 	// nothing new goes on until it has, so that any budget finishes in the end.
 	Bytes int64
-	// Progress, if set, is called before each round trip, and once at the end.
+	// Progress, if set, is called before each round trip, and once at the end. It must not wait for another call that
+	// asks the directory, since following a recovery first waits for this one to end.
 	Progress func(Progress)
 }
 

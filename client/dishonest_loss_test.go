@@ -10,10 +10,11 @@ import (
 
 // traceLoss is what one phone must be told. Its places are in traceLedger.current.
 type traceLoss struct {
-	given   int      // the latest place whose value an answer has given it
-	lost    []string // that value and those after it, until the phone has had the caveat or the label has one of them again
-	revived int      // the place of the value that the recovery brought back
-	blind   bool     // the base of its next Update is from before the recovery, and no answer has flagged that value
+	given   int        // the latest place whose value an answer has given it
+	lost    []string   // that value and those after it, until the phone has had the caveat or the label has one of them again
+	revived int        // the place of the value that the recovery brought back
+	ended   []*testLog // the logs that the recovery ended
+	blind   bool       // the base of its next Update is from before the recovery
 }
 
 // noteLosses is shown the value with which a recovery from the backup starts. A phone that may have verified
@@ -22,29 +23,35 @@ func (w *traceWorld) noteLosses(copied string) {
 	for _, p := range w.phones {
 		since := w.current[p.loss.given:]
 		if p.loss.given > w.backedUpAt.current && since[0] != absentValue && !slices.Contains(since, copied) {
-			p.loss = traceLoss{lost: slices.Concat(p.loss.lost, since), revived: len(w.current), blind: p.joined}
+			p.loss = traceLoss{lost: slices.Concat(p.loss.lost, since), revived: len(w.current), ended: w.branches[0].logs, blind: p.joined}
 		}
 	}
 }
 
-// unwarned reports whether a phone has yet to be told that the label's present value is a revived one.
-func (w *traceWorld) unwarned(p *tracePhone) bool {
-	return p.loss.lost != nil && p.loss.revived == len(w.current)-1
+// revivedFor reports whether the label still has the value that took the place of one that a phone was given.
+func (w *traceWorld) revivedFor(p *tracePhone) bool { return p.loss.revived == len(w.current)-1 }
+
+// isBlind reports whether a write that is being applied was made before its phone's loss.
+func (w *traceWorld) isBlind(write *traceWrite) bool {
+	earlier := write.previous == nil || isFrom(write.by.loss.ended, *write.previous)
+	return earlier && write.by.loss.blind && w.revivedFor(write.by)
+}
+
+func isFrom(logs []*testLog, answer client.Answer) bool {
+	return slices.ContainsFunc(logs, func(l *testLog) bool { return l.Config.Hash() == answer.Log.ID })
 }
 
 // judgeLoss is shown every answer that says what the label's latest value is, from a call that began at some moment.
 func (w *traceWorld) judgeLoss(p *tracePhone, answer client.Answer, since traceMoment) {
-	if !w.noteGiven(p, answer, since) || !w.unwarned(p) {
-		return
-	}
-	if p.loss.blind = false; !answer.Reverted {
+	told := p.loss.lost == nil || p.busy != nil // a Monitor that has yet to be judged may have acknowledged the caveat
+	if w.noteGiven(p, answer, since) && !told && w.revivedFor(p) && !answer.Reverted {
 		w.breaks("%s was given a revived key with no flag, although it had verified a later one", p.name)
 	}
 }
 
 // noteGiven reports whether an answer is from after the last recovery, and only then takes it.
 func (w *traceWorld) noteGiven(p *tracePhone, answer client.Answer, since traceMoment) bool {
-	if !w.honest || !slices.ContainsFunc(w.branches[0].logs, func(l *testLog) bool { return l.Config.Hash() == answer.Log.ID }) {
+	if !w.honest || !isFrom(w.branches[0].logs, answer) {
 		return false
 	}
 	if i := slices.Index(w.current[since.current:], valueIn(answer)); i >= 0 {

@@ -162,7 +162,7 @@ func (w *traceWorld) judgeWrite(write *traceWrite, over string, first bool) {
 		w.breaks("%s saved one update twice", p.name)
 	case write.previous != nil && over != valueIn(*write.previous):
 		w.breaks("%s replaced another value than it had read", p.name)
-	case w.unwarned(p) && p.loss.blind:
+	case w.isBlind(write):
 		w.breaks("%s wrote on top of a revived key unwarned, although it had verified a later one", p.name)
 	case own, p.unheard[over]:
 	case first && over == p.landed && p.landedIn < w.era(): // whoever wrote that, it looks like the recovery's copy of its own
@@ -249,7 +249,7 @@ func (w *traceWorld) write(m traceMove, write *traceWrite) string {
 		}
 		write.decided, w.mustRepair, p.joined, p.read = true, false, true, &answer
 		w.noteOwned(p, answer)
-		if w.noteGiven(p, answer, since) {
+		if w.noteGiven(p, answer, since); !isFrom(p.loss.ended, answer) {
 			p.loss.blind = false // even a revived value is one that it has asked for
 		}
 		clear(p.unheard)
@@ -311,7 +311,9 @@ func (w *traceWorld) own(m traceMove) string {
 
 // hear takes an answer that tells an owner of the latest version.
 func (w *traceWorld) hear(p *tracePhone, answer client.Answer, since traceMoment) {
-	w.judgeLoss(p, answer, since)
+	if w.judgeLoss(p, answer, since); !isFrom(p.loss.ended, answer) {
+		p.loss.blind = false
+	}
 	if answer.Reverted && p.revoked != "" && w.eraOf(p) == w.era() { // the caveat must follow too
 		p.flagged, p.owedWarning = valueIn(answer), true
 	}

@@ -426,6 +426,15 @@ func TestAnAppThatStartsAfterTheRecoveredLogIsToldOnceOfALogThatWasLostWhole(t *
 		p.cautioned(client.CaveatRefilled)
 		p.restart()
 		p.cautioned()
+
+		later := d.abandon()
+		later.Ends[0] = notice.Ends[0]
+		d.postNotice(*later, offlineKey)
+		p.restart()
+		report, _ := p.Monitor(ctx) // which fails, since the log has recorded the notice as it was before the edit
+		if p.Logs()[0].Log.ID != d.logs[3].Config.Hash() || slices.ContainsFunc(report.Changes, func(c client.Change) bool { return c.Caveat == client.CaveatRefilled }) {
+			t.Errorf("after the next recovery it is told %+v", report.Changes)
+		}
 	})
 }
 
@@ -548,4 +557,27 @@ func TestAnOwnersRepairIsNotCalledReverted(t *testing.T) {
 			t.Error("it is flagged")
 		}
 	})
+}
+
+func TestMonitoringInTheBackgroundLetsNoUpdateBuildOnARevivedKey(t *testing.T) {
+	for _, save := range []string{"answered", "unanswered"} {
+		t.Run(save, func(t *testing.T) {
+			run(t, func(t *testing.T, d *directory) {
+				p := d.phone(withRecoveryKey)
+				if p.update("alice", "first"); save == "answered" {
+					p.update("alice", "with a stolen key")
+				} else {
+					p.lose("with a stolen key", true)
+				}
+				kept := d.fork()
+				d.set("alice", "without it")
+				p.expect("alice", "without it", 0)
+				p.recoverTo(kept)
+				p.cautioned(client.CaveatRecovered, client.CaveatLost, client.CaveatReverted)
+				p.restart()
+				expectConflict(t, p.try("with a stolen key, and another"), "with a stolen key")
+				p.update("alice", "without it")
+			})
+		})
+	}
 }

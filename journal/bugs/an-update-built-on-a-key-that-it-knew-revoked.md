@@ -11,7 +11,7 @@ The phone's next `Update` then succeeded on top of the revived list. Without the
 A call that had offered its value before the recovery ends as unknown, as it does wherever its slot cannot be seen, and its repeat conflicts. It used to conflict at once with a listed copy.
 
 **Argument.** It only turns a send into a conflict or an unknown outcome. The conflict's return moves the base into the new log, so it comes once, or once more after a crash. A device that lost nothing flags nothing that it did not before.
-If the judgement needs a request that fails, the call fails before it sends. An app that has acknowledged the caveat has been told, and gets no conflict.
+If the judgement needs a request that fails, the call fails before it sends.
 
 **What the search lacked.** It had two gaps.
 
@@ -24,6 +24,10 @@ bug `update-ignores-its-own-loss`.
 
 **A wrong guess.** The rule first held a device that had never owned the label to it too. Such a device takes the first version that it finds for its base, and made its value from none, so it revives nothing.
 
-**Test.** `TestAnUpdateConflictsWithACopyThatItsOwnLookupHadSeenReplaced`.
+**What the first fix left.** The tester of handsets, a model, read that it rested on the flag, which an acknowledgement clears. So a `Monitor` in the background let a waiting `Update` through. The judgement now also notes, in the label's own state,
+that a version was lost before the recovered log began. Every earlier base conflicts with that, even if the copy is the device's own unanswered value. It uses the field for the last foreign version, so the format is the same. The search's rule now ends only
+when a call has moved the base, and showed this within 400 seeds. It had to be taught two things: an answer may come from the first of two recoveries, and a `Monitor` that is held up may have acknowledged the caveat already.
+
+**Tests.** `TestAnUpdateConflictsWithACopyThatItsOwnLookupHadSeenReplaced` and `TestMonitoringInTheBackgroundLetsNoUpdateBuildOnARevivedKey`.
 
 **Cost.** One conflict for such a device. No request is added in the recovered log, and one if the label has moved on since. Not measured.

@@ -18,3 +18,11 @@ simulation, and it repeats at the 264th call in a row. Each "not found" is taken
 without budget a retry has to wait longer than a lookup does. That is the documented limit, and the refusal says to try again. Only its text is misleading.
 
 **Two leads of the last testers, both models, repeated:** [a Node process that lingered](node-lingered-after-close.md), and [an edge server's scan of its caveats](monitor-never-ended-on-a-busy-server.md#after-a-recovery).
+
+**Five more came from the reading of the tester of handsets, a model.** Three are mended.
+
+- In JavaScript, acknowledging one report dropped those of calls that had *begun* earlier, and one of those could hold more. Acknowledging it then did nothing. They are now kept in the order in which they ended. The chapter `overlaps` shows it.
+- An app that ships a later log was told of a log that was lost whole once more at the next recovery. `TestAnAppThatStartsAfterTheRecoveredLogIsToldOnceOfALogThatWasLostWhole` now goes on to that.
+- The example messenger did not sync its key, its unfinished edit or its notes, so a power cut could lose an edit that had been sent. It does now. No test cuts its power.
+- A `Progress` callback that waits for a lookup on the same client would hang if a notice came just then. `Budget` now says not to. We did not run it.
+- A new install whose lookups are all cut off within a second may never get to a retired log's archive. Its first `Monitor` does. We did not run it.

@@ -149,6 +149,7 @@ func judgeValue(s *state.State, current Sighting) (reverted bool) {
 	default:
 		s.DropFormer(label)
 		TellReverted(s, current)
+		s.Amend(current.Label, func(a *state.Account) { a.Writes.Lose() })
 		if awaitsCopy { // or the owner would be told twice
 			a := s.Accounts[label].Clone()
 			a.Last = shown

@@ -47,7 +47,9 @@ func announce(s *state.State, notice *chain.Notice, left []*state.Log) {
 		s.Notify(state.Notice{Log: s.Logs[0].Name, Caveat: state.CaveatRecovered})
 	}
 	for _, id := range lostWhole(s, notice) {
-		warnRefilled(s, id)
+		if !slices.Contains(s.Logs[0].Inherited, id) {
+			warnRefilled(s, id)
+		}
 	}
 }
 

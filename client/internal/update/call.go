@@ -178,7 +178,8 @@ func (c *Call) decide(s *State) Step {
 		c.base.Place = later(c.base.Place, s.Joined.Value) // a new device takes its first search
 	}
 	base := c.base
-	if !c.replaces && s.Landed.Kind == Value {
+	revived := s.Landed.Versions == 1 && s.lostSince(base.Place) // the device's own value, which the lost one had replaced
+	if !c.replaces && s.Landed.Kind == Value && !revived {
 		base.Place = later(base.Place, s.Landed.Place)
 	}
 	switch overtaken := s.overwritten(base) || c.outdated(s) || c.barred(s); {

@@ -30,7 +30,8 @@ type State struct {
 
 	// Base is the last version that Own or an update gave the app. Update follows it, or Landed if that is later.
 	Base Place
-	// Foreign is the latest version that is neither this device's nor a copy, apart from those in Seams.
+	// Foreign is the latest version that is neither this device's nor a copy, apart from those in Seams. With no
+	// versions, it stands for one that was lost before that log began.
 	Foreign Place
 	Seams   []Seam
 
@@ -93,6 +94,12 @@ func (s *State) Tell(at Place) { s.Base = later(s.Base, at) }
 func (s *State) Idle() bool {
 	return !s.Joined.Set || len(s.Sent) == 0 && s.Latest.Place == s.Joined.Value
 }
+
+// Lose notes that a recovery has lost a version which the device saw by a lookup. It follows every base from before log 0.
+func (s *State) Lose() { s.Foreign = later(s.Foreign, Place{}) }
+
+// lostSince reports whether Lose has noted a version after a place.
+func (s *State) lostSince(at Place) bool { return s.Foreign.Versions == 0 && s.Foreign.After(at) }
 
 // WroteLatest reports whether the latest version is this device's, and not the first in its log.
 func (s *State) WroteLatest() bool { return s.Latest.Versions > 1 && s.Foreign != s.Latest.Place }
