@@ -4,6 +4,8 @@ package client_test
 
 import (
 	"slices"
+	"strings"
+	"testing"
 
 	"keyferry.example/keyferry/client"
 )
@@ -74,8 +76,37 @@ func (r traceDraw) ownersLoss() []traceMove {
 	call := func() traceMove {
 		return r.move(drawFrom(r, lookupMove, lookupMove, ownMove, monitorMove, updateMove, updateMove, replaceMove, repeatMove), ownerPhone)
 	}
+	again := r.maybe(r.move(repeatMove, ownerPhone))
 	return slices.Concat(
-		r.maybe(r.pad(0)), r.maybe(unanswered), []traceMove{play(updateMove, ownerPhone), {kind: backupMove}, play(ownMove, tabletPhone), play(updateMove, tabletPhone)},
-		r.maybe(call()), meanwhile(1), []traceMove{call(), {kind: recoverMove}}, r.maybe(shortWait), r.maybe(r.move(troubleMove, ownerPhone)), r.maybe(call()),
+		r.maybe(r.pad(0)), r.maybe(play(updateMove, ownerPhone)), r.maybe(unanswered), []traceMove{play(updateMove, ownerPhone), {kind: backupMove}, play(ownMove, tabletPhone), play(updateMove, tabletPhone)},
+		r.maybe(call()), meanwhile(1), []traceMove{call(), {kind: recoverMove}}, r.maybe(shortWait), r.maybe(r.move(troubleMove, ownerPhone)), again, r.maybe(call()),
 		meanwhile(2), r.maybe(traceMove{kind: backupMove}, call(), traceMove{kind: recoverMove}), []traceMove{call(), call()})
+}
+
+// Each of these takes too many moves in a row to be drawn often.
+func TestTracesOfAnOwnersLoss(t *testing.T) {
+	owner := func(kinds ...*moveKind) (moves []traceMove) {
+		for _, kind := range kinds {
+			moves = append(moves, play(kind, ownerPhone))
+		}
+		return moves
+	}
+	tablet := func(write traceMove) []traceMove {
+		return []traceMove{{kind: backupMove}, play(ownMove, tabletPhone), write}
+	}
+	revokes, reverts := tablet(play(updateMove, tabletPhone)), tablet(traceMove{kind: reviveMove, phone: tabletPhone, log: 1})
+	unheard := []traceMove{play(updateMove, ownerPhone), unanswered, play(updateMove, ownerPhone)}
+	for name, trace := range map[string][]traceMove{
+		"a repeat of the revived value": slices.Concat(unheard, revokes, owner(lookupMove, recoverMove, repeatMove, updateMove)),
+		"the same, after a revert":      slices.Concat(unheard, reverts, owner(lookupMove, recoverMove, repeatMove, updateMove)),
+		"an edit of it":                 slices.Concat(owner(updateMove), revokes, owner(lookupMove, updateMove, recoverMove), revokes[1:], owner(ownMove, lookupMove)),
+	} {
+		t.Run(name, func(t *testing.T) {
+			run(t, func(t *testing.T, start *directory) {
+				if outcome := playTrace(start, trace, true); outcome.fault != "" {
+					t.Errorf("%s\n%s", outcome.fault, strings.Join(outcome.told, "\n"))
+				}
+			})
+		})
+	}
 }

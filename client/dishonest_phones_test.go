@@ -53,6 +53,7 @@ type tracePhone struct {
 	pastBackup  bool              // some answer has shown it a value that the backup lacks
 	revoked     string            // a value that it has seen and a recovery has lost, until it is warned
 	flagged     string            // the value with which Own or a conflict has warned of that loss
+	cutAt       string            // the label's value as the first call since that loss to fail began
 	trusted     map[kt.Hash]bool  // the seals on which it was given an answer with no warning
 	warned      map[int]bool      // the eras for which it has reported a caveat
 	failure     error             // of its latest Monitor
@@ -78,6 +79,7 @@ type traceCall struct {
 	mishaps
 	what       string
 	write      *traceWrite // or nil
+	over       string      // the label's value as it began
 	requests   int
 	overlapped bool // by another call of the phone
 	cancel     func()
@@ -113,7 +115,7 @@ func (w *traceWorld) start(m traceMove, c *traceCall, f func(context.Context, *t
 		p.busy.overlapped = true
 	}
 	limited, cancel := context.WithCancel(context.WithValue(ctx, traceCallKey{}, c))
-	c.cancel, c.done = cancel, make(chan struct{})
+	c.cancel, c.done, c.over = cancel, make(chan struct{}), valueAt(w.branches[0])
 	held := p.begin(c)
 	go func() {
 		defer close(c.done)
@@ -170,6 +172,7 @@ func (w *traceWorld) conclude(p *tracePhone, c *traceCall) string {
 		}
 	}
 	if c.err != nil {
+		p.cutAt = cmp.Or(p.cutAt, c.over)
 		outcome = strings.TrimSpace(fmt.Sprintf("%s (%v)", outcome, c.err))
 	}
 	if p.died() {

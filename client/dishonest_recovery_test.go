@@ -95,9 +95,9 @@ func (w *traceWorld) startEra(fresh *directory, r traceRecovery) {
 		p.left[w.era()], p.d, p.sideArchives, p.unrecognised = p.d, fresh, 0, false
 		clear(p.frozen)
 		clear(p.unverified)
-		restored := w.current[p.loss.given] == valueAt(fresh) // an answer since its lookup has had the backup's value again
-		if w.honest && r.variant == plainRecovery && w.backup != nil && p.seenLate && p.seen != valueAt(fresh) && p.seen != absentValue && !restored {
-			p.revoked, p.flagged = p.seen, ""
+		last := w.current[p.loss.given] // which an answer since its lookup may have given it
+		if w.honest && r.variant == plainRecovery && w.backup != nil && p.seenLate && p.seen != valueAt(fresh) && p.seen != absentValue && last != valueAt(fresh) {
+			p.revoked, p.flagged, p.cutAt = last, "", ""
 		}
 		if w.backup != nil {
 			p.seenLate = false
@@ -125,8 +125,9 @@ func (w *traceWorld) judgeAcrossRecovery(p *tracePhone, answer client.Answer, si
 		p.revoked = ""
 	}
 	own := w.last != nil && w.last.by == p && w.last.value == string(answer.Value) && w.last.era == w.era()
-	if p.revoked != "" && !answer.Reverted && own {
-		p.owedWarning = true // what it has saved since is not reverted, so the caveat has to tell it
+	overtaken := p.cutAt != "" && p.cutAt != valueIn(answer) // a call that failed may have flagged an earlier value
+	if p.revoked != "" && !answer.Reverted && (own || overtaken) {
+		p.owedWarning = true // what has been saved since is not reverted, so the caveat has to tell it
 	} else if p.revoked != "" && !answer.Reverted {
 		w.breaks("%s lost a key that it had verified to a recovery, and was not warned", p.name)
 	}

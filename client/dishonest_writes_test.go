@@ -249,8 +249,8 @@ func (w *traceWorld) write(m traceMove, write *traceWrite) string {
 		}
 		write.decided, w.mustRepair, p.joined, p.read = true, false, true, &answer
 		w.noteOwned(p, answer)
-		if w.noteGiven(p, answer, since); !isFrom(p.loss.ended, answer) {
-			p.loss.blind = false // even a revived value is one that it has asked for
+		if w.noteGiven(p, answer, since); !isFrom(p.loss.ended, answer) && answer.Version > 0 { // which is no copy
+			p.loss.blind = false
 		}
 		clear(p.unheard)
 		if p.told[write.value] = true; !replaced {

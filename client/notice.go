@@ -166,7 +166,7 @@ func guarded[T any](ctx context.Context, d *device, within freshness, call func(
 			return result, errors.Join(failure, err)
 		}
 		if err = nil; within == pollAlways && followed > 0 { // outside the gate, so that no other call waits for the archive
-			err = judgeHeads(inner, d, true)
+			err = judgeHeads(inner, d)
 		}
 		if err == nil {
 			result, err = body(inner)
@@ -200,7 +200,7 @@ func admit(ctx context.Context, d *device, notice *chain.Notice, thorough bool) 
 	d.network.Heed(ctx, d.board.shipped)
 	d.network.Heed(ctx, read(d, func(s *state.State) *chain.Notice { return s.Recovery.Notice }))
 	if err == nil && notice != nil && !thorough && !d.calls.judged {
-		err = judgeHeads(ctx, d, false)
+		err = awaitTrial(ctx, d)
 		d.calls.judged = err == nil
 	}
 	if err != nil {
@@ -215,8 +215,9 @@ func followedNotice(s *state.State) uint64 { return s.Recovery.Number() }
 // calls has the exported methods that are under way. Following a notice renumbers the logs, so it
 // first ends them all, and they start again afterwards.
 type calls struct {
-	// judged says that the archive has been asked about the heads that notices left. gateRecovery guards it.
+	// judged says that the archive has been asked about the heads that notices left. gateRecovery guards it and trial.
 	judged bool
+	trial  *trial
 
 	mu      sync.Mutex
 	running map[chan struct{}]func() // how to cancel each, by the channel that its end closes

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/client/internal/clock"
 	"keyferry.example/keyferry/client/internal/fetch"
 	"keyferry.example/keyferry/client/internal/monitor"
 	"keyferry.example/keyferry/client/internal/state"
@@ -36,23 +37,51 @@ func follow(ctx context.Context, d *device, notice *chain.Notice) error {
 	if err := d.calls.endAll(ctx, d.options.Runtime); err != nil {
 		return err
 	}
-	d.calls.judged = false
+	d.calls.judged, d.calls.trial = false, nil
 	return d.decide(func(s *state.State) error { return monitor.Adopt(s, notice) })
 }
 
-// judgeHeads asks the archive about the heads that notices have left. Only a patient call, which is Monitor, asks again
-// about those in doubt. Any other takes silence, or its own end, for doubt, which is the safe verdict, and so waits only once.
-func judgeHeads(ctx context.Context, d *device, patient bool) error {
-	files, verdicts := d.options.Archive, map[kt.Hash]error{}
-	if !patient && files != nil {
-		files = impatient(files)
+// judgeHeads is Monitor's. It asks the archive about every head that notices have left, even those in doubt.
+func judgeHeads(ctx context.Context, d *device) error {
+	return keepVerdicts(ctx, d, proveHeads(ctx, d.options.Archive, read(d, leftHeads)))
+}
+
+// trial is the proof of the heads that have had no verdict. It runs to its end on a task of its own, and changes nothing.
+type trial struct {
+	heads    []state.LeftHead
+	done     chan struct{}
+	verdicts map[kt.Hash]error
+}
+
+// awaitTrial is judgeHeads for any other call. It takes silence for doubt, which is the safe verdict, and so waits for
+// it only once. A call that meets its deadline stores doubt too, or a program that makes one call would never get through.
+func awaitTrial(ctx context.Context, d *device) error {
+	t := d.calls.trial
+	if t == nil {
+		untold := slices.DeleteFunc(read(d, leftHeads), func(left state.LeftHead) bool { return left.Fate != state.Untold })
+		t = &trial{heads: untold, done: make(chan struct{})}
+		d.calls.trial = t
+		d.options.Runtime.Go(func() {
+			defer close(t.done)
+			t.verdicts = proveHeads(context.WithoutCancel(ctx), impatient(d.options.Archive), t.heads)
+		})
 	}
-	for _, left := range read(d, leftHeads) {
-		if patient || left.Fate == state.Untold {
-			verdicts[left.Head.Root] = leadsToEnd(ctx, files, left)
-		}
+	if clock.Pause(ctx, d.options.Runtime, t.done, clock.Forever) != nil {
+		return keepVerdicts(ctx, d, proveHeads(ctx, nil, t.heads))
 	}
-	if patient && errors.Is(ctx.Err(), context.Canceled) { // which says nothing of the archive
+	return keepVerdicts(ctx, d, t.verdicts)
+}
+
+func proveHeads(ctx context.Context, files archive.Fetch, heads []state.LeftHead) map[kt.Hash]error {
+	verdicts := map[kt.Hash]error{}
+	for _, left := range heads {
+		verdicts[left.Head.Root] = leadsToEnd(ctx, files, left)
+	}
+	return verdicts
+}
+
+func keepVerdicts(ctx context.Context, d *device, verdicts map[kt.Hash]error) error {
+	if errors.Is(ctx.Err(), context.Canceled) { // which says nothing of the archive
 		return ctx.Err()
 	}
 	d.edit(func(s *state.State) { monitor.JudgeHeads(s, verdicts) })
@@ -61,6 +90,9 @@ func judgeHeads(ctx context.Context, d *device, patient bool) error {
 
 // impatient waits pollLimit for each file, and asks for no more once one has been late.
 func impatient(files archive.Fetch) archive.Fetch {
+	if files == nil {
+		return nil
+	}
 	var late error
 	return func(ctx context.Context, name string) ([]byte, error) {
 		if late != nil {

@@ -581,3 +581,98 @@ func TestMonitoringInTheBackgroundLetsNoUpdateBuildOnARevivedKey(t *testing.T) {
 		})
 	}
 }
+
+func TestARepeatDoesNotCallARevivedKeySaved(t *testing.T) {
+	for _, first := range []string{"nothing", "a lookup", "Monitor"} {
+		for _, call := range []string{"Update", "Replace"} {
+			t.Run(call+" after "+first, func(t *testing.T) {
+				run(t, func(t *testing.T, d *directory) {
+					p := d.phone(withRecoveryKey)
+					base := p.update("alice", "first")
+					p.lose("with a stolen key", true)
+					kept := d.fork()
+					d.set("alice", "without it")
+					p.expect("alice", "without it", 0)
+					switch p.recoverTo(kept); first {
+					case "a lookup":
+						p.expect("alice", "with a stolen key", 0)
+					case "Monitor":
+						p.cautioned(client.CaveatRecovered, client.CaveatLost, client.CaveatReverted)
+					}
+					var err error
+					if call == "Update" {
+						err = p.try("with a stolen key")
+					} else {
+						_, err = p.Replace(ctx, base, []byte("with a stolen key"))
+					}
+					if conflict, ok := errors.AsType[*client.ConflictError](err); !ok || !conflict.MaybeSaved || conflict.Winner.Reverted != (first != "Monitor") {
+						t.Fatalf("got %v, %+v", err, conflict)
+					}
+					p.update("alice", "without it")
+				})
+			})
+		}
+	}
+}
+
+func TestACallThatIsAbortedDoesNotMakeARecoveryLookLossy(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		p := d.phone(withRecoveryKey, func(o *client.Options) {
+			o.Archive = func(ctx context.Context, name string) ([]byte, error) {
+				if time.Sleep(100 * time.Millisecond); ctx.Err() != nil {
+					return nil, ctx.Err()
+				}
+				return d.fetchFile(ctx, name)
+			}
+		})
+		d.set("bea", "first")
+		p.expect("bea", "first", 0)
+		d.set("bea", "second")
+		p.recoverTo(d)
+		if err := p.abortedAfter(150*time.Millisecond, "bea"); !errors.Is(err, context.Canceled) {
+			t.Fatalf("got %v", err)
+		}
+		if p.expect("bea", "second", 0).Reverted {
+			t.Error("her key is flagged")
+		}
+		p.cautioned(client.CaveatRecovered)
+	})
+}
+
+func TestTheCaveatOfOneRecoveryFlagsNoGoodValueAfterTheNext(t *testing.T) {
+	run(t, func(t *testing.T, d *directory) {
+		p := d.phone(withRecoveryKey)
+		p.update("alice", "revoked")
+		kept := d.fork()
+		p.update("alice", "good")
+		p.recoverTo(kept)
+		p.own("alice")
+		p.update("alice", "better")
+		p.recoverTo(kept)
+		kept.logs[2].put("alice", user("better, and another"))
+		if p.own("alice").Reverted {
+			t.Error("it is flagged")
+		}
+	})
+}
+
+func TestARepeatIsSavedIfARecoveryKeptItsValueAndLostOnlyOtherEntries(t *testing.T) {
+	for _, seen := range []bool{false, true} {
+		t.Run(map[bool]string{false: "unseen", true: "seen by a lookup"}[seen], func(t *testing.T) {
+			run(t, func(t *testing.T, d *directory) {
+				p := d.phone(withRecoveryKey)
+				p.update("alice", "first")
+				if p.lose("second", true); seen {
+					p.expect("alice", "second", 0)
+				}
+				kept := d.fork()
+				d.set("bob", "lost")
+				p.expect("bob", "lost", 0)
+				p.recoverTo(kept)
+				if answer := p.update("alice", "second"); answer.Version != 0 {
+					t.Errorf("it is saved again, as version %d", answer.Version)
+				}
+			})
+		})
+	}
+}

@@ -175,18 +175,22 @@ func (w *writer) next() (step update.Step, alarm error) {
 	return step, alarm
 }
 
-// heedLoss stops a write over a copy that the directory or this device knows to have been replaced. It may look like
-// the base, but another device had written since, and the write would end the warning that contacts are given.
+// heedLoss lets no call build on a copy that the directory or this device knows to have been replaced. It may look like the
+// base or the call's own value, but another device had written since, and a write would end the warning that contacts are given.
 func (w *writer) heedLoss(ctx context.Context, step update.Step) (update.Step, error) {
-	if step.Action != update.Send || step.At.Versions > 2 || !w.Call.Predates() {
+	copied, rests := w.Call.RestsOn(step)
+	if !rests {
 		return step, nil
 	}
-	copied := update.Place{Log: step.At.Log, Versions: step.At.Versions - 1}
-	answer, err := ownersAnswer(ctx, w.d, w.Answers[copied])
-	if answer.Reverted {
-		step = w.Call.Overtaken(copied)
+	var flagged Answer
+	if step.Action == update.Send { // a saved value differs from the last one verified even if nothing was lost
+		var err error
+		if flagged, err = ownersAnswer(ctx, w.d, w.Answers[copied]); err != nil {
+			return step, err
+		}
 	}
-	return step, err
+	w.d.amend(w.Label, func(a *state.Account) { w.Call.HeedLoss(&a.Writes, flagged.Reverted) })
+	return w.next()
 }
 
 func (w *writer) lied(at update.Place, lie Lie, detail string) error {

@@ -12,13 +12,16 @@ A contact who had seen the revocation was given the flag, and so was the owner i
 **Argument.** It only adds a flag and a caveat, on a device that has verified a value which is lost. The reason for leaving it was that two devices which each repair the account would drop each other's keys in turn. They would if every later version were flagged.
 Here each device flags one, so each can drop the others' keys once. A doubt also turns a missing copy from an alarm into a caveat, so it is kept only where a copy was read, and that cannot come again in the same log.
 
-**Two rules of the search were wrong,** in 8,000 runs of that trace alone. Each asked for a warning where nothing was lost.
+**A false flag that came with it** (pockets/03, class 3, found by the tester of pockets, a model). A waiting caveat spares the owner a second reading of the copy. One from an earlier recovery did so too, and a good value was flagged. Only a caveat about the recovered log counts now.
 
-- The older rule went by the phone's last lookup. The label had since been given the backup's value again, and a conflict had shown the phone that. The rule now passes over a phone whose latest answer of any kind has the copy's value.
-- The new rule called a write blind although the phone's own save had just returned the revived value, which it had itself asked for.
+**The search's older rule was wrong in three ways,** which only the dense trace met, each about once in 10,000 runs.
 
-The trace then passed 16,000 runs.
+- It went by the phone's last lookup. The label had since been given the backup's value again, and a conflict had shown the phone that, so nothing was lost.
+- For the same reason it missed that a second erasure had restored what the phone last verified. The tester of pockets found that. The lost value is now the latest that any answer has given.
+- A call judged the copy, stored the caveat, and then failed. Another device wrote, and the rule wanted that later value flagged, though the flag ends with a new value whether or not a call fails. After a failed call that began at another value, the rule now wants the caveat from the next `Monitor` instead.
 
-**Tests.** `TestAnOwnerIsWarnedOfAnEditOfARevivedKey`, `TestAnOwnersRepairIsNotCalledReverted`, and the seed in `TestSeedsThatOnceHidALie`.
+We also changed the newer rule, and [should not have](an-update-built-on-a-key-that-it-knew-revoked.md).
+
+**Tests.** `TestAnOwnerIsWarnedOfAnEditOfARevivedKey`, `TestAnOwnersRepairIsNotCalledReverted`, `TestTheCaveatOfOneRecoveryFlagsNoGoodValueAfterTheNext`, and the seed's moves in `TestTracesOfAnOwnersLoss`.
 
 **Cost.** If two devices had both seen the lost value and one has repaired the account, the other flags that repair too, since it cannot tell it from a sleeper's edit. The examples then drop the first device's key once, and tell it to publish again. No request is added.

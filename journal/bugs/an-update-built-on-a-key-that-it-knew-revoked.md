@@ -28,6 +28,15 @@ bug `update-ignores-its-own-loss`.
 that a version was lost before the recovered log began. Every earlier base conflicts with that, even if the copy is the device's own unanswered value. It uses the field for the last foreign version, so the format is the same. The search's rule now ends only
 when a call has moved the base, and showed this within 400 seeds. It had to be taught two things: an answer may come from the first of two recoveries, and a `Monitor` that is held up may have acknowledged the caveat already.
 
-**Tests.** `TestAnUpdateConflictsWithACopyThatItsOwnLookupHadSeenReplaced` and `TestMonitoringInTheBackgroundLetsNoUpdateBuildOnARevivedKey`.
+**A repeat blessed the revived key** (pockets/01, class 1, found by the tester of pockets, a model). The revived value was the phone's own, from a call with no outcome. Its repeat was told "saved", with no flag, and moved the base, so the next `Update` went through.
+The search had met a trace of this kind, and we had wrongly excused it as "a value that the phone asked for". That excuse is gone.
+
+A device now makes that note as it follows the notice, if a lookup had shown a version that its updates had not met and that it had not sent. The note stops a repeat as it does a send: the copy no longer counts as the device's own, and the call conflicts with
+`MaybeSaved`, as it would have with no recovery. We first went by the flag here too. But a phone that has lost any entry flags its own unanswered value, since that differs from the last one that it verified, and such a repeat must succeed.
+Seed 4,572,271 then showed that comparing digests is not enough, since the other device may have put the base's value back, so the lookup's place counts too. Where a tombstone hides that place, the device takes the lookup for the later, at the cost of one conflict.
+A repeat whose value only the directory's list knows to be replaced still succeeds, with `Reverted` set.
+
+**Tests.** `TestAnUpdateConflictsWithACopyThatItsOwnLookupHadSeenReplaced`, `TestMonitoringInTheBackgroundLetsNoUpdateBuildOnARevivedKey`, `TestARepeatDoesNotCallARevivedKeySaved`,
+`TestARepeatIsSavedIfARecoveryKeptItsValueAndLostOnlyOtherEntries` and `TestTracesOfAnOwnersLoss`. The seeds in this entry are of the trace as it then was, which has since gained a sign-up and a repeat.
 
 **Cost.** One conflict for such a device. No request is added in the recovered log, and one if the label has moved on since. Not measured.

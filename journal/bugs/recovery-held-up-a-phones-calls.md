@@ -27,7 +27,10 @@ The tester of handsets, a model, found two more of class 2.
   The tiles after a recovery did the same.
 
 **Fix.** A poll now runs to its end on a task of its own, and a call only waits for it, for as long as its context lasts. So no poll is lost or begun again, and the code that told the ways of being cut short apart is gone. A call that
-fails by its context starts one too, at most every ten seconds. An ordinary call that is cancelled while it reads the tiles takes that for doubt, as it did a deadline.
+fails by its context starts one too, at most every ten seconds. The tiles are read on a task of their own too, which changes nothing, and the next call takes its verdicts.
+
+We first had a cancelled call take the tiles for silent. The tester of pockets, a model, showed that one abort then made a recovery that lost nothing flag good keys (pockets/02, class 3, `TestACallThatIsAbortedDoesNotMakeARecoveryLookLossy`). A call that meets its
+*deadline* there still stores doubt, as it always has, or a program that makes one short call would never get through.
 
 We first added a second, background poll beside the first. It mended 01 alone, and was dropped when 05 came.
 
@@ -35,6 +38,6 @@ We first added a second, background poll beside the first. It mended 01 alone, a
 pause, and no longer once in each call.
 
 **A test was replaced.** `TestACallThatIsAbortedDoesNotPutOffThePoll` had the first poll hang for good, and wanted the very next call to make another, which is the cause of 05. Its archive now answers half a second after the abort, and the next call must
-still use the new log. A hung poll is repeated after ten seconds, as it is when nobody aborts. The others are `TestCallsThatRunOutOfTimeStillHearOfARecovery` and `TestASilentArchiveFailsOneAbortedLookupAndNotAll`.
+still use the new log. A hung poll is repeated ten seconds after it began, as it is when nobody aborts, or once it is given up if it was `Monitor`'s. The others are `TestCallsThatRunOutOfTimeStillHearOfARecovery` and `TestASilentArchiveFailsOneAbortedLookupAndNotAll`.
 
-**Cost.** A process whose calls keep running out of time asks the archive every ten seconds. A call that is aborted just as it first meets a notice gives `CaveatUnproven`, until `Monitor` has proved the head.
+**Cost.** A process whose calls keep running out of time asks the archive every ten seconds.

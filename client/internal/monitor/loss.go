@@ -3,6 +3,7 @@ package monitor
 import (
 	"bytes"
 	"crypto/sha256"
+	"slices"
 
 	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/client/internal/state"
@@ -23,7 +24,10 @@ func rememberOwned(s *state.State, left int) {
 			continue
 		}
 		if latest := a.Writes.Latest; latest.Log < left || latest.Versions == 0 {
-			s.Doubt(label, s.LastVerified(a, left))
+			last := s.LastVerified(a, left)
+			if s.Doubt(label, last); lookedPast(s, a, last) {
+				s.Amend(a.Label, func(a *state.Account) { a.Writes.Lose(left) })
+			}
 			continue
 		}
 		last := a.Last // an update has been quicker than the ownership
@@ -32,6 +36,27 @@ func rememberOwned(s *state.State, left int) {
 		}
 		s.Doubt(label, state.DigestOf(last))
 	}
+}
+
+// lookedPast reports whether a lookup may have shown another device's version that an account's updates have yet to meet.
+// last is the digest that the device last verified.
+func lookedPast(s *state.State, a *state.Account, last kt.Hash) bool {
+	w := &a.Writes
+	if last == (kt.Hash{}) || slices.Contains(w.Sent, last) {
+		return false
+	}
+	if last != state.DigestOf(w.Latest.Content) {
+		return true
+	}
+	met := w.Latest.Place
+	if w.Unseen.Set {
+		met = w.Unseen.Value
+	}
+	// That value may have been put back over one that was sent.
+	return len(w.Sent) > 0 && slices.ContainsFunc(s.Logs, func(l *state.Log) bool {
+		known := l.Contacts[string(a.Label)]
+		return known.Value == last && update.Place{Log: l.Index, Versions: known.Versions}.After(met)
+	})
 }
 
 // rememberContacts notes the values that were carried into the first log from those that a notice has ended.
@@ -50,7 +75,7 @@ func rememberContacts(s *state.State) {
 // turnsOnCopy reports whether only the copy can tell a lost value from one that the owner has since replaced.
 func turnsOnCopy(s *state.State, current Sighting) bool {
 	former, doubted := s.Recovery.Former[string(current.Label)]
-	told := s.Accounts[string(current.Label)] != nil && s.Reverted.Any(current.Label) // of the copy, as its owner read it
+	told := s.Accounts[string(current.Label)] != nil && s.Reverted.In(s.Logs[0].ID, current.Label) // of the copy, as its owner read it
 	return doubted && !told && current.content().Digest != former && current.Place().After(update.Place{Versions: 1})
 }
 
@@ -149,7 +174,7 @@ func judgeValue(s *state.State, current Sighting) (reverted bool) {
 	default:
 		s.DropFormer(label)
 		TellReverted(s, current)
-		s.Amend(current.Label, func(a *state.Account) { a.Writes.Lose() })
+		s.Amend(current.Label, func(a *state.Account) { a.Writes.Lose(0) })
 		if awaitsCopy { // or the owner would be told twice
 			a := s.Accounts[label].Clone()
 			a.Last = shown

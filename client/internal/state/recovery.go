@@ -75,7 +75,12 @@ func (r *Recovery) LeaveHeads(notice *chain.Notice, left []*Log) (had bool) {
 
 // Reverted has, by label, the values whose CaveatReverted is waiting to be acknowledged. Each lookup
 // after a recovery asks it, and an edge server may have millions.
-type Reverted struct{ values map[string][][]byte }
+type Reverted struct{ values map[string][]revived }
+
+type revived struct {
+	log   kt.Hash
+	value []byte
+}
 
 func revertedIn(notices []Notice) (r Reverted) {
 	for _, n := range notices {
@@ -86,16 +91,18 @@ func revertedIn(notices []Notice) (r Reverted) {
 
 func (r *Reverted) add(n Notice) {
 	if n.Caveat == CaveatReverted {
-		put(&r.values, string(n.Label), append(r.values[string(n.Label)], n.Value))
+		put(&r.values, string(n.Label), append(r.values[string(n.Label)], revived{n.Log.ID, n.Value}))
 	}
 }
 
-// Any reports whether some value of a label is among them.
-func (r *Reverted) Any(label []byte) bool { return len(r.values[string(label)]) > 0 }
+// In reports whether a label has such a value in a log.
+func (r *Reverted) In(log kt.Hash, label []byte) bool {
+	return slices.ContainsFunc(r.values[string(label)], func(told revived) bool { return told.log == log })
+}
 
 // Has reports whether a label's value is among them.
 func (r *Reverted) Has(label, value []byte) bool {
-	return slices.ContainsFunc(r.values[string(label)], func(told []byte) bool { return bytes.Equal(told, value) })
+	return slices.ContainsFunc(r.values[string(label)], func(told revived) bool { return bytes.Equal(told.value, value) })
 }
 
 // SetFormer begins the duty to compare a label's recovered value with this one.

@@ -178,8 +178,7 @@ func (c *Call) decide(s *State) Step {
 		c.base.Place = later(c.base.Place, s.Joined.Value) // a new device takes its first search
 	}
 	base := c.base
-	revived := s.Landed.Versions == 1 && s.lostSince(base.Place) // the device's own value, which the lost one had replaced
-	if !c.replaces && s.Landed.Kind == Value && !revived {
+	if !c.replaces && s.Landed.Kind == Value {
 		base.Place = later(base.Place, s.Landed.Place)
 	}
 	switch overtaken := s.overwritten(base) || c.outdated(s) || c.barred(s); {
@@ -188,21 +187,15 @@ func (c *Call) decide(s *State) Step {
 			return Step{Saved, sight.Place}
 		}
 		return Step{Saved, s.Latest.Place}
+	case overtaken && c.mayHaveLanded():
+		return Step{Undecided, s.Latest.Place}
 	case overtaken:
-		return c.Overtaken(s.Latest.Place)
+		return Step{Conflict, s.Latest.Place}
 	}
 	if step, ok := c.lookBack(s); ok {
 		return step
 	}
 	return Step{Send, s.Latest.Next()}
-}
-
-// Overtaken returns the end of a call whose base has been replaced. latest is the winner's place.
-func (c *Call) Overtaken(latest Place) Step {
-	if c.mayHaveLanded() {
-		return Step{Undecided, latest}
-	}
-	return Step{Conflict, latest}
 }
 
 // lookBack is for a base from a log that the label had left when the device joined. Its value is the latest, but another
@@ -235,8 +228,26 @@ func (c *Call) outdated(s *State) bool {
 	return c.replaces && s.Latest.After(c.base.Place) && !copied
 }
 
-// Predates reports whether the app's base is from a log that the device has forgotten, as it does in a recovery.
-func (c *Call) Predates() bool { return c.base.Log < 0 }
+// RestsOn returns the copy, or its absence, on which a step rests, if the call's base is from a log that
+// the device has forgotten, as it does in a recovery.
+func (c *Call) RestsOn(step Step) (copied Place, ok bool) {
+	if copied = step.At; step.Action == Send {
+		copied.Versions--
+	}
+	return copied, (step.Action == Send || step.Action == Saved) && copied.Versions <= 1 && c.base.Log < 0
+}
+
+// HeedLoss overtakes the call if that copy had been replaced, as the caller or [State.Lose] knows. The copy then
+// no longer counts as this device's own version, even if it has a value that was sent.
+func (c *Call) HeedLoss(s *State, replaced bool) {
+	if noted := s.Foreign.Versions == 0 && s.Foreign.After(c.base.Place); !replaced && !noted {
+		return
+	}
+	if s.Lose(0); s.Landed.Versions == 1 {
+		s.Landed = Version{}
+		s.overtake(len(s.Attempts))
+	}
+}
 
 // barred reports whether the call repeats one that a later version has overtaken, whatever its base has become since.
 func (c *Call) barred(s *State) bool {

@@ -95,11 +95,8 @@ func (s *State) Idle() bool {
 	return !s.Joined.Set || len(s.Sent) == 0 && s.Latest.Place == s.Joined.Value
 }
 
-// Lose notes that a recovery has lost a version which the device saw by a lookup. It follows every base from before log 0.
-func (s *State) Lose() { s.Foreign = later(s.Foreign, Place{}) }
-
-// lostSince reports whether Lose has noted a version after a place.
-func (s *State) lostSince(at Place) bool { return s.Foreign.Versions == 0 && s.Foreign.After(at) }
+// Lose notes another device's version that the updates never met, in the logs that a recovery has ended before this one.
+func (s *State) Lose(log int) { s.Foreign = later(s.Foreign, Place{Log: log}) }
 
 // WroteLatest reports whether the latest version is this device's, and not the first in its log.
 func (s *State) WroteLatest() bool { return s.Latest.Versions > 1 && s.Foreign != s.Latest.Place }

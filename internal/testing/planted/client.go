@@ -140,7 +140,7 @@ var ClientBugs = []ClientBug{
 		{"client/internal/update/state.go", "&s.Base, ", ""},
 	}}, overwrites},
 	{Bug{"update-ignores-its-own-loss", []Edit{
-		{"client/update.go", "ownersAnswer(ctx, w.d, w.Answers[copied])", "w.d.answer(ctx, w.Answers[copied])"},
+		{"client/internal/update/state.go", "s.Foreign = later(s.Foreign, Place{Log: log})", ""},
 	}}, Fault{"wrote on top of a revived key unwarned", true}},
 	{Bug{"replace-across-recovery", []Edit{
 		{"client/own.go", "v.Log = writes.Recall(id)", "v.Place = writes.Latest.Place"},

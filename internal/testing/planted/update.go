@@ -28,7 +28,7 @@ var UpdateBugs = []Bug{
 		{updateState, "case by == Another, s.Unseen.Set:", "case by == Another:"},
 	}},
 	{"unseen-slot-is-a-conflict", []Edit{
-		{updateCall, "if c.mayHaveLanded() {", "if false {"},
+		{updateCall, "case overtaken && c.mayHaveLanded():", "case false:"},
 	}},
 	{"slot-is-skipped", []Edit{
 		{updateCall, "case len(s.Sent) > 0:", "case false:"},
