@@ -8,4 +8,4 @@
 
 **Wrong guess.** The test often misses the excess that it waits for, and dials on after the first eviction. We took the reset for the limit on connections, and stopped the loop at an eviction. It failed again, in 1 run of 60.
 
-**Fix.** The flood goes on after a refused handshake. What the test asserts is unchanged: a connection must be closed, a search must then succeed, and the unsent replies must be within their bound.
+**Fix.** The flood dials again after a refused handshake, within the usual deadline. A reviewer found that our first form had none. What the test asserts is unchanged: a connection must be closed, a search must then succeed, and the unsent replies must be within their bound.

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"crypto/tls"
 	"fmt"
 	"io"
 	"net"
@@ -124,7 +125,9 @@ func TestAPipelineThatDoesNotReadIsClosedForTheOthersSake(t *testing.T) {
 			t.Fatal("no connection was closed")
 		}
 		for r.pipes.Unsent() <= r.allUnsent() {
-			conn, err := r.tryPipe(greeting) // a server that this flood has jammed may refuse a handshake
+			var conn *tls.Conn
+			var err error
+			until(func() bool { conn, err = r.tryPipe(greeting); return err == nil }) // this flood may have it refuse a handshake
 			for ; err == nil; _, err = conn.Write(searches) {
 				conn.SetWriteDeadline(time.Now().Add(100 * time.Millisecond))
 			}
