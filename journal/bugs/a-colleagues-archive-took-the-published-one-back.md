@@ -24,9 +24,9 @@ dialled dead addresses. After `rotate`, a folder from between two recoveries put
 
 - room/01. A list was kept if it said the same as the manifest, but phones order lists by revision. After a change and its undoing, the colleague's list was published and ignored, and new installations dialled the address between.
   The manifest now records the revision that last changed the list, as `listed`, and an earlier list goes. We looked for a rule with no new field, and found none: a run of several changes to the recovery alone leaves no trace of the last `init`.
-  A change that an earlier release made is not recorded, so there the content alone decides (`TestAColleaguesListIsOutdatedByAChangeThatWasTakenBack`).
+  An earlier release's `init` records no change and drops the field, so there the content alone decides (`TestAColleaguesListIsOutdatedByAChangeThatWasTakenBack`).
 - room/02. "Any old copy" was wrong. That of 0.2.0 has no key, and another directory's has the wrong one. Both are refused, with the way on (`TestAPublicFileIsNotRenewedFromOneThatLacksThisDirectorysAddressKey`).
-  A file with no key still serves until this release has run `init`, since a directory of 0.2.0 has no other.
+  A directory of 0.2.0 has no other file, so one with no key serves while no archive is set, where a list could be read. Our first rule asked instead whether this release had run `init`, and the next tester passed it with an `init` of 0.4.0 (office/01).
 
 **What is left.** Whoever publishes with no command before it, or deletes what his own folder lacks, is not stopped. The manual says not to delete.
 

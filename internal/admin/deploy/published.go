@@ -102,7 +102,7 @@ func (m *manifest) readOwnPublic(path string) (*Public, error) {
 		return nil, err
 	case len(held.Logs) == 0 || !bytes.Equal(held.Logs[0].Configuration, m.Layout.Logs[0].Configuration):
 		return nil, fmt.Errorf("%s is that of another directory: %s", path, advice)
-	case len(held.AddressKey) == 0 && held.Revision < m.Revision && m.Authorities != nil: // or else init may never have made one
+	case len(held.AddressKey) == 0 && held.Revision < m.Revision && m.Archive != "": // the list is read from there; 0.2.0 had neither
 		return nil, fmt.Errorf("%s has no address_key: %s", path, advice)
 	}
 	return held, nil

@@ -71,6 +71,7 @@ func TestAPublicFileIsNotRenewedFromOneThatLacksThisDirectorysAddressKey(t *test
 	keyless := must(ReadPublic(filepath.Join(dir, PublicFile)))
 	keyless.AddressKey, keyless.Revision = nil, 0 // as release 0.2.0 wrote it
 	deliver(files(dir), colleague)
+	must(0, Save(filepath.Join(colleague, manifestFile), asLastRelease(files(dir)[manifestFile])))
 	for cause, file := range map[string]string{"has no address_key": string(encode(keyless)), "another directory": files(deployed(t))[PublicFile]} {
 		must(0, Save(filepath.Join(colleague, PublicFile), []byte(file)))
 		if wantError(t, publishers["trust"](open(t, colleague)), cause); files(colleague)[PublicFile] != file {
