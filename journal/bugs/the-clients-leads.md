@@ -26,3 +26,6 @@ without budget a retry has to wait longer than a lookup does. That is the docume
 - The example messenger did not sync its key, its unfinished edit or its notes, so a power cut could lose an edit that had been sent. It does now. No test cuts its power.
 - A `Progress` callback that waits for a lookup on the same client would hang if a notice came just then. `Budget` now says not to. We did not run it.
 - A new install whose lookups are all cut off within a second may never get to a retired log's archive. Its first `Monitor` does. We did not run it.
+
+**The npm package is about 1.2 kB under its test's limit of 2 MB.** Its build no longer stamps the commit, so every checkout gives one size. Building with `GOEXPERIMENT=nogreenteagc` would save 12 kB, and is the next step if it grows. It was not taken,
+because a later Go may drop that setting. Taking `regexp` out of its imports saves only 400 bytes.

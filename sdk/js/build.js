@@ -12,7 +12,8 @@ mkdirSync("dist");
 // Inlining adds a tenth to the download, so only the arithmetic of the curves keeps it.
 const inlined = ["math/bits", "encoding/binary", "filippo.io/edwards25519/field", "filippo.io/nistec/internal/fiat"];
 const flags = ["-gcflags=all=-l", ...inlined.map((pattern) => `-gcflags=${pattern}=`)];
-go("build", "-tags=nohttp", "-trimpath", "-ldflags=-s -w", ...flags, "-o", "dist/keyferry.wasm", "../wasm");
+const bare = ["-trimpath", "-buildvcs=false", "-ldflags=-s -w -buildid="]; // so that every checkout gives the same size
+go("build", "-tags=nohttp", ...bare, ...flags, "-o", "dist/keyferry.wasm", "../wasm");
 writeFileSync("dist/keyferry.wasm", joinSegments(readFileSync("dist/keyferry.wasm")));
 
 // Go's script sets Go, fs and process on globalThis. Inside this function, that is an object of our own.
