@@ -192,6 +192,7 @@ For phones of 0.4.0, [seconding a lease](bugs/wrong-clocks-stretched-a-lease.md)
 | A trail that is brought after step 7; runbook/03 | 1 | fixed | [a-trail-that-came-after-the-notice](bugs/a-trail-that-came-after-the-notice.md) |
 | runbook/02 (from our fix of commands/02) | 1 | fixed | [a-repeated-fill-erased-a-moved-label](bugs/a-repeated-fill-erased-a-moved-label.md) |
 | runbook/04 | 1 | fixed | [a-trail-in-a-subfolder-was-skipped](bugs/a-trail-in-a-subfolder-was-skipped.md) |
+| Seed 840264 of the recoveries | 3 | fixed | [a-trail-that-came-after-the-notice](bugs/a-trail-that-came-after-the-notice.md) |
 | latecomers/01, 01b, 02, 04; latecomers/03 (from our fix of a late trail) | 1 | fixed | [a-trail-that-came-after-the-notice](bugs/a-trail-that-came-after-the-notice.md) |
 | Leads: a drill's sign-up under load; a log put back beside a dead one; lost logs on real processes; a migration at every load | - | no fault | [the-recoverys-last-leads](bugs/the-recoverys-last-leads.md) |
 | runbook/06; lead: a target that is too small | 2; 3 | fixed | [a-recovery-took-a-head-for-each-erasure](bugs/a-recovery-took-a-head-for-each-erasure.md) |

@@ -41,6 +41,9 @@ in the sealed logs, or in the target. Only 03 needed a new mechanism, which is t
 The tests are `TestAFurtherRecoveryErasesALateValueThatHasMovedToItsTarget`, `TestAFurtherRecoveryErasesALateValueInASealedLogAndKeepsTheNext`, `TestALateErasureThatNeverRecordedItsOutcomeIsAskedAbout` and `TestALateTrailSparesAValueThatIsSavedWhileItIsApplied`.
 `TestRecoverySeeds` cannot reach these, since it brings each trail straight after its notice.
 
+**Seed 840,264** then failed, the only one of 840,000 to 841,499 (class 3). To apply a late trail, the command planned the fill again as if `--stolen` had been said, whenever the notice told of a theft. If the notice had only inherited that,
+it asked whether an earlier fill was a thief's, and no flag could answer. The second plan now declares no theft, since only its erasures are used: `TestALateTrailAsksNothingAgainAboutATheft`.
+
 **Tests.** `TestATrailThatComesAfterTheNoticeIsApplied`, `TestALateTrailDestroysNoValueThatWasSavedSince`, `TestALateTrailIsSettledByErasingItsLabelsAgain`, `TestAFurtherRecoveryAsksAboutWhatAnEarlierFillLacked`, `TestAnUnpublishedFillIsJudgedByATrailThatCameAfterIt`, and on real nodes `TestATrailThatIsBroughtAfterARecoveryIsNamedAndApplied`.
 `TestRecoverySeeds` now keeps half of its erasures in a colleague's trail. With the fix taken out, 6 of 150 seeds fail. With it, seeds 820,000 to 822,399 pass on 64832f9.
 On a deployment of `init` and `node` we brought a trail after step 7 of a fill by this code and by 458bd2f, and before step 7 of one by 458bd2f and by 0.4.0. Each was refused without the copies, and applied with them.

@@ -66,7 +66,7 @@ func (r *Recovery) checkUnrecorded(ctx context.Context, p *plan, filled *progres
 // planErasures reads the same ends again, for erasures that came into the trail after the fill.
 func (r *Recovery) planErasures(ctx context.Context, settled *plan, filled *progress, givenUp func(log string) bool) (*plan, error) {
 	same := *r
-	same.Stolen, same.Heads, same.Lost = settled.notice.Stolen, map[string]Head{}, nil
+	same.Stolen, same.Heads, same.Lost = false, map[string]Head{}, nil  // the notice has settled any theft
 	same.Erasures = slices.Concat(r.Erasures, filled.premises.erasures) // the fill has settled those
 	for _, end := range settled.notice.Ends {
 		switch log := r.Layout().LogWithID(end.Log); {

@@ -302,3 +302,20 @@ func (n beforeErasing) Call(ctx context.Context, node, method string, request []
 	}
 	return n.Network.Call(ctx, node, method, request, limit)
 }
+
+// The notice tells of a theft that only the first, unpublished fill declared.
+func TestALateTrailAsksNothingAgainAboutATheft(t *testing.T) {
+	r := startRescue(t, 1)
+	colleague := r.colleague()
+	r.set("alice", "hers")
+	stale := r.backUp("old")
+	r.need(r.eraseFrom(colleague, "alice"))
+	r.stop("old")
+	r.fill(stolen(r.job("new", stale), stale))
+	filled := r.kill("new")
+	r.recover(losing(r.job(r.addLog(), filled), "old"))
+	r.gatherTrail(colleague)
+	job := r.job("third", filled)
+	r.fill(wanting(job, job.Trail.Naming([]byte("alice"))...))
+	r.expect("alice", "erased")
+}
