@@ -25,7 +25,9 @@ func (w *traceWorld) noteLosses(copied string) {
 	for _, p := range w.phones {
 		since := w.current[p.loss.given:]
 		if p.loss.given > w.backedUpAt.current && since[0] != absentValue && !slices.Contains(since, copied) {
-			p.loss = traceLoss{lost: slices.Concat(p.loss.lost, since), revived: len(w.current), ended: w.branches[0].logs, blind: p.joined}
+			began, open := p.untold[copied]
+			wanted := open && began.current >= p.loss.given // it has itself asked to put that value back over the lost one
+			p.loss = traceLoss{lost: slices.Concat(p.loss.lost, since), revived: len(w.current), ended: w.branches[0].logs, blind: p.joined && !wanted}
 		}
 	}
 }

@@ -282,7 +282,7 @@ For phones of 0.4.0, [seconding a lease](bugs/wrong-clocks-stretched-a-lease.md)
 | handsets/04 (lead: an edge server scans its caveats) | 2 | fixed | [monitor-never-ended-on-a-busy-server](bugs/monitor-never-ended-on-a-busy-server.md) |
 | handsets/07 | 3 | fixed | [a-phone-of-020-doubted-a-confirmed-seal](bugs/a-phone-of-020-doubted-a-confirmed-seal.md) |
 | Lead: Node lingers after `close` | 3 | fixed | [node-lingered-after-close](bugs/node-lingered-after-close.md) |
-| Seed 4422884: an edit of a revived key was not flagged to its owner | 1 | fixed | [an-owner-was-given-an-edit-of-a-revived-key](bugs/an-owner-was-given-an-edit-of-a-revived-key.md) |
+| Seeds 4422884, 5013524: a revived key, or an edit of one, was not flagged to its owner | 1 | fixed | [an-owner-was-given-an-edit-of-a-revived-key](bugs/an-owner-was-given-an-edit-of-a-revived-key.md) |
 | `drill faults`, seed 29017: a call that failed did not store the base | 3 | fixed | [a-death-at-the-last-save-moved-the-base](bugs/a-death-at-the-last-save-moved-the-base.md) |
 | Leads of handsets: overlapping reports in JavaScript, a caveat given twice, the example's syncs | 3 | fixed | [the-clients-leads](bugs/the-clients-leads.md) |
 | pockets/01 | 1 | fixed | [an-update-built-on-a-key-that-it-knew-revoked](bugs/an-update-built-on-a-key-that-it-knew-revoked.md) |

@@ -25,3 +25,11 @@ We also changed the newer rule, and [should not have](an-update-built-on-a-key-t
 **Tests.** `TestAnOwnerIsWarnedOfAnEditOfARevivedKey`, `TestAnOwnersRepairIsNotCalledReverted`, `TestTheCaveatOfOneRecoveryFlagsNoGoodValueAfterTheNext`, and the seed's moves in `TestTracesOfAnOwnersLoss`.
 
 **Cost.** If two devices had both seen the lost value and one has repaired the account, the other flags that repair too, since it cannot tell it from a sleeper's edit. The examples then drop the first device's key once, and tell it to publish again. No request is added.
+
+## Three seeds of the long run
+
+**Seed 5,013,524 was the client's fault** (class 1). A conflict had flagged the revived value, and its caveat was still waiting. After a second recovery and a move, another conflict gave the same value with no flag. An owner that has yet to read the copy
+went only by its doubt from the second recovery, and left out the waiting caveat, which every other answer heeds. It now heeds both, which can only add the flag to a value whose caveat is waiting.
+
+**Seeds 5,008,184 and 5,023,057 were the newer rule's.** The phone had itself asked to put the old value back, *after* it was given the value that was then lost, and had no outcome yet. The copy was then what it wanted, and its next write was not blind.
+The rule now allows just that, and still wants the flag and the caveat. A call from before the lost value, as in pockets/01, is not excused. All three are in `TestSeedsThatOnceHidALie`.

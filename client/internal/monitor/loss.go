@@ -168,7 +168,7 @@ func judgeValue(s *state.State, current Sighting) (reverted bool) {
 	switch shown := current.content(); {
 	case !doubted:
 	case awaitsCopy && (current.Version > 0 || current.Log.Index != s.Accounts[label].Home().Log):
-		return shown.Digest != former // Monitor will tell the owner of every version
+		reverted = shown.Digest != former // Monitor will tell the owner of every version
 	case shown.Kind != update.Absent && shown.Digest == former:
 		s.DropFormer(label)
 	default:
@@ -181,7 +181,7 @@ func judgeValue(s *state.State, current Sighting) (reverted bool) {
 			s.SetAccount(a)
 		}
 	}
-	return s.Reverted.Has(current.Label, current.Opened.Bytes)
+	return reverted || s.Reverted.Has(current.Label, current.Opened.Bytes)
 }
 
 // TellReverted raises the caveat for a label's current value, unless it is waiting to be acknowledged.
