@@ -10,8 +10,8 @@ We had settled that by changing the manual, which kept the weaker promise.
 **Fix.** A phone's update has a class of its own at the gate, just behind lookups, with the same 2 s of patience. A flood of lookups leaves it three sixteenths of a round, where it usually needs under a fiftieth. So both promises hold: lookups go first, and updates go on.
 Once it is let in, an update is treated as before. One that a lookup server has passed to a replica is still in the first class there, since it has had its turn.
 
-**What failed.** On one core a round has ten places. A flood from peers took eight and one of lookups the other two, so updates stood still. An update now gets into every round.
+**What failed.** On one core a round has ten places. A flood from peers took eight and one of lookups the other two, so updates stood still. We gave updates a place in every round. A tester, a model, then showed that a flood of lookups with 1,000 updates a second left one core as few as 1 handshake of 81 (office/02, class 3, in no release). We had listed that as a cost. Every class now has a place in each round, which `TestFloodsOfLookupsAndUpdatesShutOutNoOtherClass` shows.
 
 **Tests.** `TestLookupsGoBeforeAFloodOfUpdates` fails without the fix, and `TestUpdatesGoOnBesideAFloodOfLookups` without the place in every round. `TestAFloodLeavesUpdatesAndOtherTokensTheirTurn` now takes an update's class from the code, with the same limits.
 
-**Cost.** Beside a flood of lookups, updates get about a fifth of a server where they could have three quarters. On one core, handshakes then wait while two updates or more come in each round. The metrics have the new class `update`. Nothing was measured at size.
+**Cost.** Beside a flood of lookups, updates get about a fifth of a server where they could have three quarters. The metrics have the new class `update`. Nothing was measured at size.

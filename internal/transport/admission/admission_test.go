@@ -151,6 +151,21 @@ func TestUpdatesGoOnBesideAFloodOfLookups(t *testing.T) {
 	}
 }
 
+func TestFloodsOfLookupsAndUpdatesShutOutNoOtherClass(t *testing.T) {
+	const cost, d = 4 * lookupCost, 600 * time.Millisecond
+	c, capacity := newCore(t), int(time.Second/cost)
+	var floods [2]outcome
+	var handshakes, syncs outcome
+	c.run(t,
+		c.offer(capacity*3/2, d, &floods[0], func() error { return c.serve(admission.Lookup, nil, 1, cost) }),
+		c.offer(capacity/2, d, &floods[1], func() error { return c.serve(admission.Update, nil, 1, cost) }),
+		c.offer(50, d, &handshakes, func() error { return c.serve(admission.Handshake, nil, 1, cost) }),
+		c.offer(50, d, &syncs, func() error { return c.Admit(ctx, admission.Sync, nil) }))
+	if handshakes.refused+syncs.refused > 0 || max(handshakes.longest, syncs.longest) > 20*time.Millisecond {
+		t.Errorf("handshakes came to %+v, and syncs to %+v", handshakes, syncs)
+	}
+}
+
 // Its senders give up after 600 ms, so an answer that comes later is work thrown away.
 func TestAFloodOfSyncsIsAnsweredInPartAndInTime(t *testing.T) {
 	const syncs, steps = 100, 100

@@ -116,14 +116,10 @@ func (s *Scheduler) countWaits(since time.Duration) (now time.Duration) {
 
 // release lets a budget's worth of waiters go on. A class first takes
 // no more than three quarters of what those before it left, so a flood of one cannot shut out the rest.
-// On one core, two floods leave nothing, so an update gets into every round regardless.
+// On one core two floods leave nothing, so each class has one place in every round regardless.
 func (g *gate) release(budget time.Duration) {
-	for class := range lanes {
-		share := budget * 3 / 4
-		if class == Update {
-			share = max(share, classes[class].cost)
-		}
-		budget -= g.queues[class].releaseUpTo(share, classes[class].cost)
+	for class := range g.queues {
+		budget -= g.queues[class].releaseUpTo(max(budget*3/4, 1), classes[class].cost)
 	}
 	for class := range g.queues {
 		budget -= g.queues[class].releaseUpTo(budget, classes[class].cost)
