@@ -135,6 +135,7 @@ For phones of 0.4.0, [seconding a lease](bugs/wrong-clocks-stretched-a-lease.md)
 | The eighth disagreement: updates went before lookups | 3 | fixed | [a-flood-of-updates-went-before-lookups](bugs/a-flood-of-updates-went-before-lookups.md) |
 | Lead: one time-out in a roll | - | did not repeat in three rolls | [a-roll-timed-out-once](bugs/a-roll-timed-out-once.md) |
 | office/02 (from that fix) | 3 | fixed | [a-flood-of-updates-went-before-lookups](bugs/a-flood-of-updates-went-before-lookups.md) |
+| office/03 | 2 | fixed | [clocks-that-ran-ahead-took-the-log-along](bugs/clocks-that-ran-ahead-took-the-log-along.md) |
 | leases/01, 02, 03, seconds/01 (regressions of this round) | 2, 3 | fixed; a lookup with no time still takes a round trip to the voters | [seconding-a-lease-refused-old-phones](bugs/seconding-a-lease-refused-old-phones.md) |
 | Lead: `wal.Rewrite` drops a frame | 1 | fixed | [a-purge-dropped-a-damaged-frame](bugs/a-purge-dropped-a-damaged-frame.md) |
 | Lead: no `recover` around a request | 2 | fixed for reads | [one-lookup-ended-every-full-server](bugs/one-lookup-ended-every-full-server.md) |

@@ -38,7 +38,11 @@ func (s *sequencer) clockSlack() time.Duration { return max(s.config.MaxAhead/4,
 func (s *sequencer) confirmTime(now *view) {
 	logTime, clocks, uptime := time.UnixMilli(int64(now.Last().Timestamp)), s.node.Clocks(), s.env.Host.Uptime()
 	disagrees := func(clock time.Time) bool { return clock.Sub(logTime).Abs() > s.clockSlack() }
-	own, peers := clocks[0], slices.DeleteFunc(clocks[1:], disagrees)
+	own := clocks[0]
+	// The earlier may be the wrong one, so it must be too near the other for phones to refuse it.
+	peers := slices.DeleteFunc(clocks[1:], func(peer time.Time) bool {
+		return disagrees(peer) || peer.Sub(own).Abs() > max(s.config.MaxBehind/4, time.Second)
+	})
 	if disagrees(own) || len(peers) == 0 && len(s.env.Log().Sequencers) > 1 {
 		return
 	}

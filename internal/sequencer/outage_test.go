@@ -270,3 +270,23 @@ func TestAfterALongOutageTheFirstEpochHasTheTrueTime(t *testing.T) {
 	c.awaitHeads(3) // two epochs may have ended before it
 	c.expectHeadAge(0, 2*time.Second)
 }
+
+// The slow clock is within the slack, but further behind than phones accept.
+func TestASlowClockWithinTheSlackLeavesNoHeadTooOld(t *testing.T) {
+	usual := config.MaxBehind
+	config.MaxBehind = 45 * time.Second
+	defer func() { config.MaxBehind = usual }()
+	seeds(t, 4, func(t *testing.T, seed uint64) {
+		c := newCluster(t, seed, 3)
+		c.Sleep(2 * time.Second)
+		slow := c.followers()[0]
+		slow.Skew = -70 * time.Second
+		c.followers()[1].Kill()
+		c.Sleep(5 * time.Second)
+		slow.Pause()
+		c.Sleep(70 * time.Second)
+		slow.Resume()
+		c.awaitHeads(5)
+		c.expectHeadAge(0, 3*time.Second)
+	})
+}

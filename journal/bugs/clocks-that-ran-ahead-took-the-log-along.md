@@ -24,6 +24,10 @@ down, had two votes of three, and dated heads 69 s ahead. It now confirms the ea
 an outage can now leave the log behind by as much, until the third returns. Nothing can tell that from the first case, and it can be made up for. The tester suggested the log's own time, but that stands still in an outage.
 `TestALeaderThatIsALittleFastDatesNoHeadAheadWhileAFollowerIsDown` fails without it.
 
+A tester, a model, showed that with a `max_behind` under the slack, phones then refused every head (office/03, class 2). Release 0.4.0 did so too. The two clocks must now also be within a quarter of `max_behind` of each other, or the sequencer keeps the time
+that it had. That only withholds a confirmation, and never with the default settings. We did not shrink the slack itself, since the log would then resist small leaps for a minute. `TestASlowClockWithinTheSlackLeavesNoHeadTooOld` fails without it.
+Its first version paused the leader, and passed either way, since no election followed.
+
 We rejected a cap on the rate. At 1% a log whose machines were frozen for a day would take months to catch up, and at 10% wrong clocks would still do their harm within the hour.
 
 ## Where no rule can help
