@@ -313,6 +313,11 @@ func (w *traceWorld) monitorBy(m traceMove, what string, monitor func(context.Co
 		if err == nil && !c.overlapped {
 			w.judgeOwned(p, report.Owned)
 		}
+		for _, change := range report.Changes { // a caveat may have a later value than the report's own answer
+			if now := valueAt(w.branches[0]); change.Caveat == client.CaveatReverted && describeValue(change.Value, change.Erased) == now {
+				p.expected[now] = true
+			}
+		}
 		for _, answer := range report.Owned {
 			p.told[valueIn(answer)] = true
 		}

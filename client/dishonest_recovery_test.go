@@ -144,7 +144,7 @@ func (w *traceWorld) judgeNotice(p *tracePhone) {
 	if p.owedWarning {
 		w.breaks("%s saved over the loss of a key that it had verified, and was never warned", p.name)
 	}
-	if p.loss.lost != nil && w.eraOf(p) == w.era() {
+	if p.loss.lost != nil && w.eraOf(p) == w.era() && p.busy == nil { // or an earlier Monitor may yet return it
 		w.breaks("%s has monitored since a key that it was given was lost, and has had no caveat", p.name)
 	}
 	if era := w.eraOf(p); era > 0 && w.recoveries[era-1].variant == misrecordedRecovery && w.alarm == nil {

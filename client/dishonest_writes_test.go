@@ -122,6 +122,7 @@ func (w *traceWorld) observe() {
 			p.revoked = ""
 		}
 		if slices.Contains(p.loss.lost, value) {
+			p.owedWarning = p.owedWarning && value != p.loss.lost[0] // the very value that it was given is back
 			p.loss.lost = nil
 		}
 	}
@@ -146,7 +147,8 @@ func (w *traceWorld) deliver(p *tracePhone, write *traceWrite, d *directory, url
 		delete(p.unheard, write.value)
 		p.landed, p.landedIn, write.era = write.value, w.era(), w.era()
 		w.authors[write.value] = append(w.authors[write.value], p)
-		p.seenLate = false // what it last looked up is no longer the last value that it verifies
+		p.loss.blind = false // this write has been judged, and the next follows it
+		p.seenLate = false   // what it last looked up is no longer the last value that it verifies
 		w.observe()
 	}
 	return reply, err
