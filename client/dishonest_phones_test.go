@@ -88,6 +88,16 @@ type traceCall struct {
 	judge      func(*tracePhone, error) string // checks the outcome against the rules, and describes it
 }
 
+// succeeded reports whether a call has returned with no error, even if the trace has yet to judge it.
+func (c *traceCall) succeeded() bool {
+	select {
+	case <-c.done:
+		return c.err == nil
+	default:
+		return false
+	}
+}
+
 type traceCallKey struct{}
 
 // restarts reports whether a call is made after a restart, so that what a phone must remember has to be in its storage.

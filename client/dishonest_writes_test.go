@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"keyferry.example/keyferry/api"
@@ -218,6 +219,9 @@ func (w *traceWorld) write(m traceMove, write *traceWrite) string {
 	}
 	if write.first == nil {
 		write.first = write
+	}
+	if p.busy != nil && strings.HasSuffix(p.busy.what, "catches up") && p.busy.succeeded() { // by another replica, so it has moved the base
+		p.loss.blind = false
 	}
 	write.by, p.write, p.owns, p.unheard[write.value] = p, write, true, true
 	w.known = append(w.known, knownValue{value: write.value})

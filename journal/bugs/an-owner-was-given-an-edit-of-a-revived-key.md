@@ -34,7 +34,7 @@ went only by its doubt from the second recovery, and left out the waiting caveat
 **Seeds 5,008,184 and 5,023,057 were the newer rule's.** The phone had itself asked to put the old value back, *after* it was given the value that was then lost, and had no outcome yet. The copy was then what it wanted, and its next write was not blind.
 The rule now allows just that, and still wants the flag and the caveat. A call from before the lost value, as in pockets/01, is not excused. All three are in `TestSeedsThatOnceHidALie`.
 
-**Four more traces failed on the rules,** at about one seed in 15,000, and the client was not changed for them.
+**Five more traces failed on the rules,** at about one seed in 15,000, and the client was not changed for them.
 
 | Trace | What the rule had missed |
 | --- | --- |
@@ -42,5 +42,6 @@ The rule now allows just that, and still wants the flag and the caveat. A call f
 | Seed 5,034,980 | A held `Monitor` had a caveat with a later value than its own answer. The owner had so been told of that value. |
 | The trace alone | The owner had already written on top of a flagged lookup, with the same bytes and no reply. Its next write followed that one. |
 | The trace alone | An earlier `Monitor`, which was held up, returned the caveat after a later one had ended. |
+| The trace alone, once in 30,000 | An `Own` whose reply was held had got one from another replica, and so had moved the base before the write began. |
 
 The trace overlaps calls around two recoveries, which the rules had never had to follow. More such faults of theirs are likely in a long run.

@@ -18,3 +18,7 @@ In the second stage, seeds 2,000,000 to 2,099,999 on 94e73df showed [two more fa
 **Seed 4,113,419 was the search's own fault.** It said that an owner had lost a verified key and was not warned. The owner's lookup was answered with key 1, the tablet saved key 2, the backup was made, and only then did the reply arrive. The recovery kept key 2, so nothing was lost.
 The search took any value that arrived after the backup, and was not the backup's, for a later one. It now also requires that the value was current at some time since the backup. That changes nothing for a lookup that begins after the backup, whose answer must be such a value anyway.
 Its reviewer, a model, found that weaker in one way: an `Own` or a write could overtake the held reply and verify a later value, whose loss the old rule caught by accident. The reviewer's form keeps the old rule once any answer has shown such a value.
+
+**The last stage.** On 6ec587af, the scenario `devices` passed with seeds 0, 1, 3, 4, 5 and 7. With 2 and 6 it had 11 and 15 violations, all on labels whose app throws conflicts away, and none on those that use `Replace`.
+The walk passed at 3,1,2,0,0, with 35 million worlds, and found its planted bugs. The search found each of the 30 planted bugs, of 40, that we ran again. `drill faults` passed with seed 29017, and `drill recovery` with 30101 and 30102.
+The client changed once more, by [two lines](an-owner-was-given-an-edit-of-a-revived-key.md#three-seeds-of-the-long-run). The section's 41 cases passed on b0745e1, and the 28 of them that try the phone's checks again on 57e18628.
