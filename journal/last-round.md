@@ -2,8 +2,8 @@
 
 Every bug of release 0.4.0, and every one that this round's testers found, with its state. Each has an entry in [bugs/](bugs/).
 All testers, reviewers and authors were models. A name such as `storage/14` is a tester's case, and an N number a bug that was only argued.
-The cases of `core`, `apps` and `tools` were found in 0.4.0 during this round, and those of `ledger`, `devices` and `backups` in 94e73df and after. Those of `disks`, `recuts`, `lastcopy`, `handover`, `phones`, `alarms`, `commands`, `outages`,
-`heirs`, `gains`, `leases`, `seconds`, `proofs` and `trails` were found by testers of the fixes.
+The cases of `core`, `apps` and `tools` were found in 0.4.0 during this round, those of `ledger`, `devices` and `backups` in 94e73df, and those of `tally`, `handsets` and `runbook` in 458bd2f. Those of `disks`, `recuts`, `lastcopy`, `handover`, `phones`, `alarms`, `commands`, `outages`,
+`heirs`, `gains`, `leases`, `seconds`, `proofs`, `trails`, `latecomers`, `room`, `pockets` and `office` were found by testers of the fixes.
 
 Class 1 loses or exposes data, gives a wrong answer or hides a forgery. Class 2 is a crash, a hang or an outage. Class 3 breaks another promise.
 
@@ -11,35 +11,31 @@ Class 1 loses or exposes data, gives a wrong answer or hides a forgery. Class 2 
 
 **Sessions used: 3 of 4.**
 
-108 of the 109 cases pass, on 210e349. The one that does not is argued/12. Fresh testers have shown 37 more bugs, and testers of the fixes 59 in or beside those. The [README](../README.md#known-issues) lists the 15 that are open,
-each with a test that is expected to fail. Nine are class 1. For seven of those, [the witness's](bugs/a-stale-witness-cleared-a-fork.md), [the auditor's](bugs/restored-auditor-signs-a-fork.md) and [the client's](bugs/what-no-client-can-tell.md) entries argue that no fix is possible.
-Those proofs have had no independent reader.
+108 of the 109 cases pass, on 57e18628. The one that does not is argued/12. Fresh testers have shown 56 more bugs, and testers of the fixes 74 in or beside those. The [README](../README.md#known-issues) lists the 13 that are open,
+each with a test that is expected to fail. Seven are class 1. [The witness's](bugs/a-stale-witness-cleared-a-fork.md), [the auditor's](bugs/restored-auditor-signs-a-fork.md) and [the client's](bugs/what-no-client-can-tell.md) entries argue why they stay,
+and each has had a second reader. Those found three new bugs, now fixed, and no safe fix. Two of the client's are choices and not impossibilities: equal bytes, and the unconfirmed seal.
 
-The latest testers still found new bugs, so the testing goes on. None of them lost a saved update under load, and two testers of the rewritten hand-over found waits and no loss. These deserve the next testers:
+The latest testers still found new bugs, so the testing goes on. None of them lost a saved update under load. These deserve the next testers:
 
-- **A recovery beside an erasure that failed, or a log that comes back.** One fix there brought erased values back, and was replaced by a refusal.
-- **Phones of 0.4.0.** Each of their lookups now waits for other nodes to second the lease. That caused four outages, all mended.
-- **What an owner is told after a recovery.** Each reviewer found one more lost warning.
+- **A trail of erasures that comes late to a recovery.** Its first fix had five class 1 holes, and one destroyed a confirmed update.
+- **What an owner is told after a recovery.** Each reviewer found one more lost warning, and the search's rules for it have changed often.
+- **Wrong clocks.** The first tester who had them found four bugs.
 
 | Check | Done | Still owed |
 | --- | --- | --- |
-| The simulation | 4,000 seeds of each of seven kinds on 802784b. Of the disk faults, 20,000 on 14fa2aa, 17,766 on ccf84c1, and 20,000 on 868b243, whose servers are today's. None failed. | 100,000 on the final code. A seed of all kinds takes over six seconds of a core. |
-| The search for dishonest logs | About 230,000 fresh seeds, over several commits. Two showed a lie that went unnoticed, and two a wrong rule of the search. | 200,000 on one commit, which take over 16 minutes of 32 cores |
-| The independent check | 24 runs, with 1.56 million calls and 2,323 faults, real partitions, disk faults and 100 power cuts. No update was lost, and no answer was wrong. The scenario `leader` fails by a known issue. | Wrong clocks, and all of it again after the last fix |
-| The drills | `drill faults` with seed 60817 on 868b243: no violation in 250,464 records. `drill recovery` with three seeds on 3fd99f0. Each cause of a recovery, followed by a second, on 868b243. | One run of `drill recovery` failed in its sign-up at a load of over 200, and we do not know why. |
-| Upgrades | Both rolls are in CI. [Folders of all four releases](earlier-releases.md) open at every stage. | The cause of one time-out in a roll, at a load of 110 |
-| Overload (N20, N21) | [Two runs of the scale model](bugs/overloads-that-fed-themselves.md), in which neither repeated | A control on 0.4.0. One run missed 1,045 lookups after its wave, and we do not know why. |
-| Cost | [Beside 0.4.0](../docs/performance.md#one-machine), on 0a7410b | The cause of the longer waits in a move. Most single fixes were not timed. |
+| The simulation | 6,000 seeds of each of seven kinds on 458bd2f, 3,000 of each of six on 0f39b76, and 20,000 of the disk faults on 4f39d4c. None failed. | 100,000 on the final code. On an idle core a plain seed takes 0.4 s, and one of all kinds about 6 s. |
+| The search for dishonest logs | About 230,000 fresh seeds up to 458bd2f. Since then a new honest story has shown lost warnings and wrong rules, and 40,000 pass on 43af1915. | 200,000 on one commit, which take over 16 minutes of 32 cores |
+| The independent check | 40 runs by two testers, with 2.7 million calls, real partitions, disk faults, power cuts and wrong clocks. No update was lost, and no answer was wrong. | All of it again after the last fix |
+| The drills | `drill faults` with seed 29017 showed a repeated conflict, and passes since its fix. `drill recovery` twice on 6ec587af. Each cause of a recovery, followed by a second, on f0e0a78a. | Fresh seeds after the last fix |
+| Upgrades | Both rolls are in CI. [Folders of all four releases](earlier-releases.md) open at every stage. | The cause of one time-out in a roll, at a load of 110. It did not repeat in three rolls at loads up to 227. |
+| Overload (N20, N21) | [Two runs of the scale model](bugs/overloads-that-fed-themselves.md), in which neither repeated | A run since the gate's order changed, and a control on 0.4.0. One run missed 1,045 lookups after its wave, and we do not know why. |
+| Cost | [Beside 0.4.0](../docs/performance.md#one-machine), on 0a7410b | The same on the final code, and the cause of the longer waits in a move. Most single fixes were not timed. |
 | The manual | [Every promise](promises.md) was gone through, with the 13 disagreements. Most were matched to a test by name. | |
-| Interrupted commands | `init`, `rotate`, `notice trust`, `receipt record` and `retire` have a test at each write. | `erase`, `recover` and `reseed` have been killed only at random. |
-| `make test` on two cores | | Its time |
+| Interrupted commands | `init`, `rotate`, `notice trust`, `receipt record`, `retire`, `erase`, `recover` and `reseed` have a test at each write. | |
+| `make test` on two cores | Twice, on cores that other work shared, in 20 and 25 minutes. The simulation's package timed out in one, and [a flaky test](bugs/a-flood-test-wanted-every-handshake.md) failed in the other. | A run that passes, on idle cores |
 
-Three limits are stated in the manual, the changelog or an entry, and have no expected failure:
-
-- After a `--stolen` recovery under 0.4.0 and a change of address, new apps are stranded until `init` has run (proofs/04). It is an upgrade step.
-
-Leads that nobody has followed: a Node process lingers for up to 20 s after `close`; an edge server scans its waiting caveats at each lookup; a gaining replica was once silent for 40 s; and `init` may not put back a log that missed an erasure while the next log is dead.
-The JavaScript package is within 1% of its test's limit of 2 MB.
+Leads that nobody has followed: a callback that calls the client while a notice is followed may deadlock; limited tokens raise `loss-hidden` in two testers' checkers; and a replica or a witness whose clock was reset may hold up a cold start.
+The JavaScript package is within 0.1% of its test's limit of 2 MB.
 
 ### What the fixes cost together
 
@@ -255,9 +251,9 @@ For phones of 0.4.0, [seconding a lease](bugs/wrong-clocks-stretched-a-lease.md)
 | client/05 | 1 | fixed | [a-damaged-export-was-restored](bugs/a-damaged-export-was-restored.md) |
 | N35: an erased slot; a first-format receipt; `Replace` across a seal that can be read | 1 | fixed | [what-a-device-cannot-know-of-its-writes](bugs/what-a-device-cannot-know-of-its-writes.md) |
 | N35: `Replace` across a log that is gone; own finds: a write over a listed copy, and a conflict that ended an open attempt | 1 | fixed | [replace-trusted-a-log-that-was-gone](bugs/replace-trusted-a-log-that-was-gone.md) |
-| N35: equal bytes; an older state file; `Update` across a log that is gone | 1 | open; no fix is possible | [what-no-client-can-tell](bugs/what-no-client-can-tell.md) |
+| N35: equal bytes; an older state file; `Update` across a log that is gone | 1 | **open**; no fix is possible for the last two, and one for equal bytes would break released clients or shorten the opening | [what-no-client-can-tell](bugs/what-no-client-can-tell.md) |
 | N36: a record taken back before a phone came | 1 | fixed | [a-late-phone-missed-a-record-that-was-taken-back](bugs/a-late-phone-missed-a-record-that-was-taken-back.md) |
-| N36: a stale value for `max_behind`; an unconfirmed seal | 1 | open; no fix is possible | [what-no-client-can-tell](bugs/what-no-client-can-tell.md) |
+| N36: a stale value for `max_behind`; an unconfirmed seal | 1 | **open**; no fix is possible for the first. For the second, one exists only for directories yet to be made, and is not built | [what-no-client-can-tell](bugs/what-no-client-can-tell.md) |
 | Own find: another value after a death just as a conflict was stored, and three more of its kind | 1 | fixed | [a-death-at-the-last-save-moved-the-base](bugs/a-death-at-the-last-save-moved-the-base.md) |
 | devices/01, devices/04 | 1 | fixed | [an-owners-answer-misjudged-a-recovery](bugs/an-owners-answer-misjudged-a-recovery.md) |
 | devices/08 | 1 | fixed | [revived-key-reached-new-contacts](bugs/revived-key-reached-new-contacts.md) |

@@ -26,10 +26,10 @@ The pass found four faults: `status` passed a log in a crash loop or a full one 
 | --- | --- | --- | --- |
 | S1 | A head every period; one winner of a race | Holds | `AnIdleLogSignsAHeadEveryPeriod`, `RacingDevicesGetOneOrder` |
 | S2 | No fault of a node gives a wrong answer | Holds | `Seeds`, `LookupSeeds`, `PowerCutBeforeEachOperation` |
-| S3 | A lost leader costs a second or two | Holds, with B5's known issue | `WritesResumeWithinASecondAndAHalf`, `ATrialAtRestOutlivesItsSequencers` |
+| S3 | A lost leader costs a second or two | Holds. For a stuck leader among followers of 0.4.0: known issue | `WritesResumeWithinASecondAndAHalf`, `ATrialAtRestOutlivesItsSequencers` |
 | S4 | Most cells are enough; a cut-off server refuses | Holds | `AReplicaRestartsBesideADeadCell`, `ReadinessFollowsTheLease` |
-| S5 | An empty, old or damaged disk catches up; a full one exits | Holds. A full replica can wait for room in a re-cut: known issues | `AFlippedBitInEveryCellIsMended`, `AReplicaWhoseWriteFailsInACopyExits`, `ALostDiskIsRefilledFromPeers` |
-| S6 | One wrong clock stops nothing | Holds | `OneWrongClockMovesNoTimestamp`, `ALeaderWhoseClockIsFarOffHandsOver` |
+| S5 | An empty, old or damaged disk catches up; a full one exits | Holds. A full replica can wait for room when a re-cut is taken back: known issue | `AFlippedBitInEveryCellIsMended`, `AReplicaWhoseWriteFailsInACopyExits`, `ALostDiskIsRefilledFromPeers` |
+| S6 | One wrong clock stops nothing | Holds, but for one that is past its certificate's end: known issue | `OneWrongClockMovesNoTimestamp`, `ALeaderWhoseClockIsFarOffHandsOver` |
 | S7 | A cold start rules out a restore | Holds, with B1's known issue | `WithoutAnInformedWitnessAColdStartNeedsTheOperatorsWord`, `vouch` |
 | S8 | A restored log halts, and stays so | Holds | `RestoredSequencersHalt`, `APhonesLaterHeadHaltsALogRestoredWithItsWitness`, `rollback` |
 | S9 | A lookup server is never wrong, and passes on what it lacks | Holds | `DamagedFilesGiveNoWrongAnswer`, `LookupServersInAnyStateGetEveryRequestAnswered` |
@@ -39,7 +39,7 @@ The pass found four faults: `status` passed a log in a crash loop or a full one 
 
 | | Promise | State | Shown by |
 | --- | --- | --- | --- |
-| M1 | No downtime, and no new configuration | Holds | The runbook: no failed call in three runs. `ASealFinishesWithoutItsCommandOrAMover`, `SignUpsGoOnWhileALogIsPadded` |
+| M1 | No downtime, and no new configuration | Holds, unless users fill the new log: known issue | The runbook: no failed call in three runs. `ASealFinishesWithoutItsCommandOrAMover`, `SignUpsGoOnWhileALogIsPadded` |
 | M2 | The copy comes before the tombstone | Holds | `TheFenceDividesValuesFromTombstones`, `NoTombstoneFollowsACopyWhoseVRFProofIsWrong` |
 | M3 | A frozen label waits a few seconds | Holds | `ThePaceOfAMove`, `UpdateGoesOnInTheNewLog` |
 | M4 | A new log that is down stops the fence, and fails only moved labels | Holds for lookups and updates. `Monitor`: known issue | `AMoveWaitsWhileTheNewLogCannotAnswer`, `UnreachableNewLogAffectsOnlyMovedLabels` |
@@ -55,7 +55,7 @@ The pass found four faults: `status` passed a log in a crash loop or a full one 
 | R2, R4 | No receipt or retirement before its time | Holds | `RetirementWaitsForEveryCohort`, `LogsRetireOldestFirst`, `WrongEvidenceReplacesNoGoodFolder` |
 | R3 | Anyone verifies a receipt | Holds | `EveryChangedFieldIsNoticed`, `AReceiptStillVerifiesAfterNewRecoveryKeysAndASecondRecovery`, `retire` |
 | R5 | Only an enrolled device's own statement counts | Holds | `OnlyAnEnrolledDevicesOwnStatementCountsAndOnlyOnce` |
-| R6 | The registrar's disk is only a copy | Holds. For what 0.2.0 lost with no trace: known issue | `AnOldOrEmptyDiskLosesNothing`, `AFolderThatWasOldAtTheUpgradeLosesNoCohort` |
+| R6 | The registrar's disk is only a copy | Holds. Where cohorts may be lost with no trace, `freeze` needs their count | `AnOldOrEmptyDiskLosesNothing`, `AFolderThatWasOldAtTheUpgradeLosesNoCohort` |
 | R7, R8 | A late phone uses the archive, and blames nobody for it | Holds | `LatePhoneUsesTheArchive`, `DamagedTilesNeverConvictOrAcquit`, `ArchivedLogIsTriedAgain` |
 | R9 | A device checks how it was counted | Holds | `DeviceOfAnExceptedCohortChecksThatItIsCounted`, `second_retirement` |
 
@@ -69,13 +69,13 @@ The pass found four faults: `status` passed a log in a crash loop or a full one 
 | C4 | One `Monitor` reports every other version | Holds, but for equal bytes in one slot: known issue | `OneCallCatchesUpFromAnyStepToAnyOther`, `OneLabelsTroubleStopsNoOther` |
 | C5 | Changes and alarms last until acknowledged | Holds | `ChangesAreReportedUntilAcknowledged`, `AForkIsKeptWithItsEvidenceWhicheverCallFindsIt` |
 | C6 | The owner sees what a contact accepts | Holds on its stated conditions | `SearchFindsNoUnnoticedLie` |
-| C7 | Any budget finishes | Holds, but for a short time beside hundreds of forbidden contacts: known issue | `TheLeastBudgetClosesALogAndMissesNoChange`, `ABudgetOfOneRoundTripFinishesInAMove` |
+| C7 | Any budget finishes | Holds | `TheLeastBudgetClosesALogAndMissesNoChange`, `ABudgetOfOneRoundTripFinishesInAMove` |
 | C8, C9 | Outages are no alarms, and each error has its kind | Holds | `SearchFindsNoFalseAlarm`, `UnsignedBytesAreNeverAnAlarm`, `EveryCallNamesAFailedSave` |
 | C10 | Bad servers are passed over, within a budget | Holds | `OneBadReplicaCostsALookupLittle`, `TroubleOnEveryReplicaDoesNotMultiplyTheLoad` |
 | C11 | A fork leaves evidence | Holds | `MonitorFindsABranchThatOnlyItsPhoneIsShown`, `AComparisonThatIsOwedOutlastsARestartAndTheLogsClosing` |
 | C12 | An unconfirmed seal is marked; a pin admits no other end | Holds | `AnAnswerSaysWhetherItRestsOnAnUnconfirmedSeal`, `APinOutranksWhatIsStored` |
 | C13 | Damaged state is refused | Holds, but for a whole older copy: known issue | `FileDropsATornSaveAndRefusesDamage`, `ADamagedExportIsRefused` |
-| C14 | A shipped `public.json` keeps working | Holds | `SleepersOutliveChangesOfTheAuthority`, `PhoneFindsChangedURLsAndKeepsThem` |
+| C14 | A shipped `public.json` keeps working | Holds, but after a theft and a new address under 0.4.0: known issue | `SleepersOutliveChangesOfTheAuthority`, `PhoneFindsChangedURLsAndKeepsThem` |
 | K1, K2, K3 | The wrappers keep the client's promises | Holds on a desktop and in a browser. Never run on a phone, as the README says | `EachErrorHasItsKind`, `ACallThatEndsStopsWaitingForItsToken`, `sdk/js/test` |
 | K4, K5 | The pipeline answers as HTTP does, within its bounds | Holds | `APipelineAnswersAsHTTPDoes`, `LandmarksCountTowardsMemory`, `AGuessChangesTheWaitAndNeverTheAnswer` |
 | K6 | The example nginx fails no lookup | Holds | `BehindNginxWithURLsThatChange` |
@@ -94,7 +94,7 @@ The pass found four faults: `status` passed a log in a crash loop or a full one 
 | O7 | Readiness, metrics and alerts | Holds | `ReadinessFollowsTheLease`, `RealCluster`, `AlertsFireWhenTheyShould` |
 | O8 | Restarts one at a time pause nothing | Holds | `RollingRestartFailsNoLookup`, `DrainAnswersRequestsInProgress` |
 | O9 | Adjacent releases run together | Holds. An old app whose tokens have `lookup_labels` needs an upgrade step | `RollingUpgrade` |
-| O10 | `fsck` and `evidence` | Holds, but `fsck` can call a replica damaged that stopped as it caught up: known issue | `FsckFailsValuesThatNobodyErased`, `AWitnessesEvidenceIsCheckedOffline` |
+| O10 | `fsck` and `evidence` | Holds | `FsckFailsValuesThatNobodyErased`, `AWitnessesEvidenceIsCheckedOffline` |
 | O11 | `reseed` loses nothing | Holds | `ReseedingNeedsEveryReplicaAndWitnessToAgree`, `reseed` |
 | O12, O13, O14 | Erasure reaches every disk, and stays | Holds | `ErasureSeeds`, `ErasureReachesEveryDisk`, `NoOldDiskOrCopyRevivesAnErasedValue`, `erase_sealed` |
 | O15 | `recover` can be repeated, and never chooses | Holds | `RecoverySeeds`, `RecoverFromAFork`, `AnInterruptedRecoveryGoesOnFromASoundCopy` |
