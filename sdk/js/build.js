@@ -3,7 +3,8 @@ import { execFileSync } from "node:child_process";
 import { copyFileSync, mkdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { joinSegments } from "./segments.js";
 
-const env = { ...process.env, GOOS: "js", GOARCH: "wasm", GOEXPERIMENT: "nosimd" };
+// The older garbage collector makes the download 12 kB smaller.
+const env = { ...process.env, GOOS: "js", GOARCH: "wasm", GOEXPERIMENT: "nosimd,nogreenteagc" };
 const go = (...args) => execFileSync("go", args, { env, encoding: "utf8", stdio: ["ignore", "pipe", "inherit"] });
 
 rmSync("dist", { recursive: true, force: true });
