@@ -190,6 +190,8 @@ For phones of 0.4.0, [seconding a lease](bugs/wrong-clocks-stretched-a-lease.md)
 | A trail that is brought after step 7; runbook/03 | 1 | fixed | [a-trail-that-came-after-the-notice](bugs/a-trail-that-came-after-the-notice.md) |
 | runbook/02 (from our fix of commands/02) | 1 | fixed | [a-repeated-fill-erased-a-moved-label](bugs/a-repeated-fill-erased-a-moved-label.md) |
 | runbook/04 | 1 | fixed | [a-trail-in-a-subfolder-was-skipped](bugs/a-trail-in-a-subfolder-was-skipped.md) |
+| The review of that fix: a later copy, a lost log in a move, a power cut; leads: the dry run, an unknown `--erasure` | 1; 3 | fixed | [a-late-trail-was-counted-as-applied](bugs/a-late-trail-was-counted-as-applied.md) |
+| Lead: a colleague's folder gets a notice before its trees | - | shown; the caveat is true and passes, so not changed | [a-late-trail-was-counted-as-applied](bugs/a-late-trail-was-counted-as-applied.md) |
 | Seed 840264 of the recoveries | 3 | fixed | [a-trail-that-came-after-the-notice](bugs/a-trail-that-came-after-the-notice.md) |
 | latecomers/01, 01b, 02, 04; latecomers/03 (from our fix of a late trail) | 1 | fixed | [a-trail-that-came-after-the-notice](bugs/a-trail-that-came-after-the-notice.md) |
 | Leads: a drill's sign-up under load; a log put back beside a dead one; lost logs on real processes; a migration at every load | - | no fault | [the-recoverys-last-leads](bugs/the-recoverys-last-leads.md) |

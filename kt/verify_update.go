@@ -32,13 +32,18 @@ func (v *Verifier) Recap(b Basis, owner *Owner, response []byte) (*Updated, erro
 	return v.checkUpdate(b, owner, nil, response, true)
 }
 
-// ClaimedPosition returns the entry that the answer to an update names. It checks no proof, so it is only for the log's own operator.
-func (v *Verifier) ClaimedPosition(response []byte) (Position, error) {
+// Claimed returns the entry that the answer to an update names, and the first value that it shows, unless that is erased.
+// It checks no proof, so it is only for the log's own operator.
+func (v *Verifier) Claimed(response []byte) (position Position, value []byte, _ error) {
 	x := v.open(Basis{}, response)
 	defer x.release()
-	position := readNumber[Position](&x.in)
+	position = readNumber[Position](&x.in)
+	values, openings := readVector[uint8](&x.in, nil, readOpaque[uint32]), readVector[uint8](&x.in, nil, readOpening)
+	if len(values) > 0 && len(openings) > 0 && openings[0] != (Opening{}) {
+		value = values[0]
+	}
 	x.in.rest = nil
-	return position, x.in.end()
+	return position, value, x.in.end()
 }
 
 func (v *Verifier) checkUpdate(b Basis, owner *Owner, values [][]byte, response []byte, recap bool) (*Updated, error) {

@@ -104,10 +104,10 @@ func (r *recovering) run(ctx context.Context, f *deploy.Folder, _ []string) erro
 	r.to, job.Operator, job.Progress = cmp.Or(r.to, logs[len(logs)-1].Name), operator(r.folder), shown.Step
 	if r.dry {
 		run, err := r.preview(ctx, job)
-		if shown.Done(); err != nil {
+		if shown.Done(); err != nil && (run == nil || len(run.Erased) == 0) { // the real run erases those before it fails
 			return adviseOnCopies(err)
 		}
-		return r.print(run, "%s", run)
+		return cmp.Or(r.print(run, "%s", run), err)
 	}
 	if err := os.MkdirAll(r.path(""), 0o700); err != nil {
 		return err
@@ -174,8 +174,17 @@ func (r *recovering) parse() (*recovery.Recovery, error) {
 		return nil, err
 	}
 	job.Shipped = shipped.Notice
-	job.Trail, err = r.folder.IndexErasures()
-	return job, err
+	trail, err := r.folder.IndexErasures()
+	if err != nil {
+		return nil, err
+	}
+	for _, id := range r.erasures {
+		if !trail.Has(id) {
+			return nil, api.Errorf(api.Invalid, "the trail has no erasure %q: correct the ID, or put its file in erasures/", id)
+		}
+	}
+	job.Trail = trail
+	return job, nil
 }
 
 func parseHeadFlag(text string) (head recovery.Head, ok bool) {

@@ -28,11 +28,13 @@ func TestATrailThatIsBroughtAfterARecoveryIsNamedAndApplied(t *testing.T) {
 	d.kill("old-")
 	d.run(0, fromBackup...)
 	d.run(0, "erasures")
+	d.says(1, "the trail has no erasure", append(fromBackup, "--erasure=20270101T000000.000Z-ELSEWHERE")...)
 
 	d.must(os.Rename(d.path("elsewhere"), d.path("erasures")))
 	d.says(3, "may be served again", "erasures", "leaver")
 	d.run(0, "erasures", "account-0")
 	d.says(1, "needs the same copies", "recover")
+	d.says(0, `would be erased: "leaver".`, append(fromBackup, "--dry-run")...)
 	d.run(0, fromBackup...)
 	d.run(0, "erasures")
 	d.phone("reader", "").sees("leaver", "erased").sees("account-0", "imported key 0")

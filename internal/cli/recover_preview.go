@@ -22,6 +22,8 @@ type dryRecovery struct {
 	Running      []string `json:"would_stop"`
 	Signatures   int      `json:"signatures_needed"`
 	Irreversible []string `json:"irreversible"`
+	// Erased has the labels that the target holds already, with a value that the trail covers.
+	Erased []string `json:"would_erase,omitempty"`
 }
 
 func (r *recovering) preview(ctx context.Context, job *recovery.Recovery) (*dryRecovery, error) {
@@ -41,7 +43,7 @@ func (r *recovering) preview(ctx context.Context, job *recovery.Recovery) (*dryR
 	for _, e := range slices.DeleteFunc(trail, func(e deploy.TrailEntry) bool { return e.Complete }) {
 		fate := "What a log took of it stays erased."
 		if slices.Contains(job.Erasures, e.ID) {
-			fate = "It is applied in full."
+			fate = "It is applied to every value that is copied. Repeat it afterwards, for labels that had moved."
 		}
 		run.Irreversible = append(run.Irreversible, fmt.Sprintf("Erasure %s did not complete. %s", e.ID, fate))
 	}
@@ -55,7 +57,11 @@ func (r *recovering) preview(ctx context.Context, job *recovery.Recovery) (*dryR
 		return run, err
 	}
 	defer closeAll(r.gatherCopies(job))
-	if run.Ends, err = job.Preview(ctx, running); err != nil || !running {
+	forecast, err := job.Preview(ctx, running)
+	for _, label := range forecast.Erased {
+		run.Erased = append(run.Erased, printable(label))
+	}
+	if run.Ends = forecast.Ends; err != nil || !running {
 		return run, err
 	}
 	return run, r.folder.TryAsPhone(ctx, job.Target)
@@ -111,6 +117,9 @@ func (r *dryRecovery) String() string {
 		if len(end.Copies) > 0 {
 			fmt.Fprintf(out, "  That head is of %s. The copies are %s.\n", end.Time.Format(time.RFC3339), strings.Join(end.Copies, ", "))
 		}
+	}
+	if len(r.Erased) > 0 {
+		fmt.Fprintf(out, "These labels of the %s log would be erased: %s.\n", r.Target, strings.Join(r.Erased, ", "))
 	}
 	if r.Signatures == 0 {
 		fmt.Fprintln(out, "The app has no recovery keys, so only a new release would move phones.")

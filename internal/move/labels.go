@@ -42,14 +42,21 @@ func (o Operator) readOnce(ctx context.Context, log *layout.Log, label []byte) (
 	return item.Value, nil
 }
 
-// AddedAt returns the entry that added one version of each label, if a running log has it at its leader's latest head.
-func (o Operator) AddedAt(ctx context.Context, log *layout.Log, version kt.Version, labels ...[]byte) ([]kt.Optional[kt.Position], error) {
+// Addition is a version of a label.
+type Addition struct {
+	Found bool
+	Entry kt.Position
+	Value []byte // in its envelope, or nil once it is erased
+}
+
+// Additions returns one version of each label, if a running log has it at its leader's latest head.
+func (o Operator) Additions(ctx context.Context, log *layout.Log, version kt.Version, labels ...[]byte) ([]Addition, error) {
 	verifier, errConfig := kt.NewVerifier(log.Config(), nil)
 	state, err := o.moveState(ctx, log)
 	if err := cmp.Or(errConfig, err); err != nil {
 		return nil, err
 	}
-	added := make([]kt.Optional[kt.Position], len(labels))
+	added := make([]Addition, len(labels))
 	return added, host.Each(o.Host, len(labels), questionsAtOnce, func(i int) error {
 		next := kt.UpdateRequest{Label: labels[i]} // with no values, it only asks
 		if version > 0 {
@@ -64,13 +71,19 @@ func (o Operator) AddedAt(ctx context.Context, log *layout.Log, version kt.Versi
 		} else if err != nil {
 			return err
 		}
-		position, err := verifier.ClaimedPosition(answer.Body)
-		added[i] = kt.Some(position)
+		added[i].Found = true
+		added[i].Entry, added[i].Value, err = verifier.Claimed(answer.Body)
 		return err
 	})
 }
 
 const questionsAtOnce = 16
+
+// HasLabels reports whether a running log has any user's label at its leader's latest head.
+func (o Operator) HasLabels(ctx context.Context, log *layout.Log) (bool, error) {
+	state, err := o.moveState(ctx, log)
+	return err == nil && state.Census.Labels > 0, err
+}
 
 // HeadAt describes a log's head of some size, or fails with api.Behind if it has none yet.
 func (o Operator) HeadAt(ctx context.Context, log *layout.Log, size kt.Size) (*protocol.PastHead, error) {

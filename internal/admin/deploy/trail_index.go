@@ -55,6 +55,11 @@ func (x *TrailIndex) naming(label []byte) (entries []mention) {
 	return entries
 }
 
+// Has reports whether an ID is that of an erasure.
+func (x *TrailIndex) Has(id string) bool {
+	return slices.ContainsFunc(x.all, func(e *TrailEntry) bool { return e.ID == id })
+}
+
 // Naming returns the IDs of the erasures that named a label.
 func (x *TrailIndex) Naming(label []byte) (ids []string) {
 	for _, e := range x.naming(label) {

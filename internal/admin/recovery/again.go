@@ -82,6 +82,9 @@ func (r *Recovery) planErasures(ctx context.Context, settled *plan, filled *prog
 	if err == nil {
 		err = same.readFilling(ctx, p)
 	}
+	if err == nil {
+		err = same.findUnreachable(ctx, p, filled)
+	}
 	if errors.Is(err, ErrNoCopy) {
 		return p, fmt.Errorf("the trail has erasures that came after log %q was filled, and applying them needs the same copies. "+
 			"If those are gone, erase the labels again: %v", r.Target.Name, err)

@@ -175,23 +175,31 @@ func (r *Recovery) lastValue(s *source, v survivor, label []byte, record *store.
 	return value
 }
 
-// collect returns the users' labels to which pick gives a value other than an erasure. It reads nothing unless there may be some.
-func (s *source) collect(possible bool, pick func(survivor, []byte, *store.Record) []byte) (items []protocol.Item, _ error) {
-	for i := 0; possible && i < len(s.holders); i++ {
-		v := s.holders[i]
+// eachUser shows visit each user's label as of the end.
+func (s *source) eachUser(visit func(survivor, []byte, *store.Record)) error {
+	for i, v := range s.holders {
 		err := v.Scan(epoch.Partition(i), s.end.Size, func(_ epoch.LabelHash, label []byte, record *store.Record) {
-			if chain.IsReserved(label) || s.void && s.voids(label, record) { // one that is only rejudged may be in doubt
-				return
+			if !chain.IsReserved(label) && (!s.void || !s.voids(label, record)) { // one that is only rejudged may be in doubt
+				visit(v, label, record)
 			}
+		})
+		if err := cmp.Or(err, v.Err()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// collect returns the users' labels to which pick gives a value other than an erasure. It reads nothing unless there may be some.
+func (s *source) collect(possible bool, pick func(survivor, []byte, *store.Record) []byte) (items []protocol.Item, err error) {
+	if possible {
+		err = s.eachUser(func(v survivor, label []byte, record *store.Record) {
 			if value := pick(v, label, record); len(value) > 0 && !bytes.Equal(value, erasedMark) {
 				items = append(items, protocol.Item{Label: bytes.Clone(label), Value: bytes.Clone(value)})
 			}
 		})
-		if err := cmp.Or(err, v.Err()); err != nil {
-			return nil, err
-		}
 	}
-	return items, nil
+	return items, err
 }
 
 // putAll writes any number of items, one batch after another.

@@ -2,7 +2,6 @@ package recovery
 
 import (
 	"context"
-	"fmt"
 	"math"
 	"slices"
 	"strings"
@@ -11,7 +10,6 @@ import (
 	"keyferry.example/keyferry/internal/layout"
 	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/store"
-	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt"
 	"keyferry.example/keyferry/kt/chain"
 )
@@ -111,82 +109,17 @@ func (r *Recovery) checkLate(ctx context.Context, named bool) (bool, error) {
 	return false, err
 }
 
-// eraseCopies erases each label of the target whose first version is a value that the trail covers, unless that would destroy a later
-// one too. An earlier run with a shorter trail may have written it, or a move may have brought it from an earlier fill.
-func (r *Recovery) eraseCopies(ctx context.Context, plan *plan, p *progress) error {
-	var stale []protocol.Item
-	doomed := map[string]bool{}
-	for _, s := range plan.sources {
-		possible := slices.ContainsFunc(s.leavers, func(l leaver) bool { return plan.repeated || l.late })
-		covered, err := s.collect(possible, func(v survivor, label []byte, record *store.Record) []byte {
-			last, copied := r.lastVersion(record)
-			switch {
-			case !r.names(label) || s.counted(label) || s.voids(label, record):
-				return nil
-			case last == 0 && r.doomed(s, label, record):
-				doomed[string(label)] = true
-			case !copied || !r.erased(s, v, label, record, last):
-				return nil
-			}
-			_, value, _ := record.Value(last)
-			return value
-		})
-		if err == nil { // every label has its copy by now, so these only compare
-			err = r.putAll(ctx, protocol.Copy, covered, p, func(item protocol.Item, result protocol.PutResult) {
-				if result.Outcome == protocol.Saved {
-					stale = append(stale, item)
-				}
-			})
-		}
-		if err != nil {
-			return err
-		}
+// findUnreachable notes the late erasures whose values may have moved to the target from a log that is not read whole, since nothing then lists their labels.
+func (r *Recovery) findUnreachable(ctx context.Context, p *plan, filled *progress) (err error) {
+	if p.movedInto = filled.outset.movedInto; !filled.outset.noted {
+		p.movedInto, err = r.HasLabels(ctx, r.Target)
 	}
-	var spared []string
-	spare := func(item protocol.Item) { spared = append(spared, fmt.Sprintf("%q", item.Label)) }
-	for batch := range slices.Chunk(stale, checkedAtOnce) {
-		alone, err := r.sortCopies(ctx, batch, doomed, spare)
-		if err == nil { // each has its value, so the log spares one that is saved again meanwhile
-			err = r.putAll(ctx, protocol.Erase, alone, p, func(item protocol.Item, result protocol.PutResult) {
-				if result.Outcome == protocol.Differs {
-					spare(item)
-				}
-			})
-		}
-		if err != nil {
-			return err
-		}
+	if err != nil || !p.movedInto {
+		return err
 	}
-	if len(spared) > 0 {
-		return api.Errorf(api.Invalid, "log %q has an erased value of %s, and later ones that would go with it. Erase each, and have its owner save again. "+
-			"To keep both, move the erasure's file out of erasures/. Then repeat this command", r.Target.Name, strings.Join(spared, ", "))
-	}
-	return nil
+	late, err := r.lateIn(r.Layout().Log(r.Target.Predecessor), math.MaxUint64)
+	p.unreachable = slices.DeleteFunc(late.erasures, func(id string) bool {
+		return slices.ContainsFunc(p.sources, func(s *source) bool { return s.tookOver && slices.Contains(s.late.erasures, id) })
+	})
+	return err
 }
-
-// sortCopies returns those of some first versions that are to go, and gives spare the ones that a later version follows. Unless it is doomed,
-// it leaves out one that a move brought before the fill, since an owner may have saved the same bytes again after the erasure.
-func (r *Recovery) sortCopies(ctx context.Context, items []protocol.Item, doomed map[string]bool, spare func(protocol.Item)) (alone []protocol.Item, _ error) {
-	var labels [][]byte
-	for _, item := range items {
-		labels = append(labels, item.Label)
-	}
-	first, err := r.AddedAt(ctx, r.Target, 0, append(slices.Clip(labels), protocol.TopicFilling.Label(r.Target.ID()))...)
-	if err != nil {
-		return nil, err
-	}
-	second, err := r.AddedAt(ctx, r.Target, 1, labels...)
-	for i := 0; i < len(items) && err == nil; i++ {
-		switch {
-		case first[i].Value < first[len(items)].Value && !doomed[string(labels[i])]:
-		case second[i].Set:
-			spare(items[i])
-		default:
-			alone = append(alone, items[i])
-		}
-	}
-	return alone, err
-}
-
-// checkedAtOnce keeps the time short between the look for a later value and the erasure, which an earlier replica makes in any case.
-const checkedAtOnce = 256

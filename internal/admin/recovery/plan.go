@@ -25,6 +25,9 @@ type plan struct {
 	heads     []byte          // the target's record of the ends, unless it has none to take
 	repeated  bool            // an earlier run has written to the target
 	trees     trees
+
+	movedInto   bool     // the target had labels before the first run
+	unreachable []string // the IDs of late erasures that may have been meant for some of those
 }
 
 func (p *plan) close() {

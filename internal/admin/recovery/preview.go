@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"keyferry.example/keyferry/internal/transport/protocol"
 	"keyferry.example/keyferry/kt"
 )
 
@@ -21,12 +22,19 @@ type Ending struct {
 	Copies  []string  `json:"copies,omitempty"`
 }
 
+// Forecast is what a run would do.
+type Forecast struct {
+	Ends []Ending
+	// Erased has the labels that it would erase in the target. It does so even if it then fails for others, which have later values.
+	Erased [][]byte
+}
+
 // Preview makes the checks of Fill and changes nothing. It leaves out those that ask the target, unless that is running.
-func (r *Recovery) Preview(ctx context.Context, running bool) (endings []Ending, _ error) {
+func (r *Recovery) Preview(ctx context.Context, running bool) (f Forecast, _ error) {
 	_, p, err := r.prepare(ctx, running)
 	defer p.close()
 	if err != nil {
-		return nil, err
+		return f, err
 	}
 	for _, log := range r.earlier() {
 		end, _ := p.notice.End(log.ID())
@@ -38,7 +46,15 @@ func (r *Recovery) Preview(ctx context.Context, running bool) (endings []Ending,
 				e.Copies = append(e.Copies, v.name)
 			}
 		}
-		endings = append(endings, e)
+		f.Ends = append(f.Ends, e)
 	}
-	return endings, nil
+	if running && p.heads != nil {
+		err = r.eachStale(ctx, p, func(alone []protocol.Item, _ func([]byte)) error {
+			for _, item := range alone {
+				f.Erased = append(f.Erased, item.Label)
+			}
+			return nil
+		})
+	}
+	return f, err
 }

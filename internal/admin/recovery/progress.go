@@ -45,6 +45,8 @@ type outset struct {
 	size     kt.Size // of the target, or zero if an earlier run had begun
 	time     kt.Timestamp
 	erasures []string
+	// movedInto says that the target had labels already.
+	movedInto bool
 }
 
 // Code implements wire.Message.
@@ -53,6 +55,7 @@ func (o *outset) Code(c *wire.Codec) {
 	wire.Uint(c, &o.size)
 	wire.Uint(c, &o.time)
 	wire.Slice(c, &o.erasures, func(id *string, c *wire.Codec) { wire.String(c, id) })
+	c.Bool(&o.movedInto)
 }
 
 // applied returns the erasures that the target reflects, now or in a copy from before the last write to it. Release 0.4.0 noted none.

@@ -100,6 +100,9 @@ func (r *Recovery) prepare(ctx context.Context, running bool) (*progress, *plan,
 	if err == nil && running {
 		err = r.readFilling(ctx, planned)
 	}
+	if err == nil && running {
+		err = r.findUnreachable(ctx, planned, p)
+	}
 	return p, planned, err
 }
 
@@ -109,7 +112,7 @@ func (r *Recovery) copyAll(ctx context.Context, plan *plan, p *progress) error {
 	}
 	trail := r.Trail.Outside(r.Target.Name, math.MaxUint64)
 	if !p.outset.noted {
-		p.Abandoned, p.outset = plan.abandoned, outset{true, p.filledBy, kt.Timestamp(r.Host.Now().UnixMilli()), trail}
+		p.Abandoned, p.outset = plan.abandoned, outset{true, p.filledBy, kt.Timestamp(r.Host.Now().UnixMilli()), trail, plan.movedInto}
 		if plan.repeated || len(p.sources) > 0 { // by an earlier release, or its progress is lost
 			p.outset.size, p.outset.erasures = 0, p.premises.erasures
 		}
@@ -129,10 +132,12 @@ func (r *Recovery) copyAll(ctx context.Context, plan *plan, p *progress) error {
 	if err := r.eraseCopies(ctx, plan, p); err != nil {
 		return fmt.Errorf("erasing earlier copies: %w", err)
 	}
-	p.premises.erasures = trail
 	if p.Notice != nil { // it may have been signed already
-		return nil
+		err := r.saveProgress(ctx, p) // first, or a backup from before these erasures could pass for one that has them
+		p.premises.erasures = trail
+		return err
 	}
+	p.premises.erasures = trail
 	if err := r.listDoubts(ctx, plan, p); err != nil {
 		return fmt.Errorf("listing the labels that are taken back: %w", err)
 	}

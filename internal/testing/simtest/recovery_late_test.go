@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/internal/admin/deploy"
+	"keyferry.example/keyferry/internal/admin/recovery"
 	"keyferry.example/keyferry/internal/move"
 	"keyferry.example/keyferry/internal/platform/wire"
 	"keyferry.example/keyferry/internal/sim"
@@ -25,6 +27,7 @@ type lateTrail struct {
 	from          *deploy.Folder
 	id            string
 	sealed, stale backup
+	last          backup // has the erasure
 }
 
 // startLateTrail ends with the new log dead, and a third running.
@@ -34,8 +37,7 @@ func startLateTrail(t *testing.T) *lateTrail {
 	r.need(r.eraseFrom(l.from, "alice"))
 	trail, err := l.from.Erasures()
 	r.need(err)
-	l.id = trail[0].ID
-	r.stop("new")
+	l.id, l.last = trail[0].ID, r.kill("new")
 	r.addLog()
 	return l
 }
@@ -318,4 +320,105 @@ func TestALateTrailAsksNothingAgainAboutATheft(t *testing.T) {
 	job := r.job("third", filled)
 	r.fill(wanting(job, job.Trail.Naming([]byte("alice"))...))
 	r.expect("alice", "erased")
+}
+
+func TestALateTrailIsAppliedFromACopyThatHasErasedTheValue(t *testing.T) {
+	for _, step := range []string{"before the notice", "after it"} {
+		t.Run(step, func(t *testing.T) {
+			l := startLateTrail(t)
+			if l.fill(l.job("third", l.stale)); step == "after it" {
+				l.publish("third")
+			}
+			l.gatherTrail(l.from)
+			l.recover(trusting(l.job("third", l.stale, l.last), l.stale))
+			l.expect("alice", "erased")
+			l.expect("bob", secretOf("bob"))
+		})
+	}
+}
+
+func TestSuchACopyDestroysNoValueThatWasSavedSince(t *testing.T) {
+	l := startLateTrail(t)
+	l.recoverAndThenBring()
+	l.set("alice", "later")
+	l.refuses(l.job("third", l.last), `an erased value of "alice", and later ones`)
+	l.expect("alice", "later")
+	l.need(l.eraseFrom(l.colleague(), "alice"))
+	l.set("alice", "again")
+	l.fill(l.job("third", l.last))
+	l.expect("alice", "again")
+}
+
+func TestADryRunNamesWhatALateTrailWouldErase(t *testing.T) {
+	l := startLateTrail(t)
+	l.recoverAndThenBring()
+	if forecast, err := l.job("third", l.stale).Preview(ctx, true); err != nil || len(forecast.Erased) != 1 || string(forecast.Erased[0]) != "alice" {
+		t.Errorf("it would erase %q, %v", forecast.Erased, err)
+	}
+	l.expect("alice", secretOf("alice"))
+}
+
+func TestALateValueThatHasMovedFromALostLogIsNotPassedOver(t *testing.T) {
+	for _, brought := range []string{"before the second recovery", "after it"} {
+		for _, lost := range [][]string{{"third"}, {"third", "new"}} {
+			t.Run(fmt.Sprint(brought, lost), func(t *testing.T) {
+				l := startLateTrail(t)
+				l.recover(l.job("third", l.stale))
+				next := l.addLog()
+				l.moveAll("third")
+				l.stop("third")
+				job := func() *recovery.Recovery {
+					if len(lost) > 1 {
+						return losing(l.job(next, l.sealed), lost...)
+					}
+					return losing(l.job(next, l.stale), lost...)
+				}
+				if brought == "after it" {
+					l.recover(job())
+				}
+				l.gatherTrail(l.from)
+				l.refuses(job(), "lacked some erasures ("+l.id)
+				if err := l.eraseFrom(l.folder, "alice"); (err == nil) != (brought == "after it") {
+					t.Fatalf("erasing again gave %v", err)
+				}
+				l.need(os.Remove(filepath.Join(l.folder.Dir, "erasures", l.id+".json")))
+				again := job()
+				l.recover(wanting(again, again.Trail.Naming([]byte("alice"))...))
+				l.expect("alice", "erased")
+				l.expect("bob", secretOf("bob"))
+			})
+		}
+	}
+}
+
+func TestALateTrailNeedsNoCopyOfALostLogThatNothingHasMovedFrom(t *testing.T) {
+	l := startLateTrail(t)
+	l.recover(l.job("third", l.stale))
+	l.stop("third")
+	next := l.addLog()
+	l.recover(losing(l.job(next, l.stale), "third"))
+	l.gatherTrail(l.from)
+	l.fill(l.job(next, l.stale))
+	l.expect("alice", "erased")
+}
+
+// The backup is from before the trail was applied, which the folder must not forget.
+func TestALateTrailLosesPowerAtEachWriteOfItsProgress(t *testing.T) {
+	l := startLateTrail(t)
+	l.recoverAndThenBring()
+	next, early := l.addLog(), l.backUp("third")
+	back := l.checkpoint("third")
+	for n, struck := 0, true; struck; n++ {
+		l.state.FailFrom(sim.Write|sim.Sync, n)
+		_, err := l.job("third", l.stale).Fill(ctx)
+		if struck = l.state.Struck(); struck != (err != nil) || !struck && n == 0 {
+			t.Fatalf("operation %d: it failed: %v, and the run gave %v", n, struck, err)
+		}
+		l.state.Mend()
+		l.state.PowerCut()
+		l.need(second(l.job("third", l.stale).Fill(ctx)))
+		l.stop("third")
+		l.refuses(l.job(next, early), "--erasure "+l.id)
+		back()
+	}
 }

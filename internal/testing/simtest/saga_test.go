@@ -324,7 +324,12 @@ func (s *saga) recoverSomehow() {
 		s.t.Log("  and a trail is brought")
 		s.bringTrail()
 		again := s.job(target)
-		again.Copies = job.Copies
+		again.Copies = maps.Clone(job.Copies)
+		for _, name := range slices.Sorted(maps.Keys(again.Copies)) {
+			if s.Chance(0.5) { // with the last disks, which have erased the values
+				again.Copies[name] = append(slices.Clip(again.Copies[name]), s.copyOf(s.logs[name].backup))
+			}
+		}
 		s.fill(s.givingUp(again))
 		s.Sleep(6 * time.Second) // for the sealed logs to read their erasures
 	}

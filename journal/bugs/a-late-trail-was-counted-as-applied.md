@@ -1,0 +1,35 @@
+# A late trail was counted as applied while its values were served
+
+**Class 1,** and in no release. The reviewer of ea62151e and f0e0a78a, a model, found it by reading [their argument](a-trail-that-came-after-the-notice.md). The first two ways were shown on a deployment of `init` and `node`, each with a control, and the third in simulated time.
+
+**Verdict.** We found no way in which those commits destroy a value that was saved since, unless `--erasure` says so. f0e0a78a is sound: of the second plan only the erasures are used, and the theft decides none of them.
+But the argument shows only that what is erased may be. It never shows that all is erased before the entry counts as applied, and in three ways it was not. `recover` and `erasures` then both exited with 0.
+
+| Trigger | Cause | Fix |
+| --- | --- | --- |
+| The repeat is also given a later copy, such as the dead log's own disks. | The latest copy is the one that is read, and it has erased the value. With no bytes to compare, the label was skipped. | The command reads the new log's first version, and erases it if the fill wrote it. |
+| The revived value moves on, and the filled log is then `--lost`. | Only a copy of the filled log raised the question. The value in the target looked like any that a move brings. | The run stops, and says to erase the labels again. |
+| The command dies between two of its files, and a later recovery uses a backup from before the repeat. | The list of applied erasures was saved before the head from which it holds. | That head is saved first. |
+
+**Argument for the first,** which is the only one that erases more. The label is in the source as of its end, no later source has it, and the trail covers that version. So the fill either wrote that version, or found one there.
+One that it found is older than the record that begins the fill, since no move follows that record, and a label that the old log has is no sign-up. A first version after that record is therefore the covered value, whatever its bytes.
+The erasure still carries the bytes that were read, so a later version spares it as before. That the copy has erased a value is not enough alone, since a thief can erase too.
+
+**The second** cannot be applied, since with both copies lost nothing lists the labels. It is asked only if the target had labels before its first run, which the fill now notes.
+Our first version refused before any write. Its way on did not work: a log takes no erasure while its predecessor is dead, until a fill has begun. So the run fills first and then stops, as it does for a label with a later value.
+That also showed the dry run to be wrong in saying that a failed erasure which is named "is applied in full". A label that had moved keeps its value until step 9 repeats the erasure, and the dry run now says so.
+
+**Two leads, both class 3,** went with it.
+
+- The dry run of a repeat named no label, and passed where the real run stopped for a later value. It could not look, since the look was a write that only compared. Both now share one search that only reads.
+- `--erasure` took an ID that the trail lacked. An operator who had yet to copy the file got exit 0, and the value stayed. It is refused.
+
+**A lead that we left.** A colleague's folder from between two recoveries gets the second notice from `notice trust`, `retire` or `init`, without that recovery's trees. If he publishes before step 8 is done, phones follow it with the caveat that their heads are unproven.
+That is true, no value is wrong, and it ends at the first `Monitor` after step 8. We tried removing the earlier notice instead. The phones then stayed on the dead log, and would until a new release if that folder were the only archive left, so we took it back.
+
+**Tests.** `TestALateTrailIsAppliedFromACopyThatHasErasedTheValue`, `TestSuchACopyDestroysNoValueThatWasSavedSince`, `TestALateValueThatHasMovedFromALostLogIsNotPassedOver`, `TestALateTrailNeedsNoCopyOfALostLogThatNothingHasMovedFrom`,
+`TestALateTrailLosesPowerAtEachWriteOfItsProgress`, `TestADryRunNamesWhatALateTrailWouldErase`, and on real nodes `TestATrailThatIsBroughtAfterARecoveryIsNamedAndApplied`. `TestRecoverySeeds` now gives half of its repeats the last disks too.
+
+**Cost.** One question for each covered label of a repeat, where the comparison went in batches, and one for the target's census. The dry run asks them too. Not measured.
+
+**What is left.** The second fix goes by the list that the earlier fill left in `recovery/`, so another operator's folder does not ask.
