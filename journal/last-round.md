@@ -194,6 +194,7 @@ For phones of 0.4.0, [seconding a lease](bugs/wrong-clocks-stretched-a-lease.md)
 | Lead: a colleague's folder gets a notice before its trees | - | shown; the caveat is true and passes, so not changed | [a-late-trail-was-counted-as-applied](bugs/a-late-trail-was-counted-as-applied.md) |
 | Seed 840264 of the recoveries | 3 | fixed | [a-trail-that-came-after-the-notice](bugs/a-trail-that-came-after-the-notice.md) |
 | latecomers/01, 01b, 02, 04; latecomers/03 (from our fix of a late trail) | 1 | fixed | [a-trail-that-came-after-the-notice](bugs/a-trail-that-came-after-the-notice.md) |
+| Review: latecomers/03 again, on replicas of 0.4.0 | 1 | fixed, by a refusal | [an-earlier-replica-ignored-an-erasures-condition](bugs/an-earlier-replica-ignored-an-erasures-condition.md) |
 | Leads: a drill's sign-up under load; a log put back beside a dead one; lost logs on real processes; a migration at every load | - | no fault | [the-recoverys-last-leads](bugs/the-recoverys-last-leads.md) |
 | runbook/06; lead: a target that is too small | 2; 3 | fixed | [a-recovery-took-a-head-for-each-erasure](bugs/a-recovery-took-a-head-for-each-erasure.md) |
 | `erase` and `recover`, killed at each write | 3 | one fault, fixed | [a-local-recovery-could-not-be-repeated](bugs/a-local-recovery-could-not-be-repeated.md) |

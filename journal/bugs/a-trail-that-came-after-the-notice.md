@@ -37,7 +37,7 @@ A further recovery no longer has the files that would say whether a first versio
 | 03 | A save that was confirmed while the trail was applied was destroyed. | The look and the erasure were two steps. We had argued that away by analogy with `erase`, but there the operator stops the tokens first. |
 
 The first four had one root: each condition narrowed the question to the cases that we had thought of. Now a further recovery asks whenever a label of such an entry has a first version that opens, whatever follows it, and `--erasure` removes that version wherever it is: in the copy,
-in the sealed logs, or in the target. Only 03 needed a new mechanism, which is the condition on the erasure. It can only make a replica erase less. An earlier replica ignores it, and keeps the window of about a period.
+in the sealed logs, or in the target. Only 03 needed a new mechanism, which is the condition on the erasure. It can only make a replica erase less. An earlier replica ignored it, and [now refuses it](an-earlier-replica-ignored-an-erasures-condition.md).
 The tests are `TestAFurtherRecoveryErasesALateValueThatHasMovedToItsTarget`, `TestAFurtherRecoveryErasesALateValueInASealedLogAndKeepsTheNext`, `TestALateErasureThatNeverRecordedItsOutcomeIsAskedAbout` and `TestALateTrailSparesAValueThatIsSavedWhileItIsApplied`.
 `TestRecoverySeeds` cannot reach these, since it brings each trail straight after its notice.
 

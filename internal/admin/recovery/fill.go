@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -33,7 +34,11 @@ var erasedMark = chain.Value{Kind: chain.KindErased}.Encode()
 
 func (r *Recovery) put(ctx context.Context, intent protocol.Intent, items []protocol.Item) (*protocol.PutResults, error) {
 	policy := retry.Policy{Pause: r.Target.Period, Patience: patience, If: retry.Passing}
-	return retry.Do(ctx, r.Host, policy, func(int) (*protocol.PutResults, error) { return r.Put(ctx, r.Target.Name, intent, items) })
+	results, err := retry.Do(ctx, r.Host, policy, func(int) (*protocol.PutResults, error) { return r.Put(ctx, r.Target.Name, intent, items) })
+	if intent == protocol.EraseCopy && api.Is(err, api.Invalid) {
+		err = fmt.Errorf("upgrade the replicas of log %q and repeat this command, since earlier ones cannot spare a value that is saved meanwhile: %w", r.Target.Name, err)
+	}
+	return results, err
 }
 
 func (r *Recovery) fillFrom(ctx context.Context, s *source, p *progress) error {

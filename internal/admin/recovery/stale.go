@@ -22,14 +22,14 @@ type suspect struct {
 	doomed bool
 }
 
-// checkedAtOnce keeps the time short between the look for a later value and the erasure, which an earlier replica makes in any case.
+// checkedAtOnce bounds the labels that are looked at and erased together.
 const checkedAtOnce = 256
 
 // eraseCopies erases each such label, unless that would destroy a later version too.
 func (r *Recovery) eraseCopies(ctx context.Context, plan *plan, p *progress) error {
 	return r.eachStale(ctx, plan, func(alone []protocol.Item, spare func(label []byte)) error {
 		// Each has its value, so the log spares one that is saved again meanwhile.
-		return r.putAll(ctx, protocol.Erase, alone, p, func(item protocol.Item, result protocol.PutResult) {
+		return r.putAll(ctx, protocol.EraseCopy, alone, p, func(item protocol.Item, result protocol.PutResult) {
 			if result.Outcome == protocol.Differs {
 				spare(item.Label)
 			}

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"keyferry.example/keyferry/api"
 	"keyferry.example/keyferry/internal/admin/deploy"
 	"keyferry.example/keyferry/internal/admin/recovery"
 	"keyferry.example/keyferry/internal/move"
@@ -292,6 +293,35 @@ func TestALateTrailSparesAValueThatIsSavedWhileItIsApplied(t *testing.T) {
 	l.expect("alice", "later")
 }
 
+func TestALateTrailErasesNothingThroughReplicasThatCannotSpareASave(t *testing.T) {
+	l := startLateTrail(t)
+	l.recoverAndThenBring()
+	job := l.job("third", l.stale)
+	job.Net = beforeErasing{earlierReplicas{job.Net}, func() { l.set("alice", "later") }}
+	if _, err := job.Fill(ctx); err == nil || !strings.Contains(err.Error(), `upgrade the replicas of log "third"`) {
+		t.Errorf("the recovery gave %v", err)
+	}
+	l.expect("alice", "later")
+	l.checkUnapplied(l.id)
+}
+
+// earlierReplicas reads the operator's writes as 0.4.0 does: it knows no later intent, and passes over an erasure's value.
+type earlierReplicas struct{ rpc.Network }
+
+func (n earlierReplicas) Call(ctx context.Context, node, method string, request []byte, limit time.Duration) ([]byte, error) {
+	switch puts := new(protocol.Puts); {
+	case method != protocol.Put.Name || wire.Parse(request, puts) != nil:
+	case puts.Intent > protocol.Precompute:
+		return nil, api.Errorf(api.Invalid, "put: malformed")
+	case puts.Intent == protocol.Erase:
+		for i := range puts.Items {
+			puts.Items[i].Value = nil
+		}
+		request = wire.Append(nil, puts)
+	}
+	return n.Network.Call(ctx, node, method, request, limit)
+}
+
 // beforeErasing is a network that does something just before each erasure is sent.
 type beforeErasing struct {
 	rpc.Network
@@ -299,7 +329,7 @@ type beforeErasing struct {
 }
 
 func (n beforeErasing) Call(ctx context.Context, node, method string, request []byte, limit time.Duration) ([]byte, error) {
-	if puts := new(protocol.Puts); method == protocol.Put.Name && wire.Parse(request, puts) == nil && puts.Intent == protocol.Erase {
+	if puts := new(protocol.Puts); method == protocol.Put.Name && wire.Parse(request, puts) == nil && puts.Intent.Erases() {
 		n.do()
 	}
 	return n.Network.Call(ctx, node, method, request, limit)
