@@ -145,6 +145,8 @@ For phones of 0.4.0, [seconding a lease](bugs/wrong-clocks-stretched-a-lease.md)
 | Lead: no CORS header on the refusal of long headers | 3 | left: the origin cannot be read | [a-stranger-used-up-the-pipelines-heads](bugs/a-stranger-used-up-the-pipelines-heads.md) |
 | A test of closing failed on 9 seeds of 70 | test | fixed | [a-test-of-closing-hung-on-a-millisecond](bugs/a-test-of-closing-hung-on-a-millisecond.md) |
 | record/93 (N22) | 2 | fixed, also with no leader for a whole lease | [an-election-refused-absent-labels](bugs/an-election-refused-absent-labels.md) |
+| The cells stood in for a leader that had halted (from that fix) | 3 | fixed | [others-stood-in-for-a-halted-leader](bugs/others-stood-in-for-a-halted-leader.md) |
+| Lead: no head with one sequencer down and the other two restarted | - | no bug: it is the manual's rule | [two-restarted-sequencers-wait-for-the-third](bugs/two-restarted-sequencers-wait-for-the-third.md) |
 | N20, N21 | 2 | three mechanisms shown in simulated time and fixed; did not repeat in two runs of the scale model, with one range slowed | [overloads-that-fed-themselves](bugs/overloads-that-fed-themselves.md) |
 | outages/01 (a regression of this round) | 2 | fixed | [an-honest-reseed-halted](bugs/an-honest-reseed-halted.md) |
 | outages/02 (a regression of this round) | 2 | fixed | [clocks-that-ran-ahead-took-the-log-along](bugs/clocks-that-ran-ahead-took-the-log-along.md) |

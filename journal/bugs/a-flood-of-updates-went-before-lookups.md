@@ -15,3 +15,6 @@ Once it is let in, an update is treated as before. One that a lookup server has 
 **Tests.** `TestLookupsGoBeforeAFloodOfUpdates` fails without the fix, and `TestUpdatesGoOnBesideAFloodOfLookups` without the place in every round. `TestAFloodLeavesUpdatesAndOtherTokensTheirTurn` now takes an update's class from the code, with the same limits.
 
 **Cost.** Beside a flood of lookups, updates get about a fifth of a server where they could have three quarters. The metrics have the new class `update`. Nothing was measured at size.
+
+A reviewer, a model that did not write the place in every round, found that it holds, and named a cost that we had left out. A round that is already spent still lets in one handshake, of 400 µs, and one request of each other class, of 50 µs.
+So while phones flood all four of their classes, a round on one core is 950 µs by those figures and not 500, and lookups have 400 of that. On eight cores it is 4.2 ms and not 4. That is arithmetic, and was not measured.

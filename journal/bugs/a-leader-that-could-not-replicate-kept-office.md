@@ -39,3 +39,6 @@ It costs a few more bytes in each call between sequencers, and an election where
 
 **What is open.** A stuck leader stays if all its followers run 0.4.0, as a leader of that release does. None of its calls makes one follower send bytes to another, so the leader cannot learn whether they would do better. We weighed standing down on trust.
 If every link is bad, no heir can commit, and the log then loses its leases as well as its updates. The state ends when a second sequencer is upgraded. `TestAStuckLeaderStandsDownThoughAllItsFollowersAreOfAnEarlierRelease` is expected to fail.
+
+The helper for servers in the last session, a model, read that again and left it. The one other way that it saw is to stand down once on trust, and take the office back if no heir commits. But an heir of 0.4.0 never stands down, so that cannot be undone.
+It would trade a fault that 0.4.0 has too, and that a restart ends, for a new way to lose lookups.

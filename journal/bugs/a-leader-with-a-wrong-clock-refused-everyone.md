@@ -22,4 +22,13 @@ Servers still refuse to start, since they would take expired tokens. A running n
 
 A clock that is past the certificate's end cannot be told from a certificate that has expired, and to take those would end their use. Such a sequencer counts as down, and `TestASequencerWhoseClockIsYearsAheadStillStarts` is expected to fail. One that was reset also refuses a node whose certificate is over two days younger than its own.
 
+The helper for servers in the last session, a model, looked for a small fix and found none that is safe. It built none of these.
+
+| Idea | Why not |
+| --- | --- |
+| Check by a time no later than the end of its own certificate, as the mirror of the fix above | A sequencer whose certificate has truly expired would then take every certificate of that age for ever, stolen ones too, and feed them the log. The slow clock's rule takes nothing that the wrong clock would not have. This one takes more than a right clock does. |
+| Check by the last timestamp on its disk | That stands still while the node is down, so it has the same fault after any long stop, and an empty disk has none. |
+| Let a restarted sequencer do without the third's answer | Its own disk may be old, and then only the third holds what the two of them committed. |
+| Take the time from a peer's handshake | One stolen node would then decide which certificates are valid. |
+
 `TestASequencerWhoseClockWasResetStillMeetsItsPeers` fails without the fix, and `TestARunningSequencerRefusesACertificateFromTheFuture` guards the other side. The tester's script passes, after a power cut and in a roll.

@@ -26,7 +26,7 @@ late, so a size fell due at once, and a lag of one head put it out of service. A
 The tester of the promises, a model, showed that all this went by the uptime, which a frozen machine loses (tally/04, class 3). It thawed, had the leader second its lease, and gave a key that had been replaced four leases before.
 The log's size now serves as a clock too. Whenever the leader or the voters name one, all heads but those of the last lease and gap are due at once. A server that renews on time owed those anyway. Padding makes heads faster, so the rule stops once every label is frozen, when
 no value can change. While most sequencers' clocks are set back, heads may come twice as fast, and a server then has half the time. We chose the size over the timestamps since a leader of 0.4.0 sends it, and since it stands still in an outage.
-`TestAServerThatThawsFromALongFreezeOwesTheLogsSizeAtOnce` fails without it, in all four cases.
+`TestAServerThatThawsFromALongFreezeOwesTheLogsSizeAtOnce` fails without it, in all four cases. A reviewer, a model that did not write this rule, found that it holds.
 
 Another lead was that a restarted server gets a whole new lease to reach its first size. It cannot happen. After every start or rebuild a server serves only once it has reached a size that the leader named under a second before, and that renewal sets the
 next size's limit like any other. `TestARestartedServerGetsNoTimeToReachItsFirstSize` passed with no change, for a voter, a follower and a lookup server.

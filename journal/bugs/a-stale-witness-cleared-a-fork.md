@@ -72,11 +72,14 @@ Restored from a backup at that point, the log forked with nobody vouching. So di
 
 That alone made a power cut during a seal's padding need `vouch`, once the clocks' readings wavered by more than the 4 ms between those heads. So a padding epoch is now dated at least 2 ms after the last, unless that is over 250 ms ahead of the clocks.
 
-**The argument.** Clocks that go back hide just the time for which timestamps then stand, and parts of the two gaps at either end. Each head that stood is now charged its period, so only those two parts are left, and each is under a period. The step of 2 ms is less than a padding epoch takes,
+**The argument.** Clocks that go back hide just the time for which timestamps then stand, and parts of the two gaps at either end. Each head that stood is now charged its period, so only those two parts are left, and each is under a period and an eighth. The step of 2 ms is less than a padding epoch takes,
 so it never makes timestamps run faster than time, and a lease is not shortened by it. It hides at most the 250 ms, twice over. A leader of an earlier build does not take the step, which can only cost a `vouch`.
 
 It costs one call for each head between, which is one or two, and at most 750 in a padding. `TestAWitnessClearsNothingOnceTimestampsHaveStoodStill` forks the old code in both ways. The wavering clocks in `TestAPowerCutNeedsNobodyHoweverFastHeadsCome` fail without the step.
 `TestWitnessSeeds` draws when and how far the clocks go back. The old rule fails 13 of its first 100 seeds.
+
+A reviewer, a model that did not write this fix, found that it holds, with one correction. We had taken each gap for at most a period, but `untilPhase` lets an epoch that ends just before its phase last an eighth longer.
+So that part of the window can be an eighth wider than we had said. That closes no window and opens none, so we changed the argument and not the rule.
 
 **Tests.** `TestAWitnessThatWasDownAtTheBackupClearsNothing` forks the old code. `TestAWitnessKeepsUpBesideDarkCells` fails on it too.
 `TestAPowerCutNeedsNobodyHoweverFastHeadsCome` guards the other side, with a period of 20 ms and while a seal pads the log. `TestAWitnessThatStopsAtTheBackupClearsNoFork` shows the window, and is marked as expected to fail.

@@ -48,6 +48,14 @@ On real processes the ledger tester's scenario `leader` now passes with seeds 81
 
 **Cost.** Nothing while the leader answers in time. Without one, each such lookup costs the new log a read of one record, in calls that a server makes one at a time, and the server polls the voters up to 40 times a second. The new log's replicas then see labels that were looked up in the old one. Not measured.
 
+### The review
+
+A reviewer, a model that did not write the fix, found that the argument holds. It left two points, which the helper for servers then settled.
+
+- **Nobody had checked that a voter shows its state before it votes.** It does, by our reading. `commit` syncs the disk, and then sets the cursor, the chain and the ballot under one lock, which both the status call and the task that votes take.
+  A store that closes clears `Voting` with the ballot, and the next sets its cursor before it earns its vote. A re-cut that the server has not heard of is a change of voters, so the second question covers it.
+- **The others also stood in for a leader that had halted.** That is [a bug](others-stood-in-for-a-halted-leader.md), now fixed.
+
 ## Tests and cost of the wait
 
 A phone with 0.4.0 repeats a refused lookup for its 750 ms, and then gives up as before. It can also be refused where it was not: when a call to the leader takes 450 to 700 ms just after a quick one.

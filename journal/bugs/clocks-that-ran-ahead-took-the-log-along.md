@@ -28,6 +28,17 @@ A tester, a model, showed that with a `max_behind` under the slack, phones then 
 that it had. That only withholds a confirmation, and never with the default settings. We did not shrink the slack itself, since the log would then resist small leaps for a minute. `TestASlowClockWithinTheSlackLeavesNoHeadTooOld` fails without it.
 Its first version paused the leader, and passed either way, since no election followed.
 
+A reviewer, a model that did not write that change, found that it holds, but that a restarted leader whose only peer is the slow one may now confirm no time. That is so. We simulated it on six seeds, before the change and after, with a `max_behind` of 45 s and one clock 70 s slow.
+All three restarted, and the third died at once or 2 s later.
+
+| Age of the heads | Before | After |
+| --- | --- | --- |
+| Two minutes on | Under 2 s | Under 2 s |
+| After a further outage of 70 s | 70 s in 12 runs of 12 | 70 s in 10 of 12 |
+| Five heads after the third is back | 0 | 0 |
+
+So it is no worse, since the time that used to be confirmed there was the wrong one. Such a leader sees just what one that is 70 s fast would, and must not date heads ahead. It takes one sequencer down and another's clock wrong together, and ends when either is mended.
+
 We rejected a cap on the rate. At 1% a log whose machines were frozen for a day would take months to catch up, and at 10% wrong clocks would still do their harm within the hour.
 
 ## Where no rule can help

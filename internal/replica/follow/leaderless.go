@@ -34,8 +34,9 @@ func (f *Follower) Leaderless() bool { return f.leases.failing.Load() }
 
 // Untouched does without the leader, while a lease runs. It returns a view, and for each label whether no head
 // after that view's had written it, or sealed the log, before the call. Without those words it returns no view.
+// Nor does it once the log has halted, since that may have signed a head which no cell holds.
 func (f *Follower) Untouched(ctx context.Context, labels [][]byte, hashes []epoch.LabelHash, limit time.Duration) (*View, []bool) {
-	if f.successor() == nil || !f.SeemsLeased(epoch.EndRank) {
+	if f.successor() == nil || f.leases.halted.Load() || !f.SeemsLeased(epoch.EndRank) {
 		return nil, nil
 	}
 	deadline := f.env.Host.Uptime() + limit

@@ -36,7 +36,9 @@ type leases struct {
 	failing, outage atomic.Bool
 	// unseconded says that the last question for the fence went unanswered, and that no lease has come since.
 	unseconded atomic.Bool
-	contact    contact
+	// halted says that the log was found to have halted, and that no lease has come since.
+	halted  atomic.Bool
+	contact contact
 }
 
 type lease struct {
@@ -121,6 +123,9 @@ func (f *Follower) renew() (protocol.Promise, error) {
 	promise, err := f.renewLease()
 	f.leases.contact.note(began, f.env.Host.Uptime(), err)
 	f.leases.failing.Store(err != nil)
+	if err == nil || api.Is(err, api.Halted) {
+		f.leases.halted.Store(err != nil)
+	}
 	return promise, err
 }
 
@@ -162,7 +167,10 @@ func (f *Follower) askUpstream() (*protocol.Promise, error) {
 }
 
 func (f *Follower) relayLease(ctx context.Context, _ *rpc.None) (*protocol.Promise, error) {
-	promise, err := f.ReadIndex(ctx)
+	promise, err := f.leases.renewals.ask(ctx, readIndexLimit)
+	if err != nil && !api.Is(err, api.Halted) {
+		err = errCannotTell(err)
+	}
 	return &promise, err
 }
 

@@ -93,6 +93,31 @@ func TestAnEpochWithNoHeadRefusesOnlyItsOwnLabels(t *testing.T) {
 	}
 }
 
+// A log that has halted may have signed a head that no cell holds. The operator's next step is to stop its sequencers.
+func TestNobodyStandsInForALeaderThatHasHalted(t *testing.T) {
+	tiered := shape{logs: 2, sequencers: 3, movers: 1, followers: 3, cells: []int{1, 1, 1}, bits: 2}
+	for name, s := range map[string]shape{"replicas": usual, "lookup servers": withLookups, "followers": tiered} {
+		t.Run(name, func(t *testing.T) {
+			c, labels := restAtHalf(t, s, 4)
+			foreign := kt.NewSigningKey(kt.P256, c.secrets["old"]).Sign(c.config("old"), 1<<20, kt.Hash{1})
+			if _, err := protocol.Report.Call(ctx, c.Operator.Net, c.leader("old").Name, &foreign, time.Second); !api.Is(err, api.Halted) {
+				t.Fatalf("the log did not halt: %v", err)
+			}
+			for _, when := range []string{"while the sequencers run", "once they are stopped"} {
+				for _, server := range c.Layout.Log("old").Entrances() {
+					if _, err := c.lookUp(c.newPhone(server.Name), labels[0]); err == nil {
+						t.Errorf("%s answered a lookup %s", server.Name, when)
+					}
+					if _, err := c.newPhone(server.Name).Sync(ctx, bytesOf(labels)); err == nil {
+						t.Errorf("%s answered a batch %s", server.Name, when)
+					}
+				}
+				c.eachSequencer((*sim.Machine).Kill)
+			}
+		})
+	}
+}
+
 // withoutTheNewLog is a network on which a sign-up gets its tombstone, and goes no further.
 type withoutTheNewLog struct{ *cluster }
 
