@@ -44,9 +44,11 @@ func must[T any](v T, err error) T {
 	return v
 }
 
-func newRig(t testing.TB, memory int64, backend Backend) *rig { return newRigOf(t, 1, memory, backend) }
+func newRig(t testing.TB, memory int64, backend Backend) *rig {
+	return newRigOf(t, host.OS{}, 1, memory, backend)
+}
 
-func newRigOf(t testing.TB, cores int, memory int64, backend Backend) *rig {
+func newRigOf(t testing.TB, h host.Host, cores int, memory int64, backend Backend) *rig {
 	authority := must(pki.ParseAuthority(must(pki.NewAuthority([32]byte{1}))))
 	pair := must(authority.Issue(layout.Identity{Name: "replica", Role: layout.Replica}, "127.0.0.1"))
 	policy := token.Policy{Audience: "keyferry", Rate: 1e9}
@@ -54,7 +56,7 @@ func newRigOf(t testing.TB, cores int, memory int64, backend Backend) *rig {
 	policy.Keys.Keys = []token.Key{r.minter.Key()}
 	verifier := must(token.NewVerifier(policy))
 	r.Gateway = New(Config{
-		Ops: api.Ops, Memory: memory / 2, Scheduler: admission.New(host.OS{}, cores, memory/2),
+		Ops: api.Ops, Memory: memory / 2, Scheduler: admission.New(h, cores, memory/2),
 		Ready:       func() bool { return !r.unready.Load() },
 		Loading:     r.loading.Load,
 		Verifier:    func() *token.Verifier { return verifier },

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/transport/token"
 	"keyferry.example/keyferry/pipeline"
 )
@@ -167,7 +168,7 @@ func BenchmarkPipelineLimit(b *testing.B) {
 // of a search beyond its 60 µs of proving, which includes the edge's system calls and decryption.
 func BenchmarkPipelineOverhead(b *testing.B) {
 	const edges, searches, work = 32, 9, 60 * time.Microsecond
-	r := newRigOf(b, 8, 1<<30, proveFor(work))
+	r := newRigOf(b, host.OS{}, 8, 1<<30, proveFor(work))
 	packet := bytes.Repeat(frame(request, 1, r.searchPayload("label")), searches)
 	cpu := func() time.Duration {
 		var usage syscall.Rusage

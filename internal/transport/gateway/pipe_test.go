@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"keyferry.example/keyferry/api"
+	"keyferry.example/keyferry/internal/host"
 	"keyferry.example/keyferry/internal/transport/admission"
 	"keyferry.example/keyferry/internal/transport/token"
 	"keyferry.example/keyferry/kt"
@@ -329,8 +330,18 @@ func TestASearchWithoutATokenTakesNoPlace(t *testing.T) {
 	}
 }
 
+// patient keeps a request in its queue however slow the machine is, where a server would shed it.
+type patient struct{ host.OS }
+
+func (p patient) Wait(ctx context.Context, done <-chan struct{}, limit time.Duration) error {
+	if done != nil {
+		limit = host.Forever
+	}
+	return p.OS.Wait(ctx, done, limit)
+}
+
 func TestRepliesFindTheirOwnSearches(t *testing.T) {
-	r := newRig(t, 1<<30, mirror).piped(true)
+	r := newRigOf(t, patient{}, 1, 1<<30, mirror).piped(true)
 	var callers sync.WaitGroup
 	for caller := range 100 {
 		callers.Go(func() {
